@@ -1,0 +1,66 @@
+// Package cli implements the slotkv command line. Each subcommand has its own
+// file and registers itself with registerCommand.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+)
+
+var commandConstructors []func() *cobra.Command
+
+// registerCommand adds a top-level subcommand. It stores the constructor, so
+// that each Execute call has its own flag values.
+func registerCommand(constructor func() *cobra.Command) {
+	commandConstructors = append(commandConstructors, constructor)
+}
+
+// Execute runs one command line and returns its exit code. Cancelling ctx asks
+// the command to shut down cleanly; commands read it from cmd.Context().
+func Execute(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	root := &cobra.Command{
+		Use:           "slotkv",
+		Short:         "A durable, linearizable Redis Cluster store with live slot migration",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	for _, constructor := range commandConstructors {
+		root.AddCommand(constructor())
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
+	})
+	root.SetArgs(append([]string{}, args...)) // cobra replaces nil by os.Args
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(stderr, "slotkv:", err)
+		return 1
+	}
+	return 0
+}
+
+// newGroupCommand returns a command that only holds subcommands. Unlike a bare
+// cobra.Command, it fails on an unknown subcommand.
+func newGroupCommand(use, short string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use:   use,
+		Short: short,
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	group.AddCommand(subcommands...)
+	return group
+}
+
+// requireFlags marks flags as mandatory. An undefined name is a programming error.
+func requireFlags(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := cmd.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"fmt"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"github.com/slotkv/slotkv/internal/admin"
+)
+
+// clusterAction is the body of a command that talks to a running cluster.
+type clusterAction func(cmd *cobra.Command, client *admin.Client, args []string) error
+
+// bindClusterAction gives cmd the --seed and --json flags and runs action with
+// a client of the seed.
+func bindClusterAction(cmd *cobra.Command, action clusterAction) *cobra.Command {
+	seeds := cmd.Flags().StringSlice("seed", nil, "client address HOST:PORT of any node; separate alternatives by commas")
+	requireFlags(cmd, "seed")
+	addJSONFlag(cmd)
+	if cmd.Args == nil {
+		cmd.Args = cobra.NoArgs
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := validateSeeds(*seeds); err != nil {
+			return err
+		}
+		client := admin.NewClient((*seeds)[0], (*seeds)[1:]...)
+		defer client.Close()
+		return action(cmd, client, args)
+	}
+	return cmd
+}
+
+func validateSeeds(seeds []string) error {
+	if len(seeds) == 0 {
+		return fmt.Errorf("--seed is empty, expected HOST:PORT")
+	}
+	for _, seed := range seeds {
+		if _, _, err := net.SplitHostPort(seed); err != nil {
+			return fmt.Errorf("--seed %q is not HOST:PORT", seed)
+		}
+	}
+	return nil
+}
