@@ -1,0 +1,146 @@
+// Package transport connects the processes of a cluster. Each process has one peer port that
+// serves JSON methods over HTTP, and upgrades connections to raw streams for Raft and bulk data.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// WireVersion is the version of all peer traffic. A process refuses requests of another version.
+const WireVersion = "1"
+
+// SenderHeader is the request header that holds the sender's advertised peer address.
+const SenderHeader = "Slotkv-Sender"
+
+const (
+	versionHeader     = "Slotkv-Version"
+	clusterNameHeader = "Slotkv-Cluster-Name"
+	clusterIDHeader   = "Slotkv-Cluster-Id"
+
+	dialTimeout       = 2 * time.Second
+	readHeaderTimeout = 5 * time.Second
+	clientIdleTimeout = time.Minute
+	maxHeaderBytes    = 16 << 10
+)
+
+// Config configures an Endpoint.
+type Config struct {
+	// Address is the advertised peer address, which identifies this process.
+	Address string
+	// ClusterName must be equal on both ends of a connection.
+	ClusterName string
+	// TLS, if set, secures both accepted and dialed connections.
+	TLS    *tls.Config
+	Logger *slog.Logger
+}
+
+// Endpoint is the server and the client of one process's peer traffic. Handlers may be registered
+// and replaced at any time.
+type Endpoint struct {
+	config    Config
+	clusterID atomic.Value // string
+	server    *http.Server
+	client    *http.Transport
+	methods   sync.Map // method name to rawHandler
+	streams   sync.Map // stream name to StreamHandler
+	// lifetime ends at Close, which closes the accepted streams.
+	lifetime context.Context
+	cancel   context.CancelFunc
+}
+
+// NewEndpoint returns an endpoint that can dial at once and accepts connections after Serve.
+func NewEndpoint(config Config) *Endpoint {
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	e := &Endpoint{config: config}
+	e.clusterID.Store("")
+	e.lifetime, e.cancel = context.WithCancel(context.Background())
+	router := http.NewServeMux()
+	router.HandleFunc("POST /method/{name...}", e.checkSender(e.serveMethod))
+	router.HandleFunc("POST /stream/{name...}", e.checkSender(e.serveStream))
+	e.server = &http.Server{
+		Handler:           router,
+		ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout:       2 * clientIdleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+	}
+	e.client = &http.Transport{
+		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return e.dial(ctx, address) },
+		MaxIdleConnsPerHost: 4,
+		IdleConnTimeout:     clientIdleTimeout,
+		DisableCompression:  true,
+	}
+	return e
+}
+
+// Address returns the advertised peer address.
+func (e *Endpoint) Address() string { return e.config.Address }
+
+// SetClusterID makes the endpoint refuse peers that know another cluster ID. A process that has
+// not joined a cluster yet sends no ID.
+func (e *Endpoint) SetClusterID(id string) { e.clusterID.Store(id) }
+
+// Serve accepts peer connections until Close.
+func (e *Endpoint) Serve(listener net.Listener) error {
+	if e.config.TLS != nil {
+		listener = tls.NewListener(listener, e.config.TLS)
+	}
+	if err := e.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Close closes the listener and every accepted connection.
+func (e *Endpoint) Close() error {
+	e.cancel()
+	e.client.CloseIdleConnections()
+	return e.server.Close()
+}
+
+func (e *Endpoint) dial(ctx context.Context, address string) (net.Conn, error) {
+	dialer := &net.Dialer{Timeout: dialTimeout}
+	if e.config.TLS == nil {
+		return dialer.DialContext(ctx, "tcp", address)
+	}
+	return (&tls.Dialer{NetDialer: dialer, Config: e.config.TLS}).DialContext(ctx, "tcp", address)
+}
+
+func (e *Endpoint) identifySender(header http.Header) {
+	header.Set(SenderHeader, e.config.Address)
+	header.Set(versionHeader, WireVersion)
+	header.Set(clusterNameHeader, e.config.ClusterName)
+	header.Set(clusterIDHeader, e.clusterID.Load().(string))
+}
+
+func (e *Endpoint) checkSender(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		version, name, id := r.Header.Get(versionHeader), r.Header.Get(clusterNameHeader), r.Header.Get(clusterIDHeader)
+		localID := e.clusterID.Load().(string)
+		switch {
+		case version != WireVersion:
+			writeError(w, Errorf(CodeWrongVersion, "%s uses wire version %q, not %q", e.Address(), WireVersion, version))
+		case name != e.config.ClusterName:
+			writeError(w, Errorf(CodeWrongCluster, "%s belongs to another cluster: its name is %q, not %q", e.Address(), e.config.ClusterName, name))
+		case id != "" && localID != "" && id != localID:
+			writeError(w, Errorf(CodeWrongCluster, "%s belongs to another cluster: its ID is %q, not %q", e.Address(), localID, id))
+		default:
+			next(w, r)
+		}
+	}
+}
+
+func formatURL(address, kind, name string) string {
+	return fmt.Sprintf("http://%s/%s/%s", address, kind, name)
+}
