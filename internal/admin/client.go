@@ -4,16 +4,18 @@ package admin
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/logging"
+
+	"github.com/slotkv/slotkv/internal/transport"
 )
 
 const (
@@ -76,45 +78,67 @@ func (c *Client) ConnectNode(clientAddress string) *redis.Client {
 	return node
 }
 
-// callController tries the next seed only after a failed dial, when the
-// request has certainly not been executed.
-func (c *Client) callController(ctx context.Context, method string, request, response any) (err error) {
+// Seeds returns the addresses given to NewClient.
+func (c *Client) Seeds() []string { return c.seeds }
+
+// CallController runs method on the controller's leader.
+func CallController[Request, Response any](
+	ctx context.Context, c *Client, method transport.Method[Request, Response], request Request,
+) (Response, error) {
+	return method.CallWith(request, func(body []byte) ([]byte, error) {
+		return c.sendToSeed(ctx, method.Name(), body)
+	})
+}
+
+// CallNode runs method on the node at clientAddress.
+func CallNode[Request, Response any](
+	ctx context.Context, c *Client, clientAddress string, method transport.Method[Request, Response], request Request,
+) (Response, error) {
+	return method.CallWith(request, func(body []byte) ([]byte, error) {
+		return c.send(ctx, clientAddress, "NODE", method.Name(), body)
+	})
+}
+
+// sendToSeed tries the next seed only after a failed dial, when the request has
+// certainly not been executed. Any network error moves later calls to the next seed.
+func (c *Client) sendToSeed(ctx context.Context, method string, body []byte) (reply []byte, err error) {
 	firstIndex := int(c.seedIndex.Load())
 	for offset := range c.seeds {
 		index := (firstIndex + offset) % len(c.seeds)
-		err = c.call(ctx, c.seeds[index], "CONTROLLER", method, request, response)
-		var networkError net.Error
-		if !errors.As(err, &networkError) {
-			return err
+		reply, err = c.send(ctx, c.seeds[index], "CONTROLLER", method, body)
+		if err == nil || IsRefusal(err) {
+			break
 		}
 		c.seedIndex.Store(uint32((index + 1) % len(c.seeds)))
-		var operationError *net.OpError
-		if !errors.As(err, &operationError) || operationError.Op != "dial" {
-			return err
+		if networkError, ok := errors.AsType[*net.OpError](err); !ok || networkError.Op != "dial" {
+			break
 		}
 	}
-	return err
+	return reply, err
 }
 
-func (c *Client) call(ctx context.Context, address, target, method string, request, response any) error {
+func (c *Client) send(ctx context.Context, address, target, method string, body []byte) ([]byte, error) {
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, defaultCallTimeout)
 		defer cancel()
 	}
-	body, err := json.Marshal(request)
-	if err != nil {
-		return fmt.Errorf("encode request of method %s: %w", method, err)
-	}
 	reply, err := c.ConnectNode(address).Do(ctx, "SLOTKV", target, method, body).Text()
+	if errorReply, ok := errors.AsType[redis.Error](err); ok {
+		return nil, &refusalError{strings.TrimPrefix(errorReply.Error(), "ERR ")}
+	}
 	if err != nil {
-		return fmt.Errorf("node %s: %w", address, err)
+		return nil, fmt.Errorf("node %s: %w", address, err)
 	}
-	if err := json.Unmarshal([]byte(reply), response); err != nil {
-		return fmt.Errorf("node %s: decode response of method %s: %w", address, method, err)
-	}
-	return nil
+	return []byte(reply), nil
 }
 
-// Seeds returns the addresses given to NewClient.
-func (c *Client) Seeds() []string { return c.seeds }
+type refusalError struct{ message string }
+
+func (e *refusalError) Error() string { return e.message }
+
+// IsRefusal reports whether err is a node's error reply, as opposed to a network failure.
+func IsRefusal(err error) bool {
+	_, ok := errors.AsType[*refusalError](err)
+	return ok
+}

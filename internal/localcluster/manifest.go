@@ -1,0 +1,208 @@
+// Package localcluster starts, stops and signals the slotkv processes of one
+// machine. A directory holds their manifest, data, logs and pid files, so that
+// separate invocations of the CLI operate the same processes.
+package localcluster
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/google/renameio/v2"
+)
+
+const (
+	manifestFileName = "cluster.json"
+	manifestVersion  = 1
+)
+
+// ReplicasPerShard is the number of nodes that a layout gives each shard.
+const ReplicasPerShard = 3
+
+// NoShard is Process.Shard of a spare node and of a controller.
+const NoShard = -1
+
+// Kind is the slotkv subcommand that a process runs.
+type Kind string
+
+// The kinds of process.
+const (
+	KindNode       Kind = "node"
+	KindController Kind = "controller"
+)
+
+// Process describes one node or controller. Its addresses are the advertised ones.
+type Process struct {
+	Name string `json:"name"`
+	Kind Kind   `json:"kind"`
+	// Shard is the shard that the node registers for. The controller may reassign it later.
+	Shard         int    `json:"shard"`
+	ClientAddress string `json:"client_address,omitempty"`
+	PeerAddress   string `json:"peer_address"`
+	HTTPAddress   string `json:"http_address"`
+	// ListenHost replaces the host of each address when the process binds it.
+	ListenHost string `json:"listen_host"`
+	Machine    string `json:"machine,omitempty"`
+	Zone       string `json:"zone,omitempty"`
+
+	// Environment holds further NAME=value pairs for the next start of this process.
+	Environment []string `json:"-"`
+}
+
+// GetListenAddress returns the address that the process binds for the advertised one.
+func (p *Process) GetListenAddress(advertised string) string {
+	return net.JoinHostPort(p.ListenHost, advertised[strings.LastIndexByte(advertised, ':')+1:])
+}
+
+func (p *Process) listListenAddresses() (addresses []string) {
+	for _, address := range []string{p.ClientAddress, p.PeerAddress, p.HTTPAddress} {
+		if address != "" {
+			addresses = append(addresses, p.GetListenAddress(address))
+		}
+	}
+	return addresses
+}
+
+// Manifest describes the processes of one machine.
+type Manifest struct {
+	Version     int    `json:"version"`
+	ClusterName string `json:"cluster_name"`
+	ShardCount  int    `json:"shard_count"`
+	// ControllerAddresses lists the controllers of all machines.
+	ControllerAddresses []string `json:"controller_addresses"`
+	// MemoryBytes is each node's memory budget, or 0 for the default.
+	MemoryBytes    int64      `json:"memory_bytes,omitempty"`
+	NodeArgs       []string   `json:"node_args,omitempty"`
+	ControllerArgs []string   `json:"controller_args,omitempty"`
+	Processes      []*Process `json:"processes"`
+}
+
+// Nodes returns the nodes in the order of their ports.
+func (m *Manifest) Nodes() []*Process {
+	return m.selectProcesses(func(p *Process) bool { return p.Kind == KindNode })
+}
+
+// Controllers returns the controllers.
+func (m *Manifest) Controllers() []*Process {
+	return m.selectProcesses(func(p *Process) bool { return p.Kind == KindController })
+}
+
+// ShardNodes returns the nodes that register for shard; NoShard selects the spares.
+func (m *Manifest) ShardNodes(shard int) []*Process {
+	return m.selectProcesses(func(p *Process) bool { return p.Kind == KindNode && p.Shard == shard })
+}
+
+// Seeds returns the client address of every node.
+func (m *Manifest) Seeds() (addresses []string) {
+	for _, node := range m.Nodes() {
+		addresses = append(addresses, node.ClientAddress)
+	}
+	return addresses
+}
+
+// MapPeerAddresses maps each advertised peer address to the address that its process binds.
+func (m *Manifest) MapPeerAddresses() map[string]string {
+	addresses := map[string]string{}
+	for _, process := range m.Processes {
+		addresses[process.PeerAddress] = process.GetListenAddress(process.PeerAddress)
+	}
+	return addresses
+}
+
+// FindProcess returns the process with the given client or peer address, or nil.
+func (m *Manifest) FindProcess(address string) *Process {
+	for _, process := range m.Processes {
+		if address != "" && (process.ClientAddress == address || process.PeerAddress == address) {
+			return process
+		}
+	}
+	return nil
+}
+
+// FindProcessByPort returns the node with that client port or the controller with that peer port.
+func (m *Manifest) FindProcessByPort(port int) (*Process, error) {
+	for _, process := range m.Processes {
+		if process.Name == nameProcess(process.Kind, port) {
+			return process, nil
+		}
+	}
+	return nil, fmt.Errorf("no node of this cluster has client port %d", port)
+}
+
+func (m *Manifest) selectProcesses(isSelected func(*Process) bool) (selected []*Process) {
+	for _, process := range m.Processes {
+		if isSelected(process) {
+			selected = append(selected, process)
+		}
+	}
+	return selected
+}
+
+func (m *Manifest) buildArgs(p *Process, dataDirectory string) []string {
+	args := []string{
+		string(p.Kind), "--dir", dataDirectory, "--cluster-name", m.ClusterName,
+		"--controllers", strings.Join(m.ControllerAddresses, ","), "--http-listen", p.GetListenAddress(p.HTTPAddress),
+	}
+	if p.Kind == KindController {
+		args = append(args, "--listen", p.GetListenAddress(p.PeerAddress), "--advertise", p.PeerAddress,
+			"--shards", strconv.Itoa(m.ShardCount))
+		return append(args, m.ControllerArgs...)
+	}
+	args = append(args, "--listen", p.GetListenAddress(p.ClientAddress), "--advertise", p.ClientAddress,
+		"--peer-listen", p.GetListenAddress(p.PeerAddress), "--peer-advertise", p.PeerAddress)
+	if p.Shard != NoShard {
+		args = append(args, "--shard", strconv.Itoa(p.Shard))
+	}
+	if p.Machine != "" {
+		args = append(args, "--machine", p.Machine)
+	}
+	if p.Zone != "" {
+		args = append(args, "--zone", p.Zone)
+	}
+	if m.MemoryBytes != 0 {
+		args = append(args, "--memory", strconv.FormatInt(m.MemoryBytes, 10))
+	}
+	return append(args, m.NodeArgs...)
+}
+
+func nameProcess(kind Kind, port int) string { return fmt.Sprintf("%s-%d", kind, port) }
+
+func readManifest(directory string) (*Manifest, error) {
+	path := filepath.Join(directory, manifestFileName)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("directory %s holds no cluster: %w", directory, err)
+	}
+	var manifest Manifest
+	if err := json.Unmarshal(trimByteOrderMark(content), &manifest); err != nil {
+		return nil, fmt.Errorf("parse %s: %w", path, err)
+	}
+	if manifest.Version != manifestVersion {
+		return nil, fmt.Errorf("%s has version %d, expected %d", path, manifest.Version, manifestVersion)
+	}
+	return &manifest, nil
+}
+
+func writeManifest(directory string, manifest *Manifest) error {
+	content, err := json.MarshalIndent(manifest, "", "  ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(directory, manifestFileName), append(content, '\n'), 0o644)
+}
+
+func trimByteOrderMark(content []byte) []byte {
+	return []byte(strings.TrimPrefix(string(content), "\uFEFF"))
+}
+
+// ListPeerAddresses returns the advertised peer addresses of processes.
+func ListPeerAddresses(processes ...*Process) (addresses []string) {
+	for _, process := range processes {
+		addresses = append(addresses, process.PeerAddress)
+	}
+	return addresses
+}

@@ -1,0 +1,117 @@
+package localcluster
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/admin"
+	"github.com/slotkv/slotkv/internal/process"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+const (
+	readinessPollInterval = 20 * time.Millisecond
+	probeTimeout          = 5 * time.Second
+	failureLogLineCount   = 10
+)
+
+// WaitUntilReady returns once each of processes answers, each of its nodes
+// knows a leader for every slot, and all those leaders serve reads. It fails at
+// once if one of processes exits.
+func (c *Cluster) WaitUntilReady(ctx context.Context, processes []*Process) error {
+	client := admin.NewClient("")
+	defer client.Close()
+	servedRanges := map[servedRange]bool{}
+	for _, p := range processes {
+		if p.Kind != KindNode {
+			continue
+		}
+		err := c.pollWhileRunning(ctx, processes, func(ctx context.Context) error {
+			return probeSlotMap(ctx, client, p.ClientAddress, servedRanges)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return c.checkRunning(processes)
+}
+
+// WaitUntilListening returns once p accepts connections, whatever the state of its shard.
+func (c *Cluster) WaitUntilListening(ctx context.Context, p *Process) error {
+	return c.pollWhileRunning(ctx, []*Process{p}, func(ctx context.Context) error {
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", p.GetListenAddress(cmp.Or(p.ClientAddress, p.PeerAddress)))
+		if err != nil {
+			return err
+		}
+		return connection.Close()
+	})
+}
+
+func (c *Cluster) pollWhileRunning(ctx context.Context, processes []*Process, probe func(context.Context) error) error {
+	var lastErr error
+	for {
+		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+		err := probe(probeContext)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() == nil || lastErr == nil {
+			lastErr = err
+		}
+		if err := c.checkRunning(processes); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("the cluster in %s is not ready (%w): %w", c.Directory, context.Cause(ctx), lastErr)
+		case <-time.After(readinessPollInterval + time.Duration(len(processes))*time.Millisecond):
+		}
+	}
+}
+
+func (c *Cluster) checkRunning(processes []*Process) error {
+	for _, p := range processes {
+		if !c.IsRunning(p) {
+			return fmt.Errorf("%s has exited; %s ends with:\n%s",
+				p.Name, c.GetLogPath(p), process.ReadLogTail(c.GetLogPath(p), failureLogLineCount))
+		}
+	}
+	return nil
+}
+
+type servedRange struct {
+	leader      string
+	first, last int
+}
+
+// probeSlotMap reads one key of each range in the map of a node, except for ranges in served, which it extends.
+func probeSlotMap(ctx context.Context, client *admin.Client, address string, served map[servedRange]bool) error {
+	ranges, err := client.ConnectNode(address).ClusterSlots(ctx).Result()
+	if err != nil {
+		return fmt.Errorf("CLUSTER SLOTS on %s: %w", address, err)
+	}
+	slotCount := 0
+	for _, slotRange := range ranges {
+		if len(slotRange.Nodes) == 0 {
+			continue
+		}
+		slotCount += slotRange.End - slotRange.Start + 1
+		probed := servedRange{slotRange.Nodes[0].Addr, slotRange.Start, slotRange.End}
+		if served[probed] {
+			continue
+		}
+		err := client.ConnectNode(probed.leader).Exists(ctx, slot.MakeKey(slot.ID(probed.first), "")).Err()
+		if err != nil {
+			return fmt.Errorf("%s names %s for slot %d, which answers: %w", address, probed.leader, probed.first, err)
+		}
+		served[probed] = true
+	}
+	if slotCount != slot.Count {
+		return fmt.Errorf("the map of %s has %d of %d slots", address, slotCount, slot.Count)
+	}
+	return nil
+}

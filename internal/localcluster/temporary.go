@@ -1,0 +1,46 @@
+package localcluster
+
+import (
+	"errors"
+	"os"
+)
+
+// Temporary is a cluster on reserved ports in a new directory.
+type Temporary struct {
+	*Cluster
+	ports *PortReservation
+}
+
+// CreateTemporary records a cluster under parentDirectory, or under the system's
+// temporary directory if that is empty. It chooses layout.BasePort and starts nothing.
+func CreateTemporary(parentDirectory string, layout Layout) (_ *Temporary, err error) {
+	ports, err := ReserveBasePort(layout.NodeCount())
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			ports.Release()
+		}
+	}()
+	layout.BasePort = ports.BasePort
+	manifest, err := layout.BuildManifest()
+	if err != nil {
+		return nil, err
+	}
+	directory, err := os.MkdirTemp(parentDirectory, "slotkv-")
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := Create(directory, manifest)
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(directory))
+	}
+	return &Temporary{Cluster: cluster, ports: ports}, nil
+}
+
+// Destroy kills every process and deletes the directory.
+func (t *Temporary) Destroy() error {
+	defer t.ports.Release()
+	return errors.Join(t.Kill(t.Processes...), os.RemoveAll(t.Directory))
+}
