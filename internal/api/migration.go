@@ -124,3 +124,21 @@ const (
 
 // ListShardMigrations is served by every node from its shard's replicated state, newest first.
 const ListShardMigrations = transport.Method[Empty, []Migration]("shard.migrations")
+
+// ImportLimit bounds the rate of all imports of a shard together. A field of 0 means no limit.
+type ImportLimit struct {
+	// KeysPerSecond counts storage keys after coalescing: one for a string or a packed collection,
+	// and one or more for each member of a large collection.
+	KeysPerSecond  uint64 `json:"keys_per_second"`
+	BytesPerSecond uint64 `json:"bytes_per_second"`
+}
+
+// ImportLimitRequest changes the fields that are set, and returns the resulting limit of Shard.
+type ImportLimitRequest struct {
+	Shard          ShardID `json:"shard"`
+	KeysPerSecond  *uint64 `json:"keys_per_second,omitempty"`
+	BytesPerSecond *uint64 `json:"bytes_per_second,omitempty"`
+}
+
+// UpdateImportLimit is served by the leader of the request's shard.
+const UpdateImportLimit = transport.Method[ImportLimitRequest, ImportLimit]("import.limit")

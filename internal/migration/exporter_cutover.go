@@ -1,0 +1,129 @@
+package migration
+
+import (
+	"time"
+)
+
+const (
+	// A round sends everything that has applied and waits for its acknowledgement, so its duration
+	// predicts the drain. The hold starts after a round of at most initialRoundLimit. The limit
+	// grows by 1/roundLimitDivisor of the time spent waiting for one, which bounds that wait.
+	initialRoundLimit = 1500 * time.Microsecond
+	roundLimitDivisor = 25
+)
+
+// cutover is the state of the attempts to hold writes and hand off.
+type cutover struct {
+	// caughtUpAt is the end of the first round since the last attempt.
+	caughtUpAt   time.Time
+	attemptCount int
+	// heldAt is zero unless writes are held.
+	heldAt   time.Time
+	deadline time.Time
+}
+
+// streamChanges pipelines batches while the stream lags, and sends one round at a time otherwise.
+func (e *Exporter) streamChanges() {
+	for e.phase == phaseStreaming && e.hasRoomForBatch() {
+		e.sendChanges(ChooseEntryBytes(e.importLimit, e.limits.MaxBatchBytes))
+	}
+}
+
+func (e *Exporter) hasRoomForBatch() bool {
+	count := len(e.inFlight)
+	return count == 0 || count < e.limits.MaxBatchesInFlight && e.inFlight[count-1].isTruncated
+}
+
+func (e *Exporter) sendChanges(maxBytes int) {
+	changes, err := e.host.ReadChanges(e.sent.Stream, maxBytes)
+	if err != nil {
+		e.abortExport("the source cannot read its log after index %d: %v", e.sent.Stream.Index, err)
+		return
+	}
+	entry := e.sent.addChanges(changes)
+	entry.IsLast = e.phase == phaseDraining
+	e.sendEntry(entry, changes.IsTruncated)
+}
+
+func (e *Exporter) handleChangesAck(answered request, ack Ack) {
+	if ack.Progress.Digest != answered.digest {
+		e.resetConnection("the destination's digest differs from the source's")
+		return
+	}
+	e.recordProgress(ack)
+	e.progressAt = e.now
+	if e.phase != phaseStreaming || answered.isTruncated {
+		return
+	}
+	e.control.hasCaughtUp = true
+	if e.cutover.caughtUpAt.IsZero() {
+		e.cutover.caughtUpAt = e.now
+	}
+	if e.now.Sub(answered.sentAt) <= initialRoundLimit+e.now.Sub(e.cutover.caughtUpAt)/roundLimitDivisor {
+		e.beginHold()
+	}
+}
+
+func (e *Exporter) beginHold() {
+	timeout := e.limits.HoldTimeout + e.limits.HoldTimeout*time.Duration(e.cutover.attemptCount)/4
+	e.phase = phaseHolding
+	e.cutover = cutover{attemptCount: e.cutover.attemptCount + 1, heldAt: e.now, deadline: e.now.Add(timeout)}
+	e.host.HoldWrites()
+}
+
+// HandleDrained reports that every effect from before the hold has applied.
+func (e *Exporter) HandleDrained(now time.Time) {
+	e.now = now
+	if e.phase == phaseHolding {
+		e.phase = phaseDraining
+	}
+	e.sendMessages()
+}
+
+// drainChanges sends the rest of the stream, and proposes Handoff once all of it is acknowledged.
+func (e *Exporter) drainChanges() {
+	changes := e.host.GetExport().Changes
+	for e.phase == phaseDraining && e.sent.Stream.Index < changes.Index && e.hasRoomForBatch() {
+		e.sendChanges(e.limits.MaxBatchBytes)
+	}
+	if e.phase != phaseDraining || len(e.inFlight) > 0 {
+		return
+	}
+	final := e.acknowledged.Stream
+	// One count comes from apply and the other from the snapshot and the log, through the destination.
+	if final.WriteCount != changes.WriteCount && final.Index >= e.host.GetExport().Changes.Index {
+		e.abortExport("the destination received %d of %d writes up to index %d", final.WriteCount, changes.WriteCount, final.Index)
+		return
+	}
+	e.phase = phaseDeciding
+	e.status.LagBytes = 0
+	e.host.HoldReads()
+	outcome := e.completeOutcome(Outcome{DecidedAt: e.now, Progress: e.status})
+	e.host.Propose(&Entry{Kind: KindHandoff, Epoch: e.spec.ID, Index: final.Index, Outcome: outcome})
+}
+
+// isHoldTimed reports whether writes are held and the source may still release them by itself.
+func (e *Exporter) isHoldTimed() bool { return e.phase == phaseHolding || e.phase == phaseDraining }
+
+func (e *Exporter) abandonHold(cause string) {
+	e.releaseHold()
+	e.phase = phaseStreaming
+	if e.cutover.attemptCount >= e.limits.MaxHoldAttempts {
+		e.abortExport("%d cutover attempts failed; in the last, %s", e.cutover.attemptCount, cause)
+	}
+}
+
+func (e *Exporter) releaseHold() {
+	if !e.cutover.heldAt.IsZero() {
+		e.host.ReleaseHold()
+		e.status.PauseMicros, e.cutover.heldAt = e.measurePause(), time.Time{}
+	}
+}
+
+// measurePause returns the longest hold so far in microseconds, the current one included.
+func (e *Exporter) measurePause() int64 {
+	if e.cutover.heldAt.IsZero() {
+		return e.status.PauseMicros
+	}
+	return max(e.status.PauseMicros, e.now.Sub(e.cutover.heldAt).Microseconds())
+}
