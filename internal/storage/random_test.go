@@ -1,0 +1,260 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+// randomTest drives a store as a leader does, and compares it with models.
+type randomTest struct {
+	*generator
+	t           *testing.T
+	fs          *vfs.MemFS
+	budgetBytes int64
+	store       *Store
+	overlay     *Overlay
+	txn         Txn
+
+	history  []model   // the applied state by log index
+	proposed model     // the applied state plus pending
+	pending  []Effects // in the overlay; pending[i] has index len(history)+i
+	// deferredChecks verify and close the open Views and Snapshots.
+	deferredChecks []func()
+}
+
+func TestStoreMatchesModel(t *testing.T) {
+	for seed := range uint64(randomSeedCount) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			r := &randomTest{
+				generator: newGenerator(seed), t: t, fs: vfs.NewCrashableMem(),
+				budgetBytes: 128 << 10 << (seed % 4 * 2), history: []model{newModel()},
+			}
+			r.openStore()
+			for range 2500 {
+				r.runStep()
+			}
+			r.applyPending(len(r.pending))
+			r.runDeferredChecks(len(r.deferredChecks))
+			require.NoError(t, r.store.Close())
+			r.openStore()
+			require.EqualValues(t, len(r.history)-1, r.store.AppliedIndex(), "Close makes all entries durable")
+			require.NoError(t, r.store.Close())
+		})
+	}
+}
+
+func (r *randomTest) runStep() {
+	switch choice := r.IntN(1000); {
+	case choice < 600:
+		r.runTxn()
+	case choice < 800:
+		r.applyPending(r.IntN(len(r.pending) + 1))
+	case choice < 900:
+		id, key := r.pickSlot(), r.pickKey()
+		value, isFound := r.store.Get(id, key)
+		expected, isExpected := r.getApplied()[id][string(key)]
+		require.Equal(r.t, isExpected, isFound)
+		require.Equal(r.t, expected, string(value))
+	case choice < 930:
+		r.store.RequestCheckpoint()
+	case choice < 940:
+		require.NoError(r.t, r.store.Flush(r.t.Context()))
+		require.Equal(r.t, r.store.AppliedIndex(), r.store.DurableIndex())
+	case choice < 955:
+		r.takeSnapshot()
+	case choice < 980:
+		r.runDeferredChecks(r.IntN(len(r.deferredChecks) + 1))
+	case choice < 992:
+		r.importSlots()
+	case choice < 995:
+		r.restore()
+	default:
+		r.crash()
+	}
+}
+
+func (r *randomTest) getApplied() model { return r.history[len(r.history)-1] }
+
+func (r *randomTest) openStore() {
+	var err error
+	r.store, err = Open(Options{Directory: "data/store", FS: r.fs, MemoryBudgetBytes: r.budgetBytes})
+	require.NoError(r.t, err)
+	require.Equal(r.t, r.store.AppliedIndex(), r.store.DurableIndex())
+	requireStore(r.t, r.store, r.history[r.store.AppliedIndex()])
+	r.startTenure()
+}
+
+func (r *randomTest) startTenure() {
+	r.overlay, r.pending, r.proposed = r.store.NewOverlay(), nil, r.history[r.store.AppliedIndex()].clone()
+}
+
+func (r *randomTest) runTxn() {
+	id := r.pickSlot()
+	r.overlay.Begin(&r.txn, id)
+	defer r.txn.End()
+	expected := maps.Clone(r.proposed[id])
+	savepoint, saved := r.txn.Savepoint(), maps.Clone(expected)
+	mutate := func() slotModel {
+		switch choice := r.IntN(40); {
+		case choice < 16:
+			operation := r.pickOperation(id)
+			writeOperation(&r.txn, operation)
+			expected.apply(operation)
+		case choice == 16:
+			savepoint, saved = r.txn.Savepoint(), maps.Clone(expected)
+		case choice == 17:
+			r.txn.RollbackTo(savepoint)
+			expected = maps.Clone(saved)
+		case choice == 18:
+			r.applyPending(min(len(r.pending), 1))
+		}
+		return expected
+	}
+	firstKey := r.pickKey()
+	firstValue, _ := r.txn.Get(firstKey)
+	for range r.IntN(1 + r.IntN(24)) {
+		switch choice := r.IntN(100); {
+		case choice == 0:
+			r.freeze(expected)
+		case choice < 12:
+			requireRandomWalk(r.t, r.generator, &r.txn, mutate)
+		default:
+			requireGet(r.t, &r.txn, mutate(), r.pickKey())
+		}
+	}
+	require.Equal(r.t, r.proposed[id][string(firstKey)], string(firstValue), "a value is valid until End")
+	if effects := r.txn.Effects(); len(effects) > 0 && r.IntN(10) > 0 {
+		require.NoError(r.t, effects.Validate())
+		r.overlay.Add(&r.txn, uint64(len(r.history)+len(r.pending)))
+		r.pending = append(r.pending, slices.Clone(effects))
+		r.proposed[id] = expected
+	}
+}
+
+func (r *randomTest) freeze(contents slotModel) {
+	lower, upper := r.pickBounds()
+	view, expected := r.txn.Freeze(lower, upper), contents.restrict(lower, upper)
+	r.deferredChecks = append(r.deferredChecks, func() {
+		for range 4 {
+			requireGet(r.t, view, expected, r.pickKey())
+			requireRandomWalk(r.t, r.generator, view, func() slotModel { return expected })
+		}
+		view.Close()
+	})
+}
+
+func (r *randomTest) applyPending(count int) {
+	for _, effects := range r.pending[:count] {
+		r.store.Apply(effects)
+		next := r.getApplied().clone()
+		next.apply(effects)
+		r.finishEntry(next)
+	}
+	r.pending = r.pending[count:]
+}
+
+func (r *randomTest) finishEntry(state model) {
+	index := uint64(len(r.history))
+	r.history = append(r.history, state)
+	r.store.FinishEntry(index)
+	r.overlay.Release(index)
+}
+
+func (r *randomTest) pickSlots() (slots slot.Set) {
+	for _, id := range modelSlots {
+		if id < slot.Count && r.IntN(2) == 0 {
+			slots.Add(id)
+		}
+	}
+	return slots
+}
+
+// importSlots clears slots and applies effects that bypass the overlay.
+func (r *randomTest) importSlots() {
+	r.applyPending(len(r.pending))
+	slots, effects, next := r.pickSlots(), r.pickEffects(r.IntN(100)), r.getApplied().clone()
+	r.store.ClearSlots(slots)
+	for id := range slots.All() {
+		next[id] = slotModel{}
+	}
+	r.store.Apply(effects)
+	next.apply(effects)
+	r.finishEntry(next)
+	r.proposed = next.clone()
+}
+
+func (r *randomTest) takeSnapshot() {
+	slots, expected := r.pickSlots(), r.getApplied()
+	snapshot := r.store.Snapshot(slots)
+	require.EqualValues(r.t, len(r.history)-1, snapshot.Index())
+	r.deferredChecks = append(r.deferredChecks, func() {
+		defer snapshot.Close()
+		requireSnapshot(r.t, snapshot, expected)
+		copied := newModel()
+		var chunk Effects
+		for cursor, isDone := (Cursor{}), false; !isDone; {
+			chunk, cursor, isDone = snapshot.ReadChunk(chunk[:0], slots, cursor, r.IntN(2000))
+			require.NoError(r.t, chunk.Validate())
+			copied.apply(chunk)
+		}
+		for _, id := range modelSlots {
+			if id < slot.Count && slots.Contains(id) {
+				require.Equal(r.t, expected[id], copied[id])
+			} else {
+				require.Empty(r.t, copied[id])
+			}
+		}
+	})
+}
+
+func (r *randomTest) runDeferredChecks(count int) {
+	for _, check := range r.deferredChecks[:count] {
+		check()
+	}
+	r.deferredChecks = r.deferredChecks[count:]
+}
+
+// restore installs the snapshot of an unrelated store, after a truncated copy
+// of it has been refused.
+func (r *randomTest) restore() {
+	source, err := Open(Options{Directory: "source", FS: vfs.NewMem()})
+	require.NoError(r.t, err)
+	effects, state := r.pickEffects(r.IntN(200)), newModel()
+	source.Apply(effects)
+	source.FinishEntry(1)
+	state.apply(effects)
+	var stream bytes.Buffer
+	snapshot := source.Snapshot(slot.NewFullSet())
+	_, err = snapshot.WriteTo(&stream)
+	require.NoError(r.t, err)
+	snapshot.Close()
+	require.NoError(r.t, source.Close())
+
+	index := uint64(len(r.history))
+	require.Error(r.t, r.store.Restore(index, bytes.NewReader(stream.Bytes()[:r.IntN(stream.Len())])))
+	requireStore(r.t, r.store, r.getApplied())
+	require.NoError(r.t, r.store.Restore(index, &stream))
+	require.Equal(r.t, index, r.store.DurableIndex())
+	r.history = append(r.history, state)
+	r.startTenure()
+}
+
+// crash loses unsynced writes, possibly in the middle of a checkpoint.
+func (r *randomTest) crash() {
+	r.runDeferredChecks(len(r.deferredChecks))
+	durableIndex := r.store.DurableIndex()
+	r.fs = r.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * r.IntN(3), RNG: r.Rand})
+	require.NoError(r.t, r.store.Close())
+	r.openStore()
+	require.GreaterOrEqual(r.t, r.store.AppliedIndex(), durableIndex)
+	r.history = r.history[:r.store.AppliedIndex()+1]
+}

@@ -1,0 +1,5 @@
+//go:build !extended
+
+package storage
+
+const randomSeedCount = 12

@@ -1,0 +1,79 @@
+package storage
+
+import (
+	"bytes"
+	"io"
+
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+const streamChunkBytes = 256 << 10
+
+// Cursor is the position of the next key to read from a Snapshot. The zero
+// value is the start. A Cursor is valid in every Snapshot, on every replica.
+type Cursor struct {
+	Slot slot.ID `json:"slot"`
+	Key  []byte  `json:"key,omitempty"`
+}
+
+// Equal reports whether c and other are the same position.
+func (c Cursor) Equal(other Cursor) bool {
+	return c.Slot == other.Slot && bytes.Equal(c.Key, other.Key)
+}
+
+// ReadChunk appends to dst puts for the keys of slots, in order from start,
+// until it has appended at least maxBytes. It returns the position after them;
+// isDone means that no key remains, and next.Slot is then slot.Count. slots is
+// a subset of the snapshot's slots. Pseudo-slots are read with NewIterator.
+func (s *Snapshot) ReadChunk(dst Effects, slots slot.Set, start Cursor, maxBytes int) (chunk Effects, next Cursor, isDone bool) {
+	builder := EffectsBuilder{Effects: dst}
+	limit := len(dst) + max(maxBytes, 1)
+	for id, isFound := slots.FindNext(start.Slot); isFound; id, isFound = slots.FindNext(id + 1) {
+		position := Cursor{Slot: id}
+		if id == start.Slot {
+			position = start
+		}
+		if next, isSlotDone := s.readSlot(&builder, position, limit); !isSlotDone {
+			return builder.Effects, next, false
+		}
+	}
+	return builder.Effects, Cursor{Slot: slot.Count}, true
+}
+
+// readSlot appends keys of start.Slot while the effects are shorter than limit.
+func (s *Snapshot) readSlot(builder *EffectsBuilder, start Cursor, limit int) (next Cursor, isDone bool) {
+	it := s.NewIterator(start.Slot, start.Key, nil)
+	defer it.Close()
+	for isValid := it.First(); isValid; isValid = it.Next() {
+		if len(builder.Effects) >= limit {
+			return Cursor{Slot: start.Slot, Key: bytes.Clone(it.Key())}, false
+		}
+		builder.Append(Operation{Slot: start.Slot, Kind: OperationPut, Key: it.Key(), Value: it.Value()})
+	}
+	return Cursor{}, true
+}
+
+// WriteTo writes the snapshot's slots and both pseudo-slots as a chunk stream,
+// which Store.Restore reads.
+func (s *Snapshot) WriteTo(writer io.Writer) (int64, error) {
+	stream := NewChunkWriter(writer)
+	var builder EffectsBuilder
+	for id := range slot.ID(SlotLimit) {
+		position, isDone := Cursor{Slot: id}, !s.contains(id)
+		for !isDone {
+			if position, isDone = s.readSlot(&builder, position, streamChunkBytes); !isDone {
+				if err := stream.WriteChunk(builder.Effects); err != nil {
+					return stream.WrittenBytes(), err
+				}
+				builder = EffectsBuilder{Effects: builder.Effects[:0]}
+			}
+		}
+	}
+	err := stream.WriteChunk(builder.Effects)
+	if err == nil {
+		err = stream.Finish()
+	}
+	return stream.WrittenBytes(), err
+}
+
+func (s *Snapshot) contains(id slot.ID) bool { return id >= slot.Count || s.slots.Contains(id) }

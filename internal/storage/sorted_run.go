@@ -1,0 +1,86 @@
+package storage
+
+import (
+	"bytes"
+	"sort"
+)
+
+// sortedRun is an immutable copy of in-memory layers of one slot. Its points
+// are newer than its tombstones.
+type sortedRun struct {
+	buffer     []byte // encoded operations in key order
+	offsets    []int
+	tombstones tombstoneSet
+}
+
+// appendPoint adds a key that follows all keys added before.
+func (r *sortedRun) appendPoint(key, value []byte, isLive bool) {
+	r.offsets = append(r.offsets, len(r.buffer))
+	if isLive {
+		r.buffer = appendOperation(r.buffer, OperationPut, key, value)
+	} else {
+		r.buffer = appendOperation(r.buffer, OperationDelete, key, nil)
+	}
+}
+
+// copyInputs returns the merged contents of the inputs of it, which must all
+// be in memory.
+func copyInputs(it *Iterator) *sortedRun {
+	run := &sortedRun{}
+	for _, input := range it.inputs {
+		for _, span := range input.cursor.getTombstones() {
+			run.tombstones = run.tombstones.insert(bytes.Clone(span.lower), bytes.Clone(span.upper), 0)
+		}
+	}
+	it.includesDeletions = true
+	for isValid := it.First(); isValid; isValid = it.Next() {
+		run.appendPoint(it.key, it.value, it.isLive)
+	}
+	return run
+}
+
+func (r *sortedRun) getOperation(i int) Operation {
+	operation, _ := decodeOperation(r.buffer[r.offsets[i]:])
+	return operation
+}
+
+// sortedRunCursor is the cursor over a sortedRun.
+type sortedRunCursor struct {
+	run     *sortedRun
+	index   int
+	current Operation
+}
+
+func (c *sortedRunCursor) seek(target []byte, mode seekMode) ([]byte, bool) {
+	isForward := mode != seekBefore
+	c.index = sort.Search(len(c.run.offsets), func(i int) bool {
+		return mode.accepts(c.run.getOperation(i).Key, target) == isForward
+	})
+	if !isForward {
+		c.index--
+	}
+	return c.getPosition()
+}
+
+func (c *sortedRunCursor) step(isForward bool) ([]byte, bool) {
+	if isForward {
+		c.index++
+	} else {
+		c.index--
+	}
+	return c.getPosition()
+}
+
+func (c *sortedRunCursor) getPosition() ([]byte, bool) {
+	if c.index < 0 || c.index >= len(c.run.offsets) {
+		return nil, false
+	}
+	c.current = c.run.getOperation(c.index)
+	return c.current.Key, true
+}
+
+func (c *sortedRunCursor) loadValue() ([]byte, bool) {
+	return c.current.Value, c.current.Kind == OperationPut
+}
+
+func (c *sortedRunCursor) getTombstones() tombstoneSet { return c.run.tombstones }

@@ -1,0 +1,58 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+)
+
+// tombstone is a range delete of [lower, upper). It hides the writes whose
+// epoch is lower than its own.
+type tombstone struct {
+	lower, upper []byte // an empty upper is the end of the slot
+	epoch        uint32
+}
+
+// tombstoneSet is a sorted list of disjoint tombstones.
+type tombstoneSet []tombstone
+
+// insert adds a tombstone that is newer than all others. It retains lower and
+// upper, and modifies the list in place.
+func (s tombstoneSet) insert(lower, upper []byte, epoch uint32) tombstoneSet {
+	first := s.search(lower)
+	end := first
+	for end < len(s) && isBelowUpper(s[end].lower, upper) {
+		end++
+	}
+	pieces := make([]tombstone, 0, 3)
+	if first < end && bytes.Compare(s[first].lower, lower) < 0 {
+		pieces = append(pieces, tombstone{s[first].lower, lower, s[first].epoch})
+	}
+	pieces = append(pieces, tombstone{lower, upper, epoch})
+	if first < end && len(upper) > 0 && isBelowUpper(upper, s[end-1].upper) {
+		pieces = append(pieces, tombstone{upper, s[end-1].upper, s[end-1].epoch})
+	}
+	return slices.Replace(s, first, end, pieces...)
+}
+
+// search returns the index of the first tombstone that ends after key.
+func (s tombstoneSet) search(key []byte) int {
+	return sort.Search(len(s), func(i int) bool { return isBelowUpper(key, s[i].upper) })
+}
+
+// findCovering returns the tombstone that contains key.
+func (s tombstoneSet) findCovering(key []byte) (covering tombstone, isFound bool) {
+	if len(s) == 0 {
+		return tombstone{}, false
+	}
+	if i := s.search(key); i < len(s) && bytes.Compare(s[i].lower, key) <= 0 {
+		return s[i], true
+	}
+	return tombstone{}, false
+}
+
+// isDeletedAfter reports whether a tombstone hides a write of key at epoch.
+func (s tombstoneSet) isDeletedAfter(key []byte, epoch uint32) bool {
+	covering, isFound := s.findCovering(key)
+	return isFound && covering.epoch > epoch
+}

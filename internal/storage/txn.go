@@ -1,0 +1,142 @@
+package storage
+
+import (
+	"bytes"
+
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+// Txn collects the effects of one command, transaction or script on one slot.
+// It reads its own writes, then the Overlay, then the Store. The zero value is
+// ready for Overlay.Begin, and a Txn is reusable. It must not be copied.
+//
+// The caller holds the slot's lock from Overlay.Begin to the last read. All
+// methods copy their arguments.
+type Txn struct {
+	slot    slot.ID
+	overlay *Overlay // nil outside Begin and End
+	writes  writeSet
+	pending *pendingWrites // nil if the slot had no uncommitted effects at Begin
+	applied slotReader
+
+	iterators        []*Iterator
+	revision         uint64 // incremented by every change of writes
+	rollbackRevision uint64 // revision after the last rollback
+}
+
+// Savepoint is a position in the writes of a Txn.
+type Savepoint int
+
+// Slot returns the slot that the Txn is bound to.
+func (t *Txn) Slot() slot.ID { return t.slot }
+
+// Get returns the value of key. The value is valid until End, even if key is
+// written again, and must not be modified.
+func (t *Txn) Get(key []byte) ([]byte, bool) {
+	hash := hashKey(key)
+	value, result := t.writes.lookup(key, hash)
+	if result == keyUnknown && t.pending != nil {
+		value, result = t.pending.lookup(key, hash)
+	}
+	if result != keyUnknown {
+		return value, result == keyPresent
+	}
+	return t.applied.get(key, hash)
+}
+
+// Put sets key to value.
+func (t *Txn) Put(key, value []byte) { t.addWrite(OperationPut, key, value) }
+
+// Delete removes key.
+func (t *Txn) Delete(key []byte) { t.addWrite(OperationDelete, key, nil) }
+
+// DeleteRange removes the keys in [lower, upper). An empty bound is unbounded.
+func (t *Txn) DeleteRange(lower, upper []byte) {
+	if isBelowUpper(lower, upper) {
+		t.addWrite(OperationDeleteRange, lower, upper)
+	}
+}
+
+func (t *Txn) addWrite(kind OperationKind, key, value []byte) {
+	t.revision++
+	t.writes.add(kind, key, value)
+}
+
+// NewIterator returns an iterator over [lower, upper). End closes it if the
+// caller has not.
+func (t *Txn) NewIterator(lower, upper []byte) *Iterator {
+	it := t.newMemoryIterator(lower, upper)
+	t.applied.addDisk(it)
+	for count := len(t.iterators); count > 0 && t.iterators[count-1].txn == nil; count-- {
+		t.iterators[count-1] = nil
+		t.iterators = t.iterators[:count-1]
+	}
+	t.iterators = append(t.iterators, it)
+	return it
+}
+
+func (t *Txn) newMemoryIterator(lower, upper []byte) *Iterator {
+	it := newIterator(lower, upper)
+	it.txn = t
+	it.addWriteSet(&t.writes)
+	if t.pending != nil {
+		t.pending.addInputs(it)
+	}
+	t.applied.addMemory(it)
+	return it
+}
+
+// Freeze returns the current contents of [lower, upper), the Txn's own writes
+// included. It copies the part of the range that is not yet on disk, so the
+// bounds should be tight. The caller closes the View.
+func (t *Txn) Freeze(lower, upper []byte) *View {
+	memory := copyInputs(t.newMemoryIterator(lower, upper))
+	return &View{
+		slot:   t.slot,
+		lower:  bytes.Clone(lower),
+		upper:  bytes.Clone(upper),
+		memory: memory,
+		disk:   t.overlay.store.disk.pinVersion(),
+	}
+}
+
+// Effects returns the writes so far as one group, or nothing if there are
+// none. It takes constant time. The result is valid until the next write or End.
+func (t *Txn) Effects() Effects {
+	if len(t.writes.writes) == 0 {
+		return nil
+	}
+	encodeGroupHeader(t.writes.buffer, t.slot, len(t.writes.writes))
+	return t.writes.buffer
+}
+
+// Savepoint returns the current position for RollbackTo.
+func (t *Txn) Savepoint() Savepoint { return Savepoint(len(t.writes.writes)) }
+
+// RollbackTo discards the writes made after savepoint.
+func (t *Txn) RollbackTo(savepoint Savepoint) {
+	if int(savepoint) < len(t.writes.writes) {
+		t.revision++
+		t.rollbackRevision = t.revision
+		t.writes.truncate(int(savepoint))
+	}
+}
+
+// End discards the writes and invalidates all values and iterators of the Txn,
+// but not its Views. It is idempotent.
+func (t *Txn) End() {
+	if t.overlay == nil {
+		return
+	}
+	for i, it := range t.iterators {
+		it.Close()
+		t.iterators[i] = nil
+	}
+	t.iterators = t.iterators[:0]
+	t.applied.end()
+	if t.pending != nil {
+		t.overlay.unpin(t.slot, t.pending)
+	}
+	t.writes.reset()
+	t.overlay, t.pending = nil, nil
+}

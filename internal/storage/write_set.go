@@ -1,0 +1,237 @@
+package storage
+
+import (
+	"bytes"
+	"hash/maphash"
+)
+
+const (
+	// maxUnindexedWrites is the size up to which a linear search of a writeSet
+	// is cheaper than maintaining an index.
+	maxUnindexedWrites = 16
+	// maxRetainedBufferBytes bounds the capacity that a reused buffer keeps.
+	maxRetainedBufferBytes = 64 << 10
+	noWrite                = -1
+)
+
+// writeSet is a searchable list of uncommitted operations on one slot. Its
+// indexes are built by the first lookup that needs them. It is not safe for
+// concurrent use, even by readers.
+type writeSet struct {
+	buffer     []byte // space for a group header, then the encoded operations
+	writes     []write
+	tombstones tombstoneSet // the epoch of an operation is its index in writes
+
+	latestByHash map[uint64]int32 // covers writes[:hashedCount]
+	hashedCount  int
+	order        *orderedIndex // covers writes[:orderedCount]
+	orderedCount int
+}
+
+// write locates one operation in writeSet.buffer.
+type write struct {
+	hash                        uint64
+	keyOffset, valueOffset, end uint32
+	previous                    int32 // the preceding write with the same hash
+	kind                        OperationKind
+}
+
+// hashSeed is random, so that clients cannot construct colliding keys.
+var hashSeed = maphash.MakeSeed()
+
+func hashKey(key []byte) uint64 { return maphash.Bytes(hashSeed, key) }
+
+func (s *writeSet) add(kind OperationKind, key, value []byte) {
+	if len(s.buffer) == 0 {
+		var header [groupHeaderBytes]byte
+		s.buffer = append(s.buffer, header[:]...)
+	}
+	s.buffer = appendOperation(s.buffer, kind, key, value)
+	end := uint32(len(s.buffer))
+	valueOffset := end - uint32(len(value))
+	s.writes = append(s.writes, write{
+		hash: hashKey(key), keyOffset: valueOffset - uint32(len(key)), valueOffset: valueOffset, end: end, kind: kind,
+	})
+	s.indexTombstone(len(s.writes) - 1)
+}
+
+// addAll appends the operations of other.
+func (s *writeSet) addAll(other *writeSet) {
+	skipped := min(len(s.buffer), groupHeaderBytes)
+	shift := uint32(len(s.buffer) - skipped)
+	s.buffer = append(s.buffer, other.buffer[skipped:]...)
+	for _, added := range other.writes {
+		added.keyOffset += shift
+		added.valueOffset += shift
+		added.end += shift
+		s.writes = append(s.writes, added)
+		s.indexTombstone(len(s.writes) - 1)
+	}
+}
+
+func (s *writeSet) indexTombstone(i int) {
+	if s.writes[i].kind == OperationDeleteRange {
+		s.tombstones = s.tombstones.insert(s.getKey(i), s.getValue(i), uint32(i))
+	}
+}
+
+func (s *writeSet) getKey(i int) []byte {
+	w := &s.writes[i]
+	return s.buffer[w.keyOffset:w.valueOffset:w.valueOffset]
+}
+
+func (s *writeSet) getValue(i int) []byte {
+	w := &s.writes[i]
+	return s.buffer[w.valueOffset:w.end:w.end]
+}
+
+// isLive reports whether write i is a put that no later range delete covers.
+func (s *writeSet) isLive(i int) bool {
+	return s.writes[i].kind == OperationPut && !s.tombstones.isDeletedAfter(s.getKey(i), uint32(i))
+}
+
+// lookupResult is what one layer of the store knows about a key.
+type lookupResult uint8
+
+const (
+	keyUnknown lookupResult = iota // an older layer decides
+	keyPresent
+	keyAbsent
+)
+
+func (s *writeSet) lookup(key []byte, hash uint64) ([]byte, lookupResult) {
+	if i := s.findLatest(key, hash); i != noWrite {
+		if s.isLive(i) {
+			return s.getValue(i), keyPresent
+		}
+		return nil, keyAbsent
+	}
+	if _, isCovered := s.tombstones.findCovering(key); isCovered {
+		return nil, keyAbsent
+	}
+	return nil, keyUnknown
+}
+
+// findLatest returns the index of the last put or delete of key, or noWrite.
+func (s *writeSet) findLatest(key []byte, hash uint64) int {
+	if len(s.writes) <= maxUnindexedWrites {
+		for i := len(s.writes) - 1; i >= 0; i-- {
+			if w := &s.writes[i]; w.hash == hash && w.kind != OperationDeleteRange && bytes.Equal(s.getKey(i), key) {
+				return i
+			}
+		}
+		return noWrite
+	}
+	s.updateHashIndex()
+	i := s.findLatestWithHash(hash)
+	for i != noWrite && !bytes.Equal(s.getKey(int(i)), key) {
+		i = s.writes[i].previous
+	}
+	return int(i)
+}
+
+func (s *writeSet) findLatestWithHash(hash uint64) int32 {
+	if i, isFound := s.latestByHash[hash]; isFound {
+		return i
+	}
+	return noWrite
+}
+
+func (s *writeSet) updateHashIndex() {
+	if s.latestByHash == nil {
+		s.latestByHash = make(map[uint64]int32, len(s.writes))
+	}
+	for ; s.hashedCount < len(s.writes); s.hashedCount++ {
+		if w := &s.writes[s.hashedCount]; w.kind != OperationDeleteRange {
+			w.previous = s.findLatestWithHash(w.hash)
+			s.latestByHash[w.hash] = int32(s.hashedCount)
+		}
+	}
+}
+
+// seek returns the index of the last write of the key that mode selects, or noWrite.
+func (s *writeSet) seek(target []byte, mode seekMode) int {
+	if len(s.writes) <= maxUnindexedWrites {
+		return s.seekLinearly(target, mode)
+	}
+	if s.order == nil {
+		s.order = newOrderedIndex(func(handle uint64) []byte { return s.getKey(int(handle)) })
+	}
+	for ; s.orderedCount < len(s.writes); s.orderedCount++ {
+		if s.writes[s.orderedCount].kind != OperationDeleteRange {
+			s.order.insert(uint64(s.orderedCount))
+		}
+	}
+	if handle, isFound := s.order.seek(target, mode); isFound {
+		return int(handle)
+	}
+	return noWrite
+}
+
+func (s *writeSet) seekLinearly(target []byte, mode seekMode) int {
+	best := noWrite
+	for i := range s.writes {
+		key := s.getKey(i)
+		if s.writes[i].kind == OperationDeleteRange || !mode.accepts(key, target) {
+			continue
+		}
+		if best == noWrite || !precedes(s.getKey(best), key, mode != seekBefore) {
+			best = i
+		}
+	}
+	return best
+}
+
+// truncate drops all but the first count operations. Slices of the dropped
+// operations stay intact.
+func (s *writeSet) truncate(count int) {
+	end := 0
+	if count > 0 {
+		end = int(s.writes[count-1].end)
+	}
+	s.buffer, s.writes = s.buffer[:end:end], s.writes[:count]
+	s.resetIndexes()
+	for i := range s.writes {
+		s.indexTombstone(i)
+	}
+}
+
+func (s *writeSet) resetIndexes() {
+	if s.hashedCount > 0 {
+		clear(s.latestByHash)
+	}
+	s.tombstones, s.hashedCount, s.order, s.orderedCount = nil, 0, nil, 0
+}
+
+// reset empties s for reuse, which invalidates all slices of it.
+func (s *writeSet) reset() {
+	if cap(s.buffer) > maxRetainedBufferBytes {
+		*s = writeSet{}
+		return
+	}
+	s.buffer, s.writes = s.buffer[:0], s.writes[:0]
+	s.resetIndexes()
+}
+
+// writeSetCursor is the cursor over a writeSet.
+type writeSetCursor struct {
+	set   *writeSet
+	index int
+}
+
+func (c *writeSetCursor) seek(target []byte, mode seekMode) ([]byte, bool) {
+	if c.index = c.set.seek(target, mode); c.index == noWrite {
+		return nil, false
+	}
+	return c.set.getKey(c.index), true
+}
+
+func (c *writeSetCursor) step(isForward bool) ([]byte, bool) {
+	return seekAdjacent(c, c.set.getKey(c.index), isForward)
+}
+
+func (c *writeSetCursor) loadValue() ([]byte, bool) {
+	return c.set.getValue(c.index), c.set.isLive(c.index)
+}
+
+func (c *writeSetCursor) getTombstones() tombstoneSet { return c.set.tombstones }
