@@ -15,6 +15,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/logging"
 
+	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/transport"
 )
 
@@ -141,4 +142,9 @@ func (e *refusalError) Error() string { return e.message }
 func IsRefusal(err error) bool {
 	_, ok := errors.AsType[*refusalError](err)
 	return ok
+}
+
+// GetStatus returns the cluster as the controller's leader sees it.
+func (c *Client) GetStatus(ctx context.Context) (api.ClusterStatus, error) {
+	return CallController(ctx, c, api.GetClusterStatus, api.Empty{})
 }

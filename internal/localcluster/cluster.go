@@ -105,6 +105,13 @@ func (c *Cluster) ListStopped() []*Process {
 	return c.selectProcesses(func(p *Process) bool { return !c.IsRunning(p) })
 }
 
+// WaitForKilled waits for the exit of processes that another program has just killed.
+func (c *Cluster) WaitForKilled() {
+	for _, handle := range c.listHandles(c.Processes) {
+		handle.WaitIfExiting()
+	}
+}
+
 // Start starts all of processes or none, and does not wait for them to serve.
 func (c *Cluster) Start(processes ...*Process) error {
 	// The lock keeps a concurrent invocation from overwriting the pid file of a live process.

@@ -61,6 +61,7 @@ func (l Layout) BuildManifest() (*Manifest, error) {
 	}
 	manifest := &Manifest{
 		Version: manifestVersion, ClusterName: "local-" + strings.ToLower(rand.Text()[:10]), ShardCount: l.ShardCount,
+		BasePort: l.BasePort,
 	}
 	for index := range localControllerCount {
 		controller := host.describeController(index)

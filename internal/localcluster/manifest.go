@@ -72,6 +72,7 @@ type Manifest struct {
 	Version     int    `json:"version"`
 	ClusterName string `json:"cluster_name"`
 	ShardCount  int    `json:"shard_count"`
+	BasePort    int    `json:"base_port"`
 	// ControllerAddresses lists the controllers of all machines.
 	ControllerAddresses []string `json:"controller_addresses"`
 	// MemoryBytes is each node's memory budget, or 0 for the default.

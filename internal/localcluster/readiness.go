@@ -18,25 +18,58 @@ const (
 	failureLogLineCount   = 10
 )
 
-// WaitUntilReady returns once each of processes answers, each of its nodes
-// knows a leader for every slot, and all those leaders serve reads. It fails at
-// once if one of processes exits.
+// WaitUntilReady returns once each node among processes knows a leader for every
+// slot and all those leaders serve reads. If processes include a quorum of the
+// controllers, it waits until they agree. It fails at once if one of processes exits.
 func (c *Cluster) WaitUntilReady(ctx context.Context, processes []*Process) error {
-	client := admin.NewClient("")
+	started := Manifest{Processes: processes}
+	seeds := started.Seeds()
+	if len(seeds) == 0 {
+		return c.checkRunning(processes)
+	}
+	client := admin.NewClient(seeds[0], seeds[1:]...)
 	defer client.Close()
-	servedRanges := map[servedRange]bool{}
-	for _, p := range processes {
-		if p.Kind != KindNode {
-			continue
+	if len(started.Controllers()) > len(c.ControllerAddresses)/2 {
+		err := c.pollWhileRunning(ctx, processes, func(ctx context.Context) error { return probeStatus(ctx, client, seeds) })
+		if err != nil {
+			return err
 		}
+	}
+	servedRanges := map[servedRange]bool{}
+	for _, seed := range seeds {
 		err := c.pollWhileRunning(ctx, processes, func(ctx context.Context) error {
-			return probeSlotMap(ctx, client, p.ClientAddress, servedRanges)
+			return probeSlotMap(ctx, client, seed, servedRanges)
 		})
 		if err != nil {
 			return err
 		}
 	}
 	return c.checkRunning(processes)
+}
+
+// probeStatus requires that the controller sees every shard serving and knows every node of clientAddresses.
+func probeStatus(ctx context.Context, client *admin.Client, clientAddresses []string) error {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if !status.IsReady {
+		return fmt.Errorf("the controller does not see every shard serving; warnings: %q", status.Warnings)
+	}
+	nodes := status.Spares
+	for _, shard := range status.Shards {
+		nodes = append(nodes, shard.Replicas...)
+	}
+	isUp := map[string]bool{}
+	for _, node := range nodes {
+		isUp[node.ClientAddress] = !node.IsDown
+	}
+	for _, address := range clientAddresses {
+		if !isUp[address] {
+			return fmt.Errorf("the controller has no heartbeat from node %s", address)
+		}
+	}
+	return nil
 }
 
 // WaitUntilListening returns once p accepts connections, whatever the state of its shard.

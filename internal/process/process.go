@@ -134,6 +134,27 @@ func (h Handle) Signal(signal syscall.Signal) {
 	}
 }
 
+// WaitIfExiting waits until a process that has been killed or is exiting has released its ports and locks.
+func (h Handle) WaitIfExiting() {
+	const exitingFlag = 0x4 // PF_EXITING
+	stat, err := readStat(h.PID)
+	if err != nil || stat.Starttime != h.startTime {
+		return
+	}
+	if stat.State == "Z" || stat.Flags&exitingFlag != 0 || h.hasPendingKill() {
+		waitForExit([]Handle{h}, killTimeout)
+	}
+}
+
+func (h Handle) hasPendingKill() bool {
+	// A process that has exited in the meantime has no status and no pending signal.
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", h.PID))
+	_, field, _ := strings.Cut(string(status), "ShdPnd:")
+	var pendingSignals uint64
+	_, _ = fmt.Sscanf(field, "%x", &pendingSignals)
+	return pendingSignals&(1<<(syscall.SIGKILL-1)) != 0
+}
+
 // ReadPeakRSS returns the highest resident set size of the process in bytes.
 func (h Handle) ReadPeakRSS() (int64, error) {
 	proc, err := procfs.NewProc(h.PID)

@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/slotkv/slotkv/internal/admin"
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+func init() { registerCommand(newMigrateCommand) }
+
+func newMigrateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "migrate --slots 0-99,200 --to SHARD --seed HOST:PORT",
+		Short: "Move slots to a shard while they serve traffic",
+		Long: `Move slots to a shard while they serve traffic, as one all-or-nothing migration for each source shard.
+The exit code is non-zero unless all succeed. Interrupting this command leaves them running; see 'slotkv cancel'.`,
+	}
+	flags := cmd.Flags()
+	slotRanges := flags.String("slots", "", "slots to move, for example 0-99,200")
+	destination := flags.Uint32("to", 0, "destination shard, as numbered by 'slotkv status'")
+	policy := flags.String("on-divergence", string(api.PolicyThrottle),
+		"if writes outpace the destination: throttle (slow the writers of these slots) or refuse (roll back)")
+	isDetached := flags.Bool("detach", false, "return once the migrations are admitted")
+	requireFlags(cmd, "slots", "to")
+	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		slots, err := slot.ParseSet(*slotRanges)
+		if err != nil {
+			return fmt.Errorf("--slots: %w", err)
+		}
+		onDivergence, err := parseDivergencePolicy(*policy)
+		if err != nil {
+			return err
+		}
+		migrations, err := client.StartMigrations(cmd.Context(), slots, api.ShardID(*destination), onDivergence)
+		if err != nil {
+			return err
+		}
+		if *isDetached {
+			return printMigrations(cmd, migrations)
+		}
+		return followMigrations(cmd, client, migrations)
+	})
+}
+
+func parseDivergencePolicy(text string) (api.DivergencePolicy, error) {
+	policy := api.DivergencePolicy(strings.ToLower(text))
+	if policy != api.PolicyThrottle && policy != api.PolicyRefuse {
+		return "", fmt.Errorf("--on-divergence is %q, expected %s or %s", text, api.PolicyThrottle, api.PolicyRefuse)
+	}
+	return policy, nil
+}
+
+// followMigrations shows progress until migrations end, prints them, and fails unless all succeeded.
+func followMigrations(cmd *cobra.Command, client *admin.Client, migrations []api.Migration) error {
+	display := newProgressDisplay(cmd.ErrOrStderr())
+	if !isJSONOutput(cmd) {
+		display.showMigrations(migrations)
+	}
+	migrations, waitErr := client.WaitForMigrations(cmd.Context(), migrations, func(current []api.Migration) {
+		if !isJSONOutput(cmd) {
+			display.showMigrations(current)
+		}
+	})
+	display.close()
+	if err := printMigrations(cmd, migrations); err != nil {
+		return err
+	}
+	if waitErr != nil {
+		return fmt.Errorf("stopped waiting, and the migrations continue (see 'slotkv migrations' and 'slotkv cancel'): %w", waitErr)
+	}
+	for _, migration := range migrations {
+		if migration.State != api.MigrationSucceeded {
+			return fmt.Errorf("migration %d was rolled back (%s): %s", migration.ID, migration.State, migration.Message)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/slotkv/slotkv/internal/admin"
+	"github.com/slotkv/slotkv/internal/api"
+)
+
+func init() {
+	registerCommand(newMigrationsCommand)
+	registerCommand(newCancelCommand)
+}
+
+func newMigrationsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "migrations --seed HOST:PORT", Short: "List migrations, newest first"}
+	isActiveOnly := cmd.Flags().Bool("active", false, "omit migrations that have ended")
+	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		migrations, err := client.ListMigrations(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if *isActiveOnly {
+			migrations = slices.DeleteFunc(migrations, func(m api.Migration) bool { return m.State.IsTerminal() })
+		}
+		return printMigrations(cmd, migrations)
+	})
+}
+
+func newCancelCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "cancel ID --seed HOST:PORT",
+		Short: "Roll back a migration",
+		Long:  "Roll back a migration. The exit code is non-zero if the slots have already been handed off.",
+		Args:  cobra.ExactArgs(1),
+	}
+	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		id, err := strconv.ParseUint(args[0], 10, 64)
+		if err != nil {
+			return fmt.Errorf("migration ID %q is not a number; 'slotkv migrations' lists the IDs", args[0])
+		}
+		migration, err := client.CancelMigration(cmd.Context(), api.Epoch(id))
+		if err != nil {
+			return err
+		}
+		return printReport(cmd, migration, func(w io.Writer) { writeMigrations(w, []api.Migration{migration}) })
+	})
+}
+
+func printMigrations(cmd *cobra.Command, migrations []api.Migration) error {
+	// An empty list is [] in JSON, not null.
+	return printReport(cmd, append([]api.Migration{}, migrations...), func(w io.Writer) { writeMigrations(w, migrations) })
+}
+
+func writeMigrations(w io.Writer, migrations []api.Migration) {
+	fmt.Fprintln(w, "ID\tSTATE\tSLOTS\tFROM\tTO\tMOVED\tLAG\tDURATION\tPAUSE\tMESSAGE")
+	for _, migration := range migrations {
+		progress := migration.Progress
+		fmt.Fprintf(w, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\n",
+			migration.ID, migration.State, formatSlots(migration.Slots), migration.Source, migration.Destination,
+			formatBytes(progress.SnapshotBytes+progress.ChangeBytes), formatBytes(progress.LagBytes),
+			max(0, migration.UpdatedAt.Sub(migration.CreatedAt)).Round(time.Millisecond),
+			time.Duration(progress.PauseMicros)*time.Microsecond, migration.Message)
+	}
+}

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/slotkv/slotkv/internal/admin"
+	"github.com/slotkv/slotkv/internal/api"
+)
+
+func init() { registerCommand(newStatusCommand) }
+
+func newStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status --seed HOST:PORT",
+		Short: "Show the shards with their slots, leaders and load",
+		Long:  "Show the shards with their slots, leaders and load. The exit code is non-zero unless every shard is serving.",
+	}
+	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		status, err := client.GetStatus(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if err := printReport(cmd, status, func(w io.Writer) { writeStatus(w, status) }); err != nil {
+			return err
+		}
+		if !status.IsReady {
+			return errors.New("not every slot is served")
+		}
+		return nil
+	})
+}
+
+func writeStatus(w io.Writer, status api.ClusterStatus) {
+	fmt.Fprintln(w, "SHARD\tSLOTS\tRANGES\tOPS/S\tSTORED\tLEADER\tOTHER REPLICAS")
+	for _, shard := range status.Shards {
+		leader := shard.Leader
+		if !shard.IsServing {
+			leader = strings.TrimSpace(leader + " (not serving)")
+		} else if shard.IsDraining {
+			leader += " (draining)"
+		}
+		var replicas []string
+		for _, replica := range shard.Replicas {
+			if replica.ClientAddress != shard.Leader {
+				replicas = append(replicas, formatNode(replica))
+			}
+		}
+		fmt.Fprintf(w, "%d\t%d\t%s\t%.0f\t%s\t%s\t%s\n", shard.ID, shard.SlotCount, formatSlots(shard.Slots),
+			shard.Load.OperationsPerSecond, formatBytes(shard.Load.StoredBytes), leader, strings.Join(replicas, " "))
+	}
+	var controllers, spares []string
+	for _, controller := range status.Controllers {
+		switch {
+		case controller.IsLeader:
+			controllers = append(controllers, controller.Address+" (leader)")
+		case !controller.IsVoter:
+			controllers = append(controllers, controller.Address+" (learner)")
+		default:
+			controllers = append(controllers, controller.Address)
+		}
+	}
+	for _, spare := range status.Spares {
+		spares = append(spares, formatNode(spare))
+	}
+	fmt.Fprintf(w, "\ncontrollers:\t%s\n", strings.Join(controllers, " "))
+	if len(spares) > 0 {
+		fmt.Fprintf(w, "spares:\t%s\n", strings.Join(spares, " "))
+	}
+	fmt.Fprintf(w, "migrations:\t%d active, epoch %d\n", status.ActiveMigrationCount, status.Epoch)
+	fmt.Fprintf(w, "imbalance:\tload %.2f, bytes %.2f, slots %.2f (largest shard over the mean)\n",
+		status.Imbalance.Load, status.Imbalance.Bytes, status.Imbalance.Slots)
+	for _, warning := range status.Warnings {
+		fmt.Fprintf(w, "warning:\t%s\n", warning)
+	}
+}
+
+func formatNode(node api.NodeStatus) string {
+	switch {
+	case node.IsDown:
+		return node.ClientAddress + " (down)"
+	case node.Role == api.RoleLearner || node.Role == api.RoleRetiring:
+		return fmt.Sprintf("%s (%s)", node.ClientAddress, node.Role)
+	default:
+		return node.ClientAddress
+	}
+}
