@@ -1,0 +1,108 @@
+package command
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/keyspace"
+	"github.com/slotkv/slotkv/internal/resp"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+const (
+	// MaxEffectBytes bounds the effects of one transaction.
+	MaxEffectBytes = keyspace.MaxEffectBytes
+	// MaxArgumentBytes bounds one argument.
+	MaxArgumentBytes = 32 << 20
+)
+
+// Host is what commands need from the shard that executes them.
+type Host interface {
+	// VisitSlots calls visit for each owned slot from first on, in order, with
+	// c.Txn bound to the slot under its lock. It is for ScopeShard commands.
+	VisitSlots(c *Context, first slot.ID, visit func(id slot.ID) (more bool, err error)) error
+
+	// LookupScript, StoreScript and FlushScripts access the replicated scripts.
+	LookupScript(sha string) (body []byte, ok bool)
+	StoreScript(sha string, body []byte) error
+	FlushScripts() error
+
+	// Spill commits the effects of c.Txn so far, which clients cannot observe,
+	// as their own log entry, and continues under the same slot lock with an
+	// empty Txn. It is never called while c.IsNested. The host must honor
+	// c.SweepAtMillis and c.ModifiedKeys even if the command fails afterwards.
+	Spill(c *Context) error
+}
+
+// Context is the state of one transaction: a command, an EXEC or a script. It
+// is reusable after Reset.
+type Context struct {
+	// Transaction holds the inputs Txn and NowMillis, and the outputs
+	// ModifiedKeys, IsSlotFlushed and SweepAtMillis.
+	keyspace.Transaction
+
+	Args  [][]byte
+	Reply *resp.Writer
+	Host  Host
+	// IsNested is set inside MULTI or a script, where a command can neither
+	// block, spill nor stream its reply.
+	IsNested bool
+
+	// isReplyCaptured is set while ONCE needs the whole reply in Reply's buffer.
+	isReplyCaptured bool
+	numberBuffer    [32]byte
+}
+
+// Run executes a command that Lookup resolved from args. The text of a returned
+// error is the RESP error; the caller drops the effects and the partial reply.
+func (c *Context) Run(command *Command, args [][]byte) error {
+	outerArgs := c.Args
+	c.Args = args
+	err := command.Handler(c)
+	c.Args = outerArgs
+	if err == nil && command.Has(Write) && command.Scope == ScopeSlot && c.Txn != nil {
+		return c.CheckEffectSize()
+	}
+	return err
+}
+
+// GetSpillFunc returns the argument for keyspace.Transaction.StartBuild.
+func (c *Context) GetSpillFunc() keyspace.SpillFunc {
+	if c.IsNested {
+		return nil
+	}
+	return func() error { return c.Host.Spill(c) }
+}
+
+// Block ends a blocking command that found nothing in keys.
+func (c *Context) Block(keys [][]byte, timeout time.Duration) error {
+	if c.IsNested {
+		c.Reply.WriteNullArray()
+		return nil
+	}
+	return &BlockedError{Keys: keys, Timeout: timeout}
+}
+
+// SweepSlot deletes up to maxKeys expired keys, and the remains of unfinished
+// builds. It returns when to sweep the slot again, or 0 if nothing is pending.
+func SweepSlot(c *Context, maxKeys int) (nextMillis int64) { return c.Sweep(maxKeys) }
+
+// CountKeys returns the number of keys in the slot of c.Txn.
+func CountKeys(c *Context) int64 { return c.CountKeys() }
+
+// ListKeys returns up to maxKeys keys of the slot of c.Txn.
+func ListKeys(c *Context, maxKeys int) [][]byte {
+	var keys [][]byte
+	for position := uint64(0); len(keys) < maxKeys; {
+		position, _ = c.ScanKeys(position, int64(maxKeys-len(keys)), func(key []byte, _ keyspace.Type) {
+			keys = append(keys, bytes.Clone(key))
+		})
+		if position == 0 {
+			break
+		}
+	}
+	return keys[:min(len(keys), max(maxKeys, 0))]
+}
+
+// TouchKey deletes key if it has expired.
+func TouchKey(c *Context, key []byte) { c.Lookup(key) }

@@ -1,0 +1,101 @@
+package keyspace
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// collection is the state that List and Table share while they are modified.
+// A packed payload is edited in the transaction's one payload buffer, so a
+// modified collection must be committed before another one is modified.
+type collection struct {
+	Record
+
+	transaction *Transaction
+	valueType   Type
+	// metadata is stored as the payload of a large collection, unless it is 0.
+	metadata      uint64
+	ownsPayload   bool
+	isRecordDirty bool
+
+	isRebuilding bool
+	spill        SpillFunc
+	build        Build
+}
+
+func (t *Transaction) newCollection(record Record, valueType Type) collection {
+	return collection{Record: record, transaction: t, valueType: valueType, metadata: record.getMetadata()}
+}
+
+// StartRebuild empties the collection, whatever its key holds, and clears its
+// expiry. The new elements stay invisible until Commit, so SpillIfNeeded may be
+// called between them, and the old ones stay readable.
+func (c *collection) StartRebuild(spill SpillFunc) {
+	c.Reset(c.valueType)
+	c.metadata, c.ownsPayload, c.isRecordDirty = 0, false, true
+	c.isRebuilding, c.spill = true, spill
+}
+
+// SpillIfNeeded bounds the memory of a rebuild; see Build.SpillIfNeeded.
+func (c *collection) SpillIfNeeded() error {
+	if c.IsPacked() {
+		return nil
+	}
+	return c.build.SpillIfNeeded()
+}
+
+// Commit stores the changes, and deletes the key if no element is left.
+func (c *collection) Commit() {
+	if !c.isRecordDirty {
+		return
+	}
+	t := c.transaction
+	if !c.IsPacked() {
+		c.Payload = nil
+		if c.metadata != 0 {
+			t.payloadBuffer = binary.BigEndian.AppendUint64(t.payloadBuffer[:0], c.metadata)
+			c.Payload = t.payloadBuffer
+		}
+		if c.isRebuilding {
+			c.build.Finish()
+		} else if c.Count == 0 {
+			c.stored.version = 0 // every member has been deleted already
+		}
+	}
+	t.SaveOrDelete(&c.Record, c.valueType)
+	c.isRecordDirty, c.isRebuilding = false, false
+}
+
+// switchToMembers gives the collection a version, and returns the packed
+// payload whose elements the caller must store under it.
+func (c *collection) switchToMembers() (payload []byte) {
+	if c.isRebuilding {
+		c.build = c.transaction.StartBuild(c.spill)
+		c.Version = c.build.Version
+	} else {
+		c.Version = c.transaction.AllocateVersion()
+	}
+	payload, c.Payload, c.isRecordDirty = c.Payload, nil, true
+	return payload
+}
+
+// replacePayloadRange replaces Payload[start:end] by packed elements, which
+// must not alias Payload.
+func (c *collection) replacePayloadRange(start, end int, elements ...[]byte) {
+	t := c.transaction
+	if !c.ownsPayload {
+		t.payloadBuffer = append(t.payloadBuffer[:0], c.Payload...)
+		c.Payload, c.ownsPayload = t.payloadBuffer, true
+	}
+	t.valueBuffer = t.valueBuffer[:0]
+	for _, element := range elements {
+		t.valueBuffer = appendPacked(t.valueBuffer, element)
+	}
+	t.payloadBuffer = slices.Replace(c.Payload, start, end, t.valueBuffer...)
+	c.Payload, c.isRecordDirty = t.payloadBuffer, true
+}
+
+// fitsPacked reports whether the collection may stay packed after growing by addedBytes.
+func (c *collection) fitsPacked(addedBytes int) bool {
+	return len(c.Payload)+addedBytes <= maxPackedBytes
+}

@@ -1,0 +1,165 @@
+package keyspace
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// Type is the data type of a key. Its values are stored.
+type Type uint8
+
+// The data types.
+const (
+	TypeNone Type = iota
+	TypeString
+	TypeHash
+	TypeList
+	TypeSet
+	TypeSortedSet
+	TypeOnceToken
+	typeLimit
+)
+
+var typeNames = [typeLimit]string{"none", "string", "hash", "list", "set", "zset", "once"}
+
+// String returns the name that the TYPE command reports.
+func (t Type) String() string { return typeNames[t] }
+
+// Record is the decoded key record of one user key. Transaction.Lookup returns
+// it; the caller changes the exported fields and passes it to Transaction.Save.
+// Saving or deleting a record invalidates every other Record of the same key.
+type Record struct {
+	Key  []byte
+	Type Type // TypeNone if the key does not exist
+	// ExpireAtMillis is the last Unix millisecond at which the key exists, or 0.
+	ExpireAtMillis int64
+	// Version names the member keys of a large value. It is 0 for a packed value.
+	Version uint64
+	// Count is the number of elements; for a string, the number of bytes.
+	Count int64
+	// Payload is the packed value, or the type's own metadata of a large value.
+	// It aliases storage memory: replace it, never modify it in place.
+	Payload []byte
+
+	position uint64
+	stored   storedState
+}
+
+// storedState is what Save needs to know about the record that it replaces.
+type storedState struct {
+	valueType Type
+	version   uint64
+	count     int64
+	listHead  uint64
+	// sweepAtMillis is the time of the key's expiry index entry, or 0. It may
+	// precede the expiry, so that extending a TTL does not touch the index.
+	sweepAtMillis int64
+}
+
+// Exists reports whether the record holds a value.
+func (r *Record) Exists() bool { return r.Type != TypeNone }
+
+// IsPacked reports whether Payload holds the whole value.
+func (r *Record) IsPacked() bool { return r.Version == 0 }
+
+// Reset makes the record an empty packed value of valueType without expiry.
+// Save then drops the members of the previous value.
+func (r *Record) Reset(valueType Type) {
+	r.Type, r.ExpireAtMillis, r.Version, r.Count, r.Payload = valueType, 0, 0, 0, nil
+}
+
+// An encoded record is a header byte, the fields that it announces, and the
+// payload:
+//
+//	header(1) [expireAt(8)] [sweepAt(8)] [version(uvarint)] count(uvarint) payload
+const (
+	headerTypeMask   = 0b0000_0111
+	headerHasVersion = 0b0000_1000
+	headerHasExpiry  = 0b0001_0000
+	headerHasSweep   = 0b0010_0000
+	headerFormatMask = 0b1100_0000
+	headerFormatV1   = 0b0100_0000
+)
+
+var errTruncatedRecord = errors.New("key record is truncated")
+
+func (r *Record) appendEncoded(dst []byte) []byte {
+	headerIndex := len(dst)
+	dst = append(dst, headerFormatV1|byte(r.Type))
+	if r.ExpireAtMillis != 0 {
+		dst[headerIndex] |= headerHasExpiry
+		dst = binary.BigEndian.AppendUint64(dst, uint64(r.ExpireAtMillis))
+	}
+	if r.stored.sweepAtMillis != 0 {
+		dst[headerIndex] |= headerHasSweep
+		dst = binary.BigEndian.AppendUint64(dst, uint64(r.stored.sweepAtMillis))
+	}
+	if r.Version != 0 {
+		dst[headerIndex] |= headerHasVersion
+		dst = binary.AppendUvarint(dst, r.Version)
+	}
+	dst = binary.AppendUvarint(dst, uint64(r.Count))
+	return append(dst, r.Payload...)
+}
+
+func (r *Record) decode(encoded []byte) error {
+	if len(encoded) == 0 {
+		return errTruncatedRecord
+	}
+	header, rest := encoded[0], encoded[1:]
+	r.Type = Type(header & headerTypeMask)
+	if header&headerFormatMask != headerFormatV1 || r.Type == TypeNone || r.Type >= typeLimit {
+		return fmt.Errorf("key record header %#x has an unknown format or type", header)
+	}
+	if header&headerHasExpiry != 0 {
+		if len(rest) < 8 {
+			return errTruncatedRecord
+		}
+		r.ExpireAtMillis, rest = int64(binary.BigEndian.Uint64(rest)), rest[8:]
+	}
+	if header&headerHasSweep != 0 {
+		if len(rest) < 8 {
+			return errTruncatedRecord
+		}
+		r.stored.sweepAtMillis, rest = int64(binary.BigEndian.Uint64(rest)), rest[8:]
+	}
+	if header&headerHasVersion != 0 {
+		version, length := binary.Uvarint(rest)
+		if length <= 0 {
+			return errTruncatedRecord
+		}
+		r.Version, rest = version, rest[length:]
+	}
+	count, length := binary.Uvarint(rest)
+	if length <= 0 {
+		return errTruncatedRecord
+	}
+	r.Count, r.Payload = int64(count), rest[length:len(rest):len(rest)]
+	r.rememberStoredState()
+	return nil
+}
+
+// mustDecode panics on a malformed record: storage verifies checksums, so one
+// can only come from a defect or from a newer format, and serving it could
+// give a wrong answer.
+func (r *Record) mustDecode(encoded []byte) {
+	if err := r.decode(encoded); err != nil {
+		panic(fmt.Sprintf("keyspace: key %q: %v", r.Key, err))
+	}
+}
+
+func (r *Record) rememberStoredState() {
+	r.stored.valueType, r.stored.version, r.stored.count = r.Type, r.Version, r.Count
+	if r.Type == TypeList {
+		r.stored.listHead = r.getMetadata()
+	}
+}
+
+// getMetadata returns the integer that is the payload of a large list or hash, or 0.
+func (r *Record) getMetadata() uint64 {
+	if r.IsPacked() || len(r.Payload) < 8 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(r.Payload)
+}

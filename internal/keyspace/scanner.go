@@ -1,0 +1,118 @@
+package keyspace
+
+import (
+	"bytes"
+
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+const (
+	// A Scanner's batches grow between these sizes, so that a short scan reads
+	// little and a long one amortizes its seeks.
+	minScanBatchEntries = 16
+	maxScanBatchEntries = 2048
+	maxScanBatchBytes   = 128 << 10
+)
+
+// Scanner iterates over a range of storage keys in buffered batches. It holds
+// no storage iterator between calls and needs no Close, so the caller may write,
+// spill, or continue on a View of the same state. Writes to the unread part of
+// the range may or may not be observed.
+type Scanner struct {
+	lower, upper []byte // the range that has not been buffered yet
+	isReverse    bool
+	isExhausted  bool
+	batchEntries int
+	seeksInBatch int
+	batch        []byte // packed keys and values
+	unread       []byte
+	key, value   []byte
+}
+
+// NewScanner returns a scanner over [lower, upper). It keeps both slices.
+func NewScanner(lower, upper []byte) Scanner {
+	return Scanner{lower: lower, upper: upper, batchEntries: minScanBatchEntries}
+}
+
+// NewReverseScanner is NewScanner in descending key order.
+func NewReverseScanner(lower, upper []byte) Scanner {
+	scanner := NewScanner(lower, upper)
+	scanner.isReverse = true
+	return scanner
+}
+
+// ExpectEntries sizes the next batch for a caller that will read entryCount entries.
+func (s *Scanner) ExpectEntries(entryCount int64) {
+	s.batchEntries = int(min(max(entryCount, 1), maxScanBatchEntries))
+}
+
+// Next advances to the next entry and reports whether there is one.
+func (s *Scanner) Next(reader storage.Reader) bool {
+	if len(s.unread) == 0 {
+		if s.isExhausted {
+			return false
+		}
+		if s.readBatch(reader); len(s.unread) == 0 {
+			return false
+		}
+	}
+	s.key, s.unread = splitPacked(s.unread)
+	s.value, s.unread = splitPacked(s.unread)
+	return true
+}
+
+// seek advances to the first entry at or after target, which must follow the
+// current entry. The scanner must not be reversed.
+func (s *Scanner) seek(reader storage.Reader, target []byte) bool {
+	s.seeksInBatch++
+	for len(s.unread) > 0 {
+		if s.Next(reader); bytes.Compare(s.key, target) >= 0 {
+			return true
+		}
+	}
+	if bytes.Compare(target, s.lower) > 0 {
+		s.lower = append(s.lower[:0:0], target...)
+		if s.seeksInBatch <= 2 {
+			s.batchEntries = 2 // the targets are sparse, so reading ahead is wasted
+		}
+	}
+	s.seeksInBatch = 0
+	return s.Next(reader)
+}
+
+// Key returns the current storage key, which is valid until Next.
+func (s *Scanner) Key() []byte { return s.key }
+
+// Value returns the current value, which is valid until Next.
+func (s *Scanner) Value() []byte { return s.value }
+
+func (s *Scanner) readBatch(reader storage.Reader) {
+	iterator := reader.NewIterator(s.lower, s.upper)
+	defer iterator.Close()
+	if s.isReverse {
+		iterator.Last()
+	} else {
+		iterator.First()
+	}
+	s.batch = s.batch[:0]
+	for entryCount := 1; iterator.Valid(); entryCount++ {
+		s.batch = appendPacked(appendPacked(s.batch, iterator.Key()), iterator.Value())
+		if entryCount == s.batchEntries || len(s.batch) >= maxScanBatchBytes {
+			break
+		}
+		if s.isReverse {
+			iterator.Prev()
+		} else {
+			iterator.Next()
+		}
+	}
+	s.unread, s.batchEntries = s.batch, min(4*s.batchEntries, maxScanBatchEntries)
+	switch {
+	case !iterator.Valid():
+		s.isExhausted = true
+	case s.isReverse:
+		s.upper = bytes.Clone(iterator.Key())
+	default:
+		s.lower = append(bytes.Clone(iterator.Key()), 0)
+	}
+}

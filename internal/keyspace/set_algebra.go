@@ -1,0 +1,149 @@
+package keyspace
+
+import (
+	"bytes"
+	"cmp"
+	"container/heap"
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// SetOperation combines sets.
+type SetOperation uint8
+
+// The set operations.
+const (
+	Union SetOperation = iota
+	Intersection
+	Difference
+)
+
+// SetCombiner yields the result of a set operation in constant memory per set,
+// by merging the sets in position order. It holds nothing between calls.
+type SetCombiner struct {
+	operation SetOperation
+	cursors   cursorHeap
+	isStarted bool
+	orderKey  []byte // of the current member
+}
+
+// NewSetCombiner combines one or more sets, which may be empty.
+func NewSetCombiner(operation SetOperation, sets []Table) *SetCombiner {
+	combiner := &SetCombiner{operation: operation, cursors: make(cursorHeap, len(sets))}
+	for index := range sets {
+		combiner.cursors[index] = newSetCursor(&sets[index])
+	}
+	if operation == Intersection {
+		slices.SortFunc(combiner.cursors, func(first, second *setCursor) int { return cmp.Compare(first.count, second.count) })
+	}
+	return combiner
+}
+
+// Next advances to the next member and reports whether there is one.
+func (c *SetCombiner) Next(reader storage.Reader) bool {
+	if c.operation == Union {
+		return c.advanceUnion(reader)
+	}
+	first, others := c.cursors[0], c.cursors[1:]
+	for first.advance(reader) {
+		c.orderKey = first.orderKey
+		isExcluded := slices.ContainsFunc(others, func(other *setCursor) bool {
+			return other.contains(reader, c.orderKey) == (c.operation == Difference)
+		})
+		if !isExcluded {
+			return true
+		}
+	}
+	return false
+}
+
+// Member returns the current member, which is valid until Next.
+func (c *SetCombiner) Member() []byte { return c.orderKey[fieldKeyHeaderLength-MemberPrefixLength:] }
+
+func (c *SetCombiner) advanceUnion(reader storage.Reader) bool {
+	if !c.isStarted {
+		c.cursors = slices.DeleteFunc(c.cursors, func(cursor *setCursor) bool { return !cursor.advance(reader) })
+		heap.Init(&c.cursors)
+		c.isStarted = true
+	}
+	if len(c.cursors) == 0 {
+		return false
+	}
+	c.orderKey = append(c.orderKey[:0], c.cursors[0].orderKey...)
+	for len(c.cursors) > 0 && bytes.Equal(c.cursors[0].orderKey, c.orderKey) {
+		if c.cursors[0].advance(reader) {
+			heap.Fix(&c.cursors, 0)
+		} else {
+			heap.Pop(&c.cursors)
+		}
+	}
+	return true
+}
+
+// setCursor reads one set in the order of its members' storage keys.
+type setCursor struct {
+	version uint64
+	count   int64
+	scanner Scanner
+	// orderKey is the current storage key without the version's prefix; it is
+	// empty before the first member.
+	orderKey     []byte
+	isAtEnd      bool
+	targetBuffer []byte
+}
+
+func newSetCursor(set *Table) *setCursor {
+	cursor := &setCursor{version: set.Version, count: set.Count}
+	if !set.IsPacked() {
+		cursor.scanner = NewFieldScanner(set.Version, 0)
+		return cursor
+	}
+	// A packed set becomes the only batch of a scanner.
+	keys := make([][]byte, 0, set.Count)
+	arena := make([]byte, 0, len(set.Payload)+int(set.Count)*fieldKeyHeaderLength)
+	for members := set.NewReader(); members.Next(nil); {
+		start := len(arena)
+		arena = AppendFieldKey(arena, 0, members.Name())
+		keys = append(keys, arena[start:])
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	batch := make([]byte, 0, cap(arena))
+	for _, key := range keys {
+		batch = appendPacked(appendPacked(batch, key), nil)
+	}
+	cursor.scanner = Scanner{isExhausted: true, unread: batch}
+	return cursor
+}
+
+func (c *setCursor) advance(reader storage.Reader) bool { return c.update(c.scanner.Next(reader)) }
+
+// contains must be called with increasing order keys.
+func (c *setCursor) contains(reader storage.Reader, orderKey []byte) bool {
+	if !c.isAtEnd && bytes.Compare(c.orderKey, orderKey) < 0 {
+		c.targetBuffer = append(AppendMemberPrefix(c.targetBuffer[:0], c.version), orderKey...)
+		c.update(c.scanner.seek(reader, c.targetBuffer))
+	}
+	return !c.isAtEnd && bytes.Equal(c.orderKey, orderKey)
+}
+
+func (c *setCursor) update(isValid bool) bool {
+	if c.isAtEnd = !isValid; isValid {
+		c.orderKey = c.scanner.Key()[MemberPrefixLength:]
+	}
+	return isValid
+}
+
+// cursorHeap implements heap.Interface.
+type cursorHeap []*setCursor
+
+func (h cursorHeap) Len() int           { return len(h) }
+func (h cursorHeap) Less(i, j int) bool { return bytes.Compare(h[i].orderKey, h[j].orderKey) < 0 }
+func (h cursorHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *cursorHeap) Push(cursor any)   { *h = append(*h, cursor.(*setCursor)) }
+
+func (h *cursorHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}

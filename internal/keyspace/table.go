@@ -1,0 +1,226 @@
+package keyspace
+
+import (
+	"encoding/binary"
+
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// Table is an open hash, or an open set, whose members are fields with empty
+// values. A packed table alternates names and values in insertion order. The
+// metadata of a large one is a lower bound on its fields' expiry, or 0; a table
+// with expiring fields is never packed. Changes take effect at Commit.
+type Table struct{ collection }
+
+// Field is the result of Table.Find. It is valid until the table is modified.
+type Field struct {
+	Name           []byte
+	Value          []byte
+	ExpireAtMillis int64
+	Exists         bool
+
+	start, end int // in a packed payload
+}
+
+// OpenTable opens the hash or set at key, which is empty if the key does not
+// exist. The caller of a hash must then call DeleteExpiredFields if HasExpiredFields.
+func (t *Transaction) OpenTable(key []byte, valueType Type) (Table, error) {
+	record, err := t.LookupTyped(key, valueType)
+	return t.NewTable(record, valueType), err
+}
+
+// NewTable opens a record that has valueType, does not exist, or will be rebuilt.
+func (t *Transaction) NewTable(record Record, valueType Type) Table {
+	return Table{t.newCollection(record, valueType)}
+}
+
+// Find looks a field up.
+func (t *Table) Find(name []byte) Field {
+	field := Field{Name: name}
+	if !t.IsPacked() {
+		var storedValue []byte
+		if storedValue, field.Exists = t.transaction.Txn.Get(t.encodeFieldKey(name)); field.Exists {
+			field.Value, field.ExpireAtMillis = decodeFieldValue(storedValue)
+		}
+		return field
+	}
+	for rest := t.Payload; len(rest) > 0; {
+		start := len(t.Payload) - len(rest)
+		var packedName, value []byte
+		packedName, rest = splitPacked(rest)
+		value, rest = splitPacked(rest)
+		if string(packedName) == string(name) {
+			return Field{Name: name, Value: value, Exists: true, start: start, end: len(t.Payload) - len(rest)}
+		}
+	}
+	return field
+}
+
+// Store sets the value and expiry (0 for none) of a field that Find returned.
+func (t *Table) Store(field *Field, value []byte, expireAtMillis int64) {
+	addedBytes := len(value) - len(field.Value)
+	if !field.Exists {
+		field.start, field.end = len(t.Payload), len(t.Payload)
+		addedBytes += 2 + len(field.Name)
+		t.Count++
+		t.isRecordDirty = true
+	}
+	if t.IsPacked() {
+		if expireAtMillis == 0 && t.fitsPacked(addedBytes) {
+			t.replacePayloadRange(field.start, field.end, field.Name, value)
+			return
+		}
+		for payload := t.switchToMembers(); len(payload) > 0; {
+			var packedName, packedValue []byte
+			packedName, payload = splitPacked(payload)
+			packedValue, payload = splitPacked(payload)
+			t.putField(packedName, packedValue, 0)
+		}
+	}
+	t.putField(field.Name, value, expireAtMillis)
+	t.reindexExpiry(field, expireAtMillis)
+	if !t.isRebuilding {
+		t.transaction.MarkModified(t.Key)
+	}
+}
+
+// AppendMember adds a member that the set is known not to hold.
+func (t *Table) AppendMember(name []byte) { t.Store(&Field{Name: name}, nil, 0) }
+
+// Remove deletes a field that Find returned, if it exists.
+func (t *Table) Remove(field *Field) {
+	if !field.Exists {
+		return
+	}
+	if t.IsPacked() {
+		t.replacePayloadRange(field.start, field.end)
+	} else {
+		t.transaction.Txn.Delete(t.encodeFieldKey(field.Name))
+		t.reindexExpiry(field, 0)
+	}
+	t.Count--
+	t.isRecordDirty = true
+}
+
+// HasExpiredFields reports whether a field may have expired.
+func (t *Table) HasExpiredFields() bool { return t.transaction.isExpired(int64(t.metadata)) }
+
+// DeleteExpiredFields deletes every expired field. It may spill, so it must
+// precede every other effect of the transaction.
+func (t *Table) DeleteExpiredFields(spill SpillFunc) error {
+	for t.HasExpiredFields() {
+		t.deleteExpiredFields(maxScanBatchEntries)
+		if err := t.transaction.spillIfNeeded(spill); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteExpiredFields deletes up to maxFields expired fields, and commits.
+func (t *Table) deleteExpiredFields(maxFields int) (deletedCount int) {
+	if !t.HasExpiredFields() {
+		return 0
+	}
+	scanner := NewScanner(appendFieldExpiryKey(nil, t.Version, t.getEarliestExpiry(), nil), AppendMemberPrefix(nil, t.Version+1))
+	t.metadata, t.isRecordDirty = 0, true
+	for ; scanner.Next(t.transaction.Txn); deletedCount++ {
+		expireAtMillis := int64(binary.BigEndian.Uint64(scanner.Key()[MemberPrefixLength+1:]))
+		if deletedCount == maxFields || !t.transaction.isExpired(expireAtMillis) {
+			t.metadata = uint64(expireAtMillis)
+			break
+		}
+		t.Remove(&Field{Name: scanner.Key()[fieldExpiryKeyHeaderLength:], ExpireAtMillis: expireAtMillis, Exists: true})
+	}
+	t.Commit()
+	t.transaction.markExpired(t.Key)
+	return deletedCount
+}
+
+func (t *Table) getEarliestExpiry() int64 { return int64(t.metadata) }
+
+func (t *Table) reindexExpiry(field *Field, expireAtMillis int64) {
+	if field.ExpireAtMillis == expireAtMillis {
+		return
+	}
+	transaction := t.transaction
+	if field.ExpireAtMillis != 0 {
+		transaction.keyBuffer = appendFieldExpiryKey(transaction.keyBuffer[:0], t.Version, field.ExpireAtMillis, field.Name)
+		transaction.Txn.Delete(transaction.keyBuffer)
+	}
+	if expireAtMillis != 0 {
+		transaction.keyBuffer = appendFieldExpiryKey(transaction.keyBuffer[:0], t.Version, expireAtMillis, field.Name)
+		transaction.Txn.Put(transaction.keyBuffer, nil)
+		if chooseEarlier(t.getEarliestExpiry(), expireAtMillis) != t.getEarliestExpiry() {
+			t.metadata, t.isRecordDirty = uint64(expireAtMillis), true
+		}
+	}
+}
+
+func (t *Table) putField(name, value []byte, expireAtMillis int64) {
+	transaction := t.transaction
+	transaction.valueBuffer = appendFieldValue(transaction.valueBuffer[:0], value, expireAtMillis)
+	transaction.Txn.Put(t.encodeFieldKey(name), transaction.valueBuffer)
+}
+
+func (t *Table) encodeFieldKey(name []byte) []byte {
+	t.transaction.keyBuffer = AppendFieldKey(t.transaction.keyBuffer[:0], t.Version, name)
+	return t.transaction.keyBuffer
+}
+
+// Scan is ScanFields for a table. A packed table is returned whole.
+func (t *Table) Scan(cursor uint64, count int64, visit func(name, value []byte)) (nextCursor uint64) {
+	if t.IsPacked() {
+		for reader := t.NewReader(); reader.Next(nil); {
+			visit(reader.Name(), reader.Value())
+		}
+		return 0
+	}
+	return ScanFields(t.transaction.Txn, t.Version, cursor, count, func(name, storedValue []byte) {
+		value, _ := decodeFieldValue(storedValue)
+		visit(name, value)
+	})
+}
+
+// TableReader yields all fields of a table. Like Scanner, it holds nothing
+// between calls, except the payload of a packed table.
+type TableReader struct {
+	isPacked    bool
+	packed      []byte
+	scanner     Scanner
+	name, value []byte
+}
+
+// NewReader returns a reader of the table's current fields.
+func (t *Table) NewReader() TableReader {
+	if t.IsPacked() {
+		return TableReader{isPacked: true, packed: t.Payload}
+	}
+	reader := TableReader{scanner: NewFieldScanner(t.Version, 0)}
+	reader.scanner.ExpectEntries(t.Count + 1)
+	return reader
+}
+
+// Next advances to the next field and reports whether there is one.
+func (r *TableReader) Next(reader storage.Reader) bool {
+	if r.isPacked {
+		if len(r.packed) == 0 {
+			return false
+		}
+		r.name, r.packed = splitPacked(r.packed)
+		r.value, r.packed = splitPacked(r.packed)
+		return true
+	}
+	if !r.scanner.Next(reader) {
+		return false
+	}
+	r.name = GetFieldName(r.scanner.Key())
+	r.value, _ = decodeFieldValue(r.scanner.Value())
+	return true
+}
+
+// Name returns the current field's name, which is valid until Next.
+func (r *TableReader) Name() []byte { return r.name }
+
+// Value returns the current field's value, which is valid until Next.
+func (r *TableReader) Value() []byte { return r.value }
