@@ -14,16 +14,17 @@ type Flags uint16
 
 // The command flags.
 const (
-	Write      Flags = 1 << iota // may modify data
-	ReadOnly                     // reads data; its only effects are expirations
-	Admin                        // administrative
-	NoScript                     // refused inside a script
-	Blocking                     // may return a *BlockedError
-	FreesSpace                   // a write that is allowed on a full disk
-	Fast                         // O(1) or O(log n)
-	PubSub                       // publishes or subscribes
-	NoAuth                       // allowed before authentication
-	NoMulti                      // refused inside MULTI
+	Write       Flags = 1 << iota // may modify data
+	ReadOnly                      // reads data; its only effects are expirations
+	Admin                         // administrative
+	NoScript                      // refused inside a script
+	Blocking                      // may return a *BlockedError
+	FreesSpace                    // a write that is allowed on a full disk
+	Fast                          // O(1) or O(log n)
+	PubSub                        // publishes or subscribes
+	NoAuth                        // allowed before authentication
+	NoMulti                       // refused inside MULTI
+	Unsupported                   // a Valkey command that Lookup refuses, giving Note as the reason
 )
 
 // Scope says what a command operates on, and so who executes it.
@@ -35,7 +36,8 @@ const (
 	ScopeSlot Scope = iota
 	// ScopeShard commands have no keys and reach data through Context.Host.
 	ScopeShard
-	// ScopeConnection commands have no Handler; the server executes them.
+	// ScopeConnection commands touch no stored data. The server executes those
+	// without a Handler itself; a Handler uses only Context.Args and Context.Reply.
 	ScopeConnection
 )
 
@@ -119,6 +121,9 @@ func Lookup(args [][]byte) (*Command, error) {
 	if command == nil {
 		return nil, newUnknownCommandError(args)
 	}
+	if command.Has(Unsupported) {
+		return nil, Errorf("ERR unsupported command '%s': %s", command.Name, command.Note)
+	}
 	if len(command.Subcommands) > 0 && len(args) > 1 {
 		subcommand := command.findSubcommand(args[1])
 		if subcommand == nil {
@@ -151,3 +156,6 @@ func (c *Command) findSubcommand(name []byte) *Command {
 	}
 	return nil
 }
+
+// BuildNote is the Note of commands that build their result in bounded log entries.
+const BuildNote = "Inside MULTI or a script, limited to 64 MB of writes."

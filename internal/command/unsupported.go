@@ -1,0 +1,20 @@
+package command
+
+import "strings"
+
+func init() {
+	for _, family := range []struct{ reason, names string }{
+		{"streams are not supported", "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup xrevrange xsetid xtrim"},
+		{"geospatial indexes are not supported", "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore"},
+		{"HyperLogLog is not supported", "pfadd pfcount pfmerge"},
+		{"functions are not supported; use EVAL or EVALSHA", "fcall fcall_ro function"},
+		{"modules are not supported", "module"},
+		{"the RDB serialization format is not supported; use COPY, or CLUSTER MIGRATESLOTS to move data", "dump restore restore-asking migrate"},
+		{"a cluster has only database 0", "move swapdb"},
+		{"use SCAN on each shard's leader", "clusterscan"},
+	} {
+		for _, name := range strings.Fields(family.names) {
+			Register(&Command{Name: name, Arity: -1, Flags: Unsupported, Scope: ScopeConnection, Group: "unsupported", Note: family.reason})
+		}
+	}
+}
