@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// stateMachine implements replica.StateMachine without adding its methods to Shard.
+type stateMachine struct{ *Shard }
+
+func (m stateMachine) AppliedIndex() uint64 { return m.store.AppliedIndex() }
+
+func (m stateMachine) Apply(index uint64, entry []byte) (result any) {
+	kind, payload, err := decodeEntry(entry)
+	if err != nil {
+		panic(fmt.Errorf("apply index %d: %w", index, err))
+	}
+	switch kind {
+	case kindEffects:
+		result = m.applyEffects(index, payload)
+	case kindOwnership:
+		result = m.ownership.ApplyOwnershipEntry(index, payload)
+	}
+	m.store.FinishEntry(index)
+	if kind == kindMarker {
+		if m.config.OnMarker != nil {
+			m.config.OnMarker(index, payload)
+		}
+		return index
+	}
+	return result
+}
+
+// applyEffects applies all of effects, or none if the shard does not own one of their slots. The
+// leader's hold prevents that case; this check keeps it from ever becoming an acknowledged write.
+func (m stateMachine) applyEffects(index uint64, effects storage.Effects) error {
+	owned := &m.slots.Load().owned
+	for group := range effects.Groups() {
+		if group.Slot < slot.Count && !owned.Contains(group.Slot) {
+			return fmt.Errorf("entry at index %d writes slot %d, which shard %d does not own", index, group.Slot, m.ID())
+		}
+	}
+	m.store.Apply(effects)
+	m.ownership.ObserveEffects(index, effects)
+	return nil
+}
+
+func (m stateMachine) TruncationIndex() uint64 {
+	return min(m.store.DurableIndex(), m.ownership.RetainedIndex())
+}
+
+func (m stateMachine) RequestCheckpoint() { m.store.RequestCheckpoint() }
+
+func (m stateMachine) Snapshot() (replica.Snapshot, error) {
+	return m.store.Snapshot(slot.NewFullSet()), nil
+}
+
+func (m stateMachine) Restore(index uint64, reader io.Reader) error {
+	if err := m.store.Restore(index, reader); err != nil {
+		return err
+	}
+	return m.ownership.LoadOwnership()
+}
+
+func (m stateMachine) StartTenure(tenure *replica.Tenure) {
+	leader := newLeader(m.Shard, tenure)
+	previous := m.leader.Load()
+	if previous != nil {
+		// No command runs in this tenure while a ticket of the previous one is open.
+		previous.committer.end()
+	}
+	m.leader.Store(leader)
+	go leader.run(previous)
+	m.ownership.StartLeading(leader)
+	m.stateChanged.broadcast()
+}
+
+func (m stateMachine) ObserveLeader(peerAddress string, term uint64) {
+	if m.config.OnLeaderChange != nil {
+		m.config.OnLeaderChange(peerAddress, term)
+	}
+	isRemote := peerAddress != "" && peerAddress != m.config.Endpoint.Address()
+	if m.election.Load().hasRemoteLeader != isRemote {
+		m.election.Store(&election{hasRemoteLeader: isRemote, since: time.Now()})
+	}
+	m.stateChanged.broadcast()
+}

@@ -1,0 +1,307 @@
+package shard
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+const (
+	// maxBatchesInFlight trades latency for batch size: with two, one batch is being synced while
+	// the next is on the network, and further commands accumulate in the open batch.
+	maxBatchesInFlight = 2
+	// maxBatchBytes closes a batch to further commands. One transaction may exceed it.
+	maxBatchBytes = 1 << 20
+	// maxBacklogBytes bounds uncommitted effects; above it, writes are held.
+	maxBacklogBytes = 16 << 20
+)
+
+// Outcome says what may be done with the reply of an executed command.
+type Outcome int32
+
+const (
+	outcomePending Outcome = iota
+	// Confirmed means that all that the command wrote or observed is committed, and that a quorum
+	// confirmed the leader after the command arrived.
+	Confirmed
+	// NotExecuted means that the command certainly had no effect, so it may be redirected.
+	NotExecuted
+	// Unknown means that the command's effects may or may not be applied.
+	Unknown
+)
+
+// Ticket is the reply barrier of an executed command. Tickets of one tenure resolve in the order
+// of execution, and equal tickets resolve alike. The zero Ticket is confirmed.
+type Ticket struct {
+	batch      *batch
+	hasEffects bool
+	// hasEarlierEffects marks a command that also wrote to an earlier batch.
+	hasEarlierEffects bool
+}
+
+// Wait blocks until the outcome is known. A batch is proposed only once someone waits for it, so
+// that a whole pipeline joins one batch.
+func (t Ticket) Wait() Outcome {
+	if t.batch == nil {
+		return Confirmed
+	}
+	if !t.IsResolved() {
+		<-t.Submit()
+	}
+	switch outcome := Outcome(t.batch.outcome.Load()); {
+	case outcome != Confirmed && t.hasEarlierEffects:
+		return Unknown
+	case outcome == Unknown && !t.hasEffects:
+		return NotExecuted
+	default:
+		return outcome
+	}
+}
+
+// Submit starts the commit of a non-zero ticket's batch, and returns a channel that is closed when
+// Wait no longer blocks.
+func (t Ticket) Submit() <-chan struct{} {
+	if b := t.batch; !b.isAwaited.Load() && !b.isAwaited.Swap(true) {
+		b.committer.mutex.Lock()
+		b.committer.proposeAndUnlock()
+	}
+	return t.batch.resolved
+}
+
+// IsResolved reports whether Wait would return at once.
+func (t Ticket) IsResolved() bool {
+	return t.batch == nil || Outcome(t.batch.outcome.Load()) != outcomePending
+}
+
+// batch is a group of commands that share one Raft entry or, if none of them has effects, one
+// quorum round.
+type batch struct {
+	committer *committer
+	sequence  uint64
+	isAwaited atomic.Bool
+	outcome   atomic.Int32
+	resolved  chan struct{}
+
+	// committer.mutex guards the remaining fields.
+	entry       []byte
+	effectBytes int
+	proposedAt  time.Time
+	// result is what Raft reported. It becomes the outcome once all earlier batches have theirs.
+	result Outcome
+}
+
+// proposer is the part of replica.Tenure that a committer uses.
+type proposer interface {
+	Propose(data []byte, done func(replica.Outcome, any))
+	Confirm(done func(isConfirmed bool))
+}
+
+// CommitStats counts the batches of a tenure that were confirmed.
+type CommitStats struct {
+	BatchCount   uint64
+	TotalLatency time.Duration
+	// BacklogBytes is the current size of uncommitted effects.
+	BacklogBytes int64
+}
+
+// committer groups the commands of one tenure into batches and resolves them in order.
+type committer struct {
+	proposer proposer
+	// onConfirmed runs before the waiters of a confirmed batch wake.
+	onConfirmed func(sequence uint64, latency time.Duration)
+	// onBacklogDrained runs when the backlog falls below maxBacklogBytes.
+	onBacklogDrained func()
+
+	// open is the batch that commands join. It is replaced before it is proposed, so its quorum
+	// round starts after every command that loaded it.
+	open         atomic.Pointer[batch]
+	backlogBytes atomic.Int64
+
+	mutex sync.Mutex
+	// closed holds the unresolved batches before open; the first inFlightCount are proposed.
+	closed        []*batch
+	inFlightCount int
+	// isProposing admits one goroutine at a time to the proposer, which keeps batches in order.
+	isProposing bool
+	// hasFailed is set by the first batch that is not confirmed. Later commands may have read it.
+	hasFailed bool
+	isEnded   bool
+	// spareEntry is the buffer of a proposed entry, which the proposer has copied.
+	spareEntry []byte
+	stats      CommitStats
+}
+
+func newCommitter(p proposer, onConfirmed func(uint64, time.Duration), onBacklogDrained func()) *committer {
+	c := &committer{proposer: p, onConfirmed: onConfirmed, onBacklogDrained: onBacklogDrained}
+	c.openBatch(1)
+	return c
+}
+
+func (c *committer) openBatch(sequence uint64) {
+	c.open.Store(&batch{committer: c, sequence: sequence, resolved: make(chan struct{})})
+}
+
+// addRead returns the ticket of a command without effects that has finished executing.
+func (c *committer) addRead() Ticket { return Ticket{batch: c.open.Load()} }
+
+// addEffects copies the effects of one transaction into the open batch.
+func (c *committer) addEffects(effects storage.Effects) Ticket {
+	c.backlogBytes.Add(int64(len(effects)))
+	c.mutex.Lock()
+	b := c.open.Load()
+	if c.isEnded {
+		c.mutex.Unlock()
+		return Ticket{batch: b, hasEffects: true}
+	}
+	if b.entry == nil {
+		b.entry, c.spareEntry = appendEntryHeader(c.spareEntry[:0], kindEffects), nil
+	}
+	b.entry = append(b.entry, effects...)
+	b.effectBytes += len(effects)
+	if b.effectBytes < maxBatchBytes {
+		c.mutex.Unlock()
+	} else {
+		c.closeOpenBatch()
+		c.proposeAndUnlock()
+	}
+	return Ticket{batch: b, hasEffects: true}
+}
+
+func (c *committer) isBacklogged() bool { return c.backlogBytes.Load() >= maxBacklogBytes }
+
+func (c *committer) closeOpenBatch() {
+	b := c.open.Load()
+	c.closed = append(c.closed, b)
+	c.openBatch(b.sequence + 1)
+}
+
+// end fails the open batch, which was never proposed, and every command that joins it later.
+func (c *committer) end() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if b := c.open.Load(); !c.isEnded {
+		c.isEnded, b.entry = true, nil
+		b.outcome.Store(int32(NotExecuted))
+		close(b.resolved)
+	}
+}
+
+// proposeAndUnlock proposes the batches that are due, and releases c.mutex.
+func (c *committer) proposeAndUnlock() {
+	defer c.mutex.Unlock()
+	if c.isProposing {
+		return
+	}
+	c.isProposing = true
+	for {
+		if c.inFlightCount == len(c.closed) {
+			if c.isEnded || !c.open.Load().isAwaited.Load() || c.inFlightCount >= maxBatchesInFlight {
+				break
+			}
+			c.closeOpenBatch()
+		}
+		b := c.closed[c.inFlightCount]
+		c.inFlightCount++
+		entry := b.entry
+		b.entry, b.proposedAt = nil, time.Now()
+		c.mutex.Unlock()
+		c.propose(b, entry)
+		c.mutex.Lock()
+		if cap(entry) > cap(c.spareEntry) && cap(entry) <= 2*maxBatchBytes {
+			c.spareEntry = entry
+		}
+	}
+	c.isProposing = false
+}
+
+func (c *committer) propose(b *batch, entry []byte) {
+	if entry == nil {
+		c.proposer.Confirm(func(isConfirmed bool) {
+			if isConfirmed {
+				c.recordResult(b, Confirmed)
+			} else {
+				c.recordResult(b, NotExecuted)
+			}
+		})
+		return
+	}
+	c.proposer.Propose(entry, func(outcome replica.Outcome, applyResult any) {
+		if err, isRejected := applyResult.(error); isRejected {
+			// Later batches were computed from these effects, so the tenure cannot continue.
+			panic(err)
+		}
+		switch outcome {
+		case replica.Committed:
+			c.recordResult(b, Confirmed)
+		case replica.Dropped:
+			c.recordResult(b, NotExecuted)
+		default:
+			c.recordResult(b, Unknown)
+		}
+	})
+}
+
+func (c *committer) recordResult(b *batch, result Outcome) {
+	c.mutex.Lock()
+	if b.result == outcomePending {
+		b.result = result
+	}
+	if result == Confirmed && b.effectBytes > 0 {
+		// The commit of this entry proves that no other leader had acknowledged a write when the
+		// earlier batches executed.
+		for _, earlier := range c.closed {
+			if earlier.sequence < b.sequence && !c.hasFailed {
+				earlier.result = Confirmed
+			}
+		}
+	}
+	for c.inFlightCount > 0 && c.isResolvable(c.closed[0]) {
+		c.resolve(c.closed[0])
+		c.closed = slices.Delete(c.closed, 0, 1)
+		c.inFlightCount--
+	}
+	c.proposeAndUnlock()
+}
+
+// isResolvable keeps unconfirmed reads waiting for the writes after them: if one of those commits,
+// redirecting the reads would execute them after it.
+func (c *committer) isResolvable(b *batch) bool {
+	if b.result == NotExecuted && b.effectBytes == 0 {
+		return !slices.ContainsFunc(c.closed[:c.inFlightCount], func(later *batch) bool {
+			return later.effectBytes > 0 && later.result == outcomePending
+		})
+	}
+	return b.result != outcomePending
+}
+
+func (c *committer) resolve(b *batch) {
+	outcome := b.result
+	if c.hasFailed && b.effectBytes == 0 {
+		outcome = NotExecuted
+	}
+	if outcome == Confirmed {
+		latency := time.Since(b.proposedAt)
+		c.stats.BatchCount++
+		c.stats.TotalLatency += latency
+		c.onConfirmed(b.sequence, latency)
+	} else {
+		c.hasFailed = true
+	}
+	b.outcome.Store(int32(outcome))
+	close(b.resolved)
+	if backlog := c.backlogBytes.Add(-int64(b.effectBytes)); backlog < maxBacklogBytes && backlog+int64(b.effectBytes) >= maxBacklogBytes {
+		c.onBacklogDrained()
+	}
+}
+
+func (c *committer) getStats() CommitStats {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	stats := c.stats
+	stats.BacklogBytes = c.backlogBytes.Load()
+	return stats
+}

@@ -1,0 +1,109 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// recordingProposer lets a test decide the result of each entry and quorum round.
+type recordingProposer struct {
+	payloads  []string
+	proposals []func(replica.Outcome, any)
+	rounds    []func(bool)
+}
+
+func (p *recordingProposer) Propose(entry []byte, done func(replica.Outcome, any)) {
+	p.payloads, p.proposals = append(p.payloads, string(DecodeEffects(entry))), append(p.proposals, done)
+}
+
+func (p *recordingProposer) Confirm(done func(bool)) { p.rounds = append(p.rounds, done) }
+
+func newTestCommitter() (*committer, *recordingProposer) {
+	p := &recordingProposer{}
+	return newCommitter(p, func(uint64, time.Duration) {}, func() {}), p
+}
+
+func submitWrite(c *committer, payload string) Ticket {
+	ticket := c.addEffects(storage.Effects(payload))
+	ticket.Submit()
+	return ticket
+}
+
+func submitRead(c *committer) Ticket {
+	ticket := c.addRead()
+	ticket.Submit()
+	return ticket
+}
+
+func TestCommandsAccumulateWhileBatchesAreInFlight(t *testing.T) {
+	c, p := newTestCommitter()
+	for range maxBatchesInFlight {
+		submitWrite(c, "first")
+	}
+	submitWrite(c, "a")
+	last := submitWrite(c, "b")
+	require.Len(t, p.payloads, maxBatchesInFlight)
+	p.proposals[0](replica.Committed, nil)
+	require.Equal(t, "ab", p.payloads[maxBatchesInFlight])
+	require.False(t, last.IsResolved())
+}
+
+func TestReadNeverSharesAQuorumRoundThatStartedBeforeIt(t *testing.T) {
+	c, p := newTestCommitter()
+	first, second := submitRead(c), submitRead(c)
+	p.rounds[0](true)
+	require.Equal(t, Confirmed, first.Wait())
+	require.False(t, second.IsResolved())
+}
+
+func TestReadSharesTheFateOfTheWritesItMayHaveObserved(t *testing.T) {
+	for outcome, expected := range map[replica.Outcome][2]Outcome{
+		replica.Committed: {Confirmed, Confirmed},
+		replica.Dropped:   {NotExecuted, NotExecuted},
+		replica.Unknown:   {Unknown, NotExecuted},
+	} {
+		c, p := newTestCommitter()
+		write, read := submitWrite(c, "a"), submitRead(c)
+		p.rounds[0](true)
+		require.False(t, read.IsResolved())
+		p.proposals[0](outcome, nil)
+		require.Equal(t, expected, [2]Outcome{write.Wait(), read.Wait()})
+	}
+}
+
+func TestUnconfirmedReadIsNotRedirectedPastALaterWrite(t *testing.T) {
+	for outcome, expected := range map[replica.Outcome]Outcome{replica.Committed: Confirmed, replica.Dropped: NotExecuted} {
+		c, p := newTestCommitter()
+		read, write := submitRead(c), submitWrite(c, "a")
+		p.rounds[0](false)
+		require.False(t, read.IsResolved())
+		p.proposals[0](outcome, nil)
+		require.Equal(t, [2]Outcome{expected, expected}, [2]Outcome{read.Wait(), write.Wait()})
+	}
+}
+
+func TestEndedTenureNeverProposesTheOpenBatch(t *testing.T) {
+	c, p := newTestCommitter()
+	before := c.addEffects(storage.Effects("a"))
+	c.end()
+	require.Equal(t, NotExecuted, before.Wait())
+	require.Equal(t, NotExecuted, submitWrite(c, "b").Wait())
+	require.Equal(t, NotExecuted, submitRead(c).Wait())
+	require.Empty(t, p.payloads)
+}
+
+func TestBacklogIsReportedUntilItCommits(t *testing.T) {
+	c, p := newTestCommitter()
+	isDrained := false
+	c.onBacklogDrained = func() { isDrained = true }
+	c.addEffects(make(storage.Effects, maxBacklogBytes))
+	require.True(t, c.isBacklogged())
+	p.proposals[0](replica.Committed, nil)
+	require.False(t, c.isBacklogged())
+	require.True(t, isDrained)
+}

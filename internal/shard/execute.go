@@ -1,0 +1,163 @@
+package shard
+
+import (
+	"errors"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+var (
+	errDiskFull = errors.New("OOM command not allowed while the shard's disk is full")
+	// errHeld aborts a command that must run again after a hold.
+	errHeld = errors.New("the slot is held")
+)
+
+// Request is one command, transaction or script.
+type Request struct {
+	Slot slot.ID
+	// Key is the first key, if any. It is sampled to find hot keys.
+	Key []byte
+	// IsWrite is true if Run may change keys. A read may still expire them.
+	IsWrite bool
+	// FreesSpace admits a write while the disk is full.
+	FreesSpace bool
+	// Arrival is when the request was received. It starts MaxHold and is the time for expiry.
+	Arrival time.Time
+	// Run executes the request. It runs again after a hold, with its reply and effects discarded.
+	// If it returns an error, its reply and effects are discarded too.
+	Run func(*command.Context) error
+}
+
+// Status says whether a request ran. With any value but Executed it certainly had no effect.
+type Status uint8
+
+const (
+	// Executed means that the reply is valid once the ticket is confirmed.
+	Executed Status = iota
+	// NotOwner means that another shard serves the slot.
+	NotOwner
+	// NotLeader means that the request must be sent to the shard's leader. That is this replica
+	// again if a hold outlasted MaxHold.
+	NotLeader
+	// Unavailable means that the shard has had no leader for seconds.
+	Unavailable
+
+	// statusHeld and statusImporting never leave the package.
+	statusHeld
+	statusImporting
+)
+
+// Result is the result of Execute.
+type Result struct {
+	Status Status
+	// Err is the error of Request.Run. Like any reply, it may be sent only after the ticket.
+	Err    error
+	Ticket Ticket
+}
+
+// Execute runs r under its slot's lock and adds its effects to the open batch. It does not wait for
+// the commit; the caller must wait for the ticket, which is what starts it.
+func (s *Shard) Execute(c *command.Context, r *Request) Result {
+	if r.IsWrite {
+		s.waitForThrottle(r)
+	}
+	result := s.tryExecute(c, r, r.Arrival)
+	if result.Status < statusHeld {
+		return result
+	}
+	deadline := r.Arrival.Add(MaxHold)
+	hasAwaitedImport := false
+	s.stateChanged.waitUntil(deadline, func() bool {
+		result = s.tryExecute(c, r, time.Now())
+		if result.Status == statusImporting && !hasAwaitedImport {
+			hasAwaitedImport = true
+			s.ownership.AwaitImport(r.Slot, deadline)
+			result = s.tryExecute(c, r, time.Now())
+		}
+		return result.Status != statusHeld
+	})
+	switch result.Status {
+	case statusHeld:
+		result.Status = NotLeader
+	case statusImporting:
+		result.Status = NotOwner
+	}
+	return result
+}
+
+// ExecuteOnShard runs a request that has no slot. It reaches data only through command.Host.
+func (s *Shard) ExecuteOnShard(c *command.Context, r *Request) Result {
+	leader := s.Leader()
+	if leader == nil {
+		status := statusHeld
+		s.stateChanged.waitUntil(r.Arrival.Add(MaxHold), func() bool {
+			leader, status = s.Leader(), s.getStatusWithoutTenure()
+			return leader != nil || status != statusHeld
+		})
+		if leader == nil && status == Unavailable {
+			return Result{Status: Unavailable}
+		} else if leader == nil {
+			return Result{Status: NotLeader}
+		}
+	}
+	x := beginExecution(c, leader, r, r.Arrival)
+	defer x.end()
+	mark := c.Reply.Mark()
+	err := r.Run(c)
+	if err != nil {
+		c.Reply.Truncate(mark)
+	}
+	ticket := leader.committer.addRead()
+	if x.hasVisitedWithEffects {
+		ticket.hasEffects, ticket.hasEarlierEffects = true, true
+	} else if errors.Is(err, errHeld) {
+		return Result{Status: NotLeader}
+	}
+	return Result{Err: err, Ticket: ticket}
+}
+
+func (s *Shard) waitForThrottle(r *Request) {
+	if leader := s.leader.Load(); leader != nil {
+		if throttle := leader.slots[r.Slot].throttle.Load(); throttle != nil {
+			if delay := (*throttle).ReserveWrite(); delay > 0 {
+				// Half of MaxHold remains for a cutover that follows the delay.
+				time.Sleep(min(delay, time.Until(r.Arrival.Add(MaxHold/2))))
+			}
+		}
+	}
+}
+
+func (s *Shard) getStatusWithoutTenure() Status {
+	last := s.election.Load()
+	if last.hasRemoteLeader {
+		return NotLeader
+	}
+	// While s.leader is set, the tenure has only just ended and last.since may still predate it.
+	if s.leader.Load() == nil && time.Since(s.election.Load().since) > unavailableAfter {
+		return Unavailable
+	}
+	return statusHeld
+}
+
+// tryExecute runs r, or says why it cannot run now.
+func (s *Shard) tryExecute(c *command.Context, r *Request, now time.Time) Result {
+	leader := s.leader.Load()
+	if leader == nil || leader.hasEnded() {
+		roles := s.slots.Load()
+		// A replica that has not applied its initial slots yet may be about to own this one.
+		if !roles.owned.Contains(r.Slot) && !roles.importing.Contains(r.Slot) && !roles.owned.IsEmpty() {
+			return Result{Status: NotOwner}
+		}
+		return Result{Status: s.getStatusWithoutTenure()}
+	}
+	x := beginExecution(c, leader, r, now)
+	defer x.end()
+	sampleStart := startSample()
+	result := x.runOnSlot(c, r.Slot, r.IsWrite, r.Run)
+	if result.Status == Executed {
+		s.load.recordOperation(r, sampleStart)
+	}
+	return result
+}

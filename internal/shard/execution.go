@@ -1,0 +1,191 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+var errNestedShardCommand = errors.New("ERR a command that covers all slots cannot run in a transaction or script that uses keys")
+
+// execution is the command.Host of one request. It stays attached to its command.Context, so that
+// requests reuse its buffers.
+type execution struct {
+	leader     *Leader
+	freesSpace bool
+	txn        storage.Txn
+	// state is the slot whose lock is held, or nil.
+	state *slotState
+	// lastSpill is the ticket of the previous part of a build.
+	lastSpill             Ticket
+	hasVisitedWithEffects bool
+}
+
+func beginExecution(c *command.Context, leader *Leader, r *Request, now time.Time) *execution {
+	x, isAttached := c.Host.(*execution)
+	if !isAttached {
+		x = &execution{}
+		c.Host = x
+	}
+	x.leader, x.freesSpace, x.hasVisitedWithEffects = leader, r.FreesSpace, false
+	c.Reset()
+	c.Txn, c.NowMillis = nil, now.UnixMilli()
+	return x
+}
+
+// end keeps an idle connection from retaining the tenure.
+func (x *execution) end() { x.leader = nil }
+
+// runOnSlot runs one transaction under the lock of slot id.
+func (x *execution) runOnSlot(c *command.Context, id slot.ID, isWrite bool, run func(*command.Context) error) Result {
+	leader, s := x.leader, x.leader.shard
+	state := &leader.slots[id]
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+
+	// SetSlots removes a slot before it opens its gate, so the gate must be read first.
+	gate := state.gate.Load()
+	switch roles := s.slots.Load(); {
+	case roles.importing.Contains(id):
+		return Result{Status: statusImporting}
+	case !roles.owned.Contains(id):
+		return Result{Status: NotOwner}
+	case gate == gateHoldAll, leader.hasEnded():
+		return Result{Status: statusHeld}
+	case isWrite && (gate == gateHoldWrites || leader.committer.isBacklogged()):
+		return Result{Status: statusHeld}
+	case isWrite && !x.freesSpace && s.config.IsDiskFull != nil && s.config.IsDiskFull():
+		return Result{Err: errDiskFull}
+	}
+
+	mark := c.Reply.Mark()
+	leader.overlay.Begin(&x.txn, id)
+	x.state, c.Txn = state, &x.txn
+	err := x.runGuarded(c, run)
+	isHeld := err != nil && errors.Is(err, errHeld)
+	if err != nil && !isHeld {
+		c.Reply.Truncate(mark)
+		leader.overlay.Begin(&x.txn, id)
+		isHeld = x.runGuarded(c, replayExpirations) != nil
+	}
+	result := Result{Err: err}
+	switch hasEffects := len(x.txn.Effects()) > 0; {
+	case isHeld, hasEffects && gate == gateHoldWrites:
+		c.Reply.Truncate(mark)
+		result = Result{Status: statusHeld}
+	case !hasEffects:
+		result.Ticket = leader.committer.addRead()
+	default:
+		result.Ticket = x.submitEffects(c)
+		state.watches.Load().notifyModified(c)
+	}
+	x.txn.End()
+	x.state, c.Txn = nil, nil
+	if x.lastSpill.batch != nil {
+		x.lastSpill = Ticket{}
+		state.isBuilding.Store(false)
+		// An interrupted build leaves a cleanup record.
+		state.sweepAtMillis.Store(0)
+	}
+	return result
+}
+
+// replayExpirations logs the expiry that a failed transaction observed; its error may depend on it.
+func replayExpirations(c *command.Context) error {
+	c.ReplayExpirations()
+	return nil
+}
+
+// runGuarded tolerates a panic only after the tenure has ended: a successor's entries may then be
+// applied underneath the transaction, which reads a torn state.
+func (x *execution) runGuarded(c *command.Context, run func(*command.Context) error) (err error) {
+	defer func() {
+		if x.leader.hasEnded() && recover() != nil {
+			err = errHeld
+		}
+	}()
+	return run(c)
+}
+
+func (x *execution) submitEffects(c *command.Context) Ticket {
+	effects := x.txn.Effects()
+	ticket := x.leader.submitTransaction(x.state, &x.txn)
+	x.leader.shard.load.slots[x.txn.Slot()].writeBytes.Add(uint64(len(effects)))
+	if c.SweepAtMillis != 0 && c.SweepAtMillis < x.state.sweepAtMillis.Load() {
+		x.state.sweepAtMillis.Store(c.SweepAtMillis)
+	}
+	return ticket
+}
+
+// submitTransaction makes the effects of txn part of the open batch and visible to later commands.
+// The caller holds the lock of state.
+func (l *Leader) submitTransaction(state *slotState, txn *storage.Txn) Ticket {
+	ticket := l.committer.addEffects(txn.Effects())
+	l.overlay.Add(txn, ticket.batch.sequence)
+	state.lastWrite = ticket.batch
+	return ticket
+}
+
+// Spill implements command.Host. It waits for the previous part, so a build has at most two parts
+// in flight and other slots' commands commit between them.
+func (x *execution) Spill(c *command.Context) error {
+	if len(x.txn.Effects()) == 0 {
+		return nil
+	}
+	if x.lastSpill.batch == nil {
+		// The flag precedes the check: a hold either sees the build or is seen by it.
+		x.state.isBuilding.Store(true)
+		if x.state.gate.Load() != gateOpen {
+			x.state.isBuilding.Store(false)
+			return errHeld
+		}
+	} else if x.lastSpill.Wait() != Confirmed {
+		return errHeld
+	}
+	x.lastSpill = x.submitEffects(c)
+	x.lastSpill.Submit()
+	x.leader.overlay.Begin(&x.txn, x.txn.Slot())
+	return nil
+}
+
+// VisitSlots implements command.Host. Each visit is a transaction of its own, and runs as a write
+// so that a hold never makes it run twice.
+func (x *execution) VisitSlots(c *command.Context, first slot.ID, visit func(slot.ID) (bool, error)) error {
+	if x.state != nil {
+		return errNestedShardCommand
+	}
+	s := x.leader.shard
+	x.freesSpace = true
+	id, hasMore := first, true
+	run := func(*command.Context) (err error) {
+		hasMore, err = visit(id)
+		return err
+	}
+	for ; hasMore; id++ {
+		var isFound bool
+		if id, isFound = s.slots.Load().owned.FindNext(id); !isFound {
+			break
+		}
+		var result Result
+		tryVisit := func() bool {
+			c.Reset()
+			result = x.runOnSlot(c, id, true, run)
+			return result.Status != statusHeld || x.leader.hasEnded()
+		}
+		if !tryVisit() {
+			s.stateChanged.waitUntil(time.Now().Add(MaxHold), tryVisit)
+		}
+		if result.Status == statusHeld {
+			return fmt.Errorf("UNKNOWNOUTCOME the command was interrupted at slot %d: %w", id, errHeld)
+		}
+		if result.Err != nil {
+			return result.Err
+		}
+		x.hasVisitedWithEffects = x.hasVisitedWithEffects || result.Ticket.hasEffects
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/resp"
+	"github.com/slotkv/slotkv/internal/transport"
+)
+
+// forwardTimeout is below the shortest default reply timeout of a stock client.
+const forwardTimeout = 1800 * time.Millisecond
+
+const forwardRetryDelay = 5 * time.Millisecond
+
+var errNoLeader = errors.New("UNAVAILABLE the shard has no leader; the command was not executed")
+
+type forwardRequest struct {
+	Arguments [][]byte `json:"arguments"`
+	Protocol  int      `json:"protocol"`
+}
+
+const forwardMethod = transport.Method[forwardRequest, []byte]("shard.forward")
+
+// Forward runs a command without keys on the shard's leader, because no redirect can name it, and
+// returns the confirmed, encoded reply. The text of an error is a RESP error.
+func (s *Shard) Forward(arguments [][]byte, protocol int) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), forwardTimeout)
+	defer cancel()
+	for deadline := time.Now().Add(2 * MaxHold); s.AwaitLeader(deadline) && time.Now().Before(deadline); time.Sleep(forwardRetryDelay) {
+		leader, _ := s.Replica().Leader()
+		if leader == "" {
+			continue
+		}
+		reply, err := forwardMethod.Call(ctx, s.config.Endpoint, leader, forwardRequest{arguments, protocol})
+		switch {
+		case err == nil, transport.HasCode(err, transport.CodeFailed):
+			return reply, err
+		case !transport.HasCode(err, transport.CodeNotLeader):
+			return nil, fmt.Errorf("UNKNOWNOUTCOME the shard's leader did not answer: %w", err)
+		}
+	}
+	return nil, errNoLeader
+}
+
+func (s *Shard) serveForwarded(_ context.Context, request forwardRequest) ([]byte, error) {
+	if len(request.Arguments) == 0 {
+		return nil, errors.New("ERR the forwarded command is empty")
+	}
+	definition, err := command.Lookup(request.Arguments)
+	if err != nil {
+		return nil, err
+	}
+	c := &command.Context{Reply: &resp.Writer{Protocol: request.Protocol}}
+	result := s.ExecuteOnShard(c, &Request{
+		Arrival: time.Now(),
+		Run:     func(c *command.Context) error { return c.Run(definition, request.Arguments) },
+	})
+	switch outcome := result.Ticket.Wait(); {
+	case result.Status != Executed, outcome == NotExecuted:
+		return nil, transport.NewNotLeaderError("")
+	case outcome == Unknown:
+		return nil, errors.New("UNKNOWNOUTCOME the shard's leader changed while the command ran")
+	}
+	return c.Reply.Bytes(), result.Err
+}

@@ -1,0 +1,130 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+// A slot's gate says which commands may start. Each value also blocks what the lower ones block.
+const (
+	gateOpen int32 = iota
+	gateDelayBuilds
+	gateHoldWrites
+	gateHoldAll
+)
+
+// ErrBuildInProgress means that a command is building a large key in several entries. New builds
+// on the slots stay delayed until Release, so a later HoldWrites succeeds once this one ends.
+var ErrBuildInProgress = errors.New("a command is building a large key in the slots")
+
+// errTenureEnded is returned when a hold cannot be established because leadership was lost.
+var errTenureEnded = errors.New("the replica is no longer the leader")
+
+// Throttle paces the writes to a set of slots.
+type Throttle interface {
+	// ReserveWrite admits one write transaction and returns how long it must wait first.
+	ReserveWrite() time.Duration
+}
+
+// HoldWrites holds every producer of effects on slots; reads continue. When it returns nil, all
+// effects on slots are applied on this replica, and none follows until Release or the loss of the
+// slots. After an error, the caller must call Release or try again.
+func (l *Leader) HoldWrites(ctx context.Context, slots slot.Set) error {
+	lastWrite, err := l.closeGates(ctx, slots, gateHoldWrites)
+	if errors.Is(err, ErrBuildInProgress) {
+		l.setGates(slots, gateDelayBuilds)
+		l.shard.stateChanged.broadcast()
+	}
+	if err != nil || lastWrite.batch == nil {
+		return err
+	}
+	select {
+	case <-lastWrite.Submit():
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	if lastWrite.Wait() != Confirmed {
+		return errTenureEnded
+	}
+	return nil
+}
+
+// HoldReads extends HoldWrites to reads. When it returns nil, no command is running on slots.
+func (l *Leader) HoldReads(ctx context.Context, slots slot.Set) error {
+	_, err := l.closeGates(ctx, slots, gateHoldAll)
+	return err
+}
+
+// Release ends any hold on slots.
+func (l *Leader) Release(slots slot.Set) {
+	l.setGates(slots, gateOpen)
+	l.shard.stateChanged.broadcast()
+}
+
+// SetThrottle paces client writes to slots with throttle, or stops pacing them if it is nil.
+func (l *Leader) SetThrottle(slots slot.Set, throttle Throttle) {
+	var shared *Throttle
+	if throttle != nil {
+		shared = &throttle
+	}
+	for id := range slots.All() {
+		l.slots[id].throttle.Store(shared)
+	}
+}
+
+func (l *Leader) setGates(slots slot.Set, gate int32) {
+	for id := range slots.All() {
+		l.slots[id].gate.Store(gate)
+	}
+}
+
+// closeGates sets the gate of slots, waits for the commands that passed the previous gate, and
+// returns the ticket of the newest effects on slots.
+func (l *Leader) closeGates(ctx context.Context, slots slot.Set, gate int32) (lastWrite Ticket, err error) {
+	l.setGates(slots, gate)
+	for id := range slots.All() {
+		state := &l.slots[id]
+		if err := state.lockUnlessBuilding(ctx); err != nil {
+			return Ticket{}, err
+		}
+		if b := state.lastWrite; b != nil && (lastWrite.batch == nil || b.sequence > lastWrite.batch.sequence) {
+			lastWrite = Ticket{batch: b, hasEffects: true}
+		}
+		state.mutex.Unlock()
+	}
+	return lastWrite, nil
+}
+
+// lockUnlessBuilding queues for the slot's lock, but gives up when ctx ends or a build holds it.
+func (state *slotState) lockUnlessBuilding(ctx context.Context) error {
+	const spinCount = 4
+	for range spinCount {
+		if state.mutex.TryLock() {
+			return nil
+		}
+		runtime.Gosched()
+	}
+	if state.isBuilding.Load() {
+		return ErrBuildInProgress
+	}
+	// TryLock alone would starve behind a queue of readers.
+	acquired := make(chan struct{})
+	go func() {
+		state.mutex.Lock()
+		select {
+		case acquired <- struct{}{}:
+		case <-ctx.Done():
+			state.mutex.Unlock()
+		}
+	}()
+	select {
+	case <-acquired:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -1,0 +1,125 @@
+package shard
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// Leader is the volatile state of one tenure: uncommitted effects, slot locks, holds and watches.
+// All of it is discarded when the tenure ends.
+type Leader struct {
+	shard     *Shard
+	tenure    *replica.Tenure
+	ended     <-chan struct{}
+	overlay   *storage.Overlay
+	committer *committer
+	scripts   scriptCache
+	slots     [storage.SlotLimit]slotState
+	// isStopped is closed when no command of this or an earlier tenure uses the store any more.
+	isStopped chan struct{}
+}
+
+// slotState is the leader's state of one slot.
+type slotState struct {
+	// mutex serializes commands. It is held while one runs, and never while it awaits its commit.
+	mutex sync.Mutex
+	// lastWrite is the batch of the slot's newest effects. mutex guards it.
+	lastWrite *batch
+
+	gate       atomic.Int32
+	isBuilding atomic.Bool
+	throttle   atomic.Pointer[Throttle]
+	watches    atomic.Pointer[watchTable]
+	// sweepAtMillis is when the slot next needs expiry or cleanup; 0 means that it must be read.
+	sweepAtMillis atomic.Int64
+}
+
+func (state *slotState) reset() {
+	state.gate.Store(gateOpen)
+	state.throttle.Store(nil)
+	state.sweepAtMillis.Store(0)
+	state.watches.Load().notifyAll()
+}
+
+func newLeader(s *Shard, tenure *replica.Tenure) *Leader {
+	l := &Leader{shard: s, tenure: tenure, ended: tenure.Context().Done(), overlay: s.store.NewOverlay(), isStopped: make(chan struct{})}
+	l.committer = newCommitter(tenure, func(sequence uint64, latency time.Duration) {
+		l.overlay.Release(sequence)
+		if s.config.OnCommit != nil {
+			s.config.OnCommit(latency)
+		}
+	}, s.stateChanged.broadcast)
+	return l
+}
+
+// run does the tenure's background work and then releases everything that depends on the tenure.
+func (l *Leader) run(previous *Leader) {
+	defer close(l.isStopped)
+	var previousStopped <-chan struct{}
+	if previous != nil {
+		previousStopped = previous.isStopped
+	}
+	context.AfterFunc(l.Context(), l.committer.end)
+	l.runSweeper()
+	if last := l.shard.election.Load(); !last.hasRemoteLeader {
+		l.shard.election.CompareAndSwap(last, &election{since: time.Now()})
+	}
+	l.shard.stateChanged.broadcast()
+	for id := range l.slots {
+		l.slots[id].watches.Load().notifyAll()
+	}
+	for id := range l.slots {
+		l.slots[id].mutex.Lock()
+		l.slots[id].lastWrite = nil
+		l.slots[id].mutex.Unlock()
+	}
+	if previousStopped != nil {
+		<-previousStopped
+	}
+	l.shard.leader.CompareAndSwap(l, nil)
+}
+
+func (l *Leader) hasEnded() bool {
+	select {
+	case <-l.ended:
+		return true
+	default:
+		return false
+	}
+}
+
+// Context ends with the tenure.
+func (l *Leader) Context() context.Context { return l.tenure.Context() }
+
+// Term returns the Raft term of the tenure.
+func (l *Leader) Term() uint64 { return l.tenure.Term() }
+
+// Propose appends an entry built on AppendOwnershipHeader; see replica.Tenure.Propose.
+func (l *Leader) Propose(entry []byte, done func(replica.Outcome, any)) {
+	l.tenure.Propose(entry, done)
+}
+
+// ProposeAndWait appends an entry built on AppendOwnershipHeader and returns the result of applying it.
+func (l *Leader) ProposeAndWait(ctx context.Context, entry []byte) (any, error) {
+	return l.tenure.ProposeAndWait(ctx, entry)
+}
+
+// ConfirmAndWait returns once a quorum has confirmed the tenure.
+func (l *Leader) ConfirmAndWait(ctx context.Context) error { return l.tenure.ConfirmAndWait(ctx) }
+
+// ProposeMarker makes every replica call Config.OnMarker at the same log index, and returns it.
+func (l *Leader) ProposeMarker(ctx context.Context, payload []byte) (uint64, error) {
+	index, err := l.tenure.ProposeAndWait(ctx, append(appendEntryHeader(nil, kindMarker), payload...))
+	if err != nil {
+		return 0, err
+	}
+	return index.(uint64), nil
+}
+
+// CommitStats returns the tenure's cumulative batch counters.
+func (l *Leader) CommitStats() CommitStats { return l.committer.getStats() }

@@ -1,0 +1,95 @@
+package shard
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+const (
+	// samplePeriod is the mean number of operations per timed operation.
+	samplePeriod    = 64
+	maxHotKeys      = 32
+	maxSampledKeys  = 1024
+	maxHotKeyLength = 512
+	// maxSampleDuration keeps a descheduled goroutine from being scaled up as CPU time.
+	maxSampleDuration = 2 * time.Millisecond
+)
+
+type slotCounters struct{ operationCount, writeBytes, cpuNanos atomic.Uint64 }
+
+type loadTracker struct {
+	slots [slot.Count]slotCounters
+
+	mutex sync.Mutex
+	// keyCounts covers the samples since the previous CollectLoad.
+	keyCounts map[string]uint64
+}
+
+// startSample returns the current time for one operation in samplePeriod, and otherwise zero.
+func startSample() time.Time {
+	if rand.Uint32()%samplePeriod != 0 {
+		return time.Time{}
+	}
+	return time.Now()
+}
+
+func (t *loadTracker) recordOperation(r *Request, sampleStart time.Time) {
+	t.slots[r.Slot].operationCount.Add(1)
+	if sampleStart.IsZero() {
+		return
+	}
+	t.slots[r.Slot].cpuNanos.Add(uint64(min(time.Since(sampleStart), maxSampleDuration)) * samplePeriod)
+	if len(r.Key) > 0 && len(r.Key) <= maxHotKeyLength {
+		t.countKey(string(r.Key))
+	}
+}
+
+// countKey maintains a Misra-Gries summary, which keeps every key that has more than
+// 1/maxSampledKeys of the samples.
+func (t *loadTracker) countKey(key string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.keyCounts == nil {
+		t.keyCounts = map[string]uint64{}
+	}
+	if t.keyCounts[key]++; len(t.keyCounts) <= maxSampledKeys {
+		return
+	}
+	for other, count := range t.keyCounts {
+		if count == 1 {
+			delete(t.keyCounts, other)
+		} else {
+			t.keyCounts[other] = count - 1
+		}
+	}
+}
+
+// CollectLoad returns the cumulative counters of the owned slots, and the busiest keys since the
+// previous call. CPU time and keys are estimated from a sample.
+func (s *Shard) CollectLoad() (sample api.LoadSample) {
+	for id := range s.slots.Load().owned.All() {
+		counters := &s.load.slots[id]
+		if count := counters.operationCount.Load(); count > 0 {
+			sample.Slots = append(sample.Slots, api.SlotCounters{
+				Slot: id, Operations: count, WriteBytes: counters.writeBytes.Load(), CPUMicros: counters.cpuNanos.Load() / uint64(time.Microsecond),
+			})
+		}
+	}
+	s.load.mutex.Lock()
+	keyCounts := s.load.keyCounts
+	s.load.keyCounts = nil
+	s.load.mutex.Unlock()
+	for key, count := range keyCounts {
+		sample.HotKeys = append(sample.HotKeys, api.KeyCount{Key: key, Operations: count * samplePeriod})
+	}
+	slices.SortFunc(sample.HotKeys, func(a, b api.KeyCount) int { return cmp.Compare(b.Operations, a.Operations) })
+	sample.HotKeys = sample.HotKeys[:min(len(sample.HotKeys), maxHotKeys)]
+	return sample
+}

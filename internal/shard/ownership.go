@@ -1,0 +1,46 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// OwnershipMachine is the replicated state that decides which slots the shard serves. It keeps its
+// records in storage.MetadataSlot. The first four methods run on the apply goroutine.
+type OwnershipMachine interface {
+	// LoadOwnership reads the state from the store, at Open and after a snapshot has replaced the
+	// store, and calls Shard.SetSlots.
+	LoadOwnership() error
+	// ApplyOwnershipEntry applies the payload of a Leader.Propose entry. It may call the store's
+	// Apply and ClearSlots, and Shard.SetSlots. The result goes to the proposer.
+	ApplyOwnershipEntry(index uint64, payload []byte) any
+	// ObserveEffects sees the effects of each entry of commands, after the store has applied them
+	// and before the entry ends, so that what it writes to the store belongs to the same entry.
+	ObserveEffects(index uint64, effects storage.Effects)
+	// StartLeading announces a tenure, which lasts until its context ends. It must not block.
+	StartLeading(leader *Leader)
+
+	// RetainedIndex returns the highest log index that exports allow to be discarded, or
+	// math.MaxUint64.
+	RetainedIndex() uint64
+	// AwaitImport holds a request that reached the leader for a slot that it imports. It returns
+	// once the import has ended, the source has said that it still owns the slot, or at deadline.
+	AwaitImport(id slot.ID, deadline time.Time)
+}
+
+type slotRoles struct{ owned, importing slot.Set }
+
+// SetSlots publishes the slots that the shard owns and imports. The routing view must already name
+// the new owner of a lost slot, because requests held for it are redirected at once. A lost slot's
+// hold and throttle end here.
+func (s *Shard) SetSlots(owned, importing slot.Set) {
+	previous := s.slots.Swap(&slotRoles{owned, importing})
+	if leader := s.leader.Load(); leader != nil {
+		for id := range previous.owned.Subtract(owned).All() {
+			leader.slots[id].reset()
+		}
+	}
+	s.stateChanged.broadcast()
+}

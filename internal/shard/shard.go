@@ -1,0 +1,137 @@
+// Package shard runs one replica of a shard. Its leader executes each command once, under the
+// slot's lock, and replicates the resulting effects; every replica applies them without reading.
+//
+// Lock order: a slot's lock, the lock of storage.ScriptSlot, then the committer or a watch table.
+package shard
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/transport"
+)
+
+const (
+	// MaxHold is the longest time from a request's arrival to its execution or redirect.
+	MaxHold = 450 * time.Millisecond
+	// unavailableAfter is the time without a leader after which requests are no longer held.
+	unavailableAfter = 3 * time.Second
+)
+
+// Config configures a Shard.
+type Config struct {
+	ID       api.ShardID
+	Store    *storage.Store
+	Endpoint *transport.Endpoint
+	Logger   *slog.Logger
+	// OnLeaderChange receives the leader's peer address, or "" while it is unknown, before any
+	// held request is released. It must not block.
+	OnLeaderChange func(peerAddress string, term uint64)
+	// OnMarker runs on the apply goroutine for each entry of Leader.ProposeMarker, while the store
+	// is exactly at index. It also runs when a restart replays the entry.
+	OnMarker func(index uint64, payload []byte)
+	// OnCommit receives the time from the proposal of a batch to its resolution. It must not block.
+	OnCommit func(latency time.Duration)
+	// IsDiskFull makes the leader refuse writes that do not free space.
+	IsDiskFull func() bool
+}
+
+// Shard is one replica of a shard.
+type Shard struct {
+	config    Config
+	store     *storage.Store
+	ownership OwnershipMachine
+	replica   *replica.Replica
+	// isOpen is closed once replica is set, which may be after the first entries have applied.
+	isOpen chan struct{}
+
+	slots  atomic.Pointer[slotRoles]
+	leader atomic.Pointer[Leader]
+	// election is the last leadership that this replica observed.
+	election atomic.Pointer[election]
+	// stateChanged wakes held requests after any change of leader, ownership, hold or backlog.
+	stateChanged signal
+	load         loadTracker
+}
+
+type election struct {
+	// hasRemoteLeader is true if another replica is known to lead.
+	hasRemoteLeader bool
+	// since is when hasRemoteLeader last changed, or the last tenure ended.
+	since time.Time
+}
+
+// New returns a shard that does nothing until Open.
+func New(config Config) *Shard {
+	s := &Shard{config: config, store: config.Store, isOpen: make(chan struct{})}
+	s.slots.Store(&slotRoles{})
+	s.election.Store(&election{since: time.Now()})
+	return s
+}
+
+// Open loads the ownership state and starts the replica. It sets replicaConfig.StateMachine.
+func (s *Shard) Open(ownership OwnershipMachine, replicaConfig replica.Config) (err error) {
+	s.ownership = ownership
+	if err := ownership.LoadOwnership(); err != nil {
+		return err
+	}
+	replicaConfig.StateMachine = stateMachine{s}
+	if s.replica, err = replica.Open(replicaConfig); err != nil {
+		return err
+	}
+	close(s.isOpen)
+	forwardMethod.Handle(s.config.Endpoint, s.serveForwarded)
+	return nil
+}
+
+// Close stops the replica and waits for its leader's work to end. The caller closes the store.
+func (s *Shard) Close() error {
+	forwardMethod.Unhandle(s.config.Endpoint)
+	err := s.replica.Close()
+	if leader := s.leader.Load(); leader != nil {
+		<-leader.isStopped
+	}
+	return err
+}
+
+// ID returns the shard's ID.
+func (s *Shard) ID() api.ShardID { return s.config.ID }
+
+// Store returns the shard's store.
+func (s *Shard) Store() *storage.Store { return s.store }
+
+// Replica returns the shard's Raft member. It waits for Open to finish.
+func (s *Shard) Replica() *replica.Replica {
+	<-s.isOpen
+	return s.replica
+}
+
+// Leader returns this replica's current tenure as leader, or nil.
+func (s *Shard) Leader() *Leader {
+	if leader := s.leader.Load(); leader != nil && !leader.hasEnded() {
+		return leader
+	}
+	return nil
+}
+
+// IsLeader reports whether this replica currently serves requests.
+func (s *Shard) IsLeader() bool { return s.Leader() != nil }
+
+// IsServing reports whether this replica leads and the shard owns slot id. It is only a hint.
+func (s *Shard) IsServing(id slot.ID) bool { return s.IsLeader() && s.slots.Load().owned.Contains(id) }
+
+// OwnedSlots returns the slots that the shard owns as of this replica's applied index.
+func (s *Shard) OwnedSlots() slot.Set { return s.slots.Load().owned }
+
+// ImportingSlots returns the slots that the shard imports as of this replica's applied index.
+func (s *Shard) ImportingSlots() slot.Set { return s.slots.Load().importing }
+
+// AwaitLeader waits until a redirect can name a leader, and reports whether it can at deadline.
+func (s *Shard) AwaitLeader(deadline time.Time) bool {
+	return s.stateChanged.waitUntil(deadline, func() bool { return s.IsLeader() || s.election.Load().hasRemoteLeader })
+}

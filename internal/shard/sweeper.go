@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/resp"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+const (
+	sweepInterval = 500 * time.Millisecond
+	// maxKeysPerSweep bounds the time for which a sweep holds a slot's lock.
+	maxKeysPerSweep = 64
+	// The sweeper commits and pauses for sweepPause after each sweepSlice of work.
+	sweepSlice = time.Millisecond
+	sweepPause = 3 * time.Millisecond
+)
+
+// runSweeper deletes expired keys and the data of deleted collections until the tenure ends.
+func (l *Leader) runSweeper() {
+	c := &command.Context{Reply: &resp.Writer{}}
+	for delay := sweepInterval; l.sleep(delay); {
+		delay = sweepInterval
+		if l.sweepDueSlots(c) {
+			delay = sweepPause
+		}
+	}
+}
+
+// sleep reports whether the tenure lasted for duration.
+func (l *Leader) sleep(duration time.Duration) bool {
+	select {
+	case <-l.ended:
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// sweepDueSlots sweeps each due slot once, and reports whether one of them has more work due.
+func (l *Leader) sweepDueSlots(c *command.Context) (hasMoreWork bool) {
+	var lastWrite Ticket
+	sliceStart := time.Now()
+	nowMillis := sliceStart.UnixMilli()
+	for id := range l.shard.slots.Load().owned.All() {
+		state := &l.slots[id]
+		if state.sweepAtMillis.Load() > nowMillis || state.isBuilding.Load() {
+			continue
+		}
+		if ticket := l.sweepSlot(c, id); ticket.hasEffects {
+			lastWrite = ticket
+			hasMoreWork = hasMoreWork || state.sweepAtMillis.Load() <= nowMillis
+		}
+		if time.Since(sliceStart) > sweepSlice {
+			if lastWrite.Wait(); !l.sleep(sweepPause) {
+				return false
+			}
+			sliceStart = time.Now()
+		}
+	}
+	lastWrite.Wait()
+	return hasMoreWork
+}
+
+func (l *Leader) sweepSlot(c *command.Context, id slot.ID) Ticket {
+	x := beginExecution(c, l, &Request{FreesSpace: true}, time.Now())
+	defer x.end()
+	return x.runOnSlot(c, id, true, func(c *command.Context) error {
+		x.state.sweepAtMillis.Store(cmp.Or(command.SweepSlot(c, maxKeysPerSweep), math.MaxInt64))
+		return nil
+	}).Ticket
+}
