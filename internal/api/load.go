@@ -1,6 +1,9 @@
 package api
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/slotkv/slotkv/internal/slot"
 	"github.com/slotkv/slotkv/internal/transport"
 )
@@ -79,6 +82,19 @@ type LoadReport struct {
 	Keys  []KeyLoad  `json:"keys"`
 	// UnreachableShards are missing from the report.
 	UnreachableShards []ShardID `json:"unreachable_shards,omitempty"`
+}
+
+// KeepBusiest sorts the report and, unless limit is 0, drops the slots and keys beyond it.
+func (r *LoadReport) KeepBusiest(limit int) {
+	slices.SortFunc(r.Slots, func(a, b SlotLoad) int {
+		return cmp.Or(cmp.Compare(b.OperationsPerSecond, a.OperationsPerSecond), cmp.Compare(a.Slot, b.Slot))
+	})
+	slices.SortFunc(r.Keys, func(a, b KeyLoad) int {
+		return cmp.Or(cmp.Compare(b.OperationsPerSecond, a.OperationsPerSecond), cmp.Compare(a.Key, b.Key))
+	})
+	if limit > 0 {
+		r.Slots, r.Keys = r.Slots[:min(limit, len(r.Slots))], r.Keys[:min(limit, len(r.Keys))]
+	}
 }
 
 const (

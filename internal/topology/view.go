@@ -92,6 +92,7 @@ func (v *View) Merge(update api.MapUpdate) {
 	if update.IsComplete {
 		v.nodes = make(map[string]Node, len(update.Nodes))
 		v.shards = make(map[api.ShardID]*shardEntry, len(update.Shards))
+		v.self.Shard, v.self.AssignedVersion = nil, 0
 	}
 	for _, record := range update.Nodes {
 		if record.PeerAddress == v.self.PeerAddress {
@@ -172,6 +173,16 @@ func (v *View) Self() Node {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()
 	return v.self
+}
+
+// GetAssignment returns this node and its shard, which is nil for a spare, as of one version.
+func (v *View) GetAssignment() (self Node, shard *api.ShardRecord, version uint64) {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	if id := v.self.Shard; id != nil && v.shards[*id] != nil {
+		shard = new(v.shards[*id].record)
+	}
+	return v.self, shard, v.version
 }
 
 // GetOwner returns the owner of a slot.
@@ -290,12 +301,13 @@ func (v *View) Export() api.MapUpdate {
 	return update
 }
 
-// TakeRedirectedShards returns the shards that clients were sent to since the previous call.
-func (v *View) TakeRedirectedShards() (ids []api.ShardID) {
+// TakeRedirectedShards returns up to limit of the shards that clients were sent to since a call
+// last returned them.
+func (v *View) TakeRedirectedShards(limit int) (ids []api.ShardID) {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()
 	for id, entry := range v.shards {
-		if entry.isRedirectedTo.Swap(false) {
+		if len(ids) < limit && entry.isRedirectedTo.Swap(false) {
 			ids = append(ids, id)
 		}
 	}

@@ -1,0 +1,143 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"reflect"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/statefile"
+)
+
+const (
+	identityFileName = "node.json"
+	identityFormat   = 1
+)
+
+// identity ties a data directory to a cluster, an address and a replica. It is written before the
+// replica is created or destroyed, so a restart completes either.
+type identity struct {
+	ClusterID   string `json:"cluster_id"`
+	ClusterName string `json:"cluster_name"`
+	PeerAddress string `json:"peer_address"`
+	// MapVersion is the version of the map that the fields below were taken from.
+	MapVersion      uint64 `json:"map_version"`
+	AssignedVersion uint64 `json:"assigned_version"`
+	// Assignment is nil while the directory must hold no replica.
+	Assignment *api.Assignment `json:"assignment,omitempty"`
+}
+
+func (a *agent) getIdentityPath() string { return filepath.Join(a.config.Directory, identityFileName) }
+
+func (a *agent) loadIdentity() error {
+	a.identity = identity{ClusterName: a.config.ClusterName, PeerAddress: a.config.Endpoint.Address()}
+	err := statefile.Read(a.getIdentityPath(), identityFormat, &a.identity)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case errors.Is(err, statefile.ErrCorrupt):
+		// The controller knows the assignment, and the replica checks its own data.
+		a.config.Logger.Error("recovering the node's identity from the controller", "error", err)
+		return nil
+	case err != nil:
+		return err
+	case a.identity.ClusterName != a.config.ClusterName:
+		return fmt.Errorf("data directory %s belongs to another cluster: its name is %q, not %q", a.config.Directory, a.identity.ClusterName, a.config.ClusterName)
+	case a.identity.PeerAddress != a.config.Endpoint.Address():
+		return fmt.Errorf("data directory %s belongs to the node with peer address %s, not %s", a.config.Directory, a.identity.PeerAddress, a.config.Endpoint.Address())
+	}
+	return nil
+}
+
+func (a *agent) saveIdentity() error {
+	return statefile.Write(a.getIdentityPath(), identityFormat, a.identity)
+}
+
+// followAssignment keeps the replica as the map prescribes.
+func (a *agent) followAssignment(ctx context.Context) error {
+	var reportedTerm uint64
+	for {
+		changed := a.config.View.Changed()
+		if err := a.updateAssignment(); err != nil {
+			return err
+		}
+		if self := a.config.View.Self(); self.Shard != nil {
+			if shard, _ := a.config.View.GetShard(*self.Shard); shard.Leader == self.PeerAddress && shard.Term != reportedTerm {
+				reportedTerm = shard.Term
+				a.requestReport()
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-changed:
+		}
+	}
+}
+
+func (a *agent) updateAssignment() error {
+	self, shard, version := a.config.View.GetAssignment()
+	if version == 0 || version < a.identity.MapVersion || version < a.newestVersion.Load() {
+		return nil
+	}
+	var assignment *api.Assignment
+	if shard != nil {
+		assignment = new(api.NewAssignment(*shard))
+	}
+	if a.identity.Assignment != nil && a.identity.AssignedVersion != self.AssignedVersion {
+		a.config.Logger.Info("the node was released from its shard", "shard", a.identity.Assignment.Shard)
+		a.identity.Assignment, a.identity.AssignedVersion, a.identity.MapVersion = nil, self.AssignedVersion, version
+		if err := a.saveIdentity(); err != nil {
+			return err
+		}
+		if err := a.applyIdentity(); err != nil {
+			return err
+		}
+	}
+	if reflect.DeepEqual(assignment, a.identity.Assignment) {
+		return nil
+	}
+	isNew := a.identity.Assignment == nil
+	a.identity.Assignment, a.identity.AssignedVersion, a.identity.MapVersion = assignment, self.AssignedVersion, version
+	if !isNew {
+		// An open replica does not depend on the update, so a full disk must not stop the node.
+		if err := a.saveIdentity(); err != nil {
+			a.config.Logger.Error("cannot save the node's assignment", "error", err)
+		}
+		return nil
+	}
+	// The map goes first: a node that restarts without a controller needs both.
+	a.saveMap()
+	if err := a.saveIdentity(); err != nil {
+		return err
+	}
+	return a.applyIdentity()
+}
+
+// applyIdentity opens the assigned replica, or destroys a released one.
+func (a *agent) applyIdentity() error {
+	assignment := a.identity.Assignment
+	if assignment == nil {
+		if a.identity.MapVersion == 0 {
+			return nil // The controller has released nothing.
+		}
+		a.setShard(nil)
+		return a.config.Host.DestroyShard()
+	}
+	shard, err := a.config.Host.OpenShard(fmt.Sprintf("%s/shard-%d", a.identity.ClusterID, assignment.Shard), *assignment)
+	if err != nil {
+		return fmt.Errorf("open the replica of shard %d: %w", assignment.Shard, err)
+	}
+	a.setShard(&openShard{Shard: shard, assignment: *assignment})
+	a.requestReport()
+	return nil
+}
+
+func (a *agent) setShard(shard *openShard) {
+	a.shardMutex.Lock()
+	defer a.shardMutex.Unlock()
+	a.shard = shard
+}

@@ -1,0 +1,102 @@
+package agent
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/transport"
+)
+
+// startupReportInterval is the heartbeat interval of a leader that does not serve yet.
+const startupReportInterval = 50 * time.Millisecond
+
+// sendHeartbeats reports to the controller's leader until ctx ends. Only a refusal of the process's
+// first registration is fatal: a serving node outlives controllers that have lost their state.
+func (a *agent) sendHeartbeats(ctx context.Context, isRegistered bool) error {
+	hasEverRegistered, wasReachable := isRegistered, true
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+		case <-a.reportDue:
+		}
+		timer.Reset(api.HeartbeatInterval)
+		// A short timeout keeps the report that finally arrives from being stale.
+		callContext, cancel := context.WithTimeout(ctx, 3*api.HeartbeatInterval)
+		var err error
+		if !isRegistered {
+			_, err = a.register(callContext)
+			if !hasEverRegistered && (transport.HasCode(err, api.CodeRefused) || transport.HasCode(err, transport.CodeWrongCluster)) {
+				cancel()
+				return err
+			}
+			isRegistered = err == nil
+			hasEverRegistered = hasEverRegistered || isRegistered
+		}
+		if isRegistered {
+			var isStarting bool
+			if isStarting, err = a.sendHeartbeat(callContext); isStarting {
+				timer.Reset(startupReportInterval)
+			}
+			isRegistered = !transport.HasCode(err, api.CodeUnknownNode)
+		}
+		cancel()
+		if err != nil && wasReachable && ctx.Err() == nil {
+			a.config.Logger.Warn("cannot report to the controller", "error", err)
+		}
+		wasReachable = err == nil
+	}
+}
+
+// sendHeartbeat builds the report anew for each attempt, so that a retry carries the latest leader.
+func (a *agent) sendHeartbeat(ctx context.Context) (isStarting bool, err error) {
+	err = a.controllers.FindLeader(ctx, func(address string) error {
+		heartbeat := a.buildHeartbeat()
+		report := heartbeat.Replica
+		isStarting = report != nil && report.Leader == heartbeat.PeerAddress && report.Leadership == nil
+		attemptContext, cancel := context.WithTimeout(ctx, api.HeartbeatInterval)
+		defer cancel()
+		reply, err := api.SendHeartbeat.Call(attemptContext, a.config.Endpoint, address, heartbeat)
+		a.newestVersion.Store(max(a.newestVersion.Load(), reply.MapVersion))
+		return err
+	})
+	return isStarting, err
+}
+
+func (a *agent) buildHeartbeat() api.Heartbeat {
+	heartbeat := api.Heartbeat{PeerAddress: a.config.Endpoint.Address(), MapVersion: a.config.View.Version()}
+	var fileSystem unix.Statfs_t
+	if unix.Statfs(a.config.Directory, &fileSystem) == nil {
+		heartbeat.DiskFreeBytes = int64(fileSystem.Bavail * uint64(fileSystem.Bsize))
+	}
+	a.useShard(func(shard *openShard) {
+		status := shard.Replica().Status()
+		report := &api.ReplicaReport{Shard: shard.assignment.Shard, Leader: status.Leader, Term: status.Term, AppliedIndex: status.AppliedIndex}
+		heartbeat.Replica = report
+		ownedSlots := shard.OwnedSlots()
+		if !shard.IsLeader() || status.Leader != heartbeat.PeerAddress {
+			a.load.reset()
+			return
+		}
+		if ownedSlots.IsEmpty() && a.isAwaitingInitialSlots(shard) {
+			return
+		}
+		report.Leadership = &api.LeaderReport{OwnedSlotCount: ownedSlots.Len(), Load: a.load.update(shard, time.Now())}
+		report.Leadership.Voters, report.Leadership.Learners = splitMembers(status)
+	})
+	return heartbeat
+}
+
+// isAwaitingInitialSlots tells a shard whose first ownership entry is still to come from one that
+// has exported all of its slots.
+func (a *agent) isAwaitingInitialSlots(shard *openShard) bool {
+	first, hasInitialSlots := shard.assignment.InitialSlots.FindNext(0)
+	owner, _ := a.config.View.GetOwner(first)
+	return hasInitialSlots && owner.Epoch == api.InitialEpoch
+}

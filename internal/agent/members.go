@@ -1,0 +1,88 @@
+package agent
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/transport"
+)
+
+// membershipStepTimeout makes a long rebuild check at intervals that its target is still current.
+const membershipStepTimeout = 2 * time.Second
+
+// reconcileMembers makes a leader change its Raft membership to the replicas in the map. It idles
+// unless the map shows a replacement in progress.
+func (a *agent) reconcileMembers(ctx context.Context) error {
+	for ctx.Err() == nil {
+		changed := a.config.View.Changed()
+		_, record, _ := a.config.View.GetAssignment()
+		if record == nil || len(record.Retiring) == 0 {
+			select {
+			case <-ctx.Done():
+			case <-changed:
+			}
+			continue
+		}
+		// The stored map of a restarted node may describe a replacement that has been superseded.
+		if a.newestVersion.Load() > 0 && a.isMapCurrent() {
+			a.useShard(func(shard *openShard) { a.changeMembers(ctx, shard, *record) })
+		}
+		sleepWithJitter(ctx, api.HeartbeatInterval/4)
+	}
+	return nil
+}
+
+func (a *agent) changeMembers(ctx context.Context, shard *openShard, record api.ShardRecord) {
+	if shard.assignment.Shard != record.ID || !shard.IsLeader() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, membershipStepTimeout)
+	defer cancel()
+	if err := shard.Replica().SetMembers(ctx, record.Replicas); err == nil {
+		a.requestReport()
+	} else if ctx.Err() == nil {
+		a.config.Logger.Info("membership change interrupted", "replicas", record.Replicas, "error", err)
+	}
+}
+
+func splitMembers(status replica.Status) (voters, learners []string) {
+	for _, member := range status.Members {
+		if member.IsVoter {
+			voters = append(voters, member.Address)
+		} else {
+			learners = append(learners, member.Address)
+		}
+	}
+	slices.Sort(voters)
+	return voters, learners
+}
+
+// useLeader runs use if this node leads its shard, and otherwise names the leader in an error.
+func (a *agent) useLeader(use func(*openShard) error) error {
+	err := transport.NewNotLeaderError("")
+	a.useShard(func(shard *openShard) {
+		if shard.IsLeader() {
+			err = use(shard)
+		} else {
+			err = transport.NewNotLeaderError(shard.Replica().Status().Leader)
+		}
+	})
+	return err
+}
+
+func (a *agent) yieldLeadership(ctx context.Context, request api.TransferLeadershipRequest) (api.Empty, error) {
+	return api.Empty{}, a.useLeader(func(shard *openShard) error {
+		if shard.assignment.Shard != request.Shard {
+			return transport.NewNotLeaderError("")
+		}
+		if request.Node == a.config.Endpoint.Address() || request.Term != 0 && shard.Replica().Status().Term > request.Term {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		return shard.Replica().TransferLeadership(ctx, request.Node)
+	})
+}

@@ -1,0 +1,109 @@
+package agent
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/statefile"
+)
+
+const (
+	mapFileName = "map.json"
+	mapFormat   = 1
+
+	// watchTimeout is the silence after which the agent tries another controller.
+	watchTimeout      = 3 * api.HeartbeatInterval
+	minReconnectDelay = 10 * time.Millisecond
+	maxReconnectDelay = 500 * time.Millisecond
+
+	// The stored map is only a starting point, so it is written lazily. The delay grows with the
+	// size of the map, which keeps the write rate of a node independent of the size of the cluster.
+	minPersistDelay      = 500 * time.Millisecond
+	persistDelayPerShard = 100 * time.Millisecond
+)
+
+// watchMap follows one controller replica at a time, starting with a random one.
+func (a *agent) watchMap(ctx context.Context) error {
+	delay := minReconnectDelay
+	for index := rand.N(len(a.config.Controllers)); ; index++ {
+		address := a.config.Controllers[index%len(a.config.Controllers)]
+		startedAt := time.Now()
+		err := a.receiveUpdates(ctx, address)
+		a.isWatching.Store(false)
+		a.config.Logger.Debug("map stream ended", "controller", address, "error", err)
+		if delay = min(2*delay, maxReconnectDelay); time.Since(startedAt) > api.HeartbeatInterval {
+			delay = minReconnectDelay
+		}
+		if !sleepWithJitter(ctx, delay) {
+			return nil
+		}
+	}
+}
+
+func (a *agent) receiveUpdates(ctx context.Context, address string) error {
+	connection, err := a.config.Endpoint.DialStream(ctx, address, api.WatchStream)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { connection.Close() })()
+	if err := json.NewEncoder(connection).Encode(api.WatchRequest{Version: a.config.View.Version()}); err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(connection)
+	for staleCount := 0; staleCount < 2; {
+		if err := connection.SetReadDeadline(time.Now().Add(watchTimeout)); err != nil {
+			return err
+		}
+		var update api.MapUpdate
+		if err := decoder.Decode(&update); err != nil {
+			return err
+		}
+		a.config.View.Merge(update)
+		a.isWatching.Store(true)
+		if staleCount++; update.Version != 0 || a.isMapCurrent() {
+			staleCount = 0
+		}
+	}
+	return errors.New("the controller replica lags behind its leader")
+}
+
+func (a *agent) persistMap(ctx context.Context) error {
+	changed := a.config.View.Changed()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-changed:
+		}
+		shardCount := len(a.config.View.ListShardIDs())
+		sleepWithJitter(ctx, max(minPersistDelay, time.Duration(shardCount)*persistDelayPerShard))
+		changed = a.config.View.Changed()
+		a.saveMap()
+	}
+}
+
+func (a *agent) getMapPath() string { return filepath.Join(a.config.Directory, mapFileName) }
+
+// saveMap and loadMap only log errors, because the controller can send the map again.
+func (a *agent) saveMap() {
+	if err := statefile.Write(a.getMapPath(), mapFormat, a.config.View.Export()); err != nil {
+		a.config.Logger.Error("cannot save the routing map", "error", err)
+	}
+}
+
+func (a *agent) loadMap() {
+	var stored api.MapUpdate
+	err := statefile.Read(a.getMapPath(), mapFormat, &stored)
+	if err == nil && stored.ClusterID == a.identity.ClusterID {
+		a.config.View.Merge(stored)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		a.config.Logger.Error("ignoring the stored routing map", "cluster_id", stored.ClusterID, "error", err)
+	}
+}

@@ -1,0 +1,255 @@
+package clusterstate
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+const (
+	// maxPlanCount bounds the history of plans.
+	maxPlanCount = 16
+	// maxMoveAttempts is the number of failed migrations after which a move fails.
+	maxMoveAttempts = 4
+	// firstRetryDelay doubles with each failed attempt.
+	firstRetryDelay = 2 * time.Second
+)
+
+// FindPlan returns the plan with the given ID, or the newest one for an ID of 0.
+func (s *State) FindPlan(id uint64) (*api.Plan, error) {
+	for _, plan := range slices.Backward(s.Plans) {
+		if id == 0 || plan.ID == id {
+			return plan, nil
+		}
+	}
+	if id == 0 {
+		return nil, Refusef("no plan has been started")
+	}
+	return nil, Refusef("plan %d is not among the last %d plans", id, maxPlanCount)
+}
+
+// GetActivePlan returns the plan that is running or paused, or nil.
+func (s *State) GetActivePlan() *api.Plan {
+	if plan, err := s.FindPlan(0); err == nil && plan.State.IsActive() {
+		return plan
+	}
+	return nil
+}
+
+// CheckPlanStart returns the reason why no plan that drains the given shards can start.
+func (s *State) CheckPlanStart(drain []api.ShardID) error {
+	if !s.IsFormed() {
+		return errNotFormed
+	}
+	if plan := s.GetActivePlan(); plan != nil {
+		return Refusef("plan %d is %s; wait for it or cancel it", plan.ID, plan.State)
+	}
+	for _, id := range drain {
+		if _, err := s.FindShard(id); err != nil {
+			return err
+		}
+	}
+	for _, migration := range s.ActiveMigrations {
+		if slices.Contains(drain, migration.Source) || slices.Contains(drain, migration.Destination) {
+			return Refusef("migration %d involves a shard to drain; wait for it or cancel it", migration.ID)
+		}
+	}
+	if !slices.ContainsFunc(s.ListShards(), func(shard *Shard) bool { return !shard.IsDraining && !slices.Contains(drain, shard.ID) }) {
+		return Refusef("no shard would remain to receive the slots")
+	}
+	return nil
+}
+
+// StartPlan makes Plan the active plan, and marks the shards in Drain as draining.
+type StartPlan struct {
+	Plan  api.Plan      `json:"plan"`
+	Drain []api.ShardID `json:"drain,omitempty"`
+}
+
+func (c StartPlan) apply(s *State, now time.Time) ([]uint64, error) {
+	if err := s.CheckPlanStart(c.Drain); err != nil {
+		return nil, err
+	}
+	for _, id := range c.Drain {
+		s.Shards[id].IsDraining = true
+	}
+	plan := &c.Plan
+	plan.ID, plan.State, plan.CreatedAt = 1, api.PlanRunning, now
+	if previous, err := s.FindPlan(0); err == nil {
+		plan.ID = previous.ID + 1
+	}
+	s.Plans = keepLast(append(s.Plans, plan), maxPlanCount)
+	settlePlan(plan, now)
+	return []uint64{plan.ID}, nil
+}
+
+// SetPlanState pauses, resumes or cancels a plan.
+type SetPlanState struct {
+	ID      uint64        `json:"id"`
+	State   api.PlanState `json:"state"`
+	Message string        `json:"message,omitempty"`
+}
+
+func (c SetPlanState) apply(s *State, now time.Time) ([]uint64, error) {
+	plan, err := s.FindPlan(c.ID)
+	if err != nil {
+		return nil, err
+	}
+	if plan.State == c.State {
+		return []uint64{plan.ID}, nil
+	}
+	if !plan.State.IsActive() {
+		return nil, Refusef("plan %d has already ended as %s", plan.ID, plan.State)
+	}
+	plan.State, plan.UpdatedAt = c.State, now
+	if c.State == api.PlanCancelled {
+		plan.Message = c.Message
+		for index := range plan.Moves {
+			switch move := &plan.Moves[index]; move.State {
+			case api.PlanPending:
+				move.State = api.PlanCancelled
+			case api.PlanRunning:
+				s.FindActiveMigration(move.Migration).IsCancelRequested = true
+			}
+		}
+	}
+	return []uint64{plan.ID}, nil
+}
+
+// StartMoves admits moves of a running plan. The map may have changed since planning, so a move
+// keeps only the slots that its source still owns.
+type StartMoves struct {
+	PlanID  uint64 `json:"plan_id"`
+	Indexes []int  `json:"indexes"`
+}
+
+func (c StartMoves) apply(s *State, now time.Time) ([]uint64, error) {
+	plan := s.GetActivePlan()
+	if plan == nil || plan.ID != c.PlanID || plan.State != api.PlanRunning {
+		return nil, nil
+	}
+	migratingSlots := s.ListMigratingSlots()
+	for _, index := range c.Indexes {
+		move := &plan.Moves[index]
+		if move.State != api.PlanPending || move.Slots.Overlaps(migratingSlots) || len(s.ActiveMigrations) >= maxActiveMigrationCount {
+			continue
+		}
+		var slots slot.Set
+		for id := range move.Slots.All() {
+			if s.Slots[id].Shard == move.Source {
+				slots.Add(id)
+			}
+		}
+		if destination := s.Shards[move.Destination]; destination == nil || destination.IsDraining || slots.IsEmpty() {
+			move.State = api.PlanSkipped
+			continue
+		}
+		move.Migration = s.createMigration(api.MigrationSpec{Slots: slots, Source: move.Source, Destination: move.Destination}, now)
+		move.State = api.PlanRunning
+		move.AttemptCount++
+		migratingSlots = migratingSlots.Union(slots)
+	}
+	settlePlan(plan, now)
+	return nil, nil
+}
+
+// SelectMoves returns the moves of the running plan that can start within the concurrency limits.
+// Migrations outside the plan count toward the limits too. A shard for which isAvailable returns
+// false gets no new move.
+func (s *State) SelectMoves(now time.Time, isAvailable func(api.ShardID) bool) (command StartMoves) {
+	plan := s.GetActivePlan()
+	if plan == nil || plan.State != api.PlanRunning {
+		return command
+	}
+	command.PlanID = plan.ID
+	shardCounts, machineCounts := map[api.ShardID]int{}, map[string]int{}
+	reserve := func(source, destination api.ShardID) {
+		shardCounts[source]++
+		shardCounts[destination]++
+		for _, machine := range s.listMachines(source, destination) {
+			machineCounts[machine]++
+		}
+	}
+	for _, migration := range s.ActiveMigrations {
+		reserve(migration.Source, migration.Destination)
+	}
+	isShardBusy := func(id api.ShardID) bool {
+		return shardCounts[id] >= s.Settings.MovesPerShard || s.Shards[id] != nil && !isAvailable(id)
+	}
+	isMachineBusy := func(machine string) bool { return machineCounts[machine] >= s.Settings.MovesPerMachine }
+	migratingSlots := s.ListMigratingSlots()
+	for index := range plan.Moves {
+		move := &plan.Moves[index]
+		if len(s.ActiveMigrations)+len(command.Indexes) >= maxActiveMigrationCount {
+			break
+		}
+		if move.State != api.PlanPending || now.Before(move.RetryAt) || isShardBusy(move.Source) || isShardBusy(move.Destination) ||
+			slices.ContainsFunc(s.listMachines(move.Source, move.Destination), isMachineBusy) || move.Slots.Overlaps(migratingSlots) {
+			continue
+		}
+		reserve(move.Source, move.Destination)
+		command.Indexes = append(command.Indexes, index)
+	}
+	return command
+}
+
+// listMachines returns the distinct machine labels of the replicas of the shards.
+func (s *State) listMachines(ids ...api.ShardID) (machines []string) {
+	for _, id := range ids {
+		if shard := s.Shards[id]; shard != nil {
+			for _, address := range shard.Replicas {
+				if machine := s.Nodes[address].Machine; machine != "" && !slices.Contains(machines, machine) {
+					machines = append(machines, machine)
+				}
+			}
+		}
+	}
+	return machines
+}
+
+// finishMove updates the move, if any, that the migration belongs to.
+func (s *State) finishMove(migration api.Migration) {
+	for _, plan := range s.Plans {
+		for index := range plan.Moves {
+			move := &plan.Moves[index]
+			if move.Migration != migration.ID {
+				continue
+			}
+			switch {
+			case migration.State == api.MigrationSucceeded:
+				move.State = api.PlanCompleted
+			case migration.State == api.MigrationCancelled || !plan.State.IsActive():
+				move.State = api.PlanCancelled
+			case move.AttemptCount < maxMoveAttempts:
+				move.State, move.RetryAt = api.PlanPending, migration.UpdatedAt.Add(firstRetryDelay<<(move.AttemptCount-1))
+			default:
+				move.State = api.PlanFailed
+				plan.Message = fmt.Sprintf("slots %s failed to move %d times: %s", move.Slots, move.AttemptCount, migration.Message)
+			}
+			settlePlan(plan, migration.UpdatedAt)
+			return
+		}
+	}
+}
+
+// settlePlan ends an active plan that has no work left. It completes only if no move failed or was
+// cancelled.
+func settlePlan(plan *api.Plan, now time.Time) {
+	plan.UpdatedAt = now
+	if !plan.State.IsActive() {
+		return
+	}
+	outcome := api.PlanCompleted
+	for index := range plan.Moves {
+		switch state := plan.Moves[index].State; {
+		case state.IsActive():
+			return
+		case state == api.PlanFailed || state == api.PlanCancelled && outcome != api.PlanFailed:
+			outcome = state
+		}
+	}
+	plan.State = outcome
+}

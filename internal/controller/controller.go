@@ -1,0 +1,160 @@
+// Package controller runs one replica of the Raft group that holds the membership, the slot map and
+// the migrations. It is off the request path: shards serve, elect leaders and finish migrations
+// without it.
+package controller
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/transport"
+)
+
+const (
+	groupName = "controller"
+	// identityCheckTimeout bounds the delay of a restart by a silent peer.
+	identityCheckTimeout = 500 * time.Millisecond
+)
+
+// Config configures a controller replica.
+type Config struct {
+	// Directory is locked by the caller.
+	Directory string
+	// Endpoint is served and closed by the caller.
+	Endpoint *transport.Endpoint
+	// Controllers are the peer addresses of all replicas, this one included.
+	Controllers []string
+	// ShardCount is the number of shards that form a new cluster. An existing cluster ignores it.
+	ShardCount int
+	Logger     *slog.Logger
+	// OnFatal ends the process after an error that leaves the replica unusable.
+	OnFatal func(error)
+}
+
+type controller struct {
+	config  Config
+	machine *machine
+	replica *replica.Replica
+	// leader is nil unless this replica leads.
+	leader atomic.Pointer[leader]
+}
+
+// Run serves the controller's methods on config.Endpoint until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	if !slices.Contains(config.Controllers, config.Endpoint.Address()) {
+		return fmt.Errorf("advertised address %s is not among the controllers %v", config.Endpoint.Address(), config.Controllers)
+	}
+	if err := clusterstate.ValidateShardCount(config.ShardCount); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(config.Directory, 0o755); err != nil {
+		return err
+	}
+	machine, err := openMachine(config)
+	if err != nil {
+		return err
+	}
+	c := &controller{config: config, machine: machine}
+	api.GetClusterID.Handle(config.Endpoint, c.getClusterID)
+	if err := c.checkIdentity(ctx); err != nil {
+		return err
+	}
+	c.replica, err = replica.Open(replica.Config{
+		Directory:    filepath.Join(config.Directory, "raft"),
+		Group:        groupName,
+		Endpoint:     config.Endpoint,
+		Peers:        config.Controllers,
+		MayBootstrap: true,
+		StateMachine: machine,
+		Logger:       config.Logger,
+		OnFatal:      config.OnFatal,
+	})
+	if err != nil {
+		return err
+	}
+	defer c.replica.Close()
+	c.registerMethods()
+	config.Endpoint.HandleStream(api.WatchStream, func(connection net.Conn, _ string) {
+		machine.feed.serveWatcher(connection, func() bool { return ctx.Err() == nil && machine.getLeaderAddress() != "" })
+	})
+
+	var group errgroup.Group
+	group.Go(func() error { return machine.runCheckpoints(ctx) })
+	group.Go(func() error { return c.runTenures(ctx) })
+	return group.Wait()
+}
+
+func (c *controller) getClusterID(context.Context, api.Empty) (id string, err error) {
+	c.machine.read(func(state *clusterstate.State) { id = state.ClusterID })
+	return id, nil
+}
+
+// checkIdentity refuses a directory whose cluster a majority of the controllers does not know.
+func (c *controller) checkIdentity(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, identityCheckTimeout)
+	defer cancel()
+	refusalCount := 0
+	for _, address := range c.config.Controllers {
+		if address == c.config.Endpoint.Address() {
+			continue
+		}
+		if _, err := api.GetClusterID.Call(ctx, c.config.Endpoint, address, api.Empty{}); transport.HasCode(err, transport.CodeWrongCluster) {
+			if refusalCount++; refusalCount > len(c.config.Controllers)/2 {
+				return fmt.Errorf("data directory %s does not match the other controllers: %w", c.config.Directory, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *controller) runTenures(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case tenure := <-c.machine.tenures:
+			l := newLeader(c, tenure)
+			if err := l.initializeCluster(ctx); err != nil {
+				c.config.Logger.Warn("cannot initialize the cluster", "error", err)
+				continue
+			}
+			c.leader.Store(l)
+			l.run(ctx)
+			c.leader.Store(nil)
+		}
+	}
+}
+
+func (c *controller) registerMethods() {
+	handleOnLeader(c, api.RegisterNode, (*leader).registerNode)
+	handleOnLeader(c, api.SendHeartbeat, (*leader).receiveHeartbeat)
+	handleOnLeader(c, api.GetClusterStatus, (*leader).getStatus)
+	handleOnLeader(c, api.AdmitMigrations, (*leader).admitMigrations)
+	handleOnLeader(c, api.ListMigrations, (*leader).listMigrations)
+	handleOnLeader(c, api.CancelMigration, (*leader).cancelMigration)
+	handleOnLeader(c, api.ReportMigration, (*leader).receiveMigrationReport)
+}
+
+func handleOnLeader[Request, Response any](
+	c *controller, method transport.Method[Request, Response], handler func(*leader, context.Context, Request) (Response, error),
+) {
+	method.Handle(c.config.Endpoint, func(ctx context.Context, request Request) (response Response, err error) {
+		l := c.leader.Load()
+		if l == nil || l.tenure.Context().Err() != nil {
+			return response, transport.NewNotLeaderError(c.machine.getLeaderAddress())
+		}
+		return handler(l, ctx, request)
+	})
+}

@@ -1,0 +1,130 @@
+package controller
+
+import (
+	"encoding/json"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/api"
+)
+
+const (
+	// maxFeedLength bounds the retained deltas. A watcher that is further behind gets the whole map.
+	maxFeedLength = 1024
+	// watchTimeout disconnects a watcher that sends no request or accepts no update.
+	watchTimeout = 5 * time.Second
+	// minPushInterval lets a burst of updates share one write and one wakeup of the watcher.
+	minPushInterval = 5 * time.Millisecond
+	maxRequestBytes = 1 << 10
+)
+
+var keepaliveLine = encodeUpdate(api.MapUpdate{})
+
+func encodeUpdate(update api.MapUpdate) []byte {
+	line, err := json.Marshal(update)
+	if err != nil {
+		panic(err) // A MapUpdate holds only strings and integers.
+	}
+	return append(line, '\n')
+}
+
+// feed holds the recent map updates, each encoded once for all watchers.
+type feed struct {
+	exportMap func() api.MapUpdate
+
+	mutex   sync.Mutex
+	version uint64
+	// lines are the deltas that produced the last len(lines) versions.
+	lines   [][]byte
+	changed chan struct{}
+
+	// completeMutex makes the watchers that need the whole map share one encoding.
+	completeMutex   sync.Mutex
+	completeVersion uint64
+	completeLine    []byte
+}
+
+func newFeed(exportMap func() api.MapUpdate) *feed {
+	return &feed{exportMap: exportMap, changed: make(chan struct{})}
+}
+
+// publish takes the update that follows the previous one, or a complete update.
+func (f *feed) publish(update api.MapUpdate) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if update.IsComplete {
+		f.lines = nil
+	} else {
+		// Readers hold subslices, so elements are never overwritten.
+		f.lines = append(f.lines[max(len(f.lines)+1-maxFeedLength, 0):], encodeUpdate(update))
+	}
+	f.version = update.Version
+	close(f.changed)
+	f.changed = make(chan struct{})
+}
+
+// readAfter returns the lines that bring a watcher from version to newVersion, and a channel that
+// is closed when there are more. A watcher that is ahead of this replica gets nothing.
+func (f *feed) readAfter(version uint64) (lines [][]byte, newVersion uint64, changed <-chan struct{}) {
+	f.mutex.Lock()
+	lines, newVersion, changed = f.lines, f.version, f.changed
+	f.mutex.Unlock()
+	if version >= newVersion {
+		return nil, version, changed
+	}
+	if missingCount := newVersion - version; missingCount <= uint64(len(lines)) {
+		return lines[len(lines)-int(missingCount):], newVersion, changed
+	}
+	f.completeMutex.Lock()
+	defer f.completeMutex.Unlock()
+	if f.completeVersion < newVersion {
+		update := f.exportMap()
+		f.completeVersion, f.completeLine = update.Version, encodeUpdate(update)
+	}
+	return [][]byte{f.completeLine}, f.completeVersion, changed
+}
+
+// serveWatcher pushes updates until the connection fails or hasLeader returns false. A replica
+// without a leader may be cut off, so it sends what it has and lets the watcher try another.
+func (f *feed) serveWatcher(connection net.Conn, hasLeader func() bool) {
+	var request api.WatchRequest
+	if connection.SetReadDeadline(time.Now().Add(watchTimeout)) != nil ||
+		json.NewDecoder(io.LimitReader(connection, maxRequestBytes)).Decode(&request) != nil {
+		return
+	}
+	keepalive := time.NewTimer(0)
+	defer keepalive.Stop()
+	version, isKeepaliveDue := request.Version, false
+	for {
+		lines, newVersion, changed := f.readAfter(version)
+		if len(lines) == 0 && isKeepaliveDue && hasLeader() {
+			lines = [][]byte{keepaliveLine}
+		}
+		if len(lines) > 0 {
+			buffers := net.Buffers(slices.Clone(lines)) // WriteTo modifies the slice.
+			if connection.SetWriteDeadline(time.Now().Add(watchTimeout)) != nil {
+				return
+			}
+			if _, err := buffers.WriteTo(connection); err != nil {
+				return
+			}
+			keepalive.Reset(api.HeartbeatInterval)
+		}
+		if !hasLeader() {
+			return
+		}
+		if newVersion != version {
+			time.Sleep(minPushInterval)
+		}
+		version = newVersion
+		select {
+		case <-changed:
+			isKeepaliveDue = false
+		case <-keepalive.C:
+			isKeepaliveDue = true
+		}
+	}
+}

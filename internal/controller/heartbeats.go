@@ -1,0 +1,146 @@
+package controller
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/transport"
+)
+
+const (
+	// nodeTimeout is the silence after which a node is marked down. The mark affects routing
+	// hints and repair, never elections.
+	nodeTimeout          = 5 * api.HeartbeatInterval
+	failureCheckInterval = 500 * time.Millisecond
+)
+
+type receivedHeartbeat struct {
+	api.Heartbeat
+	receivedAt time.Time
+}
+
+// heartbeatTable holds the last heartbeat of each node. It is safe for concurrent use.
+type heartbeatTable struct {
+	mutex     sync.Mutex
+	latest    map[string]receivedHeartbeat
+	// lastCheckAt and listeningSince detect a pause of this process, which is not the nodes' silence.
+	lastCheckAt, listeningSince time.Time
+}
+
+func newHeartbeatTable(now time.Time) *heartbeatTable {
+	return &heartbeatTable{latest: map[string]receivedHeartbeat{}, lastCheckAt: now, listeningSince: now}
+}
+
+func (t *heartbeatTable) record(heartbeat api.Heartbeat, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.latest[heartbeat.PeerAddress] = receivedHeartbeat{heartbeat, now}
+}
+
+func (t *heartbeatTable) get(peerAddress string) receivedHeartbeat {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.latest[peerAddress]
+}
+
+// beginCheck must precede each round of measureSilence calls by the failure detector.
+func (t *heartbeatTable) beginCheck(now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now.Sub(t.lastCheckAt) > nodeTimeout/2 {
+		t.listeningSince = now
+	}
+	t.lastCheckAt = now
+}
+
+// measureSilence returns how long this leader has listened without hearing from the node.
+func (t *heartbeatTable) measureSilence(peerAddress string, now time.Time) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return min(now.Sub(t.latest[peerAddress].receivedAt), now.Sub(t.listeningSince))
+}
+
+// getLeaderReport returns the latest report of the shard's current leader, or nil if the shard is
+// not known to be serving.
+func (t *heartbeatTable) getLeaderReport(shard *clusterstate.Shard, now time.Time) *api.LeaderReport {
+	heartbeat := t.get(shard.Leader)
+	report := heartbeat.Replica
+	if report == nil || report.Shard != shard.ID || report.Term != shard.Term || now.Sub(heartbeat.receivedAt) > nodeTimeout {
+		return nil
+	}
+	return report.Leadership
+}
+
+func (l *leader) registerNode(ctx context.Context, request api.RegisterRequest) (api.Registration, error) {
+	if _, err := l.commit(ctx, "", clusterstate.Register(request)); err != nil {
+		return api.Registration{}, err
+	}
+	l.heartbeats.record(api.Heartbeat{PeerAddress: request.PeerAddress}, time.Now())
+	return readState(l, func(state *clusterstate.State) (api.Registration, error) {
+		return api.Registration{ClusterID: state.ClusterID, MapVersion: state.Version}, nil
+	})
+}
+
+// receiveHeartbeat writes to the log only when a heartbeat changes the map.
+func (l *leader) receiveHeartbeat(ctx context.Context, heartbeat api.Heartbeat) (reply api.HeartbeatReply, err error) {
+	commands, err := readState(l, func(state *clusterstate.State) ([]clusterstate.Command, error) {
+		reply.MapVersion = state.Version
+		return interpretHeartbeat(state, heartbeat)
+	})
+	if err != nil {
+		return reply, err
+	}
+	l.heartbeats.record(heartbeat, time.Now())
+	for _, command := range commands {
+		if _, err := l.commit(ctx, "", command); err != nil {
+			return reply, err
+		}
+	}
+	return reply, nil
+}
+
+func interpretHeartbeat(state *clusterstate.State, heartbeat api.Heartbeat) (commands []clusterstate.Command, err error) {
+	node := state.Nodes[heartbeat.PeerAddress]
+	if node == nil {
+		return nil, transport.Errorf(api.CodeUnknownNode, "node %s is not registered", heartbeat.PeerAddress)
+	}
+	if node.IsDown {
+		commands = append(commands, clusterstate.Observe{UpNodes: []string{node.PeerAddress}})
+	}
+	report := heartbeat.Replica
+	if report == nil {
+		return commands, nil
+	}
+	if leadership := (clusterstate.Leadership{Shard: report.Shard, Leader: report.Leader, Term: report.Term}); state.IsNewLeadership(leadership) {
+		commands = append(commands, clusterstate.Observe{Leaderships: []clusterstate.Leadership{leadership}})
+	}
+	if report.Leadership != nil && len(report.Leadership.Learners) == 0 {
+		finish := clusterstate.FinishReplacement{Shard: report.Shard, Voters: report.Leadership.Voters, MapVersion: heartbeat.MapVersion}
+		if finish.IsDue(state) && report.Term >= state.Shards[report.Shard].Term {
+			commands = append(commands, finish)
+		}
+	}
+	return commands, nil
+}
+
+func (l *leader) detectFailures(ctx context.Context) error {
+	now := time.Now()
+	l.heartbeats.beginCheck(now)
+	var silentNodes []string
+	l.machine.read(func(state *clusterstate.State) {
+		for address, node := range state.Nodes {
+			if !node.IsDown && l.heartbeats.measureSilence(address, now) > nodeTimeout {
+				silentNodes = append(silentNodes, address)
+			}
+		}
+	})
+	if len(silentNodes) == 0 {
+		return nil
+	}
+	l.config.Logger.Warn("nodes are down", "nodes", silentNodes)
+	_, err := l.commit(ctx, "", clusterstate.Observe{DownNodes: silentNodes})
+	return err
+}

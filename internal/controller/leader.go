@@ -1,0 +1,120 @@
+package controller
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/transport"
+)
+
+// leader is the work of one tenure. What it keeps in memory is rebuilt from the replicated state
+// and from reports, so a new leader needs nothing from its predecessor.
+type leader struct {
+	*controller
+	tenure     *replica.Tenure
+	heartbeats *heartbeatTable
+	drivers    *driverTable
+	duties     []duty
+	tasks      sync.WaitGroup
+}
+
+// duty is a recurring task of the leader.
+type duty struct {
+	name     string
+	interval time.Duration
+	// committed, if not nil, also starts a run after each command.
+	committed chan struct{}
+	run       func(ctx context.Context) error
+}
+
+func newLeader(c *controller, tenure *replica.Tenure) *leader {
+	l := &leader{controller: c, tenure: tenure, heartbeats: newHeartbeatTable(time.Now()), drivers: newDriverTable()}
+	l.duties = []duty{
+		{name: "detect failures", interval: failureCheckInterval, run: l.detectFailures},
+		{name: "drive migrations", interval: time.Second, committed: make(chan struct{}, 1), run: l.startDrivers},
+	}
+	return l
+}
+
+func (l *leader) initializeCluster(ctx context.Context) error {
+	if clusterID, _ := l.getClusterID(ctx, api.Empty{}); clusterID != "" {
+		return nil
+	}
+	_, err := l.commit(ctx, "", clusterstate.Initialize{ClusterID: rand.Text(), ShardCount: l.config.ShardCount})
+	return err
+}
+
+// run performs the duties until ctx or the tenure ends.
+func (l *leader) run(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(l.tenure.Context(), cancel)()
+	l.config.Logger.Info("leading the controller", "term", l.tenure.Term())
+	for _, d := range l.duties {
+		l.tasks.Go(func() { l.repeatDuty(ctx, d) })
+	}
+	l.tasks.Wait()
+}
+
+func (l *leader) repeatDuty(ctx context.Context, d duty) {
+	ticker := time.NewTicker(d.interval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		if err := d.run(ctx); err != nil && ctx.Err() == nil {
+			l.config.Logger.Warn("controller duty failed", "duty", d.name, "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		case <-d.committed:
+		}
+	}
+}
+
+// commit replicates and applies a command. If its outcome is unknown, the error makes the caller
+// retry on the next leader, which requestID or the command's own idempotence makes safe.
+func (l *leader) commit(ctx context.Context, requestID string, command clusterstate.Command) (createdIDs []uint64, err error) {
+	entry, err := clusterstate.EncodeCommand(command, requestID, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	value, err := l.tenure.ProposeAndWait(ctx, entry)
+	if err != nil {
+		return nil, transport.Errorf(transport.CodeUnavailable, "the controller could not commit the request: %v", err)
+	}
+	for _, d := range l.duties {
+		signal(d.committed)
+	}
+	result := value.(clusterstate.Result)
+	return result.CreatedIDs, result.Err
+}
+
+// queryState returns query's result on a state that holds every command committed before the call.
+func queryState[T any](ctx context.Context, l *leader, query func(*clusterstate.State) (T, error)) (result T, err error) {
+	if err := l.tenure.ConfirmAndWait(ctx); err != nil {
+		return result, transport.NewNotLeaderError(l.machine.getLeaderAddress())
+	}
+	return readState(l, query)
+}
+
+// readState returns query's result on the applied state. The result must not point into the state.
+func readState[T any](l *leader, query func(*clusterstate.State) (T, error)) (result T, err error) {
+	l.machine.read(func(state *clusterstate.State) { result, err = query(state) })
+	return result, err
+}
+
+// connectShard returns a client of the shard's leader.
+func (l *leader) connectShard(id api.ShardID) (*transport.Group, error) {
+	return readState(l, func(state *clusterstate.State) (*transport.Group, error) {
+		shard, err := state.FindShard(id)
+		if err != nil {
+			return nil, err
+		}
+		return l.config.Endpoint.NewGroup(append([]string{shard.Leader}, shard.ListPeers()...)), nil
+	})
+}
