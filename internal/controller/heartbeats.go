@@ -24,8 +24,8 @@ type receivedHeartbeat struct {
 
 // heartbeatTable holds the last heartbeat of each node. It is safe for concurrent use.
 type heartbeatTable struct {
-	mutex     sync.Mutex
-	latest    map[string]receivedHeartbeat
+	mutex  sync.Mutex
+	latest map[string]receivedHeartbeat
 	// lastCheckAt and listeningSince detect a pause of this process, which is not the nodes' silence.
 	lastCheckAt, listeningSince time.Time
 }
