@@ -1,0 +1,34 @@
+VERSION ?= $(shell git describe --tags --match 'v*' --dirty 2>/dev/null || echo 0.1.0)
+PLATFORM = $(shell go env GOOS)-$(shell go env GOARCH)
+RELEASE = slotkv-$(VERSION)-$(PLATFORM)
+GO_BUILD = go build -trimpath -ldflags '-X github.com/slotkv/slotkv/internal/buildinfo.Version=$(VERSION)'
+GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+
+.PHONY: build test test-extended lint dist clean
+
+build:
+	$(GO_BUILD) -o bin/slotkv ./cmd/slotkv
+
+test:
+	go test ./...
+
+# Needs the programs that .ci/run installs.
+test-extended:
+	go test -tags extended -timeout 40m ./...
+
+lint:
+	test -z "$$(gofmt -l . | tee /dev/stderr)"
+	go vet ./...
+	$(GOLANGCI_LINT) run
+
+dist:
+	rm -rf dist/$(RELEASE)
+	mkdir -p dist/$(RELEASE)/completions
+	$(GO_BUILD) -o dist/$(RELEASE)/slotkv ./cmd/slotkv
+	for shell in bash zsh fish; do go run ./cmd/slotkv completion $$shell > dist/$(RELEASE)/completions/slotkv.$$shell; done
+	cp -r README.md CHANGELOG.md LICENSE docs packaging dist/$(RELEASE)
+	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)
+	rm -r dist/$(RELEASE)
+
+clean:
+	rm -rf bin dist
