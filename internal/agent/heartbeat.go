@@ -73,22 +73,21 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 	heartbeat := api.Heartbeat{PeerAddress: a.config.Endpoint.Address(), MapVersion: a.config.View.Version()}
 	var fileSystem unix.Statfs_t
 	if unix.Statfs(a.config.Directory, &fileSystem) == nil {
-		heartbeat.DiskFreeBytes = int64(fileSystem.Bavail * uint64(fileSystem.Bsize))
+		heartbeat.DiskFreeBytes = new(int64(fileSystem.Bavail * uint64(fileSystem.Bsize)))
 	}
 	a.useShard(func(shard *openShard) {
 		status := shard.Replica().Status()
 		report := &api.ReplicaReport{Shard: shard.assignment.Shard, Leader: status.Leader, Term: status.Term, AppliedIndex: status.AppliedIndex}
 		heartbeat.Replica = report
-		ownedSlots := shard.OwnedSlots()
 		if !shard.IsLeader() || status.Leader != heartbeat.PeerAddress {
 			a.load.reset()
 			return
 		}
-		if ownedSlots.IsEmpty() && a.isAwaitingInitialSlots(shard) {
+		if shard.OwnedSlots().IsEmpty() && a.isAwaitingInitialSlots(shard) {
 			return
 		}
-		report.Leadership = &api.LeaderReport{OwnedSlotCount: ownedSlots.Len(), Load: a.load.update(shard, time.Now())}
-		report.Leadership.Voters, report.Leadership.Learners = splitMembers(status)
+		report.Leadership = describeMembers(status)
+		report.Leadership.Load = a.load.update(shard, time.Now())
 	})
 	return heartbeat
 }

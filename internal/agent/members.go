@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/api"
@@ -10,8 +9,13 @@ import (
 	"github.com/slotkv/slotkv/internal/transport"
 )
 
-// membershipStepTimeout makes a long rebuild check at intervals that its target is still current.
-const membershipStepTimeout = 2 * time.Second
+const (
+	// membershipStepTimeout makes a long rebuild check at intervals that its target is still current.
+	membershipStepTimeout = 2 * time.Second
+	// maxCandidateLag is the number of entries that a new leader may lack. Writes wait while it
+	// catches up.
+	maxCandidateLag = 256
+)
 
 // reconcileMembers makes a leader change its Raft membership to the replicas in the map. It idles
 // unless the map shows a replacement in progress.
@@ -48,16 +52,19 @@ func (a *agent) changeMembers(ctx context.Context, shard *openShard, record api.
 	}
 }
 
-func splitMembers(status replica.Status) (voters, learners []string) {
+func describeMembers(status replica.Status) *api.LeaderReport {
+	var report api.LeaderReport
 	for _, member := range status.Members {
-		if member.IsVoter {
-			voters = append(voters, member.Address)
-		} else {
-			learners = append(learners, member.Address)
+		if !member.IsVoter {
+			report.Learners = append(report.Learners, member.Address)
+			continue
+		}
+		report.Voters = append(report.Voters, member.Address)
+		if member.Address != status.Leader && member.IsActive && member.MatchIndex+maxCandidateLag >= status.CommitIndex {
+			report.Candidates = append(report.Candidates, member.Address)
 		}
 	}
-	slices.Sort(voters)
-	return voters, learners
+	return &report
 }
 
 // useLeader runs use if this node leads its shard, and otherwise names the leader in an error.

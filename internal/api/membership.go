@@ -38,8 +38,8 @@ type Heartbeat struct {
 	MapVersion  uint64 `json:"map_version"`
 	// Replica is nil for a spare.
 	Replica *ReplicaReport `json:"replica,omitempty"`
-	// DiskFreeBytes is the space available on the file system of the data directory.
-	DiskFreeBytes int64 `json:"disk_free_bytes"`
+	// DiskFreeBytes is the space available on the file system of the data directory, if known.
+	DiskFreeBytes *int64 `json:"disk_free_bytes,omitempty"`
 }
 
 // ReplicaReport is the state of a node's replica.
@@ -55,10 +55,11 @@ type ReplicaReport struct {
 
 // LeaderReport is the state of a shard as its leader sees it.
 type LeaderReport struct {
-	Voters         []string  `json:"voters"`
-	Learners       []string  `json:"learners,omitempty"`
-	OwnedSlotCount int       `json:"owned_slot_count"`
-	Load           ShardLoad `json:"load"`
+	Voters   []string `json:"voters"`
+	Learners []string `json:"learners,omitempty"`
+	// Candidates are the other voters that could take over at once.
+	Candidates []string  `json:"candidates,omitempty"`
+	Load       ShardLoad `json:"load"`
 }
 
 // HeartbeatReply is the response to a Heartbeat.
@@ -106,7 +107,8 @@ type TransferLeadershipRequest struct {
 	Shard ShardID `json:"shard"`
 	// Node is the client or peer address of the new leader. If it is empty, any follower will do.
 	Node string `json:"node,omitempty"`
-	// Term, if not 0, is the term to end. A retry after that term transfers nothing.
+	// Term, if not 0, is the term to end. A retry after that term transfers nothing, which matters
+	// if Node is empty.
 	Term uint64 `json:"term,omitempty"`
 }
 

@@ -145,6 +145,20 @@ func (c *controller) registerMethods() {
 	handleOnLeader(c, api.ListMigrations, (*leader).listMigrations)
 	handleOnLeader(c, api.CancelMigration, (*leader).cancelMigration)
 	handleOnLeader(c, api.ReportMigration, (*leader).receiveMigrationReport)
+	handleOnLeader(c, api.GetClusterLoad, (*leader).getLoad)
+	handleOnLeader(c, api.StartPlan, (*leader).startPlan)
+	handleOnLeader(c, api.GetPlan, (*leader).getPlan)
+	handleOnLeader(c, api.PausePlan, newPlanStateSetter(api.PlanPaused))
+	handleOnLeader(c, api.ResumePlan, newPlanStateSetter(api.PlanRunning))
+	handleOnLeader(c, api.CancelPlan, newPlanStateSetter(api.PlanCancelled))
+	handleOnLeader(c, api.GetSettings, (*leader).getSettings)
+	handleOnLeader(c, api.UpdateSettings, (*leader).updateSettings)
+	handleOnLeader(c, api.AddShard, (*leader).addShard)
+	handleOnLeader(c, api.RemoveShard, (*leader).removeShard)
+	handleOnLeader(c, api.UndrainShard, (*leader).undrainShard)
+	handleOnLeader(c, api.ReplaceReplica, (*leader).replaceReplica)
+	handleOnLeader(c, api.ForgetNode, (*leader).forgetNode)
+	handleOnLeader(c, api.TransferLeadership, (*leader).transferLeadership)
 }
 
 func handleOnLeader[Request, Response any](

@@ -66,6 +66,13 @@ func (f *feed) publish(update api.MapUpdate) {
 	f.changed = make(chan struct{})
 }
 
+// getChanged returns a channel that is closed at the next update.
+func (f *feed) getChanged() <-chan struct{} {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.changed
+}
+
 // readAfter returns the lines that bring a watcher from version to newVersion, and a channel that
 // is closed when there are more. A watcher that is ahead of this replica gets nothing.
 func (f *feed) readAfter(version uint64) (lines [][]byte, newVersion uint64, changed <-chan struct{}) {

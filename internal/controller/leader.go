@@ -19,8 +19,10 @@ type leader struct {
 	tenure     *replica.Tenure
 	heartbeats *heartbeatTable
 	drivers    *driverTable
-	duties     []duty
-	tasks      sync.WaitGroup
+	// transferredAt maps a shard to the time of its last deliberate change of leader.
+	transferredAt sync.Map
+	duties        []duty
+	tasks         sync.WaitGroup
 }
 
 // duty is a recurring task of the leader.
@@ -37,6 +39,10 @@ func newLeader(c *controller, tenure *replica.Tenure) *leader {
 	l.duties = []duty{
 		{name: "detect failures", interval: failureCheckInterval, run: l.detectFailures},
 		{name: "drive migrations", interval: time.Second, committed: make(chan struct{}, 1), run: l.startDrivers},
+		{name: "start moves", interval: time.Second, committed: make(chan struct{}, 1), run: (&planExecutor{leader: l}).startMoves},
+		{name: "rebalance automatically", interval: time.Second, run: (&autoRebalancer{leader: l}).runOnce},
+		{name: "repair replicas", interval: time.Second, run: l.repairReplicas},
+		{name: "spread leaders", interval: spreadInterval, run: l.spreadLeaders},
 	}
 	return l
 }

@@ -88,12 +88,14 @@ func (l *leader) describeShard(state *clusterstate.State, shard *clusterstate.Sh
 func (l *leader) describeNode(node *clusterstate.Node, role api.NodeRole) api.NodeStatus {
 	heartbeat := l.heartbeats.get(node.PeerAddress)
 	status := api.NodeStatus{
-		ID:            topology.DeriveNodeID(node.PeerAddress),
-		NodeIdentity:  node.NodeIdentity,
-		Role:          role,
-		IsDown:        node.IsDown,
-		MapVersion:    heartbeat.MapVersion,
-		DiskFreeBytes: heartbeat.DiskFreeBytes,
+		ID:           topology.DeriveNodeID(node.PeerAddress),
+		NodeIdentity: node.NodeIdentity,
+		Role:         role,
+		IsDown:       node.IsDown,
+		MapVersion:   heartbeat.MapVersion,
+	}
+	if heartbeat.DiskFreeBytes != nil {
+		status.DiskFreeBytes = *heartbeat.DiskFreeBytes
 	}
 	if heartbeat.Replica != nil {
 		status.AppliedIndex = heartbeat.Replica.AppliedIndex

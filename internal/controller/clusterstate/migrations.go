@@ -43,6 +43,15 @@ func (s *State) ListMigratingSlots() (slots slot.Set) {
 	return slots
 }
 
+// ListMigratingShards returns the sources and destinations of all active migrations.
+func (s *State) ListMigratingShards() map[api.ShardID]bool {
+	shards := map[api.ShardID]bool{}
+	for _, migration := range s.ActiveMigrations {
+		shards[migration.Source], shards[migration.Destination] = true, true
+	}
+	return shards
+}
+
 // Admit creates a migration for each pair of source and destination in a request. Slots that their
 // destination already owns are left out.
 type Admit api.AdmitRequest

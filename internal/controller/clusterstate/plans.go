@@ -169,7 +169,7 @@ func (s *State) SelectMoves(now time.Time, isAvailable func(api.ShardID) bool) (
 	reserve := func(source, destination api.ShardID) {
 		shardCounts[source]++
 		shardCounts[destination]++
-		for _, machine := range s.listMachines(source, destination) {
+		for _, machine := range s.ListMachines(source, destination) {
 			machineCounts[machine]++
 		}
 	}
@@ -187,7 +187,7 @@ func (s *State) SelectMoves(now time.Time, isAvailable func(api.ShardID) bool) (
 			break
 		}
 		if move.State != api.PlanPending || now.Before(move.RetryAt) || isShardBusy(move.Source) || isShardBusy(move.Destination) ||
-			slices.ContainsFunc(s.listMachines(move.Source, move.Destination), isMachineBusy) || move.Slots.Overlaps(migratingSlots) {
+			slices.ContainsFunc(s.ListMachines(move.Source, move.Destination), isMachineBusy) || move.Slots.Overlaps(migratingSlots) {
 			continue
 		}
 		reserve(move.Source, move.Destination)
@@ -196,8 +196,8 @@ func (s *State) SelectMoves(now time.Time, isAvailable func(api.ShardID) bool) (
 	return command
 }
 
-// listMachines returns the distinct machine labels of the replicas of the shards.
-func (s *State) listMachines(ids ...api.ShardID) (machines []string) {
+// ListMachines returns the distinct machine labels of the replicas of the shards.
+func (s *State) ListMachines(ids ...api.ShardID) (machines []string) {
 	for _, id := range ids {
 		if shard := s.Shards[id]; shard != nil {
 			for _, address := range shard.Replicas {

@@ -1,0 +1,126 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/rebalance"
+)
+
+const (
+	transferTimeout = 5 * time.Second
+	spreadInterval  = 5 * time.Second
+	// maxTransferCount bounds the shards whose clients are redirected in one spreadInterval.
+	maxTransferCount = 16
+	// transferCooldown keeps spreading from undoing an operator's transfer, and from handing the
+	// leadership back again and again to a node that sheds it because its disk stalls.
+	transferCooldown = 5 * time.Minute
+)
+
+func (l *leader) transferLeadership(ctx context.Context, request api.TransferLeadershipRequest) (api.ShardRecord, error) {
+	request, err := queryState(ctx, l, func(state *clusterstate.State) (api.TransferLeadershipRequest, error) {
+		return l.resolveTransfer(state, request)
+	})
+	if err != nil {
+		return api.ShardRecord{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	shard, err := l.connectShard(request.Shard)
+	if err != nil {
+		return api.ShardRecord{}, err
+	}
+	l.transferredAt.Store(request.Shard, time.Now())
+	if _, err := api.YieldLeadership.CallLeader(ctx, shard, request); err != nil {
+		return api.ShardRecord{}, fmt.Errorf("transfer the leadership of shard %d: %s", request.Shard, err.Error())
+	}
+	for {
+		changed := l.machine.feed.getChanged()
+		record, err := l.getShardRecord(request.Shard)
+		if err != nil || record.Leader == request.Node || request.Node == "" && record.Term > request.Term {
+			return record, err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return record, fmt.Errorf("shard %d did not report the requested leader within %s", request.Shard, transferTimeout)
+		}
+	}
+}
+
+// resolveTransfer checks a request, and returns it as the shard's leader takes it.
+func (l *leader) resolveTransfer(state *clusterstate.State, request api.TransferLeadershipRequest) (api.TransferLeadershipRequest, error) {
+	shard, err := state.FindShard(request.Shard)
+	if err != nil {
+		return request, err
+	}
+	if request.Node == "" {
+		request.Term = cmp.Or(request.Term, shard.Term)
+		return request, nil
+	}
+	node, err := state.FindNode(request.Node)
+	if err != nil {
+		return request, err
+	}
+	report := l.heartbeats.getLeaderReport(shard, time.Now())
+	switch {
+	case !slices.Contains(shard.Replicas, node.PeerAddress):
+		return request, clusterstate.Refusef("node %s is not a replica of shard %d", request.Node, shard.ID)
+	case node.IsDown:
+		return request, clusterstate.Refusef("node %s is down", request.Node)
+	case report != nil && !slices.Contains(report.Voters, node.PeerAddress):
+		return request, clusterstate.Refusef("node %s is still catching up", request.Node)
+	}
+	request.Node = node.PeerAddress
+	return request, nil
+}
+
+// spreadLeaders evens out the leaders per machine. It does nothing on a single machine.
+func (l *leader) spreadLeaders(ctx context.Context) error {
+	var leaderships []rebalance.Leadership
+	l.machine.read(func(state *clusterstate.State) {
+		if state.Settings.IsSpreadingLeaders {
+			leaderships = l.listLeaderships(state, time.Now())
+		}
+	})
+	transfers := rebalance.SpreadLeaders(leaderships)
+	var calls errgroup.Group
+	for _, transfer := range transfers[:min(len(transfers), maxTransferCount)] {
+		l.config.Logger.Info("spreading leaders", "shard", transfer.Shard, "new_leader", transfer.To.PeerAddress)
+		calls.Go(func() error {
+			_, err := l.transferLeadership(ctx, api.TransferLeadershipRequest{Shard: transfer.Shard, Node: transfer.To.PeerAddress})
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
+// listLeaderships offers no candidates for a shard that is busy or was changed recently.
+func (l *leader) listLeaderships(state *clusterstate.State, now time.Time) (leaderships []rebalance.Leadership) {
+	migratingShards := state.ListMigratingShards()
+	for _, shard := range state.ListShards() {
+		report := l.heartbeats.getLeaderReport(shard, now)
+		if report == nil {
+			continue
+		}
+		leadership := rebalance.Leadership{Shard: shard.ID, Leader: state.Nodes[shard.Leader].NodeIdentity}
+		transferredAt, wasTransferred := l.transferredAt.Load(shard.ID)
+		isCoolingDown := wasTransferred && now.Sub(transferredAt.(time.Time)) < transferCooldown
+		if !isCoolingDown && !migratingShards[shard.ID] && len(shard.Retiring) == 0 {
+			for _, address := range shard.Replicas {
+				if node := state.Nodes[address]; !node.IsDown && slices.Contains(report.Candidates, address) {
+					leadership.Candidates = append(leadership.Candidates, node.NodeIdentity)
+				}
+			}
+		}
+		leaderships = append(leaderships, leadership)
+	}
+	return leaderships
+}

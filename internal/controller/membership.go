@@ -1,0 +1,95 @@
+package controller
+
+import (
+	"context"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+)
+
+// maxConcurrentRepairs bounds the rebuild traffic after the loss of a machine or a zone.
+const maxConcurrentRepairs = 16
+
+func (l *leader) addShard(ctx context.Context, request api.AddShardRequest) (api.ShardRecord, error) {
+	return l.commitShardChange(ctx, request.RequestID, clusterstate.AddShard{Nodes: request.Nodes})
+}
+
+func (l *leader) replaceReplica(ctx context.Context, request api.ReplaceReplicaRequest) (api.ShardRecord, error) {
+	return l.commitShardChange(ctx, request.RequestID, clusterstate.ReplaceReplica{Node: request.Node, Spare: request.Spare})
+}
+
+func (l *leader) commitShardChange(ctx context.Context, requestID string, command clusterstate.Command) (api.ShardRecord, error) {
+	ids, err := l.commit(ctx, requestID, command)
+	if err != nil {
+		return api.ShardRecord{}, err
+	}
+	return l.getShardRecord(api.ShardID(ids[0]))
+}
+
+func (l *leader) getShardRecord(id api.ShardID) (api.ShardRecord, error) {
+	return readState(l, func(state *clusterstate.State) (api.ShardRecord, error) {
+		shard, err := state.FindShard(id)
+		if err != nil {
+			return api.ShardRecord{}, err
+		}
+		return shard.ShardRecord, nil
+	})
+}
+
+func (l *leader) removeShard(ctx context.Context, request api.ShardRequest) (api.Empty, error) {
+	_, err := l.commit(ctx, "", clusterstate.RemoveShard(request))
+	return api.Empty{}, err
+}
+
+func (l *leader) undrainShard(ctx context.Context, request api.ShardRequest) (api.Empty, error) {
+	_, err := l.commit(ctx, "", clusterstate.UndrainShard(request))
+	return api.Empty{}, err
+}
+
+func (l *leader) forgetNode(ctx context.Context, request api.NodeRequest) (api.Empty, error) {
+	_, err := l.commit(ctx, "", clusterstate.ForgetNode(request))
+	return api.Empty{}, err
+}
+
+// repairReplicas replaces a replica that has been silent for the repair delay. It repairs only
+// shards that are serving, so a controller that is itself cut off changes nothing.
+func (l *leader) repairReplicas(ctx context.Context) error {
+	for {
+		var deadNode string
+		l.machine.read(func(state *clusterstate.State) { deadNode = l.findRepair(state, time.Now()) })
+		if deadNode == "" {
+			return nil
+		}
+		shard, err := l.commitShardChange(ctx, "", clusterstate.ReplaceReplica{Node: deadNode})
+		if err != nil {
+			return err
+		}
+		l.config.Logger.Warn("replacing a dead replica", "node", deadNode, "shard", shard.ID, "replicas", shard.Replicas)
+	}
+}
+
+// findRepair returns the peer address of the next replica to replace, or "".
+func (l *leader) findRepair(state *clusterstate.State, now time.Time) string {
+	hasSpare, repairCount := false, 0
+	for _, node := range state.Nodes {
+		hasSpare = hasSpare || node.IsSpare() && !node.IsDown
+	}
+	for _, shard := range state.Shards {
+		repairCount += min(len(shard.Retiring), 1)
+	}
+	if state.Settings.RepairDelay == 0 || !hasSpare {
+		return ""
+	}
+	for _, shard := range state.ListShards() {
+		if repairCount >= maxConcurrentRepairs && len(shard.Retiring) == 0 || l.heartbeats.getLeaderReport(shard, now) == nil {
+			continue
+		}
+		for _, address := range shard.Replicas {
+			if state.Nodes[address].IsDown && l.heartbeats.measureSilence(address, now) > state.Settings.RepairDelay {
+				return address
+			}
+		}
+	}
+	return ""
+}

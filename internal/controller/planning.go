@@ -1,0 +1,166 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/rebalance"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+const (
+	// usableDiskFraction of the free space may receive slots. The rest is for the Raft log and for
+	// compactions of the imported data.
+	usableDiskFraction = 0.5
+	// defaultBytesPerSecond predicts a plan's duration until minRateSampleBytes have been migrated.
+	defaultBytesPerSecond = 100e6
+	minRateSampleBytes    = 256e6
+)
+
+func (l *leader) startPlan(ctx context.Context, request api.PlanRequest) (api.Plan, error) {
+	if err := request.Metric.Validate(); err != nil {
+		return api.Plan{}, clusterstate.Refusef("%v", err)
+	}
+	if request.Tolerance < 0 || request.Tolerance > 1 {
+		return api.Plan{}, clusterstate.Refusef("tolerance %g is not between 0 and 1", request.Tolerance)
+	}
+	startedIDs, err := queryState(ctx, l, func(state *clusterstate.State) ([]uint64, error) {
+		if ids, isApplied := state.FindReceipt(request.RequestID); isApplied {
+			return ids, nil
+		}
+		return nil, state.CheckPlanStart(request.Drain)
+	})
+	if err != nil {
+		return api.Plan{}, err
+	}
+	if startedIDs == nil {
+		plan, err := l.createPlan(ctx, api.OriginOperator, request)
+		if err != nil || request.IsDryRun || len(plan.Moves) == 0 && len(request.Drain) == 0 {
+			return plan, err
+		}
+		if startedIDs, err = l.commit(ctx, request.RequestID, clusterstate.StartPlan{Plan: plan, Drain: request.Drain}); err != nil {
+			return api.Plan{}, err
+		}
+	}
+	return l.getPlan(ctx, api.PlanSelector{ID: startedIDs[0]})
+}
+
+// createPlan leaves out the shards that do not answer: it can neither weigh nor move their slots.
+func (l *leader) createPlan(ctx context.Context, origin api.PlanOrigin, request api.PlanRequest) (api.Plan, error) {
+	load, err := l.getLoad(ctx, api.LoadRequest{})
+	if err != nil {
+		return api.Plan{}, err
+	}
+	options := rebalance.Options{Metric: request.Metric, Scope: rebalance.ScopeAll, Tolerance: request.Tolerance, RangeCost: rebalance.DefaultRangeCost}
+	if origin == api.OriginEvent {
+		options.Scope = rebalance.ScopeOverloaded
+	}
+	for _, id := range request.Drain {
+		if options.Scope = rebalance.ScopeDraining; slices.Contains(load.UnreachableShards, id) {
+			return api.Plan{}, clusterstate.Refusef("shard %d cannot be drained: it has no serving leader", id)
+		}
+	}
+	var cluster *rebalance.Cluster
+	l.machine.read(func(state *clusterstate.State) {
+		options.MaxMoveBytes = state.Settings.MaxMoveBytes
+		cluster = l.describeForPlanner(state, load, origin, request.Drain)
+	})
+	plan := rebalance.CreatePlan(cluster, options)
+	plan.Origin, plan.CreatedAt = origin, time.Now().UTC()
+	if len(load.UnreachableShards) > 0 {
+		plan.Message = strings.TrimSuffix(fmt.Sprintf("shards %v did not answer and are left out; %s", load.UnreachableShards, plan.Message), "; ")
+	}
+	l.machine.read(func(state *clusterstate.State) {
+		plan.EstimatedSeconds = rebalance.EstimateDuration(plan.Moves, measureMigrationRate(state), state.Settings, state.ListMachines).Seconds()
+	})
+	return plan, nil
+}
+
+func (l *leader) describeForPlanner(state *clusterstate.State, load api.LoadReport, origin api.PlanOrigin, drain []api.ShardID) *rebalance.Cluster {
+	cluster := &rebalance.Cluster{Slots: make([]rebalance.Slot, slot.Count), PinnedSlots: state.ListMigratingSlots(), AvailableBytes: map[string]int64{}}
+	if origin == api.OriginEvent {
+		cluster.PinnedSlots = cluster.PinnedSlots.Union(rebalance.FindOscillatingSlots(state.FinishedMigrations, time.Now()))
+	}
+	for id, owner := range state.Slots {
+		cluster.Slots[id].Shard = owner.Shard
+	}
+	for _, measured := range load.Slots {
+		if s := &cluster.Slots[measured.Slot]; s.Shard == measured.Shard {
+			s.OperationsPerSecond, s.Bytes = measured.OperationsPerSecond, measured.StoredBytes
+		}
+	}
+	for _, shard := range state.ListShards() {
+		// Resuming a drain that the operator has stopped is not the automatic mode's decision.
+		if slices.Contains(load.UnreachableShards, shard.ID) || shard.IsDraining && origin != api.OriginOperator {
+			continue
+		}
+		described := rebalance.Shard{ID: shard.ID, IsDraining: shard.IsDraining || slices.Contains(drain, shard.ID)}
+		for _, address := range shard.Replicas {
+			// The nodes of a machine are assumed to share its fullest disk.
+			disk := cmp.Or(state.Nodes[address].Machine, address)
+			described.Disks = append(described.Disks, disk)
+			if freeBytes := l.heartbeats.get(address).DiskFreeBytes; freeBytes != nil {
+				usableBytes := int64(usableDiskFraction * float64(*freeBytes))
+				if known, isKnown := cluster.AvailableBytes[disk]; !isKnown || usableBytes < known {
+					cluster.AvailableBytes[disk] = usableBytes
+				}
+			}
+		}
+		cluster.Shards = append(cluster.Shards, described)
+	}
+	return cluster
+}
+
+// measureMigrationRate returns the bytes per second of one migration in the recorded history.
+func measureMigrationRate(state *clusterstate.State) float64 {
+	var byteCount, seconds float64
+	for index := range state.FinishedMigrations {
+		migration := &state.FinishedMigrations[index]
+		// The duration of a small migration is all overhead.
+		if migration.State == api.MigrationSucceeded && migration.Progress.EstimatedBytes >= minRateSampleBytes/16 {
+			byteCount += float64(migration.Progress.EstimatedBytes)
+			seconds += migration.UpdatedAt.Sub(migration.CreatedAt).Seconds()
+		}
+	}
+	if byteCount < minRateSampleBytes || seconds <= 0 {
+		return defaultBytesPerSecond
+	}
+	return byteCount / seconds
+}
+
+func (l *leader) getPlan(ctx context.Context, selector api.PlanSelector) (api.Plan, error) {
+	return queryState(ctx, l, func(state *clusterstate.State) (api.Plan, error) {
+		stored, err := state.FindPlan(selector.ID)
+		if err != nil {
+			return api.Plan{}, err
+		}
+		plan := *stored
+		plan.Moves = slices.Clone(plan.Moves)
+		return plan, nil
+	})
+}
+
+func newPlanStateSetter(planState api.PlanState) func(*leader, context.Context, api.PlanSelector) (api.Plan, error) {
+	return func(l *leader, ctx context.Context, selector api.PlanSelector) (api.Plan, error) {
+		ids, err := l.commit(ctx, "", clusterstate.SetPlanState{ID: selector.ID, State: planState, Message: "cancelled by the operator"})
+		if err != nil {
+			return api.Plan{}, err
+		}
+		return l.getPlan(ctx, api.PlanSelector{ID: ids[0]})
+	}
+}
+
+func (l *leader) getSettings(ctx context.Context, _ api.Empty) (api.Settings, error) {
+	return queryState(ctx, l, func(state *clusterstate.State) (api.Settings, error) { return state.Settings, nil })
+}
+
+func (l *leader) updateSettings(ctx context.Context, settings api.Settings) (api.Settings, error) {
+	_, err := l.commit(ctx, "", clusterstate.UpdateSettings(settings))
+	return settings, err
+}
