@@ -1,8 +1,6 @@
 package migration
 
-import (
-	"time"
-)
+import "time"
 
 const (
 	// A round sends everything that has applied and waits for its acknowledgement, so its duration
@@ -91,7 +89,7 @@ func (e *Exporter) drainChanges() {
 	}
 	final := e.acknowledged.Stream
 	// One count comes from apply and the other from the snapshot and the log, through the destination.
-	if final.WriteCount != changes.WriteCount && final.Index >= e.host.GetExport().Changes.Index {
+	if final.WriteCount != changes.WriteCount {
 		e.abortExport("the destination received %d of %d writes up to index %d", final.WriteCount, changes.WriteCount, final.Index)
 		return
 	}

@@ -76,6 +76,17 @@ func (s *State) loadRecord(key string, value []byte) error {
 	return fmt.Errorf("format version %d has no such record", FormatVersion)
 }
 
+// ReadSnapshotPosition returns the position of the export of epoch in a snapshot of the shard at
+// index, whose records getRecord reads. It fails if the snapshot is older than BeginExport.
+func ReadSnapshotPosition(epoch api.Epoch, index uint64, getRecord func(key string) []byte) (Position, error) {
+	var position Position
+	if _, err := binary.Decode(getRecord(formatRecordKey(changesPrefix, epoch)), binary.BigEndian, &position); err != nil {
+		return position, fmt.Errorf("the snapshot at index %d has no export of epoch %d", index, epoch)
+	}
+	position.Index = index
+	return position, nil
+}
+
 func (s *State) saveExport(export *Export) {
 	s.store.PutRecord(formatRecordKey(exportPrefix, export.Spec.ID), encodeJSON(export))
 }
