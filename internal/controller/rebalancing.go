@@ -60,7 +60,7 @@ func (r *autoRebalancer) runOnce(ctx context.Context) error {
 	case rebalance.ActionNone:
 		return nil
 	case rebalance.ActionCancel:
-		return r.cancelOwnPlan(ctx, observation, "the window has closed, or the automatic mode is off")
+		return r.cancelOwnPlan(ctx, observation, "the window has closed, the plan has stalled, or the automatic mode is off")
 	case rebalance.ActionPlanEvent:
 		origin, request.Metric = api.OriginEvent, api.MetricLoad
 	case rebalance.ActionPlanWindow:

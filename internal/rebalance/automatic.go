@@ -22,6 +22,9 @@ const (
 	maxRecentMoveCount = 2
 	// minGain is the fall in imbalance that an event plan must predict.
 	minGain = 0.04
+	// stallTimeout ends an automatic plan that makes no progress, such as one that waits for a
+	// dead shard, so that it does not block the next.
+	stallTimeout = 15 * time.Minute
 	// replanDelay follows a decision that led to no plan.
 	replanDelay = 20 * time.Second
 )
@@ -65,7 +68,7 @@ func (t *Trigger) Decide(o Observation) Action {
 	if len(o.Plans) > 0 {
 		last := o.Plans[len(o.Plans)-1]
 		if last.State.IsActive() {
-			isObsolete := !o.Settings.IsAutomatic || last.Origin == api.OriginWindow && !isOpen
+			isObsolete := !o.Settings.IsAutomatic || last.Origin == api.OriginWindow && !isOpen || o.Now.Sub(last.UpdatedAt) > stallTimeout
 			if last.Origin != api.OriginOperator && last.State == api.PlanRunning && isObsolete {
 				return ActionCancel
 			}

@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"crypto/rand"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/slotkv/slotkv/internal/admin"
+	"github.com/slotkv/slotkv/internal/api"
+)
+
+func init() { registerCommand(newReplicaCommand) }
+
+func newReplicaCommand() *cobra.Command {
+	return newGroupCommand("replica", "Replace replicas and forget their nodes", newReplicaReplaceCommand(), newReplicaForgetCommand())
+}
+
+func newReplicaReplaceCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "replace HOST:PORT [--with HOST:PORT] --seed HOST:PORT",
+		Short: "Move a node's replica to a spare",
+		Long:  "Move a node's replica to a spare. The node keeps its data and its vote until the spare has caught up, and then becomes a spare itself.",
+		Args:  cobra.ExactArgs(1),
+	}
+	spare := cmd.Flags().String("with", "", "address of the spare (default: chosen by machine and zone)")
+	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		request := api.ReplaceReplicaRequest{RequestID: rand.Text(), Node: args[0], Spare: *spare}
+		shard, err := admin.CallController(cmd.Context(), client, api.ReplaceReplica, request)
+		if err != nil {
+			return err
+		}
+		return printSettledShard(cmd, client, shard.ID)
+	})
+}
+
+func newReplicaForgetCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "forget HOST:PORT --seed HOST:PORT",
+		Short: "Remove a stopped node that no longer holds a replica from the cluster",
+		Args:  cobra.ExactArgs(1),
+	}
+	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		request := api.NodeRequest{Node: args[0]}
+		if _, err := admin.CallController(cmd.Context(), client, api.ForgetNode, request); err != nil {
+			return err
+		}
+		return printReport(cmd, request, func(w io.Writer) { fmt.Fprintln(w, "node", request.Node, "is forgotten") })
+	})
+}

@@ -1,0 +1,121 @@
+package clusterstate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+// startPlan moves slot i from shard 0 to destinations[i].
+func (f *fixture) startPlan(destinations ...api.ShardID) *api.Plan {
+	var plan api.Plan
+	for index, destination := range destinations {
+		plan.Moves = append(plan.Moves, api.PlannedMove{Slots: slot.NewSet(slot.ID(index)), Destination: destination, State: api.PlanPending})
+	}
+	f.commit(StartPlan{Plan: plan})
+	return f.GetActivePlan()
+}
+
+func (f *fixture) startMoves() []int {
+	command := f.SelectMoves(f.now, func(api.ShardID) bool { return true })
+	f.commit(command)
+	return command.Indexes
+}
+
+func (f *fixture) finishAll(state api.MigrationState) {
+	for len(f.ActiveMigrations) > 0 {
+		f.finish(uint64(f.ActiveMigrations[0].ID), state)
+	}
+}
+
+func TestPlanRunsWithinItsLimits(t *testing.T) {
+	f := newFormedFixture(t, 3)
+	plan := f.startPlan(1, 2, 1, 2, 1)
+	f.requireRefusal(StartPlan{}, "plan 1 is running")
+	require.Equal(t, []int{1, 3}, f.SelectMoves(f.now, func(id api.ShardID) bool { return id != 1 }).Indexes)
+	require.Equal(t, []int{0, 1}, f.startMoves())
+	require.Empty(t, f.startMoves())
+
+	f.commit(SetPlanState{State: api.PlanPaused})
+	f.finishAll(api.MigrationSucceeded)
+	require.Empty(t, f.startMoves())
+	f.commit(SetPlanState{State: api.PlanRunning})
+
+	settings := f.Settings
+	settings.MovesPerMachine = 1
+	f.commit(UpdateSettings(settings))
+	for index := 2; index < 5; index++ {
+		require.Equal(t, []int{index}, f.startMoves())
+		f.finishAll(api.MigrationSucceeded)
+	}
+	require.Equal(t, api.PlanCompleted, plan.State)
+	f.requireRefusal(SetPlanState{State: api.PlanPaused}, "already ended as completed")
+}
+
+func TestFailedMoveIsRetriedABoundedNumberOfTimes(t *testing.T) {
+	f := newFormedFixture(t, 2)
+	plan := f.startPlan(1)
+	for range maxMoveAttempts {
+		require.Equal(t, api.PlanRunning, plan.State)
+		require.Len(t, f.startMoves(), 1)
+		f.finishAll(api.MigrationFailed)
+		require.Empty(t, f.startMoves())
+		f.now = f.now.Add(time.Minute)
+	}
+	require.Equal(t, api.PlanFailed, plan.State)
+	require.Contains(t, plan.Message, "reason")
+}
+
+func TestCancelledPlanRecordsAMoveThatWonTheRace(t *testing.T) {
+	f := newFormedFixture(t, 2)
+	plan := f.startPlan(1, 1, 1)
+	f.startMoves()
+	f.commit(SetPlanState{State: api.PlanCancelled})
+	require.True(t, f.ActiveMigrations[0].IsCancelRequested)
+	f.finish(uint64(plan.Moves[0].Migration), api.MigrationSucceeded)
+	f.finishAll(api.MigrationCancelled)
+	for index, expected := range []api.PlanState{api.PlanCompleted, api.PlanCancelled, api.PlanCancelled} {
+		require.Equal(t, expected, plan.Moves[index].State)
+	}
+	require.Equal(t, api.PlanCancelled, plan.State)
+}
+
+func TestMoveIsSkippedAfterItsSlotsHaveLeft(t *testing.T) {
+	f := newFormedFixture(t, 3)
+	plan := f.startPlan(1)
+	f.commit(newAdmit(0, 0, 2))
+	require.Empty(t, f.startMoves())
+	f.finishAll(api.MigrationSucceeded)
+	f.startMoves()
+	require.Equal(t, api.PlanSkipped, plan.Moves[0].State)
+	require.Equal(t, api.PlanCompleted, plan.State)
+}
+
+func TestDrainingShardAcceptsNoSlots(t *testing.T) {
+	f := newFormedFixture(t, 2)
+	f.requireRefusal(StartPlan{Drain: []api.ShardID{0, 1}}, "no shard would remain")
+	f.commit(StartPlan{Drain: []api.ShardID{1}})
+	f.requireRefusal(newAdmit(0, 0, 1), "draining")
+	f.commit(UndrainShard{Shard: 1})
+	f.commit(newAdmit(0, 0, 1))
+	f.requireRefusal(StartPlan{Drain: []api.ShardID{1}}, "involves a shard to drain")
+}
+
+func TestInvalidSettingsAreRefused(t *testing.T) {
+	f := newFixture(t, 1)
+	for expectedMessage, edit := range map[string]func(*api.Settings){
+		"not a period":         func(s *api.Settings) { s.Window = "25:00-01:00" },
+		"not one of":           func(s *api.Settings) { s.WindowMetric = "keys" },
+		"is below":             func(s *api.Settings) { s.EventThreshold = 1 },
+		"must be positive":     func(s *api.Settings) { s.MovesPerShard = 0 },
+		"must not be negative": func(s *api.Settings) { s.RepairDelay = -1 },
+	} {
+		settings := f.Settings
+		edit(&settings)
+		f.requireRefusal(UpdateSettings(settings), expectedMessage)
+	}
+}
