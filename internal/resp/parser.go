@@ -49,7 +49,6 @@ type Parser struct {
 	// The progress through an incomplete command. resumeOffset is 0 if there is none.
 	resumeOffset   int
 	remainingCount int
-	requiredBytes  int
 
 	// The unread part of a command that exceeded a limit.
 	discardCount int
@@ -91,12 +90,8 @@ func (p *Parser) Parse(args [][]byte, buffer []byte) (result [][]byte, consumed 
 	return result, consumed, nil
 }
 
-// RequiredBytes returns a lower bound of the incomplete command's size, so that
-// the caller can grow its buffer once for a large argument.
-func (p *Parser) RequiredBytes() int { return p.requiredBytes }
-
 func (p *Parser) parseArguments(args [][]byte, buffer []byte, offset, count int, shouldCollect bool) ([][]byte, int, error) {
-	p.resumeOffset, p.requiredBytes = 0, 0
+	p.resumeOffset = 0
 	for ; count > 0; count-- {
 		length, start, err := parseBulkHeader(buffer, offset)
 		if err != nil {
@@ -112,7 +107,7 @@ func (p *Parser) parseArguments(args [][]byte, buffer []byte, offset, count int,
 			return nil, start, &LimitError{"command size in bytes", end, p.Limits.MaxCommandBytes}
 		}
 		if end+2 > len(buffer) {
-			p.resumeOffset, p.remainingCount, p.requiredBytes = offset, count, end+2
+			p.resumeOffset, p.remainingCount = offset, count
 			return nil, 0, ErrIncomplete
 		}
 		if buffer[end] != '\r' || buffer[end+1] != '\n' {

@@ -100,13 +100,19 @@ func (w *Writer) WriteDouble(value float64) {
 
 // WriteVerbatim appends text in the format "txt", which is a bulk string in RESP2.
 func (w *Writer) WriteVerbatim(text string) {
+	w.WriteVerbatimHeader(len(text))
+	w.buffer = append(append(w.buffer, text...), '\r', '\n')
+}
+
+// WriteVerbatimHeader starts a verbatim string; length bytes and CRLF must follow.
+func (w *Writer) WriteVerbatimHeader(length int) {
 	if !w.IsRESP3() {
-		w.WriteBulkString(text)
+		w.writeHeader('$', int64(length))
 		return
 	}
 	const format = "txt:"
-	w.writeHeader('=', int64(len(format)+len(text)))
-	w.buffer = append(append(append(w.buffer, format...), text...), '\r', '\n')
+	w.writeHeader('=', int64(len(format)+length))
+	w.buffer = append(w.buffer, format...)
 }
 
 // WriteArrayHeader starts an array of count elements.

@@ -1,0 +1,76 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/auth"
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/transport"
+)
+
+const (
+	// controllerCallTimeout ends a call while the controller has no leader.
+	controllerCallTimeout = 25 * time.Second
+	// statusCallTimeout applies where the node can answer without the controller.
+	statusCallTimeout = time.Second
+	// nodeCallTimeout allows for methods that read a whole shard.
+	nodeCallTimeout = time.Hour
+)
+
+// reportMethods change nothing and reveal no keys, so every user may call them.
+var reportMethods = []string{api.GetClusterStatus.Name(), api.ListMigrations.Name()}
+
+func init() {
+	command.RegisterGroup("server", newContainer("slotkv",
+		newCommand("controller", 4, stateful, (*connection).handleControllerCall,
+			"Runs a method on the controller's leader, for the slotkv command line. All but the status reports require the operator role."),
+		newCommand("node", 4, command.Admin|stateful, (*connection).handleNodeCall, "Runs a method on this node, for the slotkv command line."),
+	))
+}
+
+type adminCall func(ctx context.Context, method string, request []byte) ([]byte, error)
+
+func (c *connection) handleControllerCall(args [][]byte) error {
+	if c.role < auth.RoleOperator && !slices.Contains(reportMethods, string(args[2])) {
+		return c.newPermissionError("slotkv|controller")
+	}
+	return c.relayCall(c.server.config.Admin.CallController, controllerCallTimeout, args)
+}
+
+func (c *connection) handleNodeCall(args [][]byte) error {
+	return c.relayCall(c.server.config.Admin.CallNode, nodeCallTimeout, args)
+}
+
+func (c *connection) relayCall(call adminCall, timeout time.Duration, args [][]byte) error {
+	// An HTTP request can outlive its call, and the argument does not.
+	response, err := c.callAdmin(call, timeout, string(args[2]), slices.Clone(args[3]))
+	if err != nil {
+		return command.Errorf("ERR %s", err)
+	}
+	c.batch.output.WriteBulk(response)
+	return nil
+}
+
+// callAdmin first sends the earlier replies, which must not wait for a slow method.
+func (c *connection) callAdmin(call adminCall, timeout time.Duration, method string, request []byte) ([]byte, error) {
+	c.flushReplies()
+	defer c.batch.markArrival()
+	ctx, cancel := context.WithTimeout(c.server.lifetime, timeout)
+	defer cancel()
+	return call(ctx, method, request)
+}
+
+func callMethod[Request, Response any](
+	c *connection, call adminCall, timeout time.Duration, method transport.Method[Request, Response], request Request,
+) (Response, error) {
+	response, err := method.CallWith(request, func(encoded []byte) ([]byte, error) {
+		return c.callAdmin(call, timeout, method.Name(), encoded)
+	})
+	if err != nil {
+		return response, command.Errorf("ERR %s", err)
+	}
+	return response, nil
+}

@@ -1,0 +1,140 @@
+package server
+
+import (
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/resp"
+	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+const (
+	// A batch is sent when it reaches either limit, which bounds its memory and
+	// the delay of its first reply.
+	maxBatchCommandCount = 1024
+	maxBatchOutputBytes  = 64 << 10
+
+	maxPooledOutputBytes = 256 << 10
+)
+
+// batch is the working memory of a connection between a read and the write of
+// its replies. Idle connections hold none.
+type batch struct {
+	connection *connection
+	args       [][]byte
+	keys       [][]byte
+	output     resp.Writer
+	// outputMemory accounts for large replies until they are sent.
+	outputMemory reservation
+	pending      []pendingReply
+	publications []publication
+	// hasNewRedirect is set when a slot joins the connection's redirectedSlots.
+	hasNewRedirect bool
+
+	context command.Context
+	request shard.Request
+	// operation is what request.Run executes.
+	operation operation
+
+	// firstArrival starts the latency of all commands in the batch.
+	firstArrival time.Time
+	// commandStart is when the current command began, relative to request.Arrival.
+	commandStart time.Duration
+	commandCount int
+	lastCommand  *command.Command
+}
+
+// pendingReply is a range of the output that may leave only if its ticket is confirmed.
+type pendingReply struct {
+	start, end resp.Mark
+	ticket     shard.Ticket
+	route      route
+}
+
+// route says where a command executes, and so how its refusal is reported.
+type route struct {
+	slot    slot.ID
+	hasSlot bool
+	// isWatched marks an EXEC under WATCH. It is aborted instead of redirected,
+	// because a client would resend it to the new owner without the WATCH.
+	isWatched bool
+}
+
+var batchPool = sync.Pool{New: func() any {
+	b := new(batch)
+	b.context.Reply = &b.output
+	b.request.Run = b.runOperation
+	return b
+}}
+
+func (c *connection) acquireBatch() {
+	if c.batch != nil {
+		return
+	}
+	b := batchPool.Get().(*batch)
+	b.connection, b.output.Protocol, b.outputMemory.budget = c, c.protocol, &c.server.bufferBudget
+	c.batch = b
+	if len(c.input.getUnparsed()) > 0 {
+		b.markArrival()
+	}
+}
+
+// releaseBatch requires that the batch has been flushed.
+func (c *connection) releaseBatch() {
+	b := c.batch
+	// Stale arguments would keep a large input buffer alive.
+	isReusable := c.input.memory.byteCount == 0 && b.output.Cap() <= maxPooledOutputBytes
+	c.input.releaseIfEmpty()
+	c.batch, b.connection, b.operation, b.request.Key = nil, nil, operation{}, nil
+	if isReusable {
+		batchPool.Put(b)
+	}
+}
+
+// markArrival starts the deadline of holds for the commands that follow.
+func (b *batch) markArrival() {
+	b.request.Arrival, b.commandStart = time.Now(), 0
+	if b.commandCount == 0 {
+		b.firstArrival = b.request.Arrival
+	}
+}
+
+func (b *batch) isFull() bool {
+	return b.commandCount >= maxBatchCommandCount || b.output.Len() >= maxBatchOutputBytes || b.output.HasStreams()
+}
+
+// flushReplies waits for the outcome of every pending reply and sends the output.
+func (c *connection) flushReplies() {
+	b := c.batch
+	c.settleReplies()
+	if b.commandCount > 0 {
+		elapsed := time.Since(b.firstArrival)
+		c.server.counters.observeBatch(b.commandCount, elapsed)
+		c.profile.observeCommand(b.lastCommand, b.firstArrival)
+		b.commandCount = 0
+	}
+	if size := b.output.Len(); size > maxBatchOutputBytes {
+		b.outputMemory.grow(size - b.outputMemory.byteCount)
+	}
+	if b.hasNewRedirect {
+		// Whatever has arrived by now was sent before the client saw the redirect.
+		b.hasNewRedirect = false
+		c.socket.readAhead()
+	}
+	if err := b.output.Drain(c.sendBytes); err != nil {
+		c.isClosing = true
+		c.socket.readError = err
+	}
+	b.outputMemory.release()
+	if len(c.input.getUnparsed()) > 0 {
+		// The time that the client takes to read does not count against the rest of its input.
+		b.markArrival()
+	}
+}
+
+func (c *connection) sendBytes(data []byte) error {
+	_, err := c.stream.Write(data)
+	return err
+}

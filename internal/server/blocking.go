@@ -1,0 +1,136 @@
+package server
+
+import (
+	"errors"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+// blockedCommand is a command that waits for a wakeup. The connection keeps
+// polling its socket meanwhile, so it sends pushes and notices a disconnect.
+type blockedCommand struct {
+	// retry answers the command and returns true, or leaves it blocked.
+	retry     func(hasTimedOut bool) (isDone bool)
+	release   func()
+	deadline  time.Time
+	wakeTimer *time.Timer
+}
+
+// block suspends the connection's input. A timeout of 0 means no limit.
+func (c *connection) block(timeout time.Duration, blocked *blockedCommand) {
+	if timeout > 0 {
+		blocked.deadline = time.Now().Add(timeout)
+		blocked.wakeTimer = time.AfterFunc(timeout, c.wake)
+	}
+	c.blocked = blocked
+	c.server.counters.blockedClientCount.Add(1)
+}
+
+func (c *connection) unblock() {
+	if c.blocked == nil {
+		return
+	}
+	if c.blocked.wakeTimer != nil {
+		c.blocked.wakeTimer.Stop()
+	}
+	c.blocked.release()
+	c.blocked = nil
+	c.server.counters.blockedClientCount.Add(-1)
+}
+
+func (c *connection) resumeBlocked() {
+	// An element popped for a client that has gone would be lost.
+	c.socket.readAhead()
+	if c.socket.readError != nil {
+		c.isClosing = true
+		return
+	}
+	if c.blocked.retry(c.blocked.wakeTimer != nil && !time.Now().Before(c.blocked.deadline)) {
+		c.unblock()
+	}
+}
+
+// keyWaiter is a blocking pop or move that has found its keys empty.
+type keyWaiter struct {
+	connection    *connection
+	operation     operation
+	copiedCommand *commandQueue
+	memory        reservation
+	keys          []string
+	registrations keyRegistrations
+	hasTimedOut   bool
+	isRefused     bool
+	// followsRefusal is guarded by the mutex of waiterQueues.
+	followsRefusal bool
+}
+
+// Notify implements shard.Watcher.
+func (w *keyWaiter) Notify([]byte) { w.connection.wake() }
+
+func (c *connection) blockOnKeys(op *operation, blockedError *command.BlockedError) {
+	w := &keyWaiter{connection: c, operation: *op, memory: reservation{budget: &c.server.watchBudget}}
+	if !w.memory.tryGrow(2 * measureArguments(op.args)) {
+		c.batch.output.WriteError(errWatchMemory.Error())
+		return
+	}
+	w.copiedCommand, w.registrations = acquireCommandQueue(), c.server.newKeyRegistrations()
+	w.copiedCommand.push(op.command, op.args)
+	w.operation.args, w.operation.key, w.operation.run = w.copiedCommand.args, nil, w.runCommand
+	for _, key := range blockedError.Keys {
+		w.keys = append(w.keys, string(key))
+	}
+	// A client that is slow to read its earlier replies must not head a queue meanwhile.
+	c.flushReplies()
+	c.server.waiters.join(w)
+	c.block(blockedError.Timeout, &blockedCommand{retry: w.retry, release: w.release})
+	c.wake()
+}
+
+func findBlockedError(result shard.Result) *command.BlockedError {
+	if result.Err == nil {
+		return nil
+	}
+	blockedError, _ := errors.AsType[*command.BlockedError](result.Err)
+	return blockedError
+}
+
+func (w *keyWaiter) retry(hasTimedOut bool) (isDone bool) {
+	c := w.connection
+	// A waiter behind others is woken when it reaches the head of a queue.
+	if !hasTimedOut && !c.server.waiters.mayRetry(w) {
+		return false
+	}
+	w.hasTimedOut = hasTimedOut
+	reply, result := c.submit(&w.operation)
+	if findBlockedError(result) != nil {
+		return false
+	}
+	w.isRefused = result.Status != shard.Executed
+	c.recordResult(reply, result)
+	return true
+}
+
+// runCommand registers under the lock that found the keys empty, so no push is missed.
+func (w *keyWaiter) runCommand(c *connection) error {
+	// A nested command replies null instead of blocking.
+	c.batch.context.IsNested = w.hasTimedOut
+	err := c.runCommand()
+	if _, isBlocked := errors.AsType[*command.BlockedError](err); isBlocked {
+		w.registrations.removeAll()
+		for _, key := range w.keys {
+			if err := w.registrations.add(c.batch, []byte(key), w); err != nil {
+				return err
+			}
+		}
+	}
+	return err
+}
+
+func (w *keyWaiter) release() {
+	w.registrations.removeAll()
+	w.connection.server.waiters.leave(w)
+	w.copiedCommand.release()
+	w.memory.release()
+}

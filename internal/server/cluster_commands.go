@@ -1,0 +1,139 @@
+package server
+
+import (
+	"fmt"
+
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+const (
+	errInvalidSlot = command.Error("ERR Invalid or out of range slot")
+	errSpareNode   = command.Error("ERR this node is a spare and belongs to no shard")
+
+	// maxListedKeyCount bounds the time that GETKEYSINSLOT holds a slot's lock.
+	maxListedKeyCount = 100_000
+)
+
+func init() {
+	const operator = command.Admin | stateful
+	command.RegisterGroup("cluster",
+		newCommand("readonly", 1, command.Fast, (*connection).replyOK, "Accepted. Followers still redirect reads, so none is stale."),
+		newCommand("readwrite", 1, command.Fast, (*connection).replyOK, ""),
+		newCommand("asking", 1, command.Fast, (*connection).replyOK, "Has no effect: ASK is never sent."),
+		newContainer("cluster",
+			newCommand("slots", 2, stateful, (*connection).handleClusterSlots, ""),
+			newCommand("shards", 2, stateful, (*connection).handleClusterShards, ""),
+			newCommand("nodes", 2, stateful, (*connection).handleClusterNodes, ""),
+			newCommand("info", 2, 0, (*connection).handleClusterInfo, ""),
+			newCommand("myid", 2, 0, (*connection).handleClusterMyID, ""),
+			newCommand("myshardid", 2, 0, (*connection).handleClusterMyShardID, ""),
+			newCommand("keyslot", 3, 0, (*connection).handleClusterKeySlot, ""),
+			newCommand("countkeysinslot", 3, stateful, (*connection).handleCountKeysInSlot, ""),
+			newCommand("getkeysinslot", 4, stateful, (*connection).handleGetKeysInSlot, "Returns at most 100,000 keys."),
+			newCommand("slot-stats", -4, stateful, (*connection).handleSlotStats,
+				"Metrics: key-count, cpu-usec, operations and write-bytes, counted on this node since it started."),
+			newCommand("migrateslots", -7, operator, (*connection).handleMigrateSlots, ""),
+			newCommand("getslotmigrations", 2, stateful, (*connection).handleGetSlotMigrations, "Adds fields for bytes, lag, rates and pause."),
+			newCommand("cancelslotmigrations", 2, operator, (*connection).handleCancelSlotMigrations,
+				"Replies OK only when every export has been rolled back."),
+		),
+	)
+}
+
+func (c *connection) handleClusterSlots([][]byte) error {
+	c.writeSharedReply(sharedReply{getBody: func() []byte { return c.server.config.View.EncodedSlots(c.protocol) }})
+	return nil
+}
+
+func (c *connection) handleClusterShards([][]byte) error {
+	c.writeSharedReply(sharedReply{getBody: func() []byte { return c.server.config.View.EncodedShards(c.protocol) }})
+	return nil
+}
+
+func (c *connection) handleClusterNodes([][]byte) error {
+	text := c.server.config.View.EncodedNodes()
+	c.batch.output.WriteVerbatimHeader(len(text))
+	c.writeSharedReply(sharedReply{getBody: func() []byte { return text }, trailer: "\r\n"})
+	return nil
+}
+
+func (c *connection) handleClusterInfo([][]byte) error {
+	c.batch.output.WriteVerbatim(string(c.server.config.View.ClusterInfo()))
+	return nil
+}
+
+func (c *connection) handleClusterMyID([][]byte) error {
+	c.batch.output.WriteBulkString(c.server.config.View.Self().ID)
+	return nil
+}
+
+func (c *connection) handleClusterMyShardID([][]byte) error {
+	shardID := c.server.config.View.Self().Shard
+	if shardID == nil {
+		return errSpareNode
+	}
+	c.batch.output.WriteBulkString(fmt.Sprintf("%040x", *shardID))
+	return nil
+}
+
+func (c *connection) handleClusterKeySlot(args [][]byte) error {
+	c.batch.output.WriteInt(int64(slot.ForKey(args[2])))
+	return nil
+}
+
+func parseSlot(argument []byte) (slot.ID, error) {
+	value, err := command.ParseInt(argument)
+	if err != nil || value < 0 || value >= slot.Count {
+		return 0, errInvalidSlot
+	}
+	return slot.ID(value), nil
+}
+
+func parseSlotRange(firstArgument, lastArgument []byte) (slotRange slot.Range, err error) {
+	if slotRange.First, err = parseSlot(firstArgument); err != nil {
+		return slotRange, err
+	}
+	if slotRange.Last, err = parseSlot(lastArgument); err == nil && slotRange.First > slotRange.Last {
+		err = command.Errorf("ERR Start slot number %d is greater than end slot number %d", slotRange.First, slotRange.Last)
+	}
+	return slotRange, err
+}
+
+func (c *connection) handleCountKeysInSlot(args [][]byte) error {
+	return c.inspectSlot(args[2], ":0\r\n", func(c *connection) error {
+		c.batch.output.WriteInt(command.CountKeys(&c.batch.context))
+		return nil
+	})
+}
+
+func (c *connection) handleGetKeysInSlot(args [][]byte) error {
+	limit, err := command.ParseIntAtLeast(args[3], 0, command.Error("ERR Invalid slot or number of keys"))
+	if err != nil {
+		return err
+	}
+	return c.inspectSlot(args[2], "*0\r\n", func(c *connection) error {
+		keys := command.ListKeys(&c.batch.context, int(min(limit, maxListedKeyCount)))
+		c.batch.output.WriteArrayHeader(len(keys))
+		for _, key := range keys {
+			c.batch.output.WriteBulk(key)
+		}
+		return nil
+	})
+}
+
+// inspectSlot sends emptyReply for a slot of another shard, as Valkey does.
+func (c *connection) inspectSlot(slotArgument []byte, emptyReply string, run func(*connection) error) error {
+	id, err := parseSlot(slotArgument)
+	if err != nil {
+		return err
+	}
+	target := route{slot: id, hasSlot: true}
+	if reply, result := c.submit(&operation{route: target, run: run}); result.Status != shard.NotOwner || c.isRedirected(target) {
+		c.recordResult(reply, result)
+	} else {
+		c.batch.output.WriteRaw([]byte(emptyReply))
+	}
+	return nil
+}

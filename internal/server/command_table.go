@@ -1,0 +1,86 @@
+package server
+
+import (
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/auth"
+	"github.com/slotkv/slotkv/internal/command"
+)
+
+// handler executes a ScopeConnection command. It writes its reply to the batch's
+// output, or writes nothing and returns the error to send. Unless its command has
+// the flag NoMulti it may run under a slot lock, where it must neither wait nor
+// change the connection.
+type handler func(c *connection, args [][]byte) error
+
+// commandEntry is the server's part of a row of the command table.
+type commandEntry struct {
+	handler                  handler
+	requiredRole             auth.Role
+	isNeverQueued            bool
+	isAllowedWhileSubscribed bool
+}
+
+// Commands with properties that the table's flags do not express, by full name.
+var (
+	operatorCommands    = []string{"flushall", "flushdb", "script|flush", "script|kill"}
+	applicationCommands = []string{"spublish", "script|load"}
+	neverQueuedCommands = []string{"multi", "exec", "discard", "watch", "quit", "reset"}
+	subscriberCommands  = []string{"ssubscribe", "sunsubscribe", "ping", "quit", "reset"}
+)
+
+// stateful is the flag set of a command that changes its connection or may wait.
+const stateful = command.NoMulti
+
+var handlers = map[*command.Command]handler{}
+
+// newCommand returns a row for command.Register. handle is nil for a container of subcommands.
+func newCommand(name string, arity int, flags command.Flags, handle handler, note string) *command.Command {
+	row := &command.Command{Name: name, Arity: arity, Flags: flags | command.NoScript, Scope: command.ScopeConnection, Note: note}
+	handlers[row] = handle
+	return row
+}
+
+// newContainer returns a command that holds subcommands, and adds HELP to them.
+func newContainer(name string, subcommands ...*command.Command) *command.Command {
+	container := newCommand(name, -2, 0, nil, "")
+	container.Subcommands = append(subcommands, command.NewHelpCommand(name))
+	return container
+}
+
+// findHandler adapts the connection commands that have a Handler of their own.
+// They use only their arguments and the reply.
+func findHandler(row *command.Command) handler {
+	if handle := handlers[row]; handle != nil || row.Scope != command.ScopeConnection || row.Handler == nil {
+		return handle
+	}
+	return func(c *connection, args [][]byte) error { return c.batch.context.Run(row, args) }
+}
+
+func buildCommandEntries() []commandEntry {
+	entries := make([]commandEntry, command.GetIDLimit())
+	for _, container := range command.All() {
+		for _, row := range append([]*command.Command{container}, container.Subcommands...) {
+			entries[row.ID] = commandEntry{
+				handler:                  findHandler(row),
+				requiredRole:             getRequiredRole(row),
+				isNeverQueued:            slices.Contains(neverQueuedCommands, row.FullName),
+				isAllowedWhileSubscribed: slices.Contains(subscriberCommands, row.FullName),
+			}
+		}
+	}
+	return entries
+}
+
+func getRequiredRole(row *command.Command) auth.Role {
+	switch {
+	case row.Has(command.NoAuth):
+		return auth.RoleNone
+	case row.Has(command.Admin) || slices.Contains(operatorCommands, row.FullName):
+		return auth.RoleOperator
+	case row.Has(command.Write) || slices.Contains(applicationCommands, row.FullName):
+		return auth.RoleApplication
+	default:
+		return auth.RoleReadOnly
+	}
+}

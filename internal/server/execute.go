@@ -1,0 +1,158 @@
+package server
+
+import (
+	"errors"
+
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+// errEarlierFailure stops an operation whose predecessor turned out not to be confirmed.
+var errEarlierFailure = errors.New("an earlier command of the connection failed")
+
+// operation is one call of the shard: a command, a transaction or a registration.
+type operation struct {
+	route route
+	// flags are those of all commands that run executes.
+	flags command.Flags
+	// run executes under the slot's lock, possibly more than once.
+	run     func(c *connection) error
+	command *command.Command
+	args    [][]byte
+	// key, if set, is sampled to find hot keys.
+	key []byte
+	// shard is set by submit.
+	shard *shard.Shard
+}
+
+func (c *connection) executeCommand(cmd *command.Command, args [][]byte) {
+	id, hasKeys, err := cmd.FindSlot(args)
+	if err != nil {
+		c.batch.output.WriteError(err.Error())
+		return
+	}
+	op := operation{route: route{slot: id, hasSlot: hasKeys}, flags: cmd.Flags, run: (*connection).runCommand, command: cmd, args: args}
+	if hasKeys {
+		op.key = c.batch.findFirstKey(cmd, args)
+	}
+	reply, result := c.submit(&op)
+	if blockedError := findBlockedError(result); blockedError != nil {
+		c.blockOnKeys(&op, blockedError)
+	} else if result.Status == shard.NotLeader && !hasKeys {
+		c.forwardToLeader(&op)
+	} else {
+		c.recordResult(reply, result)
+	}
+}
+
+func (b *batch) findFirstKey(cmd *command.Command, args [][]byte) []byte {
+	if cmd.Keys.First != 0 {
+		return args[cmd.Keys.First]
+	}
+	b.keys = cmd.AppendKeys(b.keys[:0], args)
+	return b.keys[0]
+}
+
+// forwardToLeader serves the commands without keys, such as SCRIPT LOAD, which
+// clients send to followers and never redirect.
+func (c *connection) forwardToLeader(op *operation) {
+	c.settleReplies()
+	if reply, err := op.shard.Forward(op.args, c.protocol); err != nil {
+		c.batch.output.WriteError(err.Error())
+	} else {
+		c.batch.output.WriteRaw(reply)
+	}
+}
+
+func (c *connection) runCommand() error {
+	op := &c.batch.operation
+	return c.runAndTrack(op.command, op.args)
+}
+
+func (c *connection) runAndTrack(cmd *command.Command, args [][]byte) error {
+	b := c.batch
+	start := b.output.Len()
+	if err := b.context.Run(cmd, args); err != nil {
+		return err
+	}
+	if size := b.output.Len() - start; size > maxBatchOutputBytes && !b.outputMemory.tryGrow(size) {
+		return errClientMemory
+	}
+	if c.tracking != nil && cmd.Has(command.ReadOnly) {
+		c.trackKeys(cmd, args)
+	}
+	return nil
+}
+
+// executeOperation submits op and answers it, without waiting for its outcome.
+func (c *connection) executeOperation(op *operation) {
+	reply, result := c.submit(op)
+	c.recordResult(reply, result)
+}
+
+// submit hands op to the shard. On success its reply is at the end of the output.
+func (c *connection) submit(op *operation) (pendingReply, shard.Result) {
+	b := c.batch
+	op.shard = c.server.config.Shard()
+	for {
+		reply := pendingReply{start: b.output.Mark(), route: op.route}
+		if op.shard == nil || (c.redirectedSlots != nil && c.isRedirected(op.route)) {
+			return reply, shard.Result{Status: shard.NotOwner}
+		}
+		b.operation = *op
+		b.request.Slot, b.request.Key, b.request.IsWrite = op.route.slot, op.key, op.flags&command.Write != 0
+		b.request.FreesSpace = op.flags&command.FreesSpace != 0
+		var result shard.Result
+		if op.route.hasSlot {
+			result = op.shard.Execute(&b.context, &b.request)
+		} else {
+			result = op.shard.ExecuteOnShard(&b.context, &b.request)
+		}
+		if result.Err == nil || !errors.Is(result.Err, errEarlierFailure) {
+			return reply, result
+		}
+		c.settleReplies()
+	}
+}
+
+func (b *batch) runOperation(context *command.Context) error {
+	// The tickets of a leadership resolve before the next one executes anything,
+	// so this check keeps a command from overtaking a dropped predecessor.
+	if count := len(b.pending); count > 0 {
+		if ticket := b.pending[count-1].ticket; ticket.IsResolved() && ticket.Wait() != shard.Confirmed {
+			return errEarlierFailure
+		}
+	}
+	context.IsNested = false
+	return b.operation.run(b.connection)
+}
+
+// recordResult completes the reply that submit began.
+func (c *connection) recordResult(reply pendingReply, result shard.Result) {
+	b := c.batch
+	if result.Status != shard.Executed || result.Err != nil {
+		b.output.Truncate(reply.start)
+		b.dropUnrecordedPublications()
+	}
+	if result.Status != shard.Executed {
+		c.writeRefusal(&b.output, reply.route, result.Status)
+		return
+	}
+	if result.Err != nil {
+		b.output.WriteError(result.Err.Error())
+	}
+	if result.Ticket != (shard.Ticket{}) {
+		reply.end, reply.ticket = b.output.Mark(), result.Ticket
+		b.pending = append(b.pending, reply)
+	}
+}
+
+// submitAndWait executes an operation that writes no reply and waits for its
+// outcome. If the slot is not served here, it returns the reason.
+func (c *connection) submitAndWait(op *operation) shard.Status {
+	_, result := c.submit(op)
+	if result.Status == shard.Executed && result.Ticket.Wait() != shard.Confirmed {
+		return shard.NotLeader
+	}
+	return result.Status
+}

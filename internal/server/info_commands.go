@@ -1,0 +1,230 @@
+package server
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+	"runtime/metrics"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/replica"
+)
+
+func init() {
+	command.RegisterGroup("server",
+		newCommand("info", -1, stateful, (*connection).handleInfo,
+			"Describes this process. The Keyspace section is empty; use DBSIZE. Adds the sections Raft and Storage."),
+		newCommand("role", 1, stateful, (*connection).handleRole, "Offsets are Raft log indexes."),
+	)
+}
+
+var infoSections = []struct {
+	title    string
+	describe func(*Server) []field
+}{
+	{"Server", (*Server).describeProcess},
+	{"Clients", (*Server).describeClients},
+	{"Memory", (*Server).describeMemory},
+	{"Persistence", func(*Server) []field { return []field{{"loading", 0}, {"async_loading", 0}, {"aof_enabled", 1}} }},
+	{"Stats", (*Server).describeTraffic},
+	{"Replication", (*Server).describeReplication},
+	{"CPU", (*Server).describeCPU},
+	{"Cluster", func(*Server) []field { return []field{{"cluster_enabled", 1}} }},
+	{"Raft", (*Server).describeRaft},
+	{"Storage", (*Server).describeStorage},
+	{"Keyspace", func(*Server) []field { return nil }},
+}
+
+func (c *connection) handleInfo(args [][]byte) error {
+	var sections []string
+	for _, section := range infoSections {
+		isSelected := func(name []byte) bool {
+			return isAnyKeyword(name, strings.ToLower(section.title), "all", "default", "everything")
+		}
+		if len(args) > 1 && !slices.ContainsFunc(args[1:], isSelected) {
+			continue
+		}
+		text := fmt.Appendf(nil, "# %s\r\n", section.title)
+		for _, item := range section.describe(c.server) {
+			text = fmt.Appendf(text, "%s:%v\r\n", item.name, item.value)
+		}
+		sections = append(sections, string(text))
+	}
+	c.batch.output.WriteVerbatim(strings.Join(sections, "\r\n"))
+	return nil
+}
+
+func (s *Server) describeProcess() []field {
+	self := s.config.View.Self()
+	_, port := splitAddress(self.ClientAddress)
+	return []field{
+		{"redis_version", compatibleVersion}, {"server_name", "slotkv"}, {"redis_mode", "cluster"}, {"server_mode", "cluster"},
+		{"os", runtime.GOOS + " " + runtime.GOARCH}, {"arch_bits", strconv.IntSize}, {"process_id", os.Getpid()},
+		{"run_id", s.runID}, {"tcp_port", port}, {"server_time_usec", time.Now().UnixMicro()},
+		{"uptime_in_seconds", int64(time.Since(s.startTime).Seconds())},
+	}
+}
+
+func (s *Server) describeClients() []field {
+	stats := s.GetStats()
+	return []field{
+		{"connected_clients", stats.ConnectedClients}, {"maxclients", s.config.MaxClients},
+		{"blocked_clients", stats.BlockedClients}, {"tracking_clients", stats.TrackingClients},
+	}
+}
+
+func (s *Server) describeMemory() []field {
+	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(samples)
+	fields := []field{{"used_memory", samples[0].Value.Uint64() - samples[1].Value.Uint64()}}
+	var virtualPages, residentPages int
+	if text, err := os.ReadFile("/proc/self/statm"); err == nil {
+		if _, err := fmt.Sscan(string(text), &virtualPages, &residentPages); err == nil {
+			fields = append(fields, field{"used_memory_rss", residentPages * os.Getpagesize()})
+		}
+	}
+	return append(fields, field{"maxmemory", s.config.MemoryBudgetBytes}, field{"maxmemory_policy", "noeviction"},
+		field{"mem_clients_normal", s.GetStats().ClientMemoryBytes})
+}
+
+func (s *Server) describeTraffic() []field {
+	stats := s.GetStats()
+	return []field{
+		{"total_connections_received", stats.AcceptedConnections}, {"total_commands_processed", stats.Commands},
+		{"rejected_connections", stats.RejectedConnections}, {"acl_access_denied_auth", stats.FailedAuthentications},
+		{"total_redirects", stats.Redirects}, {"total_unavailable_replies", stats.UnavailableReplies},
+		{"total_unknown_outcomes", stats.UnknownOutcomes},
+	}
+}
+
+func (s *Server) describeCPU() []field {
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) != nil {
+		return nil
+	}
+	formatSeconds := func(value syscall.Timeval) string { return fmt.Sprintf("%d.%06d", value.Sec, value.Usec) }
+	return []field{
+		{"used_cpu_sys", formatSeconds(usage.Stime)}, {"used_cpu_user", formatSeconds(usage.Utime)},
+		{"used_cpu_sys_children", "0.000000"}, {"used_cpu_user_children", "0.000000"},
+	}
+}
+
+func (s *Server) describeRaft() []field {
+	local := s.config.Shard()
+	if local == nil {
+		return nil
+	}
+	status := local.Replica().Status()
+	return []field{
+		{"raft_shard", local.ID()}, {"raft_role", status.Role}, {"raft_leader", status.Leader}, {"raft_term", status.Term},
+		{"raft_commit_index", status.CommitIndex}, {"raft_applied_index", status.AppliedIndex}, {"raft_log_bytes", status.LogBytes},
+	}
+}
+
+func (s *Server) describeStorage() []field {
+	local := s.config.Shard()
+	if local == nil {
+		return nil
+	}
+	stats := local.Store().Stats()
+	return []field{
+		{"storage_disk_bytes", stats.DiskBytes}, {"storage_cache_bytes", stats.CacheBytes}, {"storage_dirty_bytes", stats.DirtyBytes},
+		{"storage_cache_hits", stats.CacheHits}, {"storage_cache_misses", stats.CacheMisses}, {"storage_durable_index", stats.DurableIndex},
+	}
+}
+
+// replicationPeer is a member of the node's shard, at its client address.
+type replicationPeer struct {
+	host       string
+	port       int64
+	matchIndex uint64
+}
+
+// replicationState is Raft's state in the terms of primaries and replicas.
+type replicationState struct {
+	isLeader  bool
+	offset    uint64
+	leader    *replicationPeer
+	followers []replicationPeer
+}
+
+func (s *Server) getReplicationState() (state replicationState) {
+	local := s.config.Shard()
+	if local == nil {
+		return state
+	}
+	status := local.Replica().Status()
+	state.isLeader, state.offset = local.IsLeader(), status.AppliedIndex
+	for _, member := range status.Members {
+		if member.Address == status.Leader {
+			state.leader = s.findReplicationPeer(member)
+		} else if peer := s.findReplicationPeer(member); peer != nil && member.IsActive {
+			state.followers = append(state.followers, *peer)
+		}
+	}
+	return state
+}
+
+func (s *Server) findReplicationPeer(member replica.MemberStatus) *replicationPeer {
+	node, isKnown := s.config.View.GetNode(member.Address)
+	if !isKnown {
+		return nil
+	}
+	host, port := splitAddress(node.ClientAddress)
+	return &replicationPeer{host: host, port: port, matchIndex: member.MatchIndex}
+}
+
+func (s *Server) describeReplication() []field {
+	state := s.getReplicationState()
+	var fields []field
+	switch {
+	case state.isLeader:
+		fields = []field{{"role", "master"}, {"connected_slaves", len(state.followers)}}
+		for index, peer := range state.followers {
+			fields = append(fields, field{"slave" + strconv.Itoa(index), fmt.Sprintf("ip=%s,port=%d,state=online,offset=%d,lag=0", peer.host, peer.port, peer.matchIndex)})
+		}
+	case state.leader != nil:
+		fields = []field{{"role", "slave"}, {"master_host", state.leader.host}, {"master_port", state.leader.port}, {"master_link_status", "up"}}
+	default:
+		fields = []field{{"role", "slave"}, {"master_link_status", "down"}}
+	}
+	return append(fields, field{"master_repl_offset", state.offset})
+}
+
+func (c *connection) handleRole([][]byte) error {
+	state, output := c.server.getReplicationState(), &c.batch.output
+	if state.isLeader {
+		output.WriteArrayHeader(3)
+		output.WriteBulkString("master")
+		output.WriteInt(int64(state.offset))
+		output.WriteArrayHeader(len(state.followers))
+		for _, peer := range state.followers {
+			writeStrings(output, []string{peer.host, fmt.Sprint(peer.port), fmt.Sprint(peer.matchIndex)})
+		}
+		return nil
+	}
+	leader, linkState := replicationPeer{}, "connecting"
+	if state.leader != nil {
+		leader, linkState = *state.leader, "connected"
+	}
+	output.WriteArrayHeader(5)
+	output.WriteBulkString("slave")
+	output.WriteBulkString(leader.host)
+	output.WriteInt(leader.port)
+	output.WriteBulkString(linkState)
+	output.WriteInt(int64(state.offset))
+	return nil
+}
+
+// splitAddress relies on the controller, which registers only valid addresses.
+func splitAddress(address string) (host string, port int64) {
+	host, portText, _ := net.SplitHostPort(address)
+	port, _ = strconv.ParseInt(portText, 10, 64)
+	return host, port
+}

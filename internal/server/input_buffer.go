@@ -1,0 +1,59 @@
+package server
+
+import "sync"
+
+const inputBufferBytes = 16 << 10
+
+var inputPool = sync.Pool{New: func() any { return new([inputBufferBytes]byte) }}
+
+// inputBuffer holds received bytes until they are parsed. It grows with the
+// bytes that arrive, never with a length that the client merely announces.
+type inputBuffer struct {
+	pooled *[inputBufferBytes]byte
+	data   []byte
+	start  int
+	// memory accounts for a buffer larger than the pooled one.
+	memory reservation
+}
+
+func (b *inputBuffer) getUnparsed() []byte { return b.data[b.start:] }
+
+func (b *inputBuffer) consume(byteCount int) { b.start += byteCount }
+
+// getFreeSpace returns room for a read, or nil if the budget has none. It
+// invalidates the arguments of earlier commands.
+func (b *inputBuffer) getFreeSpace() []byte {
+	if b.data == nil {
+		b.pooled = inputPool.Get().(*[inputBufferBytes]byte)
+		b.data = b.pooled[:0]
+	}
+	if b.start > 0 {
+		b.data, b.start = b.data[:copy(b.data, b.getUnparsed())], 0
+	}
+	if len(b.data) == cap(b.data) {
+		const doublingLimit = 1 << 20
+		growth := max(min(cap(b.data), doublingLimit), cap(b.data)/2)
+		if !b.memory.tryGrow(growth) {
+			return nil
+		}
+		b.data = append(make([]byte, 0, cap(b.data)+growth), b.data...)
+	}
+	return b.data[len(b.data):cap(b.data)]
+}
+
+// extend adds byteCount bytes of the free space to the unparsed input.
+func (b *inputBuffer) extend(byteCount int) { b.data = b.data[:len(b.data)+byteCount] }
+
+func (b *inputBuffer) releaseIfEmpty() {
+	if b.start == len(b.data) {
+		b.release()
+	}
+}
+
+func (b *inputBuffer) release() {
+	if b.pooled != nil {
+		inputPool.Put(b.pooled)
+	}
+	b.pooled, b.data, b.start = nil, nil, 0
+	b.memory.release()
+}

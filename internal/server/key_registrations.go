@@ -1,0 +1,48 @@
+package server
+
+import (
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+// registrationOverheadBytes estimates the map entries of a key here and in the shard.
+const registrationOverheadBytes = 192
+
+const errWatchMemory = command.Error("OOM the memory for watched keys and subscriptions is exhausted")
+
+// keyRegistrations is the set of keys for which one watcher is registered with the shard.
+type keyRegistrations struct {
+	byKey  map[string]*shard.Registration
+	memory reservation
+}
+
+func (s *Server) newKeyRegistrations() keyRegistrations {
+	return keyRegistrations{byKey: map[string]*shard.Registration{}, memory: reservation{budget: &s.watchBudget}}
+}
+
+// add registers watcher for key unless it is registered already. It runs inside
+// the current operation of b, and fails if the budget is exhausted.
+func (r *keyRegistrations) add(b *batch, key []byte, watcher shard.Watcher) error {
+	if _, isRegistered := r.byKey[string(key)]; isRegistered {
+		return nil
+	}
+	if !r.memory.tryGrow(2*len(key) + registrationOverheadBytes) {
+		return errWatchMemory
+	}
+	r.byKey[string(key)] = b.operation.shard.Watch(&b.context, key, watcher)
+	return nil
+}
+
+func (r *keyRegistrations) remove(key string) {
+	if registration, isRegistered := r.byKey[key]; isRegistered {
+		registration.Cancel()
+		delete(r.byKey, key)
+		r.memory.grow(-2*len(key) - registrationOverheadBytes)
+	}
+}
+
+func (r *keyRegistrations) removeAll() {
+	for key := range r.byKey {
+		r.remove(key)
+	}
+}

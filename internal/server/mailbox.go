@@ -1,0 +1,103 @@
+package server
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// maxMailboxBytes bounds the messages that wait for one subscriber, which is
+// disconnected beyond it. Invalidations are bounded by the budget of watched keys.
+const maxMailboxBytes = 32 << 20
+
+// mail is an event that another goroutine hands to a connection. Exactly one field is set.
+type mail struct {
+	message *channelMessage
+	// invalidation is a tracked key that has changed.
+	invalidation *invalidation
+	// unverified is a subscription whose slot may have left this node.
+	unverified *subscription
+}
+
+// channelMessage is shared by the mailboxes of all its subscribers.
+type channelMessage struct {
+	channel        string
+	payload        []byte
+	memory         reservation
+	referenceCount atomic.Int32
+}
+
+func (m *channelMessage) release() {
+	if m.referenceCount.Add(-1) == 0 {
+		m.memory.release()
+	}
+}
+
+type mailbox struct {
+	mutex        sync.Mutex
+	items        []mail
+	messageBytes int
+	isClosed     bool
+}
+
+// post does not block, so it may be called under a slot's lock.
+func (c *connection) post(item mail) {
+	if isOverflowing := c.mailbox.push(item); isOverflowing {
+		c.kill()
+	} else {
+		c.wake()
+	}
+}
+
+func (m *mailbox) push(item mail) (isOverflowing bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isClosed {
+		return false
+	}
+	if item.message != nil {
+		if m.messageBytes > maxMailboxBytes {
+			return true
+		}
+		m.messageBytes += item.message.memory.byteCount
+		item.message.referenceCount.Add(1)
+	}
+	m.items = append(m.items, item)
+	return false
+}
+
+func (m *mailbox) takeItems() []mail {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	items := m.items
+	m.items, m.messageBytes = nil, 0
+	return items
+}
+
+func (m *mailbox) close() {
+	m.mutex.Lock()
+	m.isClosed = true
+	m.mutex.Unlock()
+	for _, item := range m.takeItems() {
+		if item.message != nil {
+			item.message.release()
+		}
+	}
+}
+
+// deliverMail runs between commands, so a push never splits a reply.
+func (c *connection) deliverMail() {
+	for _, item := range c.mailbox.takeItems() {
+		switch {
+		case item.message != nil:
+			c.writeMessage(item.message)
+			item.message.release()
+		case item.invalidation != nil:
+			c.writeInvalidation(item.invalidation)
+		default:
+			c.verifySubscription(item.unverified)
+		}
+		if c.batch.isFull() {
+			c.flushReplies()
+		}
+	}
+}

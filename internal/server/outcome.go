@@ -1,0 +1,139 @@
+package server
+
+import (
+	"fmt"
+
+	"github.com/slotkv/slotkv/internal/resp"
+	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+// Stock clients resend a command after MOVED and after none of these errors.
+// TRYAGAIN and CLUSTERDOWN are never sent: some clients answer them by replaying
+// a whole pipeline, including the writes that succeeded.
+const (
+	unknownOutcomeText = "UNKNOWNOUTCOME the leader lost its quorum; the command may or may not have been executed"
+	noQuorumText       = "UNAVAILABLE the shard has no quorum or cannot accept writes; the command was not executed"
+	noOwnerText        = "UNAVAILABLE no node is known to serve the request; the command was not executed"
+	overtakenText      = "UNAVAILABLE the command was not executed, but a later one on its slot may have been"
+)
+
+// settleReplies waits for the tickets of all pending replies and replaces those
+// that are not confirmed. It invalidates marks of the output.
+func (c *connection) settleReplies() {
+	b := c.batch
+	if len(b.pending) == 0 {
+		return
+	}
+	// Tickets resolve in order, so waiting for the last one first parks only once.
+	isConfirmed := true
+	for index := len(b.pending) - 1; index >= 0 && isConfirmed; index-- {
+		if ticket := b.pending[index].ticket; index == len(b.pending)-1 || ticket != b.pending[index+1].ticket {
+			isConfirmed = ticket.Wait() == shard.Confirmed
+		}
+	}
+	if !isConfirmed {
+		c.replaceFailedReplies()
+	}
+	if len(b.publications) > 0 {
+		c.deliverPublications()
+	}
+	clear(b.pending)
+	b.pending = b.pending[:0]
+}
+
+func (c *connection) replaceFailedReplies() {
+	b := c.batch
+	// A redirect makes the client resend. That keeps the order of a slot's
+	// commands only if none of the later ones can have taken effect.
+	lastExecutedIndexes := map[slot.ID]int{}
+	for index, reply := range b.pending {
+		if reply.ticket.Wait() != shard.NotExecuted && reply.route.hasSlot {
+			lastExecutedIndexes[reply.route.slot] = index
+		}
+	}
+	replaced := resp.Writer{Protocol: b.output.Protocol}
+	var copiedEnd resp.Mark
+	for index, reply := range b.pending {
+		outcome := reply.ticket.Wait()
+		if outcome == shard.Confirmed {
+			continue
+		}
+		replaced.MoveFrom(&b.output, copiedEnd, reply.start)
+		copiedEnd = reply.end
+		switch {
+		case outcome == shard.Unknown:
+			c.server.counters.unknownOutcomeCount.Add(1)
+			replaced.WriteError(unknownOutcomeText)
+		case reply.route.hasSlot && index < lastExecutedIndexes[reply.route.slot]:
+			c.writeUnavailable(&replaced, overtakenText)
+		default:
+			c.writeRefusal(&replaced, reply.route, shard.NotLeader)
+		}
+	}
+	replaced.MoveFrom(&b.output, copiedEnd, b.output.Mark())
+	b.output.Reset()
+	b.output = replaced
+}
+
+// writeRefusal answers a command that has certainly not been executed.
+func (c *connection) writeRefusal(output *resp.Writer, target route, status shard.Status) {
+	switch {
+	case status == shard.Unavailable:
+		c.writeUnavailable(output, noQuorumText)
+	case target.isWatched:
+		output.WriteNullArray()
+	default:
+		c.writeRedirect(output, target, status)
+	}
+}
+
+func (c *connection) writeRedirect(output *resp.Writer, target route, status shard.Status) {
+	local, view := c.server.config.Shard(), c.server.config.View
+	if status == shard.NotLeader && local != nil {
+		local.AwaitLeader(c.batch.request.Arrival.Add(shard.MaxHold))
+	}
+	id, hasSlot := target.slot, target.hasSlot
+	if hasSlot {
+		c.markRedirected(id)
+	} else {
+		id, hasSlot = c.server.findLocalSlot()
+	}
+	address := view.LocateSlot(id)
+	if !hasSlot || address == "" {
+		c.writeUnavailable(output, noOwnerText)
+		return
+	}
+	c.server.counters.redirectCount.Add(1)
+	output.WriteError(fmt.Sprintf("MOVED %d %s", id, address))
+}
+
+func (c *connection) writeUnavailable(output *resp.Writer, text string) {
+	c.server.counters.unavailableCount.Add(1)
+	output.WriteError(text)
+}
+
+// findLocalSlot returns a slot whose redirect leads to the leader of this node's shard.
+func (s *Server) findLocalSlot() (id slot.ID, isFound bool) {
+	if shardID := s.config.View.Self().Shard; shardID != nil {
+		if ranges := s.config.View.ListOwnership(*shardID); len(ranges) > 0 {
+			return ranges[0].First, true
+		}
+	}
+	return 0, false
+}
+
+func (c *connection) markRedirected(id slot.ID) {
+	if c.redirectedSlots == nil {
+		c.redirectedSlots = map[slot.ID]struct{}{}
+	}
+	if _, isMarked := c.redirectedSlots[id]; !isMarked {
+		c.redirectedSlots[id] = struct{}{}
+		c.batch.hasNewRedirect = true
+	}
+}
+
+func (c *connection) isRedirected(target route) bool {
+	_, isMarked := c.redirectedSlots[target.slot]
+	return isMarked && target.hasSlot
+}

@@ -1,0 +1,45 @@
+package server
+
+import (
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/resp"
+)
+
+// field is a pair of a map reply. Its value is a string, a []string or an int64.
+type field struct {
+	name  string
+	value any
+}
+
+func writeFields(output *resp.Writer, fields []field) {
+	output.WriteMapHeader(len(fields))
+	for _, item := range fields {
+		output.WriteBulkString(item.name)
+		switch value := item.value.(type) {
+		case string:
+			output.WriteBulkString(value)
+		case []string:
+			writeStrings(output, value)
+		default:
+			output.WriteInt(value.(int64))
+		}
+	}
+}
+
+func writeStrings(output *resp.Writer, values []string) {
+	output.WriteArrayHeader(len(values))
+	for _, value := range values {
+		output.WriteBulkString(value)
+	}
+}
+
+func isAnyKeyword(argument []byte, keywords ...string) bool {
+	return slices.ContainsFunc(keywords, func(keyword string) bool { return command.IsKeyword(argument, keyword) })
+}
+
+func (c *connection) replyOK([][]byte) error {
+	c.batch.output.WriteOK()
+	return nil
+}

@@ -1,0 +1,200 @@
+// Package server serves the Redis Cluster protocol to clients. It owns the
+// connections, authentication, reply order and every command that concerns a
+// connection or the cluster instead of stored data.
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/auth"
+	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/topology"
+)
+
+const (
+	defaultClientMemoryBytes = 256 << 20
+	defaultSlowThreshold     = 10 * time.Millisecond
+	defaultAuthTimeout       = 10 * time.Second
+	// reservedDescriptorCount is kept from clients for the store, the log and peers.
+	reservedDescriptorCount = 2048
+	maxDefaultClientCount   = 65536
+	acceptRetryDelay        = 20 * time.Millisecond
+)
+
+// Admin runs the methods of package api, with requests and responses in JSON.
+type Admin interface {
+	// CallController runs a method on the controller's leader.
+	CallController(ctx context.Context, method string, request []byte) ([]byte, error)
+	// CallNode runs a method on this node.
+	CallNode(ctx context.Context, method string, request []byte) ([]byte, error)
+}
+
+// Config configures a Server. Zero limits select the defaults.
+type Config struct {
+	View *topology.View
+	// Shard returns the node's replica, or nil while the node is a spare.
+	Shard  func() *shard.Shard
+	Admin  Admin
+	Logger *slog.Logger
+
+	// Users, if set, makes clients authenticate.
+	Users *auth.Users
+	// TLS, if set, is required of every client.
+	TLS *tls.Config
+	// AuthTimeout bounds the TLS handshake and authentication together.
+	AuthTimeout time.Duration
+
+	MaxClients int
+	// ClientMemoryBytes bounds the large commands, queued transactions and unsent
+	// replies of all connections. A quarter as much again bounds watched and tracked keys.
+	ClientMemoryBytes int64
+	// SlowThreshold is the execution time from which a command enters SLOWLOG.
+	SlowThreshold time.Duration
+	// MemoryBudgetBytes is the node's memory budget. The server only reports it.
+	MemoryBudgetBytes int64
+}
+
+// Server is the client port of a node.
+type Server struct {
+	config    Config
+	startTime time.Time
+	// runID distinguishes this process from earlier ones at its address.
+	runID    string
+	commands []commandEntry // by command.Command.ID
+
+	// lifetime ends at Close, which cancels the calls to Admin.
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	bufferBudget memoryBudget
+	watchBudget  memoryBudget
+	sharedWrites *sharedWriteLimiter
+	waiters      waiterQueues
+	channels     channelRegistry
+	slowLog      slowLog
+	counters     counters
+
+	mutex            sync.Mutex
+	connections      map[int64]*connection
+	lastConnectionID int64
+	running          sync.WaitGroup
+}
+
+// New returns a server that accepts clients after Serve.
+func New(config Config) *Server {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.AuthTimeout = cmp.Or(config.AuthTimeout, defaultAuthTimeout)
+	config.MaxClients = cmp.Or(config.MaxClients, getDefaultMaxClients())
+	config.ClientMemoryBytes = cmp.Or(config.ClientMemoryBytes, defaultClientMemoryBytes)
+	config.SlowThreshold = cmp.Or(config.SlowThreshold, defaultSlowThreshold)
+	s := &Server{
+		config:       config,
+		startTime:    time.Now(),
+		runID:        topology.DeriveNodeID(rand.Text()),
+		commands:     buildCommandEntries(),
+		sharedWrites: newSharedWriteLimiter(),
+		connections:  map[int64]*connection{},
+	}
+	s.bufferBudget.limitBytes, s.watchBudget.limitBytes = config.ClientMemoryBytes, config.ClientMemoryBytes/4
+	s.lifetime, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+func getDefaultMaxClients() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil || limit.Cur > maxDefaultClientCount+reservedDescriptorCount {
+		return maxDefaultClientCount
+	}
+	return max(int(limit.Cur)-reservedDescriptorCount, int(limit.Cur)/2)
+}
+
+// Serve accepts TCP connections from listener until Close, and then returns nil.
+func (s *Server) Serve(listener net.Listener) error {
+	defer listener.Close()
+	defer context.AfterFunc(s.lifetime, func() { _ = listener.Close() })()
+	for isFailing := false; ; {
+		conn, err := listener.Accept()
+		switch {
+		case err == nil:
+			isFailing = false
+			tcpConn, isTCP := conn.(*net.TCPConn)
+			if !isTCP {
+				_ = conn.Close()
+				return fmt.Errorf("client listener returned a %T, expected a *net.TCPConn", conn)
+			}
+			s.admitConnection(tcpConn)
+		case s.lifetime.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			// Running out of descriptors must not stop the node.
+			if !isFailing {
+				s.config.Logger.Warn("cannot accept client connections", "error", err)
+			}
+			isFailing = true
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+func (s *Server) admitConnection(conn *net.TCPConn) {
+	c, err := newConnection(s, conn)
+	if err != nil {
+		_ = conn.Close()
+		return
+	}
+	if !s.startConnection(c) {
+		s.counters.rejectedConnectionCount.Add(1)
+		if s.config.TLS == nil {
+			sendAvailable(c.socket.descriptor, []byte("-ERR max number of clients reached\r\n"))
+		}
+		_ = conn.Close()
+	}
+}
+
+func (s *Server) startConnection(c *connection) (isStarted bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.connections) >= s.config.MaxClients || s.lifetime.Err() != nil {
+		return false
+	}
+	s.lastConnectionID++
+	c.id = s.lastConnectionID
+	s.connections[c.id] = c
+	s.running.Go(func() {
+		c.serve()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, c.id)
+	})
+	return true
+}
+
+func (s *Server) listConnections() []*connection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Values(s.connections))
+}
+
+// Close stops accepting clients, answers the commands that have been executed
+// and closes every connection. Call it before closing the shard.
+func (s *Server) Close() {
+	s.cancel()
+	for _, c := range s.listConnections() {
+		c.kill()
+	}
+	s.running.Wait()
+}

@@ -1,0 +1,214 @@
+package server
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/auth"
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/resp"
+)
+
+// compatibleVersion is the Redis version that HELLO and INFO report. Clients
+// parse it as three integers and choose their commands by it.
+const compatibleVersion = "7.2.4"
+
+const errWrongPassword = command.Error("WRONGPASS invalid username-password pair or user is disabled.")
+
+func init() {
+	const handshake = command.NoAuth | command.Fast | stateful
+	command.RegisterGroup("connection",
+		newCommand("auth", -2, handshake, (*connection).handleAuth, ""),
+		newCommand("hello", -1, handshake, (*connection).handleHello, ""),
+		newCommand("quit", -1, handshake, (*connection).handleQuit, ""),
+		newCommand("reset", 1, handshake, (*connection).handleReset, ""),
+		allowInScripts(newCommand("ping", -1, command.Fast, (*connection).handlePing, ""), writePong),
+		allowInScripts(newCommand("echo", 2, command.Fast, nil, ""), writeEcho),
+		newCommand("select", 2, command.Fast, (*connection).handleSelect, "Only database 0 exists."),
+	)
+	command.RegisterGroup("server", allowInScripts(newCommand("time", 1, command.Fast, nil, ""), writeTime))
+}
+
+func allowInScripts(row *command.Command, handle func(*command.Context) error) *command.Command {
+	row.Handler, row.Flags = handle, row.Flags&^command.NoScript
+	return row
+}
+
+// resetAuthentication gives the connection the rights of a new one.
+func (c *connection) resetAuthentication() {
+	if c.server.config.Users == nil {
+		c.grantRole(auth.DefaultUserName, auth.RoleOperator)
+		return
+	}
+	// RESET does not extend the time of a connection that has not authenticated.
+	if c.authTimer == nil {
+		c.authTimer = time.AfterFunc(c.server.config.AuthTimeout, c.kill)
+	}
+	c.role, c.parser.Limits, c.socket.mayReadAhead = auth.RoleNone, unauthenticatedLimits, false
+	c.profile.setText(&c.profile.user, "")
+}
+
+func (c *connection) grantRole(user string, role auth.Role) {
+	if c.authTimer != nil {
+		c.authTimer.Stop()
+		c.authTimer = nil
+	}
+	c.role, c.parser.Limits, c.socket.mayReadAhead = role, authenticatedLimits, true
+	c.profile.setText(&c.profile.user, user)
+}
+
+func (c *connection) authenticate(user string, password []byte) error {
+	if c.server.config.Users == nil && user != auth.DefaultUserName {
+		return errWrongPassword
+	}
+	role := c.server.config.Users.Authenticate(user, string(password))
+	if role == auth.RoleNone {
+		c.server.counters.failedAuthCount.Add(1)
+		return errWrongPassword
+	}
+	c.grantRole(user, role)
+	return nil
+}
+
+func (c *connection) handleAuth(args [][]byte) error {
+	user := auth.DefaultUserName
+	switch {
+	case len(args) > 3:
+		return command.ErrSyntax
+	case len(args) == 3:
+		user = string(args[1])
+	case c.server.config.Users == nil:
+		return command.Error("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
+	}
+	if err := c.authenticate(user, args[len(args)-1]); err != nil {
+		return err
+	}
+	return c.replyOK(nil)
+}
+
+type helloRequest struct {
+	protocol    int
+	credentials [][]byte
+	name        []byte
+}
+
+func parseHello(args [][]byte, currentProtocol int) (helloRequest, error) {
+	if len(args) == 1 {
+		return helloRequest{protocol: currentProtocol}, nil
+	}
+	version, err := command.ParseInt(args[1])
+	if err != nil {
+		return helloRequest{}, command.Error("ERR Protocol version is not an integer or out of range")
+	}
+	if version != resp.Protocol2 && version != resp.Protocol3 {
+		return helloRequest{}, command.Error("NOPROTO unsupported protocol version")
+	}
+	request := helloRequest{protocol: int(version)}
+	for options := args[2:]; len(options) > 0; {
+		switch {
+		case command.IsKeyword(options[0], "auth") && len(options) >= 3:
+			request.credentials, options = options[1:3], options[3:]
+		case command.IsKeyword(options[0], "setname") && len(options) >= 2:
+			request.name, options = options[1], options[2:]
+		default:
+			return helloRequest{}, command.Errorf("ERR Syntax error in HELLO option '%.128s'", options[0])
+		}
+	}
+	return request, validateClientText("Client names", request.name)
+}
+
+func (c *connection) handleHello(args [][]byte) error {
+	request, err := parseHello(args, c.protocol)
+	if err == nil && request.credentials != nil {
+		err = c.authenticate(string(request.credentials[0]), request.credentials[1])
+	}
+	if err != nil {
+		return err
+	}
+	if c.role == auth.RoleNone {
+		return command.Error("NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO <proto> AUTH <user> <pass> " +
+			"option can be used to authenticate the client and select the RESP protocol version at the same time")
+	}
+	if request.name != nil {
+		c.profile.setText(&c.profile.name, string(request.name))
+	}
+	c.switchProtocol(request.protocol)
+	role := "replica"
+	if c.server.isLeader() {
+		role = "master"
+	}
+	writeFields(&c.batch.output, []field{
+		{"server", "redis"}, {"version", compatibleVersion}, {"proto", int64(c.protocol)}, {"id", c.id},
+		{"mode", "cluster"}, {"role", role}, {"modules", []string{}},
+	})
+	return nil
+}
+
+func (c *connection) switchProtocol(protocol int) {
+	// A pending reply may still be replaced, which must happen in its own protocol.
+	c.settleReplies()
+	c.protocol, c.batch.output.Protocol = protocol, protocol
+	c.profile.protocol.Store(int32(protocol))
+}
+
+func (c *connection) handleQuit([][]byte) error {
+	c.isClosing = true
+	return c.replyOK(nil)
+}
+
+func (c *connection) handleReset([][]byte) error {
+	c.resetSession()
+	c.resetAuthentication()
+	c.switchProtocol(resp.Protocol2)
+	c.profile.setText(&c.profile.name, "")
+	c.batch.output.WriteSimple("RESET")
+	return nil
+}
+
+func (c *connection) handlePing(args [][]byte) error {
+	b := c.batch
+	if !c.isInSubscriberMode() || len(args) > 2 {
+		b.context.Args = args
+		return writePong(&b.context)
+	}
+	b.output.WriteArrayHeader(2)
+	b.output.WriteBulkString("pong")
+	b.output.WriteBulk(bytes.Join(args[1:], nil))
+	return nil
+}
+
+func writePong(c *command.Context) error {
+	switch len(c.Args) {
+	case 1:
+		c.Reply.WriteSimple("PONG")
+		return nil
+	case 2:
+		return writeEcho(c)
+	default:
+		return command.NewArityError("ping")
+	}
+}
+
+func writeEcho(c *command.Context) error {
+	c.Reply.WriteBulk(c.Args[1])
+	return nil
+}
+
+func writeTime(c *command.Context) error {
+	now := time.Now()
+	c.Reply.WriteArrayHeader(2)
+	c.Reply.WriteBulkInt(now.Unix())
+	c.Reply.WriteBulkInt(int64(now.Nanosecond() / 1000))
+	return nil
+}
+
+func (c *connection) handleSelect(args [][]byte) error {
+	index, err := command.ParseInt(args[1])
+	if err != nil {
+		return err
+	}
+	if index != 0 {
+		return command.Error("ERR SELECT is not allowed in cluster mode")
+	}
+	return c.replyOK(nil)
+}

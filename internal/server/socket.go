@@ -1,0 +1,209 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	// stallCheckInterval is how often a blocked write reads ahead and checks its limits.
+	stallCheckInterval = 20 * time.Millisecond
+	// stallTimeoutOverBudget applies to a blocked write while client memory is exhausted.
+	stallTimeoutOverBudget = time.Second
+	// stallTimeout applies to a write that makes no progress.
+	stallTimeout = time.Minute
+)
+
+// errWouldBlock is temporary, so a tls.Conn can resume reading after it.
+var errWouldBlock error = syscall.EAGAIN
+
+// socket is a TCP connection whose reads never wait, so that the connection
+// needs a buffer only while there is input. All methods but abort and wakeReader
+// belong to the connection's goroutine, which alone closes the descriptor.
+type socket struct {
+	*net.TCPConn
+	raw        syscall.RawConn
+	descriptor int
+	receiver   receiver
+
+	// isDrained means that the kernel had no more input, and that any new input
+	// will signal readiness. It saves the read that would fail with EAGAIN.
+	isDrained bool
+	// isHandshaking makes Read wait, because a TLS handshake cannot be resumed.
+	isHandshaking bool
+	readError     error
+
+	// backlog is input that was read ahead; Read returns it first.
+	backlog       [][]byte
+	backlogMemory reservation
+	mayReadAhead  bool
+
+	// onWriteBlocked, if set, is called when a write starts to wait.
+	onWriteBlocked func()
+	isAborted      atomic.Bool
+}
+
+func (s *socket) open(conn *net.TCPConn, budget *memoryBudget) (err error) {
+	s.TCPConn, s.backlogMemory.budget = conn, budget
+	if s.raw, err = conn.SyscallConn(); err != nil {
+		return err
+	}
+	return s.raw.Control(func(descriptor uintptr) {
+		s.descriptor = int(descriptor)
+		s.receiver.configure(s.descriptor)
+	})
+}
+
+// pollInput calls handle once, and again whenever the socket becomes readable
+// or wakeReader is called, until handle returns true. Staying inside one
+// RawConn.Read keeps the poller from discarding readiness between calls.
+func (s *socket) pollInput(handle func() (isDone bool)) error {
+	handleReadiness := func(uintptr) bool {
+		s.isDrained = false
+		return handle()
+	}
+	for {
+		if err := s.SetReadDeadline(time.Time{}); err != nil {
+			return err
+		}
+		if err := s.raw.Read(handleReadiness); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+	}
+}
+
+// wakeReader makes pollInput call its handler. It does not block.
+func (s *socket) wakeReader() {
+	_ = s.SetReadDeadline(time.Unix(1, 0)) // It fails only on a closed connection.
+}
+
+// abort makes a write fail instead of waiting.
+func (s *socket) abort() { s.isAborted.Store(true) }
+
+// Read returns errWouldBlock if no input is available.
+func (s *socket) Read(buffer []byte) (int, error) {
+	switch {
+	case s.isHandshaking:
+		return s.TCPConn.Read(buffer)
+	case len(s.backlog) > 0:
+		return s.readBacklog(buffer), nil
+	default:
+		return s.readKernel(buffer)
+	}
+}
+
+func (s *socket) readBacklog(buffer []byte) int {
+	count := copy(buffer, s.backlog[0])
+	s.backlogMemory.grow(-count)
+	if s.backlog[0] = s.backlog[0][count:]; len(s.backlog[0]) == 0 {
+		s.backlog[0] = nil
+		s.backlog = s.backlog[1:]
+	}
+	return count
+}
+
+func (s *socket) readKernel(buffer []byte) (int, error) {
+	for s.readError == nil && !s.isDrained {
+		count, isDrained, err := s.receiver.receive(s.descriptor, buffer)
+		switch {
+		case err == nil && count > 0:
+			s.isDrained = isDrained
+			return count, nil
+		case err == nil:
+			s.readError = io.EOF
+		case errors.Is(err, syscall.EAGAIN):
+			s.isDrained = true
+		case !errors.Is(err, syscall.EINTR):
+			s.readError = err
+		}
+	}
+	if s.readError != nil {
+		return 0, s.readError
+	}
+	return 0, errWouldBlock
+}
+
+// readAhead moves the kernel's input to the backlog while it fits the budget.
+func (s *socket) readAhead() {
+	if !s.mayReadAhead {
+		return
+	}
+	chunk := inputPool.Get().(*[inputBufferBytes]byte)
+	defer inputPool.Put(chunk)
+	s.isDrained = false
+	// Half of the budget stays free for the commands that the backlogs hold.
+	for budget := s.backlogMemory.budget; budget.usedBytes.Load() < budget.limitBytes/2; {
+		count, err := s.readKernel(chunk[:])
+		if err != nil {
+			return
+		}
+		s.backlogMemory.grow(count)
+		s.backlog = append(s.backlog, bytes.Clone(chunk[:count]))
+	}
+}
+
+// hasUnreadInput reports whether Read may have a result that readiness will not announce.
+func (s *socket) hasUnreadInput() bool {
+	return len(s.backlog) > 0 || s.readError != nil || !s.isDrained
+}
+
+// Write sends all of data. It arms a timer only if the kernel's buffer is full.
+func (s *socket) Write(data []byte) (int, error) {
+	count := sendAvailable(s.descriptor, data)
+	if count == len(data) {
+		return count, nil
+	}
+	if s.onWriteBlocked != nil {
+		s.onWriteBlocked()
+	}
+	remainingCount, err := s.writeBlocking(data[count:])
+	return count + remainingCount, err
+}
+
+// writeBlocking reads ahead while it waits: many clients send a whole pipeline
+// before they read, and would otherwise deadlock with the server.
+func (s *socket) writeBlocking(data []byte) (total int, err error) {
+	lastProgress := time.Now()
+	for interval := stallCheckInterval; ; interval = min(2*interval, stallTimeoutOverBudget/2) {
+		if err := s.SetWriteDeadline(time.Now().Add(interval)); err != nil {
+			return total, err
+		}
+		count, err := s.TCPConn.Write(data[total:])
+		total += count
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return total, err
+		}
+		if count > 0 {
+			lastProgress = time.Now()
+		}
+		stall := time.Since(lastProgress)
+		if s.isAborted.Load() || stall > stallTimeout || (stall > stallTimeoutOverBudget && s.backlogMemory.budget.isExceeded()) {
+			return total, err
+		}
+		backlogBytes := s.backlogMemory.byteCount
+		s.readAhead()
+		if s.backlogMemory.byteCount > backlogBytes {
+			interval = time.Millisecond
+		}
+	}
+}
+
+// lingerTimeout bounds how long closeGracefully discards input.
+const lingerTimeout = 250 * time.Millisecond
+
+// closeGracefully discards input for a moment: closing a socket with unread
+// input resets the connection, which can destroy replies still in transit.
+func (s *socket) closeGracefully() {
+	s.backlog = nil
+	s.backlogMemory.release()
+	if s.readError == nil && s.CloseWrite() == nil && s.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
+		_, _ = io.Copy(io.Discard, s.TCPConn) // Any result ends the connection.
+	}
+	_ = s.Close()
+}

@@ -1,0 +1,61 @@
+package server
+
+import (
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The sockets are non-blocking, so these calls bypass the scheduler. A regular
+// system call that lasts over 20 µs, as a send often does, has its processor
+// handed to another thread.
+
+// receiver reads with TCP_INQ, which reports whether input or an end of file
+// remains. A short read alone would not reveal an end of file.
+type receiver struct {
+	vector  unix.Iovec
+	message unix.Msghdr
+	control struct {
+		header         unix.Cmsghdr
+		remainingBytes int32
+	}
+}
+
+func (r *receiver) configure(descriptor int) {
+	// Without the option no control message arrives, and reads continue until EAGAIN.
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_INQ, 1)
+	r.message.Iov, r.message.Iovlen = &r.vector, 1
+	r.message.Control = (*byte)(unsafe.Pointer(&r.control))
+}
+
+func (r *receiver) receive(descriptor int, buffer []byte) (count int, isDrained bool, err error) {
+	r.vector.Base = unsafe.SliceData(buffer)
+	r.vector.SetLen(len(buffer))
+	r.message.SetControllen(int(unsafe.Sizeof(r.control)))
+	r.control.remainingBytes = -1
+	result, _, errno := syscall.RawSyscall(unix.SYS_RECVMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&r.message)), 0)
+	r.vector.Base = nil
+	if errno != 0 {
+		return 0, false, errno
+	}
+	return int(result), r.control.remainingBytes == 0, nil
+}
+
+// sendAvailable returns how many bytes the kernel accepted at once. It leaves
+// errors to the blocking write that follows a short count.
+func sendAvailable(descriptor int, data []byte) int {
+	// The bound keeps one call, which cannot be preempted, short.
+	const maxSendBytes = 256 << 10
+	total := 0
+	for total < len(data) {
+		size := min(len(data)-total, maxSendBytes)
+		count, _, errno := syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(descriptor),
+			uintptr(unsafe.Pointer(&data[total])), uintptr(size), unix.MSG_NOSIGNAL, 0, 0)
+		if errno != 0 {
+			break
+		}
+		total += int(count)
+	}
+	return total
+}

@@ -1,0 +1,81 @@
+package server
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"time"
+)
+
+// LatencyBucketCount is the length of Stats.LatencyCounts.
+const LatencyBucketCount = 18
+
+// firstLatencyBound is the upper bound of the first bucket; each later one doubles it.
+const firstLatencyBound = 32 * time.Microsecond
+
+// Stats is a reading of the server's gauges and cumulative counters.
+type Stats struct {
+	ConnectedClients int64
+	BlockedClients   int64
+	TrackingClients  int64
+	// ClientMemoryBytes is the accounted part of Config.ClientMemoryBytes.
+	ClientMemoryBytes int64
+
+	AcceptedConnections   int64
+	RejectedConnections   int64
+	FailedAuthentications int64
+	Commands              int64
+	Redirects             int64
+	UnavailableReplies    int64
+	UnknownOutcomes       int64
+
+	// LatencyCounts counts commands by the time from their arrival until their
+	// reply was ready. Each is in the first bucket whose GetLatencyBound exceeds
+	// that time, or in the last.
+	LatencyCounts [LatencyBucketCount]int64
+	LatencySum    time.Duration
+}
+
+// GetLatencyBound returns the upper bound of a bucket of Stats.LatencyCounts.
+func GetLatencyBound(bucketIndex int) time.Duration { return firstLatencyBound << bucketIndex }
+
+type counters struct {
+	blockedClientCount      atomic.Int64
+	trackingClientCount     atomic.Int64
+	rejectedConnectionCount atomic.Int64
+	failedAuthCount         atomic.Int64
+	redirectCount           atomic.Int64
+	unavailableCount        atomic.Int64
+	unknownOutcomeCount     atomic.Int64
+
+	latencySumMicros atomic.Int64
+	latencyCounts    [LatencyBucketCount]atomic.Int64
+}
+
+func (c *counters) observeBatch(commandCount int, latency time.Duration) {
+	bucketIndex := min(bits.Len64(uint64(latency/firstLatencyBound)), LatencyBucketCount-1)
+	c.latencyCounts[bucketIndex].Add(int64(commandCount))
+	c.latencySumMicros.Add(int64(commandCount) * latency.Microseconds())
+}
+
+// GetStats returns the current statistics.
+func (s *Server) GetStats() Stats {
+	stats := Stats{
+		BlockedClients:        s.counters.blockedClientCount.Load(),
+		TrackingClients:       s.counters.trackingClientCount.Load(),
+		ClientMemoryBytes:     s.bufferBudget.usedBytes.Load() + s.watchBudget.usedBytes.Load(),
+		RejectedConnections:   s.counters.rejectedConnectionCount.Load(),
+		FailedAuthentications: s.counters.failedAuthCount.Load(),
+		Redirects:             s.counters.redirectCount.Load(),
+		UnavailableReplies:    s.counters.unavailableCount.Load(),
+		UnknownOutcomes:       s.counters.unknownOutcomeCount.Load(),
+		LatencySum:            time.Duration(s.counters.latencySumMicros.Load()) * time.Microsecond,
+	}
+	for index := range stats.LatencyCounts {
+		stats.LatencyCounts[index] = s.counters.latencyCounts[index].Load()
+		stats.Commands += stats.LatencyCounts[index]
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stats.ConnectedClients, stats.AcceptedConnections = int64(len(s.connections)), s.lastConnectionID
+	return stats
+}

@@ -1,0 +1,137 @@
+package server
+
+import (
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/resp"
+)
+
+type trackingMode uint8
+
+const (
+	trackAll trackingMode = iota
+	trackOptIn
+	trackOptOut
+)
+
+// trackingState implements CLIENT TRACKING. A key is invalidated when it is
+// modified, and when this node stops serving its slot.
+type trackingState struct {
+	connection *connection
+	mode       trackingMode
+	keys       keyRegistrations
+	// overrideCount counts down the commands that CLIENT CACHING covers: itself and the next.
+	overrideCount int
+}
+
+type invalidation struct {
+	tracking *trackingState
+	key      string
+}
+
+// Notify implements shard.Watcher.
+func (t *trackingState) Notify(key []byte) {
+	t.connection.post(mail{invalidation: &invalidation{tracking: t, key: string(key)}})
+}
+
+func (t *trackingState) finishCommand(isInTransaction bool) {
+	if t.overrideCount > 0 && !isInTransaction {
+		t.overrideCount--
+	}
+}
+
+func (c *connection) trackKeys(cmd *command.Command, args [][]byte) {
+	t, b := c.tracking, c.batch
+	if isTracked := (t.mode == trackOptIn) == (t.overrideCount > 0); !isTracked {
+		return
+	}
+	b.keys = cmd.AppendKeys(b.keys[:0], args)
+	for _, key := range b.keys {
+		if t.keys.add(b, key, t) != nil {
+			// A key that cannot be tracked is invalidated right after its reply.
+			t.Notify(key)
+		}
+	}
+}
+
+// writeInvalidation forgets the key at the same position in the output as the
+// client does, so a later read registers it again.
+func (c *connection) writeInvalidation(item *invalidation) {
+	if item.tracking != c.tracking {
+		return
+	}
+	c.tracking.keys.remove(item.key)
+	if output := &c.batch.output; output.IsRESP3() {
+		output.WritePushHeader(2)
+		output.WriteBulkString("invalidate")
+		output.WriteArrayHeader(1)
+		output.WriteBulkString(item.key)
+	}
+}
+
+func (c *connection) handleClientTracking(args [][]byte) error {
+	mode, err := parseTrackingMode(args[3:])
+	switch {
+	case err != nil:
+		return err
+	case command.IsKeyword(args[2], "off"):
+		c.stopTracking()
+	case !command.IsKeyword(args[2], "on"):
+		return command.ErrSyntax
+	case c.protocol != resp.Protocol3:
+		return command.Error("ERR CLIENT TRACKING requires RESP3; send HELLO 3 first")
+	case c.tracking == nil:
+		c.tracking = &trackingState{connection: c, mode: mode, keys: c.server.newKeyRegistrations()}
+		c.server.counters.trackingClientCount.Add(1)
+	case c.tracking.mode != mode:
+		return command.Error("ERR You can't switch OPTIN/OPTOUT mode before disabling tracking for this client, and then re-enabling it with a different mode.")
+	}
+	c.batch.output.WriteOK()
+	return nil
+}
+
+func parseTrackingMode(options [][]byte) (trackingMode, error) {
+	mode := trackAll
+	for _, option := range options {
+		previousMode := mode
+		switch {
+		case command.IsKeyword(option, "optin"):
+			mode = trackOptIn
+		case command.IsKeyword(option, "optout"):
+			mode = trackOptOut
+		case isAnyKeyword(option, "bcast", "prefix", "redirect", "noloop"):
+			return 0, command.Errorf("ERR CLIENT TRACKING option %s is not supported", option)
+		default:
+			return 0, command.ErrSyntax
+		}
+		if previousMode != trackAll && previousMode != mode {
+			return 0, command.Error("ERR You can't use both OPTIN and OPTOUT")
+		}
+	}
+	return mode, nil
+}
+
+func (c *connection) handleClientCaching(args [][]byte) error {
+	t := c.tracking
+	isYes := command.IsKeyword(args[2], "yes")
+	switch {
+	case t == nil || t.mode == trackAll:
+		return command.Error("ERR CLIENT CACHING can be called only when the client is in tracking mode with OPTIN or OPTOUT mode enabled")
+	case !isYes && !command.IsKeyword(args[2], "no"):
+		return command.ErrSyntax
+	case isYes && t.mode != trackOptIn:
+		return command.Error("ERR CLIENT CACHING YES is only valid when tracking is enabled in OPTIN mode.")
+	case !isYes && t.mode != trackOptOut:
+		return command.Error("ERR CLIENT CACHING NO is only valid when tracking is enabled in OPTOUT mode.")
+	}
+	t.overrideCount = 2
+	c.batch.output.WriteOK()
+	return nil
+}
+
+func (c *connection) stopTracking() {
+	if c.tracking != nil {
+		c.tracking.keys.removeAll()
+		c.tracking = nil
+		c.server.counters.trackingClientCount.Add(-1)
+	}
+}

@@ -1,0 +1,177 @@
+package server
+
+import (
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+// ioredis compares this text exactly.
+const errExecAbort = command.Error("EXECABORT Transaction discarded because of previous errors.")
+
+const (
+	// sliceHeaderBytes is the memory of a queued argument besides its bytes.
+	sliceHeaderBytes = 24
+	// unaccountedQueueBytes lets small transactions run when client memory is exhausted.
+	unaccountedQueueBytes = 16 << 10
+)
+
+func init() {
+	command.RegisterGroup("transactions",
+		newCommand("multi", 1, command.Fast, (*connection).handleMulti, ""),
+		newCommand("exec", 1, 0, (*connection).handleExec,
+			"A runtime error rolls back every command, and the reply is one EXECABORT error that names the failed command."),
+		newCommand("discard", 1, command.Fast, (*connection).handleDiscard, ""),
+	)
+}
+
+// transaction is the state between MULTI and EXEC.
+type transaction struct {
+	isOpen bool
+	// isFailed is set by a command that could not be queued.
+	isFailed    bool
+	isCrossSlot bool
+	route       route
+	firstKey    []byte
+	flags       command.Flags
+	// keepsSpace is set by a write that may not run on a full disk.
+	keepsSpace bool
+	queue      *commandQueue
+	memory     reservation
+}
+
+func (c *connection) handleMulti([][]byte) error {
+	if c.transaction.isOpen {
+		return command.Error("ERR MULTI calls can not be nested")
+	}
+	c.transaction.isOpen, c.transaction.queue = true, acquireCommandQueue()
+	c.batch.output.WriteOK()
+	return nil
+}
+
+func (c *connection) handleDiscard([][]byte) error {
+	if !c.transaction.isOpen {
+		return command.Error("ERR DISCARD without MULTI")
+	}
+	c.discardTransaction()
+	c.batch.output.WriteOK()
+	return nil
+}
+
+func (c *connection) discardTransaction() {
+	t := &c.transaction
+	if t.queue != nil {
+		t.queue.release()
+	}
+	t.memory.release()
+	*t = transaction{memory: t.memory}
+	c.clearWatches()
+}
+
+func (c *connection) queueCommand(cmd *command.Command, args [][]byte) {
+	t := &c.transaction
+	id, hasKeys, err := cmd.FindSlot(args)
+	if err == nil {
+		err = t.admitCommand(cmd, args)
+	}
+	if err != nil {
+		c.rejectCommand(err)
+		return
+	}
+	if target := (route{slot: id, hasSlot: true}); hasKeys {
+		// Under WATCH, EXEC reports a slot that has moved as a conflict.
+		if c.watches == nil {
+			if status := c.checkServed(target); status != shard.Executed {
+				c.writeRefusal(&c.batch.output, target, status)
+				t.isFailed = true
+				return
+			}
+		}
+		t.isCrossSlot = t.isCrossSlot || (t.route.hasSlot && t.route != target)
+		t.route = target
+	}
+	t.flags |= cmd.Flags
+	t.keepsSpace = t.keepsSpace || (cmd.Has(command.Write) && !cmd.Has(command.FreesSpace))
+	if !t.isFailed {
+		copied := t.queue.push(cmd, args)
+		if hasKeys && t.firstKey == nil {
+			t.firstKey = c.batch.findFirstKey(cmd, copied)
+		}
+	}
+	c.batch.output.WriteSimple("QUEUED")
+}
+
+func (t *transaction) admitCommand(cmd *command.Command, args [][]byte) error {
+	// A shard-wide command spans slots, so it cannot be atomic with the others.
+	if cmd.Has(command.NoMulti) || cmd.Scope == command.ScopeShard {
+		return command.Errorf("ERR Command '%s' not allowed inside a transaction", cmd.FullName)
+	}
+	size := t.queue.byteCount + measureArguments(args)
+	if size > maxCommandBytes {
+		return command.Errorf("ERR transaction size in bytes is %d, which exceeds the limit of %d", size, maxCommandBytes)
+	}
+	if size > unaccountedQueueBytes && !t.memory.tryGrow(size-t.memory.byteCount) {
+		return errClientMemory
+	}
+	return nil
+}
+
+// checkServed returns Executed if the slot is served here. Otherwise it holds
+// like any command. EXEC checks again, so the answer needs no ticket.
+func (c *connection) checkServed(target route) shard.Status {
+	if local := c.server.config.Shard(); local != nil && local.IsServing(target.slot) && !c.isRedirected(target) {
+		return shard.Executed
+	}
+	_, result := c.submit(&operation{route: target, run: func(*connection) error { return nil }})
+	return result.Status
+}
+
+func (c *connection) handleExec([][]byte) error {
+	t := &c.transaction
+	if !t.isOpen {
+		return command.Error("ERR EXEC without MULTI")
+	}
+	defer c.discardTransaction()
+	op := operation{route: t.route, flags: t.flags, key: t.firstKey, run: (*connection).runTransaction}
+	if t.keepsSpace {
+		op.flags &^= command.FreesSpace
+	}
+	if w := c.watches; w != nil {
+		// Only one slot's lock is held, so conflicts in another could be missed.
+		t.isCrossSlot = t.isCrossSlot || w.isCrossSlot || (t.route.hasSlot && t.route.slot != w.slot)
+		op.route = route{slot: w.slot, hasSlot: true, isWatched: true}
+	}
+	switch {
+	case t.isFailed:
+		return errExecAbort
+	case t.isCrossSlot:
+		return command.ErrCrossSlot
+	}
+	c.executeOperation(&op)
+	return nil
+}
+
+func (c *connection) runTransaction() error {
+	b, queue := c.batch, c.transaction.queue
+	if c.watches != nil && c.watches.hasConflict(&b.context) {
+		b.output.WriteNullArray()
+		return nil
+	}
+	b.dropUnrecordedPublications()
+	b.output.WriteArrayHeader(len(queue.commands))
+	for index, queued := range queue.commands {
+		var err error
+		b.context.IsNested = true
+		if handle := c.server.commands[queued.command.ID].handler; handle != nil {
+			err = handle(c, queue.getArguments(queued))
+		} else {
+			err = c.runAndTrack(queued.command, queue.getArguments(queued))
+		}
+		if err == nil {
+			err = b.context.CheckReplySize()
+		}
+		if err != nil {
+			return command.Errorf("EXECABORT Transaction rolled back because command %d (%s) failed: %s", index+1, queued.command.FullName, err)
+		}
+	}
+	return nil
+}

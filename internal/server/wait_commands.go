@@ -1,0 +1,102 @@
+package server
+
+import (
+	"time"
+
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+const (
+	// The interval between checks of the followers' positions doubles between these bounds.
+	minReplicationPollInterval = 250 * time.Microsecond
+	maxReplicationPollInterval = 100 * time.Millisecond
+
+	maxWaitMillis = int64(100 * 365 * 24 * time.Hour / time.Millisecond)
+)
+
+func init() {
+	const note = "Every acknowledged write is already synced on a majority; this waits for further followers."
+	command.RegisterGroup("generic",
+		newCommand("wait", 3, stateful, (*connection).handleWait, note),
+		newCommand("waitaof", 4, stateful, (*connection).handleWaitAOF, note),
+	)
+}
+
+func (c *connection) handleWait(args [][]byte) error {
+	return c.waitForFollowers(args[1], args[2], func(followerCount int64) { c.batch.output.WriteInt(followerCount) })
+}
+
+func (c *connection) handleWaitAOF(args [][]byte) error {
+	if localCount, err := command.ParseInt(args[1]); err != nil || localCount < 0 || localCount > 1 {
+		return command.Error("ERR value is out of range, value must between 0 and 1")
+	}
+	// A write is applied, and so acknowledged, only after the leader has synced it.
+	return c.waitForFollowers(args[2], args[3], func(followerCount int64) {
+		c.batch.output.WriteArrayHeader(2)
+		c.batch.output.WriteInt(1)
+		c.batch.output.WriteInt(followerCount)
+	})
+}
+
+func (c *connection) waitForFollowers(countArgument, timeoutArgument []byte, writeReply func(followerCount int64)) error {
+	requiredCount, timeoutMillis, err := command.ParseIntPair(countArgument, timeoutArgument)
+	if err != nil {
+		return err
+	}
+	if timeoutMillis < 0 {
+		return command.Error("ERR timeout is negative")
+	}
+	c.settleReplies()
+	leader := c.server.getLeader()
+	if leader == nil {
+		return command.Error("ERR WAIT cannot be used with replica instances")
+	}
+	local := c.server.config.Shard()
+	status := local.Replica().Status()
+	// The applied index covers every acknowledged write; Status may publish it late.
+	targetIndex := max(status.CommitIndex, local.Store().AppliedIndex())
+	followerCount, interval := int64(0), minReplicationPollInterval
+	pollTimer := time.AfterFunc(interval, c.wake)
+	retry := func(hasTimedOut bool) bool {
+		// After a failover the count stays at what this leadership knew.
+		status := local.Replica().Status()
+		hasEnded := local.Leader() != leader
+		if !hasEnded {
+			followerCount = countFollowersAt(status, targetIndex)
+		}
+		if followerCount >= requiredCount || hasTimedOut || hasEnded {
+			writeReply(followerCount)
+			return true
+		}
+		interval = min(2*interval, maxReplicationPollInterval)
+		pollTimer.Reset(interval)
+		return false
+	}
+	if retry(false) {
+		pollTimer.Stop()
+		return nil
+	}
+	c.block(time.Duration(min(timeoutMillis, maxWaitMillis))*time.Millisecond, &blockedCommand{retry: retry, release: func() { pollTimer.Stop() }})
+	return nil
+}
+
+func countFollowersAt(status replica.Status, index uint64) (count int64) {
+	for _, member := range status.Members {
+		if member.Address != status.Leader && member.MatchIndex >= index {
+			count++
+		}
+	}
+	return count
+}
+
+// getLeader returns this node's current leadership of its shard, or nil.
+func (s *Server) getLeader() *shard.Leader {
+	if local := s.config.Shard(); local != nil {
+		return local.Leader()
+	}
+	return nil
+}
+
+func (s *Server) isLeader() bool { return s.getLeader() != nil }
