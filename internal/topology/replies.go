@@ -126,15 +126,23 @@ func (l *listing) encodeSlots(protocol int) []byte {
 		}
 		encodedNodes[index] = w.Bytes()
 	}
-	w := resp.Writer{Protocol: protocol}
-	w.WriteArrayHeader(len(l.ranges))
+	// The reply of a fragmented map has a megabyte, so it is allocated once.
+	const maxHeaderBytes = len("*99\r\n:16383\r\n:16383\r\n")
+	capacity := maxHeaderBytes
 	for _, listed := range l.ranges {
-		w.WriteArrayHeader(2 + nodeCounts[listed.shardIndex])
-		w.WriteInt(int64(listed.First))
-		w.WriteInt(int64(listed.Last))
-		w.WriteRaw(encodedNodes[listed.shardIndex])
+		capacity += maxHeaderBytes + len(encodedNodes[listed.shardIndex])
 	}
-	return w.Bytes()
+	header := resp.Writer{Protocol: protocol}
+	header.WriteArrayHeader(len(l.ranges))
+	reply := append(make([]byte, 0, capacity), header.Bytes()...)
+	for _, listed := range l.ranges {
+		header.Reset()
+		header.WriteArrayHeader(2 + nodeCounts[listed.shardIndex])
+		header.WriteInt(int64(listed.First))
+		header.WriteInt(int64(listed.Last))
+		reply = append(append(reply, header.Bytes()...), encodedNodes[listed.shardIndex]...)
+	}
+	return reply
 }
 
 func (l *listing) encodeShards(protocol int) []byte {
