@@ -16,6 +16,7 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 
 	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/auth"
 	"github.com/slotkv/slotkv/internal/transport"
 )
 
@@ -32,6 +33,9 @@ func init() {
 
 // Client is safe for concurrent use.
 type Client struct {
+	// Credentials must be set before the first call.
+	Credentials auth.ClientCredentials
+
 	seeds     []string
 	seedIndex atomic.Uint32
 
@@ -64,6 +68,9 @@ func (c *Client) ConnectNode(clientAddress string) *redis.Client {
 	if !ok {
 		node = redis.NewClient(&redis.Options{
 			Addr:                  clientAddress,
+			Username:              c.Credentials.User,
+			Password:              c.Credentials.Password,
+			TLSConfig:             c.Credentials.TLS,
 			Protocol:              2,
 			DisableIdentity:       true,
 			MaxRetries:            -1,

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/slotkv/slotkv/internal/slot"
 )
 
 // byteSize is a flag value such as 512MiB or 1GB: flags.Var((*byteSize)(&memoryBytes), ...).
@@ -26,4 +29,20 @@ func (s *byteSize) Set(text string) error {
 	}
 	*s = byteSize(byteCount)
 	return nil
+}
+
+// slotSetValue is a flag value such as 0-99,200.
+type slotSetValue slot.Set
+
+func (s *slotSetValue) Type() string { return "slots" }
+
+func (s *slotSetValue) String() string { return (*slot.Set)(s).String() }
+
+func (s *slotSetValue) Set(text string) error {
+	set, err := slot.ParseSet(text)
+	if err == nil && set.IsEmpty() {
+		err = errors.New("expected at least one slot")
+	}
+	*s = slotSetValue(set)
+	return err
 }

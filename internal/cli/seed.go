@@ -7,17 +7,20 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/slotkv/slotkv/internal/admin"
+	"github.com/slotkv/slotkv/internal/auth"
 )
 
 // clusterAction is the body of a command that talks to a running cluster.
 type clusterAction func(cmd *cobra.Command, client *admin.Client, args []string) error
 
-// bindClusterAction gives cmd the --seed and --json flags and runs action with
+// bindClusterAction gives cmd the --seed, --json and credential flags and runs action with
 // a client of the seed.
 func bindClusterAction(cmd *cobra.Command, action clusterAction) *cobra.Command {
 	seeds := cmd.Flags().StringSlice("seed", nil, "client address HOST:PORT of any node; separate alternatives by commas")
 	requireFlags(cmd, "seed")
 	addJSONFlag(cmd)
+	var credentialOptions auth.ClientOptions
+	addClientCredentialFlags(cmd, &credentialOptions)
 	if cmd.Args == nil {
 		cmd.Args = cobra.NoArgs
 	}
@@ -25,7 +28,12 @@ func bindClusterAction(cmd *cobra.Command, action clusterAction) *cobra.Command 
 		if err := validateSeeds(*seeds); err != nil {
 			return err
 		}
+		credentials, err := credentialOptions.Load()
+		if err != nil {
+			return err
+		}
 		client := admin.NewClient((*seeds)[0], (*seeds)[1:]...)
+		client.Credentials = credentials
 		defer client.Close()
 		return action(cmd, client, args)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/admin"
+	"github.com/slotkv/slotkv/internal/auth"
 	"github.com/slotkv/slotkv/internal/localcluster"
 	"github.com/slotkv/slotkv/internal/peerproxy"
 	"github.com/slotkv/slotkv/internal/process"
@@ -40,6 +41,8 @@ type Options struct {
 	ControllerArgs []string
 	// Environment holds NAME=value pairs for all processes; see also Process.Environment.
 	Environment []string
+	// Credentials are used by the helper's own clients, for clusters whose arguments enable TLS or users.
+	Credentials auth.ClientCredentials
 	// UsesProxies routes peer traffic through Cluster.Network, which can partition it.
 	UsesProxies bool
 }
@@ -78,6 +81,7 @@ func Create(t testing.TB, options Options) *Cluster {
 		cluster.inspectLogs()
 		require.NoError(t, temporary.Destroy())
 	})
+	cluster.Credentials, cluster.Admin.Credentials = options.Credentials, options.Credentials
 	cluster.Binary, cluster.Environment = binary, options.Environment
 	cluster.MemoryBytes, cluster.NodeArgs, cluster.ControllerArgs = options.MemoryBytes, options.NodeArgs, options.ControllerArgs
 	require.NoError(t, cluster.SaveManifest())
@@ -158,7 +162,9 @@ func (c *Cluster) Seed() string {
 
 // NewClient returns a go-redis cluster client with default options.
 func (c *Cluster) NewClient() *redis.ClusterClient {
-	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.Seeds()})
+	client := redis.NewClusterClient(&redis.ClusterOptions{
+		Addrs: c.Seeds(), Username: c.Credentials.User, Password: c.Credentials.Password, TLSConfig: c.Credentials.TLS,
+	})
 	c.t.Cleanup(func() { _ = client.Close() })
 	return client
 }
@@ -167,6 +173,7 @@ func (c *Cluster) NewClient() *redis.ClusterClient {
 func (c *Cluster) NewNodeClient(node *Process) *redis.Client {
 	client := redis.NewClient(&redis.Options{
 		Addr: node.ClientAddress, MaxRetries: -1, ReadTimeout: WaitTimeout, ContextTimeoutEnabled: true,
+		Username: c.Credentials.User, Password: c.Credentials.Password, TLSConfig: c.Credentials.TLS,
 	})
 	c.t.Cleanup(func() { _ = client.Close() })
 	return client

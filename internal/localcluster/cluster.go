@@ -13,6 +13,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/slotkv/slotkv/internal/auth"
 	"github.com/slotkv/slotkv/internal/process"
 )
 
@@ -22,6 +23,8 @@ const stopTimeout = 15 * time.Second
 type Cluster struct {
 	*Manifest
 	Directory string
+	// Credentials are those with which WaitUntilReady probes the nodes.
+	Credentials auth.ClientCredentials
 
 	// The remaining fields apply to processes started later; see process.Spec.
 

@@ -28,6 +28,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, processes []*Process) erro
 		return c.checkRunning(processes)
 	}
 	client := admin.NewClient(seeds[0], seeds[1:]...)
+	client.Credentials = c.Credentials
 	defer client.Close()
 	if len(started.Controllers()) > len(c.ControllerAddresses)/2 {
 		err := c.pollWhileRunning(ctx, processes, func(ctx context.Context) error { return probeStatus(ctx, client, seeds) })

@@ -3,6 +3,8 @@ package localcluster
 import (
 	"errors"
 	"os"
+
+	"github.com/slotkv/slotkv/internal/replica"
 )
 
 // Temporary is a cluster on reserved ports in a new directory.
@@ -42,5 +44,5 @@ func CreateTemporary(parentDirectory string, layout Layout) (_ *Temporary, err e
 // Destroy kills every process and deletes the directory.
 func (t *Temporary) Destroy() error {
 	defer t.ports.Release()
-	return errors.Join(t.Kill(t.Processes...), os.RemoveAll(t.Directory))
+	return errors.Join(t.Kill(t.Processes...), replica.RemoveWitnesses(t.Directory), os.RemoveAll(t.Directory))
 }

@@ -1,0 +1,92 @@
+// Package bench runs a checked workload against any Redis Cluster and reports
+// throughput, latency and correctness.
+package bench
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/bench/workload"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+const (
+	maxPipelineDepth    = 4096
+	maxConnectionCount  = 20_000
+	minRate, maxRate    = 0.1, 100e6
+	minTimelineInterval = 10 * time.Millisecond
+)
+
+// Config describes one run: load, Warmup, a steady phase of Duration, an event
+// phase that lasts until all Scenarios have run, and the read-back.
+type Config struct {
+	Workload workload.Config `json:"workload"`
+	// ConnectionCount, PipelineDepth, Rate, Timeout and DurabilityCommand are described by traffic.Config.
+	ConnectionCount   int           `json:"connections"`
+	PipelineDepth     int           `json:"pipeline"`
+	Rate              float64       `json:"rate"`
+	Timeout           time.Duration `json:"timeout_ns"`
+	DurabilityCommand []string      `json:"durability_command,omitempty"`
+
+	Warmup   time.Duration `json:"warmup_ns"`
+	Duration time.Duration `json:"duration_ns"`
+	// StartAt, if set, delays the warm-up, so that several machines start together.
+	StartAt          time.Time     `json:"start_at,omitzero"`
+	TimelineInterval time.Duration `json:"timeline_interval_ns"`
+
+	// MovingSlots are reported separately, hold the bulk data, and are what Session.Migrate moves.
+	MovingSlots slot.Set `json:"moving_slots,omitzero"`
+	// NeedsMigrations prepares Session.Migrate, and chooses MovingSlots if they are empty.
+	NeedsMigrations bool                 `json:"-"`
+	OnDivergence    api.DivergencePolicy `json:"-"`
+	Scenarios       []Scenario           `json:"-"`
+
+	// ToleratesFaults accepts failed operations and rolled-back migrations, but never a wrong answer.
+	ToleratesFaults bool `json:"tolerates_faults"`
+	// MaxWriteStall, if positive, fails a run with a slower write.
+	MaxWriteStall time.Duration `json:"max_write_stall_ns,omitempty"`
+	// ReportProgress, if set, receives one line for each step.
+	ReportProgress func(message string) `json:"-"`
+}
+
+// NewConfig returns the defaults: the players in a closed loop.
+func NewConfig() Config {
+	return Config{
+		Workload:        workload.Config{Name: "players", ZipfExponent: workload.DefaultZipfExponent, BulkValueBytes: 1024},
+		ConnectionCount: 64, PipelineDepth: 1, Timeout: 10 * time.Second,
+		Warmup: time.Second, Duration: 10 * time.Second, TimelineInterval: time.Second,
+	}
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.ConnectionCount < 1 || c.ConnectionCount > maxConnectionCount:
+		return fmt.Errorf("connection count is %d, expected 1 to %d", c.ConnectionCount, maxConnectionCount)
+	case c.PipelineDepth < 1 || c.PipelineDepth > maxPipelineDepth:
+		return fmt.Errorf("pipeline depth is %d, expected 1 to %d", c.PipelineDepth, maxPipelineDepth)
+	case c.Rate != 0 && !(c.Rate >= minRate && c.Rate <= maxRate):
+		return fmt.Errorf("rate is %v, expected 0 for a closed loop or %v to %.0f", c.Rate, minRate, maxRate)
+	case c.Timeout <= 0:
+		return fmt.Errorf("timeout is %s, expected a positive duration", c.Timeout)
+	case c.Warmup < 0 || c.Duration < 0:
+		return fmt.Errorf("warm-up is %s and duration %s, expected neither to be negative", c.Warmup, c.Duration)
+	case c.TimelineInterval < minTimelineInterval:
+		return fmt.Errorf("timeline interval is %s, expected at least %s", c.TimelineInterval, minTimelineInterval)
+	}
+	return nil
+}
+
+// Scenario is an event that happens under the traffic, such as migrations or a routing storm.
+type Scenario interface {
+	// Name is the scenario's key in Report.Scenarios.
+	Name() string
+	// Prepare runs after the load and before any traffic.
+	Prepare(ctx context.Context, session *Session) error
+	// Run is the event. All scenarios run concurrently, after the steady phase.
+	Run(ctx context.Context, session *Session) error
+	// Finish runs after the traffic has stopped, even if Run failed. It verifies
+	// the scenario's data, and returns a result that can be encoded as JSON.
+	Finish(ctx context.Context, session *Session) (result fmt.Stringer, err error)
+}

@@ -1,0 +1,74 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// WriteText writes the report with tab-separated columns.
+func (r *Report) WriteText(w io.Writer) {
+	config := r.Config
+	loop := "closed loop"
+	if config.Rate > 0 {
+		loop = fmt.Sprintf("open loop at %.0f ops/s", config.Rate)
+	}
+	fmt.Fprintf(w, "%s, %d shards; workload %s, %d records, Zipf %v, random seed %d\n", r.Server, r.ShardCount,
+		config.Workload.Name, config.Workload.RecordCount, config.Workload.ZipfExponent, config.Workload.Seed)
+	fmt.Fprintf(w, "%s, %d connections per shard, pipeline %d\n\n", loop, config.ConnectionCount, config.PipelineDepth)
+
+	fmt.Fprintln(w, "PHASE\tOPERATIONS\tCOUNT\tP50 MS\tP90\tP99\tP99.9\tMAX")
+	for _, phase := range r.Phases {
+		writeRow := func(label string, l Latency) {
+			if label == "all" || l.Count > 0 && l.Count < phase.All.Count {
+				fmt.Fprintf(w, "%s\t%s\t%d\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\n", phase.Name, label, l.Count, l.P50, l.P90, l.P99, l.P999, l.Max)
+			}
+		}
+		writeRow("all", phase.All)
+		writeRow("reads", phase.Reads)
+		writeRow("writes", phase.Writes)
+		writeRow("moving slots", phase.Moving)
+		writeRow("other slots", phase.Other)
+	}
+	fmt.Fprintln(w)
+	for _, phase := range r.Phases {
+		fmt.Fprintf(w, "%s phase:\t%.0f ops/s for %.1f s; CPU per operation: server %.1f us, client %.1f us",
+			phase.Name, phase.OperationsPerSecond, phase.Seconds, phase.ServerCPUMicros, phase.ClientCPUMicros)
+		if delay := phase.PacerDelay; delay.Count > 0 {
+			fmt.Fprintf(w, "; client's own delay p99.9 %.2f ms, max %.2f ms", delay.P999, delay.Max)
+		}
+		fmt.Fprintln(w)
+	}
+	for _, scenario := range r.Scenarios {
+		fmt.Fprintf(w, "%s:\t%s\n", scenario.Name, strings.ReplaceAll(strings.TrimSpace(scenario.Summary), "\n", "\n\t"))
+	}
+	fmt.Fprintf(w, "longest write stall:\t%.1f ms\n", r.LongestWriteStallMillis)
+	if len(r.Retries) > 0 {
+		fmt.Fprintf(w, "retries:\t%s; at most %d redirects for one operation\n", formatCounts(r.Retries), r.MaxRedirectCount)
+	}
+	fmt.Fprintf(w, "read back:\t%d of %d records\n", r.ReadBack.RecordCount, r.Load.RecordCount)
+	fmt.Fprintf(w, "failed operations:\t%d", r.FailedCount)
+	if r.FailedCount > 0 {
+		fmt.Fprintf(w, " (%s), %d of them with an unknown outcome", formatCounts(r.FailureCodes), r.UnknownCount)
+	}
+	fmt.Fprintln(w)
+	writeExamples(w, r.Failures)
+	fmt.Fprintf(w, "wrong answers:\t%d\n", r.WrongAnswerCount)
+	writeExamples(w, r.WrongAnswers)
+}
+
+func writeExamples(w io.Writer, examples []string) {
+	for _, example := range examples {
+		fmt.Fprintf(w, "\t%s\n", example)
+	}
+}
+
+func formatCounts(counts map[string]int64) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%d %s", counts[name], name))
+	}
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,287 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/slotkv/slotkv/internal/admin"
+	"github.com/slotkv/slotkv/internal/bench/migrator"
+	"github.com/slotkv/slotkv/internal/bench/traffic"
+	"github.com/slotkv/slotkv/internal/bench/workload"
+	"github.com/slotkv/slotkv/internal/clock"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+const (
+	defaultMovingSlotCount = 200
+	// The load and the read-back are not measured, so they use their own settings.
+	scanConnectionCount = 16
+	scanPipelineDepth   = 64
+	scanTimeout         = time.Minute
+)
+
+// Session is one run. Its exported fields and methods serve scenarios.
+type Session struct {
+	Config   Config
+	Client   *admin.Client
+	Workload *workload.Workload
+	Product  migrator.Product
+	// Shards is the map at the start of the run.
+	Shards   []*admin.Shard
+	Recorder *traffic.Recorder
+
+	report    Report
+	collector collector
+	// migratorMutex lets concurrent scenarios take turns.
+	migratorMutex sync.Mutex
+	migrator      *migrator.Migrator
+}
+
+// Run performs a whole run. An error means that there is no report; see also Report.Check.
+func Run(ctx context.Context, client *admin.Client, config Config) (*Report, error) {
+	session, err := NewSession(ctx, client, config)
+	if err != nil {
+		return nil, err
+	}
+	if err := session.Load(ctx); err != nil {
+		return nil, err
+	}
+	if err := session.Measure(ctx); err != nil {
+		return nil, err
+	}
+	return session.ReadBack(ctx)
+}
+
+// NewSession validates config against the cluster, and writes nothing.
+func NewSession(ctx context.Context, client *admin.Client, config Config) (*Session, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	shards, err := client.DiscoverShards(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s := &Session{Client: client, Shards: shards, Recorder: traffic.NewRecorder()}
+	var version string
+	if s.Product, version, err = identifyServer(ctx, client, shards[0].Primary); err != nil {
+		return nil, err
+	}
+	if config.MovingSlots.IsEmpty() && (config.NeedsMigrations || config.Workload.BulkBytes > 0) {
+		config.MovingSlots = chooseMovingSlots(shards, config.Workload)
+	}
+	config.Workload.BulkSlots = config.MovingSlots
+	if s.Workload, err = workload.New(config.Workload); err != nil {
+		return nil, err
+	}
+	config.Workload = s.Workload.Config
+	if config.NeedsMigrations {
+		s.migrator, err = migrator.New(ctx, migrator.Config{
+			Client: client, Product: s.Product, Shards: shards, Slots: config.MovingSlots,
+			Policy: config.OnDivergence, StartTimeout: scanTimeout,
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	s.Config = config
+	s.report = Report{
+		Version: reportVersion, Server: strings.TrimSpace(string(s.Product) + " " + version),
+		ShardCount: len(shards), ClientCount: 1, Config: config,
+	}
+	s.collector = collector{recorder: s.Recorder, report: &s.report}
+	return s, nil
+}
+
+// chooseMovingSlots takes the first of the workload's slots on one shard, and leaves that shard at least half of its own.
+func chooseMovingSlots(shards []*admin.Shard, config workload.Config) (moving slot.Set) {
+	used := cmp.Or(config.Slots, workload.GetDefaultSlots(config.Name))
+	for _, shard := range shards {
+		ids := slices.Collect(shard.Slots.Intersect(used).All())
+		if count := min(len(ids), defaultMovingSlotCount, shard.Slots.Len()/2); count > 0 {
+			return slot.NewSet(ids[:count]...)
+		}
+	}
+	return moving
+}
+
+// Logf reports progress to the operator.
+func (s *Session) Logf(format string, arguments ...any) {
+	if s.Config.ReportProgress != nil {
+		s.Config.ReportProgress(fmt.Sprintf(format, arguments...))
+	}
+}
+
+// AddEvent marks the time from startedAt until now on the timeline.
+func (s *Session) AddEvent(label string, startedAt time.Time) {
+	s.collector.addEvent(Event{Label: label, StartUnixMillis: startedAt.UnixMilli(), EndUnixMillis: time.Now().UnixMilli()})
+}
+
+// Migrate moves Config.MovingSlots to the other of two shards. It needs Config.NeedsMigrations.
+// cancelAfter is migrator.NoCancel or the delay of a cancel.
+func (s *Session) Migrate(ctx context.Context, cancelAfter time.Duration) (migrator.Result, error) {
+	s.migratorMutex.Lock()
+	defer s.migratorMutex.Unlock()
+	defer s.AddEvent("migration", time.Now())
+	result, err := s.migrator.Migrate(ctx, cancelAfter)
+	if result.IsMoved && result.IsCancelAcknowledged {
+		s.Recorder.RecordWrongAnswer("the server acknowledged a cancel and still moved the slots: " + result.Message)
+	}
+	return result, err
+}
+
+// Load puts every record into its initial state and prepares the scenarios.
+func (s *Session) Load(ctx context.Context) error {
+	if err := loadScripts(ctx, s.Client, s.Shards, s.Workload.Scripts); err != nil {
+		return err
+	}
+	s.Logf("loading %d records", s.Workload.CountRecords())
+	scan, outcome, err := s.runScan(ctx, s.Workload.NewLoadSource())
+	if err != nil {
+		return err
+	}
+	if examples := slices.Concat(outcome.Problems.WrongAnswers, outcome.Problems.Failures); len(examples) > 0 {
+		return fmt.Errorf("the load failed: %s", examples[0])
+	}
+	s.report.Load = scan
+	s.report.MovingBytes = outcome.PayloadBytes[traffic.MovingWrite]
+	for _, scenario := range s.Config.Scenarios {
+		if err := scenario.Prepare(ctx, s); err != nil {
+			return fmt.Errorf("prepare scenario %s: %w", scenario.Name(), err)
+		}
+	}
+	return nil
+}
+
+// ReadBack verifies every record and finishes the scenarios. It may be called again, for example after a restart.
+func (s *Session) ReadBack(ctx context.Context) (*Report, error) {
+	s.Logf("reading back %d records", s.Workload.CountRecords())
+	scan, outcome, err := s.runScan(ctx, s.Workload.NewReadBackSource())
+	if err != nil {
+		return nil, err
+	}
+	s.report.ReadBack = scan
+	// Retries are expected here, because a fault may still be healing.
+	s.report.Problems.Add(traffic.Problems{
+		WrongAnswerCount: outcome.Problems.WrongAnswerCount, WrongAnswers: outcome.Problems.WrongAnswers,
+	})
+	if failures := outcome.Problems.Failures; len(failures) > 0 {
+		s.report.Errors = append(s.report.Errors, "the read-back is incomplete: "+failures[0])
+	}
+	s.report.Scenarios = nil
+	for _, scenario := range s.Config.Scenarios {
+		result, err := scenario.Finish(ctx, s)
+		s.report.addScenario(scenario.Name(), result, err)
+	}
+	s.report.Problems.Add(s.Recorder.Drain().Problems)
+	s.report.summarize()
+	report := s.report
+	return &report, nil
+}
+
+func (s *Session) newTrafficConfig() traffic.Config {
+	config := s.Config
+	return traffic.Config{
+		Client: s.Client, Slots: config.Workload.Slots, MovingSlots: config.MovingSlots, Seed: config.Workload.Seed,
+		ConnectionCount: config.ConnectionCount, PipelineDepth: config.PipelineDepth, Rate: config.Rate,
+		Timeout: config.Timeout, DurabilityCommand: config.DurabilityCommand,
+	}
+}
+
+// runScan runs a finite source, and stops at the first failed operation.
+func (s *Session) runScan(ctx context.Context, source workload.Source) (Scan, traffic.Interval, error) {
+	config, recorder, startedAt := s.newTrafficConfig(), traffic.NewRecorder(), time.Now()
+	config.ConnectionCount, config.PipelineDepth = min(config.ConnectionCount, scanConnectionCount), scanPipelineDepth
+	config.Rate, config.Timeout = 0, max(config.Timeout, scanTimeout)
+	engine, err := traffic.Connect(ctx, config, func(operation *workload.Operation, random *rand.Rand) bool {
+		return !recorder.HasFailure() && source(operation, random)
+	}, recorder)
+	if err == nil {
+		err = errors.Join(engine.Run(), context.Cause(ctx))
+	}
+	outcome := recorder.Drain()
+	return Scan{RecordCount: outcome.CountOperations(), Seconds: time.Since(startedAt).Seconds()}, outcome, err
+}
+
+// Measure runs the traffic through the warm-up and both phases.
+func (s *Session) Measure(ctx context.Context) error {
+	if wait := time.Until(s.Config.StartAt); wait > 0 {
+		s.Logf("waiting %s for the start time", wait.Round(time.Second))
+		if err := clock.Sleep(ctx, wait); err != nil {
+			return err
+		}
+	}
+	config := s.newTrafficConfig()
+	if s.migrator != nil {
+		config.ExtraAddresses = []string{s.migrator.Ends[0].Primary, s.migrator.Ends[1].Primary}
+	}
+	var isStopped atomic.Bool
+	engine, err := traffic.Connect(ctx, config, func(operation *workload.Operation, random *rand.Rand) bool {
+		return !isStopped.Load() && s.Workload.NextOperation(operation, random)
+	}, s.Recorder)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	stopTimeline := s.collector.startTimeline(s.Config.TimelineInterval)
+	group.Go(engine.Run)
+	group.Go(func() error {
+		defer isStopped.Store(true)
+		return s.runPhases(ctx)
+	})
+	err = group.Wait()
+	// Operations that were in flight at the end count toward the last phase.
+	stopTimeline()
+	return err
+}
+
+func (s *Session) runPhases(ctx context.Context) error {
+	s.Logf("warming up for %s", s.Config.Warmup)
+	if err := clock.Sleep(ctx, s.Config.Warmup); err != nil {
+		return err
+	}
+	if s.Config.Duration > 0 {
+		s.Logf("measuring for %s", s.Config.Duration)
+		if err := s.measurePhase(ctx, PhaseSteady, func() error { return clock.Sleep(ctx, s.Config.Duration) }); err != nil {
+			return err
+		}
+	}
+	if len(s.Config.Scenarios) == 0 {
+		return nil
+	}
+	return s.measurePhase(ctx, PhaseEvent, func() error {
+		scenarios, scenarioContext := errgroup.WithContext(ctx)
+		for _, scenario := range s.Config.Scenarios {
+			s.Logf("running scenario %s", scenario.Name())
+			scenarios.Go(func() error { return scenario.Run(scenarioContext, s) })
+		}
+		// A failed scenario still leaves data worth verifying.
+		if err := scenarios.Wait(); err != nil {
+			s.report.Errors = append(s.report.Errors, err.Error())
+		}
+		return context.Cause(ctx)
+	})
+}
+
+func (s *Session) measurePhase(ctx context.Context, name string, run func() error) error {
+	used := s.Config.Workload.Slots.Union(s.Config.Workload.HotSlots)
+	shards := slices.DeleteFunc(slices.Clone(s.Shards), func(shard *admin.Shard) bool {
+		return !shard.Slots.Overlaps(used) && (s.migrator == nil || !slices.Contains(s.migrator.Ends[:], shard))
+	})
+	before := sampleCPU(ctx, s.Client, shards)
+	phase, startedAt := s.collector.startPhase(name), time.Now()
+	err := run()
+	after := sampleCPU(ctx, s.Client, shards)
+	phase.Seconds = time.Since(startedAt).Seconds()
+	phase.ServerCPUSeconds, phase.ClientCPUSeconds = after.subtractServerSeconds(before), after.client-before.client
+	return err
+}

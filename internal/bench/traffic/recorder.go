@@ -1,0 +1,199 @@
+package traffic
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// maxExampleCount bounds the messages that Problems keeps of each kind.
+const maxExampleCount = 10
+
+// Class groups operations for latency statistics.
+type Class int
+
+// The classes. A moving class is the other one plus MovingRead.
+const (
+	OtherRead Class = iota
+	OtherWrite
+	MovingRead
+	MovingWrite
+	ClassCount
+)
+
+// Problems counts everything other than a right answer at the first attempt.
+type Problems struct {
+	WrongAnswerCount int64    `json:"wrong_answers"`
+	WrongAnswers     []string `json:"wrong_answer_examples,omitempty"`
+	// FailedCount includes UnknownCount, the writes that may have been applied.
+	FailedCount  int64            `json:"failed_operations"`
+	UnknownCount int64            `json:"unknown_outcomes"`
+	Failures     []string         `json:"failure_examples,omitempty"`
+	FailureCodes map[string]int64 `json:"failures_by_reason,omitempty"`
+	// ConflictCount is the number of WATCH transactions that lost every race.
+	ConflictCount int64            `json:"abandoned_conflicts"`
+	Retries       map[string]int64 `json:"retries,omitempty"`
+	// MaxRedirectCount is the most MOVED replies that one operation received.
+	MaxRedirectCount int `json:"max_redirects"`
+}
+
+// Add adds the counts and examples of other.
+func (p *Problems) Add(other Problems) {
+	p.WrongAnswerCount += other.WrongAnswerCount
+	p.FailedCount += other.FailedCount
+	p.UnknownCount += other.UnknownCount
+	p.ConflictCount += other.ConflictCount
+	p.MaxRedirectCount = max(p.MaxRedirectCount, other.MaxRedirectCount)
+	p.WrongAnswers = appendExamples(p.WrongAnswers, other.WrongAnswers...)
+	p.Failures = appendExamples(p.Failures, other.Failures...)
+	for reason, count := range other.FailureCodes {
+		addCount(&p.FailureCodes, reason, count)
+	}
+	for reason, count := range other.Retries {
+		addCount(&p.Retries, reason, count)
+	}
+}
+
+func appendExamples(examples []string, more ...string) []string {
+	return append(examples, more[:min(len(more), max(0, maxExampleCount-len(examples)))]...)
+}
+
+func addCount(counts *map[string]int64, reason string, count int64) {
+	if *counts == nil {
+		*counts = map[string]int64{}
+	}
+	(*counts)[reason] += count
+}
+
+// Interval holds the operations that ended between two calls of Recorder.Drain.
+type Interval struct {
+	// Latencies and PayloadBytes cover the operations that succeeded.
+	Latencies    [ClassCount]Histogram
+	PayloadBytes [ClassCount]int64
+	// PacerDelays measure how late the open loop generated its operations.
+	PacerDelays Histogram
+	Problems    Problems
+}
+
+// CountOperations returns the number of operations that succeeded.
+func (i *Interval) CountOperations() (count int64) {
+	for _, latencies := range i.Latencies {
+		count += latencies.Count()
+	}
+	return count
+}
+
+type sample struct {
+	class        Class
+	latency      time.Duration
+	payloadBytes int
+}
+
+type recorderStripe struct {
+	sync.Mutex
+	Interval
+}
+
+// Recorder collects outcomes from all connections.
+type Recorder struct {
+	stripes      []recorderStripe
+	longestWrite atomic.Int64
+	hasFailure   atomic.Bool
+}
+
+// NewRecorder returns an empty recorder.
+func NewRecorder() *Recorder {
+	return &Recorder{stripes: make([]recorderStripe, min(2*runtime.GOMAXPROCS(0), 16))}
+}
+
+// lockStripe prefers a stripe that is free, so that Drain delays no connection.
+func (r *Recorder) lockStripe() *recorderStripe {
+	index := rand.IntN(len(r.stripes))
+	if stripe := &r.stripes[index]; stripe.TryLock() {
+		return stripe
+	}
+	stripe := &r.stripes[(index+len(r.stripes)/2)%len(r.stripes)]
+	stripe.Lock()
+	return stripe
+}
+
+func (r *Recorder) recordSamples(samples []sample) {
+	if len(samples) == 0 {
+		return
+	}
+	var longestWrite time.Duration
+	stripe := r.lockStripe()
+	for _, s := range samples {
+		stripe.Latencies[s.class].Record(s.latency)
+		stripe.PayloadBytes[s.class] += int64(s.payloadBytes)
+		if s.class == MovingWrite {
+			longestWrite = max(longestWrite, s.latency)
+		}
+	}
+	stripe.Unlock()
+	for previous := r.longestWrite.Load(); previous < int64(longestWrite); previous = r.longestWrite.Load() {
+		r.longestWrite.CompareAndSwap(previous, int64(longestWrite))
+	}
+}
+
+// TakeLongestMovingWrite returns the highest latency of a write to a moving slot since the previous call.
+func (r *Recorder) TakeLongestMovingWrite() time.Duration {
+	return time.Duration(r.longestWrite.Swap(0))
+}
+
+func (r *Recorder) recordPacerDelay(delay time.Duration) {
+	stripe := r.lockStripe()
+	defer stripe.Unlock()
+	stripe.PacerDelays.Record(delay)
+}
+
+func (r *Recorder) recordRetry(reason string, redirectCount int) {
+	stripe := r.lockStripe()
+	defer stripe.Unlock()
+	addCount(&stripe.Problems.Retries, reason, 1)
+	stripe.Problems.MaxRedirectCount = max(stripe.Problems.MaxRedirectCount, redirectCount)
+}
+
+func (r *Recorder) recordProblems(problems Problems) {
+	stripe := r.lockStripe()
+	defer stripe.Unlock()
+	stripe.Problems.Add(problems)
+}
+
+func (r *Recorder) recordConflict() { r.recordProblems(Problems{ConflictCount: 1}) }
+
+// RecordWrongAnswer counts a violation of the server's guarantees.
+func (r *Recorder) RecordWrongAnswer(message string) {
+	r.recordProblems(Problems{WrongAnswerCount: 1, WrongAnswers: []string{message}})
+}
+
+func (r *Recorder) recordFailure(reason string, mayHaveApplied bool, message string) {
+	problems := Problems{FailedCount: 1, Failures: []string{message}, FailureCodes: map[string]int64{reason: 1}}
+	if mayHaveApplied {
+		problems.UnknownCount = 1
+	}
+	r.hasFailure.Store(true)
+	r.recordProblems(problems)
+}
+
+// HasFailure reports whether any operation has ever failed.
+func (r *Recorder) HasFailure() bool { return r.hasFailure.Load() }
+
+// Drain returns what was recorded since the previous call.
+func (r *Recorder) Drain() (interval Interval) {
+	for index := range r.stripes {
+		stripe := &r.stripes[index]
+		stripe.Lock()
+		for class := range ClassCount {
+			stripe.Latencies[class].moveTo(&interval.Latencies[class])
+			interval.PayloadBytes[class] += stripe.PayloadBytes[class]
+		}
+		stripe.PacerDelays.moveTo(&interval.PacerDelays)
+		interval.Problems.Add(stripe.Problems)
+		stripe.PayloadBytes, stripe.Problems = [ClassCount]int64{}, Problems{}
+		stripe.Unlock()
+	}
+	return interval
+}

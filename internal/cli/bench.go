@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/slotkv/slotkv/internal/admin"
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/bench"
+	"github.com/slotkv/slotkv/internal/bench/workload"
+)
+
+func init() {
+	registerCommand(newBenchCommand)
+	registerBenchOption(addCutoverFlags)
+}
+
+// benchOption defines flags on `slotkv bench`. The function that it returns runs
+// after parsing, and typically appends to config.Scenarios.
+type benchOption func(cmd *cobra.Command) (apply func(config *bench.Config) error)
+
+var benchOptions []benchOption
+
+func registerBenchOption(option benchOption) { benchOptions = append(benchOptions, option) }
+
+func newBenchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "bench --seed HOST:PORT",
+		Short: "Run a checked workload against slotkv, Valkey, Redis or Kvrocks",
+		Long: `Load synthetic records, run traffic that checks every answer, and read everything back.
+After the warm-up comes a steady phase of --duration; scenarios such as --cutovers follow in an event phase.
+The exit code is non-zero after a wrong answer or a failed operation. The run overwrites its own keys.`,
+		Example: `  slotkv bench --seed 127.0.0.1:7000 --rate 10000 --cutovers 100 --cancel-every 5
+  slotkv bench --seed 127.0.0.1:7000 --workload set --connections 256 --pipeline 16`,
+	}
+	config := bench.NewConfig()
+	addWorkloadFlags(cmd, &config.Workload)
+	flags := cmd.Flags()
+	flags.IntVar(&config.ConnectionCount, "connections", config.ConnectionCount, "connections to each shard")
+	flags.IntVar(&config.PipelineDepth, "pipeline", config.PipelineDepth, "operations in flight per connection; with --rate, the size of a burst")
+	flags.Float64Var(&config.Rate, "rate", 0, "operations per second in an open loop, timed from the intended send time (default: closed loop)")
+	flags.DurationVar(&config.Warmup, "warmup", config.Warmup, "traffic before the measurement")
+	flags.DurationVar(&config.Duration, "duration", config.Duration, "length of the steady phase")
+	flags.DurationVar(&config.Timeout, "timeout", config.Timeout, "time after which an operation fails")
+	flags.DurationVar(&config.TimelineInterval, "timeline-interval", config.TimelineInterval, "resolution of the timeline in the JSON report")
+	flags.Var((*slotSetValue)(&config.MovingSlots), "moving-slots", "slots that migrate and are reported separately (default: 200 slots of one shard)")
+	flags.BoolVar(&config.ToleratesFaults, "tolerate-faults", false, "accept failed operations and rolled-back migrations, but no wrong answer")
+	flags.DurationVar(&config.MaxWriteStall, "max-stall", 0, "fail if any write takes longer")
+	durabilityCommand := flags.String("durability-command", "", `command sent after each pipeline that writes, such as "WAITAOF 1 1 5000"`)
+	var applyFunctions []func(*bench.Config) error
+	for _, option := range benchOptions {
+		applyFunctions = append(applyFunctions, option(cmd))
+	}
+	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		if !flags.Changed("random-seed") {
+			config.Workload.Seed = uint64(rand.Uint32())
+		}
+		if words := strings.Fields(*durabilityCommand); len(words) > 0 {
+			config.DurabilityCommand = words
+		}
+		for _, apply := range applyFunctions {
+			if err := apply(&config); err != nil {
+				return err
+			}
+		}
+		config.ReportProgress = newProgressLogger(cmd)
+		report, err := bench.Run(cmd.Context(), client, config)
+		if err != nil {
+			return err
+		}
+		return printBenchReport(cmd, report)
+	})
+}
+
+func addWorkloadFlags(cmd *cobra.Command, config *workload.Config) {
+	flags := cmd.Flags()
+	flags.StringVar(&config.Name, "workload", config.Name, "one of "+strings.Join(workload.ListNames(), ", "))
+	flags.IntVar(&config.RecordCount, "players", 0, "number of players (default 20000, or 50000 for the purchase workload)")
+	flags.IntVar(&config.RecordCount, "keys", 0, "number of keys of the other workloads (default 500000)")
+	cmd.MarkFlagsMutuallyExclusive("players", "keys")
+	flags.IntVar(&config.ValueBytes, "value-size", 0, "bytes of a value (default 256), a receipt (64) or the median profile (1024)")
+	flags.Float64Var(&config.ZipfExponent, "zipf", config.ZipfExponent, "skew of the keys, 0 for uniform; -1 selects 0.3 for players and otherwise 0")
+	flags.StringToIntVar(&config.Mix, "mix", nil, "operations and their weights, such as purchase=3,get-inventory=1")
+	flags.Var((*slotSetValue)(&config.Slots), "slots", "slots that hold the records (default: all, or 0 for hot-slot)")
+	flags.Var((*byteSize)(&config.BulkBytes), "bulk", "further data to load into the moving slots, such as 1GB")
+	flags.IntVar(&config.BulkValueBytes, "bulk-value-size", config.BulkValueBytes, "bytes of each value of --bulk")
+	flags.StringVar(&config.KeyPrefix, "key-prefix", "", "separates the keys of concurrent runs")
+	flags.Uint64Var(&config.Seed, "random-seed", 0, "seed of the keys and values (default: random)")
+}
+
+func addCutoverFlags(cmd *cobra.Command) func(*bench.Config) error {
+	var cutovers bench.Cutovers
+	flags := cmd.Flags()
+	flags.IntVar(&cutovers.Count, "cutovers", 0, "move --moving-slots this many times between two shards")
+	flags.IntVar(&cutovers.CancelEvery, "cancel-every", 0, "also start and cancel a migration after every N cutovers")
+	flags.DurationVar(&cutovers.Interval, "cutover-interval", 100*time.Millisecond, "pause after each migration")
+	policy := flags.String("on-divergence", string(api.PolicyThrottle), "policy of the migrations: throttle or refuse")
+	return func(config *bench.Config) (err error) {
+		if cutovers.Count < 0 || cutovers.CancelEvery < 0 || cutovers.Interval < 0 {
+			return fmt.Errorf("--cutovers is %d, --cancel-every %d and --cutover-interval %s, expected none to be negative",
+				cutovers.Count, cutovers.CancelEvery, cutovers.Interval)
+		}
+		if cutovers.Count > 0 {
+			config.NeedsMigrations, config.Scenarios = true, append(config.Scenarios, &cutovers)
+		}
+		config.OnDivergence, err = parseDivergencePolicy(*policy)
+		return err
+	}
+}
+
+// newProgressLogger prints messages to stderr with the seconds since this call.
+func newProgressLogger(cmd *cobra.Command) func(message string) {
+	startedAt := time.Now()
+	return func(message string) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "[%5.1f s] %s\n", time.Since(startedAt).Seconds(), message)
+	}
+}
+
+func printBenchReport(cmd *cobra.Command, report *bench.Report) error {
+	if err := printReport(cmd, report, report.WriteText); err != nil {
+		return err
+	}
+	return report.Check()
+}
