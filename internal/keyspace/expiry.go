@@ -6,24 +6,38 @@ import "encoding/binary"
 // fields. It returns when to call it again, or 0 if nothing is pending.
 func (t *Transaction) Sweep(maxKeys int) (nextMillis int64) {
 	t.runCleanups(maxKeys)
-	index := NewScanner(getPrefixBounds(expiryPrefix))
-	for budget := maxKeys; index.Next(t.Txn); budget-- {
+	// Starting at the horizon skips the tombstones of earlier sweeps.
+	_, upper := getPrefixBounds(expiryPrefix)
+	index := NewScanner(appendExpiryKey(nil, int64(t.getCounter(horizonKey)), nil), upper)
+	budget := maxKeys
+	for index.Next(t.Txn) {
 		sweepAtMillis := int64(binary.BigEndian.Uint64(index.Key()[1:]))
 		if sweepAtMillis > t.NowMillis || budget <= 0 {
-			return chooseEarlier(sweepAtMillis, t.SweepAtMillis)
+			nextMillis = sweepAtMillis
+			break
 		}
-		record := t.Lookup(index.Key()[expiryKeyHeaderLength:])
-		if record.Type == TypeHash {
-			table := t.NewTable(record, TypeHash)
-			budget -= table.deleteExpiredFields(budget)
-			record = table.Record
-		}
-		if record.Exists() {
-			t.setSweepTime(&record, 0)
-			t.putRecord(&record)
-		}
+		budget -= 1 + t.sweepKey(index.Key()[expiryKeyHeaderLength:], budget)
 	}
-	return t.SweepAtMillis
+	nextMillis = chooseEarlier(nextMillis, t.SweepAtMillis)
+	if budget < maxKeys {
+		t.putCounter(horizonKey, uint64(chooseEarlier(nextMillis, t.NowMillis)))
+	}
+	return nextMillis
+}
+
+// sweepKey deletes what has expired of a key, and indexes the rest again.
+func (t *Transaction) sweepKey(key []byte, maxFields int) (deletedFieldCount int) {
+	record := t.Lookup(key)
+	if record.Type == TypeHash {
+		table := t.NewTable(record, TypeHash)
+		deletedFieldCount = table.deleteExpiredFields(maxFields)
+		record = table.Record
+	}
+	if record.Exists() {
+		t.setSweepTime(&record, 0)
+		t.putRecord(&record)
+	}
+	return deletedFieldCount
 }
 
 // computeSweepTime returns the first millisecond at which a part of the value
@@ -50,6 +64,9 @@ func (t *Transaction) setSweepTime(record *Record, sweepAtMillis int64) {
 		t.keyBuffer = appendExpiryKey(t.keyBuffer[:0], sweepAtMillis, record.Key)
 		t.Txn.Put(t.keyBuffer, nil)
 		t.requestSweep(sweepAtMillis)
+		if uint64(sweepAtMillis) < t.getCounter(horizonKey) {
+			t.putCounter(horizonKey, uint64(sweepAtMillis))
+		}
 	}
 	record.stored.sweepAtMillis = sweepAtMillis
 }

@@ -5,6 +5,7 @@
 //	'c'                     number of user keys
 //	'e' sweepAt(8) key      expiry index; empty value
 //	'g' version(8)          cleanup record; the value says what to clean up
+//	'h'                     lower bound on the times in the expiry index
 //	'k' position(5) key     key record: type, expiry, and packed value or version
 //	'm' version(8) suffix   member of a large value; the suffix depends on the type
 //	'v'                     last allocated version
@@ -25,6 +26,7 @@ const (
 	countPrefix   = 'c'
 	expiryPrefix  = 'e'
 	cleanupPrefix = 'g'
+	horizonPrefix = 'h'
 	recordPrefix  = 'k'
 	memberPrefix  = 'm'
 	versionPrefix = 'v'
@@ -46,6 +48,7 @@ const (
 
 var (
 	countKey   = []byte{countPrefix}
+	horizonKey = []byte{horizonPrefix}
 	versionKey = []byte{versionPrefix}
 )
 

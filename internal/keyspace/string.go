@@ -168,7 +168,7 @@ func (r *StringReader) Next(reader storage.Reader) bool {
 	}
 	start := r.offset % ChunkBytes
 	end := min(ChunkBytes, start+r.limit-r.offset)
-	if chunk := r.readChunk(reader, r.offset/ChunkBytes); start < int64(len(chunk)) {
+	if chunk := r.findChunk(reader, r.offset/ChunkBytes); start < int64(len(chunk)) {
 		r.part = chunk[start:min(end, int64(len(chunk)))]
 	} else {
 		r.part = zeroChunk[start:end]
@@ -180,7 +180,16 @@ func (r *StringReader) Next(reader storage.Reader) bool {
 // Part returns the current part, which is valid until Next and must not be modified.
 func (r *StringReader) Part() []byte { return r.part }
 
-func (r *StringReader) readChunk(reader storage.Reader, index int64) []byte {
+// ReadChunk fills chunk, of at most ChunkBytes, with the next bytes, and with
+// zeros beyond the end. The reader must be at a multiple of ChunkBytes.
+func (r *StringReader) ReadChunk(reader storage.Reader, chunk []byte) {
+	for len(chunk) > 0 && r.Next(reader) {
+		chunk = chunk[copy(chunk, r.part):]
+	}
+	clear(chunk)
+}
+
+func (r *StringReader) findChunk(reader storage.Reader, index int64) []byte {
 	if r.version == 0 {
 		return r.payload[index*ChunkBytes:]
 	}
