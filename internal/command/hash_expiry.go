@@ -35,14 +35,13 @@ func registerFieldExpiryCommands(setterName, getterName string, unit timeUnit) {
 	)
 }
 
-// splitFieldList splits "option... FIELDS numfields field...".
-func splitFieldList(args [][]byte, argumentsPerField int) (options, fields [][]byte, err error) {
-	keywordIndex := slices.IndexFunc(args, func(argument []byte) bool { return IsKeyword(argument, "fields") })
-	if keywordIndex < 0 || keywordIndex == len(args)-1 {
-		return args, nil, errFieldCount
+// splitFieldList splits "option... FIELDS numfields field..." before the keyword.
+func splitFieldList(args [][]byte) (options, fieldList [][]byte, err error) {
+	keywordIndex := slices.IndexFunc(args[:len(args)-1], func(argument []byte) bool { return IsKeyword(argument, "fields") })
+	if keywordIndex < 0 {
+		return nil, nil, errFieldCount
 	}
-	fields, err = parseFieldList(args[keywordIndex:], argumentsPerField)
-	return args[:keywordIndex], fields, err
+	return args[:keywordIndex], args[keywordIndex:], nil
 }
 
 // parseFieldList parses "FIELDS numfields field...".
@@ -89,11 +88,15 @@ func (c *Context) storeField(hash *keyspace.Table, field *keyspace.Field, value 
 
 func newHExpireHandler(unit timeUnit, name string) func(*Context) error {
 	return func(c *Context) error {
-		options, names, err := splitFieldList(c.Args[3:], 1)
+		options, fieldList, err := splitFieldList(c.Args[3:])
 		if err != nil {
 			return err
 		}
 		condition, err := parseExpiryCondition(options)
+		if err != nil {
+			return err
+		}
+		names, err := parseFieldList(fieldList, 1)
 		if err != nil {
 			return err
 		}
@@ -123,7 +126,7 @@ func newHTTLHandler(unit timeUnit) func(*Context) error {
 	return func(c *Context) error {
 		names, err := parseFieldList(c.Args[2:], 1)
 		if err != nil {
-			return err
+			return replaceError(err, errFieldCount, ErrSyntax)
 		}
 		return c.replyPerField(names, func(_ *keyspace.Table, field keyspace.Field) {
 			c.writeExpiry(unit, field.Exists, field.ExpireAtMillis)
@@ -157,50 +160,59 @@ func runHGetDel(c *Context) error {
 	})
 }
 
-// parseFieldWrite parses the arguments of HGETEX and HSETEX.
-func (c *Context) parseFieldWrite(allowed optionFlags, argumentsPerField int, name string) (options writeOptions, expireAtMillis int64, fields [][]byte, err error) {
-	optionArgs, fields, fieldsErr := splitFieldList(c.Args[2:], argumentsPerField)
-	if options, err = parseWriteOptions(optionArgs, allowed); err == nil {
-		err = fieldsErr
+// fieldWrite is a parsed HGETEX or HSETEX with its open hash.
+type fieldWrite struct {
+	writeOptions
+	hash           keyspace.Table
+	expireAtMillis int64
+	fields         [][]byte
+}
+
+func (c *Context) openFieldWrite(allowed optionFlags, argumentsPerField int, name string) (write fieldWrite, err error) {
+	options, fieldList, err := splitFieldList(c.Args[2:])
+	if err == nil {
+		write.writeOptions, err = parseWriteOptions(options, allowed)
 	}
-	if err == nil && options.has(optionExpiry) {
-		expireAtMillis, err = options.unit.parseExpiry(options.expiry, 0, c.NowMillis, name)
+	if err == nil {
+		write.fields, err = parseFieldList(fieldList, argumentsPerField)
 	}
-	return options, expireAtMillis, fields, err
+	if err == nil {
+		write.hash, err = c.openTable(keyspace.TypeHash)
+	}
+	if err == nil && write.has(optionExpiry) {
+		write.expireAtMillis, err = write.unit.parseExpiry(write.expiry, 0, c.NowMillis, name)
+	}
+	return write, err
 }
 
 func runHGetEx(c *Context) error {
-	options, expireAtMillis, names, err := c.parseFieldWrite(optionExpiry|optionPersist, 1, "hgetex")
+	write, err := c.openFieldWrite(optionExpiry|optionPersist, 1, "hgetex")
 	if err != nil {
 		return err
 	}
-	return c.replyPerField(names, func(hash *keyspace.Table, field keyspace.Field) {
+	return c.replyPerField(write.fields, func(hash *keyspace.Table, field keyspace.Field) {
 		c.writeOptionalBulk(field.Value, field.Exists)
-		if field.Exists && options.has(optionExpiry|optionPersist) && field.ExpireAtMillis != expireAtMillis {
-			c.storeField(hash, &field, field.Value, expireAtMillis)
+		if field.Exists && write.has(optionExpiry|optionPersist) && field.ExpireAtMillis != write.expireAtMillis {
+			c.storeField(hash, &field, field.Value, write.expireAtMillis)
 		}
 	})
 }
 
 func runHSetEx(c *Context) error {
-	const allowed = optionNX | optionXX | fieldConditionOptions | optionExpiry | optionKeepTTL
-	options, expireAtMillis, pairs, err := c.parseFieldWrite(allowed, 2, "hsetex")
+	write, err := c.openFieldWrite(optionNX|optionXX|fieldConditionOptions|optionExpiry|optionKeepTTL, 2, "hsetex")
 	if err != nil {
 		return err
 	}
-	hash, err := c.openTable(keyspace.TypeHash)
-	if err != nil {
-		return err
-	}
-	isAllowed := options.allowsKey(hash.Exists())
-	for index := 0; isAllowed && options.has(fieldConditionOptions) && index < len(pairs); index += 2 {
-		isAllowed = hash.Find(pairs[index]).Exists == options.has(optionFXX)
+	hash, pairs := &write.hash, write.fields
+	isAllowed := write.allowsKey(hash.Exists())
+	for index := 0; isAllowed && write.has(fieldConditionOptions) && index < len(pairs); index += 2 {
+		isAllowed = hash.Find(pairs[index]).Exists == write.has(optionFXX)
 	}
 	for ; isAllowed && len(pairs) > 0; pairs = pairs[2:] {
-		if field := hash.Find(pairs[0]); options.has(optionKeepTTL) {
+		if field := hash.Find(pairs[0]); write.has(optionKeepTTL) {
 			hash.Store(&field, pairs[1], field.ExpireAtMillis)
 		} else {
-			c.storeField(&hash, &field, pairs[1], expireAtMillis)
+			c.storeField(hash, &field, pairs[1], write.expireAtMillis)
 		}
 	}
 	hash.Commit()

@@ -3,8 +3,9 @@ package command
 import "github.com/slotkv/slotkv/internal/keyspace"
 
 func init() {
+	secondKey := KeySpec{First: 2, Last: 2, Step: 1}
 	newSubcommand := func(name string, arity int, note string, reply func(*Context, *keyspace.Record) error) *Command {
-		return &Command{Name: name, Arity: arity, Flags: ReadOnly, Keys: KeySpec{First: 2, Last: 2, Step: 1}, Complexity: "O(1)", Note: note,
+		return &Command{Name: name, Arity: arity, Flags: ReadOnly, Keys: secondKey, Complexity: "O(1)", Note: note,
 			Handler: func(c *Context) error {
 				if record := c.Lookup(c.Args[2]); record.Exists() {
 					return reply(c, &record)
@@ -29,7 +30,8 @@ func init() {
 		}),
 		NewHelpCommand("object"),
 	}})
-	usage := newSubcommand("usage", -3, "Estimates the stored bytes before compression, from a sample of 64 to 4,096 storage keys.", writeMemoryUsage)
+	usage := &Command{Name: "usage", Arity: -3, Flags: ReadOnly, Keys: secondKey, Handler: runMemoryUsage, Complexity: "O(N) in SAMPLES",
+		Note: "Estimates the stored bytes before compression, from a sample of 64 to 4,096 members."}
 	RegisterGroup("server", &Command{Name: "memory", Arity: -2, Scope: ScopeConnection, Subcommands: []*Command{usage, NewHelpCommand("memory")}})
 }
 
@@ -57,7 +59,7 @@ func writeEncoding(c *Context, record *keyspace.Record) error {
 	return nil
 }
 
-func writeMemoryUsage(c *Context, record *keyspace.Record) error {
+func runMemoryUsage(c *Context) error {
 	const minSamples, maxSamples = 64, 4096
 	sampleCount := int64(minSamples)
 	for options := c.Args[3:]; len(options) > 0; options = options[2:] {
@@ -75,6 +77,10 @@ func writeMemoryUsage(c *Context, record *keyspace.Record) error {
 			sampleCount = maxSamples
 		}
 	}
-	c.Reply.WriteInt(c.EstimateStoredBytes(record, sampleCount))
+	if record := c.Lookup(c.Args[2]); record.Exists() {
+		c.Reply.WriteInt(c.EstimateStoredBytes(&record, sampleCount))
+	} else {
+		c.Reply.WriteNull()
+	}
 	return nil
 }

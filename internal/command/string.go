@@ -119,12 +119,12 @@ func runGetEx(c *Context) error {
 	if err != nil {
 		return err
 	}
-	record, err := c.replyWithString()
-	if err != nil || !record.Exists() {
+	expireAtMillis, err := options.resolveExpiry(c.NowMillis, 0, "getex")
+	if err != nil {
 		return err
 	}
-	expireAtMillis, err := options.resolveExpiry(c.NowMillis, record.ExpireAtMillis, "getex")
-	if err == nil && options.has(optionExpiry|optionPersist) {
+	record, err := c.replyWithString()
+	if err == nil && record.Exists() && options.has(optionExpiry|optionPersist) {
 		c.setExpiry(&record, expireAtMillis)
 	}
 	return err

@@ -1,0 +1,82 @@
+//go:build extended
+
+package differential
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/clustertest"
+	"github.com/slotkv/slotkv/internal/resp"
+)
+
+// server executes a command and returns its encoded reply.
+type server interface {
+	execute(args ...string) []byte
+}
+
+type connection struct {
+	t      testing.TB
+	socket net.Conn
+	reader *resp.ReplyReader
+}
+
+func dial(t testing.TB, network, address string, protocol int) *connection {
+	c := &connection{t: t}
+	clustertest.WaitUntil(t, address+" accepts connections", func() (err error) {
+		c.socket, err = net.Dial(network, address)
+		return err
+	})
+	t.Cleanup(func() { _ = c.socket.Close() })
+	c.reader = resp.NewReplyReader(c.socket)
+	c.execute("hello", strconv.Itoa(protocol))
+	return c
+}
+
+func (c *connection) execute(args ...string) []byte {
+	var request resp.Writer
+	request.WriteCommand(args...)
+	require.NoError(c.t, c.socket.SetDeadline(time.Now().Add(clustertest.WaitTimeout)))
+	_, err := c.socket.Write(request.Bytes())
+	require.NoError(c.t, err)
+	reply, err := c.reader.ReadRaw()
+	require.NoError(c.t, err, "%.80q", args)
+	return bytes.Clone(reply)
+}
+
+// startValkey starts a one-node Valkey cluster that owns every slot.
+func startValkey(t testing.TB, protocol int) *connection {
+	directory := t.TempDir()
+	socketPath := filepath.Join(directory, "socket")
+	process := exec.Command("valkey-server", "--bind", "127.0.0.1", "--port", findFreePort(t), "--cluster-port", findFreePort(t),
+		"--unixsocket", socketPath, "--dir", directory, "--cluster-enabled", "yes", "--save", "", "--hz", "500", "--locale-collate", "C")
+	require.NoError(t, process.Start(), "the differential tests need valkey-server 9.1 on PATH")
+	t.Cleanup(func() {
+		_ = process.Process.Kill()
+		_ = process.Wait()
+	})
+	valkey := dial(t, "unix", socketPath, protocol)
+	valkey.execute("cluster", "addslotsrange", "0", "16383")
+	clustertest.WaitUntil(t, "Valkey serves its slots", func() error {
+		if reply := valkey.execute("exists", "key"); reply[0] == byte(resp.KindError) {
+			return fmt.Errorf("reply %q", reply)
+		}
+		return nil
+	})
+	return valkey
+}
+
+func findFreePort(t testing.TB) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	return strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
+}

@@ -1,0 +1,65 @@
+//go:build extended
+
+package differential
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/command/commandtest"
+	"github.com/slotkv/slotkv/internal/resp"
+	"github.com/slotkv/slotkv/internal/storage/storagetest"
+)
+
+// executorServer runs commands on the storage engine without replication, which
+// is fast enough to reach rare states.
+type executorServer struct{ *commandtest.Executor }
+
+func (s executorServer) execute(args ...string) []byte {
+	s.Context.NowMillis = time.Now().UnixMilli()
+	reply := s.Context.Reply
+	defer reply.Reset()
+	err := s.Execute(commandtest.ToArguments(args...))
+	if _, isBlocked := errors.AsType[*command.BlockedError](err); isBlocked {
+		reply.WriteNullArray()
+	} else if err != nil {
+		reply.WriteError(err.Error())
+	}
+	return append([]byte(nil), reply.Bytes()...)
+}
+
+func forEachProtocol(t *testing.T, test func(t *testing.T, protocol int)) {
+	for _, protocol := range []int{resp.Protocol2, resp.Protocol3} {
+		t.Run(fmt.Sprint("RESP", protocol), func(t *testing.T) {
+			t.Parallel()
+			test(t, protocol)
+		})
+	}
+}
+
+func TestExecutorMatchesValkey(t *testing.T) {
+	forEachProtocol(t, func(t *testing.T, protocol int) {
+		executor := commandtest.NewExecutor(t)
+		executor.Context.Reply.Protocol = protocol
+		r := newRunner(t, executorServer{executor}, protocol)
+		r.run(*commandCountFlag, func(round int) {
+			if executor.Sweep(keyPrefix, 100); round%3 == 0 {
+				storagetest.Flush(t, executor.Store)
+			}
+		})
+
+		r.check(nil, append([]string{"del"}, listKeys()...)...)
+		for executor.Sweep(keyPrefix, 100) != 0 {
+			executor.Context.NowMillis++
+		}
+		leftovers := executor.CountStorageKeys(keyPrefix)
+		delete(leftovers, "v")
+		delete(leftovers, "h")
+		require.Empty(t, leftovers, "deleted keys must leave no storage keys")
+	})
+}
