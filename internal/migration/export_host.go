@@ -1,6 +1,8 @@
 package migration
 
 import (
+	"time"
+
 	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/slot"
 )
@@ -39,9 +41,10 @@ type ExportHost interface {
 	StopSnapshot()
 
 	// HoldWrites stops all new effects on the moving slots. HandleDrained follows once the earlier
-	// ones have applied, unless ReleaseHold comes first.
+	// ones have applied, or else HandleBuildInProgress, unless ReleaseHold comes first.
 	HoldWrites()
-	HoldReads()
+	// HoldReads extends the hold to reads. It fails if one is still running at deadline.
+	HoldReads(deadline time.Time) error
 	ReleaseHold()
 	// Throttle limits the transactions on the moving slots; 0 removes the limit.
 	Throttle(writesPerSecond float64)

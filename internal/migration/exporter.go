@@ -59,7 +59,7 @@ type Exporter struct {
 	inFlight           []request
 	ackTimeout         time.Duration
 	lastAckAt          time.Time
-	// sendAt is the earliest time of the next message outside the change stream.
+	// sendAt is the earliest time of the next message outside a hold.
 	sendAt            time.Time
 	isSnapshotRunning bool
 
@@ -225,7 +225,7 @@ func (e *Exporter) handleProbeAck(ack Ack) {
 	case e.phase != phaseSynchronizing:
 	case ack.Progress.IsSnapshotComplete:
 		e.stopSnapshot()
-		e.phase, e.sent = phaseStreaming, ack.Progress
+		e.phase, e.sent, e.sendAt = phaseStreaming, ack.Progress, e.now
 		e.control.meter.reset()
 	case !e.isSnapshotRunning:
 		e.isSnapshotRunning = true
@@ -252,6 +252,7 @@ func (e *Exporter) checkAckTimeout() {
 // resetConnection forgets what is in flight. The next probe tells how much of it has committed.
 func (e *Exporter) resetConnection(cause string) {
 	e.host.Disconnect()
+	e.stopSnapshot()
 	e.inFlight, e.lastFailure, e.sendAt = nil, cause, e.now.Add(reconnectDelay)
 	if e.isHoldTimed() {
 		e.abandonHold(cause)

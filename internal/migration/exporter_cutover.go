@@ -13,16 +13,19 @@ const (
 // cutover is the state of the attempts to hold writes and hand off.
 type cutover struct {
 	// caughtUpAt is the end of the first round since the last attempt.
-	caughtUpAt   time.Time
+	caughtUpAt time.Time
+	// attemptCount counts the abandoned holds.
 	attemptCount int
 	// heldAt is zero unless writes are held.
 	heldAt   time.Time
 	deadline time.Time
+	// buildsDelayedAt is zero unless the last hold met a build and left new builds delayed.
+	buildsDelayedAt time.Time
 }
 
 // streamChanges pipelines batches while the stream lags, and sends one round at a time otherwise.
 func (e *Exporter) streamChanges() {
-	for e.phase == phaseStreaming && e.hasRoomForBatch() {
+	for e.phase == phaseStreaming && !e.now.Before(e.sendAt) && e.hasRoomForBatch() {
 		e.sendChanges(ChooseEntryBytes(e.importLimit, e.limits.MaxBatchBytes))
 	}
 }
@@ -65,7 +68,7 @@ func (e *Exporter) handleChangesAck(answered request, ack Ack) {
 func (e *Exporter) beginHold() {
 	timeout := e.limits.HoldTimeout + e.limits.HoldTimeout*time.Duration(e.cutover.attemptCount)/4
 	e.phase = phaseHolding
-	e.cutover = cutover{attemptCount: e.cutover.attemptCount + 1, heldAt: e.now, deadline: e.now.Add(timeout)}
+	e.cutover.caughtUpAt, e.cutover.heldAt, e.cutover.deadline = time.Time{}, e.now, e.now.Add(timeout)
 	e.host.HoldWrites()
 }
 
@@ -76,6 +79,22 @@ func (e *Exporter) HandleDrained(now time.Time) {
 		e.phase = phaseDraining
 	}
 	e.sendMessages()
+}
+
+// HandleBuildInProgress reports that no hold began, because a command is building a large key in
+// several entries. New builds stay delayed until ReleaseHold.
+func (e *Exporter) HandleBuildInProgress(now time.Time) {
+	e.now = now
+	if e.phase != phaseHolding {
+		return
+	}
+	e.phase, e.sendAt, e.cutover.heldAt = phaseStreaming, now.Add(tickInterval), time.Time{}
+	if e.cutover.buildsDelayedAt.IsZero() {
+		e.cutover.buildsDelayedAt = now
+	}
+	if now.Sub(e.cutover.buildsDelayedAt) >= e.limits.BuildTimeout {
+		e.abortExport("a command has been building a large key in the moving slots for %v", e.limits.BuildTimeout)
+	}
 }
 
 // drainChanges sends the rest of the stream, and proposes Handoff once all of it is acknowledged.
@@ -93,9 +112,12 @@ func (e *Exporter) drainChanges() {
 		e.abortExport("the destination received %d of %d writes up to index %d", final.WriteCount, changes.WriteCount, final.Index)
 		return
 	}
-	e.phase = phaseDeciding
-	e.status.LagBytes = 0
-	e.host.HoldReads()
+	// A read that outlasted Handoff could see Purge delete its keys.
+	if err := e.host.HoldReads(e.cutover.deadline); err != nil {
+		e.abandonHold("a read of the moving slots was still running at the deadline")
+		return
+	}
+	e.phase, e.status.LagBytes = phaseDeciding, 0
 	outcome := e.completeOutcome(Outcome{DecidedAt: e.now, Progress: e.status})
 	e.host.Propose(&Entry{Kind: KindHandoff, Epoch: e.spec.ID, Index: final.Index, Outcome: outcome})
 }
@@ -105,16 +127,19 @@ func (e *Exporter) isHoldTimed() bool { return e.phase == phaseHolding || e.phas
 
 func (e *Exporter) abandonHold(cause string) {
 	e.releaseHold()
-	e.phase = phaseStreaming
+	// The released requests run before the next attempt, so that no request meets two holds.
+	e.phase, e.sendAt = phaseStreaming, e.now.Add(tickInterval)
+	e.cutover.attemptCount++
 	if e.cutover.attemptCount >= e.limits.MaxHoldAttempts {
 		e.abortExport("%d cutover attempts failed; in the last, %s", e.cutover.attemptCount, cause)
 	}
 }
 
 func (e *Exporter) releaseHold() {
-	if !e.cutover.heldAt.IsZero() {
+	if !e.cutover.heldAt.IsZero() || !e.cutover.buildsDelayedAt.IsZero() {
 		e.host.ReleaseHold()
-		e.status.PauseMicros, e.cutover.heldAt = e.measurePause(), time.Time{}
+		e.status.PauseMicros = e.measurePause()
+		e.cutover.heldAt, e.cutover.buildsDelayedAt = time.Time{}, time.Time{}
 	}
 }
 

@@ -13,6 +13,8 @@ type Limits struct {
 	HoldTimeout time.Duration
 	// MaxHoldAttempts is the number of holds after which the export aborts.
 	MaxHoldAttempts int
+	// BuildTimeout is how long a cutover waits for a command that builds a large key.
+	BuildTimeout time.Duration
 	// MaxBatchBytes bounds one ImportChanges entry, and MaxBatchesInFlight the unacknowledged ones.
 	MaxBatchBytes      int
 	MaxBatchesInFlight int
@@ -32,6 +34,7 @@ func NewDefaultLimits() Limits {
 	return Limits{
 		HoldTimeout:         100 * time.Millisecond,
 		MaxHoldAttempts:     10,
+		BuildTimeout:        time.Minute,
 		MaxBatchBytes:       256 << 10,
 		MaxBatchesInFlight:  4,
 		AckTimeout:          time.Second,

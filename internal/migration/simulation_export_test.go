@@ -207,6 +207,10 @@ func (x *simulatedExport) StopSnapshot() { x.snapshotID++ }
 func (x *simulatedExport) HoldWrites() {
 	x.holdID++
 	id := x.holdID
+	if x.world.drawFault() {
+		x.postEvent(x.exporter.HandleBuildInProgress)
+		return
+	}
 	x.heldAt, x.leader.heldSlots = x.world.now, x.leader.heldSlots.Union(x.record.Spec.Slots)
 	x.leader.propose(func(*simulatedLeader) {
 		x.postEvent(func(now time.Time) {
@@ -217,7 +221,12 @@ func (x *simulatedExport) HoldWrites() {
 	})
 }
 
-func (x *simulatedExport) HoldReads() {}
+func (x *simulatedExport) HoldReads(time.Time) error {
+	if x.world.drawFault() {
+		return errInjected
+	}
+	return nil
+}
 
 func (x *simulatedExport) ReleaseHold() {
 	x.holdID++

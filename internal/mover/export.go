@@ -1,0 +1,275 @@
+package mover
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/failpoint"
+	"github.com/slotkv/slotkv/internal/migration"
+	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+// reportTimeout bounds a report of progress, and spaces the attempts to report an outcome.
+const reportTimeout = time.Second
+
+// export runs one migration.Exporter for one tenure, and implements its migration.ExportHost. An
+// event runs on the goroutine that produced it, which saves a wake-up at each step of a cutover.
+type export struct {
+	mover  *Mover
+	leader *shard.Leader
+	spec   *api.MigrationSpec
+	logger *slog.Logger
+	// lifetime ends with the tenure or at Purge.
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	lastStatus  atomic.Pointer[api.Migration]
+	isReporting atomic.Bool
+	// slotWriteCounts decays with each FindBusiestSlot. Mover.mutex guards it.
+	slotWriteCounts [slot.Count]uint32
+
+	// mutex serializes the events and guards the remaining fields.
+	mutex    sync.Mutex
+	exporter *migration.Exporter
+	timer    *time.Timer
+	record   migration.Export
+	changes  changeReader
+	throttle writeThrottle
+	// Cancelling one of these activities suppresses its events.
+	outbox       chan *migration.Entry
+	disconnect   context.CancelFunc
+	stopSnapshot context.CancelFunc
+	stopHolding  func()
+}
+
+func newExport(m *Mover, leader *shard.Leader, record migration.Export) *export {
+	x := &export{
+		mover: m, leader: leader, spec: record.Spec, record: record, logger: m.config.Logger.With("migration", record.Spec.ID),
+		throttle: writeThrottle{rate.NewLimiter(rate.Inf, 1)},
+	}
+	x.lifetime, x.cancel = context.WithCancel(leader.Context())
+	return x
+}
+
+// run starts the Exporter and returns once no event runs any more.
+func (x *export) run() {
+	defer context.AfterFunc(x.mover.lifetime, x.cancel)()
+	estimatedBytes := x.mover.shard.Store().EstimateBytes(x.spec.Slots)
+	x.logger.Info("driving export", "slots", x.spec.Slots, "destination", x.spec.Destination, "estimated_bytes", estimatedBytes)
+	x.mutex.Lock()
+	x.exporter = migration.StartExporter(time.Now(), x, migration.NewDefaultLimits(), estimatedBytes)
+	x.timer = time.AfterFunc(time.Until(x.exporter.NextDeadline()), func() { x.runEvent(x.lifetime, (*migration.Exporter).HandleDeadline) })
+	x.mutex.Unlock()
+
+	<-x.lifetime.Done()
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.timer.Stop()
+}
+
+// runEvent passes an event to the Exporter, unless activity has ended. An Exporter that has not
+// started yet reads the current state when it does.
+func (x *export) runEvent(activity context.Context, handle func(*migration.Exporter, time.Time)) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if activity.Err() == nil && x.exporter != nil {
+		handle(x.exporter, time.Now())
+		x.timer.Reset(time.Until(x.exporter.NextDeadline()))
+	}
+}
+
+func (x *export) GetExport() migration.Export {
+	x.mover.mutex.Lock()
+	defer x.mover.mutex.Unlock()
+	if record, isRecorded := x.mover.state.GetExport(x.spec.ID); isRecorded {
+		x.record = record
+	}
+	return x.record
+}
+
+func (x *export) Propose(entry *migration.Entry) {
+	failpoint.Reach(StepPropose, string(entry.Kind))
+	x.leader.Propose(encodeProposal(entry), func(outcome replica.Outcome, result any) {
+		if outcome == replica.Committed {
+			go x.runEvent(x.lifetime, func(e *migration.Exporter, now time.Time) { e.HandleApplied(now, entry.Kind, result.(migration.Ack)) })
+		}
+	})
+}
+
+func (x *export) ReadChanges(start migration.Position, maxBytes int) (migration.Changes, error) {
+	// The record is updated before the store counts its entry as applied.
+	lastIndex := max(x.GetExport().Changes.Index, x.mover.shard.Store().AppliedIndex())
+	return x.changes.readChanges(x.mover.shard.Replica(), &x.spec.Slots, start, lastIndex, maxBytes)
+}
+
+func (x *export) GetLogBytes() int64 { return x.mover.shard.Replica().Status().LogBytes }
+
+func (x *export) FindBusiestSlot() slot.ID {
+	x.mover.mutex.Lock()
+	defer x.mover.mutex.Unlock()
+	busiest, _ := x.spec.Slots.FindNext(0)
+	var highestCount uint32
+	for id := range x.spec.Slots.All() {
+		count := x.slotWriteCounts[id]
+		if count > highestCount {
+			busiest, highestCount = id, count
+		}
+		x.slotWriteCounts[id] = count - count/8
+	}
+	return busiest
+}
+
+func (x *export) Send(entry *migration.Entry) {
+	if x.outbox == nil {
+		var connection context.Context
+		connection, x.disconnect = context.WithCancel(x.lifetime)
+		// The Exporter keeps fewer entries in flight than this capacity.
+		x.outbox = make(chan *migration.Entry, maxUnacknowledgedEntries)
+		go x.runConnection(connection, x.outbox)
+	}
+	x.outbox <- entry
+}
+
+func (x *export) Disconnect() {
+	if x.outbox != nil {
+		x.disconnect()
+		x.outbox = nil
+	}
+}
+
+func (x *export) runConnection(connection context.Context, outbox <-chan *migration.Entry) {
+	stream, err := x.mover.dialImportStream(connection, x.spec)
+	if err == nil {
+		go x.receiveAcks(connection, stream)
+	}
+	for err == nil {
+		select {
+		case entry := <-outbox:
+			err = stream.writeEntry(entry)
+		case <-connection.Done():
+			return
+		}
+	}
+	x.reportDisconnect(connection, err)
+}
+
+func (x *export) receiveAcks(connection context.Context, stream *stream) {
+	for {
+		ack, err := stream.readAck()
+		if err != nil {
+			x.reportDisconnect(connection, err)
+			return
+		}
+		x.runEvent(connection, func(e *migration.Exporter, now time.Time) { e.HandleAck(now, ack) })
+	}
+}
+
+func (x *export) reportDisconnect(connection context.Context, cause error) {
+	x.runEvent(connection, func(e *migration.Exporter, now time.Time) {
+		x.logger.Info("lost the connection to the destination", "error", cause)
+		e.HandleDisconnect(now, cause)
+	})
+}
+
+func (x *export) StartSnapshot() {
+	transfer, stop := context.WithCancel(x.lifetime)
+	x.stopSnapshot = stop
+	x.mover.startTask(func() {
+		defer stop()
+		err := x.mover.transferSnapshot(transfer, x.spec)
+		x.runEvent(transfer, func(e *migration.Exporter, now time.Time) {
+			if err != nil {
+				x.logger.Info("snapshot transfer interrupted", "error", err)
+			}
+			e.HandleSnapshotEnd(now, err)
+		})
+	})
+}
+
+func (x *export) StopSnapshot() { x.stopSnapshot() }
+
+func (x *export) HoldWrites() {
+	hold, cancel := context.WithCancel(x.lifetime)
+	returned := make(chan struct{})
+	// Release must follow the last change that HoldWrites makes to the slots.
+	x.stopHolding = func() {
+		cancel()
+		<-returned
+	}
+	go func() {
+		defer cancel()
+		err := x.leader.HoldWrites(hold, x.spec.Slots)
+		close(returned)
+		if err == nil {
+			failpoint.Reach(StepHold, string(migration.KindHandoff))
+			x.runEvent(hold, (*migration.Exporter).HandleDrained)
+		} else if errors.Is(err, shard.ErrBuildInProgress) {
+			x.runEvent(hold, (*migration.Exporter).HandleBuildInProgress)
+		}
+	}()
+}
+
+func (x *export) HoldReads(deadline time.Time) error {
+	ctx, cancel := context.WithDeadline(x.lifetime, deadline)
+	defer cancel()
+	return x.leader.HoldReads(ctx, x.spec.Slots)
+}
+
+func (x *export) ReleaseHold() {
+	x.stopHolding()
+	x.leader.Release(x.spec.Slots)
+}
+
+func (x *export) Throttle(writesPerSecond float64) {
+	wasThrottled := x.throttle.limiter.Limit() != rate.Inf
+	setRate(x.throttle.limiter, writesPerSecond)
+	if writesPerSecond == 0 {
+		x.leader.SetThrottle(x.spec.Slots, nil)
+	} else if !wasThrottled {
+		x.logger.Warn("throttling writes to the moving slots", "writes_per_second", int64(writesPerSecond))
+		x.leader.SetThrottle(x.spec.Slots, x.throttle)
+	}
+}
+
+func (x *export) Report(status api.Migration) {
+	if status.State.IsTerminal() {
+		go x.reportOutcome(status)
+		return
+	}
+	x.lastStatus.Store(&status)
+	if x.isReporting.CompareAndSwap(false, true) {
+		go func() {
+			defer x.isReporting.Store(false)
+			ctx, cancel := context.WithTimeout(x.lifetime, reportTimeout)
+			defer cancel()
+			// The next report replaces a lost one.
+			_, _ = api.ReportMigration.CallLeader(ctx, x.mover.config.Controllers, status)
+		}()
+	}
+}
+
+func (x *export) reportOutcome(status api.Migration) {
+	x.logger.Info("export ended", "state", status.State, "message", status.Message, "pause_micros", status.Progress.PauseMicros,
+		"snapshot_bytes", status.Progress.SnapshotBytes, "change_bytes", status.Progress.ChangeBytes)
+	failpoint.Reach(StepReport, string(migration.KindPurge))
+	for {
+		_, err := api.ReportMigration.CallLeader(x.lifetime, x.mover.config.Controllers, status)
+		if err == nil {
+			x.runEvent(x.lifetime, (*migration.Exporter).HandleReported)
+			return
+		}
+		if sleep(x.lifetime, reportTimeout) != nil {
+			return
+		}
+		x.logger.Warn("the controller refused the outcome", "error", err)
+	}
+}

@@ -1,0 +1,131 @@
+package mover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"github.com/slotkv/slotkv/internal/failpoint"
+	"github.com/slotkv/slotkv/internal/migration"
+	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+// maxUnacknowledgedEntries bounds the proposals of one stream; at the limit it is not read.
+const maxUnacknowledgedEntries = 8
+
+// importSession is the destination's end of an import stream, for one tenure.
+type importSession struct {
+	mover  *Mover
+	leader *shard.Leader
+	stream *stream
+	// credits holds one token for each unacknowledged entry, so sending to results never blocks.
+	credits chan struct{}
+	results chan importResult
+}
+
+type importResult struct {
+	kind migration.Kind
+	ack  migration.Ack
+}
+
+func (m *Mover) serveImportStream(connection net.Conn, sender string) {
+	session := importSession{
+		mover: m, leader: m.shard.Leader(), stream: newStream(connection),
+		credits: make(chan struct{}, maxUnacknowledgedEntries), results: make(chan importResult, maxUnacknowledgedEntries),
+	}
+	hello := greeting{IsLeader: session.leader != nil}
+	hello.Leader, hello.Term = m.shard.Replica().Leader()
+	if session.stream.writeJSON(hello) != nil || !hello.IsLeader {
+		return
+	}
+	ctx, cancel := context.WithCancel(session.leader.Context())
+	defer cancel()
+	context.AfterFunc(ctx, func() { connection.Close() })
+	go func() {
+		defer cancel()
+		session.sendAcks(ctx)
+	}()
+	if err := session.receiveEntries(ctx); ctx.Err() == nil && !errors.Is(err, io.EOF) {
+		m.config.Logger.Info("import stream ended", "sender", sender, "error", err)
+	}
+}
+
+func (s *importSession) receiveEntries(ctx context.Context) (err error) {
+	proposal := shard.AppendOwnershipHeader(nil)
+	headerBytes := len(proposal)
+	for {
+		select {
+		case s.credits <- struct{}{}:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		if proposal, err = s.stream.appendFrame(proposal[:headerBytes]); err != nil {
+			return err
+		}
+		entry, err := migration.DecodeEntry(proposal[headerBytes:])
+		if err != nil {
+			return err
+		}
+		failpoint.Reach(StepReceive, string(entry.Kind))
+		if err := s.handleEntry(ctx, entry, proposal); err != nil {
+			return err
+		}
+	}
+}
+
+// handleEntry proposes entry. Apply validates it, so no decision depends on this leader's state.
+func (s *importSession) handleEntry(ctx context.Context, entry *migration.Entry, proposal []byte) error {
+	switch entry.Kind {
+	case migration.KindBeginImport:
+		// The source probes only with nothing in flight, so this answer keeps the order.
+		if ack := s.mover.describeImport(entry); ack.IsImporting {
+			s.results <- importResult{entry.Kind, ack}
+			return nil
+		}
+	case migration.KindImportChunk, migration.KindImportChanges:
+		payload, err := inspectEffects(entry.Payload)
+		if err != nil {
+			return err
+		}
+		if isDrain := entry.Kind == migration.KindImportChanges && entry.IsLast; !isDrain {
+			if err := s.mover.importLimiter.waitForPayload(ctx, payload); err != nil {
+				return err
+			}
+		}
+	case migration.KindActivate, migration.KindDiscard:
+	default:
+		return fmt.Errorf("an import stream does not carry %s entries", entry.Kind)
+	}
+	kind := entry.Kind
+	s.leader.Propose(proposal, func(outcome replica.Outcome, result any) {
+		// Any other outcome ends the tenure, and with it the stream.
+		if outcome == replica.Committed {
+			s.results <- importResult{kind, result.(migration.Ack)}
+		}
+	})
+	return nil
+}
+
+func (s *importSession) sendAcks(ctx context.Context) {
+	for {
+		select {
+		case result := <-s.results:
+			failpoint.Reach(StepAcknowledge, string(result.kind))
+			if s.stream.writeJSON(result.ack) != nil {
+				return
+			}
+			<-s.credits
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *Mover) describeImport(entry *migration.Entry) migration.Ack {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.state.DescribeImport(entry.Epoch)
+}

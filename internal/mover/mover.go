@@ -1,0 +1,149 @@
+// Package mover moves slots between shards. It connects the state machines of package migration to
+// a shard's Raft log and store, to the peer shards and to the controller.
+//
+// Lock order: an export's mutex, then Mover.mutex. The apply goroutine takes only the latter.
+package mover
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/failpoint"
+	"github.com/slotkv/slotkv/internal/migration"
+	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/topology"
+	"github.com/slotkv/slotkv/internal/transport"
+)
+
+// The steps of this package's failpoints. The subject of each is a migration.Kind.
+const (
+	// StepPropose precedes a proposal of the source's leader.
+	StepPropose = "propose"
+	// StepSend precedes a message to the destination.
+	StepSend = "send"
+	// StepReceive precedes the proposal of a message at the destination.
+	StepReceive = "receive"
+	// StepAcknowledge follows the commit of a message at the destination.
+	StepAcknowledge = "acknowledge"
+	// StepHold follows the hold of writes; its subject is migration.KindHandoff.
+	StepHold = "hold"
+	// StepReport precedes the report of an outcome; its subject is migration.KindPurge.
+	StepReport = "report"
+)
+
+// Config configures a Mover.
+type Config struct {
+	Shard       *shard.Shard
+	Endpoint    *transport.Endpoint
+	View        *topology.View
+	Controllers *transport.Group
+	// InitialSlots are granted by the first leader of a new shard.
+	InitialSlots slot.Set
+	// Directory holds staged snapshot files.
+	Directory string
+	Logger    *slog.Logger
+}
+
+// Mover is the ownership state of one replica and the driver of its migrations. It implements
+// shard.OwnershipMachine.
+type Mover struct {
+	config   Config
+	shard    *shard.Shard
+	lifetime context.Context
+	cancel   context.CancelFunc
+	// tasks counts the goroutines that Close waits for, because they may use the store.
+	tasks         sync.WaitGroup
+	retainedIndex atomic.Uint64
+	importLimiter *importLimiter
+	inquiries     singleflight.Group
+
+	mutex sync.Mutex
+	state *migration.State
+	// leader is the latest tenure, which may have ended, and exports holds its drivers.
+	leader  *shard.Leader
+	exports map[api.Epoch]*export
+	// importEnded holds, for each live import that a request has waited for, a channel that is
+	// closed at its end.
+	importEnded map[api.Epoch]chan struct{}
+	peerGroups  map[api.ShardID]*transport.Group
+}
+
+// New returns a Mover that is ready for shard.Shard.Open.
+func New(config Config) *Mover {
+	m := &Mover{
+		config: config, shard: config.Shard, importLimiter: newImportLimiter(),
+		importEnded: map[api.Epoch]chan struct{}{}, peerGroups: map[api.ShardID]*transport.Group{},
+	}
+	m.state = migration.NewState(&stateStore{mover: m})
+	m.lifetime, m.cancel = context.WithCancel(context.Background())
+	m.handleMethods()
+	failpoint.HandleMethods(config.Endpoint)
+	return m
+}
+
+// Close ends all work. The caller closes the shard before it, and the store after it.
+func (m *Mover) Close() {
+	m.unhandleMethods()
+	m.mutex.Lock()
+	m.cancel()
+	m.mutex.Unlock()
+	m.tasks.Wait()
+}
+
+// startTask runs task on a goroutine that Close waits for, unless Close has begun.
+func (m *Mover) startTask(task func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.lifetime.Err() == nil {
+		m.tasks.Go(task)
+	}
+}
+
+// getPeerGroup returns the replicas of a peer shard: those of the routing view, which follows
+// replacements, and then those of the migration's record, which need no controller.
+func (m *Mover) getPeerGroup(id api.ShardID, recordedPeers []string) *transport.Group {
+	var peers []string
+	if known, isKnown := m.config.View.GetShard(id); isKnown {
+		peers = known.ListPeers()
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.peerGroups[id] == nil {
+		m.peerGroups[id] = m.config.Endpoint.NewGroup(nil)
+	}
+	m.peerGroups[id].SetAddresses(slices.Concat(peers, recordedPeers))
+	return m.peerGroups[id]
+}
+
+// getLeader returns this replica's tenure, or the error that sends a caller on to the leader.
+func (m *Mover) getLeader() (*shard.Leader, error) {
+	if leader := m.shard.Leader(); leader != nil {
+		return leader, nil
+	}
+	address, _ := m.shard.Replica().Leader()
+	return nil, transport.NewNotLeaderError(address)
+}
+
+func encodeProposal(entry *migration.Entry) []byte {
+	return entry.Append(shard.AppendOwnershipHeader(nil))
+}
+
+// commitEntry proposes entry and waits for its result. After an error it may still commit.
+func (m *Mover) commitEntry(ctx context.Context, entry *migration.Entry) (migration.Ack, error) {
+	leader, err := m.getLeader()
+	if err != nil {
+		return migration.Ack{}, err
+	}
+	result, err := leader.ProposeAndWait(ctx, encodeProposal(entry))
+	if err != nil {
+		return migration.Ack{}, transport.Errorf(transport.CodeUnavailable, "commit %s of epoch %d: %v", entry.Kind, entry.Epoch, err)
+	}
+	return result.(migration.Ack), nil
+}

@@ -1,0 +1,132 @@
+package mover
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/migration"
+	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// An inline chunk shares the destination's log with client writes, which queue behind it. These
+// bounds trade that delay against the transfer rate.
+const (
+	maxChunkBytes     = 256 << 10
+	maxChunksInFlight = 3
+)
+
+// snapshotTransfer sends one snapshot of the moving slots, from the destination's key cursor on.
+type snapshotTransfer struct {
+	spec     *api.MigrationSpec
+	stream   *stream
+	snapshot *storage.Snapshot
+	position migration.Position
+	// sent is the destination's progress once the chunks in flight have applied.
+	sent          migration.Progress
+	inFlightCount int
+	limit         api.ImportLimit
+	buffer        storage.Effects
+}
+
+// transferSnapshot uses its own connection, so that no control message queues behind a chunk.
+func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec) (err error) {
+	t := &snapshotTransfer{spec: spec}
+	if t.stream, err = m.dialImportStream(ctx, spec); err != nil {
+		return err
+	}
+	if err := t.sendEntry(&migration.Entry{Kind: migration.KindBeginImport, Spec: spec}); err != nil {
+		return err
+	}
+	if t.sent, err = t.awaitAcks(0); err != nil {
+		return err
+	}
+	t.snapshot = m.shard.Store().Snapshot(spec.Slots)
+	defer t.snapshot.Close()
+	if t.position, err = migration.ReadSnapshotPosition(spec.ID, t.snapshot.Index(), t.readRecord); err != nil {
+		return err
+	}
+	for !t.sent.IsSnapshotComplete {
+		entry := t.sent.AddChunk(t.readChunk(migration.ChooseEntryBytes(t.limit, maxChunkBytes)))
+		if _, err := t.awaitAcks(maxChunksInFlight - 1); err != nil {
+			return err
+		}
+		if err := t.sendEntry(entry); err != nil {
+			return err
+		}
+	}
+	_, err = t.awaitAcks(0)
+	return err
+}
+
+func (t *snapshotTransfer) sendEntry(entry *migration.Entry) error {
+	entry.Epoch = t.spec.ID
+	t.inFlightCount++
+	return t.stream.writeEntry(entry)
+}
+
+// awaitAcks reads acknowledgements until at most maxInFlight entries lack one, and returns the
+// progress in the last.
+func (t *snapshotTransfer) awaitAcks(maxInFlight int) (progress migration.Progress, err error) {
+	for ; t.inFlightCount > maxInFlight; t.inFlightCount-- {
+		ack, err := t.stream.readAck()
+		if err != nil {
+			return progress, err
+		}
+		if ack.Rejection != "" {
+			return progress, errors.New(ack.Rejection)
+		}
+		progress, t.limit = ack.Progress, ack.Limit
+	}
+	return progress, nil
+}
+
+func (t *snapshotTransfer) readRecord(key string) []byte {
+	lower := formatRecordKey(key)
+	iterator := t.snapshot.NewIterator(storage.MetadataSlot, lower, append(bytes.Clone(lower), 0))
+	defer iterator.Close()
+	if !iterator.First() {
+		return nil
+	}
+	return bytes.Clone(iterator.Value())
+}
+
+// readChunk reads from the key cursor: first the scripts, then the moving slots. The chunk is
+// valid until the next call.
+func (t *snapshotTransfer) readChunk(maxBytes int) migration.Chunk {
+	cursor, isLast := decodeCursor(t.sent.KeyCursor), false
+	t.buffer = t.buffer[:0]
+	if cursor.Slot == storage.ScriptSlot {
+		cursor = t.readScripts(cursor.Key, maxBytes)
+	}
+	if cursor.Slot != storage.ScriptSlot {
+		t.buffer, cursor, isLast = t.snapshot.ReadChunk(t.buffer, t.spec.Slots, cursor, maxBytes-len(t.buffer))
+	}
+	return migration.Chunk{Payload: measureEffects(t.buffer), Snapshot: t.position, NextKey: encodeCursor(cursor), IsLast: isLast}
+}
+
+func (t *snapshotTransfer) readScripts(firstKey []byte, maxBytes int) (next storage.Cursor) {
+	scripts := t.snapshot.NewIterator(storage.ScriptSlot, firstKey, nil)
+	defer scripts.Close()
+	for scripts.First(); scripts.Valid(); scripts.Next() {
+		if len(t.buffer) >= maxBytes {
+			return storage.Cursor{Slot: storage.ScriptSlot, Key: bytes.Clone(scripts.Key())}
+		}
+		t.buffer = storage.AppendPut(t.buffer, storage.ScriptSlot, scripts.Key(), scripts.Value())
+	}
+	return storage.Cursor{}
+}
+
+func encodeCursor(cursor storage.Cursor) []byte {
+	return append(binary.BigEndian.AppendUint16(nil, uint16(cursor.Slot)), cursor.Key...)
+}
+
+func decodeCursor(encoded []byte) storage.Cursor {
+	if len(encoded) < 2 {
+		return storage.Cursor{Slot: storage.ScriptSlot}
+	}
+	return storage.Cursor{Slot: slot.ID(binary.BigEndian.Uint16(encoded)), Key: encoded[2:]}
+}

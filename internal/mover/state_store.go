@@ -1,0 +1,80 @@
+package mover
+
+import (
+	"fmt"
+
+	"github.com/slotkv/slotkv/internal/migration"
+	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// The ownership records are the keys of storage.MetadataSlot in [recordPrefix, recordPrefixEnd).
+const (
+	recordPrefix    = "ownership/"
+	recordPrefixEnd = "ownership0"
+)
+
+// stateStore implements migration.Store on the apply goroutine. A payload is storage.Effects.
+type stateStore struct {
+	mover   *Mover
+	effects storage.Effects
+}
+
+func formatRecordKey(key string) []byte { return []byte(recordPrefix + key) }
+
+func (s *stateStore) PutRecord(key string, value []byte) {
+	s.effects = storage.AppendPut(s.effects[:0], storage.MetadataSlot, formatRecordKey(key), value)
+	s.mover.shard.Store().Apply(s.effects)
+}
+
+func (s *stateStore) DeleteRecord(key string) {
+	s.effects = storage.AppendDelete(s.effects[:0], storage.MetadataSlot, formatRecordKey(key))
+	s.mover.shard.Store().Apply(s.effects)
+}
+
+func (s *stateStore) ClearSlots(slots slot.Set) { s.mover.shard.Store().ClearSlots(slots) }
+
+func (s *stateStore) InspectPayload(data []byte, slots *slot.Set) (migration.Payload, error) {
+	payload, err := inspectEffects(data)
+	if err != nil {
+		return payload, err
+	}
+	for group := range storage.Effects(data).Groups() {
+		if !slots.Contains(group.Slot) && !isScriptLoad(group) {
+			return migration.Payload{}, fmt.Errorf("the payload changes slot %d, which the import does not cover", group.Slot)
+		}
+	}
+	return payload, nil
+}
+
+func (s *stateStore) ApplyPayload(data []byte) { s.mover.shard.Store().Apply(data) }
+
+// isScriptLoad reports whether group only adds scripts. A SCRIPT FLUSH does not travel with a
+// migration, because it would remove the scripts of the destination's other slots.
+func isScriptLoad(group storage.Group) bool {
+	if group.Slot != storage.ScriptSlot {
+		return false
+	}
+	for operation := range group.Effects.Operations() {
+		if operation.Kind != storage.OperationPut {
+			return false
+		}
+	}
+	return true
+}
+
+// inspectEffects is measureEffects for data from another process.
+func inspectEffects(effects storage.Effects) (migration.Payload, error) {
+	if err := effects.Validate(); err != nil {
+		return migration.Payload{}, err
+	}
+	return measureEffects(effects), nil
+}
+
+func measureEffects(effects storage.Effects) migration.Payload {
+	payload := migration.Payload{Data: effects, ByteCount: uint64(len(effects))}
+	for group := range effects.Groups() {
+		payload.OperationCount += uint64(group.OperationCount)
+	}
+	return payload
+}
