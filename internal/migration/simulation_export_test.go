@@ -207,18 +207,20 @@ func (x *simulatedExport) StopSnapshot() { x.snapshotID++ }
 func (x *simulatedExport) HoldWrites() {
 	x.holdID++
 	id := x.holdID
-	if x.world.drawFault() {
-		x.postEvent(x.exporter.HandleBuildInProgress)
-		return
-	}
-	x.heldAt, x.leader.heldSlots = x.world.now, x.leader.heldSlots.Union(x.record.Spec.Slots)
-	x.leader.propose(func(*simulatedLeader) {
+	x.heldAt = x.world.now
+	postIfCurrent := func(handle func(time.Time)) {
 		x.postEvent(func(now time.Time) {
 			if x.holdID == id {
-				x.exporter.HandleDrained(now)
+				handle(now)
 			}
 		})
-	})
+	}
+	if x.world.drawFault() {
+		postIfCurrent(x.exporter.HandleBuildInProgress)
+		return
+	}
+	x.leader.heldSlots = x.leader.heldSlots.Union(x.record.Spec.Slots)
+	x.leader.propose(func(*simulatedLeader) { postIfCurrent(x.exporter.HandleDrained) })
 }
 
 func (x *simulatedExport) HoldReads(time.Time) error {
