@@ -75,11 +75,8 @@ func (t *loadTracker) countKey(key string) {
 // previous call. CPU time and keys are estimated from a sample.
 func (s *Shard) CollectLoad() (sample api.LoadSample) {
 	for id := range s.slots.Load().owned.All() {
-		counters := &s.load.slots[id]
-		if count := counters.operationCount.Load(); count > 0 {
-			sample.Slots = append(sample.Slots, api.SlotCounters{
-				Slot: id, Operations: count, WriteBytes: counters.writeBytes.Load(), CPUMicros: counters.cpuNanos.Load() / uint64(time.Microsecond),
-			})
+		if counters := s.GetSlotCounters(id); counters.Operations > 0 {
+			sample.Slots = append(sample.Slots, counters)
 		}
 	}
 	s.load.mutex.Lock()

@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/node"
+)
+
+func init() { registerCommand(newNodeCommand) }
+
+func newNodeCommand() *cobra.Command {
+	config := node.Config{MemoryBytes: node.DefaultMemoryBytes}
+	var shardID api.ShardID
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run one replica of one shard",
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if cmd.Flags().Changed("shard") {
+				config.Shard = &shardID
+			}
+			return node.Run(cmd.Context(), config)
+		},
+	}
+	bindProcessFlags(cmd, &config.ProcessConfig)
+	flags := cmd.Flags()
+	flags.StringVar(&config.Listen, "listen", "127.0.0.1:6379", "address for clients")
+	flags.StringVar(&config.Advertise, "advertise", "", "client address to publish (default --listen)")
+	flags.StringVar(&config.PeerListen, "peer-listen", "127.0.0.1:7379", "address for other nodes and the controllers")
+	flags.StringVar(&config.PeerAdvertise, "peer-advertise", "", "peer address to publish; it identifies the node (default --peer-listen)")
+	flags.Uint32Var((*uint32)(&shardID), "shard", 0, "shard that a new node joins; without it, the node is a spare")
+	flags.StringVar(&config.Machine, "machine", "", "machine label; a shard's replicas avoid sharing one")
+	flags.StringVar(&config.Zone, "zone", "", "zone label; a shard's replicas avoid sharing one")
+	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "memory budget of the process")
+	return cmd
+}

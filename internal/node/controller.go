@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/slotkv/slotkv/internal/controller"
+)
+
+// ControllerConfig configures a controller process.
+type ControllerConfig struct {
+	ProcessConfig
+	// ShardCount is the number of shards of a new cluster.
+	ShardCount int
+}
+
+// RunController runs a controller until ctx ends.
+func RunController(ctx context.Context, config ControllerConfig) error {
+	p, err := bindProcess(config.ProcessConfig)
+	if err != nil {
+		return err
+	}
+	defer p.close()
+	if !slices.Contains(config.Controllers, p.endpoint.Address()) {
+		return fmt.Errorf("the advertised address %s is not among the controllers %v", p.endpoint.Address(), config.Controllers)
+	}
+	if err := p.lockDirectory(); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(p.servePeers)
+	group.Go(func() error {
+		defer p.endpoint.Close()
+		return controller.Run(ctx, controller.Config{
+			Directory:   config.Directory,
+			Endpoint:    p.endpoint,
+			Controllers: config.Controllers,
+			ShardCount:  config.ShardCount,
+			Logger:      config.Logger,
+			OnFatal:     p.exitOnFault,
+		})
+	})
+	return group.Wait()
+}

@@ -1,0 +1,136 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/slotkv/slotkv/internal/agent"
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/server"
+	"github.com/slotkv/slotkv/internal/topology"
+	"github.com/slotkv/slotkv/internal/transport"
+)
+
+const (
+	// DefaultMemoryBytes is the default memory budget of a node.
+	DefaultMemoryBytes = 1 << 30
+	minMemoryBytes     = 64 << 20
+
+	// The store's caches get storePercent of the budget. The Go heap, which holds part of them, is
+	// collected more often as it nears heapPercent; the rest is Pebble's block cache and the code.
+	storePercent = 50
+	heapPercent  = 75
+	gcPercent    = 200
+	// clientPercent bounds large commands and unsent replies, which are part of the heap.
+	clientPercent = 25
+
+	transferTimeout = 2 * time.Second
+	// drainDuration keeps a node that no longer leads redirecting clients to its successor.
+	drainDuration = 300 * time.Millisecond
+)
+
+// Config configures a node process.
+type Config struct {
+	ProcessConfig
+	// Advertise defaults to Listen.
+	Listen, Advertise string
+	// Shard is the shard that a new node asks to join, or nil for a spare.
+	Shard         *api.ShardID
+	Machine, Zone string
+	MemoryBytes   int64
+}
+
+// Run runs a node until ctx ends, and then hands over its leadership.
+func Run(ctx context.Context, config Config) error {
+	if config.MemoryBytes < minMemoryBytes {
+		return fmt.Errorf("the memory budget of %d bytes is below the minimum of %d", config.MemoryBytes, minMemoryBytes)
+	}
+	p, err := bindProcess(config.ProcessConfig)
+	if err != nil {
+		return err
+	}
+	defer p.close()
+	clientListener, err := p.credentials.ListenForClients(config.Listen)
+	if err != nil {
+		return err
+	}
+	defer clientListener.Close()
+	config.Advertise = cmp.Or(config.Advertise, config.Listen)
+	if err := checkAdvertised("the advertised client address", config.Advertise); err != nil {
+		return err
+	}
+	if err := p.lockDirectory(); err != nil {
+		return err
+	}
+	debug.SetGCPercent(gcPercent)
+	debug.SetMemoryLimit(config.MemoryBytes * heapPercent / 100)
+
+	host := &shardHost{
+		process:     p,
+		memoryBytes: config.MemoryBytes,
+		controllers: p.endpoint.NewGroup(config.Controllers),
+		view: topology.NewView(api.NodeIdentity{
+			PeerAddress: p.endpoint.Address(), ClientAddress: config.Advertise, Machine: config.Machine, Zone: config.Zone,
+		}),
+	}
+	clients := server.New(server.Config{
+		View:  host.view,
+		Shard: host.getShard,
+		Admin: adminRouter{p.endpoint, host.controllers},
+		Users: p.credentials.Users,
+		TLS:   p.credentials.ClientTLS,
+
+		MemoryBudgetBytes: config.MemoryBytes,
+		ClientMemoryBytes: config.MemoryBytes * clientPercent / 100,
+		Logger:            config.Logger,
+	})
+
+	// The agent outlives ctx, so that it reports the transfer of leadership.
+	running, stop := context.WithCancel(context.Background())
+	defer stop()
+	group, running := errgroup.WithContext(running)
+	group.Go(p.servePeers)
+	group.Go(func() error { return clients.Serve(clientListener) })
+	group.Go(func() error {
+		defer p.endpoint.Close()
+		err := agent.Run(running, agent.Config{
+			Directory:   config.Directory,
+			Endpoint:    p.endpoint,
+			Controllers: config.Controllers,
+			ClusterName: config.ClusterName,
+			Shard:       config.Shard,
+			View:        host.view,
+			Host:        host,
+			Logger:      config.Logger,
+		})
+		clients.Close()
+		return errors.Join(err, host.closeShard())
+	})
+	select {
+	case <-ctx.Done():
+		host.yieldLeadership()
+		stop()
+	case <-running.Done():
+	}
+	return group.Wait()
+}
+
+// adminRouter implements server.Admin.
+type adminRouter struct {
+	endpoint    *transport.Endpoint
+	controllers *transport.Group
+}
+
+func (r adminRouter) CallController(ctx context.Context, method string, request []byte) ([]byte, error) {
+	return r.controllers.CallRaw(ctx, method, request)
+}
+
+func (r adminRouter) CallNode(ctx context.Context, method string, request []byte) ([]byte, error) {
+	return r.endpoint.CallLocal(ctx, method, request)
+}

@@ -1,0 +1,119 @@
+// Package node wires the packages into the two kinds of server process: a node and a controller.
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"github.com/slotkv/slotkv/internal/auth"
+	"github.com/slotkv/slotkv/internal/transport"
+)
+
+// ProcessConfig holds the settings that nodes and controllers share.
+type ProcessConfig struct {
+	Directory   string
+	ClusterName string
+	// PeerAdvertise defaults to PeerListen.
+	PeerListen, PeerAdvertise string
+	// HTTPListen is the address of the monitoring endpoints, or empty for none.
+	HTTPListen string
+	// Controllers are the advertised addresses of all controllers.
+	Controllers []string
+	Credentials auth.ServerOptions
+	Logger      *slog.Logger
+}
+
+// process holds the resources that nodes and controllers share.
+type process struct {
+	config       ProcessConfig
+	credentials  auth.ServerCredentials
+	endpoint     *transport.Endpoint
+	peerListener net.Listener
+	// httpListener is nil if ProcessConfig.HTTPListen is empty.
+	httpListener net.Listener
+	lock         *flock.Flock
+}
+
+// bindProcess checks the settings and binds the ports, without touching the data directory.
+func bindProcess(config ProcessConfig) (*process, error) {
+	for _, address := range config.Controllers {
+		if err := checkAdvertised("controllers", address); err != nil {
+			return nil, err
+		}
+	}
+	config.PeerAdvertise = cmp.Or(config.PeerAdvertise, config.PeerListen)
+	credentials, err := config.Credentials.Load()
+	if err != nil {
+		return nil, err
+	}
+	p := &process{config: config, credentials: credentials}
+	if p.peerListener, err = credentials.ListenForPeers(config.PeerListen); err != nil {
+		return nil, err
+	}
+	p.endpoint = transport.NewEndpoint(transport.Config{
+		Address: config.PeerAdvertise, ClusterName: config.ClusterName, TLS: credentials.PeerTLS, Logger: config.Logger,
+	})
+	err = checkAdvertised("the advertised peer address", config.PeerAdvertise)
+	if err == nil && config.HTTPListen != "" {
+		p.httpListener, err = credentials.ListenForClients(config.HTTPListen)
+	}
+	if err != nil {
+		p.close()
+		return nil, err
+	}
+	return p, nil
+}
+
+// checkAdvertised rejects an address that another process could not dial.
+func checkAdvertised(setting, address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return fmt.Errorf("%s: %w", setting, err)
+	}
+	if number, err := net.LookupPort("tcp", port); err != nil || number == 0 {
+		return fmt.Errorf("%s: address %q needs a port from 1 to 65535", setting, address)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("%s: address %q names no host; advertise one that other machines can reach", setting, address)
+	}
+	return nil
+}
+
+// lockDirectory creates the data directory and excludes other processes from it.
+func (p *process) lockDirectory() error {
+	if err := os.MkdirAll(p.config.Directory, 0o700); err != nil {
+		return err
+	}
+	p.lock = flock.New(filepath.Join(p.config.Directory, "LOCK"))
+	isLocked, err := p.lock.TryLock()
+	if err == nil && !isLocked {
+		err = fmt.Errorf("data directory %s is locked by another process", p.config.Directory)
+	}
+	return err
+}
+
+func (p *process) servePeers() error { return p.endpoint.Serve(p.peerListener) }
+
+// exitOnFault ends the process at once, because state that failed to reach the disk must not be
+// served or acknowledged. The next start repairs the replica from its peers.
+func (p *process) exitOnFault(err error) {
+	p.config.Logger.Error("stopping after a storage fault", "error", err)
+	os.Exit(1)
+}
+
+func (p *process) close() {
+	p.endpoint.Close()
+	p.peerListener.Close()
+	if p.httpListener != nil {
+		p.httpListener.Close()
+	}
+	if p.lock != nil {
+		p.lock.Close()
+	}
+}

@@ -1,0 +1,125 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/agent"
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/mover"
+	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/topology"
+	"github.com/slotkv/slotkv/internal/transport"
+)
+
+// Subdirectories of a node's data directory.
+const (
+	logDirectory     = "log"
+	storeDirectory   = "store"
+	stagingDirectory = "staging"
+)
+
+// shardHost implements agent.Host: it opens and destroys the node's replica.
+type shardHost struct {
+	*process
+	memoryBytes int64
+	view        *topology.View
+	controllers *transport.Group
+	// current is nil on a spare.
+	current atomic.Pointer[hostedShard]
+}
+
+func (h *shardHost) getShard() *shard.Shard {
+	if hosted := h.current.Load(); hosted != nil {
+		return hosted.Shard
+	}
+	return nil
+}
+
+func (h *shardHost) getPath(subdirectory string) string {
+	return filepath.Join(h.config.Directory, subdirectory)
+}
+
+func (h *shardHost) OpenShard(group string, assignment api.Assignment) (agent.Shard, error) {
+	logger := h.config.Logger.With("shard", assignment.Shard)
+	store, err := storage.Open(storage.Options{
+		Directory:         h.getPath(storeDirectory),
+		MemoryBudgetBytes: h.memoryBytes * storePercent / 100,
+		Logger:            logger,
+		OnFatal:           h.exitOnFault,
+	})
+	if err != nil {
+		return nil, err
+	}
+	hosted := &hostedShard{}
+	hosted.Shard = shard.New(shard.Config{
+		ID:             assignment.Shard,
+		Store:          store,
+		Endpoint:       h.endpoint,
+		Logger:         logger,
+		OnLeaderChange: func(address string, term uint64) { h.view.ObserveLeader(assignment.Shard, address, term) },
+		OnCommit:       hosted.recordCommit,
+	})
+	hosted.mover = mover.New(mover.Config{
+		Shard:        hosted.Shard,
+		Endpoint:     h.endpoint,
+		View:         h.view,
+		Controllers:  h.controllers,
+		InitialSlots: assignment.InitialSlots,
+		Directory:    h.getPath(stagingDirectory),
+		Logger:       logger,
+	})
+	err = hosted.Open(hosted.mover, replica.Config{
+		Directory:    h.getPath(logDirectory),
+		Group:        group,
+		Endpoint:     h.endpoint,
+		Peers:        assignment.Peers,
+		MayBootstrap: assignment.MayBootstrap,
+		Logger:       logger,
+		OnFatal:      h.exitOnFault,
+	})
+	if err != nil {
+		hosted.mover.Close()
+		return nil, errors.Join(err, store.Close())
+	}
+	h.current.Store(hosted)
+	return hosted, nil
+}
+
+func (h *shardHost) DestroyShard() error {
+	if err := h.closeShard(); err != nil {
+		return err
+	}
+	return errors.Join(replica.Destroy(h.getPath(logDirectory)), os.RemoveAll(h.getPath(storeDirectory)), os.RemoveAll(h.getPath(stagingDirectory)))
+}
+
+func (h *shardHost) closeShard() error {
+	hosted := h.current.Swap(nil)
+	if hosted == nil {
+		return nil
+	}
+	err := hosted.Close()
+	hosted.mover.Close()
+	return errors.Join(err, hosted.Store().Close())
+}
+
+// yieldLeadership moves the shard's leadership elsewhere before a shutdown.
+func (h *shardHost) yieldLeadership() {
+	s := h.getShard()
+	if s == nil || !s.IsLeader() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)
+	defer cancel()
+	if err := s.Replica().TransferLeadership(ctx, ""); err != nil {
+		h.config.Logger.Warn("stopping without a transfer of leadership", "error", err)
+		return
+	}
+	time.Sleep(drainDuration)
+}
