@@ -14,8 +14,8 @@ func TestStoredFormatIsStable(t *testing.T) {
 	require.Equal(t, "\x7b"+"\x00\x00\x00\x00\x00\x00\x01\x02"+"\x00\x00\x00\x00\x00\x00\x01\x03"+"\xac\x02\x05p", string(record.appendEncoded(nil)))
 
 	key := []byte("{tag}key")
-	require.Equal(t, "RECORDKEY", string(appendRecordKey(nil, computePosition(key), key)))
-	require.Equal(t, "FIELDKEY", string(AppendFieldKey(nil, 1, []byte("name"))))
+	require.Equal(t, "kB\xbe\xa4\xa2\xd9{tag}key", string(appendRecordKey(nil, computePosition(key), key)))
+	require.Equal(t, "m\x00\x00\x00\x00\x00\x00\x00\x01f\x0c5N\xcd\xc2Jname", string(AppendFieldKey(nil, 1, []byte("name"))))
 }
 
 func TestKeysOfOneTagAreAdjacent(t *testing.T) {

@@ -18,9 +18,15 @@ import (
 
 // executorServer runs commands on the storage engine without replication, which
 // is fast enough to reach rare states.
-type executorServer struct{ *commandtest.Executor }
+type executorServer struct {
+	*commandtest.Executor
+	// isNested runs commands as MULTI does, which changes only blocking commands' replies.
+	isNested bool
+}
 
-func (s executorServer) execute(args ...string) []byte {
+func (s *executorServer) execute(args ...string) []byte {
+	row := command.FindByFullName([]byte(args[0]))
+	s.Context.IsNested = s.isNested && row != nil && !row.Has(command.Blocking)
 	s.Context.NowMillis = time.Now().UnixMilli()
 	reply := s.Context.Reply
 	defer reply.Reset()
@@ -46,8 +52,10 @@ func TestExecutorMatchesValkey(t *testing.T) {
 	forEachProtocol(t, func(t *testing.T, protocol int) {
 		executor := commandtest.NewExecutor(t)
 		executor.Context.Reply.Protocol = protocol
-		r := newRunner(t, executorServer{executor}, protocol)
-		r.run(*commandCountFlag, func(round int) {
+		slotkv := &executorServer{Executor: executor}
+		r := newRunner(t, slotkv, protocol)
+		startRound := func(round int) { slotkv.isNested = round%5 == 4 }
+		r.run(*commandCountFlag, startRound, func(round int) {
 			if executor.Sweep(keyPrefix, 100); round%3 == 0 {
 				storagetest.Flush(t, executor.Store)
 			}

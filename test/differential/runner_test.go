@@ -21,6 +21,7 @@ var (
 	seedFlag         = flag.Uint64("seed", 1, "seed of the generated commands")
 	commandCountFlag = flag.Int("commands", 40_000, "commands per test without a cluster; a test with one sends a quarter")
 	familyFlag       = flag.String("family", "", "generate only this family of commands")
+	keepGoingFlag    = flag.Bool("keep-going", false, "after a difference, delete all keys and continue")
 )
 
 // roundLength is the number of commands between two comparisons of all data.
@@ -39,13 +40,15 @@ func newRunner(t *testing.T, slotkv server, protocol int) *runner {
 	return &runner{t: t, valkey: startValkey(t, protocol), slotkv: slotkv, random: rand.New(rand.NewPCG(*seedFlag, uint64(protocol)))}
 }
 
-// run sends commandCount commands, and calls disturb before each comparison of all data.
-func (r *runner) run(commandCount int, disturb func(round int)) {
+// run sends commandCount commands. It calls startRound before a round's
+// commands, and finishRound between them and the comparison of all data.
+func (r *runner) run(commandCount int, startRound, finishRound func(round int)) {
 	names := slices.Sorted(maps.Keys(families))
 	if *familyFlag != "" {
 		names = []string{*familyFlag}
 	}
 	for round := range commandCount / roundLength {
+		startRound(round)
 		for range roundLength {
 			name := names[round%len(names)]
 			if r.random.IntN(5) == 0 {
@@ -55,7 +58,7 @@ func (r *runner) run(commandCount int, disturb func(round int)) {
 			r.commandCount++
 			r.check(selected.compare, selected.generate(r.random)...)
 		}
-		disturb(round)
+		finishRound(round)
 		r.compareAllData()
 		// Otherwise renames would leave most keys with a type that their family rejects.
 		r.check(nil, "del", pickOne(r.random, listKeys()), pickOne(r.random, listKeys()), pickOne(r.random, listKeys()))
@@ -109,8 +112,6 @@ func (r *runner) checkReply(compare comparison, expectedBytes []byte, args []str
 	r.slotkv.execute(append([]string{"del"}, listKeys()...)...)
 	return actual
 }
-
-var keepGoingFlag = flag.Bool("keep-going", false, "after a difference, delete all keys and continue")
 
 func (r *runner) compareAllData() {
 	r.t.Helper()

@@ -1,0 +1,137 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/resp"
+)
+
+const (
+	maxPipelineDepth = 512
+	// pipelineDuration is the time that the depth of a pipeline aims for.
+	pipelineDuration = 10 * time.Millisecond
+	replyTimeout     = time.Minute
+)
+
+type client struct {
+	socket   net.Conn
+	reader   *resp.ReplyReader
+	requests resp.Writer
+	pending  int
+}
+
+// connect connects to the node that serves the keys, starting from address.
+func connect(address string) (*client, error) {
+	socket, err := net.Dial("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	c := &client{socket: socket, reader: resp.NewReplyReader(socket)}
+	c.enqueue("exists A", 0)
+	errorReply, err := c.flush()
+	if fields := strings.Fields(errorReply); len(fields) == 3 && fields[0] == "-MOVED" {
+		_ = socket.Close()
+		return connect(fields[2])
+	}
+	return c, err
+}
+
+// enqueue adds the commands of a workload, for the element at index.
+func (c *client) enqueue(workload string, index int) {
+	for commandLine := range strings.SplitSeq(workload, ";") {
+		c.requests.WriteCommand(expandArguments(commandLine, index)...)
+		c.pending++
+	}
+}
+
+// flush sends the pipeline, reads all replies, and returns the last error reply.
+func (c *client) flush() (errorReply string, err error) {
+	defer c.requests.Reset()
+	if err := c.socket.SetDeadline(time.Now().Add(replyTimeout)); err != nil {
+		return "", err
+	}
+	writeResult := make(chan error, 1)
+	go func() {
+		_, err := c.socket.Write(c.requests.Bytes())
+		writeResult <- err
+	}()
+	for ; c.pending > 0; c.pending-- {
+		reply, err := c.reader.ReadRaw()
+		if err != nil {
+			return "", err
+		}
+		if resp.Kind(reply[0]) == resp.KindError {
+			errorReply = string(bytes.TrimSpace(reply))
+		}
+	}
+	return errorReply, <-writeResult
+}
+
+func (c *client) flushWithoutErrors() error {
+	errorReply, err := c.flush()
+	if errorReply != "" {
+		return fmt.Errorf("%s replied %s", c.socket.RemoteAddr(), errorReply)
+	}
+	return err
+}
+
+func (c *client) deleteKeys() error {
+	c.enqueue("del A B C", 0)
+	return c.flushWithoutErrors()
+}
+
+// load gives the keys A and B size elements each, half of them common.
+func (c *client) load(family family, size int) error {
+	const batchSize = 1000
+	err := c.deleteKeys()
+	for first := 0; first < size && err == nil; first += batchSize {
+		for key, offset := range map[string]int{"A": 0, "B": size / 2} {
+			args := expandArguments(family.loadCommand+" "+key, 0)
+			for index := first; index < min(first+batchSize, size); index++ {
+				args = append(args, expandArguments(family.loadElement, offset+index)...)
+			}
+			if family.loadCommand == "append" {
+				args = append(args[:2], strings.Join(args[2:], ""))
+			}
+			c.requests.WriteCommand(args...)
+			c.pending++
+		}
+		err = c.flushWithoutErrors()
+	}
+	return err
+}
+
+// measure returns the microseconds per workload, or NaN if the server refuses it.
+func (c *client) measure(workload string, size int) (micros float64, err error) {
+	var elapsed time.Duration
+	executedCount := 0
+	for depth, isWarm := 1, false; elapsed < *durationFlag; isWarm = true {
+		for range depth {
+			c.enqueue(workload, rand.IntN(size))
+		}
+		start := time.Now()
+		errorReply, err := c.flush()
+		duration := time.Since(start)
+		if err != nil {
+			return 0, err
+		}
+		if errorReply != "" {
+			fmt.Fprintf(os.Stderr, "%s: %s: %s\n", c.socket.RemoteAddr(), workload, errorReply)
+			return math.NaN(), nil
+		}
+		// The first pipelines only find the depth, unless one command fills it.
+		nextDepth := min(max(int(int64(depth)*int64(pipelineDuration)/int64(duration)), 1), maxPipelineDepth)
+		if isWarm && nextDepth < 2*depth || duration > pipelineDuration {
+			elapsed, executedCount = elapsed+duration, executedCount+depth
+		}
+		depth = nextDepth
+	}
+	return float64(elapsed.Microseconds()) / float64(executedCount), nil
+}
