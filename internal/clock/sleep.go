@@ -1,4 +1,4 @@
-// Package clock holds cancellable waits.
+// Package clock holds cancellable waits and the wall clock, which fault tests can shift.
 package clock
 
 import (

@@ -1,0 +1,8 @@
+//go:build !failpoints
+
+package clock
+
+import "time"
+
+// ToUnixMillis returns the wall-clock reading of t that decides expiry.
+func ToUnixMillis(t time.Time) int64 { return t.UnixMilli() }

@@ -1,0 +1,14 @@
+//go:build failpoints
+
+package clock
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// OffsetMillis makes the wall clock of this process jump.
+var OffsetMillis atomic.Int64
+
+// ToUnixMillis returns the wall-clock reading of t that decides expiry.
+func ToUnixMillis(t time.Time) int64 { return t.UnixMilli() + OffsetMillis.Load() }
