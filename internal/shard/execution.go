@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/clock"
 	"github.com/slotkv/slotkv/internal/command"
 	"github.com/slotkv/slotkv/internal/slot"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -33,7 +34,7 @@ func beginExecution(c *command.Context, leader *Leader, r *Request, now time.Tim
 	}
 	x.leader, x.freesSpace, x.hasVisitedWithEffects = leader, r.FreesSpace, false
 	c.Reset()
-	c.Txn, c.NowMillis = nil, now.UnixMilli()
+	c.Txn, c.NowMillis = nil, clock.ToUnixMillis(now)
 	return x
 }
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/clock"
 	"github.com/slotkv/slotkv/internal/command"
 	"github.com/slotkv/slotkv/internal/resp"
 	"github.com/slotkv/slotkv/internal/slot"
@@ -44,7 +45,7 @@ func (l *Leader) sleep(duration time.Duration) bool {
 func (l *Leader) sweepDueSlots(c *command.Context) (hasMoreWork bool) {
 	var lastWrite Ticket
 	sliceStart := time.Now()
-	nowMillis := sliceStart.UnixMilli()
+	nowMillis := clock.ToUnixMillis(sliceStart)
 	for id := range l.shard.slots.Load().owned.All() {
 		state := &l.slots[id]
 		if state.sweepAtMillis.Load() > nowMillis || state.isBuilding.Load() {
