@@ -1,0 +1,135 @@
+package script
+
+import (
+	"reflect"
+	"unsafe"
+
+	lua "github.com/yuin/gopher-lua"
+)
+
+// Approximate sizes of gopher-lua's objects.
+const (
+	valueBytes     = 16
+	tableBytes     = 96
+	hashPartBytes  = 1024
+	hashEntryBytes = 96
+	functionBytes  = 64
+	threadBytes    = 24 << 10
+	// Only strings above sharedStringBytes are counted once when shared.
+	sharedStringBytes = 64
+)
+
+// gopher-lua exports neither a thread's registers nor the memory that a table
+// retains for removed elements, so these fields are read by offset. A library
+// version that lacks one fails at initialization.
+var (
+	registersField     = findField(reflect.TypeFor[lua.LState](), "reg", nil)
+	registerArrayField = findField(registersField.Type.Elem(), "array", reflect.TypeFor[[]lua.LValue]())
+	tableArrayField    = findField(reflect.TypeFor[lua.LTable](), "array", reflect.TypeFor[[]lua.LValue]())
+	tableKeysField     = findField(reflect.TypeFor[lua.LTable](), "keys", reflect.TypeFor[[]lua.LValue]())
+)
+
+func findField(owner reflect.Type, name string, expectedType reflect.Type) reflect.StructField {
+	field, found := owner.FieldByName(name)
+	if !found || (expectedType != nil && field.Type != expectedType) {
+		panic("script: " + owner.String() + " has no field " + name + " of the expected type")
+	}
+	return field
+}
+
+func readValuesField(owner unsafe.Pointer, field *reflect.StructField) []lua.LValue {
+	return *(*[]lua.LValue)(unsafe.Add(owner, field.Offset))
+}
+
+func readRegisters(thread *lua.LState) []lua.LValue {
+	return readValuesField(*(*unsafe.Pointer)(unsafe.Add(unsafe.Pointer(thread), registersField.Offset)), &registerArrayField)
+}
+
+// heapMeter sums the sizes of the values that are reachable from its roots.
+type heapMeter struct {
+	byteCount int
+	visited   map[unsafe.Pointer]struct{}
+	pending   []lua.LValue
+}
+
+// measureHeap returns the approximate size of the running script's values.
+func (in *interpreter) measureHeap() int {
+	meter := heapMeter{visited: map[unsafe.Pointer]struct{}{}}
+	meter.addValue(in.state)
+	meter.addValue(in.globals.RawGetString("KEYS"))
+	meter.addValue(in.globals.RawGetString("ARGV"))
+	for _, thread := range in.protectedThreads[:in.protectedDepth] {
+		meter.addValue(thread)
+	}
+	for len(meter.pending) > 0 {
+		last := len(meter.pending) - 1
+		object := meter.pending[last]
+		meter.pending = meter.pending[:last]
+		meter.addContents(object)
+	}
+	return meter.byteCount
+}
+
+func (m *heapMeter) markVisited(address unsafe.Pointer) (isFirstVisit bool) {
+	previousCount := len(m.visited)
+	m.visited[address] = struct{}{}
+	return len(m.visited) > previousCount
+}
+
+func (m *heapMeter) addValue(value lua.LValue) {
+	switch typed := value.(type) {
+	case lua.LNumber:
+		m.byteCount += valueBytes / 2
+	case lua.LString:
+		if len(typed) <= sharedStringBytes || m.markVisited(unsafe.Pointer(unsafe.StringData(string(typed)))) {
+			m.byteCount += valueBytes + len(typed)
+		}
+	case *lua.LTable, *lua.LFunction, *lua.LState:
+		if m.markVisited(reflect.ValueOf(value).UnsafePointer()) {
+			m.pending = append(m.pending, value)
+		}
+	}
+}
+
+func (m *heapMeter) addValues(values []lua.LValue) {
+	m.byteCount += valueBytes * cap(values)
+	for _, value := range values {
+		m.addValue(value)
+	}
+}
+
+func (m *heapMeter) addContents(object lua.LValue) {
+	switch typed := object.(type) {
+	case *lua.LTable:
+		m.byteCount += tableBytes
+		m.addValue(typed.Metatable)
+		m.addValues(readValuesField(unsafe.Pointer(typed), &tableArrayField))
+		keys := readValuesField(unsafe.Pointer(typed), &tableKeysField)
+		m.addValues(keys)
+		for _, key := range keys {
+			m.addValue(typed.RawGetH(key))
+		}
+		if len(keys) > 0 {
+			m.byteCount += hashPartBytes + hashEntryBytes*len(keys)
+		}
+	case *lua.LFunction:
+		m.byteCount += functionBytes * (1 + len(typed.Upvalues))
+		for _, upvalue := range typed.Upvalues {
+			if upvalue != nil {
+				m.addValue(upvalue.Value())
+			}
+		}
+		if typed.Proto != nil && m.markVisited(unsafe.Pointer(typed.Proto)) {
+			m.byteCount += estimateCompiledBytes(typed.Proto, len(typed.Proto.Code))
+			m.addValues(typed.Proto.Constants)
+		}
+	case *lua.LState:
+		m.byteCount += threadBytes
+		m.addValues(readRegisters(typed))
+		// A coroutine that has not started holds its function only in its frame.
+		if frame, found := typed.GetStack(-1); found {
+			function, _ := typed.GetInfo("f", frame, lua.LNil)
+			m.addValue(function)
+		}
+	}
+}
