@@ -68,11 +68,9 @@ func (t *Tree) CollectGarbage(maxEntries int, visit func(Entry)) {
 			t.freeBranch(number)
 			continue
 		}
-		leaf := t.readLeaf(number)
-		for offset := 0; offset < len(leaf); visitedCount++ {
-			var entry Entry
-			entry, offset = leaf.Decode(offset)
+		for entry := range t.readLeaf(number).All() {
 			visit(entry)
+			visitedCount++
 		}
 		t.pages.free(makePageID(kindLeaf, number))
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -85,11 +86,23 @@ func (l Leaf) Decode(offset int) (entry Entry, next int) {
 	return entry, next
 }
 
+// All yields the entries in ascending order.
+func (l Leaf) All() iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		for offset := 0; offset < len(l); {
+			var entry Entry
+			if entry, offset = l.Decode(offset); !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
 // Len returns the number of entries.
 func (l Leaf) Len() int {
 	count := 0
-	for offset := 0; offset < len(l); count++ {
-		_, offset = l.Decode(offset)
+	for range l.All() {
+		count++
 	}
 	return count
 }
@@ -102,9 +115,8 @@ func (l Leaf) Search(target Entry) (rank int, found bool) {
 
 // FindScore returns the score of member by a linear search.
 func (l Leaf) FindScore(member []byte) (score float64, found bool) {
-	for offset := 0; offset < len(l); {
-		var entry Entry
-		if entry, offset = l.Decode(offset); bytes.Equal(entry.Member, member) {
+	for entry := range l.All() {
+		if bytes.Equal(entry.Member, member) {
 			return entry.Score, true
 		}
 	}
@@ -185,6 +197,15 @@ type Span struct{ Start, End int64 }
 
 // Len returns the number of ranks in s.
 func (s Span) Len() int64 { return max(s.End-s.Start, 0) }
+
+// Split returns the first count ranks of s in the given direction, and the rest.
+func (s Span) Split(count int64, isReverse bool) (head, rest Span) {
+	count = min(count, s.Len())
+	if isReverse {
+		return Span{s.End - count, s.End}, Span{s.Start, s.End - count}
+	}
+	return Span{s.Start, s.Start + count}, Span{s.Start + count, s.End}
+}
 
 // clipTo returns the part of s within the count ranks from base, relative to base.
 func (s Span) clipTo(base, count int64) Span {

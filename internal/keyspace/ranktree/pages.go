@@ -7,9 +7,13 @@ import (
 	"math/bits"
 )
 
-// Store holds the pages of a tree. A value from Get must stay valid until Flush.
-type Store interface {
+// Reader reads the pages of a tree. A value must stay valid until the next Flush.
+type Reader interface {
 	Get(key []byte) (value []byte, found bool)
+}
+
+// Writer stores pages, so that the tree's Reader returns them. It copies its arguments.
+type Writer interface {
 	Put(key, value []byte)
 	Delete(key []byte)
 }
@@ -31,7 +35,7 @@ func makePageID(kind pageKind, number uint64) pageID { return pageID(number<<8 |
 
 type bufferedPage struct {
 	id       pageID
-	stored   []byte // aliases the store
+	stored   []byte // aliases the Reader's memory
 	isStored bool
 	edited   []byte // owned; its capacity is reused after a flush
 	isEdited bool
@@ -41,7 +45,7 @@ type bufferedPage struct {
 // pageBuffer collects the page edits of one command, so that each page yields
 // at most one effect, and none if its edits cancel out.
 type pageBuffer struct {
-	store        Store
+	reader       Reader
 	key          []byte
 	prefixLength int
 	pages        []*bufferedPage // the first len(indexes) are in use
@@ -55,9 +59,9 @@ const (
 	maxRetainedPageBytes = 4096
 )
 
-func (b *pageBuffer) open(store Store, prefix []byte) {
+func (b *pageBuffer) open(reader Reader, prefix []byte) {
 	b.reset()
-	b.store, b.key, b.prefixLength = store, append(b.key[:0], prefix...), len(prefix)
+	b.reader, b.key, b.prefixLength = reader, append(b.key[:0], prefix...), len(prefix)
 }
 
 func (b *pageBuffer) reset() {
@@ -85,7 +89,7 @@ func (b *pageBuffer) buildKey(id pageID) []byte {
 }
 
 func (b *pageBuffer) fetch(id pageID) []byte {
-	data, found := b.store.Get(b.buildKey(id))
+	data, found := b.reader.Get(b.buildKey(id))
 	if !found {
 		panic(fmt.Errorf("%w: no page at key %x", ErrCorrupt, b.key))
 	}
@@ -149,15 +153,15 @@ func (b *pageBuffer) add(id pageID) (index int) {
 	return index
 }
 
-func (b *pageBuffer) flush() {
+func (b *pageBuffer) flush(writer Writer) {
 	for _, page := range b.pages[:len(b.indexes)] {
 		switch {
 		case page.isFreed:
 			if page.isStored {
-				b.store.Delete(b.buildKey(page.id))
+				writer.Delete(b.buildKey(page.id))
 			}
 		case page.isEdited && (!page.isStored || !bytes.Equal(page.edited, page.stored)):
-			b.store.Put(b.buildKey(page.id), page.edited)
+			writer.Put(b.buildKey(page.id), page.edited)
 		}
 	}
 	b.reset()

@@ -50,8 +50,8 @@ type Tree struct {
 }
 
 // Open binds t to the existing tree under prefix, dropping unflushed changes.
-func (t *Tree) Open(store Store, prefix []byte) {
-	t.pages.open(store, prefix)
+func (t *Tree) Open(reader Reader, prefix []byte) {
+	t.pages.open(reader, prefix)
 	page, offset := t.pages.read(makePageID(kindState, 0)), 0
 	t.state.root, offset = decodeUvarint(page, offset)
 	t.state.height, offset = decodeUvarint(page, offset)
@@ -60,9 +60,21 @@ func (t *Tree) Open(store Store, prefix []byte) {
 	t.storedState = t.state
 }
 
+// TryOpen is Open for a tree that may have been deleted.
+func (t *Tree) TryOpen(reader Reader, prefix []byte) (exists bool) {
+	t.pages.open(reader, prefix)
+	if _, exists = reader.Get(t.pages.buildKey(makePageID(kindState, 0))); exists {
+		t.Open(reader, prefix)
+	}
+	return exists
+}
+
+// Close drops unflushed changes and the reference to the Reader.
+func (t *Tree) Close() { t.pages.open(nil, nil) }
+
 // Create binds t to a new, empty tree under prefix, below which no page may exist.
-func (t *Tree) Create(store Store, prefix []byte) {
-	t.pages.open(store, prefix)
+func (t *Tree) Create(reader Reader, prefix []byte) {
+	t.pages.open(reader, prefix)
 	t.state, t.storedState = state{height: 1}, state{}
 	leaf := t.allocateNumber()
 	t.pages.create(makePageID(kindLeaf, leaf))
@@ -70,8 +82,8 @@ func (t *Tree) Create(store Store, prefix []byte) {
 	t.writeChildren(t.state.root, []child{{number: leaf}})
 }
 
-// Flush writes the changed pages to the store. t stays open.
-func (t *Tree) Flush() {
+// Flush writes the changed pages. t stays open.
+func (t *Tree) Flush(writer Writer) {
 	if t.state != t.storedState {
 		page := t.pages.create(makePageID(kindState, 0))
 		for _, field := range [...]uint64{t.state.root, t.state.height, t.state.nextNumber, t.state.garbageCount} {
@@ -79,7 +91,7 @@ func (t *Tree) Flush() {
 		}
 		t.storedState = t.state
 	}
-	t.pages.flush()
+	t.pages.flush(writer)
 }
 
 // CountBufferedPages returns the number of pages held in memory until Flush.

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// mapStore is a Store that counts its operations.
+// mapStore is a Reader and Writer that counts its operations.
 type mapStore struct {
 	values                              map[string][]byte
 	readCount, writeCount, writtenBytes int
@@ -126,7 +126,7 @@ func runModelTest(t *testing.T, generate func(*rand.Rand, int) Entry) {
 		maxHeight = max(maxHeight, tree.state.height)
 		if random.IntN(20) == 0 {
 			tree.CollectGarbage(10, func(Entry) { detachedCount-- })
-			tree.Flush()
+			tree.Flush(store)
 			tree.Open(store, testPrefix)
 		}
 		if round%500 == 0 {
@@ -141,7 +141,7 @@ func runModelTest(t *testing.T, generate func(*rand.Rand, int) Entry) {
 		}
 	}
 	tree.CollectGarbage(math.MaxInt, func(Entry) { detachedCount-- })
-	tree.Flush()
+	tree.Flush(store)
 	require.Zero(t, detachedCount, "every detached entry is collected exactly once")
 	require.GreaterOrEqual(t, maxHeight, uint64(2))
 	require.Empty(t, model)
@@ -156,7 +156,7 @@ func buildLeaderboard(memberCount int) (*Tree, *mapStore, []Entry) {
 		entries[index] = Entry{float64(random.IntN(100000)), fmt.Appendf(nil, "player:%08d", index)}
 		tree.Insert(entries[index])
 	}
-	tree.Flush()
+	tree.Flush(store)
 	return tree, store, entries
 }
 
@@ -173,11 +173,11 @@ func TestOperationsTouchFewPages(t *testing.T) {
 	store.writeCount = 0
 	tree.Remove(entries[0])
 	tree.Insert(entries[0])
-	tree.Flush()
+	tree.Flush(store)
 	require.Zero(t, store.writeCount, "edits that cancel out write nothing")
 
 	tree.DetachRange(Span{100, 99000})
-	tree.Flush()
+	tree.Flush(store)
 	require.Less(t, store.writeCount, 2*height*(maxChildren+4))
 	entryCount, _ := checkNode(t, tree, tree.state.root, tree.state.height)
 	require.EqualValues(t, 1100, entryCount)
@@ -210,7 +210,7 @@ func BenchmarkIncrement(b *testing.B) {
 				tree.Remove(*entry)
 				entry.Score += float64(1 + random.IntN(100))
 				tree.Insert(*entry)
-				tree.Flush()
+				tree.Flush(store)
 			}
 			b.ReportMetric(float64(store.writeCount)/float64(b.N), "effects/op")
 			b.ReportMetric(float64(store.writtenBytes)/float64(b.N), "effect-bytes/op")
