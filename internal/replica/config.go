@@ -103,7 +103,7 @@ const (
 // Status describes a replica.
 type Status struct {
 	Role Role `json:"role"`
-	// Detail says what a recovering replica is waiting for.
+	// Detail says what a replica without a leader is waiting for.
 	Detail       string         `json:"detail,omitempty"`
 	Leader       string         `json:"leader"`
 	Term         uint64         `json:"term"`

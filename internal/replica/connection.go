@@ -1,0 +1,199 @@
+package replica
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/unix"
+
+	"github.com/slotkv/slotkv/internal/raftlog"
+)
+
+const (
+	// maxQueuedMessages closes the connection to a peer that has stopped reading.
+	maxQueuedMessages = 4 * maxInflightMessages
+	// Beyond maxInlineBytes, copying into the sockets of all followers in parallel is faster.
+	maxInlineBytes = 256 << 10
+	// maxWriteBytes bounds the entries that are loaded and encoded for one write.
+	maxWriteBytes = 1 << 20
+)
+
+// connection carries the requests of the member that dialed it, and their responses. So the
+// traffic between a leader and a follower uses one socket, and TCP acknowledgements ride on data.
+type connection struct {
+	replica  *Replica
+	socket   net.Conn
+	memberID uint64
+	address  string
+	// hasRead is set by every read from the socket, and cleared by the tick.
+	hasRead atomic.Bool
+
+	// Guarded by Replica.mutex.
+	isDropped    bool
+	hasDelivered bool
+
+	mutex sync.Mutex
+	queue []*raftpb.Message
+	// isWriting makes one goroutine the owner of the socket's write side and the fields below.
+	isWriting bool
+
+	batch   []*raftpb.Message
+	encoder messageEncoder
+	// rawSocket is nil under TLS, whose writes can block.
+	rawSocket syscall.RawConn
+	unsent    net.Buffers
+	writeRaw  func(descriptor uintptr) bool
+}
+
+func (r *Replica) newConnection(socket net.Conn, memberID uint64, address string) *connection {
+	c := &connection{replica: r, socket: socket, memberID: memberID, address: address}
+	if tcp, isTCP := socket.(*net.TCPConn); isTCP {
+		c.rawSocket, _ = tcp.SyscallConn() // Without it, every write takes the blocking path.
+	}
+	c.writeRaw = c.writeAvailableBytes
+	return c
+}
+
+// Read implements io.Reader.
+func (c *connection) Read(buffer []byte) (int, error) {
+	count, err := c.socket.Read(buffer)
+	if count > 0 {
+		c.hasRead.Store(true)
+	}
+	return count, err
+}
+
+// enqueue reports whether the caller has to flush.
+func (c *connection) enqueue(message *raftpb.Message) (needsFlush bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.queue) == maxQueuedMessages {
+		go c.socket.Close()
+	}
+	if len(c.queue) > maxQueuedMessages {
+		return false
+	}
+	if count := len(c.queue); count > 0 && isSupersededAcknowledgement(c.queue[count-1], message) {
+		c.queue[count-1] = message
+		return false
+	}
+	c.queue = append(c.queue, message)
+	return len(c.queue) == 1 && !c.isWriting
+}
+
+// isSupersededAcknowledgement lets one acknowledgement stand for all appends of a group commit.
+func isSupersededAcknowledgement(earlier, later *raftpb.Message) bool {
+	return earlier.GetType() == raftpb.MsgAppResp && later.GetType() == raftpb.MsgAppResp && !earlier.GetReject() &&
+		!later.GetReject() && earlier.GetTerm() == later.GetTerm() && earlier.GetIndex() <= later.GetIndex()
+}
+
+// takeBatch moves the queue to batch. If it is empty, the caller stops being the writer.
+func (c *connection) takeBatch(isWriter bool) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isWriting && !isWriter {
+		return false
+	}
+	clear(c.batch)
+	c.batch, c.queue = c.queue, c.batch[:0]
+	c.isWriting = len(c.batch) > 0
+	return c.isWriting
+}
+
+// flush writes the queue on the calling goroutine as far as that needs no waiting, which saves a
+// goroutine switch per message. A new goroutine takes over the rest.
+func (c *connection) flush() {
+	for round := 0; c.takeBatch(round > 0); round++ {
+		if round == 2 || !c.canWriteInline() {
+			go c.writeUntilEmpty(c.batch)
+			return
+		}
+		for _, message := range c.batch {
+			c.encoder.appendMessage(message, message.GetEntries())
+		}
+		c.unsent = c.encoder.finishVector()
+		if c.rawSocket.Write(c.writeRaw) != nil || len(c.unsent) > 0 {
+			go c.writeUntilEmpty(nil)
+			return
+		}
+		c.encoder.reset()
+	}
+}
+
+func (c *connection) canWriteInline() bool {
+	byteCount := 0
+	for _, message := range c.batch {
+		if raftlog.NeedsLoad(message.GetEntries()) {
+			return false
+		}
+		byteCount += countDataBytes(message.GetEntries())
+	}
+	return c.rawSocket != nil && byteCount <= maxInlineBytes
+}
+
+func countDataBytes(entries []*raftpb.Entry) (byteCount int) {
+	for _, entry := range entries {
+		byteCount += len(entry.GetData())
+	}
+	return byteCount
+}
+
+// writeAvailableBytes leaves errors to the blocking path, which meets them again.
+func (c *connection) writeAvailableBytes(descriptor uintptr) (isDone bool) {
+	count, _ := unix.Writev(int(descriptor), c.unsent)
+	for count > 0 && count >= len(c.unsent[0]) {
+		count -= len(c.unsent[0])
+		c.unsent = c.unsent[1:]
+	}
+	if count > 0 {
+		c.unsent[0] = c.unsent[0][count:]
+	}
+	return true
+}
+
+// writeUntilEmpty writes unsent, then messages, then the queue. After an error it stays the writer,
+// so nothing follows a partial frame.
+func (c *connection) writeUntilEmpty(messages []*raftpb.Message) {
+	err := c.writeUnsent()
+	for err == nil {
+		if err = c.writeMessages(messages); err == nil && !c.takeBatch(true) {
+			return
+		}
+		messages = c.batch
+	}
+	_ = c.socket.Close() // The reader reports the loss of the connection.
+}
+
+func (c *connection) writeMessages(messages []*raftpb.Message) error {
+	byteCount := 0
+	for i, message := range messages {
+		entries, err := c.replica.log.Load(message.GetEntries())
+		if err != nil {
+			if !errors.Is(err, raft.ErrCompacted) {
+				c.replica.stopFatally(err)
+			}
+			return err
+		}
+		c.encoder.appendMessage(message, entries)
+		if byteCount += countDataBytes(entries); byteCount >= maxWriteBytes || i == len(messages)-1 {
+			c.unsent, byteCount = c.encoder.finishVector(), 0
+			if err := c.writeUnsent(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *connection) writeUnsent() (err error) {
+	if len(c.unsent) > 0 {
+		_, err = c.unsent.WriteTo(c.socket)
+	}
+	c.encoder.reset()
+	return err
+}

@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	idleMaintenanceTicks = 10
+	// maxUncheckpointedEntries bounds the log's in-memory index, 16 bytes per entry.
+	maxUncheckpointedEntries = 1 << 18
+	minCheckpointBytes       = 4 << 20
+	// After idleDuration with little traffic the log gives back its disk space.
+	idleDuration = 30 * time.Second
+
+	// Every replica retains 1/marginDivisor of the checkpoint size for followers that lag a little.
+	// The leader retains one checkpoint size for an inactive follower, and catchUpFactor times that
+	// for an active one, which may be receiving a snapshot.
+	marginDivisor = 16
+	catchUpFactor = 16
+)
+
+// maintainer truncates the log and requests checkpoints.
+type maintainer struct {
+	*Replica
+	// requestedIndex is the applied index at the last checkpoint request.
+	requestedIndex uint64
+	// previousIndex is the applied index at the last run.
+	previousIndex uint64
+	// idleIndex is the applied index at idleSince, the last time that the log was busy.
+	idleIndex uint64
+	idleSince time.Time
+	// spareBytes is the part of the disk that the log may use.
+	spareBytes int64
+}
+
+func (r *Replica) runMaintenance() {
+	m := &maintainer{Replica: r, idleSince: time.Now(), spareBytes: catchUpFactor * r.config.CheckpointBytes}
+	for r.awaitSignal(r.maintenanceSignal) {
+		if err := m.maintainLog(); err != nil {
+			r.logger.Warn("cannot discard old Raft log segments", "error", err)
+		}
+	}
+}
+
+func (m *maintainer) maintainLog() error {
+	m.mutex.Lock()
+	isRunning, appliedIndex := m.node != nil && !m.recovery.isRestoring, m.appliedIndex
+	hasVoteFloor := m.recovery.voteFloor.Index != 0
+	m.mutex.Unlock()
+	if !isRunning {
+		return nil
+	}
+	if hasVoteFloor {
+		m.finishProof()
+	}
+	m.log.EvictCache(m.previousIndex)
+	if appliedIndex != m.previousIndex {
+		m.measureSpareBytes()
+	}
+	m.previousIndex = appliedIndex
+	checkpointBytes := min(m.config.CheckpointBytes, max(m.spareBytes/2, minCheckpointBytes))
+	marginBytes := checkpointBytes / marginDivisor
+
+	if m.log.CountBytesAfter(m.idleIndex) > marginBytes {
+		m.idleIndex, m.idleSince = appliedIndex, time.Now()
+	}
+	isIdle := time.Since(m.idleSince) > idleDuration
+	truncationIndex := min(m.config.StateMachine.TruncationIndex(), appliedIndex)
+	// Counting from the last request avoids repeating it while a migration retains the log.
+	checkpointIndex := min(max(truncationIndex, m.requestedIndex), appliedIndex)
+	if byteCount := m.log.CountBytesAfter(checkpointIndex) - m.log.CountBytesAfter(appliedIndex); byteCount >= checkpointBytes ||
+		isIdle && byteCount >= marginBytes || appliedIndex-checkpointIndex >= maxUncheckpointedEntries {
+		m.requestedIndex = appliedIndex
+		m.config.StateMachine.RequestCheckpoint()
+	}
+	if err := m.log.Truncate(min(truncationIndex, m.findRetainedIndex(checkpointBytes)), marginBytes); err != nil {
+		return err
+	}
+	if isIdle || checkpointBytes < m.config.CheckpointBytes {
+		return m.log.ReleaseRecycledFiles()
+	}
+	return nil
+}
+
+func (m *maintainer) measureSpareBytes() {
+	if usage, err := m.config.FS.GetDiskUsage(m.config.Directory); err == nil {
+		m.spareBytes = (int64(usage.AvailBytes) + m.log.CountBytesAfter(0)) / 2
+	}
+}
+
+// findRetainedIndex returns the index after which followers still need the leader's entries.
+func (m *maintainer) findRetainedIndex(checkpointBytes int64) uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	retainedIndex := m.appliedIndex
+	if !m.isLeader() {
+		return retainedIndex
+	}
+	base, _ := m.log.GetBounds()
+	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		index, maxBytes := progress.Next-1, checkpointBytes
+		if progress.State == tracker.StateReplicate {
+			index = progress.Match
+		}
+		if m.isMemberActive(id) || progress.State == tracker.StateSnapshot {
+			maxBytes = min(catchUpFactor*checkpointBytes, m.spareBytes)
+		}
+		if index >= base.Index && m.log.CountBytesAfter(index) <= maxBytes {
+			retainedIndex = min(retainedIndex, index)
+		}
+	})
+	return retainedIndex
+}
