@@ -12,11 +12,11 @@ import (
 func Coalesce(dst, source Effects) Effects {
 	type orderedOperation struct {
 		Operation
-		ordinal uint32
+		ordinal uint64
 	}
 	var operations []orderedOperation
 	for operation := range source.Operations() {
-		operations = append(operations, orderedOperation{operation, uint32(len(operations))})
+		operations = append(operations, orderedOperation{operation, uint64(len(operations))})
 	}
 	slices.SortFunc(operations, func(a, b orderedOperation) int {
 		if a.Slot != b.Slot {

@@ -4,11 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"github.com/slotkv/slotkv/internal/slot"
 )
@@ -29,6 +27,12 @@ func appendDiskUpperBound(dst []byte, id slot.ID, upper []byte) []byte {
 	return appendDiskKey(dst, id, upper)
 }
 
+// ErrCorruption is wrapped by the errors that report damaged stored data.
+var ErrCorruption = errors.New("stored data is corrupt")
+
+// scratchDirectory holds tables until they are ingested.
+const scratchDirectory = "scratch"
+
 // disk is the Pebble database under a Store.
 type disk struct {
 	database      *pebble.DB
@@ -36,28 +40,37 @@ type disk struct {
 	options       Options
 	// references counts the Store and the iterators of Views and Snapshots,
 	// which may outlive it.
-	references atomic.Int64
+	references   atomic.Int64
+	scratchCount atomic.Uint64
+	// level0Sublevels measures how far compaction is behind.
+	level0Sublevels atomic.Int32
 }
 
-func openDisk(options Options) (*disk, error) {
+func openDisk(options Options, limits memoryLimits) (*disk, error) {
 	d := &disk{options: options}
-	d.pebbleOptions = &pebble.Options{
-		FS:                          options.FS,
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		DisableWAL:                  true,
-		CacheSize:                   options.MemoryBudgetBytes,
-		MemTableSize:                uint64(min(max(options.MemoryBudgetBytes/8, 1<<20), 64<<20)),
-		MemTableStopWritesThreshold: 4,
-		Logger:                      pebbleLogger{d},
-	}
-	d.pebbleOptions.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	d.pebbleOptions.EnsureDefaults()
+	d.pebbleOptions = d.makePebbleOptions(limits)
 	var err error
 	if d.database, err = pebble.Open(options.Directory, d.pebbleOptions); err != nil {
 		return nil, fmt.Errorf("open storage directory %q: %w", options.Directory, err)
 	}
 	d.references.Store(1)
+	if err := d.resetScratchDirectory(); err != nil {
+		return nil, errors.Join(err, d.release())
+	}
 	return d, nil
+}
+
+// resetScratchDirectory removes the tables that a crash left uningested.
+func (d *disk) resetScratchDirectory() error {
+	path := d.options.FS.PathJoin(d.options.Directory, scratchDirectory)
+	if err := d.options.FS.RemoveAll(path); err != nil {
+		return err
+	}
+	return d.options.FS.MkdirAll(path, 0o755)
+}
+
+func (d *disk) makeScratchPath() string {
+	return d.options.FS.PathJoin(d.options.Directory, scratchDirectory, fmt.Sprintf("%d.sst", d.scratchCount.Add(1)))
 }
 
 // release drops one reference, and closes the database with the last.
@@ -77,35 +90,24 @@ func (d *disk) check(operation string, err error) {
 	}
 }
 
+// pointReadOptions enables the bloom filters of the last level, which DB.Get
+// ignores although most lookups of new keys end there.
+var pointReadOptions = pebble.IterOptions{UseL6Filters: true}
+
 func (d *disk) newIterator() *pebble.Iterator {
-	iterator, err := d.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	iterator, err := d.database.NewIter(&pointReadOptions)
 	d.check("open iterator", err)
 	return iterator
 }
 
 // appendValue appends the value of diskKey to dst.
 func (d *disk) appendValue(dst, diskKey []byte) (result []byte, isFound bool) {
-	value, closer, err := d.database.Get(diskKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return dst, false
+	iterator := d.newIterator()
+	if isFound = iterator.SeekPrefixGE(diskKey); isFound {
+		value, err := iterator.ValueAndErr()
+		d.check("read value", err)
+		dst = append(dst, value...)
 	}
-	d.check("read key", err)
-	dst = append(dst, value...)
-	d.check("read key", closer.Close())
-	return dst, true
-}
-
-// pebbleLogger adapts Pebble's log to slog and OnFatal.
-type pebbleLogger struct{ disk *disk }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.disk.options.Logger.Debug(fmt.Sprintf(format, arguments...), slog.String("library", "pebble"))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.disk.options.Logger.Error(fmt.Sprintf(format, arguments...), slog.String("library", "pebble"))
-}
-
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.disk.check("pebble", fmt.Errorf(format, arguments...))
+	d.check("read key", iterator.Close())
+	return dst, isFound
 }

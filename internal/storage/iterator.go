@@ -59,8 +59,9 @@ type Iterator struct {
 	disk        diskCursor
 
 	// Inline storage keeps the common iterator to one allocation.
-	inputStorage    [4]iteratorInput
+	inputStorage    [5]iteratorInput
 	writeSetCursors [3]writeSetCursor
+	layerCursors    [2]layerCursor
 	byteStorage     [192]byte
 }
 

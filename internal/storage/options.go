@@ -37,3 +37,27 @@ func (o Options) withDefaults() Options {
 	}
 	return o
 }
+
+// memoryLimits divides the memory budget. The share that no field names is for
+// table writers, compactions and Pebble's metadata.
+type memoryLimits struct {
+	blockCacheBytes  int64
+	recordCacheBytes int64 // dirty and clean records with their indexes
+	generationBytes  int64 // the dirty bytes that start a checkpoint
+	// snapshotCopyBytes bounds the dirty records that all open Snapshots copy.
+	snapshotCopyBytes int64
+	segmentBytes      int
+	tableBytes        int64 // the target size of an ingested table
+}
+
+func divideMemoryBudget(budgetBytes int64) memoryLimits {
+	recordCacheBytes := min(budgetBytes*7/10, maxRecordCacheBytes)
+	return memoryLimits{
+		blockCacheBytes:   budgetBytes / 5,
+		recordCacheBytes:  recordCacheBytes,
+		generationBytes:   recordCacheBytes / 3,
+		snapshotCopyBytes: recordCacheBytes / 8,
+		segmentBytes:      int(min(max(budgetBytes/256, minSegmentBytes), maxSegmentBytes)),
+		tableBytes:        min(budgetBytes/8, 16<<20),
+	}
+}

@@ -10,7 +10,7 @@ import (
 // epoch is lower than its own.
 type tombstone struct {
 	lower, upper []byte // an empty upper is the end of the slot
-	epoch        uint32
+	epoch        uint64
 }
 
 // tombstoneSet is a sorted list of disjoint tombstones.
@@ -18,7 +18,7 @@ type tombstoneSet []tombstone
 
 // insert adds a tombstone that is newer than all others. It retains lower and
 // upper, and modifies the list in place.
-func (s tombstoneSet) insert(lower, upper []byte, epoch uint32) tombstoneSet {
+func (s tombstoneSet) insert(lower, upper []byte, epoch uint64) tombstoneSet {
 	first := s.search(lower)
 	end := first
 	for end < len(s) && isBelowUpper(s[end].lower, upper) {
@@ -52,7 +52,19 @@ func (s tombstoneSet) findCovering(key []byte) (covering tombstone, isFound bool
 }
 
 // isDeletedAfter reports whether a tombstone hides a write of key at epoch.
-func (s tombstoneSet) isDeletedAfter(key []byte, epoch uint32) bool {
+func (s tombstoneSet) isDeletedAfter(key []byte, epoch uint64) bool {
 	covering, isFound := s.findCovering(key)
 	return isFound && covering.epoch > epoch
+}
+
+// coversSlot reports whether every key is inside a tombstone.
+func (s tombstoneSet) coversSlot() bool {
+	var end []byte
+	for _, span := range s {
+		if !bytes.Equal(span.lower, end) {
+			return false
+		}
+		end = span.upper
+	}
+	return len(s) > 0 && len(end) == 0
 }

@@ -71,7 +71,7 @@ func (s *writeSet) addAll(other *writeSet) {
 
 func (s *writeSet) indexTombstone(i int) {
 	if s.writes[i].kind == OperationDeleteRange {
-		s.tombstones = s.tombstones.insert(s.getKey(i), s.getValue(i), uint32(i))
+		s.tombstones = s.tombstones.insert(s.getKey(i), s.getValue(i), uint64(i))
 	}
 }
 
@@ -87,7 +87,7 @@ func (s *writeSet) getValue(i int) []byte {
 
 // isLive reports whether write i is a put that no later range delete covers.
 func (s *writeSet) isLive(i int) bool {
-	return s.writes[i].kind == OperationPut && !s.tombstones.isDeletedAfter(s.getKey(i), uint32(i))
+	return s.writes[i].kind == OperationPut && !s.tombstones.isDeletedAfter(s.getKey(i), uint64(i))
 }
 
 // lookupResult is what one layer of the store knows about a key.

@@ -1,0 +1,230 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+// maxDurableTombstones bounds the range deletes that a slot remembers only to
+// invalidate clean records. Beyond it, all older clean records are invalid.
+const maxDurableTombstones = 32
+
+// cache holds every record that is not durable yet, and recently used durable
+// ones. Lock order: slotCache.mutex, readMutex, arena.mutex. No lock is held
+// during I/O.
+type cache struct {
+	arena *arena
+	slots [SlotLimit]slotCache
+
+	readMutex     sync.Mutex
+	readAllocator recordAllocator // for records read from disk or spared by eviction
+
+	// counters is striped by slot to avoid contention.
+	counters [32]struct {
+		hits, misses atomic.Uint64
+		_            [48]byte
+	}
+}
+
+// slotCache is the cached part of one slot.
+type slotCache struct {
+	mutex sync.Mutex
+	index hashIndex
+	// layers lists the writes that are not durable yet, oldest first. The index
+	// holds all their keys.
+	layers []*layer
+
+	// A range delete does not visit the records that it covers. A record is
+	// deleted if one of tombstones hides it, and invalid before minEpoch.
+	tombstones     tombstoneSet
+	tombstoneEpoch uint64 // of the last range delete
+	minEpoch       uint64
+	// revision changes with each event after which a value that was read from
+	// disk may be outdated although the index has no record of its key.
+	revision uint64
+}
+
+// lookup appends the value of key to dst. For keyUnknown, the caller reads the
+// disk and passes the result and the revision to fill.
+func (c *cache) lookup(dst []byte, id slot.ID, key []byte, hash uint64) (_ []byte, _ lookupResult, revision uint64) {
+	state := &c.slots[id]
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if entry, found := state.index.find(c.arena, key, hash); entry != nil && found.getEpoch() >= state.minEpoch {
+		if *entry&entryIsReferenced == 0 {
+			*entry |= entryIsReferenced
+		}
+		if !found.isLive(state.tombstones) {
+			return dst, keyAbsent, 0
+		}
+		return append(dst, found.getValue()...), keyPresent, 0
+	}
+	for _, dirty := range state.layers {
+		if _, isCovered := dirty.tombstones.findCovering(key); isCovered {
+			return dst, keyAbsent, 0
+		}
+	}
+	return dst, keyUnknown, state.revision
+}
+
+// fill caches the result of a disk read, unless a write may have overtaken it.
+func (c *cache) fill(id slot.ID, key []byte, hash uint64, value []byte, isFound bool, revision uint64) {
+	size := computeRecordSize(len(key), len(value))
+	if int64(size) > c.arena.capacityBytes/16 {
+		return
+	}
+	if c.evict(size); c.arena.getExcessBytes() > 0 {
+		return
+	}
+	flags := uint8(recordIsAbsent)
+	if isFound {
+		flags = 0
+	}
+	state := &c.slots[id]
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	entry, found := state.index.find(c.arena, key, hash)
+	if state.revision != revision || entry != nil && found.getEpoch() >= state.minEpoch {
+		return
+	}
+	state.setAddress(c.arena, entry, hash, c.addReadRecord(id, key, value, flags, state.tombstoneEpoch))
+}
+
+// addReadRecord stores a durable record. The caller holds the slot's mutex
+// until the index refers to it, which eviction relies on.
+func (c *cache) addReadRecord(id slot.ID, key, value []byte, flags uint8, epoch uint64) address {
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
+	at, added := c.readAllocator.allocateRecord(c.arena, computeRecordSize(len(key), len(value)))
+	added.initialize(id, key)
+	added.setValue(value, flags|recordIsRead, epoch)
+	if sealed := c.readAllocator.sealed; len(sealed) > 0 {
+		c.arena.markEvictable(sealed...)
+		c.readAllocator.sealed = sealed[:0]
+	}
+	return at
+}
+
+func (s *slotCache) setAddress(a *arena, entry *indexEntry, hash uint64, at address) {
+	if entry != nil {
+		entry.setAddress(at)
+	} else {
+		s.index.insert(a, hash, at)
+	}
+}
+
+// cacheWriter applies operations to the active generation. Store.applyMutex
+// guards it.
+type cacheWriter struct {
+	cache  *cache
+	active *generation
+	// epoch orders records and range deletes. It is stored in each record.
+	epoch uint64
+	// mutableEpoch is the first epoch whose records no checkpoint or Snapshot
+	// reads, so that they may be overwritten in place.
+	mutableEpoch uint64
+}
+
+// protectRecords makes all existing records immutable.
+func (w *cacheWriter) protectRecords() {
+	w.epoch++
+	w.mutableEpoch = w.epoch
+}
+
+func (w *cacheWriter) applyOperation(operation Operation) {
+	state := &w.cache.slots[operation.Slot]
+	allocatedBytes := w.active.allocator.allocatedBytes
+	if operation.Kind == OperationDeleteRange {
+		state.mutex.Lock()
+		w.deleteRange(state, operation.Slot, bytes.Clone(operation.Key), bytes.Clone(operation.Value))
+	} else {
+		hash := hashKey(operation.Key)
+		state.mutex.Lock()
+		w.writeRecord(state, operation, hash)
+	}
+	state.mutex.Unlock()
+	if grownBytes := w.active.allocator.allocatedBytes - allocatedBytes; grownBytes > 0 {
+		w.cache.evict(int(grownBytes))
+	}
+}
+
+func (w *cacheWriter) writeRecord(state *slotCache, operation Operation, hash uint64) {
+	flags := uint8(0)
+	if operation.Kind == OperationDelete {
+		flags = recordIsAbsent
+	}
+	a := w.cache.arena
+	size := computeRecordSize(len(operation.Key), len(operation.Value))
+	entry, previous := state.index.find(a, operation.Key, hash)
+	if entry != nil && previous.getEpoch() >= w.mutableEpoch && previous.getFlags()&recordIsRead == 0 {
+		if size <= previous.getSize() {
+			previous.setValue(operation.Value, flags, w.epoch)
+			return
+		}
+		// A value that grew once is likely to grow again.
+		size = computeRecordSize(len(operation.Key), len(operation.Value)*5/4)
+	}
+	at, added := w.active.allocator.allocateRecord(a, size)
+	added.initialize(operation.Slot, operation.Key)
+	added.setValue(operation.Value, flags, w.epoch)
+	state.setAddress(a, entry, hash, at)
+	w.getActiveLayer(state, operation.Slot).addRecord(at, operation.Key, size)
+}
+
+func (w *cacheWriter) deleteRange(state *slotCache, id slot.ID, lower, upper []byte) {
+	w.epoch++
+	w.getActiveLayer(state, id).addTombstone(lower, upper, w.epoch)
+	state.tombstoneEpoch = w.epoch
+	if len(lower) == 0 && len(upper) == 0 {
+		state.dropRecords(w.cache.arena)
+		return
+	}
+	state.tombstones = state.tombstones.insert(lower, upper, w.epoch)
+	state.revision++
+}
+
+func (w *cacheWriter) getActiveLayer(state *slotCache, id slot.ID) *layer {
+	if last := len(state.layers) - 1; last < 0 || state.layers[last].generation != w.active {
+		state.layers = append(state.layers, w.active.addLayer(id))
+	}
+	return state.layers[len(state.layers)-1]
+}
+
+// dropRecords unlinks all records of the slot. Eviction frees their memory.
+func (s *slotCache) dropRecords(a *arena) {
+	s.index.clear(a)
+	s.tombstones = nil
+	s.revision++
+}
+
+// detachLayer removes the oldest layer of a slot, which is now on disk.
+func (c *cache) detachLayer(durable *layer) {
+	state := &c.slots[durable.slot]
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	state.layers = slices.Delete(state.layers, 0, 1)
+	state.revision++
+	if len(state.tombstones) > maxDurableTombstones {
+		for _, span := range durable.tombstones {
+			state.minEpoch = max(state.minEpoch, span.epoch)
+		}
+		state.tombstones = slices.Clone(slices.DeleteFunc(state.tombstones, func(span tombstone) bool {
+			return span.epoch <= state.minEpoch
+		}))
+	}
+}
+
+// reset drops all records and layers.
+func (c *cache) reset() {
+	for id := range c.slots {
+		state := &c.slots[id]
+		state.mutex.Lock()
+		state.dropRecords(c.arena)
+		state.layers = nil
+		state.mutex.Unlock()
+	}
+}

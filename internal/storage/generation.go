@@ -1,0 +1,63 @@
+package storage
+
+import (
+	"sync/atomic"
+
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+// generation holds the writes of consecutive entries, which one checkpoint
+// makes durable. The active generation receives writes under Store.applyMutex.
+// A frozen one is immutable and waits for its checkpoint.
+type generation struct {
+	allocator recordAllocator
+	layers    []*layer
+	// overheadBytes estimates the memory of the layers, which is charged to the
+	// arena in steps: chargedBytes so far.
+	overheadBytes, chargedBytes int64
+	// dirtyBytes is getSize at the last entry boundary.
+	dirtyBytes atomic.Int64
+
+	hasEntries bool
+	lastIndex  uint64
+	// references counts readers, plus one until the generation is durable. Its
+	// segments become evictable at zero.
+	references atomic.Int32
+
+	// isAwaited turns off the pacing of the checkpoint.
+	isAwaited atomic.Bool
+	// snapshots read the disk state that this generation's checkpoint produces.
+	// Store.mutex guards the list.
+	snapshots []*Snapshot
+	durable   chan struct{}
+}
+
+func newGeneration() *generation {
+	g := &generation{durable: make(chan struct{})}
+	g.references.Store(1)
+	return g
+}
+
+func (g *generation) getSize() int64 { return g.allocator.allocatedBytes + g.overheadBytes }
+
+func (g *generation) addLayer(id slot.ID) *layer {
+	added := &layer{generation: g, slot: id}
+	g.layers = append(g.layers, added)
+	g.overheadBytes += layerOverheadBytes
+	return added
+}
+
+// publishSize returns the growth since the last call.
+func (g *generation) publishSize(a *arena) (growthBytes int64) {
+	a.usedBytes.Add(g.overheadBytes - g.chargedBytes)
+	g.chargedBytes = g.overheadBytes
+	return g.getSize() - g.dirtyBytes.Swap(g.getSize())
+}
+
+func (g *generation) release(a *arena) {
+	if g.references.Add(-1) == 0 {
+		g.allocator.seal()
+		a.usedBytes.Add(-g.chargedBytes)
+		a.markEvictable(g.allocator.sealed...)
+	}
+}

@@ -1,0 +1,144 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+// Memory estimates for the accounting of a generation.
+const (
+	layerOverheadBytes     = 192
+	recordOverheadBytes    = 32 // its element of the layer, an ordered index and the checkpoint's sort
+	tombstoneOverheadBytes = 1024
+)
+
+// listBlockLength bounds the copy that one append to a layer can cause.
+const listBlockLength = 4096
+
+// layer lists the writes of one generation to one slot. Writers hold both
+// Store.applyMutex and the slot's mutex.
+type layer struct {
+	generation *generation
+	slot       slot.ID
+	// areTombstonesShared makes the next range delete copy the tombstones.
+	areTombstonesShared atomic.Bool
+	layerContents
+	clearedBytes int64 // recordBytes at the last delete of the whole slot
+
+	orderMutex sync.Mutex // readers only, so sorting never blocks apply
+	orders     []*layerOrder
+}
+
+// layerContents is append-only, so a copy of it stays valid.
+type layerContents struct {
+	// The records in write order, superseded ones included.
+	fullBlocks  [][]listedRecord
+	lastBlock   []listedRecord
+	tombstones  tombstoneSet
+	recordBytes int64
+}
+
+// listedRecord is the first byte of a record's key and the record's address.
+type listedRecord uint64
+
+func (r listedRecord) getAddress() address { return address(r & addressMask) }
+func (r listedRecord) getFirstByte() int   { return int(r >> addressBits) }
+
+func (l *layer) addRecord(at address, key []byte, size int) {
+	if len(l.lastBlock) == listBlockLength {
+		l.fullBlocks, l.lastBlock = append(l.fullBlocks, l.lastBlock), make([]listedRecord, 0, listBlockLength)
+	}
+	listed := listedRecord(at)
+	if len(key) > 0 {
+		listed |= listedRecord(key[0]) << addressBits
+	}
+	l.lastBlock = append(l.lastBlock, listed)
+	l.recordBytes += int64(size)
+	l.generation.overheadBytes += recordOverheadBytes
+}
+
+func (l *layer) addTombstone(lower, upper []byte, epoch uint64) {
+	if l.areTombstonesShared.Swap(false) {
+		l.tombstones = slices.Clone(l.tombstones)
+	}
+	l.tombstones = l.tombstones.insert(lower, upper, epoch)
+	if len(lower)+len(upper) > 0 {
+		l.generation.overheadBytes += tombstoneOverheadBytes + int64(len(lower)+len(upper))
+	} else {
+		l.clearedBytes = l.recordBytes
+	}
+}
+
+// capturedLayer is a layer as of one moment. It keeps the records in memory
+// until its generation is released.
+type capturedLayer struct {
+	layer *layer
+	layerContents
+}
+
+// capture requires either of the mutexes that writers hold, and a generation
+// that is still referenced.
+func (l *layer) capture() capturedLayer {
+	l.generation.references.Add(1)
+	l.areTombstonesShared.Store(true)
+	return capturedLayer{l, l.layerContents}
+}
+
+func (c *layerContents) countRecords() int {
+	return len(c.fullBlocks)*listBlockLength + len(c.lastBlock)
+}
+
+// sortedRecord is a record with the start of its key, which decides most
+// comparisons without a cache miss.
+type sortedRecord struct {
+	keyPrefix [2]uint64
+	address   address
+	ordinal   int
+}
+
+// anyFirstByte selects all keys.
+const anyFirstByte = -1
+
+// sortRecords returns, in key order, the newest record of each key that starts
+// with firstByte, among the records from ordinal start on. It reuses buffer
+// and reads only the immutable part of the records.
+func (c *layerContents) sortRecords(a *arena, buffer []sortedRecord, start, firstByte int) []sortedRecord {
+	records := buffer[:0]
+	for ordinal := start; ordinal < c.countRecords(); ordinal++ {
+		block := c.lastBlock
+		if i := ordinal / listBlockLength; i < len(c.fullBlocks) {
+			block = c.fullBlocks[i]
+		}
+		if listed := block[ordinal%listBlockLength]; firstByte == anyFirstByte || listed.getFirstByte() == firstByte {
+			var prefix [16]byte
+			copy(prefix[:], a.getRecord(listed.getAddress()).getKey())
+			records = append(records, sortedRecord{
+				keyPrefix: [2]uint64{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])},
+				address:   listed.getAddress(),
+				ordinal:   ordinal,
+			})
+		}
+	}
+	compareKeys := func(x, y sortedRecord) int {
+		if x.keyPrefix[0] != y.keyPrefix[0] {
+			return cmp.Compare(x.keyPrefix[0], y.keyPrefix[0])
+		}
+		if x.keyPrefix[1] != y.keyPrefix[1] {
+			return cmp.Compare(x.keyPrefix[1], y.keyPrefix[1])
+		}
+		return bytes.Compare(a.getRecord(x.address).getKey(), a.getRecord(y.address).getKey())
+	}
+	slices.SortFunc(records, func(x, y sortedRecord) int {
+		if order := compareKeys(x, y); order != 0 {
+			return order
+		}
+		return y.ordinal - x.ordinal
+	})
+	return slices.CompactFunc(records, func(x, y sortedRecord) bool { return compareKeys(x, y) == 0 })
+}

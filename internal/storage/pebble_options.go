@@ -1,0 +1,73 @@
+package storage
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	// pebbleFormat is pinned, so that a library upgrade keeps the stored format.
+	pebbleFormat = pebble.FormatValueSeparation
+	// writebackBytes bounds the dirty page cache of one table. A larger burst
+	// of writeback would delay the fdatasync of the Raft log.
+	writebackBytes = 256 << 10
+)
+
+func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
+	options := &pebble.Options{
+		FS:                 d.options.FS,
+		FormatMajorVersion: pebbleFormat,
+		Logger:             pebbleLogger{d},
+		CacheSize:          limits.blockCacheBytes,
+		BytesPerSync:       writebackBytes,
+		MaxOpenFiles:       4096,
+		// The manifest is replayed at every start.
+		MaxManifestFileSize: 8 << 20,
+
+		// All data arrives by ingestion, so the memtable stays empty.
+		DisableWAL:   true,
+		MemTableSize: 64 << 10,
+
+		// Pebble's write stall is unused, because checkpoints pace themselves.
+		L0StopWritesThreshold:      1 << 20,
+		L0CompactionThreshold:      8,
+		LBaseMaxBytes:              8 * limits.generationBytes,
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
+
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { d.check("read table", info.Details) },
+		},
+	}
+	options.TargetFileSizes[0] = limits.tableBytes
+	for level := 1; level < len(options.TargetFileSizes); level++ {
+		options.TargetFileSizes[level] = min(2*options.TargetFileSizes[level-1], 64<<20)
+	}
+	options.Levels[0] = pebble.LevelOptions{
+		BlockSize:      8 << 10,
+		IndexBlockSize: 64 << 10,
+		FilterPolicy:   bloom.FilterPolicy(10),
+		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
+	}
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.EnsureDefaults()
+	return options
+}
+
+// pebbleLogger adapts Pebble's log to slog and OnFatal.
+type pebbleLogger struct{ disk *disk }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.disk.options.Logger.Debug(fmt.Sprintf(format, arguments...), slog.String("library", "pebble"))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.disk.options.Logger.Error(fmt.Sprintf(format, arguments...), slog.String("library", "pebble"))
+}
+
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.disk.check("pebble", fmt.Errorf(format, arguments...))
+}

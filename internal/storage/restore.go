@@ -1,0 +1,63 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Restore replaces all contents, atomically and durably, by the stream that
+// Snapshot.WriteTo wrote at index. An error leaves the store unchanged. The
+// apply goroutine calls it between entries.
+func (s *Store) Restore(index uint64, reader io.Reader) error {
+	record := &checkpointRecord{index: index}
+	writer := &tableWriter{disk: s.disk, targetBytes: 4 * s.limits.tableBytes}
+	paths, err := copyStreamToTables(NewChunkReader(reader), writer, record)
+	if err != nil {
+		writer.discard()
+		return fmt.Errorf("restore snapshot at index %d: %w", index, err)
+	}
+
+	// With applyMutex held, no checkpoint can start after the queued ones.
+	s.applyMutex.Lock()
+	defer s.applyMutex.Unlock()
+	if err := s.waitForFrozen(context.Background()); err != nil {
+		writer.discard()
+		return err
+	}
+	everything := pebble.KeyRange{Start: appendDiskKey(nil, 0, nil), End: appendDiskKey(nil, 0xFFFF, nil)}
+	_, err = s.disk.database.IngestAndExcise(context.Background(), paths, nil, nil, everything)
+	s.disk.check("ingest snapshot", err)
+	s.slotsOnDisk.Store(&record.slotsOnDisk)
+	s.cache.reset()
+	s.writer.active.release(s.cache.arena)
+	s.startGeneration()
+	s.appliedIndex.Store(index)
+	s.durableIndex.Store(index)
+	return nil
+}
+
+func copyStreamToTables(stream *ChunkReader, writer *tableWriter, record *checkpointRecord) ([]string, error) {
+	var diskKey []byte
+	for writer.err == nil {
+		effects, err := stream.ReadChunk()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		for operation := range effects.Operations() {
+			diskKey = appendDiskKey(diskKey[:0], operation.Slot, operation.Key)
+			if operation.Kind != OperationPut || bytes.Compare(diskKey, writer.diskKey) <= 0 {
+				return nil, fmt.Errorf("%w: operation in slot %d is not a put in key order", ErrCorruptStream, operation.Slot)
+			}
+			record.slotsOnDisk.add(operation.Slot)
+			writer.addPoint(operation.Slot, operation.Key, operation.Value, true)
+		}
+	}
+	return writer.finish(record)
+}

@@ -1,0 +1,114 @@
+package storage
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+// slotReader reads the applied state of one slot for a Txn.
+//
+// Its iterators merge the layers that existed when the first was opened with
+// a disk state that may be newer. The two differ only in keys that the Overlay
+// hides.
+type slotReader struct {
+	store *Store
+	slot  slot.ID
+
+	values           []byte // the results of get
+	diskKey          []byte
+	hitCount         uint64
+	areLayersHeld    bool
+	layers           []capturedLayer // oldest first
+	idleDiskIterator *pebble.Iterator
+}
+
+func (r *slotReader) begin(store *Store, id slot.ID) { r.store, r.slot = store, id }
+
+func (r *slotReader) get(key []byte, hash uint64) ([]byte, bool) {
+	c, start := r.store.cache, len(r.values)
+	values, result, revision := c.lookup(r.values, r.slot, key, hash)
+	isFound := result == keyPresent
+	if result == keyUnknown && r.store.slotsOnDisk.contains(r.slot) {
+		c.counters[int(r.slot)%len(c.counters)].misses.Add(1)
+		r.diskKey = appendDiskKey(r.diskKey[:0], r.slot, key)
+		values, isFound = r.store.disk.appendValue(values, r.diskKey)
+		c.fill(r.slot, key, hash, values[start:], isFound, revision)
+	} else {
+		r.hitCount++
+	}
+	if r.values = values; len(values) > maxRetainedBufferBytes {
+		// Growing the buffer further would copy results that are no longer in use.
+		r.values = nil
+	}
+	if !isFound {
+		return nil, false
+	}
+	return values[start:len(values):len(values)], true
+}
+
+// addMemory adds the layers of the slot to it.
+func (r *slotReader) addMemory(it *Iterator) {
+	state := &r.store.cache.slots[r.slot]
+	if !r.areLayersHeld {
+		r.areLayersHeld = true
+		state.mutex.Lock()
+		for _, dirty := range state.layers {
+			r.layers = append(r.layers, dirty.capture())
+		}
+		state.mutex.Unlock()
+	}
+	for i := len(r.layers) - 1; i >= 0; i-- {
+		var c *layerCursor
+		if i < len(it.layerCursors) {
+			c = &it.layerCursors[i]
+		} else {
+			c = &layerCursor{}
+		}
+		c.arena, c.slotMutex, c.captured = r.store.cache.arena, &state.mutex, &r.layers[i]
+		c.firstByte = findCommonFirstByte(it.lower, it.upper)
+		it.addInput(c)
+	}
+}
+
+// addDisk follows addMemory, so that it sees every layer that is detached.
+func (r *slotReader) addDisk(it *Iterator) {
+	if r.store.slotsOnDisk.contains(r.slot) {
+		it.addDisk(r.store.disk, r, r.slot)
+	}
+}
+
+func (r *slotReader) acquireIterator() *pebble.Iterator {
+	if idle := r.idleDiskIterator; idle != nil {
+		r.idleDiskIterator = nil
+		return idle
+	}
+	return r.store.disk.newIterator()
+}
+
+// releaseIterator keeps one iterator, whose open tables make the next seek cheaper.
+func (r *slotReader) releaseIterator(iterator *pebble.Iterator) {
+	if r.idleDiskIterator != nil {
+		r.store.disk.check("close iterator", r.idleDiskIterator.Close())
+	}
+	r.idleDiskIterator = iterator
+}
+
+func (r *slotReader) end() {
+	c := r.store.cache
+	r.releaseIterator(nil)
+	if r.areLayersHeld {
+		for _, captured := range r.layers {
+			captured.layer.generation.release(c.arena)
+		}
+		clear(r.layers)
+		r.layers, r.areLayersHeld = r.layers[:0], false
+	}
+	if r.hitCount > 0 {
+		c.counters[int(r.slot)%len(c.counters)].hits.Add(r.hitCount)
+	}
+	r.values, r.hitCount = r.values[:0], 0
+	if cap(r.diskKey) > maxRetainedBufferBytes {
+		r.diskKey = nil
+	}
+}

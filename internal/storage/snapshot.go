@@ -1,0 +1,143 @@
+package storage
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+// Snapshot is the immutable state of some slots and both pseudo-slots at one
+// log index. It is safe for concurrent use.
+//
+// Its contents are prepared in the background, and reads wait for them. A
+// small set of dirty records is copied. A large one is written by a checkpoint.
+type Snapshot struct {
+	store       *Store
+	index       uint64
+	slots       slot.Set
+	copiedBytes int64
+
+	ready  chan struct{} // closed once memory and disk are set
+	memory map[slot.ID]*sortedRun
+	disk   *diskVersion
+
+	mutex    sync.Mutex
+	isClosed bool
+}
+
+// Snapshot returns the state of slots at AppliedIndex, without waiting for
+// I/O. The apply goroutine may call it only between entries, or before the
+// first write of an entry.
+func (s *Store) Snapshot(slots slot.Set) *Snapshot {
+	s.applyMutex.Lock()
+	defer s.applyMutex.Unlock()
+	snapshot := &Snapshot{store: s, index: s.AppliedIndex(), slots: slots, ready: make(chan struct{})}
+	if !snapshot.startCopy() {
+		s.freezeGeneration()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if newest := s.awaitFrozen(); newest != nil {
+			newest.snapshots = append(newest.snapshots, snapshot)
+		} else {
+			snapshot.setContents(nil, s.disk.pinVersion())
+		}
+	}
+	return snapshot
+}
+
+// startCopy starts to copy the dirty records of the snapshot's slots, and
+// reports false if they exceed the memory limit.
+func (s *Snapshot) startCopy() bool {
+	store := s.store
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	var selected []*layer
+	copiedBytes, availableBytes := int64(0), store.limits.snapshotCopyBytes-store.snapshotBytes.Load()
+	for _, g := range append(slices.Clone(store.frozen), store.writer.active) {
+		for _, dirty := range g.layers {
+			if !s.contains(dirty.slot) {
+				continue
+			}
+			if copiedBytes += dirty.recordBytes + layerOverheadBytes; copiedBytes > availableBytes {
+				return false
+			}
+			selected = append(selected, dirty)
+		}
+	}
+	s.copiedBytes = copiedBytes
+	store.reserveSnapshotBytes(copiedBytes)
+	store.writer.protectRecords()
+	captured := make([]capturedLayer, len(selected))
+	for i, dirty := range selected {
+		captured[i] = dirty.capture()
+	}
+	// A running checkpoint changes only keys that the captured layers hide.
+	disk := store.disk.pinVersion()
+	go func() { s.setContents(copyLayers(store.cache.arena, captured), disk) }()
+	return true
+}
+
+func (s *Store) reserveSnapshotBytes(bytes int64) {
+	s.snapshotBytes.Add(bytes)
+	s.cache.arena.usedBytes.Add(bytes)
+}
+
+// copyLayers merges immutable layers, given oldest first, and releases them.
+func copyLayers(a *arena, layers []capturedLayer) map[slot.ID]*sortedRun {
+	runs := make(map[slot.ID]*sortedRun)
+	var sorted []sortedRecord
+	for _, captured := range layers {
+		run := &sortedRun{buffer: make([]byte, 0, captured.recordBytes), tombstones: captured.tombstones}
+		sorted = captured.sortRecords(a, sorted, 0, anyFirstByte)
+		for _, newest := range sorted {
+			r := a.getRecord(newest.address)
+			run.appendPoint(r.getKey(), r.getValue(), r.isLive(captured.tombstones))
+		}
+		captured.layer.generation.release(a)
+		if older := runs[captured.layer.slot]; older != nil {
+			it := newIterator(nil, nil)
+			it.addInput(&sortedRunCursor{run: run})
+			it.addInput(&sortedRunCursor{run: older})
+			run = copyInputs(it)
+		}
+		runs[captured.layer.slot] = run
+	}
+	return runs
+}
+
+func (s *Snapshot) setContents(memory map[slot.ID]*sortedRun, disk *diskVersion) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.memory, s.disk = memory, disk
+	if s.isClosed {
+		disk.close()
+	}
+	close(s.ready)
+}
+
+// Index returns the log index of the snapshot.
+func (s *Snapshot) Index() uint64 { return s.index }
+
+// NewIterator returns an iterator over [lower, upper) of slot id, which is one
+// of the snapshot's slots or a pseudo-slot. It may wait for a checkpoint. The
+// caller closes the iterator.
+func (s *Snapshot) NewIterator(id slot.ID, lower, upper []byte) *Iterator {
+	<-s.ready
+	return s.disk.newIterator(s.memory[id], id, lower, upper)
+}
+
+// Close releases the snapshot without blocking. It is idempotent. No read may
+// follow it or run concurrently.
+func (s *Snapshot) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return
+	}
+	s.isClosed, s.memory = true, nil
+	s.store.reserveSnapshotBytes(-s.copiedBytes)
+	if s.disk != nil {
+		s.disk.close()
+	}
+}

@@ -1,0 +1,86 @@
+package storage
+
+import (
+	"time"
+
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+// Stats is a sample of the Store's gauges and counters.
+type Stats struct {
+	AppliedIndex, DurableIndex uint64
+	// DirtyBytes is the memory of the writes that no checkpoint has written.
+	DirtyBytes int64
+	// CacheBytes is the memory of the record cache, DirtyBytes included.
+	CacheBytes      int64
+	BlockCacheBytes int64
+	DiskBytes       int64
+	// CacheHits and CacheMisses count the lookups without and with a Pebble read.
+	CacheHits, CacheMisses uint64
+	CheckpointCount        uint64
+	// IngestedBytes and CompactedBytes count the table bytes written since Open.
+	IngestedBytes, CompactedBytes uint64
+	Level0Sublevels               int
+	// ThrottledTime is the total delay of FinishEntry.
+	ThrottledTime time.Duration
+}
+
+// Stats returns the current gauges and counters.
+func (s *Store) Stats() Stats {
+	metrics := s.disk.database.Metrics()
+	stats := Stats{
+		AppliedIndex:    s.AppliedIndex(),
+		DurableIndex:    s.DurableIndex(),
+		DirtyBytes:      s.activeBytes.Load() + s.unwrittenBytes.Load(),
+		CacheBytes:      s.cache.arena.usedBytes.Load(),
+		BlockCacheBytes: metrics.BlockCache.Size,
+		DiskBytes:       int64(metrics.DiskSpaceUsage()),
+		CheckpointCount: s.checkpointCount.Load(),
+		Level0Sublevels: int(metrics.Levels[0].Sublevels),
+		ThrottledTime:   time.Duration(s.throttledNanoseconds.Load()),
+	}
+	for _, level := range metrics.Levels {
+		stats.IngestedBytes += level.TableBytesIngested
+		stats.CompactedBytes += level.TableBytesCompacted
+	}
+	for i := range s.cache.counters {
+		stats.CacheHits += s.cache.counters[i].hits.Load()
+		stats.CacheMisses += s.cache.counters[i].misses.Load()
+	}
+	return stats
+}
+
+// EstimateBytes returns the approximate size of slots: compressed for the part
+// on disk, and with overwritten values until compaction drops them. It may
+// read from disk.
+func (s *Store) EstimateBytes(slots slot.Set) (total int64) {
+	var stored slot.Set
+	for id := range slots.All() {
+		dirtyBytes, isCleared := s.cache.measureLayers(id)
+		total += dirtyBytes
+		if !isCleared && s.slotsOnDisk.contains(id) {
+			stored.Add(id)
+		}
+	}
+	for _, r := range stored.Ranges() {
+		size, err := s.disk.database.EstimateDiskUsage(appendDiskKey(nil, r.First, nil), appendDiskKey(nil, r.Last+1, nil))
+		s.disk.check("estimate size", err)
+		total += int64(size)
+	}
+	return total
+}
+
+// measureLayers returns the size of the dirty records of a slot, and whether a
+// dirty range delete hides all that the disk holds of it.
+func (c *cache) measureLayers(id slot.ID) (dirtyBytes int64, isCleared bool) {
+	state := &c.slots[id]
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	for _, dirty := range state.layers {
+		if dirty.tombstones.coversSlot() {
+			dirtyBytes, isCleared = 0, true
+		}
+		dirtyBytes += dirty.recordBytes - dirty.clearedBytes
+	}
+	return dirtyBytes, isCleared
+}

@@ -1,0 +1,117 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+// tableWriter writes ascending keys to disjoint scratch tables for one
+// ingestion. The first error makes all later calls no-ops; finish returns it.
+type tableWriter struct {
+	disk        *disk
+	targetBytes int64
+
+	paths      []string
+	table      *sstable.Writer // nil between tables
+	tableBytes int64           // uncompressed
+	// tombstones, in disk keys, are not written yet, because a table may end
+	// inside them.
+	tombstones []tombstone
+	diskKey    []byte
+	err        error
+}
+
+// addTombstones precedes the points of slot id. These are not hidden, because
+// all keys of an ingested table share one sequence number.
+func (w *tableWriter) addTombstones(id slot.ID, tombstones tombstoneSet) {
+	for _, span := range tombstones {
+		lower, upper := appendDiskKey(nil, id, span.lower), appendDiskUpperBound(nil, id, span.upper)
+		if last := len(w.tombstones) - 1; last >= 0 && bytes.Equal(w.tombstones[last].upper, lower) {
+			w.tombstones[last].upper = upper
+		} else {
+			w.tombstones = append(w.tombstones, tombstone{lower: lower, upper: upper})
+		}
+	}
+}
+
+func (w *tableWriter) addPoint(id slot.ID, key, value []byte, isLive bool) {
+	w.diskKey = appendDiskKey(w.diskKey[:0], id, key)
+	if w.tableBytes >= w.targetBytes {
+		w.finishTable(w.diskKey)
+	}
+	if !w.openTable() {
+		return
+	}
+	w.tableBytes += int64(len(w.diskKey) + len(value))
+	if isLive {
+		w.err = w.table.Set(w.diskKey, value)
+	} else {
+		w.err = w.table.Delete(w.diskKey)
+	}
+}
+
+// openTable reports whether a table is ready for writing.
+func (w *tableWriter) openTable() bool {
+	if w.table == nil && w.err == nil {
+		path := w.disk.makeScratchPath()
+		var file vfs.File
+		if file, w.err = w.disk.options.FS.Create(path, vfs.WriteCategoryUnspecified); w.err == nil {
+			w.paths = append(w.paths, path)
+			file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
+			w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), w.disk.makeWriterOptions())
+		}
+	}
+	return w.err == nil
+}
+
+func (d *disk) makeWriterOptions() sstable.WriterOptions {
+	return d.pebbleOptions.MakeWriterOptions(0, d.database.TableFormat())
+}
+
+// finishTable writes the tombstones below the disk key limit, and syncs and
+// closes the table.
+func (w *tableWriter) finishTable(limit []byte) {
+	for len(w.tombstones) > 0 && bytes.Compare(w.tombstones[0].lower, limit) < 0 && w.openTable() {
+		span := w.tombstones[0]
+		if bytes.Compare(span.upper, limit) > 0 {
+			span.upper = bytes.Clone(limit)
+			w.tombstones[0].lower = span.upper
+		} else {
+			w.tombstones = w.tombstones[1:]
+		}
+		w.err = w.table.DeleteRange(span.lower, span.upper)
+	}
+	w.closeTable()
+}
+
+func (w *tableWriter) closeTable() {
+	if w.table != nil {
+		w.err = errors.Join(w.err, w.table.Close())
+		w.table, w.tableBytes = nil, 0
+	}
+}
+
+// finish returns the paths of all tables. The record gets a table of its own,
+// so that the others span only the slots that they hold.
+func (w *tableWriter) finish(record *checkpointRecord) ([]string, error) {
+	w.finishTable(checkpointKey)
+	if w.openTable() {
+		w.err = w.table.Set(checkpointKey, record.encode())
+	}
+	w.closeTable()
+	return w.paths, w.err
+}
+
+// discard removes the tables. A failed removal is repeated by the next Open.
+func (w *tableWriter) discard() {
+	w.closeTable()
+	for _, path := range w.paths {
+		_ = w.disk.options.FS.Remove(path)
+	}
+}
