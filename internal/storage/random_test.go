@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,7 +18,7 @@ import (
 type randomTest struct {
 	*generator
 	t           *testing.T
-	fs          *vfs.MemFS
+	fs          *crashableFS
 	budgetBytes int64
 	store       *Store
 	overlay     *Overlay
@@ -35,7 +36,7 @@ func TestStoreMatchesModel(t *testing.T) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			r := &randomTest{
-				generator: newGenerator(seed), t: t, fs: vfs.NewCrashableMem(),
+				generator: newGenerator(seed), t: t, fs: &crashableFS{MemFS: vfs.NewCrashableMem()},
 				budgetBytes: 128 << 10 << (seed % 4 * 2), history: []model{newModel()},
 			}
 			r.openStore()
@@ -252,9 +253,28 @@ func (r *randomTest) restore() {
 func (r *randomTest) crash() {
 	r.runDeferredChecks(len(r.deferredChecks))
 	durableIndex := r.store.DurableIndex()
-	r.fs = r.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * r.IntN(3), RNG: r.Rand})
+	r.fs = r.fs.cloneAfterCrash(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * r.IntN(3), RNG: r.Rand})
 	require.NoError(r.t, r.store.Close())
 	r.openStore()
 	require.GreaterOrEqual(r.t, r.store.AppliedIndex(), durableIndex)
 	r.history = r.history[:r.store.AppliedIndex()+1]
+}
+
+// crashableFS excludes Link from CrashClone. MemFS.Link takes the read lock of
+// the clone twice, so a concurrent CrashClone deadlocks.
+type crashableFS struct {
+	*vfs.MemFS
+	mutex sync.Mutex
+}
+
+func (f *crashableFS) Link(oldName, newName string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.MemFS.Link(oldName, newName)
+}
+
+func (f *crashableFS) cloneAfterCrash(config vfs.CrashCloneCfg) *crashableFS {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return &crashableFS{MemFS: f.CrashClone(config)}
 }
