@@ -248,7 +248,8 @@ func (x *simulatedExport) Report(status api.Migration) {
 			return x.leader.isStopped
 		}
 		if status.State.IsTerminal() {
-			w.scheduleAfter(w.drawDelay(), func() { x.runEvent(x.exporter.HandleReported) })
+			// A late answer lets the next migration of the slots overtake this one's Purge.
+			w.scheduleAfter(w.drawDelay()+w.drawDuration(100*time.Millisecond), func() { x.runEvent(x.exporter.HandleReported) })
 		}
 		return true
 	})

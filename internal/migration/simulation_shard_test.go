@@ -16,6 +16,7 @@ type simulatedShard struct {
 	// log holds the applied effect of each index, or nil.
 	log            []*operation
 	truncatedIndex uint64
+	wasRebuilt     bool
 	owned          slot.Set
 	leader         *simulatedLeader
 	// importFreeAt is when the import limit admits the next entry.
@@ -63,7 +64,7 @@ func (s *simulatedShard) replaceLeader(isRebuilt bool) {
 	w.scheduleAfter(w.drawDelay()*time.Duration(w.random.IntN(20)), func() { old.isStopped = true })
 	s.leader = &simulatedLeader{shard: s, store: store, state: state, appliedIndex: old.appliedIndex, exports: map[api.Epoch]*simulatedExport{}}
 	if isRebuilt {
-		s.truncatedIndex = old.appliedIndex
+		s.truncatedIndex, s.wasRebuilt = old.appliedIndex, true
 	}
 	for _, apply := range old.uncommitted[:survivorCount] {
 		apply(s.leader)
@@ -117,7 +118,7 @@ func (l *simulatedLeader) applyEntry(entry *Entry) Ack {
 // hold, as a defective producer of effects would: Handoff must be safe by itself.
 func (l *simulatedLeader) executeWrite(effect operation) {
 	w := l.shard.world
-	if !l.shard.owned.Contains(effect.Slot) || l.heldSlots.Contains(effect.Slot) && !w.drawFault() {
+	if !l.shard.owned.Contains(effect.Slot) || l.heldSlots.Contains(effect.Slot) && w.random.Float64() >= 10*w.faultRate {
 		return
 	}
 	if l.throttle > 0 && l.throttledSlots.Contains(effect.Slot) && !reserveTime(&l.throttleFreeAt, w.now, 1/l.throttle) {

@@ -3,6 +3,8 @@ package migration
 import (
 	"flag"
 	"fmt"
+	"runtime/debug"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,11 +16,19 @@ import (
 
 var (
 	firstSeed     = flag.Uint64("seed", 1, "seed of the first simulated schedule")
-	scheduleCount = flag.Uint64("schedules", 500, "number of simulated schedules")
+	scheduleCount = flag.Uint64("schedules", defaultScheduleCount, "number of simulated schedules")
+	isSerial      = flag.Bool("serial", false, "run the schedules in order, so that -failfast stops at the first failure")
 	traceLength   = flag.Int("trace", 60, "number of events to print after a failure")
 )
 
 const keysPerSlot = 4
+
+func TestMain(m *testing.M) {
+	// The live heap is tiny and each failover allocates a State, so the default spends most of the
+	// time collecting.
+	debug.SetGCPercent(2000)
+	m.Run()
+}
 
 // runSchedule migrates random slots among all shards under writes, with faults at faultRate.
 func runSchedule(t *testing.T, seed uint64, faultRate float64) *world {
@@ -59,6 +69,12 @@ func runSchedule(t *testing.T, seed uint64, faultRate float64) *world {
 	}
 	w.runFor(endAt.Sub(w.now) + 200*time.Millisecond)
 	w.checkTermination()
+	for _, migration := range w.migrations {
+		if migration.State == api.MigrationFailed && !strings.Contains(migration.Message, "cutover attempts failed") {
+			require.True(t, w.shards[migration.Source].wasRebuilt && strings.Contains(migration.Message, "cannot read its log"),
+				"no fault explains the failure of migration %d: %s", migration.ID, migration.Message)
+		}
+	}
 	return w
 }
 
@@ -68,7 +84,9 @@ func chooseFaultRate(seed uint64) float64 { return []float64{0.001, 0.004, 0.015
 func TestSimulation(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			t.Parallel()
+			if !*isSerial {
+				t.Parallel()
+			}
 			runSchedule(t, seed, chooseFaultRate(seed))
 		})
 	}

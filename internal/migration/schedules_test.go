@@ -1,0 +1,5 @@
+//go:build !extended
+
+package migration
+
+const defaultScheduleCount = 400
