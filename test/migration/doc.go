@@ -1,0 +1,2 @@
+// Package migration tests slot migration on clusters of real processes.
+package migration

@@ -1,0 +1,163 @@
+package migration
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/admin"
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/clustertest"
+	"github.com/slotkv/slotkv/internal/migration"
+	"github.com/slotkv/slotkv/internal/mover"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+// The faults hit migrations from shard 0 to shard 1.
+const sourceShard, destinationShard = 0, 1
+
+// step is a failpoint of the leader of one shard.
+type step struct {
+	shard int
+	name  string
+	kind  migration.Kind
+	// isHandedOff reports whether Handoff has committed when the step is reached.
+	isHandedOff bool
+}
+
+var steps = []step{
+	{sourceShard, mover.StepSend, migration.KindBeginImport, false},
+	{destinationShard, mover.StepReceive, migration.KindImportChunk, false},
+	{destinationShard, mover.StepAcknowledge, migration.KindImportChunk, false},
+	{destinationShard, mover.StepReceive, migration.KindImportChanges, false},
+	{destinationShard, mover.StepAcknowledge, migration.KindImportChanges, false},
+	{sourceShard, mover.StepHold, migration.KindHandoff, false},
+	{sourceShard, mover.StepPropose, migration.KindHandoff, false},
+	{sourceShard, mover.StepSend, migration.KindActivate, true},
+	{destinationShard, mover.StepReceive, migration.KindActivate, true},
+	{destinationShard, mover.StepAcknowledge, migration.KindActivate, true},
+	{sourceShard, mover.StepReport, migration.KindPurge, true},
+	{sourceShard, mover.StepPropose, migration.KindPurge, true},
+}
+
+// faultCase is a migration that has stopped at a step.
+type faultCase struct {
+	t       *testing.T
+	cluster *clustertest.Cluster
+	step    step
+	point   *enabledFailpoint
+	status  api.Migration
+	// leaders are indexed by shard.
+	leaders  []*clustertest.Process
+	expected api.MigrationState
+}
+
+// A fault returns with every process running and connected, and the failpoint disabled.
+type fault func(*faultCase)
+
+var faults = map[string]fault{
+	"kill source":         func(c *faultCase) { c.killProcesses(c.leaders[sourceShard]) },
+	"kill destination":    func(c *faultCase) { c.killProcesses(c.leaders[destinationShard]) },
+	"kill both":           func(c *faultCase) { c.killProcesses(c.leaders...) },
+	"kill controllers":    func(c *faultCase) { c.killProcesses(c.cluster.Controllers()...) },
+	"pause source":        func(c *faultCase) { c.pauseLeader(sourceShard) },
+	"pause destination":   func(c *faultCase) { c.pauseLeader(destinationShard) },
+	"isolate source":      func(c *faultCase) { c.isolateLeader(sourceShard) },
+	"isolate destination": func(c *faultCase) { c.isolateLeader(destinationShard) },
+	"cancel":              (*faultCase).cancelMigration,
+	"restart everything": func(c *faultCase) {
+		c.cluster.Kill(c.cluster.Processes...)
+		c.cluster.StartAll()
+	},
+}
+
+func (c *faultCase) getSlot() slot.ID { return c.status.Slots.Ranges()[0].First }
+
+// waitForActivation waits until the destination serves the slot, without the process excluded.
+func (c *faultCase) waitForActivation(excluded ...*clustertest.Process) {
+	clustertest.WaitUntil(c.t, "the destination serves the slot", func() error {
+		if owner := c.cluster.FindOwner(c.getSlot(), excluded...); owner.Shard != destinationShard {
+			return fmt.Errorf("shard %d serves slot %d", owner.Shard, c.getSlot())
+		}
+		return nil
+	})
+}
+
+func (c *faultCase) killProcesses(victims ...*clustertest.Process) {
+	c.cluster.Kill(victims...)
+	if c.cluster.IsRunning(c.point.node) {
+		c.point.disable()
+	}
+	c.waitForActivation()
+	c.cluster.StartAll()
+}
+
+// pauseLeader lets the old leader continue from its step only after the migration has moved on.
+func (c *faultCase) pauseLeader(shard int) {
+	victim := c.leaders[shard]
+	c.cluster.Pause(victim)
+	if c.point.node != victim {
+		c.point.disable()
+	}
+	c.cluster.FindLeader(shard, victim)
+	c.waitForActivation(victim)
+	c.cluster.Resume(victim)
+	c.point.disable()
+}
+
+// isolateLeader lets the old leader continue from its step at once, within reach of clients.
+func (c *faultCase) isolateLeader(shard int) {
+	victim := c.leaders[shard]
+	c.cluster.Isolate(victim)
+	c.point.disable()
+	c.cluster.FindLeader(shard, victim)
+	c.waitForActivation(victim)
+	c.cluster.Network.Heal()
+}
+
+func (c *faultCase) cancelMigration() {
+	_, err := c.cluster.Admin.CancelMigration(context.Background(), c.status.ID)
+	c.point.disable()
+	if c.step.isHandedOff {
+		require.True(c.t, admin.IsRefusal(err), "%v", err)
+	} else {
+		require.NoError(c.t, err)
+		c.expected = api.MigrationCancelled
+	}
+}
+
+// runFaultCases injects the fault at each step, and expects the migration to resume and succeed.
+func runFaultCases(t *testing.T, inject fault, selected []step) {
+	const keyCount, valueBytes = 1500, 1024
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, UsesProxies: true})
+	for index, step := range selected {
+		isPassed := t.Run(fmt.Sprintf("%s:%s", step.name, step.kind), func(t *testing.T) {
+			id := slot.ID(index)
+			loadKeys(t, cluster.NewClient(), id, keyCount, valueBytes)
+			traffic := startLedger(t, cluster, id)
+			c := &faultCase{t: t, cluster: cluster, step: step, expected: api.MigrationSucceeded}
+			c.leaders = []*clustertest.Process{cluster.FindLeader(sourceShard), cluster.FindLeader(destinationShard)}
+			c.point = enableFailpoint(t, cluster, c.leaders[step.shard], step.name, step.kind)
+			c.status = cluster.StartMigration(strconv.Itoa(index), destinationShard)
+			c.point.waitUntilReached()
+			inject(c)
+
+			final := cluster.WaitForMigration(c.status)
+			require.Equal(t, c.expected, final.State, final.Message)
+			cluster.WaitUntilReady()
+			traffic.finish()
+			waitUntilPurged(t, cluster)
+			require.Equal(t, final.State == api.MigrationSucceeded, cluster.FindOwner(id).Shard == destinationShard)
+			requireKeys(t, cluster.NewClient(), id, keyCount, valueBytes)
+		})
+		require.True(t, isPassed, "the remaining steps need a healthy cluster")
+	}
+}
+
+// TestBothLeadersDieAroundHandoff is the part of the fault matrix that runs by default.
+func TestBothLeadersDieAroundHandoff(t *testing.T) {
+	runFaultCases(t, faults["kill both"], []step{steps[2], steps[6], steps[7]})
+}

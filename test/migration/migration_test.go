@@ -1,0 +1,186 @@
+package migration
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/admin"
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/clustertest"
+	"github.com/slotkv/slotkv/internal/migration"
+	"github.com/slotkv/slotkv/internal/mover"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+// TestMigration runs its cases on one cluster, each on its own slots of shard 0.
+func TestMigration(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 3})
+	for name, run := range map[string]func(*testing.T, *clustertest.Cluster){
+		"a slot moves back and forth under INCR":    testBackAndForth,
+		"three shards import and export at once":    testRotation,
+		"scripts travel":                            testScripts,
+		"a TTL extended during the snapshot holds":  testExtendedTTL,
+		"a cancel that precedes Handoff rolls back": testCancelWins,
+		"a cancel that follows Handoff is refused":  testCancelLoses,
+		"a late drain ends the hold":                testLateDrain,
+		"the destination fetches a lost Activate":   testLostActivate,
+	} {
+		t.Run(name, func(t *testing.T) { run(t, cluster) })
+	}
+	waitUntilPurged(t, cluster)
+}
+
+func testBackAndForth(t *testing.T, cluster *clustertest.Cluster) {
+	client, key := cluster.NewClient(), slot.MakeKey(10, "counter")
+	stop, result := make(chan struct{}), make(chan error)
+	go func() {
+		for expected := int64(1); ; expected++ {
+			if count, err := client.Incr(t.Context(), key).Result(); err != nil || count != expected {
+				result <- fmt.Errorf("INCR returned %d, expected %d: %w", count, expected, err)
+				return
+			}
+			select {
+			case <-stop:
+				result <- nil
+				return
+			default:
+			}
+		}
+	}()
+	for round := range 20 {
+		cluster.Migrate("10", 1-round%2)
+	}
+	close(stop)
+	require.NoError(t, <-result)
+}
+
+func testRotation(t *testing.T, cluster *clustertest.Cluster) {
+	ranges := []string{"20-29,31", "40-49", "60,62,64"}
+	cluster.Migrate(ranges[1], 1)
+	cluster.Migrate(ranges[2], 2)
+	client := cluster.NewClient()
+	for _, id := range []slot.ID{31, 40, 62} {
+		loadKeys(t, client, id, 2000, 1024)
+	}
+	traffic := startLedger(t, cluster, 20, 31, 45, 64)
+	for round := range 6 {
+		var started []api.Migration
+		for index, slots := range ranges {
+			started = append(started, cluster.StartMigration(slots, (index+round+1)%3))
+		}
+		for _, status := range started {
+			final := cluster.WaitForMigration(status)
+			require.Equal(t, api.MigrationSucceeded, final.State, final.Message)
+			require.Greater(t, final.Progress.SnapshotBytes, int64(2000*1024))
+		}
+	}
+	traffic.finish()
+	require.NoError(t, traffic.getFailure())
+	for _, id := range []slot.ID{31, 40, 62} {
+		requireKeys(t, client, id, 2000, 1024)
+	}
+}
+
+func testScripts(t *testing.T, cluster *clustertest.Cluster) {
+	source := cluster.FindLeader(0)
+	sourceClient := cluster.NewNodeClient(source)
+	inSnapshot := sourceClient.ScriptLoad(t.Context(), "return 'snapshot'").Val()
+	point := enableFailpoint(t, cluster, source, mover.StepSend, migration.KindImportChunk)
+	started := cluster.StartMigration("70", 1)
+	point.waitUntilReached()
+	inStream := sourceClient.ScriptLoad(t.Context(), "return 'stream'").Val()
+	point.disable()
+	require.Equal(t, api.MigrationSucceeded, cluster.WaitForMigration(started).State)
+
+	destinationClient := cluster.NewNodeClient(cluster.FindLeader(1))
+	for sha, expected := range map[string]string{inSnapshot: "snapshot", inStream: "stream"} {
+		reply, err := destinationClient.EvalSha(t.Context(), sha, []string{slot.MakeKey(70, "")}).Result()
+		require.NoError(t, err)
+		require.Equal(t, expected, reply)
+	}
+}
+
+func testExtendedTTL(t *testing.T, cluster *clustertest.Cluster) {
+	const originalTTL = 2 * time.Second
+	client, key, fields := cluster.NewClient(), slot.MakeKey(80, "hash"), map[string]string{}
+	for index := range 1000 {
+		fields[fmt.Sprint("field", index)] = formatValue(index, 64)
+	}
+	require.NoError(t, client.HSet(t.Context(), key, fields).Err())
+	point := enableFailpoint(t, cluster, cluster.FindLeader(0), mover.StepSend, migration.KindImportChunk)
+	require.True(t, client.Expire(t.Context(), key, originalTTL).Val())
+	originalExpiry := time.Now().Add(originalTTL)
+	started := cluster.StartMigration("80", 1)
+	point.waitUntilReached()
+	require.True(t, client.Expire(t.Context(), key, time.Hour).Val())
+	time.Sleep(time.Until(originalExpiry))
+	point.disable()
+	require.Equal(t, api.MigrationSucceeded, cluster.WaitForMigration(started).State)
+	require.Equal(t, fields, client.HGetAll(t.Context(), key).Val())
+	require.Greater(t, client.TTL(t.Context(), key).Val(), 50*time.Minute)
+}
+
+func testCancelWins(t *testing.T, cluster *clustertest.Cluster) {
+	traffic := startLedger(t, cluster, 90)
+	point := enableFailpoint(t, cluster, cluster.FindLeader(0), mover.StepPropose, migration.KindHandoff)
+	started := cluster.StartMigration("90", 1)
+	point.waitUntilReached()
+	cancelled, err := cluster.Admin.CancelMigration(t.Context(), started.ID)
+	point.disable()
+	require.NoError(t, err)
+	require.Equal(t, api.MigrationCancelled, cancelled.State)
+	traffic.finish()
+	waitUntilPurged(t, cluster)
+	require.Equal(t, 0, cluster.FindOwner(90).Shard)
+}
+
+func testCancelLoses(t *testing.T, cluster *clustertest.Cluster) {
+	traffic := startLedger(t, cluster, 100)
+	point := enableFailpoint(t, cluster, cluster.FindLeader(0), mover.StepSend, migration.KindActivate)
+	started := cluster.StartMigration("100", 1)
+	point.waitUntilReached()
+	_, err := cluster.Admin.CancelMigration(t.Context(), started.ID)
+	point.disable()
+	require.True(t, admin.IsRefusal(err), "%v", err)
+	require.Equal(t, api.MigrationSucceeded, cluster.WaitForMigration(started).State)
+	traffic.finish()
+	require.Equal(t, 1, cluster.FindOwner(100).Shard)
+}
+
+// testLateDrain delays the step after the hold past its deadline, writes, and then delivers it.
+func testLateDrain(t *testing.T, cluster *clustertest.Cluster) {
+	traffic := startLedger(t, cluster, 110)
+	point := enableFailpoint(t, cluster, cluster.FindLeader(0), mover.StepHold, migration.KindHandoff)
+	started := cluster.StartMigration("110", 1)
+	point.waitUntilReached()
+	traffic.waitForProgress()
+	point.disable()
+	final := cluster.WaitForMigration(started)
+	require.Equal(t, api.MigrationSucceeded, final.State, final.Message)
+	require.GreaterOrEqual(t, final.Progress.PauseMicros, migration.NewDefaultLimits().HoldTimeout.Microseconds())
+	traffic.finish()
+	require.NoError(t, traffic.getFailure())
+}
+
+func testLostActivate(t *testing.T, cluster *clustertest.Cluster) {
+	key := slot.MakeKey(120, "key")
+	require.NoError(t, cluster.NewClient().Set(t.Context(), key, "value", 0).Err())
+	source, destination := cluster.FindLeader(0), cluster.FindLeader(1)
+	beforeHandoff := enableFailpoint(t, cluster, source, mover.StepSend, migration.KindImportChanges)
+	beforeActivate := enableFailpoint(t, cluster, source, mover.StepSend, migration.KindActivate)
+	started := cluster.StartMigration("120", 1)
+	beforeHandoff.waitUntilReached()
+	_, isMoved := redis.IsMovedError(cluster.NewNodeClient(destination).Get(t.Context(), key).Err())
+	require.True(t, isMoved, "the destination serves a slot before Handoff")
+	beforeHandoff.disable()
+	beforeActivate.waitUntilReached()
+	require.Equal(t, "value", cluster.NewNodeClient(destination).Get(t.Context(), key).Val())
+	address, _ := redis.IsMovedError(cluster.NewNodeClient(source).Get(t.Context(), key).Err())
+	require.Equal(t, destination.ClientAddress, address)
+	beforeActivate.disable()
+	require.Equal(t, api.MigrationSucceeded, cluster.WaitForMigration(started).State)
+}
