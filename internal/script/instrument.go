@@ -30,16 +30,23 @@ func checkSyntaxDepth(depth int) {
 func instrumentBlock(statements []ast.Stmt, depth int) {
 	checkSyntaxDepth(depth)
 	for index, statement := range statements {
-		if assignment, isAssignment := statement.(*ast.AssignStmt); isAssignment && len(assignment.Lhs)+len(assignment.Rhs) > 2 {
+		if assignment, isAssignment := statement.(*ast.AssignStmt); isAssignment && needsTemporaries(assignment) {
 			statements[index] = splitAssignment(assignment)
 		}
 		instrumentStatement(statements[index], depth+1)
 	}
 }
 
-// splitAssignment evaluates all operands of a multiple assignment into temporary
-// variables first. gopher-lua stores into a local variable as soon as its value is
-// known, so that "a, b = b, a" would leave both equal.
+// needsTemporaries reports whether gopher-lua may miscompile an assignment. It
+// stores into a local variable too early: "a, b = b, a" leaves both equal, and
+// "a = (f() or g()) and a" overwrites a before reading it.
+func needsTemporaries(assignment *ast.AssignStmt) bool {
+	_, isLogical := assignment.Rhs[0].(*ast.LogicalOpExpr)
+	_, isVariable := assignment.Lhs[0].(*ast.IdentExpr)
+	return len(assignment.Lhs)+len(assignment.Rhs) > 2 || (isLogical && isVariable)
+}
+
+// splitAssignment evaluates all operands into temporary variables first.
 func splitAssignment(assignment *ast.AssignStmt) ast.Stmt {
 	line := assignment.Line()
 	declaration := setLine(&ast.LocalAssignStmt{}, line)

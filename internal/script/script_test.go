@@ -72,6 +72,7 @@ func TestLanguageAndLibraries(t *testing.T) {
 		"return 0.1+0.2, 1e15, 2^53, 1/0, 010, ARGV[2]+0, -ARGV[1], tonumber('1e2'), tonumber('ff', 16)":                            "0.3 1e+15 9.007199254741e+15 inf 10 10 -3 100 255",
 		"return 'a' .. 1/3 .. KEYS[1], redis.call('echo', 1/3), redis.call('echo', 1e17)":                                           "a0.33333333333333key 0.3333333333333333 100000000000000000",
 		"local t = setmetatable({}, {__concat = function(a, b) return 'm' end}) return 'a' .. 'b' .. t .. 'c' .. 'd'":               "abm",
+		"local a = 1 a = (tostring(2) or 3) and a return a":                                                                         "1",
 		"local function two() return 1, 2 end return 'a' .. two()":                                                                  "a1",
 		"local sum = 0 for i = 1, ARGV[1] do sum = sum + i end return sum":                                                          "6",
 		"local t, i, j = {1, 2}, 1, 2 t[i], t[j] = t[j], t[i] i, j = j, i return t[1], t[2], i, j":                                  "2 1 2 1",

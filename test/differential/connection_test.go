@@ -57,7 +57,9 @@ func startValkey(t testing.TB, protocol int) *connection {
 	directory := t.TempDir()
 	socketPath := filepath.Join(directory, "socket")
 	process := exec.Command("valkey-server", "--bind", "127.0.0.1", "--port", findFreePort(t), "--cluster-port", findFreePort(t),
-		"--unixsocket", socketPath, "--dir", directory, "--cluster-enabled", "yes", "--save", "", "--hz", "500", "--locale-collate", "C")
+		"--unixsocket", socketPath, "--dir", directory, "--cluster-enabled", "yes", "--save", "", "--hz", "500", "--locale-collate", "C",
+		// Beyond a listpack, Valkey keeps a score of -0 and formats ZSCAN scores differently.
+		"--zset-max-listpack-entries", "100000", "--zset-max-listpack-value", "1000000")
 	require.NoError(t, process.Start(), "the differential tests need valkey-server 9.1 on PATH")
 	t.Cleanup(func() {
 		_ = process.Process.Kill()

@@ -61,7 +61,7 @@ func TestExecutorMatchesValkey(t *testing.T) {
 			}
 		})
 
-		r.check(nil, append([]string{"del"}, listKeys()...)...)
+		r.check(nil, append([]string{"del", equalScoreKey}, listKeys()...)...)
 		for executor.Sweep(keyPrefix, 100) != 0 {
 			executor.Context.NowMillis++
 		}
