@@ -92,6 +92,16 @@ var scripts = map[string]string{
 		randomkey -> {t}c
 		flushall -> OK
 		randomkey -> nil`,
+	"sort": `
+		rpush {t}ids 2 10 1 -> 3
+		sort {t}ids -> [1 2 10]
+		sort {t}ids alpha desc limit 1 5 -> [10 1]
+		mset {t}weight1 9 {t}weight2 -3 -> OK
+		hset {t}item2 name sword -> 1
+		sort {t}ids by {t}weight* get # get {t}item*->name -> [2 sword 10 nil 1 nil]
+		sort {t}ids by weight* -> ERR BY option of SORT denied in Cluster mode when keys formed by the pattern may be in different slots.
+		sort {t}ids by nosort desc store {t}ids -> 3
+		lrange {t}ids 0 -1 -> [1 10 2]`,
 	"table": `
 		get -> ERR wrong number of arguments for 'get' command
 		object nothing -> ERR unknown subcommand 'nothing'. Try OBJECT HELP.

@@ -102,6 +102,9 @@ func (t *Table) Remove(field *Field) {
 	t.isRecordDirty = true
 }
 
+// MayHaveExpiringFields reports whether a field may have an expiry.
+func (t *Table) MayHaveExpiringFields() bool { return t.metadata != 0 }
+
 // HasExpiredFields reports whether a field may have expired.
 func (t *Table) HasExpiredFields() bool { return t.transaction.isExpired(int64(t.metadata)) }
 
@@ -185,10 +188,11 @@ func (t *Table) Scan(cursor uint64, count int64, visit func(name, value []byte))
 // TableReader yields all fields of a table. Like Scanner, it holds nothing
 // between calls, except the payload of a packed table.
 type TableReader struct {
-	isPacked    bool
-	packed      []byte
-	scanner     Scanner
-	name, value []byte
+	isPacked       bool
+	packed         []byte
+	scanner        Scanner
+	name, value    []byte
+	expireAtMillis int64
 }
 
 // NewReader returns a reader of the table's current fields.
@@ -215,7 +219,7 @@ func (r *TableReader) Next(reader storage.Reader) bool {
 		return false
 	}
 	r.name = GetFieldName(r.scanner.Key())
-	r.value, _ = decodeFieldValue(r.scanner.Value())
+	r.value, r.expireAtMillis = decodeFieldValue(r.scanner.Value())
 	return true
 }
 
@@ -224,3 +228,6 @@ func (r *TableReader) Name() []byte { return r.name }
 
 // Value returns the current field's value, which is valid until Next.
 func (r *TableReader) Value() []byte { return r.value }
+
+// ExpireAtMillis returns the current field's expiry, or 0.
+func (r *TableReader) ExpireAtMillis() int64 { return r.expireAtMillis }

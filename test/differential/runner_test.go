@@ -59,6 +59,7 @@ func (r *runner) run(commandCount int, startRound, finishRound func(round int)) 
 			r.check(selected.compare, selected.generate(r.random)...)
 		}
 		finishRound(round)
+		r.exchangeDumps(pickOne(r.random, listKeys()))
 		r.compareAllData()
 		// Otherwise renames would leave most keys with a type that their family rejects.
 		r.check(nil, "del", pickOne(r.random, listKeys()), pickOne(r.random, listKeys()), pickOne(r.random, listKeys()))
@@ -111,6 +112,19 @@ func (r *runner) checkReply(compare comparison, expectedBytes []byte, args []str
 	r.valkey.execute(append([]string{"del"}, listKeys()...)...)
 	r.slotkv.execute(append([]string{"del"}, listKeys()...)...)
 	return actual
+}
+
+// exchangeDumps restores each server's dump of key on the other.
+func (r *runner) exchangeDumps(key string) {
+	r.t.Helper()
+	fromValkey, fromSlotkv := r.parse(r.valkey.execute("dump", key)), r.parse(r.slotkv.execute("dump", key))
+	if fromValkey.Kind == resp.KindNull {
+		return
+	}
+	destination := pickOne(r.random, listKeys())
+	expected := r.valkey.execute("restore", destination, "100000000", string(fromSlotkv.Bytes), "replace")
+	require.Equal(r.t, "+OK\r\n", string(expected))
+	r.checkReply(nil, expected, []string{"restore", destination, "100000000", string(fromValkey.Bytes), "replace"})
 }
 
 func (r *runner) compareAllData() {

@@ -109,6 +109,16 @@ func addKeyspaceTemplates() {
 		"expireat <key> <atSeconds> [ nx|xx|gt|lt ] [ gt|lt ]", "pexpireat <key> <atMillis> [ nx|xx|gt|lt ]",
 		"no-such-command [ <integer> ]*",
 	)
+	addTemplates("keyspace", compareShape, "dump <key>")
+	addTemplates("keyspace", nil, "restore <key> 0|-1|<ttlMillis> <short>|<padded> [ replace|absttl ]* [ idletime|freq <medium> ]*")
+	// Ties of ALPHA with BY, and the order of an unsorted set, are unspecified.
+	addChoices("sortPattern", "#", "{t}counter*", "{t}hash0->a", "{t}hash*->a", "{t}hash*->", "*", "{t*}")
+	addFixedTemplates("keyspace", nil,
+		"rpush|sadd <list>|<set> <digit> [ <digit> ]*",
+		"sort|sort_ro <key> [ alpha ] [ asc|desc ] [ limit <small> <small> ] [ get <sortPattern> ]* [ store <list> ]",
+		"sort <list>|<set> by {t}counter*|{t}hash*->1|* [ desc ] [ limit <small> <medium> ]",
+		"sort {t}list0|{t}set0|{t}zset0 by nosort [ desc ] [ limit <digit> <small> ] store <list>",
+	)
 	addTemplates("keyspace", compareTimes(1), "ttl|expiretime <key>")
 	addTemplates("keyspace", compareTimes(1000), "pttl|pexpiretime <key>")
 	addTemplates("keyspace", compareShape, "object encoding|idletime|freq|refcount <key>", "memory usage <key> [ samples <small> ]")
