@@ -1,0 +1,98 @@
+// Package reference_test checks the generated parts of the documentation.
+package reference_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/command"
+	_ "github.com/slotkv/slotkv/internal/server" // registers the connection commands
+)
+
+var updateFlag = flag.Bool("update", false, "rewrite the generated documentation")
+
+const (
+	pagePath = "../../docs/commands.md"
+	marker   = "<!-- Generated from the command table by `go test ./test/reference -update`. Do not edit below. -->\n"
+)
+
+type section struct{ group, title string }
+
+// sections lists the groups in page order. The last one takes all other groups.
+var sections = []section{
+	{"string", "Strings"}, {"bitmap", "Bitmaps"}, {"hash", "Hashes"}, {"list", "Lists"}, {"set", "Sets"},
+	{"sorted-set", "Sorted sets"}, {"generic", "Keys and expiry"}, {"transactions", "Transactions"}, {"scripting", "Scripts"},
+	{"pubsub", "Pub/sub"}, {"connection", "Connections"}, {"cluster", "Cluster"}, {"server", "Server"},
+}
+
+func TestCommandReferenceIsCurrent(t *testing.T) {
+	page, err := os.ReadFile(pagePath)
+	require.NoError(t, err)
+	introduction, _, hasMarker := strings.Cut(string(page), marker)
+	require.True(t, hasMarker)
+	expected := introduction + marker + formatCommandTables()
+	if *updateFlag {
+		require.NoError(t, os.WriteFile(pagePath, []byte(expected), 0o644))
+		return
+	}
+	require.True(t, expected == string(page), "docs/commands.md is stale: run `go test ./test/reference -update`")
+}
+
+func formatCommandTables() string {
+	rowsBySection := make([][]*command.Command, len(sections))
+	namesByReason := map[string][]string{}
+	for _, container := range command.All() {
+		if container.Has(command.Unsupported) {
+			namesByReason[container.Note] = append(namesByReason[container.Note], formatName(container))
+			continue
+		}
+		index := slices.IndexFunc(sections, func(s section) bool { return s.group == container.Group })
+		if index < 0 {
+			index = len(sections) - 1
+		}
+		if len(container.Subcommands) == 0 || container.Arity == -1 {
+			rowsBySection[index] = append(rowsBySection[index], container)
+		}
+		rowsBySection[index] = append(rowsBySection[index], container.Subcommands...)
+	}
+
+	var page strings.Builder
+	for index, rows := range rowsBySection {
+		fmt.Fprintf(&page, "\n## %s\n\n| Command | Access | Complexity | Limits and differences |\n| --- | --- | --- | --- |\n", sections[index].title)
+		for _, row := range rows {
+			fmt.Fprintf(&page, "| %s | %s | %s | %s |\n", formatName(row), formatAccess(row), escapeCell(row.Complexity), escapeCell(row.Note))
+		}
+	}
+	page.WriteString("\n## Not supported\n\nThese commands fail with `ERR unsupported command` and the reason.\n\n| Commands | Reason |\n| --- | --- |\n")
+	for _, reason := range slices.Sorted(maps.Keys(namesByReason)) {
+		fmt.Fprintf(&page, "| %s | %s |\n", strings.Join(namesByReason[reason], ", "), reason)
+	}
+	return page.String()
+}
+
+func formatName(row *command.Command) string {
+	return "`" + strings.ToUpper(strings.ReplaceAll(row.FullName, "|", " ")) + "`"
+}
+
+func formatAccess(row *command.Command) string {
+	switch {
+	case row.Has(command.Blocking):
+		return "write, blocking"
+	case row.Has(command.Write):
+		return "write"
+	case row.Has(command.ReadOnly):
+		return "read"
+	case row.Has(command.Admin):
+		return "admin"
+	}
+	return ""
+}
+
+var escapeCell = strings.NewReplacer("|", `\|`, "*", `\*`).Replace
