@@ -174,7 +174,7 @@ func TestRestoreRecreatesADumpedValue(t *testing.T) {
 	executor.Do("hpexpire", "{t}hash", "500", "fields", "1", makeMembers(0, 1)[0])
 	for _, key := range append(largeKeys, "{t}zset") {
 		payload := executor.Do("dump", key)
-		require.Equal(t, "ERR DUMP payload version or checksum are wrong", executor.Do("restore", "copy", "0", payload[1:], "replace"))
+		require.Equal(t, "ERR DUMP payload version or checksum are wrong", executor.Do("restore", "copy", "0", "x"+payload[1:], "replace"))
 		require.Equal(t, "OK", executor.Do("restore", "copy", "7000", payload, "replace"))
 		require.Less(t, len(executor.LastEffects), 3<<20)
 		require.True(t, payload == executor.Do("dump", "copy"), key)

@@ -71,6 +71,7 @@ func runOnce(c *Context) error {
 
 	payload := resp.Writer{Protocol: c.Reply.Protocol}
 	payload.WriteRaw(append(fingerprint[:], byte(c.Reply.Protocol)))
+	writeCount := c.CountWrites()
 	if err := c.runCaptured(wrapped, args, &payload); err != nil {
 		// A retry on another connection may store the token while this one waits.
 		if blocked, isBlocked := errors.AsType[*BlockedError](err); isBlocked {
@@ -81,11 +82,16 @@ func runOnce(c *Context) error {
 	if payload.Len() > maxStoredReplyBytes {
 		return Error("ERR ONCE cannot store a reply above 8 MB; the command was rolled back")
 	}
+	reply := payload.Bytes()[tokenHeaderLength:]
+	c.Reply.WriteRaw(reply)
+	// A script may return an error instead of raising it, before or after writing.
+	if resp.Kind(reply[0]) == resp.KindError && c.CountWrites() == writeCount {
+		return nil
+	}
 	token = c.Lookup(tokenKey) // a script may have written the key without declaring it
 	token.Reset(keyspace.TypeOnceToken)
 	token.ExpireAtMillis, token.Payload = expireAtMillis, payload.Bytes()
 	c.Save(&token)
-	c.Reply.WriteRaw(token.Payload[tokenHeaderLength:])
 	return nil
 }
 

@@ -1,6 +1,8 @@
 package command_test
 
 import (
+	"crypto/sha1"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -79,4 +81,31 @@ func TestOnceStoresALargeReplyOrRollsBack(t *testing.T) {
 		setrange {t}a 9000000 x -> 9000001
 		once {t}2 10 getdel {t}a -> ERR ONCE cannot store a reply above 8 MB; the command was rolled back
 		exists {t}a {t}2 -> 1`)
+}
+
+func TestOnceTreatsEvalAndEvalshaAlike(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	const script = "return(redis.call('incr',KEYS[1]))"
+	sha := fmt.Sprintf("%X", sha1.Sum([]byte(script)))
+	require.Contains(t, executor.Do("once", "{t}token", "10", "evalsha", sha, "1", "{t}a"), "NOSCRIPT")
+	runScript(executor, `
+		exists {t}token -> 0
+		once {t}token 10 eval `+script+` 1 {t}a -> 1
+		script flush -> OK
+		once {t}token 10 evalsha `+sha+` 1 {t}a -> 1
+		once {t}token 10 evalsha `+sha+` 1 {t}b -> `+tokenReused+`
+		once {t}keyless 10 eval return(7) 0 -> 7
+		exists {t}keyless -> 1`)
+}
+
+func TestOnceStoresAReturnedErrorOnlyAfterAWrite(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	executor.Require("set {t}a 1 px 1", "OK")
+	executor.Context.NowMillis += 2
+	runScript(executor, `
+		once {t}token 10 eval redis.call('get',KEYS[1]);return{err='REFUSED'} 1 {t}a -> REFUSED
+		exists {t}token -> 0
+		once {t}token 10 eval redis.call('incr',KEYS[1]);return{err='PARTIAL'} 1 {t}a -> PARTIAL
+		once {t}token 10 eval redis.call('incr',KEYS[1]);return{err='PARTIAL'} 1 {t}a -> PARTIAL
+		get {t}a -> 1`)
 }

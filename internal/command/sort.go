@@ -159,7 +159,7 @@ func (c *Context) makeSortItem(options *sortOptions, index int, element []byte) 
 	switch {
 	case options.isAlpha && options.byPattern != nil && hasWeight:
 		item.score, item.weight = 1, weight // missing weights come first
-	case !options.isAlpha && len(weight) > 0:
+	case !options.isAlpha && hasWeight:
 		if item.score, err = ParseFloat(weight); err != nil {
 			err = Error("ERR One or more scores can't be converted into double")
 		}

@@ -136,7 +136,7 @@ func (t *Table) deleteExpiredFields(maxFields int) (deletedCount int) {
 		t.Remove(&Field{Name: scanner.Key()[fieldExpiryKeyHeaderLength:], ExpireAtMillis: expireAtMillis, Exists: true})
 	}
 	t.Commit()
-	t.transaction.markExpired(t.Key)
+	t.transaction.markExpired()
 	return deletedCount
 }
 

@@ -41,6 +41,7 @@ type Transaction struct {
 	// Sweep, or 0.
 	SweepAtMillis int64
 
+	writeCount    int
 	expiredKeys   [][]byte
 	keyArena      []byte // backs ModifiedKeys and expiredKeys
 	keyBuffer     []byte
@@ -72,7 +73,7 @@ func (t *Transaction) Lookup(key []byte) Record {
 	record.mustDecode(encoded)
 	if t.isExpired(record.ExpireAtMillis) {
 		t.Delete(&record)
-		t.markExpired(key)
+		t.markExpired()
 	}
 	return record
 }
@@ -150,6 +151,7 @@ func (r *Record) assignValue(source *Record) {
 
 // MarkModified reports a change of key that did not require Save.
 func (t *Transaction) MarkModified(key []byte) {
+	t.writeCount++
 	if count := len(t.ModifiedKeys); count > 0 && bytes.Equal(t.ModifiedKeys[count-1], key) {
 		return
 	}
@@ -158,8 +160,12 @@ func (t *Transaction) MarkModified(key []byte) {
 	t.ModifiedKeys = append(t.ModifiedKeys, t.keyArena[start:len(t.keyArena):len(t.keyArena)])
 }
 
-func (t *Transaction) markExpired(key []byte) {
-	t.MarkModified(key)
+// CountWrites returns a counter that grows with every change except an expiration.
+func (t *Transaction) CountWrites() int { return t.writeCount }
+
+// markExpired reclassifies the last change as an expiration.
+func (t *Transaction) markExpired() {
+	t.writeCount--
 	t.expiredKeys = append(t.expiredKeys, t.ModifiedKeys[len(t.ModifiedKeys)-1])
 }
 

@@ -47,7 +47,8 @@ func NewDecoder(payload []byte, maxExpandedBytes uint64) (*Decoder, error) {
 	}
 	body, footer := payload[:len(payload)-footerLength], payload[len(payload)-footerLength:]
 	version := binary.LittleEndian.Uint16(footer)
-	if version > maxRedisVersion && version != valkey9Version || binary.LittleEndian.Uint64(footer[2:]) != computeChecksum(payload[:len(body)+2]) {
+	isKnownVersion := 1 <= version && version <= maxRedisVersion || version == valkey9Version
+	if !isKnownVersion || binary.LittleEndian.Uint64(footer[2:]) != computeChecksum(payload[:len(body)+2]) {
 		return nil, ErrChecksum
 	}
 	decoder := &Decoder{input: input{unread: body, expansionBudget: maxExpandedBytes}}
