@@ -62,7 +62,7 @@ func newHotRunner(t testing.TB, commandLine string) (run func() storage.Effects)
 	}
 }
 
-func TestHotCommandsWriteFewKeys(t *testing.T) {
+func TestHotCommandsDoNotAllocateAndWriteFewKeys(t *testing.T) {
 	for _, hot := range hotCommands {
 		run := newHotRunner(t, hot.commandLine)
 		operationCount := 0
@@ -70,6 +70,7 @@ func TestHotCommandsWriteFewKeys(t *testing.T) {
 			operationCount++
 		}
 		require.Equal(t, hot.operationCount, operationCount, hot.commandLine)
+		require.Zero(t, testing.AllocsPerRun(100, func() { run() }), hot.commandLine)
 	}
 }
 
