@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/slotkv/slotkv/internal/auth"
 	"github.com/slotkv/slotkv/internal/localcluster"
 )
 
@@ -31,6 +33,9 @@ type clusterUpOptions struct {
 	layout       localcluster.Layout
 	memoryBytes  int64
 	nodeArgs     []string
+	topologyPath string
+	machine      string
+	credentials  auth.ClientOptions
 	cpus         string
 	isDetached   bool
 	readyTimeout time.Duration
@@ -58,7 +63,8 @@ func newClusterUpCommand() *cobra.Command {
 		Short: "Start three controllers and three nodes per shard on loopback",
 		Long: `Start three controllers and three nodes per shard on loopback, and report ready once every slot is served.
 Nodes take the client ports P, P+1, ...; all other ports lie below P+4000.
-If DIR already holds a cluster, its stopped processes are started with their data.`,
+If DIR already holds a cluster, its stopped processes are started with their data.
+With --topology, start this machine's share of a larger cluster; run it on all machines at the same time.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runClusterUp(cmd, options) },
 	}
@@ -70,6 +76,12 @@ If DIR already holds a cluster, its stopped processes are started with their dat
 	flags.Var((*byteSize)(&options.memoryBytes), "memory", "memory budget of each node (default: that of 'slotkv node')")
 	flags.StringArrayVar(&options.nodeArgs, "node-arg", nil, "further argument of every 'slotkv node'; may be repeated")
 	flags.StringVar(&options.cpus, "cpus", "", "pin the processes to these cores with taskset, for example 0-5")
+	flags.StringVar(&options.topologyPath, "topology", "", "TOML file that describes a cluster on several machines")
+	flags.StringVar(&options.machine, "machine", "", "this machine's host in --topology (default: the host name)")
+	for _, name := range []string{"shards", "spares", "base-port", "memory", "node-arg"} {
+		cmd.MarkFlagsMutuallyExclusive("topology", name)
+	}
+	addClientCredentialFlags(cmd, &options.credentials)
 	flags.BoolVar(&options.isDetached, "detach", false, "return once ready, and leave the cluster running")
 	flags.DurationVar(&options.readyTimeout, "timeout", defaultReadyTimeout, "longest wait until every slot is served")
 	addJSONFlag(cmd)
@@ -78,11 +90,15 @@ If DIR already holds a cluster, its stopped processes are started with their dat
 }
 
 func runClusterUp(cmd *cobra.Command, options clusterUpOptions) error {
+	credentials, err := options.credentials.Load()
+	if err != nil {
+		return err
+	}
 	cluster, err := prepareCluster(cmd, options)
 	if err != nil {
 		return err
 	}
-	cluster.IsDetached, cluster.CPUs = options.isDetached, options.cpus
+	cluster.IsDetached, cluster.CPUs, cluster.Credentials = options.isDetached, options.cpus, credentials
 	cluster.WaitForKilled()
 	stopped := cluster.ListStopped()
 	if len(stopped) == 0 {
@@ -101,7 +117,7 @@ func runClusterUp(cmd *cobra.Command, options clusterUpOptions) error {
 	}
 	report := describeCluster(cluster)
 	err = printReport(cmd, report, func(w io.Writer) {
-		fmt.Fprintf(w, "ready: %d shards, %d nodes, --seed %s\n", report.Shards, len(cluster.Nodes()), report.Seed)
+		fmt.Fprintf(w, "ready: %d shards, %d local nodes, --seed %s\n", report.Shards, len(cluster.Nodes()), cmp.Or(report.Seed, "any node"))
 	})
 	if err != nil || options.isDetached {
 		return err
@@ -118,6 +134,9 @@ func runClusterUp(cmd *cobra.Command, options clusterUpOptions) error {
 
 // prepareCluster creates the cluster, or opens it and rejects flags that contradict its manifest.
 func prepareCluster(cmd *cobra.Command, options clusterUpOptions) (*localcluster.Cluster, error) {
+	if options.topologyPath != "" {
+		return prepareMachine(options)
+	}
 	if !localcluster.Exists(options.directory) {
 		manifest, err := options.layout.BuildManifest()
 		if err != nil {
@@ -150,6 +169,37 @@ func prepareCluster(cmd *cobra.Command, options clusterUpOptions) (*localcluster
 	if flags.Changed("node-arg") {
 		cluster.NodeArgs = options.nodeArgs
 	}
+	return cluster, nil
+}
+
+// prepareMachine creates this machine's share of a topology, or opens it if the topology still places the same processes here.
+func prepareMachine(options clusterUpOptions) (*localcluster.Cluster, error) {
+	topology, err := localcluster.ReadTopology(options.topologyPath)
+	if err != nil {
+		return nil, err
+	}
+	if options.machine == "" {
+		if options.machine, err = os.Hostname(); err != nil {
+			return nil, err
+		}
+	}
+	manifest, err := topology.BuildManifest(options.machine)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", options.topologyPath, err)
+	}
+	if !localcluster.Exists(options.directory) {
+		return localcluster.Create(options.directory, manifest)
+	}
+	cluster, err := localcluster.Open(options.directory)
+	if err != nil {
+		return nil, err
+	}
+	if cluster.ClusterName != manifest.ClusterName || !slices.Equal(
+		localcluster.ListPeerAddresses(cluster.Processes...), localcluster.ListPeerAddresses(manifest.Processes...)) {
+		return nil, fmt.Errorf("the cluster in %s has another name or other addresses than %s gives host %s",
+			cluster.Directory, options.topologyPath, options.machine)
+	}
+	cluster.Manifest = manifest
 	return cluster, nil
 }
 

@@ -15,6 +15,7 @@ import (
 const (
 	readinessPollInterval = 20 * time.Millisecond
 	probeTimeout          = 5 * time.Second
+	launchTimeout         = 2 * time.Minute
 	failureLogLineCount   = 10
 )
 
@@ -148,4 +149,20 @@ func probeSlotMap(ctx context.Context, client *admin.Client, address string, ser
 		return fmt.Errorf("the map of %s has %d of %d slots", address, slotCount, slot.Count)
 	}
 	return nil
+}
+
+// Launch starts every stopped process, waits until the cluster is ready, and returns a client of it.
+func (c *Cluster) Launch(ctx context.Context) (*admin.Client, error) {
+	if err := c.Start(c.ListStopped()...); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, launchTimeout)
+	defer cancel()
+	if err := c.WaitUntilReady(ctx, c.Processes); err != nil {
+		return nil, err
+	}
+	seeds := c.Seeds()
+	client := admin.NewClient(seeds[0], seeds[1:]...)
+	client.Credentials = c.Credentials
+	return client, nil
 }
