@@ -41,7 +41,18 @@ type Config struct {
 	// NeedsMigrations prepares Session.Migrate, and chooses MovingSlots if they are empty.
 	NeedsMigrations bool                 `json:"-"`
 	OnDivergence    api.DivergencePolicy `json:"-"`
-	Scenarios       []Scenario           `json:"-"`
+	// HotSlotCount slots on HotShardCount shards become Workload.HotSlots.
+	HotSlotCount  int `json:"-"`
+	HotShardCount int `json:"-"`
+	// Scenarios run concurrently unless RunsScenariosInOrder is set.
+	Scenarios            []Scenario `json:"-"`
+	RunsScenariosInOrder bool       `json:"-"`
+
+	// ClientCount processes divide the records and the rate. Each uses one of
+	// SlotGroupCount slot ranges; 0 gives every client its own.
+	ClientCount    int `json:"client_count"`
+	ClientIndex    int `json:"-"`
+	SlotGroupCount int `json:"slot_groups,omitempty"`
 
 	// ToleratesFaults accepts failed operations and rolled-back migrations, but never a wrong answer.
 	ToleratesFaults bool `json:"tolerates_faults"`
@@ -54,8 +65,8 @@ type Config struct {
 // NewConfig returns the defaults: the players in a closed loop.
 func NewConfig() Config {
 	return Config{
-		Workload:        workload.Config{Name: "players", ZipfExponent: workload.DefaultZipfExponent, BulkValueBytes: 1024},
-		ConnectionCount: 64, PipelineDepth: 1, Timeout: 10 * time.Second,
+		Workload:    workload.Config{Name: "players", ZipfExponent: workload.DefaultZipfExponent, BulkValueBytes: 1024},
+		ClientCount: 1, ConnectionCount: 64, PipelineDepth: 1, Timeout: 10 * time.Second,
 		Warmup: time.Second, Duration: 10 * time.Second, TimelineInterval: time.Second,
 	}
 }
@@ -84,7 +95,7 @@ type Scenario interface {
 	Name() string
 	// Prepare runs after the load and before any traffic.
 	Prepare(ctx context.Context, session *Session) error
-	// Run is the event. All scenarios run concurrently, after the steady phase.
+	// Run is the event. It starts after the steady phase.
 	Run(ctx context.Context, session *Session) error
 	// Finish runs after the traffic has stopped, even if Run failed. It verifies
 	// the scenario's data, and returns a result that can be encoded as JSON.

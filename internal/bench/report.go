@@ -19,11 +19,11 @@ const (
 
 // Report is the outcome of one run, or of several merged ones.
 type Report struct {
-	Version     int    `json:"version"`
-	Server      string `json:"server"`
-	ShardCount  int    `json:"shards"`
-	ClientCount int    `json:"clients"`
-	Config      Config `json:"config"`
+	Version       int    `json:"version"`
+	Server        string `json:"server"`
+	ShardCount    int    `json:"shards"`
+	ClientIndexes []int  `json:"client_indexes"`
+	Config        Config `json:"config"`
 
 	// IsPassed is true if Check finds nothing.
 	IsPassed bool `json:"passed"`
@@ -98,10 +98,10 @@ func (p *TimelinePoint) setLatencies(latencies traffic.Histogram) {
 
 // Phase covers the operations that ended in one part of a run.
 type Phase struct {
-	Name             string  `json:"name"`
-	Seconds          float64 `json:"seconds"`
-	ServerCPUSeconds float64 `json:"server_cpu_seconds"`
-	ClientCPUSeconds float64 `json:"client_cpu_seconds"`
+	Name             string             `json:"name"`
+	Seconds          float64            `json:"seconds"`
+	ServerCPUSeconds map[string]float64 `json:"server_cpu_seconds"`
+	ClientCPUSeconds float64            `json:"client_cpu_seconds"`
 
 	// These fields are derived from the others.
 	OperationsPerSecond float64 `json:"operations_per_second"`
@@ -129,7 +129,10 @@ func (p *Phase) summarize() {
 	p.PacerDelay = SummarizeLatency(p.PacerDelays)
 	if count := float64(p.All.Count); count > 0 {
 		p.OperationsPerSecond = count / p.Seconds
-		p.ServerCPUMicros, p.ClientCPUMicros = 1e6*p.ServerCPUSeconds/count, 1e6*p.ClientCPUSeconds/count
+		p.ServerCPUMicros, p.ClientCPUMicros = 0, 1e6*p.ClientCPUSeconds/count
+		for _, seconds := range p.ServerCPUSeconds {
+			p.ServerCPUMicros += 1e6 * seconds / count
+		}
 	}
 }
 

@@ -72,11 +72,10 @@ func sampleCPU(ctx context.Context, client *admin.Client, shards []*admin.Shard)
 	for _, shard := range shards {
 		for _, address := range append([]string{shard.Primary}, shard.Replicas...) {
 			probes.Go(func() error {
-				fields, _ := client.ReadInfo(ctx, address, "cpu")
-				if seconds := sumCPUSeconds(fields); seconds > 0 {
+				if fields, err := client.ReadInfo(ctx, address, "cpu"); err == nil {
 					mutex.Lock()
 					defer mutex.Unlock()
-					sample.nodes[address] = seconds
+					sample.nodes[address] = sumCPUSeconds(fields)
 				}
 				return nil
 			})
@@ -100,11 +99,12 @@ func sumCPUSeconds(fields map[string]string) (total float64) {
 }
 
 // subtractServerSeconds omits the nodes that were unreachable or have restarted.
-func (s cpuSample) subtractServerSeconds(earlier cpuSample) (total float64) {
+func (s cpuSample) subtractServerSeconds(earlier cpuSample) map[string]float64 {
+	used := map[string]float64{}
 	for address, seconds := range s.nodes {
 		if earlierSeconds, ok := earlier.nodes[address]; ok {
-			total += max(0, seconds-earlierSeconds)
+			used[address] = max(0, seconds-earlierSeconds)
 		}
 	}
-	return total
+	return used
 }

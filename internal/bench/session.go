@@ -67,6 +67,9 @@ func NewSession(ctx context.Context, client *admin.Client, config Config) (*Sess
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
+	if err := config.takeClientShare(); err != nil {
+		return nil, err
+	}
 	shards, err := client.DiscoverShards(ctx)
 	if err != nil {
 		return nil, err
@@ -78,6 +81,11 @@ func NewSession(ctx context.Context, client *admin.Client, config Config) (*Sess
 	}
 	if config.MovingSlots.IsEmpty() && (config.NeedsMigrations || config.Workload.BulkBytes > 0) {
 		config.MovingSlots = chooseMovingSlots(shards, config.Workload)
+	}
+	if config.HotSlotCount > 0 {
+		if config.Workload.HotSlots, err = chooseHotSlots(shards, config.HotSlotCount, config.HotShardCount); err != nil {
+			return nil, err
+		}
 	}
 	config.Workload.BulkSlots = config.MovingSlots
 	if s.Workload, err = workload.New(config.Workload); err != nil {
@@ -96,7 +104,7 @@ func NewSession(ctx context.Context, client *admin.Client, config Config) (*Sess
 	s.Config = config
 	s.report = Report{
 		Version: reportVersion, Server: strings.TrimSpace(string(s.Product) + " " + version),
-		ShardCount: len(shards), ClientCount: 1, Config: config,
+		ShardCount: len(shards), ClientIndexes: []int{config.ClientIndex}, Config: config,
 	}
 	s.collector = collector{recorder: s.Recorder, report: &s.report}
 	return s, nil
@@ -104,7 +112,7 @@ func NewSession(ctx context.Context, client *admin.Client, config Config) (*Sess
 
 // chooseMovingSlots takes the first of the workload's slots on one shard, and leaves that shard at least half of its own.
 func chooseMovingSlots(shards []*admin.Shard, config workload.Config) (moving slot.Set) {
-	used := cmp.Or(config.Slots, workload.GetDefaultSlots(config.Name))
+	used := cmp.Or(config.Slots, workload.GetDefaults(config.Name).Slots)
 	for _, shard := range shards {
 		ids := slices.Collect(shard.Slots.Intersect(used).All())
 		if count := min(len(ids), defaultMovingSlotCount, shard.Slots.Len()/2); count > 0 {
@@ -260,9 +268,14 @@ func (s *Session) runPhases(ctx context.Context) error {
 	}
 	return s.measurePhase(ctx, PhaseEvent, func() error {
 		scenarios, scenarioContext := errgroup.WithContext(ctx)
+		if s.Config.RunsScenariosInOrder {
+			scenarios.SetLimit(1)
+		}
 		for _, scenario := range s.Config.Scenarios {
-			s.Logf("running scenario %s", scenario.Name())
-			scenarios.Go(func() error { return scenario.Run(scenarioContext, s) })
+			scenarios.Go(func() error {
+				s.Logf("running scenario: %s", scenario.Name())
+				return scenario.Run(scenarioContext, s)
+			})
 		}
 		// A failed scenario still leaves data worth verifying.
 		if err := scenarios.Wait(); err != nil {

@@ -37,6 +37,7 @@ The exit code is non-zero after a wrong answer or a failed operation. The run ov
 		Example: `  slotkv bench --seed 127.0.0.1:7000 --rate 10000 --cutovers 100 --cancel-every 5
   slotkv bench --seed 127.0.0.1:7000 --workload set --connections 256 --pipeline 16`,
 	}
+	cmd.AddCommand(newBenchCompareCommand(), newBenchMergeCommand(), newBenchPlotCommand())
 	config := bench.NewConfig()
 	addWorkloadFlags(cmd, &config.Workload)
 	flags := cmd.Flags()

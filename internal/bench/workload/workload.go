@@ -116,8 +116,10 @@ func New(config Config) (*Workload, error) {
 	return w, w.compileMix()
 }
 
-// GetDefaultSlots returns the slots that the named workload uses unless Config.Slots is set.
-func GetDefaultSlots(name string) slot.Set { return definitions[name].slots }
+// GetDefaults returns the record count and the slots that the named workload has by default.
+func GetDefaults(name string) Config {
+	return Config{Name: name, RecordCount: definitions[name].recordCount, Slots: definitions[name].slots}
+}
 
 func (c *Config) validate() error {
 	switch {
