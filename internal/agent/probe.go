@@ -51,9 +51,13 @@ func (a *agent) probeShards(ctx context.Context) error {
 func (a *agent) probeShard(ctx context.Context, id api.ShardID) {
 	shard, _ := a.config.View.GetShard(id)
 	followers := slices.DeleteFunc(shard.ListPeers(), func(address string) bool { return address == shard.Primary.PeerAddress })
+	var request api.RouteRequest
+	for _, ownership := range a.config.View.ListOwnership(id) {
+		request.Slots.AddRange(ownership.Range)
+	}
 	for _, address := range append([]string{shard.Primary.PeerAddress}, followers...) {
 		callContext, cancel := context.WithTimeout(ctx, probeTimeout)
-		route, err := api.GetRoute.Call(callContext, a.config.Endpoint, address, api.Empty{})
+		route, err := api.GetRoute.Call(callContext, a.config.Endpoint, address, request)
 		cancel()
 		if err != nil {
 			continue
@@ -66,11 +70,11 @@ func (a *agent) probeShard(ctx context.Context, id api.ShardID) {
 	}
 }
 
-func (a *agent) getRoute(context.Context, api.Empty) (route api.ShardRoute, err error) {
+func (a *agent) getRoute(_ context.Context, request api.RouteRequest) (route api.ShardRoute, err error) {
 	isOpen := a.useShard(func(shard *openShard) {
 		status := shard.Replica().Status()
 		id := shard.assignment.Shard
-		route = api.ShardRoute{Shard: id, Leader: status.Leader, Term: status.Term, Slots: a.config.View.ListOwnership(id)}
+		route = api.ShardRoute{Shard: id, Leader: status.Leader, Term: status.Term, Slots: a.config.View.ListOwnershipWith(id, request.Slots)}
 	})
 	if !isOpen {
 		return route, transport.Errorf(transport.CodeUnavailable, "node %s holds no replica", a.config.Endpoint.Address())

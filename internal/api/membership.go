@@ -68,7 +68,13 @@ type HeartbeatReply struct {
 	MapVersion uint64 `json:"map_version"`
 }
 
-// ShardRoute is what a replica knows about its own shard.
+// RouteRequest has the slots that the caller attributes to the callee's shard.
+type RouteRequest struct {
+	Slots slot.Set `json:"slots"`
+}
+
+// ShardRoute is what a replica knows about its shard's leader and slots, and about the owners of
+// the slots in a RouteRequest.
 type ShardRoute struct {
 	Shard  ShardID     `json:"shard"`
 	Leader string      `json:"leader"`
@@ -127,7 +133,7 @@ const (
 // Methods of a node.
 const (
 	// GetRoute lets nodes follow elections and migrations while no controller is reachable.
-	GetRoute = transport.Method[Empty, ShardRoute]("node.route")
+	GetRoute = transport.Method[RouteRequest, ShardRoute]("node.route")
 	// YieldLeadership is served by a shard's leader. Its Node is a peer address.
 	YieldLeadership = transport.Method[TransferLeadershipRequest, Empty]("node.yield_leadership")
 )

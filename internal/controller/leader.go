@@ -17,6 +17,7 @@ import (
 type leader struct {
 	*controller
 	tenure     *replica.Tenure
+	startedAt  time.Time
 	heartbeats *heartbeatTable
 	drivers    *driverTable
 	// transferredAt maps a shard to the time of its last deliberate change of leader.
@@ -35,7 +36,7 @@ type duty struct {
 }
 
 func newLeader(c *controller, tenure *replica.Tenure) *leader {
-	l := &leader{controller: c, tenure: tenure, heartbeats: newHeartbeatTable(time.Now()), drivers: newDriverTable()}
+	l := &leader{controller: c, tenure: tenure, startedAt: time.Now(), heartbeats: newHeartbeatTable(time.Now()), drivers: newDriverTable()}
 	l.duties = []duty{
 		{name: "detect failures", interval: failureCheckInterval, run: l.detectFailures},
 		{name: "drive migrations", interval: time.Second, committed: make(chan struct{}, 1), run: l.startDrivers},

@@ -13,7 +13,17 @@ import (
 	"github.com/slotkv/slotkv/internal/topology"
 )
 
+const (
+	// A new leader has heard from no shard. For reportingPeriod it waits for their heartbeats
+	// instead of reporting them as not serving.
+	reportingPeriod    = 2 * api.HeartbeatInterval
+	reportPollInterval = 20 * time.Millisecond
+)
+
 func (l *leader) getStatus(ctx context.Context, _ api.Empty) (api.ClusterStatus, error) {
+	for time.Since(l.startedAt) < reportingPeriod && ctx.Err() == nil && l.isAwaitingReports() {
+		time.Sleep(reportPollInterval)
+	}
 	status, err := queryState(ctx, l, func(state *clusterstate.State) (api.ClusterStatus, error) {
 		return l.describeCluster(state, time.Now()), nil
 	})
@@ -22,6 +32,15 @@ func (l *leader) getStatus(ctx context.Context, _ api.Empty) (api.ClusterStatus,
 		status.Controllers = append(status.Controllers, api.ControllerStatus{Address: member.Address, IsLeader: isLeader, IsVoter: member.IsVoter})
 	}
 	return status, err
+}
+
+func (l *leader) isAwaitingReports() (isAwaiting bool) {
+	l.machine.read(func(state *clusterstate.State) {
+		for _, shard := range state.Shards {
+			isAwaiting = isAwaiting || l.heartbeats.getLeaderReport(shard, time.Now()) == nil
+		}
+	})
+	return isAwaiting
 }
 
 func (l *leader) describeCluster(state *clusterstate.State, now time.Time) api.ClusterStatus {

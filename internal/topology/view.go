@@ -282,9 +282,14 @@ func (v *View) ListShardIDs() []api.ShardID {
 
 // ListOwnership returns the ranges of a shard.
 func (v *View) ListOwnership(shard api.ShardID) []api.Ownership {
+	return v.ListOwnershipWith(shard, slot.Set{})
+}
+
+// ListOwnershipWith returns the ranges of a shard, and those that cover otherSlots.
+func (v *View) ListOwnershipWith(shard api.ShardID, otherSlots slot.Set) []api.Ownership {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()
-	return v.slots.ListRanges(func(id slot.ID) bool { return v.slots[id].Shard == shard })
+	return v.slots.ListRanges(func(id slot.ID) bool { return v.slots[id].Shard == shard || otherSlots.Contains(id) })
 }
 
 // Export returns an update that rebuilds the map in an empty View.
