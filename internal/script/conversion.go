@@ -39,9 +39,6 @@ func (d *replyDecoder) readValue() lua.LValue {
 		}
 		return lua.LFalse
 	case resp.KindSimple:
-		if string(token.Bytes) == "OK" {
-			return newSingleFieldTable(d.state, "ok", d.in.sharedStatusOK)
-		}
 		return newSingleFieldTable(d.state, "ok", lua.LString(token.Bytes))
 	case resp.KindError:
 		return newSingleFieldTable(d.state, errorField, lua.LString(token.Bytes))

@@ -19,32 +19,6 @@ const (
 	sharedStringBytes = 64
 )
 
-// gopher-lua exports neither a thread's registers nor the memory that a table
-// retains for removed elements, so these fields are read by offset. A library
-// version that lacks one fails at initialization.
-var (
-	registersField     = findField(reflect.TypeFor[lua.LState](), "reg", nil)
-	registerArrayField = findField(registersField.Type.Elem(), "array", reflect.TypeFor[[]lua.LValue]())
-	tableArrayField    = findField(reflect.TypeFor[lua.LTable](), "array", reflect.TypeFor[[]lua.LValue]())
-	tableKeysField     = findField(reflect.TypeFor[lua.LTable](), "keys", reflect.TypeFor[[]lua.LValue]())
-)
-
-func findField(owner reflect.Type, name string, expectedType reflect.Type) reflect.StructField {
-	field, found := owner.FieldByName(name)
-	if !found || (expectedType != nil && field.Type != expectedType) {
-		panic("script: " + owner.String() + " has no field " + name + " of the expected type")
-	}
-	return field
-}
-
-func readValuesField(owner unsafe.Pointer, field *reflect.StructField) []lua.LValue {
-	return *(*[]lua.LValue)(unsafe.Add(owner, field.Offset))
-}
-
-func readRegisters(thread *lua.LState) []lua.LValue {
-	return readValuesField(*(*unsafe.Pointer)(unsafe.Add(unsafe.Pointer(thread), registersField.Offset)), &registerArrayField)
-}
-
 // heapMeter sums the sizes of the values that are reachable from its roots.
 type heapMeter struct {
 	byteCount int
@@ -103,8 +77,8 @@ func (m *heapMeter) addContents(object lua.LValue) {
 	case *lua.LTable:
 		m.byteCount += tableBytes
 		m.addValue(typed.Metatable)
-		m.addValues(readValuesField(unsafe.Pointer(typed), &tableArrayField))
-		keys := readValuesField(unsafe.Pointer(typed), &tableKeysField)
+		m.addValues(readTableArray(typed))
+		keys := readTableKeys(typed)
 		m.addValues(keys)
 		for _, key := range keys {
 			m.addValue(typed.RawGetH(key))

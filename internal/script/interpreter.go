@@ -42,31 +42,31 @@ type Invocation struct {
 type interpreter struct {
 	limiter
 
-	state      *lua.LState
-	globals    *lua.LTable
-	readOnly   map[*lua.LTable]*lua.LTable // proxy to contents
-	entryPoint *lua.LFunction
+	state        *lua.LState
+	globals      *lua.LTable
+	readOnly     map[*lua.LTable]*lua.LTable // proxy to contents
+	mainFunction *lua.LFunction              // of the last program
+	entryPoint   *lua.LFunction
 
 	// protectedThreads[i] runs the pcall at nesting depth i.
 	protectedThreads []*lua.LState
 	protectedDepth   int
 
-	host           Host
-	hostCallDepth  int
-	commandArgs    [][]byte
-	commandBytes   []byte
-	commandReply   resp.Writer
-	errorLine      int
-	seededRandom   *rand.Rand // set by math.randomseed
-	jsonSettings   jsonSettings
-	jsonNull       lua.LValue
-	sharedStatusOK lua.LValue
+	host          Host
+	hostCallDepth int
+	commandArgs   [][]byte
+	commandBytes  []byte
+	commandReply  resp.Writer
+	errorLine     int
+	seededRandom  *rand.Rand // set by math.randomseed
+	jsonSettings  jsonSettings
+	jsonNull      lua.LValue
 }
 
 var interpreterPool = sync.Pool{New: func() any { return newInterpreter() }}
 
 func newInterpreter() *interpreter {
-	in := &interpreter{readOnly: map[*lua.LTable]*lua.LTable{}, sharedStatusOK: lua.LString("OK")}
+	in := &interpreter{readOnly: map[*lua.LTable]*lua.LTable{}}
 	in.limiter = limiter{Context: context.Background(), measureHeap: in.measureHeap}
 	in.state = lua.NewState(lua.Options{
 		CallStackSize: maxCallDepth, RegistrySize: 128, RegistryGrowStep: 2048, RegistryMaxSize: maxRegisterCount, SkipOpenLibs: true,
@@ -112,7 +112,7 @@ func (in *interpreter) run(invocation *Invocation, reply *resp.Writer) error {
 	in.globals.RawSetString("ARGV", newStringSequence(in.state, invocation.Arguments))
 
 	in.state.Push(in.entryPoint)
-	in.state.Push(in.state.NewFunctionFromProto(invocation.Program.prototype))
+	in.state.Push(in.getMainFunction(invocation.Program))
 	err := in.state.PCall(1, 1, nil)
 	if err == nil && in.violation == nil {
 		encoder := replyEncoder{in: in, reply: reply, maxLength: reply.Len() + in.limits.MemoryBytes}
@@ -125,6 +125,17 @@ func (in *interpreter) run(invocation *Invocation, reply *resp.Writer) error {
 		return in.describeError(getErrorValue(err))
 	}
 	return nil
+}
+
+func (in *interpreter) getMainFunction(program *Program) *lua.LFunction {
+	if in.mainFunction == nil || in.mainFunction.Proto != program.prototype {
+		in.mainFunction = in.state.NewFunctionFromProto(program.prototype)
+		if !program.assignsGlobals {
+			// Such a program can only read its environment, so it needs no proxy.
+			in.mainFunction.Env = in.globals
+		}
+	}
+	return in.mainFunction
 }
 
 // isSmall reports whether the run left the scratch memory worth keeping.

@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -58,6 +59,7 @@ type Program struct {
 
 	prototype      *lua.FunctionProto
 	estimatedBytes int
+	assignsGlobals bool
 }
 
 // Compile compiles body. The text of an error is a RESP error reply.
@@ -72,6 +74,7 @@ func Compile(body []byte) (*Program, error) {
 		return nil, fmt.Errorf("ERR Error compiling script (new function): %w", err)
 	}
 	program.estimatedBytes = estimateCompiledBytes(program.prototype, len(body))
+	program.assignsGlobals = hasGlobalAssignment(program.prototype)
 	return program, nil
 }
 
@@ -136,6 +139,12 @@ func estimateCompiledBytes(prototype *lua.FunctionProto, sourceBytes int) int {
 		total += estimateCompiledBytes(nested, 0)
 	}
 	return total
+}
+
+func hasGlobalAssignment(prototype *lua.FunctionProto) bool {
+	const opcodeShift = 26
+	return slices.ContainsFunc(prototype.Code, func(instruction uint32) bool { return int(instruction>>opcodeShift) == lua.OP_SETGLOBAL }) ||
+		slices.ContainsFunc(prototype.FunctionPrototypes, hasGlobalAssignment)
 }
 
 // Cache holds compiled programs up to a fixed size, evicting at random. It says

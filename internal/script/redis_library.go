@@ -53,7 +53,9 @@ func (in *interpreter) callCommand(state *lua.LState, raisesErrors bool) int {
 		in.hostCallDepth--
 		in.checkClock()
 	}
-	if err == nil {
+	if err == nil && isResultDiscarded(state) {
+		return 0
+	} else if err == nil {
 		encoded := in.commandReply.Bytes()
 		in.reserveBytes(state, len(encoded))
 		decoder := replyDecoder{in: in, state: state, unread: encoded}

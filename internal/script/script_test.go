@@ -145,7 +145,7 @@ func TestRunsShareNoState(t *testing.T) {
 		return string(reply.Bytes()), err
 	}
 	for _, source := range []string{
-		"leak = 1", "function leak() end", "KEYS = 1", "redis.call = nil", "_G.string.leak = 1", "rawset(_G, 'leak', 1)", "rawset(cjson, 'leak', 1)",
+		"leak = 1", "tonumber = 1", "(function() tonumber = 1 end)()", "function leak() end", "KEYS = 1", "redis.call = nil", "_G.string.leak = 1", "rawset(_G, 'leak', 1)", "rawset(cjson, 'leak', 1)",
 		"table.insert(math, 1)", "setmetatable(_G, nil)", "setmetatable('', {})", "setmetatable(1, {})", "setmetatable(cjson.null, {})",
 		"getmetatable('').__index.leak = 1", "getmetatable(_G).__index.leak = 1", "rawget(_G, 'bit').leak = 1", "loadstring('leak = 1')()",
 	} {
