@@ -1,0 +1,67 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+const (
+	// tokenSeconds must exceed the time for which anyone may retry an order.
+	tokenSeconds = 24 * 60 * 60
+	retryDelay   = 50 * time.Millisecond
+)
+
+// purchaseScript returns the new balance, or -1. A refusal is a result and not an
+// error, so ONCE remembers it: a retry after a deposit is refused too.
+const purchaseScript = `
+local price = tonumber(ARGV[2])
+if tonumber(redis.call('GET', KEYS[1]) or '0') < price then
+  return -1
+end
+redis.call('HINCRBY', KEYS[2], ARGV[1], 1)
+return redis.call('DECRBY', KEYS[1], price)`
+
+// ErrInsufficientFunds means that the order was refused and nothing changed.
+var ErrInsufficientFunds = errors.New("the wallet holds less than the price")
+
+// Order is one purchase. The caller chooses ID once and reuses it for every retry.
+type Order struct {
+	ID, Player, Item string
+	Price            int64
+}
+
+// BuyItem executes order at most once and returns the balance right after it. If
+// ctx ends first, the outcome is unknown; call again with the same order to learn it.
+func BuyItem(ctx context.Context, client *redis.ClusterClient, order Order) (balance int64, err error) {
+	// The hash tag puts the token in the slot of the wallet, so they commit and migrate together.
+	prefix := "{" + order.Player + "}:"
+	for {
+		balance, err = client.Do(ctx, "ONCE", prefix+"order:"+order.ID, tokenSeconds,
+			"EVAL", purchaseScript, 2, prefix+"wallet", prefix+"inventory", order.Item, order.Price).Int64()
+		if err == nil && balance < 0 {
+			return 0, ErrInsufficientFunds
+		}
+		if err == nil || !isRetryable(err) {
+			return balance, err
+		}
+		// go-redis learns of a new leader from MOVED, which a dead node cannot send.
+		client.ReloadState(ctx)
+		select {
+		case <-ctx.Done():
+			return 0, fmt.Errorf("the outcome of order %s is unknown: %w", order.ID, err)
+		case <-time.After(retryDelay):
+		}
+	}
+}
+
+// isRetryable accepts network errors and the replies of a shard without a leader.
+func isRetryable(err error) bool {
+	if _, isReply := errors.AsType[redis.Error](err); !isReply {
+		return true
+	}
+	return redis.HasErrorPrefix(err, "UNKNOWNOUTCOME") || redis.HasErrorPrefix(err, "UNAVAILABLE") || redis.HasErrorPrefix(err, "MOVED")
+}

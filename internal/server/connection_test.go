@@ -1,0 +1,152 @@
+package server
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/command"
+)
+
+func TestPipelineKeepsReplyOrder(t *testing.T) {
+	startTestShard(t, Config{}).connect().requireExchange(
+		"SET {b}k 1", "+OK",
+		"PING", "+PONG",
+		"INCR {b}k", ":2",
+		"GET {a}k", "-MOVED 15495 "+foreignAddress,
+		"LPUSH {b}k x", "-WRONGTYPE Operation against a key holding the wrong kind of value",
+		"NOPE x", "-ERR unknown command 'NOPE', with args beginning with: 'x' ",
+		"GET", "-ERR wrong number of arguments for 'get' command",
+		"MGET {b}k {c}k", "-CROSSSLOT Keys in request don't hash to the same slot",
+		"GET {b}k", "$1 2",
+	)
+}
+
+func TestFragmentedAndInlineCommands(t *testing.T) {
+	client := startTestShard(t, Config{}).connect()
+	for _, character := range "*3\r\n$3\r\nSET\r\n$4\r\n{b}k\r\n$1\r\nv\r\nGET '{b}k'\n" {
+		client.sendRaw(string(character))
+	}
+	client.requireReplies("+OK", "$1 v")
+}
+
+func TestMalformedInputIsAnsweredAfterEarlierReplies(t *testing.T) {
+	s := startTestShard(t, Config{})
+	client := s.connect()
+	client.sendRaw("SET {b}k 1\r\n*1\r\n:1\r\nSET {b}k 2\r\n")
+	client.requireReplies("+OK", "-ERR Protocol error: expected '$', got ':'")
+	client.requireClosed()
+	s.connect().requireExchange("GET {b}k", "$1 1")
+}
+
+func TestHTTPRequestIsNotExecuted(t *testing.T) {
+	s := startTestShard(t, Config{})
+	client := s.connect()
+	client.sendRaw("POST / HTTP/1.1\r\nHost: localhost\r\n\r\nSET {b}k 1\r\n")
+	client.requireClosed()
+	s.connect().requireExchange("GET {b}k", "$-1")
+}
+
+func TestOversizedArgumentLeavesConnectionUsable(t *testing.T) {
+	largest := strings.Repeat("v", command.MaxArgumentBytes)
+	startTestShard(t, Config{}).connect().requireExchange(
+		"SET {b}k v"+largest, "-ERR argument size in bytes is 33554433, which exceeds the limit of 33554432",
+		"EXISTS {b}k", ":0",
+		"SET {b}k "+largest, "+OK",
+		"STRLEN {b}k", ":33554432",
+	)
+}
+
+func TestHalfClosedClientGetsRepliesAndEndOfFile(t *testing.T) {
+	s := startTestShard(t, Config{})
+	for range 50 {
+		client := s.connect()
+		client.send("SET {b}k 1")
+		require.NoError(t, client.conn.(*net.TCPConn).CloseWrite())
+		client.requireReplies("+OK")
+		client.requireClosed()
+	}
+}
+
+func TestPipelineLargerThanSocketBuffersDoesNotDeadlock(t *testing.T) {
+	const commandCount = 4000
+	client := startTestShard(t, Config{}).connect()
+	padding := strings.Repeat("x", 10_000)
+	var commands []string
+	for index := range commandCount {
+		commands = append(commands, fmt.Sprintf("ECHO %04d%s", index, padding))
+	}
+	client.send(commands...)
+	for index := range commandCount {
+		require.Equal(t, fmt.Sprintf("$10004 %04d%s", index, padding), client.receive())
+	}
+}
+
+func TestStreamedReplyIsASnapshotAndBlocksNoWriter(t *testing.T) {
+	const elementCount = 20_000
+	s := startTestShard(t, Config{})
+	reader, writer := s.connect(), s.connect()
+	element := strings.Repeat("e", 1000)
+	for index := range elementCount / 1000 {
+		writer.requireExchange("RPUSH {b}list"+strings.Repeat(" "+element, 1000), fmt.Sprintf(":%d", 1000*(index+1)))
+	}
+	reader.send("LRANGE {b}list 0 -1", "PING")
+	header := make([]byte, len("*20000\r\n"))
+	_, err := reader.conn.Read(header)
+	require.NoError(t, err)
+	require.Equal(t, "*20000\r\n", string(header))
+
+	writer.requireExchange("DEL {b}list", ":1")
+	require.Less(t, s.findLeader().server.GetStats().ClientMemoryBytes, int64(1<<20))
+	for range elementCount {
+		reader.requireReplies("$1000 " + element)
+	}
+	reader.requireReplies("+PONG")
+}
+
+func TestSlowReadersAreDisconnectedOverBudget(t *testing.T) {
+	const budgetBytes = 40 << 20
+	s := startTestShard(t, Config{ClientMemoryBytes: budgetBytes})
+	client, value := s.connect(), strings.Repeat("v", 16<<20)
+	client.requireExchange("SET {b}k "+value, "+OK")
+	server := s.findLeader().server
+	waitUntil(t, "the input buffer is released", func() bool { return server.GetStats().ClientMemoryBytes == 0 })
+	for range 2 {
+		s.connect().send("GET {b}k")
+	}
+	waitUntil(t, "two replies are stalled", func() bool { return server.GetStats().ClientMemoryBytes > 32<<20 })
+	client.requireExchange("GET {b}k", "-"+errClientMemory.Error(), "STRLEN {b}k", ":16777216")
+
+	waitUntil(t, "the slow readers are disconnected", func() bool { return server.GetStats().ConnectedClients == 1 })
+	require.Len(t, client.call("GET {b}k"), len("$16777216 ")+len(value))
+}
+
+func TestConnectionsBeyondMaxClientsAreRejected(t *testing.T) {
+	s := startTestShard(t, Config{MaxClients: 1})
+	first := s.connect()
+	first.requireExchange("PING", "+PONG")
+	second := s.connect()
+	second.requireReplies("-ERR max number of clients reached")
+	second.requireClosed()
+	first.requireExchange("QUIT", "+OK")
+	first.requireClosed()
+}
+
+func TestWarmRequestPathDoesNotAllocate(t *testing.T) {
+	const pipelineDepth = 200
+	client := startTestShard(t, Config{}).connect()
+	client.requireExchange("SET {b}k 1", "+OK")
+	request := []byte(strings.Repeat("*2\r\n$3\r\nGET\r\n$4\r\n{b}k\r\n", pipelineDepth))
+	allocationCount := testing.AllocsPerRun(100, func() {
+		_, err := client.conn.Write(request)
+		for index := 0; index < pipelineDepth && err == nil; index++ {
+			_, err = client.reader.ReadRaw()
+		}
+		require.NoError(t, err)
+	})
+	// What remains is one quorum round of three replicas for the whole pipeline.
+	require.Less(t, allocationCount, float64(pipelineDepth))
+}

@@ -1,0 +1,256 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/resp"
+	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/storagetest"
+	"github.com/slotkv/slotkv/internal/topology"
+	"github.com/slotkv/slotkv/internal/transport/transporttest"
+)
+
+// The test shard owns slots 0-8191, which hold the tags {b} (3300) and {c}
+// (7365). The rest, with {a} (15495), belongs to a shard that exists only in the map.
+const (
+	slotOfB        slot.ID = 3300
+	slotOfC        slot.ID = 7365
+	foreignAddress         = "127.0.0.1:1"
+	testTimeout            = time.Minute
+)
+
+var localSlots = slot.Range{Last: slot.Count/2 - 1}
+
+type testNode struct {
+	server      *Server
+	shard       *shard.Shard
+	view        *topology.View
+	address     string
+	peerAddress string
+	stop        func()
+}
+
+// testShard is three real replicas in this process, each with a Server.
+type testShard struct {
+	t     testing.TB
+	nodes []*testNode
+}
+
+// fixedOwnership grants localSlots without a log entry.
+type fixedOwnership struct{ shard *shard.Shard }
+
+func (o fixedOwnership) LoadOwnership() error {
+	o.shard.SetSlots(slot.NewRangeSet(localSlots.First, localSlots.Last), slot.Set{})
+	return nil
+}
+func (fixedOwnership) ApplyOwnershipEntry(uint64, []byte) any { return nil }
+func (fixedOwnership) ObserveEffects(uint64, storage.Effects) {}
+func (fixedOwnership) StartLeading(*shard.Leader)             {}
+func (fixedOwnership) RetainedIndex() uint64                  { return math.MaxUint64 }
+func (fixedOwnership) AwaitImport(slot.ID, time.Time)         {}
+
+func startTestShard(t testing.TB, config Config) *testShard {
+	t.Helper()
+	localID, foreignID := api.ShardID(0), api.ShardID(1)
+	update := api.MapUpdate{
+		Version: 1,
+		Nodes:   []api.NodeRecord{{NodeIdentity: api.NodeIdentity{PeerAddress: foreignAddress, ClientAddress: foreignAddress}, Shard: &foreignID}},
+		Shards:  []api.ShardRecord{{ID: localID}, {ID: foreignID, Replicas: []string{foreignAddress}}},
+		Slots: []api.Ownership{
+			{Range: localSlots, Shard: localID, Epoch: 1},
+			{Range: slot.Range{First: localSlots.Last + 1, Last: slot.Count - 1}, Shard: foreignID, Epoch: 1},
+		},
+	}
+	s, logger := &testShard{t: t}, slog.New(slog.DiscardHandler)
+	var starts []func()
+	for range api.ReplicaCount {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		endpoint := transporttest.StartEndpoint(t)
+		identity := api.NodeIdentity{PeerAddress: endpoint.Address(), ClientAddress: listener.Addr().String()}
+		node := &testNode{view: topology.NewView(identity), address: identity.ClientAddress, peerAddress: identity.PeerAddress}
+		node.shard = shard.New(shard.Config{
+			Store: storagetest.NewStore(t), Endpoint: endpoint, Logger: logger,
+			OnLeaderChange: func(leader string, term uint64) { node.view.ObserveLeader(localID, leader, term) },
+		})
+		config.View, config.Shard, config.Logger = node.view, func() *shard.Shard { return node.shard }, logger
+		node.server = New(config)
+		s.nodes = append(s.nodes, node)
+		update.Nodes = append(update.Nodes, api.NodeRecord{NodeIdentity: identity, Shard: &localID})
+		update.Shards[0].Replicas = append(update.Shards[0].Replicas, identity.PeerAddress)
+		starts = append(starts, func() {
+			node.view.Merge(update)
+			require.NoError(t, node.shard.Open(fixedOwnership{node.shard}, replica.Config{
+				Directory: t.TempDir(), FS: vfs.NewMem(), Group: "test", Endpoint: endpoint,
+				Peers: update.Shards[0].Replicas, MayBootstrap: true, Logger: logger,
+			}))
+			go func() { _ = node.server.Serve(listener) }()
+			node.stop = sync.OnceFunc(func() {
+				node.server.Close()
+				require.NoError(t, node.shard.Close())
+				require.Zero(t, node.server.GetStats().ClientMemoryBytes, "client memory leaked")
+			})
+			t.Cleanup(node.stop)
+		})
+	}
+	for _, start := range starts {
+		start()
+	}
+	return s
+}
+
+func waitUntil(t testing.TB, description string, isSatisfied func() bool) {
+	t.Helper()
+	require.Eventually(t, isSatisfied, testTimeout, time.Millisecond, description)
+}
+
+func (s *testShard) findLeader() (leader *testNode) {
+	s.t.Helper()
+	waitUntil(s.t, "a leader", func() bool {
+		for _, leader = range s.nodes {
+			if leader.shard.IsLeader() {
+				return true
+			}
+		}
+		return false
+	})
+	return leader
+}
+
+func (s *testShard) findFollowers() (followers []*testNode) {
+	leader := s.findLeader()
+	for _, node := range s.nodes {
+		if node != leader {
+			followers = append(followers, node)
+		}
+	}
+	return followers
+}
+
+// failOver transfers the leadership and returns the new leader.
+func (s *testShard) failOver() *testNode {
+	s.t.Helper()
+	leader, successor := s.findLeader(), s.findFollowers()[0]
+	require.NoError(s.t, leader.shard.Replica().TransferLeadership(context.Background(), successor.peerAddress))
+	waitUntil(s.t, "the successor leads", func() bool { return successor.shard.IsLeader() && !leader.shard.IsLeader() })
+	return successor
+}
+
+// holdWrites starts a cutover of one slot.
+func (s *testShard) holdWrites(id slot.ID) *shard.Leader {
+	s.t.Helper()
+	leader := s.findLeader().shard.Leader()
+	require.NoError(s.t, leader.HoldWrites(context.Background(), slot.NewSet(id)))
+	return leader
+}
+
+// handOff gives a slot to the foreign shard.
+func (s *testShard) handOff(id slot.ID) {
+	s.t.Helper()
+	moved := slot.NewSet(id)
+	require.NoError(s.t, s.holdWrites(id).HoldReads(context.Background(), moved))
+	for _, node := range s.nodes {
+		node.view.ObserveOwnership(moved, 1, 2)
+		node.shard.SetSlots(node.shard.OwnedSlots().Subtract(moved), slot.Set{})
+	}
+}
+
+// connect returns a client of the leader.
+func (s *testShard) connect() *testClient { return dialTestClient(s.t, s.findLeader().address) }
+
+// testClient writes commands as space-separated words, and renders a reply as
+// its encoding with a space for each CRLF.
+type testClient struct {
+	t      testing.TB
+	conn   net.Conn
+	reader *resp.ReplyReader
+}
+
+func dialTestClient(t testing.TB, address string) *testClient {
+	t.Helper()
+	conn, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	return newTestClient(t, conn)
+}
+
+func newTestClient(t testing.TB, conn net.Conn) *testClient {
+	t.Cleanup(func() { _ = conn.Close() })
+	require.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
+	return &testClient{t: t, conn: conn, reader: resp.NewReplyReader(conn)}
+}
+
+func (c *testClient) sendRaw(data string) {
+	c.t.Helper()
+	_, err := c.conn.Write([]byte(data))
+	require.NoError(c.t, err)
+}
+
+// send writes all commands in one call.
+func (c *testClient) send(commands ...string) {
+	c.t.Helper()
+	var output resp.Writer
+	for _, text := range commands {
+		output.WriteCommand(strings.Split(text, " ")...)
+	}
+	c.sendRaw(string(output.Bytes()))
+}
+
+func (c *testClient) receive() string {
+	c.t.Helper()
+	encoded, err := c.reader.ReadRaw()
+	require.NoError(c.t, err)
+	return strings.TrimSuffix(strings.ReplaceAll(string(encoded), "\r\n", " "), " ")
+}
+
+func (c *testClient) call(command string) string {
+	c.t.Helper()
+	c.send(command)
+	return c.receive()
+}
+
+func (c *testClient) requireReplies(expected ...string) {
+	c.t.Helper()
+	for index, reply := range expected {
+		require.Equal(c.t, reply, c.receive(), "reply %d", index)
+	}
+}
+
+// requireExchange pipelines the commands at even indexes and expects the replies at odd ones.
+func (c *testClient) requireExchange(pairs ...string) {
+	c.t.Helper()
+	var commands []string
+	for index := 0; index < len(pairs); index += 2 {
+		commands = append(commands, pairs[index])
+	}
+	c.send(commands...)
+	for index, text := range commands {
+		require.Equal(c.t, pairs[2*index+1], c.receive(), "command %d: %.100s", index, text)
+	}
+}
+
+func (c *testClient) requireClosed() {
+	c.t.Helper()
+	reply, err := c.reader.ReadRaw()
+	require.Error(c.t, err, "reply %.100q", reply)
+	require.NotContains(c.t, err.Error(), "timeout")
+}
+
+func (c *testClient) switchToRESP3() *testClient {
+	c.t.Helper()
+	require.Contains(c.t, c.call("HELLO 3"), "proto :3")
+	return c
+}

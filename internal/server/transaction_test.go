@@ -1,0 +1,89 @@
+package server
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+const (
+	queued    = "+QUEUED"
+	execAbort = "-EXECABORT Transaction discarded because of previous errors."
+	crossSlot = "-CROSSSLOT Keys in request don't hash to the same slot"
+)
+
+func TestTransactionIsAllOrNothing(t *testing.T) {
+	client := startTestShard(t, Config{}).connect()
+	client.requireExchange(
+		"MULTI", "+OK", "SET {b}k 1", queued, "PING", queued, "INCR {b}k", queued, "BLPOP {b}list 0", queued,
+		"EXEC", "*4 +OK +PONG :2 *-1",
+		"MULTI", "+OK", "INCR {b}k", queued, "LPUSH {b}k x", queued,
+		"EXEC", "-EXECABORT Transaction rolled back because command 2 (lpush) failed: WRONGTYPE Operation against a key holding the wrong kind of value",
+		"MULTI", "+OK", "INCR {b}k", queued, "GET", "-ERR wrong number of arguments for 'get' command", "EXEC", execAbort,
+		"MULTI", "+OK", "INCR {b}k", queued, "INCR {c}k", queued, "EXEC", crossSlot,
+		"MULTI", "+OK", "INCR {b}k", queued, "FLUSHALL", "-ERR Command 'flushall' not allowed inside a transaction", "EXEC", execAbort,
+		"MULTI", "+OK", "MULTI", "-ERR MULTI calls can not be nested", "INCR {b}k", queued, "DISCARD", "+OK",
+		"MULTI", "+OK", "EXEC", "*0",
+		"EXEC", "-ERR EXEC without MULTI",
+		"GET {b}k", "$1 2",
+	)
+}
+
+func TestQueuedArgumentsSurviveBufferReuse(t *testing.T) {
+	client, value := startTestShard(t, Config{}).connect(), strings.Repeat("v", 50_000)
+	client.requireExchange("MULTI", "+OK", "SET {b}k first", queued)
+	client.requireExchange("APPEND {b}k "+value, queued)
+	client.requireExchange("GETRANGE {b}k 0 6", queued, "EXEC", "*3 +OK :50005 $7 firstvv")
+}
+
+func TestTransactionAcrossCutover(t *testing.T) {
+	s := startTestShard(t, Config{})
+	open, watching, late := s.connect(), s.connect(), s.connect()
+	open.requireExchange("MULTI", "+OK", "SET {b}k 1", queued)
+	watching.requireExchange("WATCH {b}k", "+OK")
+	s.handOff(slotOfB)
+
+	moved := formatMoved(slotOfB, foreignAddress)
+	open.requireExchange("EXEC", moved, "PING", "+PONG")
+	watching.requireExchange("MULTI", "+OK", "SET {b}k 1", queued, "EXEC", "*-1", "WATCH {b}k", moved)
+	late.requireExchange("MULTI", "+OK", "SET {b}k 1", moved, "EXEC", execAbort)
+}
+
+func TestWatchDetectsConflicts(t *testing.T) {
+	s := startTestShard(t, Config{})
+	client, other := s.connect(), s.connect()
+	requireExec := func(expected string) {
+		t.Helper()
+		client.requireExchange("MULTI", "+OK", "SET {b}result 1", queued, "EXEC", expected)
+	}
+	for command, expected := range map[string]string{"SET {b}other 1": "*1 +OK", "SET {b}k 1": "*-1", "FLUSHALL": "*-1"} {
+		client.requireExchange("SET {b}k 0", "+OK", "WATCH {b}k", "+OK")
+		other.requireExchange(command, "+OK")
+		requireExec(expected)
+	}
+
+	client.requireExchange("WATCH {b}k", "+OK", "SET {b}k 2", "+OK", "UNWATCH", "+OK")
+	requireExec("*1 +OK")
+	client.requireExchange("WATCH {c}k", "+OK")
+	requireExec(crossSlot)
+
+	client.requireExchange("SET {b}k 1 PX 1", "+OK")
+	time.Sleep(5 * time.Millisecond)
+	client.requireExchange("WATCH {b}k", "+OK")
+	requireExec("*1 +OK")
+	client.requireExchange("SET {b}k 1 PX 50", "+OK", "WATCH {b}k", "+OK")
+	time.Sleep(60 * time.Millisecond)
+	requireExec("*-1")
+}
+
+func TestWatchFailsAfterLeadershipReturns(t *testing.T) {
+	s := startTestShard(t, Config{})
+	client, original := s.connect(), s.findLeader()
+	client.requireExchange("WATCH {b}k", "+OK")
+	s.failOver()
+	s.connect().requireExchange("SET {b}k other", "+OK")
+	for s.findLeader() != original {
+		s.failOver()
+	}
+	client.requireExchange("MULTI", "+OK", "SET {b}k stale", queued, "EXEC", "*-1", "GET {b}k", "$5 other")
+}

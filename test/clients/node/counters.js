@@ -1,0 +1,101 @@
+// Usage: node counters.js ioredis|node-redis HOST:PORT KEY...
+//
+// Increments each key in its own loop and checks every reply. A line on standard
+// input switches to ONCE with retries, and the end of the input stops the loops.
+
+import assert from "node:assert/strict";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Cluster } from "ioredis";
+import { createCluster } from "redis";
+
+const INCREMENT_SCRIPT = "return redis.call('INCR', KEYS[1])";
+const RETRY_DELAY_MS = 20;
+
+/**
+ * @typedef {object} Library
+ * @property {Array<(key: string) => Promise<unknown[]>>} incrementers Each increments a key once or more.
+ * @property {(key: string, token: string) => Promise<unknown>} incrementOnce
+ */
+
+/**
+ * @param {Array<[Error | null, unknown]> | null} results
+ * @returns {unknown[]}
+ */
+function unwrapResults(results) {
+  assert.ok(results);
+  return results.map(([error, reply]) => {
+    assert.ifError(error);
+    return reply;
+  });
+}
+
+/**
+ * @param {string} seed
+ * @returns {Promise<Library>}
+ */
+async function connectIoredis(seed) {
+  const client = new Cluster([`redis://${seed}`]);
+  client.on("error", () => {});
+  return {
+    incrementers: [
+      async (key) => [await client.incr(key)],
+      async (key) => unwrapResults(await client.multi().incr(key).incr(key).exec()),
+      async (key) => unwrapResults(await client.pipeline().incr(key).exec()),
+      async (key) => [await client.eval(INCREMENT_SCRIPT, 1, key)],
+    ],
+    incrementOnce: (key, token) => client.call("ONCE", token, 600, "INCR", key),
+  };
+}
+
+/**
+ * @param {string} seed
+ * @returns {Promise<Library>}
+ */
+async function connectNodeRedis(seed) {
+  const client = createCluster({ rootNodes: [{ url: `redis://${seed}` }] });
+  client.on("error", () => {});
+  await client.connect();
+  return {
+    incrementers: [
+      async (key) => [await client.incr(key)],
+      (key) => client.multi().incr(key).incr(key).exec(),
+      async (key) => [await client.eval(INCREMENT_SCRIPT, { keys: [key] })],
+    ],
+    incrementOnce: (key, token) => client.sendCommand(token, false, ["ONCE", token, "600", "INCR", key]),
+  };
+}
+
+const [libraryName, seed, ...keys] = process.argv.slice(2);
+const library = await (libraryName === "ioredis" ? connectIoredis : connectNodeRedis)(seed);
+
+let isTolerant = false;
+let isStopped = false;
+process.stdin.on("data", () => {
+  isTolerant = true;
+  console.log("tolerating faults");
+});
+process.stdin.on("end", () => {
+  isStopped = true;
+});
+
+/**
+ * @param {string} key
+ * @returns {Promise<void>}
+ */
+async function runCounter(key) {
+  let value = 0;
+  for (let round = 0; !isStopped; round++) {
+    const replies = isTolerant
+      ? await library.incrementOnce(key, `${key}:${value}`).then(
+          (reply) => [reply],
+          () => sleep(RETRY_DELAY_MS, []),
+        )
+      : await library.incrementers[round % library.incrementers.length](key);
+    for (const reply of replies) {
+      assert.equal(reply, ++value, `round ${round} on key ${key} returned ${reply}, expected ${value}`);
+    }
+  }
+}
+
+await Promise.all(keys.map(runCounter));
+process.exit(0);
