@@ -60,7 +60,6 @@ type keyWaiter struct {
 	memory        reservation
 	keys          []string
 	registrations keyRegistrations
-	hasTimedOut   bool
 	isRefused     bool
 	// followsRefusal is guarded by the mutex of waiterQueues.
 	followsRefusal bool
@@ -102,10 +101,14 @@ func (w *keyWaiter) retry(hasTimedOut bool) (isDone bool) {
 	if !hasTimedOut && !c.server.waiters.mayRetry(w) {
 		return false
 	}
-	w.hasTimedOut = hasTimedOut
 	reply, result := c.submit(&w.operation)
 	if findBlockedError(result) != nil {
-		return false
+		if !hasTimedOut {
+			return false
+		}
+		// The null reply says that the keys are empty, so it needs the ticket too.
+		c.batch.output.WriteNullArray()
+		result.Err = nil
 	}
 	w.isRefused = result.Status != shard.Executed
 	c.recordResult(reply, result)
@@ -114,15 +117,14 @@ func (w *keyWaiter) retry(hasTimedOut bool) (isDone bool) {
 
 // runCommand registers under the lock that found the keys empty, so no push is missed.
 func (w *keyWaiter) runCommand(c *connection) error {
-	// A nested command replies null instead of blocking.
-	c.batch.context.IsNested = w.hasTimedOut
 	err := c.runCommand()
-	if _, isBlocked := errors.AsType[*command.BlockedError](err); isBlocked {
-		w.registrations.removeAll()
-		for _, key := range w.keys {
-			if err := w.registrations.add(c.batch, []byte(key), w); err != nil {
-				return err
-			}
+	if _, isBlocked := errors.AsType[*command.BlockedError](err); !isBlocked {
+		return err
+	}
+	w.registrations.removeAll()
+	for _, key := range w.keys {
+		if err := w.registrations.add(c.batch, []byte(key), w); err != nil {
+			return err
 		}
 	}
 	return err

@@ -107,21 +107,27 @@ func TestStreamedReplyIsASnapshotAndBlocksNoWriter(t *testing.T) {
 	reader.requireReplies("+PONG")
 }
 
-func TestSlowReadersAreDisconnectedOverBudget(t *testing.T) {
-	const budgetBytes = 40 << 20
-	s := startTestShard(t, Config{ClientMemoryBytes: budgetBytes})
-	client, value := s.connect(), strings.Repeat("v", 16<<20)
-	client.requireExchange("SET {b}k "+value, "+OK")
-	server := s.findLeader().server
-	waitUntil(t, "the input buffer is released", func() bool { return server.GetStats().ClientMemoryBytes == 0 })
-	for range 2 {
-		s.connect().send("GET {b}k")
-	}
-	waitUntil(t, "two replies are stalled", func() bool { return server.GetStats().ClientMemoryBytes > 32<<20 })
-	client.requireExchange("GET {b}k", "-"+errClientMemory.Error(), "STRLEN {b}k", ":16777216")
+func TestSlowReaderIsDisconnectedUnderMemoryPressure(t *testing.T) {
+	s := startTestShard(t, Config{ClientMemoryBytes: 40 << 20})
+	client, server := s.connect(), s.findLeader().server
+	client.requireExchange("SET {b}k "+strings.Repeat("v", 24<<20), "+OK")
+	// A transaction's reply is buffered whole.
+	client.requireExchange("MULTI", "+OK", "GET {b}k", queued, "GET {b}k", queued,
+		"EXEC", "-EXECABORT Transaction rolled back because command 2 (get) failed: "+errClientMemory.Error())
 
-	waitUntil(t, "the slow readers are disconnected", func() bool { return server.GetStats().ConnectedClients == 1 })
-	require.Len(t, client.call("GET {b}k"), len("$16777216 ")+len(value))
+	slowReader := s.connect()
+	slowReader.requireExchange("MULTI", "+OK", "GET {b}k", queued)
+	slowReader.send("EXEC")
+	waitUntil(t, "the slow reader is disconnected", func() bool { return server.GetStats().ConnectedClients == 1 })
+	require.Zero(t, server.GetStats().ClientMemoryBytes)
+}
+
+func TestCommandBeyondTheMemoryBudgetIsRefused(t *testing.T) {
+	s := startTestShard(t, Config{ClientMemoryBytes: 1 << 20})
+	client := s.connect()
+	client.requireExchange("SET {b}k "+strings.Repeat("v", 2<<20), "-"+errClientMemory.Error())
+	client.requireClosed()
+	s.connect().requireExchange("EXISTS {b}k", ":0")
 }
 
 func TestConnectionsBeyondMaxClientsAreRejected(t *testing.T) {
@@ -138,8 +144,8 @@ func TestConnectionsBeyondMaxClientsAreRejected(t *testing.T) {
 func TestWarmRequestPathDoesNotAllocate(t *testing.T) {
 	const pipelineDepth = 200
 	client := startTestShard(t, Config{}).connect()
-	client.requireExchange("SET {b}k 1", "+OK")
-	request := []byte(strings.Repeat("*2\r\n$3\r\nGET\r\n$4\r\n{b}k\r\n", pipelineDepth))
+	// SPUBLISH takes the whole path to the reply barrier without reading the store.
+	request := []byte(strings.Repeat("*3\r\n$8\r\nSPUBLISH\r\n$4\r\n{b}k\r\n$1\r\nm\r\n", pipelineDepth))
 	allocationCount := testing.AllocsPerRun(100, func() {
 		_, err := client.conn.Write(request)
 		for index := 0; index < pipelineDepth && err == nil; index++ {

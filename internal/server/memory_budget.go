@@ -10,6 +10,10 @@ type memoryBudget struct {
 
 func (b *memoryBudget) isExceeded() bool { return b.usedBytes.Load() > b.limitBytes }
 
+// isUnderPressure is true from half of the limit on. Stalled connections may
+// keep that half; the other stays free for commands that make progress.
+func (b *memoryBudget) isUnderPressure() bool { return b.usedBytes.Load() >= b.limitBytes/2 }
+
 // reservation is one holder's part of a memoryBudget. It is not safe for concurrent use.
 type reservation struct {
 	budget    *memoryBudget

@@ -14,8 +14,8 @@ import (
 const (
 	// stallCheckInterval is how often a blocked write reads ahead and checks its limits.
 	stallCheckInterval = 20 * time.Millisecond
-	// stallTimeoutOverBudget applies to a blocked write while client memory is exhausted.
-	stallTimeoutOverBudget = time.Second
+	// stallTimeoutUnderPressure applies to a blocked write while client memory is under pressure.
+	stallTimeoutUnderPressure = time.Second
 	// stallTimeout applies to a write that makes no progress.
 	stallTimeout = time.Minute
 )
@@ -129,7 +129,8 @@ func (s *socket) readKernel(buffer []byte) (int, error) {
 	return 0, errWouldBlock
 }
 
-// readAhead moves the kernel's input to the backlog while it fits the budget.
+// readAhead moves the kernel's input to the backlog while it fits the budget. It
+// always attempts one read for an empty backlog, which reveals a disconnect.
 func (s *socket) readAhead() {
 	if !s.mayReadAhead {
 		return
@@ -137,8 +138,7 @@ func (s *socket) readAhead() {
 	chunk := inputPool.Get().(*[inputBufferBytes]byte)
 	defer inputPool.Put(chunk)
 	s.isDrained = false
-	// Half of the budget stays free for the commands that the backlogs hold.
-	for budget := s.backlogMemory.budget; budget.usedBytes.Load() < budget.limitBytes/2; {
+	for !s.backlogMemory.budget.isUnderPressure() || len(s.backlog) == 0 {
 		count, err := s.readKernel(chunk[:])
 		if err != nil {
 			return
@@ -170,7 +170,7 @@ func (s *socket) Write(data []byte) (int, error) {
 // before they read, and would otherwise deadlock with the server.
 func (s *socket) writeBlocking(data []byte) (total int, err error) {
 	lastProgress := time.Now()
-	for interval := stallCheckInterval; ; interval = min(2*interval, stallTimeoutOverBudget/2) {
+	for interval := stallCheckInterval; ; interval = min(2*interval, stallTimeoutUnderPressure/2) {
 		if err := s.SetWriteDeadline(time.Now().Add(interval)); err != nil {
 			return total, err
 		}
@@ -183,7 +183,7 @@ func (s *socket) writeBlocking(data []byte) (total int, err error) {
 			lastProgress = time.Now()
 		}
 		stall := time.Since(lastProgress)
-		if s.isAborted.Load() || stall > stallTimeout || (stall > stallTimeoutOverBudget && s.backlogMemory.budget.isExceeded()) {
+		if s.isAborted.Load() || stall > stallTimeout || (stall > stallTimeoutUnderPressure && s.backlogMemory.budget.isUnderPressure()) {
 			return total, err
 		}
 		backlogBytes := s.backlogMemory.byteCount
