@@ -177,6 +177,9 @@ func (w *Writer) Truncate(mark Mark) {
 	w.streams = w.streams[:mark.streamCount]
 }
 
+// DropSuffix discards the last byteCount bytes, which must follow every stream.
+func (w *Writer) DropSuffix(byteCount int) { w.buffer = w.buffer[:len(w.buffer)-byteCount] }
+
 // Reset discards all output and keeps the protocol and the capacity.
 func (w *Writer) Reset() { w.Truncate(Mark{}) }
 

@@ -60,6 +60,8 @@ type route struct {
 	// isWatched marks an EXEC under WATCH. It is aborted instead of redirected,
 	// because a client would resend it to the new owner without the WATCH.
 	isWatched bool
+	// followsQueued marks an EXEC whose reply directly follows an unsent QUEUED.
+	followsQueued bool
 }
 
 var batchPool = sync.Pool{New: func() any {
@@ -128,6 +130,7 @@ func (c *connection) flushReplies() {
 		c.socket.readError = err
 	}
 	b.outputMemory.release()
+	c.transaction.queuedEnd = resp.Mark{}
 	if len(c.input.getUnparsed()) > 0 {
 		// The time that the client takes to read does not count against the rest of its input.
 		b.markArrival()

@@ -37,7 +37,14 @@ var handlers = map[*command.Command]handler{}
 // newCommand returns a row for command.Register. handle is nil for a container of subcommands.
 func newCommand(name string, arity int, flags command.Flags, handle handler, note string) *command.Command {
 	row := &command.Command{Name: name, Arity: arity, Flags: flags | command.NoScript, Scope: command.ScopeConnection, Note: note}
+	row.Complexity = "O(1)"
 	handlers[row] = handle
+	return row
+}
+
+// markLinear documents a command whose cost is linear in subject.
+func markLinear(subject string, row *command.Command) *command.Command {
+	row.Complexity = "O(N) in " + subject
 	return row
 }
 

@@ -73,7 +73,7 @@ func (c *connection) replaceFailedReplies() {
 	}
 	replaced.MoveFrom(&b.output, copiedEnd, b.output.Mark())
 	b.output.Reset()
-	b.output = replaced
+	b.output, c.transaction.queuedEnd = replaced, resp.Mark{}
 }
 
 // writeRefusal answers a command that has certainly not been executed.
@@ -105,7 +105,15 @@ func (c *connection) writeRedirect(output *resp.Writer, target route, status sha
 		return
 	}
 	c.server.counters.redirectCount.Add(1)
-	output.WriteError(fmt.Sprintf("MOVED %d %s", id, address))
+	redirect := fmt.Sprintf("MOVED %d %s", id, address)
+	if !target.followsQueued {
+		output.WriteError(redirect)
+		return
+	}
+	// valkey-go resends a transaction only if a queued command is redirected.
+	output.DropSuffix(len(queuedReply))
+	output.WriteError(redirect)
+	output.WriteError(errExecAbort.Error())
 }
 
 func (c *connection) writeUnavailable(output *resp.Writer, text string) {

@@ -14,15 +14,15 @@ import (
 const messageOverheadBytes = 128
 
 func init() {
-	subscribe := newCommand("ssubscribe", -2, command.PubSub|stateful, (*connection).handleSubscribe,
-		"Served by the slot's leader, which pushes sunsubscribe after a cutover or failover.")
-	unsubscribe := newCommand("sunsubscribe", -1, command.PubSub|stateful, (*connection).handleUnsubscribe, "")
-	publish := newCommand("spublish", 3, command.PubSub|command.Fast, (*connection).handlePublish,
-		"Messages are not stored, and are delivered at most once.")
+	subscribe := markLinear("the channels", newCommand("ssubscribe", -2, command.PubSub|stateful, (*connection).handleSubscribe,
+		"Served by the slot's leader, which pushes sunsubscribe after a cutover or failover."))
+	unsubscribe := markLinear("the channels", newCommand("sunsubscribe", -1, command.PubSub|stateful, (*connection).handleUnsubscribe, ""))
+	publish := markLinear("the subscribers", newCommand("spublish", 3, command.PubSub|command.Fast, (*connection).handlePublish,
+		"Messages are not stored, and are delivered at most once."))
 	subscribe.Keys, unsubscribe.Keys, publish.Keys = command.AllKeys, command.AllKeys, command.FirstKey
 	command.RegisterGroup("pubsub", subscribe, unsubscribe, publish, newContainer("pubsub",
-		newCommand("shardchannels", -2, command.PubSub, (*connection).handleShardChannels, ""),
-		newCommand("shardnumsub", -2, command.PubSub, (*connection).handleShardNumSub, ""),
+		markLinear("the channels", newCommand("shardchannels", -2, command.PubSub, (*connection).handleShardChannels, "")),
+		markLinear("the channels", newCommand("shardnumsub", -2, command.PubSub, (*connection).handleShardNumSub, "")),
 	))
 	for _, name := range []string{"publish", "subscribe", "unsubscribe", "psubscribe", "punsubscribe"} {
 		command.RegisterGroup("unsupported", newCommand(name, -1, command.Unsupported, nil,

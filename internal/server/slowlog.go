@@ -19,7 +19,7 @@ const (
 func init() {
 	const operator = command.Admin | stateful
 	command.RegisterGroup("server", newContainer("slowlog",
-		newCommand("get", -2, operator, (*connection).handleSlowLogGet, "Durations include holds and lock waits, but not the wait for a quorum."),
+		markLinear("the entries", newCommand("get", -2, operator, (*connection).handleSlowLogGet, "Durations include holds and lock waits, but not the wait for a quorum.")),
 		newCommand("len", 2, operator, (*connection).handleSlowLogLen, ""),
 		newCommand("reset", 2, operator, (*connection).handleSlowLogReset, ""),
 	))

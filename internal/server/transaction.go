@@ -2,6 +2,7 @@ package server
 
 import (
 	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/resp"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -9,6 +10,8 @@ import (
 const errExecAbort = command.Error("EXECABORT Transaction discarded because of previous errors.")
 
 const (
+	queuedReply = "+QUEUED\r\n"
+
 	// sliceHeaderBytes is the memory of a queued argument besides its bytes.
 	sliceHeaderBytes = 24
 	// unaccountedQueueBytes lets small transactions run when client memory is exhausted.
@@ -18,8 +21,8 @@ const (
 func init() {
 	command.RegisterGroup("transactions",
 		newCommand("multi", 1, command.Fast, (*connection).handleMulti, ""),
-		newCommand("exec", 1, 0, (*connection).handleExec,
-			"A runtime error rolls back every command, and the reply is one EXECABORT error that names the failed command."),
+		markLinear("the queued commands", newCommand("exec", 1, 0, (*connection).handleExec,
+			"A runtime error rolls back every command, and the reply is one EXECABORT error that names the failed command.")),
 		newCommand("discard", 1, command.Fast, (*connection).handleDiscard, ""),
 	)
 }
@@ -37,6 +40,8 @@ type transaction struct {
 	keepsSpace bool
 	queue      *commandQueue
 	memory     reservation
+	// queuedEnd is the end of the last QUEUED reply, or zero once that is sent.
+	queuedEnd resp.Mark
 }
 
 func (c *connection) handleMulti([][]byte) error {
@@ -97,7 +102,8 @@ func (c *connection) queueCommand(cmd *command.Command, args [][]byte) {
 			t.firstKey = c.batch.findFirstKey(cmd, copied)
 		}
 	}
-	c.batch.output.WriteSimple("QUEUED")
+	c.batch.output.WriteRaw([]byte(queuedReply))
+	t.queuedEnd = c.batch.output.Mark()
 }
 
 func (t *transaction) admitCommand(cmd *command.Command, args [][]byte) error {
@@ -132,6 +138,7 @@ func (c *connection) handleExec([][]byte) error {
 	}
 	defer c.discardTransaction()
 	op := operation{route: t.route, flags: t.flags, key: t.firstKey, run: (*connection).runTransaction}
+	op.route.followsQueued = t.queuedEnd != (resp.Mark{}) && t.queuedEnd == c.batch.output.Mark()
 	if t.keepsSpace {
 		op.flags &^= command.FreesSpace
 	}

@@ -49,6 +49,14 @@ func TestTransactionAcrossCutover(t *testing.T) {
 	late.requireExchange("MULTI", "+OK", "SET {b}k 1", moved, "EXEC", execAbort)
 }
 
+func TestPipelinedTransactionIsRedirectedAtItsLastQueuedCommand(t *testing.T) {
+	s := startTestShard(t, Config{})
+	s.holdWrites(slotOfB)
+	s.connect().requireExchange(
+		"MULTI", "+OK", "INCR {b}k", queued, "INCR {b}k", formatMoved(slotOfB, s.findLeader().address), "EXEC", execAbort, "PING", "+PONG",
+	)
+}
+
 func TestWatchDetectsConflicts(t *testing.T) {
 	s := startTestShard(t, Config{})
 	client, other := s.connect(), s.connect()

@@ -9,8 +9,8 @@ import (
 )
 
 func init() {
-	watch := newCommand("watch", -2, command.Fast, (*connection).handleWatch,
-		"The keys must share the slot of the transaction. After a cutover or failover EXEC returns null.")
+	watch := markLinear("the keys", newCommand("watch", -2, command.Fast, (*connection).handleWatch,
+		"The keys must share the slot of the transaction. After a cutover or failover EXEC returns null."))
 	watch.Keys = command.AllKeys
 	command.RegisterGroup("transactions", watch, newCommand("unwatch", 1, command.Fast, (*connection).handleUnwatch, ""))
 }

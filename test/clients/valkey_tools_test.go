@@ -68,9 +68,11 @@ func TestValkeyClusterCheck(t *testing.T) {
 // valkey-benchmark never reconnects, so the failover falls between two runs.
 func TestValkeyBenchmark(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	// The default suite also needs streams and functions.
+	const supportedTests = "ping,set,get,incr,lpush,rpush,lpop,rpop,sadd,hset,spop,zadd,zpopmin,lrange,mset,mget"
 	var output string
 	runBenchmark := func() (err error) {
-		output, err = runValkeyTool(t.Context(), "valkey-benchmark", cluster.Seed(), "--cluster", "-q", "-n", "5000")
+		output, err = runValkeyTool(t.Context(), "valkey-benchmark", cluster.Seed(), "--cluster", "-q", "-n", "5000", "-t", supportedTests)
 		return err
 	}
 	var benchmark errgroup.Group
