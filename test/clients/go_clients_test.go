@@ -18,8 +18,8 @@ import (
 
 const retryDelay = 20 * time.Millisecond
 
-// incrementer increments key once or more, and returns the replies.
-type incrementer func(ctx context.Context, key string) ([]int64, error)
+// incrementRequest increments key once or more, and returns the replies.
+type incrementRequest func(ctx context.Context, key string) ([]int64, error)
 
 type goDriver struct {
 	isTolerant, isStopped atomic.Bool
@@ -33,7 +33,7 @@ func (d *goDriver) stop() error {
 	return d.loops.Wait()
 }
 
-func startGoDriver(ctx context.Context, incrementers []incrementer, incrementOnce func(key, token string) (int64, error)) driver {
+func startGoDriver(ctx context.Context, requests []incrementRequest, incrementOnce func(key, token string) (int64, error)) driver {
 	d := &goDriver{}
 	for _, key := range counterKeys {
 		d.loops.Go(func() error {
@@ -42,7 +42,7 @@ func startGoDriver(ctx context.Context, incrementers []incrementer, incrementOnc
 				var replies []int64
 				var err error
 				if !d.isTolerant.Load() {
-					if replies, err = incrementers[round%len(incrementers)](ctx, key); err != nil {
+					if replies, err = requests[round%len(requests)](ctx, key); err != nil {
 						return fmt.Errorf("round %d on key %s: %w", round, key, err)
 					}
 				} else if reply, err := incrementOnce(key, fmt.Sprint(key, ":", value)); err == nil {
@@ -67,7 +67,7 @@ func TestGoRedis(t *testing.T) {
 		client, script := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{seed}}), redis.NewScript(incrementScript)
 		t.Cleanup(func() { _ = client.Close() })
 		require.NoError(t, script.Load(t.Context(), client).Err())
-		incrementTwice := func(newPipeline func() redis.Pipeliner) incrementer {
+		incrementTwice := func(newPipeline func() redis.Pipeliner) incrementRequest {
 			return func(ctx context.Context, key string) ([]int64, error) {
 				pipeline := newPipeline()
 				first, second := pipeline.Incr(ctx, key), pipeline.Incr(ctx, key)
@@ -75,7 +75,7 @@ func TestGoRedis(t *testing.T) {
 				return []int64{first.Val(), second.Val()}, err
 			}
 		}
-		return startGoDriver(t.Context(), []incrementer{
+		return startGoDriver(t.Context(), []incrementRequest{
 			func(ctx context.Context, key string) ([]int64, error) {
 				return wrapReply(client.Incr(ctx, key).Result())
 			},
@@ -104,7 +104,7 @@ func TestValkeyGo(t *testing.T) {
 	runScenario(t, func(seed string) driver {
 		client, script := newValkeyClient(t, seed), valkey.NewLuaScript(incrementScript)
 		increment := func(key string) valkey.Completed { return client.B().Incr().Key(key).Build() }
-		return startGoDriver(t.Context(), []incrementer{
+		return startGoDriver(t.Context(), []incrementRequest{
 			func(ctx context.Context, key string) ([]int64, error) {
 				return wrapReply(client.Do(ctx, increment(key)).AsInt64())
 			},

@@ -31,7 +31,7 @@ func TestValkeyCLIFollowsRedirects(t *testing.T) {
 			}
 			return strconv.ParseInt(output, 10, 64)
 		}
-		return startGoDriver(t.Context(), []incrementer{
+		return startGoDriver(t.Context(), []incrementRequest{
 			func(_ context.Context, key string) ([]int64, error) { return wrapReply(callForInteger("INCR", key)) },
 			func(_ context.Context, key string) ([]int64, error) {
 				return wrapReply(callForInteger("EVAL", incrementScript, "1", key))
