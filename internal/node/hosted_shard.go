@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/inspect"
 	"github.com/slotkv/slotkv/internal/mover"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/slot"
@@ -13,7 +14,8 @@ import (
 // hostedShard is the node's open replica. It implements agent.Shard.
 type hostedShard struct {
 	*shard.Shard
-	mover *mover.Mover
+	mover      *mover.Mover
+	inspection inspect.Service
 	// commitCount and commitNanos cover the time since the previous CollectLoad.
 	commitCount, commitNanos atomic.Int64
 }

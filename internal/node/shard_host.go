@@ -64,6 +64,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (agent.Sh
 		Endpoint:       h.endpoint,
 		Logger:         logger,
 		OnLeaderChange: func(address string, term uint64) { h.view.ObserveLeader(assignment.Shard, address, term) },
+		OnMarker:       hosted.inspection.ApplyMarker,
 		OnCommit:       hosted.recordCommit,
 	})
 	hosted.mover = mover.New(mover.Config{
@@ -75,6 +76,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (agent.Sh
 		Directory:    h.getPath(stagingDirectory),
 		Logger:       logger,
 	})
+	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.mover.GetSlotRoles)
 	err = hosted.Open(hosted.mover, replica.Config{
 		Directory:    h.getPath(logDirectory),
 		Group:        group,
@@ -88,6 +90,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (agent.Sh
 		hosted.mover.Close()
 		return nil, errors.Join(err, store.Close())
 	}
+	hosted.inspection.Serve()
 	h.current.Store(hosted)
 	return hosted, nil
 }
@@ -105,6 +108,7 @@ func (h *shardHost) closeShard() error {
 		return nil
 	}
 	err := hosted.Close()
+	hosted.inspection.Close()
 	hosted.mover.Close()
 	return errors.Join(err, hosted.Store().Close())
 }

@@ -1,0 +1,56 @@
+package inspect
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/keyspace"
+	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// checksumPageBytes bounds the data that one request reads.
+const checksumPageBytes = 4 << 20
+
+func (s *Service) serveChecksum(ctx context.Context, request api.SnapshotPageRequest) (page api.ChecksumPage, err error) {
+	err = s.readPinned(ctx, request.SnapshotID, func(p *pinnedSnapshot) {
+		page = computeChecksumPage(p.snapshot, request.Start, checksumPageBytes)
+	})
+	return page, err
+}
+
+// computeChecksumPage covers all slots, owned or not, and the pseudo-slots.
+func computeChecksumPage(snapshot *storage.Snapshot, start api.SnapshotCursor, maxBytes int64) (page api.ChecksumPage) {
+	for id := start.Slot; id < storage.SlotLimit && page.Next == nil; id, start.Key = id+1, nil {
+		sum := api.SlotChecksum{Slot: id}
+		records := snapshot.NewIterator(id, start.Key, nil)
+		for records.First(); records.Valid(); records.Next() {
+			if sum.ByteCount >= maxBytes {
+				page.Next = &api.SnapshotCursor{Slot: id, Key: bytes.Clone(records.Key())}
+				break
+			}
+			addRecord(&sum, records.Key(), records.Value())
+		}
+		records.Close()
+		if sum.ByteCount > 0 {
+			page.Slots = append(page.Slots, sum)
+			maxBytes -= sum.ByteCount
+		}
+	}
+	return page
+}
+
+// addRecord sums the hashes of records, so that the checksum does not depend on page boundaries.
+func addRecord(sum *api.SlotChecksum, storageKey, value []byte) {
+	sum.Checksum += xxh3.HashSeed(value, xxh3.Hash(storageKey))
+	sum.ByteCount += int64(len(storageKey) + len(value))
+	if key, isKeyRecord := keyspace.ParseUserKey(storageKey); isKeyRecord && sum.Slot < slot.Count {
+		sum.KeyCount++
+		if slot.ForKey(key) != sum.Slot {
+			sum.ForeignKeyCount++
+		}
+	}
+}
