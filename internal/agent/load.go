@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,23 +11,30 @@ import (
 )
 
 const (
-	// averagingPeriod is the time constant of the moving averages.
-	averagingPeriod = 4 * time.Second
+	// averagingPeriod is the length of the sliding window. Unlike an exponential average, a window
+	// has forgotten the old load entirely when the automatic mode plans for an event.
+	averagingPeriod = 5 * time.Second
 	// minSampleInterval keeps an early heartbeat from measuring a rate over a few milliseconds.
 	minSampleInterval = api.HeartbeatInterval / 2
 	// sizeInterval is the age at which the stored size is estimated again.
 	sizeInterval = 5 * time.Second
 	maxKeyCount  = 64
-	// minOperationsPerSecond is the average below which a slot or key counts as idle.
-	minOperationsPerSecond = 0.001
+	// minKeyOperationsPerSecond is the average below which a key is no longer tracked.
+	minKeyOperationsPerSecond = 0.1
 )
 
+type reading struct {
+	api.SlotCounters
+	// takenAt counts from the first sample of the leadership.
+	takenAt time.Duration
+}
+
+// slotAverage covers only the time for which the shard has owned the slot, so that a slot that has
+// just arrived does not look idle to the planner.
 type slotAverage struct {
-	counters api.SlotCounters
+	// readings are in order of time. The first is the baseline.
+	readings []reading
 	rates    api.Rates
-	// observed is how long the slot has been measured. Until it reaches averagingPeriod, rates is
-	// the plain mean, so a slot that has just arrived does not look idle to the planner.
-	observed time.Duration
 }
 
 // loadTracker turns a leader's counters into moving averages. It is safe for concurrent use.
@@ -78,6 +86,7 @@ func (a *loadAverages) addSample(sample api.LoadSample, ownedSlots slot.Set, now
 			delete(a.slots, id)
 		}
 	}
+	a.observed += elapsed
 	a.total.Rates, a.total.LatencyMicros = api.Rates{}, sample.LatencyMicros
 	for _, counters := range sample.Slots {
 		if !ownedSlots.Contains(counters.Slot) {
@@ -85,45 +94,42 @@ func (a *loadAverages) addSample(sample api.LoadSample, ownedSlots slot.Set, now
 		}
 		average := a.slots[counters.Slot]
 		if average == nil {
-			average = &slotAverage{observed: a.observed}
+			average = &slotAverage{}
 			a.slots[counters.Slot] = average
+			if a.ownedSlots.Contains(counters.Slot) {
+				// The earlier samples omitted the slot because its counters were zero.
+				average.readings = []reading{{takenAt: max(a.observed-elapsed-averagingPeriod, 0)}}
+			}
 		}
-		if a.ownedSlots.Contains(counters.Slot) && counters.Operations >= average.counters.Operations {
-			average.addCounters(counters, elapsed)
-		} else {
-			*average = slotAverage{counters: counters} // The first sample is only a baseline.
-		}
+		average.addReading(reading{SlotCounters: counters, takenAt: a.observed})
 		a.total.Add(average.rates, 1)
 	}
-	a.observed += elapsed
 	if elapsed > 0 {
 		a.addKeyCounts(sample.HotKeys, ownedSlots, elapsed)
 	}
 	a.sampledAt, a.ownedSlots = now, ownedSlots
 }
 
-// computeWeight returns the weight of a sample of length elapsed in a moving average.
-func computeWeight(elapsed, observed time.Duration) float64 {
-	return min(1, elapsed.Seconds()/min(observed, averagingPeriod).Seconds())
-}
-
-func (s *slotAverage) addCounters(counters api.SlotCounters, elapsed time.Duration) {
-	s.observed += elapsed
-	weight := computeWeight(elapsed, s.observed)
-	s.rates.Add(s.rates, -weight)
-	s.rates.Add(api.Rates{
-		OperationsPerSecond: float64(counters.Operations - s.counters.Operations),
-		WriteBytesPerSecond: float64(counters.WriteBytes - s.counters.WriteBytes),
-		CPUCores:            float64(counters.CPUMicros-s.counters.CPUMicros) / 1e6,
-	}, weight/elapsed.Seconds())
-	if s.rates.OperationsPerSecond < minOperationsPerSecond {
-		s.rates = api.Rates{}
+func (s *slotAverage) addReading(latest reading) {
+	if len(s.readings) > 0 && latest.Operations < s.readings[len(s.readings)-1].Operations {
+		s.readings = nil // The counters were reset.
 	}
-	s.counters = counters
+	for len(s.readings) > 1 && latest.takenAt-s.readings[1].takenAt > averagingPeriod-minSampleInterval {
+		s.readings = slices.Delete(s.readings, 0, 1)
+	}
+	s.readings, s.rates = append(s.readings, latest), api.Rates{}
+	if baseline := s.readings[0]; latest.takenAt > baseline.takenAt {
+		s.rates.Add(api.Rates{
+			OperationsPerSecond: float64(latest.Operations - baseline.Operations),
+			WriteBytesPerSecond: float64(latest.WriteBytes - baseline.WriteBytes),
+			CPUCores:            float64(latest.CPUMicros-baseline.CPUMicros) / 1e6,
+		}, 1/(latest.takenAt-baseline.takenAt).Seconds())
+	}
 }
 
+// addKeyCounts keeps exponential averages, because each sample names different keys.
 func (a *loadAverages) addKeyCounts(counts []api.KeyCount, ownedSlots slot.Set, elapsed time.Duration) {
-	weight := computeWeight(elapsed, a.observed)
+	weight := min(1, elapsed.Seconds()/min(a.observed, averagingPeriod).Seconds())
 	for key := range a.keys {
 		a.keys[key] *= 1 - weight
 	}
@@ -131,7 +137,7 @@ func (a *loadAverages) addKeyCounts(counts []api.KeyCount, ownedSlots slot.Set, 
 		a.keys[count.Key] += weight * float64(count.Operations) / elapsed.Seconds()
 	}
 	for rank, key := range a.listKeys(0) {
-		if rank >= maxKeyCount || key.OperationsPerSecond < minOperationsPerSecond || !ownedSlots.Contains(key.Slot) {
+		if rank >= maxKeyCount || key.OperationsPerSecond < minKeyOperationsPerSecond || !ownedSlots.Contains(key.Slot) {
 			delete(a.keys, key.Key)
 		}
 	}
@@ -141,7 +147,11 @@ func (a *loadAverages) addKeyCounts(counts []api.KeyCount, ownedSlots slot.Set, 
 func (a *loadAverages) listKeys(shard api.ShardID) []api.KeyLoad {
 	var report api.LoadReport
 	for key, rate := range a.keys {
-		report.Keys = append(report.Keys, api.KeyLoad{Key: key, Slot: slot.ForKey([]byte(key)), Shard: shard, OperationsPerSecond: rate})
+		id := slot.ForKey([]byte(key))
+		if average := a.slots[id]; average != nil {
+			rate = min(rate, average.rates.OperationsPerSecond) // Keys are sampled, but slots are counted.
+		}
+		report.Keys = append(report.Keys, api.KeyLoad{Key: key, Slot: id, Shard: shard, OperationsPerSecond: rate})
 	}
 	report.KeepBusiest(0)
 	return report.Keys

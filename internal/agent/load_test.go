@@ -33,7 +33,10 @@ func TestAveragesFollowOwnership(t *testing.T) {
 	require.InDelta(t, 100, averages.total.OperationsPerSecond, 1e-6, "an exported slot takes its load with it")
 
 	addSeconds(1, slot.NewSet(0), 500)
-	require.InDelta(t, 200, averages.total.OperationsPerSecond, 1e-6, "one second's spike is damped")
+	require.InDelta(t, 180, averages.total.OperationsPerSecond, 1e-6, "one second's spike is damped")
+
+	addSeconds(4, slot.NewSet(0), 500)
+	require.InDelta(t, 500, averages.total.OperationsPerSecond, 1e-6, "the old load has left the window")
 }
 
 func TestTrackedKeysAreBounded(t *testing.T) {

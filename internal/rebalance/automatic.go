@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// eventDelay is how long an imbalance must last to count as an event. It also lets the load
-	// averages approach the new level before a plan is based on them.
+	// eventDelay is how long an imbalance must last to count as an event. It exceeds the window of
+	// the load averages, so a plan is based on the new load alone.
 	eventDelay = 6 * time.Second
 	// firstCooldown follows every plan, and doubles with each event plan within historyPeriod, so
 	// load that moves faster than slots can follow causes ever fewer plans.

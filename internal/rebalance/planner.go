@@ -13,6 +13,8 @@ import (
 const (
 	// DefaultRangeCost is the best overall of the values compared in journal/planner.md.
 	DefaultRangeCost = 1
+	// minRangeBytes keeps a nearly empty cluster from fragmenting its map to save a few kilobytes.
+	minRangeBytes = 1 << 20
 	// baseFraction of the mean is added to each slot's weight and size, so that idle and empty
 	// slots are spread by their count.
 	baseFraction = 0.001
@@ -143,7 +145,7 @@ func newPlanner(cluster *Cluster, options Options) *planner {
 	}
 	addBase(p.weights)
 	addBase(p.costs)
-	p.rangePenalty = options.RangeCost * sum(p.costs) / slot.Count
+	p.rangePenalty = options.RangeCost * max(sum(p.costs)/slot.Count, minRangeBytes)
 
 	shardsByID := map[api.ShardID]*plannedShard{}
 	for index, shard := range cluster.Shards {

@@ -141,6 +141,19 @@ func TestDrainMovesOnlyTheDrainingShard(t *testing.T) {
 	require.Empty(t, plan.Message)
 }
 
+func TestSparseDataDoesNotFragmentTheMap(t *testing.T) {
+	for _, isDraining := range []bool{false, true} {
+		cluster := newCluster(newRandom(1), 2, 3)
+		cluster.Shards[0].IsDraining = isDraining
+		for id := range cluster.Slots {
+			if cluster.Slots[id].Bytes = 0; id%10 == 0 {
+				cluster.Slots[id].Bytes = 20_000
+			}
+		}
+		require.LessOrEqual(t, CreatePlan(cluster, newOptions(api.MetricSlots, ScopeAll)).After.RangeCount, 4)
+	}
+}
+
 func TestPlanRespectsDiskSpaceAndPinnedSlots(t *testing.T) {
 	cluster := newCluster(newRandom(1), 1, 3)
 	cluster.Shards[0].IsDraining = true

@@ -28,8 +28,11 @@ func (p *planner) selectRun(donor, receiver *plannedShard, amount, receiverTarge
 			run := slot.Range{First: segment.First + slot.ID(start), Last: segment.First + slot.ID(end-1)}
 			// The constant keeps the cost positive for a run that removes two ranges.
 			addedRangeCount := 2 + p.countAddedRanges(int(run.First)-1, donor, receiver) + p.countAddedRanges(int(run.Last)+1, donor, receiver)
-			score := min(weight, amount) / (costs[end] - costs[start] + p.rangePenalty*float64(addedRangeCount))
-			if score > bestScore {
+			cost := costs[end] - costs[start] + p.rangePenalty*float64(addedRangeCount)
+			if donor.IsDraining {
+				cost = float64(1 + addedRangeCount) // All of its bytes move in any case.
+			}
+			if score := min(weight, amount) / cost; score > bestScore {
 				best, bestScore = run, score
 			}
 		}
