@@ -215,14 +215,14 @@ func (s *State) importPayload(entry *Entry) error {
 	if !record.Progress.isContinuedBy(entry) {
 		return errWrongCursor
 	}
-	payload, err := s.store.InspectPayload(entry.Payload, &record.Spec.Slots)
+	payload, err := s.store.InspectPayload(entry, record.Spec)
 	if err != nil {
 		return err
 	}
 	if digest := record.Progress.Digest.extend(payload); digest != entry.Digest {
 		return fmt.Errorf("the received data has digest %+v, and the source computed %+v", digest, entry.Digest)
 	}
-	s.store.ApplyPayload(entry.Payload)
+	s.store.ApplyPayload(entry, record.Spec)
 	record.Progress.advance(entry)
 	s.store.PutRecord(formatRecordKey(progressPrefix, entry.Epoch), encodeJSON(&record.Progress))
 	return nil

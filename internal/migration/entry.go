@@ -61,6 +61,8 @@ type Entry struct {
 	// IsLast marks the end of the snapshot for ImportChunk. For ImportChanges it marks the drain
 	// during a hold, which the import limit does not delay.
 	IsLast bool `json:"is_last,omitzero"`
+	// IsStaged marks an ImportChunk whose payload describes a file that the replicas already hold.
+	IsStaged bool `json:"is_staged,omitzero"`
 	// Digest covers all payloads up to and including that of this ImportChunk or ImportChanges.
 	Digest Digest `json:"digest,omitzero"`
 	// Outcome: Handoff, Abort, Purge, Activate, Discard.

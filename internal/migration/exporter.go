@@ -62,6 +62,8 @@ type Exporter struct {
 	// sendAt is the earliest time of the next message outside a hold.
 	sendAt            time.Time
 	isSnapshotRunning bool
+	snapshotStartedAt time.Time
+	snapshotTimeout   time.Duration
 
 	cutover     cutover
 	control     convergenceControl
@@ -76,7 +78,7 @@ type Exporter struct {
 // StartExporter resumes the export that host.GetExport returns. estimatedBytes is only reported.
 func StartExporter(now time.Time, host ExportHost, limits Limits, estimatedBytes int64) *Exporter {
 	e := &Exporter{
-		host: host, spec: host.GetExport().Spec, limits: limits, ackTimeout: limits.AckTimeout,
+		host: host, spec: host.GetExport().Spec, limits: limits, ackTimeout: limits.AckTimeout, snapshotTimeout: limits.SnapshotTimeout,
 		status:     api.MigrationProgress{EstimatedBytes: estimatedBytes},
 		progressAt: now, tickAt: now.Add(tickInterval), advanceLogAt: now.Add(advanceLogInterval),
 	}
@@ -228,8 +230,12 @@ func (e *Exporter) handleProbeAck(ack Ack) {
 		e.phase, e.sent, e.sendAt = phaseStreaming, ack.Progress, e.now
 		e.control.meter.reset()
 	case !e.isSnapshotRunning:
-		e.isSnapshotRunning = true
+		e.isSnapshotRunning, e.snapshotStartedAt = true, e.now
 		e.host.StartSnapshot()
+	case min(e.now.Sub(e.snapshotStartedAt), e.now.Sub(e.progressAt)) >= e.snapshotTimeout:
+		e.lastFailure = fmt.Sprintf("the snapshot transfer made no progress for %v", e.snapshotTimeout)
+		e.snapshotTimeout *= 2
+		e.stopSnapshot()
 	}
 }
 

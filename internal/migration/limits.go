@@ -21,6 +21,9 @@ type Limits struct {
 	// AckTimeout is how long the destination may be silent before the source looks for another
 	// leader. It doubles until an acknowledgement arrives.
 	AckTimeout time.Duration
+	// SnapshotTimeout is how long a snapshot transfer may make no progress before another, from
+	// another replica, replaces it. It doubles each time.
+	SnapshotTimeout time.Duration
 	// StallTimeout is how long the destination may make no progress before the export aborts.
 	StallTimeout time.Duration
 	// MaxLogBytes is the size of the source's log at which the export aborts.
@@ -38,6 +41,7 @@ func NewDefaultLimits() Limits {
 		MaxBatchBytes:       256 << 10,
 		MaxBatchesInFlight:  4,
 		AckTimeout:          time.Second,
+		SnapshotTimeout:     4 * time.Second,
 		StallTimeout:        30 * time.Second,
 		MaxLogBytes:         8 << 30,
 		MaxThrottleDuration: 10 * time.Minute,

@@ -60,12 +60,13 @@ type Chunk struct {
 	Snapshot Position
 	NextKey  []byte
 	IsLast   bool
+	IsStaged bool
 }
 
 // AddChunk advances p over chunk and returns the entry that does the same at the destination.
 func (p *Progress) AddChunk(chunk Chunk) *Entry {
 	entry := &Entry{
-		Kind: KindImportChunk, FirstKey: p.KeyCursor, NextKey: chunk.NextKey, IsLast: chunk.IsLast,
+		Kind: KindImportChunk, FirstKey: p.KeyCursor, NextKey: chunk.NextKey, IsLast: chunk.IsLast, IsStaged: chunk.IsStaged,
 		Position: chunk.Snapshot, Digest: p.Digest.extend(chunk.Payload), Payload: chunk.Data,
 	}
 	p.advance(entry)

@@ -167,18 +167,10 @@ func (x *simulatedExport) StartSnapshot() {
 			x.runEvent(func(now time.Time) { x.exporter.HandleSnapshotEnd(now, cause) })
 		}
 	}
-	sentCount := 0
 	var handleAck func(ack Ack)
 	send := func(entry *Entry) {
-		sentCount++
-		count := sentCount
 		entry.Epoch = x.epoch
 		x.sendOnStream(stream, entry, handleAck, func() { endTransfer(errInjected) })
-		w.scheduleAfter(2*time.Second, func() {
-			if sentCount == count {
-				endTransfer(errInjected)
-			}
-		})
 	}
 	handleAck = func(ack Ack) {
 		switch {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
@@ -91,16 +92,16 @@ func (m *memoryStore) ClearSlots(slots slot.Set) {
 	maps.DeleteFunc(m.data, func(key dataKey, _ int) bool { return slots.Contains(key.slot) })
 }
 
-func (m *memoryStore) InspectPayload(data []byte, slots *slot.Set) (Payload, error) {
-	effects, err := decodePayload(data)
-	if slices.ContainsFunc(effects, func(effect operation) bool { return !slots.Contains(effect.Slot) }) {
-		err = fmt.Errorf("the payload changes a slot outside %s", slots)
+func (m *memoryStore) InspectPayload(entry *Entry, spec *api.MigrationSpec) (Payload, error) {
+	effects, err := decodePayload(entry.Payload)
+	if slices.ContainsFunc(effects, func(effect operation) bool { return !spec.Slots.Contains(effect.Slot) }) {
+		err = fmt.Errorf("the payload changes a slot outside %s", spec.Slots)
 	}
 	return encodePayload(effects), err
 }
 
-func (m *memoryStore) ApplyPayload(data []byte) {
-	effects, _ := decodePayload(data) // InspectPayload has accepted data.
+func (m *memoryStore) ApplyPayload(entry *Entry, _ *api.MigrationSpec) {
+	effects, _ := decodePayload(entry.Payload) // InspectPayload has accepted it.
 	for _, effect := range effects {
 		m.data.applyOperation(effect)
 	}

@@ -21,9 +21,10 @@ type Store interface {
 	DeleteRecord(key string)
 	// ClearSlots deletes all data of slots.
 	ClearSlots(slots slot.Set)
-	// InspectPayload measures data. It fails if data is malformed or changes a slot outside slots.
-	InspectPayload(data []byte, slots *slot.Set) (Payload, error)
-	ApplyPayload(data []byte)
+	// InspectPayload measures the payload of entry. It fails if that is malformed or changes a slot
+	// that spec does not move.
+	InspectPayload(entry *Entry, spec *api.MigrationSpec) (Payload, error)
+	ApplyPayload(entry *Entry, spec *api.MigrationSpec)
 }
 
 // Outcome is the source's decision. Its zero value means that the migration is live.
@@ -128,6 +129,11 @@ func (s *State) FindImport(id slot.ID) (Import, bool) {
 		return Import{}, false
 	}
 	return s.GetImport(s.highestEpochs[id])
+}
+
+// HasImportEnded reports whether no entry can add to the import of epoch, which covers slot id.
+func (s *State) HasImportEnded(epoch api.Epoch, id slot.ID) bool {
+	return s.imports[epoch] == nil && s.highestEpochs[id] >= epoch
 }
 
 // ImportingSlots returns the slots of all live imports.

@@ -49,6 +49,9 @@ type Config struct {
 	// Directory holds staged snapshot files.
 	Directory string
 	Logger    *slog.Logger
+	// OnFatal stops the process, whose next start rebuilds the store from a peer. It is called when
+	// an entry cannot be applied because its staged file is lost, and does not return.
+	OnFatal func(error)
 }
 
 // Mover is the ownership state of one replica and the driver of its migrations. It implements

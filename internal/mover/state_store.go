@@ -3,6 +3,7 @@ package mover
 import (
 	"fmt"
 
+	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/migration"
 	"github.com/slotkv/slotkv/internal/slot"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -34,7 +35,8 @@ func (s *stateStore) DeleteRecord(key string) {
 
 func (s *stateStore) ClearSlots(slots slot.Set) { s.mover.shard.Store().ClearSlots(slots) }
 
-func (s *stateStore) InspectPayload(data []byte, slots *slot.Set) (migration.Payload, error) {
+func (s *stateStore) InspectPayload(entry *migration.Entry, spec *api.MigrationSpec) (migration.Payload, error) {
+	data, slots := entry.Payload, &spec.Slots
 	payload, err := inspectEffects(data)
 	if err != nil {
 		return payload, err
@@ -47,7 +49,9 @@ func (s *stateStore) InspectPayload(data []byte, slots *slot.Set) (migration.Pay
 	return payload, nil
 }
 
-func (s *stateStore) ApplyPayload(data []byte) { s.mover.shard.Store().Apply(data) }
+func (s *stateStore) ApplyPayload(entry *migration.Entry, _ *api.MigrationSpec) {
+	s.mover.shard.Store().Apply(entry.Payload)
+}
 
 // isScriptLoad reports whether group only adds scripts. A SCRIPT FLUSH does not travel with a
 // migration, because it would remove the scripts of the destination's other slots.
