@@ -49,8 +49,8 @@ type Config struct {
 	// Directory holds staged snapshot files.
 	Directory string
 	Logger    *slog.Logger
-	// OnFatal stops the process, whose next start rebuilds the store from a peer. It is called when
-	// an entry cannot be applied because its staged file is lost, and does not return.
+	// OnFatal stops the process and does not return. It is called when an entry cannot be applied
+	// because this replica lacks its staged table.
 	OnFatal func(error)
 }
 
@@ -91,12 +91,17 @@ func New(config Config) *Mover {
 	return m
 }
 
+// Interrupt cancels all work, so that an apply that waits for a peer cannot keep the shard open.
+func (m *Mover) Interrupt() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.cancel()
+}
+
 // Close ends all work. The caller closes the shard before it, and the store after it.
 func (m *Mover) Close() {
 	m.unhandleMethods()
-	m.mutex.Lock()
-	m.cancel()
-	m.mutex.Unlock()
+	m.Interrupt()
 	m.tasks.Wait()
 }
 
@@ -106,6 +111,21 @@ func (m *Mover) startTask(task func()) {
 	defer m.mutex.Unlock()
 	if m.lifetime.Err() == nil {
 		m.tasks.Go(task)
+	}
+}
+
+// runTask is startTask for a handler: it waits for task, whose context also ends at Close.
+func (m *Mover) runTask(ctx context.Context, task func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(m.lifetime, cancel)()
+	result := make(chan error, 1)
+	m.startTask(func() { result <- task(ctx) })
+	select {
+	case err := <-result:
+		return err
+	case <-m.lifetime.Done():
+		return context.Cause(m.lifetime)
 	}
 }
 
