@@ -21,8 +21,6 @@ const (
 	fillStepBytes = 256 << 10
 )
 
-var fillZeros [fillStepBytes]byte
-
 func formatSegmentName(sequence uint64) string {
 	return fmt.Sprintf("%016x%s", sequence, segmentSuffix)
 }
@@ -108,29 +106,33 @@ func (p *filePool) prepareFile(sequence uint64, size int64) preparedFile {
 	path := p.getPath(formatSegmentName(sequence))
 	var file vfs.File
 	var err error
-	if name := p.takeRecycledName(); name != "" {
+	recycledName := p.takeRecycledName()
+	if recycledName != "" {
 		size = p.options.MaxSegmentBytes
-		file, err = p.options.FS.ReuseForWrite(p.getPath(name), path, writeCategory)
-	} else if file, err = p.options.FS.Create(path, writeCategory); err == nil {
-		if err = fillWithZeros(file, size); err != nil {
-			return preparedFile{err: errors.Join(err, file.Close(), p.options.FS.Remove(path))}
-		}
+		file, err = p.options.FS.ReuseForWrite(p.getPath(recycledName), path, writeCategory)
+	} else {
+		file, err = p.options.FS.Create(path, writeCategory)
 	}
 	if err != nil {
 		return preparedFile{err: err}
 	}
-	if err := syncDirectory(p.options.FS, p.options.Directory); err != nil {
-		return preparedFile{err: errors.Join(err, file.Close())}
+	enableDirectIO(file)
+	if recycledName == "" {
+		err = fillWithZeros(file, size)
+	}
+	if err == nil {
+		err = syncDirectory(p.options.FS, p.options.Directory)
+	}
+	if err != nil {
+		return preparedFile{err: errors.Join(err, file.Close(), p.options.FS.Remove(path))}
 	}
 	return preparedFile{file: file, capacity: size}
 }
 
 func fillWithZeros(file vfs.File, size int64) error {
+	zeros := allocateAligned(fillStepBytes)[:fillStepBytes]
 	for offset := int64(0); offset < size; offset += fillStepBytes {
-		if _, err := file.WriteAt(fillZeros[:min(fillStepBytes, size-offset)], offset); err != nil {
-			return err
-		}
-		if _, err := file.SyncTo(offset + fillStepBytes); err != nil {
+		if _, err := file.WriteAt(zeros[:roundUpToBlock(min(fillStepBytes, size-offset))], offset); err != nil {
 			return err
 		}
 	}

@@ -128,9 +128,13 @@ func (l *Log) locateRun(entries []*raftpb.Entry) (source *segment, locations []l
 
 // readRun replaces the first len(locations) entries, with one read.
 func readRun(source *segment, locations []location, entries []*raftpb.Entry) error {
-	start := locations[0].address
-	buffer := make([]byte, locations[len(locations)-1].getEndAddress()-start)
-	if _, err := source.file.ReadAt(buffer, start-source.address); err != nil {
+	// Direct I/O reads whole blocks. A segment's address need not be aligned, but its offsets are.
+	offset := (locations[0].address - source.address) / blockBytes * blockBytes
+	start := source.address + offset
+	requiredBytes := locations[len(locations)-1].getEndAddress() - start
+	buffer := allocateAligned(int(roundUpToBlock(requiredBytes)))
+	buffer = buffer[:cap(buffer)]
+	if count, err := source.file.ReadAt(buffer, offset); int64(count) < requiredBytes {
 		return err
 	}
 	for i, stored := range locations {

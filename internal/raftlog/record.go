@@ -76,16 +76,17 @@ type segmentHeader struct {
 	base Position
 }
 
-func beginRecord(buffer []byte, kind recordKind) []byte {
-	return append(buffer, 0, 0, 0, 0, 0, 0, 0, 0, byte(kind))
+// beginRecord and the encode functions overwrite scratch.
+func beginRecord(scratch []byte, kind recordKind) []byte {
+	return append(scratch[:0], 0, 0, 0, 0, 0, 0, 0, 0, byte(kind))
 }
 
-// finishRecord fills in the framing of the record that starts at buffer[start].
-func finishRecord(buffer []byte, start int, salt uint64) []byte {
-	record := buffer[start:]
-	binary.LittleEndian.PutUint32(record[4:], uint32(len(record)-framingBytes))
-	binary.LittleEndian.PutUint32(record, crc32.Update(uint32(salt), castagnoliTable, record[4:]))
-	return buffer
+// finishRecord fills in the framing of a record whose payload continues with suffix.
+func finishRecord(record, suffix []byte, salt uint64) []byte {
+	binary.LittleEndian.PutUint32(record[4:], uint32(len(record)-framingBytes+len(suffix)))
+	checksum := crc32.Update(crc32.Update(uint32(salt), castagnoliTable, record[4:]), castagnoliTable, suffix)
+	binary.LittleEndian.PutUint32(record, checksum)
+	return record
 }
 
 func appendIntegers(buffer []byte, values ...uint64) []byte {
@@ -99,24 +100,24 @@ func readInteger(payload []byte, fieldIndex int) uint64 {
 	return binary.LittleEndian.Uint64(payload[8*fieldIndex:])
 }
 
-func appendHeaderRecord(buffer []byte, h segmentHeader) []byte {
-	record := append(beginRecord(buffer, kindHeader), formatMagic...)
+func encodeHeader(scratch []byte, h segmentHeader) []byte {
+	record := append(beginRecord(scratch, kindHeader), formatMagic...)
 	record = appendIntegers(record, formatVersion, h.sequence, h.salt, h.previous.salt, h.previous.length, h.base.Term, h.base.Index)
-	return finishRecord(record, len(buffer), 0)
+	return finishRecord(record, nil, 0)
 }
 
-func appendEntryRecord(buffer []byte, entry *raftpb.Entry, salt uint64) []byte {
-	record := appendIntegers(beginRecord(buffer, kindEntry), entry.GetTerm(), entry.GetIndex())
-	record = append(append(record, byte(entry.GetType())), entry.GetData()...)
-	return finishRecord(record, len(buffer), salt)
+// encodeEntryPrefix returns the part of the record that precedes the entry's data.
+func encodeEntryPrefix(scratch []byte, entry *raftpb.Entry, salt uint64) []byte {
+	record := appendIntegers(beginRecord(scratch, kindEntry), entry.GetTerm(), entry.GetIndex())
+	return finishRecord(append(record, byte(entry.GetType())), entry.GetData(), salt)
 }
 
-func appendMetadataRecord(buffer, metadata []byte, salt uint64) []byte {
-	return finishRecord(append(beginRecord(buffer, kindMetadata), metadata...), len(buffer), salt)
+func encodeMetadata(scratch, metadata []byte, salt uint64) []byte {
+	return finishRecord(append(beginRecord(scratch, kindMetadata), metadata...), nil, salt)
 }
 
-func appendStateRecord(buffer []byte, state State, salt uint64) []byte {
-	return finishRecord(appendIntegers(beginRecord(buffer, kindState), state.Term, state.Vote, state.Commit), len(buffer), salt)
+func encodeState(scratch []byte, state State, salt uint64) []byte {
+	return finishRecord(appendIntegers(beginRecord(scratch, kindState), state.Term, state.Vote, state.Commit), nil, salt)
 }
 
 // readRecordLength returns the length of the record whose first framingBytes are given.

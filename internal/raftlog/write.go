@@ -12,11 +12,7 @@ import (
 )
 
 const (
-	// blockBytes aligns writes: overwriting whole blocks never makes the kernel read them first.
-	blockBytes = 4096
-	// maxRetainedBufferBytes limits the write buffer that is kept between batches.
-	maxRetainedBufferBytes = 4 << 20
-	diskFullRetryInterval  = 50 * time.Millisecond
+	diskFullRetryInterval = 50 * time.Millisecond
 
 	minSegmentBytes = 256 << 10
 	// The next segment is larger if the current one half filled faster than fastFillDuration, and
@@ -25,18 +21,16 @@ const (
 	slowFillDuration = time.Minute
 )
 
-var zeroBlock [blockBytes]byte
-
 // segmentWriter is the write side of the last segment, guarded by Log.writeMutex. A process never
 // appends to a segment of an earlier process, so a torn batch cannot come back to life.
 type segmentWriter struct {
 	segment *segment
 	file    vfs.File
 	// capacity is the length after which the next prepared segment takes over.
-	capacity int64
-	openedAt time.Time
-	// buffer starts with the bytes of the last, partly filled block.
-	buffer       []byte
+	capacity     int64
+	openedAt     time.Time
+	blocks       blockWriter
+	scratch      [framingBytes + headerBytes]byte
 	locations    []location
 	nextSequence uint64
 	// spare delivers the next segment's file. It is nil while none is being prepared.
@@ -121,44 +115,38 @@ func (l *Log) writeBatch(b batch) error {
 func (l *Log) syncBatch(b batch) error {
 	w := &l.writer
 	salt := w.segment.header.salt
-	offset := w.segment.length - w.segment.length%blockBytes
-	buffer := w.buffer
 	if w.segment.length == 0 {
-		buffer = appendHeaderRecord(buffer[:0], w.segment.header)
+		w.blocks.writeBytes(encodeHeader(w.scratch[:], w.segment.header))
 	}
 	if b.metadata != nil {
-		buffer = appendMetadataRecord(buffer, b.metadata, salt)
+		w.blocks.writeBytes(encodeMetadata(w.scratch[:], b.metadata, salt))
 	}
 	w.locations = w.locations[:0]
 	for _, entry := range b.entries {
-		address := w.segment.address + offset + int64(len(buffer))
+		address := w.segment.address + w.blocks.getLength()
 		w.locations = append(w.locations, location{address, uint32(len(entry.GetData())), uint8(entry.GetType())})
-		buffer = appendEntryRecord(buffer, entry, salt)
+		w.blocks.writeBytes(encodeEntryPrefix(w.scratch[:], entry, salt))
+		w.blocks.writeBytes(entry.GetData())
 	}
-	buffer = appendStateRecord(buffer, b.state, salt)
-	end, tailBytes := len(buffer), len(buffer)%blockBytes
-	if tailBytes > 0 {
-		buffer = append(buffer, zeroBlock[tailBytes:]...)
-	}
-
-	if err := l.retryWhileDiskIsFull(func() error { _, err := w.file.WriteAt(buffer, offset); return err }); err != nil {
+	w.blocks.writeBytes(encodeState(w.scratch[:], b.state, salt))
+	if err := w.blocks.flush(); err != nil {
 		return err
 	}
 	if err := w.file.SyncData(); err != nil {
 		return err
 	}
-	length := offset + int64(end)
-	if err := l.witness.writeMark(mark{salt: salt, length: uint64(length)}); err != nil {
+	if err := l.witness.writeMark(mark{salt: salt, length: uint64(w.blocks.getLength())}); err != nil {
 		return err
 	}
-
-	w.buffer = buffer[:0]
-	if cap(buffer) > maxRetainedBufferBytes {
-		w.buffer = nil
-	}
-	w.buffer = append(w.buffer, buffer[end-tailBytes:end]...)
-	l.publishBatch(b, length)
+	l.publishBatch(b, w.blocks.getLength())
 	return nil
+}
+
+func (l *Log) writeBlocks(blocks []byte, offset int64) error {
+	return l.retryWhileDiskIsFull(func() error {
+		_, err := l.writer.file.WriteAt(blocks, offset)
+		return err
+	})
 }
 
 // retryWhileDiskIsFull turns a full disk into a stalled one, which costs time and no data.
@@ -264,6 +252,7 @@ func (l *Log) switchSegment(spare preparedFile, b *batch) error {
 	if err != nil {
 		return err
 	}
+	enableDirectIO(reader)
 	next := &segment{file: reader, header: segmentHeader{sequence: w.nextSequence, salt: rand.Uint64() | 1}}
 	l.mutex.Lock()
 	next.address, next.header.base = l.getEndAddress(), l.index.getLastPosition()
@@ -277,6 +266,7 @@ func (l *Log) switchSegment(spare preparedFile, b *batch) error {
 	}
 	l.mutex.Unlock()
 	w.segment, w.capacity, w.openedAt = next, spare.capacity, time.Now()
+	w.blocks.restart(l.writeBlocks)
 	w.nextSequence++
 	return nil
 }

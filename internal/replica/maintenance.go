@@ -12,6 +12,8 @@ const (
 	// maxUncheckpointedEntries bounds the log's in-memory index, 16 bytes per entry.
 	maxUncheckpointedEntries = 1 << 18
 	minCheckpointBytes       = 4 << 20
+	// Applied entries stay in the tail cache for cacheDuration, for slow followers and migrations.
+	cacheDuration = time.Second
 	// After idleDuration with little traffic the log gives back its disk space.
 	idleDuration = 30 * time.Second
 
@@ -29,6 +31,9 @@ type maintainer struct {
 	requestedIndex uint64
 	// previousIndex is the applied index at the last run.
 	previousIndex uint64
+	// cachedIndex is the applied index at cachedSince.
+	cachedIndex uint64
+	cachedSince time.Time
 	// idleIndex is the applied index at idleSince, the last time that the log was busy.
 	idleIndex uint64
 	idleSince time.Time
@@ -56,7 +61,10 @@ func (m *maintainer) maintainLog() error {
 	if hasVoteFloor {
 		m.finishProof()
 	}
-	m.log.EvictCache(m.previousIndex)
+	if time.Since(m.cachedSince) >= cacheDuration {
+		m.log.EvictCache(m.cachedIndex)
+		m.cachedIndex, m.cachedSince = appliedIndex, time.Now()
+	}
 	if appliedIndex != m.previousIndex {
 		m.measureSpareBytes()
 	}

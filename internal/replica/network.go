@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/slotkv/slotkv/internal/raftlog"
 )
 
 const (
@@ -44,11 +42,14 @@ type link struct {
 	// unansweredTicks counts the ticks since the first request after the last response.
 	unansweredTicks    int
 	isAwaitingResponse bool
-	// lastAppend holds the sender's term and the last index sent on connection.
-	lastAppend raftlog.Position
+	// lastAppend was sent on connection, appendTicks ago.
+	lastAppend  sentAppend
+	appendTicks int
 	// deferredAppend has no entries. The next append supersedes it, or the next tick sends it.
 	deferredAppend *raftpb.Message
 }
+
+type sentAppend struct{ term, previousIndex, lastIndex uint64 }
 
 // updateLinks makes the links match the membership.
 func (r *Replica) updateLinks() {
@@ -94,7 +95,7 @@ func (r *Replica) dropConnection(c *connection) {
 		delete(r.network.accepted, c.memberID)
 	}
 	if l := r.network.links[c.memberID]; l != nil && l.connection == c {
-		l.connection, l.deferredAppend, l.lastAppend = nil, nil, raftlog.Position{}
+		l.connection, l.deferredAppend, l.lastAppend = nil, nil, sentAppend{}
 		if r.isLeader() {
 			r.node.ReportUnreachable(c.memberID)
 		}
@@ -108,6 +109,7 @@ func (r *Replica) isMemberActive(id uint64) bool {
 
 func (r *Replica) tickLinks() {
 	for _, l := range r.network.links {
+		l.appendTicks++
 		switch {
 		case l.connection == nil:
 		case l.connection.hasRead.Swap(false) || !r.isLeader() && r.softState.Lead != 0:
@@ -130,17 +132,28 @@ func (r *Replica) sendMessage(message *raftpb.Message) {
 	if l == nil || l.connection == nil {
 		return
 	}
-	if message.GetType() == raftpb.MsgApp {
-		// Raft announces every commit in an append of its own, which would double the packets.
-		end := raftlog.Position{Term: message.GetTerm(), Index: message.GetIndex() + uint64(len(message.GetEntries()))}
-		if len(message.GetEntries()) == 0 && end == l.lastAppend {
-			l.deferredAppend = message
-			return
-		}
-		l.lastAppend, l.deferredAppend = end, nil
+	if message.GetType() == raftpb.MsgApp && !l.admitAppend(message) {
+		return
 	}
 	l.isAwaitingResponse = true
 	r.enqueueMessage(l.connection, message)
+}
+
+// admitAppend filters the appends that the connection has in effect delivered already.
+func (l *link) admitAppend(message *raftpb.Message) bool {
+	sent := sentAppend{message.GetTerm(), message.GetIndex(), message.GetIndex() + uint64(len(message.GetEntries()))}
+	switch isEmpty := sent.lastIndex == sent.previousIndex; {
+	case isEmpty && sent.term == l.lastAppend.term && sent.lastIndex == l.lastAppend.lastIndex:
+		// Raft announces every commit in an append of its own, which would double the packets.
+		l.deferredAppend = message
+		return false
+	case sent.term == l.lastAppend.term && sent.previousIndex == l.lastAppend.previousIndex && !isEmpty &&
+		l.lastAppend.lastIndex > sent.previousIndex && l.appendTicks < inactiveTicks:
+		// Raft repeats an unanswered probe after every heartbeat, and so with every read round.
+		return false
+	}
+	l.lastAppend, l.appendTicks, l.deferredAppend = sent, 0, nil
+	return true
 }
 
 func (r *Replica) sendDeferredAppends() {
@@ -148,7 +161,7 @@ func (r *Replica) sendDeferredAppends() {
 		if l.deferredAppend != nil && l.deferredAppend.GetTerm() == r.state.Term {
 			r.enqueueMessage(l.connection, l.deferredAppend)
 		}
-		l.deferredAppend, l.lastAppend = nil, raftlog.Position{}
+		l.deferredAppend = nil
 	}
 }
 

@@ -208,6 +208,11 @@ func (r *Replica) receiveMessage(message *raftpb.Message) {
 		if len(r.appender.queue) >= maxQueuedAppends {
 			return
 		}
+	case raftpb.MsgAppResp:
+		// This answers a message of an earlier term. Raft would take it for an empty log, and send a snapshot.
+		if message.GetIndex() == 0 && !message.GetReject() && message.GetTerm() == r.state.Term {
+			return
+		}
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgTimeoutNow:
 		if !r.admitElectionMessage(message) {
 			return
