@@ -26,3 +26,22 @@ for the writes behind it (`TestUnconfirmedReadIsNotRedirectedPastALaterWrite`).
 **An error that depended on expiry.** `EXEC` reads an expired key, then fails. Dropping all its effects would
 drop the logged expiry, and a leader with a slower clock could show the key again. The first version did
 that. A failed transaction now commits the expirations that it observed, and nothing else.
+
+## Batches in flight: two was a wrong guess
+
+The first version allowed two batches in flight, as the prototype did, to overlap one batch's fdatasync with
+the next one's network hop. Three alternating 3 s runs, six cores, 256 connections, thousands of operations a
+second (server CPU µs an operation):
+
+| Workload | Two in flight | One in flight |
+| --- | --- | --- |
+| SET, pipeline 1 | 80, 80, 85 (52, 53, 51) | 91, 95, 110 (46, 44, 38) |
+| SET, pipeline 16 | 211, 215, 272 (22, 21, 16) | 259, 282, 282 (16, 15, 15) |
+| GET, pipeline 1 | 120, 164, 212 | 170, 231, 176 |
+| GET, pipeline 16 | 1,149, 1,320, 1,470 | 1,003, 1,373, 1,502 |
+| Lua purchase | 24, 41, 65 | 54, 63, 68 |
+| p50 at 30,000 ops/s, ms | 2.25, 1.71, 1.47 | 1.70, 1.54, 1.43 |
+
+A follower syncs one append at a time, so the second entry only queues behind the first, and each commit costs
+a fixed number of wake-ups in three processes. One in flight gains 18% on unpipelined writes and loses no
+latency. A full batch (1 MB) is still proposed at once, so a long round trip does not cap the bandwidth.

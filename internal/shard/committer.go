@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// maxBatchesInFlight trades latency for batch size: with two, one batch is being synced while
-	// the next is on the network, and further commands accumulate in the open batch.
-	maxBatchesInFlight = 2
-	// maxBatchBytes closes a batch to further commands. One transaction may exceed it.
+	// maxBatchesInFlight limits the batches that are proposed before they are full. A second one
+	// halves the batch size and gains no latency; see journal/request-path.md.
+	maxBatchesInFlight = 1
+	// maxBatchBytes closes a batch and proposes it at once. One transaction may exceed it.
 	maxBatchBytes = 1 << 20
 	// maxBacklogBytes bounds uncommitted effects; above it, writes are held.
 	maxBacklogBytes = 16 << 20

@@ -69,9 +69,9 @@ func TestReadSharesTheFateOfTheWritesItMayHaveObserved(t *testing.T) {
 	} {
 		c, p := newTestCommitter()
 		write, read := submitWrite(c, "a"), submitRead(c)
-		p.rounds[0](true)
-		require.False(t, read.IsResolved())
 		p.proposals[0](outcome, nil)
+		require.False(t, read.IsResolved())
+		p.rounds[0](true)
 		require.Equal(t, expected, [2]Outcome{write.Wait(), read.Wait()})
 	}
 }
@@ -79,7 +79,7 @@ func TestReadSharesTheFateOfTheWritesItMayHaveObserved(t *testing.T) {
 func TestUnconfirmedReadIsNotRedirectedPastALaterWrite(t *testing.T) {
 	for outcome, expected := range map[replica.Outcome]Outcome{replica.Committed: Confirmed, replica.Dropped: NotExecuted} {
 		c, p := newTestCommitter()
-		read, write := submitRead(c), submitWrite(c, "a")
+		read, write := submitRead(c), c.addEffects(make(storage.Effects, maxBatchBytes))
 		p.rounds[0](false)
 		require.False(t, read.IsResolved())
 		p.proposals[0](outcome, nil)
