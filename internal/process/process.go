@@ -123,8 +123,11 @@ func (h Handle) IsRunning() bool {
 		return false
 	}
 	stat, err := readStat(h.PID)
-	return err == nil && stat.Starttime == h.startTime && (stat.State != "Z" || stat.NumThreads > 1)
+	return err == nil && stat.Starttime == h.startTime && (!hasExited(stat) || stat.NumThreads > 1)
 }
+
+// hasExited reports whether the main thread is a zombie or is being reaped.
+func hasExited(stat procfs.ProcStat) bool { return stat.State == "Z" || stat.State == "X" }
 
 // Signal sends signal if the process is running.
 func (h Handle) Signal(signal syscall.Signal) {
@@ -141,7 +144,7 @@ func (h Handle) WaitIfExiting() {
 	if err != nil || stat.Starttime != h.startTime {
 		return
 	}
-	if stat.State == "Z" || stat.Flags&exitingFlag != 0 || h.hasPendingKill() {
+	if hasExited(stat) || stat.Flags&exitingFlag != 0 || h.hasPendingKill() {
 		waitForExit([]Handle{h}, killTimeout)
 	}
 }
