@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,14 +20,6 @@ const (
 	// DefaultMemoryBytes is the default memory budget of a node.
 	DefaultMemoryBytes = 1 << 30
 	minMemoryBytes     = 64 << 20
-
-	// The store's caches get storePercent of the budget. The Go heap, which holds part of them, is
-	// collected more often as it nears heapPercent; the rest is Pebble's block cache and the code.
-	storePercent = 50
-	heapPercent  = 75
-	gcPercent    = 200
-	// clientPercent bounds large commands and unsent replies, which are part of the heap.
-	clientPercent = 25
 
 	transferTimeout = 2 * time.Second
 	// drainDuration keeps a node that no longer leads redirecting clients to its successor.
@@ -68,8 +59,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := p.lockDirectory(); err != nil {
 		return err
 	}
-	debug.SetGCPercent(gcPercent)
-	debug.SetMemoryLimit(config.MemoryBytes * heapPercent / 100)
+	limitHeap(config.MemoryBytes)
 
 	host := &shardHost{
 		process:     p,

@@ -50,7 +50,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (agent.Sh
 	logger := h.config.Logger.With("shard", assignment.Shard)
 	store, err := storage.Open(storage.Options{
 		Directory:         h.getPath(storeDirectory),
-		MemoryBudgetBytes: h.memoryBytes * storePercent / 100,
+		MemoryBudgetBytes: computeStoreBytes(h.memoryBytes),
 		Logger:            logger,
 		OnFatal:           h.exitOnFault,
 	})

@@ -1,0 +1,33 @@
+package node
+
+import (
+	"runtime/debug"
+
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+const (
+	// codeBytes is the resident part of the binary, with the thread stacks and the C allocator's state.
+	codeBytes = 32 << 20
+	// storePercent of the remaining budget is for the store. Its record cache is in the Go heap, and
+	// its block cache is not.
+	storePercent = 60
+	// slackPercent covers the heap's overshoot between collections and the buffers of compactions.
+	slackPercent = 6
+	// minHeapBytes keeps the smallest budget from collecting continuously.
+	minHeapBytes = 40 << 20
+	gcPercent    = 200
+	// clientPercent of the budget bounds large commands and unsent replies, which are in the heap.
+	clientPercent = 25
+)
+
+func computeStoreBytes(budgetBytes int64) int64 {
+	return (budgetBytes - codeBytes) * storePercent / 100
+}
+
+// limitHeap makes the garbage collector keep the resident memory of the process within budgetBytes.
+func limitHeap(budgetBytes int64) {
+	heapBytes := budgetBytes*(100-slackPercent)/100 - codeBytes - storage.EstimateOffHeapBytes(computeStoreBytes(budgetBytes))
+	debug.SetGCPercent(gcPercent)
+	debug.SetMemoryLimit(max(heapBytes, minHeapBytes))
+}
