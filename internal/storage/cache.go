@@ -40,21 +40,27 @@ type slotCache struct {
 
 	// A range delete does not visit the records that it covers. A record is
 	// deleted if one of tombstones hides it, and invalid before minEpoch.
-	tombstones     tombstoneSet
-	tombstoneEpoch uint64 // of the last range delete
-	minEpoch       uint64
+	tombstones    tombstoneSet
+	minEpoch      uint64
+	minReadEpoch  uint64 // minEpoch for the records in read segments
+	readEpoch     uint64 // the epoch of a record that is read from disk now
+	pendingImport *tableImport
 	// revision changes with each event after which a value that was read from
 	// disk may be outdated although the index has no record of its key.
 	revision uint64
+}
+
+func (s *slotCache) isValid(r record) bool {
+	return r.getEpoch() >= s.minEpoch && (r.getFlags()&recordIsRead == 0 || r.getEpoch() >= s.minReadEpoch)
 }
 
 // lookup appends the value of key to dst. For keyUnknown, the caller reads the
 // disk and passes the result and the revision to fill.
 func (c *cache) lookup(dst []byte, id slot.ID, key []byte, hash uint64) (_ []byte, _ lookupResult, revision uint64) {
 	state := &c.slots[id]
-	state.mutex.Lock()
+	state.lockForRead()
 	defer state.mutex.Unlock()
-	if entry, found := state.index.find(c.arena, key, hash); entry != nil && found.getEpoch() >= state.minEpoch {
+	if entry, found := state.index.find(c.arena, key, hash); entry != nil && state.isValid(found) {
 		if *entry&entryIsReferenced == 0 {
 			*entry |= entryIsReferenced
 		}
@@ -88,10 +94,10 @@ func (c *cache) fill(id slot.ID, key []byte, hash uint64, value []byte, isFound 
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	entry, found := state.index.find(c.arena, key, hash)
-	if state.revision != revision || entry != nil && found.getEpoch() >= state.minEpoch {
+	if state.revision != revision || entry != nil && state.isValid(found) {
 		return
 	}
-	state.setAddress(c.arena, entry, hash, c.addReadRecord(id, key, value, flags, state.tombstoneEpoch))
+	state.setAddress(c.arena, entry, hash, c.addReadRecord(id, key, value, flags, state.readEpoch))
 }
 
 // addReadRecord stores a durable record. The caller holds the slot's mutex
@@ -177,21 +183,34 @@ func (w *cacheWriter) writeRecord(state *slotCache, operation Operation, hash ui
 
 func (w *cacheWriter) deleteRange(state *slotCache, id slot.ID, lower, upper []byte) {
 	w.epoch++
-	w.getActiveLayer(state, id).addTombstone(lower, upper, w.epoch)
-	state.tombstoneEpoch = w.epoch
-	if len(lower) == 0 && len(upper) == 0 {
+	state.readEpoch = w.epoch
+	if len(lower) > 0 || len(upper) > 0 {
+		state.tombstones = state.tombstones.insert(lower, upper, w.epoch)
+		state.revision++
+	} else {
 		state.dropRecords(w.cache.arena)
-		return
+		if active := w.findActiveLayer(state); active != nil {
+			active.isDiscarded = true
+			state.layers = slices.Delete(state.layers, len(state.layers)-1, len(state.layers))
+		}
 	}
-	state.tombstones = state.tombstones.insert(lower, upper, w.epoch)
-	state.revision++
+	w.getActiveLayer(state, id).addTombstone(lower, upper, w.epoch)
+}
+
+func (w *cacheWriter) findActiveLayer(state *slotCache) *layer {
+	if last := len(state.layers) - 1; last >= 0 && state.layers[last].generation == w.active {
+		return state.layers[last]
+	}
+	return nil
 }
 
 func (w *cacheWriter) getActiveLayer(state *slotCache, id slot.ID) *layer {
-	if last := len(state.layers) - 1; last < 0 || state.layers[last].generation != w.active {
-		state.layers = append(state.layers, w.active.addLayer(id))
+	active := w.findActiveLayer(state)
+	if active == nil {
+		active = w.active.addLayer(id)
+		state.layers = append(state.layers, active)
 	}
-	return state.layers[len(state.layers)-1]
+	return active
 }
 
 // dropRecords unlinks all records of the slot. Eviction frees their memory.

@@ -11,7 +11,7 @@ import (
 func (s *Store) runCheckpoints() {
 	for {
 		if oldest := s.getOldestFrozen(); oldest != nil {
-			s.writeCheckpoint(oldest)
+			s.runCheckpoint(oldest)
 			continue
 		}
 		if s.isCheckpointRequested.Swap(false) {
@@ -102,30 +102,39 @@ func (s *Store) waitForFrozen(ctx context.Context) error {
 	if newest == nil {
 		return nil
 	}
+	return waitForChannel(ctx, newest.durable)
+}
+
+var closedChannel = func() chan struct{} {
+	closed := make(chan struct{})
+	close(closed)
+	return closed
+}()
+
+func waitForChannel(ctx context.Context, done <-chan struct{}) error {
 	select {
-	case <-newest.durable:
+	case <-done:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-// writeCheckpoint ingests the oldest frozen generation together with its index.
-func (s *Store) writeCheckpoint(g *generation) {
+// runCheckpoint makes the oldest frozen generation durable and retires it.
+func (s *Store) runCheckpoint(g *generation) {
+	if g.lastImport != nil {
+		<-g.lastImport.done
+	}
 	start := time.Now()
-	record := &checkpointRecord{index: g.lastIndex, slotsOnDisk: *s.slotsOnDisk.Load()}
+	layers := slices.DeleteFunc(slices.Clone(g.layers), func(l *layer) bool { return l.isDiscarded })
+	slices.SortFunc(layers, func(a, b *layer) int { return int(a.slot) - int(b.slot) })
 	pacer := newCheckpointPacer(s, g)
-	paths, err := s.writeTables(g, record, pacer)
-	s.disk.check("write checkpoint", err)
-	s.disk.check("ingest checkpoint", s.disk.database.Ingest(context.Background(), paths))
+	s.disk.check("write checkpoint", s.retryWhileDiskFull(func() error { return s.writeCheckpoint(layers, g.lastIndex, pacer) }))
 	pacer.finish()
 
-	// Readers must find the data on disk before it can leave the cache.
-	s.slotsOnDisk.Store(&record.slotsOnDisk)
-	for _, durable := range g.layers {
+	for _, durable := range layers {
 		s.cache.detachLayer(durable)
 	}
-	s.durableIndex.Store(g.lastIndex)
 	s.checkpointCount.Add(1)
 	s.mutex.Lock()
 	for _, waiting := range g.snapshots {
@@ -134,47 +143,55 @@ func (s *Store) writeCheckpoint(g *generation) {
 	s.frozen = slices.Delete(s.frozen, 0, 1)
 	s.frozenCount.Add(-1)
 	s.mutex.Unlock()
-	s.disk.options.Logger.Debug("wrote checkpoint", "index", g.lastIndex, "dirty_bytes", g.getSize(),
-		"table_count", len(paths), "duration", time.Since(start))
+	s.disk.options.Logger.Debug("wrote checkpoint", "index", g.lastIndex, "dirty_bytes", g.getSize(), "duration", time.Since(start))
 	g.release(s.cache.arena)
 	close(g.durable)
 }
 
-// writeTables writes the layers of g and updates record.slotsOnDisk.
-func (s *Store) writeTables(g *generation, record *checkpointRecord, pacer *checkpointPacer) ([]string, error) {
+// writeCheckpoint ingests layers, which are sorted by slot, together with index.
+func (s *Store) writeCheckpoint(layers []*layer, index uint64, pacer *checkpointPacer) error {
 	writer := &tableWriter{disk: s.disk, targetBytes: s.limits.tableBytes}
+	defer writer.discard()
 	var sorted []sortedRecord
-	for _, dirty := range sortLayersBySlot(g.layers) {
+	var nonEmpty slotBitmap
+	for _, dirty := range layers {
 		// Deletes are needed only where the disk may hold an older value.
-		hasOlderKeys := record.slotsOnDisk.contains(dirty.slot)
+		hasOlderKeys := s.slotsOnDisk.contains(dirty.slot)
 		if hasOlderKeys {
 			writer.addTombstones(dirty.slot, dirty.tombstones)
 		}
-		if dirty.tombstones.coversSlot() {
-			hasOlderKeys = false
-			record.slotsOnDisk.remove(dirty.slot)
+		if hasOlderKeys = hasOlderKeys && !dirty.tombstones.coversSlot(); hasOlderKeys {
+			nonEmpty.add(dirty.slot)
 		}
 		sorted = dirty.sortRecords(s.cache.arena, sorted, 0, anyFirstByte)
 		for _, newest := range sorted {
 			r := s.cache.arena.getRecord(newest.address)
 			if r.isLive(dirty.tombstones) {
-				record.slotsOnDisk.add(dirty.slot)
+				nonEmpty.add(dirty.slot)
 				writer.addPoint(dirty.slot, r.getKey(), r.getValue(), true)
 			} else if _, isCovered := dirty.tombstones.findCovering(r.getKey()); hasOlderKeys && !isCovered {
 				writer.addPoint(dirty.slot, r.getKey(), nil, false)
 			}
+			if writer.err != nil {
+				return writer.err
+			}
 			pacer.addProgress(dirty.recordBytes/int64(len(sorted)) + recordOverheadBytes)
 		}
 	}
-	paths, err := writer.finish(record)
-	if err != nil {
-		writer.discard()
-	}
-	return paths, err
-}
+	writer.finishTable(checkpointKey)
 
-func sortLayersBySlot(layers []*layer) []*layer {
-	sorted := slices.Clone(layers)
-	slices.SortFunc(sorted, func(a, b *layer) int { return int(a.slot) - int(b.slot) })
-	return sorted
+	s.ingestMutex.Lock()
+	defer s.ingestMutex.Unlock()
+	record := &checkpointRecord{index: index, slotsOnDisk: *s.slotsOnDisk.Load()}
+	for _, dirty := range layers {
+		if record.slotsOnDisk.remove(dirty.slot); nonEmpty.contains(dirty.slot) {
+			record.slotsOnDisk.add(dirty.slot)
+		}
+	}
+	if err := writer.ingest(record); err != nil {
+		return err
+	}
+	s.slotsOnDisk.Store(&record.slotsOnDisk)
+	s.durableIndex.Store(index)
+	return nil
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,6 +17,10 @@ const slotPrefixBytes = 2
 
 func appendDiskKey(dst []byte, id slot.ID, key []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(dst, uint16(id)), key...)
+}
+
+func splitDiskKey(diskKey []byte) (slot.ID, []byte) {
+	return slot.ID(binary.BigEndian.Uint16(diskKey)), diskKey[slotPrefixBytes:]
 }
 
 // appendDiskUpperBound is appendDiskKey for an exclusive bound, which is the
@@ -44,6 +49,7 @@ type disk struct {
 	scratchCount atomic.Uint64
 	// level0Sublevels measures how far compaction is behind.
 	level0Sublevels atomic.Int32
+	compactionCount atomic.Int32 // in progress
 }
 
 func openDisk(options Options, limits memoryLimits) (*disk, error) {
@@ -110,4 +116,29 @@ func (d *disk) appendValue(dst, diskKey []byte) (result []byte, isFound bool) {
 	}
 	d.check("read key", iterator.Close())
 	return dst, isFound
+}
+
+func (d *disk) estimateBytes(lower, upper []byte) int64 {
+	size, err := d.database.EstimateDiskUsage(lower, upper)
+	d.check("estimate size", err)
+	return int64(size)
+}
+
+func getDiskSpan(r slot.Range) pebble.KeyRange {
+	return pebble.KeyRange{Start: appendDiskKey(nil, r.First, nil), End: appendDiskKey(nil, r.Last+1, nil)}
+}
+
+// tryExcise removes slots from the tables that hold them, without rewriting
+// any. It declines while a compaction runs: an excise cancels the compactions
+// that it overlaps, so a series of migrations would starve them.
+func (d *disk) tryExcise(slots slot.Set) (isExcised bool, err error) {
+	for _, r := range slots.Ranges() {
+		if d.compactionCount.Load() > 0 {
+			return false, nil
+		}
+		if err := d.database.Excise(context.Background(), getDiskSpan(r)); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }

@@ -20,6 +20,8 @@ type generation struct {
 
 	hasEntries bool
 	lastIndex  uint64
+	// lastImport must be on disk before the checkpoint. It is nil if there is none.
+	lastImport *tableImport
 	// references counts readers, plus one until the generation is durable. Its
 	// segments become evictable at zero.
 	references atomic.Int32

@@ -29,7 +29,10 @@ type layer struct {
 	// areTombstonesShared makes the next range delete copy the tombstones.
 	areTombstonesShared atomic.Bool
 	layerContents
-	clearedBytes int64 // recordBytes at the last delete of the whole slot
+	// clearEpoch is the epoch of the delete of the whole slot that the layer starts with, or 0.
+	clearEpoch uint64
+	// isDiscarded is set once a later layer of the generation starts with such a delete.
+	isDiscarded bool
 
 	orderMutex sync.Mutex // readers only, so sorting never blocks apply
 	orders     []*layerOrder
@@ -71,7 +74,7 @@ func (l *layer) addTombstone(lower, upper []byte, epoch uint64) {
 	if len(lower)+len(upper) > 0 {
 		l.generation.overheadBytes += tombstoneOverheadBytes + int64(len(lower)+len(upper))
 	} else {
-		l.clearedBytes = l.recordBytes
+		l.clearEpoch = epoch
 	}
 }
 

@@ -61,3 +61,9 @@ func divideMemoryBudget(budgetBytes int64) memoryLimits {
 		tableBytes:        min(budgetBytes/8, 16<<20),
 	}
 }
+
+// EstimateOffHeapBytes returns the part of a Store's memory budget that the Go
+// runtime does not account for: the block cache with its fragmentation.
+func EstimateOffHeapBytes(budgetBytes int64) int64 {
+	return divideMemoryBudget(budgetBytes).blockCacheBytes * 3 / 2
+}

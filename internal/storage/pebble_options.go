@@ -39,7 +39,9 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { d.check("read table", info.Details) },
+			CompactionBegin: func(pebble.CompactionInfo) { d.compactionCount.Add(1) },
+			CompactionEnd:   func(pebble.CompactionInfo) { d.compactionCount.Add(-1) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.check("read table", info.Details) },
 		},
 	}
 	options.TargetFileSizes[0] = limits.tableBytes

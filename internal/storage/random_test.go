@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,9 +25,11 @@ type randomTest struct {
 	overlay     *Overlay
 	txn         Txn
 
-	history  []model   // the applied state by log index
-	proposed model     // the applied state plus pending
-	pending  []Effects // in the overlay; pending[i] has index len(history)+i
+	history        []model           // the applied state by log index
+	proposed       model             // the applied state plus pending
+	pending        []Effects         // in the overlay; pending[i] has index len(history)+i
+	log            map[uint64]func() // the writes of each entry
+	lastTableIndex uint64
 	// deferredChecks verify and close the open Views and Snapshots.
 	deferredChecks []func()
 }
@@ -37,7 +40,7 @@ func TestStoreMatchesModel(t *testing.T) {
 			t.Parallel()
 			r := &randomTest{
 				generator: newGenerator(seed), t: t, fs: &crashableFS{MemFS: vfs.NewCrashableMem()},
-				budgetBytes: 128 << 10 << (seed % 4 * 2), history: []model{newModel()},
+				budgetBytes: 128 << 10 << (seed % 4 * 2), history: []model{newModel()}, log: map[uint64]func(){},
 			}
 			r.openStore()
 			for range 2500 {
@@ -60,11 +63,7 @@ func (r *randomTest) runStep() {
 	case choice < 800:
 		r.applyPending(r.IntN(len(r.pending) + 1))
 	case choice < 900:
-		id, key := r.pickSlot(), r.pickKey()
-		value, isFound := r.store.Get(id, key)
-		expected, isExpected := r.getApplied()[id][string(key)]
-		require.Equal(r.t, isExpected, isFound)
-		require.Equal(r.t, expected, string(value))
+		r.checkGet()
 	case choice < 930:
 		r.store.RequestCheckpoint()
 	case choice < 940:
@@ -74,6 +73,8 @@ func (r *randomTest) runStep() {
 		r.takeSnapshot()
 	case choice < 980:
 		r.runDeferredChecks(r.IntN(len(r.deferredChecks) + 1))
+	case choice < 986:
+		r.importTables()
 	case choice < 992:
 		r.importSlots()
 	case choice < 995:
@@ -90,6 +91,11 @@ func (r *randomTest) openStore() {
 	r.store, err = Open(Options{Directory: "data/store", FS: r.fs, MemoryBudgetBytes: r.budgetBytes})
 	require.NoError(r.t, err)
 	require.Equal(r.t, r.store.AppliedIndex(), r.store.DurableIndex())
+	// Tables go ahead of the durable index, so the state is exact only after their replay.
+	for index := r.store.AppliedIndex() + 1; index <= r.lastTableIndex; index++ {
+		r.log[index]()
+		r.store.FinishEntry(index)
+	}
 	requireStore(r.t, r.store, r.history[r.store.AppliedIndex()])
 	r.startTenure()
 }
@@ -155,16 +161,17 @@ func (r *randomTest) freeze(contents slotModel) {
 
 func (r *randomTest) applyPending(count int) {
 	for _, effects := range r.pending[:count] {
-		r.store.Apply(effects)
 		next := r.getApplied().clone()
 		next.apply(effects)
-		r.finishEntry(next)
+		r.applyEntry(next, func() { r.store.Apply(effects) })
 	}
 	r.pending = r.pending[count:]
 }
 
-func (r *randomTest) finishEntry(state model) {
+func (r *randomTest) applyEntry(state model, write func()) {
 	index := uint64(len(r.history))
+	r.log[index] = write
+	write()
 	r.history = append(r.history, state)
 	r.store.FinishEntry(index)
 	r.overlay.Release(index)
@@ -183,14 +190,103 @@ func (r *randomTest) pickSlots() (slots slot.Set) {
 func (r *randomTest) importSlots() {
 	r.applyPending(len(r.pending))
 	slots, effects, next := r.pickSlots(), r.pickEffects(r.IntN(100)), r.getApplied().clone()
-	r.store.ClearSlots(slots)
 	for id := range slots.All() {
 		next[id] = slotModel{}
 	}
-	r.store.Apply(effects)
 	next.apply(effects)
-	r.finishEntry(next)
+	r.applyEntry(next, func() {
+		r.store.ClearSlots(slots)
+		r.store.Apply(effects)
+	})
 	r.proposed = next.clone()
+}
+
+// openSource returns a snapshot of an unrelated store.
+func (r *randomTest) openSource() (snapshot *Snapshot, state model, closeSource func()) {
+	source, err := Open(Options{Directory: "source", FS: vfs.NewMem()})
+	require.NoError(r.t, err)
+	state = newModel()
+	for index := range uint64(2) {
+		require.NoError(r.t, source.Flush(r.t.Context()))
+		effects := r.pickEffects(r.IntN(200))
+		source.Apply(effects)
+		source.FinishEntry(index + 1)
+		state.apply(effects)
+	}
+	snapshot = source.Snapshot(slot.NewFullSet())
+	return snapshot, state, func() {
+		snapshot.Close()
+		require.NoError(r.t, source.Close())
+	}
+}
+
+// importTables copies slots of another store in parts, each by a table or by effects.
+func (r *randomTest) importTables() {
+	r.applyPending(len(r.pending))
+	source, sourceState, closeSource := r.openSource()
+	defer closeSource()
+	slots, next := r.pickSlots(), r.getApplied().clone()
+	for id := range slots.All() {
+		next[id] = slotModel{}
+	}
+	r.applyEntry(next, func() { r.store.ClearSlots(slots) })
+	var start Cursor
+	for _, end := range append(source.SplitCursors(slots, start, int64(500+r.IntN(4000))), Cursor{Slot: slot.Count}) {
+		var effects Effects
+		for id := range slots.All() {
+			for key, value := range sourceState[id] {
+				if diskKey := appendDiskKey(nil, id, []byte(key)); bytes.Compare(diskKey, appendDiskKey(nil, start.Slot, start.Key)) >= 0 &&
+					bytes.Compare(diskKey, appendDiskKey(nil, end.Slot, end.Key)) < 0 {
+					effects = AppendPut(effects, id, []byte(key), []byte(value))
+				}
+			}
+		}
+		var table bytes.Buffer
+		summary, err := source.WriteTable(&table, slots, start, end)
+		require.NoError(r.t, err)
+		require.Len(r.t, slices.Collect(effects.Operations()), int(summary.KeyCount))
+		next, start = next.clone(), end
+		next.apply(effects)
+		if table.Len() == 0 || r.IntN(4) == 0 {
+			r.applyEntry(next, func() { r.store.Apply(effects) })
+		} else {
+			r.lastTableIndex = uint64(len(r.history))
+			path := r.stageTable(table.Bytes())
+			r.applyEntry(next, func() { r.store.IngestTable(path, slots) })
+		}
+		r.proposed = next.clone()
+		switch r.IntN(6) {
+		case 0:
+			r.store.RequestCheckpoint()
+		case 1:
+			r.takeSnapshot()
+		case 2:
+			r.checkGet()
+		}
+	}
+	for id := range slots.All() {
+		require.Equal(r.t, sourceState[id], next[id], "the parts cover slot %d", id)
+	}
+}
+
+func (r *randomTest) stageTable(table []byte) (path string) {
+	path = fmt.Sprintf("table-%d", r.Uint64())
+	file, err := r.fs.Create(path, vfs.WriteCategoryUnspecified)
+	require.NoError(r.t, err)
+	_, err = file.Write(table)
+	require.NoError(r.t, errors.Join(err, file.Sync(), file.Close()))
+	directory, err := r.fs.OpenDir("")
+	require.NoError(r.t, err)
+	require.NoError(r.t, errors.Join(directory.Sync(), directory.Close()))
+	return path
+}
+
+func (r *randomTest) checkGet() {
+	id, key := r.pickSlot(), r.pickKey()
+	value, isFound := r.store.Get(id, key)
+	expected, isExpected := r.getApplied()[id][string(key)]
+	require.Equal(r.t, isExpected, isFound)
+	require.Equal(r.t, expected, string(value))
 }
 
 func (r *randomTest) takeSnapshot() {
@@ -227,18 +323,11 @@ func (r *randomTest) runDeferredChecks(count int) {
 // restore installs the snapshot of an unrelated store, after a truncated copy
 // of it has been refused.
 func (r *randomTest) restore() {
-	source, err := Open(Options{Directory: "source", FS: vfs.NewMem()})
-	require.NoError(r.t, err)
-	effects, state := r.pickEffects(r.IntN(200)), newModel()
-	source.Apply(effects)
-	source.FinishEntry(1)
-	state.apply(effects)
+	source, state, closeSource := r.openSource()
 	var stream bytes.Buffer
-	snapshot := source.Snapshot(slot.NewFullSet())
-	_, err = snapshot.WriteTo(&stream)
+	_, err := source.WriteTo(&stream)
 	require.NoError(r.t, err)
-	snapshot.Close()
-	require.NoError(r.t, source.Close())
+	closeSource()
 
 	index := uint64(len(r.history))
 	require.Error(r.t, r.store.Restore(index, bytes.NewReader(stream.Bytes()[:r.IntN(stream.Len())])))

@@ -25,10 +25,12 @@ func (s *Store) Restore(index uint64, reader io.Reader) error {
 	// With applyMutex held, no checkpoint can start after the queued ones.
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
-	if err := s.waitForFrozen(context.Background()); err != nil {
+	if err := errors.Join(s.waitForFrozen(context.Background()), s.WaitForTables(context.Background())); err != nil {
 		writer.discard()
 		return err
 	}
+	s.ingestMutex.Lock()
+	defer s.ingestMutex.Unlock()
 	everything := pebble.KeyRange{Start: appendDiskKey(nil, 0, nil), End: appendDiskKey(nil, 0xFFFF, nil)}
 	_, err = s.disk.database.IngestAndExcise(context.Background(), paths, nil, nil, everything)
 	s.disk.check("ingest snapshot", err)

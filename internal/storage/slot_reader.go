@@ -52,7 +52,7 @@ func (r *slotReader) addMemory(it *Iterator) {
 	state := &r.store.cache.slots[r.slot]
 	if !r.areLayersHeld {
 		r.areLayersHeld = true
-		state.mutex.Lock()
+		state.lockForRead()
 		for _, dirty := range state.layers {
 			r.layers = append(r.layers, dirty.capture())
 		}

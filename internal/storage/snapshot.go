@@ -47,16 +47,19 @@ func (s *Store) Snapshot(slots slot.Set) *Snapshot {
 }
 
 // startCopy starts to copy the dirty records of the snapshot's slots, and
-// reports false if they exceed the memory limit.
+// reports false if they exceed the memory limit or a table is pending.
 func (s *Snapshot) startCopy() bool {
 	store := s.store
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
+	if slices.ContainsFunc(store.imports, func(pending *tableImport) bool { return pending.slots.Overlaps(s.slots) }) {
+		return false
+	}
 	var selected []*layer
 	copiedBytes, availableBytes := int64(0), store.limits.snapshotCopyBytes-store.snapshotBytes.Load()
 	for _, g := range append(slices.Clone(store.frozen), store.writer.active) {
 		for _, dirty := range g.layers {
-			if !s.contains(dirty.slot) {
+			if dirty.isDiscarded || !s.contains(dirty.slot) {
 				continue
 			}
 			if copiedBytes += dirty.recordBytes + layerOverheadBytes; copiedBytes > availableBytes {

@@ -63,9 +63,8 @@ func (s *Store) EstimateBytes(slots slot.Set) (total int64) {
 		}
 	}
 	for _, r := range stored.Ranges() {
-		size, err := s.disk.database.EstimateDiskUsage(appendDiskKey(nil, r.First, nil), appendDiskKey(nil, r.Last+1, nil))
-		s.disk.check("estimate size", err)
-		total += int64(size)
+		span := getDiskSpan(r)
+		total += s.disk.estimateBytes(span.Start, span.End)
 	}
 	return total
 }
@@ -80,7 +79,7 @@ func (c *cache) measureLayers(id slot.ID) (dirtyBytes int64, isCleared bool) {
 		if dirty.tombstones.coversSlot() {
 			dirtyBytes, isCleared = 0, true
 		}
-		dirtyBytes += dirty.recordBytes - dirty.clearedBytes
+		dirtyBytes += dirty.recordBytes
 	}
 	return dirtyBytes, isCleared
 }

@@ -30,8 +30,12 @@ type Store struct {
 	isEntryOpen bool
 	owedDelay   time.Duration
 
-	mutex  sync.Mutex
-	frozen []*generation // oldest first
+	mutex   sync.Mutex
+	frozen  []*generation  // oldest first
+	imports []*tableImport // oldest first
+
+	// ingestMutex serializes the changes of Pebble with those of slotsOnDisk and durableIndex.
+	ingestMutex sync.Mutex
 
 	appliedIndex, durableIndex atomic.Uint64
 	frozenCount                atomic.Int32

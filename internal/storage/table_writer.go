@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"context"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -71,7 +72,7 @@ func (w *tableWriter) openTable() bool {
 }
 
 func (d *disk) makeWriterOptions() sstable.WriterOptions {
-	return d.pebbleOptions.MakeWriterOptions(0, d.database.TableFormat())
+	return d.pebbleOptions.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
 }
 
 // finishTable writes the tombstones below the disk key limit, and syncs and
@@ -108,7 +109,18 @@ func (w *tableWriter) finish(record *checkpointRecord) ([]string, error) {
 	return w.paths, w.err
 }
 
-// discard removes the tables. A failed removal is repeated by the next Open.
+// ingest finishes the tables and adds them to the database, atomically and durably.
+func (w *tableWriter) ingest(record *checkpointRecord) error {
+	paths, err := w.finish(record)
+	if err == nil {
+		if err = w.disk.database.Ingest(context.Background(), paths); err == nil {
+			w.paths = nil
+		}
+	}
+	return err
+}
+
+// discard removes the tables that are not ingested. A failed removal is repeated by the next Open.
 func (w *tableWriter) discard() {
 	w.closeTable()
 	for _, path := range w.paths {

@@ -1,0 +1,167 @@
+package storage
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+// tableImport is the ingestion of one table of another store. It does not wait
+// for a checkpoint, so it can reach the disk before earlier entries do. That is
+// safe because it commutes with those on other slots, and because a replay
+// passes through the ClearSlots that precedes it and then repeats it.
+type tableImport struct {
+	path  string
+	slots slot.Set
+	// cleared holds the slots whose pending ClearSlots the import has taken over
+	// from the active generation.
+	cleared slot.Set
+	// predecessor is the last earlier generation that writes or reads the slots, or nil.
+	predecessor *generation
+	done        chan struct{}
+}
+
+// IngestTable adds the keys of the synced table at path, which
+// Snapshot.WriteTable wrote for a subset of slots, as part of the current entry.
+// It never waits for I/O; reads of slots wait until the table is ingested.
+//
+// Each of slots must have been cleared, and no write since may have touched the
+// table's key span. The file must exist until DurableIndex reaches the entry.
+// After a crash, the contents of slots are undefined until the entry is replayed.
+func (s *Store) IngestTable(path string, slots slot.Set) {
+	s.openEntry()
+	queued := &tableImport{path: path, slots: slots, done: make(chan struct{})}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, g := range s.frozen {
+		if g.involvesSlots(&slots) {
+			queued.predecessor = g
+		}
+	}
+	if queued.predecessor != nil {
+		s.awaitFrozen()
+	}
+	for id := range slots.All() {
+		if s.writer.beginImport(id, queued) {
+			queued.cleared.Add(id)
+		}
+	}
+	s.writer.active.lastImport = queued
+	if s.imports = append(s.imports, queued); len(s.imports) == 1 {
+		s.goroutines.Go(s.runImports)
+	}
+}
+
+// WaitForTables waits until the tables of all earlier IngestTable calls are readable.
+func (s *Store) WaitForTables(ctx context.Context) error {
+	s.mutex.Lock()
+	done := closedChannel
+	if len(s.imports) > 0 {
+		done = s.imports[len(s.imports)-1].done
+	}
+	s.mutex.Unlock()
+	return waitForChannel(ctx, done)
+}
+
+// involvesSlots requires Store.mutex.
+func (g *generation) involvesSlots(slots *slot.Set) bool {
+	return slices.ContainsFunc(g.layers, func(l *layer) bool { return l.slot < slot.Count && slots.Contains(l.slot) }) ||
+		slices.ContainsFunc(g.snapshots, func(s *Snapshot) bool { return s.slots.Overlaps(*slots) })
+}
+
+// beginImport blocks the reads of a slot and invalidates its cached reads. It
+// removes a pending ClearSlots, which would hide the table, and reports whether
+// there was one.
+func (w *cacheWriter) beginImport(id slot.ID, pending *tableImport) (wasCleared bool) {
+	state := &w.cache.slots[id]
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	w.epoch++
+	state.pendingImport, state.minReadEpoch, state.readEpoch = pending, w.epoch, w.epoch
+	state.revision++
+	active := w.findActiveLayer(state)
+	if active == nil || active.clearEpoch == 0 {
+		return false
+	}
+	active.tombstones = slices.DeleteFunc(slices.Clone(active.tombstones), func(span tombstone) bool {
+		return span.epoch == active.clearEpoch
+	})
+	active.clearEpoch = 0
+	return true
+}
+
+// lockForRead locks the slot once no import of it is pending.
+func (s *slotCache) lockForRead() {
+	for s.mutex.Lock(); s.pendingImport != nil; s.mutex.Lock() {
+		pending := s.pendingImport
+		s.mutex.Unlock()
+		<-pending.done
+	}
+}
+
+// runImports runs while the queue is not empty.
+func (s *Store) runImports() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.imports) > 0 {
+		next := s.imports[0]
+		s.mutex.Unlock()
+		if next.predecessor != nil {
+			<-next.predecessor.durable
+			next.predecessor = nil
+		}
+		s.disk.check("ingest table "+next.path, s.retryWhileDiskFull(func() error { return s.importTable(next) }))
+		for id := range next.slots.All() {
+			state := &s.cache.slots[id]
+			state.mutex.Lock()
+			if state.pendingImport == next {
+				state.pendingImport = nil
+			}
+			state.mutex.Unlock()
+		}
+		s.mutex.Lock()
+		s.imports = slices.Delete(s.imports, 0, 1)
+		close(next.done)
+	}
+}
+
+func (s *Store) importTable(next *tableImport) error {
+	s.ingestMutex.Lock()
+	defer s.ingestMutex.Unlock()
+	record := &checkpointRecord{index: s.DurableIndex(), slotsOnDisk: *s.slotsOnDisk.Load()}
+	var empty slot.Set
+	for id := range next.slots.All() {
+		if !record.slotsOnDisk.contains(id) {
+			empty.Add(id)
+			record.slotsOnDisk.add(id)
+		}
+	}
+	// Without deleted keys in its range, the table lands in the last level and
+	// needs no compaction.
+	isExcised, err := s.disk.tryExcise(next.cleared.Union(empty))
+	if err != nil {
+		return err
+	}
+	writer := &tableWriter{disk: s.disk}
+	defer writer.discard()
+	if !isExcised {
+		for id := range next.cleared.Subtract(empty).All() {
+			writer.addTombstones(id, tombstoneSet{{}})
+		}
+	}
+	if len(writer.tombstones) > 0 || !empty.IsEmpty() {
+		if err := writer.ingest(record); err != nil {
+			return err
+		}
+		s.slotsOnDisk.Store(&record.slotsOnDisk)
+	}
+	// Pebble removes the file that it ingests.
+	writer.paths = []string{s.disk.makeScratchPath()}
+	if err := vfs.LinkOrCopy(s.disk.options.FS, next.path, writer.paths[0]); err != nil {
+		return err
+	}
+	return s.disk.database.Ingest(context.Background(), writer.paths)
+}

@@ -1,0 +1,2 @@
+// Package operations tests the operator's commands on real processes.
+package operations

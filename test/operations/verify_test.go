@@ -1,0 +1,66 @@
+package operations
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/clustertest"
+	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/verify"
+)
+
+func TestVerifyPassesUnderTrafficAndMigrations(t *testing.T) {
+	c := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	client := c.NewClient()
+	const keyCount = 200
+	for i := range keyCount {
+		require.NoError(t, client.Set(t.Context(), fmt.Sprint("key", i), 0, 0).Err())
+	}
+	ctx, stopTraffic := context.WithCancel(t.Context())
+	var traffic sync.WaitGroup
+	defer traffic.Wait()
+	defer stopTraffic()
+	traffic.Go(func() {
+		for i := 0; ctx.Err() == nil; i++ {
+			client.Incr(ctx, fmt.Sprint("key", i%keyCount))
+		}
+	})
+	for round := range 4 {
+		migration := c.StartMigration("0-3999", 1-round%2)
+		report, err := verify.Run(t.Context(), c.Admin, verify.Options{})
+		require.NoError(t, err)
+		require.NoError(t, report.Check())
+		c.WaitForMigration(migration)
+	}
+	require.Contains(t, c.RunCLI("verify"), fmt.Sprintf("OK: %d keys", keyCount))
+}
+
+func TestVerifyReportsDivergedAndStoppedReplicas(t *testing.T) {
+	c := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	c.RunCLI("verify")
+	follower := c.FindFollowers(0)[0]
+	c.Stop(follower)
+	result := clustertest.RunCommand(t, "verify", "--seed", c.Seed(), "--settle-timeout", "200ms")
+	require.NotZero(t, result.ExitCode)
+	require.Contains(t, result.Stdout, "of shard 0 could not be read")
+
+	store, err := storage.Open(storage.Options{Directory: filepath.Join(c.GetDataDirectory(follower), "store")})
+	require.NoError(t, err)
+	store.Apply(storage.AppendPut(nil, 7, []byte("k12345planted"), []byte("in an owned slot")))
+	store.Apply(storage.AppendPut(nil, slot.Count-1, []byte("x"), []byte("in a slot of shard 1")))
+	store.FinishEntry(store.AppliedIndex())
+	require.NoError(t, store.Close())
+	c.Start(follower)
+
+	result = clustertest.RunCommand(t, "verify", "--seed", c.Seed())
+	require.NotZero(t, result.ExitCode)
+	require.Contains(t, result.Stdout, "in slots 7,16383")
+	require.Contains(t, result.Stdout, "keeps keys of slots 16383, which it neither owns nor moves")
+	require.Contains(t, result.Stdout, "stores keys under slots 7 that hash to other slots")
+}
