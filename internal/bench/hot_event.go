@@ -121,7 +121,9 @@ func (h *HotEvent) recordMigrations(ctx context.Context, session *Session, since
 		if migration.State == api.MigrationSucceeded && migration.CreatedAt.After(since) {
 			h.result.MigrationCount++
 			h.result.MovedSlotCount += migration.Slots.Len()
-			session.collector.addEvent(Event{"migration", migration.CreatedAt.UnixMilli(), migration.UpdatedAt.UnixMilli()})
+			session.collector.addEvent(Event{
+				"migration", "slots " + migration.Slots.String(), migration.CreatedAt.UnixMilli(), migration.UpdatedAt.UnixMilli(),
+			})
 		}
 	}
 }

@@ -58,6 +58,7 @@ type ScenarioResult struct {
 // Event is a span on the timeline.
 type Event struct {
 	Label           string `json:"label"`
+	Detail          string `json:"detail,omitempty"`
 	StartUnixMillis int64  `json:"start_unix_ms"`
 	EndUnixMillis   int64  `json:"end_unix_ms"`
 }

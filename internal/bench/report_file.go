@@ -128,7 +128,7 @@ func (r *Report) RenderPlot(title string) []byte {
 	}
 	for _, event := range r.Events {
 		timeline.Spans = append(timeline.Spans, plot.Span{
-			Lane: event.Label, Detail: event.Label,
+			Lane: event.Label, Detail: cmp.Or(event.Detail, event.Label),
 			StartSeconds: toSeconds(event.StartUnixMillis), EndSeconds: toSeconds(event.EndUnixMillis),
 		})
 	}

@@ -46,12 +46,12 @@ func (r *Report) WriteText(w io.Writer) {
 	}
 	fmt.Fprintf(w, "longest write stall:\t%.1f ms\n", r.LongestWriteStallMillis)
 	if len(r.Retries) > 0 {
-		fmt.Fprintf(w, "retries:\t%s; at most %d redirects for one operation\n", formatCounts(r.Retries), r.MaxRedirectCount)
+		fmt.Fprintf(w, "retries:\t%s; at most %d redirects for one operation\n", FormatCounts(r.Retries), r.MaxRedirectCount)
 	}
 	fmt.Fprintf(w, "read back:\t%d of %d records\n", r.ReadBack.RecordCount, r.Load.RecordCount)
 	fmt.Fprintf(w, "failed operations:\t%d", r.FailedCount)
 	if r.FailedCount > 0 {
-		fmt.Fprintf(w, " (%s), %d of them with an unknown outcome", formatCounts(r.FailureCodes), r.UnknownCount)
+		fmt.Fprintf(w, " (%s), %d of them with an unknown outcome", FormatCounts(r.FailureCodes), r.UnknownCount)
 	}
 	fmt.Fprintln(w)
 	writeExamples(w, r.Failures)
@@ -65,7 +65,8 @@ func writeExamples(w io.Writer, examples []string) {
 	}
 }
 
-func formatCounts(counts map[string]int64) string {
+// FormatCounts returns a list such as "2 a, 1 b", in the order of the names.
+func FormatCounts(counts map[string]int64) string {
 	var parts []string
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		parts = append(parts, fmt.Sprintf("%d %s", counts[name], name))

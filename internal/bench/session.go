@@ -130,8 +130,10 @@ func (s *Session) Logf(format string, arguments ...any) {
 }
 
 // AddEvent marks the time from startedAt until now on the timeline.
-func (s *Session) AddEvent(label string, startedAt time.Time) {
-	s.collector.addEvent(Event{Label: label, StartUnixMillis: startedAt.UnixMilli(), EndUnixMillis: time.Now().UnixMilli()})
+func (s *Session) AddEvent(label string, startedAt time.Time, details ...string) {
+	s.collector.addEvent(Event{
+		Label: label, Detail: strings.Join(details, " "), StartUnixMillis: startedAt.UnixMilli(), EndUnixMillis: time.Now().UnixMilli(),
+	})
 }
 
 // Migrate moves Config.MovingSlots to the other of two shards. It needs Config.NeedsMigrations.

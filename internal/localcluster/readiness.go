@@ -26,7 +26,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, processes []*Process) erro
 	started := Manifest{Processes: processes}
 	seeds := started.Seeds()
 	if len(seeds) == 0 {
-		return c.checkRunning(processes)
+		return c.CheckRunning(processes)
 	}
 	client := admin.NewClient(seeds[0], seeds[1:]...)
 	client.Credentials = c.Credentials
@@ -46,7 +46,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, processes []*Process) erro
 			return err
 		}
 	}
-	return c.checkRunning(processes)
+	return c.CheckRunning(processes)
 }
 
 // probeStatus requires that the controller sees every shard serving and knows every node of clientAddresses.
@@ -97,7 +97,7 @@ func (c *Cluster) pollWhileRunning(ctx context.Context, processes []*Process, pr
 		if ctx.Err() == nil || lastErr == nil {
 			lastErr = err
 		}
-		if err := c.checkRunning(processes); err != nil {
+		if err := c.CheckRunning(processes); err != nil {
 			return err
 		}
 		select {
@@ -108,7 +108,8 @@ func (c *Cluster) pollWhileRunning(ctx context.Context, processes []*Process, pr
 	}
 }
 
-func (c *Cluster) checkRunning(processes []*Process) error {
+// CheckRunning returns an error, with the end of its log, if one of processes has exited.
+func (c *Cluster) CheckRunning(processes []*Process) error {
 	for _, p := range processes {
 		if !c.IsRunning(p) {
 			return fmt.Errorf("%s has exited; %s ends with:\n%s",

@@ -41,8 +41,11 @@ func CreateTemporary(parentDirectory string, layout Layout) (_ *Temporary, err e
 	return &Temporary{Cluster: cluster, ports: ports}, nil
 }
 
-// Destroy kills every process and deletes the directory.
-func (t *Temporary) Destroy() error {
+// Abandon kills every process and keeps the directory.
+func (t *Temporary) Abandon() error {
 	defer t.ports.Release()
-	return errors.Join(t.Kill(t.Processes...), replica.RemoveWitnesses(t.Directory), os.RemoveAll(t.Directory))
+	return errors.Join(t.Kill(t.Processes...), replica.RemoveWitnesses(t.Directory))
 }
+
+// Destroy kills every process and deletes the directory.
+func (t *Temporary) Destroy() error { return errors.Join(t.Abandon(), os.RemoveAll(t.Directory)) }

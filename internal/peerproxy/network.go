@@ -1,7 +1,7 @@
 // Package peerproxy forwards peer traffic on loopback, so that tests can partition it.
 //
 // A blocked direction behaves like TCP under packet loss: its bytes, and its
-// FIN or RST, arrive only after Heal. The other direction keeps flowing.
+// FIN or RST, arrive only after the partition. The other direction keeps flowing.
 package peerproxy
 
 import (
@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/transport"
@@ -20,21 +21,29 @@ const copyBufferBytes = 64 << 10
 
 type direction struct{ from, to string }
 
+// block is in force until its context ends.
+type block struct {
+	senders, receivers []string
+	ctx                context.Context
+	unblock            func()
+}
+
 // Network is the set of proxies of one cluster. Its methods take advertised peer addresses.
 type Network struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	mutex sync.Mutex
-	// blocked maps a direction to a channel that Heal closes.
-	blocked map[direction]chan struct{}
+	mutex  sync.Mutex
+	blocks []block
+	// connections maps the sockets of each open connection to its two ends.
+	connections map[net.Conn]direction
 }
 
 // Listen binds each key of targets and forwards its connections to the value.
 func Listen(targets map[string]string) (*Network, error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	n := &Network{ctx: ctx, cancel: cancel, blocked: map[direction]chan struct{}{}}
+	n := &Network{ctx: ctx, cancel: cancel, connections: map[net.Conn]direction{}}
 	for advertised, target := range targets {
 		listener, err := net.Listen("tcp", advertised)
 		if err != nil {
@@ -62,44 +71,70 @@ func (n *Network) Close() {
 }
 
 // Block stops what any of senders sends to any of receivers: a one-way partition.
-func (n *Network) Block(senders, receivers []string) {
+// It lasts until unblock or Heal is called.
+func (n *Network) Block(senders, receivers []string) (unblock func()) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for _, from := range senders {
-		for _, to := range receivers {
-			if key := (direction{from, to}); n.blocked[key] == nil {
-				n.blocked[key] = make(chan struct{})
-			}
-		}
-	}
+	ctx, unblock := context.WithCancel(n.ctx)
+	n.blocks = append(slices.DeleteFunc(n.blocks, func(b block) bool { return b.ctx.Err() != nil }), block{senders, receivers, ctx, unblock})
+	return unblock
 }
 
-// Partition stops all traffic between two sides.
-func (n *Network) Partition(side, otherSide []string) {
-	n.Block(side, otherSide)
-	n.Block(otherSide, side)
+// Partition stops all traffic between two sides, until unblock or Heal is called.
+func (n *Network) Partition(side, otherSide []string) (unblock func()) {
+	unblockOutbound, unblockInbound := n.Block(side, otherSide), n.Block(otherSide, side)
+	return func() {
+		unblockOutbound()
+		unblockInbound()
+	}
 }
 
 // Heal ends all partitions and delivers the delayed bytes.
 func (n *Network) Heal() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for _, healed := range n.blocked {
-		close(healed)
+	for _, b := range n.blocks {
+		b.unblock()
 	}
-	clear(n.blocked)
+}
+
+// Disconnect resets the open connections of address, which discards the bytes that a partition has delayed.
+func (n *Network) Disconnect(address string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for connection, ends := range n.connections {
+		if ends.from == address || ends.to == address {
+			_ = connection.Close()
+		}
+	}
+}
+
+func (n *Network) trackConnection(connection net.Conn, ends direction) (untrack func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.connections[connection] = ends
+	return func() {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		delete(n.connections, connection)
+	}
 }
 
 func (n *Network) waitUntilOpen(key direction) {
+	for ctx := n.findBlock(key); ctx != nil; ctx = n.findBlock(key) {
+		<-ctx.Done()
+	}
+}
+
+func (n *Network) findBlock(key direction) context.Context {
 	n.mutex.Lock()
-	healed := n.blocked[key]
-	n.mutex.Unlock()
-	if healed != nil {
-		select {
-		case <-healed:
-		case <-n.ctx.Done():
+	defer n.mutex.Unlock()
+	for _, b := range n.blocks {
+		if slices.Contains(b.senders, key.from) && slices.Contains(b.receivers, key.to) && b.ctx.Err() == nil {
+			return b.ctx
 		}
 	}
+	return nil
 }
 
 func (n *Network) forwardConnection(inbound net.Conn, receiver, target string) {
@@ -120,6 +155,8 @@ func (n *Network) forwardConnection(inbound net.Conn, receiver, target string) {
 	}
 	defer outbound.Close()
 	defer context.AfterFunc(n.ctx, func() { _ = outbound.Close() })()
+	defer n.trackConnection(inbound, direction{sender, receiver})()
+	defer n.trackConnection(outbound, direction{sender, receiver})()
 	var copies sync.WaitGroup
 	copies.Go(func() { n.copyStream(outbound, io.MultiReader(&prefix, inbound), direction{sender, receiver}) })
 	n.copyStream(inbound, outbound, direction{receiver, sender})

@@ -29,6 +29,9 @@ const (
 	readBytesPerOperation = 2 << 10
 )
 
+// IsRetryableCode reports whether an error code means "not executed, try again", as MOVED does.
+func IsRetryableCode(code string) bool { return code == ReasonMoved || notExecutedCodes[code] }
+
 // notExecutedCodes maps the error codes that mean "not executed" to whether a retry can succeed.
 var notExecutedCodes = map[string]bool{
 	ReasonTryAgain: true, "UNAVAILABLE": true, "CLUSTERDOWN": true, "LOADING": true, "NOSCRIPT": false,

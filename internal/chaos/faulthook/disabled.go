@@ -1,0 +1,6 @@
+//go:build !failpoints
+
+package faulthook
+
+// IsEnabled reports whether this binary contains the hooks.
+const IsEnabled = false

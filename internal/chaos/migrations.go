@@ -1,0 +1,129 @@
+package chaos
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/admin"
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/clock"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+const (
+	// Each migration moves one group. Several run at once, so shards import and export together.
+	slotGroupCount       = 12
+	slotsPerGroup        = 8
+	migratorCount        = 3
+	cancelShare          = 0.2
+	maxCancelDelay       = 100 * time.Millisecond
+	maxMigrationGap      = 300 * time.Millisecond
+	historySlotsPerGroup = 2
+)
+
+// slotGroup is a range of slots, with the owner that the outcomes of its migrations imply.
+type slotGroup struct {
+	slots slot.Set
+	owner api.ShardID
+}
+
+func findOwner(status api.ClusterStatus, slots slot.Set) (owner api.ShardID, isFound bool) {
+	index := slices.IndexFunc(status.Shards, func(shard api.ShardStatus) bool { return shard.Slots.ContainsAll(slots) })
+	if index < 0 {
+		return 0, false
+	}
+	return status.Shards[index].ID, true
+}
+
+// chooseSlotGroups takes the groups from the start of each shard in turn.
+func chooseSlotGroups(status api.ClusterStatus) (groups []*slotGroup) {
+	for index := range slotGroupCount {
+		shard := status.Shards[index%len(status.Shards)]
+		first := shard.Slots.Ranges()[0].First + slot.ID(index*slotsPerGroup)
+		groups = append(groups, &slotGroup{slot.NewRangeSet(first, first+slotsPerGroup-1), shard.ID})
+	}
+	return groups
+}
+
+// migrateUntilDone moves groups, which no other caller uses, to random shards.
+func (r *run) migrateUntilDone(ctx context.Context, groups []*slotGroup) error {
+	random, seeds := r.newRandom(), r.cluster.Seeds()
+	random.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
+	client := admin.NewClient(seeds[0], seeds[1:]...)
+	defer client.Close()
+	for !r.isDone() {
+		if err := r.migrateGroup(ctx, client, pickRandom(random, groups), random); err != nil {
+			return err
+		}
+		if err := clock.Sleep(ctx, pickDuration(random, 0, maxMigrationGap)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) migrateGroup(ctx context.Context, client *admin.Client, group *slotGroup, random *rand.Rand) error {
+	shardCount := r.cluster.ShardCount
+	destination := api.ShardID((int(group.owner) + 1 + random.IntN(shardCount-1)) % shardCount)
+	request := api.AdmitRequest{RequestID: cryptorand.Text(), Moves: []api.Move{{Slots: group.slots, Destination: destination}}, Source: &group.owner}
+	var migrations []api.Migration
+	err := retryUntilRecovered(ctx, func(ctx context.Context) (err error) {
+		migrations, err = admin.CallController(ctx, client, api.AdmitMigrations, request)
+		return err
+	})
+	if err == nil && len(migrations) != 1 {
+		err = fmt.Errorf("the controller admitted %d migrations, expected 1", len(migrations))
+	}
+	if err != nil {
+		return fmt.Errorf("start moving slots %s from shard %d to %d: %w", group.slots, group.owner, destination, err)
+	}
+	startedAt, id, isCancelAcknowledged := time.Now(), migrations[0].ID, false
+	if random.Float64() < cancelShare && clock.Sleep(ctx, pickDuration(random, 0, maxCancelDelay)) == nil {
+		cancelContext, cancel := context.WithTimeout(ctx, callTimeout)
+		_, err := client.CancelMigration(cancelContext, id)
+		cancel()
+		isCancelAcknowledged = err == nil
+	}
+	waitContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	migrations, err = client.WaitForMigrations(waitContext, migrations, nil)
+	final := migrations[0]
+	description := strings.TrimSpace(fmt.Sprintf("%d: slots %s from shard %d to %d: %s %s", id, group.slots, group.owner, destination, final.State, final.Message))
+	r.recordEvent("migration", description, startedAt)
+	if err != nil {
+		return fmt.Errorf("migration %s did not end: %w", description, err)
+	}
+	r.updateReport(func(report *Report) { report.Migrations[string(final.State)]++ })
+	if final.State == api.MigrationSucceeded {
+		if isCancelAcknowledged {
+			return fmt.Errorf("the cancel was acknowledged for migration %s", description)
+		}
+		group.owner = destination
+	}
+	return nil
+}
+
+// checkOwners requires that the controller's map agrees with the outcome of every migration.
+func (r *run) checkOwners(ctx context.Context) error {
+	return retryUntilRecovered(ctx, func(ctx context.Context) error {
+		status, err := r.session.Client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		for _, group := range r.groups {
+			if owner, isFound := findOwner(status, group.slots); !isFound || owner != group.owner {
+				return fmt.Errorf("slots %s are not all owned by shard %d, as their last migration reported", group.slots, group.owner)
+			}
+		}
+		return nil
+	})
+}
+
+func pickDuration(random *rand.Rand, shortest, longest time.Duration) time.Duration {
+	return shortest + time.Duration(random.Int64N(int64(longest-shortest)))
+}
