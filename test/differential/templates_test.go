@@ -111,11 +111,13 @@ func addKeyspaceTemplates() {
 	)
 	addTemplates("keyspace", compareShape, "dump <key>")
 	addTemplates("keyspace", nil, "restore <key> 0|-1|<ttlMillis> <short>|<padded> [ replace|absttl ]* [ idletime|freq <medium> ]*")
-	// Ties of ALPHA with BY, and the order of an unsorted set, are unspecified.
+	// Ties are unspecified for an unsorted set, for ALPHA with BY, and for ALPHA
+	// without STORE, where Valkey compares only up to the first zero byte.
 	addChoices("sortPattern", "#", "{t}counter*", "{t}hash0->a", "{t}hash*->a", "{t}hash*->", "*", "{t*}")
 	addFixedTemplates("keyspace", nil,
 		"rpush|sadd <list>|<set> <digit> [ <digit> ]*",
-		"sort|sort_ro <key> [ alpha ] [ asc|desc ] [ limit <small> <small> ] [ get <sortPattern> ]* [ store <list> ]",
+		"sort|sort_ro <key> [ asc|desc ] [ limit <small> <small> ] [ get <sortPattern> ]* [ store <list> ]",
+		"sort <key> alpha [ desc ] [ limit <small> <small> ] [ get <sortPattern> ]* store <list>",
 		"sort <list>|<set> by {t}counter*|{t}hash*->1|* [ desc ] [ limit <small> <medium> ]",
 		"sort {t}list0|{t}set0|{t}zset0 by nosort [ desc ] [ limit <digit> <small> ] store <list>",
 	)
