@@ -127,13 +127,13 @@ func (c *Context) writeListRange(list *keyspace.List, first, count int64, isReve
 		return nil
 	}
 	elements := list.NewReader(first, count, isReverse)
-	return c.WriteElements(func(reader storage.Reader, w *resp.Writer) bool {
+	return c.writeElementsWithin(func(reader storage.Reader, w *resp.Writer) bool {
 		if !elements.Next(reader) {
 			return false
 		}
 		w.WriteBulk(elements.Element())
 		return true
-	}, list.Version)
+	}, elements.GetBounds)
 }
 
 func runLTrim(c *Context) error {

@@ -22,10 +22,16 @@ type ElementWriter func(reader storage.Reader, w *resp.Writer) (more bool)
 // reply is streamed, after the slot lock is released, from a frozen view of the
 // members of versions (0 entries are ignored).
 func (c *Context) WriteElements(writeNext ElementWriter, versions ...uint64) error {
+	return c.writeElementsWithin(writeNext, func() (lower, upper []byte) { return getVersionBounds(versions) })
+}
+
+// writeElementsWithin is WriteElements for a range of storage keys. Freezing
+// copies the range's recent writes, so it should be narrow.
+func (c *Context) writeElementsWithin(writeNext ElementWriter, getBounds func() (lower, upper []byte)) error {
 	canStream := !c.IsNested && !c.isReplyCaptured
 	for !writePart(writeNext, c.Txn, c.Reply) {
 		if canStream {
-			c.Reply.WriteStream(&elementStream{view: c.freezeMembers(versions), writeNext: writeNext})
+			c.Reply.WriteStream(&elementStream{view: c.Txn.Freeze(getBounds()), writeNext: writeNext})
 			return nil
 		}
 		if err := c.CheckReplySize(); err != nil {
@@ -43,7 +49,7 @@ func (c *Context) CheckReplySize() error {
 	return nil
 }
 
-func (c *Context) freezeMembers(versions []uint64) *storage.View {
+func getVersionBounds(versions []uint64) (lower, upper []byte) {
 	var lowest, highest uint64
 	for _, version := range versions {
 		if version != 0 && (lowest == 0 || version < lowest) {
@@ -51,7 +57,7 @@ func (c *Context) freezeMembers(versions []uint64) *storage.View {
 		}
 		highest = max(highest, version)
 	}
-	return c.Txn.Freeze(keyspace.AppendMemberPrefix(nil, lowest), keyspace.AppendMemberPrefix(nil, highest+1))
+	return keyspace.AppendMemberPrefix(nil, lowest), keyspace.AppendMemberPrefix(nil, highest+1)
 }
 
 func writePart(writeNext ElementWriter, reader storage.Reader, w *resp.Writer) (done bool) {

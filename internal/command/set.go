@@ -185,11 +185,12 @@ func newCombineHandler(operation keyspace.SetOperation) func(*Context) error {
 		if err != nil {
 			return err
 		}
-		// The header needs the count, so the first part is buffered, and the
-		// rest is computed twice: once to count it and once to stream it.
+		// The header needs the count, so a result that is too large to buffer is
+		// computed twice: once to count it and once to stream it.
+		const maxBufferedBytes = 2 << 20
 		var firstPart ScanPage
 		counter := keyspace.NewSetCombiner(operation, sets)
-		for firstPart.elements.Len() < replyPartBytes {
+		for firstPart.elements.Len() < maxBufferedBytes {
 			if !counter.Next(c.Txn) {
 				c.Reply.WriteSetHeader(firstPart.elementCount)
 				c.Reply.WriteRaw(firstPart.elements.Bytes())

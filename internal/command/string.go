@@ -70,14 +70,14 @@ func (c *Context) writeStringRange(record *keyspace.Record, offset, count int64)
 	}
 	c.Reply.WriteRaw(append(strconv.AppendInt(append(c.numberBuffer[:0], '$'), count, 10), '\r', '\n'))
 	parts := keyspace.NewStringReader(record, offset, count)
-	return c.WriteElements(func(reader storage.Reader, w *resp.Writer) bool {
+	return c.writeElementsWithin(func(reader storage.Reader, w *resp.Writer) bool {
 		if !parts.Next(reader) {
 			w.WriteRaw([]byte("\r\n"))
 			return false
 		}
 		w.WriteRaw(parts.Part())
 		return true
-	}, record.Version)
+	}, parts.GetBounds)
 }
 
 // replyWithString looks up the first key and replies with its string.

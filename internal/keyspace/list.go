@@ -192,8 +192,9 @@ func (l *List) findOffset(start int, elementCount int64) int {
 // ListReader yields a range of a list. Like Scanner, it holds nothing between
 // calls, except the payload of a packed list.
 type ListReader struct {
-	version   uint64
-	nextIndex uint64
+	version uint64
+	// first and remaining are the range of member indexes that is left to read.
+	first     uint64
 	remaining int64
 	isReverse bool
 	element   []byte
@@ -207,7 +208,7 @@ type ListReader struct {
 
 // NewReader reads count elements from index first on, optionally last to first.
 func (l *List) NewReader(first, count int64, isReverse bool) ListReader {
-	reader := ListReader{version: l.Version, nextIndex: l.metadata + uint64(first), remaining: count, isReverse: isReverse && count > 1}
+	reader := ListReader{version: l.Version, first: l.metadata + uint64(first), remaining: count, isReverse: isReverse && count > 1}
 	switch {
 	case l.IsPacked():
 		reader.packed = l.Payload[l.findOffset(0, first):]
@@ -219,15 +220,16 @@ func (l *List) NewReader(first, count int64, isReverse bool) ListReader {
 		}
 	case count > maxPointReads:
 		reader.usesScanner = true
-		reader.scanner = NewScanner(
-			appendIndexedMemberKey(nil, l.Version, reader.nextIndex),
-			appendIndexedMemberKey(nil, l.Version, reader.nextIndex+uint64(count)))
+		reader.scanner = NewScanner(reader.GetBounds())
 		reader.scanner.isReverse = isReverse
 		reader.scanner.ExpectEntries(min(count, 128))
-	case reader.isReverse:
-		reader.nextIndex += uint64(count - 1)
 	}
 	return reader
+}
+
+// GetBounds returns the range of the storage keys that are left to read.
+func (r *ListReader) GetBounds() (lower, upper []byte) {
+	return appendIndexedMemberKey(nil, r.version, r.first), appendIndexedMemberKey(nil, r.version, r.first+uint64(r.remaining))
 }
 
 // Next advances to the next element and reports whether there is one.
@@ -236,6 +238,11 @@ func (r *ListReader) Next(reader storage.Reader) bool {
 		return false
 	}
 	r.remaining--
+	index := r.first + uint64(r.remaining)
+	if !r.isReverse {
+		index = r.first
+		r.first++
+	}
 	switch {
 	case r.version == 0 && r.isReverse:
 		r.element = r.reversed[r.remaining]
@@ -245,11 +252,8 @@ func (r *ListReader) Next(reader storage.Reader) bool {
 		r.scanner.Next(reader)
 		r.element = r.scanner.Value()
 	default:
-		r.keyBuffer = appendIndexedMemberKey(r.keyBuffer[:0], r.version, r.nextIndex)
+		r.keyBuffer = appendIndexedMemberKey(r.keyBuffer[:0], r.version, index)
 		r.element, _ = reader.Get(r.keyBuffer)
-		if r.nextIndex++; r.isReverse {
-			r.nextIndex -= 2
-		}
 	}
 	return true
 }

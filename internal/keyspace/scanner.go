@@ -2,6 +2,7 @@ package keyspace
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/slotkv/slotkv/internal/storage"
 )
@@ -23,7 +24,6 @@ type Scanner struct {
 	isReverse    bool
 	isExhausted  bool
 	batchEntries int
-	seeksInBatch int
 	batch        []byte // packed keys and values
 	unread       []byte
 	key, value   []byte
@@ -61,23 +61,12 @@ func (s *Scanner) Next(reader storage.Reader) bool {
 	return true
 }
 
-// seek advances to the first entry at or after target, which must follow the
-// current entry. The scanner must not be reversed.
-func (s *Scanner) seek(reader storage.Reader, target []byte) bool {
-	s.seeksInBatch++
-	for len(s.unread) > 0 {
-		if s.Next(reader); bytes.Compare(s.key, target) >= 0 {
-			return true
-		}
+// skipTo makes Next read one entry at a time from target on. The target must
+// follow the current entry, and the scanner must not be reversed.
+func (s *Scanner) skipTo(target []byte) {
+	if len(s.unread) == 0 {
+		s.lower, s.batchEntries = target, 1
 	}
-	if bytes.Compare(target, s.lower) > 0 {
-		s.lower = append(s.lower[:0:0], target...)
-		if s.seeksInBatch <= 2 {
-			s.batchEntries = 2 // the targets are sparse, so reading ahead is wasted
-		}
-	}
-	s.seeksInBatch = 0
-	return s.Next(reader)
 }
 
 // Key returns the current storage key, which is valid until Next.
@@ -94,7 +83,11 @@ func (s *Scanner) readBatch(reader storage.Reader) {
 	} else {
 		iterator.First()
 	}
-	s.batch = s.batch[:0]
+	if s.batch = s.batch[:0]; iterator.Valid() {
+		const slackBytes = 8
+		entryBytes := len(iterator.Key()) + len(iterator.Value()) + slackBytes
+		s.batch = slices.Grow(s.batch, min(s.batchEntries*entryBytes, maxScanBatchBytes+entryBytes))
+	}
 	for entryCount := 1; iterator.Valid(); entryCount++ {
 		s.batch = appendPacked(appendPacked(s.batch, iterator.Key()), iterator.Value())
 		if entryCount == s.batchEntries || len(s.batch) >= maxScanBatchBytes {
@@ -113,6 +106,6 @@ func (s *Scanner) readBatch(reader storage.Reader) {
 	case s.isReverse:
 		s.upper = bytes.Clone(iterator.Key())
 	default:
-		s.lower = append(bytes.Clone(iterator.Key()), 0)
+		s.lower = slices.Concat(iterator.Key(), []byte{0})
 	}
 }

@@ -9,6 +9,9 @@ import (
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
+// membersPerSeek is about how many members can be read in the time of one seek.
+const membersPerSeek = 16
+
 // SetOperation combines sets.
 type SetOperation uint8
 
@@ -49,7 +52,7 @@ func (c *SetCombiner) Next(reader storage.Reader) bool {
 	for first.advance(reader) {
 		c.orderKey = first.orderKey
 		isExcluded := slices.ContainsFunc(others, func(other *setCursor) bool {
-			return other.contains(reader, c.orderKey) == (c.operation == Difference)
+			return other.contains(reader, c.orderKey, first.count) == (c.operation == Difference)
 		})
 		if !isExcluded {
 			return true
@@ -116,22 +119,23 @@ func newSetCursor(set *Table) *setCursor {
 	return cursor
 }
 
-func (c *setCursor) advance(reader storage.Reader) bool { return c.update(c.scanner.Next(reader)) }
-
-// contains must be called with increasing order keys.
-func (c *setCursor) contains(reader storage.Reader, orderKey []byte) bool {
-	if !c.isAtEnd && bytes.Compare(c.orderKey, orderKey) < 0 {
-		c.targetBuffer = append(AppendMemberPrefix(c.targetBuffer[:0], c.version), orderKey...)
-		c.update(c.scanner.seek(reader, c.targetBuffer))
-	}
-	return !c.isAtEnd && bytes.Equal(c.orderKey, orderKey)
-}
-
-func (c *setCursor) update(isValid bool) bool {
-	if c.isAtEnd = !isValid; isValid {
+func (c *setCursor) advance(reader storage.Reader) bool {
+	if c.isAtEnd = !c.scanner.Next(reader); !c.isAtEnd {
 		c.orderKey = c.scanner.Key()[MemberPrefixLength:]
 	}
-	return isValid
+	return !c.isAtEnd
+}
+
+// contains must be called with increasing order keys, about probeCount times in all.
+func (c *setCursor) contains(reader storage.Reader, orderKey []byte, probeCount int64) bool {
+	for !c.isAtEnd && bytes.Compare(c.orderKey, orderKey) < 0 {
+		if c.count > membersPerSeek*probeCount {
+			c.targetBuffer = append(AppendMemberPrefix(c.targetBuffer[:0], c.version), orderKey...)
+			c.scanner.skipTo(c.targetBuffer)
+		}
+		c.advance(reader)
+	}
+	return !c.isAtEnd && bytes.Equal(c.orderKey, orderKey)
 }
 
 // cursorHeap implements heap.Interface.

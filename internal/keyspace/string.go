@@ -13,7 +13,7 @@ import (
 const (
 	maxPackedStringBytes = 16 << 10
 	// ChunkBytes is the size of the chunks of a large string.
-	ChunkBytes = 8 << 10
+	ChunkBytes = 4 << 10
 	// MaxStringBytes bounds a string that grows by APPEND, SETRANGE or SETBIT.
 	MaxStringBytes = 512 << 20
 
@@ -148,16 +148,19 @@ type StringReader struct {
 // NewStringReader reads count bytes from offset on, which must lie inside the string.
 func NewStringReader(record *Record, offset, count int64) StringReader {
 	reader := StringReader{version: record.Version, offset: offset, limit: offset + count, scannedIndex: -1}
-	firstIndex, limitIndex := offset/ChunkBytes, countChunks(offset+count)
 	if record.IsPacked() {
 		reader.payload = record.Payload
-	} else if limitIndex-firstIndex > maxPointReads {
+	} else if count > maxPointReads*ChunkBytes {
 		reader.usesScanner = true
-		reader.scanner = NewScanner(
-			appendIndexedMemberKey(nil, record.Version, uint64(firstIndex)),
-			appendIndexedMemberKey(nil, record.Version, uint64(limitIndex)))
+		reader.scanner = NewScanner(reader.GetBounds())
+		reader.scanner.ExpectEntries(1) // a search may end in the first chunk
 	}
 	return reader
+}
+
+// GetBounds returns the range of the storage keys that are left to read.
+func (r *StringReader) GetBounds() (lower, upper []byte) {
+	return appendIndexedMemberKey(nil, r.version, uint64(r.offset/ChunkBytes)), appendIndexedMemberKey(nil, r.version, uint64(countChunks(r.limit)))
 }
 
 // Next advances to the next part, which is never empty and never crosses a

@@ -73,7 +73,7 @@ func (t *Transaction) CombineSortedSets(operation SetOperation, aggregate Aggreg
 	for first := cursors[0]; first.advanceToLive(t); {
 		entry := ranktree.Entry{Score: replaceNaN(first.getWeightedScore()), Member: first.getMember()}
 		isExcluded := slices.ContainsFunc(cursors[1:], func(other *scoreCursor) bool {
-			isPresent := other.contains(t.Txn, first.orderKey) && other.isLive()
+			isPresent := other.contains(t.Txn, first.orderKey, first.count) && other.isLive()
 			if isPresent {
 				entry.Score = aggregate.combine(entry.Score, other.getWeightedScore())
 			}

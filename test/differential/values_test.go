@@ -67,7 +67,7 @@ func init() {
 	// The sizes surround the limits of one length byte, a packed collection, a
 	// chunk, a packed string, point reads and one part of a streamed reply.
 	addSizedValues("padded", 20, 64, 127, 340, 1020)
-	addSizedValues("long", 8<<10, 16<<10, 24<<10, 128<<10, 136<<10)
+	addSizedValues("long", 4<<10, 16<<10, 20<<10, 64<<10, 128<<10, 136<<10)
 	addChoices("short", "a", "b", "c", "", "\x00", "<digit>", "<small>", "abc", "ohmytext", "mynewtext")
 	addChoices("value", "<short>", "<short>", "<short>", "<short>", "<integer>", "<float>", "<padded>")
 	addChoices("name", "<short>", "<short>", "<short>", "<digit>", "<digit>", "<medium>", "<padded>")
