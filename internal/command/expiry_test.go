@@ -114,5 +114,5 @@ func TestManyExpiredFieldsAreDeletedInBoundedEntries(t *testing.T) {
 	executor.OnSpill = func() error { spillCount++; return nil }
 	executor.Require("hgetall h", "[kept kept]")
 	require.Greater(t, spillCount, 1)
-	require.Equal(t, 1, executor.CountStorageKeys("h")["m"])
+	require.Zero(t, executor.CountStorageKeys("h")["m"], "the remaining field is packed again")
 }

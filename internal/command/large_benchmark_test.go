@@ -3,6 +3,7 @@ package command_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,5 +36,32 @@ func BenchmarkLargeCommands(b *testing.B) {
 			})
 		}
 		storagetest.Flush(b, executor.Store)
+	}
+}
+
+// BenchmarkDrainSet pops a whole set, so that picks meet ever more tombstones.
+func BenchmarkDrainSet(b *testing.B) {
+	executor := commandtest.NewExecutor(b)
+	pop := commandtest.ToArguments("spop", "s")
+	var slowest time.Duration
+	for b.Loop() {
+		fill(executor, "sadd", "s", makeMembers(0, largeCount))
+		for range largeCount {
+			start := time.Now()
+			require.NoError(b, executor.Execute(pop))
+			slowest = max(slowest, time.Since(start))
+			executor.Context.Reply.Reset()
+		}
+	}
+	b.ReportMetric(float64(slowest.Microseconds()), "slowest-µs")
+}
+
+// BenchmarkChurnedSet lists a set of 100 members after every 100 replacements.
+func BenchmarkChurnedSet(b *testing.B) {
+	executor := commandtest.NewExecutor(b)
+	for first := 0; b.Loop(); first += 100 {
+		fill(executor, "sadd", "s", makeMembers(first+100, 100))
+		fill(executor, "srem", "s", makeMembers(first, 100))
+		executor.DoRaw("smembers", "s")
 	}
 }

@@ -181,3 +181,34 @@ func TestRestoreRecreatesADumpedValue(t *testing.T) {
 		executor.Require("pttl copy", "7000")
 	}
 }
+
+func TestCompactionKeepsFieldsAndExpiries(t *testing.T) {
+	for _, keptCount := range []int{1, 100} {
+		executor := commandtest.NewExecutor(t)
+		kept, removed := makeMembers(0, keptCount), makeMembers(keptCount, 1000)
+		fill(executor, "hset", "h", slices.Concat(kept, removed))
+		executor.Require("hpexpire h 500 fields 1 "+kept[0], "[1]")
+		executor.Require("pexpire h 900", "1")
+		for _, name := range removed {
+			executor.Require("hdel h "+name, "1")
+		}
+		require.ElementsMatch(t, kept, fetchStrings(t, executor, "hvals", "h"))
+		executor.Require("hpttl h fields 1 "+kept[0], "[500]")
+		executor.Require("pttl h", "900")
+		require.Equal(t, keptCount+1, executor.CountStorageKeys("h")["m"])
+
+		executor.Context.NowMillis += 501
+		executor.Sweep("h", 10)
+		require.Equal(t, keptCount-1, executor.CountStorageKeys("h")["m"])
+	}
+}
+
+func TestDrainedSetIsPackedAgain(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	fill(executor, "sadd", "s", makeMembers(0, 1000))
+	executor.Require("object encoding s", "hashtable")
+	fill(executor, "srem", "s", makeMembers(2, 998))
+	executor.Require("object encoding s", "listpack")
+	require.ElementsMatch(t, makeMembers(0, 2), fetchStrings(t, executor, "smembers", "s"))
+	require.Zero(t, executor.CountStorageKeys("s")["m"])
+}

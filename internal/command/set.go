@@ -148,9 +148,8 @@ func (c *Context) popByRebuilding(set *keyspace.Table, count int64) error {
 	if err := c.writeFields(set.NewSelection(count, seed), count, asSet, set.Version); err != nil {
 		return err
 	}
-	members, popped, expireAtMillis := set.NewReader(), set.NewSelection(count, seed), set.ExpireAtMillis
-	set.StartRebuild(c.GetSpillFunc())
-	set.ExpireAtMillis = expireAtMillis
+	members, popped := set.NewReader(), set.NewSelection(count, seed)
+	set.StartRewrite(c.GetSpillFunc())
 	for hasPopped := popped.Next(c.Txn); members.Next(c.Txn); {
 		if hasPopped && bytes.Equal(members.Name(), popped.Name()) {
 			hasPopped = popped.Next(c.Txn)

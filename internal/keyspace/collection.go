@@ -36,6 +36,13 @@ func (c *collection) StartRebuild(spill SpillFunc) {
 	c.isRebuilding, c.spill = true, spill
 }
 
+// StartRewrite is StartRebuild that keeps the expiry.
+func (c *collection) StartRewrite(spill SpillFunc) {
+	expireAtMillis := c.ExpireAtMillis
+	c.StartRebuild(spill)
+	c.ExpireAtMillis = expireAtMillis
+}
+
 // SpillIfNeeded bounds the memory of a rebuild; see Build.SpillIfNeeded.
 func (c *collection) SpillIfNeeded() error {
 	if c.IsPacked() {

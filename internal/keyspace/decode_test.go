@@ -10,8 +10,8 @@ import (
 // The stored bytes below are format version 1. A change needs a new version.
 func TestStoredFormatIsStable(t *testing.T) {
 	record := Record{Type: TypeList, ExpireAtMillis: 0x0102, Version: 300, Count: 5, Payload: []byte("p")}
-	record.stored.sweepAtMillis = 0x0103
-	require.Equal(t, "\x7b"+"\x00\x00\x00\x00\x00\x00\x01\x02"+"\x00\x00\x00\x00\x00\x00\x01\x03"+"\xac\x02\x05p", string(record.appendEncoded(nil)))
+	record.stored.sweepAtMillis, record.stored.removedCount = 0x0103, 7
+	require.Equal(t, "\x7b"+"\x00\x00\x00\x00\x00\x00\x01\x02"+"\x00\x00\x00\x00\x00\x00\x01\x03"+"\xac\x02\x07\x05p", string(record.appendEncoded(nil)))
 
 	key := []byte("{tag}key")
 	require.Equal(t, "kB\xbe\xa4\xa2\xd9{tag}key", string(appendRecordKey(nil, computePosition(key), key)))

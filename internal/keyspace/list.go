@@ -148,9 +148,8 @@ func (l *List) Pop(count int64, atHead bool) {
 }
 
 func (l *List) rebuild(spill SpillFunc, edit ListEdit) error {
-	reader, expireAtMillis := l.NewReader(0, l.Count, false), l.ExpireAtMillis
-	l.StartRebuild(spill)
-	l.ExpireAtMillis = expireAtMillis
+	reader := l.NewReader(0, l.Count, false)
+	l.StartRewrite(spill)
 	push := func(element []byte) { l.Push(element, false) }
 	for index := int64(0); reader.Next(l.transaction.Txn); index++ {
 		edit(index, reader.Element(), push)

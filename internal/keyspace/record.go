@@ -52,6 +52,8 @@ type storedState struct {
 	version   uint64
 	count     int64
 	listHead  uint64
+	// removedCount is the number of elements removed from the version so far.
+	removedCount int64
 	// sweepAtMillis is the time of the key's expiry index entry, or 0. It may
 	// precede the expiry, so that extending a TTL does not touch the index.
 	sweepAtMillis int64
@@ -72,7 +74,7 @@ func (r *Record) Reset(valueType Type) {
 // An encoded record is a header byte, the fields that it announces, and the
 // payload:
 //
-//	header(1) [expireAt(8)] [sweepAt(8)] [version(uvarint)] count(uvarint) payload
+//	header(1) [expireAt(8)] [sweepAt(8)] [version(uvarint) removedCount(uvarint)] count(uvarint) payload
 const (
 	headerTypeMask   = 0b0000_0111
 	headerHasVersion = 0b0000_1000
@@ -97,7 +99,7 @@ func (r *Record) appendEncoded(dst []byte) []byte {
 	}
 	if r.Version != 0 {
 		dst[headerIndex] |= headerHasVersion
-		dst = binary.AppendUvarint(dst, r.Version)
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, r.Version), uint64(r.stored.removedCount))
 	}
 	dst = binary.AppendUvarint(dst, uint64(r.Count))
 	return append(dst, r.Payload...)
@@ -124,20 +126,34 @@ func (r *Record) decode(encoded []byte) error {
 		}
 		r.stored.sweepAtMillis, rest = int64(binary.BigEndian.Uint64(rest)), rest[8:]
 	}
+	var removedCount uint64
+	isValid := true
 	if header&headerHasVersion != 0 {
-		version, length := binary.Uvarint(rest)
-		if length <= 0 {
-			return errTruncatedRecord
+		r.Version, rest, isValid = splitUvarint(rest)
+		if isValid = isValid && r.Version != 0; isValid {
+			removedCount, rest, isValid = splitUvarint(rest)
 		}
-		r.Version, rest = version, rest[length:]
 	}
-	count, length := binary.Uvarint(rest)
-	if length <= 0 {
+	count, rest, hasCount := splitUvarint(rest)
+	if !isValid || !hasCount {
 		return errTruncatedRecord
 	}
-	r.Count, r.Payload = int64(count), rest[length:len(rest):len(rest)]
+	r.Count, r.Payload, r.stored.removedCount = int64(count), rest[:len(rest):len(rest)], int64(removedCount)
 	r.rememberStoredState()
 	return nil
+}
+
+func splitUvarint(encoded []byte) (value uint64, rest []byte, isValid bool) {
+	value, length := binary.Uvarint(encoded)
+	return value, encoded[max(length, 0):], length > 0
+}
+
+// countRemovals estimates the tombstones among the members of Version.
+func (r *Record) countRemovals() int64 {
+	if r.IsPacked() || r.Version != r.stored.version {
+		return 0
+	}
+	return r.stored.removedCount + max(r.stored.count-r.Count, 0)
 }
 
 // mustDecode panics on a malformed record: storage verifies checksums, so one

@@ -3,7 +3,6 @@ package keyspace
 import (
 	"bytes"
 	"cmp"
-	"container/heap"
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/storage"
@@ -26,14 +25,15 @@ const (
 // by merging the sets in position order. It holds nothing between calls.
 type SetCombiner struct {
 	operation SetOperation
-	cursors   cursorHeap
-	isStarted bool
-	orderKey  []byte // of the current member
+	cursors   []*setCursor
+	union     *merger[*setCursor] // nil before the first member
+	reader    storage.Reader      // of the current call, for union
+	orderKey  []byte              // of the current member
 }
 
 // NewSetCombiner combines one or more sets, which may be empty.
 func NewSetCombiner(operation SetOperation, sets []Table) *SetCombiner {
-	combiner := &SetCombiner{operation: operation, cursors: make(cursorHeap, len(sets))}
+	combiner := &SetCombiner{operation: operation, cursors: make([]*setCursor, len(sets))}
 	for index := range sets {
 		combiner.cursors[index] = newSetCursor(&sets[index])
 	}
@@ -65,21 +65,17 @@ func (c *SetCombiner) Next(reader storage.Reader) bool {
 func (c *SetCombiner) Member() []byte { return c.orderKey[fieldKeyHeaderLength-MemberPrefixLength:] }
 
 func (c *SetCombiner) advanceUnion(reader storage.Reader) bool {
-	if !c.isStarted {
-		c.cursors = slices.DeleteFunc(c.cursors, func(cursor *setCursor) bool { return !cursor.advance(reader) })
-		heap.Init(&c.cursors)
-		c.isStarted = true
+	if c.reader = reader; c.union == nil {
+		c.union = newMerger(c.cursors, func(cursor *setCursor) bool { return cursor.advance(c.reader) },
+			func(first, second *setCursor) int { return bytes.Compare(first.orderKey, second.orderKey) })
 	}
-	if len(c.cursors) == 0 {
+	least, isValid := c.union.getLeast()
+	if !isValid {
 		return false
 	}
-	c.orderKey = append(c.orderKey[:0], c.cursors[0].orderKey...)
-	for len(c.cursors) > 0 && bytes.Equal(c.cursors[0].orderKey, c.orderKey) {
-		if c.cursors[0].advance(reader) {
-			heap.Fix(&c.cursors, 0)
-		} else {
-			heap.Pop(&c.cursors)
-		}
+	c.orderKey = append(c.orderKey[:0], least.orderKey...)
+	for isValid && bytes.Equal(least.orderKey, c.orderKey) {
+		least, isValid = c.union.advance()
 	}
 	return true
 }
@@ -136,18 +132,4 @@ func (c *setCursor) contains(reader storage.Reader, orderKey []byte, probeCount 
 		c.advance(reader)
 	}
 	return !c.isAtEnd && bytes.Equal(c.orderKey, orderKey)
-}
-
-// cursorHeap implements heap.Interface.
-type cursorHeap []*setCursor
-
-func (h cursorHeap) Len() int           { return len(h) }
-func (h cursorHeap) Less(i, j int) bool { return bytes.Compare(h[i].orderKey, h[j].orderKey) < 0 }
-func (h cursorHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *cursorHeap) Push(cursor any)   { *h = append(*h, cursor.(*setCursor)) }
-
-func (h *cursorHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
 }

@@ -138,9 +138,11 @@ func (t *Transaction) SaveOrDelete(record *Record, valueType Type) {
 
 // Rename moves the value and expiry of source to destination, another key.
 func (t *Transaction) Rename(source, destination *Record) {
+	t.dropStoredMembers(destination)
 	destination.assignValue(source)
+	destination.stored.version, destination.stored.count = source.Version, source.Count
+	destination.stored.removedCount, source.stored.version = source.stored.removedCount, 0
 	t.Save(destination)
-	source.stored.version = 0
 	t.Delete(source)
 }
 
@@ -210,6 +212,7 @@ func (t *Transaction) putRecord(record *Record) {
 	if indexedMillis := record.stored.sweepAtMillis; requiredMillis == 0 || indexedMillis == 0 || requiredMillis < indexedMillis {
 		t.setSweepTime(record, requiredMillis)
 	}
+	record.stored.removedCount = record.countRemovals()
 	t.valueBuffer = record.appendEncoded(t.valueBuffer[:0])
 	t.Txn.Put(t.encodeRecordKey(record), t.valueBuffer)
 	record.rememberStoredState()
@@ -245,7 +248,7 @@ func (t *Transaction) dropStoredMembers(record *Record) {
 		t.deleteIndexedMembers(stored.version, 0, uint64(countChunks(stored.count)))
 	case stored.valueType == TypeList:
 		t.deleteIndexedMembers(stored.version, stored.listHead, stored.listHead+uint64(stored.count))
-	case stored.count > maxPointDeletes || !t.deleteFewMembers(stored.version):
+	case stored.count+stored.removedCount > maxPointDeletes || !t.deleteFewMembers(stored.version):
 		t.Txn.DeleteRange(GetMemberBounds(stored.version))
 	}
 }
