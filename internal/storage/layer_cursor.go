@@ -1,6 +1,9 @@
 package storage
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // layerOrder is the ordered index of the keys of a layer that start with one
 // byte, or of all its keys. An iterator builds it, and later iterators extend
@@ -54,9 +57,23 @@ type layerCursor struct {
 	index   *orderedIndex // nil before the first seek
 	current record
 	value   []byte
+
+	// readAhead holds the handles that follow current in the direction of
+	// isReadingForward, so that most steps need no search. A record added to the
+	// index meanwhile is newer than the capture, and so may be missed.
+	readAhead        []uint64
+	readAheadIndex   int
+	isReadingForward bool
 }
 
+// The read-ahead grows between these sizes, so that a short scan stays cheap.
+const (
+	minReadAhead = 16
+	maxReadAhead = 256
+)
+
 func (c *layerCursor) seek(target []byte, mode seekMode) ([]byte, bool) {
+	c.readAhead, c.readAheadIndex = c.readAhead[:0], 0
 	c.captured.layer.orderMutex.Lock()
 	if c.index == nil {
 		c.index = c.captured.updateOrder(c.arena, c.firstByte)
@@ -71,7 +88,18 @@ func (c *layerCursor) seek(target []byte, mode seekMode) ([]byte, bool) {
 }
 
 func (c *layerCursor) step(isForward bool) ([]byte, bool) {
-	return seekAdjacent(c, c.current.getKey(), isForward)
+	if c.readAheadIndex == len(c.readAhead) || c.isReadingForward != isForward {
+		count := min(max(4*len(c.readAhead), minReadAhead), maxReadAhead)
+		c.captured.layer.orderMutex.Lock()
+		c.readAhead = c.index.appendAdjacent(slices.Grow(c.readAhead[:0], count), c.current.getKey(), isForward, count)
+		c.captured.layer.orderMutex.Unlock()
+		if c.readAheadIndex, c.isReadingForward = 0, isForward; len(c.readAhead) == 0 {
+			return nil, false
+		}
+	}
+	c.current = c.arena.getRecord(address(c.readAhead[c.readAheadIndex]))
+	c.readAheadIndex++
+	return c.current.getKey(), true
 }
 
 // loadValue copies the value, because apply may overwrite it in place.

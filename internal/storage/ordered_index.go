@@ -75,3 +75,24 @@ func (x *orderedIndex) seek(target []byte, mode seekMode) (handle uint64, isFoun
 	x.pivot = nil
 	return handle, isFound
 }
+
+// appendAdjacent appends up to count handles that follow or precede key.
+func (x *orderedIndex) appendAdjacent(dst []uint64, key []byte, isForward bool, count int) []uint64 {
+	isFirst := true
+	visit := func(handle uint64) bool {
+		if !isFirst || !bytes.Equal(x.getKey(handle), key) {
+			dst = append(dst, handle)
+			count--
+		}
+		isFirst = false
+		return count > 0
+	}
+	x.pivot = key
+	if isForward {
+		x.tree.Ascend(pivotHandle, visit)
+	} else {
+		x.tree.Descend(pivotHandle, visit)
+	}
+	x.pivot = nil
+	return dst
+}
