@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/controller"
+	"github.com/slotkv/slotkv/internal/observe/statuspage"
 )
 
 // ControllerConfig configures a controller process.
@@ -32,6 +33,10 @@ func RunController(ctx context.Context, config ControllerConfig) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(p.servePeers)
+	monitor := controllerMonitor{endpoint: p.endpoint, controllers: p.endpoint.NewGroup(config.Controllers)}
+	group.Go(func() error {
+		return p.serveMonitoring(ctx, monitor, statuspage.NewHandler(config.ClusterName, monitor.fetchSnapshot))
+	})
 	group.Go(func() error {
 		defer p.endpoint.Close()
 		return controller.Run(ctx, controller.Config{

@@ -87,6 +87,8 @@ func Run(ctx context.Context, config Config) error {
 	group, running := errgroup.WithContext(running)
 	group.Go(p.servePeers)
 	group.Go(func() error { return clients.Serve(clientListener) })
+	monitor := &nodeMonitor{host: host, clients: clients}
+	group.Go(func() error { return p.serveMonitoring(running, monitor, nil) })
 	group.Go(func() error {
 		defer p.endpoint.Close()
 		err := agent.Run(running, agent.Config{
@@ -104,6 +106,7 @@ func Run(ctx context.Context, config Config) error {
 	})
 	select {
 	case <-ctx.Done():
+		monitor.isStopping.Store(true)
 		host.yieldLeadership()
 		stop()
 	case <-running.Done():

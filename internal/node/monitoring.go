@@ -1,0 +1,136 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/observe"
+	"github.com/slotkv/slotkv/internal/observe/statuspage"
+	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/server"
+	"github.com/slotkv/slotkv/internal/transport"
+)
+
+const (
+	readinessTimeout = time.Second
+	// maxReadyLagEntries is how far a ready replica's apply may trail its commit index.
+	maxReadyLagEntries = 10_000
+)
+
+// serveMonitoring serves the HTTP endpoints, if the process has any, until ctx ends.
+func (p *process) serveMonitoring(ctx context.Context, source observe.Source, statusPage http.Handler) error {
+	listener := p.httpListener
+	if listener == nil {
+		return nil
+	}
+	if p.credentials.ClientTLS != nil {
+		listener = tls.NewListener(listener, p.credentials.ClientTLS)
+	}
+	handler := observe.NewHandler(observe.Config{Source: source, Users: p.credentials.Users, StatusPage: statusPage})
+	return observe.Serve(ctx, listener, handler, p.config.Logger)
+}
+
+// nodeMonitor is the observe.Source of a node.
+type nodeMonitor struct {
+	host       *shardHost
+	clients    *server.Server
+	isStopping atomic.Bool
+}
+
+// CheckReady passes on a spare, and on a voter that has caught up with a leader.
+// Its errors are public, so they name no address.
+func (m *nodeMonitor) CheckReady(context.Context) error {
+	hosted := m.host.getShard()
+	self, _, mapVersion := m.host.view.GetAssignment()
+	switch {
+	case m.isStopping.Load():
+		return errors.New("the node is stopping")
+	case hosted == nil && (mapVersion == 0 || self.Shard != nil):
+		return errors.New("the node has not registered or has not opened its replica")
+	case hosted == nil:
+		return nil
+	}
+	status := hosted.Replica().Status()
+	isVoter := slices.ContainsFunc(status.Members, func(member replica.MemberStatus) bool {
+		return member.IsVoter && member.Address == m.host.endpoint.Address()
+	})
+	switch {
+	case status.Leader == "":
+		return errors.New("the replica knows no leader")
+	case !isVoter || status.AppliedIndex+maxReadyLagEntries < status.CommitIndex:
+		return errors.New("the replica is catching up")
+	}
+	return nil
+}
+
+func (m *nodeMonitor) CollectMetrics(_ context.Context, set *observe.MetricSet) {
+	set.AddServer(m.clients.GetStats(), m.host.memoryBytes)
+	if hosted := m.host.getShard(); hosted != nil {
+		set.AddShard(hosted)
+	}
+}
+
+// controllerMonitor is the observe.Source of a controller.
+type controllerMonitor struct {
+	endpoint    *transport.Endpoint
+	controllers *transport.Group
+}
+
+// CheckReady passes while the controllers have a leader that this one reaches.
+func (m controllerMonitor) CheckReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	// Epoch 0 names no migration, so the leader answers without work.
+	_, err := api.ListMigrations.CallLeader(ctx, m.controllers, api.ListMigrationsRequest{IDs: []api.Epoch{0}})
+	if err != nil && ctx.Err() != nil {
+		return errors.New("no controller leader answers")
+	}
+	return nil
+}
+
+func (m controllerMonitor) CollectMetrics(ctx context.Context, set *observe.MetricSet) {
+	status, err := callLocal(ctx, m.endpoint, api.GetClusterStatus, api.Empty{})
+	if set.AddControllerRole(err == nil); err != nil {
+		return
+	}
+	set.AddCluster(status)
+	if migrations, err := callLocal(ctx, m.endpoint, api.ListMigrations, api.ListMigrationsRequest{}); err == nil {
+		set.AddMigrations(migrations, time.Now())
+	}
+}
+
+func callLocal[Request, Response any](
+	ctx context.Context, endpoint *transport.Endpoint, method transport.Method[Request, Response], request Request,
+) (Response, error) {
+	return method.CallWith(request, func(encoded []byte) ([]byte, error) { return endpoint.CallLocal(ctx, method.Name(), encoded) })
+}
+
+// fetchSnapshot asks the leader, so every controller shows the same page.
+func (m controllerMonitor) fetchSnapshot(ctx context.Context) (snapshot statuspage.Snapshot) {
+	var statusErr, loadErr, migrationsErr error
+	var calls sync.WaitGroup
+	calls.Go(func() { snapshot.Status, statusErr = api.GetClusterStatus.CallLeader(ctx, m.controllers, api.Empty{}) })
+	calls.Go(func() { snapshot.Load, loadErr = api.GetClusterLoad.CallLeader(ctx, m.controllers, api.LoadRequest{}) })
+	calls.Go(func() {
+		snapshot.Migrations, migrationsErr = api.ListMigrations.CallLeader(ctx, m.controllers, api.ListMigrationsRequest{})
+	})
+	calls.Wait()
+	addProblem := func(subject string, err error) {
+		if err != nil {
+			snapshot.Problems = append(snapshot.Problems, fmt.Sprintf("Cannot read %s: %v", subject, err))
+		}
+	}
+	if addProblem("the cluster's status", statusErr); statusErr == nil {
+		addProblem("the load of the slots", loadErr)
+		addProblem("the migrations", migrationsErr)
+	}
+	return snapshot
+}

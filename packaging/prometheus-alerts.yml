@@ -1,0 +1,85 @@
+# Example alert rules; see docs/monitoring.md. They expect one cluster, scraped under the job "slotkv".
+groups:
+  - name: slotkv
+    rules:
+      - alert: SlotkvShardNotServing
+        expr: slotkv_shard_is_serving == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no serving leader, so requests for its slots fail."
+      - alert: SlotkvUnknownOutcomes
+        expr: increase(slotkv_unknown_outcomes_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lost its quorum with writes in flight."
+      - alert: SlotkvNoControllerLeader
+        expr: absent(slotkv_controller_is_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller leads. Shards still serve, but nothing is repaired and the shard alerts are silent."
+      - alert: SlotkvProcessDown
+        expr: up{job="slotkv"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: SlotkvShardWithoutRedundancy
+        expr: sum by (shard) (slotkv_raft_member_is_active) < 3
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has {{ $value }} active voters; one more failure stops it."
+      - alert: SlotkvReplicaLagging
+        expr: slotkv_raft_member_lag_entries > 10000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} is {{ $value }} entries behind the leader of shard {{ $labels.shard }}."
+      - alert: SlotkvSlowCommands
+        expr: histogram_quantile(0.99, rate(slotkv_command_duration_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of commands on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+      - alert: SlotkvStoreThrottled
+        expr: rate(slotkv_store_throttled_seconds_total[5m]) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} does not keep up with writes."
+      - alert: SlotkvDiskAlmostFull
+        expr: (slotkv_node_disk_free_bytes and slotkv_node_is_up == 1) < on (instance, shard) group_left () 0.25 * slotkv_shard_stored_bytes
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has less free space than a quarter of its shard."
+      - alert: SlotkvMemoryOverBudget
+        expr: process_resident_memory_bytes > slotkv_memory_budget_bytes
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanize1024 }}B, more than its budget."
+      - alert: SlotkvMigrationFailed
+        expr: slotkv_migrations{phase="failed"} > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A migration was rolled back; slotkv migrations gives the reason."
+      - alert: SlotkvMigrationThrottling
+        expr: slotkv_migration_throttle_per_second > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Migration {{ $labels.migration }} limits writes to {{ $value }} per second."
+      - alert: SlotkvLongCutover
+        expr: slotkv_migration_longest_pause_seconds > 0.1
+        labels: {severity: warning}
+        annotations:
+          summary: "A cutover held writes for {{ $value | humanizeDuration }}."
+      - alert: SlotkvLoadImbalance
+        expr: slotkv_cluster_imbalance_ratio{metric="load"} > 2 and on () sum(slotkv_shard_operations_per_second) > 10000
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The busiest shard carries {{ $value | humanize }} times the mean load."
