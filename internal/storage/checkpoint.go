@@ -22,7 +22,7 @@ func (s *Store) runCheckpoints() {
 		}
 		select {
 		case <-s.checkpointSignal:
-		case <-s.closed:
+		case <-s.disk.closing.Done():
 			if s.getOldestFrozen() == nil {
 				return
 			}
@@ -88,21 +88,23 @@ func (s *Store) RequestCheckpoint() {
 
 // Flush waits until all entries finished before the call are durable. The
 // apply goroutine may call it only between entries.
-func (s *Store) Flush(ctx context.Context) error {
+func (s *Store) Flush(ctx context.Context) error { return waitForChannel(ctx, s.startFlush()) }
+
+func (s *Store) startFlush() (durable <-chan struct{}) {
 	s.applyMutex.Lock()
+	defer s.applyMutex.Unlock()
 	s.freezeGeneration()
-	s.applyMutex.Unlock()
-	return s.waitForFrozen(ctx)
+	return s.expediteFrozen()
 }
 
-func (s *Store) waitForFrozen(ctx context.Context) error {
+// expediteFrozen returns a channel that is closed when all frozen generations are durable.
+func (s *Store) expediteFrozen() (durable <-chan struct{}) {
 	s.mutex.Lock()
-	newest := s.awaitFrozen()
-	s.mutex.Unlock()
-	if newest == nil {
-		return nil
+	defer s.mutex.Unlock()
+	if newest := s.awaitFrozen(); newest != nil {
+		return newest.durable
 	}
-	return waitForChannel(ctx, newest.durable)
+	return closedChannel
 }
 
 var closedChannel = func() chan struct{} {

@@ -2,8 +2,11 @@ package storage
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/slotkv/slotkv/internal/slot"
 )
@@ -49,6 +52,18 @@ func decodeCheckpointRecord(encoded []byte) (r checkpointRecord, err error) {
 		r.slotsOnDisk[i] = binary.LittleEndian.Uint64(encoded[12+8*i:])
 	}
 	return r, nil
+}
+
+// readCheckpointRecord returns the zero record for a new store.
+func (d *disk) readCheckpointRecord() (checkpointRecord, error) {
+	encoded, closer, err := d.database.Get(checkpointKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return checkpointRecord{}, nil
+	} else if err != nil {
+		return checkpointRecord{}, err
+	}
+	defer closer.Close()
+	return decodeCheckpointRecord(encoded)
 }
 
 // slotBitmap is a set of slots and pseudo-slots.

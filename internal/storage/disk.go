@@ -5,7 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
+	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -48,16 +51,28 @@ type disk struct {
 	references   atomic.Int64
 	scratchCount atomic.Uint64
 	// level0Sublevels measures how far compaction is behind.
-	level0Sublevels atomic.Int32
-	compactionCount atomic.Int32 // in progress
+	level0Sublevels     atomic.Int32
+	compactionCount     atomic.Int32 // in progress
+	hasCompactionFailed atomic.Bool
+	reserveBytes        atomic.Int64
+	isFull              atomic.Bool
+	// isOpen is false while Open can still return an error instead of calling OnFatal.
+	isOpen atomic.Bool
+	// closing ends when the Store starts to close.
+	closing      context.Context
+	startClosing context.CancelFunc
 }
 
 func openDisk(options Options, limits memoryLimits) (*disk, error) {
 	d := &disk{options: options}
+	d.closing, d.startClosing = context.WithCancel(context.Background())
 	d.pebbleOptions = d.makePebbleOptions(limits)
 	var err error
 	if d.database, err = pebble.Open(options.Directory, d.pebbleOptions); err != nil {
-		return nil, fmt.Errorf("open storage directory %q: %w", options.Directory, err)
+		if isMissingOrMalformed(err) {
+			err = fmt.Errorf("%w: %w", ErrCorruption, err)
+		}
+		return nil, d.describeError("open", err)
 	}
 	d.references.Store(1)
 	if err := d.resetScratchDirectory(); err != nil {
@@ -87,10 +102,25 @@ func (d *disk) release() error {
 	return d.database.Close()
 }
 
+func (d *disk) describeError(operation string, err error) error {
+	if pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorruption) {
+		err = fmt.Errorf("%w: %w", ErrCorruption, err)
+	}
+	return fmt.Errorf("storage directory %q: %s: %w", d.options.Directory, operation, err)
+}
+
+// isMissingOrMalformed reports whether an error of pebble.Open concerns the
+// contents of the directory. Pebble marks only some of these as corruption.
+func isMissingOrMalformed(err error) bool {
+	var errno syscall.Errno
+	return errors.Is(err, fs.ErrNotExist) || !errors.As(err, &errno) && !strings.Contains(err.Error(), "format major version") &&
+		!strings.Contains(err.Error(), "lock held")
+}
+
 // check does not return unless err is nil.
 func (d *disk) check(operation string, err error) {
 	if err != nil {
-		err = fmt.Errorf("storage directory %q: %s: %w", d.options.Directory, operation, err)
+		err = d.describeError(operation, err)
 		d.options.OnFatal(err)
 		panic(err)
 	}

@@ -1,18 +1,93 @@
 package storage
 
-import "time"
+import (
+	"time"
 
-const maintenanceInterval = time.Second
+	"github.com/slotkv/slotkv/internal/clock"
+	"github.com/slotkv/slotkv/internal/slot"
+)
 
-func (s *Store) runMaintenance() {
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			s.disk.level0Sublevels.Store(s.disk.database.Metrics().Levels[0].Sublevels)
-		case <-s.closed:
+const (
+	busySampleInterval = 100 * time.Millisecond
+	idleSampleInterval = time.Second
+	// reclaimInterval bounds the checkpoints that a series of migrations causes.
+	reclaimInterval = 5 * time.Second
+	// reclaimPartCount is the number of steps in which the whole store is
+	// compacted, which bounds the temporary disk space.
+	reclaimPartCount = 64
+)
+
+// runSampler keeps the inputs of pacing and of IsDiskFull current.
+func (s *Store) runSampler() {
+	for interval, lastIndex := busySampleInterval, s.AppliedIndex(); clock.Sleep(s.disk.closing, interval) == nil; {
+		s.sampleDisk()
+		index := s.AppliedIndex()
+		if interval = idleSampleInterval; index != lastIndex || s.disk.compactionCount.Load() > 0 {
+			interval, lastIndex = busySampleInterval, index
+		}
+	}
+}
+
+func (s *Store) sampleDisk() {
+	metrics := s.disk.database.Metrics()
+	s.disk.level0Sublevels.Store(metrics.Levels[0].Sublevels)
+	s.disk.measureFreeSpace(s.limits, int64(metrics.DiskSpaceUsage()))
+}
+
+func (s *Store) runReclaimer() {
+	for clock.Sleep(s.disk.closing, reclaimInterval) == nil {
+		s.reclaimSpace()
+	}
+}
+
+// reclaimSpace frees the disk space of deleted keys without waiting for later
+// writes to cause a checkpoint and a compaction.
+func (s *Store) reclaimSpace() {
+	metrics := s.disk.database.Metrics()
+	storedBytes := int64(metrics.Table.Local.LiveSize)
+	minCheckpointBytes, minCompactionBytes := max(storedBytes/50, s.limits.tableBytes), max(storedBytes/4, 4*s.limits.tableBytes)
+	if s.IsDiskFull() {
+		minCheckpointBytes, minCompactionBytes = 0, max(storedBytes/200, 1)
+	}
+	// Once a range delete is on disk, Pebble drops the tables inside it by itself.
+	if s.hasRangeDeletes.Swap(false) && s.estimateDeletedBytes() >= minCheckpointBytes || s.IsDiskFull() {
+		s.isCheckpointRequested.Store(true)
+		s.signalCheckpointer()
+	}
+	garbage := metrics.Table.Garbage
+	if int64(garbage.PointDeletionsBytesEstimate+garbage.RangeDeletionsBytesEstimate) >= minCompactionBytes {
+		s.compactAll(max(storedBytes/reclaimPartCount, 4*s.limits.tableBytes))
+	}
+}
+
+// estimateDeletedBytes returns the disk space that the range deletes in memory cover.
+func (s *Store) estimateDeletedBytes() (total int64) {
+	var deleted []tombstone
+	for id := range slot.ID(slot.Count) {
+		if !s.slotsOnDisk.contains(id) {
+			continue
+		}
+		state := &s.cache.slots[id]
+		state.mutex.Lock()
+		for _, dirty := range state.layers {
+			deleted = appendDiskTombstones(deleted, id, dirty.tombstones)
+		}
+		state.mutex.Unlock()
+	}
+	for _, span := range deleted {
+		total += s.disk.estimateBytes(span.lower, span.upper)
+	}
+	return total
+}
+
+func (s *Store) compactAll(bytesPerPart int64) {
+	lower := appendDiskKey(nil, 0, nil)
+	for _, end := range append(s.disk.splitSlots(slot.NewFullSet(), Cursor{}, bytesPerPart), Cursor{Slot: SlotLimit}) {
+		upper := appendDiskKey(nil, end.Slot, end.Key)
+		// The event listener reports a failure, and a later round repeats the work.
+		if s.disk.database.Compact(s.disk.closing, lower, upper, true) != nil {
 			return
 		}
+		lower = upper
 	}
 }

@@ -13,6 +13,8 @@ const (
 	pacingStepBytes = 128 << 10
 	// minCheckpointBytesPerSecond is the rate of a checkpoint without any writes.
 	minCheckpointBytesPerSecond = 32 << 20
+	// level0CompactionSublevels is the read amplification of level 0 at which it is compacted.
+	level0CompactionSublevels = 8
 	// level0SlowdownSublevels is the read amplification of level 0 above which
 	// checkpoints wait for compaction.
 	level0SlowdownSublevels = 12
@@ -40,7 +42,7 @@ func (p *checkpointPacer) addProgress(bytes int64) {
 	}
 	p.report(min(p.writtenBytes, p.generation.getSize()))
 	runtime.Gosched()
-	if excess := p.store.disk.level0Sublevels.Load() - level0SlowdownSublevels; excess > 0 {
+	if excess := p.store.disk.level0Sublevels.Load() - level0SlowdownSublevels; excess > 0 && !p.store.IsDiskFull() {
 		time.Sleep(min(time.Duration(excess*excess)*minPacingDelay/4, maxPacingDelay))
 	}
 	for p.isAheadOfSchedule() {

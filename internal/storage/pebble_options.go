@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -19,7 +21,7 @@ const (
 
 func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 d.options.FS,
+		FS:                 compactionFS{d.options.FS, d},
 		FormatMajorVersion: pebbleFormat,
 		Logger:             pebbleLogger{d},
 		CacheSize:          limits.blockCacheBytes,
@@ -34,14 +36,17 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 
 		// Pebble's write stall is unused, because checkpoints pace themselves.
 		L0StopWritesThreshold:      1 << 20,
-		L0CompactionThreshold:      8,
+		L0CompactionThreshold:      level0CompactionSublevels,
 		LBaseMaxBytes:              8 * limits.generationBytes,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 
 		EventListener: &pebble.EventListener{
+			BackgroundError: d.handleBackgroundError,
 			CompactionBegin: func(pebble.CompactionInfo) { d.compactionCount.Add(1) },
 			CompactionEnd:   func(pebble.CompactionInfo) { d.compactionCount.Add(-1) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.check("read table", info.Details) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				d.handleBackgroundError(fmt.Errorf("%w: %w", ErrCorruption, info.Details))
+			},
 		},
 	}
 	options.TargetFileSizes[0] = limits.tableBytes
@@ -57,6 +62,17 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.EnsureDefaults()
 	return options
+}
+
+// handleBackgroundError receives the failures that Pebble retries by itself.
+func (d *disk) handleBackgroundError(err error) {
+	if d.isOpen.Load() && (errors.Is(err, ErrCorruption) || pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO)) {
+		d.check("access table", err)
+	}
+	if !errors.Is(err, pebble.ErrCancelledCompaction) {
+		d.hasCompactionFailed.Store(true)
+		d.options.Logger.Warn("background work of the store failed and will be repeated", "error", err)
+	}
 }
 
 // pebbleLogger adapts Pebble's log to slog and OnFatal.

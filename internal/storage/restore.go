@@ -25,7 +25,8 @@ func (s *Store) Restore(index uint64, reader io.Reader) error {
 	// With applyMutex held, no checkpoint can start after the queued ones.
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
-	if err := errors.Join(s.waitForFrozen(context.Background()), s.WaitForTables(context.Background())); err != nil {
+	<-s.expediteFrozen()
+	if err := s.WaitForTables(context.Background()); err != nil {
 		writer.discard()
 		return err
 	}

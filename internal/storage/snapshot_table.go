@@ -67,9 +67,12 @@ func (w *streamWritable) Abort()        {}
 
 // SplitCursors returns ascending positions after start that divide slots into
 // parts of about bytesPerPart on disk. It reads only index blocks.
-func (s *Snapshot) SplitCursors(slots slot.Set, start Cursor, bytesPerPart int64) (cursors []Cursor) {
+func (s *Snapshot) SplitCursors(slots slot.Set, start Cursor, bytesPerPart int64) []Cursor {
 	<-s.ready
-	d := s.store.disk
+	return s.store.disk.splitSlots(slots, start, bytesPerPart)
+}
+
+func (d *disk) splitSlots(slots slot.Set, start Cursor, bytesPerPart int64) (cursors []Cursor) {
 	bytesPerPart = max(bytesPerPart, 8)
 	targetBytes := bytesPerPart // from the start of the current range to the next position
 	for _, r := range slots.Ranges() {

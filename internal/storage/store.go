@@ -1,9 +1,7 @@
 package storage
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,9 +43,9 @@ type Store struct {
 	checkpointCount            atomic.Uint64
 	throttledNanoseconds       atomic.Int64
 
+	hasRangeDeletes       atomic.Bool // since the last reclaimSpace
 	isCheckpointRequested atomic.Bool
 	checkpointSignal      chan struct{}
-	closed                chan struct{}
 	goroutines            sync.WaitGroup
 }
 
@@ -60,15 +58,14 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	var record checkpointRecord
-	if encoded, isFound := d.appendValue(nil, checkpointKey); isFound {
-		if record, err = decodeCheckpointRecord(encoded); err != nil {
-			return nil, errors.Join(fmt.Errorf("open storage directory %q: %w", options.Directory, err), d.release())
-		}
+	record, err := d.readCheckpointRecord()
+	if err != nil {
+		return nil, errors.Join(d.describeError("open", err), d.release())
 	}
+	d.isOpen.Store(true)
 	s := &Store{
 		disk: d, cache: &cache{arena: newArena(limits)}, limits: limits,
-		checkpointSignal: make(chan struct{}, 1), closed: make(chan struct{}),
+		checkpointSignal: make(chan struct{}, 1),
 	}
 	s.writer.cache = s.cache
 	s.startGeneration()
@@ -76,7 +73,9 @@ func Open(options Options) (*Store, error) {
 	s.appliedIndex.Store(record.index)
 	s.durableIndex.Store(record.index)
 	s.goroutines.Go(s.runCheckpoints)
-	s.goroutines.Go(s.runMaintenance)
+	s.sampleDisk()
+	s.goroutines.Go(s.runSampler)
+	s.goroutines.Go(s.runReclaimer)
 	return s, nil
 }
 
@@ -84,16 +83,19 @@ func Open(options Options) (*Store, error) {
 // entry may be open. Open Views and Snapshots keep the files open until they
 // are closed.
 func (s *Store) Close() error {
-	err := s.Flush(context.Background())
-	close(s.closed)
+	s.startFlush()
+	s.disk.startClosing()
 	s.goroutines.Wait()
-	return errors.Join(err, s.disk.release())
+	return s.disk.release()
 }
 
 // Apply adds well-formed effects to the current entry. They are visible at once.
 func (s *Store) Apply(effects Effects) {
 	s.openEntry()
 	for operation := range effects.Operations() {
+		if operation.Kind == OperationDeleteRange {
+			s.hasRangeDeletes.Store(true)
+		}
 		s.writer.applyOperation(operation)
 	}
 }
@@ -102,6 +104,7 @@ func (s *Store) Apply(effects Effects) {
 // constant time per slot. The disk space is reclaimed in the background.
 func (s *Store) ClearSlots(slots slot.Set) {
 	s.openEntry()
+	s.hasRangeDeletes.Store(true)
 	for id := range slots.All() {
 		s.writer.applyOperation(Operation{Slot: id, Kind: OperationDeleteRange})
 	}

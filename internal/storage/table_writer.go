@@ -31,14 +31,20 @@ type tableWriter struct {
 // addTombstones precedes the points of slot id. These are not hidden, because
 // all keys of an ingested table share one sequence number.
 func (w *tableWriter) addTombstones(id slot.ID, tombstones tombstoneSet) {
+	w.tombstones = appendDiskTombstones(w.tombstones, id, tombstones)
+}
+
+// appendDiskTombstones converts tombstones to disk keys and merges adjacent ones.
+func appendDiskTombstones(dst []tombstone, id slot.ID, tombstones tombstoneSet) []tombstone {
 	for _, span := range tombstones {
 		lower, upper := appendDiskKey(nil, id, span.lower), appendDiskUpperBound(nil, id, span.upper)
-		if last := len(w.tombstones) - 1; last >= 0 && bytes.Equal(w.tombstones[last].upper, lower) {
-			w.tombstones[last].upper = upper
+		if last := len(dst) - 1; last >= 0 && bytes.Equal(dst[last].upper, lower) {
+			dst[last].upper = upper
 		} else {
-			w.tombstones = append(w.tombstones, tombstone{lower: lower, upper: upper})
+			dst = append(dst, tombstone{lower: lower, upper: upper})
 		}
 	}
+	return dst
 }
 
 func (w *tableWriter) addPoint(id slot.ID, key, value []byte, isLive bool) {

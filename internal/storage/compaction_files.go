@@ -1,0 +1,70 @@
+package storage
+
+import (
+	"fmt"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/slotkv/slotkv/internal/clock"
+)
+
+const (
+	// compactionWriteCategory is how Pebble labels the outputs of compactions.
+	compactionWriteCategory vfs.DiskWriteCategory = "pebble-compaction"
+	// minCompactionBytesPerSecond is the rate of a compaction that is not behind.
+	// It doubles with each sublevel above level0CompactionSublevels.
+	minCompactionBytesPerSecond = 32 << 20
+	// compactionFailureDelay spaces the attempts of a compaction that does not
+	// fit on the disk, which Pebble would otherwise repeat at once.
+	compactionFailureDelay = time.Second
+)
+
+// compactionFS paces compactions, for which Pebble has no option, and stops
+// them before they fill the disk.
+type compactionFS struct {
+	vfs.FS
+	disk *disk
+}
+
+func (fs compactionFS) Unwrap() vfs.FS { return fs.FS }
+
+func (fs compactionFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category != compactionWriteCategory {
+		return fs.FS.Create(name, category)
+	}
+	if fs.disk.hasCompactionFailed.Swap(false) {
+		_ = clock.Sleep(fs.disk.closing, compactionFailureDelay)
+	}
+	file, err := fs.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return &compactionFile{File: file, disk: fs.disk, stepStart: time.Now()}, nil
+}
+
+type compactionFile struct {
+	vfs.File
+	disk      *disk
+	stepStart time.Time
+	stepBytes int64
+}
+
+func (f *compactionFile) Write(data []byte) (int, error) {
+	if f.stepBytes += int64(len(data)); f.stepBytes >= pacingStepBytes {
+		if !f.disk.hasSpaceForCompaction() {
+			return 0, fmt.Errorf("compaction would use the reserved disk space: %w", syscall.ENOSPC)
+		}
+		excess := min(max(f.disk.level0Sublevels.Load()-level0CompactionSublevels, 0), 8)
+		duration := time.Duration(f.stepBytes) * time.Second / (minCompactionBytesPerSecond << excess)
+		if delay := duration - time.Since(f.stepStart); delay >= minPacingDelay && !f.disk.isFull.Load() {
+			_ = clock.Sleep(f.disk.closing, delay) // Closing ends the pacing.
+		} else {
+			runtime.Gosched()
+		}
+		f.stepStart, f.stepBytes = time.Now(), 0
+	}
+	return f.File.Write(data)
+}
