@@ -13,7 +13,6 @@ import (
 	"github.com/slotkv/slotkv/internal/mover"
 	"github.com/slotkv/slotkv/internal/replica"
 	"github.com/slotkv/slotkv/internal/shard"
-	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/topology"
 	"github.com/slotkv/slotkv/internal/transport"
 )
@@ -28,9 +27,10 @@ const (
 // shardHost implements agent.Host: it opens and destroys the node's replica.
 type shardHost struct {
 	*process
-	memoryBytes int64
-	view        *topology.View
-	controllers *transport.Group
+	memoryBytes      int64
+	diskReserveBytes int64
+	view             *topology.View
+	controllers      *transport.Group
 	// current is nil on a spare.
 	current atomic.Pointer[hostedShard]
 }
@@ -48,12 +48,7 @@ func (h *shardHost) getPath(subdirectory string) string {
 
 func (h *shardHost) OpenShard(group string, assignment api.Assignment) (agent.Shard, error) {
 	logger := h.config.Logger.With("shard", assignment.Shard)
-	store, err := storage.Open(storage.Options{
-		Directory:         h.getPath(storeDirectory),
-		MemoryBudgetBytes: computeStoreBytes(h.memoryBytes),
-		Logger:            logger,
-		OnFatal:           h.exitOnFault,
-	})
+	store, err := h.openStore(logger)
 	if err != nil {
 		return nil, err
 	}
@@ -65,6 +60,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (agent.Sh
 		Logger:         logger,
 		OnLeaderChange: func(address string, term uint64) { h.view.ObserveLeader(assignment.Shard, address, term) },
 		OnMarker:       hosted.inspection.ApplyMarker,
+		IsDiskFull:     func() bool { return hosted.Replica().IsDiskFull() },
 		OnCommit:       hosted.recordCommit,
 	})
 	hosted.mover = mover.New(mover.Config{
@@ -75,6 +71,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (agent.Sh
 		InitialSlots: assignment.InitialSlots,
 		Directory:    h.getPath(stagingDirectory),
 		Logger:       logger,
+		OnFatal:      h.exitForRebuild,
 	})
 	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.mover.GetSlotRoles)
 	err = hosted.Open(hosted.mover, replica.Config{
@@ -85,6 +82,8 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (agent.Sh
 		MayBootstrap: assignment.MayBootstrap,
 		Logger:       logger,
 		OnFatal:      h.exitOnFault,
+
+		DiskReserveBytes: h.diskReserveBytes,
 	})
 	if err != nil {
 		hosted.mover.Close()
@@ -92,6 +91,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (agent.Sh
 	}
 	hosted.inspection.Serve()
 	h.current.Store(hosted)
+	api.ForceRecovery.Handle(h.endpoint, h.forceRecovery)
 	return hosted, nil
 }
 
@@ -99,7 +99,11 @@ func (h *shardHost) DestroyShard() error {
 	if err := h.closeShard(); err != nil {
 		return err
 	}
-	return errors.Join(replica.Destroy(h.getPath(logDirectory)), os.RemoveAll(h.getPath(storeDirectory)), os.RemoveAll(h.getPath(stagingDirectory)))
+	err := replica.Destroy(h.getPath(logDirectory))
+	for _, name := range []string{storeDirectory, damagedStoreDirectory, stagingDirectory, rebuildMarker} {
+		err = errors.Join(err, os.RemoveAll(h.getPath(name)))
+	}
+	return err
 }
 
 func (h *shardHost) closeShard() error {
@@ -107,6 +111,7 @@ func (h *shardHost) closeShard() error {
 	if hosted == nil {
 		return nil
 	}
+	hosted.mover.Interrupt()
 	err := hosted.Close()
 	hosted.inspection.Close()
 	hosted.mover.Close()

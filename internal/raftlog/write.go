@@ -27,12 +27,14 @@ type segmentWriter struct {
 	segment *segment
 	file    vfs.File
 	// capacity is the length after which the next prepared segment takes over.
-	capacity     int64
-	openedAt     time.Time
-	blocks       blockWriter
-	scratch      [framingBytes + headerBytes]byte
-	locations    []location
-	nextSequence uint64
+	capacity int64
+	openedAt time.Time
+	// isRotationDue switches to the next segment as soon as it is ready.
+	isRotationDue bool
+	blocks        blockWriter
+	scratch       [framingBytes + headerBytes]byte
+	locations     []location
+	nextSequence  uint64
 	// spare delivers the next segment's file. It is nil while none is being prepared.
 	spare chan preparedFile
 	// failure is final: after a failed fsync the page cache no longer shows what is on the disk.
@@ -93,6 +95,23 @@ func (l *Log) Reset(base Position, state State, metadata []byte) error {
 	return l.writeBatch(batch{state: state, metadata: metadata, resetBase: &base})
 }
 
+// RotateAfter works toward a segment boundary at or after index, which Truncate needs to discard
+// that entry. It does not wait for a segment to be prepared: call it until it returns the boundary.
+func (l *Log) RotateAfter(index uint64) (boundary uint64, isFound bool, err error) {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	l.mutex.Lock()
+	segments, state := l.segments, l.state
+	l.mutex.Unlock()
+	for _, s := range segments {
+		if s.header.base.Index >= index {
+			return s.header.base.Index, true, nil
+		}
+	}
+	l.writer.isRotationDue = true
+	return 0, false, l.writeBatch(batch{state: state})
+}
+
 func (l *Log) writeBatch(b batch) error {
 	w := &l.writer
 	if w.failure != nil {
@@ -106,7 +125,7 @@ func (l *Log) writeBatch(b batch) error {
 		w.failure = fmt.Errorf("write the Raft log in %s: %w", l.options.Directory, err)
 		return w.failure
 	}
-	if w.spare == nil && w.segment.length >= w.capacity/2 {
+	if w.spare == nil && (w.isRotationDue || w.segment.length >= w.capacity/2) {
 		l.startPreparingSegment(l.chooseSegmentBytes())
 	}
 	return nil
@@ -216,7 +235,7 @@ func (l *Log) switchSegmentIfDue(b *batch) error {
 		}
 		return l.switchSegment(spare, b)
 	}
-	if w.segment.length+b.estimateBytes() <= w.capacity {
+	if !w.isRotationDue && w.segment.length+b.estimateBytes() <= w.capacity {
 		return nil
 	}
 	select {
@@ -265,7 +284,7 @@ func (l *Log) switchSegment(spare preparedFile, b *batch) error {
 		b.metadata = l.metadata
 	}
 	l.mutex.Unlock()
-	w.segment, w.capacity, w.openedAt = next, spare.capacity, time.Now()
+	w.segment, w.capacity, w.openedAt, w.isRotationDue = next, spare.capacity, time.Now(), false
 	w.blocks.restart(l.writeBlocks)
 	w.nextSequence++
 	return nil

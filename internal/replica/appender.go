@@ -2,6 +2,7 @@ package replica
 
 import (
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -19,6 +20,8 @@ type appenderState struct {
 	// writeTicks counts the ticks since the current write began.
 	writeTicks int
 	idle       sync.Cond
+	syncCount  uint64
+	syncTime   time.Duration
 }
 
 // needsSync is false when only the commit index changed, which is stored with the next batch.
@@ -60,10 +63,13 @@ func (r *Replica) runAppender() {
 			if a.needsSync(state, len(entries)) {
 				a.isWriting, a.writeTicks = true, 0
 				r.processAndUnlock()
+				startedAt := time.Now()
 				if err := r.log.Append(state, entries); err != nil {
 					r.stopFatally(err)
 				}
+				duration := time.Since(startedAt)
 				r.mutex.Lock()
+				a.syncCount, a.syncTime = a.syncCount+1, a.syncTime+duration
 				a.isWriting, a.writeTicks, a.durableState = false, 0, state
 				a.idle.Broadcast()
 			}

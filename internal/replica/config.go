@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -80,6 +81,11 @@ type Config struct {
 	FS vfs.FS
 	// CheckpointBytes is the log growth after which a checkpoint is requested. The default is 1 GiB.
 	CheckpointBytes int64
+	// DiskReserveBytes is the free space below which the disk counts as full. The default is a
+	// tenth of the disk, and at most twice CheckpointBytes.
+	DiskReserveBytes int64
+	// IsStateMachineFull, if set, also makes the disk count as full. It must not block.
+	IsStateMachineFull func() bool
 }
 
 // Entry is a committed log entry. Data is read-only, and empty for Raft's own entries.
@@ -113,6 +119,12 @@ type Status struct {
 	CommitIndex  uint64         `json:"commit_index"`
 	AppliedIndex uint64         `json:"applied_index"`
 	LogBytes     int64          `json:"log_bytes"`
+	// SyncCount and SyncTime total the durable writes of entries and votes since Open.
+	SyncCount uint64        `json:"sync_count"`
+	SyncTime  time.Duration `json:"sync_time"`
+	// IsDiskProven is false until a restarted replica is known to hold all that it has acknowledged.
+	IsDiskProven bool `json:"is_disk_proven"`
+	IsDiskFull   bool `json:"is_disk_full"`
 }
 
 // MemberStatus describes one member of the group. Only the leader knows MatchIndex and IsActive.

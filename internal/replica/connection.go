@@ -32,6 +32,8 @@ type connection struct {
 	address  string
 	// hasRead is set by every read from the socket, and cleared by the tick.
 	hasRead atomic.Bool
+	// isReading is false while the reader processes what it has read.
+	isReading atomic.Bool
 
 	// Guarded by Replica.mutex.
 	isDropped    bool
@@ -61,7 +63,9 @@ func (r *Replica) newConnection(socket net.Conn, memberID uint64, address string
 
 // Read implements io.Reader.
 func (c *connection) Read(buffer []byte) (int, error) {
+	c.isReading.Store(true)
 	count, err := c.socket.Read(buffer)
+	c.isReading.Store(false)
 	if count > 0 {
 		c.hasRead.Store(true)
 	}

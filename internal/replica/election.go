@@ -67,7 +67,7 @@ func (r *Replica) runTicker() {
 		if r.node != nil {
 			r.tickNode()
 		}
-		if r.appliedIndex != previousIndex || tickCount%idleMaintenanceTicks == 0 {
+		if base, _ := r.log.GetBounds(); r.appliedIndex != previousIndex || r.discardIndex > base.Index || tickCount%idleMaintenanceTicks == 0 {
 			previousIndex = r.appliedIndex
 			r.maintenanceSignal.raise()
 		}
@@ -97,7 +97,7 @@ func (r *Replica) tickNode() {
 
 func (r *Replica) tickFollower() {
 	c := r.network.accepted[r.softState.Lead]
-	if c == nil || !c.hasRead.Swap(false) {
+	if c == nil || !c.hasRead.Swap(false) && c.isReading.Load() {
 		if r.election.silentTicks++; r.election.silentTicks >= electionTimeoutTicks {
 			r.suspectLeader("it has been silent")
 		}

@@ -32,8 +32,9 @@ type leadershipState struct {
 
 	transferee    uint64
 	transferTicks int
-	// previousCommitIndex is the commit index at the last tick; a member that has it is caught up.
-	previousCommitIndex uint64
+	// recentCommits holds the commit index at each of the last ticks, newest first. A member is
+	// caught up if it has stored the newest and applied the oldest.
+	recentCommits [10]uint64
 
 	pendingChangeIndex uint64
 	requests           membershipRequests
@@ -42,7 +43,7 @@ type leadershipState struct {
 func (r *Replica) beginLeadership() {
 	l := &r.leadership
 	l.ctx, l.cancel = context.WithCancel(r.lifetime)
-	l.previousCommitIndex = r.last.Index
+	l.recentCommits[0] = r.last.Index
 	l.requests.joins = map[string]uint64{}
 }
 
@@ -52,6 +53,7 @@ func (r *Replica) endLeadership() {
 		r.leadership.cancel()
 	}
 	r.leadership = leadershipState{}
+	r.isQuorumDiskFull.Store(false)
 }
 
 func (r *Replica) tickLeader() {
@@ -70,9 +72,13 @@ func (r *Replica) tickLeader() {
 		}
 	} else if r.appender.writeTicks >= stalledWriteTicks || r.applyTicks >= stalledApplyTicks {
 		r.transferFromStalledLeader()
+	} else if r.isOwnDiskFull.Load() {
+		r.transferFromFullLeader()
 	}
+	r.isQuorumDiskFull.Store(!r.hasQuorumWithSpace())
 	r.reconcileMembership()
-	l.previousCommitIndex = r.state.Commit
+	copy(l.recentCommits[1:], l.recentCommits[:])
+	l.recentCommits[0] = r.state.Commit
 	r.sendDeferredAppends()
 	r.node.Tick()
 }
@@ -89,9 +95,10 @@ func (r *Replica) transferFromStalledLeader() {
 
 // listCaughtUpMembers returns the match indexes of the other members that replicate without lag.
 func (r *Replica) listCaughtUpMembers() map[uint64]uint64 {
-	matchIndexes := map[uint64]uint64{}
+	matchIndexes, commits := map[uint64]uint64{}, &r.leadership.recentCommits
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if r.isMemberActive(id) && progress.State == tracker.StateReplicate && progress.Match >= r.leadership.previousCommitIndex {
+		if r.isMemberActive(id) && progress.State == tracker.StateReplicate && progress.Match >= commits[0] &&
+			r.network.links[id].condition.appliedIndex >= commits[len(commits)-1] {
 			matchIndexes[id] = progress.Match
 		}
 	})
@@ -104,7 +111,11 @@ func (r *Replica) chooseTransferee(address string) (id, matchIndex uint64) {
 	matchIndexes := r.listCaughtUpMembers()
 	for _, m := range r.metadata.Membership.Members {
 		isEligible := m.Address == address || address == "" && slices.Contains(r.metadata.Membership.Addresses, m.Address)
-		if m.IsVoter && isEligible && matchIndexes[m.ID] > matchIndex {
+		isBetter := matchIndexes[m.ID] > matchIndex
+		if id != 0 && r.isMemberDiskFull(id) != r.isMemberDiskFull(m.ID) {
+			isBetter = matchIndexes[m.ID] > 0 && r.isMemberDiskFull(id)
+		}
+		if m.IsVoter && isEligible && isBetter {
 			id, matchIndex = m.ID, matchIndexes[m.ID]
 		}
 	}

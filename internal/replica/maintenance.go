@@ -14,6 +14,8 @@ const (
 	minCheckpointBytes       = 4 << 20
 	// Applied entries stay in the tail cache for cacheDuration, for slow followers and migrations.
 	cacheDuration = time.Second
+	// discardDelay replaces the margin for DiscardLog: the other followers catch up meanwhile.
+	discardDelay = 500 * time.Millisecond
 	// After idleDuration with little traffic the log gives back its disk space.
 	idleDuration = 30 * time.Second
 
@@ -29,8 +31,9 @@ type maintainer struct {
 	*Replica
 	// requestedIndex is the applied index at the last checkpoint request.
 	requestedIndex uint64
-	// previousIndex is the applied index at the last run.
-	previousIndex uint64
+	// discardingIndex is the argument of DiscardLog in progress since discardingSince.
+	discardingIndex uint64
+	discardingSince time.Time
 	// cachedIndex is the applied index at cachedSince.
 	cachedIndex uint64
 	cachedSince time.Time
@@ -44,7 +47,7 @@ type maintainer struct {
 func (r *Replica) runMaintenance() {
 	m := &maintainer{Replica: r, idleSince: time.Now(), spareBytes: catchUpFactor * r.config.CheckpointBytes}
 	for r.awaitSignal(r.maintenanceSignal) {
-		if err := m.maintainLog(); err != nil {
+		if err := m.maintainLog(); err != nil && r.lifetime.Err() == nil {
 			r.logger.Warn("cannot discard old Raft log segments", "error", err)
 		}
 	}
@@ -65,10 +68,7 @@ func (m *maintainer) maintainLog() error {
 		m.log.EvictCache(m.cachedIndex)
 		m.cachedIndex, m.cachedSince = appliedIndex, time.Now()
 	}
-	if appliedIndex != m.previousIndex {
-		m.measureSpareBytes()
-	}
-	m.previousIndex = appliedIndex
+	m.measureDisk()
 	checkpointBytes := min(m.config.CheckpointBytes, max(m.spareBytes/2, minCheckpointBytes))
 	marginBytes := checkpointBytes / marginDivisor
 
@@ -81,10 +81,13 @@ func (m *maintainer) maintainLog() error {
 	checkpointIndex := min(max(truncationIndex, m.requestedIndex), appliedIndex)
 	if byteCount := m.log.CountBytesAfter(checkpointIndex) - m.log.CountBytesAfter(appliedIndex); byteCount >= checkpointBytes ||
 		isIdle && byteCount >= marginBytes || appliedIndex-checkpointIndex >= maxUncheckpointedEntries {
-		m.requestedIndex = appliedIndex
-		m.config.StateMachine.RequestCheckpoint()
+		m.requestCheckpoint(appliedIndex)
 	}
-	if err := m.log.Truncate(min(truncationIndex, m.findRetainedIndex(checkpointBytes)), marginBytes); err != nil {
+	retainedIndex := m.findRetainedIndex(checkpointBytes)
+	if err := m.log.Truncate(min(truncationIndex, retainedIndex), marginBytes); err != nil {
+		return err
+	}
+	if err := m.discardRequestedEntries(appliedIndex, truncationIndex, retainedIndex); err != nil {
 		return err
 	}
 	if isIdle || checkpointBytes < m.config.CheckpointBytes {
@@ -93,10 +96,41 @@ func (m *maintainer) maintainLog() error {
 	return nil
 }
 
-func (m *maintainer) measureSpareBytes() {
-	if usage, err := m.config.FS.GetDiskUsage(m.config.Directory); err == nil {
-		m.spareBytes = (int64(usage.AvailBytes) + m.log.CountBytesAfter(0)) / 2
+// DiscardLog asks to truncate the log through the applied entry at index soon, even if the log is
+// short: that entry keeps a large file alive. It does not block.
+func (r *Replica) DiscardLog(index uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.discardIndex = max(r.discardIndex, index)
+}
+
+// discardRequestedEntries takes the next step of DiscardLog.
+func (m *maintainer) discardRequestedEntries(appliedIndex, truncationIndex, retainedIndex uint64) error {
+	if base, _ := m.log.GetBounds(); m.discardingIndex <= base.Index {
+		m.mutex.Lock()
+		m.discardingIndex, m.discardingSince = min(m.discardIndex, appliedIndex), time.Now()
+		m.mutex.Unlock()
+		return nil
 	}
+	if time.Since(m.discardingSince) < discardDelay || m.discardingIndex > appliedIndex {
+		return nil
+	}
+	boundary, isFound, err := m.log.RotateAfter(m.discardingIndex)
+	if err != nil {
+		m.stopFatally(err)
+	}
+	if !isFound || boundary > appliedIndex {
+		return nil
+	}
+	if boundary > max(truncationIndex, m.requestedIndex) {
+		m.requestCheckpoint(appliedIndex)
+	}
+	return m.log.Truncate(min(boundary, truncationIndex, retainedIndex), 0)
+}
+
+func (m *maintainer) requestCheckpoint(appliedIndex uint64) {
+	m.requestedIndex = appliedIndex
+	m.config.StateMachine.RequestCheckpoint()
 }
 
 // findRetainedIndex returns the index after which followers still need the leader's entries.
@@ -114,7 +148,7 @@ func (m *maintainer) findRetainedIndex(checkpointBytes int64) uint64 {
 			index = progress.Match
 		}
 		if m.isMemberActive(id) || progress.State == tracker.StateSnapshot {
-			maxBytes = min(catchUpFactor*checkpointBytes, m.spareBytes)
+			maxBytes = max(maxBytes, min(catchUpFactor*checkpointBytes, m.spareBytes))
 		}
 		if index >= base.Index && m.log.CountBytesAfter(index) <= maxBytes {
 			retainedIndex = min(retainedIndex, index)

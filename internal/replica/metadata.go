@@ -4,7 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/slotkv/slotkv/internal/raftlog"
 )
@@ -92,7 +95,11 @@ func (r *Replica) openLog() error {
 		return errors.Join(err, r.log.Close())
 	}
 	if !isUsable {
-		if err := errors.Join(r.log.Close(), r.setLogAside()); err != nil {
+		base, last := r.log.GetBounds()
+		r.logger.Error("the Raft log does not continue the state machine; the replica will be rebuilt from its peers",
+			"base_index", base.Index, "last_index", last.Index, "applied_index", r.config.StateMachine.AppliedIndex(),
+			"moved_to", getDamagedDirectory(r.config.Directory))
+		if err := errors.Join(r.log.Close(), setAside(r.config.FS, r.config.Directory)); err != nil {
 			return err
 		}
 		if r.log, err = raftlog.Open(options); err != nil {
@@ -112,15 +119,18 @@ func (r *Replica) openLog() error {
 	return nil
 }
 
-func (r *Replica) setLogAside() error {
-	target := getDamagedDirectory(r.config.Directory)
-	base, last := r.log.GetBounds()
-	r.logger.Error("the Raft log does not continue the state machine; the replica will be rebuilt from its peers",
-		"base_index", base.Index, "last_index", last.Index, "applied_index", r.config.StateMachine.AppliedIndex(), "moved_to", target)
-	if err := r.config.FS.RemoveAll(target); err != nil {
+// SetAside moves the log of a closed replica, if there is one, next to its directory, replacing
+// the one moved before. The replica then rejoins by snapshot, and never creates a new group.
+func SetAside(directory string) error { return setAside(vfs.Default, directory) }
+
+func setAside(fileSystem vfs.FS, directory string) error {
+	if _, err := fileSystem.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := fileSystem.RemoveAll(getDamagedDirectory(directory)); err != nil {
 		return err
 	}
-	return r.config.FS.Rename(r.config.Directory, target)
+	return fileSystem.Rename(directory, getDamagedDirectory(directory))
 }
 
 // recoverMetadata reports whether the log continues the state machine.

@@ -45,8 +45,23 @@ type link struct {
 	// lastAppend was sent on connection, appendTicks ago.
 	lastAppend  sentAppend
 	appendTicks int
+	condition   followerCondition
 	// deferredAppend has no entries. The next append supersedes it, or the next tick sends it.
 	deferredAppend *raftpb.Message
+}
+
+// followerCondition travels in the fields of a heartbeat response that Raft does not use.
+type followerCondition struct {
+	appliedIndex uint64
+	isDiskFull   bool
+}
+
+func (c followerCondition) attachTo(response *raftpb.Message) {
+	response.Commit, response.Reject = &c.appliedIndex, &c.isDiskFull
+}
+
+func readFollowerCondition(response *raftpb.Message) followerCondition {
+	return followerCondition{appliedIndex: response.GetCommit(), isDiskFull: response.GetReject()}
 }
 
 type sentAppend struct{ term, previousIndex, lastIndex uint64 }
@@ -124,6 +139,9 @@ func (r *Replica) tickLinks() {
 
 // sendMessage drops the message if there is no connection; Raft repeats what matters.
 func (r *Replica) sendMessage(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgHeartbeatResp {
+		followerCondition{appliedIndex: r.appliedIndex, isDiskFull: r.isOwnDiskFull.Load()}.attachTo(message)
+	}
 	if isResponseType(message.GetType()) {
 		r.enqueueMessage(r.network.accepted[message.GetTo()], message)
 		return

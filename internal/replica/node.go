@@ -159,6 +159,9 @@ func (r *Replica) trackState(ready *raft.Ready) {
 	previousState, previousSoftState := r.state, r.softState
 	if count := len(ready.Entries); count > 0 {
 		r.last = raftlog.GetPosition(ready.Entries[count-1])
+		if r.oversizedData != nil {
+			ready.Entries[count-1].Data, r.oversizedData = r.oversizedData, nil
+		}
 	}
 	if !raft.IsEmptyHardState(ready.HardState) {
 		r.state = raftlog.State{Term: ready.GetTerm(), Vote: ready.GetVote(), Commit: ready.GetCommit()}
@@ -207,6 +210,10 @@ func (r *Replica) receiveMessage(message *raftpb.Message) {
 	case raftpb.MsgApp:
 		if len(r.appender.queue) >= maxQueuedAppends {
 			return
+		}
+	case raftpb.MsgHeartbeatResp:
+		if l := r.network.links[message.GetFrom()]; l != nil {
+			l.condition = readFollowerCondition(message)
 		}
 	case raftpb.MsgAppResp:
 		// This answers a message of an earlier term. Raft would take it for an empty log, and send a snapshot.

@@ -40,6 +40,10 @@ type recoveryState struct {
 
 func generateMemberID() uint64 { return rand.Uint64()>>12 | 1<<16 }
 
+func (r *Replica) isProven() bool {
+	return r.node != nil && !r.recovery.isStale && r.recovery.voteFloor == raftlog.Position{}
+}
+
 // isPristine reports whether the replica has bootstrapped and has seen no election.
 func (r *Replica) isPristine() bool { return r.last == genesis && r.state.Term == genesis.Term }
 
@@ -124,7 +128,7 @@ func (c *recoverer) attemptRecovery() (hasProgressed bool, err error) {
 	isRunning := c.node != nil && !c.recovery.isStale
 	input := recoveryInput{
 		mayBootstrap: c.config.MayBootstrap,
-		isProven:     isRunning && c.recovery.voteFloor == raftlog.Position{},
+		isProven:     c.isProven(),
 		holdsEntry:   c.holdsEntry,
 	}
 	c.mutex.Unlock()
@@ -267,71 +271,4 @@ func (c *recoverer) adoptMembership(admitted membership, discardsLog bool) (err 
 	}
 	c.logger.Info("joined the group as a learner", "member_id", updated.MemberID, "keeps_log", !discardsLog)
 	return c.startProvenNode()
-}
-
-// ForceRecovery is the operator's override for a group that has lost its quorum for good. It makes
-// this replica the only voter; the other replicas discard their state and rejoin. Acknowledged
-// writes that this replica lacks are lost. It refuses while any peer has a leader or a later log.
-func (r *Replica) ForceRecovery(ctx context.Context) error {
-	own, err := r.makeReport(0)
-	if err != nil {
-		return err
-	}
-	if address, _ := r.Leader(); address != "" {
-		return fmt.Errorf("the group needs no recovery: %s is its leader", address)
-	}
-	next, term := own.Membership, own.Term
-	for address, peer := range r.probePeers(ctx, own, nil, false) {
-		if peer.IsLeader {
-			return fmt.Errorf("the group needs no recovery: %s is its leader", address)
-		}
-		if own.Last.IsBefore(peer.Last) {
-			return fmt.Errorf("%s has a later log, up to index %d; force the recovery there", address, peer.Last.Index)
-		}
-		if isNewerMembership(peer.Membership, next) && !isOtherGroup(next, peer.Membership) {
-			next = peer.Membership
-		}
-		term = max(term, peer.Term)
-	}
-	return r.runOnApplier(ctx, func() error {
-		r.stopNode()
-		err := r.becomeOnlyVoter(next, term)
-		if err != nil {
-			r.stopFatally(err)
-		}
-		return err
-	})
-}
-
-func (r *Replica) becomeOnlyVoter(previous membership, term uint64) (err error) {
-	_, last := r.log.GetBounds()
-	only := member{ID: generateMemberID(), Address: r.config.Endpoint.Address(), IsVoter: true}
-	addresses := previous.Addresses
-	if len(addresses) == 0 {
-		addresses = r.config.Peers
-	}
-	next := membership{
-		Version: membershipVersion, Index: last.Index, GroupID: previous.GroupID, Generation: previous.Generation + 1,
-		Addresses: slices.Compact(sortAddresses(append(slices.Clone(addresses), only.Address))), Members: []member{only},
-	}
-	state := r.log.GetState()
-	state.Term, state.Vote = max(state.Term, term)+1, raft.None
-	if last.Index != 0 {
-		if err = r.log.Append(state, nil); err == nil {
-			err = r.saveMetadata(r.makeMetadata(only.ID, next))
-		}
-	} else {
-		// Only the state machine is left.
-		base := genesis
-		if appliedIndex := r.config.StateMachine.AppliedIndex(); appliedIndex > genesis.Index {
-			base = raftlog.Position{Term: state.Term, Index: appliedIndex}
-		}
-		next.Index, state.Commit = base.Index, base.Index
-		err = r.resetLog(base, state, r.makeMetadata(only.ID, next))
-	}
-	if err != nil {
-		return err
-	}
-	r.logger.Warn("forced a recovery; this replica is the only voter", "last_index", next.Index)
-	return r.startProvenNode()
 }

@@ -43,6 +43,9 @@ type Replica struct {
 	// tasks run on the apply goroutine, which alone changes metadata and starts the node.
 	tasks chan func()
 
+	// isQuorumDiskFull is set on a leader if too few voters have space.
+	isOwnDiskFull, isQuorumDiskFull atomic.Bool
+
 	leader         atomic.Pointer[leaderView]
 	observerMutex  sync.Mutex
 	observedLeader leaderView
@@ -62,6 +65,11 @@ type Replica struct {
 	applyingIndex uint64
 	// changed is closed and replaced when the leader, the membership or a transfer changes.
 	changed chan struct{}
+
+	// discardIndex is the argument of DiscardLog.
+	discardIndex uint64
+	// oversizedData replaces the data of the entry just proposed; see proposeEntry.
+	oversizedData []byte
 
 	appender   appenderState
 	applyQueue []*raftpb.Message
@@ -153,6 +161,7 @@ func (r *Replica) registerHandlers() {
 	endpoint.HandleStream(formatName(group, snapshotStream), r.acceptSnapshot)
 	getProbeMethod(group).Handle(endpoint, r.serveProbe)
 	getJoinMethod(group).Handle(endpoint, r.serveJoin)
+	GetForceRecoveryMethod(group).Handle(endpoint, r.serveForceRecovery)
 }
 
 func (r *Replica) unregisterHandlers() {
@@ -161,6 +170,7 @@ func (r *Replica) unregisterHandlers() {
 	endpoint.HandleStream(formatName(group, snapshotStream), nil)
 	getProbeMethod(group).Unhandle(endpoint)
 	getJoinMethod(group).Unhandle(endpoint)
+	GetForceRecoveryMethod(group).Unhandle(endpoint)
 }
 
 func formatName(group, operation string) string { return "raft/" + group + "/" + operation }

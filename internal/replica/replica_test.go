@@ -177,6 +177,22 @@ func TestReadEntries(t *testing.T) {
 	require.ErrorIs(t, err, replica.ErrCompacted)
 }
 
+func TestDiscardLogTruncatesAnIdleLog(t *testing.T) {
+	t.Parallel()
+	g := replicatest.Start(t, replicatest.Options{})
+	values := commitValues(t, g, 5, 100)
+	index := g.WaitForLeader().Replica.Status().AppliedIndex
+	for _, node := range g.Nodes {
+		node.Replica.DiscardLog(index)
+	}
+	for _, node := range g.Nodes {
+		replicatest.WaitUntil(t, "the log is truncated", func() bool { return node.Replica.Status().FirstIndex > index })
+	}
+	g.Nodes[0].Kill()
+	g.Nodes[0].Open()
+	requireReplicated(t, g, values)
+}
+
 func TestTransferLeadership(t *testing.T) {
 	t.Parallel()
 	g := replicatest.Start(t, replicatest.Options{})

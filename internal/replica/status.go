@@ -65,7 +65,8 @@ func (r *Replica) Status() Status {
 	status := Status{
 		Role: r.getRole(), Leader: r.leader.Load().address, Term: r.state.Term,
 		FirstIndex: base.Index + 1, LastIndex: r.last.Index, CommitIndex: r.state.Commit, AppliedIndex: r.appliedIndex,
-		LogBytes: r.log.CountBytesAfter(0),
+		LogBytes: r.log.CountBytesAfter(0), SyncCount: r.appender.syncCount, SyncTime: r.appender.syncTime,
+		IsDiskProven: r.isProven(), IsDiskFull: r.isOwnDiskFull.Load(),
 	}
 	if status.Leader == "" {
 		status.Detail = r.recovery.detail

@@ -3,14 +3,18 @@ package replica
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/raftlog"
 )
 
-// outcomeTimeout is how long after the end of a tenure its proposals wait to learn their outcome.
-const outcomeTimeout = 1500 * time.Millisecond
+const (
+	// outcomeTimeout is how long after the end of a tenure its proposals wait to learn their outcome.
+	outcomeTimeout     = 1500 * time.Millisecond
+	maxLockedCopyBytes = 4 * maxAppendBytes
+)
 
 // Tenure is one uninterrupted leadership. A term has several if a leadership transfer fails.
 // Callbacks must not block, and never run inside Propose or Confirm.
@@ -71,10 +75,13 @@ func (t *Tenure) Context() context.Context { return t.ctx }
 // goroutine and receives the result of Apply. Data over MaxProposalBytes is dropped.
 func (t *Tenure) Propose(data []byte, done func(Outcome, any)) {
 	r, p := t.replica, &proposal{done: done}
+	if len(data) > maxLockedCopyBytes && len(data) <= MaxProposalBytes {
+		data = copyInChunks(data)
+	}
 	r.mutex.Lock()
 	defer r.processAndUnlock()
 	if r.leadership.tenure == t {
-		if len(data) <= MaxProposalBytes && r.node.Propose(data) == nil {
+		if len(data) <= MaxProposalBytes && r.proposeEntry(data) {
 			p.position = raftlog.Position{Term: t.term, Index: r.last.Index + 1}
 			r.proposals = append(r.proposals, p)
 			return
@@ -83,6 +90,29 @@ func (t *Tenure) Propose(data []byte, done func(Outcome, any)) {
 		r.endTenure()
 	}
 	go p.resolve(Dropped, nil)
+}
+
+// copyInChunks can be preempted. One long copy would hold up the garbage collector, and with it
+// every goroutine.
+func copyInChunks(data []byte) []byte {
+	copied := make([]byte, 0, len(data))
+	for chunk := range slices.Chunk(data, maxInlineBytes) {
+		copied = append(copied, chunk...)
+	}
+	return copied
+}
+
+// proposeEntry keeps Raft from copying large data under the mutex, which would stop the heartbeats.
+// Raft gets a prefix that already fills a message; trackState completes the entry before anything
+// reads it.
+func (r *Replica) proposeEntry(data []byte) (isAppended bool) {
+	if len(data) <= maxLockedCopyBytes {
+		return r.node.Propose(data) == nil
+	}
+	if isAppended = r.node.Propose(data[:maxAppendBytes]) == nil; isAppended {
+		r.oversizedData = data
+	}
+	return isAppended
 }
 
 // Confirm calls done(true) once a quorum has confirmed this leadership after the call, or

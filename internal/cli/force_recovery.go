@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/slotkv/slotkv/internal/admin"
+	"github.com/slotkv/slotkv/internal/api"
+)
+
+func init() { registerCommand(newForceRecoveryCommand) }
+
+func newForceRecoveryCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "force-recovery --seed HOST:PORT [--controller HOST:PORT] --accept-data-loss",
+		Short: "Restart a Raft group that has lost its majority from one replica",
+		Long: "Make the node at --seed, or the controller at --controller, the only voter of its group. " +
+			"Acknowledged writes that this replica lacks are lost. The other replicas discard their state and rejoin. " +
+			"Replicas that cannot be reached must be stopped for good, or restarted only with empty directories.",
+		Args: cobra.NoArgs,
+	}
+	controller := cmd.Flags().String("controller", "", "recover the controllers from the one at this address")
+	isAccepted := cmd.Flags().Bool("accept-data-loss", false, "confirm that acknowledged writes may be lost")
+	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		if !*isAccepted {
+			return errors.New("a forced recovery can lose acknowledged writes; confirm it with --accept-data-loss")
+		}
+		if len(client.Seeds()) != 1 {
+			return fmt.Errorf("--seed must name exactly one node, not %v", client.Seeds())
+		}
+		response, err := admin.CallNode(cmd.Context(), client, client.Seeds()[0], api.ForceRecovery, api.ForceRecoveryRequest{Controller: *controller})
+		if err != nil {
+			return err
+		}
+		return printReport(cmd, response, func(w io.Writer) {
+			fmt.Fprintf(w, "%s is the only voter and continues from log index %d; run slotkv verify once the others have rejoined\n", response.Replica, response.LastIndex)
+		})
+	})
+}

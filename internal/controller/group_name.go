@@ -1,0 +1,4 @@
+package controller
+
+// GroupName names the controllers' Raft group.
+const GroupName = groupName

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/slotkv/slotkv/internal/raftlog"
+	"github.com/slotkv/slotkv/internal/transport"
+)
+
+// GetForceRecoveryMethod returns the peer method that runs ForceRecovery on a replica of group.
+func GetForceRecoveryMethod(group string) transport.Method[struct{}, Status] {
+	return transport.Method[struct{}, Status](formatName(group, "force-recovery"))
+}
+
+func (r *Replica) serveForceRecovery(ctx context.Context, _ struct{}) (Status, error) {
+	err := r.ForceRecovery(ctx)
+	return r.Status(), err
+}
+
+// ForceRecovery is the operator's override for a group that has lost its quorum for good. It makes
+// this replica the only voter; the other replicas discard their state and rejoin. Acknowledged
+// writes that this replica lacks are lost. It refuses while any peer has a leader or a later log.
+func (r *Replica) ForceRecovery(ctx context.Context) error {
+	own, err := r.makeReport(0)
+	if err != nil {
+		return err
+	}
+	if address, _ := r.Leader(); address != "" {
+		return fmt.Errorf("the group needs no recovery: %s is its leader", address)
+	}
+	next, term := own.Membership, own.Term
+	for address, peer := range r.probePeers(ctx, own, nil, false) {
+		if peer.IsLeader {
+			return fmt.Errorf("the group needs no recovery: %s is its leader", address)
+		}
+		if own.Last.IsBefore(peer.Last) {
+			return fmt.Errorf("%s has a later log, up to index %d; force the recovery there", address, peer.Last.Index)
+		}
+		if isNewerMembership(peer.Membership, next) && !isOtherGroup(next, peer.Membership) {
+			next = peer.Membership
+		}
+		term = max(term, peer.Term)
+	}
+	return r.runOnApplier(ctx, func() error {
+		r.stopNode()
+		err := r.becomeOnlyVoter(next, term)
+		if err != nil {
+			r.stopFatally(err)
+		}
+		return err
+	})
+}
+
+func (r *Replica) becomeOnlyVoter(previous membership, term uint64) (err error) {
+	_, last := r.log.GetBounds()
+	only := member{ID: generateMemberID(), Address: r.config.Endpoint.Address(), IsVoter: true}
+	addresses := previous.Addresses
+	if len(addresses) == 0 {
+		addresses = r.config.Peers
+	}
+	next := membership{
+		Version: membershipVersion, Index: last.Index, GroupID: previous.GroupID, Generation: previous.Generation + 1,
+		Addresses: slices.Compact(sortAddresses(append(slices.Clone(addresses), only.Address))), Members: []member{only},
+	}
+	state := r.log.GetState()
+	state.Term, state.Vote = max(state.Term, term)+1, raft.None
+	if last.Index != 0 {
+		if err = r.log.Append(state, nil); err == nil {
+			err = r.saveMetadata(r.makeMetadata(only.ID, next))
+		}
+	} else {
+		// Only the state machine is left.
+		base := genesis
+		if appliedIndex := r.config.StateMachine.AppliedIndex(); appliedIndex > genesis.Index {
+			base = raftlog.Position{Term: state.Term, Index: appliedIndex}
+		}
+		next.Index, state.Commit = base.Index, base.Index
+		err = r.resetLog(base, state, r.makeMetadata(only.ID, next))
+	}
+	if err != nil {
+		return err
+	}
+	r.logger.Warn("forced a recovery; this replica is the only voter", "last_index", next.Index)
+	return r.startProvenNode()
+}

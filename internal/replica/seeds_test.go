@@ -1,0 +1,5 @@
+//go:build !extended
+
+package replica_test
+
+const randomFaultSeedCount = 2
