@@ -59,11 +59,19 @@ func startPeerCluster(ctx context.Context, config Config, s system, b benchmark)
 	}
 	ctx, cancel := context.WithTimeout(ctx, formationTimeout)
 	defer cancel()
-	commands := p.listGossipCommands
 	if s.product == migrator.Kvrocks {
-		commands = p.listKvrocksCommands
+		return p, p.formCluster(ctx, p.listKvrocksCommands)
 	}
-	return p, p.formCluster(ctx, commands)
+	// At the default ping interval, the map takes 8 s to converge.
+	return p, errors.Join(p.setPingInterval(ctx, 100), p.formCluster(ctx, p.listGossipCommands), p.setPingInterval(ctx, 0))
+}
+
+// setPingInterval restores the default if millis is 0.
+func (p *peerCluster) setPingInterval(ctx context.Context, millis int) (err error) {
+	for index := 0; index < p.countNodes() && err == nil; index++ {
+		err = p.waitForReply(ctx, index, "OK", "CONFIG", "SET", "cluster-ping-interval", millis)
+	}
+	return err
 }
 
 func (p *peerCluster) destroy() error {
