@@ -255,7 +255,9 @@ func (s *Session) Measure(ctx context.Context) error {
 }
 
 func (s *Session) runPhases(ctx context.Context) error {
-	s.Logf("warming up for %s", s.Config.Warmup)
+	if s.Config.Warmup > 0 {
+		s.Logf("warming up for %s", s.Config.Warmup)
+	}
 	if err := clock.Sleep(ctx, s.Config.Warmup); err != nil {
 		return err
 	}

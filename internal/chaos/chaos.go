@@ -23,6 +23,8 @@ const (
 	// nodeMemoryBytes is small, so that checkpoints and log truncation happen within a run.
 	nodeMemoryBytes = 128 << 20
 	playerCount     = 2000
+	// bulkBytes lie in the first slot group, whose snapshot therefore has several chunks.
+	bulkBytes = 6 << 20
 )
 
 // Config describes a run, which lasts until all of Duration, MigrationCount and FaultCount are reached.
@@ -113,6 +115,7 @@ func (r *run) runTraffic(ctx context.Context, client *admin.Client) error {
 		}
 	}
 	config.Workload.RecordCount, config.Workload.Seed, config.Workload.ZipfExponent = playerCount, r.config.Seed, 0.8
+	config.MovingSlots, config.Workload.BulkBytes = r.groups[0].slots, bulkBytes
 	config.Rate, config.ConnectionCount, config.Warmup, config.Duration = r.config.Rate, 8, 0, 0
 	config.TimelineInterval, config.ToleratesFaults = 250*time.Millisecond, true
 	config.Scenarios, config.ReportProgress = []bench.Scenario{r}, r.config.ReportProgress

@@ -23,7 +23,7 @@ const (
 	minFaultDuration = 50 * time.Millisecond
 	// maxFaultDuration is well above the election timeout.
 	maxFaultDuration = 2500 * time.Millisecond
-	maxFaultGap      = 2 * time.Second
+	maxFaultGap      = time.Second
 	maxClockJump     = time.Hour
 )
 
@@ -117,18 +117,38 @@ func (r *run) injectFault(ctx context.Context, kind faultKind, random *rand.Rand
 		}
 		f.victims = append(f.victims, f.pickVictims(group, kind)...)
 	}
-	startedAt := time.Now()
+	f.waitForMigration(ctx)
+	startedAt, isDuringMigration := time.Now(), f.hasMigration()
 	err := kind.inject(f, ctx)
 	var names []string
 	for _, victim := range f.victims {
 		names = append(names, victim.Name)
 	}
 	r.recordEvent(kind.name, strings.Join(append(names, f.notes...), " "), startedAt)
-	r.updateReport(func(report *Report) { report.Faults[kind.name]++ })
+	r.updateReport(func(report *Report) {
+		report.Faults[kind.name]++
+		if isDuringMigration {
+			report.MidMigrationFaultCount++
+		}
+	})
 	if err == nil && kind.destroysData {
 		err = r.waitForFullStrength(ctx, f.groups[0])
 	}
 	return err
+}
+
+func (f *fault) hasMigration() bool {
+	return slices.ContainsFunc(f.groups, func(group *raftGroup) bool { return group.migrationCount.Load() > 0 })
+}
+
+// waitForMigration aims the fault at a migration of its groups, which are idle most of the time.
+func (f *fault) waitForMigration(ctx context.Context) {
+	for deadline := time.Now().Add(maxFaultGap); !f.hasMigration() && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+		if f.hasMigration() {
+			_ = clock.Sleep(ctx, f.pickMigrationOffset(f.random))
+		}
+	}
 }
 
 // pickVictims returns the leader half of the time, and otherwise a follower, a majority or the whole group.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/api"
@@ -20,6 +21,8 @@ type raftGroup struct {
 	// shard is localcluster.NoShard for the controllers.
 	shard     int
 	processes []*localcluster.Process
+	// migrationCount is the number of running migrations in which the group takes part.
+	migrationCount atomic.Int32
 }
 
 func listRaftGroups(cluster *localcluster.Cluster) []*raftGroup {
@@ -28,6 +31,19 @@ func listRaftGroups(cluster *localcluster.Cluster) []*raftGroup {
 		groups = append(groups, &raftGroup{shard: shard, processes: cluster.ShardNodes(shard)})
 	}
 	return groups
+}
+
+// trackMigration counts a migration in its source, its destination and the controllers.
+func (r *run) trackMigration(migration api.Migration) (untrack func()) {
+	add := func(delta int32) {
+		for _, group := range r.raftGroups {
+			if slices.Contains([]int{localcluster.NoShard, int(migration.Source), int(migration.Destination)}, group.shard) {
+				group.migrationCount.Add(delta)
+			}
+		}
+	}
+	add(1)
+	return func() { add(-1) }
 }
 
 // lockGroups locks between 1 and count groups that no other fault is using.

@@ -21,7 +21,7 @@ const (
 	slotsPerGroup        = 8
 	migratorCount        = 3
 	cancelShare          = 0.2
-	maxCancelDelay       = 100 * time.Millisecond
+	maxMigrationOffset   = 300 * time.Millisecond
 	maxMigrationGap      = 300 * time.Millisecond
 	historySlotsPerGroup = 2
 )
@@ -83,7 +83,8 @@ func (r *run) migrateGroup(ctx context.Context, client *admin.Client, group *slo
 		return fmt.Errorf("start moving slots %s from shard %d to %d: %w", group.slots, group.owner, destination, err)
 	}
 	startedAt, id, isCancelAcknowledged := time.Now(), migrations[0].ID, false
-	if random.Float64() < cancelShare && clock.Sleep(ctx, pickDuration(random, 0, maxCancelDelay)) == nil {
+	defer r.trackMigration(migrations[0])()
+	if random.Float64() < cancelShare && clock.Sleep(ctx, r.pickMigrationOffset(random)) == nil {
 		cancelContext, cancel := context.WithTimeout(ctx, callTimeout)
 		_, err := client.CancelMigration(cancelContext, id)
 		cancel()
@@ -104,6 +105,7 @@ func (r *run) migrateGroup(ctx context.Context, client *admin.Client, group *slo
 			return fmt.Errorf("the cancel was acknowledged for migration %s", description)
 		}
 		group.owner = destination
+		r.lastMigrationNanos.Store(int64(min(time.Since(startedAt), maxMigrationOffset)))
 	}
 	return nil
 }
@@ -122,6 +124,11 @@ func (r *run) checkOwners(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// pickMigrationOffset returns a delay that falls into a random step of a migration that has just begun.
+func (r *run) pickMigrationOffset(random *rand.Rand) time.Duration {
+	return time.Duration(random.Float64() * float64(r.lastMigrationNanos.Load()))
 }
 
 func pickDuration(random *rand.Rand, shortest, longest time.Duration) time.Duration {

@@ -49,6 +49,8 @@ type run struct {
 	status      atomic.Pointer[api.ClusterStatus]
 	streamCount atomic.Uint64
 	clientCount atomic.Int64
+	// lastMigrationNanos is the duration of the latest successful migration.
+	lastMigrationNanos atomic.Int64
 
 	mutex  sync.Mutex
 	report Report
