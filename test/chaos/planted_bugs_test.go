@@ -1,0 +1,78 @@
+//go:build extended
+
+package chaos
+
+import (
+	"encoding/json"
+	"flag"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/chaos"
+	"github.com/slotkv/slotkv/internal/clustertest"
+	"github.com/slotkv/slotkv/internal/mutationtest"
+)
+
+// Without the flag the test only checks that each bug still compiles, because
+// catching one is a random search that can take many minutes.
+var roundCount = flag.Int("rounds", 0, "runs of 20 s within which each planted bug must be caught")
+
+var plantedBugs = map[string]struct {
+	file         string
+	replacements []string
+	// faults are the ones that can expose the bug.
+	faults string
+}{
+	"no read quorum": {"internal/replica/tenure.go", []string{
+		"t.waiting = append(t.waiting, done)", "if true { go done(true); r.mutex.Unlock(); return }",
+	}, "pause,partition"},
+	"acknowledgement before fsync": {"internal/raftlog/write.go", []string{
+		"err := w.file.SyncData(); err != nil {\n\t\treturn err\n\t}\n\tif err := l.witness",
+		"w.blocks.getLength()%61 == 0 { _ = w.file.SyncData() }\n\tif err := l.witness",
+	}, "power-loss"},
+	"no epoch check": {"internal/migration/record.go", []string{"t[id] >= spec.ID", "t[id] >= spec.ID && false"},
+		"pause,partition,one-way-partition"},
+	"the previous epoch's owner keeps serving": {"internal/migration/apply.go", []string{
+		"s.setOwnedSlots(s.owned.Subtract(export.Spec.Slots))", "",
+		"if export.IsHandedOff() {\n\t\t// A later", "if export.IsHandedOff() {\n\t\ts.setOwnedSlots(s.owned.Subtract(export.Spec.Slots))\n\t\t// A later",
+	}, "kill"},
+	"activation without proof": {"internal/mover/import_hold.go", []string{
+		"if err == nil && record != nil {",
+		"if record == nil { _, err = m.commitEntry(m.lifetime, &migration.Entry{Kind: migration.KindActivate, Epoch: spec.ID, Slots: &spec.Slots}) } else {",
+	}, "kill,pause,partition"},
+	"an old disk is trusted": {"internal/raftlog/witness.go", []string{"{ return l.currency }", "{ return CurrencyProven }"}, "old-disk"},
+}
+
+func TestChaosCatchesPlantedBugs(t *testing.T) {
+	for name, bug := range plantedBugs {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			overlay := mutationtest.WriteOverlay(t, filepath.Join(clustertest.GetModuleDirectory(), bug.file), bug.replacements...)
+			binary := filepath.Join(t.TempDir(), "slotkv")
+			args := []string{"build", "-tags", "failpoints", "-overlay", overlay, "-o", binary, "./cmd/slotkv"}
+			if *roundCount == 0 {
+				args = []string{"build", "-overlay", overlay, "./" + filepath.Dir(bug.file)}
+			}
+			build := exec.Command("go", args...)
+			build.Dir = clustertest.GetModuleDirectory()
+			output, err := build.CombinedOutput()
+			require.NoError(t, err, "%s", output)
+
+			for round := 1; round <= *roundCount; round++ {
+				output, err := exec.Command(binary, "chaos", "--json", "--dir", t.TempDir(), "--duration", "20s", "--faults", bug.faults).Output()
+				var report chaos.Report
+				require.NoError(t, json.Unmarshal(output, &report), "no report: %v", err)
+				if count := len(report.Violations); count > 0 {
+					require.Error(t, err, "the exit code must show the violation")
+					t.Logf("caught in round %d with %d violations, %d of them in the history; the last: %.300s",
+						round, count, len(report.History.Violations), report.Violations[count-1])
+					return
+				}
+			}
+			require.Zero(t, *roundCount, "the bug was not caught")
+		})
+	}
+}
