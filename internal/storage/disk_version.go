@@ -25,11 +25,13 @@ func (d *disk) pinVersion() *diskVersion {
 	return &diskVersion{disk: d, base: d.newIterator()}
 }
 
-// newIterator merges memory, which may be nil, with slot id of v.
-func (v *diskVersion) newIterator(memory *sortedRun, id slot.ID, lower, upper []byte) *Iterator {
+// newIterator merges runs, which are newest first and may be nil, with slot id of v.
+func (v *diskVersion) newIterator(id slot.ID, lower, upper []byte, runs ...*sortedRun) *Iterator {
 	it := newIterator(lower, upper)
-	if memory != nil {
-		it.addInput(&sortedRunCursor{run: memory})
+	for _, run := range runs {
+		if run != nil {
+			it.addInput(&sortedRunCursor{run: run})
+		}
 	}
 	it.addDisk(v.disk, v, id)
 	return it

@@ -127,7 +127,7 @@ func (s *Snapshot) Index() uint64 { return s.index }
 // caller closes the iterator.
 func (s *Snapshot) NewIterator(id slot.ID, lower, upper []byte) *Iterator {
 	<-s.ready
-	return s.disk.newIterator(s.memory[id], id, lower, upper)
+	return s.disk.newIterator(id, lower, upper, s.memory[id])
 }
 
 // Close releases the snapshot without blocking. It is idempotent. No read may

@@ -1,8 +1,6 @@
 package storage
 
 import (
-	"bytes"
-
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
@@ -76,28 +74,20 @@ func (t *Txn) NewIterator(lower, upper []byte) *Iterator {
 }
 
 func (t *Txn) newMemoryIterator(lower, upper []byte) *Iterator {
+	it := t.newUnappliedIterator(lower, upper)
+	t.applied.addMemory(it)
+	return it
+}
+
+// newUnappliedIterator merges the writes of the Txn and of the Overlay.
+func (t *Txn) newUnappliedIterator(lower, upper []byte) *Iterator {
 	it := newIterator(lower, upper)
 	it.txn = t
 	it.addWriteSet(&t.writes)
 	if t.pending != nil {
 		t.pending.addInputs(it)
 	}
-	t.applied.addMemory(it)
 	return it
-}
-
-// Freeze returns the current contents of [lower, upper), the Txn's own writes
-// included. It copies the part of the range that is not yet on disk, so the
-// bounds should be tight. The caller closes the View.
-func (t *Txn) Freeze(lower, upper []byte) *View {
-	memory := copyInputs(t.newMemoryIterator(lower, upper))
-	return &View{
-		slot:   t.slot,
-		lower:  bytes.Clone(lower),
-		upper:  bytes.Clone(upper),
-		memory: memory,
-		disk:   t.overlay.store.disk.pinVersion(),
-	}
 }
 
 // Effects returns the writes so far as one group, or nothing if there are

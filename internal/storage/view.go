@@ -12,7 +12,41 @@ type View struct {
 	slot         slot.ID
 	lower, upper []byte
 	memory       *sortedRun
-	disk         *diskVersion
+	// The state below memory is disk or, if that is nil, snapshot.
+	disk     *diskVersion
+	snapshot *Snapshot
+}
+
+// viewCopyDivisor gives the part of the record cache up to which a slot's dirty
+// records are sorted and copied under its lock.
+const viewCopyDivisor = 128
+
+// Freeze returns the current contents of [lower, upper), the Txn's own writes
+// included. It copies the part of the range that is not yet on disk, so the
+// bounds should be tight. The caller closes the View.
+func (t *Txn) Freeze(lower, upper []byte) *View {
+	store := t.overlay.store
+	view := &View{slot: t.slot, lower: bytes.Clone(lower), upper: bytes.Clone(upper)}
+	if store.countDirtyBytes(t.slot) <= store.limits.recordCacheBytes/viewCopyDivisor {
+		view.memory, view.disk = copyInputs(t.newMemoryIterator(lower, upper)), store.disk.pinVersion()
+		return view
+	}
+	// A Snapshot is prepared in the background and within the memory budget. It
+	// differs from the Txn's state only in keys that the Overlay hides. The
+	// checkpoint lets the slot's next views be copies again.
+	view.memory, view.snapshot = copyInputs(t.newUnappliedIterator(lower, upper)), store.Snapshot(slot.NewSet(t.slot))
+	store.RequestCheckpoint()
+	return view
+}
+
+func (s *Store) countDirtyBytes(id slot.ID) (byteCount int64) {
+	state := &s.cache.slots[id]
+	state.lockForRead()
+	defer state.mutex.Unlock()
+	for _, dirty := range state.layers {
+		byteCount += dirty.recordBytes
+	}
+	return byteCount
 }
 
 // Get returns a copy of the value of key. Keys outside the range are absent.
@@ -26,7 +60,7 @@ func (v *View) Get(key []byte) ([]byte, bool) {
 }
 
 // NewIterator returns an iterator over the part of [lower, upper) that is
-// inside the view. The caller closes it before the view.
+// inside the view. It may wait for a checkpoint. The caller closes it before the view.
 func (v *View) NewIterator(lower, upper []byte) *Iterator {
 	if bytes.Compare(lower, v.lower) < 0 {
 		lower = v.lower
@@ -34,8 +68,18 @@ func (v *View) NewIterator(lower, upper []byte) *Iterator {
 	if len(upper) == 0 || !isBelowUpper(upper, v.upper) {
 		upper = v.upper
 	}
-	return v.disk.newIterator(v.memory, v.slot, lower, upper)
+	if v.snapshot == nil {
+		return v.disk.newIterator(v.slot, lower, upper, v.memory)
+	}
+	<-v.snapshot.ready
+	return v.snapshot.disk.newIterator(v.slot, lower, upper, v.memory, v.snapshot.memory[v.slot])
 }
 
 // Close releases the view. It is idempotent.
-func (v *View) Close() { v.disk.close() }
+func (v *View) Close() {
+	if v.snapshot != nil {
+		v.snapshot.Close()
+	} else {
+		v.disk.close()
+	}
+}
