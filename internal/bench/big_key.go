@@ -41,6 +41,8 @@ type BigKey struct {
 	Steps      []string
 	Rate       float64
 	IsShuffled bool
+	// IsReused keeps the set of an earlier run that had neither a removal nor a deletion.
+	IsReused bool
 
 	session *Session
 	client  *redis.ClusterClient
@@ -133,6 +135,9 @@ func (b *BigKey) Prepare(ctx context.Context, session *Session) error {
 }
 
 func (b *BigKey) loadMembers(ctx context.Context) error {
+	if b.IsReused {
+		return b.restoreMembers(ctx)
+	}
 	if err := b.client.Unlink(ctx, b.key).Err(); err != nil {
 		return err
 	}
@@ -153,6 +158,18 @@ func (b *BigKey) loadMembers(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+// restoreMembers removes what an earlier run appended.
+func (b *BigKey) restoreMembers(ctx context.Context) error {
+	if err := b.client.ZRemRangeByRank(ctx, b.key, b.MemberCount, -1).Err(); err != nil {
+		return err
+	}
+	count, err := b.client.ZCard(ctx, b.key).Result()
+	if err == nil && count != b.MemberCount {
+		err = fmt.Errorf("key %s has %d members, expected %d from an earlier run", b.key, count, b.MemberCount)
+	}
+	return err
 }
 
 func newKeyCommand(ctx context.Context, args ...any) *redis.Cmd {

@@ -17,6 +17,7 @@ func addBigKeyFlags(cmd *cobra.Command) func(*bench.Config) error {
 	flags.StringSliceVar(&bigKey.Steps, "big-key-steps", bench.ListBigKeySteps(), "what is done with the big key, in order: "+strings.Join(bench.ListBigKeySteps(), ", "))
 	flags.Float64Var(&bigKey.Rate, "big-key-rate", 1000, "operations per second on the big key; a third are writes")
 	flags.BoolVar(&bigKey.IsShuffled, "big-key-shuffled", false, "load the members in scattered instead of ascending order")
+	flags.BoolVar(&bigKey.IsReused, "big-key-reuse", false, "skip the load, and use the set of an earlier run with the same --moving-slots")
 	return func(config *bench.Config) error {
 		if bigKey.MemberCount == 0 {
 			return nil

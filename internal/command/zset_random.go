@@ -42,7 +42,7 @@ func runZRandMember(c *Context) (err error) {
 	if hasCount {
 		format.writeHeader(c.Reply, remainingCount)
 	}
-	return c.WriteElements(func(reader storage.Reader, w *resp.Writer) (more bool) {
+	return c.writeElementsWithin(func(reader storage.Reader, w *resp.Writer) (more bool) {
 		if remainingCount == 0 {
 			return false
 		}
@@ -53,7 +53,7 @@ func runZRandMember(c *Context) (err error) {
 			return true
 		})
 		return true
-	}, set.Version)
+	}, entries.GetBounds)
 }
 
 // newRandomPermutation returns a random bijection of [0, size) that takes

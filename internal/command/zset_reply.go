@@ -7,6 +7,12 @@ import (
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
+// A range within both limits is cheaper to buffer than to freeze and stream.
+const (
+	maxBufferedRangeEntries = 4096
+	maxBufferedRangeBytes   = 512 << 10
+)
+
 // entryFormat is the shape of a reply of sorted-set entries.
 type entryFormat uint8
 
@@ -61,12 +67,15 @@ func (r *rangeWriter) writeEntry(w *resp.Writer, entry ranktree.Entry, maxLength
 // streamed, and does not see later changes of the set.
 func (c *Context) writeRange(set *keyspace.SortedSet, span ranktree.Span, isReverse bool, format entryFormat) error {
 	format.writeHeader(c.Reply, span.Len())
-	writer, maxLength := rangeWriter{unwritten: span, isReverse: isReverse, format: format}, c.Reply.Len()+replyPartBytes
-	set.Scan(span, isReverse, func(entry ranktree.Entry) bool { return writer.writeEntry(c.Reply, entry, maxLength) })
+	writer, maxLength := rangeWriter{unwritten: span, isReverse: isReverse, format: format}, c.Reply.Len()+maxBufferedRangeBytes
+	if span.Len() <= maxBufferedRangeEntries {
+		set.Scan(span, isReverse, func(entry ranktree.Entry) bool { return writer.writeEntry(c.Reply, entry, maxLength) })
+	}
 	if writer.unwritten.Len() == 0 {
 		return nil
 	}
-	return c.WriteElements(writer.newElementWriter(set.NewReader()), set.Version)
+	entries := set.NewReader()
+	return c.writeElementsWithin(writer.newElementWriter(entries), entries.GetBounds)
 }
 
 func (r rangeWriter) newElementWriter(set *keyspace.SortedSetReader) ElementWriter {

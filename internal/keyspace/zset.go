@@ -290,6 +290,9 @@ func (s *SortedSet) NewReader() *SortedSetReader {
 	return &SortedSetReader{prefix: AppendMemberPrefix(nil, s.Version)}
 }
 
+// GetBounds returns the range of storage keys that Scan reads.
+func (r *SortedSetReader) GetBounds() (lower, upper []byte) { return ranktree.GetPageBounds(r.prefix) }
+
 // Scan is SortedSet.Scan. Entries are valid only during their visit.
 func (r *SortedSetReader) Scan(reader storage.Reader, span ranktree.Span, isReverse bool, visit func(ranktree.Entry) bool) {
 	if r.prefix == nil {

@@ -22,12 +22,18 @@ type Writer interface {
 type pageKind byte
 
 const (
-	kindState   pageKind = 's' // the tree's state; number 0 only
-	kindLeaf    pageKind = 'l' // a Leaf
-	kindBranch  pageKind = 'b' // per child: node number, separator
-	kindCounts  pageKind = 'c' // per child of the branch with the same number: entry count
-	kindGarbage pageKind = 'g' // one element of the garbage stack: node number, level
+	kindState   pageKind = 'S' // the tree's state; number 0 only
+	kindLeaf    pageKind = 'L' // a Leaf
+	kindBranch  pageKind = 'B' // per child: node number, separator
+	kindCounts  pageKind = 'C' // per child of the branch with the same number: entry count
+	kindGarbage pageKind = 'G' // one element of the garbage stack: node number, level
 )
+
+// GetPageBounds returns the half-open range of keys that a tree under prefix
+// uses. Keys that continue the prefix with a lower-case letter are outside it.
+func GetPageBounds(prefix []byte) (lower, upper []byte) {
+	return append(bytes.Clone(prefix), 'A'), append(bytes.Clone(prefix), 'Z')
+}
 
 type pageID uint64
 
