@@ -1,0 +1,95 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/admin"
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/clustertest"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+func setImportLimit(t *testing.T, cluster *clustertest.Cluster, shard int, bytesPerSecond uint64) {
+	request := api.ImportLimitRequest{Shard: api.ShardID(shard), BytesPerSecond: &bytesPerSecond}
+	_, err := admin.CallNode(t.Context(), cluster.Admin, cluster.FindLeader(shard).ClientAddress, api.UpdateImportLimit, request)
+	require.NoError(t, err)
+}
+
+func waitForMoves(t *testing.T, cluster *clustertest.Cluster, expected ...api.PlanState) (plan api.Plan) {
+	t.Helper()
+	clustertest.WaitUntil(t, fmt.Sprint("the moves are ", expected), func() (err error) {
+		plan, err = admin.CallController(t.Context(), cluster.Admin, api.GetPlan, api.PlanSelector{})
+		var states []api.PlanState
+		for _, move := range plan.Moves {
+			states = append(states, move.State)
+		}
+		return expectf(slices.Equal(expected, states), "moves are %v, error %v", states, err)
+	})
+	return plan
+}
+
+func TestPlanIsCancelledPausedAndResumedAcrossControllerFailover(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 3})
+	_, err := cluster.NewClient().Pipelined(t.Context(), func(pipeline redis.Pipeliner) error {
+		for _, id := range listSlots(546, 10) {
+			pipeline.Set(t.Context(), slot.MakeKey(id, "value"), strings.Repeat("v", 20_000), 0)
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	traffic := startTraffic(t, cluster, listSlots(54, 100))
+	cluster.RunCLI("settings", "--moves-per-shard", "1")
+	setImportLimits := func(bytesPerSecond uint64) {
+		setImportLimit(t, cluster, 1, bytesPerSecond)
+		setImportLimit(t, cluster, 2, bytesPerSecond)
+	}
+	setImportLimits(20_000)
+
+	runJSON[api.Plan](t, cluster, "shard drain 0 --by slots --detach")
+	waitForMoves(t, cluster, api.PlanRunning, api.PlanPending)
+	requireRefusal(t, cluster, "rebalance", "plan 1 is running")
+	cluster.RunCLI("rebalance", "cancel")
+	waitForMoves(t, cluster, api.PlanCancelled, api.PlanCancelled)
+	require.Equal(t, 5461, runJSON[api.ClusterStatus](t, cluster, "status").Shards[0].SlotCount)
+
+	runJSON[api.Plan](t, cluster, "shard drain 0 --by slots --detach")
+	waitForMoves(t, cluster, api.PlanRunning, api.PlanPending)
+	cluster.RunCLI("rebalance", "pause")
+	cluster.Kill(findControllerLeader(t, cluster))
+	setImportLimits(0)
+	require.Equal(t, api.PlanPaused, waitForMoves(t, cluster, api.PlanCompleted, api.PlanPending).State)
+	cluster.RunCLI("rebalance", "resume")
+	require.Equal(t, api.PlanCompleted, waitForMoves(t, cluster, api.PlanCompleted, api.PlanCompleted).State)
+	traffic.verify()
+	cluster.RunCLI("verify")
+}
+
+func TestAutomaticModeSpreadsHotSlots(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 3})
+	traffic := startTraffic(t, cluster, listSlots(60, 1))
+	waitForStatus(t, cluster, "the status shows the imbalance", func(status api.ClusterStatus) bool { return status.Imbalance.Load > 2.9 })
+	top := runJSON[api.LoadReport](t, cluster, "top --limit 5")
+	require.Len(t, top.Slots, 5)
+	for _, load := range top.Slots {
+		require.Less(t, load.Slot, slot.ID(60))
+		require.Positive(t, load.OperationsPerSecond)
+		require.Positive(t, load.WriteBytesPerSecond)
+	}
+
+	requireRefusal(t, cluster, "rebalance status", "no plan has been started")
+	requireRefusal(t, cluster, "rebalance auto on --window 2-5", "not a period")
+	cluster.RunCLI("rebalance", "auto", "on", "--min-ops", "10")
+	waitForStatus(t, cluster, "the hot slots are spread", func(status api.ClusterStatus) bool {
+		return !slices.ContainsFunc(status.Shards, func(shard api.ShardStatus) bool {
+			return shard.Slots.Intersect(slot.NewRangeSet(0, 59)).Len() > 24
+		})
+	})
+	require.Equal(t, api.OriginEvent, runJSON[api.Plan](t, cluster, "rebalance status").Origin)
+	traffic.verify()
+}

@@ -1,0 +1,100 @@
+package control
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/clustertest"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+func TestShardIsAddedDrainedAndRemovedUnderLoad(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, SpareCount: 3})
+	traffic := startTraffic(t, cluster, listSlots(128, 128))
+	require.EqualValues(t, 2, runJSON[api.ShardStatus](t, cluster, "shard add").ID)
+	requireRefusal(t, cluster, "shard add", "needs 3 running spares")
+
+	require.NotEmpty(t, runJSON[api.Plan](t, cluster, "rebalance --by slots --dry-run").Moves)
+	require.Zero(t, runJSON[api.ClusterStatus](t, cluster, "status").Shards[2].SlotCount)
+	require.Contains(t, cluster.RunCLI("rebalance", "--by", "slots"), "completed")
+	for _, shard := range runJSON[api.ClusterStatus](t, cluster, "status").Shards {
+		require.InDelta(t, slot.Count/3, shard.SlotCount, 3)
+	}
+
+	requireRefusal(t, cluster, "shard remove 0", "drain it first")
+	requireRefusal(t, cluster, "shard drain 0 1 2", "no shard would remain")
+	requireRefusal(t, cluster, "shard drain 9", "shard 9 does not exist")
+	require.Equal(t, api.PlanCompleted, runJSON[api.Plan](t, cluster, "shard drain 0").State)
+	requireRefusal(t, cluster, "migrate --slots 0 --to 0", "draining")
+	cluster.RunCLI("shard", "remove", "0")
+
+	// The released nodes discard their replicas and form another shard.
+	require.EqualValues(t, 3, runJSON[api.ShardStatus](t, cluster, "shard add").ID)
+	cluster.RunCLI("rebalance", "--by", "slots")
+	traffic.verify()
+	cluster.RunCLI("verify")
+}
+
+func TestLeaderIsTransferredAndReplacedUnderLoad(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{SpareCount: 1})
+	traffic := startTraffic(t, cluster, listSlots(16, 1))
+	follower, spare := cluster.FindFollowers(0)[0].ClientAddress, cluster.Nodes()[3].ClientAddress
+	requireRefusal(t, cluster, "shard transfer-leadership 0 --to "+spare, "not a replica")
+	require.Equal(t, follower, runJSON[api.ShardStatus](t, cluster, "shard transfer-leadership 0 --to "+follower).Leader)
+	leader := runJSON[api.ShardStatus](t, cluster, "shard transfer-leadership 0").Leader
+	require.NotEqual(t, follower, leader)
+
+	// The second replacement brings the first node back as a new member.
+	for _, pair := range [][2]string{{leader, spare}, {spare, leader}} {
+		replicas := listClientAddresses(runJSON[api.ShardStatus](t, cluster, "replica replace "+pair[0]))
+		require.Contains(t, replicas, pair[1])
+		require.NotContains(t, replicas, pair[0])
+	}
+	traffic.verify()
+	cluster.RunCLI("verify")
+}
+
+func listClientAddresses(shard api.ShardStatus) (addresses []string) {
+	for _, node := range shard.Replicas {
+		addresses = append(addresses, node.ClientAddress)
+	}
+	return addresses
+}
+
+func TestDeadReplicaIsRepairedFromASpare(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{SpareCount: 1})
+	traffic := startTraffic(t, cluster, listSlots(16, 1))
+	cluster.RunCLI("settings", "--repair-delay", "1s")
+	followers := cluster.FindFollowers(0)
+	cluster.Kill(followers[0])
+	require.NoError(t, os.RemoveAll(cluster.GetDataDirectory(followers[0])))
+	waitForStatus(t, cluster, "the spare has replaced the dead replica", func(status api.ClusterStatus) bool {
+		return !slices.Contains(listClientAddresses(status.Shards[0]), followers[0].ClientAddress)
+	})
+	cluster.RunCLI("replica", "forget", followers[0].ClientAddress)
+	require.Empty(t, runJSON[api.ClusterStatus](t, cluster, "status").Spares)
+
+	// The shard has a quorum after this second loss only if the spare votes.
+	cluster.Kill(followers[1])
+	traffic.verify()
+}
+
+func TestLeadersSpreadOverMachines(t *testing.T) {
+	cluster := clustertest.Create(t, clustertest.Options{ShardCount: 3})
+	for index, node := range cluster.Nodes() {
+		node.Machine = fmt.Sprint("machine-", index%3)
+	}
+	cluster.StartAll()
+	waitForStatus(t, cluster, "each machine has one leader", func(status api.ClusterStatus) bool {
+		machines := map[string]bool{}
+		for _, shard := range status.Shards {
+			machines[cluster.FindProcess(shard.Leader).Machine] = true
+		}
+		return len(machines) == 3
+	})
+}

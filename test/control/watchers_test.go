@@ -1,0 +1,158 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/clustertest"
+	"github.com/slotkv/slotkv/internal/transport"
+)
+
+// simulatedCluster is three real controllers and nodes that only register, send heartbeats and
+// watch the map. Each node has its own connections.
+type simulatedCluster struct {
+	*clustertest.Cluster
+	nodes []*simulatedNode
+	// arrivals receives a value when a node has decoded an update that has a shard.
+	arrivals chan time.Time
+}
+
+type simulatedNode struct {
+	endpoint    *transport.Endpoint
+	controllers *transport.Group
+}
+
+func startSimulatedCluster(t testing.TB, shardCount int) *simulatedCluster {
+	cluster := clustertest.Create(t, clustertest.Options{ControllerArgs: []string{"--shards", fmt.Sprint(shardCount)}})
+	cluster.Start(cluster.Controllers()...)
+	c := &simulatedCluster{Cluster: cluster, arrivals: make(chan time.Time, shardCount*api.ReplicaCount)}
+	var tasks sync.WaitGroup
+	t.Cleanup(tasks.Wait)
+	var registrations errgroup.Group
+	registrations.SetLimit(64)
+	for index := range shardCount * api.ReplicaCount {
+		// Nothing dials these addresses: the benchmark starts no migration, plan or transfer.
+		address := fmt.Sprintf("127.0.%d.%d:1", 1+index/250, 1+index%250)
+		endpoint := transport.NewEndpoint(transport.Config{Address: address, ClusterName: cluster.ClusterName})
+		t.Cleanup(func() { endpoint.Close() })
+		node := &simulatedNode{endpoint: endpoint, controllers: endpoint.NewGroup(cluster.ControllerAddresses)}
+		c.nodes = append(c.nodes, node)
+		registrations.Go(func() error {
+			request := api.RegisterRequest{NodeIdentity: api.NodeIdentity{PeerAddress: address, ClientAddress: address}, Shard: new(api.ShardID(index / api.ReplicaCount))}
+			_, err := api.RegisterNode.CallLeader(t.Context(), node.controllers, request)
+			tasks.Go(func() {
+				node.sendHeartbeats(t.Context(), time.Duration(index)*time.Second/time.Duration(cap(c.arrivals)))
+			})
+			return err
+		})
+	}
+	require.NoError(t, registrations.Wait())
+	// Every replica must know the leader, or it would disconnect its watchers.
+	require.NoError(t, c.reportLeader(t.Context(), 1))
+	time.Sleep(api.HeartbeatInterval)
+	for index, node := range c.nodes {
+		tasks.Go(func() {
+			if err := node.watchMap(t.Context(), cluster.ControllerAddresses[index%3], c.arrivals); t.Context().Err() == nil {
+				t.Errorf("watcher %d: %v", index, err)
+			}
+		})
+	}
+	c.waitForArrivals(t, time.Now())
+	return c
+}
+
+func (n *simulatedNode) sendHeartbeats(ctx context.Context, delay time.Duration) {
+	for ; ; delay = api.HeartbeatInterval {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+			_, _ = api.SendHeartbeat.CallLeader(ctx, n.controllers, api.Heartbeat{PeerAddress: n.endpoint.Address()})
+		}
+	}
+}
+
+func (n *simulatedNode) watchMap(ctx context.Context, controller string, arrivals chan<- time.Time) error {
+	connection, err := n.endpoint.DialStream(ctx, controller, api.WatchStream)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { connection.Close() })
+	err = json.NewEncoder(connection).Encode(api.WatchRequest{})
+	for decoder := json.NewDecoder(connection); err == nil; {
+		var update struct{ Shards []struct{ Term uint64 } }
+		if err = decoder.Decode(&update); len(update.Shards) > 0 {
+			arrivals <- time.Now()
+		}
+	}
+	return err
+}
+
+func (c *simulatedCluster) reportLeader(ctx context.Context, term uint64) error {
+	address := c.nodes[0].endpoint.Address()
+	_, err := api.SendHeartbeat.CallLeader(ctx, c.nodes[0].controllers, api.Heartbeat{PeerAddress: address, Replica: &api.ReplicaReport{Leader: address, Term: term}})
+	return err
+}
+
+// waitForArrivals returns the time from startedAt until the last node had the update.
+func (c *simulatedCluster) waitForArrivals(t testing.TB, startedAt time.Time) (longest time.Duration) {
+	timeout := time.After(clustertest.WaitTimeout)
+	for range c.nodes {
+		select {
+		case arrivedAt := <-c.arrivals:
+			longest = max(longest, arrivedAt.Sub(startedAt))
+		case <-timeout:
+			require.FailNow(t, "an update did not reach every watcher")
+		}
+	}
+	return longest
+}
+
+// measureControllers returns the CPU time of all controllers and the largest resident size.
+func (c *simulatedCluster) measureControllers(t testing.TB) (cpuSeconds float64, residentBytes int) {
+	for _, controller := range c.Controllers() {
+		process, err := procfs.NewProc(c.GetHandle(controller).PID)
+		require.NoError(t, err)
+		stat, err := process.Stat()
+		require.NoError(t, err)
+		cpuSeconds, residentBytes = cpuSeconds+stat.CPUTime(), max(residentBytes, stat.ResidentMemory())
+	}
+	return cpuSeconds, residentBytes
+}
+
+// BenchmarkMapPropagation measures the time from a leader's report until the last watcher has the
+// change, and the cost of the idle controllers.
+func BenchmarkMapPropagation(b *testing.B) {
+	const idleDuration = 5 * time.Second
+	for _, shardCount := range []int{3, 24, 240, 1000} {
+		b.Run(fmt.Sprint(shardCount*api.ReplicaCount, "-watchers"), func(b *testing.B) {
+			cluster := startSimulatedCluster(b, shardCount)
+			var durations []time.Duration
+			for term := uint64(2); b.Loop(); term++ {
+				time.Sleep(20 * time.Millisecond)
+				startedAt := time.Now()
+				require.NoError(b, cluster.reportLeader(b.Context(), term))
+				durations = append(durations, cluster.waitForArrivals(b, startedAt))
+			}
+			cpuBefore, _ := cluster.measureControllers(b)
+			time.Sleep(idleDuration)
+			cpuAfter, residentBytes := cluster.measureControllers(b)
+			slices.Sort(durations)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(durations[len(durations)/2].Seconds()*1e3, "median-ms")
+			b.ReportMetric(slices.Max(durations).Seconds()*1e3, "max-ms")
+			b.ReportMetric(100*(cpuAfter-cpuBefore)/idleDuration.Seconds(), "idle-cpu-percent")
+			b.ReportMetric(float64(residentBytes)/1e6, "resident-MB")
+		})
+	}
+}
