@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,8 +71,12 @@ type agent struct {
 	// newestVersion is the highest map version that the controller's leader has named. The agent
 	// acts on no older map.
 	newestVersion atomic.Uint64
-	// isWatching is true while a controller with a leader pushes the map.
-	isWatching atomic.Bool
+	// watch is the open map stream, or nil.
+	watch atomic.Pointer[net.Conn]
+	// isLeaderReachable is true while heartbeats reach the controller's leader.
+	isLeaderReachable atomic.Bool
+	// outageBegun wakes probeShards when watch or isLeaderReachable is cleared.
+	outageBegun chan struct{}
 	// reportDue asks for a heartbeat ahead of its schedule.
 	reportDue chan struct{}
 	load      loadTracker
@@ -91,7 +96,7 @@ func Run(ctx context.Context, config Config) error {
 	if len(config.Controllers) == 0 {
 		return errors.New("the list of controllers is empty")
 	}
-	a := &agent{config: config, controllers: config.Endpoint.NewGroup(config.Controllers), reportDue: make(chan struct{}, 1)}
+	a := &agent{config: config, controllers: config.Endpoint.NewGroup(config.Controllers), reportDue: make(chan struct{}, 1), outageBegun: make(chan struct{}, 1)}
 	isRegistered, err := a.join(ctx)
 	if err == nil {
 		api.GetRoute.Handle(config.Endpoint, a.getRoute)
@@ -181,9 +186,14 @@ func (a *agent) useShard(use func(*openShard)) (isOpen bool) {
 // isMapCurrent reports whether the map is as new as the controller's last word.
 func (a *agent) isMapCurrent() bool { return a.config.View.Version() >= a.newestVersion.Load() }
 
-func (a *agent) requestReport() {
+func (a *agent) requestReport() { signal(a.reportDue) }
+
+func (a *agent) reportOutage() { signal(a.outageBegun) }
+
+// signal wakes the receiver of a channel with capacity 1, without blocking.
+func signal(channel chan<- struct{}) {
 	select {
-	case a.reportDue <- struct{}{}:
+	case channel <- struct{}{}:
 	default:
 	}
 }

@@ -24,6 +24,9 @@ func (a *agent) sendHeartbeats(ctx context.Context, isRegistered bool) error {
 		case <-ctx.Done():
 			return nil
 		case <-timer.C:
+			if !a.isMapCurrent() {
+				a.switchController() // The version of the previous reply has not been pushed.
+			}
 		case <-a.reportDue:
 		}
 		timer.Reset(api.HeartbeatInterval)
@@ -64,6 +67,9 @@ func (a *agent) sendHeartbeat(ctx context.Context) (isStarting bool, err error) 
 		defer cancel()
 		reply, err := api.SendHeartbeat.Call(attemptContext, a.config.Endpoint, address, heartbeat)
 		a.newestVersion.Store(max(a.newestVersion.Load(), reply.MapVersion))
+		if a.isLeaderReachable.Store(err == nil); err != nil {
+			a.reportOutage()
+		}
 		return err
 	})
 	return isStarting, err

@@ -22,11 +22,14 @@ const (
 func (a *agent) probeShards(ctx context.Context) error {
 	var listedShards []api.ShardID
 	for {
-		if a.isWatching.Load() {
-			if listedShards = nil; !sleepWithJitter(ctx, api.HeartbeatInterval/2) {
+		if a.watch.Load() != nil && a.isLeaderReachable.Load() {
+			listedShards = nil
+			select {
+			case <-ctx.Done():
 				return nil
+			case <-a.outageBegun:
+				continue
 			}
-			continue
 		}
 		if len(listedShards) == 0 && a.config.View.TakeIsListed() {
 			listedShards = a.config.View.ListShardIDs()

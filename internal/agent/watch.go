@@ -18,7 +18,7 @@ const (
 	mapFormat   = 1
 
 	// watchTimeout is the silence after which the agent tries another controller.
-	watchTimeout      = 3 * api.HeartbeatInterval
+	watchTimeout      = 2 * api.KeepaliveInterval
 	minReconnectDelay = 10 * time.Millisecond
 	maxReconnectDelay = 500 * time.Millisecond
 
@@ -35,7 +35,8 @@ func (a *agent) watchMap(ctx context.Context) error {
 		address := a.config.Controllers[index%len(a.config.Controllers)]
 		startedAt := time.Now()
 		err := a.receiveUpdates(ctx, address)
-		a.isWatching.Store(false)
+		a.watch.Store(nil)
+		a.reportOutage()
 		a.config.Logger.Debug("map stream ended", "controller", address, "error", err)
 		if delay = min(2*delay, maxReconnectDelay); time.Since(startedAt) > api.HeartbeatInterval {
 			delay = minReconnectDelay
@@ -56,8 +57,8 @@ func (a *agent) receiveUpdates(ctx context.Context, address string) error {
 	if err := json.NewEncoder(connection).Encode(api.WatchRequest{Version: a.config.View.Version()}); err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(connection)
-	for staleCount := 0; staleCount < 2; {
+	a.watch.Store(&connection)
+	for decoder := json.NewDecoder(connection); ; {
 		if err := connection.SetReadDeadline(time.Now().Add(watchTimeout)); err != nil {
 			return err
 		}
@@ -66,12 +67,14 @@ func (a *agent) receiveUpdates(ctx context.Context, address string) error {
 			return err
 		}
 		a.config.View.Merge(update)
-		a.isWatching.Store(true)
-		if staleCount++; update.Version != 0 || a.isMapCurrent() {
-			staleCount = 0
-		}
 	}
-	return errors.New("the controller replica lags behind its leader")
+}
+
+// switchController makes watchMap go on to the next controller replica.
+func (a *agent) switchController() {
+	if connection := a.watch.Load(); connection != nil {
+		(*connection).Close()
+	}
 }
 
 func (a *agent) persistMap(ctx context.Context) error {

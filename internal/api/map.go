@@ -2,6 +2,7 @@ package api
 
 import (
 	"slices"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/slot"
 )
@@ -68,6 +69,9 @@ type MapUpdate struct {
 // WatchStream is served by every controller replica. The client sends one WatchRequest and then
 // receives MapUpdates, each as a line of JSON. An update without entries is a keepalive.
 const WatchStream = "map.watch"
+
+// KeepaliveInterval is the longest silence on WatchStream.
+const KeepaliveInterval = 10 * time.Second
 
 // WatchRequest names the map version that the client has, or 0.
 type WatchRequest struct {

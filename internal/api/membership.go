@@ -7,7 +7,7 @@ import (
 	"github.com/slotkv/slotkv/internal/transport"
 )
 
-// HeartbeatInterval is the period of a node's heartbeats and of the keepalives on WatchStream.
+// HeartbeatInterval is the period of a node's heartbeats.
 const HeartbeatInterval = time.Second
 
 // Error codes of the controller.

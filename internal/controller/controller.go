@@ -88,9 +88,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer c.replica.Close()
 	c.registerMethods()
-	config.Endpoint.HandleStream(api.WatchStream, func(connection net.Conn, _ string) {
-		machine.feed.serveWatcher(connection, func() bool { return ctx.Err() == nil && machine.getLeaderAddress() != "" })
-	})
+	config.Endpoint.HandleStream(api.WatchStream, func(connection net.Conn, _ string) { machine.feed.serveWatcher(ctx, connection) })
 
 	var group errgroup.Group
 	group.Go(func() error { return machine.runCheckpoints(ctx) })

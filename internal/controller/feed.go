@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"net"
@@ -94,44 +95,38 @@ func (f *feed) readAfter(version uint64) (lines [][]byte, newVersion uint64, cha
 	return [][]byte{f.completeLine}, f.completeVersion, changed
 }
 
-// serveWatcher pushes updates until the connection fails or hasLeader returns false. A replica
-// without a leader may be cut off, so it sends what it has and lets the watcher try another.
-func (f *feed) serveWatcher(connection net.Conn, hasLeader func() bool) {
+// serveWatcher pushes updates until a write fails or ctx ends. This replica may be cut off from its
+// leader; the watcher finds that out from the versions in its heartbeat replies.
+func (f *feed) serveWatcher(ctx context.Context, connection net.Conn) {
 	var request api.WatchRequest
 	if connection.SetReadDeadline(time.Now().Add(watchTimeout)) != nil ||
 		json.NewDecoder(io.LimitReader(connection, maxRequestBytes)).Decode(&request) != nil {
 		return
 	}
-	keepalive := time.NewTimer(0)
-	defer keepalive.Stop()
-	version, isKeepaliveDue := request.Version, false
-	for {
+	writeLines := func(lines ...[]byte) bool {
+		buffers := net.Buffers(slices.Clone(lines)) // WriteTo modifies the slice.
+		if connection.SetWriteDeadline(time.Now().Add(watchTimeout)) != nil {
+			return false
+		}
+		_, err := buffers.WriteTo(connection)
+		return err == nil
+	}
+	for version := request.Version; ; {
 		lines, newVersion, changed := f.readAfter(version)
-		if len(lines) == 0 && isKeepaliveDue && hasLeader() {
-			lines = [][]byte{keepaliveLine}
-		}
-		if len(lines) > 0 {
-			buffers := net.Buffers(slices.Clone(lines)) // WriteTo modifies the slice.
-			if connection.SetWriteDeadline(time.Now().Add(watchTimeout)) != nil {
+		if version = newVersion; len(lines) > 0 {
+			if !writeLines(lines...) {
 				return
 			}
-			if _, err := buffers.WriteTo(connection); err != nil {
-				return
-			}
-			keepalive.Reset(api.HeartbeatInterval)
-		}
-		if !hasLeader() {
-			return
-		}
-		if newVersion != version {
 			time.Sleep(minPushInterval)
 		}
-		version = newVersion
 		select {
 		case <-changed:
-			isKeepaliveDue = false
-		case <-keepalive.C:
-			isKeepaliveDue = true
+		case <-ctx.Done():
+			return
+		case <-time.After(api.KeepaliveInterval):
+			if !writeLines(keepaliveLine) {
+				return
+			}
 		}
 	}
 }

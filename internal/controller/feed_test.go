@@ -42,17 +42,17 @@ func TestFeedSendsDeltasOrTheWholeMap(t *testing.T) {
 	}
 }
 
-func TestReplicaWithoutLeaderSendsItsMapAndDisconnects(t *testing.T) {
+func TestWatcherReceivesTheMapAndThenDeltas(t *testing.T) {
+	f := newTestFeed(0)
 	client, server := net.Pipe()
-	go func() {
-		newTestFeed(0).serveWatcher(server, func() bool { return false })
-		server.Close()
-	}()
+	go f.serveWatcher(t.Context(), server)
 	_, err := client.Write([]byte(`{"version":0}`))
 	require.NoError(t, err)
-	var update api.MapUpdate
 	decoder := json.NewDecoder(client)
-	require.NoError(t, decoder.Decode(&update))
-	require.Equal(t, api.MapUpdate{Version: 1, IsComplete: true}, update)
-	require.EqualError(t, decoder.Decode(&update), "EOF")
+	for _, expected := range []api.MapUpdate{{Version: 1, IsComplete: true}, {Version: 2}, {Version: 3}} {
+		var update api.MapUpdate
+		require.NoError(t, decoder.Decode(&update))
+		require.Equal(t, expected, update)
+		f.publish(api.MapUpdate{Version: update.Version + 1})
+	}
 }

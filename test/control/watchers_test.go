@@ -4,12 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -57,9 +55,6 @@ func startSimulatedCluster(t testing.TB, shardCount int) *simulatedCluster {
 		})
 	}
 	require.NoError(t, registrations.Wait())
-	// Every replica must know the leader, or it would disconnect its watchers.
-	require.NoError(t, c.reportLeader(t.Context(), 1))
-	time.Sleep(api.HeartbeatInterval)
 	for index, node := range c.nodes {
 		tasks.Go(func() {
 			if err := node.watchMap(t.Context(), cluster.ControllerAddresses[index%3], c.arrivals); t.Context().Err() == nil {
@@ -118,41 +113,21 @@ func (c *simulatedCluster) waitForArrivals(t testing.TB, startedAt time.Time) (l
 	return longest
 }
 
-// measureControllers returns the CPU time of all controllers and the largest resident size.
-func (c *simulatedCluster) measureControllers(t testing.TB) (cpuSeconds float64, residentBytes int) {
-	for _, controller := range c.Controllers() {
-		process, err := procfs.NewProc(c.GetHandle(controller).PID)
-		require.NoError(t, err)
-		stat, err := process.Stat()
-		require.NoError(t, err)
-		cpuSeconds, residentBytes = cpuSeconds+stat.CPUTime(), max(residentBytes, stat.ResidentMemory())
-	}
-	return cpuSeconds, residentBytes
-}
-
 // BenchmarkMapPropagation measures the time from a leader's report until the last watcher has the
 // change, and the cost of the idle controllers.
 func BenchmarkMapPropagation(b *testing.B) {
-	const idleDuration = 5 * time.Second
 	for _, shardCount := range []int{3, 24, 240, 1000} {
 		b.Run(fmt.Sprint(shardCount*api.ReplicaCount, "-watchers"), func(b *testing.B) {
 			cluster := startSimulatedCluster(b, shardCount)
 			var durations []time.Duration
-			for term := uint64(2); b.Loop(); term++ {
+			for term := uint64(1); b.Loop(); term++ {
 				time.Sleep(20 * time.Millisecond)
 				startedAt := time.Now()
 				require.NoError(b, cluster.reportLeader(b.Context(), term))
 				durations = append(durations, cluster.waitForArrivals(b, startedAt))
 			}
-			cpuBefore, _ := cluster.measureControllers(b)
-			time.Sleep(idleDuration)
-			cpuAfter, residentBytes := cluster.measureControllers(b)
-			slices.Sort(durations)
-			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(durations[len(durations)/2].Seconds()*1e3, "median-ms")
-			b.ReportMetric(slices.Max(durations).Seconds()*1e3, "max-ms")
-			b.ReportMetric(100*(cpuAfter-cpuBefore)/idleDuration.Seconds(), "idle-cpu-percent")
-			b.ReportMetric(float64(residentBytes)/1e6, "resident-MB")
+			reportDurations(b, durations)
+			reportIdleCost(b, cluster.Cluster, "controller", cluster.Controllers())
 		})
 	}
 }
