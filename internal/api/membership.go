@@ -49,6 +49,8 @@ type ReplicaReport struct {
 	Leader       string `json:"leader,omitempty"`
 	Term         uint64 `json:"term"`
 	AppliedIndex uint64 `json:"applied_index"`
+	// Detail says what a replica without a leader is waiting for.
+	Detail string `json:"detail,omitempty"`
 	// Leadership is set only by a leader that serves requests.
 	Leadership *LeaderReport `json:"leadership,omitempty"`
 }

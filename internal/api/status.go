@@ -69,6 +69,8 @@ type NodeStatus struct {
 	MapVersion    uint64   `json:"map_version"`
 	AppliedIndex  uint64   `json:"applied_index"`
 	DiskFreeBytes int64    `json:"disk_free_bytes"`
+	// Detail says what a replica without a leader is waiting for.
+	Detail string `json:"detail,omitempty"`
 }
 
 // Imbalance holds, for each metric, the largest shard's value over the mean. 1 is perfect balance.

@@ -15,6 +15,7 @@ const (
 	// hints and repair, never elections.
 	nodeTimeout          = 5 * api.HeartbeatInterval
 	failureCheckInterval = 500 * time.Millisecond
+	maxLoggedNodeCount   = 20
 )
 
 type receivedHeartbeat struct {
@@ -140,7 +141,7 @@ func (l *leader) detectFailures(ctx context.Context) error {
 	if len(silentNodes) == 0 {
 		return nil
 	}
-	l.config.Logger.Warn("nodes are down", "nodes", silentNodes)
+	l.config.Logger.Warn("nodes are down", "node_count", len(silentNodes), "first_nodes", silentNodes[:min(len(silentNodes), maxLoggedNodeCount)])
 	_, err := l.commit(ctx, "", clusterstate.Observe{DownNodes: silentNodes})
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -67,8 +68,13 @@ func openMachine(config Config) (*machine, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return m, nil
 	}
+	if errors.Is(err, statefile.ErrCorrupt) {
+		// The replica replays its log or, if that has been truncated, fetches a peer's snapshot.
+		config.Logger.Error("rebuilding the cluster state", "error", err)
+		return m, os.Rename(m.getCheckpointPath(), m.getCheckpointPath()+".damaged")
+	}
 	if err != nil {
-		return nil, fmt.Errorf("%w; with an empty directory the controller recovers from its peers", err)
+		return nil, err
 	}
 	state, err := clusterstate.Decode(stored.State)
 	if err != nil {

@@ -117,7 +117,7 @@ func (l *leader) describeNode(node *clusterstate.Node, role api.NodeRole) api.No
 		status.DiskFreeBytes = *heartbeat.DiskFreeBytes
 	}
 	if heartbeat.Replica != nil {
-		status.AppliedIndex = heartbeat.Replica.AppliedIndex
+		status.AppliedIndex, status.Detail = heartbeat.Replica.AppliedIndex, heartbeat.Replica.Detail
 	}
 	return status
 }
@@ -148,6 +148,8 @@ func listWarnings(state *clusterstate.State, shards []api.ShardStatus) []string 
 		for _, node := range shard.Replicas {
 			if node.IsDown {
 				warnf("replica %s of shard %d is down", node.ClientAddress, shard.ID)
+			} else if node.Detail != "" {
+				warnf("replica %s of shard %d has no leader: %s", node.ClientAddress, shard.ID, node.Detail)
 			}
 			if slices.Contains(state.Shards[shard.ID].Replicas, node.PeerAddress) {
 				identities = append(identities, node.NodeIdentity)

@@ -68,6 +68,33 @@ func waitForMember(t *testing.T, cluster *clustertest.Cluster, controller *clust
 	})
 }
 
+func TestDamagedStateFilesAreRecovered(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	key := slot.MakeKey(0, "key")
+	require.NoError(t, cluster.NewClient().Set(t.Context(), key, "value", 0).Err())
+	cluster.Migrate("0", 1)
+	for _, controller := range cluster.Controllers() {
+		waitForMember(t, cluster, controller)
+	}
+	cluster.Kill(cluster.Processes...)
+	for _, p := range cluster.Processes {
+		names := []string{"checkpoint"}
+		if p.ClientAddress != "" {
+			names = []string{"node.json", "map.json"}
+		}
+		for _, name := range names {
+			path := filepath.Join(cluster.GetDataDirectory(p), name)
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			content[len(content)/2] ^= 1
+			require.NoError(t, os.WriteFile(path, content, 0o644))
+		}
+	}
+	cluster.StartAll()
+	require.Equal(t, "value", cluster.NewNodeClient(cluster.FindLeader(1)).Get(t.Context(), key).Val())
+	require.EqualValues(t, 3, cluster.Migrate("0", 0).ID)
+}
+
 func TestWatchersLeaveAPartitionedController(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 3, UsesProxies: true})
 	leader := findControllerLeader(t, cluster)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"sync"
 	"testing"
 	"time"
@@ -55,14 +56,16 @@ func startSimulatedCluster(t testing.TB, shardCount int) *simulatedCluster {
 		})
 	}
 	require.NoError(t, registrations.Wait())
+	// The watchers start at the current version: one process cannot decode thousands of whole maps.
+	reply, err := api.SendHeartbeat.CallLeader(t.Context(), c.nodes[0].controllers, api.Heartbeat{PeerAddress: c.nodes[0].endpoint.Address()})
+	require.NoError(t, err)
 	for index, node := range c.nodes {
-		tasks.Go(func() {
-			if err := node.watchMap(t.Context(), cluster.ControllerAddresses[index%3], c.arrivals); t.Context().Err() == nil {
-				t.Errorf("watcher %d: %v", index, err)
-			}
-		})
+		connection, err := node.endpoint.DialStream(t.Context(), cluster.ControllerAddresses[index%3], api.WatchStream)
+		require.NoError(t, err)
+		context.AfterFunc(t.Context(), func() { connection.Close() })
+		require.NoError(t, json.NewEncoder(connection).Encode(api.WatchRequest{Version: reply.MapVersion}))
+		tasks.Go(func() { c.receiveUpdates(connection) })
 	}
-	c.waitForArrivals(t, time.Now())
 	return c
 }
 
@@ -77,20 +80,16 @@ func (n *simulatedNode) sendHeartbeats(ctx context.Context, delay time.Duration)
 	}
 }
 
-func (n *simulatedNode) watchMap(ctx context.Context, controller string, arrivals chan<- time.Time) error {
-	connection, err := n.endpoint.DialStream(ctx, controller, api.WatchStream)
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(ctx, func() { connection.Close() })
-	err = json.NewEncoder(connection).Encode(api.WatchRequest{})
-	for decoder := json.NewDecoder(connection); err == nil; {
-		var update struct{ Shards []struct{ Term uint64 } }
-		if err = decoder.Decode(&update); len(update.Shards) > 0 {
-			arrivals <- time.Now()
+func (c *simulatedCluster) receiveUpdates(connection net.Conn) {
+	for decoder := json.NewDecoder(connection); ; {
+		var update api.MapUpdate
+		if decoder.Decode(&update) != nil {
+			return
+		}
+		if len(update.Shards) > 0 {
+			c.arrivals <- time.Now()
 		}
 	}
-	return err
 }
 
 func (c *simulatedCluster) reportLeader(ctx context.Context, term uint64) error {
