@@ -94,7 +94,7 @@ func CountKeys(c *Context) int64 { return c.CountKeys() }
 func ListKeys(c *Context, maxKeys int) [][]byte {
 	var keys [][]byte
 	for position := uint64(0); len(keys) < maxKeys; {
-		position, _ = c.ScanKeys(position, int64(maxKeys-len(keys)), func(key []byte, _ keyspace.Type) {
+		position, _ = c.ScanKeys(position, keyspace.PositionLimit, int64(maxKeys-len(keys)), func(key []byte, _ keyspace.Type) {
 			keys = append(keys, bytes.Clone(key))
 		})
 		if position == 0 {

@@ -1,5 +1,20 @@
 package command
 
+import (
+	"bytes"
+
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+// hasFixedTag reports whether every key that matches pattern has the pattern's
+// own hash tag, which holds if no wildcard precedes the end of that tag.
+func hasFixedTag(pattern []byte) bool {
+	if tag := slot.HashTag(pattern); len(tag) < len(pattern) {
+		pattern = pattern[:bytes.IndexByte(pattern, '{')+1+len(tag)]
+	}
+	return !bytes.ContainsAny(pattern, `*?[\`)
+}
+
 // MatchGlob reports whether text matches a pattern in the syntax of KEYS:
 // *, ?, [set], [^set], [a-z] and backslash escapes. It backtracks only to the
 // last star, so its time is O(len(pattern) * len(text)).

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/keyspace"
@@ -69,7 +70,7 @@ func (c *Context) replyPerField(names [][]byte, reply func(hash *keyspace.Table,
 	c.Reply.WriteArrayHeader(len(names))
 	for _, name := range names {
 		reply(&hash, hash.Find(name))
-		if err := c.CheckReplySize(); err != nil {
+		if err := cmp.Or(c.CheckReplySize(), c.CheckEffectSize()); err != nil {
 			return err
 		}
 	}

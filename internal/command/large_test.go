@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/command/commandtest"
+	"github.com/slotkv/slotkv/internal/slot"
 	"github.com/slotkv/slotkv/internal/storage/storagetest"
 )
 
@@ -211,4 +212,30 @@ func TestDrainedSetIsPackedAgain(t *testing.T) {
 	executor.Require("object encoding s", "listpack")
 	require.ElementsMatch(t, makeMembers(0, 2), fetchStrings(t, executor, "smembers", "s"))
 	require.Zero(t, executor.CountStorageKeys("s")["m"])
+}
+
+func TestScanWithAFixedTagReadsOnlyThatTag(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	for index := range 300 {
+		executor.Require("set "+slot.MakeKey(slot.ID(index), "")+" 1", "OK")
+	}
+	runScript(executor, `
+		set a{player}1 1 -> OK
+		set b{player}2 1 -> OK
+		scan 0 match a{player}* count 3 -> [0 [a{player}1]]
+		scan 0 match b{player}2 count 3 -> [0 [b{player}2]]
+		keys ?{player}1 -> [a{player}1]
+		keys b{pl*}2 -> [b{player}2]`)
+}
+
+func TestHugeNamesAreStoredAndDeleted(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	name := strings.Repeat("n", 12<<20)
+	for index := range 6 {
+		require.Equal(t, "1", executor.Do("sadd", name, name+strconv.Itoa(index)))
+	}
+	storagetest.Flush(t, executor.Store)
+	require.Equal(t, "1", executor.Do("sismember", name, name+"5"))
+	require.Equal(t, "1", executor.Do("del", name))
+	requireNoData(t, executor, name)
 }

@@ -11,13 +11,14 @@ import (
 func init() {
 	const (
 		inSlots   = "O(N) in the number of slots"
+		tagNote   = "A pattern with no wildcard before the end of its hash tag reads only the keys of that tag."
 		flushNote = "Covers the slots that this shard owns; atomic per slot."
 	)
 	RegisterGroup("generic",
 		&Command{Name: "scan", Arity: -2, Flags: ReadOnly, Scope: ScopeShard, Handler: runScan, Complexity: "O(N) in COUNT",
-			Note: "Covers the slots that this shard owns. A cursor stays valid across restarts and failovers, and no key is returned twice."},
+			Note: "Covers the slots that this shard owns. A cursor stays valid across restarts and failovers, and no key is returned twice. " + tagNote},
 		&Command{Name: "keys", Arity: 2, Flags: ReadOnly, Scope: ScopeShard, Handler: runKeys, Complexity: "O(N) in the number of keys of the shard",
-			Note: "Covers the slots that this shard owns. Not a snapshot. The reply is limited to 64 MB."},
+			Note: "Covers the slots that this shard owns. Not a snapshot. The reply is limited to 64 MB. " + tagNote},
 		&Command{Name: "randomkey", Arity: 1, Flags: ReadOnly, Scope: ScopeShard, Handler: runRandomKey, Complexity: "O(N) in the number of empty slots",
 			Note: "Not uniform: takes the key that follows a random SCAN cursor."},
 	)
@@ -30,32 +31,43 @@ func init() {
 
 // A SCAN cursor is a slot followed by a position within it.
 const (
-	positionMask = 1<<keyspace.PositionBits - 1
-	cursorLimit  = slot.Count << keyspace.PositionBits
+	cursorLimit = slot.Count << keyspace.PositionBits
 
 	// keysPageSize bounds how long KEYS holds the lock of one slot.
 	keysPageSize = 1024
 )
 
-// scanKeys visits about count keys from cursor on, and returns the next cursor, or 0.
-func (c *Context) scanKeys(cursor uint64, count int64, visit func(key []byte, valueType keyspace.Type)) (nextCursor uint64, err error) {
-	if cursor >= cursorLimit {
+// scanKeys visits about options.Count keys from cursor on, those that options
+// accept, and returns the next cursor, or 0.
+func (c *Context) scanKeys(cursor uint64, options *ScanOptions, visit func(key []byte)) (nextCursor uint64, err error) {
+	limit, count := uint64(cursorLimit), options.Count
+	if options.hasPattern && hasFixedTag(options.pattern) {
+		slotStart := uint64(slot.ForKey(options.pattern)) << keyspace.PositionBits
+		firstPosition, limitPosition := keyspace.GetTagPositions(options.pattern)
+		cursor, limit = max(cursor, slotStart+firstPosition), slotStart+limitPosition
+	}
+	if cursor >= limit {
 		return 0, nil
 	}
-	firstSlot := slot.ID(cursor >> keyspace.PositionBits)
-	err = c.Host.VisitSlots(c, firstSlot, func(id slot.ID) (more bool, err error) {
-		var position uint64
-		if id == firstSlot {
-			position = cursor & positionMask
+	visitAccepted := func(key []byte, valueType keyspace.Type) {
+		if options.Matches(key) && (options.valueType == keyspace.TypeNone || options.valueType == valueType) {
+			visit(key)
 		}
+	}
+	err = c.Host.VisitSlots(c, slot.ID(cursor>>keyspace.PositionBits), func(id slot.ID) (more bool, err error) {
+		slotStart := uint64(id) << keyspace.PositionBits
+		if slotStart >= limit {
+			return false, nil
+		}
+		position := max(cursor, slotStart) - slotStart
 		if count > 0 {
 			var keyCount int64
-			if position, keyCount = c.ScanKeys(position, count, visit); position == 0 {
+			if position, keyCount = c.ScanKeys(position, min(limit-slotStart, keyspace.PositionLimit), count, visitAccepted); position == 0 {
 				count -= keyCount
 				return true, nil
 			}
 		}
-		nextCursor = uint64(id)<<keyspace.PositionBits | position
+		nextCursor = slotStart + position
 		return false, nil
 	})
 	return nextCursor, err
@@ -71,25 +83,17 @@ func runScan(c *Context) error {
 		return err
 	}
 	var page ScanPage
-	cursor, err = c.scanKeys(cursor, options.Count, func(key []byte, valueType keyspace.Type) {
-		if options.Matches(key) && (options.valueType == keyspace.TypeNone || options.valueType == valueType) {
-			page.Add(key)
-		}
-	})
+	cursor, err = c.scanKeys(cursor, &options, page.Add)
 	page.WriteReply(c.Reply, cursor)
 	return err
 }
 
 func runKeys(c *Context) (err error) {
-	var options ScanOptions
+	options := ScanOptions{Count: keysPageSize}
 	var page ScanPage
 	options.setPattern(c.Args[1])
 	for cursor := uint64(0); ; {
-		cursor, err = c.scanKeys(cursor, keysPageSize, func(key []byte, _ keyspace.Type) {
-			if options.Matches(key) {
-				page.Add(key)
-			}
-		})
+		cursor, err = c.scanKeys(cursor, &options, page.Add)
 		if page.elements.Len() > maxBufferedReplyBytes {
 			return ErrReplyTooLarge
 		}
@@ -105,7 +109,7 @@ func runRandomKey(c *Context) (err error) {
 	exists := false
 	for _, cursor := range []uint64{rand.Uint64N(cursorLimit), 0} {
 		for isDone := false; !exists && !isDone; isDone = cursor == 0 {
-			cursor, err = c.scanKeys(cursor, 1, func(key []byte, _ keyspace.Type) { found, exists = bytes.Clone(key), true })
+			cursor, err = c.scanKeys(cursor, &ScanOptions{Count: 1}, func(key []byte) { found, exists = bytes.Clone(key), true })
 			if err != nil {
 				return err
 			}

@@ -87,14 +87,9 @@ func (c *Context) parseSortOptions(allowsStore bool) (options sortOptions, err e
 	return options, err
 }
 
-// checkPatternSlot requires that every key formed by pattern is in the command's
-// slot: no wildcard may precede the end of the hash tag.
+// checkPatternSlot requires that every key formed by pattern is in the command's slot.
 func (c *Context) checkPatternSlot(option string, pattern []byte) error {
-	fixedPart := pattern
-	if len(slot.HashTag(pattern)) < len(pattern) {
-		fixedPart = pattern[:bytes.IndexByte(pattern, '{')+1+len(slot.HashTag(pattern))]
-	}
-	if bytes.ContainsAny(fixedPart, `*?[\`) || slot.ForKey(pattern) != c.Txn.Slot() {
+	if !hasFixedTag(pattern) || slot.ForKey(pattern) != c.Txn.Slot() {
 		return Errorf("ERR %s option of SORT denied in Cluster mode when keys formed by the pattern may be in different slots.", option)
 	}
 	return nil

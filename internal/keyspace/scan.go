@@ -3,25 +3,33 @@ package keyspace
 // maxScanPageBytes ends a page of a scan early, whatever count was requested.
 const maxScanPageBytes = 4 << 20
 
-// ScanKeys visits the keys of the slot from firstPosition on, and deletes the
+// PositionLimit is the end of a slot's positions.
+const PositionLimit = 1 << PositionBits
+
+// GetTagPositions returns the half-open range of positions that holds every key
+// with the hash tag of key.
+func GetTagPositions(key []byte) (first, limit uint64) {
+	first = computePosition(key) >> keyHashBits << keyHashBits
+	return first, first + 1<<keyHashBits
+}
+
+// ScanKeys visits the keys with a position in [first, limit), and deletes the
 // expired ones instead. It stops after about maxKeys, never between two keys of
 // one position, and returns the position at which to resume, or 0 at the end.
 // The key passed to visit is valid only during the call.
-func (t *Transaction) ScanKeys(firstPosition uint64, maxKeys int64, visit func(key []byte, valueType Type)) (nextPosition uint64, keyCount int64) {
+func (t *Transaction) ScanKeys(first, limit uint64, maxKeys int64, visit func(key []byte, valueType Type)) (nextPosition uint64, keyCount int64) {
 	if t.CountKeys() == 0 {
 		return 0, 0
 	}
-	_, upper := getPrefixBounds(recordPrefix)
-	scanner := NewScanner(appendRecordKey(nil, firstPosition, nil), upper)
+	scanner := NewScanner(appendRecordKey(nil, first, nil), appendRecordKey(nil, limit, nil))
 	scanner.ExpectEntries(min(maxKeys, maxScanBatchEntries) + 1)
-	previousPosition := firstPosition
-	for ; scanner.Next(t.Txn); keyCount++ {
+	for previousPosition, keyBytes := first, 0; scanner.Next(t.Txn); keyCount++ {
 		var record Record
 		record.position, record.Key = splitRecordKey(scanner.Key())
-		if keyCount >= maxKeys && record.position != previousPosition {
+		if (keyCount >= maxKeys || keyBytes > maxScanPageBytes) && record.position != previousPosition {
 			return record.position, keyCount
 		}
-		previousPosition = record.position
+		previousPosition, keyBytes = record.position, keyBytes+len(record.Key)
 		if record.mustDecode(scanner.Value()); t.isExpired(record.ExpireAtMillis) {
 			t.Delete(&record)
 		} else {

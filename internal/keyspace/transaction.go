@@ -253,12 +253,12 @@ func (t *Transaction) dropStoredMembers(record *Record) {
 	}
 }
 
-// deleteFewMembers deletes up to maxPointDeletes storage keys of a version, and
-// reports whether those were all.
+// deleteFewMembers deletes the storage keys of a version while they are few and
+// small, and reports whether those were all.
 func (t *Transaction) deleteFewMembers(version uint64) bool {
 	scanner := NewScanner(GetMemberBounds(version))
-	for deletedCount := 0; scanner.Next(t.Txn); deletedCount++ {
-		if deletedCount == maxPointDeletes {
+	for deletedCount, readBytes := 0, 0; scanner.Next(t.Txn); deletedCount++ {
+		if readBytes += len(scanner.Key()) + len(scanner.Value()); deletedCount == maxPointDeletes || readBytes > maxScanBatchBytes {
 			return false
 		}
 		t.Txn.Delete(scanner.Key())
