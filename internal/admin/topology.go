@@ -7,11 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/resp"
 	"github.com/slotkv/slotkv/internal/slot"
 )
+
+const discoveryTimeout = 5 * time.Second
 
 // Shard is a primary of any Redis Cluster, with its slots and the client addresses of its replicas.
 type Shard struct {
@@ -23,6 +26,7 @@ type Shard struct {
 
 // ReadShards returns the shards in the CLUSTER SLOTS reply of the node at address, in the order of that reply.
 func (c *Client) ReadShards(ctx context.Context, address string) ([]*Shard, error) {
+	//nolint:staticcheck // Kvrocks lacks CLUSTER SHARDS, and this reply is several times smaller.
 	ranges, err := c.ConnectNode(address).ClusterSlots(ctx).Result()
 	if err != nil {
 		return nil, fmt.Errorf("CLUSTER SLOTS on %s: %w", address, err)
@@ -46,27 +50,41 @@ func (c *Client) ReadShards(ctx context.Context, address string) ([]*Shard, erro
 	return shards, nil
 }
 
+// ReadAllShards is ReadShards, but fails unless the map lists every slot.
+func (c *Client) ReadAllShards(ctx context.Context, address string) ([]*Shard, error) {
+	shards, err := c.ReadShards(ctx, address)
+	slotCount := 0
+	for _, shard := range shards {
+		slotCount += shard.Slots.Len()
+	}
+	if err == nil && slotCount != slot.Count {
+		return nil, fmt.Errorf("the map of %s has %d of %d slots", address, slotCount, slot.Count)
+	}
+	return shards, err
+}
+
 // DiscoverShards returns the map of the first seed that lists every slot.
 func (c *Client) DiscoverShards(ctx context.Context) (shards []*Shard, err error) {
 	for _, seed := range c.seeds {
 		attemptContext, cancel := context.WithTimeout(ctx, discoveryTimeout)
-		shards, err = c.ReadShards(attemptContext, seed)
-		cancel()
-		slotCount := 0
-		for _, shard := range shards {
-			slotCount += shard.Slots.Len()
-		}
-		if slotCount == slot.Count {
-			return shards, nil
-		}
-		if err == nil {
-			err = fmt.Errorf("the map of %s has %d of %d slots", seed, slotCount, slot.Count)
+		shards, err = c.ReadAllShards(attemptContext, seed)
+		if cancel(); err == nil {
+			break
 		}
 	}
-	return nil, err
+	return shards, err
 }
 
-const discoveryTimeout = 5 * time.Second
+// AddSeeds makes the nodes of shards further seeds. No other call may be in progress.
+func (c *Client) AddSeeds(shards []*Shard) {
+	for _, shard := range shards {
+		for _, address := range append([]string{shard.Primary}, shard.Replicas...) {
+			if !slices.Contains(c.seeds, address) {
+				c.seeds = append(c.seeds, address)
+			}
+		}
+	}
+}
 
 // DialNode returns an authenticated RESP2 connection to the node at address.
 func (c *Client) DialNode(ctx context.Context, address string) (net.Conn, error) {

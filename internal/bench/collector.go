@@ -21,7 +21,7 @@ type collector struct {
 
 func (c *collector) drainLocked() {
 	interval := c.recorder.Drain()
-	c.report.Problems.Add(interval.Problems)
+	c.report.AddProblems(interval.Problems)
 	if c.phase == nil {
 		return
 	}

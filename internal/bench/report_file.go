@@ -58,7 +58,7 @@ func (r *Report) addReport(other *Report) {
 	r.Config.Rate += other.Config.Rate
 	r.Config.Workload.RecordCount += other.Config.Workload.RecordCount
 	r.Config.Workload.Slots = r.Config.Workload.Slots.Union(other.Config.Workload.Slots)
-	r.Problems.Add(other.Problems)
+	r.AddProblems(other.Problems)
 	r.Errors = append(r.Errors, other.Errors...)
 	r.Load = Scan{r.Load.RecordCount + other.Load.RecordCount, max(r.Load.Seconds, other.Load.Seconds)}
 	r.ReadBack = Scan{r.ReadBack.RecordCount + other.ReadBack.RecordCount, max(r.ReadBack.Seconds, other.ReadBack.Seconds)}

@@ -74,6 +74,8 @@ func NewSession(ctx context.Context, client *admin.Client, config Config) (*Sess
 	if err != nil {
 		return nil, err
 	}
+	// The given seeds may be among the nodes that fail during the run.
+	client.AddSeeds(shards)
 	s := &Session{Client: client, Shards: shards, Recorder: traffic.NewRecorder()}
 	var version string
 	if s.Product, version, err = identifyServer(ctx, client, shards[0].Primary); err != nil {
@@ -151,7 +153,7 @@ func (s *Session) Migrate(ctx context.Context, cancelAfter time.Duration) (migra
 
 // Load puts every record into its initial state and prepares the scenarios.
 func (s *Session) Load(ctx context.Context) error {
-	if err := loadScripts(ctx, s.Client, s.Shards, s.Workload.Scripts); err != nil {
+	if err := loadScripts(ctx, s.Client, s.listUsedShards(), s.Workload.Scripts); err != nil {
 		return err
 	}
 	s.Logf("loading %d records", s.Workload.CountRecords())
@@ -181,7 +183,7 @@ func (s *Session) ReadBack(ctx context.Context) (*Report, error) {
 	}
 	s.report.ReadBack = scan
 	// Retries are expected here, because a fault may still be healing.
-	s.report.Problems.Add(traffic.Problems{
+	s.report.AddProblems(traffic.Problems{
 		WrongAnswerCount: outcome.Problems.WrongAnswerCount, WrongAnswers: outcome.Problems.WrongAnswers,
 	})
 	if failures := outcome.Problems.Failures; len(failures) > 0 {
@@ -192,7 +194,7 @@ func (s *Session) ReadBack(ctx context.Context) (*Report, error) {
 		result, err := scenario.Finish(ctx, s)
 		s.report.addScenario(scenario.Name(), result, err)
 	}
-	s.report.Problems.Add(s.Recorder.Drain().Problems)
+	s.report.AddProblems(s.Recorder.Drain().Problems)
 	s.report.summarize()
 	report := s.report
 	return &report, nil
@@ -229,6 +231,8 @@ func (s *Session) Measure(ctx context.Context) error {
 		if err := clock.Sleep(ctx, wait); err != nil {
 			return err
 		}
+	} else if !s.Config.StartAt.IsZero() {
+		s.Logf("warning: the load ended %s after the start time", -wait.Round(time.Millisecond))
 	}
 	config := s.newTrafficConfig()
 	if s.migrator != nil {
@@ -289,11 +293,16 @@ func (s *Session) runPhases(ctx context.Context) error {
 	})
 }
 
-func (s *Session) measurePhase(ctx context.Context, name string, run func() error) error {
+// listUsedShards returns the shards that get traffic at the start or from Migrate.
+func (s *Session) listUsedShards() []*admin.Shard {
 	used := s.Config.Workload.Slots.Union(s.Config.Workload.HotSlots)
-	shards := slices.DeleteFunc(slices.Clone(s.Shards), func(shard *admin.Shard) bool {
+	return slices.DeleteFunc(slices.Clone(s.Shards), func(shard *admin.Shard) bool {
 		return !shard.Slots.Overlaps(used) && (s.migrator == nil || !slices.Contains(s.migrator.Ends[:], shard))
 	})
+}
+
+func (s *Session) measurePhase(ctx context.Context, name string, run func() error) error {
+	shards := s.listUsedShards()
 	before := sampleCPU(ctx, s.Client, shards)
 	phase, startedAt := s.collector.startPhase(name), time.Now()
 	err := run()

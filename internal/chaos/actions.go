@@ -39,13 +39,15 @@ func isWrite(action history.Action) bool {
 	return true
 }
 
-func makeWalletKey(id slot.ID) string { return slot.MakeKey(id, ":wallet") }
+func makeKey(id slot.ID, runID, name string) string {
+	return slot.MakeKey(id, ":chaos:"+runID+":"+name)
+}
 
 // listCommands returns the commands of operation, which are sent in one write.
-func listCommands(operation *history.Operation) [][]string {
+func listCommands(operation *history.Operation, runID string) [][]string {
 	id, value := operation.Slot, operation.Value
-	register, lease := slot.MakeKey(id, ":register"), slot.MakeKey(id, ":lease")
-	wallet, inventory, receipts := makeWalletKey(id), slot.MakeKey(id, ":inventory"), slot.MakeKey(id, ":receipts")
+	register, lease, wallet := makeKey(id, runID, "register"), makeKey(id, runID, "lease"), makeKey(id, runID, "wallet")
+	inventory, receipts := makeKey(id, runID, "inventory"), makeKey(id, runID, "receipts")
 	price, item := strconv.Itoa(history.ItemPrice), fmt.Sprint("item", slot.ForKey([]byte(value))%itemCount)
 	buy := []string{"EVALSHA", buyScriptDigest, "3", wallet, inventory, receipts, price, item, value}
 	switch operation.Action {
@@ -62,7 +64,7 @@ func listCommands(operation *history.Operation) [][]string {
 	case history.BuyByScript:
 		return [][]string{buy}
 	case history.BuyOnce:
-		return [][]string{append([]string{"ONCE", slot.MakeKey(id, ":token:"+value), tokenSeconds}, buy...)}
+		return [][]string{append([]string{"ONCE", makeKey(id, runID, "token:"+value), tokenSeconds}, buy...)}
 	case history.BuyByTransaction:
 		return [][]string{{"MULTI"}, {"DECRBY", wallet, price}, {"HINCRBY", inventory, item, "1"}, {"RPUSH", receipts, value}, {"EXEC"}}
 	case history.Audit:

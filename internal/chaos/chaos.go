@@ -2,10 +2,12 @@ package chaos
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/admin"
@@ -14,7 +16,6 @@ import (
 	"github.com/slotkv/slotkv/internal/chaos/history"
 	"github.com/slotkv/slotkv/internal/localcluster"
 	"github.com/slotkv/slotkv/internal/peerproxy"
-	"github.com/slotkv/slotkv/internal/slot"
 	"github.com/slotkv/slotkv/internal/verify"
 )
 
@@ -46,8 +47,6 @@ type Config struct {
 
 func (c Config) validate() error {
 	switch {
-	case c.ShardCount < 2 || c.ShardCount > maxShardCount:
-		return fmt.Errorf("shard count is %d, expected 2 to %d", c.ShardCount, maxShardCount)
 	case !(c.Rate >= 1):
 		return fmt.Errorf("rate is %v, expected at least 1", c.Rate)
 	case c.Duration <= 0 && c.MigrationCount <= 0 && c.FaultCount <= 0:
@@ -56,18 +55,41 @@ func (c Config) validate() error {
 	return nil
 }
 
-// Run starts a cluster from the running executable. An error means that there is no verdict; see also Report.Check.
-func Run(ctx context.Context, config Config) (_ *Report, err error) {
-	r := &run{config: config, report: newReport(config)}
-	if r.faultKinds, err = selectFaultKinds(config.FaultNames); err != nil {
-		return nil, err
-	}
+func newRun(config Config) (*run, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(config.Directory, 0o755); err != nil {
+	return &run{config: config, report: newReport(config), id: rand.Text()[:8]}, os.MkdirAll(config.Directory, 0o755)
+}
+
+// Record runs the clients, the migrations and the checks against an existing
+// cluster, while something else injects faults. It leaves its keys behind.
+func Record(ctx context.Context, client *admin.Client, config Config) (*Report, error) {
+	r, err := newRun(config)
+	if err != nil {
 		return nil, err
 	}
+	if err := r.runTraffic(ctx, client); err != nil {
+		return nil, err
+	}
+	r.verifyCluster(ctx, client)
+	return &r.report, r.checkHistory(ctx)
+}
+
+// Run starts a cluster from the running executable. An error means that there is no verdict; see also Report.Check.
+func Run(ctx context.Context, config Config) (_ *Report, err error) {
+	faultKinds, err := selectFaultKinds(config.FaultNames)
+	if err != nil {
+		return nil, err
+	}
+	if config.ShardCount < 2 || config.ShardCount > maxShardCount {
+		return nil, fmt.Errorf("shard count is %d, expected 2 to %d", config.ShardCount, maxShardCount)
+	}
+	r, err := newRun(config)
+	if err != nil {
+		return nil, err
+	}
+	r.faultKinds = faultKinds
 	cluster, err := localcluster.CreateTemporary(config.Directory, localcluster.Layout{ShardCount: config.ShardCount, UsesProxies: true})
 	if err != nil {
 		return nil, err
@@ -97,7 +119,13 @@ func Run(ctx context.Context, config Config) (_ *Report, err error) {
 	if err := r.runTraffic(ctx, client); err != nil {
 		return nil, err
 	}
-	return &r.report, r.checkOutcome(ctx, client)
+	r.verifyCluster(ctx, client)
+	for _, p := range cluster.Processes {
+		if crash := cluster.FindCrash(p); crash != "" {
+			r.report.Violations = append(r.report.Violations, fmt.Sprintf("%s crashed: %s", p.Name, crash))
+		}
+	}
+	return &r.report, errors.Join(cluster.Kill(cluster.Processes...), r.checkHistory(ctx))
 }
 
 func (r *run) runTraffic(ctx context.Context, client *admin.Client) error {
@@ -106,14 +134,15 @@ func (r *run) runTraffic(ctx context.Context, client *admin.Client) error {
 		return err
 	}
 	r.status.Store(&status)
-	r.groups = chooseSlotGroups(status)
+	if r.groups, err = chooseSlotGroups(status); err != nil {
+		return err
+	}
 	config := bench.NewConfig()
 	for _, group := range r.groups {
 		config.Workload.Slots = config.Workload.Slots.Union(group.slots)
-		for offset := range slot.ID(historySlotsPerGroup) {
-			r.historySlots = append(r.historySlots, group.slots.Ranges()[0].First+offset)
-		}
+		r.historySlots = append(r.historySlots, slices.Collect(group.slots.All())[:historySlotsPerGroup]...)
 	}
+	config.Workload.KeyPrefix = "chaos:"
 	config.Workload.RecordCount, config.Workload.Seed, config.Workload.ZipfExponent = playerCount, r.config.Seed, 0.8
 	config.MovingSlots, config.Workload.BulkBytes = r.groups[0].slots, bulkBytes
 	config.Rate, config.ConnectionCount, config.Warmup, config.Duration = r.config.Rate, 8, 0, 0
@@ -133,7 +162,7 @@ func (r *run) runTraffic(ctx context.Context, client *admin.Client) error {
 	return os.WriteFile(r.report.TimelinePath, players.RenderPlot(title), 0o644)
 }
 
-func (r *run) checkOutcome(ctx context.Context, client *admin.Client) error {
+func (r *run) verifyCluster(ctx context.Context, client *admin.Client) {
 	r.config.ReportProgress("verifying owners and replicas")
 	verification, err := verify.Run(ctx, client, verify.Options{SettleTimeout: recoveryTimeout})
 	if err == nil {
@@ -142,14 +171,9 @@ func (r *run) checkOutcome(ctx context.Context, client *admin.Client) error {
 	if err != nil {
 		r.report.Violations = append(r.report.Violations, "verify: "+err.Error())
 	}
-	for _, p := range r.cluster.Processes {
-		if crash := r.cluster.FindCrash(p); crash != "" {
-			r.report.Violations = append(r.report.Violations, fmt.Sprintf("%s crashed: %s", p.Name, crash))
-		}
-	}
-	if err := r.cluster.Kill(r.cluster.Processes...); err != nil {
-		return err
-	}
+}
+
+func (r *run) checkHistory(ctx context.Context) (err error) {
 	r.config.ReportProgress("checking the history")
 	if r.report.History, err = CheckHistory(r.report.HistoryPath); err != nil {
 		return err

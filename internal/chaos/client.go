@@ -89,7 +89,7 @@ func (c *client) makeValue(action history.Action) string {
 
 func (c *client) sendOperation(id slot.ID, action history.Action, value string) history.Operation {
 	if c.routes[id] == "" {
-		c.routes[id] = pickRandom(c.random, c.run.cluster.Seeds())
+		c.routes[id] = pickRandom(c.random, c.run.session.Client.Seeds())
 	}
 	operation := history.Operation{Client: c.id, Node: cmp.Or(c.pinnedAddress, c.routes[id]), Slot: id, Action: action, Value: value}
 	c.exchange(&operation)
@@ -110,7 +110,7 @@ func (c *client) exchange(operation *history.Operation) {
 		operation.Outcome, operation.Error = history.Rejected, err.Error()
 		return
 	}
-	commands := listCommands(operation)
+	commands := listCommands(operation, c.run.id)
 	var request resp.Writer
 	for _, args := range commands {
 		request.WriteCommand(args...)

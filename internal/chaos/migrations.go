@@ -40,21 +40,36 @@ func findOwner(status api.ClusterStatus, slots slot.Set) (owner api.ShardID, isF
 	return status.Shards[index].ID, true
 }
 
+// listOwners returns the shards that the slot groups move among.
+func listOwners(status api.ClusterStatus) []api.ShardStatus {
+	owners := slices.DeleteFunc(slices.Clone(status.Shards), func(shard api.ShardStatus) bool {
+		return shard.IsDraining || shard.SlotCount < slotsPerGroup
+	})
+	return owners[:min(len(owners), slotGroupCount)]
+}
+
 // chooseSlotGroups takes the groups from the start of each shard in turn.
-func chooseSlotGroups(status api.ClusterStatus) (groups []*slotGroup) {
-	for index := range slotGroupCount {
-		shard := status.Shards[index%len(status.Shards)]
-		first := shard.Slots.Ranges()[0].First + slot.ID(index*slotsPerGroup)
-		groups = append(groups, &slotGroup{slot.NewRangeSet(first, first+slotsPerGroup-1), shard.ID})
+func chooseSlotGroups(status api.ClusterStatus) (groups []*slotGroup, err error) {
+	owners := listOwners(status)
+	if len(owners) < 2 {
+		return nil, fmt.Errorf("%d shards own slots, expected at least 2", len(owners))
 	}
-	return groups
+	for index := range slotGroupCount {
+		shard, first := owners[index%len(owners)], index/len(owners)*slotsPerGroup
+		if shard.SlotCount < first+slotsPerGroup {
+			return nil, fmt.Errorf("shard %d owns %d slots, expected at least %d", shard.ID, shard.SlotCount, first+slotsPerGroup)
+		}
+		groups = append(groups, &slotGroup{slot.NewSet(slices.Collect(shard.Slots.All())[first : first+slotsPerGroup]...), shard.ID})
+	}
+	return groups, nil
 }
 
 // migrateUntilDone moves groups, which no other caller uses, to random shards.
 func (r *run) migrateUntilDone(ctx context.Context, groups []*slotGroup) error {
-	random, seeds := r.newRandom(), r.cluster.Seeds()
+	random, seeds := r.newRandom(), slices.Clone(r.session.Client.Seeds())
 	random.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
 	client := admin.NewClient(seeds[0], seeds[1:]...)
+	client.Credentials = r.session.Client.Credentials
 	defer client.Close()
 	for !r.isDone() {
 		if err := r.migrateGroup(ctx, client, pickRandom(random, groups), random); err != nil {
@@ -68,8 +83,8 @@ func (r *run) migrateUntilDone(ctx context.Context, groups []*slotGroup) error {
 }
 
 func (r *run) migrateGroup(ctx context.Context, client *admin.Client, group *slotGroup, random *rand.Rand) error {
-	shardCount := r.cluster.ShardCount
-	destination := api.ShardID((int(group.owner) + 1 + random.IntN(shardCount-1)) % shardCount)
+	others := slices.DeleteFunc(listOwners(*r.status.Load()), func(shard api.ShardStatus) bool { return shard.ID == group.owner })
+	destination := pickRandom(random, others).ID
 	request := api.AdmitRequest{RequestID: cryptorand.Text(), Moves: []api.Move{{Slots: group.slots, Destination: destination}}, Source: &group.owner}
 	var migrations []api.Migration
 	err := retryUntilRecovered(ctx, func(ctx context.Context) (err error) {

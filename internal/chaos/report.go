@@ -59,7 +59,7 @@ func (r *Report) addPlayers(players *bench.Report) {
 // Check returns an error if the run found a violation.
 func (r *Report) Check() error {
 	if len(r.Violations) > 0 {
-		return fmt.Errorf("%d violations; data and logs are in %s", len(r.Violations), r.ClusterDirectory)
+		return fmt.Errorf("%d violations; see %s", len(r.Violations), filepath.Dir(r.HistoryPath))
 	}
 	return nil
 }
@@ -68,10 +68,12 @@ func (r *Report) Check() error {
 func (r *Report) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "random seed:\t%d\n", r.Seed)
 	fmt.Fprintf(w, "migrations:\t%d: %s\n", sumCounts(r.Migrations), bench.FormatCounts(r.Migrations))
-	fmt.Fprintf(w, "faults:\t%d: %s\n", sumCounts(r.Faults), bench.FormatCounts(r.Faults))
-	fmt.Fprintf(w, "\t%d began during a migration of their victims; %d unsynced file writes were lost\n", r.MidMigrationFaultCount, r.LostWriteCount)
-	if !faulthook.IsEnabled {
-		fmt.Fprintln(w, "\tpower-loss and clock-jump need a binary built with -tags failpoints")
+	if len(r.Faults) > 0 {
+		fmt.Fprintf(w, "faults:\t%d: %s\n", sumCounts(r.Faults), bench.FormatCounts(r.Faults))
+		fmt.Fprintf(w, "\t%d began during a migration of their victims; %d unsynced file writes were lost\n", r.MidMigrationFaultCount, r.LostWriteCount)
+		if !faulthook.IsEnabled {
+			fmt.Fprintln(w, "\tpower-loss and clock-jump need a binary built with -tags failpoints")
+		}
 	}
 	fmt.Fprintf(w, "players:\t%d operations checked, %d failed\n", r.PlayerOperationCount, r.PlayerFailureCount)
 	fmt.Fprintf(w, "files:\t%s %s\n", r.HistoryPath, r.TimelinePath)

@@ -34,10 +34,13 @@ const (
 // run is the bench.Scenario that injects the faults. The benchmark around it
 // supplies checked player traffic, the data that migrates, and the timeline.
 type run struct {
-	config     Config
+	config Config
+	// id makes the keys of the history new.
+	id      string
+	history *history.Writer
+	// cluster, network, faultKinds and raftGroups are nil when recording an existing cluster.
 	cluster    *localcluster.Cluster
 	network    *peerproxy.Network
-	history    *history.Writer
 	faultKinds []faultKind
 	raftGroups []*raftGroup
 	groups     []*slotGroup
@@ -113,7 +116,7 @@ func (r *run) Prepare(ctx context.Context, session *bench.Session) error {
 		err := leader.ScriptLoad(ctx, buyScript).Err()
 		for _, id := range r.historySlots {
 			if shard.Slots.Contains(id) {
-				err = errors.Join(err, leader.Set(ctx, makeWalletKey(id), history.InitialCoins, 0).Err())
+				err = errors.Join(err, leader.Set(ctx, makeKey(id, r.id, "wallet"), history.InitialCoins, 0).Err())
 			}
 		}
 		if err != nil {
@@ -140,21 +143,30 @@ func (r *run) Run(ctx context.Context, _ *bench.Session) error {
 	for groups := range slices.Chunk(r.groups, slotGroupCount/migratorCount) {
 		workers.Go(func() error { return r.migrateUntilDone(workerContext, groups) })
 	}
-	for range injectorCount {
+	for range min(injectorCount, len(r.raftGroups)) {
 		workers.Go(func() error { return r.injectUntilDone(workerContext) })
 	}
 	err := workers.Wait()
 	stopClients()
 	clients.Wait()
-	if err != nil {
-		// The history is checked after any failure, and needs its final reads.
-		return errors.Join(err, r.cluster.Start(r.cluster.ListStopped()...), r.newClient("").readFinalState(ctx, r.historySlots))
+	if r.cluster != nil {
+		err = errors.Join(err, r.waitForCluster(ctx))
 	}
-	r.session.Logf("all faults are healed; reading the final state")
-	readyContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	r.session.Logf("reading the final state")
+	if err == nil {
+		err = r.checkOwners(ctx)
+	}
+	return errors.Join(err, r.newClient("").readFinalState(ctx, r.historySlots))
+}
+
+// waitForCluster reports a process that has exited by itself, and restarts it so that the history can end.
+func (r *run) waitForCluster(ctx context.Context) error {
+	if err := r.cluster.CheckRunning(r.cluster.Processes); err != nil {
+		return errors.Join(err, r.cluster.Start(r.cluster.ListStopped()...))
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	return errors.Join(r.cluster.WaitUntilReady(readyContext, r.cluster.Processes),
-		r.newClient("").readFinalState(ctx, r.historySlots), r.checkOwners(ctx))
+	return r.cluster.WaitUntilReady(ctx, r.cluster.Processes)
 }
 
 // Finish implements bench.Scenario.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/slotkv/slotkv/internal/admin"
 	"github.com/slotkv/slotkv/internal/chaos"
 )
 
@@ -26,18 +28,43 @@ The faults power-loss and clock-jump need a binary built with -tags failpoints.`
 		Args: cobra.NoArgs,
 	}
 	var config chaos.Config
+	runChaos := addChaosFlags(cmd, &config)
 	flags := cmd.Flags()
-	flags.StringVar(&config.Directory, "dir", "", "directory for the history, the timeline and the cluster (default: a new temporary one)")
 	flags.IntVar(&config.ShardCount, "shards", 3, "number of shards")
-	flags.DurationVar(&config.Duration, "duration", 30*time.Second, "shortest time with faults")
-	flags.IntVar(&config.MigrationCount, "min-migrations", 0, "migrations that must end")
 	flags.IntVar(&config.FaultCount, "min-faults", 0, "faults that must be injected")
 	flags.StringSliceVar(&config.FaultNames, "faults", nil, "any of "+strings.Join(chaos.ListFaultNames(), ", ")+" (default: all)")
-	flags.Float64Var(&config.Rate, "rate", 1500, "operations per second of the recorded clients, and again of the players")
-	flags.Uint64Var(&config.Seed, "random-seed", 0, "seed of the operations and faults (default: random)")
 	addJSONFlag(cmd)
-	cmd.AddCommand(newChaosCheckCommand())
-	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+	cmd.AddCommand(newChaosRecordCommand(), newChaosCheckCommand())
+	cmd.RunE = func(*cobra.Command, []string) error { return runChaos(chaos.Run) }
+	return cmd
+}
+
+func newChaosRecordCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "record --seed HOST:PORT",
+		Short: "Run the clients, migrations and checks of 'slotkv chaos' against an existing test cluster",
+		Long: `Run the clients, migrations and checks of 'slotkv chaos' against an existing test cluster, while you inject faults.
+It keeps 96 slots moving, which nothing else may move, and leaves its keys behind. Every node must be up at the end.`,
+	}
+	runChaos := addChaosFlags(cmd, new(chaos.Config))
+	return bindClusterAction(cmd, func(_ *cobra.Command, client *admin.Client, _ []string) error {
+		return runChaos(func(ctx context.Context, config chaos.Config) (*chaos.Report, error) {
+			return chaos.Record(ctx, client, config)
+		})
+	})
+}
+
+type chaosRunner func(context.Context, chaos.Config) (*chaos.Report, error)
+
+// addChaosFlags returns a function that completes config, calls a runner and prints its report.
+func addChaosFlags(cmd *cobra.Command, config *chaos.Config) func(chaosRunner) error {
+	flags := cmd.Flags()
+	flags.StringVar(&config.Directory, "dir", "", "directory for the history and the timeline (default: a new temporary one)")
+	flags.DurationVar(&config.Duration, "duration", 30*time.Second, "shortest length of the run")
+	flags.IntVar(&config.MigrationCount, "min-migrations", 0, "migrations that must end")
+	flags.Float64Var(&config.Rate, "rate", 1500, "operations per second of the recorded clients, and again of the players")
+	flags.Uint64Var(&config.Seed, "random-seed", 0, "seed of the random choices (default: random)")
+	return func(run chaosRunner) (err error) {
 		if !flags.Changed("random-seed") {
 			config.Seed = uint64(rand.Uint32())
 		}
@@ -49,7 +76,7 @@ The faults power-loss and clock-jump need a binary built with -tags failpoints.`
 			defer os.Remove(config.Directory)
 		}
 		config.ReportProgress = newProgressLogger(cmd)
-		report, err := chaos.Run(cmd.Context(), config)
+		report, err := run(cmd.Context(), *config)
 		if err != nil {
 			return err
 		}
@@ -58,7 +85,6 @@ The faults power-loss and clock-jump need a binary built with -tags failpoints.`
 		}
 		return report.Check()
 	}
-	return cmd
 }
 
 func newChaosCheckCommand() *cobra.Command {

@@ -37,10 +37,10 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, processes []*Process) erro
 			return err
 		}
 	}
-	servedRanges := map[servedRange]bool{}
+	servedSlots := map[string]slot.ID{}
 	for _, seed := range seeds {
 		err := c.pollWhileRunning(ctx, processes, func(ctx context.Context) error {
-			return probeSlotMap(ctx, client, seed, servedRanges)
+			return probeSlotMap(ctx, client, seed, servedSlots)
 		})
 		if err != nil {
 			return err
@@ -119,35 +119,21 @@ func (c *Cluster) CheckRunning(processes []*Process) error {
 	return nil
 }
 
-type servedRange struct {
-	leader      string
-	first, last int
-}
-
-// probeSlotMap reads one key of each range in the map of a node, except for ranges in served, which it extends.
-func probeSlotMap(ctx context.Context, client *admin.Client, address string, served map[servedRange]bool) error {
-	ranges, err := client.ConnectNode(address).ClusterSlots(ctx).Result()
+// probeSlotMap reads one key from each leader in the map of a node, unless servedSlots shows that it has served that key.
+func probeSlotMap(ctx context.Context, client *admin.Client, address string, servedSlots map[string]slot.ID) error {
+	shards, err := client.ReadAllShards(ctx, address)
 	if err != nil {
-		return fmt.Errorf("CLUSTER SLOTS on %s: %w", address, err)
+		return err
 	}
-	slotCount := 0
-	for _, slotRange := range ranges {
-		if len(slotRange.Nodes) == 0 {
+	for _, shard := range shards {
+		id, _ := shard.Slots.FindNext(0)
+		if servedID, ok := servedSlots[shard.Primary]; ok && servedID == id {
 			continue
 		}
-		slotCount += slotRange.End - slotRange.Start + 1
-		probed := servedRange{slotRange.Nodes[0].Addr, slotRange.Start, slotRange.End}
-		if served[probed] {
-			continue
+		if err := client.ConnectNode(shard.Primary).Exists(ctx, slot.MakeKey(id, "")).Err(); err != nil {
+			return fmt.Errorf("%s names %s for slot %d, which answers: %w", address, shard.Primary, id, err)
 		}
-		err := client.ConnectNode(probed.leader).Exists(ctx, slot.MakeKey(slot.ID(probed.first), "")).Err()
-		if err != nil {
-			return fmt.Errorf("%s names %s for slot %d, which answers: %w", address, probed.leader, probed.first, err)
-		}
-		served[probed] = true
-	}
-	if slotCount != slot.Count {
-		return fmt.Errorf("the map of %s has %d of %d slots", address, slotCount, slot.Count)
+		servedSlots[shard.Primary] = id
 	}
 	return nil
 }

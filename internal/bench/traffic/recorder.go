@@ -39,8 +39,8 @@ type Problems struct {
 	MaxRedirectCount int `json:"max_redirects"`
 }
 
-// Add adds the counts and examples of other.
-func (p *Problems) Add(other Problems) {
+// AddProblems adds the counts and examples of other.
+func (p *Problems) AddProblems(other Problems) {
 	p.WrongAnswerCount += other.WrongAnswerCount
 	p.FailedCount += other.FailedCount
 	p.UnknownCount += other.UnknownCount
@@ -159,7 +159,7 @@ func (r *Recorder) recordRetry(reason string, redirectCount int) {
 func (r *Recorder) recordProblems(problems Problems) {
 	stripe := r.lockStripe()
 	defer stripe.Unlock()
-	stripe.Problems.Add(problems)
+	stripe.Problems.AddProblems(problems)
 }
 
 func (r *Recorder) recordConflict() { r.recordProblems(Problems{ConflictCount: 1}) }
@@ -191,7 +191,7 @@ func (r *Recorder) Drain() (interval Interval) {
 			interval.PayloadBytes[class] += stripe.PayloadBytes[class]
 		}
 		stripe.PacerDelays.moveTo(&interval.PacerDelays)
-		interval.Problems.Add(stripe.Problems)
+		interval.Problems.AddProblems(stripe.Problems)
 		stripe.PayloadBytes, stripe.Problems = [ClassCount]int64{}, Problems{}
 		stripe.Unlock()
 	}
