@@ -84,17 +84,41 @@ func TestDeadReplicaIsRepairedFromASpare(t *testing.T) {
 	traffic.verify()
 }
 
-func TestLeadersSpreadOverMachines(t *testing.T) {
+func TestReplacedNodeReturnsAsASpare(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{SpareCount: 1})
+	traffic := startTraffic(t, cluster, listSlots(16, 1))
+	follower := cluster.FindFollowers(0)[0]
+	cluster.Kill(follower)
+	cluster.RunCLI("replica", "replace", follower.ClientAddress)
+	cluster.Start(follower)
+	waitForStatus(t, cluster, "the old node is a running spare", func(status api.ClusterStatus) bool {
+		return len(status.Spares) == 1 && !status.Spares[0].IsDown
+	})
+	shard := runJSON[api.ShardStatus](t, cluster, "replica replace "+cluster.FindLeader(0).ClientAddress)
+	require.Contains(t, listClientAddresses(shard), follower.ClientAddress)
+	traffic.verify()
+	cluster.RunCLI("verify")
+}
+
+func TestLeadersReturnToARestartedMachine(t *testing.T) {
 	cluster := clustertest.Create(t, clustertest.Options{ShardCount: 3})
+	machines := make([][]*clustertest.Process, 3)
 	for index, node := range cluster.Nodes() {
-		node.Machine = fmt.Sprint("machine-", index%3)
+		node.Machine, machines[index%3] = fmt.Sprint("machine-", index%3), append(machines[index%3], node)
+	}
+	waitForMachineCount := func(expected int) {
+		waitForStatus(t, cluster, fmt.Sprint("the leaders are on ", expected, " machines"), func(status api.ClusterStatus) bool {
+			labels := map[string]bool{}
+			for _, shard := range status.Shards {
+				labels[cluster.FindProcess(shard.Leader).Machine] = true
+			}
+			return len(labels) == expected
+		})
 	}
 	cluster.StartAll()
-	waitForStatus(t, cluster, "each machine has one leader", func(status api.ClusterStatus) bool {
-		machines := map[string]bool{}
-		for _, shard := range status.Shards {
-			machines[cluster.FindProcess(shard.Leader).Machine] = true
-		}
-		return len(machines) == 3
-	})
+	waitForMachineCount(3)
+	cluster.Kill(machines[0]...)
+	waitForMachineCount(2)
+	cluster.StartAll()
+	waitForMachineCount(3)
 }

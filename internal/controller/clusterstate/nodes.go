@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/rebalance"
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
@@ -53,8 +54,11 @@ func (c Register) apply(s *State, _ time.Time) ([]uint64, error) {
 		node = &Node{RequestedShard: c.Shard}
 		s.Nodes[c.PeerAddress] = node
 	}
-	node.NodeIdentity, node.IsDown = c.NodeIdentity, false
-	s.publishNode(node)
+	// A restart of the whole cluster must not send every node's record to every node.
+	if node.NodeIdentity != c.NodeIdentity || node.IsDown {
+		node.NodeIdentity, node.IsDown = c.NodeIdentity, false
+		s.publishNode(node)
+	}
 	if node.RequestedShard != nil {
 		s.formShards()
 	}
@@ -114,12 +118,31 @@ func (s *State) formShards() {
 		}
 		s.Epoch = api.InitialEpoch
 		s.publishAll()
+		s.spreadFirstLeaders(groups)
 	}
 	// The order does not matter: after formation, one registration completes at most one group.
 	for id, replicas := range groups {
 		if len(replicas) == api.ReplicaCount {
 			s.createShard(id, replicas)
 		}
+	}
+}
+
+// spreadFirstLeaders reorders each initial shard's replicas, because the first one becomes its
+// first leader. The cluster then needs no transfers to even out the leaders per machine.
+func (s *State) spreadFirstLeaders(groups map[api.ShardID][]string) {
+	leaderships := make([]rebalance.Leadership, s.InitialShardCount)
+	for index := range leaderships {
+		var nodes []api.NodeIdentity
+		for _, address := range groups[api.ShardID(index)] {
+			nodes = append(nodes, s.Nodes[address].NodeIdentity)
+		}
+		leaderships[index] = rebalance.Leadership{Shard: api.ShardID(index), Leader: nodes[0], Candidates: nodes[1:]}
+	}
+	for _, transfer := range rebalance.SpreadLeaders(leaderships) {
+		replicas := groups[transfer.Shard]
+		index := slices.Index(replicas, transfer.To.PeerAddress)
+		replicas[0], replicas[index] = replicas[index], replicas[0]
 	}
 }
 

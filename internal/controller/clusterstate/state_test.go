@@ -135,6 +135,21 @@ func TestClusterFormsWhenAllShardsHaveRegistered(t *testing.T) {
 	require.Nil(t, f.Shards[7].InitialSlots)
 }
 
+func TestFirstLeadersAreOnDifferentMachines(t *testing.T) {
+	f := newFormedFixture(t, 3)
+	var machines []string
+	for _, shard := range f.ListShards() {
+		machines = append(machines, f.Nodes[shard.Replicas[0]].Machine)
+	}
+	require.ElementsMatch(t, []string{"machine-0", "machine-1", "machine-2"}, machines)
+}
+
+func TestRestartOfANodeDoesNotChangeTheMap(t *testing.T) {
+	f := newFormedFixture(t, 1)
+	require.Nil(t, f.apply("", newRegistration(0, 0, nil)).Update)
+	require.NotNil(t, f.apply("", newRegistration(0, 7, nil)).Update)
+}
+
 func TestRegistrationRefusesUnusableAddresses(t *testing.T) {
 	f := newFormedFixture(t, 1)
 	for _, address := range []string{"", "host", ":1", "0.0.0.0:1", "host:0", "host:70000", "two words:1"} {
