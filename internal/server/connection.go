@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -56,6 +57,8 @@ type connection struct {
 	tracking      *trackingState
 	subscriptions map[string]*subscription
 
+	deferredMutex sync.Mutex
+
 	isWoken  atomic.Bool
 	isKilled atomic.Bool
 	mailbox  mailbox
@@ -72,8 +75,16 @@ func newConnection(server *Server, conn *net.TCPConn) (*connection, error) {
 }
 
 func (c *connection) serve() {
-	defer c.close()
 	c.resetAuthentication()
+	if loopVariant == "epoll" {
+		c.joinEventLoop()
+		return
+	}
+	defer c.close()
+	if loopVariant == "deferred" {
+		_ = c.socket.pollInput(c.handleReadinessDeferred)
+		return
+	}
 	if c.server.config.TLS != nil && c.performHandshake() != nil {
 		c.socket.readError = io.EOF
 		return
