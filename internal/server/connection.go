@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,8 +56,6 @@ type connection struct {
 	tracking      *trackingState
 	subscriptions map[string]*subscription
 
-	deferredMutex sync.Mutex
-
 	isWoken  atomic.Bool
 	isKilled atomic.Bool
 	mailbox  mailbox
@@ -75,16 +72,8 @@ func newConnection(server *Server, conn *net.TCPConn) (*connection, error) {
 }
 
 func (c *connection) serve() {
-	c.resetAuthentication()
-	if loopVariant == "epoll" {
-		c.joinEventLoop()
-		return
-	}
 	defer c.close()
-	if loopVariant == "deferred" {
-		_ = c.socket.pollInput(c.handleReadinessDeferred)
-		return
-	}
+	c.resetAuthentication()
 	if c.server.config.TLS != nil && c.performHandshake() != nil {
 		c.socket.readError = io.EOF
 		return
