@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type stormLane struct {
 	knownReply []byte
 }
 
+// refreshAll yields after each call, because a goroutine that never blocks delays
+// the timers of its processor, and so the data requests, by 10 ms.
 func (l *stormLane) refreshAll(request []byte, startedAt time.Time, timeout time.Duration) error {
 	sent, sendError := make(chan net.Conn, len(l.clients)), error(nil)
 	go func() {
@@ -34,6 +37,7 @@ func (l *stormLane) refreshAll(request []byte, startedAt time.Time, timeout time
 				return
 			}
 			sent <- client
+			runtime.Gosched()
 		}
 	}()
 	for client := range sent {
@@ -44,6 +48,7 @@ func (l *stormLane) refreshAll(request []byte, startedAt time.Time, timeout time
 			return err
 		}
 		l.latencies.Record(time.Since(startedAt))
+		runtime.Gosched()
 	}
 	return sendError
 }

@@ -32,6 +32,7 @@ type batch struct {
 	publications []publication
 	// hasNewRedirect is set when a slot joins the connection's redirectedSlots.
 	hasNewRedirect bool
+	isDisposable   bool
 
 	context command.Context
 	request shard.Request
@@ -83,14 +84,18 @@ func (c *connection) acquireBatch() {
 	}
 }
 
+// releaseInput precedes the wait for a quorum, so that a waiting connection holds no input buffer.
+func (c *connection) releaseInput() {
+	// Stale arguments in a pooled batch would keep a large input buffer alive.
+	c.batch.isDisposable = c.input.memory.byteCount > 0
+	c.input.releaseIfEmpty()
+}
+
 // releaseBatch requires that the batch has been flushed.
 func (c *connection) releaseBatch() {
 	b := c.batch
-	// Stale arguments would keep a large input buffer alive.
-	isReusable := c.input.memory.byteCount == 0 && b.output.Cap() <= maxPooledOutputBytes
-	c.input.releaseIfEmpty()
 	c.batch, b.connection, b.operation, b.request.Key = nil, nil, operation{}, nil
-	if isReusable {
+	if !b.isDisposable && b.output.Cap() <= maxPooledOutputBytes {
 		batchPool.Put(b)
 	}
 }

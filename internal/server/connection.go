@@ -106,6 +106,7 @@ func (c *connection) handleReadiness() (isDone bool) {
 		if c.isExecuting() && c.receiveInput() {
 			continue
 		}
+		c.releaseInput()
 		c.flushReplies()
 		c.releaseBatch()
 		switch {

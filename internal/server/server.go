@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -29,8 +30,10 @@ const (
 	defaultAuthTimeout       = 10 * time.Second
 	// reservedDescriptorCount is kept from clients for the store, the log and peers.
 	reservedDescriptorCount = 2048
-	maxDefaultClientCount   = 65536
-	acceptRetryDelay        = 20 * time.Millisecond
+	// budgetBytesPerClient keeps the goroutines of all connections within half of the node's memory.
+	budgetBytesPerClient = 32 << 10
+	defaultClientCount   = 10_000
+	acceptRetryDelay     = 20 * time.Millisecond
 )
 
 // Admin runs the methods of package api, with requests and responses in JSON.
@@ -62,7 +65,7 @@ type Config struct {
 	ClientMemoryBytes int64
 	// SlowThreshold is the execution time from which a command enters SLOWLOG.
 	SlowThreshold time.Duration
-	// MemoryBudgetBytes is the node's memory budget. The server only reports it.
+	// MemoryBudgetBytes is the node's memory budget. It sets the default of MaxClients.
 	MemoryBudgetBytes int64
 }
 
@@ -96,7 +99,7 @@ type Server struct {
 func New(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.AuthTimeout = cmp.Or(config.AuthTimeout, defaultAuthTimeout)
-	config.MaxClients = cmp.Or(config.MaxClients, getDefaultMaxClients())
+	config.MaxClients = cmp.Or(config.MaxClients, getDefaultMaxClients(config.MemoryBudgetBytes))
 	config.ClientMemoryBytes = cmp.Or(config.ClientMemoryBytes, defaultClientMemoryBytes)
 	config.SlowThreshold = cmp.Or(config.SlowThreshold, defaultSlowThreshold)
 	s := &Server{
@@ -112,12 +115,14 @@ func New(config Config) *Server {
 	return s
 }
 
-func getDefaultMaxClients() int {
+func getDefaultMaxClients(memoryBudgetBytes int64) int {
+	count := int(cmp.Or(memoryBudgetBytes/budgetBytesPerClient, defaultClientCount))
 	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil || limit.Cur > maxDefaultClientCount+reservedDescriptorCount {
-		return maxDefaultClientCount
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return count
 	}
-	return max(int(limit.Cur)-reservedDescriptorCount, int(limit.Cur)/2)
+	descriptorCount := int(min(limit.Cur, math.MaxInt32))
+	return min(count, max(descriptorCount-reservedDescriptorCount, descriptorCount/2))
 }
 
 // Serve accepts TCP connections from listener until Close, and then returns nil.
