@@ -131,8 +131,7 @@ func (c *connection) flushReplies() {
 		c.socket.readAhead()
 	}
 	if err := b.output.Drain(c.sendBytes); err != nil {
-		c.isClosing = true
-		c.socket.readError = err
+		c.failConnection(err)
 	}
 	b.outputMemory.release()
 	c.transaction.queuedEnd = resp.Mark{}
@@ -141,6 +140,9 @@ func (c *connection) flushReplies() {
 		b.markArrival()
 	}
 }
+
+// failConnection ends a connection whose socket is no longer usable.
+func (c *connection) failConnection(err error) { c.isClosing, c.socket.readError = true, err }
 
 func (c *connection) sendBytes(data []byte) error {
 	_, err := c.stream.Write(data)

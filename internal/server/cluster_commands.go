@@ -55,7 +55,7 @@ func (c *connection) handleClusterShards([][]byte) error {
 func (c *connection) handleClusterNodes([][]byte) error {
 	text := c.server.config.View.EncodedNodes()
 	c.batch.output.WriteVerbatimHeader(len(text))
-	c.writeSharedReply(sharedReply{getBody: func() []byte { return text }, trailer: "\r\n"})
+	c.writeSharedReply(sharedReply{getBody: func() []byte { return text }, trailer: []byte("\r\n")})
 	return nil
 }
 

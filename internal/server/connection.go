@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,10 +26,16 @@ var (
 
 const errClientMemory = command.Error("OOM the memory for client buffers is exhausted; the command was not executed")
 
-// connection is one client. One goroutine does all its reading, executing and
-// writing, which fixes the order of replies and pushes. Other goroutines use only
-// wake, kill, mailbox and profile.
+// connection is one client. Its goroutine reads, executes and writes in turn,
+// which fixes the order of replies and pushes. Without ownership, other
+// goroutines use only wake, kill, mailbox and profile.
 type connection struct {
+	// ownership is held by the connection's goroutine while it works, and passes
+	// with the connection to a goroutine of the writerPool.
+	ownership sync.Mutex
+	// hasUnexecutedInput tells that goroutine to wake the connection afterwards.
+	hasUnexecutedInput bool
+
 	server *Server
 	id     int64
 	socket socket
@@ -94,9 +101,20 @@ func (c *connection) performHandshake() error {
 	return tlsConn.Handshake()
 }
 
-// handleReadiness executes everything received, then waits for the outcomes
-// once and sends the replies in one write.
 func (c *connection) handleReadiness() (isDone bool) {
+	c.ownership.Lock()
+	c.socket.isDrained = false
+	c.finishDelegatedWrites()
+	if isDelegated := c.processInput(); isDelegated {
+		return false
+	}
+	defer c.ownership.Unlock()
+	return c.isClosing
+}
+
+// processInput executes everything received, then waits for the outcomes once
+// and sends the replies in one write.
+func (c *connection) processInput() (isDelegated bool) {
 	for {
 		c.acquireBatch()
 		if c.isWoken.Load() {
@@ -107,16 +125,18 @@ func (c *connection) handleReadiness() (isDone bool) {
 			continue
 		}
 		c.releaseInput()
-		c.flushReplies()
-		c.releaseBatch()
 		switch {
-		case c.isClosing:
+		case c.flushOrDelegate():
 			return true
+		case c.isClosing:
+			return false
 		case c.deferredReply != nil:
-			c.sendDeferredReply()
+			c.delegateDeferredReply()
+			return true
 		case c.blocked != nil:
 			c.socket.readAhead()
-			return c.socket.readError != nil
+			c.isClosing = c.socket.readError != nil
+			return false
 		case !c.socket.hasUnreadInput():
 			c.redirectedSlots = nil
 			return false
@@ -205,6 +225,8 @@ func (c *connection) handleWakeup() {
 }
 
 func (c *connection) close() {
+	c.ownership.Lock()
+	defer c.ownership.Unlock()
 	if c.authTimer != nil {
 		c.authTimer.Stop()
 	}

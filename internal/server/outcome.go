@@ -25,14 +25,7 @@ func (c *connection) settleReplies() {
 	if len(b.pending) == 0 {
 		return
 	}
-	// Tickets resolve in order, so waiting for the last one first parks only once.
-	isConfirmed := true
-	for index := len(b.pending) - 1; index >= 0 && isConfirmed; index-- {
-		if ticket := b.pending[index].ticket; index == len(b.pending)-1 || ticket != b.pending[index+1].ticket {
-			isConfirmed = ticket.Wait() == shard.Confirmed
-		}
-	}
-	if !isConfirmed {
+	if !b.waitForConfirmation() {
 		c.replaceFailedReplies()
 	}
 	if len(b.publications) > 0 {
@@ -40,6 +33,20 @@ func (c *connection) settleReplies() {
 	}
 	clear(b.pending)
 	b.pending = b.pending[:0]
+}
+
+// waitForConfirmation reports whether all pending replies are confirmed.
+func (b *batch) waitForConfirmation() bool {
+	// Tickets resolve in order, so waiting for the last one first parks only once.
+	var confirmed shard.Ticket
+	for index := len(b.pending) - 1; index >= 0; index-- {
+		ticket := b.pending[index].ticket
+		if ticket != confirmed && ticket.Wait() != shard.Confirmed {
+			return false
+		}
+		confirmed = ticket
+	}
+	return true
 }
 
 func (c *connection) replaceFailedReplies() {

@@ -83,7 +83,8 @@ type Server struct {
 
 	bufferBudget memoryBudget
 	watchBudget  memoryBudget
-	sharedWrites *sharedWriteLimiter
+	writers      *writerPool
+	stopWriters  func()
 	waiters      waiterQueues
 	channels     channelRegistry
 	slowLog      slowLog
@@ -103,14 +104,15 @@ func New(config Config) *Server {
 	config.ClientMemoryBytes = cmp.Or(config.ClientMemoryBytes, defaultClientMemoryBytes)
 	config.SlowThreshold = cmp.Or(config.SlowThreshold, defaultSlowThreshold)
 	s := &Server{
-		config:       config,
-		startTime:    time.Now(),
-		runID:        topology.DeriveNodeID(rand.Text()),
-		commands:     buildCommandEntries(),
-		sharedWrites: newSharedWriteLimiter(),
-		connections:  map[int64]*connection{},
+		config:      config,
+		startTime:   time.Now(),
+		runID:       topology.DeriveNodeID(rand.Text()),
+		commands:    buildCommandEntries(),
+		writers:     startWriterPool(config.MaxClients),
+		connections: map[int64]*connection{},
 	}
 	s.bufferBudget.limitBytes, s.watchBudget.limitBytes = config.ClientMemoryBytes, config.ClientMemoryBytes/4
+	s.stopWriters = sync.OnceFunc(s.writers.stop)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -202,4 +204,5 @@ func (s *Server) Close() {
 		c.kill()
 	}
 	s.running.Wait()
+	s.stopWriters()
 }

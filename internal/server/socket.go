@@ -25,7 +25,7 @@ var errWouldBlock error = syscall.EAGAIN
 
 // socket is a TCP connection whose reads never wait, so that the connection
 // needs a buffer only while there is input. All methods but abort and wakeReader
-// belong to the connection's goroutine, which alone closes the descriptor.
+// require the connection's ownership, so the descriptor is never closed under them.
 type socket struct {
 	*net.TCPConn
 	raw        syscall.RawConn
@@ -33,24 +33,27 @@ type socket struct {
 	receiver   receiver
 
 	// isDrained means that the kernel had no more input, and that any new input
-	// will signal readiness. It saves the read that would fail with EAGAIN.
+	// will signal readiness, whose handler clears it. It saves the read that would
+	// fail with EAGAIN.
 	isDrained bool
 	// isHandshaking makes Read wait, because a TLS handshake cannot be resumed.
 	isHandshaking bool
 	readError     error
+	// memory accounts for backlog and unsent.
+	memory reservation
 
 	// backlog is input that was read ahead; Read returns it first.
-	backlog       [][]byte
-	backlogMemory reservation
-	mayReadAhead  bool
+	backlog      [][]byte
+	mayReadAhead bool
 
-	// onWriteBlocked, if set, is called when a write starts to wait.
-	onWriteBlocked func()
-	isAborted      atomic.Bool
+	// isNonBlocking makes Write keep in unsent what the kernel does not accept.
+	isNonBlocking bool
+	unsent        []byte
+	isAborted     atomic.Bool
 }
 
 func (s *socket) open(conn *net.TCPConn, budget *memoryBudget) (err error) {
-	s.TCPConn, s.backlogMemory.budget = conn, budget
+	s.TCPConn, s.memory.budget = conn, budget
 	if s.raw, err = conn.SyscallConn(); err != nil {
 		return err
 	}
@@ -64,10 +67,7 @@ func (s *socket) open(conn *net.TCPConn, budget *memoryBudget) (err error) {
 // or wakeReader is called, until handle returns true. Staying inside one
 // RawConn.Read keeps the poller from discarding readiness between calls.
 func (s *socket) pollInput(handle func() (isDone bool)) error {
-	handleReadiness := func(uintptr) bool {
-		s.isDrained = false
-		return handle()
-	}
+	handleReadiness := func(uintptr) bool { return handle() }
 	for {
 		if err := s.SetReadDeadline(time.Time{}); err != nil {
 			return err
@@ -100,7 +100,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 
 func (s *socket) readBacklog(buffer []byte) int {
 	count := copy(buffer, s.backlog[0])
-	s.backlogMemory.grow(-count)
+	s.memory.grow(-count)
 	if s.backlog[0] = s.backlog[0][count:]; len(s.backlog[0]) == 0 {
 		s.backlog[0] = nil
 		s.backlog = s.backlog[1:]
@@ -138,12 +138,12 @@ func (s *socket) readAhead() {
 	chunk := inputPool.Get().(*[inputBufferBytes]byte)
 	defer inputPool.Put(chunk)
 	s.isDrained = false
-	for !s.backlogMemory.budget.isUnderPressure() || len(s.backlog) == 0 {
+	for !s.memory.budget.isUnderPressure() || len(s.backlog) == 0 {
 		count, err := s.readKernel(chunk[:])
 		if err != nil {
 			return
 		}
-		s.backlogMemory.grow(count)
+		s.memory.grow(count)
 		s.backlog = append(s.backlog, bytes.Clone(chunk[:count]))
 	}
 }
@@ -155,15 +155,31 @@ func (s *socket) hasUnreadInput() bool {
 
 // Write sends all of data. It arms a timer only if the kernel's buffer is full.
 func (s *socket) Write(data []byte) (int, error) {
-	count := sendAvailable(s.descriptor, data)
+	count := 0
+	if len(s.unsent) == 0 {
+		count = sendAvailable(s.descriptor, data)
+	}
 	if count == len(data) {
 		return count, nil
 	}
-	if s.onWriteBlocked != nil {
-		s.onWriteBlocked()
+	if s.isNonBlocking {
+		s.unsent = append(s.unsent, data[count:]...)
+		s.memory.grow(len(data) - count)
+		return len(data), nil
 	}
 	remainingCount, err := s.writeBlocking(data[count:])
 	return count + remainingCount, err
+}
+
+// sendUnsent must precede any blocking Write.
+func (s *socket) sendUnsent() error {
+	if len(s.unsent) == 0 {
+		return nil
+	}
+	_, err := s.writeBlocking(s.unsent)
+	s.memory.grow(-len(s.unsent))
+	s.unsent = nil
+	return err
 }
 
 // writeBlocking reads ahead while it waits: many clients send a whole pipeline
@@ -183,12 +199,12 @@ func (s *socket) writeBlocking(data []byte) (total int, err error) {
 			lastProgress = time.Now()
 		}
 		stall := time.Since(lastProgress)
-		if s.isAborted.Load() || stall > stallTimeout || (stall > stallTimeoutUnderPressure && s.backlogMemory.budget.isUnderPressure()) {
+		if s.isAborted.Load() || stall > stallTimeout || (stall > stallTimeoutUnderPressure && s.memory.budget.isUnderPressure()) {
 			return total, err
 		}
-		backlogBytes := s.backlogMemory.byteCount
+		backlogBytes := s.memory.byteCount
 		s.readAhead()
-		if s.backlogMemory.byteCount > backlogBytes {
+		if s.memory.byteCount > backlogBytes {
 			interval = time.Millisecond
 		}
 	}
@@ -201,7 +217,7 @@ const lingerTimeout = 250 * time.Millisecond
 // input resets the connection, which can destroy replies still in transit.
 func (s *socket) closeGracefully() {
 	s.backlog = nil
-	s.backlogMemory.release()
+	s.memory.release()
 	if s.readError == nil && s.CloseWrite() == nil && s.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
 		_, _ = io.Copy(io.Discard, s.TCPConn) // Any result ends the connection.
 	}
