@@ -117,7 +117,7 @@ func (b *BigKey) Prepare(ctx context.Context, session *Session) error {
 	const maxRedirects = 64
 	id, _ := session.Config.MovingSlots.FindNext(0)
 	credentials := session.Client.Credentials
-	b.session, b.key = session, string(slot.MakeKey(id, ":big-key"))
+	b.session, b.key = session, slot.MakeKey(id, ":big-key")
 	b.client = redis.NewClusterClient(&redis.ClusterOptions{
 		Addrs: session.Client.Seeds(), Username: credentials.User, Password: credentials.Password, TLSConfig: credentials.TLS,
 		ReadTimeout: bigKeyCommandTimeout, WriteTimeout: bigKeyCommandTimeout, ContextTimeoutEnabled: true,

@@ -14,6 +14,7 @@ import (
 const maxProtectedDepth = 200
 
 func (in *interpreter) defineBaseLibrary(stock *lua.LTable) library {
+	next := in.state.NewFunction(in.findNextPair)
 	base := library{
 		functions: map[string]lua.LGFunction{
 			concatFunctionName: in.concatenate,
@@ -22,6 +23,8 @@ func (in *interpreter) defineBaseLibrary(stock *lua.LTable) library {
 			"collectgarbage":   func(state *lua.LState) int { return returnValues(state, lua.LNumber(0)) },
 			"error":            raiseScriptError,
 			"loadstring":       in.loadString,
+			"pairs":            func(state *lua.LState) int { return returnValues(state, next, state.CheckTable(1), lua.LNil) },
+			"unpack":           unpackSequence,
 			"pcall":            in.callProtected,
 			"rawget":           in.getRawField,
 			"rawset":           in.setRawField,
@@ -30,9 +33,9 @@ func (in *interpreter) defineBaseLibrary(stock *lua.LTable) library {
 			"tostring":         convertArgumentToString,
 			"xpcall":           in.callWithHandler,
 		},
-		constants: map[string]lua.LValue{},
+		constants: map[string]lua.LValue{"next": next},
 	}
-	for _, name := range []string{"_VERSION", "assert", "getmetatable", "ipairs", "next", "pairs", "rawequal", "select", "type", "unpack"} {
+	for _, name := range []string{"_VERSION", "assert", "getmetatable", "ipairs", "rawequal", "select", "type"} {
 		base.constants[name] = stock.RawGetString(name)
 	}
 	return base
@@ -118,11 +121,32 @@ func (in *interpreter) callWithHandler(state *lua.LState) int {
 }
 
 func (in *interpreter) getRawField(state *lua.LState) int {
-	table := state.CheckTable(1)
-	if contents := in.readOnly[table]; contents != nil {
-		table = contents
+	return returnValues(state, in.checkReadableTable(state, 1).RawGet(state.CheckAny(2)))
+}
+
+func (in *interpreter) findNextPair(state *lua.LState) int {
+	table, key := in.checkReadableTable(state, 1), state.Get(2)
+	// LTable.Next skips a key of the hash part if table.remove has shortened the array below key.
+	arrayLength := len(readTableArray(table))
+	if index, isNumber := key.(lua.LNumber); isNumber && index > lua.LNumber(arrayLength) && index <= maxSequenceLength && index == lua.LNumber(int(index)) {
+		if key = lua.LNumber(arrayLength); arrayLength == 0 {
+			key = lua.LNil
+		}
 	}
-	return returnValues(state, table.RawGet(state.CheckAny(2)))
+	key, value := table.Next(key)
+	if key == lua.LNil {
+		return returnValues(state, lua.LNil)
+	}
+	return returnValues(state, key, value)
+}
+
+func unpackSequence(state *lua.LState) int {
+	table := state.CheckTable(1)
+	first, last := checkOptionalInteger(state, 2, 1), checkOptionalInteger(state, 3, table.Len())
+	for index := first; index <= last; index++ {
+		state.Push(table.RawGet(lua.LNumber(index)))
+	}
+	return max(last-first+1, 0)
 }
 
 func (in *interpreter) setRawField(state *lua.LState) int {

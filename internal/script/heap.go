@@ -14,7 +14,7 @@ const (
 	hashPartBytes  = 1024
 	hashEntryBytes = 96
 	functionBytes  = 64
-	threadBytes    = 24 << 10
+	threadBytes    = 96 << 10
 	// Only strings above sharedStringBytes are counted once when shared.
 	sharedStringBytes = 64
 )
@@ -30,8 +30,8 @@ type heapMeter struct {
 func (in *interpreter) measureHeap() int {
 	meter := heapMeter{visited: map[unsafe.Pointer]struct{}{}}
 	meter.addValue(in.state)
-	meter.addValue(in.globals.RawGetString("KEYS"))
-	meter.addValue(in.globals.RawGetString("ARGV"))
+	meter.addValue(in.keys)
+	meter.addValue(in.arguments)
 	for _, thread := range in.protectedThreads[:in.protectedDepth] {
 		meter.addValue(thread)
 	}

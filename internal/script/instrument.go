@@ -88,6 +88,13 @@ func instrumentStatement(statement ast.Stmt, depth int) {
 		}
 	case *ast.LocalAssignStmt:
 		instrumentList(node.Exprs, depth)
+		// The compiler takes "local f = function" for "local function f", which the
+		// parser distinguishes only by a last line. A surplus value prevents that.
+		if len(node.Exprs) == 1 && node.LastLine() == 0 {
+			if _, isFunction := node.Exprs[0].(*ast.FunctionExpr); isFunction {
+				node.Exprs = append(node.Exprs, setLine(&ast.NilExpr{}, node.Line()))
+			}
+		}
 	case *ast.FuncCallStmt:
 		instrumentExpressions(depth, &node.Expr)
 	case *ast.DoBlockStmt:

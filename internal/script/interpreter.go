@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	maxCallDepth       = 1000
-	maxThreadCallDepth = 200
-	maxRegisterCount   = 64 << 10
+	maxCallDepth     = 1000
+	maxRegisterCount = 64 << 10
 	// maxRetainedBytes bounds the scratch memory of a pooled interpreter.
 	maxRetainedBytes = 64 << 10
 )
@@ -42,11 +41,12 @@ type Invocation struct {
 type interpreter struct {
 	limiter
 
-	state        *lua.LState
-	globals      *lua.LTable
-	readOnly     map[*lua.LTable]*lua.LTable // proxy to contents
-	mainFunction *lua.LFunction              // of the last program
-	entryPoint   *lua.LFunction
+	state           *lua.LState
+	globals         *lua.LTable
+	readOnly        map[*lua.LTable]*lua.LTable // proxy to contents
+	keys, arguments *lua.LTable
+	mainFunction    *lua.LFunction // of the last program
+	entryPoint      *lua.LFunction
 
 	// protectedThreads[i] runs the pcall at nesting depth i.
 	protectedThreads []*lua.LState
@@ -71,7 +71,6 @@ func newInterpreter() *interpreter {
 	in.state = lua.NewState(lua.Options{
 		CallStackSize: maxCallDepth, RegistrySize: 128, RegistryGrowStep: 2048, RegistryMaxSize: maxRegisterCount, SkipOpenLibs: true,
 	})
-	in.state.Options.CallStackSize = maxThreadCallDepth // Threads copy the options.
 	recordAndPanic := in.recordAndPanic
 	in.entryPoint = in.state.NewFunction(func(state *lua.LState) int {
 		// PCall replaces this hook, and restores it afterwards. Its own message
@@ -81,6 +80,7 @@ func newInterpreter() *interpreter {
 		return 1
 	})
 	in.installSandbox()
+	in.clearRun()
 	in.state.SetContext(&in.limiter)
 	return in
 }
@@ -108,8 +108,8 @@ func (in *interpreter) run(invocation *Invocation, reply *resp.Writer) error {
 	if max(len(invocation.Keys), len(invocation.Arguments)) > maxSequenceLength {
 		return fmt.Errorf("ERR Script has more than %d keys or arguments", maxSequenceLength)
 	}
-	in.globals.RawSetString("KEYS", newStringSequence(in.state, invocation.Keys))
-	in.globals.RawSetString("ARGV", newStringSequence(in.state, invocation.Arguments))
+	fillSequence(in.keys, invocation.Keys)
+	fillSequence(in.arguments, invocation.Arguments)
 
 	in.state.Push(in.entryPoint)
 	in.state.Push(in.getMainFunction(invocation.Program))
@@ -148,25 +148,37 @@ func (in *interpreter) isSmall() bool {
 func (in *interpreter) clearRun() {
 	in.state.SetTop(0)
 	in.host = nil
-	in.globals.RawSetString("KEYS", lua.LFalse)
-	in.globals.RawSetString("ARGV", lua.LFalse)
+	in.keys, in.arguments = in.recycleSequence("KEYS", in.keys), in.recycleSequence("ARGV", in.arguments)
 }
 
-// newStringSequence copies all elements with one allocation.
-func newStringSequence(state *lua.LState, elements [][]byte) *lua.LTable {
+// recycleSequence empties the global table name, or replaces it if it is nil,
+// large, or has gained a metatable or a hash part.
+func (in *interpreter) recycleSequence(name string, table *lua.LTable) *lua.LTable {
+	const initialCapacity, maxCapacity = 8, 256
+	if table == nil || table.Metatable != lua.LNil || len(readTableKeys(table)) > 0 || cap(readTableArray(table)) > maxCapacity {
+		table = in.state.CreateTable(initialCapacity, 0)
+		in.globals.RawSetString(name, table)
+	}
+	for index := len(readTableArray(table)); index > 0; index-- {
+		table.RawSetInt(index, lua.LNil)
+		table.Remove(index)
+	}
+	return table
+}
+
+// fillSequence copies the bytes of all elements with one allocation.
+func fillSequence(table *lua.LTable, elements [][]byte) {
 	var joined strings.Builder
 	length := 0
 	for _, element := range elements {
 		length += len(element)
 	}
 	joined.Grow(length)
-	table := state.CreateTable(len(elements), 0)
 	for index, element := range elements {
 		start := joined.Len()
 		joined.Write(element)
 		table.RawSetInt(index+1, lua.LString(joined.String()[start:]))
 	}
-	return table
 }
 
 // recordAndPanic raises the error on top of the stack, after noting its line.

@@ -66,6 +66,16 @@ func (in *interpreter) makeReadOnly(contents *lua.LTable) *lua.LTable {
 	return proxy
 }
 
+// checkReadableTable returns argument index, or its contents if it is a proxy.
+// The result must not reach the script.
+func (in *interpreter) checkReadableTable(state *lua.LState, index int) *lua.LTable {
+	table := state.CheckTable(index)
+	if table.Metatable != lua.LNil && in.readOnly[table] != nil {
+		return in.readOnly[table]
+	}
+	return table
+}
+
 // checkWritableTable returns argument index for a function that bypasses metatables.
 func (in *interpreter) checkWritableTable(state *lua.LState, index int) *lua.LTable {
 	table := state.CheckTable(index)

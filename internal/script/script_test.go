@@ -73,6 +73,9 @@ func TestLanguageAndLibraries(t *testing.T) {
 		"return 'a' .. 1/3 .. KEYS[1], redis.call('echo', 1/3), redis.call('echo', 1e17)":                                           "a0.33333333333333key 0.3333333333333333 100000000000000000",
 		"local t = setmetatable({}, {__concat = function(a, b) return 'm' end}) return 'a' .. 'b' .. t .. 'c' .. 'd'":               "abm",
 		"local a = 1 a = (tostring(2) or 3) and a return a":                                                                         "1",
+		"local x = 5 local x = function() return x end local function y() return y end return x(), y() == y":                        "5 true",
+		"local t, sum = {1, 2, x = 5}, 0 for k, v in pairs(t) do sum = sum + v if k == 2 then table.remove(t) end end return sum":   "8",
+		"return next(bit) ~= nil, unpack({1, 2, 3}, ARGV[1])":                                                                       "true 3",
 		"local function two() return 1, 2 end return 'a' .. two()":                                                                  "a1",
 		"local sum = 0 for i = 1, ARGV[1] do sum = sum + i end return sum":                                                          "6",
 		"local t, i, j = {1, 2}, 1, 2 t[i], t[j] = t[j], t[i] i, j = j, i return t[1], t[2], i, j":                                  "2 1 2 1",
@@ -152,9 +155,9 @@ func TestRunsShareNoState(t *testing.T) {
 		_, err := run(source)
 		require.Error(t, err, source)
 	}
-	_, err := run("redis.setresp(3) cjson.encode_number_precision(2) KEYS[1] = 'leak' local r = redis.call('raw', '+OK\\r\\n') r.ok = 'leak'")
+	_, err := run("redis.setresp(3) cjson.encode_number_precision(2) KEYS[1] = 'leak' KEYS[3] = 'leak' ARGV.leak = 1 local r = redis.call('raw', '+OK\\r\\n') r.ok = 'leak'")
 	require.NoError(t, err)
-	reply, err := run("return {#KEYS, cjson.encode(1.125), false, redis.call('raw', '+OK\\r\\n')}")
+	reply, err := run("return {#KEYS + (ARGV.leak or 0), cjson.encode(1.125), false, redis.call('raw', '+OK\\r\\n')}")
 	require.NoError(t, err)
 	require.Equal(t, "*4\r\n:0\r\n$5\r\n1.125\r\n$-1\r\n+OK\r\n", reply)
 }
@@ -211,4 +214,18 @@ func TestCacheStaysWithinItsLimit(t *testing.T) {
 		require.Same(t, program, cache.Find(ComputeDigest(body)))
 		require.LessOrEqual(t, cache.byteCount, maxCacheBytes)
 	}
+}
+
+func FuzzRun(f *testing.F) {
+	for _, source := range []string{
+		"local a, b = 1, {2} a, b[1] = b[1], a return a .. b[1]", "return ('a(b)'):gsub('%f[%a](.)%b()', '%1')",
+		`return cjson.encode(cjson.decode('{"a":["\\u00e9"]}'))`, `return cmsgpack.unpack('\146\1\129\161a\192')`,
+		"return string.format('%5.2f%q', 1, 'a')", "return coroutine.wrap(function() return pcall(coroutine.yield, 1) end)()",
+	} {
+		f.Add(source)
+	}
+	f.Fuzz(func(t *testing.T, source string) {
+		require.NotEmpty(t, runSource(source, Limits{Timeout: 50 * time.Millisecond, MemoryBytes: 4 << 20}, resp.Protocol3))
+		require.Equal(t, "*2|:1|$3|010|", runSource("return {#KEYS, ARGV[2]}", generousLimits, resp.Protocol2), "the next run is unaffected")
+	})
 }

@@ -23,7 +23,7 @@ func TestBigKeyStaysCorrectWhileItMoves(t *testing.T) {
 
 func TestScriptLoadedOnAFollowerSurvivesMigrationAndFailover(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
-	key, client := string(slot.MakeKey(0, ":board")), cluster.NewClient()
+	key, client := slot.MakeKey(0, ":board"), cluster.NewClient()
 	sha, err := cluster.NewNodeClient(cluster.FindFollowers(0)[0]).ScriptLoad(t.Context(), "return redis.call('zincrby', KEYS[1], 1, 'player')").Result()
 	require.NoError(t, err)
 	requireScore := func(runner redis.Scripter, expected string) {
