@@ -3,13 +3,13 @@
 package migration
 
 import (
-	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/mutationtest"
 )
 
 const defaultScheduleCount = 5000
@@ -56,19 +56,7 @@ func TestSimulationCatchesRemovedGuards(t *testing.T) {
 	for name, mutation := range mutations {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			path, err := filepath.Abs(mutation.file)
-			require.NoError(t, err)
-			source, err := os.ReadFile(path)
-			require.NoError(t, err)
-			text := string(source)
-			for pair := mutation.replacements; len(pair) > 0; pair = pair[2:] {
-				require.Equal(t, 1, strings.Count(text, pair[0]), "%s must contain %q once", mutation.file, pair[0])
-				text = strings.Replace(text, pair[0], pair[1], 1)
-			}
-			mutantPath, overlayPath := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
-			require.NoError(t, os.WriteFile(mutantPath, []byte(text), 0o600))
-			require.NoError(t, os.WriteFile(overlayPath, encodeJSON(map[string]any{"Replace": map[string]string{path: mutantPath}}), 0o600))
-
+			overlayPath := mutationtest.WriteOverlay(t, mutation.file, mutation.replacements...)
 			output, err := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath, "-failfast", "-run", "^TestSimulation$", ".",
 				"-args", "-schedules=5000", "-serial").CombinedOutput()
 			require.Error(t, err, "no schedule failed")

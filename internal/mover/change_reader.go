@@ -8,8 +8,12 @@ import (
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
-// maxScanBytes bounds the log that one batch reads when few of its effects are on the moving slots.
-const maxScanBytes = 4 << 20
+const (
+	// readBytes is the size of one read of the log, which may go to the disk.
+	readBytes = 1 << 20
+	// maxScanBytes bounds the log that one batch reads when few of its effects are on the moving slots.
+	maxScanBytes = 4 << 20
+)
 
 type logReader interface {
 	ReadEntries(first, last uint64, maxBytes int) ([]replica.Entry, error)
@@ -25,7 +29,7 @@ func (r *changeReader) readChanges(log logReader, slots *slot.Set, start migrati
 	r.selected = r.selected[:0]
 	hasRoom := func() bool { return len(r.selected) < maxBytes && scannedBytes < maxScanBytes }
 	for end.Index < lastIndex && hasRoom() {
-		entries, err := log.ReadEntries(end.Index+1, lastIndex, maxBytes)
+		entries, err := log.ReadEntries(end.Index+1, lastIndex, readBytes)
 		if err != nil {
 			return migration.Changes{}, err
 		}

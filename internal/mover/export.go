@@ -44,6 +44,8 @@ type export struct {
 	record   migration.Export
 	changes  changeReader
 	throttle writeThrottle
+	// snapshotCount counts the transfers that were started.
+	snapshotCount int
 	// Cancelling one of these activities suppresses its events.
 	outbox       chan *migration.Entry
 	disconnect   context.CancelFunc
@@ -88,9 +90,7 @@ func (x *export) runEvent(activity context.Context, handle func(*migration.Expor
 }
 
 func (x *export) GetExport() migration.Export {
-	x.mover.mutex.Lock()
-	defer x.mover.mutex.Unlock()
-	if record, isRecorded := x.mover.state.GetExport(x.spec.ID); isRecorded {
+	if record, isRecorded := x.mover.getExport(x.spec.ID); isRecorded {
 		x.record = record
 	}
 	return x.record
@@ -183,9 +183,11 @@ func (x *export) reportDisconnect(connection context.Context, cause error) {
 func (x *export) StartSnapshot() {
 	transfer, stop := context.WithCancel(x.lifetime)
 	x.stopSnapshot = stop
+	attempt := x.snapshotCount
+	x.snapshotCount++
 	x.mover.startTask(func() {
 		defer stop()
-		err := x.mover.transferSnapshot(transfer, x.spec)
+		err := x.mover.transferFromChosenReplica(transfer, x.spec, attempt)
 		x.runEvent(transfer, func(e *migration.Exporter, now time.Time) {
 			if err != nil {
 				x.logger.Info("snapshot transfer interrupted", "error", err)

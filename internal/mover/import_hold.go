@@ -16,13 +16,13 @@ import (
 // destination asks the source.
 const inquiryDelay = 5 * time.Millisecond
 
-type outcomeRequest struct {
+type exportRequest struct {
 	Source api.ShardID `json:"source"`
 	ID     api.Epoch   `json:"id"`
 }
 
 // getExportOutcome returns the export's committed record if it has an outcome, and otherwise nil.
-const getExportOutcome = transport.Method[outcomeRequest, *migration.Export]("export.outcome")
+const getExportOutcome = transport.Method[exportRequest, *migration.Export]("export.outcome")
 
 // AwaitImport implements shard.OwnershipMachine.
 func (m *Mover) AwaitImport(id slot.ID, deadline time.Time) {
@@ -67,21 +67,18 @@ func (m *Mover) findActivatableImport(id slot.ID) (*api.MigrationSpec, <-chan st
 func (m *Mover) fetchOutcome(spec *api.MigrationSpec) error {
 	ctx, cancel := context.WithTimeout(m.lifetime, shard.MaxHold)
 	defer cancel()
-	record, err := getExportOutcome.CallLeader(ctx, m.getPeerGroup(spec.Source, spec.SourcePeers), outcomeRequest{spec.Source, spec.ID})
+	record, err := getExportOutcome.CallLeader(ctx, m.getPeerGroup(spec.Source, spec.SourcePeers), exportRequest{spec.Source, spec.ID})
 	if err == nil && record != nil {
 		_, err = m.commitEntry(ctx, record.NewOutcomeEntry())
 	}
 	return err
 }
 
-func (m *Mover) serveExportOutcome(_ context.Context, request outcomeRequest) (*migration.Export, error) {
+func (m *Mover) serveExportOutcome(_ context.Context, request exportRequest) (*migration.Export, error) {
 	if err := m.checkShard(request.Source); err != nil {
 		return nil, err
 	}
-	m.mutex.Lock()
-	record, isRecorded := m.state.GetExport(request.ID)
-	m.mutex.Unlock()
-	if isRecorded && !record.IsLive() {
+	if record, isRecorded := m.getExport(request.ID); isRecorded && !record.IsLive() {
 		return &record, nil
 	}
 	// Any replica can prove an outcome, but a follower may lag behind one.

@@ -36,8 +36,7 @@ func (m *Mover) serveImportStream(connection net.Conn, sender string) {
 		mover: m, leader: m.shard.Leader(), stream: newStream(connection),
 		credits: make(chan struct{}, maxUnacknowledgedEntries), results: make(chan importResult, maxUnacknowledgedEntries),
 	}
-	hello := greeting{IsLeader: session.leader != nil}
-	hello.Leader, hello.Term = m.shard.Replica().Leader()
+	hello := m.newGreeting(session.leader != nil)
 	if session.stream.writeJSON(hello) != nil || !hello.IsLeader {
 		return
 	}
@@ -51,6 +50,19 @@ func (m *Mover) serveImportStream(connection net.Conn, sender string) {
 	if err := session.receiveEntries(ctx); ctx.Err() == nil && !errors.Is(err, io.EOF) {
 		m.config.Logger.Info("import stream ended", "sender", sender, "error", err)
 	}
+}
+
+func (m *Mover) newGreeting(isLeader bool) greeting {
+	status := m.shard.Replica().Status()
+	hello := greeting{IsLeader: isLeader, Leader: status.Leader, Term: status.Term}
+	for _, member := range status.Members {
+		if member.Address != m.config.Endpoint.Address() {
+			hello.Replicas = append(hello.Replicas, member.Address)
+			hello.HasInactiveReplica = hello.HasInactiveReplica || !member.IsActive
+		}
+	}
+	hello.Replicas = append(hello.Replicas, m.config.Endpoint.Address())
+	return hello
 }
 
 func (s *importSession) receiveEntries(ctx context.Context) (err error) {
@@ -86,14 +98,8 @@ func (s *importSession) handleEntry(ctx context.Context, entry *migration.Entry,
 			return nil
 		}
 	case migration.KindImportChunk, migration.KindImportChanges:
-		payload, err := inspectEffects(entry.Payload)
-		if err != nil {
+		if err := s.admitPayload(ctx, entry); err != nil {
 			return err
-		}
-		if isDrain := entry.Kind == migration.KindImportChanges && entry.IsLast; !isDrain {
-			if err := s.mover.importLimiter.waitForPayload(ctx, payload); err != nil {
-				return err
-			}
 		}
 	case migration.KindActivate, migration.KindDiscard:
 	default:
@@ -107,6 +113,26 @@ func (s *importSession) handleEntry(ctx context.Context, entry *migration.Entry,
 		}
 	})
 	return nil
+}
+
+// admitPayload checks the payload of entry and waits until the destination can take it.
+func (s *importSession) admitPayload(ctx context.Context, entry *migration.Entry) error {
+	payload, err := measurePayload(entry)
+	switch {
+	case err != nil:
+	case entry.IsStaged:
+		table, _ := decodeStagedTable(entry) // measurePayload has accepted it.
+		err = s.mover.checkTableIsStaged(table)
+	case entry.Kind == migration.KindImportChanges && entry.IsLast:
+		return nil // Clients are waiting for the drain.
+	case entry.Kind == migration.KindImportChanges:
+		// Reads wait for tables that are still being ingested, so the cutover must follow those.
+		err = s.mover.shard.Store().WaitForTables(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return s.mover.importLimiter.waitForPayload(ctx, payload)
 }
 
 func (s *importSession) sendAcks(ctx context.Context) {

@@ -16,8 +16,11 @@ func (m *Mover) handleMethods() {
 	api.AbortExport.Handle(endpoint, m.serveAbortExport)
 	api.ListShardMigrations.Handle(endpoint, m.serveListMigrations)
 	api.UpdateImportLimit.Handle(endpoint, m.serveImportLimit)
+	sendSnapshot.Handle(endpoint, m.serveSendSnapshot)
 	getExportOutcome.Handle(endpoint, m.serveExportOutcome)
 	endpoint.HandleStream(formatImportStreamName(m.shard.ID()), m.serveImportStream)
+	endpoint.HandleStream(formatStageStreamName(m.shard.ID()), m.serveStageStream)
+	endpoint.HandleStream(formatFetchStreamName(m.shard.ID()), m.serveFetchStream)
 }
 
 func (m *Mover) unhandleMethods() {
@@ -26,8 +29,11 @@ func (m *Mover) unhandleMethods() {
 	api.AbortExport.Unhandle(endpoint)
 	api.ListShardMigrations.Unhandle(endpoint)
 	api.UpdateImportLimit.Unhandle(endpoint)
+	sendSnapshot.Unhandle(endpoint)
 	getExportOutcome.Unhandle(endpoint)
 	endpoint.HandleStream(formatImportStreamName(m.shard.ID()), nil)
+	endpoint.HandleStream(formatStageStreamName(m.shard.ID()), nil)
+	endpoint.HandleStream(formatFetchStreamName(m.shard.ID()), nil)
 }
 
 // checkShard makes a caller with an outdated list of replicas try the next one.

@@ -66,6 +66,7 @@ type Mover struct {
 	retainedIndex atomic.Uint64
 	importLimiter *importLimiter
 	inquiries     singleflight.Group
+	sweepSignal   chan struct{}
 
 	mutex sync.Mutex
 	state *migration.State
@@ -81,12 +82,13 @@ type Mover struct {
 // New returns a Mover that is ready for shard.Shard.Open.
 func New(config Config) *Mover {
 	m := &Mover{
-		config: config, shard: config.Shard, importLimiter: newImportLimiter(),
+		config: config, shard: config.Shard, importLimiter: newImportLimiter(), sweepSignal: make(chan struct{}, 1),
 		importEnded: map[api.Epoch]chan struct{}{}, peerGroups: map[api.ShardID]*transport.Group{},
 	}
 	m.state = migration.NewState(&stateStore{mover: m})
 	m.lifetime, m.cancel = context.WithCancel(context.Background())
 	m.handleMethods()
+	m.startTask(m.runStagingSweeps)
 	failpoint.HandleMethods(config.Endpoint)
 	return m
 }
@@ -152,6 +154,12 @@ func (m *Mover) getLeader() (*shard.Leader, error) {
 	}
 	address, _ := m.shard.Replica().Leader()
 	return nil, transport.NewNotLeaderError(address)
+}
+
+func (m *Mover) getExport(epoch api.Epoch) (migration.Export, bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.state.GetExport(epoch)
 }
 
 func encodeProposal(entry *migration.Entry) []byte {

@@ -42,6 +42,9 @@ func (m *Mover) ApplyOwnershipEntry(index uint64, payload []byte) any {
 	if err != nil {
 		panic(fmt.Errorf("apply index %d: %w", index, err))
 	}
+	if entry.IsStaged {
+		m.ensureTableIsStaged(entry)
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	ack := m.state.Apply(index, entry)

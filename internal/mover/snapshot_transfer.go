@@ -21,6 +21,7 @@ const (
 
 // snapshotTransfer sends one snapshot of the moving slots, from the destination's key cursor on.
 type snapshotTransfer struct {
+	mover    *Mover
 	spec     *api.MigrationSpec
 	stream   *stream
 	snapshot *storage.Snapshot
@@ -34,7 +35,7 @@ type snapshotTransfer struct {
 
 // transferSnapshot uses its own connection, so that no control message queues behind a chunk.
 func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec) (err error) {
-	t := &snapshotTransfer{spec: spec}
+	t := &snapshotTransfer{mover: m, spec: spec}
 	if t.stream, err = m.dialImportStream(ctx, spec); err != nil {
 		return err
 	}
@@ -49,17 +50,27 @@ func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec) (
 	if t.position, err = migration.ReadSnapshotPosition(spec.ID, t.snapshot.Index(), t.readRecord); err != nil {
 		return err
 	}
+	// A table must reach every replica, whereas an inline chunk needs only a quorum.
+	mayStage := !t.stream.greeting.HasInactiveReplica && m.shard.Store().EstimateBytes(spec.Slots) >= minStagedBytes
 	for !t.sent.IsSnapshotComplete {
-		entry := t.sent.AddChunk(t.readChunk(migration.ChooseEntryBytes(t.limit, maxChunkBytes)))
-		if _, err := t.awaitAcks(maxChunksInFlight - 1); err != nil {
-			return err
-		}
-		if err := t.sendEntry(entry); err != nil {
+		if mayStage && decodeCursor(t.sent.KeyCursor).Slot != storage.ScriptSlot {
+			mayStage = false
+			if err := t.sendTables(ctx); err != nil && ctx.Err() == nil {
+				m.config.Logger.Info("continuing the snapshot inside the destination's log", "migration", spec.ID, "cause", err)
+			}
+		} else if err := t.sendChunk(t.readChunk(migration.ChooseEntryBytes(t.limit, maxChunkBytes))); err != nil {
 			return err
 		}
 	}
 	_, err = t.awaitAcks(0)
 	return err
+}
+
+func (t *snapshotTransfer) sendChunk(chunk migration.Chunk) error {
+	if _, err := t.awaitAcks(maxChunksInFlight - 1); err != nil {
+		return err
+	}
+	return t.sendEntry(t.sent.AddChunk(chunk))
 }
 
 func (t *snapshotTransfer) sendEntry(entry *migration.Entry) error {
@@ -73,11 +84,12 @@ func (t *snapshotTransfer) sendEntry(entry *migration.Entry) error {
 func (t *snapshotTransfer) awaitAcks(maxInFlight int) (progress migration.Progress, err error) {
 	for ; t.inFlightCount > maxInFlight; t.inFlightCount-- {
 		ack, err := t.stream.readAck()
-		if err != nil {
-			return progress, err
+		if err == nil && ack.Rejection != "" {
+			err = errors.New(ack.Rejection)
 		}
-		if ack.Rejection != "" {
-			return progress, errors.New(ack.Rejection)
+		if err != nil {
+			t.stream.connection.Close() // The chunks in flight are void, so nothing may follow them.
+			return progress, err
 		}
 		progress, t.limit = ack.Progress, ack.Limit
 	}

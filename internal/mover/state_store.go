@@ -15,7 +15,8 @@ const (
 	recordPrefixEnd = "ownership0"
 )
 
-// stateStore implements migration.Store on the apply goroutine. A payload is storage.Effects.
+// stateStore implements migration.Store on the apply goroutine. A payload is storage.Effects or a
+// stagedTable.
 type stateStore struct {
 	mover   *Mover
 	effects storage.Effects
@@ -36,21 +37,25 @@ func (s *stateStore) DeleteRecord(key string) {
 func (s *stateStore) ClearSlots(slots slot.Set) { s.mover.shard.Store().ClearSlots(slots) }
 
 func (s *stateStore) InspectPayload(entry *migration.Entry, spec *api.MigrationSpec) (migration.Payload, error) {
-	data, slots := entry.Payload, &spec.Slots
-	payload, err := inspectEffects(data)
-	if err != nil {
+	payload, err := measurePayload(entry)
+	if err != nil || entry.IsStaged {
 		return payload, err
 	}
-	for group := range storage.Effects(data).Groups() {
-		if !slots.Contains(group.Slot) && !isScriptLoad(group) {
+	for group := range storage.Effects(entry.Payload).Groups() {
+		if !spec.Slots.Contains(group.Slot) && !isScriptLoad(group) {
 			return migration.Payload{}, fmt.Errorf("the payload changes slot %d, which the import does not cover", group.Slot)
 		}
 	}
 	return payload, nil
 }
 
-func (s *stateStore) ApplyPayload(entry *migration.Entry, _ *api.MigrationSpec) {
-	s.mover.shard.Store().Apply(entry.Payload)
+func (s *stateStore) ApplyPayload(entry *migration.Entry, spec *api.MigrationSpec) {
+	if !entry.IsStaged {
+		s.mover.shard.Store().Apply(entry.Payload)
+		return
+	}
+	table, _ := decodeStagedTable(entry) // InspectPayload has accepted it.
+	s.mover.shard.Store().IngestTable(s.mover.getTablePath(table.tableID), spec.Slots)
 }
 
 // isScriptLoad reports whether group only adds scripts. A SCRIPT FLUSH does not travel with a
@@ -67,12 +72,16 @@ func isScriptLoad(group storage.Group) bool {
 	return true
 }
 
-// inspectEffects is measureEffects for data from another process.
-func inspectEffects(effects storage.Effects) (migration.Payload, error) {
-	if err := effects.Validate(); err != nil {
+// measurePayload validates and measures the payload of an entry from another process.
+func measurePayload(entry *migration.Entry) (migration.Payload, error) {
+	if entry.IsStaged {
+		table, err := decodeStagedTable(entry)
+		return migration.Payload{Data: entry.Payload, OperationCount: table.KeyCount, ByteCount: table.ByteCount}, err
+	}
+	if err := storage.Effects(entry.Payload).Validate(); err != nil {
 		return migration.Payload{}, err
 	}
-	return measureEffects(effects), nil
+	return measureEffects(entry.Payload), nil
 }
 
 func measureEffects(effects storage.Effects) migration.Payload {

@@ -33,6 +33,9 @@ type greeting struct {
 	IsLeader bool   `json:"is_leader"`
 	Leader   string `json:"leader"`
 	Term     uint64 `json:"term"`
+	// Replicas are all members. The leader is last, so in a chain it forwards nothing.
+	Replicas           []string `json:"replicas"`
+	HasInactiveReplica bool     `json:"has_inactive_replica"`
 }
 
 func formatImportStreamName(destination api.ShardID) string {
@@ -45,6 +48,8 @@ type stream struct {
 	reader      *bufio.Reader
 	readBuffer  []byte
 	writeBuffer []byte
+	// greeting is set on a dialed import stream.
+	greeting greeting
 }
 
 func newStream(connection net.Conn) *stream {
@@ -62,9 +67,9 @@ func (m *Mover) dialImportStream(ctx context.Context, spec *api.MigrationSpec) (
 			return err
 		}
 		stopClosing := context.AfterFunc(attempt, func() { connection.Close() })
-		var hello greeting
 		connected = newStream(connection)
-		if err := connected.readJSON(&hello); err != nil {
+		hello := &connected.greeting
+		if err := connected.readJSON(hello); err != nil {
 			return err
 		}
 		// The redirects of the cutover must name this leader, with or without a controller.

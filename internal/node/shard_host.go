@@ -71,7 +71,12 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (agent.Sh
 		InitialSlots: assignment.InitialSlots,
 		Directory:    h.getPath(stagingDirectory),
 		Logger:       logger,
-		OnFatal:      h.exitForRebuild,
+		OnFatal: func(err error) {
+			if errors.Is(err, mover.ErrTableLost) {
+				h.exitForRebuild(err)
+			}
+			h.exitOnFault(err)
+		},
 	})
 	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.mover.GetSlotRoles)
 	err = hosted.Open(hosted.mover, replica.Config{

@@ -98,3 +98,10 @@ func waitUntilPurged(t *testing.T, cluster *clustertest.Cluster) {
 		})
 	}
 }
+
+// verifyCluster requires one owner for each slot, equal replicas, and no key left behind.
+func verifyCluster(t *testing.T, cluster *clustertest.Cluster) {
+	t.Helper()
+	waitUntilPurged(t, cluster)
+	clustertest.RequireSuccess(t, "verify", "--seed", cluster.Seed())
+}

@@ -149,7 +149,7 @@ func runFaultCases(t *testing.T, inject fault, selected []step) {
 			require.Equal(t, c.expected, final.State, final.Message)
 			cluster.WaitUntilReady()
 			traffic.finish()
-			waitUntilPurged(t, cluster)
+			verifyCluster(t, cluster)
 			require.Equal(t, final.State == api.MigrationSucceeded, cluster.FindOwner(id).Shard == destinationShard)
 			requireKeys(t, cluster.NewClient(), id, keyCount, valueBytes)
 		})
@@ -159,5 +159,6 @@ func runFaultCases(t *testing.T, inject fault, selected []step) {
 
 // TestBothLeadersDieAroundHandoff is the part of the fault matrix that runs by default.
 func TestBothLeadersDieAroundHandoff(t *testing.T) {
+	t.Parallel()
 	runFaultCases(t, faults["kill both"], []step{steps[2], steps[6], steps[7]})
 }

@@ -45,7 +45,7 @@ func startLedger(t *testing.T, cluster *clustertest.Cluster, slots ...slot.ID) *
 	})
 	for index := range 2 * len(slots) {
 		id := slots[index/2]
-		writer := &ledgerWriter{hashKey: slot.MakeKey(id, fmt.Sprint("hash", index)), setKey: slot.MakeKey(id, fmt.Sprint("set", index))}
+		writer := &ledgerWriter{hashKey: slot.MakeKey(id, fmt.Sprint(t.Name(), "hash", index)), setKey: slot.MakeKey(id, fmt.Sprint(t.Name(), "set", index))}
 		l.writers = append(l.writers, writer)
 		l.running.Go(func() {
 			for ctx.Err() == nil {

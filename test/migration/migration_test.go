@@ -18,6 +18,7 @@ import (
 
 // TestMigration runs its cases on one cluster, each on its own slots of shard 0.
 func TestMigration(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 3})
 	for name, run := range map[string]func(*testing.T, *clustertest.Cluster){
 		"a slot moves back and forth under INCR":    testBackAndForth,
@@ -31,7 +32,7 @@ func TestMigration(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { run(t, cluster) })
 	}
-	waitUntilPurged(t, cluster)
+	verifyCluster(t, cluster)
 }
 
 func testBackAndForth(t *testing.T, cluster *clustertest.Cluster) {

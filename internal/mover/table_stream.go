@@ -1,0 +1,199 @@
+package mover
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/slotkv/slotkv/internal/api"
+)
+
+// On a stream, a table is a frame for each block of its file, an empty frame and its fileDigest.
+// Every block but the last has tableBlockBytes.
+const tableBlockBytes = 512 << 10
+
+// stageRequest starts a stage stream. The table and the receiver's tableReply follow it.
+type stageRequest struct {
+	Table tableID `json:"table"`
+	// Successors are the further replicas of the chain. Each forwards the table to the next, so
+	// no machine sends it more than once.
+	Successors []string `json:"successors"`
+}
+
+type tableReply struct {
+	Error string `json:"error,omitempty"`
+}
+
+func formatStageStreamName(destination api.ShardID) string {
+	return fmt.Sprintf("stage/%d", destination)
+}
+
+// tableSender writes one table to a stream.
+type tableSender struct {
+	stream *stream
+	block  []byte
+	hasher *xxh3.Hasher
+	digest fileDigest
+}
+
+func newTableSender(stream *stream) *tableSender {
+	return &tableSender{stream: stream, block: make([]byte, 0, tableBlockBytes), hasher: xxh3.New()}
+}
+
+func (s *tableSender) Write(data []byte) (writtenBytes int, err error) {
+	for writtenBytes < len(data) && err == nil {
+		count := min(len(data)-writtenBytes, tableBlockBytes-len(s.block))
+		s.block = append(s.block, data[writtenBytes:writtenBytes+count]...)
+		if writtenBytes += count; len(s.block) == tableBlockBytes {
+			err = s.sendBlock()
+		}
+	}
+	return writtenBytes, err
+}
+
+func (s *tableSender) sendBlock() error {
+	block := s.block
+	s.block = block[:0]
+	s.digest.FileBytes += int64(len(block))
+	_, _ = s.hasher.Write(block) // A hash never fails.
+	return s.stream.writeBlock(block)
+}
+
+func (s *tableSender) finish() (fileDigest, error) {
+	if len(s.block) > 0 {
+		if err := s.sendBlock(); err != nil {
+			return fileDigest{}, err
+		}
+	}
+	s.digest.Checksum = s.hasher.Sum64()
+	return s.digest, s.stream.endTable(s.digest)
+}
+
+func (s *stream) writeBlock(block []byte) error { return s.writeFrame(s.beginFrame(), block) }
+
+func (s *stream) endTable(digest fileDigest) error {
+	if err := s.writeBlock(nil); err != nil {
+		return err
+	}
+	return s.writeJSON(digest)
+}
+
+func (s *stream) readTableReply() error {
+	var reply tableReply
+	if err := s.readJSON(&reply); err != nil {
+		return err
+	}
+	if reply.Error != "" {
+		return errors.New(reply.Error)
+	}
+	return nil
+}
+
+// dialPeerStream opens a stream that ends with ctx, and sends its request.
+func (m *Mover) dialPeerStream(ctx context.Context, address, name string, request any) (*stream, error) {
+	connection, err := m.config.Endpoint.DialStream(ctx, address, name)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { connection.Close() })
+	connected := newStream(connection)
+	return connected, connected.writeJSON(request)
+}
+
+// dialStageChain starts to stage a table on replicas, of which there is at least one.
+func (m *Mover) dialStageChain(ctx context.Context, destination api.ShardID, table tableID, replicas []string) (*stream, error) {
+	return m.dialPeerStream(ctx, replicas[0], formatStageStreamName(destination), stageRequest{Table: table, Successors: replicas[1:]})
+}
+
+// serveStageStream answers once this replica and all its successors hold the table durably.
+func (m *Mover) serveStageStream(connection net.Conn, _ string) {
+	predecessor := newStream(connection)
+	var reply tableReply
+	if err := m.runTask(context.Background(), func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, stageTimeout)
+		defer cancel()
+		defer context.AfterFunc(ctx, func() { connection.Close() })()
+		return m.stageFromStream(ctx, predecessor)
+	}); err != nil {
+		reply.Error = fmt.Sprintf("stage a table on %s: %v", m.config.Endpoint.Address(), err)
+		m.config.Logger.Info("cannot stage a table", "error", err)
+	}
+	_ = predecessor.writeJSON(reply) // The sender detects a broken connection.
+}
+
+func (m *Mover) stageFromStream(ctx context.Context, predecessor *stream) error {
+	var request stageRequest
+	if err := errors.Join(predecessor.readJSON(&request), request.Table.validate()); err != nil {
+		return err
+	}
+	if len(request.Successors) == 0 {
+		return m.receiveTable(predecessor, nil, request.Table, nil)
+	}
+	successor, err := m.dialStageChain(ctx, m.shard.ID(), request.Table, request.Successors)
+	if err != nil {
+		return err
+	}
+	if err := m.receiveTable(predecessor, successor, request.Table, nil); err != nil {
+		return err
+	}
+	return successor.readTableReply()
+}
+
+// receiveTable stores the table from source durably, and forwards it to successor unless that is nil.
+// Its digest must equal the sender's, and expected unless that is nil.
+func (m *Mover) receiveTable(source, successor *stream, id tableID, expected *fileDigest) error {
+	m.scheduleStagingSweep()
+	// The leader's copy stays in the page cache, because it serves the slots after the cutover.
+	file, err := createTableFile(m.getTablePath(id), !m.shard.IsLeader())
+	if err != nil {
+		return err
+	}
+	defer file.discard()
+	hasher, buffer := xxh3.New(), allocateAlignedBlock()
+	for {
+		block, err := source.appendFrame(buffer[:0])
+		if err != nil {
+			return err
+		}
+		if len(block) == 0 {
+			break
+		}
+		if successor != nil {
+			if err := successor.writeBlock(block); err != nil {
+				return err
+			}
+		}
+		_, _ = hasher.Write(block) // A hash never fails.
+		if err := file.writeBlock(block); err != nil {
+			return err
+		}
+	}
+	var digest fileDigest
+	if err := source.readJSON(&digest); err != nil {
+		return err
+	}
+	if computed := (fileDigest{file.size, hasher.Sum64()}); computed != digest || expected != nil && computed != *expected {
+		return fmt.Errorf("the received table has digest %+v, expected %+v", computed, *cmp.Or(expected, &digest))
+	}
+	if successor != nil {
+		if err := successor.endTable(digest); err != nil {
+			return err
+		}
+	}
+	return file.commit()
+}
+
+func sendTableFile(destination *stream, file *os.File) error {
+	sender := newTableSender(destination)
+	if _, err := io.Copy(sender, file); err != nil {
+		return err
+	}
+	_, err := sender.finish()
+	return err
+}

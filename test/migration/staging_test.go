@@ -1,0 +1,131 @@
+package migration
+
+import (
+	"encoding/base64"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/clustertest"
+	"github.com/slotkv/slotkv/internal/migration"
+	"github.com/slotkv/slotkv/internal/mover"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+// largeHash is a hash of incompressible fields, large enough to travel as several staged tables.
+type largeHash struct {
+	key                    string
+	fieldCount, valueBytes int
+}
+
+func (h largeHash) formatField(index int) (name, value string) {
+	raw := make([]byte, h.valueBytes*3/4)
+	_, _ = rand.NewChaCha8([32]byte{byte(index), byte(index >> 8), byte(index >> 16)}).Read(raw) // It never fails.
+	return fmt.Sprint("field", index), base64.RawStdEncoding.EncodeToString(raw)
+}
+
+// visitBatches calls visit with successive groups of fields.
+func (h largeHash) visitBatches(visit func(names []string, values []any)) {
+	batchLength := min(5000, 1<<20/h.valueBytes)
+	for first := 0; first < h.fieldCount; first += batchLength {
+		var names []string
+		var values []any
+		for index := first; index < min(first+batchLength, h.fieldCount); index++ {
+			name, value := h.formatField(index)
+			names, values = append(names, name), append(values, value)
+		}
+		visit(names, values)
+	}
+}
+
+func (h largeHash) loadFields(t *testing.T, client *redis.ClusterClient) {
+	h.visitBatches(func(names []string, values []any) {
+		var pairs []any
+		for index, name := range names {
+			pairs = append(pairs, name, values[index])
+		}
+		require.NoError(t, client.HSet(t.Context(), h.key, pairs...).Err())
+	})
+}
+
+func (h largeHash) requireFields(t *testing.T, client *redis.ClusterClient) {
+	h.visitBatches(func(names []string, expected []any) {
+		values, err := client.HMGet(t.Context(), h.key, names...).Result()
+		require.NoError(t, err)
+		require.True(t, slices.Equal(expected, values), "a field from %s on differs", names[0])
+	})
+}
+
+func listStagedTables(t *testing.T, cluster *clustertest.Cluster, node *clustertest.Process) []string {
+	paths, err := filepath.Glob(filepath.Join(cluster.GetDataDirectory(node), "staging", "*", "*.sst"))
+	require.NoError(t, err)
+	return paths
+}
+
+// TestStagedTables moves one large key back and forth, and interrupts each migration after its
+// first table has committed.
+func TestStagedTables(t *testing.T) {
+	t.Parallel()
+	const id = 5
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	hash := largeHash{key: slot.MakeKey(id, "large"), fieldCount: 10_000, valueBytes: 4096}
+	hash.loadFields(t, cluster.NewClient())
+	owner := 0
+	for name, interrupt := range map[string]func(t *testing.T, source, destination int){
+		"the source's followers die": func(_ *testing.T, source, _ int) { cluster.Restart(cluster.FindFollowers(source)...) },
+		"the destination restarts":   func(_ *testing.T, _, destination int) { cluster.Restart(cluster.ShardNodes(destination)...) },
+		"a follower is down":         func(_ *testing.T, _, destination int) { cluster.Kill(cluster.FindFollowers(destination)[0]) },
+		"a follower loses its disk": func(t *testing.T, _, destination int) {
+			follower := cluster.FindFollowers(destination)[0]
+			cluster.Kill(follower)
+			require.NoError(t, os.RemoveAll(cluster.GetDataDirectory(follower)))
+			cluster.Start(follower)
+		},
+		"a follower loses its tables": func(t *testing.T, _, destination int) {
+			follower := cluster.FindFollowers(destination)[0]
+			cluster.Kill(follower)
+			require.NoError(t, os.RemoveAll(filepath.Join(cluster.GetDataDirectory(follower), "staging")))
+			cluster.Start(follower)
+		},
+	} {
+		isPassed := t.Run(name, func(t *testing.T) {
+			traffic := startLedger(t, cluster, id)
+			leader := cluster.FindLeader(1 - owner)
+			point := enableFailpoint(t, cluster, leader, mover.StepAcknowledge, migration.KindImportChunk)
+			started := cluster.StartMigration(fmt.Sprint(id), 1-owner)
+			point.waitUntilReached()
+			clustertest.WaitUntil(t, "a table is staged", func() error {
+				if !slices.ContainsFunc(listStagedTables(t, cluster, leader), func(path string) bool { return strings.Contains(path, fmt.Sprintf("-%d-%d/", started.ID, id)) }) {
+					return fmt.Errorf("%s has no table of migration %d", leader.Name, started.ID)
+				}
+				return nil
+			})
+			interrupt(t, owner, 1-owner)
+			point.disable()
+			final := cluster.WaitForMigration(started)
+			require.Equal(t, api.MigrationSucceeded, final.State, final.Message)
+			owner = 1 - owner
+			cluster.StartAll()
+			traffic.finish()
+			hash.requireFields(t, cluster.NewClient())
+			verifyCluster(t, cluster)
+		})
+		require.True(t, isPassed, "the remaining cases need a healthy cluster")
+	}
+	for _, node := range cluster.Nodes() {
+		clustertest.WaitUntil(t, node.Name+" deletes its staged tables", func() error {
+			if paths := listStagedTables(t, cluster, node); len(paths) > 0 {
+				return fmt.Errorf("%d tables remain, such as %s", len(paths), paths[0])
+			}
+			return nil
+		})
+	}
+}
