@@ -43,3 +43,11 @@ func CallShardLeader[Request, Response any](
 	}
 	return response, "", fmt.Errorf("no leader of shard %d answered: %w", shard.ID, firstErr)
 }
+
+// CloseSnapshot releases a pinned state of the node at address, even after ctx has ended. If that
+// fails, the node's idle timeout releases it.
+func (c *Client) CloseSnapshot(ctx context.Context, address string, id api.SnapshotID) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	_, _ = CallNode(ctx, c, address, api.CloseSnapshot, id)
+}

@@ -1,5 +1,5 @@
-// Package inspect is the node's side of verification and backup. It pins the state of a shard at one
-// log index, on one replica or on all, and serves it in pages while the shard keeps applying.
+// Package inspect is the node's side of verification, backup and restore. It pins the state of a shard
+// at one log index, on one replica or on all, and serves it in pages while the shard keeps applying.
 package inspect
 
 import (
@@ -36,6 +36,9 @@ func (s *Service) Serve() {
 	api.DescribeSnapshot.Handle(s.endpoint, s.serveDescribe)
 	api.ChecksumSnapshot.Handle(s.endpoint, s.serveChecksum)
 	api.CloseSnapshot.Handle(s.endpoint, s.serveClose)
+	api.ReadSnapshot.Handle(s.endpoint, s.serveRead)
+	api.ReadSnapshotScripts.Handle(s.endpoint, s.serveScripts)
+	api.RestoreSlots.Handle(s.endpoint, s.serveRestore)
 }
 
 // Close waits for running reads and drops all pinned state. The caller closes the shard before it,
@@ -46,6 +49,9 @@ func (s *Service) Close() {
 	api.DescribeSnapshot.Unhandle(s.endpoint)
 	api.ChecksumSnapshot.Unhandle(s.endpoint)
 	api.CloseSnapshot.Unhandle(s.endpoint)
+	api.ReadSnapshot.Unhandle(s.endpoint)
+	api.ReadSnapshotScripts.Unhandle(s.endpoint)
+	api.RestoreSlots.Unhandle(s.endpoint)
 	s.mutex.Lock()
 	pinned := s.pinned
 	s.pinned = nil

@@ -5,6 +5,9 @@ import "encoding/binary"
 // Sweep runs pending cleanups, and deletes up to maxKeys expired keys or hash
 // fields. It returns when to call it again, or 0 if nothing is pending.
 func (t *Transaction) Sweep(maxKeys int) (nextMillis int64) {
+	if t.isRestoring() {
+		return 0
+	}
 	t.runCleanups(maxKeys)
 	// Starting at the horizon skips the tombstones of earlier sweeps.
 	_, upper := getPrefixBounds(expiryPrefix)

@@ -8,6 +8,7 @@
 //	'h'                     lower bound on the times in the expiry index
 //	'k' position(5) key     key record: type, expiry, and packed value or version
 //	'm' version(8) suffix   member of a large value; the suffix depends on the type
+//	'r'                     progress of the last restore from a backup
 //	'v'                     last allocated version
 //
 // A version is unique within its slot and does not mention the user key, so
@@ -29,6 +30,7 @@ const (
 	horizonPrefix = 'h'
 	recordPrefix  = 'k'
 	memberPrefix  = 'm'
+	restorePrefix = 'r'
 	versionPrefix = 'v'
 )
 

@@ -4,15 +4,12 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/slotkv/slotkv/internal/admin"
 	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/slot"
 	"github.com/slotkv/slotkv/internal/storage"
 )
-
-const closeTimeout = time.Second
 
 // replicaState is the summary of one replica at the log index of a snapshot.
 type replicaState struct {
@@ -61,10 +58,7 @@ func (v *verifier) readReplicas(ctx context.Context, shard api.ShardStatus, id a
 			state := &states[i]
 			state.address = replica.ClientAddress
 			state.err = v.readReplica(ctx, id, state)
-			closeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
-			defer cancel()
-			// After a failure, the replica's idle timeout closes the snapshot.
-			_, _ = admin.CallNode(closeContext, v.client, state.address, api.CloseSnapshot, id)
+			v.client.CloseSnapshot(ctx, state.address, id)
 		})
 	}
 	group.Wait()
