@@ -8,12 +8,14 @@ import (
 
 const (
 	// codeBytes is the resident part of the binary, with the thread stacks and the C allocator's state.
-	codeBytes = 32 << 20
+	codeBytes = 36 << 20
+	// replicationBytes is the Raft log's entry cache and the entries in flight.
+	replicationBytes = 56 << 20
 	// storePercent of the remaining budget is for the store. Its record cache is in the Go heap, and
 	// its block cache is not.
 	storePercent = 60
 	// slackPercent covers the heap's overshoot between collections and the buffers of compactions.
-	slackPercent = 6
+	slackPercent = 10
 	// minHeapBytes keeps the smallest budget from collecting continuously.
 	minHeapBytes = 40 << 20
 	gcPercent    = 200
@@ -22,7 +24,7 @@ const (
 )
 
 func computeStoreBytes(budgetBytes int64) int64 {
-	return (budgetBytes - codeBytes) * storePercent / 100
+	return (budgetBytes - codeBytes - min(replicationBytes, budgetBytes/4)) * storePercent / 100
 }
 
 // limitHeap makes the garbage collector keep the resident memory of the process within budgetBytes.
