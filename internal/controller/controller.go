@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	groupName          = "controller"
+	// GroupName names the Raft group of the controllers.
+	GroupName          = "controller"
 	checkpointLogBytes = 16 << 20
 	// identityCheckTimeout bounds the delay of a restart by a silent peer.
 	identityCheckTimeout = 500 * time.Millisecond
@@ -73,15 +74,16 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	c.replica, err = replica.Open(replica.Config{
-		Directory:       filepath.Join(config.Directory, "raft"),
-		Group:           groupName,
-		Endpoint:        config.Endpoint,
-		Peers:           config.Controllers,
-		MayBootstrap:    true,
-		StateMachine:    machine,
-		CheckpointBytes: checkpointLogBytes,
-		Logger:          config.Logger,
-		OnFatal:         config.OnFatal,
+		Directory:        filepath.Join(config.Directory, "raft"),
+		Group:            GroupName,
+		Endpoint:         config.Endpoint,
+		Peers:            config.Controllers,
+		MayBootstrap:     true,
+		StateMachine:     machine,
+		CheckpointBytes:  checkpointLogBytes,
+		AnnouncesCommits: true,
+		Logger:           config.Logger,
+		OnFatal:          config.OnFatal,
 	})
 	if err != nil {
 		return err

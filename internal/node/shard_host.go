@@ -88,7 +88,8 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (agent.Sh
 		Logger:       logger,
 		OnFatal:      h.exitOnFault,
 
-		DiskReserveBytes: h.diskReserveBytes,
+		DiskReserveBytes:   h.diskReserveBytes,
+		IsStateMachineFull: store.IsDiskFull,
 	})
 	if err != nil {
 		hosted.mover.Close()

@@ -130,10 +130,10 @@ func applyRandomOperation(random *rand.Rand, l *Log, m logModel) (logModel, erro
 
 // Power is lost before a random file operation, and a random part of the unsynced data survives.
 func TestPowerLossKeepsEveryFinishedBatch(t *testing.T) {
+	options := makeOptions(t, nil)
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		disk := vfs.NewCrashableMem()
-		options := makeOptions(t, nil)
 		model := logModel{positions: []Position{{}}, state: State{Term: 1}}
 		previous := logModel{positions: []Position{{}}}
 		for range 8 {

@@ -77,6 +77,11 @@ type Config struct {
 	// by then; opening it again repairs it from its peers. The default panics.
 	OnFatal func(error)
 
+	// AnnouncesCommits makes followers apply an entry one hop after its commit, instead of with the
+	// next append or heartbeat. It doubles the packets per commit (journal/raft-driver.md), so set it
+	// only for a group with few writes whose followers publish their state.
+	AnnouncesCommits bool
+
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
 	// CheckpointBytes is the log growth after which a checkpoint is requested. The default is 1 GiB.

@@ -10,14 +10,11 @@ import (
 	"github.com/slotkv/slotkv/internal/raftlog"
 )
 
-// Timeouts are counted in ticks, and missed ticks are not made up for. So a process that was
-// paused or starved reads its sockets before it suspects anyone.
 const (
-	tickInterval = 100 * time.Millisecond
 	// A follower campaigns after electionTimeoutTicks without a byte from the leader, and grants a
 	// pre-vote after preVoteTimeoutTicks.
-	electionTimeoutTicks = 5
-	preVoteTimeoutTicks  = 3
+	electionTimeoutTicks = 6
+	preVoteTimeoutTicks  = 4
 	// A leader steps down after one to two such periods without a quorum.
 	quorumCheckTicks = 7
 
@@ -51,64 +48,6 @@ type electionState struct {
 	// isAwaitingVotes keeps a new campaign from aborting a running election.
 	isAwaitingVotes bool
 	hasYielded      bool
-}
-
-func (r *Replica) runTicker() {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	var previousIndex uint64
-	for tickCount := 1; ; tickCount++ {
-		select {
-		case <-ticker.C:
-		case <-r.lifetime.Done():
-			return
-		}
-		r.mutex.Lock()
-		if r.node != nil {
-			r.tickNode()
-		}
-		if base, _ := r.log.GetBounds(); r.appliedIndex != previousIndex || r.discardIndex > base.Index || tickCount%idleMaintenanceTicks == 0 {
-			previousIndex = r.appliedIndex
-			r.maintenanceSignal.raise()
-		}
-		r.processAndUnlock()
-	}
-}
-
-func (r *Replica) tickNode() {
-	if r.appender.isWriting {
-		r.appender.writeTicks++
-	}
-	if r.applyTicks >= 0 {
-		r.applyTicks++
-	}
-	r.tickLinks()
-	switch e := &r.election; {
-	case r.isLeader():
-		r.tickLeader()
-	case r.softState.Lead != raft.None:
-		r.tickFollower()
-	default:
-		if e.leaderlessTicks++; e.leaderlessTicks == probeAfterTicks {
-			r.recoverySignal.raise()
-		}
-	}
-}
-
-func (r *Replica) tickFollower() {
-	c := r.network.accepted[r.softState.Lead]
-	if c == nil || !c.hasRead.Swap(false) && c.isReading.Load() {
-		if r.election.silentTicks++; r.election.silentTicks >= electionTimeoutTicks {
-			r.suspectLeader("it has been silent")
-		}
-		return
-	}
-	r.election.silentTicks = 0
-	if !c.hasDelivered {
-		// A large entry is still arriving, and the leader's heartbeats wait behind it.
-		r.sendMessage(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), To: new(c.memberID), Term: new(r.state.Term)})
-	}
-	c.hasDelivered = false
 }
 
 // suspectLeader makes a follower grant pre-votes, and campaign in its turn. If the leader is in

@@ -8,7 +8,6 @@ import (
 )
 
 const (
-	idleMaintenanceTicks = 10
 	// maxUncheckpointedEntries bounds the log's in-memory index, 16 bytes per entry.
 	maxUncheckpointedEntries = 1 << 18
 	minCheckpointBytes       = 4 << 20

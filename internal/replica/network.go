@@ -150,7 +150,7 @@ func (r *Replica) sendMessage(message *raftpb.Message) {
 	if l == nil || l.connection == nil {
 		return
 	}
-	if message.GetType() == raftpb.MsgApp && !l.admitAppend(message) {
+	if message.GetType() == raftpb.MsgApp && !l.admitAppend(message, r.config.AnnouncesCommits) {
 		return
 	}
 	l.isAwaitingResponse = true
@@ -158,10 +158,10 @@ func (r *Replica) sendMessage(message *raftpb.Message) {
 }
 
 // admitAppend filters the appends that the connection has in effect delivered already.
-func (l *link) admitAppend(message *raftpb.Message) bool {
+func (l *link) admitAppend(message *raftpb.Message, announcesCommits bool) bool {
 	sent := sentAppend{message.GetTerm(), message.GetIndex(), message.GetIndex() + uint64(len(message.GetEntries()))}
 	switch isEmpty := sent.lastIndex == sent.previousIndex; {
-	case isEmpty && sent.term == l.lastAppend.term && sent.lastIndex == l.lastAppend.lastIndex:
+	case isEmpty && !announcesCommits && sent.term == l.lastAppend.term && sent.lastIndex == l.lastAppend.lastIndex:
 		// Raft announces every commit in an append of its own, which would double the packets.
 		l.deferredAppend = message
 		return false
@@ -304,6 +304,7 @@ func (r *Replica) readMessages(c *connection, ownID uint64, isExpectedType func(
 		for _, message := range messages {
 			r.receiveMessage(message)
 		}
+		r.adjustTick(c, message)
 		runConfirmations(r.processAndUnlockWithCallbacks(), true)
 		clear(messages)
 		messages = messages[:0]

@@ -178,6 +178,7 @@ func (r *Replica) trackState(ready *raft.Ready) {
 	} else if !wasLeader && r.isLeader() {
 		r.beginLeadership()
 	}
+	r.resumeTicking()
 	r.updateElection(hasVotedOrNewTerm)
 	r.publishLeader()
 }

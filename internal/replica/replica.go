@@ -76,6 +76,7 @@ type Replica struct {
 	// applyTicks counts the ticks since the apply goroutine took its current batch, or is -1.
 	applyTicks int
 
+	ticker     tickerState
 	network    networkState
 	election   electionState
 	leadership leadershipState
@@ -109,6 +110,7 @@ func Open(config Config) (*Replica, error) {
 		tasks: make(chan func()), changed: make(chan struct{}), applyTicks: -1,
 	}
 	r.appender.idle.L = &r.mutex
+	r.ticker.timer = time.NewTimer(tickInterval)
 	r.leader.Store(&leaderView{})
 	if err := r.openLog(); err != nil {
 		return nil, fmt.Errorf("open the Raft log of group %s: %w", config.Group, err)

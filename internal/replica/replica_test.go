@@ -87,6 +87,20 @@ func TestKilledLeadersLoseNoAcknowledgedEntry(t *testing.T) {
 	requireReplicated(t, g, values)
 }
 
+func TestIdleGroupKeepsItsLeaderAndNoticesSilence(t *testing.T) {
+	t.Parallel()
+	g := replicatest.Start(t, replicatest.Options{UsesProxies: true})
+	g.WaitForVoters()
+	leader, tenure := g.WaitForTenure()
+	time.Sleep(3 * time.Second) // Long enough for the idle tick rates.
+	require.NoError(t, tenure.Context().Err())
+	g.Isolate(leader)
+	values := commitValues(t, g, 1, 10, leader)
+	<-tenure.Context().Done()
+	g.Network.Heal()
+	requireReplicated(t, g, values)
+}
+
 func TestRestartOfAllReplicasNeedsOnlyAMajority(t *testing.T) {
 	t.Parallel()
 	g := replicatest.Start(t, replicatest.Options{Configure: useSmallLog})

@@ -1,4 +1,0 @@
-package controller
-
-// GroupName names the controllers' Raft group.
-const GroupName = groupName
