@@ -32,5 +32,6 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.Machine, "machine", "", "machine label; a shard's replicas avoid sharing one")
 	flags.StringVar(&config.Zone, "zone", "", "zone label; a shard's replicas avoid sharing one")
 	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "memory budget of the process")
+	flags.Var((*byteSize)(&config.DiskReserveBytes), "disk-reserve", "free space below which writes are refused; 0 means a tenth of the disk, at most 2GiB")
 	return cmd
 }

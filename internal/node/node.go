@@ -35,6 +35,8 @@ type Config struct {
 	Shard         *api.ShardID
 	Machine, Zone string
 	MemoryBytes   int64
+	// DiskReserveBytes is the free space below which writes are refused, or zero for the default.
+	DiskReserveBytes int64
 }
 
 // Run runs a node until ctx ends, and then hands over its leadership.
@@ -62,9 +64,10 @@ func Run(ctx context.Context, config Config) error {
 	limitHeap(config.MemoryBytes)
 
 	host := &shardHost{
-		process:     p,
-		memoryBytes: config.MemoryBytes,
-		controllers: p.endpoint.NewGroup(config.Controllers),
+		process:          p,
+		memoryBytes:      config.MemoryBytes,
+		diskReserveBytes: config.DiskReserveBytes,
+		controllers:      p.endpoint.NewGroup(config.Controllers),
 		view: topology.NewView(api.NodeIdentity{
 			PeerAddress: p.endpoint.Address(), ClientAddress: config.Advertise, Machine: config.Machine, Zone: config.Zone,
 		}),
