@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"strings"
 	"time"
 
@@ -54,7 +55,7 @@ type worker struct {
 	pool   *pool
 	random *rand.Rand
 
-	connection *socket
+	connection net.Conn
 	stopClose  func() bool
 	generation uint32
 	reader     *resp.ReplyReader
@@ -80,9 +81,9 @@ func (w *worker) connect() error {
 	if err != nil {
 		return err
 	}
-	w.connection, w.generation = newSocket(connection), generation
+	w.connection, w.generation = connection, generation
 	w.stopClose = context.AfterFunc(w.engine.ctx, func() { _ = connection.Close() })
-	w.reader = resp.NewReplyReader(bufio.NewReaderSize(w.connection, readBytesPerOperation*min(w.engine.config.PipelineDepth, 32)))
+	w.reader = resp.NewReplyReader(bufio.NewReaderSize(connection, readBytesPerOperation*min(w.engine.config.PipelineDepth, 32)))
 	return nil
 }
 
@@ -152,7 +153,9 @@ func (w *worker) runPipeline(awaitsDurability bool) {
 	}
 	w.replies = w.replies[:0]
 	err := w.connection.SetDeadline(time.Now().Add(w.engine.config.Timeout))
-	w.connection.request = w.encoder.Bytes()
+	if err == nil {
+		_, err = w.connection.Write(w.encoder.Bytes())
+	}
 	resolvedCount := 0
 	for index := 0; index < len(w.exchanges) && err == nil; index++ {
 		if err = w.readReplies(&w.exchanges[index]); err == nil && !awaitsDurability {
