@@ -31,6 +31,9 @@ var randomActions = []history.Action{
 	history.BuyByScript, history.BuyByTransaction, history.BuyOnce, history.Audit, history.Audit,
 }
 
+// readActions omits ReadLease, which writes when it finds the lease expired.
+var readActions = []history.Action{history.ReadRegister, history.Audit}
+
 func isWrite(action history.Action) bool {
 	switch action {
 	case history.ReadRegister, history.ReadLease, history.Audit, history.ListReceipts:

@@ -61,6 +61,9 @@ func (c *client) sendUntilCancelled(ctx context.Context, slots []slot.ID, action
 	defer c.close()
 	for clock.Sleep(ctx, time.Duration(c.random.ExpFloat64()*float64(thinkTime))) == nil {
 		id, action := pickRandom(c.random, slots), pickRandom(c.random, actions)
+		if c.pinnedAddress == "" && c.run.session.Workload.AreWritesSuspended() {
+			action = pickRandom(c.random, readActions)
+		}
 		operation := c.sendOperation(id, action, c.makeValue(action))
 		switch {
 		case c.pinnedAddress != "":

@@ -24,7 +24,9 @@ const (
 	// maxFaultDuration is well above the election timeout.
 	maxFaultDuration = 2500 * time.Millisecond
 	maxFaultGap      = time.Second
-	maxClockJump     = time.Hour
+	// writeDrainTime lets the last leases expire and be swept.
+	writeDrainTime = 750 * time.Millisecond
+	maxClockJump   = time.Hour
 )
 
 type faultKind struct {
@@ -39,6 +41,7 @@ type faultKind struct {
 var faultKinds = []faultKind{
 	{name: "kill", inject: (*fault).kill},
 	{name: "pause", inject: (*fault).pause},
+	{name: "stale-leader", inject: (*fault).deposeIdleLeader},
 	{name: "partition", inject: (*fault).partition},
 	{name: "one-way-partition", inject: (*fault).partitionOneWay},
 	{name: "power-loss", needsHooks: true, inject: (*fault).cutPower},
@@ -202,17 +205,43 @@ func (f *fault) cutPower(ctx context.Context) error {
 
 // pause sometimes keeps the victims cut off after they resume, so that a deposed leader does not learn of its successor.
 func (f *fault) pause(ctx context.Context) error {
+	f.pauseAndResume(ctx, f.random.IntN(2) == 0, readActions, randomActions)
+	return nil
+}
+
+// deposeIdleLeader is the case in which only the read quorum prevents a stale
+// read. In any other, a write that cannot commit holds up the later reads.
+func (f *fault) deposeIdleLeader(ctx context.Context) error {
+	defer f.session.Workload.SuspendWrites()()
+	_ = clock.Sleep(ctx, writeDrainTime)
+	f.victims, f.duration = nil, maxFaultDuration*2/3
+	for _, group := range f.groups {
+		f.victims = append(f.victims, group.findLeader(f.status.Load()))
+	}
+	f.pauseAndResume(ctx, true, readActions)
+	return nil
+}
+
+func (f *fault) pauseAndResume(ctx context.Context, resumesInPartition bool, victimActions ...[]history.Action) {
 	f.cluster.Pause(f.victims...)
+	defer f.probeNodes(ctx, f.listBystanders(), randomActions)()
 	f.hold(ctx)
-	defer f.probeVictims(ctx)()
-	if f.random.IntN(2) == 0 {
+	if resumesInPartition {
 		f.addNote("resumed in a partition")
 		defer f.network.Partition(f.splitAddresses())()
 	}
+	defer f.probeNodes(ctx, f.victims, victimActions...)()
 	f.cluster.Resume(f.victims...)
 	f.duration /= 2
 	f.hold(ctx)
-	return nil
+}
+
+// listBystanders returns the other replicas of the victims' groups.
+func (f *fault) listBystanders() (bystanders []*localcluster.Process) {
+	for _, group := range f.groups {
+		bystanders = append(bystanders, excludeProcesses(group.processes, f.victims...)...)
+	}
+	return bystanders
 }
 
 func (f *fault) splitAddresses() (victims, others []string) {
@@ -226,7 +255,8 @@ func (f *fault) partition(ctx context.Context) error {
 		others = slices.DeleteFunc(others, func(string) bool { return f.random.IntN(2) == 0 })
 		f.addNote("only from %s", others)
 	}
-	defer f.probeVictims(ctx)()
+	defer f.probeNodes(ctx, f.victims, readActions, randomActions)()
+	defer f.probeNodes(ctx, f.listBystanders(), randomActions)()
 	defer f.network.Partition(victims, others)()
 	f.hold(ctx)
 	return nil
@@ -239,7 +269,8 @@ func (f *fault) partitionOneWay(ctx context.Context) error {
 		senders, receivers, direction = receivers, senders, "inbound"
 	}
 	f.addNote("%s", direction)
-	defer f.probeVictims(ctx)()
+	defer f.probeNodes(ctx, f.victims, readActions, randomActions)()
+	defer f.probeNodes(ctx, f.listBystanders(), randomActions)()
 	defer f.network.Block(senders, receivers)()
 	f.hold(ctx)
 	return nil
@@ -256,22 +287,22 @@ func (f *fault) jumpClock(context.Context) (err error) {
 	return err
 }
 
-// probeVictims sends requests straight to the victims, which ordinary clients soon avoid.
-// A reader never waits behind a write, and both use the slots that the victim last owned.
-func (f *fault) probeVictims(ctx context.Context) (stop func()) {
+// probeNodes starts one client for each node and list of actions, on the slots of the node's shard.
+// Ordinary clients cannot exercise both sides of a fault, because they soon all wait for a victim.
+func (f *fault) probeNodes(ctx context.Context, processes []*localcluster.Process, actionLists ...[]history.Action) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var probes sync.WaitGroup
-	for _, victim := range f.victims {
-		if victim.Kind != localcluster.KindNode {
+	for _, p := range processes {
+		if p.Kind != localcluster.KindNode {
 			continue
 		}
-		owned := f.status.Load().Shards[victim.Shard].Slots
+		owned := f.status.Load().Shards[p.Shard].Slots
 		slots := slices.DeleteFunc(slices.Clone(f.historySlots), func(id slot.ID) bool { return !owned.Contains(id) })
 		if len(slots) == 0 {
 			continue
 		}
-		for _, actions := range [][]history.Action{{history.ReadRegister, history.Audit}, randomActions} {
-			probes.Go(func() { f.newClient(victim.ClientAddress).sendUntilCancelled(ctx, slots, actions, retryDelay) })
+		for _, actions := range actionLists {
+			probes.Go(func() { f.newClient(p.ClientAddress).sendUntilCancelled(ctx, slots, actions, retryDelay) })
 		}
 	}
 	return func() {

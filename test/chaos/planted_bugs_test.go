@@ -28,7 +28,7 @@ var plantedBugs = map[string]struct {
 }{
 	"no read quorum": {"internal/replica/tenure.go", []string{
 		"t.waiting = append(t.waiting, done)", "if true { go done(true); r.mutex.Unlock(); return }",
-	}, "pause,partition"},
+	}, "stale-leader"},
 	"acknowledgement before fsync": {"internal/raftlog/write.go", []string{
 		"err := w.file.SyncData(); err != nil {\n\t\treturn err\n\t}\n\tif err := l.witness",
 		"w.blocks.getLength()%61 == 0 { _ = w.file.SyncData() }\n\tif err := l.witness",

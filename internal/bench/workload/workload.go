@@ -86,6 +86,7 @@ type Workload struct {
 	// mix and cumulativeWeights are parallel.
 	mix               []*Kind
 	cumulativeWeights []int
+	suspensionCount   atomic.Int32
 }
 
 // New validates config and builds its workload.
@@ -181,10 +182,26 @@ func (w *Workload) SetHotShare(share float64) {
 	}
 }
 
+// SuspendWrites makes NextOperation return only reads, which the mix must contain, until resume is called.
+func (w *Workload) SuspendWrites() (resume func()) {
+	w.suspensionCount.Add(1)
+	return func() { w.suspensionCount.Add(-1) }
+}
+
+// AreWritesSuspended reports whether a call of SuspendWrites is in force.
+func (w *Workload) AreWritesSuspended() bool { return w.suspensionCount.Load() > 0 }
+
+func (w *Workload) pickKind(random *rand.Rand) *Kind {
+	index, _ := slices.BinarySearch(w.cumulativeWeights, 1+random.IntN(w.cumulativeWeights[len(w.mix)-1]))
+	return w.mix[index]
+}
+
 // NextOperation is the endless Source of the measured traffic.
 func (w *Workload) NextOperation(operation *Operation, random *rand.Rand) bool {
-	index, _ := slices.BinarySearch(w.cumulativeWeights, 1+random.IntN(w.cumulativeWeights[len(w.mix)-1]))
-	kind := w.mix[index]
+	kind := w.pickKind(random)
+	for kind.IsWrite && w.AreWritesSuspended() {
+		kind = w.pickKind(random)
+	}
 	operation.reset(kind, kind.records.pickRecord(random), random.Uint32())
 	return true
 }
