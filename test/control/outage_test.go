@@ -13,6 +13,7 @@ import (
 )
 
 func TestNodesRestartAndRouteWithoutControllers(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 3})
 	key := slot.MakeKey(0, "key")
 	require.NoError(t, cluster.NewClient().Set(t.Context(), key, "value", 0).Err())
@@ -33,6 +34,7 @@ func TestNodesRestartAndRouteWithoutControllers(t *testing.T) {
 }
 
 func TestControllerStateSurvivesTheLossOfEachDisk(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	traffic := startTraffic(t, cluster, listSlots(20, 1))
 	clusterID := runJSON[api.ClusterStatus](t, cluster, "status").ClusterID
@@ -69,6 +71,7 @@ func waitForMember(t *testing.T, cluster *clustertest.Cluster, controller *clust
 }
 
 func TestDamagedStateFilesAreRecovered(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	key := slot.MakeKey(0, "key")
 	require.NoError(t, cluster.NewClient().Set(t.Context(), key, "value", 0).Err())
@@ -96,6 +99,7 @@ func TestDamagedStateFilesAreRecovered(t *testing.T) {
 }
 
 func TestWatchersLeaveAPartitionedController(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 3, UsesProxies: true})
 	leader := findControllerLeader(t, cluster)
 	var others []string
@@ -123,6 +127,7 @@ func TestWatchersLeaveAPartitionedController(t *testing.T) {
 }
 
 func TestDirectoryOfAnotherClusterOrNodeIsRefused(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{})
 	node, controller := cluster.Nodes()[0], cluster.Controllers()[0]
 	cluster.Stop(cluster.Processes...)

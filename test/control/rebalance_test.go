@@ -35,6 +35,7 @@ func waitForMoves(t *testing.T, cluster *clustertest.Cluster, expected ...api.Pl
 }
 
 func TestPlanIsCancelledPausedAndResumedAcrossControllerFailover(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 3})
 	_, err := cluster.NewClient().Pipelined(t.Context(), func(pipeline redis.Pipeliner) error {
 		for _, id := range listSlots(546, 10) {
@@ -71,6 +72,7 @@ func TestPlanIsCancelledPausedAndResumedAcrossControllerFailover(t *testing.T) {
 }
 
 func TestAutomaticModeSpreadsHotSlots(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 3})
 	traffic := startTraffic(t, cluster, listSlots(60, 1))
 	waitForStatus(t, cluster, "the status shows the imbalance", func(status api.ClusterStatus) bool { return status.Imbalance.Load > 2.9 })

@@ -14,6 +14,7 @@ import (
 )
 
 func TestShardIsAddedDrainedAndRemovedUnderLoad(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, SpareCount: 3})
 	traffic := startTraffic(t, cluster, listSlots(128, 128))
 	require.EqualValues(t, 2, runJSON[api.ShardStatus](t, cluster, "shard add").ID)
@@ -41,6 +42,7 @@ func TestShardIsAddedDrainedAndRemovedUnderLoad(t *testing.T) {
 }
 
 func TestLeaderIsTransferredAndReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{SpareCount: 1})
 	traffic := startTraffic(t, cluster, listSlots(16, 1))
 	follower, spare := cluster.FindFollowers(0)[0].ClientAddress, cluster.Nodes()[3].ClientAddress
@@ -67,6 +69,7 @@ func listClientAddresses(shard api.ShardStatus) (addresses []string) {
 }
 
 func TestDeadReplicaIsRepairedFromASpare(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{SpareCount: 1})
 	traffic := startTraffic(t, cluster, listSlots(16, 1))
 	cluster.RunCLI("settings", "--repair-delay", "1s")
@@ -85,6 +88,7 @@ func TestDeadReplicaIsRepairedFromASpare(t *testing.T) {
 }
 
 func TestReplacedNodeReturnsAsASpare(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{SpareCount: 1})
 	traffic := startTraffic(t, cluster, listSlots(16, 1))
 	follower := cluster.FindFollowers(0)[0]
@@ -101,6 +105,7 @@ func TestReplacedNodeReturnsAsASpare(t *testing.T) {
 }
 
 func TestLeadersReturnToARestartedMachine(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Create(t, clustertest.Options{ShardCount: 3})
 	machines := make([][]*clustertest.Process, 3)
 	for index, node := range cluster.Nodes() {
