@@ -43,6 +43,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 of commands on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+      - alert: SlotkvSlowFsync
+        expr: rate(slotkv_raft_fsync_duration_seconds_sum[5m]) / rate(slotkv_raft_fsync_duration_seconds_count[5m]) > 0.02
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Syncing the log on {{ $labels.instance }} takes {{ $value | humanizeDuration }} on average."
       - alert: SlotkvStoreThrottled
         expr: rate(slotkv_store_throttled_seconds_total[5m]) > 0.1
         for: 10m

@@ -59,6 +59,7 @@ func (s *MetricSet) addReplica(status replica.Status, isLeader bool, label []str
 	s.addGauge("raft_commit_index", "The highest committed index.", float64(status.CommitIndex), label...)
 	s.addGauge("raft_applied_index", "The highest applied index.", float64(status.AppliedIndex), label...)
 	s.addGauge("raft_log_bytes", "The size of the retained log.", float64(status.LogBytes), label...)
+	s.addSummary("raft_fsync_duration_seconds", "Time to write and sync the log.", status.SyncCount, status.SyncTime.Seconds(), label...)
 	if !isLeader {
 		return
 	}
