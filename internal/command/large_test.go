@@ -54,7 +54,7 @@ func TestLargeReplyIsStreamedFromAFrozenView(t *testing.T) {
 
 		require.NoError(t, executor.Execute(commandtest.ToArguments(args...)))
 		require.True(t, reply.HasStreams())
-		require.Less(t, reply.Len(), 256<<10)
+		require.Less(t, reply.Len(), 1<<20+8<<10)
 		require.NoError(t, executor.Execute(commandtest.ToArguments("del", args[1])))
 		storagetest.Flush(t, executor.Store)
 		require.True(t, string(expected)+":1\r\n" == string(reply.Bytes()), commandLine)

@@ -7,7 +7,10 @@ import (
 )
 
 const (
-	// replyPartBytes is the size of the parts in which a large reply is produced.
+	// firstPartBytes is the size up to which a reply is not streamed: a view
+	// of a recently written slot may have to wait for a checkpoint.
+	firstPartBytes = 1 << 20
+	// replyPartBytes is the size of the later parts of a streamed reply.
 	replyPartBytes = 128 << 10
 	// maxBufferedReplyBytes bounds a reply that cannot be streamed.
 	maxBufferedReplyBytes = 64 << 20
@@ -29,7 +32,7 @@ func (c *Context) WriteElements(writeNext ElementWriter, versions ...uint64) err
 // copies the range's recent writes, so it should be narrow.
 func (c *Context) writeElementsWithin(writeNext ElementWriter, getBounds func() (lower, upper []byte)) error {
 	canStream := !c.IsNested && !c.isReplyCaptured
-	for !writePart(writeNext, c.Txn, c.Reply) {
+	for !writePart(writeNext, c.Txn, c.Reply, firstPartBytes) {
 		if canStream {
 			c.Reply.WriteStream(&elementStream{view: c.Txn.Freeze(getBounds()), writeNext: writeNext})
 			return nil
@@ -60,8 +63,8 @@ func getVersionBounds(versions []uint64) (lower, upper []byte) {
 	return keyspace.AppendMemberPrefix(nil, lowest), keyspace.AppendMemberPrefix(nil, highest+1)
 }
 
-func writePart(writeNext ElementWriter, reader storage.Reader, w *resp.Writer) (done bool) {
-	for limit := w.Len() + replyPartBytes; w.Len() < limit; {
+func writePart(writeNext ElementWriter, reader storage.Reader, w *resp.Writer, partBytes int) (done bool) {
+	for limit := w.Len() + partBytes; w.Len() < limit; {
 		if !writeNext(reader, w) {
 			return true
 		}
@@ -75,7 +78,7 @@ type elementStream struct {
 }
 
 func (s *elementStream) WriteNext(w *resp.Writer) (done bool) {
-	return writePart(s.writeNext, s.view, w)
+	return writePart(s.writeNext, s.view, w, replyPartBytes)
 }
 
 func (s *elementStream) Close() { s.view.Close() }

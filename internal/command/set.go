@@ -186,10 +186,9 @@ func newCombineHandler(operation keyspace.SetOperation) func(*Context) error {
 		}
 		// The header needs the count, so a result that is too large to buffer is
 		// computed twice: once to count it and once to stream it.
-		const maxBufferedBytes = 2 << 20
 		var firstPart ScanPage
 		counter := keyspace.NewSetCombiner(operation, sets)
-		for firstPart.elements.Len() < maxBufferedBytes {
+		for firstPart.elements.Len() < firstPartBytes {
 			if !counter.Next(c.Txn) {
 				c.Reply.WriteSetHeader(firstPart.elementCount)
 				c.Reply.WriteRaw(firstPart.elements.Bytes())

@@ -167,6 +167,13 @@ func (r *runner) scanAll(target server, prefix, options []string) (all resp.Valu
 	for cursor := "0"; ; {
 		page := r.parse(target.execute(slices.Concat(prefix, []string{cursor}, options)...))
 		require.Len(r.t, page.Elements, 2, "%q: %s", prefix, page.Bytes)
+		// The digits of a ZSCAN score depend on Valkey's encoding; its value does not.
+		for index := 1; prefix[0] == "zscan" && index < len(page.Elements[1].Elements); index += 2 {
+			score := &page.Elements[1].Elements[index]
+			value, err := strconv.ParseFloat(string(score.Bytes), 64)
+			require.NoError(r.t, err)
+			score.Bytes = resp.AppendFloat(nil, value)
+		}
 		all.Elements = append(all.Elements, page.Elements[1].Elements...)
 		if cursor = string(page.Elements[0].Bytes); cursor == "0" {
 			return all

@@ -22,7 +22,7 @@ func addStringTemplates() {
 		"setex <string> <seconds> <value>", "psetex <string> <millis> <value>",
 		"mget <key> [ <key> ]*", "mset|msetnx <string> <value> [ <string> <value> ]*",
 		"append <string> <value>|<long>", "getrange|substr <string> <position> <position>",
-		"setrange <string> <small>|<offset>|16380|8190 <value>|<long>", "setrange <string> 536870911|<extreme> abc",
+		"setrange <string> <small>|<offset>|16380|8190|1100000 <value>|<long>", "setrange <string> 536870911|<extreme> abc",
 		"incr|decr <counter>", "incrby|decrby <counter> <integer>", "incrbyfloat <counter> <float>",
 	)
 	addFixedTemplates("string", nil, "set {t}counter0 <short>|<padded>", "lcs {t}counter0 {t}counter1|{t}hash0 [ len|idx|withmatchlen ]* [ minmatchlen <small> ]")

@@ -65,7 +65,7 @@ func init() {
 	addChoices("float", "<small>", "<medium>", "0.1", "-2.5", "1e3", "3.0e-5", "1e17", ".5", "5.", "0.000000000000000001", "inf", "-inf", "1e400", "1e5000", "0x10")
 
 	// The sizes surround the limits of one length byte, a packed collection, a
-	// chunk, a packed string, point reads and one part of a streamed reply.
+	// chunk, a packed string, point reads and, summed, the start of streaming.
 	addSizedValues("padded", 20, 64, 127, 340, 1020)
 	addSizedValues("long", 4<<10, 16<<10, 20<<10, 64<<10, 128<<10, 136<<10)
 	addChoices("short", "a", "b", "c", "", "\x00", "<digit>", "<small>", "abc", "ohmytext", "mynewtext")
