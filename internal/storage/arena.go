@@ -19,7 +19,9 @@ const (
 	// maxRecordCacheBytes leaves half of the segment IDs unused even if every
 	// segment holds one record of a quarter of maxSegmentBytes.
 	maxRecordCacheBytes = 64 << 30
-	maxSpareSegments    = 8
+	// minHugePageCacheBytes keeps the resident size of a nearly idle node small.
+	minHugePageCacheBytes = 8 << 20
+	maxSpareSegments      = 8
 )
 
 // segment is an append-only block of records and the unit of eviction. It
@@ -63,10 +65,13 @@ func (a *arena) getRecord(at address) record {
 func (a *arena) getExcessBytes() int64 { return a.usedBytes.Load() - a.capacityBytes }
 
 func (a *arena) allocateSegment(size int) *segment {
-	a.usedBytes.Add(int64(size))
+	usedBytes := a.usedBytes.Add(int64(size))
 	allocated := a.takeUnusedSegment(size)
 	if allocated.data == nil {
 		allocated.data = make([]byte, size)
+		if size == maxSegmentBytes && usedBytes >= minHugePageCacheBytes {
+			adviseHugePages(allocated.data)
+		}
 	}
 	allocated.usedBytes = 0
 	return allocated
