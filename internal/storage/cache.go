@@ -141,15 +141,27 @@ func (w *cacheWriter) protectRecords() {
 	w.mutableEpoch = w.epoch
 }
 
-func (w *cacheWriter) applyOperation(operation Operation) {
+// applyOperations applies up to prefetchGroupLength operations.
+func (w *cacheWriter) applyOperations(operations []Operation) {
+	var hints [prefetchGroupLength]lookupHint
+	for i, operation := range operations {
+		hints[i] = lookupHint{hashKey(operation.Key), operation.Slot, computeRecordSize(len(operation.Key), len(operation.Value))}
+	}
+	if len(operations) > 1 {
+		w.cache.prefetchRecords(hints[:len(operations)])
+	}
+	for i, operation := range operations {
+		w.applyOperation(operation, hints[i].hash)
+	}
+}
+
+func (w *cacheWriter) applyOperation(operation Operation, hash uint64) {
 	state := &w.cache.slots[operation.Slot]
 	allocatedBytes := w.active.allocator.allocatedBytes
+	state.mutex.Lock()
 	if operation.Kind == OperationDeleteRange {
-		state.mutex.Lock()
 		w.deleteRange(state, operation.Slot, bytes.Clone(operation.Key), bytes.Clone(operation.Value))
 	} else {
-		hash := hashKey(operation.Key)
-		state.mutex.Lock()
 		w.writeRecord(state, operation, hash)
 	}
 	state.mutex.Unlock()

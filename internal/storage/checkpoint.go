@@ -166,7 +166,10 @@ func (s *Store) writeCheckpoint(layers []*layer, index uint64, pacer *checkpoint
 			nonEmpty.add(dirty.slot)
 		}
 		sorted = dirty.sortRecords(s.cache.arena, sorted, 0, anyFirstByte)
-		for _, newest := range sorted {
+		for i, newest := range sorted {
+			if i+2 < len(sorted) {
+				s.cache.arena.prefetchRecord(sorted[i+2].address, maxPrefetchBytes)
+			}
 			r := s.cache.arena.getRecord(newest.address)
 			if r.isLive(dirty.tombstones) {
 				nonEmpty.add(dirty.slot)

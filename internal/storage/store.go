@@ -92,12 +92,19 @@ func (s *Store) Close() error {
 // Apply adds well-formed effects to the current entry. They are visible at once.
 func (s *Store) Apply(effects Effects) {
 	s.openEntry()
+	var group [prefetchGroupLength]Operation
+	count := 0
 	for operation := range effects.Operations() {
 		if operation.Kind == OperationDeleteRange {
 			s.hasRangeDeletes.Store(true)
 		}
-		s.writer.applyOperation(operation)
+		group[count] = operation
+		if count++; count == len(group) {
+			s.writer.applyOperations(group[:])
+			count = 0
+		}
 	}
+	s.writer.applyOperations(group[:count])
 }
 
 // ClearSlots deletes all keys of slots, as part of the current entry. It takes
@@ -106,7 +113,7 @@ func (s *Store) ClearSlots(slots slot.Set) {
 	s.openEntry()
 	s.hasRangeDeletes.Store(true)
 	for id := range slots.All() {
-		s.writer.applyOperation(Operation{Slot: id, Kind: OperationDeleteRange})
+		s.writer.applyOperation(Operation{Slot: id, Kind: OperationDeleteRange}, 0)
 	}
 }
 

@@ -1,0 +1,15 @@
+#include "textflag.h"
+
+// func prefetchMemory(start unsafe.Pointer, length uintptr)
+TEXT ·prefetchMemory(SB), NOSPLIT, $0-16
+	MOVQ start+0(FP), AX
+	MOVQ length+8(FP), BX
+	ADDQ AX, BX
+	ANDQ $-64, AX
+
+next:
+	PREFETCHT0 (AX)
+	ADDQ       $64, AX
+	CMPQ       AX, BX
+	JB         next
+	RET
