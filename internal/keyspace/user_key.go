@@ -8,3 +8,6 @@ func ParseUserKey(storageKey []byte) (key []byte, isKeyRecord bool) {
 	_, key = splitRecordKey(storageKey)
 	return key, true
 }
+
+// AppendRecordKey appends the storage key of the key record of key.
+func AppendRecordKey(dst, key []byte) []byte { return appendRecordKey(dst, computePosition(key), key) }

@@ -166,7 +166,7 @@ func (c *connection) receiveInput() (hasReceived bool) {
 
 func (c *connection) executeInput() {
 	b := c.batch
-	for c.isExecuting() && len(c.input.getUnparsed()) > 0 {
+	for prefetchedCount := 0; c.isExecuting() && len(c.input.getUnparsed()) > 0; prefetchedCount-- {
 		args, consumed, err := c.parser.Parse(b.args[:0], c.input.getUnparsed())
 		b.args = args
 		c.input.consume(consumed)
@@ -176,6 +176,9 @@ func (c *connection) executeInput() {
 			}
 			c.rejectInput(err)
 		} else if len(args) > 0 {
+			if prefetchedCount <= 0 && len(c.input.getUnparsed()) > 0 {
+				prefetchedCount = c.prefetchPipeline()
+			}
 			c.dispatchCommand(args)
 		}
 		if b.isFull() {

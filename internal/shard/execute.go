@@ -152,6 +152,7 @@ func (s *Shard) tryExecute(c *command.Context, r *Request, now time.Time) Result
 		}
 		return Result{Status: s.getStatusWithoutTenure()}
 	}
+	leader.prefetchSlot(r.Slot)
 	x := beginExecution(c, leader, r, now)
 	defer x.end()
 	sampleStart := startSample()

@@ -21,6 +21,7 @@ const (
 	maxRecordCacheBytes = 64 << 30
 	// minHugePageCacheBytes keeps the resident size of a nearly idle node small.
 	minHugePageCacheBytes = 8 << 20
+	directoryBlockLength  = 1024
 	maxSpareSegments      = 8
 )
 
@@ -42,24 +43,25 @@ type arena struct {
 	segmentBytes  int
 	capacityBytes int64
 	// usedBytes counts the segments, and the indexes and copies made of them.
-	usedBytes    atomic.Int64
-	segmentsByID atomic.Pointer[[]*segment]
+	usedBytes atomic.Int64
+	// directory holds the segments by ID, densely, because every lookup reads it.
+	directory [1 << (addressBits - offsetBits) / directoryBlockLength]*[directoryBlockLength]segment
 
 	mutex     sync.Mutex
+	lastID    address
 	evictable []*segment // only durable records; oldest first
 	spare     []*segment // unused, with data of segmentBytes
 	vacant    []*segment // unused, without data
 }
 
 func newArena(limits memoryLimits) *arena {
-	a := &arena{segmentBytes: limits.segmentBytes, capacityBytes: limits.recordCacheBytes}
-	a.segmentsByID.Store(&[]*segment{nil})
-	return a
+	return &arena{segmentBytes: limits.segmentBytes, capacityBytes: limits.recordCacheBytes}
 }
 
 // getRecord returns the record at a live address, and the rest of its segment.
 func (a *arena) getRecord(at address) record {
-	return (*a.segmentsByID.Load())[at>>offsetBits].data[at&(1<<offsetBits-1)*recordAlignment:]
+	id := at >> offsetBits
+	return a.directory[id/directoryBlockLength][id%directoryBlockLength].data[at&(1<<offsetBits-1)*recordAlignment:]
 }
 
 func (a *arena) getExcessBytes() int64 { return a.usedBytes.Load() - a.capacityBytes }
@@ -89,11 +91,14 @@ func (a *arena) takeUnusedSegment(size int) *segment {
 		*unused = (*unused)[:last]
 		return taken
 	}
-	// Readers of the previous slice never index the appended element.
-	segments := *a.segmentsByID.Load()
-	segments = append(segments, &segment{id: address(len(segments))})
-	a.segmentsByID.Store(&segments)
-	return segments[len(segments)-1]
+	a.lastID++
+	block := &a.directory[a.lastID/directoryBlockLength]
+	if *block == nil {
+		*block = new([directoryBlockLength]segment)
+	}
+	added := &(*block)[a.lastID%directoryBlockLength]
+	added.id = a.lastID
+	return added
 }
 
 func (a *arena) markEvictable(segments ...*segment) {

@@ -23,11 +23,7 @@ type cache struct {
 	readMutex     sync.Mutex
 	readAllocator recordAllocator // for records read from disk or spared by eviction
 
-	// counters is striped by slot to avoid contention.
-	counters [32]struct {
-		hits, misses atomic.Uint64
-		_            [48]byte
-	}
+	hitCount, missCount atomic.Uint64
 }
 
 // slotCache is the cached part of one slot.
@@ -37,6 +33,8 @@ type slotCache struct {
 	// layers lists the writes that are not durable yet, oldest first. The index
 	// holds all their keys.
 	layers []*layer
+	// newestLayer saves apply a cache miss. It is nil or the last of layers.
+	newestLayer *layer
 
 	// A range delete does not visit the records that it covers. A record is
 	// deleted if one of tombstones hides it, and invalid before minEpoch.
@@ -141,14 +139,14 @@ func (w *cacheWriter) protectRecords() {
 	w.mutableEpoch = w.epoch
 }
 
-// applyOperations applies up to prefetchGroupLength operations.
+// applyOperations applies up to PrefetchGroupLength operations.
 func (w *cacheWriter) applyOperations(operations []Operation) {
-	var hints [prefetchGroupLength]lookupHint
+	var hints [PrefetchGroupLength]LookupHint
 	for i, operation := range operations {
-		hints[i] = lookupHint{hashKey(operation.Key), operation.Slot, computeRecordSize(len(operation.Key), len(operation.Value))}
+		hints[i] = LookupHint{Slot: operation.Slot, hash: hashKey(operation.Key), recordBytes: computeRecordSize(len(operation.Key), len(operation.Value))}
 	}
 	if len(operations) > 1 {
-		w.cache.prefetchRecords(hints[:len(operations)])
+		w.cache.prefetchRecords(hints[:len(operations)], true)
 	}
 	for i, operation := range operations {
 		w.applyOperation(operation, hints[i].hash)
@@ -202,7 +200,7 @@ func (w *cacheWriter) deleteRange(state *slotCache, id slot.ID, lower, upper []b
 	} else {
 		state.dropRecords(w.cache.arena)
 		if active := w.findActiveLayer(state); active != nil {
-			active.isDiscarded = true
+			active.isDiscarded, state.newestLayer = true, nil
 			state.layers = slices.Delete(state.layers, len(state.layers)-1, len(state.layers))
 		}
 	}
@@ -210,8 +208,8 @@ func (w *cacheWriter) deleteRange(state *slotCache, id slot.ID, lower, upper []b
 }
 
 func (w *cacheWriter) findActiveLayer(state *slotCache) *layer {
-	if last := len(state.layers) - 1; last >= 0 && state.layers[last].generation == w.active {
-		return state.layers[last]
+	if newest := state.newestLayer; newest != nil && newest.generation == w.active {
+		return newest
 	}
 	return nil
 }
@@ -220,7 +218,7 @@ func (w *cacheWriter) getActiveLayer(state *slotCache, id slot.ID) *layer {
 	active := w.findActiveLayer(state)
 	if active == nil {
 		active = w.active.addLayer(id)
-		state.layers = append(state.layers, active)
+		state.layers, state.newestLayer = append(state.layers, active), active
 	}
 	return active
 }
@@ -237,7 +235,9 @@ func (c *cache) detachLayer(durable *layer) {
 	state := &c.slots[durable.slot]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	state.layers = slices.Delete(state.layers, 0, 1)
+	if state.layers = slices.Delete(state.layers, 0, 1); len(state.layers) == 0 {
+		state.newestLayer = nil
+	}
 	state.revision++
 	if len(state.tombstones) > maxDurableTombstones {
 		for _, span := range durable.tombstones {
@@ -255,7 +255,7 @@ func (c *cache) reset() {
 		state := &c.slots[id]
 		state.mutex.Lock()
 		state.dropRecords(c.arena)
-		state.layers = nil
+		state.layers, state.newestLayer = nil, nil
 		state.mutex.Unlock()
 	}
 }

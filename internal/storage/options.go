@@ -46,6 +46,7 @@ type memoryLimits struct {
 	generationBytes  int64 // the dirty bytes that start a checkpoint
 	// snapshotCopyBytes bounds the dirty records that all open Snapshots copy.
 	snapshotCopyBytes int64
+	overlayBytes      int64 // the resident buffers of an Overlay
 	segmentBytes      int
 	tableBytes        int64 // the target size of an ingested table
 }
@@ -57,6 +58,7 @@ func divideMemoryBudget(budgetBytes int64) memoryLimits {
 		recordCacheBytes:  recordCacheBytes,
 		generationBytes:   recordCacheBytes / 3,
 		snapshotCopyBytes: recordCacheBytes / 8,
+		overlayBytes:      budgetBytes / 25,
 		segmentBytes:      int(min(max(budgetBytes/256, minSegmentBytes), maxSegmentBytes)),
 		tableBytes:        min(budgetBytes/8, 16<<20),
 	}

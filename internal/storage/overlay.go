@@ -1,15 +1,21 @@
 package storage
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
-// overlayRotationBytes is the size at which a slot's newer writeSet stops
-// growing, so that a slot that is never idle still frees its applied effects.
-const overlayRotationBytes = 32 << 10
+const (
+	// overlayRotationBytes is the size at which a slot's newer writeSet stops
+	// growing, so that a slot that is never idle still frees its applied effects.
+	overlayRotationBytes = 32 << 10
+	// maxResidentBytes is the largest pendingWrites that stays with its slot.
+	maxResidentBytes = 4 << 10
+)
 
 // Overlay holds the effects that a leader has proposed and not yet applied. It
 // lives for one tenure. Begin and Add run under the caller's lock of the slot;
@@ -18,10 +24,15 @@ const overlayRotationBytes = 32 << 10
 // While a Txn is open, the Store may apply only such effects to its slot as
 // the Overlay holds. These are retained until the Txn ends, so the Txn reads
 // one consistent state without blocking apply.
+//
+// Small buffers are resident: they stay with their slot, and its next write
+// resets them. So Release, which delays every commit, visits only the slots
+// with large buffers, and Add touches no memory that other slots share.
 type Overlay struct {
-	store    *Store
-	released atomic.Uint64 // the sequences below this value are applied
-	slots    [SlotLimit]overlaySlot
+	store         *Store
+	released      atomic.Uint64 // the sequences below this value are applied
+	residentBytes atomic.Int64
+	slots         [SlotLimit]overlaySlot
 
 	queueMutex sync.Mutex
 	queue      []queuedSlot // the slots to prune when a sequence is released
@@ -30,8 +41,12 @@ type Overlay struct {
 }
 
 type overlaySlot struct {
-	mutex   sync.Mutex // guards pendingWrites.pinCount, and the rest while that is 0
+	// mutex guards pinCount, and *pending while that is 0.
+	mutex   sync.Mutex
 	pending atomic.Pointer[pendingWrites]
+	// end is the sequence after that of the slot's last effects.
+	end      atomic.Uint64
+	pinCount int // the open Txns that read pending
 }
 
 type queuedSlot struct {
@@ -41,13 +56,22 @@ type queuedSlot struct {
 
 // pendingWrites is the uncommitted effects of one slot.
 type pendingWrites struct {
-	newer, older                 *writeSet
-	newerSequence, olderSequence uint64 // the last sequence in each set
-	pinCount                     int    // open Txns
+	newer writeSet
+	// older is nil unless newer has been rotated.
+	older         *writeSet
+	olderEnd      uint64 // overlaySlot.end at the rotation
+	queuedEnd     uint64 // overlaySlot.end when the slot was last queued
+	residentBytes int64  // the part of Overlay.residentBytes; 0 if not resident
+
+	// Inline storage makes the common write one contiguous block.
+	writeStorage  [2]write
+	bufferStorage [384]byte
 }
 
 var pendingWritesPool = sync.Pool{New: func() any {
-	return &pendingWrites{newer: &writeSet{}, older: &writeSet{}}
+	p := &pendingWrites{}
+	p.newer.writes, p.newer.buffer = p.writeStorage[:0], p.bufferStorage[:0]
+	return p
 }}
 
 // NewOverlay returns an empty overlay of s.
@@ -59,12 +83,12 @@ func (o *Overlay) Begin(txn *Txn, id slot.ID) {
 	txn.slot, txn.overlay = id, o
 	txn.applied.begin(o.store, id)
 	state := &o.slots[id]
-	if state.pending.Load() == nil {
+	if state.end.Load() <= o.released.Load() {
 		return
 	}
 	state.mutex.Lock()
 	if txn.pending = o.prune(state); txn.pending != nil {
-		txn.pending.pinCount++
+		state.pinCount++
 	}
 	state.mutex.Unlock()
 }
@@ -79,22 +103,45 @@ func (o *Overlay) Add(txn *Txn, sequence uint64) {
 	state := &o.slots[txn.slot]
 	state.mutex.Lock()
 	pending := state.pending.Load()
-	isFirstOfSequence := pending == nil || pending.newerSequence != sequence
-	if pending == nil {
+	switch {
+	case pending == nil:
 		pending = pendingWritesPool.Get().(*pendingWrites)
 		state.pending.Store(pending)
-	} else if len(pending.older.writes) == 0 && len(pending.newer.buffer) >= overlayRotationBytes {
-		pending.older, pending.newer, pending.olderSequence = pending.newer, pending.older, pending.newerSequence
+	case state.pinCount == 0 && state.end.Load() <= o.released.Load():
+		pending.reset()
+	case pending.older == nil && len(pending.newer.buffer) >= overlayRotationBytes:
+		pending.rotate(state.end.Load())
 	}
 	pending.newer.addAll(&txn.writes)
-	pending.newerSequence = sequence
+	state.end.Store(sequence + 1)
+	isQueued := !o.keepResident(pending) && pending.queuedEnd != sequence+1
+	if isQueued {
+		pending.queuedEnd = sequence + 1
+	}
 	state.mutex.Unlock()
 
-	if isFirstOfSequence {
+	if isQueued {
 		o.queueMutex.Lock()
 		o.queue = append(o.queue, queuedSlot{sequence, txn.slot})
 		o.queueMutex.Unlock()
 	}
+}
+
+// keepResident reports whether the memory of p fits the limits for resident buffers.
+func (o *Overlay) keepResident(p *pendingWrites) bool {
+	size := int64(unsafe.Sizeof(*p)) + int64(cap(p.newer.buffer)-len(p.bufferStorage)) +
+		int64(cap(p.newer.writes)-len(p.writeStorage))*int64(unsafe.Sizeof(write{}))
+	if size == p.residentBytes && p.older == nil {
+		return true
+	}
+	if p.older != nil || size > maxResidentBytes || o.residentBytes.Load()+size-p.residentBytes > o.store.limits.overlayBytes {
+		size = 0
+	}
+	if size != p.residentBytes {
+		o.residentBytes.Add(size - p.residentBytes)
+		p.residentBytes = size
+	}
+	return size > 0
 }
 
 // Release drops the effects up to sequence, which the Store has applied and
@@ -125,44 +172,62 @@ func (o *Overlay) Release(sequence uint64) {
 	o.prunable = o.prunable[:0]
 }
 
-func (o *Overlay) unpin(id slot.ID, pending *pendingWrites) {
+func (o *Overlay) unpin(id slot.ID) {
 	state := &o.slots[id]
 	state.mutex.Lock()
-	pending.pinCount--
+	state.pinCount--
 	o.prune(state)
 	state.mutex.Unlock()
 }
 
 // prune frees the released effects of a slot unless a Txn reads them, and
-// returns what remains. The caller holds state.mutex.
+// returns nil if no effects are pending. The caller holds state.mutex.
 func (o *Overlay) prune(state *overlaySlot) *pendingWrites {
 	pending := state.pending.Load()
-	if pending == nil || pending.pinCount > 0 {
+	if pending == nil || state.pinCount > 0 {
 		return pending
 	}
 	released := o.released.Load()
-	if pending.olderSequence < released && len(pending.older.writes) > 0 {
-		pending.older.reset()
+	if pending.older != nil && pending.olderEnd <= released {
+		pending.older = nil
 	}
-	if pending.newerSequence >= released {
+	if state.end.Load() > released {
 		return pending
 	}
-	pending.newer.reset()
-	state.pending.Store(nil)
-	pendingWritesPool.Put(pending)
+	if pending.residentBytes == 0 {
+		pending.reset()
+		state.pending.Store(nil)
+		pendingWritesPool.Put(pending)
+	}
 	return nil
 }
 
-func (p *pendingWrites) lookup(key []byte, hash uint64) ([]byte, lookupResult) {
-	if value, result := p.newer.lookup(key, hash); result != keyUnknown {
-		return value, result
+func (p *pendingWrites) reset() {
+	p.older, p.queuedEnd = nil, 0
+	if p.newer.reset(); cap(p.newer.buffer) == 0 {
+		p.newer.writes, p.newer.buffer = p.writeStorage[:0], p.bufferStorage[:0]
 	}
-	return p.older.lookup(key, hash)
+}
+
+// rotate moves newer, which has outgrown bufferStorage, to older.
+func (p *pendingWrites) rotate(end uint64) {
+	older := p.newer
+	older.writes, older.order, older.orderedCount = slices.Clone(older.writes), nil, 0 // The index refers to &p.newer.
+	p.older, p.olderEnd = &older, end
+	p.newer = writeSet{buffer: make([]byte, 0, overlayRotationBytes*5/4), writes: p.newer.writes[:0]}
+}
+
+func (p *pendingWrites) lookup(key []byte, hash uint64) ([]byte, lookupResult) {
+	value, result := p.newer.lookup(key, hash)
+	if result == keyUnknown && p.older != nil {
+		return p.older.lookup(key, hash)
+	}
+	return value, result
 }
 
 func (p *pendingWrites) addInputs(it *Iterator) {
-	it.addWriteSet(p.newer)
-	if len(p.older.writes) > 0 {
+	it.addWriteSet(&p.newer)
+	if p.older != nil {
 		it.addWriteSet(p.older)
 	}
 }

@@ -1,56 +1,85 @@
 package storage
 
 import (
-	"unsafe"
-
+	"github.com/slotkv/slotkv/internal/prefetch"
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
 const (
-	// prefetchGroupLength is the number of lookups whose cache misses overlap.
-	prefetchGroupLength = 16
+	// PrefetchGroupLength is the number of lookups whose cache misses can overlap.
+	PrefetchGroupLength = 16
 	// maxPrefetchBytes of a record are prefetched; the hardware follows from there.
-	maxPrefetchBytes = 512
+	maxPrefetchBytes = 384
 )
 
-func prefetchValue[T any](pointer *T) {
-	prefetchMemory(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer))
-}
-
-func (a *arena) prefetchRecord(at address, size int) {
-	prefetchMemory(unsafe.Pointer(&a.getRecord(at)[0]), uintptr(min(size, maxPrefetchBytes)))
-}
-
-// lookupHint describes a lookup that is about to happen.
-type lookupHint struct {
-	hash        uint64
-	slot        slot.ID
+// LookupHint describes a lookup that is about to happen.
+type LookupHint struct {
+	Slot    slot.ID
+	IsWrite bool
+	hash    uint64
+	// recordBytes is the prefix of the record that will be accessed.
 	recordBytes int
+}
+
+// NewLookupHint describes a Txn on slot id that reads key first.
+func NewLookupHint(id slot.ID, key []byte, isWrite bool) LookupHint {
+	return LookupHint{Slot: id, IsWrite: isWrite, hash: hashKey(key), recordBytes: maxPrefetchBytes}
+}
+
+// PrefetchSlot starts to load the state that every Txn on slot id reads.
+func (o *Overlay) PrefetchSlot(id slot.ID) {
+	prefetch.Value(&o.slots[id])
+	prefetch.Value(&o.store.cache.slots[id])
+}
+
+// PrefetchLookups loads into the CPU's caches what the Txns of hints will
+// access. It needs no slot lock, and it never blocks or reads the disk.
+func (o *Overlay) PrefetchLookups(hints []LookupHint) {
+	for _, hint := range hints {
+		prefetch.Value(&o.slots[hint.Slot])
+	}
+	o.store.cache.prefetchRecords(hints, false)
+	for _, hint := range hints {
+		if pending := o.slots[hint.Slot].pending.Load(); pending != nil && hint.IsWrite {
+			prefetch.Value(pending)
+		}
+	}
 }
 
 // prefetchRecords loads what a group of lookups will read. One lookup is a chain
 // of three cache misses: the slot, the bucket and the record. Each pass starts
 // one link of all chains, so the group waits about as long as one lookup.
-func (c *cache) prefetchRecords(hints []lookupHint) {
+func (c *cache) prefetchRecords(hints []LookupHint, isApplying bool) {
 	for _, hint := range hints {
-		prefetchValue(&c.slots[hint.slot])
+		prefetch.Value(&c.slots[hint.Slot])
 	}
 	for _, hint := range hints {
-		state := &c.slots[hint.slot]
-		state.mutex.Lock()
-		if table := state.index.getTable(hint.hash); table.count > 0 {
-			prefetchValue(&table.buckets[table.getHomeBucket(hint.hash)])
+		if state := &c.slots[hint.Slot]; state.mutex.TryLock() {
+			if table := state.index.getTable(hint.hash); table.count > 0 {
+				prefetch.Value(&table.buckets[table.getHomeBucket(hint.hash)])
+			}
+			if isApplying && state.newestLayer != nil {
+				prefetch.Value(state.newestLayer)
+			}
+			state.mutex.Unlock()
 		}
-		state.mutex.Unlock()
 	}
 	for _, hint := range hints {
-		state := &c.slots[hint.slot]
-		state.mutex.Lock()
-		if at := state.index.findCandidate(hint.hash); at != 0 {
-			c.arena.prefetchRecord(at, hint.recordBytes)
+		if state := &c.slots[hint.Slot]; state.mutex.TryLock() {
+			if at := state.index.findCandidate(hint.hash); at != 0 {
+				c.arena.prefetchRecord(at, hint.recordBytes)
+			}
+			if newest := state.newestLayer; isApplying && newest != nil && len(newest.lastBlock) > 0 {
+				prefetch.Value(&newest.lastBlock[len(newest.lastBlock)-1])
+			}
+			state.mutex.Unlock()
 		}
-		state.mutex.Unlock()
 	}
+}
+
+func (a *arena) prefetchRecord(at address, size int) {
+	r := a.getRecord(at)
+	prefetch.Bytes(r[:min(size, maxPrefetchBytes, len(r))])
 }
 
 // findCandidate returns the first record with the hash bits of hash, or 0.

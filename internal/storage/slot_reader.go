@@ -6,6 +6,9 @@ import (
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
+// hitBatchLength spares most lookups a write to a counter that all cores share.
+const hitBatchLength = 32
+
 // slotReader reads the applied state of one slot for a Txn.
 //
 // Its iterators merge the layers that existed when the first was opened with
@@ -30,7 +33,7 @@ func (r *slotReader) get(key []byte, hash uint64) ([]byte, bool) {
 	values, result, revision := c.lookup(r.values, r.slot, key, hash)
 	isFound := result == keyPresent
 	if result == keyUnknown && r.store.slotsOnDisk.contains(r.slot) {
-		c.counters[int(r.slot)%len(c.counters)].misses.Add(1)
+		c.missCount.Add(1)
 		r.diskKey = appendDiskKey(r.diskKey[:0], r.slot, key)
 		values, isFound = r.store.disk.appendValue(values, r.diskKey)
 		c.fill(r.slot, key, hash, values[start:], isFound, revision)
@@ -104,11 +107,16 @@ func (r *slotReader) end() {
 		clear(r.layers)
 		r.layers, r.areLayersHeld = r.layers[:0], false
 	}
-	if r.hitCount > 0 {
-		c.counters[int(r.slot)%len(c.counters)].hits.Add(r.hitCount)
+	if r.hitCount >= hitBatchLength {
+		r.publishHits()
 	}
-	r.values, r.hitCount = r.values[:0], 0
+	r.values = r.values[:0]
 	if cap(r.diskKey) > maxRetainedBufferBytes {
 		r.diskKey = nil
 	}
+}
+
+func (r *slotReader) publishHits() {
+	r.store.cache.hitCount.Add(r.hitCount)
+	r.hitCount = 0
 }

@@ -16,6 +16,7 @@ type Stats struct {
 	BlockCacheBytes int64
 	DiskBytes       int64
 	// CacheHits and CacheMisses count the lookups without and with a Pebble read.
+	// Each Txn adds its hits in batches.
 	CacheHits, CacheMisses uint64
 	CheckpointCount        uint64
 	// IngestedBytes and CompactedBytes count the table bytes written since Open.
@@ -35,6 +36,8 @@ func (s *Store) Stats() Stats {
 		CacheBytes:      s.cache.arena.usedBytes.Load(),
 		BlockCacheBytes: metrics.BlockCache.Size,
 		DiskBytes:       int64(metrics.DiskSpaceUsage()),
+		CacheHits:       s.cache.hitCount.Load(),
+		CacheMisses:     s.cache.missCount.Load(),
 		CheckpointCount: s.checkpointCount.Load(),
 		Level0Sublevels: int(metrics.Levels[0].Sublevels),
 		ThrottledTime:   time.Duration(s.throttledNanoseconds.Load()),
@@ -42,10 +45,6 @@ func (s *Store) Stats() Stats {
 	for _, level := range metrics.Levels {
 		stats.IngestedBytes += level.TableBytesIngested
 		stats.CompactedBytes += level.TableBytesCompacted
-	}
-	for i := range s.cache.counters {
-		stats.CacheHits += s.cache.counters[i].hits.Load()
-		stats.CacheMisses += s.cache.counters[i].misses.Load()
 	}
 	return stats
 }

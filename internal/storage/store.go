@@ -92,7 +92,7 @@ func (s *Store) Close() error {
 // Apply adds well-formed effects to the current entry. They are visible at once.
 func (s *Store) Apply(effects Effects) {
 	s.openEntry()
-	var group [prefetchGroupLength]Operation
+	var group [PrefetchGroupLength]Operation
 	count := 0
 	for operation := range effects.Operations() {
 		if operation.Kind == OperationDeleteRange {
@@ -151,6 +151,6 @@ func (s *Store) DurableIndex() uint64 { return s.durableIndex.Load() }
 func (s *Store) Get(id slot.ID, key []byte) ([]byte, bool) {
 	var reader slotReader
 	reader.begin(s, id)
-	defer reader.end()
+	defer reader.publishHits()
 	return reader.get(key, hashKey(key))
 }

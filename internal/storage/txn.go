@@ -125,7 +125,7 @@ func (t *Txn) End() {
 	t.iterators = t.iterators[:0]
 	t.applied.end()
 	if t.pending != nil {
-		t.overlay.unpin(t.slot, t.pending)
+		t.overlay.unpin(t.slot)
 	}
 	t.writes.reset()
 	t.overlay, t.pending = nil, nil

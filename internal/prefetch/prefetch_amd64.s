@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func prefetchMemory(start unsafe.Pointer, length uintptr)
-TEXT ·prefetchMemory(SB), NOSPLIT, $0-16
+// func loadLines(start unsafe.Pointer, length uintptr)
+TEXT ·loadLines(SB), NOSPLIT, $0-16
 	MOVQ start+0(FP), AX
 	MOVQ length+8(FP), BX
 	ADDQ AX, BX

@@ -1,0 +1,11 @@
+// Package prefetch starts to load memory into the CPU's caches, so that independent cache misses
+// overlap. It never changes a result, and it does nothing on architectures other than amd64.
+package prefetch
+
+import "unsafe"
+
+// Value prefetches *pointer. pointer may be nil.
+func Value[T any](pointer *T) { loadLines(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) }
+
+// Bytes prefetches data.
+func Bytes(data []byte) { loadLines(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data))) }

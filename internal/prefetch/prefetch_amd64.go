@@ -1,0 +1,9 @@
+package prefetch
+
+import "unsafe"
+
+// loadLines starts to load the cache lines of [start, start+length). It
+// never faults.
+//
+//go:noescape
+func loadLines(start unsafe.Pointer, length uintptr)

@@ -1,7 +1,0 @@
-//go:build !amd64
-
-package storage
-
-import "unsafe"
-
-func prefetchMemory(unsafe.Pointer, uintptr) {}
