@@ -17,6 +17,8 @@ const (
 	maxBatchOutputBytes  = 64 << 10
 
 	maxPooledOutputBytes = 256 << 10
+	// stalledBatchBytes estimates the small replies, or the piece of a stream, that a blocked write holds.
+	stalledBatchBytes = 256 << 10
 )
 
 // batch is the working memory of a connection between a read and the write of
@@ -130,9 +132,11 @@ func (c *connection) flushReplies() {
 		b.hasNewRedirect = false
 		c.socket.readAhead()
 	}
+	c.socket.heldBytes = stalledBatchBytes
 	if err := b.output.Drain(c.sendBytes); err != nil {
 		c.failConnection(err)
 	}
+	c.socket.heldBytes = 0
 	b.outputMemory.release()
 	c.transaction.queuedEnd = resp.Mark{}
 	if len(c.input.getUnparsed()) > 0 {

@@ -122,6 +122,19 @@ func TestSlowReaderIsDisconnectedUnderMemoryPressure(t *testing.T) {
 	require.Zero(t, server.GetStats().ClientMemoryBytes)
 }
 
+func TestSlowReadersOfSmallRepliesCountAgainstTheBudget(t *testing.T) {
+	s := startTestShard(t, Config{ClientMemoryBytes: 2 * stalledBatchBytes})
+	client, server := s.connect(), s.findLeader().server
+	client.requireExchange("SET {b}k "+strings.Repeat("v", 50_000), "+OK")
+	for range 4 {
+		slowReader := s.connect()
+		slowReader.requireExchange("PING", "+PONG")
+		slowReader.sendRaw(strings.Repeat("GET {b}k\n", 1000))
+	}
+	waitUntil(t, "the slow readers are disconnected", func() bool { return server.GetStats().ConnectedClients == 1 })
+	client.requireExchange("STRLEN {b}k", ":50000")
+}
+
 func TestCommandBeyondTheMemoryBudgetIsRefused(t *testing.T) {
 	s := startTestShard(t, Config{ClientMemoryBytes: 1 << 20})
 	client := s.connect()

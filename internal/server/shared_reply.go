@@ -3,8 +3,7 @@ package server
 const (
 	// maxCopiedReplyBytes is the size up to which a shared reply costs no more than any other.
 	maxCopiedReplyBytes = 4 << 10
-	// sharedPieceBytes bounds what is copied for a client whose socket is full.
-	sharedPieceBytes = 64 << 10
+	tlsRecordBytes      = 16 << 10
 )
 
 // sharedReply is a large reply that all connections send from the same bytes, so
@@ -35,23 +34,37 @@ func (c *connection) delegateDeferredReply() {
 	c.server.writers.sharedReplies <- c
 }
 
-// sendDeferredReply stops early if a write that may not block leaves bytes unsent.
+// sendDeferredReply leaves deferredReply set if a write that may not block finds the socket full.
 func (c *connection) sendDeferredReply() {
 	reply := c.deferredReply
 	if reply.rest == nil {
 		reply.rest = reply.getBody()
 	}
 	for len(reply.rest) > 0 && !c.isClosing {
-		if len(c.socket.unsent) > 0 {
+		count := c.sendSharedBytes(reply.rest)
+		if count == 0 {
 			return
 		}
-		piece := reply.rest[:min(len(reply.rest), sharedPieceBytes)]
-		if reply.rest = reply.rest[len(piece):]; len(reply.rest) == 0 {
+		if reply.rest = reply.rest[count:]; len(reply.rest) == 0 {
 			reply.rest, reply.trailer = reply.trailer, nil
-		}
-		if err := c.sendBytes(piece); err != nil {
-			c.failConnection(err)
 		}
 	}
 	c.deferredReply = nil
+}
+
+// sendSharedBytes sends a prefix of data and returns its length. For a full
+// socket it copies nothing, or one TLS record.
+func (c *connection) sendSharedBytes(data []byte) int {
+	switch {
+	case len(c.socket.unsent) > 0:
+		return 0
+	case c.socket.isNonBlocking && c.server.config.TLS == nil:
+		return sendAvailable(c.socket.descriptor, data)
+	case c.socket.isNonBlocking:
+		data = data[:min(len(data), tlsRecordBytes)]
+	}
+	if err := c.sendBytes(data); err != nil {
+		c.failConnection(err)
+	}
+	return len(data)
 }

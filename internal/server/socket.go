@@ -49,7 +49,9 @@ type socket struct {
 	// isNonBlocking makes Write keep in unsent what the kernel does not accept.
 	isNonBlocking bool
 	unsent        []byte
-	isAborted     atomic.Bool
+	// heldBytes is memory of the caller that counts against the budget while a write waits.
+	heldBytes int
+	isAborted atomic.Bool
 }
 
 func (s *socket) open(conn *net.TCPConn, budget *memoryBudget) (err error) {
@@ -185,6 +187,8 @@ func (s *socket) sendUnsent() error {
 // writeBlocking reads ahead while it waits: many clients send a whole pipeline
 // before they read, and would otherwise deadlock with the server.
 func (s *socket) writeBlocking(data []byte) (total int, err error) {
+	s.memory.grow(s.heldBytes)
+	defer s.memory.grow(-s.heldBytes)
 	lastProgress := time.Now()
 	for interval := stallCheckInterval; ; interval = min(2*interval, stallTimeoutUnderPressure/2) {
 		if err := s.SetWriteDeadline(time.Now().Add(interval)); err != nil {
