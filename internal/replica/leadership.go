@@ -29,7 +29,6 @@ type leadershipState struct {
 	// tenure is nil until the leader has applied its whole log, and during a transfer.
 	tenure    *Tenure
 	readRound uint64
-	standby   standbyState
 
 	transferee    uint64
 	transferTicks int
@@ -80,7 +79,6 @@ func (r *Replica) tickLeader() {
 	r.reconcileMembership()
 	copy(l.recentCommits[1:], l.recentCommits[:])
 	l.recentCommits[0] = r.state.Commit
-	r.chooseStandby()
 	r.sendDeferredAppends()
 	r.node.Tick()
 }

@@ -184,7 +184,7 @@ func (r *Replica) sendDeferredAppends() {
 }
 
 func (r *Replica) enqueueMessage(c *connection, message *raftpb.Message) {
-	if c != nil && c.enqueue(message) && !r.delayFlush(c) {
+	if c != nil && c.enqueue(message) {
 		r.network.unflushed = append(r.network.unflushed, c)
 	}
 }

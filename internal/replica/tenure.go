@@ -84,7 +84,6 @@ func (t *Tenure) Propose(data []byte, done func(Outcome, any)) {
 		if len(data) <= MaxProposalBytes && r.proposeEntry(data) {
 			p.position = raftlog.Position{Term: t.term, Index: r.last.Index + 1}
 			r.proposals = append(r.proposals, p)
-			r.leadership.standby.proposedBytes += len(data)
 			return
 		}
 		r.logger.Warn("a proposal was dropped, which ends the tenure", "bytes", len(data))
@@ -220,8 +219,7 @@ func (r *Replica) endTenure() {
 	if t == nil {
 		return
 	}
-	r.leadership.tenure, r.leadership.standby.candidateIDs = nil, nil
-	r.rotateStandby()
+	r.leadership.tenure = nil
 	t.cancel()
 	if callbacks := append(t.confirming, t.waiting...); len(callbacks) > 0 {
 		go runConfirmations(callbacks, false)
