@@ -89,6 +89,7 @@ func Run(ctx context.Context, config Config) error {
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	group.Go(p.servePeers)
+	go maintainTimerSlack(running, config.Logger)
 	group.Go(func() error { return clients.Serve(clientListener) })
 	monitor := &nodeMonitor{host: host, clients: clients}
 	group.Go(func() error { return p.serveMonitoring(running, monitor, nil) })
