@@ -155,6 +155,7 @@ func (c *Context) makeSortItem(options *sortOptions, index int, element []byte) 
 	case options.isAlpha && options.byPattern != nil && hasWeight:
 		item.score, item.weight = 1, weight // missing weights come first
 	case !options.isAlpha && hasWeight:
+		weight, _, _ = bytes.Cut(weight, []byte{0}) // Valkey reads it as a C string
 		if item.score, err = ParseFloat(weight); err != nil {
 			err = Error("ERR One or more scores can't be converted into double")
 		}

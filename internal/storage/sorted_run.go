@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"math"
 	"sort"
 )
 
@@ -25,7 +26,10 @@ func (r *sortedRun) appendPoint(key, value []byte, isLive bool) {
 
 // copyInputs returns the merged contents of the inputs of it, which must all
 // be in memory.
-func copyInputs(it *Iterator) *sortedRun {
+func copyInputs(it *Iterator) *sortedRun { return copyInputsUpTo(it, math.MaxInt64) }
+
+// copyInputsUpTo is copyInputs, or nil if the contents exceed maxBytes.
+func copyInputsUpTo(it *Iterator, maxBytes int64) *sortedRun {
 	run := &sortedRun{}
 	for _, input := range it.inputs {
 		for _, span := range input.cursor.getTombstones() {
@@ -34,7 +38,9 @@ func copyInputs(it *Iterator) *sortedRun {
 	}
 	it.includesDeletions = true
 	for isValid := it.First(); isValid; isValid = it.Next() {
-		run.appendPoint(it.key, it.value, it.isLive)
+		if run.appendPoint(it.key, it.value, it.isLive); int64(len(run.buffer)) > maxBytes {
+			return nil
+		}
 	}
 	return run
 }

@@ -17,9 +17,12 @@ type View struct {
 	snapshot *Snapshot
 }
 
-// viewCopyDivisor gives the part of the record cache up to which a slot's dirty
-// records are sorted and copied under its lock.
-const viewCopyDivisor = 128
+// These give the parts of the record cache up to which a slot's dirty records
+// are sorted under its lock, and up to which one View copies them.
+const (
+	viewSortDivisor = 32
+	viewCopyDivisor = 128
+)
 
 // Freeze returns the current contents of [lower, upper), the Txn's own writes
 // included. It copies the part of the range that is not yet on disk, so the
@@ -27,9 +30,11 @@ const viewCopyDivisor = 128
 func (t *Txn) Freeze(lower, upper []byte) *View {
 	store := t.overlay.store
 	view := &View{slot: t.slot, lower: bytes.Clone(lower), upper: bytes.Clone(upper)}
-	if store.countDirtyBytes(t.slot) <= store.limits.recordCacheBytes/viewCopyDivisor {
-		view.memory, view.disk = copyInputs(t.newMemoryIterator(lower, upper)), store.disk.pinVersion()
-		return view
+	if cacheBytes := store.limits.recordCacheBytes; store.countDirtyBytes(t.slot) <= cacheBytes/viewSortDivisor {
+		if view.memory = copyInputsUpTo(t.newMemoryIterator(lower, upper), cacheBytes/viewCopyDivisor); view.memory != nil {
+			view.disk = store.disk.pinVersion()
+			return view
+		}
 	}
 	// A Snapshot is prepared in the background and within the memory budget. It
 	// differs from the Txn's state only in keys that the Overlay hides. The
