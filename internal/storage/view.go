@@ -39,7 +39,11 @@ func (t *Txn) Freeze(lower, upper []byte) *View {
 	// A Snapshot is prepared in the background and within the memory budget. It
 	// differs from the Txn's state only in keys that the Overlay hides. The
 	// checkpoint lets the slot's next views be copies again.
-	view.memory, view.snapshot = copyInputs(t.newUnappliedIterator(lower, upper)), store.Snapshot(slot.NewSet(t.slot))
+	var slots slot.Set
+	if t.slot < slot.Count { // every Snapshot includes the pseudo-slots
+		slots.Add(t.slot)
+	}
+	view.memory, view.snapshot = copyInputs(t.newUnappliedIterator(lower, upper)), store.Snapshot(slots)
 	store.RequestCheckpoint()
 	return view
 }

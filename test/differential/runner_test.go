@@ -90,6 +90,9 @@ func (r *runner) check(compare comparison, args ...string) resp.Value {
 		}
 		return popped
 	}
+	if args[0] == "memory" && len(args) > 2 {
+		r.valkey.execute("exists", args[2]) // Valkey's MEMORY USAGE counts an expired key until it is deleted
+	}
 	return r.checkReply(compare, r.valkey.execute(args...), args)
 }
 
