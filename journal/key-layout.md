@@ -43,6 +43,12 @@ few live ones, however many had been removed. The key record now counts removals
 A wrong guess: halving chunks from 8 KB to 4 KB was meant to halve the cost of `SETBIT`. It went from 70 µs to
 between 56 and 68 µs for two, within the noise; `SETRANGE` went from 56 µs to between 26 and 35 µs.
 
+Streaming is not free. A view copies the range's unflushed records, or, when the slot has many, takes a snapshot of
+the whole slot; a listing of 1.2 MB then took 100 to 225 ms instead of 15 ms. Streaming therefore starts at 1 MB
+instead of 128 KB, lists and strings freeze only the range that is left, and a narrow range is copied even in a
+moderately busy slot. That last change took `SMEMBERS` from 109 ms to 38 ms, and left `LRANGE` (162 ms) and `ZRANGE`
+(218 ms) slow in the timing's heavily written slot.
+
 ## Differences that the differential test found in Valkey 9.1
 
 slotkv does not copy these, and the generator avoids them:
