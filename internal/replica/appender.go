@@ -16,7 +16,11 @@ type appenderState struct {
 	// queue holds the storage requests that the next batch covers.
 	queue        []*raftpb.Message
 	durableState raftlog.State
-	isWriting    bool
+	// isDraining admits one goroutine to drainAppendQueue, which owns requests and entries.
+	isDraining bool
+	requests   []*raftpb.Message
+	entries    []*raftpb.Entry
+	isWriting  bool
 	// writeTicks counts the ticks since the current write began.
 	writeTicks int
 	idle       sync.Cond
@@ -36,9 +40,6 @@ func (r *Replica) queueAppend(request *raftpb.Message) {
 		return
 	}
 	a.queue = append(a.queue, request)
-	if !a.isWriting {
-		r.appendSignal.raise()
-	}
 }
 
 func (r *Replica) dispatchResponses(request *raftpb.Message) {
@@ -47,41 +48,61 @@ func (r *Replica) dispatchResponses(request *raftpb.Message) {
 	}
 }
 
-// runAppender commits in groups: one write and one fdatasync cover all that was queued meanwhile.
 func (r *Replica) runAppender() {
-	var requests []*raftpb.Message
-	var entries []*raftpb.Entry
-	a := &r.appender
 	for r.awaitSignal(r.appendSignal) {
-		r.mutex.Lock()
-		for len(a.queue) > 0 {
-			requests, a.queue = a.queue, requests[:0]
-			for _, request := range requests {
-				entries = append(entries, request.GetEntries()...)
-			}
-			node, state := r.node, r.state
-			if a.needsSync(state, len(entries)) {
-				a.isWriting, a.writeTicks = true, 0
-				r.processAndUnlock()
-				startedAt := time.Now()
-				if err := r.log.Append(state, entries); err != nil {
-					r.stopFatally(err)
-				}
-				duration := time.Since(startedAt)
-				r.mutex.Lock()
-				a.syncCount, a.syncTime = a.syncCount+1, a.syncTime+duration
-				a.isWriting, a.writeTicks, a.durableState = false, 0, state
-				a.idle.Broadcast()
-			}
-			if r.node == node {
-				for _, request := range requests {
-					r.dispatchResponses(request)
-				}
-			}
-			clear(requests)
-			clear(entries)
-			entries = entries[:0]
-		}
-		r.processAndUnlock()
+		r.drainAppendQueue()
 	}
+}
+
+// isWorthAppendingInline reports whether the goroutine that read message should write it too, which
+// saves a thread wakeup per commit. It then reads nothing meanwhile, so the leader must not be
+// pipelining: it has committed everything before this append.
+func isWorthAppendingInline(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgApp && message.GetCommit() == message.GetIndex() && countDataBytes(message.GetEntries()) <= maxInlineBytes
+}
+
+// drainAppendQueue commits in groups: one write and one fdatasync cover all that was queued meanwhile.
+func (r *Replica) drainAppendQueue() {
+	a := &r.appender
+	r.mutex.Lock()
+	defer r.processAndUnlock()
+	if a.isDraining {
+		return
+	}
+	a.isDraining = true
+	for len(a.queue) > 0 {
+		a.requests, a.queue = a.queue, a.requests[:0]
+		for _, request := range a.requests {
+			a.entries = append(a.entries, request.GetEntries()...)
+		}
+		node := r.node
+		if a.needsSync(r.state, len(a.entries)) {
+			r.writeBatch(r.state, a.entries)
+		}
+		if r.node == node {
+			for _, request := range a.requests {
+				r.dispatchResponses(request)
+			}
+		}
+		clear(a.requests)
+		clear(a.entries)
+		a.entries = a.entries[:0]
+	}
+	a.isDraining = false
+}
+
+// writeBatch releases the mutex during the write.
+func (r *Replica) writeBatch(state raftlog.State, entries []*raftpb.Entry) {
+	a := &r.appender
+	a.isWriting, a.writeTicks = true, 0
+	r.processAndUnlock()
+	startedAt := time.Now()
+	if err := r.log.Append(state, entries); err != nil {
+		r.stopFatally(err)
+	}
+	duration := time.Since(startedAt)
+	r.mutex.Lock()
+	a.syncCount, a.syncTime = a.syncCount+1, a.syncTime+duration
+	a.isWriting, a.writeTicks, a.durableState = false, 0, state
+	a.idle.Broadcast()
 }

@@ -82,7 +82,7 @@ func (c *connection) enqueue(message *raftpb.Message) (needsFlush bool) {
 	if len(c.queue) > maxQueuedMessages {
 		return false
 	}
-	if count := len(c.queue); count > 0 && isSupersededAcknowledgement(c.queue[count-1], message) {
+	if count := len(c.queue); count > 0 && isSuperseded(c.queue[count-1], message) {
 		c.queue[count-1] = message
 		return false
 	}
@@ -90,10 +90,14 @@ func (c *connection) enqueue(message *raftpb.Message) (needsFlush bool) {
 	return len(c.queue) == 1 && !c.isWriting
 }
 
-// isSupersededAcknowledgement lets one acknowledgement stand for all appends of a group commit.
-func isSupersededAcknowledgement(earlier, later *raftpb.Message) bool {
-	return earlier.GetType() == raftpb.MsgAppResp && later.GetType() == raftpb.MsgAppResp && !earlier.GetReject() &&
-		!later.GetReject() && earlier.GetTerm() == later.GetTerm() && earlier.GetIndex() <= later.GetIndex()
+// isSuperseded lets one acknowledgement stand for all appends of a group commit, and one heartbeat
+// for all earlier read rounds.
+func isSuperseded(earlier, later *raftpb.Message) bool {
+	if earlier.GetType() != later.GetType() || earlier.GetTerm() != later.GetTerm() {
+		return false
+	}
+	return later.GetType() == raftpb.MsgHeartbeat && len(later.GetContext()) > 0 ||
+		later.GetType() == raftpb.MsgAppResp && !earlier.GetReject() && !later.GetReject() && earlier.GetIndex() <= later.GetIndex()
 }
 
 // takeBatch moves the queue to batch. If it is empty, the caller stops being the writer.

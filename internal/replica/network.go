@@ -305,7 +305,13 @@ func (r *Replica) readMessages(c *connection, ownID uint64, isExpectedType func(
 			r.receiveMessage(message)
 		}
 		r.adjustTick(c, message)
-		runConfirmations(r.processAndUnlockWithCallbacks(), true)
+		work := r.processAndFlush()
+		if work.needsAppend && isWorthAppendingInline(message) {
+			r.drainAppendQueue()
+			work.needsAppend = false
+		}
+		r.wakeWorkers(work)
+		runConfirmations(work.confirmed, true)
 		clear(messages)
 		messages = messages[:0]
 	}

@@ -125,16 +125,34 @@ func (r *Replica) stopNode() {
 	_, r.last = r.log.GetBounds()
 }
 
+// followUp is the work that remains after the messages to the peers have been written. Waking a
+// thread takes as long as a write, and the peers are on the critical path.
+type followUp struct {
+	needsAppend, needsApply bool
+	confirmed               []func(bool)
+}
+
 // processAndUnlock dispatches the node's output, releases the mutex and then writes to the peers.
 func (r *Replica) processAndUnlock() {
-	if confirmed := r.processAndUnlockWithCallbacks(); len(confirmed) > 0 {
+	work := r.processAndFlush()
+	r.wakeWorkers(work)
+	if len(work.confirmed) > 0 {
 		// The caller may hold a lock that a callback takes.
-		go runConfirmations(confirmed, true)
+		go runConfirmations(work.confirmed, true)
 	}
 }
 
-// processAndUnlockWithCallbacks leaves running the callbacks of confirmed reads to the caller.
-func (r *Replica) processAndUnlockWithCallbacks() (confirmed []func(bool)) {
+func (r *Replica) wakeWorkers(work followUp) {
+	if work.needsAppend {
+		r.appendSignal.raise()
+	}
+	if work.needsApply {
+		r.applySignal.raise()
+	}
+}
+
+// processAndFlush is processAndUnlock, but leaves the follow-up to the caller.
+func (r *Replica) processAndFlush() (work followUp) {
 	for r.node != nil && r.node.HasReady() {
 		ready := r.node.Ready()
 		r.trackState(&ready)
@@ -142,9 +160,11 @@ func (r *Replica) processAndUnlockWithCallbacks() (confirmed []func(bool)) {
 			r.dispatchMessage(message)
 		}
 		for _, readState := range ready.ReadStates {
-			confirmed = r.finishReadRound(readState.RequestCtx, confirmed)
+			work.confirmed = r.finishReadRound(readState.RequestCtx, work.confirmed)
 		}
 	}
+	work.needsAppend = len(r.appender.queue) > 0 && !r.appender.isDraining
+	work.needsApply, r.hasNewCommits = r.hasNewCommits, false
 	var storage [4]*connection
 	unflushed := append(storage[:0], r.network.unflushed...)
 	r.network.unflushed = r.network.unflushed[:0]
@@ -152,7 +172,7 @@ func (r *Replica) processAndUnlockWithCallbacks() (confirmed []func(bool)) {
 	for _, c := range unflushed {
 		c.flush()
 	}
-	return confirmed
+	return work
 }
 
 func (r *Replica) trackState(ready *raft.Ready) {
@@ -192,7 +212,7 @@ func (r *Replica) dispatchMessage(message *raftpb.Message) {
 	case message.GetType() == raftpb.MsgStorageApply:
 		r.applyQueue = append(r.applyQueue, message)
 		r.applyingIndex = message.Entries[len(message.Entries)-1].GetIndex()
-		r.applySignal.raise()
+		r.hasNewCommits = true
 	case message.GetType() == raftpb.MsgSnap:
 		r.startSendingSnapshot(message.GetTo())
 	case message.GetTo() == r.metadata.MemberID:

@@ -73,6 +73,8 @@ type Replica struct {
 
 	appender   appenderState
 	applyQueue []*raftpb.Message
+	// hasNewCommits means that the apply goroutine has yet to be woken for applyQueue.
+	hasNewCommits bool
 	// applyTicks counts the ticks since the apply goroutine took its current batch, or is -1.
 	applyTicks int
 

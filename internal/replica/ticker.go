@@ -131,7 +131,7 @@ func (r *Replica) tickFollower() {
 	}
 	r.election.silentTicks = 0
 	if !c.hasDelivered {
-		// A large entry is still arriving, and the leader's heartbeats wait behind it.
+		// The leader's heartbeats wait behind a large entry or a slow write.
 		r.sendMessage(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), To: new(c.memberID), Term: new(r.state.Term)})
 	}
 	c.hasDelivered = false
