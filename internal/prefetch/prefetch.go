@@ -9,3 +9,9 @@ func Value[T any](pointer *T) { loadLines(unsafe.Pointer(pointer), unsafe.Sizeof
 
 // Bytes prefetches data.
 func Bytes(data []byte) { loadLines(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data))) }
+
+// ValueForWrite prefetches *pointer for a store or a lock.
+func ValueForWrite[T any](pointer *T) { ownLines(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) }
+
+// BytesForWrite prefetches data for a store.
+func BytesForWrite(data []byte) { ownLines(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data))) }

@@ -7,3 +7,8 @@ import "unsafe"
 //
 //go:noescape
 func loadLines(start unsafe.Pointer, length uintptr)
+
+// ownLines is loadLines that also takes the lines from the caches of other cores.
+//
+//go:noescape
+func ownLines(start unsafe.Pointer, length uintptr)

@@ -5,3 +5,4 @@ package prefetch
 import "unsafe"
 
 func loadLines(unsafe.Pointer, uintptr) {}
+func ownLines(unsafe.Pointer, uintptr)  {}

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/slotkv/slotkv/internal/replica"
 	"github.com/slotkv/slotkv/internal/storage"
 )
@@ -118,8 +120,10 @@ type committer struct {
 
 	// open is the batch that commands join. It is replaced before it is proposed, so its quorum
 	// round starts after every command that loaded it.
-	open         atomic.Pointer[batch]
+	open atomic.Pointer[batch]
+	// backlogBytes omits the open batch, so that commands only read it.
 	backlogBytes atomic.Int64
+	_            cpu.CacheLinePad
 
 	mutex sync.Mutex
 	// closed holds the unresolved batches before open; the first inFlightCount are proposed.
@@ -150,7 +154,6 @@ func (c *committer) addRead() Ticket { return Ticket{batch: c.open.Load()} }
 
 // addEffects copies the effects of one transaction into the open batch.
 func (c *committer) addEffects(effects storage.Effects) Ticket {
-	c.backlogBytes.Add(int64(len(effects)))
 	c.mutex.Lock()
 	b := c.open.Load()
 	if c.isEnded {
@@ -176,6 +179,7 @@ func (c *committer) isBacklogged() bool { return c.backlogBytes.Load() >= maxBac
 func (c *committer) closeOpenBatch() {
 	b := c.open.Load()
 	c.closed = append(c.closed, b)
+	c.backlogBytes.Add(int64(b.effectBytes))
 	c.openBatch(b.sequence + 1)
 }
 
@@ -302,6 +306,6 @@ func (c *committer) getStats() CommitStats {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	stats := c.stats
-	stats.BacklogBytes = c.backlogBytes.Load()
+	stats.BacklogBytes = c.backlogBytes.Load() + int64(c.open.Load().effectBytes)
 	return stats
 }

@@ -33,8 +33,8 @@ func (s *Shard) Prefetch(g *PrefetchGroup) {
 		return
 	}
 	for _, hint := range g.hints[:g.count] {
-		prefetch.Value(&leader.slots[hint.Slot])
-		prefetch.Value(&s.load.slots[hint.Slot])
+		prefetch.ValueForWrite(&leader.slots[hint.Slot])
+		prefetch.ValueForWrite(&s.load.slots[hint.Slot])
 	}
 	leader.overlay.PrefetchLookups(g.hints[:g.count])
 }
@@ -42,5 +42,5 @@ func (s *Shard) Prefetch(g *PrefetchGroup) {
 // prefetchSlot overlaps the misses of one command on the per-slot tables.
 func (l *Leader) prefetchSlot(id slot.ID) {
 	l.overlay.PrefetchSlot(id)
-	prefetch.Value(&l.shard.load.slots[id])
+	prefetch.ValueForWrite(&l.shard.load.slots[id])
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/slotkv/slotkv/internal/prefetch"
 )
 
 // runCheckpoints makes frozen generations durable, oldest first, until the
@@ -168,7 +170,7 @@ func (s *Store) writeCheckpoint(layers []*layer, index uint64, pacer *checkpoint
 		sorted = dirty.sortRecords(s.cache.arena, sorted, 0, anyFirstByte)
 		for i, newest := range sorted {
 			if i+2 < len(sorted) {
-				s.cache.arena.prefetchRecord(sorted[i+2].address, maxPrefetchBytes)
+				prefetch.Bytes(s.cache.arena.getRecordPrefix(sorted[i+2].address, maxPrefetchBytes))
 			}
 			r := s.cache.arena.getRecord(newest.address)
 			if r.isLive(dirty.tombstones) {

@@ -42,7 +42,7 @@ func (fs compactionFS) Create(name string, category vfs.DiskWriteCategory) (vfs.
 	if err != nil {
 		return nil, err
 	}
-	return &compactionFile{File: file, disk: fs.disk, stepStart: time.Now()}, nil
+	return &compactionFile{File: newBufferedFile(file), disk: fs.disk, stepStart: time.Now()}, nil
 }
 
 type compactionFile struct {

@@ -1,5 +1,7 @@
 package storage
 
+import "github.com/slotkv/slotkv/internal/prefetch"
+
 // maxEvictionRatio bounds the bytes that one allocation evicts, relative to
 // its size, and thus the pause of the allocating goroutine. It exceeds the
 // ratio of 4 at which eviction keeps up when it spares all that it may.
@@ -24,22 +26,40 @@ func (c *cache) evict(allocatedBytes int) {
 // were read since they were last moved get a second chance in a new segment.
 func (c *cache) unlinkRecords(victim *segment) {
 	sparableBytes := max(len(victim.data), c.arena.segmentBytes) * 3 / 4
+	var hints [PrefetchGroupLength]LookupHint
 	for offset := 0; offset < victim.usedBytes; {
-		evicted := record(victim.data[offset:])
-		hash := hashKey(evicted.getKey())
-		state := &c.slots[evicted.getSlot()]
-		state.mutex.Lock()
-		table := state.index.getTable(hash)
-		if bucket := table.findBucket(hash, victim.makeAddress(offset)); bucket >= 0 {
-			if entry := &table.buckets[bucket]; *entry&entryIsReferenced != 0 && evicted.getSize() <= sparableBytes {
-				sparableBytes -= evicted.getSize()
-				*entry &^= entryIsReferenced
-				entry.setAddress(c.addReadRecord(evicted.getSlot(), evicted.getKey(), evicted.getValue(), evicted.getFlags(), evicted.getEpoch()))
-			} else {
-				table.remove(c.arena, bucket)
-			}
+		count := 0
+		for next := offset; next < victim.usedBytes && count < len(hints); count++ {
+			r := record(victim.data[next:])
+			hints[count] = LookupHint{Slot: r.getSlot(), hash: hashKey(r.getKey()), recordBytes: r.getSize()}
+			next += r.getSize()
+			// The records that follow are often of the same size.
+			prefetch.Bytes(victim.data[min(next+3*r.getSize(), victim.usedBytes-1):][:1])
 		}
-		state.mutex.Unlock()
-		offset += evicted.getSize()
+		c.prefetchBuckets(hints[:count], false)
+		for _, hint := range hints[:count] {
+			sparableBytes -= c.unlinkRecord(victim.makeAddress(offset), hint, sparableBytes)
+			offset += hint.recordBytes
+		}
 	}
+}
+
+func (c *cache) unlinkRecord(at address, hint LookupHint, sparableBytes int) (sparedBytes int) {
+	state := &c.slots[hint.Slot]
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	table := state.index.getTable(hint.hash)
+	bucket := table.findBucket(hint.hash, at)
+	if bucket < 0 {
+		return 0
+	}
+	entry := &table.buckets[bucket]
+	if *entry&entryIsReferenced == 0 || hint.recordBytes > sparableBytes {
+		table.remove(c.arena, bucket)
+		return 0
+	}
+	r := c.arena.getRecord(at)
+	*entry &^= entryIsReferenced
+	entry.setAddress(c.addReadRecord(hint.Slot, r.getKey(), r.getValue(), r.getFlags(), r.getEpoch()))
+	return hint.recordBytes
 }

@@ -29,7 +29,7 @@ func NewLookupHint(id slot.ID, key []byte, isWrite bool) LookupHint {
 // PrefetchSlot starts to load the state that every Txn on slot id reads.
 func (o *Overlay) PrefetchSlot(id slot.ID) {
 	prefetch.Value(&o.slots[id])
-	prefetch.Value(&o.store.cache.slots[id])
+	prefetch.ValueForWrite(&o.store.cache.slots[id])
 }
 
 // PrefetchLookups loads into the CPU's caches what the Txns of hints will
@@ -41,7 +41,8 @@ func (o *Overlay) PrefetchLookups(hints []LookupHint) {
 	o.store.cache.prefetchRecords(hints, false)
 	for _, hint := range hints {
 		if pending := o.slots[hint.Slot].pending.Load(); pending != nil && hint.IsWrite {
-			prefetch.Value(pending)
+			prefetch.ValueForWrite(pending)
+			prefetch.ValueForWrite(&o.slots[hint.Slot])
 		}
 	}
 }
@@ -50,8 +51,25 @@ func (o *Overlay) PrefetchLookups(hints []LookupHint) {
 // of three cache misses: the slot, the bucket and the record. Each pass starts
 // one link of all chains, so the group waits about as long as one lookup.
 func (c *cache) prefetchRecords(hints []LookupHint, isApplying bool) {
+	c.prefetchBuckets(hints, isApplying)
 	for _, hint := range hints {
-		prefetch.Value(&c.slots[hint.Slot])
+		if state := &c.slots[hint.Slot]; state.mutex.TryLock() {
+			if at := state.index.findCandidate(hint.hash); at != 0 && isApplying {
+				prefetch.BytesForWrite(c.arena.getRecordPrefix(at, hint.recordBytes))
+			} else if at != 0 {
+				prefetch.Bytes(c.arena.getRecordPrefix(at, hint.recordBytes))
+			}
+			if newest := state.newestLayer; isApplying && newest != nil && len(newest.lastBlock) > 0 {
+				prefetch.Value(&newest.lastBlock[len(newest.lastBlock)-1])
+			}
+			state.mutex.Unlock()
+		}
+	}
+}
+
+func (c *cache) prefetchBuckets(hints []LookupHint, isApplying bool) {
+	for _, hint := range hints {
+		prefetch.ValueForWrite(&c.slots[hint.Slot])
 	}
 	for _, hint := range hints {
 		if state := &c.slots[hint.Slot]; state.mutex.TryLock() {
@@ -64,22 +82,11 @@ func (c *cache) prefetchRecords(hints []LookupHint, isApplying bool) {
 			state.mutex.Unlock()
 		}
 	}
-	for _, hint := range hints {
-		if state := &c.slots[hint.Slot]; state.mutex.TryLock() {
-			if at := state.index.findCandidate(hint.hash); at != 0 {
-				c.arena.prefetchRecord(at, hint.recordBytes)
-			}
-			if newest := state.newestLayer; isApplying && newest != nil && len(newest.lastBlock) > 0 {
-				prefetch.Value(&newest.lastBlock[len(newest.lastBlock)-1])
-			}
-			state.mutex.Unlock()
-		}
-	}
 }
 
-func (a *arena) prefetchRecord(at address, size int) {
+func (a *arena) getRecordPrefix(at address, size int) []byte {
 	r := a.getRecord(at)
-	prefetch.Bytes(r[:min(size, maxPrefetchBytes, len(r))])
+	return r[:min(size, maxPrefetchBytes, len(r))]
 }
 
 // findCandidate returns the first record with the hash bits of hash, or 0.

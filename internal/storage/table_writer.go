@@ -70,7 +70,7 @@ func (w *tableWriter) openTable() bool {
 		var file vfs.File
 		if file, w.err = w.disk.options.FS.Create(path, vfs.WriteCategoryUnspecified); w.err == nil {
 			w.paths = append(w.paths, path)
-			file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
+			file = vfs.NewSyncingFile(newBufferedFile(file), vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
 			w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), w.disk.makeWriterOptions())
 		}
 	}
