@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/prefetch"
+	"github.com/slotkv/slotkv/internal/slot"
 )
 
 // runCheckpoints makes frozen generations durable, oldest first, until the
@@ -156,6 +157,10 @@ func (s *Store) runCheckpoint(g *generation) {
 func (s *Store) writeCheckpoint(layers []*layer, index uint64, pacer *checkpointPacer) error {
 	writer := &tableWriter{disk: s.disk, targetBytes: s.limits.tableBytes}
 	defer writer.discard()
+	if s.IsDiskFull() {
+		// A small table of deletes that spans the store would make one compaction rewrite all of it.
+		writer.boundaries = s.disk.splitSlots(slot.NewFullSet(), Cursor{}, s.disk.reserveBytes.Load()/8)
+	}
 	var sorted []sortedRecord
 	var nonEmpty slotBitmap
 	for _, dirty := range layers {

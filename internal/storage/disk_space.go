@@ -28,7 +28,7 @@ func (d *disk) measureFreeSpace(limits memoryLimits, storedBytes int64) {
 		return // The file system has no limit that it reports.
 	}
 	// All dirty records, one compaction and the log.
-	reserveBytes := 3*limits.generationBytes + max(storedBytes/20, 4*limits.tableBytes) + logReserveBytes
+	reserveBytes := 3*limits.generationBytes + max(storedBytes/20, min(storedBytes, 2*level0CompactionSublevels*limits.generationBytes)) + logReserveBytes
 	reserveBytes = min(reserveBytes, int64(usage.TotalBytes/3))
 	d.reserveBytes.Store(reserveBytes)
 	isFull := int64(usage.AvailBytes) < reserveBytes

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 
@@ -17,6 +18,8 @@ import (
 type tableWriter struct {
 	disk        *disk
 	targetBytes int64
+	// boundaries are further ascending positions at which a table ends.
+	boundaries []Cursor
 
 	paths      []string
 	table      *sstable.Writer // nil between tables
@@ -49,7 +52,7 @@ func appendDiskTombstones(dst []tombstone, id slot.ID, tombstones tombstoneSet) 
 
 func (w *tableWriter) addPoint(id slot.ID, key, value []byte, isLive bool) {
 	w.diskKey = appendDiskKey(w.diskKey[:0], id, key)
-	if w.tableBytes >= w.targetBytes {
+	if w.passBoundaries(id, key) || w.tableBytes >= w.targetBytes {
 		w.finishTable(w.diskKey)
 	}
 	if !w.openTable() {
@@ -61,6 +64,14 @@ func (w *tableWriter) addPoint(id slot.ID, key, value []byte, isLive bool) {
 	} else {
 		w.err = w.table.Delete(w.diskKey)
 	}
+}
+
+// passBoundaries drops the boundaries up to a key, and reports whether there were any.
+func (w *tableWriter) passBoundaries(id slot.ID, key []byte) (isPassed bool) {
+	for len(w.boundaries) > 0 && cmp.Or(cmp.Compare(w.boundaries[0].Slot, id), bytes.Compare(w.boundaries[0].Key, key)) <= 0 {
+		w.boundaries, isPassed = w.boundaries[1:], true
+	}
+	return isPassed
 }
 
 // openTable reports whether a table is ready for writing.
