@@ -203,7 +203,10 @@ func (s *Store) writeCheckpoint(layers []*layer, index uint64, pacer *checkpoint
 	if err := writer.ingest(record); err != nil {
 		return err
 	}
-	s.slotsOnDisk.Store(&record.slotsOnDisk)
+	previous := s.slotsOnDisk.Swap(&record.slotsOnDisk)
+	if slices.ContainsFunc(layers, func(l *layer) bool { return previous.contains(l.slot) && !nonEmpty.contains(l.slot) }) {
+		s.hasEmptiedSlots.Store(true)
+	}
 	s.durableIndex.Store(index)
 	return nil
 }

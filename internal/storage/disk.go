@@ -154,6 +154,14 @@ func (d *disk) estimateBytes(lower, upper []byte) int64 {
 	return int64(size)
 }
 
+func (d *disk) estimateSlotBytes(slots slot.Set) (total int64) {
+	for _, r := range slots.Ranges() {
+		span := getDiskSpan(r)
+		total += d.estimateBytes(span.Start, span.End)
+	}
+	return total
+}
+
 func getDiskSpan(r slot.Range) pebble.KeyRange {
 	return pebble.KeyRange{Start: appendDiskKey(nil, r.First, nil), End: appendDiskKey(nil, r.Last+1, nil)}
 }

@@ -55,7 +55,12 @@ func (s *Store) reclaimSpace() {
 		s.signalCheckpointer()
 	}
 	garbage := metrics.Table.Garbage
-	if int64(garbage.PointDeletionsBytesEstimate+garbage.RangeDeletionsBytesEstimate) >= minCompactionBytes {
+	rangeBytes := int64(garbage.RangeDeletionsBytesEstimate)
+	if s.hasEmptiedSlots.Swap(false) {
+		// Pebble's own estimate can miss most of it.
+		rangeBytes = max(rangeBytes, s.estimateEmptySlotBytes())
+	}
+	if int64(garbage.PointDeletionsBytesEstimate)+rangeBytes >= minCompactionBytes {
 		s.compactAll(max(storedBytes/reclaimPartCount, 4*s.limits.tableBytes))
 	}
 }
@@ -78,6 +83,17 @@ func (s *Store) estimateDeletedBytes() (total int64) {
 		total += s.disk.estimateBytes(span.lower, span.upper)
 	}
 	return total
+}
+
+// estimateEmptySlotBytes returns the disk space of the slots that have no keys on disk.
+func (s *Store) estimateEmptySlotBytes() int64 {
+	var empty slot.Set
+	for id := range slot.ID(slot.Count) {
+		if !s.slotsOnDisk.contains(id) {
+			empty.Add(id)
+		}
+	}
+	return s.disk.estimateSlotBytes(empty)
 }
 
 func (s *Store) compactAll(bytesPerPart int64) {

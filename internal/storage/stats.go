@@ -61,11 +61,7 @@ func (s *Store) EstimateBytes(slots slot.Set) (total int64) {
 			stored.Add(id)
 		}
 	}
-	for _, r := range stored.Ranges() {
-		span := getDiskSpan(r)
-		total += s.disk.estimateBytes(span.Start, span.End)
-	}
-	return total
+	return total + s.disk.estimateSlotBytes(stored)
 }
 
 // measureLayers returns the size of the dirty records of a slot, and whether a

@@ -44,6 +44,7 @@ type Store struct {
 	throttledNanoseconds       atomic.Int64
 
 	hasRangeDeletes       atomic.Bool // since the last reclaimSpace
+	hasEmptiedSlots       atomic.Bool // on disk, since the last reclaimSpace
 	isCheckpointRequested atomic.Bool
 	checkpointSignal      chan struct{}
 	goroutines            sync.WaitGroup
