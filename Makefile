@@ -1,4 +1,5 @@
 VERSION ?= $(shell git describe --tags --match 'v*' --dirty 2>/dev/null || echo 0.1.0)
+DIST ?= dist
 PLATFORM = $(shell go env GOOS)-$(shell go env GOARCH)
 RELEASE = slotkv-$(VERSION)-$(PLATFORM)
 GO_BUILD = go build -trimpath -ldflags '-X github.com/slotkv/slotkv/internal/buildinfo.Version=$(VERSION)'
@@ -22,13 +23,13 @@ lint:
 	$(GOLANGCI_LINT) run
 
 dist:
-	rm -rf dist/$(RELEASE)
-	mkdir -p dist/$(RELEASE)/completions
-	$(GO_BUILD) -o dist/$(RELEASE)/slotkv ./cmd/slotkv
-	for shell in bash zsh fish; do go run ./cmd/slotkv completion $$shell > dist/$(RELEASE)/completions/slotkv.$$shell; done
-	cp -r README.md CHANGELOG.md LICENSE docs packaging dist/$(RELEASE)
-	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)
-	rm -r dist/$(RELEASE)
+	rm -rf $(DIST)/$(RELEASE)
+	mkdir -p $(DIST)/$(RELEASE)/completions
+	$(GO_BUILD) -o $(DIST)/$(RELEASE)/slotkv ./cmd/slotkv
+	for shell in bash zsh fish; do go run ./cmd/slotkv completion $$shell > $(DIST)/$(RELEASE)/completions/slotkv.$$shell; done
+	cp -r README.md CHANGELOG.md LICENSE docs packaging $(DIST)/$(RELEASE)
+	tar -C $(DIST) -czf $(DIST)/$(RELEASE).tar.gz $(RELEASE)
+	rm -r $(DIST)/$(RELEASE)
 
 clean:
 	rm -rf bin dist

@@ -1,0 +1,154 @@
+package shard
+
+import (
+	"bytes"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/replica/replicatest"
+	"github.com/slotkv/slotkv/internal/resp"
+	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/storagetest"
+	"github.com/slotkv/slotkv/internal/transport/transporttest"
+)
+
+// heldSlots holds the slot of the key "held".
+var heldSlots = slot.NewSet(slot.ForKey([]byte("held")))
+
+// fixedOwnership owns every slot and never migrates.
+type fixedOwnership struct{ shard *Shard }
+
+func (o fixedOwnership) LoadOwnership() error {
+	o.shard.SetSlots(slot.NewFullSet(), slot.Set{})
+	return nil
+}
+func (fixedOwnership) ApplyOwnershipEntry(uint64, []byte) any { return nil }
+func (fixedOwnership) ObserveEffects(uint64, storage.Effects) {}
+func (fixedOwnership) StartLeading(*Leader)                   {}
+func (fixedOwnership) RetainedIndex() uint64                  { return math.MaxUint64 }
+func (fixedOwnership) AwaitImport(slot.ID, time.Time)         {}
+
+func startSingleReplica(t *testing.T) *Shard {
+	endpoint, directory := transporttest.StartEndpoint(t), t.TempDir()
+	s := New(Config{Store: storagetest.NewStore(t), Endpoint: endpoint})
+	require.NoError(t, s.Open(fixedOwnership{s}, replica.Config{
+		Directory: directory, Group: "test", Endpoint: endpoint, Peers: []string{endpoint.Address()}, MayBootstrap: true,
+	}))
+	t.Cleanup(func() {
+		require.NoError(t, s.Close())
+		require.NoError(t, replica.Destroy(directory))
+	})
+	replicatest.WaitUntil(t, "the replica leads", s.IsLeader)
+	return s
+}
+
+// submitCommand executes line without waiting for its ticket. An arrival in the past makes a held
+// command return at once.
+func submitCommand(t *testing.T, s *Shard, arrival time.Time, line string) (Result, string) {
+	args := bytes.Fields([]byte(line))
+	definition, err := command.Lookup(args)
+	require.NoError(t, err)
+	c := &command.Context{Reply: &resp.Writer{}}
+	result := s.Execute(c, &Request{
+		Slot: slot.ForKey(args[1]), IsWrite: definition.Has(command.Write), Arrival: arrival,
+		Run: func(c *command.Context) error { return c.Run(definition, args) },
+	})
+	return result, string(c.Reply.Bytes())
+}
+
+func requireReply(t *testing.T, s *Shard, line, expected string) {
+	t.Helper()
+	result, reply := submitCommand(t, s, time.Now(), line)
+	require.Equal(t, Executed, result.Status, line)
+	require.Equal(t, Confirmed, result.Ticket.Wait(), line)
+	require.Equal(t, expected, reply, line)
+}
+
+func requireRefused(t *testing.T, s *Shard, line string, expected Status) {
+	t.Helper()
+	result, reply := submitCommand(t, s, time.Now().Add(-MaxHold), line)
+	require.Equal(t, expected, result.Status, line)
+	require.Empty(t, reply, line)
+}
+
+func TestHoldDrainsWritesAndSparesReadsAndOtherSlots(t *testing.T) {
+	s := startSingleReplica(t)
+	inFlight, _ := submitCommand(t, s, time.Now(), "SET held 1")
+	require.NoError(t, s.Leader().HoldWrites(t.Context(), heldSlots))
+	require.True(t, inFlight.Ticket.IsResolved())
+
+	requireRefused(t, s, "SET held 2", NotLeader)
+	requireReply(t, s, "GET held", "$1\r\n1\r\n")
+	requireReply(t, s, "SET other 1", "+OK\r\n")
+	require.NoError(t, s.Leader().HoldReads(t.Context(), heldSlots))
+	requireRefused(t, s, "GET held", NotLeader)
+
+	s.Leader().Release(heldSlots)
+	requireReply(t, s, "INCR held", ":2\r\n")
+}
+
+func TestReadThatExpiresAKeyIsHeldLikeAWrite(t *testing.T) {
+	s := startSingleReplica(t)
+	requireReply(t, s, "SET held 1 EX 3600", "+OK\r\n")
+	require.NoError(t, s.Leader().HoldWrites(t.Context(), heldSlots))
+	c := &command.Context{Reply: &resp.Writer{}}
+	result := s.tryExecute(c, &Request{Slot: slot.ForKey([]byte("held")), Run: func(c *command.Context) error {
+		command.TouchKey(c, []byte("held"))
+		return nil
+	}}, time.Now().Add(2*time.Hour))
+	require.Equal(t, statusHeld, result.Status)
+}
+
+type recordingWatcher struct{ keys []string }
+
+func (w *recordingWatcher) Notify(key []byte) { w.keys = append(w.keys, string(key)) }
+
+func TestLostSlotRedirectsAndNotifiesWatchersOnce(t *testing.T) {
+	s := startSingleReplica(t)
+	watcher := &recordingWatcher{}
+	s.Execute(&command.Context{Reply: &resp.Writer{}}, &Request{
+		Slot: slot.ForKey([]byte("held")), Arrival: time.Now(),
+		Run: func(c *command.Context) error {
+			s.Watch(c, []byte("held"), watcher)
+			s.Watch(c, []byte("{held}2"), watcher)
+			s.Watch(c, []byte("{held}3"), watcher).Cancel()
+			return nil
+		},
+	})
+	requireReply(t, s, "SET held 1", "+OK\r\n")
+	requireReply(t, s, "SET held 2", "+OK\r\n")
+	s.SetSlots(slot.NewFullSet().Subtract(heldSlots), slot.Set{})
+	require.Equal(t, []string{"held", "{held}2"}, watcher.keys)
+	requireRefused(t, s, "GET held", NotOwner)
+
+	effects := storage.AppendPut(nil, slot.ForKey([]byte("held")), []byte("key"), nil)
+	require.ErrorContains(t, stateMachine{s}.applyEffects(1, effects), "does not own")
+}
+
+func TestBuildPreventsAHoldWhichThenDelaysNewBuilds(t *testing.T) {
+	s := startSingleReplica(t)
+	runBuild := func(whileBuilding func()) Result {
+		return s.Execute(&command.Context{Reply: &resp.Writer{}}, &Request{
+			Slot: slot.ForKey([]byte("held")), IsWrite: true, Arrival: time.Now().Add(-MaxHold),
+			Run: func(c *command.Context) error {
+				c.AllocateVersion()
+				if err := c.Host.Spill(c); err != nil {
+					return err
+				}
+				whileBuilding()
+				return nil
+			},
+		})
+	}
+	first := runBuild(func() { require.ErrorIs(t, s.Leader().HoldWrites(t.Context(), heldSlots), ErrBuildInProgress) })
+	require.Equal(t, Confirmed, first.Ticket.Wait())
+	require.Equal(t, NotLeader, runBuild(func() { t.Error("a build started") }).Status)
+	requireReply(t, s, "SET held 1", "+OK\r\n")
+	require.NoError(t, s.Leader().HoldWrites(t.Context(), heldSlots))
+}

@@ -1,0 +1,46 @@
+//go:build extended
+
+package operations
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/clustertest"
+)
+
+func runProgram(t *testing.T, directory string, commandLine ...string) string {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), commandLine[0], commandLine[1:]...)
+	cmd.Dir = directory
+	output, err := cmd.CombinedOutput()
+	require.NoError(t, err, "%q: %s", commandLine, output)
+	return string(output)
+}
+
+func TestInstalledBinaryRunsTheDemoOutsideTheCheckout(t *testing.T) {
+	directory := t.TempDir()
+	runProgram(t, clustertest.GetModuleDirectory(), "env", "GOBIN="+directory, "go", "install", "./cmd/slotkv")
+	require.Contains(t, runProgram(t, directory, "./slotkv", "demo"), "verified:")
+}
+
+func TestReleaseArchiveRunsTheDemoOutsideTheCheckout(t *testing.T) {
+	directory := t.TempDir()
+	runProgram(t, clustertest.GetModuleDirectory(), "make", "dist", "VERSION=9.8.7", "DIST="+directory)
+	archives, err := filepath.Glob(filepath.Join(directory, "slotkv-9.8.7-*.tar.gz"))
+	require.NoError(t, err)
+	require.Len(t, archives, 1)
+	runProgram(t, directory, "tar", "-xzf", archives[0], "--strip-components=1")
+
+	for _, name := range []string{"LICENSE", "CHANGELOG.md", "packaging/slotkv@.service", "completions/slotkv.bash"} {
+		info, err := os.Stat(filepath.Join(directory, name))
+		require.NoError(t, err)
+		require.Positive(t, info.Size(), name)
+	}
+	require.Contains(t, runProgram(t, directory, "./slotkv", "version"), "slotkv 9.8.7")
+	require.Contains(t, runProgram(t, directory, "./slotkv", "demo"), "verified:")
+}
