@@ -15,7 +15,7 @@ func init() {
 		&Command{Name: "dump", Arity: 2, Flags: ReadOnly, Keys: FirstKey, Handler: runDump, Complexity: inSize,
 			Note: "Valkey and Redis can restore the payload, but its bytes differ from theirs. Limited to 32 MB."},
 		&Command{Name: "restore", Arity: -4, Flags: Write, Keys: FirstKey, Handler: runRestore, Complexity: inSize,
-			Note: "Accepts payloads of Valkey and of Redis 7 and later, except Redis hashes with field expiry. Ignores IDLETIME and FREQ."},
+			Note: "Accepts payloads of Valkey and of Redis 7 to 8.8, except Redis hashes with field expiry. Ignores IDLETIME and FREQ."},
 	)
 }
 

@@ -33,7 +33,7 @@ type Element struct {
 const (
 	// portableVersion is accepted by Redis 5 and later, and by Valkey.
 	portableVersion = 9
-	maxRedisVersion = 13
+	maxRedisVersion = 14
 	valkey9Version  = 80
 
 	footerLength = 2 + 8
