@@ -36,7 +36,7 @@ func TestReleaseArchiveRunsTheDemoOutsideTheCheckout(t *testing.T) {
 	require.Len(t, archives, 1)
 	runProgram(t, directory, "tar", "-xzf", archives[0], "--strip-components=1")
 
-	for _, name := range []string{"LICENSE", "CHANGELOG.md", "packaging/slotkv@.service", "completions/slotkv.bash"} {
+	for _, name := range []string{"LICENSE", "CHANGELOG.md", "packaging/slotkv-node@.service", "completions/slotkv.bash"} {
 		info, err := os.Stat(filepath.Join(directory, name))
 		require.NoError(t, err)
 		require.Positive(t, info.Size(), name)
