@@ -1,0 +1,150 @@
+package operations
+
+import (
+	"archive/zip"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/clustertest"
+	"github.com/slotkv/slotkv/internal/localcluster"
+	"github.com/slotkv/slotkv/internal/replica"
+)
+
+// The fixture holds the data directories of a killed cluster of two shards, and a backup of it. Every
+// later version must open it, so it is never regenerated; a new format version adds another.
+const (
+	fixturePath = "testdata/format-v1.zip"
+	// fixtureBasePort is recorded in the members' addresses.
+	fixtureBasePort     = 28950
+	fixtureShardCount   = 2
+	fixtureElementCount = 600
+	fixtureScript       = "return redis.call('INCR', KEYS[1])"
+	fixtureExpiry       = 4102444800 // 2100-01-01
+)
+
+var newFixturePath = flag.String("write-fixture", "", "write a fixture of the current format to this new file")
+
+// fixtureTags put one copy of the keys in each of a moved and two unmoved slots. The last copy is only
+// in the Raft log.
+var fixtureTags = []string{"{b}", "{a}", "{c}"}
+
+var fixtureSeed = fmt.Sprint("127.0.0.1:", fixtureBasePort)
+
+func TestFormatVersion1Opens(t *testing.T) {
+	directory := prepareFixtureDirectory(t)
+	archive, err := zip.OpenReader(fixturePath)
+	require.NoError(t, err)
+	defer archive.Close()
+	require.NoError(t, os.CopyFS(directory, archive))
+
+	client := startFixtureCluster(t, directory)
+	requireFixtureKeys(t, client)
+	require.Contains(t, clustertest.RequireSuccess(t, "migrations", "--seed", fixtureSeed), "0-3999")
+	clustertest.RequireSuccess(t, "migrate", "--seed", fixtureSeed, "--slots", "0-3999", "--to", "0")
+	clustertest.RequireSuccess(t, "verify", "--seed", fixtureSeed)
+
+	clustertest.RequireSuccess(t, "restore", "--seed", fixtureSeed, "--dir", filepath.Join(directory, "backup"), "--replace")
+	requireFixtureKeys(t, client)
+}
+
+func prepareFixtureDirectory(t *testing.T) (directory string) {
+	var ports *localcluster.PortReservation
+	require.Eventually(t, func() (isReserved bool) {
+		ports, _ = localcluster.ReserveFixedBasePort(fixtureBasePort, fixtureShardCount*localcluster.ReplicasPerShard)
+		return ports != nil
+	}, 5*time.Minute, 100*time.Millisecond, "the ports from %d are in use", fixtureBasePort)
+	t.Cleanup(ports.Release)
+	directory = t.TempDir()
+	t.Cleanup(func() { killFixtureCluster(t, directory) })
+	return directory
+}
+
+func startFixtureCluster(t *testing.T, directory string) *redis.ClusterClient {
+	clustertest.RequireSuccess(t, "cluster", "up", "--detach", "--dir", filepath.Join(directory, "cluster"),
+		"--shards", fmt.Sprint(fixtureShardCount), "--base-port", fmt.Sprint(fixtureBasePort))
+	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{fixtureSeed}})
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+func killFixtureCluster(t *testing.T, directory string) {
+	if cluster, err := localcluster.Open(filepath.Join(directory, "cluster")); err == nil {
+		require.NoError(t, cluster.Kill(cluster.Processes...))
+		require.NoError(t, replica.RemoveWitnesses(cluster.Directory))
+	}
+}
+
+// writeFixtureKeys writes each type in its packed and its per-member layout.
+func writeFixtureKeys(t *testing.T, client *redis.ClusterClient, tag string) {
+	ctx := t.Context()
+	_, err := client.Pipelined(ctx, func(p redis.Pipeliner) error {
+		p.Set(ctx, tag+"counter", 41, 0)
+		p.SetArgs(ctx, tag+"session", "token", redis.SetArgs{ExpireAt: time.Unix(fixtureExpiry, 0)})
+		p.Set(ctx, tag+"text", strings.Repeat("long", 50_000), 0)
+		for _, count := range []int{3, fixtureElementCount} {
+			for i := range count {
+				member := fmt.Sprintf("member-%020d", i)
+				p.HSet(ctx, fmt.Sprint(tag, "hash", count), member, i)
+				p.RPush(ctx, fmt.Sprint(tag, "list", count), member)
+				p.SAdd(ctx, fmt.Sprint(tag, "set", count), member)
+				p.ZAdd(ctx, fmt.Sprint(tag, "zset", count), redis.Z{Score: float64(i), Member: member})
+			}
+		}
+		return nil
+	})
+	require.NoError(t, err)
+}
+
+func requireFixtureKeys(t *testing.T, client *redis.ClusterClient) {
+	ctx := t.Context()
+	for _, tag := range fixtureTags {
+		require.EqualValues(t, 42, redis.NewScript(fixtureScript).EvalSha(ctx, client, []string{tag + "counter"}).Val())
+		require.Equal(t, fixtureExpiry*time.Second, client.ExpireTime(ctx, tag+"session").Val())
+		require.True(t, strings.Repeat("long", 50_000) == client.Get(ctx, tag+"text").Val())
+		for _, count := range []int{3, fixtureElementCount} {
+			last := fmt.Sprintf("member-%020d", count-1)
+			require.Equal(t, fmt.Sprint(count-1), client.HGet(ctx, fmt.Sprint(tag, "hash", count), last).Val())
+			require.Equal(t, last, client.LIndex(ctx, fmt.Sprint(tag, "list", count), int64(count-1)).Val())
+			require.Len(t, client.SMembers(ctx, fmt.Sprint(tag, "set", count)).Val(), count)
+			require.EqualValues(t, count-1, client.ZRank(ctx, fmt.Sprint(tag, "zset", count), last).Val())
+		}
+	}
+}
+
+func TestWriteFixture(t *testing.T) {
+	if *newFixturePath == "" {
+		t.Skip("-write-fixture is not set")
+	}
+	directory := prepareFixtureDirectory(t)
+	client := startFixtureCluster(t, directory)
+	require.NoError(t, client.ScriptLoad(t.Context(), fixtureScript).Err())
+	writeFixtureKeys(t, client, fixtureTags[0])
+	writeFixtureKeys(t, client, fixtureTags[1])
+	clustertest.RequireSuccess(t, "migrate", "--seed", fixtureSeed, "--slots", "0-3999", "--to", "1")
+	clustertest.RequireSuccess(t, "cluster", "down", "--dir", filepath.Join(directory, "cluster"))
+	writeFixtureKeys(t, startFixtureCluster(t, directory), fixtureTags[2])
+	clustertest.RequireSuccess(t, "backup", "--seed", fixtureSeed, "--dir", filepath.Join(directory, "backup"))
+	killFixtureCluster(t, directory)
+
+	for _, pattern := range []string{"*.log", "*.pid"} {
+		paths, err := filepath.Glob(filepath.Join(directory, "cluster", pattern))
+		require.NoError(t, err)
+		for _, path := range paths {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	file, err := os.OpenFile(*newFixturePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	require.NoError(t, err)
+	archive := zip.NewWriter(file)
+	require.NoError(t, archive.AddFS(os.DirFS(directory)))
+	require.NoError(t, archive.Close())
+	require.NoError(t, file.Close())
+}
