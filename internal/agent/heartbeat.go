@@ -17,6 +17,7 @@ const startupReportInterval = 50 * time.Millisecond
 // first registration is fatal: a serving node outlives controllers that have lost their state.
 func (a *agent) sendHeartbeats(ctx context.Context, isRegistered bool) error {
 	hasEverRegistered, wasReachable := isRegistered, true
+	interval := api.HeartbeatInterval
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -24,12 +25,12 @@ func (a *agent) sendHeartbeats(ctx context.Context, isRegistered bool) error {
 		case <-ctx.Done():
 			return nil
 		case <-timer.C:
-			if !a.isMapCurrent() {
+			if !a.isMapCurrent() && interval >= api.HeartbeatInterval {
 				a.switchController() // The version of the previous reply has not been pushed.
 			}
 		case <-a.reportDue:
 		}
-		timer.Reset(api.HeartbeatInterval)
+		startedAt := time.Now()
 		// A short timeout keeps the report that finally arrives from being stale.
 		callContext, cancel := context.WithTimeout(ctx, 3*api.HeartbeatInterval)
 		var err error
@@ -43,13 +44,11 @@ func (a *agent) sendHeartbeats(ctx context.Context, isRegistered bool) error {
 			hasEverRegistered = hasEverRegistered || isRegistered
 		}
 		if isRegistered {
-			var isStarting bool
-			if isStarting, err = a.sendHeartbeat(callContext); isStarting {
-				timer.Reset(startupReportInterval)
-			}
+			interval, err = a.sendHeartbeat(callContext)
 			isRegistered = !transport.HasCode(err, api.CodeUnknownNode)
 		}
 		cancel()
+		timer.Reset(interval - time.Since(startedAt))
 		if err != nil && wasReachable && ctx.Err() == nil {
 			a.config.Logger.Warn("cannot report to the controller", "error", err)
 		}
@@ -58,11 +57,11 @@ func (a *agent) sendHeartbeats(ctx context.Context, isRegistered bool) error {
 }
 
 // sendHeartbeat builds the report anew for each attempt, so that a retry carries the latest leader.
-func (a *agent) sendHeartbeat(ctx context.Context) (isStarting bool, err error) {
+func (a *agent) sendHeartbeat(ctx context.Context) (interval time.Duration, err error) {
+	interval = api.HeartbeatInterval
 	err = a.controllers.FindLeader(ctx, func(address string) error {
 		heartbeat := a.buildHeartbeat()
-		report := heartbeat.Replica
-		isStarting = report != nil && report.Leader == heartbeat.PeerAddress && report.Leadership == nil
+		interval = selectInterval(heartbeat)
 		attemptContext, cancel := context.WithTimeout(ctx, api.HeartbeatInterval)
 		defer cancel()
 		reply, err := api.SendHeartbeat.Call(attemptContext, a.config.Endpoint, address, heartbeat)
@@ -72,7 +71,18 @@ func (a *agent) sendHeartbeat(ctx context.Context) (isStarting bool, err error) 
 		}
 		return err
 	})
-	return isStarting, err
+	return interval, err
+}
+
+// selectInterval returns the time from heartbeat to the next one.
+func selectInterval(heartbeat api.Heartbeat) time.Duration {
+	switch report := heartbeat.Replica; {
+	case report == nil || report.Leader != "" && report.Leader != heartbeat.PeerAddress:
+		return api.FollowerHeartbeatInterval
+	case report.Leader != "" && report.Leadership == nil:
+		return startupReportInterval
+	}
+	return api.HeartbeatInterval
 }
 
 func (a *agent) buildHeartbeat() api.Heartbeat {

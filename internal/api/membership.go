@@ -7,8 +7,12 @@ import (
 	"github.com/slotkv/slotkv/internal/transport"
 )
 
-// HeartbeatInterval is the period of a node's heartbeats.
-const HeartbeatInterval = time.Second
+const (
+	// HeartbeatInterval is the period of the heartbeats of a shard's leader, which carry its load.
+	HeartbeatInterval = time.Second
+	// FollowerHeartbeatInterval is the period for followers and spares.
+	FollowerHeartbeatInterval = 2 * HeartbeatInterval
+)
 
 // Error codes of the controller.
 const (

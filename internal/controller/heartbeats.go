@@ -13,7 +13,7 @@ import (
 const (
 	// nodeTimeout is the silence after which a node is marked down. The mark affects routing
 	// hints and repair, never elections.
-	nodeTimeout          = 5 * api.HeartbeatInterval
+	nodeTimeout          = 3 * api.FollowerHeartbeatInterval
 	failureCheckInterval = 500 * time.Millisecond
 	maxLoggedNodeCount   = 20
 )
@@ -51,7 +51,7 @@ func (t *heartbeatTable) get(peerAddress string) receivedHeartbeat {
 func (t *heartbeatTable) beginCheck(now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if now.Sub(t.lastCheckAt) > nodeTimeout/2 {
+	if now.Sub(t.lastCheckAt) > api.FollowerHeartbeatInterval {
 		t.listeningSince = now
 	}
 	t.lastCheckAt = now

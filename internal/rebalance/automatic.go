@@ -12,6 +12,8 @@ const (
 	// eventDelay is how long an imbalance must last to count as an event. It exceeds the window of
 	// the load averages, so a plan is based on the new load alone.
 	eventDelay = 6 * time.Second
+	// jumpFactor is the growth of the excess load between two decisions that restarts eventDelay.
+	jumpFactor = 3
 	// firstCooldown follows every plan, and doubles with each event plan within historyPeriod, so
 	// load that moves faster than slots can follow causes ever fewer plans.
 	firstCooldown = 4 * time.Second
@@ -56,6 +58,7 @@ type Observation struct {
 type Trigger struct {
 	// imbalancedSince is zero during balance, and in the future after a useless event plan.
 	imbalancedSince time.Time
+	imbalance       float64
 	// plannedOpening is the start of the last window that needed no plan.
 	plannedOpening time.Time
 }
@@ -93,11 +96,14 @@ func (t *Trigger) Decide(o Observation) Action {
 }
 
 func (t *Trigger) detectEvent(o Observation) bool {
-	if ComputeImbalance(o.Loads) <= o.Settings.EventThreshold || slices.Max(o.Loads) < o.Settings.EventMinOperations {
+	imbalance, previousImbalance := ComputeImbalance(o.Loads), t.imbalance
+	t.imbalance = imbalance
+	if imbalance <= o.Settings.EventThreshold || slices.Max(o.Loads) < o.Settings.EventMinOperations {
 		t.imbalancedSince = time.Time{}
 		return false
 	}
-	if t.imbalancedSince.IsZero() {
+	// A jump starts a new event. Otherwise a mild imbalance would vouch for a burst of one second.
+	if t.imbalancedSince.IsZero() || imbalance-1 > jumpFactor*(previousImbalance-1) {
 		t.imbalancedSince = o.Now
 	}
 	return o.Now.Sub(t.imbalancedSince) >= eventDelay

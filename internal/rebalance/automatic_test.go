@@ -47,6 +47,16 @@ func TestEventNeedsSustainedImbalanceAndLoad(t *testing.T) {
 	requireAction(t, &trigger, &o, ActionNone, time.Hour)
 }
 
+func TestBurstOnTopOfAMildImbalanceStartsNoPlan(t *testing.T) {
+	var trigger Trigger
+	o := newObservation(nil)
+	// The burst stays in the load averages for five seconds.
+	for _, busiestLoad := range []float64{2600, 2600, 2600, 2600, 9000, 9000, 9000, 9000, 9000, 2000, 2000} {
+		o.Now, o.Loads = o.Now.Add(time.Second), []float64{2000, 2000, busiestLoad}
+		require.Equal(t, ActionNone, trigger.Decide(o))
+	}
+}
+
 func TestRepeatedEventsBackOff(t *testing.T) {
 	var trigger Trigger
 	o := newObservation(skewedLoads)

@@ -75,12 +75,13 @@ func reportDurations(b *testing.B, durations []time.Duration) {
 }
 
 // reportIdleCost reports the mean and the highest CPU use and resident size of processes.
+// The private size leaves out the pages of the executable, which all processes share.
 func reportIdleCost(b *testing.B, cluster *clustertest.Cluster, name string, processes []*clustertest.Process) {
 	var pids []int
 	for _, p := range processes {
 		pids = append(pids, cluster.GetHandle(p).PID)
 	}
-	cpuPercents, megabytes := make([]float64, len(pids)), make([]float64, len(pids))
+	cpuPercents, megabytes, privateMegabytes := make([]float64, len(pids)), make([]float64, len(pids)), make([]float64, len(pids))
 	startedAt := time.Now()
 	for index, pid := range pids {
 		cpuPercents[index], _ = readUsage(b, pid)
@@ -88,10 +89,11 @@ func reportIdleCost(b *testing.B, cluster *clustertest.Cluster, name string, pro
 	time.Sleep(idleDuration)
 	elapsed := time.Since(startedAt) // Each pass takes about as long, so this is each process's interval.
 	for index, pid := range pids {
-		cpuSeconds, residentBytes := readUsage(b, pid)
-		cpuPercents[index], megabytes[index] = 100*(cpuSeconds-cpuPercents[index])/elapsed.Seconds(), residentBytes/1e6
+		cpuSeconds, status := readUsage(b, pid)
+		cpuPercents[index] = 100 * (cpuSeconds - cpuPercents[index]) / elapsed.Seconds()
+		megabytes[index], privateMegabytes[index] = float64(status.VmRSS)/1e6, float64(status.RssAnon)/1e6
 	}
-	for unit, values := range map[string][]float64{"cpu%": cpuPercents, "MB": megabytes} {
+	for unit, values := range map[string][]float64{"cpu%": cpuPercents, "MB": megabytes, "private-MB": privateMegabytes} {
 		var total float64
 		for _, value := range values {
 			total += value
@@ -102,7 +104,7 @@ func reportIdleCost(b *testing.B, cluster *clustertest.Cluster, name string, pro
 }
 
 // readUsage reads the scheduler's statistics, because clock ticks are too coarse for an idle process.
-func readUsage(b *testing.B, pid int) (cpuSeconds, residentBytes float64) {
+func readUsage(b *testing.B, pid int) (cpuSeconds float64, status procfs.ProcStatus) {
 	threads, err := procfs.AllThreads(pid)
 	require.NoError(b, err)
 	for _, thread := range threads {
@@ -110,7 +112,7 @@ func readUsage(b *testing.B, pid int) (cpuSeconds, residentBytes float64) {
 		require.NoError(b, err)
 		cpuSeconds += float64(schedstat.RunningNanoseconds) / 1e9
 	}
-	stat, err := threads[0].Stat()
+	status, err = threads[0].NewStatus()
 	require.NoError(b, err)
-	return cpuSeconds, float64(stat.ResidentMemory())
+	return cpuSeconds, status
 }

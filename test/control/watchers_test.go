@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"testing"
@@ -50,7 +51,7 @@ func startSimulatedCluster(t testing.TB, shardCount int) *simulatedCluster {
 			request := api.RegisterRequest{NodeIdentity: api.NodeIdentity{PeerAddress: address, ClientAddress: address}, Shard: new(api.ShardID(index / api.ReplicaCount))}
 			_, err := api.RegisterNode.CallLeader(t.Context(), node.controllers, request)
 			tasks.Go(func() {
-				node.sendHeartbeats(t.Context(), time.Duration(index)*time.Second/time.Duration(cap(c.arrivals)))
+				node.sendHeartbeats(t.Context(), index%api.ReplicaCount == 0)
 			})
 			return err
 		})
@@ -69,8 +70,12 @@ func startSimulatedCluster(t testing.TB, shardCount int) *simulatedCluster {
 	return c
 }
 
-func (n *simulatedNode) sendHeartbeats(ctx context.Context, delay time.Duration) {
-	for ; ; delay = api.HeartbeatInterval {
+func (n *simulatedNode) sendHeartbeats(ctx context.Context, isLeader bool) {
+	interval := api.FollowerHeartbeatInterval
+	if isLeader {
+		interval = api.HeartbeatInterval
+	}
+	for delay := rand.N(interval); ; delay = interval {
 		select {
 		case <-ctx.Done():
 			return
