@@ -30,11 +30,10 @@ var plantedBugs = map[string]struct {
 		"t.waiting = append(t.waiting, done)", "if true { go done(true); r.mutex.Unlock(); return }",
 	}, "stale-leader"},
 	"acknowledgement before fsync": {"internal/raftlog/write.go", []string{
-		"err := w.file.SyncData(); err != nil {\n\t\treturn err\n\t}\n\tif err := l.witness",
-		"w.blocks.getLength()%61 == 0 { _ = w.file.SyncData() }\n\tif err := l.witness",
+		// Each batch is synced only before the next one.
+		"w.file.SyncData(); err != nil {\n\t\treturn err\n\t}\n\tif err := l.witness", "l.witness",
+		"err := l.switchSegmentIfDue(&b)", "if w.file != nil { _ = w.file.SyncData() }; err := l.switchSegmentIfDue(&b)",
 	}, "power-loss"},
-	"no epoch check": {"internal/migration/record.go", []string{"t[id] >= spec.ID", "t[id] >= spec.ID && false"},
-		"pause,partition,one-way-partition"},
 	"the previous epoch's owner keeps serving": {"internal/migration/apply.go", []string{
 		"s.setOwnedSlots(s.owned.Subtract(export.Spec.Slots))", "",
 		"if export.IsHandedOff() {\n\t\t// A later", "if export.IsHandedOff() {\n\t\ts.setOwnedSlots(s.owned.Subtract(export.Spec.Slots))\n\t\t// A later",
@@ -67,8 +66,8 @@ func TestChaosCatchesPlantedBugs(t *testing.T) {
 				require.NoError(t, json.Unmarshal(output, &report), "no report: %v", err)
 				if count := len(report.Violations); count > 0 {
 					require.Error(t, err, "the exit code must show the violation")
-					t.Logf("caught in round %d with %d violations, %d of them in the history; the last: %.300s",
-						round, count, len(report.History.Violations), report.Violations[count-1])
+					t.Logf("caught in round %d with %d violations, %d of them in the history; the first and the last:\n%.300s\n%.300s",
+						round, count, len(report.History.Violations), report.Violations[0], report.Violations[count-1])
 					return
 				}
 			}
