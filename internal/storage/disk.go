@@ -56,7 +56,6 @@ type disk struct {
 	hasCompactionFailed atomic.Bool
 	reserveBytes        atomic.Int64
 	isFull              atomic.Bool
-	areFiltersTooLarge  atomic.Bool
 	// isOpen is false while Open can still return an error instead of calling OnFatal.
 	isOpen atomic.Bool
 	// closing ends when the Store starts to close.
@@ -127,9 +126,12 @@ func (d *disk) check(operation string, err error) {
 	}
 }
 
+// pointReadOptions enables the bloom filters of the last level, which DB.Get
+// ignores although most lookups of new keys end there.
+var pointReadOptions = pebble.IterOptions{UseL6Filters: true}
+
 func (d *disk) newIterator() *pebble.Iterator {
-	options := d.getPointReadOptions()
-	iterator, err := d.database.NewIter(&options)
+	iterator, err := d.database.NewIter(&pointReadOptions)
 	d.check("open iterator", err)
 	return iterator
 }

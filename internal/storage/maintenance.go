@@ -36,7 +36,6 @@ func (s *Store) sampleDisk() {
 
 func (s *Store) runReclaimer() {
 	for clock.Sleep(s.disk.closing, reclaimInterval) == nil {
-		s.disk.measureFilters(s.limits)
 		s.reclaimSpace()
 	}
 }

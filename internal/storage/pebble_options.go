@@ -56,7 +56,7 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 	options.Levels[0] = pebble.LevelOptions{
 		BlockSize:      8 << 10,
 		IndexBlockSize: 64 << 10,
-		FilterPolicy:   bloom.FilterPolicy(filterBitsPerKey),
+		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
 	}
 	options.Experimental.ReadSamplingMultiplier = -1
