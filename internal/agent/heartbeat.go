@@ -93,7 +93,10 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 	}
 	a.useShard(func(shard *openShard) {
 		status := shard.Replica().Status()
-		report := &api.ReplicaReport{Shard: shard.assignment.Shard, Leader: status.Leader, Term: status.Term, AppliedIndex: status.AppliedIndex, Detail: status.Detail}
+		report := &api.ReplicaReport{
+			Shard: shard.assignment.Shard, Leader: status.Leader, Term: status.Term,
+			AppliedIndex: status.AppliedIndex, IsDiskFull: status.IsDiskFull, Detail: status.Detail,
+		}
 		heartbeat.Replica = report
 		if !shard.IsLeader() || status.Leader != heartbeat.PeerAddress {
 			a.load.reset()

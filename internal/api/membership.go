@@ -53,6 +53,7 @@ type ReplicaReport struct {
 	Leader       string `json:"leader,omitempty"`
 	Term         uint64 `json:"term"`
 	AppliedIndex uint64 `json:"applied_index"`
+	IsDiskFull   bool   `json:"is_disk_full,omitempty"`
 	// Detail says what a replica without a leader is waiting for.
 	Detail string `json:"detail,omitempty"`
 	// Leadership is set only by a leader that serves requests.

@@ -69,6 +69,7 @@ type NodeStatus struct {
 	MapVersion    uint64   `json:"map_version"`
 	AppliedIndex  uint64   `json:"applied_index"`
 	DiskFreeBytes int64    `json:"disk_free_bytes"`
+	IsDiskFull    bool     `json:"is_disk_full"`
 	// Detail says what a replica without a leader is waiting for.
 	Detail string `json:"detail,omitempty"`
 }

@@ -102,6 +102,11 @@ func (l *leader) spreadLeaders(ctx context.Context) error {
 	return calls.Wait()
 }
 
+func (l *leader) canLead(node *clusterstate.Node) bool {
+	report := l.heartbeats.get(node.PeerAddress).Replica
+	return !node.IsDown && report != nil && !report.IsDiskFull
+}
+
 // listLeaderships offers no candidates for a shard that is busy or was changed recently.
 func (l *leader) listLeaderships(state *clusterstate.State, now time.Time) (leaderships []rebalance.Leadership) {
 	migratingShards := state.ListMigratingShards()
@@ -115,7 +120,7 @@ func (l *leader) listLeaderships(state *clusterstate.State, now time.Time) (lead
 		isCoolingDown := wasTransferred && now.Sub(transferredAt.(time.Time)) < transferCooldown
 		if !isCoolingDown && !migratingShards[shard.ID] && len(shard.Retiring) == 0 {
 			for _, address := range shard.Replicas {
-				if node := state.Nodes[address]; !node.IsDown && slices.Contains(report.Candidates, address) {
+				if node := state.Nodes[address]; slices.Contains(report.Candidates, address) && l.canLead(node) {
 					leadership.Candidates = append(leadership.Candidates, node.NodeIdentity)
 				}
 			}

@@ -116,8 +116,8 @@ func (l *leader) describeNode(node *clusterstate.Node, role api.NodeRole) api.No
 	if heartbeat.DiskFreeBytes != nil {
 		status.DiskFreeBytes = *heartbeat.DiskFreeBytes
 	}
-	if heartbeat.Replica != nil {
-		status.AppliedIndex, status.Detail = heartbeat.Replica.AppliedIndex, heartbeat.Replica.Detail
+	if report := heartbeat.Replica; report != nil {
+		status.AppliedIndex, status.IsDiskFull, status.Detail = report.AppliedIndex, report.IsDiskFull, report.Detail
 	}
 	return status
 }
@@ -148,6 +148,8 @@ func listWarnings(state *clusterstate.State, shards []api.ShardStatus) []string 
 		for _, node := range shard.Replicas {
 			if node.IsDown {
 				warnf("replica %s of shard %d is down", node.ClientAddress, shard.ID)
+			} else if node.IsDiskFull {
+				warnf("the disk of replica %s of shard %d is full", node.ClientAddress, shard.ID)
 			} else if node.Detail != "" {
 				warnf("replica %s of shard %d has no leader: %s", node.ClientAddress, shard.ID, node.Detail)
 			}
