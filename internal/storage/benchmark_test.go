@@ -17,15 +17,13 @@ import (
 )
 
 var (
-	benchmarkBudgetMiB = flag.Int64("budget-mib", 700, "memory budget of the benchmarked store")
-	benchmarkKeyCount  = flag.Int("keys", 1_000_000, "number of distinct keys in benchmarks")
-	benchmarkRate      = flag.Int("rate", 0, "operations per second in write benchmarks; 0 is unlimited")
+	benchmarkBudgetMiB  = flag.Int64("budget-mib", 700, "memory budget of the benchmarked store")
+	benchmarkKeyCount   = flag.Int("keys", 1_000_000, "number of distinct keys in benchmarks")
+	benchmarkValueBytes = flag.Int("value-bytes", 256, "size of a value in benchmarks; a multiple of 16")
+	benchmarkRate       = flag.Int("rate", 0, "operations per second in write benchmarks; 0 is unlimited")
 )
 
-const (
-	benchmarkValueBytes = 256
-	operationsPerEntry  = 128
-)
+const operationsPerEntry = 128
 
 // workload generates keys shaped like those of package keyspace, with values
 // that compress 2:1.
@@ -33,11 +31,11 @@ type workload struct {
 	random    *rand.Rand
 	slotCount int
 	key       [24]byte
-	value     [benchmarkValueBytes]byte
+	value     []byte
 }
 
 func newWorkload(slotCount int) *workload {
-	return &workload{random: rand.New(rand.NewPCG(rand.Uint64(), 0)), slotCount: slotCount}
+	return &workload{random: rand.New(rand.NewPCG(rand.Uint64(), 0)), slotCount: slotCount, value: make([]byte, *benchmarkValueBytes)}
 }
 
 func (w *workload) makeKey(number int) (slot.ID, []byte) {
@@ -51,7 +49,7 @@ func (w *workload) makeValue() []byte {
 	for i := 0; i < len(w.value)/2; i += 8 {
 		binary.LittleEndian.PutUint64(w.value[i:], w.random.Uint64())
 	}
-	return w.value[:]
+	return w.value
 }
 
 func (w *workload) loadKeys(b *testing.B, store *Store, keyCount int) {
@@ -193,7 +191,7 @@ func BenchmarkImportSortedKeys(b *testing.B) {
 	store, w := openBenchmarkStore(b), newWorkload(1)
 	var builder EffectsBuilder
 	defer measureProcess(b)()
-	b.SetBytes(int64(len(w.key) + benchmarkValueBytes))
+	b.SetBytes(int64(len(w.key) + len(w.value)))
 	for number := uint64(0); b.Loop(); number++ {
 		binary.BigEndian.PutUint64(w.key[1:], number)
 		builder.Append(Operation{Slot: slot.ID(number >> 20), Kind: OperationPut, Key: w.key[:], Value: w.makeValue()})

@@ -55,7 +55,10 @@ type disk struct {
 	compactionCount     atomic.Int32 // in progress
 	hasCompactionFailed atomic.Bool
 	reserveBytes        atomic.Int64
-	isFull              atomic.Bool
+	// doFiltersFit enables the bloom filters of the last level, where most lookups of new keys
+	// end. A filter that is not cached costs far more to load than the block that it saves.
+	doFiltersFit atomic.Bool
+	isFull       atomic.Bool
 	// isOpen is false while Open can still return an error instead of calling OnFatal.
 	isOpen atomic.Bool
 	// closing ends when the Store starts to close.
@@ -126,12 +129,8 @@ func (d *disk) check(operation string, err error) {
 	}
 }
 
-// pointReadOptions enables the bloom filters of the last level, which DB.Get
-// ignores although most lookups of new keys end there.
-var pointReadOptions = pebble.IterOptions{UseL6Filters: true}
-
 func (d *disk) newIterator() *pebble.Iterator {
-	iterator, err := d.database.NewIter(&pointReadOptions)
+	iterator, err := d.database.NewIter(&pebble.IterOptions{UseL6Filters: d.doFiltersFit.Load()})
 	d.check("open iterator", err)
 	return iterator
 }

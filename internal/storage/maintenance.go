@@ -34,8 +34,22 @@ func (s *Store) sampleDisk() {
 	s.disk.measureFreeSpace(s.limits, int64(metrics.DiskSpaceUsage()))
 }
 
+// measureFilters compares the size of all bloom filters with the block cache.
+func (s *Store) measureFilters() {
+	levels, err := s.disk.database.SSTables()
+	s.disk.check("list tables", err)
+	var keyCount uint64
+	for _, tables := range levels {
+		for _, table := range tables {
+			keyCount += table.TableStats.NumEntries
+		}
+	}
+	s.disk.doFiltersFit.Store(int64(keyCount*filterBitsPerKey/8) <= s.limits.blockCacheBytes/3)
+}
+
 func (s *Store) runReclaimer() {
 	for clock.Sleep(s.disk.closing, reclaimInterval) == nil {
+		s.measureFilters()
 		s.reclaimSpace()
 	}
 }

@@ -13,7 +13,8 @@ import (
 
 const (
 	// pebbleFormat is pinned, so that a library upgrade keeps the stored format.
-	pebbleFormat = pebble.FormatValueSeparation
+	pebbleFormat     = pebble.FormatValueSeparation
+	filterBitsPerKey = 10
 	// writebackBytes bounds the dirty page cache of one table. A larger burst
 	// of writeback would delay the fdatasync of the Raft log.
 	writebackBytes = 256 << 10
@@ -51,12 +52,12 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 	}
 	options.TargetFileSizes[0] = limits.tableBytes
 	for level := 1; level < len(options.TargetFileSizes); level++ {
-		options.TargetFileSizes[level] = min(2*options.TargetFileSizes[level-1], 64<<20)
+		options.TargetFileSizes[level] = min(2*options.TargetFileSizes[level-1], 32<<20)
 	}
 	options.Levels[0] = pebble.LevelOptions{
 		BlockSize:      8 << 10,
-		IndexBlockSize: 64 << 10,
-		FilterPolicy:   bloom.FilterPolicy(10),
+		IndexBlockSize: 8 << 10,
+		FilterPolicy:   bloom.FilterPolicy(filterBitsPerKey),
 		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
 	}
 	options.Experimental.ReadSamplingMultiplier = -1
