@@ -56,6 +56,7 @@ type Exporter struct {
 	// acknowledged is committed at the destination, and sent is what it will be after inFlight.
 	acknowledged, sent Progress
 	importLimit        api.ImportLimit
+	batchBytes         int
 	inFlight           []request
 	ackTimeout         time.Duration
 	lastAckAt          time.Time
@@ -80,6 +81,7 @@ func StartExporter(now time.Time, host ExportHost, limits Limits, estimatedBytes
 	e := &Exporter{
 		host: host, spec: host.GetExport().Spec, limits: limits, ackTimeout: limits.AckTimeout, snapshotTimeout: limits.SnapshotTimeout,
 		status:     api.MigrationProgress{EstimatedBytes: estimatedBytes},
+		batchBytes: min(initialBatchBytes, limits.MaxBatchBytes),
 		progressAt: now, tickAt: now.Add(tickInterval), advanceLogAt: now.Add(advanceLogInterval),
 	}
 	e.HandleRecordChange(now)
@@ -177,6 +179,15 @@ func (e *Exporter) HandleSnapshotEnd(now time.Time, cause error) {
 func (e *Exporter) HandleReported(now time.Time) {
 	e.now, e.isReported = now, true
 	e.purgeIfConcluded()
+}
+
+// HandleDestinationRemoved reports that the destination has left the cluster, so a rollback need not
+// reach it.
+func (e *Exporter) HandleDestinationRemoved(now time.Time) {
+	if export := e.host.GetExport(); e.phase == phaseConcluding && !export.IsHandedOff() {
+		e.now, e.isDestinationDone = now, true
+		e.purgeIfConcluded()
+	}
 }
 
 // GetStatus returns the status of a live export.

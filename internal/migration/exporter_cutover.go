@@ -8,6 +8,9 @@ const (
 	// grows by 1/roundLimitDivisor of the time spent waiting for one, which bounds that wait.
 	initialRoundLimit = 1500 * time.Microsecond
 	roundLimitDivisor = 25
+	// Client writes at the destination queue behind a batch, so batches start at initialBatchBytes
+	// and double with each tick in which the stream has not caught up.
+	initialBatchBytes = 32 << 10
 )
 
 // cutover is the state of the attempts to hold writes and hand off.
@@ -26,7 +29,7 @@ type cutover struct {
 // streamChanges pipelines batches while the stream lags, and sends one round at a time otherwise.
 func (e *Exporter) streamChanges() {
 	for e.phase == phaseStreaming && !e.now.Before(e.sendAt) && e.hasRoomForBatch() {
-		e.sendChanges(ChooseEntryBytes(e.importLimit, e.limits.MaxBatchBytes))
+		e.sendChanges(ChooseEntryBytes(e.importLimit, e.batchBytes))
 	}
 }
 

@@ -49,12 +49,16 @@ func (e *Exporter) superviseExport() {
 }
 
 func (e *Exporter) measureRates(export Export) rates {
+	isStreamLagging := e.phase == phaseStreaming && !e.control.hasCaughtUp
+	if isStreamLagging {
+		e.batchBytes = min(2*e.batchBytes, e.limits.MaxBatchBytes)
+	}
 	measured := e.control.meter.addSample(sample{
 		time:            e.now,
 		writeCount:      export.Changes.WriteCount,
 		importedWrites:  e.acknowledged.Stream.WriteCount,
 		importedBytes:   e.acknowledged.Digest.ByteCount,
-		isStreamLagging: e.phase == phaseStreaming && !e.control.hasCaughtUp,
+		isStreamLagging: isStreamLagging,
 	})
 	e.control.hasCaughtUp = false
 	e.status.WritesPerSecond, e.status.AppliesPerSecond = measured.writesPerSecond, measured.appliesPerSecond

@@ -38,7 +38,7 @@ func NewDefaultLimits() Limits {
 		HoldTimeout:         100 * time.Millisecond,
 		MaxHoldAttempts:     10,
 		BuildTimeout:        time.Minute,
-		MaxBatchBytes:       256 << 10,
+		MaxBatchBytes:       1 << 20,
 		MaxBatchesInFlight:  4,
 		AckTimeout:          time.Second,
 		SnapshotTimeout:     4 * time.Second,

@@ -142,3 +142,16 @@ func TestFailoversResumeInsteadOfAborting(t *testing.T) {
 		require.LessOrEqual(t, imported.Progress.SnapshotBytes, int64(40*len(`[{"Slot":0,"Key":40,"Value":40}]`)), "the snapshot restarted")
 	}
 }
+
+func TestRollbackEndsWhenTheDestinationIsRemoved(t *testing.T) {
+	w := newWorld(t, 1)
+	source := w.shards[0].leader
+	w.shards[1].leader.isStopped = true
+	migration := w.admitMigration(slot.NewSet(0), 1, api.PolicyThrottle)
+	w.runFor(time.Minute)
+	require.Equal(t, api.MigrationFailed, migration.State)
+	require.Len(t, source.state.exports, 1)
+	export := source.exports[migration.ID]
+	export.postEvent(export.exporter.HandleDestinationRemoved)
+	w.checkTermination()
+}

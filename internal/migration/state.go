@@ -136,6 +136,16 @@ func (s *State) HasImportEnded(epoch api.Epoch, id slot.ID) bool {
 	return s.imports[epoch] == nil && s.highestEpochs[id] >= epoch
 }
 
+// CountSnapshotImports returns the number of live imports whose snapshot is incomplete.
+func (s *State) CountSnapshotImports() (count int) {
+	for _, record := range s.imports {
+		if !record.Progress.IsSnapshotComplete {
+			count++
+		}
+	}
+	return count
+}
+
 // ImportingSlots returns the slots of all live imports.
 func (s *State) ImportingSlots() (slots slot.Set) {
 	for _, record := range s.imports {

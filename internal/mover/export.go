@@ -18,9 +18,6 @@ import (
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
-// reportTimeout bounds a report of progress, and spaces the attempts to report an outcome.
-const reportTimeout = time.Second
-
 // export runs one migration.Exporter for one tenure, and implements its migration.ExportHost. An
 // event runs on the goroutine that produced it, which saves a wake-up at each step of a cutover.
 type export struct {
@@ -169,7 +166,7 @@ func (x *export) receiveAcks(connection context.Context, stream *stream) {
 			x.reportDisconnect(connection, err)
 			return
 		}
-		x.runEvent(connection, func(e *migration.Exporter, now time.Time) { e.HandleAck(now, ack) })
+		x.runEvent(connection, func(e *migration.Exporter, now time.Time) { e.HandleAck(now, ack.Ack) })
 	}
 }
 
@@ -239,39 +236,5 @@ func (x *export) Throttle(writesPerSecond float64) {
 	} else if !wasThrottled {
 		x.logger.Warn("throttling writes to the moving slots", "writes_per_second", int64(writesPerSecond))
 		x.leader.SetThrottle(x.spec.Slots, x.throttle)
-	}
-}
-
-func (x *export) Report(status api.Migration) {
-	if status.State.IsTerminal() {
-		go x.reportOutcome(status)
-		return
-	}
-	x.lastStatus.Store(&status)
-	if x.isReporting.CompareAndSwap(false, true) {
-		go func() {
-			defer x.isReporting.Store(false)
-			ctx, cancel := context.WithTimeout(x.lifetime, reportTimeout)
-			defer cancel()
-			// The next report replaces a lost one.
-			_, _ = api.ReportMigration.CallLeader(ctx, x.mover.config.Controllers, status)
-		}()
-	}
-}
-
-func (x *export) reportOutcome(status api.Migration) {
-	x.logger.Info("export ended", "state", status.State, "message", status.Message, "pause_micros", status.Progress.PauseMicros,
-		"snapshot_bytes", status.Progress.SnapshotBytes, "change_bytes", status.Progress.ChangeBytes)
-	failpoint.Reach(StepReport, string(migration.KindPurge))
-	for {
-		_, err := api.ReportMigration.CallLeader(x.lifetime, x.mover.config.Controllers, status)
-		if err == nil {
-			x.runEvent(x.lifetime, (*migration.Exporter).HandleReported)
-			return
-		}
-		if sleep(x.lifetime, reportTimeout) != nil {
-			return
-		}
-		x.logger.Warn("the controller refused the outcome", "error", err)
 	}
 }

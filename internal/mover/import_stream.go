@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/failpoint"
 	"github.com/slotkv/slotkv/internal/migration"
@@ -140,7 +141,11 @@ func (s *importSession) sendAcks(ctx context.Context) {
 		select {
 		case result := <-s.results:
 			failpoint.Reach(StepAcknowledge, string(result.kind))
-			if s.stream.writeJSON(result.ack) != nil {
+			ack := pacedAck{Ack: result.ack}
+			if result.kind == migration.KindImportChunk {
+				ack.BytesPerSecond = s.mover.pacer.updatePace(time.Now(), s.leader.CommitStats()) / float64(max(1, s.mover.countSnapshotImports()))
+			}
+			if s.stream.writeJSON(ack) != nil {
 				return
 			}
 			<-s.credits
@@ -154,4 +159,10 @@ func (m *Mover) describeImport(entry *migration.Entry) migration.Ack {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.state.DescribeImport(entry.Epoch)
+}
+
+func (m *Mover) countSnapshotImports() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.state.CountSnapshotImports()
 }

@@ -65,6 +65,7 @@ type Mover struct {
 	tasks         sync.WaitGroup
 	retainedIndex atomic.Uint64
 	importLimiter *importLimiter
+	pacer         pacer
 	inquiries     singleflight.Group
 	sweepSignal   chan struct{}
 

@@ -3,6 +3,7 @@ package mover
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/migration"
@@ -64,6 +65,9 @@ func (m *Mover) ApplyOwnershipEntry(index uint64, payload []byte) any {
 
 // ObserveEffects implements shard.OwnershipMachine.
 func (m *Mover) ObserveEffects(index uint64, effects storage.Effects) {
+	if leader := m.shard.Leader(); leader != nil && m.countSnapshotImports() == 0 {
+		m.pacer.observeEntry(time.Now, leader.CommitStats)
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state.RecordEffects(index, func(spec *api.MigrationSpec) (writeCount, byteCount uint64) {

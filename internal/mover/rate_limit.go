@@ -65,6 +65,14 @@ func reserveBurst(limiter *rate.Limiter, remaining *int) time.Duration {
 	return reservation.Delay()
 }
 
+// waitForTokens waits until limiter admits count tokens, which may exceed its burst.
+func waitForTokens(ctx context.Context, limiter *rate.Limiter, count int) (err error) {
+	for count > 0 && err == nil {
+		err = sleep(ctx, reserveBurst(limiter, &count))
+	}
+	return err
+}
+
 func sleep(ctx context.Context, duration time.Duration) error {
 	if duration <= 0 {
 		return ctx.Err()

@@ -55,11 +55,15 @@ func (t *snapshotTransfer) sendTables(ctx context.Context) error {
 				result <- stageResult{chunk, err}
 			})
 		}
+		// The acknowledgement of the previous table carries the pace.
+		if _, err := t.awaitAcks(0); err != nil {
+			return err
+		}
 		oldest := <-results[0]
 		if results = results[1:]; oldest.err != nil {
 			return oldest.err
 		}
-		if err := t.sendChunk(oldest.chunk); err != nil {
+		if err := t.sendEntry(t.sent.AddChunk(oldest.chunk)); err != nil {
 			return err
 		}
 	}
@@ -77,7 +81,8 @@ func (t *snapshotTransfer) stageTable(ctx context.Context, start, end storage.Cu
 	if err != nil {
 		return chunk, err
 	}
-	sender := newTableSender(chain)
+	sender := newTableSender(chain, func(byteCount int) error { return waitForTokens(ctx, t.pace, byteCount) })
+	defer sender.release()
 	summary, err := t.snapshot.WriteTable(sender, t.spec.Slots, start, end)
 	if err == nil {
 		table.fileDigest, err = sender.finish()

@@ -5,6 +5,9 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/migration"
@@ -12,9 +15,10 @@ import (
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
-// An inline chunk shares the destination's log with client writes, which queue behind it. These
-// bounds trade that delay against the transfer rate.
+// An inline chunk shares the destination's log with client writes, which queue behind it. Its size
+// and the chunks in flight therefore grow with the pace, from one of minChunkBytes at minPace.
 const (
+	minChunkBytes     = 32 << 10
 	maxChunkBytes     = 256 << 10
 	maxChunksInFlight = 3
 )
@@ -30,12 +34,15 @@ type snapshotTransfer struct {
 	sent          migration.Progress
 	inFlightCount int
 	limit         api.ImportLimit
-	buffer        storage.Effects
+	// pace admits the bytes of chunks and tables at the rate that the destination has chosen.
+	pace   *rate.Limiter
+	buffer storage.Effects
 }
 
 // transferSnapshot uses its own connection, so that no control message queues behind a chunk.
 func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec) (err error) {
-	t := &snapshotTransfer{mover: m, spec: spec}
+	t := &snapshotTransfer{mover: m, spec: spec, pace: rate.NewLimiter(minPace, 2*tableBlockBytes)}
+	t.pace.AllowN(time.Now(), t.pace.Burst())
 	if t.stream, err = m.dialImportStream(ctx, spec); err != nil {
 		return err
 	}
@@ -58,7 +65,7 @@ func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec) (
 			if err := t.sendTables(ctx); err != nil && ctx.Err() == nil {
 				m.config.Logger.Info("continuing the snapshot inside the destination's log", "migration", spec.ID, "cause", err)
 			}
-		} else if err := t.sendChunk(t.readChunk(migration.ChooseEntryBytes(t.limit, maxChunkBytes))); err != nil {
+		} else if err := t.sendInlineChunk(ctx); err != nil {
 			return err
 		}
 	}
@@ -66,8 +73,13 @@ func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec) (
 	return err
 }
 
-func (t *snapshotTransfer) sendChunk(chunk migration.Chunk) error {
-	if _, err := t.awaitAcks(maxChunksInFlight - 1); err != nil {
+func (t *snapshotTransfer) sendInlineChunk(ctx context.Context) error {
+	scale := max(1, int(t.pace.Limit()/minPace))
+	chunk := t.readChunk(migration.ChooseEntryBytes(t.limit, min(scale*minChunkBytes, maxChunkBytes)))
+	if _, err := t.awaitAcks(min(scale, maxChunksInFlight) - 1); err != nil {
+		return err
+	}
+	if err := waitForTokens(ctx, t.pace, len(chunk.Data)); err != nil {
 		return err
 	}
 	return t.sendEntry(t.sent.AddChunk(chunk))
@@ -92,6 +104,9 @@ func (t *snapshotTransfer) awaitAcks(maxInFlight int) (progress migration.Progre
 			return progress, err
 		}
 		progress, t.limit = ack.Progress, ack.Limit
+		if ack.BytesPerSecond > 0 {
+			t.pace.SetLimit(rate.Limit(ack.BytesPerSecond))
+		}
 	}
 	return progress, nil
 }

@@ -18,7 +18,7 @@ import (
 )
 
 // An import stream carries frames, each a big-endian 32-bit length and a body. The destination
-// sends a greeting and then one migration.Ack for each encoded migration.Entry of the source, in
+// sends a greeting and then one pacedAck for each encoded migration.Entry of the source, in
 // order. transport.WireVersion versions it.
 const (
 	frameHeaderBytes = 4
@@ -36,6 +36,12 @@ type greeting struct {
 	// Replicas are all members. The leader is last, so in a chain it forwards nothing.
 	Replicas           []string `json:"replicas"`
 	HasInactiveReplica bool     `json:"has_inactive_replica"`
+}
+
+// pacedAck answers an entry. For an ImportChunk it also sets the rate of the sender.
+type pacedAck struct {
+	migration.Ack
+	BytesPerSecond float64 `json:"bytes_per_second,omitzero"`
 }
 
 func formatImportStreamName(destination api.ShardID) string {
@@ -133,7 +139,7 @@ func (s *stream) readJSON(value any) (err error) {
 	return json.Unmarshal(s.readBuffer, value)
 }
 
-func (s *stream) readAck() (ack migration.Ack, err error) {
+func (s *stream) readAck() (ack pacedAck, err error) {
 	err = s.readJSON(&ack)
 	return ack, err
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"unsafe"
 )
 
@@ -22,11 +23,15 @@ type tableFile struct {
 	isDirect bool
 }
 
-func allocateAlignedBlock() []byte {
+// blockPool holds buffers that are aligned for direct I/O.
+var blockPool = sync.Pool{New: func() any {
 	buffer := make([]byte, tableBlockBytes+directAlignment)
-	offset := -uintptr(unsafe.Pointer(&buffer[0])) % directAlignment
-	return buffer[offset : offset+tableBlockBytes : offset+tableBlockBytes]
-}
+	return (*[tableBlockBytes]byte)(buffer[-uintptr(unsafe.Pointer(&buffer[0]))%directAlignment:])
+}}
+
+func acquireBlock() []byte { return blockPool.Get().(*[tableBlockBytes]byte)[:] }
+
+func releaseBlock(block []byte) { blockPool.Put((*[tableBlockBytes]byte)(block[:tableBlockBytes])) }
 
 func createTableFile(path string, prefersDirect bool) (*tableFile, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
@@ -39,7 +44,7 @@ func createTableFile(path string, prefersDirect bool) (*tableFile, error) {
 	return &tableFile{file: file, path: path, isDirect: prefersDirect && enableDirectIO(file)}, nil
 }
 
-// writeBlock appends block, which is a prefix of a buffer of allocateAlignedBlock.
+// writeBlock appends block, which is a prefix of a buffer of acquireBlock.
 func (f *tableFile) writeBlock(block []byte) error {
 	if len(block) > tableBlockBytes || f.size%tableBlockBytes != 0 {
 		return fmt.Errorf("a block of %d bytes is invalid at offset %d", len(block), f.size)

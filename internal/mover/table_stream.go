@@ -16,7 +16,7 @@ import (
 
 // On a stream, a table is a frame for each block of its file, an empty frame and its fileDigest.
 // Every block but the last has tableBlockBytes.
-const tableBlockBytes = 512 << 10
+const tableBlockBytes = 256 << 10
 
 // stageRequest starts a stage stream. The table and the receiver's tableReply follow it.
 type stageRequest struct {
@@ -40,11 +40,15 @@ type tableSender struct {
 	block  []byte
 	hasher *xxh3.Hasher
 	digest fileDigest
+	// waitForPace precedes each block.
+	waitForPace func(byteCount int) error
 }
 
-func newTableSender(stream *stream) *tableSender {
-	return &tableSender{stream: stream, block: make([]byte, 0, tableBlockBytes), hasher: xxh3.New()}
+func newTableSender(stream *stream, waitForPace func(byteCount int) error) *tableSender {
+	return &tableSender{stream: stream, block: acquireBlock()[:0], hasher: xxh3.New(), waitForPace: waitForPace}
 }
+
+func (s *tableSender) release() { releaseBlock(s.block) }
 
 func (s *tableSender) Write(data []byte) (writtenBytes int, err error) {
 	for writtenBytes < len(data) && err == nil {
@@ -60,6 +64,9 @@ func (s *tableSender) Write(data []byte) (writtenBytes int, err error) {
 func (s *tableSender) sendBlock() error {
 	block := s.block
 	s.block = block[:0]
+	if err := s.waitForPace(len(block)); err != nil {
+		return err
+	}
 	s.digest.FileBytes += int64(len(block))
 	_, _ = s.hasher.Write(block) // A hash never fails.
 	return s.stream.writeBlock(block)
@@ -155,7 +162,8 @@ func (m *Mover) receiveTable(source, successor *stream, id tableID, expected *fi
 		return err
 	}
 	defer file.discard()
-	hasher, buffer := xxh3.New(), allocateAlignedBlock()
+	hasher, buffer := xxh3.New(), acquireBlock()
+	defer releaseBlock(buffer)
 	for {
 		block, err := source.appendFrame(buffer[:0])
 		if err != nil {
@@ -190,7 +198,9 @@ func (m *Mover) receiveTable(source, successor *stream, id tableID, expected *fi
 }
 
 func sendTableFile(destination *stream, file *os.File) error {
-	sender := newTableSender(destination)
+	// The requester cannot apply any entry until it has the table.
+	sender := newTableSender(destination, func(int) error { return nil })
+	defer sender.release()
 	if _, err := io.Copy(sender, file); err != nil {
 		return err
 	}

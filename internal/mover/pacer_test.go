@@ -1,0 +1,58 @@
+package mover
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+// pacedShard feeds a pacer with one client batch in each millisecond.
+type pacedShard struct {
+	pacer
+	now   time.Time
+	stats shard.CommitStats
+}
+
+func (s *pacedShard) confirmBatches(count int, latency time.Duration) {
+	s.now = s.now.Add(time.Duration(count) * time.Millisecond)
+	s.stats.BatchCount += uint64(count)
+	s.stats.TotalLatency += time.Duration(count) * latency
+}
+
+func newBusyShard(latency time.Duration) *pacedShard {
+	s := &pacedShard{now: time.Unix(1, 0)}
+	for range 1000 {
+		s.confirmBatches(1, latency)
+		s.observeEntry(func() time.Time { return s.now }, func() shard.CommitStats { return s.stats })
+	}
+	return s
+}
+
+func TestPaceSettlesAtTheToleratedSlowdown(t *testing.T) {
+	const bytesPerSecondAtTolerance = 300 << 20
+	s := newBusyShard(time.Millisecond)
+	pace := s.updatePace(s.now, s.stats)
+	require.EqualValues(t, minPace, pace)
+	for range 100 {
+		slowdown := 1 + (toleratedSlowdown-1)*pace/bytesPerSecondAtTolerance
+		s.confirmBatches(30, time.Duration(slowdown*float64(time.Millisecond)))
+		pace = s.updatePace(s.now, s.stats)
+	}
+	require.InEpsilon(t, bytesPerSecondAtTolerance, pace, paceIncrease-1)
+}
+
+func TestPaceKeepsItsMinimumUnderOverload(t *testing.T) {
+	s := newBusyShard(time.Millisecond)
+	for range 100 {
+		require.EqualValues(t, minPace, s.updatePace(s.now, s.stats))
+		s.confirmBatches(30, time.Second)
+	}
+}
+
+func TestIdleShardIsNotPaced(t *testing.T) {
+	s := newBusyShard(time.Millisecond)
+	require.EqualValues(t, maxPace, s.updatePace(s.now.Add(time.Minute), s.stats))
+}
