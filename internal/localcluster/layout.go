@@ -8,6 +8,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"syscall"
 )
 
 // Offsets from a machine's base port. Node i and controller j add their index.
@@ -114,6 +115,9 @@ func joinHostPort(host string, port int) string { return net.JoinHostPort(host, 
 
 // checkPortsAreFree binds and releases every port of processes.
 func checkPortsAreFree(processes []*Process) error {
+	// A child that is forked meanwhile would hold a port until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	for _, process := range processes {
 		for _, address := range process.listListenAddresses() {
 			listener, err := net.Listen("tcp", address)

@@ -104,9 +104,6 @@ func (f *undoFile) appendRecord(offset int64, length int) error {
 	for index, field := range []int64{offset, int64(length), status.Size} {
 		binary.LittleEndian.PutUint64(record[8*index:], uint64(field))
 	}
-	if _, err := f.ReadAt(record[recordHeaderBytes:], offset); err != nil {
-		return err
-	}
 	if err := os.MkdirAll(filepath.Dir(f.linkPath), 0o700); err != nil {
 		return err
 	}
@@ -117,6 +114,15 @@ func (f *undoFile) appendRecord(offset int64, length int) error {
 		return nil
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	// The file's own descriptor may use direct I/O, which refuses unaligned reads.
+	reader, err := os.Open(f.linkPath)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	if _, err := reader.ReadAt(record[recordHeaderBytes:], offset); err != nil {
 		return err
 	}
 	journal, err := os.OpenFile(f.linkPath+journalSuffix, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
