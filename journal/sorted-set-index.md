@@ -1,0 +1,79 @@
+# Sorted sets: a paged, counted B+-tree read by point lookups
+
+## Problem
+
+ZRANK on 30 million members must take under a millisecond (Kvrocks scans: 127 ms), so the index needs subtree counts.
+Every byte that an update writes is replicated and logged three times, and leaderboard ZINCRBY is on the hot path. A
+removal of millions of members must be atomic without one huge log entry.
+
+## Where the ordered entries live
+
+| Option | Bytes of one ZINCRBY | Problem |
+| --- | --- | --- |
+| A. One storage key per (score, member), with a counted tree or skip list over buckets | about 300 (estimate) | every read needs an iterator, and every update leaves a tombstone |
+| B. Entries in the leaf pages of a counted B+-tree | depends on the page size | each update rewrites two leaves |
+| C. B with a delta record per leaf | about the same as small pages (estimate) | two reads per leaf, more code |
+
+A was the first guess, because its effects are smallest. But the leaders of a skewed board are incremented most, and
+each increment leaves a tombstone exactly where "top ten" reads. A throwaway test of A's keys on our store (100,000
+members, Zipf 1.01) read the top ten in **1.4 ms after 100,000 increments and 8 to 10 ms after 200,000 and 300,000**, all
+of it under the slot's lock. B has no tombstones to cross: `ZREVRANGE 0 9` takes 4 to 5 µs, including the reply.
+
+B's cost is the page size. `go test ./internal/keyspace/ranktree -bench Increment`, a million members of 15 bytes,
+tree pages only:
+
+| Leaf bytes | Children | Bytes written | Pages written |
+| --- | --- | --- | --- |
+| 224 | 32 | 483 | 5.5 |
+| **448** | **32** | **766** | **4.9** |
+| 1,024 | 32 | 1,533 | 4.3 |
+| 4,096 | 32 | 5,633 | 3.2 |
+| 448 | 16 | 730 | 5.5 |
+| 448 | 64 | 833 | 4.5 |
+
+The usual 4 KB page would write seven times as much. 224 bytes writes less still, but doubles the reads of a range
+and the splits. The times (9 to 15 µs) were within the noise of the shared machine. Three things keep the upper levels
+cheap: counts are in another page than separators, pages whose edits cancel out are not written, and the key record
+is untouched while the member count stays. Hot pages also coalesce in the write-back cache.
+
+B is worse than A at loading in scattered order, where each insert rewrites a leaf. That was not measured at full size.
+
+## Removing millions
+
+Each member also has a record with its score, ordered by hash, so a range of ranks is scattered over them.
+
+| Option | Time under the lock |
+| --- | --- |
+| Delete every record in one transaction | O(removed), and the entry is unbounded |
+| Rebuild the survivors under a new version | O(survivors): minutes; impossible inside MULTI |
+| **Detach subtrees, and let the sweeper delete their records** | O(log n) |
+
+With the third, a member's record counts only if the tree holds its entry, which costs a second lookup only while
+garbage exists. Removing 3 million of 30 million members took 18 ms, network included.
+
+## What the first full-size run found
+
+Seven 4-core machines with a 2 ms round trip, `--memory 512MB`, commit f4b357b. No answer was wrong.
+[The figures](../docs/big-keys.md) predate the last fix below.
+
+**Freezing a view stalled the slot.** At 3 million members, a streamed ZRANGE delayed other commands on its slot by
+1.3 s, because the view sorted and copied all of the slot's dirty records under the lock. Each slow reader also kept
+its own copy. A slot with many dirty records now gets its view from a background snapshot, and the view covers only
+the tree's pages. This was fixed before the full-size run.
+
+**Cold reads cost hundreds of microseconds.** During a stream, 1,000 operations a second took a third of a core, and
+while garbage was collected, ZRANK's median was 528 ms: the sweeper and the clients together saturated the slot's lock.
+The first guess was that the sweeper's batch of 64 is too large. The cause was below it: 30 million keys have 37 MB of
+bloom filters, in blocks of about a megabyte, which do not stay in a 51 MB block cache. Reproduced with 10 million keys
+and a 14 MB cache, two alternating runs, CPU per lookup:
+
+| Filters of the last level | Present key | Absent key |
+| --- | --- | --- |
+| used | 69 to 164 µs | 38 to 39 µs |
+| skipped (commit 297c843) | 13 to 22 µs | 13 to 14 µs |
+
+The store now uses them only while they fit.
+
+**The stored size is twice the payload**, 4.4 GB, because each member is in its leaf and in its score record's key. A
+hash in that key would save a third of it, but ZSCAN and ZUNION read members from those keys, and finding a member by
+score and hash is linear among equal scores. It was not built.
