@@ -8,8 +8,8 @@ import (
 func init() {
 	const (
 		sorting   = ", plus O(M log M) for M members in the result"
-		readNote  = "The result is sorted in memory and limited to 64 MB; the STORE form has no limit."
-		storeNote = "It locks its slot until it ends. Inside MULTI or a script, it may write at most 64 MB."
+		readNote  = "At most 10,000 keys. The result is sorted in memory and limited to 64 MB; the STORE form has no limit."
+		storeNote = "At most 10,000 keys. It locks its slot until it ends. Inside MULTI or a script, it may write at most 64 MB."
 		intersect = "O(N*K) for K sets, the smallest of size N"
 	)
 	for _, variant := range []struct {
@@ -30,6 +30,9 @@ func init() {
 	RegisterGroup(sortedSetGroup, &Command{Name: "zintercard", Arity: -3, Flags: ReadOnly, Keys: KeySpec{CountIndex: 1}, Complexity: intersect,
 		Handler: newScoreCombineHandler(combination{name: "zintercard", operation: keyspace.Intersection, output: repliesCount})})
 }
+
+// maxCombinedKeys bounds the memory of the inputs' cursors.
+const maxCombinedKeys = 10_000
 
 type combinationOutput uint8
 
@@ -61,6 +64,8 @@ func (m *combination) openInputs(c *Context, args [][]byte) (options [][]byte, e
 		return nil, Errorf("ERR at least 1 input key is needed for '%s' command", m.name)
 	case keyCount >= int64(len(args)):
 		return nil, ErrSyntax
+	case keyCount > maxCombinedKeys:
+		return nil, Errorf("ERR numkeys is %d, expected at most %d", keyCount, maxCombinedKeys)
 	}
 	for _, key := range args[1 : 1+keyCount] {
 		record := c.Lookup(key)

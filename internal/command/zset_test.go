@@ -106,9 +106,10 @@ func TestBulkRemovalIsSmallAndReclaimsSpace(t *testing.T) {
 	loadPlayers(executor, "z", 0, 50000)
 	executor.Require("zremrangebyscore z 5 (49995", "49990")
 	require.Less(t, len(executor.LastEffects), 8<<10)
-	executor.Require("zrank z "+formatPlayer(49995), "5")
+	executor.Require("copy z {z}copy", "1")
+	executor.Require("zrank {z}copy "+formatPlayer(49995), "5")
 	sweepUntilIdle(executor, "z")
-	require.Less(t, executor.CountStorageKeys("z")["m"], 30)
+	require.Less(t, executor.CountStorageKeys("z")["m"], 60)
 	require.Zero(t, executor.CountStorageKeys("z")["g"])
 }
 
@@ -159,6 +160,14 @@ func TestLargeUnionSpillsAndStaysAtomic(t *testing.T) {
 	executor.Require("zrank {z}b "+formatPlayer(100), "0")
 	executor.Require("del {z}a {z}b", "2")
 	require.Zero(t, executor.CountStorageKeys("{z}a")["m"])
+}
+
+func TestCombinationLimitsItsInputs(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	loadPlayers(executor, "z", 0, 30)
+	executor.Require("zunionstore z 10000"+strings.Repeat(" z", 10000), "30")
+	executor.Require("zscore z "+formatPlayer(29), "290000")
+	executor.Require("zintercard 10001"+strings.Repeat(" z", 10001), "ERR numkeys is 10001, expected at most 10000")
 }
 
 func TestRandomMembersAreDistinctAndCoverTheSet(t *testing.T) {

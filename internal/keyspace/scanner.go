@@ -2,6 +2,7 @@ package keyspace
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/storage"
@@ -24,9 +25,11 @@ type Scanner struct {
 	isReverse    bool
 	isExhausted  bool
 	batchEntries int
-	batch        []byte // packed keys and values
-	unread       []byte
-	key, value   []byte
+	// batchByteLimit, if not 0, replaces maxScanBatchBytes.
+	batchByteLimit int
+	batch          []byte // packed keys and values
+	unread         []byte
+	key, value     []byte
 }
 
 // NewScanner returns a scanner over [lower, upper). It keeps both slices.
@@ -44,6 +47,12 @@ func NewReverseScanner(lower, upper []byte) Scanner {
 // ExpectEntries sizes the next batch for a caller that will read entryCount entries.
 func (s *Scanner) ExpectEntries(entryCount int64) {
 	s.batchEntries = int(min(max(entryCount, 1), maxScanBatchEntries))
+}
+
+// shareReadAhead bounds the batches of scannerCount scanners that are open together.
+func (s *Scanner) shareReadAhead(scannerCount int) {
+	const maxSharedBytes = 4 << 20
+	s.batchByteLimit = min(max(maxSharedBytes/scannerCount, 1), maxScanBatchBytes)
 }
 
 // Next advances to the next entry and reports whether there is one.
@@ -90,7 +99,7 @@ func (s *Scanner) readBatch(reader storage.Reader) {
 	}
 	for entryCount := 1; iterator.Valid(); entryCount++ {
 		s.batch = appendPacked(appendPacked(s.batch, iterator.Key()), iterator.Value())
-		if entryCount == s.batchEntries || len(s.batch) >= maxScanBatchBytes {
+		if entryCount == s.batchEntries || len(s.batch) >= cmp.Or(s.batchByteLimit, maxScanBatchBytes) {
 			break
 		}
 		if s.isReverse {

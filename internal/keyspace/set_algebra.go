@@ -36,6 +36,7 @@ func NewSetCombiner(operation SetOperation, sets []Table) *SetCombiner {
 	combiner := &SetCombiner{operation: operation, cursors: make([]*setCursor, len(sets))}
 	for index := range sets {
 		combiner.cursors[index] = newSetCursor(&sets[index])
+		combiner.cursors[index].scanner.shareReadAhead(len(sets))
 	}
 	if operation == Intersection {
 		slices.SortFunc(combiner.cursors, func(first, second *setCursor) int { return cmp.Compare(first.count, second.count) })

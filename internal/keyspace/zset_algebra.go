@@ -59,6 +59,7 @@ func (t *Transaction) CombineSortedSets(operation SetOperation, aggregate Aggreg
 	cursors := make([]*scoreCursor, len(inputs))
 	for index, input := range inputs {
 		cursors[index] = t.newScoreCursor(input)
+		cursors[index].scanner.shareReadAhead(len(inputs))
 		if set := cursors[index].set; set != nil {
 			defer set.Close()
 		}

@@ -105,6 +105,7 @@ func (in *interpreter) run(invocation *Invocation, reply *resp.Writer) error {
 	in.host, in.errorLine, in.seededRandom, in.jsonSettings = invocation.Host, 0, nil, defaultJSONSettings
 	in.commandReply.Protocol = resp.Protocol2
 	in.start(invocation.Limits)
+	defer in.finish()
 	if max(len(invocation.Keys), len(invocation.Arguments)) > maxSequenceLength {
 		return fmt.Errorf("ERR Script has more than %d keys or arguments", maxSequenceLength)
 	}

@@ -2,8 +2,10 @@ package script
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	lua "github.com/yuin/gopher-lua"
@@ -29,7 +31,16 @@ const (
 	maxBytesPerStep = 1024
 	// samplesPerLimit is how often allocation is sampled per Limits.MemoryBytes reserved.
 	samplesPerLimit = 16
+	// All running scripts together may hold sharedLimitFactor times the memory
+	// limit. One below 1/smallHeapDivisor of it never fails for the others' sake.
+	sharedLimitFactor = 2
+	smallHeapDivisor  = 16
 )
+
+// allHeapBytes sums the last measurements of the running scripts.
+var allHeapBytes atomic.Int64
+
+var errSharedMemory = errors.New("OOM the running scripts exceed their shared memory limit; this one was rolled back")
 
 var closedChannel = func() chan struct{} {
 	channel := make(chan struct{})
@@ -52,6 +63,7 @@ type limiter struct {
 	remainingSteps int
 	reservedBytes  int    // since the last sample
 	allocationMark uint64 // process-wide allocation at the last measurement; 0 before the first sample
+	heapBytes      int    // the last measurement
 	violation      error
 }
 
@@ -133,7 +145,21 @@ func (l *limiter) accountBytes(estimatedBytes, pendingBytes int) {
 		return
 	}
 	l.allocationMark = allocatedBytes
-	if l.measureHeap()+pendingBytes > l.limits.MemoryBytes {
+	l.recordHeapBytes(l.measureHeap() + pendingBytes)
+}
+
+func (l *limiter) recordHeapBytes(heapBytes int) {
+	totalBytes := int(allHeapBytes.Add(int64(heapBytes - l.heapBytes)))
+	if l.heapBytes = heapBytes; heapBytes > l.limits.MemoryBytes {
 		l.failOnMemory()
+	} else if heapBytes > l.limits.MemoryBytes/smallHeapDivisor && totalBytes > sharedLimitFactor*l.limits.MemoryBytes {
+		l.violation, l.remainingSteps = errSharedMemory, 0
+	}
+}
+
+// finish ends the run's share of allHeapBytes.
+func (l *limiter) finish() {
+	if l.heapBytes != 0 {
+		l.recordHeapBytes(0)
 	}
 }
