@@ -58,3 +58,10 @@ No run has found a violation in the product.
 | a7f9715 | 3 | 3,498 | 303 |
 | ac00b66 | 2 | 3,898 | 502 |
 | 6527f22, the first with `stale-leader` | 2 | 2,110 | 201 |
+| 0555e87 | 1 | 1,333 | 101 |
+| c3f451f | 1 | 1,054 | 100 |
+| 5369a81 | 2 | 2,864 | 201 |
+| 351ca7e | 2 | 2,228 | 202 |
+
+These runs kept their data on tmpfs. The first run on ext4 after the Raft log began to use direct I/O failed in the
+harness, whose journal read old bytes without alignment.
