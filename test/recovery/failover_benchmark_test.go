@@ -13,7 +13,11 @@ import (
 	"github.com/slotkv/slotkv/internal/clustertest"
 )
 
-const retryInterval = 50 * time.Millisecond
+const (
+	retryInterval = 50 * time.Millisecond
+	// stockClientTimeout caps the figure of go-redis, which keeps using a silent node until it reloads its map.
+	stockClientTimeout = 3 * time.Second
+)
 
 // BenchmarkFailover reports the time from the fault to the first acknowledged write. Run it with
 // -benchtime 10x.
@@ -38,7 +42,7 @@ func BenchmarkFailover(b *testing.B) {
 }
 
 func measureFailover(b *testing.B, c *clustertest.Cluster, fault string, writerCount int) (retrying, stock time.Duration) {
-	leader, stockClient := c.FindLeader(0), c.NewClient()
+	leader, stockClient := c.FindLeader(0), redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.Seeds(), ContextTimeoutEnabled: true})
 	defer stockClient.Close()
 	clustertest.WaitUntil(b, "the stock client is connected", func() error { return stockClient.Set(b.Context(), "stock", 1, 0).Err() })
 	load, stopLoad := context.WithCancel(b.Context())
@@ -56,7 +60,9 @@ func measureFailover(b *testing.B, c *clustertest.Cluster, fault string, writerC
 	}
 	time.Sleep(time.Millisecond) // The signal is delivered asynchronously.
 	clients.Go(func() {
-		for stockClient.Set(b.Context(), "stock", 1, 0).Err() != nil {
+		ctx, cancel := context.WithTimeout(b.Context(), stockClientTimeout)
+		defer cancel()
+		for stockClient.Set(ctx, "stock", 1, 0).Err() != nil && ctx.Err() == nil {
 			time.Sleep(time.Millisecond)
 		}
 		stock = time.Since(startedAt)
@@ -91,17 +97,16 @@ func writePipelines(ctx context.Context, client *redis.Client, writerIndex int) 
 	}
 }
 
-// writeToAnyReplica starts at the failed leader, and tries another replica every retryInterval.
+// writeToAnyReplica starts at the failed leader, and tries the next replica after an error or retryInterval.
 func writeToAnyReplica(ctx context.Context, c *clustertest.Cluster, failed *clustertest.Process) {
 	nodes := c.ShardNodes(0)
 	for i := slices.Index(nodes, failed); ; i++ {
 		attempt, cancel := context.WithTimeout(ctx, retryInterval)
 		err := c.Admin.ConnectNode(nodes[i%len(nodes)].ClientAddress).Set(attempt, "retrying", 1, 0).Err()
+		cancel()
 		if err == nil {
-			cancel()
 			return
 		}
-		<-attempt.Done()
-		cancel()
+		time.Sleep(time.Millisecond)
 	}
 }
