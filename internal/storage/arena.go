@@ -18,11 +18,9 @@ const (
 	maxSegmentBytes = recordAlignment << offsetBits
 	// maxRecordCacheBytes leaves half of the segment IDs unused even if every
 	// segment holds one record of a quarter of maxSegmentBytes.
-	maxRecordCacheBytes = 64 << 30
-	// minHugePageCacheBytes keeps the resident size of a nearly idle node small.
-	minHugePageCacheBytes = 8 << 20
-	directoryBlockLength  = 1024
-	maxSpareSegments      = 8
+	maxRecordCacheBytes  = 64 << 30
+	directoryBlockLength = 1024
+	maxSpareSegments     = 8
 )
 
 // segment is an append-only block of records and the unit of eviction. It
@@ -67,13 +65,10 @@ func (a *arena) getRecord(at address) record {
 func (a *arena) getExcessBytes() int64 { return a.usedBytes.Load() - a.capacityBytes }
 
 func (a *arena) allocateSegment(size int) *segment {
-	usedBytes := a.usedBytes.Add(int64(size))
+	a.usedBytes.Add(int64(size))
 	allocated := a.takeUnusedSegment(size)
 	if allocated.data == nil {
 		allocated.data = make([]byte, size)
-		if size == maxSegmentBytes && usedBytes >= minHugePageCacheBytes {
-			adviseHugePages(allocated.data)
-		}
 	}
 	allocated.usedBytes = 0
 	return allocated
