@@ -16,8 +16,9 @@ const (
 	// maxBatchesInFlight limits the batches that are proposed before they are full. A second one
 	// halves the batch size and gains no latency; see journal/request-path.md.
 	maxBatchesInFlight = 1
-	// maxBatchBytes closes a batch and proposes it at once. One transaction may exceed it.
-	maxBatchBytes = 1 << 20
+	// maxBatchBytes closes a batch and proposes it at once. One transaction may exceed it. Several
+	// full batches overlap their apply with the next one's replication; see journal/write-path.md.
+	maxBatchBytes = 128 << 10
 	// maxBacklogBytes bounds uncommitted effects; above it, writes are held.
 	maxBacklogBytes = 16 << 20
 )
