@@ -44,4 +44,4 @@ second (server CPU µs an operation):
 
 A follower syncs one append at a time, so the second entry only queues behind the first, and each commit costs
 a fixed number of wake-ups in three processes. One in flight gains 18% on unpipelined writes and loses no
-latency. A full batch (1 MB) is still proposed at once, so a long round trip does not cap the bandwidth.
+latency. A full batch (1 MB then, 128 KiB since the storage work) is still proposed at once, so a long round trip does not cap the bandwidth.
