@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"runtime"
@@ -15,7 +16,10 @@ import (
 	"github.com/slotkv/slotkv/internal/resp"
 )
 
-const stormDialConcurrency = 32
+const (
+	stormDialConcurrency = 32
+	stormReaderCount     = 32
+)
 
 // Storm is the scenario in which many clients refresh their routing at once after each cutover.
 type Storm struct {
@@ -29,10 +33,11 @@ type Storm struct {
 	// SkipsCutovers refreshes without migrating.
 	SkipsCutovers bool
 
-	// lanes share the clients. A few goroutines drive them all, so that the storm
-	// does not delay the benchmark's own data requests.
-	lanes  []*stormLane
-	result StormResult
+	// A few goroutines drive all clients, so that the storm does not delay the
+	// benchmark's own data requests.
+	clients []net.Conn
+	readers [stormReaderCount]stormReader
+	result  StormResult
 }
 
 // StormResult is the result of Storm.
@@ -73,11 +78,7 @@ func (s *Storm) Prepare(ctx context.Context, session *Session) error {
 		})
 	}
 	err := group.Wait()
-	clients = slices.DeleteFunc(clients, func(client net.Conn) bool { return client == nil })
-	laneCount := max(1, runtime.GOMAXPROCS(0)/4)
-	for chunk := range slices.Chunk(clients, len(clients)/laneCount+1) {
-		s.lanes = append(s.lanes, &stormLane{clients: chunk})
-	}
+	s.clients = slices.DeleteFunc(clients, func(client net.Conn) bool { return client == nil })
 	if err != nil {
 		s.closeClients()
 	}
@@ -100,11 +101,7 @@ func (s *Storm) Run(ctx context.Context, session *Session) error {
 			}
 		}
 		startedAt := time.Now()
-		var group errgroup.Group
-		for _, lane := range s.lanes {
-			group.Go(func() error { return lane.refreshAll(request.Bytes(), startedAt, session.Config.Timeout) })
-		}
-		if err := group.Wait(); err != nil {
+		if err := s.refreshAll(request.Bytes(), startedAt, session.Config.Timeout); err != nil {
 			return fmt.Errorf("routing refresh: %w", err)
 		}
 		session.AddEvent("storm", startedAt)
@@ -113,22 +110,44 @@ func (s *Storm) Run(ctx context.Context, session *Session) error {
 	return nil
 }
 
+func (s *Storm) refreshAll(request []byte, startedAt time.Time, timeout time.Duration) error {
+	sent := make(chan net.Conn, len(s.clients))
+	var senders, readers errgroup.Group
+	for clients := range slices.Chunk(s.clients, len(s.clients)/max(1, runtime.GOMAXPROCS(0)/4)+1) {
+		senders.Go(func() error {
+			for _, client := range clients {
+				if _, err := client.Write(request); err != nil {
+					return err
+				}
+				sent <- client
+				// A goroutine that never blocks delays the timers of its processor by 10 ms.
+				runtime.Gosched()
+			}
+			return nil
+		})
+	}
+	for index := range s.readers {
+		readers.Go(func() error { return s.readers[index].readReplies(sent, startedAt, timeout) })
+	}
+	err := senders.Wait()
+	close(sent)
+	return errors.Join(err, readers.Wait())
+}
+
 // Finish implements Scenario.
 func (s *Storm) Finish(context.Context, *Session) (fmt.Stringer, error) {
 	s.closeClients()
 	var latencies []traffic.Histogram
-	for _, lane := range s.lanes {
-		latencies = append(latencies, lane.latencies)
-		s.result.ReplyBytes = max(s.result.ReplyBytes, len(lane.knownReply))
+	for _, reader := range s.readers {
+		latencies = append(latencies, reader.latencies)
+		s.result.ReplyBytes = max(s.result.ReplyBytes, len(reader.knownReply))
 	}
 	s.result.Refresh = SummarizeLatency(latencies...)
 	return s.result, nil
 }
 
 func (s *Storm) closeClients() {
-	for _, lane := range s.lanes {
-		for _, client := range lane.clients {
-			_ = client.Close() // A second Close fails and does no harm.
-		}
+	for _, client := range s.clients {
+		_ = client.Close() // A second Close fails and does no harm.
 	}
 }

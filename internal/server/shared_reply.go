@@ -3,7 +3,10 @@ package server
 const (
 	// maxCopiedReplyBytes is the size up to which a shared reply costs no more than any other.
 	maxCopiedReplyBytes = 4 << 10
-	tlsRecordBytes      = 16 << 10
+	// maxUnsentSharedBytes keeps the rest of a reply out of the kernel until the client
+	// reads. A copy for each client of a storm can exhaust the machine's TCP memory.
+	maxUnsentSharedBytes = 64 << 10
+	tlsRecordBytes       = 16 << 10
 )
 
 // sharedReply is a large reply that all connections send from the same bytes, so
@@ -14,7 +17,8 @@ type sharedReply struct {
 	// trailer completes the reply's framing.
 	trailer []byte
 	// rest is the unsent part, or nil before the first write.
-	rest []byte
+	rest         []byte
+	limitsUnsent bool
 }
 
 // writeSharedReply answers the current command with reply.
@@ -39,6 +43,9 @@ func (c *connection) sendDeferredReply() {
 	reply := c.deferredReply
 	if reply.rest == nil {
 		reply.rest = reply.getBody()
+		if reply.limitsUnsent = len(reply.rest) > maxUnsentSharedBytes; reply.limitsUnsent {
+			limitUnsentBytes(c.socket.descriptor, maxUnsentSharedBytes)
+		}
 	}
 	for len(reply.rest) > 0 && !c.isClosing {
 		count := c.sendSharedBytes(reply.rest)
@@ -48,6 +55,9 @@ func (c *connection) sendDeferredReply() {
 		if reply.rest = reply.rest[count:]; len(reply.rest) == 0 {
 			reply.rest, reply.trailer = reply.trailer, nil
 		}
+	}
+	if reply.limitsUnsent {
+		limitUnsentBytes(c.socket.descriptor, 0)
 	}
 	c.deferredReply = nil
 }

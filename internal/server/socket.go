@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// stallCheckInterval is how often a blocked write reads ahead and checks its limits.
-	stallCheckInterval = 20 * time.Millisecond
+	// A blocked write reads ahead and checks its limits often only while input keeps arriving.
+	minStallCheckInterval = time.Millisecond
+	maxStallCheckInterval = 500 * time.Millisecond
 	// stallTimeoutUnderPressure applies to a blocked write while client memory is under pressure.
 	stallTimeoutUnderPressure = time.Second
 	// stallTimeout applies to a write that makes no progress.
@@ -190,7 +191,11 @@ func (s *socket) writeBlocking(data []byte) (total int, err error) {
 	s.memory.grow(s.heldBytes)
 	defer s.memory.grow(-s.heldBytes)
 	lastProgress := time.Now()
-	for interval := stallCheckInterval; ; interval = min(2*interval, stallTimeoutUnderPressure/2) {
+	for interval := maxStallCheckInterval; ; interval = min(2*interval, maxStallCheckInterval) {
+		heldBytes := s.memory.byteCount
+		if s.readAhead(); s.memory.byteCount > heldBytes {
+			interval = minStallCheckInterval
+		}
 		if err := s.SetWriteDeadline(time.Now().Add(interval)); err != nil {
 			return total, err
 		}
@@ -205,11 +210,6 @@ func (s *socket) writeBlocking(data []byte) (total int, err error) {
 		stall := time.Since(lastProgress)
 		if s.isAborted.Load() || stall > stallTimeout || (stall > stallTimeoutUnderPressure && s.memory.budget.isUnderPressure()) {
 			return total, err
-		}
-		backlogBytes := s.memory.byteCount
-		s.readAhead()
-		if s.memory.byteCount > backlogBytes {
-			interval = time.Millisecond
 		}
 	}
 }

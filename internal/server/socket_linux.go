@@ -59,3 +59,10 @@ func sendAvailable(descriptor int, data []byte) int {
 	}
 	return total
 }
+
+// limitUnsentBytes bounds the data that the kernel queues beyond the peer's
+// window. A byteCount of 0 restores the system's default.
+func limitUnsentBytes(descriptor, byteCount int) {
+	// Without the option the send buffer is the bound.
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount)
+}

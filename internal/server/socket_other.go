@@ -20,3 +20,6 @@ func sendAvailable(descriptor int, data []byte) int {
 	count, _ := syscall.Write(descriptor, data)
 	return max(count, 0)
 }
+
+// limitUnsentBytes leaves the bound to the send buffer.
+func limitUnsentBytes(_, _ int) {}
