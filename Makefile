@@ -4,6 +4,8 @@ PLATFORM = $(shell go env GOOS)-$(shell go env GOARCH)
 RELEASE = slotkv-$(VERSION)-$(PLATFORM)
 GO_BUILD = go build -trimpath -ldflags '-X github.com/slotkv/slotkv/internal/buildinfo.Version=$(VERSION)'
 GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+# The packages to which the build tag `extended` adds tests.
+EXTENDED_PACKAGES = $(sort $(dir $(shell grep -rlx --include='*_test.go' '//go:build extended' .)))
 
 .PHONY: build test test-extended lint dist clean
 
@@ -13,14 +15,17 @@ build:
 test:
 	go test ./...
 
-# Needs the programs that .ci/run installs.
+# test-extended and lint need the programs that .ci/run installs.
 test-extended:
-	go test -tags extended -timeout 40m ./...
+	go test -tags extended -timeout 40m $(EXTENDED_PACKAGES)
 
 lint:
-	test -z "$$(gofmt -l . | tee /dev/stderr)"
+	test -z "$$(git ls-files '*.go' | xargs gofmt -l | tee /dev/stderr)"
+	go mod tidy -diff
 	go vet ./...
 	$(GOLANGCI_LINT) run
+	shellcheck .ci/run
+	cd test/clients/node && npm ci --no-audit --no-fund && npm run lint
 
 dist:
 	rm -rf $(DIST)/$(RELEASE)
