@@ -216,7 +216,7 @@ func TestCorruptStoreIsRebuiltFromPeers(t *testing.T) {
 		}
 		_, err := os.Stat(filepath.Join(f.GetDataDirectory(node), "store.damaged"))
 		if err != nil {
-			clustertest.RunCommand(t, "verify", "--seed", f.FindLeader(0).ClientAddress)
+			clustertest.RunCommand(t, "verify", "--seed", f.FindLeader(0).ClientAddress, "--settle-timeout", "2s")
 		}
 		return err
 	})
