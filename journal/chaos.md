@@ -62,6 +62,7 @@ No run has found a violation in the product.
 | c3f451f | 1 | 1,054 | 100 |
 | 5369a81 | 2 | 2,864 | 201 |
 | 351ca7e | 2 | 2,228 | 202 |
+| 951c912 | 4 | 4,175 | 508 |
 
 These runs kept their data on tmpfs. The first run on ext4 after the Raft log began to use direct I/O failed in the
 harness, whose journal read old bytes without alignment.
