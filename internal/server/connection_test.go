@@ -100,7 +100,8 @@ func TestStreamedReplyIsASnapshotAndBlocksNoWriter(t *testing.T) {
 	require.Equal(t, "*20000\r\n", string(header))
 
 	writer.requireExchange("DEL {b}list", ":1")
-	require.Less(t, s.findLeader().server.GetStats().ClientMemoryBytes, int64(1<<20))
+	// Of the 20 MB, only the first megabyte and one piece are in memory.
+	require.Less(t, s.findLeader().server.GetStats().ClientMemoryBytes, int64(2<<20))
 	for range elementCount {
 		reader.requireReplies("$1000 " + element)
 	}
