@@ -54,7 +54,8 @@ garbage exists. Removing 3 million of 30 million members took 18 ms, network inc
 ## What the first full-size run found
 
 Seven 4-core machines with a 2 ms round trip, `--memory 512MB`, commit f4b357b. No answer was wrong.
-[The figures](../docs/big-keys.md) predate the last fix below.
+The load took 580 s, the move 114 s (through the destination's log), `ZRANGE 0 -1` 36 s, and the union of 3 million
+members 46 s. Resident memory peaked at 558 MB.
 
 **Freezing a view stalled the slot.** At 3 million members, a streamed ZRANGE delayed other commands on its slot by
 1.3 s, because the view sorted and copied all of the slot's dirty records under the lock. Each slow reader also kept
@@ -73,6 +74,14 @@ and a 14 MB cache, two alternating runs, CPU per lookup:
 | skipped (commit 297c843) | 13 to 22 µs | 13 to 14 µs |
 
 The store now uses them only while they fit.
+
+**A build delayed other slots** (p99.9 of 137 ms), whose commits wait behind its log entries. On one quiet 32-core
+machine with 2 million members, three alternating runs:
+
+| Entries of a build | p99.9 of other slots during the union | Time of the union |
+| --- | --- | --- |
+| 1 MB | 27.0, 21.1, 25.7 ms | 2.7, 2.1, 2.5 s |
+| **256 KB** | 10.6, 12.0, 15.4 ms | 2.3, 2.5, 2.7 s |
 
 **The stored size is twice the payload**, 4.4 GB, because each member is in its leaf and in its score record's key. A
 hash in that key would save a third of it, but ZSCAN and ZUNION read members from those keys, and finding a member by

@@ -1,7 +1,8 @@
 package keyspace
 
 // spillThresholdBytes is the size of the log entries that a large build produces.
-const spillThresholdBytes = 1 << 20
+// Other slots' commits wait behind them; see journal/sorted-set-index.md.
+const spillThresholdBytes = 256 << 10
 
 // SpillFunc commits the transaction's effects so far as their own log entry and
 // continues under the same slot lock. It is nil where that is not allowed.
