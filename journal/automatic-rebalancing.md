@@ -41,3 +41,19 @@ about 0.4 ms of CPU over three replicas when a shard's rate is too low to batch,
 ## Not measured
 
 The latency backoff, the daily window and the growing cooldown are covered only by unit tests on a simulated clock.
+
+## A hot event at 24 shards
+
+From one virtual machine with 32 AMD EPYC cores, which also ran the load generator.
+
+24 shards serve 200,000 players at 40,000 operations per second. Then 300 slots on 3 shards take
+half of the traffic. In two runs the imbalance rose to 3.99, was at most 1.2 after 8.1 and 10.2 s, and ended at
+1.06. One plan moved about 250 slots (42 and 50 MB) in 21 migrations, with no failed operation and no wrong
+answer. Of that time 6 s is the delay before planning; with full-size slots the copying would dominate.
+
+```sh
+slotkv cluster up --shards 24 --dir /tmp/slotkv --base-port 7000 --memory 128MiB --detach
+slotkv rebalance auto on --seed 127.0.0.1:7000
+slotkv bench --seed 127.0.0.1:7000 --rate 40000 --players 200000 --connections 8 --duration 8s \
+  --hot-event 300 --hot-shards 3 --hot-duration 25s
+```

@@ -54,3 +54,29 @@ too. `GOMAXPROCS` is not the lever that I expected: with 14, 2 and 1 an idle nod
 Resident size was 35 to 40 MB on the development machine and 47 to 52 MB above. On the former only 8 to 11 MB of
 it was private; the rest is the 60 MB executable, mapped by all processes. Unmapping those pages after start-up
 would lower the figure and save no memory, so I did not do it.
+
+## Measurements with commands
+
+From one virtual machine with 32 AMD EPYC cores, which also ran the load generator.
+
+**Many nodes on one machine**, idle: `go test ./test/control -run '^$' -bench LocalCluster -benchtime 20x`.
+The 240-shard row has two runs. No run had an election once it was ready.
+
+| Shards | Start | CPU per node, mean | Resident per node, mean | Cutover until every node serves the new map: median, maximum |
+| --- | --- | --- | --- | --- |
+| 3 | 0.2 s | 0.77% | 50 MB | 2.5 ms, 7.5 ms |
+| 24 | 0.6 s | 0.62% | 47 MB | 6.3 ms, 7.3 ms |
+| 240 | 8.4 and 11.3 s | 0.59 and 0.60% | 52 MB | 49 and 99 ms, 68 and 123 ms |
+
+Most of the resident size is the executable, which all processes share: a node's private memory was 8 to 11 MB
+in other runs. The last column includes polling all nodes from the same machine.
+
+**The controller with simulated nodes**: `go test ./test/control -run '^$' -bench MapPropagation -benchtime 20x`.
+The CPU figures in both tables were taken with a heartbeat every second from followers too.
+
+| Nodes | Change until the last watcher has it: median, maximum | Leader's idle CPU | Leader's resident size |
+| --- | --- | --- | --- |
+| 9 | 2.0 ms, 3.7 ms | 1% | 46 MB |
+| 72 | 2.8 ms, 4.6 ms | 4% | 48 MB |
+| 720 | 4.9 ms, 20 ms | 19% | 79 MB |
+| 3,000 | 15 ms, 95 ms | 62% | 184 MB |

@@ -77,3 +77,29 @@ With a tick and a heartbeat every 100 ms, a follower woke 20 times a second, and
 each on a busy machine. Now an idle leader ticks every 200 ms, and each heartbeat postpones the follower's own tick,
 so it wakes 5 times a second. Nine nodes then used 0.60 to 0.65% (leaders) and 0.38 to 0.43% (followers); the two
 figures are from different cluster sizes. The election timeout went from 500 to 600 ms to keep its margin.
+
+## Failover, rebuild and a slow follower
+
+Taken on a shared AMD EPYC virtual machine with one virtio disk and other load on it; all replicas on loopback.
+
+Time from the fault to the first acknowledged write, median and maximum of five failovers
+(`go test ./test/recovery -run '^$' -bench Failover -benchtime 5x`). The first client tries the next replica after
+an error or 50 ms. The load is 64 connections that send SET at pipeline 16 as fast as they can.
+
+| Leader | Load | Retrying client, ms | go-redis with its default retries, ms |
+| --- | --- | --- | --- |
+| killed | no | 14, 35 | 467, 947 |
+| killed | yes | 90, 125 | 595, 1,064 |
+| paused | no | 609, 613 | over 3,000 |
+| paused | yes | 663, 668 | over 3,000 |
+
+go-redis keeps sending to a silent node until it reloads its slot map; the benchmark stops it after 3 s.
+
+One shard on six cores under `slotkv bench --rate 20000`, one run each, with no failed operation and no election:
+
+| Meanwhile | p50, ms | p99.9, ms | Maximum, ms |
+| --- | --- | --- | --- |
+| A follower with an emptied disk receives 1.06 GB in 4.2 s, and votes again 4.5 s after it joined | 3.0 | 35 | 57 |
+| A follower is paused for 400 of every 500 ms | 2.4 | 18 | 29 |
+
+In a cluster of three shards, an idle leader uses 0.60 to 0.65% of a core and a follower 0.38 to 0.43%.
