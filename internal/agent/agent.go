@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/clock"
 	"github.com/slotkv/slotkv/internal/replica"
 	"github.com/slotkv/slotkv/internal/slot"
 	"github.com/slotkv/slotkv/internal/topology"
@@ -201,10 +202,5 @@ func signal(channel chan<- struct{}) {
 // sleepWithJitter waits between half and one and a half times duration, which keeps the nodes of a
 // machine from waking together. It returns false if ctx ends first.
 func sleepWithJitter(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration/2 + rand.N(duration)):
-		return true
-	}
+	return clock.Sleep(ctx, duration/2+rand.N(duration)) == nil
 }

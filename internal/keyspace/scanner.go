@@ -37,13 +37,6 @@ func NewScanner(lower, upper []byte) Scanner {
 	return Scanner{lower: lower, upper: upper, batchEntries: minScanBatchEntries}
 }
 
-// NewReverseScanner is NewScanner in descending key order.
-func NewReverseScanner(lower, upper []byte) Scanner {
-	scanner := NewScanner(lower, upper)
-	scanner.isReverse = true
-	return scanner
-}
-
 // ExpectEntries sizes the next batch for a caller that will read entryCount entries.
 func (s *Scanner) ExpectEntries(entryCount int64) {
 	s.batchEntries = int(min(max(entryCount, 1), maxScanBatchEntries))

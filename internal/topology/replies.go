@@ -116,7 +116,7 @@ func (l *listing) encodeSlots(protocol int) []byte {
 			if nodeIndex > 0 && node.IsDown {
 				continue
 			}
-			host, port := splitAddress(node.ClientAddress)
+			host, port := SplitAddress(node.ClientAddress)
 			w.WriteArrayHeader(4)
 			w.WriteBulkString(host)
 			w.WriteInt(port)
@@ -171,7 +171,7 @@ func (l *listing) encodeShards(protocol int) []byte {
 					health = "fail"
 				}
 			}
-			host, port := splitAddress(node.ClientAddress)
+			host, port := SplitAddress(node.ClientAddress)
 			w.WriteMapHeader(7)
 			writeField("id", node.ID)
 			w.WriteBulkString("port")
@@ -197,8 +197,8 @@ func (l *listing) encodeNodes() (text []byte) {
 		} else if node.IsDown && primaryID != "-" {
 			flags, linkState = flags+",fail", "disconnected"
 		}
-		host, port := splitAddress(node.ClientAddress)
-		_, peerPort := splitAddress(node.PeerAddress)
+		host, port := SplitAddress(node.ClientAddress)
+		_, peerPort := SplitAddress(node.PeerAddress)
 		text = fmt.Appendf(text, "%s %s:%d@%d %s %s 0 0 %d %s", node.ID, host, port, peerPort, flags, primaryID, epoch, linkState)
 		for _, slotRange := range ranges {
 			text = append(append(text, ' '), slotRange.String()...)
@@ -247,8 +247,9 @@ func (l *listing) encodeInfo() []byte {
 // listNodes returns the primary, then the followers.
 func (s Shard) listNodes() []Node { return append([]Node{s.Primary}, s.Followers...) }
 
-// splitAddress relies on the controller, which registers only valid addresses.
-func splitAddress(address string) (host string, port int64) {
+// SplitAddress relies on the controller, which registers only valid addresses.
+// SplitAddress returns the parts of an address that has been validated as HOST:PORT.
+func SplitAddress(address string) (host string, port int64) {
 	host, portText, _ := net.SplitHostPort(address)
 	port, _ = strconv.ParseInt(portText, 10, 64)
 	return host, port
