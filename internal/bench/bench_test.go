@@ -106,6 +106,7 @@ func newReplayer(name string) behavior {
 
 func TestWrongAnswersAreCaught(t *testing.T) {
 	for name, test := range map[string]struct {
+		// workload may be followed by the only operations to send, so that the affected ones occur hundreds of times.
 		workload, expectedMessage string
 		behavior                  behavior
 	}{
@@ -113,12 +114,12 @@ func TestWrongAnswersAreCaught(t *testing.T) {
 		"missing key":       {"get", "missing", applyOccasionally("GET", replyWith("$-1\r\n"))},
 		"wrong reply type":  {"set", "expected a reply of type", applyOccasionally("SET", executeAndReplyWith(":1\r\n"))},
 		"stale string":      {"mixed", "stale read", newReplayer("GET")},
-		"stale inventory":   {"players", "stale read", newReplayer("HGETALL")},
-		"stale receipts":    {"players", "stale read", newReplayer("LRANGE")},
-		"stale score":       {"players", "stale read", newReplayer("ZSCORE")},
+		"stale inventory":   {"players purchase get-inventory", "stale read", newReplayer("HGETALL")},
+		"stale receipts":    {"players purchase get-receipts", "stale read", newReplayer("LRANGE")},
+		"stale score":       {"players add-score get-rank", "stale read", newReplayer("ZSCORE")},
 		"double purchase":   {"purchase", "duplicated", applyOccasionally("EVALSHA", executeTwice)},
-		"double score":      {"players", "duplicated", applyOccasionally("ZINCRBY", executeTwice)},
-		"partial EXEC":      {"players", "stale read", applyOccasionally("HINCRBY", replyWith(":2\r\n"))},
+		"double score":      {"players add-score get-rank", "duplicated", applyOccasionally("ZINCRBY", executeTwice)},
+		"partial EXEC":      {"players watch-purchase get-inventory", "stale read", applyOccasionally("HINCRBY", replyWith(":2\r\n"))},
 		"refused yet set":   {"mixed", "had refused", applyOccasionally("SET", executeAndReplyWith("-NOSCRIPT x\r\n"))},
 		"moved yet applied": {"purchase", "duplicated", applyOccasionally("EVALSHA", executeAndReplyWith("-MOVED 1 ADDRESS\r\n"))},
 		"flipped bit": {"get", "corrupt", applyOccasionally("GET", func(server *fakeServer, args []string) []byte {
@@ -133,8 +134,12 @@ func TestWrongAnswersAreCaught(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			server := startFakeServer(t)
-			config := newConfig(server, test.workload, test.behavior)
-			config.ToleratesFaults = true
+			words := strings.Fields(test.workload)
+			config := newConfig(server, words[0], test.behavior)
+			config.ToleratesFaults, config.Workload.Mix = true, map[string]int{}
+			for _, operation := range words[1:] {
+				config.Workload.Mix[operation] = 1
+			}
 			report := runBench(t, server, config)
 			require.ErrorContains(t, report.Check(), "wrong answers")
 			require.Contains(t, strings.Join(report.WrongAnswers, "\n"), test.expectedMessage)

@@ -18,7 +18,7 @@ func newBenchCompareCommand() *cobra.Command {
 		Long: `Benchmark slotkv, Valkey, Redis and Kvrocks alternately, each on a fresh local cluster pinned to the same cores.
 T1 is the cutover stall, T2 the migration rate, T3 the latency during it, T4 durable writes, T5 reads and T6 a hot slot.
 Only runs without a wrong answer or failed operation count. All targets take about half an hour.`,
-		Example: "  slotkv bench compare --targets T4,T5 --peer-dir /opt/peers",
+		Example: "  slotkv bench compare --targets T4,T5 --peer-dir ./peers",
 		Args:    cobra.NoArgs,
 	}
 	config := compare.Config{CutoverBulkBytes: 10e6, BulkBytes: 1e9}
