@@ -22,10 +22,8 @@ func (s *Store) Restore(index uint64, reader io.Reader) error {
 		return fmt.Errorf("restore snapshot at index %d: %w", index, err)
 	}
 
-	// With applyMutex held, no checkpoint can start after the queued ones.
-	s.applyMutex.Lock()
+	s.lockWithoutFrozen()
 	defer s.applyMutex.Unlock()
-	<-s.expediteFrozen()
 	if err := s.WaitForTables(context.Background()); err != nil {
 		writer.discard()
 		return err
@@ -42,6 +40,15 @@ func (s *Store) Restore(index uint64, reader io.Reader) error {
 	s.appliedIndex.Store(index)
 	s.durableIndex.Store(index)
 	return nil
+}
+
+// lockWithoutFrozen acquires applyMutex with no checkpoint queued, so that none
+// can start. It waits without the mutex, which the checkpointer may be waiting for.
+func (s *Store) lockWithoutFrozen() {
+	for s.applyMutex.Lock(); s.frozenCount.Load() > 0; s.applyMutex.Lock() {
+		s.applyMutex.Unlock()
+		<-s.expediteFrozen()
+	}
 }
 
 func copyStreamToTables(stream *ChunkReader, writer *tableWriter, record *checkpointRecord) ([]string, error) {

@@ -231,3 +231,21 @@ func TestConcurrentTransfersConserveTheTotal(t *testing.T) {
 	}
 	require.Nil(t, failure.Load())
 }
+
+// The checkpointer waits for the open entry, whose end then freezes a generation.
+func TestRestoreDoesNotDeadlockWithARequestedCheckpoint(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem(), 256<<10)
+	for range 50 {
+		store.Apply(AppendPut(nil, 0, []byte("key"), make([]byte, store.limits.generationBytes)))
+		store.RequestCheckpoint()
+		require.Eventually(t, func() bool { return !store.isCheckpointRequested.Load() }, testTimeout, time.Millisecond)
+		store.writer.active.hasEntries, store.isEntryOpen = true, false
+		store.freezeGeneration()
+		store.applyMutex.Unlock()
+		store.lockWithoutFrozen()
+		store.applyMutex.Unlock()
+		require.NoError(t, store.Restore(1, bytes.NewReader(encodeStream(t))))
+		_, isFound := store.Get(0, []byte("key"))
+		require.False(t, isFound)
+	}
+}
