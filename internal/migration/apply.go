@@ -17,6 +17,9 @@ type Ack struct {
 	Progress    Progress `json:"progress,omitzero"`
 	// Limit is this import's share of the destination's import limit.
 	Limit api.ImportLimit `json:"limit,omitzero"`
+	// IsWarming postpones the hold. Apply never sets it; the destination's leader does, for a bounded
+	// time, while it loads its cache.
+	IsWarming bool `json:"is_warming,omitzero"`
 }
 
 var (

@@ -60,6 +60,9 @@ func (e *Exporter) handleChangesAck(answered request, ack Ack) {
 		return
 	}
 	e.control.hasCaughtUp = true
+	if ack.IsWarming {
+		return
+	}
 	if e.cutover.caughtUpAt.IsZero() {
 		e.cutover.caughtUpAt = e.now
 	}

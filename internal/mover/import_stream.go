@@ -6,16 +6,23 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/failpoint"
 	"github.com/slotkv/slotkv/internal/migration"
 	"github.com/slotkv/slotkv/internal/replica"
 	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/slot"
 )
 
-// maxUnacknowledgedEntries bounds the proposals of one stream; at the limit it is not read.
-const maxUnacknowledgedEntries = 8
+const (
+	// maxUnacknowledgedEntries bounds the proposals of one stream; at the limit it is not read.
+	maxUnacknowledgedEntries = 8
+	// warmingTimeout bounds how long the cutover waits for the cache.
+	warmingTimeout = 5 * time.Second
+)
 
 // importSession is the destination's end of an import stream, for one tenure.
 type importSession struct {
@@ -25,6 +32,9 @@ type importSession struct {
 	// credits holds one token for each unacknowledged entry, so sending to results never blocks.
 	credits chan struct{}
 	results chan importResult
+	// hasWarmed belongs to the goroutine that receives.
+	hasWarmed bool
+	isWarming atomic.Bool
 }
 
 type importResult struct {
@@ -129,11 +139,27 @@ func (s *importSession) admitPayload(ctx context.Context, entry *migration.Entry
 	case entry.Kind == migration.KindImportChanges:
 		// Reads wait for tables that are still being ingested, so the cutover must follow those.
 		err = s.mover.shard.Store().WaitForTables(ctx)
+		s.startWarming(ctx, entry.HotSlots)
 	}
 	if err != nil {
 		return err
 	}
 	return s.mover.importLimiter.waitForPayload(ctx, payload)
+}
+
+// startWarming loads hot slots into the cache, which staged tables bypass, while the stream goes on.
+func (s *importSession) startWarming(ctx context.Context, hotSlots []slot.ID) {
+	if s.hasWarmed || len(hotSlots) == 0 || slices.Max(hotSlots) >= slot.Count {
+		return
+	}
+	s.hasWarmed = true
+	s.isWarming.Store(true)
+	s.mover.startTask(func() {
+		defer s.isWarming.Store(false)
+		ctx, cancel := context.WithTimeout(ctx, warmingTimeout)
+		defer cancel()
+		s.mover.shard.Store().WarmSlots(ctx, hotSlots)
+	})
 }
 
 func (s *importSession) sendAcks(ctx context.Context) {
@@ -142,6 +168,7 @@ func (s *importSession) sendAcks(ctx context.Context) {
 		case result := <-s.results:
 			failpoint.Reach(StepAcknowledge, string(result.kind))
 			ack := pacedAck{Ack: result.ack}
+			ack.IsWarming = s.isWarming.Load()
 			if result.kind == migration.KindImportChunk {
 				ack.BytesPerSecond = s.mover.pacer.updatePace(time.Now(), s.leader.CommitStats()) / float64(max(1, s.mover.countSnapshotImports()))
 			}

@@ -17,8 +17,11 @@ const (
 	// minStagedBytes is the size below which a table's syncs and its ingestion cost more than they save.
 	minStagedBytes = 4 << 20
 	// maxTableBytes is the compressed size of a table.
-	maxTableBytes     = 8 << 20
-	maxTablesInFlight = 2
+	maxTableBytes = 8 << 20
+	// One table at a time reaches about bytesPerSecondPerTable. A second costs the clients more
+	// latency than it gains, so it starts only when the pace allows it.
+	bytesPerSecondPerTable = 256 << 20
+	maxTablesInFlight      = 3
 	// stageTimeout gives up staging before the Exporter replaces the whole transfer.
 	stageTimeout = 3 * time.Second
 )
@@ -47,7 +50,7 @@ func (t *snapshotTransfer) sendTables(ctx context.Context) error {
 		if migration.ChooseEntryBytes(t.limit, maxTableBytes) < minStagedBytes {
 			return errImportLimited
 		}
-		for ; len(boundaries) > 0 && len(results) < maxTablesInFlight; start, boundaries = boundaries[0], boundaries[1:] {
+		for ; len(boundaries) > 0 && len(results) < t.chooseParallelism(); start, boundaries = boundaries[0], boundaries[1:] {
 			first, limit, result := start, boundaries[0], make(chan stageResult, 1)
 			results = append(results, result)
 			workers.Go(func() {
@@ -68,6 +71,10 @@ func (t *snapshotTransfer) sendTables(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (t *snapshotTransfer) chooseParallelism() int {
+	return min(1+int(t.pace.Limit()/bytesPerSecondPerTable), maxTablesInFlight)
 }
 
 // stageTable makes the keys in [start, end) durable on every replica of the destination.
