@@ -55,10 +55,10 @@ func (x *simulatedExport) runEvent(handle func(now time.Time)) {
 		return
 	}
 	handle(x.world.now)
-	if deadline := x.exporter.NextDeadline(); deadline != x.timerAt {
+	if deadline := x.exporter.NextDeadline(); !deadline.Equal(x.timerAt) {
 		x.timerAt = deadline
 		x.world.scheduleAt(deadline, func() {
-			if deadline == x.timerAt {
+			if deadline.Equal(x.timerAt) {
 				x.runEvent(x.exporter.HandleDeadline)
 			}
 		})

@@ -139,7 +139,7 @@ func (w *world) deliverEntry(target api.ShardID, entry *Entry, done func(Ack)) {
 }
 
 func (w *world) scheduleDuplicate(target api.ShardID, entry *Entry) {
-	if w.drawFault() || w.drawFault() {
+	if w.random.Float64() < 2*w.faultRate {
 		w.scheduleAfter(w.drawDuration([]time.Duration{5, 50, 1000}[w.random.IntN(3)]*time.Millisecond), func() {
 			w.shards[target].leader.proposeEntry(entry, func(Ack) {})
 		})

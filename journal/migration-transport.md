@@ -1,0 +1,80 @@
+# Snapshot transport, pacing and the cutover stall
+
+## Method
+
+Two shards on six cores of a 32-core VM, `slotkv bench --workload mixed --rate 30000` on eight other cores, and
+incompressible values of 1 KiB in slots 0-1999. The disk writes 1.5 GB/s, so three replicas allow 500 MB/s. Latencies
+are in ms, for all slots. Each line is one or two migrations, and most were not repeated. The tables come from three
+VMs, whose figures are not comparable: the same setting varied by up to 2x in time and 4x in p99.9.
+
+The traffic alone costs 120 to 160 µs of CPU per operation, or about four of the six cores.
+
+## Inline chunks against staged tables (1 GB, not paced)
+
+| Variant | Seconds | p99.9 before, during | Note |
+| --- | --- | --- | --- |
+| Inline, 3 x 256 KiB in flight | 10.6 | 4.0, 42 | 12 CPU-s above the traffic |
+| Tables from a follower, 2 in flight | 4.4, 4.9, 5.9 | 3.1-3.5, 45-48 | 2 to 5 CPU-s |
+| 1 in flight | 6.6 | 4.1, 25 | |
+| 3 in flight | 7.3 | 17, 175 | the cores saturate, and the rate falls |
+| Sent by the leader | 5.1 | 9.7, 106 | the same rate, twice the tail |
+| Tables of 32 MB instead of 8 | 6.6 | 20, 178 | |
+| Page cache on all replicas | 3.5 | 4.0, 21 | but 5.6 s and 45 ms on the third VM |
+| Direct I/O on all replicas | 4.1 | 5.1, 82 | the new leader then reads the disk |
+
+Tables won, with direct I/O on followers only; the evidence for that last choice is mixed. Inline chunks remain,
+because they need only a quorum.
+
+A table is synced on all members before its entry is proposed, and a member that lacks it fetches it at apply.
+Gating Raft's append on the file would allow staging with a replica down, at the price of a hook in the append path.
+
+Profile of 2 GB without traffic, on a loaded machine (20 CPU-s): file writes 24%, the source's scan 18% (a third of
+it allocation in the block cache), sockets 16%, unlinking the old copy 6%, building tables 3%. Compression is not the
+cost; the kernel's copies are.
+
+## Protecting the clients (500 MB)
+
+| Variant | Seconds | p99.9 before, during |
+| --- | --- | --- |
+| Not paced, page cache on all replicas | 5.4, 5.5 | 4.2 and 44, 43 and 42 |
+| The same on tmpfs | 2.4, 2.7 | 5.1 and 3.9, 17 and 13 |
+| Fixed 100 MB/s | 5.5 | 12, 21 |
+| Fixed 200 MB/s, one table, blocks of 128 KiB | 5.8 | 10, 11 |
+| Fixed 200 MB/s, direct I/O on followers | 3.3 | 10, 13 |
+| Threads at nice 19 | 8.9 | 15, 23, and a stall of 52 ms |
+| `SCHED_IDLE` | 14.1 | 12, 55 |
+| `SCHED_IDLE` on tmpfs | 11.6 | 7.1, 5.8 |
+| `SCHED_IDLE`, idle I/O class, blocks of 128 KiB | 13.8 | 10, 13 |
+| Paced by commit latency, tolerance 1.5 | 3.6 | 36 (disturbed), 21 |
+| The same, tolerance 2 | 3.6 | 7.5, 17 |
+
+The guess that a low thread priority would give both a high rate and a low tail was wrong. An idle-class thread moved
+43 MB/s even on tmpfs: the traffic's many short wake-ups leave almost no core idle. It also holds a Go processor while
+it is descheduled. The tail on tmpfs shows that the CPU causes a third of it, and the shared disk the rest.
+
+Pacing by the destination's mean commit latency was kept. With 1 GB and two tables in flight:
+
+| | Seconds | p99.9 during |
+| --- | --- | --- |
+| Not paced | 5.2, 6.2, 8.4 | 32, 56, 28 |
+| Paced | 9.6, 12.2, 14.4 | 16, 14, 31 |
+| Not paced, one table in flight | 6.4 | 14 |
+
+The last line led to one table in flight for each 256 MB/s of the pace.
+
+## The cutover stall (T1)
+
+With 200 slots of about 1 MB, the hold was never the longest stall. A profile showed each migration as a burst of
+tens of CPU-ms, mostly in applying chunks and in the checkpoints that they cause. 40 cutovers each:
+
+| Inline chunks | p99.9 before, during | Longest operation |
+| --- | --- | --- |
+| 3 x 256 KiB | 6.8, 11.5 | 16 |
+| 1 x 64 KiB at 12 MB/s | 5.0, 8.1 | 12 |
+| 1 x 32 KiB at 48 MB/s (kept as the start) | 6.2, 5.7 | 10 |
+| 1 x 16 KiB at 12 MB/s | 5.9, 7.2 | 11 |
+
+Over 100 cutovers, before and after this and the slow start of change batches, with other changes between them: the
+slowest write to a moving slot fell from 14.8 to 6.2 ms, the hold's p99 from 8.4 to 3.6 ms, and the slowest operation
+on any slot from 20 to 14 ms.
+
