@@ -73,7 +73,9 @@ and a 14 MB cache, two alternating runs, CPU per lookup:
 | used | 69 to 164 µs | 38 to 39 µs |
 | skipped (commit 297c843) | 13 to 22 µs | 13 to 14 µs |
 
-The store now uses them only while they fit.
+The store now uses them only while they fit. A second full-size load then reached 27.6 million members in about 12.5
+minutes, against 30 million in 9.7 before. The likely cause is that a new member's lookup now reads a data block; this
+was not confirmed by a profile, and the run ended before its other steps.
 
 **A build delayed other slots** (p99.9 of 137 ms), whose commits wait behind its log entries. On one quiet 32-core
 machine with 2 million members, three alternating runs:
