@@ -66,3 +66,7 @@ No run has found a violation in the product.
 
 These runs kept their data on tmpfs. The first run on ext4 after the Raft log began to use direct I/O failed in the
 harness, whose journal read old bytes without alignment.
+
+Four runs of `slotkv chaos --min-faults 126 --rate 1000` ended 4,175 migrations under 508 faults without a violation,
+on a shared 32-core Linux machine with the data on tmpfs. A sync there takes microseconds, so their 57 power losses
+found only 49 unsynced writes to undo.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/clock"
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
@@ -53,10 +54,8 @@ func (c *Client) WaitForMigrations(
 	lastReadAt := startedAt
 	for slices.ContainsFunc(migrations, isActive) {
 		// The interval adds at most 2% to the duration that the caller observes.
-		select {
-		case <-ctx.Done():
-			return migrations, context.Cause(ctx)
-		case <-time.After(min(max(time.Since(startedAt)/50, minPollInterval), maxPollInterval)):
+		if err := clock.Sleep(ctx, min(max(time.Since(startedAt)/50, minPollInterval), maxPollInterval)); err != nil {
+			return migrations, err
 		}
 		current, err := c.ListMigrations(ctx, ids...)
 		if err == nil && len(current) != len(ids) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/clock"
 )
 
 // controllerPollInterval suits operations that take seconds to hours.
@@ -50,10 +51,8 @@ func pollController[T any](ctx context.Context, read func() (T, error), isDone f
 		} else if time.Since(lastReadAt) > maxStatusOutage {
 			return last, err
 		}
-		select {
-		case <-ctx.Done():
-			return last, context.Cause(ctx)
-		case <-time.After(controllerPollInterval):
+		if err := clock.Sleep(ctx, controllerPollInterval); err != nil {
+			return last, err
 		}
 	}
 }

@@ -41,7 +41,7 @@ type Options struct {
 	ControllerArgs []string
 	// Environment holds NAME=value pairs for all processes; see also Process.Environment.
 	Environment []string
-	// Credentials are used by the helper's own clients, for clusters whose arguments enable TLS or users.
+	// Credentials are used by Cluster's own clients, for clusters whose arguments enable TLS or users.
 	Credentials auth.ClientCredentials
 	// UsesProxies routes peer traffic through Cluster.Network, which can partition it.
 	UsesProxies bool
