@@ -18,6 +18,7 @@ import (
 
 const (
 	stormDialConcurrency = 32
+	stormSendsPerYield   = 32
 	stormReaderCount     = 32
 )
 
@@ -115,13 +116,15 @@ func (s *Storm) refreshAll(request []byte, startedAt time.Time, timeout time.Dur
 	var senders, readers errgroup.Group
 	for clients := range slices.Chunk(s.clients, len(s.clients)/max(1, runtime.GOMAXPROCS(0)/4)+1) {
 		senders.Go(func() error {
-			for _, client := range clients {
+			for index, client := range clients {
 				if _, err := client.Write(request); err != nil {
 					return err
 				}
 				sent <- client
 				// A goroutine that never blocks delays the timers of its processor by 10 ms.
-				runtime.Gosched()
+				if index%stormSendsPerYield == 0 {
+					runtime.Gosched()
+				}
 			}
 			return nil
 		})
