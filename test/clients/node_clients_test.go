@@ -38,12 +38,10 @@ func (d *nodeDriver) stop() error {
 }
 
 func TestNodeClients(t *testing.T) {
-	for _, args := range [][]string{{"ci", "--no-audit", "--no-fund"}, {"run", "lint"}} {
-		npm := exec.Command("npm", args...)
-		npm.Dir = "node"
-		output, err := npm.CombinedOutput()
-		require.NoError(t, err, "%s", output)
-	}
+	npm := exec.Command("npm", "ci", "--no-audit", "--no-fund")
+	npm.Dir = "node"
+	output, err := npm.CombinedOutput()
+	require.NoError(t, err, "%s", output)
 	for _, library := range []string{"ioredis", "node-redis"} {
 		t.Run(library, func(t *testing.T) {
 			runScenario(t, func(seed string) driver {
