@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/clock"
 	"github.com/slotkv/slotkv/internal/failpoint"
 	"github.com/slotkv/slotkv/internal/migration"
 )
@@ -41,7 +42,7 @@ func (x *export) reportOutcome(status api.Migration) {
 			x.watchDestination()
 			return
 		}
-		if sleep(x.lifetime, reportTimeout) != nil {
+		if clock.Sleep(x.lifetime, reportTimeout) != nil {
 			return
 		}
 		x.logger.Warn("the controller refused the outcome", "error", err)
@@ -50,7 +51,7 @@ func (x *export) reportOutcome(status api.Migration) {
 
 // watchDestination ends an export whose destination is removed before it has heard of the rollback.
 func (x *export) watchDestination() {
-	for sleep(x.lifetime, reportTimeout) == nil {
+	for clock.Sleep(x.lifetime, reportTimeout) == nil {
 		if _, isKnown := x.mover.config.View.GetShard(x.spec.Destination); isKnown {
 			continue
 		}

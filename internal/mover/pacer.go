@@ -16,7 +16,7 @@ const (
 	paceInterval               = 25 * time.Millisecond
 	// toleratedSlowdown is the ratio of the clients' mean commit latency to its baseline at which
 	// the pace stops growing.
-	toleratedSlowdown = 1.5
+	toleratedSlowdown = 2.0
 	// A shard that confirms fewer batches per second is idle.
 	minBatchesPerSecond = 50
 	// baselineEntryCount is the number of applied client entries between samples of the baseline.

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/clock"
 	"github.com/slotkv/slotkv/internal/migration"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -43,7 +44,7 @@ func (l *importLimiter) setLimit(limit api.ImportLimit) {
 func (l *importLimiter) waitForPayload(ctx context.Context, payload migration.Payload) error {
 	keyCount, byteCount := int(payload.OperationCount), int(payload.ByteCount)
 	for keyCount > 0 || byteCount > 0 {
-		if err := sleep(ctx, max(reserveBurst(l.keys, &keyCount), reserveBurst(l.bytes, &byteCount))); err != nil {
+		if err := clock.Sleep(ctx, max(reserveBurst(l.keys, &keyCount), reserveBurst(l.bytes, &byteCount))); err != nil {
 			return err
 		}
 	}
@@ -68,23 +69,9 @@ func reserveBurst(limiter *rate.Limiter, remaining *int) time.Duration {
 // waitForTokens waits until limiter admits count tokens, which may exceed its burst.
 func waitForTokens(ctx context.Context, limiter *rate.Limiter, count int) (err error) {
 	for count > 0 && err == nil {
-		err = sleep(ctx, reserveBurst(limiter, &count))
+		err = clock.Sleep(ctx, reserveBurst(limiter, &count))
 	}
 	return err
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	if duration <= 0 {
-		return ctx.Err()
-	}
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }
 
 // writeThrottle implements shard.Throttle.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/clock"
 	"github.com/slotkv/slotkv/internal/transport"
 )
 
@@ -49,7 +50,7 @@ func (m *Mover) serveSendSnapshot(ctx context.Context, request exportRequest) (a
 			if record, isRecorded := m.getExport(request.ID); isRecorded {
 				return m.transferSnapshot(ctx, record.Spec)
 			}
-			if err := sleep(ctx, exportRecordPollInterval); err != nil {
+			if err := clock.Sleep(ctx, exportRecordPollInterval); err != nil {
 				return err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/clock"
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
@@ -27,7 +28,7 @@ func (m *Mover) scheduleStagingSweep() {
 func (m *Mover) runStagingSweeps() {
 	// lastIndexes holds, for the directory of each ended import, an index after all of its entries.
 	lastIndexes := map[string]uint64{}
-	for sleep(m.lifetime, sweepInterval) == nil {
+	for clock.Sleep(m.lifetime, sweepInterval) == nil {
 		directories, err := os.ReadDir(m.config.Directory)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			m.config.Logger.Warn("cannot list the staged tables", "error", err)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/clock"
 	"github.com/slotkv/slotkv/internal/migration"
 )
 
@@ -52,7 +53,7 @@ func (m *Mover) ensureTableIsStaged(entry *migration.Entry) {
 			return
 		}
 		m.config.Logger.Warn("waiting for a staged table", "migration", table.Epoch, "error", err)
-		if errors.Is(err, ErrTableLost) || sleep(m.lifetime, fetchRetryDelay) != nil {
+		if errors.Is(err, ErrTableLost) || clock.Sleep(m.lifetime, fetchRetryDelay) != nil {
 			m.config.OnFatal(fmt.Errorf("apply table %s of migration %d: %w", table.Name, table.Epoch, err))
 		}
 	}

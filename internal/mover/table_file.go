@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"sync"
 	"unsafe"
+
+	"github.com/slotkv/slotkv/internal/statefile"
 )
 
 // directAlignment is the alignment of buffers, offsets and lengths that direct I/O needs.
@@ -79,19 +81,11 @@ func (f *tableFile) commit() error {
 	// The import's directory and the staging directory may be new too. Syncing a clean one is cheap.
 	importDirectory := filepath.Dir(f.path)
 	stagingDirectory := filepath.Dir(importDirectory)
-	return errors.Join(syncDirectory(importDirectory), syncDirectory(stagingDirectory), syncDirectory(filepath.Dir(stagingDirectory)))
+	return errors.Join(statefile.SyncDirectory(importDirectory), statefile.SyncDirectory(stagingDirectory), statefile.SyncDirectory(filepath.Dir(stagingDirectory)))
 }
 
 // discard closes the file, and removes it unless commit has renamed it.
 func (f *tableFile) discard() {
 	f.file.Close()
 	os.Remove(f.file.Name())
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
