@@ -4,7 +4,7 @@
 
 Two shards on six cores of a 32-core VM, `slotkv bench --workload mixed --rate 30000` on eight other cores, and
 incompressible values of 1 KiB in slots 0-1999. The disk writes 1.5 GB/s, so three replicas allow 500 MB/s. Latencies
-are in ms, for all slots. Each line is one or two migrations, and most were not repeated. The tables come from three
+are in ms, for all slots. Each line is one or two migrations, and most were not repeated. The tables come from four
 VMs, whose figures are not comparable: the same setting varied by up to 2x in time and 4x in p99.9.
 
 The traffic alone costs 120 to 160 µs of CPU per operation, or about four of the six cores.
@@ -28,16 +28,16 @@ because they need only a quorum.
 A table is synced on all members before its entry is proposed, and a member that lacks it fetches it at apply.
 Gating Raft's append on the file would allow staging with a replica down, at the price of a hook in the append path.
 
-Profile of 2 GB without traffic, on a loaded machine (20 CPU-s): file writes 24%, the source's scan 18% (a third of
-it allocation in the block cache), sockets 16%, unlinking the old copy 6%, building tables 3%. Compression is not the
+Profile of three migrations of 526 MB without traffic, on a loaded machine (20 CPU-s): file writes 24%, the source's scan 18% (a third of
+it allocation in the block cache), sockets 16%, unlinking the old copy 6%. Compression is not the
 cost; the kernel's copies are.
 
 ## Protecting the clients (500 MB)
 
 | Variant | Seconds | p99.9 before, during |
 | --- | --- | --- |
-| Not paced, page cache on all replicas | 5.4, 5.5 | 4.2 and 44, 43 and 42 |
-| The same on tmpfs | 2.4, 2.7 | 5.1 and 3.9, 17 and 13 |
+| Not paced, page cache on all replicas | 5.4, 5.5 | 4.2 and 44; 43 and 42 |
+| The same on tmpfs | 2.4, 2.7 | 5.1 and 3.9; 17 and 13 |
 | Fixed 100 MB/s | 5.5 | 12, 21 |
 | Fixed 200 MB/s, one table, blocks of 128 KiB | 5.8 | 10, 11 |
 | Fixed 200 MB/s, direct I/O on followers | 3.3 | 10, 13 |
@@ -78,3 +78,40 @@ Over 100 cutovers, before and after this and the slow start of change batches, w
 slowest write to a moving slot fell from 14.8 to 6.2 ms, the hold's p99 from 8.4 to 3.6 ms, and the slowest operation
 on any slot from 20 to 14 ms.
 
+## The tolerance (1 GB, one table in flight, a fourth VM)
+
+| Pace | Seconds | p99.9 before, during |
+| --- | --- | --- |
+| Tolerance 1.5 | 8.2, 13.8, 14.7 | 3.3, 14 and 4.3; 16, 16 and 19 |
+| Fixed 250 MB/s | 7.6, 9.0 | 6.6 and 6.5; 12 and 22 |
+| Tolerance 2 (kept) | 7.9 | 3.6; 16 |
+| No traffic, three tables in flight | 3.5 (mean of three) | |
+
+Slowing down further bought no tail: a table's sync and ingestion delay a few requests whatever the rate. Meanwhile
+one node compacted 0.3 to 1 GB in four of five migrations, and the other shard's first node almost nothing. Why was not
+established; the excise of the previous copy declines while a compaction runs, which is the first thing to check.
+
+**T2 and T3 are missed**: about 130 MB/s at four times the p99.9, against 332 MB/s at twice. A gigabyte costs 3 to 6
+CPU-s, and the traffic leaves less than two cores. Not tried: copying compressed blocks instead of scanning, `splice`
+along the chain, and persistent chain connections. The thread priorities and fixed rates above were throwaway patches.
+
+## A hot slot (T6)
+
+One slot with 500,000 keys and 80,000 writes/s moved in under 2 s with a hold of 3 ms, and then fell behind on its new
+owner. Tables bypass the record cache, and each write read its key from the disk under the slot's lock. The source now
+names its hot slots, and the destination's leader scans them into the cache before it lets the hold begin.
+
+| | Seconds | Slowest operation |
+| --- | --- | --- |
+| Cold cache | 1.6, 1.8, 3.8 | 332, 305, 1,212 |
+| Warmed | 1.7, 1.7, 5.3 | 10, 13, 104 (198 before that migration began) |
+| A single key, which needs no warming | 0.02 | 8 |
+
+Only writes mark a slot as hot, so a slot that is only read still starts cold.
+
+## Other shapes, one or two migrations each
+
+| Case | Seconds | p99.9 before, during |
+| --- | --- | --- |
+| 3 million values of 32 bytes | 3.5, 2.6 | 2.7 and 24; 8.1 and 24 |
+| One slot of 717 MB, source saturated by a closed loop (131,000 ops/s, 89,000 meanwhile) | 3.9 | 8.0; 10.6 |
