@@ -36,7 +36,7 @@ type chaosLine struct {
 	}
 	Event *struct {
 		Kind, Detail string
-		Start, End   time.Duration
+		End          time.Duration
 	}
 }
 
@@ -45,14 +45,17 @@ func readChaosHistory(t *testing.T, path string) *history {
 	file, err := os.Open(path)
 	require.NoError(t, err)
 	defer file.Close()
-	h := &history{InitialOwners: map[slot.ID]int{}}
+	h, lastEnds := &history{InitialOwners: map[slot.ID]int{}}, map[string]time.Duration{}
 	for decoder := json.NewDecoder(file); decoder.More(); {
 		var line chaosLine
 		require.NoError(t, decoder.Decode(&line))
 		if event := line.Event; event != nil && event.Kind == "migration" {
-			m, slots := migrationRecord{Created: event.Start, Ended: event.End, TerminalStates: []string{""}}, ""
+			m, slots := migrationRecord{Ended: event.End, TerminalStates: []string{""}}, ""
 			_, err := fmt.Sscanf(event.Detail, "%d: slots %s from shard %d to %d: %s", &m.ID, &slots, &m.Source, &m.Destination, &m.TerminalStates[0])
 			require.NoError(t, errors.Join(err, m.Slots.UnmarshalText([]byte(slots))), event.Detail)
+			// An event starts at the reply to its admission, which may follow the cutover. The only lower
+			// bound on the admission is the end of the previous migration of the slots.
+			m.Created, lastEnds[slots] = lastEnds[slots], m.Ended
 			h.Migrations = append(h.Migrations, m)
 		}
 		source := line.Operation

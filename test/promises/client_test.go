@@ -107,9 +107,17 @@ func (c *client) selectNode(id slot.ID) {
 	} else if c.index%2 == 0 {
 		c.timeout = 400 * time.Millisecond
 	}
+	for c.isReadOnly(c.address) {
+		c.address = c.addresses[c.random.IntN(len(c.addresses))]
+	}
 	if !c.hasFaults.Load() {
 		c.timeout = 30 * time.Second
 	}
+}
+
+func (c *client) isReadOnly(address string) bool {
+	_, isReadOnly := c.readOnlyNodes.Load(address)
+	return isReadOnly
 }
 
 func (c *client) closeConnection() {

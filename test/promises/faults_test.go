@@ -3,6 +3,7 @@
 package promises
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/clustertest"
 	"github.com/slotkv/slotkv/internal/localcluster"
+	"github.com/slotkv/slotkv/internal/replica"
 )
 
 // injectFaults overlaps faults on up to three Raft groups at a time, and returns their number.
@@ -29,7 +31,7 @@ func (e *experiment) injectFaults(random *rand.Rand, duration time.Duration) (fa
 			repair()
 		}
 		require.NoError(e.t, e.cluster.CheckRunning(e.cluster.Processes))
-		time.Sleep(time.Duration(random.IntN(2000)) * time.Millisecond)
+		time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
 	}
 	return faultCount
 }
@@ -53,26 +55,24 @@ func (e *experiment) injectFault(random *rand.Rand, group int) (repair func()) {
 	outside := slices.DeleteFunc(localcluster.ListPeerAddresses(cluster.Processes...), func(address string) bool {
 		return slices.Contains(inside, address)
 	})
-	kinds := []string{"kill", "kill", "terminate", "pause", "pause-in-partition", "partition", "partial-partition", "one-way", "disk", "disk"}
+	kinds := []string{"kill", "kill", "reboot", "terminate", "pause", "stale-leader", "stale-leader", "partition", "partial-partition", "one-way", "disk", "disk"}
 	kind := kinds[random.IntN(len(kinds))]
 	e.t.Logf("%v: %s in group %d, on %s and %d more", e.getTime().Round(time.Millisecond), kind, group, victims[0].Name, len(victims)-1)
 	switch kind {
 	case "kill":
 		cluster.Kill(victims...)
+	case "reboot":
+		cluster.Kill(victims...)
+		for _, victim := range victims {
+			require.NoError(e.t, replica.RemoveWitnesses(cluster.GetDataDirectory(victim)))
+		}
 	case "terminate":
 		cluster.Stop(victims...)
 	case "pause":
 		cluster.Pause(victims...)
 		return func() { cluster.Resume(victims...) }
-	case "pause-in-partition":
-		cluster.Pause(victims...)
-		heal := cluster.Network.Partition(inside, outside)
-		return func() {
-			time.Sleep(time.Second)
-			cluster.Resume(victims...)
-			time.Sleep(500 * time.Millisecond)
-			heal()
-		}
+	case "stale-leader":
+		return e.deposeLeader(members[0])
 	case "partition":
 		return cluster.Network.Partition(inside, outside)
 	case "partial-partition":
@@ -88,21 +88,45 @@ func (e *experiment) injectFault(random *rand.Rand, group int) (repair func()) {
 	return func() { cluster.Start(victims...) }
 }
 
-// replaceDisk gives victim the disk that it had at its previous disk fault, or an empty one. Meanwhile one of
-// peers lags and the other, which alone has the latest writes, is down.
-func (e *experiment) replaceDisk(random *rand.Rand, victim *clustertest.Process, peers []*clustertest.Process) (repair func()) {
-	heal := e.cluster.Network.Partition([]string{peers[1].PeerAddress}, localcluster.ListPeerAddresses(victim, peers[0]))
-	time.Sleep(time.Duration(random.IntN(1200)) * time.Millisecond)
-	e.cluster.Kill(victim, peers[0])
-	directory := e.cluster.GetDataDirectory(victim)
-	require.NoError(e.t, os.Rename(directory, directory+".current"))
-	if _, err := os.Stat(directory + ".old"); err == nil && random.IntN(3) != 0 {
-		require.NoError(e.t, os.Rename(directory+".old", directory))
+// deposeLeader pauses leader while a successor takes writes, and resumes it inside a partition. It gets only reads,
+// because an uncommitted write would delay them and so hide a stale reply.
+func (e *experiment) deposeLeader(leader *clustertest.Process) (repair func()) {
+	e.readOnlyNodes.Store(leader.ClientAddress, true)
+	time.Sleep(leaseTTL + 200*time.Millisecond)
+	e.cluster.Pause(leader)
+	others := slices.DeleteFunc(slices.Clone(e.cluster.Processes), func(p *clustertest.Process) bool { return p == leader })
+	heal := e.cluster.Network.Partition([]string{leader.PeerAddress}, localcluster.ListPeerAddresses(others...))
+	return func() {
+		time.Sleep(1500 * time.Millisecond)
+		e.cluster.Resume(leader)
+		time.Sleep(300 * time.Millisecond)
+		e.readOnlyNodes.Delete(leader.ClientAddress)
+		heal()
 	}
-	require.NoError(e.t, os.RemoveAll(directory+".old"))
-	require.NoError(e.t, os.Rename(directory+".current", directory+".old"))
+}
+
+// replaceDisk gives victim an empty disk, a copy from a moment ago, or the disk that it had at its previous disk
+// fault. Meanwhile one of peers lags and the other, which alone has the latest writes, is down.
+func (e *experiment) replaceDisk(random *rand.Rand, victim *clustertest.Process, peers []*clustertest.Process) (repair func()) {
+	directory := e.cluster.GetDataDirectory(victim)
+	oldDirectory, variant := directory+".old", random.IntN(4)
+	if variant != 0 {
+		require.NoError(e.t, os.RemoveAll(oldDirectory))
+	}
+	if variant > 1 {
+		e.cluster.Kill(victim)
+		require.NoError(e.t, os.CopyFS(oldDirectory, os.DirFS(directory)))
+		e.cluster.Start(victim)
+	}
+	require.NoError(e.t, os.MkdirAll(oldDirectory, 0o700))
+	heal := e.cluster.Network.Partition([]string{peers[1].PeerAddress}, localcluster.ListPeerAddresses(victim, peers[0]))
+	time.Sleep(time.Duration(300+random.IntN(1200)) * time.Millisecond)
+	e.cluster.Kill(victim, peers[0])
+	require.NoError(e.t, errors.Join(
+		os.Rename(directory, directory+".current"), os.Rename(oldDirectory, directory), os.Rename(directory+".current", oldDirectory)))
 	e.cluster.Network.Disconnect(peers[1].PeerAddress)
 	heal()
 	e.cluster.Start(victim)
+	time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
 	return func() { e.cluster.Start(peers[0]) }
 }

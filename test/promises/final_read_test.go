@@ -63,11 +63,11 @@ func (c *client) repeatUntilExecuted(send func() *operation) {
 
 func (e *experiment) listShard(shard int) (listing shardListing) {
 	leader := e.cluster.NewNodeClient(e.cluster.FindLeader(shard))
-	keys := leader.Scan(e.context, 0, "", 1000).Iterator()
-	for keys.Next(e.context) {
-		listing.Keys = append(listing.Keys, keys.Val())
+	for cursor, isDone := uint64(0), false; !isDone; isDone = cursor == 0 {
+		keys, next, err := leader.Scan(e.context, cursor, "", 1000).Result()
+		require.NoError(e.t, err)
+		listing.Keys, cursor = append(listing.Keys, keys...), next
 	}
-	require.NoError(e.t, keys.Err())
 	keyCount, err := leader.DBSize(e.context).Result()
 	require.NoError(e.t, err)
 	listing.KeyCount = int(keyCount)

@@ -40,16 +40,17 @@ var checks = []func(*history) violations{checkErrors, checkSequences, checkRegis
 
 // experiment is the state that the clients, the migration driver and the fault injector share.
 type experiment struct {
-	t           *testing.T
-	context     context.Context
-	cluster     *clustertest.Cluster
-	seed        uint64
-	start       time.Time
-	addresses   []string
-	shardOf     map[string]int // by client address
-	lastLeaders sync.Map       // by shard, the address of the node that answered last
-	hasFaults   atomic.Bool
-	clients     []*client
+	t             *testing.T
+	context       context.Context
+	cluster       *clustertest.Cluster
+	seed          uint64
+	start         time.Time
+	addresses     []string
+	shardOf       map[string]int // by client address
+	lastLeaders   sync.Map       // by shard, the address of the node that answered last
+	readOnlyNodes sync.Map       // the addresses that get only reads
+	hasFaults     atomic.Bool
+	clients       []*client
 }
 
 func (e *experiment) getTime() time.Duration { return time.Since(e.start) }
@@ -92,6 +93,10 @@ func (e *experiment) startClients() (stop func()) {
 	for index := range 4 * len(queueSlots) {
 		c := e.addClient()
 		steps = append(steps, func() { c.popElement(queueSlots[index/4], index%2 == 0) })
+	}
+	for _, id := range workloadSlots {
+		c := e.addClient()
+		steps = append(steps, func() { c.auditReadOnlyNodes(id) })
 	}
 	return e.startLoops(steps...)
 }

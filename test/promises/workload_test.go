@@ -152,6 +152,15 @@ func (c *client) auditAccount() {
 	recorded.Counts = parseCounts(r)
 }
 
+// auditReadOnlyNodes reads the account of slot id from each leader that is being deposed.
+func (c *client) auditReadOnlyNodes(id slot.ID) {
+	for address := range c.readOnlyNodes.Range {
+		c.slot, c.address, c.timeout = id, address.(string), 200*time.Millisecond
+		c.auditAccount()
+	}
+	time.Sleep(10 * time.Millisecond)
+}
+
 func (c *client) useRegister() {
 	o := operation{Object: c.makeRotatingKey("register", time.Second), Model: registerModel, Action: getAction}
 	value := c.makeValue()
