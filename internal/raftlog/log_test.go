@@ -217,7 +217,16 @@ func TestTruncateKeepsTheMarginAndRecyclesFiles(t *testing.T) {
 	options := makeOptions(t, vfs.NewMem())
 	l := openLog(t, options)
 	defer l.Close()
-	appendEntries(t, l, 1, 400)
+	// A segment grows past its capacity until the next one is prepared, so each append waits for that.
+	appendAndPrepare := func() {
+		appendEntries(t, l, 1, 1)
+		if spare := l.writer.spare; spare != nil {
+			spare <- <-spare
+		}
+	}
+	for range 400 {
+		appendAndPrepare()
+	}
 	require.NoError(t, l.Truncate(400, 3*testSegmentBytes))
 	require.GreaterOrEqual(t, l.CountBytesAfter(0), int64(3*testSegmentBytes-blockBytes))
 	_, err := l.Entries(1, 2, 1)
@@ -231,7 +240,7 @@ func TestTruncateKeepsTheMarginAndRecyclesFiles(t *testing.T) {
 	require.Positive(t, recycledCount)
 	require.LessOrEqual(t, recycledCount, 8)
 	for countRecycled() == recycledCount {
-		appendEntries(t, l, 1, 10)
+		appendAndPrepare()
 	}
 	require.NotEmpty(t, readPositions(t, l))
 	require.NoError(t, l.ReleaseRecycledFiles())
