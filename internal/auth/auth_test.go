@@ -37,6 +37,7 @@ func TestLoadUsersRejectsInvalidFilesWithoutQuotingSecrets(t *testing.T) {
 	const header = "version = 1\n[[users]]\nname = 'a'\n"
 	for content, expected := range map[string]string{
 		"version = 2":                     "has version 2, expected 1",
+		"\uFEFFversion = 1\r\n":           "no user is defined",
 		"version = 1":                     "no user is defined",
 		header + "password = 'hunter2'":   "line 4",
 		header + "role = hunter2":         "line 4",

@@ -107,6 +107,7 @@ func readUsersFile(path string) (file usersFile, err error) {
 	if err != nil {
 		return file, fmt.Errorf("read users file: %w", err)
 	}
+	encoded = bytes.TrimPrefix(encoded, []byte("\uFEFF"))
 	// The decoder's messages can quote the file, so only their position is reported.
 	err = toml.NewDecoder(bytes.NewReader(encoded)).DisallowUnknownFields().Decode(&file)
 	if unknownKeys, isUnknownKey := errors.AsType[*toml.StrictMissingError](err); isUnknownKey {

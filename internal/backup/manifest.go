@@ -15,6 +15,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/statefile"
 )
 
 const (
@@ -118,19 +119,11 @@ func writeManifest(directory string, manifest *Manifest) error {
 	if err != nil {
 		return err
 	}
-	if err := syncDirectory(directory); err != nil {
+	if err := statefile.SyncDirectory(directory); err != nil {
 		return err
 	}
 	if err := renameio.WriteFile(filepath.Join(directory, manifestName), append(encoded, '\n'), 0o600, renameio.WithTempDir(directory)); err != nil {
 		return err
 	}
-	return errors.Join(syncDirectory(directory), syncDirectory(filepath.Dir(directory)))
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(statefile.SyncDirectory(directory), statefile.SyncDirectory(filepath.Dir(directory)))
 }

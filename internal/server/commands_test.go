@@ -103,7 +103,7 @@ func TestInfoDescribesProcessAndRole(t *testing.T) {
 	for _, expected := range []string{fmt.Sprintf("process_id:%d ", os.Getpid()), "used_cpu_user:", "role:master", "cluster_enabled:1", "loading:0"} {
 		require.Contains(t, info, expected)
 	}
-	_, port := splitAddress(s.findLeader().address)
+	_, port := topology.SplitAddress(s.findLeader().address)
 	require.Regexp(t, fmt.Sprintf(`^\$\d+ # Replication role:slave master_host:127.0.0.1 master_port:%d `, port), follower.call("INFO replication"))
 	require.Contains(t, follower.call("ROLE"), fmt.Sprintf("slave $9 127.0.0.1 :%d", port))
 	require.Contains(t, leader.call("ROLE"), "master")

@@ -2,7 +2,6 @@ package server
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"runtime"
 	"runtime/metrics"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/command"
 	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/topology"
 )
 
 func init() {
@@ -62,7 +62,7 @@ func (c *connection) handleInfo(args [][]byte) error {
 
 func (s *Server) describeProcess() []field {
 	self := s.config.View.Self()
-	_, port := splitAddress(self.ClientAddress)
+	_, port := topology.SplitAddress(self.ClientAddress)
 	return []field{
 		{"redis_version", compatibleVersion}, {"server_name", "slotkv"}, {"redis_mode", "cluster"}, {"server_mode", "cluster"},
 		{"os", runtime.GOOS + " " + runtime.GOARCH}, {"arch_bits", strconv.IntSize}, {"process_id", os.Getpid()},
@@ -176,7 +176,7 @@ func (s *Server) findReplicationPeer(member replica.MemberStatus) *replicationPe
 	if !isKnown {
 		return nil
 	}
-	host, port := splitAddress(node.ClientAddress)
+	host, port := topology.SplitAddress(node.ClientAddress)
 	return &replicationPeer{host: host, port: port, matchIndex: member.MatchIndex}
 }
 
@@ -220,11 +220,4 @@ func (c *connection) handleRole([][]byte) error {
 	output.WriteBulkString(linkState)
 	output.WriteInt(int64(state.offset))
 	return nil
-}
-
-// splitAddress relies on the controller, which registers only valid addresses.
-func splitAddress(address string) (host string, port int64) {
-	host, portText, _ := net.SplitHostPort(address)
-	port, _ = strconv.ParseInt(portText, 10, 64)
-	return host, port
 }

@@ -23,9 +23,13 @@ func runChromium(t *testing.T, snapshot Snapshot, action string) string {
 	server := httptest.NewServer(newFixedHandler("example", snapshot))
 	defer server.Close()
 	// The resolver rule keeps the browser's background requests from leaving the machine.
-	output, err := exec.CommandContext(t.Context(), "chromium", "--headless", "--no-sandbox", "--disable-gpu", "--hide-scrollbars", "--no-proxy-server",
+	args := []string{"--headless", "--disable-gpu", "--hide-scrollbars", "--no-proxy-server",
 		"--disable-background-networking", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-		"--user-data-dir="+t.TempDir(), "--window-size=1920,1200", action, server.URL+"/?paused").Output()
+		"--user-data-dir=" + t.TempDir(), "--window-size=1920,1200", action, server.URL + "/?paused"}
+	if os.Geteuid() == 0 {
+		args = append(args, "--no-sandbox") // Chromium refuses to start as root without it.
+	}
+	output, err := exec.CommandContext(t.Context(), "chromium", args...).Output()
 	require.NoError(t, err, "this test needs chromium on PATH")
 	return string(output)
 }
