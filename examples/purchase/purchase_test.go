@@ -17,7 +17,7 @@ import (
 func TestEveryOrderIsChargedOnceThroughMigrationAndFailover(t *testing.T) {
 	const initialBalance, price, buyerCount = 1_000_000_000, 7, 8
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
-	client, walletSlot := cluster.NewClient(), slot.ForKey([]byte("{b}"))
+	client, walletSlot := cluster.NewClient(), slot.HashKey([]byte("{b}"))
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.WaitTimeout)
 	defer cancel()
 	require.NoError(t, client.Set(ctx, "{b}:wallet", initialBalance, 0).Err())

@@ -86,8 +86,8 @@ func (c *Client) ConnectNode(clientAddress string) *redis.Client {
 	return node
 }
 
-// Seeds returns the addresses given to NewClient.
-func (c *Client) Seeds() []string { return c.seeds }
+// ListSeeds returns the addresses given to NewClient.
+func (c *Client) ListSeeds() []string { return c.seeds }
 
 // CallController runs method on the controller's leader.
 func CallController[Request, Response any](

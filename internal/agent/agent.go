@@ -56,10 +56,10 @@ type Host interface {
 
 // Shard is an open replica. Its methods are safe for concurrent use.
 type Shard interface {
-	Replica() *replica.Replica
+	GetReplica() *replica.Replica
 	// IsLeader reports whether the replica serves requests.
 	IsLeader() bool
-	OwnedSlots() slot.Set
+	GetOwnedSlots() slot.Set
 	CollectLoad() api.LoadSample
 	EstimateBytes(slots slot.Set) int64
 }
@@ -161,7 +161,7 @@ func (a *agent) checkClusterID(ctx context.Context) error {
 }
 
 func (a *agent) register(ctx context.Context) (clusterID string, err error) {
-	request := api.RegisterRequest{NodeIdentity: a.config.View.Self().NodeIdentity, Shard: a.config.Shard}
+	request := api.RegisterRequest{NodeIdentity: a.config.View.GetSelf().NodeIdentity, Shard: a.config.Shard}
 	registration, err := api.RegisterNode.CallLeader(ctx, a.controllers, request)
 	if err != nil {
 		return "", a.describeRefusal(err)
@@ -185,7 +185,7 @@ func (a *agent) useShard(use func(*openShard)) (isOpen bool) {
 }
 
 // isMapCurrent reports whether the map is as new as the controller's last word.
-func (a *agent) isMapCurrent() bool { return a.config.View.Version() >= a.newestVersion.Load() }
+func (a *agent) isMapCurrent() bool { return a.config.View.GetVersion() >= a.newestVersion.Load() }
 
 func (a *agent) requestReport() { signal(a.reportDue) }
 

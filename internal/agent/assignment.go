@@ -33,7 +33,7 @@ type identity struct {
 func (a *agent) getIdentityPath() string { return filepath.Join(a.config.Directory, identityFileName) }
 
 func (a *agent) loadIdentity() error {
-	a.identity = identity{ClusterName: a.config.ClusterName, PeerAddress: a.config.Endpoint.Address()}
+	a.identity = identity{ClusterName: a.config.ClusterName, PeerAddress: a.config.Endpoint.GetAddress()}
 	err := statefile.Read(a.getIdentityPath(), identityFormat, &a.identity)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -46,8 +46,8 @@ func (a *agent) loadIdentity() error {
 		return err
 	case a.identity.ClusterName != a.config.ClusterName:
 		return fmt.Errorf("data directory %s belongs to another cluster: its name is %q, not %q", a.config.Directory, a.identity.ClusterName, a.config.ClusterName)
-	case a.identity.PeerAddress != a.config.Endpoint.Address():
-		return fmt.Errorf("data directory %s belongs to the node with peer address %s, not %s", a.config.Directory, a.identity.PeerAddress, a.config.Endpoint.Address())
+	case a.identity.PeerAddress != a.config.Endpoint.GetAddress():
+		return fmt.Errorf("data directory %s belongs to the node with peer address %s, not %s", a.config.Directory, a.identity.PeerAddress, a.config.Endpoint.GetAddress())
 	}
 	return nil
 }
@@ -60,11 +60,11 @@ func (a *agent) saveIdentity() error {
 func (a *agent) followAssignment(ctx context.Context) error {
 	var reportedTerm uint64
 	for {
-		changed := a.config.View.Changed()
+		changed := a.config.View.GetChangeSignal()
 		if err := a.updateAssignment(); err != nil {
 			return err
 		}
-		if self := a.config.View.Self(); self.Shard != nil {
+		if self := a.config.View.GetSelf(); self.Shard != nil {
 			if shard, _ := a.config.View.GetShard(*self.Shard); shard.Leader == self.PeerAddress && shard.Term != reportedTerm {
 				reportedTerm = shard.Term
 				a.requestReport()

@@ -86,13 +86,13 @@ func selectInterval(heartbeat api.Heartbeat) time.Duration {
 }
 
 func (a *agent) buildHeartbeat() api.Heartbeat {
-	heartbeat := api.Heartbeat{PeerAddress: a.config.Endpoint.Address(), MapVersion: a.config.View.Version()}
+	heartbeat := api.Heartbeat{PeerAddress: a.config.Endpoint.GetAddress(), MapVersion: a.config.View.GetVersion()}
 	var fileSystem unix.Statfs_t
 	if unix.Statfs(a.config.Directory, &fileSystem) == nil {
 		heartbeat.DiskFreeBytes = new(int64(fileSystem.Bavail * uint64(fileSystem.Bsize)))
 	}
 	a.useShard(func(shard *openShard) {
-		status := shard.Replica().Status()
+		status := shard.GetReplica().GetStatus()
 		report := &api.ReplicaReport{
 			Shard: shard.assignment.Shard, Leader: status.Leader, Term: status.Term,
 			AppliedIndex: status.AppliedIndex, IsDiskFull: status.IsDiskFull, Detail: status.Detail,
@@ -102,7 +102,7 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 			a.load.reset()
 			return
 		}
-		if shard.OwnedSlots().IsEmpty() && a.isAwaitingInitialSlots(shard) {
+		if shard.GetOwnedSlots().IsEmpty() && a.isAwaitingInitialSlots(shard) {
 			return
 		}
 		report.Leadership = describeMembers(status)

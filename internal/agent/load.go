@@ -66,7 +66,7 @@ func (t *loadTracker) update(shard Shard, now time.Time) api.ShardLoad {
 	if now.Sub(t.sampledAt) < minSampleInterval {
 		return t.total
 	}
-	ownedSlots := shard.OwnedSlots()
+	ownedSlots := shard.GetOwnedSlots()
 	if ownedSlots != t.ownedSlots || now.Sub(t.sizedAt) >= sizeInterval {
 		t.total.StoredBytes, t.sizedAt = shard.EstimateBytes(ownedSlots), now
 	}
@@ -147,7 +147,7 @@ func (a *loadAverages) addKeyCounts(counts []api.KeyCount, ownedSlots slot.Set, 
 func (a *loadAverages) listKeys(shard api.ShardID) []api.KeyLoad {
 	var report api.LoadReport
 	for key, rate := range a.keys {
-		id := slot.ForKey([]byte(key))
+		id := slot.HashKey([]byte(key))
 		if average := a.slots[id]; average != nil {
 			rate = min(rate, average.rates.OperationsPerSecond) // Keys are sampled, but slots are counted.
 		}
@@ -161,7 +161,7 @@ func (a *loadAverages) listKeys(shard api.ShardID) []api.KeyLoad {
 func (a *agent) getLoad(_ context.Context, request api.LoadRequest) (report api.LoadReport, err error) {
 	err = a.useLeader(func(shard *openShard) error {
 		a.load.mutex.Lock()
-		for id := range shard.OwnedSlots().All() {
+		for id := range shard.GetOwnedSlots().All() {
 			load := api.SlotLoad{Slot: id, Shard: shard.assignment.Shard}
 			if average := a.load.slots[id]; average != nil {
 				load.Rates = average.rates

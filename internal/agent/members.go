@@ -21,7 +21,7 @@ const (
 // unless the map shows a replacement in progress.
 func (a *agent) reconcileMembers(ctx context.Context) error {
 	for ctx.Err() == nil {
-		changed := a.config.View.Changed()
+		changed := a.config.View.GetChangeSignal()
 		_, record, _ := a.config.View.GetAssignment()
 		if record == nil || len(record.Retiring) == 0 {
 			select {
@@ -45,7 +45,7 @@ func (a *agent) changeMembers(ctx context.Context, shard *openShard, record api.
 	}
 	ctx, cancel := context.WithTimeout(ctx, membershipStepTimeout)
 	defer cancel()
-	if err := shard.Replica().SetMembers(ctx, record.Replicas); err == nil {
+	if err := shard.GetReplica().SetMembers(ctx, record.Replicas); err == nil {
 		a.requestReport()
 	} else if ctx.Err() == nil {
 		a.config.Logger.Info("membership change interrupted", "replicas", record.Replicas, "error", err)
@@ -74,7 +74,7 @@ func (a *agent) useLeader(use func(*openShard) error) error {
 		if shard.IsLeader() {
 			err = use(shard)
 		} else {
-			err = transport.NewNotLeaderError(shard.Replica().Status().Leader)
+			err = transport.NewNotLeaderError(shard.GetReplica().GetStatus().Leader)
 		}
 	})
 	return err
@@ -85,11 +85,11 @@ func (a *agent) yieldLeadership(ctx context.Context, request api.TransferLeaders
 		if shard.assignment.Shard != request.Shard {
 			return transport.NewNotLeaderError("")
 		}
-		if request.Node == a.config.Endpoint.Address() || request.Term != 0 && shard.Replica().Status().Term > request.Term {
+		if request.Node == a.config.Endpoint.GetAddress() || request.Term != 0 && shard.GetReplica().GetStatus().Term > request.Term {
 			return nil
 		}
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		return shard.Replica().TransferLeadership(ctx, request.Node)
+		return shard.GetReplica().TransferLeadership(ctx, request.Node)
 	})
 }

@@ -75,12 +75,12 @@ func (a *agent) probeShard(ctx context.Context, id api.ShardID) {
 
 func (a *agent) getRoute(_ context.Context, request api.RouteRequest) (route api.ShardRoute, err error) {
 	isOpen := a.useShard(func(shard *openShard) {
-		status := shard.Replica().Status()
+		status := shard.GetReplica().GetStatus()
 		id := shard.assignment.Shard
 		route = api.ShardRoute{Shard: id, Leader: status.Leader, Term: status.Term, Slots: a.config.View.ListOwnershipWith(id, request.Slots)}
 	})
 	if !isOpen {
-		return route, transport.Errorf(transport.CodeUnavailable, "node %s holds no replica", a.config.Endpoint.Address())
+		return route, transport.Errorf(transport.CodeUnavailable, "node %s holds no replica", a.config.Endpoint.GetAddress())
 	}
 	return route, nil
 }

@@ -54,7 +54,7 @@ func (a *agent) receiveUpdates(ctx context.Context, address string) error {
 	}
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
-	if err := json.NewEncoder(connection).Encode(api.WatchRequest{Version: a.config.View.Version()}); err != nil {
+	if err := json.NewEncoder(connection).Encode(api.WatchRequest{Version: a.config.View.GetVersion()}); err != nil {
 		return err
 	}
 	a.watch.Store(&connection)
@@ -78,7 +78,7 @@ func (a *agent) switchController() {
 }
 
 func (a *agent) persistMap(ctx context.Context) error {
-	changed := a.config.View.Changed()
+	changed := a.config.View.GetChangeSignal()
 	for {
 		select {
 		case <-ctx.Done():
@@ -87,7 +87,7 @@ func (a *agent) persistMap(ctx context.Context) error {
 		}
 		shardCount := len(a.config.View.ListShardIDs())
 		sleepWithJitter(ctx, max(minPersistDelay, time.Duration(shardCount)*persistDelayPerShard))
-		changed = a.config.View.Changed()
+		changed = a.config.View.GetChangeSignal()
 		a.saveMap()
 	}
 }

@@ -103,7 +103,7 @@ func TestPeerPortAcceptsOnlyCertificatesOfItsAuthority(t *testing.T) {
 	callWith := func(config *tls.Config) error {
 		client := transport.NewEndpoint(transport.Config{TLS: config})
 		defer client.Close()
-		_, err := method.Call(t.Context(), client, server.Address(), 1)
+		_, err := method.Call(t.Context(), client, server.GetAddress(), 1)
 		return err
 	}
 

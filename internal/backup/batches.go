@@ -20,7 +20,7 @@ const (
 func (r *restorer) restorePart(ctx context.Context, part Part, read groupSource) error {
 	builder := newBatchBuilder(part.Slots, func(batches []api.RestoreBatch) error { return r.sendBatches(ctx, batches) })
 	err := read(func(group storage.Group) (err error) {
-		for put := range group.Effects.Operations() {
+		for put := range group.Effects.IterateOperations() {
 			if put.Slot == storage.ScriptSlot {
 				err = r.loadScript(ctx, string(put.Value))
 			} else {

@@ -10,7 +10,7 @@ import (
 
 // Check reads the whole backup in options.Directory, and fails if it is damaged or incomplete.
 func Check(ctx context.Context, options Options) (Summary, error) {
-	options = options.withDefaults()
+	options = options.applyDefaults()
 	manifest, err := readManifest(options.Directory)
 	if err != nil {
 		return Summary{}, err

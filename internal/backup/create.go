@@ -37,7 +37,7 @@ type creator struct {
 // Create copies the cluster of client into options.Directory, which must be empty or absent. Each slot
 // is a state that it had during the call.
 func Create(ctx context.Context, client *admin.Client, options Options) (Summary, error) {
-	options = options.withDefaults()
+	options = options.applyDefaults()
 	status, err := client.GetStatus(ctx)
 	if err != nil {
 		return Summary{}, err

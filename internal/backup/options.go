@@ -28,7 +28,7 @@ type Options struct {
 	OnProgress func(Progress)
 }
 
-func (o Options) withDefaults() Options {
+func (o Options) applyDefaults() Options {
 	if o.Concurrency <= 0 {
 		o.Concurrency = DefaultConcurrency
 	}

@@ -45,7 +45,7 @@ func (w *partWriter) writeGroup(group storage.Group) error {
 
 func (p *Part) addGroup(group storage.Group) {
 	p.RecordBytes += int64(len(group.Effects))
-	for put := range group.Effects.Operations() {
+	for put := range group.Effects.IterateOperations() {
 		if _, isKeyRecord := keyspace.ParseUserKey(put.Key); isKeyRecord && group.Slot < slot.Count {
 			p.KeyCount++
 		}
@@ -88,7 +88,7 @@ func readPart(directory string, part Part, visit func(storage.Group) error) erro
 		} else if err != nil {
 			return describeDamage(err)
 		}
-		for group := range effects.Groups() {
+		for group := range effects.IterateGroups() {
 			isExpected := group.Slot < slot.Count && part.Slots.Contains(group.Slot) || group.Slot == storage.ScriptSlot
 			if !isExpected || group.Slot < lastSlot {
 				return describeDamage(fmt.Errorf("slot %d is out of order or not among slots %q of the manifest", group.Slot, part.Slots))

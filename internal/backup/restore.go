@@ -35,7 +35,7 @@ type refusalError struct{ error }
 // nothing if the backup is damaged or incomplete, or if the cluster has keys and ReplacesKeys is false.
 // Clients must not use the cluster until it returns.
 func Restore(ctx context.Context, client *admin.Client, options Options) (Summary, error) {
-	options = options.withDefaults()
+	options = options.applyDefaults()
 	manifest, err := readManifest(options.Directory)
 	if err != nil {
 		return Summary{}, err

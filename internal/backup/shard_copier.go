@@ -74,7 +74,7 @@ func copyPage[Request any](
 	if err != nil {
 		return nil, nodeError{err}
 	}
-	for group := range storage.Effects(page.Puts).Groups() {
+	for group := range storage.Effects(page.Puts).IterateGroups() {
 		if err := c.writeGroup(group); err != nil {
 			return nil, err
 		}

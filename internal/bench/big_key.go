@@ -119,7 +119,7 @@ func (b *BigKey) Prepare(ctx context.Context, session *Session) error {
 	credentials := session.Client.Credentials
 	b.session, b.key = session, slot.MakeKey(id, ":big-key")
 	b.client = redis.NewClusterClient(&redis.ClusterOptions{
-		Addrs: session.Client.Seeds(), Username: credentials.User, Password: credentials.Password, TLSConfig: credentials.TLS,
+		Addrs: session.Client.ListSeeds(), Username: credentials.User, Password: credentials.Password, TLSConfig: credentials.TLS,
 		ReadTimeout: bigKeyCommandTimeout, WriteTimeout: bigKeyCommandTimeout, ContextTimeoutEnabled: true,
 		MaxRedirects: maxRedirects, PoolSize: 2 * bigKeyProberCount,
 	})

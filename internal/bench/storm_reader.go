@@ -64,7 +64,7 @@ func (r *stormReader) parseReply(source io.Reader) error {
 		return err
 	}
 	token, _, err := resp.ParseToken(reply)
-	if token.Kind == resp.KindError || (token.ChildCount() == 0 && len(token.Bytes) == 0) {
+	if token.Kind == resp.KindError || (token.CountChildren() == 0 && len(token.Bytes) == 0) {
 		return errors.Join(err, fmt.Errorf("the reply is %.200q, expected a map", reply))
 	}
 	r.knownReply = reply

@@ -51,7 +51,7 @@ func listCommands(operation *history.Operation, runID string) [][]string {
 	id, value := operation.Slot, operation.Value
 	register, lease, wallet := makeKey(id, runID, "register"), makeKey(id, runID, "lease"), makeKey(id, runID, "wallet")
 	inventory, receipts := makeKey(id, runID, "inventory"), makeKey(id, runID, "receipts")
-	price, item := strconv.Itoa(history.ItemPrice), fmt.Sprint("item", slot.ForKey([]byte(value))%itemCount)
+	price, item := strconv.Itoa(history.ItemPrice), fmt.Sprint("item", slot.HashKey([]byte(value))%itemCount)
 	buy := []string{"EVALSHA", buyScriptDigest, "3", wallet, inventory, receipts, price, item, value}
 	switch operation.Action {
 	case history.ReadRegister:

@@ -92,7 +92,7 @@ func (c *client) makeValue(action history.Action) string {
 
 func (c *client) sendOperation(id slot.ID, action history.Action, value string) history.Operation {
 	if c.routes[id] == "" {
-		c.routes[id] = pickRandom(c.random, c.run.session.Client.Seeds())
+		c.routes[id] = pickRandom(c.random, c.run.session.Client.ListSeeds())
 	}
 	operation := history.Operation{Client: c.id, Node: cmp.Or(c.pinnedAddress, c.routes[id]), Slot: id, Action: action, Value: value}
 	c.exchange(&operation)

@@ -26,9 +26,9 @@ type raftGroup struct {
 }
 
 func listRaftGroups(cluster *localcluster.Cluster) []*raftGroup {
-	groups := []*raftGroup{{shard: localcluster.NoShard, processes: cluster.Controllers()}}
+	groups := []*raftGroup{{shard: localcluster.NoShard, processes: cluster.ListControllers()}}
 	for shard := range cluster.ShardCount {
-		groups = append(groups, &raftGroup{shard: shard, processes: cluster.ShardNodes(shard)})
+		groups = append(groups, &raftGroup{shard: shard, processes: cluster.ListShardNodes(shard)})
 	}
 	return groups
 }

@@ -66,7 +66,7 @@ func chooseSlotGroups(status api.ClusterStatus) (groups []*slotGroup, err error)
 
 // migrateUntilDone moves groups, which no other caller uses, to random shards.
 func (r *run) migrateUntilDone(ctx context.Context, groups []*slotGroup) error {
-	random, seeds := r.newRandom(), slices.Clone(r.session.Client.Seeds())
+	random, seeds := r.newRandom(), slices.Clone(r.session.Client.ListSeeds())
 	random.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
 	client := admin.NewClient(seeds[0], seeds[1:]...)
 	client.Credentials = r.session.Client.Credentials

@@ -117,7 +117,7 @@ func runClusterUp(cmd *cobra.Command, options clusterUpOptions) error {
 	}
 	report := describeCluster(cluster)
 	err = printReport(cmd, report, func(w io.Writer) {
-		fmt.Fprintf(w, "ready: %d shards, %d local nodes, --seed %s\n", report.Shards, len(cluster.Nodes()), cmp.Or(report.Seed, "any node"))
+		fmt.Fprintf(w, "ready: %d shards, %d local nodes, --seed %s\n", report.Shards, len(cluster.ListNodes()), cmp.Or(report.Seed, "any node"))
 	})
 	if err != nil || options.isDetached {
 		return err
@@ -155,7 +155,7 @@ func prepareCluster(cmd *cobra.Command, options clusterUpOptions) (*localcluster
 		requested, recorded int
 	}{
 		{"shards", options.layout.ShardCount, cluster.ShardCount},
-		{"spares", options.layout.SpareCount, len(cluster.ShardNodes(localcluster.NoShard))},
+		{"spares", options.layout.SpareCount, len(cluster.ListShardNodes(localcluster.NoShard))},
 		{"base-port", options.layout.BasePort, cluster.BasePort},
 	} {
 		if flags.Changed(setting.flag) && setting.requested != setting.recorded {

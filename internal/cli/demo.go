@@ -50,7 +50,7 @@ the cluster spreads them by itself. Every answer is checked, everything is read 
 func runDemo(cmd *cobra.Command, cluster *localcluster.Cluster) error {
 	ctx, logProgress := cmd.Context(), newProgressLogger(cmd)
 	logProgress(fmt.Sprintf("starting %d controllers and %d shards of 3 nodes in %s",
-		len(cluster.Controllers()), cluster.ShardCount, cluster.Directory))
+		len(cluster.ListControllers()), cluster.ShardCount, cluster.Directory))
 	cluster.MemoryBytes = demoMemoryBytes
 	client, err := cluster.Launch(ctx)
 	if err != nil {

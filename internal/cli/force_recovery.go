@@ -28,10 +28,10 @@ func newForceRecoveryCommand() *cobra.Command {
 		if !*isAccepted {
 			return errors.New("a forced recovery can lose acknowledged writes; confirm it with --accept-data-loss")
 		}
-		if len(client.Seeds()) != 1 {
-			return fmt.Errorf("--seed must name exactly one node, not %v", client.Seeds())
+		if len(client.ListSeeds()) != 1 {
+			return fmt.Errorf("--seed must name exactly one node, not %v", client.ListSeeds())
 		}
-		response, err := admin.CallNode(cmd.Context(), client, client.Seeds()[0], api.ForceRecovery, api.ForceRecoveryRequest{Controller: *controller})
+		response, err := admin.CallNode(cmd.Context(), client, client.ListSeeds()[0], api.ForceRecovery, api.ForceRecoveryRequest{Controller: *controller})
 		if err != nil {
 			return err
 		}

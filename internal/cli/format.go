@@ -12,7 +12,7 @@ import (
 const maxShownRanges = 3
 
 func formatSlots(slots slot.Set) string {
-	switch ranges := slots.Ranges(); {
+	switch ranges := slots.ListRanges(); {
 	case len(ranges) == 0:
 		return "-"
 	case len(ranges) <= maxShownRanges:

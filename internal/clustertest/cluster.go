@@ -74,7 +74,7 @@ func Create(t testing.TB, options Options) *Cluster {
 		ShardCount: max(1, options.ShardCount), SpareCount: options.SpareCount, UsesProxies: options.UsesProxies,
 	})
 	require.NoError(t, err)
-	seeds := temporary.Seeds()
+	seeds := temporary.ListSeeds()
 	cluster := &Cluster{Cluster: temporary.Cluster, Admin: admin.NewClient(seeds[0], seeds[1:]...), t: t}
 	t.Cleanup(func() {
 		cluster.Admin.Close()
@@ -151,10 +151,10 @@ func (c *Cluster) Restart(processes ...*Process) {
 	c.Start(processes...)
 }
 
-// Seed returns the client address of the first running node.
-func (c *Cluster) Seed() string {
+// GetSeed returns the client address of the first running node.
+func (c *Cluster) GetSeed() string {
 	c.t.Helper()
-	nodes := c.Nodes()
+	nodes := c.ListNodes()
 	index := slices.IndexFunc(nodes, c.IsRunning)
 	require.GreaterOrEqual(c.t, index, 0, "no node is running")
 	return nodes[index].ClientAddress
@@ -163,7 +163,7 @@ func (c *Cluster) Seed() string {
 // NewClient returns a go-redis cluster client with default options.
 func (c *Cluster) NewClient() *redis.ClusterClient {
 	client := redis.NewClusterClient(&redis.ClusterOptions{
-		Addrs: c.Seeds(), Username: c.Credentials.User, Password: c.Credentials.Password, TLSConfig: c.Credentials.TLS,
+		Addrs: c.ListSeeds(), Username: c.Credentials.User, Password: c.Credentials.Password, TLSConfig: c.Credentials.TLS,
 	})
 	c.t.Cleanup(func() { _ = client.Close() })
 	return client
@@ -182,7 +182,7 @@ func (c *Cluster) NewNodeClient(node *Process) *redis.Client {
 // RunCLI runs `slotkv args... --seed SEED`, requires exit code 0 and returns stdout.
 func (c *Cluster) RunCLI(args ...string) string {
 	c.t.Helper()
-	return RequireSuccess(c.t, append(args, "--seed", c.Seed())...)
+	return RequireSuccess(c.t, append(args, "--seed", c.GetSeed())...)
 }
 
 // WaitUntil polls check until it returns nil, and fails the test with its last error after WaitTimeout.

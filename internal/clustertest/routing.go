@@ -17,7 +17,7 @@ import (
 // It ignores the nodes in excluded, which must name any that are paused or partitioned.
 func (c *Cluster) FindLeader(shard int, excluded ...*Process) *Process {
 	c.t.Helper()
-	return c.findNode(fmt.Sprintf("shard %d has a leader", shard), c.ShardNodes(shard), excluded,
+	return c.findNode(fmt.Sprintf("shard %d has a leader", shard), c.ListShardNodes(shard), excluded,
 		func(ctx context.Context, node *redis.Client) bool {
 			return strings.Contains(node.Info(ctx, "replication").Val(), "role:master")
 		})
@@ -26,7 +26,7 @@ func (c *Cluster) FindLeader(shard int, excluded ...*Process) *Process {
 // FindOwner waits until a node serves a read of slot id, and returns it. It ignores the nodes in excluded.
 func (c *Cluster) FindOwner(id slot.ID, excluded ...*Process) *Process {
 	c.t.Helper()
-	return c.findNode(fmt.Sprintf("a node serves slot %d", id), c.Nodes(), excluded,
+	return c.findNode(fmt.Sprintf("a node serves slot %d", id), c.ListNodes(), excluded,
 		func(ctx context.Context, node *redis.Client) bool {
 			return node.Exists(ctx, slot.MakeKey(id, "")).Err() == nil
 		})
@@ -36,7 +36,7 @@ func (c *Cluster) FindOwner(id slot.ID, excluded ...*Process) *Process {
 func (c *Cluster) FindFollowers(shard int) []*Process {
 	c.t.Helper()
 	leader := c.FindLeader(shard)
-	return slices.DeleteFunc(c.ShardNodes(shard), func(node *Process) bool { return node == leader })
+	return slices.DeleteFunc(c.ListShardNodes(shard), func(node *Process) bool { return node == leader })
 }
 
 func (c *Cluster) findNode(

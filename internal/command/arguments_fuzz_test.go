@@ -30,7 +30,7 @@ func FuzzArguments(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		executor, random := commandtest.NewExecutor(t), rand.New(rand.NewPCG(seed, 0))
 		executor.Context.Reply.Protocol = resp.Protocol2 + int(seed%2)
-		rows := command.All()
+		rows := command.ListCommands()
 		for index := range 25_000 {
 			if index%500 == 0 {
 				resetFuzzKeys(executor)

@@ -154,8 +154,8 @@ func (c *Context) visitBitRange(record *keyspace.Record, firstBit, limitBit int6
 		return visit(offset, c.numberBuffer[:1])
 	}
 	parts := keyspace.NewStringReader(record, firstByte, lastByte-firstByte+1)
-	for offset := firstByte; parts.Next(c.Txn); offset += int64(len(parts.Part())) {
-		part := parts.Part()
+	for offset := firstByte; parts.Next(c.Txn); offset += int64(len(parts.GetPart())) {
+		part := parts.GetPart()
 		last := int64(len(part) - 1)
 		if !visitEdge(offset, part[0]) || last > 0 && (!visit(offset+1, part[1:last]) || !visitEdge(offset+last, part[last])) {
 			return

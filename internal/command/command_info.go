@@ -52,7 +52,7 @@ func (c *Context) selectCommands() []*Command {
 }
 
 func listSupported() []*Command {
-	return slices.DeleteFunc(All(), func(command *Command) bool { return command.Has(Unsupported) })
+	return slices.DeleteFunc(ListCommands(), func(command *Command) bool { return command.Has(Unsupported) })
 }
 
 func runCommandCount(c *Context) error {

@@ -9,7 +9,7 @@ import (
 // hasFixedTag reports whether every key that matches pattern has the pattern's
 // own hash tag, which holds if no wildcard precedes the end of that tag.
 func hasFixedTag(pattern []byte) bool {
-	if tag := slot.HashTag(pattern); len(tag) < len(pattern) {
+	if tag := slot.FindHashTag(pattern); len(tag) < len(pattern) {
 		pattern = pattern[:bytes.IndexByte(pattern, '{')+1+len(tag)]
 	}
 	return !bytes.ContainsAny(pattern, `*?[\`)

@@ -58,7 +58,7 @@ func newHotRunner(t testing.TB, commandLine string) (run func() storage.Effects)
 		if overlay.Begin(c.Txn, id); err != nil || c.Run(row, args) != nil {
 			t.Fatalf("%s failed", commandLine)
 		}
-		return c.Txn.Effects()
+		return c.Txn.GetEffects()
 	}
 }
 
@@ -66,7 +66,7 @@ func TestHotCommandsDoNotAllocateAndWriteFewKeys(t *testing.T) {
 	for _, hot := range hotCommands {
 		run := newHotRunner(t, hot.commandLine)
 		operationCount := 0
-		for range run().Operations() {
+		for range run().IterateOperations() {
 			operationCount++
 		}
 		require.Equal(t, hot.operationCount, operationCount, hot.commandLine)

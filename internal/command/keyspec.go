@@ -39,7 +39,7 @@ func (c *Command) FindSlot(args [][]byte) (id slot.ID, hasKeys bool, err error) 
 		return findCommonSlot(c.AppendKeys(make([][]byte, 0, 8), args))
 	}
 	if c.Keys.First != 0 && c.Keys.First == c.Keys.Last && c.Keys.CountIndex == 0 {
-		return slot.ForKey(args[c.Keys.First]), true, nil
+		return slot.HashKey(args[c.Keys.First]), true, nil
 	}
 	var keys [8][]byte
 	return findCommonSlot(c.Keys.appendPositional(keys[:0], args))
@@ -49,9 +49,9 @@ func findCommonSlot(keys [][]byte) (id slot.ID, hasKeys bool, err error) {
 	if len(keys) == 0 {
 		return 0, false, nil
 	}
-	id = slot.ForKey(keys[0])
+	id = slot.HashKey(keys[0])
 	for _, key := range keys[1:] {
-		if slot.ForKey(key) != id {
+		if slot.HashKey(key) != id {
 			return 0, true, ErrCrossSlot
 		}
 	}

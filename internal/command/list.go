@@ -122,7 +122,7 @@ func (c *Context) writeListRange(list *keyspace.List, first, count int64, isReve
 	if list.IsPacked() {
 		elements := list.NewReader(first, count, isReverse)
 		for elements.Next(nil) {
-			c.Reply.WriteBulk(elements.Element())
+			c.Reply.WriteBulk(elements.GetElement())
 		}
 		return nil
 	}
@@ -131,7 +131,7 @@ func (c *Context) writeListRange(list *keyspace.List, first, count int64, isReve
 		if !elements.Next(reader) {
 			return false
 		}
-		w.WriteBulk(elements.Element())
+		w.WriteBulk(elements.GetElement())
 		return true
 	}, elements.GetBounds)
 }
@@ -157,7 +157,7 @@ func (c *Context) findMatches(list *keyspace.List, target []byte, fromTail bool,
 	}
 	elements := list.NewReader(first, count, fromTail)
 	for ; elements.Next(c.Txn); index += step {
-		if bytes.Equal(elements.Element(), target) && !visit(index) {
+		if bytes.Equal(elements.GetElement(), target) && !visit(index) {
 			return
 		}
 	}

@@ -61,7 +61,7 @@ func fetchStrings(t *testing.T, executor *commandtest.Executor, args ...string) 
 }
 
 func countOperations(executor *commandtest.Executor) (count int) {
-	for group := range executor.LastEffects.Groups() {
+	for group := range executor.LastEffects.IterateGroups() {
 		count += group.OperationCount
 	}
 	return count

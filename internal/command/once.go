@@ -159,7 +159,7 @@ func transcodeReply(w *resp.Writer, reply []byte) error {
 			_, text, _ := bytes.Cut(token.Bytes, []byte(":"))
 			w.WriteBulk(text)
 		case resp.KindMap, resp.KindSet:
-			w.WriteArrayHeader(token.ChildCount())
+			w.WriteArrayHeader(token.CountChildren())
 		default:
 			w.WriteRaw(reply[:length])
 		}

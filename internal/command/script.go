@@ -116,7 +116,7 @@ func (h *scriptHost) CallCommand(args [][]byte, reply *resp.Writer) error {
 	c := h.context
 	var savepoint storage.Savepoint
 	if c.Txn != nil {
-		savepoint = c.Txn.Savepoint()
+		savepoint = c.Txn.CreateSavepoint()
 	}
 	outerReply, wasNested := c.Reply, c.IsNested
 	c.Reply, c.IsNested = reply, true
@@ -152,7 +152,7 @@ func (h *scriptHost) admitCommand(args [][]byte) (*Command, error) {
 	switch {
 	case hasKeys && !h.hasKeys:
 		return nil, Error("ERR Script attempted to access a key, but was called without keys; pass its keys in KEYS")
-	case err != nil, hasKeys && id != h.context.Txn.Slot():
+	case err != nil, hasKeys && id != h.context.Txn.GetSlot():
 		return nil, Error("ERR Script attempted to access keys that do not hash to the same slot")
 	}
 	return command, nil

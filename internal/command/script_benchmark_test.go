@@ -18,7 +18,7 @@ import (
 // benchmarkCommands cycles through commands on the slot of "{p}", discarding their effects.
 func benchmarkCommands(b *testing.B, executor *commandtest.Executor, commands ...[][]byte) {
 	storagetest.Flush(b, executor.Store)
-	c, overlay, id := executor.Context, executor.Store.NewOverlay(), slot.ForKey([]byte("{p}"))
+	c, overlay, id := executor.Context, executor.Store.NewOverlay(), slot.HashKey([]byte("{p}"))
 	c.Txn = &storage.Txn{}
 	defer func() { c.Txn.End() }()
 	row, err := command.Lookup(commands[0])
@@ -32,7 +32,7 @@ func benchmarkCommands(b *testing.B, executor *commandtest.Executor, commands ..
 		if err := c.Run(row, commands[index%len(commands)]); err != nil {
 			b.Fatal(err)
 		}
-		effectBytes += len(c.Txn.Effects())
+		effectBytes += len(c.Txn.GetEffects())
 	}
 	b.ReportMetric(float64(effectBytes)/float64(b.N), "effect-bytes/op")
 }

@@ -194,7 +194,7 @@ func newCombineHandler(operation keyspace.SetOperation) func(*Context) error {
 				c.Reply.WriteRaw(firstPart.elements.Bytes())
 				return nil
 			}
-			firstPart.Add(counter.Member())
+			firstPart.Add(counter.GetMember())
 		}
 		c.Reply.WriteSetHeader(firstPart.elementCount + int(countMembers(counter, c.Txn, math.MaxInt64)))
 		versions := make([]uint64, len(sets))
@@ -206,7 +206,7 @@ func newCombineHandler(operation keyspace.SetOperation) func(*Context) error {
 			if !members.Next(reader) {
 				return false
 			}
-			w.WriteBulk(members.Member())
+			w.WriteBulk(members.GetMember())
 			return true
 		}, versions...)
 	}
@@ -222,7 +222,7 @@ func newCombineStoreHandler(operation keyspace.SetOperation) func(*Context) erro
 		destination := c.NewTable(c.Lookup(c.Args[1]), keyspace.TypeSet)
 		destination.StartRebuild(c.GetSpillFunc())
 		for members.Next(c.Txn) {
-			destination.AppendMember(members.Member())
+			destination.AppendMember(members.GetMember())
 			if err := destination.SpillIfNeeded(); err != nil {
 				return err
 			}

@@ -42,7 +42,7 @@ const (
 func (c *Context) scanKeys(cursor uint64, options *ScanOptions, visit func(key []byte)) (nextCursor uint64, err error) {
 	limit, count := uint64(cursorLimit), options.Count
 	if options.hasPattern && hasFixedTag(options.pattern) {
-		slotStart := uint64(slot.ForKey(options.pattern)) << keyspace.PositionBits
+		slotStart := uint64(slot.HashKey(options.pattern)) << keyspace.PositionBits
 		firstPosition, limitPosition := keyspace.GetTagPositions(options.pattern)
 		cursor, limit = max(cursor, slotStart+firstPosition), slotStart+limitPosition
 	}

@@ -89,7 +89,7 @@ func (c *Context) parseSortOptions(allowsStore bool) (options sortOptions, err e
 
 // checkPatternSlot requires that every key formed by pattern is in the command's slot.
 func (c *Context) checkPatternSlot(option string, pattern []byte) error {
-	if !hasFixedTag(pattern) || slot.ForKey(pattern) != c.Txn.Slot() {
+	if !hasFixedTag(pattern) || slot.HashKey(pattern) != c.Txn.GetSlot() {
 		return Errorf("ERR %s option of SORT denied in Cluster mode when keys formed by the pattern may be in different slots.", option)
 	}
 	return nil
@@ -122,7 +122,7 @@ func (c *Context) visitElements(record *keyspace.Record, visit func(element []by
 	switch record.Type {
 	case keyspace.TypeList:
 		list := c.NewList(*record)
-		for elements := list.NewReader(0, list.Count, false); elements.Next(c.Txn) && visit(elements.Element()); {
+		for elements := list.NewReader(0, list.Count, false); elements.Next(c.Txn) && visit(elements.GetElement()); {
 		}
 	case keyspace.TypeSet:
 		set := c.NewTable(*record, keyspace.TypeSet)

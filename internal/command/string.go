@@ -75,7 +75,7 @@ func (c *Context) writeStringRange(record *keyspace.Record, offset, count int64)
 			w.WriteRaw([]byte("\r\n"))
 			return false
 		}
-		w.WriteRaw(parts.Part())
+		w.WriteRaw(parts.GetPart())
 		return true
 	}, parts.GetBounds)
 }

@@ -104,8 +104,8 @@ func (c *Command) assignIdentity(fullName string) {
 // GetIDLimit returns a bound on Command.ID, for tables indexed by it.
 func GetIDLimit() int { return commandCount }
 
-// All returns the top-level commands, sorted by name.
-func All() []*Command {
+// ListCommands returns the top-level commands, sorted by name.
+func ListCommands() []*Command {
 	return slices.SortedFunc(maps.Values(commandsByName), func(first, second *Command) int {
 		return strings.Compare(first.Name, second.Name)
 	})

@@ -55,8 +55,8 @@ type controller struct {
 
 // Run serves the controller's methods on config.Endpoint until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	if !slices.Contains(config.Controllers, config.Endpoint.Address()) {
-		return fmt.Errorf("advertised address %s is not among the controllers %v", config.Endpoint.Address(), config.Controllers)
+	if !slices.Contains(config.Controllers, config.Endpoint.GetAddress()) {
+		return fmt.Errorf("advertised address %s is not among the controllers %v", config.Endpoint.GetAddress(), config.Controllers)
 	}
 	if err := clusterstate.ValidateShardCount(config.ShardCount); err != nil {
 		return err
@@ -109,7 +109,7 @@ func (c *controller) checkIdentity(ctx context.Context) error {
 	defer cancel()
 	refusalCount := 0
 	for _, address := range c.config.Controllers {
-		if address == c.config.Endpoint.Address() {
+		if address == c.config.Endpoint.GetAddress() {
 			continue
 		}
 		if _, err := api.GetClusterID.Call(ctx, c.config.Endpoint, address, api.Empty{}); transport.HasCode(err, transport.CodeWrongCluster) {

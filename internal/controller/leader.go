@@ -61,7 +61,7 @@ func (l *leader) run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(l.tenure.Context(), cancel)()
-	l.config.Logger.Info("leading the controller", "term", l.tenure.Term())
+	l.config.Logger.Info("leading the controller", "term", l.tenure.GetTerm())
 	for _, d := range l.duties {
 		l.tasks.Go(func() { l.repeatDuty(ctx, d) })
 	}

@@ -106,8 +106,8 @@ func (m *machine) read(visit func(*clusterstate.State)) {
 
 func (m *machine) getLeaderAddress() string { return m.leaderAddress.Load().(string) }
 
-// AppliedIndex implements replica.StateMachine.
-func (m *machine) AppliedIndex() uint64 {
+// GetAppliedIndex implements replica.StateMachine.
+func (m *machine) GetAppliedIndex() uint64 {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	return m.appliedIndex
@@ -144,8 +144,8 @@ func (m *machine) Apply(index uint64, data []byte) any {
 	return result
 }
 
-// TruncationIndex implements replica.StateMachine.
-func (m *machine) TruncationIndex() uint64 { return m.durableIndex.Load() }
+// GetTruncationIndex implements replica.StateMachine.
+func (m *machine) GetTruncationIndex() uint64 { return m.durableIndex.Load() }
 
 // RequestCheckpoint implements replica.StateMachine.
 func (m *machine) RequestCheckpoint() { signal(m.checkpointRequest) }
@@ -185,8 +185,8 @@ func (m *machine) writeCheckpoint(current checkpoint) error {
 	return nil
 }
 
-// Snapshot implements replica.StateMachine.
-func (m *machine) Snapshot() (replica.Snapshot, error) {
+// TakeSnapshot implements replica.StateMachine.
+func (m *machine) TakeSnapshot() (replica.Snapshot, error) {
 	current, err := m.encodeState()
 	return snapshot{index: current.Index, Reader: bytes.NewReader(current.State)}, err
 }
@@ -227,7 +227,7 @@ type snapshot struct {
 	index uint64
 }
 
-func (s snapshot) Index() uint64 { return s.index }
+func (s snapshot) GetIndex() uint64 { return s.index }
 
 func (s snapshot) Close() {}
 

@@ -27,8 +27,8 @@ func (l *leader) getStatus(ctx context.Context, _ api.Empty) (api.ClusterStatus,
 	status, err := queryState(ctx, l, func(state *clusterstate.State) (api.ClusterStatus, error) {
 		return l.describeCluster(state, time.Now()), nil
 	})
-	for _, member := range l.replica.Status().Members {
-		isLeader := member.Address == l.config.Endpoint.Address()
+	for _, member := range l.replica.GetStatus().Members {
+		isLeader := member.Address == l.config.Endpoint.GetAddress()
 		status.Controllers = append(status.Controllers, api.ControllerStatus{Address: member.Address, IsLeader: isLeader, IsVoter: member.IsVoter})
 	}
 	return status, err

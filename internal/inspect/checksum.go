@@ -49,7 +49,7 @@ func addRecord(sum *api.SlotChecksum, storageKey, value []byte) {
 	sum.ByteCount += int64(len(storageKey) + len(value))
 	if key, isKeyRecord := keyspace.ParseUserKey(storageKey); isKeyRecord && sum.Slot < slot.Count {
 		sum.KeyCount++
-		if slot.ForKey(key) != sum.Slot {
+		if slot.HashKey(key) != sum.Slot {
 			sum.ForeignKeyCount++
 		}
 	}

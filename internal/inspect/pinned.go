@@ -47,8 +47,8 @@ func (p *pinnedSnapshot) close() {
 // state, or empty for all replicas.
 func (s *Service) ApplyMarker(index uint64, payload []byte) {
 	var p *pinnedSnapshot
-	if len(payload) == 0 || string(payload) == s.endpoint.Address() {
-		p = &pinnedSnapshot{index: index, roles: s.getSlotRoles(), snapshot: s.shard.Store().Snapshot(slot.NewFullSet())}
+	if len(payload) == 0 || string(payload) == s.endpoint.GetAddress() {
+		p = &pinnedSnapshot{index: index, roles: s.getSlotRoles(), snapshot: s.shard.Store().TakeSnapshot(slot.NewFullSet())}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -74,7 +74,7 @@ func (s *Service) unpin(p *pinnedSnapshot) {
 
 // findPinned returns the snapshot at index, or nil and whether its marker may still be applied.
 func (s *Service) findPinned(index uint64) (p *pinnedSnapshot, isAhead bool) {
-	appliedIndex := s.shard.Store().AppliedIndex()
+	appliedIndex := s.shard.Store().GetAppliedIndex()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, p := range s.pinned {
@@ -105,7 +105,7 @@ func (s *Service) readPinned(ctx context.Context, id api.SnapshotID, read func(*
 			return nil
 		}
 	}
-	return fmt.Errorf("%s holds no snapshot at log index %d", s.endpoint.Address(), id.Index)
+	return fmt.Errorf("%s holds no snapshot at log index %d", s.endpoint.GetAddress(), id.Index)
 }
 
 func (s *Service) serveOpen(ctx context.Context, request api.OpenSnapshotRequest) (api.SnapshotInfo, error) {
@@ -115,7 +115,7 @@ func (s *Service) serveOpen(ctx context.Context, request api.OpenSnapshotRequest
 	}
 	var payload []byte
 	if !request.IsOnAllReplicas {
-		payload = []byte(s.endpoint.Address())
+		payload = []byte(s.endpoint.GetAddress())
 	}
 	index, err := leader.ProposeMarker(ctx, payload)
 	if err != nil {

@@ -63,7 +63,7 @@ func (s *Service) Close() {
 
 func (s *Service) checkShard(id api.ShardID) error {
 	if id != s.shard.ID() {
-		return transport.Errorf(transport.CodeUnavailable, "%s is a replica of shard %d, not %d", s.endpoint.Address(), s.shard.ID(), id)
+		return transport.Errorf(transport.CodeUnavailable, "%s is a replica of shard %d, not %d", s.endpoint.GetAddress(), s.shard.ID(), id)
 	}
 	return nil
 }
@@ -72,10 +72,10 @@ func (s *Service) getLeader(id api.ShardID) (*shard.Leader, error) {
 	if err := s.checkShard(id); err != nil {
 		return nil, err
 	}
-	if leader := s.shard.Leader(); leader != nil {
+	if leader := s.shard.GetLeader(); leader != nil {
 		return leader, nil
 	}
-	address, _ := s.shard.Replica().Leader()
+	address, _ := s.shard.GetReplica().GetLeader()
 	return nil, transport.NewNotLeaderError(address)
 }
 

@@ -44,7 +44,7 @@ func (b *Build) Abandon() {
 }
 
 func (t *Transaction) spillIfNeeded(spill SpillFunc) error {
-	if spill == nil || len(t.Txn.Effects()) < spillThresholdBytes {
+	if spill == nil || len(t.Txn.GetEffects()) < spillThresholdBytes {
 		return t.CheckEffectSize()
 	}
 	t.requestSweep(t.NowMillis)

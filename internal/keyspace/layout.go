@@ -59,7 +59,7 @@ var (
 func computePosition(key []byte) uint64 {
 	keyHash := xxh3.Hash(key)
 	tagHash := keyHash
-	if tag := slot.HashTag(key); len(tag) != len(key) {
+	if tag := slot.FindHashTag(key); len(tag) != len(key) {
 		tagHash = xxh3.Hash(tag)
 	}
 	return tagHash>>(64-tagHashBits)<<keyHashBits | keyHash&(1<<keyHashBits-1)

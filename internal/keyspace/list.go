@@ -106,7 +106,7 @@ func (l *List) Edit(first, last int64, spill SpillFunc, edit ListEdit) error {
 	}
 	reader := l.NewReader(regionFirst, regionCount, false)
 	for index := regionFirst; reader.Next(l.transaction.Txn); index++ {
-		editRange(index, reader.Element(), collect)
+		editRange(index, reader.GetElement(), collect)
 		if spill != nil && regionBytes > spillThresholdBytes && len(region) > maxPointReads {
 			return l.rebuild(spill, editRange)
 		}
@@ -152,7 +152,7 @@ func (l *List) rebuild(spill SpillFunc, edit ListEdit) error {
 	l.StartRewrite(spill)
 	push := func(element []byte) { l.Push(element, false) }
 	for index := int64(0); reader.Next(l.transaction.Txn); index++ {
-		edit(index, reader.Element(), push)
+		edit(index, reader.GetElement(), push)
 		if err := l.SpillIfNeeded(); err != nil {
 			return err
 		}
@@ -257,5 +257,5 @@ func (r *ListReader) Next(reader storage.Reader) bool {
 	return true
 }
 
-// Element returns the current element, which is valid until Next.
-func (r *ListReader) Element() []byte { return r.element }
+// GetElement returns the current element, which is valid until Next.
+func (r *ListReader) GetElement() []byte { return r.element }

@@ -35,16 +35,16 @@ func (t *Transaction) RestoreBatch(batch RestoreBatch) error {
 	if batch.Sequence < expected {
 		return nil
 	} else if batch.Sequence > expected {
-		return fmt.Errorf("slot %d expects batch %d of the restore, not %d; it was flushed or restored meanwhile", t.Txn.Slot(), expected, batch.Sequence)
+		return fmt.Errorf("slot %d expects batch %d of the restore, not %d; it was flushed or restored meanwhile", t.Txn.GetSlot(), expected, batch.Sequence)
 	}
 	if batch.Sequence == 0 {
 		t.Txn.DeleteRange(nil, nil)
 		t.IsSlotFlushed = true
 	}
 	isContinuation := batch.IsContinuation
-	for put := range batch.Puts.Operations() {
-		if put.Kind != storage.OperationPut || put.Slot != t.Txn.Slot() {
-			return fmt.Errorf("a restore batch of slot %d has an operation of kind %d on slot %d", t.Txn.Slot(), put.Kind, put.Slot)
+	for put := range batch.Puts.IterateOperations() {
+		if put.Kind != storage.OperationPut || put.Slot != t.Txn.GetSlot() {
+			return fmt.Errorf("a restore batch of slot %d has an operation of kind %d on slot %d", t.Txn.GetSlot(), put.Kind, put.Slot)
 		}
 		if isContinuation {
 			head, _ := t.Txn.Get(put.Key)

@@ -62,8 +62,8 @@ func (c *SetCombiner) Next(reader storage.Reader) bool {
 	return false
 }
 
-// Member returns the current member, which is valid until Next.
-func (c *SetCombiner) Member() []byte { return c.orderKey[fieldKeyHeaderLength-MemberPrefixLength:] }
+// GetMember returns the current member, which is valid until Next.
+func (c *SetCombiner) GetMember() []byte { return c.orderKey[fieldKeyHeaderLength-MemberPrefixLength:] }
 
 func (c *SetCombiner) advanceUnion(reader storage.Reader) bool {
 	if c.reader = reader; c.union == nil {

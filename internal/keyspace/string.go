@@ -124,7 +124,7 @@ func (t *Transaction) ReadStringRange(record *Record, offset, count int64) []byt
 	value := make([]byte, 0, count)
 	reader := NewStringReader(record, offset, count)
 	for reader.Next(t.Txn) {
-		value = append(value, reader.Part()...)
+		value = append(value, reader.GetPart()...)
 	}
 	return value
 }
@@ -180,8 +180,8 @@ func (r *StringReader) Next(reader storage.Reader) bool {
 	return true
 }
 
-// Part returns the current part, which is valid until Next and must not be modified.
-func (r *StringReader) Part() []byte { return r.part }
+// GetPart returns the current part, which is valid until Next and must not be modified.
+func (r *StringReader) GetPart() []byte { return r.part }
 
 // ReadChunk fills chunk, of at most ChunkBytes, with the next bytes, and with
 // zeros beyond the end. The reader must be at a multiple of ChunkBytes.

@@ -192,7 +192,7 @@ func (t *Transaction) FlushSlot() {
 
 // CheckEffectSize fails with ErrEffectsTooLarge above MaxEffectBytes.
 func (t *Transaction) CheckEffectSize() error {
-	if len(t.Txn.Effects()) > MaxEffectBytes {
+	if len(t.Txn.GetEffects()) > MaxEffectBytes {
 		return ErrEffectsTooLarge
 	}
 	return nil

@@ -75,7 +75,7 @@ func (s *SortedSet) Commit() {
 // spills during a rebuild; otherwise it fails with ErrEffectsTooLarge.
 func (s *SortedSet) SpillIfNeeded() error {
 	t := s.transaction
-	isSpillDue := s.isRebuilding && s.spill != nil && len(t.Txn.Effects()) >= spillThresholdBytes
+	isSpillDue := s.isRebuilding && s.spill != nil && len(t.Txn.GetEffects()) >= spillThresholdBytes
 	if s.tree != nil && (isSpillDue || s.tree.CountBufferedPages() > maxBufferedPages) {
 		s.tree.Flush(t.Txn)
 	}

@@ -39,8 +39,8 @@ type Layout struct {
 	UsesProxies bool
 }
 
-// NodeCount returns the number of nodes, spares included.
-func (l Layout) NodeCount() int { return l.ShardCount*ReplicasPerShard + l.SpareCount }
+// CountNodes returns the number of nodes, spares included.
+func (l Layout) CountNodes() int { return l.ShardCount*ReplicasPerShard + l.SpareCount }
 
 // BuildManifest returns the manifest of a new cluster with a random name.
 func (l Layout) BuildManifest() (*Manifest, error) {
@@ -49,7 +49,7 @@ func (l Layout) BuildManifest() (*Manifest, error) {
 		return nil, fmt.Errorf("shard count is %d, expected at least 1", l.ShardCount)
 	case l.SpareCount < 0:
 		return nil, fmt.Errorf("spare count is %d, expected at least 0", l.SpareCount)
-	case max(l.ShardCount, l.SpareCount, l.NodeCount()) > maxNodesPerMachine:
+	case max(l.ShardCount, l.SpareCount, l.CountNodes()) > maxNodesPerMachine:
 		return nil, fmt.Errorf("%d shards and %d spares exceed the limit of %d nodes per machine",
 			l.ShardCount, l.SpareCount, maxNodesPerMachine)
 	}
@@ -69,7 +69,7 @@ func (l Layout) BuildManifest() (*Manifest, error) {
 		manifest.Processes = append(manifest.Processes, controller)
 		manifest.ControllerAddresses = append(manifest.ControllerAddresses, controller.PeerAddress)
 	}
-	for index := range l.NodeCount() {
+	for index := range l.CountNodes() {
 		shard := index / ReplicasPerShard
 		if shard >= l.ShardCount {
 			shard = NoShard

@@ -82,24 +82,24 @@ type Manifest struct {
 	Processes      []*Process `json:"processes"`
 }
 
-// Nodes returns the nodes in the order of their ports.
-func (m *Manifest) Nodes() []*Process {
+// ListNodes returns the nodes in the order of their ports.
+func (m *Manifest) ListNodes() []*Process {
 	return m.selectProcesses(func(p *Process) bool { return p.Kind == KindNode })
 }
 
-// Controllers returns the controllers.
-func (m *Manifest) Controllers() []*Process {
+// ListControllers returns the controllers.
+func (m *Manifest) ListControllers() []*Process {
 	return m.selectProcesses(func(p *Process) bool { return p.Kind == KindController })
 }
 
-// ShardNodes returns the nodes that register for shard; NoShard selects the spares.
-func (m *Manifest) ShardNodes(shard int) []*Process {
+// ListShardNodes returns the nodes that register for shard; NoShard selects the spares.
+func (m *Manifest) ListShardNodes(shard int) []*Process {
 	return m.selectProcesses(func(p *Process) bool { return p.Kind == KindNode && p.Shard == shard })
 }
 
-// Seeds returns the client address of every node.
-func (m *Manifest) Seeds() (addresses []string) {
-	for _, node := range m.Nodes() {
+// ListSeeds returns the client address of every node.
+func (m *Manifest) ListSeeds() (addresses []string) {
+	for _, node := range m.ListNodes() {
 		addresses = append(addresses, node.ClientAddress)
 	}
 	return addresses

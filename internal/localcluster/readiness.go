@@ -24,14 +24,14 @@ const (
 // controllers, it waits until they agree. It fails at once if one of processes exits.
 func (c *Cluster) WaitUntilReady(ctx context.Context, processes []*Process) error {
 	started := Manifest{Processes: processes}
-	seeds := started.Seeds()
+	seeds := started.ListSeeds()
 	if len(seeds) == 0 {
 		return c.CheckRunning(processes)
 	}
 	client := admin.NewClient(seeds[0], seeds[1:]...)
 	client.Credentials = c.Credentials
 	defer client.Close()
-	if len(started.Controllers()) > len(c.ControllerAddresses)/2 {
+	if len(started.ListControllers()) > len(c.ControllerAddresses)/2 {
 		err := c.pollWhileRunning(ctx, processes, func(ctx context.Context) error { return probeStatus(ctx, client, seeds) })
 		if err != nil {
 			return err
@@ -148,7 +148,7 @@ func (c *Cluster) Launch(ctx context.Context) (*admin.Client, error) {
 	if err := c.WaitUntilReady(ctx, c.Processes); err != nil {
 		return nil, err
 	}
-	seeds := c.Seeds()
+	seeds := c.ListSeeds()
 	client := admin.NewClient(seeds[0], seeds[1:]...)
 	client.Credentials = c.Credentials
 	return client, nil

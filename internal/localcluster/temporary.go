@@ -16,7 +16,7 @@ type Temporary struct {
 // CreateTemporary records a cluster under parentDirectory, or under the system's
 // temporary directory if that is empty. It chooses layout.BasePort and starts nothing.
 func CreateTemporary(parentDirectory string, layout Layout) (_ *Temporary, err error) {
-	ports, err := ReserveBasePort(layout.NodeCount())
+	ports, err := ReserveBasePort(layout.CountNodes())
 	if err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ func TestTopologySpreadsEachShardOverZones(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []string{"control1:10000", "control2:10000", "control3:10000"}, manifest.ControllerAddresses)
 		require.Equal(t, []string{"--users-file", filepath.Join(directory, "users.toml")}, manifest.NodeArgs)
-		for _, node := range manifest.Nodes() {
+		for _, node := range manifest.ListNodes() {
 			zonesByShard[node.Shard] = append(zonesByShard[node.Shard], node.Zone)
 		}
 	}
@@ -104,7 +104,7 @@ func TestLayoutKeepsEveryPortDistinctAndWithinItsSpan(t *testing.T) {
 			delete(isFree, address)
 		}
 	}
-	for index, seed := range manifest.Seeds() {
+	for index, seed := range manifest.ListSeeds() {
 		require.Equal(t, joinHostPort(loopbackHost, basePort+index), seed)
 	}
 }

@@ -171,7 +171,7 @@ func (s *State) purgeExport(entry *Entry) error {
 	}
 	if export.IsHandedOff() {
 		// A later migration may already be bringing some of the slots back.
-		s.store.ClearSlots(export.Spec.Slots.Subtract(s.owned).Subtract(s.ImportingSlots()).Subtract(s.findUnpurgedSlots(epoch)))
+		s.store.ClearSlots(export.Spec.Slots.Subtract(s.owned).Subtract(s.GetImportingSlots()).Subtract(s.findUnpurgedSlots(epoch)))
 	}
 	delete(s.exports, epoch)
 	s.store.DeleteRecord(formatRecordKey(exportPrefix, epoch))

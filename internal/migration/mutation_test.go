@@ -33,8 +33,8 @@ var mutations = map[string]mutation{
 	"Discard keeps the data":              {"apply.go", []string{"s.store.ClearSlots(record.Spec.Slots)", ""}},
 	"BeginImport keeps old data":          {"apply.go", []string{"s.store.ClearSlots(spec.Slots)", ""}},
 	"an aborted import survives the next": {"apply.go", []string{"earlier != nil && earlier.Spec.ID < spec.ID", "false"}},
-	"Purge deletes owned slots":           {"apply.go", []string{".Subtract(s.owned).Subtract(s.ImportingSlots())", ".Subtract(s.ImportingSlots())"}},
-	"Purge deletes imported slots":        {"apply.go", []string{".Subtract(s.ImportingSlots())", ""}},
+	"Purge deletes owned slots":           {"apply.go", []string{".Subtract(s.owned).Subtract(s.GetImportingSlots())", ".Subtract(s.GetImportingSlots())"}},
+	"Purge deletes imported slots":        {"apply.go", []string{".Subtract(s.GetImportingSlots())", ""}},
 	"no digest check":                     {"apply.go", []string{"digest != entry.Digest", "false"}},
 	"no cursor and digest checks": {"apply.go", []string{
 		"!record.Progress.isContinuedBy(entry)", "false", "digest != entry.Digest", "digest.ByteCount-record.Progress.Digest.ByteCount == 0"}},

@@ -99,14 +99,14 @@ func (l *simulatedLeader) appendToLog(effect *operation) {
 	s := l.shard
 	s.log = append(s.log, effect)
 	l.appliedIndex++
-	s.truncatedIndex = max(s.truncatedIndex, min(l.appliedIndex-1, l.state.RetainedIndex()))
+	s.truncatedIndex = max(s.truncatedIndex, min(l.appliedIndex-1, l.state.GetRetainedIndex()))
 }
 
 func (l *simulatedLeader) applyEntry(entry *Entry) Ack {
 	s := l.shard
 	l.appendToLog(nil)
 	ack := l.state.Apply(l.appliedIndex, entry)
-	s.owned = l.state.OwnedSlots()
+	s.owned = l.state.GetOwnedSlots()
 	s.world.logEvent("shard %d: index %d: %s(%d) %s", s.id, l.appliedIndex, entry.Kind, entry.Epoch, ack.Rejection)
 	if entry.Kind != KindImportChunk && entry.Kind != KindImportChanges {
 		s.world.checkOwners()

@@ -98,8 +98,8 @@ func NewState(store Store) *State {
 // IsInitialized reports whether the initial slots have been granted.
 func (s *State) IsInitialized() bool { return s.isInitialized }
 
-// OwnedSlots returns the slots that the shard may serve.
-func (s *State) OwnedSlots() slot.Set { return s.owned }
+// GetOwnedSlots returns the slots that the shard may serve.
+func (s *State) GetOwnedSlots() slot.Set { return s.owned }
 
 // ImportLimit returns the limit that all imports of the shard share.
 func (s *State) ImportLimit() api.ImportLimit { return s.importLimit }
@@ -146,16 +146,16 @@ func (s *State) CountSnapshotImports() (count int) {
 	return count
 }
 
-// ImportingSlots returns the slots of all live imports.
-func (s *State) ImportingSlots() (slots slot.Set) {
+// GetImportingSlots returns the slots of all live imports.
+func (s *State) GetImportingSlots() (slots slot.Set) {
 	for _, record := range s.imports {
 		slots = slots.Union(record.Spec.Slots)
 	}
 	return slots
 }
 
-// RetainedIndex returns the last log index that no live export needs.
-func (s *State) RetainedIndex() uint64 {
+// GetRetainedIndex returns the last log index that no live export needs.
+func (s *State) GetRetainedIndex() uint64 {
 	index := uint64(math.MaxUint64)
 	for _, export := range s.exports {
 		if export.IsLive() {

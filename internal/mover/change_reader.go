@@ -45,7 +45,7 @@ func (r *changeReader) readChanges(log logReader, slots *slot.Set, start migrati
 
 // selectEffects counts transactions into position as Mover.ObserveEffects does at apply.
 func (r *changeReader) selectEffects(effects storage.Effects, slots *slot.Set, position *migration.Position) {
-	for group := range effects.Groups() {
+	for group := range effects.IterateGroups() {
 		if slots.Contains(group.Slot) {
 			position.WriteCount++
 			position.ByteCount += uint64(len(group.Effects))

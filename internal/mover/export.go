@@ -104,11 +104,11 @@ func (x *export) Propose(entry *migration.Entry) {
 
 func (x *export) ReadChanges(start migration.Position, maxBytes int) (migration.Changes, error) {
 	// The record is updated before the store counts its entry as applied.
-	lastIndex := max(x.GetExport().Changes.Index, x.mover.shard.Store().AppliedIndex())
-	return x.changes.readChanges(x.mover.shard.Replica(), &x.spec.Slots, start, lastIndex, maxBytes)
+	lastIndex := max(x.GetExport().Changes.Index, x.mover.shard.Store().GetAppliedIndex())
+	return x.changes.readChanges(x.mover.shard.GetReplica(), &x.spec.Slots, start, lastIndex, maxBytes)
 }
 
-func (x *export) GetLogBytes() int64 { return x.mover.shard.Replica().Status().LogBytes }
+func (x *export) GetLogBytes() int64 { return x.mover.shard.GetReplica().GetStatus().LogBytes }
 
 func (x *export) FindBusiestSlot() slot.ID {
 	x.mover.mutex.Lock()

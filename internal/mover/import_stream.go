@@ -44,7 +44,7 @@ type importResult struct {
 
 func (m *Mover) serveImportStream(connection net.Conn, sender string) {
 	session := importSession{
-		mover: m, leader: m.shard.Leader(), stream: newStream(connection),
+		mover: m, leader: m.shard.GetLeader(), stream: newStream(connection),
 		credits: make(chan struct{}, maxUnacknowledgedEntries), results: make(chan importResult, maxUnacknowledgedEntries),
 	}
 	hello := m.newGreeting(session.leader != nil)
@@ -64,15 +64,15 @@ func (m *Mover) serveImportStream(connection net.Conn, sender string) {
 }
 
 func (m *Mover) newGreeting(isLeader bool) greeting {
-	status := m.shard.Replica().Status()
+	status := m.shard.GetReplica().GetStatus()
 	hello := greeting{IsLeader: isLeader, Leader: status.Leader, Term: status.Term}
 	for _, member := range status.Members {
-		if member.Address != m.config.Endpoint.Address() {
+		if member.Address != m.config.Endpoint.GetAddress() {
 			hello.Replicas = append(hello.Replicas, member.Address)
 			hello.HasInactiveReplica = hello.HasInactiveReplica || !member.IsActive
 		}
 	}
-	hello.Replicas = append(hello.Replicas, m.config.Endpoint.Address())
+	hello.Replicas = append(hello.Replicas, m.config.Endpoint.GetAddress())
 	return hello
 }
 

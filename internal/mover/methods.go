@@ -39,7 +39,7 @@ func (m *Mover) unhandleMethods() {
 // checkShard makes a caller with an outdated list of replicas try the next one.
 func (m *Mover) checkShard(id api.ShardID) error {
 	if id != m.shard.ID() {
-		return transport.Errorf(transport.CodeUnavailable, "%s is a replica of shard %d, not %d", m.config.Endpoint.Address(), m.shard.ID(), id)
+		return transport.Errorf(transport.CodeUnavailable, "%s is a replica of shard %d, not %d", m.config.Endpoint.GetAddress(), m.shard.ID(), id)
 	}
 	return nil
 }

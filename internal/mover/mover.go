@@ -150,10 +150,10 @@ func (m *Mover) getPeerGroup(id api.ShardID, recordedPeers []string) *transport.
 
 // getLeader returns this replica's tenure, or the error that sends a caller on to the leader.
 func (m *Mover) getLeader() (*shard.Leader, error) {
-	if leader := m.shard.Leader(); leader != nil {
+	if leader := m.shard.GetLeader(); leader != nil {
 		return leader, nil
 	}
-	address, _ := m.shard.Replica().Leader()
+	address, _ := m.shard.GetReplica().GetLeader()
 	return nil, transport.NewNotLeaderError(address)
 }
 

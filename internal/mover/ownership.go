@@ -15,7 +15,7 @@ import (
 
 // LoadOwnership implements shard.OwnershipMachine.
 func (m *Mover) LoadOwnership() error {
-	snapshot := m.shard.Store().Snapshot(slot.Set{})
+	snapshot := m.shard.Store().TakeSnapshot(slot.Set{})
 	defer snapshot.Close()
 	records := snapshot.NewIterator(storage.MetadataSlot, []byte(recordPrefix), []byte(recordPrefixEnd))
 	defer records.Close()
@@ -65,14 +65,14 @@ func (m *Mover) ApplyOwnershipEntry(index uint64, payload []byte) any {
 
 // ObserveEffects implements shard.OwnershipMachine.
 func (m *Mover) ObserveEffects(index uint64, effects storage.Effects) {
-	if leader := m.shard.Leader(); leader != nil && m.countSnapshotImports() == 0 {
+	if leader := m.shard.GetLeader(); leader != nil && m.countSnapshotImports() == 0 {
 		m.pacer.observeEntry(time.Now, leader.CommitStats)
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state.RecordEffects(index, func(spec *api.MigrationSpec) (writeCount, byteCount uint64) {
 		driver := m.exports[spec.ID]
-		for group := range effects.Groups() {
+		for group := range effects.IterateGroups() {
 			if spec.Slots.Contains(group.Slot) {
 				writeCount++
 				byteCount += uint64(len(group.Effects))
@@ -100,8 +100,8 @@ func (m *Mover) StartLeading(leader *shard.Leader) {
 	}
 }
 
-// RetainedIndex implements shard.OwnershipMachine.
-func (m *Mover) RetainedIndex() uint64 { return m.retainedIndex.Load() }
+// GetRetainedIndex implements shard.OwnershipMachine.
+func (m *Mover) GetRetainedIndex() uint64 { return m.retainedIndex.Load() }
 
 // notifyExport starts, wakes or stops the driver of epoch to match its record. m.mutex is held.
 func (m *Mover) notifyExport(epoch api.Epoch) {
@@ -128,9 +128,9 @@ func (m *Mover) publishOwner(status *api.Migration) {
 
 // publishState passes the state on to everything that reads it without m.mutex, which is held.
 func (m *Mover) publishState() {
-	m.retainedIndex.Store(m.state.RetainedIndex())
+	m.retainedIndex.Store(m.state.GetRetainedIndex())
 	m.importLimiter.setLimit(m.state.ImportLimit())
-	m.shard.SetSlots(m.state.OwnedSlots(), m.state.ImportingSlots())
+	m.shard.SetSlots(m.state.GetOwnedSlots(), m.state.GetImportingSlots())
 	for epoch, ended := range m.importEnded {
 		if _, isLive := m.state.GetImport(epoch); !isLive {
 			close(ended)

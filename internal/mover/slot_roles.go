@@ -6,7 +6,7 @@ import "github.com/slotkv/slotkv/internal/api"
 func (m *Mover) GetSlotRoles() api.SlotRoles {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	roles := api.SlotRoles{Owned: m.state.OwnedSlots(), Importing: m.state.ImportingSlots()}
+	roles := api.SlotRoles{Owned: m.state.GetOwnedSlots(), Importing: m.state.GetImportingSlots()}
 	for _, epoch := range m.state.ListExportEpochs() {
 		if record, _ := m.state.GetExport(epoch); record.IsHandedOff() {
 			roles.HandedOff = roles.HandedOff.Union(record.Spec.Slots)

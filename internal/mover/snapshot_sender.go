@@ -25,9 +25,9 @@ const sendSnapshot = transport.Method[exportRequest, api.Empty]("export.snapshot
 // serves the clients. Successive attempts and migrations rotate over the replicas.
 func (m *Mover) transferFromChosenReplica(ctx context.Context, spec *api.MigrationSpec, attempt int) error {
 	var followers []string
-	status := m.shard.Replica().Status()
+	status := m.shard.GetReplica().GetStatus()
 	for _, member := range status.Members {
-		if member.Address != m.config.Endpoint.Address() && member.IsActive && member.MatchIndex+maxSenderLag >= status.CommitIndex {
+		if member.Address != m.config.Endpoint.GetAddress() && member.IsActive && member.MatchIndex+maxSenderLag >= status.CommitIndex {
 			followers = append(followers, member.Address)
 		}
 	}

@@ -52,9 +52,9 @@ func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec) (
 	if t.sent, err = t.awaitAcks(0); err != nil {
 		return err
 	}
-	t.snapshot = m.shard.Store().Snapshot(spec.Slots)
+	t.snapshot = m.shard.Store().TakeSnapshot(spec.Slots)
 	defer t.snapshot.Close()
-	if t.position, err = migration.ReadSnapshotPosition(spec.ID, t.snapshot.Index(), t.readRecord); err != nil {
+	if t.position, err = migration.ReadSnapshotPosition(spec.ID, t.snapshot.GetIndex(), t.readRecord); err != nil {
 		return err
 	}
 	// A table must reach every replica, whereas an inline chunk needs only a quorum.

@@ -56,11 +56,11 @@ func (m *Mover) sweepImportDirectory(name string, lastIndexes map[string]uint64)
 	if !hasEnded {
 		return
 	}
-	log := m.shard.Replica()
+	log := m.shard.GetReplica()
 	if lastIndexes[name] == 0 {
-		lastIndexes[name] = m.shard.Store().AppliedIndex()
+		lastIndexes[name] = m.shard.Store().GetAppliedIndex()
 	}
-	if log.Status().FirstIndex <= lastIndexes[name] {
+	if log.GetStatus().FirstIndex <= lastIndexes[name] {
 		log.DiscardLog(lastIndexes[name])
 		return
 	}

@@ -41,7 +41,7 @@ func (s *stateStore) InspectPayload(entry *migration.Entry, spec *api.MigrationS
 	if err != nil || entry.IsStaged {
 		return payload, err
 	}
-	for group := range storage.Effects(entry.Payload).Groups() {
+	for group := range storage.Effects(entry.Payload).IterateGroups() {
 		if !spec.Slots.Contains(group.Slot) && !isScriptLoad(group) {
 			return migration.Payload{}, fmt.Errorf("the payload changes slot %d, which the import does not cover", group.Slot)
 		}
@@ -64,7 +64,7 @@ func isScriptLoad(group storage.Group) bool {
 	if group.Slot != storage.ScriptSlot {
 		return false
 	}
-	for operation := range group.Effects.Operations() {
+	for operation := range group.Effects.IterateOperations() {
 		if operation.Kind != storage.OperationPut {
 			return false
 		}
@@ -86,7 +86,7 @@ func measurePayload(entry *migration.Entry) (migration.Payload, error) {
 
 func measureEffects(effects storage.Effects) migration.Payload {
 	payload := migration.Payload{Data: effects, ByteCount: uint64(len(effects))}
-	for group := range effects.Groups() {
+	for group := range effects.IterateGroups() {
 		payload.OperationCount += uint64(group.OperationCount)
 	}
 	return payload

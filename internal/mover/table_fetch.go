@@ -60,11 +60,11 @@ func (m *Mover) ensureTableIsStaged(entry *migration.Entry) {
 }
 
 func (m *Mover) fetchTableFromAnyPeer(table stagedTable) error {
-	status := m.shard.Replica().Status()
+	status := m.shard.GetReplica().GetStatus()
 	failure := errors.New("no peer is known")
 	isLost := false
 	for _, member := range status.Members {
-		if member.Address == m.config.Endpoint.Address() {
+		if member.Address == m.config.Endpoint.GetAddress() {
 			continue
 		}
 		if failure = m.fetchTable(member.Address, table); failure == nil {

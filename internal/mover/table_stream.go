@@ -128,7 +128,7 @@ func (m *Mover) serveStageStream(connection net.Conn, _ string) {
 		defer context.AfterFunc(ctx, func() { connection.Close() })()
 		return m.stageFromStream(ctx, predecessor)
 	}); err != nil {
-		reply.Error = fmt.Sprintf("stage a table on %s: %v", m.config.Endpoint.Address(), err)
+		reply.Error = fmt.Sprintf("stage a table on %s: %v", m.config.Endpoint.GetAddress(), err)
 		m.config.Logger.Info("cannot stage a table", "error", err)
 	}
 	_ = predecessor.writeJSON(reply) // The sender detects a broken connection.

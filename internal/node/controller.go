@@ -25,8 +25,8 @@ func RunController(ctx context.Context, config ControllerConfig) error {
 		return err
 	}
 	defer p.close()
-	if !slices.Contains(config.Controllers, p.endpoint.Address()) {
-		return fmt.Errorf("the advertised address %s is not among the controllers %v", p.endpoint.Address(), config.Controllers)
+	if !slices.Contains(config.Controllers, p.endpoint.GetAddress()) {
+		return fmt.Errorf("the advertised address %s is not among the controllers %v", p.endpoint.GetAddress(), config.Controllers)
 	}
 	if err := p.lockDirectory(); err != nil {
 		return err

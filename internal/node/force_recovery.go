@@ -24,6 +24,6 @@ func (h *shardHost) forceRecovery(ctx context.Context, request api.ForceRecovery
 	if s == nil {
 		return api.ForceRecoveryResponse{}, errors.New("the node holds no replica")
 	}
-	err := s.Replica().ForceRecovery(ctx)
-	return api.ForceRecoveryResponse{Replica: h.endpoint.Address(), LastIndex: s.Replica().Status().LastIndex}, err
+	err := s.GetReplica().ForceRecovery(ctx)
+	return api.ForceRecoveryResponse{Replica: h.endpoint.GetAddress(), LastIndex: s.GetReplica().GetStatus().LastIndex}, err
 }

@@ -58,9 +58,9 @@ func (m *nodeMonitor) CheckReady(context.Context) error {
 	case hosted == nil:
 		return nil
 	}
-	status := hosted.Replica().Status()
+	status := hosted.GetReplica().GetStatus()
 	isVoter := slices.ContainsFunc(status.Members, func(member replica.MemberStatus) bool {
-		return member.IsVoter && member.Address == m.host.endpoint.Address()
+		return member.IsVoter && member.Address == m.host.endpoint.GetAddress()
 	})
 	switch {
 	case status.Leader == "":

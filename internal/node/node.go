@@ -69,7 +69,7 @@ func Run(ctx context.Context, config Config) error {
 		diskReserveBytes: config.DiskReserveBytes,
 		controllers:      p.endpoint.NewGroup(config.Controllers),
 		view: topology.NewView(api.NodeIdentity{
-			PeerAddress: p.endpoint.Address(), ClientAddress: config.Advertise, Machine: config.Machine, Zone: config.Zone,
+			PeerAddress: p.endpoint.GetAddress(), ClientAddress: config.Advertise, Machine: config.Machine, Zone: config.Zone,
 		}),
 	}
 	clients := server.New(server.Config{

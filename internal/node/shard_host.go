@@ -60,7 +60,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (agent.Sh
 		Logger:         logger,
 		OnLeaderChange: func(address string, term uint64) { h.view.ObserveLeader(assignment.Shard, address, term) },
 		OnMarker:       hosted.inspection.ApplyMarker,
-		IsDiskFull:     func() bool { return hosted.Replica().IsDiskFull() },
+		IsDiskFull:     func() bool { return hosted.GetReplica().IsDiskFull() },
 		OnCommit:       hosted.recordCommit,
 	})
 	hosted.mover = mover.New(mover.Config{
@@ -132,7 +132,7 @@ func (h *shardHost) yieldLeadership() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)
 	defer cancel()
-	if err := s.Replica().TransferLeadership(ctx, ""); err != nil {
+	if err := s.GetReplica().TransferLeadership(ctx, ""); err != nil {
 		h.config.Logger.Warn("stopping without a transfer of leadership", "error", err)
 		return
 	}

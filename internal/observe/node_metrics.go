@@ -40,17 +40,17 @@ func (s *MetricSet) AddServer(stats server.Stats, memoryBudgetBytes int64) {
 // AddShard adds the metrics of a node's replica, labeled with its shard.
 func (s *MetricSet) AddShard(hosted *shard.Shard) {
 	label := []string{"shard", fmt.Sprint(hosted.ID())}
-	s.addGauge("owned_slots", "Slots that the shard owns.", float64(hosted.OwnedSlots().Len()), label...)
-	s.addGauge("importing_slots", "Slots that the shard is importing.", float64(hosted.ImportingSlots().Len()), label...)
-	leader := hosted.Leader()
+	s.addGauge("owned_slots", "Slots that the shard owns.", float64(hosted.GetOwnedSlots().Len()), label...)
+	s.addGauge("importing_slots", "Slots that the shard is importing.", float64(hosted.GetImportingSlots().Len()), label...)
+	leader := hosted.GetLeader()
 	s.addFlag("raft_is_leader", "1 if this replica serves its shard.", leader != nil, label...)
 	if leader != nil {
 		commits := leader.CommitStats()
 		s.addSummary("commit_duration_seconds", "Time to confirm a batch, since this replica became leader.", commits.BatchCount, commits.TotalLatency.Seconds(), label...)
 		s.addGauge("commit_backlog_bytes", "Effects that await their commit.", float64(commits.BacklogBytes), label...)
 	}
-	s.addReplica(hosted.Replica().Status(), leader != nil, label)
-	s.addStore(hosted.Store().Stats(), label)
+	s.addReplica(hosted.GetReplica().GetStatus(), leader != nil, label)
+	s.addStore(hosted.Store().GetStats(), label)
 }
 
 func (s *MetricSet) addReplica(status replica.Status, isLeader bool, label []string) {

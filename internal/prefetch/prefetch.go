@@ -7,11 +7,13 @@ import "unsafe"
 // Value prefetches *pointer. pointer may be nil.
 func Value[T any](pointer *T) { loadLines(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) }
 
-// Bytes prefetches data.
-func Bytes(data []byte) { loadLines(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data))) }
+// LoadBytes prefetches data.
+func LoadBytes(data []byte) { loadLines(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data))) }
 
 // ValueForWrite prefetches *pointer for a store or a lock.
 func ValueForWrite[T any](pointer *T) { ownLines(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) }
 
-// BytesForWrite prefetches data for a store.
-func BytesForWrite(data []byte) { ownLines(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data))) }
+// LoadBytesForWrite prefetches data for a store.
+func LoadBytesForWrite(data []byte) {
+	ownLines(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data)))
+}

@@ -18,7 +18,7 @@ func (p *planner) selectRun(donor, receiver *plannedShard, amount, receiverTarge
 	}
 	availableBytes := p.getAvailableBytes(receiver)
 	bestScore := 0.0
-	for _, segment := range donor.slots.Subtract(p.cluster.PinnedSlots).Ranges() {
+	for _, segment := range donor.slots.Subtract(p.cluster.PinnedSlots).ListRanges() {
 		weights, costs, byteCounts := p.computePrefixSums(segment)
 		consider := func(start, end int) {
 			weight := weights[end] - weights[start]

@@ -28,21 +28,21 @@ var (
 // StateMachine is the replicated state. Apply, Snapshot, Restore and StartTenure run on one
 // goroutine, the apply goroutine. No method is called under a lock of the replica.
 type StateMachine interface {
-	// AppliedIndex returns the index of the last entry that the state reflects.
-	AppliedIndex() uint64
+	// GetAppliedIndex returns the index of the last entry that the state reflects.
+	GetAppliedIndex() uint64
 	// Apply is called for every index in order. data is read-only, may be retained, and is empty
 	// for Raft's own entries. The result goes to the proposer.
 	Apply(index uint64, data []byte) any
-	// TruncationIndex returns the index up to which entries may be discarded. It is called
+	// GetTruncationIndex returns the index up to which entries may be discarded. It is called
 	// concurrently with Apply.
-	TruncationIndex() uint64
-	// RequestCheckpoint asks to advance TruncationIndex. It must not block.
+	GetTruncationIndex() uint64
+	// RequestCheckpoint asks to advance the truncation index. It must not block.
 	RequestCheckpoint()
-	// Snapshot captures the state after the last Apply. It is written on another goroutine.
-	Snapshot() (Snapshot, error)
+	// TakeSnapshot captures the state after the last Apply. It is written on another goroutine.
+	TakeSnapshot() (Snapshot, error)
 	// Restore replaces the state, atomically and durably, by what a Snapshot wrote. reader is a
 	// network stream: if it fails, Restore returns the error and keeps the previous state.
-	// index may be lower than AppliedIndex.
+	// index may be lower than the applied index.
 	Restore(index uint64, reader io.Reader) error
 	// StartTenure is called once an entry of the leader's own term and everything proposed earlier
 	// has applied. The tenure may have ended already.
@@ -54,7 +54,7 @@ type StateMachine interface {
 
 // Snapshot is a point-in-time copy of a state machine.
 type Snapshot interface {
-	Index() uint64
+	GetIndex() uint64
 	io.WriterTo
 	Close()
 }

@@ -77,7 +77,7 @@ func TestFailedSyncStopsTheReplicaWithoutAcknowledging(t *testing.T) {
 	require.Equal(t, replica.Unknown, <-proposeValue(tenure, "on one disk"))
 	for _, follower := range followers {
 		require.ErrorIs(t, <-disks[follower.Index].fatalErrors, syscall.EIO)
-		require.Equal(t, replica.RoleRecovering, follower.Replica.Status().Role)
+		require.Equal(t, replica.RoleRecovering, follower.Replica.GetStatus().Role)
 		follower.Kill()
 		disks[follower.Index].isSyncFailing.Store(false)
 		follower.Open()

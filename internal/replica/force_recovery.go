@@ -18,7 +18,7 @@ func GetForceRecoveryMethod(group string) transport.Method[struct{}, Status] {
 
 func (r *Replica) serveForceRecovery(ctx context.Context, _ struct{}) (Status, error) {
 	err := r.ForceRecovery(ctx)
-	return r.Status(), err
+	return r.GetStatus(), err
 }
 
 // ForceRecovery is the operator's override for a group that has lost its quorum for good. It makes
@@ -29,7 +29,7 @@ func (r *Replica) ForceRecovery(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if address, _ := r.Leader(); address != "" {
+	if address, _ := r.GetLeader(); address != "" {
 		return fmt.Errorf("the group needs no recovery: %s is its leader", address)
 	}
 	next, term := own.Membership, own.Term
@@ -57,7 +57,7 @@ func (r *Replica) ForceRecovery(ctx context.Context) error {
 
 func (r *Replica) becomeOnlyVoter(previous membership, term uint64) (err error) {
 	_, last := r.log.GetBounds()
-	only := member{ID: generateMemberID(), Address: r.config.Endpoint.Address(), IsVoter: true}
+	only := member{ID: generateMemberID(), Address: r.config.Endpoint.GetAddress(), IsVoter: true}
 	addresses := previous.Addresses
 	if len(addresses) == 0 {
 		addresses = r.config.Peers
@@ -75,7 +75,7 @@ func (r *Replica) becomeOnlyVoter(previous membership, term uint64) (err error) 
 	} else {
 		// Only the state machine is left.
 		base := genesis
-		if appliedIndex := r.config.StateMachine.AppliedIndex(); appliedIndex > genesis.Index {
+		if appliedIndex := r.config.StateMachine.GetAppliedIndex(); appliedIndex > genesis.Index {
 			base = raftlog.Position{Term: state.Term, Index: appliedIndex}
 		}
 		next.Index, state.Commit = base.Index, base.Index

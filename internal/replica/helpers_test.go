@@ -78,7 +78,7 @@ func truncateLeaderLog(t testing.TB, g *replicatest.Group, index uint64) (values
 	t.Helper()
 	replicatest.WaitUntil(t, "the leader has truncated its log", func() bool {
 		values = append(values, commitValues(t, g, 4, 8<<10)...)
-		return g.WaitForLeader().Replica.Status().FirstIndex > index
+		return g.WaitForLeader().Replica.GetStatus().FirstIndex > index
 	})
 	return values
 }

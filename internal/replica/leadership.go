@@ -133,7 +133,7 @@ func (r *Replica) beginTransfer(transferee uint64) {
 func (r *Replica) TransferLeadership(ctx context.Context, peerAddress string) error {
 	hasBegun := false
 	return r.waitUntil(ctx, func() (bool, error) {
-		leaderAddress, _ := r.Leader()
+		leaderAddress, _ := r.GetLeader()
 		switch {
 		case hasBegun && !r.isLeader() && peerAddress != "" && leaderAddress != "" && leaderAddress != peerAddress:
 			return false, fmt.Errorf("%s became the leader instead of %s", leaderAddress, peerAddress)
@@ -223,7 +223,7 @@ func (r *Replica) serveJoin(ctx context.Context, request joinRequest) (admitted 
 		switch {
 		case !r.isLeader():
 			return false, ErrNotLeader
-		case !slices.Contains(admitted.Addresses, request.Address) || request.Address == r.config.Endpoint.Address():
+		case !slices.Contains(admitted.Addresses, request.Address) || request.Address == r.config.Endpoint.GetAddress():
 			return false, fmt.Errorf("%s may not join; the replicas of the group are %v", request.Address, admitted.Addresses)
 		case admitted.findMember(request.MemberID) != nil:
 			return true, nil

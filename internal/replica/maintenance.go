@@ -75,7 +75,7 @@ func (m *maintainer) maintainLog() error {
 		m.idleIndex, m.idleSince = appliedIndex, time.Now()
 	}
 	isIdle := time.Since(m.idleSince) > idleDuration
-	truncationIndex := min(m.config.StateMachine.TruncationIndex(), appliedIndex)
+	truncationIndex := min(m.config.StateMachine.GetTruncationIndex(), appliedIndex)
 	// Counting from the last request avoids repeating it while a migration retains the log.
 	checkpointIndex := min(max(truncationIndex, m.requestedIndex), appliedIndex)
 	if byteCount := m.log.CountBytesAfter(checkpointIndex) - m.log.CountBytesAfter(appliedIndex); byteCount >= checkpointBytes ||

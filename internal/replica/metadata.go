@@ -64,7 +64,7 @@ func (r *Replica) resetLog(base raftlog.Position, state raftlog.State, updated m
 	if err := r.log.Reset(base, state, updated.encode()); err != nil {
 		return err
 	}
-	r.setAppliedIndex(min(base.Index, r.config.StateMachine.AppliedIndex()))
+	r.setAppliedIndex(min(base.Index, r.config.StateMachine.GetAppliedIndex()))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.metadata, r.state, r.last = updated, state, base
@@ -97,7 +97,7 @@ func (r *Replica) openLog() error {
 	if !isUsable {
 		base, last := r.log.GetBounds()
 		r.logger.Error("the Raft log does not continue the state machine; the replica will be rebuilt from its peers",
-			"base_index", base.Index, "last_index", last.Index, "applied_index", r.config.StateMachine.AppliedIndex(),
+			"base_index", base.Index, "last_index", last.Index, "applied_index", r.config.StateMachine.GetAppliedIndex(),
 			"moved_to", getDamagedDirectory(r.config.Directory))
 		if err := errors.Join(r.log.Close(), setAside(r.config.FS, r.config.Directory)); err != nil {
 			return err
@@ -111,7 +111,7 @@ func (r *Replica) openLog() error {
 	r.state = r.log.GetState()
 	_, r.last = r.log.GetBounds()
 	_, statErr := r.config.FS.Stat(getDamagedDirectory(r.config.Directory))
-	r.recovery.hasHistory = statErr == nil || r.config.StateMachine.AppliedIndex() > genesis.Index
+	r.recovery.hasHistory = statErr == nil || r.config.StateMachine.GetAppliedIndex() > genesis.Index
 	r.recovery.isStale = r.metadata.MemberID != 0 && r.log.GetCurrency() == raftlog.CurrencyStale
 	if r.recovery.isStale {
 		r.logger.Warn("the Raft log has lost acknowledged writes; the replica will rejoin as a new member", "last_index", r.last.Index)
@@ -142,7 +142,7 @@ func (r *Replica) recoverMetadata() (isUsable bool, err error) {
 	if r.metadata, err = decodeMetadata(encoded, r.config.Group); err != nil {
 		return false, err
 	}
-	appliedIndex := r.config.StateMachine.AppliedIndex()
+	appliedIndex := r.config.StateMachine.GetAppliedIndex()
 	base, last := r.log.GetBounds()
 	if pending := r.metadata.PendingSnapshot; pending != nil && pending.Position.Index == appliedIndex && appliedIndex >= base.Index {
 		// The witness must follow the reset, which discards the segment that it points to.

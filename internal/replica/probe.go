@@ -48,7 +48,7 @@ func (r *Replica) serveProbe(_ context.Context, request probeRequest) (report, e
 }
 
 func (r *Replica) isFirstPeer() bool {
-	return len(r.config.Peers) > 0 && r.config.Peers[0] == r.config.Endpoint.Address()
+	return len(r.config.Peers) > 0 && r.config.Peers[0] == r.config.Endpoint.GetAddress()
 }
 
 // noteProgress cuts the probe interval short, once for each peer that turns out to have bootstrapped.
@@ -62,7 +62,7 @@ func (s *recoveryState) noteProgress(memberID uint64, recoverySignal signal) {
 func (r *Replica) makeReport(askingID uint64) (report, error) {
 	r.mutex.Lock()
 	own := report{
-		Address: r.config.Endpoint.Address(), MemberID: r.metadata.MemberID, Peers: sortAddresses(r.config.Peers),
+		Address: r.config.Endpoint.GetAddress(), MemberID: r.metadata.MemberID, Peers: sortAddresses(r.config.Peers),
 		IsFresh: (r.metadata.MemberID == 0 || r.isPristine() && !r.recovery.isStale) && !r.recovery.hasHistory,
 		IsStale: r.recovery.isStale, Term: r.state.Term, Last: r.last, Membership: r.metadata.Membership, IsLeader: r.isLeader(),
 	}

@@ -206,7 +206,7 @@ func (c *recoverer) recordWait(detail string, input recoveryInput) {
 
 func (r *Replica) bootstrapGroup() error {
 	first := makeFirstMembership(r.config.Peers)
-	memberID := first.findAddress(r.config.Endpoint.Address()).ID
+	memberID := first.findAddress(r.config.Endpoint.GetAddress()).ID
 	if err := r.resetLog(genesis, raftlog.State{Term: genesis.Term, Commit: genesis.Index}, r.makeMetadata(memberID, first)); err != nil {
 		return err
 	}
@@ -245,7 +245,7 @@ func (c *recoverer) requestAdmission(leaderAddress string) (membership, error) {
 	}
 	ctx, cancel := context.WithTimeout(c.lifetime, joinTimeout)
 	defer cancel()
-	request := joinRequest{MemberID: c.joinID, Address: c.config.Endpoint.Address()}
+	request := joinRequest{MemberID: c.joinID, Address: c.config.Endpoint.GetAddress()}
 	admitted, err := getJoinMethod(c.config.Group).Call(ctx, c.config.Endpoint, leaderAddress, request)
 	if err == nil {
 		err = admitted.validate()

@@ -52,7 +52,7 @@ func requireNoLeader(t *testing.T, g *replicatest.Group) {
 	t.Helper()
 	for range 100 {
 		for _, node := range g.ListOthers() {
-			require.NotEqual(t, replica.RoleLeader, node.Replica.Status().Role, "node %d leads without the acknowledged entries", node.Index)
+			require.NotEqual(t, replica.RoleLeader, node.Replica.GetStatus().Role, "node %d leads without the acknowledged entries", node.Index)
 		}
 		time.Sleep(10 * time.Millisecond)
 	}
@@ -60,7 +60,7 @@ func requireNoLeader(t *testing.T, g *replicatest.Group) {
 
 func waitForDetail(t *testing.T, node *replicatest.Node, expected string) {
 	t.Helper()
-	replicatest.WaitUntil(t, "the status says "+expected, func() bool { return strings.Contains(node.Replica.Status().Detail, expected) })
+	replicatest.WaitUntil(t, "the status says "+expected, func() bool { return strings.Contains(node.Replica.GetStatus().Detail, expected) })
 }
 
 type diskLoss struct {
@@ -129,7 +129,7 @@ func TestDamagedReplicaDoesNotElectALaggingOne(t *testing.T) {
 				damaged.Open()
 				lagging.Open()
 				requireNoLeader(t, g)
-				require.Equal(t, replica.RoleRecovering, damaged.Replica.Status().Role)
+				require.Equal(t, replica.RoleRecovering, damaged.Replica.GetStatus().Role)
 
 				leader.Open()
 				requireReplicated(t, g, early, values)
@@ -192,7 +192,7 @@ func TestPowerLossOfAllReplicasWithOneDamagedDisk(t *testing.T) {
 			g.WaitForVoters()
 
 			replicatest.WaitUntil(t, "the replicas have witnesses again", func() bool {
-				return damaged.Replica.Status().IsDiskProven && lagging.Replica.Status().IsDiskProven
+				return damaged.Replica.GetStatus().IsDiskProven && lagging.Replica.GetStatus().IsDiskProven
 			})
 			for _, node := range g.Nodes {
 				node.Kill()
@@ -222,7 +222,7 @@ func TestVoteFloorOutlivesTheReplicaThatSetIt(t *testing.T) {
 	for _, node := range g.Nodes {
 		node.Open()
 	}
-	replicatest.WaitUntil(t, "the damaged replica resumes", func() bool { return damaged.Replica.Status().Role != replica.RoleRecovering })
+	replicatest.WaitUntil(t, "the damaged replica resumes", func() bool { return damaged.Replica.GetStatus().Role != replica.RoleRecovering })
 	holder.Kill()
 	requireNoLeader(t, g)
 	g.Network.Heal()

@@ -139,8 +139,8 @@ func completeConfig(config *Config) error {
 		if err := validateAddresses(config.Peers); err != nil {
 			return err
 		}
-		if !slices.Contains(config.Peers, config.Endpoint.Address()) {
-			return fmt.Errorf("the peers %v do not include this replica's address %s", config.Peers, config.Endpoint.Address())
+		if !slices.Contains(config.Peers, config.Endpoint.GetAddress()) {
+			return fmt.Errorf("the peers %v do not include this replica's address %s", config.Peers, config.Endpoint.GetAddress())
 		}
 	}
 	config.Peers = slices.Clone(config.Peers)

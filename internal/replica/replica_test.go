@@ -195,12 +195,12 @@ func TestDiscardLogTruncatesAnIdleLog(t *testing.T) {
 	t.Parallel()
 	g := replicatest.Start(t, replicatest.Options{})
 	values := commitValues(t, g, 5, 100)
-	index := g.WaitForLeader().Replica.Status().AppliedIndex
+	index := g.WaitForLeader().Replica.GetStatus().AppliedIndex
 	for _, node := range g.Nodes {
 		node.Replica.DiscardLog(index)
 	}
 	for _, node := range g.Nodes {
-		replicatest.WaitUntil(t, "the log is truncated", func() bool { return node.Replica.Status().FirstIndex > index })
+		replicatest.WaitUntil(t, "the log is truncated", func() bool { return node.Replica.GetStatus().FirstIndex > index })
 	}
 	g.Nodes[0].Kill()
 	g.Nodes[0].Open()
@@ -240,7 +240,7 @@ func TestFailedTransferStartsANewTenure(t *testing.T) {
 	})
 	next, nextTenure := g.WaitForTenure(target)
 	require.Equal(t, leader, next)
-	require.Equal(t, tenure.Term(), nextTenure.Term())
+	require.Equal(t, tenure.GetTerm(), nextTenure.GetTerm())
 }
 
 func TestSetMembersReplacesTheLeaderAndADeadReplica(t *testing.T) {
@@ -256,14 +256,14 @@ func TestSetMembersReplacesTheLeaderAndADeadReplica(t *testing.T) {
 		return g.WaitForLeader().Replica.SetMembers(t.Context(), addresses) == nil
 	})
 	var voters []string
-	for _, m := range g.WaitForLeader().Replica.Status().Members {
+	for _, m := range g.WaitForLeader().Replica.GetStatus().Members {
 		require.True(t, m.IsVoter)
 		voters = append(voters, m.Address)
 	}
 	require.ElementsMatch(t, addresses, voters)
 
 	replicatest.WaitUntil(t, "the removed replica is refused", func() bool {
-		return strings.Contains(g.Nodes[0].Replica.Status().Detail, "does not include")
+		return strings.Contains(g.Nodes[0].Replica.GetStatus().Detail, "does not include")
 	})
 	g.Nodes[0].Kill()
 	g.WaitForVoters()

@@ -79,15 +79,15 @@ func (r *Replica) sendSnapshot(ctx context.Context, recipientID uint64, address 
 	if err := r.runOnApplier(ctx, func() (err error) {
 		offer.Descriptor.Membership, offer.Descriptor.Position.Index = r.metadata.Membership, r.appliedIndex
 		if offer.Descriptor.Position.Term, err = r.log.Term(r.appliedIndex); err == nil {
-			snapshot, err = r.config.StateMachine.Snapshot()
+			snapshot, err = r.config.StateMachine.TakeSnapshot()
 		}
 		return err
 	}); err != nil {
 		return err
 	}
 	defer snapshot.Close()
-	if index := offer.Descriptor.Position.Index; snapshot.Index() != index {
-		return fmt.Errorf("the state machine's snapshot has index %d, expected %d", snapshot.Index(), index)
+	if index := offer.Descriptor.Position.Index; snapshot.GetIndex() != index {
+		return fmt.Errorf("the state machine's snapshot has index %d, expected %d", snapshot.GetIndex(), index)
 	}
 
 	startedAt, frames := time.Now(), frameWriter{socket}
@@ -104,7 +104,7 @@ func (r *Replica) sendSnapshot(ctx context.Context, recipientID uint64, address 
 		_, err = frames.exchangeFrame(nil)
 	}
 	if err == nil {
-		r.logger.Info("sent a snapshot", "peer", address, "index", snapshot.Index(), "bytes", byteCount, "duration", time.Since(startedAt))
+		r.logger.Info("sent a snapshot", "peer", address, "index", snapshot.GetIndex(), "bytes", byteCount, "duration", time.Since(startedAt))
 	}
 	return err
 }
@@ -225,9 +225,9 @@ func (r *Replica) installSnapshot(offer snapshotOffer, frames *frameReader) erro
 	if _, err := frames.socket.Write([]byte{answerSendData}); err != nil {
 		return err
 	}
-	previousIndex := r.config.StateMachine.AppliedIndex()
+	previousIndex := r.config.StateMachine.GetAppliedIndex()
 	err := r.config.StateMachine.Restore(descriptor.Position.Index, frames)
-	if err != nil && r.config.StateMachine.AppliedIndex() == previousIndex {
+	if err != nil && r.config.StateMachine.GetAppliedIndex() == previousIndex {
 		return err
 	}
 	if err == nil {

@@ -14,8 +14,8 @@ type leaderView struct {
 	term    uint64
 }
 
-// Leader returns the peer address of the leader, or "" while it is unknown. It takes no lock.
-func (r *Replica) Leader() (peerAddress string, term uint64) {
+// GetLeader returns the peer address of the leader, or "" while it is unknown. It takes no lock.
+func (r *Replica) GetLeader() (peerAddress string, term uint64) {
 	view := r.leader.Load()
 	return view.address, view.term
 }
@@ -57,8 +57,8 @@ func (r *Replica) notifyLeaderObserver() {
 	}
 }
 
-// Status describes the replica.
-func (r *Replica) Status() Status {
+// GetStatus describes the replica.
+func (r *Replica) GetStatus() Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	base, _ := r.log.GetBounds()

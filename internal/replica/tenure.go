@@ -64,8 +64,8 @@ func abandonProposals(proposals []*proposal) {
 	}
 }
 
-// Term returns the Raft term of the tenure.
-func (t *Tenure) Term() uint64 { return t.term }
+// GetTerm returns the Raft term of the tenure.
+func (t *Tenure) GetTerm() uint64 { return t.term }
 
 // Context is cancelled when the tenure ends: by a step-down, a transfer or a dropped proposal.
 func (t *Tenure) Context() context.Context { return t.ctx }

@@ -39,8 +39,8 @@ type Token struct {
 	Integer int64
 }
 
-// ChildCount returns how many values follow t as its elements: two for each pair of a map.
-func (t Token) ChildCount() int {
+// CountChildren returns how many values follow t as its elements: two for each pair of a map.
+func (t Token) CountChildren() int {
 	switch t.Kind {
 	case KindMap:
 		return 2 * int(t.Integer)
@@ -135,10 +135,10 @@ func parseNestedValue(buffer []byte, depth int) (Value, int, error) {
 	value := Value{Token: token}
 	// The announced length is untrusted, so it bounds only a small allocation.
 	const maxPreallocatedCount = 256
-	if count := token.ChildCount(); count > 0 {
+	if count := token.CountChildren(); count > 0 {
 		value.Elements = make([]Value, 0, min(count, maxPreallocatedCount))
 	}
-	for range token.ChildCount() {
+	for range token.CountChildren() {
 		element, size, err := parseNestedValue(buffer[consumed:], depth+1)
 		if err != nil {
 			return Value{}, 0, err

@@ -19,8 +19,8 @@ type ReplyReader struct {
 // NewReplyReader returns a reader that buffers source.
 func NewReplyReader(source io.Reader) *ReplyReader { return &ReplyReader{source: source} }
 
-// Buffered returns the number of bytes read from the source but not yet returned.
-func (r *ReplyReader) Buffered() int { return len(r.buffer) - r.start }
+// CountBufferedBytes returns the number of bytes read from the source but not yet returned.
+func (r *ReplyReader) CountBufferedBytes() int { return len(r.buffer) - r.start }
 
 // ReadRaw returns the encoding of the next reply, valid until the next call.
 // After a timeout of the source it can be called again.
@@ -38,7 +38,7 @@ func (r *ReplyReader) ReadRaw() ([]byte, error) {
 			return nil, err
 		}
 		size += consumed
-		pendingCount += token.ChildCount() - 1
+		pendingCount += token.CountChildren() - 1
 	}
 	r.start += size
 	return r.buffer[r.start-size : r.start], nil

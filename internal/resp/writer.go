@@ -156,15 +156,15 @@ func (w *Writer) Cap() int { return cap(w.buffer) }
 func (w *Writer) Bytes() []byte {
 	if w.HasStreams() {
 		expanded := Writer{Protocol: w.Protocol}
-		expanded.MoveFrom(w, Mark{}, w.Mark())
+		expanded.MoveFrom(w, Mark{}, w.GetMark())
 		w.buffer, w.streams = w.buffer[:0], w.streams[:0]
 		expanded.expandInto(w)
 	}
 	return w.buffer
 }
 
-// Mark returns the current end of the output.
-func (w *Writer) Mark() Mark { return Mark{byteCount: len(w.buffer), streamCount: len(w.streams)} }
+// GetMark returns the current end of the output.
+func (w *Writer) GetMark() Mark { return Mark{byteCount: len(w.buffer), streamCount: len(w.streams)} }
 
 // Truncate discards everything written after mark.
 func (w *Writer) Truncate(mark Mark) {

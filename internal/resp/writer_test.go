@@ -66,13 +66,13 @@ func TestMoveFromKeepsStreamsInPosition(t *testing.T) {
 	skipped, moved := &repeatingStream{piece: "x", remainingCount: 2}, &repeatingStream{piece: "y", remainingCount: 3}
 	source.WriteInt(1)
 	source.WriteStream(skipped)
-	from := source.Mark()
+	from := source.GetMark()
 	source.WriteInt(2)
 	source.WriteStream(moved)
 	source.WriteInt(3)
 
 	target.WriteOK()
-	target.MoveFrom(&source, from, source.Mark())
+	target.MoveFrom(&source, from, source.GetMark())
 	source.Reset()
 	require.Equal(t, "+OK\r\n:2\r\nyyy:3\r\n", string(target.Bytes()))
 	require.Equal(t, []int{1, 1}, []int{skipped.closeCount, moved.closeCount})

@@ -246,7 +246,7 @@ func (in *interpreter) defineMathLibrary(stock *lua.LTable) library {
 	functions := map[string]lua.LGFunction{}
 	stock.ForEach(func(name, value lua.LValue) {
 		if function, isFunction := value.(*lua.LFunction); isFunction {
-			functions[name.String()] = withNumberArguments(function.GFunction)
+			functions[name.String()] = wrapNumberArguments(function.GFunction)
 		}
 	})
 	functions["random"] = in.drawRandom
@@ -257,7 +257,7 @@ func (in *interpreter) defineMathLibrary(stock *lua.LTable) library {
 	return library{functions: functions, constants: map[string]lua.LValue{"pi": lua.LNumber(math.Pi), "huge": lua.LNumber(math.Inf(1))}}
 }
 
-func withNumberArguments(function lua.LGFunction) lua.LGFunction {
+func wrapNumberArguments(function lua.LGFunction) lua.LGFunction {
 	return func(state *lua.LState) int {
 		for index := 1; index <= state.GetTop(); index++ {
 			if state.Get(index).Type() == lua.LTString {

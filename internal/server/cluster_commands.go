@@ -43,34 +43,34 @@ func init() {
 }
 
 func (c *connection) handleClusterSlots([][]byte) error {
-	c.writeSharedReply(sharedReply{getBody: func() []byte { return c.server.config.View.EncodedSlots(c.protocol) }})
+	c.writeSharedReply(sharedReply{getBody: func() []byte { return c.server.config.View.GetEncodedSlots(c.protocol) }})
 	return nil
 }
 
 func (c *connection) handleClusterShards([][]byte) error {
-	c.writeSharedReply(sharedReply{getBody: func() []byte { return c.server.config.View.EncodedShards(c.protocol) }})
+	c.writeSharedReply(sharedReply{getBody: func() []byte { return c.server.config.View.GetEncodedShards(c.protocol) }})
 	return nil
 }
 
 func (c *connection) handleClusterNodes([][]byte) error {
-	text := c.server.config.View.EncodedNodes()
+	text := c.server.config.View.GetEncodedNodes()
 	c.batch.output.WriteVerbatimHeader(len(text))
 	c.writeSharedReply(sharedReply{getBody: func() []byte { return text }, trailer: []byte("\r\n")})
 	return nil
 }
 
 func (c *connection) handleClusterInfo([][]byte) error {
-	c.batch.output.WriteVerbatim(string(c.server.config.View.ClusterInfo()))
+	c.batch.output.WriteVerbatim(string(c.server.config.View.GetClusterInfo()))
 	return nil
 }
 
 func (c *connection) handleClusterMyID([][]byte) error {
-	c.batch.output.WriteBulkString(c.server.config.View.Self().ID)
+	c.batch.output.WriteBulkString(c.server.config.View.GetSelf().ID)
 	return nil
 }
 
 func (c *connection) handleClusterMyShardID([][]byte) error {
-	shardID := c.server.config.View.Self().Shard
+	shardID := c.server.config.View.GetSelf().Shard
 	if shardID == nil {
 		return errSpareNode
 	}
@@ -79,7 +79,7 @@ func (c *connection) handleClusterMyShardID([][]byte) error {
 }
 
 func (c *connection) handleClusterKeySlot(args [][]byte) error {
-	c.batch.output.WriteInt(int64(slot.ForKey(args[2])))
+	c.batch.output.WriteInt(int64(slot.HashKey(args[2])))
 	return nil
 }
 

@@ -66,7 +66,7 @@ func findHandler(row *command.Command) handler {
 
 func buildCommandEntries() []commandEntry {
 	entries := make([]commandEntry, command.GetIDLimit())
-	for _, container := range command.All() {
+	for _, container := range command.ListCommands() {
 		for _, row := range append([]*command.Command{container}, container.Subcommands...) {
 			entries[row.ID] = commandEntry{
 				handler:                  findHandler(row),

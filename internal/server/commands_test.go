@@ -51,7 +51,7 @@ func (*fakeAdmin) CallNode(_ context.Context, method string, _ []byte) ([]byte, 
 
 func TestMigrationCommands(t *testing.T) {
 	s := startTestShard(t, Config{Admin: &fakeAdmin{}})
-	client, target, self := s.connect(), topology.DeriveNodeID(foreignAddress), s.findLeader().view.Self().ID
+	client, target, self := s.connect(), topology.DeriveNodeID(foreignAddress), s.findLeader().view.GetSelf().ID
 	const migrate = "CLUSTER MIGRATESLOTS SLOTSRANGE "
 	client.requireExchange(
 		"CLUSTER CANCELSLOTMIGRATIONS", "-ERR No migrations ongoing",
@@ -132,9 +132,9 @@ func TestLargeTopologyRepliesKeepTheirPositionInAPipeline(t *testing.T) {
 	view, client := s.findLeader().view, s.connect()
 	view.ObserveOwnership(evenSlots, 1, 2)
 	var nodes resp.Writer
-	nodes.WriteBulk(view.EncodedNodes())
+	nodes.WriteBulk(view.GetEncodedNodes())
 	client.send("INCR {c}k", "CLUSTER SLOTS", "CLUSTER NODES", "INCR {c}k", "CLUSTER SHARDS")
-	for _, expected := range [][]byte{[]byte(":1\r\n"), view.EncodedSlots(2), nodes.Bytes(), []byte(":2\r\n"), view.EncodedShards(2)} {
+	for _, expected := range [][]byte{[]byte(":1\r\n"), view.GetEncodedSlots(2), nodes.Bytes(), []byte(":2\r\n"), view.GetEncodedShards(2)} {
 		reply, err := client.reader.ReadRaw()
 		require.NoError(t, err)
 		require.True(t, slices.Equal(expected, reply), "expected %.40q, got %.40q", expected, reply)

@@ -95,7 +95,7 @@ func (c *connection) submit(op *operation) (pendingReply, shard.Result) {
 	b := c.batch
 	op.shard = c.server.config.Shard()
 	for {
-		reply := pendingReply{start: b.output.Mark(), route: op.route}
+		reply := pendingReply{start: b.output.GetMark(), route: op.route}
 		if op.shard == nil || (c.redirectedSlots != nil && c.isRedirected(op.route)) {
 			return reply, shard.Result{Status: shard.NotOwner}
 		}
@@ -142,7 +142,7 @@ func (c *connection) recordResult(reply pendingReply, result shard.Result) {
 		b.output.WriteError(result.Err.Error())
 	}
 	if result.Ticket != (shard.Ticket{}) {
-		reply.end, reply.ticket = b.output.Mark(), result.Ticket
+		reply.end, reply.ticket = b.output.GetMark(), result.Ticket
 		b.pending = append(b.pending, reply)
 	}
 }

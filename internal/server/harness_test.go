@@ -60,7 +60,7 @@ func (o fixedOwnership) LoadOwnership() error {
 func (fixedOwnership) ApplyOwnershipEntry(uint64, []byte) any { return nil }
 func (fixedOwnership) ObserveEffects(uint64, storage.Effects) {}
 func (fixedOwnership) StartLeading(*shard.Leader)             {}
-func (fixedOwnership) RetainedIndex() uint64                  { return math.MaxUint64 }
+func (fixedOwnership) GetRetainedIndex() uint64               { return math.MaxUint64 }
 func (fixedOwnership) AwaitImport(slot.ID, time.Time)         {}
 
 func startTestShard(t testing.TB, config Config) *testShard {
@@ -81,7 +81,7 @@ func startTestShard(t testing.TB, config Config) *testShard {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		endpoint := transporttest.StartEndpoint(t)
-		identity := api.NodeIdentity{PeerAddress: endpoint.Address(), ClientAddress: listener.Addr().String()}
+		identity := api.NodeIdentity{PeerAddress: endpoint.GetAddress(), ClientAddress: listener.Addr().String()}
 		node := &testNode{view: topology.NewView(identity), address: identity.ClientAddress, peerAddress: identity.PeerAddress}
 		node.shard = shard.New(shard.Config{
 			Store: storagetest.NewStore(t), Endpoint: endpoint, Logger: logger,
@@ -145,7 +145,7 @@ func (s *testShard) findFollowers() (followers []*testNode) {
 func (s *testShard) failOver() *testNode {
 	s.t.Helper()
 	leader, successor := s.findLeader(), s.findFollowers()[0]
-	require.NoError(s.t, leader.shard.Replica().TransferLeadership(context.Background(), successor.peerAddress))
+	require.NoError(s.t, leader.shard.GetReplica().TransferLeadership(context.Background(), successor.peerAddress))
 	waitUntil(s.t, "the successor leads", func() bool { return successor.shard.IsLeader() && !leader.shard.IsLeader() })
 	return successor
 }
@@ -153,7 +153,7 @@ func (s *testShard) failOver() *testNode {
 // holdWrites starts a cutover of one slot.
 func (s *testShard) holdWrites(id slot.ID) *shard.Leader {
 	s.t.Helper()
-	leader := s.findLeader().shard.Leader()
+	leader := s.findLeader().shard.GetLeader()
 	require.NoError(s.t, leader.HoldWrites(context.Background(), slot.NewSet(id)))
 	return leader
 }
@@ -165,7 +165,7 @@ func (s *testShard) handOff(id slot.ID) {
 	require.NoError(s.t, s.holdWrites(id).HoldReads(context.Background(), moved))
 	for _, node := range s.nodes {
 		node.view.ObserveOwnership(moved, 1, 2)
-		node.shard.SetSlots(node.shard.OwnedSlots().Subtract(moved), slot.Set{})
+		node.shard.SetSlots(node.shard.GetOwnedSlots().Subtract(moved), slot.Set{})
 	}
 }
 

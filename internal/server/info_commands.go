@@ -61,7 +61,7 @@ func (c *connection) handleInfo(args [][]byte) error {
 }
 
 func (s *Server) describeProcess() []field {
-	self := s.config.View.Self()
+	self := s.config.View.GetSelf()
 	_, port := topology.SplitAddress(self.ClientAddress)
 	return []field{
 		{"redis_version", compatibleVersion}, {"server_name", "slotkv"}, {"redis_mode", "cluster"}, {"server_mode", "cluster"},
@@ -120,7 +120,7 @@ func (s *Server) describeRaft() []field {
 	if local == nil {
 		return nil
 	}
-	status := local.Replica().Status()
+	status := local.GetReplica().GetStatus()
 	return []field{
 		{"raft_shard", local.ID()}, {"raft_role", status.Role}, {"raft_leader", status.Leader}, {"raft_term", status.Term},
 		{"raft_commit_index", status.CommitIndex}, {"raft_applied_index", status.AppliedIndex}, {"raft_log_bytes", status.LogBytes},
@@ -132,7 +132,7 @@ func (s *Server) describeStorage() []field {
 	if local == nil {
 		return nil
 	}
-	stats := local.Store().Stats()
+	stats := local.Store().GetStats()
 	return []field{
 		{"storage_disk_bytes", stats.DiskBytes}, {"storage_cache_bytes", stats.CacheBytes}, {"storage_dirty_bytes", stats.DirtyBytes},
 		{"storage_cache_hits", stats.CacheHits}, {"storage_cache_misses", stats.CacheMisses}, {"storage_durable_index", stats.DurableIndex},
@@ -159,7 +159,7 @@ func (s *Server) getReplicationState() (state replicationState) {
 	if local == nil {
 		return state
 	}
-	status := local.Replica().Status()
+	status := local.GetReplica().GetStatus()
 	state.isLeader, state.offset = local.IsLeader(), status.AppliedIndex
 	for _, member := range status.Members {
 		if member.Address == status.Leader {

@@ -12,7 +12,7 @@ import (
 )
 
 func (c *connection) handleMigrateSlots(args [][]byte) error {
-	source := c.server.config.View.Self().Shard
+	source := c.server.config.View.GetSelf().Shard
 	if source == nil {
 		return errSpareNode
 	}
@@ -91,7 +91,7 @@ func (c *connection) listActiveExports(source api.ShardID) ([]api.Migration, err
 }
 
 func (c *connection) handleCancelSlotMigrations([][]byte) error {
-	source := c.server.config.View.Self().Shard
+	source := c.server.config.View.GetSelf().Shard
 	if source == nil {
 		return errSpareNode
 	}
@@ -116,7 +116,7 @@ func (c *connection) handleCancelSlotMigrations([][]byte) error {
 }
 
 func (c *connection) handleGetSlotMigrations([][]byte) error {
-	shardID := c.server.config.View.Self().Shard
+	shardID := c.server.config.View.GetSelf().Shard
 	if shardID == nil {
 		return errSpareNode
 	}
@@ -148,7 +148,7 @@ func (s *Server) describeMigration(migration api.Migration, local api.ShardID) [
 		operation = "EXPORT"
 	}
 	var ranges []string
-	for _, slotRange := range migration.Slots.Ranges() {
+	for _, slotRange := range migration.Slots.ListRanges() {
 		ranges = append(ranges, fmt.Sprintf("%d-%d", slotRange.First, slotRange.Last))
 	}
 	source, _ := s.config.View.GetShard(migration.Source)

@@ -78,7 +78,7 @@ func (c *connection) replaceFailedReplies() {
 			c.writeRefusal(&replaced, reply.route, shard.NotLeader)
 		}
 	}
-	replaced.MoveFrom(&b.output, copiedEnd, b.output.Mark())
+	replaced.MoveFrom(&b.output, copiedEnd, b.output.GetMark())
 	b.output.Reset()
 	b.output, c.transaction.queuedEnd = replaced, resp.Mark{}
 }
@@ -130,7 +130,7 @@ func (c *connection) writeUnavailable(output *resp.Writer, text string) {
 
 // findLocalSlot returns a slot whose redirect leads to the leader of this node's shard.
 func (s *Server) findLocalSlot() (id slot.ID, isFound bool) {
-	if shardID := s.config.View.Self().Shard; shardID != nil {
+	if shardID := s.config.View.GetSelf().Shard; shardID != nil {
 		if ranges := s.config.View.ListOwnership(*shardID); len(ranges) > 0 {
 			return ranges[0].First, true
 		}

@@ -106,7 +106,7 @@ func (c *connection) verifySubscription(s *subscription) {
 	if c.subscriptions[s.channel] != s {
 		return
 	}
-	if status, err := c.watchChannels(slot.ForKey([]byte(s.channel)), s); status != shard.Executed || err != nil {
+	if status, err := c.watchChannels(slot.HashKey([]byte(s.channel)), s); status != shard.Executed || err != nil {
 		c.removeSubscription(s.channel)
 		c.writeSubscriptionChange("sunsubscribe", s.channel)
 	}
@@ -164,7 +164,7 @@ func (c *connection) handlePublish(args [][]byte) error {
 	if c.transaction.isOpen {
 		return c.preparePublication(args)
 	}
-	c.executeOperation(&operation{route: route{slot: slot.ForKey(args[1]), hasSlot: true}, args: args, run: func(c *connection) error {
+	c.executeOperation(&operation{route: route{slot: slot.HashKey(args[1]), hasSlot: true}, args: args, run: func(c *connection) error {
 		c.batch.dropUnrecordedPublications()
 		return c.preparePublication(c.batch.operation.args)
 	}})

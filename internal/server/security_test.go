@@ -58,7 +58,7 @@ func TestRolesLimitCommands(t *testing.T) {
 
 func TestOnlyHandshakeCommandsPrecedeAuthentication(t *testing.T) {
 	var names []string
-	for _, container := range command.All() {
+	for _, container := range command.ListCommands() {
 		for _, row := range append([]*command.Command{container}, container.Subcommands...) {
 			if getRequiredRole(row) == auth.RoleNone {
 				names = append(names, row.FullName)

@@ -103,7 +103,7 @@ func (c *connection) queueCommand(cmd *command.Command, args [][]byte) {
 		}
 	}
 	c.batch.output.WriteRaw([]byte(queuedReply))
-	t.queuedEnd = c.batch.output.Mark()
+	t.queuedEnd = c.batch.output.GetMark()
 }
 
 func (t *transaction) admitCommand(cmd *command.Command, args [][]byte) error {
@@ -138,7 +138,7 @@ func (c *connection) handleExec([][]byte) error {
 	}
 	defer c.discardTransaction()
 	op := operation{route: t.route, flags: t.flags, key: t.firstKey, run: (*connection).runTransaction}
-	op.route.followsQueued = t.queuedEnd != (resp.Mark{}) && t.queuedEnd == c.batch.output.Mark()
+	op.route.followsQueued = t.queuedEnd != (resp.Mark{}) && t.queuedEnd == c.batch.output.GetMark()
 	if t.keepsSpace {
 		op.flags &^= command.FreesSpace
 	}

@@ -54,15 +54,15 @@ func (c *connection) waitForFollowers(countArgument, timeoutArgument []byte, wri
 		return command.Error("ERR WAIT cannot be used with replica instances")
 	}
 	local := c.server.config.Shard()
-	status := local.Replica().Status()
+	status := local.GetReplica().GetStatus()
 	// The applied index covers every acknowledged write; Status may publish it late.
-	targetIndex := max(status.CommitIndex, local.Store().AppliedIndex())
+	targetIndex := max(status.CommitIndex, local.Store().GetAppliedIndex())
 	followerCount, interval := int64(0), minReplicationPollInterval
 	pollTimer := time.AfterFunc(interval, c.wake)
 	retry := func(hasTimedOut bool) bool {
 		// After a failover the count stays at what this leadership knew.
-		status := local.Replica().Status()
-		hasEnded := local.Leader() != leader
+		status := local.GetReplica().GetStatus()
+		hasEnded := local.GetLeader() != leader
 		if !hasEnded {
 			followerCount = countFollowersAt(status, targetIndex)
 		}
@@ -94,7 +94,7 @@ func countFollowersAt(status replica.Status, index uint64) (count int64) {
 // getLeader returns this node's current leadership of its shard, or nil.
 func (s *Server) getLeader() *shard.Leader {
 	if local := s.config.Shard(); local != nil {
-		return local.Leader()
+		return local.GetLeader()
 	}
 	return nil
 }

@@ -70,7 +70,9 @@ func TestDelegatedRepliesAreExactThroughFailovers(t *testing.T) {
 			clients[index] = s.connect()
 		}
 		transferDone, leader, successor := make(chan error, 1), s.findLeader(), s.findFollowers()[0]
-		go func() { transferDone <- leader.shard.Replica().TransferLeadership(t.Context(), successor.peerAddress) }()
+		go func() {
+			transferDone <- leader.shard.GetReplica().TransferLeadership(t.Context(), successor.peerAddress)
+		}()
 		for isRedirected := false; !isRedirected; {
 			for index, client := range clients {
 				increment := fmt.Sprint("INCR {b}", index)

@@ -13,7 +13,7 @@ import (
 // stateMachine implements replica.StateMachine without adding its methods to Shard.
 type stateMachine struct{ *Shard }
 
-func (m stateMachine) AppliedIndex() uint64 { return m.store.AppliedIndex() }
+func (m stateMachine) GetAppliedIndex() uint64 { return m.store.GetAppliedIndex() }
 
 func (m stateMachine) Apply(index uint64, entry []byte) (result any) {
 	kind, payload, err := decodeEntry(entry)
@@ -40,7 +40,7 @@ func (m stateMachine) Apply(index uint64, entry []byte) (result any) {
 // leader's hold prevents that case; this check keeps it from ever becoming an acknowledged write.
 func (m stateMachine) applyEffects(index uint64, effects storage.Effects) error {
 	owned := &m.slots.Load().owned
-	for group := range effects.Groups() {
+	for group := range effects.IterateGroups() {
 		if group.Slot < slot.Count && !owned.Contains(group.Slot) {
 			return fmt.Errorf("entry at index %d writes slot %d, which shard %d does not own", index, group.Slot, m.ID())
 		}
@@ -50,14 +50,14 @@ func (m stateMachine) applyEffects(index uint64, effects storage.Effects) error 
 	return nil
 }
 
-func (m stateMachine) TruncationIndex() uint64 {
-	return min(m.store.DurableIndex(), m.ownership.RetainedIndex())
+func (m stateMachine) GetTruncationIndex() uint64 {
+	return min(m.store.GetDurableIndex(), m.ownership.GetRetainedIndex())
 }
 
 func (m stateMachine) RequestCheckpoint() { m.store.RequestCheckpoint() }
 
-func (m stateMachine) Snapshot() (replica.Snapshot, error) {
-	return m.store.Snapshot(slot.NewFullSet()), nil
+func (m stateMachine) TakeSnapshot() (replica.Snapshot, error) {
+	return m.store.TakeSnapshot(slot.NewFullSet()), nil
 }
 
 func (m stateMachine) Restore(index uint64, reader io.Reader) error {
@@ -84,7 +84,7 @@ func (m stateMachine) ObserveLeader(peerAddress string, term uint64) {
 	if m.config.OnLeaderChange != nil {
 		m.config.OnLeaderChange(peerAddress, term)
 	}
-	isRemote := peerAddress != "" && peerAddress != m.config.Endpoint.Address()
+	isRemote := peerAddress != "" && peerAddress != m.config.Endpoint.GetAddress()
 	if m.election.Load().hasRemoteLeader != isRemote {
 		m.election.Store(&election{hasRemoteLeader: isRemote, since: time.Now()})
 	}

@@ -89,11 +89,11 @@ func (s *Shard) Execute(c *command.Context, r *Request) Result {
 
 // ExecuteOnShard runs a request that has no slot. It reaches data only through command.Host.
 func (s *Shard) ExecuteOnShard(c *command.Context, r *Request) Result {
-	leader := s.Leader()
+	leader := s.GetLeader()
 	if leader == nil {
 		status := statusHeld
 		s.stateChanged.waitUntil(r.Arrival.Add(MaxHold), func() bool {
-			leader, status = s.Leader(), s.getStatusWithoutTenure()
+			leader, status = s.GetLeader(), s.getStatusWithoutTenure()
 			return leader != nil || status != statusHeld
 		})
 		if leader == nil && status == Unavailable {
@@ -104,7 +104,7 @@ func (s *Shard) ExecuteOnShard(c *command.Context, r *Request) Result {
 	}
 	x := beginExecution(c, leader, r, r.Arrival)
 	defer x.end()
-	mark := c.Reply.Mark()
+	mark := c.Reply.GetMark()
 	err := r.Run(c)
 	if err != nil {
 		c.Reply.Truncate(mark)

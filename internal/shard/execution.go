@@ -63,7 +63,7 @@ func (x *execution) runOnSlot(c *command.Context, id slot.ID, isWrite bool, run 
 		return Result{Err: errDiskFull}
 	}
 
-	mark := c.Reply.Mark()
+	mark := c.Reply.GetMark()
 	leader.overlay.Begin(&x.txn, id)
 	x.state, c.Txn = state, &x.txn
 	err := x.runGuarded(c, run)
@@ -74,7 +74,7 @@ func (x *execution) runOnSlot(c *command.Context, id slot.ID, isWrite bool, run 
 		isHeld = x.runGuarded(c, replayExpirations) != nil
 	}
 	result := Result{Err: err}
-	switch hasEffects := len(x.txn.Effects()) > 0; {
+	switch hasEffects := len(x.txn.GetEffects()) > 0; {
 	case isHeld, hasEffects && gate == gateHoldWrites:
 		c.Reply.Truncate(mark)
 		result = Result{Status: statusHeld}
@@ -113,9 +113,9 @@ func (x *execution) runGuarded(c *command.Context, run func(*command.Context) er
 }
 
 func (x *execution) submitEffects(c *command.Context) Ticket {
-	effects := x.txn.Effects()
+	effects := x.txn.GetEffects()
 	ticket := x.leader.submitTransaction(x.state, &x.txn)
-	x.leader.shard.load.slots[x.txn.Slot()].writeBytes.Add(uint64(len(effects)))
+	x.leader.shard.load.slots[x.txn.GetSlot()].writeBytes.Add(uint64(len(effects)))
 	if c.SweepAtMillis != 0 && c.SweepAtMillis < x.state.sweepAtMillis.Load() {
 		x.state.sweepAtMillis.Store(c.SweepAtMillis)
 	}
@@ -125,7 +125,7 @@ func (x *execution) submitEffects(c *command.Context) Ticket {
 // submitTransaction makes the effects of txn part of the open batch and visible to later commands.
 // The caller holds the lock of state.
 func (l *Leader) submitTransaction(state *slotState, txn *storage.Txn) Ticket {
-	ticket := l.committer.addEffects(txn.Effects())
+	ticket := l.committer.addEffects(txn.GetEffects())
 	l.overlay.Add(txn, ticket.batch.sequence)
 	state.lastWrite = ticket.batch
 	return ticket
@@ -134,7 +134,7 @@ func (l *Leader) submitTransaction(state *slotState, txn *storage.Txn) Ticket {
 // Spill implements command.Host. It waits for the previous part, so a build has at most two parts
 // in flight and other slots' commands commit between them.
 func (x *execution) Spill(c *command.Context) error {
-	if len(x.txn.Effects()) == 0 {
+	if len(x.txn.GetEffects()) == 0 {
 		return nil
 	}
 	if x.lastSpill.batch == nil {
@@ -149,7 +149,7 @@ func (x *execution) Spill(c *command.Context) error {
 	}
 	x.lastSpill = x.submitEffects(c)
 	x.lastSpill.Submit()
-	x.leader.overlay.Begin(&x.txn, x.txn.Slot())
+	x.leader.overlay.Begin(&x.txn, x.txn.GetSlot())
 	return nil
 }
 

@@ -31,7 +31,7 @@ func (s *Shard) Forward(arguments [][]byte, protocol int) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), forwardTimeout)
 	defer cancel()
 	for deadline := time.Now().Add(2 * MaxHold); s.AwaitLeader(deadline) && time.Now().Before(deadline); time.Sleep(forwardRetryDelay) {
-		leader, _ := s.Replica().Leader()
+		leader, _ := s.GetReplica().GetLeader()
 		if leader == "" {
 			continue
 		}

@@ -96,8 +96,8 @@ func (l *Leader) hasEnded() bool {
 // Context ends with the tenure.
 func (l *Leader) Context() context.Context { return l.tenure.Context() }
 
-// Term returns the Raft term of the tenure.
-func (l *Leader) Term() uint64 { return l.tenure.Term() }
+// GetTerm returns the Raft term of the tenure.
+func (l *Leader) GetTerm() uint64 { return l.tenure.GetTerm() }
 
 // Propose appends an entry built on AppendOwnershipHeader; see replica.Tenure.Propose.
 func (l *Leader) Propose(entry []byte, done func(replica.Outcome, any)) {

@@ -22,9 +22,9 @@ type OwnershipMachine interface {
 	// StartLeading announces a tenure, which lasts until its context ends. It must not block.
 	StartLeading(leader *Leader)
 
-	// RetainedIndex returns the highest log index that exports allow to be discarded, or
+	// GetRetainedIndex returns the highest log index that exports allow to be discarded, or
 	// math.MaxUint64.
-	RetainedIndex() uint64
+	GetRetainedIndex() uint64
 	// AwaitImport holds a request that reached the leader for a slot that it imports. It returns
 	// once the import has ended, the source has said that it still owns the slot, or at deadline.
 	AwaitImport(id slot.ID, deadline time.Time)

@@ -20,7 +20,7 @@ type PrefetchGroup struct {
 func (g *PrefetchGroup) Add(key []byte, isWrite bool) {
 	if len(key) <= maxPrefetchedKeyBytes {
 		var buffer [maxPrefetchedKeyBytes + 8]byte
-		g.hints[g.count] = storage.NewLookupHint(slot.ForKey(key), keyspace.AppendRecordKey(buffer[:0], key), isWrite)
+		g.hints[g.count] = storage.NewLookupHint(slot.HashKey(key), keyspace.AppendRecordKey(buffer[:0], key), isWrite)
 		g.count++
 	}
 }

@@ -22,9 +22,9 @@ type scriptCache struct {
 	isCounted   bool
 }
 
-// withScripts runs one transaction on storage.ScriptSlot. Its effects precede the ticket of the
+// accessScripts runs one transaction on storage.ScriptSlot. Its effects precede the ticket of the
 // calling request.
-func (l *Leader) withScripts(run func(*storage.Txn) error) error {
+func (l *Leader) accessScripts(run func(*storage.Txn) error) error {
 	state := &l.slots[storage.ScriptSlot]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -37,7 +37,7 @@ func (l *Leader) withScripts(run func(*storage.Txn) error) error {
 	if err := run(&txn); err != nil {
 		return err
 	}
-	if len(txn.Effects()) > 0 {
+	if len(txn.GetEffects()) > 0 {
 		l.submitTransaction(state, &txn)
 	}
 	return nil
@@ -50,7 +50,7 @@ func (x *execution) LookupScript(sha string) (body []byte, isFound bool) {
 		return cached.([]byte), true
 	}
 	// An error means that the tenure has ended, so the request's ticket will not be confirmed.
-	_ = x.leader.withScripts(func(txn *storage.Txn) error {
+	_ = x.leader.accessScripts(func(txn *storage.Txn) error {
 		if body, isFound = txn.Get([]byte(sha)); isFound {
 			body = bytes.Clone(body)
 			cache.bodies.Store(string([]byte(sha)), body)
@@ -66,7 +66,7 @@ func (x *execution) StoreScript(sha string, body []byte) error {
 		return nil
 	}
 	cache := &x.leader.scripts
-	return x.leader.withScripts(func(txn *storage.Txn) error {
+	return x.leader.accessScripts(func(txn *storage.Txn) error {
 		if !cache.isCounted {
 			cache.storedBytes, cache.isCounted = countBytes(txn), true
 		}
@@ -82,7 +82,7 @@ func (x *execution) StoreScript(sha string, body []byte) error {
 // FlushScripts implements command.Host.
 func (x *execution) FlushScripts() error {
 	cache := &x.leader.scripts
-	return x.leader.withScripts(func(txn *storage.Txn) error {
+	return x.leader.accessScripts(func(txn *storage.Txn) error {
 		cache.bodies.Clear()
 		cache.storedBytes = 0
 		txn.DeleteRange(nil, nil)

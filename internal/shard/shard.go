@@ -105,14 +105,14 @@ func (s *Shard) ID() api.ShardID { return s.config.ID }
 // Store returns the shard's store.
 func (s *Shard) Store() *storage.Store { return s.store }
 
-// Replica returns the shard's Raft member. It waits for Open to finish.
-func (s *Shard) Replica() *replica.Replica {
+// GetReplica returns the shard's Raft member. It waits for Open to finish.
+func (s *Shard) GetReplica() *replica.Replica {
 	<-s.isOpen
 	return s.replica
 }
 
-// Leader returns this replica's current tenure as leader, or nil.
-func (s *Shard) Leader() *Leader {
+// GetLeader returns this replica's current tenure as leader, or nil.
+func (s *Shard) GetLeader() *Leader {
 	if leader := s.leader.Load(); leader != nil && !leader.hasEnded() {
 		return leader
 	}
@@ -120,16 +120,16 @@ func (s *Shard) Leader() *Leader {
 }
 
 // IsLeader reports whether this replica currently serves requests.
-func (s *Shard) IsLeader() bool { return s.Leader() != nil }
+func (s *Shard) IsLeader() bool { return s.GetLeader() != nil }
 
 // IsServing reports whether this replica leads and the shard owns slot id. It is only a hint.
 func (s *Shard) IsServing(id slot.ID) bool { return s.IsLeader() && s.slots.Load().owned.Contains(id) }
 
-// OwnedSlots returns the slots that the shard owns as of this replica's applied index.
-func (s *Shard) OwnedSlots() slot.Set { return s.slots.Load().owned }
+// GetOwnedSlots returns the slots that the shard owns as of this replica's applied index.
+func (s *Shard) GetOwnedSlots() slot.Set { return s.slots.Load().owned }
 
-// ImportingSlots returns the slots that the shard imports as of this replica's applied index.
-func (s *Shard) ImportingSlots() slot.Set { return s.slots.Load().importing }
+// GetImportingSlots returns the slots that the shard imports as of this replica's applied index.
+func (s *Shard) GetImportingSlots() slot.Set { return s.slots.Load().importing }
 
 // AwaitLeader waits until a redirect can name a leader, and reports whether it can at deadline.
 func (s *Shard) AwaitLeader(deadline time.Time) bool {

@@ -19,7 +19,7 @@ import (
 )
 
 // heldSlots holds the slot of the key "held".
-var heldSlots = slot.NewSet(slot.ForKey([]byte("held")))
+var heldSlots = slot.NewSet(slot.HashKey([]byte("held")))
 
 // fixedOwnership owns every slot and never migrates.
 type fixedOwnership struct{ shard *Shard }
@@ -31,14 +31,14 @@ func (o fixedOwnership) LoadOwnership() error {
 func (fixedOwnership) ApplyOwnershipEntry(uint64, []byte) any { return nil }
 func (fixedOwnership) ObserveEffects(uint64, storage.Effects) {}
 func (fixedOwnership) StartLeading(*Leader)                   {}
-func (fixedOwnership) RetainedIndex() uint64                  { return math.MaxUint64 }
+func (fixedOwnership) GetRetainedIndex() uint64               { return math.MaxUint64 }
 func (fixedOwnership) AwaitImport(slot.ID, time.Time)         {}
 
 func startSingleReplica(t *testing.T) *Shard {
 	endpoint, directory := transporttest.StartEndpoint(t), t.TempDir()
 	s := New(Config{Store: storagetest.NewStore(t), Endpoint: endpoint})
 	require.NoError(t, s.Open(fixedOwnership{s}, replica.Config{
-		Directory: directory, Group: "test", Endpoint: endpoint, Peers: []string{endpoint.Address()}, MayBootstrap: true,
+		Directory: directory, Group: "test", Endpoint: endpoint, Peers: []string{endpoint.GetAddress()}, MayBootstrap: true,
 	}))
 	t.Cleanup(func() {
 		require.NoError(t, s.Close())
@@ -56,7 +56,7 @@ func submitCommand(t *testing.T, s *Shard, arrival time.Time, line string) (Resu
 	require.NoError(t, err)
 	c := &command.Context{Reply: &resp.Writer{}}
 	result := s.Execute(c, &Request{
-		Slot: slot.ForKey(args[1]), IsWrite: definition.Has(command.Write), Arrival: arrival,
+		Slot: slot.HashKey(args[1]), IsWrite: definition.Has(command.Write), Arrival: arrival,
 		Run: func(c *command.Context) error { return c.Run(definition, args) },
 	})
 	return result, string(c.Reply.Bytes())
@@ -80,25 +80,25 @@ func requireRefused(t *testing.T, s *Shard, line string, expected Status) {
 func TestHoldDrainsWritesAndSparesReadsAndOtherSlots(t *testing.T) {
 	s := startSingleReplica(t)
 	inFlight, _ := submitCommand(t, s, time.Now(), "SET held 1")
-	require.NoError(t, s.Leader().HoldWrites(t.Context(), heldSlots))
+	require.NoError(t, s.GetLeader().HoldWrites(t.Context(), heldSlots))
 	require.True(t, inFlight.Ticket.IsResolved())
 
 	requireRefused(t, s, "SET held 2", NotLeader)
 	requireReply(t, s, "GET held", "$1\r\n1\r\n")
 	requireReply(t, s, "SET other 1", "+OK\r\n")
-	require.NoError(t, s.Leader().HoldReads(t.Context(), heldSlots))
+	require.NoError(t, s.GetLeader().HoldReads(t.Context(), heldSlots))
 	requireRefused(t, s, "GET held", NotLeader)
 
-	s.Leader().Release(heldSlots)
+	s.GetLeader().Release(heldSlots)
 	requireReply(t, s, "INCR held", ":2\r\n")
 }
 
 func TestReadThatExpiresAKeyIsHeldLikeAWrite(t *testing.T) {
 	s := startSingleReplica(t)
 	requireReply(t, s, "SET held 1 EX 3600", "+OK\r\n")
-	require.NoError(t, s.Leader().HoldWrites(t.Context(), heldSlots))
+	require.NoError(t, s.GetLeader().HoldWrites(t.Context(), heldSlots))
 	c := &command.Context{Reply: &resp.Writer{}}
-	result := s.tryExecute(c, &Request{Slot: slot.ForKey([]byte("held")), Run: func(c *command.Context) error {
+	result := s.tryExecute(c, &Request{Slot: slot.HashKey([]byte("held")), Run: func(c *command.Context) error {
 		command.TouchKey(c, []byte("held"))
 		return nil
 	}}, time.Now().Add(2*time.Hour))
@@ -113,7 +113,7 @@ func TestLostSlotRedirectsAndNotifiesWatchersOnce(t *testing.T) {
 	s := startSingleReplica(t)
 	watcher := &recordingWatcher{}
 	s.Execute(&command.Context{Reply: &resp.Writer{}}, &Request{
-		Slot: slot.ForKey([]byte("held")), Arrival: time.Now(),
+		Slot: slot.HashKey([]byte("held")), Arrival: time.Now(),
 		Run: func(c *command.Context) error {
 			s.Watch(c, []byte("held"), watcher)
 			s.Watch(c, []byte("{held}2"), watcher)
@@ -127,7 +127,7 @@ func TestLostSlotRedirectsAndNotifiesWatchersOnce(t *testing.T) {
 	require.Equal(t, []string{"held", "{held}2"}, watcher.keys)
 	requireRefused(t, s, "GET held", NotOwner)
 
-	effects := storage.AppendPut(nil, slot.ForKey([]byte("held")), []byte("key"), nil)
+	effects := storage.AppendPut(nil, slot.HashKey([]byte("held")), []byte("key"), nil)
 	require.ErrorContains(t, stateMachine{s}.applyEffects(1, effects), "does not own")
 }
 
@@ -135,7 +135,7 @@ func TestBuildPreventsAHoldWhichThenDelaysNewBuilds(t *testing.T) {
 	s := startSingleReplica(t)
 	runBuild := func(whileBuilding func()) Result {
 		return s.Execute(&command.Context{Reply: &resp.Writer{}}, &Request{
-			Slot: slot.ForKey([]byte("held")), IsWrite: true, Arrival: time.Now().Add(-MaxHold),
+			Slot: slot.HashKey([]byte("held")), IsWrite: true, Arrival: time.Now().Add(-MaxHold),
 			Run: func(c *command.Context) error {
 				c.AllocateVersion()
 				if err := c.Host.Spill(c); err != nil {
@@ -146,9 +146,9 @@ func TestBuildPreventsAHoldWhichThenDelaysNewBuilds(t *testing.T) {
 			},
 		})
 	}
-	first := runBuild(func() { require.ErrorIs(t, s.Leader().HoldWrites(t.Context(), heldSlots), ErrBuildInProgress) })
+	first := runBuild(func() { require.ErrorIs(t, s.GetLeader().HoldWrites(t.Context(), heldSlots), ErrBuildInProgress) })
 	require.Equal(t, Confirmed, first.Ticket.Wait())
 	require.Equal(t, NotLeader, runBuild(func() { t.Error("a build started") }).Status)
 	requireReply(t, s, "SET held 1", "+OK\r\n")
-	require.NoError(t, s.Leader().HoldWrites(t.Context(), heldSlots))
+	require.NoError(t, s.GetLeader().HoldWrites(t.Context(), heldSlots))
 }

@@ -168,8 +168,8 @@ func (s Set) All() iter.Seq[ID] {
 	}
 }
 
-// Ranges returns the maximal ranges of the set in increasing order.
-func (s Set) Ranges() (ranges []Range) {
+// ListRanges returns the maximal ranges of the set in increasing order.
+func (s Set) ListRanges() (ranges []Range) {
 	for id := range s.All() {
 		if last := len(ranges) - 1; last >= 0 && ranges[last].Last+1 == id {
 			ranges[last].Last = id
@@ -183,7 +183,7 @@ func (s Set) Ranges() (ranges []Range) {
 // String returns the text form.
 func (s Set) String() string {
 	var items []string
-	for _, r := range s.Ranges() {
+	for _, r := range s.ListRanges() {
 		items = append(items, r.String())
 	}
 	return strings.Join(items, ",")

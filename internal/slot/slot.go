@@ -25,9 +25,9 @@ func buildCRCTable() (table [256]uint16) {
 	return table
 }
 
-// HashTag returns the part of key that determines its slot: the text between the first "{" and
+// FindHashTag returns the part of key that determines its slot: the text between the first "{" and
 // the next "}" if that text is not empty, and otherwise the whole key.
-func HashTag(key []byte) []byte {
+func FindHashTag(key []byte) []byte {
 	start := bytes.IndexByte(key, '{') + 1
 	if start == 0 {
 		return key
@@ -39,10 +39,10 @@ func HashTag(key []byte) []byte {
 	return key[start : start+length]
 }
 
-// ForKey returns the slot of key.
-func ForKey(key []byte) ID {
+// HashKey returns the slot of key.
+func HashKey(key []byte) ID {
 	var checksum uint16
-	for _, octet := range HashTag(key) {
+	for _, octet := range FindHashTag(key) {
 		checksum = checksum<<8 ^ crcTable[byte(checksum>>8)^octet]
 	}
 	return ID(checksum % Count)

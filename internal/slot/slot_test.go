@@ -8,13 +8,13 @@ import (
 
 func TestForKeyMatchesRedisCluster(t *testing.T) {
 	for key, expected := range map[string]ID{"123456789": 0x31C3, "foo": 12182, "{foo}:bar": 12182, "": 0} {
-		require.Equal(t, expected, ForKey([]byte(key)), key)
+		require.Equal(t, expected, HashKey([]byte(key)), key)
 	}
 }
 
 func TestHashTag(t *testing.T) {
 	for key, expected := range map[string]string{"a{b}{c}": "b", "a{}{c}": "a{}{c}", "a{{b}}": "{b", "a{b": "a{b"} {
-		require.Equal(t, expected, string(HashTag([]byte(key))))
+		require.Equal(t, expected, string(FindHashTag([]byte(key))))
 	}
 }
 

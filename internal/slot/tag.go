@@ -10,7 +10,7 @@ var getTagNumbers = sync.OnceValue(func() *[Count]uint32 {
 	var tag []byte
 	for number, missingCount := uint32(1), Count; missingCount > 0; number++ {
 		tag = strconv.AppendUint(tag[:0], uint64(number), 36)
-		if id := ForKey(tag); numbers[id] == 0 {
+		if id := HashKey(tag); numbers[id] == 0 {
 			numbers[id] = number
 			missingCount--
 		}

@@ -8,6 +8,6 @@ import (
 
 func TestMakeKeyMapsToEverySlot(t *testing.T) {
 	for id := range ID(Count) {
-		require.Equal(t, id, ForKey([]byte(MakeKey(id, "{suffix}"))))
+		require.Equal(t, id, HashKey([]byte(MakeKey(id, "{suffix}"))))
 	}
 }

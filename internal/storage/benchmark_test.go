@@ -58,7 +58,7 @@ func (w *workload) loadKeys(b *testing.B, store *Store, keyCount int) {
 		id, key := w.makeKey(number)
 		if effects = AppendPut(effects, id, key, w.makeValue()); len(effects) > 1<<20 || number == keyCount-1 {
 			store.Apply(effects)
-			store.FinishEntry(store.AppliedIndex() + 1)
+			store.FinishEntry(store.GetAppliedIndex() + 1)
 			effects = effects[:0]
 		}
 	}
@@ -136,16 +136,16 @@ func runWrites(b *testing.B, store *Store, w *workload, isLeader bool, pickNumbe
 		defer measureLogSyncs(b)()
 	}
 	defer measureProcess(b)()
-	before, start := store.Stats(), time.Now()
+	before, start := store.GetStats(), time.Now()
 	for count := 1; b.Loop(); count++ {
 		id, key := w.makeKey(pickNumber())
-		index := store.AppliedIndex() + 1
+		index := store.GetAppliedIndex() + 1
 		if isLeader {
 			overlay.Begin(&txn, id)
 			txn.Get(key)
 			txn.Put(key, w.makeValue())
 			overlay.Add(&txn, index)
-			entry = append(entry, txn.Effects()...)
+			entry = append(entry, txn.GetEffects()...)
 			txn.End()
 		} else {
 			entry = AppendPut(entry, id, key, w.makeValue())
@@ -162,7 +162,7 @@ func runWrites(b *testing.B, store *Store, w *workload, isLeader bool, pickNumbe
 		}
 	}
 	reportLatencies(b, "apply", applyLatencies)
-	after := store.Stats()
+	after := store.GetStats()
 	b.ReportMetric(float64(after.IngestedBytes+after.CompactedBytes-before.IngestedBytes-before.CompactedBytes)/float64(b.N), "disk-B/op")
 	b.ReportMetric(float64(after.CacheMisses-before.CacheMisses)/float64(b.N), "misses/op")
 }
@@ -197,7 +197,7 @@ func BenchmarkImportSortedKeys(b *testing.B) {
 		builder.Append(Operation{Slot: slot.ID(number >> 20), Kind: OperationPut, Key: w.key[:], Value: w.makeValue()})
 		if len(builder.Effects) >= 1<<20 {
 			store.Apply(builder.Effects)
-			store.FinishEntry(store.AppliedIndex() + 1)
+			store.FinishEntry(store.GetAppliedIndex() + 1)
 			builder = EffectsBuilder{Effects: builder.Effects[:0]}
 		}
 	}
@@ -217,7 +217,7 @@ func BenchmarkGetUniformKeys(b *testing.B) {
 		}
 		txn.End()
 	}
-	b.ReportMetric(float64(store.Stats().CacheMisses)/float64(b.N), "misses/op")
+	b.ReportMetric(float64(store.GetStats().CacheMisses)/float64(b.N), "misses/op")
 }
 
 func BenchmarkSeekAndWriteInOneSlot(b *testing.B) {
@@ -233,8 +233,8 @@ func BenchmarkSeekAndWriteInOneSlot(b *testing.B) {
 			b.Fatalf("key %x is missing", key)
 		}
 		txn.Put(key, w.makeValue())
-		store.Apply(txn.Effects())
-		store.FinishEntry(store.AppliedIndex() + 1)
+		store.Apply(txn.GetEffects())
+		store.FinishEntry(store.GetAppliedIndex() + 1)
 		txn.End()
 	}
 }
@@ -243,7 +243,7 @@ func BenchmarkReadChunk(b *testing.B) {
 	store := openBenchmarkStore(b)
 	newWorkload(64).loadKeys(b, store, *benchmarkKeyCount)
 	slots := slot.NewFullSet()
-	snapshot := store.Snapshot(slots)
+	snapshot := store.TakeSnapshot(slots)
 	defer snapshot.Close()
 	var chunk Effects
 	var position Cursor

@@ -80,7 +80,7 @@ func (s *Store) awaitFrozen() (newest *generation) {
 	return newest
 }
 
-// RequestCheckpoint starts to advance DurableIndex, without blocking. It has
+// RequestCheckpoint starts to advance the durable index, without blocking. It has
 // no effect while a checkpoint is in progress.
 func (s *Store) RequestCheckpoint() {
 	if s.frozenCount.Load() == 0 {
@@ -175,7 +175,7 @@ func (s *Store) writeCheckpoint(layers []*layer, index uint64, pacer *checkpoint
 		sorted = dirty.sortRecords(s.cache.arena, sorted, 0, anyFirstByte)
 		for i, newest := range sorted {
 			if i+2 < len(sorted) {
-				prefetch.Bytes(s.cache.arena.getRecordPrefix(sorted[i+2].address, maxPrefetchBytes))
+				prefetch.LoadBytes(s.cache.arena.getRecordPrefix(sorted[i+2].address, maxPrefetchBytes))
 			}
 			r := s.cache.arena.getRecord(newest.address)
 			if r.isLive(dirty.tombstones) {

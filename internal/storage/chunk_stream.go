@@ -54,8 +54,8 @@ func (w *ChunkWriter) WriteChunk(effects Effects) error {
 // Finish writes the end marker. It does not close the underlying writer.
 func (w *ChunkWriter) Finish() error { return w.writeChunkHeader(0) }
 
-// WrittenBytes returns the length of the stream so far.
-func (w *ChunkWriter) WrittenBytes() int64 { return w.writtenBytes }
+// GetWrittenBytes returns the length of the stream so far.
+func (w *ChunkWriter) GetWrittenBytes() int64 { return w.writtenBytes }
 
 func (w *ChunkWriter) writeChunkHeader(length int) error {
 	var header []byte

@@ -15,7 +15,7 @@ func Coalesce(dst, source Effects) Effects {
 		ordinal uint64
 	}
 	var operations []orderedOperation
-	for operation := range source.Operations() {
+	for operation := range source.IterateOperations() {
 		operations = append(operations, orderedOperation{operation, uint64(len(operations))})
 	}
 	slices.SortFunc(operations, func(a, b orderedOperation) int {

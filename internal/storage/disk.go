@@ -154,7 +154,7 @@ func (d *disk) estimateBytes(lower, upper []byte) int64 {
 }
 
 func (d *disk) estimateSlotBytes(slots slot.Set) (total int64) {
-	for _, r := range slots.Ranges() {
+	for _, r := range slots.ListRanges() {
 		span := getDiskSpan(r)
 		total += d.estimateBytes(span.Start, span.End)
 	}
@@ -169,7 +169,7 @@ func getDiskSpan(r slot.Range) pebble.KeyRange {
 // any. It declines while a compaction runs: an excise cancels the compactions
 // that it overlaps, so a series of migrations would starve them.
 func (d *disk) tryExcise(slots slot.Set) (isExcised bool, err error) {
-	for _, r := range slots.Ranges() {
+	for _, r := range slots.ListRanges() {
 		if d.compactionCount.Load() > 0 {
 			return false, nil
 		}

@@ -5,7 +5,7 @@
 // [Effects] in a [Txn], which reads the applied state of the [Store] through
 // the [Overlay] of uncommitted effects. Every replica applies committed
 // effects to its Store. The Store has no write-ahead log: after a crash it
-// holds exactly the state at DurableIndex, and the Raft log supplies the rest.
+// holds exactly the state at the durable index, and the Raft log supplies the rest.
 //
 // I/O errors and corruption are reported to Options.OnFatal, so reads return
 // no error. See docs/storage.md for the design and the stored formats.

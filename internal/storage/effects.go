@@ -50,8 +50,8 @@ type Group struct {
 	Effects Effects
 }
 
-// Groups yields the groups in order.
-func (e Effects) Groups() iter.Seq[Group] {
+// IterateGroups yields the groups in order.
+func (e Effects) IterateGroups() iter.Seq[Group] {
 	return func(yield func(Group) bool) {
 		for remaining := e; len(remaining) > 0; {
 			id, length, count := decodeGroupHeader(remaining)
@@ -64,10 +64,10 @@ func (e Effects) Groups() iter.Seq[Group] {
 	}
 }
 
-// Operations yields the operations of all groups in order.
-func (e Effects) Operations() iter.Seq[Operation] {
+// IterateOperations yields the operations of all groups in order.
+func (e Effects) IterateOperations() iter.Seq[Operation] {
 	return func(yield func(Operation) bool) {
-		for group := range e.Groups() {
+		for group := range e.IterateGroups() {
 			for body := group.Effects[groupHeaderBytes:]; len(body) > 0; {
 				operation, size := decodeOperation(body)
 				if size == 0 {

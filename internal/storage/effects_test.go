@@ -33,7 +33,7 @@ func TestCoalesceDropsOverwrittenAndCoveredWrites(t *testing.T) {
 	require.Equal(t, []Operation{
 		{Slot: 1, Kind: OperationDeleteRange, Key: []byte("m"), Value: []byte{}},
 		{Slot: 1, Kind: OperationPut, Key: []byte("a"), Value: []byte("new")},
-	}, slices.Collect(Coalesce(nil, effects).Operations()))
+	}, slices.Collect(Coalesce(nil, effects).IterateOperations()))
 }
 
 func FuzzEffects(f *testing.F) {
@@ -46,10 +46,10 @@ func FuzzEffects(f *testing.F) {
 			return
 		}
 		var builder EffectsBuilder
-		for operation := range effects.Operations() {
+		for operation := range effects.IterateOperations() {
 			builder.Append(operation)
 		}
-		require.Equal(t, slices.Collect(effects.Operations()), slices.Collect(builder.Effects.Operations()))
+		require.Equal(t, slices.Collect(effects.IterateOperations()), slices.Collect(builder.Effects.IterateOperations()))
 		require.NoError(t, Coalesce(nil, effects).Validate())
 	})
 }

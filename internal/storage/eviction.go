@@ -34,7 +34,7 @@ func (c *cache) unlinkRecords(victim *segment) {
 			hints[count] = LookupHint{Slot: r.getSlot(), hash: hashKey(r.getKey()), recordBytes: r.getSize()}
 			next += r.getSize()
 			// The records that follow are often of the same size.
-			prefetch.Bytes(victim.data[min(next+3*r.getSize(), victim.usedBytes-1):][:1])
+			prefetch.LoadBytes(victim.data[min(next+3*r.getSize(), victim.usedBytes-1):][:1])
 		}
 		c.prefetchBuckets(hints[:count], false)
 		for _, hint := range hints[:count] {

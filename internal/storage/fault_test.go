@@ -77,14 +77,14 @@ func TestCheckpointWaitsForDiskSpace(t *testing.T) {
 	putNumberedKeys(store, 1, 10, 100)
 	store.RequestCheckpoint()
 	require.Eventually(t, func() bool { return fs.refusalCount.Load() > 0 }, testTimeout, pollInterval)
-	require.Zero(t, store.DurableIndex())
-	snapshot := store.Snapshot(slot.NewSet(0))
+	require.Zero(t, store.GetDurableIndex())
+	snapshot := store.TakeSnapshot(slot.NewSet(0))
 	require.Len(t, readSlot(snapshot, 0), 10, "an export needs no disk space")
 	snapshot.Close()
 
 	fs.capacityBytes.Store(1 << 30)
 	require.NoError(t, store.Flush(t.Context()))
-	require.EqualValues(t, 10, store.DurableIndex())
+	require.EqualValues(t, 10, store.GetDurableIndex())
 }
 
 // createClosedStore returns a file system with a store of 1000 numbered keys.
@@ -154,8 +154,8 @@ func TestFlippedBitInManifestNeverYieldsPartialState(t *testing.T) {
 			require.ErrorIs(t, err, ErrCorruption, "offset %d", offset)
 			continue
 		}
-		snapshot := store.Snapshot(slot.NewSet(0))
-		require.Len(t, readSlot(snapshot, 0), int(store.AppliedIndex()), "offset %d", offset)
+		snapshot := store.TakeSnapshot(slot.NewSet(0))
+		require.Len(t, readSlot(snapshot, 0), int(store.GetAppliedIndex()), "offset %d", offset)
 		snapshot.Close()
 		require.NoError(t, store.Close())
 	}

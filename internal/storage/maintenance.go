@@ -19,9 +19,9 @@ const (
 
 // runSampler keeps the inputs of pacing and of IsDiskFull current.
 func (s *Store) runSampler() {
-	for interval, lastIndex := busySampleInterval, s.AppliedIndex(); clock.Sleep(s.disk.closing, interval) == nil; {
+	for interval, lastIndex := busySampleInterval, s.GetAppliedIndex(); clock.Sleep(s.disk.closing, interval) == nil; {
 		s.sampleDisk()
-		index := s.AppliedIndex()
+		index := s.GetAppliedIndex()
 		if interval = idleSampleInterval; index != lastIndex || s.disk.compactionCount.Load() > 0 {
 			interval, lastIndex = busySampleInterval, index
 		}

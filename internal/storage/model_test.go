@@ -38,7 +38,7 @@ func (m model) clone() model {
 }
 
 func (m model) apply(effects Effects) {
-	for operation := range effects.Operations() {
+	for operation := range effects.IterateOperations() {
 		m[operation.Slot].apply(operation)
 	}
 }
@@ -210,14 +210,14 @@ func requireSnapshot(t *testing.T, snapshot *Snapshot, expected model) {
 	t.Helper()
 	for _, id := range modelSlots {
 		if snapshot.contains(id) {
-			require.Equal(t, expected[id], readSlot(snapshot, id), "slot %d at index %d", id, snapshot.Index())
+			require.Equal(t, expected[id], readSlot(snapshot, id), "slot %d at index %d", id, snapshot.GetIndex())
 		}
 	}
 }
 
 func requireStore(t *testing.T, store *Store, expected model) {
 	t.Helper()
-	snapshot := store.Snapshot(slot.NewFullSet())
+	snapshot := store.TakeSnapshot(slot.NewFullSet())
 	defer snapshot.Close()
 	requireSnapshot(t, snapshot, expected)
 }

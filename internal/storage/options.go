@@ -22,7 +22,7 @@ type Options struct {
 	OnFatal func(error)
 }
 
-func (o Options) withDefaults() Options {
+func (o Options) applyDefaults() Options {
 	if o.FS == nil {
 		o.FS = vfs.Default
 	}

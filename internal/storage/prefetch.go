@@ -55,9 +55,9 @@ func (c *cache) prefetchRecords(hints []LookupHint, isApplying bool) {
 	for _, hint := range hints {
 		if state := &c.slots[hint.Slot]; state.mutex.TryLock() {
 			if at := state.index.findCandidate(hint.hash); at != 0 && isApplying {
-				prefetch.BytesForWrite(c.arena.getRecordPrefix(at, hint.recordBytes))
+				prefetch.LoadBytesForWrite(c.arena.getRecordPrefix(at, hint.recordBytes))
 			} else if at != 0 {
-				prefetch.Bytes(c.arena.getRecordPrefix(at, hint.recordBytes))
+				prefetch.LoadBytes(c.arena.getRecordPrefix(at, hint.recordBytes))
 			}
 			if newest := state.newestLayer; isApplying && newest != nil && len(newest.lastBlock) > 0 {
 				prefetch.Value(&newest.lastBlock[len(newest.lastBlock)-1])

@@ -50,7 +50,7 @@ func TestStoreMatchesModel(t *testing.T) {
 			r.runDeferredChecks(len(r.deferredChecks))
 			require.NoError(t, r.store.Close())
 			r.openStore()
-			require.EqualValues(t, len(r.history)-1, r.store.AppliedIndex(), "Close makes all entries durable")
+			require.EqualValues(t, len(r.history)-1, r.store.GetAppliedIndex(), "Close makes all entries durable")
 			require.NoError(t, r.store.Close())
 		})
 	}
@@ -68,7 +68,7 @@ func (r *randomTest) runStep() {
 		r.store.RequestCheckpoint()
 	case choice < 940:
 		require.NoError(r.t, r.store.Flush(r.t.Context()))
-		require.Equal(r.t, r.store.AppliedIndex(), r.store.DurableIndex())
+		require.Equal(r.t, r.store.GetAppliedIndex(), r.store.GetDurableIndex())
 	case choice < 955:
 		r.takeSnapshot()
 	case choice < 980:
@@ -90,18 +90,18 @@ func (r *randomTest) openStore() {
 	var err error
 	r.store, err = Open(Options{Directory: "data/store", FS: r.fs, MemoryBudgetBytes: r.budgetBytes})
 	require.NoError(r.t, err)
-	require.Equal(r.t, r.store.AppliedIndex(), r.store.DurableIndex())
+	require.Equal(r.t, r.store.GetAppliedIndex(), r.store.GetDurableIndex())
 	// Tables go ahead of the durable index, so the state is exact only after their replay.
-	for index := r.store.AppliedIndex() + 1; index <= r.lastTableIndex; index++ {
+	for index := r.store.GetAppliedIndex() + 1; index <= r.lastTableIndex; index++ {
 		r.log[index]()
 		r.store.FinishEntry(index)
 	}
-	requireStore(r.t, r.store, r.history[r.store.AppliedIndex()])
+	requireStore(r.t, r.store, r.history[r.store.GetAppliedIndex()])
 	r.startTenure()
 }
 
 func (r *randomTest) startTenure() {
-	r.overlay, r.pending, r.proposed = r.store.NewOverlay(), nil, r.history[r.store.AppliedIndex()].clone()
+	r.overlay, r.pending, r.proposed = r.store.NewOverlay(), nil, r.history[r.store.GetAppliedIndex()].clone()
 }
 
 func (r *randomTest) runTxn() {
@@ -109,7 +109,7 @@ func (r *randomTest) runTxn() {
 	r.overlay.Begin(&r.txn, id)
 	defer r.txn.End()
 	expected := maps.Clone(r.proposed[id])
-	savepoint, saved := r.txn.Savepoint(), maps.Clone(expected)
+	savepoint, saved := r.txn.CreateSavepoint(), maps.Clone(expected)
 	mutate := func() slotModel {
 		switch choice := r.IntN(40); {
 		case choice < 16:
@@ -117,7 +117,7 @@ func (r *randomTest) runTxn() {
 			writeOperation(&r.txn, operation)
 			expected.apply(operation)
 		case choice == 16:
-			savepoint, saved = r.txn.Savepoint(), maps.Clone(expected)
+			savepoint, saved = r.txn.CreateSavepoint(), maps.Clone(expected)
 		case choice == 17:
 			r.txn.RollbackTo(savepoint)
 			expected = maps.Clone(saved)
@@ -139,7 +139,7 @@ func (r *randomTest) runTxn() {
 		}
 	}
 	require.Equal(r.t, r.proposed[id][string(firstKey)], string(firstValue), "a value is valid until End")
-	if effects := r.txn.Effects(); len(effects) > 0 && r.IntN(10) > 0 {
+	if effects := r.txn.GetEffects(); len(effects) > 0 && r.IntN(10) > 0 {
 		require.NoError(r.t, effects.Validate())
 		r.overlay.Add(&r.txn, uint64(len(r.history)+len(r.pending)))
 		r.pending = append(r.pending, slices.Clone(effects))
@@ -213,7 +213,7 @@ func (r *randomTest) openSource() (snapshot *Snapshot, state model, closeSource 
 		source.FinishEntry(index + 1)
 		state.apply(effects)
 	}
-	snapshot = source.Snapshot(slot.NewFullSet())
+	snapshot = source.TakeSnapshot(slot.NewFullSet())
 	return snapshot, state, func() {
 		snapshot.Close()
 		require.NoError(r.t, source.Close())
@@ -244,7 +244,7 @@ func (r *randomTest) importTables() {
 		var table bytes.Buffer
 		summary, err := source.WriteTable(&table, slots, start, end)
 		require.NoError(r.t, err)
-		require.Len(r.t, slices.Collect(effects.Operations()), int(summary.KeyCount))
+		require.Len(r.t, slices.Collect(effects.IterateOperations()), int(summary.KeyCount))
 		next, start = next.clone(), end
 		next.apply(effects)
 		if table.Len() == 0 || r.IntN(4) == 0 {
@@ -291,8 +291,8 @@ func (r *randomTest) checkGet() {
 
 func (r *randomTest) takeSnapshot() {
 	slots, expected := r.pickSlots(), r.getApplied()
-	snapshot := r.store.Snapshot(slots)
-	require.EqualValues(r.t, len(r.history)-1, snapshot.Index())
+	snapshot := r.store.TakeSnapshot(slots)
+	require.EqualValues(r.t, len(r.history)-1, snapshot.GetIndex())
 	r.deferredChecks = append(r.deferredChecks, func() {
 		defer snapshot.Close()
 		requireSnapshot(r.t, snapshot, expected)
@@ -333,7 +333,7 @@ func (r *randomTest) restore() {
 	require.Error(r.t, r.store.Restore(index, bytes.NewReader(stream.Bytes()[:r.IntN(stream.Len())])))
 	requireStore(r.t, r.store, r.getApplied())
 	require.NoError(r.t, r.store.Restore(index, &stream))
-	require.Equal(r.t, index, r.store.DurableIndex())
+	require.Equal(r.t, index, r.store.GetDurableIndex())
 	r.history = append(r.history, state)
 	r.startTenure()
 }
@@ -341,12 +341,12 @@ func (r *randomTest) restore() {
 // crash loses unsynced writes, possibly in the middle of a checkpoint.
 func (r *randomTest) crash() {
 	r.runDeferredChecks(len(r.deferredChecks))
-	durableIndex := r.store.DurableIndex()
+	durableIndex := r.store.GetDurableIndex()
 	r.fs = r.fs.cloneAfterCrash(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * r.IntN(3), RNG: r.Rand})
 	require.NoError(r.t, r.store.Close())
 	r.openStore()
-	require.GreaterOrEqual(r.t, r.store.AppliedIndex(), durableIndex)
-	r.history = r.history[:r.store.AppliedIndex()+1]
+	require.GreaterOrEqual(r.t, r.store.GetAppliedIndex(), durableIndex)
+	r.history = r.history[:r.store.GetAppliedIndex()+1]
 }
 
 // crashableFS excludes Link from CrashClone. MemFS.Link takes the read lock of

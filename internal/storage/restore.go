@@ -60,7 +60,7 @@ func copyStreamToTables(stream *ChunkReader, writer *tableWriter, record *checkp
 		} else if err != nil {
 			return nil, err
 		}
-		for operation := range effects.Operations() {
+		for operation := range effects.IterateOperations() {
 			diskKey = appendDiskKey(diskKey[:0], operation.Slot, operation.Key)
 			if operation.Kind != OperationPut || bytes.Compare(diskKey, writer.diskKey) <= 0 {
 				return nil, fmt.Errorf("%w: operation in slot %d is not a put in key order", ErrCorruptStream, operation.Slot)

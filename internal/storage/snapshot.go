@@ -26,13 +26,13 @@ type Snapshot struct {
 	isClosed bool
 }
 
-// Snapshot returns the state of slots at AppliedIndex, without waiting for
+// TakeSnapshot returns the state of slots at the applied index, without waiting for
 // I/O. The apply goroutine may call it only between entries, or before the
 // first write of an entry.
-func (s *Store) Snapshot(slots slot.Set) *Snapshot {
+func (s *Store) TakeSnapshot(slots slot.Set) *Snapshot {
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
-	snapshot := &Snapshot{store: s, index: s.AppliedIndex(), slots: slots, ready: make(chan struct{})}
+	snapshot := &Snapshot{store: s, index: s.GetAppliedIndex(), slots: slots, ready: make(chan struct{})}
 	if !snapshot.startCopy() {
 		s.freezeGeneration()
 		s.mutex.Lock()
@@ -119,8 +119,8 @@ func (s *Snapshot) setContents(memory map[slot.ID]*sortedRun, disk *diskVersion)
 	close(s.ready)
 }
 
-// Index returns the log index of the snapshot.
-func (s *Snapshot) Index() uint64 { return s.index }
+// GetIndex returns the log index of the snapshot.
+func (s *Snapshot) GetIndex() uint64 { return s.index }
 
 // NewIterator returns an iterator over [lower, upper) of slot id, which is one
 // of the snapshot's slots or a pseudo-slot. It may wait for a checkpoint. The

@@ -63,7 +63,7 @@ func (s *Snapshot) WriteTo(writer io.Writer) (int64, error) {
 		for !isDone {
 			if position, isDone = s.readSlot(&builder, position, streamChunkBytes); !isDone {
 				if err := stream.WriteChunk(builder.Effects); err != nil {
-					return stream.WrittenBytes(), err
+					return stream.GetWrittenBytes(), err
 				}
 				builder = EffectsBuilder{Effects: builder.Effects[:0]}
 			}
@@ -73,7 +73,7 @@ func (s *Snapshot) WriteTo(writer io.Writer) (int64, error) {
 	if err == nil {
 		err = stream.Finish()
 	}
-	return stream.WrittenBytes(), err
+	return stream.GetWrittenBytes(), err
 }
 
 func (s *Snapshot) contains(id slot.ID) bool { return id >= slot.Count || s.slots.Contains(id) }

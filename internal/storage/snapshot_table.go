@@ -75,7 +75,7 @@ func (s *Snapshot) SplitCursors(slots slot.Set, start Cursor, bytesPerPart int64
 func (d *disk) splitSlots(slots slot.Set, start Cursor, bytesPerPart int64) (cursors []Cursor) {
 	bytesPerPart = max(bytesPerPart, 8)
 	targetBytes := bytesPerPart // from the start of the current range to the next position
-	for _, r := range slots.Ranges() {
+	for _, r := range slots.ListRanges() {
 		span := getDiskSpan(r)
 		if first := appendDiskKey(nil, start.Slot, start.Key); bytes.Compare(first, span.End) >= 0 {
 			continue

@@ -26,12 +26,12 @@ type Stats struct {
 	ThrottledTime time.Duration
 }
 
-// Stats returns the current gauges and counters.
-func (s *Store) Stats() Stats {
+// GetStats returns the current gauges and counters.
+func (s *Store) GetStats() Stats {
 	metrics := s.disk.database.Metrics()
 	stats := Stats{
-		AppliedIndex:    s.AppliedIndex(),
-		DurableIndex:    s.DurableIndex(),
+		AppliedIndex:    s.GetAppliedIndex(),
+		DurableIndex:    s.GetDurableIndex(),
 		DirtyBytes:      s.activeBytes.Load() + s.unwrittenBytes.Load(),
 		CacheBytes:      s.cache.arena.usedBytes.Load(),
 		BlockCacheBytes: metrics.BlockCache.Size,

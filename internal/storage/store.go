@@ -53,7 +53,7 @@ type Store struct {
 // Open opens or creates the store in options.Directory. The error wraps
 // ErrCorruption if the stored data is damaged.
 func Open(options Options) (*Store, error) {
-	options = options.withDefaults()
+	options = options.applyDefaults()
 	limits := divideMemoryBudget(options.MemoryBudgetBytes)
 	d, err := openDisk(options, limits)
 	if err != nil {
@@ -95,7 +95,7 @@ func (s *Store) Apply(effects Effects) {
 	s.openEntry()
 	var group [PrefetchGroupLength]Operation
 	count := 0
-	for operation := range effects.Operations() {
+	for operation := range effects.IterateOperations() {
 		if operation.Kind == OperationDeleteRange {
 			s.hasRangeDeletes.Store(true)
 		}
@@ -142,11 +142,11 @@ func (s *Store) FinishEntry(index uint64) {
 	s.throttleApply(grownBytes)
 }
 
-// AppliedIndex returns the index of the last finished entry.
-func (s *Store) AppliedIndex() uint64 { return s.appliedIndex.Load() }
+// GetAppliedIndex returns the index of the last finished entry.
+func (s *Store) GetAppliedIndex() uint64 { return s.appliedIndex.Load() }
 
-// DurableIndex returns the index of the last entry that survives a crash.
-func (s *Store) DurableIndex() uint64 { return s.durableIndex.Load() }
+// GetDurableIndex returns the index of the last entry that survives a crash.
+func (s *Store) GetDurableIndex() uint64 { return s.durableIndex.Load() }
 
 // Get returns a copy of the applied value of key in slot id.
 func (s *Store) Get(id slot.ID, key []byte) ([]byte, bool) {

@@ -31,7 +31,7 @@ func openTestStore(t *testing.T, fs vfs.FS, budgetBytes int64) *Store {
 
 func applyEntry(store *Store, effects Effects) {
 	store.Apply(effects)
-	store.FinishEntry(store.AppliedIndex() + 1)
+	store.FinishEntry(store.GetAppliedIndex() + 1)
 }
 
 func makeNumberedKey(number int) []byte {
@@ -75,7 +75,7 @@ func TestOverwritesCoalesceInMemory(t *testing.T) {
 	for number := range 20_000 {
 		applyEntry(store, AppendPut(nil, 0, []byte("hot"), makeNumberedValue(number, 256)))
 	}
-	require.Zero(t, store.Stats().CheckpointCount)
+	require.Zero(t, store.GetStats().CheckpointCount)
 }
 
 func TestEvictionKeepsKeysThatAreRead(t *testing.T) {
@@ -89,7 +89,7 @@ func TestEvictionKeepsKeysThatAreRead(t *testing.T) {
 			store.Get(0, key)
 		}
 	}
-	require.LessOrEqual(t, store.Stats().CacheMisses, uint64(keyCount+1), "each key is read from disk at most once")
+	require.LessOrEqual(t, store.GetStats().CacheMisses, uint64(keyCount+1), "each key is read from disk at most once")
 }
 
 func TestLargeIndexKeepsEveryKey(t *testing.T) {
@@ -137,11 +137,11 @@ func TestSpaceOfClearedSlotsIsReclaimed(t *testing.T) {
 		}
 	}
 	store.ClearSlots(cleared)
-	store.FinishEntry(store.AppliedIndex() + 1)
+	store.FinishEntry(store.GetAppliedIndex() + 1)
 	require.Zero(t, store.EstimateBytes(cleared))
 	require.Eventually(t, func() bool {
 		store.reclaimSpace()
-		return store.Stats().DiskBytes < 3<<20
+		return store.GetStats().DiskBytes < 3<<20
 	}, testTimeout, 10*pollInterval)
 }
 
@@ -151,7 +151,7 @@ func TestSplitCursorsDividesOneSlot(t *testing.T) {
 	putNumberedKeys(store, 1, keyCount, valueBytes)
 	require.NoError(t, store.Flush(t.Context()))
 	slots := slot.NewFullSet()
-	snapshot := store.Snapshot(slots)
+	snapshot := store.TakeSnapshot(slots)
 	defer snapshot.Close()
 	var start Cursor
 	var totalCount int64
@@ -207,7 +207,7 @@ func TestConcurrentTransfersConserveTheTotal(t *testing.T) {
 				logMutex.Lock()
 				sequence++
 				overlay.Add(&txn, sequence)
-				log <- bytes.Clone(txn.Effects())
+				log <- bytes.Clone(txn.GetEffects())
 				logMutex.Unlock()
 				txn.End()
 			}
@@ -216,7 +216,7 @@ func TestConcurrentTransfersConserveTheTotal(t *testing.T) {
 	leaders.Go(func() {
 		for i := range 100 {
 			id := slot.ID(i % slotCount)
-			snapshot := store.Snapshot(slot.NewSet(id))
+			snapshot := store.TakeSnapshot(slot.NewSet(id))
 			if sumBalances(snapshot.NewIterator(id, nil, nil)) != 0 {
 				failure.Store("a snapshot saw a partial transfer")
 			}
@@ -227,7 +227,7 @@ func TestConcurrentTransfersConserveTheTotal(t *testing.T) {
 	go func() { leaders.Wait(); close(log) }()
 	for effects := range log {
 		applyEntry(store, effects)
-		overlay.Release(store.AppliedIndex())
+		overlay.Release(store.GetAppliedIndex())
 	}
 	require.Nil(t, failure.Load())
 }

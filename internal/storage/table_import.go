@@ -29,7 +29,7 @@ type tableImport struct {
 // It never waits for I/O; reads of slots wait until the table is ingested.
 //
 // Each of slots must have been cleared, and no write since may have touched the
-// table's key span. The file must exist until DurableIndex reaches the entry.
+// table's key span. The file must exist until the durable index reaches the entry.
 // After a crash, the contents of slots are undefined until the entry is replayed.
 func (s *Store) IngestTable(path string, slots slot.Set) {
 	s.openEntry()
@@ -131,7 +131,7 @@ func (s *Store) runImports() {
 func (s *Store) importTable(next *tableImport) error {
 	s.ingestMutex.Lock()
 	defer s.ingestMutex.Unlock()
-	record := &checkpointRecord{index: s.DurableIndex(), slotsOnDisk: *s.slotsOnDisk.Load()}
+	record := &checkpointRecord{index: s.GetDurableIndex(), slotsOnDisk: *s.slotsOnDisk.Load()}
 	var empty slot.Set
 	for id := range next.slots.All() {
 		if !record.slotsOnDisk.contains(id) {

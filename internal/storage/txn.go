@@ -25,8 +25,8 @@ type Txn struct {
 // Savepoint is a position in the writes of a Txn.
 type Savepoint int
 
-// Slot returns the slot that the Txn is bound to.
-func (t *Txn) Slot() slot.ID { return t.slot }
+// GetSlot returns the slot that the Txn is bound to.
+func (t *Txn) GetSlot() slot.ID { return t.slot }
 
 // Get returns the value of key. The value is valid until End, even if key is
 // written again, and must not be modified.
@@ -90,9 +90,9 @@ func (t *Txn) newUnappliedIterator(lower, upper []byte) *Iterator {
 	return it
 }
 
-// Effects returns the writes so far as one group, or nothing if there are
+// GetEffects returns the writes so far as one group, or nothing if there are
 // none. It takes constant time. The result is valid until the next write or End.
-func (t *Txn) Effects() Effects {
+func (t *Txn) GetEffects() Effects {
 	if len(t.writes.writes) == 0 {
 		return nil
 	}
@@ -100,8 +100,8 @@ func (t *Txn) Effects() Effects {
 	return t.writes.buffer
 }
 
-// Savepoint returns the current position for RollbackTo.
-func (t *Txn) Savepoint() Savepoint { return Savepoint(len(t.writes.writes)) }
+// CreateSavepoint returns the current position for RollbackTo.
+func (t *Txn) CreateSavepoint() Savepoint { return Savepoint(len(t.writes.writes)) }
 
 // RollbackTo discards the writes made after savepoint.
 func (t *Txn) RollbackTo(savepoint Savepoint) {

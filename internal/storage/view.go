@@ -43,7 +43,7 @@ func (t *Txn) Freeze(lower, upper []byte) *View {
 	if t.slot < slot.Count { // every Snapshot includes the pseudo-slots
 		slots.Add(t.slot)
 	}
-	view.memory, view.snapshot = copyInputs(t.newUnappliedIterator(lower, upper)), store.Snapshot(slots)
+	view.memory, view.snapshot = copyInputs(t.newUnappliedIterator(lower, upper)), store.TakeSnapshot(slots)
 	store.RequestCheckpoint()
 	return view
 }

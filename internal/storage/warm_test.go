@@ -28,7 +28,7 @@ func TestWarmSlotsCachesOnlyCurrentValues(t *testing.T) {
 	store.FinishEntry(2)
 
 	store.WarmSlots(t.Context(), []slot.ID{0, 1})
-	missCount := store.Stats().CacheMisses
+	missCount := store.GetStats().CacheMisses
 	for number := range keyCount {
 		expected, isChanged := map[int]string{0: "new", 1: ""}[number]
 		if !isChanged {
@@ -37,5 +37,5 @@ func TestWarmSlotsCachesOnlyCurrentValues(t *testing.T) {
 		value, _ := store.Get(1, makeNumberedKey(number))
 		require.Equal(t, expected, string(value), "key %d", number)
 	}
-	require.Equal(t, missCount, store.Stats().CacheMisses)
+	require.Equal(t, missCount, store.GetStats().CacheMisses)
 }

@@ -13,23 +13,23 @@ import (
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
-// EncodedSlots returns the RESP reply of CLUSTER SLOTS. The bytes are shared and read-only.
-func (v *View) EncodedSlots(protocol int) []byte {
+// GetEncodedSlots returns the RESP reply of CLUSTER SLOTS. The bytes are shared and read-only.
+func (v *View) GetEncodedSlots(protocol int) []byte {
 	return v.loadReplies().slots[protocol == resp.Protocol3]()
 }
 
-// EncodedShards returns the RESP reply of CLUSTER SHARDS. The bytes are shared and read-only.
-func (v *View) EncodedShards(protocol int) []byte {
+// GetEncodedShards returns the RESP reply of CLUSTER SHARDS. The bytes are shared and read-only.
+func (v *View) GetEncodedShards(protocol int) []byte {
 	return v.loadReplies().shards[protocol == resp.Protocol3]()
 }
 
-// EncodedNodes returns the text of CLUSTER NODES without RESP framing. The bytes are shared and
+// GetEncodedNodes returns the text of CLUSTER NODES without RESP framing. The bytes are shared and
 // read-only.
-func (v *View) EncodedNodes() []byte { return v.loadReplies().nodes() }
+func (v *View) GetEncodedNodes() []byte { return v.loadReplies().nodes() }
 
-// ClusterInfo returns the text of CLUSTER INFO without RESP framing. The bytes are shared and
+// GetClusterInfo returns the text of CLUSTER INFO without RESP framing. The bytes are shared and
 // read-only.
-func (v *View) ClusterInfo() []byte { return v.replies.Load().info() }
+func (v *View) GetClusterInfo() []byte { return v.replies.Load().info() }
 
 func (v *View) loadReplies() *replyCache {
 	raiseFlag(&v.isListed)

@@ -117,7 +117,7 @@ func (v *View) Merge(update api.MapUpdate) {
 // ObserveOwnership records that shard has owned slots since epoch.
 func (v *View) ObserveOwnership(slots slot.Set, shard api.ShardID, epoch api.Epoch) {
 	var ranges []api.Ownership
-	for _, slotRange := range slots.Ranges() {
+	for _, slotRange := range slots.ListRanges() {
 		ranges = append(ranges, api.Ownership{Range: slotRange, Shard: shard, Epoch: epoch})
 	}
 	v.ObserveRanges(ranges)
@@ -154,22 +154,22 @@ func (v *View) publishChange() {
 	v.changed = make(chan struct{})
 }
 
-// Changed returns a channel that is closed at the next change of the map.
-func (v *View) Changed() <-chan struct{} {
+// GetChangeSignal returns a channel that is closed at the next change of the map.
+func (v *View) GetChangeSignal() <-chan struct{} {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()
 	return v.changed
 }
 
-// Version returns the version of the last update merged, or 0.
-func (v *View) Version() uint64 {
+// GetVersion returns the version of the last update merged, or 0.
+func (v *View) GetVersion() uint64 {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()
 	return v.version
 }
 
-// Self returns this node.
-func (v *View) Self() Node {
+// GetSelf returns this node.
+func (v *View) GetSelf() Node {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()
 	return v.self

@@ -45,14 +45,14 @@ func newTestView(shardCount, rangeCount int) *View {
 func markDown(view *View, index int) {
 	node, _ := view.GetNode(newIdentity(index).PeerAddress)
 	node.IsDown = true
-	view.Merge(api.MapUpdate{Version: view.Version() + 1, Nodes: []api.NodeRecord{node.NodeRecord}})
+	view.Merge(api.MapUpdate{Version: view.GetVersion() + 1, Nodes: []api.NodeRecord{node.NodeRecord}})
 }
 
 func TestOlderUpdateDoesNotUndoObservations(t *testing.T) {
 	view := newTestView(2, 2)
-	changed := view.Changed()
+	changed := view.GetChangeSignal()
 	view.ObserveOwnership(slot.NewSet(5), 1, 7)
-	require.NotEqual(t, changed, view.Changed())
+	require.NotEqual(t, changed, view.GetChangeSignal())
 	view.ObserveLeader(1, newIdentity(4).PeerAddress, 3)
 	view.ObserveLeader(1, "", 4)
 	view.ObserveOwnership(slot.NewSet(5), 0, 6)
@@ -64,7 +64,7 @@ func TestOlderUpdateDoesNotUndoObservations(t *testing.T) {
 
 	restored := NewView(newIdentity(1))
 	restored.Merge(view.Export())
-	require.Equal(t, view.EncodedNodes(), restored.EncodedNodes())
+	require.Equal(t, view.GetEncodedNodes(), restored.GetEncodedNodes())
 	require.Zero(t, testing.AllocsPerRun(10, func() { view.LocateSlot(5) }))
 }
 
@@ -72,8 +72,8 @@ func TestDeadLeaderIsNotThePrimary(t *testing.T) {
 	view := newTestView(2, 2)
 	markDown(view, 3)
 	require.Equal(t, newIdentity(4).ClientAddress, view.LocateShard(1))
-	require.NotContains(t, string(view.EncodedSlots(resp.Protocol2)), getNodeID(3))
-	require.Contains(t, string(view.EncodedNodes()), getNodeID(3)+" 127.0.0.1:1003@2003 slave,fail "+getNodeID(4))
+	require.NotContains(t, string(view.GetEncodedSlots(resp.Protocol2)), getNodeID(3))
+	require.Contains(t, string(view.GetEncodedNodes()), getNodeID(3)+" 127.0.0.1:1003@2003 slave,fail "+getNodeID(4))
 	markDown(view, 4)
 	markDown(view, 5)
 	require.Equal(t, newIdentity(3).ClientAddress, view.LocateShard(1), "every slot keeps a primary")
@@ -84,26 +84,26 @@ func TestDeadLeaderIsNotThePrimary(t *testing.T) {
 func TestEmptyViewStillAnswers(t *testing.T) {
 	view := NewView(newIdentity(1))
 	require.Empty(t, view.LocateSlot(0))
-	require.Equal(t, "*0\r\n", string(view.EncodedSlots(resp.Protocol3)))
-	require.Equal(t, getNodeID(1)+" 127.0.0.1:1001@2001 myself,master - 0 0 0 connected\n", string(view.EncodedNodes()))
-	require.Contains(t, string(view.ClusterInfo()), "cluster_state:fail\r\n")
+	require.Equal(t, "*0\r\n", string(view.GetEncodedSlots(resp.Protocol3)))
+	require.Equal(t, getNodeID(1)+" 127.0.0.1:1001@2001 myself,master - 0 0 0 connected\n", string(view.GetEncodedNodes()))
+	require.Contains(t, string(view.GetClusterInfo()), "cluster_state:fail\r\n")
 }
 
 func TestRepliesJoinRangesOfDifferentEpochs(t *testing.T) {
 	view := newTestView(2, 2)
-	require.Same(t, &view.EncodedNodes()[0], &view.EncodedNodes()[0])
+	require.Same(t, &view.GetEncodedNodes()[0], &view.GetEncodedNodes()[0])
 	view.ObserveOwnership(slot.NewSet(8192, 9000), 0, 4)
-	lines := strings.Split(string(view.EncodedNodes()), "\n")
+	lines := strings.Split(string(view.GetEncodedNodes()), "\n")
 	require.Equal(t, getNodeID(0)+" 127.0.0.1:1000@2000 master - 0 0 4 connected 0-8192 9000", lines[0])
 	require.Equal(t, getNodeID(1)+" 127.0.0.1:1001@2001 myself,slave "+getNodeID(0)+" 0 0 4 connected", lines[1])
 	require.True(t, strings.HasSuffix(lines[3], "connected 8193-8999 9001-16383"))
-	require.Contains(t, string(view.ClusterInfo()), "cluster_state:ok\r\ncluster_slots_assigned:16384\r\ncluster_slots_ok:16384\r\n")
-	require.Contains(t, string(view.ClusterInfo()), "cluster_known_nodes:6\r\ncluster_size:2\r\ncluster_current_epoch:4\r\n")
+	require.Contains(t, string(view.GetClusterInfo()), "cluster_state:ok\r\ncluster_slots_assigned:16384\r\ncluster_slots_ok:16384\r\n")
+	require.Contains(t, string(view.GetClusterInfo()), "cluster_known_nodes:6\r\ncluster_size:2\r\ncluster_current_epoch:4\r\n")
 
 	firstNode := "*4\r\n$9\r\n127.0.0.1\r\n:1000\r\n$40\r\n" + getNodeID(0) + "\r\n"
-	require.True(t, strings.HasPrefix(string(view.EncodedSlots(resp.Protocol2)), "*4\r\n*5\r\n:0\r\n:8192\r\n"+firstNode+"*0\r\n"))
-	require.True(t, strings.HasPrefix(string(view.EncodedSlots(resp.Protocol3)), "*4\r\n*5\r\n:0\r\n:8192\r\n"+firstNode+"%0\r\n"))
-	require.True(t, strings.HasPrefix(string(view.EncodedShards(resp.Protocol3)),
+	require.True(t, strings.HasPrefix(string(view.GetEncodedSlots(resp.Protocol2)), "*4\r\n*5\r\n:0\r\n:8192\r\n"+firstNode+"*0\r\n"))
+	require.True(t, strings.HasPrefix(string(view.GetEncodedSlots(resp.Protocol3)), "*4\r\n*5\r\n:0\r\n:8192\r\n"+firstNode+"%0\r\n"))
+	require.True(t, strings.HasPrefix(string(view.GetEncodedShards(resp.Protocol3)),
 		"*2\r\n%2\r\n$5\r\nslots\r\n*4\r\n:0\r\n:8192\r\n:9000\r\n:9000\r\n$5\r\nnodes\r\n*3\r\n%7\r\n$2\r\nid\r\n"))
 }
 
@@ -112,9 +112,9 @@ func BenchmarkEncode(b *testing.B) {
 	for _, size := range [][2]int{{3, 3}, {24, 24}, {240, 240}, {240, 4096}} {
 		view, epoch := newTestView(size[0], size[1]), api.InitialEpoch
 		for name, encode := range map[string]func() []byte{
-			"slots":  func() []byte { return view.EncodedSlots(resp.Protocol3) },
-			"shards": func() []byte { return view.EncodedShards(resp.Protocol3) },
-			"nodes":  view.EncodedNodes,
+			"slots":  func() []byte { return view.GetEncodedSlots(resp.Protocol3) },
+			"shards": func() []byte { return view.GetEncodedShards(resp.Protocol3) },
+			"nodes":  view.GetEncodedNodes,
 		} {
 			b.Run(fmt.Sprintf("%s/%d-shards/%d-ranges", name, size[0], size[1]), func(b *testing.B) {
 				for b.Loop() {

@@ -84,8 +84,8 @@ func NewEndpoint(config Config) *Endpoint {
 	return e
 }
 
-// Address returns the advertised peer address.
-func (e *Endpoint) Address() string { return e.config.Address }
+// GetAddress returns the advertised peer address.
+func (e *Endpoint) GetAddress() string { return e.config.Address }
 
 // SetClusterID makes the endpoint refuse peers that know another cluster ID. A process that has
 // not joined a cluster yet sends no ID.
@@ -130,11 +130,11 @@ func (e *Endpoint) checkSender(next http.HandlerFunc) http.HandlerFunc {
 		localID := e.clusterID.Load().(string)
 		switch {
 		case version != WireVersion:
-			writeError(w, Errorf(CodeWrongVersion, "%s uses wire version %q, not %q", e.Address(), WireVersion, version))
+			writeError(w, Errorf(CodeWrongVersion, "%s uses wire version %q, not %q", e.GetAddress(), WireVersion, version))
 		case name != e.config.ClusterName:
-			writeError(w, Errorf(CodeWrongCluster, "%s belongs to another cluster: its name is %q, not %q", e.Address(), e.config.ClusterName, name))
+			writeError(w, Errorf(CodeWrongCluster, "%s belongs to another cluster: its name is %q, not %q", e.GetAddress(), e.config.ClusterName, name))
 		case id != "" && localID != "" && id != localID:
-			writeError(w, Errorf(CodeWrongCluster, "%s belongs to another cluster: its ID is %q, not %q", e.Address(), localID, id))
+			writeError(w, Errorf(CodeWrongCluster, "%s belongs to another cluster: its ID is %q, not %q", e.GetAddress(), localID, id))
 		default:
 			next(w, r)
 		}

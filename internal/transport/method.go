@@ -79,7 +79,7 @@ func (m Method[Request, Response]) CallWith(request Request, send func([]byte) (
 func (e *Endpoint) CallLocal(ctx context.Context, name string, request []byte) ([]byte, error) {
 	handler, isRegistered := e.methods.Load(name)
 	if !isRegistered {
-		return nil, Errorf(CodeUnavailable, "%s does not serve method %q", e.Address(), name)
+		return nil, Errorf(CodeUnavailable, "%s does not serve method %q", e.GetAddress(), name)
 	}
 	return handler.(rawHandler)(ctx, request)
 }

@@ -73,7 +73,7 @@ func (r singleByteReader) Read(buffer []byte) (int, error) { return r.connection
 func (e *Endpoint) serveStream(w http.ResponseWriter, r *http.Request) {
 	handler, isRegistered := e.streams.Load(r.PathValue("name"))
 	if !isRegistered {
-		writeError(w, Errorf(CodeUnavailable, "%s does not serve stream %q", e.Address(), r.PathValue("name")))
+		writeError(w, Errorf(CodeUnavailable, "%s does not serve stream %q", e.GetAddress(), r.PathValue("name")))
 		return
 	}
 	// The dialer sends nothing before the response, so the server has buffered no stream bytes.

@@ -26,8 +26,8 @@ func TestCallLeaderFollowsHintPastClosedReplica(t *testing.T) {
 	client, closed, follower, leader := transporttest.StartEndpoint(t), transporttest.StartEndpoint(t), transporttest.StartEndpoint(t), transporttest.StartEndpoint(t)
 	require.NoError(t, closed.Close())
 	doubleMethod.Handle(leader, doubleNumber)
-	doubleMethod.Handle(follower, func(context.Context, int) (int, error) { return 0, transport.NewNotLeaderError(leader.Address()) })
-	group := client.NewGroup([]string{closed.Address(), follower.Address()})
+	doubleMethod.Handle(follower, func(context.Context, int) (int, error) { return 0, transport.NewNotLeaderError(leader.GetAddress()) })
+	group := client.NewGroup([]string{closed.GetAddress(), follower.GetAddress()})
 
 	doubled, err := doubleMethod.CallLeader(t.Context(), group, 21)
 	require.NoError(t, err)
@@ -43,9 +43,9 @@ func TestPeerOfAnotherClusterIsRefused(t *testing.T) {
 	client.SetClusterID("first")
 	server.SetClusterID("second")
 
-	_, err := doubleMethod.Call(t.Context(), client, server.Address(), 1)
+	_, err := doubleMethod.Call(t.Context(), client, server.GetAddress(), 1)
 	require.True(t, transport.HasCode(err, transport.CodeWrongCluster), err)
-	_, err = client.DialStream(t.Context(), server.Address(), "test")
+	_, err = client.DialStream(t.Context(), server.GetAddress(), "test")
 	require.True(t, transport.HasCode(err, transport.CodeWrongCluster), err)
 }
 
@@ -53,10 +53,10 @@ func TestStreamDeliversBytesSentWithTheHandshake(t *testing.T) {
 	client, server := transporttest.StartEndpoint(t), transporttest.StartEndpoint(t)
 	server.HandleStream("raft/shard-0", func(connection net.Conn, sender string) { _, _ = io.WriteString(connection, sender) })
 
-	connection, err := client.DialStream(t.Context(), server.Address(), "raft/shard-0")
+	connection, err := client.DialStream(t.Context(), server.GetAddress(), "raft/shard-0")
 	require.NoError(t, err)
 	defer connection.Close()
 	received, err := io.ReadAll(connection)
 	require.NoError(t, err)
-	require.Equal(t, client.Address(), string(received))
+	require.Equal(t, client.GetAddress(), string(received))
 }

@@ -128,7 +128,7 @@ func TestValkeyGo(t *testing.T) {
 
 func TestValkeyGoCacheFollowsWritesAcrossCutoverAndFailover(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
-	reader, writer, key := newValkeyClient(t, cluster.Seed()), cluster.NewClient(), counterKeys[0]
+	reader, writer, key := newValkeyClient(t, cluster.GetSeed()), cluster.NewClient(), counterKeys[0]
 	for index, event := range []func(){
 		func() {},
 		func() {},

@@ -39,7 +39,7 @@ type driver interface {
 // runScenario moves slots back and forth, then kills the leader of the shard that has them.
 func runScenario(t *testing.T, startDriver func(seed string) driver) {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
-	observer, d := cluster.NewClient(), startDriver(cluster.Seed())
+	observer, d := cluster.NewClient(), startDriver(cluster.GetSeed())
 	defer func() { require.NoError(t, d.stop()) }()
 	for index := range cutoverCount {
 		waitForProgress(t, observer)

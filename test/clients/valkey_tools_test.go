@@ -48,7 +48,7 @@ func TestValkeyClusterCheck(t *testing.T) {
 		var output []byte
 		// The nodes learn of a change a moment apart.
 		clustertest.WaitUntil(t, "the check passes", func() (err error) {
-			output, err = exec.Command("valkey-cli", "--cluster", "check", cluster.Seed()).CombinedOutput()
+			output, err = exec.Command("valkey-cli", "--cluster", "check", cluster.GetSeed()).CombinedOutput()
 			return err
 		})
 		require.Contains(t, string(output), "[OK] All nodes agree about slots configuration.")
@@ -72,7 +72,7 @@ func TestValkeyBenchmark(t *testing.T) {
 	const supportedTests = "ping,set,get,incr,lpush,rpush,lpop,rpop,sadd,hset,spop,zadd,zpopmin,lrange,mset,mget"
 	var output string
 	runBenchmark := func() (err error) {
-		output, err = runValkeyTool(t.Context(), "valkey-benchmark", cluster.Seed(), "--cluster", "-q", "-n", "5000", "-t", supportedTests)
+		output, err = runValkeyTool(t.Context(), "valkey-benchmark", cluster.GetSeed(), "--cluster", "-q", "-n", "5000", "-t", supportedTests)
 		return err
 	}
 	var benchmark errgroup.Group

@@ -18,7 +18,7 @@ import (
 func TestLargeBuildIsAtomicAcrossMigrationAndFailover(t *testing.T) {
 	const memberCount, batchSize = 100_000, 5000
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
-	ctx, client, id := context.Background(), cluster.NewClient(), slot.ForKey([]byte("{t}"))
+	ctx, client, id := context.Background(), cluster.NewClient(), slot.HashKey([]byte("{t}"))
 	for first := 0; first < memberCount; first += batchSize {
 		members := make([]any, batchSize)
 		for index := range members {

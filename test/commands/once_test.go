@@ -34,7 +34,7 @@ func incrementOnce(client *redis.ClusterClient, tokenIndex int64) (value int64, 
 
 func TestOnceAppliesRetriesOnceAcrossFailoversAndMigrations(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
-	client, id := cluster.NewClient(), slot.ForKey([]byte(counterKey))
+	client, id := cluster.NewClient(), slot.HashKey([]byte(counterKey))
 
 	var (
 		workers       errgroup.Group

@@ -19,10 +19,10 @@ func TestNodesRestartAndRouteWithoutControllers(t *testing.T) {
 	require.NoError(t, cluster.NewClient().Set(t.Context(), key, "value", 0).Err())
 	migration := cluster.Migrate("0-9", 1)
 	cluster.Kill(cluster.Processes...)
-	cluster.Start(cluster.Nodes()...)
+	cluster.Start(cluster.ListNodes()...)
 
 	// Shard 2 took no part in the migration, and its stored map may predate it.
-	bystander := cluster.ShardNodes(2)[0]
+	bystander := cluster.ListShardNodes(2)[0]
 	waitForRedirect(t, cluster, bystander, 0, 1)
 	cluster.Kill(cluster.FindLeader(1))
 	waitForRedirect(t, cluster, bystander, 0, 1)
@@ -38,7 +38,7 @@ func TestControllerStateSurvivesTheLossOfEachDisk(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	traffic := startTraffic(t, cluster, listSlots(20, 1))
 	clusterID := runJSON[api.ClusterStatus](t, cluster, "status").ClusterID
-	for index, controller := range cluster.Controllers() {
+	for index, controller := range cluster.ListControllers() {
 		cluster.Kill(controller)
 		require.NoError(t, os.RemoveAll(cluster.GetDataDirectory(controller)))
 		cluster.Migrate("0-9", 1-index%2)
@@ -76,7 +76,7 @@ func TestDamagedStateFilesAreRecovered(t *testing.T) {
 	key := slot.MakeKey(0, "key")
 	require.NoError(t, cluster.NewClient().Set(t.Context(), key, "value", 0).Err())
 	cluster.Migrate("0", 1)
-	for _, controller := range cluster.Controllers() {
+	for _, controller := range cluster.ListControllers() {
 		waitForMember(t, cluster, controller)
 	}
 	cluster.Kill(cluster.Processes...)
@@ -103,7 +103,7 @@ func TestWatchersLeaveAPartitionedController(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 3, UsesProxies: true})
 	leader := findControllerLeader(t, cluster)
 	var others []string
-	for _, controller := range cluster.Controllers() {
+	for _, controller := range cluster.ListControllers() {
 		if controller != leader {
 			others = append(others, controller.PeerAddress)
 		}
@@ -129,7 +129,7 @@ func TestWatchersLeaveAPartitionedController(t *testing.T) {
 func TestDirectoryOfAnotherClusterOrNodeIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{})
-	node, controller := cluster.Nodes()[0], cluster.Controllers()[0]
+	node, controller := cluster.ListNodes()[0], cluster.ListControllers()[0]
 	cluster.Stop(cluster.Processes...)
 	backupDirectory := t.TempDir()
 	for _, p := range cluster.Processes {
@@ -146,7 +146,7 @@ func TestDirectoryOfAnotherClusterOrNodeIsRefused(t *testing.T) {
 	}
 	cluster.Stop(node)
 	requireRefusedDirectory(node, node, "belongs to another cluster")
-	requireRefusedDirectory(node, cluster.Nodes()[1], "belongs to the node with peer address")
+	requireRefusedDirectory(node, cluster.ListNodes()[1], "belongs to the node with peer address")
 	cluster.Stop(controller)
 	requireRefusedDirectory(controller, controller, "belongs to another cluster")
 }

@@ -37,7 +37,7 @@ func BenchmarkLocalCluster(b *testing.B) {
 			}
 			reportDurations(b, durations)
 			b.ReportMetric(startDuration.Seconds(), "start-s")
-			reportIdleCost(b, cluster, "node", cluster.Nodes())
+			reportIdleCost(b, cluster, "node", cluster.ListNodes())
 			b.ReportMetric(float64(sumTerms(b, cluster)-termSum), "elections")
 		})
 	}
@@ -54,7 +54,7 @@ func sumTerms(b *testing.B, cluster *clustertest.Cluster) (termSum uint64) {
 
 func waitForEpoch(b *testing.B, cluster *clustertest.Cluster, epoch api.Epoch) {
 	var polls errgroup.Group
-	for _, node := range cluster.Nodes() {
+	for _, node := range cluster.ListNodes() {
 		polls.Go(func() error {
 			for ; ; time.Sleep(5 * time.Millisecond) {
 				info, err := cluster.Admin.ConnectNode(node.ClientAddress).ClusterInfo(b.Context()).Result()

@@ -45,7 +45,7 @@ func TestLeaderIsTransferredAndReplacedUnderLoad(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{SpareCount: 1})
 	traffic := startTraffic(t, cluster, listSlots(16, 1))
-	follower, spare := cluster.FindFollowers(0)[0].ClientAddress, cluster.Nodes()[3].ClientAddress
+	follower, spare := cluster.FindFollowers(0)[0].ClientAddress, cluster.ListNodes()[3].ClientAddress
 	requireRefusal(t, cluster, "shard transfer-leadership 0 --to "+spare, "not a replica")
 	require.Equal(t, follower, runJSON[api.ShardStatus](t, cluster, "shard transfer-leadership 0 --to "+follower).Leader)
 	leader := runJSON[api.ShardStatus](t, cluster, "shard transfer-leadership 0").Leader
@@ -108,7 +108,7 @@ func TestLeadersReturnToARestartedMachine(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Create(t, clustertest.Options{ShardCount: 3})
 	machines := make([][]*clustertest.Process, 3)
-	for index, node := range cluster.Nodes() {
+	for index, node := range cluster.ListNodes() {
 		node.Machine, machines[index%3] = fmt.Sprint("machine-", index%3), append(machines[index%3], node)
 	}
 	waitForMachineCount := func(expected int) {

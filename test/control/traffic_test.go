@@ -107,7 +107,7 @@ func runJSON[T any](t *testing.T, cluster *clustertest.Cluster, commandLine stri
 
 func requireRefusal(t *testing.T, cluster *clustertest.Cluster, commandLine, expectedMessage string) {
 	t.Helper()
-	clustertest.RequireFailure(t, expectedMessage, append(strings.Fields(commandLine), "--seed", cluster.Seed())...)
+	clustertest.RequireFailure(t, expectedMessage, append(strings.Fields(commandLine), "--seed", cluster.GetSeed())...)
 }
 
 func waitForStatus(t *testing.T, cluster *clustertest.Cluster, description string, isExpected func(api.ClusterStatus) bool) (status api.ClusterStatus) {

@@ -34,7 +34,7 @@ type simulatedNode struct {
 
 func startSimulatedCluster(t testing.TB, shardCount int) *simulatedCluster {
 	cluster := clustertest.Create(t, clustertest.Options{ControllerArgs: []string{"--shards", fmt.Sprint(shardCount)}})
-	cluster.Start(cluster.Controllers()...)
+	cluster.Start(cluster.ListControllers()...)
 	c := &simulatedCluster{Cluster: cluster, arrivals: make(chan time.Time, shardCount*api.ReplicaCount)}
 	var tasks sync.WaitGroup
 	t.Cleanup(tasks.Wait)
@@ -58,7 +58,7 @@ func startSimulatedCluster(t testing.TB, shardCount int) *simulatedCluster {
 	}
 	require.NoError(t, registrations.Wait())
 	// The watchers start at the current version: one process cannot decode thousands of whole maps.
-	reply, err := api.SendHeartbeat.CallLeader(t.Context(), c.nodes[0].controllers, api.Heartbeat{PeerAddress: c.nodes[0].endpoint.Address()})
+	reply, err := api.SendHeartbeat.CallLeader(t.Context(), c.nodes[0].controllers, api.Heartbeat{PeerAddress: c.nodes[0].endpoint.GetAddress()})
 	require.NoError(t, err)
 	for index, node := range c.nodes {
 		connection, err := node.endpoint.DialStream(t.Context(), cluster.ControllerAddresses[index%3], api.WatchStream)
@@ -80,7 +80,7 @@ func (n *simulatedNode) sendHeartbeats(ctx context.Context, isLeader bool) {
 		case <-ctx.Done():
 			return
 		case <-time.After(delay):
-			_, _ = api.SendHeartbeat.CallLeader(ctx, n.controllers, api.Heartbeat{PeerAddress: n.endpoint.Address()})
+			_, _ = api.SendHeartbeat.CallLeader(ctx, n.controllers, api.Heartbeat{PeerAddress: n.endpoint.GetAddress()})
 		}
 	}
 }
@@ -98,7 +98,7 @@ func (c *simulatedCluster) receiveUpdates(connection net.Conn) {
 }
 
 func (c *simulatedCluster) reportLeader(ctx context.Context, term uint64) error {
-	address := c.nodes[0].endpoint.Address()
+	address := c.nodes[0].endpoint.GetAddress()
 	_, err := api.SendHeartbeat.CallLeader(ctx, c.nodes[0].controllers, api.Heartbeat{PeerAddress: address, Replica: &api.ReplicaReport{Leader: address, Term: term}})
 	return err
 }
@@ -131,7 +131,7 @@ func BenchmarkMapPropagation(b *testing.B) {
 				durations = append(durations, cluster.waitForArrivals(b, startedAt))
 			}
 			reportDurations(b, durations)
-			reportIdleCost(b, cluster.Cluster, "controller", cluster.Controllers())
+			reportIdleCost(b, cluster.Cluster, "controller", cluster.ListControllers())
 		})
 	}
 }

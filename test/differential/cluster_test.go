@@ -44,7 +44,7 @@ func (s *clusterServer) execute(args ...string) []byte {
 func TestClusterMatchesValkeyAcrossMigrationsAndRestarts(t *testing.T) {
 	forEachProtocol(t, func(t *testing.T, protocol int) {
 		cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
-		id := slot.ForKey([]byte(keyPrefix))
+		id := slot.HashKey([]byte(keyPrefix))
 		owner := cluster.FindOwner(id)
 		slotkv := &clusterServer{t: t, protocol: protocol}
 		slotkv.connect(owner.ClientAddress)
@@ -63,7 +63,7 @@ func TestClusterMatchesValkeyAcrossMigrationsAndRestarts(t *testing.T) {
 			case round%6 == 1:
 				cluster.Restart(owner)
 			case round%6 == 3:
-				cluster.Restart(cluster.ShardNodes(owner.Shard)...)
+				cluster.Restart(cluster.ListShardNodes(owner.Shard)...)
 			}
 			cluster.WaitUntilReady()
 			owner = cluster.FindOwner(id)

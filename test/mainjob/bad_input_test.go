@@ -58,7 +58,7 @@ func TestBadRequestsGetAnErrorAndChangeNothing(t *testing.T) {
 		"bench --cutovers 1 --moving-slots 0,16383": "more than one owner",
 		"bench --rate -5": "rate is -5",
 	} {
-		clustertest.RequireFailure(t, expectedMessage, append(strings.Fields(arguments), "--seed", cluster.Seed())...)
+		clustertest.RequireFailure(t, expectedMessage, append(strings.Fields(arguments), "--seed", cluster.GetSeed())...)
 	}
 	clustertest.RequireFailure(t, "HOST:PORT", "status", "--seed", "7000")
 	clustertest.RequireFailure(t, "connection refused", "status", "--seed", fmt.Sprint("127.0.0.1:", reserveBasePort(t)))
@@ -96,7 +96,7 @@ func TestProcessesRefuseABusyPortOrAForeignDirectory(t *testing.T) {
 	cluster, other := clustertest.Start(t, clustertest.Options{}), clustertest.Start(t, clustertest.Options{})
 	require.NoError(t, cluster.NewClient().Set(t.Context(), "key", "value", 0).Err())
 	for _, processes := range [][2]*clustertest.Process{
-		{cluster.Nodes()[0], other.Nodes()[0]}, {cluster.Controllers()[0], other.Controllers()[0]},
+		{cluster.ListNodes()[0], other.ListNodes()[0]}, {cluster.ListControllers()[0], other.ListControllers()[0]},
 	} {
 		own, foreign := processes[0], processes[1]
 		directory, unusedDirectory := cluster.GetDataDirectory(own), filepath.Join(t.TempDir(), "data")

@@ -53,7 +53,7 @@ func TestClusterUpRestartsAnExistingDirectory(t *testing.T) {
 	startNode := []string{"cluster", "start-node", "--dir", directory, "--port", strconv.Itoa(basePort + 1)}
 	clustertest.RequireFailure(t, "already running", startNode...)
 	clustertest.RequireFailure(t, "client port 1", "cluster", "start-node", "--dir", directory, "--port", "1")
-	require.NoError(t, cluster.Kill(cluster.Nodes()[1]))
+	require.NoError(t, cluster.Kill(cluster.ListNodes()[1]))
 	clustertest.RequireSuccess(t, startNode...)
 	require.Empty(t, cluster.ListStopped())
 

@@ -25,7 +25,7 @@ func TestMemoryStaysWithinBudgetWhileAFullSlotMoves(t *testing.T) {
 	const memoryBytes = 256 << 20
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, MemoryBytes: memoryBytes})
 	runCutovers(t, cluster, 1, "--rate 2000 --players 2000 --slots 0-9,16000-16009 --moving-slots 0 --bulk 732MB --duration 0")
-	for _, node := range cluster.Nodes() {
+	for _, node := range cluster.ListNodes() {
 		peakBytes, err := cluster.GetHandle(node).ReadPeakRSS()
 		require.NoError(t, err)
 		t.Logf("%s of shard %d: peak RSS %d MiB", node.Name, node.Shard, peakBytes>>20)

@@ -100,7 +100,7 @@ func TestGoRedisBuysItemsWhileItsSlotMoves(t *testing.T) {
 	require.Contains(t, cluster.RunCLI("status"), status.Shards[2].Leader)
 
 	if path, err := exec.LookPath("valkey-cli"); err == nil {
-		host, port, _ := net.SplitHostPort(cluster.Seed())
+		host, port, _ := net.SplitHostPort(cluster.GetSeed())
 		output, err := exec.Command(path, "-c", "-h", host, "-p", port, "HGET", inventory, "sword").Output()
 		require.NoError(t, err)
 		require.Equal(t, fmt.Sprintln(total), string(output))
@@ -112,18 +112,18 @@ func TestCancelRollsBackAMigration(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	key := slot.MakeKey(5, "")
 	require.NoError(t, cluster.NewClient().Set(t.Context(), key, "kept", 0).Err())
-	cluster.Pause(cluster.ShardNodes(1)...)
+	cluster.Pause(cluster.ListShardNodes(1)...)
 	started := decodeJSON[[]api.Migration](t, cluster.RunCLI("migrate", "--slots", "0-9", "--to", "1", "--detach", "--json"))
-	clustertest.RequireFailure(t, "migrat", "migrate", "--slots", "9-20", "--to", "1", "--seed", cluster.Seed())
+	clustertest.RequireFailure(t, "migrat", "migrate", "--slots", "9-20", "--to", "1", "--seed", cluster.GetSeed())
 
 	cancelled := decodeJSON[api.Migration](t, cluster.RunCLI("cancel", fmt.Sprint(started[0].ID), "--json"))
 	require.Equal(t, api.MigrationCancelled, cancelled.State)
-	cluster.Resume(cluster.ShardNodes(1)...)
+	cluster.Resume(cluster.ListShardNodes(1)...)
 	owner := cluster.FindOwner(5)
 	require.Zero(t, owner.Shard)
 	require.Equal(t, "kept", cluster.NewNodeClient(owner).Get(t.Context(), key).Val())
 
 	finished := cluster.Migrate("0-9", 1)
-	clustertest.RequireFailure(t, fmt.Sprint(finished.ID), "cancel", fmt.Sprint(finished.ID), "--seed", cluster.Seed())
+	clustertest.RequireFailure(t, fmt.Sprint(finished.ID), "cancel", fmt.Sprint(finished.ID), "--seed", cluster.GetSeed())
 	require.Equal(t, 1, cluster.FindOwner(5).Shard)
 }

@@ -86,7 +86,7 @@ func requireKeys(t *testing.T, client *redis.ClusterClient, id slot.ID, keyCount
 // waitUntilPurged waits until no replica has a record of an unfinished migration.
 func waitUntilPurged(t *testing.T, cluster *clustertest.Cluster) {
 	t.Helper()
-	for _, node := range cluster.Nodes() {
+	for _, node := range cluster.ListNodes() {
 		clustertest.WaitUntil(t, node.Name+" has ended its migrations", func() error {
 			migrations, err := admin.CallNode(context.Background(), cluster.Admin, node.ClientAddress, api.ListShardMigrations, api.Empty{})
 			for _, status := range migrations {
@@ -103,5 +103,5 @@ func waitUntilPurged(t *testing.T, cluster *clustertest.Cluster) {
 func verifyCluster(t *testing.T, cluster *clustertest.Cluster) {
 	t.Helper()
 	waitUntilPurged(t, cluster)
-	clustertest.RequireSuccess(t, "verify", "--seed", cluster.Seed())
+	clustertest.RequireSuccess(t, "verify", "--seed", cluster.GetSeed())
 }

@@ -25,14 +25,14 @@ func TestDivergence(t *testing.T) {
 	cluster.Restart(leader)
 	cluster.WaitUntilReady()
 	clustertest.WaitUntil(t, "the new leader reports the limit", func() error {
-		result := clustertest.RunCommand(t, "import-limit", "--shard", "1", "--json", "--seed", cluster.Seed())
+		result := clustertest.RunCommand(t, "import-limit", "--shard", "1", "--json", "--seed", cluster.GetSeed())
 		if result.ExitCode != 0 {
 			return fmt.Errorf("exit code %d: %s", result.ExitCode, result.Stderr)
 		}
 		require.JSONEq(t, `{"keys_per_second":1000,"bytes_per_second":0}`, result.Stdout)
 		return nil
 	})
-	clustertest.RequireFailure(t, "shard 9 does not exist", "import-limit", "--shard", "9", "--seed", cluster.Seed())
+	clustertest.RequireFailure(t, "shard 9 does not exist", "import-limit", "--shard", "9", "--seed", cluster.GetSeed())
 
 	client := cluster.NewClient()
 	for id, policy := range map[slot.ID]api.DivergencePolicy{hotSlot: api.PolicyRefuse, hotSlot + 10: api.PolicyThrottle} {

@@ -62,7 +62,7 @@ var faults = map[string]fault{
 	"kill source":         func(c *faultCase) { c.killProcesses(c.leaders[sourceShard]) },
 	"kill destination":    func(c *faultCase) { c.killProcesses(c.leaders[destinationShard]) },
 	"kill both":           func(c *faultCase) { c.killProcesses(c.leaders...) },
-	"kill controllers":    func(c *faultCase) { c.killProcesses(c.cluster.Controllers()...) },
+	"kill controllers":    func(c *faultCase) { c.killProcesses(c.cluster.ListControllers()...) },
 	"pause source":        func(c *faultCase) { c.pauseLeader(sourceShard) },
 	"pause destination":   func(c *faultCase) { c.pauseLeader(destinationShard) },
 	"isolate source":      func(c *faultCase) { c.isolateLeader(sourceShard) },
@@ -74,7 +74,7 @@ var faults = map[string]fault{
 	},
 }
 
-func (c *faultCase) getSlot() slot.ID { return c.status.Slots.Ranges()[0].First }
+func (c *faultCase) getSlot() slot.ID { return c.status.Slots.ListRanges()[0].First }
 
 // waitForActivation waits until the destination serves the slot, without the process excluded.
 func (c *faultCase) waitForActivation(excluded ...*clustertest.Process) {

@@ -81,7 +81,7 @@ func TestStagedTables(t *testing.T) {
 	owner := 0
 	for name, interrupt := range map[string]func(t *testing.T, source, destination int){
 		"the source's followers die": func(_ *testing.T, source, _ int) { cluster.Restart(cluster.FindFollowers(source)...) },
-		"the destination restarts":   func(_ *testing.T, _, destination int) { cluster.Restart(cluster.ShardNodes(destination)...) },
+		"the destination restarts":   func(_ *testing.T, _, destination int) { cluster.Restart(cluster.ListShardNodes(destination)...) },
 		"a follower is down":         func(_ *testing.T, _, destination int) { cluster.Kill(cluster.FindFollowers(destination)[0]) },
 		"a follower loses its disk": func(t *testing.T, _, destination int) {
 			follower := cluster.FindFollowers(destination)[0]
@@ -120,7 +120,7 @@ func TestStagedTables(t *testing.T) {
 		})
 		require.True(t, isPassed, "the remaining cases need a healthy cluster")
 	}
-	for _, node := range cluster.Nodes() {
+	for _, node := range cluster.ListNodes() {
 		clustertest.WaitUntil(t, node.Name+" deletes its staged tables", func() error {
 			if paths := listStagedTables(t, cluster, node); len(paths) > 0 {
 				return fmt.Errorf("%d tables remain, such as %s", len(paths), paths[0])

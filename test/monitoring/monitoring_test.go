@@ -68,7 +68,7 @@ func TestEndpointsFollowTheCluster(t *testing.T) {
 
 	metrics := waitForResponse(t, cluster.FindLeader(0), "/metrics", http.StatusOK, `slotkv_owned_slots{shard="0"} 8092`)
 	leaderCount := 0
-	for _, controller := range cluster.Controllers() {
+	for _, controller := range cluster.ListControllers() {
 		waitForResponse(t, controller, "/", http.StatusOK, "<td>success</td>")
 		text := waitForResponse(t, controller, "/metrics", http.StatusOK, "slotkv_controller_is_leader")
 		leaderCount += strings.Count(text, "slotkv_controller_is_leader 1\n")
@@ -90,10 +90,10 @@ func TestEndpointsFollowTheCluster(t *testing.T) {
 	cluster.Kill(cluster.FindFollowers(1)...)
 	waitForResponse(t, survivor, "/readyz", http.StatusServiceUnavailable, "no leader")
 	waitForResponse(t, survivor, "/healthz", http.StatusOK, "ok")
-	waitForResponse(t, cluster.Controllers()[0], "/", http.StatusOK, "not serving")
+	waitForResponse(t, cluster.ListControllers()[0], "/", http.StatusOK, "not serving")
 
-	cluster.Kill(cluster.Controllers()[1:]...)
-	waitForResponse(t, cluster.Controllers()[0], "/readyz", http.StatusServiceUnavailable, "no controller leader")
+	cluster.Kill(cluster.ListControllers()[1:]...)
+	waitForResponse(t, cluster.ListControllers()[0], "/readyz", http.StatusServiceUnavailable, "no controller leader")
 }
 
 func TestEndpointsRequireTheirRole(t *testing.T) {
@@ -111,7 +111,7 @@ func TestEndpointsRequireTheirRole(t *testing.T) {
 	anonymous := auth.ClientCredentials{TLS: operator.TLS}
 	serverArgs := []string{"--users-file", usersFile, "--tls-dir", auth.GetHostDirectory(directory, "127.0.0.1")}
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 1, NodeArgs: serverArgs, ControllerArgs: serverArgs, Credentials: operator})
-	node, controller := cluster.Nodes()[0], cluster.Controllers()[0]
+	node, controller := cluster.ListNodes()[0], cluster.ListControllers()[0]
 
 	for _, test := range []struct {
 		user           auth.ClientCredentials

@@ -115,7 +115,7 @@ func TestBackupSurvivesMigrationAndFailoverAndRestoresToAnotherShardCount(t *tes
 	})})
 	require.NoError(t, err)
 	stopTraffic()
-	source.Kill(source.Nodes()...)
+	source.Kill(source.ListNodes()...)
 
 	target := clustertest.Start(t, clustertest.Options{ShardCount: 1})
 	_, err = backup.Restore(t.Context(), target.Admin, backup.Options{Directory: directory, Concurrency: 1, OnProgress: runOnce("restoring", func() {
@@ -137,13 +137,13 @@ func TestRestoreRefusesBadInputBeforeAnyChange(t *testing.T) {
 	require.NoError(t, client.Set(ctx, "large", large, 0).Err())
 	directory := t.TempDir()
 	require.Contains(t, c.RunCLI("backup", "--dir", directory), fmt.Sprint(playerCount+3, " keys"))
-	clustertest.RequireFailure(t, "is not empty", "backup", "--seed", c.Seed(), "--dir", directory)
+	clustertest.RequireFailure(t, "is not empty", "backup", "--seed", c.GetSeed(), "--dir", directory)
 	clustertest.RequireSuccess(t, "backup", "check", "--dir", directory)
 	require.NoError(t, client.Set(ctx, "later", 1, 0).Err())
 	require.NoError(t, client.Del(ctx, "leaderboard").Err())
 	require.NoError(t, client.Del(ctx, "large").Err())
 
-	restore := []string{"restore", "--seed", c.Seed(), "--dir", directory, "--replace"}
+	restore := []string{"restore", "--seed", c.GetSeed(), "--dir", directory, "--replace"}
 	clustertest.RequireFailure(t, "--replace deletes them", restore[:len(restore)-1]...)
 	for _, damage := range []struct {
 		name, expectedMessage string

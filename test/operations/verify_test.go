@@ -46,7 +46,7 @@ func TestVerifyReportsDivergedAndStoppedReplicas(t *testing.T) {
 	c.RunCLI("verify")
 	follower := c.FindFollowers(0)[0]
 	c.Stop(follower)
-	result := clustertest.RunCommand(t, "verify", "--seed", c.Seed(), "--settle-timeout", "200ms")
+	result := clustertest.RunCommand(t, "verify", "--seed", c.GetSeed(), "--settle-timeout", "200ms")
 	require.NotZero(t, result.ExitCode)
 	require.Contains(t, result.Stdout, "of shard 0 could not be read")
 
@@ -54,11 +54,11 @@ func TestVerifyReportsDivergedAndStoppedReplicas(t *testing.T) {
 	require.NoError(t, err)
 	store.Apply(storage.AppendPut(nil, 7, []byte("k12345planted"), []byte("in an owned slot")))
 	store.Apply(storage.AppendPut(nil, slot.Count-1, []byte("x"), []byte("in a slot of shard 1")))
-	store.FinishEntry(store.AppliedIndex())
+	store.FinishEntry(store.GetAppliedIndex())
 	require.NoError(t, store.Close())
 	c.Start(follower)
 
-	result = clustertest.RunCommand(t, "verify", "--seed", c.Seed())
+	result = clustertest.RunCommand(t, "verify", "--seed", c.GetSeed())
 	require.NotZero(t, result.ExitCode)
 	require.Contains(t, result.Stdout, "in slots 7,16383")
 	require.Contains(t, result.Stdout, "keeps keys of slots 16383, which it neither owns nor moves")

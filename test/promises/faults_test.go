@@ -38,9 +38,9 @@ func (e *experiment) injectFaults(random *rand.Rand, duration time.Duration) (fa
 
 // injectFault starts a fault in a shard, or in the controllers if group is shardCount.
 func (e *experiment) injectFault(random *rand.Rand, group int) (repair func()) {
-	cluster, members := e.cluster, e.cluster.Controllers()
+	cluster, members := e.cluster, e.cluster.ListControllers()
 	if group < shardCount {
-		members = cluster.ShardNodes(group)
+		members = cluster.ListShardNodes(group)
 	}
 	// Only one replica of a group ever loses its disk, so a majority keeps its data however slowly that one rejoins.
 	diskVictim := members[int(e.seed%3)]

@@ -202,8 +202,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: shardCount, MemoryBytes: 128 << 20, UsesProxies: true})
 	ctx, cancel := context.WithTimeout(t.Context(), *durationFlag+4*clustertest.WaitTimeout)
 	defer cancel()
-	e := &experiment{t: t, context: ctx, cluster: cluster, seed: *seedFlag, start: time.Now(), addresses: cluster.Seeds(), shardOf: map[string]int{}}
-	for _, node := range cluster.Nodes() {
+	e := &experiment{t: t, context: ctx, cluster: cluster, seed: *seedFlag, start: time.Now(), addresses: cluster.ListSeeds(), shardOf: map[string]int{}}
+	for _, node := range cluster.ListNodes() {
 		e.shardOf[node.ClientAddress] = node.Shard
 	}
 	t.Logf("seed %d, started at %s", e.seed, e.start.Format(time.RFC3339Nano))

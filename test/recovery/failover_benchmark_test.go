@@ -42,7 +42,7 @@ func BenchmarkFailover(b *testing.B) {
 }
 
 func measureFailover(b *testing.B, c *clustertest.Cluster, fault string, writerCount int) (retrying, stock time.Duration) {
-	leader, stockClient := c.FindLeader(0), redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.Seeds(), ContextTimeoutEnabled: true})
+	leader, stockClient := c.FindLeader(0), redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.ListSeeds(), ContextTimeoutEnabled: true})
 	defer stockClient.Close()
 	clustertest.WaitUntil(b, "the stock client is connected", func() error { return stockClient.Set(b.Context(), "stock", 1, 0).Err() })
 	load, stopLoad := context.WithCancel(b.Context())
@@ -99,7 +99,7 @@ func writePipelines(ctx context.Context, client *redis.Client, writerIndex int) 
 
 // writeToAnyReplica starts at the failed leader, and tries the next replica after an error or retryInterval.
 func writeToAnyReplica(ctx context.Context, c *clustertest.Cluster, failed *clustertest.Process) {
-	nodes := c.ShardNodes(0)
+	nodes := c.ListShardNodes(0)
 	for i := slices.Index(nodes, failed); ; i++ {
 		attempt, cancel := context.WithTimeout(ctx, retryInterval)
 		err := c.Admin.ConnectNode(nodes[i%len(nodes)].ClientAddress).Set(attempt, "retrying", 1, 0).Err()

@@ -231,7 +231,7 @@ func TestPowerLossOfTheWholeClusterNeedsNoOperator(t *testing.T) {
 	f.Kill(f.Processes...)
 	require.NoError(t, replica.RemoveWitnesses(f.Directory))
 	f.eraseDisk(erased)
-	f.eraseDisk(f.Controllers()[0])
+	f.eraseDisk(f.ListControllers()[0])
 	f.StartAll()
 	f.requireRejoined(erased)
 }
@@ -239,7 +239,7 @@ func TestPowerLossOfTheWholeClusterNeedsNoOperator(t *testing.T) {
 func TestForceRecoveryAfterLosingAMajority(t *testing.T) {
 	f := startShard(t, clustertest.Options{})
 	f.writeKeys(50, 100)
-	survivor, lostNodes, controllers := f.FindLeader(0), f.FindFollowers(0), f.Controllers()
+	survivor, lostNodes, controllers := f.FindLeader(0), f.FindFollowers(0), f.ListControllers()
 	arguments := []string{"force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss"}
 	clustertest.RequireFailure(t, "--accept-data-loss", arguments[:3]...)
 	clustertest.RequireFailure(t, "needs no recovery", arguments...)
@@ -268,7 +268,7 @@ func TestFullShardServesReadsDeletesAndExports(t *testing.T) {
 	source := f.FindOwner(0)
 	keys := []string{slot.MakeKey(0, "deleted"), slot.MakeKey(0, "exported")}
 	require.NoError(t, f.NewClient().MSet(t.Context(), keys[0], "1", keys[1], "2").Err())
-	f.Kill(f.ShardNodes(source.Shard)...)
+	f.Kill(f.ListShardNodes(source.Shard)...)
 	f.NodeArgs = []string{"--disk-reserve", "1000TiB"}
 	f.StartAll()
 

@@ -48,7 +48,7 @@ func TestCommandReferenceIsCurrent(t *testing.T) {
 func formatCommandTables() string {
 	rowsBySection := make([][]*command.Command, len(sections))
 	namesByReason := map[string][]string{}
-	for _, container := range command.All() {
+	for _, container := range command.ListCommands() {
 		if container.Has(command.Unsupported) {
 			namesByReason[container.Note] = append(namesByReason[container.Note], formatName(container))
 			continue

@@ -31,15 +31,15 @@ func TestSecuredClusterServesEachRoleAndNoOtherPeer(t *testing.T) {
 		ShardCount: 2, NodeArgs: serverArgs, ControllerArgs: serverArgs, Credentials: credentials["operator"],
 	})
 	addUserFlags := func(role string, args ...string) []string {
-		return append(args, "--seed", cluster.Seed(), "--tls-ca", authorityFile, "--user", role, "--password-file", filepath.Join(directory, role))
+		return append(args, "--seed", cluster.GetSeed(), "--tls-ca", authorityFile, "--user", role, "--password-file", filepath.Join(directory, role))
 	}
 
 	clustertest.RequireSuccess(t, addUserFlags("operator", "bench", "--players", "200", "--rate", "500", "--connections", "4",
 		"--warmup", "0s", "--duration", "100ms", "--storm-clients", "20", "--storm-rounds", "2")...)
 	clustertest.RequireSuccess(t, addUserFlags("application", "status")...)
 	clustertest.RequireFailure(t, "NOPERM", addUserFlags("application", "migrate", "--slots", "0", "--to", "1")...)
-	clustertest.RequireFailure(t, "NOAUTH", "status", "--seed", cluster.Seed(), "--tls-ca", authorityFile)
-	clustertest.RequireFailure(t, cluster.Seed(), "status", "--seed", cluster.Seed())
+	clustertest.RequireFailure(t, "NOAUTH", "status", "--seed", cluster.GetSeed(), "--tls-ca", authorityFile)
+	clustertest.RequireFailure(t, cluster.GetSeed(), "status", "--seed", cluster.GetSeed())
 
 	// The peer port refuses a client's credentials, although it answers the same call of a cluster member.
 	member, err := auth.ServerOptions{TLSDirectory: auth.GetHostDirectory(directory, "127.0.0.1")}.Load()
@@ -48,7 +48,7 @@ func TestSecuredClusterServesEachRoleAndNoOtherPeer(t *testing.T) {
 		config.ClusterName = cluster.ClusterName
 		endpoint := transport.NewEndpoint(config)
 		defer endpoint.Close()
-		_, err := api.ListShardMigrations.Call(t.Context(), endpoint, cluster.Nodes()[0].PeerAddress, api.Empty{})
+		_, err := api.ListShardMigrations.Call(t.Context(), endpoint, cluster.ListNodes()[0].PeerAddress, api.Empty{})
 		return err
 	}
 	require.Error(t, callPeer(transport.Config{TLS: credentials["operator"].TLS}))

@@ -178,7 +178,7 @@ func (p *peerCluster) waitForReplicasInMap(ctx context.Context, index int) error
 		for _, shard := range shards {
 			if len(shard.Replicas) != nodesPerShard-1 {
 				err = fmt.Errorf("the map lists %d replicas of %s", len(shard.Replicas), shard.Primary)
-				key := slot.MakeKey(shard.Slots.Ranges()[0].First, "probe")
+				key := slot.MakeKey(shard.Slots.ListRanges()[0].First, "probe")
 				err = errors.Join(err, p.client.ConnectNode(shard.Primary).Set(ctx, key, "", time.Second).Err())
 			}
 		}

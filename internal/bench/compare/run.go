@@ -161,7 +161,7 @@ func startCluster(ctx context.Context, config Config, s system, b benchmark) (se
 		return "", nil, errors.Join(err, cluster.Destroy())
 	}
 	client.Close()
-	return cluster.Seeds()[0], cluster.Destroy, nil
+	return cluster.ListSeeds()[0], cluster.Destroy, nil
 }
 
 func runOnce(ctx context.Context, config Config, s system, b benchmark, seed uint32, runName string) (_ *bench.Report, err error) {

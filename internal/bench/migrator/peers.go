@@ -27,7 +27,7 @@ func (p *peerCluster) sendCommand(ctx context.Context, endIndex int, args ...any
 }
 
 func (p *peerCluster) appendRanges(args []any) []any {
-	for _, slotRange := range p.Slots.Ranges() {
+	for _, slotRange := range p.Slots.ListRanges() {
 		args = append(args, int(slotRange.First), int(slotRange.Last))
 	}
 	return args

@@ -22,7 +22,7 @@ var getSteeringSuffixes = sync.OnceValue(func() *[slot.Count][steeringBytes]byte
 	var suffixes [slot.Count][steeringBytes]byte
 	for number := range size * size * size {
 		suffix := [steeringBytes]byte{alphabet[number%size], alphabet[number/size%size], alphabet[number/size/size]}
-		suffixes[slot.ForKey(suffix[:])] = suffix
+		suffixes[slot.HashKey(suffix[:])] = suffix
 	}
 	return &suffixes
 })
@@ -81,7 +81,7 @@ func (p *population) appendKey(dst []byte, record uint32, suffix string) []byte 
 	tagStart := len(dst)
 	dst = strconv.AppendUint(append(dst, p.prefix...), uint64(record), 10)
 	dst = append(dst, ':', 0, 0, 0)
-	steering := getSteeringSuffixes()[slot.ForKey(dst[tagStart:])^p.locate(record)]
+	steering := getSteeringSuffixes()[slot.HashKey(dst[tagStart:])^p.locate(record)]
 	copy(dst[len(dst)-steeringBytes:], steering[:])
 	return append(append(dst, '}'), suffix...)
 }

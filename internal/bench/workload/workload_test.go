@@ -17,7 +17,7 @@ func TestKeysHashToTheSlotOfTheirRecord(t *testing.T) {
 	records := newPopulation(Config{KeyPrefix: "test:"}, "player", 200_000, slot.NewFullSet())
 	records.addHotRecords(10, slot.NewSet(7))
 	for record := range records.count {
-		require.Equal(t, records.locate(record), slot.ForKey(records.appendKey(nil, record, ":profile")))
+		require.Equal(t, records.locate(record), slot.HashKey(records.appendKey(nil, record, ":profile")))
 	}
 	for id, suffix := range getSteeringSuffixes() {
 		require.NotContains(t, suffix, byte(0), "slot %d", id)

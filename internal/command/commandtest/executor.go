@@ -70,7 +70,7 @@ func (e *Executor) Execute(args [][]byte) error {
 	}
 	c := e.Context
 	c.Reset()
-	mark := c.Reply.Mark()
+	mark := c.Reply.GetMark()
 	if hasKeys {
 		err = e.RunOnSlot(id, func() error { return c.Run(row, args) })
 	} else {
@@ -92,14 +92,14 @@ func (e *Executor) RunOnSlot(id slot.ID, run func() error) error {
 		e.txn.RollbackTo(0)
 		e.Context.ReplayExpirations()
 	}
-	e.LastEffects = append(e.LastEffects[:0], e.txn.Effects()...)
+	e.LastEffects = append(e.LastEffects[:0], e.txn.GetEffects()...)
 	e.commit()
 	e.Context.Txn = nil
 	return err
 }
 
 func (e *Executor) commit() {
-	if len(e.txn.Effects()) > 0 {
+	if len(e.txn.GetEffects()) > 0 {
 		storagetest.Commit(e.Store, &e.txn)
 	}
 	e.txn.End()
@@ -151,7 +151,7 @@ func FormatReply(value resp.Value) string {
 // Sweep runs command.SweepSlot once on the slot of key.
 func (e *Executor) Sweep(key string, maxKeys int) (nextMillis int64) {
 	e.Context.Reset()
-	require.NoError(e.t, e.RunOnSlot(slot.ForKey([]byte(key)), func() error {
+	require.NoError(e.t, e.RunOnSlot(slot.HashKey([]byte(key)), func() error {
 		nextMillis = command.SweepSlot(e.Context, maxKeys)
 		return nil
 	}))
@@ -160,7 +160,7 @@ func (e *Executor) Sweep(key string, maxKeys int) (nextMillis int64) {
 
 // CountStorageKeys returns the number of storage keys in the slot of key, by their first byte.
 func (e *Executor) CountStorageKeys(key string) map[string]int {
-	txn := storagetest.Begin(e.Store, slot.ForKey([]byte(key)))
+	txn := storagetest.Begin(e.Store, slot.HashKey([]byte(key)))
 	defer txn.End()
 	counts := map[string]int{}
 	iterator := txn.NewIterator(nil, nil)
@@ -209,7 +209,7 @@ func (e *Executor) FlushScripts() error {
 // Spill implements command.Host.
 func (e *Executor) Spill(c *command.Context) error {
 	require.False(e.t, c.IsNested, "a nested command must not spill")
-	id := e.txn.Slot()
+	id := e.txn.GetSlot()
 	e.commit()
 	e.overlay.Begin(&e.txn, id)
 	if e.OnSpill != nil {

@@ -168,7 +168,7 @@ func (c FinishMigration) apply(s *State, now time.Time) ([]uint64, error) {
 	finished := api.Migration{MigrationSpec: migration.MigrationSpec, State: c.State, Message: c.Message, UpdatedAt: now, Progress: c.Progress}
 	s.FinishedMigrations = keepLast(append(s.FinishedMigrations, finished), maxFinishedMigrationCount)
 	if c.State == api.MigrationSucceeded {
-		for _, slotRange := range migration.Slots.Ranges() {
+		for _, slotRange := range migration.Slots.ListRanges() {
 			ownership := api.Ownership{Range: slotRange, Shard: migration.Destination, Epoch: migration.ID}
 			s.Slots.Merge(ownership)
 			s.pendingUpdate.Slots = append(s.pendingUpdate.Slots, ownership)

@@ -35,7 +35,7 @@ func locateSlot(id int) (column, row int) {
 // buildFillPath returns SVG path data that covers slots.
 func buildFillPath(slots slot.Set) string {
 	var path strings.Builder
-	for _, slotRange := range slots.Ranges() {
+	for _, slotRange := range slots.ListRanges() {
 		for first, end := int(slotRange.First), int(slotRange.Last)+1; first < end; {
 			width, height := 1, min(end-first, bandRows-first%bandRows)
 			if height == bandRows {
@@ -73,7 +73,7 @@ func buildBorderPath(shards []api.ShardStatus) string {
 // locateLabels returns the center of each part of the shard that is wide enough for its ID.
 func locateLabels(shard api.ShardStatus) (centers []point) {
 	minSlotCount := (len(strconv.Itoa(int(shard.ID)))*columnsPerLabelDigit + 1) * bandRows
-	for _, slotRange := range shard.Slots.Ranges() {
+	for _, slotRange := range shard.Slots.ListRanges() {
 		for first, end := int(slotRange.First), int(slotRange.Last)+1; first < end; {
 			count := min(end-first, bandSlots-first%bandSlots)
 			if count >= minSlotCount {

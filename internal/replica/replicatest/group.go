@@ -78,7 +78,7 @@ func Create(t testing.TB, options Options) *Group {
 	endpoints := g.startEndpoints(options.ReplicaCount + options.SpareCount)
 	for i, endpoint := range endpoints {
 		g.Nodes = append(g.Nodes, &Node{
-			Index: i, Address: endpoint.Address(), Directory: filepath.Join(t.TempDir(), "raft"),
+			Index: i, Address: endpoint.GetAddress(), Directory: filepath.Join(t.TempDir(), "raft"),
 			Endpoint: endpoint, Machine: &ListMachine{}, group: g,
 		})
 	}
@@ -202,7 +202,7 @@ func (g *Group) WaitForLeader(excluded ...*Node) (leader *Node) {
 		var highestTerm uint64
 		leader = nil
 		for _, node := range g.ListOthers(excluded...) {
-			status := node.Replica.Status()
+			status := node.Replica.GetStatus()
 			if status.Role == replica.RoleLeader && status.Term > highestTerm {
 				leader, highestTerm = node, status.Term
 			}
@@ -216,12 +216,12 @@ func (g *Group) WaitForLeader(excluded ...*Node) (leader *Node) {
 func (g *Group) WaitForVoters() {
 	g.t.Helper()
 	WaitUntil(g.t, "every open node is a voter", func() bool {
-		status := g.WaitForLeader().Replica.Status()
+		status := g.WaitForLeader().Replica.GetStatus()
 		nodes := g.ListOthers()
 		return len(status.Members) == len(nodes) &&
 			!slices.ContainsFunc(status.Members, func(m replica.MemberStatus) bool { return !m.IsVoter || !m.IsActive }) &&
 			!slices.ContainsFunc(nodes, func(node *Node) bool {
-				own := node.Replica.Status()
+				own := node.Replica.GetStatus()
 				return own.Role != replica.RoleLeader && own.Role != replica.RoleFollower || own.Leader == "" || own.AppliedIndex < status.CommitIndex
 			})
 	})

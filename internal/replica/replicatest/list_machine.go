@@ -27,8 +27,8 @@ type listState struct {
 	values []string
 }
 
-func (s listState) Index() uint64 { return s.index }
-func (s listState) Close()        {}
+func (s listState) GetIndex() uint64 { return s.index }
+func (s listState) Close()           {}
 
 func (s listState) WriteTo(w io.Writer) (int64, error) {
 	var buffer bytes.Buffer
@@ -68,14 +68,14 @@ func (m *ListMachine) CloneCheckpoint() *ListMachine {
 	return &ListMachine{current: state, checkpoint: state}
 }
 
-// AppliedIndex implements replica.StateMachine.
-func (m *ListMachine) AppliedIndex() uint64 { return readField(m, &m.current).index }
+// GetAppliedIndex implements replica.StateMachine.
+func (m *ListMachine) GetAppliedIndex() uint64 { return readField(m, &m.current).index }
 
-// TruncationIndex implements replica.StateMachine.
-func (m *ListMachine) TruncationIndex() uint64 { return readField(m, &m.checkpoint).index }
+// GetTruncationIndex implements replica.StateMachine.
+func (m *ListMachine) GetTruncationIndex() uint64 { return readField(m, &m.checkpoint).index }
 
-// Snapshot implements replica.StateMachine.
-func (m *ListMachine) Snapshot() (replica.Snapshot, error) { return readField(m, &m.current), nil }
+// TakeSnapshot implements replica.StateMachine.
+func (m *ListMachine) TakeSnapshot() (replica.Snapshot, error) { return readField(m, &m.current), nil }
 
 // Apply implements replica.StateMachine.
 func (m *ListMachine) Apply(index uint64, data []byte) any {

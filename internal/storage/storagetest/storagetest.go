@@ -32,14 +32,14 @@ func Begin(store *storage.Store, id slot.ID) *storage.Txn {
 
 // Commit applies the effects of txn as the next entry and ends txn.
 func Commit(store *storage.Store, txn *storage.Txn) {
-	Apply(store, txn.Effects())
+	Apply(store, txn.GetEffects())
 	txn.End()
 }
 
 // Apply applies effects as the next entry.
 func Apply(store *storage.Store, effects storage.Effects) {
 	store.Apply(effects)
-	store.FinishEntry(store.AppliedIndex() + 1)
+	store.FinishEntry(store.GetAppliedIndex() + 1)
 }
 
 // Flush writes all applied entries of store to its file system.
