@@ -44,7 +44,7 @@ type testNode struct {
 	stop        func()
 }
 
-// testShard is three real replicas in this process, each with a Server.
+// testShard is real replicas in this process, each with a Server.
 type testShard struct {
 	t     testing.TB
 	nodes []*testNode
@@ -65,6 +65,11 @@ func (fixedOwnership) AwaitImport(slot.ID, time.Time)         {}
 
 func startTestShard(t testing.TB, config Config) *testShard {
 	t.Helper()
+	return startReplicas(t, config, api.ReplicaCount)
+}
+
+func startReplicas(t testing.TB, config Config, replicaCount int) *testShard {
+	t.Helper()
 	localID, foreignID := api.ShardID(0), api.ShardID(1)
 	update := api.MapUpdate{
 		Version: 1,
@@ -77,7 +82,7 @@ func startTestShard(t testing.TB, config Config) *testShard {
 	}
 	s, logger := &testShard{t: t}, slog.New(slog.DiscardHandler)
 	var starts []func()
-	for range api.ReplicaCount {
+	for range replicaCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		endpoint := transporttest.StartEndpoint(t)
