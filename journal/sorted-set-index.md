@@ -88,3 +88,30 @@ machine with 2 million members, three alternating runs:
 **The stored size is twice the payload**, 4.4 GB, because each member is in its leaf and in its score record's key. A
 hash in that key would save a third of it, but ZSCAN and ZUNION read members from those keys, and finding a member by
 score and hash is linear among equal scores. It was not built.
+
+## The big-key benchmark
+
+[docs/big-keys.md](../docs/big-keys.md#the-benchmark) describes its steps.
+Two shards of three replicas with `--memory 512MB`. No run had a wrong answer or a failed operation.
+
+| | Target for 30 million | 2 million members, one machine | 30 million members, seven machines |
+| --- | --- | --- | --- |
+| load | | 20 to 24 s | 580 s |
+| move | 20 s | 3.3 to 3.7 s | 114 s |
+| `ZRANK` p50 (p50 of other commands) | 1 ms | 1.0 to 1.4 ms (1.0 to 1.4 ms) | 5.8 ms (5.6 ms) |
+| stream | | 2.6 to 2.9 s | 36 s |
+| union | | 2.3 to 2.7 s | 46 s |
+| remove; delete | | 3 ms; 1 ms | 18 ms; 17 ms |
+| p99.9 of other slots: before | | 3 to 4 ms | 15 to 28 ms |
+| during move and stream | 10 ms | 8 to 26 ms | 99 ms; 39 ms |
+| during union | 10 ms | 11 to 15 ms | 137 ms |
+| largest resident memory | 512 MB | 470 MB | 558 MB |
+
+The one-machine figures are three runs on 32 AMD EPYC cores. The others are one run on 4-core virtual machines with a round trip
+of 2 ms and about 200 MB/s of network. **It is from commit f4b357b**, before snapshots moved as tables, builds used
+smaller entries, and cold reads and memory use were reduced. On a later commit, a node used 417 MB after 27 million
+members, and loading ran at about 37,000 members/s instead of 52,000; the other steps have not been repeated at full size.
+The move, the latency of other slots and, at that commit, the memory miss their targets.
+
+`ZRANK` itself takes about 2 µs when its pages are cached (`go test ./internal/command -bench Leaderboard`, 100,000
+members); the rest of its latency is the quorum round that every read waits for.
