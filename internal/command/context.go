@@ -104,5 +104,5 @@ func ListKeys(c *Context, maxKeys int) [][]byte {
 	return keys[:min(len(keys), max(maxKeys, 0))]
 }
 
-// TouchKey deletes key if it has expired.
-func TouchKey(c *Context, key []byte) { c.Lookup(key) }
+// TouchKey logs the expiry of key or of its hash fields, if one is due.
+func TouchKey(c *Context, key []byte) { c.Expire(key) }

@@ -94,9 +94,14 @@ func (t *Transaction) ReplayExpirations() {
 	expiredKeys := t.expiredKeys
 	t.ModifiedKeys, t.expiredKeys, t.IsSlotFlushed = t.ModifiedKeys[:0], t.expiredKeys[:0], false
 	for _, key := range expiredKeys {
-		if table, err := t.OpenTable(key, TypeHash); err == nil {
-			table.deleteExpiredFields(maxScanBatchEntries)
-		}
+		t.Expire(key)
+	}
+}
+
+// Expire deletes key if it has expired, or else a batch of its expired hash fields.
+func (t *Transaction) Expire(key []byte) {
+	if table, err := t.OpenTable(key, TypeHash); err == nil {
+		table.deleteExpiredFields(maxScanBatchEntries)
 	}
 }
 

@@ -65,6 +65,22 @@ func TestThrottlePolicyCompletesAboveItsFloor(t *testing.T) {
 	}
 }
 
+func TestIneffectiveThrottleRollsBack(t *testing.T) {
+	w, migration := startHotMigration(t, api.PolicyThrottle, 100, 1<<20)
+	// These writers ignore the throttle, as enough connections with a bounded delay do.
+	source := w.shards[0].leader
+	w.repeatUntil(time.Second/hotWritesPerSecond, func() bool {
+		throttle := source.throttle
+		source.throttle = 0
+		w.writeKey(0, w.lastValue)
+		source.throttle = throttle
+		return migration.State.IsTerminal()
+	})
+	require.True(t, w.runUntil(time.Minute, func() bool { return migration.State.IsTerminal() }))
+	require.Contains(t, migration.Message, "the throttle did not reduce the lag")
+	w.checkTermination()
+}
+
 func TestCoalescedWritesDoNotDiverge(t *testing.T) {
 	for name, initialKeyCount := range snapshotSizes {
 		t.Run(name, func(t *testing.T) {

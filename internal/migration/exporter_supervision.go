@@ -18,12 +18,16 @@ type convergenceControl struct {
 	// divergence describes the measurement that started the throttle.
 	divergence  string
 	throttledAt time.Time
+	// checkedLagBytes is the lag at checkedAt, the start of the interval in which it must shrink.
+	checkedLagBytes int64
+	checkedAt       time.Time
 }
 
 // superviseExport measures a live export once a tick, and ends or throttles one that is not
 // converging.
 func (e *Exporter) superviseExport() {
 	export := e.host.GetExport()
+	isBacklogged := e.phase == phaseStreaming && !e.isSnapshotRunning && !e.control.hasCaughtUp
 	measured := e.measureRates(export)
 	if logBytes := e.host.GetLogBytes(); logBytes > e.limits.MaxLogBytes {
 		e.abortExport("the retained log has %d bytes, above the limit of %d; %s", logBytes, e.limits.MaxLogBytes, e.describeRates())
@@ -34,6 +38,7 @@ func (e *Exporter) superviseExport() {
 	if e.status.ThrottlePerSecond > 0 && e.now.Sub(e.control.throttledAt) >= e.limits.MaxThrottleDuration {
 		e.abortExport("the lag remains after a throttle of %v; %s", e.limits.MaxThrottleDuration, e.describeRates())
 	}
+	e.requireShrinkingLag(isBacklogged && e.status.ThrottlePerSecond > 0)
 	if e.phase > phaseStreaming {
 		return
 	}
@@ -46,6 +51,18 @@ func (e *Exporter) superviseExport() {
 		e.reportAt = e.now.Add(reportInterval)
 		e.host.Report(e.GetStatus())
 	}
+}
+
+// requireShrinkingLag ends an export whose throttle has no effect. The delay of one command is
+// bounded, so many connections or large commands can outpace any throttle.
+func (e *Exporter) requireShrinkingLag(isExpectedToShrink bool) {
+	if isExpectedToShrink && e.now.Sub(e.control.checkedAt) < e.limits.StallTimeout {
+		return
+	}
+	if isExpectedToShrink && !e.control.checkedAt.IsZero() && e.status.LagBytes >= e.control.checkedLagBytes {
+		e.abortExport("the throttle did not reduce the lag in %v; %s", e.limits.StallTimeout, e.describeRates())
+	}
+	e.control.checkedLagBytes, e.control.checkedAt = e.status.LagBytes, e.now
 }
 
 func (e *Exporter) measureRates(export Export) rates {

@@ -24,7 +24,8 @@ type Limits struct {
 	// SnapshotTimeout is how long a snapshot transfer may make no progress before another, from
 	// another replica, replaces it. It doubles each time.
 	SnapshotTimeout time.Duration
-	// StallTimeout is how long the destination may make no progress before the export aborts.
+	// StallTimeout is how long the destination may make no progress, or a throttle may fail to
+	// reduce the lag, before the export aborts.
 	StallTimeout time.Duration
 	// MaxLogBytes is the size of the source's log at which the export aborts.
 	MaxLogBytes int64

@@ -131,7 +131,7 @@ func applyRandomOperation(random *rand.Rand, l *Log, m logModel) (logModel, erro
 // Power is lost before a random file operation, and a random part of the unsynced data survives.
 func TestPowerLossKeepsEveryFinishedBatch(t *testing.T) {
 	options := makeOptions(t, nil)
-	for seed := range uint64(16) {
+	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		disk := vfs.NewCrashableMem()
 		model := logModel{positions: []Position{{}}, state: State{Term: 1}}

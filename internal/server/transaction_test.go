@@ -84,6 +84,13 @@ func TestWatchDetectsConflicts(t *testing.T) {
 	requireExec("*-1")
 }
 
+func TestWatchDetectsTheExpiryOfAHashField(t *testing.T) {
+	client := startTestShard(t, Config{}).connect()
+	client.requireExchange("HSET {b}h a 1 b 1", ":2", "HPEXPIRE {b}h 100 FIELDS 1 a", "*1 :1", "WATCH {b}h", "+OK")
+	time.Sleep(110 * time.Millisecond)
+	client.requireExchange("MULTI", "+OK", "HGET {b}h a", queued, "EXEC", "*-1")
+}
+
 func TestWatchFailsAfterLeadershipReturns(t *testing.T) {
 	s := startTestShard(t, Config{})
 	client, original := s.connect(), s.findLeader()
