@@ -4,7 +4,6 @@ package mainjob
 
 import (
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 
@@ -47,9 +46,6 @@ func TestDemoVerifiesAndCleansUp(t *testing.T) {
 }
 
 func TestCompareRunsSlotKVBesideValkey(t *testing.T) {
-	if _, err := exec.LookPath("valkey-server"); err != nil {
-		t.Skip("valkey-server is not on PATH")
-	}
 	output := clustertest.RequireSuccess(t, "bench", "compare", "--json", "--targets", "T1", "--systems", "slotkv,valkey",
 		"--repeats", "1", "--cutovers", "2", "--server-cpus", "", "--client-cpus", "")
 	table := decodeJSON[compare.Table](t, output)
