@@ -1,0 +1,69 @@
+# Independent promise check
+
+`slotkv chaos` was written beside the server, so the two could share a blind spot. `test/promises` was written by a
+model that had written neither, from the README and `docs/` alone. It read server code only to diagnose findings.
+[Guarantees](../docs/guarantees.md) lists the promises and checks.
+
+## Method
+
+| Option | Decision |
+| --- | --- |
+| Porcupine for everything | Only for registers and leases, whose keys rotate every 1 to 8 s. Writes with an unknown outcome stay open forever, and the search is exponential in them. |
+| Append-only objects | Used for lists, strings and accounts. The final listing gives the serial order, so linearizability is a sort. |
+| Chains and zones of unique values | Used for the histories of `slotkv chaos`, so that the second verdict does not come from Porcupine again. |
+| Wait for a rebuilt replica before the next disk loss | Rejected: it needs the server's own word. One fixed replica of each group loses its disk, at any moment. |
+
+## Can it fail?
+
+Each run corrupts its record in 22 ways. That proves the checks, but not the workload: **the first fault mix passed
+with two of three planted server bugs**, in 100 s each.
+
+| Planted bug | First mix | Change | Second mix |
+| --- | --- | --- | --- |
+| The old owner keeps serving | the server's own assertion panics | | not repeated |
+| Reads without a quorum | missed: a deposed leader always had an uncommitted write, whose fate its reads share | send it only reads | 430 stale replies, 25 of them from a former owner |
+| An old disk is trusted | missed: an old copy needed two disk faults in one group | copy within the fault, and keep the current replica down longer | a slot ends without an owner |
+
+## Runs
+
+All ran on one overloaded machine with data on tmpfs. Operations include rejected attempts.
+
+| Commit | Seeds | Operations | Migrations | Faults | Violations |
+| --- | --- | ---: | ---: | ---: | ---: |
+| 36939a8 and just before, first mix | 1 to 3 | 302,907 | 1,267 | 200 | 0 |
+| first mix with reboots, between 36939a8 and a0e2544 | 4 to 6 | 750,619 | 2,476 | 350 | 0 |
+| a0e2544 and just before | 7 to 9 | 768,252 | 2,270 | 288 | 0 |
+| a0e2544, in an uncommitted variant: 126 replica replacements and leader transfers, no disk loss, no check of the answering shard | 21, 22 | 592,841 | 2,234 | 230 | 0 |
+
+**Histories of `slotkv chaos`** at 951c912: four runs, 770,239 operations, 4,175 migrations, 508 faults. The second
+check agrees that there is no violation. It first reported two kinds, both its own mistakes: an initial write timed
+before the history's start, and the assumption that a migration's event starts before its admission. The event starts
+at the reply, which a paused node had delayed past the cutover. The histories do not record cancel replies or key
+listings, so P5 is checked there only by the answering shard. Their 56 power losses dropped 49 unsynced writes in all,
+which is weak evidence about sync order.
+
+## Findings
+
+The first two come from the variant above with import limits of 5,000 and 20,000 keys/s. None loses data.
+
+| Finding | Evidence |
+| --- | --- |
+| Under a low import limit, the sender split the snapshot into tiny tables before it chose inline chunks, and could not be interrupted. | A migration failed for lack of progress, and SIGTERM hung for 15 s. Alone, 30,000 keys at 5,000 a second took 17.7 s. |
+| The throttle counts commands and delays each by at most 225 ms. | Three clients that copied a hash of 3,000 fields kept a migration throttled for 3 minutes, until the test's timeout. |
+| `WATCH` missed a hash field that had expired 200 ms earlier. | `EXEC` committed and read nil. Valkey 9.1 aborts. |
+
+About 40 single probes found nothing else: `WATCH` across a move there and back, `MULTI` across cutovers, `ONCE` inside
+a failing transaction, tracking, and 25 kinds of request to a deposed leader.
+
+## Review of changed tests
+
+No change since the `baseline` tag hides a failure.
+
+| Commit | Change | Check |
+| --- | --- | --- |
+| c6c3875 | The log's power-loss test went from 40 seeds to 16, with no reason given. | 120 seeds pass. |
+| ebd12e4 | One random draw replaced two in the simulation, which changes its schedules. | The old 5,000 schedules pass. |
+| 22986ad | The planted "no epoch check" left the chaos test. | Disclosed; the simulation catches it. |
+| 36939a8 | The failover benchmark retries 1 ms after an error, instead of every 50 ms. | Its figures for a killed leader gain up to 50 ms. |
+| 091962e | Negative `LIMIT` offsets left the differential test. | They are now untested against Valkey. |
+| bb21df7, a8a6adf | Two memory bounds rose with the streaming threshold of 1 MB. | They still fail for a buffered reply. |
