@@ -30,6 +30,8 @@ func init() {
 		command := &Command{Name: row.name, Arity: -4, Flags: ReadOnly, Keys: FirstKey, Handler: newRangeHandler(row.query), Complexity: inOutput}
 		if row.query.kind == byMember {
 			command.Note = lexNote
+		} else if row.query.kind == byScore || row.query.acceptsKeywords {
+			command.Note = "With a negative LIMIT offset the reply can differ from Valkey's, which depends on the set's encoding."
 		}
 		RegisterGroup(sortedSetGroup, command)
 	}

@@ -43,7 +43,8 @@ func (t *snapshotTransfer) sendTables(ctx context.Context) error {
 		workers.Wait() // None may outlive the snapshot.
 	}()
 	start, end := decodeCursor(t.sent.KeyCursor), storage.Cursor{Slot: slot.Count}
-	tableBytes := migration.ChooseEntryBytes(t.limit, maxTableBytes)
+	// Splitting costs a search for each part, so it must never run with the size of a low limit.
+	tableBytes := max(migration.ChooseEntryBytes(t.limit, maxTableBytes), minStagedBytes)
 	boundaries := append(t.snapshot.SplitCursors(t.spec.Slots, start, int64(tableBytes)), end)
 	var results []chan stageResult
 	for !t.sent.IsSnapshotComplete {

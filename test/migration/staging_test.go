@@ -129,3 +129,17 @@ func TestStagedTables(t *testing.T) {
 		})
 	}
 }
+
+func TestLowImportLimitMovesASlotThatIsOnDisk(t *testing.T) {
+	t.Parallel()
+	const id = 5
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	hash := largeHash{key: slot.MakeKey(id, "large"), fieldCount: 10_000, valueBytes: 4096}
+	hash.loadFields(t, cluster.NewClient())
+	// A clean shutdown writes the cache to tables.
+	cluster.Stop(cluster.ListShardNodes(0)...)
+	cluster.StartAll()
+	cluster.RunCLI("import-limit", "--shard", "1", "--keys-per-second", "2000")
+	cluster.Migrate(fmt.Sprint(id), 1)
+	hash.requireFields(t, cluster.NewClient())
+}
