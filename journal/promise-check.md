@@ -22,7 +22,7 @@ with two of three planted server bugs**, in 100 s each.
 | --- | --- | --- | --- |
 | The old owner keeps serving | the server's own assertion panics | | not repeated |
 | Reads without a quorum | missed: a deposed leader always had an uncommitted write, whose fate its reads share | send it only reads | 430 stale replies, 25 of them from a former owner |
-| An old disk is trusted | missed: an old copy needed two disk faults in one group | copy within the fault, and keep the current replica down longer | a slot ends without an owner |
+| An old disk is trusted | missed: an old copy needed two disk faults in one group | copy within the fault, and keep the current replica down longer | one run ends with a slot that has no owner, and another with lost writes |
 
 ## Runs
 
@@ -34,6 +34,8 @@ All ran on one overloaded machine with data on tmpfs. Operations include rejecte
 | first mix with reboots, between 36939a8 and a0e2544 | 4 to 6 | 750,619 | 2,476 | 350 | 0 |
 | a0e2544 and just before | 7 to 9 | 768,252 | 2,270 | 288 | 0 |
 | a0e2544, in an uncommitted variant: 126 replica replacements and leader transfers, no disk loss, no check of the answering shard | 21, 22 | 592,841 | 2,234 | 230 | 0 |
+| 97a2798 | 10 | 521,679 | 1,117 | 115 | 0 |
+| 579272c, in the variant with low import limits | 31 | 242,535 | 207 | 88 | 0 |
 
 **Histories of `slotkv chaos`** at 951c912: four runs, 770,239 operations, 4,175 migrations, 508 faults. The second
 check agrees that there is no violation. It first reported two kinds, both its own mistakes: an initial write timed
@@ -44,13 +46,14 @@ which is weak evidence about sync order.
 
 ## Findings
 
-The first two come from the variant above with import limits of 5,000 and 20,000 keys/s. None loses data.
+The first two come from the variant above with import limits of 5,000 and 20,000 keys/s. None loses data. They
+failed two runs (seeds 20 and 30), whose histories were therefore not checked. ea6fc45 and 579272c fix all three.
 
-| Finding | Evidence |
-| --- | --- |
-| Under a low import limit, the sender split the snapshot into tiny tables before it chose inline chunks, and could not be interrupted. | A migration failed for lack of progress, and SIGTERM hung for 15 s. Alone, 30,000 keys at 5,000 a second took 17.7 s. |
-| The throttle counts commands and delays each by at most 225 ms. | Three clients that copied a hash of 3,000 fields kept a migration throttled for 3 minutes, until the test's timeout. |
-| `WATCH` missed a hash field that had expired 200 ms earlier. | `EXEC` committed and read nil. Valkey 9.1 aborts. |
+| Finding | Evidence | After the fix |
+| --- | --- | --- |
+| Under a low import limit, the sender split the snapshot into tiny tables before it chose inline chunks, and could not be interrupted. | A migration failed for lack of progress, and SIGTERM hung for 15 s. Alone, 30,000 keys at 5,000 a second took 17.7 s. | 6.3 s, and no hang. Its new test fails without the fix. |
+| The throttle counts commands and delays each by at most 225 ms. | Three clients that copied a hash of 3,000 fields kept a migration throttled for 3 minutes, until the test's timeout. | A lag that does not shrink for 30 s rolls back. The throttle itself is unchanged. |
+| `WATCH` missed a hash field that had expired 200 ms earlier. | `EXEC` committed and read nil. Valkey 9.1 aborts. | It aborts. |
 
 About 40 single probes found nothing else: `WATCH` across a move there and back, `MULTI` across cutovers, `ONCE` inside
 a failing transaction, tracking, and 25 kinds of request to a deposed leader.
@@ -61,9 +64,10 @@ No change since the `baseline` tag hides a failure.
 
 | Commit | Change | Check |
 | --- | --- | --- |
-| c6c3875 | The log's power-loss test went from 40 seeds to 16, with no reason given. | 120 seeds pass. |
+| c6c3875 | The log's power-loss test went from 40 seeds to 16, with no reason given. | 120 seeds pass, and ea6fc45 restores 40. |
 | ebd12e4 | One random draw replaced two in the simulation, which changes its schedules. | The old 5,000 schedules pass. |
 | 22986ad | The planted "no epoch check" left the chaos test. | Disclosed; the simulation catches it. |
 | 36939a8 | The failover benchmark retries 1 ms after an error, instead of every 50 ms. | Its figures for a killed leader gain up to 50 ms. |
 | 091962e | Negative `LIMIT` offsets left the differential test. | They are now untested against Valkey. |
 | bb21df7, a8a6adf | Two memory bounds rose with the streaming threshold of 1 MB. | They still fail for a buffered reply. |
+| eac5772 | The test of the argument limit lost its followers, because a slow write of 32 MiB made the leader hand over. | It injects no fault, and keeps its assertions. |
