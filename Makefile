@@ -20,7 +20,7 @@ test-extended:
 	go test -tags extended -timeout 40m $(EXTENDED_PACKAGES)
 
 lint:
-	test -z "$$(git ls-files '*.go' | xargs gofmt -l | tee /dev/stderr)"
+	! git ls-files '*.go' | xargs gofmt -l | grep .
 	go mod tidy -diff
 	go vet ./...
 	$(GOLANGCI_LINT) run
