@@ -36,13 +36,15 @@ All ran on one overloaded machine with data on tmpfs. Operations include rejecte
 | a0e2544, in an uncommitted variant: 126 replica replacements and leader transfers, no disk loss, no check of the answering shard | 21, 22 | 592,841 | 2,234 | 230 | 0 |
 | 97a2798 | 10 | 521,679 | 1,117 | 115 | 0 |
 | 579272c, in the variant with low import limits | 31 | 242,535 | 207 | 88 | 0 |
+| **f430942, after the last fix** | 1, 11 to 14 | 2,370,278 | 4,846 | 491 | 0 |
 
 **Histories of `slotkv chaos`** at 951c912: four runs, 770,239 operations, 4,175 migrations, 508 faults. The second
 check agrees that there is no violation. It first reported two kinds, both its own mistakes: an initial write timed
 before the history's start, and the assumption that a migration's event starts before its admission. The event starts
 at the reply, which a paused node had delayed past the cutover. The histories do not record cancel replies or key
 listings, so P5 is checked there only by the answering shard. Their 56 power losses dropped 49 unsynced writes in all,
-which is weak evidence about sync order.
+which is weak evidence about sync order. Both checks also pass a run at f430942, with 162,800 operations,
+812 migrations and 78 faults; its 9 power losses dropped no write.
 
 ## Findings
 
