@@ -114,3 +114,13 @@ CPU is from `/proc/PID/task/*/schedstat`. I took the one larger node of each sha
 | T8 | Probably the wakeup of 19,900 goroutines on the cores that serve data. | [routing-storm.md](routing-storm.md) |
 | T9 | The set takes 4.4 GB on disk, or 22 s at the 200 MB/s of those machines, and ZRANK waits for a quorum round. The rest of the move's time was not profiled. | [sorted-set-index.md](sorted-set-index.md) |
 | T12, leaders | Heartbeat wakeups, and about 29 MB of mapped files, mostly the executable. | [map-distribution.md](map-distribution.md), [raft-driver.md](raft-driver.md) |
+
+## Added runs at 398ed10
+
+The first comparison left out durable Valkey at pipeline 16 and so showed 3.2x, a pass. It was the better peer. On the
+idle machine, three alternating runs of 5 s gave slotkv 396k/s (326-410) and Valkey 166k/s (147-181): 2.4x, a miss.
+slotkv was itself slower in this series than in the first (484k/s), with no change to its write path in between.
+
+One run of 45 s each gave 119k SET/s at 37 µs and 452k/s at 11.7 µs at pipeline 16, so the 70k and 309k of the 60 s runs
+came from the busy machine. Offered 970,000 SET/s for 8 s, the shard kept its leader, and 363,420 operations timed out in the
+client's queue.
