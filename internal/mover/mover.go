@@ -71,6 +71,9 @@ type Mover struct {
 
 	mutex sync.Mutex
 	state *migration.State
+	// lastScriptLoadIndex is the last entry that loaded a script during an export. It is not
+	// replicated: an exporter sends all entries that precede this process before it holds writes.
+	lastScriptLoadIndex uint64
 	// leader is the latest tenure, which may have ended, and exports holds its drivers.
 	leader  *shard.Leader
 	exports map[api.Epoch]*export
@@ -157,10 +160,13 @@ func (m *Mover) getLeader() (*shard.Leader, error) {
 	return nil, transport.NewNotLeaderError(address)
 }
 
+// getExport extends Changes.Index to the last script load, so that the drain includes it.
 func (m *Mover) getExport(epoch api.Epoch) (migration.Export, bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.state.GetExport(epoch)
+	record, isRecorded := m.state.GetExport(epoch)
+	record.Changes.Index = max(record.Changes.Index, m.lastScriptLoadIndex)
+	return record, isRecorded
 }
 
 func encodeProposal(entry *migration.Entry) []byte {

@@ -79,6 +79,8 @@ func (m *Mover) ObserveEffects(index uint64, effects storage.Effects) {
 				if driver != nil {
 					driver.slotWriteCounts[group.Slot]++
 				}
+			} else if isScriptLoad(group) {
+				m.lastScriptLoadIndex = index
 			}
 		}
 		return writeCount, byteCount

@@ -63,18 +63,28 @@ func (s *Shard) Execute(c *command.Context, r *Request) Result {
 	if r.IsWrite {
 		s.waitForThrottle(r)
 	}
-	result := s.tryExecute(c, r, r.Arrival)
+	return s.executeOrHold(c, r, (*Shard).tryExecute)
+}
+
+// ExecuteOnShard runs a request that has no slot. It reaches data only through command.Host.
+func (s *Shard) ExecuteOnShard(c *command.Context, r *Request) Result {
+	return s.executeOrHold(c, r, (*Shard).tryExecuteOnShard)
+}
+
+// executeOrHold repeats try after each change of state, until it decides r or MaxHold has passed.
+func (s *Shard) executeOrHold(c *command.Context, r *Request, try func(*Shard, *command.Context, *Request, time.Time) Result) Result {
+	result := try(s, c, r, r.Arrival)
 	if result.Status < statusHeld {
 		return result
 	}
 	deadline := r.Arrival.Add(MaxHold)
 	hasAwaitedImport := false
 	s.stateChanged.waitUntil(deadline, func() bool {
-		result = s.tryExecute(c, r, time.Now())
+		result = try(s, c, r, time.Now())
 		if result.Status == statusImporting && !hasAwaitedImport {
 			hasAwaitedImport = true
 			s.ownership.AwaitImport(r.Slot, deadline)
-			result = s.tryExecute(c, r, time.Now())
+			result = try(s, c, r, time.Now())
 		}
 		return result.Status != statusHeld
 	})
@@ -87,32 +97,27 @@ func (s *Shard) Execute(c *command.Context, r *Request) Result {
 	return result
 }
 
-// ExecuteOnShard runs a request that has no slot. It reaches data only through command.Host.
-func (s *Shard) ExecuteOnShard(c *command.Context, r *Request) Result {
+// tryExecuteOnShard is tryExecute for a request that has no slot.
+func (s *Shard) tryExecuteOnShard(c *command.Context, r *Request, now time.Time) Result {
 	leader := s.GetLeader()
 	if leader == nil {
-		status := statusHeld
-		s.stateChanged.waitUntil(r.Arrival.Add(MaxHold), func() bool {
-			leader, status = s.GetLeader(), s.getStatusWithoutTenure()
-			return leader != nil || status != statusHeld
-		})
-		if leader == nil && status == Unavailable {
-			return Result{Status: Unavailable}
-		} else if leader == nil {
-			return Result{Status: NotLeader}
-		}
+		return Result{Status: s.getStatusWithoutTenure()}
 	}
-	x := beginExecution(c, leader, r, r.Arrival)
+	x := beginExecution(c, leader, r, now)
 	defer x.end()
 	mark := c.Reply.GetMark()
 	err := r.Run(c)
-	if err != nil {
+	if err != nil || x.isScriptLoadHeld {
 		c.Reply.Truncate(mark)
 	}
 	ticket := leader.committer.addRead()
-	if x.hasVisitedWithEffects {
+	switch {
+	case x.isScriptLoadHeld:
+		return Result{Status: statusHeld}
+	case x.hasVisitedWithEffects:
 		ticket.hasEffects, ticket.hasEarlierEffects = true, true
-	} else if errors.Is(err, errHeld) {
+	case errors.Is(err, errHeld):
+		// VisitSlots has already waited for MaxHold, or the tenure has ended.
 		return Result{Status: NotLeader}
 	}
 	return Result{Err: err, Ticket: ticket}

@@ -24,6 +24,8 @@ type execution struct {
 	// lastSpill is the ticket of the previous part of a build.
 	lastSpill             Ticket
 	hasVisitedWithEffects bool
+	// isScriptLoadHeld holds the request even if a transaction has replaced errHeld by its own error.
+	isScriptLoadHeld bool
 }
 
 func beginExecution(c *command.Context, leader *Leader, r *Request, now time.Time) *execution {
@@ -32,7 +34,7 @@ func beginExecution(c *command.Context, leader *Leader, r *Request, now time.Tim
 		x = &execution{}
 		c.Host = x
 	}
-	x.leader, x.freesSpace, x.hasVisitedWithEffects = leader, r.FreesSpace, false
+	x.leader, x.freesSpace, x.hasVisitedWithEffects, x.isScriptLoadHeld = leader, r.FreesSpace, false, false
 	c.Reset()
 	c.Txn, c.NowMillis = nil, clock.ToUnixMillis(now)
 	return x
@@ -67,7 +69,7 @@ func (x *execution) runOnSlot(c *command.Context, id slot.ID, isWrite bool, run 
 	leader.overlay.Begin(&x.txn, id)
 	x.state, c.Txn = state, &x.txn
 	err := x.runGuarded(c, run)
-	isHeld := err != nil && errors.Is(err, errHeld)
+	isHeld := err != nil && (x.isScriptLoadHeld || errors.Is(err, errHeld))
 	if err != nil && !isHeld {
 		c.Reply.Truncate(mark)
 		leader.overlay.Begin(&x.txn, id)

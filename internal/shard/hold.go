@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/storage"
 )
 
 // A slot's gate says which commands may start. Each value also blocks what the lower ones block.
@@ -30,9 +31,9 @@ type Throttle interface {
 	ReserveWrite() time.Duration
 }
 
-// HoldWrites holds every producer of effects on slots; reads continue. When it returns nil, all
-// effects on slots are applied on this replica, and none follows until Release or the loss of the
-// slots. After an error, the caller must call Release or try again.
+// HoldWrites holds script loads and every producer of effects on slots; reads continue. When it
+// returns nil, all such effects are applied on this replica, and none follows until Release or the
+// loss of the slots. After an error, the caller must call Release or try again.
 func (l *Leader) HoldWrites(ctx context.Context, slots slot.Set) error {
 	lastWrite, err := l.closeGates(ctx, slots, gateHoldWrites)
 	if errors.Is(err, ErrBuildInProgress) {
@@ -78,25 +79,40 @@ func (l *Leader) SetThrottle(slots slot.Set, throttle Throttle) {
 
 func (l *Leader) setGates(slots slot.Set, gate int32) {
 	for id := range slots.All() {
-		l.slots[id].gate.Store(gate)
+		l.setGate(&l.slots[id], gate)
+	}
+}
+
+func (l *Leader) setGate(state *slotState, gate int32) {
+	switch wasHeld, isHeld := state.gate.Swap(gate) >= gateHoldWrites, gate >= gateHoldWrites; {
+	case isHeld && !wasHeld:
+		l.heldSlotCount.Add(1)
+	case wasHeld && !isHeld:
+		l.heldSlotCount.Add(-1)
 	}
 }
 
 // closeGates sets the gate of slots, waits for the commands that passed the previous gate, and
-// returns the ticket of the newest effects on slots.
+// returns the ticket of the newest effects on slots or on the scripts.
 func (l *Leader) closeGates(ctx context.Context, slots slot.Set, gate int32) (lastWrite Ticket, err error) {
 	l.setGates(slots, gate)
-	for id := range slots.All() {
-		state := &l.slots[id]
+	drainSlot := func(state *slotState) error {
 		if err := state.lockUnlessBuilding(ctx); err != nil {
-			return Ticket{}, err
+			return err
 		}
 		if b := state.lastWrite; b != nil && (lastWrite.batch == nil || b.sequence > lastWrite.batch.sequence) {
 			lastWrite = Ticket{batch: b, hasEffects: true}
 		}
 		state.mutex.Unlock()
+		return nil
 	}
-	return lastWrite, nil
+	for id := range slots.All() {
+		if err := drainSlot(&l.slots[id]); err != nil {
+			return Ticket{}, err
+		}
+	}
+	err = drainSlot(&l.slots[storage.ScriptSlot])
+	return lastWrite, err
 }
 
 // lockUnlessBuilding queues for the slot's lock, but gives up when ctx ends or a build holds it.

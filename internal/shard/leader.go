@@ -20,6 +20,8 @@ type Leader struct {
 	committer *committer
 	scripts   scriptCache
 	slots     [storage.SlotLimit]slotState
+	// heldSlotCount counts the slots whose gate holds writes.
+	heldSlotCount atomic.Int32
 	// isStopped is closed when no command of this or an earlier tenure uses the store any more.
 	isStopped chan struct{}
 }
@@ -39,8 +41,8 @@ type slotState struct {
 	sweepAtMillis atomic.Int64
 }
 
-func (state *slotState) reset() {
-	state.gate.Store(gateOpen)
+func (l *Leader) resetSlot(state *slotState) {
+	l.setGate(state, gateOpen)
 	state.throttle.Store(nil)
 	state.sweepAtMillis.Store(0)
 	state.watches.Load().notifyAll()

@@ -60,13 +60,18 @@ func (x *execution) LookupScript(sha string) (body []byte, isFound bool) {
 	return body, isFound
 }
 
-// StoreScript implements command.Host.
+// StoreScript implements command.Host. A new script waits while any slot is held, because the last
+// changes that a migration sends precede its hold.
 func (x *execution) StoreScript(sha string, body []byte) error {
 	if _, isStored := x.LookupScript(sha); isStored {
 		return nil
 	}
 	cache := &x.leader.scripts
 	return x.leader.accessScripts(func(txn *storage.Txn) error {
+		if x.leader.heldSlotCount.Load() > 0 {
+			x.isScriptLoadHeld = true
+			return errHeld
+		}
 		if !cache.isCounted {
 			cache.storedBytes, cache.isCounted = countBytes(txn), true
 		}

@@ -93,6 +93,32 @@ func TestHoldDrainsWritesAndSparesReadsAndOtherSlots(t *testing.T) {
 	requireReply(t, s, "INCR held", ":2\r\n")
 }
 
+func TestHoldDrainsAndHoldsScriptLoads(t *testing.T) {
+	s := startSingleReplica(t)
+	loadScript := func(digest string) Result {
+		return s.ExecuteOnShard(&command.Context{Reply: &resp.Writer{}}, &Request{
+			Arrival: time.Now().Add(-MaxHold),
+			Run:     func(c *command.Context) error { return c.Host.StoreScript(digest, []byte("return 1")) },
+		})
+	}
+	inFlight := loadScript("first")
+	require.NoError(t, s.GetLeader().HoldWrites(t.Context(), heldSlots))
+	require.True(t, inFlight.Ticket.IsResolved())
+	require.Equal(t, Executed, loadScript("first").Status)
+	require.Equal(t, NotLeader, loadScript("second").Status)
+
+	inTransaction := s.Execute(&command.Context{Reply: &resp.Writer{}}, &Request{
+		Slot: slot.HashKey([]byte("other")), Arrival: time.Now().Add(-MaxHold),
+		Run: func(c *command.Context) error {
+			return command.Errorf("EXECABORT %s", c.Host.StoreScript("second", nil))
+		},
+	})
+	require.Equal(t, NotLeader, inTransaction.Status)
+
+	s.SetSlots(slot.NewFullSet().Subtract(heldSlots), slot.Set{})
+	require.Equal(t, Executed, loadScript("second").Status)
+}
+
 func TestReadThatExpiresAKeyIsHeldLikeAWrite(t *testing.T) {
 	s := startSingleReplica(t)
 	requireReply(t, s, "SET held 1 EX 3600", "+OK\r\n")

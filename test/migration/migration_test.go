@@ -24,6 +24,7 @@ func TestMigration(t *testing.T) {
 		"a slot moves back and forth under INCR":    testBackAndForth,
 		"three shards import and export at once":    testRotation,
 		"scripts travel":                            testScripts,
+		"scripts loaded up to the cutover travel":   testScriptsAtCutover,
 		"a TTL extended during the snapshot holds":  testExtendedTTL,
 		"a cancel that precedes Handoff rolls back": testCancelWins,
 		"a cancel that follows Handoff is refused":  testCancelLoses,
@@ -102,6 +103,30 @@ func testScripts(t *testing.T, cluster *clustertest.Cluster) {
 		reply, err := destinationClient.EvalSha(t.Context(), sha, []string{slot.MakeKey(70, "")}).Result()
 		require.NoError(t, err)
 		require.Equal(t, expected, reply)
+	}
+}
+
+// testScriptsAtCutover requires each script whose load preceded a read that the source served.
+func testScriptsAtCutover(t *testing.T, cluster *clustertest.Cluster) {
+	sourceClient, destinationClient := cluster.NewNodeClient(cluster.FindLeader(0)), cluster.NewNodeClient(cluster.FindLeader(1))
+	for id := slot.ID(71); id < 79; id++ {
+		started := cluster.StartMigration(fmt.Sprint(id), 1)
+		var digests []string
+		for {
+			digest, err := sourceClient.ScriptLoad(t.Context(), fmt.Sprintf("return {%d, %d}", id, len(digests))).Result()
+			require.NoError(t, err)
+			if err := sourceClient.Exists(t.Context(), slot.MakeKey(id, "")).Err(); err != nil {
+				require.ErrorContains(t, err, "MOVED")
+				break
+			}
+			digests = append(digests, digest)
+		}
+		require.Equal(t, api.MigrationSucceeded, cluster.WaitForMigration(started).State)
+		for index, digest := range digests {
+			isLoaded, err := destinationClient.ScriptExists(t.Context(), digest).Result()
+			require.NoError(t, err)
+			require.True(t, isLoaded[0], "script %d of %d of slot %d", index+1, len(digests), id)
+		}
 	}
 }
 
