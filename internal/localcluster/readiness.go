@@ -3,6 +3,7 @@ package localcluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -119,7 +120,7 @@ func (c *Cluster) CheckRunning(processes []*Process) error {
 	return nil
 }
 
-// probeSlotMap reads one key from each leader in the map of a node, unless servedSlots shows that it has served that key.
+// probeSlotMap probes one slot of each leader in the map of a node, unless servedSlots shows that it has served that slot.
 func probeSlotMap(ctx context.Context, client *admin.Client, address string, servedSlots map[string]slot.ID) error {
 	shards, err := client.ReadAllShards(ctx, address)
 	if err != nil {
@@ -130,12 +131,22 @@ func probeSlotMap(ctx context.Context, client *admin.Client, address string, ser
 		if servedID, ok := servedSlots[shard.Primary]; ok && servedID == id {
 			continue
 		}
-		if err := client.ConnectNode(shard.Primary).Exists(ctx, slot.MakeKey(id, "")).Err(); err != nil {
+		if err := probeSlot(ctx, client, shard.Primary, id); err != nil {
 			return fmt.Errorf("%s names %s for slot %d, which answers: %w", address, shard.Primary, id, err)
 		}
 		servedSlots[shard.Primary] = id
 	}
 	return nil
+}
+
+// probeSlot requires that the node at address serves slot id. Like a read of a key, SLOT-STATS needs
+// a leader that a quorum confirms, but it does not count as load on the slot.
+func probeSlot(ctx context.Context, client *admin.Client, address string, id slot.ID) error {
+	rows, err := client.ConnectNode(address).Do(ctx, "CLUSTER", "SLOT-STATS", "SLOTSRANGE", int(id), int(id)).Slice()
+	if err == nil && len(rows) == 0 {
+		return errors.New("the shard does not own the slot")
+	}
+	return err
 }
 
 // Launch starts every stopped process, waits until the cluster is ready, and returns a client of it.

@@ -76,13 +76,23 @@ func TestAutomaticModeSpreadsHotSlots(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 3})
 	traffic := startTraffic(t, cluster, listSlots(60, 1))
 	waitForStatus(t, cluster, "the status shows the imbalance", func(status api.ClusterStatus) bool { return status.Imbalance.Load > 2.9 })
-	top := runJSON[api.LoadReport](t, cluster, "top --limit 5")
-	require.Len(t, top.Slots, 5)
-	for _, load := range top.Slots {
-		require.Less(t, load.Slot, slot.ID(60))
-		require.Positive(t, load.OperationsPerSecond)
-		require.Positive(t, load.WriteBytesPerSecond)
-	}
+	// The first sample that shows the imbalance may hold only the first few writes.
+	clustertest.WaitUntil(t, "the 60 written slots are the busiest, and no other slot has load", func() error {
+		top := runJSON[api.LoadReport](t, cluster, "top --limit 65")
+		require.Len(t, top.Slots, 65)
+		writtenCount := 0
+		for _, load := range top.Slots {
+			if load.Slot >= 60 {
+				require.Zero(t, load.Rates, "slot %d", load.Slot)
+			}
+		}
+		for _, load := range top.Slots[:60] {
+			if load.OperationsPerSecond > 0 && load.WriteBytesPerSecond > 0 {
+				writtenCount++
+			}
+		}
+		return expectf(writtenCount == 60, "%d slots show writes", writtenCount)
+	})
 
 	requireRefusal(t, cluster, "rebalance status", "no plan has been started")
 	requireRefusal(t, cluster, "rebalance auto on --window 2-5", "not a period")
