@@ -28,10 +28,12 @@ type Host interface {
 	FlushScripts() error
 
 	// Spill commits the effects of c.Txn so far, which clients cannot observe,
-	// as their own log entry, and continues under the same slot lock with an
-	// empty Txn. It is never called while c.IsNested. The host must honor
-	// c.SweepAtMillis and c.ModifiedKeys even if the command fails afterwards.
-	Spill(c *Context) error
+	// as their own log entry, lets other commands of the slot run, and continues
+	// with an empty Txn. From the first call on, no other command changes the keys
+	// that listKeys returns, or any key of the slot if it returns nil. Spill is
+	// never called while c.IsNested. The host must honor c.SweepAtMillis and
+	// c.ModifiedKeys even if the command fails afterwards.
+	Spill(c *Context, listKeys func() [][]byte) error
 }
 
 // Context is the state of one transaction: a command, an EXEC or a script. It
@@ -48,9 +50,10 @@ type Context struct {
 	// block, spill nor stream its reply.
 	IsNested bool
 
-	// isReplyCaptured is set while ONCE needs the whole reply in Reply's buffer.
-	isReplyCaptured bool
-	numberBuffer    [32]byte
+	// onceArgs holds the arguments of ONCE while it runs the command that it wraps,
+	// whose whole reply it needs in Reply's buffer.
+	onceArgs     [][]byte
+	numberBuffer [32]byte
 }
 
 // Run executes a command that Lookup resolved from args. The text of a returned
@@ -66,12 +69,26 @@ func (c *Context) Run(command *Command, args [][]byte) error {
 	return err
 }
 
-// GetSpillFunc returns the argument for keyspace.Transaction.StartBuild.
+// GetSpillFunc returns the argument for keyspace.Transaction.StartBuild, for a
+// command that uses only the keys in its arguments.
 func (c *Context) GetSpillFunc() keyspace.SpillFunc {
+	return c.getSpillFuncLocking((*Context).listDeclaredKeys)
+}
+
+func (c *Context) getSpillFuncLocking(listKeys func(*Context) [][]byte) keyspace.SpillFunc {
 	if c.IsNested {
 		return nil
 	}
-	return func() error { return c.Host.Spill(c) }
+	return func() error { return c.Host.Spill(c, func() [][]byte { return listKeys(c) }) }
+}
+
+func (c *Context) listDeclaredKeys() [][]byte {
+	args := c.Args
+	if c.onceArgs != nil {
+		args = c.onceArgs
+	}
+	command, _ := Lookup(args) // The command is running, so it exists.
+	return command.AppendKeys(nil, args)
 }
 
 // Block ends a blocking command that found nothing in keys.

@@ -96,8 +96,8 @@ func runOnce(c *Context) error {
 }
 
 func (c *Context) runCaptured(command *Command, args [][]byte, reply *resp.Writer) error {
-	defer func(outerReply *resp.Writer) { c.Reply, c.isReplyCaptured = outerReply, false }(c.Reply)
-	c.Reply, c.isReplyCaptured = reply, true
+	defer func(outerReply *resp.Writer) { c.Reply, c.onceArgs = outerReply, nil }(c.Reply)
+	c.Reply, c.onceArgs = reply, c.Args
 	return c.Run(command, args)
 }
 

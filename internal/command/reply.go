@@ -31,7 +31,7 @@ func (c *Context) WriteElements(writeNext ElementWriter, versions ...uint64) err
 // writeElementsWithin is WriteElements for a range of storage keys. Freezing
 // copies the range's recent writes, so it should be narrow.
 func (c *Context) writeElementsWithin(writeNext ElementWriter, getBounds func() (lower, upper []byte)) error {
-	canStream := !c.IsNested && !c.isReplyCaptured
+	canStream := !c.IsNested && c.onceArgs == nil
 	for !writePart(writeNext, c.Txn, c.Reply, firstPartBytes) {
 		if canStream {
 			c.Reply.WriteStream(&elementStream{view: c.Txn.Freeze(getBounds()), writeNext: writeNext})

@@ -221,11 +221,14 @@ func newCombineStoreHandler(operation keyspace.SetOperation) func(*Context) erro
 		members := keyspace.NewSetCombiner(operation, sets)
 		destination := c.NewTable(c.Lookup(c.Args[1]), keyspace.TypeSet)
 		destination.StartRebuild(c.GetSpillFunc())
-		for members.Next(c.Txn) {
+		for members.AllowSpills(c.GetSpillFunc()); members.Next(c.Txn); {
 			destination.AppendMember(members.GetMember())
 			if err := destination.SpillIfNeeded(); err != nil {
 				return err
 			}
+		}
+		if err := members.GetError(); err != nil {
+			return err
 		}
 		destination.Commit()
 		c.Reply.WriteInt(destination.Count)

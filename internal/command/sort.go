@@ -258,7 +258,8 @@ func (c *Context) emitSorted(items []sortItem, options *sortOptions) error {
 		return nil
 	}
 	list := c.NewList(c.Lookup(options.destination))
-	list.StartRebuild(c.GetSpillFunc())
+	// BY and GET may have read any key of the slot.
+	list.StartRebuild(c.getSpillFuncLocking(func(*Context) [][]byte { return nil }))
 	for _, value := range stored {
 		list.Push(value, tailEnd)
 		if err := list.SpillIfNeeded(); err != nil {

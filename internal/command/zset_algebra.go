@@ -1,6 +1,8 @@
 package command
 
 import (
+	"cmp"
+
 	"github.com/slotkv/slotkv/internal/keyspace"
 	"github.com/slotkv/slotkv/internal/keyspace/ranktree"
 )
@@ -9,7 +11,7 @@ func init() {
 	const (
 		sorting   = ", plus O(M log M) for M members in the result"
 		readNote  = "At most 10,000 keys. The result is sorted in memory and limited to 64 MB; the STORE form has no limit."
-		storeNote = "At most 10,000 keys. It locks its slot until it ends. Inside MULTI or a script, it may write at most 64 MB."
+		storeNote = "At most 10,000 keys. Writes to its keys wait until it ends. Inside MULTI or a script, it may write at most 64 MB."
 		intersect = "O(N*K) for K sets, the smallest of size N"
 	)
 	for _, variant := range []struct {
@@ -122,7 +124,8 @@ func (m *combination) parseAggregate(name []byte) error {
 }
 
 func (m *combination) countResult(c *Context) (count int64) {
-	c.CombineSortedSets(m.operation, m.aggregate, m.inputs, func(ranktree.Entry) bool {
+	// Only a spill can fail.
+	_ = c.CombineSortedSets(m.operation, m.aggregate, m.inputs, nil, func(ranktree.Entry) bool {
 		count++
 		return count != m.limit
 	})
@@ -131,11 +134,11 @@ func (m *combination) countResult(c *Context) (count int64) {
 
 func (m *combination) sortResult(c *Context, spill keyspace.SpillFunc) (sorter *keyspace.EntrySorter, err error) {
 	sorter = c.NewEntrySorter(spill)
-	c.CombineSortedSets(m.operation, m.aggregate, m.inputs, func(entry ranktree.Entry) bool {
+	spillErr := c.CombineSortedSets(m.operation, m.aggregate, m.inputs, spill, func(entry ranktree.Entry) bool {
 		err = sorter.Add(entry)
 		return err == nil
 	})
-	return sorter, err
+	return sorter, cmp.Or(err, spillErr)
 }
 
 func newScoreCombineHandler(defaults combination) func(*Context) error {

@@ -54,7 +54,7 @@ func (s *Service) serveRestore(_ context.Context, request api.RestoreRequest) (r
 	arrival := time.Now()
 	results := make([]shard.Result, len(request.Batches))
 	for i, batch := range request.Batches {
-		results[i] = s.shard.Execute(c, &shard.Request{Slot: batch.Slot, IsWrite: true, Arrival: arrival, Run: func(c *command.Context) error {
+		results[i] = s.shard.Execute(c, &shard.Request{Slot: batch.Slot, IsWrite: true, AccessesWholeSlot: true, Arrival: arrival, Run: func(c *command.Context) error {
 			return c.RestoreBatch(keyspace.RestoreBatch{
 				RestoreID: request.RestoreID, Sequence: batch.Sequence, IsLast: batch.IsLast, IsContinuation: batch.IsContinuation, Puts: batch.Puts,
 			})

@@ -4,14 +4,13 @@ package keyspace
 // Other slots' commits wait behind them; see journal/sorted-set-index.md.
 const spillThresholdBytes = 256 << 10
 
-// SpillFunc commits the transaction's effects so far as their own log entry and
-// continues under the same slot lock. It is nil where that is not allowed.
+// SpillFunc commits the transaction's effects so far as their own log entry, and
+// lets other commands run that do not change the transaction's keys. It is nil where that is not allowed.
 type SpillFunc func() error
 
 // Build writes the members of a large value under a version that no key record
 // names yet, in log entries of bounded size. A cleanup record lets Sweep drop
-// the members if the build never ends; Sweep cannot run during the build,
-// because both hold the slot lock.
+// the members if the build never ends; the host runs no Sweep during a build.
 //
 // The transaction must have no visible effects before the last SpillIfNeeded.
 type Build struct {
@@ -49,6 +48,25 @@ func (t *Transaction) spillIfNeeded(spill SpillFunc) error {
 	}
 	t.requestSweep(t.NowMillis)
 	return spill()
+}
+
+// stepsPerYield is a few milliseconds of reading.
+const stepsPerYield = 8192
+
+// yielder spills during long reads, which may produce no effects, so that other
+// commands get the slot's lock. Its zero value never spills.
+type yielder struct {
+	spill     SpillFunc
+	stepCount int
+	err       error
+}
+
+// countStep reports whether the caller may continue. It invalidates what SpillIfNeeded does.
+func (y *yielder) countStep() bool {
+	if y.stepCount++; y.spill != nil && y.stepCount%stepsPerYield == 0 {
+		y.err = y.spill()
+	}
+	return y.err == nil
 }
 
 // Copy gives destination, another key, a copy of the value and expiry of source.

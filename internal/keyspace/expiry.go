@@ -5,7 +5,7 @@ import "encoding/binary"
 // Sweep runs pending cleanups, and deletes up to maxKeys expired keys or hash
 // fields. It returns when to call it again, or 0 if nothing is pending.
 func (t *Transaction) Sweep(maxKeys int) (nextMillis int64) {
-	if t.isRestoring() {
+	if t.IsRestoring() {
 		return 0
 	}
 	t.runCleanups(maxKeys)

@@ -68,8 +68,8 @@ func (t *Transaction) getRestoreProgress() (restoreID, nextSequence uint64) {
 	return 0, 0
 }
 
-// isRestoring reports whether the slot is incomplete, so that its indexes may refer to missing keys.
-func (t *Transaction) isRestoring() bool {
+// IsRestoring reports whether the slot is incomplete, so that its indexes may refer to missing keys.
+func (t *Transaction) IsRestoring() bool {
 	_, nextSequence := t.getRestoreProgress()
 	return nextSequence != 0 && nextSequence != restoreComplete
 }

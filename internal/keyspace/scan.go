@@ -18,7 +18,7 @@ func GetTagPositions(key []byte) (first, limit uint64) {
 // one position, and returns the position at which to resume, or 0 at the end.
 // The key passed to visit is valid only during the call.
 func (t *Transaction) ScanKeys(first, limit uint64, maxKeys int64, visit func(key []byte, valueType Type)) (nextPosition uint64, keyCount int64) {
-	if t.CountKeys() == 0 {
+	if t.CountKeys() == 0 || t.IsRestoring() {
 		return 0, 0
 	}
 	scanner := NewScanner(appendRecordKey(nil, first, nil), appendRecordKey(nil, limit, nil))

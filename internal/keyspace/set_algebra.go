@@ -29,6 +29,7 @@ type SetCombiner struct {
 	union     *merger[*setCursor] // nil before the first member
 	reader    storage.Reader      // of the current call, for union
 	orderKey  []byte              // of the current member
+	yielder   yielder
 }
 
 // NewSetCombiner combines one or more sets, which may be empty.
@@ -44,13 +45,19 @@ func NewSetCombiner(operation SetOperation, sets []Table) *SetCombiner {
 	return combiner
 }
 
+// AllowSpills makes Next call spill, if it is not nil, during long reads. The caller checks GetError.
+func (c *SetCombiner) AllowSpills(spill SpillFunc) { c.yielder.spill = spill }
+
+// GetError returns the error of the spill that ended the members early.
+func (c *SetCombiner) GetError() error { return c.yielder.err }
+
 // Next advances to the next member and reports whether there is one.
 func (c *SetCombiner) Next(reader storage.Reader) bool {
 	if c.operation == Union {
 		return c.advanceUnion(reader)
 	}
 	first, others := c.cursors[0], c.cursors[1:]
-	for first.advance(reader) {
+	for c.yielder.countStep() && first.advance(reader) {
 		c.orderKey = first.orderKey
 		isExcluded := slices.ContainsFunc(others, func(other *setCursor) bool {
 			return other.contains(reader, c.orderKey, first.count) == (c.operation == Difference)

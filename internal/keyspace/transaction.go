@@ -189,7 +189,7 @@ func (t *Transaction) CountKeys() int64 { return int64(t.getCounter(countKey)) }
 
 // FlushSlot deletes every key of the slot.
 func (t *Transaction) FlushSlot() {
-	if t.CountKeys() > 0 {
+	if t.CountKeys() > 0 || t.IsRestoring() {
 		t.Txn.DeleteRange(nil, nil)
 		t.IsSlotFlushed = true
 	}

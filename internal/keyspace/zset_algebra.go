@@ -55,7 +55,11 @@ type scoreCursor struct {
 
 // CombineSortedSets passes each entry of the result to visit, in no useful order
 // and in constant memory per input, until visit returns false. visit may spill.
-func (t *Transaction) CombineSortedSets(operation SetOperation, aggregate Aggregate, inputs []WeightedSet, visit func(ranktree.Entry) bool) {
+// The error is that of spill, which may be nil.
+func (t *Transaction) CombineSortedSets(
+	operation SetOperation, aggregate Aggregate, inputs []WeightedSet, spill SpillFunc, visit func(ranktree.Entry) bool,
+) error {
+	steps := yielder{spill: spill}
 	cursors := make([]*scoreCursor, len(inputs))
 	for index, input := range inputs {
 		cursors[index] = t.newScoreCursor(input)
@@ -68,10 +72,10 @@ func (t *Transaction) CombineSortedSets(operation SetOperation, aggregate Aggreg
 		slices.SortStableFunc(cursors, func(first, second *scoreCursor) int { return cmp.Compare(first.count, second.count) })
 	}
 	if operation == Union {
-		t.uniteScores(aggregate, cursors, visit)
-		return
+		t.uniteScores(aggregate, cursors, func(entry ranktree.Entry) bool { return visit(entry) && steps.countStep() })
+		return steps.err
 	}
-	for first := cursors[0]; first.advanceToLive(t); {
+	for first := cursors[0]; steps.countStep() && first.advanceToLive(t); {
 		entry := ranktree.Entry{Score: replaceNaN(first.getWeightedScore()), Member: first.getMember()}
 		isExcluded := slices.ContainsFunc(cursors[1:], func(other *scoreCursor) bool {
 			isPresent := other.contains(t.Txn, first.orderKey, first.count) && other.isLive()
@@ -81,9 +85,10 @@ func (t *Transaction) CombineSortedSets(operation SetOperation, aggregate Aggreg
 			return isPresent == (operation == Difference)
 		})
 		if !isExcluded && !visit(entry) {
-			return
+			break
 		}
 	}
+	return steps.err
 }
 
 func (t *Transaction) uniteScores(aggregate Aggregate, cursors []*scoreCursor, visit func(ranktree.Entry) bool) {

@@ -9,7 +9,8 @@ import (
 )
 
 var (
-	errDiskFull = errors.New("OOM command not allowed while the shard's disk is full")
+	errDiskFull  = errors.New("OOM command not allowed while the shard's disk is full")
+	errRestoring = errors.New("UNAVAILABLE the slot is being restored from a backup; the command was not executed")
 	// errHeld aborts a command that must run again after a hold.
 	errHeld = errors.New("the slot is held")
 )
@@ -23,9 +24,12 @@ type Request struct {
 	IsWrite bool
 	// FreesSpace admits a write while the disk is full.
 	FreesSpace bool
+	// AccessesWholeSlot marks maintenance that changes storage keys without naming their user keys.
+	// It waits for a build, and runs while the slot is being restored.
+	AccessesWholeSlot bool
 	// Arrival is when the request was received. It starts MaxHold and is the time for expiry.
 	Arrival time.Time
-	// Run executes the request. It runs again after a hold, with its reply and effects discarded.
+	// Run executes the request. It runs again after a hold or a build, with its reply and effects discarded.
 	// If it returns an error, its reply and effects are discarded too.
 	Run func(*command.Context) error
 }
@@ -44,9 +48,10 @@ const (
 	// Unavailable means that the shard has had no leader for seconds.
 	Unavailable
 
-	// statusHeld and statusImporting never leave the package.
+	// The remaining values never leave the package.
 	statusHeld
 	statusImporting
+	statusBlockedByBuild
 )
 
 // Result is the result of Execute.

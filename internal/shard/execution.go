@@ -21,8 +21,12 @@ type execution struct {
 	txn        storage.Txn
 	// state is the slot whose lock is held, or nil.
 	state *slotState
-	// lastSpill is the ticket of the previous part of a build.
-	lastSpill             Ticket
+	// build is set from the first Spill to the end of the transaction.
+	build *build
+	// isBuildRefused means that the transaction must run again after the slot's current build.
+	isBuildRefused bool
+	// accessesWholeSlot makes transactions wait for a build, and admits them to a slot under restore.
+	accessesWholeSlot     bool
 	hasVisitedWithEffects bool
 	// isScriptLoadHeld holds the request even if a transaction has replaced errHeld by its own error.
 	isScriptLoadHeld bool
@@ -35,6 +39,7 @@ func beginExecution(c *command.Context, leader *Leader, r *Request, now time.Tim
 		c.Host = x
 	}
 	x.leader, x.freesSpace, x.hasVisitedWithEffects, x.isScriptLoadHeld = leader, r.FreesSpace, false, false
+	x.accessesWholeSlot = r.AccessesWholeSlot
 	c.Reset()
 	c.Txn, c.NowMillis = nil, clock.ToUnixMillis(now)
 	return x
@@ -45,11 +50,25 @@ func (x *execution) end() { x.leader = nil }
 
 // runOnSlot runs one transaction under the lock of slot id.
 func (x *execution) runOnSlot(c *command.Context, id slot.ID, isWrite bool, run func(*command.Context) error) Result {
-	leader, s := x.leader, x.leader.shard
-	state := &leader.slots[id]
+	state := &x.leader.slots[id]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
+	if x.accessesWholeSlot {
+		state.waitForBuild()
+	}
+	for {
+		result := x.runLocked(c, id, isWrite, run)
+		if result.Status != statusBlockedByBuild {
+			return result
+		}
+		state.waitForBuild()
+		c.Reset()
+	}
+}
 
+func (x *execution) runLocked(c *command.Context, id slot.ID, isWrite bool, run func(*command.Context) error) Result {
+	leader, s := x.leader, x.leader.shard
+	state := &leader.slots[id]
 	// SetSlots removes a slot before it opens its gate, so the gate must be read first.
 	gate := state.gate.Load()
 	switch roles := s.slots.Load(); {
@@ -67,7 +86,10 @@ func (x *execution) runOnSlot(c *command.Context, id slot.ID, isWrite bool, run 
 
 	mark := c.Reply.GetMark()
 	leader.overlay.Begin(&x.txn, id)
-	x.state, c.Txn = state, &x.txn
+	x.state, x.isBuildRefused, c.Txn = state, false, &x.txn
+	if !state.isKnownComplete.Load() && !x.accessesWholeSlot {
+		run = x.refuseIfRestoring(run)
+	}
 	err := x.runGuarded(c, run)
 	isHeld := err != nil && (x.isScriptLoadHeld || errors.Is(err, errHeld))
 	if err != nil && !isHeld {
@@ -77,6 +99,9 @@ func (x *execution) runOnSlot(c *command.Context, id slot.ID, isWrite bool, run 
 	}
 	result := Result{Err: err}
 	switch hasEffects := len(x.txn.GetEffects()) > 0; {
+	case x.isBuildRefused, hasEffects && x.conflictsWithBuild(c):
+		c.Reply.Truncate(mark)
+		result = Result{Status: statusBlockedByBuild}
 	case isHeld, hasEffects && gate == gateHoldWrites:
 		c.Reply.Truncate(mark)
 		result = Result{Status: statusHeld}
@@ -85,16 +110,27 @@ func (x *execution) runOnSlot(c *command.Context, id slot.ID, isWrite bool, run 
 	default:
 		result.Ticket = x.submitEffects(c)
 		state.watches.Load().notifyModified(c)
+		if c.IsSlotFlushed {
+			state.isKnownComplete.Store(false)
+		}
 	}
 	x.txn.End()
-	x.state, c.Txn = nil, nil
-	if x.lastSpill.batch != nil {
-		x.lastSpill = Ticket{}
-		state.isBuilding.Store(false)
-		// An interrupted build leaves a cleanup record.
-		state.sweepAtMillis.Store(0)
+	if x.build != nil {
+		x.endBuild()
 	}
+	x.state, c.Txn = nil, nil
 	return result
+}
+
+// refuseIfRestoring keeps commands out of a slot that a restore has written only in part.
+func (x *execution) refuseIfRestoring(run func(*command.Context) error) func(*command.Context) error {
+	return func(c *command.Context) error {
+		if c.IsRestoring() {
+			return errRestoring
+		}
+		x.state.isKnownComplete.Store(true)
+		return run(c)
+	}
 }
 
 // replayExpirations logs the expiry that a failed transaction observed; its error may depend on it.
@@ -133,28 +169,6 @@ func (l *Leader) submitTransaction(state *slotState, txn *storage.Txn) Ticket {
 	return ticket
 }
 
-// Spill implements command.Host. It waits for the previous part, so a build has at most two parts
-// in flight and other slots' commands commit between them.
-func (x *execution) Spill(c *command.Context) error {
-	if len(x.txn.GetEffects()) == 0 {
-		return nil
-	}
-	if x.lastSpill.batch == nil {
-		// The flag precedes the check: a hold either sees the build or is seen by it.
-		x.state.isBuilding.Store(true)
-		if x.state.gate.Load() != gateOpen {
-			x.state.isBuilding.Store(false)
-			return errHeld
-		}
-	} else if x.lastSpill.Wait() != Confirmed {
-		return errHeld
-	}
-	x.lastSpill = x.submitEffects(c)
-	x.lastSpill.Submit()
-	x.leader.overlay.Begin(&x.txn, x.txn.GetSlot())
-	return nil
-}
-
 // VisitSlots implements command.Host. Each visit is a transaction of its own, and runs as a write
 // so that a hold never makes it run twice.
 func (x *execution) VisitSlots(c *command.Context, first slot.ID, visit func(slot.ID) (bool, error)) error {
@@ -162,7 +176,7 @@ func (x *execution) VisitSlots(c *command.Context, first slot.ID, visit func(slo
 		return errNestedShardCommand
 	}
 	s := x.leader.shard
-	x.freesSpace = true
+	x.freesSpace, x.accessesWholeSlot = true, true
 	id, hasMore := first, true
 	run := func(*command.Context) (err error) {
 		hasMore, err = visit(id)

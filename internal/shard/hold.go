@@ -97,13 +97,16 @@ func (l *Leader) setGate(state *slotState, gate int32) {
 func (l *Leader) closeGates(ctx context.Context, slots slot.Set, gate int32) (lastWrite Ticket, err error) {
 	l.setGates(slots, gate)
 	drainSlot := func(state *slotState) error {
-		if err := state.lockUnlessBuilding(ctx); err != nil {
+		if err := state.lockForHold(ctx); err != nil {
 			return err
+		}
+		defer state.mutex.Unlock()
+		if state.build.Load() != nil {
+			return ErrBuildInProgress
 		}
 		if b := state.lastWrite; b != nil && (lastWrite.batch == nil || b.sequence > lastWrite.batch.sequence) {
 			lastWrite = Ticket{batch: b, hasEffects: true}
 		}
-		state.mutex.Unlock()
 		return nil
 	}
 	for id := range slots.All() {
@@ -115,8 +118,8 @@ func (l *Leader) closeGates(ctx context.Context, slots slot.Set, gate int32) (la
 	return lastWrite, err
 }
 
-// lockUnlessBuilding queues for the slot's lock, but gives up when ctx ends or a build holds it.
-func (state *slotState) lockUnlessBuilding(ctx context.Context) error {
+// lockForHold queues for the slot's lock, but gives up when ctx ends or a build holds it.
+func (state *slotState) lockForHold(ctx context.Context) error {
 	const spinCount = 4
 	for range spinCount {
 		if state.mutex.TryLock() {
@@ -124,7 +127,7 @@ func (state *slotState) lockUnlessBuilding(ctx context.Context) error {
 		}
 		runtime.Gosched()
 	}
-	if state.isBuilding.Load() {
+	if state.build.Load() != nil {
 		return ErrBuildInProgress
 	}
 	// TryLock alone would starve behind a queue of readers.

@@ -33,16 +33,19 @@ type slotState struct {
 	// lastWrite is the batch of the slot's newest effects. mutex guards it.
 	lastWrite *batch
 
-	gate       atomic.Int32
-	isBuilding atomic.Bool
-	throttle   atomic.Pointer[Throttle]
-	watches    atomic.Pointer[watchTable]
+	gate     atomic.Int32
+	build    atomic.Pointer[build]
+	throttle atomic.Pointer[Throttle]
+	watches  atomic.Pointer[watchTable]
+	// isKnownComplete is false until a command has found that no restore of the slot is in progress.
+	isKnownComplete atomic.Bool
 	// sweepAtMillis is when the slot next needs expiry or cleanup; 0 means that it must be read.
 	sweepAtMillis atomic.Int64
 }
 
 func (l *Leader) resetSlot(state *slotState) {
 	l.setGate(state, gateOpen)
+	state.isKnownComplete.Store(false)
 	state.throttle.Store(nil)
 	state.sweepAtMillis.Store(0)
 	state.watches.Load().notifyAll()
@@ -77,6 +80,7 @@ func (l *Leader) run(previous *Leader) {
 	}
 	for id := range l.slots {
 		l.slots[id].mutex.Lock()
+		l.slots[id].waitForBuild()
 		l.slots[id].lastWrite = nil
 		l.slots[id].mutex.Unlock()
 	}

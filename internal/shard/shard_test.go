@@ -54,9 +54,11 @@ func submitCommand(t *testing.T, s *Shard, arrival time.Time, line string) (Resu
 	args := bytes.Fields([]byte(line))
 	definition, err := command.Lookup(args)
 	require.NoError(t, err)
+	id, _, err := definition.FindSlot(args)
+	require.NoError(t, err)
 	c := &command.Context{Reply: &resp.Writer{}}
 	result := s.Execute(c, &Request{
-		Slot: slot.HashKey(args[1]), IsWrite: definition.Has(command.Write), Arrival: arrival,
+		Slot: id, IsWrite: definition.Has(command.Write), Arrival: arrival,
 		Run: func(c *command.Context) error { return c.Run(definition, args) },
 	})
 	return result, string(c.Reply.Bytes())
@@ -155,26 +157,4 @@ func TestLostSlotRedirectsAndNotifiesWatchersOnce(t *testing.T) {
 
 	effects := storage.AppendPut(nil, slot.HashKey([]byte("held")), []byte("key"), nil)
 	require.ErrorContains(t, stateMachine{s}.applyEffects(1, effects), "does not own")
-}
-
-func TestBuildPreventsAHoldWhichThenDelaysNewBuilds(t *testing.T) {
-	s := startSingleReplica(t)
-	runBuild := func(whileBuilding func()) Result {
-		return s.Execute(&command.Context{Reply: &resp.Writer{}}, &Request{
-			Slot: slot.HashKey([]byte("held")), IsWrite: true, Arrival: time.Now().Add(-MaxHold),
-			Run: func(c *command.Context) error {
-				c.AllocateVersion()
-				if err := c.Host.Spill(c); err != nil {
-					return err
-				}
-				whileBuilding()
-				return nil
-			},
-		})
-	}
-	first := runBuild(func() { require.ErrorIs(t, s.GetLeader().HoldWrites(t.Context(), heldSlots), ErrBuildInProgress) })
-	require.Equal(t, Confirmed, first.Ticket.Wait())
-	require.Equal(t, NotLeader, runBuild(func() { t.Error("a build started") }).Status)
-	requireReply(t, s, "SET held 1", "+OK\r\n")
-	require.NoError(t, s.GetLeader().HoldWrites(t.Context(), heldSlots))
 }

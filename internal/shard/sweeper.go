@@ -48,7 +48,7 @@ func (l *Leader) sweepDueSlots(c *command.Context) (hasMoreWork bool) {
 	nowMillis := clock.ToUnixMillis(sliceStart)
 	for id := range l.shard.slots.Load().owned.All() {
 		state := &l.slots[id]
-		if state.sweepAtMillis.Load() > nowMillis || state.isBuilding.Load() {
+		if state.sweepAtMillis.Load() > nowMillis || state.build.Load() != nil {
 			continue
 		}
 		if ticket := l.sweepSlot(c, id); ticket.hasEffects {
@@ -67,7 +67,7 @@ func (l *Leader) sweepDueSlots(c *command.Context) (hasMoreWork bool) {
 }
 
 func (l *Leader) sweepSlot(c *command.Context, id slot.ID) Ticket {
-	x := beginExecution(c, l, &Request{FreesSpace: true}, time.Now())
+	x := beginExecution(c, l, &Request{FreesSpace: true, AccessesWholeSlot: true}, time.Now())
 	defer x.end()
 	return x.runOnSlot(c, id, true, func(c *command.Context) error {
 		x.state.sweepAtMillis.Store(cmp.Or(command.SweepSlot(c, maxKeysPerSweep), math.MaxInt64))

@@ -207,7 +207,7 @@ func (e *Executor) FlushScripts() error {
 }
 
 // Spill implements command.Host.
-func (e *Executor) Spill(c *command.Context) error {
+func (e *Executor) Spill(c *command.Context, _ func() [][]byte) error {
 	require.False(e.t, c.IsNested, "a nested command must not spill")
 	id := e.txn.GetSlot()
 	e.commit()

@@ -1,0 +1,164 @@
+package shard
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/keyspace"
+	"github.com/slotkv/slotkv/internal/resp"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+func executeOnHeldSlot(s *Shard, request Request) Result {
+	request.Slot, request.IsWrite, request.Arrival = slot.HashKey([]byte("held")), true, time.Now().Add(-MaxHold)
+	return s.Execute(&command.Context{Reply: &resp.Writer{}}, &request)
+}
+
+// startBuild returns once a build that locks the key "held" runs. It spills until finish is
+// called, and then sets the key to "built".
+func startBuild(t *testing.T, s *Shard) (finish func()) {
+	started, stop, result := make(chan struct{}), make(chan struct{}), make(chan Result)
+	listKeys := func() [][]byte {
+		close(started)
+		return [][]byte{[]byte("held")}
+	}
+	go func() {
+		result <- executeOnHeldSlot(s, Request{Run: func(c *command.Context) error {
+			record := c.Lookup([]byte("held"))
+			for {
+				c.AllocateVersion()
+				if err := c.Host.Spill(c, listKeys); err != nil {
+					return err
+				}
+				select {
+				case <-stop:
+					c.SaveString(&record, []byte("built"))
+					return nil
+				default:
+				}
+			}
+		}})
+	}()
+	<-started
+	return func() {
+		close(stop)
+		finished := <-result
+		require.Equal(t, Executed, finished.Status)
+		require.Equal(t, Confirmed, finished.Ticket.Wait())
+	}
+}
+
+func TestBuildDelaysOnlyTheWritesOfItsKeys(t *testing.T) {
+	s := startSingleReplica(t)
+	requireReply(t, s, "SET held old", "+OK\r\n")
+	finish := startBuild(t, s)
+	requireReply(t, s, "INCR {held}other", ":1\r\n")
+	requireReply(t, s, "GET held", "$3\r\nold\r\n")
+
+	attempts, result := make(chan string, 2), make(chan Result)
+	go func() {
+		result <- executeOnHeldSlot(s, Request{Run: func(c *command.Context) error {
+			record := c.Lookup([]byte("held"))
+			attempts <- string(record.Payload)
+			c.SaveString(&record, append([]byte("after "), record.Payload...))
+			return nil
+		}})
+	}()
+	require.Equal(t, "old", <-attempts)
+	requireReply(t, s, "GET held", "$3\r\nold\r\n")
+	finish()
+	require.Equal(t, Confirmed, (<-result).Ticket.Wait())
+	requireReply(t, s, "GET held", "$11\r\nafter built\r\n")
+}
+
+// SMOVE keeps the union constant, so a build that observed only a part of one would miscount.
+func TestBuildsAreIsolatedFromConcurrentCommands(t *testing.T) {
+	const memberCount = 20_000
+	s := startSingleReplica(t)
+	members := make([]string, memberCount)
+	for index := range members {
+		members[index] = strconv.Itoa(index)
+	}
+	expectedCount := fmt.Sprintf(":%d\r\n", memberCount)
+	requireReply(t, s, "SADD {t}a "+strings.Join(members, " "), expectedCount)
+	var writers sync.WaitGroup
+	var isStopped atomic.Bool
+	for _, formatCommand := range []func(index int) string{
+		func(index int) string { return "SMOVE {t}a {t}b " + members[index%memberCount] },
+		func(index int) string { return fmt.Sprintf("SETRANGE {t}string%d 20000 x", index%100) },
+		func(index int) string { return fmt.Sprintf("DEL {t}string%d", index%100) },
+	} {
+		writers.Go(func() {
+			for index := 0; !isStopped.Load(); index++ {
+				result, _ := submitCommand(t, s, time.Now(), formatCommand(index))
+				assert.NoError(t, result.Err)
+				assert.Equal(t, Confirmed, result.Ticket.Wait())
+			}
+		})
+	}
+	defer writers.Wait()
+	defer isStopped.Store(true)
+	requireReply(t, s, "SUNIONSTORE {t}union {t}a {t}b", expectedCount)
+	requireReply(t, s, "ZUNIONSTORE {t}sorted 2 {t}a {t}b", expectedCount)
+	requireReply(t, s, "ONCE {t}token 60 ZUNIONSTORE {t}sorted 2 {t}a {t}b", expectedCount)
+	requireReply(t, s, "SINTERSTORE {t}common {t}a {t}b", ":0\r\n")
+	requireReply(t, s, "ZINTERCARD 2 {t}union {t}sorted", expectedCount)
+}
+
+func TestSecondBuildOfASlotRunsAfterTheFirst(t *testing.T) {
+	s := startSingleReplica(t)
+	finish := startBuild(t, s)
+	spillErrors, result := make(chan error, 2), make(chan Result)
+	go func() {
+		result <- executeOnHeldSlot(s, Request{Run: func(c *command.Context) error {
+			err := c.Host.Spill(c, func() [][]byte { return nil })
+			spillErrors <- err
+			return err
+		}})
+	}()
+	require.ErrorIs(t, <-spillErrors, errHeld)
+	finish()
+	require.NoError(t, <-spillErrors)
+	require.Equal(t, Executed, (<-result).Status)
+}
+
+func TestBuildPreventsAHoldWhichThenDelaysNewBuilds(t *testing.T) {
+	s := startSingleReplica(t)
+	finish := startBuild(t, s)
+	requireReply(t, s, "SET {held}other 1", "+OK\r\n") // It runs after the build's first spill.
+	require.ErrorIs(t, s.GetLeader().HoldWrites(t.Context(), heldSlots), ErrBuildInProgress)
+	finish()
+	delayed := executeOnHeldSlot(s, Request{Run: func(c *command.Context) error {
+		return c.Host.Spill(c, func() [][]byte { return nil })
+	}})
+	require.Equal(t, NotLeader, delayed.Status)
+	requireReply(t, s, "SET held 1", "+OK\r\n")
+	require.NoError(t, s.GetLeader().HoldWrites(t.Context(), heldSlots))
+}
+
+func TestSlotRefusesCommandsUntilItsRestoreIsComplete(t *testing.T) {
+	s := startSingleReplica(t)
+	restoreBatch := func(batch keyspace.RestoreBatch) {
+		result := executeOnHeldSlot(s, Request{AccessesWholeSlot: true, Run: func(c *command.Context) error { return c.RestoreBatch(batch) }})
+		require.NoError(t, result.Err)
+		require.Equal(t, Confirmed, result.Ticket.Wait())
+	}
+	requireReply(t, s, "SET held 1", "+OK\r\n")
+	restoreBatch(keyspace.RestoreBatch{RestoreID: 1})
+	for _, line := range []string{"GET held", "SET held 2"} {
+		result, _ := submitCommand(t, s, time.Now(), line)
+		require.ErrorIs(t, result.Err, errRestoring)
+	}
+	requireReply(t, s, "SET other 1", "+OK\r\n")
+	restoreBatch(keyspace.RestoreBatch{RestoreID: 1, Sequence: 1, IsLast: true})
+	requireReply(t, s, "GET held", "$-1\r\n")
+}
