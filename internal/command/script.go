@@ -90,6 +90,7 @@ func newEvalHandler(findProgram func(*Context, []byte) (*script.Program, error),
 		defer host.release()
 		return script.Run(script.Invocation{
 			Program: program, Keys: values[:keyCount], Arguments: values[keyCount:], Host: host, Limits: script.DefaultLimits,
+			MemoryBudget: c.MemoryBudget,
 		}, c.Reply)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/keyspace"
+	"github.com/slotkv/slotkv/internal/membudget"
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
@@ -35,6 +36,8 @@ type sortOptions struct {
 	byPattern                  []byte
 	getPatterns                [][]byte
 	destination                []byte
+	// memory covers the items and the values to store.
+	memory membudget.Reservation
 }
 
 // appendSortDestination tolerates invalid options, which the handler rejects.
@@ -196,6 +199,7 @@ func (c *Context) selectSorted(record *keyspace.Record, options *sortOptions, ke
 				err = errSortTooLarge
 			}
 		}
+		err = cmp.Or(err, options.memory.Cover(itemBytes))
 		return err == nil
 	})
 	if discardExcess(); err == nil && itemBytes > maxSortBytes {
@@ -210,6 +214,8 @@ func newSortHandler(allowsStore bool) func(*Context) error {
 		if err != nil {
 			return err
 		}
+		options.memory.Budget = c.MemoryBudget
+		defer options.memory.Release()
 		record := c.Lookup(c.Args[1])
 		if !slices.Contains([]keyspace.Type{keyspace.TypeNone, keyspace.TypeList, keyspace.TypeSet, keyspace.TypeSortedSet}, record.Type) {
 			return ErrWrongType
@@ -237,12 +243,14 @@ func (c *Context) emitSorted(items []sortItem, options *sortOptions) error {
 		c.Reply.WriteArrayHeader(len(items) * len(options.getPatterns))
 	}
 	var stored [][]byte
-	outputBytes := 0
+	itemBytes, outputBytes := options.memory.GetBytes(), 0
 	for _, item := range items {
 		for _, pattern := range options.getPatterns {
 			value, exists := c.lookupByPattern(pattern, item.element)
 			if outputBytes += len(value) + sortItemOverheadBytes; outputBytes > maxSortBytes {
 				return errSortTooLarge
+			} else if err := options.memory.Cover(itemBytes + outputBytes); err != nil {
+				return err
 			}
 			switch {
 			case !options.hasDestination:

@@ -160,6 +160,7 @@ func newScoreCombineHandler(defaults combination) func(*Context) error {
 			return nil
 		}
 		sorter, err := m.sortResult(c, spill)
+		defer sorter.Close()
 		if err != nil {
 			return err
 		}

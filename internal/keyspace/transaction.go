@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/slotkv/slotkv/internal/membudget"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
@@ -31,6 +32,8 @@ var (
 type Transaction struct {
 	Txn       *storage.Txn
 	NowMillis int64
+	// MemoryBudget, if set, bounds the working memory of scripts and sorts.
+	MemoryBudget *membudget.Budget
 
 	// ModifiedKeys lists the user keys that were changed or expired, possibly
 	// more than once. It is valid until Reset.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/keyspace/ranktree"
+	"github.com/slotkv/slotkv/internal/membudget"
 )
 
 const (
@@ -31,6 +32,7 @@ type EntrySorter struct {
 	entries    []ranktree.Entry
 	members    []byte // the block that new members are copied into
 	byteCount  int
+	memory     membudget.Reservation
 	build      Build
 	runs       []*sortedRun
 	chunkCount uint64
@@ -44,10 +46,13 @@ type sortedRun struct {
 	entry               ranktree.Entry
 }
 
-// NewEntrySorter returns a sorter, which has no effects if spill is nil.
+// NewEntrySorter returns a sorter, which has no effects if spill is nil. The caller closes it.
 func (t *Transaction) NewEntrySorter(spill SpillFunc) *EntrySorter {
-	return &EntrySorter{transaction: t, spill: spill}
+	return &EntrySorter{transaction: t, spill: spill, memory: membudget.Reservation{Budget: t.MemoryBudget}}
 }
+
+// Close returns the sorter's memory to the budget.
+func (s *EntrySorter) Close() { s.memory.Release() }
 
 // Add adds a copy of entry. It may spill.
 func (s *EntrySorter) Add(entry ranktree.Entry) error {
@@ -64,7 +69,7 @@ func (s *EntrySorter) Add(entry ranktree.Entry) error {
 	} else if s.byteCount > maxInMemorySortBytes {
 		return ErrResultTooLarge
 	}
-	return nil
+	return s.memory.Cover(s.byteCount)
 }
 
 // Drain visits the entries in ascending order, and then drops the stored runs.

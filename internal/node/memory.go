@@ -19,7 +19,7 @@ const (
 	// minHeapBytes keeps the smallest budget from collecting continuously.
 	minHeapBytes = 40 << 20
 	gcPercent    = 200
-	// clientPercent of the budget bounds large commands and unsent replies, which are in the heap.
+	// clientPercent of the budget bounds large commands, scripts, sorts and unsent replies, which are in the heap.
 	clientPercent = 25
 )
 

@@ -83,6 +83,7 @@ func Run(ctx context.Context, config Config) error {
 		ClientMemoryBytes: config.MemoryBytes * clientPercent / 100,
 		Logger:            config.Logger,
 	})
+	host.clientMemory = clients.GetClientMemory()
 
 	// The agent outlives ctx, so that it reports the transfer of leadership.
 	running, stop := context.WithCancel(context.Background())

@@ -10,6 +10,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/agent"
 	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/membudget"
 	"github.com/slotkv/slotkv/internal/mover"
 	"github.com/slotkv/slotkv/internal/replica"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -27,6 +28,7 @@ const (
 // shardHost implements agent.Host: it opens and destroys the node's replica.
 type shardHost struct {
 	*process
+	clientMemory     *membudget.Budget
 	memoryBytes      int64
 	diskReserveBytes int64
 	view             *topology.View
@@ -61,6 +63,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (agent.Sh
 		OnLeaderChange: func(address string, term uint64) { h.view.ObserveLeader(assignment.Shard, address, term) },
 		OnMarker:       hosted.inspection.ApplyMarker,
 		IsDiskFull:     func() bool { return hosted.GetReplica().IsDiskFull() },
+		ClientMemory:   h.clientMemory,
 		OnCommit:       hosted.recordCommit,
 	})
 	hosted.mover = mover.New(mover.Config{

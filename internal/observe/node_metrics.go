@@ -17,7 +17,7 @@ func (s *MetricSet) AddServer(stats server.Stats, memoryBudgetBytes int64) {
 	s.addGauge("connected_clients", "Open client connections.", float64(stats.ConnectedClients))
 	s.addGauge("blocked_clients", "Connections in a blocking command.", float64(stats.BlockedClients))
 	s.addGauge("tracking_clients", "Connections with CLIENT TRACKING.", float64(stats.TrackingClients))
-	s.addGauge("client_memory_bytes", "Large commands and unsent replies.", float64(stats.ClientMemoryBytes))
+	s.addGauge("client_memory_bytes", "Large commands, scripts, sorts and unsent replies.", float64(stats.ClientMemoryBytes))
 	s.addCounter("accepted_connections_total", "Connections accepted.", float64(stats.AcceptedConnections))
 	s.addCounter("rejected_connections_total", "Connections refused at a limit.", float64(stats.RejectedConnections))
 	s.addCounter("failed_authentications_total", "Failed client authentications.", float64(stats.FailedAuthentications))

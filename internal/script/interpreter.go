@@ -10,6 +10,7 @@ import (
 
 	lua "github.com/yuin/gopher-lua"
 
+	"github.com/slotkv/slotkv/internal/membudget"
 	"github.com/slotkv/slotkv/internal/resp"
 )
 
@@ -34,6 +35,8 @@ type Invocation struct {
 	Keys, Arguments [][]byte
 	Host            Host
 	Limits          Limits
+	// MemoryBudget, if set, is charged for the script's values.
+	MemoryBudget *membudget.Budget
 }
 
 // interpreter is a reusable Lua state. A script can modify nothing that a later
@@ -104,7 +107,7 @@ func Run(invocation Invocation, reply *resp.Writer) error {
 func (in *interpreter) run(invocation *Invocation, reply *resp.Writer) error {
 	in.host, in.errorLine, in.seededRandom, in.jsonSettings = invocation.Host, 0, nil, defaultJSONSettings
 	in.commandReply.Protocol = resp.Protocol2
-	in.start(invocation.Limits)
+	in.start(invocation.Limits, invocation.MemoryBudget)
 	defer in.finish()
 	if max(len(invocation.Keys), len(invocation.Arguments)) > maxSequenceLength {
 		return fmt.Errorf("ERR Script has more than %d keys or arguments", maxSequenceLength)

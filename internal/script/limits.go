@@ -5,10 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"runtime/metrics"
-	"sync/atomic"
 	"time"
 
 	lua "github.com/yuin/gopher-lua"
+
+	"github.com/slotkv/slotkv/internal/membudget"
 )
 
 // Limits bound one run of a script. A script cannot catch their violation.
@@ -31,16 +32,11 @@ const (
 	maxBytesPerStep = 1024
 	// samplesPerLimit is how often allocation is sampled per Limits.MemoryBytes reserved.
 	samplesPerLimit = 16
-	// All running scripts together may hold sharedLimitFactor times the memory
-	// limit. One below 1/smallHeapDivisor of it never fails for the others' sake.
-	sharedLimitFactor = 2
-	smallHeapDivisor  = 16
+	// A script below 1/smallHeapDivisor of its limit is not charged to the budget.
+	smallHeapDivisor = 16
 )
 
-// allHeapBytes sums the last measurements of the running scripts.
-var allHeapBytes atomic.Int64
-
-var errSharedMemory = errors.New("OOM the running scripts exceed their shared memory limit; this one was rolled back")
+var errSharedMemory = errors.New("OOM the node's memory for scripts is exhausted; this one was rolled back")
 
 var closedChannel = func() chan struct{} {
 	channel := make(chan struct{})
@@ -53,7 +49,7 @@ var closedChannel = func() chan struct{} {
 //
 // Memory is limited as a tracing collector does it: allocations are only
 // estimated, and the reachable values are measured once the process has really
-// allocated half the limit. A short script pays for one counter.
+// allocated half of the last measurement. A short script pays for one counter.
 type limiter struct {
 	context.Context
 
@@ -64,11 +60,12 @@ type limiter struct {
 	reservedBytes  int    // since the last sample
 	allocationMark uint64 // process-wide allocation at the last measurement; 0 before the first sample
 	heapBytes      int    // the last measurement
+	memory         membudget.Reservation
 	violation      error
 }
 
-func (l *limiter) start(limits Limits) {
-	l.limits, l.startTime = limits, time.Now()
+func (l *limiter) start(limits Limits, budget *membudget.Budget) {
+	l.limits, l.memory.Budget, l.startTime = limits, budget, time.Now()
 	l.remainingSteps, l.reservedBytes, l.allocationMark, l.violation = stepsPerCheck, 0, 0, nil
 }
 
@@ -141,25 +138,28 @@ func (l *limiter) accountBytes(estimatedBytes, pendingBytes int) {
 	if l.allocationMark == 0 {
 		l.allocationMark = allocatedBytes
 	}
-	if int(allocatedBytes-l.allocationMark)+pendingBytes < l.limits.MemoryBytes/2 {
+	if int(allocatedBytes-l.allocationMark)+pendingBytes < l.computeUnmeasuredBytes() {
 		return
 	}
 	l.allocationMark = allocatedBytes
 	l.recordHeapBytes(l.measureHeap() + pendingBytes)
 }
 
+// computeUnmeasuredBytes returns how far the heap may grow until its next measurement.
+func (l *limiter) computeUnmeasuredBytes() int {
+	return max(l.heapBytes/2, l.limits.MemoryBytes/smallHeapDivisor)
+}
+
 func (l *limiter) recordHeapBytes(heapBytes int) {
-	totalBytes := int(allHeapBytes.Add(int64(heapBytes - l.heapBytes)))
 	if l.heapBytes = heapBytes; heapBytes > l.limits.MemoryBytes {
 		l.failOnMemory()
-	} else if heapBytes > l.limits.MemoryBytes/smallHeapDivisor && totalBytes > sharedLimitFactor*l.limits.MemoryBytes {
+	} else if heapBytes > l.limits.MemoryBytes/smallHeapDivisor && l.memory.Cover(heapBytes+l.computeUnmeasuredBytes()) != nil {
 		l.violation, l.remainingSteps = errSharedMemory, 0
 	}
 }
 
-// finish ends the run's share of allHeapBytes.
+// finish returns the run's memory to the budget.
 func (l *limiter) finish() {
-	if l.heapBytes != 0 {
-		l.recordHeapBytes(0)
-	}
+	l.heapBytes = 0
+	l.memory.Release()
 }

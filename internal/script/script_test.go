@@ -195,17 +195,6 @@ func TestMemoryLimitCountsReachableValues(t *testing.T) {
 	require.Equal(t, ":100000|", runSource(garbageOnly, generousLimits, resp.Protocol2))
 }
 
-func TestRunningScriptsShareAMemoryLimit(t *testing.T) {
-	const large = "return #('x'):rep(6e6)"
-	others := limiter{limits: Limits{MemoryBytes: 1 << 30}}
-	others.recordHeapBytes(2 * generousLimits.MemoryBytes)
-	require.Contains(t, runSource(large, generousLimits, resp.Protocol2), "-OOM")
-	require.Equal(t, ":1000|", runSource("local s for i = 1, 20000 do s = ('x'):rep(1000) end return #s", generousLimits, resp.Protocol2))
-	others.finish()
-	require.Equal(t, ":6000000|", runSource(large, generousLimits, resp.Protocol2))
-	require.Zero(t, allHeapBytes.Load())
-}
-
 func TestSequenceLimitIsAnError(t *testing.T) {
 	limits := Limits{Timeout: time.Minute, MemoryBytes: 1 << 30}
 	require.Contains(t, runSource("local t = {} for i = 1, 2e6 do t[i] = true end", limits, resp.Protocol2), "more than 1048576 consecutive elements")

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/membudget"
 	"github.com/slotkv/slotkv/internal/resp"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/slot"
@@ -29,7 +30,7 @@ type batch struct {
 	keys       [][]byte
 	output     resp.Writer
 	// outputMemory accounts for large replies until they are sent.
-	outputMemory reservation
+	outputMemory membudget.Reservation
 	pending      []pendingReply
 	publications []publication
 	// hasNewRedirect is set when a slot joins the connection's redirectedSlots.
@@ -79,7 +80,7 @@ func (c *connection) acquireBatch() {
 		return
 	}
 	b := batchPool.Get().(*batch)
-	b.connection, b.output.Protocol, b.outputMemory.budget = c, c.protocol, &c.server.bufferBudget
+	b.connection, b.output.Protocol, b.outputMemory.Budget = c, c.protocol, &c.server.bufferBudget
 	c.batch = b
 	if len(c.input.getUnparsed()) > 0 {
 		b.markArrival()
@@ -89,7 +90,7 @@ func (c *connection) acquireBatch() {
 // releaseInput precedes the wait for a quorum, so that a waiting connection holds no input buffer.
 func (c *connection) releaseInput() {
 	// Stale arguments in a pooled batch would keep a large input buffer alive.
-	c.batch.isDisposable = c.input.memory.byteCount > 0
+	c.batch.isDisposable = c.input.memory.GetBytes() > 0
 	c.input.releaseIfEmpty()
 }
 
@@ -125,7 +126,7 @@ func (c *connection) flushReplies() {
 		b.commandCount = 0
 	}
 	if size := b.output.Len(); size > maxBatchOutputBytes {
-		b.outputMemory.grow(size - b.outputMemory.byteCount)
+		b.outputMemory.Grow(size - b.outputMemory.GetBytes())
 	}
 	if b.hasNewRedirect {
 		// Whatever has arrived by now was sent before the client saw the redirect.
@@ -137,7 +138,7 @@ func (c *connection) flushReplies() {
 		c.failConnection(err)
 	}
 	c.socket.heldBytes = 0
-	b.outputMemory.release()
+	b.outputMemory.Release()
 	c.transaction.queuedEnd = resp.Mark{}
 	if len(c.input.getUnparsed()) > 0 {
 		// The time that the client takes to read does not count against the rest of its input.

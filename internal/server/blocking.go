@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/membudget"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -57,7 +58,7 @@ type keyWaiter struct {
 	connection    *connection
 	operation     operation
 	copiedCommand *commandQueue
-	memory        reservation
+	memory        membudget.Reservation
 	keys          []string
 	registrations keyRegistrations
 	isRefused     bool
@@ -69,8 +70,8 @@ type keyWaiter struct {
 func (w *keyWaiter) Notify([]byte) { w.connection.wake() }
 
 func (c *connection) blockOnKeys(op *operation, blockedError *command.BlockedError) {
-	w := &keyWaiter{connection: c, operation: *op, memory: reservation{budget: &c.server.watchBudget}}
-	if !w.memory.tryGrow(2 * measureArguments(op.args)) {
+	w := &keyWaiter{connection: c, operation: *op, memory: membudget.Reservation{Budget: &c.server.watchBudget}}
+	if !w.memory.TryGrow(2 * measureArguments(op.args)) {
 		c.batch.output.WriteError(errWatchMemory.Error())
 		return
 	}
@@ -134,5 +135,5 @@ func (w *keyWaiter) release() {
 	w.registrations.removeAll()
 	w.connection.server.waiters.leave(w)
 	w.copiedCommand.release()
-	w.memory.release()
+	w.memory.Release()
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/auth"
 	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/membudget"
 	"github.com/slotkv/slotkv/internal/resp"
 	"github.com/slotkv/slotkv/internal/slot"
 )
@@ -23,8 +24,6 @@ var (
 	authenticatedLimits   = resp.Limits{MaxArgumentCount: 1 << 20, MaxArgumentBytes: command.MaxArgumentBytes, MaxCommandBytes: maxCommandBytes}
 	unauthenticatedLimits = resp.Limits{MaxArgumentCount: 10, MaxArgumentBytes: 1 << 10, MaxCommandBytes: 4 << 10}
 )
-
-const errClientMemory = command.Error("OOM the memory for client buffers is exhausted; the command was not executed")
 
 // connection is one client. Its goroutine reads, executes and writes in turn,
 // which fixes the order of replies and pushes. Without ownership, other
@@ -72,8 +71,8 @@ type connection struct {
 func newConnection(server *Server, conn *net.TCPConn) (*connection, error) {
 	c := &connection{server: server, protocol: resp.Protocol2}
 	c.stream = &c.socket
-	c.input.memory.budget = &server.bufferBudget
-	c.transaction.memory.budget = &server.bufferBudget
+	c.input.memory.Budget = &server.bufferBudget
+	c.transaction.memory.Budget = &server.bufferBudget
 	c.profile.initialize()
 	return c, c.socket.open(conn, &server.bufferBudget)
 }
@@ -151,7 +150,7 @@ func (c *connection) isExecuting() bool {
 func (c *connection) receiveInput() (hasReceived bool) {
 	space := c.input.getFreeSpace()
 	if space == nil {
-		c.closeWithError(errClientMemory)
+		c.closeWithError(membudget.ErrExhausted)
 		return false
 	}
 	count, err := c.stream.Read(space)

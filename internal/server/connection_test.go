@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/membudget"
 )
 
 func TestPipelineKeepsReplyOrder(t *testing.T) {
@@ -115,7 +116,7 @@ func TestSlowReaderIsDisconnectedUnderMemoryPressure(t *testing.T) {
 	client.requireExchange("SET {b}k "+strings.Repeat("v", 24<<20), "+OK")
 	// A transaction's reply is buffered whole.
 	client.requireExchange("MULTI", "+OK", "GET {b}k", queued, "GET {b}k", queued,
-		"EXEC", "-EXECABORT Transaction rolled back because command 2 (get) failed: "+errClientMemory.Error())
+		"EXEC", "-EXECABORT Transaction rolled back because command 2 (get) failed: "+membudget.ErrExhausted.Error())
 
 	slowReader := s.connect()
 	slowReader.requireExchange("MULTI", "+OK", "GET {b}k", queued)
@@ -140,7 +141,7 @@ func TestSlowReadersOfSmallRepliesCountAgainstTheBudget(t *testing.T) {
 func TestCommandBeyondTheMemoryBudgetIsRefused(t *testing.T) {
 	s := startTestShard(t, Config{ClientMemoryBytes: 1 << 20})
 	client := s.connect()
-	client.requireExchange("SET {b}k "+strings.Repeat("v", 2<<20), "-"+errClientMemory.Error())
+	client.requireExchange("SET {b}k "+strings.Repeat("v", 2<<20), "-"+membudget.ErrExhausted.Error())
 	client.requireClosed()
 	s.connect().requireExchange("EXISTS {b}k", ":0")
 }

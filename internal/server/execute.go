@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/membudget"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -75,8 +76,8 @@ func (c *connection) runAndTrack(cmd *command.Command, args [][]byte) error {
 	if err := b.context.Run(cmd, args); err != nil {
 		return err
 	}
-	if size := b.output.Len() - start; size > maxBatchOutputBytes && !b.outputMemory.tryGrow(size) {
-		return errClientMemory
+	if size := b.output.Len() - start; size > maxBatchOutputBytes && !b.outputMemory.TryGrow(size) {
+		return membudget.ErrExhausted
 	}
 	if c.tracking != nil && cmd.Has(command.ReadOnly) {
 		c.trackKeys(cmd, args)

@@ -1,6 +1,10 @@
 package server
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/slotkv/slotkv/internal/membudget"
+)
 
 const inputBufferBytes = 16 << 10
 
@@ -13,7 +17,7 @@ type inputBuffer struct {
 	data   []byte
 	start  int
 	// memory accounts for a buffer larger than the pooled one.
-	memory reservation
+	memory membudget.Reservation
 }
 
 func (b *inputBuffer) getUnparsed() []byte { return b.data[b.start:] }
@@ -33,7 +37,7 @@ func (b *inputBuffer) getFreeSpace() []byte {
 	if len(b.data) == cap(b.data) {
 		const doublingLimit = 1 << 20
 		growth := max(min(cap(b.data), doublingLimit), cap(b.data)/2)
-		if !b.memory.tryGrow(growth) {
+		if !b.memory.TryGrow(growth) {
 			return nil
 		}
 		b.data = append(make([]byte, 0, cap(b.data)+growth), b.data...)
@@ -55,5 +59,5 @@ func (b *inputBuffer) release() {
 		inputPool.Put(b.pooled)
 	}
 	b.pooled, b.data, b.start = nil, nil, 0
-	b.memory.release()
+	b.memory.Release()
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/membudget"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -13,11 +14,11 @@ const errWatchMemory = command.Error("OOM the memory for watched keys and subscr
 // keyRegistrations is the set of keys for which one watcher is registered with the shard.
 type keyRegistrations struct {
 	byKey  map[string]*shard.Registration
-	memory reservation
+	memory membudget.Reservation
 }
 
 func (s *Server) newKeyRegistrations() keyRegistrations {
-	return keyRegistrations{byKey: map[string]*shard.Registration{}, memory: reservation{budget: &s.watchBudget}}
+	return keyRegistrations{byKey: map[string]*shard.Registration{}, memory: membudget.Reservation{Budget: &s.watchBudget}}
 }
 
 // add registers watcher for key unless it is registered already. It runs inside
@@ -26,7 +27,7 @@ func (r *keyRegistrations) add(b *batch, key []byte, watcher shard.Watcher) erro
 	if _, isRegistered := r.byKey[string(key)]; isRegistered {
 		return nil
 	}
-	if !r.memory.tryGrow(2*len(key) + registrationOverheadBytes) {
+	if !r.memory.TryGrow(2*len(key) + registrationOverheadBytes) {
 		return errWatchMemory
 	}
 	r.byKey[string(key)] = b.operation.shard.Watch(&b.context, key, watcher)
@@ -37,7 +38,7 @@ func (r *keyRegistrations) remove(key string) {
 	if registration, isRegistered := r.byKey[key]; isRegistered {
 		registration.Cancel()
 		delete(r.byKey, key)
-		r.memory.grow(-2*len(key) - registrationOverheadBytes)
+		r.memory.Grow(-2*len(key) - registrationOverheadBytes)
 	}
 }
 

@@ -3,6 +3,8 @@ package server
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/slotkv/slotkv/internal/membudget"
 )
 
 // maxMailboxBytes bounds the messages that wait for one subscriber, which is
@@ -22,13 +24,13 @@ type mail struct {
 type channelMessage struct {
 	channel        string
 	payload        []byte
-	memory         reservation
+	memory         membudget.Reservation
 	referenceCount atomic.Int32
 }
 
 func (m *channelMessage) release() {
 	if m.referenceCount.Add(-1) == 0 {
-		m.memory.release()
+		m.memory.Release()
 	}
 }
 
@@ -58,7 +60,7 @@ func (m *mailbox) push(item mail) (isOverflowing bool) {
 		if m.messageBytes > maxMailboxBytes {
 			return true
 		}
-		m.messageBytes += item.message.memory.byteCount
+		m.messageBytes += item.message.memory.GetBytes()
 		item.message.referenceCount.Add(1)
 	}
 	m.items = append(m.items, item)

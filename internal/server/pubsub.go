@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/membudget"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/slot"
 )
@@ -177,9 +178,9 @@ func (c *connection) preparePublication(args [][]byte) error {
 	b := c.batch
 	subscriberCount := c.server.channels.countSubscribers(args[1])
 	if subscriberCount > 0 {
-		message := &channelMessage{memory: reservation{budget: &c.server.bufferBudget}}
-		if !message.memory.tryGrow(len(args[1]) + len(args[2]) + messageOverheadBytes) {
-			return errClientMemory
+		message := &channelMessage{memory: membudget.Reservation{Budget: &c.server.bufferBudget}}
+		if !message.memory.TryGrow(len(args[1]) + len(args[2]) + messageOverheadBytes) {
+			return membudget.ErrExhausted
 		}
 		message.channel, message.payload = string(args[1]), bytes.Clone(args[2])
 		message.referenceCount.Store(1)

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/auth"
+	"github.com/slotkv/slotkv/internal/membudget"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/topology"
 )
@@ -81,8 +82,8 @@ type Server struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 
-	bufferBudget memoryBudget
-	watchBudget  memoryBudget
+	bufferBudget membudget.Budget
+	watchBudget  membudget.Budget
 	writers      *writerPool
 	stopWriters  func()
 	waiters      waiterQueues
@@ -111,11 +112,14 @@ func New(config Config) *Server {
 		writers:     startWriterPool(config.MaxClients),
 		connections: map[int64]*connection{},
 	}
-	s.bufferBudget.limitBytes, s.watchBudget.limitBytes = config.ClientMemoryBytes, config.ClientMemoryBytes/4
+	s.bufferBudget.LimitBytes, s.watchBudget.LimitBytes = config.ClientMemoryBytes, config.ClientMemoryBytes/4
 	s.stopWriters = sync.OnceFunc(s.writers.stop)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	return s
 }
+
+// GetClientMemory returns the budget of Config.ClientMemoryBytes, which running commands share.
+func (s *Server) GetClientMemory() *membudget.Budget { return &s.bufferBudget }
 
 func getDefaultMaxClients(memoryBudgetBytes int64) int {
 	count := int(cmp.Or(memoryBudgetBytes/budgetBytesPerClient, defaultClientCount))

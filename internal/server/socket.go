@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/slotkv/slotkv/internal/membudget"
 )
 
 const (
@@ -41,7 +43,7 @@ type socket struct {
 	isHandshaking bool
 	readError     error
 	// memory accounts for backlog and unsent.
-	memory reservation
+	memory membudget.Reservation
 
 	// backlog is input that was read ahead; Read returns it first.
 	backlog      [][]byte
@@ -55,8 +57,8 @@ type socket struct {
 	isAborted atomic.Bool
 }
 
-func (s *socket) open(conn *net.TCPConn, budget *memoryBudget) (err error) {
-	s.TCPConn, s.memory.budget = conn, budget
+func (s *socket) open(conn *net.TCPConn, budget *membudget.Budget) (err error) {
+	s.TCPConn, s.memory.Budget = conn, budget
 	if s.raw, err = conn.SyscallConn(); err != nil {
 		return err
 	}
@@ -103,7 +105,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 
 func (s *socket) readBacklog(buffer []byte) int {
 	count := copy(buffer, s.backlog[0])
-	s.memory.grow(-count)
+	s.memory.Grow(-count)
 	if s.backlog[0] = s.backlog[0][count:]; len(s.backlog[0]) == 0 {
 		s.backlog[0] = nil
 		s.backlog = s.backlog[1:]
@@ -141,12 +143,12 @@ func (s *socket) readAhead() {
 	chunk := inputPool.Get().(*[inputBufferBytes]byte)
 	defer inputPool.Put(chunk)
 	s.isDrained = false
-	for !s.memory.budget.isUnderPressure() || len(s.backlog) == 0 {
+	for !s.memory.Budget.IsUnderPressure() || len(s.backlog) == 0 {
 		count, err := s.readKernel(chunk[:])
 		if err != nil {
 			return
 		}
-		s.memory.grow(count)
+		s.memory.Grow(count)
 		s.backlog = append(s.backlog, bytes.Clone(chunk[:count]))
 	}
 }
@@ -167,7 +169,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	}
 	if s.isNonBlocking {
 		s.unsent = append(s.unsent, data[count:]...)
-		s.memory.grow(len(data) - count)
+		s.memory.Grow(len(data) - count)
 		return len(data), nil
 	}
 	remainingCount, err := s.writeBlocking(data[count:])
@@ -180,7 +182,7 @@ func (s *socket) sendUnsent() error {
 		return nil
 	}
 	_, err := s.writeBlocking(s.unsent)
-	s.memory.grow(-len(s.unsent))
+	s.memory.Grow(-len(s.unsent))
 	s.unsent = nil
 	return err
 }
@@ -188,12 +190,12 @@ func (s *socket) sendUnsent() error {
 // writeBlocking reads ahead while it waits: many clients send a whole pipeline
 // before they read, and would otherwise deadlock with the server.
 func (s *socket) writeBlocking(data []byte) (total int, err error) {
-	s.memory.grow(s.heldBytes)
-	defer s.memory.grow(-s.heldBytes)
+	s.memory.Grow(s.heldBytes)
+	defer s.memory.Grow(-s.heldBytes)
 	lastProgress := time.Now()
 	for interval := maxStallCheckInterval; ; interval = min(2*interval, maxStallCheckInterval) {
-		heldBytes := s.memory.byteCount
-		if s.readAhead(); s.memory.byteCount > heldBytes {
+		heldBytes := s.memory.GetBytes()
+		if s.readAhead(); s.memory.GetBytes() > heldBytes {
 			interval = minStallCheckInterval
 		}
 		if err := s.SetWriteDeadline(time.Now().Add(interval)); err != nil {
@@ -208,7 +210,7 @@ func (s *socket) writeBlocking(data []byte) (total int, err error) {
 			lastProgress = time.Now()
 		}
 		stall := time.Since(lastProgress)
-		if s.isAborted.Load() || stall > stallTimeout || (stall > stallTimeoutUnderPressure && s.memory.budget.isUnderPressure()) {
+		if s.isAborted.Load() || stall > stallTimeout || (stall > stallTimeoutUnderPressure && s.memory.Budget.IsUnderPressure()) {
 			return total, err
 		}
 	}
@@ -221,7 +223,7 @@ const lingerTimeout = 250 * time.Millisecond
 // input resets the connection, which can destroy replies still in transit.
 func (s *socket) closeGracefully() {
 	s.backlog = nil
-	s.memory.release()
+	s.memory.Release()
 	if s.readError == nil && s.CloseWrite() == nil && s.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
 		_, _ = io.Copy(io.Discard, s.TCPConn) // Any result ends the connection.
 	}

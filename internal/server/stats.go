@@ -62,7 +62,7 @@ func (s *Server) GetStats() Stats {
 	stats := Stats{
 		BlockedClients:        s.counters.blockedClientCount.Load(),
 		TrackingClients:       s.counters.trackingClientCount.Load(),
-		ClientMemoryBytes:     s.bufferBudget.usedBytes.Load() + s.watchBudget.usedBytes.Load(),
+		ClientMemoryBytes:     s.bufferBudget.GetUsedBytes() + s.watchBudget.GetUsedBytes(),
 		RejectedConnections:   s.counters.rejectedConnectionCount.Load(),
 		FailedAuthentications: s.counters.failedAuthCount.Load(),
 		Redirects:             s.counters.redirectCount.Load(),

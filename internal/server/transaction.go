@@ -2,6 +2,7 @@ package server
 
 import (
 	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/membudget"
 	"github.com/slotkv/slotkv/internal/resp"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -39,7 +40,7 @@ type transaction struct {
 	// keepsSpace is set by a write that may not run on a full disk.
 	keepsSpace bool
 	queue      *commandQueue
-	memory     reservation
+	memory     membudget.Reservation
 	// queuedEnd is the end of the last QUEUED reply, or zero once that is sent.
 	queuedEnd resp.Mark
 }
@@ -67,7 +68,7 @@ func (c *connection) discardTransaction() {
 	if t.queue != nil {
 		t.queue.release()
 	}
-	t.memory.release()
+	t.memory.Release()
 	*t = transaction{memory: t.memory}
 	c.clearWatches()
 }
@@ -115,8 +116,8 @@ func (t *transaction) admitCommand(cmd *command.Command, args [][]byte) error {
 	if size > maxCommandBytes {
 		return command.Errorf("ERR transaction size in bytes is %d, which exceeds the limit of %d", size, maxCommandBytes)
 	}
-	if size > unaccountedQueueBytes && !t.memory.tryGrow(size-t.memory.byteCount) {
-		return errClientMemory
+	if size > unaccountedQueueBytes && !t.memory.TryGrow(size-t.memory.GetBytes()) {
+		return membudget.ErrExhausted
 	}
 	return nil
 }

@@ -41,7 +41,7 @@ func beginExecution(c *command.Context, leader *Leader, r *Request, now time.Tim
 	x.leader, x.freesSpace, x.hasVisitedWithEffects, x.isScriptLoadHeld = leader, r.FreesSpace, false, false
 	x.accessesWholeSlot = r.AccessesWholeSlot
 	c.Reset()
-	c.Txn, c.NowMillis = nil, clock.ToUnixMillis(now)
+	c.Txn, c.NowMillis, c.MemoryBudget = nil, clock.ToUnixMillis(now), leader.shard.config.ClientMemory
 	return x
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/membudget"
 	"github.com/slotkv/slotkv/internal/replica"
 	"github.com/slotkv/slotkv/internal/slot"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -39,6 +40,8 @@ type Config struct {
 	OnCommit func(latency time.Duration)
 	// IsDiskFull makes the leader refuse writes that do not free space.
 	IsDiskFull func() bool
+	// ClientMemory, if set, bounds the memory of all running scripts and sorts.
+	ClientMemory *membudget.Budget
 }
 
 // Shard is one replica of a shard.

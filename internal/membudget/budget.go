@@ -1,0 +1,67 @@
+// Package membudget accounts for memory that many holders draw from one limit.
+package membudget
+
+import (
+	"errors"
+	"sync/atomic"
+)
+
+// ErrExhausted is the RESP error of a command whose memory does not fit the budget.
+var ErrExhausted = errors.New("OOM the memory for client buffers is exhausted; the command was not executed")
+
+// coverStepBytes is the granularity of Cover. Less than one step is not accounted.
+const coverStepBytes = 256 << 10
+
+// Budget bounds the bytes that all its reservations hold together.
+type Budget struct {
+	LimitBytes int64
+	usedBytes  atomic.Int64
+}
+
+// GetUsedBytes returns the sum of the reservations.
+func (b *Budget) GetUsedBytes() int64 { return b.usedBytes.Load() }
+
+// IsUnderPressure is true from half of the limit on. Stalled connections may
+// keep that half; the other stays free for commands that make progress.
+func (b *Budget) IsUnderPressure() bool { return b.usedBytes.Load() >= b.LimitBytes/2 }
+
+// Reservation is one holder's part of a Budget. It is not safe for concurrent use.
+type Reservation struct {
+	Budget    *Budget
+	byteCount int
+}
+
+// GetBytes returns the size of the reservation.
+func (r *Reservation) GetBytes() int { return r.byteCount }
+
+// TryGrow reserves byteCount more bytes if they fit the budget.
+func (r *Reservation) TryGrow(byteCount int) bool {
+	r.Grow(byteCount)
+	if r.Budget.usedBytes.Load() > r.Budget.LimitBytes {
+		r.Grow(-byteCount)
+		return false
+	}
+	return true
+}
+
+// Cover grows the reservation to about totalBytes, or fails with ErrExhausted. It is cheap enough
+// to follow each allocation. A nil Budget has no limit.
+func (r *Reservation) Cover(totalBytes int) error {
+	if missing := totalBytes - r.byteCount; missing >= coverStepBytes && r.Budget != nil && !r.TryGrow(missing) {
+		return ErrExhausted
+	}
+	return nil
+}
+
+// Grow accounts for bytes that cannot be refused, or returns some if byteCount is negative.
+func (r *Reservation) Grow(byteCount int) {
+	r.byteCount += byteCount
+	r.Budget.usedBytes.Add(int64(byteCount))
+}
+
+// Release returns all bytes of the reservation.
+func (r *Reservation) Release() {
+	if r.byteCount != 0 {
+		r.Grow(-r.byteCount)
+	}
+}
