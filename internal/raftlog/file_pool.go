@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,8 +10,11 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/slotkv/slotkv/internal/unlink"
 )
 
 const (
@@ -18,7 +22,10 @@ const (
 	recycledSuffix = ".recycled"
 	writeCategory  = vfs.DiskWriteCategory("raft-log")
 	// fillStepBytes bounds the zeros that a commit's fdatasync may have to wait behind.
-	fillStepBytes = 256 << 10
+	fillStepBytes    = 256 << 10
+	maxFillStepDelay = 10 * time.Millisecond
+	// maxRemovalDelay bounds the time that one truncation spends on deleting files gradually.
+	maxRemovalDelay = time.Second
 )
 
 func formatSegmentName(sequence uint64) string {
@@ -101,8 +108,9 @@ func (p *filePool) takeRecycledName() string {
 	return name
 }
 
-// prepareFile returns a durably named file without a valid header for sequence.
-func (p *filePool) prepareFile(sequence uint64, size int64) preparedFile {
+// prepareFile returns a durably named file without a valid header for sequence. waitForStep follows
+// each fillStepBytes that it writes.
+func (p *filePool) prepareFile(sequence uint64, size int64, waitForStep func()) preparedFile {
 	path := p.getPath(formatSegmentName(sequence))
 	var file vfs.File
 	var err error
@@ -118,7 +126,7 @@ func (p *filePool) prepareFile(sequence uint64, size int64) preparedFile {
 	}
 	enableDirectIO(file)
 	if recycledName == "" {
-		err = fillWithZeros(file, size)
+		err = fillWithZeros(file, size, waitForStep)
 	}
 	if err == nil {
 		err = syncDirectory(p.options.FS, p.options.Directory)
@@ -129,27 +137,30 @@ func (p *filePool) prepareFile(sequence uint64, size int64) preparedFile {
 	return preparedFile{file: file, capacity: size}
 }
 
-func fillWithZeros(file vfs.File, size int64) error {
+func fillWithZeros(file vfs.File, size int64, waitForStep func()) error {
 	zeros := allocateAligned(fillStepBytes)[:fillStepBytes]
 	for offset := int64(0); offset < size; offset += fillStepBytes {
 		if _, err := file.WriteAt(zeros[:roundUpToBlock(min(fillStepBytes, size-offset))], offset); err != nil {
 			return err
 		}
+		waitForStep()
 	}
 	return file.Sync()
 }
 
 // recycleFiles keeps full-size files for reuse, up to MaxRecycledBytes, and deletes the others.
 func (p *filePool) recycleFiles(names []string) error {
+	pacing, cancel := context.WithTimeout(context.Background(), maxRemovalDelay)
+	defer cancel()
 	for _, name := range names {
-		if err := p.recycleFile(p.getPath(name)); err != nil {
+		if err := p.recycleFile(pacing, p.getPath(name)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (p *filePool) recycleFile(path string) error {
+func (p *filePool) recycleFile(pacing context.Context, path string) error {
 	info, err := p.options.FS.Stat(path)
 	if err != nil {
 		return err
@@ -159,7 +170,7 @@ func (p *filePool) recycleFile(path string) error {
 	p.mutex.Unlock()
 	name := fmt.Sprintf("%016x%s", rand.Uint64(), recycledSuffix)
 	if !hasRoom || info.Size() < p.options.MaxSegmentBytes/2 || p.options.FS.Rename(path, p.getPath(name)) != nil {
-		return p.options.FS.Remove(path)
+		return unlink.RemoveGradually(pacing, p.options.FS, path)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/slotkv/slotkv/internal/clock"
 )
 
 const (
@@ -37,6 +40,8 @@ type segmentWriter struct {
 	nextSequence  uint64
 	// spare delivers the next segment's file. It is nil while none is being prepared.
 	spare chan preparedFile
+	// expediteSpare ends the pacing of that preparation.
+	expediteSpare context.CancelFunc
 	// failure is final: after a failed fsync the page cache no longer shows what is on the disk.
 	failure error
 }
@@ -45,6 +50,7 @@ func (w *segmentWriter) close() error {
 	w.failure = ErrClosed
 	var err error
 	if w.spare != nil {
+		w.expediteSpare()
 		if spare := <-w.spare; spare.err == nil {
 			err = spare.file.Close()
 		}
@@ -227,6 +233,7 @@ func (l *Log) switchSegmentIfDue(b *batch) error {
 			if w.spare == nil {
 				l.startPreparingSegment(min(minSegmentBytes, l.options.MaxSegmentBytes))
 			}
+			w.expediteSpare()
 			spare, w.spare = <-w.spare, nil
 			return spare.err
 		})
@@ -242,6 +249,9 @@ func (l *Log) switchSegmentIfDue(b *batch) error {
 	case spare = <-w.spare:
 		w.spare = nil
 	default:
+		if w.spare != nil && !w.isRotationDue {
+			w.expediteSpare()
+		}
 		return nil
 	}
 	if spare.err != nil {
@@ -302,8 +312,13 @@ func (l *Log) chooseSegmentBytes() int64 {
 	return min(max(size, minSegmentBytes), l.options.MaxSegmentBytes)
 }
 
+// startPreparingSegment spreads the work over half the time that the rest of the current segment is
+// expected to last, because commits queue behind it at the disk.
 func (l *Log) startPreparingSegment(size int64) {
+	stepDelay := min(time.Since(l.writer.openedAt)/2/time.Duration(1+size/fillStepBytes), maxFillStepDelay)
+	pacing, expedite := context.WithCancel(context.Background())
+	waitForStep := func() { _ = clock.Sleep(pacing, stepDelay) } // The end of pacing is no failure.
 	spare, sequence := make(chan preparedFile, 1), l.writer.nextSequence
-	l.writer.spare = spare
-	go func() { spare <- l.files.prepareFile(sequence, size) }()
+	l.writer.spare, l.writer.expediteSpare = spare, expedite
+	go func() { spare <- l.files.prepareFile(sequence, size, waitForStep) }()
 }

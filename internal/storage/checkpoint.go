@@ -204,9 +204,13 @@ func (s *Store) writeCheckpoint(layers []*layer, index uint64, pacer *checkpoint
 		return err
 	}
 	previous := s.slotsOnDisk.Swap(&record.slotsOnDisk)
-	if slices.ContainsFunc(layers, func(l *layer) bool { return previous.contains(l.slot) && !nonEmpty.contains(l.slot) }) {
-		s.hasEmptiedSlots.Store(true)
-	}
 	s.durableIndex.Store(index)
+	var emptied slot.Set
+	for _, dirty := range layers {
+		if dirty.slot < slot.Count && previous.contains(dirty.slot) && !nonEmpty.contains(dirty.slot) {
+			emptied.Add(dirty.slot)
+		}
+	}
+	s.reclaimEmptiedSlots(emptied)
 	return nil
 }

@@ -3,12 +3,14 @@ package storage
 import (
 	"fmt"
 	"runtime"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/slotkv/slotkv/internal/clock"
+	"github.com/slotkv/slotkv/internal/unlink"
 )
 
 const (
@@ -22,14 +24,21 @@ const (
 	compactionFailureDelay = time.Second
 )
 
-// compactionFS paces compactions, for which Pebble has no option, and stops
-// them before they fill the disk.
+// compactionFS paces compactions and the deletion of their inputs, for which Pebble has no option,
+// and stops them before they fill the disk.
 type compactionFS struct {
 	vfs.FS
 	disk *disk
 }
 
 func (fs compactionFS) Unwrap() vfs.FS { return fs.FS }
+
+func (fs compactionFS) Remove(name string) error {
+	if fs.disk.isFull.Load() || !strings.HasSuffix(name, ".sst") {
+		return fs.FS.Remove(name)
+	}
+	return unlink.RemoveGradually(fs.disk.closing, fs.FS, name)
+}
 
 func (fs compactionFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category != compactionWriteCategory {

@@ -166,11 +166,11 @@ func getDiskSpan(r slot.Range) pebble.KeyRange {
 }
 
 // tryExcise removes slots from the tables that hold them, without rewriting
-// any. It declines while a compaction runs: an excise cancels the compactions
-// that it overlaps, so a series of migrations would starve them.
+// any. An excise cancels the compactions that it overlaps, so it declines while
+// they are behind: a series of migrations would otherwise starve them.
 func (d *disk) tryExcise(slots slot.Set) (isExcised bool, err error) {
 	for _, r := range slots.ListRanges() {
-		if d.compactionCount.Load() > 0 {
+		if d.compactionCount.Load() > 0 && d.level0Sublevels.Load() > level0CompactionSublevels+1 {
 			return false, nil
 		}
 		if err := d.database.Excise(context.Background(), getDiskSpan(r)); err != nil {

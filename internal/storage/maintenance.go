@@ -59,7 +59,9 @@ func (s *Store) runReclaimer() {
 func (s *Store) reclaimSpace() {
 	metrics := s.disk.database.Metrics()
 	storedBytes := int64(metrics.Table.Local.LiveSize)
-	minCheckpointBytes, minCompactionBytes := max(storedBytes/50, s.limits.tableBytes), max(storedBytes/4, 4*s.limits.tableBytes)
+	// An early checkpoint must free more than it writes.
+	minCheckpointBytes := max(storedBytes/50, s.limits.tableBytes, s.activeBytes.Load())
+	minCompactionBytes := max(storedBytes/4, 4*s.limits.tableBytes)
 	if s.IsDiskFull() {
 		minCheckpointBytes, minCompactionBytes = 0, max(storedBytes/200, 1)
 	}
@@ -76,6 +78,24 @@ func (s *Store) reclaimSpace() {
 	}
 	if int64(garbage.PointDeletionsBytesEstimate)+rangeBytes >= minCompactionBytes {
 		s.compactAll(max(storedBytes/reclaimPartCount, 4*s.limits.tableBytes))
+	}
+}
+
+// reclaimEmptiedSlots drops the tables of the large ranges of emptied, which a checkpoint has just
+// deleted. Compactions would otherwise go on rewriting them. A small range is left to compaction,
+// because a table that is partly excised keeps its whole file. The caller holds ingestMutex.
+func (s *Store) reclaimEmptiedSlots(emptied slot.Set) {
+	var large slot.Set
+	for _, r := range emptied.ListRanges() {
+		if span := getDiskSpan(r); s.disk.estimateBytes(span.Start, span.End) >= 4*s.limits.tableBytes {
+			large = large.Union(slot.NewRangeSet(r.First, r.Last))
+		}
+	}
+	if _, err := s.disk.tryExcise(large); !isOutOfSpace(err) {
+		s.disk.check("excise deleted slots", err)
+	}
+	if !emptied.IsEmpty() {
+		s.hasEmptiedSlots.Store(true)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
@@ -60,6 +61,9 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 		FilterPolicy:   bloom.FilterPolicy(filterBitsPerKey),
 		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
 	}
+	// The kernel's own read-ahead issues requests of megabytes, which delay the Raft log.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.EnsureDefaults()
 	return options

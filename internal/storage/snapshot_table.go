@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"io"
@@ -20,10 +19,10 @@ const splitKeyBytes = 40
 type TableSummary struct{ KeyCount, ByteCount int64 }
 
 // WriteTable writes the keys of slots in [start, end) as one compressed table
-// for Store.IngestTable. It writes nothing if there is no such key. The end of
-// all slots is Cursor{Slot: slot.Count}.
+// for Store.IngestTable. It writes each block by itself, and nothing if there is no such key.
+// The end of all slots is Cursor{Slot: slot.Count}.
 func (s *Snapshot) WriteTable(writer io.Writer, slots slot.Set, start, end Cursor) (summary TableSummary, err error) {
-	output := &streamWritable{writer: bufio.NewWriterSize(writer, writebackBytes)}
+	output := &streamWritable{writer: writer}
 	var table *sstable.Writer
 	var diskKey []byte
 	for id, isFound := slots.FindNext(start.Slot); isFound && err == nil; id, isFound = slots.FindNext(id + 1) {
@@ -55,14 +54,14 @@ func (s *Snapshot) WriteTable(writer io.Writer, slots slot.Set, start, end Curso
 }
 
 // streamWritable adapts a stream to the output of a table writer.
-type streamWritable struct{ writer *bufio.Writer }
+type streamWritable struct{ writer io.Writer }
 
 func (w *streamWritable) Write(data []byte) error {
 	_, err := w.writer.Write(data)
 	return err
 }
 
-func (w *streamWritable) Finish() error { return w.writer.Flush() }
+func (w *streamWritable) Finish() error { return nil }
 func (w *streamWritable) Abort()        {}
 
 // SplitCursors returns ascending positions after start that divide slots into
