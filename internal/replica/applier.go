@@ -3,11 +3,31 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/slotkv/slotkv/internal/raftlog"
 )
+
+// A follower under load wakes its apply goroutine once for this many entries or bytes.
+const (
+	maxDeferredApplyEntries = 16
+	maxDeferredApplyBytes   = 128 << 10
+)
+
+// mayDeferApply saves a follower a thread wakeup per commit. It requires an uncommitted entry, whose
+// commit or the loss of the leader repeats the decision, so an idle follower defers nothing.
+func (r *Replica) mayDeferApply() bool {
+	return !r.isLeader() && r.softState.Lead != raft.None && !r.config.AnnouncesCommits && r.applyingIndex < r.last.Index &&
+		r.applyingIndex-r.appliedIndex < maxDeferredApplyEntries && r.deferredApplyBytes < maxDeferredApplyBytes &&
+		!slices.ContainsFunc(r.applyQueue, hasMembershipEntry)
+}
+
+func hasMembershipEntry(request *raftpb.Message) bool {
+	return slices.ContainsFunc(request.GetEntries(), func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
+}
 
 // runApplier is the apply goroutine.
 func (r *Replica) runApplier() {

@@ -164,7 +164,9 @@ func (r *Replica) processAndFlush() (work followUp) {
 		}
 	}
 	work.needsAppend = len(r.appender.queue) > 0 && !r.appender.isDraining
-	work.needsApply, r.hasNewCommits = r.hasNewCommits, false
+	if work.needsApply = r.hasNewCommits && !r.mayDeferApply(); work.needsApply {
+		r.hasNewCommits, r.deferredApplyBytes = false, 0
+	}
 	var storage [4]*connection
 	unflushed := append(storage[:0], r.network.unflushed...)
 	r.network.unflushed = r.network.unflushed[:0]
@@ -213,6 +215,7 @@ func (r *Replica) dispatchMessage(message *raftpb.Message) {
 		r.applyQueue = append(r.applyQueue, message)
 		r.applyingIndex = message.Entries[len(message.Entries)-1].GetIndex()
 		r.hasNewCommits = true
+		r.deferredApplyBytes += countDataBytes(message.GetEntries())
 	case message.GetType() == raftpb.MsgSnap:
 		r.startSendingSnapshot(message.GetTo())
 	case message.GetTo() == r.metadata.MemberID:

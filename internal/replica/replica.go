@@ -75,6 +75,8 @@ type Replica struct {
 	applyQueue []*raftpb.Message
 	// hasNewCommits means that the apply goroutine has yet to be woken for applyQueue.
 	hasNewCommits bool
+	// deferredApplyBytes is the data of those commits.
+	deferredApplyBytes int
 	// applyTicks counts the ticks since the apply goroutine took its current batch, or is -1.
 	applyTicks int
 
