@@ -30,7 +30,7 @@ var (
 // goroutines use only wake, kill, mailbox and profile.
 type connection struct {
 	// ownership is held by the connection's goroutine while it works, and passes
-	// with the connection to a goroutine of the writerPool.
+	// with the connection to a writer of its replyGroup or to the sharedWriter.
 	ownership sync.Mutex
 	// hasUnexecutedInput tells that goroutine to wake the connection afterwards.
 	hasUnexecutedInput bool

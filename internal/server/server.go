@@ -84,8 +84,9 @@ type Server struct {
 
 	bufferBudget membudget.Budget
 	watchBudget  membudget.Budget
-	writers      *writerPool
-	stopWriters  func()
+	replyGroups  *replyGroups
+	sharedWriter *sharedWriter
+	stopWriter   func()
 	waiters      waiterQueues
 	channels     channelRegistry
 	slowLog      slowLog
@@ -105,15 +106,16 @@ func New(config Config) *Server {
 	config.ClientMemoryBytes = cmp.Or(config.ClientMemoryBytes, defaultClientMemoryBytes)
 	config.SlowThreshold = cmp.Or(config.SlowThreshold, defaultSlowThreshold)
 	s := &Server{
-		config:      config,
-		startTime:   time.Now(),
-		runID:       topology.DeriveNodeID(rand.Text()),
-		commands:    buildCommandEntries(),
-		writers:     startWriterPool(config.MaxClients),
-		connections: map[int64]*connection{},
+		config:       config,
+		startTime:    time.Now(),
+		runID:        topology.DeriveNodeID(rand.Text()),
+		commands:     buildCommandEntries(),
+		replyGroups:  newReplyGroups(),
+		sharedWriter: startSharedWriter(config.MaxClients),
+		connections:  map[int64]*connection{},
 	}
 	s.bufferBudget.LimitBytes, s.watchBudget.LimitBytes = config.ClientMemoryBytes, config.ClientMemoryBytes/4
-	s.stopWriters = sync.OnceFunc(s.writers.stop)
+	s.stopWriter = sync.OnceFunc(s.sharedWriter.stop)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -208,5 +210,5 @@ func (s *Server) Close() {
 		c.kill()
 	}
 	s.running.Wait()
-	s.stopWriters()
+	s.stopWriter()
 }

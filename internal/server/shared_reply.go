@@ -35,7 +35,7 @@ func (c *connection) writeSharedReply(reply sharedReply) {
 func (c *connection) delegateDeferredReply() {
 	// TLS may hold decrypted input of its own.
 	c.hasUnexecutedInput = len(c.input.getUnparsed()) > 0 || c.socket.hasUnreadInput() || c.server.config.TLS != nil || c.redirectedSlots != nil
-	c.server.writers.sharedReplies <- c
+	c.server.sharedWriter.connections <- c
 }
 
 // sendDeferredReply leaves deferredReply set if a write that may not block finds the socket full.

@@ -12,19 +12,11 @@ import (
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
-// delegateAllWrites makes the leader treat every connection as one of many.
-func (s *testShard) delegateAllWrites() {
-	for _, node := range s.nodes {
-		node.server.writers.inlineWaiterCount.Add(maxInlineWaiters)
-	}
-}
-
 func TestDelegatedRepliesSurviveFullSockets(t *testing.T) {
 	serverTLS, clientTLS := createCertificates(t)
 	for name, config := range map[string]Config{"plaintext": {}, "TLS": {TLS: serverTLS}} {
 		t.Run(name, func(t *testing.T) {
 			s := startTestShard(t, config)
-			s.delegateAllWrites()
 			leader := s.findLeader()
 			var evenSlots slot.Set
 			for id := slot.ID(0); id < slot.Count/2; id += 2 {
@@ -60,9 +52,8 @@ func TestDelegatedRepliesSurviveFullSockets(t *testing.T) {
 }
 
 func TestDelegatedRepliesAreExactThroughFailovers(t *testing.T) {
-	const clientCount, pipelineDepth = 32, 3
+	const clientCount, pipelineDepth = 4 * connectionsPerWriter, 3
 	s := startTestShard(t, Config{})
-	s.delegateAllWrites()
 	acknowledgedCounts := make([]int, clientCount)
 	for range 5 {
 		clients := make([]*testClient, clientCount)
