@@ -65,8 +65,8 @@ func isWorthAppendingInline(message *raftpb.Message) bool {
 func (r *Replica) drainAppendQueue() {
 	a := &r.appender
 	r.mutex.Lock()
-	defer r.processAndUnlock()
 	if a.isDraining {
+		r.mutex.Unlock()
 		return
 	}
 	a.isDraining = true
@@ -89,6 +89,9 @@ func (r *Replica) drainAppendQueue() {
 		a.entries = a.entries[:0]
 	}
 	a.isDraining = false
+	work := r.processAndFlush()
+	r.wakeWorkers(work)
+	work.runCallbacks()
 }
 
 // writeBatch releases the mutex during the write.

@@ -311,7 +311,7 @@ func (r *Replica) readMessages(c *connection, ownID uint64, isExpectedType func(
 			work.needsAppend = false
 		}
 		r.wakeWorkers(work)
-		runConfirmations(work.confirmed, true)
+		work.runCallbacks()
 		clear(messages)
 		messages = messages[:0]
 	}

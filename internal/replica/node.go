@@ -130,15 +130,24 @@ func (r *Replica) stopNode() {
 type followUp struct {
 	needsAppend, needsApply bool
 	confirmed               []func(bool)
+	commitHints             []func()
+}
+
+// runCallbacks requires that the caller holds no lock.
+func (work followUp) runCallbacks() {
+	runConfirmations(work.confirmed, true)
+	for _, onCommit := range work.commitHints {
+		onCommit()
+	}
 }
 
 // processAndUnlock dispatches the node's output, releases the mutex and then writes to the peers.
 func (r *Replica) processAndUnlock() {
 	work := r.processAndFlush()
 	r.wakeWorkers(work)
-	if len(work.confirmed) > 0 {
+	if len(work.confirmed)+len(work.commitHints) > 0 {
 		// The caller may hold a lock that a callback takes.
-		go runConfirmations(work.confirmed, true)
+		go work.runCallbacks()
 	}
 }
 
@@ -165,7 +174,7 @@ func (r *Replica) processAndFlush() (work followUp) {
 	}
 	work.needsAppend = len(r.appender.queue) > 0 && !r.appender.isDraining
 	if work.needsApply = r.hasNewCommits && !r.mayDeferApply(); work.needsApply {
-		r.hasNewCommits, r.deferredApplyBytes = false, 0
+		r.hasNewCommits, r.deferredApplyBytes, work.commitHints = false, 0, r.takeCommitHints(nil)
 	}
 	var storage [4]*connection
 	unflushed := append(storage[:0], r.network.unflushed...)

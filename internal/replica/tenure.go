@@ -30,8 +30,10 @@ type Tenure struct {
 }
 
 type proposal struct {
-	position   raftlog.Position
-	done       func(Outcome, any)
+	position raftlog.Position
+	done     func(Outcome, any)
+	// onCommit is nil once it has been scheduled. Replica.mutex guards it.
+	onCommit   func()
 	isResolved atomic.Bool
 }
 
@@ -74,7 +76,13 @@ func (t *Tenure) Context() context.Context { return t.ctx }
 // wait for I/O. done, which may be nil, runs exactly once; for Committed it runs on the apply
 // goroutine and receives the result of Apply. Data over MaxProposalBytes is dropped.
 func (t *Tenure) Propose(data []byte, done func(Outcome, any)) {
-	r, p := t.replica, &proposal{done: done}
+	t.ProposeWithCommitHint(data, nil, done)
+}
+
+// ProposeWithCommitHint is Propose that also calls onCommit, if not nil, once the entry only awaits
+// Apply, so that the next proposal can overlap with that. onCommit may run late or never.
+func (t *Tenure) ProposeWithCommitHint(data []byte, onCommit func(), done func(Outcome, any)) {
+	r, p := t.replica, &proposal{done: done, onCommit: onCommit}
 	if len(data) > maxLockedCopyBytes && len(data) <= MaxProposalBytes {
 		data = copyInChunks(data)
 	}
@@ -90,6 +98,19 @@ func (t *Tenure) Propose(data []byte, done func(Outcome, any)) {
 		r.endTenure()
 	}
 	go p.resolve(Dropped, nil)
+}
+
+// takeCommitHints appends the hints of the proposals that have been handed to the apply goroutine.
+func (r *Replica) takeCommitHints(hints []func()) []func() {
+	for _, p := range r.proposals {
+		if p.position.Index > r.applyingIndex {
+			break
+		}
+		if p.onCommit != nil {
+			hints, p.onCommit = append(hints, p.onCommit), nil
+		}
+	}
+	return hints
 }
 
 // copyInChunks can be preempted. One long copy would hold up the garbage collector, and with it

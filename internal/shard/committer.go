@@ -13,12 +13,12 @@ import (
 )
 
 const (
-	// maxBatchesInFlight limits the batches that are proposed before they are full. A second one
-	// halves the batch size and gains no latency; see journal/request-path.md.
-	maxBatchesInFlight = 1
 	// maxBatchBytes closes a batch and proposes it at once. One transaction may exceed it. Several
 	// full batches overlap their apply with the next one's replication; see journal/write-path.md.
 	maxBatchBytes = 128 << 10
+	// minOverlappedApplyBytes is the entry size from which the next batch is proposed during the
+	// apply. A smaller entry applies faster than a second thread wakes.
+	minOverlappedApplyBytes = 8 << 10
 	// maxBacklogBytes bounds uncommitted effects; above it, writes are held.
 	maxBacklogBytes = 16 << 20
 )
@@ -93,13 +93,15 @@ type batch struct {
 	entry       []byte
 	effectBytes int
 	proposedAt  time.Time
+	// isCommitted means that the entry only awaits apply. It decides no outcome.
+	isCommitted bool
 	// result is what Raft reported. It becomes the outcome once all earlier batches have theirs.
 	result Outcome
 }
 
 // proposer is the part of replica.Tenure that a committer uses.
 type proposer interface {
-	Propose(data []byte, done func(replica.Outcome, any))
+	ProposeWithCommitHint(data []byte, onCommit func(), done func(replica.Outcome, any))
 	Confirm(done func(isConfirmed bool))
 }
 
@@ -204,7 +206,7 @@ func (c *committer) proposeAndUnlock() {
 	c.isProposing = true
 	for {
 		if c.inFlightCount == len(c.closed) {
-			if c.isEnded || !c.open.Load().isAwaited.Load() || c.inFlightCount >= maxBatchesInFlight {
+			if c.isEnded || !c.open.Load().isAwaited.Load() || c.isReplicating() {
 				break
 			}
 			c.closeOpenBatch()
@@ -223,6 +225,12 @@ func (c *committer) proposeAndUnlock() {
 	c.isProposing = false
 }
 
+// isReplicating delays a batch that is not full. A second one in replication would halve the batch
+// size and gain no latency; see journal/request-path.md.
+func (c *committer) isReplicating() bool {
+	return c.inFlightCount > 1 || c.inFlightCount == 1 && !c.closed[0].isCommitted
+}
+
 func (c *committer) propose(b *batch, entry []byte) {
 	if entry == nil {
 		c.proposer.Confirm(func(isConfirmed bool) {
@@ -234,7 +242,15 @@ func (c *committer) propose(b *batch, entry []byte) {
 		})
 		return
 	}
-	c.proposer.Propose(entry, func(outcome replica.Outcome, applyResult any) {
+	var onCommit func()
+	if len(entry) >= minOverlappedApplyBytes {
+		onCommit = func() {
+			c.mutex.Lock()
+			b.isCommitted = true
+			c.proposeAndUnlock()
+		}
+	}
+	c.proposer.ProposeWithCommitHint(entry, onCommit, func(outcome replica.Outcome, applyResult any) {
 		if err, isRejected := applyResult.(error); isRejected {
 			// Later batches were computed from these effects, so the tenure cannot continue.
 			panic(err)

@@ -12,12 +12,14 @@ import (
 
 // recordingProposer lets a test decide the result of each entry and quorum round.
 type recordingProposer struct {
-	payloads  []string
-	proposals []func(replica.Outcome, any)
-	rounds    []func(bool)
+	payloads    []string
+	proposals   []func(replica.Outcome, any)
+	rounds      []func(bool)
+	commitHints []func()
 }
 
-func (p *recordingProposer) Propose(entry []byte, done func(replica.Outcome, any)) {
+func (p *recordingProposer) ProposeWithCommitHint(entry []byte, onCommit func(), done func(replica.Outcome, any)) {
+	p.commitHints = append(p.commitHints, onCommit)
 	p.payloads, p.proposals = append(p.payloads, string(DecodeEffects(entry))), append(p.proposals, done)
 }
 
@@ -42,15 +44,30 @@ func submitRead(c *committer) Ticket {
 
 func TestCommandsAccumulateWhileBatchesAreInFlight(t *testing.T) {
 	c, p := newTestCommitter()
-	for range maxBatchesInFlight {
-		submitWrite(c, "first")
-	}
+	submitWrite(c, "first")
 	submitWrite(c, "a")
 	last := submitWrite(c, "b")
-	require.Len(t, p.payloads, maxBatchesInFlight)
+	require.Len(t, p.payloads, 1)
 	p.proposals[0](replica.Committed, nil)
-	require.Equal(t, "ab", p.payloads[maxBatchesInFlight])
+	require.Equal(t, "ab", p.payloads[1])
 	require.False(t, last.IsResolved())
+}
+
+func TestNextBatchIsProposedWhileThePreviousOneApplies(t *testing.T) {
+	c, p := newTestCommitter()
+	payload := string(make([]byte, minOverlappedApplyBytes))
+	first, second := submitWrite(c, payload), submitWrite(c, payload)
+	p.commitHints[0]()
+	require.Len(t, p.payloads, 2)
+	require.False(t, first.IsResolved())
+
+	submitWrite(c, payload)
+	p.commitHints[1]()
+	require.Len(t, p.payloads, 2, "a stalled apply must not accumulate small batches")
+	p.proposals[0](replica.Committed, nil)
+	require.Len(t, p.payloads, 3)
+	require.Equal(t, Confirmed, first.Wait())
+	require.False(t, second.IsResolved())
 }
 
 func TestReadNeverSharesAQuorumRoundThatStartedBeforeIt(t *testing.T) {
