@@ -56,6 +56,8 @@ func newWorld(t *testing.T, seed uint64) *world {
 		if t.Failed() {
 			t.Logf("last events:\n%s", strings.Join(w.trace[max(0, len(w.trace)-*traceLength):], "\n"))
 		}
+		// The parent test retains this closure until all schedules end, and a world holds megabytes.
+		*w = world{}
 	})
 	for id := range api.ShardID(shardCount) {
 		var slots slot.Set
