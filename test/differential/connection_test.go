@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/clustertest"
+	"github.com/slotkv/slotkv/internal/localcluster"
 	"github.com/slotkv/slotkv/internal/resp"
 )
 
@@ -56,7 +57,11 @@ func (c *connection) execute(args ...string) []byte {
 func startValkey(t testing.TB, protocol int) *connection {
 	directory := t.TempDir()
 	socketPath := filepath.Join(directory, "socket")
-	process := exec.Command("valkey-server", "--bind", "127.0.0.1", "--port", findFreePort(t), "--cluster-port", findFreePort(t),
+	ports, err := localcluster.ReserveBasePort(2)
+	require.NoError(t, err)
+	t.Cleanup(ports.Release)
+	process := exec.Command("valkey-server", "--bind", "127.0.0.1",
+		"--port", strconv.Itoa(ports.BasePort), "--cluster-port", strconv.Itoa(ports.BasePort+1),
 		"--unixsocket", socketPath, "--dir", directory, "--cluster-enabled", "yes", "--save", "", "--hz", "500", "--locale-collate", "C",
 		// Beyond a listpack, Valkey keeps a score of -0 and formats ZSCAN scores differently.
 		"--zset-max-listpack-entries", "100000", "--zset-max-listpack-value", "1000000")
@@ -74,11 +79,4 @@ func startValkey(t testing.TB, protocol int) *connection {
 		return nil
 	})
 	return valkey
-}
-
-func findFreePort(t testing.TB) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
 }

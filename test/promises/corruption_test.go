@@ -29,9 +29,16 @@ func matchObserved(object string) func(operation) bool {
 	}
 }
 
-func listOperationCorruptions() []operationCorruption {
+func listOperationCorruptions(h *history) []operationCorruption {
 	isListing, isPurchase := matchAction(sequenceModel, listAction), func(o operation) bool { return len(o.Counts) == 5 && o.Value != "" && o.Token == "" }
-	isFinalRead := func(o operation) bool { return o.Key != "" && matchObserved("unique:")(o) }
+	// A key whose write has an unknown outcome may legally be absent.
+	isAcknowledged := map[string]bool{}
+	for _, o := range h.Operations {
+		if o.Action == swapAction && o.Outcome == okOutcome {
+			isAcknowledged[o.Object] = true
+		}
+	}
+	isFinalRead := func(o operation) bool { return o.Key != "" && isAcknowledged[o.Object] && matchObserved("unique:")(o) }
 	markRejected := func(o *operation) { o.Outcome = rejectedOutcome }
 	return []operationCorruption{
 		{"TRYAGAIN", checkErrors, "undocumented", isPurchase, func(o *operation) { o.Outcome = classifyReply(reply{errorText: "TRYAGAIN"}) }},
@@ -61,7 +68,7 @@ func requireViolation(t *testing.T, found violations, name, expectedMessage stri
 
 // requireCorruptionsAreDetected shows that each check can fail, by corrupting copies of a correct history.
 func requireCorruptionsAreDetected(t *testing.T, h *history) {
-	for _, corruption := range listOperationCorruptions() {
+	for _, corruption := range listOperationCorruptions(h) {
 		isTarget := func(o operation) bool { return o.Outcome == okOutcome && corruption.isMatch(o) }
 		index := slices.IndexFunc(h.Operations, isTarget)
 		require.GreaterOrEqual(t, index, 0, "no operation matches corruption %q", corruption.name)
