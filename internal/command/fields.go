@@ -114,6 +114,7 @@ func newRemoveHandler(valueType keyspace.Type) func(*Context) error {
 		if err != nil {
 			return err
 		}
+		table.LoadNames(c.Args[2:], 1)
 		oldCount := table.Count
 		for _, name := range c.Args[2:] {
 			field := table.Find(name)

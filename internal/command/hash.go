@@ -86,6 +86,7 @@ func (c *Context) storeFields(commandName string) (addedCount int64, err error) 
 	if err != nil {
 		return 0, err
 	}
+	hash.LoadNames(c.Args[2:], 2)
 	oldCount := hash.Count
 	for pairs := c.Args[2:]; len(pairs) > 0; pairs = pairs[2:] {
 		field := hash.Find(pairs[0])

@@ -67,6 +67,7 @@ func (c *Context) replyPerField(names [][]byte, reply func(hash *keyspace.Table,
 	if err != nil {
 		return err
 	}
+	hash.LoadNames(names, 1)
 	c.Reply.WriteArrayHeader(len(names))
 	for _, name := range names {
 		reply(&hash, hash.Find(name))

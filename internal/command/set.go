@@ -56,6 +56,7 @@ func runSAdd(c *Context) error {
 }
 
 func addMembers(set *keyspace.Table, members [][]byte) {
+	set.LoadNames(members, 1)
 	for _, member := range members {
 		if !set.Find(member).Exists {
 			set.AppendMember(member)
@@ -69,6 +70,7 @@ func runSMIsMember(c *Context) error {
 	if err != nil {
 		return err
 	}
+	set.LoadNames(c.Args[2:], 1)
 	c.Reply.WriteArrayHeader(len(c.Args) - 2)
 	for _, member := range c.Args[2:] {
 		c.WriteFlag(set.Find(member).Exists)

@@ -122,6 +122,7 @@ func (c *Context) addEntries(options addOptions) error {
 		return err
 	}
 	defer set.Close()
+	set.LoadNames(pairs[1:], 2)
 	var changedCount int64
 	var outcome addOutcome
 	for index, score := range scores {
@@ -150,6 +151,7 @@ func runZRem(c *Context) error {
 		return err
 	}
 	defer set.Close()
+	set.LoadNames(c.Args[2:], 1)
 	initialCount := set.Count
 	for _, member := range c.Args[2:] {
 		if score, exists := set.FindScore(member); exists {
@@ -177,6 +179,7 @@ func (c *Context) writeScores(asArray bool) error {
 	}
 	defer set.Close()
 	if asArray {
+		set.LoadNames(c.Args[2:], 1)
 		c.Reply.WriteArrayHeader(len(c.Args) - 2)
 	}
 	for _, member := range c.Args[2:] {

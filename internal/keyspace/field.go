@@ -46,6 +46,32 @@ func appendFieldExpiryKey(dst []byte, version uint64, expireAtMillis int64, name
 	return append(dst, name...)
 }
 
+// LoadNames reads fewer names one by one, and ignores those beyond maxLoadedNames.
+const (
+	minLoadedNames = 16
+	maxLoadedNames = 4096
+)
+
+// LoadNames speeds up the lookups of the fields or members arguments[0], arguments[stride], and so
+// on, by reading them from the disk together.
+func (c *collection) LoadNames(arguments [][]byte, stride int) {
+	nameCount := min((len(arguments)+stride-1)/stride, maxLoadedNames)
+	if nameCount < minLoadedNames || c.IsPacked() {
+		return
+	}
+	keys, byteCount := make([][]byte, nameCount), 0
+	for index := range keys {
+		byteCount += fieldKeyHeaderLength + len(arguments[index*stride])
+	}
+	arena := make([]byte, 0, byteCount)
+	for index := range keys {
+		start := len(arena)
+		arena = AppendFieldKey(arena, c.Version, arguments[index*stride])
+		keys[index] = arena[start:]
+	}
+	c.transaction.Txn.LoadKeys(keys)
+}
+
 // NewFieldScanner scans the fields of a version from firstPosition on.
 func NewFieldScanner(version, firstPosition uint64) Scanner {
 	return NewScanner(appendFieldPosition(nil, version, firstPosition), append(AppendMemberPrefix(nil, version), fieldSuffix+1))

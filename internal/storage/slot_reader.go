@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"bytes"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/slotkv/slotkv/internal/slot"
@@ -24,11 +26,19 @@ type slotReader struct {
 	areLayersHeld    bool
 	layers           []capturedLayer // oldest first
 	idleDiskIterator *pebble.Iterator
+	// absentKeys holds, by hash, the keys that Txn.LoadKeys did not find. They are usually about
+	// to be written, so the cache does not get them.
+	absentKeys map[uint64][]byte
 }
 
 func (r *slotReader) begin(store *Store, id slot.ID) { r.store, r.slot = store, id }
 
 func (r *slotReader) get(key []byte, hash uint64) ([]byte, bool) {
+	if r.absentKeys != nil {
+		if absent, isListed := r.absentKeys[hash]; isListed && bytes.Equal(absent, key) {
+			return nil, false
+		}
+	}
 	c, start := r.store.cache, len(r.values)
 	values, result, revision := c.lookup(r.values, r.slot, key, hash)
 	isFound := result == keyPresent
@@ -110,7 +120,7 @@ func (r *slotReader) end() {
 	if r.hitCount >= hitBatchLength {
 		r.publishHits()
 	}
-	r.values = r.values[:0]
+	r.values, r.absentKeys = r.values[:0], nil
 	if cap(r.diskKey) > maxRetainedBufferBytes {
 		r.diskKey = nil
 	}

@@ -76,6 +76,7 @@ func (t *Tree) readChildren(branch uint64) []child {
 // writeChildren replaces or creates a branch and returns its entry count. It
 // writes to a new buffer, because the separators alias the previous one.
 func (t *Tree) writeChildren(branch uint64, children []child) (total int64) {
+	t.tail.isValid = false
 	page := make([]byte, 0, 12*len(children))
 	counts := t.pages.create(makePageID(kindCounts, branch))
 	for _, current := range children {

@@ -47,11 +47,14 @@ type Tree struct {
 	state       state
 	storedState state
 	path        []step
+	// tail describes the last entry while path leads to it and only appends have followed.
+	tail tail
 }
 
 // Open binds t to the existing tree under prefix, dropping unflushed changes.
 func (t *Tree) Open(reader Reader, prefix []byte) {
 	t.pages.open(reader, prefix)
+	t.tail.isValid = false
 	page, offset := t.pages.read(makePageID(kindState, 0)), 0
 	t.state.root, offset = decodeUvarint(page, offset)
 	t.state.height, offset = decodeUvarint(page, offset)
@@ -151,12 +154,18 @@ func (t *Tree) scanNode(number, level uint64, span Span, isReverse bool, visit f
 // Insert adds entry, which must be absent.
 func (t *Tree) Insert(entry Entry) {
 	t.pages.isWriting = true
-	page := t.pages.edit(makePageID(kindLeaf, t.descend(entry)))
+	if t.tail.isValid && t.tryAppend(entry) {
+		return
+	}
+	leaf := t.descend(entry)
+	page := t.pages.edit(makePageID(kindLeaf, leaf))
 	_, offset, _ := Leaf(*page).locate(entry)
-	isLastInLeaf := offset == len(*page)
+	isAppend := offset == len(*page) && t.isPathRightmost()
 	*page = Leaf(*page).insertAt(offset, entry)
 	if count := t.addPathCounts(1); isLeafOverfull(len(*page), count) {
-		t.splitLeaf(page, count, isLastInLeaf && t.isPathRightmost())
+		t.splitLeaf(page, count, isAppend)
+	} else if isAppend {
+		t.tail = tail{isValid: true, leaf: leaf, entryCount: count, lastOffset: offset}
 	}
 }
 
@@ -174,7 +183,7 @@ func (t *Tree) Remove(entry Entry) {
 
 // descend sets t.path to the path toward target and returns the leaf's number.
 func (t *Tree) descend(target Entry) (number uint64) {
-	t.path, number = t.path[:0], t.state.root
+	t.path, number, t.tail.isValid = t.path[:0], t.state.root, false
 	for range t.state.height {
 		at := step{branch: number}
 		at.index, number = t.findChildByEntry(number, target)

@@ -148,6 +148,30 @@ func runModelTest(t *testing.T, generate func(*rand.Rand, int) Entry) {
 	require.Len(t, store.values, 4, "an empty tree keeps its state, root, counts and one leaf")
 }
 
+func TestAppendsWriteTheSamePagesAsSearchedInserts(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 8))
+	appended, searched := newMapStore(), newMapStore()
+	var appender, searcher Tree
+	appender.Create(appended, testPrefix)
+	searcher.Create(searched, testPrefix)
+	for round := range 30000 {
+		entry := Entry{float64(round / 3), fmt.Appendf(nil, "%0*d", 6+random.IntN(100), round)}
+		isFlushed, isRemoved := random.IntN(100) == 0, random.IntN(50) == 0
+		for tree, store := range map[*Tree]*mapStore{&appender: appended, &searcher: searched} {
+			searcher.tail.isValid = false
+			if tree.Insert(entry); isRemoved {
+				tree.Remove(entry)
+			}
+			if isFlushed {
+				tree.Flush(store)
+			}
+		}
+	}
+	appender.Flush(appended)
+	searcher.Flush(searched)
+	require.Equal(t, searched.values, appended.values)
+}
+
 func buildLeaderboard(memberCount int) (*Tree, *mapStore, []Entry) {
 	random, store, tree := rand.New(rand.NewPCG(3, 4)), newMapStore(), new(Tree)
 	tree.Create(store, testPrefix)

@@ -1,0 +1,84 @@
+package storage
+
+import (
+	"bytes"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+const (
+	// A batch is divided among up to maxBatchReaders goroutines, with at least minKeysPerReader each.
+	maxBatchReaders  = 4
+	minKeysPerReader = 32
+	// maxBytesPerReader keeps large values from evicting each other before they are used.
+	maxBytesPerReader = 1 << 20
+)
+
+// missingKey is a key that the cache did not know at revision.
+type missingKey struct {
+	key      []byte
+	hash     uint64
+	revision uint64
+	isAbsent bool
+}
+
+// LoadKeys reads those of keys that Get would read from the disk, and keeps keys until End. In key
+// order, one iterator serves many lookups without reopening its tables, and several iterators
+// overlap their I/O.
+func (t *Txn) LoadKeys(keys [][]byte) {
+	store := t.overlay.store
+	if !store.slotsOnDisk.contains(t.slot) {
+		return
+	}
+	missing := make([]missingKey, 0, len(keys))
+	var value []byte
+	for _, key := range keys {
+		candidate := missingKey{key: key, hash: hashKey(key)}
+		var result lookupResult
+		if value, result, candidate.revision = store.cache.lookup(value[:0], t.slot, key, candidate.hash); result == keyUnknown {
+			missing = append(missing, candidate)
+		}
+	}
+	if len(missing) == 0 {
+		return
+	}
+	store.cache.missCount.Add(uint64(len(missing)))
+	slices.SortFunc(missing, func(a, b missingKey) int { return bytes.Compare(a.key, b.key) })
+	readerCount := max(min(len(missing)/minKeysPerReader, maxBatchReaders, runtime.GOMAXPROCS(0)), 1)
+	id, partLength := t.slot, (len(missing)+readerCount-1)/readerCount
+	var readers sync.WaitGroup
+	for part := range slices.Chunk(missing[partLength:], partLength) {
+		readers.Go(func() { store.loadSortedKeys(id, part) })
+	}
+	store.loadSortedKeys(id, missing[:partLength])
+	readers.Wait()
+	t.applied.absentKeys = make(map[uint64][]byte, len(missing))
+	for _, loaded := range missing {
+		if loaded.isAbsent {
+			t.applied.absentKeys[loaded.hash] = loaded.key
+		}
+	}
+}
+
+func (s *Store) loadSortedKeys(id slot.ID, keys []missingKey) {
+	iterator := s.disk.newIterator()
+	defer func() { s.disk.check("read keys", iterator.Close()) }()
+	var diskKey []byte
+	for byteCount := 0; len(keys) > 0 && byteCount < maxBytesPerReader; keys = keys[1:] {
+		diskKey = appendDiskKey(diskKey[:0], id, keys[0].key)
+		var value []byte
+		isFound := iterator.SeekPrefixGE(diskKey)
+		err := iterator.Error()
+		if isFound {
+			value, err = iterator.ValueAndErr()
+		}
+		s.disk.check("read value", err)
+		byteCount += len(value)
+		if keys[0].isAbsent = !isFound; isFound {
+			s.cache.fill(id, keys[0].key, keys[0].hash, value, true, keys[0].revision)
+		}
+	}
+}
