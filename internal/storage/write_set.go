@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"hash/maphash"
+	"slices"
 )
 
 const (
@@ -11,7 +12,11 @@ const (
 	maxUnindexedWrites = 16
 	// maxRetainedBufferBytes bounds the capacity that a reused buffer keeps.
 	maxRetainedBufferBytes = 64 << 10
-	noWrite                = -1
+	// append grows a buffer by a quarter, which would copy each part of a build five times. One
+	// above minTripledBytes is tripled instead, but grows by at most maxGrowthBytes.
+	minTripledBytes = 4 << 10
+	maxGrowthBytes  = 1 << 20
+	noWrite         = -1
 )
 
 // writeSet is a searchable list of uncommitted operations on one slot. Its
@@ -45,6 +50,9 @@ func (s *writeSet) add(kind OperationKind, key, value []byte) {
 	if len(s.buffer) == 0 {
 		var header [groupHeaderBytes]byte
 		s.buffer = append(s.buffer, header[:]...)
+	}
+	if required := len(s.buffer) + len(key) + len(value); required > cap(s.buffer) && len(s.buffer) > minTripledBytes {
+		s.buffer = slices.Grow(s.buffer, min(2*len(s.buffer), maxGrowthBytes))
 	}
 	s.buffer = appendOperation(s.buffer, kind, key, value)
 	end := uint32(len(s.buffer))

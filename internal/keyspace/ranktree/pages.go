@@ -66,14 +66,13 @@ const (
 )
 
 func (b *pageBuffer) open(reader Reader, prefix []byte) {
-	b.reset()
+	if b.reset(); len(b.pages) > maxRetainedPages {
+		b.pages, b.indexes = nil, nil
+	}
 	b.reader, b.key, b.prefixLength = reader, append(b.key[:0], prefix...), len(prefix)
 }
 
 func (b *pageBuffer) reset() {
-	if len(b.pages) > maxRetainedPages {
-		b.pages, b.indexes = nil, nil
-	}
 	for _, page := range b.pages[:len(b.indexes)] {
 		if page.stored = nil; cap(page.edited) > maxRetainedPageBytes {
 			page.edited = nil
