@@ -172,7 +172,7 @@ func (s *Store) writeCheckpoint(layers []*layer, index uint64, pacer *checkpoint
 		if hasOlderKeys = hasOlderKeys && !dirty.tombstones.coversSlot(); hasOlderKeys {
 			nonEmpty.add(dirty.slot)
 		}
-		sorted = dirty.sortRecords(s.cache.arena, sorted, 0, anyFirstByte)
+		sorted = dirty.sortRecords(s.cache.arena, sorted, 0, anyKey)
 		for i, newest := range sorted {
 			if i+2 < len(sorted) {
 				prefetch.LoadBytes(s.cache.arena.getRecordPrefix(sorted[i+2].address, maxPrefetchBytes))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,8 @@ type layer struct {
 
 	orderMutex sync.Mutex // readers only, so sorting never blocks apply
 	orders     []*layerOrder
+	// narrowScanCount is the work, in records filtered, that wider orders would have saved.
+	narrowScanCount int
 }
 
 // layerContents is append-only, so a copy of it stays valid.
@@ -47,21 +50,17 @@ type layerContents struct {
 	recordBytes int64
 }
 
-// listedRecord is the first byte of a record's key and the record's address.
+// listedRecord is the tag of a record's key and the record's address.
 type listedRecord uint64
 
 func (r listedRecord) getAddress() address { return address(r & addressMask) }
-func (r listedRecord) getFirstByte() int   { return int(r >> addressBits) }
+func (r listedRecord) getTag() keyTag      { return keyTag(r >> addressBits) }
 
 func (l *layer) addRecord(at address, key []byte, size int) {
 	if len(l.lastBlock) == listBlockLength {
 		l.fullBlocks, l.lastBlock = append(l.fullBlocks, l.lastBlock), make([]listedRecord, 0, listBlockLength)
 	}
-	listed := listedRecord(at)
-	if len(key) > 0 {
-		listed |= listedRecord(key[0]) << addressBits
-	}
-	l.lastBlock = append(l.lastBlock, listed)
+	l.lastBlock = append(l.lastBlock, listedRecord(at)|listedRecord(computeKeyTag(key))<<addressBits)
 	l.recordBytes += int64(size)
 	l.generation.overheadBytes += recordOverheadBytes
 }
@@ -105,28 +104,40 @@ type sortedRecord struct {
 	ordinal   int
 }
 
-// anyFirstByte selects all keys.
-const anyFirstByte = -1
+// selectRecords yields the ordinal and address of the records from ordinal start on that filter accepts.
+func (c *layerContents) selectRecords(start int, filter keyFilter) iter.Seq2[int, address] {
+	return func(yield func(int, address) bool) {
+		for ordinal := start; ordinal < c.countRecords(); {
+			block := c.lastBlock
+			if i := ordinal / listBlockLength; i < len(c.fullBlocks) {
+				block = c.fullBlocks[i]
+			}
+			for _, listed := range block[ordinal%listBlockLength:] {
+				if filter.accepts(listed.getTag()) && !yield(ordinal, listed.getAddress()) {
+					return
+				}
+				ordinal++
+			}
+		}
+	}
+}
 
-// sortRecords returns, in key order, the newest record of each key that starts
-// with firstByte, among the records from ordinal start on. It reuses buffer
-// and reads only the immutable part of the records.
-func (c *layerContents) sortRecords(a *arena, buffer []sortedRecord, start, firstByte int) []sortedRecord {
+// sortRecords returns, in key order, the newest record of each key that filter
+// accepts, among the records from ordinal start on. It reuses buffer and reads
+// only the immutable part of the records.
+func (c *layerContents) sortRecords(a *arena, buffer []sortedRecord, start int, filter keyFilter) []sortedRecord {
 	records := buffer[:0]
-	for ordinal := start; ordinal < c.countRecords(); ordinal++ {
-		block := c.lastBlock
-		if i := ordinal / listBlockLength; i < len(c.fullBlocks) {
-			block = c.fullBlocks[i]
-		}
-		if listed := block[ordinal%listBlockLength]; firstByte == anyFirstByte || listed.getFirstByte() == firstByte {
-			var prefix [16]byte
-			copy(prefix[:], a.getRecord(listed.getAddress()).getKey())
-			records = append(records, sortedRecord{
-				keyPrefix: [2]uint64{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])},
-				address:   listed.getAddress(),
-				ordinal:   ordinal,
-			})
-		}
+	if filter == anyKey {
+		records = slices.Grow(records, c.countRecords()-start)
+	}
+	for ordinal, at := range c.selectRecords(start, filter) {
+		var prefix [16]byte
+		copy(prefix[:], a.getRecord(at).getKey())
+		records = append(records, sortedRecord{
+			keyPrefix: [2]uint64{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])},
+			address:   at,
+			ordinal:   ordinal,
+		})
 	}
 	compareKeys := func(x, y sortedRecord) int {
 		if x.keyPrefix[0] != y.keyPrefix[0] {

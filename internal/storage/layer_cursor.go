@@ -5,54 +5,12 @@ import (
 	"sync"
 )
 
-// layerOrder is the ordered index of the keys of a layer that start with one
-// byte, or of all its keys. An iterator builds it, and later iterators extend
-// it, so a slot that is never iterated pays nothing.
-type layerOrder struct {
-	firstByte   int
-	index       *orderedIndex
-	recordCount int // the records of the layer that index reflects
-}
-
-// findCommonFirstByte returns the byte that all keys in [lower, upper) start
-// with, or anyFirstByte.
-func findCommonFirstByte(lower, upper []byte) int {
-	if len(lower) > 0 && len(upper) > 0 && (lower[0] == upper[0] || len(upper) == 1 && int(lower[0])+1 == int(upper[0])) {
-		return int(lower[0])
-	}
-	return anyFirstByte
-}
-
-// updateOrder returns an index that covers the captured records that start
-// with firstByte. The caller holds orderMutex.
-func (c *capturedLayer) updateOrder(a *arena, firstByte int) *orderedIndex {
-	var order *layerOrder
-	for _, candidate := range c.layer.orders {
-		if candidate.firstByte == firstByte {
-			order = candidate
-		}
-	}
-	if order == nil {
-		order = &layerOrder{firstByte: firstByte}
-		order.index = newOrderedIndex(func(handle uint64) []byte { return a.getRecord(address(handle)).getKey() })
-		c.layer.orders = append(c.layer.orders, order)
-	}
-	if order.recordCount < c.countRecords() {
-		var buffer [16]sortedRecord
-		for _, sorted := range c.sortRecords(a, buffer[:], order.recordCount, firstByte) {
-			order.index.insert(uint64(sorted.address))
-		}
-		order.recordCount = c.countRecords()
-	}
-	return order.index
-}
-
 // layerCursor is the cursor over a capturedLayer.
 type layerCursor struct {
 	arena     *arena
 	slotMutex *sync.Mutex
 	captured  *capturedLayer
-	firstByte int
+	filter    keyFilter
 
 	index   *orderedIndex // nil before the first seek
 	current record
@@ -76,7 +34,7 @@ func (c *layerCursor) seek(target []byte, mode seekMode) ([]byte, bool) {
 	c.readAhead, c.readAheadIndex = c.readAhead[:0], 0
 	c.captured.layer.orderMutex.Lock()
 	if c.index == nil {
-		c.index = c.captured.updateOrder(c.arena, c.firstByte)
+		c.index = c.captured.updateOrder(c.arena, c.filter)
 	}
 	handle, isFound := c.index.seek(target, mode)
 	c.captured.layer.orderMutex.Unlock()

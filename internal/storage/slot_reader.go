@@ -60,10 +60,9 @@ func (r *slotReader) get(key []byte, hash uint64) ([]byte, bool) {
 	return values[start:len(values):len(values)], true
 }
 
-// addMemory adds the layers of the slot to it.
-func (r *slotReader) addMemory(it *Iterator) {
-	state := &r.store.cache.slots[r.slot]
-	if !r.areLayersHeld {
+// captureLayers sets r.layers, once for each Txn.
+func (r *slotReader) captureLayers() {
+	if state := &r.store.cache.slots[r.slot]; !r.areLayersHeld {
 		r.areLayersHeld = true
 		state.lockForRead()
 		for _, dirty := range state.layers {
@@ -71,6 +70,21 @@ func (r *slotReader) addMemory(it *Iterator) {
 		}
 		state.mutex.Unlock()
 	}
+}
+
+// countUnorderedRecords returns the number of dirty records that an iterator with filter would sort.
+func (r *slotReader) countUnorderedRecords(filter keyFilter) (count int64) {
+	r.captureLayers()
+	for i := range r.layers {
+		count += r.layers[i].countUnorderedRecords(filter)
+	}
+	return count
+}
+
+// addMemory adds the layers of the slot to it.
+func (r *slotReader) addMemory(it *Iterator) {
+	state := &r.store.cache.slots[r.slot]
+	r.captureLayers()
 	for i := len(r.layers) - 1; i >= 0; i-- {
 		var c *layerCursor
 		if i < len(it.layerCursors) {
@@ -79,7 +93,7 @@ func (r *slotReader) addMemory(it *Iterator) {
 			c = &layerCursor{}
 		}
 		c.arena, c.slotMutex, c.captured = r.store.cache.arena, &state.mutex, &r.layers[i]
-		c.firstByte = findCommonFirstByte(it.lower, it.upper)
+		c.filter = chooseKeyFilter(it.lower, it.upper)
 		it.addInput(c)
 	}
 }

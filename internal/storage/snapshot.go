@@ -92,7 +92,7 @@ func copyLayers(a *arena, layers []capturedLayer) map[slot.ID]*sortedRun {
 	var sorted []sortedRecord
 	for _, captured := range layers {
 		run := &sortedRun{buffer: make([]byte, 0, captured.recordBytes), tombstones: captured.tombstones}
-		sorted = captured.sortRecords(a, sorted, 0, anyFirstByte)
+		sorted = captured.sortRecords(a, sorted, 0, anyKey)
 		for _, newest := range sorted {
 			r := a.getRecord(newest.address)
 			run.appendPoint(r.getKey(), r.getValue(), r.isLive(captured.tombstones))

@@ -17,10 +17,10 @@ type View struct {
 	snapshot *Snapshot
 }
 
-// These give the parts of the record cache up to which a slot's dirty records
-// are sorted under its lock, and up to which one View copies them.
+// The size of the record cache, divided by these, gives the number of dirty records that Freeze
+// may sort under the slot's lock, and the bytes that one View may copy.
 const (
-	viewSortDivisor = 32
+	viewSortDivisor = 4096
 	viewCopyDivisor = 128
 )
 
@@ -30,7 +30,7 @@ const (
 func (t *Txn) Freeze(lower, upper []byte) *View {
 	store := t.overlay.store
 	view := &View{slot: t.slot, lower: bytes.Clone(lower), upper: bytes.Clone(upper)}
-	if cacheBytes := store.limits.recordCacheBytes; store.countDirtyBytes(t.slot) <= cacheBytes/viewSortDivisor {
+	if cacheBytes := store.limits.recordCacheBytes; t.applied.countUnorderedRecords(chooseKeyFilter(lower, upper)) <= cacheBytes/viewSortDivisor {
 		if view.memory = copyInputsUpTo(t.newMemoryIterator(lower, upper), cacheBytes/viewCopyDivisor); view.memory != nil {
 			view.disk = store.disk.pinVersion()
 			return view
@@ -46,16 +46,6 @@ func (t *Txn) Freeze(lower, upper []byte) *View {
 	view.memory, view.snapshot = copyInputs(t.newUnappliedIterator(lower, upper)), store.TakeSnapshot(slots)
 	store.RequestCheckpoint()
 	return view
-}
-
-func (s *Store) countDirtyBytes(id slot.ID) (byteCount int64) {
-	state := &s.cache.slots[id]
-	state.lockForRead()
-	defer state.mutex.Unlock()
-	for _, dirty := range state.layers {
-		byteCount += dirty.recordBytes
-	}
-	return byteCount
 }
 
 // Get returns a copy of the value of key. Keys outside the range are absent.

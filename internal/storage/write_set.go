@@ -3,7 +3,7 @@ package storage
 import (
 	"bytes"
 	"hash/maphash"
-	"slices"
+	"sync"
 )
 
 const (
@@ -12,12 +12,12 @@ const (
 	maxUnindexedWrites = 16
 	// maxRetainedBufferBytes bounds the capacity that a reused buffer keeps.
 	maxRetainedBufferBytes = 64 << 10
-	// append grows a buffer by a quarter, which would copy each part of a build five times. One
-	// above minTripledBytes is tripled instead, but grows by at most maxGrowthBytes.
-	minTripledBytes = 4 << 10
-	maxGrowthBytes  = 1 << 20
-	noWrite         = -1
+	// largeBufferBytes holds one part of a build. Growing to it by append would copy it five times.
+	largeBufferBytes = 320 << 10
+	noWrite          = -1
 )
+
+var largeBufferPool = sync.Pool{New: func() any { return new([largeBufferBytes]byte) }}
 
 // writeSet is a searchable list of uncommitted operations on one slot. Its
 // indexes are built by the first lookup that needs them. It is not safe for
@@ -51,8 +51,8 @@ func (s *writeSet) add(kind OperationKind, key, value []byte) {
 		var header [groupHeaderBytes]byte
 		s.buffer = append(s.buffer, header[:]...)
 	}
-	if required := len(s.buffer) + len(key) + len(value); required > cap(s.buffer) && len(s.buffer) > minTripledBytes {
-		s.buffer = slices.Grow(s.buffer, min(2*len(s.buffer), maxGrowthBytes))
+	if required := len(s.buffer) + len(key) + len(value); required > max(cap(s.buffer), maxRetainedBufferBytes/2) && required < largeBufferBytes {
+		s.buffer = append(largeBufferPool.Get().(*[largeBufferBytes]byte)[:0], s.buffer...)
 	}
 	s.buffer = appendOperation(s.buffer, kind, key, value)
 	end := uint32(len(s.buffer))
@@ -214,6 +214,9 @@ func (s *writeSet) resetIndexes() {
 // reset empties s for reuse, which invalidates all slices of it.
 func (s *writeSet) reset() {
 	if cap(s.buffer) > maxRetainedBufferBytes {
+		if cap(s.buffer) == largeBufferBytes {
+			largeBufferPool.Put((*[largeBufferBytes]byte)(s.buffer[:largeBufferBytes]))
+		}
 		*s = writeSet{}
 		return
 	}
