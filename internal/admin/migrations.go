@@ -49,15 +49,11 @@ func (c *Client) WaitForMigrations(
 	for _, migration := range migrations {
 		ids = append(ids, migration.ID)
 	}
-	isActive := func(migration api.Migration) bool { return !migration.State.IsTerminal() }
-	startedAt := time.Now()
-	lastReadAt := startedAt
-	for slices.ContainsFunc(migrations, isActive) {
-		// The interval adds at most 2% to the duration that the caller observes.
-		if err := clock.Sleep(ctx, min(max(time.Since(startedAt)/50, minPollInterval), maxPollInterval)); err != nil {
+	for lastReadAt := time.Now(); slices.ContainsFunc(migrations, api.Migration.IsActive); {
+		if err := clock.Sleep(ctx, minPollInterval); err != nil {
 			return migrations, err
 		}
-		current, err := c.ListMigrations(ctx, ids...)
+		current, err := CallController(ctx, c, api.ListMigrations, api.ListMigrationsRequest{IDs: ids, WaitTimeout: maxPollInterval})
 		if err == nil && len(current) != len(ids) {
 			err = fmt.Errorf("the controller lists %d of them", len(current))
 		}

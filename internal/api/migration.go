@@ -73,6 +73,9 @@ type Migration struct {
 	Progress  MigrationProgress `json:"progress"`
 }
 
+// IsActive reports whether the migration has not ended.
+func (m Migration) IsActive() bool { return !m.State.IsTerminal() }
+
 // Move asks for slots to be migrated to a shard.
 type Move struct {
 	Slots       slot.Set `json:"slots"`
@@ -94,6 +97,9 @@ type ListMigrationsRequest struct {
 	IDs []Epoch `json:"ids,omitempty"`
 	// Shard, if set, selects the migrations from or to that shard.
 	Shard *ShardID `json:"shard,omitempty"`
+	// WaitTimeout delays the answer until the map changes, as it does after a cutover, if a selected
+	// migration is active.
+	WaitTimeout time.Duration `json:"wait_timeout_ns,omitempty"`
 }
 
 // CancelRequest names the migration to cancel.

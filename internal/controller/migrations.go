@@ -149,7 +149,18 @@ func (l *leader) admitMigrations(ctx context.Context, request api.AdmitRequest) 
 }
 
 func (l *leader) listMigrations(ctx context.Context, selector api.ListMigrationsRequest) ([]api.Migration, error) {
-	return queryState(ctx, l, l.selectMigrations(selector))
+	query := l.selectMigrations(selector)
+	if selector.WaitTimeout > 0 {
+		changed := l.machine.feed.getChanged()
+		if migrations, _ := readState(l, query); slices.ContainsFunc(migrations, api.Migration.IsActive) {
+			select {
+			case <-changed:
+			case <-time.After(selector.WaitTimeout):
+			case <-ctx.Done():
+			}
+		}
+	}
+	return queryState(ctx, l, query)
 }
 
 // selectMigrations returns a query for the selected migrations, newest first.

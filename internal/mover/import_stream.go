@@ -40,6 +40,8 @@ type importSession struct {
 type importResult struct {
 	kind migration.Kind
 	ack  migration.Ack
+	// transferredBytes is the size of the payload, or of the table that it names.
+	transferredBytes int
 }
 
 func (m *Mover) serveImportStream(connection net.Conn, sender string) {
@@ -105,7 +107,7 @@ func (s *importSession) handleEntry(ctx context.Context, entry *migration.Entry,
 	case migration.KindBeginImport:
 		// The source probes only with nothing in flight, so this answer keeps the order.
 		if ack := s.mover.describeImport(entry); ack.IsImporting {
-			s.results <- importResult{entry.Kind, ack}
+			s.results <- importResult{kind: entry.Kind, ack: ack}
 			return nil
 		}
 	case migration.KindImportChunk, migration.KindImportChanges:
@@ -116,11 +118,15 @@ func (s *importSession) handleEntry(ctx context.Context, entry *migration.Entry,
 	default:
 		return fmt.Errorf("an import stream does not carry %s entries", entry.Kind)
 	}
-	kind := entry.Kind
+	kind, transferredBytes := entry.Kind, len(entry.Payload)
+	if entry.IsStaged {
+		table, _ := decodeStagedTable(entry) // admitPayload has accepted it.
+		transferredBytes = int(table.FileBytes)
+	}
 	s.leader.Propose(proposal, func(outcome replica.Outcome, result any) {
 		// Any other outcome ends the tenure, and with it the stream.
 		if outcome == replica.Committed {
-			s.results <- importResult{kind, result.(migration.Ack)}
+			s.results <- importResult{kind, result.(migration.Ack), transferredBytes}
 		}
 	})
 	return nil
@@ -170,7 +176,8 @@ func (s *importSession) sendAcks(ctx context.Context) {
 			ack := pacedAck{Ack: result.ack}
 			ack.IsWarming = s.isWarming.Load()
 			if result.kind == migration.KindImportChunk {
-				ack.BytesPerSecond = s.mover.pacer.updatePace(time.Now(), s.leader.CommitStats()) / float64(max(1, s.mover.countSnapshotImports()))
+				pace := s.mover.pacer.updatePace(time.Now(), s.leader.CommitStats(), result.transferredBytes)
+				ack.BytesPerSecond = pace / float64(max(1, s.mover.countSnapshotImports()))
 			}
 			if s.stream.writeJSON(ack) != nil {
 				return

@@ -11,12 +11,17 @@ import (
 const (
 	// The pace, in bytes per second, starts at minPace while clients are active, so that a small
 	// migration causes no burst. It never falls lower, so that a busy shard still completes.
-	minPace, maxPace           = 48 << 20, 2 << 30
-	paceIncrease, paceDecrease = 1.25, 0.8
-	paceInterval               = 25 * time.Millisecond
+	minPace, maxPace = 48 << 20, 2 << 30
+	// Each sample changes the pace by paceGain times its distance from toleratedSlowdown, within
+	// these factors.
+	minPaceFactor, maxPaceFactor, paceGain = 0.7, 1.6, 1.0
+	// maxPaceLead bounds the pace by what the senders achieve, so that a reduction takes effect.
+	maxPaceLead  = 2.0
+	paceInterval = 25 * time.Millisecond
+	rateWindow   = 200 * time.Millisecond
 	// toleratedSlowdown is the ratio of the clients' mean commit latency to its baseline at which
 	// the pace stops growing.
-	toleratedSlowdown = 2.0
+	toleratedSlowdown = 1.5
 	// A shard that confirms fewer batches per second is idle.
 	minBatchesPerSecond = 50
 	// baselineEntryCount is the number of applied client entries between samples of the baseline.
@@ -32,9 +37,13 @@ type pacer struct {
 	lastAt      time.Time
 	isDisturbed bool
 	entryCount  int
+	// receivedBytes counts the chunks of the current sample.
+	receivedBytes int
 	// baseline is the smoothed latency of the samples without a transfer.
 	baseline       time.Duration
 	bytesPerSecond float64
+	// achievedRate is the rate of the chunks, averaged over rateWindow.
+	achievedRate float64
 }
 
 // takeSample returns the mean latency since the previous sample, or 0 if the shard was idle.
@@ -47,7 +56,7 @@ func (p *pacer) takeSample(now time.Time, stats shard.CommitStats) (latency time
 	if latency > 0 && (!p.isDisturbed || p.baseline == 0) {
 		p.baseline = (3*cmp.Or(p.baseline, latency) + latency) / 4
 	}
-	p.last, p.lastAt, p.entryCount, p.isDisturbed = stats, now, 0, false
+	p.last, p.lastAt, p.entryCount, p.receivedBytes, p.isDisturbed = stats, now, 0, 0, false
 	return latency
 }
 
@@ -61,21 +70,21 @@ func (p *pacer) observeEntry(getTime func() time.Time, getStats func() shard.Com
 	}
 }
 
-// updatePace returns the rate for the senders, after one of their chunks.
-func (p *pacer) updatePace(now time.Time, stats shard.CommitStats) float64 {
+// updatePace returns the rate for the senders, after one of their chunks of byteCount.
+func (p *pacer) updatePace(now time.Time, stats shard.CommitStats, byteCount int) float64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	isStart, elapsed := !p.isDisturbed, now.Sub(p.lastAt)
-	if isStart || elapsed >= paceInterval {
+	p.receivedBytes += byteCount
+	if isStart, elapsed := !p.isDisturbed, now.Sub(p.lastAt); isStart || elapsed >= paceInterval {
+		p.achievedRate += (float64(p.receivedBytes) - p.achievedRate*elapsed.Seconds()) / max(elapsed, rateWindow).Seconds()
 		switch latency := p.takeSample(now, stats); {
 		case latency == 0 && elapsed >= paceInterval:
 			p.bytesPerSecond = maxPace
-		case isStart || p.bytesPerSecond == maxPace && float64(latency) > toleratedSlowdown*float64(p.baseline):
-			p.bytesPerSecond = minPace
-		case float64(latency) > toleratedSlowdown*float64(p.baseline):
-			p.bytesPerSecond = max(p.bytesPerSecond*paceDecrease, minPace)
+		case isStart:
+			p.bytesPerSecond, p.achievedRate = minPace, minPace
 		default:
-			p.bytesPerSecond = min(p.bytesPerSecond*paceIncrease, maxPace)
+			factor := min(max(1+paceGain*(toleratedSlowdown-latency.Seconds()/p.baseline.Seconds()), minPaceFactor), maxPaceFactor)
+			p.bytesPerSecond = max(min(p.bytesPerSecond*factor, maxPaceLead*p.achievedRate, maxPace), minPace)
 		}
 	}
 	p.isDisturbed = true

@@ -1,6 +1,7 @@
 package mover
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -69,9 +70,11 @@ func reserveBurst(limiter *rate.Limiter, remaining *int) time.Duration {
 // waitForTokens waits until limiter admits count tokens, which may exceed its burst.
 func waitForTokens(ctx context.Context, limiter *rate.Limiter, count int) (err error) {
 	for count > 0 && err == nil {
-		err = clock.Sleep(ctx, reserveBurst(limiter, &count))
+		if delay := reserveBurst(limiter, &count); delay > 0 {
+			err = clock.Sleep(ctx, delay)
+		}
 	}
-	return err
+	return cmp.Or(err, context.Cause(ctx))
 }
 
 // writeThrottle implements shard.Throttle.

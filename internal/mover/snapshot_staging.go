@@ -16,12 +16,11 @@ import (
 const (
 	// minStagedBytes is the size below which a table's syncs and its ingestion cost more than they save.
 	minStagedBytes = 4 << 20
-	// maxTableBytes is the compressed size of a table.
-	maxTableBytes = 8 << 20
-	// One table at a time reaches about bytesPerSecondPerTable. A second costs the clients more
-	// latency than it gains, so it starts only when the pace allows it.
-	bytesPerSecondPerTable = 256 << 20
-	maxTablesInFlight      = 3
+	// partBytes is the compressed size of the parts of a snapshot, of which a table holds a few.
+	partBytes = 8 << 20
+	// A block has minBlockBytes at minPace, and grows with the pace: large blocks cost less CPU, and
+	// small ones delay a commit less.
+	minBlockBytes = 64 << 10
 	// stageTimeout gives up staging before the Exporter replaces the whole transfer.
 	stageTimeout = 3 * time.Second
 )
@@ -29,8 +28,9 @@ const (
 var errImportLimited = errors.New("the import limit is too low for staged tables")
 
 type stageResult struct {
-	chunk migration.Chunk
-	err   error
+	chunk  migration.Chunk
+	timing tableTiming
+	err    error
 }
 
 // sendTables sends the rest of the snapshot as staged tables, several at a time, and proposes them
@@ -42,22 +42,22 @@ func (t *snapshotTransfer) sendTables(ctx context.Context) error {
 		cancel()
 		workers.Wait() // None may outlive the snapshot.
 	}()
-	start, end := decodeCursor(t.sent.KeyCursor), storage.Cursor{Slot: slot.Count}
-	// Splitting costs a search for each part, so it must never run with the size of a low limit.
-	tableBytes := max(migration.ChooseEntryBytes(t.limit, maxTableBytes), minStagedBytes)
-	boundaries := append(t.snapshot.SplitCursors(t.spec.Slots, start, int64(tableBytes)), end)
+	start := decodeCursor(t.sent.KeyCursor)
+	var boundaries []storage.Cursor
 	var results []chan stageResult
-	for !t.sent.IsSnapshotComplete {
-		if migration.ChooseEntryBytes(t.limit, maxTableBytes) < minStagedBytes {
+	for shape := (stagingShape{partCount: 1, parallelism: 1}); !t.sent.IsSnapshotComplete; {
+		allowedBytes := migration.ChooseEntryBytes(t.limit, maxPartsPerTable*partBytes)
+		if allowedBytes < minStagedBytes {
 			return errImportLimited
 		}
-		for ; len(boundaries) > 0 && len(results) < t.chooseParallelism(); start, boundaries = boundaries[0], boundaries[1:] {
-			first, limit, result := start, boundaries[0], make(chan stageResult, 1)
-			results = append(results, result)
-			workers.Go(func() {
-				chunk, err := t.stageTable(ctx, first, limit)
-				result <- stageResult{chunk, err}
-			})
+		if boundaries == nil {
+			boundaries = append(t.snapshot.SplitCursors(t.spec.Slots, start, int64(min(allowedBytes, partBytes))), storage.Cursor{Slot: slot.Count})
+		}
+		for len(boundaries) > 0 && len(results) < shape.parallelism {
+			partCount := min(shape.partCount, max(allowedBytes/partBytes, 1), len(boundaries))
+			first, end, result := start, boundaries[partCount-1], make(chan stageResult, 1)
+			start, boundaries, results = end, boundaries[partCount:], append(results, result)
+			workers.Go(func() { result <- t.stageTable(ctx, first, end) })
 		}
 		// The acknowledgement of the previous table carries the pace.
 		if _, err := t.awaitAcks(0); err != nil {
@@ -70,26 +70,27 @@ func (t *snapshotTransfer) sendTables(ctx context.Context) error {
 		if err := t.sendEntry(t.sent.AddChunk(oldest.chunk)); err != nil {
 			return err
 		}
+		shape.adjust(oldest.timing)
 	}
 	return nil
 }
 
-func (t *snapshotTransfer) chooseParallelism() int {
-	return min(1+int(t.pace.Limit()/bytesPerSecondPerTable), maxTablesInFlight)
-}
-
 // stageTable makes the keys in [start, end) durable on every replica of the destination.
-func (t *snapshotTransfer) stageTable(ctx context.Context, start, end storage.Cursor) (migration.Chunk, error) {
+func (t *snapshotTransfer) stageTable(ctx context.Context, start, end storage.Cursor) stageResult {
 	ctx, cancel := context.WithTimeout(ctx, stageTimeout)
 	defer cancel()
+	startedAt, idleDuration := time.Now(), time.Duration(0)
 	chunk := migration.Chunk{Snapshot: t.position, NextKey: encodeCursor(end), IsLast: end.Slot == slot.Count}
 	firstSlot, _ := t.spec.Slots.FindNext(0)
 	table := stagedTable{tableID: tableID{Epoch: t.spec.ID, FirstSlot: firstSlot, Name: rand.Text()}}
 	chain, err := t.mover.dialStageChain(ctx, t.spec.Destination, table.tableID, t.stream.greeting.Replicas)
 	if err != nil {
-		return chunk, err
+		return stageResult{err: err}
 	}
-	sender := newTableSender(chain, func(byteCount int) error { return waitForTokens(ctx, t.pace, byteCount) })
+	sender := newTableSender(chain, min(t.getPaceScale()*minBlockBytes, maxBlockBytes), func(byteCount int) error {
+		defer func(since time.Time) { idleDuration += time.Since(since) }(time.Now())
+		return waitForTokens(ctx, t.pace, byteCount)
+	})
 	defer sender.release()
 	summary, err := t.snapshot.WriteTable(sender, t.spec.Slots, start, end)
 	if err == nil {
@@ -99,11 +100,11 @@ func (t *snapshotTransfer) stageTable(ctx context.Context, start, end storage.Cu
 		err = chain.readTableReply()
 	}
 	if err != nil {
-		return chunk, fmt.Errorf("stage a table: %w", err)
+		return stageResult{err: fmt.Errorf("stage a table: %w", err)}
 	}
 	if summary.KeyCount > 0 {
 		table.KeyCount, table.ByteCount, chunk.IsStaged = uint64(summary.KeyCount), uint64(summary.ByteCount), true
 		chunk.Payload, err = table.encodePayload()
 	}
-	return chunk, err
+	return stageResult{chunk, tableTiming{time.Since(startedAt), idleDuration}, err}
 }

@@ -41,7 +41,7 @@ type snapshotTransfer struct {
 
 // transferSnapshot uses its own connection, so that no control message queues behind a chunk.
 func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec) (err error) {
-	t := &snapshotTransfer{mover: m, spec: spec, pace: rate.NewLimiter(minPace, 2*tableBlockBytes)}
+	t := &snapshotTransfer{mover: m, spec: spec, pace: rate.NewLimiter(minPace, 2*maxBlockBytes)}
 	t.pace.AllowN(time.Now(), t.pace.Burst())
 	if t.stream, err = m.dialImportStream(ctx, spec); err != nil {
 		return err
@@ -73,8 +73,11 @@ func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec) (
 	return err
 }
 
+// getPaceScale returns the pace as a multiple of minPace, and at least 1.
+func (t *snapshotTransfer) getPaceScale() int { return max(1, int(t.pace.Limit()/minPace)) }
+
 func (t *snapshotTransfer) sendInlineChunk(ctx context.Context) error {
-	scale := max(1, int(t.pace.Limit()/minPace))
+	scale := t.getPaceScale()
 	chunk := t.readChunk(migration.ChooseEntryBytes(t.limit, min(scale*minChunkBytes, maxChunkBytes)))
 	if _, err := t.awaitAcks(min(scale, maxChunksInFlight) - 1); err != nil {
 		return err

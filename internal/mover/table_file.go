@@ -27,15 +27,15 @@ type tableFile struct {
 
 // blockPool holds buffers that are aligned for direct I/O.
 var blockPool = sync.Pool{New: func() any {
-	buffer := make([]byte, tableBlockBytes+directAlignment)
-	return (*[tableBlockBytes]byte)(buffer[-uintptr(unsafe.Pointer(&buffer[0]))%directAlignment:])
+	buffer := make([]byte, maxBlockBytes+directAlignment)
+	return (*[maxBlockBytes]byte)(buffer[-uintptr(unsafe.Pointer(&buffer[0]))%directAlignment:])
 }}
 
-func acquireBlock() []byte { return blockPool.Get().(*[tableBlockBytes]byte)[:] }
+func acquireBlock() []byte { return blockPool.Get().(*[maxBlockBytes]byte)[:] }
 
-func releaseBlock(block []byte) { blockPool.Put((*[tableBlockBytes]byte)(block[:tableBlockBytes])) }
+func releaseBlock(block []byte) { blockPool.Put((*[maxBlockBytes]byte)(block[:maxBlockBytes])) }
 
-func createTableFile(path string, prefersDirect bool) (*tableFile, error) {
+func createTableFile(path string) (*tableFile, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
 		return nil, err
 	}
@@ -43,12 +43,12 @@ func createTableFile(path string, prefersDirect bool) (*tableFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &tableFile{file: file, path: path, isDirect: prefersDirect && enableDirectIO(file)}, nil
+	return &tableFile{file: file, path: path, isDirect: enableDirectIO(file)}, nil
 }
 
 // writeBlock appends block, which is a prefix of a buffer of acquireBlock.
 func (f *tableFile) writeBlock(block []byte) error {
-	if len(block) > tableBlockBytes || f.size%tableBlockBytes != 0 {
+	if len(block) > maxBlockBytes || f.size%directAlignment != 0 {
 		return fmt.Errorf("a block of %d bytes is invalid at offset %d", len(block), f.size)
 	}
 	offset := f.size

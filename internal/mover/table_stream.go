@@ -15,8 +15,8 @@ import (
 )
 
 // On a stream, a table is a frame for each block of its file, an empty frame and its fileDigest.
-// Every block but the last has tableBlockBytes.
-const tableBlockBytes = 256 << 10
+// Every block but the last has a multiple of directAlignment.
+const maxBlockBytes = 256 << 10
 
 // stageRequest starts a stage stream. The table and the receiver's tableReply follow it.
 type stageRequest struct {
@@ -37,6 +37,8 @@ func formatStageStreamName(destination api.ShardID) string {
 // tableSender writes one table to a stream.
 type tableSender struct {
 	stream *stream
+	buffer []byte
+	// block is sent when it has reached its capacity.
 	block  []byte
 	hasher *xxh3.Hasher
 	digest fileDigest
@@ -44,17 +46,18 @@ type tableSender struct {
 	waitForPace func(byteCount int) error
 }
 
-func newTableSender(stream *stream, waitForPace func(byteCount int) error) *tableSender {
-	return &tableSender{stream: stream, block: acquireBlock()[:0], hasher: xxh3.New(), waitForPace: waitForPace}
+func newTableSender(stream *stream, blockBytes int, waitForPace func(byteCount int) error) *tableSender {
+	buffer := acquireBlock()
+	return &tableSender{stream: stream, buffer: buffer, block: buffer[:0:blockBytes], hasher: xxh3.New(), waitForPace: waitForPace}
 }
 
-func (s *tableSender) release() { releaseBlock(s.block) }
+func (s *tableSender) release() { releaseBlock(s.buffer) }
 
 func (s *tableSender) Write(data []byte) (writtenBytes int, err error) {
 	for writtenBytes < len(data) && err == nil {
-		count := min(len(data)-writtenBytes, tableBlockBytes-len(s.block))
+		count := min(len(data)-writtenBytes, cap(s.block)-len(s.block))
 		s.block = append(s.block, data[writtenBytes:writtenBytes+count]...)
-		if writtenBytes += count; len(s.block) == tableBlockBytes {
+		if writtenBytes += count; len(s.block) == cap(s.block) {
 			err = s.sendBlock()
 		}
 	}
@@ -156,8 +159,7 @@ func (m *Mover) stageFromStream(ctx context.Context, predecessor *stream) error 
 // Its digest must equal the sender's, and expected unless that is nil.
 func (m *Mover) receiveTable(source, successor *stream, id tableID, expected *fileDigest) error {
 	m.scheduleStagingSweep()
-	// The leader's copy stays in the page cache, because it serves the slots after the cutover.
-	file, err := createTableFile(m.getTablePath(id), !m.shard.IsLeader())
+	file, err := createTableFile(m.getTablePath(id))
 	if err != nil {
 		return err
 	}
@@ -199,7 +201,7 @@ func (m *Mover) receiveTable(source, successor *stream, id tableID, expected *fi
 
 func sendTableFile(destination *stream, file *os.File) error {
 	// The requester cannot apply any entry until it has the table.
-	sender := newTableSender(destination, func(int) error { return nil })
+	sender := newTableSender(destination, maxBlockBytes, func(int) error { return nil })
 	defer sender.release()
 	if _, err := io.Copy(sender, file); err != nil {
 		return err

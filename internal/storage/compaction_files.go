@@ -33,8 +33,18 @@ type compactionFS struct {
 
 func (fs compactionFS) Unwrap() vfs.FS { return fs.FS }
 
+// Open turns off the kernel's read-ahead for tables. One read that starts it keeps it growing.
+func (fs compactionFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if isTable(name) {
+		options = append(options, vfs.RandomReadsOption)
+	}
+	return fs.FS.Open(name, options...)
+}
+
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
+
 func (fs compactionFS) Remove(name string) error {
-	if fs.disk.isFull.Load() || !strings.HasSuffix(name, ".sst") {
+	if fs.disk.isFull.Load() || !isTable(name) {
 		return fs.FS.Remove(name)
 	}
 	return unlink.RemoveGradually(fs.disk.closing, fs.FS, name)

@@ -32,6 +32,9 @@ const (
 
 func (c *layerCursor) seek(target []byte, mode seekMode) ([]byte, bool) {
 	c.readAhead, c.readAheadIndex = c.readAhead[:0], 0
+	if c.index == nil && c.captured.isEmptyFor(c.filter) {
+		return nil, false
+	}
 	c.captured.layer.orderMutex.Lock()
 	if c.index == nil {
 		c.index = c.captured.updateOrder(c.arena, c.filter)

@@ -58,6 +58,18 @@ func (c *capturedLayer) countUnorderedRecords(filter keyFilter) (count int64) {
 	return count
 }
 
+// isEmptyFor reports whether the layer is short and has no record that filter accepts. The sweeper
+// meets that in each slot, and empty orders would double the objects that the collector marks.
+func (c *capturedLayer) isEmptyFor(filter keyFilter) bool {
+	if c.countRecords() > scansPerSort {
+		return false
+	}
+	for range c.selectRecords(0, filter) {
+		return false
+	}
+	return true
+}
+
 // updateOrder returns an index that covers the captured records that filter accepts. The caller
 // holds orderMutex.
 func (c *capturedLayer) updateOrder(a *arena, filter keyFilter) *orderedIndex {

@@ -14,7 +14,10 @@ import (
 
 const (
 	// pebbleFormat is pinned, so that a library upgrade keeps the stored format.
-	pebbleFormat     = pebble.FormatValueSeparation
+	pebbleFormat = pebble.FormatValueSeparation
+	// tableFormat has row blocks. The writer of columnar blocks wakes another goroutine for each
+	// block; see journal/migration-transport.md. Tables of both formats are readable.
+	tableFormat      = sstable.TableFormatPebblev4
 	filterBitsPerKey = 10
 	// writebackBytes bounds the dirty page cache of one table. A larger burst
 	// of writeback would delay the fdatasync of the Raft log.
@@ -64,6 +67,7 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 	// The kernel's own read-ahead issues requests of megabytes, which delay the Raft log.
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
+	options.Experimental.EnableColumnarBlocks = tableFormat.BlockColumnar
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.EnsureDefaults()
 	return options

@@ -89,7 +89,7 @@ func (w *tableWriter) openTable() bool {
 }
 
 func (d *disk) makeWriterOptions() sstable.WriterOptions {
-	return d.pebbleOptions.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
+	return d.pebbleOptions.MakeWriterOptions(0, tableFormat)
 }
 
 // finishTable writes the tombstones below the disk key limit, and syncs and
