@@ -20,6 +20,9 @@ type RecordPage struct {
 	Next *SnapshotCursor `json:"next,omitempty"`
 }
 
+// GetAttachment implements transport.AttachmentHolder.
+func (p *RecordPage) GetAttachment() *[]byte { return &p.Puts }
+
 // RestoreRequest writes at most one batch to each of some slots.
 type RestoreRequest struct {
 	Shard ShardID `json:"shard"`

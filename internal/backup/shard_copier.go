@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/admin"
 	"github.com/slotkv/slotkv/internal/api"
@@ -15,6 +16,9 @@ import (
 
 // partTargetBytes is the size after which a part ends at the next slot. A failure repeats one part.
 const partTargetBytes = 32 << 20
+
+// prefetchedPageCount lets reading continue while a part is compressed and synced.
+const prefetchedPageCount = 8
 
 // nodeError is a failure to read from a node, as opposed to a failure to write the backup.
 type nodeError struct{ error }
@@ -40,29 +44,59 @@ func (c *shardCopier) copyClaimedSlots(ctx context.Context) error {
 		}
 	}()
 	// The scripts come first, so that no finished slot lacks them.
-	if _, err := copyPage(ctx, c, api.ReadSnapshotScripts, c.snapshot); err != nil {
+	scripts, err := fetchPage(ctx, c, api.ReadSnapshotScripts, c.snapshot)
+	if err == nil {
+		err = c.writePage(scripts)
+	}
+	if err == nil && c.open != nil {
+		err = c.finishPart(slot.Set{})
+	}
+	if err != nil {
 		return err
 	}
-	if c.open != nil {
-		if err := c.finishPart(slot.Set{}); err != nil {
-			return err
+	pages, slots := make(chan api.RecordPage, prefetchedPageCount), c.remaining
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(pages)
+		return c.fetchRecords(ctx, slots, pages)
+	})
+	group.Go(func() error {
+		for page := range pages {
+			if err := c.writePage(page); err != nil {
+				return err
+			}
 		}
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		return err
 	}
-	request := api.ReadSnapshotRequest{SnapshotPageRequest: api.SnapshotPageRequest{SnapshotID: c.snapshot}, Slots: c.remaining}
+	return c.finishPart(c.remaining)
+}
+
+// fetchRecords sends all records of slots to pages, in order.
+func (c *shardCopier) fetchRecords(ctx context.Context, slots slot.Set, pages chan<- api.RecordPage) error {
+	request := api.ReadSnapshotRequest{SnapshotPageRequest: api.SnapshotPageRequest{SnapshotID: c.snapshot}, Slots: slots}
 	for {
-		next, err := copyPage(ctx, c, api.ReadSnapshot, request)
+		page, err := fetchPage(ctx, c, api.ReadSnapshot, request)
 		if err != nil {
 			return err
-		} else if next == nil {
-			return c.finishPart(c.remaining)
 		}
-		request.Start = *next
+		select {
+		case pages <- page:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if page.Next == nil {
+			return nil
+		}
+		request.Start = *page.Next
 	}
 }
 
-func copyPage[Request any](
+func fetchPage[Request any](
 	ctx context.Context, c *shardCopier, method transport.Method[Request, api.RecordPage], request Request,
-) (next *api.SnapshotCursor, err error) {
+) (api.RecordPage, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	page, err := admin.CallNode(ctx, c.client, c.address, method, request)
@@ -72,15 +106,19 @@ func copyPage[Request any](
 		err = storage.Effects(page.Puts).Validate()
 	}
 	if err != nil {
-		return nil, nodeError{err}
+		return page, nodeError{err}
 	}
+	return page, nil
+}
+
+func (c *shardCopier) writePage(page api.RecordPage) error {
 	for group := range storage.Effects(page.Puts).IterateGroups() {
 		if err := c.writeGroup(group); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	c.meter.addProgress(0, int64(len(page.Puts)))
-	return page.Next, nil
+	return nil
 }
 
 func (c *shardCopier) writeGroup(group storage.Group) error {

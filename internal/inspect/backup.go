@@ -21,7 +21,7 @@ const recordPageBytes = 1 << 20
 
 func (s *Service) serveRead(ctx context.Context, request api.ReadSnapshotRequest) (page api.RecordPage, err error) {
 	err = s.readPinned(ctx, request.SnapshotID, func(p *pinnedSnapshot) {
-		puts, next, isDone := p.snapshot.ReadChunk(nil, request.Slots, storage.Cursor(request.Start), recordPageBytes)
+		puts, next, isDone := p.snapshot.ReadChunk(make([]byte, 0, recordPageBytes*9/8), request.Slots, storage.Cursor(request.Start), recordPageBytes)
 		if page = (api.RecordPage{Puts: puts, Checksum: xxh3.Hash(puts)}); !isDone {
 			page.Next = (*api.SnapshotCursor)(&next)
 		}

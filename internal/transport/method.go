@@ -42,7 +42,7 @@ func (m Method[Request, Response]) Handle(e *Endpoint, handler func(context.Cont
 		if err != nil {
 			return nil, err
 		}
-		return json.Marshal(response)
+		return encodeResponse(&response)
 	}))
 }
 
@@ -69,7 +69,7 @@ func (m Method[Request, Response]) CallWith(request Request, send func([]byte) (
 	if encoded, err = send(encoded); err != nil {
 		return response, err
 	}
-	if err := json.Unmarshal(encoded, &response); err != nil {
+	if err := decodeResponse(encoded, &response); err != nil {
 		return response, fmt.Errorf("invalid response of method %q: %w", m.Name(), err)
 	}
 	return response, nil
