@@ -8,7 +8,13 @@ func (t *Transaction) Sweep(maxKeys int) (nextMillis int64) {
 	if t.IsRestoring() {
 		return 0
 	}
-	t.runCleanups(maxKeys)
+	// A new leader sweeps every slot, so the common cases open no iterator.
+	if t.getCounter(versionKey) != 0 {
+		t.runCleanups(maxKeys)
+	}
+	if t.CountKeys() == 0 {
+		return t.SweepAtMillis
+	}
 	// Starting at the horizon skips the tombstones of earlier sweeps.
 	_, upper := getPrefixBounds(expiryPrefix)
 	index := NewScanner(appendExpiryKey(nil, int64(t.getCounter(horizonKey)), nil), upper)

@@ -21,6 +21,7 @@ const (
 func (s *Store) runSampler() {
 	for interval, lastIndex := busySampleInterval, s.GetAppliedIndex(); clock.Sleep(s.disk.closing, interval) == nil; {
 		s.sampleDisk()
+		s.disk.grantCompactions()
 		index := s.GetAppliedIndex()
 		if interval = idleSampleInterval; index != lastIndex || s.disk.compactionCount.Load() > 0 {
 			interval, lastIndex = busySampleInterval, index

@@ -69,8 +69,18 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	options.Experimental.EnableColumnarBlocks = tableFormat.BlockColumnar
 	options.Experimental.ReadSamplingMultiplier = -1
+	// The default scheduler is the same, but wakes an idle node ten times a second.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.EnsureDefaults()
 	return options
+}
+
+// grantCompactions starts the waiting compactions that a raised concurrency limit allows. The
+// scheduler looks for them whenever a grant is returned.
+func (d *disk) grantCompactions() {
+	if isGranted, grant := d.pebbleOptions.Experimental.CompactionScheduler.TrySchedule(); isGranted {
+		grant.Done()
+	}
 }
 
 // handleBackgroundError receives the failures that Pebble retries by itself.
