@@ -132,13 +132,12 @@ func (m *combination) countResult(c *Context) (count int64) {
 	return count
 }
 
-func (m *combination) sortResult(c *Context, spill keyspace.SpillFunc) (sorter *keyspace.EntrySorter, err error) {
-	sorter = c.NewEntrySorter(spill)
+func (m *combination) sortResult(c *Context, sorter *keyspace.EntrySorter, spill keyspace.SpillFunc) (err error) {
 	spillErr := c.CombineSortedSets(m.operation, m.aggregate, m.inputs, spill, func(entry ranktree.Entry) bool {
 		err = sorter.Add(entry)
 		return err == nil
 	})
-	return sorter, cmp.Or(err, spillErr)
+	return cmp.Or(err, spillErr)
 }
 
 func newScoreCombineHandler(defaults combination) func(*Context) error {
@@ -159,9 +158,9 @@ func newScoreCombineHandler(defaults combination) func(*Context) error {
 			c.Reply.WriteInt(m.countResult(c))
 			return nil
 		}
-		sorter, err := m.sortResult(c, spill)
+		sorter := c.NewEntrySorter(spill)
 		defer sorter.Close()
-		if err != nil {
+		if err := m.sortResult(c, sorter, spill); err != nil {
 			return err
 		}
 		if m.output == storesEntries {

@@ -18,10 +18,11 @@ func TestRestoreIgnoresRepeatedBatchesAndDefersTheSweep(t *testing.T) {
 	}
 	sweep := func(transaction *Transaction) { transaction.Sweep(10) }
 	member := append(AppendMemberPrefix(nil, 1), 'x')
+	versionCounter := storage.AppendPut(nil, 0, versionKey, []byte{7: 1})
 	batches := []RestoreBatch{
 		{RestoreID: 7, Puts: storage.AppendPut(nil, 0, appendCleanupKey(nil, 1), cleanupDropsVersion)},
 		{RestoreID: 7, Sequence: 1, Puts: storage.AppendPut(nil, 0, member, []byte("head"))},
-		{RestoreID: 7, Sequence: 2, IsLast: true, IsContinuation: true, Puts: storage.AppendPut(nil, 0, member, []byte("tail"))},
+		{RestoreID: 7, Sequence: 2, IsLast: true, IsContinuation: true, Puts: append(storage.AppendPut(nil, 0, member, []byte("tail")), versionCounter...)},
 	}
 	run(func(transaction *Transaction) { require.Error(t, transaction.RestoreBatch(batches[1])) })
 	for count := range batches {

@@ -1,8 +1,12 @@
 package node
 
 import (
+	"context"
 	"runtime/debug"
+	"runtime/metrics"
+	"time"
 
+	"github.com/slotkv/slotkv/internal/clock"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
@@ -21,6 +25,9 @@ const (
 	gcPercent    = 200
 	// clientPercent of the budget bounds large commands, scripts, sorts and unsent replies, which are in the heap.
 	clientPercent = 25
+	// A node that allocates less than maxIdleBytes in idleCheckInterval has only heartbeats to serve.
+	idleCheckInterval = 30 * time.Second
+	maxIdleBytes      = 2 << 20
 )
 
 func computeStoreBytes(budgetBytes int64) int64 {
@@ -32,4 +39,15 @@ func limitHeap(budgetBytes int64) {
 	heapBytes := budgetBytes*(100-slackPercent)/100 - codeBytes - storage.EstimateOffHeapBytes(computeStoreBytes(budgetBytes))
 	debug.SetGCPercent(gcPercent)
 	debug.SetMemoryLimit(max(heapBytes, minHeapBytes))
+}
+
+// releaseIdleMemory returns the garbage of an idle node to the system until ctx ends. The runtime
+// alone lets it grow to twice the live heap.
+func releaseIdleMemory(ctx context.Context) {
+	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	for previousBytes := uint64(0); clock.Sleep(ctx, idleCheckInterval) == nil; previousBytes = allocated[0].Value.Uint64() {
+		if metrics.Read(allocated); allocated[0].Value.Uint64()-previousBytes < maxIdleBytes {
+			debug.FreeOSMemory()
+		}
+	}
 }

@@ -91,6 +91,7 @@ func Run(ctx context.Context, config Config) error {
 	group, running := errgroup.WithContext(running)
 	group.Go(p.servePeers)
 	go maintainTimerSlack(running, config.Logger)
+	go releaseIdleMemory(running)
 	group.Go(func() error { return clients.Serve(clientListener) })
 	monitor := &nodeMonitor{host: host, clients: clients}
 	group.Go(func() error { return p.serveMonitoring(running, monitor, nil) })
