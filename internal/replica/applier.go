@@ -86,6 +86,9 @@ func (r *Replica) applyQueuedEntries() error {
 		for _, request := range requests {
 			r.dispatchResponses(request)
 		}
+		if r.leadership.isDraining {
+			r.continueTransfer()
+		}
 		tenure = r.beginTenureIfDue()
 		if r.leadership.pendingChangeIndex != 0 || tenure != nil {
 			r.reconcileMembership()

@@ -32,6 +32,8 @@ type leadershipState struct {
 
 	transferee    uint64
 	transferTicks int
+	// isDraining defers the transfer until the leader has applied its whole log.
+	isDraining bool
 	// recentCommits holds the commit index at each of the last ticks, newest first. A member is
 	// caught up if it has stored the newest and applied the oldest.
 	recentCommits [10]uint64
@@ -63,10 +65,10 @@ func (r *Replica) tickLeader() {
 		// MsgTimeoutNow, which a follower ignores while it applies a membership change.
 		r.node.TransferLeader(r.metadata.MemberID)
 		if l.transferTicks++; l.transferTicks < transferTimeoutTicks {
-			r.node.TransferLeader(l.transferee)
+			r.continueTransfer()
 		} else {
 			r.logger.Warn("the leadership transfer timed out")
-			l.transferee = 0
+			l.transferee, l.isDraining = 0, false
 			r.applySignal.raise()
 			r.announceChange()
 		}
@@ -125,7 +127,14 @@ func (r *Replica) chooseTransferee(address string) (id, matchIndex uint64) {
 func (r *Replica) beginTransfer(transferee uint64) {
 	r.endTenure()
 	r.leadership.transferee, r.leadership.transferTicks = transferee, 0
-	r.node.TransferLeader(transferee)
+	r.continueTransfer()
+}
+
+func (r *Replica) continueTransfer() {
+	if l := &r.leadership; !l.isDraining || r.appliedIndex >= r.last.Index {
+		l.isDraining = false
+		r.node.TransferLeader(l.transferee)
+	}
 }
 
 // TransferLeadership hands leadership to the voter at peerAddress, or to the best one if that is
@@ -201,8 +210,10 @@ func (r *Replica) reconcileMembership() {
 	switch {
 	case !isNeeded:
 	case change.memberID == r.metadata.MemberID:
-		// The next leader removes this member.
+		// The next leader removes this member, possibly before it has heard of any further commit.
+		// A proposal that is still open would then never learn its outcome.
 		if transferee, _ := r.chooseTransferee(""); transferee != 0 {
+			l.isDraining = true
 			r.beginTransfer(transferee)
 		}
 	case r.node.ProposeConfChange(change.encode()) == nil:
