@@ -4,12 +4,16 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/slotkv/slotkv/internal/raftlog"
 	"github.com/slotkv/slotkv/internal/transport"
 )
+
+// electionWait is how long ForceRecovery lets a reachable quorum elect a leader.
+const electionWait = 3 * time.Second
 
 // GetForceRecoveryMethod returns the peer method that runs ForceRecovery on a replica of group.
 func GetForceRecoveryMethod(group string) transport.Method[struct{}, Status] {
@@ -32,7 +36,10 @@ func (r *Replica) ForceRecovery(ctx context.Context) error {
 	if address, _ := r.GetLeader(); address != "" {
 		return fmt.Errorf("the group needs no recovery: %s is its leader", address)
 	}
-	next, term := own.Membership, own.Term
+	next, term, intactCount := own.Membership, own.Term, 0
+	if own.isIntactVoter(own.Membership) {
+		intactCount++
+	}
 	for address, peer := range r.probePeers(ctx, own, nil, false) {
 		if peer.IsLeader {
 			return fmt.Errorf("the group needs no recovery: %s is its leader", address)
@@ -44,6 +51,14 @@ func (r *Replica) ForceRecovery(ctx context.Context) error {
 			next = peer.Membership
 		}
 		term = max(term, peer.Term)
+		if peer.isIntactVoter(own.Membership) {
+			intactCount++
+		}
+	}
+	if intactCount > len(own.Membership.listVoters())/2 {
+		if address := r.waitForLeader(ctx); address != "" {
+			return fmt.Errorf("the group needs no recovery: %s is its leader", address)
+		}
 	}
 	return r.runOnApplier(ctx, func() error {
 		r.stopNode()
@@ -53,6 +68,19 @@ func (r *Replica) ForceRecovery(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+func (p *report) isIntactVoter(m membership) bool { return m.isVoter(p.MemberID) && !p.IsStale }
+
+// waitForLeader returns the leader's address, or "" if there is none within electionWait.
+func (r *Replica) waitForLeader(ctx context.Context) (address string) {
+	ctx, cancel := context.WithTimeout(ctx, electionWait)
+	defer cancel()
+	_ = r.waitUntil(ctx, func() (bool, error) {
+		address, _ = r.GetLeader()
+		return address != "", nil
+	})
+	return address
 }
 
 func (r *Replica) becomeOnlyVoter(previous membership, term uint64) (err error) {

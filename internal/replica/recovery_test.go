@@ -266,6 +266,20 @@ func TestEmptyReplicasNeverBootstrapBesideASilentPeer(t *testing.T) {
 	requireReplicated(t, g, values)
 }
 
+func TestForceRecoveryIsRefusedDuringAnElection(t *testing.T) {
+	t.Parallel()
+	g := replicatest.Start(t, replicatest.Options{})
+	values := commitValues(t, g, 3, 100)
+	g.WaitForVoters()
+	for _, node := range g.Nodes {
+		node.Kill()
+	}
+	g.Nodes[1].Open()
+	g.Nodes[2].Open()
+	require.ErrorContains(t, g.Nodes[2].Replica.ForceRecovery(t.Context()), "needs no recovery")
+	requireReplicated(t, g, values)
+}
+
 func TestReplicaOfAnEarlierGenerationDiscardsItsState(t *testing.T) {
 	t.Parallel()
 	g := replicatest.Start(t, replicatest.Options{})
