@@ -49,16 +49,19 @@ func TestDivergence(t *testing.T) {
 				ended <- final
 			}()
 			keyCount, limiter := initialKeyCount, rate.NewLimiter(writesPerSecond, 10*batchLength)
-			for deadline := time.Now().Add(clustertest.WaitTimeout); len(ended) == 0; keyCount += batchLength {
+			for deadline := time.Now().Add(clustertest.WaitTimeout); len(ended) == 0; {
 				require.True(t, time.Now().Before(deadline), "the migration has not ended")
-				require.NoError(t, limiter.WaitN(t.Context(), batchLength))
+				// Longer pipelines hold the rate while commits are slow. Below the limit, nothing diverges.
+				dueCount := min(max(int(limiter.Tokens()), batchLength), 4*batchLength)
+				require.NoError(t, limiter.WaitN(t.Context(), dueCount))
 				_, err := client.Pipelined(t.Context(), func(pipeline redis.Pipeliner) error {
-					for index := keyCount; index < keyCount+batchLength; index++ {
+					for index := keyCount; index < keyCount+dueCount; index++ {
 						pipeline.Set(t.Context(), slot.MakeKey(id, fmt.Sprint("key", index)), formatValue(index, 8), 0)
 					}
 					return nil
 				})
 				require.NoError(t, err)
+				keyCount += dueCount
 			}
 			final := (<-ended)[0]
 			if policy == api.PolicyRefuse {

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -104,10 +105,25 @@ func (f *shardFixture) eraseDisk(p *clustertest.Process) {
 	require.NoError(f.t, os.RemoveAll(f.GetDataDirectory(p)))
 }
 
-// flipBit damages the first file that matches pattern and contains value, and reports whether one does.
-func flipBit(t *testing.T, pattern, value string) bool {
-	paths, err := filepath.Glob(pattern)
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
+
+// listLiveTables returns the tables in the manifest of a stopped store. A killed node may also leave
+// tables of an unfinished checkpoint or compaction, which it deletes unread.
+func listLiveTables(t *testing.T, directory string) (paths []string) {
+	database, err := pebble.Open(directory, &pebble.Options{ReadOnly: true, Logger: quietLogger{pebble.DefaultLogger}})
 	require.NoError(t, err)
+	levels, err := database.SSTables()
+	require.NoError(t, errors.Join(err, database.Close()))
+	for _, table := range slices.Concat(levels...) {
+		paths = append(paths, filepath.Join(directory, table.BackingSSTNum.String()+".sst"))
+	}
+	return paths
+}
+
+// flipBit damages the first of paths that contains value, and reports whether one does.
+func flipBit(t *testing.T, paths []string, value string) bool {
 	return slices.ContainsFunc(paths, func(path string) bool {
 		content, err := os.ReadFile(path)
 		offset := bytes.Index(content, []byte(value[len(value)/2:][:16]))
@@ -171,7 +187,9 @@ func TestDamagedNodeWaitsAndRejoins(t *testing.T) {
 			require.NoError(f.t, os.Rename(oldCopy, f.GetDataDirectory(node)))
 		},
 		"flipped bit in the log": func(f *shardFixture, node *clustertest.Process, _, value string) {
-			require.True(f.t, flipBit(f.t, filepath.Join(f.GetDataDirectory(node), "log", "*.segment"), value))
+			segments, err := filepath.Glob(filepath.Join(f.GetDataDirectory(node), "log", "*.segment"))
+			require.NoError(f.t, err)
+			require.True(f.t, flipBit(f.t, segments, value))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -204,7 +222,7 @@ func TestCorruptStoreIsRebuiltFromPeers(t *testing.T) {
 		f.writeKeys(20, 200<<10)
 		f.Kill(node)
 		defer f.Start(node)
-		if !flipBit(t, filepath.Join(f.GetDataDirectory(node), "store", "*.sst"), value) {
+		if !flipBit(t, listLiveTables(t, filepath.Join(f.GetDataDirectory(node), "store")), value) {
 			return errors.New("no table holds it")
 		}
 		return nil
