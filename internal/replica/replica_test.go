@@ -210,6 +210,8 @@ func TestDiscardLogTruncatesAnIdleLog(t *testing.T) {
 func TestTransferLeadership(t *testing.T) {
 	t.Parallel()
 	g := replicatest.Start(t, replicatest.Options{})
+	// A follower cannot campaign while it applies the membership change that ends the bootstrap.
+	requireReplicated(t, g)
 	leader, tenure := g.WaitForTenure()
 	target := g.ListOthers(leader)[1]
 	require.ErrorIs(t, target.Replica.TransferLeadership(t.Context(), ""), replica.ErrNotLeader)
