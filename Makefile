@@ -10,13 +10,17 @@ GO_TEST = go test -p 1
 # The packages to which the build tag `extended` adds tests.
 EXTENDED_PACKAGES = $(sort $(dir $(shell grep -rlx --include='*_test.go' '//go:build extended' .)))
 
-.PHONY: build test test-extended lint dist clean
+.PHONY: build test test-race test-extended lint dist clean
 
 build:
 	$(GO_BUILD) -o bin/slotkv ./cmd/slotkv
 
 test:
 	$(GO_TEST) ./...
+
+# The packages with shared state whose tests stay short under the race detector.
+test-race:
+	$(GO_TEST) -race $(addprefix ./internal/,agent controller mover peerproxy replica shard topology transport)
 
 # test-extended and lint need the programs that .ci/run installs.
 test-extended:
