@@ -2,16 +2,14 @@ package replica
 
 import (
 	"errors"
-	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/sys/unix"
 
 	"github.com/slotkv/slotkv/internal/raftlog"
+	"github.com/slotkv/slotkv/internal/transport"
 )
 
 const (
@@ -27,7 +25,7 @@ const (
 // traffic between a leader and a follower uses one socket, and TCP acknowledgements ride on data.
 type connection struct {
 	replica  *Replica
-	socket   net.Conn
+	stream   *transport.MessageStream
 	memberID uint64
 	address  string
 	// hasRead is set by every read from the socket, and cleared by the tick.
@@ -46,25 +44,12 @@ type connection struct {
 
 	batch   []*raftpb.Message
 	encoder messageEncoder
-	// rawSocket is nil under TLS, whose writes can block.
-	rawSocket syscall.RawConn
-	unsent    net.Buffers
-	writeRaw  func(descriptor uintptr) bool
-}
-
-func (r *Replica) newConnection(socket net.Conn, memberID uint64, address string) *connection {
-	c := &connection{replica: r, socket: socket, memberID: memberID, address: address}
-	if tcp, isTCP := socket.(*net.TCPConn); isTCP {
-		c.rawSocket, _ = tcp.SyscallConn() // Without it, every write takes the blocking path.
-	}
-	c.writeRaw = c.writeAvailableBytes
-	return c
 }
 
 // Read implements io.Reader.
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.isReading.Store(true)
-	count, err := c.socket.Read(buffer)
+	count, err := c.stream.Read(buffer)
 	c.isReading.Store(false)
 	if count > 0 {
 		c.hasRead.Store(true)
@@ -77,7 +62,7 @@ func (c *connection) enqueue(message *raftpb.Message) (needsFlush bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.queue) == maxQueuedMessages {
-		go c.socket.Close()
+		go c.stream.Close()
 	}
 	if len(c.queue) > maxQueuedMessages {
 		return false
@@ -124,8 +109,7 @@ func (c *connection) flush() {
 		for _, message := range c.batch {
 			c.encoder.appendMessage(message, message.GetEntries())
 		}
-		c.unsent = c.encoder.finishVector()
-		if c.rawSocket.Write(c.writeRaw) != nil || len(c.unsent) > 0 {
+		if !c.stream.Send(c.encoder.finishVector()) {
 			go c.writeUntilEmpty(nil)
 			return
 		}
@@ -141,7 +125,7 @@ func (c *connection) canWriteInline() bool {
 		}
 		byteCount += countDataBytes(message.GetEntries())
 	}
-	return c.rawSocket != nil && byteCount <= maxInlineBytes
+	return byteCount <= maxInlineBytes
 }
 
 func countDataBytes(entries []*raftpb.Entry) (byteCount int) {
@@ -151,30 +135,17 @@ func countDataBytes(entries []*raftpb.Entry) (byteCount int) {
 	return byteCount
 }
 
-// writeAvailableBytes leaves errors to the blocking path, which meets them again.
-func (c *connection) writeAvailableBytes(descriptor uintptr) (isDone bool) {
-	count, _ := unix.Writev(int(descriptor), c.unsent)
-	for count > 0 && count >= len(c.unsent[0]) {
-		count -= len(c.unsent[0])
-		c.unsent = c.unsent[1:]
-	}
-	if count > 0 {
-		c.unsent[0] = c.unsent[0][count:]
-	}
-	return true
-}
-
-// writeUntilEmpty writes unsent, then messages, then the queue. After an error it stays the writer,
-// so nothing follows a partial frame.
+// writeUntilEmpty finishes the last send, and then writes messages and the queue. After an error
+// it stays the writer, so nothing follows a partial frame.
 func (c *connection) writeUntilEmpty(messages []*raftpb.Message) {
-	err := c.writeUnsent()
+	err := c.finishSend()
 	for err == nil {
 		if err = c.writeMessages(messages); err == nil && !c.takeBatch(true) {
 			return
 		}
 		messages = c.batch
 	}
-	_ = c.socket.Close() // The reader reports the loss of the connection.
+	c.stream.Close() // The reader reports the loss of the connection.
 }
 
 func (c *connection) writeMessages(messages []*raftpb.Message) error {
@@ -189,8 +160,9 @@ func (c *connection) writeMessages(messages []*raftpb.Message) error {
 		}
 		c.encoder.appendMessage(message, entries)
 		if byteCount += countDataBytes(entries); byteCount >= maxWriteBytes || i == len(messages)-1 {
-			c.unsent, byteCount = c.encoder.finishVector(), 0
-			if err := c.writeUnsent(); err != nil {
+			c.stream.Send(c.encoder.finishVector())
+			byteCount = 0
+			if err := c.finishSend(); err != nil {
 				return err
 			}
 		}
@@ -198,10 +170,7 @@ func (c *connection) writeMessages(messages []*raftpb.Message) error {
 	return nil
 }
 
-func (c *connection) writeUnsent() (err error) {
-	if len(c.unsent) > 0 {
-		_, err = c.unsent.WriteTo(c.socket)
-	}
-	c.encoder.reset()
-	return err
+func (c *connection) finishSend() error {
+	defer c.encoder.reset()
+	return c.stream.Flush()
 }

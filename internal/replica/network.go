@@ -7,10 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/slotkv/slotkv/internal/transport"
 )
 
 const (
@@ -105,7 +106,7 @@ func (r *Replica) dropConnection(c *connection) {
 		return
 	}
 	c.isDropped = true
-	go c.socket.Close() // Closing a TLS connection writes to it.
+	go c.stream.Close() // It waits for a read in progress.
 	if r.network.accepted[c.memberID] == c {
 		delete(r.network.accepted, c.memberID)
 	}
@@ -196,14 +197,14 @@ type handshake struct {
 
 func (r *Replica) runLink(ctx context.Context, l *link, ownID uint64, peer member) {
 	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
-		if socket, err := r.config.Endpoint.DialStream(ctx, peer.Address, formatName(r.config.Group, messageStream)); err == nil {
-			stopClosing := context.AfterFunc(ctx, func() { _ = socket.Close() })
-			if sendHandshake(socket, handshake{wireVersion, ownID, peer.ID}) == nil {
+		if stream, err := r.config.Endpoint.DialMessageStream(ctx, peer.Address, formatName(r.config.Group, messageStream)); err == nil {
+			stopClosing := context.AfterFunc(ctx, stream.Close)
+			if sendHandshake(stream, handshake{wireVersion, ownID, peer.ID}) == nil {
 				delay = minRedialDelay
-				r.serveLink(ctx, l, r.newConnection(socket, peer.ID, peer.Address), ownID)
+				r.serveLink(ctx, l, &connection{replica: r, stream: stream, memberID: peer.ID, address: peer.Address}, ownID)
 			}
 			stopClosing()
-			_ = socket.Close()
+			stream.Close()
 		}
 		select {
 		case <-ctx.Done():
@@ -214,12 +215,24 @@ func (r *Replica) runLink(ctx context.Context, l *link, ownID uint64, peer membe
 	}
 }
 
-func sendHandshake(socket net.Conn, opening handshake) error {
-	err := errors.Join(socket.SetDeadline(time.Now().Add(handshakeTimeout)), binary.Write(socket, binary.LittleEndian, opening))
-	if err == nil {
-		_, err = io.ReadFull(socket, make([]byte, 1))
+func sendHandshake(stream *transport.MessageStream, opening handshake) error {
+	defer time.AfterFunc(handshakeTimeout, stream.Close).Stop()
+	encoded, err := binary.Append(nil, binary.LittleEndian, opening)
+	if err != nil {
+		return err
 	}
-	return errors.Join(err, socket.SetDeadline(time.Time{}))
+	stream.Send([][]byte{encoded})
+	if err := stream.Flush(); err != nil {
+		return err
+	}
+	_, err = io.ReadFull(stream, make([]byte, 1))
+	return err
+}
+
+func receiveHandshake(stream *transport.MessageStream) (opening handshake, isValid bool) {
+	defer time.AfterFunc(handshakeTimeout, stream.Close).Stop()
+	err := binary.Read(stream, binary.LittleEndian, &opening)
+	return opening, err == nil && opening.Version == wireVersion && opening.SenderID != 0 && opening.SenderID != opening.RecipientID
 }
 
 func (r *Replica) serveLink(ctx context.Context, l *link, c *connection, ownID uint64) {
@@ -240,21 +253,19 @@ func (r *Replica) serveLink(ctx context.Context, l *link, c *connection, ownID u
 	r.processAndUnlock()
 }
 
-func (r *Replica) acceptConnection(socket net.Conn, senderAddress string) {
-	var opening handshake
-	if socket.SetDeadline(time.Now().Add(handshakeTimeout)) != nil || binary.Read(socket, binary.LittleEndian, &opening) != nil ||
-		opening.Version != wireVersion || opening.SenderID == 0 || opening.SenderID == opening.RecipientID {
+func (r *Replica) acceptConnection(stream *transport.MessageStream, senderAddress string) {
+	opening, isValid := receiveHandshake(stream)
+	if !isValid {
 		return
 	}
-	c := r.newConnection(socket, opening.SenderID, senderAddress)
+	c := &connection{replica: r, stream: stream, memberID: opening.SenderID, address: senderAddress}
 	c.isWriting = true // The answer to the handshake precedes all messages.
 	if !r.adoptConnection(c, opening.RecipientID) {
 		return
 	}
-	if _, err := socket.Write([]byte{wireVersion}); err == nil && socket.SetDeadline(time.Time{}) == nil {
-		c.writeUntilEmpty(nil)
-		r.readMessages(c, opening.RecipientID, isRequestType)
-	}
+	stream.Send([][]byte{{wireVersion}})
+	c.writeUntilEmpty(nil)
+	r.readMessages(c, opening.RecipientID, isRequestType)
 	r.mutex.Lock()
 	defer r.processAndUnlock()
 	if !c.isDropped && c.memberID == r.softState.Lead {

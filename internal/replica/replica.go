@@ -163,7 +163,7 @@ func completeConfig(config *Config) error {
 
 func (r *Replica) registerHandlers() {
 	endpoint, group := r.config.Endpoint, r.config.Group
-	endpoint.HandleStream(formatName(group, messageStream), r.acceptConnection)
+	endpoint.HandleMessageStream(formatName(group, messageStream), r.acceptConnection)
 	endpoint.HandleStream(formatName(group, snapshotStream), r.acceptSnapshot)
 	getProbeMethod(group).Handle(endpoint, r.serveProbe)
 	getJoinMethod(group).Handle(endpoint, r.serveJoin)
@@ -172,7 +172,7 @@ func (r *Replica) registerHandlers() {
 
 func (r *Replica) unregisterHandlers() {
 	endpoint, group := r.config.Endpoint, r.config.Group
-	endpoint.HandleStream(formatName(group, messageStream), nil)
+	endpoint.HandleMessageStream(formatName(group, messageStream), nil)
 	endpoint.HandleStream(formatName(group, snapshotStream), nil)
 	getProbeMethod(group).Unhandle(endpoint)
 	getJoinMethod(group).Unhandle(endpoint)

@@ -94,7 +94,7 @@ func (e *Endpoint) SetClusterID(id string) { e.clusterID.Store(id) }
 // Serve accepts peer connections until Close.
 func (e *Endpoint) Serve(listener net.Listener) error {
 	if e.config.TLS != nil {
-		listener = tls.NewListener(listener, e.config.TLS)
+		listener = tls.NewListener(carrierListener{listener}, e.config.TLS)
 	}
 	if err := e.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
@@ -110,11 +110,23 @@ func (e *Endpoint) Close() error {
 }
 
 func (e *Endpoint) dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer := &net.Dialer{Timeout: dialTimeout}
-	if e.config.TLS == nil {
-		return dialer.DialContext(ctx, "tcp", address)
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil || e.config.TLS == nil {
+		return connection, err
 	}
-	return (&tls.Dialer{NetDialer: dialer, Config: e.config.TLS}).DialContext(ctx, "tcp", address)
+	config := e.config.TLS
+	if config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(address) // The dial has accepted address.
+	}
+	secured := tls.Client(&tlsCarrier{Conn: connection}, config)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		connection.Close()
+		return nil, err
+	}
+	return secured, nil
 }
 
 func (e *Endpoint) identifySender(header http.Header) {
