@@ -88,9 +88,11 @@ type batch struct {
 	isAwaited atomic.Bool
 	outcome   atomic.Int32
 	resolved  chan struct{}
+	_         cpu.CacheLinePad
 
 	// committer.mutex guards the remaining fields.
-	entry       []byte
+	entry []byte
+	// effectBytes is exact once the batch is closed.
 	effectBytes int
 	proposedAt  time.Time
 	// isCommitted means that the entry only awaits apply. It decides no outcome.
@@ -109,7 +111,7 @@ type proposer interface {
 type CommitStats struct {
 	BatchCount   uint64
 	TotalLatency time.Duration
-	// BacklogBytes is the current size of uncommitted effects.
+	// BacklogBytes is the size of uncommitted effects, without the uncounted ones of the open batch.
 	BacklogBytes int64
 }
 
@@ -122,12 +124,15 @@ type committer struct {
 	onBacklogDrained func()
 
 	// open is the batch that commands join. It is replaced before it is proposed, so its quorum
-	// round starts after every command that loaded it.
+	// round starts after every command that loaded it. Replacing it takes the mutexes of all stripes.
 	open atomic.Pointer[batch]
 	// backlogBytes omits the open batch, so that commands only read it.
 	backlogBytes atomic.Int64
 	_            cpu.CacheLinePad
 
+	stripes [stripeCount]stripe
+
+	// mutex is taken before those of the stripes.
 	mutex sync.Mutex
 	// closed holds the unresolved batches before open; the first inFlightCount are proposed.
 	closed        []*batch
@@ -155,23 +160,38 @@ func (c *committer) openBatch(sequence uint64) {
 // addRead returns the ticket of a command without effects that has finished executing.
 func (c *committer) addRead() Ticket { return Ticket{batch: c.open.Load()} }
 
-// addEffects copies the effects of one transaction into the open batch.
-func (c *committer) addEffects(effects storage.Effects) Ticket {
+// addEffects copies the effects of one transaction into the open batch, after the earlier effects
+// in the stripe at index.
+func (c *committer) addEffects(effects storage.Effects, index stripeIndex) Ticket {
+	s := &c.stripes[index]
+	s.mutex.Lock()
+	if s.getUncountedBytes()+len(effects) > maxUncountedBytes {
+		s.mutex.Unlock()
+		return c.addAndCountEffects(effects, s)
+	}
+	s.effects = append(s.effects, effects...)
+	ticket := Ticket{batch: c.open.Load(), hasEffects: true}
+	s.mutex.Unlock()
+	return ticket
+}
+
+func (c *committer) addAndCountEffects(effects storage.Effects, s *stripe) Ticket {
 	c.mutex.Lock()
 	b := c.open.Load()
 	if c.isEnded {
 		c.mutex.Unlock()
 		return Ticket{batch: b, hasEffects: true}
 	}
-	if b.entry == nil {
-		b.entry, c.spareEntry = appendEntryHeader(c.spareEntry[:0], kindEffects), nil
-	}
-	b.entry = append(b.entry, effects...)
-	b.effectBytes += len(effects)
+	s.mutex.Lock()
+	b.effectBytes += s.getUncountedBytes() + len(effects)
 	if b.effectBytes < maxBatchBytes {
+		s.effects = append(s.effects, effects...)
+		s.countedBytes = len(s.effects)
+		s.mutex.Unlock()
 		c.mutex.Unlock()
 	} else {
-		c.closeOpenBatch()
+		s.mutex.Unlock()
+		c.closeOpenBatch(effects)
 		c.proposeAndUnlock()
 	}
 	return Ticket{batch: b, hasEffects: true}
@@ -179,11 +199,27 @@ func (c *committer) addEffects(effects storage.Effects) Ticket {
 
 func (c *committer) isBacklogged() bool { return c.backlogBytes.Load() >= maxBacklogBytes }
 
-func (c *committer) closeOpenBatch() {
+// closeOpenBatch builds the entry of the open batch from the stripes and lastEffects.
+func (c *committer) closeOpenBatch(lastEffects storage.Effects) {
 	b := c.open.Load()
+	b.effectBytes = len(lastEffects)
+	for i := range c.stripes {
+		c.stripes[i].mutex.Lock()
+		b.effectBytes += len(c.stripes[i].effects)
+	}
+	c.openBatch(b.sequence + 1)
+	if b.effectBytes > 0 {
+		b.entry, c.spareEntry = appendEntryHeader(slices.Grow(c.spareEntry[:0], entryHeaderBytes+b.effectBytes), kindEffects), nil
+	}
+	for i := range c.stripes {
+		s := &c.stripes[i]
+		b.entry = append(b.entry, s.effects...)
+		s.effects, s.countedBytes = s.effects[:0], 0
+		s.mutex.Unlock()
+	}
+	b.entry = append(b.entry, lastEffects...)
 	c.closed = append(c.closed, b)
 	c.backlogBytes.Add(int64(b.effectBytes))
-	c.openBatch(b.sequence + 1)
 }
 
 // end fails the open batch, which was never proposed, and every command that joins it later.
@@ -191,7 +227,7 @@ func (c *committer) end() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if b := c.open.Load(); !c.isEnded {
-		c.isEnded, b.entry = true, nil
+		c.isEnded = true
 		b.outcome.Store(int32(NotExecuted))
 		close(b.resolved)
 	}
@@ -209,7 +245,7 @@ func (c *committer) proposeAndUnlock() {
 			if c.isEnded || !c.open.Load().isAwaited.Load() || c.isReplicating() {
 				break
 			}
-			c.closeOpenBatch()
+			c.closeOpenBatch(nil)
 		}
 		b := c.closed[c.inFlightCount]
 		c.inFlightCount++

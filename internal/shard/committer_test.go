@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -31,7 +32,7 @@ func newTestCommitter() (*committer, *recordingProposer) {
 }
 
 func submitWrite(c *committer, payload string) Ticket {
-	ticket := c.addEffects(storage.Effects(payload))
+	ticket := c.addEffects(storage.Effects(payload), 0)
 	ticket.Submit()
 	return ticket
 }
@@ -70,6 +71,18 @@ func TestNextBatchIsProposedWhileThePreviousOneApplies(t *testing.T) {
 	require.False(t, second.IsResolved())
 }
 
+func TestEntryHoldsEveryStripeAndEndsWithTheEffectsThatFillIt(t *testing.T) {
+	c, p := newTestCommitter()
+	counted, last := strings.Repeat("c", maxUncountedBytes), strings.Repeat("l", maxBatchBytes)
+	first := c.addEffects(storage.Effects("a"), 3)
+	c.addEffects(storage.Effects("b"), 1)
+	c.addEffects(storage.Effects(counted), 3)
+	require.Equal(t, first, c.addEffects(storage.Effects(last), 1))
+	require.NotEqual(t, first, submitWrite(c, "next"))
+	p.proposals[0](replica.Committed, nil)
+	require.Equal(t, []string{"ba" + counted + last, "next"}, p.payloads)
+}
+
 func TestReadNeverSharesAQuorumRoundThatStartedBeforeIt(t *testing.T) {
 	c, p := newTestCommitter()
 	first, second := submitRead(c), submitRead(c)
@@ -96,7 +109,7 @@ func TestReadSharesTheFateOfTheWritesItMayHaveObserved(t *testing.T) {
 func TestUnconfirmedReadIsNotRedirectedPastALaterWrite(t *testing.T) {
 	for outcome, expected := range map[replica.Outcome]Outcome{replica.Committed: Confirmed, replica.Dropped: NotExecuted} {
 		c, p := newTestCommitter()
-		read, write := submitRead(c), c.addEffects(make(storage.Effects, maxBatchBytes))
+		read, write := submitRead(c), c.addEffects(make(storage.Effects, maxBatchBytes), 0)
 		p.rounds[0](false)
 		require.False(t, read.IsResolved())
 		p.proposals[0](outcome, nil)
@@ -106,7 +119,7 @@ func TestUnconfirmedReadIsNotRedirectedPastALaterWrite(t *testing.T) {
 
 func TestEndedTenureNeverProposesTheOpenBatch(t *testing.T) {
 	c, p := newTestCommitter()
-	before := c.addEffects(storage.Effects("a"))
+	before := c.addEffects(storage.Effects("a"), 0)
 	c.end()
 	require.Equal(t, NotExecuted, before.Wait())
 	require.Equal(t, NotExecuted, submitWrite(c, "b").Wait())
@@ -118,7 +131,7 @@ func TestBacklogIsReportedUntilItCommits(t *testing.T) {
 	c, p := newTestCommitter()
 	isDrained := false
 	c.onBacklogDrained = func() { isDrained = true }
-	c.addEffects(make(storage.Effects, maxBacklogBytes))
+	c.addEffects(make(storage.Effects, maxBacklogBytes), 0)
 	require.True(t, c.isBacklogged())
 	p.proposals[0](replica.Committed, nil)
 	require.False(t, c.isBacklogged())

@@ -163,7 +163,10 @@ func (x *execution) submitEffects(c *command.Context) Ticket {
 // submitTransaction makes the effects of txn part of the open batch and visible to later commands.
 // The caller holds the lock of state.
 func (l *Leader) submitTransaction(state *slotState, txn *storage.Txn) Ticket {
-	ticket := l.committer.addEffects(txn.GetEffects())
+	if state.lastWrite != l.committer.open.Load() {
+		state.stripe = getLocalStripe()
+	}
+	ticket := l.committer.addEffects(txn.GetEffects(), state.stripe)
 	l.overlay.Add(txn, ticket.batch.sequence)
 	state.lastWrite = ticket.batch
 	return ticket

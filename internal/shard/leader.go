@@ -30,8 +30,9 @@ type Leader struct {
 type slotState struct {
 	// mutex serializes commands. It is held while one runs, and never while it awaits its commit.
 	mutex sync.Mutex
-	// lastWrite is the batch of the slot's newest effects. mutex guards it.
+	// lastWrite is the batch of the slot's newest effects, and stripe holds them. mutex guards both.
 	lastWrite *batch
+	stripe    stripeIndex
 
 	gate     atomic.Int32
 	build    atomic.Pointer[build]

@@ -1,0 +1,43 @@
+package shard
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/cpu"
+
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+const (
+	stripeCount = 16
+	// maxUncountedBytes is what a stripe accepts between two updates of its batch's size.
+	maxUncountedBytes = 8 << 10
+)
+
+// stripe collects a part of the open batch's effects. Each processor prefers one stripe, so most
+// writes share no cache line; see journal/write-path.md. The effects of a slot stay in one stripe
+// for a batch, and so in order. The order of slots is irrelevant, because an entry is atomic.
+type stripe struct {
+	mutex   sync.Mutex
+	effects storage.Effects
+	// countedBytes is the prefix of effects that batch.effectBytes includes.
+	countedBytes int
+	_            cpu.CacheLinePad
+}
+
+type stripeIndex uint8
+
+var (
+	stripeAssignmentCount atomic.Uint32
+	// localStripes relies on sync.Pool keeping one item for each processor.
+	localStripes = sync.Pool{New: func() any { return stripeIndex(stripeAssignmentCount.Add(1) % stripeCount) }}
+)
+
+func getLocalStripe() stripeIndex {
+	index := localStripes.Get()
+	localStripes.Put(index)
+	return index.(stripeIndex)
+}
+
+func (s *stripe) getUncountedBytes() int { return len(s.effects) - s.countedBytes }
