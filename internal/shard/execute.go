@@ -65,8 +65,11 @@ type Result struct {
 // Execute runs r under its slot's lock and adds its effects to the open batch. It does not wait for
 // the commit; the caller must wait for the ticket, which is what starts it.
 func (s *Shard) Execute(c *command.Context, r *Request) Result {
-	if r.IsWrite {
-		s.waitForThrottle(r)
+	if leader := s.leader.Load(); leader != nil {
+		leader.prefetchSlot(r.Slot)
+		if r.IsWrite {
+			leader.waitForThrottle(r)
+		}
 	}
 	return s.executeOrHold(c, r, (*Shard).tryExecute)
 }
@@ -128,13 +131,11 @@ func (s *Shard) tryExecuteOnShard(c *command.Context, r *Request, now time.Time)
 	return Result{Err: err, Ticket: ticket}
 }
 
-func (s *Shard) waitForThrottle(r *Request) {
-	if leader := s.leader.Load(); leader != nil {
-		if throttle := leader.slots[r.Slot].throttle.Load(); throttle != nil {
-			if delay := (*throttle).ReserveWrite(); delay > 0 {
-				// Half of MaxHold remains for a cutover that follows the delay.
-				time.Sleep(min(delay, time.Until(r.Arrival.Add(MaxHold/2))))
-			}
+func (l *Leader) waitForThrottle(r *Request) {
+	if throttle := l.slots[r.Slot].throttle.Load(); throttle != nil {
+		if delay := (*throttle).ReserveWrite(); delay > 0 {
+			// Half of MaxHold remains for a cutover that follows the delay.
+			time.Sleep(min(delay, time.Until(r.Arrival.Add(MaxHold/2))))
 		}
 	}
 }
@@ -162,7 +163,6 @@ func (s *Shard) tryExecute(c *command.Context, r *Request, now time.Time) Result
 		}
 		return Result{Status: s.getStatusWithoutTenure()}
 	}
-	leader.prefetchSlot(r.Slot)
 	x := beginExecution(c, leader, r, now)
 	defer x.end()
 	sampleStart := startSample()

@@ -85,6 +85,9 @@ func (x *execution) runLocked(c *command.Context, id slot.ID, isWrite bool, run 
 	}
 
 	mark := c.Reply.GetMark()
+	if isWrite {
+		leader.overlay.PrefetchAdd(id)
+	}
 	leader.overlay.Begin(&x.txn, id)
 	x.state, x.isBuildRefused, c.Txn = state, false, &x.txn
 	if !state.isKnownComplete.Load() && !x.accessesWholeSlot {

@@ -13,13 +13,14 @@ import (
 // Leader is the volatile state of one tenure: uncommitted effects, slot locks, holds and watches.
 // All of it is discarded when the tenure ends.
 type Leader struct {
+	// slots is first, so that each element is one cache line.
+	slots     [storage.SlotLimit]slotState
 	shard     *Shard
 	tenure    *replica.Tenure
 	ended     <-chan struct{}
 	overlay   *storage.Overlay
 	committer *committer
 	scripts   scriptCache
-	slots     [storage.SlotLimit]slotState
 	// heldSlotCount counts the slots whose gate holds writes.
 	heldSlotCount atomic.Int32
 	// isStopped is closed when no command of this or an earlier tenure uses the store any more.

@@ -41,6 +41,7 @@ func (s *Shard) Prefetch(g *PrefetchGroup) {
 
 // prefetchSlot overlaps the misses of one command on the per-slot tables.
 func (l *Leader) prefetchSlot(id slot.ID) {
+	prefetch.ValueForWrite(&l.slots[id])
 	l.overlay.PrefetchSlot(id)
 	prefetch.ValueForWrite(&l.shard.load.slots[id])
 }

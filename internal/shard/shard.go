@@ -110,7 +110,12 @@ func (s *Shard) Store() *storage.Store { return s.store }
 
 // GetReplica returns the shard's Raft member. It waits for Open to finish.
 func (s *Shard) GetReplica() *replica.Replica {
-	<-s.isOpen
+	// A blocking receive locks even a closed channel, and every write calls this.
+	select {
+	case <-s.isOpen:
+	default:
+		<-s.isOpen
+	}
 	return s.replica
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/slotkv/slotkv/internal/prefetch"
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
@@ -104,6 +105,8 @@ type sortedRecord struct {
 	ordinal   int
 }
 
+const keyPrefixBytes = 16
+
 // selectRecords yields the ordinal and address of the records from ordinal start on that filter accepts.
 func (c *layerContents) selectRecords(start int, filter keyFilter) iter.Seq2[int, address] {
 	return func(yield func(int, address) bool) {
@@ -131,13 +134,17 @@ func (c *layerContents) sortRecords(a *arena, buffer []sortedRecord, start int, 
 		records = slices.Grow(records, c.countRecords()-start)
 	}
 	for ordinal, at := range c.selectRecords(start, filter) {
-		var prefix [16]byte
-		copy(prefix[:], a.getRecord(at).getKey())
-		records = append(records, sortedRecord{
-			keyPrefix: [2]uint64{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])},
-			address:   at,
-			ordinal:   ordinal,
-		})
+		records = append(records, sortedRecord{address: at, ordinal: ordinal})
+	}
+	for group := range slices.Chunk(records, PrefetchGroupLength) {
+		for _, sorted := range group {
+			prefetch.LoadBytes(a.getRecordPrefix(sorted.address, recordHeaderBytes+keyPrefixBytes))
+		}
+		for i := range group {
+			var prefix [keyPrefixBytes]byte
+			copy(prefix[:], a.getRecord(group[i].address).getKey())
+			group[i].keyPrefix = [2]uint64{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])}
+		}
 	}
 	compareKeys := func(x, y sortedRecord) int {
 		if x.keyPrefix[0] != y.keyPrefix[0] {

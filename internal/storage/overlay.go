@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
@@ -29,10 +31,12 @@ const (
 // resets them. So Release, which delays every commit, visits only the slots
 // with large buffers, and Add touches no memory that other slots share.
 type Overlay struct {
+	// slots is first, so that no element spans two cache lines.
+	slots         [SlotLimit]overlaySlot
 	store         *Store
 	released      atomic.Uint64 // the sequences below this value are applied
+	_             cpu.CacheLinePad
 	residentBytes atomic.Int64
-	slots         [SlotLimit]overlaySlot
 
 	queueMutex sync.Mutex
 	queue      []queuedSlot // the slots to prune when a sequence is released

@@ -32,6 +32,14 @@ func (o *Overlay) PrefetchSlot(id slot.ID) {
 	prefetch.ValueForWrite(&o.store.cache.slots[id])
 }
 
+// PrefetchAdd starts to load the memory that Add writes for slot id.
+func (o *Overlay) PrefetchAdd(id slot.ID) {
+	if pending := o.slots[id].pending.Load(); pending != nil {
+		prefetch.ValueForWrite(pending)
+		prefetch.ValueForWrite(&o.slots[id])
+	}
+}
+
 // PrefetchLookups loads into the CPU's caches what the Txns of hints will
 // access. It needs no slot lock, and it never blocks or reads the disk.
 func (o *Overlay) PrefetchLookups(hints []LookupHint) {
@@ -40,9 +48,8 @@ func (o *Overlay) PrefetchLookups(hints []LookupHint) {
 	}
 	o.store.cache.prefetchRecords(hints, false)
 	for _, hint := range hints {
-		if pending := o.slots[hint.Slot].pending.Load(); pending != nil && hint.IsWrite {
-			prefetch.ValueForWrite(pending)
-			prefetch.ValueForWrite(&o.slots[hint.Slot])
+		if hint.IsWrite {
+			o.PrefetchAdd(hint.Slot)
 		}
 	}
 }
