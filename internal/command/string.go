@@ -159,7 +159,12 @@ func runSet(c *Context) error {
 	if err != nil {
 		return err
 	}
-	record := c.Lookup(c.Args[1])
+	var record keyspace.Record
+	if options.has(optionGet | optionIfEqual) {
+		record = c.Lookup(c.Args[1])
+	} else {
+		record = c.LookupWithoutPayload(c.Args[1])
+	}
 	expireAtMillis, err := options.resolveExpiry(c.NowMillis, record.ExpireAtMillis, "set")
 	if err != nil {
 		return err
@@ -196,7 +201,7 @@ func newSetExHandler(unit timeUnit, name string) func(*Context) error {
 		if err != nil {
 			return err
 		}
-		record := c.Lookup(c.Args[1])
+		record := c.LookupWithoutPayload(c.Args[1])
 		c.storeString(&record, c.Args[3], expireAtMillis)
 		c.Reply.WriteOK()
 		return nil
@@ -262,7 +267,7 @@ func (c *Context) storeStrings(pairs [][]byte, options writeOptions, name string
 		}
 	}
 	for ; len(pairs) > 0; pairs = pairs[2:] {
-		record := c.Lookup(pairs[0])
+		record := c.LookupWithoutPayload(pairs[0])
 		if options.has(optionKeepTTL) {
 			expireAtMillis = record.ExpireAtMillis
 		}

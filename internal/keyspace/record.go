@@ -82,6 +82,9 @@ const (
 	headerHasSweep   = 0b0010_0000
 	headerFormatMask = 0b1100_0000
 	headerFormatV1   = 0b0100_0000
+
+	// maxMetadataBytes covers all fields and the integer of getMetadata.
+	maxMetadataBytes = 1 + 2*8 + 3*binary.MaxVarintLen64 + 8
 )
 
 var errTruncatedRecord = errors.New("key record is truncated")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math"
 
 	"github.com/slotkv/slotkv/internal/membudget"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -67,9 +68,18 @@ func (t *Transaction) Reset() {
 
 // Lookup returns the record of key, with TypeNone if there is none. It deletes
 // an expired key, so that the key cannot reappear under a slower clock.
-func (t *Transaction) Lookup(key []byte) Record {
+func (t *Transaction) Lookup(key []byte) Record { return t.lookupPrefix(key, math.MaxInt) }
+
+// LookupWithoutPayload is Lookup for a caller that at most replaces or deletes the value.
+func (t *Transaction) LookupWithoutPayload(key []byte) Record {
+	record := t.lookupPrefix(key, maxMetadataBytes)
+	record.Payload = nil
+	return record
+}
+
+func (t *Transaction) lookupPrefix(key []byte, byteCount int) Record {
 	record := Record{Key: key, position: computePosition(key)}
-	encoded, exists := t.Txn.Get(t.encodeRecordKey(&record))
+	encoded, exists := t.Txn.GetPrefix(t.encodeRecordKey(&record), byteCount)
 	if !exists {
 		return record
 	}

@@ -38,7 +38,7 @@ func (t *Txn) LoadKeys(keys [][]byte) {
 	for _, key := range keys {
 		candidate := missingKey{key: key, hash: hashKey(key)}
 		var result lookupResult
-		if value, result, candidate.revision = store.cache.lookup(value[:0], t.slot, key, candidate.hash); result == keyUnknown {
+		if value, result, candidate.revision = store.cache.lookup(value[:0], t.slot, key, candidate.hash, 0); result == keyUnknown {
 			missing = append(missing, candidate)
 		}
 	}

@@ -52,9 +52,9 @@ func (s *slotCache) isValid(r record) bool {
 	return r.getEpoch() >= s.minEpoch && (r.getFlags()&recordIsRead == 0 || r.getEpoch() >= s.minReadEpoch)
 }
 
-// lookup appends the value of key to dst. For keyUnknown, the caller reads the
-// disk and passes the result and the revision to fill.
-func (c *cache) lookup(dst []byte, id slot.ID, key []byte, hash uint64) (_ []byte, _ lookupResult, revision uint64) {
+// lookup appends up to maxBytes of the value of key to dst. For keyUnknown, the
+// caller reads the disk and passes the result and the revision to fill.
+func (c *cache) lookup(dst []byte, id slot.ID, key []byte, hash uint64, maxBytes int) (_ []byte, _ lookupResult, revision uint64) {
 	state := &c.slots[id]
 	state.lockForRead()
 	defer state.mutex.Unlock()
@@ -65,7 +65,8 @@ func (c *cache) lookup(dst []byte, id slot.ID, key []byte, hash uint64) (_ []byt
 		if !found.isLive(state.tombstones) {
 			return dst, keyAbsent, 0
 		}
-		return append(dst, found.getValue()...), keyPresent, 0
+		value := found.getValue()
+		return append(dst, value[:min(len(value), maxBytes)]...), keyPresent, 0
 	}
 	for _, dirty := range state.layers {
 		if _, isCovered := dirty.tombstones.findCovering(key); isCovered {

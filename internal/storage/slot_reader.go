@@ -33,14 +33,15 @@ type slotReader struct {
 
 func (r *slotReader) begin(store *Store, id slot.ID) { r.store, r.slot = store, id }
 
-func (r *slotReader) get(key []byte, hash uint64) ([]byte, bool) {
+// get may return only the first maxBytes of the value.
+func (r *slotReader) get(key []byte, hash uint64, maxBytes int) ([]byte, bool) {
 	if r.absentKeys != nil {
 		if absent, isListed := r.absentKeys[hash]; isListed && bytes.Equal(absent, key) {
 			return nil, false
 		}
 	}
 	c, start := r.store.cache, len(r.values)
-	values, result, revision := c.lookup(r.values, r.slot, key, hash)
+	values, result, revision := c.lookup(r.values, r.slot, key, hash, maxBytes)
 	isFound := result == keyPresent
 	if result == keyUnknown && r.store.slotsOnDisk.contains(r.slot) {
 		c.missCount.Add(1)

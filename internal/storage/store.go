@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -153,5 +154,5 @@ func (s *Store) Get(id slot.ID, key []byte) ([]byte, bool) {
 	var reader slotReader
 	reader.begin(s, id)
 	defer reader.publishHits()
-	return reader.get(key, hashKey(key))
+	return reader.get(key, hashKey(key), math.MaxInt)
 }

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"math"
+
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
@@ -30,7 +32,10 @@ func (t *Txn) GetSlot() slot.ID { return t.slot }
 
 // Get returns the value of key. The value is valid until End, even if key is
 // written again, and must not be modified.
-func (t *Txn) Get(key []byte) ([]byte, bool) {
+func (t *Txn) Get(key []byte) ([]byte, bool) { return t.GetPrefix(key, math.MaxInt) }
+
+// GetPrefix is Get that may omit the bytes after the first byteCount, which saves copying them.
+func (t *Txn) GetPrefix(key []byte, byteCount int) ([]byte, bool) {
 	hash := hashKey(key)
 	value, result := t.writes.lookup(key, hash)
 	if result == keyUnknown && t.pending != nil {
@@ -39,7 +44,7 @@ func (t *Txn) Get(key []byte) ([]byte, bool) {
 	if result != keyUnknown {
 		return value, result == keyPresent
 	}
-	return t.applied.get(key, hash)
+	return t.applied.get(key, hash, byteCount)
 }
 
 // Put sets key to value.

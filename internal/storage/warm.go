@@ -48,7 +48,7 @@ func (s *Store) warmKeys(id slot.ID, start []byte) (next []byte, isDone bool) {
 		s.disk.check("read value", err)
 		byteCount += computeRecordSize(len(key), len(value))
 		hash := hashKey(key)
-		if cached, result, _ = s.cache.lookup(cached[:0], id, key, hash); result == keyUnknown {
+		if cached, result, _ = s.cache.lookup(cached[:0], id, key, hash, 0); result == keyUnknown {
 			s.cache.fill(id, key, hash, value, true, revision)
 		}
 	}
