@@ -24,6 +24,7 @@ const (
 	PubSub                        // publishes or subscribes
 	NoAuth                        // allowed before authentication
 	NoMulti                       // refused inside MULTI
+	Replaces                      // a write that usually reads only the metadata of its first key
 	Unsupported                   // a Valkey command that Lookup refuses, giving Note as the reason
 )
 

@@ -5,15 +5,22 @@ package prefetch
 import "unsafe"
 
 // Value prefetches *pointer. pointer may be nil.
-func Value[T any](pointer *T) { loadLines(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) }
+func Value[T any](pointer *T) { loadLines(uintptr(unsafe.Pointer(pointer)), unsafe.Sizeof(*pointer)) }
 
 // LoadBytes prefetches data.
-func LoadBytes(data []byte) { loadLines(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data))) }
+func LoadBytes(data []byte) {
+	loadLines(uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+}
 
 // ValueForWrite prefetches *pointer for a store or a lock.
-func ValueForWrite[T any](pointer *T) { ownLines(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) }
+func ValueForWrite[T any](pointer *T) {
+	ownLines(uintptr(unsafe.Pointer(pointer)), unsafe.Sizeof(*pointer))
+}
 
 // LoadBytesForWrite prefetches data for a store.
 func LoadBytesForWrite(data []byte) {
-	ownLines(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data)))
+	ownLines(uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
 }
+
+// AddressForWrite prefetches length bytes for a store. The memory may have been freed.
+func AddressForWrite(start, length uintptr) { ownLines(start, length) }

@@ -1,6 +1,6 @@
 #include "textflag.h"
 
-// func loadLines(start unsafe.Pointer, length uintptr)
+// func loadLines(start, length uintptr)
 TEXT ·loadLines(SB), NOSPLIT, $0-16
 	MOVQ start+0(FP), AX
 	MOVQ length+8(FP), BX
@@ -14,7 +14,7 @@ next:
 	JB         next
 	RET
 
-// func ownLines(start unsafe.Pointer, length uintptr)
+// func ownLines(start, length uintptr)
 TEXT ·ownLines(SB), NOSPLIT, $0-16
 	MOVQ start+0(FP), AX
 	MOVQ length+8(FP), BX

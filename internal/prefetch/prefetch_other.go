@@ -2,7 +2,5 @@
 
 package prefetch
 
-import "unsafe"
-
-func loadLines(unsafe.Pointer, uintptr) {}
-func ownLines(unsafe.Pointer, uintptr)  {}
+func loadLines(uintptr, uintptr) {}
+func ownLines(uintptr, uintptr)  {}

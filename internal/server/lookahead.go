@@ -28,11 +28,22 @@ func (c *connection) prefetchPipeline() (commandCount int) {
 		}
 		input = input[consumed:]
 		if cmd, err := command.Lookup(args); err == nil && cmd.Keys.First != 0 && cmd.Keys.First < len(args) {
-			group.Add(args[cmd.Keys.First], cmd.Has(command.Write))
+			group.Add(args[cmd.Keys.First], getAccess(cmd))
 		}
 	}
 	if hosted != nil {
 		hosted.Prefetch(&group)
 	}
 	return commandCount
+}
+
+func getAccess(cmd *command.Command) storage.Access {
+	switch {
+	case cmd.Has(command.Replaces):
+		return storage.AccessReplace
+	case cmd.Has(command.Write):
+		return storage.AccessUpdate
+	default:
+		return storage.AccessRead
+	}
 }

@@ -17,10 +17,10 @@ type PrefetchGroup struct {
 }
 
 // Add adds the first key of a command to a group that is not full.
-func (g *PrefetchGroup) Add(key []byte, isWrite bool) {
+func (g *PrefetchGroup) Add(key []byte, access storage.Access) {
 	if len(key) <= maxPrefetchedKeyBytes {
 		var buffer [maxPrefetchedKeyBytes + 8]byte
-		g.hints[g.count] = storage.NewLookupHint(slot.HashKey(key), keyspace.AppendRecordKey(buffer[:0], key), isWrite)
+		g.hints[g.count] = storage.NewLookupHint(slot.HashKey(key), keyspace.AppendRecordKey(buffer[:0], key), access)
 		g.count++
 	}
 }

@@ -29,6 +29,8 @@ type segment struct {
 	id        address
 	data      []byte
 	usedBytes int
+	// allocatorID is that of the recordAllocator that filled the segment.
+	allocatorID uint64
 }
 
 func (s *segment) makeAddress(offset int) address {
@@ -56,21 +58,25 @@ func newArena(limits memoryLimits) *arena {
 	return &arena{segmentBytes: limits.segmentBytes, capacityBytes: limits.recordCacheBytes}
 }
 
+func (a *arena) getSegment(at address) *segment {
+	id := at >> offsetBits
+	return &a.directory[id/directoryBlockLength][id%directoryBlockLength]
+}
+
 // getRecord returns the record at a live address, and the rest of its segment.
 func (a *arena) getRecord(at address) record {
-	id := at >> offsetBits
-	return a.directory[id/directoryBlockLength][id%directoryBlockLength].data[at&(1<<offsetBits-1)*recordAlignment:]
+	return a.getSegment(at).data[at&(1<<offsetBits-1)*recordAlignment:]
 }
 
 func (a *arena) getExcessBytes() int64 { return a.usedBytes.Load() - a.capacityBytes }
 
-func (a *arena) allocateSegment(size int) *segment {
+func (a *arena) allocateSegment(size int, allocatorID uint64) *segment {
 	a.usedBytes.Add(int64(size))
 	allocated := a.takeUnusedSegment(size)
 	if allocated.data == nil {
 		allocated.data = make([]byte, size)
 	}
-	allocated.usedBytes = 0
+	allocated.usedBytes, allocated.allocatorID = 0, allocatorID
 	return allocated
 }
 
@@ -129,6 +135,8 @@ func (a *arena) recycleSegment(victim *segment) {
 
 // recordAllocator places records in segments. It is not safe for concurrent use.
 type recordAllocator struct {
+	// id tells the segments of a generation from all others. It is 0 for read records.
+	id   uint64
 	open *segment
 	// sealed lists the segments that receive no more records.
 	sealed         []*segment
@@ -138,12 +146,12 @@ type recordAllocator struct {
 func (r *recordAllocator) allocateRecord(a *arena, size int) (address, record) {
 	target := r.open
 	if size > a.segmentBytes/4 {
-		target = a.allocateSegment(size)
+		target = a.allocateSegment(size, r.id)
 		r.sealed = append(r.sealed, target)
 		r.allocatedBytes += int64(size)
 	} else if target == nil || target.usedBytes+size > len(target.data) {
 		r.seal()
-		target = a.allocateSegment(a.segmentBytes)
+		target = a.allocateSegment(a.segmentBytes, r.id)
 		r.open = target
 		r.allocatedBytes += int64(a.segmentBytes)
 	}

@@ -147,7 +147,7 @@ func (w *cacheWriter) applyOperations(operations []Operation) {
 		hints[i] = LookupHint{Slot: operation.Slot, hash: hashKey(operation.Key), recordBytes: computeRecordSize(len(operation.Key), len(operation.Value))}
 	}
 	if len(operations) > 1 {
-		w.cache.prefetchRecords(hints[:len(operations)], true)
+		w.cache.prefetchRecords(hints[:len(operations)], &w.active.allocator)
 	}
 	for i, operation := range operations {
 		w.applyOperation(operation, hints[i].hash)

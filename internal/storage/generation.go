@@ -34,8 +34,10 @@ type generation struct {
 	durable   chan struct{}
 }
 
+var generationCount atomic.Uint64
+
 func newGeneration() *generation {
-	g := &generation{durable: make(chan struct{})}
+	g := &generation{allocator: recordAllocator{id: generationCount.Add(1)}, durable: make(chan struct{})}
 	g.references.Store(1)
 	return g
 }

@@ -51,6 +51,9 @@ type overlaySlot struct {
 	// end is the sequence after that of the slot's last effects.
 	end      atomic.Uint64
 	pinCount int // the open Txns that read pending
+	// bufferHint and writesHint are the addresses of the arrays of pending.newer, for prefetching.
+	bufferHint, writesHint atomic.Uintptr
+	_                      [16]byte // completes the cache line
 }
 
 type queuedSlot struct {
@@ -118,6 +121,7 @@ func (o *Overlay) Add(txn *Txn, sequence uint64) {
 	}
 	pending.newer.addAll(&txn.writes)
 	state.end.Store(sequence + 1)
+	state.updateHints(&pending.newer)
 	isQueued := !o.keepResident(pending) && pending.queuedEnd != sequence+1
 	if isQueued {
 		pending.queuedEnd = sequence + 1

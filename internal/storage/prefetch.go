@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"unsafe"
+
 	"github.com/slotkv/slotkv/internal/prefetch"
 	"github.com/slotkv/slotkv/internal/slot"
 )
@@ -10,6 +12,10 @@ const (
 	PrefetchGroupLength = 16
 	// maxPrefetchBytes of a record are prefetched; the hardware follows from there.
 	maxPrefetchBytes = 384
+	// keyPrefetchBytes cover the header and the key of most records.
+	keyPrefetchBytes = 80
+	// replacedPrefixBytes is the part of a value that AccessReplace reads.
+	replacedPrefixBytes = 56
 )
 
 // LookupHint describes a lookup that is about to happen.
@@ -21,9 +27,24 @@ type LookupHint struct {
 	recordBytes int
 }
 
-// NewLookupHint describes a Txn on slot id that reads key first.
-func NewLookupHint(id slot.ID, key []byte, isWrite bool) LookupHint {
-	return LookupHint{Slot: id, IsWrite: isWrite, hash: hashKey(key), recordBytes: maxPrefetchBytes}
+// Access says what a Txn does with its first key.
+type Access uint8
+
+// The accesses.
+const (
+	AccessRead Access = iota
+	AccessUpdate
+	// AccessReplace reads only a short prefix of the value.
+	AccessReplace
+)
+
+// NewLookupHint describes a Txn on slot id that accesses key first.
+func NewLookupHint(id slot.ID, key []byte, access Access) LookupHint {
+	hint := LookupHint{Slot: id, IsWrite: access != AccessRead, hash: hashKey(key), recordBytes: maxPrefetchBytes}
+	if access == AccessReplace {
+		hint.recordBytes = recordHeaderBytes + len(key) + replacedPrefixBytes
+	}
+	return hint
 }
 
 // PrefetchSlot starts to load the state that every Txn on slot id reads.
@@ -34,9 +55,21 @@ func (o *Overlay) PrefetchSlot(id slot.ID) {
 
 // PrefetchAdd starts to load the memory that Add writes for slot id.
 func (o *Overlay) PrefetchAdd(id slot.ID) {
-	if pending := o.slots[id].pending.Load(); pending != nil {
-		prefetch.ValueForWrite(pending)
-		prefetch.ValueForWrite(&o.slots[id])
+	state := &o.slots[id]
+	if pending := state.pending.Load(); pending != nil {
+		prefetch.ValueForWrite(state)
+		prefetch.AddressForWrite(uintptr(unsafe.Pointer(pending)), unsafe.Offsetof(pending.writeStorage))
+		prefetch.AddressForWrite(state.bufferHint.Load(), maxPrefetchBytes)
+		prefetch.AddressForWrite(state.writesHint.Load(), 1)
+	}
+}
+
+func (s *overlaySlot) updateHints(set *writeSet) {
+	if buffer := uintptr(unsafe.Pointer(unsafe.SliceData(set.buffer))); s.bufferHint.Load() != buffer {
+		s.bufferHint.Store(buffer)
+	}
+	if writes := uintptr(unsafe.Pointer(unsafe.SliceData(set.writes))); s.writesHint.Load() != writes {
+		s.writesHint.Store(writes)
 	}
 }
 
@@ -46,7 +79,7 @@ func (o *Overlay) PrefetchLookups(hints []LookupHint) {
 	for _, hint := range hints {
 		prefetch.Value(&o.slots[hint.Slot])
 	}
-	o.store.cache.prefetchRecords(hints, false)
+	o.store.cache.prefetchRecords(hints, nil)
 	for _, hint := range hints {
 		if hint.IsWrite {
 			o.PrefetchAdd(hint.Slot)
@@ -57,21 +90,41 @@ func (o *Overlay) PrefetchLookups(hints []LookupHint) {
 // prefetchRecords loads what a group of lookups will read. One lookup is a chain
 // of three cache misses: the slot, the bucket and the record. Each pass starts
 // one link of all chains, so the group waits about as long as one lookup.
-func (c *cache) prefetchRecords(hints []LookupHint, isApplying bool) {
-	c.prefetchBuckets(hints, isApplying)
+// writer is nil unless the lookups belong to apply.
+func (c *cache) prefetchRecords(hints []LookupHint, writer *recordAllocator) {
+	c.prefetchBuckets(hints, writer != nil)
+	appendedBytes := 0
 	for _, hint := range hints {
 		if state := &c.slots[hint.Slot]; state.mutex.TryLock() {
-			if at := state.index.findCandidate(hint.hash); at != 0 && isApplying {
-				prefetch.LoadBytesForWrite(c.arena.getRecordPrefix(at, hint.recordBytes))
+			at := state.index.findCandidate(hint.hash)
+			if writer != nil {
+				appendedBytes += c.prefetchWrite(state, at, hint.recordBytes, writer)
 			} else if at != 0 {
 				prefetch.LoadBytes(c.arena.getRecordPrefix(at, hint.recordBytes))
-			}
-			if newest := state.newestLayer; isApplying && newest != nil && len(newest.lastBlock) > 0 {
-				prefetch.Value(&newest.lastBlock[len(newest.lastBlock)-1])
 			}
 			state.mutex.Unlock()
 		}
 	}
+	if appendedBytes > 0 && writer.open != nil {
+		free := writer.open.data[writer.open.usedBytes:]
+		prefetch.LoadBytesForWrite(free[:min(appendedBytes, len(free))])
+	}
+}
+
+// prefetchWrite loads the record at a candidate address, which may be 0, if the write will probably
+// replace it in place. Otherwise it returns the bytes to load at the end of the writer's segment.
+func (c *cache) prefetchWrite(state *slotCache, at address, recordBytes int, writer *recordAllocator) (appendedBytes int) {
+	if at != 0 && c.arena.getSegment(at).allocatorID == writer.id {
+		prefetch.LoadBytesForWrite(c.arena.getRecordPrefix(at, recordBytes))
+		return 0
+	}
+	if at != 0 {
+		prefetch.LoadBytes(c.arena.getRecordPrefix(at, keyPrefetchBytes))
+	}
+	if newest := state.newestLayer; newest != nil && len(newest.lastBlock) > 0 {
+		prefetch.Value(&newest.lastBlock[len(newest.lastBlock)-1])
+	}
+	return min(recordBytes, maxPrefetchBytes)
 }
 
 func (c *cache) prefetchBuckets(hints []LookupHint, isApplying bool) {
