@@ -25,26 +25,21 @@ const (
 // batch is the working memory of a connection between a read and the write of
 // its replies. Idle connections hold none.
 type batch struct {
-	connection *connection
-	args       [][]byte
-	keys       [][]byte
-	output     resp.Writer
+	// workspace is nil while the replies wait.
+	*workspace
+	output resp.Writer
 	// outputMemory accounts for large replies until they are sent.
 	outputMemory membudget.Reservation
 	pending      []pendingReply
 	publications []publication
 	// hasNewRedirect is set when a slot joins the connection's redirectedSlots.
 	hasNewRedirect bool
-	isDisposable   bool
 
-	context command.Context
-	request shard.Request
-	// operation is what request.Run executes.
-	operation operation
-
+	// arrival starts the deadline of holds.
+	arrival time.Time
 	// firstArrival starts the latency of all commands in the batch.
 	firstArrival time.Time
-	// commandStart is when the current command began, relative to request.Arrival.
+	// commandStart is when the current command began, relative to arrival.
 	commandStart time.Duration
 	commandCount int
 	lastCommand  *command.Command
@@ -68,46 +63,46 @@ type route struct {
 	followsQueued bool
 }
 
-var batchPool = sync.Pool{New: func() any {
-	b := new(batch)
-	b.context.Reply = &b.output
-	b.request.Run = b.runOperation
-	return b
-}}
+var batchPool = sync.Pool{New: func() any { return new(batch) }}
 
+// acquireBatch prepares the connection to execute commands.
 func (c *connection) acquireBatch() {
-	if c.batch != nil {
-		return
+	if c.batch == nil {
+		b := batchPool.Get().(*batch)
+		b.output.Protocol, b.outputMemory.Budget = c.protocol, &c.server.bufferBudget
+		c.batch = b
+		if len(c.input.getUnparsed()) > 0 {
+			b.markArrival()
+		}
 	}
-	b := batchPool.Get().(*batch)
-	b.connection, b.output.Protocol, b.outputMemory.Budget = c, c.protocol, &c.server.bufferBudget
-	c.batch = b
-	if len(c.input.getUnparsed()) > 0 {
-		b.markArrival()
+	if c.batch.workspace == nil {
+		c.batch.workspace = acquireWorkspace(c)
 	}
 }
 
-// releaseInput precedes the wait for a quorum, so that a waiting connection holds no input buffer.
-func (c *connection) releaseInput() {
-	// Stale arguments in a pooled batch would keep a large input buffer alive.
-	c.batch.isDisposable = c.input.memory.GetBytes() > 0
+// finishExecution precedes the wait for a quorum, so that a waiting connection holds only its replies.
+func (c *connection) finishExecution() {
+	// Stale arguments in a pooled workspace would keep a large input buffer alive.
+	if c.input.memory.GetBytes() == 0 {
+		releaseWorkspace(c.batch.workspace)
+	}
+	c.batch.workspace = nil
 	c.input.releaseIfEmpty()
 }
 
 // releaseBatch requires that the batch has been flushed.
 func (c *connection) releaseBatch() {
-	b := c.batch
-	c.batch, b.connection, b.operation, b.request.Key = nil, nil, operation{}, nil
-	if !b.isDisposable && b.output.Cap() <= maxPooledOutputBytes {
-		batchPool.Put(b)
+	if c.batch.output.Cap() <= maxPooledOutputBytes {
+		batchPool.Put(c.batch)
 	}
+	c.batch = nil
 }
 
 // markArrival starts the deadline of holds for the commands that follow.
 func (b *batch) markArrival() {
-	b.request.Arrival, b.commandStart = time.Now(), 0
+	b.arrival, b.commandStart = time.Now(), 0
 	if b.commandCount == 0 {
-		b.firstArrival = b.request.Arrival
+		b.firstArrival = b.arrival
 	}
 }
 

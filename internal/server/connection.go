@@ -123,7 +123,7 @@ func (c *connection) processInput() (isDelegated bool) {
 		if c.isExecuting() && c.receiveInput() {
 			continue
 		}
-		c.releaseInput()
+		c.finishExecution()
 		switch {
 		case c.flushOrDelegate():
 			return true

@@ -45,7 +45,7 @@ func (c *connection) dispatchCommand(args [][]byte) {
 
 	b.commandCount++
 	b.lastCommand = cmd
-	end := time.Since(b.request.Arrival)
+	end := time.Since(b.arrival)
 	if duration := end - b.commandStart; duration >= c.server.config.SlowThreshold {
 		c.server.slowLog.record(c, cmd, args, duration)
 	}

@@ -102,7 +102,7 @@ func (c *connection) submit(op *operation) (pendingReply, shard.Result) {
 		}
 		b.operation = *op
 		b.request.Slot, b.request.Key, b.request.IsWrite = op.route.slot, op.key, op.flags&command.Write != 0
-		b.request.FreesSpace = op.flags&command.FreesSpace != 0
+		b.request.Arrival, b.request.FreesSpace = b.arrival, op.flags&command.FreesSpace != 0
 		var result shard.Result
 		if op.route.hasSlot {
 			result = op.shard.Execute(&b.context, &b.request)
@@ -116,7 +116,8 @@ func (c *connection) submit(op *operation) (pendingReply, shard.Result) {
 	}
 }
 
-func (b *batch) runOperation(context *command.Context) error {
+func (c *connection) runOperation(context *command.Context) error {
+	b := c.batch
 	// The tickets of a leadership resolve before the next one executes anything,
 	// so this check keeps a command from overtaking a dropped predecessor.
 	if count := len(b.pending); count > 0 {
@@ -125,7 +126,7 @@ func (b *batch) runOperation(context *command.Context) error {
 		}
 	}
 	context.IsNested = false
-	return b.operation.run(b.connection)
+	return b.operation.run(c)
 }
 
 // recordResult completes the reply that submit began.

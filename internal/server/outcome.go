@@ -98,7 +98,7 @@ func (c *connection) writeRefusal(output *resp.Writer, target route, status shar
 func (c *connection) writeRedirect(output *resp.Writer, target route, status shard.Status) {
 	local, view := c.server.config.Shard(), c.server.config.View
 	if status == shard.NotLeader && local != nil {
-		local.AwaitLeader(c.batch.request.Arrival.Add(shard.MaxHold))
+		local.AwaitLeader(c.batch.arrival.Add(shard.MaxHold))
 	}
 	id, hasSlot := target.slot, target.hasSlot
 	if hasSlot {

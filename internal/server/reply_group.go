@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/slotkv/slotkv/internal/prefetch"
 )
 
 // connectionsPerWriter is the number of writes that justify the wakeup of another thread.
@@ -70,15 +72,30 @@ func (r *replyGroups) closeGroup(group *replyGroup) {
 
 // flushConnections runs on each writer of a closed group.
 func (g *replyGroup) flushConnections() {
-	const stepCount = 4
+	const stepCount = 8
 	for connections := g.connections; ; {
 		end := int(g.takenCount.Add(stepCount))
 		if end-stepCount >= len(connections) {
 			return
 		}
-		for _, c := range connections[end-stepCount : min(end, len(connections))] {
+		taken := connections[end-stepCount : min(end, len(connections))]
+		prefetchConnections(taken)
+		for _, c := range taken {
 			c.writeWithoutBlocking((*connection).flushIfConfirmed)
 		}
+	}
+}
+
+// prefetchConnections overlaps the cache misses on memory that other processors wrote last.
+func prefetchConnections(connections []*connection) {
+	for _, c := range connections {
+		prefetch.ValueForWrite(c)
+	}
+	for _, c := range connections {
+		prefetch.ValueForWrite(c.batch)
+	}
+	for _, c := range connections {
+		prefetch.ValueForWrite(&c.batch.pending[len(c.batch.pending)-1])
 	}
 }
 
