@@ -64,7 +64,7 @@ func (t *Txn) LoadKeys(keys [][]byte) {
 }
 
 func (s *Store) loadSortedKeys(id slot.ID, keys []missingKey) {
-	iterator := s.disk.newIterator()
+	iterator := s.disk.openIterator(s.disk.doFiltersFit.Load() || len(keys) >= minKeysPerReader && s.disk.doFiltersFitBatches.Load())
 	defer func() { s.disk.check("read keys", iterator.Close()) }()
 	var diskKey []byte
 	for byteCount := 0; len(keys) > 0 && byteCount < maxBytesPerReader; keys = keys[1:] {

@@ -58,7 +58,9 @@ type disk struct {
 	// doFiltersFit enables the bloom filters of the last level, where most lookups of new keys
 	// end. A filter that is not cached costs far more to load than the block that it saves.
 	doFiltersFit atomic.Bool
-	isFull       atomic.Bool
+	// doFiltersFitBatches enables them for Txn.LoadKeys, whose keys share the cost of loading one.
+	doFiltersFitBatches atomic.Bool
+	isFull              atomic.Bool
 	// isOpen is false while Open can still return an error instead of calling OnFatal.
 	isOpen atomic.Bool
 	// closing ends when the Store starts to close.
@@ -129,8 +131,10 @@ func (d *disk) check(operation string, err error) {
 	}
 }
 
-func (d *disk) newIterator() *pebble.Iterator {
-	iterator, err := d.database.NewIter(&pebble.IterOptions{UseL6Filters: d.doFiltersFit.Load()})
+func (d *disk) newIterator() *pebble.Iterator { return d.openIterator(d.doFiltersFit.Load()) }
+
+func (d *disk) openIterator(usesLastLevelFilters bool) *pebble.Iterator {
+	iterator, err := d.database.NewIter(&pebble.IterOptions{UseL6Filters: usesLastLevelFilters})
 	d.check("open iterator", err)
 	return iterator
 }

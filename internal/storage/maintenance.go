@@ -45,7 +45,9 @@ func (s *Store) measureFilters() {
 			keyCount += table.TableStats.NumEntries
 		}
 	}
-	s.disk.doFiltersFit.Store(int64(keyCount*filterBitsPerKey/8) <= s.limits.blockCacheBytes/3)
+	filterBytes := int64(keyCount * filterBitsPerKey / 8)
+	s.disk.doFiltersFit.Store(filterBytes <= s.limits.blockCacheBytes/3)
+	s.disk.doFiltersFitBatches.Store(filterBytes <= s.limits.blockCacheBytes)
 }
 
 func (s *Store) runReclaimer() {
