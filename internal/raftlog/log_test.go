@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -128,6 +129,25 @@ func applyRandomOperation(random *rand.Rand, l *Log, m logModel) (logModel, erro
 	return m, l.Append(m.state, entries)
 }
 
+// crashableFS excludes ReuseForWrite from CrashClone. MemFS.ReuseForWrite takes the read lock of
+// the clone twice, so a concurrent CrashClone deadlocks.
+type crashableFS struct {
+	*vfs.MemFS
+	mutex sync.Mutex
+}
+
+func (f *crashableFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.MemFS.ReuseForWrite(oldName, newName, category)
+}
+
+func (f *crashableFS) cloneAfterCrash(config vfs.CrashCloneCfg) *vfs.MemFS {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.CrashClone(config)
+}
+
 // Power is lost before a random file operation, and a random part of the unsynced data survives.
 func TestPowerLossKeepsEveryFinishedBatch(t *testing.T) {
 	options := makeOptions(t, nil)
@@ -140,14 +160,14 @@ func TestPowerLossKeepsEveryFinishedBatch(t *testing.T) {
 			var operationsLeft atomic.Int64
 			var crashed atomic.Pointer[vfs.MemFS]
 			operationsLeft.Store(math.MaxInt64)
-			running, crash := disk, vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(100), RNG: rand.New(rand.NewPCG(seed, 2))}
+			running, crash := &crashableFS{MemFS: disk}, vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(100), RNG: rand.New(rand.NewPCG(seed, 2))}
 			options.FS = errorfs.Wrap(running, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind.ReadOrWrite() != errorfs.OpIsWrite {
 					return nil
 				}
 				left := operationsLeft.Add(-1)
 				if left == 0 {
-					crashed.Store(running.CrashClone(crash))
+					crashed.Store(running.cloneAfterCrash(crash))
 				}
 				if left <= 0 {
 					return errorfs.ErrInjected
