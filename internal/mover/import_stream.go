@@ -173,6 +173,10 @@ func (s *importSession) sendAcks(ctx context.Context) {
 		select {
 		case result := <-s.results:
 			failpoint.Reach(StepAcknowledge, string(result.kind))
+			if result.kind == migration.KindBeginImport && result.ack.Progress.IsSnapshotComplete {
+				// The answer to a probe acknowledges the last chunk too, on another connection.
+				failpoint.Reach(StepAcknowledge, string(migration.KindImportChunk))
+			}
 			ack := pacedAck{Ack: result.ack}
 			ack.IsWarming = s.isWarming.Load()
 			if result.kind == migration.KindImportChunk {
