@@ -201,8 +201,8 @@ func (w *cacheWriter) deleteRange(state *slotCache, id slot.ID, lower, upper []b
 	} else {
 		state.dropRecords(w.cache.arena)
 		if active := w.findActiveLayer(state); active != nil {
-			active.isDiscarded, state.newestLayer = true, nil
-			state.layers = slices.Delete(state.layers, len(state.layers)-1, len(state.layers))
+			state.newestLayer = w.active.replaceLayer(active)
+			state.layers[len(state.layers)-1] = state.newestLayer
 		}
 	}
 	w.getActiveLayer(state, id).addTombstone(lower, upper, w.epoch)

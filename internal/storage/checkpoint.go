@@ -131,7 +131,7 @@ func (s *Store) runCheckpoint(g *generation) {
 		<-g.lastImport.done
 	}
 	start := time.Now()
-	layers := slices.DeleteFunc(slices.Clone(g.layers), func(l *layer) bool { return l.isDiscarded })
+	layers := slices.Clone(g.layers)
 	slices.SortFunc(layers, func(a, b *layer) int { return int(a.slot) - int(b.slot) })
 	pacer := newCheckpointPacer(s, g)
 	s.disk.check("write checkpoint", s.retryWhileDiskFull(func() error { return s.writeCheckpoint(layers, g.lastIndex, pacer) }))

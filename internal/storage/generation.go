@@ -45,10 +45,16 @@ func newGeneration() *generation {
 func (g *generation) getSize() int64 { return g.allocator.allocatedBytes + g.overheadBytes }
 
 func (g *generation) addLayer(id slot.ID) *layer {
-	added := &layer{generation: g, slot: id}
+	added := &layer{generation: g, slot: id, index: len(g.layers)}
 	g.layers = append(g.layers, added)
 	g.overheadBytes += layerOverheadBytes
 	return added
+}
+
+// replaceLayer returns an empty successor of a layer whose slot is cleared. Iterators may still read the old one.
+func (g *generation) replaceLayer(old *layer) *layer {
+	g.layers[old.index] = &layer{generation: g, slot: old.slot, index: old.index}
+	return g.layers[old.index]
 }
 
 // publishSize returns the growth since the last call.

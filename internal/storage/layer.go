@@ -33,8 +33,8 @@ type layer struct {
 	layerContents
 	// clearEpoch is the epoch of the delete of the whole slot that the layer starts with, or 0.
 	clearEpoch uint64
-	// isDiscarded is set once a later layer of the generation starts with such a delete.
-	isDiscarded bool
+	// index is its position in generation.layers.
+	index int
 
 	orderMutex sync.Mutex // readers only, so sorting never blocks apply
 	orders     []*layerOrder

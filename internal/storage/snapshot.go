@@ -59,7 +59,7 @@ func (s *Snapshot) startCopy() bool {
 	copiedBytes, availableBytes := int64(0), store.limits.snapshotCopyBytes-store.snapshotBytes.Load()
 	for _, g := range append(slices.Clone(store.frozen), store.writer.active) {
 		for _, dirty := range g.layers {
-			if dirty.isDiscarded || !s.contains(dirty.slot) {
+			if !s.contains(dirty.slot) {
 				continue
 			}
 			if copiedBytes += dirty.recordBytes + layerOverheadBytes; copiedBytes > availableBytes {
