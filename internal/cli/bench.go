@@ -88,6 +88,7 @@ func addWorkloadFlags(cmd *cobra.Command, config *workload.Config) {
 	flags.StringToIntVar(&config.Mix, "mix", nil, "operations and their weights, such as purchase=3,get-inventory=1")
 	flags.Var((*slotSetValue)(&config.Slots), "slots", "slots that hold the records (default: all, or 0 for hot-slot)")
 	flags.Var((*byteSize)(&config.BulkBytes), "bulk", "further data to load into the moving slots, such as 1GB")
+	flags.BoolVar(&config.IsBulkCompressible, "bulk-compressible", false, "make the values of --bulk compress 2:1 instead of not at all")
 	flags.IntVar(&config.BulkValueBytes, "bulk-value-size", config.BulkValueBytes, "bytes of each value of --bulk")
 	flags.StringVar(&config.KeyPrefix, "key-prefix", "", "separates the keys of concurrent runs")
 	flags.Uint64Var(&config.Seed, "random-seed", 0, "seed of the keys and values (default: random)")

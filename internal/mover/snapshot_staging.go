@@ -16,6 +16,8 @@ import (
 const (
 	// minStagedBytes is the size below which a table's syncs and its ingestion cost more than they save.
 	minStagedBytes = 4 << 20
+	// A larger snapshot bypasses the page cache: its writeback costs more latency than cold reads do.
+	maxCacheableBytes = 128 << 20
 	// partBytes is the compressed size of the parts of a snapshot, of which a table holds a few.
 	partBytes = 8 << 20
 	// A block has minBlockBytes at minPace, and grows with the pace: large blocks cost less CPU, and
@@ -83,7 +85,9 @@ func (t *snapshotTransfer) stageTable(ctx context.Context, start, end storage.Cu
 	chunk := migration.Chunk{Snapshot: t.position, NextKey: encodeCursor(end), IsLast: end.Slot == slot.Count}
 	firstSlot, _ := t.spec.Slots.FindNext(0)
 	table := stagedTable{tableID: tableID{Epoch: t.spec.ID, FirstSlot: firstSlot, Name: rand.Text()}}
-	chain, err := t.mover.dialStageChain(ctx, t.spec.Destination, table.tableID, t.stream.greeting.Replicas)
+	chain, err := t.mover.dialStageChain(ctx, t.spec.Destination, stageRequest{
+		Table: table.tableID, Successors: t.stream.greeting.Replicas, IsCacheable: t.estimatedBytes <= maxCacheableBytes,
+	})
 	if err != nil {
 		return stageResult{err: err}
 	}

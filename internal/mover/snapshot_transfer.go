@@ -30,6 +30,8 @@ type snapshotTransfer struct {
 	stream   *stream
 	snapshot *storage.Snapshot
 	position migration.Position
+	// estimatedBytes is the stored size of the moving slots.
+	estimatedBytes int64
 	// sent is the destination's progress once the chunks in flight have applied.
 	sent          migration.Progress
 	inFlightCount int
@@ -57,8 +59,9 @@ func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec) (
 	if t.position, err = migration.ReadSnapshotPosition(spec.ID, t.snapshot.GetIndex(), t.readRecord); err != nil {
 		return err
 	}
+	t.estimatedBytes = m.shard.Store().EstimateBytes(spec.Slots)
 	// A table must reach every replica, whereas an inline chunk needs only a quorum.
-	mayStage := !t.stream.greeting.HasInactiveReplica && m.shard.Store().EstimateBytes(spec.Slots) >= minStagedBytes
+	mayStage := !t.stream.greeting.HasInactiveReplica && t.estimatedBytes >= minStagedBytes
 	for !t.sent.IsSnapshotComplete {
 		if mayStage && decodeCursor(t.sent.KeyCursor).Slot != storage.ScriptSlot {
 			mayStage = false

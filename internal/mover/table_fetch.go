@@ -92,7 +92,7 @@ func (m *Mover) fetchTable(address string, table stagedTable) error {
 	if !reply.IsFound {
 		return errTableNotFound
 	}
-	return m.receiveTable(peer, nil, table.tableID, &table.fileDigest)
+	return m.receiveTable(peer, nil, stageRequest{Table: table.tableID}, &table.fileDigest)
 }
 
 func (m *Mover) serveFetchStream(connection net.Conn, _ string) {

@@ -1,6 +1,7 @@
 package mover
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -9,7 +10,10 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/slotkv/slotkv/internal/statefile"
+	"github.com/slotkv/slotkv/internal/unlink"
 )
 
 // directAlignment is the alignment of buffers, offsets and lengths that direct I/O needs.
@@ -35,7 +39,7 @@ func acquireBlock() []byte { return blockPool.Get().(*[maxBlockBytes]byte)[:] }
 
 func releaseBlock(block []byte) { blockPool.Put((*[maxBlockBytes]byte)(block[:maxBlockBytes])) }
 
-func createTableFile(path string) (*tableFile, error) {
+func createTableFile(path string, prefersDirect bool) (*tableFile, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
 		return nil, err
 	}
@@ -43,7 +47,7 @@ func createTableFile(path string) (*tableFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &tableFile{file: file, path: path, isDirect: enableDirectIO(file)}, nil
+	return &tableFile{file: file, path: path, isDirect: prefersDirect && enableDirectIO(file)}, nil
 }
 
 // writeBlock appends block, which is a prefix of a buffer of acquireBlock.
@@ -85,7 +89,7 @@ func (f *tableFile) commit() error {
 }
 
 // discard closes the file, and removes it unless commit has renamed it.
-func (f *tableFile) discard() {
+func (f *tableFile) discard(ctx context.Context) {
 	f.file.Close()
-	os.Remove(f.file.Name())
+	_ = unlink.RemoveGradually(ctx, vfs.Default, f.file.Name()) // The sweep removes what remains.
 }

@@ -24,6 +24,9 @@ type stageRequest struct {
 	// Successors are the further replicas of the chain. Each forwards the table to the next, so
 	// no machine sends it more than once.
 	Successors []string `json:"successors"`
+	// IsCacheable lets the leader, which serves the slots after the cutover, keep the table in the
+	// page cache.
+	IsCacheable bool `json:"is_cacheable,omitzero"`
 }
 
 type tableReply struct {
@@ -116,9 +119,11 @@ func (m *Mover) dialPeerStream(ctx context.Context, address, name string, reques
 	return connected, connected.writeJSON(request)
 }
 
-// dialStageChain starts to stage a table on replicas, of which there is at least one.
-func (m *Mover) dialStageChain(ctx context.Context, destination api.ShardID, table tableID, replicas []string) (*stream, error) {
-	return m.dialPeerStream(ctx, replicas[0], formatStageStreamName(destination), stageRequest{Table: table, Successors: replicas[1:]})
+// dialStageChain sends request to the first of its successors, of which there is at least one.
+func (m *Mover) dialStageChain(ctx context.Context, destination api.ShardID, request stageRequest) (*stream, error) {
+	first := request.Successors[0]
+	request.Successors = request.Successors[1:]
+	return m.dialPeerStream(ctx, first, formatStageStreamName(destination), request)
 }
 
 // serveStageStream answers once this replica and all its successors hold the table durably.
@@ -143,13 +148,13 @@ func (m *Mover) stageFromStream(ctx context.Context, predecessor *stream) error 
 		return err
 	}
 	if len(request.Successors) == 0 {
-		return m.receiveTable(predecessor, nil, request.Table, nil)
+		return m.receiveTable(predecessor, nil, request, nil)
 	}
-	successor, err := m.dialStageChain(ctx, m.shard.ID(), request.Table, request.Successors)
+	successor, err := m.dialStageChain(ctx, m.shard.ID(), request)
 	if err != nil {
 		return err
 	}
-	if err := m.receiveTable(predecessor, successor, request.Table, nil); err != nil {
+	if err := m.receiveTable(predecessor, successor, request, nil); err != nil {
 		return err
 	}
 	return successor.readTableReply()
@@ -157,13 +162,13 @@ func (m *Mover) stageFromStream(ctx context.Context, predecessor *stream) error 
 
 // receiveTable stores the table from source durably, and forwards it to successor unless that is nil.
 // Its digest must equal the sender's, and expected unless that is nil.
-func (m *Mover) receiveTable(source, successor *stream, id tableID, expected *fileDigest) error {
+func (m *Mover) receiveTable(source, successor *stream, request stageRequest, expected *fileDigest) error {
 	m.scheduleStagingSweep()
-	file, err := createTableFile(m.getTablePath(id))
+	file, err := createTableFile(m.getTablePath(request.Table), !request.IsCacheable || !m.shard.IsLeader())
 	if err != nil {
 		return err
 	}
-	defer file.discard()
+	defer file.discard(m.lifetime)
 	hasher, buffer := xxh3.New(), acquireBlock()
 	defer releaseBlock(buffer)
 	for {

@@ -18,8 +18,18 @@ const (
 )
 
 // runSampler keeps the inputs of pacing and of IsDiskFull current.
+//
+// It also pins Pebble's recent versions. Whoever releases a version last evicts its replaced tables
+// from the block cache, which takes up to 50 ms and must not fall to a command.
 func (s *Store) runSampler() {
+	older, newer := s.disk.pinVersion(), s.disk.pinVersion()
+	defer func() {
+		older.close()
+		newer.close()
+	}()
 	for interval, lastIndex := busySampleInterval, s.GetAppliedIndex(); clock.Sleep(s.disk.closing, interval) == nil; {
+		older.close()
+		older, newer = newer, s.disk.pinVersion()
 		s.sampleDisk()
 		s.disk.grantCompactions()
 		index := s.GetAppliedIndex()

@@ -34,9 +34,9 @@ func (e *Encoder) writeKey(records *population, record uint32, suffix string) {
 	e.WriteBulk(e.scratch)
 }
 
-func (e *Encoder) writeValue(identity uint64, write ticket, size int) {
-	e.scratch = appendValue(e.scratch[:0], identity, write, size)
-	e.payloadBytes += size
+func (e *Encoder) writeValue(identity uint64, write ticket, size, zeroBytes int) {
+	e.scratch = append(appendValue(e.scratch[:0], identity, write, size), make([]byte, zeroBytes)...)
+	e.payloadBytes += len(e.scratch)
 	e.WriteBulk(e.scratch)
 }
 

@@ -126,7 +126,7 @@ func (b *buyers) encodePurchase(e *Encoder, o *Operation) {
 	b.writeReceiptKey(e, o.record, o.ticket.sequence)
 	e.WriteBulkInt(itemPrice)
 	e.WriteBulkString(o.pickItem())
-	e.writeValue(b.records.identify(o.record), ticket{sequence: o.ticket.sequence}, b.receiptBytes)
+	e.writeValue(b.records.identify(o.record), ticket{sequence: o.ticket.sequence}, b.receiptBytes, 0)
 }
 
 func (b *buyers) encodeReadBack(e *Encoder, o *Operation) {

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -13,6 +14,8 @@ type stringField struct {
 	suffix  string
 	salt    uint64
 	sizes   sizeDistribution
+	// zeroBytes pad each value.
+	zeroBytes int
 	// ttlSeconds, if not empty, makes the key expire, and absent until its first write.
 	ttlSeconds string
 	// versions is nil for a field that is only loaded and read back.
@@ -31,7 +34,7 @@ func (f *stringField) encodeSet(e *Encoder, o *Operation) {
 		moreCount = 3
 	}
 	e.beginKeyCommand("SET", f.records, o.record, f.suffix, moreCount)
-	e.writeValue(identity, o.ticket, f.sizes.pickSize(identity, o.ticket.sequence))
+	e.writeValue(identity, o.ticket, f.sizes.pickSize(identity, o.ticket.sequence), f.zeroBytes)
 	if f.ttlSeconds != "" {
 		e.writeStrings("EX", f.ttlSeconds)
 	}
@@ -50,6 +53,13 @@ func (f *stringField) readVersion(record uint32, replies *replyCursor) (ticket, 
 		return ticket{}, nil
 	}
 	value, identity := replies.readBulk(), f.identify(record)
+	if f.zeroBytes > 0 {
+		end := max(len(value)-f.zeroBytes, 0)
+		if bytes.Count(value[end:], []byte{0}) != f.zeroBytes {
+			return ticket{}, fmt.Errorf("the value does not end in %d zero bytes", f.zeroBytes)
+		}
+		value = value[:end]
+	}
 	write, err := parseValue(value, identity)
 	if size := f.sizes.pickSize(identity, write.sequence); err == nil && len(value) != size {
 		err = fmt.Errorf("version %d has %d bytes, expected %d", write.sequence, len(value), size)
@@ -107,7 +117,12 @@ func buildBulk(w *Workload) {
 	config := w.Config
 	keyCount := (config.BulkBytes + int64(config.BulkValueBytes) - 1) / int64(config.BulkValueBytes)
 	records := newPopulation(config, "bulk", int(keyCount), config.BulkSlots)
-	field := newStringField(records, "", sizeDistribution{config.BulkValueBytes})
+	zeroBytes := 0
+	if config.IsBulkCompressible {
+		zeroBytes = min(config.BulkValueBytes/2, config.BulkValueBytes-MinValueBytes)
+	}
+	field := newStringField(records, "", sizeDistribution{config.BulkValueBytes - zeroBytes})
+	field.zeroBytes = zeroBytes
 	w.datasets = append(w.datasets, dataset{
 		load:     field.newLoadKind(),
 		readBack: &Kind{Name: "read-back", records: records, encode: field.encodeGet, check: field.checkGet},

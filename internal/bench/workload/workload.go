@@ -40,9 +40,11 @@ type Config struct {
 	// HotSlots hold further records, which get traffic after SetHotShare.
 	HotSlots slot.Set `json:"hot_slots,omitzero"`
 	// BulkBytes of values of BulkValueBytes each are loaded into BulkSlots, and touched again only by the read-back.
-	BulkBytes      int64    `json:"bulk_bytes,omitempty"`
-	BulkValueBytes int      `json:"bulk_value_bytes,omitempty"`
-	BulkSlots      slot.Set `json:"-"`
+	BulkBytes      int64 `json:"bulk_bytes,omitempty"`
+	BulkValueBytes int   `json:"bulk_value_bytes,omitempty"`
+	// IsBulkCompressible makes the second half of each of these values zero.
+	IsBulkCompressible bool     `json:"is_bulk_compressible,omitempty"`
+	BulkSlots          slot.Set `json:"-"`
 	// KeyPrefix separates the keys of concurrent runs.
 	KeyPrefix string `json:"key_prefix,omitempty"`
 	Seed      uint64 `json:"seed"`
