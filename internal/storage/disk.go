@@ -60,7 +60,9 @@ type disk struct {
 	doFiltersFit atomic.Bool
 	// doFiltersFitBatches enables them for Txn.LoadKeys, whose keys share the cost of loading one.
 	doFiltersFitBatches atomic.Bool
-	isFull              atomic.Bool
+	// absentScore rises with each lookup that finds nothing, and falls with each other one.
+	absentScore atomic.Int32
+	isFull      atomic.Bool
 	// isOpen is false while Open can still return an error instead of calling OnFatal.
 	isOpen atomic.Bool
 	// closing ends when the Store starts to close.
@@ -137,18 +139,6 @@ func (d *disk) openIterator(usesLastLevelFilters bool) *pebble.Iterator {
 	iterator, err := d.database.NewIter(&pebble.IterOptions{UseL6Filters: usesLastLevelFilters})
 	d.check("open iterator", err)
 	return iterator
-}
-
-// appendValue appends the value of diskKey to dst.
-func (d *disk) appendValue(dst, diskKey []byte) (result []byte, isFound bool) {
-	iterator := d.newIterator()
-	if isFound = iterator.SeekPrefixGE(diskKey); isFound {
-		value, err := iterator.ValueAndErr()
-		d.check("read value", err)
-		dst = append(dst, value...)
-	}
-	d.check("read key", iterator.Close())
-	return dst, isFound
 }
 
 func (d *disk) estimateBytes(lower, upper []byte) int64 {
