@@ -160,7 +160,7 @@ func runSet(c *Context) error {
 		return err
 	}
 	var record keyspace.Record
-	if options.has(optionGet | optionIfEqual) {
+	if options.has(optionGet | optionIfEqual | optionNX | optionXX) {
 		record = c.Lookup(c.Args[1])
 	} else {
 		record = c.LookupWithoutPayload(c.Args[1])

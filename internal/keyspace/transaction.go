@@ -70,7 +70,7 @@ func (t *Transaction) Reset() {
 // an expired key, so that the key cannot reappear under a slower clock.
 func (t *Transaction) Lookup(key []byte) Record { return t.lookupPrefix(key, math.MaxInt) }
 
-// LookupWithoutPayload is Lookup for a caller that at most replaces or deletes the value.
+// LookupWithoutPayload is Lookup for a caller that is about to replace the value.
 func (t *Transaction) LookupWithoutPayload(key []byte) Record {
 	record := t.lookupPrefix(key, maxMetadataBytes)
 	record.Payload = nil

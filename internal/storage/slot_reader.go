@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -33,7 +34,7 @@ type slotReader struct {
 
 func (r *slotReader) begin(store *Store, id slot.ID) { r.store, r.slot = store, id }
 
-// get may return only the first maxBytes of the value.
+// get may return only the first maxBytes of the value. It caches only what was requested in full.
 func (r *slotReader) get(key []byte, hash uint64, maxBytes int) ([]byte, bool) {
 	if r.absentKeys != nil {
 		if absent, isListed := r.absentKeys[hash]; isListed && bytes.Equal(absent, key) {
@@ -47,7 +48,9 @@ func (r *slotReader) get(key []byte, hash uint64, maxBytes int) ([]byte, bool) {
 		c.missCount.Add(1)
 		r.diskKey = appendDiskKey(r.diskKey[:0], r.slot, key)
 		values, isFound = r.store.disk.appendValue(values, r.diskKey)
-		c.fill(r.slot, key, hash, values[start:], isFound, revision)
+		if maxBytes == math.MaxInt {
+			c.fill(r.slot, key, hash, values[start:], isFound, revision)
+		}
 	} else {
 		r.hitCount++
 	}

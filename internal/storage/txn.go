@@ -34,7 +34,8 @@ func (t *Txn) GetSlot() slot.ID { return t.slot }
 // written again, and must not be modified.
 func (t *Txn) Get(key []byte) ([]byte, bool) { return t.GetPrefix(key, math.MaxInt) }
 
-// GetPrefix is Get that may omit the bytes after the first byteCount, which saves copying them.
+// GetPrefix is Get for a key that is about to be replaced. It may omit the bytes after the first
+// byteCount, and does not add the key to the cache.
 func (t *Txn) GetPrefix(key []byte, byteCount int) ([]byte, bool) {
 	hash := hashKey(key)
 	value, result := t.writes.lookup(key, hash)
