@@ -130,14 +130,14 @@ func (r *Replica) stopNode() {
 type followUp struct {
 	needsAppend, needsApply bool
 	confirmed               []func(bool)
-	commitHints             []func()
+	commitNotice            func()
 }
 
 // runCallbacks requires that the caller holds no lock.
 func (work followUp) runCallbacks() {
 	runConfirmations(work.confirmed, true)
-	for _, onCommit := range work.commitHints {
-		onCommit()
+	if work.commitNotice != nil {
+		work.commitNotice()
 	}
 }
 
@@ -145,7 +145,7 @@ func (work followUp) runCallbacks() {
 func (r *Replica) processAndUnlock() {
 	work := r.processAndFlush()
 	r.wakeWorkers(work)
-	if len(work.confirmed)+len(work.commitHints) > 0 {
+	if len(work.confirmed) > 0 || work.commitNotice != nil {
 		// The caller may hold a lock that a callback takes.
 		go work.runCallbacks()
 	}
@@ -174,7 +174,10 @@ func (r *Replica) processAndFlush() (work followUp) {
 	}
 	work.needsAppend = len(r.appender.queue) > 0 && !r.appender.isDraining
 	if work.needsApply = r.hasNewCommits && !r.mayDeferApply(); work.needsApply {
-		r.hasNewCommits, r.deferredApplyBytes, work.commitHints = false, 0, r.takeCommitHints(nil)
+		r.hasNewCommits, r.deferredApplyBytes = false, 0
+		if len(r.applyQueue) > 0 {
+			work.commitNotice = r.makeCommitNotice(r.applyQueue[0].GetEntries())
+		}
 	}
 	var storage [4]*connection
 	unflushed := append(storage[:0], r.network.unflushed...)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -53,6 +54,29 @@ func TestPipelinedProposalsCommitInOrderWithResults(t *testing.T) {
 	pending.Wait()
 	require.Equal(t, expected, results)
 	requireReplicated(t, g, values)
+}
+
+func TestCommitNoticeFollowsTheApplyOfAllEarlierEntries(t *testing.T) {
+	t.Parallel()
+	g := replicatest.Start(t, replicatest.Options{})
+	leader, tenure := g.WaitForTenure()
+	var values []string
+	var noticeCount, wrongNoticeCount atomic.Int32
+	replicatest.WaitUntil(t, "five notices have arrived", func() bool {
+		for range 50 {
+			index, value := len(values), makeValue(100)
+			values = append(values, value)
+			tenure.ProposeWithCommitNotice([]byte(value), func(data []byte) {
+				if string(data) != value || len(leader.Machine.GetValues()) < index {
+					wrongNoticeCount.Add(1)
+				}
+				noticeCount.Add(1)
+			}, nil)
+		}
+		return noticeCount.Load() >= 5
+	})
+	requireReplicated(t, g, values)
+	require.Zero(t, wrongNoticeCount.Load())
 }
 
 func TestLargeEntryIsReplicated(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/slotkv/slotkv/internal/raftlog"
 )
 
@@ -30,10 +32,9 @@ type Tenure struct {
 }
 
 type proposal struct {
-	position raftlog.Position
-	done     func(Outcome, any)
-	// onCommit is nil once it has been scheduled. Replica.mutex guards it.
-	onCommit   func()
+	position   raftlog.Position
+	done       func(Outcome, any)
+	onCommit   func(data []byte)
 	isResolved atomic.Bool
 }
 
@@ -76,12 +77,12 @@ func (t *Tenure) Context() context.Context { return t.ctx }
 // wait for I/O. done, which may be nil, runs exactly once; for Committed it runs on the apply
 // goroutine and receives the result of Apply. Data over MaxProposalBytes is dropped.
 func (t *Tenure) Propose(data []byte, done func(Outcome, any)) {
-	t.ProposeWithCommitHint(data, nil, done)
+	t.ProposeWithCommitNotice(data, nil, done)
 }
 
-// ProposeWithCommitHint is Propose that also calls onCommit, if not nil, once the entry only awaits
-// Apply, so that the next proposal can overlap with that. onCommit may run late or never.
-func (t *Tenure) ProposeWithCommitHint(data []byte, onCommit func(), done func(Outcome, any)) {
+// ProposeWithCommitNotice is Propose that may also call onCommit, if that is not nil. A call proves
+// that the entry is committed and that all earlier ones have applied. It can follow that of done.
+func (t *Tenure) ProposeWithCommitNotice(data []byte, onCommit func(data []byte), done func(Outcome, any)) {
 	r, p := t.replica, &proposal{done: done, onCommit: onCommit}
 	if len(data) > maxLockedCopyBytes && len(data) <= MaxProposalBytes {
 		data = copyInChunks(data)
@@ -100,17 +101,16 @@ func (t *Tenure) ProposeWithCommitHint(data []byte, onCommit func(), done func(O
 	go p.resolve(Dropped, nil)
 }
 
-// takeCommitHints appends the hints of the proposals that have been handed to the apply goroutine.
-func (r *Replica) takeCommitHints(hints []func()) []func() {
-	for _, p := range r.proposals {
-		if p.position.Index > r.applyingIndex {
-			break
-		}
-		if p.onCommit != nil {
-			hints, p.onCommit = append(hints, p.onCommit), nil
-		}
+// makeCommitNotice returns the call of onCommit for the first of committed, or nil.
+func (r *Replica) makeCommitNotice(committed []*raftpb.Entry) func() {
+	if len(r.proposals) == 0 {
+		return nil
 	}
-	return hints
+	p, entry := r.proposals[0], committed[0]
+	if p.onCommit == nil || p.position != raftlog.GetPosition(entry) || p.position.Index != r.appliedIndex+1 || raftlog.NeedsLoad(committed[:1]) {
+		return nil
+	}
+	return func() { p.onCommit(entry.GetData()) }
 }
 
 // copyInChunks can be preempted. One long copy would hold up the garbage collector, and with it

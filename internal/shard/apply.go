@@ -39,14 +39,21 @@ func (m stateMachine) Apply(index uint64, entry []byte) (result any) {
 // applyEffects applies all of effects, or none if the shard does not own one of their slots. The
 // leader's hold prevents that case; this check keeps it from ever becoming an acknowledged write.
 func (m stateMachine) applyEffects(index uint64, effects storage.Effects) error {
-	owned := &m.slots.Load().owned
-	for group := range effects.IterateGroups() {
-		if group.Slot < slot.Count && !owned.Contains(group.Slot) {
-			return fmt.Errorf("entry at index %d writes slot %d, which shard %d does not own", index, group.Slot, m.ID())
-		}
+	if err := m.checkOwnership(effects); err != nil {
+		return fmt.Errorf("entry at index %d: %w", index, err)
 	}
 	m.store.Apply(effects)
 	m.ownership.ObserveEffects(index, effects)
+	return nil
+}
+
+func (s *Shard) checkOwnership(effects storage.Effects) error {
+	owned := &s.slots.Load().owned
+	for group := range effects.IterateGroups() {
+		if group.Slot < slot.Count && !owned.Contains(group.Slot) {
+			return fmt.Errorf("it writes slot %d, which shard %d does not own", group.Slot, s.ID())
+		}
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,9 +17,9 @@ const (
 	// maxBatchBytes closes a batch and proposes it at once. One transaction may exceed it. Several
 	// full batches overlap their apply with the next one's replication; see journal/write-path.md.
 	maxBatchBytes = 128 << 10
-	// minOverlappedApplyBytes is the entry size from which the next batch is proposed during the
-	// apply. A smaller entry applies faster than a second thread wakes.
-	minOverlappedApplyBytes = 8 << 10
+	// minEarlyConfirmationBytes is the entry size from which a batch is confirmed before it is
+	// applied. A smaller entry applies faster than a second thread wakes.
+	minEarlyConfirmationBytes = 8 << 10
 	// maxBacklogBytes bounds uncommitted effects; above it, writes are held.
 	maxBacklogBytes = 16 << 20
 )
@@ -75,6 +76,21 @@ func (t Ticket) Submit() <-chan struct{} {
 	return t.batch.resolved
 }
 
+// waitUntilApplied reports whether the batch of a ticket with effects is confirmed and in the store.
+func (t Ticket) waitUntilApplied(ctx context.Context) (isApplied bool, err error) {
+	for _, done := range [...]<-chan struct{}{t.Submit(), t.batch.finished} {
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return false, context.Cause(ctx)
+		}
+		if t.Wait() != Confirmed {
+			return false, nil
+		}
+	}
+	return t.batch.isApplied, nil
+}
+
 // IsResolved reports whether Wait would return at once.
 func (t Ticket) IsResolved() bool {
 	return t.batch == nil || Outcome(t.batch.outcome.Load()) != outcomePending
@@ -88,6 +104,9 @@ type batch struct {
 	isAwaited atomic.Bool
 	outcome   atomic.Int32
 	resolved  chan struct{}
+	// finished is closed when Raft has reported the entry's outcome, after setting isApplied.
+	finished  chan struct{}
+	isApplied bool
 	_         cpu.CacheLinePad
 
 	// committer.mutex guards the remaining fields.
@@ -95,15 +114,13 @@ type batch struct {
 	// effectBytes is exact once the batch is closed.
 	effectBytes int
 	proposedAt  time.Time
-	// isCommitted means that the entry only awaits apply. It decides no outcome.
-	isCommitted bool
 	// result is what Raft reported. It becomes the outcome once all earlier batches have theirs.
 	result Outcome
 }
 
 // proposer is the part of replica.Tenure that a committer uses.
 type proposer interface {
-	ProposeWithCommitHint(data []byte, onCommit func(), done func(replica.Outcome, any))
+	ProposeWithCommitNotice(data []byte, onCommit func([]byte), done func(replica.Outcome, any))
 	Confirm(done func(isConfirmed bool))
 }
 
@@ -115,13 +132,22 @@ type CommitStats struct {
 	BacklogBytes int64
 }
 
+// commitHooks connect a committer to its tenure. None may block.
+type commitHooks struct {
+	// isApplicable reports whether the next entry to apply will be accepted.
+	isApplicable func(entry []byte) bool
+	// onApplied runs for each batch whose effects have reached the store, in order.
+	onApplied func(sequence uint64)
+	// onConfirmed runs before the waiters of a confirmed batch wake.
+	onConfirmed func(latency time.Duration)
+	// onBacklogDrained runs when the backlog falls below maxBacklogBytes.
+	onBacklogDrained func()
+}
+
 // committer groups the commands of one tenure into batches and resolves them in order.
 type committer struct {
 	proposer proposer
-	// onConfirmed runs before the waiters of a confirmed batch wake.
-	onConfirmed func(sequence uint64, latency time.Duration)
-	// onBacklogDrained runs when the backlog falls below maxBacklogBytes.
-	onBacklogDrained func()
+	commitHooks
 
 	// open is the batch that commands join. It is replaced before it is proposed, so its quorum
 	// round starts after every command that loaded it. Replacing it takes the mutexes of all stripes.
@@ -147,14 +173,14 @@ type committer struct {
 	stats      CommitStats
 }
 
-func newCommitter(p proposer, onConfirmed func(uint64, time.Duration), onBacklogDrained func()) *committer {
-	c := &committer{proposer: p, onConfirmed: onConfirmed, onBacklogDrained: onBacklogDrained}
+func newCommitter(p proposer, hooks commitHooks) *committer {
+	c := &committer{proposer: p, commitHooks: hooks}
 	c.openBatch(1)
 	return c
 }
 
 func (c *committer) openBatch(sequence uint64) {
-	c.open.Store(&batch{committer: c, sequence: sequence, resolved: make(chan struct{})})
+	c.open.Store(&batch{committer: c, sequence: sequence, resolved: make(chan struct{}), finished: make(chan struct{})})
 }
 
 // addRead returns the ticket of a command without effects that has finished executing.
@@ -242,7 +268,9 @@ func (c *committer) proposeAndUnlock() {
 	c.isProposing = true
 	for {
 		if c.inFlightCount == len(c.closed) {
-			if c.isEnded || !c.open.Load().isAwaited.Load() || c.isReplicating() {
+			// A second batch in flight that is not full would halve the batch size and gain no
+			// latency; see journal/request-path.md.
+			if c.isEnded || !c.open.Load().isAwaited.Load() || c.inFlightCount > 0 {
 				break
 			}
 			c.closeOpenBatch(nil)
@@ -261,12 +289,6 @@ func (c *committer) proposeAndUnlock() {
 	c.isProposing = false
 }
 
-// isReplicating delays a batch that is not full. A second one in replication would halve the batch
-// size and gain no latency; see journal/request-path.md.
-func (c *committer) isReplicating() bool {
-	return c.inFlightCount > 1 || c.inFlightCount == 1 && !c.closed[0].isCommitted
-}
-
 func (c *committer) propose(b *batch, entry []byte) {
 	if entry == nil {
 		c.proposer.Confirm(func(isConfirmed bool) {
@@ -278,19 +300,24 @@ func (c *committer) propose(b *batch, entry []byte) {
 		})
 		return
 	}
-	var onCommit func()
-	if len(entry) >= minOverlappedApplyBytes {
-		onCommit = func() {
-			c.mutex.Lock()
-			b.isCommitted = true
-			c.proposeAndUnlock()
+	var onCommit func([]byte)
+	if len(entry) >= minEarlyConfirmationBytes {
+		// Until the entry is applied, later commands read its effects from the overlay.
+		onCommit = func(committed []byte) {
+			if c.isApplicable(committed) {
+				c.recordResult(b, Confirmed)
+			}
 		}
 	}
-	c.proposer.ProposeWithCommitHint(entry, onCommit, func(outcome replica.Outcome, applyResult any) {
+	c.proposer.ProposeWithCommitNotice(entry, onCommit, func(outcome replica.Outcome, applyResult any) {
 		if err, isRejected := applyResult.(error); isRejected {
 			// Later batches were computed from these effects, so the tenure cannot continue.
 			panic(err)
 		}
+		if b.isApplied = outcome == replica.Committed; b.isApplied {
+			c.onApplied(b.sequence)
+		}
+		close(b.finished)
 		switch outcome {
 		case replica.Committed:
 			c.recordResult(b, Confirmed)
@@ -344,7 +371,7 @@ func (c *committer) resolve(b *batch) {
 		latency := time.Since(b.proposedAt)
 		c.stats.BatchCount++
 		c.stats.TotalLatency += latency
-		c.onConfirmed(b.sequence, latency)
+		c.onConfirmed(latency)
 	} else {
 		c.hasFailed = true
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
@@ -13,14 +14,14 @@ import (
 
 // recordingProposer lets a test decide the result of each entry and quorum round.
 type recordingProposer struct {
-	payloads    []string
-	proposals   []func(replica.Outcome, any)
-	rounds      []func(bool)
-	commitHints []func()
+	payloads      []string
+	proposals     []func(replica.Outcome, any)
+	rounds        []func(bool)
+	commitNotices []func([]byte)
 }
 
-func (p *recordingProposer) ProposeWithCommitHint(entry []byte, onCommit func(), done func(replica.Outcome, any)) {
-	p.commitHints = append(p.commitHints, onCommit)
+func (p *recordingProposer) ProposeWithCommitNotice(entry []byte, onCommit func([]byte), done func(replica.Outcome, any)) {
+	p.commitNotices = append(p.commitNotices, onCommit)
 	p.payloads, p.proposals = append(p.payloads, string(DecodeEffects(entry))), append(p.proposals, done)
 }
 
@@ -28,7 +29,9 @@ func (p *recordingProposer) Confirm(done func(bool)) { p.rounds = append(p.round
 
 func newTestCommitter() (*committer, *recordingProposer) {
 	p := &recordingProposer{}
-	return newCommitter(p, func(uint64, time.Duration) {}, func() {}), p
+	return newCommitter(p, commitHooks{
+		isApplicable: func([]byte) bool { return true }, onApplied: func(uint64) {}, onConfirmed: func(time.Duration) {}, onBacklogDrained: func() {},
+	}), p
 }
 
 func submitWrite(c *committer, payload string) Ticket {
@@ -54,21 +57,35 @@ func TestCommandsAccumulateWhileBatchesAreInFlight(t *testing.T) {
 	require.False(t, last.IsResolved())
 }
 
-func TestNextBatchIsProposedWhileThePreviousOneApplies(t *testing.T) {
-	c, p := newTestCommitter()
-	payload := string(make([]byte, minOverlappedApplyBytes))
-	first, second := submitWrite(c, payload), submitWrite(c, payload)
-	p.commitHints[0]()
-	require.Len(t, p.payloads, 2)
-	require.False(t, first.IsResolved())
+func TestBatchIsConfirmedAtItsCommitAndStaysInTheOverlayUntilItApplies(t *testing.T) {
+	for outcome, isAppliedExpected := range map[replica.Outcome]bool{replica.Committed: true, replica.Unknown: false} {
+		c, p := newTestCommitter()
+		isReleased := false
+		c.onApplied = func(uint64) { isReleased = true }
+		write, read := submitWrite(c, strings.Repeat("a", minEarlyConfirmationBytes)), submitRead(c)
+		p.commitNotices[0](nil)
+		p.rounds[0](true)
+		require.Equal(t, [2]Outcome{Confirmed, Confirmed}, [2]Outcome{write.Wait(), read.Wait()})
+		require.False(t, isReleased)
+		cancelled, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, err := write.waitUntilApplied(cancelled)
+		require.ErrorIs(t, err, context.Canceled)
 
-	submitWrite(c, payload)
-	p.commitHints[1]()
-	require.Len(t, p.payloads, 2, "a stalled apply must not accumulate small batches")
-	p.proposals[0](replica.Committed, nil)
-	require.Len(t, p.payloads, 3)
-	require.Equal(t, Confirmed, first.Wait())
-	require.False(t, second.IsResolved())
+		p.proposals[0](outcome, nil)
+		isApplied, err := write.waitUntilApplied(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, [2]bool{isAppliedExpected, isAppliedExpected}, [2]bool{isApplied, isReleased})
+		require.Equal(t, Confirmed, write.Wait())
+	}
+}
+
+func TestBatchThatApplyWillRejectIsNotConfirmedAtItsCommit(t *testing.T) {
+	c, p := newTestCommitter()
+	c.isApplicable = func([]byte) bool { return false }
+	write := submitWrite(c, strings.Repeat("a", minEarlyConfirmationBytes))
+	p.commitNotices[0](nil)
+	require.False(t, write.IsResolved())
 }
 
 func TestEntryHoldsEveryStripeAndEndsWithTheEffectsThatFillIt(t *testing.T) {

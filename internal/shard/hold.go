@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -43,13 +44,8 @@ func (l *Leader) HoldWrites(ctx context.Context, slots slot.Set) error {
 	if err != nil || lastWrite.batch == nil {
 		return err
 	}
-	select {
-	case <-lastWrite.Submit():
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-	if lastWrite.Wait() != Confirmed {
-		return errTenureEnded
+	if isApplied, err := lastWrite.waitUntilApplied(ctx); !isApplied {
+		return cmp.Or(err, errTenureEnded)
 	}
 	return nil
 }

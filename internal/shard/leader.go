@@ -55,12 +55,16 @@ func (l *Leader) resetSlot(state *slotState) {
 
 func newLeader(s *Shard, tenure *replica.Tenure) *Leader {
 	l := &Leader{shard: s, tenure: tenure, ended: tenure.Context().Done(), overlay: s.store.NewOverlay(), isStopped: make(chan struct{})}
-	l.committer = newCommitter(tenure, func(sequence uint64, latency time.Duration) {
-		l.overlay.Release(sequence)
-		if s.config.OnCommit != nil {
-			s.config.OnCommit(latency)
-		}
-	}, s.stateChanged.broadcast)
+	l.committer = newCommitter(tenure, commitHooks{
+		isApplicable: func(entry []byte) bool { return s.checkOwnership(DecodeEffects(entry)) == nil },
+		onApplied:    l.overlay.Release,
+		onConfirmed: func(latency time.Duration) {
+			if s.config.OnCommit != nil {
+				s.config.OnCommit(latency)
+			}
+		},
+		onBacklogDrained: s.stateChanged.broadcast,
+	})
 	return l
 }
 
