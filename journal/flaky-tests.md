@@ -1,0 +1,53 @@
+# Flaky tests
+
+CI failed once on `TestAutomaticModeSpreadsHotSlots`, which had passed on every run before. One such failure
+rejects a whole submission, so we looked for all of them.
+
+## Method
+
+Plain repetition found almost nothing: 53 runs of the default suite on 8 and on 2 cores and 9 of the extended suite
+had no failure that the code caused, and 13 of the first runs had the known flaky test unfixed. Two amplifiers found
+the rest, mostly within ten minutes:
+
+- **Jitter.** Every 150 ms, suspend an eighth of the nodes and test processes for 10 to 150 ms. That is below every
+  election timeout, so a correct test still passes. It can resume a process that a test has paused, which gave one
+  false failure.
+- **A capped disk** of 3,000 operations and 150 MB per second, shared by two suites with 32 parallel tests each.
+
+## Causes
+
+| Test | Seen | Cause | Fix |
+| --- | --- | --- | --- |
+| `TestAutomaticModeSpreadsHotSlots` | CI | The readiness probe read a key in each shard's first slot, which counted as load. The test also assumed that the first sample holds several writes. | The probe uses `CLUSTER SLOT-STATS`. The test waits for all 60 slots and forbids load on any other; with the old probe it fails 3 of 3 runs. |
+| `TestReplacedNodeReturnsAsASpare` | once, jitter | **Product.** A retiring leader transferred with proposals open. Its successor removed it before it heard of their commit, so clients got `UNKNOWNOUTCOME` without a fault. | The leader applies its whole log first. 280 runs under jitter passed afterwards. |
+| `TestEmptyReplicasNeverBootstrapBesideASilentPeer` | once, capped disk | **Product.** `force-recovery` was accepted during an ordinary election, and discarded two intact replicas. | If a quorum of intact voters answers, it waits 3 s for a leader. A new test fails 3 of 3 runs without that. |
+| `TestPowerLossKeepsEveryFinishedBatch` | twice, a hang | Pebble's `MemFS.ReuseForWrite` takes its clone lock twice, and deadlocks with `CrashClone`. | A wrapper excludes the two, as in the storage tests for `Link`. |
+| `TestFlushAllCoversExactlyTheOwnedSlotsInEveryPhase` | once, jitter | The failpoint blocked the chunk's acknowledgement, but a probe on the control connection reported the same progress 100 ms later, and the cutover went ahead. A sleep of 300 ms reproduces it. The fault matrix had the same gap. | The failpoint covers that answer too. |
+| `TestCorruptStoreIsRebuiltFromPeers` | once, capped disk | It damaged a table of an unfinished checkpoint, which the node deletes unread. On that disk 19 of 117 tables that held the value were not in the manifest. | It damages only tables in the manifest. |
+| `TestDivergence` | 5 times, capped disk | Its writer sent 32 keys per round trip, so above 32 ms per commit it wrote less than the import limit, and nothing diverged. | Pipelines grow to 128 keys to hold the same rate. |
+| `TestTransferLeadership` | twice, capped disk | It began while the followers applied the bootstrap's membership change, during which they cannot campaign. | It first replicates one value. |
+| `TestSimulation`, extended | every run | The parent test retained all 5,000 worlds through their cleanup closures. With `GOGC=2000` the process reached 15 to 28 GB. | Each world is cleared; 1.4 GB. |
+| Promise check, self-test | by reading | It could remove a key whose write had an unknown outcome, which is no violation. | It chooses an acknowledged write. |
+| Differential tests | by reading | Valkey's ports came from the ephemeral range. | They are reserved like a cluster's. |
+
+CI now runs one package at a time, so that the packages that write gigabytes do not stall the others.
+
+## The race detector
+
+It reported nothing in five runs of all unit tests and one of all end-to-end tests with an instrumented binary. In one
+of 12 further runs it slowed the `replica` tests enough for a leader to lose its tenure, so `make test-race` leaves
+that package out, as well as `server`, `storage` and `command`, which take 80 to 240 s under it.
+
+## What remains
+
+Tests without injected faults assume a working machine. A log write that takes 500 ms moves the leadership, by
+design, and `TestStagedTables` needs a disk that stores a table of 8 MB on three replicas within 3 s. It failed once on
+the capped disk, where the migration correctly fell back to inline chunks. Nodes refuse writes with less than 2 GB
+free, which failed two runs after the build cache had filled the disk.
+
+## Wrong guesses
+
+- That the probe was the whole cause of the first failure. Without it, the old test could still have seen fewer than
+  five slots with load.
+- That CPU starvation would be the best amplifier. Two cores slow everything evenly and exposed nothing.
+- That the promise check's fixed seed makes its self-test deterministic. The outcomes of the operations are not.
