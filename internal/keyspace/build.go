@@ -51,7 +51,7 @@ func (t *Transaction) spillIfNeeded(spill SpillFunc) error {
 }
 
 // stepsPerYield is a few milliseconds of reading.
-const stepsPerYield = 8192
+const stepsPerYield = 2048
 
 // yielder spills during long reads, which may produce no effects, so that other
 // commands get the slot's lock. Its zero value never spills.
