@@ -6,10 +6,9 @@ rejects a whole submission, so we looked for all of them.
 ## Method
 
 Plain repetition found almost nothing: 53 runs of the default suite on 8 and on 2 cores and 9 of the extended suite
-had no failure that the code caused, and 13 of the first runs had the known flaky test unfixed. Two amplifiers found
-the rest, mostly within ten minutes:
+had no failure that the code caused, although 7 of them still had the known flaky test. Two amplifiers found the rest:
 
-- **Jitter.** Every 150 ms, suspend an eighth of the nodes and test processes for 10 to 150 ms. That is below every
+- **Jitter.** Continually suspend a random eighth of the nodes and test processes for 10 to 150 ms. That is below every
   election timeout, so a correct test still passes. It can resume a process that a test has paused, which gave one
   false failure.
 - **A capped disk** of 3,000 operations and 150 MB per second, shared by two suites with 32 parallel tests each.
@@ -26,11 +25,15 @@ the rest, mostly within ten minutes:
 | `TestCorruptStoreIsRebuiltFromPeers` | once, capped disk | It damaged a table of an unfinished checkpoint, which the node deletes unread. On that disk 19 of 117 tables that held the value were not in the manifest. | It damages only tables in the manifest. |
 | `TestDivergence` | 5 times, capped disk | Its writer sent 32 keys per round trip, so above 32 ms per commit it wrote less than the import limit, and nothing diverged. | Pipelines grow to 128 keys to hold the same rate. |
 | `TestTransferLeadership` | twice, capped disk | It began while the followers applied the bootstrap's membership change, during which they cannot campaign. | It first replicates one value. |
-| `TestSimulation`, extended | every run | The parent test retained all 5,000 worlds through their cleanup closures. With `GOGC=2000` the process reached 15 to 28 GB. | Each world is cleared; 1.4 GB. |
+| `TestSimulation`, extended | every run | The parent test retained all 5,000 worlds through their cleanup closures. With `GOGC=2000` the process reached 15 GB and more. | Each world is cleared; 1.4 GB. |
 | Promise check, self-test | by reading | It could remove a key whose write had an unknown outcome, which is no violation. | It chooses an acknowledged write. |
 | Differential tests | by reading | Valkey's ports came from the ephemeral range. | They are reserved like a cluster's. |
 
 CI now runs one package at a time, so that the packages that write gigabytes do not stall the others.
+
+After the last fix, the default end-to-end tests passed 11 runs under jitter, 4 on the capped disk and 3 on two cores,
+the concurrent unit tests 48 further runs under jitter, the race step 70, and the extended suite one whole run and parts
+on two cores and under jitter. A test that fails once in a hundred plain runs could still hide behind these counts.
 
 ## The race detector
 
