@@ -114,6 +114,9 @@ func (c *connection) handleReadiness() (isDone bool) {
 // processInput executes everything received, then waits for the outcomes once
 // and sends the replies in one write.
 func (c *connection) processInput() (isDelegated bool) {
+	if hosted := c.server.config.Shard(); hosted != nil {
+		hosted.AwaitAdmission()
+	}
 	for {
 		c.acquireBatch()
 		if c.isWoken.Load() {

@@ -154,6 +154,7 @@ type committer struct {
 	open atomic.Pointer[batch]
 	// backlogBytes omits the open batch, so that commands only read it.
 	backlogBytes atomic.Int64
+	admission    admission
 	_            cpu.CacheLinePad
 
 	stripes [stripeCount]stripe
@@ -175,6 +176,7 @@ type committer struct {
 
 func newCommitter(p proposer, hooks commitHooks) *committer {
 	c := &committer{proposer: p, commitHooks: hooks}
+	c.admission.turn = make(chan struct{}, 1)
 	c.openBatch(1)
 	return c
 }
@@ -245,7 +247,7 @@ func (c *committer) closeOpenBatch(lastEffects storage.Effects) {
 	}
 	b.entry = append(b.entry, lastEffects...)
 	c.closed = append(c.closed, b)
-	c.backlogBytes.Add(int64(b.effectBytes))
+	c.admission.observeBacklog(c.backlogBytes.Add(int64(b.effectBytes)))
 }
 
 // end fails the open batch, which was never proposed, and every command that joins it later.
@@ -377,7 +379,9 @@ func (c *committer) resolve(b *batch) {
 	}
 	b.outcome.Store(int32(outcome))
 	close(b.resolved)
-	if backlog := c.backlogBytes.Add(-int64(b.effectBytes)); backlog < maxBacklogBytes && backlog+int64(b.effectBytes) >= maxBacklogBytes {
+	backlog := c.backlogBytes.Add(-int64(b.effectBytes))
+	c.admission.observeBacklog(backlog)
+	if backlog < maxBacklogBytes && backlog+int64(b.effectBytes) >= maxBacklogBytes {
 		c.onBacklogDrained()
 	}
 }
