@@ -69,3 +69,9 @@ Same setting, mutual TLS between processes and TLS for clients, without shared w
 - **A budget that only refuses is never exceeded.** The first version disconnected stalled readers when client
   memory was over its limit, which reservations prevent; they could have kept it full for a minute. The
   threshold is now half of the limit.
+
+## Reply groups replace the shared writers
+
+The shared writers took each connection from a channel, and all of them, with eight connections that waited for
+themselves, woke at every commit. Now the first connection of a batch waits alone, and starts one more writer for
+every 16 further connections, up to two thirds of the processors. [go-scheduler.md](go-scheduler.md) has the figures.

@@ -48,3 +48,37 @@ So the monitor's slack saves the CPU, and the workers' slack gains the throughpu
   before. `prctl` needs no capability but reaches only the calling thread, and no Go code runs on `sysmon`.
 - `sysmon` also takes processors back from blocked system calls. With fewer than four the slack stays unchanged.
 - It relies on `sysmon` being the second thread. If that changes, one worker gets the long slack; nothing breaks.
+
+## Second round: wakeups for each commit
+
+At 15,000 ops/s on one shard, 1,700 rounds a second cost the leader 810 µs and 14.6 context switches each, and a follower
+250 µs and 5.8. A wakeup costs about 30 µs here. The floor is three for a follower (receive, write, flush), and four for
+the leader plus one for each request that finds it idle.
+
+Idle machine, ext4, half writes, three alternating runs; CPU µs an operation for three replicas:
+
+| Build | CPU µs | p50 ms | Follower's switches a round |
+| --- | --- | --- | --- |
+| 77fc1be | 141, 145, 140 | 1.19, 1.23, 1.05 | 5.8 |
+| A follower wakes its apply goroutine once for 16 entries | 125, 134, 124 | 1.09, 1.16, 1.05 | 4.6 |
+| One goroutine waits for a commit and writes all replies, instead of up to twelve | 119, 130, 130 | 1.08, 1.18, 1.14 | |
+| A follower waits in `poll`, outside the runtime's poller | 120, 124, 125 | 1.12, 1.10, 1.09 | 3.5 |
+
+The reply group gains nothing at this load. At 256 connections in a closed loop the first two changes gave 135, 134, 137
+against 96, 137, 130 thousand SET/s. The blocking read also lets `sysmon` back off, from 1.4 wakeups a round to 0.1,
+provided that the reader yields before the runtime would preempt it. An idle follower returns to the poller, because
+`sysmon` would otherwise poll for 10 ms after each heartbeat. Under TLS, peer messages are now written inline too;
+that was not measured.
+
+What did not work:
+
+- **Blocking reads on the leader.** On a disk they saved 10% of its CPU, on tmpfs nothing, and at saturation they lost
+  7% of the throughput ([write-path.md](write-path.md)): the goroutines that a reader wakes stay queued on the processor
+  that it keeps. Yielding after each hand-off cost another 5% of the leader's CPU.
+- **4 ms of slack for `sysmon`**: 0.9 instead of 1.1 wakeups a round, one run.
+- **Two processors**: 167 against 152 µs, one run.
+
+With one processor the leader needs only 400 µs and 3.1 switches a round, because requests accumulate while it
+syncs. But p99.9 was 16 ms, and background work would share that processor. An own poller that pauses during the sync
+would get a part of this. I estimated 18% less CPU for 15% more latency, no better than simply delaying rounds, and did
+not build it.

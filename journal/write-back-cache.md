@@ -81,3 +81,21 @@ a sixth. Smaller blocks and fewer sublevels were not tried.
   was waiting for.
 - Pebble's in-memory file system takes a read lock twice in `Link`, and so deadlocks with `CrashClone`. The test
   serializes the two.
+
+## Cheaper misses
+
+With 3,000,000 keys, a miss was 45% of six cores. Two thirds of that was spent on opening an iterator, a table and a
+filter in each of about nine levels, and an iterator also reads the block of every older version. Busy machine, tmpfs,
+SET at pipeline 16, three alternating runs:
+
+| Build | 1,000 a second | Leader's CPU over the load generator's |
+| --- | --- | --- |
+| an iterator for each lookup | 74, 82, 77 | 8.6, 7.4, 7.3 |
+| Pebble's `Get`, unless recent lookups found nothing | 89, 94, 69 | 7.2, 6.7, 7.2 |
+| and `SET` does not cache the value that it replaces | 91, 77, 75 | 6.6, 7.7, 6.7 |
+
+The first gains about 10%, the second nothing measurable; it stays because those copies displaced live records.
+
+A `SET` that does not read at all was not built. It needs the old record for the exact key count, the expiry index and
+the members of a replaced collection. Deferring those needs a new kind of effect, so a new stored format, and moves
+the read into the checkpoints of all three replicas. Fewer sublevels would cut the cost further, for more compaction.

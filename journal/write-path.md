@@ -41,3 +41,60 @@ a second for 9 s, alternating; p99.9 in ms:
 
 The first round was slow in all three settings, and its paced run is unexplained. In the other two, pacing removes
 about half of what a checkpoint adds to the tail. The pacing of compactions was not measured by itself.
+
+## Second round: shared cache lines and prefetches
+
+Measured in this virtual machine with a pointer chase and a ping-pong: a miss costs 170 ns in 8 MB, 360 ns in 64 MB
+and 560 ns in 512 MB, and a line that another core wrote costs 90 to 280 ns. So every shared line that a write touches
+is 2% of its 12 µs, and the roofline is the number of lines, not of instructions.
+
+Commits were built in sequence and run alternately on an idle machine with ext4, three times for 4 s. The same binary
+varies by 15% there, so only the first gain and the sum exceed the noise. The profile's shares, of six cores, are steadier.
+
+| Build | 1,000 SET/s at pipeline 16 | CPU µs | In the profile |
+| --- | --- | --- | --- |
+| 77fc1be | 374, 497, 438 | 14.7, 11.0, 12.5 | |
+| the changes of [go-scheduler.md](go-scheduler.md) | 451, 456, 434 | 12.1, 12.1, 12.8 | |
+| A stripe of the open batch for each processor, instead of one mutex and buffer | 428, 542, 489 | 12.9, 10.2, 11.4 | `addEffects` without the proposal: 4.3 to 1.8% |
+| Prefetch in the checkpoint's sort and before the throttle; no lock of a closed channel in `GetReplica` | 435, 529, 546 | 12.6, 10.4, 10.1 | sort: 3.8 to 0.8% on three replicas; channel 0.5% |
+| `SET` copies only the old record's metadata | 441, 541, 583 | 12.5, 10.2, 9.4 | not visible at 256 B |
+| Prefetch the overlay's real buffers, and a record in full only if it is replaced in place | 476, 505, 573 | 11.5, 10.9, 9.6 | `Overlay.Add`: 4.0 to under 1.4%; apply 6.3 to 5.5% on each replica |
+| Profile-guided optimization; not kept | 434, 583, 596 | 12.4, 9.4, 9.2 | |
+| Batches of 224 KiB instead of that; not kept | 470, 585, 591 | 11.5, 9.3, 9.1 | |
+
+- The last two rows look like 4 to 15%, but in their fast runs the unchanged load generator was faster by as much.
+  With a `default.pgo` the first build took 40 s on 32 cores, against 8 s without, and tests build several variants.
+- **Huge pages again.** They cut the pointer chase from 560 to 340 ns, but the first touch of one took 10 ms.
+  `MADV_COLLAPSE` on running nodes gave 249 and 390 against 277 and 358 thousand on a busy machine. Not built.
+- **Garbage collection** was under 2% of the profile, so its settings were left alone.
+
+What remains, as shares of six cores: apply on three replicas 18%, checkpoints 15%, execution on the leader with its
+prefetches 24%, client sockets 9%, replication 13%, idle 10%.
+
+## Unpipelined writes are bound by the commit cycle
+
+256 connections form two groups that commit alternately, so the rate is 128 divided by the cycle. Temporary
+timestamps, medians in µs after the proposal, at 108,000 a second: followers have the entry at 200, the first has
+synced it at 590, the leader reads the acknowledgement at 770 and commits at 870, apply ends at 990, and the next
+proposal is at 1,020. Three concurrent writers need 350 for a bare write and `fdatasync` of 40 KB. The leader spends
+30 µs on an operation, 13 of them in the kernel's send and receive.
+
+Ten alternating runs of 2 s on an idle machine, 200,000 keys, one binary with switches:
+
+| Variant | Mean and range, 1,000 SET/s |
+| --- | --- |
+| Resolve after the apply, then propose | 129 (120-137) |
+| Propose the next batch at the commit, resolve after the apply (0aea928) | 128 (120-135) |
+| **Resolve and propose at the commit** (c48f09b) | 135 (126-144) |
+| The first, with two writers of replies instead of four | 128 (120-135) |
+| The first, with the leader reading acknowledgements in system calls, and two more processors | 120 (112-129) |
+
+The second row was a wrong guess: a shorter cycle is useless while the replies leave no earlier, because those
+clients miss the next batch. The third beat the second in all ten pairs. It needed three guards. The overlay is
+released by the apply, no longer by the confirmation, which a later read may now precede. A cutover's hold waits for
+the apply. And only the next entry to apply is confirmed early, after the ownership check that its apply will make, so a
+slow apply still slows clients, and that check still precedes every acknowledgement.
+
+Returning a connection's execution memory to its pool before the wait, with a prefetch in the reply writer, gave
+140, 116, 130 against 132, 113, 138 thousand, and 28.6, 36.5, 32.0 against 31.5, 37.6, 30.0 µs: no gain beyond the
+noise. It stays because a waiting connection now holds only its replies.
