@@ -21,7 +21,7 @@ const (
 	rateWindow   = 200 * time.Millisecond
 	// toleratedSlowdown is the ratio of the clients' mean commit latency to its baseline at which
 	// the pace stops growing.
-	toleratedSlowdown = 1.5
+	toleratedSlowdown = 1.75
 	// A shard that confirms fewer batches per second is idle.
 	minBatchesPerSecond = 50
 	// baselineEntryCount is the number of applied client entries between samples of the baseline.
@@ -54,7 +54,7 @@ func (p *pacer) takeSample(now time.Time, stats shard.CommitStats) (latency time
 		latency = total / time.Duration(count)
 	}
 	if latency > 0 && (!p.isDisturbed || p.baseline == 0) {
-		p.baseline = (3*cmp.Or(p.baseline, latency) + latency) / 4
+		p.baseline = (15*cmp.Or(p.baseline, latency) + latency) / 16
 	}
 	p.last, p.lastAt, p.entryCount, p.receivedBytes, p.isDisturbed = stats, now, 0, 0, false
 	return latency

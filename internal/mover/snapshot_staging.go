@@ -16,13 +16,12 @@ import (
 const (
 	// minStagedBytes is the size below which a table's syncs and its ingestion cost more than they save.
 	minStagedBytes = 4 << 20
-	// A larger snapshot bypasses the page cache: its writeback costs more latency than cold reads do.
-	maxCacheableBytes = 128 << 20
+	// A small snapshot ends before its pace has grown, so it travels in small blocks, which delay a
+	// commit less, and stays in the page cache. Both would slow a large one down.
+	maxSmallSnapshotBytes = 128 << 20
+	smallBlockBytes       = 64 << 10
 	// partBytes is the compressed size of the parts of a snapshot, of which a table holds a few.
 	partBytes = 8 << 20
-	// A block has minBlockBytes at minPace, and grows with the pace: large blocks cost less CPU, and
-	// small ones delay a commit less.
-	minBlockBytes = 64 << 10
 	// stageTimeout gives up staging before the Exporter replaces the whole transfer.
 	stageTimeout = 3 * time.Second
 )
@@ -85,13 +84,17 @@ func (t *snapshotTransfer) stageTable(ctx context.Context, start, end storage.Cu
 	chunk := migration.Chunk{Snapshot: t.position, NextKey: encodeCursor(end), IsLast: end.Slot == slot.Count}
 	firstSlot, _ := t.spec.Slots.FindNext(0)
 	table := stagedTable{tableID: tableID{Epoch: t.spec.ID, FirstSlot: firstSlot, Name: rand.Text()}}
+	isSmall, blockBytes := t.estimatedBytes <= maxSmallSnapshotBytes, maxBlockBytes
+	if isSmall {
+		blockBytes = smallBlockBytes
+	}
 	chain, err := t.mover.dialStageChain(ctx, t.spec.Destination, stageRequest{
-		Table: table.tableID, Successors: t.stream.greeting.Replicas, IsCacheable: t.estimatedBytes <= maxCacheableBytes,
+		Table: table.tableID, Successors: t.stream.greeting.Replicas, IsCacheable: isSmall,
 	})
 	if err != nil {
 		return stageResult{err: err}
 	}
-	sender := newTableSender(chain, min(t.getPaceScale()*minBlockBytes, maxBlockBytes), func(byteCount int) error {
+	sender := newTableSender(chain, blockBytes, func(byteCount int) error {
 		defer func(since time.Time) { idleDuration += time.Since(since) }(time.Now())
 		return waitForTokens(ctx, t.pace, byteCount)
 	})

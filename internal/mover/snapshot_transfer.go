@@ -76,11 +76,8 @@ func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec) (
 	return err
 }
 
-// getPaceScale returns the pace as a multiple of minPace, and at least 1.
-func (t *snapshotTransfer) getPaceScale() int { return max(1, int(t.pace.Limit()/minPace)) }
-
 func (t *snapshotTransfer) sendInlineChunk(ctx context.Context) error {
-	scale := t.getPaceScale()
+	scale := max(1, int(t.pace.Limit()/minPace))
 	chunk := t.readChunk(migration.ChooseEntryBytes(t.limit, min(scale*minChunkBytes, maxChunkBytes)))
 	if _, err := t.awaitAcks(min(scale, maxChunksInFlight) - 1); err != nil {
 		return err

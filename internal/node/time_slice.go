@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// timeSlice is the shortest that Linux accepts. With the default of about 3 ms, a thread that a commit
-// wakes can wait that long behind a compaction or a migration; see journal/cutover-stall.md.
-const timeSlice = 100 * time.Microsecond
+// timeSlice bounds how long a thread that a commit wakes waits behind a compaction or a migration.
+// The default is about 3 ms, and a shorter one costs throughput; see journal/cutover-stall.md.
+const timeSlice = 400 * time.Microsecond
 
 // shortenTimeSlice sets the slice of the existing threads, from which later ones inherit it. It needs
 // no privilege, and kernels before 6.12 ignore it.

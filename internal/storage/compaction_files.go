@@ -76,6 +76,11 @@ func (f *compactionFile) Write(data []byte) (int, error) {
 		if !f.disk.hasSpaceForCompaction() {
 			return 0, fmt.Errorf("compaction would use the reserved disk space: %w", syscall.ENOSPC)
 		}
+		for f.disk.shouldDeferCompaction() {
+			if clock.Sleep(f.disk.closing, busySampleInterval) != nil {
+				break
+			}
+		}
 		excess := min(max(f.disk.level0Sublevels.Load()-level0CompactionSublevels, 0), 8)
 		duration := time.Duration(f.stepBytes) * time.Second / (minCompactionBytesPerSecond << excess)
 		if delay := duration - time.Since(f.stepStart); delay >= minPacingDelay && !f.disk.isFull.Load() {
@@ -86,4 +91,12 @@ func (f *compactionFile) Write(data []byte) (int, error) {
 		f.stepStart, f.stepBytes = time.Now(), 0
 	}
 	return f.File.Write(data)
+}
+
+// DeferCompaction pauses or resumes the compactions that are not urgent. An export pauses them: they
+// compete with it for the disk, and much of their output is about to be purged.
+func (s *Store) DeferCompaction(isDeferred bool) { s.disk.isCompactionDeferred.Store(isDeferred) }
+
+func (d *disk) shouldDeferCompaction() bool {
+	return d.isCompactionDeferred.Load() && d.level0Sublevels.Load() <= level0UrgentSublevels && !d.isFull.Load()
 }

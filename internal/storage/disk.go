@@ -51,10 +51,11 @@ type disk struct {
 	references   atomic.Int64
 	scratchCount atomic.Uint64
 	// level0Sublevels measures how far compaction is behind.
-	level0Sublevels     atomic.Int32
-	compactionCount     atomic.Int32 // in progress
-	hasCompactionFailed atomic.Bool
-	reserveBytes        atomic.Int64
+	level0Sublevels      atomic.Int32
+	compactionCount      atomic.Int32 // in progress
+	hasCompactionFailed  atomic.Bool
+	isCompactionDeferred atomic.Bool
+	reserveBytes         atomic.Int64
 	// doFiltersFit enables the bloom filters of the last level, where most lookups of new keys
 	// end. A filter that is not cached costs far more to load than the block that it saves.
 	doFiltersFit atomic.Bool
@@ -164,7 +165,7 @@ func getDiskSpan(r slot.Range) pebble.KeyRange {
 // they are behind: a series of migrations would otherwise starve them.
 func (d *disk) tryExcise(slots slot.Set) (isExcised bool, err error) {
 	for _, r := range slots.ListRanges() {
-		if d.compactionCount.Load() > 0 && d.level0Sublevels.Load() > level0CompactionSublevels+1 {
+		if d.compactionCount.Load() > 0 && d.level0Sublevels.Load() > level0UrgentSublevels {
 			return false, nil
 		}
 		if err := d.database.Excise(context.Background(), getDiskSpan(r)); err != nil {

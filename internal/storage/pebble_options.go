@@ -62,7 +62,7 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 		BlockSize:      8 << 10,
 		IndexBlockSize: 8 << 10,
 		FilterPolicy:   bloom.FilterPolicy(filterBitsPerKey),
-		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
+		Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 	}
 	// The kernel's own read-ahead issues requests of megabytes, which delay the Raft log.
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
