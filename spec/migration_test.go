@@ -48,7 +48,7 @@ func TestModelSatisfiesItsProperties(t *testing.T) {
 
 func TestEveryVariantViolatesAProperty(t *testing.T) {
 	variants := variantPattern.FindAllSubmatch(model, -1)
-	require.Len(t, variants, 16)
+	require.Len(t, variants, 17)
 	for _, match := range variants {
 		t.Run(string(match[1]), func(t *testing.T) {
 			t.Parallel()

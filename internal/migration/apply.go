@@ -1,6 +1,8 @@
 package migration
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -136,6 +138,9 @@ func (s *State) handOff(entry *Entry) error {
 	}
 	export.Outcome, export.FinalIndex = entry.Outcome, entry.Index
 	export.Outcome.State = api.MigrationHandedOff
+	if entry.FinalChangesStart != 0 {
+		export.FinalChanges = FinalChanges{entry.FinalChangesStart, bytes.Clone(entry.Payload), entry.Digest}
+	}
 	s.saveExport(export)
 	s.setOwnedSlots(s.owned.Subtract(export.Spec.Slots))
 	return nil
@@ -218,16 +223,24 @@ func (s *State) importPayload(entry *Entry) error {
 	if !record.Progress.isContinuedBy(entry) {
 		return errWrongCursor
 	}
-	payload, err := s.store.InspectPayload(entry, record.Spec)
+	if err := s.applyPayload(entry, record.Spec, record.Progress.Digest); err != nil {
+		return err
+	}
+	record.Progress.advance(entry)
+	s.store.PutRecord(formatRecordKey(progressPrefix, entry.Epoch), encodeJSON(&record.Progress))
+	return nil
+}
+
+// applyPayload applies the payload of entry if it extends previous to the entry's digest.
+func (s *State) applyPayload(entry *Entry, spec *api.MigrationSpec, previous Digest) error {
+	payload, err := s.store.InspectPayload(entry, spec)
 	if err != nil {
 		return err
 	}
-	if digest := record.Progress.Digest.extend(payload); digest != entry.Digest {
+	if digest := previous.extend(payload); digest != entry.Digest {
 		return fmt.Errorf("the received data has digest %+v, and the source computed %+v", digest, entry.Digest)
 	}
-	s.store.ApplyPayload(entry, record.Spec)
-	record.Progress.advance(entry)
-	s.store.PutRecord(formatRecordKey(progressPrefix, entry.Epoch), encodeJSON(&record.Progress))
+	s.store.ApplyPayload(entry, spec)
 	return nil
 }
 
@@ -236,8 +249,14 @@ func (s *State) activateImport(entry *Entry) error {
 	if record == nil {
 		return s.checkActivated(entry)
 	}
-	if !record.Progress.IsSnapshotComplete || record.Progress.Stream.Index < entry.Index {
-		return fmt.Errorf("the import has not reached final index %d", entry.Index)
+	if required := cmp.Or(entry.FinalChangesStart, entry.Index); !record.Progress.IsSnapshotComplete || record.Progress.Stream.Index < required {
+		return fmt.Errorf("the import has not reached index %d", required)
+	}
+	// A deposed leader may have sent some of the final changes. Effects are blind, so they can repeat.
+	if record.Progress.Stream.Index < entry.Index {
+		if err := s.applyPayload(entry, record.Spec, Digest{}); err != nil {
+			return err
+		}
 	}
 	s.closeImport(record, entry.Outcome)
 	s.setOwnedSlots(s.owned.Union(record.Spec.Slots))

@@ -53,6 +53,9 @@ type Entry struct {
 	// Index is a source log index. Handoff and Activate: the final index. ImportChanges: the
 	// expected stream cursor. AdvanceLog: the last index that is no longer needed.
 	Index uint64 `json:"index,omitzero"`
+	// FinalChangesStart: Handoff and Activate, if their payload holds the changes after this source
+	// log index up to Index.
+	FinalChangesStart uint64 `json:"final_changes_start,omitzero"`
 	// Position: the snapshot's for ImportChunk, and the new stream cursor for ImportChanges.
 	Position Position `json:"position,omitzero"`
 	// FirstKey and NextKey are the key cursor before and after an ImportChunk.
@@ -65,13 +68,14 @@ type Entry struct {
 	IsStaged bool `json:"is_staged,omitzero"`
 	// HotSlots is a hint on ImportChanges that apply ignores: the slots worth caching before the cutover.
 	HotSlots []slot.ID `json:"hot_slots,omitzero"`
-	// Digest covers all payloads up to and including that of this ImportChunk or ImportChanges.
+	// Digest covers all payloads up to and including that of this ImportChunk or ImportChanges. For
+	// Handoff and Activate it covers only their own.
 	Digest Digest `json:"digest,omitzero"`
 	// Outcome: Handoff, Abort, Purge, Activate, Discard.
 	Outcome Outcome `json:"outcome,omitzero"`
 	// Limit: SetImportLimit.
 	Limit api.ImportLimit `json:"limit,omitzero"`
-	// Payload: ImportChunk, ImportChanges. Only the Store interprets it.
+	// Payload: ImportChunk, ImportChanges, Handoff, Activate. Only the Store interprets it.
 	Payload []byte `json:"-"`
 }
 

@@ -29,7 +29,9 @@ type cutover struct {
 // streamChanges pipelines batches while the stream lags, and sends one round at a time otherwise.
 func (e *Exporter) streamChanges() {
 	for e.phase == phaseStreaming && !e.now.Before(e.sendAt) && e.hasRoomForBatch() {
-		e.sendChanges(ChooseEntryBytes(e.importLimit, e.batchBytes))
+		if changes, isRead := e.readChanges(ChooseEntryBytes(e.importLimit, e.batchBytes)); isRead {
+			e.sendChanges(changes)
+		}
 	}
 }
 
@@ -38,12 +40,16 @@ func (e *Exporter) hasRoomForBatch() bool {
 	return count == 0 || count < e.limits.MaxBatchesInFlight && e.inFlight[count-1].isTruncated
 }
 
-func (e *Exporter) sendChanges(maxBytes int) {
+// readChanges returns the changes that have not been sent, or aborts the export.
+func (e *Exporter) readChanges(maxBytes int) (_ Changes, isRead bool) {
 	changes, err := e.host.ReadChanges(e.sent.Stream, maxBytes)
 	if err != nil {
 		e.abortExport("the source cannot read its log after index %d: %v", e.sent.Stream.Index, err)
-		return
 	}
+	return changes, err == nil
+}
+
+func (e *Exporter) sendChanges(changes Changes) {
 	entry := e.sent.addChanges(changes)
 	entry.IsLast = e.phase == phaseDraining
 	e.sendEntry(entry, changes.IsTruncated)
@@ -103,19 +109,32 @@ func (e *Exporter) HandleBuildInProgress(now time.Time) {
 	}
 }
 
-// drainChanges sends the rest of the stream, and proposes Handoff once all of it is acknowledged.
+// drainChanges sends the rest of the stream, and proposes Handoff once all of it is acknowledged or
+// fits into that entry.
 func (e *Exporter) drainChanges() {
-	changes := e.host.GetExport().Changes
-	for e.phase == phaseDraining && e.sent.Stream.Index < changes.Index && e.hasRoomForBatch() {
-		e.sendChanges(e.limits.MaxBatchBytes)
+	applied := e.host.GetExport().Changes
+	for e.sent.Stream.Index < applied.Index && e.hasRoomForBatch() {
+		changes, isRead := e.readChanges(e.limits.MaxBatchBytes)
+		if !isRead {
+			return
+		}
+		if len(e.inFlight) == 0 && changes.End.Index >= applied.Index && len(changes.Data) <= e.limits.MaxFinalChangeBytes {
+			e.proposeHandoff(changes, applied)
+			return
+		}
+		e.sendChanges(changes)
 	}
-	if e.phase != phaseDraining || len(e.inFlight) > 0 {
-		return
+	if len(e.inFlight) == 0 {
+		e.proposeHandoff(Changes{End: e.acknowledged.Stream}, applied)
 	}
-	final := e.acknowledged.Stream
+}
+
+// proposeHandoff includes rest, the changes after the acknowledged ones. applied is the source's count.
+func (e *Exporter) proposeHandoff(rest Changes, applied Position) {
+	final := rest.End
 	// One count comes from apply and the other from the snapshot and the log, through the destination.
-	if final.WriteCount != changes.WriteCount {
-		e.abortExport("the destination received %d of %d writes up to index %d", final.WriteCount, changes.WriteCount, final.Index)
+	if final.WriteCount != applied.WriteCount {
+		e.abortExport("the destination received %d of %d writes up to index %d", final.WriteCount, applied.WriteCount, final.Index)
 		return
 	}
 	// A read that outlasted Handoff could see Purge delete its keys.
@@ -125,7 +144,12 @@ func (e *Exporter) drainChanges() {
 	}
 	e.phase, e.status.LagBytes = phaseDeciding, 0
 	outcome := e.completeOutcome(Outcome{DecidedAt: e.now, Progress: e.status})
-	e.host.Propose(&Entry{Kind: KindHandoff, Epoch: e.spec.ID, Index: final.Index, Outcome: outcome})
+	outcome.Progress.ChangeBytes += int64(rest.ByteCount)
+	handoff := &Entry{Kind: KindHandoff, Epoch: e.spec.ID, Index: final.Index, Outcome: outcome}
+	if start := e.acknowledged.Stream.Index; start < final.Index {
+		handoff.FinalChangesStart, handoff.Payload, handoff.Digest = start, rest.Data, Digest{}.extend(rest.Payload)
+	}
+	e.host.Propose(handoff)
 }
 
 // isHoldTimed reports whether writes are held and the source may still release them by itself.

@@ -18,6 +18,9 @@ type Limits struct {
 	// MaxBatchBytes bounds one ImportChanges entry, and MaxBatchesInFlight the unacknowledged ones.
 	MaxBatchBytes      int
 	MaxBatchesInFlight int
+	// MaxFinalChangeBytes bounds the end of the change stream that travels inside Handoff and Activate,
+	// which saves the hold one commit at the destination.
+	MaxFinalChangeBytes int
 	// AckTimeout is how long the destination may be silent before the source looks for another
 	// leader. It doubles until an acknowledgement arrives.
 	AckTimeout time.Duration
@@ -41,6 +44,7 @@ func NewDefaultLimits() Limits {
 		BuildTimeout:        time.Minute,
 		MaxBatchBytes:       1 << 20,
 		MaxBatchesInFlight:  4,
+		MaxFinalChangeBytes: 32 << 10,
 		AckTimeout:          time.Second,
 		SnapshotTimeout:     4 * time.Second,
 		StallTimeout:        30 * time.Second,

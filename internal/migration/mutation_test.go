@@ -41,8 +41,10 @@ var mutations = map[string]mutation{
 	"the stream starts at the newest snapshot": {"progress.go", []string{"p.Stream.Index == 0 || entry.Position.Index < p.Stream.Index", "true"}},
 	"the last effect is not persisted":         {"state.go", []string{"s.saveChanges(export)", ""}},
 	"Activate without proof of Handoff": {"exporter_cutover.go", []string{
-		"e.host.Propose(&Entry{Kind: KindHandoff,",
-		"e.sendEntry(&Entry{Kind: KindActivate, Slots: &e.spec.Slots, Index: final.Index}, false)\n\te.host.Propose(&Entry{Kind: KindHandoff,"}},
+		"e.host.Propose(handoff)",
+		"e.sendEntry(&Entry{Kind: KindActivate, Slots: &e.spec.Slots, Index: final.Index}, false)\n\te.host.Propose(handoff)"}},
+	"Activate skips the final changes":        {"apply.go", []string{"if record.Progress.Stream.Index < entry.Index {", "if false {"}},
+	"the final changes are not persisted":     {"state.go", []string{`json:"final_changes,omitzero"`, `json:"-"`}},
 	"success is reported before Activate":     {"exporter.go", []string{"if !export.IsHandedOff() {", "if true {"}},
 	"Purge does not wait for the destination": {"exporter.go", []string{"e.isDestinationDone && e.isReported", "e.isReported"}},
 	"a hold has no deadline":                  {"exporter.go", []string{`e.abandonHold("the drain missed its deadline")`, "e.cutover.deadline = now.Add(time.Hour)"}},

@@ -52,6 +52,8 @@ func newWorld(t *testing.T, seed uint64) *world {
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0).UTC(), limits: NewDefaultLimits(),
 		expected: dataset{}, cancelled: map[api.Epoch]bool{},
 	}
+	// A third of the schedules drain the whole stream before Handoff, and a third do so for many changes.
+	w.limits.MaxFinalChangeBytes = []int{0, 128, w.limits.MaxFinalChangeBytes}[seed%3]
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("last events:\n%s", strings.Join(w.trace[max(0, len(w.trace)-*traceLength):], "\n"))

@@ -45,8 +45,18 @@ type Export struct {
 	Outcome       Outcome `json:"outcome,omitzero"`
 	// FinalIndex is the index of the committed Handoff's drain.
 	FinalIndex uint64 `json:"final_index,omitzero"`
+	// FinalChanges is the end of the change stream, which the destination had not received at Handoff.
+	// It is replicated state, so any replica can complete the import without the log.
+	FinalChanges FinalChanges `json:"final_changes,omitzero"`
 	// Changes is the position of the last entry that changed the moving slots.
 	Changes Position `json:"-"`
+}
+
+// FinalChanges are the changes after source log index Start. The zero value is none.
+type FinalChanges struct {
+	Start  uint64 `json:"start"`
+	Data   []byte `json:"data"`
+	Digest Digest `json:"digest"`
 }
 
 // IsLive reports whether neither Handoff nor Abort has applied.
@@ -59,7 +69,10 @@ func (e *Export) IsHandedOff() bool { return e.Outcome.State == api.MigrationHan
 // no longer live. Only a committed record may be the receiver: it is the proof that Activate needs.
 func (e *Export) NewOutcomeEntry() *Entry {
 	if e.IsHandedOff() {
-		return &Entry{Kind: KindActivate, Epoch: e.Spec.ID, Slots: &e.Spec.Slots, Index: e.FinalIndex, Outcome: e.Outcome}
+		return &Entry{
+			Kind: KindActivate, Epoch: e.Spec.ID, Slots: &e.Spec.Slots, Index: e.FinalIndex, Outcome: e.Outcome,
+			FinalChangesStart: e.FinalChanges.Start, Payload: e.FinalChanges.Data, Digest: e.FinalChanges.Digest,
+		}
 	}
 	return &Entry{Kind: KindDiscard, Epoch: e.Spec.ID, Spec: e.Spec, Outcome: e.Outcome}
 }
