@@ -37,7 +37,7 @@ var mutations = map[string]mutation{
 	"Purge deletes imported slots":        {"apply.go", []string{".Subtract(s.GetImportingSlots())", ""}},
 	"no digest check":                     {"apply.go", []string{"digest != entry.Digest", "false"}},
 	"no cursor and digest checks": {"apply.go", []string{
-		"!record.Progress.isContinuedBy(entry)", "false", "digest != entry.Digest", "digest.ByteCount-record.Progress.Digest.ByteCount == 0"}},
+		"!record.Progress.isContinuedBy(entry)", "false", "digest != entry.Digest", "digest.ByteCount-previous.ByteCount == 0"}},
 	"the stream starts at the newest snapshot": {"progress.go", []string{"p.Stream.Index == 0 || entry.Position.Index < p.Stream.Index", "true"}},
 	"the last effect is not persisted":         {"state.go", []string{"s.saveChanges(export)", ""}},
 	"Activate without proof of Handoff": {"exporter_cutover.go", []string{
