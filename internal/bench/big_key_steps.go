@@ -26,7 +26,7 @@ const (
 
 type bigKeyStep struct {
 	name string
-	// hasTraffic is false for the steps that change ranks or lock the slot.
+	// hasTraffic is false for the steps that change ranks or lock the set.
 	hasTraffic bool
 	run        func(*BigKey, context.Context) error
 }
