@@ -115,3 +115,22 @@ The move, the latency of other slots and, at that commit, the memory miss their 
 
 `ZRANK` itself takes about 2 µs when its pages are cached (`go test ./internal/command -bench Leaderboard`, 100,000
 members); the rest of its latency is the quorum round that every read waits for.
+
+## Full size on one machine
+
+30 million members, two shards with `--memory 512MB`. All nine processes and the load generator shared six cores of a
+busy machine, and the data was on tmpfs. No run had a wrong answer or a failed operation.
+[large-commands.md](large-commands.md) has the changes that preceded them.
+
+| | Target | 5e88cfd with filters for batches | 96724e7 |
+| --- | --- | --- | --- |
+| load | | 322 s | 309 s |
+| move | 20 s | 76 s | 45 s |
+| `ZRANK` p50 and p99 during `query` | 1 ms | 1.57 and 7.3 ms | 0.94 and 7.2 ms |
+| `ZRANK` p50 during the move | 1 ms | 1.7 ms | 1.8 ms |
+| stream; union with its two `ZRANGESTORE` | | 47 s; 64 s | 31 s; 43 s |
+| p99.9 of other slots: before; during all steps | 10 ms | 6.9; 78 ms | 8.3; 42 ms |
+| largest resident memory (`VmHWM`) | 512 MB | 476 MB | 463 MB |
+
+The 558 MB of f4b357b did not recur, and nothing was changed for it here. `ZRANK` is as slow as any other command on
+these cores (p50 0.8 ms before the steps). One connection alone, on 3 million members, got 0.30 ms for `ZCOUNT` and 0.22 ms for `ZCARD`.
