@@ -98,3 +98,20 @@ slow apply still slows clients, and that check still precedes every acknowledgem
 Returning a connection's execution memory to its pool before the wait, with a prefetch in the reply writer, gave
 140, 116, 130 against 132, 113, 138 thousand, and 28.6, 36.5, 32.0 against 31.5, 37.6, 30.0 µs: no gain beyond the
 noise. It stays because a waiting connection now holds only its replies.
+
+## Result at fb2e8e6
+
+Idle machine, three alternating runs of 5 s; thousands a second. The last column is one run of 120 s.
+
+| | fb2e8e6 | 77fc1be | Durable Valkey | Ratio | Sustained |
+| --- | --- | --- | --- | --- | --- |
+| SET | 113, 137, 128 | 121, 120, 116 | 51, 49, 51 | 2.5 | 136 |
+| SET, pipeline 16 | 471, 512, 579 | 471, 467, 497 | 194, 186, 201 | 2.6 | 467 |
+| purchase | 109, 109, 112 | 95, 96, 103 | 28, 26, 30 | 3.9 | 81 |
+| GET (2 s) | 265, 249, 223 | 255, 248, 256 | | | |
+| GET, pipeline 16 (2 s) | 1,827, 1,806, 1,577 | 1,858, 1,855, 2,013 | | | |
+
+**T4 is still missed.** The medians rose by 7, 9 and 14%, and only the purchase's ranges do not overlap. Valkey was
+17% faster than in the previous comparison. The sustained purchase is 2.9 times Valkey's short run; it writes ten million
+new keys, so each receipt is looked up in Pebble and compacted, but that run was not profiled. Pipelined GET was lower in all
+three pairs, and the cause was not found.
