@@ -114,4 +114,5 @@ Idle machine, three alternating runs of 5 s; thousands a second. The last column
 **T4 is still missed.** The medians rose by 7, 9 and 14%, and only the purchase's ranges do not overlap. Valkey was
 17% faster than in the previous comparison. The sustained purchase is 2.9 times Valkey's short run; it writes ten million
 new keys, so each receipt is looked up in Pebble and compacted, but that run was not profiled. Pipelined GET was lower in all
-three pairs, and the cause was not found.
+three pairs. Four more pairs on a busy machine with 200,000 keys did not repeat that: 1,650, 1,703, 1,610, 1,493 against
+1,419, 1,557, 1,549, 1,581.
