@@ -9,19 +9,20 @@ import (
 )
 
 const (
-	// The pace, in bytes per second, starts at minPace while clients are active, so that a small
-	// migration causes no burst. It never falls lower, so that a busy shard still completes.
+	// The pace, in bytes per second, starts at minPace while clients are active. It never
+	// falls lower, so that a busy shard still completes.
 	minPace, maxPace = 48 << 20, 2 << 30
 	// Each sample changes the pace by paceGain times its distance from toleratedSlowdown, within
 	// these factors.
-	minPaceFactor, maxPaceFactor, paceGain = 0.7, 1.6, 1.0
+	minPaceFactor, maxPaceFactor, paceGain = 0.7, 2.5, 0.75
 	// maxPaceLead bounds the pace by what the senders achieve, so that a reduction takes effect.
-	maxPaceLead  = 2.0
+	maxPaceLead  = 4.0
 	paceInterval = 25 * time.Millisecond
 	rateWindow   = 200 * time.Millisecond
 	// toleratedSlowdown is the ratio of the clients' mean commit latency to its baseline at which
-	// the pace stops growing.
-	toleratedSlowdown = 1.75
+	// the pace stops growing. A lower one slows a migration more than it shortens the clients' tail;
+	// see journal/migration-transport.md.
+	toleratedSlowdown = 3.0
 	// A shard that confirms fewer batches per second is idle.
 	minBatchesPerSecond = 50
 	// baselineEntryCount is the number of applied client entries between samples of the baseline.

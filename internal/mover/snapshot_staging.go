@@ -16,7 +16,7 @@ import (
 const (
 	// minStagedBytes is the size below which a table's syncs and its ingestion cost more than they save.
 	minStagedBytes = 4 << 20
-	// A small snapshot ends before its pace has grown, so it travels in small blocks, which delay a
+	// A small snapshot has a low pace, so it travels in small blocks, which delay a
 	// commit less, and stays in the page cache. Both would slow a large one down.
 	maxSmallSnapshotBytes = 128 << 20
 	smallBlockBytes       = 64 << 10

@@ -23,6 +23,9 @@ const (
 	maxChunksInFlight = 3
 )
 
+// minSnapshotDuration caps the pace above minPace: a burst would save a small migration little time.
+const minSnapshotDuration = 500 * time.Millisecond
+
 // snapshotTransfer sends one snapshot of the moving slots, from the destination's key cursor on.
 type snapshotTransfer struct {
 	mover    *Mover
@@ -108,7 +111,7 @@ func (t *snapshotTransfer) awaitAcks(maxInFlight int) (progress migration.Progre
 		}
 		progress, t.limit = ack.Progress, ack.Limit
 		if ack.BytesPerSecond > 0 {
-			t.pace.SetLimit(rate.Limit(ack.BytesPerSecond))
+			t.pace.SetLimit(rate.Limit(min(ack.BytesPerSecond, max(float64(t.estimatedBytes)/minSnapshotDuration.Seconds(), minPace))))
 		}
 	}
 	return progress, nil
