@@ -15,7 +15,7 @@ import (
 )
 
 // On a stream, a table is a frame for each block of its file, an empty frame and its fileDigest.
-// Every block but the last has a multiple of directAlignment.
+// Every block but the last has a size that is a multiple of directAlignment.
 const maxBlockBytes = 256 << 10
 
 // stageRequest starts a stage stream. The table and the receiver's tableReply follow it.

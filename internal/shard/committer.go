@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,78 +22,6 @@ const (
 	// maxBacklogBytes bounds uncommitted effects; above it, writes are held.
 	maxBacklogBytes = 16 << 20
 )
-
-// Outcome says what may be done with the reply of an executed command.
-type Outcome int32
-
-const (
-	outcomePending Outcome = iota
-	// Confirmed means that all that the command wrote or observed is committed, and that a quorum
-	// confirmed the leader after the command arrived.
-	Confirmed
-	// NotExecuted means that the command certainly had no effect, so it may be redirected.
-	NotExecuted
-	// Unknown means that the command's effects may or may not be applied.
-	Unknown
-)
-
-// Ticket is the reply barrier of an executed command. Tickets of one tenure resolve in the order
-// of execution, and equal tickets resolve alike. The zero Ticket is confirmed.
-type Ticket struct {
-	batch      *batch
-	hasEffects bool
-	// hasEarlierEffects marks a command that also wrote to an earlier batch.
-	hasEarlierEffects bool
-}
-
-// Wait blocks until the outcome is known. A batch is proposed only once someone waits for it, so
-// that a whole pipeline joins one batch.
-func (t Ticket) Wait() Outcome {
-	if t.batch == nil {
-		return Confirmed
-	}
-	if !t.IsResolved() {
-		<-t.Submit()
-	}
-	switch outcome := Outcome(t.batch.outcome.Load()); {
-	case outcome != Confirmed && t.hasEarlierEffects:
-		return Unknown
-	case outcome == Unknown && !t.hasEffects:
-		return NotExecuted
-	default:
-		return outcome
-	}
-}
-
-// Submit starts the commit of a non-zero ticket's batch, and returns a channel that is closed when
-// Wait no longer blocks.
-func (t Ticket) Submit() <-chan struct{} {
-	if b := t.batch; !b.isAwaited.Load() && !b.isAwaited.Swap(true) {
-		b.committer.mutex.Lock()
-		b.committer.proposeAndUnlock()
-	}
-	return t.batch.resolved
-}
-
-// waitUntilApplied reports whether the batch of a ticket with effects is confirmed and in the store.
-func (t Ticket) waitUntilApplied(ctx context.Context) (isApplied bool, err error) {
-	for _, done := range [...]<-chan struct{}{t.Submit(), t.batch.finished} {
-		select {
-		case <-done:
-		case <-ctx.Done():
-			return false, context.Cause(ctx)
-		}
-		if t.Wait() != Confirmed {
-			return false, nil
-		}
-	}
-	return t.batch.isApplied, nil
-}
-
-// IsResolved reports whether Wait would return at once.
-func (t Ticket) IsResolved() bool {
-	return t.batch == nil || Outcome(t.batch.outcome.Load()) != outcomePending
-}
 
 // batch is a group of commands that share one Raft entry or, if none of them has effects, one
 // quorum round.

@@ -25,7 +25,7 @@ const (
 )
 
 // compactionFS paces compactions and the deletion of their inputs, for which Pebble has no option,
-// and stops them before they fill the disk.
+// and stops them before they fill the disk. It also turns off the kernel's read-ahead for tables.
 type compactionFS struct {
 	vfs.FS
 	disk *disk
