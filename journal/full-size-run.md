@@ -1,7 +1,7 @@
 # Sizing and running 240 shards on separate machines
 
-The results are in [docs/performance.md](../docs/performance.md). This file has the rehearsals, the commands, and what
-went wrong. Every row is one run.
+The results are in [docs/scale.md](../docs/scale.md), and come from [the repeat](#the-repeat-at-5871fc3). This file has the
+rehearsals, the commands, and what went wrong, beginning with the first run at ebd12e4. Every row is one run.
 
 ## Rehearsals
 
@@ -70,3 +70,90 @@ violation and no operator. An earlier run with 13 faults and 1,770 migrations ha
 The commands of [docs/operations.md](../docs/operations.md) ran as written on three of these machines. They have no
 running systemd, so a script stood in for `systemctl` and ran each unit's `ExecStart` as its user; the units
 themselves were checked only with `systemd-analyze verify`.
+
+## The repeat at 5871fc3
+
+The snapshot transfer, its pacing, file deletion and the commit path had changed since ebd12e4, so the run was repeated,
+this time with all events in one load. The load command gained `--pipeline 4`, `--duration 210s` and `--hot-duration 175s`.
+The large set began to load as soon as the cluster had formed, on two shards whose machines held no other node.
+
+| Time | Event |
+| --- | --- |
+| 25 s | `slotkv shard add` 16 times, then `slotkv rebalance --by slots` |
+| 55 to 125 s | two loops of `slotkv migrate`, 20 slots each; power losses at 66 and 82 s, witnesses deleted; partitions at 96 and 110 s |
+| 142, 148 s | F1 with `refuse`, then with `throttle` |
+| 203, 211 s | `slotkv rebalance auto on`; the hot event |
+| 291 to 351 s | four storms |
+| 293 to 388 s | the large set moves |
+
+| | ebd12e4 | 5871fc3 |
+| --- | --- | --- |
+| Closed loop, unpipelined, ops/s | 1,595,000 | 1,611,000 |
+| Open loop: p50, p99, p99.9 | 8.4, 30, 60 ms, unpipelined | 7.9, 31, 53 ms, in bursts of four |
+| Server CPU an operation | 175 µs | 150 µs; 147 in the closed loop |
+| Rebalance of 1,024 slots; hold p50, maximum | 7 s; 12, 79 ms | 8 s; 5.7, 26 ms |
+| Slowest operation: power loss, partition | 3.2, 8.8 s | 1.2, 9.9 s |
+| Hot event: time to 1.2 | 26 s | 39 s |
+| Large set: load; move | 693 s; 104 s | 377 s; 96 s |
+| Its own operations during the move | up to 9 s | up to 158 ms |
+
+The runs had different machines, and the set had its own in the second, so the differences are not those of the code alone.
+
+### What went wrong
+
+- **A quarter of the load machines were too slow.** In the closed loop they reached 8,500 to 22,000 ops/s, and 28 of 100 stayed
+  below their share of 15,000. An unpipelined open loop would probably have measured their queues, so we chose bursts of four
+  and did not try it.
+- **A shard stalled for 1.6 s without a fault.** We first blamed the 15 leadership transfers that followed the new shards, since
+  15 load machines saw the stall. But the one transfer that we have a log of came 12 s earlier, and the 15 machines were
+  exactly the owners of the 15 ranges of one new shard. That shard's term rose by one, and its new leader's machine had 25 to 36%
+  steal time. No node logged a warning. We had not collected that shard's other log lines, and the power loss erased the
+  controller leader's, so we cannot tell a transfer from an election. Collect every log next time.
+- **Two machines stayed down for 84 and 65 s instead of 8.** The topology file had not been synced, so the power loss emptied
+  it and `slotkv cluster up` refused it. After it was rewritten, all eight replicas rejoined. The accident showed that a
+  migration into a shard with a replica down takes 5 s for 23 MB.
+- **F1 delayed the hot event's plan.** The automatic mode was turned on while F1's client was still finishing, saw its
+  load (imbalance 16), and moved 20 runs of slots away from it. The hot event's plan started 8 s after the event. Its
+  last migrations all left one shard, whose leader's machine had about 20% steal time.
+- **The hot event's onset had a 2.7 s operation,** as it had 2.3 s before. Each load machine then opens 60 connections to each of
+  six further shards, which is the likely cause; it was not traced. Nor was the 0.4 to 0.9 s that nearly all load machines saw 21 s later.
+- **The large set's cutover missed the load by 2 s,** because the set took 377 s to load, and we had planned 340.
+- **The large set is cold after its cutover:** ZRANK p50 was 754 ms for the next 3 s, and then 5 ms. Its 1,000 ops/s are
+  below the rate at which a destination warms a slot.
+
+## One shard pair on separate machines
+
+```sh
+LOAD="--workload mixed --keys 200000 --rate 15000 --connections 128"
+slotkv bench $CLUSTER $LOAD --moving-slots 0-1999 --duration 2s --bulk 10MB --cutovers 100
+slotkv bench $CLUSTER $LOAD --moving-slots 0-1999 --warmup 3s --duration 5s --bulk 1GB --cutovers 1 --cutover-interval 1500ms
+slotkv bench $CLUSTER --workload set --pipeline 16 --slots 0-8191 --keys 200000 --connections 256 --duration 4s
+# With --memory 256MiB, and `echo 1 > /proc/sys/vm/drop_caches` every second:
+slotkv bench $CLUSTER $LOAD --moving-slots 0-3 --bulk 2928MB --warmup 3s --duration 8s --cutovers 3 --cutover-interval 3s
+slotkv bench $CLUSTER --workload mixed --keys 2860000 --value-size 1024 --slots 0-3 --moving-slots 0-3 --rate 2000 --cutovers 1
+```
+
+A restart or rebuild was timed from the start of the process until `/readyz` answered. In the order of the runs:
+
+| Commit | Longest write, ms | Hold p50, p99, ms | 1 GB, MB/s | p99.9 before, during, ms | SET, at pipeline 16, GET, k/s |
+| --- | --- | --- | --- | --- | --- |
+| 96724e7 | 57 | 16.5, 30 | 41 | 29, 25 | 17, 200, 24 |
+| 77fc1be | 38 | 13.0, 19 | 53 | 26, 54 | 18, 192, 28 |
+| 7abe56b | 33 | 8.5, 15 | 47 | 19, 18 | 24, 219, 29 |
+| 77fc1be | 41 | 12.2, 20 | 62 | 19, 17 | 24, 201, 33 |
+| 7abe56b | 31 | 6.8, 15 | 48 | 21, 17 | 21, 197, 29 |
+| 77fc1be | 44 | 13.9, 22 | 65 | 21, 21 | 22, 184, 26 |
+| 7abe56b | 32 | 6.6, 13 | 40 | 17, 42 | 24, 203, 31 |
+
+**We first took the 41 MB/s for the pacer's floor of 48 MiB/s,** since such machines had carried 200 MB/s before. But the
+same migration without clients, and so without pacing, ran at 51 MB/s with 70% of the CPU idle. Plain TCP between them, in MB/s:
+
+| Path | One connection | Three |
+| --- | --- | --- |
+| direct | 65 | 97 |
+| through a relay | 56 | 87 |
+| through a relay, with a new connection for each 8 MB | 48 | 63 |
+
+So the network sets the scale, and a connection for each table costs 14 to 28% of it. 77fc1be reaches the 63 MB/s, and
+7abe56b stays near the figure for one table in flight. Goroutine samples of the sender at 96724e7 showed one or two in flight, mostly
+waiting for the chain's reply. We did not find out why it does not keep three in flight, and did not try reusing connections.
