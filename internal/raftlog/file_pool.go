@@ -186,3 +186,16 @@ func (p *filePool) releaseRecycledFiles() error {
 	}
 	return nil
 }
+
+func (p *filePool) releaseRecycledFilesGradually() error {
+	for start := time.Now(); time.Since(start) < maxRemovalDelay; {
+		name := p.takeRecycledName()
+		if name == "" {
+			break
+		}
+		if err := unlink.RemoveGradually(context.Background(), p.options.FS, p.getPath(name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -231,5 +231,6 @@ func (l *Log) closeSegments(segments []*segment) (names []string) {
 	return names
 }
 
-// ReleaseRecycledFiles deletes the files that are kept for reuse.
-func (l *Log) ReleaseRecycledFiles() error { return l.files.releaseRecycledFiles() }
+// ReleaseRecycledFiles gradually deletes the files that are kept for reuse. After about a second it
+// leaves the rest to the next call.
+func (l *Log) ReleaseRecycledFiles() error { return l.files.releaseRecycledFilesGradually() }

@@ -78,14 +78,15 @@ func newConnection(server *Server, conn *net.TCPConn) (*connection, error) {
 }
 
 func (c *connection) serve() {
-	defer c.close()
 	c.resetAuthentication()
 	if c.server.config.TLS != nil && c.performHandshake() != nil {
 		c.socket.readError = io.EOF
-		return
+	} else {
+		// A failure of the poller ends the connection like any other I/O error.
+		_ = c.socket.pollInput(c.handleReadiness)
 	}
-	// A failure of the poller ends the connection like any other I/O error.
-	_ = c.socket.pollInput(c.handleReadiness)
+	// Not deferred: a panicking command holds c.ownership, and must end the process instead of blocking here.
+	c.close()
 }
 
 func (c *connection) performHandshake() error {
