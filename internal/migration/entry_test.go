@@ -52,3 +52,39 @@ func TestHistoryIsBounded(t *testing.T) {
 	require.Len(t, recovered.ListMigrations(), maxHistoryLength)
 	require.EqualValues(t, lastEpoch, recovered.ListMigrations()[0].ID)
 }
+
+// A deposed leader's ImportChanges can move the stream cursor into the final changes or past them,
+// which the simulation's schedules do not reach.
+func TestActivateAppliesFinalChangesFromEveryStreamCursor(t *testing.T) {
+	const epoch, snapshotIndex, startIndex, finalIndex = 2, 10, 11, 15
+	// effects[i] has source log index snapshotIndex+1+i.
+	effects := []operation{{1, 1, 1}, {1, 2, 2}, {1, wholeSlot, 0}, {1, 3, 3}, {1, 4, 4}}
+	encodeChanges := func(start, end uint64) Payload {
+		return encodePayload(coalesceOperations(effects[start-snapshotIndex : min(end, finalIndex)-snapshotIndex]))
+	}
+	spec, final := &api.MigrationSpec{ID: epoch, Slots: slot.NewSet(1)}, encodeChanges(startIndex, finalIndex)
+	for cursor := uint64(snapshotIndex); cursor <= finalIndex+1; cursor++ {
+		store, sent := newMemoryStore(), Progress{}
+		state := NewState(store)
+		for _, entry := range []*Entry{
+			{Kind: KindBeginImport, Spec: spec},
+			sent.AddChunk(Chunk{Payload: encodePayload(nil), Snapshot: Position{Index: snapshotIndex}, IsLast: true}),
+			sent.addChanges(Changes{Payload: encodeChanges(snapshotIndex, cursor), End: Position{Index: cursor}}),
+		} {
+			entry.Epoch = epoch
+			require.Empty(t, state.Apply(0, entry).Rejection)
+		}
+		ack := state.Apply(0, &Entry{
+			Kind: KindActivate, Epoch: epoch, Slots: &spec.Slots, Index: finalIndex,
+			FinalChangesStart: startIndex, Payload: final.Data, Digest: Digest{}.extend(final),
+		})
+		if cursor < startIndex {
+			require.Contains(t, ack.Rejection, "has not reached index 11")
+			require.False(t, state.owned.Contains(1))
+			continue
+		}
+		require.Empty(t, ack.Rejection, "stream cursor %d", cursor)
+		require.True(t, state.owned.Contains(1), "stream cursor %d", cursor)
+		require.Equal(t, dataset{{1, 3}: 3, {1, 4}: 4}, store.data, "stream cursor %d", cursor)
+	}
+}
