@@ -73,3 +73,74 @@ No change since the `baseline` tag hides a failure.
 | 091962e | Negative `LIMIT` offsets left the differential test. | They are now untested against Valkey. |
 | bb21df7, a8a6adf | Two memory bounds rose with the streaming threshold of 1 MB. | They still fail for a buffered reply. |
 | eac5772 | The test of the argument limit lost its followers, because a slow write of 32 MiB made the leader hand over. | It injects no fault, and keeps its assertions. |
+
+## Second check
+
+Another model that had written none of the code repeated the check after the changes that followed 77fc1be. The
+documents promise nothing new, except that a script loaded before a cutover reaches the new owner. The machine was
+again overloaded, with data on tmpfs.
+
+| Commit | Checker and seeds | Operations | Migrations | Faults | Violations |
+| --- | --- | ---: | ---: | ---: | ---: |
+| 44ace03 | `test/promises`, 101 to 104, 3 minutes each | 1,653,436 | 2,970 | 386 | 0 |
+| 44ace03 | `slotkv chaos`, 201 and 202, 2 minutes each | 247,729 | 1,080 | 121 | 0 |
+| 44ace03 | the variant below, 301 to 303, 100 to 180 s | 1,727,719 | 1,624 | 224, and 254 crashes | 0 |
+| **393a3b1, after the last fix** | `test/promises`, 105 and 106 | 812,960 | 1,670 | 189 | 0 |
+| **393a3b1** | `slotkv chaos`, 203 | 129,271 | 598 | 61 | 0 |
+
+`test/promises` agrees on the three histories of `slotkv chaos`. Their 21 power losses dropped 206 unsynced writes.
+
+### Do the runs reach the new code?
+
+The committed workload loads no script during a cutover, and aims no fault at one. An uncommitted variant added
+clients that write the moving slot, swap and read registers of 9 KB, and load scripts and call them by digest. Its
+server counted the events below, and at a random share of them replaced its process with `exec`, which is a kill with an
+immediate restart. It also delayed a quarter of the large applies by up to 5 ms, and excised emptied slots of any size.
+
+| Event | Count | Crashes there |
+| --- | ---: | ---: |
+| `Handoff` with changes: proposed; applied by a replica | 641; 2,155 | 17; 22 |
+| `Activate` with changes: received; applied by a replica | 709; 2,158 | 28; 33 |
+| Batch confirmed before its apply | 43,955 | 27 |
+| Batch from several stripes | 45,338 | |
+| Follower defers its apply | 913,261 | |
+| Staged table ingested; file deleted gradually; emptied slots excised | 1,265; 7,534; 1,575 | 8; 16; 103 |
+| Script load held by a cutover | 655 | |
+| Write during a build of its slot: admitted; made to wait | 10,508; 168 | |
+
+The variant fails within 30 s of faults for each of four planted bugs:
+
+| Planted bug | Result |
+| --- | --- |
+| `Activate` skips the final changes | 227 violations |
+| A script load ignores the hold | 2 `NOSCRIPT` replies |
+| The overlay is released at the commit; a slot changes its stripe within a batch | a node panics on a corrupt sorted-set page, in both cases |
+
+### Findings
+
+| Finding | Evidence | Fix |
+| --- | --- | --- |
+| A panic in a command hung the node instead of ending it. The deferred `close` of the connection waited for a lock that its own goroutine held. | The last two planted bugs first ended in timeouts. In the one that was examined, 159 goroutines were parked in a panic, and the node had logged no error. The defect dates from 0ff078f. | 393a3b1. A planted panic now ends the process. No committed test covers it. |
+| The simulation never moves the stream cursor into or past the final changes of `Activate`. | 0 cases in 12,000 schedules and in the variant. Its 400 default schedules pass if those changes apply only from their exact start, or if `Activate` ignores the cursor. | The code is right. `TestActivateAppliesFinalChangesFromEveryStreamCursor` fails for both mutations. |
+
+Reading 55d1b50, c48f09b, c20dc44 and 63f87af found no lost write and no wrong answer.
+
+**Not covered:** F1, F3, the 450 ms of P4 and all performance targets; real disks; a power loss aimed at a gradual
+deletion or an excise; an excise at its real threshold of four tables; and writes to the sources of a build under
+faults, which only `TestBuildsAreIsolatedFromConcurrentCommands` tests, without faults.
+
+### Tests changed since 77fc1be
+
+No change hides a failure.
+
+| Test | Verdict |
+| --- | --- |
+| `TestDivergence` | As strict. The limiter's rate and burst, the import limit and every assertion are unchanged. Longer pipelines only restore the intended rate. |
+| Migration simulation | As strict. A third of the schedules keep the old drain, and all 22 mutations fail a schedule, the last at seed 321. It has the gap above. |
+| Spin model | Stricter, by reading: any start index of the final changes, and one more variant. |
+| `TestAutomaticModeSpreadsHotSlots` | Stricter: 60 slots instead of 5, and no load on the next five. |
+| Self-test of `test/promises`, `TestCorruptStoreIsRebuiltFromPeers` | As strict. Each now damages only what must be detected. |
+| `TestTransferLeadership`, the log's power-loss test, differential tests, the restore test, `internal/server` | Setup or names only; the assertions are unchanged. |
+| Committer tests, `TestBuildPreventsAHoldWhichThenDelaysNewBuilds` | As strict. They follow the new interfaces. |
+| Pacer tests | Stricter: 2% instead of 25%. |
+| `TestRunningScriptsShareAMemoryLimit` | Replaced with its limit by `TestScriptsAndSortsDrawFromTheMemoryBudget`, which covers more commands. It drops one case: a script that makes only garbage while others exhaust the budget. |
