@@ -80,3 +80,32 @@ commits (writes in flight, the drain at the destination, `Handoff`, `Activate`, 
 
 The Spin model and the simulation cover the new rule, each with a variant that omits it and must fail.
 
+Alternating, 25 cutovers a run:
+
+| | Median stall | Hold p50 | Hold p99 | Longest |
+| --- | --- | --- | --- | --- |
+| Drain at the destination | 6.3, 5.8, 6.4 | 2.9, 2.9, 3.3 | 5.7, 3.7, 4.3 | 9, 8, 9 |
+| Changes inside `Handoff` | 4.7, 5.0, 4.4 | 2.2, 2.2, 1.9 | 2.7, 3.5, 3.4 | 16, 7, 9 |
+
+The longest operation did not improve: in all three runs it fell into a garbage collection.
+
+## The short runs hid a stall
+
+The experiments lasted at most 30 s, and the comparison's 100 cutovers last 48 s. There 44ace03 stalled at 40.6 and
+42.5 s in every run, once for each shard. The guess was the staged tables' deletion. The stacks of the large discards
+showed the Raft log instead: a shard that writes under 64 MB in 30 s counts as idle, and released its recycled segments
+all at once. That call had been left unpaced on purpose, on the belief that an idle shard has no clients.
+
+| 100 cutovers | Longest write | Hold p99 | Redis, longest write |
+| --- | --- | --- | --- |
+| 44ace03 on an overcommitted host (697 s of vCPU wait) | 195, 106, 79 | 31, 25, 4.6 | 71, 22, 12 |
+| 44ace03 | 98, 71, 47 | 4.3, 4.4, 4.1 | 144, 11.3, 11.4 |
+| 393a3b1: the segments are released gradually | 14.3, 13.8, 15.6 | 3.7, 3.4, 5.3 | 259, 11.4, 12.6 |
+
+## The limit
+
+**T1's longest write is missed**: 14 ms against 6.3. The slowest intervals now lie between 35 and 41 s, where the first
+checkpoint and the deletion of 600 MB of staged tables on each replica run; the rest stay below about 12 ms. Without any
+migration a leader's garbage collection already causes 9 ms, because idle mark workers take all six cores. Reaching 6 ms
+needs both a slower deletion and a leader with almost nothing to mark, that is per-slot state without pointers. Neither
+was built.

@@ -1,5 +1,8 @@
 # The final comparison
 
+These are the figures of 65da509. [cutover-stall.md](cutover-stall.md), [migration-transport.md](migration-transport.md)
+and [write-path.md](write-path.md) have the later ones.
+
 ## Method
 
 Commit 65da509 against `baseline` (9e73e8c) and the peers, with `slotkv bench compare --duration 5s` and otherwise its

@@ -115,3 +115,62 @@ Only writes mark a slot as hot, so a slot that is only read still starts cold.
 | --- | --- | --- |
 | 3 million values of 32 bytes | 3.5, 2.6 | 2.7 and 24; 8.1 and 24 |
 | One slot of 717 MB, source saturated by a closed loop (131,000 ops/s, 89,000 meanwhile) | 3.9 | 8.0; 10.6 |
+
+## Second round: cheaper tables and another pacer
+
+The disk takes new files from three direct writers at 609, 741, 1,167 and 1,020 MB/s for blocks of 64, 128, 256 and
+1,024 KiB. So the roofline is 390 MB/s a replica, not the 466 assumed above.
+
+**Profile** of 1 GB without traffic, on a busy machine, in CPU seconds. One run each.
+
+| | Scan and encode | Pebble's writer goroutine | Receive and forward | File writes | Go scheduler | Source's compaction |
+| --- | --- | --- | --- | --- | --- | --- |
+| Columnar blocks | 3.7 | 1.6 | 2.3 | 1.6 | 1.9 | 1.0 |
+| Row blocks (kept) | 3.3 | 0 | 2.5 | 1.6 | 0.9 | 1.6 |
+| and Pebble blocks of 16 KiB, two tables in flight | 2.9 | 0 | 3.2 | 1.9 | 1.1 | 1.8 |
+| and network blocks of 1 MiB, two tables in flight | 3.6 | 0 | 2.6 | 1.1 | 0.7 | 1.4 |
+
+The columnar writer hands every 8 KiB block to a second goroutine over an unbuffered channel; its time includes the
+socket writes. Row blocks cost MinLZ, which needs the newer table format, so tables now use Snappy. Uncached lookups were
+the same within the noise (26 and 29 µs against 33 and 24).
+
+Sending the source's files unchanged was considered and not built. It would save part of the scan only: the level 0
+files and the dirty records still need merging, and a key cursor could not resume on a replica with other files.
+
+**Rate against tail** at 30,000 ops/s, on an idle machine. Each point is one migration that was cancelled after 2.4 s, so
+the rate includes about 17% of start and cancel. p99.9 without a migration was 2.9 and 4.9 ms.
+
+| Fixed pace, MB/s | Leader in the page cache: rate, p99.9 | Direct I/O everywhere, growing tables: rate, p99.9 |
+| --- | --- | --- |
+| 100 or 150 | 84, 4.4 | 119, 6.6 |
+| 200 | 158, 6.8 | 158, 5.7 |
+| 250 | | 201, 6.7 |
+| 300 | 206, 17.0 (all in the page cache: 122, 25.7; all direct: 207, 11.3) | 220, 10.2 |
+| 400 | 221, 16.4 | 289, 14.4 |
+
+At 250 MB/s the disk is about 85% busy and 1.6 of the six cores are idle.
+
+**The pacer**, whole migrations of 1 GB directly after its load, so with the source's compaction. One run each unless listed.
+
+| Variant | MB/s | p99.9 before, during |
+| --- | --- | --- |
+| Tolerance 1.5, blocks that grow with the pace from 64 KiB; 25 s after the load | 96 | 3.6, 8.7 |
+| Blocks of 256 KiB, compaction paused, tolerance 1.75 | 175; 207 | 4.6, 17.2; 5.2, 8.8 |
+| the same without pausing compaction | 204 | 3.6, 14.3 |
+| tolerance 2.25 | 286 | 6.4, 13.5 |
+| fixed 250 MB/s | 216 | 4.9, 8.5 |
+| not paced | 362 | 3.2, 13.8 |
+| Tolerance 3 and a faster start (kept, 44ace03), on another machine | 287; 273; 277 | 8.4, 12.7; 4.5, 19.3; 3.8, 15.7 |
+| the same with values that compress 2:1 | 314 | 4.8, 7.5 |
+| Redis, alternating with the last but one | 109; 151; 157 | 1.6, 20; 1.6, 20; 1.5, 22 |
+
+Small blocks were a wrong guess. The clients' mean latency seems to follow the number of blocks and not their bytes, so
+blocks that shrink with the pace kept the pacer near its floor. The gain of pausing compaction is not shown by these
+runs; it is kept because the paused work is mostly discarded by the purge.
+
+No paced variant kept p99.9 within twice its figure in every run, so the default takes the rate, and an operator who
+prefers the tail sets an import limit. **T2 is missed by 8% and T3 by a factor of 1.7.** The limit is the one disk that the
+three replicas' tables share with all six logs.
+
+On separate machines with 65 MB/s for one connection, 7abe56b moved 47 MB/s against 62 at 77fc1be
+([full-size-run.md](full-size-run.md)). The cause was not found, and the higher tolerance was not measured there.

@@ -1,5 +1,7 @@
 # T1 with 16 MB a cutover: three guesses, none right
 
+[cutover-stall.md](cutover-stall.md) has the trace that followed, and the causes.
+
 ## Problem
 
 With about 1 MB a cutover, the slowest operation of 100 cutovers took 14 ms. With the comparison's 16 MB a cutover it
