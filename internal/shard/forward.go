@@ -46,11 +46,26 @@ func (s *Shard) Forward(arguments [][]byte, protocol int) ([]byte, error) {
 	return nil, errNoLeader
 }
 
-func (s *Shard) serveForwarded(_ context.Context, request forwardRequest) ([]byte, error) {
-	if len(request.Arguments) == 0 {
+// lookupCommand admits only the commands that can run without a slot and without a connection.
+func (r forwardRequest) lookupCommand() (*command.Command, error) {
+	if len(r.Arguments) == 0 {
 		return nil, errors.New("ERR the forwarded command is empty")
 	}
-	definition, err := command.Lookup(request.Arguments)
+	definition, err := command.Lookup(r.Arguments)
+	if err != nil {
+		return nil, err
+	}
+	if definition.Scope == command.ScopeConnection || definition.Handler == nil {
+		return nil, command.Errorf("ERR command '%s' needs a client connection and cannot be forwarded", definition.FullName)
+	}
+	if _, hasKeys, err := definition.FindSlot(r.Arguments); hasKeys || err != nil {
+		return nil, command.Errorf("ERR command '%s' has keys and cannot be forwarded", definition.FullName)
+	}
+	return definition, nil
+}
+
+func (s *Shard) serveForwarded(_ context.Context, request forwardRequest) ([]byte, error) {
+	definition, err := request.lookupCommand()
 	if err != nil {
 		return nil, err
 	}
