@@ -27,7 +27,7 @@ type Request struct {
 	// AccessesWholeSlot marks maintenance that changes storage keys without naming their user keys.
 	// It waits for a build, and runs while the slot is being restored.
 	AccessesWholeSlot bool
-	// Arrival is when the request was received. It starts MaxHold and is the time for expiry.
+	// Arrival is when the request was received. It starts MaxHold.
 	Arrival time.Time
 	// Run executes the request. It runs again after a hold or a build, with its reply and effects discarded.
 	// If it returns an error, its reply and effects are discarded too.
@@ -80,19 +80,19 @@ func (s *Shard) ExecuteOnShard(c *command.Context, r *Request) Result {
 }
 
 // executeOrHold repeats try after each change of state, until it decides r or MaxHold has passed.
-func (s *Shard) executeOrHold(c *command.Context, r *Request, try func(*Shard, *command.Context, *Request, time.Time) Result) Result {
-	result := try(s, c, r, r.Arrival)
+func (s *Shard) executeOrHold(c *command.Context, r *Request, try func(*Shard, *command.Context, *Request) Result) Result {
+	result := try(s, c, r)
 	if result.Status < statusHeld {
 		return result
 	}
 	deadline := r.Arrival.Add(MaxHold)
 	hasAwaitedImport := false
 	s.stateChanged.waitUntil(deadline, func() bool {
-		result = try(s, c, r, time.Now())
+		result = try(s, c, r)
 		if result.Status == statusImporting && !hasAwaitedImport {
 			hasAwaitedImport = true
 			s.ownership.AwaitImport(r.Slot, deadline)
-			result = try(s, c, r, time.Now())
+			result = try(s, c, r)
 		}
 		return result.Status != statusHeld
 	})
@@ -106,12 +106,12 @@ func (s *Shard) executeOrHold(c *command.Context, r *Request, try func(*Shard, *
 }
 
 // tryExecuteOnShard is tryExecute for a request that has no slot.
-func (s *Shard) tryExecuteOnShard(c *command.Context, r *Request, now time.Time) Result {
+func (s *Shard) tryExecuteOnShard(c *command.Context, r *Request) Result {
 	leader := s.GetLeader()
 	if leader == nil {
 		return Result{Status: s.getStatusWithoutTenure()}
 	}
-	x := beginExecution(c, leader, r, now)
+	x := beginExecution(c, leader, r)
 	defer x.end()
 	mark := c.Reply.GetMark()
 	err := r.Run(c)
@@ -153,7 +153,7 @@ func (s *Shard) getStatusWithoutTenure() Status {
 }
 
 // tryExecute runs r, or says why it cannot run now.
-func (s *Shard) tryExecute(c *command.Context, r *Request, now time.Time) Result {
+func (s *Shard) tryExecute(c *command.Context, r *Request) Result {
 	leader := s.leader.Load()
 	if leader == nil || leader.hasEnded() {
 		roles := s.slots.Load()
@@ -163,7 +163,7 @@ func (s *Shard) tryExecute(c *command.Context, r *Request, now time.Time) Result
 		}
 		return Result{Status: s.getStatusWithoutTenure()}
 	}
-	x := beginExecution(c, leader, r, now)
+	x := beginExecution(c, leader, r)
 	defer x.end()
 	sampleStart := startSample()
 	result := x.runOnSlot(c, r.Slot, r.IsWrite, r.Run)

@@ -32,7 +32,7 @@ type execution struct {
 	isScriptLoadHeld bool
 }
 
-func beginExecution(c *command.Context, leader *Leader, r *Request, now time.Time) *execution {
+func beginExecution(c *command.Context, leader *Leader, r *Request) *execution {
 	x, isAttached := c.Host.(*execution)
 	if !isAttached {
 		x = &execution{}
@@ -41,7 +41,7 @@ func beginExecution(c *command.Context, leader *Leader, r *Request, now time.Tim
 	x.leader, x.freesSpace, x.hasVisitedWithEffects, x.isScriptLoadHeld = leader, r.FreesSpace, false, false
 	x.accessesWholeSlot = r.AccessesWholeSlot
 	c.Reset()
-	c.Txn, c.NowMillis, c.MemoryBudget = nil, clock.ToUnixMillis(now), leader.shard.config.ClientMemory
+	c.Txn, c.MemoryBudget = nil, leader.shard.config.ClientMemory
 	return x
 }
 
@@ -84,6 +84,8 @@ func (x *execution) runLocked(c *command.Context, id slot.ID, isWrite bool, run 
 		return Result{Err: errDiskFull}
 	}
 
+	// The clock is read under the lock, after every wait, so time follows the order of execution.
+	c.NowMillis = clock.ToUnixMillis(time.Now())
 	mark := c.Reply.GetMark()
 	if isWrite {
 		leader.overlay.PrefetchAdd(id)

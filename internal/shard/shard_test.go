@@ -127,9 +127,10 @@ func TestReadThatExpiresAKeyIsHeldLikeAWrite(t *testing.T) {
 	require.NoError(t, s.GetLeader().HoldWrites(t.Context(), heldSlots))
 	c := &command.Context{Reply: &resp.Writer{}}
 	result := s.tryExecute(c, &Request{Slot: slot.HashKey([]byte("held")), Run: func(c *command.Context) error {
+		c.NowMillis += (2 * time.Hour).Milliseconds()
 		command.TouchKey(c, []byte("held"))
 		return nil
-	}}, time.Now().Add(2*time.Hour))
+	}})
 	require.Equal(t, statusHeld, result.Status)
 }
 

@@ -67,7 +67,7 @@ func (l *Leader) sweepDueSlots(c *command.Context) (hasMoreWork bool) {
 }
 
 func (l *Leader) sweepSlot(c *command.Context, id slot.ID) Ticket {
-	x := beginExecution(c, l, &Request{FreesSpace: true, AccessesWholeSlot: true}, time.Now())
+	x := beginExecution(c, l, &Request{FreesSpace: true, AccessesWholeSlot: true})
 	defer x.end()
 	return x.runOnSlot(c, id, true, func(c *command.Context) error {
 		x.state.sweepAtMillis.Store(cmp.Or(command.SweepSlot(c, maxKeysPerSweep), math.MaxInt64))

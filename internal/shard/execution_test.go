@@ -1,0 +1,59 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/resp"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+func TestExpiryStartsAtExecutionAndNotAtArrival(t *testing.T) {
+	s := startSingleReplica(t)
+	result, _ := submitCommand(t, s, time.Now().Add(-time.Hour), "SET lock A NX EX 600")
+	require.Equal(t, Confirmed, result.Ticket.Wait())
+	requireReply(t, s, "SET lock B NX EX 600", "$-1\r\n")
+}
+
+func TestClockIsReadAfterEachWait(t *testing.T) {
+	s, id := startSingleReplica(t), slot.HashKey([]byte("held"))
+	leader := s.GetLeader()
+	state := &leader.slots[id]
+	for name, startWait := range map[string]func() (endWait func()){
+		"lock": func() func() {
+			state.mutex.Lock()
+			return state.mutex.Unlock
+		},
+		"build": func() func() {
+			b := newBuild(nil)
+			state.build.Store(b)
+			return func() {
+				state.build.Store(nil)
+				close(b.done)
+			}
+		},
+		"hold": func() func() {
+			require.NoError(t, leader.HoldWrites(t.Context(), heldSlots))
+			return func() { leader.Release(heldSlots) }
+		},
+	} {
+		endWait, endMillis := startWait(), make(chan int64, 1)
+		time.AfterFunc(10*time.Millisecond, func() {
+			endMillis <- time.Now().UnixMilli()
+			endWait()
+		})
+		c := &command.Context{Reply: &resp.Writer{}}
+		result := s.Execute(c, &Request{
+			// An arrival in the future keeps the hold from timing out.
+			Slot: id, IsWrite: true, Arrival: time.Now().Add(time.Minute),
+			Run: func(c *command.Context) error {
+				return c.Run(command.FindByFullName([]byte("set")), [][]byte{[]byte("set"), []byte("held"), []byte("1")})
+			},
+		})
+		require.Equal(t, Executed, result.Status, name)
+		require.WithinRange(t, time.UnixMilli(c.NowMillis), time.UnixMilli(<-endMillis), time.Now(), name)
+	}
+}
