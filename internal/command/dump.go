@@ -133,6 +133,8 @@ func runRestore(c *Context) error {
 	switch {
 	case errors.Is(err, rdb.ErrChecksum):
 		return Error("ERR DUMP payload version or checksum are wrong")
+	case errors.Is(err, rdb.ErrUnsupportedType):
+		return Errorf("ERR DUMP %v", err)
 	case errors.Is(err, rdb.ErrMalformed):
 		return Error("ERR Bad data format")
 	case err != nil:

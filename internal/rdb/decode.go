@@ -3,6 +3,7 @@ package rdb
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"strconv"
 )
@@ -10,7 +11,9 @@ import (
 // The errors of decoding.
 var (
 	ErrChecksum  = errors.New("payload has an unknown version or a wrong checksum")
-	ErrMalformed = errors.New("payload is malformed or has an unsupported encoding")
+	ErrMalformed = errors.New("payload is malformed")
+	// ErrUnsupportedType is wrapped in an error that names the type.
+	ErrUnsupportedType = errors.New("payload has an unsupported type")
 )
 
 // The RDB type bytes of the compact encodings of Redis 7 and Valkey.
@@ -55,9 +58,24 @@ func NewDecoder(payload []byte, maxExpandedBytes uint64) (*Decoder, error) {
 	decoder.typeByte = decoder.input.readByte()
 	kind, isKnown := kindsByType[decoder.typeByte]
 	if decoder.Kind = kind; !isKnown || kind == ExpiringHash && version != valkey9Version {
-		return nil, ErrMalformed
+		return nil, fmt.Errorf("%w: %s (RDB type %d)", ErrUnsupportedType, describeUnsupportedType(decoder.typeByte), decoder.typeByte)
 	}
 	return decoder, nil
+}
+
+func describeUnsupportedType(typeByte byte) string {
+	switch typeByte {
+	case 15, 19, 21:
+		return "stream"
+	case 6, 7:
+		return "module value"
+	case 3, 9, 10, 12, 13, 14:
+		return "encoding from before Redis 7"
+	case 22, 23, 24, 25:
+		return "Redis hash with field expiry"
+	default:
+		return "unknown type"
+	}
 }
 
 // VisitElements calls visit for each element, and returns its first error or

@@ -2,6 +2,7 @@ package rdb
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"testing"
 
@@ -84,7 +85,9 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		kind, elements, err := decodeAll(addFooter(body))
-		if err != nil {
+		if errors.Is(err, ErrUnsupportedType) {
+			return
+		} else if err != nil {
 			require.ErrorIs(t, err, ErrMalformed)
 			return
 		}
