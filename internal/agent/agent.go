@@ -1,6 +1,6 @@
 // Package agent connects a node to the controller. It registers the node, keeps its routing map
-// current, reports on its replica, and opens and destroys that replica as the map says. A node that
-// has joined once restarts and serves without any controller.
+// current, reports on its replica, and opens that replica as the map says. It destroys a replica only
+// with the consent of its Raft group. A node that has joined once restarts and serves without any controller.
 package agent
 
 import (
@@ -62,6 +62,17 @@ type Shard interface {
 	GetOwnedSlots() slot.Set
 	CollectLoad() api.LoadSample
 	EstimateBytes(slots slot.Set) int64
+	// ConfirmLeadership succeeds if a quorum has acknowledged this leader after the call began.
+	ConfirmLeadership(ctx context.Context) error
+	GetOwnership() Ownership
+}
+
+// Ownership is the replicated ownership state of a shard. Only a leader can change it.
+type Ownership interface {
+	IsRetired() bool
+	RetireShard(ctx context.Context) error
+	ListImports() []api.MigrationSpec
+	DiscardImport(ctx context.Context, spec api.MigrationSpec) error
 }
 
 type agent struct {
@@ -69,6 +80,8 @@ type agent struct {
 	controllers *transport.Group
 	// identity is used by one goroutine at a time: Run, then followAssignment.
 	identity identity
+	// retiredShards is identity.RetiredShards for the other goroutines.
+	retiredShards atomic.Pointer[[]api.ShardID]
 	// newestVersion is the highest map version that the controller's leader has named. The agent
 	// acts on no older map.
 	newestVersion atomic.Uint64
@@ -103,9 +116,10 @@ func Run(ctx context.Context, config Config) error {
 		api.GetRoute.Handle(config.Endpoint, a.getRoute)
 		api.GetShardLoad.Handle(config.Endpoint, a.getLoad)
 		api.YieldLeadership.Handle(config.Endpoint, a.yieldLeadership)
+		api.ConfirmRelease.Handle(config.Endpoint, a.confirmRelease)
 		group, groupContext := errgroup.WithContext(ctx)
 		for _, task := range []func(context.Context) error{
-			a.watchMap, a.persistMap, a.probeShards, a.followAssignment, a.reconcileMembers,
+			a.watchMap, a.persistMap, a.probeShards, a.followAssignment, a.reconcileMembers, a.discardAbandonedImports,
 			func(ctx context.Context) error { return a.sendHeartbeats(ctx, isRegistered) },
 		} {
 			group.Go(func() error { return task(groupContext) })
@@ -124,6 +138,7 @@ func (a *agent) join(ctx context.Context) (isRegistered bool, err error) {
 	if err := a.loadIdentity(); err != nil {
 		return false, err
 	}
+	a.retiredShards.Store(new(a.identity.RetiredShards))
 	if a.identity.ClusterID == "" {
 		a.config.Logger.Info("registering with the controller", "controllers", a.config.Controllers)
 		if a.identity.ClusterID, err = a.register(ctx); err != nil {

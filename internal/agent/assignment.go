@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"reflect"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/statefile"
@@ -16,6 +17,8 @@ const (
 	identityFileName = "node.json"
 	identityFormat   = 1
 )
+
+var errReleaseUnconfirmed = errors.New("the Raft group has not confirmed the release")
 
 // identity ties a data directory to a cluster, an address and a replica. It is written before the
 // replica is created or destroyed, so a restart completes either.
@@ -28,6 +31,8 @@ type identity struct {
 	AssignedVersion uint64 `json:"assigned_version"`
 	// Assignment is nil while the directory must hold no replica.
 	Assignment *api.Assignment `json:"assignment,omitempty"`
+	// RetiredShards lets this node confirm a release after the Raft group of its shard has dissolved.
+	RetiredShards []api.ShardID `json:"retired_shards,omitempty"`
 }
 
 func (a *agent) getIdentityPath() string { return filepath.Join(a.config.Directory, identityFileName) }
@@ -59,9 +64,17 @@ func (a *agent) saveIdentity() error {
 // followAssignment keeps the replica as the map prescribes.
 func (a *agent) followAssignment(ctx context.Context) error {
 	var reportedTerm uint64
+	var loggedError string
 	for {
 		changed := a.config.View.GetChangeSignal()
-		if err := a.updateAssignment(); err != nil {
+		var retry <-chan time.Time
+		switch err := a.updateAssignment(ctx); {
+		case errors.Is(err, errReleaseUnconfirmed):
+			if retry = time.After(releaseRetryDelay); err.Error() != loggedError {
+				loggedError = err.Error()
+				a.config.Logger.Warn("keeping a replica that the map does not list", "error", err)
+			}
+		case err != nil:
 			return err
 		}
 		if self := a.config.View.GetSelf(); self.Shard != nil {
@@ -74,11 +87,12 @@ func (a *agent) followAssignment(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-changed:
+		case <-retry:
 		}
 	}
 }
 
-func (a *agent) updateAssignment() error {
+func (a *agent) updateAssignment(ctx context.Context) error {
 	self, shard, version := a.config.View.GetAssignment()
 	if version == 0 || version < a.identity.MapVersion || version < a.newestVersion.Load() {
 		return nil
@@ -87,7 +101,16 @@ func (a *agent) updateAssignment() error {
 	if shard != nil {
 		assignment = new(api.NewAssignment(*shard))
 	}
-	if a.identity.Assignment != nil && a.identity.AssignedVersion != self.AssignedVersion {
+	// A replica that has left and rejoined the same shard stays open; its leader gives it a new member ID.
+	if held := a.identity.Assignment; held != nil && (assignment == nil || assignment.Shard != held.Shard) {
+		release, err := a.requestRelease(ctx)
+		if err != nil {
+			return fmt.Errorf("%w: %w", errReleaseUnconfirmed, err)
+		}
+		if release.IsShardRetired {
+			a.identity.RetiredShards = append(a.identity.RetiredShards, held.Shard)
+			a.retiredShards.Store(new(a.identity.RetiredShards))
+		}
 		a.config.Logger.Info("the node was released from its shard", "shard", a.identity.Assignment.Shard)
 		a.identity.Assignment, a.identity.AssignedVersion, a.identity.MapVersion = nil, self.AssignedVersion, version
 		if err := a.saveIdentity(); err != nil {

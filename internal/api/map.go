@@ -23,8 +23,7 @@ type NodeRecord struct {
 	NodeIdentity
 	// Shard is nil for a spare.
 	Shard *ShardID `json:"shard,omitempty"`
-	// AssignedVersion is the map version that last set Shard. A node whose replica dates from
-	// another version must discard it, even if Shard is the same.
+	// AssignedVersion is the map version that last set Shard.
 	AssignedVersion uint64 `json:"assigned_version,omitempty"`
 	// IsDown is true while the controller receives no heartbeats from the node.
 	IsDown bool `json:"is_down,omitempty"`

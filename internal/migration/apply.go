@@ -57,6 +57,8 @@ func (s *State) applyEntry(index uint64, entry *Entry) error {
 	case KindSetImportLimit:
 		s.importLimit = entry.Limit
 		s.store.PutRecord(importLimitKey, encodeJSON(entry.Limit))
+	case KindRetire:
+		return s.retireShard()
 	case KindBeginExport:
 		return s.beginExport(index, entry.Spec, Outcome{})
 	case KindAdvanceLog:

@@ -22,6 +22,7 @@ type Kind string
 const (
 	KindInitialize     Kind = "initialize"
 	KindSetImportLimit Kind = "set_import_limit"
+	KindRetire         Kind = "retire"
 )
 
 // Entries of the source's log.
@@ -114,7 +115,7 @@ func DecodeEntry(data []byte) (*Entry, error) {
 		if entry.Slots == nil {
 			return nil, fmt.Errorf("%s entry has no slots", entry.Kind)
 		}
-	case KindSetImportLimit, KindAdvanceLog, KindHandoff, KindPurge, KindImportChunk, KindImportChanges:
+	case KindSetImportLimit, KindRetire, KindAdvanceLog, KindHandoff, KindPurge, KindImportChunk, KindImportChanges:
 	default:
 		return nil, fmt.Errorf("unknown ownership entry kind %q", entry.Kind)
 	}

@@ -1,14 +1,17 @@
 package node
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/agent"
 	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/inspect"
 	"github.com/slotkv/slotkv/internal/mover"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/transport"
 )
 
 // hostedShard is the node's open replica. It implements agent.Shard.
@@ -34,3 +37,12 @@ func (s *hostedShard) CollectLoad() api.LoadSample {
 }
 
 func (s *hostedShard) EstimateBytes(slots slot.Set) int64 { return s.Store().EstimateBytes(slots) }
+
+func (s *hostedShard) GetOwnership() agent.Ownership { return s.mover }
+
+func (s *hostedShard) ConfirmLeadership(ctx context.Context) error {
+	if leader := s.GetLeader(); leader == nil || leader.ConfirmAndWait(ctx) != nil {
+		return transport.NewNotLeaderError("")
+	}
+	return nil
+}

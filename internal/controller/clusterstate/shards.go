@@ -102,6 +102,13 @@ func (c RemoveShard) apply(s *State, _ time.Time) ([]uint64, error) {
 	return nil, nil
 }
 
+// IsAbandoned reports whether a migration has ended and one of its shards has been removed. A
+// successful migration ends after Activate, so an import that is still live has been aborted.
+func (s *State) IsAbandoned(spec api.MigrationSpec) bool {
+	return spec.ID <= s.Epoch && s.FindActiveMigration(spec.ID) == nil &&
+		(slices.Contains(s.RemovedShards, spec.Source) || slices.Contains(s.RemovedShards, spec.Destination))
+}
+
 // UndrainShard lets a shard receive slots again.
 type UndrainShard api.ShardRequest
 
