@@ -58,20 +58,21 @@ func (a *agent) sendHeartbeats(ctx context.Context, isRegistered bool) error {
 
 // sendHeartbeat builds the report anew for each attempt, so that a retry carries the latest leader.
 func (a *agent) sendHeartbeat(ctx context.Context) (interval time.Duration, err error) {
-	interval = api.HeartbeatInterval
-	err = a.controllers.FindLeader(ctx, func(address string) error {
+	interval, err = transport.FindLeader(ctx, a.controllers, func(ctx context.Context, route transport.Route) (time.Duration, error) {
 		heartbeat := a.buildHeartbeat()
-		interval = selectInterval(heartbeat)
-		attemptContext, cancel := context.WithTimeout(ctx, api.HeartbeatInterval)
-		defer cancel()
-		reply, err := api.SendHeartbeat.Call(attemptContext, a.config.Endpoint, address, heartbeat)
-		a.newestVersion.Store(max(a.newestVersion.Load(), reply.MapVersion))
-		if a.isLeaderReachable.Store(err == nil); err != nil {
+		reply, err := api.SendHeartbeat.CallRoute(ctx, a.config.Endpoint, route, heartbeat)
+		if err != nil {
+			a.isLeaderReachable.Store(false)
 			a.reportOutage()
+			return 0, err
 		}
-		return err
+		a.newestVersion.Store(max(a.newestVersion.Load(), reply.MapVersion))
+		return selectInterval(heartbeat), nil
 	})
-	return interval, err
+	if a.isLeaderReachable.Store(err == nil); err != nil {
+		return api.HeartbeatInterval, err
+	}
+	return interval, nil
 }
 
 // selectInterval returns the time from heartbeat to the next one.

@@ -19,6 +19,7 @@ func (m *Mover) handleMethods() {
 	sendSnapshot.Handle(endpoint, m.serveSendSnapshot)
 	getExportOutcome.Handle(endpoint, m.serveExportOutcome)
 	endpoint.HandleStream(formatImportStreamName(m.shard.ID()), m.serveImportStream)
+	endpoint.HandleStream(formatRelayStreamName(m.shard.ID()), m.serveRelayStream)
 	endpoint.HandleStream(formatStageStreamName(m.shard.ID()), m.serveStageStream)
 	endpoint.HandleStream(formatFetchStreamName(m.shard.ID()), m.serveFetchStream)
 }
@@ -32,6 +33,7 @@ func (m *Mover) unhandleMethods() {
 	sendSnapshot.Unhandle(endpoint)
 	getExportOutcome.Unhandle(endpoint)
 	endpoint.HandleStream(formatImportStreamName(m.shard.ID()), nil)
+	endpoint.HandleStream(formatRelayStreamName(m.shard.ID()), nil)
 	endpoint.HandleStream(formatStageStreamName(m.shard.ID()), nil)
 	endpoint.HandleStream(formatFetchStreamName(m.shard.ID()), nil)
 }

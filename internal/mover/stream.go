@@ -9,7 +9,6 @@ import (
 	"io"
 	"net"
 	"slices"
-	"time"
 
 	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/failpoint"
@@ -24,8 +23,6 @@ const (
 	frameHeaderBytes = 4
 	// maxFrameBytes admits the largest transaction on top of a full batch, within a Raft entry.
 	maxFrameBytes = 72 << 20
-	// handshakeTimeout bounds the time that a paused replica delays the search for the leader.
-	handshakeTimeout = 500 * time.Millisecond
 )
 
 // greeting says whether the replica leads the destination.
@@ -62,34 +59,36 @@ func newStream(connection net.Conn) *stream {
 	return &stream{connection: connection, reader: bufio.NewReader(connection)}
 }
 
-// dialImportStream connects to the leader of the destination, retrying until ctx ends, which also
-// closes the stream.
-func (m *Mover) dialImportStream(ctx context.Context, spec *api.MigrationSpec) (connected *stream, err error) {
-	err = m.getPeerGroup(spec.Destination, spec.DestinationPeers).FindLeader(ctx, func(address string) error {
-		attempt, cancel := context.WithTimeout(ctx, handshakeTimeout)
-		defer cancel()
-		connection, err := m.config.Endpoint.DialStream(attempt, address, formatImportStreamName(spec.Destination))
+// dialImportStream connects to the leader of the destination, directly or through one of its
+// followers, retrying until ctx ends, which also closes the stream.
+func (m *Mover) dialImportStream(ctx context.Context, spec *api.MigrationSpec) (*stream, error) {
+	destination := m.getPeerGroup(spec.Destination, spec.DestinationPeers)
+	return transport.FindLeader(ctx, destination, func(attempt context.Context, route transport.Route) (*stream, error) {
+		name := formatImportStreamName(spec.Destination)
+		if route.IsRelayed {
+			name = formatRelayStreamName(spec.Destination)
+		}
+		connection, err := m.config.Endpoint.DialStream(attempt, route.Address, name)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		stopClosing := context.AfterFunc(attempt, func() { connection.Close() })
-		connected = newStream(connection)
+		connected := newStream(connection)
 		hello := &connected.greeting
 		if err := connected.readJSON(hello); err != nil {
-			return err
+			return nil, err
 		}
 		// The redirects of the cutover must name this leader, with or without a controller.
 		m.config.View.ObserveLeader(spec.Destination, hello.Leader, hello.Term)
 		if !hello.IsLeader {
-			return transport.NewNotLeaderError(hello.Leader)
+			return nil, transport.NewNotLeaderError(hello.Leader)
 		}
 		if !stopClosing() {
-			return context.Cause(attempt)
+			return nil, context.Cause(attempt)
 		}
 		context.AfterFunc(ctx, func() { connection.Close() })
-		return nil
+		return connected, nil
 	})
-	return connected, err
 }
 
 func (s *stream) writeEntry(entry *migration.Entry) error {

@@ -40,28 +40,42 @@ type Network struct {
 	connections map[net.Conn]direction
 }
 
+// New returns a network without proxies.
+func New() *Network {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Network{ctx: ctx, cancel: cancel, connections: map[net.Conn]direction{}}
+}
+
 // Listen binds each key of targets and forwards its connections to the value.
 func Listen(targets map[string]string) (*Network, error) {
-	ctx, cancel := context.WithCancel(context.Background())
-	n := &Network{ctx: ctx, cancel: cancel, connections: map[net.Conn]direction{}}
+	n := New()
 	for advertised, target := range targets {
 		listener, err := net.Listen("tcp", advertised)
 		if err != nil {
 			n.Close()
 			return nil, err
 		}
-		context.AfterFunc(ctx, func() { _ = listener.Close() })
-		n.goroutines.Go(func() {
-			for {
-				connection, err := listener.Accept()
-				if err != nil {
-					return
-				}
-				n.goroutines.Go(func() { n.forwardConnection(connection, advertised, target) })
-			}
-		})
+		n.serveAddress(listener, advertised, target)
 	}
 	return n, nil
+}
+
+// Serve forwards the connections of listener, whose address is the advertised one, to target.
+func (n *Network) Serve(listener net.Listener, target string) {
+	n.serveAddress(listener, listener.Addr().String(), target)
+}
+
+func (n *Network) serveAddress(listener net.Listener, advertised, target string) {
+	context.AfterFunc(n.ctx, func() { _ = listener.Close() })
+	n.goroutines.Go(func() {
+		for {
+			connection, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			n.goroutines.Go(func() { n.forwardConnection(connection, advertised, target) })
+		}
+	})
 }
 
 // Close closes every listener and connection.

@@ -4,24 +4,16 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"sync"
-	"time"
 )
 
 // MaxMessageBytes limits the encoded request and response of a method.
 const MaxMessageBytes = 128 << 20
 
-const (
-	// firstAttemptTimeout bounds the wait for a silent replica. It doubles after each timeout, so
-	// a slow method still completes.
-	firstAttemptTimeout = time.Second
-	minRetryDelay       = 5 * time.Millisecond
-	maxRetryDelay       = 250 * time.Millisecond
-)
+// relayHeader marks a request on a relayed Route.
+const relayHeader = "Slotkv-Relay"
 
 type rawHandler func(ctx context.Context, request []byte) ([]byte, error)
 
@@ -54,8 +46,13 @@ func (m Method[Request, Response]) Call(ctx context.Context, e *Endpoint, addres
 	return m.CallWith(request, func(encoded []byte) ([]byte, error) { return e.CallRaw(ctx, address, m.Name(), encoded) })
 }
 
+// CallRoute is Call for an attempt of FindLeader.
+func (m Method[Request, Response]) CallRoute(ctx context.Context, e *Endpoint, route Route, request Request) (Response, error) {
+	return m.CallWith(request, func(encoded []byte) ([]byte, error) { return e.callRoute(ctx, route, m.Name(), encoded) })
+}
+
 // CallLeader runs the method on the leader of group, retrying until ctx ends. The method must be
-// idempotent, because an attempt with an unknown outcome is retried.
+// idempotent, because an attempt with an unknown outcome is repeated, even while it still runs.
 func (m Method[Request, Response]) CallLeader(ctx context.Context, group *Group, request Request) (Response, error) {
 	return m.CallWith(request, func(encoded []byte) ([]byte, error) { return group.CallRaw(ctx, m.Name(), encoded) })
 }
@@ -86,11 +83,19 @@ func (e *Endpoint) CallLocal(ctx context.Context, name string, request []byte) (
 
 // CallRaw runs a method once on the process at address with an encoded request.
 func (e *Endpoint) CallRaw(ctx context.Context, address, name string, request []byte) ([]byte, error) {
+	return e.callRoute(ctx, Route{Address: address}, name, request)
+}
+
+func (e *Endpoint) callRoute(ctx context.Context, route Route, name string, request []byte) ([]byte, error) {
+	address := route.Address
 	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, formatURL(address, "method", name), bytes.NewReader(request))
 	if err != nil {
 		return nil, err
 	}
 	e.identifySender(httpRequest.Header)
+	if route.IsRelayed {
+		httpRequest.Header.Set(relayHeader, "1")
+	}
 	response, err := e.client.RoundTrip(httpRequest)
 	if err != nil {
 		return nil, fmt.Errorf("call %s on %s: %w", name, address, err)
@@ -105,83 +110,14 @@ func (e *Endpoint) CallRaw(ctx context.Context, address, name string, request []
 func (e *Endpoint) serveMethod(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, MaxMessageBytes))
 	if err == nil {
-		body, err = e.CallLocal(r.Context(), r.PathValue("name"), body)
+		name, request := r.PathValue("name"), body
+		if body, err = e.CallLocal(r.Context(), name, request); err != nil && r.Header.Get(relayHeader) != "" {
+			body, err = e.relayCall(r.Context(), err, name, request)
+		}
 	}
 	if err != nil {
 		writeError(w, err)
 		return
 	}
 	_, _ = w.Write(body) // The caller detects a broken connection.
-}
-
-// Group calls the leader of a Raft group, starting with the replica that answered last.
-type Group struct {
-	endpoint *Endpoint
-
-	mutex     sync.Mutex
-	addresses []string
-	leader    string
-}
-
-// NewGroup returns a client of the replicas at addresses.
-func (e *Endpoint) NewGroup(addresses []string) *Group {
-	return &Group{endpoint: e, addresses: addresses}
-}
-
-// SetAddresses replaces the replicas of the group.
-func (g *Group) SetAddresses(addresses []string) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.addresses = addresses
-}
-
-// CallRaw is Method.CallLeader with an encoded request.
-func (g *Group) CallRaw(ctx context.Context, name string, request []byte) (response []byte, err error) {
-	timeout := firstAttemptTimeout
-	err = g.FindLeader(ctx, func(address string) error {
-		attemptContext, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		response, err = g.endpoint.CallRaw(attemptContext, address, name, request)
-		if attemptContext.Err() != nil {
-			timeout *= 2
-		}
-		return err
-	})
-	return response, err
-}
-
-// FindLeader calls attempt with one replica after another, following leader hints and backing off
-// after each round, until attempt succeeds, returns an Error that is not retryable, or ctx ends.
-func (g *Group) FindLeader(ctx context.Context, attempt func(address string) error) error {
-	lastErr := errors.New("the group has no replica")
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		g.mutex.Lock()
-		candidates := append([]string{g.leader}, g.addresses...)
-		g.mutex.Unlock()
-		isTried := map[string]bool{"": true}
-		for len(candidates) > 0 && ctx.Err() == nil {
-			address := candidates[0]
-			candidates = candidates[1:]
-			if isTried[address] {
-				continue
-			}
-			isTried[address] = true
-			lastErr = attempt(address)
-			remote, isRemote := errors.AsType[*Error](lastErr)
-			if lastErr == nil || isRemote && remote.Code != CodeNotLeader && remote.Code != CodeUnavailable {
-				g.mutex.Lock()
-				g.leader = address
-				g.mutex.Unlock()
-				return lastErr
-			}
-			if isRemote {
-				candidates = append([]string{remote.Leader}, candidates...)
-			}
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("no leader answered: %w; last error: %w", context.Cause(ctx), lastErr)
-		case <-time.After(delay):
-		}
-	}
 }
