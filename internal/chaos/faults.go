@@ -44,6 +44,8 @@ var faultKinds = []faultKind{
 	{name: "stale-leader", inject: (*fault).deposeIdleLeader},
 	{name: "partition", inject: (*fault).partition},
 	{name: "one-way-partition", inject: (*fault).partitionOneWay},
+	{name: "link", inject: (*fault).failLink},
+	{name: "one-way-link", inject: (*fault).failLinkOneWay},
 	{name: "power-loss", needsHooks: true, inject: (*fault).cutPower},
 	{name: "empty-disk", destroysData: true, inject: (*fault).emptyDisk},
 	{name: "old-disk", destroysData: true, inject: (*fault).restoreOldDisk},

@@ -25,6 +25,8 @@ type driver struct {
 	// report is the source's latest status. Its State is empty until the source has answered.
 	report     api.Migration
 	reportedAt time.Time
+	// progressAt is the last report that showed progress, or else the start of the driver.
+	progressAt time.Time
 }
 
 // driverTable is safe for concurrent use.
@@ -39,6 +41,9 @@ func (t *driverTable) recordReport(report api.Migration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if d := t.drivers[report.ID]; d != nil {
+		if hasProgressed(d.report, report) {
+			d.progressAt = time.Now()
+		}
 		d.report, d.reportedAt = report, time.Now()
 	}
 }
@@ -66,7 +71,7 @@ func (l *leader) startDrivers(ctx context.Context) error {
 		for _, migration := range state.ActiveMigrations {
 			if id := migration.ID; l.drivers.drivers[id] == nil {
 				driverContext, stop := context.WithCancel(ctx)
-				l.drivers.drivers[id] = &driver{stop: stop}
+				l.drivers.drivers[id] = &driver{stop: stop, progressAt: time.Now()}
 				l.tasks.Go(func() { l.driveMigration(driverContext, id) })
 			}
 		}

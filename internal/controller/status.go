@@ -79,7 +79,7 @@ func (l *leader) describeCluster(state *clusterstate.State, now time.Time) api.C
 			status.Spares = append(status.Spares, l.describeNode(node, api.RoleSpare))
 		}
 	}
-	status.Warnings = listWarnings(state, status.Shards)
+	status.Warnings = append(listWarnings(state, status.Shards), l.listStuckMigrations(state, now)...)
 	return status
 }
 

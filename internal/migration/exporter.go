@@ -204,6 +204,9 @@ func (e *Exporter) GetStatus() api.Migration {
 	if e.status.ThrottlePerSecond > 0 {
 		status.Message = "throttled: " + e.control.divergence
 	}
+	if e.lastFailure != "" && e.now.Sub(e.progressAt) >= e.limits.AckTimeout {
+		status.Message = "no progress; last failure: " + e.lastFailure
+	}
 	return status
 }
 

@@ -59,15 +59,23 @@ type faultCase struct {
 type fault func(*faultCase)
 
 var faults = map[string]fault{
-	"kill source":         func(c *faultCase) { c.killProcesses(c.leaders[sourceShard]) },
-	"kill destination":    func(c *faultCase) { c.killProcesses(c.leaders[destinationShard]) },
-	"kill both":           func(c *faultCase) { c.killProcesses(c.leaders...) },
-	"kill controllers":    func(c *faultCase) { c.killProcesses(c.cluster.ListControllers()...) },
-	"pause source":        func(c *faultCase) { c.pauseLeader(sourceShard) },
-	"pause destination":   func(c *faultCase) { c.pauseLeader(destinationShard) },
-	"isolate source":      func(c *faultCase) { c.isolateLeader(sourceShard) },
-	"isolate destination": func(c *faultCase) { c.isolateLeader(destinationShard) },
-	"cancel":              (*faultCase).cancelMigration,
+	"kill source":                    func(c *faultCase) { c.killProcesses(c.leaders[sourceShard]) },
+	"kill destination":               func(c *faultCase) { c.killProcesses(c.leaders[destinationShard]) },
+	"kill both":                      func(c *faultCase) { c.killProcesses(c.leaders...) },
+	"kill controllers":               func(c *faultCase) { c.killProcesses(c.cluster.ListControllers()...) },
+	"pause source":                   func(c *faultCase) { c.pauseLeader(sourceShard) },
+	"pause destination":              func(c *faultCase) { c.pauseLeader(destinationShard) },
+	"isolate source":                 func(c *faultCase) { c.isolateLeader(sourceShard) },
+	"isolate destination":            func(c *faultCase) { c.isolateLeader(destinationShard) },
+	"link between the leaders":       func(c *faultCase) { c.failLeaderLink(bothDirections) },
+	"link to the destination":        func(c *faultCase) { c.failLeaderLink(outboundOnly) },
+	"link from the destination":      func(c *faultCase) { c.failLeaderLink(inboundOnly) },
+	"link inside a shard":            func(c *faultCase) { c.failFollowerLink(c.step.shard, c.step.shard) },
+	"link to a follower of the peer": func(c *faultCase) { c.failFollowerLink(c.step.shard, sourceShard+destinationShard-c.step.shard) },
+	"link to the controller": func(c *faultCase) {
+		c.failLink(c.selectLinkFailure(), c.leaders[sourceShard], findControllerLeader(c.t, c.cluster))
+	},
+	"cancel": (*faultCase).cancelMigration,
 	"restart everything": func(c *faultCase) {
 		c.cluster.Kill(c.cluster.Processes...)
 		c.cluster.StartAll()

@@ -1,0 +1,47 @@
+package controller
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+)
+
+// stuckMigrationTimeout is the time without progress after which the status warns of a migration.
+// It exceeds a failover of either shard and the replacement of a snapshot transfer.
+const stuckMigrationTimeout = 5 * time.Second
+
+// hasProgressed reports whether a migration has advanced between two reports. Cutover attempts
+// alternate between two states, so those count as one.
+func hasProgressed(previous, current api.Migration) bool {
+	isStreaming := func(state api.MigrationState) bool {
+		return state == api.MigrationReplicating || state == api.MigrationPaused
+	}
+	return previous.State != current.State && (!isStreaming(previous.State) || !isStreaming(current.State)) ||
+		previous.Progress.SnapshotBytes != current.Progress.SnapshotBytes || previous.Progress.ChangeBytes != current.Progress.ChangeBytes
+}
+
+// listStuckMigrations returns a warning for each active migration without recent progress.
+func (l *leader) listStuckMigrations(state *clusterstate.State, now time.Time) (warnings []string) {
+	for _, migration := range state.ActiveMigrations {
+		d := l.drivers.get(migration.ID)
+		if d.progressAt.IsZero() || now.Sub(d.progressAt) < stuckMigrationTimeout {
+			continue
+		}
+		phase, cause := d.report.State, d.report.Message
+		switch {
+		case phase == "":
+			phase, cause = api.MigrationConnecting, "the source has not answered"
+		case now.Sub(d.reportedAt) >= stuckMigrationTimeout:
+			cause = "the source does not answer"
+		case phase == api.MigrationHandedOff:
+			cause = "the destination has not confirmed that it serves the slots"
+		case cause == "":
+			cause = "no data reaches the destination"
+		}
+		warnings = append(warnings, fmt.Sprintf("migration %d from shard %d to shard %d is stuck in state %s for %v: %s",
+			migration.ID, migration.Source, migration.Destination, phase, now.Sub(d.progressAt).Truncate(time.Second), cause))
+	}
+	return warnings
+}
