@@ -80,9 +80,13 @@ func (c ServerCredentials) ListenForClients(address string) (net.Listener, error
 	return listenGuarded(address, c.Users != nil, "--users-file (see 'slotkv users --help')")
 }
 
-// ListenForPeers opens a peer port. Off loopback it requires mutual TLS. The
-// caller applies PeerTLS.
+// ListenForPeers opens a peer port. It requires mutual TLS off loopback, and also
+// with users, because a peer has more rights than any user. The caller applies PeerTLS.
 func (c ServerCredentials) ListenForPeers(address string) (net.Listener, error) {
+	if c.Users != nil && c.PeerTLS == nil {
+		return nil, fmt.Errorf("--users-file requires --tls-dir, which authenticates the callers of the peer port %s "+
+			"(see 'slotkv certs --help'); add --plaintext-clients to keep clients without TLS", address)
+	}
 	return listenGuarded(address, c.PeerTLS != nil, "--tls-dir (see 'slotkv certs --help')")
 }
 

@@ -22,9 +22,10 @@ type Host interface {
 	// c.Txn bound to the slot under its lock. It is for ScopeShard commands.
 	VisitSlots(c *Context, first slot.ID, visit func(id slot.ID) (more bool, err error)) error
 
-	// LookupScript, StoreScript and FlushScripts access the replicated scripts.
+	// These methods access the replicated scripts. A script of StoreScript stays until FlushScripts.
 	LookupScript(sha string) (body []byte, ok bool)
 	StoreScript(sha string, body []byte) error
+	StoreEvictableScript(sha string, body []byte) error
 	FlushScripts() error
 
 	// Spill commits the effects of c.Txn so far, which clients cannot observe,

@@ -36,13 +36,13 @@ func init() {
 	)
 }
 
-// findProgramByBody compiles a script and loads it.
+// findProgramByBody compiles a script and loads it until its eviction.
 func findProgramByBody(c *Context, body []byte) (*script.Program, error) {
 	program, err := compiledScripts.Compile(body)
 	if err != nil {
 		return nil, err
 	}
-	return program, c.Host.StoreScript(program.SHA, body)
+	return program, c.Host.StoreEvictableScript(program.SHA, body)
 }
 
 func findProgramByDigest(c *Context, sha []byte) (*script.Program, error) {
@@ -160,11 +160,12 @@ func (h *scriptHost) admitCommand(args [][]byte) (*Command, error) {
 }
 
 func runScriptLoad(c *Context) error {
-	program, err := findProgramByBody(c, c.Args[2])
-	if err == nil {
-		c.Reply.WriteBulkString(program.SHA)
+	program, err := compiledScripts.Compile(c.Args[2])
+	if err != nil {
+		return err
 	}
-	return err
+	c.Reply.WriteBulkString(program.SHA)
+	return c.Host.StoreScript(program.SHA, c.Args[2])
 }
 
 func runScriptExists(c *Context) error {

@@ -31,7 +31,8 @@ func (s *Service) serveRead(ctx context.Context, request api.ReadSnapshotRequest
 
 func (s *Service) serveScripts(ctx context.Context, id api.SnapshotID) (page api.RecordPage, err error) {
 	err = s.readPinned(ctx, id, func(p *pinnedSnapshot) {
-		scripts := p.snapshot.NewIterator(storage.ScriptSlot, nil, nil)
+		// A restore would make evictable scripts permanent, so a backup omits them.
+		scripts := p.snapshot.NewIterator(storage.ScriptSlot, nil, []byte(storage.EvictableScriptPrefix))
 		defer scripts.Close()
 		for scripts.First(); scripts.Valid(); scripts.Next() {
 			page.Puts = storage.AppendPut(page.Puts, storage.ScriptSlot, scripts.Key(), scripts.Value())

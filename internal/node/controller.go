@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/controller"
+	"github.com/slotkv/slotkv/internal/descriptors"
 	"github.com/slotkv/slotkv/internal/observe/statuspage"
 )
 
@@ -20,7 +21,7 @@ type ControllerConfig struct {
 
 // RunController runs a controller until ctx ends.
 func RunController(ctx context.Context, config ControllerConfig) error {
-	p, err := bindProcess(config.ProcessConfig)
+	p, err := bindProcess(config.ProcessConfig, descriptors.GetQuota().ControllerPeerConnections)
 	if err != nil {
 		return err
 	}

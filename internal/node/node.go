@@ -11,6 +11,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/agent"
 	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/descriptors"
 	"github.com/slotkv/slotkv/internal/server"
 	"github.com/slotkv/slotkv/internal/topology"
 	"github.com/slotkv/slotkv/internal/transport"
@@ -44,7 +45,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.MemoryBytes < minMemoryBytes {
 		return fmt.Errorf("the memory budget of %d bytes is below the minimum of %d", config.MemoryBytes, minMemoryBytes)
 	}
-	p, err := bindProcess(config.ProcessConfig)
+	p, err := bindProcess(config.ProcessConfig, descriptors.GetQuota().NodePeerConnections)
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ type process struct {
 }
 
 // bindProcess checks the settings and binds the ports, without touching the data directory.
-func bindProcess(config ProcessConfig) (*process, error) {
+func bindProcess(config ProcessConfig, maxPeerConnections int) (*process, error) {
 	for _, address := range config.Controllers {
 		if err := checkAdvertised("controllers", address); err != nil {
 			return nil, err
@@ -58,6 +58,7 @@ func bindProcess(config ProcessConfig) (*process, error) {
 	}
 	p.endpoint = transport.NewEndpoint(transport.Config{
 		Address: config.PeerAdvertise, ClusterName: config.ClusterName, TLS: credentials.PeerTLS, Logger: config.Logger,
+		MaxConnections: maxPeerConnections,
 	})
 	err = checkAdvertised("the advertised peer address", config.PeerAdvertise)
 	if err == nil && config.HTTPListen != "" {
@@ -87,7 +88,7 @@ func checkAdvertised(setting, address string) error {
 
 // lockDirectory creates the data directory and excludes other processes from it.
 func (p *process) lockDirectory() error {
-	if err := os.MkdirAll(p.config.Directory, 0o700); err != nil {
+	if err := createPrivateDirectory(p.config.Directory); err != nil {
 		return err
 	}
 	p.lock = flock.New(filepath.Join(p.config.Directory, "LOCK"))

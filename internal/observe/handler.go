@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/slotkv/slotkv/internal/auth"
+	"github.com/slotkv/slotkv/internal/descriptors"
 )
 
 const (
@@ -92,9 +93,10 @@ func newMetricsHandler(source Source) http.Handler {
 
 // Serve serves handler on listener until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+	limiter := descriptors.ConnectionLimiter{MaxCount: descriptors.GetQuota().HTTPConnections}
 	server := &http.Server{
-		Handler: handler, MaxHeaderBytes: maxHeaderBytes,
-		ReadHeaderTimeout: requestTimeout, WriteTimeout: responseTimeout, IdleTimeout: idleTimeout,
+		Handler: handler, MaxHeaderBytes: maxHeaderBytes, ConnState: limiter.TrackState,
+		ReadTimeout: requestTimeout, WriteTimeout: responseTimeout, IdleTimeout: idleTimeout,
 		// Its messages, such as failed TLS handshakes, are caused by clients.
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}

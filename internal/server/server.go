@@ -12,14 +12,13 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math"
 	"net"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/auth"
+	"github.com/slotkv/slotkv/internal/descriptors"
 	"github.com/slotkv/slotkv/internal/membudget"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/topology"
@@ -29,8 +28,6 @@ const (
 	defaultClientMemoryBytes = 256 << 20
 	defaultSlowThreshold     = 10 * time.Millisecond
 	defaultAuthTimeout       = 10 * time.Second
-	// reservedDescriptorCount is kept from clients for the store, the log and peers.
-	reservedDescriptorCount = 2048
 	// budgetBytesPerClient keeps the goroutines of all connections within half of the node's memory.
 	budgetBytesPerClient = 32 << 10
 	defaultClientCount   = 10_000
@@ -125,12 +122,7 @@ func (s *Server) GetClientMemory() *membudget.Budget { return &s.bufferBudget }
 
 func getDefaultMaxClients(memoryBudgetBytes int64) int {
 	count := int(cmp.Or(memoryBudgetBytes/budgetBytesPerClient, defaultClientCount))
-	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
-		return count
-	}
-	descriptorCount := int(min(limit.Cur, math.MaxInt32))
-	return min(count, max(descriptorCount-reservedDescriptorCount, descriptorCount/2))
+	return min(count, descriptors.GetQuota().ClientConnections)
 }
 
 // Serve accepts TCP connections from listener until Close, and then returns nil.

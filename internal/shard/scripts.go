@@ -4,27 +4,60 @@ import (
 	"bytes"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
-// maxScriptBytes bounds the scripts of a shard, which every migration carries.
-const maxScriptBytes = 32 << 20
+// These bound the scripts of a shard, which every migration carries. Scripts of SCRIPT LOAD are
+// permanent. Those that only EVAL stored are evictable and have separate limits, so that they never
+// cause a refusal; the count is Valkey's.
+const (
+	maxScriptBytes          = 32 << 20
+	maxEvictableScriptBytes = 16 << 20
+	maxEvictableScriptCount = 500
+)
 
 var errTooManyScripts = fmt.Errorf("ERR the shard's scripts would exceed %d bytes; run SCRIPT FLUSH", maxScriptBytes)
 
 // scriptCache lets EVALSHA skip the lock of storage.ScriptSlot, which maps a SHA-1 to its script.
 // It changes only under that lock.
 type scriptCache struct {
-	bodies sync.Map // SHA-1 to []byte
-	// storedBytes is counted at the tenure's first StoreScript, and omits later imports.
+	entries sync.Map // SHA-1 to *cachedScript
+	// storedBytes of permanent scripts is counted at the tenure's first StoreScript, and omits later imports.
 	storedBytes int
 	isCounted   bool
+
+	// evictableBytes maps the SHA-1 of each evictable script to its size.
+	evictableBytes map[string]int
+	// insertionCount counts new evictable scripts. It is the clock of cachedScript.lastUse.
+	insertionCount atomic.Int64
 }
 
-// accessScripts runs one transaction on storage.ScriptSlot. Its effects precede the ticket of the
-// calling request.
-func (l *Leader) accessScripts(run func(*storage.Txn) error) error {
+type cachedScript struct {
+	body        []byte
+	isPermanent bool
+	lastUse     atomic.Int64
+}
+
+func (c *scriptCache) addEntry(sha string, body []byte, isPermanent bool) *cachedScript {
+	entry := &cachedScript{body: bytes.Clone(body), isPermanent: isPermanent}
+	entry.lastUse.Store(c.insertionCount.Load())
+	c.entries.Store(string([]byte(sha)), entry)
+	return entry
+}
+
+func (c *scriptCache) findEntry(sha string) *cachedScript {
+	value, _ := c.entries.Load(sha)
+	entry, _ := value.(*cachedScript)
+	return entry
+}
+
+func encodeEvictableKey(sha string) []byte { return []byte(storage.EvictableScriptPrefix + sha) }
+
+// accessScripts runs transactions on storage.ScriptSlot, up to the first that fails. Their effects
+// precede the ticket of the calling request.
+func (l *Leader) accessScripts(transactions ...func(*storage.Txn) error) error {
 	state := &l.slots[storage.ScriptSlot]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -32,74 +65,156 @@ func (l *Leader) accessScripts(run func(*storage.Txn) error) error {
 		return errHeld
 	}
 	var txn storage.Txn
-	l.overlay.Begin(&txn, storage.ScriptSlot)
 	defer txn.End()
-	if err := run(&txn); err != nil {
-		return err
-	}
-	if len(txn.GetEffects()) > 0 {
-		l.submitTransaction(state, &txn)
+	for _, run := range transactions {
+		l.overlay.Begin(&txn, storage.ScriptSlot)
+		if err := run(&txn); err != nil {
+			return err
+		}
+		if len(txn.GetEffects()) > 0 {
+			l.submitTransaction(state, &txn)
+		}
 	}
 	return nil
 }
 
-// LookupScript implements command.Host.
-func (x *execution) LookupScript(sha string) (body []byte, isFound bool) {
-	cache := &x.leader.scripts
-	if cached, isCached := cache.bodies.Load(sha); isCached {
-		return cached.([]byte), true
+// findScript returns nil unless the script is stored, and records its use.
+func (l *Leader) findScript(sha string) *cachedScript {
+	cache := &l.scripts
+	entry := cache.findEntry(sha)
+	if entry != nil {
+		// The comparison keeps the runs of a popular script from writing to shared memory.
+		if now := cache.insertionCount.Load(); entry.lastUse.Load() != now {
+			entry.lastUse.Store(now)
+		}
+		return entry
 	}
 	// An error means that the tenure has ended, so the request's ticket will not be confirmed.
-	_ = x.leader.accessScripts(func(txn *storage.Txn) error {
-		if body, isFound = txn.Get([]byte(sha)); isFound {
-			body = bytes.Clone(body)
-			cache.bodies.Store(string([]byte(sha)), body)
+	_ = l.accessScripts(func(txn *storage.Txn) error {
+		if body, isFound := txn.Get([]byte(sha)); isFound {
+			entry = cache.addEntry(sha, body, true)
+		} else if body, isFound := txn.Get(encodeEvictableKey(sha)); isFound {
+			entry = cache.addEntry(sha, body, false)
 		}
 		return nil
 	})
-	return body, isFound
+	return entry
 }
 
-// StoreScript implements command.Host. A new script waits while any slot is held, because the last
-// changes that a migration sends precede its hold.
+// LookupScript implements command.Host.
+func (x *execution) LookupScript(sha string) (body []byte, isFound bool) {
+	if entry := x.leader.findScript(sha); entry != nil {
+		return entry.body, true
+	}
+	return nil, false
+}
+
+// checkScriptHold makes a new script wait while any slot is held, because the last changes that a
+// migration sends precede its hold.
+func (x *execution) checkScriptHold(*storage.Txn) error {
+	if x.leader.heldSlotCount.Load() > 0 {
+		x.isScriptLoadHeld = true
+		return errHeld
+	}
+	return nil
+}
+
+// StoreScript implements command.Host. An evictable copy of the script remains until its eviction.
 func (x *execution) StoreScript(sha string, body []byte) error {
-	if _, isStored := x.LookupScript(sha); isStored {
+	if entry := x.leader.findScript(sha); entry != nil && entry.isPermanent {
 		return nil
 	}
 	cache := &x.leader.scripts
-	return x.leader.accessScripts(func(txn *storage.Txn) error {
-		if x.leader.heldSlotCount.Load() > 0 {
-			x.isScriptLoadHeld = true
-			return errHeld
-		}
+	return x.leader.accessScripts(x.checkScriptHold, func(txn *storage.Txn) error {
 		if !cache.isCounted {
-			cache.storedBytes, cache.isCounted = countBytes(txn), true
+			for _, byteCount := range measureScripts(txn, nil, encodeEvictableKey("")) {
+				cache.storedBytes += byteCount
+			}
+			cache.isCounted = true
 		}
-		if cache.storedBytes+len(sha)+len(body) > maxScriptBytes {
-			return errTooManyScripts
+		if _, isStored := txn.Get([]byte(sha)); !isStored {
+			if cache.storedBytes+len(sha)+len(body) > maxScriptBytes {
+				return errTooManyScripts
+			}
+			cache.storedBytes += len(sha) + len(body)
+			txn.Put([]byte(sha), body)
 		}
-		cache.storedBytes += len(sha) + len(body)
-		txn.Put([]byte(sha), body)
+		cache.entries.Delete(sha)
 		return nil
 	})
+}
+
+// StoreEvictableScript implements command.Host. The eviction is a separate transaction, because a
+// migration carries only transactions that add scripts.
+func (x *execution) StoreEvictableScript(sha string, body []byte) error {
+	if x.leader.findScript(sha) != nil {
+		return nil
+	}
+	cache, byteCount := &x.leader.scripts, len(sha)+len(body)
+	return x.leader.accessScripts(x.checkScriptHold, func(txn *storage.Txn) error {
+		cache.evictScripts(txn, byteCount)
+		return nil
+	}, func(txn *storage.Txn) error {
+		txn.Put(encodeEvictableKey(sha), body)
+		cache.evictableBytes[string([]byte(sha))] = byteCount
+		return nil
+	}, func(*storage.Txn) error {
+		// A request that finds the entry must get a ticket that follows the submitted script.
+		cache.addEntry(sha, body, false)
+		cache.insertionCount.Add(1)
+		return nil
+	})
+}
+
+// evictScripts deletes the least recently used evictable scripts until one of addedBytes fits.
+// Scripts that this tenure has not used are deleted first.
+func (c *scriptCache) evictScripts(txn *storage.Txn, addedBytes int) {
+	// The periodic scan finds the scripts that imports have added.
+	if c.insertionCount.Load()%maxEvictableScriptCount == 0 {
+		c.evictableBytes = measureScripts(txn, encodeEvictableKey(""), nil)
+	}
+	for len(c.evictableBytes) > 0 {
+		totalBytes, oldestSHA, oldestUse := addedBytes, "", c.insertionCount.Load()+1
+		for sha, byteCount := range c.evictableBytes {
+			totalBytes += byteCount
+			lastUse := int64(-1)
+			if entry := c.findEntry(sha); entry != nil && !entry.isPermanent {
+				lastUse = entry.lastUse.Load()
+			}
+			if lastUse < oldestUse {
+				oldestSHA, oldestUse = sha, lastUse
+			}
+		}
+		if len(c.evictableBytes) < maxEvictableScriptCount && totalBytes <= maxEvictableScriptBytes {
+			return
+		}
+		txn.Delete(encodeEvictableKey(oldestSHA))
+		delete(c.evictableBytes, oldestSHA)
+		c.entries.Delete(oldestSHA)
+	}
 }
 
 // FlushScripts implements command.Host.
 func (x *execution) FlushScripts() error {
 	cache := &x.leader.scripts
 	return x.leader.accessScripts(func(txn *storage.Txn) error {
-		cache.bodies.Clear()
+		cache.entries.Clear()
+		clear(cache.evictableBytes)
 		cache.storedBytes = 0
 		txn.DeleteRange(nil, nil)
 		return nil
 	})
 }
 
-func countBytes(reader storage.Reader) (byteCount int) {
-	iterator := reader.NewIterator(nil, nil)
+// measureScripts maps each SHA-1 in a range of keys to its size with that of its script. A key in
+// the range is a SHA-1 after prefix.
+func measureScripts(reader storage.Reader, prefix, upper []byte) map[string]int {
+	byteCounts := map[string]int{}
+	iterator := reader.NewIterator(prefix, upper)
 	defer iterator.Close()
 	for iterator.First(); iterator.Valid(); iterator.Next() {
-		byteCount += len(iterator.Key()) + len(iterator.Value())
+		sha := string(iterator.Key()[len(prefix):])
+		byteCounts[sha] = len(sha) + len(iterator.Value())
 	}
-	return byteCount
+	return byteCounts
 }

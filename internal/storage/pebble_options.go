@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/slotkv/slotkv/internal/descriptors"
 )
 
 const (
@@ -31,7 +33,7 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 		Logger:             pebbleLogger{d},
 		CacheSize:          limits.blockCacheBytes,
 		BytesPerSync:       writebackBytes,
-		MaxOpenFiles:       4096,
+		MaxOpenFiles:       descriptors.GetQuota().StoreFiles,
 		// The manifest is replayed at every start.
 		MaxManifestFileSize: 8 << 20,
 

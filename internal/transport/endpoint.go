@@ -3,6 +3,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -13,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/slotkv/slotkv/internal/descriptors"
 )
 
 // WireVersion is the version of all peer traffic. A process refuses requests of another version.
@@ -28,6 +31,8 @@ const (
 
 	dialTimeout       = 2 * time.Second
 	readHeaderTimeout = 5 * time.Second
+	// bodyTimeout bounds the transfer of a request, and of a response.
+	bodyTimeout       = 2 * time.Minute
 	clientIdleTimeout = time.Minute
 	maxHeaderBytes    = 16 << 10
 )
@@ -39,8 +44,10 @@ type Config struct {
 	// ClusterName must be equal on both ends of a connection.
 	ClusterName string
 	// TLS, if set, secures both accepted and dialed connections.
-	TLS    *tls.Config
-	Logger *slog.Logger
+	TLS *tls.Config
+	// MaxConnections limits the accepted connections. The default is the quota of a node.
+	MaxConnections int
+	Logger         *slog.Logger
 }
 
 // Endpoint is the server and the client of one process's peer traffic. Handlers may be registered
@@ -49,6 +56,7 @@ type Endpoint struct {
 	config    Config
 	clusterID atomic.Value // string
 	server    *http.Server
+	limiter   descriptors.ConnectionLimiter
 	client    *http.Transport
 	methods   sync.Map // method name to rawHandler
 	streams   sync.Map // stream name to StreamHandler
@@ -65,12 +73,15 @@ func NewEndpoint(config Config) *Endpoint {
 	e := &Endpoint{config: config}
 	e.clusterID.Store("")
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
+	e.limiter.MaxCount = cmp.Or(config.MaxConnections, descriptors.GetQuota().NodePeerConnections)
 	router := http.NewServeMux()
 	router.HandleFunc("POST /method/{name...}", e.checkSender(e.serveMethod))
 	router.HandleFunc("POST /stream/{name...}", e.checkSender(e.serveStream))
 	e.server = &http.Server{
 		Handler:           router,
 		ReadHeaderTimeout: readHeaderTimeout,
+		ConnState:         e.limiter.TrackState,
+		ReadTimeout:       bodyTimeout,
 		IdleTimeout:       2 * clientIdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
@@ -141,6 +152,9 @@ func (e *Endpoint) checkSender(next http.HandlerFunc) http.HandlerFunc {
 		version, name, id := r.Header.Get(versionHeader), r.Header.Get(clusterNameHeader), r.Header.Get(clusterIDHeader)
 		localID := e.clusterID.Load().(string)
 		switch {
+		case r.Header["Origin"] != nil:
+			// A browser sends Origin with every POST, also after DNS rebinding to a loopback address.
+			http.Error(w, "the peer port refuses a request with an Origin header", http.StatusForbidden)
 		case version != WireVersion:
 			writeError(w, Errorf(CodeWrongVersion, "%s uses wire version %q, not %q", e.GetAddress(), WireVersion, version))
 		case name != e.config.ClusterName:

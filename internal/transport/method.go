@@ -115,6 +115,8 @@ func (e *Endpoint) serveMethod(w http.ResponseWriter, r *http.Request) {
 			body, err = e.relayCall(r.Context(), err, name, request)
 		}
 	}
+	// This fails only on a closed connection.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(bodyTimeout))
 	if err != nil {
 		writeError(w, err)
 		return

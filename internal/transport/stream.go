@@ -82,6 +82,7 @@ func (e *Endpoint) serveStream(w http.ResponseWriter, r *http.Request) {
 		writeError(w, err)
 		return
 	}
+	defer e.limiter.Release(connection)
 	defer connection.Close()
 	defer context.AfterFunc(e.lifetime, func() { connection.Close() })()
 	if connection.SetDeadline(time.Time{}) != nil {

@@ -200,6 +200,11 @@ func (e *Executor) StoreScript(sha string, body []byte) error {
 	return nil
 }
 
+// StoreEvictableScript implements command.Host. It evicts nothing.
+func (e *Executor) StoreEvictableScript(sha string, body []byte) error {
+	return e.StoreScript(sha, body)
+}
+
 // FlushScripts implements command.Host.
 func (e *Executor) FlushScripts() error {
 	clear(e.scripts)
