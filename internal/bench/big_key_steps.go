@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -84,8 +83,8 @@ func (b *BigKey) streamFromNode(ctx context.Context, address string) (redirectAd
 	// The elements of an array are parsed as if they were separate replies.
 	buffered := bufio.NewReader(connection)
 	header, err := buffered.ReadString('\n')
-	if fields := strings.Fields(header); len(fields) == 3 && fields[0] == "-MOVED" {
-		return fields[2], nil
+	if address, isMoved := resp.ParseMoved(header); isMoved {
+		return address, nil
 	} else if expected := fmt.Sprintf("*%d\r\n", 2*(b.MemberCount-b.firstIndex)); err == nil && header != expected {
 		err = fmt.Errorf("ZRANGE began with %q, expected %q", header, expected)
 	}

@@ -1,8 +1,6 @@
 package server
 
 import (
-	"fmt"
-
 	"github.com/slotkv/slotkv/internal/resp"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/slot"
@@ -112,7 +110,7 @@ func (c *connection) writeRedirect(output *resp.Writer, target route, status sha
 		return
 	}
 	c.server.counters.redirectCount.Add(1)
-	redirect := fmt.Sprintf("MOVED %d %s", id, address)
+	redirect := resp.FormatMoved(int(id), address)
 	if !target.followsQueued {
 		output.WriteError(redirect)
 		return

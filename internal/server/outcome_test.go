@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
@@ -86,4 +87,17 @@ func TestLeaderWithoutQuorumConfirmsNothing(t *testing.T) {
 		require.Regexp(t, "^-(MOVED|UNAVAILABLE) ", reader.receive())
 	}
 	waitUntil(t, "requests fail without a hold", func() bool { return strings.HasPrefix(writer.call("SET {b}k 3"), "-UNAVAILABLE ") })
+}
+
+func TestRedirectNamesAnIPv6HostWithoutBrackets(t *testing.T) {
+	s := startTestShard(t, Config{})
+	view := s.findLeader().view
+	node, _ := view.GetNode(foreignAddress)
+	node.ClientAddress = "[::1]:7000"
+	view.Merge(api.MapUpdate{Version: 2, Nodes: []api.NodeRecord{node.NodeRecord}})
+	client := s.connect()
+	client.requireExchange("GET {a}k", "-MOVED 15495 ::1:7000")
+	for _, text := range []string{"CLUSTER SLOTS", "CLUSTER SHARDS", "CLUSTER NODES"} {
+		require.Contains(t, client.call(text), " ::1", text)
+	}
 }

@@ -36,9 +36,9 @@ func connect(address string) (*client, error) {
 	c := &client{socket: socket, reader: resp.NewReplyReader(socket)}
 	c.enqueue("exists A", 0)
 	errorReply, err := c.flush()
-	if fields := strings.Fields(errorReply); len(fields) == 3 && fields[0] == "-MOVED" {
+	if target, isMoved := resp.ParseMoved(errorReply); isMoved {
 		_ = socket.Close()
-		return connect(fields[2])
+		return connect(target)
 	}
 	return c, err
 }
