@@ -3,7 +3,6 @@ package command
 import (
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/slotkv/slotkv/internal/keyspace"
 )
@@ -52,12 +51,3 @@ func newUnknownCommandError(args [][]byte) error {
 	}
 	return Errorf("ERR unknown command '%.128s', with args beginning with: %s", args[0], quoted)
 }
-
-// BlockedError means that a blocking command found nothing. The caller runs the
-// command again after one of Keys changes, or replies with a null array after Timeout.
-type BlockedError struct {
-	Keys    [][]byte      // aliases the command's arguments
-	Timeout time.Duration // 0 means no limit
-}
-
-func (*BlockedError) Error() string { return "ERR command would block" }

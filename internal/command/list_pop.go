@@ -105,7 +105,7 @@ func newBlockingPopHandler(atHead bool) func(*Context) error {
 			return err
 		}
 		if !list.Exists() {
-			return c.Block(keys, timeout)
+			return c.blockOnKeys(keyspace.TypeList, keys, timeout)
 		}
 		c.popElement(&list, atHead)
 		return nil
@@ -141,7 +141,7 @@ func (c *Context) popFromFirstList(args, timeoutArgs [][]byte) error {
 	case list.Exists():
 		return c.popElements(&list, pop.Count, pop.IsSecondEnd)
 	case len(timeoutArgs) > 0:
-		return c.Block(pop.Keys, timeout)
+		return c.blockOnKeys(keyspace.TypeList, pop.Keys, timeout)
 	}
 	c.Reply.WriteNullArray()
 	return nil
@@ -169,7 +169,7 @@ func (c *Context) moveElement(fromHead, toHead bool, timeoutArgs [][]byte) error
 	}
 	if !list.Exists() {
 		if len(timeoutArgs) > 0 && !c.IsNested {
-			return c.Block(c.Args[1:2], timeout)
+			return c.blockOnKeys(keyspace.TypeList, c.Args[1:2], timeout)
 		}
 		c.Reply.WriteNull()
 		return nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/command"
 	"github.com/slotkv/slotkv/internal/command/commandtest"
+	"github.com/slotkv/slotkv/internal/keyspace"
 	"github.com/slotkv/slotkv/internal/resp"
 )
 
@@ -133,7 +134,7 @@ func TestBlockingCommandReportsKeysAndTimeout(t *testing.T) {
 	executor := commandtest.NewExecutor(t)
 	var blocked *command.BlockedError
 	require.ErrorAs(t, executor.Execute(commandtest.ToArguments("blpop", "{t}a", "{t}b", "1.5")), &blocked)
-	require.Equal(t, &command.BlockedError{Keys: commandtest.ToArguments("{t}a", "{t}b"), Timeout: 1500 * time.Millisecond}, blocked)
+	require.Equal(t, &command.BlockedError{Keys: commandtest.ToArguments("{t}a", "{t}b"), Type: keyspace.TypeList, Timeout: 1500 * time.Millisecond}, blocked)
 
 	executor.Context.IsNested = true
 	require.Equal(t, "*-1\r\n", string(executor.DoRaw("blpop", "{t}a", "0")))

@@ -74,7 +74,7 @@ func newBlockingScorePopHandler(isHighest bool) func(*Context) error {
 		if err != nil {
 			return err
 		} else if !set.Exists() {
-			return c.Block(keys, timeout)
+			return c.blockOnKeys(keyspace.TypeSortedSet, keys, timeout)
 		}
 		defer set.Close()
 		c.Reply.WriteArrayHeader(3)
@@ -105,7 +105,7 @@ func (c *Context) popFromFirstSortedSet(args, timeoutArgs [][]byte) error {
 	case err != nil:
 		return err
 	case !set.Exists() && len(timeoutArgs) > 0:
-		return c.Block(pop.Keys, timeout)
+		return c.blockOnKeys(keyspace.TypeSortedSet, pop.Keys, timeout)
 	case !set.Exists():
 		c.Reply.WriteNullArray()
 		return nil

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"errors"
 	"time"
 
@@ -13,8 +14,10 @@ import (
 // polling its socket meanwhile, so it sends pushes and notices a disconnect.
 type blockedCommand struct {
 	// retry answers the command and returns true, or leaves it blocked.
-	retry     func(hasTimedOut bool) (isDone bool)
-	release   func()
+	retry   func(hasTimedOut bool) (isDone bool)
+	release func()
+	// waiter is nil unless the command waits for keys.
+	waiter    *keyWaiter
 	deadline  time.Time
 	wakeTimer *time.Timer
 }
@@ -59,7 +62,9 @@ type keyWaiter struct {
 	operation     operation
 	copiedCommand *commandQueue
 	memory        membudget.Reservation
-	keys          []string
+	// condition holds copies of the keys.
+	condition     command.BlockedError
+	keys          []queueKey
 	registrations keyRegistrations
 	isRefused     bool
 	// followsRefusal is guarded by the mutex of waiterQueues.
@@ -67,24 +72,29 @@ type keyWaiter struct {
 }
 
 // Notify implements shard.Watcher.
-func (w *keyWaiter) Notify([]byte) { w.connection.wake() }
+func (w *keyWaiter) Notify([]byte) {
+	w.connection.server.waiters.markReady(w)
+	w.connection.wake()
+}
 
 func (c *connection) blockOnKeys(op *operation, blockedError *command.BlockedError) {
 	w := &keyWaiter{connection: c, operation: *op, memory: membudget.Reservation{Budget: &c.server.watchBudget}}
-	if !w.memory.TryGrow(2 * measureArguments(op.args)) {
+	if !w.memory.TryGrow(3 * measureArguments(op.args)) {
 		c.batch.output.WriteError(errWatchMemory.Error())
 		return
 	}
 	w.copiedCommand, w.registrations = acquireCommandQueue(), c.server.newKeyRegistrations()
 	w.copiedCommand.push(op.command, op.args)
 	w.operation.args, w.operation.key, w.operation.run = w.copiedCommand.args, nil, w.runCommand
+	w.condition.Type = blockedError.Type
 	for _, key := range blockedError.Keys {
-		w.keys = append(w.keys, string(key))
+		w.condition.Keys = append(w.condition.Keys, bytes.Clone(key))
+		w.keys = append(w.keys, queueKey{key: string(key), valueType: blockedError.Type})
 	}
 	// A client that is slow to read its earlier replies must not head a queue meanwhile.
 	c.flushReplies()
 	c.server.waiters.join(w)
-	c.block(blockedError.Timeout, &blockedCommand{retry: w.retry, release: w.release})
+	c.block(blockedError.Timeout, &blockedCommand{retry: w.retry, release: w.release, waiter: w})
 	c.wake()
 }
 
@@ -118,13 +128,19 @@ func (w *keyWaiter) retry(hasTimedOut bool) (isDone bool) {
 
 // runCommand registers under the lock that found the keys empty, so no push is missed.
 func (w *keyWaiter) runCommand(c *connection) error {
+	isServable := w.condition.HasKeyOfType(&c.batch.context)
 	err := c.runCommand()
+	if !isServable && errors.Is(err, command.ErrWrongType) {
+		// A value of another type does not end the wait.
+		err = &w.condition
+	}
 	if _, isBlocked := errors.AsType[*command.BlockedError](err); !isBlocked {
 		return err
 	}
 	w.registrations.removeAll()
-	for _, key := range w.keys {
-		if err := w.registrations.add(c.batch, []byte(key), w); err != nil {
+	c.server.waiters.clearReady(w)
+	for _, key := range w.condition.Keys {
+		if err := w.registrations.add(c.batch, key, w); err != nil {
 			return err
 		}
 	}

@@ -72,3 +72,53 @@ func TestWaitCountsFollowersThatHoldTheWrite(t *testing.T) {
 	s.findFollowers()[0].stop()
 	client.requireExchange("SET {b}k 2", "+OK", "WAIT 1 0", ":1", "WAIT 2 10", ":1")
 }
+
+func TestWaitInAScriptCountsTheQuorum(t *testing.T) {
+	startTestShard(t, Config{}).connect().requireExchange("EVAL return{redis.call('wait',2,0),redis.call('waitaof',1,2,0)} 0", "*2 :1 *2 :1 :1")
+}
+
+// blockClients blocks one client with each command, in order.
+func (s *testShard) blockClients(commands ...string) (clients []*testClient) {
+	for index, text := range commands {
+		clients = append(clients, s.connect())
+		clients[index].send(text)
+		s.waitForBlockedClients(index + 1)
+	}
+	return clients
+}
+
+func TestValueOfAnotherTypeDoesNotUnblock(t *testing.T) {
+	s := startTestShard(t, Config{})
+	clients := s.blockClients("BZPOPMIN {b}k 0", "BLPOP {b}k 0", "ONCE {b}token 60 BLMOVE {b}k {b}target LEFT LEFT 0", "BLMOVE {b}k {b}text LEFT LEFT 0")
+	s.connect().requireExchange(
+		"SET {b}k x", "+OK", "SET {b}text x", "+OK", "DEL {b}k", ":1",
+		"RPUSH {b}k 1 2 3", ":3", "LPOP {b}k", "$1 3", "ZADD {b}k 1 m", ":1",
+	)
+	clients[0].requireReplies("*3 $4 {b}k $1 m $1 1")
+	clients[1].requireReplies("*2 $4 {b}k $1 1")
+	clients[2].requireReplies("$1 2")
+	require.Contains(t, clients[3].receive(), "-WRONGTYPE ")
+}
+
+func TestNoCommandOvertakesABlockedClient(t *testing.T) {
+	s := startTestShard(t, Config{})
+	for text, expected := range map[string]string{"BLPOP {b}list 0.001": "*-1", "LPOP {b}list": "$-1", "DEL {b}list": ":0"} {
+		// The second client heads the queue of another key, but is not the first for this one.
+		clients := s.blockClients("BLPOP {b}list 0", "BLPOP {b}other {b}list 0", "BLPOP {b}list {b}list 0")
+		s.connect().requireExchange("RPUSH {b}list 0 1 2", ":3", text, expected)
+		for index, client := range clients {
+			client.requireReplies(fmt.Sprintf("*2 $7 {b}list $1 %d", index))
+		}
+		s.waitForBlockedClients(0)
+	}
+	require.Zero(t, s.findLeader().server.waiters.readyCount.Load())
+}
+
+func TestStalledWaiterDelaysItsSlotOnlyOnce(t *testing.T) {
+	s := startTestShard(t, Config{})
+	waiters := &s.findLeader().server.waiters
+	// No connection runs this waiter.
+	waiters.join(&keyWaiter{operation: operation{route: route{slot: slotOfB, hasSlot: true}}, keys: []queueKey{{key: "{b}list"}}})
+	s.connect().requireExchange("SET {b}k 1", "+OK")
+	require.Zero(t, waiters.readyCount.Load())
+}

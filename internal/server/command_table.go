@@ -25,7 +25,7 @@ type commandEntry struct {
 var (
 	operatorCommands    = []string{"flushall", "flushdb", "script|flush", "script|kill"}
 	applicationCommands = []string{"spublish", "script|load"}
-	neverQueuedCommands = []string{"multi", "exec", "discard", "watch", "quit", "reset"}
+	neverQueuedCommands = []string{"exec", "discard", "quit", "reset"}
 	subscriberCommands  = []string{"ssubscribe", "sunsubscribe", "ping", "quit", "reset"}
 )
 

@@ -115,7 +115,8 @@ func (c *connection) handleReadiness() (isDone bool) {
 // processInput executes everything received, then waits for the outcomes once
 // and sends the replies in one write.
 func (c *connection) processInput() (isDelegated bool) {
-	if hosted := c.server.config.Shard(); hosted != nil {
+	// A blocked client reads no request, and other commands may be yielding to it.
+	if hosted := c.server.config.Shard(); hosted != nil && c.blocked == nil {
 		hosted.AwaitAdmission()
 	}
 	for {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"strings"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/auth"
@@ -22,8 +23,9 @@ func (c *connection) dispatchCommand(args [][]byte) {
 		err = errNoAuth
 	}
 	if err != nil {
-		if cmd != nil && cmd.Name == "exec" && c.transaction.isOpen {
+		if c.transaction.isOpen && command.IsKeyword(args[0], "exec") {
 			c.discardTransaction()
+			err = command.Errorf("EXECABORT Transaction discarded because of: %s", strings.TrimPrefix(err.Error(), "ERR "))
 		}
 		c.rejectCommand(err)
 		return

@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/command"
 	"github.com/slotkv/slotkv/internal/membudget"
@@ -24,6 +25,9 @@ type operation struct {
 	key []byte
 	// shard is set by submit.
 	shard *shard.Shard
+	// yieldDuration is the time that submit has waited for blocked clients.
+	yieldDuration    time.Duration
+	hasYieldTimedOut bool
 }
 
 func (c *connection) executeCommand(cmd *command.Command, args [][]byte) {
@@ -94,12 +98,13 @@ func (c *connection) executeOperation(op *operation) {
 // submit hands op to the shard. On success its reply is at the end of the output.
 func (c *connection) submit(op *operation) (pendingReply, shard.Result) {
 	b := c.batch
-	op.shard = c.server.config.Shard()
+	op.shard, op.yieldDuration, op.hasYieldTimedOut = c.server.config.Shard(), 0, false
 	for {
 		reply := pendingReply{start: b.output.GetMark(), route: op.route}
 		if op.shard == nil || (c.redirectedSlots != nil && c.isRedirected(op.route)) {
 			return reply, shard.Result{Status: shard.NotOwner}
 		}
+		c.yieldToWaiters(op)
 		b.operation = *op
 		b.request.Slot, b.request.Key, b.request.IsWrite = op.route.slot, op.key, op.flags&command.Write != 0
 		b.request.Arrival, b.request.FreesSpace = b.arrival, op.flags&command.FreesSpace != 0
@@ -109,10 +114,14 @@ func (c *connection) submit(op *operation) (pendingReply, shard.Result) {
 		} else {
 			result = op.shard.ExecuteOnShard(&b.context, &b.request)
 		}
-		if result.Err == nil || !errors.Is(result.Err, errEarlierFailure) {
+		switch {
+		case result.Err == nil:
+			return reply, result
+		case errors.Is(result.Err, errEarlierFailure):
+			c.settleReplies()
+		case !errors.Is(result.Err, errWaiterReady):
 			return reply, result
 		}
-		c.settleReplies()
 	}
 }
 
@@ -124,6 +133,9 @@ func (c *connection) runOperation(context *command.Context) error {
 		if ticket := b.pending[count-1].ticket; ticket.IsResolved() && ticket.Wait() != shard.Confirmed {
 			return errEarlierFailure
 		}
+	}
+	if predecessor, _ := c.server.waiters.findPredecessor(c, b.operation.route); predecessor != nil && !b.operation.hasYieldTimedOut {
+		return errWaiterReady
 	}
 	context.IsNested = false
 	return b.operation.run(c)
@@ -151,10 +163,10 @@ func (c *connection) recordResult(reply pendingReply, result shard.Result) {
 
 // submitAndWait executes an operation that writes no reply and waits for its
 // outcome. If the slot is not served here, it returns the reason.
-func (c *connection) submitAndWait(op *operation) shard.Status {
+func (c *connection) submitAndWait(op *operation) (shard.Status, error) {
 	_, result := c.submit(op)
 	if result.Status == shard.Executed && result.Ticket.Wait() != shard.Confirmed {
-		return shard.NotLeader
+		return shard.NotLeader, nil
 	}
-	return result.Status
+	return result.Status, result.Err
 }

@@ -86,11 +86,11 @@ func (c *connection) handleSubscribe(args [][]byte) error {
 
 // watchChannels registers all subscriptions, with a quorum's confirmation, or none.
 func (c *connection) watchChannels(id slot.ID, subscriptions ...*subscription) (status shard.Status, err error) {
-	status = c.submitAndWait(&operation{route: route{slot: id, hasSlot: true}, run: func(c *connection) error {
+	status, err = c.submitAndWait(&operation{route: route{slot: id, hasSlot: true}, run: func(c *connection) error {
 		for _, s := range subscriptions {
 			s.watch.removeAll()
-			if err = s.watch.add(c.batch, []byte(s.channel), s); err != nil {
-				break
+			if err := s.watch.add(c.batch, []byte(s.channel), s); err != nil {
+				return err
 			}
 		}
 		return nil

@@ -21,7 +21,7 @@ const (
 
 func init() {
 	command.RegisterGroup("transactions",
-		newCommand("multi", 1, command.Fast, (*connection).handleMulti, ""),
+		newCommand("multi", 1, command.Fast|stateful, (*connection).handleMulti, ""),
 		markLinear("the queued commands", newCommand("exec", 1, 0, (*connection).handleExec,
 			"A runtime error rolls back every command, and the reply is one EXECABORT error that names the failed command.")),
 		newCommand("discard", 1, command.Fast, (*connection).handleDiscard, ""),
@@ -46,9 +46,6 @@ type transaction struct {
 }
 
 func (c *connection) handleMulti([][]byte) error {
-	if c.transaction.isOpen {
-		return command.Error("ERR MULTI calls can not be nested")
-	}
 	c.transaction.isOpen, c.transaction.queue = true, acquireCommandQueue()
 	c.batch.output.WriteOK()
 	return nil

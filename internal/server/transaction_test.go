@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 const (
@@ -22,7 +24,7 @@ func TestTransactionIsAllOrNothing(t *testing.T) {
 		"MULTI", "+OK", "INCR {b}k", queued, "GET", "-ERR wrong number of arguments for 'get' command", "EXEC", execAbort,
 		"MULTI", "+OK", "INCR {b}k", queued, "INCR {c}k", queued, "EXEC", crossSlot,
 		"MULTI", "+OK", "INCR {b}k", queued, "FLUSHALL", "-ERR Command 'flushall' not allowed inside a transaction", "EXEC", execAbort,
-		"MULTI", "+OK", "MULTI", "-ERR MULTI calls can not be nested", "INCR {b}k", queued, "DISCARD", "+OK",
+		"MULTI", "+OK", "INCR {b}k", queued, "DISCARD", "+OK",
 		"MULTI", "+OK", "EXEC", "*0",
 		"EXEC", "-ERR EXEC without MULTI",
 		"GET {b}k", "$1 2",
@@ -101,4 +103,51 @@ func TestWatchFailsAfterLeadershipReturns(t *testing.T) {
 		s.failOver()
 	}
 	client.requireExchange("MULTI", "+OK", "SET {b}k stale", queued, "EXEC", "*-1", "GET {b}k", "$5 other")
+}
+
+func TestMisplacedTransactionCommandAbortsTheTransaction(t *testing.T) {
+	startTestShard(t, Config{}).connect().requireExchange(
+		"MULTI", "+OK", "MULTI", "-ERR Command 'multi' not allowed inside a transaction", "SET {b}k 1", queued, "EXEC", execAbort,
+		"MULTI", "+OK", "WATCH {b}k", "-ERR Command 'watch' not allowed inside a transaction", "SET {b}k 1", queued, "EXEC", execAbort,
+		"MULTI", "+OK", "SET {b}k 1", queued,
+		"EXEC now", "-EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command",
+		"GET {b}k", "$-1",
+	)
+}
+
+func TestUnconfirmedCommandsLeaveNoConnectionState(t *testing.T) {
+	const refusal = "^-(MOVED|UNAVAILABLE) "
+	s := startTestShard(t, Config{})
+	watching, subscribing, executing, leader := s.connect(), s.connect(), s.connect(), s.findLeader()
+	executing.requireExchange("WATCH {b}k", "+OK", "MULTI", "+OK", "GET {b}k", queued)
+	for _, follower := range s.findFollowers() {
+		follower.stop()
+	}
+	watching.send("WATCH {b}k")
+	subscribing.send("SSUBSCRIBE {b}channel")
+	executing.send("EXEC")
+	require.Regexp(t, refusal, watching.receive())
+	require.Regexp(t, refusal, subscribing.receive())
+	require.Regexp(t, `^(\*-1|-UNAVAILABLE )`, executing.receive())
+	require.Zero(t, leader.server.watchBudget.GetUsedBytes())
+
+	// Under a stale WATCH, the command would be queued and EXEC would answer CROSSSLOT.
+	for _, client := range []*testClient{watching, subscribing, executing} {
+		client.send("MULTI", "SET {c}k 1", "EXEC")
+		client.requireReplies("+OK")
+		require.Regexp(t, refusal, client.receive())
+		client.requireReplies(execAbort)
+	}
+}
+
+func TestWatchRefusedForMemoryKeepsOnlyEarlierWatches(t *testing.T) {
+	s := startTestShard(t, Config{ClientMemoryBytes: 64 << 10})
+	client, other := s.connect(), s.connect()
+	longKey, refusal := strings.Repeat("k", 9<<10), "-"+errWatchMemory.Error()
+	client.requireExchange("WATCH {b}k {b}"+longKey, refusal, "MULTI", "+OK", "SET {c}k 1", queued, "EXEC", "*1 +OK")
+	for modifiedKey, expected := range map[string]string{"{b}refused": "*0", "{b}k": "*-1"} {
+		client.requireExchange("WATCH {b}k", "+OK", "WATCH {b}k {b}refused {b}"+longKey, refusal)
+		other.requireExchange("SET "+modifiedKey+" 1", "+OK")
+		client.requireExchange("MULTI", "+OK", "EXEC", expected)
+	}
 }

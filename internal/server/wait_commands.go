@@ -5,6 +5,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/command"
 	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/resp"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -19,34 +20,52 @@ const (
 func init() {
 	const note = "Every acknowledged write is already synced on a majority; this waits for further followers."
 	command.RegisterGroup("generic",
-		newCommand("wait", 3, stateful, (*connection).handleWait, note),
-		newCommand("waitaof", 4, stateful, (*connection).handleWaitAOF, note),
+		allowInScripts(newCommand("wait", 3, stateful, (*connection).handleWait, note), answerWaitInScript),
+		allowInScripts(newCommand("waitaof", 4, stateful, (*connection).handleWait, note), answerWaitInScript),
 	)
 }
 
-func (c *connection) handleWait(args [][]byte) error {
-	return c.waitForFollowers(args[1], args[2], func(followerCount int64) { c.batch.output.WriteInt(followerCount) })
+// waitRequest holds the arguments of WAIT or WAITAOF.
+type waitRequest struct {
+	isAOF                        bool
+	requiredCount, timeoutMillis int64
 }
 
-func (c *connection) handleWaitAOF(args [][]byte) error {
-	if localCount, err := command.ParseInt(args[1]); err != nil || localCount < 0 || localCount > 1 {
-		return command.Error("ERR value is out of range, value must between 0 and 1")
+func parseWait(args [][]byte) (request waitRequest, err error) {
+	if request.isAOF = command.IsKeyword(args[0], "waitaof"); request.isAOF {
+		if localCount, err := command.ParseInt(args[1]); err != nil || localCount < 0 || localCount > 1 {
+			return request, command.Error("ERR value is out of range, value must between 0 and 1")
+		}
 	}
-	// A write is applied, and so acknowledged, only after the leader has synced it.
-	return c.waitForFollowers(args[2], args[3], func(followerCount int64) {
-		c.batch.output.WriteArrayHeader(2)
-		c.batch.output.WriteInt(1)
-		c.batch.output.WriteInt(followerCount)
-	})
+	request.requiredCount, request.timeoutMillis, err = command.ParseIntPair(args[len(args)-2], args[len(args)-1])
+	if err == nil && request.timeoutMillis < 0 {
+		err = command.Error("ERR timeout is negative")
+	}
+	return request, err
 }
 
-func (c *connection) waitForFollowers(countArgument, timeoutArgument []byte, writeReply func(followerCount int64)) error {
-	requiredCount, timeoutMillis, err := command.ParseIntPair(countArgument, timeoutArgument)
+func (r waitRequest) writeReply(output *resp.Writer, followerCount int64) {
+	if r.isAOF {
+		// A write is applied, and so acknowledged, only after the leader has synced it.
+		output.WriteArrayHeader(2)
+		output.WriteInt(1)
+	}
+	output.WriteInt(followerCount)
+}
+
+// answerWaitInScript cannot block, so it counts the followers that the script's own reply waits for.
+func answerWaitInScript(c *command.Context) error {
+	request, err := parseWait(c.Args)
+	if err == nil {
+		request.writeReply(c.Reply, shard.CountQuorumFollowers(c))
+	}
+	return err
+}
+
+func (c *connection) handleWait(args [][]byte) error {
+	request, err := parseWait(args)
 	if err != nil {
 		return err
-	}
-	if timeoutMillis < 0 {
-		return command.Error("ERR timeout is negative")
 	}
 	c.settleReplies()
 	leader := c.server.getLeader()
@@ -66,8 +85,8 @@ func (c *connection) waitForFollowers(countArgument, timeoutArgument []byte, wri
 		if !hasEnded {
 			followerCount = countFollowersAt(status, targetIndex)
 		}
-		if followerCount >= requiredCount || hasTimedOut || hasEnded {
-			writeReply(followerCount)
+		if followerCount >= request.requiredCount || hasTimedOut || hasEnded {
+			request.writeReply(&c.batch.output, followerCount)
 			return true
 		}
 		interval = min(2*interval, maxReplicationPollInterval)
@@ -78,7 +97,7 @@ func (c *connection) waitForFollowers(countArgument, timeoutArgument []byte, wri
 		pollTimer.Stop()
 		return nil
 	}
-	c.block(time.Duration(min(timeoutMillis, maxWaitMillis))*time.Millisecond, &blockedCommand{retry: retry, release: func() { pollTimer.Stop() }})
+	c.block(time.Duration(min(request.timeoutMillis, maxWaitMillis))*time.Millisecond, &blockedCommand{retry: retry, release: func() { pollTimer.Stop() }})
 	return nil
 }
 

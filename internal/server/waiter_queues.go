@@ -1,25 +1,55 @@
 package server
 
 import (
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/keyspace"
+	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/slot"
 )
+
+// maxYield bounds the wait of a command for ready waiters, whose connections may be stalled in a write.
+const maxYield = shard.MaxHold / 2
+
+// errWaiterReady stops an operation that would overtake a ready waiter.
+var errWaiterReady = errors.New("a blocked client of the slot must be served first")
+
+// queueKey includes the type, so that BZPOPMIN does not keep a list from a later BLPOP.
+type queueKey struct {
+	key       string
+	valueType keyspace.Type
+}
 
 // waiterQueues orders the clients that are blocked on each key. Only the head of
 // a queue watches the shard, so a push wakes one client, the longest waiting.
+//
+// A head is ready from a change of its keys until it has run again. Meanwhile
+// the other commands of its slot yield, so it is served directly after the push.
+// See journal/blocked-client-order.md.
 type waiterQueues struct {
 	mutex sync.Mutex
-	byKey map[string][]*keyWaiter
+	byKey map[queueKey][]*keyWaiter
+	// readyBySlot holds, for each ready waiter, a channel that is closed when it has run.
+	readyBySlot map[slot.ID]map[*keyWaiter]chan struct{}
+	// The counts of ready waiters let other commands skip the mutex.
+	readyCount      atomic.Int32
+	slotReadyCounts [slot.Count]atomic.Int32
 }
 
 func (q *waiterQueues) join(waiter *keyWaiter) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.byKey == nil {
-		q.byKey = map[string][]*keyWaiter{}
+		q.byKey, q.readyBySlot = map[queueKey][]*keyWaiter{}, map[slot.ID]map[*keyWaiter]chan struct{}{}
 	}
 	for _, key := range waiter.keys {
-		q.byKey[key] = append(q.byKey[key], waiter)
+		if q.byKey[key] = append(q.byKey[key], waiter); len(q.byKey[key]) == 1 {
+			q.markReadyLocked(waiter)
+		}
 	}
 }
 
@@ -27,7 +57,7 @@ func (q *waiterQueues) join(waiter *keyWaiter) {
 func (q *waiterQueues) mayRetry(waiter *keyWaiter) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return waiter.followsRefusal || slices.ContainsFunc(waiter.keys, func(key string) bool { return q.byKey[key][0] == waiter })
+	return waiter.followsRefusal || slices.ContainsFunc(waiter.keys, func(key queueKey) bool { return q.byKey[key][0] == waiter })
 }
 
 // leave wakes the new heads. After a refusal it wakes all who wait on the same
@@ -47,12 +77,93 @@ func (q *waiterQueues) leave(waiter *keyWaiter) {
 		if index > 0 {
 			continue
 		}
+		q.markReadyLocked(queue[0])
 		queue[0].connection.wake()
 		if waiter.isRefused && !waiter.followsRefusal {
 			for _, other := range queue {
 				other.followsRefusal = true
 				other.connection.wake()
 			}
+		}
+	}
+	// The successors are ready by now, so no command runs between them and waiter.
+	q.clearReadyLocked(waiter)
+}
+
+func (q *waiterQueues) markReady(waiter *keyWaiter) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.markReadyLocked(waiter)
+}
+
+func (q *waiterQueues) markReadyLocked(waiter *keyWaiter) {
+	id := waiter.operation.route.slot
+	if q.readyBySlot[id] == nil {
+		q.readyBySlot[id] = map[*keyWaiter]chan struct{}{}
+	}
+	if q.readyBySlot[id][waiter] == nil {
+		q.readyBySlot[id][waiter] = make(chan struct{})
+		q.readyCount.Add(1)
+		q.slotReadyCounts[id].Add(1)
+	}
+}
+
+func (q *waiterQueues) clearReady(waiter *keyWaiter) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.clearReadyLocked(waiter)
+}
+
+func (q *waiterQueues) clearReadyLocked(waiter *keyWaiter) {
+	id := waiter.operation.route.slot
+	if hasRun := q.readyBySlot[id][waiter]; hasRun != nil {
+		delete(q.readyBySlot[id], waiter)
+		q.readyCount.Add(-1)
+		if q.slotReadyCounts[id].Add(-1) == 0 {
+			delete(q.readyBySlot, id)
+		}
+		close(hasRun)
+	}
+}
+
+// findPredecessor returns a ready waiter that must run before a command of c, or nil.
+func (q *waiterQueues) findPredecessor(c *connection, target route) (predecessor *keyWaiter, hasRun <-chan struct{}) {
+	if q.readyCount.Load() == 0 || !target.hasSlot || q.slotReadyCounts[target.slot].Load() == 0 {
+		return nil, nil
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	ready := q.readyBySlot[target.slot]
+	if c.blocked == nil || c.blocked.waiter == nil {
+		for waiter, hasRun := range ready {
+			return waiter, hasRun
+		}
+		return nil, nil
+	}
+	// A waiter yields only to waiters that joined before it, so there is no cycle.
+	for _, key := range c.blocked.waiter.keys {
+		if head := q.byKey[key][0]; head != c.blocked.waiter && ready[head] != nil {
+			return head, ready[head]
+		}
+	}
+	return nil, nil
+}
+
+// yieldToWaiters waits until op has no predecessor, or for maxYield in all its calls.
+func (c *connection) yieldToWaiters(op *operation) {
+	for q := &c.server.waiters; !op.hasYieldTimedOut; {
+		predecessor, hasRun := q.findPredecessor(c, op.route)
+		if predecessor == nil {
+			return
+		}
+		start := time.Now()
+		select {
+		case <-hasRun:
+			op.yieldDuration += time.Since(start)
+		case <-time.After(maxYield - op.yieldDuration):
+			// A stalled waiter delays its slot only once.
+			q.clearReady(predecessor)
+			op.hasYieldTimedOut = true
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/command"
@@ -9,7 +10,7 @@ import (
 )
 
 func init() {
-	watch := markLinear("the keys", newCommand("watch", -2, command.Fast, (*connection).handleWatch,
+	watch := markLinear("the keys", newCommand("watch", -2, command.Fast|stateful, (*connection).handleWatch,
 		"The keys must share the slot of the transaction. After a cutover or failover EXEC returns null."))
 	watch.Keys = command.AllKeys
 	command.RegisterGroup("transactions", watch, newCommand("unwatch", 1, command.Fast, (*connection).handleUnwatch, ""))
@@ -38,9 +39,6 @@ func (w *watchSet) hasConflict(context *command.Context) bool {
 }
 
 func (c *connection) handleWatch(args [][]byte) error {
-	if c.transaction.isOpen {
-		return command.Error("ERR WATCH inside MULTI is not allowed")
-	}
 	id, _, err := command.FindByFullName(args[0]).FindSlot(args)
 	if err != nil {
 		return err
@@ -49,31 +47,46 @@ func (c *connection) handleWatch(args [][]byte) error {
 	if watches == nil {
 		watches = &watchSet{keys: c.server.newKeyRegistrations(), slot: id}
 	}
+	newKeys := slices.DeleteFunc(slices.Clone(args[1:]), func(key []byte) bool { return watches.keys.byKey[string(key)] != nil })
+	// The outcome is awaited here: a client sends no UNWATCH after a WATCH that failed.
+	target := route{slot: id, hasSlot: true}
+	status, err := c.registerWatches(target, watches, args[1:])
+	if status == shard.Executed && err == nil {
+		c.watches, watches.isCrossSlot = watches, watches.isCrossSlot || watches.slot != id
+		return c.replyOK(nil)
+	}
+	for _, key := range newKeys {
+		watches.keys.remove(string(key))
+	}
+	if status != shard.Executed {
+		c.writeRefusal(&c.batch.output, target, status)
+		return nil
+	}
+	return err
+}
+
+// registerWatches adds keys to watches, with a quorum's confirmation. After a failure, some may remain.
+func (c *connection) registerWatches(target route, watches *watchSet, keys [][]byte) (shard.Status, error) {
 	hasExpiredKeys := false
-	op := operation{route: route{slot: id, hasSlot: true}, run: func(c *connection) error {
+	op := operation{route: target, run: func(c *connection) error {
 		b := c.batch
-		for _, key := range args[1:] {
+		for _, key := range keys {
 			command.TouchKey(&b.context, key)
 		}
 		// Deleting a key that had expired before WATCH must not count as a conflict.
 		if hasExpiredKeys = len(b.context.ModifiedKeys) > 0; hasExpiredKeys {
 			return nil
 		}
-		c.watches = watches
-		watches.isCrossSlot = watches.isCrossSlot || watches.slot != id
-		for _, key := range args[1:] {
+		for _, key := range keys {
 			if err := watches.keys.add(b, key, watches); err != nil {
-				watches.isModified.Store(true)
 				return err
 			}
 		}
-		b.output.WriteOK()
 		return nil
 	}}
 	for {
-		if reply, result := c.submit(&op); result.Status != shard.Executed || !hasExpiredKeys {
-			c.recordResult(reply, result)
-			return nil
+		if status, err := c.submitAndWait(&op); status != shard.Executed || err != nil || !hasExpiredKeys {
+			return status, err
 		}
 	}
 }
