@@ -143,7 +143,7 @@ func (c *controller) registerMethods() {
 	handleOnLeader(c, api.RegisterNode, (*leader).registerNode)
 	handleOnLeader(c, api.SendHeartbeat, (*leader).receiveHeartbeat)
 	handleOnLeader(c, api.GetClusterStatus, (*leader).getStatus)
-	handleOnLeader(c, api.AdmitMigrations, (*leader).admitMigrations)
+	handleOnLeader(c, api.AdmitMigrations, (*leader).admitWithinSpace)
 	handleOnLeader(c, api.ListMigrations, (*leader).listMigrations)
 	handleOnLeader(c, api.CancelMigration, (*leader).cancelMigration)
 	handleOnLeader(c, api.ReportMigration, (*leader).receiveMigrationReport)

@@ -22,8 +22,10 @@ type leader struct {
 	drivers    *driverTable
 	// transferredAt maps a shard to the time of its last deliberate change of leader.
 	transferredAt sync.Map
-	duties        []duty
-	tasks         sync.WaitGroup
+	// admissionMutex makes each check of disk space count the migrations admitted before it.
+	admissionMutex sync.Mutex
+	duties         []duty
+	tasks          sync.WaitGroup
 }
 
 // duty is a recurring task of the leader.

@@ -103,6 +103,13 @@ func (s *importSession) receiveEntries(ctx context.Context) (err error) {
 
 // handleEntry proposes entry. Apply validates it, so no decision depends on this leader's state.
 func (s *importSession) handleEntry(ctx context.Context, entry *migration.Entry, proposal []byte) error {
+	if err := s.mover.checkImportSpace(entry); err != nil {
+		if entry.Kind != migration.KindBeginImport {
+			return err // The source reconnects and probes, and the rejection of a probe aborts its export.
+		}
+		s.results <- importResult{kind: entry.Kind, ack: migration.Ack{Rejection: err.Error()}}
+		return nil
+	}
 	switch entry.Kind {
 	case migration.KindBeginImport:
 		// The source probes only with nothing in flight, so this answer keeps the order.

@@ -66,6 +66,7 @@ type Mover struct {
 	retainedIndex atomic.Uint64
 	importLimiter *importLimiter
 	pacer         pacer
+	space         importSpace
 	inquiries     singleflight.Group
 	sweepSignal   chan struct{}
 
@@ -92,6 +93,7 @@ func New(config Config) *Mover {
 	m.state = migration.NewState(&stateStore{mover: m})
 	m.lifetime, m.cancel = context.WithCancel(context.Background())
 	m.handleMethods()
+	m.handleSpaceMethods()
 	m.startTask(m.runStagingSweeps)
 	failpoint.HandleMethods(config.Endpoint)
 	return m
@@ -107,6 +109,7 @@ func (m *Mover) Interrupt() {
 // Close ends all work. The caller closes the shard before it, and the store after it.
 func (m *Mover) Close() {
 	m.unhandleMethods()
+	m.unhandleSpaceMethods()
 	m.Interrupt()
 	m.tasks.Wait()
 }

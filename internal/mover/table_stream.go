@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/storage"
 )
 
 // On a stream, a table is a frame for each block of its file, an empty frame and its fileDigest.
@@ -169,6 +170,10 @@ func (m *Mover) receiveTable(source, successor *stream, request stageRequest, ex
 		return err
 	}
 	defer file.discard(m.lifetime)
+	class := storage.BulkImport
+	if expected != nil {
+		class = storage.BulkRepair // The table's entry has committed.
+	}
 	hasher, buffer := xxh3.New(), acquireBlock()
 	defer releaseBlock(buffer)
 	for {
@@ -178,6 +183,9 @@ func (m *Mover) receiveTable(source, successor *stream, request stageRequest, ex
 		}
 		if len(block) == 0 {
 			break
+		}
+		if err := m.checkBulkWrite(class, len(block)); err != nil {
+			return err
 		}
 		if successor != nil {
 			if err := successor.writeBlock(block); err != nil {

@@ -22,10 +22,11 @@ const (
 // openStore sets a damaged store aside and opens an empty one, which the replica fills from its peers.
 func (h *shardHost) openStore(logger *slog.Logger) (*storage.Store, error) {
 	options := storage.Options{
-		Directory:         h.getPath(storeDirectory),
-		MemoryBudgetBytes: computeStoreBytes(h.memoryBytes),
-		Logger:            logger,
-		OnFatal:           h.exitOnStoreFault,
+		Directory:           h.getPath(storeDirectory),
+		MemoryBudgetBytes:   computeStoreBytes(h.memoryBytes),
+		ComputeReserveBytes: replica.Config{DiskReserveBytes: h.diskReserveBytes}.ComputeDiskReserve,
+		Logger:              logger,
+		OnFatal:             h.exitOnStoreFault,
 	}
 	reason, err := os.ReadFile(h.getPath(rebuildMarker))
 	if errors.Is(err, fs.ErrNotExist) {

@@ -6,13 +6,18 @@ import "cmp"
 // within Config.DiskReserveBytes of full, or no quorum has more space. It takes no lock.
 func (r *Replica) IsDiskFull() bool { return r.isOwnDiskFull.Load() || r.isQuorumDiskFull.Load() }
 
+// ComputeDiskReserve returns DiskReserveBytes, or its default for a disk of totalBytes.
+func (c Config) ComputeDiskReserve(totalBytes int64) int64 {
+	return cmp.Or(c.DiskReserveBytes, min(totalBytes/10, 2*cmp.Or(c.CheckpointBytes, defaultCheckpointBytes)))
+}
+
 func (m *maintainer) measureDisk() {
 	usage, err := m.config.FS.GetDiskUsage(m.config.Directory)
 	if err != nil {
 		return
 	}
 	freeBytes := int64(usage.AvailBytes)
-	reserveBytes := cmp.Or(m.config.DiskReserveBytes, min(int64(usage.TotalBytes)/10, 2*m.config.CheckpointBytes))
+	reserveBytes := m.config.ComputeDiskReserve(int64(usage.TotalBytes))
 	m.spareBytes = (freeBytes + m.log.CountBytesAfter(0) - reserveBytes) / 2
 	if m.isOwnDiskFull.Load() {
 		reserveBytes += reserveBytes / 8 // Hysteresis keeps the leadership from oscillating.

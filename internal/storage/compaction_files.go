@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -73,8 +72,8 @@ type compactionFile struct {
 
 func (f *compactionFile) Write(data []byte) (int, error) {
 	if f.stepBytes += int64(len(data)); f.stepBytes >= pacingStepBytes {
-		if !f.disk.hasSpaceForCompaction() {
-			return 0, fmt.Errorf("compaction would use the reserved disk space: %w", syscall.ENOSPC)
+		if err := checkSpareBytes(f.stepBytes, f.disk.measureSpareBytes(BulkRepair)); err != nil {
+			return 0, fmt.Errorf("compact tables: %w", err)
 		}
 		for f.disk.shouldDeferCompaction() {
 			if clock.Sleep(f.disk.closing, busySampleInterval) != nil {

@@ -51,11 +51,12 @@ type disk struct {
 	references   atomic.Int64
 	scratchCount atomic.Uint64
 	// level0Sublevels measures how far compaction is behind.
-	level0Sublevels      atomic.Int32
-	compactionCount      atomic.Int32 // in progress
-	hasCompactionFailed  atomic.Bool
-	isCompactionDeferred atomic.Bool
-	reserveBytes         atomic.Int64
+	level0Sublevels                   atomic.Int32
+	compactionCount                   atomic.Int32 // in progress
+	hasCompactionFailed               atomic.Bool
+	isCompactionDeferred              atomic.Bool
+	reserveBytes                      atomic.Int64
+	startupBallast, checkpointBallast *ballast
 	// doFiltersFit enables the bloom filters of the last level, where most lookups of new keys
 	// end. A filter that is not cached costs far more to load than the block that it saves.
 	doFiltersFit atomic.Bool
@@ -72,7 +73,7 @@ type disk struct {
 }
 
 func openDisk(options Options, limits memoryLimits) (*disk, error) {
-	d := &disk{options: options}
+	d := &disk{options: options, startupBallast: openBallast(options, startupBallastName), checkpointBallast: openBallast(options, checkpointBallastName)}
 	d.closing, d.startClosing = context.WithCancel(context.Background())
 	d.pebbleOptions = d.makePebbleOptions(limits)
 	var err error

@@ -2,6 +2,8 @@ package storage
 
 import (
 	"errors"
+	"fmt"
+	"math"
 	"syscall"
 	"time"
 )
@@ -10,6 +12,23 @@ const (
 	diskFullRetryInterval = 200 * time.Millisecond
 	// logReserveBytes of the reserve are for the Raft log.
 	logReserveBytes = 64 << 20
+	// importMarginDivisor sets the share of the reserve that an import leaves free on top of it, so
+	// that client writes are still accepted while the import stops and rolls back.
+	importMarginDivisor = 4
+)
+
+// ErrNoSpace is wrapped by the error of a bulk write that the Store refuses.
+var ErrNoSpace = errors.New("not enough disk space")
+
+// BulkClass selects how much of the reserve a bulk write leaves free.
+type BulkClass int
+
+const (
+	// BulkImport is data that can be rolled back. It leaves the whole reserve and a margin.
+	BulkImport BulkClass = iota
+	// BulkRepair is a compaction, or committed data that this replica lacks. It leaves only the last
+	// quarter of the reserve, because a full shard must be able to free space and regain a replica.
+	BulkRepair
 )
 
 func isOutOfSpace(err error) bool {
@@ -21,8 +40,47 @@ func isOutOfSpace(err error) bool {
 // The caller then refuses writes that add data. It does not block.
 func (s *Store) IsDiskFull() bool { return s.disk.isFull.Load() }
 
-// measureFreeSpace updates isFull for a store of storedBytes.
-func (d *disk) measureFreeSpace(limits memoryLimits, storedBytes int64) {
+// MeasureSpareBytes returns how much bulk writes of class may still add. It is
+// negative if the free space is already below their limit.
+func (s *Store) MeasureSpareBytes(class BulkClass) int64 {
+	spareBytes := s.disk.measureSpareBytes(class)
+	if class == BulkImport {
+		spareBytes -= s.getDirtyBytes()
+	}
+	return spareBytes
+}
+
+// CheckBulkWrite precedes each block of every bulk write to the Store's file
+// system, inside or outside its directory. It measures the free space, so it
+// accounts for all other writers. The error wraps ErrNoSpace.
+func (s *Store) CheckBulkWrite(class BulkClass, byteCount int64) error {
+	return checkSpareBytes(byteCount, s.MeasureSpareBytes(class))
+}
+
+func checkSpareBytes(byteCount, spareBytes int64) error {
+	if byteCount <= spareBytes {
+		return nil
+	}
+	return fmt.Errorf("%w: %d more bytes must be free to keep the disk reserve", ErrNoSpace, byteCount-spareBytes)
+}
+
+func (s *Store) getDirtyBytes() int64 { return s.activeBytes.Load() + s.unwrittenBytes.Load() }
+
+func (d *disk) measureSpareBytes(class BulkClass) int64 {
+	usage, err := d.options.FS.GetDiskUsage(d.options.Directory)
+	if err != nil {
+		return math.MaxInt64 / 2 // The file system has no limit that it reports.
+	}
+	freeBytes, reserveBytes, ballastBytes := int64(usage.AvailBytes), d.reserveBytes.Load(), d.checkpointBallast.getSize()
+	if class == BulkRepair {
+		return freeBytes - max(reserveBytes/4-ballastBytes, reserveBytes/8)
+	}
+	callerBytes := d.options.ComputeReserveBytes(int64(usage.TotalBytes))
+	return freeBytes - max(reserveBytes-ballastBytes, callerBytes) - max(reserveBytes, callerBytes)/importMarginDivisor
+}
+
+// measureFreeSpace updates isFull and the ballast for a store of storedBytes.
+func (d *disk) measureFreeSpace(limits memoryLimits, storedBytes, dirtyBytes int64) {
 	usage, err := d.options.FS.GetDiskUsage(d.options.Directory)
 	if err != nil {
 		return // The file system has no limit that it reports.
@@ -31,16 +89,12 @@ func (d *disk) measureFreeSpace(limits memoryLimits, storedBytes int64) {
 	reserveBytes := 3*limits.generationBytes + max(storedBytes/20, min(storedBytes, 2*level0CompactionSublevels*limits.generationBytes)) + logReserveBytes
 	reserveBytes = min(reserveBytes, int64(usage.TotalBytes/3))
 	d.reserveBytes.Store(reserveBytes)
-	isFull := int64(usage.AvailBytes) < reserveBytes
+	freeBytes := int64(usage.AvailBytes)
+	isFull := freeBytes+d.checkpointBallast.getSize() < reserveBytes
 	if d.isFull.Swap(isFull) != isFull {
-		d.options.Logger.Warn("free disk space crossed the reserve", "is_full", isFull, "free_bytes", usage.AvailBytes, "reserve_bytes", reserveBytes)
+		d.options.Logger.Warn("free disk space crossed the reserve", "is_full", isFull, "free_bytes", freeBytes, "reserve_bytes", reserveBytes)
 	}
-}
-
-// hasSpaceForCompaction keeps the last quarter of the reserve for checkpoints and the log.
-func (d *disk) hasSpaceForCompaction() bool {
-	usage, err := d.options.FS.GetDiskUsage(d.options.Directory)
-	return err != nil || int64(usage.AvailBytes) >= d.reserveBytes.Load()/4
+	d.adjustBallast(freeBytes, reserveBytes, dirtyBytes)
 }
 
 // retryWhileDiskFull repeats write while it fails for lack of space and the store is open.
@@ -53,6 +107,7 @@ func (s *Store) retryWhileDiskFull(write func() error) error {
 		if attempt == 0 {
 			s.disk.options.Logger.Warn("waiting for disk space", "error", err)
 		}
+		s.disk.checkpointBallast.release()
 		select {
 		case <-s.disk.closing.Done():
 			return err

@@ -42,7 +42,7 @@ func (s *Store) runSampler() {
 func (s *Store) sampleDisk() {
 	metrics := s.disk.database.Metrics()
 	s.disk.level0Sublevels.Store(metrics.Levels[0].Sublevels)
-	s.disk.measureFreeSpace(s.limits, int64(metrics.DiskSpaceUsage()))
+	s.disk.measureFreeSpace(s.limits, int64(metrics.DiskSpaceUsage()), s.getDirtyBytes())
 }
 
 // measureFilters compares the size of all bloom filters with the block cache.

@@ -16,7 +16,10 @@ type Options struct {
 	// MemoryBudgetBytes bounds all caches and write buffers of the Store. They
 	// are allocated on demand.
 	MemoryBudgetBytes int64
-	Logger            *slog.Logger
+	// ComputeReserveBytes returns the free space, of a disk of totalBytes, below which the caller
+	// refuses client writes. Imports stay above it as well as above the Store's own reserve.
+	ComputeReserveBytes func(totalBytes int64) int64
+	Logger              *slog.Logger
 	// OnFatal receives I/O errors and corruption. It must not return; the Store
 	// panics if it does.
 	OnFatal func(error)
@@ -28,6 +31,9 @@ func (o Options) applyDefaults() Options {
 	}
 	if o.MemoryBudgetBytes <= 0 {
 		o.MemoryBudgetBytes = defaultMemoryBudgetBytes
+	}
+	if o.ComputeReserveBytes == nil {
+		o.ComputeReserveBytes = func(int64) int64 { return 0 }
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)

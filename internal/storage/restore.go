@@ -6,19 +6,33 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
+// restoreRetryInterval is the time after which a snapshot that did not fit may have become smaller.
+const restoreRetryInterval = time.Minute
+
 // Restore replaces all contents, atomically and durably, by the stream that
-// Snapshot.WriteTo wrote at index. An error leaves the store unchanged. The
-// apply goroutine calls it between entries.
+// Snapshot.WriteTo wrote at index. An error leaves the store unchanged; it
+// wraps ErrNoSpace if the new state does not fit beside the old one. The apply goroutine calls it between entries.
 func (s *Store) Restore(index uint64, reader io.Reader) error {
+	// A retry fails before the transfer while the disk is as full as at the last failure.
+	spareBytes := s.MeasureSpareBytes(BulkRepair)
+	if time.Since(s.restoreRefusedAt) < restoreRetryInterval {
+		if err := checkSpareBytes(s.minRestoreBytes, spareBytes); err != nil {
+			return fmt.Errorf("restore snapshot at index %d: %w", index, err)
+		}
+	}
 	record := &checkpointRecord{index: index}
 	writer := &tableWriter{disk: s.disk, targetBytes: 4 * s.limits.tableBytes}
 	paths, err := copyStreamToTables(NewChunkReader(reader), writer, record)
 	if err != nil {
 		writer.discard()
+		if errors.Is(err, ErrNoSpace) {
+			s.minRestoreBytes, s.restoreRefusedAt = spareBytes+s.limits.tableBytes, time.Now()
+		}
 		return fmt.Errorf("restore snapshot at index %d: %w", index, err)
 	}
 
@@ -58,6 +72,9 @@ func copyStreamToTables(stream *ChunkReader, writer *tableWriter, record *checkp
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
+			return nil, err
+		}
+		if err := checkSpareBytes(int64(len(effects)), writer.disk.measureSpareBytes(BulkRepair)); err != nil {
 			return nil, err
 		}
 		for operation := range effects.IterateOperations() {

@@ -32,7 +32,7 @@ func (s *Store) GetStats() Stats {
 	stats := Stats{
 		AppliedIndex:    s.GetAppliedIndex(),
 		DurableIndex:    s.GetDurableIndex(),
-		DirtyBytes:      s.activeBytes.Load() + s.unwrittenBytes.Load(),
+		DirtyBytes:      s.getDirtyBytes(),
 		CacheBytes:      s.cache.arena.usedBytes.Load(),
 		BlockCacheBytes: metrics.BlockCache.Size,
 		DiskBytes:       int64(metrics.DiskSpaceUsage()),

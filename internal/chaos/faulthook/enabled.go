@@ -19,6 +19,9 @@ const IsEnabled = true
 const clockPollInterval = 50 * time.Millisecond
 
 func init() {
+	if directory := os.Getenv(VolumeVariable); directory != "" {
+		vfs.Default = newVolumeFS(vfs.Default, directory)
+	}
 	directory := os.Getenv(DirectoryVariable)
 	if directory == "" {
 		return

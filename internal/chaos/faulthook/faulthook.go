@@ -1,6 +1,6 @@
 // Package faulthook injects the faults that need help from inside a process:
-// lost unsynced writes and clock jumps. It acts only in a binary built with the
-// failpoints tag, and only if DirectoryVariable is set.
+// lost unsynced writes, clock jumps and small disks. It acts only in a binary built
+// with the failpoints tag, and only if DirectoryVariable or VolumeVariable is set.
 package faulthook
 
 import (

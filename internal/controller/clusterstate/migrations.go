@@ -57,7 +57,7 @@ func (s *State) ListMigratingShards() map[api.ShardID]bool {
 type Admit api.AdmitRequest
 
 func (c Admit) apply(s *State, now time.Time) (ids []uint64, err error) {
-	specs, err := c.splitBySource(s)
+	specs, err := c.SplitBySource(s)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +70,8 @@ func (c Admit) apply(s *State, now time.Time) (ids []uint64, err error) {
 	return ids, nil
 }
 
-func (c Admit) splitBySource(s *State) (specs []api.MigrationSpec, err error) {
+// SplitBySource validates the request and returns its migrations, without IDs.
+func (c Admit) SplitBySource(s *State) (specs []api.MigrationSpec, err error) {
 	if !s.IsFormed() {
 		return nil, errNotFormed
 	}

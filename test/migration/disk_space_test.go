@@ -1,0 +1,174 @@
+package migration
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/admin"
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/chaos/faulthook"
+	"github.com/slotkv/slotkv/internal/clustertest"
+	"github.com/slotkv/slotkv/internal/migration"
+	"github.com/slotkv/slotkv/internal/mover"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+const (
+	mebibyte = 1 << 20
+	// A volume of smallVolumeBytes has room for one import of 40 MB, but not for two.
+	smallVolumeBytes = 128 * mebibyte
+	destinationSlot  = slot.Count - 1
+)
+
+// volumeCluster has two shards, and a simulated volume for each replica of shard 1.
+type volumeCluster struct {
+	*clustertest.Cluster
+	t *testing.T
+}
+
+func startVolumeCluster(t *testing.T) volumeCluster {
+	cluster := clustertest.Create(t, clustertest.Options{ShardCount: 2, MemoryBytes: 256 * mebibyte})
+	for _, node := range cluster.ListShardNodes(1) {
+		node.Environment = []string{faulthook.VolumeVariable + "=" + cluster.GetDataDirectory(node)}
+	}
+	cluster.StartAll()
+	return volumeCluster{cluster, t}
+}
+
+func (c volumeCluster) loadHash(id slot.ID) largeHash {
+	hash := largeHash{key: slot.MakeKey(id, "large"), fieldCount: 10_000, valueBytes: 4096}
+	hash.loadFields(c.t, c.NewClient())
+	return hash
+}
+
+// setCapacity returns once nodes have adapted their reserve to it.
+func (c volumeCluster) setCapacity(capacityBytes int64, nodes ...*clustertest.Process) {
+	for _, node := range nodes {
+		require.NoError(c.t, faulthook.SetVolumeCapacity(c.GetDataDirectory(node), capacityBytes))
+	}
+	for _, node := range nodes {
+		c.waitForSpareBytes(node, 1)
+	}
+}
+
+func (c volumeCluster) waitForSpareBytes(node *clustertest.Process, minBytes int64) {
+	clustertest.WaitUntil(c.t, node.Name+" has spare space", func() error {
+		report, err := admin.CallNode(c.t.Context(), c.Admin, node.ClientAddress, api.MeasureSpace, api.SpaceRequest{Shard: 1})
+		if err == nil && report.SpareBytes < minBytes {
+			err = fmt.Errorf("%d bytes are spare, expected %d", report.SpareBytes, minBytes)
+		}
+		return err
+	})
+}
+
+// fillVolume acts as another program that leaves freeBytes.
+func (c volumeCluster) fillVolume(node *clustertest.Process, freeBytes int64) {
+	directory := c.GetDataDirectory(node)
+	capacityBytes, err := faulthook.ReadVolumeCapacity(directory)
+	require.NoError(c.t, err)
+	content := make([]byte, capacityBytes-faulthook.MeasureVolumeBytes(directory)-freeBytes)
+	require.NoError(c.t, os.WriteFile(filepath.Join(directory, "filler"), content, 0o600))
+}
+
+func (c volumeCluster) waitUntilDestinationAcceptsWrites() {
+	client := c.NewClient()
+	clustertest.WaitUntil(c.t, "shard 1 accepts a write", func() error {
+		return client.Set(c.t.Context(), slot.MakeKey(destinationSlot, "probe"), "1", 0).Err()
+	})
+}
+
+func TestAdmissionCountsEveryReplicaAndRunningImports(t *testing.T) {
+	t.Parallel()
+	cluster := startVolumeCluster(t)
+	first, _ := cluster.loadHash(5), cluster.loadHash(6)
+	follower := cluster.FindFollowers(1)[0]
+	cluster.setCapacity(smallVolumeBytes, follower)
+	refusal := "not enough disk space on replica " + follower.PeerAddress
+	clustertest.RequireFailure(t, refusal, "migrate", "--seed", cluster.GetSeed(), "--slots", "5-6", "--to", "1")
+
+	point := enableFailpoint(t, cluster.Cluster, cluster.FindLeader(1), mover.StepReceive, migration.KindBeginImport)
+	started := cluster.StartMigration("5", 1)
+	clustertest.RequireFailure(t, refusal, "migrate", "--seed", cluster.GetSeed(), "--slots", "6", "--to", "1")
+	point.disable()
+	final := cluster.WaitForMigration(started)
+	require.Equal(t, api.MigrationSucceeded, final.State, final.Message)
+	first.requireFields(t, cluster.NewClient())
+}
+
+func TestImportRollsBackAtTheReserve(t *testing.T) {
+	t.Parallel()
+	for name, isInline := range map[string]bool{"staged tables on all replicas": false, "log entries on one follower": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startVolumeCluster(t)
+			hash := cluster.loadHash(5)
+			limited := cluster.ListShardNodes(1)
+			if isInline {
+				limited = cluster.FindFollowers(1)[:1]
+				cluster.RunCLI("import-limit", "--shard", "1", "--keys-per-second", "2000")
+			}
+			cluster.setCapacity(smallVolumeBytes, limited...)
+			point := enableFailpoint(t, cluster.Cluster, cluster.FindLeader(1), mover.StepReceive, migration.KindBeginImport)
+			started := cluster.StartMigration("5", 1)
+			for _, node := range limited {
+				cluster.fillVolume(node, 80*mebibyte)
+			}
+			traffic := startLedger(t, cluster.Cluster, destinationSlot)
+			point.disable()
+
+			final := cluster.WaitForMigration(started)
+			require.Equal(t, api.MigrationFailed, final.State)
+			require.Contains(t, final.Message, "not enough disk space")
+			traffic.finish()
+			for _, node := range limited {
+				clustertest.WaitUntil(t, node.Name+" frees the imported data", func() error {
+					if usedBytes := faulthook.MeasureVolumeBytes(filepath.Join(cluster.GetDataDirectory(node), "staging")); usedBytes > mebibyte {
+						return fmt.Errorf("%d bytes are staged", usedBytes)
+					}
+					return nil
+				})
+				cluster.waitForSpareBytes(node, 10*mebibyte)
+				require.NotContains(t, cluster.readLog(node), "is_full=true")
+			}
+			hash.requireFields(t, cluster.NewClient())
+			verifyCluster(t, cluster.Cluster)
+		})
+	}
+}
+
+func (c volumeCluster) readLog(node *clustertest.Process) string {
+	content, err := os.ReadFile(c.GetLogPath(node))
+	require.NoError(c.t, err)
+	return string(content)
+}
+
+func TestShardRestartsOnExhaustedDisksAndFreesAnImport(t *testing.T) {
+	t.Parallel()
+	cluster := startVolumeCluster(t)
+	hash, nodes := cluster.loadHash(5), cluster.ListShardNodes(1)
+	own := largeHash{key: slot.MakeKey(destinationSlot, "own"), fieldCount: 1500, valueBytes: 4096}
+	own.loadFields(t, cluster.NewClient())
+	cluster.setCapacity(144*mebibyte, nodes...)
+	point := enableFailpoint(t, cluster.Cluster, cluster.FindLeader(1), mover.StepReceive, migration.KindImportChanges)
+	started := cluster.StartMigration("5", 1)
+	traffic := startLedger(t, cluster.Cluster, 5)
+	point.waitUntilReached()
+	cluster.Kill(nodes...)
+	for _, node := range nodes {
+		cluster.fillVolume(node, 0)
+	}
+	cluster.StartAll()
+
+	final := cluster.WaitForMigration(started)
+	require.Equal(t, api.MigrationFailed, final.State)
+	require.Contains(t, final.Message, "not enough disk space")
+	traffic.finish()
+	cluster.waitUntilDestinationAcceptsWrites()
+	own.requireFields(t, cluster.NewClient())
+	hash.requireFields(t, cluster.NewClient())
+	verifyCluster(t, cluster.Cluster)
+}
