@@ -78,6 +78,11 @@ func (m *Mover) checkBulkWrite(class storage.BulkClass, byteCount int) error {
 	return err
 }
 
+// isSpaceLow reports whether the space of an ended import is worth an early checkpoint.
+func (m *Mover) isSpaceLow() bool {
+	return m.shard.Store().MeasureSpareBytes(storage.BulkImport) < 0 || m.space.hasRefusedWithin(maxStagedDuration)
+}
+
 func (m *Mover) findOwnRefusal(byteCount int) string {
 	_ = m.checkBulkWrite(storage.BulkImport, byteCount) // It records the refusal.
 	return m.space.getRecentRefusal(&m.space.own)

@@ -46,6 +46,9 @@ func (m *Mover) ApplyOwnershipEntry(index uint64, payload []byte) any {
 	if entry.IsStaged {
 		m.ensureTableIsStaged(entry)
 	}
+	if entry.Kind == migration.KindDiscard && m.isSpaceLow() {
+		m.shard.GetReplica().DiscardLog(index) // The log and the dirty records still hold the import.
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	ack := m.state.Apply(index, entry)

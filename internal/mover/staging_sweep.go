@@ -83,7 +83,7 @@ func (m *Mover) sweepImportDirectory(name string, endedImports map[string]endedI
 		if err := m.removeImportDirectory(filepath.Join(m.config.Directory, name)); err != nil {
 			m.config.Logger.Warn("cannot delete staged tables", "error", err)
 		}
-	} else if isIdle || store.IsDiskFull() || m.space.hasRefusedWithin(maxStagedDuration) {
+	} else if isIdle || m.isSpaceLow() {
 		log.DiscardLog(ended.lastIndex)
 	} else if time.Since(ended.foundAt) >= maxStagedDuration {
 		log.DiscardLog(store.GetAppliedIndex()) // One checkpoint serves the younger imports too.

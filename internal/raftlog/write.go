@@ -18,6 +18,8 @@ const (
 	diskFullRetryInterval = 50 * time.Millisecond
 
 	minSegmentBytes = 256 << 10
+	// A segment is allocated whole, so it takes at most 1/freeSpaceDivisor of the free space.
+	freeSpaceDivisor = 32
 	// The next segment is larger if the current one half filled faster than fastFillDuration, and
 	// smaller if that took longer than slowFillDuration.
 	fastFillDuration = 5 * time.Second
@@ -308,6 +310,9 @@ func (l *Log) chooseSegmentBytes() int64 {
 		size *= 4
 	case elapsed > slowFillDuration:
 		size /= 4
+	}
+	if usage, err := l.options.FS.GetDiskUsage(l.options.Directory); err == nil {
+		size = min(size, roundUpToBlock(int64(usage.AvailBytes/freeSpaceDivisor)))
 	}
 	return min(max(size, minSegmentBytes), l.options.MaxSegmentBytes)
 }
