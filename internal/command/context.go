@@ -2,7 +2,6 @@ package command
 
 import (
 	"bytes"
-	"time"
 
 	"github.com/slotkv/slotkv/internal/keyspace"
 	"github.com/slotkv/slotkv/internal/resp"
@@ -90,15 +89,6 @@ func (c *Context) listDeclaredKeys() [][]byte {
 	}
 	command, _ := Lookup(args) // The command is running, so it exists.
 	return command.AppendKeys(nil, args)
-}
-
-// Block ends a blocking command that found nothing in keys.
-func (c *Context) Block(keys [][]byte, timeout time.Duration) error {
-	if c.IsNested {
-		c.Reply.WriteNullArray()
-		return nil
-	}
-	return &BlockedError{Keys: keys, Timeout: timeout}
 }
 
 // SweepSlot deletes up to maxKeys expired keys, and the remains of unfinished

@@ -135,10 +135,8 @@ func (h *scriptHost) CallCommand(args [][]byte, reply *resp.Writer) error {
 func (h *scriptHost) admitCommand(args [][]byte) (*Command, error) {
 	command, err := Lookup(args)
 	switch {
-	case err != nil && findCommand(args[0]) == nil:
-		return nil, Error("ERR Unknown command called from script")
 	case err != nil:
-		return nil, Error("ERR Wrong number of args calling command from script")
+		return nil, convertLookupError(args, err)
 	case command.Has(NoScript|Admin) || command.Handler == nil || command.Scope == ScopeShard:
 		return nil, Error("ERR This Valkey command is not allowed from script")
 	case command.Has(Write) && h.isReadOnly:
@@ -157,6 +155,18 @@ func (h *scriptHost) admitCommand(args [][]byte) (*Command, error) {
 		return nil, Error("ERR Script attempted to access keys that do not hash to the same slot")
 	}
 	return command, nil
+}
+
+// convertLookupError returns the text that a script gets for an error of Lookup.
+func convertLookupError(args [][]byte, err error) error {
+	switch command := findCommand(args[0]); {
+	case command == nil:
+		return Error("ERR Unknown command called from script")
+	case command.Has(Unsupported), len(command.Subcommands) > 0 && len(args) > 1 && command.findSubcommand(args[1]) == nil:
+		return err
+	default:
+		return Error("ERR Wrong number of args calling command from script")
+	}
 }
 
 func runScriptLoad(c *Context) error {
