@@ -46,6 +46,9 @@ func (t *Transaction) spillIfNeeded(spill SpillFunc) error {
 	if spill == nil || len(t.Txn.GetEffects()) < spillThresholdBytes {
 		return t.CheckEffectSize()
 	}
+	if err := t.CheckEntrySize(); err != nil {
+		return err
+	}
 	t.requestSweep(t.NowMillis)
 	return spill()
 }

@@ -29,7 +29,7 @@ func (t *Transaction) runCleanups(budget int) {
 		version := binary.BigEndian.Uint64(scanner.Key()[1:])
 		if bytes.Equal(scanner.Value(), cleanupDropsVersion) {
 			t.Txn.DeleteRange(GetMemberBounds(version))
-		} else if budget == 0 || !collectGarbage(t, version, budget) {
+		} else if budget == 0 || t.isCleanupLimitReached() || !collectGarbage(t, version, budget) {
 			t.requestSweep(t.NowMillis)
 			return
 		}

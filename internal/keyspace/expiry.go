@@ -12,7 +12,8 @@ func (t *Transaction) Sweep(maxKeys int) (nextMillis int64) {
 	if t.getCounter(versionKey) != 0 {
 		t.runCleanups(maxKeys)
 	}
-	if t.CountKeys() == 0 {
+	// The horizon is set while the index may hold an entry that setSweepTime has left.
+	if t.CountKeys() == 0 && t.getCounter(horizonKey) == 0 {
 		return t.SweepAtMillis
 	}
 	// Starting at the horizon skips the tombstones of earlier sweeps.
@@ -21,11 +22,15 @@ func (t *Transaction) Sweep(maxKeys int) (nextMillis int64) {
 	budget := maxKeys
 	for index.Next(t.Txn) {
 		sweepAtMillis := int64(binary.BigEndian.Uint64(index.Key()[1:]))
-		if sweepAtMillis > t.NowMillis || budget <= 0 {
+		if sweepAtMillis > t.NowMillis || budget <= 0 || t.isCleanupLimitReached() {
 			nextMillis = sweepAtMillis
 			break
 		}
-		budget -= 1 + t.sweepKey(index.Key()[expiryKeyHeaderLength:], budget)
+		budget -= 1 + t.sweepKey(index.Key(), sweepAtMillis, budget)
+		if _, isKept := t.Txn.Get(index.Key()); isKept {
+			nextMillis = sweepAtMillis
+			break
+		}
 	}
 	nextMillis = chooseEarlier(nextMillis, t.SweepAtMillis)
 	if budget < maxKeys {
@@ -34,15 +39,24 @@ func (t *Transaction) Sweep(maxKeys int) (nextMillis int64) {
 	return nextMillis
 }
 
-// sweepKey deletes what has expired of a key, and indexes the rest again.
-func (t *Transaction) sweepKey(key []byte, maxFields int) (deletedFieldCount int) {
-	record := t.Lookup(key)
+// sweepKey deletes what has expired of the key that indexKey names, and indexes the rest again. With
+// long names that takes several calls, of which all but the last keep indexKey.
+func (t *Transaction) sweepKey(indexKey []byte, sweepAtMillis int64, maxFields int) (deletedFieldCount int) {
+	writtenBytes := len(t.Txn.GetEffects())
+	record := t.Lookup(indexKey[expiryKeyHeaderLength:])
+	if record.stored.sweepAtMillis != sweepAtMillis {
+		// Unless Lookup has just deleted the key, indexKey is one that setSweepTime has left.
+		if len(t.Txn.GetEffects()) == writtenBytes {
+			t.Txn.Delete(indexKey)
+		}
+		return 0
+	}
 	if record.Type == TypeHash {
 		table := t.NewTable(record, TypeHash)
 		deletedFieldCount = table.deleteExpiredFields(maxFields)
 		record = table.Record
 	}
-	if record.Exists() {
+	if record.Exists() && !t.isCleanupLimitReached() {
 		t.setSweepTime(&record, 0)
 		t.putRecord(&record)
 	}
@@ -65,8 +79,14 @@ func (r *Record) computeSweepTime() int64 {
 // setSweepTime moves the record's expiry index entry; 0 removes it. The caller
 // then stores or deletes the record.
 func (t *Transaction) setSweepTime(record *Record, sweepAtMillis int64) {
-	if record.stored.sweepAtMillis != 0 {
-		t.keyBuffer = appendExpiryKey(t.keyBuffer[:0], record.stored.sweepAtMillis, record.Key)
+	switch indexedMillis := record.stored.sweepAtMillis; {
+	case indexedMillis == 0:
+	case indexedMillis <= t.NowMillis && len(t.Txn.GetEffects())+3*len(record.Key) > MaxEffectBytes:
+		// The old entry, a new one and the record would not fit one log entry. Sweep deletes the old one.
+		t.putCounter(horizonKey, max(t.getCounter(horizonKey), 1))
+		t.requestSweep(indexedMillis)
+	default:
+		t.keyBuffer = appendExpiryKey(t.keyBuffer[:0], indexedMillis, record.Key)
 		t.Txn.Delete(t.keyBuffer)
 	}
 	if sweepAtMillis != 0 {

@@ -26,7 +26,7 @@ func (t *Transaction) ScanKeys(first, limit uint64, maxKeys int64, visit func(ke
 	for previousPosition, keyBytes := first, 0; scanner.Next(t.Txn); keyCount++ {
 		var record Record
 		record.position, record.Key = splitRecordKey(scanner.Key())
-		if (keyCount >= maxKeys || keyBytes > maxScanPageBytes) && record.position != previousPosition {
+		if (keyCount >= maxKeys || keyBytes > maxScanPageBytes || t.isCleanupLimitReached()) && record.position != previousPosition {
 			return record.position, keyCount
 		}
 		previousPosition, keyBytes = record.position, keyBytes+len(record.Key)

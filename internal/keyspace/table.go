@@ -95,11 +95,25 @@ func (t *Table) Remove(field *Field) {
 	if t.IsPacked() {
 		t.replacePayloadRange(field.start, field.end)
 	} else {
-		t.transaction.Txn.Delete(t.encodeFieldKey(field.Name))
+		t.deleteFieldKey(field.Name)
 		t.reindexExpiry(field, 0)
 	}
 	t.Count--
 	t.isRecordDirty = true
+}
+
+// deleteFieldKey deletes a long name by its position if no other field shares that, so that the name,
+// its expiry index entry and the key's record fit one log entry.
+func (t *Table) deleteFieldKey(name []byte) {
+	txn, storageKey := t.transaction.Txn, t.encodeFieldKey(name)
+	if position := getFieldPosition(storageKey); len(name) > maxCleanupBytes && position+1 < 1<<fieldPositionBits {
+		lower, upper := appendFieldPosition(nil, t.Version, position), appendFieldPosition(nil, t.Version, position+1)
+		if fields := NewScanner(lower, upper); fields.Next(txn) && !fields.Next(txn) {
+			txn.DeleteRange(lower, upper)
+			return
+		}
+	}
+	txn.Delete(storageKey)
 }
 
 // MayHaveExpiringFields reports whether a field may have an expiry.
@@ -120,7 +134,7 @@ func (t *Table) DeleteExpiredFields(spill SpillFunc) error {
 	return nil
 }
 
-// deleteExpiredFields deletes up to maxFields expired fields, and commits.
+// deleteExpiredFields deletes up to maxFields expired fields, fewer if their names are long, and commits.
 func (t *Table) deleteExpiredFields(maxFields int) (deletedCount int) {
 	if !t.HasExpiredFields() {
 		return 0
@@ -129,7 +143,7 @@ func (t *Table) deleteExpiredFields(maxFields int) (deletedCount int) {
 	t.metadata, t.isRecordDirty = 0, true
 	for ; scanner.Next(t.transaction.Txn); deletedCount++ {
 		expireAtMillis := int64(binary.BigEndian.Uint64(scanner.Key()[MemberPrefixLength+1:]))
-		if deletedCount == maxFields || !t.transaction.isExpired(expireAtMillis) {
+		if deletedCount == maxFields || deletedCount > 0 && t.transaction.isCleanupLimitReached() || !t.transaction.isExpired(expireAtMillis) {
 			t.metadata = uint64(expireAtMillis)
 			break
 		}

@@ -14,6 +14,12 @@ const (
 	// MaxEffectBytes bounds the effects of one transaction, which share one log entry.
 	MaxEffectBytes = 64 << 20
 
+	// Expiry and cleanup start no further deletion once the effects have maxCleanupBytes. One deletion
+	// is at most as large as a transaction, so they stay below maxEntryEffectBytes, which fits a log
+	// entry and a frame of a migration.
+	maxCleanupBytes     = 1 << 20
+	maxEntryEffectBytes = MaxEffectBytes + 4*maxCleanupBytes
+
 	// maxRetainedBufferBytes bounds each scratch buffer between transactions.
 	maxRetainedBufferBytes = 32 << 10
 
@@ -107,7 +113,11 @@ func (t *Transaction) ReplayExpirations() {
 	expiredKeys := t.expiredKeys
 	t.ModifiedKeys, t.expiredKeys, t.IsSlotFlushed = t.ModifiedKeys[:0], t.expiredKeys[:0], false
 	for _, key := range expiredKeys {
-		t.Expire(key)
+		savepoint := t.Txn.CreateSavepoint()
+		if t.Expire(key); t.CheckEntrySize() != nil {
+			t.Txn.RollbackTo(savepoint) // Sweep deletes the remaining keys.
+			return
+		}
 	}
 }
 
@@ -215,6 +225,17 @@ func (t *Transaction) CheckEffectSize() error {
 	}
 	return nil
 }
+
+// CheckEntrySize fails with ErrEffectsTooLarge if the effects do not fit one log entry. Unlike
+// CheckEffectSize it also applies to reads, which delete the expired keys that they find.
+func (t *Transaction) CheckEntrySize() error {
+	if len(t.Txn.GetEffects()) > maxEntryEffectBytes {
+		return ErrEffectsTooLarge
+	}
+	return nil
+}
+
+func (t *Transaction) isCleanupLimitReached() bool { return len(t.Txn.GetEffects()) >= maxCleanupBytes }
 
 func (t *Transaction) isExpired(expireAtMillis int64) bool {
 	return expireAtMillis != 0 && expireAtMillis < t.NowMillis

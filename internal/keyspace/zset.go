@@ -263,13 +263,17 @@ func collectSortedSetGarbage(t *Transaction, version uint64, budget int) (done b
 	if !set.tree.TryOpen(t.Txn, t.encodeMemberPrefix(version)) {
 		return true
 	}
-	set.tree.CollectGarbage(budget, func(detached ranktree.Entry) {
+	deleteMemberKey := func(detached ranktree.Entry) {
+		budget--
 		memberKey := set.encodeMemberKey(detached.Member)
 		storedScore, found := t.Txn.Get(memberKey)
 		if found && ranktree.DecodeScore(storedScore) == detached.Score && !set.tree.Contains(detached) {
 			t.Txn.Delete(memberKey)
 		}
-	})
+	}
+	for budget > 0 && set.tree.HasGarbage() && !t.isCleanupLimitReached() {
+		set.tree.CollectGarbage(1, deleteMemberKey)
+	}
 	set.tree.Flush(t.Txn)
 	return !set.tree.HasGarbage()
 }

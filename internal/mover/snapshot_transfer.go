@@ -66,7 +66,8 @@ func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec) (
 	// A table must reach every replica, whereas an inline chunk needs only a quorum.
 	mayStage := !t.stream.greeting.HasInactiveReplica && t.estimatedBytes >= minStagedBytes
 	for !t.sent.IsSnapshotComplete {
-		if mayStage && decodeCursor(t.sent.KeyCursor).Slot != storage.ScriptSlot {
+		// An abbreviated cursor may repeat keys, which a table must not.
+		if cursor := decodeCursor(t.sent.KeyCursor); mayStage && cursor.Slot != storage.ScriptSlot && !cursor.IsAbbreviated() {
 			mayStage = false
 			if err := t.sendTables(ctx); err != nil && ctx.Err() == nil {
 				m.config.Logger.Info("continuing the snapshot inside the destination's log", "migration", spec.ID, "cause", err)
@@ -130,7 +131,7 @@ func (t *snapshotTransfer) readRecord(key string) []byte {
 // readChunk reads from the key cursor: first the scripts, then the moving slots. The chunk is
 // valid until the next call.
 func (t *snapshotTransfer) readChunk(maxBytes int) migration.Chunk {
-	cursor, isLast := decodeCursor(t.sent.KeyCursor), false
+	cursor, isLast := t.snapshot.ResolveCursor(decodeCursor(t.sent.KeyCursor)), false
 	t.buffer = t.buffer[:0]
 	if cursor.Slot == storage.ScriptSlot {
 		cursor = t.readScripts(cursor.Key, maxBytes)
@@ -154,7 +155,7 @@ func (t *snapshotTransfer) readScripts(firstKey []byte, maxBytes int) (next stor
 }
 
 func encodeCursor(cursor storage.Cursor) []byte {
-	return append(binary.BigEndian.AppendUint16(nil, uint16(cursor.Slot)), cursor.Key...)
+	return append(binary.BigEndian.AppendUint16(nil, uint16(cursor.Slot)), cursor.Abbreviate().Key...)
 }
 
 func decodeCursor(encoded []byte) storage.Cursor {
