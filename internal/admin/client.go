@@ -24,6 +24,8 @@ const (
 	dialTimeout = 2 * time.Second
 	// defaultCallTimeout applies to a call whose context has no deadline.
 	defaultCallTimeout = 30 * time.Second
+	// maxArgumentBytes is a node's limit for one argument. A longer request is sent in several.
+	maxArgumentBytes = 32 << 20
 )
 
 func init() {
@@ -131,7 +133,11 @@ func (c *Client) send(ctx context.Context, address, target, method string, body 
 		ctx, cancel = context.WithTimeout(ctx, defaultCallTimeout)
 		defer cancel()
 	}
-	reply, err := c.ConnectNode(address).Do(ctx, "SLOTKV", target, method, body).Text()
+	arguments := []any{"SLOTKV", target, method}
+	for ; len(body) > maxArgumentBytes; body = body[maxArgumentBytes:] {
+		arguments = append(arguments, body[:maxArgumentBytes])
+	}
+	reply, err := c.ConnectNode(address).Do(ctx, append(arguments, body)...).Text()
 	if errorReply, ok := errors.AsType[redis.Error](err); ok {
 		return nil, &refusalError{strings.TrimPrefix(errorReply.Error(), "ERR ")}
 	}

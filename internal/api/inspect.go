@@ -61,6 +61,8 @@ type SlotChecksum struct {
 	// KeyCount counts user keys, and ForeignKeyCount those that hash to another slot.
 	KeyCount        int64 `json:"key_count"`
 	ForeignKeyCount int64 `json:"foreign_key_count,omitempty"`
+	// RestoreFenceCount is 1 while a restore of the slot is incomplete.
+	RestoreFenceCount int64 `json:"restore_fence_count,omitempty"`
 }
 
 // The methods of a node that inspect its shard. The first two need the leader.

@@ -13,25 +13,30 @@ import (
 const (
 	// requestTargetBytes is the size at which the collected batches are sent.
 	requestTargetBytes = 2 << 20
-	// maxValuePieceBytes keeps a request, in base64, below the limit of one command argument.
+	// maxValuePieceBytes keeps a request with the longest key, in base64, below the limit of one command.
 	maxValuePieceBytes = 12 << 20
 )
 
 func (r *restorer) restorePart(ctx context.Context, part Part, read groupSource) error {
 	builder := newBatchBuilder(part.Slots, func(batches []api.RestoreBatch) error { return r.sendBatches(ctx, batches) })
+	var scripts storage.Effects
 	err := read(func(group storage.Group) (err error) {
-		for put := range group.Effects.IterateOperations() {
-			if put.Slot == storage.ScriptSlot {
-				err = r.loadScript(ctx, string(put.Value))
-			} else {
-				err = builder.addPut(put)
+		if group.Slot == storage.ScriptSlot {
+			if scripts = append(scripts, group.Effects...); len(scripts) >= requestTargetBytes {
+				err, scripts = r.sendScripts(ctx, part.Shard, scripts), nil
 			}
-			if err != nil {
-				break
+			return err
+		}
+		for put := range group.Effects.IterateOperations() {
+			if err := builder.addPut(put); err != nil {
+				return err
 			}
 		}
-		return err
+		return nil
 	})
+	if err == nil && len(scripts) > 0 {
+		err = r.sendScripts(ctx, part.Shard, scripts)
+	}
 	if err != nil {
 		return err
 	}
@@ -39,7 +44,7 @@ func (r *restorer) restorePart(ctx context.Context, part Part, read groupSource)
 }
 
 // batchBuilder turns puts in slot order into requests. Every slot gets a batch, even without keys,
-// because its first batch deletes what the cluster held.
+// because its last batch marks it as loaded.
 type batchBuilder struct {
 	slots slot.Set
 	send  func([]api.RestoreBatch) error
@@ -85,7 +90,8 @@ func (b *batchBuilder) addPut(put storage.Operation) error {
 		length := min(len(remaining), maxValuePieceBytes)
 		put.Value, remaining = remaining[:length], remaining[length:]
 		b.puts.Append(put)
-		if len(remaining) == 0 && b.closedBytes+len(b.puts.Effects) < requestTargetBytes {
+		// A continuation rewrites its whole value, so no further put may share its entry.
+		if len(remaining) == 0 && !b.current.IsContinuation && b.closedBytes+len(b.puts.Effects) < requestTargetBytes {
 			return nil
 		}
 		b.closeBatch()

@@ -2,9 +2,12 @@ package backup
 
 import (
 	"context"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/slotkv/slotkv/internal/keyspace"
+	"github.com/slotkv/slotkv/internal/slot"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
@@ -15,13 +18,35 @@ func Check(ctx context.Context, options Options) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	return manifest.summarize(options.Directory), checkParts(ctx, manifest, options)
+	_, err = checkParts(ctx, manifest, options)
+	return manifest.summarize(options.Directory), err
 }
 
-func checkParts(ctx context.Context, manifest *Manifest, options Options) error {
-	return visitParts(ctx, "checking", manifest, options, func(_ context.Context, _ Part, read groupSource) error {
-		return read(func(storage.Group) error { return nil })
+// slotSizes holds the estimated compressed size of each slot in bytes.
+type slotSizes [slot.Count]int64
+
+func checkParts(ctx context.Context, manifest *Manifest, options Options) (*slotSizes, error) {
+	sizes := new(slotSizes)
+	return sizes, visitParts(ctx, "checking", manifest, options, func(_ context.Context, part Part, read groupSource) error {
+		return read(func(group storage.Group) error {
+			if group.Slot < slot.Count { // No other part has this slot.
+				sizes[group.Slot] += int64(float64(len(group.Effects)) * float64(part.FileBytes) / float64(max(part.RecordBytes, 1)))
+			}
+			return checkGroup(group)
+		})
 	})
+}
+
+// checkGroup refuses records that a restore cannot load or that are not the whole data of their slot.
+func checkGroup(group storage.Group) error {
+	for put := range group.Effects.IterateOperations() {
+		if put.Kind != storage.OperationPut {
+			return fmt.Errorf("slot %d has an operation of kind %d, expected a put", group.Slot, put.Kind)
+		} else if keyspace.IsRestoreFence(put.Key, put.Value) {
+			return fmt.Errorf("slot %d was read during an incomplete restore, so the backup would lack keys", group.Slot)
+		}
+	}
+	return nil
 }
 
 // groupSource calls visit with each group of a part.

@@ -52,7 +52,9 @@ func Create(ctx context.Context, client *admin.Client, options Options) (Summary
 	}
 	slices.SortFunc(c.parts, func(a, b Part) int { return cmp.Compare(a.Name, b.Name) })
 	manifest.Parts, manifest.PartCount, manifest.FinishedAt = c.parts, len(c.parts), time.Now().UTC()
-	if err := errors.Join(manifest.validate(), checkParts(ctx, manifest, options)); err != nil {
+	if err := manifest.validate(); err != nil {
+		return Summary{}, err
+	} else if _, err := checkParts(ctx, manifest, options); err != nil {
 		return Summary{}, err
 	}
 	return manifest.summarize(options.Directory), writeManifest(options.Directory, manifest)

@@ -5,38 +5,28 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/redis/go-redis/v9"
+	"github.com/zeebo/xxh3"
 
 	"github.com/slotkv/slotkv/internal/admin"
 	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/clock"
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
-// restorer writes batches to the current owners of their slots.
-type restorer struct {
-	Options
-	client    *admin.Client
-	restoreID uint64
-	status    atomic.Pointer[api.ClusterStatus]
-	// scripts holds the bodies that have been loaded.
-	scripts sync.Map
-}
-
-// refusalError is a failure that a repetition would not repair.
-type refusalError struct{ error }
+// cancelTimeout bounds the removal of the fences after a failure that has deleted nothing.
+const cancelTimeout = 15 * time.Second
 
 // Restore replaces the contents of the cluster of client by the backup in options.Directory. It changes
-// nothing if the backup is damaged or incomplete, or if the cluster has keys and ReplacesKeys is false.
-// Clients must not use the cluster until it returns.
+// nothing if the backup is damaged or incomplete, if it exceeds the disks, or if the cluster has keys and
+// ReplacesKeys is false. No slot serves clients from before the first deletion until all are loaded.
 func Restore(ctx context.Context, client *admin.Client, options Options) (Summary, error) {
 	options = options.applyDefaults()
 	manifest, err := readManifest(options.Directory)
+	if err != nil {
+		return Summary{}, err
+	}
+	slotBytes, err := checkParts(ctx, manifest, options)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -46,102 +36,80 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 	} else if !status.IsFormed {
 		return Summary{}, errors.New("the cluster has not assigned its slots yet")
 	}
-	r := &restorer{Options: options, client: client, restoreID: rand.Uint64() | 1}
+	r := &restorer{Options: options, client: client, manifest: manifest, restoreID: newRestoreID(manifest)}
 	r.status.Store(&status)
-	if err := checkParts(ctx, manifest, options); err != nil {
+	survey, err := r.runStep(ctx, api.RestoreStepSurvey)
+	if err != nil {
 		return Summary{}, err
 	}
-	if !options.ReplacesKeys {
-		if err := r.runOnEveryShard(ctx, requireNoKeys); err != nil {
+	// After an interrupted release, loading again would delete the writes to the released slots.
+	if survey.Fenced.IsEmpty() || survey.Loaded != slot.NewFullSet() {
+		if err := errors.Join(r.checkEmpty(survey), checkDiskSpace(status, slotBytes)); err != nil {
+			return Summary{}, err
+		} else if err := r.loadSlots(ctx); err != nil {
 			return Summary{}, err
 		}
 	}
-	if err := visitParts(ctx, "restoring", manifest, options, r.restorePart); err != nil {
-		return Summary{}, fmt.Errorf("the cluster is partly restored; repeat the restore with --replace: %w", err)
+	if _, err := r.runStep(ctx, api.RestoreStepRelease); err != nil {
+		return Summary{}, fmt.Errorf("all data is loaded, but some slots still refuse commands; repeat the restore: %w", err)
 	}
 	return manifest.summarize(options.Directory), nil
 }
 
-func requireNoKeys(ctx context.Context, node *redis.Client) error {
-	keyCount, err := node.DBSize(ctx).Result()
-	if keyCount > 0 {
-		return refusalError{fmt.Errorf("the shard of node %s has %d keys; --replace deletes them", node.Options().Addr, keyCount)}
+// newRestoreID returns an ID whose high 32 bits identify the backup.
+func newRestoreID(manifest *Manifest) uint64 {
+	hasher := xxh3.New()
+	for _, part := range manifest.Parts {
+		_, _ = hasher.WriteString(part.SHA256) // A hash never fails.
 	}
-	return err
+	return hasher.Sum64()<<32 | uint64(rand.Uint32()) | 1
 }
 
-func (r *restorer) loadScript(ctx context.Context, body string) error {
-	if _, isLoaded := r.scripts.LoadOrStore(body, true); isLoaded {
-		return nil
+func (r *restorer) checkEmpty(survey api.RestoreSurvey) error {
+	switch {
+	case r.ReplacesKeys:
+	case !survey.Fenced.IsEmpty():
+		return fmt.Errorf("%d slots belong to an incomplete restore; --replace deletes them", survey.Fenced.Len())
+	case !survey.WithKeys.IsEmpty():
+		return fmt.Errorf("%d slots of the cluster have keys; --replace deletes them", survey.WithKeys.Len())
 	}
-	return r.runOnEveryShard(ctx, func(ctx context.Context, node *redis.Client) error { return node.ScriptLoad(ctx, body).Err() })
+	return nil
 }
 
-// runOnEveryShard runs an idempotent command on the leader of each shard.
-func (r *restorer) runOnEveryShard(ctx context.Context, run func(context.Context, *redis.Client) error) error {
-	isDone := map[api.ShardID]bool{}
-	return r.retry(ctx, func(status *api.ClusterStatus) error {
-		for _, shard := range status.Shards {
-			if isDone[shard.ID] {
-				continue
-			} else if shard.Leader == "" {
-				return fmt.Errorf("shard %d has no leader", shard.ID)
+// checkDiskSpace refuses a backup that exceeds a replica's disk even after the shard's data is deleted.
+func checkDiskSpace(status api.ClusterStatus, slotBytes *slotSizes) error {
+	for _, shard := range status.Shards {
+		var requiredBytes int64
+		for id := range shard.Slots.All() {
+			requiredBytes += slotBytes[id]
+		}
+		for _, replica := range shard.Replicas {
+			// A replica that has not reported its disk has 0 free bytes.
+			if availableBytes := replica.DiskFreeBytes + shard.Load.StoredBytes; replica.DiskFreeBytes > 0 && requiredBytes > availableBytes {
+				return fmt.Errorf("the backup needs about %d MiB on shard %d, but the disk of node %s has room for %d MiB",
+					requiredBytes>>20, shard.ID, replica.ClientAddress, availableBytes>>20)
 			}
-			callContext, cancel := context.WithTimeout(ctx, callTimeout)
-			err := run(callContext, r.client.ConnectNode(shard.Leader))
-			if cancel(); err != nil {
-				return err
-			}
-			isDone[shard.ID] = true
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
-// sendBatches returns once all batches, which have distinct slots, are committed.
-func (r *restorer) sendBatches(ctx context.Context, batches []api.RestoreBatch) error {
-	return r.retry(ctx, func(status *api.ClusterStatus) (failure error) {
-		for _, shard := range status.Shards {
-			committed, err := r.sendToShard(ctx, shard, batches)
-			batches = slices.DeleteFunc(batches, func(batch api.RestoreBatch) bool { return committed.Contains(batch.Slot) })
-			failure = errors.Join(failure, err)
+// loadSlots fences every slot, and only then deletes and writes data.
+func (r *restorer) loadSlots(ctx context.Context) error {
+	if _, err := r.runStep(ctx, api.RestoreStepFence); err != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancelTimeout)
+		defer cancel()
+		if _, cancelErr := r.runStep(ctx, api.RestoreStepCancel); cancelErr != nil {
+			return fmt.Errorf("no key was deleted, but some slots may refuse commands until a restore with --replace succeeds: %w", err)
 		}
-		if failure == nil && len(batches) > 0 {
-			return fmt.Errorf("no shard accepts writes to slot %d", batches[0].Slot)
-		}
-		return failure
-	})
-}
-
-func (r *restorer) sendToShard(ctx context.Context, shard api.ShardStatus, batches []api.RestoreBatch) (committed slot.Set, err error) {
-	request := api.RestoreRequest{Shard: shard.ID, RestoreID: r.restoreID}
-	for _, batch := range batches {
-		if shard.Slots.Contains(batch.Slot) {
-			request.Batches = append(request.Batches, batch)
-		}
+		return fmt.Errorf("no key was deleted: %w", err)
 	}
-	if len(request.Batches) == 0 {
-		return committed, nil
+	_, err := r.runStep(ctx, api.RestoreStepClear)
+	if err == nil {
+		err = visitParts(ctx, "restoring", r.manifest, r.Options, r.restorePart)
 	}
-	response, _, err := admin.CallShardLeader(ctx, r.client, shard, api.RestoreSlots, request)
-	if response.Refusal != "" {
-		err = refusalError{fmt.Errorf("shard %d refused the data: %s", shard.ID, response.Refusal)}
+	if err != nil {
+		return fmt.Errorf("the cluster is partly restored and refuses commands; repeat the restore with --replace: %w", err)
 	}
-	return response.Committed, err
-}
-
-// retry repeats attempt with a fresh status until it succeeds, is refused or exceeds StallTimeout.
-func (r *restorer) retry(ctx context.Context, attempt func(*api.ClusterStatus) error) error {
-	for deadline := time.Now().Add(r.StallTimeout); ; {
-		err := attempt(r.status.Load())
-		if _, isRefused := errors.AsType[refusalError](err); err == nil || isRefused || time.Now().After(deadline) {
-			return err
-		}
-		if err := clock.Sleep(ctx, retryInterval); err != nil {
-			return err
-		}
-		if status, err := r.client.GetStatus(ctx); err == nil {
-			r.status.Store(&status)
-		}
-	}
+	return nil
 }

@@ -44,14 +44,7 @@ func (c *shardCopier) copyClaimedSlots(ctx context.Context) error {
 		}
 	}()
 	// The scripts come first, so that no finished slot lacks them.
-	scripts, err := fetchPage(ctx, c, api.ReadSnapshotScripts, c.snapshot)
-	if err == nil {
-		err = c.writePage(scripts)
-	}
-	if err == nil && c.open != nil {
-		err = c.finishPart(slot.Set{})
-	}
-	if err != nil {
+	if err := c.copyScripts(ctx); err != nil {
 		return err
 	}
 	pages, slots := make(chan api.RecordPage, prefetchedPageCount), c.remaining
@@ -72,6 +65,22 @@ func (c *shardCopier) copyClaimedSlots(ctx context.Context) error {
 		return err
 	}
 	return c.finishPart(c.remaining)
+}
+
+func (c *shardCopier) copyScripts(ctx context.Context) error {
+	for next := (&api.SnapshotCursor{Slot: storage.ScriptSlot}); next != nil; {
+		page, err := fetchPage(ctx, c, api.ReadSnapshotScripts, api.SnapshotPageRequest{SnapshotID: c.snapshot, Start: *next})
+		if err != nil {
+			return err
+		} else if err := c.writePage(page); err != nil {
+			return err
+		}
+		next = page.Next
+	}
+	if c.open == nil {
+		return nil
+	}
+	return c.finishPart(slot.Set{})
 }
 
 // fetchRecords sends all records of slots to pages, in order.
@@ -113,7 +122,9 @@ func fetchPage[Request any](
 
 func (c *shardCopier) writePage(page api.RecordPage) error {
 	for group := range storage.Effects(page.Puts).IterateGroups() {
-		if err := c.writeGroup(group); err != nil {
+		if err := checkGroup(group); err != nil {
+			return err
+		} else if err := c.writeGroup(group); err != nil {
 			return err
 		}
 	}

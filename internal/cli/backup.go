@@ -46,7 +46,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore --seed HOST:PORT --dir DIR",
 		Short: "Load a backup into a cluster with any number of shards",
 		Long: "Check a backup and then load it. A damaged or incomplete backup is refused before anything changes. " +
-			"Clients must not use the cluster until the command has succeeded.",
+			"Clients get UNAVAILABLE from before the first deletion until all data is loaded.",
 	}
 	options := addBackupFlags(cmd)
 	addStallTimeoutFlag(cmd, options)

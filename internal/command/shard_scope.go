@@ -58,6 +58,8 @@ func (c *Context) scanKeys(cursor uint64, options *ScanOptions, visit func(key [
 		slotStart := uint64(id) << keyspace.PositionBits
 		if slotStart >= limit {
 			return false, nil
+		} else if c.IsRestoring() {
+			return false, keyspace.ErrRestoring
 		}
 		position := max(cursor, slotStart) - slotStart
 		if count > 0 {
@@ -122,6 +124,9 @@ func runRandomKey(c *Context) (err error) {
 func runDBSize(c *Context) error {
 	var keyCount int64
 	err := c.Host.VisitSlots(c, 0, func(slot.ID) (bool, error) {
+		if c.IsRestoring() {
+			return false, keyspace.ErrRestoring
+		}
 		keyCount += c.CountKeys()
 		return true, nil
 	})

@@ -39,6 +39,8 @@ func (s *Service) Serve() {
 	api.ReadSnapshot.Handle(s.endpoint, s.serveRead)
 	api.ReadSnapshotScripts.Handle(s.endpoint, s.serveScripts)
 	api.RestoreSlots.Handle(s.endpoint, s.serveRestore)
+	api.RunRestoreStep.Handle(s.endpoint, s.serveRestoreStep)
+	api.RestoreScripts.Handle(s.endpoint, s.serveRestoreScripts)
 }
 
 // Close waits for running reads and drops all pinned state. The caller closes the shard before it,
@@ -52,6 +54,8 @@ func (s *Service) Close() {
 	api.ReadSnapshot.Unhandle(s.endpoint)
 	api.ReadSnapshotScripts.Unhandle(s.endpoint)
 	api.RestoreSlots.Unhandle(s.endpoint)
+	api.RunRestoreStep.Unhandle(s.endpoint)
+	api.RestoreScripts.Unhandle(s.endpoint)
 	s.mutex.Lock()
 	pinned := s.pinned
 	s.pinned = nil

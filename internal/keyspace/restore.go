@@ -1,23 +1,38 @@
 package keyspace
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
-// The restore record holds the ID of the last restore of the slot and the sequence number of the
-// batch that it expects next, or restoreComplete. It makes a repeated batch a no-op.
+// ErrRestoring is the RESP error reply for a slot that a restore has fenced.
+var ErrRestoring = errors.New("UNAVAILABLE the slot is being restored from a backup; the command was not executed")
+
+// The restore record holds the ID of the last restore of the slot and its state. It makes a repeated
+// step or batch a no-op.
 var restoreKey = []byte{restorePrefix}
 
-const restoreComplete = math.MaxUint64
+// A state is one of these, or else the sequence number of the batch that the slot expects next.
+const (
+	restoreReleased = math.MaxUint64 - iota
+	// restoreLoaded has all data, but stays fenced until every other slot has.
+	restoreLoaded
+	// restoreFenced has its previous contents.
+	restoreFenced
+	// restoreFencedAgain has the contents that an earlier, incomplete restore left.
+	restoreFencedAgain
+	restoreCanceled
+)
 
 // RestoreBatch is a run of storage keys of one slot of a backup.
 type RestoreBatch struct {
 	RestoreID uint64
-	// Sequence counts the batches of the slot from 0. The first deletes the slot's contents.
+	// Sequence counts the batches of the slot from 0.
 	Sequence uint64
 	IsLast   bool
 	// IsContinuation appends the first value to the last value of the preceding batch.
@@ -26,20 +41,51 @@ type RestoreBatch struct {
 	Puts storage.Effects
 }
 
-// RestoreBatch applies batch unless it has been applied before.
-func (t *Transaction) RestoreBatch(batch RestoreBatch) error {
-	restoreID, expected := t.getRestoreProgress()
-	if restoreID != batch.RestoreID {
-		expected = 0
-	}
-	if batch.Sequence < expected {
+// FenceForRestore makes the slot refuse commands, and keeps its contents.
+func (t *Transaction) FenceForRestore(restoreID uint64, replacesKeys bool) error {
+	currentID, state := t.getRestoreState()
+	switch {
+	case currentID == restoreID:
 		return nil
-	} else if batch.Sequence > expected {
-		return fmt.Errorf("slot %d expects batch %d of the restore, not %d; it was flushed or restored meanwhile", t.Txn.GetSlot(), expected, batch.Sequence)
+	case !replacesKeys && (isFencedState(state) || t.CountKeys() > 0):
+		return fmt.Errorf("slot %d is not empty; --replace deletes its keys", t.Txn.GetSlot())
+	case isFencedState(state):
+		t.putRestoreState(restoreID, restoreFencedAgain)
+	default:
+		t.putRestoreState(restoreID, restoreFenced)
 	}
-	if batch.Sequence == 0 {
+	t.IsSlotFlushed = true
+	return nil
+}
+
+// CancelRestore reverts FenceForRestore, unless the slot's contents are incomplete.
+func (t *Transaction) CancelRestore(restoreID uint64) {
+	if currentID, state := t.getRestoreState(); currentID == restoreID && state == restoreFenced {
+		t.putRestoreState(restoreID, restoreCanceled)
+		t.requestSweep(t.NowMillis)
+	}
+}
+
+// ClearForRestore deletes the contents of a fenced slot.
+func (t *Transaction) ClearForRestore(restoreID uint64) error {
+	currentID, state := t.getRestoreState()
+	if currentID != restoreID {
+		return t.newInterferenceError()
+	}
+	if state == restoreFenced || state == restoreFencedAgain {
 		t.Txn.DeleteRange(nil, nil)
-		t.IsSlotFlushed = true
+		t.putRestoreState(restoreID, 0)
+	}
+	return nil
+}
+
+// RestoreBatch applies batch to a cleared slot, unless it has been applied before.
+func (t *Transaction) RestoreBatch(batch RestoreBatch) error {
+	restoreID, expected := t.getRestoreState()
+	if restoreID != batch.RestoreID || batch.Sequence > expected || expected >= restoreCanceled && expected < restoreLoaded {
+		return t.newInterferenceError()
+	} else if batch.Sequence < expected {
+		return nil
 	}
 	isContinuation := batch.IsContinuation
 	for put := range batch.Puts.IterateOperations() {
@@ -54,22 +100,54 @@ func (t *Transaction) RestoreBatch(batch RestoreBatch) error {
 	}
 	next := batch.Sequence + 1
 	if batch.IsLast {
-		next = restoreComplete
-		t.requestSweep(t.NowMillis)
+		next = restoreLoaded
 	}
-	t.Txn.Put(restoreKey, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, batch.RestoreID), next))
+	t.putRestoreState(restoreID, next)
 	return nil
 }
 
-func (t *Transaction) getRestoreProgress() (restoreID, nextSequence uint64) {
+// ReleaseRestore makes a loaded slot serve commands.
+func (t *Transaction) ReleaseRestore(restoreID uint64) error {
+	if !t.HasLoadedBackup(restoreID) {
+		return t.newInterferenceError()
+	}
+	currentID, _ := t.getRestoreState()
+	t.putRestoreState(currentID, restoreReleased)
+	t.requestSweep(t.NowMillis)
+	return nil
+}
+
+// HasLoadedBackup reports whether the slot's last restore has written all its data, and was of the
+// same backup as restoreID. The high 32 bits of a restore ID identify the backup.
+func (t *Transaction) HasLoadedBackup(restoreID uint64) bool {
+	currentID, state := t.getRestoreState()
+	return currentID != 0 && currentID>>32 == restoreID>>32 && state >= restoreLoaded
+}
+
+// IsRestoring reports whether the slot is fenced. Its indexes may then refer to missing keys.
+func (t *Transaction) IsRestoring() bool {
+	_, state := t.getRestoreState()
+	return isFencedState(state)
+}
+
+// IsRestoreFence reports whether a stored record marks its slot as fenced by a restore.
+func IsRestoreFence(storageKey, value []byte) bool {
+	return bytes.Equal(storageKey, restoreKey) && len(value) == 16 && isFencedState(binary.BigEndian.Uint64(value[8:]))
+}
+
+func isFencedState(state uint64) bool { return state != restoreReleased && state != restoreCanceled }
+
+func (t *Transaction) newInterferenceError() error {
+	return fmt.Errorf("slot %d was flushed or fenced by another restore meanwhile", t.Txn.GetSlot())
+}
+
+func (t *Transaction) getRestoreState() (restoreID, state uint64) {
 	if record, exists := t.Txn.Get(restoreKey); exists {
 		return binary.BigEndian.Uint64(record), binary.BigEndian.Uint64(record[8:])
 	}
-	return 0, 0
+	return 0, restoreReleased
 }
 
-// IsRestoring reports whether the slot is incomplete, so that its indexes may refer to missing keys.
-func (t *Transaction) IsRestoring() bool {
-	_, nextSequence := t.getRestoreProgress()
-	return nextSequence != 0 && nextSequence != restoreComplete
+func (t *Transaction) putRestoreState(restoreID, state uint64) {
+	t.Txn.Put(restoreKey, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, restoreID), state))
 }

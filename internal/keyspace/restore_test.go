@@ -24,6 +24,10 @@ func TestRestoreIgnoresRepeatedBatchesAndDefersTheSweep(t *testing.T) {
 		{RestoreID: 7, Sequence: 1, Puts: storage.AppendPut(nil, 0, member, []byte("head"))},
 		{RestoreID: 7, Sequence: 2, IsLast: true, IsContinuation: true, Puts: append(storage.AppendPut(nil, 0, member, []byte("tail")), versionCounter...)},
 	}
+	run(func(transaction *Transaction) { require.Error(t, transaction.RestoreBatch(batches[0])) })
+	run(func(transaction *Transaction) { require.NoError(t, transaction.FenceForRestore(7, false)) })
+	run(func(transaction *Transaction) { require.Error(t, transaction.RestoreBatch(batches[0])) })
+	run(func(transaction *Transaction) { require.NoError(t, transaction.ClearForRestore(7)) })
 	run(func(transaction *Transaction) { require.Error(t, transaction.RestoreBatch(batches[1])) })
 	for count := range batches {
 		run(sweep)
@@ -35,6 +39,7 @@ func TestRestoreIgnoresRepeatedBatchesAndDefersTheSweep(t *testing.T) {
 	value, _ := store.Get(0, member)
 	require.Equal(t, "headtail", string(value))
 
+	run(func(transaction *Transaction) { require.NoError(t, transaction.ReleaseRestore(7)) })
 	run(sweep)
 	_, isFound := store.Get(0, member)
 	require.False(t, isFound, "the cleanup record outlives the restore of its members")

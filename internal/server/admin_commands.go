@@ -27,7 +27,7 @@ func init() {
 	command.RegisterGroup("server", newContainer("slotkv",
 		newCommand("controller", 4, stateful, (*connection).handleControllerCall,
 			"Runs a method on the controller's leader, for the slotkv command line. All but the status reports require the operator role."),
-		newCommand("node", 4, command.Admin|stateful, (*connection).handleNodeCall, "Runs a method on this node, for the slotkv command line."),
+		newCommand("node", -4, command.Admin|stateful, (*connection).handleNodeCall, "Runs a method on this node, for the slotkv command line."),
 	))
 }
 
@@ -45,8 +45,9 @@ func (c *connection) handleNodeCall(args [][]byte) error {
 }
 
 func (c *connection) relayCall(call adminCall, timeout time.Duration, args [][]byte) error {
-	// An HTTP request can outlive its call, and the argument does not.
-	response, err := c.callAdmin(call, timeout, string(args[2]), slices.Clone(args[3]))
+	// An HTTP request can outlive its call, and the argument does not. A request above the limit of one
+	// argument arrives in several.
+	response, err := c.callAdmin(call, timeout, string(args[2]), slices.Concat(args[3:]...))
 	if err != nil {
 		return command.Errorf("ERR %s", err)
 	}

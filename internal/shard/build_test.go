@@ -147,18 +147,24 @@ func TestBuildPreventsAHoldWhichThenDelaysNewBuilds(t *testing.T) {
 
 func TestSlotRefusesCommandsUntilItsRestoreIsComplete(t *testing.T) {
 	s := startSingleReplica(t)
-	restoreBatch := func(batch keyspace.RestoreBatch) {
-		result := executeOnHeldSlot(s, Request{AccessesWholeSlot: true, Run: func(c *command.Context) error { return c.RestoreBatch(batch) }})
+	runStep := func(run func(*command.Context) error) {
+		result := executeOnHeldSlot(s, Request{AccessesWholeSlot: true, Run: run})
 		require.NoError(t, result.Err)
 		require.Equal(t, Confirmed, result.Ticket.Wait())
 	}
 	requireReply(t, s, "SET held 1", "+OK\r\n")
-	restoreBatch(keyspace.RestoreBatch{RestoreID: 1})
+	runStep(func(c *command.Context) error { return c.FenceForRestore(1, true) })
 	for _, line := range []string{"GET held", "SET held 2"} {
 		result, _ := submitCommand(t, s, time.Now(), line)
 		require.ErrorIs(t, result.Err, errRestoring)
 	}
 	requireReply(t, s, "SET other 1", "+OK\r\n")
-	restoreBatch(keyspace.RestoreBatch{RestoreID: 1, Sequence: 1, IsLast: true})
+	runStep(func(c *command.Context) error { return c.ClearForRestore(1) })
+	runStep(func(c *command.Context) error {
+		return c.RestoreBatch(keyspace.RestoreBatch{RestoreID: 1, IsLast: true})
+	})
+	result, _ := submitCommand(t, s, time.Now(), "GET held")
+	require.ErrorIs(t, result.Err, errRestoring)
+	runStep(func(c *command.Context) error { return c.ReleaseRestore(1) })
 	requireReply(t, s, "GET held", "$-1\r\n")
 }

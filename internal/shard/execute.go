@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/keyspace"
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
 var (
 	errDiskFull  = errors.New("OOM command not allowed while the shard's disk is full")
-	errRestoring = errors.New("UNAVAILABLE the slot is being restored from a backup; the command was not executed")
+	errRestoring = keyspace.ErrRestoring
 	// errHeld aborts a command that must run again after a hold.
 	errHeld = errors.New("the slot is held")
 )

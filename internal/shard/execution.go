@@ -80,7 +80,7 @@ func (x *execution) runLocked(c *command.Context, id slot.ID, isWrite bool, run 
 		return Result{Status: statusHeld}
 	case isWrite && (gate == gateHoldWrites || leader.committer.isBacklogged()):
 		return Result{Status: statusHeld}
-	case isWrite && !x.freesSpace && s.config.IsDiskFull != nil && s.config.IsDiskFull():
+	case isWrite && !x.freesSpace && s.IsDiskFull():
 		return Result{Err: errDiskFull}
 	}
 
@@ -96,6 +96,9 @@ func (x *execution) runLocked(c *command.Context, id slot.ID, isWrite bool, run 
 		run = x.refuseIfRestoring(run)
 	}
 	err := x.runGuarded(c, run)
+	if err == nil {
+		err = c.CheckEntrySize()
+	}
 	isHeld := err != nil && (x.isScriptLoadHeld || errors.Is(err, errHeld))
 	if err != nil && !isHeld {
 		c.Reply.Truncate(mark)

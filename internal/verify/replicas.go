@@ -91,6 +91,7 @@ func addChecksums(sum, part api.SlotChecksum) api.SlotChecksum {
 	sum.ByteCount += part.ByteCount
 	sum.KeyCount += part.KeyCount
 	sum.ForeignKeyCount += part.ForeignKeyCount
+	sum.RestoreFenceCount += part.RestoreFenceCount
 	return sum
 }
 
@@ -123,7 +124,7 @@ func (r *ShardReport) addProblem(state *replicaState, format string, arguments .
 // addContents adds the totals of one replica and checks that it may store what it stores.
 func (r *ShardReport) addContents(state *replicaState) {
 	var total api.SlotChecksum
-	var stored, withForeignKeys slot.Set
+	var stored, withForeignKeys, restoring slot.Set
 	r.KeyCount = 0
 	for id, sum := range state.slots {
 		sum.Checksum *= 2*uint64(id) + 1 // Equal records in another slot give another total.
@@ -137,11 +138,17 @@ func (r *ShardReport) addContents(state *replicaState) {
 		}
 		if state.roles.Owned.Contains(id) {
 			r.KeyCount += sum.KeyCount
+			if sum.RestoreFenceCount > 0 {
+				restoring.Add(id)
+			}
 		}
 	}
 	r.Replicas = append(r.Replicas, ReplicaReport{Address: state.address, Checksum: fmt.Sprintf("%016x", total.Checksum), ByteCount: total.ByteCount})
 	if stray := stored.Subtract(state.roles.Owned).Subtract(state.roles.Importing).Subtract(state.roles.HandedOff); !stray.IsEmpty() {
 		r.addProblem(state, "keeps keys of slots %s, which it neither owns nor moves", stray)
+	}
+	if !restoring.IsEmpty() {
+		r.addProblem(state, "has an incomplete restore of slots %s; if none is running, repeat it with --replace", restoring)
 	}
 	if !withForeignKeys.IsEmpty() {
 		r.addProblem(state, "stores keys under slots %s that hash to other slots", withForeignKeys)

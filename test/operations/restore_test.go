@@ -1,0 +1,92 @@
+package operations
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/backup"
+	"github.com/slotkv/slotkv/internal/clustertest"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+func TestInterruptedRestoreFencesEverySlotAndIsReported(t *testing.T) {
+	c := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	client, directory := c.NewClient(), t.TempDir()
+	loadPlayers(t, client)
+	c.RunCLI("backup", "--dir", directory)
+
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	_, err := backup.Restore(ctx, c.Admin, backup.Options{Directory: directory, Concurrency: 1, ReplacesKeys: true, OnProgress: runOnce("restoring", interrupt)})
+	require.ErrorContains(t, err, "partly restored")
+	// The fences are durable and move with their slots.
+	c.Restart(c.ListNodes()...)
+	c.WaitUntilReady()
+	c.Migrate("0-99", 1)
+	for _, id := range []slot.ID{0, 8191, slot.Count - 1} {
+		require.ErrorContains(t, client.Set(t.Context(), slot.MakeKey(id, ""), 1, 0).Err(), "being restored")
+	}
+	node := c.NewNodeClient(c.FindLeader(0))
+	for _, arguments := range [][]any{{"DBSIZE"}, {"SCAN", 0}, {"KEYS", "*"}, {"RANDOMKEY"}} {
+		require.ErrorContains(t, node.Do(t.Context(), arguments...).Err(), "being restored", arguments[0])
+	}
+	clustertest.RequireFailure(t, "verification failed", "verify", "--seed", c.GetSeed())
+	secondDirectory := filepath.Join(t.TempDir(), "backup")
+	clustertest.RequireFailure(t, "incomplete restore", "backup", "--seed", c.GetSeed(), "--dir", secondDirectory)
+	clustertest.RequireFailure(t, "not a complete backup", "backup", "check", "--dir", secondDirectory)
+	clustertest.RequireFailure(t, "incomplete restore", "restore", "--seed", c.GetSeed(), "--dir", directory)
+
+	c.RunCLI("restore", "--dir", directory, "--replace")
+	requirePlayers(t, client, make([]int64, playerCount))
+	c.RunCLI("verify")
+	c.RunCLI("backup", "--dir", t.TempDir())
+}
+
+func TestBackupWithMoreScriptsThanOneShardAcceptsRestores(t *testing.T) {
+	source := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	var hashes []string
+	for shard := range 2 {
+		node := source.NewNodeClient(source.FindLeader(shard))
+		for index := range 20 {
+			hash, err := node.ScriptLoad(t.Context(), fmt.Sprintf("return %d --%s", 20*shard+index, strings.Repeat("x", 1_000_000))).Result()
+			require.NoError(t, err)
+			hashes = append(hashes, hash)
+		}
+	}
+	directory := t.TempDir()
+	source.RunCLI("backup", "--dir", directory)
+	source.Kill(source.ListNodes()...)
+
+	target := clustertest.Start(t, clustertest.Options{ShardCount: 1})
+	target.RunCLI("restore", "--dir", directory, "--stall-timeout", "20s")
+	client := target.NewClient()
+	for index, hash := range hashes {
+		require.EqualValues(t, index, client.EvalSha(t.Context(), hash, []string{"key"}).Val())
+	}
+}
+
+func TestLongKeyNamesMigrateVerifyAndRestore(t *testing.T) {
+	c := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	id, ctx := slot.HashKey([]byte("b")), t.Context()
+	connectOwner := func() *redis.Client { return c.NewNodeClient(c.FindOwner(id)) }
+	prefix, node := "{b}"+strings.Repeat("k", 26_000_000), connectOwner()
+	const keyCount = 3
+	for index := range keyCount {
+		require.NoError(t, node.Set(ctx, fmt.Sprint(prefix, index), index, 0).Err())
+	}
+	c.Migrate(fmt.Sprint(id), 1)
+	directory := t.TempDir()
+	c.RunCLI("backup", "--dir", directory)
+	c.RunCLI("restore", "--dir", directory, "--replace")
+	c.RunCLI("verify")
+	node = connectOwner()
+	for index := range keyCount {
+		require.Equal(t, fmt.Sprint(index), node.Get(ctx, fmt.Sprint(prefix, index)).Val())
+	}
+}
