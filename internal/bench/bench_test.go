@@ -21,10 +21,11 @@ import (
 
 const commandsPerRun = 3000
 
-// misbehavior is a scenario that changes the server for commandsPerRun commands.
+// misbehavior is a scenario that changes the server for commandCount commands.
 type misbehavior struct {
-	server   *fakeServer
-	behavior behavior
+	server       *fakeServer
+	behavior     behavior
+	commandCount int64
 }
 
 func (m *misbehavior) Name() string                                  { return "misbehavior" }
@@ -35,7 +36,7 @@ func (m *misbehavior) Finish(context.Context, *bench.Session) (fmt.Stringer, err
 func (m *misbehavior) Run(ctx context.Context, _ *bench.Session) (err error) {
 	m.server.update(func() { m.server.behavior = m.behavior })
 	defer m.server.update(func() { m.server.behavior = nil })
-	for end := m.server.commandCount.Load() + commandsPerRun; err == nil && m.server.commandCount.Load() < end; {
+	for end := m.server.commandCount.Load() + m.commandCount; err == nil && m.server.commandCount.Load() < end; {
 		err = clock.Sleep(ctx, time.Millisecond)
 	}
 	return err
@@ -45,7 +46,7 @@ func newConfig(server *fakeServer, workloadName string, b behavior) bench.Config
 	config := bench.NewConfig()
 	config.Workload.Name, config.Workload.RecordCount, config.Workload.Seed = workloadName, 40, 1
 	config.ConnectionCount, config.PipelineDepth, config.Warmup, config.Duration = 4, 3, 0, 0
-	config.Timeout, config.Scenarios = time.Minute, []bench.Scenario{&misbehavior{server, b}}
+	config.Timeout, config.Scenarios = time.Minute, []bench.Scenario{&misbehavior{server, b, commandsPerRun}}
 	return config
 }
 
@@ -66,6 +67,9 @@ func TestCorrectServerPassesEveryWorkload(t *testing.T) {
 	for _, name := range workload.ListNames() {
 		for _, exponent := range []float64{0, 1.5} {
 			config := newConfig(server, name, nil)
+			if name == workload.FullSizeName {
+				config = newFullSizeConfig(server, workload.ShapeMixed, nil)
+			}
 			config.Workload.ZipfExponent, config.Workload.BulkBytes = exponent, 10_000
 			report := runBench(t, server, config)
 			require.NoError(t, report.Check(), "%s: %v %v", name, report.WrongAnswers, report.Failures)

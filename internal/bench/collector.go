@@ -15,6 +15,7 @@ type collector struct {
 	report *Report
 	// phase is nil during the warm-up, whose problems count but whose latencies do not.
 	phase          *Phase
+	window         windowHistograms
 	point          TimelinePoint
 	pointLatencies traffic.Histogram
 }
@@ -29,6 +30,7 @@ func (c *collector) drainLocked() {
 		c.phase.Histograms[class].Add(latencies)
 		c.pointLatencies.Add(latencies)
 	}
+	c.window.add(interval.Latencies)
 	c.phase.PacerDelays.Add(interval.PacerDelays)
 	c.point.FailedCount += interval.Problems.FailedCount
 }
@@ -40,6 +42,15 @@ func (c *collector) startPhase(name string) *Phase {
 	c.phase = &Phase{Name: name}
 	c.report.Phases = append(c.report.Phases, c.phase)
 	return c.phase
+}
+
+// takeWindow returns the operations that ended since the previous call, or since the warm-up.
+func (c *collector) takeWindow() (window windowHistograms) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.drainLocked()
+	window, c.window = c.window, windowHistograms{}
+	return window
 }
 
 func (c *collector) addEvent(event Event) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/bench/traffic"
 	"github.com/slotkv/slotkv/internal/bench/workload"
 	"github.com/slotkv/slotkv/internal/slot"
 )
@@ -29,6 +30,15 @@ type Config struct {
 	Rate              float64       `json:"rate"`
 	Timeout           time.Duration `json:"timeout_ns"`
 	DurabilityCommand []string      `json:"durability_command,omitempty"`
+
+	// ExternalClient, if set, carries the measured traffic.
+	ExternalClient traffic.ExternalClient `json:"-"`
+
+	// LoadRate, if positive, bounds the operations per second of the load and the read-back.
+	LoadRate float64 `json:"load_rate,omitempty"`
+	// ReusesData skips the load if the cluster holds a complete load with the same settings.
+	ReusesData    bool `json:"reuses_data,omitempty"`
+	SkipsReadBack bool `json:"skips_read_back,omitempty"`
 
 	Warmup   time.Duration `json:"warmup_ns"`
 	Duration time.Duration `json:"duration_ns"`
@@ -79,6 +89,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("pipeline depth is %d, expected 1 to %d", c.PipelineDepth, maxPipelineDepth)
 	case c.Rate != 0 && !(c.Rate >= minRate && c.Rate <= maxRate):
 		return fmt.Errorf("rate is %v, expected 0 for a closed loop or %v to %.0f", c.Rate, minRate, maxRate)
+	case c.LoadRate != 0 && !(c.LoadRate >= minRate && c.LoadRate <= maxRate):
+		return fmt.Errorf("load rate is %v, expected 0 for no limit or %v to %.0f", c.LoadRate, minRate, maxRate)
 	case c.Timeout <= 0:
 		return fmt.Errorf("timeout is %s, expected a positive duration", c.Timeout)
 	case c.Warmup < 0 || c.Duration < 0:

@@ -27,6 +27,7 @@ type Cutovers struct {
 	result         CutoverResult
 	movingDuration time.Duration
 	stalls, pauses traffic.Histogram
+	during, after  windowHistograms
 }
 
 // CutoverResult is the result of Cutovers.
@@ -41,6 +42,30 @@ type CutoverResult struct {
 	Stall Latency `json:"write_stall"`
 	// Pause is the hold of writes as the server reports it.
 	Pause Latency `json:"server_pause"`
+	// Before covers the steady phase, During all completed migrations, and After the Interval that follows each.
+	Before Window `json:"before"`
+	During Window `json:"during"`
+	After  Window `json:"after"`
+	// Migrations includes those that were cancelled or rolled back.
+	Migrations []MigrationResult `json:"migrations"`
+}
+
+// MigrationResult describes one migration and the Interval after it.
+type MigrationResult struct {
+	// Outcome is "moved", "cancelled" or "rolled back".
+	Outcome            string  `json:"outcome"`
+	Seconds            float64 `json:"seconds"`
+	MegabytesPerSecond float64 `json:"megabytes_per_second,omitempty"`
+	During             Window  `json:"during"`
+	After              Window  `json:"after"`
+}
+
+func (r MigrationResult) String() string {
+	text := fmt.Sprintf("%s in %.1f s", r.Outcome, r.Seconds)
+	if r.MegabytesPerSecond > 0 {
+		text += fmt.Sprintf(", %.1f MB/s", r.MegabytesPerSecond)
+	}
+	return fmt.Sprintf("%s; during: %s; after: %s", text, r.During, r.After)
 }
 
 func (r CutoverResult) String() string {
@@ -50,7 +75,10 @@ func (r CutoverResult) String() string {
 	if r.Pause.Count > 0 {
 		text += fmt.Sprintf("\nhold reported by the server: p50 %.2f ms, p99 %.2f ms, max %.2f ms", r.Pause.P50, r.Pause.P99, r.Pause.Max)
 	}
-	return text
+	if r.Before.Count > 0 {
+		text += fmt.Sprintf("\nbefore: %s", r.Before)
+	}
+	return text + fmt.Sprintf("\nduring: %s\nafter:  %s", r.During, r.After)
 }
 
 // Name implements Scenario.
@@ -63,6 +91,8 @@ func (c *Cutovers) Prepare(context.Context, *Session) error { return nil }
 func (c *Cutovers) Run(ctx context.Context, session *Session) error {
 	random := rand.New(rand.NewPCG(session.Config.Workload.Seed, 0))
 	session.Recorder.TakeLongestMovingWrite()
+	before := session.collector.takeWindow()
+	c.result.Before = before.summarize()
 	var lastDuration time.Duration
 	isCancelDue, rollbackStreak := false, 0
 	for c.result.CompletedCount < c.Count {
@@ -75,9 +105,10 @@ func (c *Cutovers) Run(ctx context.Context, session *Session) error {
 		if err != nil {
 			return err
 		}
+		during := session.collector.takeWindow()
 		switch {
 		case result.IsMoved:
-			c.recordCutover(session, result)
+			c.recordCutover(result)
 			lastDuration, rollbackStreak = min(result.Duration, cmp.Or(max(0, cancelAfter), result.Duration)), 0
 			// A cancel that came too late is repeated, earlier, in the next migration.
 			isCancelDue = isCancelDue || c.CancelEvery > 0 && c.result.CompletedCount%c.CancelEvery == 0
@@ -94,25 +125,39 @@ func (c *Cutovers) Run(ctx context.Context, session *Session) error {
 			return err
 		}
 		c.stalls.Record(session.Recorder.TakeLongestMovingWrite())
+		c.recordWindows(session, result, during, session.collector.takeWindow())
 	}
 	return nil
 }
 
-func (c *Cutovers) recordCutover(session *Session, result migrator.Result) {
+func (c *Cutovers) recordCutover(result migrator.Result) {
 	c.result.CompletedCount++
 	c.movingDuration += result.Duration
 	if result.Pause > 0 {
 		c.pauses.Record(result.Pause)
 	}
+}
+
+func (c *Cutovers) recordWindows(session *Session, result migrator.Result, during, after windowHistograms) {
+	migration := MigrationResult{Outcome: "rolled back", Seconds: result.Duration.Seconds(), During: during.summarize(), After: after.summarize()}
+	if result.IsMoved {
+		migration.Outcome, migration.MegabytesPerSecond = "moved", float64(session.report.MovingBytes)/1e6/migration.Seconds
+		c.during.add(during)
+		c.after.add(after)
+	} else if result.IsCancelAcknowledged {
+		migration.Outcome = "cancelled"
+	}
+	c.result.Migrations = append(c.result.Migrations, migration)
 	const progressLineCount = 10
-	if c.result.CompletedCount%max(1, c.Count/progressLineCount) == 0 {
-		session.Logf("cutover %d of %d took %s", c.result.CompletedCount, c.Count, result.Duration.Round(time.Millisecond))
+	if result.Duration+c.Interval >= time.Second || result.IsMoved && c.result.CompletedCount%max(1, c.Count/progressLineCount) == 0 {
+		session.Logf("%d of %d cutovers: %s", c.result.CompletedCount, c.Count, migration)
 	}
 }
 
 // Finish implements Scenario.
 func (c *Cutovers) Finish(_ context.Context, session *Session) (fmt.Stringer, error) {
 	c.result.Stall, c.result.Pause = SummarizeLatency(c.stalls), SummarizeLatency(c.pauses)
+	c.result.During, c.result.After = c.during.summarize(), c.after.summarize()
 	if c.result.CompletedCount > 0 {
 		c.result.MeanSeconds = c.movingDuration.Seconds() / float64(c.result.CompletedCount)
 		c.result.MegabytesPerSecond = float64(session.report.MovingBytes) / 1e6 / c.result.MeanSeconds

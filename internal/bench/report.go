@@ -32,9 +32,11 @@ type Report struct {
 	// LongestWriteStallMillis is the highest latency of any write in any phase.
 	LongestWriteStallMillis float64 `json:"longest_write_stall_ms"`
 
-	Load     Scan `json:"load"`
-	ReadBack Scan `json:"read_back"`
-	// MovingBytes is the size of the string values loaded into the moving slots, without keys.
+	Load         Scan `json:"load"`
+	ReadBack     Scan `json:"read_back"`
+	IsDataReused bool `json:"data_reused"`
+	// LoadedBytes is the size of the loaded strings and full-size inventories, without keys. MovingBytes is its part in the moving slots.
+	LoadedBytes int64            `json:"loaded_bytes"`
 	MovingBytes int64            `json:"moving_bytes"`
 	Phases      []*Phase         `json:"phases"`
 	Scenarios   []ScenarioResult `json:"scenarios,omitempty"`

@@ -62,6 +62,7 @@ func (r *Report) addReport(other *Report) {
 	r.Errors = append(r.Errors, other.Errors...)
 	r.Load = Scan{r.Load.RecordCount + other.Load.RecordCount, max(r.Load.Seconds, other.Load.Seconds)}
 	r.ReadBack = Scan{r.ReadBack.RecordCount + other.ReadBack.RecordCount, max(r.ReadBack.Seconds, other.ReadBack.Seconds)}
+	r.LoadedBytes, r.IsDataReused = r.LoadedBytes+other.LoadedBytes, r.IsDataReused || other.IsDataReused
 	r.MovingBytes += other.MovingBytes
 	r.Events = append(r.Events, other.Events...)
 	for _, scenario := range other.Scenarios {

@@ -15,8 +15,12 @@ func (r *Report) WriteText(w io.Writer) {
 	if config.Rate > 0 {
 		loop = fmt.Sprintf("open loop at %.0f ops/s", config.Rate)
 	}
+	name := config.Workload.Name
+	if shape := config.Workload.Shape; shape != "" {
+		name += " with shape " + string(shape)
+	}
 	fmt.Fprintf(w, "%s, %d shards; workload %s, %d records, Zipf %v, random seed %d\n", r.Server, r.ShardCount,
-		config.Workload.Name, config.Workload.RecordCount, config.Workload.ZipfExponent, config.Workload.Seed)
+		name, config.Workload.RecordCount, config.Workload.ZipfExponent, config.Workload.Seed)
 	fmt.Fprintf(w, "%s, %d connections per shard, pipeline %d\n\n", loop, config.ConnectionCount, config.PipelineDepth)
 
 	fmt.Fprintln(w, "PHASE\tOPERATIONS\tCOUNT\tP50 MS\tP90\tP99\tP99.9\tMAX")
@@ -48,7 +52,12 @@ func (r *Report) WriteText(w io.Writer) {
 	if len(r.Retries) > 0 {
 		fmt.Fprintf(w, "retries:\t%s; at most %d redirects for one operation\n", FormatCounts(r.Retries), r.MaxRedirectCount)
 	}
-	fmt.Fprintf(w, "read back:\t%d of %d records\n", r.ReadBack.RecordCount, r.Load.RecordCount)
+	fmt.Fprintf(w, "load:\t%s\n", r.describeLoad())
+	if config.SkipsReadBack {
+		fmt.Fprintln(w, "read back:\tskipped")
+	} else {
+		fmt.Fprintf(w, "read back:\t%d of %d records in %.1f s\n", r.ReadBack.RecordCount, r.Load.RecordCount, r.ReadBack.Seconds)
+	}
 	fmt.Fprintf(w, "failed operations:\t%d", r.FailedCount)
 	if r.FailedCount > 0 {
 		fmt.Fprintf(w, " (%s), %d of them with an unknown outcome", FormatCounts(r.FailureCodes), r.UnknownCount)
@@ -57,6 +66,14 @@ func (r *Report) WriteText(w io.Writer) {
 	writeExamples(w, r.Failures)
 	fmt.Fprintf(w, "wrong answers:\t%d\n", r.WrongAnswerCount)
 	writeExamples(w, r.WrongAnswers)
+}
+
+func (r *Report) describeLoad() string {
+	megabytes := float64(r.LoadedBytes) / 1e6
+	if r.IsDataReused {
+		return fmt.Sprintf("reused %.0f MB with data seed %d in %.1f s", megabytes, r.Config.Workload.DataSeed, r.Load.Seconds)
+	}
+	return fmt.Sprintf("%.0f MB in %.1f s, %.1f MB/s", megabytes, r.Load.Seconds, megabytes/r.Load.Seconds)
 }
 
 func writeExamples(w io.Writer, examples []string) {

@@ -22,13 +22,7 @@ import (
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
-const (
-	defaultMovingSlotCount = 200
-	// The load and the read-back are not measured, so they use their own settings.
-	scanConnectionCount = 16
-	scanPipelineDepth   = 64
-	scanTimeout         = time.Minute
-)
+const defaultMovingSlotCount = 200
 
 // Session is one run. Its exported fields and methods serve scenarios.
 type Session struct {
@@ -94,6 +88,12 @@ func NewSession(ctx context.Context, client *admin.Client, config Config) (*Sess
 		return nil, err
 	}
 	config.Workload = s.Workload.Config
+	if config.ReusesData && !s.Workload.IsReusable() {
+		return nil, fmt.Errorf("workload %s cannot reuse data, only workload %s can", config.Workload.Name, workload.FullSizeName)
+	}
+	if config.ExternalClient != nil && (config.Rate == 0 || config.Workload.Mix["watch-purchase"] > 0 || config.DurabilityCommand != nil) {
+		return nil, errors.New("an external client needs a rate, and supports neither watch-purchase nor a durability command")
+	}
 	if config.NeedsMigrations {
 		s.migrator, err = migrator.New(ctx, migrator.Config{
 			Client: client, Product: s.Product, Shards: shards, Slots: config.MovingSlots,
@@ -151,43 +151,12 @@ func (s *Session) Migrate(ctx context.Context, cancelAfter time.Duration) (migra
 	return result, err
 }
 
-// Load puts every record into its initial state and prepares the scenarios.
-func (s *Session) Load(ctx context.Context) error {
-	if err := loadScripts(ctx, s.Client, s.listUsedShards(), s.Workload.Scripts); err != nil {
-		return err
-	}
-	s.Logf("loading %d records", s.Workload.CountRecords())
-	scan, outcome, err := s.runScan(ctx, s.Workload.NewLoadSource())
-	if err != nil {
-		return err
-	}
-	if examples := slices.Concat(outcome.Problems.WrongAnswers, outcome.Problems.Failures); len(examples) > 0 {
-		return fmt.Errorf("the load failed: %s", examples[0])
-	}
-	s.report.Load = scan
-	s.report.MovingBytes = outcome.PayloadBytes[traffic.MovingWrite]
-	for _, scenario := range s.Config.Scenarios {
-		if err := scenario.Prepare(ctx, s); err != nil {
-			return fmt.Errorf("prepare scenario %s: %w", scenario.Name(), err)
-		}
-	}
-	return nil
-}
-
 // ReadBack verifies every record and finishes the scenarios. It may be called again, for example after a restart.
 func (s *Session) ReadBack(ctx context.Context) (*Report, error) {
-	s.Logf("reading back %d records", s.Workload.CountRecords())
-	scan, outcome, err := s.runScan(ctx, s.Workload.NewReadBackSource())
-	if err != nil {
-		return nil, err
-	}
-	s.report.ReadBack = scan
-	// Retries are expected here, because a fault may still be healing.
-	s.report.AddProblems(traffic.Problems{
-		WrongAnswerCount: outcome.Problems.WrongAnswerCount, WrongAnswers: outcome.Problems.WrongAnswers,
-	})
-	if failures := outcome.Problems.Failures; len(failures) > 0 {
-		s.report.Errors = append(s.report.Errors, "the read-back is incomplete: "+failures[0])
+	if !s.Config.SkipsReadBack {
+		if err := s.verifyRecords(ctx); err != nil {
+			return nil, err
+		}
 	}
 	s.report.Scenarios = nil
 	for _, scenario := range s.Config.Scenarios {
@@ -200,6 +169,23 @@ func (s *Session) ReadBack(ctx context.Context) (*Report, error) {
 	return &report, nil
 }
 
+func (s *Session) verifyRecords(ctx context.Context) error {
+	s.Logf("reading back %d records", s.Workload.CountRecords())
+	scan, outcome, err := s.runScan(ctx, s.Workload.NewReadBackSource())
+	if err != nil {
+		return err
+	}
+	s.report.ReadBack = scan
+	// Retries are expected here, because a fault may still be healing.
+	s.report.AddProblems(traffic.Problems{
+		WrongAnswerCount: outcome.Problems.WrongAnswerCount, WrongAnswers: outcome.Problems.WrongAnswers,
+	})
+	if failures := outcome.Problems.Failures; len(failures) > 0 {
+		s.report.Errors = append(s.report.Errors, "the read-back is incomplete: "+failures[0])
+	}
+	return nil
+}
+
 func (s *Session) newTrafficConfig() traffic.Config {
 	config := s.Config
 	return traffic.Config{
@@ -207,21 +193,6 @@ func (s *Session) newTrafficConfig() traffic.Config {
 		ConnectionCount: config.ConnectionCount, PipelineDepth: config.PipelineDepth, Rate: config.Rate,
 		Timeout: config.Timeout, DurabilityCommand: config.DurabilityCommand,
 	}
-}
-
-// runScan runs a finite source, and stops at the first failed operation.
-func (s *Session) runScan(ctx context.Context, source workload.Source) (Scan, traffic.Interval, error) {
-	config, recorder, startedAt := s.newTrafficConfig(), traffic.NewRecorder(), time.Now()
-	config.ConnectionCount, config.PipelineDepth = min(config.ConnectionCount, scanConnectionCount), scanPipelineDepth
-	config.Rate, config.Timeout = 0, max(config.Timeout, scanTimeout)
-	engine, err := traffic.Connect(ctx, config, func(operation *workload.Operation, random *rand.Rand) bool {
-		return !recorder.HasFailure() && source(operation, random)
-	}, recorder)
-	if err == nil {
-		err = errors.Join(engine.Run(), context.Cause(ctx))
-	}
-	outcome := recorder.Drain()
-	return Scan{RecordCount: outcome.CountOperations(), Seconds: time.Since(startedAt).Seconds()}, outcome, err
 }
 
 // Measure runs the traffic through the warm-up and both phases.
@@ -235,6 +206,7 @@ func (s *Session) Measure(ctx context.Context) error {
 		s.Logf("warning: the load ended %s after the start time", -wait.Round(time.Millisecond))
 	}
 	config := s.newTrafficConfig()
+	config.ExternalClient = s.Config.ExternalClient
 	if s.migrator != nil {
 		config.ExtraAddresses = []string{s.migrator.Ends[0].Primary, s.migrator.Ends[1].Primary}
 	}

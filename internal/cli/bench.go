@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/admin"
 	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/bench"
+	"github.com/slotkv/slotkv/internal/bench/traffic"
 	"github.com/slotkv/slotkv/internal/bench/workload"
 )
 
@@ -27,14 +29,25 @@ var benchOptions []benchOption
 
 func registerBenchOption(option benchOption) { benchOptions = append(benchOptions, option) }
 
-func newBenchCommand() *cobra.Command {
+// fullSizeFlagDefaults make `--workload full-size` the standard run.
+var fullSizeFlagDefaults = map[string]string{
+	"rate": "6250", "connections": "256", "warmup": "5s", "duration": "15s", "cutover-interval": "15s",
+}
+
+func newBenchCommand() *cobra.Command { return NewBenchCommand(nil) }
+
+// NewBenchCommand returns `slotkv bench`. Unless connectExternalClient is nil, its result carries the measured traffic.
+func NewBenchCommand(connectExternalClient func(context.Context, *admin.Client, bench.Config) traffic.ExternalClient) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bench --seed HOST:PORT",
 		Short: "Run a checked workload against slotkv, Valkey, Redis or Kvrocks",
 		Long: `Load synthetic records, run traffic that checks every answer, and read everything back.
 After the warm-up comes a steady phase of --duration; scenarios such as --cutovers follow in an event phase.
-The exit code is non-zero after a wrong answer or a failed operation. The run overwrites its own keys.`,
+The exit code is non-zero after a wrong answer or a failed operation. The run overwrites its own keys.
+The workload full-size has players of 300 KB, and changes these defaults:
+--rate 6250 --connections 256 --warmup 5s --duration 15s --cutover-interval 15s.`,
 		Example: `  slotkv bench --seed 127.0.0.1:7000 --rate 10000 --cutovers 100 --cancel-every 5
+  slotkv bench --seed 127.0.0.1:7000 --workload full-size --reuse --cutovers 2
   slotkv bench --seed 127.0.0.1:7000 --workload set --connections 256 --pipeline 16`,
 	}
 	cmd.AddCommand(newBenchCompareCommand(), newBenchMergeCommand(), newBenchPlotCommand())
@@ -44,6 +57,9 @@ The exit code is non-zero after a wrong answer or a failed operation. The run ov
 	flags.IntVar(&config.ConnectionCount, "connections", config.ConnectionCount, "connections to each shard")
 	flags.IntVar(&config.PipelineDepth, "pipeline", config.PipelineDepth, "operations in flight per connection; with --rate, the size of a burst")
 	flags.Float64Var(&config.Rate, "rate", 0, "operations per second in an open loop, timed from the intended send time (default: closed loop)")
+	flags.Float64Var(&config.LoadRate, "load-rate", 0, "operations per second of the load and the read-back, 0 for no limit (default: --rate, if given)")
+	flags.BoolVar(&config.ReusesData, "reuse", false, "keep the full-size players of an earlier run with the same settings instead of loading them")
+	flags.BoolVar(&config.SkipsReadBack, "skip-read-back", false, "check only the answers to the traffic")
 	flags.DurationVar(&config.Warmup, "warmup", config.Warmup, "traffic before the measurement")
 	flags.DurationVar(&config.Duration, "duration", config.Duration, "length of the steady phase")
 	flags.DurationVar(&config.Timeout, "timeout", config.Timeout, "time after which an operation fails")
@@ -57,6 +73,19 @@ The exit code is non-zero after a wrong answer or a failed operation. The run ov
 		applyFunctions = append(applyFunctions, option(cmd))
 	}
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		if !flags.Changed("load-rate") {
+			config.LoadRate = config.Rate
+		}
+		for name, value := range fullSizeFlagDefaults {
+			if config.Workload.Name == workload.FullSizeName && !flags.Changed(name) {
+				if err := flags.Set(name, value); err != nil {
+					return err
+				}
+			}
+		}
+		if connectExternalClient != nil {
+			config.ExternalClient = connectExternalClient(cmd.Context(), client, config)
+		}
 		if !flags.Changed("random-seed") {
 			config.Workload.Seed = uint64(rand.Uint32())
 		}
@@ -80,13 +109,14 @@ The exit code is non-zero after a wrong answer or a failed operation. The run ov
 func addWorkloadFlags(cmd *cobra.Command, config *workload.Config) {
 	flags := cmd.Flags()
 	flags.StringVar(&config.Name, "workload", config.Name, "one of "+strings.Join(workload.ListNames(), ", "))
-	flags.IntVar(&config.RecordCount, "players", 0, "number of players (default 20000, or 50000 for the purchase workload)")
+	flags.IntVar(&config.RecordCount, "players", 0, "number of players (default 20000, 50000 for purchase, or 2441 in each slot for full-size)")
+	flags.StringVar((*string)(&config.Shape), "shape", "", "inventory of full-size players: hash, strings, collections or mixed (default mixed)")
 	flags.IntVar(&config.RecordCount, "keys", 0, "number of keys of the other workloads (default 500000)")
 	cmd.MarkFlagsMutuallyExclusive("players", "keys")
 	flags.IntVar(&config.ValueBytes, "value-size", 0, "bytes of a value (default 256), a receipt (64) or the median profile (1024)")
 	flags.Float64Var(&config.ZipfExponent, "zipf", config.ZipfExponent, "skew of the keys, 0 for uniform; -1 selects 0.3 for players and otherwise 0")
 	flags.StringToIntVar(&config.Mix, "mix", nil, "operations and their weights, such as purchase=3,get-inventory=1")
-	flags.Var((*slotSetValue)(&config.Slots), "slots", "slots that hold the records (default: all, or 0 for hot-slot)")
+	flags.Var((*slotSetValue)(&config.Slots), "slots", "slots that hold the records (default: all, 0 for hot-slot, or 0-3 for full-size)")
 	flags.Var((*byteSize)(&config.BulkBytes), "bulk", "further data to load into the moving slots, such as 1GB")
 	flags.BoolVar(&config.IsBulkCompressible, "bulk-compressible", false, "make the values of --bulk compress 2:1 instead of not at all")
 	flags.IntVar(&config.BulkValueBytes, "bulk-value-size", config.BulkValueBytes, "bytes of each value of --bulk")

@@ -29,9 +29,15 @@ func (h handover) Run(context.Context, *bench.Session) error {
 // runPlayersDuring calls injectFaults under closed-loop traffic, and then requires every acknowledged write.
 func runPlayersDuring(t *testing.T, cluster *clustertest.Cluster, injectFaults func(waitForWrites func())) *bench.Session {
 	t.Helper()
-	scenario := handover{make(chan struct{}), make(chan struct{})}
 	config := bench.NewConfig()
-	config.Workload.RecordCount, config.ConnectionCount, config.Warmup, config.Duration = 1000, 4, 0, 0
+	config.Workload.RecordCount = 1000
+	return runTrafficDuring(t, cluster, config, injectFaults)
+}
+
+func runTrafficDuring(t *testing.T, cluster *clustertest.Cluster, config bench.Config, injectFaults func(waitForWrites func())) *bench.Session {
+	t.Helper()
+	scenario := handover{make(chan struct{}), make(chan struct{})}
+	config.ConnectionCount, config.Warmup, config.Duration = 4, 0, 0
 	config.ToleratesFaults, config.Scenarios = true, []bench.Scenario{scenario}
 	session, err := bench.NewSession(t.Context(), cluster.Admin, config)
 	require.NoError(t, err)

@@ -40,7 +40,7 @@ func runCutovers(t *testing.T, cluster *clustertest.Cluster, cutoverCount int, f
 
 func TestPlayersSurviveCutoversAndCancels(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 3})
-	runCutovers(t, cluster, 10, "--cancel-every 3 --rate 1000 --players 2000 --zipf 1 --connections 16 "+
+	runCutovers(t, cluster, 10, "--cancel-every 3 --rate 1000 --load-rate 0 --players 2000 --zipf 1 --connections 16 "+
 		"--moving-slots 0-1999,3000-3999 --bulk 1MB --warmup 0 --duration 0 --cutover-interval 10ms")
 }
 

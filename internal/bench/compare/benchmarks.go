@@ -52,7 +52,7 @@ func newThroughputBenchmark(config Config, target, workload string, pipelineDept
 func newHotSlotBenchmark(label string, keyCount int) benchmark {
 	return benchmark{
 		name: "hot-" + strings.ReplaceAll(label, " ", "-"), shardCount: 2, workload: "hot-slot", pipelineDepth: 1,
-		flags: fmt.Sprintf("--keys %d --rate 80000 --connections 128 --duration 2s --cutovers 3 --cutover-interval 1s", keyCount),
+		flags: fmt.Sprintf("--keys %d --rate 80000 --load-rate 0 --connections 128 --duration 2s --cutovers 3 --cutover-interval 1s", keyCount),
 		peers: []string{"redis"},
 		metrics: []metric{
 			{"T6", label + " k/s", false, func(r *bench.Report) float64 { return getEventPhase(r).OperationsPerSecond / 1000 }},
@@ -63,7 +63,7 @@ func newHotSlotBenchmark(label string, keyCount int) benchmark {
 
 func listBenchmarks(config Config) []benchmark {
 	asyncPeers, durablePeers := []string{"valkey", "redis", "kvrocks"}, []string{"valkey-durable", "redis-durable"}
-	const migrationLoad = "--keys 200000 --rate 30000 --connections 128 --moving-slots 0-1999 "
+	const migrationLoad = "--keys 200000 --rate 30000 --load-rate 0 --connections 128 --moving-slots 0-1999 "
 	return []benchmark{
 		{
 			name: "cutovers", shardCount: 2, workload: "mixed", pipelineDepth: 1, peers: asyncPeers,

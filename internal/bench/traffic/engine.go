@@ -36,6 +36,10 @@ type Config struct {
 	PipelineDepth int
 	// Rate is the number of operations per second in an open loop, or 0 for a closed loop.
 	Rate float64
+	// MaxRate, if positive, bounds the operations per second of a closed loop.
+	MaxRate float64
+	// ExternalClient, if set, carries the operations of an open loop, none of which may use WATCH.
+	ExternalClient ExternalClient
 	// Timeout bounds both the retries of an operation and the wait for a reply.
 	Timeout time.Duration
 	// DurabilityCommand follows each pipeline that writes, and must answer with positive counts.
@@ -56,10 +60,11 @@ type Engine struct {
 	source   workload.Source
 	recorder *Recorder
 
-	ctx    context.Context
-	cancel context.CancelFunc
-	origin time.Time
-	router router
+	ctx     context.Context
+	cancel  context.CancelFunc
+	origin  time.Time
+	router  router
+	limiter limiter
 	// In an open loop each class has its own connections, so that a held write
 	// does not delay reads or other slots inside the client.
 	laneByClass [ClassCount]int
@@ -86,6 +91,9 @@ func Connect(ctx context.Context, config Config, source workload.Source, recorde
 		freeRequests: sync.Pool{New: func() any { return new(request) }},
 	}
 	e.ctx, e.cancel = context.WithCancel(ctx)
+	if config.ExternalClient != nil {
+		return e, nil
+	}
 	if config.Rate > 0 {
 		e.batchLimit = max(e.batchLimit, openLoopBatchLimit)
 		e.assignLanes()
@@ -109,7 +117,7 @@ func Connect(ctx context.Context, config Config, source workload.Source, recorde
 
 func (e *Engine) assignLanes() {
 	switch {
-	case e.config.ConnectionCount >= int(ClassCount) && !e.config.MovingSlots.IsEmpty():
+	case e.config.ConnectionCount >= int(ClassCount) && !e.config.MovingSlots.IsEmpty() && !e.config.MovingSlots.ContainsAll(e.config.Slots):
 		e.laneByClass, e.laneCount = [...]int{OtherRead: 0, OtherWrite: 1, MovingRead: 2, MovingWrite: 3}, 4
 	case e.config.ConnectionCount >= 2:
 		e.laneByClass, e.laneCount = [...]int{OtherRead: 0, OtherWrite: 1, MovingRead: 0, MovingWrite: 1}, 2
@@ -163,7 +171,14 @@ func (e *Engine) startRequest(random *rand.Rand, intendedAt time.Duration) bool 
 		return false
 	}
 	e.liveRequests.Add(1)
-	e.dispatch(r)
+	switch {
+	case e.config.ExternalClient != nil:
+		go e.runExternalRequest(r)
+	case e.config.MaxRate > 0:
+		e.dispatchLimited(r)
+	default:
+		e.dispatch(r)
+	}
 	return true
 }
 

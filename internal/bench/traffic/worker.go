@@ -27,6 +27,9 @@ const (
 	// maxImmediateRedirects is the number of MOVED replies after which an operation backs off.
 	maxImmediateRedirects = 3
 	readBytesPerOperation = 2 << 10
+	// readBytesPerNode is divided among the connections, so that a large reply needs few system calls.
+	readBytesPerNode   = 4 << 20
+	maxReadBufferBytes = 64 << 10
 )
 
 // IsRetryableCode reports whether an error code means "not executed, try again", as MOVED does.
@@ -83,7 +86,8 @@ func (w *worker) connect() error {
 	}
 	w.connection, w.generation = connection, generation
 	w.stopClose = context.AfterFunc(w.engine.ctx, func() { _ = connection.Close() })
-	w.reader = resp.NewReplyReader(bufio.NewReaderSize(connection, readBytesPerOperation*min(w.engine.config.PipelineDepth, 32)))
+	bufferBytes := max(readBytesPerOperation*w.engine.config.PipelineDepth, readBytesPerNode/w.engine.config.ConnectionCount)
+	w.reader = resp.NewReplyReader(bufio.NewReaderSize(connection, min(bufferBytes, maxReadBufferBytes)))
 	return nil
 }
 
@@ -307,6 +311,8 @@ func (w *worker) recycleRequest(r *request, now time.Duration) {
 	switch {
 	case w.engine.config.Rate > 0 || !w.engine.fillRequest(r, w.random, now):
 		w.engine.releaseRequest(r)
+	case w.engine.config.MaxRate > 0:
+		w.engine.dispatchLimited(r)
 	case w.engine.router.findNode(r.Slot) == w.node && w.pool.length.Load() == 0:
 		w.pending = append(w.pending, r)
 	default:

@@ -12,11 +12,13 @@ type counterState struct {
 
 func (s counterState) getFloor() uint32 { return max(s.acknowledgedCount, s.highestObserved) }
 
+func (s counterState) getCeiling() int64 { return int64(s.begunCount - s.rejectedCount) }
+
 func (s *counterState) observeCount(count, floor int64) error {
 	if count < floor {
 		return fmt.Errorf("stale read or lost write: the count is %d, expected at least %d", count, floor)
 	}
-	if ceiling := int64(s.begunCount - s.rejectedCount); count > ceiling {
+	if ceiling := s.getCeiling(); count > ceiling {
 		return fmt.Errorf("duplicated or refused write applied: the count is %d, expected at most %d", count, ceiling)
 	}
 	s.highestObserved = max(s.highestObserved, uint32(count))

@@ -50,6 +50,8 @@ func (e *Encoder) writeStrings(arguments ...string) {
 type replyCursor struct {
 	data []byte
 	err  error
+	// expected is scratch space for the bytes that a reply is compared with.
+	expected []byte
 }
 
 func (c *replyCursor) fail(format string, arguments ...any) {

@@ -32,6 +32,8 @@ type Kind struct {
 	IsIdempotent bool
 	// UsesWatch marks an operation that owns the WATCH state of its connection until it ends.
 	UsesWatch bool
+	// ExtraCost is the number of further operations that a rate limit counts for a large record.
+	ExtraCost int
 
 	records *population
 	// locate overrides the slot of the record.
@@ -54,7 +56,9 @@ type Operation struct {
 	// entropy supplies the operation's random arguments.
 	entropy uint32
 	ticket  ticket
-	isBegun bool
+	// itemFloor is the lowest purchase count that the operation may observe for its item.
+	itemFloor uint32
+	isBegun   bool
 	// isWatching is true between the two round trips of a transaction, which read watchedCount in the first.
 	isWatching    bool
 	watchedCount  uint32
@@ -95,7 +99,7 @@ func (o *Operation) Encode(e *Encoder) (replyCount int) {
 // Check returns an error that describes a wrong answer, ErrUnfinished or
 // ErrConflict. replies holds no top-level error reply.
 func (o *Operation) Check(e *Encoder, replies []byte) error {
-	e.cursor = replyCursor{data: replies}
+	e.cursor = replyCursor{data: replies, expected: e.cursor.expected}
 	err := o.Kind.check(o, &e.cursor)
 	if e.cursor.err != nil {
 		err = e.cursor.err

@@ -44,26 +44,34 @@ type players struct {
 	scriptDigest     string
 }
 
-func buildPlayers(w *Workload) {
+// newPlayers adds the operations that do not depend on the inventory.
+func newPlayers(w *Workload, script string) *players {
 	p := &players{
 		records:        w.records,
 		profile:        newStringField(w.records, ":profile", newLogNormalSizes(w.Config.ValueBytes)),
 		session:        newStringField(w.records, ":session", sizeDistribution{sessionBytes}),
 		purchaseCounts: newCounterTable(w.records.count),
-		scriptDigest:   w.addScript(playerScript),
+		scriptDigest:   w.addScript(script),
 	}
 	p.session.ttlSeconds = sessionTTLSeconds
 	w.addKinds(p.profile.newKinds("set-profile", "get-profile"))
 	w.addKinds(p.session.newKinds("set-session", "get-session"))
+	w.addKinds(
+		p.newCountReadKind("get-wallet", p.encodeGetWallet, readWallet),
+		p.newCountReadKind("get-receipts", p.encodeGetReceipts, readReceipts),
+	)
+	return p
+}
+
+func buildPlayers(w *Workload) {
+	p := newPlayers(w, playerScript)
 	w.addKinds(
 		newScriptPurchaseKind(p.records, p.purchaseCounts, p.encodeScriptPurchase),
 		&Kind{
 			Name: "watch-purchase", IsWrite: true, UsesWatch: true, records: p.records, begin: p.purchaseCounts.beginIncrement,
 			encode: p.encodeWatchPurchase, check: p.checkWatchPurchase, abandon: p.purchaseCounts.abandonIncrement,
 		},
-		p.newCountReadKind("get-wallet", p.encodeGetWallet, readWallet),
 		p.newCountReadKind("get-inventory", p.encodeGetInventory, readItemCount),
-		p.newCountReadKind("get-receipts", p.encodeGetReceipts, readReceipts),
 	)
 	w.datasets = append(w.datasets, dataset{
 		load:     newLoadKind(p.records, p.encodeLoad, expectPlayerLoaded),
@@ -74,10 +82,14 @@ func buildPlayers(w *Workload) {
 }
 
 func (p *players) encodeLoad(e *Encoder, o *Operation) {
-	e.beginKeyCommand("DEL", p.records, o.record, receiptsSuffix, 1)
-	e.writeKey(p.records, o.record, p.session.suffix)
 	e.beginKeyCommand("HSET", p.records, o.record, inventorySuffix, 2*len(itemNames))
 	e.writeInitialItems()
+	p.encodeLoadSmallKeys(e, o)
+}
+
+func (p *players) encodeLoadSmallKeys(e *Encoder, o *Operation) {
+	e.beginKeyCommand("DEL", p.records, o.record, receiptsSuffix, 1)
+	e.writeKey(p.records, o.record, p.session.suffix)
 	e.beginKeyCommand("SET", p.records, o.record, walletSuffix, 1)
 	e.WriteBulkInt(initialCoins)
 	p.profile.encodeSet(e, o)
@@ -162,6 +174,10 @@ func (p *players) encodeScriptPurchase(e *Encoder, o *Operation) {
 	e.writeKey(p.records, o.record, receiptsSuffix)
 	e.WriteBulkInt(itemPrice)
 	e.WriteBulkString(o.pickItem())
+	e.writeReceiptArguments(o)
+}
+
+func (e *Encoder) writeReceiptArguments(o *Operation) {
 	e.scratch = o.appendOrderID(e.scratch[:0])
 	e.WriteBulk(e.scratch)
 	e.WriteBulkInt(keptReceiptCount - 1)
@@ -236,17 +252,21 @@ func (p *players) encodeReadBack(e *Encoder, o *Operation) {
 	e.beginCommand("EXEC", 0)
 }
 
-// checkReadBack takes the floors after the reply, which is sound because no write is in flight.
 func (p *players) checkReadBack(o *Operation, replies *replyCursor) error {
 	replies.expectQueued(readBackCommandCount)
 	replies.expectLength(readBackCommandCount)
+	return p.checkPlayer(o, replies, readItemCount)
+}
+
+// checkPlayer takes the floors after the reply, which is sound because no write is in flight.
+func (p *players) checkPlayer(o *Operation, replies *replyCursor, readBoughtCount func(*replyCursor) int64) error {
 	for _, field := range []*stringField{p.profile, p.session} {
 		field.versions.beginRead(o)
 		if err := field.checkGet(o, replies); err != nil {
 			return fmt.Errorf("%s: %w", field.suffix[1:], err)
 		}
 	}
-	paidCount, boughtCount, receiptCount := readWallet(replies), readItemCount(replies), readReceipts(replies)
+	paidCount, boughtCount, receiptCount := readWallet(replies), readBoughtCount(replies), readReceipts(replies)
 	if paidCount != boughtCount || paidCount != receiptCount {
 		return fmt.Errorf("partial purchase: %d were paid, %d items delivered and %d receipts written",
 			paidCount, boughtCount, receiptCount)

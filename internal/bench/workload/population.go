@@ -44,7 +44,7 @@ type population struct {
 func newPopulation(config Config, name string, count int, slots slot.Set) *population {
 	prefix := config.KeyPrefix + name + ":"
 	return &population{
-		prefix: prefix, salt: xxh3.HashStringSeed(prefix, config.Seed),
+		prefix: prefix, salt: xxh3.HashStringSeed(prefix, config.DataSeed),
 		count: uint32(count), regularCount: uint32(count), slots: slices.Collect(slots.All()),
 		popularity: newZipfSampler(uint32(count), config.ZipfExponent),
 		rankOffset: uint32(mixBits(config.Seed) % uint64(count)),

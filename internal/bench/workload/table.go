@@ -54,6 +54,12 @@ func (t *table[State]) lockRecord(record uint32) (*State, *stripe) {
 	return &t.states[record], locked
 }
 
+func (t *table[State]) setState(record uint32, initial State) {
+	state, locked := t.lockRecord(record)
+	defer locked.Unlock()
+	*state = initial
+}
+
 // getFate returns 0 for a write that was acknowledged or is in flight.
 func (t *table[State]) getFate(record, sequence uint32) fate {
 	_, locked := t.lockRecord(record)

@@ -47,7 +47,12 @@ type Config struct {
 	BulkSlots          slot.Set `json:"-"`
 	// KeyPrefix separates the keys of concurrent runs.
 	KeyPrefix string `json:"key_prefix,omitempty"`
-	Seed      uint64 `json:"seed"`
+	// Seed selects the operations and the popular records.
+	Seed uint64 `json:"seed"`
+	// DataSeed selects the sizes and the values; 0 means Seed.
+	DataSeed uint64 `json:"data_seed"`
+	// Shape applies to the full-size workload.
+	Shape Shape `json:"shape,omitempty"`
 }
 
 type definition struct {
@@ -61,19 +66,21 @@ type definition struct {
 }
 
 var definitions = map[string]definition{
-	"players":  {"player", 20_000, 1024, 0.3, slot.NewFullSet(), playerMix, buildPlayers},
-	"set":      {"key", 500_000, 256, 0, slot.NewFullSet(), map[string]int{"set": 1}, buildStrings},
-	"get":      {"key", 500_000, 256, 0, slot.NewFullSet(), map[string]int{"get": 1}, buildStrings},
-	"mixed":    {"key", 500_000, 256, 0, slot.NewFullSet(), map[string]int{"set": 1, "get": 1}, buildStrings},
-	"hot-slot": {"hot", 500_000, 256, 0, slot.NewSet(0), map[string]int{"set": 1}, buildStrings},
-	"purchase": {"buyer", 50_000, 64, 0, slot.NewFullSet(), map[string]int{"purchase": 1}, buildPurchases},
+	"players":    {"player", 20_000, 1024, 0.3, slot.NewFullSet(), playerMix, buildPlayers},
+	"set":        {"key", 500_000, 256, 0, slot.NewFullSet(), map[string]int{"set": 1}, buildStrings},
+	"get":        {"key", 500_000, 256, 0, slot.NewFullSet(), map[string]int{"get": 1}, buildStrings},
+	"mixed":      {"key", 500_000, 256, 0, slot.NewFullSet(), map[string]int{"set": 1, "get": 1}, buildStrings},
+	"hot-slot":   {"hot", 500_000, 256, 0, slot.NewSet(0), map[string]int{"set": 1}, buildStrings},
+	FullSizeName: {"full", 4 * fullSizePlayersPerSlot, 2048, 0, slot.NewSet(0, 1, 2, 3), fullSizeMix, buildFullSize},
+	"purchase":   {"buyer", 50_000, 64, 0, slot.NewFullSet(), map[string]int{"purchase": 1}, buildPurchases},
 }
 
 // ListNames returns the names of the workloads.
 func ListNames() []string { return slices.Sorted(maps.Keys(definitions)) }
 
 // dataset is a population with the operations that initialize and verify one of its records.
-type dataset struct{ load, readBack *Kind }
+// adopt, if set, reads the state that an earlier run left.
+type dataset struct{ load, adopt, readBack *Kind }
 
 // Workload holds the expected state of every record. It is safe for concurrent use.
 type Workload struct {
@@ -81,9 +88,12 @@ type Workload struct {
 	Config Config
 	// Scripts must be loaded on every shard before the first operation.
 	Scripts []string
+	// HasLargeRecords means that a record has hundreds of kilobytes.
+	HasLargeRecords bool
 
 	records  *population
 	datasets []dataset
+	manifest *manifest
 	kinds    map[string]*Kind
 	// mix and cumulativeWeights are parallel.
 	mix               []*Kind
@@ -97,7 +107,11 @@ func New(config Config) (*Workload, error) {
 	if !ok {
 		return nil, fmt.Errorf("unknown workload %q, expected one of %s", config.Name, strings.Join(ListNames(), ", "))
 	}
-	config.RecordCount = cmp.Or(config.RecordCount, defaults.recordCount)
+	if config.Name == FullSizeName {
+		config.Shape = cmp.Or(config.Shape, ShapeMixed)
+	}
+	config.RecordCount = config.GetRecordCount()
+	config.DataSeed = cmp.Or(config.DataSeed, config.Seed)
 	config.ValueBytes = cmp.Or(config.ValueBytes, defaults.valueBytes)
 	config.Slots = cmp.Or(config.Slots, defaults.slots)
 	if config.ZipfExponent == DefaultZipfExponent {
@@ -124,8 +138,22 @@ func GetDefaults(name string) Config {
 	return Config{Name: name, RecordCount: definitions[name].recordCount, Slots: definitions[name].slots}
 }
 
+// GetRecordCount returns RecordCount or its default, which for full-size players depends on the slots.
+func (c *Config) GetRecordCount() int {
+	if c.RecordCount == 0 && c.Name == FullSizeName && !c.Slots.IsEmpty() {
+		return fullSizePlayersPerSlot * c.Slots.Len()
+	}
+	return cmp.Or(c.RecordCount, definitions[c.Name].recordCount)
+}
+
 func (c *Config) validate() error {
 	switch {
+	case c.Shape != "" && c.Name != FullSizeName:
+		return fmt.Errorf("workload %s has no shapes, only workload %s does", c.Name, FullSizeName)
+	case c.Shape != "" && c.Shape != ShapeMixed && !slices.Contains(concreteShapes, c.Shape):
+		return fmt.Errorf("shape is %q, expected %s or one of %v", c.Shape, ShapeMixed, concreteShapes)
+	case c.Name == FullSizeName && c.RecordCount > maxFullSizePlayerCount:
+		return fmt.Errorf("player count is %d, expected at most %d full-size players for each client", c.RecordCount, maxFullSizePlayerCount)
 	case c.RecordCount < 1 || c.RecordCount > maxRecordCount:
 		return fmt.Errorf("record count is %d, expected 1 to %d", c.RecordCount, maxRecordCount)
 	case c.ValueBytes < MinValueBytes || c.ValueBytes > maxValueBytes:
@@ -211,6 +239,11 @@ func (w *Workload) NextOperation(operation *Operation, random *rand.Rand) bool {
 // NewLoadSource returns the writes that put every record into its initial state.
 func (w *Workload) NewLoadSource() Source {
 	return w.newScanSource(func(d dataset) *Kind { return d.load })
+}
+
+// NewReuseSource replaces the load: it adopts the state of the large records, and loads the small ones again.
+func (w *Workload) NewReuseSource() Source {
+	return w.newScanSource(func(d dataset) *Kind { return cmp.Or(d.adopt, d.load) })
 }
 
 // NewReadBackSource returns the reads that verify every record. No other operation may be in flight.
