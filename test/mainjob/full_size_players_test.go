@@ -22,7 +22,7 @@ func TestFullSizePlayersSurviveACancelAKilledLeaderAndAMigration(t *testing.T) {
 	runTrafficDuring(t, cluster, config, func(waitForWrites func()) {
 		waitForWrites()
 		// The limit keeps both migrations running until the cancel and the kill.
-		cluster.RunCLI("import-limit", "--shard", "1", "--bytes-per-second", "50KB")
+		cluster.RunCLI("import-limit", "--shard", "1", "--bytes-per-second", "500KB")
 		cancelled := cluster.StartMigration("0-3", 1)
 		waitForWrites()
 		_, err := cluster.Admin.CancelMigration(t.Context(), cancelled.ID)

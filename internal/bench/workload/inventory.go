@@ -215,9 +215,10 @@ func (v inventory) encodeLoadCollection(e *Encoder, item int) {
 	}
 	for entry := range entryCount {
 		e.scratch = v.appendEntry(e.scratch[:0], item, entry)
-		if storage == typeHash {
+		switch storage {
+		case typeHash:
 			e.WriteBulk(e.scratch[:1])
-		} else if storage == typeSortedSet {
+		case typeSortedSet:
 			e.WriteBulkInt(int64(entry))
 		}
 		e.WriteBulk(e.scratch)
@@ -324,10 +325,11 @@ func (v inventory) encodeGetAll(e *Encoder) {
 // readAll consumes the replies to encodeGetAll, and passes the purchase count of every item to visit.
 func (v inventory) readAll(replies *replyCursor, visit func(item int, purchaseCount int64)) {
 	var isSeen []bool
-	if v.shape == ShapeHash {
+	switch v.shape {
+	case ShapeHash:
 		replies.expectLength(2 * v.itemCount)
 		isSeen = make([]bool, v.itemCount)
-	} else if v.shape == ShapeStrings {
+	case ShapeStrings:
 		replies.expectLength(v.itemCount)
 	}
 	for index := 0; index < v.itemCount && replies.err == nil; index++ {
