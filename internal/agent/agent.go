@@ -160,17 +160,8 @@ func (a *agent) join(ctx context.Context) (isRegistered bool, err error) {
 func (a *agent) checkClusterID(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, identityCheckTimeout)
 	defer cancel()
-	refusalCount := 0
-	for _, address := range a.config.Controllers {
-		_, err := api.GetClusterID.Call(ctx, a.config.Endpoint, address, api.Empty{})
-		if err == nil {
-			return nil
-		}
-		if transport.HasCode(err, transport.CodeWrongCluster) {
-			if refusalCount++; refusalCount > len(a.config.Controllers)/2 {
-				return a.describeRefusal(err)
-			}
-		}
+	if err := api.CheckClusterID(ctx, a.config.Endpoint, a.config.Controllers); err != nil {
+		return a.describeRefusal(err)
 	}
 	return nil
 }
