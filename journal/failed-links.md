@@ -44,7 +44,7 @@ test's polling.
 
 | Case | 94888bb | Now |
 | --- | --- | --- |
-| Writes resume; both directions, or either one | not within 90 s (both directions) | 133 to 162 ms, 27 runs |
+| Writes resume; both directions, or either one | not within 90 s (both directions) | 133 to 162 ms, 27 runs; 65 to 220 ms, 9 runs on 2 cores at a load average of 100 |
 | Link between the leaders down from the start, 1.5 MB | rolled back after 30 s | complete; the test takes 0.5 s |
 | Start and cancel, with the source's leader cut off from the controller's | error after 25 s | cancelled; the test takes 0.3 s |
 
