@@ -20,6 +20,7 @@ const (
 // that are not confirmed. It invalidates marks of the output.
 func (c *connection) settleReplies() {
 	b := c.batch
+	c.settleWatch()
 	if len(b.pending) == 0 {
 		return
 	}

@@ -46,6 +46,7 @@ type transaction struct {
 }
 
 func (c *connection) handleMulti([][]byte) error {
+	c.awaitPendingWatch()
 	c.transaction.isOpen, c.transaction.queue = true, acquireCommandQueue()
 	c.batch.output.WriteOK()
 	return nil

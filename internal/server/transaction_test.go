@@ -123,9 +123,10 @@ func TestUnconfirmedCommandsLeaveNoConnectionState(t *testing.T) {
 	for _, follower := range s.findFollowers() {
 		follower.stop()
 	}
-	watching.send("WATCH {b}k")
+	watching.send("WATCH {b}k", "WATCH {c}k")
 	subscribing.send("SSUBSCRIBE {b}channel")
 	executing.send("EXEC")
+	require.Regexp(t, refusal, watching.receive())
 	require.Regexp(t, refusal, watching.receive())
 	require.Regexp(t, refusal, subscribing.receive())
 	require.Regexp(t, `^(\*-1|-UNAVAILABLE )`, executing.receive())

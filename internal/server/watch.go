@@ -1,7 +1,6 @@
 package server
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/command"
@@ -22,6 +21,15 @@ type watchSet struct {
 	slot        slot.ID
 	isCrossSlot bool
 	isModified  atomic.Bool
+	// pendingChange is the last WATCH, until its reply is settled.
+	pendingChange *watchChange
+}
+
+// watchChange holds what is needed to revert one WATCH.
+type watchChange struct {
+	ticket                shard.Ticket
+	addedKeys             []string
+	isFirst, wasCrossSlot bool
 }
 
 // Notify implements shard.Watcher.
@@ -43,32 +51,59 @@ func (c *connection) handleWatch(args [][]byte) error {
 	if err != nil {
 		return err
 	}
+	c.awaitPendingWatch()
+	change := &watchChange{isFirst: c.watches == nil}
+	if change.isFirst {
+		c.watches = &watchSet{keys: c.server.newKeyRegistrations(), slot: id}
+	}
 	watches := c.watches
-	if watches == nil {
-		watches = &watchSet{keys: c.server.newKeyRegistrations(), slot: id}
+	change.wasCrossSlot, watches.isCrossSlot = watches.isCrossSlot, watches.isCrossSlot || watches.slot != id
+	for _, key := range args[1:] {
+		if watches.keys.byKey[string(key)] == nil {
+			change.addedKeys = append(change.addedKeys, string(key))
+		}
 	}
-	newKeys := slices.DeleteFunc(slices.Clone(args[1:]), func(key []byte) bool { return watches.keys.byKey[string(key)] != nil })
-	// The outcome is awaited here: a client sends no UNWATCH after a WATCH that failed.
-	target := route{slot: id, hasSlot: true}
-	status, err := c.registerWatches(target, watches, args[1:])
-	if status == shard.Executed && err == nil {
-		c.watches, watches.isCrossSlot = watches, watches.isCrossSlot || watches.slot != id
-		return c.replyOK(nil)
+	reply, result := c.registerWatches(id, args[1:])
+	if result.Status == shard.Executed && result.Err == nil {
+		change.ticket, watches.pendingChange = result.Ticket, change
+	} else {
+		c.revertWatch(change)
 	}
-	for _, key := range newKeys {
-		watches.keys.remove(string(key))
-	}
-	if status != shard.Executed {
-		c.writeRefusal(&c.batch.output, target, status)
-		return nil
-	}
-	return err
+	c.recordResult(reply, result)
+	return nil
 }
 
-// registerWatches adds keys to watches, with a quorum's confirmation. After a failure, some may remain.
-func (c *connection) registerWatches(target route, watches *watchSet, keys [][]byte) (shard.Status, error) {
+// awaitPendingWatch precedes the commands that depend on whether the last WATCH took effect.
+func (c *connection) awaitPendingWatch() {
+	if c.watches != nil && c.watches.pendingChange != nil {
+		c.settleReplies()
+	}
+}
+
+// settleWatch reverts the last WATCH unless it is confirmed: a client sends no UNWATCH after an error.
+func (c *connection) settleWatch() {
+	if c.watches == nil || c.watches.pendingChange == nil {
+		return
+	}
+	change := c.watches.pendingChange
+	if c.watches.pendingChange = nil; change.ticket.Wait() != shard.Confirmed {
+		c.revertWatch(change)
+	}
+}
+
+func (c *connection) revertWatch(change *watchChange) {
+	for _, key := range change.addedKeys {
+		c.watches.keys.remove(key)
+	}
+	if c.watches.isCrossSlot = change.wasCrossSlot; change.isFirst {
+		c.watches = nil
+	}
+}
+
+// registerWatches adds keys to c.watches. After a failure, some may remain.
+func (c *connection) registerWatches(id slot.ID, keys [][]byte) (pendingReply, shard.Result) {
 	hasExpiredKeys := false
-	op := operation{route: target, run: func(c *connection) error {
+	op := operation{route: route{slot: id, hasSlot: true}, run: func(c *connection) error {
 		b := c.batch
 		for _, key := range keys {
 			command.TouchKey(&b.context, key)
@@ -78,15 +113,16 @@ func (c *connection) registerWatches(target route, watches *watchSet, keys [][]b
 			return nil
 		}
 		for _, key := range keys {
-			if err := watches.keys.add(b, key, watches); err != nil {
+			if err := c.watches.keys.add(b, key, c.watches); err != nil {
 				return err
 			}
 		}
+		b.output.WriteOK()
 		return nil
 	}}
 	for {
-		if status, err := c.submitAndWait(&op); status != shard.Executed || err != nil || !hasExpiredKeys {
-			return status, err
+		if reply, result := c.submit(&op); result.Status != shard.Executed || !hasExpiredKeys {
+			return reply, result
 		}
 	}
 }
