@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/slotkv/slotkv/internal/clock"
 	"github.com/slotkv/slotkv/internal/slot"
@@ -147,8 +149,12 @@ func (b *BigKey) loadMembers(ctx context.Context) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(bigKeyLoadConcurrency)
+	limiter := rate.NewLimiter(cmp.Or(rate.Limit(b.session.Config.LoadRate), rate.Inf), 1)
 	for first := int64(0); first < b.MemberCount && ctx.Err() == nil; first += bigKeyLoadBatch {
 		group.Go(func() error {
+			if err := limiter.Wait(ctx); err != nil {
+				return err
+			}
 			args := append(make([]any, 0, 2+2*bigKeyLoadBatch), "zadd", b.key)
 			for position := first; position < min(first+bigKeyLoadBatch, b.MemberCount); position++ {
 				index := position * stride % b.MemberCount

@@ -30,7 +30,7 @@ func (c *collector) drainLocked() {
 		c.phase.Histograms[class].Add(latencies)
 		c.pointLatencies.Add(latencies)
 	}
-	c.window.add(interval.Latencies)
+	c.window.add(windowHistograms{interval.Latencies, interval.Problems.FailedCount})
 	c.phase.PacerDelays.Add(interval.PacerDelays)
 	c.point.FailedCount += interval.Problems.FailedCount
 }

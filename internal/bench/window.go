@@ -6,25 +6,36 @@ import (
 	"github.com/slotkv/slotkv/internal/bench/traffic"
 )
 
-// windowHistograms holds the operations that ended in a part of a phase, indexed by traffic.Class.
-type windowHistograms [traffic.ClassCount]traffic.Histogram
+// windowHistograms holds the operations that ended in a part of a phase.
+type windowHistograms struct {
+	latencies   [traffic.ClassCount]traffic.Histogram
+	failedCount int64
+}
 
 func (w *windowHistograms) add(other windowHistograms) {
-	for class := range other {
-		w[class].Add(other[class])
+	for class, latencies := range other.latencies {
+		w.latencies[class].Add(latencies)
 	}
+	w.failedCount += other.failedCount
 }
 
 func (w *windowHistograms) summarize() Window {
-	return Window{Latency: SummarizeLatency(w[:]...), LongestWriteMillis: SummarizeLatency(w[traffic.OtherWrite], w[traffic.MovingWrite]).Max}
+	writes := SummarizeLatency(w.latencies[traffic.OtherWrite], w.latencies[traffic.MovingWrite])
+	return Window{Latency: SummarizeLatency(w.latencies[:]...), LongestWriteMillis: writes.Max, FailedCount: w.failedCount}
 }
 
 // Window summarizes the operations on all slots that ended before, during or after a migration.
 type Window struct {
 	Latency
 	LongestWriteMillis float64 `json:"longest_write_ms"`
+	// FailedCount operations have no latency, so the other figures understate a window that has any.
+	FailedCount int64 `json:"failed"`
 }
 
 func (w Window) String() string {
-	return fmt.Sprintf("longest write %.1f, p50 %.2f, p99 %.1f, p99.9 %.1f ms", w.LongestWriteMillis, w.P50, w.P99, w.P999)
+	text := fmt.Sprintf("longest write %.1f, p50 %.2f, p99 %.1f, p99.9 %.1f ms", w.LongestWriteMillis, w.P50, w.P99, w.P999)
+	if w.FailedCount > 0 {
+		text += fmt.Sprintf(", without %d failed operations", w.FailedCount)
+	}
+	return text
 }
