@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 
@@ -58,7 +59,7 @@ func bindProcess(config ProcessConfig, maxPeerConnections int) (*process, error)
 	}
 	p.endpoint = transport.NewEndpoint(transport.Config{
 		Address: config.PeerAdvertise, ClusterName: config.ClusterName, TLS: credentials.PeerTLS, Logger: config.Logger,
-		MaxConnections: maxPeerConnections,
+		MaxConnections: maxPeerConnections, IsAlias: config.isAlias,
 	})
 	err = checkAdvertised("the advertised peer address", config.PeerAdvertise)
 	if err == nil && config.HTTPListen != "" {
@@ -69,6 +70,12 @@ func bindProcess(config ProcessConfig, maxPeerConnections int) (*process, error)
 		return nil, err
 	}
 	return p, nil
+}
+
+// isAlias lets nodes name a controller differently than it advertises itself. A node is always
+// dialed at its advertised address.
+func (c ProcessConfig) isAlias(address string) bool {
+	return slices.Contains(c.Controllers, c.PeerAdvertise) && !slices.Contains(c.Controllers, address)
 }
 
 // checkAdvertised rejects an address that another process could not dial.

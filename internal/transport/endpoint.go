@@ -41,6 +41,9 @@ const (
 type Config struct {
 	// Address is the advertised peer address, which identifies this process.
 	Address string
+	// IsAlias, if set, reports whether address may be another name of this process. A request that
+	// was sent to any other address than Address or an alias is refused.
+	IsAlias func(address string) bool
 	// ClusterName must be equal on both ends of a connection.
 	ClusterName string
 	// TLS, if set, secures both accepted and dialed connections.
@@ -78,7 +81,7 @@ func NewEndpoint(config Config) *Endpoint {
 	router.HandleFunc("POST /method/{name...}", e.checkSender(e.serveMethod))
 	router.HandleFunc("POST /stream/{name...}", e.checkSender(e.serveStream))
 	e.server = &http.Server{
-		Handler:           router,
+		Handler:           e.checkRecipient(router),
 		ReadHeaderTimeout: readHeaderTimeout,
 		ConnState:         e.limiter.TrackState,
 		ReadTimeout:       bodyTimeout,
@@ -97,6 +100,9 @@ func NewEndpoint(config Config) *Endpoint {
 
 // GetAddress returns the advertised peer address.
 func (e *Endpoint) GetAddress() string { return e.config.Address }
+
+// GetIdentity returns the cluster name and the advertised address, which identify this process.
+func (e *Endpoint) GetIdentity() string { return e.config.ClusterName + " " + e.config.Address }
 
 // SetClusterID makes the endpoint refuse peers that know another cluster ID. A process that has
 // not joined a cluster yet sends no ID.
@@ -140,7 +146,8 @@ func (e *Endpoint) dial(ctx context.Context, address string) (net.Conn, error) {
 	return secured, nil
 }
 
-func (e *Endpoint) identifySender(header http.Header) {
+func (e *Endpoint) identifyPeers(header http.Header, recipient string) {
+	header.Set(recipientHeader, recipient)
 	header.Set(SenderHeader, e.config.Address)
 	header.Set(versionHeader, WireVersion)
 	header.Set(clusterNameHeader, e.config.ClusterName)

@@ -19,22 +19,27 @@ func startFollower(t *testing.T, leaderAddress string) *transport.Endpoint {
 	return follower
 }
 
-// startProxy returns a network with one proxy for target, and the address of that proxy.
-func startProxy(t *testing.T, target *transport.Endpoint) (*peerproxy.Network, string) {
+// startProxiedEndpoint returns a network with one proxy, and an endpoint that advertises that proxy.
+func startProxiedEndpoint(t *testing.T) (*peerproxy.Network, *transport.Endpoint) {
+	proxyListener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
+	endpoint := transport.NewEndpoint(transport.Config{Address: proxyListener.Addr().String()})
+	go func() { _ = endpoint.Serve(listener) }()
+	t.Cleanup(func() { endpoint.Close() })
 	network := peerproxy.New()
 	t.Cleanup(network.Close)
-	network.Serve(listener, target.GetAddress())
-	return network, listener.Addr().String()
+	network.Serve(proxyListener, listener.Addr().String())
+	return network, endpoint
 }
 
 func TestCallLeaderIsRelayedAroundFailedLink(t *testing.T) {
 	for _, direction := range []string{"requests", "responses"} {
 		t.Run(direction, func(t *testing.T) {
-			client, leader := transporttest.StartEndpoint(t), transporttest.StartEndpoint(t)
+			network, leader := startProxiedEndpoint(t)
+			client, leaderAddress := transporttest.StartEndpoint(t), leader.GetAddress()
 			doubleMethod.Handle(leader, doubleNumber)
-			network, leaderAddress := startProxy(t, leader)
 			senders, receivers := []string{client.GetAddress()}, []string{leaderAddress}
 			if direction == "responses" {
 				senders, receivers = receivers, senders

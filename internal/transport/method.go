@@ -93,7 +93,7 @@ func (e *Endpoint) callRoute(ctx context.Context, route Route, name string, requ
 	if err != nil {
 		return nil, err
 	}
-	e.identifySender(httpRequest.Header)
+	e.identifyPeers(httpRequest.Header, address)
 	if route.IsRelayed {
 		httpRequest.Header.Set(relayHeader, "1")
 	}

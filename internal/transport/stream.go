@@ -50,7 +50,7 @@ func (e *Endpoint) upgradeConnection(connection net.Conn, address, name string) 
 	if err != nil {
 		return err
 	}
-	e.identifySender(request.Header)
+	e.identifyPeers(request.Header, address)
 	if err := request.Write(connection); err != nil {
 		return err
 	}
