@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -10,7 +11,11 @@ import (
 	"github.com/slotkv/slotkv/internal/controller"
 	"github.com/slotkv/slotkv/internal/descriptors"
 	"github.com/slotkv/slotkv/internal/observe/statuspage"
+	"github.com/slotkv/slotkv/internal/replica"
 )
+
+// generationsFileName is a controller's record of the shards' forced recoveries.
+const generationsFileName = "generations.json"
 
 // ControllerConfig configures a controller process.
 type ControllerConfig struct {
@@ -30,6 +35,9 @@ func RunController(ctx context.Context, config ControllerConfig) error {
 		return fmt.Errorf("the advertised address %s is not among the controllers %v", p.endpoint.GetAddress(), config.Controllers)
 	}
 	if err := p.lockDirectory(); err != nil {
+		return err
+	}
+	if err := replica.ServeGenerationRegistry(p.endpoint, filepath.Join(config.Directory, generationsFileName), config.Logger); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)

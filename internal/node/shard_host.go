@@ -88,6 +88,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (agent.Sh
 		Endpoint:     h.endpoint,
 		Peers:        assignment.Peers,
 		MayBootstrap: assignment.MayBootstrap,
+		Registries:   h.config.Controllers,
 		Logger:       logger,
 		OnFatal:      h.exitOnFault,
 
@@ -108,7 +109,7 @@ func (h *shardHost) DestroyShard() error {
 	if err := h.closeShard(); err != nil {
 		return err
 	}
-	err := replica.Destroy(h.getPath(logDirectory))
+	err := replica.Destroy(h.getPath(logDirectory), h.endpoint)
 	for _, name := range []string{storeDirectory, damagedStoreDirectory, stagingDirectory, rebuildMarker} {
 		err = errors.Join(err, os.RemoveAll(h.getPath(name)))
 	}

@@ -25,8 +25,11 @@ var ErrClosed = errors.New("the Raft log is closed")
 // Options configures a Log. Only Directory is required.
 type Options struct {
 	Directory string
-	FS        vfs.FS
-	Logger    *slog.Logger
+	// Owner separates the witnesses of processes that share /dev/shm and use the same Directory in
+	// different mount namespaces. It must be the same at each restart, and for every copy of the log.
+	Owner  string
+	FS     vfs.FS
+	Logger *slog.Logger
 	// CacheBytes limits the entries kept in memory.
 	CacheBytes int
 	// MaxSegmentBytes is the size of a segment under load, and so the granularity of truncation.

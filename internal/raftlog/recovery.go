@@ -113,9 +113,12 @@ func (s *scannedSegment) scanBatch(scanner *recordScanner) error {
 }
 
 func (l *Log) recoverSegments(sequences []uint64) error {
-	witnessed, hasWitness := readWitness(l.options.Directory)
+	witnessed, hasWitness := readWitness(l.options.Directory, l.options.Owner)
 	if hasWitness {
 		l.currency = CurrencyStale
+	} else {
+		// An ownerless witness, from an earlier version, may be another log's: a mismatch proves nothing.
+		witnessed, hasWitness = readWitness(l.options.Directory, "")
 	}
 	l.writer.nextSequence = 1
 	var lastBatchStart int64

@@ -51,15 +51,26 @@ func (l *Log) StartWitness() error {
 		end = l.segments[len(l.segments)-1].getEndMark()
 	}
 	l.mutex.Unlock()
-	created, err := createWitness(l.options.Directory, end)
+	// A witness that is no longer updated would vouch for an old copy.
+	if err := RemoveWitness(l.options.Directory, ""); err != nil {
+		return err
+	}
+	created, err := createWitness(l.options.Directory, l.options.Owner, end)
 	if err == nil {
 		l.witness = created
 		return nil
 	}
 	l.options.Logger.Warn("cannot keep a witness of the Raft log; a restart will need proof from the peers", "error", err)
-	if _, hasWitness := readWitness(l.options.Directory); hasWitness {
-		// A witness that is no longer updated would vouch for an old copy.
-		return os.Remove(getWitnessPath(l.options.Directory))
+	return RemoveWitness(l.options.Directory, l.options.Owner)
+}
+
+// RemoveWitness deletes the witness of the log with this Options.Directory and Options.Owner, if any.
+func RemoveWitness(logDirectory, owner string) error {
+	if _, hasWitness := readWitness(logDirectory, owner); !hasWitness {
+		return nil
+	}
+	if err := os.Remove(getWitnessPath(logDirectory, owner)); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return nil
 }
@@ -99,8 +110,12 @@ func resolvePath(path string) string {
 	return path
 }
 
-func getWitnessPath(logDirectory string) string {
-	digest := sha256.Sum256([]byte(resolvePath(logDirectory)))
+func getWitnessPath(logDirectory, owner string) string {
+	name := resolvePath(logDirectory)
+	if owner != "" {
+		name += "\x00" + owner
+	}
+	digest := sha256.Sum256([]byte(name))
 	return filepath.Join(getWitnessDirectory(), fmt.Sprintf("%x", digest[:16]))
 }
 
@@ -112,22 +127,22 @@ func readWitnessFile(path string) (witnessed mark, logDirectory string, isValid 
 	return mark{salt: readInteger(content, 1), length: readInteger(content, 2)}, string(content[witnessMarkBytes:]), true
 }
 
-func readWitness(logDirectory string) (witnessed mark, hasWitness bool) {
+func readWitness(logDirectory, owner string) (witnessed mark, hasWitness bool) {
 	if checkWitnessDirectory() != nil {
 		return mark{}, false
 	}
-	witnessed, _, hasWitness = readWitnessFile(getWitnessPath(logDirectory))
+	witnessed, _, hasWitness = readWitnessFile(getWitnessPath(logDirectory, owner))
 	return witnessed, hasWitness
 }
 
-func createWitness(logDirectory string, end mark) (*witness, error) {
+func createWitness(logDirectory, owner string, end mark) (*witness, error) {
 	if err := os.Mkdir(getWitnessDirectory(), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
 	if err := checkWitnessDirectory(); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(getWitnessPath(logDirectory), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(getWitnessPath(logDirectory, owner), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}

@@ -71,6 +71,9 @@ type Config struct {
 	Peers []string
 	// MayBootstrap allows creating the group once all of Peers are provably fresh.
 	MayBootstrap bool
+	// Registries are the peer addresses of processes that run ServeGenerationRegistry. A replica
+	// that cannot reach the survivor of a forced recovery learns of the recovery from them.
+	Registries   []string
 	StateMachine StateMachine
 	Logger       *slog.Logger
 	// OnFatal is called once after a failed fsync or a checksum mismatch. The replica has stopped

@@ -138,7 +138,7 @@ func (r *Replica) beginCampaign() {
 
 func (r *Replica) canLead() bool {
 	return r.metadata.Membership.isVoter(r.metadata.MemberID) && !r.last.IsBefore(r.recovery.voteFloor) &&
-		!r.recovery.isStale && !r.recovery.isRestoring && r.appender.writeTicks < stalledWriteTicks
+		!r.recovery.isStale && !r.recovery.isRestoring && r.appender.writeTicks < stalledWriteTicks && r.fencing.isFirstCheckDone()
 }
 
 // admitElectionMessage reports whether the node may see a message of an election.

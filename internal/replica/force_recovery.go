@@ -12,8 +12,13 @@ import (
 	"github.com/slotkv/slotkv/internal/transport"
 )
 
-// electionWait is how long ForceRecovery lets a reachable quorum elect a leader.
-const electionWait = 3 * time.Second
+const (
+	// electionWait is how long ForceRecovery lets a reachable quorum elect a leader.
+	electionWait = 3 * time.Second
+	// termsPerGeneration puts the terms of a generation above any that the previous one reaches, so
+	// that routing, which compares terms, never prefers a superseded leader.
+	termsPerGeneration = 1_000_000
+)
 
 // GetForceRecoveryMethod returns the peer method that runs ForceRecovery on a replica of group.
 func GetForceRecoveryMethod(group string) transport.Method[struct{}, Status] {
@@ -37,6 +42,7 @@ func (r *Replica) ForceRecovery(ctx context.Context) error {
 		return fmt.Errorf("the group needs no recovery: %s is its leader", address)
 	}
 	next, term, intactCount := own.Membership, own.Term, 0
+	generation := own.getNewestGeneration().Generation
 	if own.isIntactVoter(own.Membership) {
 		intactCount++
 	}
@@ -50,7 +56,7 @@ func (r *Replica) ForceRecovery(ctx context.Context) error {
 		if isNewerMembership(peer.Membership, next) && !isOtherGroup(next, peer.Membership) {
 			next = peer.Membership
 		}
-		term = max(term, peer.Term)
+		term, generation = max(term, peer.Term), max(generation, peer.getNewestGeneration().Generation)
 		if peer.isIntactVoter(own.Membership) {
 			intactCount++
 		}
@@ -60,17 +66,27 @@ func (r *Replica) ForceRecovery(ctx context.Context) error {
 			return fmt.Errorf("the group needs no recovery: %s is its leader", address)
 		}
 	}
-	return r.runOnApplier(ctx, func() error {
+	for _, record := range r.exchangeWithRegistries(ctx, own) {
+		generation = max(generation, record.Generation)
+	}
+	err = r.runOnApplier(ctx, func() error {
 		r.stopNode()
-		err := r.becomeOnlyVoter(next, term)
+		err := r.becomeOnlyVoter(next, term, generation+1)
 		if err != nil {
 			r.stopFatally(err)
 		}
 		return err
 	})
+	if err == nil {
+		own, _ = r.makeReport(0) // An error leaves only PendingVoters incomplete.
+		r.exchangeWithRegistries(ctx, own)
+	}
+	return err
 }
 
-func (p *report) isIntactVoter(m membership) bool { return m.isVoter(p.MemberID) && !p.IsStale }
+func (p *report) isIntactVoter(m membership) bool {
+	return m.isVoter(p.MemberID) && !p.IsStale && p.SupersededBy == 0
+}
 
 // waitForLeader returns the leader's address, or "" if there is none within electionWait.
 func (r *Replica) waitForLeader(ctx context.Context) (address string) {
@@ -83,7 +99,7 @@ func (r *Replica) waitForLeader(ctx context.Context) (address string) {
 	return address
 }
 
-func (r *Replica) becomeOnlyVoter(previous membership, term uint64) (err error) {
+func (r *Replica) becomeOnlyVoter(previous membership, term, generation uint64) (err error) {
 	_, last := r.log.GetBounds()
 	only := member{ID: generateMemberID(), Address: r.config.Endpoint.GetAddress(), IsVoter: true}
 	addresses := previous.Addresses
@@ -91,11 +107,11 @@ func (r *Replica) becomeOnlyVoter(previous membership, term uint64) (err error) 
 		addresses = r.config.Peers
 	}
 	next := membership{
-		Version: membershipVersion, Index: last.Index, GroupID: previous.GroupID, Generation: previous.Generation + 1,
+		Version: membershipVersion, Index: last.Index, GroupID: previous.GroupID, Generation: generation, RecoveredGroupID: previous.GroupID,
 		Addresses: slices.Compact(sortAddresses(append(slices.Clone(addresses), only.Address))), Members: []member{only},
 	}
 	state := r.log.GetState()
-	state.Term, state.Vote = max(state.Term, term)+1, raft.None
+	state.Term, state.Vote = max(state.Term, term, generation*termsPerGeneration)+1, raft.None
 	if last.Index != 0 {
 		if err = r.log.Append(state, nil); err == nil {
 			err = r.saveMetadata(r.makeMetadata(only.ID, next))

@@ -29,6 +29,8 @@ type leadershipState struct {
 	// tenure is nil until the leader has applied its whole log, and during a transfer.
 	tenure    *Tenure
 	readRound uint64
+	// isCheckingGeneration defers the first tenure; see checkGenerationBeforeTenure.
+	isCheckingGeneration bool
 
 	transferee    uint64
 	transferTicks int
@@ -47,6 +49,7 @@ func (r *Replica) beginLeadership() {
 	l.ctx, l.cancel = context.WithCancel(r.lifetime)
 	l.recentCommits[0] = r.last.Index
 	l.requests.joins = map[string]uint64{}
+	r.checkGenerationBeforeTenure()
 }
 
 func (r *Replica) endLeadership() {

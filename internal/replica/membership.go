@@ -29,6 +29,9 @@ type membership struct {
 	GroupID uint64 `json:"group_id"`
 	// Generation counts forced recoveries. Logs of different generations may conflict.
 	Generation uint64 `json:"generation"`
+	// RecoveredGroupID is the GroupID at the last forced recovery. It is zero if the survivor had lost
+	// it, and the generation then supersedes any earlier group of the same name.
+	RecoveredGroupID uint64 `json:"recovered_group_id,omitempty"`
 	// Addresses is the sorted list of replicas that should be voters.
 	Addresses []string `json:"addresses"`
 	Members   []member `json:"members"`

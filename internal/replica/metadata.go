@@ -25,6 +25,8 @@ type metadata struct {
 	// MemberID is zero until the replica has bootstrapped or joined.
 	MemberID   uint64     `json:"member_id"`
 	Membership membership `json:"membership"`
+	// SupersededBy, if not zero, is a later generation. The member ID must never be used again.
+	SupersededBy uint64 `json:"superseded_by,omitempty"`
 	// PendingSnapshot lets Open finish a snapshot that the state machine restored before a crash.
 	PendingSnapshot *snapshotDescriptor `json:"pending_snapshot,omitempty"`
 }
@@ -82,7 +84,7 @@ func getDamagedDirectory(directory string) string { return filepath.Clean(direct
 // openLog opens a log that continues the state machine, setting aside one that does not.
 func (r *Replica) openLog() error {
 	options := raftlog.Options{
-		Directory: r.config.Directory, FS: r.config.FS, Logger: r.logger,
+		Directory: r.config.Directory, FS: r.config.FS, Logger: r.logger, Owner: r.config.Endpoint.GetIdentity(),
 		MaxSegmentBytes:  min(max(r.config.CheckpointBytes/32, 16<<10), 32<<20),
 		MaxRecycledBytes: r.config.CheckpointBytes,
 	}

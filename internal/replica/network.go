@@ -258,6 +258,11 @@ func (r *Replica) acceptConnection(stream *transport.MessageStream, senderAddres
 	if !isValid {
 		return
 	}
+	select {
+	case <-r.fencing.firstCheckDone:
+	case <-r.lifetime.Done():
+		return
+	}
 	c := &connection{replica: r, stream: stream, memberID: opening.SenderID, address: senderAddress}
 	c.isWriting = true // The answer to the handshake precedes all messages.
 	if !r.adoptConnection(c, opening.RecipientID) {

@@ -212,6 +212,7 @@ func (r *Replica) trackState(ready *raft.Ready) {
 	} else if !wasLeader && r.isLeader() {
 		r.beginLeadership()
 	}
+	r.noteLeader()
 	r.resumeTicking()
 	r.updateElection(hasVotedOrNewTerm)
 	r.publishLeader()

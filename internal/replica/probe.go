@@ -19,6 +19,8 @@ type probeRequest struct {
 	MemberID uint64 `json:"member_id"`
 	// IsRestarting means that the member's earlier connections belong to a previous process.
 	IsRestarting bool `json:"is_restarting"`
+	// IsLeader means that the leader checks for a newer generation, which its followers then do too.
+	IsLeader bool `json:"is_leader"`
 }
 
 type joinRequest struct {
@@ -43,6 +45,9 @@ func (r *Replica) serveProbe(_ context.Context, request probeRequest) (report, e
 	if request.MemberID != 0 && (r.metadata.MemberID == 0 && r.config.MayBootstrap || r.isPristine() && r.isFirstPeer()) {
 		r.recovery.noteProgress(request.MemberID, r.recoverySignal)
 	}
+	if request.IsLeader && !r.isLeader() {
+		r.fencing.checkSignal.raise()
+	}
 	r.processAndUnlock()
 	return r.makeReport(request.MemberID)
 }
@@ -65,6 +70,7 @@ func (r *Replica) makeReport(askingID uint64) (report, error) {
 		Address: r.config.Endpoint.GetAddress(), MemberID: r.metadata.MemberID, Peers: sortAddresses(r.config.Peers),
 		IsFresh: (r.metadata.MemberID == 0 || r.isPristine() && !r.recovery.isStale) && !r.recovery.hasHistory,
 		IsStale: r.recovery.isStale, Term: r.state.Term, Last: r.last, Membership: r.metadata.Membership, IsLeader: r.isLeader(),
+		SupersededBy: r.metadata.SupersededBy,
 	}
 	own.Acknowledged.Index = r.getMatchIndex(askingID)
 	// An unknown term never matches, which makes the asking replica rejoin.
@@ -97,7 +103,7 @@ func (r *Replica) probePeers(ctx context.Context, own report, otherAddresses []s
 	answers := make(chan *report, len(addresses))
 	for _, address := range addresses {
 		go func() {
-			peer, err := getProbeMethod(r.config.Group).Call(ctx, r.config.Endpoint, address, probeRequest{own.MemberID, isRestarting})
+			peer, err := getProbeMethod(r.config.Group).Call(ctx, r.config.Endpoint, address, probeRequest{own.MemberID, isRestarting, own.IsLeader})
 			if err != nil || peer.Address != address {
 				answers <- nil
 				return

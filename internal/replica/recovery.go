@@ -176,10 +176,10 @@ func (r *Replica) holdsEntry(position raftlog.Position) bool {
 	return position.Index == 0 || position.Index < base.Index || r.log.Contains(position)
 }
 
-// runTransition runs transition with the node stopped, unless ForceRecovery has intervened.
+// runTransition runs transition with the node stopped, unless ForceRecovery or fencing has intervened.
 func (c *recoverer) runTransition(planned report, transition func() error) error {
 	return c.runOnApplier(c.lifetime, func() error {
-		if c.metadata.MemberID != planned.MemberID {
+		if c.metadata.MemberID != planned.MemberID || c.metadata.SupersededBy != planned.SupersededBy {
 			return nil
 		}
 		c.stopNode()

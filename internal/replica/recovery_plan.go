@@ -20,6 +20,8 @@ type report struct {
 	Term       uint64           `json:"term"`
 	Last       raftlog.Position `json:"last"`
 	Membership membership       `json:"membership"`
+	// SupersededBy is metadata.SupersededBy.
+	SupersededBy uint64 `json:"superseded_by"`
 	// PendingVoters are the voters of the memberships in the log that follow Membership.
 	PendingVoters []member `json:"pending_voters"`
 	IsLeader      bool     `json:"is_leader"`
@@ -83,6 +85,8 @@ func planRecovery(in recoveryInput) recoveryPlan {
 	case isSuperseded || isReplaced:
 	case own.MemberID == 0:
 		plan = in.planBootstrap()
+	case own.SupersededBy != 0:
+		plan = planWait("a forced recovery has superseded this replica; waiting for a leader of generation %d to rejoin", own.SupersededBy)
 	case own.IsStale:
 		plan = planWait("the log has lost acknowledged writes; waiting for a leader to rejoin")
 	case in.isProven:
@@ -111,7 +115,7 @@ func (in *recoveryInput) findLeader() (leader report, hasLeader bool) {
 	for _, peer := range in.peers {
 		generation := peer.Membership.Generation
 		isLater := generation > leader.Membership.Generation || generation == leader.Membership.Generation && peer.Term > leader.Term
-		if peer.IsLeader && generation >= in.own.Membership.Generation && isLater {
+		if peer.IsLeader && generation >= in.own.getNewestGeneration().Generation && isLater {
 			leader, hasLeader = peer, true
 		}
 	}

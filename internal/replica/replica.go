@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/slotkv/slotkv/internal/raftlog"
+	"github.com/slotkv/slotkv/internal/transport"
 )
 
 const (
@@ -85,6 +86,7 @@ type Replica struct {
 	election   electionState
 	leadership leadershipState
 	recovery   recoveryState
+	fencing    fencingState
 	// proposals are unapplied, in the order of their entries. Only the apply goroutine removes any.
 	proposals []*proposal
 }
@@ -120,14 +122,15 @@ func Open(config Config) (*Replica, error) {
 		return nil, fmt.Errorf("open the Raft log of group %s: %w", config.Group, err)
 	}
 	r.lifetime, r.cancel = context.WithCancelCause(context.Background())
-	if r.metadata.MemberID != 0 && r.log.GetCurrency() == raftlog.CurrencyProven {
+	r.fencing = newFencingState(r.metadata.MemberID != 0)
+	if r.metadata.MemberID != 0 && r.metadata.SupersededBy == 0 && r.log.GetCurrency() == raftlog.CurrencyProven {
 		if err := r.startProvenNode(); err != nil {
 			r.cancel(err)
 			return nil, errors.Join(err, r.log.Close())
 		}
 	}
 	r.registerHandlers()
-	for _, run := range []func(){r.runAppender, r.runApplier, r.runTicker, r.runLeaderObserver, r.runRecovery, r.runMaintenance} {
+	for _, run := range []func(){r.runAppender, r.runApplier, r.runTicker, r.runLeaderObserver, r.runRecovery, r.runFencing, r.runMaintenance} {
 		r.goroutines.Go(run)
 	}
 	return r, nil
@@ -269,9 +272,9 @@ func (r *Replica) awaitSignal(s signal) bool {
 	}
 }
 
-// Destroy deletes the files of a closed replica.
-func Destroy(directory string) error {
-	return errors.Join(os.RemoveAll(directory), os.RemoveAll(getDamagedDirectory(directory)), RemoveWitnesses(directory))
+// Destroy deletes the files of a closed replica, which was opened with directory and endpoint.
+func Destroy(directory string, endpoint *transport.Endpoint) error {
+	return errors.Join(os.RemoveAll(directory), os.RemoveAll(getDamagedDirectory(directory)), raftlog.RemoveWitness(directory, endpoint.GetIdentity()))
 }
 
 // RemoveWitnesses deletes the tmpfs witnesses of all replicas in or below rootDirectory, as a reboot

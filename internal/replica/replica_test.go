@@ -312,6 +312,6 @@ func TestOpenRefusesBadInput(t *testing.T) {
 	_, err = replica.Open(config)
 	require.ErrorContains(t, err, "do not include")
 
-	require.NoError(t, replica.Destroy(node.Directory))
+	require.NoError(t, replica.Destroy(node.Directory, node.Endpoint))
 	require.NoDirExists(t, node.Directory)
 }

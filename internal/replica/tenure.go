@@ -227,7 +227,7 @@ func (t *Tenure) ConfirmAndWait(ctx context.Context) error {
 // beginTenureIfDue returns a new tenure once the leader has applied everything proposed before.
 func (r *Replica) beginTenureIfDue() *Tenure {
 	l := &r.leadership
-	if !r.isLeader() || l.tenure != nil || l.transferee != 0 || r.appliedIndex < r.last.Index {
+	if !r.isLeader() || l.tenure != nil || l.transferee != 0 || l.isCheckingGeneration || r.appliedIndex < r.last.Index {
 		return nil
 	}
 	l.tenure = &Tenure{replica: r, term: r.state.Term}

@@ -106,6 +106,7 @@ func (r *Replica) tickNode() {
 		r.applyTicks++
 	}
 	r.tickLinks()
+	r.tickFencing()
 	switch e := &r.election; {
 	case r.isLeader():
 		r.tickLeader()

@@ -42,7 +42,7 @@ func startSingleReplica(t *testing.T) *Shard {
 	}))
 	t.Cleanup(func() {
 		require.NoError(t, s.Close())
-		require.NoError(t, replica.Destroy(directory))
+		require.NoError(t, replica.Destroy(directory, endpoint))
 	})
 	replicatest.WaitUntil(t, "the replica leads", s.IsLeader)
 	return s
