@@ -8,6 +8,8 @@ import (
 	"time"
 
 	lua "github.com/yuin/gopher-lua"
+
+	"github.com/slotkv/slotkv/internal/script/compiler"
 )
 
 // maxProtectedDepth bounds nested calls of pcall, as Lua's C stack limit does.
@@ -17,21 +19,22 @@ func (in *interpreter) defineBaseLibrary(stock *lua.LTable) library {
 	next := in.state.NewFunction(in.findNextPair)
 	base := library{
 		functions: map[string]lua.LGFunction{
-			concatFunctionName: in.concatenate,
-			indexFunctionName:  in.guardIndex,
-			boundFunctionName:  convertBound,
-			"collectgarbage":   func(state *lua.LState) int { return returnValues(state, lua.LNumber(0)) },
-			"error":            raiseScriptError,
-			"loadstring":       in.loadString,
-			"pairs":            func(state *lua.LState) int { return returnValues(state, next, state.CheckTable(1), lua.LNil) },
-			"unpack":           unpackSequence,
-			"pcall":            in.callProtected,
-			"rawget":           in.getRawField,
-			"rawset":           in.setRawField,
-			"setmetatable":     in.setMetatable,
-			"tonumber":         convertArgumentToNumber,
-			"tostring":         convertArgumentToString,
-			"xpcall":           in.callWithHandler,
+			compiler.ConcatFunctionName: in.concatenate,
+			compiler.IndexFunctionName:  in.guardIndex,
+			compiler.BoundFunctionName:  convertBound,
+			compiler.ModuloFunctionName: makeArithmeticMetamethod("__mod"),
+			"collectgarbage":            func(state *lua.LState) int { return returnValues(state, lua.LNumber(0)) },
+			"error":                     raiseScriptError,
+			"loadstring":                in.loadString,
+			"pairs":                     func(state *lua.LState) int { return returnValues(state, next, state.CheckTable(1), lua.LNil) },
+			"unpack":                    unpackSequence,
+			"pcall":                     in.callProtected,
+			"rawget":                    in.getRawField,
+			"rawset":                    in.setRawField,
+			"setmetatable":              in.setMetatable,
+			"tonumber":                  convertArgumentToNumber,
+			"tostring":                  convertArgumentToString,
+			"xpcall":                    in.callWithHandler,
 		},
 		constants: map[string]lua.LValue{"next": next},
 	}
@@ -56,11 +59,11 @@ func (in *interpreter) loadString(state *lua.LState) int {
 	source := checkString(state, 1)
 	// The syntax tree is much larger than the compiled code.
 	in.reserveBytes(state, compiledFunctionBytes+4*compiledBytesPerSourceByte*min(len(source), MaxBodyBytes))
-	prototype, err := compileChunk([]byte(source), "loadstring")
+	chunk, err := compileChunk([]byte(source), "loadstring")
 	if err != nil {
 		return returnValues(state, lua.LNil, lua.LString(err.Error()))
 	}
-	function := state.NewFunctionFromProto(prototype)
+	function := state.NewFunctionFromProto(chunk.Prototype)
 	function.Env = state.G.Global
 	return returnValues(state, function)
 }
@@ -179,13 +182,24 @@ func convertArgumentToNumber(state *lua.LState) int {
 		state.ArgError(2, "base out of range")
 	}
 	digits := strings.Trim(checkString(state, 1), whitespace)
+	// As strtoul does, this saturates a magnitude above 64 bits, and negates modulo 2^64.
+	digits, isNegative := strings.CutPrefix(digits, "-")
+	if !isNegative {
+		digits = strings.TrimPrefix(digits, "+")
+	}
 	if base == 16 {
 		digits = strings.TrimPrefix(strings.TrimPrefix(digits, "0x"), "0X")
 	}
-	if integer, err := strconv.ParseUint(digits, base, 64); err == nil {
-		return returnValues(state, lua.LNumber(integer))
+	integer, err := strconv.ParseUint(digits, base, 64)
+	// ParseUint stops at an overflow, before a later invalid digit.
+	validDigits := "0123456789abcdefghijklmnopqrstuvwxyz"[:base]
+	if digits == "" || strings.TrimLeft(digits, validDigits+strings.ToUpper(validDigits)) != "" {
+		return returnValues(state, lua.LNil)
 	}
-	return returnValues(state, lua.LNil)
+	if isNegative && err == nil {
+		integer = -integer
+	}
+	return returnValues(state, lua.LNumber(integer))
 }
 
 func convertArgumentToString(state *lua.LState) int {

@@ -132,9 +132,9 @@ func (in *interpreter) run(invocation *Invocation, reply *resp.Writer) error {
 }
 
 func (in *interpreter) getMainFunction(program *Program) *lua.LFunction {
-	if in.mainFunction == nil || in.mainFunction.Proto != program.prototype {
-		in.mainFunction = in.state.NewFunctionFromProto(program.prototype)
-		if !program.assignsGlobals {
+	if in.mainFunction == nil || in.mainFunction.Proto != program.chunk.Prototype {
+		in.mainFunction = in.state.NewFunctionFromProto(program.chunk.Prototype)
+		if !program.chunk.AssignsGlobals {
 			// Such a program can only read its environment, so it needs no proxy.
 			in.mainFunction.Env = in.globals
 		}

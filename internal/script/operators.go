@@ -77,7 +77,7 @@ func callBinaryMetamethod(state *lua.LState, event, operation string, left, righ
 }
 
 // guardIndex returns its first argument, a key about to be stored in the table
-// that is its optional second one, after reserveIndex.
+// that is its second one, after reserveIndex.
 func (in *interpreter) guardIndex(state *lua.LState) int {
 	table, _ := state.Get(2).(*lua.LTable)
 	in.reserveIndex(state, table, state.Get(1))
@@ -85,12 +85,16 @@ func (in *interpreter) guardIndex(state *lua.LState) int {
 	return 1
 }
 
-// reserveIndex accounts for storing key in table, which is nil if unknown.
+// reserveIndex accounts for storing key in table, which is nil for a value of another type.
 func (in *interpreter) reserveIndex(state *lua.LState, table *lua.LTable, key lua.LValue) {
 	const maxUnguardedIndex = 64
 	number, isNumber := key.(lua.LNumber)
 	if !isNumber || !(number > maxUnguardedIndex && number <= maxSequenceLength+1) {
 		return
+	}
+	if table != nil && number == maxSequenceLength && table.RawGet(number+1) != lua.LNil {
+		// The length operator does not continue into the hash part.
+		checkSequenceLength(state, maxSequenceLength+1)
 	}
 	if table != nil && table.RawGetInt(int(number)-1) != lua.LNil {
 		checkSequenceLength(state, int(number))
@@ -122,12 +126,13 @@ var stringArithmetic = map[string]func(left, right float64) float64{
 	"__sub": func(left, right float64) float64 { return left - right },
 	"__mul": func(left, right float64) float64 { return left * right },
 	"__div": func(left, right float64) float64 { return left / right },
-	"__mod": func(left, right float64) float64 { return left - math.Floor(left/right)*right },
+	"__mod": func(left, right float64) float64 { return left - float64(math.Floor(left/right)*right) },
 	"__pow": math.Pow,
 	"__unm": func(operand, _ float64) float64 { return -operand },
 }
 
 func makeArithmeticMetamethod(event string) lua.LGFunction {
+	compute := stringArithmetic[event]
 	return func(state *lua.LState) int {
 		left, right := state.Get(1), state.Get(state.GetTop())
 		leftNumber, isLeftValid := convertToNumber(left)
@@ -135,6 +140,6 @@ func makeArithmeticMetamethod(event string) lua.LGFunction {
 		if !isLeftValid || !isRightValid {
 			return returnValues(state, callBinaryMetamethod(state, event, "perform arithmetic on", left, right))
 		}
-		return returnValues(state, lua.LNumber(stringArithmetic[event](leftNumber, rightNumber)))
+		return returnValues(state, lua.LNumber(compute(leftNumber, rightNumber)))
 	}
 }

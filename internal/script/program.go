@@ -8,12 +8,13 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 
 	lua "github.com/yuin/gopher-lua"
 	"github.com/yuin/gopher-lua/parse"
+
+	"github.com/slotkv/slotkv/internal/script/compiler"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 
 	chunkName = "user_script"
 
-	// A compiled function preallocates about compiledFunctionBytes, and its code
+	// A compiled function takes at most about compiledFunctionBytes, and its code
 	// takes about compiledBytesPerSourceByte.
 	compiledFunctionBytes      = 4096
 	compiledBytesPerSourceByte = 8
@@ -57,9 +58,8 @@ type Program struct {
 	// HasShebang reports a first line "#!lua", and HasNoWritesFlag its flag no-writes.
 	HasShebang, HasNoWritesFlag bool
 
-	prototype      *lua.FunctionProto
+	chunk          compiler.Chunk
 	estimatedBytes int
-	assignsGlobals bool
 }
 
 // Compile compiles body. The text of an error is a RESP error reply.
@@ -70,11 +70,10 @@ func Compile(body []byte) (*Program, error) {
 	if err != nil {
 		return nil, err
 	}
-	if program.prototype, err = compileChunk(source, chunkName); err != nil {
+	if program.chunk, err = compileChunk(source, chunkName); err != nil {
 		return nil, fmt.Errorf("ERR Error compiling script (new function): %w", err)
 	}
-	program.estimatedBytes = estimateCompiledBytes(program.prototype, len(body))
-	program.assignsGlobals = hasGlobalAssignment(program.prototype)
+	program.estimatedBytes = estimateCompiledBytes(program.chunk.Prototype, len(body))
 	return program, nil
 }
 
@@ -110,27 +109,15 @@ func (p *Program) parseShebang(body []byte) (source []byte, err error) {
 	return body[lineEnd:], nil
 }
 
-func compileChunk(source []byte, name string) (prototype *lua.FunctionProto, err error) {
+func compileChunk(source []byte, name string) (compiler.Chunk, error) {
 	if len(source) > MaxBodyBytes {
-		return nil, fmt.Errorf("source of %d bytes exceeds the limit of %d", len(source), MaxBodyBytes)
+		return compiler.Chunk{}, fmt.Errorf("source of %d bytes exceeds the limit of %d", len(source), MaxBodyBytes)
 	}
-	// The compiler reports some errors in its input by panicking.
-	defer func() {
-		if failure := recover(); failure != nil {
-			prototype, err = nil, fmt.Errorf("%s: %v", name, failure)
-		}
-	}()
 	statements, err := parse.Parse(bytes.NewReader(source), name)
 	if err != nil {
-		return nil, errors.New(strings.Join(strings.Fields(fmt.Sprintf("%.512s", err)), " "))
+		return compiler.Chunk{}, errors.New(strings.Join(strings.Fields(fmt.Sprintf("%.512s", err)), " "))
 	}
-	instrumentBlock(statements, 0)
-	if prototype, err = lua.Compile(statements, name); err != nil {
-		return nil, err
-	}
-	// Otherwise every run allocates the table "arg" of Lua 5.0.
-	prototype.IsVarArg &^= lua.VarArgNeedsArg
-	return prototype, nil
+	return compiler.Compile(statements, name, parseNumber)
 }
 
 func estimateCompiledBytes(prototype *lua.FunctionProto, sourceBytes int) int {
@@ -139,12 +126,6 @@ func estimateCompiledBytes(prototype *lua.FunctionProto, sourceBytes int) int {
 		total += estimateCompiledBytes(nested, 0)
 	}
 	return total
-}
-
-func hasGlobalAssignment(prototype *lua.FunctionProto) bool {
-	const opcodeShift = 26
-	return slices.ContainsFunc(prototype.Code, func(instruction uint32) bool { return int(instruction>>opcodeShift) == lua.OP_SETGLOBAL }) ||
-		slices.ContainsFunc(prototype.FunctionPrototypes, hasGlobalAssignment)
 }
 
 // Cache holds compiled programs up to a fixed size, evicting at random. It says

@@ -114,7 +114,7 @@ func TestErrorsNameLineAndCommand(t *testing.T) {
 func TestBadInputIsAnError(t *testing.T) {
 	for source, expected := range map[string]string{
 		"return 1 +": "Error compiling script",
-		"return " + strings.Repeat("{", 100000) + strings.Repeat("}", 100000): "syntax levels",
+		"return " + strings.Repeat("{", 100000) + strings.Repeat("}", 100000): "more than 250 registers",
 		strings.Repeat(" ", MaxBodyBytes+1):                                   "exceeds the limit",
 		"local function f() return 1 + f() end return f()":                    "stack overflow",
 		"return unpack({}, 1, 1e9)":                                           "registry overflow",
