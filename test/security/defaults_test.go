@@ -146,3 +146,12 @@ func TestDataIsPrivateInAnExistingDirectory(t *testing.T) {
 		}))
 	}
 }
+
+func TestEvictableScriptTravelsWithAMigration(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	ctx, script := t.Context(), redis.NewScript("return 1")
+	require.NoError(t, script.Eval(ctx, cluster.NewNodeClient(cluster.FindLeader(0)), nil).Err())
+	require.ErrorContains(t, script.EvalSha(ctx, cluster.NewNodeClient(cluster.FindLeader(1)), nil).Err(), "NOSCRIPT")
+	cluster.Migrate("0", 1)
+	require.NoError(t, script.EvalSha(ctx, cluster.NewNodeClient(cluster.FindLeader(1)), nil).Err())
+}
