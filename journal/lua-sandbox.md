@@ -1,5 +1,7 @@
 # Lua: an instrumented syntax tree on an unmodified gopher-lua
 
+The rewrites of the syntax tree described here were later replaced by [a compiler](lua-compiler.md).
+
 ## Problem
 
 Scripts need limits on time and memory, no state shared between runs, and Valkey's answers, at a few microseconds a
