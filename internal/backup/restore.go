@@ -8,14 +8,18 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/admin"
 	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/slot"
 )
 
-// cancelTimeout bounds the removal of the fences after a failure that has deleted nothing.
-const cancelTimeout = 15 * time.Second
+const (
+	// cancelTimeout bounds the removal of the fences after a failure that has deleted nothing.
+	cancelTimeout  = 15 * time.Second
+	measureTimeout = 5 * time.Second
+)
 
 // Restore replaces the contents of the cluster of client by the backup in options.Directory. It changes
 // nothing if the backup is damaged or incomplete, if it exceeds the disks, or if the cluster has keys and
@@ -44,9 +48,15 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 	}
 	// After an interrupted release, loading again would delete the writes to the released slots.
 	if survey.Fenced.IsEmpty() || survey.Loaded != slot.NewFullSet() {
-		if err := errors.Join(r.checkEmpty(survey), checkDiskSpace(status, slotBytes)); err != nil {
-			return Summary{}, err
-		} else if err := r.loadSlots(ctx); err != nil {
+		err := r.checkEmpty(survey)
+		// A cluster that is already fenced has nothing to lose, and its logs may occupy space that clearing frees.
+		if err == nil && survey.Fenced != slot.NewFullSet() {
+			err = r.checkDiskSpace(ctx, slotBytes)
+		}
+		if err == nil {
+			err = r.loadSlots(ctx)
+		}
+		if err != nil {
 			return Summary{}, err
 		}
 	}
@@ -77,21 +87,29 @@ func (r *restorer) checkEmpty(survey api.RestoreSurvey) error {
 }
 
 // checkDiskSpace refuses a backup that exceeds a replica's disk even after the shard's data is deleted.
-func checkDiskSpace(status api.ClusterStatus, slotBytes *slotSizes) error {
-	for _, shard := range status.Shards {
+// It ignores a replica that does not answer, because loading also stops at the reserve.
+func (r *restorer) checkDiskSpace(ctx context.Context, slotBytes *slotSizes) error {
+	var group errgroup.Group
+	group.SetLimit(r.Concurrency)
+	for _, shard := range r.status.Load().Shards {
 		var requiredBytes int64
 		for id := range shard.Slots.All() {
 			requiredBytes += slotBytes[id]
 		}
 		for _, replica := range shard.Replicas {
-			// A replica that has not reported its disk has 0 free bytes.
-			if availableBytes := replica.DiskFreeBytes + shard.Load.StoredBytes; replica.DiskFreeBytes > 0 && requiredBytes > availableBytes {
-				return fmt.Errorf("the backup needs about %d MiB on shard %d, but the disk of node %s has room for %d MiB",
-					requiredBytes>>20, shard.ID, replica.ClientAddress, availableBytes>>20)
-			}
+			group.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, measureTimeout)
+				defer cancel()
+				space, err := admin.CallNode(ctx, r.client, replica.ClientAddress, api.MeasureSpace, api.SpaceRequest{Shard: shard.ID, Slots: shard.Slots})
+				if err != nil || requiredBytes-space.StoredBytes <= max(space.SpareBytes, 0) {
+					return nil
+				}
+				return fmt.Errorf("the backup needs about %d MiB on shard %d, but the disk of node %s has %d MiB above its reserve",
+					requiredBytes>>20, shard.ID, replica.ClientAddress, (max(space.SpareBytes, 0)+space.StoredBytes)>>20)
+			})
 		}
 	}
-	return nil
+	return group.Wait()
 }
 
 // loadSlots fences every slot, and only then deletes and writes data.

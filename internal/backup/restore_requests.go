@@ -30,6 +30,7 @@ type restorer struct {
 
 // runStep returns once step is committed on every slot.
 func (r *restorer) runStep(ctx context.Context, step api.RestoreStep) (survey api.RestoreSurvey, err error) {
+	meter := newProgressMeter(string(step), r.Options)
 	err = r.sendToOwners(ctx, slot.NewFullSet(), func(shard api.ShardStatus, pending slot.Set) (api.RestoreResponse, error) {
 		first, _ := pending.FindNext(0)
 		response, _, err := admin.CallShardLeader(ctx, r.client, shard, api.RunRestoreStep, api.RestoreStepRequest{
@@ -39,6 +40,7 @@ func (r *restorer) runStep(ctx context.Context, step api.RestoreStep) (survey ap
 		survey.WithKeys = survey.WithKeys.Union(response.Survey.WithKeys.Intersect(response.Committed))
 		survey.Fenced = survey.Fenced.Union(response.Survey.Fenced.Intersect(response.Committed))
 		survey.Loaded = survey.Loaded.Union(response.Survey.Loaded.Intersect(response.Committed))
+		meter.addProgress(float64(response.Committed.Len())/slot.Count, 0)
 		return response, err
 	})
 	return survey, err

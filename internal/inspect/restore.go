@@ -92,7 +92,7 @@ func (s *Service) serveRestore(_ context.Context, request api.RestoreRequest) (a
 		return api.RestoreResponse{}, err
 	} else if err := validateRestoreRequest(request); err != nil {
 		return api.RestoreResponse{Refusal: err.Error()}, nil
-	} else if s.shard.IsDiskFull() {
+	} else if s.isDiskFull() {
 		return api.RestoreResponse{IsDiskFull: true}, nil
 	}
 	requests := make([]shard.Request, len(request.Batches))
@@ -115,7 +115,7 @@ func (s *Service) serveRestoreScripts(_ context.Context, request api.RestoreScri
 		return response, err
 	} else if err := validatePuts(request.Puts, request.Checksum); err != nil {
 		return api.RestoreResponse{Refusal: err.Error()}, nil
-	} else if s.shard.IsDiskFull() {
+	} else if s.isDiskFull() {
 		return api.RestoreResponse{IsDiskFull: true}, nil
 	}
 	ticket, err := leader.RestoreScripts(request.Puts)
@@ -123,6 +123,16 @@ func (s *Service) serveRestoreScripts(_ context.Context, request api.RestoreScri
 		response.Committed = s.getSlotRoles().Owned
 	}
 	return response, err
+}
+
+// isDiskFull measures the disk, because a restore writes faster than the shard's periodic check reacts.
+func (s *Service) isDiskFull() bool {
+	store := s.shard.Store()
+	isFull := s.shard.IsDiskFull() || store.MeasureSpareBytes(storage.BulkImport) <= 0
+	if isFull {
+		store.RequestCheckpoint() // It frees the log and the cleared slots.
+	}
+	return isFull
 }
 
 func validateRestoreRequest(request api.RestoreRequest) error {

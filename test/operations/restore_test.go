@@ -10,6 +10,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/backup"
 	"github.com/slotkv/slotkv/internal/clustertest"
 	"github.com/slotkv/slotkv/internal/slot"
@@ -48,6 +49,38 @@ func TestInterruptedRestoreFencesEverySlotAndIsReported(t *testing.T) {
 	c.RunCLI("backup", "--dir", t.TempDir())
 }
 
+// interruptRestore runs a restore with --replace until the first slots have committed step.
+func interruptRestore(t *testing.T, c *clustertest.Cluster, directory string, step api.RestoreStep) error {
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	_, err := backup.Restore(ctx, c.Admin, backup.Options{Directory: directory, ReplacesKeys: true, OnProgress: func(progress backup.Progress) {
+		if progress.Phase == string(step) && progress.Fraction > 0 {
+			interrupt()
+		}
+	}})
+	return err
+}
+
+func TestRestoreKeepsWritesWhenInterruptedBeforeOrAfterLoading(t *testing.T) {
+	c := clustertest.Start(t, clustertest.Options{})
+	client, directory, ctx := c.NewClient(), t.TempDir(), t.Context()
+	firstKey, lastKey := slot.MakeKey(0, ""), slot.MakeKey(slot.Count-1, "")
+	require.NoError(t, client.Set(ctx, lastKey, "saved", 0).Err())
+	c.RunCLI("backup", "--dir", directory)
+	require.NoError(t, client.Set(ctx, firstKey, "before", 0).Err())
+
+	require.ErrorContains(t, interruptRestore(t, c, directory, api.RestoreStepFence), "no key was deleted")
+	require.Equal(t, "before", client.Get(ctx, firstKey).Val())
+	c.RunCLI("verify")
+
+	require.ErrorContains(t, interruptRestore(t, c, directory, api.RestoreStepRelease), "all data is loaded")
+	require.True(t, client.SetNX(ctx, firstKey, "after", 0).Val())
+	require.ErrorContains(t, client.Get(ctx, lastKey).Err(), "being restored")
+	c.RunCLI("restore", "--dir", directory, "--replace")
+	require.Equal(t, "after", client.Get(ctx, firstKey).Val())
+	require.Equal(t, "saved", client.Get(ctx, lastKey).Val())
+}
+
 func TestBackupWithMoreScriptsThanOneShardAcceptsRestores(t *testing.T) {
 	source := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	var hashes []string
@@ -72,6 +105,7 @@ func TestBackupWithMoreScriptsThanOneShardAcceptsRestores(t *testing.T) {
 }
 
 func TestLongKeyNamesMigrateVerifyAndRestore(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	id, ctx := slot.HashKey([]byte("b")), t.Context()
 	connectOwner := func() *redis.Client { return c.NewNodeClient(c.FindOwner(id)) }

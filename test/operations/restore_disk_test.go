@@ -1,0 +1,53 @@
+package operations
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/backup"
+	"github.com/slotkv/slotkv/internal/chaos/faulthook"
+	"github.com/slotkv/slotkv/internal/clustertest"
+)
+
+const mebibyte = 1 << 20
+
+func TestRestoreStopsAtTheDiskReserveAndCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	const valueCount = 150
+	source := clustertest.Start(t, clustertest.Options{})
+	client, value := source.NewNodeClient(source.FindLeader(0)), makeRandomText(valueCount*mebibyte)
+	smallDirectory, largeDirectory := t.TempDir(), t.TempDir()
+	require.NoError(t, client.Set(t.Context(), "small", "saved", 0).Err())
+	source.RunCLI("backup", "--dir", smallDirectory)
+	for index := range valueCount {
+		require.NoError(t, client.Set(t.Context(), fmt.Sprint(index), value[index*mebibyte:][:mebibyte], 0).Err())
+	}
+	source.RunCLI("backup", "--dir", largeDirectory)
+	source.Kill(source.ListNodes()...)
+
+	target := clustertest.Create(t, clustertest.Options{MemoryBytes: 256 * mebibyte})
+	for _, node := range target.ListNodes() {
+		node.Environment = []string{faulthook.VolumeVariable + "=" + target.GetDataDirectory(node)}
+	}
+	target.StartAll()
+	// The volumes shrink after the restore's check of their size.
+	_, err := backup.Restore(t.Context(), target.Admin, backup.Options{
+		Directory: largeDirectory, StallTimeout: 5 * time.Second,
+		OnProgress: runOnce("restoring", func() {
+			for _, node := range target.ListNodes() {
+				require.NoError(t, faulthook.SetVolumeCapacity(target.GetDataDirectory(node), 128*mebibyte))
+			}
+		}),
+	})
+	require.ErrorContains(t, err, "the disk of shard 0 is full")
+
+	target.Restart(target.ListNodes()...)
+	target.WaitUntilReady()
+	target.RunCLI("restore", "--dir", smallDirectory, "--replace")
+	clustertest.RequireFailure(t, "the backup needs about", "restore", "--seed", target.GetSeed(), "--dir", largeDirectory, "--replace", "--stall-timeout", "3s")
+	require.Equal(t, "saved", target.NewClient().Get(t.Context(), "small").Val())
+	target.RunCLI("verify")
+}
