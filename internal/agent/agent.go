@@ -69,6 +69,8 @@ type Shard interface {
 
 // Ownership is the replicated ownership state of a shard. Only a leader can change it.
 type Ownership interface {
+	GetHighestEpoch() api.Epoch
+	SurveyOwnership() api.ShardSurvey
 	IsRetired() bool
 	RetireShard(ctx context.Context) error
 	ListImports() []api.MigrationSpec
@@ -78,6 +80,8 @@ type Ownership interface {
 type agent struct {
 	config      Config
 	controllers *transport.Group
+	// clusterID is identity.ClusterID for all goroutines. It is constant after join.
+	clusterID string
 	// identity is used by one goroutine at a time: Run, then followAssignment.
 	identity identity
 	// retiredShards is identity.RetiredShards for the other goroutines.
@@ -117,6 +121,8 @@ func Run(ctx context.Context, config Config) error {
 		api.GetShardLoad.Handle(config.Endpoint, a.getLoad)
 		api.YieldLeadership.Handle(config.Endpoint, a.yieldLeadership)
 		api.ConfirmRelease.Handle(config.Endpoint, a.confirmRelease)
+		api.SurveyNode.Handle(config.Endpoint, a.surveyNode)
+		api.RecoverControllers.Handle(config.Endpoint, a.recoverControllers)
 		group, groupContext := errgroup.WithContext(ctx)
 		for _, task := range []func(context.Context) error{
 			a.watchMap, a.persistMap, a.probeShards, a.followAssignment, a.reconcileMembers, a.discardAbandonedImports,
@@ -144,15 +150,20 @@ func (a *agent) join(ctx context.Context) (isRegistered bool, err error) {
 		if a.identity.ClusterID, err = a.register(ctx); err != nil {
 			return false, err
 		}
-		a.config.Endpoint.SetClusterID(a.identity.ClusterID)
+		a.setClusterID()
 		return true, a.saveIdentity()
 	}
-	a.config.Endpoint.SetClusterID(a.identity.ClusterID)
-	if err := a.checkClusterID(ctx); err != nil {
+	a.setClusterID()
+	if err := a.checkClusterID(ctx); err != nil && !a.mayControllersAdopt(ctx) {
 		return false, err
 	}
 	a.loadMap()
 	return false, a.applyIdentity()
+}
+
+func (a *agent) setClusterID() {
+	a.clusterID = a.identity.ClusterID
+	a.config.Endpoint.SetClusterID(a.clusterID)
 }
 
 // checkClusterID fails if a majority of the controllers belongs to another cluster. The endpoint
@@ -167,8 +178,11 @@ func (a *agent) checkClusterID(ctx context.Context) error {
 }
 
 func (a *agent) register(ctx context.Context) (clusterID string, err error) {
-	request := api.RegisterRequest{NodeIdentity: a.config.View.GetSelf().NodeIdentity, Shard: a.config.Shard}
+	request := api.RegisterRequest{NodeIdentity: a.config.View.GetSelf().NodeIdentity, Shard: a.config.Shard, MapVersion: a.config.View.GetVersion()}
 	registration, err := api.RegisterNode.CallLeader(ctx, a.controllers, request)
+	if transport.HasCode(err, transport.CodeWrongCluster) && a.mayControllersAdopt(ctx) {
+		return "", fmt.Errorf("the controllers do not know cluster %s; if they have lost their directories, run 'slotkv recover-controllers'", a.clusterID)
+	}
 	if err != nil {
 		return "", a.describeRefusal(err)
 	}

@@ -107,6 +107,7 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 			return
 		}
 		report.Leadership = describeMembers(status)
+		report.Leadership.HighestEpoch, report.Leadership.OwnsSlots = shard.GetOwnership().GetHighestEpoch(), !shard.GetOwnedSlots().IsEmpty()
 		report.Leadership.Load = a.load.update(shard, time.Now())
 	})
 	return heartbeat

@@ -27,6 +27,8 @@ type RegisterRequest struct {
 	NodeIdentity
 	// Shard asks for membership of a shard that does not exist yet. It is ignored for a known node.
 	Shard *ShardID `json:"shard,omitempty"`
+	// MapVersion is that of the node's map. It shows the controller whether it is behind, and is not stored.
+	MapVersion uint64 `json:"map_version,omitempty"`
 }
 
 // Registration is the response to a RegisterRequest.
@@ -67,6 +69,9 @@ type LeaderReport struct {
 	// Candidates are the other voters that could take over at once.
 	Candidates []string  `json:"candidates,omitempty"`
 	Load       ShardLoad `json:"load"`
+	// HighestEpoch is the ID of the newest migration in the shard's log.
+	HighestEpoch Epoch `json:"highest_epoch,omitempty"`
+	OwnsSlots    bool  `json:"owns_slots,omitempty"`
 }
 
 // HeartbeatReply is the response to a Heartbeat.

@@ -159,6 +159,8 @@ func (c *controller) registerMethods() {
 	handleOnLeader(c, api.RemoveShard, (*leader).removeShard)
 	handleOnLeader(c, api.UndrainShard, (*leader).undrainShard)
 	handleOnLeader(c, api.ReplaceReplica, (*leader).replaceReplica)
+	handleOnLeader(c, api.IsImportAbandoned, (*leader).isImportAbandoned)
+	handleOnLeader(c, api.AdoptCluster, (*leader).adoptCluster)
 	handleOnLeader(c, api.ForgetNode, (*leader).forgetNode)
 	handleOnLeader(c, api.TransferLeadership, (*leader).transferLeadership)
 }

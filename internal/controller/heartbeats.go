@@ -76,6 +76,10 @@ func (t *heartbeatTable) getLeaderReport(shard *clusterstate.Shard, now time.Tim
 }
 
 func (l *leader) registerNode(ctx context.Context, request api.RegisterRequest) (api.Registration, error) {
+	if err := l.checkStaleness(ctx, api.Heartbeat{PeerAddress: request.PeerAddress, MapVersion: request.MapVersion}); err != nil {
+		return api.Registration{}, err
+	}
+	request.MapVersion = 0
 	if _, err := l.commit(ctx, "", clusterstate.Register(request)); err != nil {
 		return api.Registration{}, err
 	}
@@ -87,6 +91,9 @@ func (l *leader) registerNode(ctx context.Context, request api.RegisterRequest) 
 
 // receiveHeartbeat writes to the log only when a heartbeat changes the map.
 func (l *leader) receiveHeartbeat(ctx context.Context, heartbeat api.Heartbeat) (reply api.HeartbeatReply, err error) {
+	if err := l.checkStaleness(ctx, heartbeat); err != nil {
+		return reply, err
+	}
 	commands, err := readState(l, func(state *clusterstate.State) ([]clusterstate.Command, error) {
 		reply.MapVersion = state.Version
 		return interpretHeartbeat(state, heartbeat)

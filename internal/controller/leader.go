@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/api"
@@ -16,6 +17,9 @@ import (
 // and from reports, so a new leader needs nothing from its predecessor.
 type leader struct {
 	*controller
+	// staleness is nil unless the state is known to be behind the cluster.
+	staleness atomic.Pointer[staleness]
+
 	tenure     *replica.Tenure
 	startedAt  time.Time
 	heartbeats *heartbeatTable
@@ -40,6 +44,7 @@ type duty struct {
 func newLeader(c *controller, tenure *replica.Tenure) *leader {
 	l := &leader{controller: c, tenure: tenure, startedAt: time.Now(), heartbeats: newHeartbeatTable(time.Now()), drivers: newDriverTable()}
 	l.duties = []duty{
+		{name: "rebuild the state", interval: rebuildCheckInterval, run: l.rebuildState},
 		{name: "detect failures", interval: failureCheckInterval, run: l.detectFailures},
 		{name: "drive migrations", interval: time.Second, committed: make(chan struct{}, 1), run: l.startDrivers},
 		{name: "start moves", interval: time.Second, committed: make(chan struct{}, 1), run: (&planExecutor{leader: l}).startMoves},
@@ -88,6 +93,9 @@ func (l *leader) repeatDuty(ctx context.Context, d duty) {
 // commit replicates and applies a command. If its outcome is unknown, the error makes the caller
 // retry on the next leader, which requestID or the command's own idempotence makes safe.
 func (l *leader) commit(ctx context.Context, requestID string, command clusterstate.Command) (createdIDs []uint64, err error) {
+	if err := l.checkCommand(ctx, command); err != nil {
+		return nil, err
+	}
 	entry, err := clusterstate.EncodeCommand(command, requestID, time.Now())
 	if err != nil {
 		return nil, err

@@ -42,6 +42,13 @@ func (l *leader) removeShard(ctx context.Context, request api.ShardRequest) (api
 	return api.Empty{}, err
 }
 
+func (l *leader) isImportAbandoned(ctx context.Context, spec api.MigrationSpec) (bool, error) {
+	if evidence := l.staleness.Load(); evidence != nil {
+		return false, evidence.newError()
+	}
+	return queryState(ctx, l, func(state *clusterstate.State) (bool, error) { return state.IsAbandoned(spec), nil })
+}
+
 func (l *leader) undrainShard(ctx context.Context, request api.ShardRequest) (api.Empty, error) {
 	_, err := l.commit(ctx, "", clusterstate.UndrainShard(request))
 	return api.Empty{}, err

@@ -21,17 +21,23 @@ const (
 )
 
 func (l *leader) getStatus(ctx context.Context, _ api.Empty) (api.ClusterStatus, error) {
-	for time.Since(l.startedAt) < reportingPeriod && ctx.Err() == nil && l.isAwaitingReports() {
-		time.Sleep(reportPollInterval)
-	}
+	l.waitForReports(ctx)
 	status, err := queryState(ctx, l, func(state *clusterstate.State) (api.ClusterStatus, error) {
-		return l.describeCluster(state, time.Now()), nil
+		status := l.describeCluster(state, time.Now())
+		l.describeStaleness(state, &status, time.Now())
+		return status, nil
 	})
 	for _, member := range l.replica.GetStatus().Members {
 		isLeader := member.Address == l.config.Endpoint.GetAddress()
 		status.Controllers = append(status.Controllers, api.ControllerStatus{Address: member.Address, IsLeader: isLeader, IsVoter: member.IsVoter})
 	}
 	return status, err
+}
+
+func (l *leader) waitForReports(ctx context.Context) {
+	for time.Since(l.startedAt) < reportingPeriod && ctx.Err() == nil && l.isAwaitingReports() {
+		time.Sleep(reportPollInterval)
+	}
 }
 
 func (l *leader) isAwaitingReports() (isAwaiting bool) {

@@ -39,6 +39,8 @@ var commandTypes = map[string]reflect.Type{
 	"start_plan":         reflect.TypeFor[StartPlan](),
 	"start_moves":        reflect.TypeFor[StartMoves](),
 	"set_plan_state":     reflect.TypeFor[SetPlanState](),
+	"adopt_cluster":      reflect.TypeFor[AdoptCluster](),
+	"rebuild":            reflect.TypeFor[Rebuild](),
 	"update_settings":    reflect.TypeFor[UpdateSettings](),
 }
 

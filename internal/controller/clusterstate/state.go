@@ -48,6 +48,8 @@ type State struct {
 	Plans    []*api.Plan  `json:"plans"`
 	Settings api.Settings `json:"settings"`
 	Receipts []receipt    `json:"receipts"`
+	// LastRebuild is nil unless the state has been rebuilt from the nodes.
+	LastRebuild *RebuildRecord `json:"last_rebuild,omitempty"`
 
 	// pendingUpdate collects the map changes of the command being applied.
 	pendingUpdate api.MapUpdate

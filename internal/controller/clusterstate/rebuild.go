@@ -1,0 +1,344 @@
+package clusterstate
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+// rebuildGap is added to a counter whose highest lost value may be known only to a silent node.
+const rebuildGap = 1_000_000
+
+// FindStaleness returns the fact in heartbeat that this state lacks, or "". The state must hold
+// every command that was committed before the heartbeat arrived.
+func (s *State) FindStaleness(heartbeat api.Heartbeat) string {
+	if heartbeat.MapVersion > s.Version {
+		return fmt.Sprintf("node %s had map version %d, and the controllers had %d", heartbeat.PeerAddress, heartbeat.MapVersion, s.Version)
+	}
+	report := heartbeat.Replica
+	if report == nil {
+		return ""
+	}
+	shard, leadership := s.Shards[report.Shard], report.Leadership
+	switch {
+	case shard == nil && (!slices.Contains(s.RemovedShards, report.Shard) || leadership != nil && leadership.OwnsSlots):
+		return fmt.Sprintf("node %s held a replica of shard %d, which the controllers did not list", heartbeat.PeerAddress, report.Shard)
+	case leadership == nil:
+		return ""
+	case leadership.HighestEpoch > s.Epoch:
+		return fmt.Sprintf("shard %d had seen migration %d, and the controllers' epoch was %d", report.Shard, leadership.HighestEpoch, s.Epoch)
+	// An older heartbeat may name a replica that has been replaced since.
+	case shard != nil && heartbeat.MapVersion == s.Version && report.Term >= shard.Term && !containsAll(shard.ListPeers(), leadership.Voters):
+		return fmt.Sprintf("shard %d had the voters %v, and the controllers listed %v", report.Shard, leadership.Voters, shard.ListPeers())
+	}
+	return ""
+}
+
+func containsAll(addresses, subset []string) bool {
+	return !slices.ContainsFunc(subset, func(address string) bool { return !slices.Contains(addresses, address) })
+}
+
+// AdoptCluster gives controllers that have formed no cluster the ID of an existing one.
+type AdoptCluster struct {
+	ClusterID string `json:"cluster_id"`
+}
+
+func (c AdoptCluster) apply(s *State, _ time.Time) ([]uint64, error) {
+	switch {
+	case c.ClusterID == s.ClusterID:
+	case c.ClusterID == "":
+		return nil, Refusef("the cluster ID is empty")
+	case s.IsFormed():
+		return nil, Refusef("the controllers hold the state of cluster %s, and the node belongs to cluster %s", s.ClusterID, c.ClusterID)
+	default:
+		s.ClusterID = c.ClusterID
+		clear(s.Nodes)
+	}
+	return nil, nil
+}
+
+// RebuildRecord describes the latest Rebuild.
+type RebuildRecord struct {
+	Time   time.Time `json:"time"`
+	Reason string    `json:"reason"`
+	// UnsurveyedShards had no reachable leader, so their records are the best that a map offered.
+	UnsurveyedShards []api.ShardID `json:"unsurveyed_shards,omitempty"`
+}
+
+// Rebuild brings a state that is behind the cluster up to date with what the nodes hold. The newest
+// map is the starting point, and the shards' own logs override it.
+type Rebuild struct {
+	Reason string `json:"reason"`
+	// Map is the newest map of any node, or nil if none is newer than the state.
+	Map *api.MapUpdate `json:"map,omitempty"`
+	// Nodes have neither maps nor migrations.
+	Nodes []api.NodeSurvey `json:"nodes"`
+	// Migrations holds one status for each ID.
+	Migrations map[api.Epoch]api.Migration `json:"migrations"`
+}
+
+// AddSurvey merges the answer of one node into the command.
+func (c *Rebuild) AddSurvey(survey api.NodeSurvey) {
+	if survey.Map != nil && (c.Map == nil || survey.Map.Version > c.Map.Version) {
+		c.Map = survey.Map
+	}
+	survey.Map = nil
+	if survey.Replica == nil {
+		survey.Leadership = nil
+	}
+	if leadership := survey.Leadership; leadership != nil {
+		if c.Migrations == nil {
+			c.Migrations = map[api.Epoch]api.Migration{}
+		}
+		for _, migration := range leadership.Migrations {
+			// Of the two shards' records, the one that has seen the end counts.
+			if known, isKnown := c.Migrations[migration.ID]; !isKnown || known.IsActive() {
+				c.Migrations[migration.ID] = migration
+			}
+		}
+		leadership.Migrations = nil
+	}
+	c.Nodes = append(c.Nodes, survey)
+}
+
+// TrimHistory drops the ended migrations that state would neither keep nor needs to finish.
+func (c *Rebuild) TrimHistory(state *State) {
+	ids := slices.Sorted(maps.Keys(c.Migrations))
+	for _, id := range ids[:max(len(ids)-maxFinishedMigrationCount, 0)] {
+		if !c.Migrations[id].IsActive() && state.FindActiveMigration(id) == nil {
+			delete(c.Migrations, id)
+		}
+	}
+}
+
+func (c Rebuild) apply(s *State, now time.Time) ([]uint64, error) {
+	if c.Map != nil && c.Map.Version <= s.Version {
+		c.Map = nil
+	}
+	leaders := map[api.ShardID]*api.ShardSurvey{}
+	for _, node := range c.Nodes {
+		if node.Leadership != nil && (leaders[node.Replica.Shard] == nil || leaders[node.Replica.Shard].Term < node.Leadership.Term) {
+			leaders[node.Replica.Shard] = node.Leadership
+		}
+	}
+	records, removedShards := c.mergeShardRecords(s, leaders)
+	slots := s.Slots
+	var ownerships []api.Ownership
+	if c.Map != nil {
+		ownerships = slices.Clone(c.Map.Slots)
+	}
+	for _, id := range slices.Sorted(maps.Keys(leaders)) {
+		ownerships = append(ownerships, leaders[id].Slots...)
+	}
+	for _, ownership := range ownerships {
+		if _, isKnown := records[ownership.Shard]; isKnown {
+			slots.Merge(ownership)
+		}
+	}
+	for id, owner := range slots {
+		if owner.Epoch == 0 {
+			return nil, Refusef("none of the %d nodes that answered knows the owner of slot %d", len(c.Nodes), id)
+		}
+	}
+
+	if plan := s.GetActivePlan(); plan != nil {
+		if _, err := (SetPlanState{ID: plan.ID, State: api.PlanCancelled, Message: "the controllers were behind the cluster"}).apply(s, now); err != nil {
+			return nil, err
+		}
+	}
+	if c.Map != nil {
+		s.Version = c.Map.Version
+	}
+	// The gap makes every node take the complete map, whichever lost versions it has seen.
+	s.Version += rebuildGap
+	s.Slots = slots
+	s.installShards(records, removedShards)
+	c.installNodes(s)
+	s.LastRebuild = &RebuildRecord{Time: now, Reason: c.Reason}
+	for _, shard := range s.ListShards() {
+		if leaders[shard.ID] == nil {
+			s.LastRebuild.UnsurveyedShards = append(s.LastRebuild.UnsurveyedShards, shard.ID)
+		}
+	}
+	c.installMigrations(s, leaders, now)
+	s.publishAll()
+	return nil, nil
+}
+
+// mergeShardRecords returns a record of every shard that the state or a node lists, and the shards
+// that have been removed. It does not modify s.
+func (c Rebuild) mergeShardRecords(s *State, leaders map[api.ShardID]*api.ShardSurvey) (records map[api.ShardID]api.ShardRecord, isRemoved map[api.ShardID]bool) {
+	records, isRemoved = map[api.ShardID]api.ShardRecord{}, map[api.ShardID]bool{}
+	for _, id := range s.RemovedShards {
+		isRemoved[id] = true
+	}
+	for id, shard := range s.Shards {
+		records[id], isRemoved[id] = shard.ShardRecord, c.Map != nil
+	}
+	if c.Map != nil {
+		for _, record := range c.Map.Shards {
+			records[record.ID], isRemoved[record.ID] = record, false
+		}
+	}
+	for _, node := range c.Nodes {
+		for _, id := range node.RetiredShards {
+			isRemoved[id] = true
+		}
+		if node.Replica == nil {
+			continue
+		}
+		id := node.Replica.Shard
+		record, isKnown := records[id]
+		if !isKnown {
+			record = api.ShardRecord{ID: id, Replicas: node.Replica.Peers}
+		}
+		if leadership := node.Leadership; leadership != nil && leadership == leaders[id] {
+			record.Leader, record.Term = node.PeerAddress, leadership.Term
+			if !containsAll(record.ListPeers(), leadership.Members) {
+				record.Replicas, record.Retiring = splitMembers(leadership.Members, record.Replicas)
+			}
+		}
+		records[id] = record
+	}
+	// A shard that takes part in a recorded migration and that no node lists has been removed.
+	for _, migration := range c.Migrations {
+		for _, id := range []api.ShardID{migration.Source, migration.Destination} {
+			if _, isKnown := records[id]; !isKnown {
+				isRemoved[id] = true
+			}
+		}
+	}
+	return records, isRemoved
+}
+
+// splitMembers returns the replicas of a Raft group whose record is outdated. Members that the
+// record does not list are the newer ones, so they stay.
+func splitMembers(members, recorded []string) (replicas, retiring []string) {
+	addresses := slices.DeleteFunc(slices.Clone(members), func(address string) bool { return slices.Contains(recorded, address) })
+	for _, address := range recorded {
+		if slices.Contains(members, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	count := min(len(addresses), api.ReplicaCount)
+	return slices.Clone(addresses[:count]), addresses[count:]
+}
+
+func (s *State) installShards(records map[api.ShardID]api.ShardRecord, isRemoved map[api.ShardID]bool) {
+	previous, slotsByShard := s.Shards, s.Slots.GroupByShard()
+	s.Shards, s.RemovedShards = map[api.ShardID]*Shard{}, nil
+	if !s.IsFormed() {
+		s.InitialShardCount = 0 // It is the --shards of the new controllers, not of the cluster.
+	}
+	for id, record := range records {
+		if record.InitialSlots != nil {
+			s.InitialShardCount = max(s.InitialShardCount, int(id)+1)
+		}
+		if !isRemoved[id] || slotsByShard[id] != nil {
+			s.Shards[id] = &Shard{ShardRecord: record, IsDraining: previous[id] != nil && previous[id].IsDraining}
+		}
+	}
+	for index := range s.InitialShardCount {
+		isRemoved[api.ShardID(index)] = true
+	}
+	for _, id := range slices.Sorted(maps.Keys(isRemoved)) {
+		if s.Shards[id] == nil {
+			s.RemovedShards = append(s.RemovedShards, id)
+		}
+	}
+}
+
+// installNodes derives each node's shard from the shard records.
+func (c Rebuild) installNodes(s *State) {
+	if c.Map != nil {
+		for _, record := range c.Map.Nodes {
+			if s.Nodes[record.PeerAddress] == nil {
+				s.Nodes[record.PeerAddress] = &Node{}
+			}
+			s.Nodes[record.PeerAddress].NodeRecord = record
+		}
+	}
+	heldShards := map[string]*api.Assignment{}
+	for _, survey := range c.Nodes {
+		if s.Nodes[survey.PeerAddress] == nil {
+			s.Nodes[survey.PeerAddress] = &Node{}
+		}
+		s.Nodes[survey.PeerAddress].NodeIdentity, s.Nodes[survey.PeerAddress].IsDown = survey.NodeIdentity, false
+		heldShards[survey.PeerAddress] = survey.Replica
+	}
+	shards := map[string]*api.ShardID{}
+	for _, shard := range s.ListShards() {
+		for _, address := range shard.ListPeers() {
+			if s.Nodes[address] == nil {
+				// The node's registration corrects the client address.
+				s.Nodes[address] = &Node{NodeRecord: api.NodeRecord{NodeIdentity: api.NodeIdentity{PeerAddress: address, ClientAddress: address}, IsDown: true}}
+			}
+			if held := heldShards[address]; shards[address] == nil || held != nil && held.Shard == shard.ID {
+				shards[address] = new(shard.ID)
+			}
+		}
+	}
+	for address, node := range s.Nodes {
+		shard := shards[address]
+		if (shard == nil) != (node.Shard == nil) || shard != nil && *shard != *node.Shard {
+			node.Shard, node.AssignedVersion = shard, s.Version+1
+		}
+		if requested := node.RequestedShard; requested != nil && (shard != nil || s.Shards[*requested] != nil || slices.Contains(s.RemovedShards, *requested)) {
+			node.RequestedShard = nil
+		}
+	}
+}
+
+// installMigrations takes over the shards' migrations, and raises the epoch above all of them.
+func (c Rebuild) installMigrations(s *State, leaders map[api.ShardID]*api.ShardSurvey, now time.Time) {
+	for _, active := range slices.Clone(s.ActiveMigrations) {
+		finish := FinishMigration{ID: active.ID, State: api.MigrationFailed, Message: "the controllers were behind the cluster, and the outcome is unknown"}
+		status, isRecorded := c.Migrations[active.ID]
+		source := leaders[active.Source]
+		switch {
+		case isRecorded && !status.CreatedAt.Equal(active.CreatedAt):
+		case isRecorded && !status.IsActive():
+			finish.State, finish.Message, finish.Progress = status.State, status.Message, status.Progress
+		case s.Shards[active.Source] == nil || s.Shards[active.Destination] == nil:
+		case isRecorded || source == nil || source.ForgottenEpoch < active.ID:
+			continue // Its source decides the outcome.
+		}
+		_, _ = finish.apply(s, now) // The state is terminal.
+	}
+	s.FinishedMigrations = slices.DeleteFunc(s.FinishedMigrations, func(finished api.Migration) bool {
+		status, isRecorded := c.Migrations[finished.ID]
+		return isRecorded && !status.CreatedAt.Equal(finished.CreatedAt)
+	})
+	isFinished := map[api.Epoch]bool{}
+	for _, finished := range s.FinishedMigrations {
+		isFinished[finished.ID] = true
+	}
+	var adopted []*Migration
+	for _, id := range slices.Sorted(maps.Keys(c.Migrations)) {
+		switch status := c.Migrations[id]; {
+		case isFinished[id] || s.FindActiveMigration(id) != nil:
+		case !status.IsActive():
+			s.FinishedMigrations = append(s.FinishedMigrations, status)
+		case s.Shards[status.Source] != nil && s.Shards[status.Destination] != nil:
+			adopted = append(adopted, &Migration{MigrationSpec: status.MigrationSpec})
+		}
+	}
+	s.FinishedMigrations = keepLast(s.FinishedMigrations, maxFinishedMigrationCount)
+	s.ActiveMigrations = append(s.ActiveMigrations, adopted...)
+	slices.SortFunc(s.ActiveMigrations, func(a, b *Migration) int { return cmp.Compare(a.ID, b.ID) })
+
+	for id := range slot.Count {
+		s.Epoch = max(s.Epoch, s.Slots[id].Epoch)
+	}
+	for _, leader := range leaders {
+		s.Epoch = max(s.Epoch, leader.HighestEpoch)
+	}
+	if len(s.LastRebuild.UnsurveyedShards) > 0 {
+		s.Epoch += rebuildGap
+	}
+}

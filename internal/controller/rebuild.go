@@ -1,0 +1,195 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/transport"
+)
+
+const (
+	rebuildCheckInterval = 100 * time.Millisecond
+	surveyTimeout        = 3 * time.Second
+	maxConcurrentSurveys = 128
+	// resurveyInterval spaces the rebuilds for a shard that reports but does not answer a survey.
+	resurveyInterval = 5 * time.Second
+	// rebuildNoticeDuration is how long the status mentions a rebuild.
+	rebuildNoticeDuration = 10 * time.Minute
+)
+
+// staleness is the evidence that the replicated state is behind the cluster.
+type staleness struct {
+	reason string
+	// witness is the peer address of the node that supplied it.
+	witness string
+}
+
+func (s *staleness) newError() error {
+	return transport.Errorf(transport.CodeUnavailable, "the controllers are behind the cluster and are rebuilding their state from the nodes: %s", s.reason)
+}
+
+// checkStaleness fails while the state is behind the cluster, and starts a rebuild if heartbeat shows that.
+func (l *leader) checkStaleness(ctx context.Context, heartbeat api.Heartbeat) error {
+	findReason := func(state *clusterstate.State) (string, error) {
+		if rebuild, report := state.LastRebuild, heartbeat.Replica; rebuild != nil && report != nil && report.Leadership != nil &&
+			slices.Contains(rebuild.UnsurveyedShards, report.Shard) && time.Since(rebuild.Time).Abs() > resurveyInterval {
+			return fmt.Sprintf("shard %d had not answered during the previous rebuild", report.Shard), nil
+		}
+		return state.FindStaleness(heartbeat), nil
+	}
+	if reason, _ := readState(l, findReason); reason != "" && l.staleness.Load() == nil {
+		// A follower may have published a command that this replica has not applied, or it is deposed.
+		reason, err := queryState(ctx, l, findReason)
+		if err != nil {
+			return err
+		}
+		if reason != "" && l.staleness.CompareAndSwap(nil, &staleness{reason: reason, witness: heartbeat.PeerAddress}) {
+			l.config.Logger.Error("the controllers are behind the cluster", "reason", reason)
+		}
+	}
+	if evidence := l.staleness.Load(); evidence != nil {
+		return evidence.newError()
+	}
+	return nil
+}
+
+// checkCommand keeps a state that is behind from changing. A command that assigns an ID or releases
+// a replica first lets a new leader hear from the shards.
+func (l *leader) checkCommand(ctx context.Context, command clusterstate.Command) error {
+	switch command.(type) {
+	case clusterstate.Rebuild, clusterstate.AdoptCluster:
+		return nil
+	case clusterstate.Admit, clusterstate.AddShard, clusterstate.RemoveShard, clusterstate.ReplaceReplica, clusterstate.StartPlan:
+		l.waitForReports(ctx)
+	}
+	if evidence := l.staleness.Load(); evidence != nil {
+		return evidence.newError()
+	}
+	return ctx.Err()
+}
+
+func (l *leader) adoptCluster(ctx context.Context, request api.ClusterAdoption) (api.Empty, error) {
+	if _, err := l.commit(ctx, "", clusterstate.AdoptCluster{ClusterID: request.ClusterID}); err != nil {
+		return api.Empty{}, err
+	}
+	if isFormed, _ := readState(l, func(state *clusterstate.State) (bool, error) { return state.IsFormed(), nil }); isFormed {
+		return api.Empty{}, nil
+	}
+	evidence := &staleness{reason: "the controllers started with empty directories", witness: request.Node}
+	l.staleness.CompareAndSwap(nil, evidence)
+	return api.Empty{}, evidence.newError() // The caller retries until the rebuild has committed.
+}
+
+// rebuildState surveys the nodes if the state is behind, and commits what they hold.
+func (l *leader) rebuildState(ctx context.Context) error {
+	evidence := l.staleness.Load()
+	if evidence == nil {
+		return nil
+	}
+	// If the rebuild fails, the next heartbeat supplies new evidence, perhaps from another node.
+	defer l.staleness.CompareAndSwap(evidence, nil)
+	command := l.surveyCluster(ctx, evidence)
+	if len(command.Nodes) == 0 {
+		return errors.New("no node answered the survey")
+	}
+	if _, err := l.commit(ctx, "", command); err != nil {
+		return err
+	}
+	l.config.Logger.Warn("rebuilt the cluster state from the nodes", "node_count", len(command.Nodes), "reason", evidence.reason)
+	return nil
+}
+
+// surveyCluster asks the witness, and then every node that the state or an answer names. The witness
+// goes first, so that the others need not send the same map.
+func (l *leader) surveyCluster(ctx context.Context, evidence *staleness) clusterstate.Rebuild {
+	command := clusterstate.Rebuild{Reason: evidence.reason}
+	var request api.SurveyRequest
+	var named []string
+	l.machine.read(func(state *clusterstate.State) {
+		request.MapVersion, named = state.Version, slices.Collect(maps.Keys(state.Nodes))
+	})
+	isAsked := map[string]bool{}
+	for round := []string{evidence.witness}; len(round) > 0; {
+		var mutex sync.Mutex
+		var calls errgroup.Group
+		calls.SetLimit(maxConcurrentSurveys)
+		for _, address := range round {
+			isAsked[address] = true
+			calls.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+				defer cancel()
+				survey, err := api.SurveyNode.Call(ctx, l.config.Endpoint, address, request)
+				if err != nil || survey.PeerAddress != address {
+					return nil // The rebuild records the shards that did not answer.
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				named = append(named, listNamedNodes(survey)...)
+				command.AddSurvey(survey)
+				return nil
+			})
+		}
+		_ = calls.Wait()
+		if command.Map != nil {
+			request.MapVersion = command.Map.Version
+		}
+		slices.Sort(named)
+		round, named = slices.DeleteFunc(slices.Compact(named), func(address string) bool { return isAsked[address] }), nil
+	}
+	l.machine.read(command.TrimHistory)
+	return command
+}
+
+func listNamedNodes(survey api.NodeSurvey) (addresses []string) {
+	if survey.Map != nil {
+		for _, node := range survey.Map.Nodes {
+			addresses = append(addresses, node.PeerAddress)
+		}
+	}
+	if survey.Replica != nil {
+		addresses = append(addresses, survey.Replica.Peers...)
+	}
+	if survey.Leadership != nil {
+		addresses = append(addresses, survey.Leadership.Members...)
+		for _, migration := range survey.Leadership.Migrations {
+			addresses = slices.Concat(addresses, migration.SourcePeers, migration.DestinationPeers)
+		}
+	}
+	return addresses
+}
+
+// describeStaleness adds to status what the controllers know about their own state.
+func (l *leader) describeStaleness(state *clusterstate.State, status *api.ClusterStatus, now time.Time) {
+	warnf := func(format string, arguments ...any) {
+		status.Warnings = append(status.Warnings, fmt.Sprintf(format, arguments...))
+	}
+	if evidence := l.staleness.Load(); evidence != nil {
+		status.IsReady = false
+		warnf("the controllers are behind the cluster and are rebuilding their state from the nodes: %s", evidence.reason)
+	}
+	if rebuild := state.LastRebuild; rebuild != nil {
+		if now.Sub(rebuild.Time) < rebuildNoticeDuration {
+			warnf("the controllers rebuilt their state from the nodes at %s, so check 'slotkv settings': %s", rebuild.Time.Format(time.RFC3339), rebuild.Reason)
+		}
+		for _, id := range rebuild.UnsurveyedShards {
+			if state.Shards[id] != nil {
+				warnf("the slots and replicas of shard %d are unconfirmed, because it did not answer during the controllers' rebuild", id)
+			}
+		}
+	}
+	for _, node := range state.ListNodes() {
+		heartbeat := l.heartbeats.get(node.PeerAddress)
+		if report := heartbeat.Replica; report != nil && !node.IsDown && heartbeat.MapVersion >= node.AssignedVersion && (node.Shard == nil || *node.Shard != report.Shard) {
+			warnf("node %s keeps its replica of shard %d until that shard confirms its release", node.ClientAddress, report.Shard)
+		}
+	}
+}

@@ -1,0 +1,51 @@
+# Controllers that are behind the cluster
+
+## Problem
+
+A directed test restored old controller directories after a `shard add` and a migration. At the next complete map all
+three replicas of the newer shard deleted their stores: the agent treated "the map does not assign me" as an order to
+delete. The same controllers reused shard and migration IDs. With all controller directories lost there was no way
+back, since new controllers choose a new cluster ID. Random faults never found it, because they never lose a majority
+of a group.
+
+## Deletion
+
+| Option | Verdict |
+| --- | --- |
+| Ignore maps with a lower version | Already there, and insufficient: the restored state counts up again and passes the nodes. |
+| Rename the store instead of deleting it | The shard still goes down, and a spare keeps a full disk. |
+| Ask the leader whether the shard owns nothing | The answer can become false: an import may begin between the first and the second deletion. |
+| Commit a `Retire` entry that applies only to an empty shard and fences all epochs | Chosen. It reuses the stored epoch table, so no record format changes. |
+
+Once two replicas have deleted their data, the third has no leader to ask. Nodes therefore keep the IDs of retired
+shards in `node.json` and answer for them. A replaced replica needs only a quorum-confirmed leader that does not list it.
+
+## Detection and rebuild
+
+The map version alone is weak evidence for the reason above, so heartbeats also carry facts from the shard's log: the
+highest epoch, the voters, and whether it owns slots. A follower of the controller can publish a version before its
+leader has applied it, so the leader confirms its tenure and checks again before it believes the evidence.
+
+A new leader could assign an ID before the first heartbeat. Surveying all nodes at every election was rejected: it costs
+one call per node, and a paused node would delay every failover. Commands that assign IDs instead wait, as `status`
+already did, until every shard has reported or the tenure is 2 s old. What remains: if every node that knows better is
+silent for those 2 s, an ID can be reused. Deletion does not depend on this.
+
+The rebuild starts from the newest map and overrides it with the leaders' logs. A shard does not store the epoch at which
+it gained a slot, only the highest that it has seen. That one serves, minus 1 during a live export, because the
+destination must still win at the export's epoch. Waiting for every shard was rejected, since one dead shard would block
+all administration; silent shards are recorded, the epoch skips 1,000,000, and their first report starts another rebuild.
+
+For lost directories, a start flag on the controllers was rejected: a supervisor has restarted them with a new ID before
+an operator can add it. A node relays `recover-controllers` without a cluster ID instead. That exposed a second fault:
+a node that restarted next to the empty controllers exited as "of another cluster". It now exits only if they have formed one.
+
+Wrong guess: the first test restored copies of all three directories, and no leader was elected. The witness in
+`/dev/shm` had correctly marked all three logs as stale; the fault needs a reboot or a forced recovery.
+
+## The import that nobody discards
+
+Only the source sends `Discard`, so removing the source while the destination was down left the partial copy forever.
+Refusing the removal would tie it to an unrelated dead shard. The destination's leader now asks the controller about an
+import with a shard that is not in its map, and discards it if the migration has ended and that shard is removed. This
+also lets a removed destination with a cancelled import retire.
