@@ -12,12 +12,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/clock"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/transport"
 )
 
 const (
 	rebuildCheckInterval = 100 * time.Millisecond
+	rebuildRetryDelay    = time.Second
 	surveyTimeout        = 3 * time.Second
 	maxConcurrentSurveys = 128
 	// resurveyInterval spaces the rebuilds for a shard that reports but does not answer a survey.
@@ -46,7 +48,11 @@ func (l *leader) checkStaleness(ctx context.Context, heartbeat api.Heartbeat) er
 		}
 		return state.FindStaleness(heartbeat), nil
 	}
-	if reason, _ := readState(l, findReason); reason != "" && l.staleness.Load() == nil {
+	reason, _ := readState(l, findReason)
+	if previous := l.staleness.Load(); reason != "" && previous != nil {
+		// The previous witness may have stopped.
+		l.staleness.CompareAndSwap(previous, &staleness{reason: previous.reason, witness: heartbeat.PeerAddress})
+	} else if reason != "" {
 		// A follower may have published a command that this replica has not applied, or it is deposed.
 		reason, err := queryState(ctx, l, findReason)
 		if err != nil {
@@ -95,15 +101,15 @@ func (l *leader) rebuildState(ctx context.Context) error {
 	if evidence == nil {
 		return nil
 	}
-	// If the rebuild fails, the next heartbeat supplies new evidence, perhaps from another node.
-	defer l.staleness.CompareAndSwap(evidence, nil)
 	command := l.surveyCluster(ctx, evidence)
-	if len(command.Nodes) == 0 {
-		return errors.New("no node answered the survey")
+	err := errors.New("no node answered the survey")
+	if len(command.Nodes) > 0 {
+		_, err = l.commit(ctx, "", command)
 	}
-	if _, err := l.commit(ctx, "", command); err != nil {
-		return err
+	if err != nil {
+		return errors.Join(err, clock.Sleep(ctx, rebuildRetryDelay))
 	}
+	l.staleness.Store(nil)
 	l.config.Logger.Warn("rebuilt the cluster state from the nodes", "node_count", len(command.Nodes), "reason", evidence.reason)
 	return nil
 }
