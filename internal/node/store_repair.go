@@ -25,6 +25,7 @@ func (h *shardHost) openStore(logger *slog.Logger) (*storage.Store, error) {
 		Directory:           h.getPath(storeDirectory),
 		MemoryBudgetBytes:   computeStoreBytes(h.memoryBytes),
 		ComputeReserveBytes: replica.Config{DiskReserveBytes: h.diskReserveBytes}.ComputeDiskReserve,
+		OnRestoreRefused:    h.removeDamagedReplica,
 		Logger:              logger,
 		OnFatal:             h.exitOnStoreFault,
 	}
@@ -63,9 +64,19 @@ func (h *shardHost) setReplicaAside() error {
 	return os.RemoveAll(h.getPath(rebuildMarker))
 }
 
-// exitOnStoreFault records corruption, which opening the store again would not find.
+// removeDamagedReplica makes room for a leader's snapshot, which supersedes the copy that was set aside.
+func (h *shardHost) removeDamagedReplica() {
+	if _, err := os.Stat(h.getPath(damagedStoreDirectory)); err == nil {
+		h.config.Logger.Warn("deleting the store that was set aside, because the snapshot needs its space", "path", h.getPath(damagedStoreDirectory))
+	}
+	if err := errors.Join(os.RemoveAll(h.getPath(damagedStoreDirectory)), replica.RemoveDamagedLog(h.getPath(logDirectory))); err != nil {
+		h.config.Logger.Warn("cannot delete the replica that was set aside", "error", err)
+	}
+}
+
+// exitOnStoreFault records the faults that need a rebuild, which opening the store again would not find.
 func (h *shardHost) exitOnStoreFault(err error) {
-	if errors.Is(err, storage.ErrCorruption) {
+	if errors.Is(err, storage.ErrCorruption) || errors.Is(err, storage.ErrOldStateTooLarge) {
 		h.exitForRebuild(err)
 	}
 	h.exitOnFault(err)

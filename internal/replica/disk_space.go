@@ -1,6 +1,9 @@
 package replica
 
-import "cmp"
+import (
+	"cmp"
+	"os"
+)
 
 // IsDiskFull reports whether the leader should refuse writes that free no space: its own disk is
 // within Config.DiskReserveBytes of full, or no quorum has more space. It takes no lock.
@@ -9,6 +12,25 @@ func (r *Replica) IsDiskFull() bool { return r.isOwnDiskFull.Load() || r.isQuoru
 // ComputeDiskReserve returns DiskReserveBytes, or its default for a disk of totalBytes.
 func (c Config) ComputeDiskReserve(totalBytes int64) int64 {
 	return cmp.Or(c.DiskReserveBytes, min(totalBytes/10, 2*cmp.Or(c.CheckpointBytes, defaultCheckpointBytes)))
+}
+
+// RemoveDamagedLog deletes the log that SetAside has moved out of directory.
+func RemoveDamagedLog(directory string) error { return os.RemoveAll(getDamagedDirectory(directory)) }
+
+// hasQuorumWithout reports whether the leader and its active followers commit without excludedID.
+func (r *Replica) hasQuorumWithout(excludedID uint64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var voterCount, activeCount int
+	for _, m := range r.metadata.Membership.Members {
+		if m.IsVoter {
+			voterCount++
+			if m.ID != excludedID && (m.ID == r.metadata.MemberID || r.isMemberActive(m.ID)) {
+				activeCount++
+			}
+		}
+	}
+	return r.isLeader() && activeCount > voterCount/2
 }
 
 func (m *maintainer) measureDisk() {

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/slotkv/slotkv/internal/raftlog"
+	"github.com/slotkv/slotkv/internal/storage"
 )
 
 // A snapshot stream is a frame with the offer, the answer, frames of data, an empty frame, and
@@ -41,6 +42,8 @@ type snapshotOffer struct {
 	Version     int                `json:"version"`
 	RecipientID uint64             `json:"recipient_id"`
 	Descriptor  snapshotDescriptor `json:"descriptor"`
+	// HasQuorumWithoutRecipient permits the recipient to give up its state if the snapshot needs the space.
+	HasQuorumWithoutRecipient bool `json:"has_quorum_without_recipient,omitzero"`
 }
 
 func (r *Replica) startSendingSnapshot(recipientID uint64) {
@@ -75,7 +78,7 @@ func (r *Replica) sendSnapshot(ctx context.Context, recipientID uint64, address 
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 
 	var snapshot Snapshot
-	offer := snapshotOffer{Version: wireVersion, RecipientID: recipientID}
+	offer := snapshotOffer{Version: wireVersion, RecipientID: recipientID, HasQuorumWithoutRecipient: r.hasQuorumWithout(recipientID)}
 	if err := r.runOnApplier(ctx, func() (err error) {
 		offer.Descriptor.Membership, offer.Descriptor.Position.Index = r.metadata.Membership, r.appliedIndex
 		if offer.Descriptor.Position.Term, err = r.log.Term(r.appliedIndex); err == nil {
@@ -228,6 +231,9 @@ func (r *Replica) installSnapshot(offer snapshotOffer, frames *frameReader) erro
 	previousIndex := r.config.StateMachine.GetAppliedIndex()
 	err := r.config.StateMachine.Restore(descriptor.Position.Index, frames)
 	if err != nil && r.config.StateMachine.GetAppliedIndex() == previousIndex {
+		if offer.HasQuorumWithoutRecipient && errors.Is(err, storage.ErrOldStateTooLarge) {
+			r.stopFatally(err)
+		}
 		return err
 	}
 	if err == nil {

@@ -37,8 +37,9 @@ func isOutOfSpace(err error) bool {
 
 // IsDiskFull reports whether free space is below the reserve that checkpoints,
 // compactions and the Raft log need in order to process deletes and exports.
-// The caller then refuses writes that add data. It does not block.
-func (s *Store) IsDiskFull() bool { return s.disk.isFull.Load() }
+// The caller then refuses writes that add data. A disk on which a snapshot did
+// not fit is full too. It does not block.
+func (s *Store) IsDiskFull() bool { return s.disk.isFull.Load() || s.getRecentRestoreRefusal() != nil }
 
 // MeasureSpareBytes returns how much bulk writes of class may still add. It is
 // negative if the free space is already below their limit.

@@ -19,7 +19,9 @@ type Options struct {
 	// ComputeReserveBytes returns the free space, of a disk of totalBytes, below which the caller
 	// refuses client writes. Imports stay above it as well as above the Store's own reserve.
 	ComputeReserveBytes func(totalBytes int64) int64
-	Logger              *slog.Logger
+	// OnRestoreRefused may delete files that a snapshot makes obsolete. It is called when one does not fit.
+	OnRestoreRefused func()
+	Logger           *slog.Logger
 	// OnFatal receives I/O errors and corruption. It must not return; the Store
 	// panics if it does.
 	OnFatal func(error)
@@ -34,6 +36,9 @@ func (o Options) applyDefaults() Options {
 	}
 	if o.ComputeReserveBytes == nil {
 		o.ComputeReserveBytes = func(int64) int64 { return 0 }
+	}
+	if o.OnRestoreRefused == nil {
+		o.OnRestoreRefused = func() {}
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)

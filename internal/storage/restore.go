@@ -6,33 +6,24 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
-
-// restoreRetryInterval is the time after which a snapshot that did not fit may have become smaller.
-const restoreRetryInterval = time.Minute
 
 // Restore replaces all contents, atomically and durably, by the stream that
 // Snapshot.WriteTo wrote at index. An error leaves the store unchanged; it
 // wraps ErrNoSpace if the new state does not fit beside the old one. The apply goroutine calls it between entries.
 func (s *Store) Restore(index uint64, reader io.Reader) error {
-	// A retry fails before the transfer while the disk is as full as at the last failure.
-	spareBytes := s.MeasureSpareBytes(BulkRepair)
-	if time.Since(s.restoreRefusedAt) < restoreRetryInterval {
-		if err := checkSpareBytes(s.minRestoreBytes, spareBytes); err != nil {
-			return fmt.Errorf("restore snapshot at index %d: %w", index, err)
-		}
-	}
 	record := &checkpointRecord{index: index}
 	writer := &tableWriter{disk: s.disk, targetBytes: 4 * s.limits.tableBytes}
-	paths, err := copyStreamToTables(NewChunkReader(reader), writer, record)
-	if err != nil {
-		writer.discard()
-		if errors.Is(err, ErrNoSpace) {
-			s.minRestoreBytes, s.restoreRefusedAt = spareBytes+s.limits.tableBytes, time.Now()
+	var paths []string
+	err := s.guardRestoreSpace(func() (err error) {
+		if paths, err = copyStreamToTables(NewChunkReader(reader), writer, record); err != nil {
+			writer.discard()
 		}
+		return err
+	})
+	if err != nil {
 		return fmt.Errorf("restore snapshot at index %d: %w", index, err)
 	}
 

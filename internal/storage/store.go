@@ -28,9 +28,9 @@ type Store struct {
 	// isEntryOpen and owedDelay belong to the apply goroutine.
 	isEntryOpen bool
 	owedDelay   time.Duration
-	// minRestoreBytes is a lower bound of the snapshot that Restore refused at restoreRefusedAt.
-	minRestoreBytes  int64
-	restoreRefusedAt time.Time
+
+	// restoreRefusal is nil unless the last Restore failed for lack of space.
+	restoreRefusal atomic.Pointer[restoreRefusal]
 
 	mutex   sync.Mutex
 	frozen  []*generation  // oldest first

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -169,6 +170,40 @@ func TestShardRestartsOnExhaustedDisksAndFreesAnImport(t *testing.T) {
 	traffic.finish()
 	cluster.waitUntilDestinationAcceptsWrites()
 	own.requireFields(t, cluster.NewClient())
+	hash.requireFields(t, cluster.NewClient())
+	verifyCluster(t, cluster.Cluster)
+}
+
+func TestReplicaIsRebuiltOnADiskThatHoldsOneCopy(t *testing.T) {
+	t.Parallel()
+	cluster := startVolumeCluster(t)
+	hash, follower := cluster.loadHash(destinationSlot), cluster.FindFollowers(1)[0]
+	cluster.setCapacity(320*mebibyte, cluster.ListShardNodes(1)...)
+	verifyCluster(t, cluster.Cluster)
+	cluster.Stop(follower)
+	// A leader on such a volume keeps less than 100 MiB of log for a follower that is down.
+	client, value := cluster.NewClient(), make([]byte, mebibyte)
+	for range 250 {
+		require.NoError(t, client.Set(t.Context(), slot.MakeKey(destinationSlot, "overwritten"), value, 0).Err())
+	}
+	cluster.fillVolume(follower, 25*mebibyte)
+	cluster.Start(follower)
+	clustertest.WaitUntil(t, follower.Name+" exits for a rebuild", func() error {
+		if cluster.IsRunning(follower) {
+			return fmt.Errorf("%s is running", follower.Name)
+		}
+		return nil
+	})
+	require.Contains(t, cluster.readLog(follower), "does not fit beside the old state")
+	cluster.Start(follower)
+	clustertest.WaitUntil(t, follower.Name+" installs a snapshot", func() error {
+		if !strings.Contains(cluster.readLog(follower), "installed a snapshot") {
+			return fmt.Errorf("%s has no snapshot", follower.Name)
+		}
+		return nil
+	})
+	require.NoDirExists(t, filepath.Join(cluster.GetDataDirectory(follower), "store.damaged"))
+	cluster.WaitUntilReady()
 	hash.requireFields(t, cluster.NewClient())
 	verifyCluster(t, cluster.Cluster)
 }

@@ -1,0 +1,37 @@
+package storage
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/slot"
+)
+
+func TestRestoreStopsBeforeTheDiskIsExhausted(t *testing.T) {
+	source := openTestStore(t, vfs.NewMem(), 2<<20)
+	putNumberedKeys(source, 1, 8000, 1000)
+	snapshot := source.TakeSnapshot(slot.NewFullSet())
+	defer snapshot.Close()
+	var stream bytes.Buffer
+	_, err := snapshot.WriteTo(&stream)
+	require.NoError(t, err)
+
+	fs := newLimitedFS(3 << 20)
+	store := openTestStore(t, fs, 2<<20)
+	require.ErrorIs(t, store.Restore(snapshot.GetIndex(), bytes.NewReader(stream.Bytes())), ErrNoSpace)
+	require.Zero(t, fs.refusalCount.Load())
+	require.True(t, store.IsDiskFull())
+
+	retry := bytes.NewReader(stream.Bytes())
+	err = store.Restore(snapshot.GetIndex(), retry)
+	require.ErrorIs(t, err, ErrNoSpace)
+	require.NotErrorIs(t, err, ErrOldStateTooLarge, "giving up an empty store gains nothing")
+	require.Equal(t, stream.Len(), retry.Len(), "a retry must not repeat the transfer")
+
+	fs.capacityBytes.Store(1 << 30)
+	require.NoError(t, store.Restore(snapshot.GetIndex(), retry))
+	require.False(t, store.IsDiskFull())
+}
