@@ -187,7 +187,7 @@ func TestReplicaIsRebuiltOnADiskThatHoldsOneCopy(t *testing.T) {
 		require.NoError(t, client.Set(t.Context(), slot.MakeKey(destinationSlot, "overwritten"), value, 0).Err())
 	}
 	cluster.fillVolume(follower, 25*mebibyte)
-	cluster.Start(follower)
+	require.NoError(t, cluster.Cluster.Cluster.Start(follower)) // It may exit before it is seen to listen.
 	clustertest.WaitUntil(t, follower.Name+" exits for a rebuild", func() error {
 		if cluster.IsRunning(follower) {
 			return fmt.Errorf("%s is running", follower.Name)
