@@ -66,10 +66,11 @@ func (l *leader) createPlan(ctx context.Context, origin api.PlanOrigin, request 
 			return api.Plan{}, clusterstate.Refusef("shard %d cannot be drained: it has no serving leader", id)
 		}
 	}
+	spareBytes := l.measureSpareBytes(ctx)
 	var cluster *rebalance.Cluster
 	l.machine.read(func(state *clusterstate.State) {
 		options.MaxMoveBytes = state.Settings.MaxMoveBytes
-		cluster = l.describeForPlanner(state, load, origin, request.Drain)
+		cluster = l.describeForPlanner(state, load, spareBytes, origin, request.Drain)
 	})
 	plan := rebalance.CreatePlan(cluster, options)
 	plan.Origin, plan.CreatedAt = origin, time.Now().UTC()
@@ -82,7 +83,7 @@ func (l *leader) createPlan(ctx context.Context, origin api.PlanOrigin, request 
 	return plan, nil
 }
 
-func (l *leader) describeForPlanner(state *clusterstate.State, load api.LoadReport, origin api.PlanOrigin, drain []api.ShardID) *rebalance.Cluster {
+func (l *leader) describeForPlanner(state *clusterstate.State, load api.LoadReport, spareBytes map[string]int64, origin api.PlanOrigin, drain []api.ShardID) *rebalance.Cluster {
 	cluster := &rebalance.Cluster{Slots: make([]rebalance.Slot, slot.Count), PinnedSlots: state.ListMigratingSlots(), AvailableBytes: map[string]int64{}}
 	if origin == api.OriginEvent {
 		cluster.PinnedSlots = cluster.PinnedSlots.Union(rebalance.FindOscillatingSlots(state.FinishedMigrations, time.Now()))
@@ -107,6 +108,9 @@ func (l *leader) describeForPlanner(state *clusterstate.State, load api.LoadRepo
 			described.Disks = append(described.Disks, disk)
 			if freeBytes := l.heartbeats.get(address).DiskFreeBytes; freeBytes != nil {
 				usableBytes := int64(usableDiskFraction * float64(*freeBytes))
+				if spare, isKnown := spareBytes[address]; isKnown {
+					usableBytes = min(usableBytes, spare)
+				}
 				if known, isKnown := cluster.AvailableBytes[disk]; !isKnown || usableBytes < known {
 					cluster.AvailableBytes[disk] = usableBytes
 				}

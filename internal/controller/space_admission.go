@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/slot"
@@ -26,15 +28,9 @@ func (l *leader) admitWithinSpace(ctx context.Context, request api.AdmitRequest)
 	l.admissionMutex.Lock()
 	defer l.admissionMutex.Unlock()
 	var demands map[api.ShardID]*importDemand
-	replicas := map[api.ShardID][]string{}
+	var replicas map[api.ShardID][]string
 	l.machine.read(func(state *clusterstate.State) {
-		demands = collectImportDemands(state, request)
-		for id, shard := range state.Shards {
-			replicas[id] = slices.DeleteFunc(slices.Clone(shard.Replicas), func(address string) bool {
-				node := state.Nodes[address]
-				return node == nil || node.IsDown
-			})
-		}
+		demands, replicas = collectImportDemands(state, request), listLiveReplicas(state)
 	})
 	if err := checkImportDemands(demands, l.measureSpace(ctx, demands, replicas)); err != nil {
 		return nil, err
@@ -71,11 +67,13 @@ func (l *leader) measureSpace(ctx context.Context, demands map[api.ShardID]*impo
 	ctx, cancel := context.WithTimeout(ctx, spaceCallTimeout)
 	defer cancel()
 	var mutex sync.Mutex
-	var calls sync.WaitGroup
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentCalls)
 	reports := map[api.ShardID]spaceReports{}
 	for destination, demand := range demands {
 		reports[destination] = spaceReports{}
-		slotsByShard := maps.Clone(demand.slotsBySource)
+		slotsByShard := map[api.ShardID]slot.Set{destination: {}}
+		maps.Copy(slotsByShard, demand.slotsBySource)
 		for _, slots := range demand.slotsBySource {
 			slotsByShard[destination] = slotsByShard[destination].Union(slots)
 		}
@@ -83,18 +81,47 @@ func (l *leader) measureSpace(ctx context.Context, demands map[api.ShardID]*impo
 			answers := map[string]api.SpaceReport{}
 			reports[destination][id] = answers
 			for _, address := range replicas[id] {
-				calls.Go(func() {
+				calls.Go(func() error {
 					if report, err := api.MeasureSpace.Call(ctx, l.config.Endpoint, address, api.SpaceRequest{Shard: id, Slots: slots}); err == nil {
 						mutex.Lock()
 						defer mutex.Unlock()
 						answers[address] = report
 					}
+					return nil
 				})
 			}
 		}
 	}
-	calls.Wait()
+	_ = calls.Wait() // A failed call leaves its replica out.
 	return reports
+}
+
+// measureSpareBytes returns how much imports may add on each replica that answers, by peer address.
+func (l *leader) measureSpareBytes(ctx context.Context) map[string]int64 {
+	var replicas map[api.ShardID][]string
+	l.machine.read(func(state *clusterstate.State) { replicas = listLiveReplicas(state) })
+	demands := map[api.ShardID]*importDemand{}
+	for id := range replicas {
+		demands[id] = &importDemand{}
+	}
+	spareBytes := map[string]int64{}
+	for id, reports := range l.measureSpace(ctx, demands, replicas) {
+		for address, report := range reports[id] {
+			spareBytes[address] = max(report.SpareBytes, 0)
+		}
+	}
+	return spareBytes
+}
+
+func listLiveReplicas(state *clusterstate.State) map[api.ShardID][]string {
+	replicas := map[api.ShardID][]string{}
+	for id, shard := range state.Shards {
+		replicas[id] = slices.DeleteFunc(slices.Clone(shard.Replicas), func(address string) bool {
+			node := state.Nodes[address]
+			return node == nil || node.IsDown
+		})
+	}
+	return replicas
 }
 
 func checkImportDemands(demands map[api.ShardID]*importDemand, reports map[api.ShardID]spaceReports) error {

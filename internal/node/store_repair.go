@@ -27,7 +27,7 @@ func (h *shardHost) openStore(logger *slog.Logger) (*storage.Store, error) {
 		ComputeReserveBytes: replica.Config{DiskReserveBytes: h.diskReserveBytes}.ComputeDiskReserve,
 		OnRestoreRefused:    h.removeDamagedReplica,
 		Logger:              logger,
-		OnFatal:             h.exitOnStoreFault,
+		OnFatal:             h.exitOnFault,
 	}
 	reason, err := os.ReadFile(h.getPath(rebuildMarker))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -74,14 +74,14 @@ func (h *shardHost) removeDamagedReplica() {
 	}
 }
 
-// exitOnStoreFault records the faults that need a rebuild, which opening the store again would not find.
-func (h *shardHost) exitOnStoreFault(err error) {
+// exitOnFault records the faults that need a rebuild, which opening the store again would not find.
+func (h *shardHost) exitOnFault(err error) {
 	if errors.Is(err, storage.ErrCorruption) || errors.Is(err, storage.ErrOldStateTooLarge) {
 		h.exitForRebuild(err)
 	}
-	h.exitOnFault(err)
+	h.process.exitOnFault(err)
 }
 
 func (h *shardHost) exitForRebuild(err error) {
-	h.exitOnFault(errors.Join(err, renameio.WriteFile(h.getPath(rebuildMarker), []byte(err.Error()), 0o600)))
+	h.process.exitOnFault(errors.Join(err, renameio.WriteFile(h.getPath(rebuildMarker), []byte(err.Error()), 0o600)))
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -98,6 +99,22 @@ func TestAdmissionCountsEveryReplicaAndRunningImports(t *testing.T) {
 	final := cluster.WaitForMigration(started)
 	require.Equal(t, api.MigrationSucceeded, final.State, final.Message)
 	first.requireFields(t, cluster.NewClient())
+}
+
+func TestPlanLeavesTheReserveFree(t *testing.T) {
+	t.Parallel()
+	cluster := startVolumeCluster(t)
+	largeHash{key: slot.MakeKey(5, "large"), fieldCount: 3500, valueBytes: 4096}.loadFields(t, cluster.NewClient())
+	follower := cluster.FindFollowers(1)[0]
+	cluster.setCapacity(smallVolumeBytes, follower)
+	isSlotPlanned := func() bool {
+		plan, err := admin.CallController(t.Context(), cluster.Admin, api.StartPlan, api.PlanRequest{Drain: []api.ShardID{0}, IsDryRun: true})
+		require.NoError(t, err)
+		return slices.ContainsFunc(plan.Moves, func(move api.PlannedMove) bool { return move.Slots.Contains(5) })
+	}
+	require.True(t, isSlotPlanned())
+	cluster.fillVolume(follower, 50*mebibyte) // Half of it would hold the slot.
+	require.False(t, isSlotPlanned())
 }
 
 func TestImportRollsBackAtTheReserve(t *testing.T) {

@@ -1,0 +1,45 @@
+# Disk space of bulk writes
+
+## Problem
+
+Moving 900 MB to a shard with 768 MB volumes filled all three of them. The reserve only refused client writes;
+staged tables and import entries ignored it. `Discard` then could not commit, the shard's own slots failed, and a
+restart failed because Pebble writes a new manifest when it opens. Reading the rebuild path showed the same kind of
+fault: a snapshot was written until `ENOSPC`, deleted, and sent again 200 ms later, without end.
+
+## Decision
+
+One function, `Store.CheckBulkWrite`, compares a block with the free space that `statfs` reports at that moment.
+Imports stop a quarter of the reserve above it, so client writes are never refused because of one. Repairs
+(compactions, snapshots, tables whose entry has committed) may use all but its last quarter, because a full shard
+must be able to regain a replica.
+
+| Option | Result |
+| --- | --- |
+| A ledger of reservations in the store | Rejected without building. Hard links, compaction, the log and other programs all change the free space behind its back, and it must be rebuilt after each restart and change of leader. |
+| Measuring before each block | Chosen. It has no state, and costs one `statfs` for each block of up to 256 KiB. Blocks in flight can overshoot, which the margin absorbs. |
+| Admission from the heartbeats' free bytes | Rejected. They are seconds old for followers and do not include the reserve. |
+| Admission by asking every replica of both shards | Chosen. What a running import still needs is the source's size of its slots minus the destination's, so the controller stores nothing. |
+| The followers' `IsDiskFull` bit as the signal to roll back | Rejected. It is set only inside the reserve, when client writes already fail. The leader polls the followers instead while import entries arrive. |
+| Deleting the staged tables of a discarded import before the checkpoint | Not built. A replay would need a durable mark to skip their entries, and so would a peer that fetches them. |
+| Ballast files | Chosen. One of 8 MiB lets the process start, and one that follows the peak of the dirty bytes lets the checkpoint that frees space complete. |
+
+The rollback needed no new message: the rejection of the source's periodic probe already aborts an export.
+
+## What went wrong
+
+- The first version freed only staged tables. After the rollback of an import that travelled in the log, a follower
+  on a 128 MiB volume still had 22 MB of log and the dirty records, and less than 10 MiB was spare when the run was stopped
+  about 30 s later. `Discard` now asks for a checkpoint and a truncation when space is low.
+- That run also pointed at the log's segments, which grow fourfold up to 64 MiB and are allocated whole. One step
+  could exceed the margin of a small disk, so a segment now takes at most 1/32 of the free space.
+- I assumed that a rebuild only had to stop in time. But it writes the snapshot beside the old state, and
+  `store.damaged` keeps its space too, so a replica on a disk that was more than half full could never return. It now
+  deletes the damaged copy, and sets its old state aside if the leader reports a quorum without it.
+- The first two runs of the reproduction passed because its load generator had not started. The migration's
+  size of 0 B gave that away.
+
+## Limits
+
+A program that keeps filling the disk also takes the released ballast. Admission treats each replica's disk as its
+own, so replicas that share a file system are caught only by the rollback.
