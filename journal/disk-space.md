@@ -36,8 +36,19 @@ The rollback needed no new message: the rejection of the source's periodic probe
 - I assumed that a rebuild only had to stop in time. But it writes the snapshot beside the old state, and
   `store.damaged` keeps its space too, so a replica on a disk that was more than half full could never return. It now
   deletes the damaged copy, and sets its old state aside if the leader reports a quorum without it.
+- The first rebuild test was wrong: on a busy machine the follower truncated its old log in time, the snapshot fitted,
+  and the exit that the test waited for never came. Loading by migration instead showed, by reading, that staged hard
+  links would keep the old store's space, so they now go when a replica is set aside.
 - The first two runs of the reproduction passed because its load generator had not started. The migration's
   size of 0 B gave that away.
+
+## On ext4 volumes of 768 MB
+
+| Run | Result |
+| --- | --- |
+| Move 900 MB | Refused at admission: 906 MB needed, 575 MB spare. |
+| Move 400 MB; another program takes 250 MiB meanwhile | Rolled back with 310 MiB free. The space was back within 4 s, and no replica crossed the reserve. |
+| Kill all three replicas, fill the volumes to 0 bytes, restart | All start with 12 MiB of released ballast and elect a leader that serves reads and deletes. |
 
 ## Limits
 

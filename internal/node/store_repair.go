@@ -61,6 +61,10 @@ func (h *shardHost) setReplicaAside() error {
 			return err
 		}
 	}
+	// Staged tables are hard links that would keep the space of the old store.
+	if err := os.RemoveAll(h.getPath(stagingDirectory)); err != nil {
+		return err
+	}
 	return os.RemoveAll(h.getPath(rebuildMarker))
 }
 

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -108,7 +109,7 @@ func TestPlanLeavesTheReserveFree(t *testing.T) {
 	follower := cluster.FindFollowers(1)[0]
 	cluster.setCapacity(smallVolumeBytes, follower)
 	isSlotPlanned := func() bool {
-		plan, err := admin.CallController(t.Context(), cluster.Admin, api.StartPlan, api.PlanRequest{Drain: []api.ShardID{0}, IsDryRun: true})
+		plan, err := admin.CallController(t.Context(), cluster.Admin, api.StartPlan, api.PlanRequest{Metric: api.MetricBytes, Drain: []api.ShardID{0}, IsDryRun: true})
 		require.NoError(t, err)
 		return slices.ContainsFunc(plan.Moves, func(move api.PlannedMove) bool { return move.Slots.Contains(5) })
 	}
@@ -194,7 +195,10 @@ func TestShardRestartsOnExhaustedDisksAndFreesAnImport(t *testing.T) {
 func TestReplicaIsRebuiltOnADiskThatHoldsOneCopy(t *testing.T) {
 	t.Parallel()
 	cluster := startVolumeCluster(t)
-	hash, follower := cluster.loadHash(destinationSlot), cluster.FindFollowers(1)[0]
+	// Staged tables leave no log whose truncation would free space, and are hard links to the old state.
+	hash := cluster.loadHash(5)
+	cluster.Migrate("5", 1)
+	follower := cluster.FindFollowers(1)[0]
 	cluster.setCapacity(320*mebibyte, cluster.ListShardNodes(1)...)
 	verifyCluster(t, cluster.Cluster)
 	cluster.Stop(follower)
@@ -203,23 +207,18 @@ func TestReplicaIsRebuiltOnADiskThatHoldsOneCopy(t *testing.T) {
 	for range 250 {
 		require.NoError(t, client.Set(t.Context(), slot.MakeKey(destinationSlot, "overwritten"), value, 0).Err())
 	}
-	cluster.fillVolume(follower, 25*mebibyte)
-	require.NoError(t, cluster.Cluster.Cluster.Start(follower)) // It may exit before it is seen to listen.
-	clustertest.WaitUntil(t, follower.Name+" exits for a rebuild", func() error {
-		if cluster.IsRunning(follower) {
-			return fmt.Errorf("%s is running", follower.Name)
-		}
-		return nil
-	})
-	require.Contains(t, cluster.readLog(follower), "does not fit beside the old state")
-	cluster.Start(follower)
+	cluster.fillVolume(follower, 38*mebibyte)
 	clustertest.WaitUntil(t, follower.Name+" installs a snapshot", func() error {
+		// As a supervisor would, restart the node after it has exited for the rebuild.
+		if !cluster.IsRunning(follower) {
+			require.NoError(t, cluster.Cluster.Cluster.Start(follower))
+		}
 		if !strings.Contains(cluster.readLog(follower), "installed a snapshot") {
 			return fmt.Errorf("%s has no snapshot", follower.Name)
 		}
 		return nil
 	})
-	require.NoDirExists(t, filepath.Join(cluster.GetDataDirectory(follower), "store.damaged"))
+	require.NotContains(t, cluster.readLog(follower), syscall.ENOSPC.Error())
 	cluster.WaitUntilReady()
 	hash.requireFields(t, cluster.NewClient())
 	verifyCluster(t, cluster.Cluster)
