@@ -53,19 +53,21 @@ longest write / p50 / p99 / p99.9, and omit failed operations.
 | slotkv, mixed, 3,000 | 36.9 s, 80 MB/s | 151 / 13 / 61 / 230 | 1,475 / 16 / 549 / 1,172 | 2,408 / 53 / 1,991 / 2,458 |
 | then a cancel | after 13.5 s | | 2,032 / 67 / 2,523 / 9,568 | 196 / 18 / 88 / 2,916 |
 | then a killed source leader | 34.4 s, 85 MB/s | | 189 / 12 / 66 / 234 | 50 / 5.6 / 13 / 51 |
+| slotkv, hash, 6,250 | 35.6 s, 83 MB/s | 655 / 12 / 125 / 287 | 238 / 11 / 46 / 110 | 1,786 / 34 / 1,458 / 1,761 |
 | Redis 8.8 in memory, not durable, mixed, 6,250 | 61.5 s, 48 MB/s | 15 / 1.6 / 7.9 / 13 | 404 / 1.9 / 26 / 285 | 34 / 2.9 / 14 / 24 |
 
 - **The run with a migration, a cancel and a killed leader had no wrong answer,** and read all 9,838 records back in
   74 s. The leader was killed about 11 s into the third migration and restarted 5 s later; the migration succeeded.
   247 operations failed, 136 of them with an unknown outcome.
 - **slotkv does not hold 6,250 ops/s of the mixed shapes.** It completed 4,440 ops/s before any migration, and 50,661
-  operations of that run timed out. I had expected it to hold, as the earlier measurement with one hash did. At 3,000
+  operations of that run timed out. I had expected it to hold, as the hash shape does (loaded in 188 s; its window before
+  the migration began 5 s after the load). At 3,000
   ops/s the leader already uses 1.7 cores and reads 13 MB/s from disk. The cause was not isolated.
 - **Reads starve after a cutover.** At 3,000 ops/s, some connections to the new owner got no reply for 10 s, before any
   fault was injected. The hold itself was 26 to 132 ms.
 - The load took 183 s (16 MB/s), and the shard stored 2.4 GB. Redis, on the same machines, loaded in 61 s.
 - The generator used 116 to 227 us of CPU for each operation, under one core. Its own delay was 5 to 7 ms at p99.9 and at
-  most 12 ms, but 63 ms once in the overloaded run. Against Redis it was 2.2 ms at p99.9 and at most
+  most 13 ms, but 63 ms once in the overloaded run. Against Redis it was 2.2 ms at p99.9 and at most
   9.4 ms. That delay is part of every latency above.
 
 ```sh
