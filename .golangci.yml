@@ -3,8 +3,51 @@ run:
   build-tags: [extended, failpoints]
 linters:
   default: standard
-  enable: [errorlint, misspell, nolintlint, unconvert]
+  enable: [depguard, errorlint, misspell, nolintlint, unconvert]
   exclusions:
     presets: [std-error-handling]
+  settings:
+    # Imports point one way, in the order of docs/architecture.md. Each rule denies one part to those before it.
+    depguard:
+      rules:
+        rpc:
+          files: ["**/internal/base/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/slotkv/slotkv/internal/rpc}]
+        storage:
+          files: ["**/internal/{base,rpc}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/slotkv/slotkv/internal/storage}]
+        raft:
+          files: ["**/internal/{base,rpc,storage}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/slotkv/slotkv/internal/raft}]
+        redis:
+          files: ["**/internal/{base,rpc,storage,raft}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/slotkv/slotkv/internal/redis}]
+        shard:
+          files: ["**/internal/{base,rpc,storage,raft,redis}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/slotkv/slotkv/internal/shard}]
+        server:
+          files: ["**/internal/{base,rpc,storage,raft,redis,shard}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/slotkv/slotkv/internal/server}]
+        migration:
+          files: ["**/internal/{base,rpc,storage,raft,redis,shard,server}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/slotkv/slotkv/internal/migration}]
+        controller:
+          files: ["**/internal/{base,rpc,storage,raft,redis,shard,server,migration}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/slotkv/slotkv/internal/controller}]
+        node:
+          files: ["**/internal/{base,rpc,storage,raft,redis,shard,server,migration,controller}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/slotkv/slotkv/internal/node}]
+        operator:
+          files: ["**/internal/{base,rpc,storage,raft,redis,shard,server,migration,controller,node}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/slotkv/slotkv/internal/operator}]
+        tools:
+          files: ["**/internal/{base,rpc,storage,raft,redis,shard,server,migration,controller,node,operator}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/slotkv/slotkv/internal/tools}]
+        cli:
+          files: ["**/internal/{base,rpc,storage,raft,redis,shard,server,migration,controller,node,operator,tools}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/slotkv/slotkv/internal/cli}]
+        testutil:
+          files: ["**/internal/{base,rpc,storage,raft,redis,shard,server,migration,controller,node,operator,tools,cli}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/slotkv/slotkv/internal/testutil}]
 formatters:
   enable: [gofmt]

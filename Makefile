@@ -2,7 +2,7 @@ VERSION ?= $(shell git describe --tags --match 'v*' --dirty 2>/dev/null || echo 
 DIST ?= dist
 PLATFORM = $(shell go env GOOS)-$(shell go env GOARCH)
 RELEASE = slotkv-$(VERSION)-$(PLATFORM)
-GO_BUILD = go build -trimpath -ldflags '-X github.com/slotkv/slotkv/internal/buildinfo.Version=$(VERSION)'
+GO_BUILD = go build -trimpath -ldflags '-X github.com/slotkv/slotkv/internal/base/buildinfo.Version=$(VERSION)'
 GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 # One package at a time. Most start clusters, and a leader that another package's load deprives of
 # CPU or disk for 500 ms loses its leadership, which tests without injected faults do not expect.

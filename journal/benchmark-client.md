@@ -48,7 +48,7 @@ acknowledgement.
 A purchase has a fixed price, so the wallet, the inventory and the receipts each give the number of purchases. They
 share one counter, and a partial purchase appears as a stale read of whichever key is behind.
 
-`internal/bench` tests 15 kinds of wrong answer from a lying server, the loss of each single key, and four kinds of
+`internal/tools/bench` tests 15 kinds of wrong answer from a lying server, the loss of each single key, and four kinds of
 unknown outcome that must not be reported.
 
 ## Placing players

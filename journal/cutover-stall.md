@@ -24,7 +24,7 @@ In 22 s with 40 cutovers, which need 1.95 GB of writes, the disk wrote 4.7 GB, d
 
 | Finding | Evidence | Change |
 | --- | --- | --- |
-| Deleting a file blocks the disk. The file system discards, and the virtual disk has one queue. | 715 discards of up to 33 MB, p90 4.4, maximum 10.6; most of the 697 requests above 3 ms followed one | `internal/unlink` frees 512 KiB every 2 ms |
+| Deleting a file blocks the disk. The file system discards, and the virtual disk has one queue. | 715 discards of up to 33 MB, p90 4.4, maximum 10.6; most of the 697 requests above 3 ms followed one | `internal/base/fsutil` frees 512 KiB every 2 ms |
 | The kernel reads ahead up to 8 MB | 780 reads of up to 2.4 MB, maximum 8.2 | Pebble's own read-ahead of 256 KiB, and `FADV_RANDOM` on every open of a table. The first alone did not suffice: an ingestion's read leaves a marker that keeps the kernel's window growing. |
 | All three replicas zero-fill the next log segment at the same moment and at full speed | about 0.9 GB of direct writes beside the tables' | the fill is spread over a quarter of a segment's lifetime |
 | Deleting staged tables forced a checkpoint, a log rotation and then compactions every 2 s | compaction took as much CPU as the migration itself, 6.6% against 6.8% of the cores | the tables wait 30 s; they are hard links, so that costs little space |

@@ -19,7 +19,7 @@ that survives a failover.
 | Large strings | One value; chunks | Chunks. `SETBIT` twice in an 800 KB string took 56 µs, Kvrocks 3,187 µs |
 
 With cached records, lookup, routing, execution and reply take 0.3 to 0.8 µs for `GET`, `SET`, `INCRBY`, `HGET`,
-`HINCRBY`, `RPUSH` and `LTRIM`, without allocation (`go test ./internal/command -bench HotCommands`, on a
+`HINCRBY`, `RPUSH` and `LTRIM`, without allocation (`go test ./internal/redis/command -bench HotCommands`, on a
 busy machine).
 
 ## What the timing found

@@ -33,7 +33,7 @@ above its results, so those are only compiled into the first free register; and 
 ## Measurements
 
 Throwaway generators sent the same programs to Valkey and to both compilers. The distinct faults are now cases in
-`internal/script/size_limits_test.go`.
+`internal/redis/script/size_limits_test.go`.
 
 | Programs | Library | Own |
 | --- | --- | --- |

@@ -43,7 +43,7 @@ corrections, 20,000 random programs gave the same replies as Valkey. The list is
 
 ## Speed
 
-`go test ./internal/command -bench PurchaseScript`: four commands, without replication. The machine was shared and
+`go test ./internal/redis/command -bench PurchaseScript`: four commands, without replication. The machine was shared and
 busy, so the allocation counts are more reliable than the times.
 
 | Version | Allocations | Bytes | Time, three alternating runs |

@@ -8,7 +8,7 @@ of shards involved (each is at least one cutover, and so one refresh by every cl
 
 ## Options
 
-`go test -run xxx -bench Planners -benchtime 1x ./internal/rebalance` runs all of them on synthetic
+`go test -run xxx -bench Planners -benchtime 1x ./internal/controller/rebalance` runs all of them on synthetic
 clusters of 12 TB whose slots vary by 20% in load and size. The results are deterministic.
 
 - **repartition**: cut the slot space into one range of equal load per shard.

@@ -1,6 +1,6 @@
 # Independent promise check
 
-`slotkv chaos` was written beside the server, so the two could share a blind spot. `test/promises` was written by a
+`slotkv chaos` was written beside the server, so the two could share a blind spot. `test/consistency` was written by a
 model that had written neither, from the README and `docs/` alone. It read server code only to diagnose findings.
 [Guarantees](../docs/guarantees.md) lists the promises and checks.
 
@@ -82,13 +82,13 @@ again overloaded, with data on tmpfs.
 
 | Commit | Checker and seeds | Operations | Migrations | Faults | Violations |
 | --- | --- | ---: | ---: | ---: | ---: |
-| 44ace03 | `test/promises`, 101 to 104, 3 minutes each | 1,653,436 | 2,970 | 386 | 0 |
+| 44ace03 | `test/consistency`, 101 to 104, 3 minutes each | 1,653,436 | 2,970 | 386 | 0 |
 | 44ace03 | `slotkv chaos`, 201 and 202, 2 minutes each | 247,729 | 1,080 | 121 | 0 |
 | 44ace03 | the variant below, 301 to 303, 100 to 180 s | 1,727,719 | 1,624 | 224, and 254 crashes | 0 |
-| **393a3b1, after the last fix** | `test/promises`, 105 and 106 | 812,960 | 1,670 | 189 | 0 |
+| **393a3b1, after the last fix** | `test/consistency`, 105 and 106 | 812,960 | 1,670 | 189 | 0 |
 | **393a3b1** | `slotkv chaos`, 203 | 129,271 | 598 | 61 | 0 |
 
-`test/promises` agrees on the three histories of `slotkv chaos`. Their 21 power losses dropped 206 unsynced writes.
+`test/consistency` agrees on the three histories of `slotkv chaos`. Their 21 power losses dropped 206 unsynced writes.
 
 ### Do the runs reach the new code?
 
@@ -139,7 +139,7 @@ No change hides a failure.
 | Migration simulation | As strict. A third of the schedules keep the old drain, and all 22 mutations fail a schedule, the last at seed 321. It has the gap above. |
 | Spin model | Stricter, by reading: any start index of the final changes, and one more variant. |
 | `TestAutomaticModeSpreadsHotSlots` | Stricter: 60 slots instead of 5, and no load on the next five. |
-| Self-test of `test/promises`, `TestCorruptStoreIsRebuiltFromPeers` | As strict. Each now damages only what must be detected. |
+| Self-test of `test/consistency`, `TestCorruptStoreIsRebuiltFromPeers` | As strict. Each now damages only what must be detected. |
 | `TestTransferLeadership`, the log's power-loss test, differential tests, the restore test, `internal/server` | Setup or names only; the assertions are unchanged. |
 | Committer tests, `TestBuildPreventsAHoldWhichThenDelaysNewBuilds` | As strict. They follow the new interfaces. |
 | Pacer tests | Stricter: 2% instead of 25%. |

@@ -8,7 +8,7 @@ stay small in 720 idle processes, and hold a gigabyte without keeping it in memo
 ## Write path
 
 Three replicas in one process on six cores and one shared virtio disk (ext4), other load on the machine. Two
-alternating rounds of `go test ./internal/replica -bench Commit`; p50 in µs, and CPU µs a commit for all three.
+alternating rounds of `go test ./internal/raft/replica -bench Commit`; p50 in µs, and CPU µs a commit for all three.
 
 | Writes | New segment | 256 B, 1 in flight | 16 KiB, 2 in flight | 256 KiB, 2 in flight |
 | --- | --- | --- | --- | --- |

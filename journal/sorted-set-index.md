@@ -19,7 +19,7 @@ each increment leaves a tombstone exactly where "top ten" reads. A throwaway tes
 members, Zipf 1.01) read the top ten in **1.4 ms after 100,000 increments and 8 to 10 ms after 200,000 and 300,000**, all
 of it under the slot's lock. B has no tombstones to cross: `ZREVRANGE 0 9` takes 4 to 5 µs, including the reply.
 
-B's cost is the page size. `go test ./internal/keyspace/ranktree -bench Increment`, a million members of 15 bytes,
+B's cost is the page size. `go test ./internal/redis/keyspace/ranktree -bench Increment`, a million members of 15 bytes,
 tree pages only:
 
 | Leaf bytes | Children | Bytes written | Pages written |
@@ -113,7 +113,7 @@ smaller entries, and cold reads and memory use were reduced. On a later commit, 
 members, and loading ran at about 37,000 members/s instead of 52,000; the other steps have not been repeated at full size.
 The move, the latency of other slots and, at that commit, the memory miss their targets.
 
-`ZRANK` itself takes about 2 µs when its pages are cached (`go test ./internal/command -bench Leaderboard`, 100,000
+`ZRANK` itself takes about 2 µs when its pages are cached (`go test ./internal/redis/command -bench Leaderboard`, 100,000
 members); the rest of its latency is the quorum round that every read waits for.
 
 ## Full size on one machine

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/slotkv/slotkv/internal/admin"
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/bench"
-	"github.com/slotkv/slotkv/internal/bench/traffic"
-	"github.com/slotkv/slotkv/internal/bench/workload"
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/tools/bench"
+	"github.com/slotkv/slotkv/internal/tools/bench/traffic"
+	"github.com/slotkv/slotkv/internal/tools/bench/workload"
 )
 
 func init() {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/slotkv/slotkv/internal/bench/compare"
+	"github.com/slotkv/slotkv/internal/tools/bench/compare"
 )
 
 func newBenchCompareCommand() *cobra.Command {

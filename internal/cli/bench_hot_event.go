@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/slotkv/slotkv/internal/bench"
+	"github.com/slotkv/slotkv/internal/tools/bench"
 )
 
 func init() { registerBenchOption(addHotEventFlags) }

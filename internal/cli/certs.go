@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/slotkv/slotkv/internal/auth"
+	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
 func init() { registerCommand(newCertsCommand) }

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/slotkv/slotkv/internal/auth"
+	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
 // addServerCredentialFlags defines the security flags of a node or controller.

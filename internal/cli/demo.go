@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/slotkv/slotkv/internal/admin"
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/bench"
-	"github.com/slotkv/slotkv/internal/localcluster"
-	"github.com/slotkv/slotkv/internal/verify"
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/operator/localcluster"
+	"github.com/slotkv/slotkv/internal/operator/verify"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/tools/bench"
 )
 
 func init() { registerCommand(newDemoCommand) }

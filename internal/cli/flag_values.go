@@ -7,7 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 // byteSize is a flag value such as 512MiB or 1GB: flags.Var((*byteSize)(&memoryBytes), ...).

@@ -3,8 +3,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/node"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 func init() { registerCommand(newNodeCommand) }

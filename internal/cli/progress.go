@@ -10,7 +10,7 @@ import (
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 
-	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/slotkv/slotkv/internal/admin"
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/transport"
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
 func init() { registerCommand(newShardCommand) }

@@ -6,7 +6,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/slotkv/slotkv/internal/auth"
+	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
 func init() {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/slotkv/slotkv/internal/buildinfo"
-	"github.com/slotkv/slotkv/internal/transport"
+	"github.com/slotkv/slotkv/internal/base/buildinfo"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
 func init() { registerCommand(newVersionCommand) }

@@ -16,10 +16,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
-	"github.com/slotkv/slotkv/internal/replica"
-	"github.com/slotkv/slotkv/internal/transport"
+	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 const (

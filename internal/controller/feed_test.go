@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 func newTestFeed(deltaCount int) *feed {

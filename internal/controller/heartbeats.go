@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
-	"github.com/slotkv/slotkv/internal/transport"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
 const (

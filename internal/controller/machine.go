@@ -13,10 +13,10 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
-	"github.com/slotkv/slotkv/internal/replica"
-	"github.com/slotkv/slotkv/internal/statefile"
+	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 const (
@@ -64,11 +64,11 @@ func openMachine(config Config) (*machine, error) {
 		return update
 	})
 	var stored checkpoint
-	err := statefile.Read(m.getCheckpointPath(), checkpointFormat, &stored)
+	err := fsutil.ReadStateFile(m.getCheckpointPath(), checkpointFormat, &stored)
 	if errors.Is(err, fs.ErrNotExist) {
 		return m, nil
 	}
-	if errors.Is(err, statefile.ErrCorrupt) {
+	if errors.Is(err, fsutil.ErrCorruptStateFile) {
 		// The replica replays its log or, if that has been truncated, fetches a peer's snapshot.
 		config.Logger.Error("rebuilding the cluster state", "error", err)
 		return m, os.Rename(m.getCheckpointPath(), m.getCheckpointPath()+".damaged")
@@ -178,7 +178,7 @@ func (m *machine) encodeState() (checkpoint, error) {
 }
 
 func (m *machine) writeCheckpoint(current checkpoint) error {
-	if err := statefile.Write(m.getCheckpointPath(), checkpointFormat, current); err != nil {
+	if err := fsutil.WriteStateFile(m.getCheckpointPath(), checkpointFormat, current); err != nil {
 		return err
 	}
 	m.durableIndex.Store(current.Index)

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 // maxConcurrentRepairs bounds the rebuild traffic after the loss of a machine or a zone.

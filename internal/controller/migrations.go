@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 const (

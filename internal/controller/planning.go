@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
-	"github.com/slotkv/slotkv/internal/rebalance"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/controller/rebalance"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
-	"github.com/slotkv/slotkv/internal/rebalance"
+	"github.com/slotkv/slotkv/internal/controller/rebalance"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 // planExecutor starts the moves of the active plan.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 // stuckMigrationTimeout is the time without progress after which the status warns of a migration.

@@ -8,10 +8,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/slotkv/slotkv/internal/base/descriptors"
 	"github.com/slotkv/slotkv/internal/controller"
-	"github.com/slotkv/slotkv/internal/descriptors"
-	"github.com/slotkv/slotkv/internal/observe/statuspage"
-	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/node/monitoring/statuspage"
+	"github.com/slotkv/slotkv/internal/raft/replica"
 )
 
 // generationsFileName is a controller's record of the shards' forced recoveries.

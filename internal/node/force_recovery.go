@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/slotkv/slotkv/internal/api"
 	"github.com/slotkv/slotkv/internal/controller"
-	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 // forceRecovery also relays to controllers, because the CLI reaches only client ports.

@@ -5,20 +5,20 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/agent"
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/inspect"
-	"github.com/slotkv/slotkv/internal/mover"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/migration/driver"
+	"github.com/slotkv/slotkv/internal/node/controllerclient"
+	"github.com/slotkv/slotkv/internal/node/snapshotservice"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
-	"github.com/slotkv/slotkv/internal/slot"
-	"github.com/slotkv/slotkv/internal/transport"
 )
 
-// hostedShard is the node's open replica. It implements agent.Shard.
+// hostedShard is the node's open replica. It implements controllerclient.Shard.
 type hostedShard struct {
 	*shard.Shard
-	mover      *mover.Mover
-	inspection inspect.Service
+	mover      *driver.Mover
+	inspection snapshotservice.Service
 	// commitCount and commitNanos cover the time since the previous CollectLoad.
 	commitCount, commitNanos atomic.Int64
 }
@@ -38,7 +38,7 @@ func (s *hostedShard) CollectLoad() api.LoadSample {
 
 func (s *hostedShard) EstimateBytes(slots slot.Set) int64 { return s.Store().EstimateBytes(slots) }
 
-func (s *hostedShard) GetOwnership() agent.Ownership { return s.mover }
+func (s *hostedShard) GetOwnership() controllerclient.Ownership { return s.mover }
 
 func (s *hostedShard) ConfirmLeadership(ctx context.Context) error {
 	if leader := s.GetLeader(); leader == nil || leader.ConfirmAndWait(ctx) != nil {

@@ -11,12 +11,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/observe"
-	"github.com/slotkv/slotkv/internal/observe/statuspage"
-	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/node/monitoring"
+	"github.com/slotkv/slotkv/internal/node/monitoring/statuspage"
+	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server"
-	"github.com/slotkv/slotkv/internal/transport"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 )
 
 // serveMonitoring serves the HTTP endpoints, if the process has any, until ctx ends.
-func (p *process) serveMonitoring(ctx context.Context, source observe.Source, statusPage http.Handler) error {
+func (p *process) serveMonitoring(ctx context.Context, source monitoring.Source, statusPage http.Handler) error {
 	listener := p.httpListener
 	if listener == nil {
 		return nil
@@ -34,11 +34,11 @@ func (p *process) serveMonitoring(ctx context.Context, source observe.Source, st
 	if p.credentials.ClientTLS != nil {
 		listener = tls.NewListener(listener, p.credentials.ClientTLS)
 	}
-	handler := observe.NewHandler(observe.Config{Source: source, Users: p.credentials.Users, StatusPage: statusPage})
-	return observe.Serve(ctx, listener, handler, p.config.Logger)
+	handler := monitoring.NewHandler(monitoring.Config{Source: source, Users: p.credentials.Users, StatusPage: statusPage})
+	return monitoring.Serve(ctx, listener, handler, p.config.Logger)
 }
 
-// nodeMonitor is the observe.Source of a node.
+// nodeMonitor is the monitoring.Source of a node.
 type nodeMonitor struct {
 	host       *shardHost
 	clients    *server.Server
@@ -71,14 +71,14 @@ func (m *nodeMonitor) CheckReady(context.Context) error {
 	return nil
 }
 
-func (m *nodeMonitor) CollectMetrics(_ context.Context, set *observe.MetricSet) {
+func (m *nodeMonitor) CollectMetrics(_ context.Context, set *monitoring.MetricSet) {
 	set.AddServer(m.clients.GetStats(), m.host.memoryBytes)
 	if hosted := m.host.getShard(); hosted != nil {
 		set.AddShard(hosted)
 	}
 }
 
-// controllerMonitor is the observe.Source of a controller.
+// controllerMonitor is the monitoring.Source of a controller.
 type controllerMonitor struct {
 	endpoint    *transport.Endpoint
 	controllers *transport.Group
@@ -96,7 +96,7 @@ func (m controllerMonitor) CheckReady(ctx context.Context) error {
 	return nil
 }
 
-func (m controllerMonitor) CollectMetrics(ctx context.Context, set *observe.MetricSet) {
+func (m controllerMonitor) CollectMetrics(ctx context.Context, set *monitoring.MetricSet) {
 	status, err := callLocal(ctx, m.endpoint, api.GetClusterStatus, api.Empty{})
 	if set.AddControllerRole(err == nil); err != nil {
 		return

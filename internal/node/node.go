@@ -9,12 +9,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/slotkv/slotkv/internal/agent"
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/descriptors"
+	"github.com/slotkv/slotkv/internal/base/descriptors"
+	"github.com/slotkv/slotkv/internal/node/controllerclient"
+	"github.com/slotkv/slotkv/internal/redis/topology"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server"
-	"github.com/slotkv/slotkv/internal/topology"
-	"github.com/slotkv/slotkv/internal/transport"
 )
 
 const (
@@ -101,7 +101,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return p.serveMonitoring(running, monitor, nil) })
 	group.Go(func() error {
 		defer p.endpoint.Close()
-		err := agent.Run(running, agent.Config{
+		err := controllerclient.Run(running, controllerclient.Config{
 			Directory:   config.Directory,
 			Endpoint:    p.endpoint,
 			Controllers: config.Controllers,

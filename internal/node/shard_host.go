@@ -8,14 +8,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/agent"
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/membudget"
-	"github.com/slotkv/slotkv/internal/mover"
-	"github.com/slotkv/slotkv/internal/replica"
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/migration/driver"
+	"github.com/slotkv/slotkv/internal/node/controllerclient"
+	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/redis/topology"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
-	"github.com/slotkv/slotkv/internal/topology"
-	"github.com/slotkv/slotkv/internal/transport"
 )
 
 // Subdirectories of a node's data directory.
@@ -25,7 +25,7 @@ const (
 	stagingDirectory = "staging"
 )
 
-// shardHost implements agent.Host: it opens and destroys the node's replica.
+// shardHost implements controllerclient.Host: it opens and destroys the node's replica.
 type shardHost struct {
 	*process
 	clientMemory     *membudget.Budget
@@ -48,7 +48,7 @@ func (h *shardHost) getPath(subdirectory string) string {
 	return filepath.Join(h.config.Directory, subdirectory)
 }
 
-func (h *shardHost) OpenShard(group string, assignment api.Assignment) (agent.Shard, error) {
+func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controllerclient.Shard, error) {
 	logger := h.config.Logger.With("shard", assignment.Shard)
 	store, err := h.openStore(logger)
 	if err != nil {
@@ -66,7 +66,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (agent.Sh
 		ClientMemory:   h.clientMemory,
 		OnCommit:       hosted.recordCommit,
 	})
-	hosted.mover = mover.New(mover.Config{
+	hosted.mover = driver.New(driver.Config{
 		Shard:        hosted.Shard,
 		Endpoint:     h.endpoint,
 		View:         h.view,
@@ -75,7 +75,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (agent.Sh
 		Directory:    h.getPath(stagingDirectory),
 		Logger:       logger,
 		OnFatal: func(err error) {
-			if errors.Is(err, mover.ErrTableLost) {
+			if errors.Is(err, driver.ErrTableLost) {
 				h.exitForRebuild(err)
 			}
 			h.exitOnFault(err)

@@ -3,8 +3,8 @@ package server
 import (
 	"slices"
 
-	"github.com/slotkv/slotkv/internal/auth"
-	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
 // handler executes a ScopeConnection command. It writes its reply to the batch's

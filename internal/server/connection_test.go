@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/command"
-	"github.com/slotkv/slotkv/internal/membudget"
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/redis/command"
 )
 
 func TestPipelineKeepsReplyOrder(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/auth"
-	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
 const errNoAuth = command.Error("NOAUTH Authentication required.")

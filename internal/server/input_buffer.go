@@ -3,7 +3,7 @@ package server
 import (
 	"sync"
 
-	"github.com/slotkv/slotkv/internal/membudget"
+	"github.com/slotkv/slotkv/internal/base/membudget"
 )
 
 const inputBufferBytes = 16 << 10

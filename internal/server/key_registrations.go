@@ -1,8 +1,8 @@
 package server
 
 import (
-	"github.com/slotkv/slotkv/internal/command"
-	"github.com/slotkv/slotkv/internal/membudget"
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/slotkv/slotkv/internal/membudget"
+	"github.com/slotkv/slotkv/internal/base/membudget"
 )
 
 // maxMailboxBytes bounds the messages that wait for one subscriber, which is

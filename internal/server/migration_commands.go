@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/command"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 func (c *connection) handleMigrateSlots(args [][]byte) error {

@@ -1,9 +1,9 @@
 package server
 
 import (
-	"github.com/slotkv/slotkv/internal/resp"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/shard"
-	"github.com/slotkv/slotkv/internal/slot"
 )
 
 // Stock clients resend a command after MOVED and after none of these errors.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/redis/command"
 )
 
 // A node that survived a panic would keep the slot's lock and its leadership, and never answer again.

@@ -5,10 +5,10 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/slotkv/slotkv/internal/command"
-	"github.com/slotkv/slotkv/internal/membudget"
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/shard"
-	"github.com/slotkv/slotkv/internal/slot"
 )
 
 // messageOverheadBytes estimates the memory of a queued message besides its text.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/slotkv/slotkv/internal/prefetch"
+	"github.com/slotkv/slotkv/internal/storage/prefetch"
 )
 
 // connectionsPerWriter is the number of writes that justify the wakeup of another thread.

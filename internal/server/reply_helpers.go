@@ -3,8 +3,8 @@ package server
 import (
 	"slices"
 
-	"github.com/slotkv/slotkv/internal/command"
-	"github.com/slotkv/slotkv/internal/resp"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
 // field is a pair of a map reply. Its value is a string, a []string or an int64.

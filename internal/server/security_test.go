@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/auth"
-	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
 // createUsers returns one user for each role, named like the role, and their passwords.

@@ -17,11 +17,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/auth"
-	"github.com/slotkv/slotkv/internal/descriptors"
-	"github.com/slotkv/slotkv/internal/membudget"
+	"github.com/slotkv/slotkv/internal/base/descriptors"
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/redis/topology"
+	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/shard"
-	"github.com/slotkv/slotkv/internal/topology"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/auth"
-	"github.com/slotkv/slotkv/internal/command"
-	"github.com/slotkv/slotkv/internal/resp"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
 // compatibleVersion is the Redis version that HELLO and INFO report. Clients

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/redis/command"
 )
 
 const (

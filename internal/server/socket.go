@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/membudget"
+	"github.com/slotkv/slotkv/internal/base/membudget"
 )
 
 const (

@@ -3,9 +3,9 @@ package server
 import (
 	"sync/atomic"
 
-	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/shard"
-	"github.com/slotkv/slotkv/internal/slot"
 )
 
 func init() {

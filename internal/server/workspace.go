@@ -3,7 +3,7 @@ package server
 import (
 	"sync"
 
-	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 

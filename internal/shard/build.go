@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/slotkv/slotkv/internal/command"
+	"github.com/slotkv/slotkv/internal/redis/command"
 )
 
 // build is a command that writes a large value in several entries. It releases its slot's lock

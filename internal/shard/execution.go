@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/clock"
-	"github.com/slotkv/slotkv/internal/command"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 

@@ -7,7 +7,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 

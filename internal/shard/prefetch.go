@@ -1,10 +1,10 @@
 package shard
 
 import (
-	"github.com/slotkv/slotkv/internal/keyspace"
-	"github.com/slotkv/slotkv/internal/prefetch"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/prefetch"
 )
 
 // maxPrefetchedKeyBytes skips keys that cost more to hash twice than a cache miss does.

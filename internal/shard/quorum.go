@@ -1,6 +1,6 @@
 package shard
 
-import "github.com/slotkv/slotkv/internal/command"
+import "github.com/slotkv/slotkv/internal/redis/command"
 
 // CountQuorumFollowers returns the least number of followers that hold the effects of the running
 // request, and of all earlier ones, once its ticket is confirmed. It must be called from Request.Run.

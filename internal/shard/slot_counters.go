@@ -3,8 +3,8 @@ package shard
 import (
 	"time"
 
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 // GetSlotCounters returns the cumulative counters of a slot on this replica.

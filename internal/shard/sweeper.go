@@ -5,10 +5,10 @@ import (
 	"math"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/clock"
-	"github.com/slotkv/slotkv/internal/command"
-	"github.com/slotkv/slotkv/internal/resp"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
 const (

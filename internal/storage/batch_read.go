@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 const (

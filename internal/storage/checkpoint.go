@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/prefetch"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/prefetch"
 )
 
 // runCheckpoints makes frozen generations durable, oldest first, until the

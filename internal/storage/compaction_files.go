@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/slotkv/slotkv/internal/clock"
-	"github.com/slotkv/slotkv/internal/unlink"
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/fsutil"
 )
 
 const (
@@ -46,7 +46,7 @@ func (fs compactionFS) Remove(name string) error {
 	if fs.disk.isFull.Load() || !isTable(name) {
 		return fs.FS.Remove(name)
 	}
-	return unlink.RemoveGradually(fs.disk.closing, fs.FS, name)
+	return fsutil.RemoveGradually(fs.disk.closing, fs.FS, name)
 }
 
 func (fs compactionFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {

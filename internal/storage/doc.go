@@ -11,7 +11,7 @@
 // no error. See docs/storage.md for the design and the stored formats.
 package storage
 
-import "github.com/slotkv/slotkv/internal/slot"
+import "github.com/slotkv/slotkv/internal/base/slot"
 
 const (
 	// ScriptSlot is the pseudo-slot that holds the shard's scripts.

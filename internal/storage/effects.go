@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 // Effects is an encoded list of blind writes. The concatenation of two Effects

@@ -1,6 +1,6 @@
 package storage
 
-import "github.com/slotkv/slotkv/internal/prefetch"
+import "github.com/slotkv/slotkv/internal/storage/prefetch"
 
 // maxEvictionRatio bounds the bytes that one allocation evicts, relative to
 // its size, and thus the pause of the allocating goroutine. It exceeds the

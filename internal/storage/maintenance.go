@@ -3,8 +3,8 @@ package storage
 import (
 	"time"
 
-	"github.com/slotkv/slotkv/internal/clock"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 // modelSlots are adjacent, so that a wrong bound shows in a neighbor.

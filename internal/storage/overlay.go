@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/cpu"
 
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"github.com/slotkv/slotkv/internal/descriptors"
+	"github.com/slotkv/slotkv/internal/base/descriptors"
 )
 
 const (

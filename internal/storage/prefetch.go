@@ -3,8 +3,8 @@ package storage
 import (
 	"unsafe"
 
-	"github.com/slotkv/slotkv/internal/prefetch"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/prefetch"
 )
 
 const (

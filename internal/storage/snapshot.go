@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 // Snapshot is the immutable state of some slots and both pseudo-slots at one

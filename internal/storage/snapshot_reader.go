@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"io"
 
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 const streamChunkBytes = 256 << 10

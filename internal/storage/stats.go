@@ -3,7 +3,7 @@ package storage
 import (
 	"time"
 
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 // Stats is a sample of the Store's gauges and counters.

@@ -3,7 +3,7 @@ package storage
 import (
 	"math"
 
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 // Txn collects the effects of one command, transaction or script on one slot.

@@ -3,7 +3,7 @@ package storage
 import (
 	"bytes"
 
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 // View is an immutable Reader of a key range of one slot. It outlives the Txn

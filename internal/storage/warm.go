@@ -5,7 +5,7 @@ import (
 	"context"
 	"runtime"
 
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 // warmStepBytes is the work between two checks of the context.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/chaos"
-	"github.com/slotkv/slotkv/internal/clustertest"
-	"github.com/slotkv/slotkv/internal/mutationtest"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/mutationtest"
+	"github.com/slotkv/slotkv/internal/tools/chaos"
 )
 
 // Without the flag the test only checks that each bug still compiles, because
@@ -26,23 +26,23 @@ var plantedBugs = map[string]struct {
 	// faults are the ones that can expose the bug.
 	faults string
 }{
-	"no read quorum": {"internal/replica/tenure.go", []string{
+	"no read quorum": {"internal/raft/replica/tenure.go", []string{
 		"t.waiting = append(t.waiting, done)", "if true { go done(true); r.mutex.Unlock(); return }",
 	}, "stale-leader"},
-	"acknowledgement before fsync": {"internal/raftlog/write.go", []string{
+	"acknowledgement before fsync": {"internal/raft/raftlog/write.go", []string{
 		// Each batch is synced only before the next one.
 		"w.file.SyncData(); err != nil {\n\t\treturn err\n\t}\n\tif err := l.witness", "l.witness",
 		"err := l.switchSegmentIfDue(&b)", "if w.file != nil { _ = w.file.SyncData() }; err := l.switchSegmentIfDue(&b)",
 	}, "power-loss"},
-	"the previous epoch's owner keeps serving": {"internal/migration/apply.go", []string{
+	"the previous epoch's owner keeps serving": {"internal/migration/protocol/apply.go", []string{
 		"s.setOwnedSlots(s.owned.Subtract(export.Spec.Slots))", "",
 		"if export.IsHandedOff() {\n\t\t// A later", "if export.IsHandedOff() {\n\t\ts.setOwnedSlots(s.owned.Subtract(export.Spec.Slots))\n\t\t// A later",
 	}, "kill"},
-	"activation without proof": {"internal/mover/import_hold.go", []string{
+	"activation without proof": {"internal/migration/driver/import_hold.go", []string{
 		"if err == nil && record != nil {",
 		"if record == nil { _, err = m.commitEntry(m.lifetime, &migration.Entry{Kind: migration.KindActivate, Epoch: spec.ID, Slots: &spec.Slots}) } else {",
 	}, "kill,pause,partition"},
-	"an old disk is trusted": {"internal/raftlog/witness.go", []string{"{ return l.currency }", "{ return CurrencyProven }"}, "old-disk"},
+	"an old disk is trusted": {"internal/raft/raftlog/witness.go", []string{"{ return l.currency }", "{ return CurrencyProven }"}, "old-disk"},
 }
 
 func TestChaosCatchesPlantedBugs(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 // The second run meets the keys and the fragmented slot map that the first has left.

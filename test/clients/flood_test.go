@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/clustertest"
-	"github.com/slotkv/slotkv/internal/resp"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 func TestConnectionFloodMeetsTheLimitAndSparesConnectedClients(t *testing.T) {

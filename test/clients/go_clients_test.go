@@ -13,7 +13,7 @@ import (
 	"github.com/valkey-io/valkey-go"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/slotkv/slotkv/internal/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 const retryDelay = 20 * time.Millisecond

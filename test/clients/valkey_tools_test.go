@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/slotkv/slotkv/internal/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 func runValkeyTool(ctx context.Context, name, address string, args ...string) (string, error) {

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/resp"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
 const (

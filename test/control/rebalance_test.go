@@ -9,10 +9,10 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/admin"
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/clustertest"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 func setImportLimit(t *testing.T, cluster *clustertest.Cluster, shard int, bytesPerSecond uint64) {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/clustertest"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 // clusterServer sends commands to the node that serves the test's slot.

@@ -14,9 +14,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/clustertest"
-	"github.com/slotkv/slotkv/internal/localcluster"
-	"github.com/slotkv/slotkv/internal/resp"
+	"github.com/slotkv/slotkv/internal/operator/localcluster"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 // server executes a command and returns its encoded reply.

@@ -10,12 +10,12 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/clustertest"
-	"github.com/slotkv/slotkv/internal/migration"
-	"github.com/slotkv/slotkv/internal/mover"
-	"github.com/slotkv/slotkv/internal/resp"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/migration/driver"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 // rawClient is one connection that follows no redirect.
@@ -83,7 +83,7 @@ func TestConnectionStateAcrossValkeyMigrationCommand(t *testing.T) {
 	operator.requireReply("CLUSTER GETSLOTMIGRATIONS", "EXPORT $11 slot_ranges $3 0-9")
 	operator.requireReply("CLUSTER CANCELSLOTMIGRATIONS", "-ERR No migrations ongoing")
 
-	point := enableFailpoint(t, cluster, source, mover.StepSend, migration.KindImportChunk)
+	point := enableFailpoint(t, cluster, source, driver.StepSend, protocol.KindImportChunk)
 	operator.requireReply("CLUSTER MIGRATESLOTS SLOTSRANGE 10 19 NODE "+target.ClusterMyID(t.Context()).Val(), "+OK")
 	point.waitUntilReached()
 	operator.requireReply("CLUSTER CANCELSLOTMIGRATIONS", "+OK")
@@ -98,15 +98,15 @@ func TestFlushAllCoversExactlyTheOwnedSlotsInEveryPhase(t *testing.T) {
 	for _, phase := range []struct {
 		shard int
 		step  string
-		kind  migration.Kind
+		kind  protocol.Kind
 		owner int
 	}{
-		{sourceShard, mover.StepSend, migration.KindBeginImport, sourceShard},
-		{destinationShard, mover.StepReceive, migration.KindImportChunk, sourceShard},
-		{destinationShard, mover.StepAcknowledge, migration.KindImportChunk, sourceShard},
-		{sourceShard, mover.StepHold, migration.KindHandoff, sourceShard},
-		{sourceShard, mover.StepSend, migration.KindActivate, noShard},
-		{sourceShard, mover.StepPropose, migration.KindPurge, destinationShard},
+		{sourceShard, driver.StepSend, protocol.KindBeginImport, sourceShard},
+		{destinationShard, driver.StepReceive, protocol.KindImportChunk, sourceShard},
+		{destinationShard, driver.StepAcknowledge, protocol.KindImportChunk, sourceShard},
+		{sourceShard, driver.StepHold, protocol.KindHandoff, sourceShard},
+		{sourceShard, driver.StepSend, protocol.KindActivate, noShard},
+		{sourceShard, driver.StepPropose, protocol.KindPurge, destinationShard},
 	} {
 		for flushedShard := range 2 {
 			movingSlot++
@@ -122,7 +122,7 @@ func TestFlushAllCoversExactlyTheOwnedSlotsInEveryPhase(t *testing.T) {
 			require.NoError(t, cluster.NewNodeClient(cluster.FindLeader(flushedShard)).FlushAll(t.Context()).Err())
 			point.disable()
 			// A hold that is stopped may use up its attempts.
-			if state := cluster.WaitForMigration(started).State; phase.step != mover.StepHold {
+			if state := cluster.WaitForMigration(started).State; phase.step != driver.StepHold {
 				require.Equal(t, api.MigrationSucceeded, state)
 			}
 			for key, owner := range owners {

@@ -9,13 +9,13 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/admin"
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/clustertest"
-	"github.com/slotkv/slotkv/internal/failpoint"
-	"github.com/slotkv/slotkv/internal/migration"
-	"github.com/slotkv/slotkv/internal/slot"
-	"github.com/slotkv/slotkv/internal/transport"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/migration/failpoint"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 // enabledFailpoint is a failpoint on one process.
@@ -26,7 +26,7 @@ type enabledFailpoint struct {
 	name    failpoint.Name
 }
 
-func enableFailpoint(t *testing.T, cluster *clustertest.Cluster, node *clustertest.Process, step string, kind migration.Kind) *enabledFailpoint {
+func enableFailpoint(t *testing.T, cluster *clustertest.Cluster, node *clustertest.Process, step string, kind protocol.Kind) *enabledFailpoint {
 	point := &enabledFailpoint{t, cluster, node, failpoint.Name{Step: step, Subject: string(kind)}}
 	point.callMethod(failpoint.Enable)
 	return point

@@ -11,13 +11,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/admin"
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/chaos/faulthook"
-	"github.com/slotkv/slotkv/internal/clustertest"
-	"github.com/slotkv/slotkv/internal/migration"
-	"github.com/slotkv/slotkv/internal/mover"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/migration/driver"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/tools/chaos/faulthook"
 )
 
 const (
@@ -93,7 +93,7 @@ func TestAdmissionCountsEveryReplicaAndRunningImports(t *testing.T) {
 	refusal := "not enough disk space on replica " + follower.PeerAddress
 	clustertest.RequireFailure(t, refusal, "migrate", "--seed", cluster.GetSeed(), "--slots", "5-6", "--to", "1")
 
-	point := enableFailpoint(t, cluster.Cluster, cluster.FindLeader(1), mover.StepReceive, migration.KindBeginImport)
+	point := enableFailpoint(t, cluster.Cluster, cluster.FindLeader(1), driver.StepReceive, protocol.KindBeginImport)
 	started := cluster.StartMigration("5", 1)
 	clustertest.RequireFailure(t, refusal, "migrate", "--seed", cluster.GetSeed(), "--slots", "6", "--to", "1")
 	point.disable()
@@ -131,7 +131,7 @@ func TestImportRollsBackAtTheReserve(t *testing.T) {
 				cluster.RunCLI("import-limit", "--shard", "1", "--keys-per-second", "2000")
 			}
 			cluster.setCapacity(smallVolumeBytes, limited...)
-			point := enableFailpoint(t, cluster.Cluster, cluster.FindLeader(1), mover.StepReceive, migration.KindBeginImport)
+			point := enableFailpoint(t, cluster.Cluster, cluster.FindLeader(1), driver.StepReceive, protocol.KindBeginImport)
 			started := cluster.StartMigration("5", 1)
 			for _, node := range limited {
 				cluster.fillVolume(node, 80*mebibyte)
@@ -172,7 +172,7 @@ func TestShardRestartsOnExhaustedDisksAndFreesAnImport(t *testing.T) {
 	own := largeHash{key: slot.MakeKey(destinationSlot, "own"), fieldCount: 1500, valueBytes: 4096}
 	own.loadFields(t, cluster.NewClient())
 	cluster.setCapacity(144*mebibyte, nodes...)
-	point := enableFailpoint(t, cluster.Cluster, cluster.FindLeader(1), mover.StepReceive, migration.KindImportChanges)
+	point := enableFailpoint(t, cluster.Cluster, cluster.FindLeader(1), driver.StepReceive, protocol.KindImportChanges)
 	started := cluster.StartMigration("5", 1)
 	traffic := startLedger(t, cluster.Cluster, 5)
 	point.waitUntilReached()

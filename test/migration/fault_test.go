@@ -8,12 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/admin"
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/clustertest"
-	"github.com/slotkv/slotkv/internal/migration"
-	"github.com/slotkv/slotkv/internal/mover"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/migration/driver"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 // The faults hit migrations from shard 0 to shard 1.
@@ -23,24 +23,24 @@ const sourceShard, destinationShard = 0, 1
 type step struct {
 	shard int
 	name  string
-	kind  migration.Kind
+	kind  protocol.Kind
 	// isHandedOff reports whether Handoff has committed when the step is reached.
 	isHandedOff bool
 }
 
 var steps = []step{
-	{sourceShard, mover.StepSend, migration.KindBeginImport, false},
-	{destinationShard, mover.StepReceive, migration.KindImportChunk, false},
-	{destinationShard, mover.StepAcknowledge, migration.KindImportChunk, false},
-	{destinationShard, mover.StepReceive, migration.KindImportChanges, false},
-	{destinationShard, mover.StepAcknowledge, migration.KindImportChanges, false},
-	{sourceShard, mover.StepHold, migration.KindHandoff, false},
-	{sourceShard, mover.StepPropose, migration.KindHandoff, false},
-	{sourceShard, mover.StepSend, migration.KindActivate, true},
-	{destinationShard, mover.StepReceive, migration.KindActivate, true},
-	{destinationShard, mover.StepAcknowledge, migration.KindActivate, true},
-	{sourceShard, mover.StepReport, migration.KindPurge, true},
-	{sourceShard, mover.StepPropose, migration.KindPurge, true},
+	{sourceShard, driver.StepSend, protocol.KindBeginImport, false},
+	{destinationShard, driver.StepReceive, protocol.KindImportChunk, false},
+	{destinationShard, driver.StepAcknowledge, protocol.KindImportChunk, false},
+	{destinationShard, driver.StepReceive, protocol.KindImportChanges, false},
+	{destinationShard, driver.StepAcknowledge, protocol.KindImportChanges, false},
+	{sourceShard, driver.StepHold, protocol.KindHandoff, false},
+	{sourceShard, driver.StepPropose, protocol.KindHandoff, false},
+	{sourceShard, driver.StepSend, protocol.KindActivate, true},
+	{destinationShard, driver.StepReceive, protocol.KindActivate, true},
+	{destinationShard, driver.StepAcknowledge, protocol.KindActivate, true},
+	{sourceShard, driver.StepReport, protocol.KindPurge, true},
+	{sourceShard, driver.StepPropose, protocol.KindPurge, true},
 }
 
 // faultCase is a migration that has stopped at a step.

@@ -10,12 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/clustertest"
-	"github.com/slotkv/slotkv/internal/localcluster"
-	"github.com/slotkv/slotkv/internal/migration"
-	"github.com/slotkv/slotkv/internal/mover"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/migration/driver"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/operator/localcluster"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 // linkFailure drops the packets between two processes in one or both directions.
@@ -82,9 +82,9 @@ func TestMigrationSurvivesFailedLink(t *testing.T) {
 			id := slot.ID(index)
 			source, destination := cluster.FindLeader(sourceShard), cluster.FindLeader(destinationShard)
 			traffic := startLedger(t, cluster, id)
-			handoff := enableFailpoint(t, cluster, source, mover.StepPropose, migration.KindHandoff)
+			handoff := enableFailpoint(t, cluster, source, driver.StepPropose, protocol.KindHandoff)
 			// The source's own Activate would follow only after its acknowledgement timeout.
-			activate := enableFailpoint(t, cluster, source, mover.StepSend, migration.KindActivate)
+			activate := enableFailpoint(t, cluster, source, driver.StepSend, protocol.KindActivate)
 			defer activate.disable()
 			status := cluster.StartMigration(strconv.Itoa(index), destinationShard)
 			handoff.waitUntilReached()
@@ -111,7 +111,7 @@ func TestMigrationSurvivesFailedLink(t *testing.T) {
 	})
 	t.Run("between the source and the controller during a cancel", func(t *testing.T) {
 		defer cluster.Network.Heal()
-		point := enableFailpoint(t, cluster, cluster.FindLeader(destinationShard), mover.StepReceive, migration.KindBeginImport)
+		point := enableFailpoint(t, cluster, cluster.FindLeader(destinationShard), driver.StepReceive, protocol.KindBeginImport)
 		defer point.disable()
 		bothDirections.inject(cluster, cluster.FindLeader(sourceShard), findControllerLeader(t, cluster))
 		status := cluster.StartMigration("11", destinationShard)
@@ -125,7 +125,7 @@ func TestMigrationSurvivesFailedLink(t *testing.T) {
 func TestStatusShowsStuckMigration(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
-	point := enableFailpoint(t, cluster, cluster.FindLeader(sourceShard), mover.StepSend, migration.KindActivate)
+	point := enableFailpoint(t, cluster, cluster.FindLeader(sourceShard), driver.StepSend, protocol.KindActivate)
 	status := cluster.StartMigration("0", destinationShard)
 	expected := fmt.Sprintf("migration %d from shard 0 to shard 1 is stuck in state failover-granted", status.ID)
 	clustertest.WaitUntil(t, "status warns of the migration", func() error {

@@ -8,12 +8,12 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/admin"
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/clustertest"
-	"github.com/slotkv/slotkv/internal/migration"
-	"github.com/slotkv/slotkv/internal/mover"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/migration/driver"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 // TestMigration runs its cases on one cluster, each on its own slots of shard 0.
@@ -91,7 +91,7 @@ func testScripts(t *testing.T, cluster *clustertest.Cluster) {
 	source := cluster.FindLeader(0)
 	sourceClient := cluster.NewNodeClient(source)
 	inSnapshot := sourceClient.ScriptLoad(t.Context(), "return 'snapshot'").Val()
-	point := enableFailpoint(t, cluster, source, mover.StepSend, migration.KindImportChunk)
+	point := enableFailpoint(t, cluster, source, driver.StepSend, protocol.KindImportChunk)
 	started := cluster.StartMigration("70", 1)
 	point.waitUntilReached()
 	inStream := sourceClient.ScriptLoad(t.Context(), "return 'stream'").Val()
@@ -137,7 +137,7 @@ func testExtendedTTL(t *testing.T, cluster *clustertest.Cluster) {
 		fields[fmt.Sprint("field", index)] = formatValue(index, 64)
 	}
 	require.NoError(t, client.HSet(t.Context(), key, fields).Err())
-	point := enableFailpoint(t, cluster, cluster.FindLeader(0), mover.StepSend, migration.KindImportChunk)
+	point := enableFailpoint(t, cluster, cluster.FindLeader(0), driver.StepSend, protocol.KindImportChunk)
 	require.True(t, client.Expire(t.Context(), key, originalTTL).Val())
 	originalExpiry := time.Now().Add(originalTTL)
 	started := cluster.StartMigration("80", 1)
@@ -152,7 +152,7 @@ func testExtendedTTL(t *testing.T, cluster *clustertest.Cluster) {
 
 func testCancelWins(t *testing.T, cluster *clustertest.Cluster) {
 	traffic := startLedger(t, cluster, 90)
-	point := enableFailpoint(t, cluster, cluster.FindLeader(0), mover.StepPropose, migration.KindHandoff)
+	point := enableFailpoint(t, cluster, cluster.FindLeader(0), driver.StepPropose, protocol.KindHandoff)
 	started := cluster.StartMigration("90", 1)
 	point.waitUntilReached()
 	cancelled, err := cluster.Admin.CancelMigration(t.Context(), started.ID)
@@ -166,7 +166,7 @@ func testCancelWins(t *testing.T, cluster *clustertest.Cluster) {
 
 func testCancelLoses(t *testing.T, cluster *clustertest.Cluster) {
 	traffic := startLedger(t, cluster, 100)
-	point := enableFailpoint(t, cluster, cluster.FindLeader(0), mover.StepSend, migration.KindActivate)
+	point := enableFailpoint(t, cluster, cluster.FindLeader(0), driver.StepSend, protocol.KindActivate)
 	started := cluster.StartMigration("100", 1)
 	point.waitUntilReached()
 	_, err := cluster.Admin.CancelMigration(t.Context(), started.ID)
@@ -180,14 +180,14 @@ func testCancelLoses(t *testing.T, cluster *clustertest.Cluster) {
 // testLateDrain delays the step after the hold past its deadline, writes, and then delivers it.
 func testLateDrain(t *testing.T, cluster *clustertest.Cluster) {
 	traffic := startLedger(t, cluster, 110)
-	point := enableFailpoint(t, cluster, cluster.FindLeader(0), mover.StepHold, migration.KindHandoff)
+	point := enableFailpoint(t, cluster, cluster.FindLeader(0), driver.StepHold, protocol.KindHandoff)
 	started := cluster.StartMigration("110", 1)
 	point.waitUntilReached()
 	traffic.waitForProgress()
 	point.disable()
 	final := cluster.WaitForMigration(started)
 	require.Equal(t, api.MigrationSucceeded, final.State, final.Message)
-	require.GreaterOrEqual(t, final.Progress.PauseMicros, migration.NewDefaultLimits().HoldTimeout.Microseconds())
+	require.GreaterOrEqual(t, final.Progress.PauseMicros, protocol.NewDefaultLimits().HoldTimeout.Microseconds())
 	traffic.finish()
 	require.NoError(t, traffic.getFailure())
 }
@@ -196,8 +196,8 @@ func testLostActivate(t *testing.T, cluster *clustertest.Cluster) {
 	key := slot.MakeKey(120, "key")
 	require.NoError(t, cluster.NewClient().Set(t.Context(), key, "value", 0).Err())
 	source, destination := cluster.FindLeader(0), cluster.FindLeader(1)
-	beforeHandoff := enableFailpoint(t, cluster, source, mover.StepSend, migration.KindImportChanges)
-	beforeActivate := enableFailpoint(t, cluster, source, mover.StepSend, migration.KindActivate)
+	beforeHandoff := enableFailpoint(t, cluster, source, driver.StepSend, protocol.KindImportChanges)
+	beforeActivate := enableFailpoint(t, cluster, source, driver.StepSend, protocol.KindActivate)
 	started := cluster.StartMigration("120", 1)
 	beforeHandoff.waitUntilReached()
 	_, isMoved := redis.IsMovedError(cluster.NewNodeClient(destination).Get(t.Context(), key).Err())

@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/clustertest"
-	"github.com/slotkv/slotkv/internal/migration"
-	"github.com/slotkv/slotkv/internal/mover"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/migration/driver"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 // A large snapshot uses links that a small one does not: those of the sending follower, and those
@@ -42,7 +42,7 @@ func TestStagedSnapshotSurvivesFailedLink(t *testing.T) {
 			hash := largeHash{key: slot.MakeKey(id, "large"), fieldCount: 10_000, valueBytes: 4096}
 			hash.loadFields(t, cluster.NewClient())
 			traffic := startLedger(t, cluster, id)
-			point := enableFailpoint(t, cluster, cluster.FindLeader(destinationShard), mover.StepAcknowledge, migration.KindImportChunk)
+			point := enableFailpoint(t, cluster, cluster.FindLeader(destinationShard), driver.StepAcknowledge, protocol.KindImportChunk)
 			started := cluster.StartMigration(fmt.Sprint(id), destinationShard)
 			point.waitUntilReached()
 			ends, peer := selectEnds(cluster)

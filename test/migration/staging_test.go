@@ -13,11 +13,11 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/clustertest"
-	"github.com/slotkv/slotkv/internal/migration"
-	"github.com/slotkv/slotkv/internal/mover"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/migration/driver"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 // largeHash is a hash of incompressible fields, large enough to travel as several staged tables.
@@ -99,7 +99,7 @@ func TestStagedTables(t *testing.T) {
 		isPassed := t.Run(name, func(t *testing.T) {
 			traffic := startLedger(t, cluster, id)
 			leader := cluster.FindLeader(1 - owner)
-			point := enableFailpoint(t, cluster, leader, mover.StepAcknowledge, migration.KindImportChunk)
+			point := enableFailpoint(t, cluster, leader, driver.StepAcknowledge, protocol.KindImportChunk)
 			started := cluster.StartMigration(fmt.Sprint(id), 1-owner)
 			point.waitUntilReached()
 			clustertest.WaitUntil(t, "a table is staged", func() error {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/slotkv/slotkv/internal/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 // recoverFromOneReplica kills the followers, forces a recovery on the leader and writes to it.

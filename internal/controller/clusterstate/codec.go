@@ -6,7 +6,7 @@ import (
 	"reflect"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 // FormatVersion is the version of encoded commands and states. It must change whenever the effect

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/rebalance"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/controller/rebalance"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 // maxNodeCount bounds the map, which every node holds.

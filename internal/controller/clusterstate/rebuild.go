@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/slot"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 // rebuildGap is added to a counter whose highest lost value may be known only to a silent node.

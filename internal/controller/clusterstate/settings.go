@@ -3,8 +3,8 @@ package clusterstate
 import (
 	"time"
 
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/rebalance"
+	"github.com/slotkv/slotkv/internal/controller/rebalance"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 var defaultSettings = api.Settings{

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/api"
-	"github.com/slotkv/slotkv/internal/rebalance"
+	"github.com/slotkv/slotkv/internal/controller/rebalance"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 // AddShard builds a shard without slots from spares.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/api"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 func TestAddShardSpreadsReplicasOverMachines(t *testing.T) {

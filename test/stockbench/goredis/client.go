@@ -8,10 +8,10 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/slotkv/slotkv/internal/admin"
-	"github.com/slotkv/slotkv/internal/bench"
-	"github.com/slotkv/slotkv/internal/bench/traffic"
-	"github.com/slotkv/slotkv/internal/resp"
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/tools/bench"
+	"github.com/slotkv/slotkv/internal/tools/bench/traffic"
 )
 
 // evalKeyIndex is the index of the first key in an EVALSHA command.

@@ -1,0 +1,161 @@
+package rebalance
+
+import (
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+const (
+	// eventDelay is how long an imbalance must last to count as an event. It exceeds the window of
+	// the load averages, so a plan is based on the new load alone.
+	eventDelay = 6 * time.Second
+	// jumpFactor is the growth of the excess load between two decisions that restarts eventDelay.
+	jumpFactor = 3
+	// firstCooldown follows every plan, and doubles with each event plan within historyPeriod, so
+	// load that moves faster than slots can follow causes ever fewer plans.
+	firstCooldown = 4 * time.Second
+	maxCooldown   = 5 * time.Minute
+	historyPeriod = 10 * time.Minute
+	// maxRecentMoveCount is how often a slot may move within historyPeriod before event plans
+	// leave it alone.
+	maxRecentMoveCount = 2
+	// minGain is the fall in imbalance that an event plan must predict.
+	minGain = 0.04
+	// stallTimeout ends an automatic plan that makes no progress, such as one that waits for a
+	// dead shard, so that it does not block the next.
+	stallTimeout = 15 * time.Minute
+	// replanDelay follows a decision that led to no plan.
+	replanDelay = 20 * time.Second
+)
+
+// Action is a decision of the automatic mode.
+type Action int
+
+// The actions. ActionCancel ends the active plan, which is never an operator's.
+const (
+	ActionNone Action = iota
+	ActionPlanEvent
+	ActionPlanWindow
+	ActionCancel
+)
+
+// Observation is what the automatic mode decides on.
+type Observation struct {
+	Now      time.Time
+	Settings api.Settings
+	// Loads has the operations per second of each serving shard that is not draining.
+	Loads []float64
+	// Plans are the recent plans, oldest first.
+	Plans []*api.Plan
+}
+
+// Trigger decides when the automatic mode starts and stops plans. Its zero value is ready, and its
+// history comes from the replicated plans, so a new controller leader continues where the last one
+// stopped.
+type Trigger struct {
+	// imbalancedSince is zero during balance, and in the future after a useless event plan.
+	imbalancedSince time.Time
+	imbalance       float64
+	// plannedOpening is the start of the last window that needed no plan.
+	plannedOpening time.Time
+}
+
+// Decide must be called at intervals of about a second.
+func (t *Trigger) Decide(o Observation) Action {
+	isEvent := t.detectEvent(o)
+	window, _ := ParseWindow(o.Settings.Window) // The controller stores only valid settings.
+	openedAt, isOpen := window.FindOpening(o.Now)
+	if len(o.Plans) > 0 {
+		last := o.Plans[len(o.Plans)-1]
+		if last.State.IsActive() {
+			isObsolete := !o.Settings.IsAutomatic || last.Origin == api.OriginWindow && !isOpen || o.Now.Sub(last.UpdatedAt) > stallTimeout
+			if last.Origin != api.OriginOperator && last.State == api.PlanRunning && isObsolete {
+				return ActionCancel
+			}
+			if last.Origin == api.OriginWindow && last.State == api.PlanRunning && isEvent {
+				return ActionPlanEvent // A worthwhile event plan replaces the window's plan.
+			}
+			return ActionNone
+		}
+		if o.Now.Before(last.UpdatedAt.Add(computeCooldown(o))) {
+			return ActionNone
+		}
+	}
+	switch {
+	case !o.Settings.IsAutomatic:
+		return ActionNone
+	case isEvent:
+		return ActionPlanEvent
+	case isOpen && !t.plannedOpening.Equal(openedAt) && !hasWindowPlan(o.Plans, openedAt):
+		return ActionPlanWindow
+	}
+	return ActionNone
+}
+
+func (t *Trigger) detectEvent(o Observation) bool {
+	imbalance, previousImbalance := ComputeImbalance(o.Loads), t.imbalance
+	t.imbalance = imbalance
+	if imbalance <= o.Settings.EventThreshold || slices.Max(o.Loads) < o.Settings.EventMinOperations {
+		t.imbalancedSince = time.Time{}
+		return false
+	}
+	// A jump starts a new event. Otherwise a mild imbalance would vouch for a burst of one second.
+	if t.imbalancedSince.IsZero() || imbalance-1 > jumpFactor*(previousImbalance-1) {
+		t.imbalancedSince = o.Now
+	}
+	return o.Now.Sub(t.imbalancedSince) >= eventDelay
+}
+
+func computeCooldown(o Observation) time.Duration {
+	cooldown := firstCooldown
+	for _, plan := range o.Plans {
+		if plan.Origin == api.OriginEvent && o.Now.Sub(plan.UpdatedAt) < historyPeriod {
+			cooldown = min(2*cooldown, maxCooldown)
+		}
+	}
+	return cooldown
+}
+
+// hasWindowPlan ignores a plan that an event plan replaced, so that its work is planned again.
+func hasWindowPlan(plans []*api.Plan, openedAt time.Time) bool {
+	for index, plan := range plans {
+		isReplaced := plan.State == api.PlanCancelled && index+1 < len(plans) && plans[index+1].Origin == api.OriginEvent
+		if plan.Origin == api.OriginWindow && !plan.CreatedAt.Before(openedAt) && !isReplaced {
+			return true
+		}
+	}
+	return false
+}
+
+// Review reports whether the plan made for the last decision is worth running. An unavoidable
+// imbalance, such as one slot that outweighs a shard, then does not block the window's plan.
+func (t *Trigger) Review(o Observation, plan *api.Plan) bool {
+	if len(plan.Moves) > 0 && (plan.Origin == api.OriginWindow || plan.Before.Imbalance-plan.After.Imbalance >= minGain) {
+		return true
+	}
+	if plan.Origin == api.OriginWindow {
+		window, _ := ParseWindow(o.Settings.Window)
+		t.plannedOpening, _ = window.FindOpening(o.Now)
+	} else {
+		t.imbalancedSince = o.Now.Add(replanDelay - eventDelay)
+	}
+	return false
+}
+
+// FindOscillatingSlots returns the slots that have moved too often for another event plan.
+func FindOscillatingSlots(migrations []api.Migration, now time.Time) (slots slot.Set) {
+	moveCounts := make([]int, slot.Count)
+	for index := range migrations {
+		if migration := &migrations[index]; migration.State == api.MigrationSucceeded && now.Sub(migration.UpdatedAt) < historyPeriod {
+			for id := range migration.Slots.All() {
+				if moveCounts[id]++; moveCounts[id] >= maxRecentMoveCount {
+					slots.Add(id)
+				}
+			}
+		}
+	}
+	return slots
+}

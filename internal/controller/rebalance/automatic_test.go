@@ -1,0 +1,132 @@
+package rebalance
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+var (
+	noon          = time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC)
+	balancedLoads = []float64{2000, 2000, 2100}
+	skewedLoads   = []float64{2000, 2000, 6000}
+)
+
+func newObservation(loads []float64) Observation {
+	return Observation{Now: noon, Loads: loads, Settings: api.Settings{IsAutomatic: true, EventThreshold: 1.15, EventMinOperations: 1000}}
+}
+
+// advanceUntilAction ticks once a second for at most an hour.
+func advanceUntilAction(trigger *Trigger, o *Observation) (Action, time.Duration) {
+	for startedAt := o.Now; ; o.Now = o.Now.Add(time.Second) {
+		if action := trigger.Decide(*o); action != ActionNone || o.Now.Sub(startedAt) == time.Hour {
+			return action, o.Now.Sub(startedAt)
+		}
+	}
+}
+
+func requireAction(t *testing.T, trigger *Trigger, o *Observation, expected Action, expectedDelay time.Duration) {
+	t.Helper()
+	action, delay := advanceUntilAction(trigger, o)
+	require.Equal(t, expected, action)
+	require.Equal(t, expectedDelay, delay)
+}
+
+func TestEventNeedsSustainedImbalanceAndLoad(t *testing.T) {
+	var trigger Trigger
+	for _, loads := range [][]float64{nil, balancedLoads, {0, 0, 900}} {
+		requireAction(t, &trigger, new(newObservation(loads)), ActionNone, time.Hour)
+	}
+	o := newObservation(skewedLoads)
+	requireAction(t, &trigger, &o, ActionPlanEvent, eventDelay)
+	o.Settings.IsAutomatic = false
+	requireAction(t, &trigger, &o, ActionNone, time.Hour)
+}
+
+func TestBurstOnTopOfAMildImbalanceStartsNoPlan(t *testing.T) {
+	var trigger Trigger
+	o := newObservation(nil)
+	// The burst stays in the load averages for five seconds.
+	for _, busiestLoad := range []float64{2600, 2600, 2600, 2600, 9000, 9000, 9000, 9000, 9000, 2000, 2000} {
+		o.Now, o.Loads = o.Now.Add(time.Second), []float64{2000, 2000, busiestLoad}
+		require.Equal(t, ActionNone, trigger.Decide(o))
+	}
+}
+
+func TestRepeatedEventsBackOff(t *testing.T) {
+	var trigger Trigger
+	o := newObservation(skewedLoads)
+	for _, expectedDelay := range []time.Duration{eventDelay, 2 * firstCooldown, 4 * firstCooldown, 8 * firstCooldown} {
+		requireAction(t, &trigger, &o, ActionPlanEvent, expectedDelay)
+		o.Plans = append(o.Plans, &api.Plan{Origin: api.OriginEvent, State: api.PlanCompleted, UpdatedAt: o.Now})
+	}
+}
+
+func TestUselessEventPlanDoesNotBlockTheWindow(t *testing.T) {
+	var trigger Trigger
+	o := newObservation(skewedLoads)
+	requireAction(t, &trigger, &o, ActionPlanEvent, eventDelay)
+	useless := api.Plan{Origin: api.OriginEvent, Moves: make([]api.PlannedMove, 1), Before: api.PlanBalance{Imbalance: 1.8}, After: api.PlanBalance{Imbalance: 1.79}}
+	require.False(t, trigger.Review(o, &useless))
+	o.Settings.Window = "11:00-13:00"
+	requireAction(t, &trigger, &o, ActionPlanWindow, 0)
+	require.False(t, trigger.Review(o, &api.Plan{Origin: api.OriginWindow}))
+	requireAction(t, &trigger, &o, ActionPlanEvent, replanDelay)
+}
+
+func TestWindowRunsOnePlanAndEndsIt(t *testing.T) {
+	var trigger Trigger
+	o := newObservation(balancedLoads)
+	o.Settings.Window = "12:30-12:40"
+	requireAction(t, &trigger, &o, ActionPlanWindow, 30*time.Minute)
+	plan := &api.Plan{Origin: api.OriginWindow, State: api.PlanRunning, CreatedAt: o.Now, UpdatedAt: o.Now}
+	o.Plans = []*api.Plan{plan}
+	requireAction(t, &trigger, new(o), ActionCancel, 10*time.Minute)
+	plan.State = api.PlanCompleted
+	requireAction(t, &Trigger{}, new(o), ActionNone, time.Hour)
+
+	plan.State, o.Loads = api.PlanRunning, skewedLoads
+	requireAction(t, &trigger, new(o), ActionPlanEvent, eventDelay)
+	plan.Origin = api.OriginOperator
+	requireAction(t, &trigger, new(o), ActionNone, time.Hour)
+}
+
+func TestWindowSpansMidnight(t *testing.T) {
+	window, err := ParseWindow("22:30-04:00")
+	require.NoError(t, err)
+	for hour, expected := range map[time.Duration]bool{10: false, 11: true, 15: true, 16: false} {
+		openedAt, isOpen := window.FindOpening(noon.Add(hour * time.Hour))
+		require.Equal(t, expected, isOpen)
+		require.Equal(t, "22:30", openedAt.Format("15:04"))
+	}
+}
+
+func TestSlotsThatMovedTwiceRecentlyAreOscillating(t *testing.T) {
+	newMigration := func(last slot.ID, state api.MigrationState, age time.Duration) api.Migration {
+		return api.Migration{MigrationSpec: api.MigrationSpec{Slots: slot.NewRangeSet(0, last)}, State: state, UpdatedAt: noon.Add(-age)}
+	}
+	slots := FindOscillatingSlots([]api.Migration{
+		newMigration(9, api.MigrationSucceeded, time.Hour), newMigration(9, api.MigrationFailed, 0),
+		newMigration(9, api.MigrationSucceeded, time.Minute), newMigration(3, api.MigrationSucceeded, 0),
+	}, noon)
+	require.Equal(t, "0-3", slots.String())
+}
+
+func TestBackoffLastsWhileMigrationsRaiseLatency(t *testing.T) {
+	var backoff Backoff
+	backoff.Observe(0, 1000, false)
+	backoff.Observe(0, 2500, true)
+	require.False(t, backoff.IsCongested(0))
+	for range 100 {
+		backoff.Observe(0, 10_000, true)
+	}
+	require.True(t, backoff.IsCongested(0))
+	for range 12 {
+		backoff.Observe(0, 10_000, false)
+	}
+	require.False(t, backoff.IsCongested(0))
+}

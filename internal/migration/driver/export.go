@@ -1,0 +1,257 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/migration/failpoint"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+// export runs one protocol.Exporter for one tenure, and implements its protocol.ExportHost. An
+// event runs on the goroutine that produced it, which saves a wake-up at each step of a cutover.
+type export struct {
+	mover  *Mover
+	leader *shard.Leader
+	spec   *api.MigrationSpec
+	logger *slog.Logger
+	// lifetime ends with the tenure or at Purge.
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	lastStatus  atomic.Pointer[api.Migration]
+	isReporting atomic.Bool
+	// slotWriteCounts decays with each FindBusiestSlot. Mover.mutex guards it.
+	slotWriteCounts [slot.Count]uint32
+
+	// mutex serializes the events and guards the remaining fields.
+	mutex    sync.Mutex
+	exporter *protocol.Exporter
+	timer    *time.Timer
+	record   protocol.Export
+	changes  changeReader
+	throttle writeThrottle
+	// snapshotCount counts the transfers that were started.
+	snapshotCount int
+	// Cancelling one of these activities suppresses its events.
+	outbox       chan *protocol.Entry
+	disconnect   context.CancelFunc
+	stopSnapshot context.CancelFunc
+	stopHolding  func()
+}
+
+func newExport(m *Mover, leader *shard.Leader, record protocol.Export) *export {
+	x := &export{
+		mover: m, leader: leader, spec: record.Spec, record: record, logger: m.config.Logger.With("migration", record.Spec.ID),
+		throttle: writeThrottle{rate.NewLimiter(rate.Inf, 1)},
+	}
+	x.lifetime, x.cancel = context.WithCancel(leader.Context())
+	return x
+}
+
+// run starts the Exporter and returns once no event runs any more.
+func (x *export) run() {
+	defer context.AfterFunc(x.mover.lifetime, x.cancel)()
+	estimatedBytes := x.mover.shard.Store().EstimateBytes(x.spec.Slots)
+	x.logger.Info("driving export", "slots", x.spec.Slots, "destination", x.spec.Destination, "estimated_bytes", estimatedBytes)
+	x.mutex.Lock()
+	x.exporter = protocol.StartExporter(time.Now(), x, protocol.NewDefaultLimits(), estimatedBytes)
+	x.timer = time.AfterFunc(time.Until(x.exporter.NextDeadline()), func() { x.runEvent(x.lifetime, (*protocol.Exporter).HandleDeadline) })
+	x.mutex.Unlock()
+
+	<-x.lifetime.Done()
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.timer.Stop()
+}
+
+// runEvent passes an event to the Exporter, unless activity has ended. An Exporter that has not
+// started yet reads the current state when it does.
+func (x *export) runEvent(activity context.Context, handle func(*protocol.Exporter, time.Time)) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if activity.Err() == nil && x.exporter != nil {
+		handle(x.exporter, time.Now())
+		x.timer.Reset(time.Until(x.exporter.NextDeadline()))
+	}
+}
+
+func (x *export) GetExport() protocol.Export {
+	if record, isRecorded := x.mover.getExport(x.spec.ID); isRecorded {
+		x.record = record
+	}
+	return x.record
+}
+
+func (x *export) Propose(entry *protocol.Entry) {
+	failpoint.Reach(StepPropose, string(entry.Kind))
+	x.leader.Propose(encodeProposal(entry), func(outcome replica.Outcome, result any) {
+		if outcome == replica.Committed {
+			go x.runEvent(x.lifetime, func(e *protocol.Exporter, now time.Time) { e.HandleApplied(now, entry.Kind, result.(protocol.Ack)) })
+		}
+	})
+}
+
+func (x *export) ReadChanges(start protocol.Position, maxBytes int) (protocol.Changes, error) {
+	// The record is updated before the store counts its entry as applied.
+	lastIndex := max(x.GetExport().Changes.Index, x.mover.shard.Store().GetAppliedIndex())
+	return x.changes.readChanges(x.mover.shard.GetReplica(), &x.spec.Slots, start, lastIndex, maxBytes)
+}
+
+func (x *export) GetLogBytes() int64 { return x.mover.shard.GetReplica().GetStatus().LogBytes }
+
+func (x *export) FindBusiestSlot() slot.ID {
+	x.mover.mutex.Lock()
+	defer x.mover.mutex.Unlock()
+	busiest, _ := x.spec.Slots.FindNext(0)
+	var highestCount uint32
+	for id := range x.spec.Slots.All() {
+		count := x.slotWriteCounts[id]
+		if count > highestCount {
+			busiest, highestCount = id, count
+		}
+		x.slotWriteCounts[id] = count - count/8
+	}
+	return busiest
+}
+
+// listHotSlots returns the slots whose lock would saturate if each write had to read the disk.
+func (x *export) listHotSlots() (hot []slot.ID) {
+	// With its decay, a count is about the slot's writes in the last second.
+	const minWriteCount = 4000
+	x.mover.mutex.Lock()
+	defer x.mover.mutex.Unlock()
+	for id := range x.spec.Slots.All() {
+		if x.slotWriteCounts[id] >= minWriteCount {
+			hot = append(hot, id)
+		}
+	}
+	return hot
+}
+
+func (x *export) Send(entry *protocol.Entry) {
+	if entry.Kind == protocol.KindImportChanges && !entry.IsLast {
+		entry.HotSlots = x.listHotSlots()
+	}
+	if x.outbox == nil {
+		var connection context.Context
+		connection, x.disconnect = context.WithCancel(x.lifetime)
+		// The Exporter keeps fewer entries in flight than this capacity.
+		x.outbox = make(chan *protocol.Entry, maxUnacknowledgedEntries)
+		go x.runConnection(connection, x.outbox)
+	}
+	x.outbox <- entry
+}
+
+func (x *export) Disconnect() {
+	if x.outbox != nil {
+		x.disconnect()
+		x.outbox = nil
+	}
+}
+
+func (x *export) runConnection(connection context.Context, outbox <-chan *protocol.Entry) {
+	stream, err := x.mover.dialImportStream(connection, x.spec)
+	if err == nil {
+		go x.receiveAcks(connection, stream)
+	}
+	for err == nil {
+		select {
+		case entry := <-outbox:
+			err = stream.writeEntry(entry)
+		case <-connection.Done():
+			return
+		}
+	}
+	x.reportDisconnect(connection, err)
+}
+
+func (x *export) receiveAcks(connection context.Context, stream *stream) {
+	for {
+		ack, err := stream.readAck()
+		if err != nil {
+			x.reportDisconnect(connection, err)
+			return
+		}
+		x.runEvent(connection, func(e *protocol.Exporter, now time.Time) { e.HandleAck(now, ack.Ack) })
+	}
+}
+
+func (x *export) reportDisconnect(connection context.Context, cause error) {
+	x.runEvent(connection, func(e *protocol.Exporter, now time.Time) {
+		x.logger.Info("lost the connection to the destination", "error", cause)
+		e.HandleDisconnect(now, cause)
+	})
+}
+
+func (x *export) StartSnapshot() {
+	transfer, stop := context.WithCancel(x.lifetime)
+	x.stopSnapshot = stop
+	attempt := x.snapshotCount
+	x.snapshotCount++
+	x.mover.startTask(func() {
+		defer stop()
+		err := x.mover.transferFromChosenReplica(transfer, x.spec, attempt)
+		x.runEvent(transfer, func(e *protocol.Exporter, now time.Time) {
+			if err != nil {
+				x.logger.Info("snapshot transfer interrupted", "error", err)
+			}
+			e.HandleSnapshotEnd(now, err)
+		})
+	})
+}
+
+func (x *export) StopSnapshot() { x.stopSnapshot() }
+
+func (x *export) HoldWrites() {
+	hold, cancel := context.WithCancel(x.lifetime)
+	returned := make(chan struct{})
+	// Release must follow the last change that HoldWrites makes to the slots.
+	x.stopHolding = func() {
+		cancel()
+		<-returned
+	}
+	go func() {
+		defer cancel()
+		err := x.leader.HoldWrites(hold, x.spec.Slots)
+		close(returned)
+		if err == nil {
+			failpoint.Reach(StepHold, string(protocol.KindHandoff))
+			x.runEvent(hold, (*protocol.Exporter).HandleDrained)
+		} else if errors.Is(err, shard.ErrBuildInProgress) {
+			x.runEvent(hold, (*protocol.Exporter).HandleBuildInProgress)
+		}
+	}()
+}
+
+func (x *export) HoldReads(deadline time.Time) error {
+	ctx, cancel := context.WithDeadline(x.lifetime, deadline)
+	defer cancel()
+	return x.leader.HoldReads(ctx, x.spec.Slots)
+}
+
+func (x *export) ReleaseHold() {
+	x.stopHolding()
+	x.leader.Release(x.spec.Slots)
+}
+
+func (x *export) Throttle(writesPerSecond float64) {
+	wasThrottled := x.throttle.limiter.Limit() != rate.Inf
+	setRate(x.throttle.limiter, writesPerSecond)
+	if writesPerSecond == 0 {
+		x.leader.SetThrottle(x.spec.Slots, nil)
+	} else if !wasThrottled {
+		x.logger.Warn("throttling writes to the moving slots", "writes_per_second", int64(writesPerSecond))
+		x.leader.SetThrottle(x.spec.Slots, x.throttle)
+	}
+}

@@ -1,0 +1,64 @@
+package driver
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/migration/failpoint"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// reportTimeout bounds a report of progress, and spaces the attempts to report an outcome.
+const reportTimeout = time.Second
+
+func (x *export) Report(status api.Migration) {
+	if status.State.IsTerminal() {
+		go x.reportOutcome(status)
+		return
+	}
+	x.lastStatus.Store(&status)
+	if x.isReporting.CompareAndSwap(false, true) {
+		go func() {
+			defer x.isReporting.Store(false)
+			ctx, cancel := context.WithTimeout(x.lifetime, reportTimeout)
+			defer cancel()
+			// The next report replaces a lost one.
+			_, _ = api.ReportMigration.CallLeader(ctx, x.mover.config.Controllers, status)
+		}()
+	}
+}
+
+func (x *export) reportOutcome(status api.Migration) {
+	x.logger.Info("export ended", "state", status.State, "message", status.Message, "pause_micros", status.Progress.PauseMicros,
+		"snapshot_bytes", status.Progress.SnapshotBytes, "change_bytes", status.Progress.ChangeBytes)
+	failpoint.Reach(StepReport, string(protocol.KindPurge))
+	for {
+		_, err := api.ReportMigration.CallLeader(x.lifetime, x.mover.config.Controllers, status)
+		if err == nil {
+			x.runEvent(x.lifetime, (*protocol.Exporter).HandleReported)
+			x.watchDestination()
+			return
+		}
+		if clock.Sleep(x.lifetime, reportTimeout) != nil {
+			return
+		}
+		x.logger.Warn("the controller refused the outcome", "error", err)
+	}
+}
+
+// watchDestination ends an export whose destination is removed before it has heard of the rollback.
+func (x *export) watchDestination() {
+	for clock.Sleep(x.lifetime, reportTimeout) == nil {
+		if _, isKnown := x.mover.config.View.GetShard(x.spec.Destination); isKnown {
+			continue
+		}
+		// The view may also lack a shard because it is older than the shard.
+		cluster, err := api.GetClusterStatus.CallLeader(x.lifetime, x.mover.config.Controllers, api.Empty{})
+		if err == nil && !slices.ContainsFunc(cluster.Shards, func(shard api.ShardStatus) bool { return shard.ID == x.spec.Destination }) {
+			x.runEvent(x.lifetime, (*protocol.Exporter).HandleDestinationRemoved)
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package driver
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+// inquiryDelay is how long a request waits for an Activate that is already on its way, before the
+// destination asks the source.
+const inquiryDelay = 5 * time.Millisecond
+
+type exportRequest struct {
+	Source api.ShardID `json:"source"`
+	ID     api.Epoch   `json:"id"`
+}
+
+// getExportOutcome returns the export's committed record if it has an outcome, and otherwise nil.
+const getExportOutcome = transport.Method[exportRequest, *protocol.Export]("export.outcome")
+
+// AwaitImport implements shard.OwnershipMachine.
+func (m *Mover) AwaitImport(id slot.ID, deadline time.Time) {
+	spec, ended := m.findActivatableImport(id)
+	if spec == nil {
+		return
+	}
+	timer := time.NewTimer(min(inquiryDelay, time.Until(deadline)))
+	defer timer.Stop()
+	select {
+	case <-ended:
+		return
+	case <-timer.C:
+	}
+	timer.Reset(time.Until(deadline))
+	answered := m.inquiries.DoChan(strconv.FormatUint(uint64(spec.ID), 10), func() (any, error) {
+		return nil, m.fetchOutcome(spec)
+	})
+	select {
+	case <-ended:
+	case <-answered:
+	case <-timer.C:
+	}
+}
+
+// findActivatableImport returns the import of slot id and a channel that is closed at its end,
+// unless its snapshot is incomplete: the source then still owns the slot.
+func (m *Mover) findActivatableImport(id slot.ID) (*api.MigrationSpec, <-chan struct{}) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	record, isImporting := m.state.FindImport(id)
+	if !isImporting || !record.Progress.IsSnapshotComplete {
+		return nil, nil
+	}
+	if m.importEnded[record.Spec.ID] == nil {
+		m.importEnded[record.Spec.ID] = make(chan struct{})
+	}
+	return record.Spec, m.importEnded[record.Spec.ID]
+}
+
+// fetchOutcome commits the source's outcome here, if it has one.
+func (m *Mover) fetchOutcome(spec *api.MigrationSpec) error {
+	ctx, cancel := context.WithTimeout(m.lifetime, shard.MaxHold)
+	defer cancel()
+	record, err := getExportOutcome.CallLeader(ctx, m.getPeerGroup(spec.Source, spec.SourcePeers), exportRequest{spec.Source, spec.ID})
+	if err == nil && record != nil {
+		_, err = m.commitEntry(ctx, record.NewOutcomeEntry())
+	}
+	return err
+}
+
+func (m *Mover) serveExportOutcome(_ context.Context, request exportRequest) (*protocol.Export, error) {
+	if err := m.checkShard(request.Source); err != nil {
+		return nil, err
+	}
+	if record, isRecorded := m.getExport(request.ID); isRecorded && !record.IsLive() {
+		return &record, nil
+	}
+	// Any replica can prove an outcome, but a follower may lag behind one.
+	_, err := m.getLeader()
+	return nil, err
+}

@@ -1,0 +1,190 @@
+// Package driver moves slots between shards. It connects the state machines of package migration to
+// a shard's Raft log and store, to the peer shards and to the controller.
+//
+// Lock order: an export's mutex, then Mover.mutex. The apply goroutine takes only the latter.
+package driver
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/migration/failpoint"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/redis/topology"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+// The steps of this package's failpoints. The subject of each is a protocol.Kind.
+const (
+	// StepPropose precedes a proposal of the source's leader.
+	StepPropose = "propose"
+	// StepSend precedes a message to the destination.
+	StepSend = "send"
+	// StepReceive precedes the proposal of a message at the destination.
+	StepReceive = "receive"
+	// StepAcknowledge follows the commit of a message at the destination.
+	StepAcknowledge = "acknowledge"
+	// StepHold follows the hold of writes; its subject is protocol.KindHandoff.
+	StepHold = "hold"
+	// StepReport precedes the report of an outcome; its subject is protocol.KindPurge.
+	StepReport = "report"
+)
+
+// Config configures a Mover.
+type Config struct {
+	Shard       *shard.Shard
+	Endpoint    *transport.Endpoint
+	View        *topology.View
+	Controllers *transport.Group
+	// InitialSlots are granted by the first leader of a new shard.
+	InitialSlots slot.Set
+	// Directory holds staged snapshot files.
+	Directory string
+	Logger    *slog.Logger
+	// OnFatal stops the process and does not return. It is called when an entry cannot be applied
+	// because this replica lacks its staged table.
+	OnFatal func(error)
+}
+
+// Mover is the ownership state of one replica and the driver of its migrations. It implements
+// shard.OwnershipMachine.
+type Mover struct {
+	config   Config
+	shard    *shard.Shard
+	lifetime context.Context
+	cancel   context.CancelFunc
+	// tasks counts the goroutines that Close waits for, because they may use the store.
+	tasks         sync.WaitGroup
+	retainedIndex atomic.Uint64
+	importLimiter *importLimiter
+	pacer         pacer
+	space         importSpace
+	inquiries     singleflight.Group
+	sweepSignal   chan struct{}
+
+	mutex sync.Mutex
+	state *protocol.State
+	// lastScriptLoadIndex is the last entry that loaded a script during an export. It is not
+	// replicated: an exporter sends all entries that precede this process before it holds writes.
+	lastScriptLoadIndex uint64
+	// leader is the latest tenure, which may have ended, and exports holds its drivers.
+	leader  *shard.Leader
+	exports map[api.Epoch]*export
+	// importEnded holds, for each live import that a request has waited for, a channel that is
+	// closed at its end.
+	importEnded map[api.Epoch]chan struct{}
+	peerGroups  map[api.ShardID]*transport.Group
+}
+
+// New returns a Mover that is ready for shard.Shard.Open.
+func New(config Config) *Mover {
+	m := &Mover{
+		config: config, shard: config.Shard, importLimiter: newImportLimiter(), sweepSignal: make(chan struct{}, 1),
+		importEnded: map[api.Epoch]chan struct{}{}, peerGroups: map[api.ShardID]*transport.Group{},
+	}
+	m.state = protocol.NewState(&stateStore{mover: m})
+	m.lifetime, m.cancel = context.WithCancel(context.Background())
+	m.handleMethods()
+	m.handleSpaceMethods()
+	m.startTask(m.runStagingSweeps)
+	failpoint.HandleMethods(config.Endpoint)
+	return m
+}
+
+// Interrupt cancels all work, so that an apply that waits for a peer cannot keep the shard open.
+func (m *Mover) Interrupt() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.cancel()
+}
+
+// Close ends all work. The caller closes the shard before it, and the store after it.
+func (m *Mover) Close() {
+	m.unhandleMethods()
+	m.unhandleSpaceMethods()
+	m.Interrupt()
+	m.tasks.Wait()
+}
+
+// startTask runs task on a goroutine that Close waits for, unless Close has begun.
+func (m *Mover) startTask(task func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.lifetime.Err() == nil {
+		m.tasks.Go(task)
+	}
+}
+
+// runTask is startTask for a handler: it waits for task, whose context also ends at Close.
+func (m *Mover) runTask(ctx context.Context, task func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(m.lifetime, cancel)()
+	result := make(chan error, 1)
+	m.startTask(func() { result <- task(ctx) })
+	select {
+	case err := <-result:
+		return err
+	case <-m.lifetime.Done():
+		return context.Cause(m.lifetime)
+	}
+}
+
+// getPeerGroup returns the replicas of a peer shard: those of the routing view, which follows
+// replacements, and then those of the migration's record, which need no controller.
+func (m *Mover) getPeerGroup(id api.ShardID, recordedPeers []string) *transport.Group {
+	var peers []string
+	if known, isKnown := m.config.View.GetShard(id); isKnown {
+		peers = known.ListPeers()
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.peerGroups[id] == nil {
+		m.peerGroups[id] = m.config.Endpoint.NewGroup(nil)
+	}
+	m.peerGroups[id].SetAddresses(slices.Concat(peers, recordedPeers))
+	return m.peerGroups[id]
+}
+
+// getLeader returns this replica's tenure, or the error that sends a caller on to the leader.
+func (m *Mover) getLeader() (*shard.Leader, error) {
+	if leader := m.shard.GetLeader(); leader != nil {
+		return leader, nil
+	}
+	address, _ := m.shard.GetReplica().GetLeader()
+	return nil, transport.NewNotLeaderError(address)
+}
+
+// getExport extends Changes.Index to the last script load, so that the drain includes it.
+func (m *Mover) getExport(epoch api.Epoch) (protocol.Export, bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	record, isRecorded := m.state.GetExport(epoch)
+	record.Changes.Index = max(record.Changes.Index, m.lastScriptLoadIndex)
+	return record, isRecorded
+}
+
+func encodeProposal(entry *protocol.Entry) []byte {
+	return entry.Append(shard.AppendOwnershipHeader(nil))
+}
+
+// commitEntry proposes entry and waits for its result. After an error it may still commit.
+func (m *Mover) commitEntry(ctx context.Context, entry *protocol.Entry) (protocol.Ack, error) {
+	leader, err := m.getLeader()
+	if err != nil {
+		return protocol.Ack{}, err
+	}
+	result, err := leader.ProposeAndWait(ctx, encodeProposal(entry))
+	if err != nil {
+		return protocol.Ack{}, transport.Errorf(transport.CodeUnavailable, "commit %s of epoch %d: %v", entry.Kind, entry.Epoch, err)
+	}
+	return result.(protocol.Ack), nil
+}

@@ -1,0 +1,92 @@
+package driver
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+// burstDuration is the unused time that a limiter credits, which absorbs late wake-ups.
+const burstDuration = 20 * time.Millisecond
+
+// setRate makes limiter admit perSecond tokens, or any number if that is 0.
+func setRate(limiter *rate.Limiter, perSecond float64) {
+	limit := rate.Limit(perSecond)
+	if perSecond == 0 {
+		limit = rate.Inf
+	}
+	if limit != limiter.Limit() {
+		limiter.SetBurst(1 + int(min(perSecond*burstDuration.Seconds(), 1<<30)))
+		limiter.SetLimit(limit)
+	}
+}
+
+// importLimiter enforces the shard's import limit over all of its streams.
+type importLimiter struct{ keys, bytes *rate.Limiter }
+
+func newImportLimiter() *importLimiter {
+	return &importLimiter{rate.NewLimiter(rate.Inf, 1), rate.NewLimiter(rate.Inf, 1)}
+}
+
+func (l *importLimiter) setLimit(limit api.ImportLimit) {
+	setRate(l.keys, float64(limit.KeysPerSecond))
+	setRate(l.bytes, float64(limit.BytesPerSecond))
+}
+
+// waitForPayload waits until both limits admit payload, a burst at a time, so that a change of the
+// limit takes effect at once.
+func (l *importLimiter) waitForPayload(ctx context.Context, payload protocol.Payload) error {
+	keyCount, byteCount := int(payload.OperationCount), int(payload.ByteCount)
+	for keyCount > 0 || byteCount > 0 {
+		if err := clock.Sleep(ctx, max(reserveBurst(l.keys, &keyCount), reserveBurst(l.bytes, &byteCount))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reserveBurst takes up to a burst of the remaining tokens, and returns how long to wait for them.
+func reserveBurst(limiter *rate.Limiter, remaining *int) time.Duration {
+	if limiter.Limit() == rate.Inf || *remaining == 0 {
+		*remaining = 0
+		return 0
+	}
+	count := min(*remaining, limiter.Burst())
+	reservation := limiter.ReserveN(time.Now(), count)
+	if !reservation.OK() {
+		return 0 // The burst has just been lowered.
+	}
+	*remaining -= count
+	return reservation.Delay()
+}
+
+// waitForTokens waits until limiter admits count tokens, which may exceed its burst.
+func waitForTokens(ctx context.Context, limiter *rate.Limiter, count int) (err error) {
+	for count > 0 && err == nil {
+		if delay := reserveBurst(limiter, &count); delay > 0 {
+			err = clock.Sleep(ctx, delay)
+		}
+	}
+	return cmp.Or(err, context.Cause(ctx))
+}
+
+// writeThrottle implements shard.Throttle.
+type writeThrottle struct{ limiter *rate.Limiter }
+
+func (t writeThrottle) ReserveWrite() time.Duration {
+	now := time.Now()
+	reservation := t.limiter.ReserveN(now, 1)
+	delay := reservation.DelayFrom(now)
+	if delay > shard.MaxHold/2 {
+		// The shard cuts this wait short, so the debt would grow without bound.
+		reservation.CancelAt(now)
+	}
+	return delay
+}

@@ -1,0 +1,166 @@
+package driver
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// An inline chunk shares the destination's log with client writes, which queue behind it. Its size
+// and the chunks in flight therefore grow with the pace, from one of minChunkBytes at minPace.
+const (
+	minChunkBytes     = 32 << 10
+	maxChunkBytes     = 256 << 10
+	maxChunksInFlight = 3
+)
+
+// minSnapshotDuration caps the pace above minPace: a burst would save a small migration little time.
+const minSnapshotDuration = 500 * time.Millisecond
+
+// snapshotTransfer sends one snapshot of the moving slots, from the destination's key cursor on.
+type snapshotTransfer struct {
+	mover    *Mover
+	spec     *api.MigrationSpec
+	stream   *stream
+	snapshot *storage.Snapshot
+	position protocol.Position
+	// estimatedBytes is the stored size of the moving slots.
+	estimatedBytes int64
+	// sent is the destination's progress once the chunks in flight have applied.
+	sent          protocol.Progress
+	inFlightCount int
+	limit         api.ImportLimit
+	// pace admits the bytes of chunks and tables at the rate that the destination has chosen.
+	pace   *rate.Limiter
+	buffer storage.Effects
+}
+
+// transferSnapshot uses its own connection, so that no control message queues behind a chunk.
+func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec) (err error) {
+	t := &snapshotTransfer{mover: m, spec: spec, pace: rate.NewLimiter(minPace, 2*maxBlockBytes)}
+	t.pace.AllowN(time.Now(), t.pace.Burst())
+	if t.stream, err = m.dialImportStream(ctx, spec); err != nil {
+		return err
+	}
+	if err := t.sendEntry(&protocol.Entry{Kind: protocol.KindBeginImport, Spec: spec}); err != nil {
+		return err
+	}
+	if t.sent, err = t.awaitAcks(0); err != nil {
+		return err
+	}
+	t.snapshot = m.shard.Store().TakeSnapshot(spec.Slots)
+	defer t.snapshot.Close()
+	if t.position, err = protocol.ReadSnapshotPosition(spec.ID, t.snapshot.GetIndex(), t.readRecord); err != nil {
+		return err
+	}
+	t.estimatedBytes = m.shard.Store().EstimateBytes(spec.Slots)
+	// A table must reach every replica, whereas an inline chunk needs only a quorum.
+	mayStage := !t.stream.greeting.HasInactiveReplica && t.estimatedBytes >= minStagedBytes
+	for !t.sent.IsSnapshotComplete {
+		// An abbreviated cursor may repeat keys, which a table must not.
+		if cursor := decodeCursor(t.sent.KeyCursor); mayStage && cursor.Slot != storage.ScriptSlot && !cursor.IsAbbreviated() {
+			mayStage = false
+			if err := t.sendTables(ctx); err != nil && ctx.Err() == nil {
+				m.config.Logger.Info("continuing the snapshot inside the destination's log", "migration", spec.ID, "cause", err)
+			}
+		} else if err := t.sendInlineChunk(ctx); err != nil {
+			return err
+		}
+	}
+	_, err = t.awaitAcks(0)
+	return err
+}
+
+func (t *snapshotTransfer) sendInlineChunk(ctx context.Context) error {
+	scale := max(1, int(t.pace.Limit()/minPace))
+	chunk := t.readChunk(protocol.ChooseEntryBytes(t.limit, min(scale*minChunkBytes, maxChunkBytes)))
+	if _, err := t.awaitAcks(min(scale, maxChunksInFlight) - 1); err != nil {
+		return err
+	}
+	if err := waitForTokens(ctx, t.pace, len(chunk.Data)); err != nil {
+		return err
+	}
+	return t.sendEntry(t.sent.AddChunk(chunk))
+}
+
+func (t *snapshotTransfer) sendEntry(entry *protocol.Entry) error {
+	entry.Epoch = t.spec.ID
+	t.inFlightCount++
+	return t.stream.writeEntry(entry)
+}
+
+// awaitAcks reads acknowledgements until at most maxInFlight entries lack one, and returns the
+// progress in the last.
+func (t *snapshotTransfer) awaitAcks(maxInFlight int) (progress protocol.Progress, err error) {
+	for ; t.inFlightCount > maxInFlight; t.inFlightCount-- {
+		ack, err := t.stream.readAck()
+		if err == nil && ack.Rejection != "" {
+			err = errors.New(ack.Rejection)
+		}
+		if err != nil {
+			t.stream.connection.Close() // The chunks in flight are void, so nothing may follow them.
+			return progress, err
+		}
+		progress, t.limit = ack.Progress, ack.Limit
+		if ack.BytesPerSecond > 0 {
+			t.pace.SetLimit(rate.Limit(min(ack.BytesPerSecond, max(float64(t.estimatedBytes)/minSnapshotDuration.Seconds(), minPace))))
+		}
+	}
+	return progress, nil
+}
+
+func (t *snapshotTransfer) readRecord(key string) []byte {
+	lower := formatRecordKey(key)
+	iterator := t.snapshot.NewIterator(storage.MetadataSlot, lower, append(bytes.Clone(lower), 0))
+	defer iterator.Close()
+	if !iterator.First() {
+		return nil
+	}
+	return bytes.Clone(iterator.Value())
+}
+
+// readChunk reads from the key cursor: first the scripts, then the moving slots. The chunk is
+// valid until the next call.
+func (t *snapshotTransfer) readChunk(maxBytes int) protocol.Chunk {
+	cursor, isLast := t.snapshot.ResolveCursor(decodeCursor(t.sent.KeyCursor)), false
+	t.buffer = t.buffer[:0]
+	if cursor.Slot == storage.ScriptSlot {
+		cursor = t.readScripts(cursor.Key, maxBytes)
+	}
+	if cursor.Slot != storage.ScriptSlot {
+		t.buffer, cursor, isLast = t.snapshot.ReadChunk(t.buffer, t.spec.Slots, cursor, maxBytes-len(t.buffer))
+	}
+	return protocol.Chunk{Payload: measureEffects(t.buffer), Snapshot: t.position, NextKey: encodeCursor(cursor), IsLast: isLast}
+}
+
+func (t *snapshotTransfer) readScripts(firstKey []byte, maxBytes int) (next storage.Cursor) {
+	scripts := t.snapshot.NewIterator(storage.ScriptSlot, firstKey, nil)
+	defer scripts.Close()
+	for scripts.First(); scripts.Valid(); scripts.Next() {
+		if len(t.buffer) >= maxBytes {
+			return storage.Cursor{Slot: storage.ScriptSlot, Key: bytes.Clone(scripts.Key())}
+		}
+		t.buffer = storage.AppendPut(t.buffer, storage.ScriptSlot, scripts.Key(), scripts.Value())
+	}
+	return storage.Cursor{}
+}
+
+func encodeCursor(cursor storage.Cursor) []byte {
+	return append(binary.BigEndian.AppendUint16(nil, uint16(cursor.Slot)), cursor.Abbreviate().Key...)
+}
+
+func decodeCursor(encoded []byte) storage.Cursor {
+	if len(encoded) < 2 {
+		return storage.Cursor{Slot: storage.ScriptSlot}
+	}
+	return storage.Cursor{Slot: slot.ID(binary.BigEndian.Uint16(encoded)), Key: encoded[2:]}
+}

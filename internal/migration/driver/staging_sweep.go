@@ -1,0 +1,101 @@
+package driver
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/fsutil"
+	"github.com/slotkv/slotkv/internal/base/slot"
+)
+
+const (
+	sweepInterval = 2 * time.Second
+	// maxStagedDuration is how long the tables of an ended import wait for the log to be truncated
+	// anyway. Forcing that costs a checkpoint, and frees only the tables that the store has replaced:
+	// the others are hard links to its files.
+	maxStagedDuration = 30 * time.Second
+)
+
+// scheduleStagingSweep makes runStagingSweeps look at the staging directory until it is empty.
+func (m *Mover) scheduleStagingSweep() {
+	select {
+	case m.sweepSignal <- struct{}{}:
+	default:
+	}
+}
+
+// endedImport is an import whose tables are still staged.
+type endedImport struct {
+	// lastIndex follows all of its entries.
+	lastIndex uint64
+	foundAt   time.Time
+}
+
+// runStagingSweeps deletes the tables of each ended import once the log has discarded its entries.
+// Until then this replica may replay them, or send them to a peer that must fetch their tables.
+func (m *Mover) runStagingSweeps() {
+	endedImports := map[string]endedImport{}
+	for previousIndex := uint64(0); clock.Sleep(m.lifetime, sweepInterval) == nil; {
+		directories, err := os.ReadDir(m.config.Directory)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			m.config.Logger.Warn("cannot list the staged tables", "error", err)
+		}
+		appliedIndex := m.shard.Store().GetAppliedIndex()
+		for _, directory := range directories {
+			m.sweepImportDirectory(directory.Name(), endedImports, appliedIndex == previousIndex)
+		}
+		previousIndex = appliedIndex
+		if len(directories) == 0 {
+			select {
+			case <-m.sweepSignal:
+			case <-m.lifetime.Done():
+			}
+		}
+	}
+}
+
+func (m *Mover) sweepImportDirectory(name string, endedImports map[string]endedImport, isIdle bool) {
+	var id tableID
+	if _, err := fmt.Sscanf(name, importDirectoryFormat, &id.Epoch, &id.FirstSlot); err != nil || id.FirstSlot >= slot.Count {
+		return
+	}
+	m.mutex.Lock()
+	hasEnded := m.state.HasImportEnded(id.Epoch, id.FirstSlot)
+	m.mutex.Unlock()
+	if !hasEnded {
+		return
+	}
+	log, store := m.shard.GetReplica(), m.shard.Store()
+	ended, isKnown := endedImports[name]
+	if !isKnown {
+		ended = endedImport{store.GetAppliedIndex(), time.Now()}
+		endedImports[name] = ended
+	}
+	if log.GetStatus().FirstIndex > ended.lastIndex {
+		delete(endedImports, name)
+		if err := m.removeImportDirectory(filepath.Join(m.config.Directory, name)); err != nil {
+			m.config.Logger.Warn("cannot delete staged tables", "error", err)
+		}
+	} else if isIdle || m.isSpaceLow() {
+		log.DiscardLog(ended.lastIndex)
+	} else if time.Since(ended.foundAt) >= maxStagedDuration {
+		log.DiscardLog(store.GetAppliedIndex()) // One checkpoint serves the younger imports too.
+	}
+}
+
+func (m *Mover) removeImportDirectory(path string) error {
+	files, err := os.ReadDir(path)
+	for _, file := range files {
+		if !m.shard.Store().IsDiskFull() {
+			err = errors.Join(err, fsutil.RemoveGradually(m.lifetime, vfs.Default, filepath.Join(path, file.Name())))
+		}
+	}
+	return errors.Join(err, os.RemoveAll(path))
+}

@@ -1,0 +1,93 @@
+package driver
+
+import (
+	"fmt"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// The ownership records are the keys of storage.MetadataSlot in [recordPrefix, recordPrefixEnd).
+const (
+	recordPrefix    = "ownership/"
+	recordPrefixEnd = "ownership0"
+)
+
+// stateStore implements protocol.Store on the apply goroutine. A payload is storage.Effects or a
+// stagedTable.
+type stateStore struct {
+	mover   *Mover
+	effects storage.Effects
+}
+
+func formatRecordKey(key string) []byte { return []byte(recordPrefix + key) }
+
+func (s *stateStore) PutRecord(key string, value []byte) {
+	s.effects = storage.AppendPut(s.effects[:0], storage.MetadataSlot, formatRecordKey(key), value)
+	s.mover.shard.Store().Apply(s.effects)
+}
+
+func (s *stateStore) DeleteRecord(key string) {
+	s.effects = storage.AppendDelete(s.effects[:0], storage.MetadataSlot, formatRecordKey(key))
+	s.mover.shard.Store().Apply(s.effects)
+}
+
+func (s *stateStore) ClearSlots(slots slot.Set) { s.mover.shard.Store().ClearSlots(slots) }
+
+func (s *stateStore) InspectPayload(entry *protocol.Entry, spec *api.MigrationSpec) (protocol.Payload, error) {
+	payload, err := measurePayload(entry)
+	if err != nil || entry.IsStaged {
+		return payload, err
+	}
+	for group := range storage.Effects(entry.Payload).IterateGroups() {
+		if !spec.Slots.Contains(group.Slot) && !isScriptLoad(group) {
+			return protocol.Payload{}, fmt.Errorf("the payload changes slot %d, which the import does not cover", group.Slot)
+		}
+	}
+	return payload, nil
+}
+
+func (s *stateStore) ApplyPayload(entry *protocol.Entry, spec *api.MigrationSpec) {
+	if !entry.IsStaged {
+		s.mover.shard.Store().Apply(entry.Payload)
+		return
+	}
+	table, _ := decodeStagedTable(entry) // InspectPayload has accepted it.
+	s.mover.shard.Store().IngestTable(s.mover.getTablePath(table.tableID), spec.Slots)
+}
+
+// isScriptLoad reports whether group only adds scripts. A SCRIPT FLUSH does not travel with a
+// migration, because it would remove the scripts of the destination's other slots.
+func isScriptLoad(group storage.Group) bool {
+	if group.Slot != storage.ScriptSlot {
+		return false
+	}
+	for operation := range group.Effects.IterateOperations() {
+		if operation.Kind != storage.OperationPut {
+			return false
+		}
+	}
+	return true
+}
+
+// measurePayload validates and measures the payload of an entry from another process.
+func measurePayload(entry *protocol.Entry) (protocol.Payload, error) {
+	if entry.IsStaged {
+		table, err := decodeStagedTable(entry)
+		return protocol.Payload{Data: entry.Payload, OperationCount: table.KeyCount, ByteCount: table.ByteCount}, err
+	}
+	if err := storage.Effects(entry.Payload).Validate(); err != nil {
+		return protocol.Payload{}, err
+	}
+	return measureEffects(entry.Payload), nil
+}
+
+func measureEffects(effects storage.Effects) protocol.Payload {
+	payload := protocol.Payload{Data: effects, ByteCount: uint64(len(effects))}
+	for group := range effects.IterateGroups() {
+		payload.OperationCount += uint64(group.OperationCount)
+	}
+	return payload
+}

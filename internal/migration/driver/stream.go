@@ -1,0 +1,144 @@
+package driver
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/migration/failpoint"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+// An import stream carries frames, each a big-endian 32-bit length and a body. The destination
+// sends a greeting and then one pacedAck for each encoded protocol.Entry of the source, in
+// order. transport.WireVersion versions it.
+const (
+	frameHeaderBytes = 4
+	// maxFrameBytes admits the largest transaction on top of a full batch, within a Raft entry.
+	maxFrameBytes = 72 << 20
+)
+
+// greeting says whether the replica leads the destination.
+type greeting struct {
+	IsLeader bool   `json:"is_leader"`
+	Leader   string `json:"leader"`
+	Term     uint64 `json:"term"`
+	// Replicas are all members. The leader is last, so in a chain it forwards nothing.
+	Replicas           []string `json:"replicas"`
+	HasInactiveReplica bool     `json:"has_inactive_replica"`
+}
+
+// pacedAck answers an entry. For an ImportChunk it also sets the rate of the sender.
+type pacedAck struct {
+	protocol.Ack
+	BytesPerSecond float64 `json:"bytes_per_second,omitzero"`
+}
+
+func formatImportStreamName(destination api.ShardID) string {
+	return fmt.Sprintf("import/%d", destination)
+}
+
+// stream reads and writes frames. One goroutine may read while another writes.
+type stream struct {
+	connection  net.Conn
+	reader      *bufio.Reader
+	readBuffer  []byte
+	writeBuffer []byte
+	// greeting is set on a dialed import stream.
+	greeting greeting
+}
+
+func newStream(connection net.Conn) *stream {
+	return &stream{connection: connection, reader: bufio.NewReader(connection)}
+}
+
+// dialImportStream connects to the leader of the destination, directly or through one of its
+// followers, retrying until ctx ends, which also closes the stream.
+func (m *Mover) dialImportStream(ctx context.Context, spec *api.MigrationSpec) (*stream, error) {
+	destination := m.getPeerGroup(spec.Destination, spec.DestinationPeers)
+	return transport.FindLeader(ctx, destination, func(attempt context.Context, route transport.Route) (*stream, error) {
+		name := formatImportStreamName(spec.Destination)
+		if route.IsRelayed {
+			name = formatRelayStreamName(spec.Destination)
+		}
+		connection, err := m.config.Endpoint.DialStream(attempt, route.Address, name)
+		if err != nil {
+			return nil, err
+		}
+		stopClosing := context.AfterFunc(attempt, func() { connection.Close() })
+		connected := newStream(connection)
+		hello := &connected.greeting
+		if err := connected.readJSON(hello); err != nil {
+			return nil, err
+		}
+		// The redirects of the cutover must name this leader, with or without a controller.
+		m.config.View.ObserveLeader(spec.Destination, hello.Leader, hello.Term)
+		if !hello.IsLeader {
+			return nil, transport.NewNotLeaderError(hello.Leader)
+		}
+		if !stopClosing() {
+			return nil, context.Cause(attempt)
+		}
+		context.AfterFunc(ctx, func() { connection.Close() })
+		return connected, nil
+	})
+}
+
+func (s *stream) writeEntry(entry *protocol.Entry) error {
+	failpoint.Reach(StepSend, string(entry.Kind))
+	return s.writeFrame(entry.AppendHeader(s.beginFrame()), entry.Payload)
+}
+
+func (s *stream) writeJSON(value any) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return s.writeFrame(append(s.beginFrame(), body...), nil)
+}
+
+func (s *stream) beginFrame() []byte { return append(s.writeBuffer[:0], 0, 0, 0, 0) }
+
+// writeFrame sends head, which beginFrame started, and tail as one frame.
+func (s *stream) writeFrame(head, tail []byte) error {
+	s.writeBuffer = head
+	binary.BigEndian.PutUint32(head, uint32(len(head)-frameHeaderBytes+len(tail)))
+	buffers := net.Buffers{head, tail}
+	_, err := buffers.WriteTo(s.connection)
+	return err
+}
+
+// appendFrame appends the body of the next frame to buffer.
+func (s *stream) appendFrame(buffer []byte) ([]byte, error) {
+	var header [frameHeaderBytes]byte
+	if _, err := io.ReadFull(s.reader, header[:]); err != nil {
+		return buffer, err
+	}
+	length := int(binary.BigEndian.Uint32(header[:]))
+	if length > maxFrameBytes {
+		return buffer, fmt.Errorf("frame of %d bytes exceeds the limit of %d", length, maxFrameBytes)
+	}
+	start := len(buffer)
+	buffer = slices.Grow(buffer, length)[:start+length]
+	_, err := io.ReadFull(s.reader, buffer[start:])
+	return buffer, err
+}
+
+func (s *stream) readJSON(value any) (err error) {
+	if s.readBuffer, err = s.appendFrame(s.readBuffer[:0]); err != nil {
+		return err
+	}
+	return json.Unmarshal(s.readBuffer, value)
+}
+
+func (s *stream) readAck() (ack pacedAck, err error) {
+	err = s.readJSON(&ack)
+	return ack, err
+}

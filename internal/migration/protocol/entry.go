@@ -1,0 +1,132 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// FormatVersion is the version of encoded entries and of the stored records.
+const FormatVersion = 1
+
+// entryPrefixBytes is the size of the version byte and the header length.
+const entryPrefixBytes = 5
+
+// Kind identifies the apply rule of an entry.
+type Kind string
+
+// Entries of any shard's log.
+const (
+	KindInitialize     Kind = "initialize"
+	KindSetImportLimit Kind = "set_import_limit"
+	KindRetire         Kind = "retire"
+)
+
+// Entries of the source's log.
+const (
+	KindBeginExport Kind = "begin_export"
+	KindAdvanceLog  Kind = "advance_log"
+	KindHandoff     Kind = "handoff"
+	KindAbort       Kind = "abort"
+	KindPurge       Kind = "purge"
+)
+
+// Entries of the destination's log. The source sends them as messages.
+const (
+	KindBeginImport   Kind = "begin_import"
+	KindImportChunk   Kind = "import_chunk"
+	KindImportChanges Kind = "import_changes"
+	KindActivate      Kind = "activate"
+	KindDiscard       Kind = "discard"
+)
+
+// Entry is an ownership entry of a shard's log. Each field names the kinds that use it.
+type Entry struct {
+	Kind  Kind      `json:"kind"`
+	Epoch api.Epoch `json:"epoch,omitzero"`
+	// Spec: BeginExport, Abort, BeginImport, Discard.
+	Spec *api.MigrationSpec `json:"spec,omitzero"`
+	// Slots: Initialize, Activate.
+	Slots *slot.Set `json:"slots,omitzero"`
+	// Index is a source log index. Handoff and Activate: the final index. ImportChanges: the
+	// expected stream cursor. AdvanceLog: the last index that is no longer needed.
+	Index uint64 `json:"index,omitzero"`
+	// FinalChangesStart: Handoff and Activate, if their payload holds the changes after this source
+	// log index up to Index.
+	FinalChangesStart uint64 `json:"final_changes_start,omitzero"`
+	// Position: the snapshot's for ImportChunk, and the new stream cursor for ImportChanges.
+	Position Position `json:"position,omitzero"`
+	// FirstKey and NextKey are the key cursor before and after an ImportChunk.
+	FirstKey []byte `json:"first_key,omitzero"`
+	NextKey  []byte `json:"next_key,omitzero"`
+	// IsLast marks the end of the snapshot for ImportChunk. For ImportChanges it marks the drain
+	// during a hold, which the import limit does not delay.
+	IsLast bool `json:"is_last,omitzero"`
+	// IsStaged marks an ImportChunk whose payload describes a file that the replicas already hold.
+	IsStaged bool `json:"is_staged,omitzero"`
+	// HotSlots is a hint on ImportChanges that apply ignores: the slots worth caching before the cutover.
+	HotSlots []slot.ID `json:"hot_slots,omitzero"`
+	// Digest covers all payloads up to and including that of this ImportChunk or ImportChanges. For
+	// Handoff and Activate it covers only their own.
+	Digest Digest `json:"digest,omitzero"`
+	// Outcome: Handoff, Abort, Purge, Activate, Discard.
+	Outcome Outcome `json:"outcome,omitzero"`
+	// Limit: SetImportLimit.
+	Limit api.ImportLimit `json:"limit,omitzero"`
+	// Payload: ImportChunk, ImportChanges, Handoff, Activate. Only the Store interprets it.
+	Payload []byte `json:"-"`
+}
+
+// AppendHeader appends the encoding of e, up to its payload, to buffer. The payload follows it
+// verbatim, so a sender need not copy it.
+func (e *Entry) AppendHeader(buffer []byte) []byte {
+	header := encodeJSON(e)
+	buffer = append(buffer, FormatVersion)
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(header)))
+	return append(buffer, header...)
+}
+
+// Append appends the encoding of e to buffer.
+func (e *Entry) Append(buffer []byte) []byte { return append(e.AppendHeader(buffer), e.Payload...) }
+
+// DecodeEntry decodes an entry and checks that it has the fields that its kind requires. The
+// payload aliases data.
+func DecodeEntry(data []byte) (*Entry, error) {
+	if len(data) < entryPrefixBytes || data[0] != FormatVersion {
+		return nil, fmt.Errorf("ownership entry of %d bytes does not have format version %d", len(data), FormatVersion)
+	}
+	headerBytes, body := uint64(binary.BigEndian.Uint32(data[1:])), data[entryPrefixBytes:]
+	if headerBytes > uint64(len(body)) {
+		return nil, fmt.Errorf("ownership entry header of %d bytes exceeds the remaining %d bytes", headerBytes, len(body))
+	}
+	entry := &Entry{Payload: body[headerBytes:]}
+	if err := json.Unmarshal(body[:headerBytes], entry); err != nil {
+		return nil, fmt.Errorf("invalid ownership entry header: %w", err)
+	}
+	switch entry.Kind {
+	case KindBeginExport, KindAbort, KindBeginImport, KindDiscard:
+		if entry.Spec == nil || entry.Spec.ID != entry.Epoch || entry.Spec.Slots.IsEmpty() {
+			return nil, fmt.Errorf("%s entry has no specification with epoch %d and at least one slot", entry.Kind, entry.Epoch)
+		}
+	case KindInitialize, KindActivate:
+		if entry.Slots == nil {
+			return nil, fmt.Errorf("%s entry has no slots", entry.Kind)
+		}
+	case KindSetImportLimit, KindRetire, KindAdvanceLog, KindHandoff, KindPurge, KindImportChunk, KindImportChanges:
+	default:
+		return nil, fmt.Errorf("unknown ownership entry kind %q", entry.Kind)
+	}
+	return entry, nil
+}
+
+// encodeJSON encodes a type of this package; all of them are encodable.
+func encodeJSON(value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("migration: encode %T: %v", value, err))
+	}
+	return encoded
+}

@@ -1,0 +1,55 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// Changes are the coalesced effects on the moving slots in a range of the source's log.
+type Changes struct {
+	Payload
+	End Position
+	// IsTruncated reports that applied entries follow End.
+	IsTruncated bool
+}
+
+// ExportHost is the environment of an Exporter, for one tenure of the source's leader. No method
+// waits for another process or calls back into the Exporter; each names the event that follows it.
+type ExportHost interface {
+	// GetExport returns the applied record. HandleRecordChange follows an applied outcome.
+	GetExport() Export
+	// Propose appends entry to the source's log, after all effects so far. HandleApplied follows,
+	// unless the tenure ends.
+	Propose(entry *Entry)
+	// ReadChanges reads the applied entries after start, until the payload has about maxBytes.
+	ReadChanges(start Position, maxBytes int) (Changes, error)
+	GetLogBytes() int64
+	FindBusiestSlot() slot.ID
+
+	// Send sends entry to the destination's leader, connecting if needed. HandleAck follows for
+	// each entry, in order, or else HandleDisconnect.
+	Send(entry *Entry)
+	// Disconnect closes the connection. None of its events follows.
+	Disconnect()
+
+	// StartSnapshot sends the chunks from the destination's key cursor on, from a snapshot that is
+	// not older than BeginExport. HandleSnapshotEnd follows, whether or not that succeeds.
+	StartSnapshot()
+	// StopSnapshot cancels the transfer. HandleSnapshotEnd does not follow.
+	StopSnapshot()
+
+	// HoldWrites stops all new effects on the moving slots. HandleDrained follows once the earlier
+	// ones have applied, or else HandleBuildInProgress, unless ReleaseHold comes first.
+	HoldWrites()
+	// HoldReads extends the hold to reads. It fails if one is still running at deadline.
+	HoldReads(deadline time.Time) error
+	ReleaseHold()
+	// Throttle limits the transactions on the moving slots; 0 removes the limit.
+	Throttle(writesPerSecond float64)
+
+	// Report sends status to the controller. A terminal status is repeated until the controller has
+	// committed it, and HandleReported follows.
+	Report(status api.Migration)
+}

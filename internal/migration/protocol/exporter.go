@@ -1,0 +1,332 @@
+package protocol
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// phase is the volatile step of an export. A new leader derives it from the export record and the
+// destination's progress.
+type phase uint8
+
+const (
+	// phaseSynchronizing asks the destination for its progress until its snapshot is complete.
+	phaseSynchronizing phase = iota
+	phaseStreaming
+	// phaseHolding waits for the writes in flight, and phaseDraining for the destination.
+	phaseHolding
+	phaseDraining
+	// phaseDeciding waits for a proposed Handoff or Abort. Nothing is released meanwhile.
+	phaseDeciding
+	// phaseConcluding delivers the committed outcome to the destination and the controller.
+	phaseConcluding
+	phasePurging
+)
+
+const (
+	// tickInterval paces measurement, probes and retries. No step of a cutover waits for it.
+	tickInterval   = 100 * time.Millisecond
+	reportInterval = 250 * time.Millisecond
+	// advanceLogInterval paces the entries that let the source's replicas truncate their logs.
+	advanceLogInterval = time.Second
+	// reconnectDelay keeps a destination that rejects or disconnects at once from causing a busy loop.
+	reconnectDelay = 5 * time.Millisecond
+)
+
+// request is a message that the destination has not acknowledged.
+type request struct {
+	kind   Kind
+	sentAt time.Time
+	// digest is what the destination must have computed after an ImportChanges.
+	digest      Digest
+	isTruncated bool
+}
+
+// Exporter drives one export on the source's leader, for one tenure. Its methods must not be called
+// concurrently. The caller drops it when the tenure ends or the export record is purged.
+type Exporter struct {
+	host   ExportHost
+	spec   *api.MigrationSpec
+	limits Limits
+	now    time.Time
+	phase  phase
+
+	// acknowledged is committed at the destination, and sent is what it will be after inFlight.
+	acknowledged, sent Progress
+	importLimit        api.ImportLimit
+	batchBytes         int
+	inFlight           []request
+	ackTimeout         time.Duration
+	lastAckAt          time.Time
+	// sendAt is the earliest time of the next message outside a hold.
+	sendAt            time.Time
+	isSnapshotRunning bool
+	snapshotStartedAt time.Time
+	snapshotTimeout   time.Duration
+
+	cutover     cutover
+	control     convergenceControl
+	status      api.MigrationProgress
+	progressAt  time.Time
+	lastFailure string
+
+	tickAt, reportAt, advanceLogAt time.Time
+	isDestinationDone, isReported  bool
+}
+
+// StartExporter resumes the export that host.GetExport returns. estimatedBytes is only reported.
+func StartExporter(now time.Time, host ExportHost, limits Limits, estimatedBytes int64) *Exporter {
+	e := &Exporter{
+		host: host, spec: host.GetExport().Spec, limits: limits, ackTimeout: limits.AckTimeout, snapshotTimeout: limits.SnapshotTimeout,
+		status:     api.MigrationProgress{EstimatedBytes: estimatedBytes},
+		batchBytes: min(initialBatchBytes, limits.MaxBatchBytes),
+		progressAt: now, tickAt: now.Add(tickInterval), advanceLogAt: now.Add(advanceLogInterval),
+	}
+	e.HandleRecordChange(now)
+	return e
+}
+
+// NextDeadline returns the time at which HandleDeadline must run.
+func (e *Exporter) NextDeadline() time.Time {
+	deadline := e.tickAt
+	if e.isHoldTimed() && e.cutover.deadline.Before(deadline) {
+		deadline = e.cutover.deadline
+	}
+	if e.sendAt.After(e.now) && e.sendAt.Before(deadline) {
+		deadline = e.sendAt
+	}
+	return deadline
+}
+
+// HandleDeadline runs the timeouts and the periodic work that are due.
+func (e *Exporter) HandleDeadline(now time.Time) {
+	e.now = now
+	if e.isHoldTimed() && !now.Before(e.cutover.deadline) {
+		e.abandonHold("the drain missed its deadline")
+	}
+	if !now.Before(e.tickAt) {
+		e.tickAt = now.Add(tickInterval)
+		e.checkAckTimeout()
+		if e.phase < phaseDeciding {
+			e.superviseExport()
+		}
+	}
+	e.sendMessages()
+}
+
+// HandleRecordChange notices an outcome, also one that another proposer has committed.
+func (e *Exporter) HandleRecordChange(now time.Time) {
+	e.now = now
+	if export := e.host.GetExport(); !export.IsLive() && e.phase < phaseConcluding {
+		e.beginConclusion(export)
+	}
+	e.sendMessages()
+}
+
+// HandleApplied receives the result of an entry that the Exporter has proposed.
+func (e *Exporter) HandleApplied(now time.Time, kind Kind, ack Ack) {
+	e.now = now
+	if export := e.host.GetExport(); kind == KindHandoff && export.IsLive() {
+		e.phase = phaseDraining
+		e.abandonHold(ack.Rejection)
+	}
+	e.HandleRecordChange(now)
+}
+
+// HandleAck receives the destination's answer to the oldest unacknowledged message.
+func (e *Exporter) HandleAck(now time.Time, ack Ack) {
+	answered := e.inFlight[0]
+	e.now, e.lastAckAt, e.inFlight = now, now, e.inFlight[1:]
+	switch {
+	case ack.Rejection != "" && answered.kind == KindBeginImport:
+		e.abortExport("the destination refused the import: %s", ack.Rejection)
+	case ack.Rejection != "":
+		// A deposed leader of the source may have moved the cursor.
+		e.resetConnection(ack.Rejection)
+	case answered.kind == KindBeginImport:
+		e.handleProbeAck(ack)
+	case answered.kind == KindImportChanges:
+		e.handleChangesAck(answered, ack)
+	default:
+		e.isDestinationDone = true
+		if export := e.host.GetExport(); export.IsHandedOff() {
+			e.host.Report(describeEnd(e.spec, e.completeOutcome(export.Outcome)))
+		}
+		e.purgeIfConcluded()
+	}
+	e.sendMessages()
+}
+
+// HandleDisconnect reports that the connection to the destination has failed.
+func (e *Exporter) HandleDisconnect(now time.Time, cause error) {
+	e.now = now
+	e.resetConnection(cause.Error())
+	e.sendMessages()
+}
+
+// HandleSnapshotEnd reports that the chunk transfer has ended, with cause if it failed.
+func (e *Exporter) HandleSnapshotEnd(now time.Time, cause error) {
+	e.now, e.sendAt, e.isSnapshotRunning = now, now, false
+	if cause != nil {
+		e.lastFailure, e.sendAt = cause.Error(), now.Add(tickInterval)
+	}
+	e.sendMessages()
+}
+
+// HandleReported reports that the controller has committed the terminal status.
+func (e *Exporter) HandleReported(now time.Time) {
+	e.now, e.isReported = now, true
+	e.purgeIfConcluded()
+}
+
+// HandleDestinationRemoved reports that the destination has left the cluster, so a rollback need not
+// reach it.
+func (e *Exporter) HandleDestinationRemoved(now time.Time) {
+	if export := e.host.GetExport(); e.phase == phaseConcluding && !export.IsHandedOff() {
+		e.now, e.isDestinationDone = now, true
+		e.purgeIfConcluded()
+	}
+}
+
+// GetStatus returns the status of a live export.
+func (e *Exporter) GetStatus() api.Migration {
+	status := api.Migration{MigrationSpec: *e.spec, State: api.MigrationConnecting, UpdatedAt: e.now, Progress: e.status}
+	switch {
+	case !e.cutover.heldAt.IsZero():
+		status.State = api.MigrationPaused
+	case e.acknowledged.IsSnapshotComplete:
+		status.State = api.MigrationReplicating
+	case e.isSnapshotRunning || e.acknowledged.SnapshotBytes > 0:
+		status.State = api.MigrationSnapshotting
+	}
+	if e.status.ThrottlePerSecond > 0 {
+		status.Message = "throttled: " + e.control.divergence
+	}
+	if e.lastFailure != "" && e.now.Sub(e.progressAt) >= e.limits.AckTimeout {
+		status.Message = "no progress; last failure: " + e.lastFailure
+	}
+	return status
+}
+
+// sendMessages sends whatever the phase calls for and has not sent yet.
+func (e *Exporter) sendMessages() {
+	maySend := len(e.inFlight) == 0 && !e.now.Before(e.sendAt)
+	switch {
+	case e.phase == phaseSynchronizing && maySend:
+		// BeginImport is idempotent, so it is also the probe that keeps the connection warm.
+		e.sendAt = e.now.Add(tickInterval)
+		e.sendEntry(&Entry{Kind: KindBeginImport, Spec: e.spec}, false)
+	case e.phase == phaseStreaming:
+		e.streamChanges()
+	case e.phase == phaseDraining:
+		e.drainChanges()
+	case e.phase == phaseConcluding && maySend && !e.isDestinationDone:
+		export := e.host.GetExport()
+		export.Outcome = e.completeOutcome(export.Outcome)
+		e.sendEntry(export.NewOutcomeEntry(), false)
+	}
+}
+
+func (e *Exporter) sendEntry(entry *Entry, isTruncated bool) {
+	entry.Epoch = e.spec.ID
+	e.inFlight = append(e.inFlight, request{kind: entry.Kind, sentAt: e.now, digest: entry.Digest, isTruncated: isTruncated})
+	e.host.Send(entry)
+}
+
+func (e *Exporter) handleProbeAck(ack Ack) {
+	e.recordProgress(ack)
+	switch {
+	case e.phase != phaseSynchronizing:
+	case ack.Progress.IsSnapshotComplete:
+		e.stopSnapshot()
+		e.phase, e.sent, e.sendAt = phaseStreaming, ack.Progress, e.now
+		e.control.meter.reset()
+	case !e.isSnapshotRunning:
+		e.isSnapshotRunning, e.snapshotStartedAt = true, e.now
+		e.host.StartSnapshot()
+	case min(e.now.Sub(e.snapshotStartedAt), e.now.Sub(e.progressAt)) >= e.snapshotTimeout:
+		e.lastFailure = fmt.Sprintf("the snapshot transfer made no progress for %v", e.snapshotTimeout)
+		e.snapshotTimeout *= 2
+		e.stopSnapshot()
+	}
+}
+
+func (e *Exporter) recordProgress(ack Ack) {
+	if ack.Progress.Digest != e.acknowledged.Digest {
+		e.progressAt, e.ackTimeout = e.now, e.limits.AckTimeout
+	}
+	e.acknowledged, e.importLimit = ack.Progress, ack.Limit
+	e.acknowledged.describe(&e.status)
+}
+
+func (e *Exporter) checkAckTimeout() {
+	if len(e.inFlight) > 0 && min(e.now.Sub(e.inFlight[0].sentAt), e.now.Sub(e.lastAckAt)) >= e.ackTimeout {
+		cause := fmt.Sprintf("no acknowledgement within %v", e.ackTimeout)
+		e.ackTimeout = min(2*e.ackTimeout, e.limits.StallTimeout/4)
+		e.resetConnection(cause)
+	}
+}
+
+// resetConnection forgets what is in flight. The next probe tells how much of it has committed.
+func (e *Exporter) resetConnection(cause string) {
+	e.host.Disconnect()
+	e.stopSnapshot()
+	e.inFlight, e.lastFailure, e.sendAt = nil, cause, e.now.Add(reconnectDelay)
+	if e.isHoldTimed() {
+		e.abandonHold(cause)
+	}
+	if e.phase == phaseStreaming {
+		e.phase = phaseSynchronizing
+	}
+	e.control.meter.reset()
+}
+
+func (e *Exporter) stopSnapshot() {
+	if e.isSnapshotRunning {
+		e.isSnapshotRunning = false
+		e.host.StopSnapshot()
+	}
+}
+
+func (e *Exporter) abortExport(format string, arguments ...any) {
+	if e.phase >= phaseDeciding {
+		return
+	}
+	e.stopSnapshot()
+	e.releaseHold()
+	e.phase = phaseDeciding
+	outcome := Outcome{State: api.MigrationFailed, Message: fmt.Sprintf(format, arguments...), DecidedAt: e.now, Progress: e.status}
+	e.host.Propose(&Entry{Kind: KindAbort, Epoch: e.spec.ID, Spec: e.spec, Outcome: outcome})
+}
+
+func (e *Exporter) beginConclusion(export Export) {
+	e.phase, e.sendAt = phaseConcluding, e.now
+	if len(e.inFlight) > 0 {
+		e.host.Disconnect()
+		e.inFlight = nil
+	}
+	// Activate leaves first, so that it precedes the redirected clients at the destination.
+	e.sendMessages()
+	e.releaseHold()
+	e.stopSnapshot()
+	e.setThrottle(0)
+	// A rollback does not wait for the destination, which may be its cause.
+	if !export.IsHandedOff() {
+		e.host.Report(describeEnd(e.spec, e.completeOutcome(export.Outcome)))
+	}
+}
+
+// completeOutcome adds the part of the pause that followed the proposal of outcome.
+func (e *Exporter) completeOutcome(outcome Outcome) Outcome {
+	outcome.Progress.PauseMicros = max(outcome.Progress.PauseMicros, e.measurePause())
+	return outcome
+}
+
+func (e *Exporter) purgeIfConcluded() {
+	if e.phase == phaseConcluding && e.isDestinationDone && e.isReported {
+		e.phase = phasePurging
+		e.host.Propose(&Entry{Kind: KindPurge, Epoch: e.spec.ID, Outcome: e.completeOutcome(Outcome{})})
+	}
+}

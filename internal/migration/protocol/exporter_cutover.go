@@ -1,0 +1,182 @@
+package protocol
+
+import "time"
+
+const (
+	// A round sends everything that has applied and waits for its acknowledgement, so its duration
+	// predicts the drain. The hold starts after a round of at most initialRoundLimit. The limit
+	// grows by 1/roundLimitDivisor of the time spent waiting for one, which bounds that wait.
+	initialRoundLimit = 1500 * time.Microsecond
+	roundLimitDivisor = 25
+	// Client writes at the destination queue behind a batch, so batches start at initialBatchBytes
+	// and double with each tick in which the stream has not caught up.
+	initialBatchBytes = 32 << 10
+)
+
+// cutover is the state of the attempts to hold writes and hand off.
+type cutover struct {
+	// caughtUpAt is the end of the first round since the last attempt.
+	caughtUpAt time.Time
+	// attemptCount counts the abandoned holds.
+	attemptCount int
+	// heldAt is zero unless writes are held.
+	heldAt   time.Time
+	deadline time.Time
+	// buildsDelayedAt is zero unless the last hold met a build and left new builds delayed.
+	buildsDelayedAt time.Time
+}
+
+// streamChanges pipelines batches while the stream lags, and sends one round at a time otherwise.
+func (e *Exporter) streamChanges() {
+	for e.phase == phaseStreaming && !e.now.Before(e.sendAt) && e.hasRoomForBatch() {
+		if changes, isRead := e.readChanges(ChooseEntryBytes(e.importLimit, e.batchBytes)); isRead {
+			e.sendChanges(changes)
+		}
+	}
+}
+
+func (e *Exporter) hasRoomForBatch() bool {
+	count := len(e.inFlight)
+	return count == 0 || count < e.limits.MaxBatchesInFlight && e.inFlight[count-1].isTruncated
+}
+
+// readChanges returns the changes that have not been sent, or aborts the export.
+func (e *Exporter) readChanges(maxBytes int) (_ Changes, isRead bool) {
+	changes, err := e.host.ReadChanges(e.sent.Stream, maxBytes)
+	if err != nil {
+		e.abortExport("the source cannot read its log after index %d: %v", e.sent.Stream.Index, err)
+	}
+	return changes, err == nil
+}
+
+func (e *Exporter) sendChanges(changes Changes) {
+	entry := e.sent.addChanges(changes)
+	entry.IsLast = e.phase == phaseDraining
+	e.sendEntry(entry, changes.IsTruncated)
+}
+
+func (e *Exporter) handleChangesAck(answered request, ack Ack) {
+	if ack.Progress.Digest != answered.digest {
+		e.resetConnection("the destination's digest differs from the source's")
+		return
+	}
+	e.recordProgress(ack)
+	e.progressAt = e.now
+	if e.phase != phaseStreaming || answered.isTruncated {
+		return
+	}
+	e.control.hasCaughtUp = true
+	if ack.IsWarming {
+		return
+	}
+	if e.cutover.caughtUpAt.IsZero() {
+		e.cutover.caughtUpAt = e.now
+	}
+	if e.now.Sub(answered.sentAt) <= initialRoundLimit+e.now.Sub(e.cutover.caughtUpAt)/roundLimitDivisor {
+		e.beginHold()
+	}
+}
+
+func (e *Exporter) beginHold() {
+	timeout := e.limits.HoldTimeout + e.limits.HoldTimeout*time.Duration(e.cutover.attemptCount)/4
+	e.phase = phaseHolding
+	e.cutover.caughtUpAt, e.cutover.heldAt, e.cutover.deadline = time.Time{}, e.now, e.now.Add(timeout)
+	e.host.HoldWrites()
+}
+
+// HandleDrained reports that every effect from before the hold has applied.
+func (e *Exporter) HandleDrained(now time.Time) {
+	e.now = now
+	if e.phase == phaseHolding {
+		e.phase = phaseDraining
+	}
+	e.sendMessages()
+}
+
+// HandleBuildInProgress reports that no hold began, because a command is building a large key in
+// several entries. New builds stay delayed until ReleaseHold.
+func (e *Exporter) HandleBuildInProgress(now time.Time) {
+	e.now = now
+	if e.phase != phaseHolding {
+		return
+	}
+	e.phase, e.sendAt, e.cutover.heldAt = phaseStreaming, now.Add(tickInterval), time.Time{}
+	if e.cutover.buildsDelayedAt.IsZero() {
+		e.cutover.buildsDelayedAt = now
+	}
+	if now.Sub(e.cutover.buildsDelayedAt) >= e.limits.BuildTimeout {
+		e.abortExport("a command has been building a large key in the moving slots for %v", e.limits.BuildTimeout)
+	}
+}
+
+// drainChanges sends the rest of the stream, and proposes Handoff once all of it is acknowledged or
+// fits into that entry.
+func (e *Exporter) drainChanges() {
+	applied := e.host.GetExport().Changes
+	for e.sent.Stream.Index < applied.Index && e.hasRoomForBatch() {
+		changes, isRead := e.readChanges(e.limits.MaxBatchBytes)
+		if !isRead {
+			return
+		}
+		if len(e.inFlight) == 0 && changes.End.Index >= applied.Index && len(changes.Data) <= e.limits.MaxFinalChangeBytes {
+			e.proposeHandoff(changes, applied)
+			return
+		}
+		e.sendChanges(changes)
+	}
+	if len(e.inFlight) == 0 {
+		e.proposeHandoff(Changes{End: e.acknowledged.Stream}, applied)
+	}
+}
+
+// proposeHandoff includes rest, the changes after the acknowledged ones. applied is the source's count.
+func (e *Exporter) proposeHandoff(rest Changes, applied Position) {
+	final := rest.End
+	// One count comes from apply and the other from the snapshot and the log, through the destination.
+	if final.WriteCount != applied.WriteCount {
+		e.abortExport("the destination received %d of %d writes up to index %d", final.WriteCount, applied.WriteCount, final.Index)
+		return
+	}
+	// A read that outlasted Handoff could see Purge delete its keys.
+	if err := e.host.HoldReads(e.cutover.deadline); err != nil {
+		e.abandonHold("a read of the moving slots was still running at the deadline")
+		return
+	}
+	e.phase, e.status.LagBytes = phaseDeciding, 0
+	outcome := e.completeOutcome(Outcome{DecidedAt: e.now, Progress: e.status})
+	outcome.Progress.ChangeBytes += int64(rest.ByteCount)
+	handoff := &Entry{Kind: KindHandoff, Epoch: e.spec.ID, Index: final.Index, Outcome: outcome}
+	if start := e.acknowledged.Stream.Index; start < final.Index {
+		handoff.FinalChangesStart, handoff.Payload, handoff.Digest = start, rest.Data, Digest{}.extend(rest.Payload)
+	}
+	e.host.Propose(handoff)
+}
+
+// isHoldTimed reports whether writes are held and the source may still release them by itself.
+func (e *Exporter) isHoldTimed() bool { return e.phase == phaseHolding || e.phase == phaseDraining }
+
+func (e *Exporter) abandonHold(cause string) {
+	e.releaseHold()
+	// The released requests run before the next attempt, so that no request meets two holds.
+	e.phase, e.sendAt = phaseStreaming, e.now.Add(tickInterval)
+	e.cutover.attemptCount++
+	if e.cutover.attemptCount >= e.limits.MaxHoldAttempts {
+		e.abortExport("%d cutover attempts failed; in the last, %s", e.cutover.attemptCount, cause)
+	}
+}
+
+func (e *Exporter) releaseHold() {
+	if !e.cutover.heldAt.IsZero() || !e.cutover.buildsDelayedAt.IsZero() {
+		e.host.ReleaseHold()
+		e.status.PauseMicros = e.measurePause()
+		e.cutover.heldAt, e.cutover.buildsDelayedAt = time.Time{}, time.Time{}
+	}
+}
+
+// measurePause returns the longest hold so far in microseconds, the current one included.
+func (e *Exporter) measurePause() int64 {
+	if e.cutover.heldAt.IsZero() {
+		return e.status.PauseMicros
+	}
+	return max(e.status.PauseMicros, e.now.Sub(e.cutover.heldAt).Microseconds())
+}

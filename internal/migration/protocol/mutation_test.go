@@ -1,0 +1,70 @@
+//go:build extended
+
+package protocol
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/mutationtest"
+)
+
+const defaultScheduleCount = 5000
+
+// mutation removes a guard from the protocol by replacing source text.
+type mutation struct {
+	file string
+	// replacements holds pairs of old and new text.
+	replacements []string
+}
+
+var mutations = map[string]mutation{
+	"Handoff ignores later effects": {"apply.go", []string{"export.Changes.Index > entry.Index", "false"}},
+	"Handoff applies after Abort": {"apply.go", []string{
+		"if export == nil || !export.IsLive() {\n\t\treturn errNoExport\n\t}\n\tif export.Changes", "if export == nil {\n\t\treturn errNoExport\n\t}\n\tif export.Changes"}},
+	"Abort applies after Handoff": {"apply.go", []string{
+		"case export.IsHandedOff():\n\t\treturn errNoExport\n\tcase export.IsLive():", "default:"}},
+	"no epoch check":                      {"record.go", []string{"t[id] >= spec.ID", "t[id] >= spec.ID && false"}},
+	"epochs are not persisted":            {"apply.go", []string{"s.store.PutRecord(epochsKey, s.highestEpochs.encode())", ""}},
+	"Discard leaves no epoch":             {"apply.go", []string{"\t\treturn\n\t}\n\ts.raiseEpochs(spec)", "\t\treturn\n\t}"}},
+	"Discard keeps the data":              {"apply.go", []string{"s.store.ClearSlots(record.Spec.Slots)", ""}},
+	"BeginImport keeps old data":          {"apply.go", []string{"s.store.ClearSlots(spec.Slots)", ""}},
+	"an aborted import survives the next": {"apply.go", []string{"earlier != nil && earlier.Spec.ID < spec.ID", "false"}},
+	"Purge deletes owned slots":           {"apply.go", []string{".Subtract(s.owned).Subtract(s.GetImportingSlots())", ".Subtract(s.GetImportingSlots())"}},
+	"Purge deletes imported slots":        {"apply.go", []string{".Subtract(s.GetImportingSlots())", ""}},
+	"no digest check":                     {"apply.go", []string{"digest != entry.Digest", "false"}},
+	"no cursor and digest checks": {"apply.go", []string{
+		"!record.Progress.isContinuedBy(entry)", "false", "digest != entry.Digest", "digest.ByteCount-previous.ByteCount == 0"}},
+	"the stream starts at the newest snapshot": {"progress.go", []string{"p.Stream.Index == 0 || entry.Position.Index < p.Stream.Index", "true"}},
+	"the last effect is not persisted":         {"state.go", []string{"s.saveChanges(export)", ""}},
+	"Activate without proof of Handoff": {"exporter_cutover.go", []string{
+		"e.host.Propose(handoff)",
+		"e.sendEntry(&Entry{Kind: KindActivate, Slots: &e.spec.Slots, Index: final.Index}, false)\n\te.host.Propose(handoff)"}},
+	"Activate skips the final changes":        {"apply.go", []string{"if record.Progress.Stream.Index < entry.Index {", "if false {"}},
+	"the final changes are not persisted":     {"state.go", []string{`json:"final_changes,omitzero"`, `json:"-"`}},
+	"success is reported before Activate":     {"exporter.go", []string{"if !export.IsHandedOff() {", "if true {"}},
+	"Purge does not wait for the destination": {"exporter.go", []string{"e.isDestinationDone && e.isReported", "e.isReported"}},
+	"a hold has no deadline":                  {"exporter.go", []string{`e.abandonHold("the drain missed its deadline")`, "e.cutover.deadline = now.Add(time.Hour)"}},
+	"a missing log does not abort": {"exporter_cutover.go", []string{
+		`e.abortExport("the source cannot read its log after index %d: %v", e.sent.Stream.Index, err)`, `e.resetConnection(err.Error()); e.progressAt = e.now`}},
+}
+
+// TestSimulationCatchesRemovedGuards builds the simulation against each mutation and expects a
+// schedule to fail.
+func TestSimulationCatchesRemovedGuards(t *testing.T) {
+	for name, mutation := range mutations {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			overlayPath := mutationtest.WriteOverlay(t, mutation.file, mutation.replacements...)
+			output, err := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath, "-failfast", "-run", "^TestSimulation$", ".",
+				"-args", "-schedules=5000", "-serial").CombinedOutput()
+			require.Error(t, err, "no schedule failed")
+			_, failure, isFound := strings.Cut(string(output), "--- FAIL: TestSimulation/")
+			require.True(t, isFound, "%s", output)
+			t.Log("caught by", strings.Fields(failure)[0])
+		})
+	}
+}

@@ -1,0 +1,5 @@
+//go:build !extended
+
+package protocol
+
+const defaultScheduleCount = 400

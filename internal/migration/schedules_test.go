@@ -1,5 +1,0 @@
-//go:build !extended
-
-package migration
-
-const defaultScheduleCount = 400

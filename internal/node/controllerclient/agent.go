@@ -1,0 +1,226 @@
+// Package controllerclient connects a node to the controller. It registers the node, keeps its routing map
+// current, reports on its replica, and opens that replica as the map says. It destroys a replica only
+// with the consent of its Raft group. A node that has joined once restarts and serves without any controller.
+package controllerclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/redis/topology"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+const (
+	// identityCheckTimeout bounds the delay of a restart by silent controllers.
+	identityCheckTimeout = 300 * time.Millisecond
+	callTimeout          = 5 * time.Second
+)
+
+// Config configures an agent.
+type Config struct {
+	// Directory exists and is locked by the caller.
+	Directory string
+	// Endpoint is served and closed by the caller. The agent sets its cluster ID.
+	Endpoint    *transport.Endpoint
+	Controllers []string
+	ClusterName string
+	// Shard is the shard that a new node asks to join, or nil for a spare.
+	Shard  *api.ShardID
+	View   *topology.View
+	Host   Host
+	Logger *slog.Logger
+}
+
+// Host holds at most one replica. The agent never calls its methods concurrently, and leaves the
+// replica open when Run returns.
+type Host interface {
+	// OpenShard opens or creates the replica. group names its Raft group.
+	OpenShard(group string, assignment api.Assignment) (Shard, error)
+	// DestroyShard closes the replica if it is open, and deletes its data if there is any.
+	DestroyShard() error
+}
+
+// Shard is an open replica. Its methods are safe for concurrent use.
+type Shard interface {
+	GetReplica() *replica.Replica
+	// IsLeader reports whether the replica serves requests.
+	IsLeader() bool
+	GetOwnedSlots() slot.Set
+	CollectLoad() api.LoadSample
+	EstimateBytes(slots slot.Set) int64
+	// ConfirmLeadership succeeds if a quorum has acknowledged this leader after the call began.
+	ConfirmLeadership(ctx context.Context) error
+	GetOwnership() Ownership
+}
+
+// Ownership is the replicated ownership state of a shard. Only a leader can change it.
+type Ownership interface {
+	GetHighestEpoch() api.Epoch
+	SurveyOwnership() api.ShardSurvey
+	IsRetired() bool
+	RetireShard(ctx context.Context) error
+	ListImports() []api.MigrationSpec
+	DiscardImport(ctx context.Context, spec api.MigrationSpec) error
+}
+
+type agent struct {
+	config      Config
+	controllers *transport.Group
+	// clusterID is identity.ClusterID for all goroutines. It is constant after join.
+	clusterID string
+	// identity is used by one goroutine at a time: Run, then followAssignment.
+	identity identity
+	// retiredShards is identity.RetiredShards for the other goroutines.
+	retiredShards atomic.Pointer[[]api.ShardID]
+	// newestVersion is the highest map version that the controller's leader has named. The agent
+	// acts on no older map.
+	newestVersion atomic.Uint64
+	// watch is the open map stream, or nil.
+	watch atomic.Pointer[net.Conn]
+	// isLeaderReachable is true while heartbeats reach the controller's leader.
+	isLeaderReachable atomic.Bool
+	// outageBegun wakes probeShards when watch or isLeaderReachable is cleared.
+	outageBegun chan struct{}
+	// reportDue asks for a heartbeat ahead of its schedule.
+	reportDue chan struct{}
+	load      loadTracker
+
+	// shardMutex is held for reading while the replica is in use, so that it is not destroyed.
+	shardMutex sync.RWMutex
+	shard      *openShard
+}
+
+type openShard struct {
+	Shard
+	assignment api.Assignment
+}
+
+// Run manages the node until ctx ends. An error means that the node must not run.
+func Run(ctx context.Context, config Config) error {
+	if len(config.Controllers) == 0 {
+		return errors.New("the list of controllers is empty")
+	}
+	a := &agent{config: config, controllers: config.Endpoint.NewGroup(config.Controllers), reportDue: make(chan struct{}, 1), outageBegun: make(chan struct{}, 1)}
+	isRegistered, err := a.join(ctx)
+	if err == nil {
+		api.GetRoute.Handle(config.Endpoint, a.getRoute)
+		api.GetShardLoad.Handle(config.Endpoint, a.getLoad)
+		api.YieldLeadership.Handle(config.Endpoint, a.yieldLeadership)
+		api.ConfirmRelease.Handle(config.Endpoint, a.confirmRelease)
+		api.SurveyNode.Handle(config.Endpoint, a.surveyNode)
+		api.RecoverControllers.Handle(config.Endpoint, a.recoverControllers)
+		group, groupContext := errgroup.WithContext(ctx)
+		for _, task := range []func(context.Context) error{
+			a.watchMap, a.persistMap, a.probeShards, a.followAssignment, a.reconcileMembers, a.discardAbandonedImports,
+			func(ctx context.Context) error { return a.sendHeartbeats(ctx, isRegistered) },
+		} {
+			group.Go(func() error { return task(groupContext) })
+		}
+		err = group.Wait()
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// join establishes the node's cluster. A new node waits for the controller; a restarted one opens
+// its replica unless the controller objects at once.
+func (a *agent) join(ctx context.Context) (isRegistered bool, err error) {
+	if err := a.loadIdentity(); err != nil {
+		return false, err
+	}
+	a.retiredShards.Store(new(a.identity.RetiredShards))
+	if a.identity.ClusterID == "" {
+		a.config.Logger.Info("registering with the controller", "controllers", a.config.Controllers)
+		if a.identity.ClusterID, err = a.register(ctx); err != nil {
+			return false, err
+		}
+		a.setClusterID()
+		return true, a.saveIdentity()
+	}
+	a.setClusterID()
+	if err := a.checkClusterID(ctx); err != nil && !a.mayControllersAdopt(ctx) {
+		return false, err
+	}
+	a.loadMap()
+	return false, a.applyIdentity()
+}
+
+func (a *agent) setClusterID() {
+	a.clusterID = a.identity.ClusterID
+	a.config.Endpoint.SetClusterID(a.clusterID)
+}
+
+// checkClusterID fails if a majority of the controllers belongs to another cluster. The endpoint
+// makes the comparison.
+func (a *agent) checkClusterID(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, identityCheckTimeout)
+	defer cancel()
+	if err := api.CheckClusterID(ctx, a.config.Endpoint, a.config.Controllers); err != nil {
+		return a.describeRefusal(err)
+	}
+	return nil
+}
+
+func (a *agent) register(ctx context.Context) (clusterID string, err error) {
+	request := api.RegisterRequest{NodeIdentity: a.config.View.GetSelf().NodeIdentity, Shard: a.config.Shard, MapVersion: a.config.View.GetVersion()}
+	registration, err := api.RegisterNode.CallLeader(ctx, a.controllers, request)
+	if transport.HasCode(err, transport.CodeWrongCluster) && a.mayControllersAdopt(ctx) {
+		return "", fmt.Errorf("the controllers do not know cluster %s; if they have lost their directories, run 'slotkv recover-controllers'", a.clusterID)
+	}
+	if err != nil {
+		return "", a.describeRefusal(err)
+	}
+	a.newestVersion.Store(max(a.newestVersion.Load(), registration.MapVersion))
+	return registration.ClusterID, nil
+}
+
+func (a *agent) describeRefusal(err error) error {
+	return fmt.Errorf("the node with data directory %s cannot join: %w", a.config.Directory, err)
+}
+
+// useShard runs use on the open replica, and reports whether there is one.
+func (a *agent) useShard(use func(*openShard)) (isOpen bool) {
+	a.shardMutex.RLock()
+	defer a.shardMutex.RUnlock()
+	if a.shard != nil {
+		use(a.shard)
+	}
+	return a.shard != nil
+}
+
+// isMapCurrent reports whether the map is as new as the controller's last word.
+func (a *agent) isMapCurrent() bool { return a.config.View.GetVersion() >= a.newestVersion.Load() }
+
+func (a *agent) requestReport() { signal(a.reportDue) }
+
+func (a *agent) reportOutage() { signal(a.outageBegun) }
+
+// signal wakes the receiver of a channel with capacity 1, without blocking.
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// sleepWithJitter waits between half and one and a half times duration, which keeps the nodes of a
+// machine from waking together. It returns false if ctx ends first.
+func sleepWithJitter(ctx context.Context, duration time.Duration) bool {
+	return clock.Sleep(ctx, duration/2+rand.N(duration)) == nil
+}

@@ -1,0 +1,122 @@
+package controllerclient
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+// startupReportInterval is the heartbeat interval of a leader that does not serve yet.
+const startupReportInterval = 50 * time.Millisecond
+
+// sendHeartbeats reports to the controller's leader until ctx ends. Only a refusal of the process's
+// first registration is fatal: a serving node outlives controllers that have lost their state.
+func (a *agent) sendHeartbeats(ctx context.Context, isRegistered bool) error {
+	hasEverRegistered, wasReachable := isRegistered, true
+	interval := api.HeartbeatInterval
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+			if !a.isMapCurrent() && interval >= api.HeartbeatInterval {
+				a.switchController() // The version of the previous reply has not been pushed.
+			}
+		case <-a.reportDue:
+		}
+		startedAt := time.Now()
+		// A short timeout keeps the report that finally arrives from being stale.
+		callContext, cancel := context.WithTimeout(ctx, 3*api.HeartbeatInterval)
+		var err error
+		if !isRegistered {
+			_, err = a.register(callContext)
+			if !hasEverRegistered && (transport.HasCode(err, api.CodeRefused) || transport.HasCode(err, transport.CodeWrongCluster)) {
+				cancel()
+				return err
+			}
+			isRegistered = err == nil
+			hasEverRegistered = hasEverRegistered || isRegistered
+		}
+		if isRegistered {
+			interval, err = a.sendHeartbeat(callContext)
+			isRegistered = !transport.HasCode(err, api.CodeUnknownNode)
+		}
+		cancel()
+		timer.Reset(interval - time.Since(startedAt))
+		if err != nil && wasReachable && ctx.Err() == nil {
+			a.config.Logger.Warn("cannot report to the controller", "error", err)
+		}
+		wasReachable = err == nil
+	}
+}
+
+// sendHeartbeat builds the report anew for each attempt, so that a retry carries the latest leader.
+func (a *agent) sendHeartbeat(ctx context.Context) (interval time.Duration, err error) {
+	interval, err = transport.FindLeader(ctx, a.controllers, func(ctx context.Context, route transport.Route) (time.Duration, error) {
+		heartbeat := a.buildHeartbeat()
+		reply, err := api.SendHeartbeat.CallRoute(ctx, a.config.Endpoint, route, heartbeat)
+		if err != nil {
+			a.isLeaderReachable.Store(false)
+			a.reportOutage()
+			return 0, err
+		}
+		a.newestVersion.Store(max(a.newestVersion.Load(), reply.MapVersion))
+		return selectInterval(heartbeat), nil
+	})
+	if a.isLeaderReachable.Store(err == nil); err != nil {
+		return api.HeartbeatInterval, err
+	}
+	return interval, nil
+}
+
+// selectInterval returns the time from heartbeat to the next one.
+func selectInterval(heartbeat api.Heartbeat) time.Duration {
+	switch report := heartbeat.Replica; {
+	case report == nil || report.Leader != "" && report.Leader != heartbeat.PeerAddress:
+		return api.FollowerHeartbeatInterval
+	case report.Leader != "" && report.Leadership == nil:
+		return startupReportInterval
+	}
+	return api.HeartbeatInterval
+}
+
+func (a *agent) buildHeartbeat() api.Heartbeat {
+	heartbeat := api.Heartbeat{PeerAddress: a.config.Endpoint.GetAddress(), MapVersion: a.config.View.GetVersion()}
+	var fileSystem unix.Statfs_t
+	if unix.Statfs(a.config.Directory, &fileSystem) == nil {
+		heartbeat.DiskFreeBytes = new(int64(fileSystem.Bavail * uint64(fileSystem.Bsize)))
+	}
+	a.useShard(func(shard *openShard) {
+		status := shard.GetReplica().GetStatus()
+		report := &api.ReplicaReport{
+			Shard: shard.assignment.Shard, Leader: status.Leader, Term: status.Term,
+			AppliedIndex: status.AppliedIndex, IsDiskFull: status.IsDiskFull, Detail: status.Detail,
+		}
+		heartbeat.Replica = report
+		if !shard.IsLeader() || status.Leader != heartbeat.PeerAddress {
+			a.load.reset()
+			return
+		}
+		if shard.GetOwnedSlots().IsEmpty() && a.isAwaitingInitialSlots(shard) {
+			return
+		}
+		report.Leadership = describeMembers(status)
+		report.Leadership.HighestEpoch, report.Leadership.OwnsSlots = shard.GetOwnership().GetHighestEpoch(), !shard.GetOwnedSlots().IsEmpty()
+		report.Leadership.Load = a.load.update(shard, time.Now())
+	})
+	return heartbeat
+}
+
+// isAwaitingInitialSlots tells a shard whose first ownership entry is still to come from one that
+// has exported all of its slots.
+func (a *agent) isAwaitingInitialSlots(shard *openShard) bool {
+	first, hasInitialSlots := shard.assignment.InitialSlots.FindNext(0)
+	owner, _ := a.config.View.GetOwner(first)
+	return hasInitialSlots && owner.Epoch == api.InitialEpoch
+}

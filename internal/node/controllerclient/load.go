@@ -1,0 +1,180 @@
+package controllerclient
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+const (
+	// averagingPeriod is the length of the sliding window. Unlike an exponential average, a window
+	// has forgotten the old load entirely when the automatic mode plans for an event.
+	averagingPeriod = 5 * time.Second
+	// minSampleInterval keeps an early heartbeat from measuring a rate over a few milliseconds.
+	minSampleInterval = api.HeartbeatInterval / 2
+	// sizeInterval is the age at which the stored size is estimated again.
+	sizeInterval = 5 * time.Second
+	maxKeyCount  = 64
+	// minKeyOperationsPerSecond is the average below which a key is no longer tracked.
+	minKeyOperationsPerSecond = 0.1
+)
+
+type reading struct {
+	api.SlotCounters
+	// takenAt counts from the first sample of the leadership.
+	takenAt time.Duration
+}
+
+// slotAverage covers only the time for which the shard has owned the slot, so that a slot that has
+// just arrived does not look idle to the planner.
+type slotAverage struct {
+	// readings are in order of time. The first is the baseline.
+	readings []reading
+	rates    api.Rates
+}
+
+// loadTracker turns a leader's counters into moving averages. It is safe for concurrent use.
+type loadTracker struct {
+	mutex sync.Mutex
+	loadAverages
+}
+
+type loadAverages struct {
+	sampledAt, sizedAt time.Time
+	// observed is how long this node has measured as the leader.
+	observed   time.Duration
+	ownedSlots slot.Set
+	slots      map[slot.ID]*slotAverage
+	keys       map[string]float64
+	total      api.ShardLoad
+}
+
+func (t *loadTracker) reset() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.loadAverages = loadAverages{}
+}
+
+// update takes a sample if one is due, and returns the load of the shard.
+func (t *loadTracker) update(shard Shard, now time.Time) api.ShardLoad {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now.Sub(t.sampledAt) < minSampleInterval {
+		return t.total
+	}
+	ownedSlots := shard.GetOwnedSlots()
+	if ownedSlots != t.ownedSlots || now.Sub(t.sizedAt) >= sizeInterval {
+		t.total.StoredBytes, t.sizedAt = shard.EstimateBytes(ownedSlots), now
+	}
+	t.addSample(shard.CollectLoad(), ownedSlots, now)
+	return t.total
+}
+
+func (a *loadAverages) addSample(sample api.LoadSample, ownedSlots slot.Set, now time.Time) {
+	var elapsed time.Duration
+	if a.sampledAt.IsZero() {
+		a.slots, a.keys = map[slot.ID]*slotAverage{}, map[string]float64{}
+	} else {
+		elapsed = now.Sub(a.sampledAt)
+	}
+	for id := range a.slots {
+		if !ownedSlots.Contains(id) {
+			delete(a.slots, id)
+		}
+	}
+	a.observed += elapsed
+	a.total.Rates, a.total.LatencyMicros = api.Rates{}, sample.LatencyMicros
+	for _, counters := range sample.Slots {
+		if !ownedSlots.Contains(counters.Slot) {
+			continue
+		}
+		average := a.slots[counters.Slot]
+		if average == nil {
+			average = &slotAverage{}
+			a.slots[counters.Slot] = average
+			if a.ownedSlots.Contains(counters.Slot) {
+				// The earlier samples omitted the slot because its counters were zero.
+				average.readings = []reading{{takenAt: max(a.observed-elapsed-averagingPeriod, 0)}}
+			}
+		}
+		average.addReading(reading{SlotCounters: counters, takenAt: a.observed})
+		a.total.Add(average.rates, 1)
+	}
+	if elapsed > 0 {
+		a.addKeyCounts(sample.HotKeys, ownedSlots, elapsed)
+	}
+	a.sampledAt, a.ownedSlots = now, ownedSlots
+}
+
+func (s *slotAverage) addReading(latest reading) {
+	if len(s.readings) > 0 && latest.Operations < s.readings[len(s.readings)-1].Operations {
+		s.readings = nil // The counters were reset.
+	}
+	for len(s.readings) > 1 && latest.takenAt-s.readings[1].takenAt > averagingPeriod-minSampleInterval {
+		s.readings = slices.Delete(s.readings, 0, 1)
+	}
+	s.readings, s.rates = append(s.readings, latest), api.Rates{}
+	if baseline := s.readings[0]; latest.takenAt > baseline.takenAt {
+		s.rates.Add(api.Rates{
+			OperationsPerSecond: float64(latest.Operations - baseline.Operations),
+			WriteBytesPerSecond: float64(latest.WriteBytes - baseline.WriteBytes),
+			CPUCores:            float64(latest.CPUMicros-baseline.CPUMicros) / 1e6,
+		}, 1/(latest.takenAt-baseline.takenAt).Seconds())
+	}
+}
+
+// addKeyCounts keeps exponential averages, because each sample names different keys.
+func (a *loadAverages) addKeyCounts(counts []api.KeyCount, ownedSlots slot.Set, elapsed time.Duration) {
+	weight := min(1, elapsed.Seconds()/min(a.observed, averagingPeriod).Seconds())
+	for key := range a.keys {
+		a.keys[key] *= 1 - weight
+	}
+	for _, count := range counts {
+		a.keys[count.Key] += weight * float64(count.Operations) / elapsed.Seconds()
+	}
+	for rank, key := range a.listKeys(0) {
+		if rank >= maxKeyCount || key.OperationsPerSecond < minKeyOperationsPerSecond || !ownedSlots.Contains(key.Slot) {
+			delete(a.keys, key.Key)
+		}
+	}
+}
+
+// listKeys returns the tracked keys in descending order of operations.
+func (a *loadAverages) listKeys(shard api.ShardID) []api.KeyLoad {
+	var report api.LoadReport
+	for key, rate := range a.keys {
+		id := slot.HashKey([]byte(key))
+		if average := a.slots[id]; average != nil {
+			rate = min(rate, average.rates.OperationsPerSecond) // Keys are sampled, but slots are counted.
+		}
+		report.Keys = append(report.Keys, api.KeyLoad{Key: key, Slot: id, Shard: shard, OperationsPerSecond: rate})
+	}
+	report.KeepBusiest(0)
+	return report.Keys
+}
+
+// getLoad estimates the sizes of slots only on request, because that takes a lookup for each.
+func (a *agent) getLoad(_ context.Context, request api.LoadRequest) (report api.LoadReport, err error) {
+	err = a.useLeader(func(shard *openShard) error {
+		a.load.mutex.Lock()
+		for id := range shard.GetOwnedSlots().All() {
+			load := api.SlotLoad{Slot: id, Shard: shard.assignment.Shard}
+			if average := a.load.slots[id]; average != nil {
+				load.Rates = average.rates
+			}
+			report.Slots = append(report.Slots, load)
+		}
+		report.Keys = a.load.listKeys(shard.assignment.Shard)
+		a.load.mutex.Unlock()
+		report.KeepBusiest(request.Limit)
+		for index := range report.Slots {
+			report.Slots[index].StoredBytes = shard.EstimateBytes(slot.NewSet(report.Slots[index].Slot))
+		}
+		return nil
+	})
+	return report, err
+}

@@ -1,0 +1,95 @@
+package controllerclient
+
+import (
+	"context"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+const (
+	// membershipStepTimeout makes a long rebuild check at intervals that its target is still current.
+	membershipStepTimeout = 2 * time.Second
+	// maxCandidateLag is the number of entries that a new leader may lack. Writes wait while it
+	// catches up.
+	maxCandidateLag = 256
+)
+
+// reconcileMembers makes a leader change its Raft membership to the replicas in the map. It idles
+// unless the map shows a replacement in progress.
+func (a *agent) reconcileMembers(ctx context.Context) error {
+	for ctx.Err() == nil {
+		changed := a.config.View.GetChangeSignal()
+		_, record, _ := a.config.View.GetAssignment()
+		if record == nil || len(record.Retiring) == 0 {
+			select {
+			case <-ctx.Done():
+			case <-changed:
+			}
+			continue
+		}
+		// The stored map of a restarted node may describe a replacement that has been superseded.
+		if a.newestVersion.Load() > 0 && a.isMapCurrent() {
+			a.useShard(func(shard *openShard) { a.changeMembers(ctx, shard, *record) })
+		}
+		sleepWithJitter(ctx, api.HeartbeatInterval/4)
+	}
+	return nil
+}
+
+func (a *agent) changeMembers(ctx context.Context, shard *openShard, record api.ShardRecord) {
+	if shard.assignment.Shard != record.ID || !shard.IsLeader() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, membershipStepTimeout)
+	defer cancel()
+	if err := shard.GetReplica().SetMembers(ctx, record.Replicas); err == nil {
+		a.requestReport()
+	} else if ctx.Err() == nil {
+		a.config.Logger.Info("membership change interrupted", "replicas", record.Replicas, "error", err)
+	}
+}
+
+func describeMembers(status replica.Status) *api.LeaderReport {
+	var report api.LeaderReport
+	for _, member := range status.Members {
+		if !member.IsVoter {
+			report.Learners = append(report.Learners, member.Address)
+			continue
+		}
+		report.Voters = append(report.Voters, member.Address)
+		if member.Address != status.Leader && member.IsActive && member.MatchIndex+maxCandidateLag >= status.CommitIndex {
+			report.Candidates = append(report.Candidates, member.Address)
+		}
+	}
+	return &report
+}
+
+// useLeader runs use if this node leads its shard, and otherwise names the leader in an error.
+func (a *agent) useLeader(use func(*openShard) error) error {
+	err := transport.NewNotLeaderError("")
+	a.useShard(func(shard *openShard) {
+		if shard.IsLeader() {
+			err = use(shard)
+		} else {
+			err = transport.NewNotLeaderError(shard.GetReplica().GetStatus().Leader)
+		}
+	})
+	return err
+}
+
+func (a *agent) yieldLeadership(ctx context.Context, request api.TransferLeadershipRequest) (api.Empty, error) {
+	return api.Empty{}, a.useLeader(func(shard *openShard) error {
+		if shard.assignment.Shard != request.Shard {
+			return transport.NewNotLeaderError("")
+		}
+		if request.Node == a.config.Endpoint.GetAddress() || request.Term != 0 && shard.GetReplica().GetStatus().Term > request.Term {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		return shard.GetReplica().TransferLeadership(ctx, request.Node)
+	})
+}

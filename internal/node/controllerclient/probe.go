@@ -1,0 +1,86 @@
+package controllerclient
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+const (
+	// A node probes at most maxProbeCount shards in each probeInterval, whatever the cluster's size.
+	probeInterval = 100 * time.Millisecond
+	maxProbeCount = 4
+	probeTimeout  = 250 * time.Millisecond
+)
+
+// probeShards stands in for the controller while none is reachable. It asks only about shards that
+// clients have been told of, so an idle node sends nothing.
+func (a *agent) probeShards(ctx context.Context) error {
+	var listedShards []api.ShardID
+	for {
+		if a.watch.Load() != nil && a.isLeaderReachable.Load() {
+			listedShards = nil
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-a.outageBegun:
+				continue
+			}
+		}
+		if len(listedShards) == 0 && a.config.View.TakeIsListed() {
+			listedShards = a.config.View.ListShardIDs()
+		}
+		// Half of the probes are kept for the listed shards, so that redirects cannot starve them.
+		ids := a.config.View.TakeRedirectedShards(maxProbeCount - min(len(listedShards), maxProbeCount/2))
+		listedCount := min(len(listedShards), maxProbeCount-len(ids))
+		ids, listedShards = append(ids, listedShards[:listedCount]...), listedShards[listedCount:]
+		slices.Sort(ids)
+		var probes sync.WaitGroup
+		for _, id := range slices.Compact(ids) {
+			probes.Go(func() { a.probeShard(ctx, id) })
+		}
+		probes.Wait()
+		if !sleepWithJitter(ctx, probeInterval) {
+			return nil
+		}
+	}
+}
+
+// probeShard asks one replica after another until the shard's leader has answered.
+func (a *agent) probeShard(ctx context.Context, id api.ShardID) {
+	shard, _ := a.config.View.GetShard(id)
+	followers := slices.DeleteFunc(shard.ListPeers(), func(address string) bool { return address == shard.Primary.PeerAddress })
+	var request api.RouteRequest
+	for _, ownership := range a.config.View.ListOwnership(id) {
+		request.Slots.AddRange(ownership.Range)
+	}
+	for _, address := range append([]string{shard.Primary.PeerAddress}, followers...) {
+		callContext, cancel := context.WithTimeout(ctx, probeTimeout)
+		route, err := api.GetRoute.Call(callContext, a.config.Endpoint, address, request)
+		cancel()
+		if err != nil {
+			continue
+		}
+		a.config.View.ObserveLeader(route.Shard, route.Leader, route.Term)
+		a.config.View.ObserveRanges(route.Slots)
+		if route.Shard == id && route.Leader == address {
+			return
+		}
+	}
+}
+
+func (a *agent) getRoute(_ context.Context, request api.RouteRequest) (route api.ShardRoute, err error) {
+	isOpen := a.useShard(func(shard *openShard) {
+		status := shard.GetReplica().GetStatus()
+		id := shard.assignment.Shard
+		route = api.ShardRoute{Shard: id, Leader: status.Leader, Term: status.Term, Slots: a.config.View.ListOwnershipWith(id, request.Slots)}
+	})
+	if !isOpen {
+		return route, transport.Errorf(transport.CodeUnavailable, "node %s holds no replica", a.config.Endpoint.GetAddress())
+	}
+	return route, nil
+}

@@ -1,0 +1,136 @@
+package controllerclient
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+const (
+	// releaseTimeout bounds one request for a release, after which the agent reads the map again.
+	releaseTimeout    = 2 * time.Second
+	releaseRetryDelay = 200 * time.Millisecond
+	// importCheckInterval is the period at which a leader looks for abandoned imports.
+	importCheckInterval = 2 * time.Second
+)
+
+// requestRelease obtains the proof that the open replica may be deleted. The map is no such proof,
+// because the controller may have been restored to a state that predates the replica.
+func (a *agent) requestRelease(ctx context.Context) (api.Release, error) {
+	assignment := a.identity.Assignment
+	record, isInMap := a.config.View.GetShard(assignment.Shard)
+	self := a.config.Endpoint.GetAddress()
+	peers := slices.Concat([]string{record.Leader}, record.ListPeers(), assignment.Peers)
+	isEmpty := false
+	a.useShard(func(shard *openShard) {
+		status := shard.GetReplica().GetStatus()
+		isEmpty = status.LastIndex == 0 && status.AppliedIndex == 0
+		for _, member := range status.Members {
+			peers = append(peers, member.Address)
+		}
+	})
+	if isEmpty {
+		return api.Release{}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+	defer cancel()
+	request := api.ReleaseRequest{Shard: assignment.Shard, Node: self, IsShardRemoved: !isInMap}
+	// All peers are asked at once, because any number of them may be silent.
+	slices.Sort(peers)
+	peers = slices.DeleteFunc(slices.Compact(peers), func(address string) bool { return address == "" })
+	type answer struct {
+		release api.Release
+		err     error
+	}
+	answers := make(chan answer, len(peers))
+	for _, address := range peers {
+		go func() {
+			release, err := api.ConfirmRelease.Call(ctx, a.config.Endpoint, address, request)
+			answers <- answer{release, err}
+		}()
+	}
+	for range peers {
+		if received := <-answers; received.err == nil || transport.HasCode(received.err, api.CodeRefused) {
+			return received.release, received.err
+		}
+	}
+	return api.Release{}, fmt.Errorf("no leader of shard %d answered among %v", assignment.Shard, peers)
+}
+
+func (a *agent) confirmRelease(ctx context.Context, request api.ReleaseRequest) (release api.Release, err error) {
+	if slices.Contains(a.listRetiredShards(), request.Shard) {
+		return api.Release{IsShardRetired: true}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+	defer cancel()
+	err = a.useLeader(func(shard *openShard) error {
+		if shard.assignment.Shard != request.Shard {
+			return transport.NewNotLeaderError("")
+		}
+		if err := shard.ConfirmLeadership(ctx); err != nil {
+			return err
+		}
+		isCaller := func(member replica.MemberStatus) bool { return member.Address == request.Node }
+		if !slices.ContainsFunc(shard.GetReplica().GetStatus().Members, isCaller) {
+			return nil
+		}
+		if !request.IsShardRemoved {
+			return transport.Errorf(api.CodeRefused, "node %s is a member of the Raft group of shard %d", request.Node, request.Shard)
+		}
+		release.IsShardRetired = true
+		return shard.GetOwnership().RetireShard(ctx)
+	})
+	return release, err
+}
+
+// listRetiredShards returns the retired shards of which this node holds or has held a replica.
+func (a *agent) listRetiredShards() (ids []api.ShardID) {
+	a.useShard(func(shard *openShard) {
+		if shard.GetOwnership().IsRetired() {
+			ids = append(ids, shard.assignment.Shard)
+		}
+	})
+	return append(ids, *a.retiredShards.Load()...)
+}
+
+// discardAbandonedImports rolls back the imports whose Discard was lost with a removed shard.
+func (a *agent) discardAbandonedImports(ctx context.Context) error {
+	for sleepWithJitter(ctx, importCheckInterval) {
+		var imports []api.MigrationSpec
+		a.useShard(func(shard *openShard) {
+			if shard.IsLeader() {
+				imports = shard.GetOwnership().ListImports()
+			}
+		})
+		for _, spec := range imports {
+			if err := a.discardIfAbandoned(ctx, spec); err != nil && ctx.Err() == nil {
+				a.config.Logger.Warn("cannot check an import with a shard that is not in the map", "migration", spec.ID, "error", err)
+			}
+		}
+	}
+	return nil
+}
+
+func (a *agent) discardIfAbandoned(ctx context.Context, spec api.MigrationSpec) error {
+	_, hasSource := a.config.View.GetShard(spec.Source)
+	_, hasDestination := a.config.View.GetShard(spec.Destination)
+	if hasSource && hasDestination {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if isAbandoned, err := api.IsImportAbandoned.CallLeader(ctx, a.controllers, spec); err != nil || !isAbandoned {
+		return err
+	}
+	return a.useLeader(func(shard *openShard) error {
+		if shard.assignment.Shard != spec.Destination {
+			return nil
+		}
+		return shard.GetOwnership().DiscardImport(ctx, spec)
+	})
+}

@@ -1,0 +1,76 @@
+package monitoring
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// AddControllerRole adds whether this controller leads. Only the leader adds the
+// cluster's metrics, so that a query over all controllers counts each once.
+func (s *MetricSet) AddControllerRole(isLeader bool) {
+	s.addFlag("controller_is_leader", "1 if this controller leads.", isLeader)
+}
+
+// AddCluster adds the metrics of the cluster, its shards and its nodes.
+func (s *MetricSet) AddCluster(status api.ClusterStatus) {
+	s.addFlag("cluster_is_ready", "1 if every shard is serving.", status.IsReady)
+	s.addGauge("cluster_epoch", "The highest migration epoch.", float64(status.Epoch))
+	s.addGauge("cluster_spares", "Nodes without a shard.", float64(len(status.Spares)))
+	s.addGauge("cluster_warnings", "Warnings in slotkv status.", float64(len(status.Warnings)))
+	for name, ratio := range map[string]float64{"load": status.Imbalance.Load, "bytes": status.Imbalance.Bytes, "slots": status.Imbalance.Slots} {
+		s.addGauge("cluster_imbalance_ratio", "The largest shard's value over the mean.", ratio, "metric", name)
+	}
+	for _, shard := range status.Shards {
+		id := fmt.Sprint(shard.ID)
+		s.addFlag("shard_is_serving", "1 if a leader serves the shard.", shard.IsServing, "shard", id)
+		s.addGauge("shard_slots", "Slots that the map assigns to the shard.", float64(shard.SlotCount), "shard", id)
+		s.addGauge("shard_stored_bytes", "The shard's estimated size.", float64(shard.Load.StoredBytes), "shard", id)
+		s.addGauge("shard_operations_per_second", "The shard's recent operation rate.", shard.Load.OperationsPerSecond, "shard", id)
+		for _, node := range shard.Replicas {
+			s.addFlag("node_is_up", "1 if the node sends heartbeats.", !node.IsDown, "shard", id, "node", node.PeerAddress)
+			s.addGauge("node_disk_free_bytes", "Free space on the node's disk.", float64(node.DiskFreeBytes), "shard", id, "node", node.PeerAddress)
+		}
+	}
+}
+
+var migrationStates = []api.MigrationState{
+	api.MigrationConnecting, api.MigrationSnapshotting, api.MigrationReplicating, api.MigrationPaused,
+	api.MigrationHandedOff, api.MigrationSucceeded, api.MigrationFailed, api.MigrationCancelled,
+}
+
+// recentMigrationAge is how long an ended migration counts as recent.
+const recentMigrationAge = 10 * time.Minute
+
+// AddMigrations adds a series for each running migration. A cutover usually falls
+// between two scrapes, so pauses and outcomes cover recent migrations too.
+func (s *MetricSet) AddMigrations(migrations []api.Migration, now time.Time) {
+	counts, longestPause := map[api.MigrationState]int{}, time.Duration(0)
+	for _, migration := range migrations {
+		if !migration.State.IsTerminal() {
+			s.addRunningMigration(migration, now)
+		} else if now.Sub(migration.UpdatedAt) > recentMigrationAge {
+			continue
+		}
+		counts[migration.State]++
+		longestPause = max(longestPause, time.Duration(migration.Progress.PauseMicros)*time.Microsecond)
+	}
+	for _, state := range migrationStates {
+		s.addGauge("migrations", "Migrations by phase; ended ones count for 10 minutes.", float64(counts[state]), "phase", string(state))
+	}
+	s.addGauge("migration_longest_pause_seconds", "The longest hold of writes by a migration in the last 10 minutes.", longestPause.Seconds())
+}
+
+func (s *MetricSet) addRunningMigration(migration api.Migration, now time.Time) {
+	labels := []string{"migration", fmt.Sprint(migration.ID), "source", fmt.Sprint(migration.Source), "destination", fmt.Sprint(migration.Destination)}
+	progress := migration.Progress
+	s.addGauge("migration_phase", "1 for the migration's current phase.", 1, append([]string{"phase", string(migration.State)}, labels...)...)
+	s.addGauge("migration_age_seconds", "Time since the migration was admitted.", now.Sub(migration.CreatedAt).Seconds(), labels...)
+	s.addGauge("migration_estimated_bytes", "The estimated size of the moving slots.", float64(progress.EstimatedBytes), labels...)
+	s.addGauge("migration_copied_bytes", "Snapshot and change bytes sent.", float64(progress.SnapshotBytes+progress.ChangeBytes), labels...)
+	s.addGauge("migration_lag_bytes", "Changes that the destination lacks.", float64(progress.LagBytes), labels...)
+	s.addGauge("migration_writes_per_second", "The write rate of the moving slots.", progress.WritesPerSecond, labels...)
+	s.addGauge("migration_applies_per_second", "The destination's apply rate.", progress.AppliesPerSecond, labels...)
+	s.addGauge("migration_throttle_per_second", "The admitted write rate, or 0 without a throttle.", progress.ThrottlePerSecond, labels...)
+}

@@ -1,0 +1,91 @@
+package monitoring
+
+import (
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/server"
+	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// AddServer adds the metrics of a node's client connections.
+func (s *MetricSet) AddServer(stats server.Stats, memoryBudgetBytes int64) {
+	s.addGauge("memory_budget_bytes", "The node's memory budget.", float64(memoryBudgetBytes))
+	s.addGauge("connected_clients", "Open client connections.", float64(stats.ConnectedClients))
+	s.addGauge("blocked_clients", "Connections in a blocking command.", float64(stats.BlockedClients))
+	s.addGauge("tracking_clients", "Connections with CLIENT TRACKING.", float64(stats.TrackingClients))
+	s.addGauge("client_memory_bytes", "Large commands, scripts, sorts and unsent replies.", float64(stats.ClientMemoryBytes))
+	s.addCounter("accepted_connections_total", "Connections accepted.", float64(stats.AcceptedConnections))
+	s.addCounter("rejected_connections_total", "Connections refused at a limit.", float64(stats.RejectedConnections))
+	s.addCounter("failed_authentications_total", "Failed client authentications.", float64(stats.FailedAuthentications))
+	s.addCounter("commands_total", "Commands received.", float64(stats.Commands))
+	s.addCounter("redirects_total", "MOVED replies.", float64(stats.Redirects))
+	s.addCounter("unavailable_replies_total", "UNAVAILABLE replies.", float64(stats.UnavailableReplies))
+	s.addCounter("unknown_outcomes_total", "UNKNOWNOUTCOME replies.", float64(stats.UnknownOutcomes))
+
+	buckets, count := map[float64]uint64{}, uint64(0)
+	for index, bucketCount := range stats.LatencyCounts {
+		// The last bucket has no upper bound.
+		if count += uint64(bucketCount); index < server.LatencyBucketCount-1 {
+			buckets[server.GetLatencyBound(index).Seconds()] = count
+		}
+	}
+	description := newDescription("command_duration_seconds", "Time from a command's arrival until its reply is ready.", nil)
+	s.metrics = append(s.metrics, prometheus.MustNewConstHistogram(description, count, stats.LatencySum.Seconds(), buckets))
+}
+
+// AddShard adds the metrics of a node's replica, labeled with its shard.
+func (s *MetricSet) AddShard(hosted *shard.Shard) {
+	label := []string{"shard", fmt.Sprint(hosted.ID())}
+	s.addGauge("owned_slots", "Slots that the shard owns.", float64(hosted.GetOwnedSlots().Len()), label...)
+	s.addGauge("importing_slots", "Slots that the shard is importing.", float64(hosted.GetImportingSlots().Len()), label...)
+	leader := hosted.GetLeader()
+	s.addFlag("raft_is_leader", "1 if this replica serves its shard.", leader != nil, label...)
+	if leader != nil {
+		commits := leader.CommitStats()
+		s.addSummary("commit_duration_seconds", "Time to confirm a batch, since this replica became leader.", commits.BatchCount, commits.TotalLatency.Seconds(), label...)
+		s.addGauge("commit_backlog_bytes", "Effects that await their commit.", float64(commits.BacklogBytes), label...)
+	}
+	s.addReplica(hosted.GetReplica().GetStatus(), leader != nil, label)
+	s.addStore(hosted.Store().GetStats(), label)
+}
+
+func (s *MetricSet) addReplica(status replica.Status, isLeader bool, label []string) {
+	s.addFlag("raft_has_leader", "1 if this replica knows a leader.", status.Leader != "", label...)
+	s.addGauge("raft_term", "The current Raft term.", float64(status.Term), label...)
+	s.addGauge("raft_commit_index", "The highest committed index.", float64(status.CommitIndex), label...)
+	s.addGauge("raft_applied_index", "The highest applied index.", float64(status.AppliedIndex), label...)
+	s.addGauge("raft_log_bytes", "The size of the retained log.", float64(status.LogBytes), label...)
+	s.addSummary("raft_fsync_duration_seconds", "Time to write and sync the log.", status.SyncCount, status.SyncTime.Seconds(), label...)
+	if !isLeader {
+		return
+	}
+	// A replacement shares its address with the member that it replaces.
+	members := map[string]replica.MemberStatus{}
+	for _, member := range status.Members {
+		members[member.Address] = member
+	}
+	for address, member := range members {
+		labels := append([]string{"member", address}, label...)
+		s.addGauge("raft_member_lag_entries", "Entries of the leader's log that a member lacks.", float64(status.LastIndex-min(member.MatchIndex, status.LastIndex)), labels...)
+		s.addFlag("raft_member_is_active", "1 if a member is a voter and answered within a second.", member.IsActive && member.IsVoter, labels...)
+	}
+}
+
+func (s *MetricSet) addStore(stats storage.Stats, label []string) {
+	s.addGauge("store_durable_index", "The index up to which the store is on disk.", float64(stats.DurableIndex), label...)
+	s.addGauge("store_disk_bytes", "The size of the store.", float64(stats.DiskBytes), label...)
+	s.addGauge("store_dirty_bytes", "Writes that no checkpoint has written.", float64(stats.DirtyBytes), label...)
+	s.addGauge("store_cache_bytes", "The record cache, dirty bytes included.", float64(stats.CacheBytes), label...)
+	s.addGauge("store_block_cache_bytes", "The block cache.", float64(stats.BlockCacheBytes), label...)
+	s.addGauge("store_level0_sublevels", "Overlapping tables that await compaction.", float64(stats.Level0Sublevels), label...)
+	s.addCounter("store_cache_hits_total", "Lookups served by the record cache.", float64(stats.CacheHits), label...)
+	s.addCounter("store_cache_misses_total", "Lookups that read a table.", float64(stats.CacheMisses), label...)
+	s.addCounter("store_checkpoints_total", "Checkpoints written.", float64(stats.CheckpointCount), label...)
+	s.addCounter("store_ingested_bytes_total", "Table bytes written by checkpoints and imports.", float64(stats.IngestedBytes), label...)
+	s.addCounter("store_compacted_bytes_total", "Table bytes written by compactions.", float64(stats.CompactedBytes), label...)
+	s.addCounter("store_throttled_seconds_total", "Time for which the store delayed writes.", stats.ThrottledTime.Seconds(), label...)
+}

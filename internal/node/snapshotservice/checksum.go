@@ -1,0 +1,59 @@
+package snapshotservice
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// checksumPageBytes bounds the data that one request reads.
+const checksumPageBytes = 4 << 20
+
+func (s *Service) serveChecksum(ctx context.Context, request api.SnapshotPageRequest) (page api.ChecksumPage, err error) {
+	err = s.readPinned(ctx, request.SnapshotID, func(p *pinnedSnapshot) {
+		page = computeChecksumPage(p.snapshot, p.snapshot.ResolveCursor(storage.Cursor(request.Start)), checksumPageBytes)
+	})
+	return page, err
+}
+
+// computeChecksumPage covers all slots, owned or not, and the pseudo-slots.
+func computeChecksumPage(snapshot *storage.Snapshot, start storage.Cursor, maxBytes int64) (page api.ChecksumPage) {
+	for id := start.Slot; id < storage.SlotLimit && page.Next == nil; id, start.Key = id+1, nil {
+		sum := api.SlotChecksum{Slot: id}
+		records := snapshot.NewIterator(id, start.Key, nil)
+		for records.First(); records.Valid(); records.Next() {
+			if sum.ByteCount >= maxBytes {
+				page.Next = new(api.SnapshotCursor(storage.Cursor{Slot: id, Key: bytes.Clone(records.Key())}.Abbreviate()))
+				break
+			}
+			addRecord(&sum, records.Key(), records.Value())
+		}
+		records.Close()
+		if sum.ByteCount > 0 {
+			page.Slots = append(page.Slots, sum)
+			maxBytes -= sum.ByteCount
+		}
+	}
+	return page
+}
+
+// addRecord sums the hashes of records, so that the checksum does not depend on page boundaries.
+func addRecord(sum *api.SlotChecksum, storageKey, value []byte) {
+	sum.Checksum += xxh3.HashSeed(value, xxh3.Hash(storageKey))
+	sum.ByteCount += int64(len(storageKey) + len(value))
+	if keyspace.IsRestoreFence(storageKey, value) {
+		sum.RestoreFenceCount++
+	}
+	if key, isKeyRecord := keyspace.ParseUserKey(storageKey); isKeyRecord && sum.Slot < slot.Count {
+		sum.KeyCount++
+		if slot.HashKey(key) != sum.Slot {
+			sum.ForeignKeyCount++
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package snapshotservice
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+const (
+	// maxPinnedSnapshots bounds the disk space that compaction cannot free. A further snapshot
+	// replaces the oldest.
+	maxPinnedSnapshots = 4
+	idleTimeout        = time.Minute
+	markerPollInterval = 5 * time.Millisecond
+)
+
+// pinnedSnapshot is the state of the replica at a marker entry.
+type pinnedSnapshot struct {
+	roles     api.SlotRoles
+	index     uint64
+	idleTimer *time.Timer
+
+	// mutex is held for reading while snapshot is in use.
+	mutex sync.RWMutex
+	// snapshot is nil once closed.
+	snapshot *storage.Snapshot
+}
+
+func (p *pinnedSnapshot) close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.snapshot != nil {
+		p.idleTimer.Stop()
+		p.snapshot.Close()
+		p.snapshot = nil
+	}
+}
+
+// ApplyMarker is shard.Config.OnMarker. The payload is the peer address of the replica that pins its
+// state, or empty for all replicas.
+func (s *Service) ApplyMarker(index uint64, payload []byte) {
+	var p *pinnedSnapshot
+	if len(payload) == 0 || string(payload) == s.endpoint.GetAddress() {
+		p = &pinnedSnapshot{index: index, roles: s.getSlotRoles(), snapshot: s.shard.Store().TakeSnapshot(slot.NewFullSet())}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.markerIndex = index
+	if p == nil {
+		return
+	}
+	p.mutex.Lock()
+	p.idleTimer = time.AfterFunc(idleTimeout, func() { s.unpin(p) })
+	p.mutex.Unlock()
+	if s.pinned = append(s.pinned, p); len(s.pinned) > maxPinnedSnapshots {
+		// Closing waits for readers, which the apply goroutine must not.
+		go s.unpin(s.pinned[len(s.pinned)-1-maxPinnedSnapshots])
+	}
+}
+
+func (s *Service) unpin(p *pinnedSnapshot) {
+	p.close()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pinned = slices.DeleteFunc(s.pinned, func(other *pinnedSnapshot) bool { return other == p })
+}
+
+// findPinned returns the snapshot at index, or nil and whether its marker may still be applied.
+func (s *Service) findPinned(index uint64) (p *pinnedSnapshot, isAhead bool) {
+	appliedIndex := s.shard.Store().GetAppliedIndex()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, p := range s.pinned {
+		if p.index == index {
+			return p, false
+		}
+	}
+	return nil, appliedIndex <= index && s.markerIndex < index
+}
+
+// readPinned waits until the replica has applied the marker of id, and calls read with its state.
+func (s *Service) readPinned(ctx context.Context, id api.SnapshotID, read func(*pinnedSnapshot)) error {
+	if err := s.checkShard(id.Shard); err != nil {
+		return err
+	}
+	p, isAhead := s.findPinned(id.Index)
+	for ; isAhead; p, isAhead = s.findPinned(id.Index) {
+		if err := clock.Sleep(ctx, markerPollInterval); err != nil {
+			return fmt.Errorf("wait for log index %d: %w", id.Index, err)
+		}
+	}
+	if p != nil {
+		p.mutex.RLock()
+		defer p.mutex.RUnlock()
+		if p.snapshot != nil {
+			p.idleTimer.Reset(idleTimeout)
+			read(p)
+			return nil
+		}
+	}
+	return fmt.Errorf("%s holds no snapshot at log index %d", s.endpoint.GetAddress(), id.Index)
+}
+
+func (s *Service) serveOpen(ctx context.Context, request api.OpenSnapshotRequest) (api.SnapshotInfo, error) {
+	leader, err := s.getLeader(request.Shard)
+	if err != nil {
+		return api.SnapshotInfo{}, err
+	}
+	var payload []byte
+	if !request.IsOnAllReplicas {
+		payload = []byte(s.endpoint.GetAddress())
+	}
+	index, err := leader.ProposeMarker(ctx, payload)
+	if err != nil {
+		return api.SnapshotInfo{}, err
+	}
+	return s.serveDescribe(ctx, api.SnapshotID{Shard: request.Shard, Index: index})
+}
+
+func (s *Service) serveDescribe(ctx context.Context, id api.SnapshotID) (info api.SnapshotInfo, err error) {
+	err = s.readPinned(ctx, id, func(p *pinnedSnapshot) {
+		info = api.SnapshotInfo{SnapshotID: id, Roles: p.roles, EstimatedBytes: s.shard.Store().EstimateBytes(p.roles.Owned)}
+	})
+	return info, err
+}
+
+func (s *Service) serveClose(_ context.Context, id api.SnapshotID) (api.Empty, error) {
+	err := s.checkShard(id.Shard)
+	if p, _ := s.findPinned(id.Index); p != nil && err == nil {
+		s.unpin(p)
+	}
+	return api.Empty{}, err
+}

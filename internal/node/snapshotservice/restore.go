@@ -1,0 +1,157 @@
+package snapshotservice
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+var errNoRestoreID = errors.New("restore_id is 0")
+
+// executeOnSlots runs each request as a client's command is run, so migrations and failovers treat it alike.
+func (s *Service) executeOnSlots(requests []shard.Request) (response api.RestoreResponse) {
+	c := &command.Context{Reply: &resp.Writer{}}
+	results := make([]shard.Result, len(requests))
+	arrival := time.Now()
+	for i := range requests {
+		requests[i].AccessesWholeSlot, requests[i].Arrival = true, arrival
+		results[i] = s.shard.Execute(c, &requests[i])
+	}
+	for i, result := range results {
+		switch {
+		case result.Status != shard.Executed || result.Ticket.Wait() != shard.Confirmed:
+		case result.Err != nil:
+			response.Refusal = result.Err.Error()
+		default:
+			response.Committed.Add(requests[i].Slot)
+		}
+	}
+	return response
+}
+
+func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepRequest) (api.RestoreResponse, error) {
+	if _, err := s.getLeader(request.Shard); err != nil {
+		return api.RestoreResponse{}, err
+	} else if request.RestoreID == 0 {
+		return api.RestoreResponse{Refusal: errNoRestoreID.Error()}, nil
+	}
+	var survey api.RestoreSurvey
+	run := func(c *command.Context) error {
+		switch request.Step {
+		case api.RestoreStepSurvey:
+			surveySlot(c, request.RestoreID, &survey)
+		case api.RestoreStepFence:
+			return c.FenceForRestore(request.RestoreID, request.ReplacesKeys)
+		case api.RestoreStepCancel:
+			c.CancelRestore(request.RestoreID)
+		case api.RestoreStepClear:
+			return c.ClearForRestore(request.RestoreID)
+		case api.RestoreStepRelease:
+			return c.ReleaseRestore(request.RestoreID)
+		default:
+			return fmt.Errorf("unknown restore step %q", request.Step)
+		}
+		return nil
+	}
+	var requests []shard.Request
+	for id := range request.Slots.All() {
+		// No step adds data, and a full disk must not keep a restore from replacing its contents.
+		requests = append(requests, shard.Request{Slot: id, IsWrite: request.Step != api.RestoreStepSurvey, FreesSpace: true, Run: run})
+	}
+	response := s.executeOnSlots(requests)
+	response.Survey = survey
+	return response, nil
+}
+
+func surveySlot(c *command.Context, restoreID uint64, survey *api.RestoreSurvey) {
+	id := c.Txn.GetSlot()
+	if c.CountKeys() > 0 {
+		survey.WithKeys.Add(id)
+	}
+	if c.IsRestoring() {
+		survey.Fenced.Add(id)
+	}
+	if c.HasLoadedBackup(restoreID) {
+		survey.Loaded.Add(id)
+	}
+}
+
+func (s *Service) serveRestore(_ context.Context, request api.RestoreRequest) (api.RestoreResponse, error) {
+	if _, err := s.getLeader(request.Shard); err != nil {
+		return api.RestoreResponse{}, err
+	} else if err := validateRestoreRequest(request); err != nil {
+		return api.RestoreResponse{Refusal: err.Error()}, nil
+	} else if s.isDiskFull() {
+		return api.RestoreResponse{IsDiskFull: true}, nil
+	}
+	requests := make([]shard.Request, len(request.Batches))
+	for i, batch := range request.Batches {
+		// The disk has been checked for the whole request.
+		requests[i] = shard.Request{Slot: batch.Slot, IsWrite: true, FreesSpace: true, Run: func(c *command.Context) error {
+			return c.RestoreBatch(keyspace.RestoreBatch{
+				RestoreID: request.RestoreID, Sequence: batch.Sequence, IsLast: batch.IsLast, IsContinuation: batch.IsContinuation, Puts: batch.Puts,
+			})
+		}}
+	}
+	return s.executeOnSlots(requests), nil
+}
+
+// serveRestoreScripts reports the slots that the shard owns after the commit, because any later
+// migration of those carries the scripts.
+func (s *Service) serveRestoreScripts(_ context.Context, request api.RestoreScriptsRequest) (response api.RestoreResponse, err error) {
+	leader, err := s.getLeader(request.Shard)
+	if err != nil {
+		return response, err
+	} else if err := validatePuts(request.Puts, request.Checksum); err != nil {
+		return api.RestoreResponse{Refusal: err.Error()}, nil
+	} else if s.isDiskFull() {
+		return api.RestoreResponse{IsDiskFull: true}, nil
+	}
+	ticket, err := leader.RestoreScripts(request.Puts)
+	if err == nil && ticket.Wait() == shard.Confirmed {
+		response.Committed = s.getSlotRoles().Owned
+	}
+	return response, err
+}
+
+// isDiskFull measures the disk, because a restore writes faster than the shard's periodic check reacts.
+func (s *Service) isDiskFull() bool {
+	store := s.shard.Store()
+	isFull := s.shard.IsDiskFull() || store.MeasureSpareBytes(storage.BulkImport) <= 0
+	if isFull {
+		store.RequestCheckpoint() // It frees the log and the cleared slots.
+	}
+	return isFull
+}
+
+func validateRestoreRequest(request api.RestoreRequest) error {
+	if request.RestoreID == 0 {
+		return errNoRestoreID
+	}
+	for _, batch := range request.Batches {
+		if batch.Slot >= slot.Count {
+			return fmt.Errorf("a batch has the invalid slot %d", batch.Slot)
+		} else if err := validatePuts(batch.Puts, batch.Checksum); err != nil {
+			return fmt.Errorf("the batch of slot %d: %w", batch.Slot, err)
+		}
+	}
+	return nil
+}
+
+func validatePuts(puts storage.Effects, checksum uint64) error {
+	if actual := xxh3.Hash(puts); actual != checksum {
+		return fmt.Errorf("the checksum of the records is %x, expected %x", actual, checksum)
+	}
+	return puts.Validate()
+}

@@ -1,0 +1,93 @@
+// Package snapshotservice is the node's side of verification, backup and restore. It pins the state of a shard
+// at one log index, on one replica or on all, and serves it in pages while the shard keeps applying.
+package snapshotservice
+
+import (
+	"context"
+	"sync"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+// Service serves the inspection methods of one replica. The zero value is ready for Bind.
+type Service struct {
+	endpoint     *transport.Endpoint
+	shard        *shard.Shard
+	getSlotRoles func() api.SlotRoles
+
+	mutex sync.Mutex
+	// pinned is ordered by index.
+	pinned []*pinnedSnapshot
+	// markerIndex is the index of the last applied marker.
+	markerIndex uint64
+}
+
+// Bind sets the service's dependencies before the shard opens. The shard must call ApplyMarker.
+func (s *Service) Bind(endpoint *transport.Endpoint, hosted *shard.Shard, getSlotRoles func() api.SlotRoles) {
+	s.endpoint, s.shard, s.getSlotRoles = endpoint, hosted, getSlotRoles
+}
+
+// Serve registers the methods, after the shard has opened.
+func (s *Service) Serve() {
+	api.GetSlotRoles.Handle(s.endpoint, s.serveSlotRoles)
+	api.OpenSnapshot.Handle(s.endpoint, s.serveOpen)
+	api.DescribeSnapshot.Handle(s.endpoint, s.serveDescribe)
+	api.ChecksumSnapshot.Handle(s.endpoint, s.serveChecksum)
+	api.CloseSnapshot.Handle(s.endpoint, s.serveClose)
+	api.ReadSnapshot.Handle(s.endpoint, s.serveRead)
+	api.ReadSnapshotScripts.Handle(s.endpoint, s.serveScripts)
+	api.RestoreSlots.Handle(s.endpoint, s.serveRestore)
+	api.RunRestoreStep.Handle(s.endpoint, s.serveRestoreStep)
+	api.RestoreScripts.Handle(s.endpoint, s.serveRestoreScripts)
+}
+
+// Close waits for running reads and drops all pinned state. The caller closes the shard before it,
+// and the store after it.
+func (s *Service) Close() {
+	api.GetSlotRoles.Unhandle(s.endpoint)
+	api.OpenSnapshot.Unhandle(s.endpoint)
+	api.DescribeSnapshot.Unhandle(s.endpoint)
+	api.ChecksumSnapshot.Unhandle(s.endpoint)
+	api.CloseSnapshot.Unhandle(s.endpoint)
+	api.ReadSnapshot.Unhandle(s.endpoint)
+	api.ReadSnapshotScripts.Unhandle(s.endpoint)
+	api.RestoreSlots.Unhandle(s.endpoint)
+	api.RunRestoreStep.Unhandle(s.endpoint)
+	api.RestoreScripts.Unhandle(s.endpoint)
+	s.mutex.Lock()
+	pinned := s.pinned
+	s.pinned = nil
+	s.mutex.Unlock()
+	for _, p := range pinned {
+		p.close()
+	}
+}
+
+func (s *Service) checkShard(id api.ShardID) error {
+	if id != s.shard.ID() {
+		return transport.Errorf(transport.CodeUnavailable, "%s is a replica of shard %d, not %d", s.endpoint.GetAddress(), s.shard.ID(), id)
+	}
+	return nil
+}
+
+func (s *Service) getLeader(id api.ShardID) (*shard.Leader, error) {
+	if err := s.checkShard(id); err != nil {
+		return nil, err
+	}
+	if leader := s.shard.GetLeader(); leader != nil {
+		return leader, nil
+	}
+	address, _ := s.shard.GetReplica().GetLeader()
+	return nil, transport.NewNotLeaderError(address)
+}
+
+func (s *Service) serveSlotRoles(ctx context.Context, id api.ShardID) (api.SlotRoles, error) {
+	leader, err := s.getLeader(id)
+	if err != nil {
+		return api.SlotRoles{}, err
+	}
+	roles := s.getSlotRoles()
+	return roles, leader.ConfirmAndWait(ctx)
+}

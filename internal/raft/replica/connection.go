@@ -1,0 +1,176 @@
+package replica
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/slotkv/slotkv/internal/raft/raftlog"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+const (
+	// maxQueuedMessages closes the connection to a peer that has stopped reading.
+	maxQueuedMessages = 4 * maxInflightMessages
+	// Beyond maxInlineBytes, copying into the sockets of all followers in parallel is faster.
+	maxInlineBytes = 256 << 10
+	// maxWriteBytes bounds the entries that are loaded and encoded for one write.
+	maxWriteBytes = 1 << 20
+)
+
+// connection carries the requests of the member that dialed it, and their responses. So the
+// traffic between a leader and a follower uses one socket, and TCP acknowledgements ride on data.
+type connection struct {
+	replica  *Replica
+	stream   *transport.MessageStream
+	memberID uint64
+	address  string
+	// hasRead is set by every read from the socket, and cleared by the tick.
+	hasRead atomic.Bool
+	// isReading is false while the reader processes what it has read.
+	isReading atomic.Bool
+
+	// Guarded by Replica.mutex.
+	isDropped    bool
+	hasDelivered bool
+
+	mutex sync.Mutex
+	queue []*raftpb.Message
+	// isWriting makes one goroutine the owner of the socket's write side and the fields below.
+	isWriting bool
+
+	batch   []*raftpb.Message
+	encoder messageEncoder
+}
+
+// Read implements io.Reader.
+func (c *connection) Read(buffer []byte) (int, error) {
+	c.isReading.Store(true)
+	count, err := c.stream.Read(buffer)
+	c.isReading.Store(false)
+	if count > 0 {
+		c.hasRead.Store(true)
+	}
+	return count, err
+}
+
+// enqueue reports whether the caller has to flush.
+func (c *connection) enqueue(message *raftpb.Message) (needsFlush bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.queue) == maxQueuedMessages {
+		go c.stream.Close()
+	}
+	if len(c.queue) > maxQueuedMessages {
+		return false
+	}
+	if count := len(c.queue); count > 0 && isSuperseded(c.queue[count-1], message) {
+		c.queue[count-1] = message
+		return false
+	}
+	c.queue = append(c.queue, message)
+	return len(c.queue) == 1 && !c.isWriting
+}
+
+// isSuperseded lets one acknowledgement stand for all appends of a group commit, and one heartbeat
+// for all earlier read rounds.
+func isSuperseded(earlier, later *raftpb.Message) bool {
+	if earlier.GetType() != later.GetType() || earlier.GetTerm() != later.GetTerm() {
+		return false
+	}
+	return later.GetType() == raftpb.MsgHeartbeat && len(later.GetContext()) > 0 ||
+		later.GetType() == raftpb.MsgAppResp && !earlier.GetReject() && !later.GetReject() && earlier.GetIndex() <= later.GetIndex()
+}
+
+// takeBatch moves the queue to batch. If it is empty, the caller stops being the writer.
+func (c *connection) takeBatch(isWriter bool) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isWriting && !isWriter {
+		return false
+	}
+	clear(c.batch)
+	c.batch, c.queue = c.queue, c.batch[:0]
+	c.isWriting = len(c.batch) > 0
+	return c.isWriting
+}
+
+// flush writes the queue on the calling goroutine as far as that needs no waiting, which saves a
+// goroutine switch per message. A new goroutine takes over the rest.
+func (c *connection) flush() {
+	for round := 0; c.takeBatch(round > 0); round++ {
+		if round == 2 || !c.canWriteInline() {
+			go c.writeUntilEmpty(c.batch)
+			return
+		}
+		for _, message := range c.batch {
+			c.encoder.appendMessage(message, message.GetEntries())
+		}
+		if !c.stream.Send(c.encoder.finishVector()) {
+			go c.writeUntilEmpty(nil)
+			return
+		}
+		c.encoder.reset()
+	}
+}
+
+func (c *connection) canWriteInline() bool {
+	byteCount := 0
+	for _, message := range c.batch {
+		if raftlog.NeedsLoad(message.GetEntries()) {
+			return false
+		}
+		byteCount += countDataBytes(message.GetEntries())
+	}
+	return byteCount <= maxInlineBytes
+}
+
+func countDataBytes(entries []*raftpb.Entry) (byteCount int) {
+	for _, entry := range entries {
+		byteCount += len(entry.GetData())
+	}
+	return byteCount
+}
+
+// writeUntilEmpty finishes the last send, and then writes messages and the queue. After an error
+// it stays the writer, so nothing follows a partial frame.
+func (c *connection) writeUntilEmpty(messages []*raftpb.Message) {
+	err := c.finishSend()
+	for err == nil {
+		if err = c.writeMessages(messages); err == nil && !c.takeBatch(true) {
+			return
+		}
+		messages = c.batch
+	}
+	c.stream.Close() // The reader reports the loss of the connection.
+}
+
+func (c *connection) writeMessages(messages []*raftpb.Message) error {
+	byteCount := 0
+	for i, message := range messages {
+		entries, err := c.replica.log.Load(message.GetEntries())
+		if err != nil {
+			if !errors.Is(err, raft.ErrCompacted) {
+				c.replica.stopFatally(err)
+			}
+			return err
+		}
+		c.encoder.appendMessage(message, entries)
+		if byteCount += countDataBytes(entries); byteCount >= maxWriteBytes || i == len(messages)-1 {
+			c.stream.Send(c.encoder.finishVector())
+			byteCount = 0
+			if err := c.finishSend(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *connection) finishSend() error {
+	defer c.encoder.reset()
+	return c.stream.Flush()
+}

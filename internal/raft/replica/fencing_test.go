@@ -1,0 +1,184 @@
+package replica_test
+
+import (
+	"log/slog"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
+)
+
+// tenureCounter counts the tenures of a ListMachine.
+type tenureCounter struct {
+	*replicatest.ListMachine
+	count *atomic.Int64
+}
+
+func (c tenureCounter) StartTenure(tenure *replica.Tenure) {
+	c.count.Add(1)
+	c.ListMachine.StartTenure(tenure)
+}
+
+// recoveryFixture is a group of three replicas and one registry.
+type recoveryFixture struct {
+	*replicatest.Group
+	t            *testing.T
+	registry     *replicatest.Node
+	registryPath string
+	survivor     *replicatest.Node
+	// oldNodes are the replicas that the forced recovery leaves out. The first was the leader.
+	oldNodes     []*replicatest.Node
+	tenureCounts [3]atomic.Int64
+	values       []string
+}
+
+func startRecoveryFixture(t *testing.T) *recoveryFixture {
+	t.Parallel()
+	f := &recoveryFixture{t: t, registryPath: filepath.Join(t.TempDir(), "generations.json")}
+	f.Group = replicatest.Create(t, replicatest.Options{SpareCount: 1, UsesProxies: true, Configure: func(node *replicatest.Node, config *replica.Config) {
+		config.Registries = []string{f.registry.Address}
+		config.StateMachine = tenureCounter{node.Machine, &f.tenureCounts[node.Index]}
+	}})
+	f.registry = f.Nodes[3]
+	f.restartRegistry()
+	for _, node := range f.Nodes[:3] {
+		node.Open()
+	}
+	f.values = commitValues(t, f.Group, 3, 100)
+	requireReplicated(t, f.Group, f.values)
+	leader := f.WaitForLeader()
+	f.survivor, f.oldNodes = f.ListOthers(leader)[0], []*replicatest.Node{leader, f.ListOthers(leader)[1]}
+	return f
+}
+
+func (f *recoveryFixture) restartRegistry() {
+	require.NoError(f.t, replica.ServeGenerationRegistry(f.registry.Endpoint, f.registryPath, slog.Default()))
+}
+
+// partitionOldNodes separates the old nodes from peer.
+func (f *recoveryFixture) partitionOldNodes(peer *replicatest.Node) (unblock func()) {
+	return f.Network.Partition(replicatest.ListAddresses(f.oldNodes...), []string{peer.Address})
+}
+
+func (f *recoveryFixture) killOldNodes() {
+	for _, node := range f.oldNodes {
+		node.Kill()
+		f.tenureCounts[node.Index].Store(0)
+	}
+}
+
+func (f *recoveryFixture) openOldNodes() {
+	for _, node := range f.oldNodes {
+		node.Open()
+	}
+}
+
+func (f *recoveryFixture) forceRecovery() {
+	replicatest.WaitUntil(f.t, "the recovery is accepted", func() bool { return f.survivor.Replica.ForceRecovery(f.t.Context()) == nil })
+	f.values = append(f.values, commitValues(f.t, f.Group, 3, 100, f.oldNodes...)...)
+}
+
+func (f *recoveryFixture) waitUntilFenced() {
+	for _, node := range f.oldNodes {
+		replicatest.WaitUntil(f.t, "the old replica is fenced", func() bool {
+			return strings.Contains(node.Replica.GetStatus().Detail, "a forced recovery has superseded")
+		})
+		require.Nil(f.t, node.Machine.GetTenure())
+	}
+}
+
+func (f *recoveryFixture) requireNoOldTenure() {
+	for _, node := range f.oldNodes {
+		require.Zero(f.t, f.tenureCounts[node.Index].Load(), "node %d has served", node.Index)
+	}
+}
+
+func (f *recoveryFixture) requireRejoined() {
+	f.WaitForVoters()
+	requireReplicated(f.t, f.Group, f.values)
+}
+
+func TestRestartedOldReplicasAskTheSurvivor(t *testing.T) {
+	f := startRecoveryFixture(t)
+	f.killOldNodes()
+	f.forceRecovery()
+	f.partitionOldNodes(f.registry)
+	f.openOldNodes()
+	f.requireRejoined()
+}
+
+func TestRestartedOldReplicasAskTheRegistryAndStayFenced(t *testing.T) {
+	f := startRecoveryFixture(t)
+	f.killOldNodes()
+	f.forceRecovery()
+	f.restartRegistry()
+	f.partitionOldNodes(f.survivor)
+	f.openOldNodes()
+	f.waitUntilFenced()
+	f.requireNoOldTenure()
+
+	f.killOldNodes()
+	f.partitionOldNodes(f.registry)
+	f.openOldNodes()
+	f.waitUntilFenced()
+	f.requireNoOldTenure()
+	f.Network.Heal()
+	f.requireRejoined()
+}
+
+func TestRunningOldReplicasAreFenced(t *testing.T) {
+	t.Parallel()
+	for _, reachedPeer := range []string{"survivor", "registry", "registry from the follower only"} {
+		t.Run(reachedPeer, func(t *testing.T) {
+			f := startRecoveryFixture(t)
+			reachSurvivor, reachRegistry := f.partitionOldNodes(f.survivor), f.partitionOldNodes(f.registry)
+			f.forceRecovery()
+			discarded := commitValues(t, f.Group, 1, 100, f.survivor)[0]
+			if reachedPeer == "survivor" {
+				reachSurvivor()
+			} else {
+				if reachedPeer != "registry" {
+					f.Network.Partition([]string{f.WaitForLeader(f.survivor).Address}, []string{f.registry.Address})
+				}
+				reachRegistry()
+				f.waitUntilFenced()
+				f.Network.Heal()
+			}
+			f.requireRejoined()
+			require.NotContains(t, f.oldNodes[0].Machine.GetValues(), discarded)
+		})
+	}
+}
+
+func TestRegistryLearnsOfARecoveryThatItMissed(t *testing.T) {
+	f := startRecoveryFixture(t)
+	f.killOldNodes()
+	reachRegistry := f.Network.Partition([]string{f.survivor.Address}, []string{f.registry.Address})
+	f.forceRecovery()
+	f.partitionOldNodes(f.survivor)
+	f.openOldNodes()
+	f.Network.Disconnect(f.registry.Address)
+	reachRegistry()
+	f.waitUntilFenced()
+}
+
+func TestFencedReplicaCanBeForcedAfterTheSurvivorIsLost(t *testing.T) {
+	f := startRecoveryFixture(t)
+	initialValues := f.values
+	f.killOldNodes()
+	f.forceRecovery()
+	f.survivor.Kill()
+	f.openOldNodes()
+	f.waitUntilFenced()
+
+	f.oldNodes[1].Kill()
+	f.survivor, f.oldNodes, f.values = f.oldNodes[0], []*replicatest.Node{f.survivor, f.oldNodes[1]}, initialValues
+	f.forceRecovery()
+	f.openOldNodes()
+	f.requireRejoined()
+}

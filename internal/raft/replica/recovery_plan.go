@@ -1,0 +1,198 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/raft/raftlog"
+)
+
+// report is a replica's answer to a probe. It includes what is not durable yet.
+type report struct {
+	Address  string `json:"address"`
+	MemberID uint64 `json:"member_id"`
+	// Peers is the replica's sorted Config.Peers.
+	Peers []string `json:"peers"`
+	// IsFresh means that the replica has never voted and holds no data.
+	IsFresh bool `json:"is_fresh"`
+	// IsStale means that the replica knows that it has lost acknowledged state.
+	IsStale    bool             `json:"is_stale"`
+	Term       uint64           `json:"term"`
+	Last       raftlog.Position `json:"last"`
+	Membership membership       `json:"membership"`
+	// SupersededBy is metadata.SupersededBy.
+	SupersededBy uint64 `json:"superseded_by"`
+	// PendingVoters are the voters of the memberships in the log that follow Membership.
+	PendingVoters []member `json:"pending_voters"`
+	IsLeader      bool     `json:"is_leader"`
+	// Acknowledged is the last entry that the leader counts as stored by the asking member.
+	Acknowledged raftlog.Position `json:"acknowledged"`
+}
+
+type recoveryAction int
+
+const (
+	actionWait recoveryAction = iota
+	// actionBootstrap creates the group.
+	actionBootstrap
+	// actionResume keeps the member ID, without voting in term or below voteFloor.
+	actionResume
+	// actionJoin asks leaderAddress for a new member ID.
+	actionJoin
+	// actionRefuse stops a replica whose data belongs to another group.
+	actionRefuse
+)
+
+type recoveryPlan struct {
+	action recoveryAction
+	// detail explains actionWait and actionRefuse.
+	detail        string
+	leaderAddress string
+	discardsLog   bool
+	term          uint64
+	voteFloor     raftlog.Position
+}
+
+// recoveryInput is what a replica without a leader knows after probing its peers.
+type recoveryInput struct {
+	own report
+	// peers holds the reports of the peers that answered, by address.
+	peers        map[string]report
+	mayBootstrap bool
+	isProven     bool
+	// holdsEntry reports whether the own log has, or has compacted, an entry.
+	holdsEntry func(raftlog.Position) bool
+}
+
+func planWait(format string, values ...any) recoveryPlan {
+	return recoveryPlan{detail: fmt.Sprintf(format, values...)}
+}
+
+// planRecovery decides how a replica gets back into its group.
+func planRecovery(in recoveryInput) recoveryPlan {
+	own := &in.own
+	leader, hasLeader := in.findLeader()
+	if hasLeader && isOtherGroup(own.Membership, leader.Membership) {
+		return recoveryPlan{action: actionRefuse, detail: fmt.Sprintf(
+			"the directory belongs to another cluster: its group ID is %d, but the leader %s has %d",
+			own.Membership.GroupID, leader.Address, leader.Membership.GroupID)}
+	}
+	isSuperseded := hasLeader && leader.Membership.Generation > own.Membership.Generation
+	isReplaced := hasLeader && leader.Membership.Index >= own.Membership.Index && leader.Membership.findMember(own.MemberID) == nil
+
+	var plan recoveryPlan
+	switch {
+	case isSuperseded || isReplaced:
+	case own.MemberID == 0:
+		plan = in.planBootstrap()
+	case own.SupersededBy != 0:
+		plan = planWait("a forced recovery has superseded this replica; waiting for a leader of generation %d to rejoin", own.SupersededBy)
+	case own.IsStale:
+		plan = planWait("the log has lost acknowledged writes; waiting for a leader to rejoin")
+	case in.isProven:
+		return planWait("waiting for an election")
+	default:
+		plan = in.planResumption()
+	}
+	if plan.action != actionWait || !hasLeader {
+		return plan
+	}
+	if !slices.Contains(leader.Membership.Addresses, own.Address) {
+		return planWait("the replicas of the group are %v, which does not include %s", leader.Membership.Addresses, own.Address)
+	}
+	return recoveryPlan{action: actionJoin, leaderAddress: leader.Address, discardsLog: isSuperseded || own.Membership.GroupID == 0}
+}
+
+func isOtherGroup(a, b membership) bool {
+	return a.GroupID != 0 && b.GroupID != 0 && a.GroupID != b.GroupID
+}
+
+func isNewerMembership(a, b membership) bool {
+	return a.Generation > b.Generation || a.Generation == b.Generation && a.Index > b.Index
+}
+
+func (in *recoveryInput) findLeader() (leader report, hasLeader bool) {
+	for _, peer := range in.peers {
+		generation := peer.Membership.Generation
+		isLater := generation > leader.Membership.Generation || generation == leader.Membership.Generation && peer.Term > leader.Term
+		if peer.IsLeader && generation >= in.own.getNewestGeneration().Generation && isLater {
+			leader, hasLeader = peer, true
+		}
+	}
+	return leader, hasLeader
+}
+
+// planBootstrap needs every peer: one that does not answer may hold the only copy of the data.
+func (in *recoveryInput) planBootstrap() recoveryPlan {
+	if !in.mayBootstrap || !in.own.IsFresh {
+		return planWait("the replica has no log; waiting for a leader to join")
+	}
+	for _, address := range in.own.Peers {
+		switch peer, hasAnswered := in.peers[address]; {
+		case address == in.own.Address:
+		case !hasAnswered:
+			return planWait("the replica has no log; waiting for %s", address)
+		case !peer.IsFresh:
+			return planWait("the replica has no log, but %s has; waiting for a leader to join", address)
+		case !slices.Equal(peer.Peers, in.own.Peers):
+			return planWait("%s has the peers %v, but this replica has %v", address, peer.Peers, in.own.Peers)
+		}
+	}
+	return recoveryPlan{action: actionBootstrap}
+}
+
+// planResumption bounds what this replica may have forgotten by the positions of all other voters.
+// Any entry that it helped to commit is in another voter's log, and any vote that it cast was for
+// a term that the candidate has reached.
+func (in *recoveryInput) planResumption() recoveryPlan {
+	newest := in.own.Membership
+	for _, peer := range in.peers {
+		if !isOtherGroup(newest, peer.Membership) && isNewerMembership(peer.Membership, newest) {
+			newest = peer.Membership
+		}
+	}
+	if newest.findMember(in.own.MemberID) == nil {
+		return planWait("this member has been replaced; waiting for a leader to rejoin")
+	}
+	voters := newest.listVoters()
+	quorumSize := len(voters)/2 + 1
+	voters = append(voters, in.listPendingVoters(newest)...)
+
+	plan := recoveryPlan{action: actionResume, term: in.own.Term, voteFloor: in.own.Last}
+	lostIDs := map[uint64]bool{}
+	for _, voter := range voters {
+		if voter.Address == in.own.Address {
+			continue
+		}
+		peer, hasAnswered := in.peers[voter.Address]
+		switch {
+		case !hasAnswered:
+			return planWait("there is no proof that the disk is current; waiting for %s or for a leader", voter.Address)
+		case peer.MemberID != voter.ID || peer.IsStale || isOtherGroup(newest, peer.Membership):
+			lostIDs[voter.ID] = true
+		case peer.IsLeader && !in.holdsEntry(peer.Acknowledged):
+			return planWait("the log lacks entry %d, which this member has acknowledged", peer.Acknowledged.Index)
+		case plan.voteFloor.IsBefore(peer.Last):
+			plan.voteFloor = peer.Last
+		}
+		plan.term = max(plan.term, peer.Term)
+	}
+	if len(lostIDs) >= quorumSize {
+		return planWait("a majority of the voters has lost its log")
+	}
+	return plan
+}
+
+// listPendingVoters returns the voters that a change after newest, possibly committed, adds.
+func (in *recoveryInput) listPendingVoters(newest membership) (voters []member) {
+	addVoters := func(source report) {
+		if !isOtherGroup(newest, source.Membership) && !isNewerMembership(newest, source.Membership) {
+			voters = append(voters, source.PendingVoters...)
+		}
+	}
+	addVoters(in.own)
+	for _, peer := range in.peers {
+		addVoters(peer)
+	}
+	return voters
+}

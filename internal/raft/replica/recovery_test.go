@@ -1,0 +1,342 @@
+package replica_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
+)
+
+// diskCopy is a node's log and state machine at some moment.
+type diskCopy struct {
+	directory string
+	machine   *replicatest.ListMachine
+}
+
+func copyDisk(t *testing.T, node *replicatest.Node) diskCopy {
+	copied := diskCopy{directory: filepath.Join(t.TempDir(), "copy"), machine: node.Machine.CloneCheckpoint()}
+	// A running replica may rename a file during the copy.
+	replicatest.WaitUntil(t, "the directory is copied", func() bool {
+		return os.RemoveAll(copied.directory) == nil && os.CopyFS(copied.directory, os.DirFS(node.Directory)) == nil
+	})
+	return copied
+}
+
+func (c diskCopy) restoreTo(t *testing.T, node *replicatest.Node) {
+	require.NoError(t, os.RemoveAll(node.Directory))
+	require.NoError(t, os.CopyFS(node.Directory, os.DirFS(c.directory)))
+	node.Machine = c.machine.CloneCheckpoint()
+}
+
+func eraseDisk(t *testing.T, node *replicatest.Node) {
+	require.NoError(t, os.RemoveAll(node.Directory))
+	node.Machine = &replicatest.ListMachine{}
+}
+
+func losePower(t *testing.T, nodes ...*replicatest.Node) {
+	for _, node := range nodes {
+		node.Kill()
+		require.NoError(t, replica.RemoveWitnesses(node.Directory))
+	}
+}
+
+// requireNoLeader watches for many times the duration of an election.
+func requireNoLeader(t *testing.T, g *replicatest.Group) {
+	t.Helper()
+	for range 100 {
+		for _, node := range g.ListOthers() {
+			require.NotEqual(t, replica.RoleLeader, node.Replica.GetStatus().Role, "node %d leads without the acknowledged entries", node.Index)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func waitForDetail(t *testing.T, node *replicatest.Node, expected string) {
+	t.Helper()
+	replicatest.WaitUntil(t, "the status says "+expected, func() bool { return strings.Contains(node.Replica.GetStatus().Detail, expected) })
+}
+
+type diskLoss struct {
+	name string
+	// prepare runs before the values are committed. It returns what damages the stopped node.
+	prepare func(t *testing.T, node *replicatest.Node) (damage func(values []string))
+}
+
+var diskLosses = []diskLoss{
+	{"empty disk", func(t *testing.T, node *replicatest.Node) func([]string) {
+		return func([]string) { eraseDisk(t, node) }
+	}},
+	{"copy from an earlier run", func(t *testing.T, node *replicatest.Node) func([]string) {
+		node.Kill()
+		copied := copyDisk(t, node)
+		node.Open()
+		return func([]string) { copied.restoreTo(t, node) }
+	}},
+	{"copy taken while running", func(t *testing.T, node *replicatest.Node) func([]string) {
+		copied := copyDisk(t, node)
+		return func([]string) { copied.restoreTo(t, node) }
+	}},
+	{"old log under a newer state machine", func(t *testing.T, node *replicatest.Node) func([]string) {
+		copied := copyDisk(t, node)
+		machine := node.Machine
+		return func([]string) {
+			machine.RequestCheckpoint()
+			diskCopy{copied.directory, machine}.restoreTo(t, node)
+		}
+	}},
+	{"flipped bit", func(t *testing.T, node *replicatest.Node) func([]string) {
+		return func(values []string) { flipBitInValue(t, node.Directory, values[0]) }
+	}},
+	{"torn tail", func(t *testing.T, node *replicatest.Node) func([]string) {
+		return func(values []string) {
+			path, _, offset := findValue(t, node.Directory, values[len(values)-1])
+			require.NoError(t, os.Truncate(path, int64(offset+3)))
+		}
+	}},
+}
+
+// The damaged replica and the leader hold the only copies of some values. The leader dies as the
+// damaged replica returns, and that replica's vote would elect the third one.
+func TestDamagedReplicaDoesNotElectALaggingOne(t *testing.T) {
+	t.Parallel()
+	for _, loss := range diskLosses {
+		for _, isRebooted := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, rebooted=%t", loss.name, isRebooted), func(t *testing.T) {
+				t.Parallel()
+				g := replicatest.Start(t, replicatest.Options{})
+				early := commitValues(t, g, 3, 100)
+				g.WaitForVoters()
+				leader := g.WaitForLeader()
+				damaged, lagging := g.ListOthers(leader)[0], g.ListOthers(leader)[1]
+				damage := loss.prepare(t, damaged)
+				g.WaitForVoters()
+				lagging.Kill()
+				values := commitValues(t, g, 10, 100)
+
+				leader.Kill()
+				damaged.Kill()
+				damage(values)
+				if isRebooted {
+					losePower(t, damaged)
+				}
+				damaged.Open()
+				lagging.Open()
+				requireNoLeader(t, g)
+				require.Equal(t, replica.RoleRecovering, damaged.Replica.GetStatus().Role)
+
+				leader.Open()
+				requireReplicated(t, g, early, values)
+				g.WaitForVoters()
+				leader.Kill()
+				requireReplicated(t, g, early, values)
+			})
+		}
+	}
+}
+
+// The leader still counts the damaged replica's earlier acknowledgements.
+func TestDamagedReplicaRejoinsUnderARunningLeader(t *testing.T) {
+	t.Parallel()
+	for _, loss := range diskLosses {
+		for _, isRebooted := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, rebooted=%t", loss.name, isRebooted), func(t *testing.T) {
+				t.Parallel()
+				g := replicatest.Start(t, replicatest.Options{})
+				g.WaitForVoters()
+				leader := g.WaitForLeader()
+				damaged := g.ListOthers(leader)[0]
+				damage := loss.prepare(t, damaged)
+				values := commitValues(t, g, 10, 100)
+				requireReplicated(t, g, values)
+				damaged.Kill()
+				damage(values)
+				if isRebooted {
+					losePower(t, damaged)
+				}
+				damaged.Open()
+				g.WaitForVoters()
+				leader.Kill()
+				requireReplicated(t, g, values)
+			})
+		}
+	}
+}
+
+func TestPowerLossOfAllReplicasWithOneDamagedDisk(t *testing.T) {
+	t.Parallel()
+	intact := diskLoss{"no damage", func(*testing.T, *replicatest.Node) func([]string) { return func([]string) {} }}
+	for _, loss := range append([]diskLoss{intact}, diskLosses...) {
+		t.Run(loss.name, func(t *testing.T) {
+			t.Parallel()
+			g := replicatest.Start(t, replicatest.Options{})
+			g.WaitForVoters()
+			holder := g.WaitForLeader()
+			damaged, lagging := g.ListOthers(holder)[0], g.ListOthers(holder)[1]
+			damage := loss.prepare(t, damaged)
+			g.WaitForVoters()
+			lagging.Kill()
+			values := commitValues(t, g, 10, 100)
+			losePower(t, g.Nodes...)
+			damage(values)
+			for _, node := range []*replicatest.Node{damaged, lagging, holder} {
+				node.Open()
+			}
+			requireReplicated(t, g, values)
+			g.WaitForVoters()
+
+			replicatest.WaitUntil(t, "the replicas have witnesses again", func() bool {
+				return damaged.Replica.GetStatus().IsDiskProven && lagging.Replica.GetStatus().IsDiskProven
+			})
+			for _, node := range g.Nodes {
+				node.Kill()
+			}
+			damaged.Open()
+			lagging.Open()
+			requireReplicated(t, g, values)
+		})
+	}
+}
+
+// Two replicas with short logs have both seen the third one's position, which then disappears.
+func TestVoteFloorOutlivesTheReplicaThatSetIt(t *testing.T) {
+	t.Parallel()
+	g := replicatest.Start(t, replicatest.Options{UsesProxies: true})
+	g.WaitForVoters()
+	holder := g.WaitForLeader()
+	damaged, lagging := g.ListOthers(holder)[0], g.ListOthers(holder)[1]
+	copied := copyDisk(t, damaged)
+	lagging.Kill()
+	values := commitValues(t, g, 10, 100)
+	losePower(t, holder, damaged)
+	copied.restoreTo(t, damaged)
+
+	// The holder answers probes, but gets no proof of its own, so it takes no part in Raft.
+	g.Network.Partition([]string{holder.Address}, []string{lagging.Address})
+	for _, node := range g.Nodes {
+		node.Open()
+	}
+	replicatest.WaitUntil(t, "the damaged replica resumes", func() bool { return damaged.Replica.GetStatus().Role != replica.RoleRecovering })
+	holder.Kill()
+	requireNoLeader(t, g)
+	g.Network.Heal()
+	holder.Open()
+	requireReplicated(t, g, values)
+}
+
+func TestLostStateMachineIsRebuiltFromASnapshot(t *testing.T) {
+	t.Parallel()
+	g := replicatest.Start(t, replicatest.Options{Configure: useSmallLog})
+	values := truncateLeaderLog(t, g, 20)
+	node := g.WaitForLeader()
+	node.Kill()
+	node.Machine = &replicatest.ListMachine{}
+	node.Open()
+	require.DirExists(t, node.Directory+".damaged")
+	g.WaitForVoters()
+	requireReplicated(t, g, values)
+}
+
+func TestEmptyReplicasNeverBootstrapBesideASilentPeer(t *testing.T) {
+	t.Parallel()
+	g := replicatest.Start(t, replicatest.Options{})
+	values := commitValues(t, g, 10, 100)
+	requireReplicated(t, g, values)
+	survivor := g.Nodes[2]
+	require.ErrorContains(t, survivor.Replica.ForceRecovery(t.Context()), "needs no recovery")
+	losePower(t, g.Nodes...)
+	for _, node := range g.Nodes[:2] {
+		eraseDisk(t, node)
+		node.Open()
+	}
+	requireNoLeader(t, g)
+	survivor.Open()
+	waitForDetail(t, survivor, "a majority of the voters has lost its log")
+	requireNoLeader(t, g)
+
+	require.ErrorContains(t, g.Nodes[0].Replica.ForceRecovery(t.Context()), "has a later log")
+	require.NoError(t, survivor.Replica.ForceRecovery(t.Context()))
+	g.WaitForVoters()
+	requireReplicated(t, g, values)
+}
+
+func TestForceRecoveryIsRefusedDuringAnElection(t *testing.T) {
+	t.Parallel()
+	g := replicatest.Start(t, replicatest.Options{})
+	values := commitValues(t, g, 3, 100)
+	g.WaitForVoters()
+	for _, node := range g.Nodes {
+		node.Kill()
+	}
+	g.Nodes[1].Open()
+	g.Nodes[2].Open()
+	require.ErrorContains(t, g.Nodes[2].Replica.ForceRecovery(t.Context()), "needs no recovery")
+	requireReplicated(t, g, values)
+}
+
+func TestReplicaOfAnEarlierGenerationDiscardsItsState(t *testing.T) {
+	t.Parallel()
+	g := replicatest.Start(t, replicatest.Options{})
+	kept := commitValues(t, g, 3, 100)
+	requireReplicated(t, g, kept)
+	leader := g.WaitForLeader()
+	survivor, other := g.ListOthers(leader)[0], g.ListOthers(leader)[1]
+	survivor.Kill()
+	lost := commitValues(t, g, 50, 100)
+	leader.Machine.RequestCheckpoint()
+	leader.Kill()
+	other.Kill()
+	survivor.Open()
+	require.NoError(t, survivor.Replica.ForceRecovery(t.Context()))
+	later := commitValues(t, g, 3, 100)
+	leader.Open()
+	g.WaitForVoters()
+	requireReplicated(t, g, kept, later)
+	require.NotContains(t, leader.Machine.GetValues(), lost[0])
+}
+
+func TestDirectoryOfAnEarlierGroupIsRefused(t *testing.T) {
+	t.Parallel()
+	fatalErrors := make(chan error, 1)
+	g := replicatest.Start(t, replicatest.Options{Configure: func(_ *replicatest.Node, config *replica.Config) {
+		config.OnFatal = func(err error) { fatalErrors <- err }
+	}})
+	requireReplicated(t, g, commitValues(t, g, 30, 100))
+	node := g.Nodes[2]
+	node.Kill()
+	foreign := copyDisk(t, node)
+	losePower(t, g.Nodes...)
+	for _, node := range g.Nodes {
+		eraseDisk(t, node)
+		node.Open()
+	}
+	values := commitValues(t, g, 3, 100)
+	requireReplicated(t, g, values)
+	losePower(t, node)
+	foreign.restoreTo(t, node)
+	node.Open()
+	require.ErrorContains(t, <-fatalErrors, "belongs to another cluster")
+	node.Kill()
+	requireReplicated(t, g, values)
+}
+
+func TestReplicasWithDifferentPeersDoNotBootstrap(t *testing.T) {
+	t.Parallel()
+	g := replicatest.Create(t, replicatest.Options{Configure: func(node *replicatest.Node, config *replica.Config) {
+		if node.Index == 1 {
+			config.Peers = config.Peers[:2]
+		}
+	}})
+	for _, node := range g.Nodes {
+		node.Open()
+	}
+	for _, node := range g.Nodes {
+		waitForDetail(t, node, "has the peers")
+	}
+}

@@ -1,0 +1,282 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/slotkv/slotkv/internal/raft/raftlog"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+const (
+	defaultCheckpointBytes = 1 << 30
+	// shutdownTimeout bounds the leadership transfer in Close.
+	shutdownTimeout = 500 * time.Millisecond
+)
+
+// Replica is one member of a Raft group. It is safe for concurrent use.
+//
+// There is no event loop. Whichever goroutine has an input takes the mutex, steps the Raft state
+// machine, and writes the resulting messages to the sockets itself; only fdatasync and Apply have
+// goroutines of their own.
+type Replica struct {
+	config Config
+	logger *slog.Logger
+	log    *raftlog.Log
+	// lifetime ends at Close or at a fatal error.
+	lifetime   context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	closeOnce  sync.Once
+
+	appendSignal, applySignal, leaderSignal, recoverySignal, maintenanceSignal signal
+	// tasks run on the apply goroutine, which alone changes metadata and starts the node.
+	tasks chan func()
+
+	// isQuorumDiskFull is set on a leader if too few voters have space.
+	isOwnDiskFull, isQuorumDiskFull atomic.Bool
+
+	leader         atomic.Pointer[leaderView]
+	observerMutex  sync.Mutex
+	observedLeader leaderView
+
+	// mutex guards the fields below, and is never held during I/O. After stepping node, release it
+	// with processAndUnlock.
+	mutex sync.Mutex
+	// node is nil while the replica takes no part in Raft.
+	node     *raft.RawNode
+	metadata metadata
+	// state and last include what is not durable yet.
+	state        raftlog.State
+	last         raftlog.Position
+	softState    raft.SoftState
+	appliedIndex uint64
+	// applyingIndex is the last entry handed to the apply goroutine: committed, and durable here.
+	applyingIndex uint64
+	// changed is closed and replaced when the leader, the membership or a transfer changes.
+	changed chan struct{}
+
+	// discardIndex is the argument of DiscardLog.
+	discardIndex uint64
+	// oversizedData replaces the data of the entry just proposed; see proposeEntry.
+	oversizedData []byte
+
+	appender   appenderState
+	applyQueue []*raftpb.Message
+	// hasNewCommits means that the apply goroutine has yet to be woken for applyQueue.
+	hasNewCommits bool
+	// deferredApplyBytes is the data of those commits.
+	deferredApplyBytes int
+	// applyTicks counts the ticks since the apply goroutine took its current batch, or is -1.
+	applyTicks int
+
+	ticker     tickerState
+	network    networkState
+	election   electionState
+	leadership leadershipState
+	recovery   recoveryState
+	fencing    fencingState
+	// proposals are unapplied, in the order of their entries. Only the apply goroutine removes any.
+	proposals []*proposal
+}
+
+// signal wakes one goroutine; raising it twice is the same as once.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// Open recovers the replica in config.Directory and returns without waiting for its peers.
+// StateMachine methods may be called before it returns.
+func Open(config Config) (*Replica, error) {
+	if err := completeConfig(&config); err != nil {
+		return nil, err
+	}
+	r := &Replica{
+		config: config, logger: config.Logger.With("group", config.Group),
+		appendSignal: newSignal(), applySignal: newSignal(), leaderSignal: newSignal(),
+		recoverySignal: newSignal(), maintenanceSignal: newSignal(),
+		tasks: make(chan func()), changed: make(chan struct{}), applyTicks: -1,
+	}
+	r.appender.idle.L = &r.mutex
+	r.ticker.timer = time.NewTimer(tickInterval)
+	r.leader.Store(&leaderView{})
+	if err := r.openLog(); err != nil {
+		return nil, fmt.Errorf("open the Raft log of group %s: %w", config.Group, err)
+	}
+	r.lifetime, r.cancel = context.WithCancelCause(context.Background())
+	r.fencing = newFencingState(r.metadata.MemberID != 0)
+	if r.metadata.MemberID != 0 && r.metadata.SupersededBy == 0 && r.log.GetCurrency() == raftlog.CurrencyProven {
+		if err := r.startProvenNode(); err != nil {
+			r.cancel(err)
+			return nil, errors.Join(err, r.log.Close())
+		}
+	}
+	r.registerHandlers()
+	for _, run := range []func(){r.runAppender, r.runApplier, r.runTicker, r.runLeaderObserver, r.runRecovery, r.runFencing, r.runMaintenance} {
+		r.goroutines.Go(run)
+	}
+	return r, nil
+}
+
+func completeConfig(config *Config) error {
+	if config.Directory == "" || config.Group == "" || config.Endpoint == nil || config.StateMachine == nil {
+		return errors.New("a replica needs Directory, Group, Endpoint and StateMachine")
+	}
+	if config.MayBootstrap {
+		if err := validateAddresses(config.Peers); err != nil {
+			return err
+		}
+		if !slices.Contains(config.Peers, config.Endpoint.GetAddress()) {
+			return fmt.Errorf("the peers %v do not include this replica's address %s", config.Peers, config.Endpoint.GetAddress())
+		}
+	}
+	config.Peers = slices.Clone(config.Peers)
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	if config.OnFatal == nil {
+		config.OnFatal = func(err error) { panic(err) }
+	}
+	if config.FS == nil {
+		config.FS = vfs.Default
+	}
+	if config.CheckpointBytes <= 0 {
+		config.CheckpointBytes = defaultCheckpointBytes
+	}
+	return nil
+}
+
+func (r *Replica) registerHandlers() {
+	endpoint, group := r.config.Endpoint, r.config.Group
+	endpoint.HandleMessageStream(formatName(group, messageStream), r.acceptConnection)
+	endpoint.HandleStream(formatName(group, snapshotStream), r.acceptSnapshot)
+	getProbeMethod(group).Handle(endpoint, r.serveProbe)
+	getJoinMethod(group).Handle(endpoint, r.serveJoin)
+	GetForceRecoveryMethod(group).Handle(endpoint, r.serveForceRecovery)
+}
+
+func (r *Replica) unregisterHandlers() {
+	endpoint, group := r.config.Endpoint, r.config.Group
+	endpoint.HandleMessageStream(formatName(group, messageStream), nil)
+	endpoint.HandleStream(formatName(group, snapshotStream), nil)
+	getProbeMethod(group).Unhandle(endpoint)
+	getJoinMethod(group).Unhandle(endpoint)
+	GetForceRecoveryMethod(group).Unhandle(endpoint)
+}
+
+func formatName(group, operation string) string { return "raft/" + group + "/" + operation }
+
+// Close hands over leadership if it can, and stops the replica. The state machine is not called
+// after it returns. It must not be called from a StateMachine method or a proposal's callback.
+func (r *Replica) Close() error {
+	r.handOverLeadership()
+	return r.Abort()
+}
+
+// Abort is Close without the leadership transfer. To the peers it looks like a crash.
+func (r *Replica) Abort() (err error) {
+	r.closeOnce.Do(func() {
+		r.stop(ErrClosed)
+		r.unregisterHandlers()
+		err = r.log.Close()
+		r.goroutines.Wait()
+	})
+	return err
+}
+
+func (r *Replica) handOverLeadership() {
+	ctx, cancel := context.WithTimeout(r.lifetime, shutdownTimeout)
+	defer cancel()
+	if r.TransferLeadership(ctx, "") == nil {
+		// The next leader commits the entries in flight, so their outcome need not be unknown.
+		_ = r.waitUntil(ctx, func() (bool, error) { return len(r.proposals) == 0, nil })
+	}
+}
+
+// stop ends the replica's lifetime, and reports whether this call did.
+func (r *Replica) stop(cause error) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.lifetime.Err() != nil {
+		return false
+	}
+	r.cancel(cause)
+	r.detachNode()
+	r.recovery.detail = cause.Error()
+	return true
+}
+
+// stopFatally stops the replica after an error that a restart repairs.
+func (r *Replica) stopFatally(err error) {
+	if r.stop(err) {
+		r.logger.Error("the replica has stopped", "error", err)
+		go r.config.OnFatal(err)
+	}
+}
+
+// announceChange wakes every waitUntil. The mutex must be held.
+func (r *Replica) announceChange() {
+	close(r.changed)
+	r.changed = make(chan struct{})
+}
+
+// waitUntil calls check under the mutex after every change and at least once a tick, until it
+// reports completion or an error. check may step the node.
+func (r *Replica) waitUntil(ctx context.Context, check func() (isDone bool, err error)) error {
+	ticker := time.NewTicker(tickInterval / 4)
+	defer ticker.Stop()
+	for {
+		r.mutex.Lock()
+		isDone, err := check()
+		changed := r.changed
+		r.processAndUnlock()
+		if isDone || err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ticker.C:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-r.lifetime.Done():
+			return context.Cause(r.lifetime)
+		}
+	}
+}
+
+// awaitSignal returns false when the replica stops.
+func (r *Replica) awaitSignal(s signal) bool {
+	select {
+	case <-s:
+		return r.lifetime.Err() == nil
+	case <-r.lifetime.Done():
+		return false
+	}
+}
+
+// Destroy deletes the files of a closed replica, which was opened with directory and endpoint.
+func Destroy(directory string, endpoint *transport.Endpoint) error {
+	return errors.Join(os.RemoveAll(directory), os.RemoveAll(getDamagedDirectory(directory)), raftlog.RemoveWitness(directory, endpoint.GetIdentity()))
+}
+
+// RemoveWitnesses deletes the tmpfs witnesses of all replicas in or below rootDirectory, as a reboot
+// does. After that each of them needs its peers to prove that its disk is current.
+func RemoveWitnesses(rootDirectory string) error { return raftlog.RemoveWitnesses(rootDirectory) }

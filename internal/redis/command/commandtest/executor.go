@@ -1,0 +1,224 @@
+// Package commandtest runs commands against an in-memory store, without
+// replication or sockets.
+package commandtest
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/storagetest"
+)
+
+// StartMillis is the initial value of Executor.Context.NowMillis.
+const StartMillis = 1_700_000_000_000
+
+// Executor is a command.Host that owns all slots and commits at once. Tests may
+// set Context.NowMillis, Context.IsNested and Context.Reply.Protocol.
+type Executor struct {
+	Store   *storage.Store
+	Context *command.Context
+	// OnSpill, if set, runs after each spill; its error fails the command.
+	OnSpill func() error
+	// LastEffects is what the last transaction committed, spills excluded.
+	LastEffects storage.Effects
+
+	t         testing.TB
+	overlay   *storage.Overlay
+	txn       storage.Txn
+	usedSlots map[slot.ID]struct{}
+	scripts   map[string][]byte
+}
+
+// NewExecutor returns an executor over an empty store.
+func NewExecutor(t testing.TB) *Executor {
+	e := &Executor{t: t, Store: storagetest.NewStore(t), usedSlots: map[slot.ID]struct{}{}, scripts: map[string][]byte{}}
+	e.overlay = e.Store.NewOverlay()
+	e.Context = &command.Context{Reply: &resp.Writer{Protocol: resp.Protocol2}, Host: e}
+	e.Context.NowMillis = StartMillis
+	return e
+}
+
+// ToArguments converts strings to command arguments.
+func ToArguments(words ...string) [][]byte {
+	args := make([][]byte, len(words))
+	for index, word := range words {
+		args[index] = []byte(word)
+	}
+	return args
+}
+
+// Execute runs one command as its own transaction, and appends its reply, which
+// may hold streams, to Context.Reply. If the command fails, nothing is appended.
+func (e *Executor) Execute(args [][]byte) error {
+	row, err := command.Lookup(args)
+	if err != nil {
+		return err
+	}
+	id, hasKeys, err := row.FindSlot(args)
+	if err != nil {
+		return err
+	}
+	c := e.Context
+	c.Reset()
+	mark := c.Reply.GetMark()
+	if hasKeys {
+		err = e.RunOnSlot(id, func() error { return c.Run(row, args) })
+	} else {
+		err = c.Run(row, args)
+	}
+	if err != nil {
+		c.Reply.Truncate(mark)
+	}
+	return err
+}
+
+// RunOnSlot binds Context.Txn to a slot during run, and commits unless run fails.
+func (e *Executor) RunOnSlot(id slot.ID, run func() error) error {
+	e.overlay.Begin(&e.txn, id)
+	e.Context.Txn = &e.txn
+	e.usedSlots[id] = struct{}{}
+	err := run()
+	if err != nil {
+		e.txn.RollbackTo(0)
+		e.Context.ReplayExpirations()
+	}
+	e.LastEffects = append(e.LastEffects[:0], e.txn.GetEffects()...)
+	e.commit()
+	e.Context.Txn = nil
+	return err
+}
+
+func (e *Executor) commit() {
+	if len(e.txn.GetEffects()) > 0 {
+		storagetest.Commit(e.Store, &e.txn)
+	}
+	e.txn.End()
+}
+
+// DoRaw runs one command and returns its encoded reply or error.
+func (e *Executor) DoRaw(words ...string) []byte {
+	reply := e.Context.Reply
+	defer reply.Reset()
+	if err := e.Execute(ToArguments(words...)); err != nil {
+		reply.WriteError(err.Error())
+	}
+	return bytes.Clone(reply.Bytes())
+}
+
+// Do runs one command and returns its reply as FormatReply does.
+func (e *Executor) Do(words ...string) string {
+	e.t.Helper()
+	encoded := e.DoRaw(words...)
+	value, consumed, err := resp.ParseValue(encoded)
+	require.NoError(e.t, err)
+	require.Equal(e.t, len(encoded), consumed, "the command must write exactly one reply")
+	return FormatReply(value)
+}
+
+// Require runs the space-separated commandLine and checks its formatted reply.
+func (e *Executor) Require(commandLine, expected string) {
+	e.t.Helper()
+	require.Equal(e.t, expected, e.Do(strings.Fields(commandLine)...), commandLine)
+}
+
+// FormatReply renders a reply without its types: 1, text, nil, [a b].
+func FormatReply(value resp.Value) string {
+	switch value.Kind {
+	case resp.KindNull:
+		return "nil"
+	case resp.KindInteger, resp.KindBool:
+		return strconv.FormatInt(value.Integer, 10)
+	case resp.KindArray, resp.KindMap, resp.KindSet:
+		elements := make([]string, len(value.Elements))
+		for index, element := range value.Elements {
+			elements[index] = FormatReply(element)
+		}
+		return "[" + strings.Join(elements, " ") + "]"
+	}
+	return string(value.Bytes)
+}
+
+// Sweep runs command.SweepSlot once on the slot of key.
+func (e *Executor) Sweep(key string, maxKeys int) (nextMillis int64) {
+	e.Context.Reset()
+	require.NoError(e.t, e.RunOnSlot(slot.HashKey([]byte(key)), func() error {
+		nextMillis = command.SweepSlot(e.Context, maxKeys)
+		return nil
+	}))
+	return nextMillis
+}
+
+// CountStorageKeys returns the number of storage keys in the slot of key, by their first byte.
+func (e *Executor) CountStorageKeys(key string) map[string]int {
+	txn := storagetest.Begin(e.Store, slot.HashKey([]byte(key)))
+	defer txn.End()
+	counts := map[string]int{}
+	iterator := txn.NewIterator(nil, nil)
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		counts[string(iterator.Key()[:1])]++
+	}
+	return counts
+}
+
+// VisitSlots implements command.Host. It skips slots that were never used.
+func (e *Executor) VisitSlots(_ *command.Context, first slot.ID, visit func(slot.ID) (bool, error)) error {
+	for _, id := range slices.Sorted(maps.Keys(e.usedSlots)) {
+		if id < first {
+			continue
+		}
+		var more bool
+		err := e.RunOnSlot(id, func() (err error) {
+			more, err = visit(id)
+			return err
+		})
+		if err != nil || !more {
+			return err
+		}
+	}
+	return nil
+}
+
+// LookupScript implements command.Host.
+func (e *Executor) LookupScript(sha string) ([]byte, bool) {
+	body, exists := e.scripts[sha]
+	return body, exists
+}
+
+// StoreScript implements command.Host.
+func (e *Executor) StoreScript(sha string, body []byte) error {
+	e.scripts[sha] = bytes.Clone(body)
+	return nil
+}
+
+// StoreEvictableScript implements command.Host. It evicts nothing.
+func (e *Executor) StoreEvictableScript(sha string, body []byte) error {
+	return e.StoreScript(sha, body)
+}
+
+// FlushScripts implements command.Host.
+func (e *Executor) FlushScripts() error {
+	clear(e.scripts)
+	return nil
+}
+
+// Spill implements command.Host.
+func (e *Executor) Spill(c *command.Context, _ func() [][]byte) error {
+	require.False(e.t, c.IsNested, "a nested command must not spill")
+	id := e.txn.GetSlot()
+	e.commit()
+	e.overlay.Begin(&e.txn, id)
+	if e.OnSpill != nil {
+		return e.OnSpill()
+	}
+	return nil
+}

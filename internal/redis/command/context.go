@@ -1,0 +1,116 @@
+package command
+
+import (
+	"bytes"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+)
+
+const (
+	// MaxEffectBytes bounds the effects of one transaction.
+	MaxEffectBytes = keyspace.MaxEffectBytes
+	// MaxArgumentBytes bounds one argument.
+	MaxArgumentBytes = 32 << 20
+)
+
+// Host is what commands need from the shard that executes them.
+type Host interface {
+	// VisitSlots calls visit for each owned slot from first on, in order, with
+	// c.Txn bound to the slot under its lock. It is for ScopeShard commands.
+	VisitSlots(c *Context, first slot.ID, visit func(id slot.ID) (more bool, err error)) error
+
+	// These methods access the replicated scripts. A script of StoreScript stays until FlushScripts.
+	LookupScript(sha string) (body []byte, ok bool)
+	StoreScript(sha string, body []byte) error
+	StoreEvictableScript(sha string, body []byte) error
+	FlushScripts() error
+
+	// Spill commits the effects of c.Txn so far, which clients cannot observe,
+	// as their own log entry, lets other commands of the slot run, and continues
+	// with an empty Txn. From the first call on, no other command changes the keys
+	// that listKeys returns, or any key of the slot if it returns nil. Spill is
+	// never called while c.IsNested. The host must honor c.SweepAtMillis and
+	// c.ModifiedKeys even if the command fails afterwards.
+	Spill(c *Context, listKeys func() [][]byte) error
+}
+
+// Context is the state of one transaction: a command, an EXEC or a script. It
+// is reusable after Reset.
+type Context struct {
+	// Transaction holds the inputs Txn and NowMillis, and the outputs
+	// ModifiedKeys, IsSlotFlushed and SweepAtMillis.
+	keyspace.Transaction
+
+	Args  [][]byte
+	Reply *resp.Writer
+	Host  Host
+	// IsNested is set inside MULTI or a script, where a command can neither
+	// block, spill nor stream its reply.
+	IsNested bool
+
+	// onceArgs holds the arguments of ONCE while it runs the command that it wraps,
+	// whose whole reply it needs in Reply's buffer.
+	onceArgs     [][]byte
+	numberBuffer [32]byte
+}
+
+// Run executes a command that Lookup resolved from args. The text of a returned
+// error is the RESP error; the caller drops the effects and the partial reply.
+func (c *Context) Run(command *Command, args [][]byte) error {
+	outerArgs := c.Args
+	c.Args = args
+	err := command.Handler(c)
+	c.Args = outerArgs
+	if err == nil && command.Has(Write) && command.Scope == ScopeSlot && c.Txn != nil {
+		return c.CheckEffectSize()
+	}
+	return err
+}
+
+// GetSpillFunc returns the argument for keyspace.Transaction.StartBuild, for a
+// command that uses only the keys in its arguments.
+func (c *Context) GetSpillFunc() keyspace.SpillFunc {
+	return c.getSpillFuncLocking((*Context).listDeclaredKeys)
+}
+
+func (c *Context) getSpillFuncLocking(listKeys func(*Context) [][]byte) keyspace.SpillFunc {
+	if c.IsNested {
+		return nil
+	}
+	return func() error { return c.Host.Spill(c, func() [][]byte { return listKeys(c) }) }
+}
+
+func (c *Context) listDeclaredKeys() [][]byte {
+	args := c.Args
+	if c.onceArgs != nil {
+		args = c.onceArgs
+	}
+	command, _ := Lookup(args) // The command is running, so it exists.
+	return command.AppendKeys(nil, args)
+}
+
+// SweepSlot deletes up to maxKeys expired keys, and the remains of unfinished
+// builds. It returns when to sweep the slot again, or 0 if nothing is pending.
+func SweepSlot(c *Context, maxKeys int) (nextMillis int64) { return c.Sweep(maxKeys) }
+
+// CountKeys returns the number of keys in the slot of c.Txn.
+func CountKeys(c *Context) int64 { return c.CountKeys() }
+
+// ListKeys returns up to maxKeys keys of the slot of c.Txn.
+func ListKeys(c *Context, maxKeys int) [][]byte {
+	var keys [][]byte
+	for position := uint64(0); len(keys) < maxKeys; {
+		position, _ = c.ScanKeys(position, keyspace.PositionLimit, int64(maxKeys-len(keys)), func(key []byte, _ keyspace.Type) {
+			keys = append(keys, bytes.Clone(key))
+		})
+		if position == 0 {
+			break
+		}
+	}
+	return keys[:min(len(keys), max(maxKeys, 0))]
+}
+
+// TouchKey logs the expiry of key or of its hash fields, if one is due.
+func TouchKey(c *Context, key []byte) { c.Expire(key) }

@@ -1,0 +1,217 @@
+package command
+
+import (
+	"math"
+
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// This file holds the handlers that hashes and sets share.
+
+const samplingNote = "Picks from a large collection are approximately uniform."
+
+// openTable opens the hash or set at the first key, without expired fields.
+func (c *Context) openTable(valueType keyspace.Type) (keyspace.Table, error) {
+	table, err := c.OpenTable(c.Args[1], valueType)
+	if err == nil && table.HasExpiredFields() {
+		err = table.DeleteExpiredFields(c.GetSpillFunc())
+	}
+	return table, err
+}
+
+// fieldFormat is the shape of a reply that lists fields.
+type fieldFormat uint8
+
+const (
+	asNames fieldFormat = iota
+	asValues
+	asSet
+	asMap
+	// asPairs is an array of pairs in RESP3, and a flat array in RESP2.
+	asPairs
+)
+
+func (f fieldFormat) writeHeader(w *resp.Writer, fieldCount int64) {
+	switch {
+	case f == asSet:
+		w.WriteSetHeader(int(fieldCount))
+	case f == asMap || f == asPairs && !w.IsRESP3():
+		w.WriteMapHeader(int(fieldCount))
+	default:
+		w.WriteArrayHeader(int(fieldCount))
+	}
+}
+
+func (f fieldFormat) writeField(w *resp.Writer, name, value []byte) {
+	if f == asPairs && w.IsRESP3() {
+		w.WriteArrayHeader(2)
+	}
+	if f != asValues {
+		w.WriteBulk(name)
+	}
+	if f != asNames && f != asSet {
+		w.WriteBulk(value)
+	}
+}
+
+// fieldSource is a keyspace.TableReader or a keyspace.Sampler.
+type fieldSource interface {
+	Next(storage.Reader) bool
+	Name() []byte
+	Value() []byte
+}
+
+func (c *Context) writeFields(source fieldSource, fieldCount int64, format fieldFormat, version uint64) error {
+	format.writeHeader(c.Reply, fieldCount)
+	return c.WriteElements(func(reader storage.Reader, w *resp.Writer) bool {
+		if !source.Next(reader) {
+			return false
+		}
+		format.writeField(w, source.Name(), source.Value())
+		return true
+	}, version)
+}
+
+func (c *Context) writeTable(table *keyspace.Table, format fieldFormat) error {
+	if !table.IsPacked() {
+		fields := table.NewReader()
+		return c.writeFields(&fields, table.Count, format, table.Version)
+	}
+	format.writeHeader(c.Reply, table.Count)
+	fields := table.NewReader()
+	for fields.Next(nil) {
+		format.writeField(c.Reply, fields.Name(), fields.Value())
+	}
+	return nil
+}
+
+func newListingHandler(valueType keyspace.Type, format fieldFormat) func(*Context) error {
+	return func(c *Context) error {
+		table, err := c.openTable(valueType)
+		if err != nil {
+			return err
+		}
+		return c.writeTable(&table, format)
+	}
+}
+
+func newContainsHandler(valueType keyspace.Type) func(*Context) error {
+	return func(c *Context) error {
+		table, err := c.openTable(valueType)
+		if err != nil {
+			return err
+		}
+		c.WriteFlag(table.Find(c.Args[2]).Exists)
+		return nil
+	}
+}
+
+func newRemoveHandler(valueType keyspace.Type) func(*Context) error {
+	return func(c *Context) error {
+		table, err := c.openTable(valueType)
+		if err != nil {
+			return err
+		}
+		table.LoadNames(c.Args[2:], 1)
+		oldCount := table.Count
+		for _, name := range c.Args[2:] {
+			field := table.Find(name)
+			table.Remove(&field)
+		}
+		c.Reply.WriteInt(oldCount - table.Count)
+		table.Commit()
+		return nil
+	}
+}
+
+// ParseSampleArguments parses "count [keyword]" of HRANDFIELD and its
+// relatives. A negative count allows repetitions.
+func ParseSampleArguments(args [][]byte, keyword string) (count int64, hasKeyword bool, err error) {
+	if count, err = parseSymmetricInt(args[0]); err != nil {
+		return 0, false, err
+	}
+	if hasKeyword = len(args) > 1; len(args) > 2 || hasKeyword && !IsKeyword(args[1], keyword) {
+		return 0, false, ErrSyntax
+	}
+	if hasKeyword && max(count, -count) > math.MaxInt64/2 {
+		return 0, false, ErrOutOfRange
+	}
+	return count, hasKeyword, nil
+}
+
+// parseSymmetricInt parses an integer that can be negated.
+func parseSymmetricInt(argument []byte) (int64, error) {
+	value, err := ParseInt(argument)
+	if value == math.MinInt64 {
+		return 0, Errorf("ERR value is out of range, value must between %d and %d", -math.MaxInt64, math.MaxInt64)
+	}
+	return value, err
+}
+
+func newRandomHandler(valueType keyspace.Type) func(*Context) error {
+	return func(c *Context) (err error) {
+		if valueType == keyspace.TypeSet && len(c.Args) > 3 {
+			return ErrSyntax
+		}
+		count, hasCount, hasValues := int64(1), len(c.Args) > 2, false
+		if hasCount {
+			if count, hasValues, err = ParseSampleArguments(c.Args[2:], "withvalues"); err != nil {
+				return err
+			}
+		}
+		table, err := c.openTable(valueType)
+		if err != nil {
+			return err
+		}
+		if !hasCount {
+			c.writeRandomName(&table)
+			return nil
+		}
+		fieldCount, format := min(count, table.Count), asNames
+		if count < 0 && table.Exists() {
+			fieldCount = -count
+		}
+		if hasValues {
+			format = asPairs
+		}
+		return c.writeFields(table.NewSampler(max(fieldCount, 0), count > 0), max(fieldCount, 0), format, table.Version)
+	}
+}
+
+// writeRandomName replies with a random name and returns it, or replies with null.
+func (c *Context) writeRandomName(table *keyspace.Table) []byte {
+	sampler := table.NewSampler(min(1, table.Count), false)
+	exists := sampler.Next(c.Txn)
+	c.writeOptionalBulk(sampler.Name(), exists)
+	return sampler.Name()
+}
+
+func newTableScanHandler(valueType keyspace.Type) func(*Context) error {
+	return func(c *Context) error {
+		cursor, err := ParseCursor(c.Args[2])
+		if err != nil {
+			return err
+		}
+		table, err := c.openTable(valueType)
+		if err != nil {
+			return err
+		}
+		options, err := ParseScanOptions(c.Args[3:], valueType)
+		if err != nil && table.Exists() {
+			return err
+		}
+		var page ScanPage
+		cursor = table.Scan(cursor, options.Count, func(name, value []byte) {
+			if !options.Matches(name) {
+				return
+			}
+			if page.Add(name); valueType == keyspace.TypeHash && !options.OmitsValues {
+				page.Add(value)
+			}
+		})
+		page.WriteReply(c.Reply, cursor)
+		return nil
+	}
+}

@@ -1,0 +1,80 @@
+package command
+
+import "github.com/slotkv/slotkv/internal/base/slot"
+
+// KeySpec locates the keys among a command's arguments. The zero value means no keys.
+type KeySpec struct {
+	// First, Last and Step are the indexes of the keys at fixed positions. A
+	// negative Last counts from the end; First is 0 if there are none.
+	First, Last, Step int
+	// CountIndex, if not 0, is the index of a numkeys argument that is followed
+	// by that many further keys.
+	CountIndex int
+	// AppendExtra, if set, appends further keys whose positions depend on the arguments.
+	AppendExtra func(dst, args [][]byte) [][]byte
+}
+
+// The common key positions.
+var (
+	FirstKey     = KeySpec{First: 1, Last: 1, Step: 1}
+	FirstTwoKeys = KeySpec{First: 1, Last: 2, Step: 1}
+	AllKeys      = KeySpec{First: 1, Last: -1, Step: 1}
+	// AllKeysButLast leaves out the timeout of a blocking command.
+	AllKeysButLast = KeySpec{First: 1, Last: -2, Step: 1}
+)
+
+// AppendKeys appends the keys among args, which must have passed Lookup. An
+// invalid numkeys argument contributes none; the handler then rejects it.
+func (c *Command) AppendKeys(dst, args [][]byte) [][]byte {
+	dst = c.Keys.appendPositional(dst, args)
+	if c.Keys.AppendExtra != nil {
+		dst = c.Keys.AppendExtra(dst, args)
+	}
+	return dst
+}
+
+// FindSlot returns the slot of the keys among args, or ErrCrossSlot.
+func (c *Command) FindSlot(args [][]byte) (id slot.ID, hasKeys bool, err error) {
+	if c.Keys.AppendExtra != nil {
+		return findCommonSlot(c.AppendKeys(make([][]byte, 0, 8), args))
+	}
+	if c.Keys.First != 0 && c.Keys.First == c.Keys.Last && c.Keys.CountIndex == 0 {
+		return slot.HashKey(args[c.Keys.First]), true, nil
+	}
+	var keys [8][]byte
+	return findCommonSlot(c.Keys.appendPositional(keys[:0], args))
+}
+
+func findCommonSlot(keys [][]byte) (id slot.ID, hasKeys bool, err error) {
+	if len(keys) == 0 {
+		return 0, false, nil
+	}
+	id = slot.HashKey(keys[0])
+	for _, key := range keys[1:] {
+		if slot.HashKey(key) != id {
+			return 0, true, ErrCrossSlot
+		}
+	}
+	return id, true, nil
+}
+
+func (s *KeySpec) appendPositional(dst, args [][]byte) [][]byte {
+	if s.First != 0 {
+		last := s.Last
+		if last < 0 {
+			last += len(args)
+		}
+		for index := s.First; index <= last; index += s.Step {
+			dst = append(dst, args[index])
+		}
+	}
+	if s.CountIndex != 0 {
+		following := args[s.CountIndex+1:]
+		if keyCount, err := ParseInt(args[s.CountIndex]); err == nil && keyCount > 0 && keyCount <= int64(len(following)) {
+			dst = append(dst, following[:keyCount]...)
+		}
+	}
+	return dst
+}
+
+func (s *KeySpec) isMovable() bool { return s.CountIndex != 0 || s.AppendExtra != nil }

@@ -1,0 +1,169 @@
+package command
+
+import (
+	"bytes"
+	"crypto/sha1"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+)
+
+func init() {
+	RegisterGroup("generic", &Command{
+		Name: "once", Arity: -4, Flags: Write | NoScript, Handler: runOnce,
+		Keys:       KeySpec{First: 1, Last: 1, Step: 1, AppendExtra: appendWrappedKeys},
+		Complexity: "That of the wrapped command",
+		Note:       "Only in slotkv: `ONCE token-key ttl-seconds command [argument ...]` runs the command at most once per token.",
+	})
+}
+
+// The payload of a token is fingerprint(16) protocol(1) reply.
+const (
+	wrappedCommandIndex = 3
+	fingerprintLength   = 16
+	tokenHeaderLength   = fingerprintLength + 1
+	maxStoredReplyBytes = 8 << 20
+)
+
+func lookupWrappedCommand(args [][]byte) (*Command, error) {
+	wrapped, err := Lookup(args[wrappedCommandIndex:])
+	if err == nil && (wrapped.Scope != ScopeSlot || wrapped.Handler == nil || wrapped.Name == "once") {
+		return nil, Errorf("ERR ONCE cannot wrap '%s': only commands on the keys of one slot are allowed", wrapped.FullName)
+	}
+	return wrapped, err
+}
+
+func appendWrappedKeys(dst, args [][]byte) [][]byte {
+	if wrapped, err := lookupWrappedCommand(args); err == nil {
+		return wrapped.AppendKeys(dst, args[wrappedCommandIndex:])
+	}
+	return dst
+}
+
+func runOnce(c *Context) error {
+	tokenKey, args := c.Args[1], c.Args[wrappedCommandIndex:]
+	expireAtMillis, err := relativeSeconds.parseExpiry(c.Args[2], 1, c.NowMillis, "once")
+	if err != nil {
+		return err
+	}
+	wrapped, err := lookupWrappedCommand(c.Args)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(wrapped.AppendKeys(nil, args), func(key []byte) bool { return bytes.Equal(key, tokenKey) }) {
+		return Error("ERR ONCE token-key must differ from the keys of the wrapped command")
+	}
+	token, err := c.LookupTyped(tokenKey, keyspace.TypeOnceToken)
+	if err != nil {
+		return err
+	}
+	fingerprint := computeFingerprint(wrapped, args)
+	if token.Exists() {
+		return c.replayToken(token.Payload, fingerprint)
+	}
+
+	payload := resp.Writer{Protocol: c.Reply.Protocol}
+	payload.WriteRaw(append(fingerprint[:], byte(c.Reply.Protocol)))
+	writeCount := c.CountWrites()
+	if err := c.runCaptured(wrapped, args, &payload); err != nil {
+		// A retry on another connection may store the token while this one waits.
+		if blocked, isBlocked := errors.AsType[*BlockedError](err); isBlocked {
+			blocked.Keys = append(slices.Clip(blocked.Keys), tokenKey)
+		}
+		return err
+	}
+	if payload.Len() > maxStoredReplyBytes {
+		return Error("ERR ONCE cannot store a reply above 8 MB; the command was rolled back")
+	}
+	reply := payload.Bytes()[tokenHeaderLength:]
+	c.Reply.WriteRaw(reply)
+	// A script may return an error instead of raising it, before or after writing.
+	if resp.Kind(reply[0]) == resp.KindError && c.CountWrites() == writeCount {
+		return nil
+	}
+	token = c.Lookup(tokenKey) // a script may have written the key without declaring it
+	token.Reset(keyspace.TypeOnceToken)
+	token.ExpireAtMillis, token.Payload = expireAtMillis, payload.Bytes()
+	c.Save(&token)
+	return nil
+}
+
+func (c *Context) runCaptured(command *Command, args [][]byte, reply *resp.Writer) error {
+	defer func(outerReply *resp.Writer) { c.Reply, c.onceArgs = outerReply, nil }(c.Reply)
+	c.Reply, c.onceArgs = reply, c.Args
+	return c.Run(command, args)
+}
+
+// computeFingerprint identifies a command, whatever the case of its name, and a
+// script by its SHA-1, whether it is given by EVAL or by EVALSHA.
+func computeFingerprint(command *Command, args [][]byte) [fingerprintLength]byte {
+	var hasher xxh3.Hasher
+	addPart := func(part []byte) {
+		var length [4]byte
+		binary.BigEndian.PutUint32(length[:], uint32(len(part)))
+		_, _ = hasher.Write(length[:]) // a Hasher never fails
+		_, _ = hasher.Write(part)
+	}
+	name, operands := command.FullName, args[1:]
+	switch name {
+	case "eval", "eval_ro":
+		digest := sha1.Sum(operands[0])
+		addPart(hex.AppendEncode(nil, digest[:]))
+		operands = operands[1:]
+	case "evalsha", "evalsha_ro":
+		addPart(bytes.ToLower(operands[0]))
+		name, operands = strings.Replace(name, "sha", "", 1), operands[1:]
+	}
+	addPart([]byte(name))
+	for _, operand := range operands {
+		addPart(operand)
+	}
+	return hasher.Sum128().Bytes()
+}
+
+func (c *Context) replayToken(payload []byte, fingerprint [fingerprintLength]byte) error {
+	if !bytes.HasPrefix(payload, fingerprint[:]) {
+		return Error("ERR ONCE token-key was already used with another command")
+	}
+	reply := payload[tokenHeaderLength:]
+	if wasRESP3 := payload[fingerprintLength] == resp.Protocol3; wasRESP3 == c.Reply.IsRESP3() {
+		c.Reply.WriteRaw(reply)
+		return nil
+	}
+	return transcodeReply(c.Reply, reply)
+}
+
+// transcodeReply rewrites a reply in the other protocol version. It converts
+// types, not the shapes that some commands choose by version.
+func transcodeReply(w *resp.Writer, reply []byte) error {
+	for len(reply) > 0 {
+		token, length, err := resp.ParseToken(reply)
+		if err != nil {
+			return Errorf("ERR ONCE token holds a malformed reply: %v", err)
+		}
+		switch token.Kind {
+		case resp.KindNull:
+			w.WriteNull()
+		case resp.KindBool:
+			w.WriteBool(token.Integer != 0)
+		case resp.KindDouble, resp.KindBigNumber:
+			w.WriteBulk(token.Bytes)
+		case resp.KindVerbatim:
+			_, text, _ := bytes.Cut(token.Bytes, []byte(":"))
+			w.WriteBulk(text)
+		case resp.KindMap, resp.KindSet:
+			w.WriteArrayHeader(token.CountChildren())
+		default:
+			w.WriteRaw(reply[:length])
+		}
+		reply = reply[length:]
+	}
+	return nil
+}

@@ -1,0 +1,205 @@
+package command
+
+import (
+	"sync"
+
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/redis/script"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+const errNoScript = Error("NOSCRIPT No matching script.")
+
+// compiledScripts is shared by all shards of a process. Host decides whether a script is loaded.
+var compiledScripts script.Cache
+
+func init() {
+	const (
+		complexity = "That of the script"
+		evalNote   = "A runtime error rolls the script back. It may use only the slot of its keys, for 1 s and 64 MB."
+	)
+	keys := KeySpec{CountIndex: 2}
+	RegisterGroup("scripting",
+		&Command{Name: "eval", Arity: -3, Flags: Write | NoScript, Keys: keys, Handler: newEvalHandler(findProgramByBody, false), Complexity: complexity, Note: evalNote},
+		&Command{Name: "evalsha", Arity: -3, Flags: Write | NoScript, Keys: keys, Handler: newEvalHandler(findProgramByDigest, false), Complexity: complexity, Note: evalNote},
+		&Command{Name: "eval_ro", Arity: -3, Flags: ReadOnly | NoScript, Keys: keys, Handler: newEvalHandler(findProgramByBody, true), Complexity: complexity},
+		&Command{Name: "evalsha_ro", Arity: -3, Flags: ReadOnly | NoScript, Keys: keys, Handler: newEvalHandler(findProgramByDigest, true), Complexity: complexity},
+		&Command{Name: "script", Arity: -2, Flags: NoScript, Scope: ScopeShard, Subcommands: []*Command{
+			{Name: "load", Arity: 3, Flags: NoScript, Scope: ScopeShard, Handler: runScriptLoad, Complexity: "O(N) in the length of the script",
+				Note: "Scripts are replicated and travel with migrations. One may have 1 MB, and those of a shard 32 MB."},
+			{Name: "exists", Arity: -3, Flags: NoScript, Scope: ScopeShard, Handler: runScriptExists, Complexity: "O(N) in the number of digests"},
+			{Name: "show", Arity: 3, Flags: NoScript, Scope: ScopeShard, Handler: runScriptShow, Complexity: "O(N) in the length of the script"},
+			{Name: "flush", Arity: -2, Flags: NoScript, Scope: ScopeShard, Handler: runScriptFlush, Complexity: "O(1)"},
+			{Name: "kill", Arity: 2, Flags: NoScript, Scope: ScopeConnection, Complexity: "O(1)", Note: "Always answers NOTBUSY: the time limit ends a runaway script.",
+				Handler: func(*Context) error { return Error("NOTBUSY No scripts in execution right now.") }},
+		}},
+	)
+}
+
+// findProgramByBody compiles a script and loads it until its eviction.
+func findProgramByBody(c *Context, body []byte) (*script.Program, error) {
+	program, err := compiledScripts.Compile(body)
+	if err != nil {
+		return nil, err
+	}
+	return program, c.Host.StoreEvictableScript(program.SHA, body)
+}
+
+func findProgramByDigest(c *Context, sha []byte) (*script.Program, error) {
+	digest, isValid := script.ParseDigest(sha)
+	if program := compiledScripts.Find(digest); isValid && program != nil {
+		if _, isLoaded := c.Host.LookupScript(program.SHA); isLoaded {
+			return program, nil
+		}
+	}
+	body, isLoaded := c.lookupScript(sha)
+	if !isLoaded {
+		return nil, errNoScript
+	}
+	return compiledScripts.Compile(body)
+}
+
+func (c *Context) lookupScript(sha []byte) (body []byte, isLoaded bool) {
+	digest, isValid := script.ParseDigest(sha)
+	if !isValid {
+		return nil, false
+	}
+	return c.Host.LookupScript(string(digest[:]))
+}
+
+func newEvalHandler(findProgram func(*Context, []byte) (*script.Program, error), isReadOnly bool) func(*Context) error {
+	return func(c *Context) error {
+		keyCount, err := ParseInt(c.Args[2])
+		values := c.Args[3:]
+		switch {
+		case err != nil:
+			return err
+		case keyCount < 0:
+			return Error("ERR Number of keys can't be negative")
+		case keyCount > int64(len(values)):
+			return Error("ERR Number of keys can't be greater than number of args")
+		}
+		program, err := findProgram(c, c.Args[1])
+		if err != nil {
+			return err
+		} else if isReadOnly && program.HasShebang && !program.HasNoWritesFlag {
+			return Error("ERR Can not execute a script with write flag using *_ro command.")
+		}
+		host := scriptHostPool.Get().(*scriptHost)
+		*host = scriptHost{context: c, hasKeys: keyCount > 0, isReadOnly: isReadOnly || program.HasNoWritesFlag}
+		defer host.release()
+		return script.Run(script.Invocation{
+			Program: program, Keys: values[:keyCount], Arguments: values[keyCount:], Host: host, Limits: script.DefaultLimits,
+			MemoryBudget: c.MemoryBudget,
+		}, c.Reply)
+	}
+}
+
+// scriptHost runs the commands of one script inside its transaction.
+type scriptHost struct {
+	context             *Context
+	hasKeys, isReadOnly bool
+}
+
+var scriptHostPool = sync.Pool{New: func() any { return new(scriptHost) }}
+
+func (h *scriptHost) release() {
+	h.context = nil
+	scriptHostPool.Put(h)
+}
+
+// CallCommand implements script.Host.
+func (h *scriptHost) CallCommand(args [][]byte, reply *resp.Writer) error {
+	command, err := h.admitCommand(args)
+	if err != nil {
+		return err
+	}
+	c := h.context
+	var savepoint storage.Savepoint
+	if c.Txn != nil {
+		savepoint = c.Txn.CreateSavepoint()
+	}
+	outerReply, wasNested := c.Reply, c.IsNested
+	c.Reply, c.IsNested = reply, true
+	defer func() { c.Reply, c.IsNested = outerReply, wasNested }()
+	if err = c.Run(command, args); err != nil && c.Txn != nil {
+		// The script may continue, and may have observed that keys expired.
+		c.Txn.RollbackTo(savepoint)
+		for _, key := range command.AppendKeys(nil, args) {
+			TouchKey(c, key)
+		}
+	}
+	return err
+}
+
+func (h *scriptHost) admitCommand(args [][]byte) (*Command, error) {
+	command, err := Lookup(args)
+	switch {
+	case err != nil:
+		return nil, convertLookupError(args, err)
+	case command.Has(NoScript|Admin) || command.Handler == nil || command.Scope == ScopeShard:
+		return nil, Error("ERR This Valkey command is not allowed from script")
+	case command.Has(Write) && h.isReadOnly:
+		return nil, Error("ERR Write commands are not allowed from read-only scripts.")
+	}
+	for _, argument := range args {
+		if len(argument) > MaxArgumentBytes {
+			return nil, Errorf("ERR argument of %d bytes exceeds the limit of %d", len(argument), MaxArgumentBytes)
+		}
+	}
+	id, hasKeys, err := command.FindSlot(args)
+	switch {
+	case hasKeys && !h.hasKeys:
+		return nil, Error("ERR Script attempted to access a key, but was called without keys; pass its keys in KEYS")
+	case err != nil, hasKeys && id != h.context.Txn.GetSlot():
+		return nil, Error("ERR Script attempted to access keys that do not hash to the same slot")
+	}
+	return command, nil
+}
+
+// convertLookupError returns the text that a script gets for an error of Lookup.
+func convertLookupError(args [][]byte, err error) error {
+	switch command := findCommand(args[0]); {
+	case command == nil:
+		return Error("ERR Unknown command called from script")
+	case command.Has(Unsupported), len(command.Subcommands) > 0 && len(args) > 1 && command.findSubcommand(args[1]) == nil:
+		return err
+	default:
+		return Error("ERR Wrong number of args calling command from script")
+	}
+}
+
+func runScriptLoad(c *Context) error {
+	program, err := compiledScripts.Compile(c.Args[2])
+	if err != nil {
+		return err
+	}
+	c.Reply.WriteBulkString(program.SHA)
+	return c.Host.StoreScript(program.SHA, c.Args[2])
+}
+
+func runScriptExists(c *Context) error {
+	c.Reply.WriteArrayHeader(len(c.Args) - 2)
+	for _, sha := range c.Args[2:] {
+		_, isLoaded := c.lookupScript(sha)
+		c.WriteFlag(isLoaded)
+	}
+	return nil
+}
+
+func runScriptShow(c *Context) error {
+	body, isLoaded := c.lookupScript(c.Args[2])
+	if !isLoaded {
+		return errNoScript
+	}
+	c.Reply.WriteBulk(body)
+	return nil
+}
+
+func runScriptFlush(c *Context) error {
+	if options := c.Args[2:]; len(options) > 1 || (len(options) == 1 && !IsKeyword(options[0], "sync") && !IsKeyword(options[0], "async")) {
+		return Error("ERR SCRIPT FLUSH only support SYNC|ASYNC option")
+	}
+	c.Reply.WriteOK()
+	return c.Host.FlushScripts()
+}

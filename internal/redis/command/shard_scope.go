@@ -1,0 +1,146 @@
+package command
+
+import (
+	"bytes"
+	"math/rand/v2"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+)
+
+func init() {
+	const (
+		inSlots   = "O(N) in the number of slots"
+		tagNote   = "A pattern with no wildcard before the end of its hash tag reads only the keys of that tag."
+		flushNote = "Covers the slots that this shard owns; atomic per slot."
+	)
+	RegisterGroup("generic",
+		&Command{Name: "scan", Arity: -2, Flags: ReadOnly, Scope: ScopeShard, Handler: runScan, Complexity: "O(N) in COUNT",
+			Note: "Covers the slots that this shard owns. A cursor stays valid across restarts and failovers, and no key is returned twice. " + tagNote},
+		&Command{Name: "keys", Arity: 2, Flags: ReadOnly, Scope: ScopeShard, Handler: runKeys, Complexity: "O(N) in the number of keys of the shard",
+			Note: "Covers the slots that this shard owns. Not a snapshot. The reply is limited to 64 MB. " + tagNote},
+		&Command{Name: "randomkey", Arity: 1, Flags: ReadOnly, Scope: ScopeShard, Handler: runRandomKey, Complexity: "O(N) in the number of empty slots",
+			Note: "Not uniform: takes the key that follows a random SCAN cursor."},
+	)
+	RegisterGroup("server",
+		&Command{Name: "dbsize", Arity: 1, Flags: ReadOnly, Scope: ScopeShard, Handler: runDBSize, Complexity: inSlots, Note: "Covers the slots that this shard owns."},
+		&Command{Name: "flushall", Arity: -1, Flags: Write | FreesSpace, Scope: ScopeShard, Handler: runFlushAll, Complexity: inSlots, Note: flushNote},
+		&Command{Name: "flushdb", Arity: -1, Flags: Write | FreesSpace, Scope: ScopeShard, Handler: runFlushAll, Complexity: inSlots, Note: flushNote},
+	)
+}
+
+// A SCAN cursor is a slot followed by a position within it.
+const (
+	cursorLimit = slot.Count << keyspace.PositionBits
+
+	// keysPageSize bounds how long KEYS holds the lock of one slot.
+	keysPageSize = 1024
+)
+
+// scanKeys visits about options.Count keys from cursor on, those that options
+// accept, and returns the next cursor, or 0.
+func (c *Context) scanKeys(cursor uint64, options *ScanOptions, visit func(key []byte)) (nextCursor uint64, err error) {
+	limit, count := uint64(cursorLimit), options.Count
+	if options.hasPattern && hasFixedTag(options.pattern) {
+		slotStart := uint64(slot.HashKey(options.pattern)) << keyspace.PositionBits
+		firstPosition, limitPosition := keyspace.GetTagPositions(options.pattern)
+		cursor, limit = max(cursor, slotStart+firstPosition), slotStart+limitPosition
+	}
+	if cursor >= limit {
+		return 0, nil
+	}
+	visitAccepted := func(key []byte, valueType keyspace.Type) {
+		if options.Matches(key) && (options.valueType == keyspace.TypeNone || options.valueType == valueType) {
+			visit(key)
+		}
+	}
+	err = c.Host.VisitSlots(c, slot.ID(cursor>>keyspace.PositionBits), func(id slot.ID) (more bool, err error) {
+		slotStart := uint64(id) << keyspace.PositionBits
+		if slotStart >= limit {
+			return false, nil
+		} else if c.IsRestoring() {
+			return false, keyspace.ErrRestoring
+		}
+		position := max(cursor, slotStart) - slotStart
+		if count > 0 {
+			var keyCount int64
+			if position, keyCount = c.ScanKeys(position, min(limit-slotStart, keyspace.PositionLimit), count, visitAccepted); position == 0 {
+				count -= keyCount
+				return true, nil
+			}
+		}
+		nextCursor = slotStart + position
+		return false, nil
+	})
+	return nextCursor, err
+}
+
+func runScan(c *Context) error {
+	cursor, err := ParseCursor(c.Args[1])
+	if err != nil {
+		return err
+	}
+	options, err := ParseScanOptions(c.Args[2:], keyspace.TypeNone)
+	if err != nil {
+		return err
+	}
+	var page ScanPage
+	cursor, err = c.scanKeys(cursor, &options, page.Add)
+	page.WriteReply(c.Reply, cursor)
+	return err
+}
+
+func runKeys(c *Context) (err error) {
+	options := ScanOptions{Count: keysPageSize}
+	var page ScanPage
+	options.setPattern(c.Args[1])
+	for cursor := uint64(0); ; {
+		cursor, err = c.scanKeys(cursor, &options, page.Add)
+		if page.elements.Len() > maxBufferedReplyBytes {
+			return ErrReplyTooLarge
+		}
+		if cursor == 0 || err != nil {
+			page.writeElements(c.Reply)
+			return err
+		}
+	}
+}
+
+func runRandomKey(c *Context) (err error) {
+	var found []byte
+	exists := false
+	for _, cursor := range []uint64{rand.Uint64N(cursorLimit), 0} {
+		for isDone := false; !exists && !isDone; isDone = cursor == 0 {
+			cursor, err = c.scanKeys(cursor, &ScanOptions{Count: 1}, func(key []byte) { found, exists = bytes.Clone(key), true })
+			if err != nil {
+				return err
+			}
+		}
+	}
+	c.writeOptionalBulk(found, exists)
+	return nil
+}
+
+func runDBSize(c *Context) error {
+	var keyCount int64
+	err := c.Host.VisitSlots(c, 0, func(slot.ID) (bool, error) {
+		if c.IsRestoring() {
+			return false, keyspace.ErrRestoring
+		}
+		keyCount += c.CountKeys()
+		return true, nil
+	})
+	c.Reply.WriteInt(keyCount)
+	return err
+}
+
+func runFlushAll(c *Context) error {
+	if options := c.Args[1:]; len(options) > 1 || len(options) == 1 && !IsKeyword(options[0], "sync") && !IsKeyword(options[0], "async") {
+		return ErrSyntax
+	}
+	c.Reply.WriteOK()
+	return c.Host.VisitSlots(c, 0, func(slot.ID) (bool, error) {
+		c.FlushSlot()
+		return true, nil
+	})
+}

@@ -1,0 +1,327 @@
+package keyspace
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+const (
+	// MaxEffectBytes bounds the effects of one transaction, which share one log entry.
+	MaxEffectBytes = 64 << 20
+
+	// Expiry and cleanup start no further deletion once the effects have maxCleanupBytes. One deletion
+	// is at most as large as a transaction, so they stay below maxEntryEffectBytes, which fits a log
+	// entry and a frame of a migration.
+	maxCleanupBytes     = 1 << 20
+	maxEntryEffectBytes = MaxEffectBytes + 4*maxCleanupBytes
+
+	// maxRetainedBufferBytes bounds each scratch buffer between transactions.
+	maxRetainedBufferBytes = 32 << 10
+
+	// maxPointDeletes is the number of storage keys up to which point deletes
+	// are preferred to a range tombstone, which slows reads until compaction.
+	maxPointDeletes = 128
+)
+
+// The texts of these errors are RESP error replies.
+var (
+	ErrWrongType       = errors.New("WRONGTYPE Operation against a key holding the wrong kind of value")
+	ErrEffectsTooLarge = errors.New("ERR transaction writes more than 64 MB")
+)
+
+// Transaction reads and writes the user keys of the slot to which Txn is
+// bound. It is reusable after Reset, and does not allocate in the steady state.
+type Transaction struct {
+	Txn       *storage.Txn
+	NowMillis int64
+	// MemoryBudget, if set, bounds the working memory of scripts and sorts.
+	MemoryBudget *membudget.Budget
+
+	// ModifiedKeys lists the user keys that were changed or expired, possibly
+	// more than once. It is valid until Reset.
+	ModifiedKeys [][]byte
+	// IsSlotFlushed reports that every key of the slot was deleted.
+	IsSlotFlushed bool
+	// SweepAtMillis is the earliest time at which the transaction's writes need
+	// Sweep, or 0.
+	SweepAtMillis int64
+
+	writeCount    int
+	expiredKeys   [][]byte
+	keyArena      []byte // backs ModifiedKeys and expiredKeys
+	keyBuffer     []byte
+	valueBuffer   []byte
+	payloadBuffer []byte
+}
+
+// Reset clears the outputs of the previous transaction.
+func (t *Transaction) Reset() {
+	t.ModifiedKeys, t.expiredKeys = t.ModifiedKeys[:0], t.expiredKeys[:0]
+	t.IsSlotFlushed, t.SweepAtMillis = false, 0
+	t.keyArena = t.keyArena[:0]
+	if cap(t.keyArena)+cap(t.keyBuffer) > maxRetainedBufferBytes {
+		t.keyArena, t.keyBuffer, t.ModifiedKeys, t.expiredKeys = nil, nil, nil, nil
+	}
+	if max(cap(t.valueBuffer), cap(t.payloadBuffer)) > maxRetainedBufferBytes {
+		t.valueBuffer, t.payloadBuffer = nil, nil
+	}
+}
+
+// Lookup returns the record of key, with TypeNone if there is none. It deletes
+// an expired key, so that the key cannot reappear under a slower clock.
+func (t *Transaction) Lookup(key []byte) Record { return t.lookupPrefix(key, math.MaxInt) }
+
+// LookupWithoutPayload is Lookup for a caller that is about to replace the value.
+func (t *Transaction) LookupWithoutPayload(key []byte) Record {
+	record := t.lookupPrefix(key, maxMetadataBytes)
+	record.Payload = nil
+	return record
+}
+
+func (t *Transaction) lookupPrefix(key []byte, byteCount int) Record {
+	record := Record{Key: key, position: computePosition(key)}
+	encoded, exists := t.Txn.GetPrefix(t.encodeRecordKey(&record), byteCount)
+	if !exists {
+		return record
+	}
+	record.mustDecode(encoded)
+	if t.isExpired(record.ExpireAtMillis) {
+		t.Delete(&record)
+		t.markExpired()
+	}
+	return record
+}
+
+// LookupTyped is Lookup that fails with ErrWrongType if the key holds another type.
+func (t *Transaction) LookupTyped(key []byte, valueType Type) (Record, error) {
+	record := t.Lookup(key)
+	if record.Type != valueType && record.Exists() {
+		return record, ErrWrongType
+	}
+	return record, nil
+}
+
+// ReplayExpirations replaces the outputs of a failed transaction, whose effects
+// the caller has rolled back, by the deletion of the expired keys that it
+// observed: its error reply may depend on their absence.
+func (t *Transaction) ReplayExpirations() {
+	expiredKeys := t.expiredKeys
+	t.ModifiedKeys, t.expiredKeys, t.IsSlotFlushed = t.ModifiedKeys[:0], t.expiredKeys[:0], false
+	for _, key := range expiredKeys {
+		savepoint := t.Txn.CreateSavepoint()
+		if t.Expire(key); t.CheckEntrySize() != nil {
+			t.Txn.RollbackTo(savepoint) // Sweep deletes the remaining keys.
+			return
+		}
+	}
+}
+
+// Expire deletes key if it has expired, or else a batch of its expired hash fields.
+func (t *Transaction) Expire(key []byte) {
+	if table, err := t.OpenTable(key, TypeHash); err == nil {
+		table.deleteExpiredFields(maxScanBatchEntries)
+	}
+}
+
+// Save stores the record, whose Type must be set, and marks its key modified.
+// If Version differs from the stored one, the old version's members are dropped.
+func (t *Transaction) Save(record *Record) {
+	if record.stored.valueType == TypeNone {
+		t.addToKeyCount(1)
+	} else if record.stored.version != record.Version {
+		t.dropStoredMembers(record)
+	}
+	t.putRecord(record)
+	t.MarkModified(record.Key)
+}
+
+// Delete removes the record's key and members, if it is stored, and leaves a
+// record of TypeNone that can be saved again.
+func (t *Transaction) Delete(record *Record) {
+	if record.stored.valueType != TypeNone {
+		t.dropStoredMembers(record)
+		t.setSweepTime(record, 0)
+		t.Txn.Delete(t.encodeRecordKey(record))
+		t.addToKeyCount(-1)
+		t.MarkModified(record.Key)
+	}
+	record.Reset(TypeNone)
+	record.rememberStoredState()
+}
+
+// SaveOrDelete saves a collection as valueType, or deletes it if Count is 0.
+func (t *Transaction) SaveOrDelete(record *Record, valueType Type) {
+	if record.Count == 0 {
+		t.Delete(record)
+		return
+	}
+	record.Type = valueType
+	t.Save(record)
+}
+
+// Rename moves the value and expiry of source to destination, another key.
+func (t *Transaction) Rename(source, destination *Record) {
+	t.dropStoredMembers(destination)
+	destination.assignValue(source)
+	destination.stored.version, destination.stored.count = source.Version, source.Count
+	destination.stored.removedCount, source.stored.version = source.stored.removedCount, 0
+	t.Save(destination)
+	t.Delete(source)
+}
+
+func (r *Record) assignValue(source *Record) {
+	r.Type, r.ExpireAtMillis = source.Type, source.ExpireAtMillis
+	r.Version, r.Count, r.Payload = source.Version, source.Count, source.Payload
+}
+
+// MarkModified reports a change of key that did not require Save.
+func (t *Transaction) MarkModified(key []byte) {
+	t.writeCount++
+	if count := len(t.ModifiedKeys); count > 0 && bytes.Equal(t.ModifiedKeys[count-1], key) {
+		return
+	}
+	start := len(t.keyArena)
+	t.keyArena = append(t.keyArena, key...)
+	t.ModifiedKeys = append(t.ModifiedKeys, t.keyArena[start:len(t.keyArena):len(t.keyArena)])
+}
+
+// CountWrites returns a counter that grows with every change except an expiration.
+func (t *Transaction) CountWrites() int { return t.writeCount }
+
+// markExpired reclassifies the last change as an expiration.
+func (t *Transaction) markExpired() {
+	t.writeCount--
+	t.expiredKeys = append(t.expiredKeys, t.ModifiedKeys[len(t.ModifiedKeys)-1])
+}
+
+// AllocateVersion returns a version that has no members.
+func (t *Transaction) AllocateVersion() uint64 {
+	version := t.getCounter(versionKey) + 1
+	t.putCounter(versionKey, version)
+	return version
+}
+
+// CountKeys returns the number of keys in the slot, including expired keys
+// that have not been deleted yet.
+func (t *Transaction) CountKeys() int64 { return int64(t.getCounter(countKey)) }
+
+// FlushSlot deletes every key of the slot.
+func (t *Transaction) FlushSlot() {
+	if t.CountKeys() > 0 || t.IsRestoring() {
+		t.Txn.DeleteRange(nil, nil)
+		t.IsSlotFlushed = true
+	}
+}
+
+// CheckEffectSize fails with ErrEffectsTooLarge above MaxEffectBytes.
+func (t *Transaction) CheckEffectSize() error {
+	if len(t.Txn.GetEffects()) > MaxEffectBytes {
+		return ErrEffectsTooLarge
+	}
+	return nil
+}
+
+// CheckEntrySize fails with ErrEffectsTooLarge if the effects do not fit one log entry. Unlike
+// CheckEffectSize it also applies to reads, which delete the expired keys that they find.
+func (t *Transaction) CheckEntrySize() error {
+	if len(t.Txn.GetEffects()) > maxEntryEffectBytes {
+		return ErrEffectsTooLarge
+	}
+	return nil
+}
+
+func (t *Transaction) isCleanupLimitReached() bool { return len(t.Txn.GetEffects()) >= maxCleanupBytes }
+
+func (t *Transaction) isExpired(expireAtMillis int64) bool {
+	return expireAtMillis != 0 && expireAtMillis < t.NowMillis
+}
+
+func (t *Transaction) encodeRecordKey(record *Record) []byte {
+	t.keyBuffer = appendRecordKey(t.keyBuffer[:0], record.position, record.Key)
+	return t.keyBuffer
+}
+
+func (t *Transaction) putRecord(record *Record) {
+	requiredMillis := record.computeSweepTime()
+	if indexedMillis := record.stored.sweepAtMillis; requiredMillis == 0 || indexedMillis == 0 || requiredMillis < indexedMillis {
+		t.setSweepTime(record, requiredMillis)
+	}
+	record.stored.removedCount = record.countRemovals()
+	t.valueBuffer = record.appendEncoded(t.valueBuffer[:0])
+	t.Txn.Put(t.encodeRecordKey(record), t.valueBuffer)
+	record.rememberStoredState()
+}
+
+func (t *Transaction) addToKeyCount(delta int64) {
+	t.putCounter(countKey, uint64(t.CountKeys()+delta))
+}
+
+func (t *Transaction) getCounter(storageKey []byte) uint64 {
+	if encoded, exists := t.Txn.Get(storageKey); exists {
+		return binary.BigEndian.Uint64(encoded)
+	}
+	return 0
+}
+
+func (t *Transaction) putCounter(storageKey []byte, value uint64) {
+	if value == 0 {
+		t.Txn.Delete(storageKey)
+		return
+	}
+	t.valueBuffer = binary.BigEndian.AppendUint64(t.valueBuffer[:0], value)
+	t.Txn.Put(storageKey, t.valueBuffer)
+}
+
+func (t *Transaction) dropStoredMembers(record *Record) {
+	stored := record.stored
+	if stored.version == 0 {
+		return
+	}
+	switch {
+	case stored.valueType == TypeString:
+		t.deleteIndexedMembers(stored.version, 0, uint64(countChunks(stored.count)))
+	case stored.valueType == TypeList:
+		t.deleteIndexedMembers(stored.version, stored.listHead, stored.listHead+uint64(stored.count))
+	case stored.count+stored.removedCount > maxPointDeletes || !t.deleteFewMembers(stored.version):
+		t.Txn.DeleteRange(GetMemberBounds(stored.version))
+	}
+}
+
+// deleteFewMembers deletes the storage keys of a version while they are few and
+// small, and reports whether those were all.
+func (t *Transaction) deleteFewMembers(version uint64) bool {
+	scanner := NewScanner(GetMemberBounds(version))
+	for deletedCount, readBytes := 0, 0; scanner.Next(t.Txn); deletedCount++ {
+		if readBytes += len(scanner.Key()) + len(scanner.Value()); deletedCount == maxPointDeletes || readBytes > maxScanBatchBytes {
+			return false
+		}
+		t.Txn.Delete(scanner.Key())
+	}
+	return true
+}
+
+// appendIndexedMemberKey appends the storage key of a list element or string chunk.
+func appendIndexedMemberKey(dst []byte, version, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(AppendMemberPrefix(dst, version), index)
+}
+
+func (t *Transaction) encodeIndexedMemberKey(version, index uint64) []byte {
+	t.keyBuffer = appendIndexedMemberKey(t.keyBuffer[:0], version, index)
+	return t.keyBuffer
+}
+
+// deleteIndexedMembers deletes the members with an index in [first, limit).
+func (t *Transaction) deleteIndexedMembers(version, first, limit uint64) {
+	if limit-first > maxPointDeletes {
+		t.Txn.DeleteRange(appendIndexedMemberKey(nil, version, first), appendIndexedMemberKey(nil, version, limit))
+		return
+	}
+	for index := first; index != limit; index++ {
+		t.Txn.Delete(t.encodeIndexedMemberKey(version, index))
+	}
+}

@@ -1,0 +1,308 @@
+package keyspace
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/slotkv/slotkv/internal/redis/keyspace/ranktree"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// A packed sorted set is one ranktree.Leaf. A large one has, under its version,
+// the pages of a ranktree.Tree and one field key per member, holding its score.
+//
+// The tree is the truth. A bulk removal only detaches subtrees, so until their
+// garbage is collected, a field key counts only if the tree holds its entry.
+
+const (
+	// maxEagerRemovals is the longest range that is removed entry by entry.
+	maxEagerRemovals = 128
+	// maxBufferedPages bounds the tree pages that one command holds in memory.
+	maxBufferedPages = 4096
+)
+
+var treePool = sync.Pool{New: func() any { return new(ranktree.Tree) }}
+
+func init() { collectGarbage = collectSortedSetGarbage }
+
+// SortedSet is an open sorted set. Changes take effect at Commit, and the caller
+// must call Close. Members passed to its methods must not alias its own entries.
+type SortedSet struct {
+	collection
+	tree *ranktree.Tree // of a large set; opened on first use
+}
+
+// OpenSortedSet opens the sorted set at key, which is empty if the key does not exist.
+func (t *Transaction) OpenSortedSet(key []byte) (SortedSet, error) {
+	record, err := t.LookupTyped(key, TypeSortedSet)
+	return t.NewSortedSet(record), err
+}
+
+// NewSortedSet opens a record that is a sorted set, does not exist, or will be rebuilt.
+func (t *Transaction) NewSortedSet(record Record) SortedSet {
+	return SortedSet{collection: t.newCollection(record, TypeSortedSet)}
+}
+
+// VisitSortedSetMembers visits the members of a sorted set in score order.
+func (t *Transaction) VisitSortedSetMembers(record *Record, visit func(member []byte) (more bool)) {
+	set := t.NewSortedSet(*record)
+	defer set.Close()
+	set.Scan(ranktree.Span{End: set.Count}, false, func(entry ranktree.Entry) bool { return visit(entry.Member) })
+}
+
+// Close releases the set's buffers, and drops changes that were not committed.
+func (s *SortedSet) Close() {
+	if s.tree != nil {
+		s.tree.Close()
+		treePool.Put(s.tree)
+		s.tree = nil
+	}
+}
+
+// Commit stores the changes, and deletes the key if no member is left.
+func (s *SortedSet) Commit() {
+	if s.Count == 0 {
+		s.transaction.Delete(&s.Record)
+		return
+	}
+	if s.tree != nil {
+		s.tree.Flush(s.transaction.Txn)
+	}
+	s.collection.Commit()
+}
+
+// SpillIfNeeded bounds the memory of a command that changes many members. It
+// spills during a rebuild; otherwise it fails with ErrEffectsTooLarge.
+func (s *SortedSet) SpillIfNeeded() error {
+	t := s.transaction
+	isSpillDue := s.isRebuilding && s.spill != nil && len(t.Txn.GetEffects()) >= spillThresholdBytes
+	if s.tree != nil && (isSpillDue || s.tree.CountBufferedPages() > maxBufferedPages) {
+		s.tree.Flush(t.Txn)
+	}
+	if isSpillDue {
+		return s.collection.SpillIfNeeded()
+	}
+	return t.CheckEffectSize()
+}
+
+// FindScore returns the score of member.
+func (s *SortedSet) FindScore(member []byte) (score float64, found bool) {
+	if s.IsPacked() {
+		return ranktree.Leaf(s.Payload).FindScore(member)
+	}
+	storedScore, found := s.transaction.Txn.Get(s.encodeMemberKey(member))
+	if !found {
+		return 0, false
+	}
+	entry := ranktree.Entry{Score: ranktree.DecodeScore(storedScore), Member: member}
+	return entry.Score, s.isLive(entry)
+}
+
+// CountBelow returns the number of entries below target, which is its rank if present.
+func (s *SortedSet) CountBelow(target ranktree.Entry) int64 {
+	if s.IsPacked() {
+		rank, _ := ranktree.Leaf(s.Payload).Search(target)
+		return int64(rank)
+	}
+	rank, _ := s.openTree().Search(target)
+	return rank
+}
+
+// Scan visits the entries of span, which must lie within the set, until visit
+// returns false. visit must not change the set.
+func (s *SortedSet) Scan(span ranktree.Span, isReverse bool, visit func(ranktree.Entry) bool) {
+	if s.IsPacked() {
+		ranktree.Leaf(s.Payload).Scan(span, isReverse, visit)
+	} else {
+		s.openTree().Scan(span, isReverse, visit)
+	}
+}
+
+// ScanByCursor is ScanFields for a sorted set. A packed set is returned whole.
+func (s *SortedSet) ScanByCursor(cursor uint64, count int64, visit func(ranktree.Entry)) (nextCursor uint64) {
+	if s.IsPacked() {
+		s.Scan(ranktree.Span{End: s.Count}, false, func(entry ranktree.Entry) bool {
+			visit(entry)
+			return true
+		})
+		return 0
+	}
+	return ScanFields(s.transaction.Txn, s.Version, cursor, count, func(member, storedScore []byte) {
+		if entry := (ranktree.Entry{Score: ranktree.DecodeScore(storedScore), Member: member}); s.isLive(entry) {
+			visit(entry)
+		}
+	})
+}
+
+// Insert adds an entry whose member is absent.
+func (s *SortedSet) Insert(entry ranktree.Entry) {
+	const maxEntryOverhead = 12
+	if s.IsPacked() && !s.fitsPacked(len(entry.Member)+maxEntryOverhead) {
+		s.switchToTree()
+	}
+	s.storeEntry(entry)
+	s.Count++
+	s.isRecordDirty = true
+}
+
+// ChangeScore moves a present entry to score. A large set keeps its key record.
+func (s *SortedSet) ChangeScore(entry ranktree.Entry, score float64) {
+	s.removeFromIndex(entry)
+	s.storeEntry(ranktree.Entry{Score: score, Member: entry.Member})
+	s.transaction.MarkModified(s.Key)
+}
+
+// Remove deletes a present entry.
+func (s *SortedSet) Remove(entry ranktree.Entry) {
+	s.Count--
+	s.removeFromIndex(entry)
+	if !s.IsPacked() {
+		s.transaction.Txn.Delete(s.encodeMemberKey(entry.Member))
+	}
+	s.isRecordDirty = true
+}
+
+// RemoveRange deletes the entries of span, which must lie within the set, in
+// O(log n) however many they are. Only Commit may follow.
+func (s *SortedSet) RemoveRange(span ranktree.Span) {
+	switch {
+	case span.Len() == 0:
+		return
+	case span.Len() == s.Count:
+	case s.IsPacked():
+		s.replacePacked(s.editPacked().RemoveRange(span))
+	case span.Len() > maxEagerRemovals:
+		s.openTree().DetachRange(span)
+		s.transaction.ScheduleGarbageCollection(s.Version)
+	default:
+		s.removeEach(span)
+		return
+	}
+	s.Count -= span.Len()
+	s.isRecordDirty = true
+}
+
+func (s *SortedSet) removeEach(span ranktree.Span) {
+	var removed ranktree.Leaf
+	s.Scan(span, false, func(entry ranktree.Entry) bool {
+		removed = ranktree.AppendEntry(removed, entry)
+		return true
+	})
+	for entry := range removed.All() {
+		s.Remove(entry)
+	}
+}
+
+func (s *SortedSet) storeEntry(entry ranktree.Entry) {
+	if s.IsPacked() {
+		s.replacePacked(s.editPacked().Insert(entry))
+		return
+	}
+	t := s.transaction
+	s.openTree().Insert(entry)
+	t.valueBuffer = ranktree.AppendScore(t.valueBuffer[:0], entry.Score)
+	t.Txn.Put(s.encodeMemberKey(entry.Member), t.valueBuffer)
+}
+
+func (s *SortedSet) removeFromIndex(entry ranktree.Entry) {
+	if s.IsPacked() {
+		s.replacePacked(s.editPacked().Remove(entry))
+	} else {
+		s.openTree().Remove(entry)
+	}
+}
+
+// editPacked moves the payload to the transaction's buffer.
+func (s *SortedSet) editPacked() ranktree.Leaf {
+	s.replacePayloadRange(0, 0)
+	return s.Payload
+}
+
+func (s *SortedSet) replacePacked(leaf ranktree.Leaf) {
+	s.Payload, s.transaction.payloadBuffer = leaf, leaf
+}
+
+func (s *SortedSet) switchToTree() {
+	packed := ranktree.Leaf(s.switchToMembers())
+	s.tree = treePool.Get().(*ranktree.Tree)
+	s.tree.Create(s.transaction.Txn, s.transaction.encodeMemberPrefix(s.Version))
+	for entry := range packed.All() {
+		s.storeEntry(entry)
+	}
+}
+
+func (s *SortedSet) openTree() *ranktree.Tree {
+	if s.tree == nil {
+		s.tree = treePool.Get().(*ranktree.Tree)
+		s.tree.Open(s.transaction.Txn, s.transaction.encodeMemberPrefix(s.Version))
+	}
+	return s.tree
+}
+
+// isLive reports whether the field key that holds entry belongs to the set.
+func (s *SortedSet) isLive(entry ranktree.Entry) bool {
+	return s.IsPacked() || !s.openTree().HasGarbage() || s.tree.Contains(entry)
+}
+
+func (s *SortedSet) encodeMemberKey(member []byte) []byte {
+	s.transaction.keyBuffer = AppendFieldKey(s.transaction.keyBuffer[:0], s.Version, member)
+	return s.transaction.keyBuffer
+}
+
+func (t *Transaction) encodeMemberPrefix(version uint64) []byte {
+	t.keyBuffer = AppendMemberPrefix(t.keyBuffer[:0], version)
+	return t.keyBuffer
+}
+
+// collectSortedSetGarbage deletes the field keys of detached entries, except
+// those of members that have been added again.
+func collectSortedSetGarbage(t *Transaction, version uint64, budget int) (done bool) {
+	set := t.NewSortedSet(Record{Version: version})
+	set.tree = treePool.Get().(*ranktree.Tree)
+	defer set.Close()
+	if !set.tree.TryOpen(t.Txn, t.encodeMemberPrefix(version)) {
+		return true
+	}
+	deleteMemberKey := func(detached ranktree.Entry) {
+		budget--
+		memberKey := set.encodeMemberKey(detached.Member)
+		storedScore, found := t.Txn.Get(memberKey)
+		if found && ranktree.DecodeScore(storedScore) == detached.Score && !set.tree.Contains(detached) {
+			t.Txn.Delete(memberKey)
+		}
+	}
+	for budget > 0 && set.tree.HasGarbage() && !t.isCleanupLimitReached() {
+		set.tree.CollectGarbage(1, deleteMemberKey)
+	}
+	set.tree.Flush(t.Txn)
+	return !set.tree.HasGarbage()
+}
+
+// SortedSetReader reads a sorted set by rank. Like Scanner, it holds nothing of
+// storage between calls, so it survives a spill and can continue on a View.
+type SortedSetReader struct {
+	packed ranktree.Leaf
+	prefix []byte // nil for a packed set
+	tree   ranktree.Tree
+}
+
+// NewReader returns a reader of the set, which must have no uncommitted changes.
+func (s *SortedSet) NewReader() *SortedSetReader {
+	if s.IsPacked() {
+		return &SortedSetReader{packed: bytes.Clone(s.Payload)}
+	}
+	return &SortedSetReader{prefix: AppendMemberPrefix(nil, s.Version)}
+}
+
+// GetBounds returns the range of storage keys that Scan reads.
+func (r *SortedSetReader) GetBounds() (lower, upper []byte) { return ranktree.GetPageBounds(r.prefix) }
+
+// Scan is SortedSet.Scan. Entries are valid only during their visit.
+func (r *SortedSetReader) Scan(reader storage.Reader, span ranktree.Span, isReverse bool, visit func(ranktree.Entry) bool) {
+	if r.prefix == nil {
+		r.packed.Scan(span, isReverse, visit)
+		return
+	}
+	r.tree.Open(reader, r.prefix)
+	r.tree.Scan(span, isReverse, visit)
+}

@@ -1,0 +1,137 @@
+package keyspace
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/redis/keyspace/ranktree"
+)
+
+const (
+	// sortRunBytes is the memory that a sorter fills before it stores a run.
+	// Merging takes one chunk per run: 1/512 of the data.
+	sortRunBytes   = 8 << 20
+	sortChunkBytes = 16 << 10
+	// maxInMemorySortBytes bounds a sorter that cannot spill.
+	maxInMemorySortBytes = 64 << 20
+	sortEntryOverhead    = 32
+)
+
+// ErrResultTooLarge is returned for a result that must be sorted in memory.
+var ErrResultTooLarge = errors.New("ERR result exceeds 64 MB; use the STORE form, outside MULTI and scripts")
+
+// EntrySorter sorts entries in bounded memory. It stores sorted runs as the
+// indexed members of a temporary version, and merges them.
+type EntrySorter struct {
+	transaction *Transaction
+	spill       SpillFunc
+	// Count is the number of entries added.
+	Count int64
+
+	entries    []ranktree.Entry
+	members    []byte // the block that new members are copied into
+	byteCount  int
+	memory     membudget.Reservation
+	build      Build
+	runs       []*sortedRun
+	chunkCount uint64
+}
+
+// sortedRun reads the chunks [nextChunk, endChunk), each of them a leaf.
+type sortedRun struct {
+	nextChunk, endChunk uint64
+	chunk               ranktree.Leaf
+	offset              int
+	entry               ranktree.Entry
+}
+
+// NewEntrySorter returns a sorter, which has no effects if spill is nil. The caller closes it.
+func (t *Transaction) NewEntrySorter(spill SpillFunc) *EntrySorter {
+	return &EntrySorter{transaction: t, spill: spill, memory: membudget.Reservation{Budget: t.MemoryBudget}}
+}
+
+// Close returns the sorter's memory to the budget.
+func (s *EntrySorter) Close() { s.memory.Release() }
+
+// Add adds a copy of entry. It may spill.
+func (s *EntrySorter) Add(entry ranktree.Entry) error {
+	if len(s.members)+len(entry.Member) > cap(s.members) {
+		s.members = make([]byte, 0, max(len(entry.Member), min(2*cap(s.members)+256, sortChunkBytes)))
+	}
+	start := len(s.members)
+	s.members = append(s.members, entry.Member...)
+	s.entries = append(s.entries, ranktree.Entry{Score: entry.Score, Member: s.members[start:]})
+	s.Count++
+	s.byteCount += len(entry.Member) + sortEntryOverhead
+	if s.spill != nil && s.byteCount >= sortRunBytes {
+		return s.storeRun()
+	} else if s.byteCount > maxInMemorySortBytes {
+		return ErrResultTooLarge
+	}
+	return s.memory.Cover(s.byteCount)
+}
+
+// Drain visits the entries in ascending order, and then drops the stored runs.
+// visit may spill, and its error ends the visit.
+func (s *EntrySorter) Drain(visit func(ranktree.Entry) error) error {
+	if len(s.runs) == 0 {
+		slices.SortFunc(s.entries, ranktree.Compare)
+		for _, entry := range s.entries {
+			if err := visit(entry); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if err := s.storeRun(); err != nil {
+		return err
+	}
+	s.entries = nil
+	merger := newMerger(s.runs, s.advanceRun, func(first, second *sortedRun) int { return ranktree.Compare(first.entry, second.entry) })
+	for run, isValid := merger.getLeast(); isValid; run, isValid = merger.advance() {
+		if err := visit(run.entry); err != nil {
+			return err
+		}
+	}
+	s.build.Abandon()
+	return nil
+}
+
+func (s *EntrySorter) storeRun() error {
+	t := s.transaction
+	if len(s.runs) == 0 {
+		s.build = t.StartBuild(s.spill)
+	}
+	slices.SortFunc(s.entries, ranktree.Compare)
+	firstChunk := s.chunkCount
+	var chunk []byte
+	for index, entry := range s.entries {
+		if chunk = ranktree.AppendEntry(chunk, entry); len(chunk) < sortChunkBytes && index+1 < len(s.entries) {
+			continue
+		}
+		t.Txn.Put(t.encodeIndexedMemberKey(s.build.Version, s.chunkCount), chunk)
+		chunk = chunk[:0]
+		s.chunkCount++
+		if err := s.build.SpillIfNeeded(); err != nil {
+			return err
+		}
+	}
+	s.runs = append(s.runs, &sortedRun{nextChunk: firstChunk, endChunk: s.chunkCount})
+	s.entries, s.byteCount = s.entries[:0], 0
+	return nil
+}
+
+func (s *EntrySorter) advanceRun(run *sortedRun) (isValid bool) {
+	if run.offset == len(run.chunk) {
+		if run.nextChunk == run.endChunk {
+			return false
+		}
+		// The chunk is copied because a spill invalidates the result of Get.
+		stored, _ := s.transaction.Txn.Get(s.transaction.encodeIndexedMemberKey(s.build.Version, run.nextChunk))
+		run.chunk, run.offset = append(run.chunk[:0], stored...), 0
+		run.nextChunk++
+	}
+	run.entry, run.offset = run.chunk.Decode(run.offset)
+	return true
+}

@@ -1,0 +1,309 @@
+package script
+
+import (
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"time"
+
+	lua "github.com/yuin/gopher-lua"
+
+	"github.com/slotkv/slotkv/internal/redis/script/compiler"
+)
+
+// maxProtectedDepth bounds nested calls of pcall, as Lua's C stack limit does.
+const maxProtectedDepth = 200
+
+func (in *interpreter) defineBaseLibrary(stock *lua.LTable) library {
+	next := in.state.NewFunction(in.findNextPair)
+	base := library{
+		functions: map[string]lua.LGFunction{
+			compiler.ConcatFunctionName: in.concatenate,
+			compiler.IndexFunctionName:  in.guardIndex,
+			compiler.BoundFunctionName:  convertBound,
+			compiler.ModuloFunctionName: makeArithmeticMetamethod("__mod"),
+			"collectgarbage":            func(state *lua.LState) int { return returnValues(state, lua.LNumber(0)) },
+			"error":                     raiseScriptError,
+			"loadstring":                in.loadString,
+			"pairs":                     func(state *lua.LState) int { return returnValues(state, next, state.CheckTable(1), lua.LNil) },
+			"unpack":                    unpackSequence,
+			"pcall":                     in.callProtected,
+			"rawget":                    in.getRawField,
+			"rawset":                    in.setRawField,
+			"setmetatable":              in.setMetatable,
+			"tonumber":                  convertArgumentToNumber,
+			"tostring":                  convertArgumentToString,
+			"xpcall":                    in.callWithHandler,
+		},
+		constants: map[string]lua.LValue{"next": next},
+	}
+	for _, name := range []string{"_VERSION", "assert", "getmetatable", "ipairs", "rawequal", "select", "type"} {
+		base.constants[name] = stock.RawGetString(name)
+	}
+	return base
+}
+
+func raiseScriptError(state *lua.LState) int {
+	value, level := state.Get(1), checkOptionalInteger(state, 2, 1)
+	if message, isText := convertToString(value); isText && level > 0 {
+		if position := state.Where(level); position != "" && !strings.HasPrefix(position, "[G]") {
+			value = lua.LString(position + " " + message)
+		}
+	}
+	state.Error(value, 0)
+	return 0
+}
+
+func (in *interpreter) loadString(state *lua.LState) int {
+	source := checkString(state, 1)
+	// The syntax tree is much larger than the compiled code.
+	in.reserveBytes(state, compiledFunctionBytes+4*compiledBytesPerSourceByte*min(len(source), MaxBodyBytes))
+	chunk, err := compileChunk([]byte(source), "loadstring")
+	if err != nil {
+		return returnValues(state, lua.LNil, lua.LString(err.Error()))
+	}
+	function := state.NewFunctionFromProto(chunk.Prototype)
+	function.Env = state.G.Global
+	return returnValues(state, function)
+}
+
+// callOnThread calls the function at index 1 with argumentCount arguments and
+// pushes true and its results, or returns its error. It uses another thread,
+// because an error in gopher-lua closes the upvalues of every frame of its
+// thread, which would detach the caller's local variables from their closures.
+func (in *interpreter) callOnThread(state *lua.LState, argumentCount int) (resultCount int, failure lua.LValue) {
+	if in.protectedDepth == maxProtectedDepth {
+		return 0, lua.LString("C stack overflow")
+	}
+	if in.protectedDepth == len(in.protectedThreads) {
+		thread, _ := in.state.NewThread()
+		thread.SetContext(&in.limiter)
+		in.protectedThreads = append(in.protectedThreads, thread)
+	}
+	thread := in.protectedThreads[in.protectedDepth]
+	defer func() {
+		thread.SetTop(0)
+		in.protectedDepth--
+	}()
+	in.protectedDepth++
+	for index := 1; index <= 1+argumentCount; index++ {
+		thread.Push(state.Get(index))
+	}
+	if err := thread.PCall(argumentCount, lua.MultRet, nil); err != nil {
+		return 0, getErrorValue(err)
+	}
+	state.Push(lua.LTrue)
+	for index := 1; index <= thread.GetTop(); index++ {
+		state.Push(thread.Get(index))
+	}
+	return 1 + thread.GetTop(), nil
+}
+
+// callProtected is pcall. As in Valkey, it yields an error reply as its text.
+func (in *interpreter) callProtected(state *lua.LState) int {
+	state.CheckAny(1)
+	resultCount, failure := in.callOnThread(state, state.GetTop()-1)
+	if failure == nil {
+		return resultCount
+	}
+	if table, isTable := failure.(*lua.LTable); isTable && table.RawGetString(errorField).Type() == lua.LTString {
+		failure = table.RawGetString(errorField)
+	}
+	return returnValues(state, lua.LFalse, failure)
+}
+
+// callWithHandler is xpcall. The handler runs after the stack is unwound.
+func (in *interpreter) callWithHandler(state *lua.LState) int {
+	handler := state.CheckAny(2)
+	resultCount, failure := in.callOnThread(state, 0)
+	if failure == nil {
+		return resultCount
+	}
+	return returnValues(state, lua.LFalse, callFunction(state, handler, failure))
+}
+
+func (in *interpreter) getRawField(state *lua.LState) int {
+	return returnValues(state, in.checkReadableTable(state, 1).RawGet(state.CheckAny(2)))
+}
+
+func (in *interpreter) findNextPair(state *lua.LState) int {
+	table, key := in.checkReadableTable(state, 1), state.Get(2)
+	// LTable.Next skips a key of the hash part if table.remove has shortened the array below key.
+	arrayLength := len(readTableArray(table))
+	if index, isNumber := key.(lua.LNumber); isNumber && index > lua.LNumber(arrayLength) && index <= maxSequenceLength && index == lua.LNumber(int(index)) {
+		if key = lua.LNumber(arrayLength); arrayLength == 0 {
+			key = lua.LNil
+		}
+	}
+	key, value := table.Next(key)
+	if key == lua.LNil {
+		return returnValues(state, lua.LNil)
+	}
+	return returnValues(state, key, value)
+}
+
+func unpackSequence(state *lua.LState) int {
+	table := state.CheckTable(1)
+	first, last := checkOptionalInteger(state, 2, 1), checkOptionalInteger(state, 3, table.Len())
+	for index := first; index <= last; index++ {
+		state.Push(table.RawGet(lua.LNumber(index)))
+	}
+	return max(last-first+1, 0)
+}
+
+func (in *interpreter) setRawField(state *lua.LState) int {
+	table, key, value := in.checkWritableTable(state, 1), state.CheckAny(2), state.CheckAny(3)
+	in.reserveIndex(state, table, key)
+	state.RawSet(table, key, value)
+	return returnValues(state, table)
+}
+
+func (in *interpreter) setMetatable(state *lua.LState) int {
+	table := in.checkWritableTable(state, 1)
+	state.CheckTypes(2, lua.LTNil, lua.LTTable)
+	if state.GetMetaField(table, "__metatable") != lua.LNil {
+		state.RaiseError("cannot change a protected metatable")
+	}
+	table.Metatable = state.Get(2)
+	return returnValues(state, table)
+}
+
+func convertArgumentToNumber(state *lua.LState) int {
+	const minBase, maxBase = 2, 36
+	value, base := state.CheckAny(1), checkOptionalInteger(state, 2, 10)
+	if base == 10 {
+		if number, ok := convertToNumber(value); ok {
+			return returnValues(state, lua.LNumber(number))
+		}
+		return returnValues(state, lua.LNil)
+	}
+	if base < minBase || base > maxBase {
+		state.ArgError(2, "base out of range")
+	}
+	digits := strings.Trim(checkString(state, 1), whitespace)
+	// As strtoul does, this saturates a magnitude above 64 bits, and negates modulo 2^64.
+	digits, isNegative := strings.CutPrefix(digits, "-")
+	if !isNegative {
+		digits = strings.TrimPrefix(digits, "+")
+	}
+	if base == 16 {
+		digits = strings.TrimPrefix(strings.TrimPrefix(digits, "0x"), "0X")
+	}
+	integer, err := strconv.ParseUint(digits, base, 64)
+	// ParseUint stops at an overflow, before a later invalid digit.
+	validDigits := "0123456789abcdefghijklmnopqrstuvwxyz"[:base]
+	if digits == "" || strings.TrimLeft(digits, validDigits+strings.ToUpper(validDigits)) != "" {
+		return returnValues(state, lua.LNil)
+	}
+	if isNegative && err == nil {
+		integer = -integer
+	}
+	return returnValues(state, lua.LNumber(integer))
+}
+
+func convertArgumentToString(state *lua.LState) int {
+	if text, ok := convertToString(state.CheckAny(1)); ok {
+		return returnValues(state, lua.LString(text))
+	}
+	return returnValues(state, state.ToStringMeta(state.Get(1)))
+}
+
+func (in *interpreter) defineCoroutineLibrary(stock *lua.LTable) library {
+	stockCreate, stockResume := getStockFunction(stock, "create"), getStockFunction(stock, "resume")
+	create := func(state *lua.LState) int {
+		in.reserveBytes(state, threadBytes)
+		stockCreate(state)
+		state.CheckThread(-1).SetContext(&in.limiter)
+		return 1
+	}
+	resume := func(state *lua.LState) int {
+		// gopher-lua checks only the innermost coroutine, and would corrupt an outer one.
+		if thread := state.CheckThread(1); thread.Parent != nil || thread.Dead {
+			return returnValues(state, lua.LFalse, lua.LString("cannot resume "+state.Status(thread)+" coroutine"))
+		}
+		current := state.G.CurrentThread
+		resultCount := stockResume(state)
+		state.G.CurrentThread = current
+		return resultCount
+	}
+	resumeWrapped := func(state *lua.LState) int {
+		state.Insert(state.Get(lua.UpvalueIndex(1)), 1)
+		resultCount := resume(state)
+		if state.Get(-resultCount) == lua.LFalse {
+			state.Error(state.Get(-1), 0)
+		}
+		return resultCount - 1
+	}
+	return library{functions: map[string]lua.LGFunction{
+		"create":  create,
+		"resume":  resume,
+		"running": func(state *lua.LState) int { return returnValues(state, in.getRunningCoroutine()) },
+		"status":  getStockFunction(stock, "status"),
+		"yield":   getStockFunction(stock, "yield"),
+		"wrap": func(state *lua.LState) int {
+			create(state)
+			return returnValues(state, state.NewClosure(resumeWrapped, state.Get(-1)))
+		},
+	}}
+}
+
+// getRunningCoroutine never exposes a thread that outlives the run.
+func (in *interpreter) getRunningCoroutine() lua.LValue {
+	if current := in.state.G.CurrentThread; current != in.state {
+		return current
+	}
+	return lua.LNil
+}
+
+func (in *interpreter) defineMathLibrary(stock *lua.LTable) library {
+	functions := map[string]lua.LGFunction{}
+	stock.ForEach(func(name, value lua.LValue) {
+		if function, isFunction := value.(*lua.LFunction); isFunction {
+			functions[name.String()] = wrapNumberArguments(function.GFunction)
+		}
+	})
+	functions["random"] = in.drawRandom
+	functions["randomseed"] = func(state *lua.LState) int {
+		in.seededRandom = rand.New(rand.NewPCG(math.Float64bits(checkNumber(state, 1)), 0))
+		return 0
+	}
+	return library{functions: functions, constants: map[string]lua.LValue{"pi": lua.LNumber(math.Pi), "huge": lua.LNumber(math.Inf(1))}}
+}
+
+func wrapNumberArguments(function lua.LGFunction) lua.LGFunction {
+	return func(state *lua.LState) int {
+		for index := 1; index <= state.GetTop(); index++ {
+			if state.Get(index).Type() == lua.LTString {
+				state.Replace(index, lua.LNumber(checkNumber(state, index)))
+			}
+		}
+		return function(state)
+	}
+}
+
+func (in *interpreter) drawRandom(state *lua.LState) int {
+	fraction := rand.Float64()
+	if in.seededRandom != nil {
+		fraction = in.seededRandom.Float64()
+	}
+	if state.GetTop() == 0 {
+		return returnValues(state, lua.LNumber(fraction))
+	}
+	lower, upper := 1, checkInteger(state, 1)
+	if state.GetTop() > 1 {
+		lower, upper = upper, checkInteger(state, 2)
+	}
+	if lower > upper {
+		state.ArgError(state.GetTop(), "interval is empty")
+	}
+	return returnValues(state, lua.LNumber(lower+int(fraction*float64(upper-lower+1))))
+}
+
+func (in *interpreter) defineOSLibrary() library {
+	return library{functions: map[string]lua.LGFunction{
+		"clock": func(state *lua.LState) int {
+			return returnValues(state, lua.LNumber(time.Since(in.startTime).Seconds()))
+		},
+	}}
+}

@@ -1,0 +1,165 @@
+package script
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/metrics"
+	"time"
+
+	lua "github.com/yuin/gopher-lua"
+
+	"github.com/slotkv/slotkv/internal/base/membudget"
+)
+
+// Limits bound one run of a script. A script cannot catch their violation.
+type Limits struct {
+	// Timeout is wall-clock time, since the script's slot is locked throughout.
+	Timeout time.Duration
+	// MemoryBytes bounds the reachable Lua values, and separately the reply.
+	MemoryBytes int
+}
+
+// DefaultLimits keep the error of a runaway script within the shortest default
+// timeout of the stock clients, 2 s.
+var DefaultLimits = Limits{Timeout: time.Second, MemoryBytes: 64 << 20}
+
+const (
+	// stepsPerCheck is the number of VM instructions, or steps of a library loop,
+	// between two readings of the clock.
+	stepsPerCheck = 256
+	// maxBytesPerStep overestimates what a step allocates without reserveBytes.
+	maxBytesPerStep = 1024
+	// samplesPerLimit is how often allocation is sampled per Limits.MemoryBytes reserved.
+	samplesPerLimit = 16
+	// A script below 1/smallHeapDivisor of its limit is not charged to the budget.
+	smallHeapDivisor = 16
+)
+
+var errSharedMemory = errors.New("OOM the node's memory for scripts is exhausted; this one was rolled back")
+
+var closedChannel = func() chan struct{} {
+	channel := make(chan struct{})
+	close(channel)
+	return channel
+}()
+
+// limiter enforces Limits. gopher-lua polls Done before every instruction, which
+// makes this context the interpreter's instruction hook.
+//
+// Memory is limited as a tracing collector does it: allocations are only
+// estimated, and the reachable values are measured once the process has really
+// allocated half of the last measurement. A short script pays for one counter.
+type limiter struct {
+	context.Context
+
+	limits         Limits
+	measureHeap    func() int
+	startTime      time.Time
+	remainingSteps int
+	reservedBytes  int    // since the last sample
+	allocationMark uint64 // process-wide allocation at the last measurement; 0 before the first sample
+	heapBytes      int    // the last measurement
+	memory         membudget.Reservation
+	violation      error
+}
+
+func (l *limiter) start(limits Limits, budget *membudget.Budget) {
+	l.limits, l.memory.Budget, l.startTime = limits, budget, time.Now()
+	l.remainingSteps, l.reservedBytes, l.allocationMark, l.violation = stepsPerCheck, 0, 0, nil
+}
+
+// Done returns a closed channel once a limit is violated, and nil until then.
+func (l *limiter) Done() <-chan struct{} {
+	if l.remainingSteps--; l.remainingSteps > 0 {
+		return nil
+	}
+	l.remainingSteps = stepsPerCheck
+	if l.checkClock(); l.violation == nil {
+		l.accountBytes(stepsPerCheck*maxBytesPerStep, 0)
+	}
+	if l.violation == nil {
+		return nil
+	}
+	l.remainingSteps = 0
+	return closedChannel
+}
+
+// Err returns the violated limit, if any.
+func (l *limiter) Err() error { return l.violation }
+
+// countStep is called by library loops whose length the script controls.
+func (l *limiter) countStep(state *lua.LState) {
+	if l.Done() != nil {
+		l.raiseViolation(state)
+	}
+}
+
+// reserveBytes is called before allocating, or working through, byteCount bytes.
+func (l *limiter) reserveBytes(state *lua.LState, byteCount int) {
+	if l.accountBytes(byteCount, byteCount); l.violation != nil {
+		l.raiseViolation(state)
+	}
+}
+
+// checkPendingBytes limits a result under construction, which the heap
+// measurement cannot reach.
+func (l *limiter) checkPendingBytes(state *lua.LState, byteCount int) {
+	if byteCount > l.limits.MemoryBytes {
+		l.failOnMemory()
+	}
+	l.countStep(state)
+}
+
+func (l *limiter) raiseViolation(state *lua.LState) { state.RaiseError("%s", l.violation) }
+
+func (l *limiter) checkClock() {
+	if l.violation == nil && time.Since(l.startTime) > l.limits.Timeout {
+		l.violation = fmt.Errorf("ERR Script exceeded the time limit of %d ms and was rolled back", l.limits.Timeout.Milliseconds())
+		l.remainingSteps = 0
+	}
+}
+
+func (l *limiter) failOnMemory() {
+	l.violation = fmt.Errorf("ERR Script exceeded the memory limit of %d bytes and was rolled back", l.limits.MemoryBytes)
+	l.remainingSteps = 0
+}
+
+// accountBytes adds estimatedBytes, of which pendingBytes are not yet allocated.
+func (l *limiter) accountBytes(estimatedBytes, pendingBytes int) {
+	if l.reservedBytes += estimatedBytes; l.reservedBytes < l.limits.MemoryBytes/samplesPerLimit {
+		return
+	}
+	l.reservedBytes = 0
+	l.checkClock()
+	sample := [1]metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(sample[:])
+	allocatedBytes := sample[0].Value.Uint64()
+	if l.allocationMark == 0 {
+		l.allocationMark = allocatedBytes
+	}
+	if int(allocatedBytes-l.allocationMark)+pendingBytes < l.computeUnmeasuredBytes() {
+		return
+	}
+	l.allocationMark = allocatedBytes
+	l.recordHeapBytes(l.measureHeap() + pendingBytes)
+}
+
+// computeUnmeasuredBytes returns how far the heap may grow until its next measurement.
+func (l *limiter) computeUnmeasuredBytes() int {
+	return max(l.heapBytes/2, l.limits.MemoryBytes/smallHeapDivisor)
+}
+
+func (l *limiter) recordHeapBytes(heapBytes int) {
+	if l.heapBytes = heapBytes; heapBytes > l.limits.MemoryBytes {
+		l.failOnMemory()
+	} else if heapBytes > l.limits.MemoryBytes/smallHeapDivisor && l.memory.Cover(heapBytes+l.computeUnmeasuredBytes()) != nil {
+		l.violation, l.remainingSteps = errSharedMemory, 0
+	}
+}
+
+// finish returns the run's memory to the budget.
+func (l *limiter) finish() {
+	l.heapBytes = 0
+	l.memory.Release()
+}

@@ -1,0 +1,75 @@
+package api
+
+import (
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+// SlotRoles lists the slots whose keys a shard may store.
+type SlotRoles struct {
+	Owned     slot.Set `json:"owned"`
+	Importing slot.Set `json:"importing"`
+	// HandedOff slots belong to another shard and are not purged yet.
+	HandedOff slot.Set `json:"handed_off"`
+}
+
+// OpenSnapshotRequest asks a shard's leader to pin the shard's state at a new log index.
+type OpenSnapshotRequest struct {
+	Shard ShardID `json:"shard"`
+	// IsOnAllReplicas pins the state on the followers too.
+	IsOnAllReplicas bool `json:"is_on_all_replicas"`
+}
+
+// SnapshotID names a pinned state. A replica drops it when it is unused for a minute.
+type SnapshotID struct {
+	Shard ShardID `json:"shard"`
+	Index uint64  `json:"index"`
+}
+
+// SnapshotInfo describes a pinned state.
+type SnapshotInfo struct {
+	SnapshotID
+	Roles          SlotRoles `json:"roles"`
+	EstimatedBytes int64     `json:"estimated_bytes"`
+}
+
+// SnapshotCursor is the next storage key to read. The zero value is the start.
+type SnapshotCursor struct {
+	Slot slot.ID `json:"slot"`
+	Key  []byte  `json:"key,omitempty"`
+}
+
+// SnapshotPageRequest selects the page of a pinned state that starts at Start.
+type SnapshotPageRequest struct {
+	SnapshotID
+	Start SnapshotCursor `json:"start"`
+}
+
+// ChecksumPage summarizes one page of a pinned state.
+type ChecksumPage struct {
+	// Slots omits the slots without records. A slot may continue on the next page.
+	Slots []SlotChecksum `json:"slots"`
+	// Next is nil after the last page.
+	Next *SnapshotCursor `json:"next,omitempty"`
+}
+
+// SlotChecksum summarizes records of one slot. All fields but Slot add up across pages.
+type SlotChecksum struct {
+	Slot      slot.ID `json:"slot"`
+	Checksum  uint64  `json:"checksum"`
+	ByteCount int64   `json:"byte_count"`
+	// KeyCount counts user keys, and ForeignKeyCount those that hash to another slot.
+	KeyCount        int64 `json:"key_count"`
+	ForeignKeyCount int64 `json:"foreign_key_count,omitempty"`
+	// RestoreFenceCount is 1 while a restore of the slot is incomplete.
+	RestoreFenceCount int64 `json:"restore_fence_count,omitempty"`
+}
+
+// The methods of a node that inspect its shard. The first two need the leader.
+const (
+	GetSlotRoles     = transport.Method[ShardID, SlotRoles]("shard.slot_roles")
+	OpenSnapshot     = transport.Method[OpenSnapshotRequest, SnapshotInfo]("snapshot.open")
+	DescribeSnapshot = transport.Method[SnapshotID, SnapshotInfo]("snapshot.describe")
+	ChecksumSnapshot = transport.Method[SnapshotPageRequest, ChecksumPage]("snapshot.checksum")
+	CloseSnapshot    = transport.Method[SnapshotID, Empty]("snapshot.close")
+)

@@ -1,0 +1,105 @@
+package api
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+// SlotCounters are the cumulative counters of a slot on one node.
+type SlotCounters struct {
+	Slot       slot.ID
+	Operations uint64
+	WriteBytes uint64
+	CPUMicros  uint64
+}
+
+// KeyCount estimates the operations on a key.
+type KeyCount struct {
+	Key        string
+	Operations uint64
+}
+
+// LoadSample is a reading of a replica's load counters.
+type LoadSample struct {
+	// Slots may omit the slots whose counters are zero.
+	Slots []SlotCounters
+	// HotKeys and LatencyMicros cover the time since the previous sample.
+	HotKeys []KeyCount
+	// LatencyMicros is the mean time from executing a request to confirming it, or 0.
+	LatencyMicros float64
+}
+
+// Rates are moving averages over the last few seconds.
+type Rates struct {
+	OperationsPerSecond float64 `json:"operations_per_second,omitempty"`
+	WriteBytesPerSecond float64 `json:"write_bytes_per_second,omitempty"`
+	// CPUCores is execution time per second.
+	CPUCores float64 `json:"cpu_cores,omitempty"`
+}
+
+// Add adds other, multiplied by weight, to r.
+func (r *Rates) Add(other Rates, weight float64) {
+	r.OperationsPerSecond += weight * other.OperationsPerSecond
+	r.WriteBytesPerSecond += weight * other.WriteBytesPerSecond
+	r.CPUCores += weight * other.CPUCores
+}
+
+// ShardLoad is the load of all slots that a shard owns.
+type ShardLoad struct {
+	Rates
+	StoredBytes   int64   `json:"stored_bytes"`
+	LatencyMicros float64 `json:"latency_micros,omitempty"`
+}
+
+// SlotLoad is the load of one slot.
+type SlotLoad struct {
+	Slot  slot.ID `json:"slot"`
+	Shard ShardID `json:"shard"`
+	Rates
+	StoredBytes int64 `json:"stored_bytes,omitempty"`
+}
+
+// KeyLoad is the estimated load of one key.
+type KeyLoad struct {
+	Key                 string  `json:"key"`
+	Slot                slot.ID `json:"slot"`
+	Shard               ShardID `json:"shard"`
+	OperationsPerSecond float64 `json:"operations_per_second"`
+}
+
+// LoadRequest selects the entries of a LoadReport.
+type LoadRequest struct {
+	// Limit is the number of slots and of keys to return. 0 returns all.
+	Limit int `json:"limit,omitempty"`
+}
+
+// LoadReport lists slots and keys in descending order of operations.
+type LoadReport struct {
+	Slots []SlotLoad `json:"slots"`
+	Keys  []KeyLoad  `json:"keys"`
+	// UnreachableShards are missing from the report.
+	UnreachableShards []ShardID `json:"unreachable_shards,omitempty"`
+}
+
+// KeepBusiest sorts the report and, unless limit is 0, drops the slots and keys beyond it.
+func (r *LoadReport) KeepBusiest(limit int) {
+	slices.SortFunc(r.Slots, func(a, b SlotLoad) int {
+		return cmp.Or(cmp.Compare(b.OperationsPerSecond, a.OperationsPerSecond), cmp.Compare(a.Slot, b.Slot))
+	})
+	slices.SortFunc(r.Keys, func(a, b KeyLoad) int {
+		return cmp.Or(cmp.Compare(b.OperationsPerSecond, a.OperationsPerSecond), cmp.Compare(a.Key, b.Key))
+	})
+	if limit > 0 {
+		r.Slots, r.Keys = r.Slots[:min(limit, len(r.Slots))], r.Keys[:min(limit, len(r.Keys))]
+	}
+}
+
+const (
+	// GetShardLoad is served by a shard's leader.
+	GetShardLoad = transport.Method[LoadRequest, LoadReport]("node.load")
+	// GetClusterLoad is served by the controller's leader.
+	GetClusterLoad = transport.Method[LoadRequest, LoadReport]("cluster.load")
+)

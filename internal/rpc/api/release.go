@@ -1,0 +1,26 @@
+package api
+
+import "github.com/slotkv/slotkv/internal/rpc/transport"
+
+// ReleaseRequest asks a peer whether the replica of Shard on Node may be deleted.
+type ReleaseRequest struct {
+	Shard ShardID `json:"shard"`
+	// Node is the peer address of the caller.
+	Node string `json:"node"`
+	// IsShardRemoved asks the shard's leader to retire the shard, which succeeds if it holds no slots.
+	IsShardRemoved bool `json:"is_shard_removed,omitempty"`
+}
+
+// Release is the proof that a replica may be deleted.
+type Release struct {
+	// IsShardRetired is false if only the caller has left the Raft group.
+	IsShardRetired bool `json:"is_shard_retired,omitempty"`
+}
+
+// ConfirmRelease is served by a shard's leader, and by each node that knows the shard to be retired.
+// It fails with CodeRefused while the Raft group needs the replica.
+const ConfirmRelease = transport.Method[ReleaseRequest, Release]("node.confirm_release")
+
+// IsImportAbandoned is served by the controller's leader. It returns true for a migration that has
+// ended and whose source or destination has been removed, so that no source will send its Discard.
+const IsImportAbandoned = transport.Method[MigrationSpec, bool]("migration.is_abandoned")

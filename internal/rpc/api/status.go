@@ -1,0 +1,85 @@
+package api
+
+import (
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+// ClusterStatus is the cluster as the controller's leader sees it.
+type ClusterStatus struct {
+	ClusterID  string `json:"cluster_id"`
+	MapVersion uint64 `json:"map_version"`
+	// Epoch is the highest epoch assigned.
+	Epoch Epoch `json:"epoch"`
+	// IsFormed is true once the slots have been dealt.
+	IsFormed bool `json:"is_formed"`
+	// IsReady is true while the cluster is formed and every shard is serving.
+	IsReady     bool               `json:"is_ready"`
+	Controllers []ControllerStatus `json:"controllers"`
+	Shards      []ShardStatus      `json:"shards"`
+	// Spares are the nodes without a shard, including those that wait for one to form.
+	Spares               []NodeStatus `json:"spares"`
+	ActiveMigrationCount int          `json:"active_migration_count"`
+	Imbalance            Imbalance    `json:"imbalance"`
+	// Warnings name the conditions that need an operator's attention, one sentence each.
+	Warnings []string `json:"warnings"`
+}
+
+// ControllerStatus describes a controller replica.
+type ControllerStatus struct {
+	Address  string `json:"address"`
+	IsLeader bool   `json:"is_leader"`
+	IsVoter  bool   `json:"is_voter"`
+}
+
+// ShardStatus describes a shard.
+type ShardStatus struct {
+	ID        ShardID  `json:"id"`
+	Slots     slot.Set `json:"slots"`
+	SlotCount int      `json:"slot_count"`
+	// Leader is the client address of the last known leader, or empty.
+	Leader string `json:"leader"`
+	Term   uint64 `json:"term"`
+	// IsServing is true while a leader reports that it serves the shard's slots.
+	IsServing  bool         `json:"is_serving"`
+	IsDraining bool         `json:"is_draining"`
+	Replicas   []NodeStatus `json:"replicas"`
+	Load       ShardLoad    `json:"load"`
+}
+
+// NodeRole is the part that a node plays in its shard.
+type NodeRole string
+
+// The node roles. A learner has no vote because it is catching up.
+const (
+	RoleLeader   NodeRole = "leader"
+	RoleFollower NodeRole = "follower"
+	RoleLearner  NodeRole = "learner"
+	RoleRetiring NodeRole = "retiring"
+	RoleSpare    NodeRole = "spare"
+)
+
+// NodeStatus describes a node as of its last heartbeat.
+type NodeStatus struct {
+	// ID is the node's name in CLUSTER NODES.
+	ID string `json:"id"`
+	NodeIdentity
+	Role          NodeRole `json:"role"`
+	IsDown        bool     `json:"is_down"`
+	MapVersion    uint64   `json:"map_version"`
+	AppliedIndex  uint64   `json:"applied_index"`
+	DiskFreeBytes int64    `json:"disk_free_bytes"`
+	IsDiskFull    bool     `json:"is_disk_full"`
+	// Detail says what a replica without a leader is waiting for.
+	Detail string `json:"detail,omitempty"`
+}
+
+// Imbalance holds, for each metric, the largest shard's value over the mean. 1 is perfect balance.
+type Imbalance struct {
+	Load  float64 `json:"load"`
+	Bytes float64 `json:"bytes"`
+	Slots float64 `json:"slots"`
+}
+
+// GetClusterStatus is served by the controller's leader.
+const GetClusterStatus = transport.Method[Empty, ClusterStatus]("cluster.status")

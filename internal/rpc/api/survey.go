@@ -1,0 +1,50 @@
+package api
+
+import "github.com/slotkv/slotkv/internal/rpc/transport"
+
+// SurveyRequest names the newest map version that the controller has found so far.
+type SurveyRequest struct {
+	MapVersion uint64 `json:"map_version"`
+}
+
+// NodeSurvey is what a node contributes to the rebuild of the controller's state.
+type NodeSurvey struct {
+	NodeIdentity
+	// Map is nil unless it is newer than the request's version.
+	Map *MapUpdate `json:"map,omitempty"`
+	// Replica is nil unless the node holds one.
+	Replica       *Assignment `json:"replica,omitempty"`
+	RetiredShards []ShardID   `json:"retired_shards,omitempty"`
+	// Leadership is set by a shard's leader whom a quorum has confirmed.
+	Leadership *ShardSurvey `json:"leadership,omitempty"`
+}
+
+// ShardSurvey is the replicated state of a shard that the controller's state must agree with.
+type ShardSurvey struct {
+	Term uint64 `json:"term"`
+	// Members are the peer addresses of the Raft group.
+	Members []string `json:"members"`
+	// Slots are the owned slots. Each epoch is at least that of the slot's arrival, and below that
+	// of its next departure.
+	Slots        []Ownership `json:"slots,omitempty"`
+	HighestEpoch Epoch       `json:"highest_epoch"`
+	Migrations   []Migration `json:"migrations,omitempty"`
+	// ForgottenEpoch is the highest ID of the ended migrations that Migrations may lack.
+	ForgottenEpoch Epoch `json:"forgotten_epoch,omitempty"`
+}
+
+// ClusterAdoption names the cluster that controllers with empty directories take over.
+type ClusterAdoption struct {
+	ClusterID string `json:"cluster_id"`
+	// Node is the peer address at which the rebuild starts.
+	Node string `json:"node"`
+}
+
+const (
+	// SurveyNode is served by every node.
+	SurveyNode = transport.Method[SurveyRequest, NodeSurvey]("node.survey")
+	// RecoverControllers is served by every node, which calls AdoptCluster with its own cluster ID.
+	RecoverControllers = transport.Method[Empty, Empty]("node.recover_controllers")
+	// AdoptCluster is served by the controller's leader, and refused if it has formed another cluster.
+	AdoptCluster = transport.Method[ClusterAdoption, Empty]("cluster.adopt")
+)

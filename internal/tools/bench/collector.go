@@ -1,0 +1,95 @@
+package bench
+
+import (
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/tools/bench/traffic"
+)
+
+// collector moves recorded outcomes into the report's current phase and timeline.
+type collector struct {
+	recorder *traffic.Recorder
+
+	mutex  sync.Mutex
+	report *Report
+	// phase is nil during the warm-up, whose problems count but whose latencies do not.
+	phase          *Phase
+	window         windowHistograms
+	point          TimelinePoint
+	pointLatencies traffic.Histogram
+}
+
+func (c *collector) drainLocked() {
+	interval := c.recorder.Drain()
+	c.report.AddProblems(interval.Problems)
+	if c.phase == nil {
+		return
+	}
+	for class, latencies := range interval.Latencies {
+		c.phase.Histograms[class].Add(latencies)
+		c.pointLatencies.Add(latencies)
+	}
+	c.window.add(windowHistograms{interval.Latencies, interval.Problems.FailedCount})
+	c.phase.PacerDelays.Add(interval.PacerDelays)
+	c.point.FailedCount += interval.Problems.FailedCount
+}
+
+func (c *collector) startPhase(name string) *Phase {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.drainLocked()
+	c.phase = &Phase{Name: name}
+	c.report.Phases = append(c.report.Phases, c.phase)
+	return c.phase
+}
+
+// takeWindow returns the operations that ended since the previous call, or since the warm-up.
+func (c *collector) takeWindow() (window windowHistograms) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.drainLocked()
+	window, c.window = c.window, windowHistograms{}
+	return window
+}
+
+func (c *collector) addEvent(event Event) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.report.Events = append(c.report.Events, event)
+}
+
+func (c *collector) finishPoint(startedAt time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.drainLocked()
+	if c.phase != nil {
+		c.point.UnixMillis = startedAt.UnixMilli()
+		c.point.setLatencies(c.pointLatencies)
+		c.report.Timeline = append(c.report.Timeline, c.point)
+	}
+	c.point, c.pointLatencies = TimelinePoint{}, traffic.Histogram{}
+}
+
+// startTimeline cuts points at multiples of interval on the wall clock, so that
+// the points of several machines coincide. stop adds the last, partial point.
+func (c *collector) startTimeline(interval time.Duration) (stop func()) {
+	stopped := make(chan struct{})
+	var ticker sync.WaitGroup
+	ticker.Go(func() {
+		for {
+			startedAt := time.Now().Truncate(interval)
+			select {
+			case <-time.After(time.Until(startedAt.Add(interval))):
+				c.finishPoint(startedAt)
+			case <-stopped:
+				c.finishPoint(startedAt)
+				return
+			}
+		}
+	})
+	return func() {
+		close(stopped)
+		ticker.Wait()
+	}
+}

@@ -1,0 +1,321 @@
+package traffic
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/tools/bench/workload"
+)
+
+const (
+	// ReasonMoved, ReasonConflict and ReasonTryAgain are retries that every stock client or application expects.
+	ReasonMoved    = "MOVED"
+	ReasonConflict = "conflict"
+	ReasonTryAgain = "TRYAGAIN"
+
+	reasonConnection = "connection"
+	reasonTimeout    = "timeout"
+
+	// maxImmediateRedirects is the number of MOVED replies after which an operation backs off.
+	maxImmediateRedirects = 3
+	readBytesPerOperation = 2 << 10
+	// readBytesPerNode is divided among the connections, so that a large reply needs few system calls.
+	readBytesPerNode   = 4 << 20
+	maxReadBufferBytes = 64 << 10
+)
+
+// IsRetryableCode reports whether an error code means "not executed, try again", as MOVED does.
+func IsRetryableCode(code string) bool { return code == ReasonMoved || notExecutedCodes[code] }
+
+// notExecutedCodes maps the error codes that mean "not executed" to whether a retry can succeed.
+var notExecutedCodes = map[string]bool{
+	ReasonTryAgain: true, "UNAVAILABLE": true, "CLUSTERDOWN": true, "LOADING": true, "NOSCRIPT": false,
+}
+
+// exchange is a request in the pipeline that is in flight.
+type exchange struct {
+	*request
+	replyCount int
+	// start and end delimit its replies in worker.replies.
+	start, end int
+	// firstError is the text of its first error reply, and endsInError tells whether its last reply is one.
+	firstError  string
+	endsInError bool
+}
+
+// worker owns one connection, and has one pipeline in flight at a time.
+type worker struct {
+	engine *Engine
+	node   *node
+	pool   *pool
+	random *rand.Rand
+
+	connection net.Conn
+	stopClose  func() bool
+	generation uint32
+	reader     *resp.ReplyReader
+
+	encoder workload.Encoder
+	// watching is the transaction whose WATCH is active on the connection. Its EXEC leads the next pipeline.
+	watching *request
+	// pending holds requests for the next pipeline.
+	pending   []*request
+	taken     []*request
+	exchanges []exchange
+	replies   []byte
+	samples   []sample
+}
+
+func (w *worker) connect() error {
+	generation := w.node.generation.Load()
+	if w.connection != nil && (w.generation == generation || w.watching != nil) {
+		return nil
+	}
+	w.disconnect()
+	connection, err := w.engine.config.Client.DialNode(w.engine.ctx, w.node.address)
+	if err != nil {
+		return err
+	}
+	w.connection, w.generation = connection, generation
+	w.stopClose = context.AfterFunc(w.engine.ctx, func() { _ = connection.Close() })
+	bufferBytes := max(readBytesPerOperation*w.engine.config.PipelineDepth, readBytesPerNode/w.engine.config.ConnectionCount)
+	w.reader = resp.NewReplyReader(bufio.NewReaderSize(connection, min(bufferBytes, maxReadBufferBytes)))
+	return nil
+}
+
+func (w *worker) disconnect() {
+	if w.connection != nil {
+		w.stopClose()
+		_ = w.connection.Close()
+		w.connection = nil
+	}
+}
+
+func (w *worker) run() {
+	defer w.disconnect()
+	for {
+		w.pending = w.pool.take(w.pending, w.engine.batchLimit, w.watching == nil)
+		if len(w.pending) == 0 && w.watching == nil {
+			return
+		}
+		w.taken, w.pending = w.pending, w.taken[:0]
+		if err := w.connect(); err != nil {
+			for _, r := range w.taken {
+				w.engine.router.avoidNode(w.node, r.Slot)
+				w.retryRequest(r, reasonConnection, err.Error())
+			}
+			continue
+		}
+		if hasWrite := w.encodePipeline(); len(w.exchanges) > 0 {
+			w.node.sentCount.Add(1)
+			w.runPipeline(hasWrite && w.engine.config.DurabilityCommand != nil)
+			w.node.answeredCount.Add(1)
+		}
+		w.engine.recorder.recordSamples(w.samples)
+		w.samples = w.samples[:0]
+	}
+}
+
+func (w *worker) encodePipeline() (hasWrite bool) {
+	w.encoder.Reset()
+	w.exchanges = w.exchanges[:0]
+	encode := func(r *request) {
+		w.exchanges = append(w.exchanges, exchange{request: r, replyCount: r.Encode(&w.encoder)})
+		hasWrite = hasWrite || r.MayApply()
+	}
+	if w.watching != nil {
+		encode(w.watching)
+		w.watching = nil
+	}
+	expiry, hasWatch := w.engine.getTime()-w.engine.config.Timeout, false
+	for _, r := range w.taken {
+		switch {
+		case r.intendedAt < expiry:
+			w.failRequest(r, false, reasonTimeout, "not executed within "+w.engine.config.Timeout.String())
+		case r.Kind.UsesWatch && hasWatch:
+			w.pool.push(r)
+		default:
+			hasWatch = hasWatch || r.Kind.UsesWatch
+			encode(r)
+		}
+	}
+	return hasWrite
+}
+
+// runPipeline resolves each request as soon as its replies arrive, or all of them after the durability command.
+func (w *worker) runPipeline(awaitsDurability bool) {
+	if awaitsDurability {
+		w.encoder.WriteCommand(w.engine.config.DurabilityCommand...)
+	}
+	w.replies = w.replies[:0]
+	err := w.connection.SetDeadline(time.Now().Add(w.engine.config.Timeout))
+	if err == nil {
+		_, err = w.connection.Write(w.encoder.Bytes())
+	}
+	resolvedCount := 0
+	for index := 0; index < len(w.exchanges) && err == nil; index++ {
+		if err = w.readReplies(&w.exchanges[index]); err == nil && !awaitsDurability {
+			w.resolveExchange(&w.exchanges[index])
+			w.replies, resolvedCount = w.replies[:0], index+1
+		}
+	}
+	if err == nil && awaitsDurability {
+		err = w.readDurabilityReply()
+	}
+	if err != nil {
+		w.failPipeline(w.exchanges[resolvedCount:], err)
+		return
+	}
+	for index := resolvedCount; index < len(w.exchanges); index++ {
+		w.resolveExchange(&w.exchanges[index])
+	}
+}
+
+func (w *worker) readReplies(x *exchange) error {
+	x.start = len(w.replies)
+	for range x.replyCount {
+		reply, err := w.reader.ReadRaw()
+		if err != nil {
+			return err
+		}
+		x.endsInError = resp.Kind(reply[0]) == resp.KindError
+		if x.endsInError && x.firstError == "" {
+			x.firstError = string(bytes.TrimSpace(reply[1:]))
+		}
+		w.replies = append(w.replies, reply...)
+	}
+	x.end = len(w.replies)
+	return nil
+}
+
+func (w *worker) readDurabilityReply() error {
+	reply, err := w.reader.ReadRaw()
+	if err != nil {
+		return err
+	}
+	if resp.Kind(reply[0]) != resp.KindInteger && resp.Kind(reply[0]) != resp.KindArray || bytes.Contains(reply, []byte(":0\r")) {
+		return fmt.Errorf("%s answered %.60q", w.engine.config.DurabilityCommand[0], reply)
+	}
+	return nil
+}
+
+func (w *worker) failPipeline(unresolved []exchange, err error) {
+	w.disconnect()
+	w.node.generation.CompareAndSwap(w.generation, w.generation+1)
+	w.engine.router.requestRefresh("")
+	if r := w.watching; r != nil {
+		w.watching = nil
+		w.retryRequest(r, reasonConnection, err.Error())
+	}
+	for _, x := range unresolved {
+		if x.MayApply() && !x.Kind.IsIdempotent {
+			w.failRequest(x.request, true, reasonConnection, err.Error())
+		} else {
+			w.retryRequest(x.request, reasonConnection, err.Error())
+		}
+	}
+}
+
+func (w *worker) resolveExchange(x *exchange) {
+	if x.firstError != "" {
+		w.resolveError(x)
+		return
+	}
+	r := x.request
+	switch err := r.Check(&w.encoder, w.replies[x.start:x.end]); {
+	case err == nil:
+		now := w.engine.getTime()
+		w.samples = append(w.samples, sample{w.engine.classify(r), now - r.intendedAt, r.PayloadBytes})
+		w.recycleRequest(r, now)
+	case errors.Is(err, workload.ErrUnfinished) && r.IsWatching():
+		w.watching = r
+	case errors.Is(err, workload.ErrUnfinished):
+		w.engine.recorder.recordRetry(ReasonConflict, 0)
+		w.pending = append(w.pending, r)
+	case errors.Is(err, workload.ErrConflict):
+		w.engine.recorder.recordConflict()
+		w.recycleRequest(r, w.engine.getTime())
+	default:
+		w.engine.recorder.RecordWrongAnswer(fmt.Sprintf("%v (node %s)", err, w.node.address))
+		w.recycleRequest(r, w.engine.getTime())
+	}
+}
+
+func (w *worker) resolveError(x *exchange) {
+	r := x.request
+	code, detail, _ := strings.Cut(x.firstError, " ")
+	isRetryable, isNotExecuted := notExecutedCodes[code]
+	isRepeatable := !r.MayApply() || r.Kind.IsIdempotent
+	switch {
+	case !x.endsInError && !isRepeatable:
+		r.Abandon(true)
+		w.engine.recorder.RecordWrongAnswer(fmt.Sprintf("%s: EXEC succeeded after %q (node %s)", r, x.firstError, w.node.address))
+		w.recycleRequest(r, w.engine.getTime())
+	case code == ReasonMoved:
+		_, address, _ := strings.Cut(detail, " ")
+		w.redirectRequest(r, address)
+	case isRetryable:
+		if code != ReasonTryAgain {
+			// The node may be cut off from a new leader, and then never sends MOVED.
+			w.engine.router.avoidNode(w.node, r.Slot)
+		}
+		w.retryRequest(r, code, x.firstError)
+	case code == "UNKNOWNOUTCOME" && isRepeatable:
+		w.retryRequest(r, code, x.firstError)
+	default:
+		w.failRequest(r, r.MayApply() && !isNotExecuted, code, x.firstError)
+	}
+}
+
+func (w *worker) redirectRequest(r *request, address string) {
+	r.Restart()
+	r.redirectCount++
+	w.engine.recorder.recordRetry(ReasonMoved, r.redirectCount)
+	target := w.engine.router.followRedirect(w.node, r.Slot, address)
+	if r.redirectCount <= maxImmediateRedirects {
+		target.getPool(r).push(r)
+	} else {
+		w.engine.dispatchLater(r)
+	}
+}
+
+// retryRequest sends a request that had no effect again, until its timeout.
+func (w *worker) retryRequest(r *request, reason, detail string) {
+	r.Restart()
+	if w.engine.ctx.Err() != nil || w.engine.getTime()-r.intendedAt > w.engine.config.Timeout {
+		w.failRequest(r, false, reason, detail)
+		return
+	}
+	w.engine.recorder.recordRetry(reason, 0)
+	w.engine.dispatchLater(r)
+}
+
+func (w *worker) failRequest(r *request, mayHaveApplied bool, reason, detail string) {
+	r.Abandon(mayHaveApplied)
+	now := w.engine.getTime()
+	w.engine.recorder.recordFailure(reason, mayHaveApplied, fmt.Sprintf("%s: %s (node %s)", r, detail, w.node.address))
+	w.recycleRequest(r, now)
+}
+
+// recycleRequest ends r. In a closed loop it becomes the next operation, and
+// stays on this connection unless others wait in the queue.
+func (w *worker) recycleRequest(r *request, now time.Duration) {
+	switch {
+	case w.engine.config.Rate > 0 || !w.engine.fillRequest(r, w.random, now):
+		w.engine.releaseRequest(r)
+	case w.engine.config.MaxRate > 0:
+		w.engine.dispatchLimited(r)
+	case w.engine.router.findNode(r.Slot) == w.node && w.pool.length.Load() == 0:
+		w.pending = append(w.pending, r)
+	default:
+		w.engine.dispatch(r)
+	}
+}

@@ -1,0 +1,179 @@
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/tools/bench/traffic"
+	"github.com/slotkv/slotkv/internal/tools/chaos/history"
+)
+
+const (
+	// replyTimeout exceeds the time after which a deposed leader answers UNKNOWNOUTCOME.
+	replyTimeout = 3 * time.Second
+	retryDelay   = 10 * time.Millisecond
+	// maxOnceAttempts bounds the retries of an idempotent purchase, whose outcome may stay unknown.
+	maxOnceAttempts = 50
+)
+
+type nodeConnection struct {
+	net.Conn
+	reader *resp.ReplyReader
+}
+
+// client has one operation in flight and records every attempt. It learns routes
+// only from its own redirects and failures, so it keeps using a deposed leader
+// for as long as that leader answers.
+type client struct {
+	run    *run
+	id     int
+	random *rand.Rand
+	// pinnedAddress, if set, receives every request.
+	pinnedAddress string
+	routes        map[slot.ID]string
+	connections   map[string]nodeConnection
+	writeCount    int
+}
+
+func (r *run) newClient(pinnedAddress string) *client {
+	return &client{
+		run: r, id: int(r.clientCount.Add(1)) - 1, random: r.newRandom(), pinnedAddress: pinnedAddress,
+		routes: map[slot.ID]string{}, connections: map[string]nodeConnection{},
+	}
+}
+
+func (c *client) close() {
+	for _, connection := range c.connections {
+		_ = connection.Close()
+	}
+}
+
+// sendUntilCancelled sends random operations on slots, with a mean pause of thinkTime.
+func (c *client) sendUntilCancelled(ctx context.Context, slots []slot.ID, actions []history.Action, thinkTime time.Duration) {
+	defer c.close()
+	for clock.Sleep(ctx, time.Duration(c.random.ExpFloat64()*float64(thinkTime))) == nil {
+		id, action := pickRandom(c.random, slots), pickRandom(c.random, actions)
+		if c.pinnedAddress == "" && c.run.session.Workload.AreWritesSuspended() {
+			action = pickRandom(c.random, readActions)
+		}
+		operation := c.sendOperation(id, action, c.makeValue(action))
+		switch {
+		case c.pinnedAddress != "":
+		case action == history.BuyOnce:
+			// Some acknowledged purchases are sent again too, as after a lost reply.
+			for attempt := 1; attempt < maxOnceAttempts && (operation.Outcome != history.OK || c.random.IntN(8) == 0); attempt++ {
+				if clock.Sleep(ctx, retryDelay) != nil {
+					return
+				}
+				operation = c.sendOperation(id, action, operation.Value)
+			}
+		case strings.HasPrefix(operation.Error, traffic.ReasonMoved):
+			// A new value shows whether the redirected attempt was applied after all.
+			c.sendOperation(id, action, c.makeValue(action))
+		}
+	}
+}
+
+func (c *client) makeValue(action history.Action) string {
+	if !isWrite(action) {
+		return ""
+	}
+	c.writeCount++
+	return fmt.Sprintf("%d.%d", c.id, c.writeCount)
+}
+
+func (c *client) sendOperation(id slot.ID, action history.Action, value string) history.Operation {
+	if c.routes[id] == "" {
+		c.routes[id] = pickRandom(c.random, c.run.session.Client.ListSeeds())
+	}
+	operation := history.Operation{Client: c.id, Node: cmp.Or(c.pinnedAddress, c.routes[id]), Slot: id, Action: action, Value: value}
+	c.exchange(&operation)
+	operation.ReturnNanos = c.run.getNanos()
+	c.run.history.AddOperation(operation)
+	if fields := strings.Fields(operation.Error); len(fields) == 3 && fields[0] == traffic.ReasonMoved {
+		c.routes[id] = fields[2]
+	} else if operation.Outcome != history.OK {
+		delete(c.routes, id)
+	}
+	return operation
+}
+
+func (c *client) exchange(operation *history.Operation) {
+	connection, err := c.connect(operation.Node)
+	operation.CallNanos = c.run.getNanos()
+	if err != nil {
+		operation.Outcome, operation.Error = history.Rejected, err.Error()
+		return
+	}
+	commands := listCommands(operation, c.run.id)
+	var request resp.Writer
+	for _, args := range commands {
+		request.WriteCommand(args...)
+	}
+	if err = connection.SetDeadline(time.Now().Add(replyTimeout)); err == nil {
+		_, err = connection.Write(request.Bytes())
+	}
+	var reply resp.Value
+	for index := 0; index < len(commands) && err == nil; index++ {
+		if reply, err = connection.reader.ReadValue(); reply.Kind == resp.KindError && operation.Error == "" {
+			operation.Error = string(reply.Bytes)
+		}
+	}
+	if err != nil {
+		_ = connection.Close()
+		delete(c.connections, operation.Node)
+		operation.Outcome, operation.Error = history.Unknown, err.Error()
+		return
+	}
+	switch code, _, _ := strings.Cut(operation.Error, " "); {
+	case code == "" && parseReply(operation, reply):
+		operation.Outcome = history.OK
+	case reply.Kind == resp.KindError && traffic.IsRetryableCode(code):
+		operation.Outcome = history.Rejected
+	case code == "UNKNOWNOUTCOME":
+		operation.Outcome = history.Unknown
+	default:
+		operation.Outcome, operation.Error = history.Unexpected, cmp.Or(operation.Error, fmt.Sprintf("%+v", reply))
+	}
+}
+
+func (c *client) connect(address string) (nodeConnection, error) {
+	if connection, ok := c.connections[address]; ok {
+		return connection, nil
+	}
+	connection, err := c.run.session.Client.DialNode(context.Background(), address)
+	if err != nil {
+		return nodeConnection{}, err
+	}
+	c.connections[address] = nodeConnection{connection, resp.NewReplyReader(connection)}
+	return c.connections[address], nil
+}
+
+// readFinalState ends the history of every object with a successful read.
+func (c *client) readFinalState(ctx context.Context, slots []slot.ID) error {
+	defer c.close()
+	for _, id := range slots {
+		for _, action := range []history.Action{history.ReadRegister, history.ReadLease, history.Audit, history.ListReceipts} {
+			err := retryUntilRecovered(ctx, func(context.Context) error {
+				if operation := c.sendOperation(id, action, ""); operation.Outcome == history.Rejected || operation.Outcome == history.Unknown {
+					return fmt.Errorf("final read of slot %d: %s", id, &operation)
+				}
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func pickRandom[T any](random *rand.Rand, choices []T) T { return choices[random.IntN(len(choices))] }

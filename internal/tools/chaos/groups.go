@@ -1,0 +1,119 @@
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/operator/localcluster"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// raftGroup is a shard or the controllers. Its mutex admits one fault at a time.
+type raftGroup struct {
+	sync.Mutex
+	// shard is localcluster.NoShard for the controllers.
+	shard     int
+	processes []*localcluster.Process
+	// migrationCount is the number of running migrations in which the group takes part.
+	migrationCount atomic.Int32
+}
+
+func listRaftGroups(cluster *localcluster.Cluster) []*raftGroup {
+	groups := []*raftGroup{{shard: localcluster.NoShard, processes: cluster.ListControllers()}}
+	for shard := range cluster.ShardCount {
+		groups = append(groups, &raftGroup{shard: shard, processes: cluster.ListShardNodes(shard)})
+	}
+	return groups
+}
+
+// trackMigration counts a migration in its source, its destination and the controllers.
+func (r *run) trackMigration(migration api.Migration) (untrack func()) {
+	add := func(delta int32) {
+		for _, group := range r.raftGroups {
+			if slices.Contains([]int{localcluster.NoShard, int(migration.Source), int(migration.Destination)}, group.shard) {
+				group.migrationCount.Add(delta)
+			}
+		}
+	}
+	add(1)
+	return func() { add(-1) }
+}
+
+// lockGroups locks between 1 and count groups that no other fault is using.
+func (r *run) lockGroups(random *rand.Rand, count int) (locked []*raftGroup) {
+	for len(locked) == 0 {
+		for _, index := range random.Perm(len(r.raftGroups)) {
+			if group := r.raftGroups[index]; len(locked) < count && group.TryLock() {
+				locked = append(locked, group)
+			}
+		}
+		if len(locked) == 0 {
+			time.Sleep(retryDelay)
+		}
+	}
+	return locked
+}
+
+// findLeader returns the leader in the latest status, which may be out of date.
+func (g *raftGroup) findLeader(status *api.ClusterStatus) *localcluster.Process {
+	var address string
+	if g.shard != localcluster.NoShard {
+		address = status.Shards[g.shard].Leader
+	} else if index := slices.IndexFunc(status.Controllers, func(c api.ControllerStatus) bool { return c.IsLeader }); index >= 0 {
+		address = status.Controllers[index].Address
+	}
+	return cmp.Or((&localcluster.Manifest{Processes: g.processes}).FindProcess(address), g.processes[0])
+}
+
+func (g *raftGroup) countVoters(status api.ClusterStatus) (count int) {
+	if g.shard == localcluster.NoShard {
+		for _, controller := range status.Controllers {
+			if controller.IsVoter {
+				count++
+			}
+		}
+		return count
+	}
+	for _, node := range status.Shards[g.shard].Replicas {
+		isVoter := node.Role == api.RoleLeader || node.Role == api.RoleFollower
+		if isVoter && !node.IsDown && node.AppliedIndex > 0 && status.Shards[g.shard].IsServing {
+			count++
+		}
+	}
+	return count
+}
+
+// waitForFullStrength returns once all replicas of g have been voters for longer than a status can be stale.
+func (r *run) waitForFullStrength(ctx context.Context, g *raftGroup) error {
+	const stableTime = 2*api.HeartbeatInterval + 500*time.Millisecond
+	completeSince := time.Now()
+	return retryUntilRecovered(ctx, func(ctx context.Context) error {
+		status, err := r.session.Client.GetStatus(ctx)
+		if err == nil && g.countVoters(status) != len(g.processes) {
+			err = fmt.Errorf("the group of %s has %d voters; warnings: %q", g.processes[0].Name, g.countVoters(status), status.Warnings)
+			completeSince = time.Now()
+		}
+		if err == nil && time.Since(completeSince) < stableTime {
+			err = fmt.Errorf("the group of %s keeps losing voters", g.processes[0].Name)
+		}
+		return err
+	})
+}
+
+// watchStatus keeps r.status recent, so that choosing a victim never waits for the controller.
+func (r *run) watchStatus(ctx context.Context) {
+	for clock.Sleep(ctx, 100*time.Millisecond) == nil {
+		callContext, cancel := context.WithTimeout(ctx, callTimeout/4)
+		if status, err := r.session.Client.GetStatus(callContext); err == nil {
+			r.status.Store(&status)
+		}
+		cancel()
+	}
+}

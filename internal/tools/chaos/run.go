@@ -1,0 +1,181 @@
+// Package chaos runs a cluster of real processes under load, continuous
+// migration and random faults, and checks what the clients saw.
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/localcluster"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/tools/bench"
+	"github.com/slotkv/slotkv/internal/tools/chaos/history"
+	"github.com/slotkv/slotkv/internal/tools/peerproxy"
+)
+
+const (
+	historyClientCount = 24
+	callTimeout        = 2 * time.Second
+	progressInterval   = 10 * time.Second
+	// recoveryTimeout is the time after which a lack of progress is a violation.
+	recoveryTimeout = 90 * time.Second
+)
+
+// run is the bench.Scenario that injects the faults. The benchmark around it
+// supplies checked player traffic, the data that migrates, and the timeline.
+type run struct {
+	config Config
+	// id makes the keys of the history new.
+	id      string
+	history *history.Writer
+	// cluster, network, faultKinds and raftGroups are nil when recording an existing cluster.
+	cluster    *localcluster.Cluster
+	network    *peerproxy.Network
+	faultKinds []faultKind
+	raftGroups []*raftGroup
+	groups     []*slotGroup
+	// historySlots are the slots whose operations are recorded.
+	historySlots []slot.ID
+
+	session     *bench.Session
+	startedAt   time.Time
+	status      atomic.Pointer[api.ClusterStatus]
+	streamCount atomic.Uint64
+	clientCount atomic.Int64
+	// lastMigrationNanos is the duration of the latest successful migration.
+	lastMigrationNanos atomic.Int64
+
+	mutex  sync.Mutex
+	report Report
+}
+
+func (r *run) newRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(r.config.Seed, r.streamCount.Add(1)))
+}
+
+func (r *run) getNanos() int64 { return int64(time.Since(r.startedAt)) }
+
+func (r *run) getHookDirectory(p *localcluster.Process) string {
+	return r.cluster.GetDataDirectory(p) + ".faults"
+}
+
+func (r *run) updateReport(update func(*Report)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	update(&r.report)
+}
+
+func (r *run) recordEvent(kind, detail string, startedAt time.Time) {
+	r.session.AddEvent(kind, startedAt, detail)
+	r.history.AddEvent(history.Event{Kind: kind, Detail: detail, StartNanos: int64(startedAt.Sub(r.startedAt)), EndNanos: r.getNanos()})
+}
+
+func (r *run) isDone() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return time.Since(r.startedAt) >= r.config.Duration &&
+		sumCounts(r.report.Migrations) >= r.config.MigrationCount && sumCounts(r.report.Faults) >= r.config.FaultCount
+}
+
+// retryUntilRecovered calls attempt, with a short timeout each time, until it succeeds or recoveryTimeout has passed.
+func retryUntilRecovered(ctx context.Context, attempt func(context.Context) error) error {
+	for deadline := time.Now().Add(recoveryTimeout); ; {
+		attemptContext, cancel := context.WithTimeout(ctx, callTimeout)
+		err := attempt(attemptContext)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("no recovery within %s: %w", recoveryTimeout, err)
+		}
+		if err := clock.Sleep(ctx, 5*retryDelay); err != nil {
+			return err
+		}
+	}
+}
+
+// Name implements bench.Scenario.
+func (r *run) Name() string { return "faults" }
+
+// Prepare implements bench.Scenario.
+func (r *run) Prepare(ctx context.Context, session *bench.Session) error {
+	r.session = session
+	for _, shard := range session.Shards {
+		leader := session.Client.ConnectNode(shard.Primary)
+		err := leader.ScriptLoad(ctx, buyScript).Err()
+		for _, id := range r.historySlots {
+			if shard.Slots.Contains(id) {
+				err = errors.Join(err, leader.Set(ctx, makeKey(id, r.id, "wallet"), history.InitialCoins, 0).Err())
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Run implements bench.Scenario. It returns with all faults healed and the history complete.
+func (r *run) Run(ctx context.Context, _ *bench.Session) error {
+	r.startedAt = time.Now()
+	clientContext, stopClients := context.WithCancel(ctx)
+	var clients sync.WaitGroup
+	clients.Go(func() { r.watchStatus(clientContext) })
+	clients.Go(func() { r.logProgress(clientContext) })
+	thinkTime := time.Duration(historyClientCount * float64(time.Second) / r.config.Rate)
+	for range historyClientCount {
+		c := r.newClient("")
+		clients.Go(func() { c.sendUntilCancelled(clientContext, r.historySlots, randomActions, thinkTime) })
+	}
+
+	workers, workerContext := errgroup.WithContext(ctx)
+	for groups := range slices.Chunk(r.groups, slotGroupCount/migratorCount) {
+		workers.Go(func() error { return r.migrateUntilDone(workerContext, groups) })
+	}
+	for range min(injectorCount, len(r.raftGroups)) {
+		workers.Go(func() error { return r.injectUntilDone(workerContext) })
+	}
+	err := workers.Wait()
+	stopClients()
+	clients.Wait()
+	if r.cluster != nil {
+		err = errors.Join(err, r.waitForCluster(ctx))
+	}
+	r.session.Logf("reading the final state")
+	if err == nil {
+		err = r.checkOwners(ctx)
+	}
+	return errors.Join(err, r.newClient("").readFinalState(ctx, r.historySlots))
+}
+
+// waitForCluster reports a process that has exited by itself, and restarts it so that the history can end.
+func (r *run) waitForCluster(ctx context.Context) error {
+	if err := r.cluster.CheckRunning(r.cluster.Processes); err != nil {
+		return errors.Join(err, r.cluster.Start(r.cluster.ListStopped()...))
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	return r.cluster.WaitUntilReady(ctx, r.cluster.Processes)
+}
+
+// Finish implements bench.Scenario.
+func (r *run) Finish(context.Context, *bench.Session) (fmt.Stringer, error) { return nil, nil }
+
+func (r *run) logProgress(ctx context.Context) {
+	for clock.Sleep(ctx, progressInterval) == nil {
+		r.updateReport(func(report *Report) {
+			r.session.Logf("%d migrations, %d faults", sumCounts(report.Migrations), sumCounts(report.Faults))
+		})
+	}
+}
