@@ -94,7 +94,7 @@ func Run(ctx context.Context, config Config) error {
 
 	var group errgroup.Group
 	group.Go(func() error { return machine.runCheckpoints(ctx) })
-	group.Go(func() error { return c.runTenures(ctx) })
+	group.Go(func() error { return c.runLeaderTerms(ctx) })
 	return group.Wait()
 }
 
@@ -113,13 +113,13 @@ func (c *controller) checkIdentity(ctx context.Context) error {
 	return nil
 }
 
-func (c *controller) runTenures(ctx context.Context) error {
+func (c *controller) runLeaderTerms(ctx context.Context) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case tenure := <-c.machine.tenures:
-			l := newLeader(c, tenure)
+		case leaderTerm := <-c.machine.leaderTerms:
+			l := newLeader(c, leaderTerm)
 			if err := l.initializeCluster(ctx); err != nil {
 				c.config.Logger.Warn("cannot initialize the cluster", "error", err)
 				continue
@@ -162,7 +162,7 @@ func handleOnLeader[Request, Response any](
 ) {
 	method.Handle(c.config.Endpoint, func(ctx context.Context, request Request) (response Response, err error) {
 		l := c.leader.Load()
-		if l == nil || l.tenure.Context().Err() != nil {
+		if l == nil || l.leaderTerm.Context().Err() != nil {
 			return response, transport.NewNotLeaderError(c.machine.getLeaderAddress())
 		}
 		return handler(l, ctx, request)

@@ -13,14 +13,14 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
-// leader is the work of one tenure. What it keeps in memory is rebuilt from the replicated state
+// leader is the work of one leader term. What it keeps in memory is rebuilt from the replicated state
 // and from reports, so a new leader needs nothing from its predecessor.
 type leader struct {
 	*controller
 	// staleness is nil unless the state is known to be behind the cluster.
 	staleness atomic.Pointer[staleness]
 
-	tenure     *replica.Tenure
+	leaderTerm *replica.LeaderTerm
 	startedAt  time.Time
 	heartbeats *heartbeatTable
 	drivers    *driverTable
@@ -28,12 +28,12 @@ type leader struct {
 	transferredAt sync.Map
 	// admissionMutex makes each check of disk space count the migrations admitted before it.
 	admissionMutex sync.Mutex
-	duties         []duty
+	periodicTasks  []periodicTask
 	tasks          sync.WaitGroup
 }
 
-// duty is a recurring task of the leader.
-type duty struct {
+// periodicTask is a recurring task of the leader.
+type periodicTask struct {
 	name     string
 	interval time.Duration
 	// committed, if not nil, also starts a run after each command.
@@ -41,9 +41,9 @@ type duty struct {
 	run       func(ctx context.Context) error
 }
 
-func newLeader(c *controller, tenure *replica.Tenure) *leader {
-	l := &leader{controller: c, tenure: tenure, startedAt: time.Now(), heartbeats: newHeartbeatTable(time.Now()), drivers: newDriverTable()}
-	l.duties = []duty{
+func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
+	l := &leader{controller: c, leaderTerm: leaderTerm, startedAt: time.Now(), heartbeats: newHeartbeatTable(time.Now()), drivers: newDriverTable()}
+	l.periodicTasks = []periodicTask{
 		{name: "rebuild the state", interval: rebuildCheckInterval, run: l.rebuildState},
 		{name: "detect failures", interval: failureCheckInterval, run: l.detectFailures},
 		{name: "drive migrations", interval: time.Second, committed: make(chan struct{}, 1), run: l.startDrivers},
@@ -63,24 +63,24 @@ func (l *leader) initializeCluster(ctx context.Context) error {
 	return err
 }
 
-// run performs the duties until ctx or the tenure ends.
+// run performs the periodic tasks until ctx or the leader term ends.
 func (l *leader) run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(l.tenure.Context(), cancel)()
-	l.config.Logger.Info("leading the controller", "term", l.tenure.GetTerm())
-	for _, d := range l.duties {
-		l.tasks.Go(func() { l.repeatDuty(ctx, d) })
+	defer context.AfterFunc(l.leaderTerm.Context(), cancel)()
+	l.config.Logger.Info("leading the controller", "term", l.leaderTerm.GetTerm())
+	for _, d := range l.periodicTasks {
+		l.tasks.Go(func() { l.repeatPeriodicTask(ctx, d) })
 	}
 	l.tasks.Wait()
 }
 
-func (l *leader) repeatDuty(ctx context.Context, d duty) {
+func (l *leader) repeatPeriodicTask(ctx context.Context, d periodicTask) {
 	ticker := time.NewTicker(d.interval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		if err := d.run(ctx); err != nil && ctx.Err() == nil {
-			l.config.Logger.Warn("controller duty failed", "duty", d.name, "error", err)
+			l.config.Logger.Warn("controller periodic task failed", "task", d.name, "error", err)
 		}
 		select {
 		case <-ctx.Done():
@@ -100,11 +100,11 @@ func (l *leader) commit(ctx context.Context, requestID string, command clusterst
 	if err != nil {
 		return nil, err
 	}
-	value, err := l.tenure.ProposeAndWait(ctx, entry)
+	value, err := l.leaderTerm.ProposeAndWait(ctx, entry)
 	if err != nil {
 		return nil, transport.Errorf(transport.CodeUnavailable, "the controller could not commit the request: %v", err)
 	}
-	for _, d := range l.duties {
+	for _, d := range l.periodicTasks {
 		signal(d.committed)
 	}
 	result := value.(clusterstate.Result)
@@ -113,7 +113,7 @@ func (l *leader) commit(ctx context.Context, requestID string, command clusterst
 
 // queryState returns query's result on a state that holds every command committed before the call.
 func queryState[T any](ctx context.Context, l *leader, query func(*clusterstate.State) (T, error)) (result T, err error) {
-	if err := l.tenure.ConfirmAndWait(ctx); err != nil {
+	if err := l.leaderTerm.ConfirmAndWait(ctx); err != nil {
 		return result, transport.NewNotLeaderError(l.machine.getLeaderAddress())
 	}
 	return readState(l, query)

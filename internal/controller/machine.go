@@ -37,8 +37,8 @@ type checkpoint struct {
 type machine struct {
 	config Config
 	feed   *feed
-	// tenures holds the newest tenure that no leader runs yet.
-	tenures           chan *replica.Tenure
+	// leaderTerms holds the newest leader term that no leader runs yet.
+	leaderTerms       chan *replica.LeaderTerm
 	checkpointRequest chan struct{}
 	leaderAddress     atomic.Value // string
 
@@ -55,7 +55,7 @@ func openMachine(config Config) (*machine, error) {
 	m := &machine{
 		config:            config,
 		state:             clusterstate.New(),
-		tenures:           make(chan *replica.Tenure, 1),
+		leaderTerms:       make(chan *replica.LeaderTerm, 1),
 		checkpointRequest: make(chan struct{}, 1),
 	}
 	m.leaderAddress.Store("")
@@ -210,13 +210,13 @@ func (m *machine) Restore(index uint64, reader io.Reader) error {
 	return nil
 }
 
-// StartTenure implements replica.StateMachine.
-func (m *machine) StartTenure(tenure *replica.Tenure) {
+// StartLeaderTerm implements replica.StateMachine.
+func (m *machine) StartLeaderTerm(leaderTerm *replica.LeaderTerm) {
 	select {
-	case <-m.tenures: // That tenure has ended, or this one would not start.
+	case <-m.leaderTerms: // That leader term has ended, or this one would not start.
 	default:
 	}
-	m.tenures <- tenure
+	m.leaderTerms <- leaderTerm
 }
 
 // ObserveLeader implements replica.StateMachine.

@@ -45,10 +45,10 @@ type batch struct {
 	lastCommand  *command.Command
 }
 
-// pendingReply is a range of the output that may leave only if its ticket is confirmed.
+// pendingReply is a range of the output that may leave only if its commit future is confirmed.
 type pendingReply struct {
 	start, end resp.Mark
-	ticket     shard.Ticket
+	future     shard.CommitFuture
 	route      route
 }
 

@@ -117,7 +117,7 @@ func (w *keyWaiter) retry(hasTimedOut bool) (isDone bool) {
 		if !hasTimedOut {
 			return false
 		}
-		// The null reply says that the keys are empty, so it needs the ticket too.
+		// The null reply says that the keys are empty, so it needs the commit future too.
 		c.batch.output.WriteNullArray()
 		result.Err = nil
 	}

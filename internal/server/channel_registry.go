@@ -49,6 +49,6 @@ func (r *channelRegistry) broadcast(message *channelMessage) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	for subscriber := range r.byChannel[message.channel] {
-		subscriber.post(mail{message: message})
+		subscriber.enqueueMail(mail{message: message})
 	}
 }

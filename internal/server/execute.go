@@ -127,10 +127,10 @@ func (c *connection) submit(op *operation) (pendingReply, shard.Result) {
 
 func (c *connection) runOperation(context *command.Context) error {
 	b := c.batch
-	// The tickets of a leadership resolve before the next one executes anything,
+	// The commit futures of a leadership resolve before the next one executes anything,
 	// so this check keeps a command from overtaking a dropped predecessor.
 	if count := len(b.pending); count > 0 {
-		if ticket := b.pending[count-1].ticket; ticket.IsResolved() && ticket.Wait() != shard.Confirmed {
+		if future := b.pending[count-1].future; future.IsResolved() && future.Wait() != shard.Confirmed {
 			return errEarlierFailure
 		}
 	}
@@ -155,8 +155,8 @@ func (c *connection) recordResult(reply pendingReply, result shard.Result) {
 	if result.Err != nil {
 		b.output.WriteError(result.Err.Error())
 	}
-	if result.Ticket != (shard.Ticket{}) {
-		reply.end, reply.ticket = b.output.GetMark(), result.Ticket
+	if result.CommitFuture != (shard.CommitFuture{}) {
+		reply.end, reply.future = b.output.GetMark(), result.CommitFuture
 		b.pending = append(b.pending, reply)
 	}
 }
@@ -165,7 +165,7 @@ func (c *connection) recordResult(reply pendingReply, result shard.Result) {
 // outcome. If the slot is not served here, it returns the reason.
 func (c *connection) submitAndWait(op *operation) (shard.Status, error) {
 	_, result := c.submit(op)
-	if result.Status == shard.Executed && result.Ticket.Wait() != shard.Confirmed {
+	if result.Status == shard.Executed && result.CommitFuture.Wait() != shard.Confirmed {
 		return shard.NotLeader, nil
 	}
 	return result.Status, result.Err

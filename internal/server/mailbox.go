@@ -41,8 +41,8 @@ type mailbox struct {
 	isClosed     bool
 }
 
-// post does not block, so it may be called under a slot's lock.
-func (c *connection) post(item mail) {
+// enqueueMail does not block, so it may be called under a slot's lock.
+func (c *connection) enqueueMail(item mail) {
 	if isOverflowing := c.mailbox.push(item); isOverflowing {
 		c.kill()
 	} else {

@@ -16,7 +16,7 @@ const (
 	overtakenText      = "UNAVAILABLE the command was not executed, but a later one on its slot may have been"
 )
 
-// settleReplies waits for the tickets of all pending replies and replaces those
+// settleReplies waits for the commit futures of all pending replies and replaces those
 // that are not confirmed. It invalidates marks of the output.
 func (c *connection) settleReplies() {
 	b := c.batch
@@ -36,14 +36,14 @@ func (c *connection) settleReplies() {
 
 // waitForConfirmation reports whether all pending replies are confirmed.
 func (b *batch) waitForConfirmation() bool {
-	// Tickets resolve in order, so waiting for the last one first parks only once.
-	var confirmed shard.Ticket
+	// Futures resolve in order, so waiting for the last one first parks only once.
+	var confirmed shard.CommitFuture
 	for index := len(b.pending) - 1; index >= 0; index-- {
-		ticket := b.pending[index].ticket
-		if ticket != confirmed && ticket.Wait() != shard.Confirmed {
+		future := b.pending[index].future
+		if future != confirmed && future.Wait() != shard.Confirmed {
 			return false
 		}
-		confirmed = ticket
+		confirmed = future
 	}
 	return true
 }
@@ -54,14 +54,14 @@ func (c *connection) replaceFailedReplies() {
 	// commands only if none of the later ones can have taken effect.
 	lastExecutedIndexes := map[slot.ID]int{}
 	for index, reply := range b.pending {
-		if reply.ticket.Wait() != shard.NotExecuted && reply.route.hasSlot {
+		if reply.future.Wait() != shard.NotExecuted && reply.route.hasSlot {
 			lastExecutedIndexes[reply.route.slot] = index
 		}
 	}
 	replaced := resp.Writer{Protocol: b.output.Protocol}
 	var copiedEnd resp.Mark
 	for index, reply := range b.pending {
-		outcome := reply.ticket.Wait()
+		outcome := reply.future.Wait()
 		if outcome == shard.Confirmed {
 			continue
 		}

@@ -40,7 +40,7 @@ type subscription struct {
 }
 
 // Notify implements shard.Watcher.
-func (s *subscription) Notify([]byte) { s.connection.post(mail{unverified: s}) }
+func (s *subscription) Notify([]byte) { s.connection.enqueueMail(mail{unverified: s}) }
 
 // publication is a message that is delivered if the reply at pendingIndex is confirmed.
 type publication struct {
@@ -202,7 +202,7 @@ func (c *connection) deliverPublications() {
 	b := c.batch
 	b.dropUnrecordedPublications()
 	for _, item := range b.publications {
-		if b.pending[item.pendingIndex].ticket.Wait() == shard.Confirmed {
+		if b.pending[item.pendingIndex].future.Wait() == shard.Confirmed {
 			c.server.channels.broadcast(item.message)
 		}
 		item.message.release()

@@ -124,7 +124,7 @@ func (c *connection) flushIfConfirmed() {
 func (c *connection) flushOrDelegate() (isDelegated bool) {
 	if pending := c.batch.pending; len(pending) > 0 && c.isExecuting() && c.redirectedSlots == nil && !c.socket.hasUnreadInput() {
 		c.hasUnexecutedInput = false
-		c.server.replyGroups.flushWhenResolved(c, pending[len(pending)-1].ticket.Submit())
+		c.server.replyGroups.flushWhenResolved(c, pending[len(pending)-1].future.Submit())
 		return true
 	}
 	c.flushReplies()

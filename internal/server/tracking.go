@@ -30,7 +30,7 @@ type invalidation struct {
 
 // Notify implements shard.Watcher.
 func (t *trackingState) Notify(key []byte) {
-	t.connection.post(mail{invalidation: &invalidation{tracking: t, key: string(key)}})
+	t.connection.enqueueMail(mail{invalidation: &invalidation{tracking: t, key: string(key)}})
 }
 
 func (t *trackingState) finishCommand(isInTransaction bool) {

@@ -121,7 +121,7 @@ func (t *transaction) admitCommand(cmd *command.Command, args [][]byte) error {
 }
 
 // checkServed returns Executed if the slot is served here. Otherwise it holds
-// like any command. EXEC checks again, so the answer needs no ticket.
+// like any command. EXEC checks again, so the answer needs no commit future.
 func (c *connection) checkServed(target route) shard.Status {
 	if local := c.server.config.Shard(); local != nil && local.IsServing(target.slot) && !c.isRedirected(target) {
 		return shard.Executed

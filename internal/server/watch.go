@@ -27,7 +27,7 @@ type watchSet struct {
 
 // watchChange holds what is needed to revert one WATCH.
 type watchChange struct {
-	ticket                shard.Ticket
+	future                shard.CommitFuture
 	addedKeys             []string
 	isFirst, wasCrossSlot bool
 }
@@ -65,7 +65,7 @@ func (c *connection) handleWatch(args [][]byte) error {
 	}
 	reply, result := c.registerWatches(id, args[1:])
 	if result.Status == shard.Executed && result.Err == nil {
-		change.ticket, watches.pendingChange = result.Ticket, change
+		change.future, watches.pendingChange = result.CommitFuture, change
 	} else {
 		c.revertWatch(change)
 	}
@@ -86,7 +86,7 @@ func (c *connection) settleWatch() {
 		return
 	}
 	change := c.watches.pendingChange
-	if c.watches.pendingChange = nil; change.ticket.Wait() != shard.Confirmed {
+	if c.watches.pendingChange = nil; change.future.Wait() != shard.Confirmed {
 		c.revertWatch(change)
 	}
 }

@@ -12,7 +12,7 @@ const (
 	maxCongestion = 200 * time.Millisecond
 )
 
-// admission queues clients while a tenure's backlog is large, before they read their requests. So
+// admission queues clients while a leader term's backlog is large, before they read their requests. So
 // overload waits in the sockets, in order, and not in the heap; see journal/overload.md.
 type admission struct {
 	// congestedSince is nil while the backlog is below congestionBytes.

@@ -74,11 +74,11 @@ func (m stateMachine) Restore(index uint64, reader io.Reader) error {
 	return m.ownership.LoadOwnership()
 }
 
-func (m stateMachine) StartTenure(tenure *replica.Tenure) {
-	leader := newLeader(m.Shard, tenure)
+func (m stateMachine) StartLeaderTerm(leaderTerm *replica.LeaderTerm) {
+	leader := newLeader(m.Shard, leaderTerm)
 	previous := m.leader.Load()
 	if previous != nil {
-		// No command runs in this tenure while a ticket of the previous one is open.
+		// No command runs in this leader term while a commit future of the previous one is open.
 		previous.committer.end()
 	}
 	m.leader.Store(leader)

@@ -45,13 +45,13 @@ type batch struct {
 	result Outcome
 }
 
-// proposer is the part of replica.Tenure that a committer uses.
+// proposer is the part of replica.LeaderTerm that a committer uses.
 type proposer interface {
 	ProposeWithCommitNotice(data []byte, onCommit func([]byte), done func(replica.Outcome, any))
 	Confirm(done func(isConfirmed bool))
 }
 
-// CommitStats counts the batches of a tenure that were confirmed.
+// CommitStats counts the batches of a leader term that were confirmed.
 type CommitStats struct {
 	BatchCount   uint64
 	TotalLatency time.Duration
@@ -59,7 +59,7 @@ type CommitStats struct {
 	BacklogBytes int64
 }
 
-// commitHooks connect a committer to its tenure. None may block.
+// commitHooks connect a committer to its leader term. None may block.
 type commitHooks struct {
 	// isApplicable reports whether the next entry to apply will be accepted.
 	isApplicable func(entry []byte) bool
@@ -71,7 +71,7 @@ type commitHooks struct {
 	onBacklogDrained func()
 }
 
-// committer groups the commands of one tenure into batches and resolves them in order.
+// committer groups the commands of one leader term into batches and resolves them in order.
 type committer struct {
 	proposer proposer
 	commitHooks
@@ -112,12 +112,12 @@ func (c *committer) openBatch(sequence uint64) {
 	c.open.Store(&batch{committer: c, sequence: sequence, resolved: make(chan struct{}), finished: make(chan struct{})})
 }
 
-// addRead returns the ticket of a command without effects that has finished executing.
-func (c *committer) addRead() Ticket { return Ticket{batch: c.open.Load()} }
+// addRead returns the commit future of a command without effects that has finished executing.
+func (c *committer) addRead() CommitFuture { return CommitFuture{batch: c.open.Load()} }
 
 // addEffects copies the effects of one transaction into the open batch, after the earlier effects
 // in the stripe at index.
-func (c *committer) addEffects(effects storage.Effects, index stripeIndex) Ticket {
+func (c *committer) addEffects(effects storage.Effects, index stripeIndex) CommitFuture {
 	s := &c.stripes[index]
 	s.mutex.Lock()
 	if s.getUncountedBytes()+len(effects) > maxUncountedBytes {
@@ -125,17 +125,17 @@ func (c *committer) addEffects(effects storage.Effects, index stripeIndex) Ticke
 		return c.addAndCountEffects(effects, s)
 	}
 	s.effects = append(s.effects, effects...)
-	ticket := Ticket{batch: c.open.Load(), hasEffects: true}
+	future := CommitFuture{batch: c.open.Load(), hasEffects: true}
 	s.mutex.Unlock()
-	return ticket
+	return future
 }
 
-func (c *committer) addAndCountEffects(effects storage.Effects, s *stripe) Ticket {
+func (c *committer) addAndCountEffects(effects storage.Effects, s *stripe) CommitFuture {
 	c.mutex.Lock()
 	b := c.open.Load()
 	if c.isEnded {
 		c.mutex.Unlock()
-		return Ticket{batch: b, hasEffects: true}
+		return CommitFuture{batch: b, hasEffects: true}
 	}
 	s.mutex.Lock()
 	b.effectBytes += s.getUncountedBytes() + len(effects)
@@ -149,7 +149,7 @@ func (c *committer) addAndCountEffects(effects storage.Effects, s *stripe) Ticke
 		c.closeOpenBatch(effects)
 		c.proposeAndUnlock()
 	}
-	return Ticket{batch: b, hasEffects: true}
+	return CommitFuture{batch: b, hasEffects: true}
 }
 
 func (c *committer) isBacklogged() bool { return c.backlogBytes.Load() >= maxBacklogBytes }
@@ -240,7 +240,7 @@ func (c *committer) propose(b *batch, entry []byte) {
 	}
 	c.proposer.ProposeWithCommitNotice(entry, onCommit, func(outcome replica.Outcome, applyResult any) {
 		if err, isRejected := applyResult.(error); isRejected {
-			// Later batches were computed from these effects, so the tenure cannot continue.
+			// Later batches were computed from these effects, so the leader term cannot continue.
 			panic(err)
 		}
 		if b.isApplied = outcome == replica.Committed; b.isApplied {

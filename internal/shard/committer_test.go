@@ -34,16 +34,16 @@ func newTestCommitter() (*committer, *recordingProposer) {
 	}), p
 }
 
-func submitWrite(c *committer, payload string) Ticket {
-	ticket := c.addEffects(storage.Effects(payload), 0)
-	ticket.Submit()
-	return ticket
+func submitWrite(c *committer, payload string) CommitFuture {
+	future := c.addEffects(storage.Effects(payload), 0)
+	future.Submit()
+	return future
 }
 
-func submitRead(c *committer) Ticket {
-	ticket := c.addRead()
-	ticket.Submit()
-	return ticket
+func submitRead(c *committer) CommitFuture {
+	future := c.addRead()
+	future.Submit()
+	return future
 }
 
 func TestCommandsAccumulateWhileBatchesAreInFlight(t *testing.T) {
@@ -108,7 +108,7 @@ func TestReadNeverSharesAQuorumRoundThatStartedBeforeIt(t *testing.T) {
 	require.False(t, second.IsResolved())
 }
 
-func TestReadSharesTheFateOfTheWritesItMayHaveObserved(t *testing.T) {
+func TestReadSharesTheOutcomeOfTheWritesItMayHaveObserved(t *testing.T) {
 	for outcome, expected := range map[replica.Outcome][2]Outcome{
 		replica.Committed: {Confirmed, Confirmed},
 		replica.Dropped:   {NotExecuted, NotExecuted},
@@ -134,7 +134,7 @@ func TestUnconfirmedReadIsNotRedirectedPastALaterWrite(t *testing.T) {
 	}
 }
 
-func TestEndedTenureNeverProposesTheOpenBatch(t *testing.T) {
+func TestEndedLeaderTermNeverProposesTheOpenBatch(t *testing.T) {
 	c, p := newTestCommitter()
 	before := c.addEffects(storage.Effects("a"), 0)
 	c.end()

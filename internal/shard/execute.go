@@ -26,11 +26,11 @@ type Request struct {
 	// FreesSpace admits a write while the disk is full.
 	FreesSpace bool
 	// AccessesWholeSlot marks maintenance that changes storage keys without naming their user keys.
-	// It waits for a build, and runs while the slot is being restored.
+	// It waits for a multi-entry write, and runs while the slot is being restored.
 	AccessesWholeSlot bool
 	// Arrival is when the request was received. It starts MaxHold.
 	Arrival time.Time
-	// Run executes the request. It runs again after a hold or a build, with its reply and effects discarded.
+	// Run executes the request. It runs again after a hold or a multi-entry write, with its reply and effects discarded.
 	// If it returns an error, its reply and effects are discarded too.
 	Run func(*command.Context) error
 }
@@ -39,7 +39,7 @@ type Request struct {
 type Status uint8
 
 const (
-	// Executed means that the reply is valid once the ticket is confirmed.
+	// Executed means that the reply is valid once the commit future is confirmed.
 	Executed Status = iota
 	// NotOwner means that another shard serves the slot.
 	NotOwner
@@ -52,19 +52,19 @@ const (
 	// The remaining values never leave the package.
 	statusHeld
 	statusImporting
-	statusBlockedByBuild
+	statusBlockedByMultiEntryWrite
 )
 
 // Result is the result of Execute.
 type Result struct {
 	Status Status
-	// Err is the error of Request.Run. Like any reply, it may be sent only after the ticket.
-	Err    error
-	Ticket Ticket
+	// Err is the error of Request.Run. Like any reply, it may be sent only after the commit future.
+	Err          error
+	CommitFuture CommitFuture
 }
 
 // Execute runs r under its slot's lock and adds its effects to the open batch. It does not wait for
-// the commit; the caller must wait for the ticket, which is what starts it.
+// the commit; the caller must wait for the commit future, which is what starts it.
 func (s *Shard) Execute(c *command.Context, r *Request) Result {
 	if leader := s.leader.Load(); leader != nil {
 		leader.prefetchSlot(r.Slot)
@@ -110,7 +110,7 @@ func (s *Shard) executeOrHold(c *command.Context, r *Request, try func(*Shard, *
 func (s *Shard) tryExecuteOnShard(c *command.Context, r *Request) Result {
 	leader := s.GetLeader()
 	if leader == nil {
-		return Result{Status: s.getStatusWithoutTenure()}
+		return Result{Status: s.getStatusWithoutLeaderTerm()}
 	}
 	x := beginExecution(c, leader, r)
 	defer x.end()
@@ -119,17 +119,17 @@ func (s *Shard) tryExecuteOnShard(c *command.Context, r *Request) Result {
 	if err != nil || x.isScriptLoadHeld {
 		c.Reply.Truncate(mark)
 	}
-	ticket := leader.committer.addRead()
+	future := leader.committer.addRead()
 	switch {
 	case x.isScriptLoadHeld:
 		return Result{Status: statusHeld}
 	case x.hasVisitedWithEffects:
-		ticket.hasEffects, ticket.hasEarlierEffects = true, true
+		future.hasEffects, future.hasEarlierEffects = true, true
 	case errors.Is(err, errHeld):
-		// VisitSlots has already waited for MaxHold, or the tenure has ended.
+		// VisitSlots has already waited for MaxHold, or the leader term has ended.
 		return Result{Status: NotLeader}
 	}
-	return Result{Err: err, Ticket: ticket}
+	return Result{Err: err, CommitFuture: future}
 }
 
 func (l *Leader) waitForThrottle(r *Request) {
@@ -141,12 +141,12 @@ func (l *Leader) waitForThrottle(r *Request) {
 	}
 }
 
-func (s *Shard) getStatusWithoutTenure() Status {
+func (s *Shard) getStatusWithoutLeaderTerm() Status {
 	last := s.election.Load()
 	if last.hasRemoteLeader {
 		return NotLeader
 	}
-	// While s.leader is set, the tenure has only just ended and last.since may still predate it.
+	// While s.leader is set, the leader term has only just ended and last.since may still predate it.
 	if s.leader.Load() == nil && time.Since(s.election.Load().since) > unavailableAfter {
 		return Unavailable
 	}
@@ -162,7 +162,7 @@ func (s *Shard) tryExecute(c *command.Context, r *Request) Result {
 		if !roles.owned.Contains(r.Slot) && !roles.importing.Contains(r.Slot) && !roles.owned.IsEmpty() {
 			return Result{Status: NotOwner}
 		}
-		return Result{Status: s.getStatusWithoutTenure()}
+		return Result{Status: s.getStatusWithoutLeaderTerm()}
 	}
 	x := beginExecution(c, leader, r)
 	defer x.end()

@@ -21,11 +21,11 @@ type execution struct {
 	txn        storage.Txn
 	// state is the slot whose lock is held, or nil.
 	state *slotState
-	// build is set from the first Spill to the end of the transaction.
-	build *build
-	// isBuildRefused means that the transaction must run again after the slot's current build.
-	isBuildRefused bool
-	// accessesWholeSlot makes transactions wait for a build, and admits them to a slot under restore.
+	// multiEntryWrite is set from the first CommitPart to the end of the transaction.
+	multiEntryWrite *multiEntryWrite
+	// isMultiEntryWriteRefused means that the transaction must run again after the slot's current multi-entry write.
+	isMultiEntryWriteRefused bool
+	// accessesWholeSlot makes transactions wait for a multi-entry write, and admits them to a slot under restore.
 	accessesWholeSlot     bool
 	hasVisitedWithEffects bool
 	// isScriptLoadHeld holds the request even if a transaction has replaced errHeld by its own error.
@@ -45,7 +45,7 @@ func beginExecution(c *command.Context, leader *Leader, r *Request) *execution {
 	return x
 }
 
-// end keeps an idle connection from retaining the tenure.
+// end keeps an idle connection from retaining the leader term.
 func (x *execution) end() { x.leader = nil }
 
 // runOnSlot runs one transaction under the lock of slot id.
@@ -54,14 +54,14 @@ func (x *execution) runOnSlot(c *command.Context, id slot.ID, isWrite bool, run 
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if x.accessesWholeSlot {
-		state.waitForBuild()
+		state.waitForMultiEntryWrite()
 	}
 	for {
 		result := x.runLocked(c, id, isWrite, run)
-		if result.Status != statusBlockedByBuild {
+		if result.Status != statusBlockedByMultiEntryWrite {
 			return result
 		}
-		state.waitForBuild()
+		state.waitForMultiEntryWrite()
 		c.Reset()
 	}
 }
@@ -91,7 +91,7 @@ func (x *execution) runLocked(c *command.Context, id slot.ID, isWrite bool, run 
 		leader.overlay.PrefetchAdd(id)
 	}
 	leader.overlay.Begin(&x.txn, id)
-	x.state, x.isBuildRefused, c.Txn = state, false, &x.txn
+	x.state, x.isMultiEntryWriteRefused, c.Txn = state, false, &x.txn
 	if !state.isKnownComplete.Load() && !x.accessesWholeSlot {
 		run = x.refuseIfRestoring(run)
 	}
@@ -107,24 +107,24 @@ func (x *execution) runLocked(c *command.Context, id slot.ID, isWrite bool, run 
 	}
 	result := Result{Err: err}
 	switch hasEffects := len(x.txn.GetEffects()) > 0; {
-	case x.isBuildRefused, hasEffects && x.conflictsWithBuild(c):
+	case x.isMultiEntryWriteRefused, hasEffects && x.conflictsWithMultiEntryWrite(c):
 		c.Reply.Truncate(mark)
-		result = Result{Status: statusBlockedByBuild}
+		result = Result{Status: statusBlockedByMultiEntryWrite}
 	case isHeld, hasEffects && gate == gateHoldWrites:
 		c.Reply.Truncate(mark)
 		result = Result{Status: statusHeld}
 	case !hasEffects:
-		result.Ticket = leader.committer.addRead()
+		result.CommitFuture = leader.committer.addRead()
 	default:
-		result.Ticket = x.submitEffects(c)
+		result.CommitFuture = x.submitEffects(c)
 		state.watches.Load().notifyModified(c)
 		if c.IsSlotFlushed {
 			state.isKnownComplete.Store(false)
 		}
 	}
 	x.txn.End()
-	if x.build != nil {
-		x.endBuild()
+	if x.multiEntryWrite != nil {
+		x.endMultiEntryWrite()
 	}
 	x.state, c.Txn = nil, nil
 	return result
@@ -147,7 +147,7 @@ func replayExpirations(c *command.Context) error {
 	return nil
 }
 
-// runGuarded tolerates a panic only after the tenure has ended: a successor's entries may then be
+// runGuarded tolerates a panic only after the leader term has ended: a successor's entries may then be
 // applied underneath the transaction, which reads a torn state.
 func (x *execution) runGuarded(c *command.Context, run func(*command.Context) error) (err error) {
 	defer func() {
@@ -158,26 +158,26 @@ func (x *execution) runGuarded(c *command.Context, run func(*command.Context) er
 	return run(c)
 }
 
-func (x *execution) submitEffects(c *command.Context) Ticket {
+func (x *execution) submitEffects(c *command.Context) CommitFuture {
 	effects := x.txn.GetEffects()
-	ticket := x.leader.submitTransaction(x.state, &x.txn)
+	future := x.leader.submitTransaction(x.state, &x.txn)
 	x.leader.shard.load.slots[x.txn.GetSlot()].writeBytes.Add(uint64(len(effects)))
 	if c.SweepAtMillis != 0 && c.SweepAtMillis < x.state.sweepAtMillis.Load() {
 		x.state.sweepAtMillis.Store(c.SweepAtMillis)
 	}
-	return ticket
+	return future
 }
 
 // submitTransaction makes the effects of txn part of the open batch and visible to later commands.
 // The caller holds the lock of state.
-func (l *Leader) submitTransaction(state *slotState, txn *storage.Txn) Ticket {
+func (l *Leader) submitTransaction(state *slotState, txn *storage.Txn) CommitFuture {
 	if state.lastWrite != l.committer.open.Load() {
 		state.stripe = getLocalStripe()
 	}
-	ticket := l.committer.addEffects(txn.GetEffects(), state.stripe)
-	l.overlay.Add(txn, ticket.batch.sequence)
-	state.lastWrite = ticket.batch
-	return ticket
+	future := l.committer.addEffects(txn.GetEffects(), state.stripe)
+	l.overlay.Add(txn, future.batch.sequence)
+	state.lastWrite = future.batch
+	return future
 }
 
 // VisitSlots implements command.Host. Each visit is a transaction of its own, and runs as a write
@@ -213,7 +213,7 @@ func (x *execution) VisitSlots(c *command.Context, first slot.ID, visit func(slo
 		if result.Err != nil {
 			return result.Err
 		}
-		x.hasVisitedWithEffects = x.hasVisitedWithEffects || result.Ticket.hasEffects
+		x.hasVisitedWithEffects = x.hasVisitedWithEffects || result.CommitFuture.hasEffects
 	}
 	return nil
 }

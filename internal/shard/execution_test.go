@@ -14,7 +14,7 @@ import (
 func TestExpiryStartsAtExecutionAndNotAtArrival(t *testing.T) {
 	s := startSingleReplica(t)
 	result, _ := submitCommand(t, s, time.Now().Add(-time.Hour), "SET lock A NX EX 600")
-	require.Equal(t, Confirmed, result.Ticket.Wait())
+	require.Equal(t, Confirmed, result.CommitFuture.Wait())
 	requireReply(t, s, "SET lock B NX EX 600", "$-1\r\n")
 }
 
@@ -28,10 +28,10 @@ func TestClockIsReadAfterEachWait(t *testing.T) {
 			return state.mutex.Unlock
 		},
 		"build": func() func() {
-			b := newBuild(nil)
-			state.build.Store(b)
+			b := newMultiEntryWrite(nil)
+			state.multiEntryWrite.Store(b)
 			return func() {
-				state.build.Store(nil)
+				state.multiEntryWrite.Store(nil)
 				close(b.done)
 			}
 		},

@@ -74,7 +74,7 @@ func (s *Shard) serveForwarded(_ context.Context, request forwardRequest) ([]byt
 		Arrival: time.Now(),
 		Run:     func(c *command.Context) error { return c.Run(definition, request.Arguments) },
 	})
-	switch outcome := result.Ticket.Wait(); {
+	switch outcome := result.CommitFuture.Wait(); {
 	case result.Status != Executed, outcome == NotExecuted:
 		return nil, transport.NewNotLeaderError("")
 	case outcome == Unknown:

@@ -14,17 +14,17 @@ import (
 // A slot's gate says which commands may start. Each value also blocks what the lower ones block.
 const (
 	gateOpen int32 = iota
-	gateDelayBuilds
+	gateDelayMultiEntryWrites
 	gateHoldWrites
 	gateHoldAll
 )
 
-// ErrBuildInProgress means that a command is building a large key in several entries. New builds
+// ErrMultiEntryWriteInProgress means that a command is building a large key in several entries. New multi-entry writes
 // on the slots stay delayed until Release, so a later HoldWrites succeeds once this one ends.
-var ErrBuildInProgress = errors.New("a command is building a large key in the slots")
+var ErrMultiEntryWriteInProgress = errors.New("a command is building a large key in the slots")
 
-// errTenureEnded is returned when a hold cannot be established because leadership was lost.
-var errTenureEnded = errors.New("the replica is no longer the leader")
+// errLeaderTermEnded is returned when a hold cannot be established because leadership was lost.
+var errLeaderTermEnded = errors.New("the replica is no longer the leader")
 
 // Throttle paces the writes to a set of slots.
 type Throttle interface {
@@ -37,15 +37,15 @@ type Throttle interface {
 // loss of the slots. After an error, the caller must call Release or try again.
 func (l *Leader) HoldWrites(ctx context.Context, slots slot.Set) error {
 	lastWrite, err := l.closeGates(ctx, slots, gateHoldWrites)
-	if errors.Is(err, ErrBuildInProgress) {
-		l.setGates(slots, gateDelayBuilds)
+	if errors.Is(err, ErrMultiEntryWriteInProgress) {
+		l.setGates(slots, gateDelayMultiEntryWrites)
 		l.shard.stateChanged.broadcast()
 	}
 	if err != nil || lastWrite.batch == nil {
 		return err
 	}
 	if isApplied, err := lastWrite.waitUntilApplied(ctx); !isApplied {
-		return cmp.Or(err, errTenureEnded)
+		return cmp.Or(err, errLeaderTermEnded)
 	}
 	return nil
 }
@@ -89,32 +89,32 @@ func (l *Leader) setGate(state *slotState, gate int32) {
 }
 
 // closeGates sets the gate of slots, waits for the commands that passed the previous gate, and
-// returns the ticket of the newest effects on slots or on the scripts.
-func (l *Leader) closeGates(ctx context.Context, slots slot.Set, gate int32) (lastWrite Ticket, err error) {
+// returns the commit future of the newest effects on slots or on the scripts.
+func (l *Leader) closeGates(ctx context.Context, slots slot.Set, gate int32) (lastWrite CommitFuture, err error) {
 	l.setGates(slots, gate)
 	drainSlot := func(state *slotState) error {
 		if err := state.lockForHold(ctx); err != nil {
 			return err
 		}
 		defer state.mutex.Unlock()
-		if state.build.Load() != nil {
-			return ErrBuildInProgress
+		if state.multiEntryWrite.Load() != nil {
+			return ErrMultiEntryWriteInProgress
 		}
 		if b := state.lastWrite; b != nil && (lastWrite.batch == nil || b.sequence > lastWrite.batch.sequence) {
-			lastWrite = Ticket{batch: b, hasEffects: true}
+			lastWrite = CommitFuture{batch: b, hasEffects: true}
 		}
 		return nil
 	}
 	for id := range slots.All() {
 		if err := drainSlot(&l.slots[id]); err != nil {
-			return Ticket{}, err
+			return CommitFuture{}, err
 		}
 	}
 	err = drainSlot(&l.slots[storage.ScriptSlot])
 	return lastWrite, err
 }
 
-// lockForHold queues for the slot's lock, but gives up when ctx ends or a build holds it.
+// lockForHold queues for the slot's lock, but gives up when ctx ends or a multi-entry write holds it.
 func (state *slotState) lockForHold(ctx context.Context) error {
 	const spinCount = 4
 	for range spinCount {
@@ -123,8 +123,8 @@ func (state *slotState) lockForHold(ctx context.Context) error {
 		}
 		runtime.Gosched()
 	}
-	if state.build.Load() != nil {
-		return ErrBuildInProgress
+	if state.multiEntryWrite.Load() != nil {
+		return ErrMultiEntryWriteInProgress
 	}
 	// TryLock alone would starve behind a queue of readers.
 	acquired := make(chan struct{})

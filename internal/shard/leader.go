@@ -10,20 +10,20 @@ import (
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
-// Leader is the volatile state of one tenure: uncommitted effects, slot locks, holds and watches.
-// All of it is discarded when the tenure ends.
+// Leader is the volatile state of one leader term: uncommitted effects, slot locks, holds and watches.
+// All of it is discarded when the leader term ends.
 type Leader struct {
 	// slots is first, so that each element is one cache line.
-	slots     [storage.SlotLimit]slotState
-	shard     *Shard
-	tenure    *replica.Tenure
-	ended     <-chan struct{}
-	overlay   *storage.Overlay
-	committer *committer
-	scripts   scriptCache
+	slots      [storage.SlotLimit]slotState
+	shard      *Shard
+	leaderTerm *replica.LeaderTerm
+	ended      <-chan struct{}
+	overlay    *storage.Overlay
+	committer  *committer
+	scripts    scriptCache
 	// heldSlotCount counts the slots whose gate holds writes.
 	heldSlotCount atomic.Int32
-	// isStopped is closed when no command of this or an earlier tenure uses the store any more.
+	// isStopped is closed when no command of this or an earlier leader term uses the store any more.
 	isStopped chan struct{}
 }
 
@@ -35,10 +35,10 @@ type slotState struct {
 	lastWrite *batch
 	stripe    stripeIndex
 
-	gate     atomic.Int32
-	build    atomic.Pointer[build]
-	throttle atomic.Pointer[Throttle]
-	watches  atomic.Pointer[watchTable]
+	gate            atomic.Int32
+	multiEntryWrite atomic.Pointer[multiEntryWrite]
+	throttle        atomic.Pointer[Throttle]
+	watches         atomic.Pointer[watchTable]
 	// isKnownComplete is false until a command has found that no restore of the slot is in progress.
 	isKnownComplete atomic.Bool
 	// sweepAtMillis is when the slot next needs expiry or cleanup; 0 means that it must be read.
@@ -53,9 +53,9 @@ func (l *Leader) resetSlot(state *slotState) {
 	state.watches.Load().notifyAll()
 }
 
-func newLeader(s *Shard, tenure *replica.Tenure) *Leader {
-	l := &Leader{shard: s, tenure: tenure, ended: tenure.Context().Done(), overlay: s.store.NewOverlay(), isStopped: make(chan struct{})}
-	l.committer = newCommitter(tenure, commitHooks{
+func newLeader(s *Shard, leaderTerm *replica.LeaderTerm) *Leader {
+	l := &Leader{shard: s, leaderTerm: leaderTerm, ended: leaderTerm.Context().Done(), overlay: s.store.NewOverlay(), isStopped: make(chan struct{})}
+	l.committer = newCommitter(leaderTerm, commitHooks{
 		isApplicable: func(entry []byte) bool { return s.checkOwnership(DecodeEffects(entry)) == nil },
 		onApplied:    l.overlay.Release,
 		onConfirmed: func(latency time.Duration) {
@@ -68,7 +68,7 @@ func newLeader(s *Shard, tenure *replica.Tenure) *Leader {
 	return l
 }
 
-// run does the tenure's background work and then releases everything that depends on the tenure.
+// run does the leader term's background work and then releases everything that depends on the leader term.
 func (l *Leader) run(previous *Leader) {
 	defer close(l.isStopped)
 	var previousStopped <-chan struct{}
@@ -86,7 +86,7 @@ func (l *Leader) run(previous *Leader) {
 	}
 	for id := range l.slots {
 		l.slots[id].mutex.Lock()
-		l.slots[id].waitForBuild()
+		l.slots[id].waitForMultiEntryWrite()
 		l.slots[id].lastWrite = nil
 		l.slots[id].mutex.Unlock()
 	}
@@ -105,33 +105,33 @@ func (l *Leader) hasEnded() bool {
 	}
 }
 
-// Context ends with the tenure.
-func (l *Leader) Context() context.Context { return l.tenure.Context() }
+// Context ends with the leader term.
+func (l *Leader) Context() context.Context { return l.leaderTerm.Context() }
 
-// GetTerm returns the Raft term of the tenure.
-func (l *Leader) GetTerm() uint64 { return l.tenure.GetTerm() }
+// GetTerm returns the Raft term of the leader term.
+func (l *Leader) GetTerm() uint64 { return l.leaderTerm.GetTerm() }
 
-// Propose appends an entry built on AppendOwnershipHeader; see replica.Tenure.Propose.
+// Propose appends an entry built on AppendOwnershipHeader; see replica.LeaderTerm.Propose.
 func (l *Leader) Propose(entry []byte, done func(replica.Outcome, any)) {
-	l.tenure.Propose(entry, done)
+	l.leaderTerm.Propose(entry, done)
 }
 
 // ProposeAndWait appends an entry built on AppendOwnershipHeader and returns the result of applying it.
 func (l *Leader) ProposeAndWait(ctx context.Context, entry []byte) (any, error) {
-	return l.tenure.ProposeAndWait(ctx, entry)
+	return l.leaderTerm.ProposeAndWait(ctx, entry)
 }
 
-// ConfirmAndWait returns once a quorum has confirmed the tenure.
-func (l *Leader) ConfirmAndWait(ctx context.Context) error { return l.tenure.ConfirmAndWait(ctx) }
+// ConfirmAndWait returns once a quorum has confirmed the leader term.
+func (l *Leader) ConfirmAndWait(ctx context.Context) error { return l.leaderTerm.ConfirmAndWait(ctx) }
 
 // ProposeMarker makes every replica call Config.OnMarker at the same log index, and returns it.
 func (l *Leader) ProposeMarker(ctx context.Context, payload []byte) (uint64, error) {
-	index, err := l.tenure.ProposeAndWait(ctx, append(appendEntryHeader(nil, kindMarker), payload...))
+	index, err := l.leaderTerm.ProposeAndWait(ctx, append(appendEntryHeader(nil, kindMarker), payload...))
 	if err != nil {
 		return 0, err
 	}
 	return index.(uint64), nil
 }
 
-// CommitStats returns the tenure's cumulative batch counters.
+// CommitStats returns the leader term's cumulative batch counters.
 func (l *Leader) CommitStats() CommitStats { return l.committer.getStats() }

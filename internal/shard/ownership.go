@@ -19,7 +19,7 @@ type OwnershipMachine interface {
 	// ObserveEffects sees the effects of each entry of commands, after the store has applied them
 	// and before the entry ends, so that what it writes to the store belongs to the same entry.
 	ObserveEffects(index uint64, effects storage.Effects)
-	// StartLeading announces a tenure, which lasts until its context ends. It must not block.
+	// StartLeading announces a leader term, which lasts until its context ends. It must not block.
 	StartLeading(leader *Leader)
 
 	// GetRetainedIndex returns the highest log index that exports allow to be discarded, or

@@ -4,7 +4,7 @@ import "github.com/slotkv/slotkv/internal/storage"
 
 // RestoreScripts stores the script records of a backup. Like those of a migration they are exempt from
 // the shard's limit, because another shard has accepted them.
-func (l *Leader) RestoreScripts(puts storage.Effects) (Ticket, error) {
+func (l *Leader) RestoreScripts(puts storage.Effects) (CommitFuture, error) {
 	err := l.accessScripts(func(txn *storage.Txn) error {
 		if l.heldSlotCount.Load() > 0 {
 			return errHeld

@@ -24,7 +24,7 @@ var errTooManyScripts = fmt.Errorf("ERR the shard's scripts would exceed %d byte
 // It changes only under that lock.
 type scriptCache struct {
 	entries sync.Map // SHA-1 to *cachedScript
-	// storedBytes of permanent scripts is counted at the tenure's first StoreScript, and omits later imports.
+	// storedBytes of permanent scripts is counted at the leader term's first StoreScript, and omits later imports.
 	storedBytes int
 	isCounted   bool
 
@@ -56,7 +56,7 @@ func (c *scriptCache) findEntry(sha string) *cachedScript {
 func encodeEvictableKey(sha string) []byte { return []byte(storage.EvictableScriptPrefix + sha) }
 
 // accessScripts runs transactions on storage.ScriptSlot, up to the first that fails. Their effects
-// precede the ticket of the calling request.
+// precede the commit future of the calling request.
 func (l *Leader) accessScripts(transactions ...func(*storage.Txn) error) error {
 	state := &l.slots[storage.ScriptSlot]
 	state.mutex.Lock()
@@ -89,7 +89,7 @@ func (l *Leader) findScript(sha string) *cachedScript {
 		}
 		return entry
 	}
-	// An error means that the tenure has ended, so the request's ticket will not be confirmed.
+	// An error means that the leader term has ended, so the request's commit future will not be confirmed.
 	_ = l.accessScripts(func(txn *storage.Txn) error {
 		if body, isFound := txn.Get([]byte(sha)); isFound {
 			entry = cache.addEntry(sha, body, true)
@@ -159,7 +159,7 @@ func (x *execution) StoreEvictableScript(sha string, body []byte) error {
 		cache.evictableBytes[string([]byte(sha))] = byteCount
 		return nil
 	}, func(*storage.Txn) error {
-		// A request that finds the entry must get a ticket that follows the submitted script.
+		// A request that finds the entry must get a commit future that follows the submitted script.
 		cache.addEntry(sha, body, false)
 		cache.insertionCount.Add(1)
 		return nil
@@ -167,7 +167,7 @@ func (x *execution) StoreEvictableScript(sha string, body []byte) error {
 }
 
 // evictScripts deletes the least recently used evictable scripts until one of addedBytes fits.
-// Scripts that this tenure has not used are deleted first.
+// Scripts that this leader term has not used are deleted first.
 func (c *scriptCache) evictScripts(txn *storage.Txn, addedBytes int) {
 	// The periodic scan finds the scripts that imports have added.
 	if c.insertionCount.Load()%maxEvictableScriptCount == 0 {

@@ -65,7 +65,7 @@ type Shard struct {
 type election struct {
 	// hasRemoteLeader is true if another replica is known to lead.
 	hasRemoteLeader bool
-	// since is when hasRemoteLeader last changed, or the last tenure ended.
+	// since is when hasRemoteLeader last changed, or the last leader term ended.
 	since time.Time
 }
 
@@ -119,7 +119,7 @@ func (s *Shard) GetReplica() *replica.Replica {
 	return s.replica
 }
 
-// GetLeader returns this replica's current tenure as leader, or nil.
+// GetLeader returns this replica's current leader term as leader, or nil.
 func (s *Shard) GetLeader() *Leader {
 	if leader := s.leader.Load(); leader != nil && !leader.hasEnded() {
 		return leader

@@ -48,7 +48,7 @@ func startSingleReplica(t *testing.T) *Shard {
 	return s
 }
 
-// submitCommand executes line without waiting for its ticket. An arrival in the past makes a held
+// submitCommand executes line without waiting for its commit future. An arrival in the past makes a held
 // command return at once.
 func submitCommand(t *testing.T, s *Shard, arrival time.Time, line string) (Result, string) {
 	args := bytes.Fields([]byte(line))
@@ -68,7 +68,7 @@ func requireReply(t *testing.T, s *Shard, line, expected string) {
 	t.Helper()
 	result, reply := submitCommand(t, s, time.Now(), line)
 	require.Equal(t, Executed, result.Status, line)
-	require.Equal(t, Confirmed, result.Ticket.Wait(), line)
+	require.Equal(t, Confirmed, result.CommitFuture.Wait(), line)
 	require.Equal(t, expected, reply, line)
 }
 
@@ -83,7 +83,7 @@ func TestHoldDrainsWritesAndSparesReadsAndOtherSlots(t *testing.T) {
 	s := startSingleReplica(t)
 	inFlight, _ := submitCommand(t, s, time.Now(), "SET held 1")
 	require.NoError(t, s.GetLeader().HoldWrites(t.Context(), heldSlots))
-	require.True(t, inFlight.Ticket.IsResolved())
+	require.True(t, inFlight.CommitFuture.IsResolved())
 
 	requireRefused(t, s, "SET held 2", NotLeader)
 	requireReply(t, s, "GET held", "$1\r\n1\r\n")
@@ -105,7 +105,7 @@ func TestHoldDrainsAndHoldsScriptLoads(t *testing.T) {
 	}
 	inFlight := loadScript("first")
 	require.NoError(t, s.GetLeader().HoldWrites(t.Context(), heldSlots))
-	require.True(t, inFlight.Ticket.IsResolved())
+	require.True(t, inFlight.CommitFuture.IsResolved())
 	require.Equal(t, Executed, loadScript("first").Status)
 	require.Equal(t, NotLeader, loadScript("second").Status)
 

@@ -20,7 +20,7 @@ const (
 	sweepPause = 3 * time.Millisecond
 )
 
-// runSweeper deletes expired keys and the data of deleted collections until the tenure ends.
+// runSweeper deletes expired keys and the data of deleted collections until the leader term ends.
 func (l *Leader) runSweeper() {
 	c := &command.Context{Reply: &resp.Writer{}}
 	for delay := sweepInterval; l.sleep(delay); {
@@ -31,7 +31,7 @@ func (l *Leader) runSweeper() {
 	}
 }
 
-// sleep reports whether the tenure lasted for duration.
+// sleep reports whether the leader term lasted for duration.
 func (l *Leader) sleep(duration time.Duration) bool {
 	select {
 	case <-l.ended:
@@ -43,16 +43,16 @@ func (l *Leader) sleep(duration time.Duration) bool {
 
 // sweepDueSlots sweeps each due slot once, and reports whether one of them has more work due.
 func (l *Leader) sweepDueSlots(c *command.Context) (hasMoreWork bool) {
-	var lastWrite Ticket
+	var lastWrite CommitFuture
 	sliceStart := time.Now()
 	nowMillis := clock.ToUnixMillis(sliceStart)
 	for id := range l.shard.slots.Load().owned.All() {
 		state := &l.slots[id]
-		if state.sweepAtMillis.Load() > nowMillis || state.build.Load() != nil {
+		if state.sweepAtMillis.Load() > nowMillis || state.multiEntryWrite.Load() != nil {
 			continue
 		}
-		if ticket := l.sweepSlot(c, id); ticket.hasEffects {
-			lastWrite = ticket
+		if future := l.sweepSlot(c, id); future.hasEffects {
+			lastWrite = future
 			hasMoreWork = hasMoreWork || state.sweepAtMillis.Load() <= nowMillis
 		}
 		if time.Since(sliceStart) > sweepSlice {
@@ -66,11 +66,11 @@ func (l *Leader) sweepDueSlots(c *command.Context) (hasMoreWork bool) {
 	return hasMoreWork
 }
 
-func (l *Leader) sweepSlot(c *command.Context, id slot.ID) Ticket {
+func (l *Leader) sweepSlot(c *command.Context, id slot.ID) CommitFuture {
 	x := beginExecution(c, l, &Request{FreesSpace: true, AccessesWholeSlot: true})
 	defer x.end()
 	return x.runOnSlot(c, id, true, func(c *command.Context) error {
 		x.state.sweepAtMillis.Store(cmp.Or(command.SweepSlot(c, maxKeysPerSweep), math.MaxInt64))
 		return nil
-	}).Ticket
+	}).CommitFuture
 }

@@ -34,7 +34,7 @@ type watchTable struct {
 }
 
 // Watch notifies watcher when key is next modified, or its slot is flushed or handed off, or the
-// tenure ends. It must be called from Request.Run, and key must be in the request's slot. A key's
+// leader term ends. It must be called from Request.Run, and key must be in the request's slot. A key's
 // watchers are notified in the order of their registration.
 func (s *Shard) Watch(c *command.Context, key []byte, watcher Watcher) *Registration {
 	x := c.Host.(*execution)

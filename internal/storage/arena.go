@@ -108,29 +108,29 @@ func (a *arena) markEvictable(segments ...*segment) {
 	a.evictable = append(a.evictable, segments...)
 }
 
-// takeVictim returns the oldest evictable segment, or nil. The caller removes
+// takeTarget returns the oldest evictable segment, or nil. The caller removes
 // all references to it and calls recycleSegment.
-func (a *arena) takeVictim() *segment {
+func (a *arena) takeTarget() *segment {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if len(a.evictable) == 0 {
 		return nil
 	}
-	victim := a.evictable[0]
+	target := a.evictable[0]
 	a.evictable = a.evictable[1:]
-	a.usedBytes.Add(-int64(len(victim.data)))
-	return victim
+	a.usedBytes.Add(-int64(len(target.data)))
+	return target
 }
 
-func (a *arena) recycleSegment(victim *segment) {
+func (a *arena) recycleSegment(target *segment) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(victim.data) == a.segmentBytes && len(a.spare) < maxSpareSegments {
-		a.spare = append(a.spare, victim)
+	if len(target.data) == a.segmentBytes && len(a.spare) < maxSpareSegments {
+		a.spare = append(a.spare, target)
 		return
 	}
-	victim.data = nil
-	a.vacant = append(a.vacant, victim)
+	target.data = nil
+	a.vacant = append(a.vacant, target)
 }
 
 // recordAllocator places records in segments. It is not safe for concurrent use.

@@ -37,19 +37,19 @@ type slotCache struct {
 	newestLayer *layer
 
 	// A range delete does not visit the records that it covers. A record is
-	// deleted if one of tombstones hides it, and invalid before minEpoch.
-	tombstones    tombstoneSet
-	minEpoch      uint64
-	minReadEpoch  uint64 // minEpoch for the records in read segments
-	readEpoch     uint64 // the epoch of a record that is read from disk now
-	pendingImport *tableImport
+	// deleted if one of tombstones hides it, and invalid before minSequence.
+	tombstones      tombstoneSet
+	minSequence     uint64
+	minReadSequence uint64 // minSequence for the records in read segments
+	readSequence    uint64 // the sequence number of a record that is read from disk now
+	pendingImport   *tableImport
 	// revision changes with each event after which a value that was read from
 	// disk may be outdated although the index has no record of its key.
 	revision uint64
 }
 
 func (s *slotCache) isValid(r record) bool {
-	return r.getEpoch() >= s.minEpoch && (r.getFlags()&recordIsRead == 0 || r.getEpoch() >= s.minReadEpoch)
+	return r.getSequence() >= s.minSequence && (r.getFlags()&recordIsRead == 0 || r.getSequence() >= s.minReadSequence)
 }
 
 // lookup appends up to maxBytes of the value of key to dst. For keyUnknown, the
@@ -96,17 +96,17 @@ func (c *cache) fill(id slot.ID, key []byte, hash uint64, value []byte, isFound 
 	if state.revision != revision || entry != nil && state.isValid(found) {
 		return
 	}
-	state.setAddress(c.arena, entry, hash, c.addReadRecord(id, key, value, flags, state.readEpoch))
+	state.setAddress(c.arena, entry, hash, c.addReadRecord(id, key, value, flags, state.readSequence))
 }
 
 // addReadRecord stores a durable record. The caller holds the slot's mutex
 // until the index refers to it, which eviction relies on.
-func (c *cache) addReadRecord(id slot.ID, key, value []byte, flags uint8, epoch uint64) address {
+func (c *cache) addReadRecord(id slot.ID, key, value []byte, flags uint8, sequence uint64) address {
 	c.readMutex.Lock()
 	defer c.readMutex.Unlock()
 	at, added := c.readAllocator.allocateRecord(c.arena, computeRecordSize(len(key), len(value)))
 	added.initialize(id, key)
-	added.setValue(value, flags|recordIsRead, epoch)
+	added.setValue(value, flags|recordIsRead, sequence)
 	if sealed := c.readAllocator.sealed; len(sealed) > 0 {
 		c.arena.markEvictable(sealed...)
 		c.readAllocator.sealed = sealed[:0]
@@ -127,17 +127,17 @@ func (s *slotCache) setAddress(a *arena, entry *indexEntry, hash uint64, at addr
 type cacheWriter struct {
 	cache  *cache
 	active *generation
-	// epoch orders records and range deletes. It is stored in each record.
-	epoch uint64
-	// mutableEpoch is the first epoch whose records no checkpoint or Snapshot
+	// sequence number orders records and range deletes. It is stored in each record.
+	sequence uint64
+	// mutableSequence is the first sequence number whose records no checkpoint or Snapshot
 	// reads, so that they may be overwritten in place.
-	mutableEpoch uint64
+	mutableSequence uint64
 }
 
 // protectRecords makes all existing records immutable.
 func (w *cacheWriter) protectRecords() {
-	w.epoch++
-	w.mutableEpoch = w.epoch
+	w.sequence++
+	w.mutableSequence = w.sequence
 }
 
 // applyOperations applies up to PrefetchGroupLength operations.
@@ -177,9 +177,9 @@ func (w *cacheWriter) writeRecord(state *slotCache, operation Operation, hash ui
 	a := w.cache.arena
 	size := computeRecordSize(len(operation.Key), len(operation.Value))
 	entry, previous := state.index.find(a, operation.Key, hash)
-	if entry != nil && previous.getEpoch() >= w.mutableEpoch && previous.getFlags()&recordIsRead == 0 {
+	if entry != nil && previous.getSequence() >= w.mutableSequence && previous.getFlags()&recordIsRead == 0 {
 		if size <= previous.getSize() {
-			previous.setValue(operation.Value, flags, w.epoch)
+			previous.setValue(operation.Value, flags, w.sequence)
 			return
 		}
 		// A value that grew once is likely to grow again.
@@ -187,16 +187,16 @@ func (w *cacheWriter) writeRecord(state *slotCache, operation Operation, hash ui
 	}
 	at, added := w.active.allocator.allocateRecord(a, size)
 	added.initialize(operation.Slot, operation.Key)
-	added.setValue(operation.Value, flags, w.epoch)
+	added.setValue(operation.Value, flags, w.sequence)
 	state.setAddress(a, entry, hash, at)
 	w.getActiveLayer(state, operation.Slot).addRecord(at, operation.Key, size)
 }
 
 func (w *cacheWriter) deleteRange(state *slotCache, id slot.ID, lower, upper []byte) {
-	w.epoch++
-	state.readEpoch = w.epoch
+	w.sequence++
+	state.readSequence = w.sequence
 	if len(lower) > 0 || len(upper) > 0 {
-		state.tombstones = state.tombstones.insert(lower, upper, w.epoch)
+		state.tombstones = state.tombstones.insert(lower, upper, w.sequence)
 		state.revision++
 	} else {
 		state.dropRecords(w.cache.arena)
@@ -205,7 +205,7 @@ func (w *cacheWriter) deleteRange(state *slotCache, id slot.ID, lower, upper []b
 			state.layers[len(state.layers)-1] = state.newestLayer
 		}
 	}
-	w.getActiveLayer(state, id).addTombstone(lower, upper, w.epoch)
+	w.getActiveLayer(state, id).addTombstone(lower, upper, w.sequence)
 }
 
 func (w *cacheWriter) findActiveLayer(state *slotCache) *layer {
@@ -242,10 +242,10 @@ func (c *cache) detachLayer(durable *layer) {
 	state.revision++
 	if len(state.tombstones) > maxDurableTombstones {
 		for _, span := range durable.tombstones {
-			state.minEpoch = max(state.minEpoch, span.epoch)
+			state.minSequence = max(state.minSequence, span.sequence)
 		}
 		state.tombstones = slices.Clone(slices.DeleteFunc(state.tombstones, func(span tombstone) bool {
-			return span.epoch <= state.minEpoch
+			return span.sequence <= state.minSequence
 		}))
 	}
 }

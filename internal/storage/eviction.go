@@ -12,33 +12,33 @@ const maxEvictionRatio = 6
 // no lock of the cache.
 func (c *cache) evict(allocatedBytes int) {
 	for quota := maxEvictionRatio * allocatedBytes; quota > 0 && c.arena.getExcessBytes() > 0; {
-		victim := c.arena.takeVictim()
-		if victim == nil {
+		target := c.arena.takeTarget()
+		if target == nil {
 			return
 		}
-		quota -= len(victim.data)
-		c.unlinkRecords(victim)
-		c.arena.recycleSegment(victim)
+		quota -= len(target.data)
+		c.unlinkRecords(target)
+		c.arena.recycleSegment(target)
 	}
 }
 
-// unlinkRecords removes the records of victim from the indexes. Those that
+// unlinkRecords removes the records of target from the indexes. Those that
 // were read since they were last moved get a second chance in a new segment.
-func (c *cache) unlinkRecords(victim *segment) {
-	sparableBytes := max(len(victim.data), c.arena.segmentBytes) * 3 / 4
+func (c *cache) unlinkRecords(target *segment) {
+	sparableBytes := max(len(target.data), c.arena.segmentBytes) * 3 / 4
 	var hints [PrefetchGroupLength]LookupHint
-	for offset := 0; offset < victim.usedBytes; {
+	for offset := 0; offset < target.usedBytes; {
 		count := 0
-		for next := offset; next < victim.usedBytes && count < len(hints); count++ {
-			r := record(victim.data[next:])
+		for next := offset; next < target.usedBytes && count < len(hints); count++ {
+			r := record(target.data[next:])
 			hints[count] = LookupHint{Slot: r.getSlot(), hash: hashKey(r.getKey()), recordBytes: r.getSize()}
 			next += r.getSize()
 			// The records that follow are often of the same size.
-			prefetch.LoadBytes(victim.data[min(next+3*r.getSize(), victim.usedBytes-1):][:1])
+			prefetch.LoadBytes(target.data[min(next+3*r.getSize(), target.usedBytes-1):][:1])
 		}
 		c.prefetchBuckets(hints[:count], false)
 		for _, hint := range hints[:count] {
-			sparableBytes -= c.unlinkRecord(victim.makeAddress(offset), hint, sparableBytes)
+			sparableBytes -= c.unlinkRecord(target.makeAddress(offset), hint, sparableBytes)
 			offset += hint.recordBytes
 		}
 	}
@@ -60,6 +60,6 @@ func (c *cache) unlinkRecord(at address, hint LookupHint, sparableBytes int) (sp
 	}
 	r := c.arena.getRecord(at)
 	*entry &^= entryIsReferenced
-	entry.setAddress(c.addReadRecord(hint.Slot, r.getKey(), r.getValue(), r.getFlags(), r.getEpoch()))
+	entry.setAddress(c.addReadRecord(hint.Slot, r.getKey(), r.getValue(), r.getFlags(), r.getSequence()))
 	return hint.recordBytes
 }

@@ -31,8 +31,8 @@ type layer struct {
 	// areTombstonesShared makes the next range delete copy the tombstones.
 	areTombstonesShared atomic.Bool
 	layerContents
-	// clearEpoch is the epoch of the delete of the whole slot that the layer starts with, or 0.
-	clearEpoch uint64
+	// clearSequence is the sequence number of the delete of the whole slot that the layer starts with, or 0.
+	clearSequence uint64
 	// index is its position in generation.layers.
 	index int
 
@@ -66,15 +66,15 @@ func (l *layer) addRecord(at address, key []byte, size int) {
 	l.generation.overheadBytes += recordOverheadBytes
 }
 
-func (l *layer) addTombstone(lower, upper []byte, epoch uint64) {
+func (l *layer) addTombstone(lower, upper []byte, sequence uint64) {
 	if l.areTombstonesShared.Swap(false) {
 		l.tombstones = slices.Clone(l.tombstones)
 	}
-	l.tombstones = l.tombstones.insert(lower, upper, epoch)
+	l.tombstones = l.tombstones.insert(lower, upper, sequence)
 	if len(lower)+len(upper) > 0 {
 		l.generation.overheadBytes += tombstoneOverheadBytes + int64(len(lower)+len(upper))
 	} else {
-		l.clearEpoch = epoch
+		l.clearSequence = sequence
 	}
 }
 

@@ -20,7 +20,7 @@ const (
 )
 
 // Overlay holds the effects that a leader has proposed and not yet applied. It
-// lives for one tenure. Begin and Add run under the caller's lock of the slot;
+// lives for one leader term. Begin and Add run under the caller's lock of the slot;
 // Release runs concurrently, without it.
 //
 // While a Txn is open, the Store may apply only such effects to its slot as

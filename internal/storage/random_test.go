@@ -97,10 +97,10 @@ func (r *randomTest) openStore() {
 		r.store.FinishEntry(index)
 	}
 	requireStore(r.t, r.store, r.history[r.store.GetAppliedIndex()])
-	r.startTenure()
+	r.startLeaderTerm()
 }
 
-func (r *randomTest) startTenure() {
+func (r *randomTest) startLeaderTerm() {
 	r.overlay, r.pending, r.proposed = r.store.NewOverlay(), nil, r.history[r.store.GetAppliedIndex()].clone()
 }
 
@@ -335,7 +335,7 @@ func (r *randomTest) restore() {
 	require.NoError(r.t, r.store.Restore(index, &stream))
 	require.Equal(r.t, index, r.store.GetDurableIndex())
 	r.history = append(r.history, state)
-	r.startTenure()
+	r.startLeaderTerm()
 }
 
 // crash loses unsynced writes, possibly in the middle of a checkpoint.

@@ -8,10 +8,10 @@ import (
 
 // record is one cached key inside a segment:
 //
-//	size:u32 keyLength:u32 valueLength:u32 slot:u16 flags:u8 unused:u8 epoch:u64 key value padding
+//	size:u32 keyLength:u32 valueLength:u32 slot:u16 flags:u8 unused:u8 sequence number:u64 key value padding
 //
 // The size, the slot and the key never change. The rest is guarded by the
-// slot's mutex while cacheWriter.mutableEpoch permits an overwrite in place.
+// slot's mutex while cacheWriter.mutableSequence permits an overwrite in place.
 type record []byte
 
 const (
@@ -34,18 +34,18 @@ func (r record) initialize(id slot.ID, key []byte) {
 	copy(r[recordHeaderBytes:], key)
 }
 
-func (r record) setValue(value []byte, flags uint8, epoch uint64) {
+func (r record) setValue(value []byte, flags uint8, sequence uint64) {
 	binary.LittleEndian.PutUint32(r[8:], uint32(len(value)))
 	r[14] = flags
-	binary.LittleEndian.PutUint64(r[16:], epoch)
+	binary.LittleEndian.PutUint64(r[16:], sequence)
 	copy(r[r.getValueOffset():], value)
 }
 
-func (r record) getSize() int     { return int(binary.LittleEndian.Uint32(r)) }
-func (r record) getSlot() slot.ID { return slot.ID(binary.LittleEndian.Uint16(r[12:])) }
-func (r record) getFlags() uint8  { return r[14] }
-func (r record) getEpoch() uint64 { return binary.LittleEndian.Uint64(r[16:]) }
-func (r record) getKey() []byte   { return r[recordHeaderBytes:r.getValueOffset()] }
+func (r record) getSize() int        { return int(binary.LittleEndian.Uint32(r)) }
+func (r record) getSlot() slot.ID    { return slot.ID(binary.LittleEndian.Uint16(r[12:])) }
+func (r record) getFlags() uint8     { return r[14] }
+func (r record) getSequence() uint64 { return binary.LittleEndian.Uint64(r[16:]) }
+func (r record) getKey() []byte      { return r[recordHeaderBytes:r.getValueOffset()] }
 
 func (r record) getValueOffset() int {
 	return recordHeaderBytes + int(binary.LittleEndian.Uint32(r[4:]))
@@ -57,5 +57,5 @@ func (r record) getValue() []byte {
 
 // isLive reports whether r has a value that none of tombstones hides.
 func (r record) isLive(tombstones tombstoneSet) bool {
-	return r.getFlags()&recordIsAbsent == 0 && !tombstones.isDeletedAfter(r.getKey(), r.getEpoch())
+	return r.getFlags()&recordIsAbsent == 0 && !tombstones.isDeletedAfter(r.getKey(), r.getSequence())
 }

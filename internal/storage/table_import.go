@@ -79,17 +79,17 @@ func (w *cacheWriter) beginImport(id slot.ID, pending *tableImport) (wasCleared 
 	state := &w.cache.slots[id]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	w.epoch++
-	state.pendingImport, state.minReadEpoch, state.readEpoch = pending, w.epoch, w.epoch
+	w.sequence++
+	state.pendingImport, state.minReadSequence, state.readSequence = pending, w.sequence, w.sequence
 	state.revision++
 	active := w.findActiveLayer(state)
-	if active == nil || active.clearEpoch == 0 {
+	if active == nil || active.clearSequence == 0 {
 		return false
 	}
 	active.tombstones = slices.DeleteFunc(slices.Clone(active.tombstones), func(span tombstone) bool {
-		return span.epoch == active.clearEpoch
+		return span.sequence == active.clearSequence
 	})
-	active.clearEpoch = 0
+	active.clearSequence = 0
 	return true
 }
 

@@ -7,10 +7,10 @@ import (
 )
 
 // tombstone is a range delete of [lower, upper). It hides the writes whose
-// epoch is lower than its own.
+// sequence is lower than its own.
 type tombstone struct {
 	lower, upper []byte // an empty upper is the end of the slot
-	epoch        uint64
+	sequence     uint64
 }
 
 // tombstoneSet is a sorted list of disjoint tombstones.
@@ -18,7 +18,7 @@ type tombstoneSet []tombstone
 
 // insert adds a tombstone that is newer than all others. It retains lower and
 // upper, and modifies the list in place.
-func (s tombstoneSet) insert(lower, upper []byte, epoch uint64) tombstoneSet {
+func (s tombstoneSet) insert(lower, upper []byte, sequence uint64) tombstoneSet {
 	first := s.search(lower)
 	end := first
 	for end < len(s) && isBelowUpper(s[end].lower, upper) {
@@ -26,11 +26,11 @@ func (s tombstoneSet) insert(lower, upper []byte, epoch uint64) tombstoneSet {
 	}
 	pieces := make([]tombstone, 0, 3)
 	if first < end && bytes.Compare(s[first].lower, lower) < 0 {
-		pieces = append(pieces, tombstone{s[first].lower, lower, s[first].epoch})
+		pieces = append(pieces, tombstone{s[first].lower, lower, s[first].sequence})
 	}
-	pieces = append(pieces, tombstone{lower, upper, epoch})
+	pieces = append(pieces, tombstone{lower, upper, sequence})
 	if first < end && len(upper) > 0 && isBelowUpper(upper, s[end-1].upper) {
-		pieces = append(pieces, tombstone{upper, s[end-1].upper, s[end-1].epoch})
+		pieces = append(pieces, tombstone{upper, s[end-1].upper, s[end-1].sequence})
 	}
 	return slices.Replace(s, first, end, pieces...)
 }
@@ -51,10 +51,10 @@ func (s tombstoneSet) findCovering(key []byte) (covering tombstone, isFound bool
 	return tombstone{}, false
 }
 
-// isDeletedAfter reports whether a tombstone hides a write of key at epoch.
-func (s tombstoneSet) isDeletedAfter(key []byte, epoch uint64) bool {
+// isDeletedAfter reports whether a tombstone hides a write of key at sequence number.
+func (s tombstoneSet) isDeletedAfter(key []byte, sequence uint64) bool {
 	covering, isFound := s.findCovering(key)
-	return isFound && covering.epoch > epoch
+	return isFound && covering.sequence > sequence
 }
 
 // coversSlot reports whether every key is inside a tombstone.

@@ -25,7 +25,7 @@ var largeBufferPool = sync.Pool{New: func() any { return new([largeBufferBytes]b
 type writeSet struct {
 	buffer     []byte // space for a group header, then the encoded operations
 	writes     []write
-	tombstones tombstoneSet // the epoch of an operation is its index in writes
+	tombstones tombstoneSet // the sequence number of an operation is its index in writes
 
 	latestByHash map[uint64]int32 // covers writes[:hashedCount]
 	hashedCount  int

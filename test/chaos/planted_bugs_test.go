@@ -26,12 +26,12 @@ var plantedBugs = map[string]struct {
 	// faults are the ones that can expose the bug.
 	faults string
 }{
-	"no read quorum": {"internal/raft/replica/tenure.go", []string{
+	"no read quorum": {"internal/raft/replica/leader_term.go", []string{
 		"t.waiting = append(t.waiting, done)", "if true { go done(true); r.mutex.Unlock(); return }",
 	}, "stale-leader"},
 	"acknowledgement before fsync": {"internal/raft/raftlog/write.go", []string{
 		// Each batch is synced only before the next one.
-		"w.file.SyncData(); err != nil {\n\t\treturn err\n\t}\n\tif err := l.witness", "l.witness",
+		"w.file.SyncData(); err != nil {\n\t\treturn err\n\t}\n\tif err := l.durabilityMarker", "l.durabilityMarker",
 		"err := l.switchSegmentIfDue(&b)", "if w.file != nil { _ = w.file.SyncData() }; err := l.switchSegmentIfDue(&b)",
 	}, "power-loss"},
 	"the previous epoch's owner keeps serving": {"internal/migration/protocol/apply.go", []string{
@@ -42,7 +42,7 @@ var plantedBugs = map[string]struct {
 		"if err == nil && record != nil {",
 		"if record == nil { _, err = m.commitEntry(m.lifetime, &migration.Entry{Kind: migration.KindActivate, Epoch: spec.ID, Slots: &spec.Slots}) } else {",
 	}, "kill,pause,partition"},
-	"an old disk is trusted": {"internal/raft/raftlog/witness.go", []string{"{ return l.currency }", "{ return CurrencyProven }"}, "old-disk"},
+	"an old disk is trusted": {"internal/raft/raftlog/durability_marker.go", []string{"{ return l.freshness }", "{ return FreshnessProven }"}, "old-disk"},
 }
 
 func TestChaosCatchesPlantedBugs(t *testing.T) {

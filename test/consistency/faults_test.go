@@ -43,34 +43,34 @@ func (e *experiment) injectFault(random *rand.Rand, group int) (repair func()) {
 		members = cluster.ListShardNodes(group)
 	}
 	// Only one replica of a group ever loses its disk, so a majority keeps its data however slowly that one rejoins.
-	diskVictim := members[int(e.seed%3)]
+	diskTarget := members[int(e.seed%3)]
 	members = slices.Clone(members)
 	random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	if address, isKnown := e.lastLeaders.Load(group); isKnown && random.IntN(5) != 0 {
 		index := slices.Index(members, cluster.FindProcess(address.(string)))
 		members[0], members[index] = members[index], members[0]
 	}
-	victims := members[:[]int{1, 1, 1, 1, 2, 3}[random.IntN(6)]]
-	inside := localcluster.ListPeerAddresses(victims...)
+	targets := members[:[]int{1, 1, 1, 1, 2, 3}[random.IntN(6)]]
+	inside := localcluster.ListPeerAddresses(targets...)
 	outside := slices.DeleteFunc(localcluster.ListPeerAddresses(cluster.Processes...), func(address string) bool {
 		return slices.Contains(inside, address)
 	})
 	kinds := []string{"kill", "kill", "reboot", "terminate", "pause", "stale-leader", "stale-leader", "partition", "partial-partition", "one-way", "disk", "disk"}
 	kind := kinds[random.IntN(len(kinds))]
-	e.t.Logf("%v: %s in group %d, on %s and %d more", e.getTime().Round(time.Millisecond), kind, group, victims[0].Name, len(victims)-1)
+	e.t.Logf("%v: %s in group %d, on %s and %d more", e.getTime().Round(time.Millisecond), kind, group, targets[0].Name, len(targets)-1)
 	switch kind {
 	case "kill":
-		cluster.Kill(victims...)
+		cluster.Kill(targets...)
 	case "reboot":
-		cluster.Kill(victims...)
-		for _, victim := range victims {
-			require.NoError(e.t, replica.RemoveWitnesses(cluster.GetDataDirectory(victim)))
+		cluster.Kill(targets...)
+		for _, target := range targets {
+			require.NoError(e.t, replica.RemoveDurabilityMarkers(cluster.GetDataDirectory(target)))
 		}
 	case "terminate":
-		cluster.Stop(victims...)
+		cluster.Stop(targets...)
 	case "pause":
-		cluster.Pause(victims...)
-		return func() { cluster.Resume(victims...) }
+		cluster.Pause(targets...)
+		return func() { cluster.Resume(targets...) }
 	case "stale-leader":
 		return e.deposeLeader(members[0])
 	case "partition":
@@ -83,9 +83,9 @@ func (e *experiment) injectFault(random *rand.Rand, group int) (repair func()) {
 		}
 		return cluster.Network.Block(inside, outside)
 	case "disk":
-		return e.replaceDisk(random, diskVictim, slices.DeleteFunc(members, func(p *clustertest.Process) bool { return p == diskVictim }))
+		return e.replaceDisk(random, diskTarget, slices.DeleteFunc(members, func(p *clustertest.Process) bool { return p == diskTarget }))
 	}
-	return func() { cluster.Start(victims...) }
+	return func() { cluster.Start(targets...) }
 }
 
 // deposeLeader pauses leader while a successor takes writes, and resumes it inside a partition. It gets only reads,
@@ -105,28 +105,28 @@ func (e *experiment) deposeLeader(leader *clustertest.Process) (repair func()) {
 	}
 }
 
-// replaceDisk gives victim an empty disk, a copy from a moment ago, or the disk that it had at its previous disk
+// replaceDisk gives target an empty disk, a copy from a moment ago, or the disk that it had at its previous disk
 // fault. Meanwhile one of peers lags and the other, which alone has the latest writes, is down.
-func (e *experiment) replaceDisk(random *rand.Rand, victim *clustertest.Process, peers []*clustertest.Process) (repair func()) {
-	directory := e.cluster.GetDataDirectory(victim)
+func (e *experiment) replaceDisk(random *rand.Rand, target *clustertest.Process, peers []*clustertest.Process) (repair func()) {
+	directory := e.cluster.GetDataDirectory(target)
 	oldDirectory, variant := directory+".old", random.IntN(4)
 	if variant != 0 {
 		require.NoError(e.t, os.RemoveAll(oldDirectory))
 	}
 	if variant > 1 {
-		e.cluster.Kill(victim)
+		e.cluster.Kill(target)
 		require.NoError(e.t, os.CopyFS(oldDirectory, os.DirFS(directory)))
-		e.cluster.Start(victim)
+		e.cluster.Start(target)
 	}
 	require.NoError(e.t, os.MkdirAll(oldDirectory, 0o700))
-	heal := e.cluster.Network.Partition([]string{peers[1].PeerAddress}, localcluster.ListPeerAddresses(victim, peers[0]))
+	heal := e.cluster.Network.Partition([]string{peers[1].PeerAddress}, localcluster.ListPeerAddresses(target, peers[0]))
 	time.Sleep(time.Duration(300+random.IntN(1200)) * time.Millisecond)
-	e.cluster.Kill(victim, peers[0])
+	e.cluster.Kill(target, peers[0])
 	require.NoError(e.t, errors.Join(
 		os.Rename(directory, directory+".current"), os.Rename(oldDirectory, directory), os.Rename(directory+".current", oldDirectory)))
 	e.cluster.Network.Disconnect(peers[1].PeerAddress)
 	heal()
-	e.cluster.Start(victim)
+	e.cluster.Start(target)
 	time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
 	return func() { e.cluster.Start(peers[0]) }
 }

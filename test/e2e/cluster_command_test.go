@@ -33,7 +33,7 @@ func newClusterDirectory(t *testing.T) string {
 	t.Cleanup(func() {
 		if cluster, err := localcluster.Open(directory); err == nil {
 			require.NoError(t, cluster.Kill(cluster.Processes...))
-			require.NoError(t, replica.RemoveWitnesses(directory))
+			require.NoError(t, replica.RemoveDurabilityMarkers(directory))
 		}
 	})
 	return directory

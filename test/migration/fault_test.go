@@ -94,8 +94,8 @@ func (c *faultCase) waitForActivation(excluded ...*clustertest.Process) {
 	})
 }
 
-func (c *faultCase) killProcesses(victims ...*clustertest.Process) {
-	c.cluster.Kill(victims...)
+func (c *faultCase) killProcesses(targets ...*clustertest.Process) {
+	c.cluster.Kill(targets...)
 	if c.cluster.IsRunning(c.point.node) {
 		c.point.disable()
 	}
@@ -105,24 +105,24 @@ func (c *faultCase) killProcesses(victims ...*clustertest.Process) {
 
 // pauseLeader lets the old leader continue from its step only after the migration has moved on.
 func (c *faultCase) pauseLeader(shard int) {
-	victim := c.leaders[shard]
-	c.cluster.Pause(victim)
-	if c.point.node != victim {
+	target := c.leaders[shard]
+	c.cluster.Pause(target)
+	if c.point.node != target {
 		c.point.disable()
 	}
-	c.cluster.FindLeader(shard, victim)
-	c.waitForActivation(victim)
-	c.cluster.Resume(victim)
+	c.cluster.FindLeader(shard, target)
+	c.waitForActivation(target)
+	c.cluster.Resume(target)
 	c.point.disable()
 }
 
 // isolateLeader lets the old leader continue from its step at once, within reach of clients.
 func (c *faultCase) isolateLeader(shard int) {
-	victim := c.leaders[shard]
-	c.cluster.Isolate(victim)
+	target := c.leaders[shard]
+	c.cluster.Isolate(target)
 	c.point.disable()
-	c.cluster.FindLeader(shard, victim)
-	c.waitForActivation(victim)
+	c.cluster.FindLeader(shard, target)
+	c.waitForActivation(target)
 	c.cluster.Network.Heal()
 }
 

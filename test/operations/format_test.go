@@ -78,7 +78,7 @@ func startFixtureCluster(t *testing.T, directory string) *redis.ClusterClient {
 func killFixtureCluster(t *testing.T, directory string) {
 	if cluster, err := localcluster.Open(filepath.Join(directory, "cluster")); err == nil {
 		require.NoError(t, cluster.Kill(cluster.Processes...))
-		require.NoError(t, replica.RemoveWitnesses(cluster.Directory))
+		require.NoError(t, replica.RemoveDurabilityMarkers(cluster.Directory))
 	}
 }
 

@@ -247,7 +247,7 @@ func TestPowerLossOfTheWholeClusterNeedsNoOperator(t *testing.T) {
 	f.writeKeys(50, 100)
 	erased := f.FindLeader(0)
 	f.Kill(f.Processes...)
-	require.NoError(t, replica.RemoveWitnesses(f.Directory))
+	require.NoError(t, replica.RemoveDurabilityMarkers(f.Directory))
 	f.eraseDisk(erased)
 	f.eraseDisk(f.ListControllers()[0])
 	f.StartAll()

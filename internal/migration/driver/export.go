@@ -18,14 +18,14 @@ import (
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
-// export runs one protocol.Exporter for one tenure, and implements its protocol.ExportHost. An
+// export runs one protocol.Exporter for one leader term, and implements its protocol.ExportHost. An
 // event runs on the goroutine that produced it, which saves a wake-up at each step of a cutover.
 type export struct {
 	mover  *Mover
 	leader *shard.Leader
 	spec   *api.MigrationSpec
 	logger *slog.Logger
-	// lifetime ends with the tenure or at Purge.
+	// lifetime ends with the leader term or at Purge.
 	lifetime context.Context
 	cancel   context.CancelFunc
 
@@ -94,7 +94,7 @@ func (x *export) GetExport() protocol.Export {
 }
 
 func (x *export) Propose(entry *protocol.Entry) {
-	failpoint.Reach(StepPropose, string(entry.Kind))
+	failpoint.RunHook(StepPropose, string(entry.Kind))
 	x.leader.Propose(encodeProposal(entry), func(outcome replica.Outcome, result any) {
 		if outcome == replica.Committed {
 			go x.runEvent(x.lifetime, func(e *protocol.Exporter, now time.Time) { e.HandleApplied(now, entry.Kind, result.(protocol.Ack)) })
@@ -226,10 +226,10 @@ func (x *export) HoldWrites() {
 		err := x.leader.HoldWrites(hold, x.spec.Slots)
 		close(returned)
 		if err == nil {
-			failpoint.Reach(StepHold, string(protocol.KindHandoff))
+			failpoint.RunHook(StepHold, string(protocol.KindHandoff))
 			x.runEvent(hold, (*protocol.Exporter).HandleDrained)
-		} else if errors.Is(err, shard.ErrBuildInProgress) {
-			x.runEvent(hold, (*protocol.Exporter).HandleBuildInProgress)
+		} else if errors.Is(err, shard.ErrMultiEntryWriteInProgress) {
+			x.runEvent(hold, (*protocol.Exporter).HandleMultiEntryWriteInProgress)
 		}
 	}()
 }

@@ -34,7 +34,7 @@ func (x *export) Report(status api.Migration) {
 func (x *export) reportOutcome(status api.Migration) {
 	x.logger.Info("export ended", "state", status.State, "message", status.Message, "pause_micros", status.Progress.PauseMicros,
 		"snapshot_bytes", status.Progress.SnapshotBytes, "change_bytes", status.Progress.ChangeBytes)
-	failpoint.Reach(StepReport, string(protocol.KindPurge))
+	failpoint.RunHook(StepReport, string(protocol.KindPurge))
 	for {
 		_, err := api.ReportMigration.CallLeader(x.lifetime, x.mover.config.Controllers, status)
 		if err == nil {

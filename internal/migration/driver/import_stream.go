@@ -24,7 +24,7 @@ const (
 	warmingTimeout = 5 * time.Second
 )
 
-// importSession is the destination's end of an import stream, for one tenure.
+// importSession is the destination's end of an import stream, for one leader term.
 type importSession struct {
 	mover  *Mover
 	leader *shard.Leader
@@ -49,7 +49,7 @@ func (m *Mover) serveImportStream(connection net.Conn, sender string) {
 		mover: m, leader: m.shard.GetLeader(), stream: newStream(connection),
 		credits: make(chan struct{}, maxUnacknowledgedEntries), results: make(chan importResult, maxUnacknowledgedEntries),
 	}
-	hello := m.newGreeting(session.leader != nil)
+	hello := m.newHandshake(session.leader != nil)
 	if session.stream.writeJSON(hello) != nil || !hello.IsLeader {
 		return
 	}
@@ -65,9 +65,9 @@ func (m *Mover) serveImportStream(connection net.Conn, sender string) {
 	}
 }
 
-func (m *Mover) newGreeting(isLeader bool) greeting {
+func (m *Mover) newHandshake(isLeader bool) handshake {
 	status := m.shard.GetReplica().GetStatus()
-	hello := greeting{IsLeader: isLeader, Leader: status.Leader, Term: status.Term}
+	hello := handshake{IsLeader: isLeader, Leader: status.Leader, Term: status.Term}
 	for _, member := range status.Members {
 		if member.Address != m.config.Endpoint.GetAddress() {
 			hello.Replicas = append(hello.Replicas, member.Address)
@@ -94,7 +94,7 @@ func (s *importSession) receiveEntries(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		failpoint.Reach(StepReceive, string(entry.Kind))
+		failpoint.RunHook(StepReceive, string(entry.Kind))
 		if err := s.handleEntry(ctx, entry, proposal); err != nil {
 			return err
 		}
@@ -131,7 +131,7 @@ func (s *importSession) handleEntry(ctx context.Context, entry *protocol.Entry, 
 		transferredBytes = int(table.FileBytes)
 	}
 	s.leader.Propose(proposal, func(outcome replica.Outcome, result any) {
-		// Any other outcome ends the tenure, and with it the stream.
+		// Any other outcome ends the leader term, and with it the stream.
 		if outcome == replica.Committed {
 			s.results <- importResult{kind, result.(protocol.Ack), transferredBytes}
 		}
@@ -179,10 +179,10 @@ func (s *importSession) sendAcks(ctx context.Context) {
 	for {
 		select {
 		case result := <-s.results:
-			failpoint.Reach(StepAcknowledge, string(result.kind))
+			failpoint.RunHook(StepAcknowledge, string(result.kind))
 			if result.kind == protocol.KindBeginImport && result.ack.Progress.IsSnapshotComplete {
 				// The answer to a probe acknowledges the last chunk too, on another connection.
-				failpoint.Reach(StepAcknowledge, string(protocol.KindImportChunk))
+				failpoint.RunHook(StepAcknowledge, string(protocol.KindImportChunk))
 			}
 			ack := pacedAck{Ack: result.ack}
 			ack.IsWarming = s.isWarming.Load()

@@ -75,7 +75,7 @@ type Mover struct {
 	// lastScriptLoadIndex is the last entry that loaded a script during an export. It is not
 	// replicated: an exporter sends all entries that precede this process before it holds writes.
 	lastScriptLoadIndex uint64
-	// leader is the latest tenure, which may have ended, and exports holds its drivers.
+	// leader is the latest leader term, which may have ended, and exports holds its drivers.
 	leader  *shard.Leader
 	exports map[api.Epoch]*export
 	// importEnded holds, for each live import that a request has waited for, a channel that is
@@ -154,7 +154,7 @@ func (m *Mover) getPeerGroup(id api.ShardID, recordedPeers []string) *transport.
 	return m.peerGroups[id]
 }
 
-// getLeader returns this replica's tenure, or the error that sends a caller on to the leader.
+// getLeader returns this replica's leader term, or the error that sends a caller on to the leader.
 func (m *Mover) getLeader() (*shard.Leader, error) {
 	if leader := m.shard.GetLeader(); leader != nil {
 		return leader, nil

@@ -95,7 +95,7 @@ func (m *Mover) StartLeading(leader *shard.Leader) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if !m.state.IsInitialized() && !m.config.InitialSlots.IsEmpty() {
-		// If this tenure does not commit the entry, the next one proposes it again.
+		// If this leader term does not commit the entry, the next one proposes it again.
 		entry := &protocol.Entry{Kind: protocol.KindInitialize, Slots: &m.config.InitialSlots}
 		leader.Propose(encodeProposal(entry), func(replica.Outcome, any) {})
 	}

@@ -49,7 +49,7 @@ type pacer struct {
 
 // takeSample returns the mean latency since the previous sample, or 0 if the shard was idle.
 func (p *pacer) takeSample(now time.Time, stats shard.CommitStats) (latency time.Duration) {
-	// The counters restart with each tenure.
+	// The counters restart with each leader term.
 	count, total := int64(stats.BatchCount-p.last.BatchCount), stats.TotalLatency-p.last.TotalLatency
 	if count > 0 && total > 0 && (p.lastAt.IsZero() || float64(count) >= minBatchesPerSecond*now.Sub(p.lastAt).Seconds()) {
 		latency = total / time.Duration(count)

@@ -89,7 +89,7 @@ func (t *snapshotTransfer) stageTable(ctx context.Context, start, end storage.Cu
 		blockBytes = smallBlockBytes
 	}
 	chain, err := t.mover.dialStageChain(ctx, t.spec.Destination, stageRequest{
-		Table: table.tableID, Successors: t.stream.greeting.Replicas, IsCacheable: isSmall,
+		Table: table.tableID, Successors: t.stream.handshake.Replicas, IsCacheable: isSmall,
 	})
 	if err != nil {
 		return stageResult{err: err}

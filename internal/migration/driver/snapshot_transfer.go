@@ -64,7 +64,7 @@ func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec) (
 	}
 	t.estimatedBytes = m.shard.Store().EstimateBytes(spec.Slots)
 	// A table must reach every replica, whereas an inline chunk needs only a quorum.
-	mayStage := !t.stream.greeting.HasInactiveReplica && t.estimatedBytes >= minStagedBytes
+	mayStage := !t.stream.handshake.HasInactiveReplica && t.estimatedBytes >= minStagedBytes
 	for !t.sent.IsSnapshotComplete {
 		// An abbreviated cursor may repeat keys, which a table must not.
 		if cursor := decodeCursor(t.sent.KeyCursor); mayStage && cursor.Slot != storage.ScriptSlot && !cursor.IsAbbreviated() {

@@ -17,7 +17,7 @@ import (
 )
 
 // An import stream carries frames, each a big-endian 32-bit length and a body. The destination
-// sends a greeting and then one pacedAck for each encoded protocol.Entry of the source, in
+// sends a handshake and then one pacedAck for each encoded protocol.Entry of the source, in
 // order. transport.WireVersion versions it.
 const (
 	frameHeaderBytes = 4
@@ -25,8 +25,8 @@ const (
 	maxFrameBytes = 72 << 20
 )
 
-// greeting says whether the replica leads the destination.
-type greeting struct {
+// handshake says whether the replica leads the destination.
+type handshake struct {
 	IsLeader bool   `json:"is_leader"`
 	Leader   string `json:"leader"`
 	Term     uint64 `json:"term"`
@@ -51,8 +51,8 @@ type stream struct {
 	reader      *bufio.Reader
 	readBuffer  []byte
 	writeBuffer []byte
-	// greeting is set on a dialed import stream.
-	greeting greeting
+	// handshake is set on a dialed import stream.
+	handshake handshake
 }
 
 func newStream(connection net.Conn) *stream {
@@ -74,7 +74,7 @@ func (m *Mover) dialImportStream(ctx context.Context, spec *api.MigrationSpec) (
 		}
 		stopClosing := context.AfterFunc(attempt, func() { connection.Close() })
 		connected := newStream(connection)
-		hello := &connected.greeting
+		hello := &connected.handshake
 		if err := connected.readJSON(hello); err != nil {
 			return nil, err
 		}
@@ -92,7 +92,7 @@ func (m *Mover) dialImportStream(ctx context.Context, spec *api.MigrationSpec) (
 }
 
 func (s *stream) writeEntry(entry *protocol.Entry) error {
-	failpoint.Reach(StepSend, string(entry.Kind))
+	failpoint.RunHook(StepSend, string(entry.Kind))
 	return s.writeFrame(entry.AppendHeader(s.beginFrame()), entry.Payload)
 }
 

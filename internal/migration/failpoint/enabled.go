@@ -19,8 +19,8 @@ type barrier struct {
 // barriers maps the Name of each enabled failpoint to its barrier.
 var barriers sync.Map
 
-// Reach blocks while the failpoint is enabled.
-func Reach(step, subject string) {
+// RunHook blocks while the failpoint is enabled.
+func RunHook(step, subject string) {
 	if enabled, isEnabled := barriers.Load(Name{step, subject}); isEnabled {
 		enabled.(*barrier).isReached.Store(true)
 		<-enabled.(*barrier).disabled

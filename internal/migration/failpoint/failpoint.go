@@ -1,5 +1,5 @@
 // Package failpoint lets a test stop a process at a named step, inject a fault there, and let it
-// continue. Without the build tag "failpoints", Reach does nothing and no method is served.
+// continue. Without the build tag "failpoints", RunHook does nothing and no method is served.
 package failpoint
 
 import (

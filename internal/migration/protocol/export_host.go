@@ -15,13 +15,13 @@ type Changes struct {
 	IsTruncated bool
 }
 
-// ExportHost is the environment of an Exporter, for one tenure of the source's leader. No method
+// ExportHost is the environment of an Exporter, for one leader term of the source's leader. No method
 // waits for another process or calls back into the Exporter; each names the event that follows it.
 type ExportHost interface {
 	// GetExport returns the applied record. HandleRecordChange follows an applied outcome.
 	GetExport() Export
 	// Propose appends entry to the source's log, after all effects so far. HandleApplied follows,
-	// unless the tenure ends.
+	// unless the leader term ends.
 	Propose(entry *Entry)
 	// ReadChanges reads the applied entries after start, until the payload has about maxBytes.
 	ReadChanges(start Position, maxBytes int) (Changes, error)
@@ -41,7 +41,7 @@ type ExportHost interface {
 	StopSnapshot()
 
 	// HoldWrites stops all new effects on the moving slots. HandleDrained follows once the earlier
-	// ones have applied, or else HandleBuildInProgress, unless ReleaseHold comes first.
+	// ones have applied, or else HandleMultiEntryWriteInProgress, unless ReleaseHold comes first.
 	HoldWrites()
 	// HoldReads extends the hold to reads. It fails if one is still running at deadline.
 	HoldReads(deadline time.Time) error

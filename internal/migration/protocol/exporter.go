@@ -44,8 +44,8 @@ type request struct {
 	isTruncated bool
 }
 
-// Exporter drives one export on the source's leader, for one tenure. Its methods must not be called
-// concurrently. The caller drops it when the tenure ends or the export record is purged.
+// Exporter drives one export on the source's leader, for one leader term. Its methods must not be called
+// concurrently. The caller drops it when the leader term ends or the export record is purged.
 type Exporter struct {
 	host   ExportHost
 	spec   *api.MigrationSpec

@@ -22,8 +22,8 @@ type cutover struct {
 	// heldAt is zero unless writes are held.
 	heldAt   time.Time
 	deadline time.Time
-	// buildsDelayedAt is zero unless the last hold met a build and left new builds delayed.
-	buildsDelayedAt time.Time
+	// multiEntryWritesDelayedAt is zero unless the last hold met a multi-entry write and left new ones delayed.
+	multiEntryWritesDelayedAt time.Time
 }
 
 // streamChanges pipelines batches while the stream lags, and sends one round at a time otherwise.
@@ -93,19 +93,19 @@ func (e *Exporter) HandleDrained(now time.Time) {
 	e.sendMessages()
 }
 
-// HandleBuildInProgress reports that no hold began, because a command is building a large key in
+// HandleMultiEntryWriteInProgress reports that no hold began, because a command is building a large key in
 // several entries. New builds stay delayed until ReleaseHold.
-func (e *Exporter) HandleBuildInProgress(now time.Time) {
+func (e *Exporter) HandleMultiEntryWriteInProgress(now time.Time) {
 	e.now = now
 	if e.phase != phaseHolding {
 		return
 	}
 	e.phase, e.sendAt, e.cutover.heldAt = phaseStreaming, now.Add(tickInterval), time.Time{}
-	if e.cutover.buildsDelayedAt.IsZero() {
-		e.cutover.buildsDelayedAt = now
+	if e.cutover.multiEntryWritesDelayedAt.IsZero() {
+		e.cutover.multiEntryWritesDelayedAt = now
 	}
-	if now.Sub(e.cutover.buildsDelayedAt) >= e.limits.BuildTimeout {
-		e.abortExport("a command has been building a large key in the moving slots for %v", e.limits.BuildTimeout)
+	if now.Sub(e.cutover.multiEntryWritesDelayedAt) >= e.limits.MultiEntryWriteTimeout {
+		e.abortExport("a command has been building a large key in the moving slots for %v", e.limits.MultiEntryWriteTimeout)
 	}
 }
 
@@ -166,10 +166,10 @@ func (e *Exporter) abandonHold(cause string) {
 }
 
 func (e *Exporter) releaseHold() {
-	if !e.cutover.heldAt.IsZero() || !e.cutover.buildsDelayedAt.IsZero() {
+	if !e.cutover.heldAt.IsZero() || !e.cutover.multiEntryWritesDelayedAt.IsZero() {
 		e.host.ReleaseHold()
 		e.status.PauseMicros = e.measurePause()
-		e.cutover.heldAt, e.cutover.buildsDelayedAt = time.Time{}, time.Time{}
+		e.cutover.heldAt, e.cutover.multiEntryWritesDelayedAt = time.Time{}, time.Time{}
 	}
 }
 

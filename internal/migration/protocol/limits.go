@@ -13,8 +13,8 @@ type Limits struct {
 	HoldTimeout time.Duration
 	// MaxHoldAttempts is the number of holds after which the export aborts.
 	MaxHoldAttempts int
-	// BuildTimeout is how long a cutover waits for a command that builds a large key.
-	BuildTimeout time.Duration
+	// MultiEntryWriteTimeout is how long a cutover waits for a command that builds a large key.
+	MultiEntryWriteTimeout time.Duration
 	// MaxBatchBytes bounds one ImportChanges entry, and MaxBatchesInFlight the unacknowledged ones.
 	MaxBatchBytes      int
 	MaxBatchesInFlight int
@@ -39,17 +39,17 @@ type Limits struct {
 // NewDefaultLimits returns the limits that docs/migration.md states.
 func NewDefaultLimits() Limits {
 	return Limits{
-		HoldTimeout:         100 * time.Millisecond,
-		MaxHoldAttempts:     10,
-		BuildTimeout:        time.Minute,
-		MaxBatchBytes:       1 << 20,
-		MaxBatchesInFlight:  4,
-		MaxFinalChangeBytes: 32 << 10,
-		AckTimeout:          time.Second,
-		SnapshotTimeout:     4 * time.Second,
-		StallTimeout:        30 * time.Second,
-		MaxLogBytes:         8 << 30,
-		MaxThrottleDuration: 10 * time.Minute,
+		HoldTimeout:            100 * time.Millisecond,
+		MaxHoldAttempts:        10,
+		MultiEntryWriteTimeout: time.Minute,
+		MaxBatchBytes:          1 << 20,
+		MaxBatchesInFlight:     4,
+		MaxFinalChangeBytes:    32 << 10,
+		AckTimeout:             time.Second,
+		SnapshotTimeout:        4 * time.Second,
+		StallTimeout:           30 * time.Second,
+		MaxLogBytes:            8 << 30,
+		MaxThrottleDuration:    10 * time.Minute,
 	}
 }
 

@@ -17,7 +17,7 @@ const operationBytes = smallOperationBytes
 
 var errInjected = errors.New("injected failure")
 
-// simulatedStream is an ordered connection to one tenure of the destination.
+// simulatedStream is an ordered connection to one leader term of the destination.
 type simulatedStream struct {
 	peer                *simulatedLeader
 	sendTail, replyTail time.Time
@@ -208,7 +208,7 @@ func (x *simulatedExport) HoldWrites() {
 		})
 	}
 	if x.world.drawFault() {
-		postIfCurrent(x.exporter.HandleBuildInProgress)
+		postIfCurrent(x.exporter.HandleMultiEntryWriteInProgress)
 		return
 	}
 	x.leader.heldSlots = x.leader.heldSlots.Union(x.record.Spec.Slots)

@@ -23,7 +23,7 @@ type simulatedShard struct {
 	importFreeAt time.Time
 }
 
-// simulatedLeader is one tenure. Once deposed it commits nothing, but it keeps running on a frozen
+// simulatedLeader is one leader term. Once deposed it commits nothing, but it keeps running on a frozen
 // copy of the state until it learns of that.
 type simulatedLeader struct {
 	shard                *simulatedShard
@@ -83,7 +83,7 @@ func (l *simulatedLeader) propose(apply func(*simulatedLeader)) {
 	})
 }
 
-// proposeEntry calls done only if the entry commits in this tenure.
+// proposeEntry calls done only if the entry commits in this leader term.
 func (l *simulatedLeader) proposeEntry(entry *Entry, done func(Ack)) {
 	decoded, err := DecodeEntry(entry.Append(nil))
 	require.NoError(l.shard.world.t, err)

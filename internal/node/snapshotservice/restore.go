@@ -30,7 +30,7 @@ func (s *Service) executeOnSlots(requests []shard.Request) (response api.Restore
 	}
 	for i, result := range results {
 		switch {
-		case result.Status != shard.Executed || result.Ticket.Wait() != shard.Confirmed:
+		case result.Status != shard.Executed || result.CommitFuture.Wait() != shard.Confirmed:
 		case result.Err != nil:
 			response.Refusal = result.Err.Error()
 		default:
@@ -118,8 +118,8 @@ func (s *Service) serveRestoreScripts(_ context.Context, request api.RestoreScri
 	} else if s.isDiskFull() {
 		return api.RestoreResponse{IsDiskFull: true}, nil
 	}
-	ticket, err := leader.RestoreScripts(request.Puts)
-	if err == nil && ticket.Wait() == shard.Confirmed {
+	future, err := leader.RestoreScripts(request.Puts)
+	if err == nil && future.Wait() == shard.Confirmed {
 		response.Committed = s.getSlotRoles().Owned
 	}
 	return response, err

@@ -44,7 +44,7 @@ func CreateTemporary(parentDirectory string, layout Layout) (_ *Temporary, err e
 // Abandon kills every process and keeps the directory.
 func (t *Temporary) Abandon() error {
 	defer t.ports.Release()
-	return errors.Join(t.Kill(t.Processes...), replica.RemoveWitnesses(t.Directory))
+	return errors.Join(t.Kill(t.Processes...), replica.RemoveDurabilityMarkers(t.Directory))
 }
 
 // Destroy kills every process and deletes the directory.

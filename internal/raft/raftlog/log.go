@@ -25,7 +25,7 @@ var ErrClosed = errors.New("the Raft log is closed")
 // Options configures a Log. Only Directory is required.
 type Options struct {
 	Directory string
-	// Owner separates the witnesses of processes that share /dev/shm and use the same Directory in
+	// Owner separates the durability markers of processes that share /dev/shm and use the same Directory in
 	// different mount namespaces. It must be the same at each restart, and for every copy of the log.
 	Owner  string
 	FS     vfs.FS
@@ -38,18 +38,18 @@ type Options struct {
 	MaxRecycledBytes int64
 }
 
-// Log is safe for concurrent use. Only Append, SaveMetadata, Reset, StartWitness, Load, Truncate,
+// Log is safe for concurrent use. Only Append, SaveMetadata, Reset, StartDurabilityMarker, Load, Truncate,
 // ReleaseRecycledFiles and Close wait for I/O.
 type Log struct {
-	options  Options
-	files    *filePool
-	currency Currency
-	closing  chan struct{}
+	options   Options
+	files     *filePool
+	freshness Freshness
+	closing   chan struct{}
 
 	// writeMutex serializes batches. It is taken before the other locks.
-	writeMutex sync.Mutex
-	writer     segmentWriter
-	witness    *witness // nil until StartWitness
+	writeMutex       sync.Mutex
+	writer           segmentWriter
+	durabilityMarker *durabilityMarker // nil until StartDurabilityMarker
 
 	// fileMutex is held shared while a segment is read, and exclusively to close one.
 	fileMutex sync.RWMutex
@@ -79,7 +79,7 @@ func (s *segment) getEndMark() mark { return mark{salt: s.header.salt, length: u
 func (s *segment) getEndAddress() int64 { return s.address + s.length }
 
 // Open recovers the longest intact suffix of the log in options.Directory, which it creates if
-// needed. Damage is not an error here: it shows as a later base, or as CurrencyStale.
+// needed. Damage is not an error here: it shows as a later base, or as FreshnessStale.
 func Open(options Options) (*Log, error) {
 	if options.FS == nil {
 		options.FS = vfs.Default
@@ -111,7 +111,7 @@ func (l *Log) Close() error {
 	defer l.writeMutex.Unlock()
 	l.fileMutex.Lock()
 	defer l.fileMutex.Unlock()
-	err := errors.Join(l.writer.close(), l.witness.close())
+	err := errors.Join(l.writer.close(), l.durabilityMarker.close())
 	l.mutex.Lock()
 	segments := l.segments
 	l.segments, l.index, l.cache = nil, entryIndex{base: l.index.getLastPosition()}, tailCache{}

@@ -27,7 +27,7 @@ const testSegmentBytes = 16 << 10
 
 func makeOptions(t testing.TB, fileSystem vfs.FS) Options {
 	directory := filepath.Join(t.TempDir(), "log")
-	t.Cleanup(func() { require.NoError(t, RemoveWitnesses(directory)) })
+	t.Cleanup(func() { require.NoError(t, RemoveDurabilityMarkers(directory)) })
 	return Options{
 		Directory: directory, FS: fileSystem, Logger: slog.New(slog.DiscardHandler),
 		CacheBytes: 4 << 10, MaxSegmentBytes: testSegmentBytes, MaxRecycledBytes: 8 * testSegmentBytes,
@@ -267,12 +267,12 @@ func TestTruncateKeepsTheMarginAndRecyclesFiles(t *testing.T) {
 	require.Zero(t, countRecycled())
 }
 
-func TestWitnessDetectsEveryLoss(t *testing.T) {
+func TestDurabilityMarkerDetectsEveryLoss(t *testing.T) {
 	options := makeOptions(t, vfs.Default)
-	checkCurrency := func(expected Currency) {
+	checkFreshness := func(expected Freshness) {
 		t.Helper()
 		l := openLog(t, options)
-		require.Equal(t, expected, l.GetCurrency())
+		require.Equal(t, expected, l.GetFreshness())
 		readPositions(t, l)
 		require.NoError(t, l.Close())
 	}
@@ -280,39 +280,39 @@ func TestWitnessDetectsEveryLoss(t *testing.T) {
 		require.NoError(t, os.RemoveAll(to))
 		require.NoError(t, os.CopyFS(to, os.DirFS(from)))
 	}
-	checkCurrency(CurrencyUnknown)
+	checkFreshness(FreshnessUnknown)
 	l := openLog(t, options)
 	appendEntries(t, l, 1, 3)
-	require.NoError(t, l.StartWitness())
+	require.NoError(t, l.StartDurabilityMarker())
 	oldCopy, currentCopy := options.Directory+".old", options.Directory+".current"
 	copyDirectory(options.Directory, oldCopy)
 	appendEntries(t, l, 1, 1)
 	path, length := listSegmentPaths(t, l)[0], l.segments[0].length
 	require.NoError(t, l.Close())
 	copyDirectory(options.Directory, currentCopy)
-	checkCurrency(CurrencyProven)
+	checkFreshness(FreshnessProven)
 
 	copyDirectory(oldCopy, options.Directory)
-	checkCurrency(CurrencyStale)
-	// A fork of the old copy is longer than the witnessed log, and still not current.
+	checkFreshness(FreshnessStale)
+	// A fork of the old copy is longer than the marked log, and still not current.
 	l = openLog(t, options)
 	appendEntries(t, l, 2, 50)
 	require.NoError(t, l.Close())
-	checkCurrency(CurrencyStale)
+	checkFreshness(FreshnessStale)
 
 	for offset := int64(0); offset < length; offset += 13 {
 		copyDirectory(currentCopy, options.Directory)
 		flipBit(t, path, offset)
-		checkCurrency(CurrencyStale)
+		checkFreshness(FreshnessStale)
 	}
 	copyDirectory(currentCopy, options.Directory)
 	require.NoError(t, os.Truncate(path, length-1))
-	checkCurrency(CurrencyStale)
+	checkFreshness(FreshnessStale)
 
-	require.NoError(t, RemoveWitnesses(options.Directory+"x"))
-	checkCurrency(CurrencyStale)
-	require.NoError(t, RemoveWitnesses(filepath.Dir(options.Directory)))
-	checkCurrency(CurrencyUnknown)
+	require.NoError(t, RemoveDurabilityMarkers(options.Directory+"x"))
+	checkFreshness(FreshnessStale)
+	require.NoError(t, RemoveDurabilityMarkers(filepath.Dir(options.Directory)))
+	checkFreshness(FreshnessUnknown)
 }
 
 func TestDamagedSegmentFailsReadsAndMovesTheBase(t *testing.T) {

@@ -113,12 +113,12 @@ func (s *scannedSegment) scanBatch(scanner *recordScanner) error {
 }
 
 func (l *Log) recoverSegments(sequences []uint64) error {
-	witnessed, hasWitness := readWitness(l.options.Directory, l.options.Owner)
-	if hasWitness {
-		l.currency = CurrencyStale
+	marked, hasDurabilityMarker := readDurabilityMarker(l.options.Directory, l.options.Owner)
+	if hasDurabilityMarker {
+		l.freshness = FreshnessStale
 	} else {
-		// An ownerless witness, from an earlier version, may be another log's: a mismatch proves nothing.
-		witnessed, hasWitness = readWitness(l.options.Directory, "")
+		// An ownerless durability marker, from an earlier version, may be another log's: a mismatch proves nothing.
+		marked, hasDurabilityMarker = readDurabilityMarker(l.options.Directory, "")
 	}
 	l.writer.nextSequence = 1
 	var lastBatchStart int64
@@ -134,8 +134,8 @@ func (l *Log) recoverSegments(sequences []uint64) error {
 			unusedNames = append(unusedNames, name)
 			continue
 		}
-		if hasWitness && witnessed.salt == scanned.header.salt && witnessed.length <= uint64(scanned.length) {
-			l.currency = CurrencyProven
+		if hasDurabilityMarker && marked.salt == scanned.header.salt && marked.length <= uint64(scanned.length) {
+			l.freshness = FreshnessProven
 		}
 		// Unused files at the end are prepared segments, which the writer replaces.
 		l.obsoleteNames, unusedNames = append(l.obsoleteNames, unusedNames...), nil

@@ -162,7 +162,7 @@ func (l *Log) syncBatch(b batch) error {
 	if err := w.file.SyncData(); err != nil {
 		return err
 	}
-	if err := l.witness.writeMark(mark{salt: salt, length: uint64(w.blocks.getLength())}); err != nil {
+	if err := l.durabilityMarker.writeMark(mark{salt: salt, length: uint64(w.blocks.getLength())}); err != nil {
 		return err
 	}
 	l.publishBatch(b, w.blocks.getLength())

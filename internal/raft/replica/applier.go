@@ -81,7 +81,7 @@ func (r *Replica) applyQueuedEntries() error {
 
 	r.mutex.Lock()
 	r.appliedIndex, r.applyTicks, r.proposals = appliedIndex, -1, r.proposals[resolvedCount:]
-	var tenure *Tenure
+	var leaderTerm *LeaderTerm
 	if r.node != nil {
 		for _, request := range requests {
 			r.dispatchResponses(request)
@@ -89,15 +89,15 @@ func (r *Replica) applyQueuedEntries() error {
 		if r.leadership.isDraining {
 			r.continueTransfer()
 		}
-		tenure = r.beginTenureIfDue()
-		if r.leadership.pendingChangeIndex != 0 || tenure != nil {
+		leaderTerm = r.beginLeaderTermIfDue()
+		if r.leadership.pendingChangeIndex != 0 || leaderTerm != nil {
 			r.reconcileMembership()
 		}
 	}
 	r.processAndUnlock()
-	if tenure != nil {
+	if leaderTerm != nil {
 		r.notifyLeaderObserver()
-		r.config.StateMachine.StartTenure(tenure)
+		r.config.StateMachine.StartLeaderTerm(leaderTerm)
 	}
 	return nil
 }

@@ -23,13 +23,13 @@ type discardingMachine struct {
 
 func (m discardingMachine) Apply(index uint64, _ []byte) any { return m.ListMachine.Apply(index, nil) }
 
-func startBenchmarkGroup(b *testing.B) *replica.Tenure {
+func startBenchmarkGroup(b *testing.B) *replica.LeaderTerm {
 	g := replicatest.Start(b, replicatest.Options{Configure: func(node *replicatest.Node, config *replica.Config) {
 		config.StateMachine, config.Logger = discardingMachine{node.Machine}, slog.New(slog.DiscardHandler)
 	}})
 	g.WaitForVoters()
-	_, tenure := g.WaitForTenure()
-	return tenure
+	_, leaderTerm := g.WaitForLeaderTerm()
+	return leaderTerm
 }
 
 func readCPUTime(b *testing.B) time.Duration {
@@ -70,10 +70,10 @@ func measureOperations(b *testing.B, concurrency int, operation func() error) {
 func BenchmarkCommit(b *testing.B) {
 	for _, c := range []struct{ byteCount, concurrency int }{{256, 1}, {16 << 10, 2}, {256 << 10, 2}, {1 << 20, 4}} {
 		b.Run(fmt.Sprintf("bytes=%d/inflight=%d", c.byteCount, c.concurrency), func(b *testing.B) {
-			tenure, data := startBenchmarkGroup(b), []byte(makeValue(c.byteCount))
+			leaderTerm, data := startBenchmarkGroup(b), []byte(makeValue(c.byteCount))
 			b.SetBytes(int64(len(data)))
 			measureOperations(b, c.concurrency, func() error {
-				_, err := tenure.ProposeAndWait(b.Context(), data)
+				_, err := leaderTerm.ProposeAndWait(b.Context(), data)
 				return err
 			})
 		})
@@ -81,6 +81,6 @@ func BenchmarkCommit(b *testing.B) {
 }
 
 func BenchmarkConfirm(b *testing.B) {
-	tenure := startBenchmarkGroup(b)
-	measureOperations(b, 1, func() error { return tenure.ConfirmAndWait(b.Context()) })
+	leaderTerm := startBenchmarkGroup(b)
+	measureOperations(b, 1, func() error { return leaderTerm.ConfirmAndWait(b.Context()) })
 }

@@ -16,7 +16,7 @@ import (
 // MaxProposalBytes limits the data of one entry.
 const MaxProposalBytes = 80 << 20
 
-// Errors of a Replica and a Tenure.
+// Errors of a Replica and a LeaderTerm.
 var (
 	ErrNotLeader      = errors.New("the replica is not the leader")
 	ErrDropped        = errors.New("the proposal was dropped and never applies")
@@ -25,7 +25,7 @@ var (
 	ErrClosed         = errors.New("the replica is closed")
 )
 
-// StateMachine is the replicated state. Apply, Snapshot, Restore and StartTenure run on one
+// StateMachine is the replicated state. Apply, Snapshot, Restore and StartLeaderTerm run on one
 // goroutine, the apply goroutine. No method is called under a lock of the replica.
 type StateMachine interface {
 	// GetAppliedIndex returns the index of the last entry that the state reflects.
@@ -44,9 +44,9 @@ type StateMachine interface {
 	// network stream: if it fails, Restore returns the error and keeps the previous state.
 	// index may be lower than the applied index.
 	Restore(index uint64, reader io.Reader) error
-	// StartTenure is called once an entry of the leader's own term and everything proposed earlier
-	// has applied. The tenure may have ended already.
-	StartTenure(tenure *Tenure)
+	// StartLeaderTerm is called once an entry of the leader's own term and everything proposed earlier
+	// has applied. The leader term may have ended already.
+	StartLeaderTerm(leaderTerm *LeaderTerm)
 	// ObserveLeader reports the leader's peer address, or "" while it is unknown. Calls are
 	// ordered, and may skip intermediate values. It must not block.
 	ObserveLeader(peerAddress string, term uint64)
@@ -144,14 +144,14 @@ type MemberStatus struct {
 	IsActive bool `json:"is_active"`
 }
 
-// Outcome is the fate of a proposal.
+// Outcome is the result of a proposal.
 type Outcome int
 
 // Outcomes.
 const (
 	// Committed means that the entry has been applied.
 	Committed Outcome = iota + 1
-	// Dropped means that neither the entry nor a later one of its tenure ever applies.
+	// Dropped means that neither the entry nor a later one of its leader term ever applies.
 	Dropped
 	// Unknown means that the entry may still apply.
 	Unknown

@@ -69,12 +69,12 @@ func TestFailedSyncStopsTheReplicaWithoutAcknowledging(t *testing.T) {
 	t.Parallel()
 	g, disks := startWithFaultyDisks(t)
 	values := commitValues(t, g, 5, 100)
-	leader, tenure := g.WaitForTenure()
+	leader, leaderTerm := g.WaitForLeaderTerm()
 	followers := g.ListOthers(leader)
 	for _, follower := range followers {
 		disks[follower.Index].isSyncFailing.Store(true)
 	}
-	require.Equal(t, replica.Unknown, <-proposeValue(tenure, "on one disk"))
+	require.Equal(t, replica.Unknown, <-proposeValue(leaderTerm, "on one disk"))
 	for _, follower := range followers {
 		require.ErrorIs(t, <-disks[follower.Index].fatalErrors, syscall.EIO)
 		require.Equal(t, replica.RoleRecovering, follower.Replica.GetStatus().Role)
@@ -88,9 +88,9 @@ func TestFailedSyncStopsTheReplicaWithoutAcknowledging(t *testing.T) {
 func TestStalledLeaderHandsOverLeadership(t *testing.T) {
 	t.Parallel()
 	g, disks := startWithFaultyDisks(t)
-	leader, tenure := g.WaitForTenure()
+	leader, leaderTerm := g.WaitForLeaderTerm()
 	disks[leader.Index].stall.Lock()
-	outcomes := proposeValue(tenure, "stalled")
+	outcomes := proposeValue(leaderTerm, "stalled")
 	values := commitValues(t, g, 20, 100, leader)
 	require.Equal(t, replica.Unknown, <-outcomes)
 	disks[leader.Index].stall.Unlock()
@@ -111,9 +111,9 @@ func TestStalledFollowerDelaysNoCommit(t *testing.T) {
 func TestDiskWithoutSpaceCostsOnlyTime(t *testing.T) {
 	t.Parallel()
 	g, disks := startWithFaultyDisks(t)
-	leader, tenure := g.WaitForTenure()
+	leader, leaderTerm := g.WaitForLeaderTerm()
 	disks[leader.Index].isOutOfSpace.Store(true)
-	proposeValue(tenure, "without space")
+	proposeValue(leaderTerm, "without space")
 	values := commitValues(t, g, 20, 100, leader)
 	disks[leader.Index].isOutOfSpace.Store(false)
 	requireReplicated(t, g, values)
@@ -125,7 +125,7 @@ func TestGroupIsFullOnlyWithoutAQuorumThatHasSpace(t *testing.T) {
 	g, disks := startWithFaultyDisks(t)
 	first := g.WaitForLeader()
 	disks[first.Index].isInReserve.Store(true)
-	second, _ := g.WaitForTenure(first)
+	second, _ := g.WaitForLeaderTerm(first)
 	require.False(t, second.Replica.IsDiskFull())
 
 	third := g.ListOthers(first, second)[0]

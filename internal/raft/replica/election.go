@@ -75,7 +75,7 @@ func (r *Replica) scheduleFirstCampaign() {
 	delay := restartDelay
 	if len(r.metadata.Membership.listVoters()) == 1 {
 		delay = 0
-	} else if r.isPristine() {
+	} else if r.isAtGenesis() {
 		delay = bootstrapDelay
 	}
 	r.election = electionState{}
@@ -177,7 +177,7 @@ func (r *Replica) admitPreVote(senderID uint64, candidate raftlog.Position) bool
 		}
 	case candidate == r.last && isCampaigning && r.metadata.MemberID < senderID && e.attemptCount <= preferenceAttempts:
 		return false
-	case !e.hasYielded && !r.isPristine():
+	case !e.hasYielded && !r.isAtGenesis():
 		e.hasYielded = true
 		r.scheduleCampaign(yieldDuration + rand.N(yieldDuration))
 	}

@@ -71,13 +71,13 @@ func (r *Replica) tickFencing() {
 	}
 	if isIncomplete || r.fencing.unpublishedTicks >= republishTicks {
 		r.fencing.unpublishedTicks = 0
-		r.fencing.checkSignal.raise()
+		r.fencing.checkSignal.notify()
 	}
 }
 
-// checkGenerationBeforeTenure defers the tenure of a new leader that may have missed a forced
+// checkGenerationBeforeLeaderTerm defers the leader term of a new leader that may have missed a forced
 // recovery. Its earlier checks may precede the end of a partition. The mutex must be held.
-func (r *Replica) checkGenerationBeforeTenure() {
+func (r *Replica) checkGenerationBeforeLeaderTerm() {
 	if !r.fencing.isRestarted && r.election.leaderlessTicks < outOfContactTicks {
 		return
 	}
@@ -89,7 +89,7 @@ func (r *Replica) checkGenerationBeforeTenure() {
 		defer r.mutex.Unlock()
 		if ctx.Err() == nil {
 			r.leadership.isCheckingGeneration = false
-			r.applySignal.raise()
+			r.applySignal.notify()
 		}
 	})
 }
@@ -162,7 +162,7 @@ func (r *Replica) fenceIfSuperseded(ctx context.Context, newest generationRecord
 		if err := r.saveMetadata(updated); err != nil {
 			r.stopFatally(err)
 		}
-		r.recoverySignal.raise()
+		r.recoverySignal.notify()
 		return nil
 	})
 }

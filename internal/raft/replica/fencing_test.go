@@ -13,15 +13,15 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
 )
 
-// tenureCounter counts the tenures of a ListMachine.
-type tenureCounter struct {
+// leaderTermCounter counts the leader terms of a ListMachine.
+type leaderTermCounter struct {
 	*replicatest.ListMachine
 	count *atomic.Int64
 }
 
-func (c tenureCounter) StartTenure(tenure *replica.Tenure) {
+func (c leaderTermCounter) StartLeaderTerm(leaderTerm *replica.LeaderTerm) {
 	c.count.Add(1)
-	c.ListMachine.StartTenure(tenure)
+	c.ListMachine.StartLeaderTerm(leaderTerm)
 }
 
 // recoveryFixture is a group of three replicas and one registry.
@@ -32,9 +32,9 @@ type recoveryFixture struct {
 	registryPath string
 	survivor     *replicatest.Node
 	// oldNodes are the replicas that the forced recovery leaves out. The first was the leader.
-	oldNodes     []*replicatest.Node
-	tenureCounts [3]atomic.Int64
-	values       []string
+	oldNodes         []*replicatest.Node
+	leaderTermCounts [3]atomic.Int64
+	values           []string
 }
 
 func startRecoveryFixture(t *testing.T) *recoveryFixture {
@@ -42,7 +42,7 @@ func startRecoveryFixture(t *testing.T) *recoveryFixture {
 	f := &recoveryFixture{t: t, registryPath: filepath.Join(t.TempDir(), "generations.json")}
 	f.Group = replicatest.Create(t, replicatest.Options{SpareCount: 1, UsesProxies: true, Configure: func(node *replicatest.Node, config *replica.Config) {
 		config.Registries = []string{f.registry.Address}
-		config.StateMachine = tenureCounter{node.Machine, &f.tenureCounts[node.Index]}
+		config.StateMachine = leaderTermCounter{node.Machine, &f.leaderTermCounts[node.Index]}
 	}})
 	f.registry = f.Nodes[3]
 	f.restartRegistry()
@@ -68,7 +68,7 @@ func (f *recoveryFixture) partitionOldNodes(peer *replicatest.Node) (unblock fun
 func (f *recoveryFixture) killOldNodes() {
 	for _, node := range f.oldNodes {
 		node.Kill()
-		f.tenureCounts[node.Index].Store(0)
+		f.leaderTermCounts[node.Index].Store(0)
 	}
 }
 
@@ -88,13 +88,13 @@ func (f *recoveryFixture) waitUntilFenced() {
 		replicatest.WaitUntil(f.t, "the old replica is fenced", func() bool {
 			return strings.Contains(node.Replica.GetStatus().Detail, "a forced recovery has superseded")
 		})
-		require.Nil(f.t, node.Machine.GetTenure())
+		require.Nil(f.t, node.Machine.GetLeaderTerm())
 	}
 }
 
-func (f *recoveryFixture) requireNoOldTenure() {
+func (f *recoveryFixture) requireNoOldLeaderTerm() {
 	for _, node := range f.oldNodes {
-		require.Zero(f.t, f.tenureCounts[node.Index].Load(), "node %d has served", node.Index)
+		require.Zero(f.t, f.leaderTermCounts[node.Index].Load(), "node %d has served", node.Index)
 	}
 }
 
@@ -120,13 +120,13 @@ func TestRestartedOldReplicasAskTheRegistryAndStayFenced(t *testing.T) {
 	f.partitionOldNodes(f.survivor)
 	f.openOldNodes()
 	f.waitUntilFenced()
-	f.requireNoOldTenure()
+	f.requireNoOldLeaderTerm()
 
 	f.killOldNodes()
 	f.partitionOldNodes(f.registry)
 	f.openOldNodes()
 	f.waitUntilFenced()
-	f.requireNoOldTenure()
+	f.requireNoOldLeaderTerm()
 	f.Network.Heal()
 	f.requireRejoined()
 }

@@ -29,10 +29,10 @@ func makeValue(byteCount int) string {
 func commitValues(t testing.TB, g *replicatest.Group, count, byteCount int, excluded ...*replicatest.Node) (values []string) {
 	t.Helper()
 	for len(values) < count {
-		_, tenure := g.WaitForTenure(excluded...)
+		_, leaderTerm := g.WaitForLeaderTerm(excluded...)
 		for len(values) < count {
 			value := makeValue(byteCount)
-			if _, err := tenure.ProposeAndWait(t.Context(), []byte(value)); err != nil {
+			if _, err := leaderTerm.ProposeAndWait(t.Context(), []byte(value)); err != nil {
 				break
 			}
 			values = append(values, value)
@@ -67,9 +67,9 @@ func requireReplicated(t testing.TB, g *replicatest.Group, acknowledged ...[]str
 }
 
 // proposeValue returns a channel for the outcome.
-func proposeValue(tenure *replica.Tenure, value string) <-chan replica.Outcome {
+func proposeValue(leaderTerm *replica.LeaderTerm, value string) <-chan replica.Outcome {
 	outcomes := make(chan replica.Outcome, 2)
-	tenure.Propose([]byte(value), func(outcome replica.Outcome, _ any) { outcomes <- outcome })
+	leaderTerm.Propose([]byte(value), func(outcome replica.Outcome, _ any) { outcomes <- outcome })
 	return outcomes
 }
 

@@ -26,10 +26,10 @@ type leadershipState struct {
 	// ctx is cancelled when the leadership ends.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// tenure is nil until the leader has applied its whole log, and during a transfer.
-	tenure    *Tenure
-	readRound uint64
-	// isCheckingGeneration defers the first tenure; see checkGenerationBeforeTenure.
+	// leaderTerm is nil until the leader has applied its whole log, and during a transfer.
+	leaderTerm *LeaderTerm
+	readRound  uint64
+	// isCheckingGeneration defers the first leader term; see checkGenerationBeforeLeaderTerm.
 	isCheckingGeneration bool
 
 	transferee    uint64
@@ -49,11 +49,11 @@ func (r *Replica) beginLeadership() {
 	l.ctx, l.cancel = context.WithCancel(r.lifetime)
 	l.recentCommits[0] = r.last.Index
 	l.requests.joins = map[string]uint64{}
-	r.checkGenerationBeforeTenure()
+	r.checkGenerationBeforeLeaderTerm()
 }
 
 func (r *Replica) endLeadership() {
-	r.endTenure()
+	r.endLeaderTerm()
 	if r.leadership.cancel != nil {
 		r.leadership.cancel()
 	}
@@ -72,7 +72,7 @@ func (r *Replica) tickLeader() {
 		} else {
 			r.logger.Warn("the leadership transfer timed out")
 			l.transferee, l.isDraining = 0, false
-			r.applySignal.raise()
+			r.applySignal.notify()
 			r.announceChange()
 		}
 	} else if r.appender.writeTicks >= stalledWriteTicks || r.applyTicks >= stalledApplyTicks {
@@ -128,7 +128,7 @@ func (r *Replica) chooseTransferee(address string) (id, matchIndex uint64) {
 }
 
 func (r *Replica) beginTransfer(transferee uint64) {
-	r.endTenure()
+	r.endLeaderTerm()
 	r.leadership.transferee, r.leadership.transferTicks = transferee, 0
 	r.continueTransfer()
 }
@@ -141,7 +141,7 @@ func (r *Replica) continueTransfer() {
 }
 
 // TransferLeadership hands leadership to the voter at peerAddress, or to the best one if that is
-// empty, and waits for the new leader. The tenure ends only once the voter has caught up.
+// empty, and waits for the new leader. The leader term ends only once the voter has caught up.
 func (r *Replica) TransferLeadership(ctx context.Context, peerAddress string) error {
 	hasBegun := false
 	return r.waitUntil(ctx, func() (bool, error) {
@@ -201,7 +201,7 @@ func (r *Replica) SetMembers(ctx context.Context, peerAddresses []string) error 
 // reconcileMembership proposes the next membership change, if one is needed and none is pending.
 func (r *Replica) reconcileMembership() {
 	l, current := &r.leadership, &r.metadata.Membership
-	if l.tenure == nil || l.pendingChangeIndex > r.appliedIndex {
+	if l.leaderTerm == nil || l.pendingChangeIndex > r.appliedIndex {
 		return
 	}
 	l.pendingChangeIndex = 0

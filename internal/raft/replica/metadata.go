@@ -114,7 +114,7 @@ func (r *Replica) openLog() error {
 	_, r.last = r.log.GetBounds()
 	_, statErr := r.config.FS.Stat(getDamagedDirectory(r.config.Directory))
 	r.recovery.hasHistory = statErr == nil || r.config.StateMachine.GetAppliedIndex() > genesis.Index
-	r.recovery.isStale = r.metadata.MemberID != 0 && r.log.GetCurrency() == raftlog.CurrencyStale
+	r.recovery.isStale = r.metadata.MemberID != 0 && r.log.GetFreshness() == raftlog.FreshnessStale
 	if r.recovery.isStale {
 		r.logger.Warn("the Raft log has lost acknowledged writes; the replica will rejoin as a new member", "last_index", r.last.Index)
 	}
@@ -147,9 +147,9 @@ func (r *Replica) recoverMetadata() (isUsable bool, err error) {
 	appliedIndex := r.config.StateMachine.GetAppliedIndex()
 	base, last := r.log.GetBounds()
 	if pending := r.metadata.PendingSnapshot; pending != nil && pending.Position.Index == appliedIndex && appliedIndex >= base.Index {
-		// The witness must follow the reset, which discards the segment that it points to.
-		if r.log.GetCurrency() == raftlog.CurrencyProven {
-			err = r.log.StartWitness()
+		// The durability marker must follow the reset, which discards the segment that it points to.
+		if r.log.GetFreshness() == raftlog.FreshnessProven {
+			err = r.log.StartDurabilityMarker()
 		}
 		if err = errors.Join(err, r.finishSnapshot()); err != nil {
 			return false, err

@@ -288,7 +288,7 @@ func (r *Replica) adoptConnection(c *connection, recipientID uint64) bool {
 	r.dropConnection(r.network.accepted[c.memberID])
 	r.network.accepted[c.memberID] = c
 	if l := r.network.links[c.memberID]; l != nil && l.connection == nil {
-		l.redialSignal.raise()
+		l.redialSignal.notify()
 	}
 	return true
 }

@@ -17,7 +17,7 @@ const (
 	// maxInflightBytes also bounds what a heartbeat waits behind on a slow link.
 	maxInflightBytes = 16 << 20
 	maxApplyingBytes = 8 << 20
-	// maxUncommittedBytes ends the tenure of a proposer that has no backpressure of its own.
+	// maxUncommittedBytes ends the leader term of a proposer that has no backpressure of its own.
 	maxUncommittedBytes = 512 << 20
 )
 
@@ -46,7 +46,7 @@ func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 
 // startProvenNode starts a replica whose log holds everything that its member ID has acknowledged.
 func (r *Replica) startProvenNode() error {
-	if err := r.log.StartWitness(); err != nil {
+	if err := r.log.StartDurabilityMarker(); err != nil {
 		return err
 	}
 	return r.startNode(raftlog.Position{})
@@ -153,10 +153,10 @@ func (r *Replica) processAndUnlock() {
 
 func (r *Replica) wakeWorkers(work followUp) {
 	if work.needsAppend {
-		r.appendSignal.raise()
+		r.appendSignal.notify()
 	}
 	if work.needsApply {
-		r.applySignal.raise()
+		r.applySignal.notify()
 	}
 }
 

@@ -42,11 +42,11 @@ func (r *Replica) serveProbe(_ context.Context, request probeRequest) (report, e
 		// An acknowledgement still buffered there must not count after this report.
 		r.dropConnection(l.connection)
 	}
-	if request.MemberID != 0 && (r.metadata.MemberID == 0 && r.config.MayBootstrap || r.isPristine() && r.isFirstPeer()) {
+	if request.MemberID != 0 && (r.metadata.MemberID == 0 && r.config.MayBootstrap || r.isAtGenesis() && r.isFirstPeer()) {
 		r.recovery.noteProgress(request.MemberID, r.recoverySignal)
 	}
 	if request.IsLeader && !r.isLeader() {
-		r.fencing.checkSignal.raise()
+		r.fencing.checkSignal.notify()
 	}
 	r.processAndUnlock()
 	return r.makeReport(request.MemberID)
@@ -60,7 +60,7 @@ func (r *Replica) isFirstPeer() bool {
 func (s *recoveryState) noteProgress(memberID uint64, recoverySignal signal) {
 	if !slices.Contains(s.bootstrappedIDs, memberID) && len(s.bootstrappedIDs) < maxNotedPeers {
 		s.bootstrappedIDs = append(s.bootstrappedIDs, memberID)
-		recoverySignal.raise()
+		recoverySignal.notify()
 	}
 }
 
@@ -68,7 +68,7 @@ func (r *Replica) makeReport(askingID uint64) (report, error) {
 	r.mutex.Lock()
 	own := report{
 		Address: r.config.Endpoint.GetAddress(), MemberID: r.metadata.MemberID, Peers: sortAddresses(r.config.Peers),
-		IsFresh: (r.metadata.MemberID == 0 || r.isPristine() && !r.recovery.isStale) && !r.recovery.hasHistory,
+		IsFresh: (r.metadata.MemberID == 0 || r.isAtGenesis() && !r.recovery.isStale) && !r.recovery.hasHistory,
 		IsStale: r.recovery.isStale, Term: r.state.Term, Last: r.last, Membership: r.metadata.Membership, IsLeader: r.isLeader(),
 		SupersededBy: r.metadata.SupersededBy,
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
 )
 
-// history records what the proposers and readers of all tenures were told.
+// history records what the proposers and readers of all leader terms were told.
 type history struct {
 	mutex     sync.Mutex
 	committed []string
@@ -24,7 +24,7 @@ type history struct {
 	staleReadCount     int
 }
 
-// loadedMachine proposes and reads for the whole of each tenure.
+// loadedMachine proposes and reads for the whole of each leader term.
 type loadedMachine struct {
 	*replicatest.ListMachine
 	history *history
@@ -32,11 +32,11 @@ type loadedMachine struct {
 	stop    <-chan struct{}
 }
 
-func (m loadedMachine) StartTenure(tenure *replica.Tenure) {
-	m.ListMachine.StartTenure(tenure)
+func (m loadedMachine) StartLeaderTerm(leaderTerm *replica.LeaderTerm) {
+	m.ListMachine.StartLeaderTerm(leaderTerm)
 	m.workers.Go(func() {
-		for tenure.Context().Err() == nil {
-			m.proposeAndRead(tenure)
+		for leaderTerm.Context().Err() == nil {
+			m.proposeAndRead(leaderTerm)
 			select {
 			case <-m.stop:
 				return
@@ -46,10 +46,10 @@ func (m loadedMachine) StartTenure(tenure *replica.Tenure) {
 	})
 }
 
-func (m loadedMachine) proposeAndRead(tenure *replica.Tenure) {
+func (m loadedMachine) proposeAndRead(leaderTerm *replica.LeaderTerm) {
 	h, value := m.history, makeValue(500)
 	m.workers.Add(2)
-	tenure.Propose([]byte(value), func(outcome replica.Outcome, result any) {
+	leaderTerm.Propose([]byte(value), func(outcome replica.Outcome, result any) {
 		defer m.workers.Done()
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
@@ -64,7 +64,7 @@ func (m loadedMachine) proposeAndRead(tenure *replica.Tenure) {
 	expectedLength := h.acknowledgedLength
 	h.mutex.Unlock()
 	readLength := len(m.GetValues())
-	tenure.Confirm(func(isConfirmed bool) {
+	leaderTerm.Confirm(func(isConfirmed bool) {
 		defer m.workers.Done()
 		h.mutex.Lock()
 		defer h.mutex.Unlock()

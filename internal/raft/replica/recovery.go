@@ -44,10 +44,10 @@ func (r *Replica) isProven() bool {
 	return r.node != nil && !r.recovery.isStale && r.recovery.voteFloor == raftlog.Position{}
 }
 
-// isPristine reports whether the replica has bootstrapped and has seen no election.
-func (r *Replica) isPristine() bool { return r.last == genesis && r.state.Term == genesis.Term }
+// isAtGenesis reports whether the replica has bootstrapped and has seen no election.
+func (r *Replica) isAtGenesis() bool { return r.last == genesis && r.state.Term == genesis.Term }
 
-// checkLogAgainstLeader catches a loss that no witness showed, before Raft panics or loops on it.
+// checkLogAgainstLeader catches a loss that no durability marker showed, before Raft panics or loops on it.
 func (r *Replica) checkLogAgainstLeader(message *raftpb.Message) (isConsistent bool) {
 	if message.GetTerm() < r.state.Term {
 		return true
@@ -64,12 +64,12 @@ func (r *Replica) checkLogAgainstLeader(message *raftpb.Message) (isConsistent b
 	}
 	if r.recovery.isStale {
 		r.logger.Error("the Raft log contradicts the leader; the replica will rejoin as a new member")
-		r.recoverySignal.raise()
+		r.recoverySignal.notify()
 	}
 	return !r.recovery.isStale
 }
 
-// finishProof starts the witness once the durable log has reached the vote floor.
+// finishProof starts the durability marker once the durable log has reached the vote floor.
 func (r *Replica) finishProof() {
 	r.mutex.Lock()
 	_, durable := r.log.GetBounds()
@@ -79,7 +79,7 @@ func (r *Replica) finishProof() {
 	if !isReached {
 		return
 	}
-	if err := r.log.StartWitness(); err != nil {
+	if err := r.log.StartDurabilityMarker(); err != nil {
 		r.stopFatally(err)
 	}
 	r.mutex.Lock()
@@ -100,7 +100,7 @@ func (r *Replica) runRecovery() {
 	c := &recoverer{Replica: r}
 	for interval := minProbeInterval; ; interval = min(2*interval, maxProbeInterval) {
 		r.mutex.Lock()
-		isNeeded := r.node == nil || r.recovery.isStale || r.softState.Lead == raft.None && (r.isPristine() || r.election.leaderlessTicks >= probeAfterTicks)
+		isNeeded := r.node == nil || r.recovery.isStale || r.softState.Lead == raft.None && (r.isAtGenesis() || r.election.leaderlessTicks >= probeAfterTicks)
 		r.mutex.Unlock()
 		var retry <-chan time.Time
 		if !isNeeded {
@@ -198,7 +198,7 @@ func (c *recoverer) recordWait(detail string, input recoveryInput) {
 		c.logger.Info("the replica is recovering", "detail", detail)
 	}
 	c.recovery.detail = detail
-	if c.node != nil && c.isPristine() && c.isFirstPeer() &&
+	if c.node != nil && c.isAtGenesis() && c.isFirstPeer() &&
 		!slices.ContainsFunc(c.config.Peers[1:], func(address string) bool { return input.peers[address].MemberID == 0 }) {
 		c.beginCampaign()
 	}

@@ -43,7 +43,7 @@ func eraseDisk(t *testing.T, node *replicatest.Node) {
 func losePower(t *testing.T, nodes ...*replicatest.Node) {
 	for _, node := range nodes {
 		node.Kill()
-		require.NoError(t, replica.RemoveWitnesses(node.Directory))
+		require.NoError(t, replica.RemoveDurabilityMarkers(node.Directory))
 	}
 }
 
@@ -191,7 +191,7 @@ func TestPowerLossOfAllReplicasWithOneDamagedDisk(t *testing.T) {
 			requireReplicated(t, g, values)
 			g.WaitForVoters()
 
-			replicatest.WaitUntil(t, "the replicas have witnesses again", func() bool {
+			replicatest.WaitUntil(t, "the replicas have durability markers again", func() bool {
 				return damaged.Replica.GetStatus().IsDiskProven && lagging.Replica.GetStatus().IsDiskProven
 			})
 			for _, node := range g.Nodes {

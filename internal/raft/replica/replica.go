@@ -96,7 +96,7 @@ type signal chan struct{}
 
 func newSignal() signal { return make(signal, 1) }
 
-func (s signal) raise() {
+func (s signal) notify() {
 	select {
 	case s <- struct{}{}:
 	default:
@@ -123,7 +123,7 @@ func Open(config Config) (*Replica, error) {
 	}
 	r.lifetime, r.cancel = context.WithCancelCause(context.Background())
 	r.fencing = newFencingState(r.metadata.MemberID != 0)
-	if r.metadata.MemberID != 0 && r.metadata.SupersededBy == 0 && r.log.GetCurrency() == raftlog.CurrencyProven {
+	if r.metadata.MemberID != 0 && r.metadata.SupersededBy == 0 && r.log.GetFreshness() == raftlog.FreshnessProven {
 		if err := r.startProvenNode(); err != nil {
 			r.cancel(err)
 			return nil, errors.Join(err, r.log.Close())
@@ -274,9 +274,11 @@ func (r *Replica) awaitSignal(s signal) bool {
 
 // Destroy deletes the files of a closed replica, which was opened with directory and endpoint.
 func Destroy(directory string, endpoint *transport.Endpoint) error {
-	return errors.Join(os.RemoveAll(directory), os.RemoveAll(getDamagedDirectory(directory)), raftlog.RemoveWitness(directory, endpoint.GetIdentity()))
+	return errors.Join(os.RemoveAll(directory), os.RemoveAll(getDamagedDirectory(directory)), raftlog.RemoveDurabilityMarker(directory, endpoint.GetIdentity()))
 }
 
-// RemoveWitnesses deletes the tmpfs witnesses of all replicas in or below rootDirectory, as a reboot
+// RemoveDurabilityMarkers deletes the tmpfs durability markers of all replicas in or below rootDirectory, as a reboot
 // does. After that each of them needs its peers to prove that its disk is current.
-func RemoveWitnesses(rootDirectory string) error { return raftlog.RemoveWitnesses(rootDirectory) }
+func RemoveDurabilityMarkers(rootDirectory string) error {
+	return raftlog.RemoveDurabilityMarkers(rootDirectory)
+}

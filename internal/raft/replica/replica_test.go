@@ -17,7 +17,7 @@ import (
 func TestFirstPeerLeadsANewGroup(t *testing.T) {
 	t.Parallel()
 	g := replicatest.Start(t, replicatest.Options{})
-	leader, _ := g.WaitForTenure()
+	leader, _ := g.WaitForLeaderTerm()
 	require.Equal(t, g.Peers[0], leader.Address)
 	requireReplicated(t, g, commitValues(t, g, 20, 10))
 	for _, node := range g.Nodes {
@@ -30,7 +30,7 @@ func TestSingleReplicaCommitsAndRestarts(t *testing.T) {
 	g := replicatest.Start(t, replicatest.Options{ReplicaCount: 1})
 	values := commitValues(t, g, 10, 10)
 	g.Nodes[0].Close()
-	require.NoError(t, replica.RemoveWitnesses(g.Nodes[0].Directory))
+	require.NoError(t, replica.RemoveDurabilityMarkers(g.Nodes[0].Directory))
 	g.Nodes[0].Open()
 	requireReplicated(t, g, values)
 }
@@ -38,18 +38,18 @@ func TestSingleReplicaCommitsAndRestarts(t *testing.T) {
 func TestPipelinedProposalsCommitInOrderWithResults(t *testing.T) {
 	t.Parallel()
 	g := replicatest.Start(t, replicatest.Options{})
-	_, tenure := g.WaitForTenure()
+	_, leaderTerm := g.WaitForLeaderTerm()
 	var pending sync.WaitGroup
 	var values []string
 	var results, expected []any
 	for i := range 3000 {
 		values, expected = append(values, makeValue(i%50*i%9000)), append(expected, i+1)
 		pending.Add(2)
-		tenure.Propose([]byte(values[i]), func(_ replica.Outcome, result any) {
+		leaderTerm.Propose([]byte(values[i]), func(_ replica.Outcome, result any) {
 			results = append(results, result)
 			pending.Done()
 		})
-		tenure.Confirm(func(bool) { pending.Done() })
+		leaderTerm.Confirm(func(bool) { pending.Done() })
 	}
 	pending.Wait()
 	require.Equal(t, expected, results)
@@ -59,14 +59,14 @@ func TestPipelinedProposalsCommitInOrderWithResults(t *testing.T) {
 func TestCommitNoticeFollowsTheApplyOfAllEarlierEntries(t *testing.T) {
 	t.Parallel()
 	g := replicatest.Start(t, replicatest.Options{})
-	leader, tenure := g.WaitForTenure()
+	leader, leaderTerm := g.WaitForLeaderTerm()
 	var values []string
 	var noticeCount, wrongNoticeCount atomic.Int32
 	replicatest.WaitUntil(t, "five notices have arrived", func() bool {
 		for range 50 {
 			index, value := len(values), makeValue(100)
 			values = append(values, value)
-			tenure.ProposeWithCommitNotice([]byte(value), func(data []byte) {
+			leaderTerm.ProposeWithCommitNotice([]byte(value), func(data []byte) {
 				if string(data) != value || len(leader.Machine.GetValues()) < index {
 					wrongNoticeCount.Add(1)
 				}
@@ -85,14 +85,14 @@ func TestLargeEntryIsReplicated(t *testing.T) {
 	requireReplicated(t, g, commitValues(t, g, 1, 40<<20))
 }
 
-func TestOversizedProposalIsDroppedAndEndsTheTenure(t *testing.T) {
+func TestOversizedProposalIsDroppedAndEndsTheLeaderTerm(t *testing.T) {
 	t.Parallel()
 	g := replicatest.Start(t, replicatest.Options{})
-	_, tenure := g.WaitForTenure()
-	_, err := tenure.ProposeAndWait(t.Context(), make([]byte, replica.MaxProposalBytes+1))
+	_, leaderTerm := g.WaitForLeaderTerm()
+	_, err := leaderTerm.ProposeAndWait(t.Context(), make([]byte, replica.MaxProposalBytes+1))
 	require.ErrorIs(t, err, replica.ErrDropped)
-	require.Equal(t, replica.Dropped, <-proposeValue(tenure, "later"))
-	require.ErrorIs(t, tenure.ConfirmAndWait(t.Context()), replica.ErrNotLeader)
+	require.Equal(t, replica.Dropped, <-proposeValue(leaderTerm, "later"))
+	require.ErrorIs(t, leaderTerm.ConfirmAndWait(t.Context()), replica.ErrNotLeader)
 	requireReplicated(t, g)
 	require.NotContains(t, g.Nodes[0].Machine.GetValues(), "later")
 }
@@ -115,12 +115,12 @@ func TestIdleGroupKeepsItsLeaderAndNoticesSilence(t *testing.T) {
 	t.Parallel()
 	g := replicatest.Start(t, replicatest.Options{UsesProxies: true})
 	g.WaitForVoters()
-	leader, tenure := g.WaitForTenure()
+	leader, leaderTerm := g.WaitForLeaderTerm()
 	time.Sleep(3 * time.Second) // Long enough for the idle tick rates.
-	require.NoError(t, tenure.Context().Err())
+	require.NoError(t, leaderTerm.Context().Err())
 	g.Isolate(leader)
 	values := commitValues(t, g, 1, 10, leader)
-	<-tenure.Context().Done()
+	<-leaderTerm.Context().Done()
 	g.Network.Heal()
 	requireReplicated(t, g, values)
 }
@@ -141,11 +141,11 @@ func TestIsolatedLeaderNeitherConfirmsNorCommits(t *testing.T) {
 	t.Parallel()
 	g := replicatest.Start(t, replicatest.Options{UsesProxies: true})
 	g.WaitForVoters()
-	leader, tenure := g.WaitForTenure()
+	leader, leaderTerm := g.WaitForLeaderTerm()
 	g.Isolate(leader)
-	outcomes := proposeValue(tenure, "isolated")
-	require.ErrorIs(t, tenure.ConfirmAndWait(t.Context()), replica.ErrNotLeader)
-	require.Error(t, tenure.Context().Err())
+	outcomes := proposeValue(leaderTerm, "isolated")
+	require.ErrorIs(t, leaderTerm.ConfirmAndWait(t.Context()), replica.ErrNotLeader)
+	require.Error(t, leaderTerm.Context().Err())
 	values := commitValues(t, g, 5, 10, leader)
 	require.Equal(t, replica.Unknown, <-outcomes)
 	g.Network.Heal()
@@ -236,24 +236,24 @@ func TestTransferLeadership(t *testing.T) {
 	g := replicatest.Start(t, replicatest.Options{})
 	// A follower cannot campaign while it applies the membership change that ends the bootstrap.
 	requireReplicated(t, g)
-	leader, tenure := g.WaitForTenure()
+	leader, leaderTerm := g.WaitForLeaderTerm()
 	target := g.ListOthers(leader)[1]
 	require.ErrorIs(t, target.Replica.TransferLeadership(t.Context(), ""), replica.ErrNotLeader)
 	require.ErrorContains(t, leader.Replica.TransferLeadership(t.Context(), "127.0.0.1:1"), "no voter")
 
-	outcomes := proposeValue(tenure, "in flight")
+	outcomes := proposeValue(leaderTerm, "in flight")
 	require.NoError(t, leader.Replica.TransferLeadership(t.Context(), target.Address))
-	require.Error(t, tenure.Context().Err())
+	require.Error(t, leaderTerm.Context().Err())
 	require.Equal(t, replica.Committed, <-outcomes)
 	require.Equal(t, target, g.WaitForLeader())
 	requireReplicated(t, g, []string{"in flight"})
 }
 
-func TestFailedTransferStartsANewTenure(t *testing.T) {
+func TestFailedTransferStartsANewLeaderTerm(t *testing.T) {
 	t.Parallel()
 	g := replicatest.Start(t, replicatest.Options{UsesProxies: true})
 	g.WaitForVoters()
-	leader, tenure := g.WaitForTenure()
+	leader, leaderTerm := g.WaitForLeaderTerm()
 	target := g.ListOthers(leader)[0]
 	replicatest.WaitUntil(t, "a transfer has begun", func() bool {
 		g.Network.Heal()
@@ -262,11 +262,11 @@ func TestFailedTransferStartsANewTenure(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
 		require.Error(t, leader.Replica.TransferLeadership(ctx, target.Address))
-		return tenure.Context().Err() != nil
+		return leaderTerm.Context().Err() != nil
 	})
-	next, nextTenure := g.WaitForTenure(target)
+	next, nextLeaderTerm := g.WaitForLeaderTerm(target)
 	require.Equal(t, leader, next)
-	require.Equal(t, tenure.GetTerm(), nextTenure.GetTerm())
+	require.Equal(t, leaderTerm.GetTerm(), nextLeaderTerm.GetTerm())
 }
 
 func TestSetMembersReplacesTheLeaderAndADeadReplica(t *testing.T) {

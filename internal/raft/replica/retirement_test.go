@@ -38,7 +38,7 @@ func TestRetiringLeaderLearnsTheOutcomeOfItsProposals(t *testing.T) {
 	}})
 	requireReplicated(t, g, commitValues(t, g, 3, 10))
 	g.WaitForVoters()
-	leader, tenure := g.WaitForTenure()
+	leader, leaderTerm := g.WaitForLeaderTerm()
 	followers := g.ListOthers(leader)
 
 	// The leader retires as soon as it has applied the new list of addresses.
@@ -61,7 +61,7 @@ func TestRetiringLeaderLearnsTheOutcomeOfItsProposals(t *testing.T) {
 		disks[followers[2].Index].stall.Unlock()
 	})
 	defer resumeDisks()
-	outcomes := proposeValue(tenure, "open at the retirement")
+	outcomes := proposeValue(leaderTerm, "open at the retirement")
 	replicatest.WaitUntil(t, "the transferee has stored the proposal", func() bool {
 		status := retiring.GetStatus()
 		return slices.ContainsFunc(status.Members, func(m replica.MemberStatus) bool {
@@ -69,7 +69,7 @@ func TestRetiringLeaderLearnsTheOutcomeOfItsProposals(t *testing.T) {
 		})
 	})
 	resumeApply()
-	<-tenure.Context().Done()
+	<-leaderTerm.Context().Done()
 	if !retiring.IsRaftTransferring() && retiring.GetStatus().Role == replica.RoleLeader {
 		resumeDisks() // After a premature transfer the disks stay stalled, and the outcome is unknown.
 	}

@@ -33,7 +33,7 @@ func (r *Replica) findMemberAddress(id uint64) string {
 func (r *Replica) publishLeader() {
 	if view := (leaderView{r.findMemberAddress(r.softState.Lead), r.state.Term}); view != *r.leader.Load() {
 		r.leader.Store(&view)
-		r.leaderSignal.raise()
+		r.leaderSignal.notify()
 		r.announceChange()
 	}
 }

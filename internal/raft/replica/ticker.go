@@ -61,7 +61,7 @@ func (r *Replica) scheduleMaintenance(elapsedTicks int) {
 	t := &r.ticker
 	if t.unmaintainedTicks += elapsedTicks; t.unmaintainedTicks >= idleMaintenanceTicks || r.hasMaintenanceWork() {
 		t.maintainedIndex, t.unmaintainedTicks = r.appliedIndex, 0
-		r.maintenanceSignal.raise()
+		r.maintenanceSignal.notify()
 	}
 }
 
@@ -114,7 +114,7 @@ func (r *Replica) tickNode() {
 		r.tickFollower()
 	default:
 		if e.leaderlessTicks++; e.leaderlessTicks == probeAfterTicks {
-			r.recoverySignal.raise()
+			r.recoverySignal.notify()
 		}
 	}
 }

@@ -276,7 +276,7 @@ func runBitOp(c *Context) error {
 		if err != nil {
 			return err
 		}
-		record.Payload = bytes.Clone(record.Payload) // it must outlive a spill
+		record.Payload = bytes.Clone(record.Payload) // it must outlive a partial commit
 		sources[index], length = keyspace.NewStringReader(&record, 0, record.Count), max(length, record.Count)
 	}
 	destination := c.Lookup(c.Args[2])
@@ -285,7 +285,7 @@ func runBitOp(c *Context) error {
 		return nil
 	}
 	operand := make([]byte, min(length, keyspace.ChunkBytes))
-	return c.BuildString(&destination, length, c.GetSpillFunc(), func(result []byte) {
+	return c.BuildString(&destination, length, c.GetPartialCommitFunc(), func(result []byte) {
 		if sources[0].ReadChunk(c.Txn, result); isUnary {
 			combine(result, result)
 		}

@@ -27,13 +27,13 @@ type Host interface {
 	StoreEvictableScript(sha string, body []byte) error
 	FlushScripts() error
 
-	// Spill commits the effects of c.Txn so far, which clients cannot observe,
+	// CommitPart commits the effects of c.Txn so far, which clients cannot observe,
 	// as their own log entry, lets other commands of the slot run, and continues
 	// with an empty Txn. From the first call on, no other command changes the keys
-	// that listKeys returns, or any key of the slot if it returns nil. Spill is
+	// that listKeys returns, or any key of the slot if it returns nil. CommitPart is
 	// never called while c.IsNested. The host must honor c.SweepAtMillis and
 	// c.ModifiedKeys even if the command fails afterwards.
-	Spill(c *Context, listKeys func() [][]byte) error
+	CommitPart(c *Context, listKeys func() [][]byte) error
 }
 
 // Context is the state of one transaction: a command, an EXEC or a script. It
@@ -47,7 +47,7 @@ type Context struct {
 	Reply *resp.Writer
 	Host  Host
 	// IsNested is set inside MULTI or a script, where a command can neither
-	// block, spill nor stream its reply.
+	// block, commit a part nor stream its reply.
 	IsNested bool
 
 	// onceArgs holds the arguments of ONCE while it runs the command that it wraps,
@@ -69,17 +69,17 @@ func (c *Context) Run(command *Command, args [][]byte) error {
 	return err
 }
 
-// GetSpillFunc returns the argument for keyspace.Transaction.StartBuild, for a
+// GetPartialCommitFunc returns the argument for keyspace.Transaction.StartMultiEntryWrite, for a
 // command that uses only the keys in its arguments.
-func (c *Context) GetSpillFunc() keyspace.SpillFunc {
-	return c.getSpillFuncLocking((*Context).listDeclaredKeys)
+func (c *Context) GetPartialCommitFunc() keyspace.PartialCommitFunc {
+	return c.getPartialCommitFuncLocking((*Context).listDeclaredKeys)
 }
 
-func (c *Context) getSpillFuncLocking(listKeys func(*Context) [][]byte) keyspace.SpillFunc {
+func (c *Context) getPartialCommitFuncLocking(listKeys func(*Context) [][]byte) keyspace.PartialCommitFunc {
 	if c.IsNested {
 		return nil
 	}
-	return func() error { return c.Host.Spill(c, func() [][]byte { return listKeys(c) }) }
+	return func() error { return c.Host.CommitPart(c, func() [][]byte { return listKeys(c) }) }
 }
 
 func (c *Context) listDeclaredKeys() [][]byte {
@@ -92,7 +92,7 @@ func (c *Context) listDeclaredKeys() [][]byte {
 }
 
 // SweepSlot deletes up to maxKeys expired keys, and the remains of unfinished
-// builds. It returns when to sweep the slot again, or 0 if nothing is pending.
+// multi-entry writes. It returns when to sweep the slot again, or 0 if nothing is pending.
 func SweepSlot(c *Context, maxKeys int) (nextMillis int64) { return c.Sweep(maxKeys) }
 
 // CountKeys returns the number of keys in the slot of c.Txn.

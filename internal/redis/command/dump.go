@@ -50,7 +50,7 @@ func runDump(c *Context) error {
 			return add(rdb.Element{Member: entry.Member, Score: entry.Score})
 		})
 	case keyspace.TypeHash:
-		hash, err := c.openTable(keyspace.TypeHash)
+		hash, err := c.openMemberMap(keyspace.TypeHash)
 		if err != nil {
 			return err
 		}
@@ -148,10 +148,10 @@ func runRestore(c *Context) error {
 	return nil
 }
 
-// rebuiltCollection is a keyspace.List, Table or SortedSet.
+// rebuiltCollection is a keyspace.List, MemberMap or SortedSet.
 type rebuiltCollection interface {
-	StartRebuild(keyspace.SpillFunc)
-	SpillIfNeeded() error
+	StartRebuild(keyspace.PartialCommitFunc)
+	CommitPartIfNeeded() error
 	Commit()
 }
 
@@ -181,22 +181,22 @@ func (c *Context) restoreValue(record keyspace.Record, decoder *rdb.Decoder) err
 			return !exists
 		}
 	default:
-		table := c.NewTable(record, keyspace.TypeHash)
+		memberMap := c.NewMemberMap(record, keyspace.TypeHash)
 		if decoder.Kind == rdb.Set {
-			table = c.NewTable(record, keyspace.TypeSet)
+			memberMap = c.NewMemberMap(record, keyspace.TypeSet)
 		}
-		collection, add = &table, func(element rdb.Element) bool {
-			field := table.Find(element.Member)
-			table.Store(&field, element.Value, element.ExpireAtMillis)
+		collection, add = &memberMap, func(element rdb.Element) bool {
+			field := memberMap.Find(element.Member)
+			memberMap.Store(&field, element.Value, element.ExpireAtMillis)
 			return !field.Exists
 		}
 	}
-	collection.StartRebuild(c.GetSpillFunc())
+	collection.StartRebuild(c.GetPartialCommitFunc())
 	err := decoder.VisitElements(func(element rdb.Element) error {
 		if !add(element) {
 			return rdb.ErrMalformed
 		}
-		return collection.SpillIfNeeded()
+		return collection.CommitPartIfNeeded()
 	})
 	if err == nil {
 		collection.Commit()

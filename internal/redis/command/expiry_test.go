@@ -110,9 +110,9 @@ func TestManyExpiredFieldsAreDeletedInBoundedEntries(t *testing.T) {
 	require.EqualValues(t, start+2, executor.Sweep("h", 100))
 	require.LessOrEqual(t, countOperations(executor), 210)
 
-	spillCount := 0
-	executor.OnSpill = func() error { spillCount++; return nil }
+	partialCommitCount := 0
+	executor.OnPartialCommit = func() error { partialCommitCount++; return nil }
 	executor.Require("hgetall h", "[kept kept]")
-	require.Greater(t, spillCount, 1)
+	require.Greater(t, partialCommitCount, 1)
 	require.Zero(t, executor.CountStorageKeys("h")["m"], "the remaining field is packed again")
 }

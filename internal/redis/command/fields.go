@@ -12,13 +12,13 @@ import (
 
 const samplingNote = "Picks from a large collection are approximately uniform."
 
-// openTable opens the hash or set at the first key, without expired fields.
-func (c *Context) openTable(valueType keyspace.Type) (keyspace.Table, error) {
-	table, err := c.OpenTable(c.Args[1], valueType)
-	if err == nil && table.HasExpiredFields() {
-		err = table.DeleteExpiredFields(c.GetSpillFunc())
+// openMemberMap opens the hash or set at the first key, without expired fields.
+func (c *Context) openMemberMap(valueType keyspace.Type) (keyspace.MemberMap, error) {
+	memberMap, err := c.OpenMemberMap(c.Args[1], valueType)
+	if err == nil && memberMap.HasExpiredFields() {
+		err = memberMap.DeleteExpiredFields(c.GetPartialCommitFunc())
 	}
-	return table, err
+	return memberMap, err
 }
 
 // fieldFormat is the shape of a reply that lists fields.
@@ -56,7 +56,7 @@ func (f fieldFormat) writeField(w *resp.Writer, name, value []byte) {
 	}
 }
 
-// fieldSource is a keyspace.TableReader or a keyspace.Sampler.
+// fieldSource is a keyspace.MemberMapReader or a keyspace.Sampler.
 type fieldSource interface {
 	Next(storage.Reader) bool
 	Name() []byte
@@ -74,13 +74,13 @@ func (c *Context) writeFields(source fieldSource, fieldCount int64, format field
 	}, version)
 }
 
-func (c *Context) writeTable(table *keyspace.Table, format fieldFormat) error {
-	if !table.IsPacked() {
-		fields := table.NewReader()
-		return c.writeFields(&fields, table.Count, format, table.Version)
+func (c *Context) writeMemberMap(memberMap *keyspace.MemberMap, format fieldFormat) error {
+	if !memberMap.IsPacked() {
+		fields := memberMap.NewReader()
+		return c.writeFields(&fields, memberMap.Count, format, memberMap.Version)
 	}
-	format.writeHeader(c.Reply, table.Count)
-	fields := table.NewReader()
+	format.writeHeader(c.Reply, memberMap.Count)
+	fields := memberMap.NewReader()
 	for fields.Next(nil) {
 		format.writeField(c.Reply, fields.Name(), fields.Value())
 	}
@@ -89,39 +89,39 @@ func (c *Context) writeTable(table *keyspace.Table, format fieldFormat) error {
 
 func newListingHandler(valueType keyspace.Type, format fieldFormat) func(*Context) error {
 	return func(c *Context) error {
-		table, err := c.openTable(valueType)
+		memberMap, err := c.openMemberMap(valueType)
 		if err != nil {
 			return err
 		}
-		return c.writeTable(&table, format)
+		return c.writeMemberMap(&memberMap, format)
 	}
 }
 
 func newContainsHandler(valueType keyspace.Type) func(*Context) error {
 	return func(c *Context) error {
-		table, err := c.openTable(valueType)
+		memberMap, err := c.openMemberMap(valueType)
 		if err != nil {
 			return err
 		}
-		c.WriteFlag(table.Find(c.Args[2]).Exists)
+		c.WriteFlag(memberMap.Find(c.Args[2]).Exists)
 		return nil
 	}
 }
 
 func newRemoveHandler(valueType keyspace.Type) func(*Context) error {
 	return func(c *Context) error {
-		table, err := c.openTable(valueType)
+		memberMap, err := c.openMemberMap(valueType)
 		if err != nil {
 			return err
 		}
-		table.LoadNames(c.Args[2:], 1)
-		oldCount := table.Count
+		memberMap.LoadNames(c.Args[2:], 1)
+		oldCount := memberMap.Count
 		for _, name := range c.Args[2:] {
-			field := table.Find(name)
-			table.Remove(&field)
+			field := memberMap.Find(name)
+			memberMap.Remove(&field)
 		}
-		c.Reply.WriteInt(oldCount - table.Count)
-		table.Commit()
+		c.Reply.WriteInt(oldCount - memberMap.Count)
+		memberMap.Commit()
 		return nil
 	}
 }
@@ -161,49 +161,49 @@ func newRandomHandler(valueType keyspace.Type) func(*Context) error {
 				return err
 			}
 		}
-		table, err := c.openTable(valueType)
+		memberMap, err := c.openMemberMap(valueType)
 		if err != nil {
 			return err
 		}
 		if !hasCount {
-			c.writeRandomName(&table)
+			c.writeRandomName(&memberMap)
 			return nil
 		}
-		fieldCount, format := min(count, table.Count), asNames
-		if count < 0 && table.Exists() {
+		fieldCount, format := min(count, memberMap.Count), asNames
+		if count < 0 && memberMap.Exists() {
 			fieldCount = -count
 		}
 		if hasValues {
 			format = asPairs
 		}
-		return c.writeFields(table.NewSampler(max(fieldCount, 0), count > 0), max(fieldCount, 0), format, table.Version)
+		return c.writeFields(memberMap.NewSampler(max(fieldCount, 0), count > 0), max(fieldCount, 0), format, memberMap.Version)
 	}
 }
 
 // writeRandomName replies with a random name and returns it, or replies with null.
-func (c *Context) writeRandomName(table *keyspace.Table) []byte {
-	sampler := table.NewSampler(min(1, table.Count), false)
+func (c *Context) writeRandomName(memberMap *keyspace.MemberMap) []byte {
+	sampler := memberMap.NewSampler(min(1, memberMap.Count), false)
 	exists := sampler.Next(c.Txn)
 	c.writeOptionalBulk(sampler.Name(), exists)
 	return sampler.Name()
 }
 
-func newTableScanHandler(valueType keyspace.Type) func(*Context) error {
+func newMemberMapScanHandler(valueType keyspace.Type) func(*Context) error {
 	return func(c *Context) error {
 		cursor, err := ParseCursor(c.Args[2])
 		if err != nil {
 			return err
 		}
-		table, err := c.openTable(valueType)
+		memberMap, err := c.openMemberMap(valueType)
 		if err != nil {
 			return err
 		}
 		options, err := ParseScanOptions(c.Args[3:], valueType)
-		if err != nil && table.Exists() {
+		if err != nil && memberMap.Exists() {
 			return err
 		}
 		var page ScanPage
-		cursor = table.Scan(cursor, options.Count, func(name, value []byte) {
+		cursor = memberMap.Scan(cursor, options.Count, func(name, value []byte) {
 			if !options.Matches(name) {
 				return
 			}

@@ -100,5 +100,5 @@ func runCopy(c *Context) error {
 	if c.WriteFlag(isAllowed); !isAllowed {
 		return nil
 	}
-	return c.Copy(&source, &destination, c.GetSpillFunc())
+	return c.Copy(&source, &destination, c.GetPartialCommitFunc())
 }

@@ -28,12 +28,12 @@ func init() {
 		&Command{Name: "hkeys", Arity: 2, Flags: ReadOnly, Keys: FirstKey, Handler: newListingHandler(hash, asNames), Complexity: inSize, Note: orderNote},
 		&Command{Name: "hvals", Arity: 2, Flags: ReadOnly, Keys: FirstKey, Handler: newListingHandler(hash, asValues), Complexity: inSize, Note: orderNote},
 		&Command{Name: "hrandfield", Arity: -2, Flags: ReadOnly, Keys: FirstKey, Handler: newRandomHandler(hash), Complexity: "O(N) in the count", Note: samplingNote},
-		&Command{Name: "hscan", Arity: -3, Flags: ReadOnly, Keys: FirstKey, Handler: newTableScanHandler(hash), Complexity: "O(N) in COUNT"},
+		&Command{Name: "hscan", Arity: -3, Flags: ReadOnly, Keys: FirstKey, Handler: newMemberMapScanHandler(hash), Complexity: "O(N) in COUNT"},
 	)
 }
 
 func runHGet(c *Context) error {
-	hash, err := c.openTable(keyspace.TypeHash)
+	hash, err := c.openMemberMap(keyspace.TypeHash)
 	if err != nil {
 		return err
 	}
@@ -43,13 +43,13 @@ func runHGet(c *Context) error {
 }
 
 func runHMGet(c *Context) error {
-	return c.replyPerField(c.Args[2:], func(_ *keyspace.Table, field keyspace.Field) {
+	return c.replyPerField(c.Args[2:], func(_ *keyspace.MemberMap, field keyspace.Field) {
 		c.writeOptionalBulk(field.Value, field.Exists)
 	})
 }
 
 func runHStrLen(c *Context) error {
-	hash, err := c.openTable(keyspace.TypeHash)
+	hash, err := c.openMemberMap(keyspace.TypeHash)
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func runHStrLen(c *Context) error {
 }
 
 func runHLen(c *Context) error {
-	hash, err := c.openTable(keyspace.TypeHash)
+	hash, err := c.openMemberMap(keyspace.TypeHash)
 	if err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func (c *Context) storeFields(commandName string) (addedCount int64, err error) 
 	if len(c.Args)%2 != 0 {
 		return 0, NewArityError(commandName)
 	}
-	hash, err := c.openTable(keyspace.TypeHash)
+	hash, err := c.openMemberMap(keyspace.TypeHash)
 	if err != nil {
 		return 0, err
 	}
@@ -97,7 +97,7 @@ func (c *Context) storeFields(commandName string) (addedCount int64, err error) 
 }
 
 func runHSetNX(c *Context) error {
-	hash, err := c.openTable(keyspace.TypeHash)
+	hash, err := c.openMemberMap(keyspace.TypeHash)
 	if err != nil {
 		return err
 	}
@@ -114,7 +114,7 @@ func runHIncrBy(c *Context) error {
 	if err != nil {
 		return err
 	}
-	hash, err := c.openTable(keyspace.TypeHash)
+	hash, err := c.openMemberMap(keyspace.TypeHash)
 	if err != nil {
 		return err
 	}
@@ -137,7 +137,7 @@ func runHIncrByFloat(c *Context) error {
 	if increment.IsInf() {
 		return Error("ERR value is NaN or Infinity")
 	}
-	hash, err := c.openTable(keyspace.TypeHash)
+	hash, err := c.openMemberMap(keyspace.TypeHash)
 	if err != nil {
 		return err
 	}

@@ -62,8 +62,8 @@ func parseFieldList(args [][]byte, argumentsPerField int) (fields [][]byte, err 
 
 // replyPerField opens the hash, and calls reply, which writes one element and
 // may modify the field, for each name.
-func (c *Context) replyPerField(names [][]byte, reply func(hash *keyspace.Table, field keyspace.Field)) error {
-	hash, err := c.openTable(keyspace.TypeHash)
+func (c *Context) replyPerField(names [][]byte, reply func(hash *keyspace.MemberMap, field keyspace.Field)) error {
+	hash, err := c.openMemberMap(keyspace.TypeHash)
 	if err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (c *Context) replyPerField(names [][]byte, reply func(hash *keyspace.Table,
 }
 
 // storeField sets a field, or deletes it if expireAtMillis has passed.
-func (c *Context) storeField(hash *keyspace.Table, field *keyspace.Field, value []byte, expireAtMillis int64) {
+func (c *Context) storeField(hash *keyspace.MemberMap, field *keyspace.Field, value []byte, expireAtMillis int64) {
 	if c.hasPassed(expireAtMillis) {
 		hash.Remove(field)
 	} else {
@@ -106,7 +106,7 @@ func newHExpireHandler(unit timeUnit, name string) func(*Context) error {
 		if err != nil {
 			return err
 		}
-		return c.replyPerField(names, func(hash *keyspace.Table, field keyspace.Field) {
+		return c.replyPerField(names, func(hash *keyspace.MemberMap, field keyspace.Field) {
 			switch {
 			case !field.Exists:
 				c.Reply.WriteInt(replyMissing)
@@ -130,7 +130,7 @@ func newHTTLHandler(unit timeUnit) func(*Context) error {
 		if err != nil {
 			return replaceError(err, errFieldCount, ErrSyntax)
 		}
-		return c.replyPerField(names, func(_ *keyspace.Table, field keyspace.Field) {
+		return c.replyPerField(names, func(_ *keyspace.MemberMap, field keyspace.Field) {
 			c.writeExpiry(unit, field.Exists, field.ExpireAtMillis)
 		})
 	}
@@ -141,7 +141,7 @@ func runHPersist(c *Context) error {
 	if err != nil {
 		return err
 	}
-	return c.replyPerField(names, func(hash *keyspace.Table, field keyspace.Field) {
+	return c.replyPerField(names, func(hash *keyspace.MemberMap, field keyspace.Field) {
 		if field.ExpireAtMillis == 0 {
 			c.writeExpiry(absoluteMillis, field.Exists, 0)
 			return
@@ -156,7 +156,7 @@ func runHGetDel(c *Context) error {
 	if err != nil {
 		return err
 	}
-	return c.replyPerField(names, func(hash *keyspace.Table, field keyspace.Field) {
+	return c.replyPerField(names, func(hash *keyspace.MemberMap, field keyspace.Field) {
 		c.writeOptionalBulk(field.Value, field.Exists)
 		hash.Remove(&field)
 	})
@@ -165,7 +165,7 @@ func runHGetDel(c *Context) error {
 // fieldWrite is a parsed HGETEX or HSETEX with its open hash.
 type fieldWrite struct {
 	writeOptions
-	hash           keyspace.Table
+	hash           keyspace.MemberMap
 	expireAtMillis int64
 	fields         [][]byte
 }
@@ -179,7 +179,7 @@ func (c *Context) openFieldWrite(allowed optionFlags, argumentsPerField int, nam
 		write.fields, err = parseFieldList(fieldList, argumentsPerField)
 	}
 	if err == nil {
-		write.hash, err = c.openTable(keyspace.TypeHash)
+		write.hash, err = c.openMemberMap(keyspace.TypeHash)
 	}
 	if err == nil && write.has(optionExpiry) {
 		write.expireAtMillis, err = write.unit.parseExpiry(write.expiry, 0, c.NowMillis, name)
@@ -192,7 +192,7 @@ func runHGetEx(c *Context) error {
 	if err != nil {
 		return err
 	}
-	return c.replyPerField(write.fields, func(hash *keyspace.Table, field keyspace.Field) {
+	return c.replyPerField(write.fields, func(hash *keyspace.MemberMap, field keyspace.Field) {
 		c.writeOptionalBulk(field.Value, field.Exists)
 		if field.Exists && write.has(optionExpiry|optionPersist) && field.ExpireAtMillis != write.expireAtMillis {
 			c.storeField(hash, &field, field.Value, write.expireAtMillis)

@@ -62,7 +62,7 @@ func TestLargeReplyIsStreamedFromAFrozenView(t *testing.T) {
 	}
 }
 
-func TestLargeBuildIsAtomic(t *testing.T) {
+func TestLargeMultiEntryWriteIsAtomic(t *testing.T) {
 	pivot := makeMembers(largeCount/2, 1)[0]
 	for commandLine, expected := range map[string]string{
 		"sunionstore {t}hash {t}set":             strconv.Itoa(largeCount),
@@ -78,16 +78,16 @@ func TestLargeBuildIsAtomic(t *testing.T) {
 		}
 		data, storageKeys := readAll(), executor.CountStorageKeys("{t}")
 
-		// A failed spill stands for a lost leadership: earlier entries stay committed.
-		executor.OnSpill = func() error { return errors.New("ERR spill failed") }
-		executor.Require(commandLine, "ERR spill failed")
+		// A failed partial commit stands for a lost leadership: earlier entries stay committed.
+		executor.OnPartialCommit = func() error { return errors.New("ERR partial commit failed") }
+		executor.Require(commandLine, "ERR partial commit failed")
 		require.NotZero(t, executor.Context.SweepAtMillis)
 		require.True(t, data == readAll(), commandLine)
 		require.Greater(t, executor.CountStorageKeys("{t}")["m"], storageKeys["m"])
 		require.Zero(t, executor.Sweep("{t}", 10))
 		require.Equal(t, storageKeys, executor.CountStorageKeys("{t}"))
 
-		executor.OnSpill = nil
+		executor.OnPartialCommit = nil
 		executor.Require(commandLine, expected)
 		require.Less(t, len(executor.LastEffects), 2<<20)
 		data = readAll()

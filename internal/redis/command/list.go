@@ -238,7 +238,7 @@ func runLInsert(c *Context) error {
 		return nil
 	}
 	if list.Exists() {
-		err = list.Edit(pivotIndex, pivotIndex, c.GetSpillFunc(), func(_ int64, pivot []byte, emit func([]byte)) {
+		err = list.Edit(pivotIndex, pivotIndex, c.GetPartialCommitFunc(), func(_ int64, pivot []byte, emit func([]byte)) {
 			if isAfter {
 				emit(pivot)
 				emit(inserted)
@@ -271,7 +271,7 @@ func runLRem(c *Context) error {
 	if c.Reply.WriteInt(matchCount); matchCount == 0 {
 		return nil
 	}
-	err = list.Edit(firstIndex, lastIndex, c.GetSpillFunc(), func(_ int64, element []byte, emit func([]byte)) {
+	err = list.Edit(firstIndex, lastIndex, c.GetPartialCommitFunc(), func(_ int64, element []byte, emit func([]byte)) {
 		if !bytes.Equal(element, target) {
 			emit(element)
 		}

@@ -25,7 +25,7 @@ func init() {
 		&Command{Name: "spop", Arity: -2, Flags: Write | Fast | FreesSpace, Keys: FirstKey, Handler: runSPop, Note: samplingNote,
 			Complexity: "O(N) in the count; above 65,536, in the size of the set"},
 		&Command{Name: "srandmember", Arity: -2, Flags: ReadOnly, Keys: FirstKey, Handler: newRandomHandler(set), Complexity: "O(N) in the count", Note: samplingNote},
-		&Command{Name: "sscan", Arity: -3, Flags: ReadOnly, Keys: FirstKey, Handler: newTableScanHandler(set), Complexity: "O(N) in COUNT"},
+		&Command{Name: "sscan", Arity: -3, Flags: ReadOnly, Keys: FirstKey, Handler: newMemberMapScanHandler(set), Complexity: "O(N) in COUNT"},
 		&Command{Name: "sintercard", Arity: -3, Flags: ReadOnly, Keys: KeySpec{CountIndex: 1}, Handler: runSInterCard, Complexity: "O(N*K) for K sets, the smallest of size N"},
 	)
 	for _, variant := range []struct {
@@ -45,7 +45,7 @@ func init() {
 }
 
 func runSAdd(c *Context) error {
-	set, err := c.openTable(keyspace.TypeSet)
+	set, err := c.openMemberMap(keyspace.TypeSet)
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func runSAdd(c *Context) error {
 	return nil
 }
 
-func addMembers(set *keyspace.Table, members [][]byte) {
+func addMembers(set *keyspace.MemberMap, members [][]byte) {
 	set.LoadNames(members, 1)
 	for _, member := range members {
 		if !set.Find(member).Exists {
@@ -66,7 +66,7 @@ func addMembers(set *keyspace.Table, members [][]byte) {
 }
 
 func runSMIsMember(c *Context) error {
-	set, err := c.openTable(keyspace.TypeSet)
+	set, err := c.openMemberMap(keyspace.TypeSet)
 	if err != nil {
 		return err
 	}
@@ -79,11 +79,11 @@ func runSMIsMember(c *Context) error {
 }
 
 func runSMove(c *Context) error {
-	source, err := c.openTable(keyspace.TypeSet)
+	source, err := c.openMemberMap(keyspace.TypeSet)
 	if err != nil {
 		return err
 	}
-	destination, err := c.OpenTable(c.Args[2], keyspace.TypeSet)
+	destination, err := c.OpenMemberMap(c.Args[2], keyspace.TypeSet)
 	if err != nil && source.Exists() {
 		return err
 	}
@@ -106,7 +106,7 @@ func runSPop(c *Context) (err error) {
 			return err
 		}
 	}
-	set, err := c.openTable(keyspace.TypeSet)
+	set, err := c.openMemberMap(keyspace.TypeSet)
 	switch {
 	case err != nil:
 		return err
@@ -114,7 +114,7 @@ func runSPop(c *Context) (err error) {
 		member := set.Find(c.writeRandomName(&set))
 		set.Remove(&member)
 	case count >= set.Count:
-		err = c.writeTable(&set, asSet)
+		err = c.writeMemberMap(&set, asSet)
 		c.Delete(&set.Record)
 	case count > keyspace.MaxPickedFields && !c.IsNested:
 		err = c.popByRebuilding(&set, count)
@@ -125,7 +125,7 @@ func runSPop(c *Context) (err error) {
 	return err
 }
 
-func (c *Context) popMembers(set *keyspace.Table, count int64) error {
+func (c *Context) popMembers(set *keyspace.MemberMap, count int64) error {
 	// The sample is drawn first, because the sampler expects an unchanged set.
 	var members [][]byte
 	c.Reply.WriteSetHeader(int(count))
@@ -145,30 +145,30 @@ func (c *Context) popMembers(set *keyspace.Table, count int64) error {
 
 // popByRebuilding streams a selection from the old version of the set, and
 // builds a new version from the other members.
-func (c *Context) popByRebuilding(set *keyspace.Table, count int64) error {
+func (c *Context) popByRebuilding(set *keyspace.MemberMap, count int64) error {
 	seed := rand.Uint64()
 	if err := c.writeFields(set.NewSelection(count, seed), count, asSet, set.Version); err != nil {
 		return err
 	}
 	members, popped := set.NewReader(), set.NewSelection(count, seed)
-	set.StartRewrite(c.GetSpillFunc())
+	set.StartRewrite(c.GetPartialCommitFunc())
 	for hasPopped := popped.Next(c.Txn); members.Next(c.Txn); {
 		if hasPopped && bytes.Equal(members.Name(), popped.Name()) {
 			hasPopped = popped.Next(c.Txn)
 			continue
 		}
 		set.AppendMember(members.Name())
-		if err := set.SpillIfNeeded(); err != nil {
+		if err := set.CommitPartIfNeeded(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *Context) openSets(keys [][]byte) (sets []keyspace.Table, err error) {
-	sets = make([]keyspace.Table, len(keys))
+func (c *Context) openSets(keys [][]byte) (sets []keyspace.MemberMap, err error) {
+	sets = make([]keyspace.MemberMap, len(keys))
 	for index := 0; index < len(keys) && err == nil; index++ {
-		sets[index], err = c.OpenTable(keys[index], keyspace.TypeSet)
+		sets[index], err = c.OpenMemberMap(keys[index], keyspace.TypeSet)
 	}
 	return sets, err
 }
@@ -221,11 +221,11 @@ func newCombineStoreHandler(operation keyspace.SetOperation) func(*Context) erro
 			return err
 		}
 		members := keyspace.NewSetCombiner(operation, sets)
-		destination := c.NewTable(c.Lookup(c.Args[1]), keyspace.TypeSet)
-		destination.StartRebuild(c.GetSpillFunc())
-		for members.AllowSpills(c.GetSpillFunc()); members.Next(c.Txn); {
+		destination := c.NewMemberMap(c.Lookup(c.Args[1]), keyspace.TypeSet)
+		destination.StartRebuild(c.GetPartialCommitFunc())
+		for members.AllowPartialCommits(c.GetPartialCommitFunc()); members.Next(c.Txn); {
 			destination.AppendMember(members.GetMember())
-			if err := destination.SpillIfNeeded(); err != nil {
+			if err := destination.CommitPartIfNeeded(); err != nil {
 				return err
 			}
 		}

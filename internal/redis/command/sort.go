@@ -106,7 +106,7 @@ func (c *Context) lookupByPattern(pattern, element []byte) (value []byte, exists
 		return element, string(pattern) == "#"
 	}
 	if keySuffix, name, _ := bytes.Cut(suffix, []byte("->")); len(name) > 0 {
-		hash, err := c.OpenTable(slices.Concat(prefix, element, keySuffix), keyspace.TypeHash)
+		hash, err := c.OpenMemberMap(slices.Concat(prefix, element, keySuffix), keyspace.TypeHash)
 		if err != nil || hash.DeleteExpiredFields(nil) != nil {
 			return nil, false
 		}
@@ -128,7 +128,7 @@ func (c *Context) visitElements(record *keyspace.Record, visit func(element []by
 		for elements := list.NewReader(0, list.Count, false); elements.Next(c.Txn) && visit(elements.GetElement()); {
 		}
 	case keyspace.TypeSet:
-		set := c.NewTable(*record, keyspace.TypeSet)
+		set := c.NewMemberMap(*record, keyspace.TypeSet)
 		for members := set.NewReader(); members.Next(c.Txn) && visit(members.Name()); {
 		}
 	case keyspace.TypeSortedSet:
@@ -267,10 +267,10 @@ func (c *Context) emitSorted(items []sortItem, options *sortOptions) error {
 	}
 	list := c.NewList(c.Lookup(options.destination))
 	// BY and GET may have read any key of the slot.
-	list.StartRebuild(c.getSpillFuncLocking(func(*Context) [][]byte { return nil }))
+	list.StartRebuild(c.getPartialCommitFuncLocking(func(*Context) [][]byte { return nil }))
 	for _, value := range stored {
 		list.Push(value, tailEnd)
-		if err := list.SpillIfNeeded(); err != nil {
+		if err := list.CommitPartIfNeeded(); err != nil {
 			return err
 		}
 	}

@@ -158,5 +158,5 @@ func (c *Command) findSubcommand(name []byte) *Command {
 	return nil
 }
 
-// BuildNote is the Note of commands that build their result in bounded log entries.
+// BuildNote is the Note of commands that write their result in bounded log entries.
 const BuildNote = "Inside MULTI or a script, limited to 64 MB of writes."

@@ -132,7 +132,7 @@ func (c *Context) addEntries(options addOptions) error {
 		if outcome == entryAdded || (outcome == entryUpdated && options.countsUpdates) {
 			changedCount++
 		}
-		if err := set.SpillIfNeeded(); err != nil {
+		if err := set.CommitPartIfNeeded(); err != nil {
 			return err
 		}
 	}
@@ -157,7 +157,7 @@ func runZRem(c *Context) error {
 		if score, exists := set.FindScore(member); exists {
 			set.Remove(ranktree.Entry{Score: score, Member: member})
 		}
-		if err := set.SpillIfNeeded(); err != nil {
+		if err := set.CommitPartIfNeeded(); err != nil {
 			return err
 		}
 	}

@@ -124,7 +124,7 @@ func (m *combination) parseAggregate(name []byte) error {
 }
 
 func (m *combination) countResult(c *Context) (count int64) {
-	// Only a spill can fail.
+	// Only a partial commit can fail.
 	_ = c.CombineSortedSets(m.operation, m.aggregate, m.inputs, nil, func(ranktree.Entry) bool {
 		count++
 		return count != m.limit
@@ -132,20 +132,20 @@ func (m *combination) countResult(c *Context) (count int64) {
 	return count
 }
 
-func (m *combination) sortResult(c *Context, sorter *keyspace.EntrySorter, spill keyspace.SpillFunc) (err error) {
-	spillErr := c.CombineSortedSets(m.operation, m.aggregate, m.inputs, spill, func(entry ranktree.Entry) bool {
+func (m *combination) sortResult(c *Context, sorter *keyspace.EntrySorter, commitPart keyspace.PartialCommitFunc) (err error) {
+	partialCommitErr := c.CombineSortedSets(m.operation, m.aggregate, m.inputs, commitPart, func(entry ranktree.Entry) bool {
 		err = sorter.Add(entry)
 		return err == nil
 	})
-	return cmp.Or(err, spillErr)
+	return cmp.Or(err, partialCommitErr)
 }
 
 func newScoreCombineHandler(defaults combination) func(*Context) error {
 	return func(c *Context) error {
 		m, args := defaults, c.Args[1:]
-		var spill keyspace.SpillFunc
+		var commitPart keyspace.PartialCommitFunc
 		if m.output == storesEntries {
-			args, spill = args[1:], c.GetSpillFunc()
+			args, commitPart = args[1:], c.GetPartialCommitFunc()
 		}
 		options, err := m.openInputs(c, args)
 		if err != nil {
@@ -158,9 +158,9 @@ func newScoreCombineHandler(defaults combination) func(*Context) error {
 			c.Reply.WriteInt(m.countResult(c))
 			return nil
 		}
-		sorter := c.NewEntrySorter(spill)
+		sorter := c.NewEntrySorter(commitPart)
 		defer sorter.Close()
-		if err := m.sortResult(c, sorter, spill); err != nil {
+		if err := m.sortResult(c, sorter, commitPart); err != nil {
 			return err
 		}
 		if m.output == storesEntries {

@@ -238,7 +238,7 @@ func runZRangeStore(c *Context) error {
 	defer source.Close()
 	span, reader := query.resolve(&source), source.NewReader()
 	return c.storeSortedSet(func(add func(ranktree.Entry) error) error {
-		// Entries are copied in batches, because add may spill, which invalidates pages.
+		// Entries are copied in batches, because add may commit a part, which invalidates pages.
 		var batch ranktree.Leaf
 		for span.Len() > 0 {
 			batch = batch[:0]
@@ -262,10 +262,10 @@ func runZRangeStore(c *Context) error {
 func (c *Context) storeSortedSet(produce func(add func(ranktree.Entry) error) error) error {
 	destination := c.NewSortedSet(c.Lookup(c.Args[1]))
 	defer destination.Close()
-	destination.StartRebuild(c.GetSpillFunc())
+	destination.StartRebuild(c.GetPartialCommitFunc())
 	err := produce(func(entry ranktree.Entry) error {
 		destination.Insert(entry)
-		return destination.SpillIfNeeded()
+		return destination.CommitPartIfNeeded()
 	})
 	if err != nil {
 		return err

@@ -134,15 +134,15 @@ func TestStreamedRangeIgnoresLaterWrites(t *testing.T) {
 	}
 }
 
-func TestLargeUnionSpillsAndStaysAtomic(t *testing.T) {
+func TestLargeUnionCommitsInPartsAndStaysAtomic(t *testing.T) {
 	executor := commandtest.NewExecutor(t)
 	loadPlayers(executor, "{z}a", 0, 80000)
 	loadPlayers(executor, "{z}b", 60000, 130000)
 	storageKeyCount := executor.CountStorageKeys("{z}a")["m"]
 
-	spillCount := 0
-	executor.OnSpill = func() error {
-		if spillCount++; spillCount == 10 {
+	partialCommitCount := 0
+	executor.OnPartialCommit = func() error {
+		if partialCommitCount++; partialCommitCount == 10 {
 			return errors.New("ERR interrupted")
 		}
 		return nil

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// collection is the state that List and Table share while they are modified.
+// collection is the state that List and MemberMap share while they are modified.
 // A packed payload is edited in the transaction's one payload buffer, so a
 // modified collection must be committed before another one is modified.
 type collection struct {
@@ -18,9 +18,9 @@ type collection struct {
 	ownsPayload   bool
 	isRecordDirty bool
 
-	isRebuilding bool
-	spill        SpillFunc
-	build        Build
+	isRebuilding    bool
+	commitPart      PartialCommitFunc
+	multiEntryWrite MultiEntryWrite
 }
 
 func (t *Transaction) newCollection(record Record, valueType Type) collection {
@@ -28,27 +28,27 @@ func (t *Transaction) newCollection(record Record, valueType Type) collection {
 }
 
 // StartRebuild empties the collection, whatever its key holds, and clears its
-// expiry. The new elements stay invisible until Commit, so SpillIfNeeded may be
+// expiry. The new elements stay invisible until Commit, so CommitPartIfNeeded may be
 // called between them, and the old ones stay readable.
-func (c *collection) StartRebuild(spill SpillFunc) {
+func (c *collection) StartRebuild(commitPart PartialCommitFunc) {
 	c.Reset(c.valueType)
 	c.metadata, c.ownsPayload, c.isRecordDirty = 0, false, true
-	c.isRebuilding, c.spill = true, spill
+	c.isRebuilding, c.commitPart = true, commitPart
 }
 
 // StartRewrite is StartRebuild that keeps the expiry.
-func (c *collection) StartRewrite(spill SpillFunc) {
+func (c *collection) StartRewrite(commitPart PartialCommitFunc) {
 	expireAtMillis := c.ExpireAtMillis
-	c.StartRebuild(spill)
+	c.StartRebuild(commitPart)
 	c.ExpireAtMillis = expireAtMillis
 }
 
-// SpillIfNeeded bounds the memory of a rebuild; see Build.SpillIfNeeded.
-func (c *collection) SpillIfNeeded() error {
+// CommitPartIfNeeded bounds the memory of a rebuild; see MultiEntryWrite.CommitPartIfNeeded.
+func (c *collection) CommitPartIfNeeded() error {
 	if c.IsPacked() {
 		return nil
 	}
-	return c.build.SpillIfNeeded()
+	return c.multiEntryWrite.CommitPartIfNeeded()
 }
 
 // Commit stores the changes, and deletes the key if no element is left.
@@ -64,7 +64,7 @@ func (c *collection) Commit() {
 			c.Payload = t.payloadBuffer
 		}
 		if c.isRebuilding {
-			c.build.Finish()
+			c.multiEntryWrite.Finish()
 		} else if c.Count == 0 {
 			c.stored.version = 0 // every member has been deleted already
 		}
@@ -77,8 +77,8 @@ func (c *collection) Commit() {
 // payload whose elements the caller must store under it.
 func (c *collection) switchToMembers() (payload []byte) {
 	if c.isRebuilding {
-		c.build = c.transaction.StartBuild(c.spill)
-		c.Version = c.build.Version
+		c.multiEntryWrite = c.transaction.StartMultiEntryWrite(c.commitPart)
+		c.Version = c.multiEntryWrite.Version
 	} else {
 		c.Version = c.transaction.AllocateVersion()
 	}

@@ -52,9 +52,9 @@ func (t *Transaction) sweepKey(indexKey []byte, sweepAtMillis int64, maxFields i
 		return 0
 	}
 	if record.Type == TypeHash {
-		table := t.NewTable(record, TypeHash)
-		deletedFieldCount = table.deleteExpiredFields(maxFields)
-		record = table.Record
+		memberMap := t.NewMemberMap(record, TypeHash)
+		deletedFieldCount = memberMap.deleteExpiredFields(maxFields)
+		record = memberMap.Record
 	}
 	if record.Exists() && !t.isCleanupLimitReached() {
 		t.setSweepTime(&record, 0)

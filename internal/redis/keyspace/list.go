@@ -84,7 +84,7 @@ type ListEdit func(index int64, element []byte, emit func([]byte))
 // Edit applies edit to the elements from index first to last. It moves the
 // elements on the shorter side; if those are too many for one log entry, it
 // rebuilds the list, and calls edit again. The list must not have been modified.
-func (l *List) Edit(first, last int64, spill SpillFunc, edit ListEdit) error {
+func (l *List) Edit(first, last int64, commitPart PartialCommitFunc, edit ListEdit) error {
 	movesHead := last+1 < l.Count-first
 	regionFirst, regionCount := first, l.Count-first
 	if movesHead {
@@ -107,8 +107,8 @@ func (l *List) Edit(first, last int64, spill SpillFunc, edit ListEdit) error {
 	reader := l.NewReader(regionFirst, regionCount, false)
 	for index := regionFirst; reader.Next(l.transaction.Txn); index++ {
 		editRange(index, reader.GetElement(), collect)
-		if spill != nil && regionBytes > spillThresholdBytes && len(region) > maxPointReads {
-			return l.rebuild(spill, editRange)
+		if commitPart != nil && regionBytes > partialCommitBytes && len(region) > maxPointReads {
+			return l.rebuild(commitPart, editRange)
 		}
 		if regionBytes > MaxEffectBytes {
 			return ErrEffectsTooLarge
@@ -147,13 +147,13 @@ func (l *List) Pop(count int64, atHead bool) {
 	}
 }
 
-func (l *List) rebuild(spill SpillFunc, edit ListEdit) error {
+func (l *List) rebuild(commitPart PartialCommitFunc, edit ListEdit) error {
 	reader := l.NewReader(0, l.Count, false)
-	l.StartRewrite(spill)
+	l.StartRewrite(commitPart)
 	push := func(element []byte) { l.Push(element, false) }
 	for index := int64(0); reader.Next(l.transaction.Txn); index++ {
 		edit(index, reader.GetElement(), push)
-		if err := l.SpillIfNeeded(); err != nil {
+		if err := l.CommitPartIfNeeded(); err != nil {
 			return err
 		}
 	}

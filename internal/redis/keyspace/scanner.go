@@ -18,7 +18,7 @@ const (
 
 // Scanner iterates over a range of storage keys in buffered batches. It holds
 // no storage iterator between calls and needs no Close, so the caller may write,
-// spill, or continue on a View of the same state. Writes to the unread part of
+// commit a part, or continue on a View of the same state. Writes to the unread part of
 // the range may or may not be observed.
 type Scanner struct {
 	lower, upper []byte // the range that has not been buffered yet

@@ -33,7 +33,7 @@ type SetCombiner struct {
 }
 
 // NewSetCombiner combines one or more sets, which may be empty.
-func NewSetCombiner(operation SetOperation, sets []Table) *SetCombiner {
+func NewSetCombiner(operation SetOperation, sets []MemberMap) *SetCombiner {
 	combiner := &SetCombiner{operation: operation, cursors: make([]*setCursor, len(sets))}
 	for index := range sets {
 		combiner.cursors[index] = newSetCursor(&sets[index])
@@ -45,10 +45,12 @@ func NewSetCombiner(operation SetOperation, sets []Table) *SetCombiner {
 	return combiner
 }
 
-// AllowSpills makes Next call spill, if it is not nil, during long reads. The caller checks GetError.
-func (c *SetCombiner) AllowSpills(spill SpillFunc) { c.yielder.spill = spill }
+// AllowPartialCommits makes Next call commitPart, if it is not nil, during long reads. The caller checks GetError.
+func (c *SetCombiner) AllowPartialCommits(commitPart PartialCommitFunc) {
+	c.yielder.commitPart = commitPart
+}
 
-// GetError returns the error of the spill that ended the members early.
+// GetError returns the error of the partial commit that ended the members early.
 func (c *SetCombiner) GetError() error { return c.yielder.err }
 
 // Next advances to the next member and reports whether there is one.
@@ -100,7 +102,7 @@ type setCursor struct {
 	targetBuffer []byte
 }
 
-func newSetCursor(set *Table) *setCursor {
+func newSetCursor(set *MemberMap) *setCursor {
 	cursor := &setCursor{version: set.Version, count: set.Count}
 	if !set.IsPacked() {
 		cursor.scanner = NewFieldScanner(set.Version, 0)

@@ -88,7 +88,7 @@ func (t *Transaction) writeChunks(version uint64, oldLength, offset int64, data 
 
 // BuildString replaces the record's value by length bytes, and clears its
 // expiry. produce fills consecutive parts of at most ChunkBytes.
-func (t *Transaction) BuildString(record *Record, length int64, spill SpillFunc, produce func(part []byte)) error {
+func (t *Transaction) BuildString(record *Record, length int64, commitPart PartialCommitFunc, produce func(part []byte)) error {
 	record.Reset(TypeString)
 	if length <= maxPackedStringBytes {
 		value := make([]byte, length)
@@ -98,19 +98,19 @@ func (t *Transaction) BuildString(record *Record, length int64, spill SpillFunc,
 		t.SaveString(record, value)
 		return nil
 	}
-	build, chunk := t.StartBuild(spill), make([]byte, ChunkBytes)
+	multiEntryWrite, chunk := t.StartMultiEntryWrite(commitPart), make([]byte, ChunkBytes)
 	for offset := int64(0); offset < length; offset += ChunkBytes {
 		part := chunk[:min(ChunkBytes, length-offset)]
 		if produce(part); bytes.Equal(part, zeroChunk[:len(part)]) {
 			continue
 		}
-		t.Txn.Put(t.encodeIndexedMemberKey(build.Version, uint64(offset/ChunkBytes)), part)
-		if err := build.SpillIfNeeded(); err != nil {
+		t.Txn.Put(t.encodeIndexedMemberKey(multiEntryWrite.Version, uint64(offset/ChunkBytes)), part)
+		if err := multiEntryWrite.CommitPartIfNeeded(); err != nil {
 			return err
 		}
 	}
-	build.Finish()
-	record.Version, record.Count = build.Version, length
+	multiEntryWrite.Finish()
+	record.Version, record.Count = multiEntryWrite.Version, length
 	t.Save(record)
 	return nil
 }

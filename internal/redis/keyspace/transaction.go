@@ -123,8 +123,8 @@ func (t *Transaction) ReplayExpirations() {
 
 // Expire deletes key if it has expired, or else a batch of its expired hash fields.
 func (t *Transaction) Expire(key []byte) {
-	if table, err := t.OpenTable(key, TypeHash); err == nil {
-		table.deleteExpiredFields(maxScanBatchEntries)
+	if memberMap, err := t.OpenMemberMap(key, TypeHash); err == nil {
+		memberMap.deleteExpiredFields(maxScanBatchEntries)
 	}
 }
 

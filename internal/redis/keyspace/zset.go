@@ -71,16 +71,16 @@ func (s *SortedSet) Commit() {
 	s.collection.Commit()
 }
 
-// SpillIfNeeded bounds the memory of a command that changes many members. It
-// spills during a rebuild; otherwise it fails with ErrEffectsTooLarge.
-func (s *SortedSet) SpillIfNeeded() error {
+// CommitPartIfNeeded bounds the memory of a command that changes many members. It
+// commits parts during a rebuild; otherwise it fails with ErrEffectsTooLarge.
+func (s *SortedSet) CommitPartIfNeeded() error {
 	t := s.transaction
-	isSpillDue := s.isRebuilding && s.spill != nil && len(t.Txn.GetEffects()) >= spillThresholdBytes
-	if s.tree != nil && (isSpillDue || s.tree.CountBufferedPages() > maxBufferedPages) {
+	isPartialCommitDue := s.isRebuilding && s.commitPart != nil && len(t.Txn.GetEffects()) >= partialCommitBytes
+	if s.tree != nil && (isPartialCommitDue || s.tree.CountBufferedPages() > maxBufferedPages) {
 		s.tree.Flush(t.Txn)
 	}
-	if isSpillDue {
-		return s.collection.SpillIfNeeded()
+	if isPartialCommitDue {
+		return s.collection.CommitPartIfNeeded()
 	}
 	return t.CheckEffectSize()
 }
@@ -279,7 +279,7 @@ func collectSortedSetGarbage(t *Transaction, version uint64, budget int) (done b
 }
 
 // SortedSetReader reads a sorted set by rank. Like Scanner, it holds nothing of
-// storage between calls, so it survives a spill and can continue on a View.
+// storage between calls, so it survives a partial commit and can continue on a View.
 type SortedSetReader struct {
 	packed ranktree.Leaf
 	prefix []byte // nil for a packed set

@@ -54,12 +54,12 @@ type scoreCursor struct {
 }
 
 // CombineSortedSets passes each entry of the result to visit, in no useful order
-// and in constant memory per input, until visit returns false. visit may spill.
-// The error is that of spill, which may be nil.
+// and in constant memory per input, until visit returns false. visit may commit a part.
+// The error is that of commitPart, which may be nil.
 func (t *Transaction) CombineSortedSets(
-	operation SetOperation, aggregate Aggregate, inputs []WeightedSet, spill SpillFunc, visit func(ranktree.Entry) bool,
+	operation SetOperation, aggregate Aggregate, inputs []WeightedSet, commitPart PartialCommitFunc, visit func(ranktree.Entry) bool,
 ) error {
-	steps := yielder{spill: spill}
+	steps := yielder{commitPart: commitPart}
 	cursors := make([]*scoreCursor, len(inputs))
 	for index, input := range inputs {
 		cursors[index] = t.newScoreCursor(input)
@@ -112,8 +112,8 @@ func (t *Transaction) uniteScores(aggregate Aggregate, cursors []*scoreCursor, v
 
 func (t *Transaction) newScoreCursor(input WeightedSet) *scoreCursor {
 	if input.Record.Type != TypeSortedSet {
-		table := t.NewTable(input.Record, TypeSet)
-		return &scoreCursor{setCursor: newSetCursor(&table), weight: input.Weight}
+		memberMap := t.NewMemberMap(input.Record, TypeSet)
+		return &scoreCursor{setCursor: newSetCursor(&memberMap), weight: input.Weight}
 	}
 	set := t.NewSortedSet(input.Record)
 	cursor := &setCursor{version: set.Version, count: set.Count}

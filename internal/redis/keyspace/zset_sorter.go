@@ -13,7 +13,7 @@ const (
 	// Merging takes one chunk per run: 1/512 of the data.
 	sortRunBytes   = 8 << 20
 	sortChunkBytes = 16 << 10
-	// maxInMemorySortBytes bounds a sorter that cannot spill.
+	// maxInMemorySortBytes bounds a sorter that cannot commit a part.
 	maxInMemorySortBytes = 64 << 20
 	sortEntryOverhead    = 32
 )
@@ -25,17 +25,17 @@ var ErrResultTooLarge = errors.New("ERR result exceeds 64 MB; use the STORE form
 // indexed members of a temporary version, and merges them.
 type EntrySorter struct {
 	transaction *Transaction
-	spill       SpillFunc
+	commitPart  PartialCommitFunc
 	// Count is the number of entries added.
 	Count int64
 
-	entries    []ranktree.Entry
-	members    []byte // the block that new members are copied into
-	byteCount  int
-	memory     membudget.Reservation
-	build      Build
-	runs       []*sortedRun
-	chunkCount uint64
+	entries         []ranktree.Entry
+	members         []byte // the block that new members are copied into
+	byteCount       int
+	memory          membudget.Reservation
+	multiEntryWrite MultiEntryWrite
+	runs            []*sortedRun
+	chunkCount      uint64
 }
 
 // sortedRun reads the chunks [nextChunk, endChunk), each of them a leaf.
@@ -46,15 +46,15 @@ type sortedRun struct {
 	entry               ranktree.Entry
 }
 
-// NewEntrySorter returns a sorter, which has no effects if spill is nil. The caller closes it.
-func (t *Transaction) NewEntrySorter(spill SpillFunc) *EntrySorter {
-	return &EntrySorter{transaction: t, spill: spill, memory: membudget.Reservation{Budget: t.MemoryBudget}}
+// NewEntrySorter returns a sorter, which has no effects if commitPart is nil. The caller closes it.
+func (t *Transaction) NewEntrySorter(commitPart PartialCommitFunc) *EntrySorter {
+	return &EntrySorter{transaction: t, commitPart: commitPart, memory: membudget.Reservation{Budget: t.MemoryBudget}}
 }
 
 // Close returns the sorter's memory to the budget.
 func (s *EntrySorter) Close() { s.memory.Release() }
 
-// Add adds a copy of entry. It may spill.
+// Add adds a copy of entry. It may commit a part.
 func (s *EntrySorter) Add(entry ranktree.Entry) error {
 	if len(s.members)+len(entry.Member) > cap(s.members) {
 		s.members = make([]byte, 0, max(len(entry.Member), min(2*cap(s.members)+256, sortChunkBytes)))
@@ -64,7 +64,7 @@ func (s *EntrySorter) Add(entry ranktree.Entry) error {
 	s.entries = append(s.entries, ranktree.Entry{Score: entry.Score, Member: s.members[start:]})
 	s.Count++
 	s.byteCount += len(entry.Member) + sortEntryOverhead
-	if s.spill != nil && s.byteCount >= sortRunBytes {
+	if s.commitPart != nil && s.byteCount >= sortRunBytes {
 		return s.storeRun()
 	} else if s.byteCount > maxInMemorySortBytes {
 		return ErrResultTooLarge
@@ -73,7 +73,7 @@ func (s *EntrySorter) Add(entry ranktree.Entry) error {
 }
 
 // Drain visits the entries in ascending order, and then drops the stored runs.
-// visit may spill, and its error ends the visit.
+// visit may commit a part, and its error ends the visit.
 func (s *EntrySorter) Drain(visit func(ranktree.Entry) error) error {
 	if len(s.runs) == 0 {
 		slices.SortFunc(s.entries, ranktree.Compare)
@@ -94,14 +94,14 @@ func (s *EntrySorter) Drain(visit func(ranktree.Entry) error) error {
 			return err
 		}
 	}
-	s.build.Abandon()
+	s.multiEntryWrite.Abandon()
 	return nil
 }
 
 func (s *EntrySorter) storeRun() error {
 	t := s.transaction
 	if len(s.runs) == 0 {
-		s.build = t.StartBuild(s.spill)
+		s.multiEntryWrite = t.StartMultiEntryWrite(s.commitPart)
 	}
 	slices.SortFunc(s.entries, ranktree.Compare)
 	firstChunk := s.chunkCount
@@ -110,10 +110,10 @@ func (s *EntrySorter) storeRun() error {
 		if chunk = ranktree.AppendEntry(chunk, entry); len(chunk) < sortChunkBytes && index+1 < len(s.entries) {
 			continue
 		}
-		t.Txn.Put(t.encodeIndexedMemberKey(s.build.Version, s.chunkCount), chunk)
+		t.Txn.Put(t.encodeIndexedMemberKey(s.multiEntryWrite.Version, s.chunkCount), chunk)
 		chunk = chunk[:0]
 		s.chunkCount++
-		if err := s.build.SpillIfNeeded(); err != nil {
+		if err := s.multiEntryWrite.CommitPartIfNeeded(); err != nil {
 			return err
 		}
 	}
@@ -127,8 +127,8 @@ func (s *EntrySorter) advanceRun(run *sortedRun) (isValid bool) {
 		if run.nextChunk == run.endChunk {
 			return false
 		}
-		// The chunk is copied because a spill invalidates the result of Get.
-		stored, _ := s.transaction.Txn.Get(s.transaction.encodeIndexedMemberKey(s.build.Version, run.nextChunk))
+		// The chunk is copied because a partial commit invalidates the result of Get.
+		stored, _ := s.transaction.Txn.Get(s.transaction.encodeIndexedMemberKey(s.multiEntryWrite.Version, run.nextChunk))
 		run.chunk, run.offset = append(run.chunk[:0], stored...), 0
 		run.nextChunk++
 	}

@@ -16,9 +16,9 @@ func (f *fault) emptyDisk(ctx context.Context) error {
 	return f.replaceDisk(ctx, func(string) error { return nil })
 }
 
-// restoreOldDisk brings back a copy that was taken while the victim ran, and so may be inconsistent.
+// restoreOldDisk brings back a copy that was taken while the target ran, and so may be inconsistent.
 func (f *fault) restoreOldDisk(ctx context.Context) error {
-	directory := f.cluster.GetDataDirectory(f.victims[0])
+	directory := f.cluster.GetDataDirectory(f.targets[0])
 	copyDirectory := directory + ".copy"
 	defer os.RemoveAll(copyDirectory)
 	if err := copyLiveDirectory(directory, copyDirectory); err != nil {
@@ -29,32 +29,32 @@ func (f *fault) restoreOldDisk(ctx context.Context) error {
 }
 
 // replaceDisk half of the time creates the worst case: the third replica lags,
-// and the only one with all acknowledged writes is down when the victim returns.
+// and the only one with all acknowledged writes is down when the target returns.
 func (f *fault) replaceDisk(ctx context.Context, fillDirectory func(directory string) error) error {
-	group, victim := f.groups[0], f.victims[0]
+	group, target := f.groups[0], f.targets[0]
 	changeDisk := func(p *localcluster.Process) error {
 		directory := f.cluster.GetDataDirectory(p)
 		err := errors.Join(os.RemoveAll(directory), faulthook.ForgetUnsyncedWrites(f.getHookDirectory(p)), fillDirectory(directory))
 		if f.random.IntN(2) == 0 {
 			f.addNote("rebooted")
-			err = errors.Join(err, replica.RemoveWitnesses(directory))
+			err = errors.Join(err, replica.RemoveDurabilityMarkers(directory))
 		}
 		return err
 	}
 	if f.random.IntN(2) == 0 {
-		return f.restart(ctx, f.victims, changeDisk)
+		return f.restart(ctx, f.targets, changeDisk)
 	}
-	others := excludeProcesses(group.processes, victim)
+	others := excludeProcesses(group.processes, target)
 	lagging, current := others[0], others[1]
 	if lagging == group.findLeader(f.status.Load()) {
 		lagging, current = current, lagging
 	}
 	f.addNote("%s lags, %s is down", lagging.Name, current.Name)
-	unblock := f.network.Partition(localcluster.ListPeerAddresses(lagging), localcluster.ListPeerAddresses(victim, current))
+	unblock := f.network.Partition(localcluster.ListPeerAddresses(lagging), localcluster.ListPeerAddresses(target, current))
 	defer unblock()
 	f.hold(ctx)
 	return f.restart(ctx, []*localcluster.Process{current}, func(*localcluster.Process) error {
-		return f.restart(ctx, f.victims, func(p *localcluster.Process) error {
+		return f.restart(ctx, f.targets, func(p *localcluster.Process) error {
 			f.network.Disconnect(lagging.PeerAddress)
 			unblock()
 			return changeDisk(p)

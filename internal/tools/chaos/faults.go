@@ -78,12 +78,12 @@ func selectFaultKinds(names []string) (kinds []faultKind, err error) {
 	return kinds, nil
 }
 
-// fault is one injection. It ends with its victims running and connected.
+// fault is one injection. It ends with its targets running and connected.
 type fault struct {
 	*run
 	random   *rand.Rand
 	groups   []*raftGroup
-	victims  []*localcluster.Process
+	targets  []*localcluster.Process
 	duration time.Duration
 	notes    []string
 }
@@ -120,14 +120,14 @@ func (r *run) injectFault(ctx context.Context, kind faultKind, random *rand.Rand
 				return err
 			}
 		}
-		f.victims = append(f.victims, f.pickVictims(group, kind)...)
+		f.targets = append(f.targets, f.pickTargets(group, kind)...)
 	}
 	f.waitForMigration(ctx)
 	startedAt, isDuringMigration := time.Now(), f.hasMigration()
 	err := kind.inject(f, ctx)
 	var names []string
-	for _, victim := range f.victims {
-		names = append(names, victim.Name)
+	for _, target := range f.targets {
+		names = append(names, target.Name)
 	}
 	r.recordEvent(kind.name, strings.Join(append(names, f.notes...), " "), startedAt)
 	r.updateReport(func(report *Report) {
@@ -156,8 +156,8 @@ func (f *fault) waitForMigration(ctx context.Context) {
 	}
 }
 
-// pickVictims returns the leader half of the time, and otherwise a follower, a majority or the whole group.
-func (f *fault) pickVictims(group *raftGroup, kind faultKind) []*localcluster.Process {
+// pickTargets returns the leader half of the time, and otherwise a follower, a majority or the whole group.
+func (f *fault) pickTargets(group *raftGroup, kind faultKind) []*localcluster.Process {
 	leader := group.findLeader(f.status.Load())
 	followers := excludeProcesses(group.processes, leader)
 	follower := pickRandom(f.random, followers)
@@ -195,17 +195,17 @@ func (f *fault) restart(ctx context.Context, processes []*localcluster.Process, 
 
 func keepDisk(*localcluster.Process) error { return nil }
 
-func (f *fault) kill(ctx context.Context) error { return f.restart(ctx, f.victims, keepDisk) }
+func (f *fault) kill(ctx context.Context) error { return f.restart(ctx, f.targets, keepDisk) }
 
 func (f *fault) cutPower(ctx context.Context) error {
-	return f.restart(ctx, f.victims, func(p *localcluster.Process) error {
+	return f.restart(ctx, f.targets, func(p *localcluster.Process) error {
 		lostCount, err := faulthook.LoseUnsyncedWrites(f.getHookDirectory(p), f.random)
 		f.updateReport(func(report *Report) { report.LostWriteCount += lostCount })
-		return errors.Join(err, replica.RemoveWitnesses(f.cluster.GetDataDirectory(p)))
+		return errors.Join(err, replica.RemoveDurabilityMarkers(f.cluster.GetDataDirectory(p)))
 	})
 }
 
-// pause sometimes keeps the victims cut off after they resume, so that a deposed leader does not learn of its successor.
+// pause sometimes keeps the targets cut off after they resume, so that a deposed leader does not learn of its successor.
 func (f *fault) pause(ctx context.Context) error {
 	f.pauseAndResume(ctx, f.random.IntN(2) == 0, readActions, randomActions)
 	return nil
@@ -216,50 +216,50 @@ func (f *fault) pause(ctx context.Context) error {
 func (f *fault) deposeIdleLeader(ctx context.Context) error {
 	defer f.session.Workload.SuspendWrites()()
 	_ = clock.Sleep(ctx, writeDrainTime)
-	f.victims, f.duration = nil, maxFaultDuration*2/3
+	f.targets, f.duration = nil, maxFaultDuration*2/3
 	for _, group := range f.groups {
-		f.victims = append(f.victims, group.findLeader(f.status.Load()))
+		f.targets = append(f.targets, group.findLeader(f.status.Load()))
 	}
 	f.pauseAndResume(ctx, true, readActions)
 	return nil
 }
 
-func (f *fault) pauseAndResume(ctx context.Context, resumesInPartition bool, victimActions ...[]history.Action) {
-	f.cluster.Pause(f.victims...)
+func (f *fault) pauseAndResume(ctx context.Context, resumesInPartition bool, targetActions ...[]history.Action) {
+	f.cluster.Pause(f.targets...)
 	defer f.probeNodes(ctx, f.listBystanders(), randomActions)()
 	f.hold(ctx)
 	if resumesInPartition {
 		f.addNote("resumed in a partition")
 		defer f.network.Partition(f.splitAddresses())()
 	}
-	defer f.probeNodes(ctx, f.victims, victimActions...)()
-	f.cluster.Resume(f.victims...)
+	defer f.probeNodes(ctx, f.targets, targetActions...)()
+	f.cluster.Resume(f.targets...)
 	f.duration /= 2
 	f.hold(ctx)
 }
 
-// listBystanders returns the other replicas of the victims' groups.
+// listBystanders returns the other replicas of the targets' groups.
 func (f *fault) listBystanders() (bystanders []*localcluster.Process) {
 	for _, group := range f.groups {
-		bystanders = append(bystanders, excludeProcesses(group.processes, f.victims...)...)
+		bystanders = append(bystanders, excludeProcesses(group.processes, f.targets...)...)
 	}
 	return bystanders
 }
 
-func (f *fault) splitAddresses() (victims, others []string) {
-	return localcluster.ListPeerAddresses(f.victims...), localcluster.ListPeerAddresses(excludeProcesses(f.cluster.Processes, f.victims...)...)
+func (f *fault) splitAddresses() (targets, others []string) {
+	return localcluster.ListPeerAddresses(f.targets...), localcluster.ListPeerAddresses(excludeProcesses(f.cluster.Processes, f.targets...)...)
 }
 
-// partition cuts the victims off from all other processes, or from a random half of them.
+// partition cuts the targets off from all other processes, or from a random half of them.
 func (f *fault) partition(ctx context.Context) error {
-	victims, others := f.splitAddresses()
+	targets, others := f.splitAddresses()
 	if f.random.IntN(3) == 0 {
 		others = slices.DeleteFunc(others, func(string) bool { return f.random.IntN(2) == 0 })
 		f.addNote("only from %s", others)
 	}
-	defer f.probeNodes(ctx, f.victims, readActions, randomActions)()
+	defer f.probeNodes(ctx, f.targets, readActions, randomActions)()
 	defer f.probeNodes(ctx, f.listBystanders(), randomActions)()
-	defer f.network.Partition(victims, others)()
+	defer f.network.Partition(targets, others)()
 	f.hold(ctx)
 	return nil
 }
@@ -271,7 +271,7 @@ func (f *fault) partitionOneWay(ctx context.Context) error {
 		senders, receivers, direction = receivers, senders, "inbound"
 	}
 	f.addNote("%s", direction)
-	defer f.probeNodes(ctx, f.victims, readActions, randomActions)()
+	defer f.probeNodes(ctx, f.targets, readActions, randomActions)()
 	defer f.probeNodes(ctx, f.listBystanders(), randomActions)()
 	defer f.network.Block(senders, receivers)()
 	f.hold(ctx)
@@ -280,17 +280,17 @@ func (f *fault) partitionOneWay(ctx context.Context) error {
 
 // jumpClock leaves the offset in force until the next jump of the same process.
 func (f *fault) jumpClock(context.Context) (err error) {
-	for _, victim := range f.victims {
+	for _, target := range f.targets {
 		limit := pickRandom(f.random, []time.Duration{time.Second, maxClockJump})
 		offset := pickDuration(f.random, -limit, limit).Round(time.Millisecond)
 		f.addNote("%s", offset)
-		err = errors.Join(err, faulthook.ShiftClock(f.getHookDirectory(victim), offset))
+		err = errors.Join(err, faulthook.ShiftClock(f.getHookDirectory(target), offset))
 	}
 	return err
 }
 
 // probeNodes starts one client for each node and list of actions, on the slots of the node's shard.
-// Ordinary clients cannot exercise both sides of a fault, because they soon all wait for a victim.
+// Ordinary clients cannot exercise both sides of a fault, because they soon all wait for a target.
 func (f *fault) probeNodes(ctx context.Context, processes []*localcluster.Process, actionLists ...[]history.Action) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var probes sync.WaitGroup

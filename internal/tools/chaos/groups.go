@@ -107,7 +107,7 @@ func (r *run) waitForFullStrength(ctx context.Context, g *raftGroup) error {
 	})
 }
 
-// watchStatus keeps r.status recent, so that choosing a victim never waits for the controller.
+// watchStatus keeps r.status recent, so that choosing a target never waits for the controller.
 func (r *run) watchStatus(ctx context.Context) {
 	for clock.Sleep(ctx, 100*time.Millisecond) == nil {
 		callContext, cancel := context.WithTimeout(ctx, callTimeout/4)

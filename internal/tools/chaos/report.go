@@ -18,7 +18,7 @@ type Report struct {
 	// Migrations counts by terminal state, and Faults by name.
 	Migrations map[string]int64 `json:"migrations"`
 	Faults     map[string]int64 `json:"faults"`
-	// MidMigrationFaultCount faults began while a group of their victims took part in a migration.
+	// MidMigrationFaultCount faults began while a group of their targets took part in a migration.
 	MidMigrationFaultCount int `json:"faults_during_migration"`
 	// LostWriteCount is the number of unsynced file writes that power losses undid.
 	LostWriteCount int            `json:"lost_file_writes"`
@@ -70,7 +70,7 @@ func (r *Report) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "migrations:\t%d: %s\n", sumCounts(r.Migrations), bench.FormatCounts(r.Migrations))
 	if len(r.Faults) > 0 {
 		fmt.Fprintf(w, "faults:\t%d: %s\n", sumCounts(r.Faults), bench.FormatCounts(r.Faults))
-		fmt.Fprintf(w, "\t%d began during a migration of their victims; %d unsynced file writes were lost\n", r.MidMigrationFaultCount, r.LostWriteCount)
+		fmt.Fprintf(w, "\t%d began during a migration of their targets; %d unsynced file writes were lost\n", r.MidMigrationFaultCount, r.LostWriteCount)
 		if !faulthook.IsEnabled {
 			fmt.Fprintln(w, "\tpower-loss and clock-jump need a binary built with -tags failpoints")
 		}

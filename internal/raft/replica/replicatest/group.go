@@ -86,7 +86,7 @@ func Create(t testing.TB, options Options) *Group {
 	t.Cleanup(func() {
 		for _, node := range g.Nodes {
 			node.Kill()
-			require.NoError(t, replica.RemoveWitnesses(node.Directory))
+			require.NoError(t, replica.RemoveDurabilityMarkers(node.Directory))
 		}
 	})
 	return g

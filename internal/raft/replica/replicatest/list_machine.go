@@ -17,7 +17,7 @@ import (
 type ListMachine struct {
 	mutex               sync.Mutex
 	current, checkpoint listState
-	tenure              *replica.Tenure
+	leaderTerm          *replica.LeaderTerm
 	leaderAddress       string
 	restoreCount        int
 }
@@ -53,10 +53,10 @@ func (m *ListMachine) GetLeaderAddress() string { return readField(m, &m.leaderA
 // GetRestoreCount counts the snapshots restored.
 func (m *ListMachine) GetRestoreCount() int { return readField(m, &m.restoreCount) }
 
-// GetTenure returns the running tenure, or nil.
-func (m *ListMachine) GetTenure() *replica.Tenure {
-	if tenure := readField(m, &m.tenure); tenure != nil && tenure.Context().Err() == nil {
-		return tenure
+// GetLeaderTerm returns the running leader term, or nil.
+func (m *ListMachine) GetLeaderTerm() *replica.LeaderTerm {
+	if leaderTerm := readField(m, &m.leaderTerm); leaderTerm != nil && leaderTerm.Context().Err() == nil {
+		return leaderTerm
 	}
 	return nil
 }
@@ -111,11 +111,11 @@ func (m *ListMachine) Restore(index uint64, reader io.Reader) error {
 	return nil
 }
 
-// StartTenure implements replica.StateMachine.
-func (m *ListMachine) StartTenure(tenure *replica.Tenure) {
+// StartLeaderTerm implements replica.StateMachine.
+func (m *ListMachine) StartLeaderTerm(leaderTerm *replica.LeaderTerm) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.tenure = tenure
+	m.leaderTerm = leaderTerm
 }
 
 // ObserveLeader implements replica.StateMachine.
@@ -125,13 +125,13 @@ func (m *ListMachine) ObserveLeader(peerAddress string, _ uint64) {
 	m.leaderAddress = peerAddress
 }
 
-// WaitForTenure returns a node, other than excluded, whose ListMachine has a confirmed tenure.
-func (g *Group) WaitForTenure(excluded ...*Node) (leader *Node, tenure *replica.Tenure) {
+// WaitForLeaderTerm returns a node, other than excluded, whose ListMachine has a confirmed leader term.
+func (g *Group) WaitForLeaderTerm(excluded ...*Node) (leader *Node, leaderTerm *replica.LeaderTerm) {
 	g.t.Helper()
-	WaitUntil(g.t, "a tenure is confirmed", func() bool {
+	WaitUntil(g.t, "a leader term is confirmed", func() bool {
 		leader = g.WaitForLeader(excluded...)
-		tenure = leader.Machine.GetTenure()
-		return tenure != nil && tenure.ConfirmAndWait(context.Background()) == nil
+		leaderTerm = leader.Machine.GetLeaderTerm()
+		return leaderTerm != nil && leaderTerm.ConfirmAndWait(context.Background()) == nil
 	})
-	return leader, tenure
+	return leader, leaderTerm
 }

@@ -27,9 +27,9 @@ const StartMillis = 1_700_000_000_000
 type Executor struct {
 	Store   *storage.Store
 	Context *command.Context
-	// OnSpill, if set, runs after each spill; its error fails the command.
-	OnSpill func() error
-	// LastEffects is what the last transaction committed, spills excluded.
+	// OnPartialCommit, if set, runs after each partial commit; its error fails the command.
+	OnPartialCommit func() error
+	// LastEffects is what the last transaction committed, partial commits excluded.
 	LastEffects storage.Effects
 
 	t         testing.TB
@@ -211,14 +211,14 @@ func (e *Executor) FlushScripts() error {
 	return nil
 }
 
-// Spill implements command.Host.
-func (e *Executor) Spill(c *command.Context, _ func() [][]byte) error {
-	require.False(e.t, c.IsNested, "a nested command must not spill")
+// CommitPart implements command.Host.
+func (e *Executor) CommitPart(c *command.Context, _ func() [][]byte) error {
+	require.False(e.t, c.IsNested, "a nested command must not commit a part")
 	id := e.txn.GetSlot()
 	e.commit()
 	e.overlay.Begin(&e.txn, id)
-	if e.OnSpill != nil {
-		return e.OnSpill()
+	if e.OnPartialCommit != nil {
+		return e.OnPartialCommit()
 	}
 	return nil
 }

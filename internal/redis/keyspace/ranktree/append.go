@@ -2,7 +2,7 @@ package ranktree
 
 import "encoding/binary"
 
-// tail is the tree's last leaf. Builds and bulk loads insert in ascending order, and need no
+// tail is the tree's last leaf. Rebuilds and bulk loads insert in ascending order, and need no
 // search while it is valid. Any search or rewrite of a branch invalidates it.
 type tail struct {
 	isValid    bool

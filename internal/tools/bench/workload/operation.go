@@ -55,7 +55,7 @@ type Operation struct {
 	record uint32
 	// entropy supplies the operation's random arguments.
 	entropy uint32
-	ticket  ticket
+	future  future
 	// itemFloor is the lowest purchase count that the operation may observe for its item.
 	itemFloor uint32
 	isBegun   bool

@@ -123,10 +123,10 @@ func (b *buyers) encodePurchase(e *Encoder, o *Operation) {
 	e.beginCommand("EVALSHA", 7)
 	e.writeStrings(b.scriptDigest, "2")
 	e.writeKey(b.records, o.record, "")
-	b.writeReceiptKey(e, o.record, o.ticket.sequence)
+	b.writeReceiptKey(e, o.record, o.future.sequence)
 	e.WriteBulkInt(itemPrice)
 	e.WriteBulkString(o.pickItem())
-	e.writeValue(b.records.identify(o.record), ticket{sequence: o.ticket.sequence}, b.receiptBytes, 0)
+	e.writeValue(b.records.identify(o.record), future{sequence: o.future.sequence}, b.receiptBytes, 0)
 }
 
 func (b *buyers) encodeReadBack(e *Encoder, o *Operation) {
@@ -155,7 +155,7 @@ func (b *buyers) checkReadBack(o *Operation, replies *replyCursor) error {
 			receipt = replies.readBulk()
 		}
 		// The receipt of a purchase that was not acknowledged may be left from an earlier run.
-		if b.counts.getFate(o.record, index+1) != 0 {
+		if b.counts.getOutcome(o.record, index+1) != 0 {
 			continue
 		}
 		write, err := parseValue(receipt, b.records.identify(o.record))
@@ -163,5 +163,5 @@ func (b *buyers) checkReadBack(o *Operation, replies *replyCursor) error {
 			return fmt.Errorf("the receipt of acknowledged purchase %d is missing or corrupt", index+1)
 		}
 	}
-	return b.counts.checkRead(o.record, o.ticket.floor, boughtCount)
+	return b.counts.checkRead(o.record, o.future.floor, boughtCount)
 }

@@ -32,13 +32,13 @@ func (t *registerTable) beginWrite(o *Operation) {
 		state.recentStart, state.recentCount = state.lastVersion, 0
 	}
 	state.recentCount++
-	o.ticket = ticket{sequence: state.lastVersion, floor: state.recentStart}
+	o.future = future{sequence: state.lastVersion, floor: state.recentStart}
 	if state.olderCount > 0 {
-		o.ticket.floor = state.olderStart
+		o.future.floor = state.olderStart
 	}
 }
 
-func (s *registerState) endWrite(write ticket) {
+func (s *registerState) endWrite(write future) {
 	if write.sequence >= s.recentStart {
 		s.recentCount--
 	} else {
@@ -49,34 +49,34 @@ func (s *registerState) endWrite(write ticket) {
 func (t *registerTable) acknowledgeWrite(o *Operation) {
 	state, locked := t.lockRecord(o.record)
 	defer locked.Unlock()
-	state.endWrite(o.ticket)
-	state.floor = max(state.floor, o.ticket.floor)
+	state.endWrite(o.future)
+	state.floor = max(state.floor, o.future.floor)
 }
 
 func (t *registerTable) abandonWrite(o *Operation, mayHaveApplied bool) {
 	state, locked := t.lockRecord(o.record)
 	defer locked.Unlock()
-	state.endWrite(o.ticket)
-	locked.recordFate(o.record, o.ticket, mayHaveApplied)
+	state.endWrite(o.future)
+	locked.recordOutcome(o.record, o.future, mayHaveApplied)
 }
 
 func (t *registerTable) beginRead(o *Operation) {
 	state, locked := t.lockRecord(o.record)
 	defer locked.Unlock()
-	o.ticket.floor = state.floor
+	o.future.floor = state.floor
 }
 
-func (t *registerTable) checkRead(o *Operation, observed ticket) error {
+func (t *registerTable) checkRead(o *Operation, observed future) error {
 	state, locked := t.lockRecord(o.record)
 	defer locked.Unlock()
-	switch outcome := locked.fates[writeID{o.record, observed.sequence}]; {
+	switch outcome := locked.outcomes[writeID{o.record, observed.sequence}]; {
 	case observed.sequence > state.lastVersion:
 		return fmt.Errorf("read version %d, but the last one written is %d", observed.sequence, state.lastVersion)
-	case outcome == fateRejected:
+	case outcome == outcomeRejected:
 		return fmt.Errorf("read version %d, which the server had refused", observed.sequence)
-	case observed.sequence < o.ticket.floor && outcome != fateUnknown:
+	case observed.sequence < o.future.floor && outcome != outcomeUnknown:
 		return fmt.Errorf("stale read or lost write: read version %d, expected %d to %d",
-			observed.sequence, o.ticket.floor, state.lastVersion)
+			observed.sequence, o.future.floor, state.lastVersion)
 	}
 	state.floor = max(state.floor, observed.floor)
 	return nil

@@ -4,8 +4,8 @@ import "sync"
 
 const stripeCount = 1024
 
-// ticket is what an operation takes from its checker when it begins.
-type ticket struct {
+// future is what an operation takes from its checker when it begins.
+type future struct {
 	// sequence numbers the writes of a record from 1.
 	sequence uint32
 	// floor is the lowest version or count that the operation may observe or, for a
@@ -13,31 +13,31 @@ type ticket struct {
 	floor uint32
 }
 
-// fate is the outcome of a write that ended without an acknowledgement.
-type fate uint8
+// outcome is the outcome of a write that ended without an acknowledgement.
+type outcome uint8
 
 const (
-	// fateUnknown may take effect at any later time, or never.
-	fateUnknown fate = iota + 1
-	// fateRejected must never take effect.
-	fateRejected
+	// outcomeUnknown may take effect at any later time, or never.
+	outcomeUnknown outcome = iota + 1
+	// outcomeRejected must never take effect.
+	outcomeRejected
 )
 
 type writeID struct{ record, sequence uint32 }
 
 type stripe struct {
 	sync.Mutex
-	fates map[writeID]fate
-	_     [48]byte // one cache line for each stripe
+	outcomes map[writeID]outcome
+	_        [48]byte // one cache line for each stripe
 }
 
-func (s *stripe) recordFate(record uint32, write ticket, mayHaveApplied bool) {
-	if s.fates == nil {
-		s.fates = map[writeID]fate{}
+func (s *stripe) recordOutcome(record uint32, write future, mayHaveApplied bool) {
+	if s.outcomes == nil {
+		s.outcomes = map[writeID]outcome{}
 	}
-	s.fates[writeID{record, write.sequence}] = fateRejected
+	s.outcomes[writeID{record, write.sequence}] = outcomeRejected
 	if mayHaveApplied {
-		s.fates[writeID{record, write.sequence}] = fateUnknown
+		s.outcomes[writeID{record, write.sequence}] = outcomeUnknown
 	}
 }
 
@@ -60,9 +60,9 @@ func (t *table[State]) setState(record uint32, initial State) {
 	*state = initial
 }
 
-// getFate returns 0 for a write that was acknowledged or is in flight.
-func (t *table[State]) getFate(record, sequence uint32) fate {
+// getOutcome returns 0 for a write that was acknowledged or is in flight.
+func (t *table[State]) getOutcome(record, sequence uint32) outcome {
 	_, locked := t.lockRecord(record)
 	defer locked.Unlock()
-	return locked.fates[writeID{record, sequence}]
+	return locked.outcomes[writeID{record, sequence}]
 }

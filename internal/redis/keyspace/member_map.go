@@ -6,13 +6,13 @@ import (
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
-// Table is an open hash, or an open set, whose members are fields with empty
-// values. A packed table alternates names and values in insertion order. The
-// metadata of a large one is a lower bound on its fields' expiry, or 0; a table
+// MemberMap is an open hash, or an open set, whose members are fields with empty
+// values. A packed member map alternates names and values in insertion order. The
+// metadata of a large one is a lower bound on its fields' expiry, or 0; a member map
 // with expiring fields is never packed. Changes take effect at Commit.
-type Table struct{ collection }
+type MemberMap struct{ collection }
 
-// Field is the result of Table.Find. It is valid until the table is modified.
+// Field is the result of MemberMap.Find. It is valid until the member map is modified.
 type Field struct {
 	Name           []byte
 	Value          []byte
@@ -22,20 +22,20 @@ type Field struct {
 	start, end int // in a packed payload
 }
 
-// OpenTable opens the hash or set at key, which is empty if the key does not
+// OpenMemberMap opens the hash or set at key, which is empty if the key does not
 // exist. The caller of a hash must then call DeleteExpiredFields if HasExpiredFields.
-func (t *Transaction) OpenTable(key []byte, valueType Type) (Table, error) {
+func (t *Transaction) OpenMemberMap(key []byte, valueType Type) (MemberMap, error) {
 	record, err := t.LookupTyped(key, valueType)
-	return t.NewTable(record, valueType), err
+	return t.NewMemberMap(record, valueType), err
 }
 
-// NewTable opens a record that has valueType, does not exist, or will be rebuilt.
-func (t *Transaction) NewTable(record Record, valueType Type) Table {
-	return Table{t.newCollection(record, valueType)}
+// NewMemberMap opens a record that has valueType, does not exist, or will be rebuilt.
+func (t *Transaction) NewMemberMap(record Record, valueType Type) MemberMap {
+	return MemberMap{t.newCollection(record, valueType)}
 }
 
 // Find looks a field up.
-func (t *Table) Find(name []byte) Field {
+func (t *MemberMap) Find(name []byte) Field {
 	field := Field{Name: name}
 	if !t.IsPacked() {
 		var storedValue []byte
@@ -57,7 +57,7 @@ func (t *Table) Find(name []byte) Field {
 }
 
 // Store sets the value and expiry (0 for none) of a field that Find returned.
-func (t *Table) Store(field *Field, value []byte, expireAtMillis int64) {
+func (t *MemberMap) Store(field *Field, value []byte, expireAtMillis int64) {
 	addedBytes := len(value) - len(field.Value)
 	if !field.Exists {
 		field.start, field.end = len(t.Payload), len(t.Payload)
@@ -85,10 +85,10 @@ func (t *Table) Store(field *Field, value []byte, expireAtMillis int64) {
 }
 
 // AppendMember adds a member that the set is known not to hold.
-func (t *Table) AppendMember(name []byte) { t.Store(&Field{Name: name}, nil, 0) }
+func (t *MemberMap) AppendMember(name []byte) { t.Store(&Field{Name: name}, nil, 0) }
 
 // Remove deletes a field that Find returned, if it exists.
-func (t *Table) Remove(field *Field) {
+func (t *MemberMap) Remove(field *Field) {
 	if !field.Exists {
 		return
 	}
@@ -104,7 +104,7 @@ func (t *Table) Remove(field *Field) {
 
 // deleteFieldKey deletes a long name by its position if no other field shares that, so that the name,
 // its expiry index entry and the key's record fit one log entry.
-func (t *Table) deleteFieldKey(name []byte) {
+func (t *MemberMap) deleteFieldKey(name []byte) {
 	txn, storageKey := t.transaction.Txn, t.encodeFieldKey(name)
 	if position := getFieldPosition(storageKey); len(name) > maxCleanupBytes && position+1 < 1<<fieldPositionBits {
 		lower, upper := appendFieldPosition(nil, t.Version, position), appendFieldPosition(nil, t.Version, position+1)
@@ -117,17 +117,17 @@ func (t *Table) deleteFieldKey(name []byte) {
 }
 
 // MayHaveExpiringFields reports whether a field may have an expiry.
-func (t *Table) MayHaveExpiringFields() bool { return t.metadata != 0 }
+func (t *MemberMap) MayHaveExpiringFields() bool { return t.metadata != 0 }
 
 // HasExpiredFields reports whether a field may have expired.
-func (t *Table) HasExpiredFields() bool { return t.transaction.isExpired(int64(t.metadata)) }
+func (t *MemberMap) HasExpiredFields() bool { return t.transaction.isExpired(int64(t.metadata)) }
 
-// DeleteExpiredFields deletes every expired field. It may spill, so it must
+// DeleteExpiredFields deletes every expired field. It may commit a part, so it must
 // precede every other effect of the transaction.
-func (t *Table) DeleteExpiredFields(spill SpillFunc) error {
+func (t *MemberMap) DeleteExpiredFields(commitPart PartialCommitFunc) error {
 	for t.HasExpiredFields() {
 		t.deleteExpiredFields(maxScanBatchEntries)
-		if err := t.transaction.spillIfNeeded(spill); err != nil {
+		if err := t.transaction.commitPartIfNeeded(commitPart); err != nil {
 			return err
 		}
 	}
@@ -135,7 +135,7 @@ func (t *Table) DeleteExpiredFields(spill SpillFunc) error {
 }
 
 // deleteExpiredFields deletes up to maxFields expired fields, fewer if their names are long, and commits.
-func (t *Table) deleteExpiredFields(maxFields int) (deletedCount int) {
+func (t *MemberMap) deleteExpiredFields(maxFields int) (deletedCount int) {
 	if !t.HasExpiredFields() {
 		return 0
 	}
@@ -154,9 +154,9 @@ func (t *Table) deleteExpiredFields(maxFields int) (deletedCount int) {
 	return deletedCount
 }
 
-func (t *Table) getEarliestExpiry() int64 { return int64(t.metadata) }
+func (t *MemberMap) getEarliestExpiry() int64 { return int64(t.metadata) }
 
-func (t *Table) reindexExpiry(field *Field, expireAtMillis int64) {
+func (t *MemberMap) reindexExpiry(field *Field, expireAtMillis int64) {
 	if field.ExpireAtMillis == expireAtMillis {
 		return
 	}
@@ -174,19 +174,19 @@ func (t *Table) reindexExpiry(field *Field, expireAtMillis int64) {
 	}
 }
 
-func (t *Table) putField(name, value []byte, expireAtMillis int64) {
+func (t *MemberMap) putField(name, value []byte, expireAtMillis int64) {
 	transaction := t.transaction
 	transaction.valueBuffer = appendFieldValue(transaction.valueBuffer[:0], value, expireAtMillis)
 	transaction.Txn.Put(t.encodeFieldKey(name), transaction.valueBuffer)
 }
 
-func (t *Table) encodeFieldKey(name []byte) []byte {
+func (t *MemberMap) encodeFieldKey(name []byte) []byte {
 	t.transaction.keyBuffer = AppendFieldKey(t.transaction.keyBuffer[:0], t.Version, name)
 	return t.transaction.keyBuffer
 }
 
-// Scan is ScanFields for a table. A packed table is returned whole.
-func (t *Table) Scan(cursor uint64, count int64, visit func(name, value []byte)) (nextCursor uint64) {
+// Scan is ScanFields for a member map. A packed member map is returned whole.
+func (t *MemberMap) Scan(cursor uint64, count int64, visit func(name, value []byte)) (nextCursor uint64) {
 	if t.IsPacked() {
 		for reader := t.NewReader(); reader.Next(nil); {
 			visit(reader.Name(), reader.Value())
@@ -199,9 +199,9 @@ func (t *Table) Scan(cursor uint64, count int64, visit func(name, value []byte))
 	})
 }
 
-// TableReader yields all fields of a table. Like Scanner, it holds nothing
-// between calls, except the payload of a packed table.
-type TableReader struct {
+// MemberMapReader yields all fields of a member map. Like Scanner, it holds nothing
+// between calls, except the payload of a packed member map.
+type MemberMapReader struct {
 	isPacked       bool
 	packed         []byte
 	scanner        Scanner
@@ -209,18 +209,18 @@ type TableReader struct {
 	expireAtMillis int64
 }
 
-// NewReader returns a reader of the table's current fields.
-func (t *Table) NewReader() TableReader {
+// NewReader returns a reader of the member map's current fields.
+func (t *MemberMap) NewReader() MemberMapReader {
 	if t.IsPacked() {
-		return TableReader{isPacked: true, packed: t.Payload}
+		return MemberMapReader{isPacked: true, packed: t.Payload}
 	}
-	reader := TableReader{scanner: NewFieldScanner(t.Version, 0)}
+	reader := MemberMapReader{scanner: NewFieldScanner(t.Version, 0)}
 	reader.scanner.ExpectEntries(t.Count + 1)
 	return reader
 }
 
 // Next advances to the next field and reports whether there is one.
-func (r *TableReader) Next(reader storage.Reader) bool {
+func (r *MemberMapReader) Next(reader storage.Reader) bool {
 	if r.isPacked {
 		if len(r.packed) == 0 {
 			return false
@@ -238,10 +238,10 @@ func (r *TableReader) Next(reader storage.Reader) bool {
 }
 
 // Name returns the current field's name, which is valid until Next.
-func (r *TableReader) Name() []byte { return r.name }
+func (r *MemberMapReader) Name() []byte { return r.name }
 
 // Value returns the current field's value, which is valid until Next.
-func (r *TableReader) Value() []byte { return r.value }
+func (r *MemberMapReader) Value() []byte { return r.value }
 
 // ExpireAtMillis returns the current field's expiry, or 0.
-func (r *TableReader) ExpireAtMillis() int64 { return r.expireAtMillis }
+func (r *MemberMapReader) ExpireAtMillis() int64 { return r.expireAtMillis }

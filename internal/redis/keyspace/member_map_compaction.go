@@ -3,7 +3,7 @@ package keyspace
 import "bytes"
 
 // Every removed field leaves a tombstone that listings and random picks must
-// skip until Pebble compacts it away. A small table with many more tombstones
+// skip until Pebble compacts it away. A small member map with many more tombstones
 // than fields therefore moves to a new version, which one range tombstone
 // separates from the old. The removals pay for the move.
 const (
@@ -14,7 +14,7 @@ const (
 )
 
 // Commit stores the changes, and deletes the key if no field is left.
-func (t *Table) Commit() {
+func (t *MemberMap) Commit() {
 	isCompactable := t.isRecordDirty && 0 < t.Count && t.Count <= maxCompactedFields
 	if isCompactable && t.countRemovals() >= removalsPerField*t.Count+minCompactionRemovals {
 		t.compact()
@@ -22,10 +22,10 @@ func (t *Table) Commit() {
 	t.collection.Commit()
 }
 
-func (t *Table) compact() {
+func (t *MemberMap) compact() {
 	fields, fieldBytes := make([]Field, 0, t.Count), 0
 	for reader := t.NewReader(); reader.Next(t.transaction.Txn); {
-		if fieldBytes += len(reader.Name()) + len(reader.Value()); fieldBytes > spillThresholdBytes {
+		if fieldBytes += len(reader.Name()) + len(reader.Value()); fieldBytes > partialCommitBytes {
 			// Too large to move in passing: try again after as many removals.
 			t.stored.removedCount = maxPointDeletes + 1
 			return

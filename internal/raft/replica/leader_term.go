@@ -13,14 +13,14 @@ import (
 )
 
 const (
-	// outcomeTimeout is how long after the end of a tenure its proposals wait to learn their outcome.
+	// outcomeTimeout is how long after the end of a leader term its proposals wait to learn their outcome.
 	outcomeTimeout     = 1500 * time.Millisecond
 	maxLockedCopyBytes = 4 * maxAppendBytes
 )
 
-// Tenure is one uninterrupted leadership. A term has several if a leadership transfer fails.
+// LeaderTerm is one uninterrupted leadership. A term has several if a leadership transfer fails.
 // Callbacks must not block, and never run inside Propose or Confirm.
-type Tenure struct {
+type LeaderTerm struct {
 	replica *Replica
 	term    uint64
 	ctx     context.Context
@@ -67,36 +67,36 @@ func abandonProposals(proposals []*proposal) {
 	}
 }
 
-// GetTerm returns the Raft term of the tenure.
-func (t *Tenure) GetTerm() uint64 { return t.term }
+// GetTerm returns the Raft term of the leader term.
+func (t *LeaderTerm) GetTerm() uint64 { return t.term }
 
-// Context is cancelled when the tenure ends: by a step-down, a transfer or a dropped proposal.
-func (t *Tenure) Context() context.Context { return t.ctx }
+// Context is cancelled when the leader term ends: by a step-down, a transfer or a dropped proposal.
+func (t *LeaderTerm) Context() context.Context { return t.ctx }
 
 // Propose appends a copy of data to the log, in call order and in this term or never. It does not
 // wait for I/O. done, which may be nil, runs exactly once; for Committed it runs on the apply
 // goroutine and receives the result of Apply. Data over MaxProposalBytes is dropped.
-func (t *Tenure) Propose(data []byte, done func(Outcome, any)) {
+func (t *LeaderTerm) Propose(data []byte, done func(Outcome, any)) {
 	t.ProposeWithCommitNotice(data, nil, done)
 }
 
 // ProposeWithCommitNotice is Propose that may also call onCommit, if that is not nil. A call proves
 // that the entry is committed and that all earlier ones have applied. It can follow that of done.
-func (t *Tenure) ProposeWithCommitNotice(data []byte, onCommit func(data []byte), done func(Outcome, any)) {
+func (t *LeaderTerm) ProposeWithCommitNotice(data []byte, onCommit func(data []byte), done func(Outcome, any)) {
 	r, p := t.replica, &proposal{done: done, onCommit: onCommit}
 	if len(data) > maxLockedCopyBytes && len(data) <= MaxProposalBytes {
 		data = copyInChunks(data)
 	}
 	r.mutex.Lock()
 	defer r.processAndUnlock()
-	if r.leadership.tenure == t {
+	if r.leadership.leaderTerm == t {
 		if len(data) <= MaxProposalBytes && r.proposeEntry(data) {
 			p.position = raftlog.Position{Term: t.term, Index: r.last.Index + 1}
 			r.proposals = append(r.proposals, p)
 			return
 		}
-		r.logger.Warn("a proposal was dropped, which ends the tenure", "bytes", len(data))
-		r.endTenure()
+		r.logger.Warn("a proposal was dropped, which ends the leader term", "bytes", len(data))
+		r.endLeaderTerm()
 	}
 	go p.resolve(Dropped, nil)
 }
@@ -137,11 +137,11 @@ func (r *Replica) proposeEntry(data []byte) (isAppended bool) {
 }
 
 // Confirm calls done(true) once a quorum has confirmed this leadership after the call, or
-// done(false) if the tenure ends first. Concurrent calls share rounds.
-func (t *Tenure) Confirm(done func(ok bool)) {
+// done(false) if the leader term ends first. Concurrent calls share rounds.
+func (t *LeaderTerm) Confirm(done func(ok bool)) {
 	r := t.replica
 	r.mutex.Lock()
-	if r.leadership.tenure != t {
+	if r.leadership.leaderTerm != t {
 		r.mutex.Unlock()
 		go done(false)
 		return
@@ -155,7 +155,7 @@ func (t *Tenure) Confirm(done func(ok bool)) {
 	r.processAndUnlock()
 }
 
-func (r *Replica) beginReadRound(t *Tenure) {
+func (r *Replica) beginReadRound(t *LeaderTerm) {
 	t.confirming, t.waiting = t.waiting, nil
 	r.leadership.readRound++
 	r.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.leadership.readRound))
@@ -163,7 +163,7 @@ func (r *Replica) beginReadRound(t *Tenure) {
 
 // finishReadRound appends the callbacks of a confirmed round to confirmed.
 func (r *Replica) finishReadRound(round []byte, confirmed []func(bool)) []func(bool) {
-	t := r.leadership.tenure
+	t := r.leadership.leaderTerm
 	if t == nil || binary.LittleEndian.Uint64(round) != r.leadership.readRound {
 		return confirmed
 	}
@@ -187,7 +187,7 @@ func runConfirmations(callbacks []func(bool), isConfirmed bool) {
 
 // ProposeAndWait returns the result of Apply, ErrDropped, ErrUnknownOutcome, or the cause of ctx,
 // which also leaves the outcome unknown.
-func (t *Tenure) ProposeAndWait(ctx context.Context, data []byte) (any, error) {
+func (t *LeaderTerm) ProposeAndWait(ctx context.Context, data []byte) (any, error) {
 	var result any
 	outcomes := make(chan Outcome, 1)
 	t.Propose(data, func(outcome Outcome, applied any) {
@@ -210,7 +210,7 @@ func (t *Tenure) ProposeAndWait(ctx context.Context, data []byte) (any, error) {
 }
 
 // ConfirmAndWait returns nil, ErrNotLeader or the cause of ctx.
-func (t *Tenure) ConfirmAndWait(ctx context.Context) error {
+func (t *LeaderTerm) ConfirmAndWait(ctx context.Context) error {
 	results := make(chan bool, 1)
 	t.Confirm(func(isConfirmed bool) { results <- isConfirmed })
 	select {
@@ -224,23 +224,23 @@ func (t *Tenure) ConfirmAndWait(ctx context.Context) error {
 	}
 }
 
-// beginTenureIfDue returns a new tenure once the leader has applied everything proposed before.
-func (r *Replica) beginTenureIfDue() *Tenure {
+// beginLeaderTermIfDue returns a new leader term once the leader has applied everything proposed before.
+func (r *Replica) beginLeaderTermIfDue() *LeaderTerm {
 	l := &r.leadership
-	if !r.isLeader() || l.tenure != nil || l.transferee != 0 || l.isCheckingGeneration || r.appliedIndex < r.last.Index {
+	if !r.isLeader() || l.leaderTerm != nil || l.transferee != 0 || l.isCheckingGeneration || r.appliedIndex < r.last.Index {
 		return nil
 	}
-	l.tenure = &Tenure{replica: r, term: r.state.Term}
-	l.tenure.ctx, l.tenure.cancel = context.WithCancel(context.Background())
-	return l.tenure
+	l.leaderTerm = &LeaderTerm{replica: r, term: r.state.Term}
+	l.leaderTerm.ctx, l.leaderTerm.cancel = context.WithCancel(context.Background())
+	return l.leaderTerm
 }
 
-func (r *Replica) endTenure() {
-	t := r.leadership.tenure
+func (r *Replica) endLeaderTerm() {
+	t := r.leadership.leaderTerm
 	if t == nil {
 		return
 	}
-	r.leadership.tenure = nil
+	r.leadership.leaderTerm = nil
 	t.cancel()
 	if callbacks := append(t.confirming, t.waiting...); len(callbacks) > 0 {
 		go runConfirmations(callbacks, false)
@@ -249,5 +249,5 @@ func (r *Replica) endTenure() {
 	if unresolved := r.proposals; len(unresolved) > 0 {
 		time.AfterFunc(outcomeTimeout, func() { abandonProposals(unresolved) })
 	}
-	r.applySignal.raise() // If this replica is still the leader, the next tenure may be due.
+	r.applySignal.notify() // If this replica is still the leader, the next leader term may be due.
 }

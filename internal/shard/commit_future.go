@@ -16,9 +16,9 @@ const (
 	Unknown
 )
 
-// Ticket is the reply barrier of an executed command. Tickets of one tenure resolve in the order
-// of execution, and equal tickets resolve alike. The zero Ticket is confirmed.
-type Ticket struct {
+// CommitFuture is the reply barrier of an executed command. Futures of one leader term resolve in the order
+// of execution, and equal commit futures resolve alike. The zero CommitFuture is confirmed.
+type CommitFuture struct {
 	batch      *batch
 	hasEffects bool
 	// hasEarlierEffects marks a command that also wrote to an earlier batch.
@@ -27,7 +27,7 @@ type Ticket struct {
 
 // Wait blocks until the outcome is known. A batch is proposed only once someone waits for it, so
 // that a whole pipeline joins one batch.
-func (t Ticket) Wait() Outcome {
+func (t CommitFuture) Wait() Outcome {
 	if t.batch == nil {
 		return Confirmed
 	}
@@ -44,9 +44,9 @@ func (t Ticket) Wait() Outcome {
 	}
 }
 
-// Submit starts the commit of a non-zero ticket's batch, and returns a channel that is closed when
+// Submit starts the commit of a non-zero commit future's batch, and returns a channel that is closed when
 // Wait no longer blocks.
-func (t Ticket) Submit() <-chan struct{} {
+func (t CommitFuture) Submit() <-chan struct{} {
 	if b := t.batch; !b.isAwaited.Load() && !b.isAwaited.Swap(true) {
 		b.committer.mutex.Lock()
 		b.committer.proposeAndUnlock()
@@ -54,8 +54,8 @@ func (t Ticket) Submit() <-chan struct{} {
 	return t.batch.resolved
 }
 
-// waitUntilApplied reports whether the batch of a ticket with effects is confirmed and in the store.
-func (t Ticket) waitUntilApplied(ctx context.Context) (isApplied bool, err error) {
+// waitUntilApplied reports whether the batch of a commit future with effects is confirmed and in the store.
+func (t CommitFuture) waitUntilApplied(ctx context.Context) (isApplied bool, err error) {
 	for _, done := range [...]<-chan struct{}{t.Submit(), t.batch.finished} {
 		select {
 		case <-done:
@@ -70,6 +70,6 @@ func (t Ticket) waitUntilApplied(ctx context.Context) (isApplied bool, err error
 }
 
 // IsResolved reports whether Wait would return at once.
-func (t Ticket) IsResolved() bool {
+func (t CommitFuture) IsResolved() bool {
 	return t.batch == nil || Outcome(t.batch.outcome.Load()) != outcomePending
 }

@@ -15,16 +15,16 @@ const (
 	MaxPickedFields = 1 << 16
 )
 
-// Sampler yields random fields of a table. It holds nothing between calls.
+// Sampler yields random fields of a member map. It holds nothing between calls.
 type Sampler struct {
 	version     uint64
 	remaining   int64
 	name, value []byte
 
-	// A selection reads the whole table once and keeps each field with the
+	// A selection reads the whole member map once and keeps each field with the
 	// probability remaining/unread, which is uniform and needs no memory.
 	isSelection bool
-	reader      TableReader
+	reader      MemberMapReader
 	unread      int64
 	random      *rand.Rand
 
@@ -33,9 +33,9 @@ type Sampler struct {
 	pickedNames map[string]struct{}
 }
 
-// NewSampler yields count fields of a table that is not empty. Distinct samples
-// are limited to the size of the table.
-func (t *Table) NewSampler(count int64, isDistinct bool) *Sampler {
+// NewSampler yields count fields of a member map that is not empty. Distinct samples
+// are limited to the size of the member map.
+func (t *MemberMap) NewSampler(count int64, isDistinct bool) *Sampler {
 	if isDistinct && count > 1 && (t.IsPacked() || count > t.Count/pickWindow || count > MaxPickedFields) {
 		return t.NewSelection(min(count, t.Count), rand.Uint64())
 	}
@@ -54,7 +54,7 @@ func (t *Table) NewSampler(count int64, isDistinct bool) *Sampler {
 
 // NewSelection yields count distinct fields in the order of NewReader. Equal
 // seeds select equal fields.
-func (t *Table) NewSelection(count int64, seed uint64) *Sampler {
+func (t *MemberMap) NewSelection(count int64, seed uint64) *Sampler {
 	return &Sampler{remaining: count, isSelection: true, reader: t.NewReader(), unread: t.Count, random: rand.New(rand.NewPCG(seed, 0))}
 }
 

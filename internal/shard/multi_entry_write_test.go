@@ -23,9 +23,9 @@ func executeOnHeldSlot(s *Shard, request Request) Result {
 	return s.Execute(&command.Context{Reply: &resp.Writer{}}, &request)
 }
 
-// startBuild returns once a build that locks the key "held" runs. It spills until finish is
+// startMultiEntryWrite returns once a multi-entry write that locks the key "held" runs. It partial commits until finish is
 // called, and then sets the key to "built".
-func startBuild(t *testing.T, s *Shard) (finish func()) {
+func startMultiEntryWrite(t *testing.T, s *Shard) (finish func()) {
 	started, stop, result := make(chan struct{}), make(chan struct{}), make(chan Result)
 	listKeys := func() [][]byte {
 		close(started)
@@ -36,7 +36,7 @@ func startBuild(t *testing.T, s *Shard) (finish func()) {
 			record := c.Lookup([]byte("held"))
 			for {
 				c.AllocateVersion()
-				if err := c.Host.Spill(c, listKeys); err != nil {
+				if err := c.Host.CommitPart(c, listKeys); err != nil {
 					return err
 				}
 				select {
@@ -53,14 +53,14 @@ func startBuild(t *testing.T, s *Shard) (finish func()) {
 		close(stop)
 		finished := <-result
 		require.Equal(t, Executed, finished.Status)
-		require.Equal(t, Confirmed, finished.Ticket.Wait())
+		require.Equal(t, Confirmed, finished.CommitFuture.Wait())
 	}
 }
 
-func TestBuildDelaysOnlyTheWritesOfItsKeys(t *testing.T) {
+func TestMultiEntryWriteDelaysOnlyTheWritesOfItsKeys(t *testing.T) {
 	s := startSingleReplica(t)
 	requireReply(t, s, "SET held old", "+OK\r\n")
-	finish := startBuild(t, s)
+	finish := startMultiEntryWrite(t, s)
 	requireReply(t, s, "INCR {held}other", ":1\r\n")
 	requireReply(t, s, "GET held", "$3\r\nold\r\n")
 
@@ -76,12 +76,12 @@ func TestBuildDelaysOnlyTheWritesOfItsKeys(t *testing.T) {
 	require.Equal(t, "old", <-attempts)
 	requireReply(t, s, "GET held", "$3\r\nold\r\n")
 	finish()
-	require.Equal(t, Confirmed, (<-result).Ticket.Wait())
+	require.Equal(t, Confirmed, (<-result).CommitFuture.Wait())
 	requireReply(t, s, "GET held", "$11\r\nafter built\r\n")
 }
 
-// SMOVE keeps the union constant, so a build that observed only a part of one would miscount.
-func TestBuildsAreIsolatedFromConcurrentCommands(t *testing.T) {
+// SMOVE keeps the union constant, so a multi-entry write that observed only a part of one would miscount.
+func TestMultiEntryWritesAreIsolatedFromConcurrentCommands(t *testing.T) {
 	const memberCount = 20_000
 	s := startSingleReplica(t)
 	members := make([]string, memberCount)
@@ -101,7 +101,7 @@ func TestBuildsAreIsolatedFromConcurrentCommands(t *testing.T) {
 			for index := 0; !isStopped.Load(); index++ {
 				result, _ := submitCommand(t, s, time.Now(), formatCommand(index))
 				assert.NoError(t, result.Err)
-				assert.Equal(t, Confirmed, result.Ticket.Wait())
+				assert.Equal(t, Confirmed, result.CommitFuture.Wait())
 			}
 		})
 	}
@@ -114,31 +114,31 @@ func TestBuildsAreIsolatedFromConcurrentCommands(t *testing.T) {
 	requireReply(t, s, "ZINTERCARD 2 {t}union {t}sorted", expectedCount)
 }
 
-func TestSecondBuildOfASlotRunsAfterTheFirst(t *testing.T) {
+func TestSecondMultiEntryWriteOfASlotRunsAfterTheFirst(t *testing.T) {
 	s := startSingleReplica(t)
-	finish := startBuild(t, s)
-	spillErrors, result := make(chan error, 2), make(chan Result)
+	finish := startMultiEntryWrite(t, s)
+	partialCommitErrors, result := make(chan error, 2), make(chan Result)
 	go func() {
 		result <- executeOnHeldSlot(s, Request{Run: func(c *command.Context) error {
-			err := c.Host.Spill(c, func() [][]byte { return nil })
-			spillErrors <- err
+			err := c.Host.CommitPart(c, func() [][]byte { return nil })
+			partialCommitErrors <- err
 			return err
 		}})
 	}()
-	require.ErrorIs(t, <-spillErrors, errHeld)
+	require.ErrorIs(t, <-partialCommitErrors, errHeld)
 	finish()
-	require.NoError(t, <-spillErrors)
+	require.NoError(t, <-partialCommitErrors)
 	require.Equal(t, Executed, (<-result).Status)
 }
 
-func TestBuildPreventsAHoldWhichThenDelaysNewBuilds(t *testing.T) {
+func TestMultiEntryWritePreventsAHoldWhichThenDelaysNewMultiEntryWrites(t *testing.T) {
 	s := startSingleReplica(t)
-	finish := startBuild(t, s)
-	requireReply(t, s, "SET {held}other 1", "+OK\r\n") // It runs after the build's first spill.
-	require.ErrorIs(t, s.GetLeader().HoldWrites(t.Context(), heldSlots), ErrBuildInProgress)
+	finish := startMultiEntryWrite(t, s)
+	requireReply(t, s, "SET {held}other 1", "+OK\r\n") // It runs after the multi-entry write's first partial commit.
+	require.ErrorIs(t, s.GetLeader().HoldWrites(t.Context(), heldSlots), ErrMultiEntryWriteInProgress)
 	finish()
 	delayed := executeOnHeldSlot(s, Request{Run: func(c *command.Context) error {
-		return c.Host.Spill(c, func() [][]byte { return nil })
+		return c.Host.CommitPart(c, func() [][]byte { return nil })
 	}})
 	require.Equal(t, NotLeader, delayed.Status)
 	requireReply(t, s, "SET held 1", "+OK\r\n")
@@ -150,7 +150,7 @@ func TestSlotRefusesCommandsUntilItsRestoreIsComplete(t *testing.T) {
 	runStep := func(run func(*command.Context) error) {
 		result := executeOnHeldSlot(s, Request{AccessesWholeSlot: true, Run: run})
 		require.NoError(t, result.Err)
-		require.Equal(t, Confirmed, result.Ticket.Wait())
+		require.Equal(t, Confirmed, result.CommitFuture.Wait())
 	}
 	requireReply(t, s, "SET held 1", "+OK\r\n")
 	runStep(func(c *command.Context) error { return c.FenceForRestore(1, true) })
