@@ -1,6 +1,9 @@
 package storage
 
-import "bytes"
+import (
+	"bytes"
+	"sync"
+)
 
 // cursor reads one layer of a slot in key order, deleted keys included. A key
 // that it returns is valid until its next move.
@@ -82,10 +85,12 @@ func newIterator(lower, upper []byte) *Iterator {
 // addInput adds a layer that is older than all added before.
 func (it *Iterator) addInput(c cursor) { it.inputs = append(it.inputs, iteratorInput{cursor: c}) }
 
-// addWriteSet is addInput for a writeSet. These are added before other layers.
-func (it *Iterator) addWriteSet(set *writeSet) {
+// addWriteSet is addInput for a writeSet, which mutex guards unless it is nil.
+// These are added before other layers.
+func (it *Iterator) addWriteSet(set *writeSet, mutex *sync.Mutex) {
 	c := &it.writeSetCursors[len(it.inputs)]
-	c.set = set
+	c.set, c.mutex = set, mutex
+	c.loadTombstones()
 	it.addInput(c)
 }
 
@@ -187,6 +192,7 @@ func (it *Iterator) findVisibleKey() bool {
 	for {
 		nearest := it.findNearestInput()
 		if nearest < 0 {
+			it.finishRead()
 			it.isValid = false
 			return false
 		}
@@ -196,11 +202,18 @@ func (it *Iterator) findVisibleKey() bool {
 		input := &it.inputs[nearest]
 		it.key = append(it.key[:0], input.key...)
 		it.value, it.isLive = input.cursor.loadValue()
+		it.finishRead()
 		if it.isLive || it.includesDeletions {
 			it.isValid = true
 			return true
 		}
 		it.stepPastKey()
+	}
+}
+
+func (it *Iterator) finishRead() {
+	if it.txn != nil {
+		it.txn.finishRead()
 	}
 }
 

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -12,24 +11,23 @@ import (
 )
 
 const (
-	// overlayRotationBytes is the size at which a slot's newer writeSet stops
+	// overlayRotationBytes is the size at which a slot's newer segment stops
 	// growing, so that a slot that is never idle still frees its applied effects.
 	overlayRotationBytes = 32 << 10
-	// maxResidentBytes is the largest pendingWrites that stays with its slot.
+	// maxResidentBytes is the largest overlaySegment that stays with its slot.
 	maxResidentBytes = 4 << 10
 )
 
 // Overlay holds the effects that a leader has proposed and not yet applied. It
-// lives for one leader term. Begin and Add run under the caller's lock of the slot;
-// Release runs concurrently, without it.
+// lives for one leader term, and is safe for concurrent use.
 //
-// While a Txn is open, the Store may apply only such effects to its slot as
-// the Overlay holds. These are retained until the Txn ends, so the Txn reads
-// one consistent state without blocking apply.
+// A Txn pins the segments that were pending at Begin, so it reads one state of
+// every key that nobody writes meanwhile, without blocking apply. The Store may
+// apply other effects than the Overlay's to a slot only after Invalidate.
 //
-// Small buffers are resident: they stay with their slot, and its next write
+// Small segments are resident: they stay with their slot, and its next write
 // resets them. So Release, which delays every commit, visits only the slots
-// with large buffers, and Add touches no memory that other slots share.
+// with large segments, and Add touches no memory that other slots share.
 type Overlay struct {
 	// slots is first, so that no element spans two cache lines.
 	slots         [SlotLimit]overlaySlot
@@ -45,15 +43,15 @@ type Overlay struct {
 }
 
 type overlaySlot struct {
-	// mutex guards pinCount, and *pending while that is 0.
-	mutex   sync.Mutex
-	pending atomic.Pointer[pendingWrites]
+	// mutex guards the slot's segments, also those that only a Txn still refers to.
+	mutex sync.Mutex
+	// newer is atomic for prefetching. older is nil unless newer has been rotated.
+	newer atomic.Pointer[overlaySegment]
+	older *overlaySegment
 	// end is the sequence after that of the slot's last effects.
-	end      atomic.Uint64
-	pinCount int // the open Txns that read pending
-	// bufferHint and writesHint are the addresses of the arrays of pending.newer, for prefetching.
-	bufferHint, writesHint atomic.Uintptr
-	_                      [16]byte // completes the cache line
+	end               atomic.Uint64
+	invalidationCount atomic.Uint64
+	_                 [24]byte // completes the cache line
 }
 
 type queuedSlot struct {
@@ -61,25 +59,21 @@ type queuedSlot struct {
 	slot     slot.ID
 }
 
-// pendingWrites is the uncommitted effects of one slot.
-type pendingWrites struct {
-	newer writeSet
-	// older is nil unless newer has been rotated.
-	older         *writeSet
-	olderEnd      uint64 // overlaySlot.end at the rotation
-	queuedEnd     uint64 // overlaySlot.end when the slot was last queued
+// overlaySegment is a run of consecutive effects of one slot.
+type overlaySegment struct {
+	end           uint64 // overlaySlot.end after the segment's last effects
+	queuedEnd     uint64 // end when the slot was last queued
 	residentBytes int64  // the part of Overlay.residentBytes; 0 if not resident
+	// referenceCount counts the slot and the Txns that pin the segment.
+	referenceCount int
+	writeSet
 
 	// Inline storage makes the common write one contiguous block.
 	writeStorage  [2]write
 	bufferStorage [384]byte
 }
 
-var pendingWritesPool = sync.Pool{New: func() any {
-	p := &pendingWrites{}
-	p.newer.writes, p.newer.buffer = p.writeStorage[:0], p.bufferStorage[:0]
-	return p
-}}
+var overlaySegmentPool = sync.Pool{New: func() any { return new(overlaySegment) }}
 
 // NewOverlay returns an empty overlay of s.
 func (s *Store) NewOverlay() *Overlay { return &Overlay{store: s} }
@@ -87,17 +81,21 @@ func (s *Store) NewOverlay() *Overlay { return &Overlay{store: s} }
 // Begin binds txn to slot id, after ending it if it is open.
 func (o *Overlay) Begin(txn *Txn, id slot.ID) {
 	txn.End()
-	txn.slot, txn.overlay = id, o
-	txn.applied.begin(o.store, id)
 	state := &o.slots[id]
+	txn.slot, txn.overlay, txn.invalidationCount = id, o, state.invalidationCount.Load()
+	txn.applied.begin(o.store, id)
 	if state.end.Load() <= o.released.Load() {
 		return
 	}
 	state.mutex.Lock()
-	if txn.pending = o.prune(state); txn.pending != nil {
-		state.pinCount++
+	defer state.mutex.Unlock()
+	released := o.released.Load()
+	for _, segment := range [...]*overlaySegment{state.newer.Load(), state.older} {
+		if segment != nil && segment.end > released {
+			segment.referenceCount++
+			txn.pinned = append(txn.pinned, segment)
+		}
 	}
-	state.mutex.Unlock()
 }
 
 // Add makes the effects of txn visible to later Txns until sequence is
@@ -109,22 +107,14 @@ func (o *Overlay) Add(txn *Txn, sequence uint64) {
 	}
 	state := &o.slots[txn.slot]
 	state.mutex.Lock()
-	pending := state.pending.Load()
-	switch {
-	case pending == nil:
-		pending = pendingWritesPool.Get().(*pendingWrites)
-		state.pending.Store(pending)
-	case state.pinCount == 0 && state.end.Load() <= o.released.Load():
-		pending.reset()
-	case pending.older == nil && len(pending.newer.buffer) >= overlayRotationBytes:
-		pending.rotate(state.end.Load())
-	}
-	pending.newer.addAll(&txn.writes)
-	state.end.Store(sequence + 1)
-	state.updateHints(&pending.newer)
-	isQueued := !o.keepResident(pending) && pending.queuedEnd != sequence+1
+	txn.unpinLocked()
+	segment := o.getWritableSegment(state)
+	segment.addAll(&txn.writes)
+	segment.end = sequence + 1
+	state.end.Store(segment.end)
+	isQueued := !o.keepResident(segment) && segment.queuedEnd != segment.end
 	if isQueued {
-		pending.queuedEnd = sequence + 1
+		segment.queuedEnd = segment.end
 	}
 	state.mutex.Unlock()
 
@@ -135,21 +125,46 @@ func (o *Overlay) Add(txn *Txn, sequence uint64) {
 	}
 }
 
-// keepResident reports whether the memory of p fits the limits for resident buffers.
-func (o *Overlay) keepResident(p *pendingWrites) bool {
-	size := int64(unsafe.Sizeof(*p)) + int64(cap(p.newer.buffer)-len(p.bufferStorage)) +
-		int64(cap(p.newer.writes)-len(p.writeStorage))*int64(unsafe.Sizeof(write{}))
-	if size == p.residentBytes && p.older == nil {
+// getWritableSegment returns the segment for the slot's next effects. The caller holds state.mutex.
+func (o *Overlay) getWritableSegment(state *overlaySlot) *overlaySegment {
+	released := o.released.Load()
+	o.prune(state, released)
+	switch segment := state.newer.Load(); {
+	case segment == nil:
+	case segment.end <= released: // prune has left it, so it is resident and not pinned.
+		segment.reset()
+		return segment
+	case state.older == nil && len(segment.buffer) >= overlayRotationBytes:
+		state.older = segment
+	default:
+		return segment
+	}
+	segment := overlaySegmentPool.Get().(*overlaySegment)
+	segment.reset()
+	segment.referenceCount = 1
+	state.newer.Store(segment)
+	return segment
+}
+
+// keepResident reports whether the memory of s fits the limits for resident segments.
+func (o *Overlay) keepResident(s *overlaySegment) bool {
+	size := int64(unsafe.Sizeof(*s)) + int64(cap(s.buffer)-len(s.bufferStorage)) +
+		int64(cap(s.writes)-len(s.writeStorage))*int64(unsafe.Sizeof(write{}))
+	if size == s.residentBytes {
 		return true
 	}
-	if p.older != nil || size > maxResidentBytes || o.residentBytes.Load()+size-p.residentBytes > o.store.limits.overlayBytes {
+	if size > maxResidentBytes || o.residentBytes.Load()+size-s.residentBytes > o.store.limits.overlayBytes {
 		size = 0
 	}
-	if size != p.residentBytes {
-		o.residentBytes.Add(size - p.residentBytes)
-		p.residentBytes = size
-	}
+	o.setResidentBytes(s, size)
 	return size > 0
+}
+
+func (o *Overlay) setResidentBytes(s *overlaySegment, size int64) {
+	if size != s.residentBytes {
+		o.residentBytes.Add(size - s.residentBytes)
+		s.residentBytes = size
+	}
 }
 
 // Release drops the effects up to sequence, which the Store has applied and
@@ -174,68 +189,41 @@ func (o *Overlay) Release(sequence uint64) {
 	for _, queued := range o.prunable {
 		state := &o.slots[queued.slot]
 		state.mutex.Lock()
-		o.prune(state)
+		o.prune(state, sequence+1)
 		state.mutex.Unlock()
 	}
 	o.prunable = o.prunable[:0]
 }
 
-func (o *Overlay) unpin(id slot.ID) {
-	state := &o.slots[id]
-	state.mutex.Lock()
-	state.pinCount--
-	o.prune(state)
-	state.mutex.Unlock()
-}
+// Invalidate aborts each open Txn of slot id at its next read, before that returns anything which
+// the Store applies from now on. See Txn.Run.
+func (o *Overlay) Invalidate(id slot.ID) { o.slots[id].invalidationCount.Add(1) }
 
-// prune frees the released effects of a slot unless a Txn reads them, and
-// returns nil if no effects are pending. The caller holds state.mutex.
-func (o *Overlay) prune(state *overlaySlot) *pendingWrites {
-	pending := state.pending.Load()
-	if pending == nil || state.pinCount > 0 {
-		return pending
+// prune unlinks the segments of a slot that end by released, except a resident one that can be
+// reused. The caller holds state.mutex.
+func (o *Overlay) prune(state *overlaySlot, released uint64) {
+	if older := state.older; older != nil && older.end <= released {
+		state.older = nil
+		older.release()
 	}
-	released := o.released.Load()
-	if pending.older != nil && pending.olderEnd <= released {
-		pending.older = nil
-	}
-	if state.end.Load() > released {
-		return pending
-	}
-	if pending.residentBytes == 0 {
-		pending.reset()
-		state.pending.Store(nil)
-		pendingWritesPool.Put(pending)
-	}
-	return nil
-}
-
-func (p *pendingWrites) reset() {
-	p.older, p.queuedEnd = nil, 0
-	if p.newer.reset(); cap(p.newer.buffer) == 0 {
-		p.newer.writes, p.newer.buffer = p.writeStorage[:0], p.bufferStorage[:0]
+	if newer := state.newer.Load(); newer != nil && newer.end <= released && (newer.residentBytes == 0 || newer.referenceCount > 1) {
+		state.newer.Store(nil)
+		o.setResidentBytes(newer, 0)
+		newer.release()
 	}
 }
 
-// rotate moves newer, which has outgrown bufferStorage, to older.
-func (p *pendingWrites) rotate(end uint64) {
-	older := p.newer
-	older.writes, older.order, older.orderedCount = slices.Clone(older.writes), nil, 0 // The index refers to &p.newer.
-	p.older, p.olderEnd = &older, end
-	p.newer = writeSet{buffer: make([]byte, 0, overlayRotationBytes*5/4), writes: p.newer.writes[:0]}
-}
-
-func (p *pendingWrites) lookup(key []byte, hash uint64) ([]byte, lookupResult) {
-	value, result := p.newer.lookup(key, hash)
-	if result == keyUnknown && p.older != nil {
-		return p.older.lookup(key, hash)
+// release drops one reference. The caller holds the mutex of the segment's slot.
+func (s *overlaySegment) release() {
+	if s.referenceCount--; s.referenceCount == 0 {
+		s.reset()
+		overlaySegmentPool.Put(s)
 	}
-	return value, result
 }
 
-func (p *pendingWrites) addInputs(it *Iterator) {
-	it.addWriteSet(&p.newer)
-	if p.older != nil {
-		it.addWriteSet(p.older)
+func (s *overlaySegment) reset() {
+	s.queuedEnd = 0
+	if s.writeSet.reset(); cap(s.buffer) == 0 {
+		s.writes, s.buffer = s.writeStorage[:0], s.bufferStorage[:0]
 	}
 }

@@ -56,20 +56,9 @@ func (o *Overlay) PrefetchSlot(id slot.ID) {
 // PrefetchAdd starts to load the memory that Add writes for slot id.
 func (o *Overlay) PrefetchAdd(id slot.ID) {
 	state := &o.slots[id]
-	if pending := state.pending.Load(); pending != nil {
+	if segment := state.newer.Load(); segment != nil {
 		prefetch.ValueForWrite(state)
-		prefetch.AddressForWrite(uintptr(unsafe.Pointer(pending)), unsafe.Offsetof(pending.writeStorage))
-		prefetch.AddressForWrite(state.bufferHint.Load(), maxPrefetchBytes)
-		prefetch.AddressForWrite(state.writesHint.Load(), 1)
-	}
-}
-
-func (s *overlaySlot) updateHints(set *writeSet) {
-	if buffer := uintptr(unsafe.Pointer(unsafe.SliceData(set.buffer))); s.bufferHint.Load() != buffer {
-		s.bufferHint.Store(buffer)
-	}
-	if writes := uintptr(unsafe.Pointer(unsafe.SliceData(set.writes))); s.writesHint.Load() != writes {
-		s.writesHint.Store(writes)
+		prefetch.LoadBytesForWrite(unsafe.Slice((*byte)(unsafe.Pointer(segment)), maxPrefetchBytes))
 	}
 }
 

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,12 +15,12 @@ const hitBatchLength = 32
 //
 // Its iterators merge the layers that existed when the first was opened with
 // a disk state that may be newer. The two differ only in keys that the Overlay
-// hides.
+// hides or that other Txns write.
 type slotReader struct {
 	store *Store
 	slot  slot.ID
 
-	values           []byte // the results of get
+	values           []byte // the results of lookups
 	diskKey          []byte
 	hitCount         uint64
 	areLayersHeld    bool
@@ -34,34 +33,51 @@ type slotReader struct {
 
 func (r *slotReader) begin(store *Store, id slot.ID) { r.store, r.slot = store, id }
 
-// get may return only the first maxBytes of the value. It caches only what was requested in full.
-func (r *slotReader) get(key []byte, hash uint64, maxBytes int) ([]byte, bool) {
+// lookupCached may return only the first maxBytes of the value. For keyUnknown, the caller passes
+// revision to readDisk.
+func (r *slotReader) lookupCached(key []byte, hash uint64, maxBytes int) (value []byte, result lookupResult, revision uint64) {
 	if r.absentKeys != nil {
 		if absent, isListed := r.absentKeys[hash]; isListed && bytes.Equal(absent, key) {
-			return nil, false
+			return nil, keyAbsent, 0
 		}
 	}
-	c, start := r.store.cache, len(r.values)
-	values, result, revision := c.lookup(r.values, r.slot, key, hash, maxBytes)
-	isFound := result == keyPresent
-	if result == keyUnknown && r.store.slotsOnDisk.contains(r.slot) {
-		c.missCount.Add(1)
-		r.diskKey = appendDiskKey(r.diskKey[:0], r.slot, key)
-		values, isFound = r.store.disk.appendValue(values, r.diskKey)
-		if maxBytes == math.MaxInt {
-			c.fill(r.slot, key, hash, values[start:], isFound, revision)
+	values, result, revision := r.store.cache.lookup(r.values, r.slot, key, hash, maxBytes)
+	if result == keyUnknown {
+		if r.store.slotsOnDisk.contains(r.slot) {
+			return nil, keyUnknown, revision
 		}
-	} else {
-		r.hitCount++
+		result = keyAbsent
 	}
+	r.hitCount++
+	return r.takeValue(values, result), result, 0
+}
+
+func (r *slotReader) readDisk(key []byte, hash uint64, shouldCache bool, revision uint64) ([]byte, lookupResult) {
+	r.store.cache.missCount.Add(1)
+	r.diskKey = appendDiskKey(r.diskKey[:0], r.slot, key)
+	values, isFound := r.store.disk.appendValue(r.values, r.diskKey)
+	result := keyAbsent
+	if isFound {
+		result = keyPresent
+	}
+	value := r.takeValue(values, result)
+	if shouldCache {
+		r.store.cache.fill(r.slot, key, hash, value, isFound, revision)
+	}
+	return value, result
+}
+
+// takeValue returns what a lookup has appended to r.values.
+func (r *slotReader) takeValue(values []byte, result lookupResult) []byte {
+	start := len(r.values)
 	if r.values = values; len(values) > maxRetainedBufferBytes {
 		// Growing the buffer further would copy results that are no longer in use.
 		r.values = nil
 	}
-	if !isFound {
-		return nil, false
+	if result != keyPresent {
+		return nil
 	}
-	return values[start:len(values):len(values)], true
+	return values[start:len(values):len(values)]
 }
 
 // captureLayers sets r.layers, once for each Txn.

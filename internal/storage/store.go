@@ -157,5 +157,10 @@ func (s *Store) Get(id slot.ID, key []byte) ([]byte, bool) {
 	var reader slotReader
 	reader.begin(s, id)
 	defer reader.publishHits()
-	return reader.get(key, hashKey(key), math.MaxInt)
+	hash := hashKey(key)
+	value, result, revision := reader.lookupCached(key, hash, math.MaxInt)
+	if result == keyUnknown {
+		value, result = reader.readDisk(key, hash, true, revision)
+	}
+	return value, result == keyPresent
 }

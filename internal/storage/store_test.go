@@ -166,9 +166,9 @@ func TestSplitCursorsDividesOneSlot(t *testing.T) {
 }
 
 // TestConcurrentTransfersConserveTheTotal runs transactions, apply, checkpoints,
-// eviction and snapshots on different goroutines.
+// eviction and snapshots on different goroutines. The writers of a slot have disjoint accounts.
 func TestConcurrentTransfersConserveTheTotal(t *testing.T) {
-	const slotCount, accountCount, transferCount, paddingBytes = 4, 100, 3000, 300
+	const slotCount, writersPerSlot, accountCount, transferCount, paddingBytes = 4, 3, 100, 3000, 300
 	store := openTestStore(t, vfs.NewMem(), 256<<10)
 	overlay := store.NewOverlay()
 	decode := func(value []byte) int64 {
@@ -187,21 +187,27 @@ func TestConcurrentTransfersConserveTheTotal(t *testing.T) {
 	log := make(chan Effects, 32)
 	var failure atomic.Value
 	var leaders sync.WaitGroup
-	for id := range slot.ID(slotCount) {
+	for writer := range slotCount * writersPerSlot {
+		id, firstAccount := slot.ID(writer%slotCount), writer*accountCount
+		lower, upper := makeNumberedKey(firstAccount), makeNumberedKey(firstAccount+accountCount)
 		leaders.Go(func() {
 			var txn Txn
 			var balances [accountCount]int64
 			for i := range transferCount {
 				overlay.Begin(&txn, id)
+				if i%500 == 499 {
+					txn.DeleteRange(lower, upper)
+					clear(balances[:])
+				}
 				for _, amount := range []int64{int64(i), -int64(i)} {
 					account := rand.IntN(accountCount)
-					if value, _ := txn.Get(makeNumberedKey(account)); decode(value) != balances[account] {
+					if value, _ := txn.Get(makeNumberedKey(firstAccount + account)); decode(value) != balances[account] {
 						failure.Store(fmt.Sprintf("account %d has %d, expected %d", account, decode(value), balances[account]))
 					}
 					balances[account] += amount
-					txn.Put(makeNumberedKey(account), append(binary.AppendVarint(nil, balances[account]), make([]byte, rand.IntN(paddingBytes))...))
+					txn.Put(makeNumberedKey(firstAccount+account), append(binary.AppendVarint(nil, balances[account]), make([]byte, rand.IntN(paddingBytes))...))
 				}
-				if i%20 == 0 && sumBalances(txn.NewIterator(nil, nil)) != 0 {
+				if i%20 == 0 && sumBalances(txn.NewIterator(lower, upper)) != 0 {
 					failure.Store("an iterator saw a partial transfer")
 				}
 				logMutex.Lock()

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"math"
+	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
@@ -10,14 +11,23 @@ import (
 // It reads its own writes, then the Overlay, then the Store. The zero value is
 // ready for Overlay.Begin, and a Txn is reusable. It must not be copied.
 //
-// The caller holds the slot's lock from Overlay.Begin to the last read. All
-// methods copy their arguments.
+// Txns of one slot may run concurrently. The caller's locks keep others from
+// writing the keys that a Txn depends on; any other key reads as it was at some
+// moment of the Txn. All methods copy their arguments.
 type Txn struct {
+	// Scheduler, if set, decides when the Txn may use the CPU and the disk.
+	Scheduler Scheduler
+
 	slot    slot.ID
 	overlay *Overlay // nil outside Begin and End
 	writes  writeSet
-	pending *pendingWrites // nil if the slot had no uncommitted effects at Begin
+	pinned  []*overlaySegment // the slot's uncommitted effects at Begin, newest first
 	applied slotReader
+
+	invalidationCount uint64 // of the slot at Begin
+	stepCount         int
+	isAborted         bool
+	deferredKey       []byte // the key whose disk read aborted the Txn, or nil
 
 	iterators        []*Iterator
 	revision         uint64 // incremented by every change of writes
@@ -39,13 +49,41 @@ func (t *Txn) Get(key []byte) ([]byte, bool) { return t.GetPrefix(key, math.MaxI
 func (t *Txn) GetPrefix(key []byte, byteCount int) ([]byte, bool) {
 	hash := hashKey(key)
 	value, result := t.writes.lookup(key, hash)
-	if result == keyUnknown && t.pending != nil {
-		value, result = t.pending.lookup(key, hash)
+	if result == keyUnknown && len(t.pinned) > 0 {
+		value, result = t.lookupPinned(key, hash)
 	}
-	if result != keyUnknown {
-		return value, result == keyPresent
+	if result == keyUnknown {
+		var revision uint64
+		if value, result, revision = t.applied.lookupCached(key, hash, byteCount); result == keyUnknown {
+			t.admitDiskRead(key)
+			value, result = t.applied.readDisk(key, hash, byteCount == math.MaxInt, revision)
+		}
 	}
-	return t.applied.get(key, hash, byteCount)
+	t.finishRead()
+	return value, result == keyPresent
+}
+
+func (t *Txn) getOverlayMutex() *sync.Mutex { return &t.overlay.slots[t.slot].mutex }
+
+func (t *Txn) lookupPinned(key []byte, hash uint64) (value []byte, result lookupResult) {
+	mutex := t.getOverlayMutex()
+	mutex.Lock()
+	defer mutex.Unlock()
+	for _, segment := range t.pinned {
+		if value, result = segment.lookup(key, hash); result != keyUnknown {
+			break
+		}
+	}
+	return value, result
+}
+
+// unpinLocked requires the overlay's mutex of the slot.
+func (t *Txn) unpinLocked() {
+	for i, segment := range t.pinned {
+		segment.release()
+		t.pinned[i] = nil
+	}
+	t.pinned = t.pinned[:0]
 }
 
 // Put sets key to value.
@@ -64,6 +102,7 @@ func (t *Txn) DeleteRange(lower, upper []byte) {
 func (t *Txn) addWrite(kind OperationKind, key, value []byte) {
 	t.revision++
 	t.writes.add(kind, key, value)
+	t.stepCount++
 }
 
 // NewIterator returns an iterator over [lower, upper). End closes it if the
@@ -89,9 +128,9 @@ func (t *Txn) newMemoryIterator(lower, upper []byte) *Iterator {
 func (t *Txn) newUnappliedIterator(lower, upper []byte) *Iterator {
 	it := newIterator(lower, upper)
 	it.txn = t
-	it.addWriteSet(&t.writes)
-	if t.pending != nil {
-		t.pending.addInputs(it)
+	it.addWriteSet(&t.writes, nil)
+	for _, segment := range t.pinned {
+		it.addWriteSet(&segment.writeSet, t.getOverlayMutex())
 	}
 	return it
 }
@@ -130,9 +169,12 @@ func (t *Txn) End() {
 	}
 	t.iterators = t.iterators[:0]
 	t.applied.end()
-	if t.pending != nil {
-		t.overlay.unpin(t.slot)
+	if len(t.pinned) > 0 {
+		mutex := t.getOverlayMutex()
+		mutex.Lock()
+		t.unpinLocked()
+		mutex.Unlock()
 	}
 	t.writes.reset()
-	t.overlay, t.pending = nil, nil
+	t.overlay, t.stepCount, t.isAborted, t.deferredKey = nil, 0, false, nil
 }

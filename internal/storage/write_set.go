@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"hash/maphash"
+	"slices"
 	"sync"
 )
 
@@ -63,8 +64,11 @@ func (s *writeSet) add(kind OperationKind, key, value []byte) {
 	s.indexTombstone(len(s.writes) - 1)
 }
 
-// addAll appends the operations of other.
+// addAll appends the operations of other. What cursors have read stays intact.
 func (s *writeSet) addAll(other *writeSet) {
+	if len(other.tombstones) > 0 {
+		s.tombstones = slices.Clone(s.tombstones)
+	}
 	skipped := min(len(s.buffer), groupHeaderBytes)
 	shift := uint32(len(s.buffer) - skipped)
 	s.buffer = append(s.buffer, other.buffer[skipped:]...)
@@ -224,25 +228,42 @@ func (s *writeSet) reset() {
 	s.resetIndexes()
 }
 
-// writeSetCursor is the cursor over a writeSet.
+// writeSetCursor is the cursor over a writeSet. It keeps what it found at its
+// last seek, so that only seek reads a set that others append to.
 type writeSetCursor struct {
-	set   *writeSet
-	index int
+	set        *writeSet
+	mutex      *sync.Mutex // guards set, unless it is nil
+	key, value []byte
+	isLive     bool
+	tombstones tombstoneSet
+}
+
+func (c *writeSetCursor) loadTombstones() {
+	if c.mutex != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+	}
+	c.tombstones = c.set.tombstones
 }
 
 func (c *writeSetCursor) seek(target []byte, mode seekMode) ([]byte, bool) {
-	if c.index = c.set.seek(target, mode); c.index == noWrite {
+	if c.mutex != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+	}
+	c.tombstones = c.set.tombstones
+	index := c.set.seek(target, mode)
+	if index == noWrite {
 		return nil, false
 	}
-	return c.set.getKey(c.index), true
+	c.key, c.value, c.isLive = c.set.getKey(index), c.set.getValue(index), c.set.isLive(index)
+	return c.key, true
 }
 
 func (c *writeSetCursor) step(isForward bool) ([]byte, bool) {
-	return seekAdjacent(c, c.set.getKey(c.index), isForward)
+	return seekAdjacent(c, c.key, isForward)
 }
 
-func (c *writeSetCursor) loadValue() ([]byte, bool) {
-	return c.set.getValue(c.index), c.set.isLive(c.index)
-}
+func (c *writeSetCursor) loadValue() ([]byte, bool) { return c.value, c.isLive }
 
-func (c *writeSetCursor) getTombstones() tombstoneSet { return c.set.tombstones }
+func (c *writeSetCursor) getTombstones() tombstoneSet { return c.tombstones }

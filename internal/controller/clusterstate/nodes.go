@@ -212,9 +212,7 @@ func (s *State) setLiveness(peerAddresses []string, isDown bool) {
 }
 
 // ForgetNode removes a stopped node that holds no replica.
-type ForgetNode struct {
-	Node string `json:"node"`
-}
+type ForgetNode api.NodeRequest
 
 func (c ForgetNode) apply(s *State, _ time.Time) ([]uint64, error) {
 	node, err := s.FindNode(c.Node)

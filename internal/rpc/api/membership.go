@@ -115,10 +115,9 @@ type ReplaceReplicaRequest struct {
 	Spare string `json:"spare,omitempty"`
 }
 
-// ForgetNodeRequest names a node by its client or peer address.
-type ForgetNodeRequest struct {
-	RequestID string `json:"request_id,omitempty"`
-	Node      string `json:"node"`
+// NodeRequest names a node by its client or peer address.
+type NodeRequest struct {
+	Node string `json:"node"`
 }
 
 // TransferLeadershipRequest moves the leadership of a shard.
@@ -135,7 +134,7 @@ type TransferLeadershipRequest struct {
 const (
 	RegisterNode   = transport.Method[RegisterRequest, Registration]("node.register")
 	SendHeartbeat  = transport.Method[Heartbeat, HeartbeatReply]("node.heartbeat")
-	ForgetNode     = transport.Method[ForgetNodeRequest, Empty]("node.forget")
+	ForgetNode     = transport.Method[NodeRequest, Empty]("node.forget")
 	AddShard       = transport.Method[AddShardRequest, ShardRecord]("shard.add")
 	RemoveShard    = transport.Method[ShardRequest, Empty]("shard.remove")
 	ReplaceReplica = transport.Method[ReplaceReplicaRequest, ShardRecord]("replica.replace")

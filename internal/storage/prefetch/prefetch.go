@@ -21,6 +21,3 @@ func ValueForWrite[T any](pointer *T) {
 func LoadBytesForWrite(data []byte) {
 	ownLines(uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
 }
-
-// AddressForWrite prefetches length bytes for a store. The memory may have been freed.
-func AddressForWrite(start, length uintptr) { ownLines(start, length) }

@@ -1,0 +1,68 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+)
+
+// stepsPerProgressReport reads or writes of cached keys take 100 to 300 µs.
+const stepsPerProgressReport = 1024
+
+// ErrAborted is returned by Txn.Run for a Txn that must start again.
+var ErrAborted = errors.New("the transaction was aborted")
+
+// Scheduler controls the running Txn of one goroutine.
+type Scheduler interface {
+	// ReportProgress is called at regular intervals of work. It may block, to let others run.
+	ReportProgress()
+	// ShouldDeferDiskRead reports whether a lookup that misses the cache aborts the Txn, so that
+	// the caller can release its locks and load Txn.GetDeferredKey.
+	ShouldDeferDiskRead() bool
+}
+
+// Run calls run, which uses t. It returns ErrAborted if the slot was invalidated, or a disk read was
+// deferred. A read of an aborted Txn unwinds to Run instead of returning, so run needs no error path
+// for it and never sees a mix of two states.
+func (t *Txn) Run(run func() error) (err error) {
+	defer func() {
+		if !t.isAborted {
+			return
+		}
+		if failure := recover(); failure != nil && failure != ErrAborted { //nolint:errorlint // A panic value is not wrapped.
+			panic(failure)
+		}
+		err = ErrAborted
+	}()
+	return run()
+}
+
+// IsInvalidated reports whether Overlay.Invalidate was called for the slot since Begin.
+func (t *Txn) IsInvalidated() bool {
+	return t.overlay.slots[t.slot].invalidationCount.Load() != t.invalidationCount
+}
+
+// GetDeferredKey returns the key whose disk read aborted t, or nil. The caller may keep it.
+func (t *Txn) GetDeferredKey() []byte { return t.deferredKey }
+
+// finishRead follows each read, so a value that was applied after Invalidate is never returned.
+func (t *Txn) finishRead() {
+	if t.isAborted || t.IsInvalidated() {
+		t.abort()
+	}
+	if t.stepCount++; t.stepCount >= stepsPerProgressReport && t.Scheduler != nil {
+		t.stepCount = 0
+		t.Scheduler.ReportProgress()
+	}
+}
+
+func (t *Txn) admitDiskRead(key []byte) {
+	if t.Scheduler != nil && t.Scheduler.ShouldDeferDiskRead() {
+		t.deferredKey = bytes.Clone(key)
+		t.abort()
+	}
+}
+
+func (t *Txn) abort() {
+	t.isAborted = true
+	panic(ErrAborted)
+}
