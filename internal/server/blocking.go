@@ -85,7 +85,8 @@ func (c *connection) blockOnKeys(op *operation, blockedError *command.BlockedErr
 	}
 	w.copiedCommand, w.registrations = acquireCommandQueue(), c.server.newKeyRegistrations()
 	w.copiedCommand.push(op.command, op.args)
-	w.operation.args, w.operation.key, w.operation.run = w.copiedCommand.args, nil, w.runCommand
+	w.operation.args, w.operation.run = w.copiedCommand.args, w.runCommand
+	w.operation.key = c.batch.findFirstKey(op.command, w.operation.args)
 	w.condition.Type = blockedError.Type
 	for _, key := range blockedError.Keys {
 		w.condition.Keys = append(w.condition.Keys, bytes.Clone(key))

@@ -17,11 +17,11 @@ type operation struct {
 	route route
 	// flags are those of all commands that run executes.
 	flags command.Flags
-	// run executes under the slot's lock, possibly more than once.
+	// run executes under the locks of its tags, possibly more than once.
 	run     func(c *connection) error
 	command *command.Command
 	args    [][]byte
-	// key, if set, is sampled to find hot keys.
+	// key, if set, names the first tag to lock, and is sampled to find hot keys.
 	key []byte
 	// shard is set by submit.
 	shard *shard.Shard

@@ -167,7 +167,7 @@ func (s *testShard) holdWrites(id slot.ID) *shard.Leader {
 func (s *testShard) handOff(id slot.ID) {
 	s.t.Helper()
 	moved := slot.NewSet(id)
-	require.NoError(s.t, s.holdWrites(id).HoldReads(context.Background(), moved))
+	s.holdWrites(id).HoldReads(moved)
 	for _, node := range s.nodes {
 		node.view.ObserveOwnership(moved, 1, 2)
 		node.shard.SetSlots(node.shard.GetOwnedSlots().Subtract(moved), slot.Set{})

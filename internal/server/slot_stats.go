@@ -83,14 +83,18 @@ func (c *connection) handleSlotStats(args [][]byte) error {
 }
 
 func (b *batch) collectSlotMetrics(slots slot.Range) (rows []slotMetrics, err error) {
-	err = b.context.Host.VisitSlots(&b.context, slots.First, func(id slot.ID) (more bool, err error) {
+	var keyCount int64
+	err = b.context.Host.VisitSlots(&b.context, slots.First, func(slot.ID) error {
+		keyCount = command.CountKeys(&b.context)
+		return nil
+	}, func(id slot.ID) (more bool) {
 		if id <= slots.Last {
 			load := b.operation.shard.GetSlotCounters(id)
 			rows = append(rows, slotMetrics{id, [...]int64{
-				command.CountKeys(&b.context), int64(load.CPUMicros), int64(load.Operations), int64(load.WriteBytes),
+				keyCount, int64(load.CPUMicros), int64(load.Operations), int64(load.WriteBytes),
 			}})
 		}
-		return id < slots.Last, nil
+		return id < slots.Last
 	})
 	return rows, err
 }

@@ -103,7 +103,7 @@ func (c *connection) revertWatch(change *watchChange) {
 // registerWatches adds keys to c.watches. After a failure, some may remain.
 func (c *connection) registerWatches(id slot.ID, keys [][]byte) (pendingReply, shard.Result) {
 	hasExpiredKeys := false
-	op := operation{route: route{slot: id, hasSlot: true}, run: func(c *connection) error {
+	op := operation{route: route{slot: id, hasSlot: true}, key: keys[0], run: func(c *connection) error {
 		b := c.batch
 		for _, key := range keys {
 			command.TouchKey(&b.context, key)

@@ -20,6 +20,7 @@ func (m stateMachine) Apply(index uint64, entry []byte) (result any) {
 	if err != nil {
 		panic(fmt.Errorf("apply index %d: %w", index, err))
 	}
+	m.abortEndedLeader()
 	switch kind {
 	case kindEffects:
 		result = m.applyEffects(index, payload)
@@ -34,6 +35,13 @@ func (m stateMachine) Apply(index uint64, entry []byte) (result any) {
 		return index
 	}
 	return result
+}
+
+// abortEndedLeader precedes each change of the store, which may be a successor's.
+func (m stateMachine) abortEndedLeader() {
+	if leader := m.leader.Load(); leader != nil && leader.hasEnded() {
+		leader.abortTransactions()
+	}
 }
 
 // applyEffects applies all of effects, or none if the shard does not own one of their slots. The
@@ -68,6 +76,7 @@ func (m stateMachine) TakeSnapshot() (replica.Snapshot, error) {
 }
 
 func (m stateMachine) Restore(index uint64, reader io.Reader) error {
+	m.abortEndedLeader()
 	if err := m.store.Restore(index, reader); err != nil {
 		return err
 	}
@@ -80,6 +89,7 @@ func (m stateMachine) StartLeaderTerm(leaderTerm *replica.LeaderTerm) {
 	if previous != nil {
 		// No command runs in this leader term while a commit future of the previous one is open.
 		previous.committer.end()
+		previous.abortTransactions()
 	}
 	m.leader.Store(leader)
 	go leader.run(previous)

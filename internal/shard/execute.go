@@ -19,7 +19,7 @@ var (
 // Request is one command, transaction or script.
 type Request struct {
 	Slot slot.ID
-	// Key is the first key, if any. It is sampled to find hot keys.
+	// Key is the first key, if any. Its tag is locked first, and it is sampled to find hot keys.
 	Key []byte
 	// IsWrite is true if Run may change keys. A read may still expire them.
 	IsWrite bool
@@ -30,9 +30,13 @@ type Request struct {
 	AccessesWholeSlot bool
 	// Arrival is when the request was received. It starts MaxHold.
 	Arrival time.Time
-	// Run executes the request. It runs again after a hold or a multi-entry write, with its reply and effects discarded.
+	// Run executes the request. It may run several times, with all but the last reply and effects discarded.
 	// If it returns an error, its reply and effects are discarded too.
 	Run func(*command.Context) error
+
+	runsDuringRestore bool
+	// isSweep holds the request while the slot has a multi-entry write, whose data the sweeper must not touch.
+	isSweep bool
 }
 
 // Status says whether a request ran. With any value but Executed it certainly had no effect.
@@ -52,7 +56,7 @@ const (
 	// The remaining values never leave the package.
 	statusHeld
 	statusImporting
-	statusBlockedByMultiEntryWrite
+	statusRestart
 )
 
 // Result is the result of Execute.
@@ -63,7 +67,7 @@ type Result struct {
 	CommitFuture CommitFuture
 }
 
-// Execute runs r under its slot's lock and adds its effects to the open batch. It does not wait for
+// Execute runs r under the locks of its tags and adds its effects to the open batch. It does not wait for
 // the commit; the caller must wait for the commit future, which is what starts it.
 func (s *Shard) Execute(c *command.Context, r *Request) Result {
 	if leader := s.leader.Load(); leader != nil {
@@ -112,7 +116,7 @@ func (s *Shard) tryExecuteOnShard(c *command.Context, r *Request) Result {
 	if leader == nil {
 		return Result{Status: s.getStatusWithoutLeaderTerm()}
 	}
-	x := beginExecution(c, leader, r)
+	x := beginExecution(c, leader)
 	defer x.end()
 	mark := c.Reply.GetMark()
 	err := r.Run(c)
@@ -164,10 +168,10 @@ func (s *Shard) tryExecute(c *command.Context, r *Request) Result {
 		}
 		return Result{Status: s.getStatusWithoutLeaderTerm()}
 	}
-	x := beginExecution(c, leader, r)
+	x := beginExecution(c, leader)
 	defer x.end()
 	sampleStart := startSample()
-	result := x.runOnSlot(c, r.Slot, r.IsWrite, r.Run)
+	result := x.runOnSlot(c, r)
 	if result.Status == Executed {
 		s.load.recordOperation(r, sampleStart)
 	}

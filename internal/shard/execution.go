@@ -2,174 +2,221 @@ package shard
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
-var errNestedShardCommand = errors.New("ERR a command that covers all slots cannot run in a transaction or script that uses keys")
+// maxDeferredReads bounds the restarts of a transaction whose disk reads depend on each other.
+const maxDeferredReads = 8
 
 // execution is the command.Host of one request. It stays attached to its command.Context, so that
 // requests reuse its buffers.
 type execution struct {
-	leader     *Leader
-	freesSpace bool
-	txn        storage.Txn
-	// state is the slot whose lock is held, or nil.
-	state *slotState
+	leader *Leader
+	// request is what runs on a slot, or nil.
+	request *Request
+	txn     storage.Txn
+	lockSet keyspace.LockSet
+	// needsExclusiveLocks is set for a write, and for a read that has found an expired key.
+	needsExclusiveLocks bool
+	locks               heldLocks
+	cpuShare            cpuShare
+	deferredReadCount   int
 	// multiEntryWrite is set from the first CommitPart to the end of the transaction.
 	multiEntryWrite *multiEntryWrite
-	// isMultiEntryWriteRefused means that the transaction must run again after the slot's current multi-entry write.
-	isMultiEntryWriteRefused bool
-	// accessesWholeSlot makes transactions wait for a multi-entry write, and admits them to a slot under restore.
-	accessesWholeSlot     bool
+	// blocker is the multi-entry write of another command, after which the transaction must run again.
+	blocker               *multiEntryWrite
 	hasVisitedWithEffects bool
 	// isScriptLoadHeld holds the request even if a transaction has replaced errHeld by its own error.
 	isScriptLoadHeld bool
 }
 
-func beginExecution(c *command.Context, leader *Leader, r *Request) *execution {
+func beginExecution(c *command.Context, leader *Leader) *execution {
 	x, isAttached := c.Host.(*execution)
 	if !isAttached {
 		x = &execution{}
-		c.Host = x
+		x.txn.Scheduler, c.Host = x, x
 	}
-	x.leader, x.freesSpace, x.hasVisitedWithEffects, x.isScriptLoadHeld = leader, r.FreesSpace, false, false
-	x.accessesWholeSlot = r.AccessesWholeSlot
+	x.leader, x.hasVisitedWithEffects, x.isScriptLoadHeld, x.cpuShare = leader, false, false, cpuShare{}
 	c.Reset()
-	c.Txn, c.MemoryBudget = nil, leader.shard.config.ClientMemory
+	c.Txn, c.Locks, c.MemoryBudget = nil, &x.lockSet, leader.shard.config.ClientMemory
 	return x
 }
 
 // end keeps an idle connection from retaining the leader term.
-func (x *execution) end() { x.leader = nil }
+func (x *execution) end() {
+	x.releaseProcessor()
+	x.leader = nil
+}
 
-// runOnSlot runs one transaction under the lock of slot id.
-func (x *execution) runOnSlot(c *command.Context, id slot.ID, isWrite bool, run func(*command.Context) error) Result {
-	state := &x.leader.slots[id]
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	if x.accessesWholeSlot {
-		state.waitForMultiEntryWrite()
+// runOnSlot runs r as one transaction. It starts with the lock of the tag of r.Key, and starts again
+// each time that the transaction turns out to need more.
+func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
+	state := &x.leader.slots[r.Slot]
+	x.request, x.needsExclusiveLocks, x.deferredReadCount = r, r.IsWrite, 0
+	x.lockSet = keyspace.LockSet{Tags: x.lockSet.Tags[:0], IsWholeSlot: r.AccessesWholeSlot}
+	if r.Key != nil && !r.AccessesWholeSlot {
+		x.lockSet.Tags = append(x.lockSet.Tags, keyspace.ComputeTag(r.Key))
 	}
+	c.Txn, c.Counters = &x.txn, &state.counters
+	x.releaseProcessor()
 	for {
-		result := x.runLocked(c, id, isWrite, run)
-		if result.Status != statusBlockedByMultiEntryWrite {
+		c.Reset()
+		x.locks.lock(state, &x.lockSet, x.needsExclusiveLocks)
+		result := x.runLocked(c)
+		deferredKey := x.txn.GetDeferredKey()
+		x.txn.End()
+		x.releaseProcessor()
+		if x.multiEntryWrite != nil {
+			x.endMultiEntryWrite()
+		}
+		if deferredKey != nil {
+			x.locks.unlockTags()
+			x.leader.shard.store.Get(r.Slot, deferredKey)
+			x.deferredReadCount++
+		}
+		x.locks.unlock()
+		if result.Status != statusRestart {
+			x.request, c.Txn, c.Counters = nil, nil, nil
 			return result
 		}
-		state.waitForMultiEntryWrite()
-		c.Reset()
+		if x.blocker != nil {
+			<-x.blocker.done
+			x.blocker = nil
+		}
 	}
 }
 
-func (x *execution) runLocked(c *command.Context, id slot.ID, isWrite bool, run func(*command.Context) error) Result {
-	leader, s := x.leader, x.leader.shard
-	state := &leader.slots[id]
-	// SetSlots removes a slot before it opens its gate, so the gate must be read first.
-	gate := state.gate.Load()
-	switch roles := s.slots.Load(); {
-	case roles.importing.Contains(id):
-		return Result{Status: statusImporting}
-	case !roles.owned.Contains(id):
-		return Result{Status: NotOwner}
-	case gate == gateHoldAll, leader.hasEnded():
+func (x *execution) runLocked(c *command.Context) Result {
+	r, state := x.request, x.locks.state
+	if r.isSweep && state.multiEntryWrites.Load() != nil {
 		return Result{Status: statusHeld}
-	case isWrite && (gate == gateHoldWrites || leader.committer.isBacklogged()):
-		return Result{Status: statusHeld}
-	case isWrite && !x.freesSpace && s.IsDiskFull():
-		return Result{Err: errDiskFull}
 	}
-
+	if r.IsWrite {
+		x.leader.overlay.PrefetchAdd(r.Slot)
+	}
+	// Begin precedes the checks, so each later loss of the slot or of leadership invalidates the Txn.
+	x.leader.overlay.Begin(&x.txn, r.Slot)
+	if result := x.checkAdmission(); result.Status != Executed || result.Err != nil {
+		return result
+	}
 	// The clock is read under the lock, after every wait, so time follows the order of execution.
 	c.NowMillis = clock.ToUnixMillis(time.Now())
 	mark := c.Reply.GetMark()
-	if isWrite {
-		leader.overlay.PrefetchAdd(id)
-	}
-	leader.overlay.Begin(&x.txn, id)
-	x.state, x.isMultiEntryWriteRefused, c.Txn = state, false, &x.txn
-	if !state.isKnownComplete.Load() && !x.accessesWholeSlot {
-		run = x.refuseIfRestoring(run)
-	}
-	err := x.runGuarded(c, run)
-	if err == nil {
-		err = c.CheckEntrySize()
-	}
-	isHeld := err != nil && (x.isScriptLoadHeld || errors.Is(err, errHeld))
-	if err != nil && !isHeld {
+	err := x.txn.Run(func() error { return x.runRequest(c) })
+	if err != nil && !x.isHeld(err) && !x.IsAborted() {
+		// The error may depend on the expiry of keys, which is therefore logged.
 		c.Reply.Truncate(mark)
-		leader.overlay.Begin(&x.txn, id)
-		isHeld = x.runGuarded(c, replayExpirations) != nil
+		_ = x.txn.Run(func() error { c.ReplayExpirations(); return nil }) // Only an abort fails it.
 	}
 	result := Result{Err: err}
-	switch hasEffects := len(x.txn.GetEffects()) > 0; {
-	case x.isMultiEntryWriteRefused, hasEffects && x.conflictsWithMultiEntryWrite(c):
-		c.Reply.Truncate(mark)
-		result = Result{Status: statusBlockedByMultiEntryWrite}
-	case isHeld, hasEffects && gate == gateHoldWrites:
-		c.Reply.Truncate(mark)
+	switch {
+	case x.IsAborted(), x.blocker != nil:
+		result = Result{Status: statusRestart}
+	case x.isHeld(err):
 		result = Result{Status: statusHeld}
-	case !hasEffects:
-		result.CommitFuture = leader.committer.addRead()
+	case !c.HasEffects():
+		result.CommitFuture = x.leader.committer.addRead()
 	default:
-		result.CommitFuture = x.submitEffects(c)
-		state.watches.Load().notifyModified(c)
-		if c.IsSlotFlushed {
-			state.isKnownComplete.Store(false)
-		}
+		result.CommitFuture, result.Status = x.commit(c)
 	}
-	x.txn.End()
-	if x.multiEntryWrite != nil {
-		x.endMultiEntryWrite()
+	if result.Status != Executed {
+		c.Reply.Truncate(mark)
+		result.Err = nil
 	}
-	x.state, c.Txn = nil, nil
 	return result
 }
 
-// refuseIfRestoring keeps commands out of a slot that a restore has written only in part.
-func (x *execution) refuseIfRestoring(run func(*command.Context) error) func(*command.Context) error {
-	return func(c *command.Context) error {
-		if c.IsRestoring() {
-			return errRestoring
-		}
-		x.state.isKnownComplete.Store(true)
-		return run(c)
+func (x *execution) checkAdmission() Result {
+	r, leader, s := x.request, x.leader, x.leader.shard
+	// SetSlots removes a slot before it opens its gate, so the gate must be read first.
+	gate := x.locks.state.gate.Load()
+	switch roles := s.slots.Load(); {
+	case roles.importing.Contains(r.Slot):
+		return Result{Status: statusImporting}
+	case !roles.owned.Contains(r.Slot):
+		return Result{Status: NotOwner}
+	case gate == gateHoldAll, leader.hasEnded():
+		return Result{Status: statusHeld}
+	case r.IsWrite && (gate == gateHoldWrites || leader.committer.isBacklogged()):
+		return Result{Status: statusHeld}
+	case r.IsWrite && !r.FreesSpace && s.IsDiskFull():
+		return Result{Err: errDiskFull}
 	}
+	return Result{}
 }
 
-// replayExpirations logs the expiry that a failed transaction observed; its error may depend on it.
-func replayExpirations(c *command.Context) error {
-	c.ReplayExpirations()
-	return nil
-}
-
-// runGuarded tolerates a panic only after the leader term has ended: a successor's entries may then be
-// applied underneath the transaction, which reads a torn state.
-func (x *execution) runGuarded(c *command.Context, run func(*command.Context) error) (err error) {
-	defer func() {
-		if x.leader.hasEnded() && recover() != nil {
-			err = errHeld
-		}
-	}()
-	return run(c)
-}
-
-func (x *execution) submitEffects(c *command.Context) CommitFuture {
-	effects := x.txn.GetEffects()
-	future := x.leader.submitTransaction(x.state, &x.txn)
-	x.leader.shard.load.slots[x.txn.GetSlot()].writeBytes.Add(uint64(len(effects)))
-	if c.SweepAtMillis != 0 && c.SweepAtMillis < x.state.sweepAtMillis.Load() {
-		x.state.sweepAtMillis.Store(c.SweepAtMillis)
+func (x *execution) runRequest(c *command.Context) error {
+	r, state := x.request, x.locks.state
+	if !state.isLoadedFor(&x.txn) {
+		state.load(c)
 	}
-	return future
+	if state.isRestoring.Load() && !r.AccessesWholeSlot && !r.runsDuringRestore {
+		return errRestoring
+	}
+	if err := r.Run(c); err != nil {
+		return err
+	}
+	return c.CheckEntrySize()
+}
+
+func (x *execution) isHeld(err error) bool {
+	return err != nil && (x.isScriptLoadHeld || errors.Is(err, errHeld))
+}
+
+// IsAborted implements command.Host.
+func (x *execution) IsAborted() bool {
+	if x.request == nil {
+		return x.leader.hasEnded()
+	}
+	return x.txn.IsAborted()
+}
+
+// ShouldDeferDiskRead implements storage.Scheduler. The commands of a busy tag, such as a large
+// leaderboard, would otherwise read the disk one at a time.
+func (x *execution) ShouldDeferDiskRead() bool {
+	return x.deferredReadCount < maxDeferredReads && x.cpuShare.reportCount == 0 && x.multiEntryWrite == nil && x.locks.isContended()
+}
+
+// commit adds the effects to the open batch, or says why the transaction must run again. The gate is
+// checked here, so a hold need not wait for running transactions.
+func (x *execution) commit(c *command.Context) (CommitFuture, Status) {
+	if !x.locks.isExclusive {
+		x.needsExclusiveLocks = true
+		return CommitFuture{}, statusRestart
+	}
+	future, status := x.submitEffects(c)
+	if status == Executed {
+		x.locks.state.watches.Load().notifyModified(c)
+	}
+	return future, status
+}
+
+func (x *execution) submitEffects(c *command.Context) (future CommitFuture, status Status) {
+	state := x.locks.state
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	// A lost slot is invalidated before its gate opens. No hold succeeds during a multi-entry write.
+	if state.gate.Load() >= gateHoldWrites && x.multiEntryWrite == nil {
+		return CommitFuture{}, statusHeld
+	}
+	if x.blocker = x.findConflictingMultiEntryWrite(c); x.blocker != nil || x.txn.IsAborted() {
+		return CommitFuture{}, statusRestart
+	}
+	c.Commit(func() { future = x.leader.submitTransaction(state, &x.txn) })
+	if c.IsSlotFlushed || x.request.AccessesWholeSlot {
+		state.loadedValidityID.Store(0)
+	}
+	x.leader.shard.load.slots[x.request.Slot].writeBytes.Add(uint64(len(x.txn.GetEffects())))
+	return future, Executed
 }
 
 // submitTransaction makes the effects of txn part of the open batch and visible to later commands.
-// The caller holds the lock of state.
+// The caller holds state.mutex.
 func (l *Leader) submitTransaction(state *slotState, txn *storage.Txn) CommitFuture {
 	if state.lastWrite != l.committer.open.Load() {
 		state.stripe = getLocalStripe()
@@ -178,42 +225,4 @@ func (l *Leader) submitTransaction(state *slotState, txn *storage.Txn) CommitFut
 	l.overlay.Add(txn, future.batch.sequence)
 	state.lastWrite = future.batch
 	return future
-}
-
-// VisitSlots implements command.Host. Each visit is a transaction of its own, and runs as a write
-// so that a hold never makes it run twice.
-func (x *execution) VisitSlots(c *command.Context, first slot.ID, visit func(slot.ID) (bool, error)) error {
-	if x.state != nil {
-		return errNestedShardCommand
-	}
-	s := x.leader.shard
-	x.freesSpace, x.accessesWholeSlot = true, true
-	id, hasMore := first, true
-	run := func(*command.Context) (err error) {
-		hasMore, err = visit(id)
-		return err
-	}
-	for ; hasMore; id++ {
-		var isFound bool
-		if id, isFound = s.slots.Load().owned.FindNext(id); !isFound {
-			break
-		}
-		var result Result
-		tryVisit := func() bool {
-			c.Reset()
-			result = x.runOnSlot(c, id, true, run)
-			return result.Status != statusHeld || x.leader.hasEnded()
-		}
-		if !tryVisit() {
-			s.stateChanged.waitUntil(time.Now().Add(MaxHold), tryVisit)
-		}
-		if result.Status == statusHeld {
-			return fmt.Errorf("UNKNOWNOUTCOME the command was interrupted at slot %d: %w", id, errHeld)
-		}
-		if result.Err != nil {
-			return result.Err
-		}
-		x.hasVisitedWithEffects = x.hasVisitedWithEffects || result.CommitFuture.hasEffects
-	}
-	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
@@ -21,17 +22,18 @@ func TestExpiryStartsAtExecutionAndNotAtArrival(t *testing.T) {
 func TestClockIsReadAfterEachWait(t *testing.T) {
 	s, id := startSingleReplica(t), slot.HashKey([]byte("held"))
 	leader := s.GetLeader()
-	state := &leader.slots[id]
+	state, lockSet := &leader.slots[id], keyspace.LockSet{Tags: []keyspace.Tag{keyspace.ComputeTag([]byte("held"))}}
 	for name, startWait := range map[string]func() (endWait func()){
 		"lock": func() func() {
-			state.mutex.Lock()
-			return state.mutex.Unlock
+			var locks heldLocks
+			locks.lock(state, &lockSet, true)
+			return locks.unlock
 		},
 		"build": func() func() {
-			b := newMultiEntryWrite(nil)
-			state.multiEntryWrite.Store(b)
+			b := newMultiEntryWrite(lockSet, nil)
+			state.multiEntryWrites.Store(b)
 			return func() {
-				state.multiEntryWrite.Store(nil)
+				state.multiEntryWrites.Store(nil)
 				close(b.done)
 			}
 		},

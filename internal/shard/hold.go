@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -36,7 +35,7 @@ type Throttle interface {
 // returns nil, all such effects are applied on this replica, and none follows until Release or the
 // loss of the slots. After an error, the caller must call Release or try again.
 func (l *Leader) HoldWrites(ctx context.Context, slots slot.Set) error {
-	lastWrite, err := l.closeGates(ctx, slots, gateHoldWrites)
+	lastWrite, err := l.closeGates(slots)
 	if errors.Is(err, ErrMultiEntryWriteInProgress) {
 		l.setGates(slots, gateDelayMultiEntryWrites)
 		l.shard.stateChanged.broadcast()
@@ -50,11 +49,9 @@ func (l *Leader) HoldWrites(ctx context.Context, slots slot.Set) error {
 	return nil
 }
 
-// HoldReads extends HoldWrites to reads. When it returns nil, no command is running on slots.
-func (l *Leader) HoldReads(ctx context.Context, slots slot.Set) error {
-	_, err := l.closeGates(ctx, slots, gateHoldAll)
-	return err
-}
+// HoldReads extends HoldWrites to reads. A read that is still running takes effect at its start, or
+// is aborted by the loss of its slot.
+func (l *Leader) HoldReads(slots slot.Set) { l.setGates(slots, gateHoldAll) }
 
 // Release ends any hold on slots.
 func (l *Leader) Release(slots slot.Set) {
@@ -88,16 +85,14 @@ func (l *Leader) setGate(state *slotState, gate int32) {
 	}
 }
 
-// closeGates sets the gate of slots, waits for the commands that passed the previous gate, and
-// returns the commit future of the newest effects on slots or on the scripts.
-func (l *Leader) closeGates(ctx context.Context, slots slot.Set, gate int32) (lastWrite CommitFuture, err error) {
-	l.setGates(slots, gate)
+// closeGates holds writes to slots, and returns the commit future of the newest effects on slots or on the
+// scripts. It waits for no command: one that is running finds the gate closed when it commits.
+func (l *Leader) closeGates(slots slot.Set) (lastWrite CommitFuture, err error) {
+	l.setGates(slots, gateHoldWrites)
 	drainSlot := func(state *slotState) error {
-		if err := state.lockForHold(ctx); err != nil {
-			return err
-		}
+		state.mutex.Lock()
 		defer state.mutex.Unlock()
-		if state.multiEntryWrite.Load() != nil {
+		if state.multiEntryWrites.Load() != nil {
 			return ErrMultiEntryWriteInProgress
 		}
 		if b := state.lastWrite; b != nil && (lastWrite.batch == nil || b.sequence > lastWrite.batch.sequence) {
@@ -112,34 +107,4 @@ func (l *Leader) closeGates(ctx context.Context, slots slot.Set, gate int32) (la
 	}
 	err = drainSlot(&l.slots[storage.ScriptSlot])
 	return lastWrite, err
-}
-
-// lockForHold queues for the slot's lock, but gives up when ctx ends or a multi-entry write holds it.
-func (state *slotState) lockForHold(ctx context.Context) error {
-	const spinCount = 4
-	for range spinCount {
-		if state.mutex.TryLock() {
-			return nil
-		}
-		runtime.Gosched()
-	}
-	if state.multiEntryWrite.Load() != nil {
-		return ErrMultiEntryWriteInProgress
-	}
-	// TryLock alone would starve behind a queue of readers.
-	acquired := make(chan struct{})
-	go func() {
-		state.mutex.Lock()
-		select {
-		case acquired <- struct{}{}:
-		case <-ctx.Done():
-			state.mutex.Unlock()
-		}
-	}()
-	select {
-	case <-acquired:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

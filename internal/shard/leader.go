@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/storage"
 )
@@ -13,7 +14,7 @@ import (
 // Leader is the volatile state of one leader term: uncommitted effects, slot locks, holds and watches.
 // All of it is discarded when the leader term ends.
 type Leader struct {
-	// slots is first, so that each element is one cache line.
+	// slots is first, so that its elements are aligned to cache lines.
 	slots      [storage.SlotLimit]slotState
 	shard      *Shard
 	leaderTerm *replica.LeaderTerm
@@ -23,34 +24,9 @@ type Leader struct {
 	scripts    scriptCache
 	// heldSlotCount counts the slots whose gate holds writes.
 	heldSlotCount atomic.Int32
+	invalidation  sync.Once
 	// isStopped is closed when no command of this or an earlier leader term uses the store any more.
 	isStopped chan struct{}
-}
-
-// slotState is the leader's state of one slot.
-type slotState struct {
-	// mutex serializes commands. It is held while one runs, and never while it awaits its commit.
-	mutex sync.Mutex
-	// lastWrite is the batch of the slot's newest effects, and stripe holds them. mutex guards both.
-	lastWrite *batch
-	stripe    stripeIndex
-
-	gate            atomic.Int32
-	multiEntryWrite atomic.Pointer[multiEntryWrite]
-	throttle        atomic.Pointer[Throttle]
-	watches         atomic.Pointer[watchTable]
-	// isKnownComplete is false until a command has found that no restore of the slot is in progress.
-	isKnownComplete atomic.Bool
-	// sweepAtMillis is when the slot next needs expiry or cleanup; 0 means that it must be read.
-	sweepAtMillis atomic.Int64
-}
-
-func (l *Leader) resetSlot(state *slotState) {
-	l.setGate(state, gateOpen)
-	state.isKnownComplete.Store(false)
-	state.throttle.Store(nil)
-	state.sweepAtMillis.Store(0)
-	state.watches.Load().notifyAll()
 }
 
 func newLeader(s *Shard, leaderTerm *replica.LeaderTerm) *Leader {
@@ -80,20 +56,27 @@ func (l *Leader) run(previous *Leader) {
 	if last := l.shard.election.Load(); !last.hasRemoteLeader {
 		l.shard.election.CompareAndSwap(last, &election{since: time.Now()})
 	}
+	l.abortTransactions()
 	l.shard.stateChanged.broadcast()
 	for id := range l.slots {
 		l.slots[id].watches.Load().notifyAll()
 	}
 	for id := range l.slots {
-		l.slots[id].mutex.Lock()
-		l.slots[id].waitForMultiEntryWrite()
-		l.slots[id].lastWrite = nil
-		l.slots[id].mutex.Unlock()
+		l.slots[id].waitForTransactions()
 	}
 	if previousStopped != nil {
 		<-previousStopped
 	}
 	l.shard.leader.CompareAndSwap(l, nil)
+}
+
+// abortTransactions keeps the commands of an ended leader term from reading what a successor writes.
+func (l *Leader) abortTransactions() {
+	l.invalidation.Do(func() {
+		for id := range slot.ID(slot.Count) {
+			l.overlay.Invalidate(id)
+		}
+	})
 }
 
 func (l *Leader) hasEnded() bool {

@@ -5,21 +5,25 @@ import (
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 )
 
-// multiEntryWrite is a command that writes a large value in several entries. It releases its slot's lock
-// between them, and takes effect with the last. Until then, other commands may read its keys but
-// not change them. A slot has one multi-entry write at a time.
+// multiEntryWrite is a command that writes a large value in several entries. It releases its locks between
+// them, and takes effect with the last. Until then, other commands may read its keys but not change
+// them. A tag has one multi-entry write at a time.
 type multiEntryWrite struct {
-	// lockedKeys is nil if the multi-entry write locks all keys of the slot.
+	lockSet keyspace.LockSet
+	// lockedKeys is nil if the multi-entry write locks all keys of lockSet.
 	lockedKeys map[string]struct{}
 	// lastPart is the commit future of the newest entry. Only the building command uses it.
 	lastPart CommitFuture
 	done     chan struct{}
+	next     *multiEntryWrite
 }
 
-func newMultiEntryWrite(keys [][]byte) *multiEntryWrite {
-	b := &multiEntryWrite{done: make(chan struct{})}
+func newMultiEntryWrite(lockSet keyspace.LockSet, keys [][]byte) *multiEntryWrite {
+	lockSet.Tags = slices.Clone(lockSet.Tags)
+	b := &multiEntryWrite{lockSet: lockSet, done: make(chan struct{})}
 	if keys != nil {
 		b.lockedKeys = make(map[string]struct{}, len(keys))
 		for _, key := range keys {
@@ -29,25 +33,34 @@ func newMultiEntryWrite(keys [][]byte) *multiEntryWrite {
 	return b
 }
 
-// conflictsWithMultiEntryWrite reports whether the effects of c must wait for the multi-entry write of another command.
-func (x *execution) conflictsWithMultiEntryWrite(c *command.Context) bool {
-	b := x.state.multiEntryWrite.Load()
-	if b == nil || b == x.multiEntryWrite {
-		return false
+func (b *multiEntryWrite) isKeyLocked(key []byte) bool {
+	if b.lockedKeys == nil {
+		return b.lockSet.Covers(keyspace.ComputeTag(key))
 	}
-	return b.lockedKeys == nil || c.IsSlotFlushed || slices.ContainsFunc(c.ModifiedKeys, func(key []byte) bool {
-		_, isLocked := b.lockedKeys[string(key)]
-		return isLocked
+	_, isLocked := b.lockedKeys[string(key)]
+	return isLocked
+}
+
+// findMultiEntryWrite returns a multi-entry write of the slot that isMatch accepts, or nil. The caller holds state.mutex.
+func (state *slotState) findMultiEntryWrite(isMatch func(*multiEntryWrite) bool) *multiEntryWrite {
+	b := state.multiEntryWrites.Load()
+	for b != nil && !isMatch(b) {
+		b = b.next
+	}
+	return b
+}
+
+// findConflictingMultiEntryWrite returns the multi-entry write of another command that the effects of c must wait for.
+func (x *execution) findConflictingMultiEntryWrite(c *command.Context) *multiEntryWrite {
+	return x.locks.state.findMultiEntryWrite(func(b *multiEntryWrite) bool {
+		return b != x.multiEntryWrite && (c.IsSlotFlushed || x.request.AccessesWholeSlot || slices.ContainsFunc(c.ModifiedKeys, b.isKeyLocked))
 	})
 }
 
-// waitForMultiEntryWrite returns once the slot has no multi-entry write. The caller holds the slot's lock, which is
-// released meanwhile.
-func (state *slotState) waitForMultiEntryWrite() {
-	for b := state.multiEntryWrite.Load(); b != nil; b = state.multiEntryWrite.Load() {
-		state.mutex.Unlock()
+// waitForMultiEntryWrites returns once the slot has no multi-entry write.
+func (state *slotState) waitForMultiEntryWrites() {
+	for b := state.multiEntryWrites.Load(); b != nil; b = state.multiEntryWrites.Load() {
 		<-b.done
-		state.mutex.Lock()
 	}
 }
 
@@ -55,51 +68,61 @@ func (state *slotState) waitForMultiEntryWrite() {
 // in flight and other commands commit between them.
 func (x *execution) CommitPart(c *command.Context, listKeys func() [][]byte) error {
 	if x.multiEntryWrite == nil {
-		if err := x.startMultiEntryWrite(listKeys); err != nil {
+		if err := x.startMultiEntryWrite(newMultiEntryWrite(x.lockSet, listKeys())); err != nil {
 			return err
 		}
 	}
-	state, id, previousPart := x.state, x.txn.GetSlot(), x.multiEntryWrite.lastPart
-	if len(x.txn.GetEffects()) > 0 {
-		x.multiEntryWrite.lastPart = x.submitEffects(c)
+	state, previousPart := x.locks.state, x.multiEntryWrite.lastPart
+	if c.HasEffects() {
 		// The part may hold expirations, which other commands observe from now on.
-		state.watches.Load().notifyModified(c)
+		future, status := x.commit(c)
+		if status != Executed {
+			x.txn.Abort()
+		}
+		x.multiEntryWrite.lastPart = future
 	}
 	x.txn.End()
-	state.mutex.Unlock()
+	x.releaseProcessor()
+	x.locks.unlock()
 	if part := x.multiEntryWrite.lastPart; part != previousPart {
 		part.Submit()
 	}
 	outcome := previousPart.Wait()
-	// A waiter that Unlock has woken must get the lock first.
+	// A waiter that unlock has woken must get the lock first.
 	runtime.Gosched()
-	state.mutex.Lock()
-	x.leader.overlay.Begin(&x.txn, id)
+	x.locks.lock(state, &x.lockSet, x.needsExclusiveLocks)
+	x.leader.overlay.Begin(&x.txn, x.request.Slot)
 	if outcome != Confirmed || x.leader.hasEnded() {
 		return errHeld
 	}
 	return nil
 }
 
-func (x *execution) startMultiEntryWrite(listKeys func() [][]byte) error {
-	if x.state.multiEntryWrite.Load() != nil {
-		x.isMultiEntryWriteRefused = true
+func (x *execution) startMultiEntryWrite(b *multiEntryWrite) error {
+	state := x.locks.state
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	x.blocker = state.findMultiEntryWrite(func(other *multiEntryWrite) bool { return other.lockSet.Overlaps(&b.lockSet) })
+	// A hold sets the gate before it takes the mutex, so it either sees the multi-entry write or is seen by it.
+	if x.blocker != nil || state.gate.Load() != gateOpen || x.txn.IsAborted() {
 		return errHeld
 	}
-	// The store precedes the check: a hold either sees the multi-entry write or is seen by it.
-	b := newMultiEntryWrite(listKeys())
-	x.state.multiEntryWrite.Store(b)
-	x.multiEntryWrite = b
-	if x.state.gate.Load() != gateOpen {
-		return errHeld
-	}
+	b.next, x.multiEntryWrite = state.multiEntryWrites.Load(), b
+	state.multiEntryWrites.Store(b)
 	return nil
 }
 
 func (x *execution) endMultiEntryWrite() {
+	state, b := x.locks.state, x.multiEntryWrite
+	state.mutex.Lock()
+	if previous := state.findMultiEntryWrite(func(other *multiEntryWrite) bool { return other.next == b }); previous != nil {
+		previous.next = b.next
+	} else {
+		state.multiEntryWrites.Store(b.next)
+	}
+	state.mutex.Unlock()
 	// An interrupted multi-entry write leaves a cleanup record.
-	x.state.sweepAtMillis.Store(0)
-	x.state.multiEntryWrite.Store(nil)
-	close(x.multiEntryWrite.done)
+	state.counters.RequestSweep(0)
+	close(b.done)
 	x.multiEntryWrite = nil
 }

@@ -19,7 +19,8 @@ import (
 )
 
 func executeOnHeldSlot(s *Shard, request Request) Result {
-	request.Slot, request.IsWrite, request.Arrival = slot.HashKey([]byte("held")), true, time.Now().Add(-MaxHold)
+	request.Key = []byte("held")
+	request.Slot, request.IsWrite, request.Arrival = slot.HashKey(request.Key), true, time.Now().Add(-MaxHold)
 	return s.Execute(&command.Context{Reply: &resp.Writer{}}, &request)
 }
 
@@ -114,7 +115,7 @@ func TestMultiEntryWritesAreIsolatedFromConcurrentCommands(t *testing.T) {
 	requireReply(t, s, "ZINTERCARD 2 {t}union {t}sorted", expectedCount)
 }
 
-func TestSecondMultiEntryWriteOfASlotRunsAfterTheFirst(t *testing.T) {
+func TestSecondMultiEntryWriteOfATagRunsAfterTheFirst(t *testing.T) {
 	s := startSingleReplica(t)
 	finish := startMultiEntryWrite(t, s)
 	partialCommitErrors, result := make(chan error, 2), make(chan Result)

@@ -39,7 +39,7 @@ func (s *Shard) SetSlots(owned, importing slot.Set) {
 	previous := s.slots.Swap(&slotRoles{owned, importing})
 	if leader := s.leader.Load(); leader != nil {
 		for id := range previous.owned.Subtract(owned).All() {
-			leader.resetSlot(&leader.slots[id])
+			leader.resetSlot(id)
 		}
 	}
 	s.stateChanged.broadcast()

@@ -1,7 +1,8 @@
-// Package shard runs one replica of a shard. Its leader executes each command once, under the
-// slot's lock, and replicates the resulting effects; every replica applies them without reading.
+// Package shard runs one replica of a shard. Its leader executes each command under the locks of
+// its hash tags, and replicates the resulting effects; every replica applies them without reading.
 //
-// Lock order: a slot's lock, the lock of storage.ScriptSlot, then the committer or a watch table.
+// Lock order: a slot's slotLock, its tags in ascending order, a tag's turn, the cpuScheduler, the
+// mutex of a slot or of storage.ScriptSlot, then the committer or a watch table.
 package shard
 
 import (
@@ -59,6 +60,7 @@ type Shard struct {
 	election atomic.Pointer[election]
 	// stateChanged wakes held requests after any change of leader, ownership, hold or backlog.
 	stateChanged signal
+	cpuScheduler cpuScheduler
 	load         loadTracker
 }
 

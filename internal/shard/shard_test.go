@@ -54,13 +54,18 @@ func submitCommand(t *testing.T, s *Shard, arrival time.Time, line string) (Resu
 	args := bytes.Fields([]byte(line))
 	definition, err := command.Lookup(args)
 	require.NoError(t, err)
-	id, _, err := definition.FindSlot(args)
+	id, hasKeys, err := definition.FindSlot(args)
 	require.NoError(t, err)
 	c := &command.Context{Reply: &resp.Writer{}}
-	result := s.Execute(c, &Request{
+	request := &Request{
 		Slot: id, IsWrite: definition.Has(command.Write), Arrival: arrival,
 		Run: func(c *command.Context) error { return c.Run(definition, args) },
-	})
+	}
+	execute := s.ExecuteOnShard
+	if hasKeys {
+		execute, request.Key = s.Execute, definition.AppendKeys(nil, args)[0]
+	}
+	result := execute(c, request)
 	return result, string(c.Reply.Bytes())
 }
 
@@ -88,7 +93,7 @@ func TestHoldDrainsWritesAndSparesReadsAndOtherSlots(t *testing.T) {
 	requireRefused(t, s, "SET held 2", NotLeader)
 	requireReply(t, s, "GET held", "$1\r\n1\r\n")
 	requireReply(t, s, "SET other 1", "+OK\r\n")
-	require.NoError(t, s.GetLeader().HoldReads(t.Context(), heldSlots))
+	s.GetLeader().HoldReads(heldSlots)
 	requireRefused(t, s, "GET held", NotLeader)
 
 	s.GetLeader().Release(heldSlots)

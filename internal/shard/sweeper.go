@@ -1,19 +1,17 @@
 package shard
 
 import (
-	"cmp"
-	"math"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
 const (
 	sweepInterval = 500 * time.Millisecond
-	// maxKeysPerSweep bounds the time for which a sweep holds a slot's lock.
+	// maxKeysPerSweep bounds the work on one slot before the next gets its turn.
 	maxKeysPerSweep = 64
 	// The sweeper commits and pauses for sweepPause after each sweepSlice of work.
 	sweepSlice = time.Millisecond
@@ -22,10 +20,10 @@ const (
 
 // runSweeper deletes expired keys and the data of deleted collections until the leader term ends.
 func (l *Leader) runSweeper() {
-	c := &command.Context{Reply: &resp.Writer{}}
+	s := newSweeper(l)
 	for delay := sweepInterval; l.sleep(delay); {
 		delay = sweepInterval
-		if l.sweepDueSlots(c) {
+		if s.sweepDueSlots() {
 			delay = sweepPause
 		}
 	}
@@ -41,36 +39,58 @@ func (l *Leader) sleep(duration time.Duration) bool {
 	}
 }
 
+// sweeper runs the steps of a keyspace.Sweeper as transactions.
+type sweeper struct {
+	*keyspace.Sweeper
+	leader     *Leader
+	context    command.Context
+	request    Request
+	step       func()
+	lastWrite  CommitFuture
+	writeCount int
+}
+
+func newSweeper(l *Leader) *sweeper {
+	s := &sweeper{leader: l, context: command.Context{Reply: &resp.Writer{}}}
+	s.Sweeper = keyspace.NewSweeper(&s.context.Transaction, s.runStep)
+	s.request = Request{IsWrite: true, FreesSpace: true, runsDuringRestore: true, isSweep: true, Run: func(*command.Context) error {
+		s.step()
+		return nil
+	}}
+	return s
+}
+
+func (s *sweeper) runStep(key []byte, step func()) (isCommitted bool) {
+	x := beginExecution(&s.context, s.leader)
+	defer x.end()
+	s.request.Key, s.step = key, step
+	result := x.runOnSlot(&s.context, &s.request)
+	if result.CommitFuture.hasEffects {
+		s.lastWrite = result.CommitFuture
+		s.writeCount++
+	}
+	return result.Status == Executed && result.Err == nil
+}
+
 // sweepDueSlots sweeps each due slot once, and reports whether one of them has more work due.
-func (l *Leader) sweepDueSlots(c *command.Context) (hasMoreWork bool) {
-	var lastWrite CommitFuture
-	sliceStart := time.Now()
+func (s *sweeper) sweepDueSlots() (hasMoreWork bool) {
+	l, sliceStart := s.leader, time.Now()
 	nowMillis := clock.ToUnixMillis(sliceStart)
 	for id := range l.shard.slots.Load().owned.All() {
-		state := &l.slots[id]
-		if state.sweepAtMillis.Load() > nowMillis || state.multiEntryWrite.Load() != nil {
+		counters := &l.slots[id].counters
+		if !counters.IsSweepDue(nowMillis) {
 			continue
 		}
-		if future := l.sweepSlot(c, id); future.hasEffects {
-			lastWrite = future
-			hasMoreWork = hasMoreWork || state.sweepAtMillis.Load() <= nowMillis
-		}
+		s.request.Slot, s.writeCount = id, 0
+		s.Sweep(counters, maxKeysPerSweep)
+		hasMoreWork = hasMoreWork || s.writeCount > 0 && counters.IsSweepDue(s.context.NowMillis)
 		if time.Since(sliceStart) > sweepSlice {
-			if lastWrite.Wait(); !l.sleep(sweepPause) {
+			if s.lastWrite.Wait(); !l.sleep(sweepPause) {
 				return false
 			}
 			sliceStart = time.Now()
 		}
 	}
-	lastWrite.Wait()
+	s.lastWrite.Wait()
 	return hasMoreWork
-}
-
-func (l *Leader) sweepSlot(c *command.Context, id slot.ID) CommitFuture {
-	x := beginExecution(c, l, &Request{FreesSpace: true, AccessesWholeSlot: true})
-	defer x.end()
-	return x.runOnSlot(c, id, true, func(c *command.Context) error {
-		x.state.sweepAtMillis.Store(cmp.Or(command.SweepSlot(c, maxKeysPerSweep), math.MaxInt64))
-		return nil
-	}).CommitFuture
 }

@@ -38,14 +38,15 @@ type watchTable struct {
 // watchers are notified in the order of their registration.
 func (s *Shard) Watch(c *command.Context, key []byte, watcher Watcher) *Registration {
 	x := c.Host.(*execution)
-	table := x.state.watches.Load()
-	if table == nil {
-		table = &watchTable{oldest: map[string]*Registration{}}
-		x.state.watches.Store(table)
+	watches := &x.locks.state.watches
+	if watches.Load() == nil {
+		watches.CompareAndSwap(nil, &watchTable{oldest: map[string]*Registration{}})
 	}
+	table := watches.Load()
 	registration := &Registration{table: table, key: string(key), watcher: watcher}
 	table.add(registration)
-	if x.leader.hasEnded() {
+	if x.IsAborted() || x.leader.hasEnded() {
+		// The loss of the slot or of leadership has already notified the earlier watchers.
 		table.notifyAll()
 	}
 	return registration

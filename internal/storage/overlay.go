@@ -50,8 +50,8 @@ type overlaySlot struct {
 	older *overlaySegment
 	// end is the sequence after that of the slot's last effects.
 	end               atomic.Uint64
-	invalidationCount atomic.Uint64
-	_                 [24]byte // completes the cache line
+	invalidationCount atomic.Uint32
+	_                 [28]byte // completes the cache line
 }
 
 type queuedSlot struct {

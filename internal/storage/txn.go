@@ -24,7 +24,7 @@ type Txn struct {
 	pinned  []*overlaySegment // the slot's uncommitted effects at Begin, newest first
 	applied slotReader
 
-	invalidationCount uint64 // of the slot at Begin
+	invalidationCount uint32 // of the slot at Begin
 	stepCount         int
 	isAborted         bool
 	deferredKey       []byte // the key whose disk read aborted the Txn, or nil

@@ -36,18 +36,27 @@ func (t *Txn) Run(run func() error) (err error) {
 	return run()
 }
 
-// IsInvalidated reports whether Overlay.Invalidate was called for the slot since Begin.
-func (t *Txn) IsInvalidated() bool {
-	return t.overlay.slots[t.slot].invalidationCount.Load() != t.invalidationCount
+// Abort unwinds to Run.
+func (t *Txn) Abort() {
+	t.isAborted = true
+	panic(ErrAborted)
 }
+
+// IsAborted reports whether Abort was called, or Overlay.Invalidate for the slot, since Begin.
+func (t *Txn) IsAborted() bool {
+	return t.isAborted || t.overlay.slots[t.slot].invalidationCount.Load() != t.invalidationCount
+}
+
+// GetValidityID returns a number above 0 that the Txns of a slot share between two invalidations.
+func (t *Txn) GetValidityID() uint32 { return t.invalidationCount + 1 }
 
 // GetDeferredKey returns the key whose disk read aborted t, or nil. The caller may keep it.
 func (t *Txn) GetDeferredKey() []byte { return t.deferredKey }
 
 // finishRead follows each read, so a value that was applied after Invalidate is never returned.
 func (t *Txn) finishRead() {
-	if t.isAborted || t.IsInvalidated() {
-		t.abort()
+	if t.IsAborted() {
+		t.Abort()
 	}
 	if t.stepCount++; t.stepCount >= stepsPerProgressReport && t.Scheduler != nil {
 		t.stepCount = 0
@@ -58,11 +67,6 @@ func (t *Txn) finishRead() {
 func (t *Txn) admitDiskRead(key []byte) {
 	if t.Scheduler != nil && t.Scheduler.ShouldDeferDiskRead() {
 		t.deferredKey = bytes.Clone(key)
-		t.abort()
+		t.Abort()
 	}
-}
-
-func (t *Txn) abort() {
-	t.isAborted = true
-	panic(ErrAborted)
 }

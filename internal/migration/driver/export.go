@@ -234,11 +234,7 @@ func (x *export) HoldWrites() {
 	}()
 }
 
-func (x *export) HoldReads(deadline time.Time) error {
-	ctx, cancel := context.WithDeadline(x.lifetime, deadline)
-	defer cancel()
-	return x.leader.HoldReads(ctx, x.spec.Slots)
-}
+func (x *export) HoldReads() { x.leader.HoldReads(x.spec.Slots) }
 
 func (x *export) ReleaseHold() {
 	x.stopHolding()

@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"time"
-
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -43,8 +41,8 @@ type ExportHost interface {
 	// HoldWrites stops all new effects on the moving slots. HandleDrained follows once the earlier
 	// ones have applied, or else HandleMultiEntryWriteInProgress, unless ReleaseHold comes first.
 	HoldWrites()
-	// HoldReads extends the hold to reads. It fails if one is still running at deadline.
-	HoldReads(deadline time.Time) error
+	// HoldReads extends the hold to reads.
+	HoldReads()
 	ReleaseHold()
 	// Throttle limits the transactions on the moving slots; 0 removes the limit.
 	Throttle(writesPerSecond float64)

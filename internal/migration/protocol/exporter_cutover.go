@@ -137,11 +137,7 @@ func (e *Exporter) proposeHandoff(rest Changes, applied Position) {
 		e.abortExport("the destination received %d of %d writes up to index %d", final.WriteCount, applied.WriteCount, final.Index)
 		return
 	}
-	// A read that outlasted Handoff could see Purge delete its keys.
-	if err := e.host.HoldReads(e.cutover.deadline); err != nil {
-		e.abandonHold("a read of the moving slots was still running at the deadline")
-		return
-	}
+	e.host.HoldReads()
 	e.phase, e.status.LagBytes = phaseDeciding, 0
 	outcome := e.completeOutcome(Outcome{DecidedAt: e.now, Progress: e.status})
 	outcome.Progress.ChangeBytes += int64(rest.ByteCount)

@@ -215,12 +215,8 @@ func (x *simulatedExport) HoldWrites() {
 	x.leader.propose(func(*simulatedLeader) { postIfCurrent(x.exporter.HandleDrained) })
 }
 
-func (x *simulatedExport) HoldReads(time.Time) error {
-	if x.world.drawFault() {
-		return errInjected
-	}
-	return nil
-}
+// HoldReads has no effect, because the simulated reads are instantaneous.
+func (x *simulatedExport) HoldReads() {}
 
 func (x *simulatedExport) ReleaseHold() {
 	x.holdID++

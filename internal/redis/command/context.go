@@ -6,6 +6,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/redis/script"
 )
 
 const (
@@ -17,9 +18,12 @@ const (
 
 // Host is what commands need from the shard that executes them.
 type Host interface {
-	// VisitSlots calls visit for each owned slot from first on, in order, with
-	// c.Txn bound to the slot under its lock. It is for ScopeShard commands.
-	VisitSlots(c *Context, first slot.ID, visit func(id slot.ID) (more bool, err error)) error
+	// VisitSlots runs visit as a transaction on each owned slot from first on, in order. visit may
+	// run more than once for a slot, and accept follows the run that counts. It is for ScopeShard commands.
+	VisitSlots(c *Context, first slot.ID, visit func(slot.ID) error, accept func(slot.ID) (more bool)) error
+
+	// A loop that does not read c.Txn calls Yield about every 250 µs, and fails once IsAborted.
+	script.Scheduler
 
 	// These methods access the replicated scripts. A script of StoreScript stays until FlushScripts.
 	LookupScript(sha string) (body []byte, ok bool)
@@ -30,7 +34,7 @@ type Host interface {
 	// CommitPart commits the effects of c.Txn so far, which clients cannot observe,
 	// as their own log entry, lets other commands of the slot run, and continues
 	// with an empty Txn. From the first call on, no other command changes the keys
-	// that listKeys returns, or any key of the slot if it returns nil. CommitPart is
+	// that listKeys returns, or any key of the locked tags if it returns nil. CommitPart is
 	// never called while c.IsNested. The host must honor c.SweepAtMillis and
 	// c.ModifiedKeys even if the command fails afterwards.
 	CommitPart(c *Context, listKeys func() [][]byte) error
@@ -90,10 +94,6 @@ func (c *Context) listDeclaredKeys() [][]byte {
 	command, _ := Lookup(args) // The command is running, so it exists.
 	return command.AppendKeys(nil, args)
 }
-
-// SweepSlot deletes up to maxKeys expired keys, and the remains of unfinished
-// multi-entry writes. It returns when to sweep the slot again, or 0 if nothing is pending.
-func SweepSlot(c *Context, maxKeys int) (nextMillis int64) { return c.Sweep(maxKeys) }
 
 // CountKeys returns the number of keys in the slot of c.Txn.
 func CountKeys(c *Context) int64 { return c.CountKeys() }

@@ -22,7 +22,7 @@ func sweepAt(t *testing.T, e *commandtest.Executor, elapsedMillis int64) {
 	e.Context.NowMillis = commandtest.StartMillis + elapsedMillis
 	for sweepCount := 0; ; sweepCount++ {
 		nextMillis := e.Sweep("{a}", 64)
-		require.Less(t, len(e.LastEffects), maxEntryBytes)
+		require.Less(t, e.MaxEffectBytes, maxEntryBytes)
 		if nextMillis == 0 || nextMillis > e.Context.NowMillis {
 			return
 		}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/redis/script"
-	"github.com/slotkv/slotkv/internal/storage"
 )
 
 const errNoScript = Error("NOSCRIPT No matching script.")
@@ -89,7 +88,7 @@ func newEvalHandler(findProgram func(*Context, []byte) (*script.Program, error),
 		*host = scriptHost{context: c, hasKeys: keyCount > 0, isReadOnly: isReadOnly || program.HasNoWritesFlag}
 		defer host.release()
 		return script.Run(script.Invocation{
-			Program: program, Keys: values[:keyCount], Arguments: values[keyCount:], Host: host, Limits: script.DefaultLimits,
+			Program: program, Keys: values[:keyCount], Arguments: values[keyCount:], Host: host, Scheduler: c.Host, Limits: script.DefaultLimits,
 			MemoryBudget: c.MemoryBudget,
 		}, c.Reply)
 	}
@@ -115,21 +114,25 @@ func (h *scriptHost) CallCommand(args [][]byte, reply *resp.Writer) error {
 		return err
 	}
 	c := h.context
-	var savepoint storage.Savepoint
-	if c.Txn != nil {
-		savepoint = c.Txn.CreateSavepoint()
-	}
 	outerReply, wasNested := c.Reply, c.IsNested
 	c.Reply, c.IsNested = reply, true
 	defer func() { c.Reply, c.IsNested = outerReply, wasNested }()
-	if err = c.Run(command, args); err != nil && c.Txn != nil {
-		// The script may continue, and may have observed that keys expired.
-		c.Txn.RollbackTo(savepoint)
-		for _, key := range command.AppendKeys(nil, args) {
-			TouchKey(c, key)
-		}
+	if c.Txn == nil {
+		return c.Run(command, args)
 	}
-	return err
+	// An abort must not unwind through the interpreter.
+	return c.Txn.Run(func() error {
+		savepoint := c.CreateSavepoint()
+		err := c.Run(command, args)
+		if err != nil {
+			// The script may continue, and may have observed that keys expired.
+			c.RollbackTo(savepoint)
+			for _, key := range command.AppendKeys(nil, args) {
+				TouchKey(c, key)
+			}
+		}
+		return err
+	})
 }
 
 func (h *scriptHost) admitCommand(args [][]byte) (*Command, error) {

@@ -33,7 +33,7 @@ func init() {
 const (
 	cursorLimit = slot.Count << keyspace.PositionBits
 
-	// keysPageSize bounds how long KEYS holds the lock of one slot.
+	// keysPageSize bounds one transaction of KEYS.
 	keysPageSize = 1024
 )
 
@@ -49,28 +49,39 @@ func (c *Context) scanKeys(cursor uint64, options *ScanOptions, visit func(key [
 	if cursor >= limit {
 		return 0, nil
 	}
-	visitAccepted := func(key []byte, valueType keyspace.Type) {
-		if options.Matches(key) && (options.valueType == keyspace.TypeNone || options.valueType == valueType) {
+	var accepted [][]byte
+	var position uint64
+	var keyCount int64
+	isDone := false
+	err = c.Host.VisitSlots(c, slot.ID(cursor>>keyspace.PositionBits), func(id slot.ID) error {
+		slotStart := uint64(id) << keyspace.PositionBits
+		if isDone = slotStart >= limit; isDone {
+			return nil
+		} else if c.IsRestoring() {
+			return keyspace.ErrRestoring
+		}
+		accepted, position = accepted[:0], max(cursor, slotStart)-slotStart
+		if count > 0 {
+			position, keyCount = c.ScanKeys(position, min(limit-slotStart, keyspace.PositionLimit), count, func(key []byte, valueType keyspace.Type) {
+				if options.Matches(key) && (options.valueType == keyspace.TypeNone || options.valueType == valueType) {
+					accepted = append(accepted, bytes.Clone(key))
+				}
+			})
+		}
+		return nil
+	}, func(id slot.ID) (more bool) {
+		if isDone {
+			return false
+		}
+		for _, key := range accepted {
 			visit(key)
 		}
-	}
-	err = c.Host.VisitSlots(c, slot.ID(cursor>>keyspace.PositionBits), func(id slot.ID) (more bool, err error) {
-		slotStart := uint64(id) << keyspace.PositionBits
-		if slotStart >= limit {
-			return false, nil
-		} else if c.IsRestoring() {
-			return false, keyspace.ErrRestoring
+		if count > 0 && position == 0 {
+			count -= keyCount
+			return true
 		}
-		position := max(cursor, slotStart) - slotStart
-		if count > 0 {
-			var keyCount int64
-			if position, keyCount = c.ScanKeys(position, min(limit-slotStart, keyspace.PositionLimit), count, visitAccepted); position == 0 {
-				count -= keyCount
-				return true, nil
-			}
-		}
-		nextCursor = slotStart + position
-		return false, nil
+		nextCursor = uint64(id)<<keyspace.PositionBits + position
+		return false
 	})
 	return nextCursor, err
 }
@@ -111,7 +122,7 @@ func runRandomKey(c *Context) (err error) {
 	exists := false
 	for _, cursor := range []uint64{rand.Uint64N(cursorLimit), 0} {
 		for isDone := false; !exists && !isDone; isDone = cursor == 0 {
-			cursor, err = c.scanKeys(cursor, &ScanOptions{Count: 1}, func(key []byte) { found, exists = bytes.Clone(key), true })
+			cursor, err = c.scanKeys(cursor, &ScanOptions{Count: 1}, func(key []byte) { found, exists = key, true })
 			if err != nil {
 				return err
 			}
@@ -122,13 +133,15 @@ func runRandomKey(c *Context) (err error) {
 }
 
 func runDBSize(c *Context) error {
-	var keyCount int64
-	err := c.Host.VisitSlots(c, 0, func(slot.ID) (bool, error) {
-		if c.IsRestoring() {
-			return false, keyspace.ErrRestoring
+	var keyCount, slotKeyCount int64
+	err := c.Host.VisitSlots(c, 0, func(slot.ID) error {
+		if slotKeyCount = c.CountKeys(); c.IsRestoring() {
+			return keyspace.ErrRestoring
 		}
-		keyCount += c.CountKeys()
-		return true, nil
+		return nil
+	}, func(slot.ID) bool {
+		keyCount += slotKeyCount
+		return true
 	})
 	c.Reply.WriteInt(keyCount)
 	return err
@@ -139,8 +152,8 @@ func runFlushAll(c *Context) error {
 		return ErrSyntax
 	}
 	c.Reply.WriteOK()
-	return c.Host.VisitSlots(c, 0, func(slot.ID) (bool, error) {
+	return c.Host.VisitSlots(c, 0, func(slot.ID) error {
 		c.FlushSlot()
-		return true, nil
-	})
+		return nil
+	}, func(slot.ID) bool { return true })
 }

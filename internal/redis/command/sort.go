@@ -266,7 +266,7 @@ func (c *Context) emitSorted(items []sortItem, options *sortOptions) error {
 		return nil
 	}
 	list := c.NewList(c.Lookup(options.destination))
-	// BY and GET may have read any key of the slot.
+	// BY and GET may have read any key of the locked tags.
 	list.StartRebuild(c.getPartialCommitFuncLocking(func(*Context) [][]byte { return nil }))
 	for _, value := range stored {
 		list.Push(value, tailEnd)

@@ -5,36 +5,63 @@ import (
 	"encoding/binary"
 )
 
-// The values of cleanup records.
-var (
-	cleanupDropsVersion    = []byte{1}
-	cleanupCollectsGarbage = []byte{2}
-)
+// cleanupDropsVersion is the value of the cleanup record of a multi-entry write.
+var cleanupDropsVersion = []byte{1}
+
+// cleanupCollectsGarbage is followed by the Tag of the key that has the version. Without one,
+// the cleanup locks the whole slot.
+const cleanupCollectsGarbage = 2
 
 // collectGarbage deletes up to about budget unreachable storage keys of a
 // version, which may have been dropped since, and reports whether none is left.
 // The sorted-set type, the only one that leaves garbage, sets it.
 var collectGarbage func(t *Transaction, version uint64, budget int) (done bool)
 
-// ScheduleGarbageCollection makes Sweep call collectGarbage for version, which
-// must not be under construction, until it is done.
-func (t *Transaction) ScheduleGarbageCollection(version uint64) {
-	t.Txn.Put(t.encodeCleanupKey(version), cleanupCollectsGarbage)
+// scheduleGarbageCollection makes the Sweeper call collectGarbage for the version
+// of key, which must not be under construction, until it is done.
+func (t *Transaction) scheduleGarbageCollection(key []byte, version uint64) {
+	t.Txn.Put(t.encodeCleanupKey(version), binary.BigEndian.AppendUint64([]byte{cleanupCollectsGarbage}, uint64(ComputeTag(key))))
 	t.requestSweep(t.NowMillis)
 }
 
-func (t *Transaction) runCleanups(budget int) {
-	scanner := NewScanner(getPrefixBounds(cleanupPrefix))
-	for ; scanner.Next(t.Txn); budget /= 2 {
-		version := binary.BigEndian.Uint64(scanner.Key()[1:])
-		if bytes.Equal(scanner.Value(), cleanupDropsVersion) {
-			t.Txn.DeleteRange(GetMemberBounds(version))
-		} else if budget == 0 || t.isCleanupLimitReached() || !collectGarbage(t, version, budget) {
-			t.requestSweep(t.NowMillis)
-			return
-		}
-		t.Txn.Delete(scanner.Key())
+// inheritGarbageCollection follows the move or copy of the members of source to the version of key.
+func (t *Transaction) inheritGarbageCollection(source *Record, version uint64, key []byte) {
+	if source.Type != TypeSortedSet || source.IsPacked() {
+		return
 	}
+	if _, hasGarbage := t.Txn.Get(t.encodeCleanupKey(source.Version)); hasGarbage {
+		t.scheduleGarbageCollection(key, version)
+	}
+}
+
+// listCleanups returns the versions of up to maxCount cleanup records.
+func (t *Transaction) listCleanups(maxCount int) (versions []uint64) {
+	for scanner := NewScanner(getPrefixBounds(cleanupPrefix)); len(versions) < maxCount && scanner.Next(t.Txn); {
+		versions = append(versions, binary.BigEndian.Uint64(scanner.Key()[1:]))
+	}
+	return versions
+}
+
+// runCleanup deletes up to about budget storage keys. No multi-entry write of version may be running.
+func (t *Transaction) runCleanup(version uint64, budget int) (isDone bool) {
+	value, exists := t.Txn.Get(t.encodeCleanupKey(version))
+	switch {
+	case !exists:
+		return true
+	case bytes.Equal(value, cleanupDropsVersion):
+		t.Txn.DeleteRange(GetMemberBounds(version))
+	default:
+		if tag := value[1:]; len(tag) > 0 {
+			t.requireTag(Tag(binary.BigEndian.Uint64(tag)))
+		} else {
+			t.requireWholeSlot()
+		}
+		if budget == 0 || !collectGarbage(t, version, budget) {
+			return false
+		}
+	}
+	t.Txn.Delete(t.encodeCleanupKey(version))
+	return true
 }
 
 func (t *Transaction) encodeCleanupKey(version uint64) []byte {

@@ -1,50 +1,11 @@
 package keyspace
 
-import "encoding/binary"
-
-// Sweep runs pending cleanups, and deletes up to maxKeys expired keys or hash
-// fields. It returns when to call it again, or 0 if nothing is pending.
-func (t *Transaction) Sweep(maxKeys int) (nextMillis int64) {
-	if t.IsRestoring() {
-		return 0
-	}
-	// A new leader sweeps every slot, so the common cases open no iterator.
-	if t.getCounter(versionKey) != 0 {
-		t.runCleanups(maxKeys)
-	}
-	// The horizon is set while the index may hold an entry that setSweepTime has left.
-	if t.CountKeys() == 0 && t.getCounter(horizonKey) == 0 {
-		return t.SweepAtMillis
-	}
-	// Starting at the horizon skips the tombstones of earlier sweeps.
-	_, upper := getPrefixBounds(expiryPrefix)
-	index := NewScanner(appendExpiryKey(nil, int64(t.getCounter(horizonKey)), nil), upper)
-	budget := maxKeys
-	for index.Next(t.Txn) {
-		sweepAtMillis := int64(binary.BigEndian.Uint64(index.Key()[1:]))
-		if sweepAtMillis > t.NowMillis || budget <= 0 || t.isCleanupLimitReached() {
-			nextMillis = sweepAtMillis
-			break
-		}
-		budget -= 1 + t.sweepKey(index.Key(), sweepAtMillis, budget)
-		if _, isKept := t.Txn.Get(index.Key()); isKept {
-			nextMillis = sweepAtMillis
-			break
-		}
-	}
-	nextMillis = chooseEarlier(nextMillis, t.SweepAtMillis)
-	if budget < maxKeys {
-		t.putCounter(horizonKey, uint64(chooseEarlier(nextMillis, t.NowMillis)))
-	}
-	return nextMillis
-}
-
 // sweepKey deletes what has expired of the key that indexKey names, and indexes the rest again. With
 // long names that takes several calls, of which all but the last keep indexKey.
-func (t *Transaction) sweepKey(indexKey []byte, sweepAtMillis int64, maxFields int) (deletedFieldCount int) {
+func (t *Transaction) sweepKey(indexKey []byte, maxFields int) (deletedFieldCount int) {
 	writtenBytes := len(t.Txn.GetEffects())
 	record := t.Lookup(indexKey[expiryKeyHeaderLength:])
-	if record.stored.sweepAtMillis != sweepAtMillis {
+	if record.stored.sweepAtMillis != getSweepTime(indexKey) {
 		// Unless Lookup has just deleted the key, indexKey is one that setSweepTime has left.
 		if len(t.Txn.GetEffects()) == writtenBytes {
 			t.Txn.Delete(indexKey)
@@ -83,7 +44,7 @@ func (t *Transaction) setSweepTime(record *Record, sweepAtMillis int64) {
 	case indexedMillis == 0:
 	case indexedMillis <= t.NowMillis && len(t.Txn.GetEffects())+3*len(record.Key) > MaxEffectBytes:
 		// The old entry, a new one and the record would not fit one log entry. Sweep deletes the old one.
-		t.putCounter(horizonKey, max(t.getCounter(horizonKey), 1))
+		t.changes.horizonMillis = 1
 		t.requestSweep(indexedMillis)
 	default:
 		t.keyBuffer = appendExpiryKey(t.keyBuffer[:0], indexedMillis, record.Key)
@@ -93,9 +54,6 @@ func (t *Transaction) setSweepTime(record *Record, sweepAtMillis int64) {
 		t.keyBuffer = appendExpiryKey(t.keyBuffer[:0], sweepAtMillis, record.Key)
 		t.Txn.Put(t.keyBuffer, nil)
 		t.requestSweep(sweepAtMillis)
-		if uint64(sweepAtMillis) < t.getCounter(horizonKey) {
-			t.putCounter(horizonKey, uint64(sweepAtMillis))
-		}
 	}
 	record.stored.sweepAtMillis = sweepAtMillis
 }

@@ -54,15 +54,20 @@ var (
 	versionKey = []byte{versionPrefix}
 )
 
-// computePosition orders keys by the hash of their tag first, so that the
-// records of one tag share disk blocks.
 func computePosition(key []byte) uint64 {
+	position, _ := computePositionAndTag(key)
+	return position
+}
+
+// computePositionAndTag orders keys by the hash of their tag first, so that the
+// records of one tag share disk blocks.
+func computePositionAndTag(key []byte) (position uint64, _ Tag) {
 	keyHash := xxh3.Hash(key)
 	tagHash := keyHash
 	if tag := slot.FindHashTag(key); len(tag) != len(key) {
 		tagHash = xxh3.Hash(tag)
 	}
-	return tagHash>>(64-tagHashBits)<<keyHashBits | keyHash&(1<<keyHashBits-1)
+	return tagHash>>(64-tagHashBits)<<keyHashBits | keyHash&(1<<keyHashBits-1), Tag(tagHash)
 }
 
 func appendRecordKey(dst []byte, position uint64, key []byte) []byte {

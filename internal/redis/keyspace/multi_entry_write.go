@@ -92,9 +92,7 @@ func (t *Transaction) Copy(source, destination *Record, commitPart PartialCommit
 		}
 		multiEntryWrite.Finish()
 		destination.Version = multiEntryWrite.Version
-		if _, hasGarbage := t.Txn.Get(t.encodeCleanupKey(source.Version)); hasGarbage {
-			t.ScheduleGarbageCollection(multiEntryWrite.Version)
-		}
+		t.inheritGarbageCollection(source, multiEntryWrite.Version, destination.Key)
 	}
 	t.Save(destination)
 	return nil

@@ -11,12 +11,18 @@ import (
 
 func TestRestoreIgnoresRepeatedBatchesAndDefersTheSweep(t *testing.T) {
 	store := storagetest.NewStore(t)
+	transaction := &Transaction{Counters: &SlotCounters{}, NowMillis: 1}
 	run := func(action func(*Transaction)) {
-		transaction := &Transaction{Txn: storagetest.Begin(store, 0), NowMillis: 1}
+		transaction.Reset()
+		transaction.Txn = storagetest.Begin(store, 0)
+		transaction.Counters.Load(ReadCounters(transaction.Txn))
 		action(transaction)
-		storagetest.Commit(store, transaction.Txn)
+		transaction.Commit(func() { storagetest.Commit(store, transaction.Txn) })
 	}
-	sweep := func(transaction *Transaction) { transaction.Sweep(10) }
+	sweeper := NewSweeper(transaction, func(_ []byte, step func()) bool {
+		run(func(*Transaction) { step() })
+		return true
+	})
 	member := append(AppendMemberPrefix(nil, 1), 'x')
 	versionCounter := storage.AppendPut(nil, 0, versionKey, []byte{7: 1})
 	batches := []RestoreBatch{
@@ -30,7 +36,7 @@ func TestRestoreIgnoresRepeatedBatchesAndDefersTheSweep(t *testing.T) {
 	run(func(transaction *Transaction) { require.NoError(t, transaction.ClearForRestore(7)) })
 	run(func(transaction *Transaction) { require.Error(t, transaction.RestoreBatch(batches[1])) })
 	for count := range batches {
-		run(sweep)
+		sweeper.Sweep(transaction.Counters, 10)
 		for _, batch := range batches[:count+1] {
 			run(func(transaction *Transaction) { require.NoError(t, transaction.RestoreBatch(batch)) })
 		}
@@ -40,7 +46,7 @@ func TestRestoreIgnoresRepeatedBatchesAndDefersTheSweep(t *testing.T) {
 	require.Equal(t, "headtail", string(value))
 
 	run(func(transaction *Transaction) { require.NoError(t, transaction.ReleaseRestore(7)) })
-	run(sweep)
+	sweeper.Sweep(transaction.Counters, 10)
 	_, isFound := store.Get(0, member)
 	require.False(t, isFound, "the cleanup record outlives the restore of its members")
 }

@@ -16,7 +16,8 @@ func GetTagPositions(key []byte) (first, limit uint64) {
 // ScanKeys visits the keys with a position in [first, limit), and deletes the
 // expired ones instead. It stops after about maxKeys, never between two keys of
 // one position, and returns the position at which to resume, or 0 at the end.
-// The key passed to visit is valid only during the call.
+// The key passed to visit is valid only during the call. Keys that other
+// transactions create or delete meanwhile may or may not be visited.
 func (t *Transaction) ScanKeys(first, limit uint64, maxKeys int64, visit func(key []byte, valueType Type)) (nextPosition uint64, keyCount int64) {
 	if t.CountKeys() == 0 || t.IsRestoring() {
 		return 0, 0
@@ -31,6 +32,7 @@ func (t *Transaction) ScanKeys(first, limit uint64, maxKeys int64, visit func(ke
 		}
 		previousPosition, keyBytes = record.position, keyBytes+len(record.Key)
 		if record.mustDecode(scanner.Value()); t.isExpired(record.ExpireAtMillis) {
+			t.requireTag(ComputeTag(record.Key))
 			t.Delete(&record)
 		} else {
 			visit(record.Key, record.Type)

@@ -37,7 +37,10 @@ var (
 // Transaction reads and writes the user keys of the slot to which Txn is
 // bound. It is reusable after Reset, and does not allocate in the steady state.
 type Transaction struct {
-	Txn       *storage.Txn
+	Txn      *storage.Txn
+	Counters *SlotCounters
+	// Locks is nil if no other transaction runs on the slot.
+	Locks     *LockSet
 	NowMillis int64
 	// MemoryBudget, if set, bounds the working memory of scripts and sorts.
 	MemoryBudget *membudget.Budget
@@ -51,6 +54,7 @@ type Transaction struct {
 	// Sweep, or 0.
 	SweepAtMillis int64
 
+	changes       counterChanges
 	writeCount    int
 	expiredKeys   [][]byte
 	keyArena      []byte // backs ModifiedKeys and expiredKeys
@@ -62,7 +66,7 @@ type Transaction struct {
 // Reset clears the outputs of the previous transaction.
 func (t *Transaction) Reset() {
 	t.ModifiedKeys, t.expiredKeys = t.ModifiedKeys[:0], t.expiredKeys[:0]
-	t.IsSlotFlushed, t.SweepAtMillis = false, 0
+	t.IsSlotFlushed, t.SweepAtMillis, t.changes = false, 0, counterChanges{}
 	t.keyArena = t.keyArena[:0]
 	if cap(t.keyArena)+cap(t.keyBuffer) > maxRetainedBufferBytes {
 		t.keyArena, t.keyBuffer, t.ModifiedKeys, t.expiredKeys = nil, nil, nil, nil
@@ -84,7 +88,9 @@ func (t *Transaction) LookupWithoutPayload(key []byte) Record {
 }
 
 func (t *Transaction) lookupPrefix(key []byte, byteCount int) Record {
-	record := Record{Key: key, position: computePosition(key)}
+	position, tag := computePositionAndTag(key)
+	t.requireTag(tag)
+	record := Record{Key: key, position: position}
 	encoded, exists := t.Txn.GetPrefix(t.encodeRecordKey(&record), byteCount)
 	if !exists {
 		return record
@@ -106,10 +112,27 @@ func (t *Transaction) LookupTyped(key []byte, valueType Type) (Record, error) {
 	return record, nil
 }
 
-// ReplayExpirations replaces the outputs of a failed transaction, whose effects
-// the caller has rolled back, by the deletion of the expired keys that it
-// observed: its error reply may depend on their absence.
+// Savepoint is a position in the writes of a Transaction.
+type Savepoint struct {
+	writes  storage.Savepoint
+	changes counterChanges
+}
+
+// CreateSavepoint returns the current position for RollbackTo.
+func (t *Transaction) CreateSavepoint() Savepoint {
+	return Savepoint{t.Txn.CreateSavepoint(), t.changes}
+}
+
+// RollbackTo discards the writes made after savepoint.
+func (t *Transaction) RollbackTo(savepoint Savepoint) {
+	t.Txn.RollbackTo(savepoint.writes)
+	t.changes = savepoint.changes
+}
+
+// ReplayExpirations replaces the effects and outputs of a failed transaction by the deletion of the
+// expired keys that it observed: its error reply may depend on their absence.
 func (t *Transaction) ReplayExpirations() {
+	t.RollbackTo(Savepoint{})
 	expiredKeys := t.expiredKeys
 	t.ModifiedKeys, t.expiredKeys, t.IsSlotFlushed = t.ModifiedKeys[:0], t.expiredKeys[:0], false
 	for _, key := range expiredKeys {
@@ -132,7 +155,7 @@ func (t *Transaction) Expire(key []byte) {
 // If Version differs from the stored one, the old version's members are dropped.
 func (t *Transaction) Save(record *Record) {
 	if record.stored.valueType == TypeNone {
-		t.addToKeyCount(1)
+		t.changes.keyCountDelta++
 	} else if record.stored.version != record.Version {
 		t.dropStoredMembers(record)
 	}
@@ -147,7 +170,7 @@ func (t *Transaction) Delete(record *Record) {
 		t.dropStoredMembers(record)
 		t.setSweepTime(record, 0)
 		t.Txn.Delete(t.encodeRecordKey(record))
-		t.addToKeyCount(-1)
+		t.changes.keyCountDelta--
 		t.MarkModified(record.Key)
 	}
 	record.Reset(TypeNone)
@@ -167,6 +190,7 @@ func (t *Transaction) SaveOrDelete(record *Record, valueType Type) {
 // Rename moves the value and expiry of source to destination, another key.
 func (t *Transaction) Rename(source, destination *Record) {
 	t.dropStoredMembers(destination)
+	t.inheritGarbageCollection(source, source.Version, destination.Key)
 	destination.assignValue(source)
 	destination.stored.version, destination.stored.count = source.Version, source.Count
 	destination.stored.removedCount, source.stored.version = source.stored.removedCount, 0
@@ -199,20 +223,10 @@ func (t *Transaction) markExpired() {
 	t.expiredKeys = append(t.expiredKeys, t.ModifiedKeys[len(t.ModifiedKeys)-1])
 }
 
-// AllocateVersion returns a version that has no members.
-func (t *Transaction) AllocateVersion() uint64 {
-	version := t.getCounter(versionKey) + 1
-	t.putCounter(versionKey, version)
-	return version
-}
-
-// CountKeys returns the number of keys in the slot, including expired keys
-// that have not been deleted yet.
-func (t *Transaction) CountKeys() int64 { return int64(t.getCounter(countKey)) }
-
 // FlushSlot deletes every key of the slot.
 func (t *Transaction) FlushSlot() {
 	if t.CountKeys() > 0 || t.IsRestoring() {
+		t.requireWholeSlot()
 		t.Txn.DeleteRange(nil, nil)
 		t.IsSlotFlushed = true
 	}
@@ -255,26 +269,6 @@ func (t *Transaction) putRecord(record *Record) {
 	t.valueBuffer = record.appendEncoded(t.valueBuffer[:0])
 	t.Txn.Put(t.encodeRecordKey(record), t.valueBuffer)
 	record.rememberStoredState()
-}
-
-func (t *Transaction) addToKeyCount(delta int64) {
-	t.putCounter(countKey, uint64(t.CountKeys()+delta))
-}
-
-func (t *Transaction) getCounter(storageKey []byte) uint64 {
-	if encoded, exists := t.Txn.Get(storageKey); exists {
-		return binary.BigEndian.Uint64(encoded)
-	}
-	return 0
-}
-
-func (t *Transaction) putCounter(storageKey []byte, value uint64) {
-	if value == 0 {
-		t.Txn.Delete(storageKey)
-		return
-	}
-	t.valueBuffer = binary.BigEndian.AppendUint64(t.valueBuffer[:0], value)
-	t.Txn.Put(storageKey, t.valueBuffer)
 }
 
 func (t *Transaction) dropStoredMembers(record *Record) {

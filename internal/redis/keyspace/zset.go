@@ -173,7 +173,7 @@ func (s *SortedSet) RemoveRange(span ranktree.Span) {
 		s.replacePacked(s.editPacked().RemoveRange(span))
 	case span.Len() > maxEagerRemovals:
 		s.openTree().DetachRange(span)
-		s.transaction.ScheduleGarbageCollection(s.Version)
+		s.transaction.scheduleGarbageCollection(s.Key, s.Version)
 	default:
 		s.removeEach(span)
 		return

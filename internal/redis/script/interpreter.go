@@ -35,6 +35,8 @@ type Invocation struct {
 	Keys, Arguments [][]byte
 	Host            Host
 	Limits          Limits
+	// Scheduler, if set, may pause or abort the script.
+	Scheduler Scheduler
 	// MemoryBudget, if set, is charged for the script's values.
 	MemoryBudget *membudget.Budget
 }
@@ -107,7 +109,7 @@ func Run(invocation Invocation, reply *resp.Writer) error {
 func (in *interpreter) run(invocation *Invocation, reply *resp.Writer) error {
 	in.host, in.errorLine, in.seededRandom, in.jsonSettings = invocation.Host, 0, nil, defaultJSONSettings
 	in.commandReply.Protocol = resp.Protocol2
-	in.start(invocation.Limits, invocation.MemoryBudget)
+	in.start(invocation.Limits, invocation.MemoryBudget, invocation.Scheduler)
 	defer in.finish()
 	if max(len(invocation.Keys), len(invocation.Arguments)) > maxSequenceLength {
 		return fmt.Errorf("ERR Script has more than %d keys or arguments", maxSequenceLength)

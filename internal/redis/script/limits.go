@@ -14,7 +14,7 @@ import (
 
 // Limits bound one run of a script. A script cannot catch their violation.
 type Limits struct {
-	// Timeout is wall-clock time, since the script's slot is locked throughout.
+	// Timeout is wall-clock time, except for the waits of Scheduler.
 	Timeout time.Duration
 	// MemoryBytes bounds the reachable Lua values, and separately the reply.
 	MemoryBytes int
@@ -28,6 +28,8 @@ const (
 	// stepsPerCheck is the number of VM instructions, or steps of a library loop,
 	// between two readings of the clock.
 	stepsPerCheck = 256
+	// checksPerYield is about 250 µs of instructions.
+	checksPerYield = 32
 	// maxBytesPerStep overestimates what a step allocates without reserveBytes.
 	maxBytesPerStep = 1024
 	// samplesPerLimit is how often allocation is sampled per Limits.MemoryBytes reserved.
@@ -35,6 +37,18 @@ const (
 	// A script below 1/smallHeapDivisor of its limit is not charged to the budget.
 	smallHeapDivisor = 16
 )
+
+// Scheduler shares the CPU between a script and other commands.
+type Scheduler interface {
+	// Yield may block, to let other commands run.
+	Yield()
+	// IsAborted reports whether the result will be discarded.
+	IsAborted() bool
+	// GetWaitDuration returns the total time for which the request has waited for the CPU.
+	GetWaitDuration() time.Duration
+}
+
+var errAborted = errors.New("ERR the script was interrupted and rolled back")
 
 var errSharedMemory = errors.New("OOM the node's memory for scripts is exhausted; this one was rolled back")
 
@@ -55,6 +69,9 @@ type limiter struct {
 
 	limits         Limits
 	measureHeap    func() int
+	scheduler      Scheduler // or nil
+	checkCount     int
+	earlierWait    time.Duration // the scheduler's waits before the script started
 	startTime      time.Time
 	remainingSteps int
 	reservedBytes  int    // since the last sample
@@ -64,7 +81,10 @@ type limiter struct {
 	violation      error
 }
 
-func (l *limiter) start(limits Limits, budget *membudget.Budget) {
+func (l *limiter) start(limits Limits, budget *membudget.Budget, scheduler Scheduler) {
+	if l.scheduler, l.checkCount = scheduler, 0; scheduler != nil {
+		l.earlierWait = scheduler.GetWaitDuration()
+	}
 	l.limits, l.memory.Budget, l.startTime = limits, budget, time.Now()
 	l.remainingSteps, l.reservedBytes, l.allocationMark, l.violation = stepsPerCheck, 0, 0, nil
 }
@@ -75,6 +95,9 @@ func (l *limiter) Done() <-chan struct{} {
 		return nil
 	}
 	l.remainingSteps = stepsPerCheck
+	if l.checkCount++; l.checkCount%checksPerYield == 0 && l.scheduler != nil {
+		l.scheduler.Yield()
+	}
 	if l.checkClock(); l.violation == nil {
 		l.accountBytes(stepsPerCheck*maxBytesPerStep, 0)
 	}
@@ -114,7 +137,13 @@ func (l *limiter) checkPendingBytes(state *lua.LState, byteCount int) {
 func (l *limiter) raiseViolation(state *lua.LState) { state.RaiseError("%s", l.violation) }
 
 func (l *limiter) checkClock() {
-	if l.violation == nil && time.Since(l.startTime) > l.limits.Timeout {
+	elapsed := time.Since(l.startTime)
+	if l.scheduler != nil {
+		if elapsed -= l.scheduler.GetWaitDuration() - l.earlierWait; l.scheduler.IsAborted() {
+			l.violation, l.remainingSteps = errAborted, 0
+		}
+	}
+	if l.violation == nil && elapsed > l.limits.Timeout {
 		l.violation = fmt.Errorf("ERR Script exceeded the time limit of %d ms and was rolled back", l.limits.Timeout.Milliseconds())
 		l.remainingSteps = 0
 	}
@@ -160,6 +189,6 @@ func (l *limiter) recordHeapBytes(heapBytes int) {
 
 // finish returns the run's memory to the budget.
 func (l *limiter) finish() {
-	l.heapBytes = 0
+	l.heapBytes, l.scheduler = 0, nil
 	l.memory.Release()
 }

@@ -9,11 +9,13 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/storagetest"
@@ -31,10 +33,13 @@ type Executor struct {
 	OnPartialCommit func() error
 	// LastEffects is what the last transaction committed, partial commits excluded.
 	LastEffects storage.Effects
+	// MaxEffectBytes is the size of the largest entry so far.
+	MaxEffectBytes int
 
 	t         testing.TB
 	overlay   *storage.Overlay
 	txn       storage.Txn
+	counters  keyspace.SlotCounters
 	usedSlots map[slot.ID]struct{}
 	scripts   map[string][]byte
 }
@@ -85,22 +90,26 @@ func (e *Executor) Execute(args [][]byte) error {
 // RunOnSlot binds Context.Txn to a slot during run, and commits unless run fails.
 func (e *Executor) RunOnSlot(id slot.ID, run func() error) error {
 	e.overlay.Begin(&e.txn, id)
-	e.Context.Txn = &e.txn
+	e.counters.Load(keyspace.ReadCounters(&e.txn))
+	e.Context.Txn, e.Context.Counters = &e.txn, &e.counters
 	e.usedSlots[id] = struct{}{}
 	err := run()
 	if err != nil {
-		e.txn.RollbackTo(0)
 		e.Context.ReplayExpirations()
 	}
-	e.LastEffects = append(e.LastEffects[:0], e.txn.GetEffects()...)
 	e.commit()
 	e.Context.Txn = nil
 	return err
 }
 
 func (e *Executor) commit() {
-	if len(e.txn.GetEffects()) > 0 {
-		storagetest.Commit(e.Store, &e.txn)
+	e.LastEffects = e.LastEffects[:0]
+	if e.Context.HasEffects() {
+		e.Context.Commit(func() {
+			e.LastEffects = append(e.LastEffects, e.txn.GetEffects()...)
+			e.MaxEffectBytes = max(e.MaxEffectBytes, len(e.LastEffects))
+			storagetest.Commit(e.Store, &e.txn)
+		})
 	}
 	e.txn.End()
 }
@@ -148,14 +157,18 @@ func FormatReply(value resp.Value) string {
 	return string(value.Bytes)
 }
 
-// Sweep runs command.SweepSlot once on the slot of key.
+// NewSweeper returns a function that runs a keyspace.Sweeper once on slot id.
+func (e *Executor) NewSweeper(id slot.ID) (sweep func(maxKeys int) (nextMillis int64)) {
+	sweeper := keyspace.NewSweeper(&e.Context.Transaction, func(_ []byte, step func()) bool {
+		e.Context.Reset()
+		return e.RunOnSlot(id, func() error { step(); return nil }) == nil
+	})
+	return func(maxKeys int) int64 { return sweeper.Sweep(&e.counters, maxKeys) }
+}
+
+// Sweep runs a keyspace.Sweeper once on the slot of key.
 func (e *Executor) Sweep(key string, maxKeys int) (nextMillis int64) {
-	e.Context.Reset()
-	require.NoError(e.t, e.RunOnSlot(slot.HashKey([]byte(key)), func() error {
-		nextMillis = command.SweepSlot(e.Context, maxKeys)
-		return nil
-	}))
-	return nextMillis
+	return e.NewSweeper(slot.HashKey([]byte(key)))(maxKeys)
 }
 
 // CountStorageKeys returns the number of storage keys in the slot of key, by their first byte.
@@ -171,22 +184,26 @@ func (e *Executor) CountStorageKeys(key string) map[string]int {
 }
 
 // VisitSlots implements command.Host. It skips slots that were never used.
-func (e *Executor) VisitSlots(_ *command.Context, first slot.ID, visit func(slot.ID) (bool, error)) error {
+func (e *Executor) VisitSlots(_ *command.Context, first slot.ID, visit func(slot.ID) error, accept func(slot.ID) bool) error {
 	for _, id := range slices.Sorted(maps.Keys(e.usedSlots)) {
 		if id < first {
 			continue
 		}
-		var more bool
-		err := e.RunOnSlot(id, func() (err error) {
-			more, err = visit(id)
-			return err
-		})
-		if err != nil || !more {
+		if err := e.RunOnSlot(id, func() error { return visit(id) }); err != nil || !accept(id) {
 			return err
 		}
 	}
 	return nil
 }
+
+// Yield implements command.Host.
+func (*Executor) Yield() {}
+
+// IsAborted implements command.Host.
+func (*Executor) IsAborted() bool { return false }
+
+// GetWaitDuration implements command.Host.
+func (*Executor) GetWaitDuration() time.Duration { return 0 }
 
 // LookupScript implements command.Host.
 func (e *Executor) LookupScript(sha string) ([]byte, bool) {

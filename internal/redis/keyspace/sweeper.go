@@ -1,0 +1,120 @@
+package keyspace
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+)
+
+// Sweeper deletes expired keys and runs pending cleanups. It finds them without a lock, and handles
+// each in a transaction of its own, which locks one tag. It is reusable.
+type Sweeper struct {
+	transaction *Transaction
+	runStep     StepFunc
+	// listWork is s.findWork. A new leader sweeps every slot, and an empty one must not allocate.
+	listWork func()
+
+	maxKeys  int
+	cleanups []uint64
+	// dueEntries are keys of the expiry index, and nextMillis is the time of the entry after them.
+	dueEntries [][]byte
+	nextMillis int64
+}
+
+// StepFunc runs step as one transaction on the swept slot, after locking the tag of key unless that
+// is nil, and reports whether it took effect. It must fail while the slot has a multi-entry write.
+// It may run step more than once.
+type StepFunc func(key []byte, step func()) (isCommitted bool)
+
+// NewSweeper returns a sweeper whose steps use t.
+func NewSweeper(t *Transaction, runStep StepFunc) *Sweeper {
+	s := &Sweeper{transaction: t, runStep: runStep}
+	s.listWork = s.findWork
+	return s
+}
+
+// Sweep runs the pending cleanups of the slot of counters, and deletes up to maxKeys expired keys or
+// hash fields. It returns when the next sweep is due, or 0 if nothing is pending.
+func (s *Sweeper) Sweep(counters *SlotCounters, maxKeys int) (nextMillis int64) {
+	// A transaction whose index entry the listing misses commits later, and lowers this again.
+	counters.sweepAtMillis.Store(math.MaxInt64)
+	s.maxKeys = maxKeys
+	if !s.runStep(nil, s.listWork) {
+		counters.RequestSweep(0)
+		return s.transaction.NowMillis
+	}
+	isCleanupDone := len(s.cleanups) == 0 || s.runCleanups()
+	if len(s.dueEntries) > 0 {
+		s.deleteDueEntries()
+	}
+	if s.nextMillis != 0 {
+		counters.RequestSweep(s.nextMillis)
+	}
+	if len(s.dueEntries) > 0 {
+		s.runStep(nil, func() { s.transaction.changes.horizonMillis = s.transaction.NowMillis })
+	}
+	if !isCleanupDone {
+		counters.RequestSweep(s.transaction.NowMillis)
+	}
+	s.cleanups, s.dueEntries = nil, nil
+	if nextMillis = counters.sweepAtMillis.Load(); nextMillis == math.MaxInt64 {
+		return 0
+	}
+	return nextMillis
+}
+
+func (s *Sweeper) findWork() {
+	t := s.transaction
+	s.cleanups, s.dueEntries, s.nextMillis = nil, nil, 0
+	if t.IsRestoring() {
+		return
+	}
+	// The common cases open no iterator.
+	if t.Counters.storedVersion.Load() != 0 {
+		s.cleanups = t.listCleanups(s.maxKeys)
+	}
+	// The horizon is set while the index may hold an entry that setSweepTime has left.
+	horizonMillis := t.Counters.horizonMillis.Load()
+	if t.CountKeys() == 0 && horizonMillis == 0 {
+		return
+	}
+	// Starting at the horizon skips the tombstones of earlier sweeps.
+	_, upper := getPrefixBounds(expiryPrefix)
+	index := NewScanner(appendExpiryKey(nil, horizonMillis, nil), upper)
+	for byteCount := 0; index.Next(t.Txn); byteCount += len(index.Key()) {
+		if sweepAtMillis := getSweepTime(index.Key()); sweepAtMillis > t.NowMillis || len(s.dueEntries) == s.maxKeys || byteCount >= maxCleanupBytes {
+			s.nextMillis = sweepAtMillis
+			return
+		}
+		s.dueEntries = append(s.dueEntries, bytes.Clone(index.Key()))
+	}
+}
+
+func (s *Sweeper) runCleanups() (isDone bool) {
+	budget := s.maxKeys
+	for _, version := range s.cleanups {
+		if !s.runStep(nil, func() { isDone = s.transaction.runCleanup(version, budget) }) || !isDone {
+			return false
+		}
+		budget /= 2
+	}
+	return len(s.cleanups) < s.maxKeys
+}
+
+// deleteDueEntries lowers s.nextMillis to the first entry that remains.
+func (s *Sweeper) deleteDueEntries() {
+	t, budget := s.transaction, s.maxKeys
+	for _, entry := range s.dueEntries {
+		deletedFieldCount, isKept := 0, true
+		if budget <= 0 || !s.runStep(entry[expiryKeyHeaderLength:], func() {
+			deletedFieldCount = t.sweepKey(entry, budget)
+			_, isKept = t.Txn.Get(entry)
+		}) || isKept {
+			s.nextMillis = getSweepTime(entry)
+			return
+		}
+		budget -= 1 + deletedFieldCount
+	}
+}
+
+func getSweepTime(indexKey []byte) int64 { return int64(binary.BigEndian.Uint64(indexKey[1:])) }

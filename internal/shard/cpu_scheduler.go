@@ -1,0 +1,109 @@
+package shard
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Work is counted in reports of progress, each about 250 µs.
+const (
+	// reportsPerSlice is what a transaction may do before it needs a processor of the cpuScheduler,
+	// and then each time that it has one.
+	reportsPerSlice = 4
+	// longWorkReports is the work after which a transaction yields to those that have done less.
+	longWorkReports = 40
+)
+
+// cpuScheduler shares all processors but one among the transactions that run long. Go's scheduler
+// would give each 10 ms in turn, and queue heartbeats and short commands behind all of them.
+type cpuScheduler struct {
+	mutex     sync.Mutex
+	usedCount int
+	// queues holds the waiters below longWorkReports, and then the others.
+	queues      [2][]chan struct{}
+	waiterCount atomic.Int32
+}
+
+func (s *cpuScheduler) acquire(isLongWork bool) {
+	s.mutex.Lock()
+	if s.usedCount < max(runtime.GOMAXPROCS(0)-1, 1) {
+		s.usedCount++
+		s.mutex.Unlock()
+		return
+	}
+	granted, queue := make(chan struct{}), &s.queues[0]
+	if isLongWork {
+		queue = &s.queues[1]
+	}
+	*queue = append(*queue, granted)
+	s.waiterCount.Add(1)
+	s.mutex.Unlock()
+	<-granted
+}
+
+func (s *cpuScheduler) release() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for i, queue := range s.queues {
+		if len(queue) > 0 {
+			close(queue[0])
+			s.queues[i] = slices.Delete(queue, 0, 1)
+			s.waiterCount.Add(-1)
+			return
+		}
+	}
+	s.usedCount--
+}
+
+// cpuShare is the use of a cpuScheduler by one transaction.
+type cpuShare struct {
+	reportCount  int
+	hasProcessor bool
+	// turn is the mutex that keeps other readers of the tag out of the scheduler's queues, or nil.
+	turn         *sync.Mutex
+	waitDuration time.Duration
+}
+
+// ReportProgress implements storage.Scheduler.
+func (x *execution) ReportProgress() {
+	share, scheduler := &x.cpuShare, &x.leader.shard.cpuScheduler
+	share.reportCount++
+	isSliceOver, hasWaiters := share.reportCount%reportsPerSlice == 0, scheduler.waiterCount.Load() > 0
+	if share.hasProcessor {
+		if !isSliceOver || !hasWaiters {
+			return
+		}
+		scheduler.release()
+	} else if share.reportCount < reportsPerSlice && !x.locks.isContended() {
+		return
+	}
+	start := time.Now()
+	if share.turn == nil && len(x.locks.tags) > 0 {
+		share.turn = &x.locks.tags[0].turn
+		share.turn.Lock()
+	}
+	scheduler.acquire(share.reportCount >= longWorkReports)
+	share.hasProcessor = true
+	share.waitDuration += time.Since(start)
+}
+
+// Yield implements command.Host.
+func (x *execution) Yield() { x.ReportProgress() }
+
+// GetWaitDuration implements command.Host.
+func (x *execution) GetWaitDuration() time.Duration { return x.cpuShare.waitDuration }
+
+// releaseProcessor precedes every wait for a lock or a commit.
+func (x *execution) releaseProcessor() {
+	share := &x.cpuShare
+	if share.hasProcessor {
+		x.leader.shard.cpuScheduler.release()
+	}
+	if share.turn != nil {
+		share.turn.Unlock()
+	}
+	share.hasProcessor, share.turn = false, nil
+}

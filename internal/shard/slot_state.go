@@ -1,0 +1,71 @@
+package shard
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// slotState is the leader's state of one slot. It fills two cache lines.
+type slotState struct {
+	// slotLock is shared by all running transactions, unless one needs the whole slot.
+	slotLock sync.RWMutex
+	// mutex orders the slot's effects. No command runs and no disk is read under it, except in
+	// storage.ScriptSlot, which has no other lock.
+	mutex    sync.Mutex
+	tagLocks *tagLock
+	// lastWrite is the batch of the slot's newest effects, and stripe holds them.
+	lastWrite *batch
+	stripe    stripeIndex
+
+	gate atomic.Int32
+	// loadedValidityID is the storage.Txn.GetValidityID for which counters and isRestoring are valid, or 0.
+	loadedValidityID atomic.Uint32
+	isRestoring      atomic.Bool
+	// multiEntryWrites is a list that changes under mutex.
+	multiEntryWrites atomic.Pointer[multiEntryWrite]
+	throttle         atomic.Pointer[Throttle]
+	watches          atomic.Pointer[watchTable]
+	counters         keyspace.SlotCounters
+}
+
+func (state *slotState) isLoadedFor(txn *storage.Txn) bool {
+	return state.loadedValidityID.Load() == txn.GetValidityID()
+}
+
+// load reads the counters and the restore state. Several transactions may read them at once. The
+// first to finish has read current values, because none commits before they are loaded.
+func (state *slotState) load(c *command.Context) {
+	stored, isRestoring := keyspace.ReadCounters(c.Txn), c.IsRestoring()
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if !state.isLoadedFor(c.Txn) && !c.Txn.IsAborted() {
+		state.counters.Load(stored)
+		state.isRestoring.Store(isRestoring)
+		state.loadedValidityID.Store(c.Txn.GetValidityID())
+	}
+}
+
+// resetSlot ends the transactions, hold, throttle and watches of a slot that the shard has lost.
+func (l *Leader) resetSlot(id slot.ID) {
+	state := &l.slots[id]
+	l.overlay.Invalidate(id)
+	l.setGate(state, gateOpen)
+	state.throttle.Store(nil)
+	state.counters.RequestSweep(0)
+	state.watches.Load().notifyAll()
+}
+
+// waitForTransactions returns once no transaction of an ended leader term uses the slot.
+func (state *slotState) waitForTransactions() {
+	state.slotLock.Lock()
+	state.mutex.Lock()
+	state.lastWrite = nil
+	state.mutex.Unlock()
+	state.slotLock.Unlock()
+	state.waitForMultiEntryWrites()
+}

@@ -1,0 +1,43 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
+)
+
+var errNestedShardCommand = errors.New("ERR a command that covers all slots cannot run in a transaction or script that uses keys")
+
+// VisitSlots implements command.Host. A visit starts without the lock of any tag.
+func (x *execution) VisitSlots(c *command.Context, first slot.ID, visit func(slot.ID) error, accept func(slot.ID) bool) error {
+	if x.request != nil {
+		return errNestedShardCommand
+	}
+	s := x.leader.shard
+	r := &Request{Slot: first, runsDuringRestore: true}
+	r.Run = func(*command.Context) error { return visit(r.Slot) }
+	var result Result
+	tryVisit := func() bool {
+		result = x.runOnSlot(c, r)
+		return result.Status != statusHeld || x.leader.hasEnded()
+	}
+	for ; ; r.Slot++ {
+		var isFound bool
+		if r.Slot, isFound = s.slots.Load().owned.FindNext(r.Slot); !isFound {
+			return nil
+		}
+		if !tryVisit() {
+			s.stateChanged.waitUntil(time.Now().Add(MaxHold), tryVisit)
+		}
+		if result.Status == statusHeld {
+			return fmt.Errorf("UNKNOWNOUTCOME the command was interrupted at slot %d: %w", r.Slot, errHeld)
+		}
+		x.hasVisitedWithEffects = x.hasVisitedWithEffects || result.CommitFuture.hasEffects
+		if result.Err != nil || result.Status == Executed && !accept(r.Slot) {
+			return result.Err
+		}
+	}
+}
