@@ -32,6 +32,8 @@ type batch struct {
 	outputMemory membudget.Reservation
 	pending      []pendingReply
 	publications []publication
+	// diskWait is that of the last command, and decides whether the next ones are preloaded.
+	diskWait time.Duration
 	// hasNewRedirect is set when a slot joins the connection's redirectedSlots.
 	hasNewRedirect bool
 

@@ -15,6 +15,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/shard"
 )
 
 // maxCommandBytes bounds one command, and all commands of one transaction.
@@ -170,7 +171,7 @@ func (c *connection) receiveInput() (hasReceived bool) {
 
 func (c *connection) executeInput() {
 	b := c.batch
-	for prefetchedCount := 0; c.isExecuting() && len(c.input.getUnparsed()) > 0; prefetchedCount-- {
+	for prefetchedCount, preloadedCount := 0, 0; c.isExecuting() && len(c.input.getUnparsed()) > 0; prefetchedCount, preloadedCount = prefetchedCount-1, preloadedCount-1 {
 		args, consumed, err := c.parser.Parse(b.args[:0], c.input.getUnparsed())
 		b.args = args
 		c.input.consume(consumed)
@@ -183,6 +184,10 @@ func (c *connection) executeInput() {
 			if prefetchedCount <= 0 && len(c.input.getUnparsed()) > 0 {
 				prefetchedCount = c.prefetchPipeline()
 			}
+			if preloadedCount < 0 && b.diskWait >= shard.MinPreloadDiskWait {
+				preloadedCount = c.preloadPipeline()
+			}
+			b.diskWait = 0
 			c.dispatchCommand(args)
 		}
 		if b.isFull() {

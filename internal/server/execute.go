@@ -114,6 +114,7 @@ func (c *connection) submit(op *operation) (pendingReply, shard.Result) {
 		} else {
 			result = op.shard.ExecuteOnShard(&b.context, &b.request)
 		}
+		b.diskWait += result.DiskWait
 		switch {
 		case result.Err == nil:
 			return reply, result

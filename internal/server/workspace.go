@@ -10,11 +10,12 @@ import (
 // workspace is the memory that commands need only while they execute. It returns to its pool before
 // the commit, so the next connection on the same processor finds it in the CPU's cache.
 type workspace struct {
-	connection *connection
-	args       [][]byte
-	keys       [][]byte
-	context    command.Context
-	request    shard.Request
+	lookaheadArgs [maxLookaheadArguments][]byte
+	connection    *connection
+	args          [][]byte
+	keys          [][]byte
+	context       command.Context
+	request       shard.Request
 	// operation is what request.Run executes.
 	operation operation
 }

@@ -69,8 +69,17 @@ type cpuShare struct {
 
 // ReportProgress implements storage.Scheduler.
 func (x *execution) ReportProgress() {
+	if x.Yield(); x.isPreload() {
+		x.txn.Abort()
+	}
+}
+
+// Yield implements command.Host.
+func (x *execution) Yield() {
 	share, scheduler := &x.cpuShare, &x.leader.shard.cpuScheduler
-	share.reportCount++
+	if share.reportCount++; x.isPreload() {
+		return
+	}
 	isSliceOver, hasWaiters := share.reportCount%reportsPerSlice == 0, scheduler.waiterCount.Load() > 0
 	if share.hasProcessor {
 		if !isSliceOver || !hasWaiters {
@@ -89,9 +98,6 @@ func (x *execution) ReportProgress() {
 	share.hasProcessor = true
 	share.waitDuration += time.Since(start)
 }
-
-// Yield implements command.Host.
-func (x *execution) Yield() { x.ReportProgress() }
 
 // GetWaitDuration implements command.Host.
 func (x *execution) GetWaitDuration() time.Duration { return x.cpuShare.waitDuration }

@@ -37,6 +37,8 @@ type Request struct {
 	runsDuringRestore bool
 	// isSweep holds the request while the slot has a multi-entry write, whose data the sweeper must not touch.
 	isSweep bool
+	// isPreload discards the request after one run, or when it turns out to be long.
+	isPreload bool
 }
 
 // Status says whether a request ran. With any value but Executed it certainly had no effect.
@@ -65,6 +67,8 @@ type Result struct {
 	// Err is the error of Request.Run. Like any reply, it may be sent only after the commit future.
 	Err          error
 	CommitFuture CommitFuture
+	// DiskWait is the time that lookups of the request have waited for the disk.
+	DiskWait time.Duration
 }
 
 // Execute runs r under the locks of its tags and adds its effects to the open batch. It does not wait for

@@ -64,11 +64,12 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 	}
 	c.Txn, c.Counters = &x.txn, &state.counters
 	x.releaseProcessor()
-	for {
+	for diskWait := time.Duration(0); ; {
 		c.Reset()
 		x.locks.lock(state, &x.lockSet, x.needsExclusiveLocks)
 		result := x.runLocked(c)
 		deferredKey := x.txn.GetDeferredKey()
+		diskWait += x.txn.GetDiskWait()
 		x.txn.End()
 		x.releaseProcessor()
 		if x.multiEntryWrite != nil {
@@ -76,12 +77,14 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 		}
 		if deferredKey != nil {
 			x.locks.unlockTags()
+			start := time.Now()
 			x.leader.shard.store.Get(r.Slot, deferredKey)
+			diskWait += time.Since(start)
 			x.deferredReadCount++
 		}
 		x.locks.unlock()
-		if result.Status != statusRestart {
-			x.request, c.Txn, c.Counters = nil, nil, nil
+		if result.Status != statusRestart || r.isPreload && deferredKey == nil {
+			x.request, c.Txn, c.Counters, result.DiskWait = nil, nil, nil, diskWait
 			return result
 		}
 		if x.blocker != nil {
@@ -115,7 +118,7 @@ func (x *execution) runLocked(c *command.Context) Result {
 	}
 	result := Result{Err: err}
 	switch {
-	case x.IsAborted(), x.blocker != nil:
+	case x.IsAborted(), x.blocker != nil, r.isPreload:
 		result = Result{Status: statusRestart}
 	case x.isHeld(err):
 		result = Result{Status: statusHeld}
@@ -173,7 +176,7 @@ func (x *execution) IsAborted() bool {
 	if x.request == nil {
 		return x.leader.hasEnded()
 	}
-	return x.txn.IsAborted()
+	return x.txn.IsAborted() || x.request.isPreload && x.cpuShare.reportCount > 0
 }
 
 // ShouldDeferDiskRead implements storage.Scheduler. The commands of a busy tag, such as a large

@@ -61,6 +61,7 @@ type Shard struct {
 	// stateChanged wakes held requests after any change of leader, ownership, hold or backlog.
 	stateChanged signal
 	cpuScheduler cpuScheduler
+	preloadCount atomic.Int32
 	load         loadTracker
 }
 

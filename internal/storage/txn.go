@@ -3,6 +3,7 @@ package storage
 import (
 	"math"
 	"sync"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
@@ -26,6 +27,7 @@ type Txn struct {
 
 	invalidationCount uint32 // of the slot at Begin
 	stepCount         int
+	diskWait          time.Duration
 	isAborted         bool
 	deferredKey       []byte // the key whose disk read aborted the Txn, or nil
 
@@ -56,7 +58,9 @@ func (t *Txn) GetPrefix(key []byte, byteCount int) ([]byte, bool) {
 		var revision uint64
 		if value, result, revision = t.applied.lookupCached(key, hash, byteCount); result == keyUnknown {
 			t.admitDiskRead(key)
+			start := time.Now()
 			value, result = t.applied.readDisk(key, hash, byteCount == math.MaxInt, revision)
+			t.diskWait += time.Since(start)
 		}
 	}
 	t.finishRead()
@@ -176,5 +180,5 @@ func (t *Txn) End() {
 		mutex.Unlock()
 	}
 	t.writes.reset()
-	t.overlay, t.stepCount, t.isAborted, t.deferredKey = nil, 0, false, nil
+	t.overlay, t.stepCount, t.isAborted, t.deferredKey, t.diskWait = nil, 0, false, nil, 0
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"time"
 )
 
 // stepsPerProgressReport reads or writes of cached keys take 100 to 300 µs.
@@ -49,6 +50,9 @@ func (t *Txn) IsAborted() bool {
 
 // GetValidityID returns a number above 0 that the Txns of a slot share between two invalidations.
 func (t *Txn) GetValidityID() uint32 { return t.invalidationCount + 1 }
+
+// GetDiskWait returns the time that the lookups of t have spent below the record cache.
+func (t *Txn) GetDiskWait() time.Duration { return t.diskWait }
 
 // GetDeferredKey returns the key whose disk read aborted t, or nil. The caller may keep it.
 func (t *Txn) GetDeferredKey() []byte { return t.deferredKey }
