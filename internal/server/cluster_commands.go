@@ -12,7 +12,7 @@ const (
 	errInvalidSlot = command.Error("ERR Invalid or out of range slot")
 	errSpareNode   = command.Error("ERR this node is a spare and belongs to no shard")
 
-	// maxListedKeyCount bounds the time that GETKEYSINSLOT holds a slot's lock.
+	// maxListedKeyCount bounds the transaction of GETKEYSINSLOT.
 	maxListedKeyCount = 100_000
 )
 

@@ -9,7 +9,7 @@ import (
 
 // handler executes a ScopeConnection command. It writes its reply to the batch's
 // output, or writes nothing and returns the error to send. Unless its command has
-// the flag NoMulti it may run under a slot lock, where it must neither wait nor
+// the flag NoMulti it may run under the lock of a tag, where it must neither wait nor
 // change the connection.
 type handler func(c *connection, args [][]byte) error
 

@@ -41,7 +41,7 @@ type mailbox struct {
 	isClosed     bool
 }
 
-// enqueueMail does not block, so it may be called under a slot's lock.
+// enqueueMail does not block, so it may be called under the lock of a tag.
 func (c *connection) enqueueMail(item mail) {
 	if isOverflowing := c.mailbox.push(item); isOverflowing {
 		c.kill()

@@ -10,7 +10,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 )
 
-// A node that survived a panic would keep the slot's lock and its leadership, and never answer again.
+// A node that survived a panic would keep its locks and its leadership, and never answer again.
 func TestPanicInACommandEndsTheProcess(t *testing.T) {
 	const childVariable, message = "SLOTKV_TEST_PANIC_CHILD", "injected command failure"
 	if os.Getenv(childVariable) != "" {

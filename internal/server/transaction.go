@@ -142,7 +142,7 @@ func (c *connection) handleExec([][]byte) error {
 		op.flags &^= command.FreesSpace
 	}
 	if w := c.watches; w != nil {
-		// Only one slot's lock is held, so conflicts in another could be missed.
+		// A transaction locks tags of one slot, so conflicts in another could be missed.
 		t.isCrossSlot = t.isCrossSlot || w.isCrossSlot || (t.route.hasSlot && t.route.slot != w.slot)
 		op.route = route{slot: w.slot, hasSlot: true, isWatched: true}
 	}

@@ -35,7 +35,7 @@ type watchChange struct {
 // Notify implements shard.Watcher.
 func (w *watchSet) Notify([]byte) { w.isModified.Store(true) }
 
-// hasConflict runs under the slot's lock, before any command of the transaction.
+// hasConflict runs before any command of the transaction, and locks the tags of the watched keys.
 func (w *watchSet) hasConflict(context *command.Context) bool {
 	if w.isModified.Load() {
 		return true

@@ -63,7 +63,7 @@ func (o *Overlay) PrefetchAdd(id slot.ID) {
 }
 
 // PrefetchLookups loads into the CPU's caches what the Txns of hints will
-// access. It needs no slot lock, and it never blocks or reads the disk.
+// access. It needs no lock, and it never blocks or reads the disk.
 func (o *Overlay) PrefetchLookups(hints []LookupHint) {
 	for _, hint := range hints {
 		prefetch.Value(&o.slots[hint.Slot])

@@ -7,7 +7,7 @@ import (
 )
 
 // View is an immutable Reader of a key range of one slot. It outlives the Txn
-// and the slot lock. One goroutine at a time may use it.
+// and its locks. One goroutine at a time may use it.
 type View struct {
 	slot         slot.ID
 	lower, upper []byte
@@ -18,7 +18,7 @@ type View struct {
 }
 
 // The size of the record cache, divided by these, gives the number of dirty records that Freeze
-// may sort under the slot's lock, and the bytes that one View may copy.
+// may sort within its Txn, and the bytes that one View may copy.
 const (
 	viewSortDivisor = 4096
 	viewCopyDivisor = 128

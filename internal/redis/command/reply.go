@@ -22,7 +22,7 @@ const (
 type ElementWriter func(reader storage.Reader, w *resp.Writer) (more bool)
 
 // WriteElements calls writeNext until it is done. Beyond the first part, the
-// reply is streamed, after the slot lock is released, from a frozen view of the
+// reply is streamed, after the locks are released, from a frozen view of the
 // members of versions (0 entries are ignored).
 func (c *Context) WriteElements(writeNext ElementWriter, versions ...uint64) error {
 	return c.writeElementsWithin(writeNext, func() (lower, upper []byte) { return getVersionBounds(versions) })

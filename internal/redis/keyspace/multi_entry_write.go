@@ -61,7 +61,7 @@ func (t *Transaction) commitPartIfNeeded(commitPart PartialCommitFunc) error {
 const stepsPerYield = 2048
 
 // yielder commits parts during long reads, which may produce no effects, so that other
-// commands get the slot's lock. Its zero value never commits parts.
+// commands get the locks. Its zero value never commits parts.
 type yielder struct {
 	commitPart PartialCommitFunc
 	stepCount  int
