@@ -75,11 +75,6 @@ func (f *compactionFile) Write(data []byte) (int, error) {
 		if err := checkSpareBytes(f.stepBytes, f.disk.measureSpareBytes(BulkRepair)); err != nil {
 			return 0, fmt.Errorf("compact tables: %w", err)
 		}
-		for f.disk.shouldDeferCompaction() {
-			if clock.Sleep(f.disk.closing, busySampleInterval) != nil {
-				break
-			}
-		}
 		excess := min(max(f.disk.level0Sublevels.Load()-level0CompactionSublevels, 0), 8)
 		duration := time.Duration(f.stepBytes) * time.Second / (minCompactionBytesPerSecond << excess)
 		if delay := duration - time.Since(f.stepStart); delay >= minPacingDelay && !f.disk.isFull.Load() {
@@ -90,12 +85,4 @@ func (f *compactionFile) Write(data []byte) (int, error) {
 		f.stepStart, f.stepBytes = time.Now(), 0
 	}
 	return f.File.Write(data)
-}
-
-// DeferCompaction pauses or resumes the compactions that are not urgent. An export pauses them: they
-// compete with it for the disk, and much of their output is about to be purged.
-func (s *Store) DeferCompaction(isDeferred bool) { s.disk.isCompactionDeferred.Store(isDeferred) }
-
-func (d *disk) shouldDeferCompaction() bool {
-	return d.isCompactionDeferred.Load() && d.level0Sublevels.Load() <= level0UrgentSublevels && !d.isFull.Load()
 }

@@ -54,7 +54,6 @@ type disk struct {
 	level0Sublevels                   atomic.Int32
 	compactionCount                   atomic.Int32 // in progress
 	hasCompactionFailed               atomic.Bool
-	isCompactionDeferred              atomic.Bool
 	reserveBytes                      atomic.Int64
 	startupBallast, checkpointBallast *ballast
 	// doFiltersFit enables the bloom filters of the last level, where most lookups of new keys

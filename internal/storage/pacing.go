@@ -15,7 +15,7 @@ const (
 	minCheckpointBytesPerSecond = 32 << 20
 	// level0CompactionSublevels is the read amplification of level 0 at which it is compacted.
 	level0CompactionSublevels = 8
-	// Above level0UrgentSublevels, nothing may pause or cancel a compaction.
+	// Above level0UrgentSublevels, nothing may cancel a compaction.
 	level0UrgentSublevels = 9
 	// level0SlowdownSublevels is the read amplification of level 0 above which
 	// checkpoints wait for compaction.

@@ -25,6 +25,8 @@ type export struct {
 	leader *shard.Leader
 	spec   *api.MigrationSpec
 	logger *slog.Logger
+	// estimatedBytes is the stored size of the moving slots when run started.
+	estimatedBytes int64
 	// lifetime ends with the leader term or at Purge.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -62,10 +64,10 @@ func newExport(m *Mover, leader *shard.Leader, record protocol.Export) *export {
 // run starts the Exporter and returns once no event runs any more.
 func (x *export) run() {
 	defer context.AfterFunc(x.mover.lifetime, x.cancel)()
-	estimatedBytes := x.mover.shard.Store().EstimateBytes(x.spec.Slots)
-	x.logger.Info("driving export", "slots", x.spec.Slots, "destination", x.spec.Destination, "estimated_bytes", estimatedBytes)
+	x.estimatedBytes = x.mover.shard.Store().EstimateBytes(x.spec.Slots)
+	x.logger.Info("driving export", "slots", x.spec.Slots, "destination", x.spec.Destination, "estimated_bytes", x.estimatedBytes)
 	x.mutex.Lock()
-	x.exporter = protocol.StartExporter(time.Now(), x, protocol.NewDefaultLimits(), estimatedBytes)
+	x.exporter = protocol.StartExporter(time.Now(), x, protocol.NewDefaultLimits(), x.estimatedBytes)
 	x.timer = time.AfterFunc(time.Until(x.exporter.NextDeadline()), func() { x.runEvent(x.lifetime, (*protocol.Exporter).HandleDeadline) })
 	x.mutex.Unlock()
 
@@ -201,7 +203,7 @@ func (x *export) StartSnapshot() {
 	x.snapshotCount++
 	x.mover.startTask(func() {
 		defer stop()
-		err := x.mover.transferFromChosenReplica(transfer, x.spec, attempt)
+		err := x.mover.transferFromChosenReplica(transfer, x.spec, x.estimatedBytes, attempt)
 		x.runEvent(transfer, func(e *protocol.Exporter, now time.Time) {
 			if err != nil {
 				x.logger.Info("snapshot transfer interrupted", "error", err)

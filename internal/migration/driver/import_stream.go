@@ -110,6 +110,7 @@ func (s *importSession) handleEntry(ctx context.Context, entry *protocol.Entry, 
 		s.results <- importResult{kind: entry.Kind, ack: protocol.Ack{Rejection: err.Error()}}
 		return nil
 	}
+	transferredBytes := 0
 	switch entry.Kind {
 	case protocol.KindBeginImport:
 		// The source probes only with nothing in flight, so this answer keeps the order.
@@ -118,18 +119,15 @@ func (s *importSession) handleEntry(ctx context.Context, entry *protocol.Entry, 
 			return nil
 		}
 	case protocol.KindImportChunk, protocol.KindImportChanges:
-		if err := s.admitPayload(ctx, entry); err != nil {
+		var err error
+		if transferredBytes, err = s.admitPayload(ctx, entry); err != nil {
 			return err
 		}
 	case protocol.KindActivate, protocol.KindDiscard:
 	default:
 		return fmt.Errorf("an import stream does not carry %s entries", entry.Kind)
 	}
-	kind, transferredBytes := entry.Kind, len(entry.Payload)
-	if entry.IsStaged {
-		table, _ := decodeStagedTable(entry) // admitPayload has accepted it.
-		transferredBytes = int(table.FileBytes)
-	}
+	kind := entry.Kind
 	s.leader.Propose(proposal, func(outcome replica.Outcome, result any) {
 		// Any other outcome ends the leader term, and with it the stream.
 		if outcome == replica.Committed {
@@ -139,25 +137,33 @@ func (s *importSession) handleEntry(ctx context.Context, entry *protocol.Entry, 
 	return nil
 }
 
-// admitPayload checks the payload of entry and waits until the destination can take it.
-func (s *importSession) admitPayload(ctx context.Context, entry *protocol.Entry) error {
+// admitPayload checks the payload of entry and waits until the destination can take it. It returns
+// the size of the payload, or of the table that it names.
+func (s *importSession) admitPayload(ctx context.Context, entry *protocol.Entry) (transferredBytes int, err error) {
+	if entry.IsStaged {
+		table, err := decodeStagedTable(entry)
+		if err == nil {
+			err = s.mover.checkTableIsStaged(table)
+		}
+		if err != nil {
+			return 0, err
+		}
+		return int(table.FileBytes), s.mover.importLimiter.waitForPayload(ctx, protocol.Payload{OperationCount: table.KeyCount, ByteCount: table.ByteCount})
+	}
 	payload, err := measurePayload(entry)
 	switch {
 	case err != nil:
-	case entry.IsStaged:
-		table, _ := decodeStagedTable(entry) // measurePayload has accepted it.
-		err = s.mover.checkTableIsStaged(table)
 	case entry.Kind == protocol.KindImportChanges && entry.IsLast:
-		return nil // Clients are waiting for the drain.
+		return len(entry.Payload), nil // Clients are waiting for the drain.
 	case entry.Kind == protocol.KindImportChanges:
 		// Reads wait for tables that are still being ingested, so the cutover must follow those.
 		err = s.mover.shard.Store().WaitForTables(ctx)
 		s.startWarming(ctx, entry.HotSlots)
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return s.mover.importLimiter.waitForPayload(ctx, payload)
+	return len(entry.Payload), s.mover.importLimiter.waitForPayload(ctx, payload)
 }
 
 // startWarming loads hot slots into the cache, which staged tables bypass, while the stream goes on.

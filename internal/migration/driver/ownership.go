@@ -134,7 +134,6 @@ func (m *Mover) publishOwner(status *api.Migration) {
 // publishState passes the state on to everything that reads it without m.mutex, which is held.
 func (m *Mover) publishState() {
 	m.retainedIndex.Store(m.state.GetRetainedIndex())
-	m.shard.Store().DeferCompaction(len(m.state.ListExportEpochs()) > 0)
 	m.importLimiter.setLimit(m.state.ImportLimit())
 	m.shard.SetSlots(m.state.GetOwnedSlots(), m.state.GetImportingSlots())
 	for epoch, ended := range m.importEnded {

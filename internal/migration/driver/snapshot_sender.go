@@ -23,7 +23,7 @@ const sendSnapshot = transport.Method[exportRequest, api.Empty]("export.snapshot
 
 // transferFromChosenReplica prefers a follower as the sender of a large snapshot, because the leader
 // serves the clients. Successive attempts and migrations rotate over the replicas.
-func (m *Mover) transferFromChosenReplica(ctx context.Context, spec *api.MigrationSpec, attempt int) error {
+func (m *Mover) transferFromChosenReplica(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64, attempt int) error {
 	var followers []string
 	status := m.shard.GetReplica().GetStatus()
 	for _, member := range status.Members {
@@ -31,8 +31,8 @@ func (m *Mover) transferFromChosenReplica(ctx context.Context, spec *api.Migrati
 			followers = append(followers, member.Address)
 		}
 	}
-	if attempt %= len(followers) + 1; attempt == len(followers) || m.shard.Store().EstimateBytes(spec.Slots) < minStagedBytes {
-		return m.transferSnapshot(ctx, spec)
+	if attempt %= len(followers) + 1; attempt == len(followers) || estimatedBytes < minStagedBytes {
+		return m.transferSnapshot(ctx, spec, estimatedBytes)
 	}
 	follower := followers[(int(spec.ID%api.Epoch(len(followers)))+attempt)%len(followers)]
 	if _, err := sendSnapshot.Call(ctx, m.config.Endpoint, follower, exportRequest{spec.Source, spec.ID}); err != nil {
@@ -48,7 +48,7 @@ func (m *Mover) serveSendSnapshot(ctx context.Context, request exportRequest) (a
 	return api.Empty{}, m.runTask(ctx, func(ctx context.Context) error {
 		for deadline := time.Now().Add(exportRecordTimeout); time.Now().Before(deadline); {
 			if record, isRecorded := m.getExport(request.ID); isRecorded {
-				return m.transferSnapshot(ctx, record.Spec)
+				return m.transferSnapshot(ctx, record.Spec, m.shard.Store().EstimateBytes(record.Spec.Slots))
 			}
 			if err := clock.Sleep(ctx, exportRecordPollInterval); err != nil {
 				return err

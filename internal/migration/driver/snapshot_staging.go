@@ -44,15 +44,16 @@ func (t *snapshotTransfer) sendTables(ctx context.Context) error {
 		workers.Wait() // None may outlive the snapshot.
 	}()
 	start := decodeCursor(t.sent.KeyCursor)
-	var boundaries []storage.Cursor
+	firstPartBytes := protocol.ChooseEntryBytes(t.limit, partBytes)
+	if firstPartBytes < minStagedBytes {
+		return errImportLimited
+	}
+	boundaries := append(t.snapshot.SplitCursors(t.spec.Slots, start, int64(firstPartBytes)), storage.Cursor{Slot: slot.Count})
 	var results []chan stageResult
 	for shape := (stagingShape{partCount: 1, parallelism: 1}); !t.sent.IsSnapshotComplete; {
 		allowedBytes := protocol.ChooseEntryBytes(t.limit, maxPartsPerTable*partBytes)
 		if allowedBytes < minStagedBytes {
 			return errImportLimited
-		}
-		if boundaries == nil {
-			boundaries = append(t.snapshot.SplitCursors(t.spec.Slots, start, int64(min(allowedBytes, partBytes))), storage.Cursor{Slot: slot.Count})
 		}
 		for len(boundaries) > 0 && len(results) < shape.parallelism {
 			partCount := min(shape.partCount, max(allowedBytes/partBytes, 1), len(boundaries))

@@ -45,8 +45,8 @@ type snapshotTransfer struct {
 }
 
 // transferSnapshot uses its own connection, so that no control message queues behind a chunk.
-func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec) (err error) {
-	t := &snapshotTransfer{mover: m, spec: spec, pace: rate.NewLimiter(minPace, 2*maxBlockBytes)}
+func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64) (err error) {
+	t := &snapshotTransfer{mover: m, spec: spec, estimatedBytes: estimatedBytes, pace: rate.NewLimiter(minPace, 2*maxBlockBytes)}
 	t.pace.AllowN(time.Now(), t.pace.Burst())
 	if t.stream, err = m.dialImportStream(ctx, spec); err != nil {
 		return err
@@ -62,7 +62,6 @@ func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec) (
 	if t.position, err = protocol.ReadSnapshotPosition(spec.ID, t.snapshot.GetIndex(), t.readRecord); err != nil {
 		return err
 	}
-	t.estimatedBytes = m.shard.Store().EstimateBytes(spec.Slots)
 	// A table must reach every replica, whereas an inline chunk needs only a quorum.
 	mayStage := !t.stream.handshake.HasInactiveReplica && t.estimatedBytes >= minStagedBytes
 	for !t.sent.IsSnapshotComplete {

@@ -11,6 +11,7 @@ import (
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/slotkv/slotkv/internal/base/fsutil"
 )
@@ -49,6 +50,12 @@ func createTableFile(path string, prefersDirect bool) (*tableFile, error) {
 	return &tableFile{file: file, path: path, isDirect: prefersDirect && enableDirectIO(file)}, nil
 }
 
+// enableDirectIO reports whether the file system supports direct I/O.
+func enableDirectIO(file *os.File) bool {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	return err == nil
+}
+
 // writeBlock appends block, which is a prefix of a buffer of acquireBlock.
 func (f *tableFile) writeBlock(block []byte) error {
 	if len(block) > maxBlockBytes || f.size%directAlignment != 0 {
@@ -64,7 +71,7 @@ func (f *tableFile) writeBlock(block []byte) error {
 	}
 	if !f.isDirect {
 		// One burst of writeback at commit would delay the fdatasync of the Raft log.
-		startWriteback(f.file, offset, int64(len(block)))
+		_ = unix.SyncFileRange(int(f.file.Fd()), offset, int64(len(block)), unix.SYNC_FILE_RANGE_WRITE) // The later fsync reports any error.
 	}
 	return nil
 }

@@ -1,9 +1,0 @@
-//go:build !linux
-
-package driver
-
-import "os"
-
-func enableDirectIO(*os.File) bool { return false }
-
-func startWriteback(*os.File, int64, int64) {}
