@@ -101,15 +101,21 @@ func (r *restorer) checkDiskSpace(ctx context.Context, slotBytes *slotSizes) err
 				ctx, cancel := context.WithTimeout(ctx, measureTimeout)
 				defer cancel()
 				space, err := admin.CallNode(ctx, r.client, replica.ClientAddress, api.MeasureSpace, api.SpaceRequest{Shard: shard.ID, Slots: shard.Slots})
-				if err != nil || requiredBytes-space.StoredBytes <= max(space.SpareBytes, 0) {
+				if err != nil || requiredBytes <= computeRestoreCapacity(space) {
 					return nil
 				}
 				return fmt.Errorf("the backup needs about %d MiB on shard %d, but the disk of node %s has %d MiB above its reserve",
-					requiredBytes>>20, shard.ID, replica.ClientAddress, (max(space.SpareBytes, 0)+space.StoredBytes)>>20)
+					requiredBytes>>20, shard.ID, replica.ClientAddress, computeRestoreCapacity(space)>>20)
 			})
 		}
 	}
 	return group.Wait()
+}
+
+// computeRestoreCapacity returns the bytes that a replica can load once its slots are cleared. If
+// SpareBytes is negative, the cleared bytes refill the reserve first.
+func computeRestoreCapacity(space api.SpaceReport) int64 {
+	return max(space.SpareBytes+space.StoredBytes, 0)
 }
 
 // loadSlots fences every slot, and only then deletes and writes data.
