@@ -4,9 +4,6 @@ PLATFORM = $(shell go env GOOS)-$(shell go env GOARCH)
 RELEASE = slotkv-$(VERSION)-$(PLATFORM)
 GO_BUILD = go build -trimpath -ldflags '-X github.com/slotkv/slotkv/internal/base/buildinfo.Version=$(VERSION)'
 GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
-# One package at a time. Most start clusters, and a leader that another package's load deprives of
-# CPU or disk for 500 ms loses its leadership, which tests without injected faults do not expect.
-GO_TEST = go test -p 1
 # The packages to which the build tag `extended` adds tests.
 EXTENDED_PACKAGES = $(sort $(dir $(shell grep -rlx --include='*_test.go' '//go:build extended' .)))
 
@@ -16,16 +13,15 @@ build:
 	$(GO_BUILD) -o bin/slotkv ./cmd/slotkv
 
 test:
-	$(GO_TEST) ./...
+	go test ./...
 
-# The packages with shared state whose tests stay short under the race detector, and whose Raft
-# leaders do not miss heartbeats because of it.
+# The packages whose goroutines share state.
 test-race:
-	$(GO_TEST) -race $(addprefix ./internal/,agent controller mover peerproxy shard topology transport)
+	go test -race -timeout 40m $(addprefix ./internal/,$(addsuffix /...,rpc storage raft shard server migration/driver controller node redis/topology tools/peerproxy))
 
 # test-extended and lint need the programs that .ci/run installs.
 test-extended:
-	$(GO_TEST) -tags extended -timeout 40m $(EXTENDED_PACKAGES)
+	go test -tags extended -timeout 40m $(EXTENDED_PACKAGES)
 
 lint:
 	! git ls-files '*.go' | xargs gofmt -l | grep .
