@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit 9e73e8c, the first version in which the whole system ran. It already has the write-back
+The baseline is commit 9e73e8c, the first version in which the whole system ran. It already has the write-back
 cache and snapshots as tables, so it is not a naive starting point.
 
 These figures were taken at the end, alternately with the final code, by

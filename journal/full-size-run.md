@@ -1,6 +1,6 @@
 # Sizing and running 240 shards on separate machines
 
-The results are in [docs/scale.md](../docs/scale.md), and come from [the repeat](#the-repeat-at-5871fc3). This file has the
+The results are in [figures-by-commit.md](figures-by-commit.md#scale), and come from [the repeat](#the-repeat-at-5871fc3). This file has the
 rehearsals, the commands, and what went wrong, beginning with the first run at ebd12e4. Every row is one run.
 
 ## Rehearsals

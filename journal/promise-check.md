@@ -62,7 +62,7 @@ a failing transaction, tracking, and 25 kinds of request to a deposed leader.
 
 ## Review of changed tests
 
-No change since the `baseline` tag hides a failure.
+No change since the baseline, 9e73e8c, hides a failure.
 
 | Commit | Change | Check |
 | --- | --- | --- |

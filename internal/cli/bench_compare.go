@@ -16,16 +16,16 @@ func newBenchCompareCommand() *cobra.Command {
 		Use:   "compare",
 		Short: "Benchmark slotkv, Valkey, Redis and Kvrocks side by side",
 		Long: `Benchmark slotkv, Valkey, Redis and Kvrocks alternately, each on a fresh local cluster pinned to the same cores.
-T1 is the cutover stall, T2 the migration rate, T3 the latency during it, T4 durable writes, T5 reads and T6 a hot slot.
-Only runs without a wrong answer or failed operation count. All targets take about half an hour.`,
-		Example: "  slotkv bench compare --targets T4,T5 --peer-dir ./peers",
+The benchmarks measure the cutover stall, the migration rate and the latency during it, durable writes, reads and a hot slot.
+Only runs without a wrong answer or failed operation count. All benchmarks take about half an hour.`,
+		Example: "  slotkv bench compare --targets set-p1,get-p16 --peer-dir ./peers",
 		Args:    cobra.NoArgs,
 	}
 	config := compare.Config{CutoverBulkBytes: 10e6, BulkBytes: 1e9}
 	flags := cmd.Flags()
-	flags.StringSliceVar(&config.Targets, "targets", nil, "T1 to T6, or benchmark names such as set-p16 (default: all)")
+	flags.StringSliceVar(&config.Targets, "targets", nil, "any of "+strings.Join(compare.ListBenchmarkNames(), ", ")+" (default: all)")
 	flags.StringSliceVar(&config.Systems, "systems", nil,
-		"any of "+strings.Join(compare.ListSystemNames(), ", ")+" (default: slotkv and the peers that each target names)")
+		"any of "+strings.Join(compare.ListSystemNames(), ", ")+" (default: slotkv and the peers that each benchmark names)")
 	flags.IntVar(&config.RepeatCount, "repeats", 3, "runs of each system")
 	flags.StringVar(&config.ServerCPUs, "server-cpus", "0-5", "cores of all server processes; empty for no pinning")
 	flags.StringVar(&config.ClientCPUs, "client-cpus", "6-13", "cores of the load generator; empty for no pinning")
@@ -33,10 +33,10 @@ Only runs without a wrong answer or failed operation count. All targets take abo
 	flags.StringSliceVar(&config.PeerDirectories, "peer-dir", nil, "directory with the peers' executables or with PRODUCT/bin, searched before PATH")
 	flags.StringVar(&config.DataDirectory, "data-dir", os.TempDir(), "directory on the disk to measure")
 	flags.StringVar(&config.ReportDirectory, "report-dir", "", "directory that receives each run's JSON report")
-	flags.DurationVar(&config.Duration, "duration", 10*time.Second, "measured time of each T4 and T5 run")
-	flags.IntVar(&config.CutoverCount, "cutovers", 100, "cutovers of each T1 run")
-	flags.Var((*byteSize)(&config.CutoverBulkBytes), "cutover-bulk", "idle data that each T1 cutover moves, besides 6 MB of active keys")
-	flags.Var((*byteSize)(&config.BulkBytes), "bulk", "data that each T2 run moves")
+	flags.DurationVar(&config.Duration, "duration", 10*time.Second, "measured time of each run of set, get and purchase")
+	flags.IntVar(&config.CutoverCount, "cutovers", 100, "cutovers in each run of the cutovers benchmark")
+	flags.Var((*byteSize)(&config.CutoverBulkBytes), "cutover-bulk", "idle data that the cutovers benchmark moves, besides 6 MB of active keys")
+	flags.Var((*byteSize)(&config.BulkBytes), "bulk", "data that the bulk-migration benchmark moves")
 	flags.DurationVar(&config.RunTimeout, "run-timeout", 5*time.Minute, "time after which a run fails")
 	addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {

@@ -4,7 +4,7 @@ package consistency
 
 import "cmp"
 
-// checkErrors covers P4: a node answers, redirects or fails with a documented error.
+// checkErrors checks that a node answers, redirects or fails with a documented error.
 func checkErrors(h *history) (v violations) {
 	for _, o := range h.Operations {
 		if o.Outcome == unexpectedOutcome {

@@ -37,7 +37,7 @@ func (h *history) listOwnerships() map[slot.ID][]ownership {
 	return ownerships
 }
 
-// checkMigrations covers P5 and F2: each migration has one result, and only the resulting owner answers.
+// checkMigrations checks that each migration has one result, and only the resulting owner answers.
 func checkMigrations(h *history) (v violations) {
 	for _, m := range h.Migrations {
 		if len(m.TerminalStates) != 1 {
@@ -57,7 +57,7 @@ func checkMigrations(h *history) (v violations) {
 	return v
 }
 
-// checkListings covers P5: SCAN and DBSIZE show exactly the keys that reads find, each once and at its owner.
+// checkListings checks that SCAN and DBSIZE show exactly the keys that reads find, each once and at its owner.
 func checkListings(h *history) (v violations) {
 	ownerships, expectedShards := h.listOwnerships(), map[string]int{}
 	for _, o := range h.Operations {

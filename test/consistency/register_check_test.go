@@ -47,7 +47,7 @@ func stepRegister(state registerState, o operation) (next []any) {
 	return next
 }
 
-// checkRegisters covers P1 and P2 for values, nil, errors, deletes, expiry and large collections.
+// checkRegisters covers durability and linearizability for values, nil, errors, deletes, expiry and large collections.
 func checkRegisters(h *history) (v violations) {
 	specification := porcupine.NondeterministicModel{
 		Init: func() []any { return []any{registerState{}} },

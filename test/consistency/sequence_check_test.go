@@ -34,7 +34,7 @@ func (v *violations) checkRealTimeOrder(operations []rankedOperation) {
 	}
 }
 
-// checkSequences covers P1 to P3, ONCE, WATCH and pipelines.
+// checkSequences covers durability, linearizability, atomicity, ONCE, WATCH and pipelines.
 func checkSequences(h *history) (v violations) {
 	for object, operations := range h.groupByObject(sequenceModel) {
 		index := slices.IndexFunc(operations, func(o operation) bool { return o.Action == listAction && o.Outcome == okOutcome })

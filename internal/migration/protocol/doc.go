@@ -5,6 +5,6 @@
 // the destination's acknowledgements and the time that its caller passes in. The destination makes
 // no decision outside State.Apply, so any message may be lost, repeated or delayed.
 //
-// Package mover connects these types to Raft, storage and the network, and the simulation in this
+// Package driver connects these types to Raft, storage and the network, and the simulation in this
 // package's tests connects them to a seeded scheduler. docs/migration.md describes the protocol.
 package protocol

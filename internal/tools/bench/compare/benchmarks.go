@@ -20,7 +20,7 @@ type benchmark struct {
 	metrics []metric
 }
 
-// metric is one row of the table. Its target, such as T1, selects the benchmark.
+// metric is one row of the table. Its target is an alias that selects the benchmark.
 type metric struct {
 	target, label string
 	isLowerBetter bool
@@ -59,6 +59,14 @@ func newHotSlotBenchmark(label string, keyCount int) benchmark {
 			{"T6", label + " p99 ms", true, func(r *bench.Report) float64 { return getEventPhase(r).All.P99 }},
 		},
 	}
+}
+
+// ListBenchmarkNames returns the names that Config.Targets accepts.
+func ListBenchmarkNames() (names []string) {
+	for _, b := range listBenchmarks(Config{}) {
+		names = append(names, b.name)
+	}
+	return names
 }
 
 func listBenchmarks(config Config) []benchmark {

@@ -23,7 +23,7 @@ import (
 
 // Config selects what to compare.
 type Config struct {
-	// Targets holds targets such as T1 or benchmark names such as set-p16. Empty selects all.
+	// Targets holds benchmark names such as set-p16, or the targets of their metrics. Empty selects all.
 	Targets []string
 	// Systems replaces slotkv and each benchmark's default peers.
 	Systems     []string
@@ -65,16 +65,14 @@ func (c Config) selectBenchmarks() (selected []benchmark, err error) {
 		return strings.EqualFold(b.name, name) || slices.ContainsFunc(b.metrics, func(m metric) bool { return strings.EqualFold(m.target, name) })
 	}
 	all := listBenchmarks(c)
-	var names []string
 	for _, b := range all {
-		names = append(names, b.name)
 		if len(c.Targets) == 0 || slices.ContainsFunc(c.Targets, func(name string) bool { return isMatch(b, name) }) {
 			selected = append(selected, b)
 		}
 	}
 	for _, name := range c.Targets {
 		if !slices.ContainsFunc(all, func(b benchmark) bool { return isMatch(b, name) }) {
-			return nil, fmt.Errorf("unknown target %q, expected T1 to T6 or one of %s", name, strings.Join(names, ", "))
+			return nil, fmt.Errorf("unknown target %q, expected one of %s", name, strings.Join(ListBenchmarkNames(), ", "))
 		}
 	}
 	return selected, nil

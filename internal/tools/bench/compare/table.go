@@ -20,6 +20,7 @@ type Table struct {
 
 // Row is one metric. Values has an entry for each system that ran.
 type Row struct {
+	Benchmark     string               `json:"benchmark"`
 	Target        string               `json:"target"`
 	Label         string               `json:"label"`
 	IsLowerBetter bool                 `json:"is_lower_better"`
@@ -37,7 +38,7 @@ type Failure struct {
 
 func (t *Table) addRows(b benchmark) (rows []*Row) {
 	for _, m := range b.metrics {
-		rows = append(rows, &Row{m.target, m.label, m.isLowerBetter, map[string][]float64{}, m.extract})
+		rows = append(rows, &Row{b.name, m.target, m.label, m.isLowerBetter, map[string][]float64{}, m.extract})
 	}
 	t.Rows = append(t.Rows, rows...)
 	return rows
@@ -126,7 +127,7 @@ func (t *Table) WriteText(w io.Writer) {
 	}
 	fmt.Fprintf(w, "\nmedian (range)\t%s\t/best peer\n", strings.Join(names, "\t"))
 	for _, row := range t.Rows {
-		fmt.Fprintf(w, "%s %s", row.Target, row.Label)
+		fmt.Fprintf(w, "%s: %s", row.Benchmark, row.Label)
 		for _, name := range names {
 			fmt.Fprint(w, "\t", formatCell(row.Values[name]))
 		}
