@@ -31,8 +31,8 @@ const (
 // staleness is the evidence that the replicated state is behind the cluster.
 type staleness struct {
 	reason string
-	// durabilityMarker is the peer address of the node that supplied it.
-	durabilityMarker string
+	// reporter is the peer address of the node that supplied it.
+	reporter string
 }
 
 func (s *staleness) newError() error {
@@ -50,15 +50,15 @@ func (l *leader) checkStaleness(ctx context.Context, heartbeat api.Heartbeat) er
 	}
 	reason, _ := readState(l, findReason)
 	if previous := l.staleness.Load(); reason != "" && previous != nil {
-		// The previous durability marker may have stopped.
-		l.staleness.CompareAndSwap(previous, &staleness{reason: previous.reason, durabilityMarker: heartbeat.PeerAddress})
+		// The previous reporter may have stopped.
+		l.staleness.CompareAndSwap(previous, &staleness{reason: previous.reason, reporter: heartbeat.PeerAddress})
 	} else if reason != "" {
 		// A follower may have published a command that this replica has not applied, or it is deposed.
 		reason, err := queryState(ctx, l, findReason)
 		if err != nil {
 			return err
 		}
-		if reason != "" && l.staleness.CompareAndSwap(nil, &staleness{reason: reason, durabilityMarker: heartbeat.PeerAddress}) {
+		if reason != "" && l.staleness.CompareAndSwap(nil, &staleness{reason: reason, reporter: heartbeat.PeerAddress}) {
 			l.config.Logger.Error("the controllers are behind the cluster", "reason", reason)
 		}
 	}
@@ -90,7 +90,7 @@ func (l *leader) adoptCluster(ctx context.Context, request api.ClusterAdoption) 
 	if isFormed, _ := readState(l, func(state *clusterstate.State) (bool, error) { return state.IsFormed(), nil }); isFormed {
 		return api.Empty{}, nil
 	}
-	evidence := &staleness{reason: "the controllers started with empty directories", durabilityMarker: request.Node}
+	evidence := &staleness{reason: "the controllers started with empty directories", reporter: request.Node}
 	l.staleness.CompareAndSwap(nil, evidence)
 	return api.Empty{}, evidence.newError() // The caller retries until the rebuild has committed.
 }
@@ -114,7 +114,7 @@ func (l *leader) rebuildState(ctx context.Context) error {
 	return nil
 }
 
-// surveyCluster asks the durability marker, and then every node that the state or an answer names. The durability marker
+// surveyCluster asks the reporter, and then every node that the state or an answer names. The reporter
 // goes first, so that the others need not send the same map.
 func (l *leader) surveyCluster(ctx context.Context, evidence *staleness) clusterstate.Rebuild {
 	command := clusterstate.Rebuild{Reason: evidence.reason}
@@ -124,7 +124,7 @@ func (l *leader) surveyCluster(ctx context.Context, evidence *staleness) cluster
 		request.MapVersion, named = state.Version, slices.Collect(maps.Keys(state.Nodes))
 	})
 	isAsked := map[string]bool{}
-	for round := []string{evidence.durabilityMarker}; len(round) > 0; {
+	for round := []string{evidence.reporter}; len(round) > 0; {
 		var mutex sync.Mutex
 		var calls errgroup.Group
 		calls.SetLimit(maxConcurrentSurveys)

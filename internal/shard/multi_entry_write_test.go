@@ -24,7 +24,7 @@ func executeOnHeldSlot(s *Shard, request Request) Result {
 	return s.Execute(&command.Context{Reply: &resp.Writer{}}, &request)
 }
 
-// startMultiEntryWrite returns once a multi-entry write that locks the key "held" runs. It partial commits until finish is
+// startMultiEntryWrite returns once a multi-entry write that locks the key "held" runs. It commits parts until finish is
 // called, and then sets the key to "built".
 func startMultiEntryWrite(t *testing.T, s *Shard) (finish func()) {
 	started, stop, result := make(chan struct{}), make(chan struct{}), make(chan Result)

@@ -108,9 +108,9 @@ func (a *arena) markEvictable(segments ...*segment) {
 	a.evictable = append(a.evictable, segments...)
 }
 
-// takeTarget returns the oldest evictable segment, or nil. The caller removes
+// takeEvictableSegment returns the oldest evictable segment, or nil. The caller removes
 // all references to it and calls recycleSegment.
-func (a *arena) takeTarget() *segment {
+func (a *arena) takeEvictableSegment() *segment {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if len(a.evictable) == 0 {

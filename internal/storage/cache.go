@@ -127,7 +127,7 @@ func (s *slotCache) setAddress(a *arena, entry *indexEntry, hash uint64, at addr
 type cacheWriter struct {
 	cache  *cache
 	active *generation
-	// sequence number orders records and range deletes. It is stored in each record.
+	// sequence orders records and range deletes. It is stored in each record.
 	sequence uint64
 	// mutableSequence is the first sequence number whose records no checkpoint or Snapshot
 	// reads, so that they may be overwritten in place.

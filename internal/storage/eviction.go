@@ -12,7 +12,7 @@ const maxEvictionRatio = 6
 // no lock of the cache.
 func (c *cache) evict(allocatedBytes int) {
 	for quota := maxEvictionRatio * allocatedBytes; quota > 0 && c.arena.getExcessBytes() > 0; {
-		target := c.arena.takeTarget()
+		target := c.arena.takeEvictableSegment()
 		if target == nil {
 			return
 		}

@@ -8,7 +8,7 @@ import (
 
 // record is one cached key inside a segment:
 //
-//	size:u32 keyLength:u32 valueLength:u32 slot:u16 flags:u8 unused:u8 sequence number:u64 key value padding
+//	size:u32 keyLength:u32 valueLength:u32 slot:u16 flags:u8 unused:u8 sequence:u64 key value padding
 //
 // The size, the slot and the key never change. The rest is guarded by the
 // slot's mutex while cacheWriter.mutableSequence permits an overwrite in place.

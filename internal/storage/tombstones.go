@@ -51,7 +51,7 @@ func (s tombstoneSet) findCovering(key []byte) (covering tombstone, isFound bool
 	return tombstone{}, false
 }
 
-// isDeletedAfter reports whether a tombstone hides a write of key at sequence number.
+// isDeletedAfter reports whether a tombstone hides a write of key with the given sequence number.
 func (s tombstoneSet) isDeletedAfter(key []byte, sequence uint64) bool {
 	covering, isFound := s.findCovering(key)
 	return isFound && covering.sequence > sequence

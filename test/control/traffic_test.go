@@ -1,4 +1,4 @@
-// Package control tests the controller, the agents and the operator's commands on real processes.
+// Package control tests the controller, its clients on the nodes and the operator's commands on real processes.
 package control
 
 import (

@@ -13,7 +13,7 @@ type future struct {
 	floor uint32
 }
 
-// outcome is the outcome of a write that ended without an acknowledgement.
+// outcome classifies a write that ended without an acknowledgement.
 type outcome uint8
 
 const (
