@@ -91,9 +91,6 @@ func Run(ctx context.Context, config Config) error {
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	group.Go(p.servePeers)
-	if err := shortenTimeSlice(); err != nil {
-		config.Logger.Info("the threads keep their time slice", "error", err)
-	}
 	go maintainTimerSlack(running, config.Logger)
 	go releaseIdleMemory(running)
 	group.Go(func() error { return clients.Serve(clientListener) })

@@ -3,8 +3,13 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxEncryptedBytes bounds the plaintext that is encrypted ahead of the socket.
@@ -13,7 +18,8 @@ const maxEncryptedBytes = 256 << 10
 // MessageStream is a stream for latency-critical messages. It sends without blocking, also under
 // TLS, so its user needs no goroutine for writes. One goroutine may read while another sends.
 type MessageStream struct {
-	socket *socket
+	conn net.Conn
+	raw  syscall.RawConn
 	// tls and carrier are nil on a plaintext stream.
 	tls     *tls.Conn
 	carrier *tlsCarrier
@@ -25,49 +31,48 @@ type MessageStream struct {
 	sendError           error
 }
 
-// HandleMessageStream is HandleStream for a MessageStream, whose reads may occupy a thread while
-// input is frequent. A nil handler removes it.
+// HandleMessageStream is HandleStream for a MessageStream. A nil handler removes it.
 func (e *Endpoint) HandleMessageStream(name string, handler func(stream *MessageStream, sender string)) {
 	if handler == nil {
 		e.HandleStream(name, nil)
 		return
 	}
 	e.HandleStream(name, func(connection net.Conn, sender string) {
-		stream, err := newMessageStream(connection, true)
+		stream, err := newMessageStream(connection)
 		if err != nil {
 			e.config.Logger.Warn("cannot accept a stream", "name", name, "sender", sender, "error", err)
 			return
 		}
-		defer stream.Close()
-		defer context.AfterFunc(e.lifetime, stream.Close)()
 		handler(stream, sender)
 	})
 }
 
-// DialMessageStream is DialStream for a MessageStream, whose reads never occupy a thread.
+// DialMessageStream is DialStream for a MessageStream.
 func (e *Endpoint) DialMessageStream(ctx context.Context, address, name string) (*MessageStream, error) {
 	connection, err := e.DialStream(ctx, address, name)
 	if err != nil {
 		return nil, err
 	}
-	stream, err := newMessageStream(connection, false)
+	stream, err := newMessageStream(connection)
 	if err != nil {
 		return nil, fmt.Errorf("open stream %s to %s: %w", name, address, err)
 	}
 	return stream, nil
 }
 
-func newMessageStream(connection net.Conn, mayBlock bool) (_ *MessageStream, err error) {
-	s := &MessageStream{}
+func newMessageStream(connection net.Conn) (_ *MessageStream, err error) {
+	s := &MessageStream{conn: connection}
 	if secured, isTLS := connection.(*tls.Conn); isTLS {
 		s.tls, s.carrier = secured, secured.NetConn().(*tlsCarrier)
-		connection = s.carrier.Conn
+		s.conn = s.carrier.Conn
+		s.carrier.isCollecting.Store(true)
 	}
-	if s.socket, err = detachSocket(connection, mayBlock); err != nil {
-		return nil, err
+	source, hasDescriptor := s.conn.(syscall.Conn)
+	if !hasDescriptor {
+		return nil, errors.Join(errors.ErrUnsupported, s.conn.Close())
 	}
-	if s.carrier != nil {
-		s.carrier.socket.Store(s.socket)
+	if s.raw, err = source.SyscallConn(); err != nil {
+		return nil, errors.Join(err, s.conn.Close())
 	}
 	return s, nil
 }
@@ -77,7 +82,7 @@ func (s *MessageStream) Read(buffer []byte) (int, error) {
 	if s.tls != nil {
 		return s.tls.Read(buffer)
 	}
-	return s.socket.read(buffer)
+	return s.conn.Read(buffer)
 }
 
 // Send starts to write buffers without blocking, and reports whether all were written. If not, the
@@ -90,7 +95,8 @@ func (s *MessageStream) Send(buffers [][]byte) (isSent bool) {
 		s.encryptNext()
 	}
 	if s.sendError == nil {
-		s.unsent, s.sendError = s.socket.writeAvailable(s.unsent)
+		err := s.raw.Control(func(descriptor uintptr) { s.unsent, s.sendError = writeVector(descriptor, s.unsent) })
+		s.sendError = errors.Join(s.sendError, err)
 	}
 	return s.sendError == nil && len(s.unsent)+len(s.unencrypted) == 0
 }
@@ -98,7 +104,7 @@ func (s *MessageStream) Send(buffers [][]byte) (isSent bool) {
 // Flush waits until the buffers of the last Send are written. An error is final.
 func (s *MessageStream) Flush() error {
 	for s.sendError == nil && len(s.unsent)+len(s.unencrypted) > 0 {
-		if s.sendError, s.unsent = s.socket.writeAll(s.unsent), nil; len(s.unencrypted) > 0 {
+		if _, s.sendError = (*net.Buffers)(&s.unsent).WriteTo(s.conn); len(s.unencrypted) > 0 {
 			s.encryptNext()
 		}
 	}
@@ -121,4 +127,24 @@ func (s *MessageStream) encryptNext() {
 }
 
 // Close interrupts Read and Flush. It may be called repeatedly and concurrently.
-func (s *MessageStream) Close() { s.socket.close() }
+func (s *MessageStream) Close() { _ = s.conn.Close() }
+
+// writeVector writes until the socket is full. It modifies the elements of buffers.
+func writeVector(descriptor uintptr, buffers [][]byte) (unsent [][]byte, err error) {
+	const maxVectorLength = 1024
+	for len(buffers) > 0 {
+		count, err := unix.Writev(int(descriptor), buffers[:min(len(buffers), maxVectorLength)])
+		if errors.Is(err, unix.EAGAIN) {
+			break
+		} else if err != nil {
+			return nil, os.NewSyscallError("writev", err)
+		}
+		for len(buffers) > 0 && count >= len(buffers[0]) {
+			count, buffers = count-len(buffers[0]), buffers[1:]
+		}
+		if count > 0 {
+			buffers[0] = buffers[0][count:]
+		}
+	}
+	return buffers, nil
+}

@@ -41,11 +41,6 @@ func runOnStreamPairs(t *testing.T, test func(t *testing.T, endpoint *Endpoint, 
 	}
 }
 
-// startBlockingReads puts the socket into the state that frequent input leads to.
-func startBlockingReads(stream *MessageStream) {
-	stream.socket.shortWaitCount = shortWaitsBeforeBlocking
-}
-
 // moreThanSocketBuffers is a size that the kernel does not accept before the peer reads.
 const moreThanSocketBuffers = 64 << 20
 
@@ -65,30 +60,8 @@ func TestSendReturnsOnAFullSocketAndFlushDeliversTheRest(t *testing.T) {
 	})
 }
 
-func TestBlockingReadFallsBackToThePoller(t *testing.T) {
-	runOnStreamPairs(t, func(t *testing.T, _ *Endpoint, dialed, accepted *MessageStream) {
-		startBlockingReads(accepted)
-		accepted.socket.readBuffer = make([]byte, 1)
-		isDone, err := accepted.socket.readBlocking()
-		require.NoError(t, err)
-		require.False(t, isDone)
-		require.Zero(t, accepted.socket.shortWaitCount)
-		for index := range 100 {
-			if index%10 == 5 {
-				startBlockingReads(accepted)
-			}
-			require.True(t, dialed.Send([][]byte{{byte(index)}}))
-			received := make([]byte, 2)
-			count, err := accepted.Read(received)
-			require.NoError(t, err)
-			require.Equal(t, []byte{byte(index)}, received[:count])
-		}
-	})
-}
-
 func TestClosingInterruptsReadAndFlush(t *testing.T) {
 	runOnStreamPairs(t, func(t *testing.T, endpoint *Endpoint, _, accepted *MessageStream) {
-		startBlockingReads(accepted)
 		require.False(t, accepted.Send([][]byte{make([]byte, moreThanSocketBuffers)}))
 		results := make(chan error)
 		go func() { results <- accepted.Flush() }()

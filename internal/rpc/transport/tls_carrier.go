@@ -7,26 +7,19 @@ import (
 	"sync/atomic"
 )
 
-// tlsCarrier is the connection beneath TLS. Once a MessageStream has set socket, it reads that and
+// tlsCarrier is the connection beneath TLS. Once a MessageStream has set isCollecting, it
 // collects its output, so that no write of the TLS layer blocks.
 type tlsCarrier struct {
 	net.Conn
-	socket atomic.Pointer[socket]
+	isCollecting atomic.Bool
 
 	// mutex guards output, because the TLS layer also writes during a read.
 	mutex  sync.Mutex
 	output []byte
 }
 
-func (c *tlsCarrier) Read(buffer []byte) (int, error) {
-	if detached := c.socket.Load(); detached != nil {
-		return detached.read(buffer)
-	}
-	return c.Conn.Read(buffer)
-}
-
 func (c *tlsCarrier) Write(data []byte) (int, error) {
-	if c.socket.Load() == nil {
+	if !c.isCollecting.Load() {
 		return c.Conn.Write(data)
 	}
 	c.mutex.Lock()
