@@ -26,8 +26,7 @@ type missingKey struct {
 }
 
 // LoadKeys reads those of keys that Get would read from the disk, and keeps keys until End. In key
-// order, one iterator serves many lookups without reopening its tables, and several iterators
-// overlap their I/O.
+// order, one block serves several lookups, and several goroutines overlap their I/O.
 func (t *Txn) LoadKeys(keys [][]byte) {
 	store := t.overlay.store
 	if !store.slotsOnDisk.contains(t.slot) {
@@ -64,18 +63,11 @@ func (t *Txn) LoadKeys(keys [][]byte) {
 }
 
 func (s *Store) loadSortedKeys(id slot.ID, keys []missingKey) {
-	iterator := s.disk.openIterator(s.disk.doFiltersFit.Load() || len(keys) >= minKeysPerReader && s.disk.doFiltersFitBatches.Load())
-	defer func() { s.disk.check("read keys", iterator.Close()) }()
-	var diskKey []byte
+	var diskKey, value []byte
 	for byteCount := 0; len(keys) > 0 && byteCount < maxBytesPerReader; keys = keys[1:] {
 		diskKey = appendDiskKey(diskKey[:0], id, keys[0].key)
-		var value []byte
-		isFound := iterator.SeekPrefixGE(diskKey)
-		err := iterator.Error()
-		if isFound {
-			value, err = iterator.ValueAndErr()
-		}
-		s.disk.check("read value", err)
+		var isFound bool
+		value, isFound = s.disk.appendValue(value[:0], diskKey)
 		byteCount += len(value)
 		if keys[0].isAbsent = !isFound; isFound {
 			s.cache.fill(id, keys[0].key, keys[0].hash, value, true, keys[0].revision)

@@ -24,7 +24,7 @@ const (
 )
 
 // compactionFS paces compactions and the deletion of their inputs, for which Pebble has no option,
-// and stops them before they fill the disk. It also turns off the kernel's read-ahead for tables.
+// and stops them before they fill the disk. It also schedules the reads of tables.
 type compactionFS struct {
 	vfs.FS
 	disk *disk
@@ -34,10 +34,14 @@ func (fs compactionFS) Unwrap() vfs.FS { return fs.FS }
 
 // Open turns off the kernel's read-ahead for tables. One read that starts it keeps it growing.
 func (fs compactionFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if isTable(name) {
-		options = append(options, vfs.RandomReadsOption)
+	if !isTable(name) {
+		return fs.FS.Open(name, options...)
 	}
-	return fs.FS.Open(name, options...)
+	file, err := fs.FS.Open(name, append(options, vfs.RandomReadsOption)...)
+	if err != nil {
+		return nil, err
+	}
+	return fs.disk.readLimiter.WrapFile(file)
 }
 
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/deviceread"
+	"github.com/slotkv/slotkv/internal/storage/pointread"
 )
 
 // A Pebble key is the big-endian slot followed by the slot-relative key.
@@ -46,6 +49,8 @@ type disk struct {
 	database      *pebble.DB
 	pebbleOptions *pebble.Options
 	options       Options
+	pointReader   *pointread.Reader
+	readLimiter   *deviceread.Limiter
 	// references counts the Store and the iterators of Views and Snapshots,
 	// which may outlive it.
 	references   atomic.Int64
@@ -56,14 +61,7 @@ type disk struct {
 	hasCompactionFailed               atomic.Bool
 	reserveBytes                      atomic.Int64
 	startupBallast, checkpointBallast *ballast
-	// doFiltersFit enables the bloom filters of the last level, where most lookups of new keys
-	// end. A filter that is not cached costs far more to load than the block that it saves.
-	doFiltersFit atomic.Bool
-	// doFiltersFitBatches enables them for Txn.LoadKeys, whose keys share the cost of loading one.
-	doFiltersFitBatches atomic.Bool
-	// absentScore rises with each lookup that finds nothing, and falls with each other one.
-	absentScore atomic.Int32
-	isFull      atomic.Bool
+	isFull                            atomic.Bool
 	// isOpen is false while Open can still return an error instead of calling OnFatal.
 	isOpen atomic.Bool
 	// closing ends when the Store starts to close.
@@ -74,7 +72,12 @@ type disk struct {
 func openDisk(options Options, limits memoryLimits) (*disk, error) {
 	d := &disk{options: options, startupBallast: openBallast(options, startupBallastName), checkpointBallast: openBallast(options, checkpointBallastName)}
 	d.closing, d.startClosing = context.WithCancel(context.Background())
+	d.readLimiter = deviceread.NewLimiter()
 	d.pebbleOptions = d.makePebbleOptions(limits)
+	d.pointReader = pointread.NewReader(pointread.Options{
+		FS: d.pebbleOptions.FS, Directory: options.Directory, ReaderOptions: d.pebbleOptions.MakeReaderOptions(),
+		CacheBytes: limits.metadataCacheBytes, MaxOpenFiles: getPointReaderFileQuota(),
+	})
 	var err error
 	if d.database, err = pebble.Open(options.Directory, d.pebbleOptions); err != nil {
 		if isMissingOrMalformed(err) {
@@ -107,7 +110,7 @@ func (d *disk) release() error {
 	if d.references.Add(-1) > 0 {
 		return nil
 	}
-	return d.database.Close()
+	return errors.Join(d.pointReader.Close(), d.database.Close())
 }
 
 func (d *disk) describeError(operation string, err error) error {
@@ -134,10 +137,18 @@ func (d *disk) check(operation string, err error) {
 	}
 }
 
-func (d *disk) newIterator() *pebble.Iterator { return d.openIterator(d.doFiltersFit.Load()) }
+// appendValue appends the value of diskKey to dst.
+func (d *disk) appendValue(dst, diskKey []byte) (result []byte, isFound bool) {
+	result, isFound, err := d.pointReader.AppendValue(d.database, dst, diskKey)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%w: %w", ErrCorruption, err)
+	}
+	d.check("read key", err)
+	return result, isFound
+}
 
-func (d *disk) openIterator(usesLastLevelFilters bool) *pebble.Iterator {
-	iterator, err := d.database.NewIter(&pebble.IterOptions{UseL6Filters: usesLastLevelFilters})
+func (d *disk) newIterator() *pebble.Iterator {
+	iterator, err := d.database.NewIter(nil)
 	d.check("open iterator", err)
 	return iterator
 }
@@ -168,7 +179,9 @@ func (d *disk) tryExcise(slots slot.Set) (isExcised bool, err error) {
 		if d.compactionCount.Load() > 0 && d.level0Sublevels.Load() > level0UrgentSublevels {
 			return false, nil
 		}
-		if err := d.database.Excise(context.Background(), getDiskSpan(r)); err != nil {
+		err := d.database.Excise(context.Background(), getDiskSpan(r))
+		// Pebble reports no event for an excise without tables.
+		if d.pointReader.Invalidate(); err != nil {
 			return false, err
 		}
 	}

@@ -30,6 +30,7 @@ func (s *Store) runSampler() {
 	for interval, lastIndex := busySampleInterval, s.GetAppliedIndex(); clock.Sleep(s.disk.closing, interval) == nil; {
 		older.close()
 		older, newer = newer, s.disk.pinVersion()
+		s.disk.check("list tables", s.disk.pointReader.Refresh(s.disk.database))
 		s.sampleDisk()
 		s.disk.grantCompactions()
 		index := s.GetAppliedIndex()
@@ -45,24 +46,8 @@ func (s *Store) sampleDisk() {
 	s.disk.measureFreeSpace(s.limits, int64(metrics.DiskSpaceUsage()), s.getDirtyBytes())
 }
 
-// measureFilters compares the size of all bloom filters with the block cache.
-func (s *Store) measureFilters() {
-	levels, err := s.disk.database.SSTables()
-	s.disk.check("list tables", err)
-	var keyCount uint64
-	for _, tables := range levels {
-		for _, table := range tables {
-			keyCount += table.TableStats.NumEntries
-		}
-	}
-	filterBytes := int64(keyCount * filterBitsPerKey / 8)
-	s.disk.doFiltersFit.Store(filterBytes <= s.limits.blockCacheBytes/3)
-	s.disk.doFiltersFitBatches.Store(filterBytes <= s.limits.blockCacheBytes)
-}
-
 func (s *Store) runReclaimer() {
 	for clock.Sleep(s.disk.closing, reclaimInterval) == nil {
-		s.measureFilters()
 		s.reclaimSpace()
 	}
 }

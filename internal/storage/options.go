@@ -52,9 +52,10 @@ func (o Options) applyDefaults() Options {
 // memoryLimits divides the memory budget. The share that no field names is for
 // table writers, compactions and Pebble's metadata.
 type memoryLimits struct {
-	blockCacheBytes  int64
-	recordCacheBytes int64 // dirty and clean records with their indexes
-	generationBytes  int64 // the dirty bytes that start a checkpoint
+	blockCacheBytes    int64 // for iterators
+	metadataCacheBytes int64 // the indexes and filters of point reads
+	recordCacheBytes   int64 // dirty and clean records with their indexes
+	generationBytes    int64 // the dirty bytes that start a checkpoint
 	// snapshotCopyBytes bounds the dirty records that all open Snapshots copy.
 	snapshotCopyBytes int64
 	overlayBytes      int64 // the resident buffers of an Overlay
@@ -65,13 +66,14 @@ type memoryLimits struct {
 func divideMemoryBudget(budgetBytes int64) memoryLimits {
 	recordCacheBytes := min(budgetBytes*7/10, maxRecordCacheBytes)
 	return memoryLimits{
-		blockCacheBytes:   budgetBytes / 5,
-		recordCacheBytes:  recordCacheBytes,
-		generationBytes:   recordCacheBytes / 3,
-		snapshotCopyBytes: recordCacheBytes / 8,
-		overlayBytes:      budgetBytes / 25,
-		segmentBytes:      int(min(max(budgetBytes/256, minSegmentBytes), maxSegmentBytes)),
-		tableBytes:        min(budgetBytes/8, 16<<20),
+		blockCacheBytes:    budgetBytes * 7 / 100,
+		metadataCacheBytes: budgetBytes * 16 / 100,
+		recordCacheBytes:   recordCacheBytes,
+		generationBytes:    recordCacheBytes / 3,
+		snapshotCopyBytes:  recordCacheBytes / 8,
+		overlayBytes:       budgetBytes / 25,
+		segmentBytes:       int(min(max(budgetBytes/256, minSegmentBytes), maxSegmentBytes)),
+		tableBytes:         min(budgetBytes/8, 16<<20),
 	}
 }
 

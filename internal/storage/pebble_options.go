@@ -26,6 +26,9 @@ const (
 	writebackBytes = 256 << 10
 )
 
+// getPointReaderFileQuota favors lookups, because Pebble reopens the tables beyond its own quota.
+func getPointReaderFileQuota() int { return descriptors.GetQuota().StoreFiles * 2 / 3 }
+
 func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 	options := &pebble.Options{
 		FS:                 compactionFS{d.options.FS, d},
@@ -33,7 +36,7 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 		Logger:             pebbleLogger{d},
 		CacheSize:          limits.blockCacheBytes,
 		BytesPerSync:       writebackBytes,
-		MaxOpenFiles:       descriptors.GetQuota().StoreFiles,
+		MaxOpenFiles:       descriptors.GetQuota().StoreFiles - getPointReaderFileQuota(),
 		// The manifest is replayed at every start.
 		MaxManifestFileSize: 8 << 20,
 
@@ -49,6 +52,7 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.handleBackgroundError,
+			TableIngested:   func(pebble.TableIngestInfo) { d.pointReader.Invalidate() },
 			CompactionBegin: func(pebble.CompactionInfo) { d.compactionCount.Add(1) },
 			CompactionEnd:   func(pebble.CompactionInfo) { d.compactionCount.Add(-1) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -70,6 +74,8 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	options.Experimental.EnableColumnarBlocks = tableFormat.BlockColumnar
+	// Point reads see only tables.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Experimental.ReadSamplingMultiplier = -1
 	// The default scheduler is the same, but wakes an idle node ten times a second.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/deviceread"
 )
 
 // Stats is a sample of the Store's gauges and counters.
@@ -14,7 +15,13 @@ type Stats struct {
 	// CacheBytes is the memory of the record cache, DirtyBytes included.
 	CacheBytes      int64
 	BlockCacheBytes int64
-	DiskBytes       int64
+	// MetadataCacheBytes is the memory of the indexes and filters that lookups use.
+	MetadataCacheBytes int64
+	DiskBytes          int64
+	// BlockReads counts the blocks that lookups have read from tables.
+	BlockReads uint64
+	// DeviceReads describes the reads of tables that missed the page cache.
+	DeviceReads deviceread.Stats
 	// CacheHits and CacheMisses count the lookups without and with a Pebble read.
 	// Each Txn adds its hits in batches.
 	CacheHits, CacheMisses uint64
@@ -29,18 +36,22 @@ type Stats struct {
 // GetStats returns the current gauges and counters.
 func (s *Store) GetStats() Stats {
 	metrics := s.disk.database.Metrics()
+	pointReads := s.disk.pointReader.GetStats()
 	stats := Stats{
-		AppliedIndex:    s.GetAppliedIndex(),
-		DurableIndex:    s.GetDurableIndex(),
-		DirtyBytes:      s.getDirtyBytes(),
-		CacheBytes:      s.cache.arena.usedBytes.Load(),
-		BlockCacheBytes: metrics.BlockCache.Size,
-		DiskBytes:       int64(metrics.DiskSpaceUsage()),
-		CacheHits:       s.cache.hitCount.Load(),
-		CacheMisses:     s.cache.missCount.Load(),
-		CheckpointCount: s.checkpointCount.Load(),
-		Level0Sublevels: int(metrics.Levels[0].Sublevels),
-		ThrottledTime:   time.Duration(s.throttledNanoseconds.Load()),
+		MetadataCacheBytes: pointReads.CacheBytes,
+		BlockReads:         pointReads.BlockReads,
+		DeviceReads:        s.disk.readLimiter.GetStats(),
+		AppliedIndex:       s.GetAppliedIndex(),
+		DurableIndex:       s.GetDurableIndex(),
+		DirtyBytes:         s.getDirtyBytes(),
+		CacheBytes:         s.cache.arena.usedBytes.Load(),
+		BlockCacheBytes:    metrics.BlockCache.Size,
+		DiskBytes:          int64(metrics.DiskSpaceUsage()),
+		CacheHits:          s.cache.hitCount.Load(),
+		CacheMisses:        s.cache.missCount.Load(),
+		CheckpointCount:    s.checkpointCount.Load(),
+		Level0Sublevels:    int(metrics.Levels[0].Sublevels),
+		ThrottledTime:      time.Duration(s.throttledNanoseconds.Load()),
 	}
 	for _, level := range metrics.Levels {
 		stats.IngestedBytes += level.TableBytesIngested

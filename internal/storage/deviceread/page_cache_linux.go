@@ -1,0 +1,79 @@
+//go:build amd64 || arm64
+
+package deviceread
+
+import (
+	"os"
+	"runtime"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+var pageBytes = int64(os.Getpagesize())
+
+// linuxPageCache is the page cache of one open file.
+type linuxPageCache struct {
+	descriptor uintptr
+	// hasCachestat is false before Linux 6.5, and under a seccomp filter that is as old.
+	hasCachestat bool
+}
+
+func findPageCache(descriptor uintptr) pageCache {
+	if descriptor == vfs.InvalidFd {
+		return nil
+	}
+	err := unix.Cachestat(uint(descriptor), &unix.CachestatRange{Len: 1}, &unix.Cachestat_t{}, 0)
+	return linuxPageCache{descriptor: descriptor, hasCachestat: err == nil}
+}
+
+// contains prefers cachestat, because since Linux 6.12 a read with RWF_NOWAIT starts the I/O that it does not wait for.
+func (c linuxPageCache) contains(offset, length int64) bool {
+	if !c.hasCachestat {
+		scratch := scratchPool.Get().(*[maxRequestBytes]byte)
+		defer scratchPool.Put(scratch)
+		probe := scratch[:min(length, maxRequestBytes)]
+		readCount, err := unix.Preadv2(int(c.descriptor), [][]byte{probe}, offset, unix.RWF_NOWAIT)
+		return readCount == len(probe) || err == unix.EOPNOTSUPP //nolint:errorlint // An Errno is not wrapped.
+	}
+	var stat unix.Cachestat_t
+	err := unix.Cachestat(uint(c.descriptor), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &stat, 0)
+	return err == nil && int64(stat.Cache) > (offset+length-1)/pageBytes-offset/pageBytes
+}
+
+func (c linuxPageCache) load(offset, length int64) time.Duration {
+	scratch := scratchPool.Get().(*[maxRequestBytes]byte)
+	defer scratchPool.Put(scratch)
+	latency := readWithoutProcessor(c.descriptor, uintptr(unsafe.Pointer(scratch)), uintptr(length), uintptr(offset))
+	runtime.KeepAlive(scratch)
+	return latency
+}
+
+// readWithoutProcessor is pread that hands its Go processor to another thread first. An ordinary
+// system call keeps it until the runtime's monitor notices, which takes longer than the read, so
+// GOMAXPROCS misses would stop the whole node. The result excludes the wait for a processor afterwards.
+//
+//go:nosplit
+//go:norace
+func readWithoutProcessor(descriptor, heapAddress, length, offset uintptr) time.Duration {
+	enterBlockingSyscall()
+	start := getMonotonicNanoseconds()
+	_, _, _ = syscall.RawSyscall6(syscall.SYS_PREAD64, descriptor, heapAddress, length, offset, 0, 0)
+	latency := getMonotonicNanoseconds() - start
+	exitSyscall()
+	return time.Duration(latency)
+}
+
+// The runtime keeps these three linkable and their signatures fixed; see go.dev/issue/67401.
+
+//go:linkname enterBlockingSyscall runtime.entersyscallblock
+func enterBlockingSyscall()
+
+//go:linkname exitSyscall runtime.exitsyscall
+func exitSyscall()
+
+//go:linkname getMonotonicNanoseconds runtime.nanotime
+func getMonotonicNanoseconds() int64

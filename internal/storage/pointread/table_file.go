@@ -1,0 +1,265 @@
+package pointread
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// filterBytesPerBlockRead is the part of a filter that costs as much to load as one data block.
+const filterBytesPerBlockRead = 32 << 10
+
+// entryOverheadBytes estimates a partition or a rangeDelete without its keys.
+const entryOverheadBytes = 64
+
+// lookupOutcome is what one table knows about a key.
+type lookupOutcome int
+
+const (
+	keyUnknown lookupOutcome = iota
+	keyLive
+	keyDeleted
+	// tableUnsupported leaves the lookup to Pebble.
+	tableUnsupported
+)
+
+// tableFile is one file of the database. It is opened by the first lookup that reaches it.
+type tableFile struct {
+	reader *Reader
+	number uint64
+	// tableCount counts the tables of all versions that refer to the file. Reader.mutex guards it.
+	tableCount int
+
+	openOnce sync.Once
+	openErr  error
+	// file is nil if the table is unsupported.
+	file         vfs.File
+	checksumType block.ChecksumType
+	partitions   []partition
+	rangeDeletes []rangeDelete
+	pinnedBytes  int64
+
+	filter cachedBlock
+	// wastedReadCount counts the data blocks that the filter would have saved since it was last loaded.
+	wastedReadCount atomic.Uint64
+}
+
+// partition is one block of the index.
+type partition struct {
+	// separator is at least the partition's last key. It is nil if the partition is the whole index.
+	separator []byte
+	cachedBlock
+}
+
+// rangeDelete hides the keys in [lower, upper) of older tables, and those of its own table that have a lower sequence number.
+type rangeDelete struct {
+	lower, upper   []byte
+	sequenceNumber pebble.SeqNum
+}
+
+// findValue returns a value that is valid until buffer is used again.
+func (f *tableFile) findValue(buffer *blockBuffer, key []byte) (value []byte, outcome lookupOutcome, err error) {
+	f.openOnce.Do(func() { f.openErr = f.open(buffer) })
+	if err = f.openErr; err == nil && f.file == nil {
+		return nil, tableUnsupported, nil
+	}
+	var sequenceNumber pebble.SeqNum
+	if err == nil {
+		value, sequenceNumber, outcome, err = f.findFilteredPoint(buffer, key)
+	}
+	if err != nil {
+		return nil, keyUnknown, fmt.Errorf("table %s: %w", f.getName(), err)
+	}
+	index := sort.Search(len(f.rangeDeletes), func(index int) bool { return bytes.Compare(key, f.rangeDeletes[index].upper) < 0 })
+	if index < len(f.rangeDeletes) && bytes.Compare(f.rangeDeletes[index].lower, key) <= 0 &&
+		(outcome == keyUnknown || f.rangeDeletes[index].sequenceNumber > sequenceNumber) {
+		return nil, keyDeleted, nil
+	}
+	return value, outcome, nil
+}
+
+// findFilteredPoint loads the filter once its absence has cost as much as loading it. So a table
+// whose lookups succeed spends no memory on one, and filters that exceed the cache at most double
+// the cost of having none.
+func (f *tableFile) findFilteredPoint(buffer *blockBuffer, key []byte) (value []byte, _ pebble.SeqNum, _ lookupOutcome, _ error) {
+	filter := f.filter.getData()
+	if filter != nil && !bloom.FilterPolicy(0).MayContain(pebble.TableFilter, filter, key) {
+		return nil, 0, keyUnknown, nil
+	}
+	value, sequenceNumber, outcome, err := f.findPoint(buffer, key)
+	filterBytes := f.filter.handle.Length
+	if err == nil && outcome == keyUnknown && filter == nil && filterBytes > 0 && int64(filterBytes) <= f.reader.cache.capacityBytes/4 &&
+		f.wastedReadCount.Add(1) == filterBytes/filterBytesPerBlockRead+1 {
+		_, err = f.loadBlock(buffer, &f.filter)
+		f.wastedReadCount.Store(0)
+	}
+	return value, sequenceNumber, outcome, err
+}
+
+// findPoint returns the newest entry of key.
+func (f *tableFile) findPoint(buffer *blockBuffer, key []byte) (value []byte, _ pebble.SeqNum, _ lookupOutcome, _ error) {
+	handle, isFound, err := f.findDataBlock(buffer, key)
+	if !isFound {
+		return nil, 0, keyUnknown, err
+	}
+	contents, err := buffer.readBlock(f, handle)
+	if err == nil {
+		err = buffer.openBlock(contents, true)
+	}
+	if err != nil {
+		return nil, 0, keyUnknown, err
+	}
+	entry := buffer.iterator.SeekGE(key, 0)
+	if entry == nil || !bytes.Equal(entry.K.UserKey, key) {
+		return nil, 0, keyUnknown, nil
+	}
+	switch entry.Kind() {
+	case pebble.InternalKeyKindSet, pebble.InternalKeyKindSetWithDelete:
+		return entry.InPlaceValue(), entry.SeqNum(), keyLive, nil
+	case pebble.InternalKeyKindDelete, pebble.InternalKeyKindDeleteSized:
+		return nil, entry.SeqNum(), keyDeleted, nil
+	default:
+		return nil, entry.SeqNum(), tableUnsupported, nil
+	}
+}
+
+func (f *tableFile) findDataBlock(buffer *blockBuffer, key []byte) (_ block.Handle, isFound bool, err error) {
+	index := sort.Search(len(f.partitions), func(index int) bool {
+		return f.partitions[index].separator == nil || bytes.Compare(key, f.partitions[index].separator) <= 0
+	})
+	if index == len(f.partitions) {
+		return block.Handle{}, false, nil
+	}
+	contents := f.partitions[index].getData()
+	if contents == nil {
+		contents, err = f.loadBlock(buffer, &f.partitions[index].cachedBlock)
+	}
+	if err == nil {
+		err = buffer.openBlock(contents, false)
+	}
+	if err != nil {
+		return block.Handle{}, false, err
+	}
+	entry := buffer.iterator.SeekGE(key, 0)
+	if entry == nil {
+		return block.Handle{}, false, nil
+	}
+	handle, err := block.DecodeHandleWithProperties(entry.InPlaceValue())
+	return handle.Handle, err == nil, err
+}
+
+func (f *tableFile) loadBlock(buffer *blockBuffer, b *cachedBlock) ([]byte, error) {
+	contents, err := buffer.readBlock(f, b.handle)
+	if err != nil {
+		return nil, err
+	}
+	contents = bytes.Clone(contents)
+	f.reader.cache.insert(b, contents)
+	return contents, nil
+}
+
+func (f *tableFile) getName() string { return fmt.Sprintf("%06d.sst", f.number) }
+
+// open leaves f.file nil if the table has another format than the store writes, or exceeds a limit.
+func (f *tableFile) open(buffer *blockBuffer) (err error) {
+	r := f.reader
+	if r.openFileCount.Add(1) <= int64(r.options.MaxOpenFiles) {
+		f.file, err = r.options.FS.Open(r.options.FS.PathJoin(r.options.Directory, f.getName()))
+	}
+	if f.file != nil {
+		var isSupported bool
+		if isSupported, err = f.readMetadata(buffer); isSupported && err == nil && r.cache.tryPin(f.pinnedBytes) {
+			return nil
+		}
+		err = errors.Join(err, f.file.Close())
+	}
+	f.file, f.partitions, f.rangeDeletes = nil, nil, nil
+	r.openFileCount.Add(-1)
+	return err
+}
+
+// borrowedFile outlives the sstable.Reader that parses its metadata.
+type borrowedFile struct{ vfs.File }
+
+func (borrowedFile) Close() error { return nil }
+
+func (f *tableFile) readMetadata(buffer *blockBuffer) (isSupported bool, err error) {
+	readable, err := sstable.NewSimpleReadable(borrowedFile{f.file})
+	if err != nil {
+		return false, err
+	}
+	parser, err := sstable.NewReader(context.Background(), readable, f.reader.options.ReaderOptions)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, parser.Close()) }()
+	layout, err := parser.Layout()
+	if err != nil || layout.Format != sstable.TableFormatPebblev4 || parser.Attributes.Intersects(sstable.AttributeValueBlocks|sstable.AttributeBlobValues) {
+		return false, err
+	}
+	f.checksumType = parser.BlockReader().ChecksumType()
+	f.filter.handle, _ = layout.FilterByName("fullfilter." + bloom.FilterPolicy(0).Name())
+	return true, errors.Join(f.readPartitions(buffer, layout), f.readRangeDeletes(parser))
+}
+
+func (f *tableFile) readPartitions(buffer *blockBuffer, layout *sstable.Layout) error {
+	f.partitions = make([]partition, len(layout.Index))
+	for index, handle := range layout.Index {
+		f.partitions[index].handle = handle
+		f.pinnedBytes += entryOverheadBytes
+	}
+	if layout.TopIndex.Length == 0 {
+		return nil
+	}
+	contents, err := buffer.readBlock(f, layout.TopIndex)
+	if err == nil {
+		err = buffer.openBlock(contents, false)
+	}
+	if err != nil {
+		return err
+	}
+	for index, entry := 0, buffer.iterator.First(); entry != nil; index, entry = index+1, buffer.iterator.Next() {
+		f.partitions[index].separator = bytes.Clone(entry.K.UserKey)
+		f.pinnedBytes += int64(len(entry.K.UserKey))
+	}
+	return nil
+}
+
+func (f *tableFile) readRangeDeletes(parser *sstable.Reader) error {
+	spans, err := parser.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	if spans == nil {
+		return err
+	}
+	defer spans.Close()
+	span, err := spans.First()
+	for ; span != nil; span, err = spans.Next() {
+		f.rangeDeletes = append(f.rangeDeletes, rangeDelete{bytes.Clone(span.Start), bytes.Clone(span.End), span.LargestSeqNum()})
+		f.pinnedBytes += int64(len(span.Start)+len(span.End)) + entryOverheadBytes
+	}
+	return err
+}
+
+// close follows the last lookup of the file.
+func (f *tableFile) close() error {
+	if f.file == nil {
+		return nil
+	}
+	cache := &f.reader.cache
+	cache.dropData(&f.filter)
+	for index := range f.partitions {
+		cache.dropData(&f.partitions[index].cachedBlock)
+	}
+	cache.unpin(f.pinnedBytes)
+	f.reader.openFileCount.Add(-1)
+	return f.file.Close()
+}

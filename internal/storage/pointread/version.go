@@ -1,0 +1,130 @@
+package pointread
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// version is an immutable list of the database's tables.
+type version struct {
+	// runs are newest first, so the first table that knows a key decides.
+	runs   []sortedRun
+	levels [][]pebble.SSTableInfo
+	// pin is never positioned. It keeps the files on disk.
+	pin         *pebble.Iterator
+	changeCount uint64
+	userCount   atomic.Int64
+}
+
+// table is the part of a file that an excise has left.
+type table struct {
+	smallest []byte
+	// limit is exclusive.
+	limit []byte
+	file  *tableFile
+}
+
+// sortedRun holds disjoint tables in key order.
+type sortedRun []table
+
+// findFirstAbove returns the index of the first table that ends above key.
+func (run sortedRun) findFirstAbove(key []byte) int {
+	return sort.Search(len(run), func(index int) bool { return bytes.Compare(key, run[index].limit) < 0 })
+}
+
+func (run sortedRun) findTable(key []byte) *table {
+	if index := run.findFirstAbove(key); index < len(run) && bytes.Compare(run[index].smallest, key) <= 0 {
+		return &run[index]
+	}
+	return nil
+}
+
+func (run sortedRun) overlaps(other table) bool {
+	index := run.findFirstAbove(other.smallest)
+	return index < len(run) && bytes.Compare(run[index].smallest, other.limit) < 0
+}
+
+// pinVersion requires r.mutex. Pebble cannot list the tables of an iterator, so they are listed
+// before and after it is opened: a table in both lists was live in between.
+func (r *Reader) pinVersion(database *pebble.DB) (*version, error) {
+	for changeCount := r.changeCount.Load(); ; {
+		before, err := database.SSTables()
+		if err != nil {
+			return nil, err
+		}
+		pin, err := database.NewIter(nil)
+		if err != nil {
+			return nil, err
+		}
+		after, err := database.SSTables()
+		if err == nil && areLevelsEqual(before, after) {
+			return &version{runs: r.arrangeRuns(after), levels: after, pin: pin, changeCount: changeCount}, nil
+		}
+		if err = errors.Join(err, pin.Close()); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func areLevelsEqual(a, b [][]pebble.SSTableInfo) bool {
+	return slices.EqualFunc(a, b, func(a, b []pebble.SSTableInfo) bool {
+		return slices.EqualFunc(a, b, func(a, b pebble.SSTableInfo) bool { return a.FileNum == b.FileNum })
+	})
+}
+
+// arrangeRuns relies on Pebble's order: level 0 from oldest to newest, and the others by key.
+func (r *Reader) arrangeRuns(levels [][]pebble.SSTableInfo) (runs []sortedRun) {
+	for _, info := range slices.Backward(levels[0]) {
+		added, runIndex := r.attachTable(info), len(runs)
+		for runIndex > 0 && !runs[runIndex-1].overlaps(added) {
+			runIndex--
+		}
+		if runIndex == len(runs) {
+			runs = append(runs, nil)
+		}
+		runs[runIndex] = slices.Insert(runs[runIndex], runs[runIndex].findFirstAbove(added.smallest), added)
+	}
+	for _, level := range levels[1:] {
+		var run sortedRun
+		for _, info := range level {
+			run = append(run, r.attachTable(info))
+		}
+		if len(run) > 0 {
+			runs = append(runs, run)
+		}
+	}
+	return runs
+}
+
+func (r *Reader) attachTable(info pebble.SSTableInfo) table {
+	number := uint64(info.BackingSSTNum)
+	file := r.files[number]
+	if file == nil {
+		file = &tableFile{reader: r, number: number}
+		r.files[number] = file
+	}
+	file.tableCount++
+	limit := info.Largest.UserKey
+	if !info.Largest.IsExclusiveSentinel() {
+		limit = slices.Concat(limit, []byte{0})
+	}
+	return table{smallest: info.Smallest.UserKey, limit: limit, file: file}
+}
+
+// detachFiles returns the files that only v has used. It requires r.mutex.
+func (r *Reader) detachFiles(v *version) (unused []*tableFile) {
+	for _, run := range v.runs {
+		for _, detached := range run {
+			if detached.file.tableCount--; detached.file.tableCount == 0 {
+				delete(r.files, detached.file.number)
+				unused = append(unused, detached.file)
+			}
+		}
+	}
+	return unused
+}
