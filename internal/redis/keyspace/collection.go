@@ -104,5 +104,22 @@ func (c *collection) replacePayloadRange(start, end int, elements ...[]byte) {
 
 // fitsPacked reports whether the collection may stay packed after growing by addedBytes.
 func (c *collection) fitsPacked(addedBytes int) bool {
-	return len(c.Payload)+addedBytes <= maxPackedBytes
+	payloadBytes := len(c.Payload) + addedBytes
+	if payloadBytes <= maxHotPackedBytes {
+		return true
+	}
+	t := c.transaction
+	return payloadBytes <= maxPackedBytes && c.Count <= maxPackedElements && c.valueType != TypeList &&
+		!t.Txn.HasUnappliedWrite(t.encodeRecordKey(&c.Record))
+}
+
+// isVersionNew reports whether all members are among the transaction's own writes.
+func (c *collection) isVersionNew() bool { return c.Version == c.transaction.changes.lastVersion }
+
+// getMember returns the value of a storage key of a large collection.
+func (c *collection) getMember(storageKey []byte) ([]byte, bool) {
+	if c.isVersionNew() {
+		return c.transaction.Txn.GetOwnWrite(storageKey)
+	}
+	return c.transaction.Txn.Get(storageKey)
 }

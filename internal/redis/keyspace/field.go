@@ -56,7 +56,7 @@ const (
 // on, by reading them from the disk together.
 func (c *collection) LoadNames(arguments [][]byte, stride int) {
 	nameCount := min((len(arguments)+stride-1)/stride, maxLoadedNames)
-	if nameCount < minLoadedNames || c.IsPacked() {
+	if nameCount < minLoadedNames || c.IsPacked() || c.isVersionNew() {
 		return
 	}
 	keys, byteCount := make([][]byte, nameCount), 0

@@ -39,7 +39,7 @@ func (t *MemberMap) Find(name []byte) Field {
 	field := Field{Name: name}
 	if !t.IsPacked() {
 		var storedValue []byte
-		if storedValue, field.Exists = t.transaction.Txn.Get(t.encodeFieldKey(name)); field.Exists {
+		if storedValue, field.Exists = t.getMember(t.encodeFieldKey(name)); field.Exists {
 			field.Value, field.ExpireAtMillis = decodeFieldValue(storedValue)
 		}
 		return field

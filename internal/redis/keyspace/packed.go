@@ -2,9 +2,15 @@ package keyspace
 
 import "encoding/binary"
 
-// maxPackedBytes bounds the payload of a packed hash, set or list. Every write
-// replicates the whole payload, so the bound is far below Valkey's.
-const maxPackedBytes = 1024
+// A packed value is read with one lookup, but every write replicates all of it. See
+// journal/stored-layout.md.
+const (
+	// maxHotPackedBytes bounds a list, and a value that is written again before its last write has applied.
+	maxHotPackedBytes = 1 << 10
+	// maxPackedBytes and maxPackedElements bound any other hash, set or sorted set.
+	maxPackedBytes    = 4 << 10
+	maxPackedElements = 128
+)
 
 // appendPacked appends one length-prefixed element.
 func appendPacked(dst, element []byte) []byte {

@@ -90,7 +90,7 @@ func (s *SortedSet) FindScore(member []byte) (score float64, found bool) {
 	if s.IsPacked() {
 		return ranktree.Leaf(s.Payload).FindScore(member)
 	}
-	storedScore, found := s.transaction.Txn.Get(s.encodeMemberKey(member))
+	storedScore, found := s.getMember(s.encodeMemberKey(member))
 	if !found {
 		return 0, false
 	}
@@ -147,6 +147,9 @@ func (s *SortedSet) Insert(entry ranktree.Entry) {
 
 // ChangeScore moves a present entry to score. A large set keeps its key record.
 func (s *SortedSet) ChangeScore(entry ranktree.Entry, score float64) {
+	if s.IsPacked() && !s.fitsPacked(0) {
+		s.switchToTree()
+	}
 	s.removeFromIndex(entry)
 	s.storeEntry(ranktree.Entry{Score: score, Member: entry.Member})
 	s.transaction.MarkModified(s.Key)
