@@ -1,0 +1,137 @@
+package deviceread
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	testFileBytes = 1 << 40
+	blockBytes    = 4 << 10
+)
+
+// zeroFile has no contents.
+type zeroFile struct{ vfs.File }
+
+func (zeroFile) ReadAt(data []byte, _ int64) (int, error) { return len(data), nil }
+
+// simulatedDevice starts one read in each serviceTime, and completes it minLatency later.
+type simulatedDevice struct {
+	serviceTime, minLatency time.Duration
+
+	mutex       sync.Mutex
+	busyUntil   time.Time
+	cachedPages map[int64]bool
+}
+
+func (d *simulatedDevice) contains(offset, length int64) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for page := offset / blockBytes; page*blockBytes < offset+length; page++ {
+		if !d.cachedPages[page] {
+			return false
+		}
+	}
+	return true
+}
+
+func (d *simulatedDevice) load(offset, length int64) time.Duration {
+	latency := d.enqueueRequest()
+	time.Sleep(latency)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for page := offset / blockBytes; page*blockBytes < offset+length; page++ {
+		d.cachedPages[page] = true
+	}
+	return latency
+}
+
+func (d *simulatedDevice) enqueueRequest() (latency time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.busyUntil = time.Now().Add(max(time.Until(d.busyUntil), 0) + d.serviceTime)
+	return time.Until(d.busyUntil) + d.minLatency
+}
+
+func newSimulatedFile(serviceTime, minLatency time.Duration) (*file, *simulatedDevice) {
+	device := &simulatedDevice{serviceTime: serviceTime, minLatency: minLatency, cachedPages: map[int64]bool{}}
+	return NewLimiter().newFile(zeroFile{}, device, testFileBytes), device
+}
+
+// startReaders issues scattered point reads and read-ahead from 200 goroutines.
+func startReaders(f *file, readsPerReader int64) (readers *sync.WaitGroup) {
+	readers = &sync.WaitGroup{}
+	for reader := range int64(200) {
+		readers.Go(func() {
+			for index := range readsPerReader {
+				if offset := (1 + reader*readsPerReader + index) << 20; reader%4 == 0 {
+					_ = f.Prefetch(offset, maxRequestBytes)
+				} else {
+					_, _ = f.ReadAt(make([]byte, blockBytes), offset)
+				}
+			}
+		})
+	}
+	return readers
+}
+
+func TestSaturatedDeviceDelaysNeitherLogNorCachedReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, device := newSimulatedFile(time.Second/3000, 0)
+		device.cachedPages[0] = true
+		defer startReaders(f, 10).Wait()
+		for time.Sleep(200 * time.Millisecond); f.limiter.GetStats().ReadCount < 1800; time.Sleep(10 * time.Millisecond) {
+			require.Less(t, device.enqueueRequest(), 2*targetLatency, "latency of a write")
+			start := time.Now()
+			_, _ = f.ReadAt(make([]byte, blockBytes), 0)
+			require.Zero(t, time.Since(start))
+		}
+	})
+}
+
+func TestDepthGrowsOnParallelDevice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := newSimulatedFile(time.Microsecond, time.Millisecond)
+		startReaders(f, 15).Wait()
+		require.Equal(t, maxDepth, f.limiter.GetStats().Depth)
+	})
+}
+
+func TestOnlyAdjacentMissesAreWidened(t *testing.T) {
+	f, _ := newSimulatedFile(0, 0)
+	const blockCount = 40
+	for index := range int64(blockCount) {
+		_, _ = f.ReadAt(make([]byte, blockBytes), (1+index)<<20)
+	}
+	require.Equal(t, Stats{ReadCount: blockCount, ReadBytes: blockCount * blockBytes, Depth: initialDepth}, f.limiter.GetStats())
+	for index := range int64(blockCount) {
+		_, _ = f.ReadAt(make([]byte, blockBytes), 1<<30+index*17%blockCount*blockBytes)
+	}
+	require.LessOrEqual(t, f.limiter.GetStats().ReadCount, uint64(blockCount+4))
+}
+
+func TestWrappedFileReturnsContents(t *testing.T) {
+	path, expected := filepath.Join(t.TempDir(), "table"), bytes.Repeat([]byte("0123456"), 100_000)
+	require.NoError(t, os.WriteFile(path, expected, 0o600))
+	// The hole at the end is not in the page cache.
+	expected = append(expected, make([]byte, 3*maxRequestBytes+1)...)
+	require.NoError(t, os.Truncate(path, int64(len(expected))))
+	opened, err := vfs.Default.Open(path, vfs.RandomReadsOption)
+	require.NoError(t, err)
+	wrapped, err := NewLimiter().WrapFile(opened)
+	require.NoError(t, err)
+	defer wrapped.Close()
+	require.NoError(t, wrapped.Prefetch(int64(len(expected))-10, maxRequestBytes))
+	actual := make([]byte, len(expected))
+	_, err = wrapped.ReadAt(actual, 0)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual))
+}

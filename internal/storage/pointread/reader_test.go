@@ -1,0 +1,258 @@
+package pointread
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	testDirectory = "store"
+	keyCount      = 600
+)
+
+// fixture is a database with blocks so small that its tables have partitioned indexes.
+type fixture struct {
+	t           *testing.T
+	options     *pebble.Options
+	database    *pebble.DB
+	reader      *Reader
+	tableFormat sstable.TableFormat
+}
+
+func newFixture(t *testing.T, cacheBytes int64, maxOpenFiles int) *fixture {
+	f := &fixture{t: t, tableFormat: sstable.TableFormatPebblev4}
+	f.options = &pebble.Options{FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatValueSeparation, DisableAutomaticCompactions: true}
+	f.options.Levels[0] = pebble.LevelOptions{BlockSize: 256, IndexBlockSize: 128, FilterPolicy: bloom.FilterPolicy(10)}
+	f.options.TargetFileSizes[0] = 256
+	f.options.Experimental.EnableColumnarBlocks = func() bool { return false }
+	f.options.EnsureDefaults()
+	var err error
+	f.database, err = pebble.Open(testDirectory, f.options)
+	require.NoError(t, err)
+	f.reader = NewReader(Options{
+		FS: f.options.FS, Directory: testDirectory, ReaderOptions: f.options.MakeReaderOptions(), CacheBytes: cacheBytes, MaxOpenFiles: maxOpenFiles,
+	})
+	t.Cleanup(func() {
+		require.NoError(t, errors.Join(f.reader.Close(), f.database.Close()))
+		require.Zero(t, f.reader.GetStats().CacheBytes)
+		require.Zero(t, f.reader.openFileCount.Load())
+	})
+	return f
+}
+
+func makeKey(number int) []byte { return fmt.Appendf(nil, "key:%05d", number) }
+
+func (f *fixture) ingestTable(write func(*sstable.Writer) error) {
+	file, err := f.options.FS.Create("ingested", vfs.WriteCategoryUnspecified)
+	require.NoError(f.t, err)
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), f.options.MakeWriterOptions(0, f.tableFormat))
+	require.NoError(f.t, errors.Join(write(writer), writer.Close()))
+	require.NoError(f.t, f.database.Ingest(f.t.Context(), []string{"ingested"}))
+	f.reader.Invalidate()
+}
+
+// ingestValues sets every stride-th key from first on.
+func (f *fixture) ingestValues(first, stride int, value string) {
+	f.ingestTable(func(writer *sstable.Writer) (err error) {
+		for number := first; number < keyCount; number += stride {
+			err = errors.Join(err, writer.Set(makeKey(number), []byte(value)))
+		}
+		return err
+	})
+}
+
+func (f *fixture) compactRange(first, limit int) {
+	require.NoError(f.t, f.database.Compact(f.t.Context(), makeKey(first), makeKey(limit), false))
+}
+
+func (f *fixture) requireEqualToPebble() {
+	for number := range keyCount + 1 {
+		key := makeKey(number)
+		expected, isExpected, err := appendValueWithGet(f.database, nil, key)
+		require.NoError(f.t, err)
+		actual, isFound, err := f.reader.AppendValue(f.database, nil, key)
+		if err != nil || isFound != isExpected || string(actual) != string(expected) {
+			f.t.Fatalf("%s: got %q, %t, %v; expected %q, %t", key, actual, isFound, err, expected, isExpected)
+		}
+	}
+}
+
+func (f *fixture) changeRandomly(random *rand.Rand, step int) {
+	first := random.IntN(keyCount - 1)
+	limit := first + 1 + random.IntN(keyCount-first)
+	switch random.IntN(10) {
+	case 0:
+		f.compactRange(first, limit)
+	case 1:
+		require.NoError(f.t, f.database.Excise(f.t.Context(), pebble.KeyRange{Start: makeKey(first), End: makeKey(min(limit, first+50))}))
+		f.reader.Invalidate()
+	case 2:
+		// A snapshot makes the flush keep overwritten points and points under a range delete, with their sequence numbers.
+		require.NoError(f.t, f.database.Set(makeKey(first), []byte("hidden"), nil))
+		snapshot := f.database.NewSnapshot()
+		require.NoError(f.t, f.database.DeleteRange(makeKey(first), makeKey(first+5), nil))
+		require.NoError(f.t, errors.Join(f.database.Set(makeKey(first+1), []byte("newer"), nil), f.database.Flush(), snapshot.Close()))
+		f.reader.Invalidate()
+	default:
+		f.ingestTable(func(writer *sstable.Writer) (err error) {
+			if random.IntN(3) == 0 {
+				err = writer.DeleteRange(makeKey(first), makeKey(first+1+random.IntN(40)))
+			}
+			for number := first; number < limit; number += 1 + random.IntN(6) {
+				if random.IntN(5) == 0 {
+					err = errors.Join(err, writer.Delete(makeKey(number)))
+				} else {
+					err = errors.Join(err, writer.Set(makeKey(number), []byte(strings.Repeat(fmt.Sprint(step), random.IntN(20)))))
+				}
+			}
+			return err
+		})
+	}
+}
+
+func TestLookupsEqualPebbles(t *testing.T) {
+	for name, limits := range map[string]struct {
+		cacheBytes   int64
+		maxOpenFiles int
+		isExceeded   bool
+	}{"ample": {1 << 20, 1000, false}, "small cache": {4 << 10, 1000, true}, "few files": {1 << 20, 3, true}} {
+		t.Run(name, func(t *testing.T) {
+			f, random := newFixture(t, limits.cacheBytes, limits.maxOpenFiles), rand.New(rand.NewPCG(1, uint64(len(name))))
+			for step := range 80 {
+				if f.changeRandomly(random, step); step%3 == 0 {
+					require.NoError(t, f.reader.Refresh(f.database))
+				}
+				f.requireEqualToPebble()
+				require.LessOrEqual(t, f.reader.GetStats().CacheBytes, limits.cacheBytes*3/2)
+				require.LessOrEqual(t, f.reader.openFileCount.Load(), int64(limits.maxOpenFiles))
+			}
+			require.Equal(t, limits.isExceeded, f.reader.GetStats().Fallbacks > 0)
+		})
+	}
+}
+
+func TestPebbleServesColumnarTables(t *testing.T) {
+	f := newFixture(t, 1<<20, 100)
+	f.tableFormat = sstable.TableFormatPebblev6
+	f.ingestValues(0, 2, "columnar")
+	f.tableFormat = sstable.TableFormatPebblev4
+	f.ingestValues(0, 3, "rows")
+	f.requireEqualToPebble()
+	require.Positive(t, f.reader.GetStats().Fallbacks)
+}
+
+func TestLookupReadsOneBlockThroughManyLevels(t *testing.T) {
+	const levelCount = 8
+	f := newFixture(t, 1<<20, 100)
+	for level := range levelCount {
+		f.ingestValues(level, levelCount, "value")
+	}
+	f.requireEqualToPebble()
+	before := f.reader.GetStats().BlockReads
+	f.requireEqualToPebble()
+	require.LessOrEqual(t, f.reader.GetStats().BlockReads-before, uint64(keyCount*11/10))
+}
+
+func TestSuccessfulLookupsLoadNoFilter(t *testing.T) {
+	f := newFixture(t, 1<<20, 100)
+	f.ingestValues(0, 2, "value")
+	for _, isPresent := range []bool{true, false} {
+		for number := 0; number < keyCount/2; number += 2 {
+			key := makeKey(number)
+			if !isPresent {
+				key = makeKey(number + 1)
+			}
+			_, isFound, err := f.reader.AppendValue(f.database, nil, key)
+			require.NoError(t, err)
+			require.Equal(t, isPresent, isFound)
+		}
+		require.Equal(t, isPresent, f.reader.current.Load().runs[0][0].file.filter.getData() == nil)
+	}
+}
+
+func TestRefreshReleasesCompactedTables(t *testing.T) {
+	f := newFixture(t, 1<<20, 100)
+	f.ingestValues(0, 2, "old")
+	f.ingestValues(0, 3, "new")
+	f.requireEqualToPebble()
+	f.compactRange(0, keyCount)
+	f.requireEqualToPebble()
+	require.Positive(t, f.database.Metrics().Table.ZombieCount)
+	require.NoError(t, f.reader.Refresh(f.database))
+	require.Zero(t, f.database.Metrics().Table.ZombieCount)
+	require.Zero(t, f.reader.openFileCount.Load())
+}
+
+func TestConcurrentLookupsNeverSeeOlderTables(t *testing.T) {
+	f := newFixture(t, 16<<10, 100)
+	f.ingestValues(0, 1, "000")
+	var lastStep atomic.Int64
+	var isDone atomic.Bool
+	var readers sync.WaitGroup
+	for range 3 {
+		readers.Go(func() {
+			for !isDone.Load() {
+				floor := fmt.Sprintf("%03d", lastStep.Load())
+				value, _, err := f.reader.AppendValue(f.database, nil, makeKey(rand.IntN(keyCount)))
+				if err != nil || string(value) < floor {
+					t.Errorf("got %q, %v; expected at least %s", value, err, floor)
+					return
+				}
+			}
+		})
+	}
+	defer readers.Wait()
+	defer isDone.Store(true)
+	for step := int64(1); step <= 30; step++ {
+		f.ingestValues(0, 1, fmt.Sprintf("%03d", step))
+		if lastStep.Store(step); step%3 == 0 {
+			f.compactRange(0, keyCount)
+		}
+		require.NoError(t, f.reader.Refresh(f.database))
+	}
+}
+
+func TestFlippedBitNeverYieldsWrongValue(t *testing.T) {
+	errorCount := 0
+	for offset, size := int64(0), int64(1); offset < size; offset += 61 {
+		f := newFixture(t, 1<<20, 100)
+		f.ingestValues(0, 3, "value")
+		levels, err := f.database.SSTables()
+		require.NoError(t, err)
+		info := levels[len(levels)-1][0]
+		size = int64(info.Size)
+		// A copy, because Pebble reads its own file in the background.
+		f.reader.options.FS = vfs.NewMem()
+		path := f.options.FS.PathJoin(testDirectory, info.BackingSSTNum.String()+".sst")
+		require.NoError(t, errors.Join(f.reader.options.FS.MkdirAll(testDirectory, 0o755), vfs.CopyAcrossFS(f.options.FS, path, f.reader.options.FS, path)))
+		file, err := f.reader.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		var data [1]byte
+		_, readErr := file.ReadAt(data[:], offset)
+		data[0] ^= 4
+		_, writeErr := file.WriteAt(data[:], offset)
+		require.NoError(t, errors.Join(readErr, writeErr, file.Close()))
+		for number := range keyCount {
+			value, isFound, err := f.reader.AppendValue(f.database, nil, makeKey(number))
+			if err != nil {
+				require.True(t, pebble.IsCorruptionError(err), "offset %d: %v", offset, err)
+				errorCount++
+				break
+			}
+			require.True(t, isFound == (number%3 == 0) && isFound == (string(value) == "value"), "offset %d, key %d", offset, number)
+		}
+	}
+	require.Positive(t, errorCount)
+}
