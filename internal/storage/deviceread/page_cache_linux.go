@@ -3,6 +3,7 @@
 package deviceread
 
 import (
+	"errors"
 	"os"
 	"runtime"
 	"syscall"
@@ -37,7 +38,7 @@ func (c linuxPageCache) contains(offset, length int64) bool {
 		defer scratchPool.Put(scratch)
 		probe := scratch[:min(length, maxRequestBytes)]
 		readCount, err := unix.Preadv2(int(c.descriptor), [][]byte{probe}, offset, unix.RWF_NOWAIT)
-		return readCount == len(probe) || err == unix.EOPNOTSUPP //nolint:errorlint // An Errno is not wrapped.
+		return readCount == len(probe) || errors.Is(err, unix.EOPNOTSUPP)
 	}
 	var stat unix.Cachestat_t
 	err := unix.Cachestat(uint(c.descriptor), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &stat, 0)
