@@ -38,12 +38,17 @@ type Config struct {
 	MemoryBytes   int64
 	// DiskReserveBytes is the free space below which writes are refused, or zero for the default.
 	DiskReserveBytes int64
+	// ScriptTimeLimit is the run time after which a script is rolled back, or zero for the default.
+	ScriptTimeLimit time.Duration
 }
 
 // Run runs a node until ctx ends, and then hands over its leadership.
 func Run(ctx context.Context, config Config) error {
 	if config.MemoryBytes < minMemoryBytes {
 		return fmt.Errorf("the memory budget of %d bytes is below the minimum of %d", config.MemoryBytes, minMemoryBytes)
+	}
+	if config.ScriptTimeLimit < 0 {
+		return fmt.Errorf("the script time limit is %v, expected a positive duration", config.ScriptTimeLimit)
 	}
 	p, err := bindProcess(config.ProcessConfig, descriptors.GetQuota().NodePeerConnections)
 	if err != nil {
@@ -68,6 +73,7 @@ func Run(ctx context.Context, config Config) error {
 		process:          p,
 		memoryBytes:      config.MemoryBytes,
 		diskReserveBytes: config.DiskReserveBytes,
+		scriptTimeLimit:  config.ScriptTimeLimit,
 		controllers:      p.endpoint.NewGroup(config.Controllers),
 		view: topology.NewView(api.NodeIdentity{
 			PeerAddress: p.endpoint.GetAddress(), ClientAddress: config.Advertise, Machine: config.Machine, Zone: config.Zone,

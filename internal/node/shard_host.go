@@ -31,6 +31,7 @@ type shardHost struct {
 	clientMemory     *membudget.Budget
 	memoryBytes      int64
 	diskReserveBytes int64
+	scriptTimeLimit  time.Duration
 	view             *topology.View
 	controllers      *transport.Group
 	// current is nil on a spare.
@@ -64,7 +65,10 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		OnMarker:       hosted.inspection.ApplyMarker,
 		IsDiskFull:     func() bool { return hosted.GetReplica().IsDiskFull() },
 		ClientMemory:   h.clientMemory,
-		OnCommit:       hosted.recordCommit,
+
+		ScriptTimeLimit: h.scriptTimeLimit,
+
+		OnCommit: hosted.recordCommit,
 	})
 	hosted.mover = driver.New(driver.Config{
 		Shard:        hosted.Shard,

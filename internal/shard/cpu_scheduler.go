@@ -63,8 +63,8 @@ type cpuShare struct {
 	reportCount  int
 	hasProcessor bool
 	// turn is the mutex that keeps other readers of the tag out of the scheduler's queues, or nil.
-	turn         *sync.Mutex
-	waitDuration time.Duration
+	turn  *sync.Mutex
+	clock runClock
 }
 
 // ReportProgress implements storage.Scheduler.
@@ -89,18 +89,20 @@ func (x *execution) Yield() {
 	} else if share.reportCount < reportsPerSlice && !x.locks.isContended() {
 		return
 	}
-	start := time.Now()
+	share.clock.endInterval()
 	if share.turn == nil && len(x.locks.tags) > 0 {
 		share.turn = &x.locks.tags[0].turn
 		share.turn.Lock()
 	}
 	scheduler.acquire(share.reportCount >= longWorkReports)
 	share.hasProcessor = true
-	share.waitDuration += time.Since(start)
+	share.clock.startInterval()
 }
 
-// GetWaitDuration implements command.Host.
-func (x *execution) GetWaitDuration() time.Duration { return x.cpuShare.waitDuration }
+// GetRunDuration implements command.Host. The disk counts, because the tag is locked meanwhile.
+func (x *execution) GetRunDuration() time.Duration {
+	return x.cpuShare.clock.read() + x.txn.GetDiskWait()
+}
 
 // releaseProcessor precedes every wait for a lock or a commit.
 func (x *execution) releaseProcessor() {

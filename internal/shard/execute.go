@@ -178,6 +178,9 @@ func (s *Shard) tryExecute(c *command.Context, r *Request) Result {
 	result := x.runOnSlot(c, r)
 	if result.Status == Executed {
 		s.load.recordOperation(r, sampleStart)
+		if c.SweepAtMillis != 0 {
+			leader.expiryDebt.addKeys(len(c.ModifiedKeys))
+		}
 	}
 	return result
 }

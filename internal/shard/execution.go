@@ -43,7 +43,8 @@ func beginExecution(c *command.Context, leader *Leader) *execution {
 	}
 	x.leader, x.hasVisitedWithEffects, x.isScriptLoadHeld, x.cpuShare = leader, false, false, cpuShare{}
 	c.Reset()
-	c.Txn, c.Locks, c.MemoryBudget = nil, &x.lockSet, leader.shard.config.ClientMemory
+	config := &leader.shard.config
+	c.Txn, c.Locks, c.MemoryBudget, c.ScriptTimeLimit = nil, &x.lockSet, config.ClientMemory, config.ScriptTimeLimit
 	return x
 }
 

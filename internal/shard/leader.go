@@ -21,6 +21,7 @@ type Leader struct {
 	ended      <-chan struct{}
 	overlay    *storage.Overlay
 	committer  *committer
+	expiryDebt expiryDebt
 	scripts    scriptCache
 	// heldSlotCount counts the slots whose gate holds writes.
 	heldSlotCount atomic.Int32

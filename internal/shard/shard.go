@@ -43,6 +43,8 @@ type Config struct {
 	IsDiskFull func() bool
 	// ClientMemory, if set, bounds the memory of all running scripts and sorts.
 	ClientMemory *membudget.Budget
+	// ScriptTimeLimit replaces the default unless it is 0.
+	ScriptTimeLimit time.Duration
 }
 
 // Shard is one replica of a shard.

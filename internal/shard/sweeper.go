@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
@@ -12,20 +13,52 @@ import (
 const (
 	sweepInterval = 500 * time.Millisecond
 	// maxKeysPerSweep bounds the work on one slot before the next gets its turn.
-	maxKeysPerSweep = 64
-	// The sweeper commits and pauses for sweepPause after each sweepSlice of work.
+	maxKeysPerSweep = 256
+	// The sweeper commits after each sweepSlice of work, and pauses for sweepPause unless it is behind.
 	sweepSlice = time.Millisecond
 	sweepPause = 3 * time.Millisecond
+	// maxExpiryDebt is the number of keys with an expiry by which writers may outrun a sweeper that is
+	// behind. Each further write waits for it, for at most maxExpiryDelay.
+	maxExpiryDebt  = 20_000
+	maxExpiryDelay = 100 * time.Millisecond
 )
+
+// expiryDebt keeps expired keys from accumulating, whatever the write rate and the cost of a deletion.
+type expiryDebt struct {
+	// isBehind is set while the sweeper's last pass has left due keys.
+	isBehind atomic.Bool
+	keyCount atomic.Int64
+	reduced  signal
+}
+
+// addKeys follows a write that has indexed keyCount keys for expiry. The caller holds no lock.
+func (d *expiryDebt) addKeys(keyCount int) {
+	if d.isBehind.Load() && d.keyCount.Add(int64(keyCount)) > maxExpiryDebt {
+		d.reduced.waitUntil(time.Now().Add(maxExpiryDelay), func() bool { return d.keyCount.Load() <= maxExpiryDebt })
+	}
+}
+
+// removeKeys credits half of the deleted keys, so that a backlog shrinks under full load.
+func (d *expiryDebt) removeKeys(keyCount int) {
+	if debt := d.keyCount.Load(); debt > 0 {
+		d.keyCount.Add(-min(debt, int64(keyCount+1)/2))
+		d.reduced.broadcast()
+	}
+}
+
+func (d *expiryDebt) setBehind(isBehind bool) {
+	if d.isBehind.Swap(isBehind) && !isBehind {
+		d.keyCount.Store(0)
+		d.reduced.broadcast()
+	}
+}
 
 // runSweeper deletes expired keys and the data of deleted collections until the leader term ends.
 func (l *Leader) runSweeper() {
 	s := newSweeper(l)
 	for delay := sweepInterval; l.sleep(delay); {
-		delay = sweepInterval
-		if s.sweepDueSlots() {
-			delay = sweepPause
-		}
+		delay = s.sweepDueSlots()
+		l.expiryDebt.setBehind(delay == 0)
 	}
 }
 
@@ -35,19 +68,20 @@ func (l *Leader) sleep(duration time.Duration) bool {
 	case <-l.ended:
 		return false
 	case <-time.After(duration):
-		return true
+		return !l.hasEnded()
 	}
 }
 
 // sweeper runs the steps of a keyspace.Sweeper as transactions.
 type sweeper struct {
 	*keyspace.Sweeper
-	leader     *Leader
-	context    command.Context
-	request    Request
-	step       func()
-	lastWrite  CommitFuture
-	writeCount int
+	leader         *Leader
+	context        command.Context
+	request        Request
+	step           func()
+	lastWrite      CommitFuture
+	submittedWrite CommitFuture
+	hasWritten     bool
 }
 
 func newSweeper(l *Leader) *sweeper {
@@ -67,30 +101,45 @@ func (s *sweeper) runStep(key []byte, step func()) (isCommitted bool) {
 	result := x.runOnSlot(&s.context, &s.request)
 	if result.CommitFuture.hasEffects {
 		s.lastWrite = result.CommitFuture
-		s.writeCount++
+		s.hasWritten = true
 	}
 	return result.Status == Executed && result.Err == nil
 }
 
-// sweepDueSlots sweeps each due slot once, and reports whether one of them has more work due.
-func (s *sweeper) sweepDueSlots() (hasMoreWork bool) {
-	l, sliceStart := s.leader, time.Now()
+// sweepDueSlots sweeps each due slot once, and returns the delay of the next pass: 0 if due keys are
+// left, or the pass has taken longer than sweepInterval.
+func (s *sweeper) sweepDueSlots() time.Duration {
+	l, sliceStart, delay := s.leader, time.Now(), sweepInterval
 	nowMillis := clock.ToUnixMillis(sliceStart)
 	for id := range l.shard.slots.Load().owned.All() {
 		counters := &l.slots[id].counters
 		if !counters.IsSweepDue(nowMillis) {
 			continue
 		}
-		s.request.Slot, s.writeCount = id, 0
+		s.request.Slot, s.hasWritten = id, false
 		s.Sweep(counters, maxKeysPerSweep)
-		hasMoreWork = hasMoreWork || s.writeCount > 0 && counters.IsSweepDue(s.context.NowMillis)
+		l.expiryDebt.removeKeys(s.ExpiredCount)
+		if s.ExpiredCount > 0 && (counters.IsSweepDue(nowMillis) || s.context.NowMillis-nowMillis > sweepInterval.Milliseconds()) {
+			delay = 0
+		} else if s.hasWritten && counters.IsSweepDue(s.context.NowMillis) {
+			delay = min(delay, sweepPause)
+		}
 		if time.Since(sliceStart) > sweepSlice {
-			if s.lastWrite.Wait(); !l.sleep(sweepPause) {
-				return false
+			if s.commitSlice(); l.hasEnded() || delay > 0 && !l.expiryDebt.isBehind.Load() && !l.sleep(sweepPause) {
+				break
 			}
 			sliceStart = time.Now()
 		}
 	}
-	s.lastWrite.Wait()
-	return hasMoreWork
+	s.commitSlice()
+	return delay
+}
+
+// commitSlice starts the commit of the deletions so far, and waits for that of the slice before.
+func (s *sweeper) commitSlice() {
+	if s.lastWrite != s.submittedWrite {
+		s.lastWrite.Submit()
+	}
+	s.submittedWrite.Wait()
+	s.submittedWrite = s.lastWrite
 }

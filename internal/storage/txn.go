@@ -28,6 +28,7 @@ type Txn struct {
 	invalidationCount uint32 // of the slot at Begin
 	stepCount         int
 	diskWait          time.Duration
+	isUnwinding       bool
 	isAborted         bool
 	deferredKey       []byte // the key whose disk read aborted the Txn, or nil
 

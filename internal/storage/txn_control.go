@@ -21,26 +21,40 @@ type Scheduler interface {
 	ShouldDeferDiskRead() bool
 }
 
+// interruption is the panic value with which a Txn unwinds to Run.
+type interruption struct{ err error }
+
 // Run calls run, which uses t. It returns ErrAborted if the slot was invalidated, or a disk read was
 // deferred. A read of an aborted Txn unwinds to Run instead of returning, so run needs no error path
 // for it and never sees a mix of two states.
 func (t *Txn) Run(run func() error) (err error) {
 	defer func() {
-		if !t.isAborted {
-			return
+		if t.isUnwinding {
+			t.isUnwinding = false
+			failure := recover()
+			interrupted, isInterruption := failure.(interruption)
+			if !isInterruption {
+				panic(failure)
+			}
+			err = interrupted.err
 		}
-		if failure := recover(); failure != nil && failure != ErrAborted { //nolint:errorlint // A panic value is not wrapped.
-			panic(failure)
+		if t.isAborted {
+			err = ErrAborted
 		}
-		err = ErrAborted
 	}()
 	return run()
+}
+
+// Interrupt unwinds to the innermost Run, which returns err. The Txn stays usable.
+func (t *Txn) Interrupt(err error) {
+	t.isUnwinding = true
+	panic(interruption{err})
 }
 
 // Abort unwinds to Run.
 func (t *Txn) Abort() {
 	t.isAborted = true
-	panic(ErrAborted)
+	t.Interrupt(ErrAborted)
 }
 
 // IsAborted reports whether Abort was called, or Overlay.Invalidate for the slot, since Begin.
@@ -62,7 +76,13 @@ func (t *Txn) finishRead() {
 	if t.IsAborted() {
 		t.Abort()
 	}
-	if t.stepCount++; t.stepCount >= stepsPerProgressReport && t.Scheduler != nil {
+	t.CountSteps(1)
+}
+
+// CountSteps accounts for work that takes as long as stepCount reads of cached keys. It may block
+// or unwind to Run, like a read.
+func (t *Txn) CountSteps(stepCount int) {
+	if t.stepCount += stepCount; t.stepCount >= stepsPerProgressReport && t.Scheduler != nil {
 		t.stepCount = 0
 		t.Scheduler.ReportProgress()
 	}

@@ -9,6 +9,9 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 )
 
+// stepsPerChunk is the work on one chunk of a string, which costs no read if it is all zeros.
+const stepsPerChunk = 4
+
 func init() {
 	const inRange = "O(N) in the length of the range"
 	RegisterGroup("bitmap",
@@ -155,6 +158,7 @@ func (c *Context) visitBitRange(record *keyspace.Record, firstBit, limitBit int6
 	}
 	parts := keyspace.NewStringReader(record, firstByte, lastByte-firstByte+1)
 	for offset := firstByte; parts.Next(c.Txn); offset += int64(len(parts.GetPart())) {
+		c.CountSteps(stepsPerChunk)
 		part := parts.GetPart()
 		last := int64(len(part) - 1)
 		if !visitEdge(offset, part[0]) || last > 0 && (!visit(offset+1, part[1:last]) || !visitEdge(offset+last, part[last])) {
@@ -290,6 +294,7 @@ func runBitOp(c *Context) error {
 			combine(result, result)
 		}
 		for index := 1; index < len(sources); index++ {
+			c.CountSteps(stepsPerChunk)
 			sources[index].ReadChunk(c.Txn, operand[:len(result)])
 			combine(result, operand[:len(result)])
 		}

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
@@ -22,7 +23,6 @@ type Host interface {
 	// run more than once for a slot, and accept follows the run that counts. It is for ScopeShard commands.
 	VisitSlots(c *Context, first slot.ID, visit func(slot.ID) error, accept func(slot.ID) (more bool)) error
 
-	// A loop that does not read c.Txn calls Yield about every 250 µs, and fails once IsAborted.
 	script.Scheduler
 
 	// These methods access the replicated scripts. A script of StoreScript stays until FlushScripts.
@@ -50,6 +50,8 @@ type Context struct {
 	Args  [][]byte
 	Reply *resp.Writer
 	Host  Host
+	// ScriptTimeLimit replaces the default unless it is 0.
+	ScriptTimeLimit time.Duration
 	// IsNested is set inside MULTI or a script, where a command can neither
 	// block, commit a part nor stream its reply.
 	IsNested bool
@@ -94,6 +96,10 @@ func (c *Context) listDeclaredKeys() [][]byte {
 	command, _ := Lookup(args) // The command is running, so it exists.
 	return command.AppendKeys(nil, args)
 }
+
+// CountSteps is called by each loop that can run long without reading c.Txn, with its work in units
+// of about 200 ns. It lets other commands run, and does not return if the transaction has to end.
+func (c *Context) CountSteps(stepCount int) { c.Txn.CountSteps(stepCount) }
 
 // CountKeys returns the number of keys in the slot of c.Txn.
 func CountKeys(c *Context) int64 { return c.CountKeys() }

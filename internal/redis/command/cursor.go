@@ -85,8 +85,11 @@ func (o *ScanOptions) setPattern(pattern []byte) {
 
 // Matches applies the MATCH option. As in Valkey, the empty name matches only
 // the patterns "" and "*".
-func (o *ScanOptions) Matches(name []byte) bool {
-	return !o.hasPattern || MatchGlob(o.pattern, name) && (len(name) > 0 || len(o.pattern) == 0)
+func (o *ScanOptions) Matches(c *Context, name []byte) bool {
+	if o.hasPattern {
+		c.CountSteps((len(o.pattern) + len(name)) / patternBytesPerStep)
+	}
+	return !o.hasPattern || matchGlob(o.pattern, name, c.CountSteps) && (len(name) > 0 || len(o.pattern) == 0)
 }
 
 // ScanPage collects the elements of one reply of the SCAN family.

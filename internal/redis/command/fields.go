@@ -204,7 +204,7 @@ func newMemberMapScanHandler(valueType keyspace.Type) func(*Context) error {
 		}
 		var page ScanPage
 		cursor = memberMap.Scan(cursor, options.Count, func(name, value []byte) {
-			if !options.Matches(name) {
+			if !options.Matches(c, name) {
 				return
 			}
 			if page.Add(name); valueType == keyspace.TypeHash && !options.OmitsValues {

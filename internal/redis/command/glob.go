@@ -6,36 +6,57 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
+const specialCharacters = `*?[\`
+
 // hasFixedTag reports whether every key that matches pattern has the pattern's
 // own hash tag, which holds if no wildcard precedes the end of that tag.
 func hasFixedTag(pattern []byte) bool {
 	if tag := slot.FindHashTag(pattern); len(tag) < len(pattern) {
 		pattern = pattern[:bytes.IndexByte(pattern, '{')+1+len(tag)]
 	}
-	return !bytes.ContainsAny(pattern, `*?[\`)
+	return !bytes.ContainsAny(pattern, specialCharacters)
 }
 
+// patternBytesPerStep converts the work of matching to the steps of Context.CountSteps.
+const patternBytesPerStep = 64
+
 // MatchGlob reports whether text matches a pattern in the syntax of KEYS:
-// *, ?, [set], [^set], [a-z] and backslash escapes. It backtracks only to the
-// last star, so its time is O(len(pattern) * len(text)).
-func MatchGlob(pattern, text []byte) bool {
-	var patternAfterStar, textAtStar []byte
-	hasStar := false
+// *, ?, [set], [^set], [a-z] and backslash escapes.
+func MatchGlob(pattern, text []byte) bool { return matchGlob(pattern, text, func(int) {}) }
+
+// matchGlob backtracks only to the last star, and searches for the literal text after it. So it takes
+// O(len(pattern) * len(text)) only if that text occurs often and the rest fails late.
+func matchGlob(pattern, text []byte, countSteps func(int)) bool {
+	var patternAfterStar, literal, textAtStar []byte
+	hasStar, workBytes := false, 0
 	for len(text) > 0 {
-		if len(pattern) > 0 && pattern[0] == '*' {
-			pattern = pattern[1:]
-			patternAfterStar, textAtStar, hasStar = pattern, text, true
-			continue
+		if workBytes >= 16*patternBytesPerStep {
+			countSteps(workBytes / patternBytesPerStep)
+			workBytes = 0
 		}
-		if rest, isMatch := matchCharacter(pattern, text[0]); isMatch {
+		if len(pattern) > 0 && pattern[0] == '*' {
+			patternAfterStar, textAtStar, hasStar = bytes.TrimLeft(pattern, "*"), text, true
+			literalLength := bytes.IndexAny(patternAfterStar, specialCharacters)
+			if literalLength < 0 {
+				return bytes.HasSuffix(text, patternAfterStar)
+			}
+			literal = patternAfterStar[:literalLength]
+		} else if rest, isMatch := matchCharacter(pattern, text[0]); isMatch {
+			workBytes += len(pattern) - len(rest)
 			pattern, text = rest, text[1:]
 			continue
-		}
-		if !hasStar {
+		} else if hasStar {
+			workBytes += len(pattern) - len(rest)
+			textAtStar = textAtStar[1:]
+		} else {
 			return false
 		}
-		textAtStar = textAtStar[1:]
-		pattern, text = patternAfterStar, textAtStar
+		offset := bytes.Index(textAtStar, literal)
+		if offset < 0 {
+			return false
+		}
+		textAtStar, workBytes = textAtStar[offset:], workBytes+1+len(literal)
+		pattern, text = patternAfterStar[len(literal):], textAtStar[len(literal):]
 	}
 	for len(pattern) > 0 && pattern[0] == '*' {
 		pattern = pattern[1:]

@@ -51,7 +51,7 @@ func runLCS(c *Context) error {
 		return Error("ERR Insufficient memory, transient memory for LCS exceeds proto-max-bulk-len")
 	}
 	firstValue := c.ReadStringRange(&first, 0, first.Count)
-	matches, length := findCommonRuns(firstValue, c.ReadStringRange(&second, 0, second.Count))
+	matches, length := c.findCommonRuns(firstValue, c.ReadStringRange(&second, 0, second.Count))
 	switch {
 	case options.repliesWithLength:
 		c.Reply.WriteInt(int64(length))
@@ -67,17 +67,20 @@ func runLCS(c *Context) error {
 	return nil
 }
 
+const lcsCellsPerStep = 128
+
 // commonRun is a part of the subsequence that is contiguous in both strings.
 type commonRun struct{ firstStart, secondStart, length int }
 
 // findCommonRuns returns a longest common subsequence, last run first. Among
 // several it chooses the one that Valkey does.
-func findCommonRuns(first, second []byte) (runs []commonRun, length int) {
+func (c *Context) findCommonRuns(first, second []byte) (runs []commonRun, length int) {
 	// skipsFirst has a bit for each pair of prefixes: whether dropping the last
 	// byte of first leaves a longer subsequence than dropping that of second.
 	skipsFirst := make([]uint64, (len(first)*len(second)+63)/64)
 	lengths := make([]uint16, len(second)) // maxLCSCells bounds the shorter string to 11,585 bytes
 	for row, firstByte := range first {
+		c.CountSteps(1 + len(second)/lcsCellsPerStep)
 		var diagonal, left uint16
 		for column, secondByte := range second {
 			above := lengths[column]

@@ -32,7 +32,11 @@ func (c *Context) WriteElements(writeNext ElementWriter, versions ...uint64) err
 // copies the range's recent writes, so it should be narrow.
 func (c *Context) writeElementsWithin(writeNext ElementWriter, getBounds func() (lower, upper []byte)) error {
 	canStream := !c.IsNested && c.onceArgs == nil
-	for !writePart(writeNext, c.Txn, c.Reply, firstPartBytes) {
+	writeAndCount := func(reader storage.Reader, w *resp.Writer) bool {
+		c.CountSteps(1)
+		return writeNext(reader, w)
+	}
+	for !writePart(writeAndCount, c.Txn, c.Reply, firstPartBytes) {
 		if canStream {
 			c.Reply.WriteStream(&elementStream{view: c.Txn.Freeze(getBounds()), writeNext: writeNext})
 			return nil

@@ -1,10 +1,13 @@
 package command
 
 import (
+	"cmp"
 	"sync"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/redis/script"
+	"github.com/slotkv/slotkv/internal/storage"
 )
 
 const errNoScript = Error("NOSCRIPT No matching script.")
@@ -15,7 +18,7 @@ var compiledScripts script.Cache
 func init() {
 	const (
 		complexity = "That of the script"
-		evalNote   = "A runtime error rolls the script back. It may use only the slot of its keys, for 1 s and 64 MB."
+		evalNote   = "A runtime error rolls the script back. It may use only the slot of its keys, for 1 s by default and 64 MB."
 	)
 	keys := KeySpec{CountIndex: 2}
 	RegisterGroup("scripting",
@@ -33,6 +36,14 @@ func init() {
 				Handler: func(*Context) error { return Error("NOTBUSY No scripts in execution right now.") }},
 		}},
 	)
+}
+
+// Precompile compiles the large script of an EVAL command, so that running it compiles nothing under
+// a lock. It ignores other commands, and leaves errors to the run.
+func Precompile(command *Command, args [][]byte) {
+	if len(args) > 1 && len(args[1]) >= script.LargeBodyBytes && (command.Name == "eval" || command.Name == "eval_ro") {
+		_, _ = compiledScripts.Compile(args[1])
+	}
 }
 
 // findProgramByBody compiles a script and loads it until its eviction.
@@ -86,9 +97,15 @@ func newEvalHandler(findProgram func(*Context, []byte) (*script.Program, error),
 		}
 		host := scriptHostPool.Get().(*scriptHost)
 		*host = scriptHost{context: c, hasKeys: keyCount > 0, isReadOnly: isReadOnly || program.HasNoWritesFlag}
+		limits := script.DefaultLimits
+		limits.Timeout = cmp.Or(c.ScriptTimeLimit, limits.Timeout)
+		if c.Txn != nil {
+			host.deadline = c.Host.GetRunDuration() + limits.Timeout
+			host.Scheduler, c.Txn.Scheduler = c.Txn.Scheduler, host
+		}
 		defer host.release()
 		return script.Run(script.Invocation{
-			Program: program, Keys: values[:keyCount], Arguments: values[keyCount:], Host: host, Scheduler: c.Host, Limits: script.DefaultLimits,
+			Program: program, Keys: values[:keyCount], Arguments: values[keyCount:], Host: host, Scheduler: c.Host, Limits: limits,
 			MemoryBudget: c.MemoryBudget,
 		}, c.Reply)
 	}
@@ -98,13 +115,26 @@ func newEvalHandler(findProgram func(*Context, []byte) (*script.Program, error),
 type scriptHost struct {
 	context             *Context
 	hasKeys, isReadOnly bool
+	// Scheduler is that of the transaction. The host stands in for it, to end a command at the deadline.
+	storage.Scheduler
+	deadline time.Duration
 }
 
 var scriptHostPool = sync.Pool{New: func() any { return new(scriptHost) }}
 
 func (h *scriptHost) release() {
-	h.context = nil
+	if txn := h.context.Txn; txn != nil {
+		txn.Scheduler = h.Scheduler
+	}
+	*h = scriptHost{}
 	scriptHostPool.Put(h)
+}
+
+// ReportProgress implements storage.Scheduler.
+func (h *scriptHost) ReportProgress() {
+	if h.Scheduler.ReportProgress(); h.context.Host.GetRunDuration() > h.deadline {
+		h.context.Txn.Interrupt(script.ErrTimeLimit)
+	}
 }
 
 // CallCommand implements script.Host.
@@ -120,19 +150,23 @@ func (h *scriptHost) CallCommand(args [][]byte, reply *resp.Writer) error {
 	if c.Txn == nil {
 		return c.Run(command, args)
 	}
-	// An abort must not unwind through the interpreter.
-	return c.Txn.Run(func() error {
-		savepoint := c.CreateSavepoint()
-		err := c.Run(command, args)
-		if err != nil {
-			// The script may continue, and may have observed that keys expired.
-			c.RollbackTo(savepoint)
-			for _, key := range command.AppendKeys(nil, args) {
-				TouchKey(c, key)
-			}
+	savepoint := c.CreateSavepoint()
+	// An interruption must not unwind through the interpreter.
+	if err = c.Txn.Run(func() error { return c.Run(command, args) }); err == nil {
+		return nil
+	}
+	// The script may continue, and may have observed that keys expired. After an abort or at the
+	// deadline it ends instead.
+	c.RollbackTo(savepoint)
+	if touchErr := c.Txn.Run(func() error {
+		for _, key := range command.AppendKeys(nil, args) {
+			TouchKey(c, key)
 		}
-		return err
-	})
+		return nil
+	}); touchErr != nil {
+		c.RollbackTo(savepoint)
+	}
+	return err
 }
 
 func (h *scriptHost) admitCommand(args [][]byte) (*Command, error) {

@@ -63,7 +63,7 @@ func (c *Context) scanKeys(cursor uint64, options *ScanOptions, visit func(key [
 		accepted, position = accepted[:0], max(cursor, slotStart)-slotStart
 		if count > 0 {
 			position, keyCount = c.ScanKeys(position, min(limit-slotStart, keyspace.PositionLimit), count, func(key []byte, valueType keyspace.Type) {
-				if options.Matches(key) && (options.valueType == keyspace.TypeNone || options.valueType == valueType) {
+				if options.Matches(c, key) && (options.valueType == keyspace.TypeNone || options.valueType == valueType) {
 					accepted = append(accepted, bytes.Clone(key))
 				}
 			})

@@ -170,6 +170,7 @@ func (c *Context) makeSortItem(options *sortOptions, index int, element []byte) 
 // goes, so that LIMIT bounds its memory.
 func (c *Context) selectSorted(record *keyspace.Record, options *sortOptions, keptCount int) (items []sortItem, err error) {
 	compare := func(first, second sortItem) int {
+		c.CountSteps(1)
 		if options.isDescending {
 			first, second = second, first
 		}

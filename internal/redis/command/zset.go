@@ -253,7 +253,7 @@ func runZScan(c *Context) error {
 		return err
 	}
 	cursor = set.ScanByCursor(cursor, options.Count, func(entry ranktree.Entry) {
-		if !options.Matches(entry.Member) {
+		if !options.Matches(c, entry.Member) {
 			return
 		}
 		if page.Add(entry.Member); !options.OmitsValues {

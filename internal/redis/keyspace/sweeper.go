@@ -6,9 +6,15 @@ import (
 	"math"
 )
 
+// maxEntriesPerStep bounds the time for which the Sweeper locks a tag.
+const maxEntriesPerStep = 64
+
 // Sweeper deletes expired keys and runs pending cleanups. It finds them without a lock, and handles
-// each in a transaction of its own, which locks one tag. It is reusable.
+// them in transactions that each lock one tag. It is reusable.
 type Sweeper struct {
+	// ExpiredCount is the number of index entries and hash fields that the last Sweep has handled.
+	ExpiredCount int
+
 	transaction *Transaction
 	runStep     StepFunc
 	// listWork is s.findWork. A new leader sweeps every slot, and an empty one must not allocate.
@@ -38,7 +44,7 @@ func NewSweeper(t *Transaction, runStep StepFunc) *Sweeper {
 func (s *Sweeper) Sweep(counters *SlotCounters, maxKeys int) (nextMillis int64) {
 	// A transaction whose index entry the listing misses commits later, and lowers this again.
 	counters.sweepAtMillis.Store(math.MaxInt64)
-	s.maxKeys = maxKeys
+	s.maxKeys, s.ExpiredCount = maxKeys, 0
 	if !s.runStep(nil, s.listWork) {
 		counters.RequestSweep(0)
 		return s.transaction.NowMillis
@@ -103,18 +109,37 @@ func (s *Sweeper) runCleanups() (isDone bool) {
 
 // deleteDueEntries lowers s.nextMillis to the first entry that remains.
 func (s *Sweeper) deleteDueEntries() {
-	t, budget := s.transaction, s.maxKeys
-	for _, entry := range s.dueEntries {
-		deletedFieldCount, isKept := 0, true
-		if budget <= 0 || !s.runStep(entry[expiryKeyHeaderLength:], func() {
-			deletedFieldCount = t.sweepKey(entry, budget)
-			_, isKept = t.Txn.Get(entry)
-		}) || isKept {
-			s.nextMillis = getSweepTime(entry)
+	for entries := s.dueEntries; len(entries) > 0; {
+		var removedCount, expiredCount int
+		isCommitted := s.ExpiredCount < s.maxKeys && s.runStep(entries[0][expiryKeyHeaderLength:], func() {
+			removedCount, expiredCount = s.transaction.sweepEntriesOfTag(entries, s.maxKeys-s.ExpiredCount)
+		})
+		if isCommitted {
+			s.ExpiredCount += expiredCount
+		}
+		if !isCommitted || removedCount == 0 {
+			s.nextMillis = getSweepTime(entries[0])
 			return
 		}
-		budget -= 1 + deletedFieldCount
+		entries = entries[removedCount:]
 	}
+}
+
+// sweepEntriesOfTag handles the leading entries that share a tag, so that the sweeper waits for a busy
+// tag's lock less often than its writers do. It stops at an entry that remains in the index.
+func (t *Transaction) sweepEntriesOfTag(entries [][]byte, budget int) (removedCount, expiredCount int) {
+	tag := ComputeTag(entries[0][expiryKeyHeaderLength:])
+	for _, entry := range entries[:min(len(entries), maxEntriesPerStep)] {
+		if expiredCount >= budget || t.isCleanupLimitReached() || ComputeTag(entry[expiryKeyHeaderLength:]) != tag {
+			break
+		}
+		expiredCount += 1 + t.sweepKey(entry, budget-expiredCount)
+		if _, isKept := t.Txn.Get(entry); isKept {
+			break
+		}
+		removedCount++
+	}
+	return removedCount, expiredCount
 }
 
 func getSweepTime(indexKey []byte) int64 { return int64(binary.BigEndian.Uint64(indexKey[1:])) }

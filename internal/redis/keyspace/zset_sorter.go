@@ -76,7 +76,7 @@ func (s *EntrySorter) Add(entry ranktree.Entry) error {
 // visit may commit a part, and its error ends the visit.
 func (s *EntrySorter) Drain(visit func(ranktree.Entry) error) error {
 	if len(s.runs) == 0 {
-		slices.SortFunc(s.entries, ranktree.Compare)
+		s.sortEntries()
 		for _, entry := range s.entries {
 			if err := visit(entry); err != nil {
 				return err
@@ -98,12 +98,19 @@ func (s *EntrySorter) Drain(visit func(ranktree.Entry) error) error {
 	return nil
 }
 
+func (s *EntrySorter) sortEntries() {
+	slices.SortFunc(s.entries, func(first, second ranktree.Entry) int {
+		s.transaction.Txn.CountSteps(1)
+		return ranktree.Compare(first, second)
+	})
+}
+
 func (s *EntrySorter) storeRun() error {
 	t := s.transaction
 	if len(s.runs) == 0 {
 		s.multiEntryWrite = t.StartMultiEntryWrite(s.commitPart)
 	}
-	slices.SortFunc(s.entries, ranktree.Compare)
+	s.sortEntries()
 	firstChunk := s.chunkCount
 	var chunk []byte
 	for index, entry := range s.entries {

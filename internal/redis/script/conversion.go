@@ -92,7 +92,7 @@ func (e *replyEncoder) writeValue(value lua.LValue, depth int) {
 	if e.reply.Len() > e.maxLength {
 		e.in.failOnMemory()
 	}
-	if e.in.violation != nil {
+	if e.in.Done() != nil || e.in.violation != nil {
 		return
 	}
 	switch typed := value.(type) {
@@ -159,9 +159,16 @@ func (e *replyEncoder) writeVerbatim(fields *lua.LTable) (isValid bool) {
 	return true
 }
 
+// countPairs charges for the holes of the table too, which a traversal skips one by one.
+func (e *replyEncoder) countPairs(table *lua.LTable) int {
+	e.in.addSteps(len(readTableArray(table)) + len(readTableKeys(table)))
+	pairCount, _ := measureTable(table)
+	return pairCount
+}
+
 func (e *replyEncoder) writeAggregate(table *lua.LTable, depth int) {
 	if pairs, isMap := table.RawGetString("map").(*lua.LTable); isMap {
-		pairCount, _ := measureTable(pairs)
+		pairCount := e.countPairs(pairs)
 		e.reply.WriteMapHeader(pairCount)
 		forEachPair(pairs, func(key, value lua.LValue) {
 			e.writeValue(key, depth)
@@ -170,7 +177,7 @@ func (e *replyEncoder) writeAggregate(table *lua.LTable, depth int) {
 		return
 	}
 	if members, isSet := table.RawGetString("set").(*lua.LTable); isSet {
-		memberCount, _ := measureTable(members)
+		memberCount := e.countPairs(members)
 		e.reply.WriteSetHeader(memberCount)
 		forEachPair(members, func(member, _ lua.LValue) { e.writeValue(member, depth) })
 		return
@@ -179,6 +186,7 @@ func (e *replyEncoder) writeAggregate(table *lua.LTable, depth int) {
 	for table.RawGetInt(length+1) != lua.LNil {
 		length++
 	}
+	e.in.addSteps(length)
 	e.reply.WriteArrayHeader(length)
 	for index := range length {
 		e.writeValue(table.RawGetInt(index+1), depth)

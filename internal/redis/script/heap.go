@@ -2,6 +2,7 @@ package script
 
 import (
 	"reflect"
+	"sort"
 	"unsafe"
 
 	lua "github.com/yuin/gopher-lua"
@@ -15,6 +16,8 @@ const (
 	hashEntryBytes = 96
 	functionBytes  = 64
 	threadBytes    = 96 << 10
+	// frameBytes is the Go stack of a call that a metamethod or a library function has made.
+	frameBytes = 1 << 10
 	// Only strings above sharedStringBytes are counted once when shared.
 	sharedStringBytes = 64
 )
@@ -98,7 +101,11 @@ func (m *heapMeter) addContents(object lua.LValue) {
 			m.addValues(typed.Proto.Constants)
 		}
 	case *lua.LState:
-		m.byteCount += threadBytes
+		callDepth := sort.Search(maxCallDepth, func(level int) bool {
+			_, isActive := typed.GetStack(level)
+			return !isActive
+		})
+		m.byteCount += threadBytes + frameBytes*callDepth
 		m.addValues(readRegisters(typed))
 		// A coroutine that has not started holds its function only in its frame.
 		if frame, found := typed.GetStack(-1); found {

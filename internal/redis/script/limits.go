@@ -14,7 +14,7 @@ import (
 
 // Limits bound one run of a script. A script cannot catch their violation.
 type Limits struct {
-	// Timeout is wall-clock time, except for the waits of Scheduler.
+	// Timeout bounds Scheduler.GetRunDuration, or the wall-clock time without a Scheduler.
 	Timeout time.Duration
 	// MemoryBytes bounds the reachable Lua values, and separately the reply.
 	MemoryBytes int
@@ -44,9 +44,12 @@ type Scheduler interface {
 	Yield()
 	// IsAborted reports whether the result will be discarded.
 	IsAborted() bool
-	// GetWaitDuration returns the total time for which the request has waited for the CPU.
-	GetWaitDuration() time.Duration
+	// GetRunDuration reads a clock that stands while the request waits for the CPU.
+	GetRunDuration() time.Duration
 }
+
+// ErrTimeLimit is the error of a command that the Host has interrupted at Limits.Timeout.
+var ErrTimeLimit = errors.New("ERR the command was interrupted by the time limit of its script")
 
 var errAborted = errors.New("ERR the script was interrupted and rolled back")
 
@@ -67,25 +70,29 @@ var closedChannel = func() chan struct{} {
 type limiter struct {
 	context.Context
 
-	limits         Limits
-	measureHeap    func() int
-	scheduler      Scheduler // or nil
-	checkCount     int
-	earlierWait    time.Duration // the scheduler's waits before the script started
-	startTime      time.Time
-	remainingSteps int
-	reservedBytes  int    // since the last sample
-	allocationMark uint64 // process-wide allocation at the last measurement; 0 before the first sample
-	heapBytes      int    // the last measurement
-	memory         membudget.Reservation
-	violation      error
+	limits        Limits
+	measureHeap   func() int
+	scheduler     Scheduler // or nil
+	checkCount    int
+	startDuration time.Duration // GetRunDuration at the start
+	// outerPendingBytes is the size of the results that active library calls are building.
+	outerPendingBytes int
+	startTime         time.Time
+	remainingSteps    int
+	reservedBytes     int    // since the last sample
+	allocationMark    uint64 // process-wide allocation at the last measurement; 0 before the first sample
+	heapBytes         int    // the last measurement
+	memory            membudget.Reservation
+	violation         error
 }
 
 func (l *limiter) start(limits Limits, budget *membudget.Budget, scheduler Scheduler) {
 	if l.scheduler, l.checkCount = scheduler, 0; scheduler != nil {
-		l.earlierWait = scheduler.GetWaitDuration()
+		l.startDuration = scheduler.GetRunDuration()
+	} else {
+		l.startTime = time.Now()
 	}
-	l.limits, l.memory.Budget, l.startTime = limits, budget, time.Now()
+	l.limits, l.memory.Budget, l.outerPendingBytes = limits, budget, 0
 	l.remainingSteps, l.reservedBytes, l.allocationMark, l.violation = stepsPerCheck, 0, 0, nil
 }
 
@@ -94,8 +101,10 @@ func (l *limiter) Done() <-chan struct{} {
 	if l.remainingSteps--; l.remainingSteps > 0 {
 		return nil
 	}
+	l.checkCount += 1 - l.remainingSteps/stepsPerCheck
 	l.remainingSteps = stepsPerCheck
-	if l.checkCount++; l.checkCount%checksPerYield == 0 && l.scheduler != nil {
+	if l.checkCount >= checksPerYield && l.scheduler != nil {
+		l.checkCount = 0
 		l.scheduler.Yield()
 	}
 	if l.checkClock(); l.violation == nil {
@@ -118,6 +127,9 @@ func (l *limiter) countStep(state *lua.LState) {
 	}
 }
 
+// addSteps brings the next check forward, for work that cannot be interrupted.
+func (l *limiter) addSteps(stepCount int) { l.remainingSteps -= stepCount }
+
 // reserveBytes is called before allocating, or working through, byteCount bytes.
 func (l *limiter) reserveBytes(state *lua.LState, byteCount int) {
 	if l.accountBytes(byteCount, byteCount); l.violation != nil {
@@ -128,7 +140,7 @@ func (l *limiter) reserveBytes(state *lua.LState, byteCount int) {
 // checkPendingBytes limits a result under construction, which the heap
 // measurement cannot reach.
 func (l *limiter) checkPendingBytes(state *lua.LState, byteCount int) {
-	if byteCount > l.limits.MemoryBytes {
+	if byteCount+l.outerPendingBytes > l.limits.MemoryBytes {
 		l.failOnMemory()
 	}
 	l.countStep(state)
@@ -137,16 +149,20 @@ func (l *limiter) checkPendingBytes(state *lua.LState, byteCount int) {
 func (l *limiter) raiseViolation(state *lua.LState) { state.RaiseError("%s", l.violation) }
 
 func (l *limiter) checkClock() {
-	elapsed := time.Since(l.startTime)
-	if l.scheduler != nil {
-		if elapsed -= l.scheduler.GetWaitDuration() - l.earlierWait; l.scheduler.IsAborted() {
-			l.violation, l.remainingSteps = errAborted, 0
-		}
+	var elapsed time.Duration
+	if l.scheduler == nil {
+		elapsed = time.Since(l.startTime)
+	} else if elapsed = l.scheduler.GetRunDuration() - l.startDuration; l.scheduler.IsAborted() {
+		l.violation, l.remainingSteps = errAborted, 0
 	}
 	if l.violation == nil && elapsed > l.limits.Timeout {
-		l.violation = fmt.Errorf("ERR Script exceeded the time limit of %d ms and was rolled back", l.limits.Timeout.Milliseconds())
-		l.remainingSteps = 0
+		l.failOnTime()
 	}
+}
+
+func (l *limiter) failOnTime() {
+	l.violation = fmt.Errorf("ERR Script exceeded the time limit of %d ms and was rolled back", l.limits.Timeout.Milliseconds())
+	l.remainingSteps = 0
 }
 
 func (l *limiter) failOnMemory() {
@@ -171,7 +187,7 @@ func (l *limiter) accountBytes(estimatedBytes, pendingBytes int) {
 		return
 	}
 	l.allocationMark = allocatedBytes
-	l.recordHeapBytes(l.measureHeap() + pendingBytes)
+	l.recordHeapBytes(l.measureHeap() + pendingBytes + l.outerPendingBytes)
 }
 
 // computeUnmeasuredBytes returns how far the heap may grow until its next measurement.

@@ -10,6 +10,8 @@ const (
 	maxCaptureCount = 32
 	maxPatternDepth = 1000
 	noMatch         = -1
+	// classBytesPerStep bytes of a set or a back reference take as long as one instruction.
+	classBytesPerStep = 16
 
 	// Values of capture.end for captures without text.
 	openCapture     = -1
@@ -140,6 +142,7 @@ func (m *matcher) matchBackReference(offset, index int) int {
 		m.state.RaiseError("invalid capture index")
 	}
 	referenced := m.captures[index]
+	m.in.addSteps(max(referenced.end-referenced.start, 0) / classBytesPerStep)
 	if referenced.end == positionCapture || !strings.HasPrefix(m.text[offset:], m.text[referenced.start:referenced.end]) {
 		return noMatch
 	}
@@ -207,10 +210,12 @@ func (m *matcher) splitClass(pattern string) (class, rest string) {
 			m.state.RaiseError("malformed pattern (missing ']')")
 		}
 	}
+	m.in.addSteps(length / classBytesPerStep)
 	return pattern[:length], pattern[length:]
 }
 
 func (m *matcher) matchesClassAt(offset int, class string) bool {
+	m.in.addSteps(len(class) / classBytesPerStep)
 	return offset < len(m.text) && matchesClass(m.text[offset], class)
 }
 

@@ -20,6 +20,8 @@ import (
 const (
 	// MaxBodyBytes bounds the source of one script, and so its compile time.
 	MaxBodyBytes = 1 << 20
+	// LargeBodyBytes of source take about a millisecond to compile.
+	LargeBodyBytes = 4 << 10
 
 	chunkName = "user_script"
 
@@ -134,6 +136,8 @@ type Cache struct {
 	mutex     sync.RWMutex
 	programs  map[Digest]*Program
 	byteCount int
+	// largeCompilation bounds the processors and the memory that compilers use.
+	largeCompilation sync.Mutex
 }
 
 // Find returns the cached program with digest, or nil.
@@ -148,6 +152,13 @@ func (c *Cache) Compile(body []byte) (*Program, error) {
 	digest := ComputeDigest(body)
 	if program := c.Find(digest); program != nil {
 		return program, nil
+	}
+	if len(body) >= LargeBodyBytes {
+		c.largeCompilation.Lock()
+		defer c.largeCompilation.Unlock()
+		if program := c.Find(digest); program != nil {
+			return program, nil
+		}
 	}
 	program, err := Compile(body)
 	if err == nil {

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"errors"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
@@ -51,7 +52,9 @@ func (in *interpreter) callCommand(state *lua.LState, raisesErrors bool) int {
 		in.hostCallDepth++
 		err = in.host.CallCommand(in.commandArgs, &in.commandReply)
 		in.hostCallDepth--
-		in.checkClock()
+		if in.checkClock(); errors.Is(err, ErrTimeLimit) {
+			in.failOnTime()
+		}
 	}
 	if err == nil && isResultDiscarded(state) {
 		return 0

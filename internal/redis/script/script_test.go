@@ -170,6 +170,8 @@ func TestTimeLimitEndsEveryLoop(t *testing.T) {
 		"return xpcall(function() while true do end end, function() return 1 end)",
 		"return ('a'):rep(100):find(('a*'):rep(50) .. 'b')",
 		"while true do redis.pcall('fail') end",
+		"local s = {} s[100000] = 1 local e, r = {set = s}, {} for i = 1, 100000 do r[i] = e end return r",
+		"return ('a'):rep(100000):find('[' .. ('b'):rep(2000000) .. ']')",
 	} {
 		require.Contains(t, runSource(source, Limits{Timeout: 20 * time.Millisecond, MemoryBytes: 1 << 30}, resp.Protocol2), "-ERR Script exceeded the time limit", source)
 	}
@@ -188,6 +190,7 @@ func TestMemoryLimitCountsReachableValues(t *testing.T) {
 		"local t = {1} for i = 1, 60 do t = {t, t} end return t",
 		"local t = {1} for i = 1, 60 do t = {t, t} end return cjson.encode(t)",
 		"return (('x'):rep(1e5):gsub('.', ('%0'):rep(1000)))",
+		"local s = ('x'):rep(1e6) local function f(c) if c == 'a' then return s end string.gsub('ab', '.', f) end f('b')",
 	} {
 		require.Contains(t, runSource(source, generousLimits, resp.Protocol2), "-ERR Script exceeded the memory limit", source)
 	}

@@ -162,13 +162,21 @@ func (in *interpreter) replaceMatches(state *lua.LState) int {
 		maxCount = min(maxCount, 1)
 	}
 	var result []byte
-	copiedEnd, count := 0, 0
+	copiedEnd, count, outerBytes := 0, 0, in.outerPendingBytes
+	defer func() { in.outerPendingBytes = outerBytes }()
 	for offset := 0; count < maxCount; count++ {
 		start, end := m.search(offset, isAnchored)
 		if start == noMatch {
 			break
 		}
-		result = m.appendReplacement(append(result, m.text[copiedEnd:start]...), replacement, start, end)
+		result = append(result, m.text[copiedEnd:start]...)
+		if !lua.LVCanConvToString(replacement) {
+			// The replacement runs Lua code, which may call gsub again.
+			in.checkPendingBytes(state, len(result))
+			in.outerPendingBytes += len(result)
+		}
+		result = m.appendReplacement(result, replacement, start, end)
+		in.outerPendingBytes = outerBytes
 		in.checkPendingBytes(state, len(result))
 		copiedEnd, offset = end, max(end, start+1)
 	}

@@ -35,8 +35,11 @@ type Executor struct {
 	LastEffects storage.Effects
 	// MaxEffectBytes is the size of the largest entry so far.
 	MaxEffectBytes int
+	// ProgressReportCount counts the points at which a command has offered to yield.
+	ProgressReportCount int
 
 	t         testing.TB
+	startTime time.Time
 	overlay   *storage.Overlay
 	txn       storage.Txn
 	counters  keyspace.SlotCounters
@@ -47,7 +50,7 @@ type Executor struct {
 // NewExecutor returns an executor over an empty store.
 func NewExecutor(t testing.TB) *Executor {
 	e := &Executor{t: t, Store: storagetest.NewStore(t), usedSlots: map[slot.ID]struct{}{}, scripts: map[string][]byte{}}
-	e.overlay = e.Store.NewOverlay()
+	e.overlay, e.startTime, e.txn.Scheduler = e.Store.NewOverlay(), time.Now(), e
 	e.Context = &command.Context{Reply: &resp.Writer{Protocol: resp.Protocol2}, Host: e}
 	e.Context.NowMillis = StartMillis
 	return e
@@ -202,8 +205,14 @@ func (*Executor) Yield() {}
 // IsAborted implements command.Host.
 func (*Executor) IsAborted() bool { return false }
 
-// GetWaitDuration implements command.Host.
-func (*Executor) GetWaitDuration() time.Duration { return 0 }
+// GetRunDuration implements command.Host.
+func (e *Executor) GetRunDuration() time.Duration { return time.Since(e.startTime) }
+
+// ReportProgress implements storage.Scheduler.
+func (e *Executor) ReportProgress() { e.ProgressReportCount++ }
+
+// ShouldDeferDiskRead implements storage.Scheduler.
+func (*Executor) ShouldDeferDiskRead() bool { return false }
 
 // LookupScript implements command.Host.
 func (e *Executor) LookupScript(sha string) ([]byte, bool) {
