@@ -25,29 +25,29 @@ var reportMethods = []string{api.GetClusterStatus.Name(), api.ListMigrations.Nam
 
 func init() {
 	command.RegisterGroup("server", newContainer("slotkv",
-		newCommand("controller", 4, stateful, (*connection).handleControllerCall,
+		newCommand("controller", 4, stateful, handleControllerCall,
 			"Runs a method on the controller's leader, for the slotkv command line. All but the status reports require the operator role."),
-		newCommand("node", -4, command.Admin|stateful, (*connection).handleNodeCall, "Runs a method on this node, for the slotkv command line."),
+		newCommand("node", -4, command.Admin|stateful, handleNodeCall, "Runs a method on this node, for the slotkv command line."),
 	))
 }
 
 type adminCall func(ctx context.Context, method string, request []byte) ([]byte, error)
 
-func (c *connection) handleControllerCall(args [][]byte) error {
+func handleControllerCall(c *client, args [][]byte) error {
 	if c.role < auth.RoleOperator && !slices.Contains(reportMethods, string(args[2])) {
 		return c.newPermissionError("slotkv|controller")
 	}
-	return c.relayCall(c.server.config.Admin.CallController, controllerCallTimeout, args)
+	return relayCall(c, c.server.config.Admin.CallController, controllerCallTimeout, args)
 }
 
-func (c *connection) handleNodeCall(args [][]byte) error {
-	return c.relayCall(c.server.config.Admin.CallNode, nodeCallTimeout, args)
+func handleNodeCall(c *client, args [][]byte) error {
+	return relayCall(c, c.server.config.Admin.CallNode, nodeCallTimeout, args)
 }
 
-func (c *connection) relayCall(call adminCall, timeout time.Duration, args [][]byte) error {
+func relayCall(c *client, call adminCall, timeout time.Duration, args [][]byte) error {
 	// An HTTP request can outlive its call, and the argument does not. A request above the limit of one
 	// argument arrives in several.
-	response, err := c.callAdmin(call, timeout, string(args[2]), slices.Concat(args[3:]...))
+	response, err := callAdmin(c, call, timeout, string(args[2]), slices.Concat(args[3:]...))
 	if err != nil {
 		return command.Errorf("ERR %s", err)
 	}
@@ -56,8 +56,8 @@ func (c *connection) relayCall(call adminCall, timeout time.Duration, args [][]b
 }
 
 // callAdmin first sends the earlier replies, which must not wait for a slow method.
-func (c *connection) callAdmin(call adminCall, timeout time.Duration, method string, request []byte) ([]byte, error) {
-	c.flushReplies()
+func callAdmin(c *client, call adminCall, timeout time.Duration, method string, request []byte) ([]byte, error) {
+	c.replies.flush()
 	defer c.batch.markArrival()
 	ctx, cancel := context.WithTimeout(c.server.lifetime, timeout)
 	defer cancel()
@@ -65,10 +65,10 @@ func (c *connection) callAdmin(call adminCall, timeout time.Duration, method str
 }
 
 func callMethod[Request, Response any](
-	c *connection, call adminCall, timeout time.Duration, method transport.Method[Request, Response], request Request,
+	c *client, call adminCall, timeout time.Duration, method transport.Method[Request, Response], request Request,
 ) (Response, error) {
 	response, err := method.CallWith(request, func(encoded []byte) ([]byte, error) {
-		return c.callAdmin(call, timeout, method.Name(), encoded)
+		return callAdmin(c, call, timeout, method.Name(), encoded)
 	})
 	if err != nil {
 		return response, command.Errorf("ERR %s", err)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -25,16 +26,25 @@ const (
 // batch is the working memory of a connection between a read and the write of
 // its replies. Idle connections hold none.
 type batch struct {
-	// workspace is nil while the replies wait.
-	*workspace
+	// client is nil while the replies wait, and the rest of this group is then unused.
+	client        *client
+	args, keys    [][]byte
+	lookaheadArgs [maxLookaheadArguments][]byte
+	context       command.Context
+	request       shard.Request
+	// operation is what request.Run executes.
+	operation operation
+
 	output resp.Writer
 	// outputMemory accounts for large replies until they are sent.
 	outputMemory membudget.Reservation
 	pending      []pendingReply
-	publications []publication
+	callbacks    []outcomeCallback
+	// queuedEnd is the end of the last QUEUED reply, or zero.
+	queuedEnd resp.Mark
 	// diskWait is that of the last command, and decides whether the next ones are preloaded.
 	diskWait time.Duration
-	// hasNewRedirect is set when a slot joins the connection's redirectedSlots.
+	// hasNewRedirect is set when a slot joins redirectedSlots.
 	hasNewRedirect bool
 
 	// arrival starts the deadline of holds.
@@ -65,40 +75,19 @@ type route struct {
 	followsQueued bool
 }
 
-var batchPool = sync.Pool{New: func() any { return new(batch) }}
-
-// acquireBatch prepares the connection to execute commands.
-func (c *connection) acquireBatch() {
-	if c.batch == nil {
-		b := batchPool.Get().(*batch)
-		b.output.Protocol, b.outputMemory.Budget = c.protocol, &c.server.bufferBudget
-		c.batch = b
-		if len(c.input.getUnparsed()) > 0 {
-			b.markArrival()
-		}
-	}
-	if c.batch.workspace == nil {
-		c.batch.workspace = acquireWorkspace(c)
-	}
+// outcomeCallback learns whether the reply at pendingIndex is confirmed. Only the connection's
+// own goroutine reports a failure.
+type outcomeCallback struct {
+	pendingIndex int
+	run          func(isConfirmed bool)
 }
 
-// finishExecution precedes the wait for a quorum, so that a waiting connection holds only its replies.
-func (c *connection) finishExecution() {
-	// Stale arguments in a pooled workspace would keep a large input buffer alive.
-	if c.input.memory.GetBytes() == 0 {
-		releaseWorkspace(c.batch.workspace)
-	}
-	c.batch.workspace = nil
-	c.input.releaseIfEmpty()
-}
-
-// releaseBatch requires that the batch has been flushed.
-func (c *connection) releaseBatch() {
-	if c.batch.output.Cap() <= maxPooledOutputBytes {
-		batchPool.Put(c.batch)
-	}
-	c.batch = nil
-}
+var batchPool = sync.Pool{New: func() any {
+	b := new(batch)
+	b.context.Reply = &b.output
+	b.request.Run = func(context *command.Context) error { return b.client.runOperation(context) }
+	return b
+}}
 
 // markArrival starts the deadline of holds for the commands that follow.
 func (b *batch) markArrival() {
@@ -112,41 +101,15 @@ func (b *batch) isFull() bool {
 	return b.commandCount >= maxBatchCommandCount || b.output.Len() >= maxBatchOutputBytes || b.output.HasStreams()
 }
 
-// flushReplies waits for the outcome of every pending reply and sends the output.
-func (c *connection) flushReplies() {
-	b := c.batch
-	c.settleReplies()
-	if b.commandCount > 0 {
-		elapsed := time.Since(b.firstArrival)
-		c.server.counters.observeBatch(b.commandCount, elapsed)
-		c.profile.observeCommand(b.lastCommand, b.firstArrival)
-		b.commandCount = 0
-	}
-	if size := b.output.Len(); size > maxBatchOutputBytes {
-		b.outputMemory.Grow(size - b.outputMemory.GetBytes())
-	}
-	if b.hasNewRedirect {
-		// Whatever has arrived by now was sent before the client saw the redirect.
-		b.hasNewRedirect = false
-		c.socket.readAhead()
-	}
-	c.socket.heldBytes = stalledBatchBytes
-	if err := b.output.Drain(c.sendBytes); err != nil {
-		c.failConnection(err)
-	}
-	c.socket.heldBytes = 0
-	b.outputMemory.Release()
-	c.transaction.queuedEnd = resp.Mark{}
-	if len(c.input.getUnparsed()) > 0 {
-		// The time that the client takes to read does not count against the rest of its input.
-		b.markArrival()
-	}
+// addCallback registers run for the outcome of the current operation.
+func (b *batch) addCallback(run func(isConfirmed bool)) {
+	b.callbacks = append(b.callbacks, outcomeCallback{pendingIndex: len(b.pending), run: run})
 }
 
-// failConnection ends a connection whose socket is no longer usable.
-func (c *connection) failConnection(err error) { c.isClosing, c.socket.readError = true, err }
-
-func (c *connection) sendBytes(data []byte) error {
-	_, err := c.stream.Write(data)
-	return err
+// cancelCallbacks reports a failure to the callbacks of the current operation.
+func (b *batch) cancelCallbacks() {
+	for last := len(b.callbacks) - 1; last >= 0 && b.callbacks[last].pendingIndex == len(b.pending); last-- {
+		b.callbacks[last].run(false)
+		b.callbacks = slices.Delete(b.callbacks, last, last+1)
+	}
 }

@@ -23,16 +23,16 @@ type blockedCommand struct {
 }
 
 // block suspends the connection's input. A timeout of 0 means no limit.
-func (c *connection) block(timeout time.Duration, blocked *blockedCommand) {
+func (c *client) block(timeout time.Duration, blocked *blockedCommand) {
 	if timeout > 0 {
 		blocked.deadline = time.Now().Add(timeout)
-		blocked.wakeTimer = time.AfterFunc(timeout, c.wake)
+		blocked.wakeTimer = time.AfterFunc(timeout, c.socket.wake)
 	}
 	c.blocked = blocked
 	c.server.counters.blockedClientCount.Add(1)
 }
 
-func (c *connection) unblock() {
+func (c *client) unblock() {
 	if c.blocked == nil {
 		return
 	}
@@ -44,11 +44,11 @@ func (c *connection) unblock() {
 	c.server.counters.blockedClientCount.Add(-1)
 }
 
-func (c *connection) resumeBlocked() {
+func (c *client) resumeBlocked() {
 	// An element popped for a client that has gone would be lost.
 	c.socket.readAhead()
 	if c.socket.readError != nil {
-		c.isClosing = true
+		c.replies.isClosing = true
 		return
 	}
 	if c.blocked.retry(c.blocked.wakeTimer != nil && !time.Now().Before(c.blocked.deadline)) {
@@ -58,7 +58,7 @@ func (c *connection) resumeBlocked() {
 
 // keyWaiter is a blocking pop or move that has found its keys empty.
 type keyWaiter struct {
-	connection    *connection
+	client        *client
 	operation     operation
 	copiedCommand *commandQueue
 	memory        membudget.Reservation
@@ -73,12 +73,12 @@ type keyWaiter struct {
 
 // Notify implements shard.Watcher.
 func (w *keyWaiter) Notify([]byte) {
-	w.connection.server.waiters.markReady(w)
-	w.connection.wake()
+	w.client.server.waiters.markReady(w)
+	w.client.socket.wake()
 }
 
-func (c *connection) blockOnKeys(op *operation, blockedError *command.BlockedError) {
-	w := &keyWaiter{connection: c, operation: *op, memory: membudget.Reservation{Budget: &c.server.watchBudget}}
+func (c *client) blockOnKeys(op *operation, blockedError *command.BlockedError) {
+	w := &keyWaiter{client: c, operation: *op, memory: membudget.Reservation{Budget: &c.server.watchBudget}}
 	if !w.memory.TryGrow(3 * measureArguments(op.args)) {
 		c.batch.output.WriteError(errWatchMemory.Error())
 		return
@@ -93,10 +93,10 @@ func (c *connection) blockOnKeys(op *operation, blockedError *command.BlockedErr
 		w.keys = append(w.keys, queueKey{key: string(key), valueType: blockedError.Type})
 	}
 	// A client that is slow to read its earlier replies must not head a queue meanwhile.
-	c.flushReplies()
+	c.replies.flush()
 	c.server.waiters.join(w)
 	c.block(blockedError.Timeout, &blockedCommand{retry: w.retry, release: w.release, waiter: w})
-	c.wake()
+	c.socket.wake()
 }
 
 func findBlockedError(result shard.Result) *command.BlockedError {
@@ -108,7 +108,7 @@ func findBlockedError(result shard.Result) *command.BlockedError {
 }
 
 func (w *keyWaiter) retry(hasTimedOut bool) (isDone bool) {
-	c := w.connection
+	c := w.client
 	// A waiter behind others is woken when it reaches the head of a queue.
 	if !hasTimedOut && !c.server.waiters.mayRetry(w) {
 		return false
@@ -128,7 +128,7 @@ func (w *keyWaiter) retry(hasTimedOut bool) (isDone bool) {
 }
 
 // runCommand registers under the lock that found the keys empty, so no push is missed.
-func (w *keyWaiter) runCommand(c *connection) error {
+func (w *keyWaiter) runCommand(c *client) error {
 	isServable := w.condition.HasKeyOfType(&c.batch.context)
 	err := c.runCommand()
 	if !isServable && errors.Is(err, command.ErrWrongType) {
@@ -150,7 +150,7 @@ func (w *keyWaiter) runCommand(c *connection) error {
 
 func (w *keyWaiter) release() {
 	w.registrations.removeAll()
-	w.connection.server.waiters.leave(w)
+	w.client.server.waiters.leave(w)
 	w.copiedCommand.release()
 	w.memory.Release()
 }

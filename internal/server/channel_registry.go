@@ -9,22 +9,22 @@ import (
 // channelRegistry maps shard channels to their subscribers on this node.
 type channelRegistry struct {
 	mutex     sync.RWMutex
-	byChannel map[string]map[*connection]struct{}
+	byChannel map[string]map[*client]struct{}
 }
 
-func (r *channelRegistry) add(channel string, subscriber *connection) {
+func (r *channelRegistry) add(channel string, subscriber *client) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.byChannel == nil {
-		r.byChannel = map[string]map[*connection]struct{}{}
+		r.byChannel = map[string]map[*client]struct{}{}
 	}
 	if r.byChannel[channel] == nil {
-		r.byChannel[channel] = map[*connection]struct{}{}
+		r.byChannel[channel] = map[*client]struct{}{}
 	}
 	r.byChannel[channel][subscriber] = struct{}{}
 }
 
-func (r *channelRegistry) remove(channel string, subscriber *connection) {
+func (r *channelRegistry) remove(channel string, subscriber *client) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	delete(r.byChannel[channel], subscriber)

@@ -18,19 +18,19 @@ const maxClientTextBytes = 1 << 10
 
 func init() {
 	command.RegisterGroup("connection", newContainer("client",
-		newCommand("id", 2, 0, (*connection).handleClientID, ""),
-		newCommand("getname", 2, 0, (*connection).handleClientGetName, ""),
-		newCommand("setname", 3, stateful, (*connection).handleClientSetName, ""),
-		newCommand("setinfo", 4, stateful, (*connection).handleClientSetInfo, ""),
-		newCommand("info", 2, 0, (*connection).handleClientInfo, ""),
-		markLinear("the connections", newCommand("list", 2, command.Admin|stateful, (*connection).handleClientList, "Filters are not supported.")),
-		markLinear("the connections", newCommand("kill", 4, command.Admin|stateful, (*connection).handleClientKill, "Takes one filter: ID, ADDR or USER.")),
-		newCommand("tracking", -3, stateful, (*connection).handleClientTracking,
+		newCommand("id", 2, 0, handleClientID, ""),
+		newCommand("getname", 2, 0, handleClientGetName, ""),
+		newCommand("setname", 3, stateful, handleClientSetName, ""),
+		newCommand("setinfo", 4, stateful, handleClientSetInfo, ""),
+		newCommand("info", 2, 0, handleClientInfo, ""),
+		markLinear("the connections", newCommand("list", 2, command.Admin|stateful, handleClientList, "Filters are not supported.")),
+		markLinear("the connections", newCommand("kill", 4, command.Admin|stateful, handleClientKill, "Takes one filter: ID, ADDR or USER.")),
+		newCommand("tracking", -3, stateful, handleClientTracking,
 			"Requires RESP3. BCAST, PREFIX, REDIRECT and NOLOOP are not supported."),
-		newCommand("caching", 3, stateful, (*connection).handleClientCaching, ""),
-		newCommand("no-evict", 3, 0, (*connection).replyOK, "Has no effect."),
-		newCommand("no-touch", 3, 0, (*connection).replyOK, "Has no effect."),
-		newCommand("capa", -3, 0, (*connection).replyOK, "Has no effect."),
+		newCommand("caching", 3, stateful, handleClientCaching, ""),
+		newCommand("no-evict", 3, 0, replyOK, "Has no effect."),
+		newCommand("no-touch", 3, 0, replyOK, "Has no effect."),
+		newCommand("capa", -3, 0, replyOK, "Has no effect."),
 	))
 }
 
@@ -71,7 +71,7 @@ func (p *clientProfile) getText(source *string) string {
 
 func (p *clientProfile) getUser() string { return p.getText(&p.user) }
 
-func (c *connection) describeClient(now time.Time) string {
+func describeClient(c *client, now time.Time) string {
 	p := &c.profile
 	commandName := "NULL"
 	if cmd := p.lastCommand.Load(); cmd != nil {
@@ -95,12 +95,12 @@ func validateClientText(subject string, text []byte) error {
 	return nil
 }
 
-func (c *connection) handleClientID([][]byte) error {
+func handleClientID(c *client, _ [][]byte) error {
 	c.batch.output.WriteInt(c.id)
 	return nil
 }
 
-func (c *connection) handleClientGetName([][]byte) error {
+func handleClientGetName(c *client, _ [][]byte) error {
 	if name := c.profile.getText(&c.profile.name); name != "" {
 		c.batch.output.WriteBulkString(name)
 	} else {
@@ -109,61 +109,61 @@ func (c *connection) handleClientGetName([][]byte) error {
 	return nil
 }
 
-func (c *connection) handleClientSetName(args [][]byte) error {
-	return c.setClientText(&c.profile.name, "Client names", args[2])
+func handleClientSetName(c *client, args [][]byte) error {
+	return setClientText(c, &c.profile.name, "Client names", args[2])
 }
 
-func (c *connection) handleClientSetInfo(args [][]byte) error {
+func handleClientSetInfo(c *client, args [][]byte) error {
 	switch {
 	case command.IsKeyword(args[2], "lib-name"):
-		return c.setClientText(&c.profile.libraryName, "lib-name", args[3])
+		return setClientText(c, &c.profile.libraryName, "lib-name", args[3])
 	case command.IsKeyword(args[2], "lib-ver"):
-		return c.setClientText(&c.profile.libraryVersion, "lib-ver", args[3])
+		return setClientText(c, &c.profile.libraryVersion, "lib-ver", args[3])
 	default:
 		return command.Errorf("ERR Unrecognized option '%.128s'", args[2])
 	}
 }
 
-func (c *connection) setClientText(target *string, subject string, text []byte) error {
+func setClientText(c *client, target *string, subject string, text []byte) error {
 	if err := validateClientText(subject, text); err != nil {
 		return err
 	}
 	c.profile.setText(target, string(text))
-	return c.replyOK(nil)
+	return replyOK(c, nil)
 }
 
-func (c *connection) handleClientInfo([][]byte) error {
-	c.batch.output.WriteVerbatim(c.describeClient(time.Now()))
+func handleClientInfo(c *client, _ [][]byte) error {
+	c.batch.output.WriteVerbatim(describeClient(c, time.Now()))
 	return nil
 }
 
-func (c *connection) handleClientList([][]byte) error {
-	connections, now := c.server.listConnections(), time.Now()
-	slices.SortFunc(connections, func(first, second *connection) int { return cmp.Compare(first.id, second.id) })
+func handleClientList(c *client, _ [][]byte) error {
+	connections, now := c.server.listClients(), time.Now()
+	slices.SortFunc(connections, func(first, second *client) int { return cmp.Compare(first.id, second.id) })
 	var text strings.Builder
 	for _, other := range connections {
-		text.WriteString(other.describeClient(now))
+		text.WriteString(describeClient(other, now))
 	}
 	c.batch.output.WriteVerbatim(text.String())
 	return nil
 }
 
-func (c *connection) handleClientKill(args [][]byte) error {
-	var getProperty func(*connection) string
+func handleClientKill(c *client, args [][]byte) error {
+	var getProperty func(*client) string
 	switch {
 	case command.IsKeyword(args[2], "id"):
-		getProperty = func(other *connection) string { return strconv.FormatInt(other.id, 10) }
+		getProperty = func(other *client) string { return strconv.FormatInt(other.id, 10) }
 	case command.IsKeyword(args[2], "addr"):
-		getProperty = func(other *connection) string { return other.socket.RemoteAddr().String() }
+		getProperty = func(other *client) string { return other.socket.RemoteAddr().String() }
 	case command.IsKeyword(args[2], "user"):
-		getProperty = func(other *connection) string { return other.profile.getUser() }
+		getProperty = func(other *client) string { return other.profile.getUser() }
 	default:
 		return command.ErrSyntax
 	}
 	var killedCount int64
-	for _, other := range c.server.listConnections() {
+	for _, other := range c.server.listClients() {
 		if other != c && getProperty(other) == string(args[3]) {
-			other.kill()
+			other.socket.kill()
 			killedCount++
 		}
 	}

@@ -19,57 +19,57 @@ const (
 func init() {
 	const operator = command.Admin | stateful
 	command.RegisterGroup("cluster",
-		newCommand("readonly", 1, command.Fast, (*connection).replyOK, "Accepted. Followers still redirect reads, so none is stale."),
-		newCommand("readwrite", 1, command.Fast, (*connection).replyOK, ""),
-		newCommand("asking", 1, command.Fast, (*connection).replyOK, "Has no effect: ASK is never sent."),
+		newCommand("readonly", 1, command.Fast, replyOK, "Accepted. Followers still redirect reads, so none is stale."),
+		newCommand("readwrite", 1, command.Fast, replyOK, ""),
+		newCommand("asking", 1, command.Fast, replyOK, "Has no effect: ASK is never sent."),
 		newContainer("cluster",
-			markLinear("the size of the map", newCommand("slots", 2, stateful, (*connection).handleClusterSlots, "")),
-			markLinear("the size of the map", newCommand("shards", 2, stateful, (*connection).handleClusterShards, "")),
-			markLinear("the size of the map", newCommand("nodes", 2, stateful, (*connection).handleClusterNodes, "")),
-			newCommand("info", 2, 0, (*connection).handleClusterInfo, ""),
-			newCommand("myid", 2, 0, (*connection).handleClusterMyID, ""),
-			newCommand("myshardid", 2, 0, (*connection).handleClusterMyShardID, ""),
-			newCommand("keyslot", 3, 0, (*connection).handleClusterKeySlot, ""),
-			newCommand("countkeysinslot", 3, stateful, (*connection).handleCountKeysInSlot, ""),
-			markLinear("the keys returned", newCommand("getkeysinslot", 4, stateful, (*connection).handleGetKeysInSlot, "Returns at most 100,000 keys.")),
-			markLinear("the slots", newCommand("slot-stats", -4, stateful, (*connection).handleSlotStats,
+			markLinear("the size of the map", newCommand("slots", 2, stateful, handleClusterSlots, "")),
+			markLinear("the size of the map", newCommand("shards", 2, stateful, handleClusterShards, "")),
+			markLinear("the size of the map", newCommand("nodes", 2, stateful, handleClusterNodes, "")),
+			newCommand("info", 2, 0, handleClusterInfo, ""),
+			newCommand("myid", 2, 0, handleClusterMyID, ""),
+			newCommand("myshardid", 2, 0, handleClusterMyShardID, ""),
+			newCommand("keyslot", 3, 0, handleClusterKeySlot, ""),
+			newCommand("countkeysinslot", 3, stateful, handleCountKeysInSlot, ""),
+			markLinear("the keys returned", newCommand("getkeysinslot", 4, stateful, handleGetKeysInSlot, "Returns at most 100,000 keys.")),
+			markLinear("the slots", newCommand("slot-stats", -4, stateful, handleSlotStats,
 				"Metrics: key-count, cpu-usec, operations and write-bytes, counted on this node since it started.")),
-			markLinear("the slots", newCommand("migrateslots", -7, operator, (*connection).handleMigrateSlots, "")),
-			markLinear("the migrations", newCommand("getslotmigrations", 2, stateful, (*connection).handleGetSlotMigrations, "Adds fields for bytes, lag, rates and pause.")),
-			markLinear("the migrations", newCommand("cancelslotmigrations", 2, operator, (*connection).handleCancelSlotMigrations,
+			markLinear("the slots", newCommand("migrateslots", -7, operator, handleMigrateSlots, "")),
+			markLinear("the migrations", newCommand("getslotmigrations", 2, stateful, handleGetSlotMigrations, "Adds fields for bytes, lag, rates and pause.")),
+			markLinear("the migrations", newCommand("cancelslotmigrations", 2, operator, handleCancelSlotMigrations,
 				"Replies OK only when every export has been rolled back.")),
 		),
 	)
 }
 
-func (c *connection) handleClusterSlots([][]byte) error {
-	c.writeSharedReply(sharedReply{getBody: func() []byte { return c.server.config.View.GetEncodedSlots(c.protocol) }})
+func handleClusterSlots(c *client, _ [][]byte) error {
+	c.replies.writeSharedReply(sharedReply{getBody: func() []byte { return c.server.config.View.GetEncodedSlots(c.replies.protocol) }})
 	return nil
 }
 
-func (c *connection) handleClusterShards([][]byte) error {
-	c.writeSharedReply(sharedReply{getBody: func() []byte { return c.server.config.View.GetEncodedShards(c.protocol) }})
+func handleClusterShards(c *client, _ [][]byte) error {
+	c.replies.writeSharedReply(sharedReply{getBody: func() []byte { return c.server.config.View.GetEncodedShards(c.replies.protocol) }})
 	return nil
 }
 
-func (c *connection) handleClusterNodes([][]byte) error {
+func handleClusterNodes(c *client, _ [][]byte) error {
 	text := c.server.config.View.GetEncodedNodes()
 	c.batch.output.WriteVerbatimHeader(len(text))
-	c.writeSharedReply(sharedReply{getBody: func() []byte { return text }, trailer: []byte("\r\n")})
+	c.replies.writeSharedReply(sharedReply{getBody: func() []byte { return text }, trailer: []byte("\r\n")})
 	return nil
 }
 
-func (c *connection) handleClusterInfo([][]byte) error {
+func handleClusterInfo(c *client, _ [][]byte) error {
 	c.batch.output.WriteVerbatim(string(c.server.config.View.GetClusterInfo()))
 	return nil
 }
 
-func (c *connection) handleClusterMyID([][]byte) error {
+func handleClusterMyID(c *client, _ [][]byte) error {
 	c.batch.output.WriteBulkString(c.server.config.View.GetSelf().ID)
 	return nil
 }
 
-func (c *connection) handleClusterMyShardID([][]byte) error {
+func handleClusterMyShardID(c *client, _ [][]byte) error {
 	shardID := c.server.config.View.GetSelf().Shard
 	if shardID == nil {
 		return errSpareNode
@@ -78,7 +78,7 @@ func (c *connection) handleClusterMyShardID([][]byte) error {
 	return nil
 }
 
-func (c *connection) handleClusterKeySlot(args [][]byte) error {
+func handleClusterKeySlot(c *client, args [][]byte) error {
 	c.batch.output.WriteInt(int64(slot.HashKey(args[2])))
 	return nil
 }
@@ -101,19 +101,19 @@ func parseSlotRange(firstArgument, lastArgument []byte) (slotRange slot.Range, e
 	return slotRange, err
 }
 
-func (c *connection) handleCountKeysInSlot(args [][]byte) error {
-	return c.inspectSlot(args[2], ":0\r\n", func(c *connection) error {
+func handleCountKeysInSlot(c *client, args [][]byte) error {
+	return inspectSlot(c, args[2], ":0\r\n", func(c *client) error {
 		c.batch.output.WriteInt(command.CountKeys(&c.batch.context))
 		return nil
 	})
 }
 
-func (c *connection) handleGetKeysInSlot(args [][]byte) error {
+func handleGetKeysInSlot(c *client, args [][]byte) error {
 	limit, err := command.ParseIntAtLeast(args[3], 0, command.Error("ERR Invalid slot or number of keys"))
 	if err != nil {
 		return err
 	}
-	return c.inspectSlot(args[2], "*0\r\n", func(c *connection) error {
+	return inspectSlot(c, args[2], "*0\r\n", func(c *client) error {
 		keys := command.ListKeys(&c.batch.context, int(min(limit, maxListedKeyCount)))
 		c.batch.output.WriteArrayHeader(len(keys))
 		for _, key := range keys {
@@ -124,13 +124,13 @@ func (c *connection) handleGetKeysInSlot(args [][]byte) error {
 }
 
 // inspectSlot sends emptyReply for a slot of another shard, as Valkey does.
-func (c *connection) inspectSlot(slotArgument []byte, emptyReply string, run func(*connection) error) error {
+func inspectSlot(c *client, slotArgument []byte, emptyReply string, run func(*client) error) error {
 	id, err := parseSlot(slotArgument)
 	if err != nil {
 		return err
 	}
 	target := route{slot: id, hasSlot: true}
-	if reply, result := c.submit(&operation{route: target, run: run}); result.Status != shard.NotOwner || c.isRedirected(target) {
+	if reply, result := c.submit(&operation{route: target, run: run}); result.Status != shard.NotOwner || c.replies.isRedirected(target) {
 		c.recordResult(reply, result)
 	} else {
 		c.batch.output.WriteRaw([]byte(emptyReply))

@@ -10,8 +10,8 @@ import (
 // handler executes a ScopeConnection command. It writes its reply to the batch's
 // output, or writes nothing and returns the error to send. Unless its command has
 // the flag NoMulti it may run under the lock of a tag, where it must neither wait nor
-// change the connection.
-type handler func(c *connection, args [][]byte) error
+// change the client.
+type handler func(c *client, args [][]byte) error
 
 // commandEntry is the server's part of a row of the command table.
 type commandEntry struct {
@@ -61,7 +61,7 @@ func findHandler(row *command.Command) handler {
 	if handle := handlers[row]; handle != nil || row.Scope != command.ScopeConnection || row.Handler == nil {
 		return handle
 	}
-	return func(c *connection, args [][]byte) error { return c.batch.context.Run(row, args) }
+	return func(c *client, args [][]byte) error { return c.batch.context.Run(row, args) }
 }
 
 func buildCommandEntries() []commandEntry {

@@ -10,8 +10,8 @@ import (
 
 func init() {
 	command.RegisterGroup("server", newContainer("config",
-		newCommand("get", -3, 0, (*connection).handleConfigGet, "Reports the parameters that clients and tools ask for."),
-		newCommand("set", -4, command.Admin|stateful, (*connection).handleConfigSet, "Not supported: settings are flags of slotkv node."),
+		newCommand("get", -3, 0, handleConfigGet, "Reports the parameters that clients and tools ask for."),
+		newCommand("set", -4, command.Admin|stateful, handleConfigSet, "Not supported: settings are flags of slotkv node."),
 	))
 }
 
@@ -27,7 +27,7 @@ func (s *Server) listParameters() []field {
 	}
 }
 
-func (c *connection) handleConfigGet(args [][]byte) error {
+func handleConfigGet(c *client, args [][]byte) error {
 	var matches []field
 	for _, parameter := range c.server.listParameters() {
 		isMatch := func(pattern []byte) bool { return command.MatchGlob(bytes.ToLower(pattern), []byte(parameter.name)) }
@@ -39,6 +39,6 @@ func (c *connection) handleConfigGet(args [][]byte) error {
 	return nil
 }
 
-func (c *connection) handleConfigSet([][]byte) error {
+func handleConfigSet(c *client, _ [][]byte) error {
 	return command.Error("ERR CONFIG SET is not supported; settings are flags of 'slotkv node'")
 }

@@ -18,7 +18,7 @@ type operation struct {
 	// flags are those of all commands that run executes.
 	flags command.Flags
 	// run executes under the locks of its tags, possibly more than once.
-	run     func(c *connection) error
+	run     func(c *client) error
 	command *command.Command
 	args    [][]byte
 	// key, if set, names the first tag to lock, and is sampled to find hot keys.
@@ -30,13 +30,13 @@ type operation struct {
 	hasYieldTimedOut bool
 }
 
-func (c *connection) executeCommand(cmd *command.Command, args [][]byte) {
+func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 	id, hasKeys, err := cmd.FindSlot(args)
 	if err != nil {
 		c.batch.output.WriteError(err.Error())
 		return
 	}
-	op := operation{route: route{slot: id, hasSlot: hasKeys}, flags: cmd.Flags, run: (*connection).runCommand, command: cmd, args: args}
+	op := operation{route: route{slot: id, hasSlot: hasKeys}, flags: cmd.Flags, run: (*client).runCommand, command: cmd, args: args}
 	if hasKeys {
 		op.key = c.batch.findFirstKey(cmd, args)
 	}
@@ -60,21 +60,21 @@ func (b *batch) findFirstKey(cmd *command.Command, args [][]byte) []byte {
 
 // forwardToLeader serves the commands without keys, such as SCRIPT LOAD, which
 // clients send to followers and never redirect.
-func (c *connection) forwardToLeader(op *operation) {
-	c.settleReplies()
-	if reply, err := op.shard.Forward(op.args, c.protocol); err != nil {
+func (c *client) forwardToLeader(op *operation) {
+	c.replies.settle()
+	if reply, err := op.shard.Forward(op.args, c.replies.protocol); err != nil {
 		c.batch.output.WriteError(err.Error())
 	} else {
 		c.batch.output.WriteRaw(reply)
 	}
 }
 
-func (c *connection) runCommand() error {
+func (c *client) runCommand() error {
 	op := &c.batch.operation
 	return c.runAndTrack(op.command, op.args)
 }
 
-func (c *connection) runAndTrack(cmd *command.Command, args [][]byte) error {
+func (c *client) runAndTrack(cmd *command.Command, args [][]byte) error {
 	b := c.batch
 	start := b.output.Len()
 	if err := b.context.Run(cmd, args); err != nil {
@@ -90,18 +90,18 @@ func (c *connection) runAndTrack(cmd *command.Command, args [][]byte) error {
 }
 
 // executeOperation submits op and answers it, without waiting for its outcome.
-func (c *connection) executeOperation(op *operation) {
+func (c *client) executeOperation(op *operation) {
 	reply, result := c.submit(op)
 	c.recordResult(reply, result)
 }
 
 // submit hands op to the shard. On success its reply is at the end of the output.
-func (c *connection) submit(op *operation) (pendingReply, shard.Result) {
+func (c *client) submit(op *operation) (pendingReply, shard.Result) {
 	b := c.batch
 	op.shard, op.yieldDuration, op.hasYieldTimedOut = c.server.config.Shard(), 0, false
 	for {
 		reply := pendingReply{start: b.output.GetMark(), route: op.route}
-		if op.shard == nil || (c.redirectedSlots != nil && c.isRedirected(op.route)) {
+		if op.shard == nil || c.replies.isRedirected(op.route) {
 			return reply, shard.Result{Status: shard.NotOwner}
 		}
 		c.yieldToWaiters(op)
@@ -119,14 +119,14 @@ func (c *connection) submit(op *operation) (pendingReply, shard.Result) {
 		case result.Err == nil:
 			return reply, result
 		case errors.Is(result.Err, errEarlierFailure):
-			c.settleReplies()
+			c.replies.settle()
 		case !errors.Is(result.Err, errWaiterReady):
 			return reply, result
 		}
 	}
 }
 
-func (c *connection) runOperation(context *command.Context) error {
+func (c *client) runOperation(context *command.Context) error {
 	b := c.batch
 	// The commit futures of a leadership resolve before the next one executes anything,
 	// so this check keeps a command from overtaking a dropped predecessor.
@@ -143,14 +143,14 @@ func (c *connection) runOperation(context *command.Context) error {
 }
 
 // recordResult completes the reply that submit began.
-func (c *connection) recordResult(reply pendingReply, result shard.Result) {
+func (c *client) recordResult(reply pendingReply, result shard.Result) {
 	b := c.batch
 	if result.Status != shard.Executed || result.Err != nil {
 		b.output.Truncate(reply.start)
-		b.dropUnrecordedPublications()
+		b.cancelCallbacks()
 	}
 	if result.Status != shard.Executed {
-		c.writeRefusal(&b.output, reply.route, result.Status)
+		c.replies.writeRefusal(&b.output, reply.route, result.Status)
 		return
 	}
 	if result.Err != nil {
@@ -164,7 +164,7 @@ func (c *connection) recordResult(reply pendingReply, result shard.Result) {
 
 // submitAndWait executes an operation that writes no reply and waits for its
 // outcome. If the slot is not served here, it returns the reason.
-func (c *connection) submitAndWait(op *operation) (shard.Status, error) {
+func (c *client) submitAndWait(op *operation) (shard.Status, error) {
 	_, result := c.submit(op)
 	if result.Status == shard.Executed && result.CommitFuture.Wait() != shard.Confirmed {
 		return shard.NotLeader, nil

@@ -18,9 +18,9 @@ import (
 
 func init() {
 	command.RegisterGroup("server",
-		newCommand("info", -1, stateful, (*connection).handleInfo,
+		newCommand("info", -1, stateful, handleInfo,
 			"Describes this process. The Keyspace section is empty; use DBSIZE. Adds the sections Raft and Storage."),
-		newCommand("role", 1, stateful, (*connection).handleRole, "Offsets are Raft log indexes."),
+		newCommand("role", 1, stateful, handleRole, "Offsets are Raft log indexes."),
 	)
 }
 
@@ -41,7 +41,7 @@ var infoSections = []struct {
 	{"Keyspace", func(*Server) []field { return nil }},
 }
 
-func (c *connection) handleInfo(args [][]byte) error {
+func handleInfo(c *client, args [][]byte) error {
 	var sections []string
 	for _, section := range infoSections {
 		isSelected := func(name []byte) bool {
@@ -197,7 +197,7 @@ func (s *Server) describeReplication() []field {
 	return append(fields, field{"master_repl_offset", state.offset})
 }
 
-func (c *connection) handleRole([][]byte) error {
+func handleRole(c *client, _ [][]byte) error {
 	state, output := c.server.getReplicationState(), &c.batch.output
 	if state.isLeader {
 		output.WriteArrayHeader(3)

@@ -18,7 +18,7 @@ func (c *connection) peekCommands(visit func(*command.Command, [][]byte)) (comma
 	input := c.input.getUnparsed()
 	input = input[:min(len(input), maxLookaheadBytes)]
 	parser := resp.Parser{Limits: c.parser.Limits}
-	storedArgs := &c.batch.lookaheadArgs
+	storedArgs := &c.replies.batch.lookaheadArgs
 	defer clear(storedArgs[:])
 	for ; commandCount < storage.PrefetchGroupLength && len(input) > 0 && input[0] == '*'; commandCount++ {
 		args, consumed, err := parser.Parse(storedArgs[:0], input)
@@ -52,7 +52,7 @@ func (c *connection) prefetchPipeline() (commandCount int) {
 func (c *connection) preloadPipeline() (commandCount int) {
 	hosted := c.server.config.Shard()
 	return c.peekCommands(func(cmd *command.Command, args [][]byte) {
-		if hosted != nil && c.checkPermitted(cmd) == nil {
+		if hosted != nil && c.client.checkPermitted(cmd) == nil {
 			hosted.Preload(cmd, args)
 		}
 	})

@@ -42,11 +42,11 @@ type mailbox struct {
 }
 
 // enqueueMail does not block, so it may be called under the lock of a tag.
-func (c *connection) enqueueMail(item mail) {
+func (c *client) enqueueMail(item mail) {
 	if isOverflowing := c.mailbox.push(item); isOverflowing {
-		c.kill()
+		c.socket.kill()
 	} else {
-		c.wake()
+		c.socket.wake()
 	}
 }
 
@@ -87,11 +87,11 @@ func (m *mailbox) close() {
 }
 
 // deliverMail runs between commands, so a push never splits a reply.
-func (c *connection) deliverMail() {
+func (c *client) deliverMail() {
 	for _, item := range c.mailbox.takeItems() {
 		switch {
 		case item.message != nil:
-			c.writeMessage(item.message)
+			writeMessage(c, item.message)
 			item.message.release()
 		case item.invalidation != nil:
 			c.writeInvalidation(item.invalidation)
@@ -99,7 +99,7 @@ func (c *connection) deliverMail() {
 			c.verifySubscription(item.unverified)
 		}
 		if c.batch.isFull() {
-			c.flushReplies()
+			c.replies.flush()
 		}
 	}
 }

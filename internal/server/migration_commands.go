@@ -11,7 +11,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-func (c *connection) handleMigrateSlots(args [][]byte) error {
+func handleMigrateSlots(c *client, args [][]byte) error {
 	source := c.server.config.View.GetSelf().Shard
 	if source == nil {
 		return errSpareNode
@@ -26,7 +26,7 @@ func (c *connection) handleMigrateSlots(args [][]byte) error {
 		}
 		request.Moves = append(request.Moves, move)
 	}
-	active, err := c.listActiveExports(*source)
+	active, err := listActiveExports(c, *source)
 	if err != nil {
 		return err
 	}
@@ -40,7 +40,7 @@ func (c *connection) handleMigrateSlots(args [][]byte) error {
 	if _, err := callMethod(c, c.server.config.Admin.CallController, controllerCallTimeout, api.AdmitMigrations, request); err != nil {
 		return err
 	}
-	return c.replyOK(nil)
+	return replyOK(c, nil)
 }
 
 // parseMove parses "SLOTSRANGE first last [first last ...] NODE id" and adds the slots to requested.
@@ -83,19 +83,19 @@ func (s *Server) parseMove(args [][]byte, source api.ShardID, requested *slot.Se
 	return move, args[nodeIndex+2:], err
 }
 
-func (c *connection) listActiveExports(source api.ShardID) ([]api.Migration, error) {
+func listActiveExports(c *client, source api.ShardID) ([]api.Migration, error) {
 	migrations, err := callMethod(c, c.server.config.Admin.CallController, controllerCallTimeout, api.ListMigrations, api.ListMigrationsRequest{Shard: &source})
 	return slices.DeleteFunc(migrations, func(migration api.Migration) bool {
 		return migration.Source != source || migration.State.IsTerminal()
 	}), err
 }
 
-func (c *connection) handleCancelSlotMigrations([][]byte) error {
+func handleCancelSlotMigrations(c *client, _ [][]byte) error {
 	source := c.server.config.View.GetSelf().Shard
 	if source == nil {
 		return errSpareNode
 	}
-	active, err := c.listActiveExports(*source)
+	active, err := listActiveExports(c, *source)
 	if err != nil {
 		return err
 	}
@@ -112,15 +112,15 @@ func (c *connection) handleCancelSlotMigrations([][]byte) error {
 	if firstError != nil {
 		return firstError
 	}
-	return c.replyOK(nil)
+	return replyOK(c, nil)
 }
 
-func (c *connection) handleGetSlotMigrations([][]byte) error {
+func handleGetSlotMigrations(c *client, _ [][]byte) error {
 	shardID := c.server.config.View.GetSelf().Shard
 	if shardID == nil {
 		return errSpareNode
 	}
-	migrations, err := c.listShardMigrations(*shardID)
+	migrations, err := listShardMigrations(c, *shardID)
 	if err != nil {
 		return err
 	}
@@ -133,7 +133,7 @@ func (c *connection) handleGetSlotMigrations([][]byte) error {
 
 // listShardMigrations prefers the controller, which knows a migration from its
 // admission on. Without the controller the shard's own records serve.
-func (c *connection) listShardMigrations(id api.ShardID) ([]api.Migration, error) {
+func listShardMigrations(c *client, id api.ShardID) ([]api.Migration, error) {
 	admin := c.server.config.Admin
 	migrations, err := callMethod(c, admin.CallController, statusCallTimeout, api.ListMigrations, api.ListMigrationsRequest{Shard: &id})
 	if err != nil {

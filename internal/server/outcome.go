@@ -16,20 +16,21 @@ const (
 	overtakenText      = "UNAVAILABLE the command was not executed, but a later one on its slot may have been"
 )
 
-// settleReplies waits for the commit futures of all pending replies and replaces those
+// settle waits for the commit futures of all pending replies and replaces those
 // that are not confirmed. It invalidates marks of the output.
-func (c *connection) settleReplies() {
-	b := c.batch
-	c.settleWatch()
+func (w *replyWriter) settle() {
+	b := w.batch
 	if len(b.pending) == 0 {
 		return
 	}
 	if !b.waitForConfirmation() {
-		c.replaceFailedReplies()
+		w.replaceFailedReplies()
 	}
-	if len(b.publications) > 0 {
-		c.deliverPublications()
+	b.cancelCallbacks()
+	for _, callback := range b.callbacks {
+		callback.run(b.pending[callback.pendingIndex].future.Wait() == shard.Confirmed)
 	}
+	b.callbacks = nil
 	clear(b.pending)
 	b.pending = b.pending[:0]
 }
@@ -48,8 +49,8 @@ func (b *batch) waitForConfirmation() bool {
 	return true
 }
 
-func (c *connection) replaceFailedReplies() {
-	b := c.batch
+func (w *replyWriter) replaceFailedReplies() {
+	b := w.batch
 	// A redirect makes the client resend. That keeps the order of a slot's
 	// commands only if none of the later ones can have taken effect.
 	lastExecutedIndexes := map[slot.ID]int{}
@@ -69,48 +70,48 @@ func (c *connection) replaceFailedReplies() {
 		copiedEnd = reply.end
 		switch {
 		case outcome == shard.Unknown:
-			c.server.counters.unknownOutcomeCount.Add(1)
+			w.server.counters.unknownOutcomeCount.Add(1)
 			replaced.WriteError(unknownOutcomeText)
 		case reply.route.hasSlot && index < lastExecutedIndexes[reply.route.slot]:
-			c.writeUnavailable(&replaced, overtakenText)
+			w.writeUnavailable(&replaced, overtakenText)
 		default:
-			c.writeRefusal(&replaced, reply.route, shard.NotLeader)
+			w.writeRefusal(&replaced, reply.route, shard.NotLeader)
 		}
 	}
 	replaced.MoveFrom(&b.output, copiedEnd, b.output.GetMark())
 	b.output.Reset()
-	b.output, c.transaction.queuedEnd = replaced, resp.Mark{}
+	b.output, b.queuedEnd = replaced, resp.Mark{}
 }
 
 // writeRefusal answers a command that has certainly not been executed.
-func (c *connection) writeRefusal(output *resp.Writer, target route, status shard.Status) {
+func (w *replyWriter) writeRefusal(output *resp.Writer, target route, status shard.Status) {
 	switch {
 	case status == shard.Unavailable:
-		c.writeUnavailable(output, noQuorumText)
+		w.writeUnavailable(output, noQuorumText)
 	case target.isWatched:
 		output.WriteNullArray()
 	default:
-		c.writeRedirect(output, target, status)
+		w.writeRedirect(output, target, status)
 	}
 }
 
-func (c *connection) writeRedirect(output *resp.Writer, target route, status shard.Status) {
-	local, view := c.server.config.Shard(), c.server.config.View
+func (w *replyWriter) writeRedirect(output *resp.Writer, target route, status shard.Status) {
+	local, view := w.server.config.Shard(), w.server.config.View
 	if status == shard.NotLeader && local != nil {
-		local.AwaitLeader(c.batch.arrival.Add(shard.MaxHold))
+		local.AwaitLeader(w.batch.arrival.Add(shard.MaxHold))
 	}
 	id, hasSlot := target.slot, target.hasSlot
 	if hasSlot {
-		c.markRedirected(id)
+		w.markRedirected(id)
 	} else {
-		id, hasSlot = c.server.findLocalSlot()
+		id, hasSlot = w.server.findLocalSlot()
 	}
 	address := view.LocateSlot(id)
 	if !hasSlot || address == "" {
-		c.writeUnavailable(output, noOwnerText)
+		w.writeUnavailable(output, noOwnerText)
 		return
 	}
-	c.server.counters.redirectCount.Add(1)
+	w.server.counters.redirectCount.Add(1)
 	redirect := resp.FormatMoved(int(id), address)
 	if !target.followsQueued {
 		output.WriteError(redirect)
@@ -122,8 +123,8 @@ func (c *connection) writeRedirect(output *resp.Writer, target route, status sha
 	output.WriteError(errExecAbort.Error())
 }
 
-func (c *connection) writeUnavailable(output *resp.Writer, text string) {
-	c.server.counters.unavailableCount.Add(1)
+func (w *replyWriter) writeUnavailable(output *resp.Writer, text string) {
+	w.server.counters.unavailableCount.Add(1)
 	output.WriteError(text)
 }
 
@@ -137,17 +138,17 @@ func (s *Server) findLocalSlot() (id slot.ID, isFound bool) {
 	return 0, false
 }
 
-func (c *connection) markRedirected(id slot.ID) {
-	if c.redirectedSlots == nil {
-		c.redirectedSlots = map[slot.ID]struct{}{}
+func (w *replyWriter) markRedirected(id slot.ID) {
+	if w.redirectedSlots == nil {
+		w.redirectedSlots = map[slot.ID]struct{}{}
 	}
-	if _, isMarked := c.redirectedSlots[id]; !isMarked {
-		c.redirectedSlots[id] = struct{}{}
-		c.batch.hasNewRedirect = true
+	if _, isMarked := w.redirectedSlots[id]; !isMarked {
+		w.redirectedSlots[id] = struct{}{}
+		w.batch.hasNewRedirect = true
 	}
 }
 
-func (c *connection) isRedirected(target route) bool {
-	_, isMarked := c.redirectedSlots[target.slot]
+func (w *replyWriter) isRedirected(target route) bool {
+	_, isMarked := w.redirectedSlots[target.slot]
 	return isMarked && target.hasSlot
 }

@@ -39,7 +39,7 @@ func isAnyKeyword(argument []byte, keywords ...string) bool {
 	return slices.ContainsFunc(keywords, func(keyword string) bool { return command.IsKeyword(argument, keyword) })
 }
 
-func (c *connection) replyOK([][]byte) error {
+func replyOK(c *client, _ [][]byte) error {
 	c.batch.output.WriteOK()
 	return nil
 }

@@ -81,8 +81,9 @@ type Server struct {
 
 	bufferBudget membudget.Budget
 	watchBudget  membudget.Budget
-	replyGroups  *replyGroups
-	sharedWriter *sharedWriter
+	replyGroups  replyGroups
+	// sharedWrites has room for every connection, each of which is in it at most once.
+	sharedWrites chan *replyWriter
 	stopWriter   func()
 	waiters      waiterQueues
 	channels     channelRegistry
@@ -90,7 +91,7 @@ type Server struct {
 	counters     counters
 
 	mutex            sync.Mutex
-	connections      map[int64]*connection
+	connections      map[int64]*client
 	lastConnectionID int64
 	running          sync.WaitGroup
 }
@@ -107,12 +108,12 @@ func New(config Config) *Server {
 		startTime:    time.Now(),
 		runID:        topology.DeriveNodeID(rand.Text()),
 		commands:     buildCommandEntries(),
-		replyGroups:  newReplyGroups(),
-		sharedWriter: startSharedWriter(config.MaxClients),
-		connections:  map[int64]*connection{},
+		sharedWrites: make(chan *replyWriter, config.MaxClients),
+		connections:  map[int64]*client{},
 	}
 	s.bufferBudget.LimitBytes, s.watchBudget.LimitBytes = config.ClientMemoryBytes, config.ClientMemoryBytes/4
-	s.stopWriter = sync.OnceFunc(s.sharedWriter.stop)
+	s.stopWriter = sync.OnceFunc(func() { close(s.sharedWrites) })
+	go sendSharedReplies(s.sharedWrites)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -177,18 +178,18 @@ func (s *Server) startConnection(c *connection) (isStarted bool) {
 		return false
 	}
 	s.lastConnectionID++
-	c.id = s.lastConnectionID
-	s.connections[c.id] = c
+	c.client.id = s.lastConnectionID
+	s.connections[c.client.id] = &c.client
 	s.running.Go(func() {
 		c.serve()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		delete(s.connections, c.id)
+		delete(s.connections, c.client.id)
 	})
 	return true
 }
 
-func (s *Server) listConnections() []*connection {
+func (s *Server) listClients() []*client {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.Collect(maps.Values(s.connections))
@@ -198,8 +199,8 @@ func (s *Server) listConnections() []*connection {
 // and closes every connection. Call it before closing the shard.
 func (s *Server) Close() {
 	s.cancel()
-	for _, c := range s.listConnections() {
-		c.kill()
+	for _, c := range s.listClients() {
+		c.socket.kill()
 	}
 	s.running.Wait()
 	s.stopWriter()

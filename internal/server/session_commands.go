@@ -18,13 +18,13 @@ const errWrongPassword = command.Error("WRONGPASS invalid username-password pair
 func init() {
 	const handshake = command.NoAuth | command.Fast | stateful
 	command.RegisterGroup("connection",
-		newCommand("auth", -2, handshake, (*connection).handleAuth, ""),
-		newCommand("hello", -1, handshake, (*connection).handleHello, ""),
-		newCommand("quit", -1, handshake, (*connection).handleQuit, ""),
-		newCommand("reset", 1, handshake, (*connection).handleReset, ""),
-		allowInScripts(newCommand("ping", -1, command.Fast, (*connection).handlePing, ""), writePong),
+		newCommand("auth", -2, handshake, handleAuth, ""),
+		newCommand("hello", -1, handshake, handleHello, ""),
+		newCommand("quit", -1, handshake, handleQuit, ""),
+		newCommand("reset", 1, handshake, handleReset, ""),
+		allowInScripts(newCommand("ping", -1, command.Fast, handlePing, ""), writePong),
 		allowInScripts(newCommand("echo", 2, command.Fast, nil, ""), writeEcho),
-		newCommand("select", 2, command.Fast, (*connection).handleSelect, "Only database 0 exists."),
+		newCommand("select", 2, command.Fast, handleSelect, "Only database 0 exists."),
 	)
 	command.RegisterGroup("server", allowInScripts(newCommand("time", 1, command.Fast, nil, ""), writeTime))
 }
@@ -35,29 +35,29 @@ func allowInScripts(row *command.Command, handle func(*command.Context) error) *
 }
 
 // resetAuthentication gives the connection the rights of a new one.
-func (c *connection) resetAuthentication() {
+func (c *client) resetAuthentication() {
 	if c.server.config.Users == nil {
 		c.grantRole(auth.DefaultUserName, auth.RoleOperator)
 		return
 	}
 	// RESET does not extend the time of a connection that has not authenticated.
 	if c.authTimer == nil {
-		c.authTimer = time.AfterFunc(c.server.config.AuthTimeout, c.kill)
+		c.authTimer = time.AfterFunc(c.server.config.AuthTimeout, c.socket.kill)
 	}
-	c.role, c.parser.Limits, c.socket.mayReadAhead = auth.RoleNone, unauthenticatedLimits, false
+	c.role, *c.inputLimits, c.socket.mayReadAhead = auth.RoleNone, unauthenticatedLimits, false
 	c.profile.setText(&c.profile.user, "")
 }
 
-func (c *connection) grantRole(user string, role auth.Role) {
+func (c *client) grantRole(user string, role auth.Role) {
 	if c.authTimer != nil {
 		c.authTimer.Stop()
 		c.authTimer = nil
 	}
-	c.role, c.parser.Limits, c.socket.mayReadAhead = role, authenticatedLimits, true
+	c.role, *c.inputLimits, c.socket.mayReadAhead = role, authenticatedLimits, true
 	c.profile.setText(&c.profile.user, user)
 }
 
-func (c *connection) authenticate(user string, password []byte) error {
+func authenticate(c *client, user string, password []byte) error {
 	if c.server.config.Users == nil && user != auth.DefaultUserName {
 		return errWrongPassword
 	}
@@ -70,7 +70,7 @@ func (c *connection) authenticate(user string, password []byte) error {
 	return nil
 }
 
-func (c *connection) handleAuth(args [][]byte) error {
+func handleAuth(c *client, args [][]byte) error {
 	user := auth.DefaultUserName
 	switch {
 	case len(args) > 3:
@@ -80,10 +80,10 @@ func (c *connection) handleAuth(args [][]byte) error {
 	case c.server.config.Users == nil:
 		return command.Error("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
 	}
-	if err := c.authenticate(user, args[len(args)-1]); err != nil {
+	if err := authenticate(c, user, args[len(args)-1]); err != nil {
 		return err
 	}
-	return c.replyOK(nil)
+	return replyOK(c, nil)
 }
 
 type helloRequest struct {
@@ -117,10 +117,10 @@ func parseHello(args [][]byte, currentProtocol int) (helloRequest, error) {
 	return request, validateClientText("Client names", request.name)
 }
 
-func (c *connection) handleHello(args [][]byte) error {
-	request, err := parseHello(args, c.protocol)
+func handleHello(c *client, args [][]byte) error {
+	request, err := parseHello(args, c.replies.protocol)
 	if err == nil && request.credentials != nil {
-		err = c.authenticate(string(request.credentials[0]), request.credentials[1])
+		err = authenticate(c, string(request.credentials[0]), request.credentials[1])
 	}
 	if err != nil {
 		return err
@@ -132,40 +132,40 @@ func (c *connection) handleHello(args [][]byte) error {
 	if request.name != nil {
 		c.profile.setText(&c.profile.name, string(request.name))
 	}
-	c.switchProtocol(request.protocol)
+	switchProtocol(c, request.protocol)
 	role := "replica"
 	if c.server.isLeader() {
 		role = "master"
 	}
 	writeFields(&c.batch.output, []field{
-		{"server", "redis"}, {"version", compatibleVersion}, {"proto", int64(c.protocol)}, {"id", c.id},
+		{"server", "redis"}, {"version", compatibleVersion}, {"proto", int64(c.replies.protocol)}, {"id", c.id},
 		{"mode", "cluster"}, {"role", role}, {"modules", []string{}},
 	})
 	return nil
 }
 
-func (c *connection) switchProtocol(protocol int) {
+func switchProtocol(c *client, protocol int) {
 	// A pending reply may still be replaced, which must happen in its own protocol.
-	c.settleReplies()
-	c.protocol, c.batch.output.Protocol = protocol, protocol
+	c.replies.settle()
+	c.replies.protocol, c.batch.output.Protocol = protocol, protocol
 	c.profile.protocol.Store(int32(protocol))
 }
 
-func (c *connection) handleQuit([][]byte) error {
-	c.isClosing = true
-	return c.replyOK(nil)
+func handleQuit(c *client, _ [][]byte) error {
+	c.replies.isClosing = true
+	return replyOK(c, nil)
 }
 
-func (c *connection) handleReset([][]byte) error {
+func handleReset(c *client, _ [][]byte) error {
 	c.resetSession()
 	c.resetAuthentication()
-	c.switchProtocol(resp.Protocol2)
+	switchProtocol(c, resp.Protocol2)
 	c.profile.setText(&c.profile.name, "")
 	c.batch.output.WriteSimple("RESET")
 	return nil
 }
 
-func (c *connection) handlePing(args [][]byte) error {
+func handlePing(c *client, args [][]byte) error {
 	b := c.batch
 	if !c.isInSubscriberMode() || len(args) > 2 {
 		b.context.Args = args
@@ -202,7 +202,7 @@ func writeTime(c *command.Context) error {
 	return nil
 }
 
-func (c *connection) handleSelect(args [][]byte) error {
+func handleSelect(c *client, args [][]byte) error {
 	index, err := command.ParseInt(args[1])
 	if err != nil {
 		return err
@@ -210,5 +210,5 @@ func (c *connection) handleSelect(args [][]byte) error {
 	if index != 0 {
 		return command.Error("ERR SELECT is not allowed in cluster mode")
 	}
-	return c.replyOK(nil)
+	return replyOK(c, nil)
 }

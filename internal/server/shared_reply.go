@@ -1,5 +1,10 @@
 package server
 
+import (
+	"runtime"
+	"time"
+)
+
 const (
 	// maxCopiedReplyBytes is the size up to which a shared reply costs no more than any other.
 	maxCopiedReplyBytes = 4 << 10
@@ -7,6 +12,8 @@ const (
 	// reads. A copy for each client of a storm can exhaust the machine's TCP memory.
 	maxUnsentSharedBytes = 64 << 10
 	tlsRecordBytes       = 16 << 10
+	// sharedWriteSlice is how long a process with one processor sends shared replies before it pauses.
+	sharedWriteSlice = time.Millisecond
 )
 
 // sharedReply is a large reply that all connections send from the same bytes, so
@@ -22,33 +29,26 @@ type sharedReply struct {
 }
 
 // writeSharedReply answers the current command with reply.
-func (c *connection) writeSharedReply(reply sharedReply) {
+func (w *replyWriter) writeSharedReply(reply sharedReply) {
 	if body := reply.getBody(); len(body) <= maxCopiedReplyBytes {
-		c.batch.output.WriteRaw(body)
-		c.batch.output.WriteRaw(reply.trailer)
+		w.batch.output.WriteRaw(body)
+		w.batch.output.WriteRaw(reply.trailer)
 		return
 	}
-	c.deferredReply = &reply
-}
-
-// delegateDeferredReply follows the release of the batch, so a queued client holds no buffer.
-func (c *connection) delegateDeferredReply() {
-	// TLS may hold decrypted input of its own.
-	c.hasUnexecutedInput = len(c.input.getUnparsed()) > 0 || c.socket.hasUnreadInput() || c.server.config.TLS != nil || c.redirectedSlots != nil
-	c.server.sharedWriter.connections <- c
+	w.deferredReply = &reply
 }
 
 // sendDeferredReply leaves deferredReply set if a write that may not block finds the socket full.
-func (c *connection) sendDeferredReply() {
-	reply := c.deferredReply
+func (w *replyWriter) sendDeferredReply() {
+	reply := w.deferredReply
 	if reply.rest == nil {
 		reply.rest = reply.getBody()
 		if reply.limitsUnsent = len(reply.rest) > maxUnsentSharedBytes; reply.limitsUnsent {
-			limitUnsentBytes(c.socket.descriptor, maxUnsentSharedBytes)
+			limitUnsentBytes(w.socket.descriptor, maxUnsentSharedBytes)
 		}
 	}
-	for len(reply.rest) > 0 && !c.isClosing {
-		count := c.sendSharedBytes(reply.rest)
+	for len(reply.rest) > 0 && !w.isClosing {
+		count := w.sendSharedBytes(reply.rest)
 		if count == 0 {
 			return
 		}
@@ -57,24 +57,37 @@ func (c *connection) sendDeferredReply() {
 		}
 	}
 	if reply.limitsUnsent {
-		limitUnsentBytes(c.socket.descriptor, 0)
+		limitUnsentBytes(w.socket.descriptor, 0)
 	}
-	c.deferredReply = nil
+	w.deferredReply = nil
 }
 
 // sendSharedBytes sends a prefix of data and returns its length. For a full
 // socket it copies nothing, or one TLS record.
-func (c *connection) sendSharedBytes(data []byte) int {
+func (w *replyWriter) sendSharedBytes(data []byte) int {
 	switch {
-	case len(c.socket.unsent) > 0:
+	case len(w.socket.unsent) > 0:
 		return 0
-	case c.socket.isNonBlocking && c.server.config.TLS == nil:
-		return sendAvailable(c.socket.descriptor, data)
-	case c.socket.isNonBlocking:
+	case w.socket.isNonBlocking && w.server.config.TLS == nil:
+		return sendAvailable(w.socket.descriptor, data)
+	case w.socket.isNonBlocking:
 		data = data[:min(len(data), tlsRecordBytes)]
 	}
-	if err := c.sendBytes(data); err != nil {
-		c.failConnection(err)
-	}
+	w.closeOnError(w.sendBytes(data))
 	return len(data)
+}
+
+// sendSharedReplies serves all connections, so a routing storm takes one processor at most.
+func sendSharedReplies(writers <-chan *replyWriter) {
+	sliceStart := time.Now()
+	for w := range writers {
+		w.runDelegated()
+		if time.Since(sliceStart) > sharedWriteSlice {
+			// Only an idle processor polls the network; Gosched would leave this one busy.
+			if runtime.GOMAXPROCS(0) == 1 {
+				time.Sleep(sharedWriteSlice / 10)
+			}
+			sliceStart = time.Now()
+		}
+	}
 }

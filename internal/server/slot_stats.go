@@ -54,12 +54,12 @@ func parseSlotStatsQuery(args [][]byte) (query slotStatsQuery, err error) {
 	return query, nil
 }
 
-func (c *connection) handleSlotStats(args [][]byte) error {
+func handleSlotStats(c *client, args [][]byte) error {
 	query, err := parseSlotStatsQuery(args)
 	if err != nil {
 		return err
 	}
-	c.executeOperation(&operation{run: func(c *connection) error {
+	c.executeOperation(&operation{run: func(c *client) error {
 		rows, err := c.batch.collectSlotMetrics(query.slots)
 		if err != nil {
 			return err

@@ -19,9 +19,9 @@ const (
 func init() {
 	const operator = command.Admin | stateful
 	command.RegisterGroup("server", newContainer("slowlog",
-		markLinear("the entries", newCommand("get", -2, operator, (*connection).handleSlowLogGet, "Durations include holds and lock waits, but not the wait for a quorum.")),
-		newCommand("len", 2, operator, (*connection).handleSlowLogLen, ""),
-		newCommand("reset", 2, operator, (*connection).handleSlowLogReset, ""),
+		markLinear("the entries", newCommand("get", -2, operator, handleSlowLogGet, "Durations include holds and lock waits, but not the wait for a quorum.")),
+		newCommand("len", 2, operator, handleSlowLogLen, ""),
+		newCommand("reset", 2, operator, handleSlowLogReset, ""),
 	))
 }
 
@@ -40,7 +40,7 @@ type slowLog struct {
 	nextID  int64
 }
 
-func (l *slowLog) record(c *connection, cmd *command.Command, args [][]byte, duration time.Duration) {
+func (l *slowLog) record(c *client, cmd *command.Command, args [][]byte, duration time.Duration) {
 	// The commands that are allowed before authentication are those that can carry a password.
 	if cmd.Has(command.NoAuth) {
 		args = args[:1]
@@ -76,7 +76,7 @@ func (l *slowLog) listEntries() []*slowLogEntry {
 	return slices.Clone(l.entries)
 }
 
-func (c *connection) handleSlowLogGet(args [][]byte) (err error) {
+func handleSlowLogGet(c *client, args [][]byte) (err error) {
 	limit := int64(defaultSlowLogCount)
 	if len(args) > 3 {
 		return command.NewArityError("slowlog|get")
@@ -104,15 +104,15 @@ func (c *connection) handleSlowLogGet(args [][]byte) (err error) {
 	return nil
 }
 
-func (c *connection) handleSlowLogLen([][]byte) error {
+func handleSlowLogLen(c *client, _ [][]byte) error {
 	c.batch.output.WriteInt(int64(len(c.server.slowLog.listEntries())))
 	return nil
 }
 
-func (c *connection) handleSlowLogReset([][]byte) error {
+func handleSlowLogReset(c *client, _ [][]byte) error {
 	log := &c.server.slowLog
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	log.entries = nil
-	return c.replyOK(nil)
+	return replyOK(c, nil)
 }

@@ -27,8 +27,8 @@ const (
 var errWouldBlock error = syscall.EAGAIN
 
 // socket is a TCP connection whose reads never wait, so that the connection
-// needs a buffer only while there is input. All methods but abort and wakeReader
-// require the connection's ownership, so the descriptor is never closed under them.
+// needs a buffer only while there is input. Any goroutine may call wake and kill. The
+// other methods never run concurrently, so the descriptor is never closed under them.
 type socket struct {
 	*net.TCPConn
 	raw        syscall.RawConn
@@ -54,7 +54,10 @@ type socket struct {
 	unsent        []byte
 	// heldBytes is memory of the caller that counts against the budget while a write waits.
 	heldBytes int
-	isAborted atomic.Bool
+
+	isWoken atomic.Bool
+	// isKilled makes a write fail instead of waiting.
+	isKilled atomic.Bool
 }
 
 func (s *socket) open(conn *net.TCPConn, budget *membudget.Budget) (err error) {
@@ -69,7 +72,7 @@ func (s *socket) open(conn *net.TCPConn, budget *membudget.Budget) (err error) {
 }
 
 // pollInput calls handle once, and again whenever the socket becomes readable
-// or wakeReader is called, until handle returns true. Staying inside one
+// or wake is called, until handle returns true. Staying inside one
 // RawConn.Read keeps the poller from discarding readiness between calls.
 func (s *socket) pollInput(handle func() (isDone bool)) error {
 	handleReadiness := func(uintptr) bool { return handle() }
@@ -83,13 +86,18 @@ func (s *socket) pollInput(handle func() (isDone bool)) error {
 	}
 }
 
-// wakeReader makes pollInput call its handler. It does not block.
-func (s *socket) wakeReader() {
-	_ = s.SetReadDeadline(time.Unix(1, 0)) // It fails only on a closed connection.
+// wake makes pollInput call its handler, which must clear isWoken. It does not block.
+func (s *socket) wake() {
+	if !s.isWoken.Swap(true) {
+		_ = s.SetReadDeadline(time.Unix(1, 0)) // It fails only on a closed connection.
+	}
 }
 
-// abort makes a write fail instead of waiting.
-func (s *socket) abort() { s.isAborted.Store(true) }
+// kill closes the connection after the replies to the commands already executed.
+func (s *socket) kill() {
+	s.isKilled.Store(true)
+	s.wake()
+}
 
 // Read returns errWouldBlock if no input is available.
 func (s *socket) Read(buffer []byte) (int, error) {
@@ -210,7 +218,7 @@ func (s *socket) writeBlocking(data []byte) (total int, err error) {
 			lastProgress = time.Now()
 		}
 		stall := time.Since(lastProgress)
-		if s.isAborted.Load() || stall > stallTimeout || (stall > stallTimeoutUnderPressure && s.memory.Budget.IsUnderPressure()) {
+		if s.isKilled.Load() || stall > stallTimeout || (stall > stallTimeoutUnderPressure && s.memory.Budget.IsUnderPressure()) {
 			return total, err
 		}
 	}

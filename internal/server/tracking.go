@@ -16,9 +16,9 @@ const (
 // trackingState implements CLIENT TRACKING. A key is invalidated when it is
 // modified, and when this node stops serving its slot.
 type trackingState struct {
-	connection *connection
-	mode       trackingMode
-	keys       keyRegistrations
+	client *client
+	mode   trackingMode
+	keys   keyRegistrations
 	// overrideCount counts down the commands that CLIENT CACHING covers: itself and the next.
 	overrideCount int
 }
@@ -30,7 +30,7 @@ type invalidation struct {
 
 // Notify implements shard.Watcher.
 func (t *trackingState) Notify(key []byte) {
-	t.connection.enqueueMail(mail{invalidation: &invalidation{tracking: t, key: string(key)}})
+	t.client.enqueueMail(mail{invalidation: &invalidation{tracking: t, key: string(key)}})
 }
 
 func (t *trackingState) finishCommand(isInTransaction bool) {
@@ -39,7 +39,7 @@ func (t *trackingState) finishCommand(isInTransaction bool) {
 	}
 }
 
-func (c *connection) trackKeys(cmd *command.Command, args [][]byte) {
+func (c *client) trackKeys(cmd *command.Command, args [][]byte) {
 	t, b := c.tracking, c.batch
 	if isTracked := (t.mode == trackOptIn) == (t.overrideCount > 0); !isTracked {
 		return
@@ -55,7 +55,7 @@ func (c *connection) trackKeys(cmd *command.Command, args [][]byte) {
 
 // writeInvalidation forgets the key at the same position in the output as the
 // client does, so a later read registers it again.
-func (c *connection) writeInvalidation(item *invalidation) {
+func (c *client) writeInvalidation(item *invalidation) {
 	if item.tracking != c.tracking {
 		return
 	}
@@ -68,7 +68,7 @@ func (c *connection) writeInvalidation(item *invalidation) {
 	}
 }
 
-func (c *connection) handleClientTracking(args [][]byte) error {
+func handleClientTracking(c *client, args [][]byte) error {
 	mode, err := parseTrackingMode(args[3:])
 	switch {
 	case err != nil:
@@ -77,10 +77,10 @@ func (c *connection) handleClientTracking(args [][]byte) error {
 		c.stopTracking()
 	case !command.IsKeyword(args[2], "on"):
 		return command.ErrSyntax
-	case c.protocol != resp.Protocol3:
+	case c.replies.protocol != resp.Protocol3:
 		return command.Error("ERR CLIENT TRACKING requires RESP3; send HELLO 3 first")
 	case c.tracking == nil:
-		c.tracking = &trackingState{connection: c, mode: mode, keys: c.server.newKeyRegistrations()}
+		c.tracking = &trackingState{client: c, mode: mode, keys: c.server.newKeyRegistrations()}
 		c.server.counters.trackingClientCount.Add(1)
 	case c.tracking.mode != mode:
 		return command.Error("ERR You can't switch OPTIN/OPTOUT mode before disabling tracking for this client, and then re-enabling it with a different mode.")
@@ -110,7 +110,7 @@ func parseTrackingMode(options [][]byte) (trackingMode, error) {
 	return mode, nil
 }
 
-func (c *connection) handleClientCaching(args [][]byte) error {
+func handleClientCaching(c *client, args [][]byte) error {
 	t := c.tracking
 	isYes := command.IsKeyword(args[2], "yes")
 	switch {
@@ -128,7 +128,7 @@ func (c *connection) handleClientCaching(args [][]byte) error {
 	return nil
 }
 
-func (c *connection) stopTracking() {
+func (c *client) stopTracking() {
 	if c.tracking != nil {
 		c.tracking.keys.removeAll()
 		c.tracking = nil

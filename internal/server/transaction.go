@@ -21,10 +21,10 @@ const (
 
 func init() {
 	command.RegisterGroup("transactions",
-		newCommand("multi", 1, command.Fast|stateful, (*connection).handleMulti, ""),
-		markLinear("the queued commands", newCommand("exec", 1, 0, (*connection).handleExec,
+		newCommand("multi", 1, command.Fast|stateful, handleMulti, ""),
+		markLinear("the queued commands", newCommand("exec", 1, 0, handleExec,
 			"A runtime error rolls back every command, and the reply is one EXECABORT error that names the failed command.")),
-		newCommand("discard", 1, command.Fast, (*connection).handleDiscard, ""),
+		newCommand("discard", 1, command.Fast, handleDiscard, ""),
 	)
 }
 
@@ -41,18 +41,16 @@ type transaction struct {
 	keepsSpace bool
 	queue      *commandQueue
 	memory     membudget.Reservation
-	// queuedEnd is the end of the last QUEUED reply, or zero once that is sent.
-	queuedEnd resp.Mark
 }
 
-func (c *connection) handleMulti([][]byte) error {
+func handleMulti(c *client, _ [][]byte) error {
 	c.awaitPendingWatch()
 	c.transaction.isOpen, c.transaction.queue = true, acquireCommandQueue()
 	c.batch.output.WriteOK()
 	return nil
 }
 
-func (c *connection) handleDiscard([][]byte) error {
+func handleDiscard(c *client, _ [][]byte) error {
 	if !c.transaction.isOpen {
 		return command.Error("ERR DISCARD without MULTI")
 	}
@@ -61,7 +59,7 @@ func (c *connection) handleDiscard([][]byte) error {
 	return nil
 }
 
-func (c *connection) discardTransaction() {
+func (c *client) discardTransaction() {
 	t := &c.transaction
 	if t.queue != nil {
 		t.queue.release()
@@ -71,7 +69,7 @@ func (c *connection) discardTransaction() {
 	c.clearWatches()
 }
 
-func (c *connection) queueCommand(cmd *command.Command, args [][]byte) {
+func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 	t := &c.transaction
 	id, hasKeys, err := cmd.FindSlot(args)
 	if err == nil {
@@ -85,7 +83,7 @@ func (c *connection) queueCommand(cmd *command.Command, args [][]byte) {
 		// Under WATCH, EXEC reports a slot that has moved as a conflict.
 		if c.watches == nil {
 			if status := c.checkServed(target); status != shard.Executed {
-				c.writeRefusal(&c.batch.output, target, status)
+				c.replies.writeRefusal(&c.batch.output, target, status)
 				t.isFailed = true
 				return
 			}
@@ -102,7 +100,7 @@ func (c *connection) queueCommand(cmd *command.Command, args [][]byte) {
 		}
 	}
 	c.batch.output.WriteRaw([]byte(queuedReply))
-	t.queuedEnd = c.batch.output.GetMark()
+	c.batch.queuedEnd = c.batch.output.GetMark()
 }
 
 func (t *transaction) admitCommand(cmd *command.Command, args [][]byte) error {
@@ -122,22 +120,22 @@ func (t *transaction) admitCommand(cmd *command.Command, args [][]byte) error {
 
 // checkServed returns Executed if the slot is served here. Otherwise it holds
 // like any command. EXEC checks again, so the answer needs no commit future.
-func (c *connection) checkServed(target route) shard.Status {
-	if local := c.server.config.Shard(); local != nil && local.IsServing(target.slot) && !c.isRedirected(target) {
+func (c *client) checkServed(target route) shard.Status {
+	if local := c.server.config.Shard(); local != nil && local.IsServing(target.slot) && !c.replies.isRedirected(target) {
 		return shard.Executed
 	}
-	_, result := c.submit(&operation{route: target, run: func(*connection) error { return nil }})
+	_, result := c.submit(&operation{route: target, run: func(*client) error { return nil }})
 	return result.Status
 }
 
-func (c *connection) handleExec([][]byte) error {
+func handleExec(c *client, _ [][]byte) error {
 	t := &c.transaction
 	if !t.isOpen {
 		return command.Error("ERR EXEC without MULTI")
 	}
 	defer c.discardTransaction()
-	op := operation{route: t.route, flags: t.flags, key: t.firstKey, run: (*connection).runTransaction}
-	op.route.followsQueued = t.queuedEnd != (resp.Mark{}) && t.queuedEnd == c.batch.output.GetMark()
+	op := operation{route: t.route, flags: t.flags, key: t.firstKey, run: runTransaction}
+	op.route.followsQueued = c.batch.queuedEnd != (resp.Mark{}) && c.batch.queuedEnd == c.batch.output.GetMark()
 	if t.keepsSpace {
 		op.flags &^= command.FreesSpace
 	}
@@ -156,13 +154,13 @@ func (c *connection) handleExec([][]byte) error {
 	return nil
 }
 
-func (c *connection) runTransaction() error {
+func runTransaction(c *client) error {
 	b, queue := c.batch, c.transaction.queue
 	if c.watches != nil && c.watches.hasConflict(&b.context) {
 		b.output.WriteNullArray()
 		return nil
 	}
-	b.dropUnrecordedPublications()
+	b.cancelCallbacks()
 	b.output.WriteArrayHeader(len(queue.commands))
 	for index, queued := range queue.commands {
 		var err error

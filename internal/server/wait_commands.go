@@ -20,8 +20,8 @@ const (
 func init() {
 	const note = "Every acknowledged write is already synced on a majority; this waits for further followers."
 	command.RegisterGroup("generic",
-		allowInScripts(newCommand("wait", 3, stateful, (*connection).handleWait, note), answerWaitInScript),
-		allowInScripts(newCommand("waitaof", 4, stateful, (*connection).handleWait, note), answerWaitInScript),
+		allowInScripts(newCommand("wait", 3, stateful, handleWait, note), answerWaitInScript),
+		allowInScripts(newCommand("waitaof", 4, stateful, handleWait, note), answerWaitInScript),
 	)
 }
 
@@ -62,12 +62,12 @@ func answerWaitInScript(c *command.Context) error {
 	return err
 }
 
-func (c *connection) handleWait(args [][]byte) error {
+func handleWait(c *client, args [][]byte) error {
 	request, err := parseWait(args)
 	if err != nil {
 		return err
 	}
-	c.settleReplies()
+	c.replies.settle()
 	leader := c.server.getLeader()
 	if leader == nil {
 		return command.Error("ERR WAIT cannot be used with replica instances")
@@ -77,7 +77,7 @@ func (c *connection) handleWait(args [][]byte) error {
 	// The applied index covers every acknowledged write; Status may publish it late.
 	targetIndex := max(status.CommitIndex, local.Store().GetAppliedIndex())
 	followerCount, interval := int64(0), minReplicationPollInterval
-	pollTimer := time.AfterFunc(interval, c.wake)
+	pollTimer := time.AfterFunc(interval, c.socket.wake)
 	retry := func(hasTimedOut bool) bool {
 		// After a failover the count stays at what this leadership knew.
 		status := local.GetReplica().GetStatus()

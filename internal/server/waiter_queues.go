@@ -78,11 +78,11 @@ func (q *waiterQueues) leave(waiter *keyWaiter) {
 			continue
 		}
 		q.markReadyLocked(queue[0])
-		queue[0].connection.wake()
+		queue[0].client.socket.wake()
 		if waiter.isRefused && !waiter.followsRefusal {
 			for _, other := range queue {
 				other.followsRefusal = true
-				other.connection.wake()
+				other.client.socket.wake()
 			}
 		}
 	}
@@ -127,7 +127,7 @@ func (q *waiterQueues) clearReadyLocked(waiter *keyWaiter) {
 }
 
 // findPredecessor returns a ready waiter that must run before a command of c, or nil.
-func (q *waiterQueues) findPredecessor(c *connection, target route) (predecessor *keyWaiter, hasRun <-chan struct{}) {
+func (q *waiterQueues) findPredecessor(c *client, target route) (predecessor *keyWaiter, hasRun <-chan struct{}) {
 	if q.readyCount.Load() == 0 || !target.hasSlot || q.slotReadyCounts[target.slot].Load() == 0 {
 		return nil, nil
 	}
@@ -150,7 +150,7 @@ func (q *waiterQueues) findPredecessor(c *connection, target route) (predecessor
 }
 
 // yieldToWaiters waits until op has no predecessor, or for maxYield in all its calls.
-func (c *connection) yieldToWaiters(op *operation) {
+func (c *client) yieldToWaiters(op *operation) {
 	for q := &c.server.waiters; !op.hasYieldTimedOut; {
 		predecessor, hasRun := q.findPredecessor(c, op.route)
 		if predecessor == nil {

@@ -9,10 +9,10 @@ import (
 )
 
 func init() {
-	watch := markLinear("the keys", newCommand("watch", -2, command.Fast|stateful, (*connection).handleWatch,
+	watch := markLinear("the keys", newCommand("watch", -2, command.Fast|stateful, handleWatch,
 		"The keys must share the slot of the transaction. After a cutover or failover EXEC returns null."))
 	watch.Keys = command.AllKeys
-	command.RegisterGroup("transactions", watch, newCommand("unwatch", 1, command.Fast, (*connection).handleUnwatch, ""))
+	command.RegisterGroup("transactions", watch, newCommand("unwatch", 1, command.Fast, handleUnwatch, ""))
 }
 
 // watchSet is the state of WATCH until the next EXEC, DISCARD or UNWATCH.
@@ -21,15 +21,6 @@ type watchSet struct {
 	slot        slot.ID
 	isCrossSlot bool
 	isModified  atomic.Bool
-	// pendingChange is the last WATCH, until its reply is settled.
-	pendingChange *watchChange
-}
-
-// watchChange holds what is needed to revert one WATCH.
-type watchChange struct {
-	future                shard.CommitFuture
-	addedKeys             []string
-	isFirst, wasCrossSlot bool
 }
 
 // Notify implements shard.Watcher.
@@ -46,64 +37,52 @@ func (w *watchSet) hasConflict(context *command.Context) bool {
 	return len(context.ModifiedKeys) > 0
 }
 
-func (c *connection) handleWatch(args [][]byte) error {
+func handleWatch(c *client, args [][]byte) error {
 	id, _, err := command.FindByFullName(args[0]).FindSlot(args)
 	if err != nil {
 		return err
 	}
 	c.awaitPendingWatch()
-	change := &watchChange{isFirst: c.watches == nil}
-	if change.isFirst {
+	isFirst := c.watches == nil
+	if isFirst {
 		c.watches = &watchSet{keys: c.server.newKeyRegistrations(), slot: id}
 	}
-	watches := c.watches
-	change.wasCrossSlot, watches.isCrossSlot = watches.isCrossSlot, watches.isCrossSlot || watches.slot != id
+	watches, wasCrossSlot := c.watches, c.watches.isCrossSlot
+	watches.isCrossSlot = wasCrossSlot || watches.slot != id
+	var addedKeys []string
 	for _, key := range args[1:] {
 		if watches.keys.byKey[string(key)] == nil {
-			change.addedKeys = append(change.addedKeys, string(key))
+			addedKeys = append(addedKeys, string(key))
 		}
 	}
-	reply, result := c.registerWatches(id, args[1:])
-	if result.Status == shard.Executed && result.Err == nil {
-		change.future, watches.pendingChange = result.CommitFuture, change
-	} else {
-		c.revertWatch(change)
-	}
+	reply, result := registerWatches(c, id, args[1:])
+	// A WATCH that fails is reverted, because a client sends no UNWATCH after an error.
+	c.batch.addCallback(func(isConfirmed bool) {
+		if isConfirmed || c.watches != watches {
+			return
+		}
+		for _, key := range addedKeys {
+			watches.keys.remove(key)
+		}
+		if watches.isCrossSlot = wasCrossSlot; isFirst {
+			c.watches = nil
+		}
+	})
 	c.recordResult(reply, result)
 	return nil
 }
 
 // awaitPendingWatch precedes the commands that depend on whether the last WATCH took effect.
-func (c *connection) awaitPendingWatch() {
-	if c.watches != nil && c.watches.pendingChange != nil {
-		c.settleReplies()
-	}
-}
-
-// settleWatch reverts the last WATCH unless it is confirmed: a client sends no UNWATCH after an error.
-func (c *connection) settleWatch() {
-	if c.watches == nil || c.watches.pendingChange == nil {
-		return
-	}
-	change := c.watches.pendingChange
-	if c.watches.pendingChange = nil; change.future.Wait() != shard.Confirmed {
-		c.revertWatch(change)
-	}
-}
-
-func (c *connection) revertWatch(change *watchChange) {
-	for _, key := range change.addedKeys {
-		c.watches.keys.remove(key)
-	}
-	if c.watches.isCrossSlot = change.wasCrossSlot; change.isFirst {
-		c.watches = nil
+func (c *client) awaitPendingWatch() {
+	if c.watches != nil && len(c.batch.callbacks) > 0 {
+		c.replies.settle()
 	}
 }
 
 // registerWatches adds keys to c.watches. After a failure, some may remain.
-func (c *connection) registerWatches(id slot.ID, keys [][]byte) (pendingReply, shard.Result) {
+func registerWatches(c *client, id slot.ID, keys [][]byte) (pendingReply, shard.Result) {
 	hasExpiredKeys := false
-	op := operation{route: route{slot: id, hasSlot: true}, key: keys[0], run: func(c *connection) error {
+	op := operation{route: route{slot: id, hasSlot: true}, key: keys[0], run: func(c *client) error {
 		b := c.batch
 		for _, key := range keys {
 			command.TouchKey(&b.context, key)
@@ -127,7 +106,7 @@ func (c *connection) registerWatches(id slot.ID, keys [][]byte) (pendingReply, s
 	}
 }
 
-func (c *connection) handleUnwatch([][]byte) error {
+func handleUnwatch(c *client, _ [][]byte) error {
 	// Inside a transaction the watches have been checked, and EXEC clears them.
 	if !c.transaction.isOpen {
 		c.clearWatches()
@@ -136,7 +115,7 @@ func (c *connection) handleUnwatch([][]byte) error {
 	return nil
 }
 
-func (c *connection) clearWatches() {
+func (c *client) clearWatches() {
 	if c.watches != nil {
 		c.watches.keys.removeAll()
 		c.watches = nil

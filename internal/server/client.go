@@ -5,19 +5,62 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
+// client is the state that commands read and change. It belongs to the goroutine of its connection.
+// Other goroutines use only id, profile, enqueueMail, and the socket's wake and kill.
+type client struct {
+	server      *Server
+	id          int64
+	socket      *socket
+	replies     *replyWriter
+	inputLimits *resp.Limits
+	// batch is nil unless commands are executing.
+	batch *batch
+
+	role      auth.Role
+	authTimer *time.Timer
+	// blocked suspends the execution of input while it is set.
+	blocked       *blockedCommand
+	transaction   transaction
+	watches       *watchSet
+	tracking      *trackingState
+	subscriptions map[string]*subscription
+
+	mailbox mailbox
+	profile clientProfile
+}
+
+func (c *client) close() {
+	if c.authTimer != nil {
+		c.authTimer.Stop()
+	}
+	c.unblock()
+	c.resetSession()
+	c.mailbox.close()
+}
+
+// resetSession drops the state that RESET drops, except for authentication.
+func (c *client) resetSession() {
+	c.discardTransaction()
+	c.stopTracking()
+	for channel := range c.subscriptions {
+		c.removeSubscription(channel)
+	}
+}
+
 const errNoAuth = command.Error("NOAUTH Authentication required.")
 
-func (c *connection) dispatchCommand(args [][]byte) {
+func (c *client) dispatchCommand(args [][]byte) {
 	b := c.batch
 	cmd, err := command.Lookup(args)
 	if err == nil {
 		err = c.checkPermitted(cmd)
 	} else if isHTTPRequest(args[0]) {
 		// A web page can make a browser post commands to a loopback port.
-		c.isClosing = true
+		c.replies.isClosing = true
 		return
 	} else if c.role == auth.RoleNone {
 		err = errNoAuth
@@ -58,7 +101,7 @@ func isHTTPRequest(name []byte) bool {
 	return command.IsKeyword(name, "post") || command.IsKeyword(name, "host:")
 }
 
-func (c *connection) checkPermitted(cmd *command.Command) error {
+func (c *client) checkPermitted(cmd *command.Command) error {
 	entry := &c.server.commands[cmd.ID]
 	switch {
 	case c.role < entry.requiredRole:
@@ -70,7 +113,7 @@ func (c *connection) checkPermitted(cmd *command.Command) error {
 	}
 }
 
-func (c *connection) newPermissionError(commandName string) error {
+func (c *client) newPermissionError(commandName string) error {
 	if c.role == auth.RoleNone {
 		return errNoAuth
 	}
@@ -78,7 +121,7 @@ func (c *connection) newPermissionError(commandName string) error {
 }
 
 // rejectCommand answers a command that is neither executed nor queued.
-func (c *connection) rejectCommand(err error) {
+func (c *client) rejectCommand(err error) {
 	c.batch.output.WriteError(err.Error())
 	c.transaction.isFailed = c.transaction.isOpen
 }
