@@ -46,6 +46,9 @@ linters:
         cli:
           files: ["**/internal/{base,rpc,storage,raft,redis,shard,server,migration,controller,node,operator,tools}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/slotkv/slotkv/internal/cli}]
+        stock-clients:
+          files: ["**/{cmd,internal}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/redis/go-redis}, {pkg: github.com/valkey-io/valkey-go}]
         testutil:
           files: ["**/internal/{base,rpc,storage,raft,redis,shard,server,migration,controller,node,operator,tools,cli}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/slotkv/slotkv/internal/testutil}]

@@ -40,7 +40,7 @@ var plantedBugs = map[string]struct {
 	}, "kill"},
 	"activation without proof": {"internal/migration/driver/import_hold.go", []string{
 		"if err == nil && record != nil {",
-		"if record == nil { _, err = m.commitEntry(m.lifetime, &migration.Entry{Kind: migration.KindActivate, Epoch: spec.ID, Slots: &spec.Slots}) } else {",
+		"if record == nil { _, err = m.commitEntry(m.lifetime, &protocol.Entry{Kind: protocol.KindActivate, Epoch: spec.ID, Slots: &spec.Slots}) } else {",
 	}, "kill,pause,partition"},
 	"an old disk is trusted": {"internal/raft/raftlog/durability_marker.go", []string{"{ return l.freshness }", "{ return FreshnessProven }"}, "old-disk"},
 }

@@ -2,14 +2,15 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"net"
 	"os"
 	"strings"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/operator/respclient"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
@@ -21,23 +22,22 @@ const (
 )
 
 type client struct {
-	socket   net.Conn
-	reader   *resp.ReplyReader
+	*respclient.Connection
 	requests resp.Writer
 	pending  int
 }
 
 // connect connects to the node that serves the keys, starting from address.
 func connect(address string) (*client, error) {
-	socket, err := net.Dial("tcp", address)
+	connection, err := new(respclient.Pool).DialNode(context.Background(), address)
 	if err != nil {
 		return nil, err
 	}
-	c := &client{socket: socket, reader: resp.NewReplyReader(socket)}
+	c := &client{Connection: connection}
 	c.enqueue("exists A", 0)
 	errorReply, err := c.flush()
 	if target, isMoved := resp.ParseMoved(errorReply); isMoved {
-		_ = socket.Close()
+		_ = c.Close()
 		return connect(target)
 	}
 	return c, err
@@ -54,30 +54,19 @@ func (c *client) enqueue(workload string, index int) {
 // flush sends the pipeline, reads all replies, and returns the last error reply.
 func (c *client) flush() (errorReply string, err error) {
 	defer c.requests.Reset()
-	if err := c.socket.SetDeadline(time.Now().Add(replyTimeout)); err != nil {
-		return "", err
-	}
-	writeResult := make(chan error, 1)
-	go func() {
-		_, err := c.socket.Write(c.requests.Bytes())
-		writeResult <- err
-	}()
-	for ; c.pending > 0; c.pending-- {
-		reply, err := c.reader.ReadRaw()
-		if err != nil {
-			return "", err
-		}
+	err = c.Exchange(time.Now().Add(replyTimeout), c.requests.Bytes(), c.pending, func(reply []byte) {
 		if resp.Kind(reply[0]) == resp.KindError {
 			errorReply = string(bytes.TrimSpace(reply))
 		}
-	}
-	return errorReply, <-writeResult
+	})
+	c.pending = 0
+	return errorReply, err
 }
 
 func (c *client) flushWithoutErrors() error {
 	errorReply, err := c.flush()
 	if errorReply != "" {
-		return fmt.Errorf("%s replied %s", c.socket.RemoteAddr(), errorReply)
+		return fmt.Errorf("%s replied %s", c.RemoteAddr(), errorReply)
 	}
 	return err
 }
@@ -123,7 +112,7 @@ func (c *client) measure(workload string, size int) (micros float64, err error) 
 			return 0, err
 		}
 		if errorReply != "" {
-			fmt.Fprintf(os.Stderr, "%s: %s: %s\n", c.socket.RemoteAddr(), workload, errorReply)
+			fmt.Fprintf(os.Stderr, "%s: %s: %s\n", c.RemoteAddr(), workload, errorReply)
 			return math.NaN(), nil
 		}
 		// The first pipelines only find the depth, unless one command fills it.

@@ -3,9 +3,7 @@
 package consistency
 
 import (
-	"bufio"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net"
 	"strconv"
@@ -13,6 +11,8 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/respclient"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
 // Errors that the client substitutes for a reply.
@@ -29,38 +29,19 @@ type reply struct {
 	arrival         time.Duration
 }
 
-type connection struct {
-	net.Conn
-	reader *bufio.Reader
-}
-
-func (c *connection) readReply() (r reply, err error) {
-	line, err := c.reader.ReadString('\n')
-	if err != nil {
-		return r, err
-	}
-	body := strings.TrimSuffix(line[1:], "\r\n")
-	length, _ := strconv.Atoi(body)
-	switch kind := line[0]; {
-	case kind == '+' || kind == ':':
-		r.text = body
-	case kind == '-':
-		r.errorText = body
-	case length < 0:
-		r.isNull = true
-	case kind == '$':
-		data := make([]byte, length+2)
-		_, err = io.ReadFull(c.reader, data)
-		r.text = string(data[:length])
-	case kind == '*':
-		r.elements = make([]reply, length)
-		for i := 0; i < length && err == nil; i++ {
-			r.elements[i], err = c.readReply()
-		}
+func convertReply(value resp.Value) (r reply) {
+	switch r.isNull = value.Kind == resp.KindNull; value.Kind {
+	case resp.KindError:
+		r.errorText = string(value.Bytes)
+	case resp.KindInteger:
+		r.text = strconv.FormatInt(value.Integer, 10)
 	default:
-		r.errorText = "malformed reply " + line
+		r.text = string(value.Bytes)
 	}
-	return r, err
+	for _, element := range value.Elements {
+		r.elements = append(r.elements, convertReply(element))
+	}
+	return r
 }
 
 func (r reply) listTexts() (texts []string) {
@@ -87,7 +68,7 @@ type client struct {
 	*experiment
 	index       int
 	random      *rand.Rand
-	connections map[string]*connection
+	connections map[string]*respclient.Connection
 	routes      map[slot.ID]string
 	valueCount  int
 	operations  []operation
@@ -129,20 +110,16 @@ func (c *client) closeConnection() {
 
 // sendCommands sends commands in one write, and returns one reply for each. A command's arguments are separated by spaces.
 func (c *client) sendCommands(commands ...string) (call time.Duration, replies []reply) {
-	var request []byte
+	var request resp.Writer
 	for _, command := range commands {
-		args := strings.Split(command, " ")
-		request = fmt.Appendf(request, "*%d\r\n", len(args))
-		for _, arg := range args {
-			request = fmt.Appendf(request, "$%d\r\n%s\r\n", len(arg), arg)
-		}
+		request.WriteCommand(strings.Split(command, " ")...)
 	}
 	var err error
 	failure := noReplyError
 	if c.connections[c.address] == nil {
 		var dialed net.Conn
 		if dialed, err = net.DialTimeout("tcp", c.address, c.timeout); err == nil {
-			c.connections[c.address] = &connection{dialed, bufio.NewReader(dialed)}
+			c.connections[c.address] = respclient.NewConnection(dialed)
 		} else {
 			failure = notSentError
 		}
@@ -150,13 +127,14 @@ func (c *client) sendCommands(commands ...string) (call time.Duration, replies [
 	open, call := c.connections[c.address], c.getTime()
 	if err == nil {
 		_ = open.SetDeadline(time.Now().Add(c.timeout))
-		_, err = open.Write(request)
+		_, err = open.Write(request.Bytes())
 	}
 	for range commands {
-		var r reply
+		var value resp.Value
 		if err == nil {
-			r, err = open.readReply()
+			value, err = open.ReadValue()
 		}
+		r := convertReply(value)
 		if err != nil {
 			r = reply{errorText: failure}
 		}

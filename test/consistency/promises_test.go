@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/respclient"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
@@ -61,7 +62,7 @@ func (e *experiment) newRandom(stream int) *rand.Rand {
 
 func (e *experiment) addClient() *client {
 	index := len(e.clients)
-	c := &client{experiment: e, index: index, random: e.newRandom(index), connections: map[string]*connection{}, routes: map[slot.ID]string{}}
+	c := &client{experiment: e, index: index, random: e.newRandom(index), connections: map[string]*respclient.Connection{}, routes: map[slot.ID]string{}}
 	e.clients = append(e.clients, c)
 	return c
 }

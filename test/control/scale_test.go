@@ -57,7 +57,7 @@ func waitForEpoch(b *testing.B, cluster *clustertest.Cluster, epoch api.Epoch) {
 	for _, node := range cluster.ListNodes() {
 		polls.Go(func() error {
 			for ; ; time.Sleep(5 * time.Millisecond) {
-				info, err := cluster.Admin.ConnectNode(node.ClientAddress).ClusterInfo(b.Context()).Result()
+				info, err := cluster.ConnectNode(node.ClientAddress).ClusterInfo(b.Context()).Result()
 				if err != nil || strings.Contains(info, fmt.Sprintf("cluster_current_epoch:%d\r\n", epoch)) {
 					return err
 				}

@@ -24,7 +24,7 @@ type clusterServer struct {
 
 func (s *clusterServer) connect(address string) {
 	if s.connection != nil {
-		require.NoError(s.t, s.connection.socket.Close())
+		require.NoError(s.t, s.connection.Close())
 	}
 	s.connection = dial(s.t, "tcp", address, s.protocol)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/operator/localcluster"
+	"github.com/slotkv/slotkv/internal/operator/respclient"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
@@ -25,32 +26,28 @@ type server interface {
 }
 
 type connection struct {
-	t      testing.TB
-	socket net.Conn
-	reader *resp.ReplyReader
+	t testing.TB
+	*respclient.Connection
 }
 
 func dial(t testing.TB, network, address string, protocol int) *connection {
 	c := &connection{t: t}
-	clustertest.WaitUntil(t, address+" accepts connections", func() (err error) {
-		c.socket, err = net.Dial(network, address)
+	clustertest.WaitUntil(t, address+" accepts connections", func() error {
+		socket, err := net.Dial(network, address)
+		c.Connection = respclient.NewConnection(socket)
 		return err
 	})
-	t.Cleanup(func() { _ = c.socket.Close() })
-	c.reader = resp.NewReplyReader(c.socket)
+	t.Cleanup(func() { _ = c.Close() })
 	c.execute("hello", strconv.Itoa(protocol))
 	return c
 }
 
-func (c *connection) execute(args ...string) []byte {
+func (c *connection) execute(args ...string) (reply []byte) {
 	var request resp.Writer
 	request.WriteCommand(args...)
-	require.NoError(c.t, c.socket.SetDeadline(time.Now().Add(clustertest.WaitTimeout)))
-	_, err := c.socket.Write(request.Bytes())
-	require.NoError(c.t, err)
-	reply, err := c.reader.ReadRaw()
+	err := c.Exchange(time.Now().Add(clustertest.WaitTimeout), request.Bytes(), 1, func(encoded []byte) { reply = bytes.Clone(encoded) })
 	require.NoError(c.t, err, "%.80q", args)
-	return bytes.Clone(reply)
+	return reply
 }
 
 // startValkey starts a one-node Valkey cluster that owns every slot.

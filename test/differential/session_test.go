@@ -38,12 +38,12 @@ func (c *connection) sendCommands(lines []string) {
 	for _, line := range lines {
 		request.WriteCommand(strings.Fields(line)...)
 	}
-	_, err := c.socket.Write(request.Bytes())
+	_, err := c.Write(request.Bytes())
 	require.NoError(c.t, err)
 }
 
 func (c *connection) receiveReply() string {
-	reply, err := c.reader.ReadRaw()
+	reply, err := c.ReadRaw()
 	require.NoError(c.t, err)
 	return string(reply)
 }
@@ -53,7 +53,7 @@ func runSession(t *testing.T, main *connection, protocol int, blockingCommands, 
 	main.execute("del", "{s}a", "{s}b")
 	var blocked []*connection
 	for _, line := range strings.FieldsFunc(blockingCommands, func(character rune) bool { return character == ';' }) {
-		client := dial(t, main.socket.RemoteAddr().Network(), main.socket.RemoteAddr().String(), protocol)
+		client := dial(t, main.RemoteAddr().Network(), main.RemoteAddr().String(), protocol)
 		client.sendCommands([]string{line})
 		blocked = append(blocked, client)
 		clustertest.WaitUntil(t, line+" blocks", func() error {

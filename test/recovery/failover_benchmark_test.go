@@ -48,7 +48,7 @@ func measureFailover(b *testing.B, c *clustertest.Cluster, fault string, writerC
 	load, stopLoad := context.WithCancel(b.Context())
 	var writers, clients sync.WaitGroup
 	for i := range writerCount {
-		writers.Go(func() { writePipelines(load, c.Admin.ConnectNode(leader.ClientAddress), i) })
+		writers.Go(func() { writePipelines(load, c.ConnectNode(leader.ClientAddress), i) })
 	}
 	time.Sleep(time.Second)
 
@@ -102,7 +102,7 @@ func writeToAnyReplica(ctx context.Context, c *clustertest.Cluster, failed *clus
 	nodes := c.ListShardNodes(0)
 	for i := slices.Index(nodes, failed); ; i++ {
 		attempt, cancel := context.WithTimeout(ctx, retryInterval)
-		err := c.Admin.ConnectNode(nodes[i%len(nodes)].ClientAddress).Set(attempt, "retrying", 1, 0).Err()
+		err := c.ConnectNode(nodes[i%len(nodes)].ClientAddress).Set(attempt, "retrying", 1, 0).Err()
 		cancel()
 		if err == nil {
 			return

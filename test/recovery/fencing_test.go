@@ -35,7 +35,7 @@ func TestOldLeaderIsFencedWhenTheSurvivorReturns(t *testing.T) {
 	f.Start(survivor)
 	for _, node := range oldNodes {
 		clustertest.WaitUntil(t, node.Name+" redirects to the survivor", func() error {
-			err := f.Admin.ConnectNode(node.ClientAddress).Get(t.Context(), "key:0").Err()
+			err := f.ConnectNode(node.ClientAddress).Get(t.Context(), "key:0").Err()
 			if address, isMoved := redis.IsMovedError(err); !isMoved || address != survivor.ClientAddress {
 				return fmt.Errorf("GET returned %w", err)
 			}

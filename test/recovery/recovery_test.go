@@ -52,7 +52,7 @@ func (f *shardFixture) writeKeys(count, valueBytes int) (firstValue string) {
 	}
 	firstValue = values[fmt.Sprint("key:", len(f.acknowledged))]
 	clustertest.WaitUntil(f.t, "the keys are written", func() error {
-		_, err := f.Admin.ConnectNode(f.FindLeader(0).ClientAddress).Pipelined(f.t.Context(), func(pipeline redis.Pipeliner) error {
+		_, err := f.ConnectNode(f.FindLeader(0).ClientAddress).Pipelined(f.t.Context(), func(pipeline redis.Pipeliner) error {
 			for key, value := range values {
 				pipeline.Set(f.t.Context(), key, value, 0)
 			}
@@ -68,7 +68,7 @@ func (f *shardFixture) requireAllKeys() {
 	f.t.Helper()
 	for key, expected := range f.acknowledged {
 		clustertest.WaitUntil(f.t, "a key is read", func() error {
-			value, err := f.Admin.ConnectNode(f.FindLeader(0).ClientAddress).Get(f.t.Context(), key).Result()
+			value, err := f.ConnectNode(f.FindLeader(0).ClientAddress).Get(f.t.Context(), key).Result()
 			require.False(f.t, errors.Is(err, redis.Nil) || err == nil && value != expected, "the acknowledged write of %s is lost", key)
 			return err
 		})
@@ -96,7 +96,7 @@ func (f *shardFixture) requireNoAnswer(nodes ...*clustertest.Process) {
 	f.t.Helper()
 	for deadline := time.Now().Add(1500 * time.Millisecond); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		for _, node := range nodes {
-			require.Error(f.t, f.Admin.ConnectNode(node.ClientAddress).Exists(f.t.Context(), "key:0").Err(), "%s answered", node.Name)
+			require.Error(f.t, f.ConnectNode(node.ClientAddress).Exists(f.t.Context(), "key:0").Err(), "%s answered", node.Name)
 		}
 	}
 }
@@ -141,7 +141,7 @@ func TestResumedLeaderServesNoStaleRead(t *testing.T) {
 	f := startShard(t, clustertest.Options{})
 	for round := range 3 {
 		leader := f.FindLeader(0)
-		client := f.Admin.ConnectNode(leader.ClientAddress)
+		client := f.ConnectNode(leader.ClientAddress)
 		clustertest.WaitUntil(t, "the old value is written", func() error { return client.Set(t.Context(), "key", "old", 0).Err() })
 		var readers errgroup.Group
 		var isOverwritten, isResumed atomic.Bool
@@ -159,7 +159,7 @@ func TestResumedLeaderServesNoStaleRead(t *testing.T) {
 		}
 		f.Pause(leader)
 		clustertest.WaitUntil(t, "the new value is written", func() error {
-			return f.Admin.ConnectNode(f.FindLeader(0, leader).ClientAddress).Set(t.Context(), "key", "new", 0).Err()
+			return f.ConnectNode(f.FindLeader(0, leader).ClientAddress).Set(t.Context(), "key", "new", 0).Err()
 		})
 		isOverwritten.Store(true)
 		// This read is in the socket before the old leader can learn of its successor.

@@ -6,86 +6,34 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/redis/go-redis/v9"
-	"github.com/redis/go-redis/v9/logging"
-
+	"github.com/slotkv/slotkv/internal/operator/respclient"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
-	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
 const (
-	dialTimeout = 2 * time.Second
 	// defaultCallTimeout applies to a call whose context has no deadline.
 	defaultCallTimeout = 30 * time.Second
 	// maxArgumentBytes is a node's limit for one argument. A longer request is sent in several.
 	maxArgumentBytes = 32 << 20
 )
 
-func init() {
-	// go-redis logs every failed dial to stderr, and also returns it as an error.
-	logging.Disable()
-}
-
 // Client is safe for concurrent use.
 type Client struct {
-	// Credentials must be set before the first call.
-	Credentials auth.ClientCredentials
+	respclient.Pool
 
 	seeds     []string
 	seedIndex atomic.Uint32
-
-	mutex sync.Mutex
-	nodes map[string]*redis.Client
 }
 
 // NewClient returns a client that reaches the controller through the first
 // seed that accepts a connection. It connects on first use.
 func NewClient(seed string, moreSeeds ...string) *Client {
-	return &Client{seeds: append([]string{seed}, moreSeeds...), nodes: map[string]*redis.Client{}}
-}
-
-// Close closes every connection.
-func (c *Client) Close() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, node := range c.nodes {
-		_ = node.Close()
-	}
-	clear(c.nodes)
-}
-
-// ConnectNode returns the shared connection pool of one node. The pool never
-// resends a command, and it honors context deadlines.
-func (c *Client) ConnectNode(clientAddress string) *redis.Client {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	node, ok := c.nodes[clientAddress]
-	if !ok {
-		node = redis.NewClient(&redis.Options{
-			Addr:                  clientAddress,
-			Username:              c.Credentials.User,
-			Password:              c.Credentials.Password,
-			TLSConfig:             c.Credentials.TLS,
-			Protocol:              2,
-			DisableIdentity:       true,
-			MaxRetries:            -1,
-			DialerRetries:         1,
-			DialTimeout:           dialTimeout,
-			ReadTimeout:           -1,
-			ContextTimeoutEnabled: true,
-			// A pool stops dialing for a second after PoolSize failed dials.
-			PoolSize: 1024,
-		})
-		c.nodes[clientAddress] = node
-	}
-	return node
+	return &Client{seeds: append([]string{seed}, moreSeeds...)}
 }
 
 // ListSeeds returns the addresses given to NewClient.
@@ -120,7 +68,7 @@ func (c *Client) sendToSeed(ctx context.Context, method string, body []byte) (re
 			break
 		}
 		c.seedIndex.Store(uint32((index + 1) % len(c.seeds)))
-		if networkError, ok := errors.AsType[*net.OpError](err); !ok || networkError.Op != "dial" {
+		if !respclient.IsDialError(err) {
 			break
 		}
 	}
@@ -137,14 +85,14 @@ func (c *Client) send(ctx context.Context, address, target, method string, body 
 	for ; len(body) > maxArgumentBytes; body = body[maxArgumentBytes:] {
 		arguments = append(arguments, body[:maxArgumentBytes])
 	}
-	reply, err := c.ConnectNode(address).Do(ctx, append(arguments, body)...).Text()
-	if errorReply, ok := errors.AsType[redis.Error](err); ok {
+	reply, err := c.Do(ctx, address, append(arguments, body)...)
+	if errorReply, ok := errors.AsType[respclient.ReplyError](err); ok {
 		return nil, &refusalError{strings.TrimPrefix(errorReply.Error(), "ERR ")}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("node %s: %w", address, err)
 	}
-	return []byte(reply), nil
+	return reply.Bytes, nil
 }
 
 type refusalError struct{ message string }

@@ -19,9 +19,9 @@ func ParseInfo(text string) map[string]string {
 
 // ReadInfo returns the fields of one INFO section of the node at address.
 func (c *Client) ReadInfo(ctx context.Context, address, section string) (map[string]string, error) {
-	text, err := c.ConnectNode(address).Info(ctx, section).Result()
+	reply, err := c.Do(ctx, address, "INFO", section)
 	if err != nil {
 		return nil, fmt.Errorf("INFO %s on %s: %w", section, address, err)
 	}
-	return ParseInfo(text), nil
+	return ParseInfo(string(reply.Bytes)), nil
 }

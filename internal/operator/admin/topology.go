@@ -1,13 +1,11 @@
 package admin
 
 import (
-	"cmp"
 	"context"
-	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -26,28 +24,39 @@ type Shard struct {
 
 // ReadShards returns the shards in the CLUSTER SLOTS reply of the node at address, in the order of that reply.
 func (c *Client) ReadShards(ctx context.Context, address string) ([]*Shard, error) {
-	//nolint:staticcheck // Kvrocks lacks CLUSTER SHARDS, and this reply is several times smaller.
-	ranges, err := c.ConnectNode(address).ClusterSlots(ctx).Result()
+	// Kvrocks lacks CLUSTER SHARDS, and this reply is several times smaller.
+	reply, err := c.Do(ctx, address, "CLUSTER", "SLOTS")
 	if err != nil {
 		return nil, fmt.Errorf("CLUSTER SLOTS on %s: %w", address, err)
 	}
 	var shards []*Shard
 	shardByPrimary := map[string]*Shard{}
-	for _, entry := range ranges {
-		if len(entry.Nodes) == 0 || entry.Start < 0 || entry.Start > entry.End || entry.End >= slot.Count {
-			return nil, fmt.Errorf("CLUSTER SLOTS on %s has the invalid entry %v", address, entry)
+	for index, entry := range reply.Elements {
+		// An entry is the first slot, the last slot, and the host, port and optional ID of each node.
+		fields := entry.Elements
+		if len(fields) < 3 || fields[0].Integer < 0 || fields[0].Integer > fields[1].Integer || fields[1].Integer >= slot.Count ||
+			slices.ContainsFunc(fields[2:], func(node resp.Value) bool { return len(node.Elements) < 2 }) {
+			return nil, fmt.Errorf("CLUSTER SLOTS on %s has an invalid entry at index %d", address, index)
 		}
-		shard := shardByPrimary[entry.Nodes[0].Addr]
+		primary := formatAddress(fields[2])
+		shard := shardByPrimary[primary]
 		if shard == nil {
-			shard = &Shard{Primary: entry.Nodes[0].Addr, PrimaryID: entry.Nodes[0].ID}
-			for _, replica := range entry.Nodes[1:] {
-				shard.Replicas = append(shard.Replicas, replica.Addr)
+			shard = &Shard{Primary: primary}
+			if len(fields[2].Elements) > 2 {
+				shard.PrimaryID = string(fields[2].Elements[2].Bytes)
 			}
-			shardByPrimary[shard.Primary], shards = shard, append(shards, shard)
+			for _, replica := range fields[3:] {
+				shard.Replicas = append(shard.Replicas, formatAddress(replica))
+			}
+			shardByPrimary[primary], shards = shard, append(shards, shard)
 		}
-		shard.Slots.AddRange(slot.Range{First: slot.ID(entry.Start), Last: slot.ID(entry.End)})
+		shard.Slots.AddRange(slot.Range{First: slot.ID(fields[0].Integer), Last: slot.ID(fields[1].Integer)})
 	}
 	return shards, nil
+}
+
+func formatAddress(node resp.Value) string {
+	return net.JoinHostPort(string(node.Elements[0].Bytes), strconv.FormatInt(node.Elements[1].Integer, 10))
 }
 
 // ReadAllShards is ReadShards, but fails unless the map lists every slot.
@@ -84,35 +93,4 @@ func (c *Client) AddSeeds(shards []*Shard) {
 			}
 		}
 	}
-}
-
-// DialNode returns an authenticated RESP2 connection to the node at address.
-func (c *Client) DialNode(ctx context.Context, address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	dial := new(net.Dialer).DialContext
-	if c.Credentials.TLS != nil {
-		dial = (&tls.Dialer{Config: c.Credentials.TLS}).DialContext
-	}
-	connection, err := dial(ctx, "tcp", address)
-	if err != nil || c.Credentials.Password == "" {
-		return connection, err
-	}
-	var request resp.Writer
-	request.WriteCommand("AUTH", cmp.Or(c.Credentials.User, "default"), c.Credentials.Password)
-	err = connection.SetDeadline(time.Now().Add(dialTimeout))
-	if err == nil {
-		_, err = connection.Write(request.Bytes())
-	}
-	var reply resp.Value
-	if err == nil {
-		reply, err = resp.NewReplyReader(connection).ReadValue()
-	}
-	if reply.Kind == resp.KindError {
-		err = fmt.Errorf("AUTH on %s: %s", address, reply.Bytes)
-	}
-	if err != nil {
-		return nil, errors.Join(err, connection.Close())
-	}
-	return connection, connection.SetDeadline(time.Time{})
 }

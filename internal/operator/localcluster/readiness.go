@@ -142,8 +142,8 @@ func probeSlotMap(ctx context.Context, client *admin.Client, address string, ser
 // probeSlot requires that the node at address serves slot id. Like a read of a key, SLOT-STATS needs
 // a leader that a quorum confirms, but it does not count as load on the slot.
 func probeSlot(ctx context.Context, client *admin.Client, address string, id slot.ID) error {
-	rows, err := client.ConnectNode(address).Do(ctx, "CLUSTER", "SLOT-STATS", "SLOTSRANGE", int(id), int(id)).Slice()
-	if err == nil && len(rows) == 0 {
+	rows, err := client.Do(ctx, address, "CLUSTER", "SLOT-STATS", "SLOTSRANGE", int(id), int(id))
+	if err == nil && len(rows.Elements) == 0 {
 		return errors.New("the shard does not own the slot")
 	}
 	return err

@@ -5,6 +5,7 @@ package clustertest
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -55,6 +56,8 @@ type Cluster struct {
 	Network *peerproxy.Network
 
 	t testing.TB
+	// nodeClients maps a client address to its *redis.Client.
+	nodeClients sync.Map
 }
 
 // Start starts a cluster and returns once every slot is served.

@@ -4,9 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
-	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -18,8 +16,9 @@ import (
 func (c *Cluster) FindLeader(shard int, excluded ...*Process) *Process {
 	c.t.Helper()
 	return c.findNode(fmt.Sprintf("shard %d has a leader", shard), c.ListShardNodes(shard), excluded,
-		func(ctx context.Context, node *redis.Client) bool {
-			return strings.Contains(node.Info(ctx, "replication").Val(), "role:master")
+		func(ctx context.Context, address string) bool {
+			fields, _ := c.Admin.ReadInfo(ctx, address, "replication")
+			return fields["role"] == "master"
 		})
 }
 
@@ -27,8 +26,9 @@ func (c *Cluster) FindLeader(shard int, excluded ...*Process) *Process {
 func (c *Cluster) FindOwner(id slot.ID, excluded ...*Process) *Process {
 	c.t.Helper()
 	return c.findNode(fmt.Sprintf("a node serves slot %d", id), c.ListNodes(), excluded,
-		func(ctx context.Context, node *redis.Client) bool {
-			return node.Exists(ctx, slot.MakeKey(id, "")).Err() == nil
+		func(ctx context.Context, address string) bool {
+			_, err := c.Admin.Do(ctx, address, "EXISTS", slot.MakeKey(id, ""))
+			return err == nil
 		})
 }
 
@@ -40,7 +40,7 @@ func (c *Cluster) FindFollowers(shard int) []*Process {
 }
 
 func (c *Cluster) findNode(
-	description string, candidates, excluded []*Process, isMatch func(context.Context, *redis.Client) bool,
+	description string, candidates, excluded []*Process, isMatch func(context.Context, string) bool,
 ) *Process {
 	c.t.Helper()
 	var matches []*Process
@@ -48,7 +48,7 @@ func (c *Cluster) findNode(
 		matches = nil
 		for _, node := range candidates {
 			ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
-			if c.IsRunning(node) && !slices.Contains(excluded, node) && isMatch(ctx, c.Admin.ConnectNode(node.ClientAddress)) {
+			if c.IsRunning(node) && !slices.Contains(excluded, node) && isMatch(ctx, node.ClientAddress) {
 				matches = append(matches, node)
 			}
 			cancel()

@@ -14,12 +14,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/respclient"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
 const (
@@ -47,7 +48,8 @@ type BigKey struct {
 	IsReused bool
 
 	session *Session
-	client  *redis.ClusterClient
+	router  *respclient.Router
+	slot    slot.ID
 	key     string
 	probers []*bigKeyProber
 	// firstIndex is the lowest member that has not been removed.
@@ -116,15 +118,9 @@ func (b *BigKey) Name() string { return "big-key" }
 
 // Prepare implements Scenario.
 func (b *BigKey) Prepare(ctx context.Context, session *Session) error {
-	const maxRedirects = 64
-	id, _ := session.Config.MovingSlots.FindNext(0)
-	credentials := session.Client.Credentials
-	b.session, b.key = session, slot.MakeKey(id, ":big-key")
-	b.client = redis.NewClusterClient(&redis.ClusterOptions{
-		Addrs: session.Client.ListSeeds(), Username: credentials.User, Password: credentials.Password, TLSConfig: credentials.TLS,
-		ReadTimeout: bigKeyCommandTimeout, WriteTimeout: bigKeyCommandTimeout, ContextTimeoutEnabled: true,
-		MaxRedirects: maxRedirects, PoolSize: 2 * bigKeyProberCount,
-	})
+	b.slot, _ = session.Config.MovingSlots.FindNext(0)
+	b.session, b.key = session, slot.MakeKey(b.slot, ":big-key")
+	b.router = &respclient.Router{Pool: &session.Client.Pool, Seeds: session.Client.ListSeeds(), ResendsCommands: true}
 	for index := range int64(bigKeyProberCount) {
 		b.probers = append(b.probers, newBigKeyProber(b, index))
 	}
@@ -140,7 +136,7 @@ func (b *BigKey) loadMembers(ctx context.Context) error {
 	if b.IsReused {
 		return b.restoreMembers(ctx)
 	}
-	if err := b.client.Unlink(ctx, b.key).Err(); err != nil {
+	if _, err := b.sendCommand(ctx, "UNLINK", b.key); err != nil {
 		return err
 	}
 	stride := int64(1)
@@ -160,7 +156,8 @@ func (b *BigKey) loadMembers(ctx context.Context) error {
 				index := position * stride % b.MemberCount
 				args = append(args, index, formatBigKeyMember(index))
 			}
-			return b.client.Process(ctx, newKeyCommand(ctx, args...))
+			_, err := b.sendCommand(ctx, args...)
+			return err
 		})
 	}
 	return group.Wait()
@@ -168,20 +165,20 @@ func (b *BigKey) loadMembers(ctx context.Context) error {
 
 // restoreMembers removes what an earlier run appended.
 func (b *BigKey) restoreMembers(ctx context.Context) error {
-	if err := b.client.ZRemRangeByRank(ctx, b.key, b.MemberCount, -1).Err(); err != nil {
+	if _, err := b.sendCommand(ctx, "ZREMRANGEBYRANK", b.key, b.MemberCount, -1); err != nil {
 		return err
 	}
-	count, err := b.client.ZCard(ctx, b.key).Result()
-	if err == nil && count != b.MemberCount {
-		err = fmt.Errorf("key %s has %d members, expected %d from an earlier run", b.key, count, b.MemberCount)
+	count, err := b.sendCommand(ctx, "ZCARD", b.key)
+	if err == nil && count.Integer != b.MemberCount {
+		err = fmt.Errorf("key %s has %d members, expected %d from an earlier run", b.key, count.Integer, b.MemberCount)
 	}
 	return err
 }
 
-func newKeyCommand(ctx context.Context, args ...any) *redis.Cmd {
-	command := redis.NewCmd(ctx, args...)
-	command.SetFirstKeyPos(1)
-	return command
+func (b *BigKey) sendCommand(ctx context.Context, args ...any) (resp.Value, error) {
+	ctx, cancel := context.WithTimeout(ctx, bigKeyCommandTimeout)
+	defer cancel()
+	return b.router.Do(ctx, b.slot, args...)
 }
 
 // startMemorySampler tracks peakRSS until the returned function is called.
@@ -247,15 +244,11 @@ func (b *BigKey) runStep(ctx context.Context, step bigKeyStep) error {
 // Finish implements Scenario.
 func (b *BigKey) Finish(ctx context.Context, _ *Session) (fmt.Stringer, error) {
 	b.result.PeakResidentBytes = b.peakRSS.Load()
-	if b.client == nil {
+	if b.router == nil || b.isDeleted {
 		return b.result, nil
 	}
-	var err error
-	if !b.isDeleted {
-		err = b.verifyWrites(ctx)
-	}
-	err = errors.Join(err, b.client.Close())
-	b.client = nil
+	err := b.verifyWrites(ctx)
+	b.router = nil
 	return b.result, err
 }
 
@@ -268,16 +261,14 @@ func (b *BigKey) verifyWrites(ctx context.Context) error {
 			return err
 		}
 	}
-	return b.checkInteger(b.client.ZCard(ctx, b.key), b.MemberCount-b.firstIndex+appendedCount)
+	return b.checkInteger(ctx, b.MemberCount-b.firstIndex+appendedCount, "ZCARD", b.key)
 }
 
 // checkInteger returns the command's error, and records a reply other than expected.
-func (b *BigKey) checkInteger(command *redis.IntCmd, expected int64) error {
-	if err := command.Err(); err != nil && !errors.Is(err, redis.Nil) {
-		return err
+func (b *BigKey) checkInteger(ctx context.Context, expected int64, args ...any) error {
+	reply, err := b.sendCommand(ctx, args...)
+	if err == nil && (reply.Kind != resp.KindInteger || reply.Integer != expected) {
+		b.session.Recorder.RecordWrongAnswer(fmt.Sprintf("%v: %c%d, expected %d", args, reply.Kind, reply.Integer, expected))
 	}
-	if command.Err() != nil || command.Val() != expected {
-		b.session.Recorder.RecordWrongAnswer(fmt.Sprintf("%s, expected %d", command, expected))
-	}
-	return nil
+	return err
 }

@@ -6,10 +6,9 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
-
-	"github.com/redis/go-redis/v9"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/tools/bench/traffic"
@@ -67,18 +66,18 @@ func (p *bigKeyProber) sendOperation(ctx context.Context, startedAt time.Time) e
 	index := p.firstIndex + p.random.Int64N(p.MemberCount-p.firstIndex-2*bigKeyProberCount)
 	switch p.random.IntN(6) {
 	case 0, 1:
-		err := p.checkInteger(p.client.ZRank(ctx, p.key, formatBigKeyMember(index)), index-p.firstIndex)
+		err := p.checkInteger(ctx, index-p.firstIndex, "ZRANK", p.key, formatBigKeyMember(index))
 		p.rankLatencies.Record(time.Since(startedAt))
 		return err
 	case 2:
-		return p.checkInteger(p.client.ZCount(ctx, p.key, fmt.Sprint(index), fmt.Sprint("(", p.MemberCount)), p.MemberCount-index)
+		return p.checkInteger(ctx, p.MemberCount-index, "ZCOUNT", p.key, index, fmt.Sprint("(", p.MemberCount))
 	case 3:
-		entries, err := p.client.ZRangeWithScores(ctx, p.key, index-p.firstIndex, index-p.firstIndex+rangeLength-1).Result()
-		if err == nil && len(entries) != rangeLength {
-			p.session.Recorder.RecordWrongAnswer(fmt.Sprintf("ZRANGE returned %d members, expected %d", len(entries), rangeLength))
+		reply, err := p.sendCommand(ctx, "ZRANGE", p.key, index-p.firstIndex, index-p.firstIndex+rangeLength-1, "WITHSCORES")
+		if err == nil && len(reply.Elements) != 2*rangeLength {
+			p.session.Recorder.RecordWrongAnswer(fmt.Sprintf("ZRANGE returned %d members, expected %d", len(reply.Elements)/2, rangeLength))
 		}
-		for offset, entry := range entries {
-			p.checkEntry(index+int64(offset), fmt.Sprint(entry.Member), entry.Score)
+		for offset := range len(reply.Elements) / 2 {
+			p.checkEntry(index+int64(offset), reply.Elements[2*offset].Bytes, reply.Elements[2*offset+1].Bytes)
 		}
 		return err
 	case 4:
@@ -93,7 +92,7 @@ func (p *bigKeyProber) sendOperation(ctx context.Context, startedAt time.Time) e
 func (p *bigKeyProber) writeScore(ctx context.Context, index int64, startedAt time.Time) error {
 	const fractionCount = 1024
 	score := float64(index) + float64(p.random.IntN(fractionCount))/fractionCount
-	err := p.client.ZAdd(ctx, p.key, redis.Z{Score: score, Member: formatBigKeyMember(index)}).Err()
+	_, err := p.sendCommand(ctx, "ZADD", p.key, score, formatBigKeyMember(index))
 	p.writeLatencies.Record(time.Since(startedAt))
 	p.writtenScores[index] = score
 	return err
@@ -102,17 +101,18 @@ func (p *bigKeyProber) writeScore(ctx context.Context, index int64, startedAt ti
 func (p *bigKeyProber) verifyScores(ctx context.Context) error {
 	maps.DeleteFunc(p.writtenScores, func(index int64, _ float64) bool { return index < p.firstIndex })
 	for indexes := range slices.Chunk(slices.Collect(maps.Keys(p.writtenScores)), bigKeyLoadBatch) {
-		members := make([]string, len(indexes))
-		for position, index := range indexes {
-			members[position] = formatBigKeyMember(index)
+		args := []any{"ZMSCORE", p.key}
+		for _, index := range indexes {
+			args = append(args, formatBigKeyMember(index))
 		}
-		scores, err := p.client.ZMScore(ctx, p.key, members...).Result()
+		scores, err := p.sendCommand(ctx, args...)
 		if err != nil {
 			return err
 		}
-		for position, score := range scores {
-			if expected := p.writtenScores[indexes[position]]; score != expected {
-				p.session.Recorder.RecordWrongAnswer(fmt.Sprintf("member %s has score %v, expected %v", members[position], score, expected))
+		for position, text := range scores.Elements {
+			score, err := strconv.ParseFloat(string(text.Bytes), 64)
+			if expected := p.writtenScores[indexes[position]]; err != nil || score != expected {
+				p.session.Recorder.RecordWrongAnswer(fmt.Sprintf("member %s has score %v, expected %v", args[2+position], score, expected))
 			}
 		}
 	}
@@ -120,8 +120,9 @@ func (p *bigKeyProber) verifyScores(ctx context.Context) error {
 }
 
 // checkEntry records a wrong answer unless the entry is member index.
-func (b *BigKey) checkEntry(index int64, member string, score float64) {
-	if int64(score) != index || member != formatBigKeyMember(index) {
+func (b *BigKey) checkEntry(index int64, member, scoreText []byte) {
+	score, err := strconv.ParseFloat(string(scoreText), 64)
+	if err != nil || int64(score) != index || string(member) != formatBigKeyMember(index) {
 		b.session.Recorder.RecordWrongAnswer(fmt.Sprintf("the big key has member %q with score %v, expected member %d", member, score, index))
 	}
 }

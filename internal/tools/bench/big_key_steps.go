@@ -5,11 +5,11 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
-	"github.com/redis/go-redis/v9"
-
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/operator/respclient"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/tools/bench/migrator"
 )
@@ -57,34 +57,23 @@ func (b *BigKey) moveSet(ctx context.Context) error {
 
 // streamSet checks one ZRANGE of the loaded members without buffering its reply.
 func (b *BigKey) streamSet(ctx context.Context) error {
-	const maxRedirects = 16
-	address := b.session.Shards[0].Primary
-	for range maxRedirects {
-		var err error
-		if address, err = b.streamFromNode(ctx, address); err != nil || address == "" {
-			return err
-		}
-	}
-	return fmt.Errorf("ZRANGE was redirected %d times", maxRedirects)
+	// A second attempt would hide a stream that broke.
+	router := respclient.Router{Pool: b.router.Pool, Seeds: b.router.Seeds}
+	return router.WithOwner(ctx, b.slot, func(connection *respclient.Connection) error { return b.streamFromNode(ctx, connection) })
 }
 
-func (b *BigKey) streamFromNode(ctx context.Context, address string) (redirectAddress string, err error) {
-	connection, err := b.session.Client.DialNode(ctx, address)
-	if err != nil {
-		return "", err
-	}
-	defer connection.Close()
+func (b *BigKey) streamFromNode(ctx context.Context, connection *respclient.Connection) error {
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
 	var request resp.Writer
 	request.WriteCommand("ZRANGE", b.key, "0", strconv.FormatInt(b.MemberCount-b.firstIndex-1, 10), "WITHSCORES")
 	if _, err := connection.Write(request.Bytes()); err != nil {
-		return "", err
+		return err
 	}
 	// The elements of an array are parsed as if they were separate replies.
 	buffered := bufio.NewReader(connection)
 	header, err := buffered.ReadString('\n')
-	if address, isMoved := resp.ParseMoved(header); isMoved {
-		return address, nil
+	if text, isError := strings.CutPrefix(header, "-"); isError {
+		return respclient.ReplyError(strings.TrimSpace(text))
 	} else if expected := fmt.Sprintf("*%d\r\n", 2*(b.MemberCount-b.firstIndex)); err == nil && header != expected {
 		err = fmt.Errorf("ZRANGE began with %q, expected %q", header, expected)
 	}
@@ -95,20 +84,18 @@ func (b *BigKey) streamFromNode(ctx context.Context, address string) (redirectAd
 	for index := b.firstIndex; index < b.MemberCount && err == nil; index++ {
 		err = b.checkStreamedEntry(elements, index)
 	}
-	return "", err
+	return err
 }
 
 func (b *BigKey) checkStreamedEntry(elements *resp.ReplyReader, index int64) error {
-	value, err := elements.ReadValue()
+	member, err := elements.ReadValue()
 	if err != nil {
 		return err
 	}
-	member := string(value.Bytes)
-	if value, err = elements.ReadValue(); err != nil {
-		return err
+	score, err := elements.ReadValue()
+	if err == nil {
+		b.checkEntry(index, member.Bytes, score.Bytes)
 	}
-	score, err := strconv.ParseFloat(string(value.Bytes), 64)
-	b.checkEntry(index, member, score)
 	return err
 }
 
@@ -117,33 +104,31 @@ func (b *BigKey) storeUnion(ctx context.Context) error {
 	resultCount := (b.MemberCount - b.firstIndex) / bulkFraction
 	inputCount, inputs, output := resultCount*2/3, []string{b.key + ":first", b.key + ":second"}, b.key+":union"
 	for index, start := range []int64{0, resultCount - inputCount} {
-		ranks := redis.ZRangeArgs{Key: b.key, Start: start, Stop: start + inputCount - 1}
-		if err := b.checkInteger(b.client.ZRangeStore(ctx, inputs[index], ranks), inputCount); err != nil {
+		if err := b.checkInteger(ctx, inputCount, "ZRANGESTORE", inputs[index], b.key, start, start+inputCount-1); err != nil {
 			return err
 		}
 	}
-	union := &redis.ZStore{Keys: inputs, Weights: []float64{-1, -1}, Aggregate: "MAX"}
-	if err := b.checkInteger(b.client.ZUnionStore(ctx, output, union), resultCount); err != nil {
+	if err := b.checkInteger(ctx, resultCount, "ZUNIONSTORE", output, 2, inputs[0], inputs[1], "WEIGHTS", -1, -1, "AGGREGATE", "MAX"); err != nil {
 		return err
 	}
 	for _, offset := range []int64{0, resultCount / 2, resultCount - 1} {
-		if err := b.checkInteger(b.client.ZRevRank(ctx, output, formatBigKeyMember(b.firstIndex+offset)), offset); err != nil {
+		if err := b.checkInteger(ctx, offset, "ZREVRANK", output, formatBigKeyMember(b.firstIndex+offset)); err != nil {
 			return err
 		}
 	}
-	return b.checkInteger(b.client.Del(ctx, append(inputs, output)...), int64(len(inputs)+1))
+	return b.checkInteger(ctx, 3, "DEL", inputs[0], inputs[1], output)
 }
 
 func (b *BigKey) removeRange(ctx context.Context) error {
 	removedCount := (b.MemberCount - b.firstIndex) / bulkFraction
-	if err := b.checkInteger(b.client.ZRemRangeByRank(ctx, b.key, 0, removedCount-1), removedCount); err != nil {
+	if err := b.checkInteger(ctx, removedCount, "ZREMRANGEBYRANK", b.key, 0, removedCount-1); err != nil {
 		return err
 	}
 	b.firstIndex += removedCount
-	return b.checkInteger(b.client.ZRank(ctx, b.key, formatBigKeyMember(b.firstIndex)), 0)
+	return b.checkInteger(ctx, 0, "ZRANK", b.key, formatBigKeyMember(b.firstIndex))
 }
 
 func (b *BigKey) deleteSet(ctx context.Context) error {
 	b.isDeleted = true
-	return b.checkInteger(b.client.Del(ctx, b.key), 1)
+	return b.checkInteger(ctx, 1, "DEL", b.key)
 }

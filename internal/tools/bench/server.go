@@ -43,10 +43,10 @@ func loadScripts(ctx context.Context, client *admin.Client, shards []*admin.Shar
 				// Valkey does not replicate SCRIPT LOAD, and a replica needs the script only after a failover.
 				for _, replica := range shard.Replicas {
 					replicaContext, cancel := context.WithTimeout(ctx, probeTimeout)
-					_ = client.ConnectNode(replica).ScriptLoad(replicaContext, script).Err()
+					_, _ = client.Do(replicaContext, replica, "SCRIPT", "LOAD", script)
 					cancel()
 				}
-				if err := client.ConnectNode(shard.Primary).ScriptLoad(ctx, script).Err(); err != nil {
+				if _, err := client.Do(ctx, shard.Primary, "SCRIPT", "LOAD", script); err != nil {
 					return fmt.Errorf("SCRIPT LOAD on %s: %w", shard.Primary, err)
 				}
 				return nil

@@ -73,8 +73,11 @@ func (s *Storm) Prepare(ctx context.Context, session *Session) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(stormDialConcurrency)
 	for index := range clients {
-		group.Go(func() (err error) {
-			clients[index], err = session.Client.DialNode(ctx, addresses[index%len(addresses)])
+		group.Go(func() error {
+			connection, err := session.Client.DialNode(ctx, addresses[index%len(addresses)])
+			if err == nil {
+				clients[index] = connection.Conn
+			}
 			return err
 		})
 	}

@@ -5,12 +5,12 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"strings"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/respclient"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/tools/bench/traffic"
 	"github.com/slotkv/slotkv/internal/tools/chaos/history"
@@ -24,11 +24,6 @@ const (
 	maxOnceAttempts = 50
 )
 
-type nodeConnection struct {
-	net.Conn
-	reader *resp.ReplyReader
-}
-
 // client has one operation in flight and records every attempt. It learns routes
 // only from its own redirects and failures, so it keeps using a deposed leader
 // for as long as that leader answers.
@@ -39,26 +34,20 @@ type client struct {
 	// pinnedAddress, if set, receives every request.
 	pinnedAddress string
 	routes        map[slot.ID]string
-	connections   map[string]nodeConnection
+	connections   respclient.Pool
 	writeCount    int
 }
 
 func (r *run) newClient(pinnedAddress string) *client {
 	return &client{
 		run: r, id: int(r.clientCount.Add(1)) - 1, random: r.newRandom(), pinnedAddress: pinnedAddress,
-		routes: map[slot.ID]string{}, connections: map[string]nodeConnection{},
-	}
-}
-
-func (c *client) close() {
-	for _, connection := range c.connections {
-		_ = connection.Close()
+		routes: map[slot.ID]string{}, connections: respclient.Pool{Credentials: r.session.Client.Credentials},
 	}
 }
 
 // sendUntilCancelled sends random operations on slots, with a mean pause of thinkTime.
 func (c *client) sendUntilCancelled(ctx context.Context, slots []slot.ID, actions []history.Action, thinkTime time.Duration) {
-	defer c.close()
+	defer c.connections.Close()
 	for clock.Sleep(ctx, time.Duration(c.random.ExpFloat64()*float64(thinkTime))) == nil {
 		id, action := pickRandom(c.random, slots), pickRandom(c.random, actions)
 		if c.pinnedAddress == "" && c.run.session.Workload.AreWritesSuspended() {
@@ -98,8 +87,8 @@ func (c *client) sendOperation(id slot.ID, action history.Action, value string) 
 	c.exchange(&operation)
 	operation.ReturnNanos = c.run.getNanos()
 	c.run.history.AddOperation(operation)
-	if fields := strings.Fields(operation.Error); len(fields) == 3 && fields[0] == traffic.ReasonMoved {
-		c.routes[id] = fields[2]
+	if address, isMoved := resp.ParseMoved(operation.Error); isMoved {
+		c.routes[id] = address
 	} else if operation.Outcome != history.OK {
 		delete(c.routes, id)
 	}
@@ -107,36 +96,29 @@ func (c *client) sendOperation(id slot.ID, action history.Action, value string) 
 }
 
 func (c *client) exchange(operation *history.Operation) {
-	connection, err := c.connect(operation.Node)
-	operation.CallNanos = c.run.getNanos()
+	var replies []resp.Value
+	operation.CallNanos, operation.Outcome = c.run.getNanos(), history.Rejected
+	err := c.connections.WithConnection(context.Background(), operation.Node, func(connection *respclient.Connection) (err error) {
+		ctx, cancel := context.WithTimeout(context.Background(), replyTimeout)
+		defer cancel()
+		operation.CallNanos, operation.Outcome = c.run.getNanos(), history.Unknown
+		replies, err = connection.DoPipeline(ctx, listCommands(operation, c.run.id)...)
+		return err
+	})
 	if err != nil {
-		operation.Outcome, operation.Error = history.Rejected, err.Error()
+		operation.Error = err.Error()
 		return
-	}
-	commands := listCommands(operation, c.run.id)
-	var request resp.Writer
-	for _, args := range commands {
-		request.WriteCommand(args...)
-	}
-	if err = connection.SetDeadline(time.Now().Add(replyTimeout)); err == nil {
-		_, err = connection.Write(request.Bytes())
 	}
 	var reply resp.Value
-	for index := 0; index < len(commands) && err == nil; index++ {
-		if reply, err = connection.reader.ReadValue(); reply.Kind == resp.KindError && operation.Error == "" {
+	for _, reply = range replies {
+		if reply.Kind == resp.KindError && operation.Error == "" {
 			operation.Error = string(reply.Bytes)
 		}
-	}
-	if err != nil {
-		_ = connection.Close()
-		delete(c.connections, operation.Node)
-		operation.Outcome, operation.Error = history.Unknown, err.Error()
-		return
 	}
 	switch code, _, _ := strings.Cut(operation.Error, " "); {
 	case code == "" && parseReply(operation, reply):
 		operation.Outcome = history.OK
-	case reply.Kind == resp.KindError && traffic.IsRetryableCode(code):
+	case reply.Kind == resp.KindError && respclient.IsRetryableCode(code):
 		operation.Outcome = history.Rejected
 	case code == "UNKNOWNOUTCOME":
 		operation.Outcome = history.Unknown
@@ -145,21 +127,9 @@ func (c *client) exchange(operation *history.Operation) {
 	}
 }
 
-func (c *client) connect(address string) (nodeConnection, error) {
-	if connection, ok := c.connections[address]; ok {
-		return connection, nil
-	}
-	connection, err := c.run.session.Client.DialNode(context.Background(), address)
-	if err != nil {
-		return nodeConnection{}, err
-	}
-	c.connections[address] = nodeConnection{connection, resp.NewReplyReader(connection)}
-	return c.connections[address], nil
-}
-
 // readFinalState ends the history of every object with a successful read.
 func (c *client) readFinalState(ctx context.Context, slots []slot.ID) error {
-	defer c.close()
+	defer c.connections.Close()
 	for _, id := range slots {
 		for _, action := range []history.Action{history.ReadRegister, history.ReadLease, history.Audit, history.ListReceipts} {
 			err := retryUntilRecovered(ctx, func(context.Context) error {

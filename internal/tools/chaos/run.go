@@ -112,11 +112,10 @@ func (r *run) Name() string { return "faults" }
 func (r *run) Prepare(ctx context.Context, session *bench.Session) error {
 	r.session = session
 	for _, shard := range session.Shards {
-		leader := session.Client.ConnectNode(shard.Primary)
-		err := leader.ScriptLoad(ctx, buyScript).Err()
+		_, err := session.Client.Do(ctx, shard.Primary, "SCRIPT", "LOAD", buyScript)
 		for _, id := range r.historySlots {
-			if shard.Slots.Contains(id) {
-				err = errors.Join(err, leader.Set(ctx, makeKey(id, r.id, "wallet"), history.InitialCoins, 0).Err())
+			if err == nil && shard.Slots.Contains(id) {
+				_, err = session.Client.Do(ctx, shard.Primary, "SET", makeKey(id, r.id, "wallet"), history.InitialCoins)
 			}
 		}
 		if err != nil {

@@ -125,8 +125,8 @@ func (p *peerCluster) listGossipCommands(ctx context.Context, index int) (comman
 	if index == findPrimary(index) {
 		return commands, nil
 	}
-	primaryID, err := p.client.ConnectNode(p.getAddress(findPrimary(index))).ClusterMyID(ctx).Result()
-	return append(commands, []any{"CLUSTER", "REPLICATE", primaryID}), err
+	primaryID, err := p.client.Do(ctx, p.getAddress(findPrimary(index)), "CLUSTER", "MYID")
+	return append(commands, []any{"CLUSTER", "REPLICATE", string(primaryID.Bytes)}), err
 }
 
 // listKvrocksCommands sends the whole topology, because Kvrocks has no cluster bus.
@@ -179,7 +179,8 @@ func (p *peerCluster) waitForReplicasInMap(ctx context.Context, index int) error
 			if len(shard.Replicas) != nodesPerShard-1 {
 				err = fmt.Errorf("the map lists %d replicas of %s", len(shard.Replicas), shard.Primary)
 				key := slot.MakeKey(shard.Slots.ListRanges()[0].First, "probe")
-				err = errors.Join(err, p.client.ConnectNode(shard.Primary).Set(ctx, key, "", time.Second).Err())
+				_, setErr := p.client.Do(ctx, shard.Primary, "SET", key, "", "EX", 1)
+				err = errors.Join(err, setErr)
 			}
 		}
 		return err
@@ -188,8 +189,8 @@ func (p *peerCluster) waitForReplicasInMap(ctx context.Context, index int) error
 
 func (p *peerCluster) waitForReply(ctx context.Context, index int, expectedText string, args ...any) error {
 	return p.pollNode(ctx, index, func() error {
-		reply, err := p.client.ConnectNode(p.getAddress(index)).Do(ctx, args...).Text()
-		if err == nil && !strings.Contains(reply, expectedText) {
+		reply, err := p.client.Do(ctx, p.getAddress(index), args...)
+		if err == nil && !strings.Contains(string(reply.Bytes), expectedText) {
 			err = fmt.Errorf("the reply lacks %q", expectedText)
 		}
 		if err != nil {

@@ -8,9 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/redis/go-redis/v9"
-
 	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
 // peerMigrationTimeout bounds the wait for a peer's terminal state.
@@ -22,8 +21,8 @@ type peerCluster struct {
 	ends [2]*admin.Shard
 }
 
-func (p *peerCluster) sendCommand(ctx context.Context, endIndex int, args ...any) *redis.Cmd {
-	return p.Client.ConnectNode(p.ends[endIndex].Primary).Do(ctx, args...)
+func (p *peerCluster) sendCommand(ctx context.Context, endIndex int, args ...any) (resp.Value, error) {
+	return p.Client.Do(ctx, p.ends[endIndex].Primary, args...)
 }
 
 func (p *peerCluster) appendRanges(args []any) []any {
@@ -38,17 +37,20 @@ func (p *peerCluster) waitForState(
 	ctx context.Context, endIndex int, terminalStates []string, args ...any,
 ) (fields map[string]string, err error) {
 	err = pollUntil(ctx, peerMigrationTimeout, func() error {
-		entries, err := p.sendCommand(ctx, endIndex, args...).Slice()
+		entries, err := p.sendCommand(ctx, endIndex, args...)
 		if err != nil {
 			return err
 		}
-		if len(entries) == 0 {
+		if len(entries.Elements) == 0 {
 			return fmt.Errorf("%v lists no migration", args)
 		}
-		pairs, _ := entries[0].([]any)
+		pairs := entries.Elements[0].Elements
 		fields = map[string]string{}
 		for index := 0; index+1 < len(pairs); index += 2 {
-			fields[fmt.Sprint(pairs[index])] = fmt.Sprint(pairs[index+1])
+			name, value := string(pairs[index].Bytes), pairs[index+1]
+			if fields[name] = string(value.Bytes); value.Kind == resp.KindInteger {
+				fields[name] = strconv.FormatInt(value.Integer, 10)
+			}
 		}
 		if !slices.Contains(terminalStates, fields["state"]) {
 			return fmt.Errorf("state %s", fields["state"])
@@ -86,11 +88,13 @@ type valkeyDriver struct{ peerCluster }
 
 func (d *valkeyDriver) startMigration(ctx context.Context, from, to int) error {
 	args := d.appendRanges([]any{"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE"})
-	return d.sendCommand(ctx, from, append(args, "NODE", d.ends[to].PrimaryID)...).Err()
+	_, err := d.sendCommand(ctx, from, append(args, "NODE", d.ends[to].PrimaryID)...)
+	return err
 }
 
 func (d *valkeyDriver) cancelMigration(ctx context.Context, from, _ int) bool {
-	return d.sendCommand(ctx, from, "CLUSTER", "CANCELSLOTMIGRATIONS").Err() == nil
+	_, err := d.sendCommand(ctx, from, "CLUSTER", "CANCELSLOTMIGRATIONS")
+	return err == nil
 }
 
 func (d *valkeyDriver) waitForMigration(ctx context.Context, from, to int) (Result, error) {
@@ -108,14 +112,15 @@ type redisDriver struct {
 	taskID string
 }
 
-func (d *redisDriver) startMigration(ctx context.Context, _, to int) (err error) {
-	d.taskID, err = d.sendCommand(ctx, to, d.appendRanges([]any{"CLUSTER", "MIGRATION", "IMPORT"})...).Text()
+func (d *redisDriver) startMigration(ctx context.Context, _, to int) error {
+	reply, err := d.sendCommand(ctx, to, d.appendRanges([]any{"CLUSTER", "MIGRATION", "IMPORT"})...)
+	d.taskID = string(reply.Bytes)
 	return err
 }
 
 func (d *redisDriver) cancelMigration(ctx context.Context, _, to int) bool {
-	count, err := d.sendCommand(ctx, to, "CLUSTER", "MIGRATION", "CANCEL", "ID", d.taskID).Int()
-	return err == nil && count > 0
+	count, err := d.sendCommand(ctx, to, "CLUSTER", "MIGRATION", "CANCEL", "ID", d.taskID)
+	return err == nil && count.Integer > 0
 }
 
 // waitForMigration waits through the state "failed", after which Redis retries by itself.
@@ -139,7 +144,8 @@ func (d *redisDriver) waitForMigration(ctx context.Context, from, to int) (Resul
 type kvrocksDriver struct{ peerCluster }
 
 func (d *kvrocksDriver) startMigration(ctx context.Context, from, to int) error {
-	return d.sendCommand(ctx, from, "CLUSTERX", "MIGRATE", d.Slots.String(), d.ends[to].PrimaryID).Err()
+	_, err := d.sendCommand(ctx, from, "CLUSTERX", "MIGRATE", d.Slots.String(), d.ends[to].PrimaryID)
+	return err
 }
 
 // cancelMigration does nothing, because Kvrocks has no such command.
@@ -149,11 +155,11 @@ func (d *kvrocksDriver) cancelMigration(context.Context, int, int) bool { return
 func (d *kvrocksDriver) waitForMigration(ctx context.Context, from, to int) (Result, error) {
 	var state string
 	err := pollUntil(ctx, peerMigrationTimeout, func() error {
-		info, err := d.sendCommand(ctx, from, "CLUSTER", "INFO").Text()
+		info, err := d.sendCommand(ctx, from, "CLUSTER", "INFO")
 		if err != nil {
 			return err
 		}
-		if state = admin.ParseInfo(info)["migrating_state"]; state != "success" && !strings.HasPrefix(state, "fail") {
+		if state = admin.ParseInfo(string(info.Bytes))["migrating_state"]; state != "success" && !strings.HasPrefix(state, "fail") {
 			return fmt.Errorf("migrating_state %q", state)
 		}
 		return nil
@@ -161,7 +167,11 @@ func (d *kvrocksDriver) waitForMigration(ctx context.Context, from, to int) (Res
 	if err != nil || state != "success" {
 		return Result{Message: state}, err
 	}
-	version, err := d.sendCommand(ctx, from, "CLUSTERX", "VERSION").Int()
+	reply, err := d.sendCommand(ctx, from, "CLUSTERX", "VERSION")
+	version := reply.Integer
+	if err == nil && reply.Kind != resp.KindInteger {
+		version, err = strconv.ParseInt(string(reply.Bytes), 10, 64)
+	}
 	if err != nil {
 		return Result{}, err
 	}
@@ -173,8 +183,7 @@ func (d *kvrocksDriver) waitForMigration(ctx context.Context, from, to int) (Res
 		if index > 0 && address == addresses[0] {
 			continue
 		}
-		node := d.Client.ConnectNode(address)
-		if err := node.Do(ctx, "CLUSTERX", "SETSLOT", d.Slots.String(), "NODE", d.ends[to].PrimaryID, version+1).Err(); err != nil {
+		if _, err := d.Client.Do(ctx, address, "CLUSTERX", "SETSLOT", d.Slots.String(), "NODE", d.ends[to].PrimaryID, version+1); err != nil {
 			return Result{}, fmt.Errorf("CLUSTERX SETSLOT on %s: %w", address, err)
 		}
 	}

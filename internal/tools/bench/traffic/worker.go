@@ -7,10 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"strings"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/operator/respclient"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/tools/bench/workload"
 )
@@ -32,14 +32,6 @@ const (
 	maxReadBufferBytes = 64 << 10
 )
 
-// IsRetryableCode reports whether an error code means "not executed, try again", as MOVED does.
-func IsRetryableCode(code string) bool { return code == ReasonMoved || notExecutedCodes[code] }
-
-// notExecutedCodes maps the error codes that mean "not executed" to whether a retry can succeed.
-var notExecutedCodes = map[string]bool{
-	ReasonTryAgain: true, "UNAVAILABLE": true, "CLUSTERDOWN": true, "LOADING": true, "NOSCRIPT": false,
-}
-
 // exchange is a request in the pipeline that is in flight.
 type exchange struct {
 	*request
@@ -58,10 +50,9 @@ type worker struct {
 	pool   *pool
 	random *rand.Rand
 
-	connection net.Conn
+	connection *respclient.Connection
 	stopClose  func() bool
 	generation uint32
-	reader     *resp.ReplyReader
 
 	encoder workload.Encoder
 	// watching is the transaction whose WATCH is active on the connection. Its EXEC leads the next pipeline.
@@ -87,7 +78,7 @@ func (w *worker) connect() error {
 	w.connection, w.generation = connection, generation
 	w.stopClose = context.AfterFunc(w.engine.ctx, func() { _ = connection.Close() })
 	bufferBytes := max(readBytesPerOperation*w.engine.config.PipelineDepth, readBytesPerNode/w.engine.config.ConnectionCount)
-	w.reader = resp.NewReplyReader(bufio.NewReaderSize(connection, min(bufferBytes, maxReadBufferBytes)))
+	connection.ReplyReader = resp.NewReplyReader(bufio.NewReaderSize(connection.Conn, min(bufferBytes, maxReadBufferBytes)))
 	return nil
 }
 
@@ -182,7 +173,7 @@ func (w *worker) runPipeline(awaitsDurability bool) {
 func (w *worker) readReplies(x *exchange) error {
 	x.start = len(w.replies)
 	for range x.replyCount {
-		reply, err := w.reader.ReadRaw()
+		reply, err := w.connection.ReadRaw()
 		if err != nil {
 			return err
 		}
@@ -197,7 +188,7 @@ func (w *worker) readReplies(x *exchange) error {
 }
 
 func (w *worker) readDurabilityReply() error {
-	reply, err := w.reader.ReadRaw()
+	reply, err := w.connection.ReadRaw()
 	if err != nil {
 		return err
 	}
@@ -251,18 +242,17 @@ func (w *worker) resolveExchange(x *exchange) {
 
 func (w *worker) resolveError(x *exchange) {
 	r := x.request
-	code, detail, _ := strings.Cut(x.firstError, " ")
-	isRetryable, isNotExecuted := notExecutedCodes[code]
+	code, _, _ := strings.Cut(x.firstError, " ")
+	address, isMoved := resp.ParseMoved(x.firstError)
 	isRepeatable := !r.MayApply() || r.Kind.IsIdempotent
 	switch {
 	case !x.endsInError && !isRepeatable:
 		r.Abandon(true)
 		w.engine.recorder.RecordWrongAnswer(fmt.Sprintf("%s: EXEC succeeded after %q (node %s)", r, x.firstError, w.node.address))
 		w.recycleRequest(r, w.engine.getTime())
-	case code == ReasonMoved:
-		_, address, _ := strings.Cut(detail, " ")
+	case isMoved:
 		w.redirectRequest(r, address)
-	case isRetryable:
+	case respclient.IsRetryableCode(code):
 		if code != ReasonTryAgain {
 			// The node may be cut off from a new leader, and then never sends MOVED.
 			w.engine.router.avoidNode(w.node, r.Slot)
@@ -271,7 +261,7 @@ func (w *worker) resolveError(x *exchange) {
 	case code == "UNKNOWNOUTCOME" && isRepeatable:
 		w.retryRequest(r, code, x.firstError)
 	default:
-		w.failRequest(r, r.MayApply() && !isNotExecuted, code, x.firstError)
+		w.failRequest(r, r.MayApply() && code != "NOSCRIPT", code, x.firstError)
 	}
 }
 
