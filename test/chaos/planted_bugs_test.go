@@ -3,11 +3,15 @@
 package chaos
 
 import (
-	"encoding/json"
+	"context"
 	"flag"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,9 +20,11 @@ import (
 	"github.com/slotkv/slotkv/internal/tools/chaos"
 )
 
-// Without the flag the test only checks that each bug still compiles, because
-// catching one is a random search that can take many minutes.
-var roundCount = flag.Int("rounds", 0, "runs of 20 s within which each planted bug must be caught")
+// A round nearly always catches its bug. The further ones are for a machine too busy to make progress in one.
+var roundCount = flag.Int("rounds", 6, "runs within which each planted bug must be caught")
+
+// roundTimeout ends a round whose bug prevents the cluster's recovery.
+const roundTimeout = 30 * time.Second
 
 var plantedBugs = map[string]struct {
 	file         string
@@ -41,7 +47,7 @@ var plantedBugs = map[string]struct {
 	"activation without proof": {"internal/migration/driver/import_hold.go", []string{
 		"if err == nil && record != nil {",
 		"if record == nil { _, err = m.commitEntry(m.lifetime, &protocol.Entry{Kind: protocol.KindActivate, Epoch: spec.ID, Slots: &spec.Slots}) } else {",
-	}, "kill,pause,partition"},
+	}, "pause"},
 	"an old disk is trusted": {"internal/raft/raftlog/durability_marker.go", []string{"{ return l.freshness }", "{ return FreshnessProven }"}, "old-disk"},
 }
 
@@ -51,27 +57,43 @@ func TestChaosCatchesPlantedBugs(t *testing.T) {
 			t.Parallel()
 			overlay := mutationtest.WriteOverlay(t, filepath.Join(clustertest.GetModuleDirectory(), bug.file), bug.replacements...)
 			binary := filepath.Join(t.TempDir(), "slotkv")
-			args := []string{"build", "-tags", "failpoints", "-overlay", overlay, "-o", binary, "./cmd/slotkv"}
-			if *roundCount == 0 {
-				args = []string{"build", "-overlay", overlay, "./" + filepath.Dir(bug.file)}
-			}
-			build := exec.Command("go", args...)
+			build := exec.Command("go", "build", "-tags", "failpoints", "-overlay", overlay, "-o", binary, "./cmd/slotkv")
 			build.Dir = clustertest.GetModuleDirectory()
 			output, err := build.CombinedOutput()
 			require.NoError(t, err, "%s", output)
 
 			for round := 1; round <= *roundCount; round++ {
-				output, err := exec.Command(binary, "chaos", "--json", "--dir", t.TempDir(), "--duration", "20s", "--faults", bug.faults).Output()
-				var report chaos.Report
-				require.NoError(t, json.Unmarshal(output, &report), "no report: %v", err)
-				if count := len(report.Violations); count > 0 {
+				violations, err := runWorstCase(t, binary, bug.faults)
+				// A crash or a timeout does not count: the history must show a wrong answer.
+				if index := slices.IndexFunc(violations, func(text string) bool { return strings.Contains(text, "not linearizable") }); index >= 0 {
 					require.Error(t, err, "the exit code must show the violation")
-					t.Logf("caught in round %d with %d violations, %d of them in the history; the first and the last:\n%.300s\n%.300s",
-						round, count, len(report.History.Violations), report.Violations[0], report.Violations[count-1])
+					t.Logf("caught in round %d with %d violations, such as:\n%.200s", round, len(violations), violations[index])
 					return
 				}
 			}
-			require.Zero(t, *roundCount, "the bug was not caught")
+			require.Fail(t, "the bug was not caught", "%d rounds", *roundCount)
 		})
 	}
+}
+
+func TestWorstCaseFaultsCauseNoViolationWithoutBug(t *testing.T) {
+	clustertest.RequireSuccess(t, "chaos", "--worst-case", "--dir", t.TempDir(), "--shards", "2", "--rate", "500",
+		"--duration", "0", "--min-faults", "6", "--faults", "stale-leader,power-loss,old-disk")
+}
+
+// runWorstCase returns the violations in the history of one run, and the run's error.
+func runWorstCase(t *testing.T, binary, faults string) (violations []string, runErr error) {
+	ctx, cancel := context.WithTimeout(t.Context(), roundTimeout)
+	defer cancel()
+	directory := t.TempDir()
+	command := exec.CommandContext(ctx, binary, "chaos", "--worst-case", "--dir", directory, "--shards", "2", "--rate", "500",
+		"--duration", "5s", "--min-faults", "2", "--faults", faults)
+	// After an interrupt, the clients record the operations in flight, so the history is complete.
+	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	output, runErr := command.CombinedOutput()
+	result, err := chaos.CheckHistory(filepath.Join(directory, "history.jsonl"))
+	if err != nil {
+		t.Logf("no history: %v\n%s", err, output)
+	}
+	return result.Violations, runErr
 }

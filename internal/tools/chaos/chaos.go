@@ -38,6 +38,8 @@ type Config struct {
 	FaultCount     int
 	// FaultNames selects among ListFaultNames. Empty selects all that the binary supports.
 	FaultNames []string
+	// IsWorstCase replaces the random choices of targets, durations and variants by those that expose a bug soonest.
+	IsWorstCase bool
 	// Rate is the operations per second of the recorded clients, and again of the players.
 	Rate float64
 	// Seed determines the choices of each client and injector, but not their interleaving.
@@ -103,6 +105,10 @@ func Run(ctx context.Context, config Config) (_ *Report, err error) {
 		}
 	}()
 	r.cluster, r.raftGroups, cluster.MemoryBytes = cluster.Cluster, listRaftGroups(cluster.Cluster), nodeMemoryBytes
+	if config.IsWorstCase {
+		// Only a fault of a shard can change an answer.
+		r.raftGroups = r.raftGroups[1:]
+	}
 	for _, p := range cluster.Processes {
 		p.Environment = []string{faulthook.DirectoryVariable + "=" + r.getHookDirectory(p)}
 	}

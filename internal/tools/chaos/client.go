@@ -127,19 +127,22 @@ func (c *client) exchange(operation *history.Operation) {
 	}
 }
 
+// requireOperation sends one operation, and returns an error if it was rejected or its outcome is unknown.
+func (c *client) requireOperation(id slot.ID, action history.Action) error {
+	if operation := c.sendOperation(id, action, c.makeValue(action)); operation.Outcome == history.Rejected || operation.Outcome == history.Unknown {
+		return fmt.Errorf("slot %d: %s", id, &operation)
+	}
+	return nil
+}
+
 // readFinalState ends the history of every object with a successful read.
 func (c *client) readFinalState(ctx context.Context, slots []slot.ID) error {
 	defer c.connections.Close()
 	for _, id := range slots {
 		for _, action := range []history.Action{history.ReadRegister, history.ReadLease, history.Audit, history.ListReceipts} {
-			err := retryUntilRecovered(ctx, func(context.Context) error {
-				if operation := c.sendOperation(id, action, ""); operation.Outcome == history.Rejected || operation.Outcome == history.Unknown {
-					return fmt.Errorf("final read of slot %d: %s", id, &operation)
-				}
-				return nil
-			})
+			err := retryUntilRecovered(ctx, func(context.Context) error { return c.requireOperation(id, action) })
 			if err != nil {
-				return err
+				return fmt.Errorf("final read of %w", err)
 			}
 		}
 	}

@@ -41,7 +41,7 @@ func (f *fault) replaceDisk(ctx context.Context, fillDirectory func(directory st
 		}
 		return err
 	}
-	if f.random.IntN(2) == 0 {
+	if f.random.IntN(2) == 0 && !f.config.IsWorstCase {
 		return f.restart(ctx, f.targets, changeDisk)
 	}
 	others := excludeProcesses(group.processes, target)

@@ -104,10 +104,13 @@ func (r *run) injectUntilDone(ctx context.Context) error {
 
 func (r *run) injectFault(ctx context.Context, kind faultKind, random *rand.Rand) error {
 	groupCount := pickRandom(random, []int{1, 1, 1, 2, 2, len(r.raftGroups)})
-	if kind.destroysData {
+	if kind.destroysData || r.config.IsWorstCase {
 		groupCount = 1
 	}
 	f := &fault{run: r, random: random, groups: r.lockGroups(random, groupCount), duration: pickDuration(random, minFaultDuration, maxFaultDuration)}
+	if r.config.IsWorstCase {
+		f.duration = maxFaultDuration
+	}
 	for _, group := range f.groups {
 		defer group.Unlock()
 	}
@@ -198,8 +201,40 @@ func keepDisk(*localcluster.Process) error { return nil }
 func (f *fault) kill(ctx context.Context) error { return f.restart(ctx, f.targets, keepDisk) }
 
 func (f *fault) cutPower(ctx context.Context) error {
+	if f.config.IsWorstCase {
+		return f.cutPowerAfterWrite(ctx)
+	}
+	return f.loseUnsyncedWrites(ctx, f.random)
+}
+
+// cutPowerAfterWrite makes an acknowledged write the last batch of every replica, cuts the power of all,
+// and reads the write before another replaces it. Under load the last batch is rarely acknowledged.
+func (f *fault) cutPowerAfterWrite(ctx context.Context) error {
+	defer f.session.Workload.SuspendWrites()()
+	_ = clock.Sleep(ctx, writeDrainTime)
+	c := f.newClient("")
+	defer c.connections.Close()
+	var id slot.ID
+	err := retryUntilRecovered(ctx, func(context.Context) error {
+		slots := f.listHistorySlots(f.status.Load().Shards[f.groups[0].shard].Slots)
+		if len(slots) == 0 {
+			return fmt.Errorf("shard %d owns no recorded slot", f.groups[0].shard)
+		}
+		id = pickRandom(f.random, slots)
+		return c.requireOperation(id, history.WriteRegister)
+	})
+	if f.targets, f.duration = f.groups[0].processes, minFaultDuration; err == nil {
+		err = f.loseUnsyncedWrites(ctx, nil)
+	}
+	if err != nil {
+		return err
+	}
+	return retryUntilRecovered(ctx, func(context.Context) error { return c.requireOperation(id, history.ReadRegister) })
+}
+
+func (f *fault) loseUnsyncedWrites(ctx context.Context, random *rand.Rand) error {
 	return f.restart(ctx, f.targets, func(p *localcluster.Process) error {
-		lostCount, err := faulthook.LoseUnsyncedWrites(f.getHookDirectory(p), f.random)
+		lostCount, err := faulthook.LoseUnsyncedWrites(f.getHookDirectory(p), random)
 		f.updateReport(func(report *Report) { report.LostWriteCount += lostCount })
 		return errors.Join(err, replica.RemoveDurabilityMarkers(f.cluster.GetDataDirectory(p)))
 	})
@@ -298,8 +333,7 @@ func (f *fault) probeNodes(ctx context.Context, processes []*localcluster.Proces
 		if p.Kind != localcluster.KindNode {
 			continue
 		}
-		owned := f.status.Load().Shards[p.Shard].Slots
-		slots := slices.DeleteFunc(slices.Clone(f.historySlots), func(id slot.ID) bool { return !owned.Contains(id) })
+		slots := f.listHistorySlots(f.status.Load().Shards[p.Shard].Slots)
 		if len(slots) == 0 {
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
@@ -84,7 +85,18 @@ func (r *run) migrateUntilDone(ctx context.Context, groups []*slotGroup) error {
 
 func (r *run) migrateGroup(ctx context.Context, client *admin.Client, group *slotGroup, random *rand.Rand) error {
 	others := slices.DeleteFunc(listOwners(*r.status.Load()), func(shard api.ShardStatus) bool { return shard.ID == group.owner })
-	destination := pickRandom(random, others).ID
+	destinationStatus := pickRandom(random, others)
+	destination := destinationStatus.ID
+	if r.config.IsWorstCase && destinationStatus.Leader != "" {
+		// Ordinary clients reach the destination only after the cutover.
+		probeContext, stopProbe := context.WithCancel(ctx)
+		var probe sync.WaitGroup
+		defer probe.Wait()
+		defer stopProbe()
+		probe.Go(func() {
+			r.newClient(destinationStatus.Leader).sendUntilCancelled(probeContext, r.listHistorySlots(group.slots), readActions, retryDelay/2)
+		})
+	}
 	request := api.AdmitRequest{RequestID: cryptorand.Text(), Moves: []api.Move{{Slots: group.slots, Destination: destination}}, Source: &group.owner}
 	var migrations []api.Migration
 	err := retryUntilRecovered(ctx, func(ctx context.Context) (err error) {

@@ -69,6 +69,10 @@ func (r *run) getHookDirectory(p *localcluster.Process) string {
 	return r.cluster.GetDataDirectory(p) + ".faults"
 }
 
+func (r *run) listHistorySlots(within slot.Set) []slot.ID {
+	return slices.DeleteFunc(slices.Clone(r.historySlots), func(id slot.ID) bool { return !within.Contains(id) })
+}
+
 func (r *run) updateReport(update func(*Report)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -62,9 +62,10 @@ func visitJournals(directory string, visit func(journalPath string, records []un
 
 // LoseUnsyncedWrites undoes writes of the stopped process that used directory, and returns how many.
 // Each file loses all its unsynced writes, or keeps a prefix of them that ends at a sector boundary.
+// If random is nil, all are lost.
 func LoseUnsyncedWrites(directory string, random *rand.Rand) (lostCount int, err error) {
 	err = visitJournals(directory, func(journalPath string, records []undoRecord) error {
-		if len(records) > 0 && random.IntN(2) == 0 {
+		if len(records) > 0 && random != nil && random.IntN(2) == 0 {
 			records = records[random.IntN(len(records)):]
 			records[0].keepPrefix(random.Int64N(records[0].length + 1))
 		}
