@@ -51,10 +51,7 @@ func (e *experiment) injectFault(random *rand.Rand, group int) (repair func()) {
 		members[0], members[index] = members[index], members[0]
 	}
 	targets := members[:[]int{1, 1, 1, 1, 2, 3}[random.IntN(6)]]
-	inside := localcluster.ListPeerAddresses(targets...)
-	outside := slices.DeleteFunc(localcluster.ListPeerAddresses(cluster.Processes...), func(address string) bool {
-		return slices.Contains(inside, address)
-	})
+	inside, outside := cluster.SplitPeerAddresses(targets...)
 	kinds := []string{"kill", "kill", "reboot", "terminate", "pause", "stale-leader", "stale-leader", "partition", "partial-partition", "one-way", "disk", "disk"}
 	kind := kinds[random.IntN(len(kinds))]
 	e.t.Logf("%v: %s in group %d, on %s and %d more", e.getTime().Round(time.Millisecond), kind, group, targets[0].Name, len(targets)-1)
@@ -83,7 +80,7 @@ func (e *experiment) injectFault(random *rand.Rand, group int) (repair func()) {
 		}
 		return cluster.Network.Block(inside, outside)
 	case "disk":
-		return e.replaceDisk(random, diskTarget, slices.DeleteFunc(members, func(p *clustertest.Process) bool { return p == diskTarget }))
+		return e.replaceDisk(random, diskTarget, localcluster.ExcludeProcesses(members, diskTarget))
 	}
 	return func() { cluster.Start(targets...) }
 }
@@ -94,8 +91,7 @@ func (e *experiment) deposeLeader(leader *clustertest.Process) (repair func()) {
 	e.readOnlyNodes.Store(leader.ClientAddress, true)
 	time.Sleep(leaseTTL + 200*time.Millisecond)
 	e.cluster.Pause(leader)
-	others := slices.DeleteFunc(slices.Clone(e.cluster.Processes), func(p *clustertest.Process) bool { return p == leader })
-	heal := e.cluster.Network.Partition([]string{leader.PeerAddress}, localcluster.ListPeerAddresses(others...))
+	heal := e.cluster.Network.Partition(e.cluster.SplitPeerAddresses(leader))
 	return func() {
 		time.Sleep(1500 * time.Millisecond)
 		e.cluster.Resume(leader)

@@ -2,7 +2,6 @@ package migration
 
 import (
 	"fmt"
-	"net"
 	"strings"
 	"testing"
 	"time"
@@ -13,16 +12,15 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/driver"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
-	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/operator/respclient"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
 // rawClient is one connection that follows no redirect.
 type rawClient struct {
-	t      *testing.T
-	conn   net.Conn
-	reader *resp.ReplyReader
+	t    *testing.T
+	conn *respclient.Connection
 }
 
 func dialRawClient(t *testing.T, cluster *clustertest.Cluster, node *clustertest.Process) rawClient {
@@ -30,7 +28,7 @@ func dialRawClient(t *testing.T, cluster *clustertest.Cluster, node *clustertest
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	require.NoError(t, conn.SetDeadline(time.Now().Add(clustertest.WaitTimeout)))
-	return rawClient{t, conn, resp.NewReplyReader(conn)}
+	return rawClient{t, conn}
 }
 
 // requireReply sends an inline command, unless it is empty, and expects a part of the next reply.
@@ -38,7 +36,7 @@ func (c rawClient) requireReply(command, expected string) {
 	c.t.Helper()
 	_, err := fmt.Fprintln(c.conn, command)
 	require.NoError(c.t, err)
-	reply, err := c.reader.ReadRaw()
+	reply, err := c.conn.ReadRaw()
 	require.NoError(c.t, err)
 	require.Contains(c.t, strings.ReplaceAll(string(reply), "\r\n", " "), expected)
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -206,4 +207,14 @@ func ListPeerAddresses(processes ...*Process) (addresses []string) {
 		addresses = append(addresses, process.PeerAddress)
 	}
 	return addresses
+}
+
+// ExcludeProcesses returns a copy of processes without excluded.
+func ExcludeProcesses(processes []*Process, excluded ...*Process) []*Process {
+	return slices.DeleteFunc(slices.Clone(processes), func(p *Process) bool { return slices.Contains(excluded, p) })
+}
+
+// SplitPeerAddresses returns the two sides of a partition that isolates targets from all other processes.
+func (m *Manifest) SplitPeerAddresses(targets ...*Process) (inside, outside []string) {
+	return ListPeerAddresses(targets...), ListPeerAddresses(ExcludeProcesses(m.Processes, targets...)...)
 }

@@ -202,6 +202,5 @@ func WaitUntil(t testing.TB, description string, check func() error) {
 func (c *Cluster) Isolate(processes ...*Process) {
 	c.t.Helper()
 	require.NotNil(c.t, c.Network, "Isolate needs Options.UsesProxies")
-	others := slices.DeleteFunc(slices.Clone(c.Processes), func(p *Process) bool { return slices.Contains(processes, p) })
-	c.Network.Partition(localcluster.ListPeerAddresses(processes...), localcluster.ListPeerAddresses(others...))
+	c.Network.Partition(c.SplitPeerAddresses(processes...))
 }

@@ -44,7 +44,7 @@ func (f *fault) replaceDisk(ctx context.Context, fillDirectory func(directory st
 	if f.random.IntN(2) == 0 && !f.config.IsWorstCase {
 		return f.restart(ctx, f.targets, changeDisk)
 	}
-	others := excludeProcesses(group.processes, target)
+	others := localcluster.ExcludeProcesses(group.processes, target)
 	lagging, current := others[0], others[1]
 	if lagging == group.findLeader(f.status.Load()) {
 		lagging, current = current, lagging

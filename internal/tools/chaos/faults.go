@@ -162,17 +162,13 @@ func (f *fault) waitForMigration(ctx context.Context) {
 // pickTargets returns the leader half of the time, and otherwise a follower, a majority or the whole group.
 func (f *fault) pickTargets(group *raftGroup, kind faultKind) []*localcluster.Process {
 	leader := group.findLeader(f.status.Load())
-	followers := excludeProcesses(group.processes, leader)
+	followers := localcluster.ExcludeProcesses(group.processes, leader)
 	follower := pickRandom(f.random, followers)
 	choices := [][]*localcluster.Process{{leader}, {follower}}
 	if !kind.destroysData {
 		choices = append(choices, choices[0], choices[0], choices[0], followers, []*localcluster.Process{leader, follower}, group.processes)
 	}
 	return pickRandom(f.random, choices)
-}
-
-func excludeProcesses(processes []*localcluster.Process, excluded ...*localcluster.Process) []*localcluster.Process {
-	return slices.DeleteFunc(slices.Clone(processes), func(p *localcluster.Process) bool { return slices.Contains(excluded, p) })
 }
 
 func (f *fault) addNote(format string, arguments ...any) {
@@ -265,7 +261,7 @@ func (f *fault) pauseAndResume(ctx context.Context, resumesInPartition bool, tar
 	f.hold(ctx)
 	if resumesInPartition {
 		f.addNote("resumed in a partition")
-		defer f.network.Partition(f.splitAddresses())()
+		defer f.network.Partition(f.cluster.SplitPeerAddresses(f.targets...))()
 	}
 	defer f.probeNodes(ctx, f.targets, targetActions...)()
 	f.cluster.Resume(f.targets...)
@@ -276,18 +272,14 @@ func (f *fault) pauseAndResume(ctx context.Context, resumesInPartition bool, tar
 // listBystanders returns the other replicas of the targets' groups.
 func (f *fault) listBystanders() (bystanders []*localcluster.Process) {
 	for _, group := range f.groups {
-		bystanders = append(bystanders, excludeProcesses(group.processes, f.targets...)...)
+		bystanders = append(bystanders, localcluster.ExcludeProcesses(group.processes, f.targets...)...)
 	}
 	return bystanders
 }
 
-func (f *fault) splitAddresses() (targets, others []string) {
-	return localcluster.ListPeerAddresses(f.targets...), localcluster.ListPeerAddresses(excludeProcesses(f.cluster.Processes, f.targets...)...)
-}
-
 // partition cuts the targets off from all other processes, or from a random half of them.
 func (f *fault) partition(ctx context.Context) error {
-	targets, others := f.splitAddresses()
+	targets, others := f.cluster.SplitPeerAddresses(f.targets...)
 	if f.random.IntN(3) == 0 {
 		others = slices.DeleteFunc(others, func(string) bool { return f.random.IntN(2) == 0 })
 		f.addNote("only from %s", others)
@@ -300,7 +292,7 @@ func (f *fault) partition(ctx context.Context) error {
 }
 
 func (f *fault) partitionOneWay(ctx context.Context) error {
-	senders, receivers := f.splitAddresses()
+	senders, receivers := f.cluster.SplitPeerAddresses(f.targets...)
 	direction := "outbound"
 	if f.random.IntN(2) == 0 {
 		senders, receivers, direction = receivers, senders, "inbound"

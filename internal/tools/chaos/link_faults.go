@@ -10,7 +10,7 @@ import (
 // usually another group's leader, because migrations and heartbeats use the links between leaders.
 func (f *fault) pickLink() (first, second []string) {
 	target := pickRandom(f.random, f.targets)
-	peers := excludeProcesses(f.cluster.Processes, target)
+	peers := localcluster.ExcludeProcesses(f.cluster.Processes, target)
 	var leaders []*localcluster.Process
 	for _, group := range f.raftGroups {
 		if leader := group.findLeader(f.status.Load()); leader != target && group.migrationCount.Load() > 0 {
