@@ -33,14 +33,16 @@ type client struct {
 	random *rand.Rand
 	// pinnedAddress, if set, receives every request.
 	pinnedAddress string
-	routes        map[slot.ID]string
-	connections   respclient.Pool
-	writeCount    int
+	// obeysSuspension limits the client to reads while a fault has suspended writes.
+	obeysSuspension bool
+	routes          map[slot.ID]string
+	connections     respclient.Pool
+	writeCount      int
 }
 
 func (r *run) newClient(pinnedAddress string) *client {
 	return &client{
-		run: r, id: int(r.clientCount.Add(1)) - 1, random: r.newRandom(), pinnedAddress: pinnedAddress,
+		run: r, id: int(r.clientCount.Add(1)) - 1, random: r.newRandom(), pinnedAddress: pinnedAddress, obeysSuspension: pinnedAddress == "",
 		routes: map[slot.ID]string{}, connections: respclient.Pool{Credentials: r.session.Client.Credentials},
 	}
 }
@@ -50,7 +52,7 @@ func (c *client) sendUntilCancelled(ctx context.Context, slots []slot.ID, action
 	defer c.connections.Close()
 	for clock.Sleep(ctx, time.Duration(c.random.ExpFloat64()*float64(thinkTime))) == nil {
 		id, action := pickRandom(c.random, slots), pickRandom(c.random, actions)
-		if c.pinnedAddress == "" && c.run.session.Workload.AreWritesSuspended() {
+		if c.obeysSuspension && c.run.session.Workload.AreWritesSuspended() {
 			action = pickRandom(c.random, readActions)
 		}
 		operation := c.sendOperation(id, action, c.makeValue(action))

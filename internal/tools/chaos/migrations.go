@@ -85,17 +85,9 @@ func (r *run) migrateUntilDone(ctx context.Context, groups []*slotGroup) error {
 
 func (r *run) migrateGroup(ctx context.Context, client *admin.Client, group *slotGroup, random *rand.Rand) error {
 	others := slices.DeleteFunc(listOwners(*r.status.Load()), func(shard api.ShardStatus) bool { return shard.ID == group.owner })
-	destinationStatus := pickRandom(random, others)
-	destination := destinationStatus.ID
-	if r.config.IsWorstCase && destinationStatus.Leader != "" {
-		// Ordinary clients reach the destination only after the cutover.
-		probeContext, stopProbe := context.WithCancel(ctx)
-		var probe sync.WaitGroup
-		defer probe.Wait()
-		defer stopProbe()
-		probe.Go(func() {
-			r.newClient(destinationStatus.Leader).sendUntilCancelled(probeContext, r.listHistorySlots(group.slots), readActions, retryDelay/2)
-		})
+	destination := pickRandom(random, others).ID
+	if r.config.IsWorstCase {
+		defer r.probeLeaders(ctx, group, destination)()
 	}
 	request := api.AdmitRequest{RequestID: cryptorand.Text(), Moves: []api.Move{{Slots: group.slots, Destination: destination}}, Source: &group.owner}
 	var migrations []api.Migration
@@ -135,6 +127,21 @@ func (r *run) migrateGroup(ctx context.Context, client *admin.Client, group *slo
 		r.lastMigrationNanos.Store(int64(min(time.Since(startedAt), maxMigrationOffset)))
 	}
 	return nil
+}
+
+// probeLeaders sends operations on group to both leaders of its migration. Ordinary clients reach only one at a time.
+func (r *run) probeLeaders(ctx context.Context, group *slotGroup, destination api.ShardID) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var probes sync.WaitGroup
+	for _, shard := range []api.ShardID{group.owner, destination} {
+		c := r.newClient(r.status.Load().Shards[shard].Leader)
+		c.obeysSuspension = true
+		probes.Go(func() { c.sendUntilCancelled(ctx, r.listHistorySlots(group.slots), randomActions, retryDelay/5) })
+	}
+	return func() {
+		cancel()
+		probes.Wait()
+	}
 }
 
 // checkOwners requires that the controller's map agrees with the outcome of every migration.
