@@ -80,7 +80,7 @@ func (c *Connection) Exchange(deadline time.Time, request []byte, replyCount int
 		reply, err := c.ReadRaw()
 		if err != nil {
 			_ = c.Close()
-			<-writeResult
+			<-writeResult //nolint:errcheck // The read error is the one to report.
 			return err
 		}
 		handleReply(reply)
