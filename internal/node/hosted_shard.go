@@ -12,6 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/shard/warmup"
 )
 
 // hostedShard is the node's open replica. It implements controllerclient.Shard.
@@ -19,6 +20,7 @@ type hostedShard struct {
 	*shard.Shard
 	mover      *driver.Mover
 	inspection snapshotservice.Service
+	warmer     *warmup.Service
 	// commitCount and commitNanos cover the time since the previous CollectLoad.
 	commitCount, commitNanos atomic.Int64
 }
@@ -39,6 +41,10 @@ func (s *hostedShard) CollectLoad() api.LoadSample {
 func (s *hostedShard) EstimateBytes(slots slot.Set) int64 { return s.Store().EstimateBytes(slots) }
 
 func (s *hostedShard) GetOwnership() controllerclient.Ownership { return s.mover }
+
+func (s *hostedShard) PrepareFollowers(ctx context.Context, peerAddress string) {
+	s.warmer.PrepareFollowers(ctx, peerAddress)
+}
 
 func (s *hostedShard) ConfirmLeadership(ctx context.Context) error {
 	if leader := s.GetLeader(); leader == nil || leader.ConfirmAndWait(ctx) != nil {

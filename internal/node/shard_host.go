@@ -16,6 +16,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/shard/warmup"
 )
 
 // Subdirectories of a node's data directory.
@@ -104,6 +105,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		return nil, errors.Join(err, store.Close())
 	}
 	hosted.inspection.Serve()
+	hosted.warmer = warmup.Start(hosted.Shard, h.endpoint, logger)
 	h.current.Store(hosted)
 	api.ForceRecovery.Handle(h.endpoint, h.forceRecovery)
 	return hosted, nil
@@ -128,6 +130,7 @@ func (h *shardHost) closeShard() error {
 	hosted.mover.Interrupt()
 	err := hosted.Close()
 	hosted.inspection.Close()
+	hosted.warmer.Close()
 	hosted.mover.Close()
 	return errors.Join(err, hosted.Store().Close())
 }

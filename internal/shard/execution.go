@@ -64,6 +64,7 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 		x.lockSet.Tags = append(x.lockSet.Tags, keyspace.ComputeTag(r.Key))
 	}
 	c.Txn, c.Counters = &x.txn, &state.counters
+	x.txn.BeginRequest(x.leader.shard.store, r.Key != nil && !r.isSweep && !r.isPreload)
 	x.releaseProcessor()
 	for diskWait := time.Duration(0); ; {
 		c.Reset()

@@ -147,6 +147,9 @@ func (it *Iterator) seek(target []byte, mode seekMode) bool {
 		it.isValid = false
 		return false
 	}
+	if it.txn != nil && it.txn.sample.isActive {
+		it.txn.recordAccess(target, hashKey(target), true)
+	}
 	for i := range it.inputs {
 		input := &it.inputs[i]
 		input.key, input.isValid = input.cursor.seek(target, mode)

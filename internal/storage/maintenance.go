@@ -37,6 +37,7 @@ func (s *Store) runSampler() {
 		if interval = idleSampleInterval; index != lastIndex || s.disk.compactionCount.Load() > 0 {
 			interval, lastIndex = busySampleInterval, index
 		}
+		s.accesses.advance(interval)
 	}
 }
 

@@ -19,6 +19,7 @@ type Store struct {
 	disk        *disk
 	cache       *cache
 	limits      memoryLimits
+	accesses    *accessTracker
 	slotsOnDisk atomicSlotBitmap
 
 	// applyMutex is held from the first write of an entry to FinishEntry, so
@@ -72,7 +73,7 @@ func Open(options Options) (*Store, error) {
 		disk: d, cache: &cache{arena: newArena(limits)}, limits: limits,
 		checkpointSignal: make(chan struct{}, 1),
 	}
-	s.writer.cache = s.cache
+	s.writer.cache, s.accesses = s.cache, newAccessTracker(options.MemoryBudgetBytes)
 	s.startGeneration()
 	s.slotsOnDisk.Store(&record.slotsOnDisk)
 	s.appliedIndex.Store(record.index)

@@ -24,6 +24,7 @@ type Txn struct {
 	writes  writeSet
 	pinned  []*overlaySegment // the slot's uncommitted effects at Begin, newest first
 	applied slotReader
+	sample  requestSample
 
 	invalidationCount uint32 // of the slot at Begin
 	stepCount         int
@@ -51,6 +52,9 @@ func (t *Txn) Get(key []byte) ([]byte, bool) { return t.GetPrefix(key, math.MaxI
 // byteCount, and does not add the key to the cache.
 func (t *Txn) GetPrefix(key []byte, byteCount int) ([]byte, bool) {
 	hash := hashKey(key)
+	if t.sample.isActive {
+		t.recordAccess(key, hash, false)
+	}
 	value, result := t.writes.lookup(key, hash)
 	if result == keyUnknown && len(t.pinned) > 0 {
 		value, result = t.lookupPinned(key, hash)

@@ -2,55 +2,210 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"math/bits"
 	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
-// warmStepBytes is the work between two checks of the context.
-const warmStepBytes = 64 << 10
+const (
+	// warmStepLength lookups, or a scan of warmStepBytes, run between two checks of the pace.
+	warmStepLength = 32
+	warmStepBytes  = 64 << 10
+	// A range is scanned if it stores at most maxBytesPerSample for each key that was read once in it.
+	// The scan then reads about as many blocks as those lookups did.
+	maxBytesPerSample = 16 << 10
+	minSamplesPerScan = 4
+	// These bound one sleep of a paced reader.
+	minWarmDelay = 5 * time.Millisecond
+	maxWarmDelay = time.Second
+)
 
-// WarmSlots loads the keys of slots from the disk into the record cache, in the given order, until
-// they fill half of it or ctx ends. A scan costs far less for each key than the lookups it saves.
-func (s *Store) WarmSlots(ctx context.Context, slots []slot.ID) {
-	remainingBytes := s.limits.recordCacheBytes / 2
-	for _, id := range slots {
-		var next []byte
-		for isDone := false; !isDone && remainingBytes > 0 && ctx.Err() == nil; remainingBytes -= warmStepBytes {
-			next, isDone = s.warmKeys(id, next)
-			runtime.Gosched()
+// WarmPace says how much of the machine Store.Warm may use.
+type WarmPace struct {
+	readerCount int
+	// Each reader sleeps idleRatio times as long as it works.
+	idleRatio time.Duration
+	// One call loads at most 1/cacheDivisor of the record cache.
+	cacheDivisor int64
+}
+
+var (
+	// WarmInBackground keeps a follower warm, with one read in flight for a fifth of the time.
+	WarmInBackground = WarmPace{readerCount: 1, idleRatio: 4, cacheDivisor: 8}
+	// WarmForHandoff prepares a replica that is about to serve.
+	WarmForHandoff = WarmPace{readerCount: 4, cacheDivisor: 2}
+)
+
+// WarmResult counts what Store.Warm has read from the disk.
+type WarmResult struct{ RecordCount, ByteCount int64 }
+
+// Warm loads what the requests of summary are likely to read next, until ctx ends or the pace's share
+// of the cache is used. First come the keys that were read repeatedly, the busiest first. The keys that
+// were read once are a sample of all others: the index blocks around them follow, and the whole of each
+// range in which they are dense. See journal/warm-leaders.md.
+func (s *Store) Warm(ctx context.Context, summary *AccessSummary, pace WarmPace) WarmResult {
+	slices.SortFunc(summary.accesses, compareAccesses)
+	var repeated, sampled []access
+	for _, a := range summary.accesses {
+		if a.count > 1 {
+			repeated = append(repeated, a)
+		} else {
+			sampled = append(sampled, a)
+		}
+	}
+	// Keys of similar frequency stay in key order, so that neighbors share a block read.
+	slices.SortStableFunc(repeated, func(a, b access) int { return cmp.Compare(bits.Len16(b.count), bits.Len16(a.count)) })
+	run := &warmRun{store: s, ctx: ctx, pace: pace}
+	run.runSteps(repeated, (*warmReader).loadKeys)
+	run.runSteps(sampled, (*warmReader).loadSampledRange)
+	return WarmResult{RecordCount: run.recordCount.Load(), ByteCount: run.byteCount.Load()}
+}
+
+// warmRun is one call of Store.Warm.
+type warmRun struct {
+	store                  *Store
+	ctx                    context.Context
+	pace                   WarmPace
+	recordCount, byteCount atomic.Int64
+}
+
+// runSteps passes accesses to load in parts of warmStepLength.
+func (w *warmRun) runSteps(accesses []access, load func(*warmReader, []access)) {
+	var takenCount atomic.Int64
+	var readers sync.WaitGroup
+	for range w.pace.readerCount {
+		readers.Go(func() {
+			reader := &warmReader{warmRun: w, workStart: time.Now()}
+			for reader.waitForTurn() {
+				start := int(takenCount.Add(warmStepLength)) - warmStepLength
+				if start >= len(accesses) {
+					return
+				}
+				load(reader, accesses[start:min(start+warmStepLength, len(accesses))])
+			}
+		})
+	}
+	readers.Wait()
+}
+
+func (w *warmRun) hasCacheSpace() bool {
+	return w.byteCount.Load() < w.store.limits.recordCacheBytes/w.pace.cacheDivisor
+}
+
+// warmReader is one goroutine of a warmRun.
+type warmReader struct {
+	*warmRun
+	workStart      time.Time
+	diskKey, value []byte
+}
+
+// waitForTurn keeps the pace, and reports whether the run continues.
+func (r *warmReader) waitForTurn() bool {
+	if delay := r.pace.idleRatio * time.Since(r.workStart); delay >= minWarmDelay {
+		_ = clock.Sleep(r.ctx, min(delay, maxWarmDelay)) // The result reports the end of ctx.
+		r.workStart = time.Now()
+	} else {
+		runtime.Gosched()
+	}
+	return r.ctx.Err() == nil
+}
+
+// findUncached reports whether a lookup of key would read the disk, and returns the revision for fill.
+func (r *warmReader) findUncached(id slot.ID, key []byte) (revision uint64, isUncached bool) {
+	_, result, revision := r.store.cache.lookup(nil, id, key, hashKey(key), 0)
+	return revision, result == keyUnknown && r.store.slotsOnDisk.contains(id)
+}
+
+func (r *warmReader) fillCache(id slot.ID, key, value []byte, isFound bool, revision uint64) {
+	r.store.cache.fill(id, key, hashKey(key), value, isFound, revision)
+	r.recordCount.Add(1)
+	r.byteCount.Add(int64(computeRecordSize(len(key), len(value))))
+}
+
+func (r *warmReader) loadKeys(accesses []access) {
+	for _, a := range accesses {
+		if !r.hasCacheSpace() {
+			return
+		}
+		if a.isSeek {
+			r.loadRecords(a.slot, a.key, nil, 1)
+		} else if revision, isUncached := r.findUncached(a.slot, a.key); isUncached {
+			isFound := r.readValue(a)
+			r.fillCache(a.slot, a.key, r.value, isFound, revision)
 		}
 	}
 }
 
-// warmKeys caches about warmStepBytes of slot id from start on, and returns the key after them.
-func (s *Store) warmKeys(id slot.ID, start []byte) (next []byte, isDone bool) {
+func (r *warmReader) readValue(a access) (isFound bool) {
+	r.diskKey = appendDiskKey(r.diskKey[:0], a.slot, a.key)
+	r.value, isFound = r.store.disk.appendValue(r.value[:0], r.diskKey)
+	return isFound
+}
+
+// loadSampledRange takes consecutive keys that were read once.
+func (r *warmReader) loadSampledRange(samples []access) {
+	var uncached []access
+	for _, a := range samples {
+		if _, isUncached := r.findUncached(a.slot, a.key); isUncached {
+			uncached = append(uncached, a)
+		}
+	}
+	if len(uncached) == 0 {
+		return
+	}
+	// One lookup takes the path of the requests, through the open tables, their filters and their indexes.
+	r.readValue(uncached[len(uncached)/2])
+	for len(samples) > 0 && r.hasCacheSpace() {
+		first, length := samples[0], 1
+		for length < len(samples) && samples[length].slot == first.slot {
+			length++
+		}
+		upper := append(bytes.Clone(samples[length-1].key), 0)
+		// The estimate loads the index blocks at both bounds.
+		if length >= minSamplesPerScan &&
+			r.store.disk.estimateBytes(appendDiskKey(nil, first.slot, first.key), appendDiskKey(nil, first.slot, upper)) <= int64(length)*maxBytesPerSample {
+			for next := first.key; next != nil && r.hasCacheSpace() && r.waitForTurn(); {
+				next = r.loadRecords(first.slot, next, upper, warmStepBytes)
+			}
+		}
+		samples = samples[length:]
+	}
+}
+
+// loadRecords caches the records of slot id in [lower, upper) until they reach maxBytes. It returns the
+// key after them, or nil at the end of the range.
+func (r *warmReader) loadRecords(id slot.ID, lower, upper []byte, maxBytes int) (next []byte) {
+	s := r.store
 	// As in a lookup, the revision precedes the disk read, so fill drops an overtaken value.
 	state := &s.cache.slots[id]
 	state.lockForRead()
 	revision := state.revision
 	state.mutex.Unlock()
 	if !s.slotsOnDisk.contains(id) {
-		return nil, true
+		return nil
 	}
 	iterator := s.disk.newIterator()
 	defer func() { s.disk.check("warm cache", iterator.Close()) }()
-	iterator.SetBounds(appendDiskKey(nil, id, start), appendDiskUpperBound(nil, id, nil))
-	var cached []byte
-	var result lookupResult
+	iterator.SetBounds(appendDiskKey(nil, id, lower), appendDiskUpperBound(nil, id, upper))
 	for byteCount, isValid := 0, iterator.First(); isValid; isValid = iterator.Next() {
 		key := iterator.Key()[slotPrefixBytes:]
-		if byteCount >= warmStepBytes {
-			return bytes.Clone(key), false
+		if byteCount >= maxBytes {
+			return bytes.Clone(key)
 		}
 		value, err := iterator.ValueAndErr()
 		s.disk.check("read value", err)
 		byteCount += computeRecordSize(len(key), len(value))
-		hash := hashKey(key)
-		if cached, result, _ = s.cache.lookup(cached[:0], id, key, hash, 0); result == keyUnknown {
-			s.cache.fill(id, key, hash, value, true, revision)
+		if _, isUncached := r.findUncached(id, key); isUncached {
+			r.fillCache(id, key, value, true, revision)
 		}
 	}
-	return nil, true
+	return nil
 }

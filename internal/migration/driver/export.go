@@ -127,24 +127,7 @@ func (x *export) FindBusiestSlot() slot.ID {
 	return busiest
 }
 
-// listHotSlots returns the slots whose lock would saturate if each write had to read the disk.
-func (x *export) listHotSlots() (hot []slot.ID) {
-	// With its decay, a count is about the slot's writes in the last second.
-	const minWriteCount = 4000
-	x.mover.mutex.Lock()
-	defer x.mover.mutex.Unlock()
-	for id := range x.spec.Slots.All() {
-		if x.slotWriteCounts[id] >= minWriteCount {
-			hot = append(hot, id)
-		}
-	}
-	return hot
-}
-
 func (x *export) Send(entry *protocol.Entry) {
-	if entry.Kind == protocol.KindImportChanges && !entry.IsLast {
-		entry.HotSlots = x.listHotSlots()
-	}
 	if x.outbox == nil {
 		var connection context.Context
 		connection, x.disconnect = context.WithCancel(x.lifetime)

@@ -6,11 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"slices"
-	"sync/atomic"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/failpoint"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/raft/replica"
@@ -20,8 +17,6 @@ import (
 const (
 	// maxUnacknowledgedEntries bounds the proposals of one stream; at the limit it is not read.
 	maxUnacknowledgedEntries = 8
-	// warmingTimeout bounds how long the cutover waits for the cache.
-	warmingTimeout = 5 * time.Second
 )
 
 // importSession is the destination's end of an import stream, for one leader term.
@@ -32,9 +27,7 @@ type importSession struct {
 	// credits holds one token for each unacknowledged entry, so sending to results never blocks.
 	credits chan struct{}
 	results chan importResult
-	// hasWarmed belongs to the goroutine that receives.
-	hasWarmed bool
-	isWarming atomic.Bool
+	warming importWarming
 }
 
 type importResult struct {
@@ -158,27 +151,12 @@ func (s *importSession) admitPayload(ctx context.Context, entry *protocol.Entry)
 	case entry.Kind == protocol.KindImportChanges:
 		// Reads wait for tables that are still being ingested, so the cutover must follow those.
 		err = s.mover.shard.Store().WaitForTables(ctx)
-		s.startWarming(ctx, entry.HotSlots)
+		s.warming.start(ctx, s.mover, entry.Epoch)
 	}
 	if err != nil {
 		return 0, err
 	}
 	return len(entry.Payload), s.mover.importLimiter.waitForPayload(ctx, payload)
-}
-
-// startWarming loads hot slots into the cache, which staged tables bypass, while the stream goes on.
-func (s *importSession) startWarming(ctx context.Context, hotSlots []slot.ID) {
-	if s.hasWarmed || len(hotSlots) == 0 || slices.Max(hotSlots) >= slot.Count {
-		return
-	}
-	s.hasWarmed = true
-	s.isWarming.Store(true)
-	s.mover.startTask(func() {
-		defer s.isWarming.Store(false)
-		ctx, cancel := context.WithTimeout(ctx, warmingTimeout)
-		defer cancel()
-		s.mover.shard.Store().WarmSlots(ctx, hotSlots)
-	})
 }
 
 func (s *importSession) sendAcks(ctx context.Context) {
@@ -191,7 +169,7 @@ func (s *importSession) sendAcks(ctx context.Context) {
 				failpoint.RunHook(StepAcknowledge, string(protocol.KindImportChunk))
 			}
 			ack := pacedAck{Ack: result.ack}
-			ack.IsWarming = s.isWarming.Load()
+			ack.IsWarming = s.warming.isRunning.Load()
 			if result.kind == protocol.KindImportChunk {
 				pace := s.mover.pacer.updatePace(time.Now(), s.leader.CommitStats(), result.transferredBytes)
 				ack.BytesPerSecond = pace / float64(max(1, s.mover.countSnapshotImports()))

@@ -67,8 +67,6 @@ type Entry struct {
 	IsLast bool `json:"is_last,omitzero"`
 	// IsStaged marks an ImportChunk whose payload describes a file that the replicas already hold.
 	IsStaged bool `json:"is_staged,omitzero"`
-	// HotSlots is a hint on ImportChanges that apply ignores: the slots worth caching before the cutover.
-	HotSlots []slot.ID `json:"hot_slots,omitzero"`
 	// Digest covers all payloads up to and including that of this ImportChunk or ImportChanges. For
 	// Handoff and Activate it covers only their own.
 	Digest Digest `json:"digest,omitzero"`

@@ -1,0 +1,140 @@
+package storage
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+)
+
+const (
+	accessStripeCount  = 64
+	accessEntryBytes   = 64
+	accessBucketLength = 8
+	maxAccessKeyBytes  = accessEntryBytes - 6
+	// The tracker takes 1/accessBudgetDivisor of the memory budget, up to maxAccessCount entries.
+	accessBudgetDivisor = 40
+	maxAccessCount      = 256 << 10
+	// maxAccessesPerSecond bounds the tracker's CPU time to about 1% of a core.
+	maxAccessesPerSecond = 50_000
+	// maxAccessesPerRequest keeps one large command from displacing the keys of all others.
+	maxAccessesPerRequest = 32
+	accessHalfLife        = 30 * time.Second
+)
+
+// accessTracker counts the recent reads of the most used keys in a set-associative table. A new key
+// replaces the least used of its bucket, so the keys that were read once are a sample of the rest.
+type accessTracker struct {
+	stripeLength int
+	stripes      [accessStripeCount]accessStripe
+	// quota is the number of reads that may still be recorded before the next call of advance.
+	quota atomic.Int64
+	// sinceDecay belongs to the caller of advance.
+	sinceDecay time.Duration
+}
+
+type accessStripe struct {
+	mutex   sync.Mutex
+	entries []accessEntry // allocated at the first use
+}
+
+// accessEntry is free if its count is 0.
+type accessEntry struct {
+	slot      slot.ID
+	count     uint16
+	isSeek    bool
+	keyLength uint8
+	key       [maxAccessKeyBytes]byte
+}
+
+func (e *accessEntry) getKey() []byte { return e.key[:e.keyLength] }
+
+func newAccessTracker(budgetBytes int64) *accessTracker {
+	entryCount := int(min(budgetBytes/accessBudgetDivisor/accessEntryBytes, maxAccessCount))
+	t := &accessTracker{stripeLength: max(entryCount/accessStripeCount/accessBucketLength, 1) * accessBucketLength}
+	t.quota.Store(maxAccessesPerSecond)
+	return t
+}
+
+// record counts one read. A key that does not fit an entry is stored as a seek to its prefix.
+func (t *accessTracker) record(id slot.ID, key []byte, hash uint64, isSeek bool) {
+	t.quota.Add(-1)
+	if len(key) > maxAccessKeyBytes {
+		key, isSeek = key[:maxAccessKeyBytes], true
+		hash = hashKey(key)
+	}
+	// Some keys exist in every slot.
+	hash += uint64(id) * 0x9E3779B97F4A7C15
+	stripe := &t.stripes[hash%accessStripeCount]
+	stripe.mutex.Lock()
+	defer stripe.mutex.Unlock()
+	if stripe.entries == nil {
+		stripe.entries = make([]accessEntry, t.stripeLength)
+	}
+	bucket := stripe.entries[int(hash>>33)%(t.stripeLength/accessBucketLength)*accessBucketLength:][:accessBucketLength]
+	leastUsed := &bucket[hash/accessStripeCount%accessBucketLength]
+	for index := range bucket {
+		entry := &bucket[index]
+		if entry.count > 0 && entry.slot == id && entry.isSeek == isSeek && bytes.Equal(entry.getKey(), key) {
+			entry.count = min(entry.count, math.MaxUint16-1) + 1
+			return
+		}
+		if entry.count < leastUsed.count {
+			leastUsed = entry
+		}
+	}
+	*leastUsed = accessEntry{slot: id, count: 1, isSeek: isSeek, keyLength: uint8(len(key))}
+	copy(leastUsed.key[:], key)
+}
+
+// advance renews the quota for the next interval, and halves the counts once in accessHalfLife.
+func (t *accessTracker) advance(interval time.Duration) {
+	t.quota.Store(int64(interval.Seconds() * maxAccessesPerSecond))
+	if t.sinceDecay += interval; t.sinceDecay < accessHalfLife {
+		return
+	}
+	t.sinceDecay = 0
+	for index := range t.stripes {
+		stripe := &t.stripes[index]
+		stripe.mutex.Lock()
+		var highestCount uint16
+		for position := range stripe.entries {
+			highestCount = max(highestCount, stripe.entries[position].count)
+			stripe.entries[position].count /= 2
+		}
+		if highestCount == 0 {
+			stripe.entries = nil
+		}
+		stripe.mutex.Unlock()
+	}
+}
+
+// requestSample lists the keys that one request has recorded, so that each counts once, also if the
+// request runs again.
+type requestSample struct {
+	isActive bool
+	length   int
+	hashes   [maxAccessesPerRequest]uint32
+}
+
+// BeginRequest precedes the first Begin of a request. The reads of a client's request enter the
+// access summary, unless too many have lately.
+func (t *Txn) BeginRequest(store *Store, isFromClient bool) {
+	t.sample.isActive, t.sample.length = isFromClient && store.accesses.quota.Load() > 0, 0
+}
+
+// recordAccess requires t.sample.isActive.
+func (t *Txn) recordAccess(key []byte, hash uint64, isSeek bool) {
+	sample := &t.sample
+	if slices.Contains(sample.hashes[:sample.length], uint32(hash)) {
+		return
+	}
+	sample.hashes[sample.length] = uint32(hash)
+	sample.length++
+	sample.isActive = sample.length < len(sample.hashes)
+	t.overlay.store.accesses.record(t.slot, key, hash, isSeek)
+}
