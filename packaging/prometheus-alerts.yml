@@ -83,6 +83,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A cutover held writes for {{ $value | humanizeDuration }}."
+      - alert: SlotkvSlowRequestDuringMigration
+        expr: slotkv_migration_slowest_request_seconds > 0.25
+        labels: {severity: warning}
+        annotations:
+          summary: "A request on a migrating slot took {{ $value | humanizeDuration }}."
       - alert: SlotkvLoadImbalance
         expr: slotkv_cluster_imbalance_ratio{metric="load"} > 2 and on () sum(slotkv_shard_operations_per_second) > 10000
         for: 15m

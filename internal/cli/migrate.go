@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -26,6 +29,8 @@ The exit code is non-zero unless all succeed. Interrupting this command leaves t
 	policy := flags.String("on-divergence", string(api.PolicyThrottle),
 		"if writes outpace the destination: throttle (slow the writers of these slots) or refuse (roll back)")
 	isDetached := flags.Bool("detach", false, "return once the migrations are admitted")
+	observeDuration := flags.Duration("observe", time.Second,
+		fmt.Sprintf("time to wait after the cutover for the slowest request; 'slotkv migrations' covers %v", api.SlowestRequestWindow))
 	requireFlags(cmd, "slots", "to")
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		slots, err := slot.ParseSet(*slotRanges)
@@ -43,7 +48,7 @@ The exit code is non-zero unless all succeed. Interrupting this command leaves t
 		if *isDetached {
 			return printMigrations(cmd, migrations)
 		}
-		return followMigrations(cmd, client, migrations)
+		return followMigrations(cmd, client, migrations, *observeDuration)
 	})
 }
 
@@ -56,7 +61,7 @@ func parseDivergencePolicy(text string) (api.DivergencePolicy, error) {
 }
 
 // followMigrations shows progress until migrations end, prints them, and fails unless all succeeded.
-func followMigrations(cmd *cobra.Command, client *admin.Client, migrations []api.Migration) error {
+func followMigrations(cmd *cobra.Command, client *admin.Client, migrations []api.Migration, observeDuration time.Duration) error {
 	display := newProgressDisplay(cmd.ErrOrStderr())
 	if !isJSONOutput(cmd) {
 		display.showMigrations(migrations)
@@ -67,6 +72,9 @@ func followMigrations(cmd *cobra.Command, client *admin.Client, migrations []api
 		}
 	})
 	display.close()
+	if waitErr == nil && observeDuration > 0 && clock.Sleep(cmd.Context(), observeDuration) == nil {
+		migrations = refreshMigrations(cmd.Context(), client, migrations)
+	}
 	if err := printMigrations(cmd, migrations); err != nil {
 		return err
 	}
@@ -79,4 +87,17 @@ func followMigrations(cmd *cobra.Command, client *admin.Client, migrations []api
 		}
 	}
 	return nil
+}
+
+// refreshMigrations returns the latest status of ended migrations. Their outcome is known, so a failure
+// leaves them as they are.
+func refreshMigrations(ctx context.Context, client *admin.Client, ended []api.Migration) []api.Migration {
+	var ids []api.Epoch
+	for _, migration := range ended {
+		ids = append(ids, migration.ID)
+	}
+	if current, err := client.ListMigrations(ctx, ids...); err == nil && len(current) == len(ended) {
+		return current
+	}
+	return ended
 }

@@ -106,6 +106,9 @@ func describeProgress(migration api.Migration) (fraction float64, detail string)
 	if progress.ThrottlePerSecond > 0 {
 		detail += fmt.Sprintf(", throttled to %.0f writes/s", progress.ThrottlePerSecond)
 	}
+	if progress.SlowestRequestMicros > 0 {
+		detail += fmt.Sprintf(", slowest request %v", time.Duration(progress.SlowestRequestMicros)*time.Microsecond)
+	}
 	// EstimatedBytes is only an estimate, so 100% is reserved for success.
 	return min(0.99, float64(movedBytes)/float64(max(1, movedBytes+remainingBytes))), detail
 }

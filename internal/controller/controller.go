@@ -147,6 +147,7 @@ func (c *controller) registerMethods() {
 	handleOnLeader(c, api.ListMigrations, (*leader).listMigrations)
 	handleOnLeader(c, api.CancelMigration, (*leader).cancelMigration)
 	handleOnLeader(c, api.ReportMigration, (*leader).receiveMigrationReport)
+	handleOnLeader(c, api.ReportSlowestRequests, (*leader).receiveSlowestRequests)
 	handleOnLeader(c, api.GetClusterLoad, (*leader).getLoad)
 	handleOnLeader(c, api.StartPlan, (*leader).startPlan)
 	handleOnLeader(c, api.GetPlan, (*leader).getPlan)

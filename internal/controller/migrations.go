@@ -44,6 +44,7 @@ func (t *driverTable) recordReport(report api.Migration) {
 		if hasProgressed(d.report, report) {
 			d.progressAt = time.Now()
 		}
+		report.Progress.SlowestRequestMicros = d.report.Progress.SlowestRequestMicros
 		d.report, d.reportedAt = report, time.Now()
 	}
 }
@@ -134,7 +135,9 @@ func (l *leader) receiveMigrationReport(ctx context.Context, report api.Migratio
 		return api.Empty{}, nil
 	}
 	// A source leader that took over late has measured nothing.
-	progress := cmp.Or(report.Progress, l.drivers.get(report.ID).report.Progress)
+	reported := l.drivers.get(report.ID).report.Progress
+	progress := cmp.Or(report.Progress, reported)
+	progress.SlowestRequestMicros = reported.SlowestRequestMicros
 	_, err := l.commit(ctx, "", clusterstate.FinishMigration{ID: report.ID, State: report.State, Message: report.Message, Progress: progress})
 	return api.Empty{}, err
 }

@@ -55,6 +55,7 @@ type batch struct {
 	commandStart time.Duration
 	commandCount int
 	lastCommand  *command.Command
+	trackedSlots trackedSlots
 }
 
 // pendingReply is a range of the output that may leave only if its commit future is confirmed.

@@ -99,6 +99,7 @@ func (c *client) executeOperation(op *operation) {
 func (c *client) submit(op *operation) (pendingReply, shard.Result) {
 	b := c.batch
 	op.shard, op.yieldDuration, op.hasYieldTimedOut = c.server.config.Shard(), 0, false
+	b.trackedSlots.addOperation(op)
 	for {
 		reply := pendingReply{start: b.output.GetMark(), route: op.route}
 		if op.shard == nil || c.replies.isRedirected(op.route) {

@@ -164,6 +164,6 @@ func (s *Server) describeMigration(migration api.Migration, local api.ShardID) [
 		{"snapshot_bytes", progress.SnapshotBytes}, {"change_bytes", progress.ChangeBytes},
 		{"bytes_per_second", int64(progress.BytesPerSecond)}, {"writes_per_second", int64(progress.WritesPerSecond)},
 		{"applies_per_second", int64(progress.AppliesPerSecond)}, {"throttle_per_second", int64(progress.ThrottlePerSecond)},
-		{"pause_micros", progress.PauseMicros},
+		{"pause_micros", progress.PauseMicros}, {"slowest_request_micros", progress.SlowestRequestMicros},
 	}
 }

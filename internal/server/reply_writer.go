@@ -62,6 +62,7 @@ func (w *replyWriter) finishBatch() {
 func (w *replyWriter) sendOutput() {
 	b := w.batch
 	w.settle()
+	b.trackedSlots.recordLatency(b.firstArrival)
 	if b.commandCount > 0 {
 		elapsed := time.Since(b.firstArrival)
 		w.server.counters.observeBatch(b.commandCount, elapsed)

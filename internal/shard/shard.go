@@ -65,6 +65,8 @@ type Shard struct {
 	cpuScheduler cpuScheduler
 	preloadCount atomic.Int32
 	load         loadTracker
+
+	requestLatencies RequestLatencies
 }
 
 type election struct {

@@ -26,6 +26,16 @@ type Migration struct {
 	IsCancelRequested bool `json:"is_cancel_requested,omitempty"`
 }
 
+// FindFinishedMigration returns nil unless the history has the migration.
+func (s *State) FindFinishedMigration(id api.Epoch) *api.Migration {
+	for index := len(s.FinishedMigrations) - 1; index >= 0; index-- {
+		if finished := &s.FinishedMigrations[index]; finished.ID == id {
+			return finished
+		}
+	}
+	return nil
+}
+
 // FindActiveMigration returns nil if the migration is unknown or has finished.
 func (s *State) FindActiveMigration(id api.Epoch) *Migration {
 	index, isFound := slices.BinarySearchFunc(s.ActiveMigrations, id, func(m *Migration, id api.Epoch) int { return cmp.Compare(m.ID, id) })
@@ -163,6 +173,9 @@ func (c FinishMigration) apply(s *State, now time.Time) ([]uint64, error) {
 	}
 	migration := s.FindActiveMigration(c.ID)
 	if migration == nil {
+		if finished := s.FindFinishedMigration(c.ID); finished != nil {
+			finished.Progress.SlowestRequestMicros = max(finished.Progress.SlowestRequestMicros, c.Progress.SlowestRequestMicros)
+		}
 		return nil, nil
 	}
 	s.ActiveMigrations = slices.DeleteFunc(s.ActiveMigrations, func(m *Migration) bool { return m == migration })

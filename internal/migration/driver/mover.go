@@ -70,6 +70,8 @@ type Mover struct {
 	inquiries     singleflight.Group
 	sweepSignal   chan struct{}
 
+	requestWatches requestWatches
+
 	mutex sync.Mutex
 	state *protocol.State
 	// lastScriptLoadIndex is the last entry that loaded a script during an export. It is not
@@ -92,6 +94,7 @@ func New(config Config) *Mover {
 	}
 	m.state = protocol.NewState(&stateStore{mover: m})
 	m.lifetime, m.cancel = context.WithCancel(context.Background())
+	m.requestWatches.latencies, m.requestWatches.watches = m.shard.GetRequestLatencies(), map[api.Epoch]*requestWatch{}
 	m.handleMethods()
 	m.handleSpaceMethods()
 	m.startTask(m.runStagingSweeps)

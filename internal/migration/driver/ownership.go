@@ -103,6 +103,7 @@ func (m *Mover) StartLeading(leader *shard.Leader) {
 	for _, epoch := range m.state.ListExportEpochs() {
 		m.notifyExport(epoch)
 	}
+	m.watchRequests()
 }
 
 // GetRetainedIndex implements shard.OwnershipMachine.
@@ -136,6 +137,7 @@ func (m *Mover) publishState() {
 	m.retainedIndex.Store(m.state.GetRetainedIndex())
 	m.importLimiter.setLimit(m.state.ImportLimit())
 	m.shard.SetSlots(m.state.GetOwnedSlots(), m.state.GetImportingSlots())
+	m.watchRequests()
 	for epoch, ended := range m.importEnded {
 		if _, isLive := m.state.GetImport(epoch); !isLive {
 			close(ended)

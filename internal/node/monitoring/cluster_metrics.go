@@ -46,7 +46,7 @@ const recentMigrationAge = 10 * time.Minute
 // AddMigrations adds a series for each running migration. A cutover usually falls
 // between two scrapes, so pauses and outcomes cover recent migrations too.
 func (s *MetricSet) AddMigrations(migrations []api.Migration, now time.Time) {
-	counts, longestPause := map[api.MigrationState]int{}, time.Duration(0)
+	counts, longestPause, slowestRequest := map[api.MigrationState]int{}, time.Duration(0), time.Duration(0)
 	for _, migration := range migrations {
 		if !migration.State.IsTerminal() {
 			s.addRunningMigration(migration, now)
@@ -55,11 +55,13 @@ func (s *MetricSet) AddMigrations(migrations []api.Migration, now time.Time) {
 		}
 		counts[migration.State]++
 		longestPause = max(longestPause, time.Duration(migration.Progress.PauseMicros)*time.Microsecond)
+		slowestRequest = max(slowestRequest, time.Duration(migration.Progress.SlowestRequestMicros)*time.Microsecond)
 	}
 	for _, state := range migrationStates {
 		s.addGauge("migrations", "Migrations by phase; ended ones count for 10 minutes.", float64(counts[state]), "phase", string(state))
 	}
 	s.addGauge("migration_longest_pause_seconds", "The longest hold of writes by a migration in the last 10 minutes.", longestPause.Seconds())
+	s.addGauge("migration_slowest_request_seconds", "The slowest request on the slots of a migration in the last 10 minutes.", slowestRequest.Seconds())
 }
 
 func (s *MetricSet) addRunningMigration(migration api.Migration, now time.Time) {

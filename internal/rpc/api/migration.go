@@ -62,6 +62,8 @@ type MigrationProgress struct {
 	BusiestSlot       slot.ID `json:"busiest_slot"`
 	// PauseMicros is the longest hold of writes.
 	PauseMicros int64 `json:"pause_micros"`
+	// SlowestRequestMicros is the highest SlowestRequest of both shards. Only the controller has it.
+	SlowestRequestMicros int64 `json:"slowest_request_micros,omitzero"`
 }
 
 // Migration is the status of a migration.
