@@ -1,6 +1,9 @@
 package storage
 
 import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,33 +12,168 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
-func TestWarmSlotsCachesOnlyCurrentValues(t *testing.T) {
-	const keyCount = 3000
+const warmTestSlot slot.ID = 1
+
+// openColdStore returns a store with an empty cache whose keys are all on disk.
+func openColdStore(t *testing.T, keyCount int, makeKey func(int) []byte, valueBytes int) *Store {
 	options := Options{Directory: testDirectory, FS: vfs.NewMem(), MemoryBudgetBytes: 64 << 20, OnFatal: func(err error) { panic(err) }}
 	store, err := Open(options)
 	require.NoError(t, err)
+	random, value := rand.NewChaCha8([32]byte{}), make([]byte, valueBytes)
 	for number := range keyCount {
-		store.Apply(AppendPut(nil, 1, makeNumberedKey(number), []byte("old")))
+		_, _ = random.Read(value)
+		store.Apply(AppendPut(nil, warmTestSlot, makeKey(number), value))
 	}
 	store.FinishEntry(1)
-	require.NoError(t, store.Flush(t.Context()))
 	require.NoError(t, store.Close())
 	store, err = Open(options)
 	require.NoError(t, err)
-	defer store.Close()
-	store.Apply(AppendPut(nil, 1, makeNumberedKey(0), []byte("new")))
-	store.Apply(AppendDeleteRange(nil, 1, makeNumberedKey(1), makeNumberedKey(2)))
-	store.FinishEntry(2)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	return store
+}
 
-	store.WarmSlots(t.Context(), []slot.ID{0, 1})
-	missCount := store.GetStats().CacheMisses
-	for number := range keyCount {
-		expected, isChanged := map[int]string{0: "new", 1: ""}[number]
-		if !isChanged {
-			expected = "old"
-		}
-		value, _ := store.Get(1, makeNumberedKey(number))
-		require.Equal(t, expected, string(value), "key %d", number)
+// runRequest runs read as one request of a client.
+func runRequest(store *Store, overlay *Overlay, read func(*Txn)) {
+	var txn Txn
+	txn.BeginRequest(store, true)
+	overlay.Begin(&txn, warmTestSlot)
+	defer txn.End()
+	read(&txn)
+}
+
+func requestKeys(store *Store, keys ...[]byte) {
+	overlay := store.NewOverlay()
+	for _, key := range keys {
+		runRequest(store, overlay, func(txn *Txn) { txn.Get(key) })
 	}
-	require.Equal(t, missCount, store.GetStats().CacheMisses)
+}
+
+func readSummary(t *testing.T, store *Store, slots slot.Set) *AccessSummary {
+	summary := &AccessSummary{}
+	for cursor, isLast := uint(0), false; !isLast; isLast = cursor == 0 {
+		var page []byte
+		page, cursor = store.ReadSummaryPage(&slots, cursor)
+		require.NoError(t, summary.AddPage(page))
+	}
+	return summary
+}
+
+func isCached(store *Store, key []byte) bool {
+	_, result, _ := store.cache.lookup(nil, warmTestSlot, key, hashKey(key), 0)
+	return result != keyUnknown
+}
+
+func TestWarmLoadsRepeatedKeysAndSkipsSparseOnes(t *testing.T) {
+	makeLongKey := func(number int) []byte { return fmt.Appendf(nil, "%08d%s", number, bytes.Repeat([]byte("x"), 100)) }
+	for name, makeKey := range map[string]func(int) []byte{"short keys": makeNumberedKey, "truncated keys": makeLongKey} {
+		t.Run(name, func(t *testing.T) {
+			const keyCount = 4000
+			leader, follower := openColdStore(t, keyCount, makeKey, 2000), openColdStore(t, keyCount, makeKey, 2000)
+			var keys [][]byte
+			for number := 0; number < keyCount; number += 100 {
+				keys = append(keys, makeKey(number), makeKey(number+50), makeKey(number))
+			}
+			requestKeys(leader, keys...)
+			result := follower.Warm(t.Context(), readSummary(t, leader, slot.NewFullSet()), WarmForHandoff)
+			require.EqualValues(t, keyCount/100, result.RecordCount)
+			for number := range keyCount {
+				require.Equal(t, number%100 == 0, isCached(follower, makeKey(number)), "key %d", number)
+			}
+		})
+	}
+}
+
+func TestWarmScansDenseRangesAndCachesOnlyCurrentValues(t *testing.T) {
+	const keyCount, sampleCount, sampleDistance = 3000, warmStepLength, 10
+	leader, follower := openColdStore(t, keyCount, makeNumberedKey, 10), openColdStore(t, keyCount, makeNumberedKey, 10)
+	var keys [][]byte
+	for index := range sampleCount {
+		keys = append(keys, makeNumberedKey(index*sampleDistance))
+	}
+	requestKeys(leader, keys...)
+	follower.Apply(AppendPut(nil, warmTestSlot, makeNumberedKey(1), []byte("new")))
+	follower.Apply(AppendDeleteRange(nil, warmTestSlot, makeNumberedKey(2), makeNumberedKey(3)))
+	follower.FinishEntry(2)
+
+	follower.Warm(t.Context(), readSummary(t, leader, slot.NewFullSet()), WarmInBackground)
+	for number := range keyCount {
+		key := makeNumberedKey(number)
+		require.Equal(t, number <= (sampleCount-1)*sampleDistance, isCached(follower, key), "key %d", number)
+		expected, _ := leader.Get(warmTestSlot, key)
+		if changed, isChanged := map[int]string{1: "new", 2: ""}[number]; isChanged {
+			expected = []byte(changed)
+		}
+		value, _ := follower.Get(warmTestSlot, key)
+		require.Equal(t, string(expected), string(value), "key %d", number)
+	}
+}
+
+func TestWarmLoadsBusiestKeysWithinItsShareOfTheCache(t *testing.T) {
+	const keyCount, valueBytes = 200, 100 << 10
+	leader, follower := openColdStore(t, keyCount, makeNumberedKey, 1), openColdStore(t, keyCount, makeNumberedKey, valueBytes)
+	busiest := makeNumberedKey(keyCount - 1)
+	keys := [][]byte{busiest, busiest}
+	for number := range 2 * keyCount {
+		keys = append(keys, makeNumberedKey(number/2))
+	}
+	requestKeys(leader, keys...)
+	result := follower.Warm(t.Context(), readSummary(t, leader, slot.NewFullSet()), WarmInBackground)
+	require.InDelta(t, follower.limits.recordCacheBytes/WarmInBackground.cacheDivisor, result.ByteCount, 1.1*valueBytes)
+	require.True(t, isCached(follower, busiest))
+}
+
+func TestSummaryCountsRequestsOfItsSlots(t *testing.T) {
+	store := openColdStore(t, 10, makeNumberedKey, 1)
+	overlay := store.NewOverlay()
+	for range 2 {
+		runRequest(store, overlay, func(txn *Txn) {
+			txn.Get(makeNumberedKey(1))
+			txn.Get(makeNumberedKey(1))
+			txn.NewIterator(makeNumberedKey(5), nil).First()
+		})
+	}
+	var maintenance Txn
+	maintenance.BeginRequest(store, false)
+	overlay.Begin(&maintenance, warmTestSlot)
+	maintenance.Get(makeNumberedKey(2))
+	maintenance.End()
+
+	require.ElementsMatch(t, []access{
+		{key: makeNumberedKey(1), slot: warmTestSlot, count: 2}, {key: makeNumberedKey(5), slot: warmTestSlot, count: 2, isSeek: true},
+	}, readSummary(t, store, slot.NewFullSet()).accesses)
+	require.Empty(t, readSummary(t, store, slot.NewRangeSet(2, 3)).accesses)
+}
+
+func TestTrackerKeepsRepeatedKeysAndForgetsIdleOnes(t *testing.T) {
+	tracker, slots := newAccessTracker(4<<20), slot.NewFullSet()
+	record := func(key []byte) { tracker.record(warmTestSlot, key, hashKey(key), false) }
+	collectSummary := func() (summary AccessSummary) {
+		for index := range tracker.stripes {
+			require.NoError(t, summary.AddPage(tracker.stripes[index].appendAccesses(nil, &slots)))
+		}
+		return summary
+	}
+	repeated := []byte("repeated")
+	record(repeated)
+	record(repeated)
+	for number := range 100_000 {
+		record(makeNumberedKey(number))
+	}
+	require.Len(t, collectSummary().accesses, tracker.stripeLength*accessStripeCount)
+	require.Negative(t, tracker.quota.Load())
+	tracker.advance(accessHalfLife)
+	require.Equal(t, []access{{key: repeated, slot: warmTestSlot, count: 1}}, collectSummary().accesses)
+	tracker.advance(accessHalfLife)
+	require.Empty(t, collectSummary().accesses)
+}
+
+func TestSummaryRefusesMalformedPages(t *testing.T) {
+	for expected, page := range map[string][]byte{
+		"incomplete entry of 3 bytes": {0, 1, 0},
+		"incomplete entry of 7 bytes": {0, 1, 0, 1, 0, 2, 'k'},
+		"names slot 16384":            {0x40, 0, 0, 1, 0, 0},
+		"more than 262144 entries":    make([]byte, (maxAccessCount+1)*accessHeaderBytes),
+	} {
+		require.ErrorContains(t, new(AccessSummary).AddPage(page), expected)
+	}
 }

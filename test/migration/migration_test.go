@@ -29,6 +29,7 @@ func TestMigration(t *testing.T) {
 		"a cancel that precedes Handoff rolls back": testCancelWins,
 		"a cancel that follows Handoff is refused":  testCancelLoses,
 		"a late drain ends the hold":                testLateDrain,
+		"the status shows the slowest request":      testSlowestRequest,
 		"the destination fetches a lost Activate":   testLostActivate,
 	} {
 		t.Run(name, func(t *testing.T) { run(t, cluster) })
@@ -190,6 +191,26 @@ func testLateDrain(t *testing.T, cluster *clustertest.Cluster) {
 	require.GreaterOrEqual(t, final.Progress.PauseMicros, protocol.NewDefaultLimits().HoldTimeout.Microseconds())
 	traffic.finish()
 	require.NoError(t, traffic.getFailure())
+}
+
+// testSlowestRequest runs a long script on the destination, after the migration has ended.
+func testSlowestRequest(t *testing.T, cluster *clustertest.Cluster) {
+	const script = `local start = os.clock() while os.clock() - start < 0.05 do end return 1`
+	final, client := cluster.Migrate("130", 1), cluster.NewClient()
+	require.Zero(t, final.Progress.SlowestRequestMicros)
+	start := time.Now()
+	require.NoError(t, client.Eval(t.Context(), script, []string{slot.MakeKey(130, "key")}).Err())
+	observed := time.Since(start)
+	clustertest.WaitUntil(t, "the controller has the script's latency", func() error {
+		listed, err := cluster.Admin.ListMigrations(t.Context(), final.ID)
+		require.NoError(t, err)
+		slowest := time.Duration(listed[0].Progress.SlowestRequestMicros) * time.Microsecond
+		require.LessOrEqual(t, slowest, observed)
+		if slowest < 50*time.Millisecond {
+			return fmt.Errorf("the slowest request is %v", slowest)
+		}
+		return nil
+	})
 }
 
 func testLostActivate(t *testing.T, cluster *clustertest.Cluster) {

@@ -49,7 +49,7 @@ func TestMigrationMetricsCoverRunningAndRecentOnes(t *testing.T) {
 	now := time.Unix(1_700_000_000, 0)
 	migrations := []api.Migration{
 		{MigrationSpec: api.MigrationSpec{ID: 3, Destination: 1}, State: api.MigrationReplicating, Progress: api.MigrationProgress{LagBytes: 42, ThrottlePerSecond: 500}},
-		{State: api.MigrationSucceeded, UpdatedAt: now.Add(-time.Minute), Progress: api.MigrationProgress{PauseMicros: 2500}},
+		{State: api.MigrationSucceeded, UpdatedAt: now.Add(-time.Minute), Progress: api.MigrationProgress{PauseMicros: 2500, SlowestRequestMicros: 7000}},
 		{State: api.MigrationFailed, UpdatedAt: now.Add(-time.Hour), Progress: api.MigrationProgress{PauseMicros: 99000}},
 	}
 	text := requestPath(fixedSource{collect: func(set *MetricSet) { set.AddMigrations(migrations, now) }}, "/metrics").Body.String()
@@ -58,6 +58,7 @@ func TestMigrationMetricsCoverRunningAndRecentOnes(t *testing.T) {
 		`slotkv_migration_lag_bytes{destination="1",migration="3",source="0"} 42`,
 		`slotkv_migration_throttle_per_second{destination="1",migration="3",source="0"} 500`,
 		`slotkv_migration_longest_pause_seconds 0.0025`,
+		`slotkv_migration_slowest_request_seconds 0.007`,
 		`slotkv_migrations{phase="success"} 1`,
 		`slotkv_migrations{phase="failed"} 0`,
 	} {
