@@ -21,7 +21,7 @@ const (
 	warmStepBytes  = 64 << 10
 	// A range is scanned if it stores at most maxBytesPerSample for each key that was read once in it.
 	// The scan then reads about as many blocks as those lookups did.
-	maxBytesPerSample = 16 << 10
+	maxBytesPerSample = 8 << 10
 	minSamplesPerScan = 4
 	// These bound one sleep of a paced reader.
 	minWarmDelay = 5 * time.Millisecond

@@ -25,8 +25,9 @@ const (
 	// followerPageDelay spreads a follower's fetch, which shares the leader's link with the log.
 	followerPageDelay = 20 * time.Millisecond
 	pageTimeout       = time.Second
-	// importTimeout bounds how long a cutover waits, and transferTimeout a transfer of leadership.
-	importTimeout   = 5 * time.Second
+	// importTimeout bounds how long a cutover waits. A disk of 3,000 reads a second needs most of it.
+	importTimeout = 30 * time.Second
+	// transferTimeout bounds how long a transfer of leadership waits. The rounds have done most of the work.
 	transferTimeout = 1500 * time.Millisecond
 )
 
