@@ -50,3 +50,15 @@ func TestOwnerlessDurabilityMarkerProvesOnlyItsOwnLogAndIsReplaced(t *testing.T)
 	require.NoFileExists(t, getDurabilityMarkerPath(ownerless.Directory, ""))
 	requireFreshness(t, FreshnessProven, upgraded)
 }
+
+func TestUpgradeAfterDowngradeIgnoresTheOutdatedDurabilityMarker(t *testing.T) {
+	upgraded := makeOptions(t, vfs.NewMem())
+	upgraded.Owner = "upgraded"
+	writeMarkedLog(t, upgraded)
+	// A new file system stands for a log whose segments the earlier version has all replaced.
+	upgraded.FS = vfs.NewMem()
+	downgraded := upgraded
+	downgraded.Owner = ""
+	writeMarkedLog(t, downgraded)
+	requireFreshness(t, FreshnessProven, upgraded)
+}

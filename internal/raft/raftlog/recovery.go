@@ -114,11 +114,12 @@ func (s *scannedSegment) scanBatch(scanner *recordScanner) error {
 
 func (l *Log) recoverSegments(sequences []uint64) error {
 	marked, hasDurabilityMarker := readDurabilityMarker(l.options.Directory, l.options.Owner)
-	if hasDurabilityMarker {
+	if ownerless, isFound := readDurabilityMarker(l.options.Directory, ""); isFound && l.options.Owner != "" {
+		// An earlier version wrote it. It supersedes the owner's, which that version does not update after a
+		// downgrade. It may also be another log's, so a mismatch proves nothing.
+		marked, hasDurabilityMarker = ownerless, true
+	} else if hasDurabilityMarker {
 		l.freshness = FreshnessStale
-	} else {
-		// An ownerless durability marker, from an earlier version, may be another log's: a mismatch proves nothing.
-		marked, hasDurabilityMarker = readDurabilityMarker(l.options.Directory, "")
 	}
 	l.writer.nextSequence = 1
 	var lastBatchStart int64
