@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -9,6 +8,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2/unstable"
 	"github.com/spf13/pflag"
+
+	"github.com/slotkv/slotkv/internal/base/fsutil"
 )
 
 const configFlag = "config"
@@ -28,7 +29,7 @@ func loadConfiguration(flags *pflag.FlagSet) (err error) {
 	if err != nil || path == "" {
 		return err
 	}
-	content, err := os.ReadFile(path)
+	content, err := fsutil.ReadTextFile(path)
 	if err != nil {
 		return err
 	}
@@ -41,7 +42,7 @@ func loadConfiguration(flags *pflag.FlagSet) (err error) {
 // applyConfigFile sets flags from a flat TOML document. With an error it returns the line.
 func applyConfigFile(flags *pflag.FlagSet, content []byte) (line int, err error) {
 	var parser unstable.Parser
-	parser.Reset(bytes.TrimPrefix(content, []byte("\uFEFF")))
+	parser.Reset(content)
 	lineOfKey := map[string]int{}
 	for parser.NextExpression() {
 		expression := parser.Expression()

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -9,38 +11,60 @@ import (
 	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
+const reloadHelp = "Nodes and controllers read the users file when they start, and on SIGHUP."
+
 func init() {
 	registerCommand(func() *cobra.Command {
-		return newGroupCommand("users", "Edit the file of users that nodes and controllers load", newUsersSetCommand())
+		return newGroupCommand("users", "Edit the file of users that nodes and controllers load",
+			newUsersSetCommand(),
+			newPasswordCommand("rotate NAME", "Give a user a new password, and keep accepting its current one", auth.StartRotation),
+			newUsersFileCommand("finish-rotation NAME", "Stop accepting the older of a user's two passwords", auth.FinishRotation),
+			newUsersFileCommand("remove NAME", "Delete a user", auth.RemoveUser),
+		)
 	})
 }
 
 func newUsersSetCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "set NAME --role ROLE --users-file FILE --password-file FILE",
-		Short: "Add a user, or replace its role and password",
-		Long: `Add a user, or replace its role and password.
-
-The password is random and is written only to --password-file; the users file holds its
-hash. Nodes and controllers read the users file when they start.`,
-		Args: cobra.ExactArgs(1),
-	}
-	roleName := cmd.Flags().String("role", "", "read-only, application or operator")
-	usersPath := cmd.Flags().String("users-file", "", "users file to create or update")
-	passwordPath := cmd.Flags().String("password-file", "", "file that receives the new password")
-	requireFlags(cmd, "role", "users-file", "password-file")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		role, err := auth.ParseRole(*roleName)
+	var roleName string
+	cmd := newPasswordCommand("set NAME --role ROLE", "Add a user, or replace its role and password", func(usersPath, name string) (string, error) {
+		role, err := auth.ParseRole(roleName)
 		if err != nil {
-			return err
+			return "", err
+		}
+		return auth.SetUser(usersPath, name, role)
+	})
+	cmd.Flags().StringVar(&roleName, "role", "", "read-only, application or operator")
+	requireFlags(cmd, "role")
+	return cmd
+}
+
+// newUsersFileCommand returns a command that runs edit on the user that its argument names.
+func newUsersFileCommand(use, short string, edit func(usersPath, name string) error) *cobra.Command {
+	cmd := &cobra.Command{Use: use + " --users-file FILE", Short: short, Long: short + ".\n\n" + reloadHelp, Args: cobra.ExactArgs(1)}
+	usersPath := cmd.Flags().String("users-file", "", "users file to edit")
+	requireFlags(cmd, "users-file")
+	cmd.RunE = func(_ *cobra.Command, args []string) error { return edit(*usersPath, args[0]) }
+	return cmd
+}
+
+// newPasswordCommand is newUsersFileCommand for an edit that generates a password.
+func newPasswordCommand(use, short string, edit func(usersPath, name string) (password string, err error)) *cobra.Command {
+	var passwordPath string
+	var mayOverwrite bool
+	cmd := newUsersFileCommand(use, short, func(usersPath, name string) error {
+		if filepath.Clean(passwordPath) == filepath.Clean(usersPath) {
+			return fmt.Errorf("--password-file and --users-file are both %s", usersPath)
+		}
+		if _, err := os.Lstat(passwordPath); err == nil && !mayOverwrite {
+			return fmt.Errorf("--password-file %s exists and may hold a password that is in use; name another file, or add --overwrite", passwordPath)
 		}
 		// Opening this file first keeps a bad path from replacing a password with one that nobody knows.
-		passwordFile, err := renameio.NewPendingFile(*passwordPath, renameio.WithPermissions(0o600))
+		passwordFile, err := renameio.NewPendingFile(passwordPath, renameio.WithPermissions(0o600))
 		if err != nil {
 			return err
 		}
 		defer func() { _ = passwordFile.Cleanup() }()
-		password, err := auth.SetUser(*usersPath, args[0], role)
+		password, err := edit(usersPath, name)
 		if err != nil {
 			return err
 		}
@@ -48,6 +72,11 @@ hash. Nodes and controllers read the users file when they start.`,
 			return err
 		}
 		return passwordFile.CloseAtomicallyReplace()
-	}
+	})
+	cmd.Use += " --password-file FILE"
+	cmd.Long += "\nThe password is random and is written only to --password-file; the users file holds its hash."
+	cmd.Flags().StringVar(&passwordPath, "password-file", "", "file that receives the new password")
+	cmd.Flags().BoolVar(&mayOverwrite, "overwrite", false, "replace --password-file if it exists")
+	requireFlags(cmd, "password-file")
 	return cmd
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/gofrs/flock"
 
@@ -39,6 +40,9 @@ type process struct {
 	// httpListener is nil if ProcessConfig.HTTPListen is empty.
 	httpListener net.Listener
 	lock         *flock.Flock
+	// reloadError is the result of the last reload of credentials, if there was one.
+	reloadError         atomic.Pointer[error]
+	stopCredentialWatch func()
 }
 
 // bindProcess checks the settings and binds the ports, without touching the data directory.
@@ -49,6 +53,7 @@ func bindProcess(config ProcessConfig, maxPeerConnections int) (*process, error)
 		}
 	}
 	config.PeerAdvertise = cmp.Or(config.PeerAdvertise, config.PeerListen)
+	config.Credentials.AdvertisedHost, _, _ = net.SplitHostPort(config.PeerAdvertise) // checkAdvertised reports an error.
 	credentials, err := config.Credentials.Load()
 	if err != nil {
 		return nil, err
@@ -61,6 +66,7 @@ func bindProcess(config ProcessConfig, maxPeerConnections int) (*process, error)
 		Address: config.PeerAdvertise, ClusterName: config.ClusterName, TLS: credentials.PeerTLS, Logger: config.Logger,
 		MaxConnections: maxPeerConnections, IsAlias: config.isAlias,
 	})
+	p.stopCredentialWatch = p.watchCredentials()
 	err = checkAdvertised("the advertised peer address", config.PeerAdvertise)
 	if err == nil && config.HTTPListen != "" {
 		p.httpListener, err = credentials.ListenForClients(config.HTTPListen)
@@ -116,6 +122,7 @@ func (p *process) exitOnFault(err error) {
 }
 
 func (p *process) close() {
+	p.stopCredentialWatch()
 	p.endpoint.Close()
 	p.peerListener.Close()
 	if p.httpListener != nil {

@@ -22,6 +22,8 @@ type client struct {
 
 	role      auth.Role
 	authTimer *time.Timer
+	// stopSessionWatch is nil unless the client has authenticated with a password.
+	stopSessionWatch func() bool
 	// blocked suspends the execution of input while it is set.
 	blocked       *blockedCommand
 	transaction   transaction
@@ -34,6 +36,7 @@ type client struct {
 }
 
 func (c *client) close() {
+	c.endSession()
 	if c.authTimer != nil {
 		c.authTimer.Stop()
 	}

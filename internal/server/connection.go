@@ -54,6 +54,9 @@ func (c *connection) serve() {
 	c.close()
 }
 
+// tlsRequiredReply is sent in plaintext to a client that starts without a handshake.
+const tlsRequiredReply = "-ERR this port requires TLS; pass the cluster's ca.pem (slotkv: --tls-ca, valkey-cli: --tls --cacert)\r\n"
+
 func (c *connection) performHandshake() error {
 	ctx, cancel := context.WithTimeout(c.server.lifetime, c.server.config.AuthTimeout)
 	defer cancel()
@@ -63,7 +66,11 @@ func (c *connection) performHandshake() error {
 	defer func() { c.socket.isHandshaking = false }()
 	// HandshakeContext would close the descriptor from another goroutine.
 	defer context.AfterFunc(ctx, c.socket.kill)()
-	return tlsConn.Handshake()
+	err := tlsConn.Handshake()
+	if header, isNotTLS := errors.AsType[tls.RecordHeaderError](err); isNotTLS && header.Conn != nil {
+		_, _ = io.WriteString(header.Conn, tlsRequiredReply) // The connection closes either way.
+	}
+	return err
 }
 
 func (c *connection) handleReadiness() (isDone bool) {

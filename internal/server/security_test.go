@@ -107,6 +107,7 @@ func TestTLSCarriesPipelinesAndPushes(t *testing.T) {
 
 	plaintext := s.connect()
 	plaintext.send("PING")
+	require.Contains(t, plaintext.receive(), "-ERR this port requires TLS")
 	plaintext.requireClosed()
 }
 

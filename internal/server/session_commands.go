@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -36,6 +37,7 @@ func allowInScripts(row *command.Command, handle func(*command.Context) error) *
 
 // resetAuthentication gives the connection the rights of a new one.
 func (c *client) resetAuthentication() {
+	c.endSession()
 	if c.server.config.Users == nil {
 		c.grantRole(auth.DefaultUserName, auth.RoleOperator)
 		return
@@ -61,13 +63,23 @@ func authenticate(c *client, user string, password []byte) error {
 	if c.server.config.Users == nil && user != auth.DefaultUserName {
 		return errWrongPassword
 	}
-	role := c.server.config.Users.Authenticate(user, string(password))
+	role, session := c.server.config.Users.OpenSession(user, string(password))
 	if role == auth.RoleNone {
 		c.server.counters.failedAuthCount.Add(1)
 		return errWrongPassword
 	}
 	c.grantRole(user, role)
+	c.endSession()
+	c.stopSessionWatch = context.AfterFunc(session, c.socket.kill)
 	return nil
+}
+
+// endSession stops watching for the revocation of the connection's password.
+func (c *client) endSession() {
+	if c.stopSessionWatch != nil {
+		c.stopSessionWatch()
+		c.stopSessionWatch = nil
+	}
 }
 
 func handleAuth(c *client, args [][]byte) error {

@@ -134,7 +134,7 @@ func TestWriteFixture(t *testing.T) {
 	clustertest.RequireSuccess(t, "backup", "--seed", fixtureSeed, "--dir", filepath.Join(directory, "backup"))
 	killFixtureCluster(t, directory)
 
-	for _, pattern := range []string{"*.log", "*.pid"} {
+	for _, pattern := range []string{"*.log", "*.pid", "*.pid.start"} {
 		paths, err := filepath.Glob(filepath.Join(directory, "cluster", pattern))
 		require.NoError(t, err)
 		for _, path := range paths {

@@ -2,6 +2,8 @@
 package security
 
 import (
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -40,6 +42,14 @@ func TestSecuredClusterServesEachRoleAndNoOtherPeer(t *testing.T) {
 	clustertest.RequireFailure(t, "NOPERM", addUserFlags("application", "migrate", "--slots", "0", "--to", "1")...)
 	clustertest.RequireFailure(t, "NOAUTH", "status", "--seed", cluster.GetSeed(), "--tls-ca", authorityFile)
 	clustertest.RequireFailure(t, cluster.GetSeed(), "status", "--seed", cluster.GetSeed())
+	plaintext, err := net.Dial("tcp", cluster.GetSeed())
+	require.NoError(t, err)
+	defer plaintext.Close()
+	_, err = io.WriteString(plaintext, "PING\r\n")
+	require.NoError(t, err)
+	reply, err := io.ReadAll(plaintext)
+	require.NoError(t, err)
+	require.Contains(t, string(reply), "-ERR this port requires TLS")
 
 	// The peer port refuses a client's credentials, although it answers the same call of a cluster member.
 	member, err := auth.ServerOptions{TLSDirectory: auth.GetHostDirectory(directory, "127.0.0.1")}.Load()

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -15,7 +14,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
 
+	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
@@ -60,12 +61,12 @@ type machine struct {
 
 // ReadTopology parses a TOML file, and resolves its relative paths against the file's directory.
 func ReadTopology(path string) (*Topology, error) {
-	content, err := os.ReadFile(path)
+	content, err := fsutil.ReadTextFile(path)
 	if err != nil {
 		return nil, err
 	}
 	topology := &Topology{Version: topologyVersion, BasePort: defaultBasePort, ClusterName: "slotkv"}
-	err = toml.NewDecoder(bytes.NewReader(trimByteOrderMark(content))).DisallowUnknownFields().Decode(topology)
+	err = toml.NewDecoder(bytes.NewReader(normalizeKeys(content))).DisallowUnknownFields().Decode(topology)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return nil, fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))
@@ -87,6 +88,20 @@ func ReadTopology(path string) (*Topology, error) {
 		}
 	}
 	return topology, err
+}
+
+// normalizeKeys replaces - by _ in the top-level keys, because the files of nodes accept both. No
+// other key has two words. The decoder reports syntax errors.
+func normalizeKeys(content []byte) []byte {
+	normalized := bytes.Clone(content)
+	var parser unstable.Parser
+	for parser.Reset(content); parser.NextExpression() && parser.Expression().Kind == unstable.KeyValue; {
+		for key := parser.Expression().Key(); key.Next(); {
+			position := key.Node().Raw
+			copy(normalized[position.Offset:], bytes.ReplaceAll(parser.Raw(position), []byte("-"), []byte("_")))
+		}
+	}
+	return normalized
 }
 
 var hostRangePattern = regexp.MustCompile(`^(.*)\{(\d{1,9})\.\.(\d{1,9})\}(.*)$`)

@@ -73,6 +73,15 @@ func TestTopologySavedOnWindowsReadsLikeACleanOne(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
+func TestTopologyKeysAcceptHyphens(t *testing.T) {
+	directory := t.TempDir()
+	expected, err := buildTestManifest(directory, "cluster_name = 'a-b'\nlisten_host = '127.0.0.2'\n"+testTopology, "db05")
+	require.NoError(t, err)
+	actual, err := buildTestManifest(directory, "cluster-name = 'a-b'\n'listen-host' = '127.0.0.2'\n"+testTopology, "db05")
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
 func TestInvalidTopologiesAreRejected(t *testing.T) {
 	for _, test := range []struct{ old, replacement, expectedMessage string }{
 		{"shards = 7", "shards = 9", "too few nodes"},

@@ -19,6 +19,7 @@ const (
 	exitPollInterval = 2 * time.Millisecond
 	killTimeout      = 30 * time.Second
 	logTailBytes     = 64 << 10
+	startFileSuffix  = ".start"
 )
 
 // Handle identifies a process. The start time distinguishes it from a later
@@ -101,19 +102,22 @@ func readStat(pid int) (procfs.ProcStat, error) {
 
 // ReadPIDFile returns the process recorded at path, or the zero Handle.
 func ReadPIDFile(path string) (handle Handle) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return Handle{}
+	// Release 0.1.0 kept both numbers in the pid file itself.
+	for _, candidate := range []string{path, path + startFileSuffix} {
+		content, _ := os.ReadFile(candidate)
+		if _, err := fmt.Sscanf(string(content), "%d %d", &handle.PID, &handle.startTime); err == nil {
+			return handle
+		}
 	}
-	if _, err := fmt.Sscanf(string(content), "%d %d", &handle.PID, &handle.startTime); err != nil {
-		return Handle{}
-	}
-	return handle
+	return Handle{}
 }
 
-// WritePIDFile records the pid and the start time at path.
+// WritePIDFile records only the pid at path, as kill(1) expects, and the whole handle in a file beside it.
 func (h Handle) WritePIDFile(path string) error {
-	return os.WriteFile(path, fmt.Appendf(nil, "%d %d\n", h.PID, h.startTime), 0o644)
+	if err := os.WriteFile(path+startFileSuffix, fmt.Appendf(nil, "%d %d\n", h.PID, h.startTime), 0o644); err != nil {
+		return err
+	}
+	return os.WriteFile(path, fmt.Appendf(nil, "%d\n", h.PID), 0o644)
 }
 
 // IsRunning reports whether a thread of the process still exists. A zombie

@@ -46,7 +46,8 @@ type Config struct {
 	IsAlias func(address string) bool
 	// ClusterName must be equal on both ends of a connection.
 	ClusterName string
-	// TLS, if set, secures both accepted and dialed connections.
+	// TLS, if set, secures both accepted and dialed connections. Its GetConfigForClient, if set, supplies
+	// the configuration of both, so that certificates can change.
 	TLS *tls.Config
 	// MaxConnections limits the accepted connections. The default is the quota of a node.
 	MaxConnections int
@@ -134,6 +135,12 @@ func (e *Endpoint) dial(ctx context.Context, address string) (net.Conn, error) {
 		return connection, err
 	}
 	config := e.config.TLS
+	if config.GetConfigForClient != nil {
+		if config, err = config.GetConfigForClient(&tls.ClientHelloInfo{}); err != nil {
+			connection.Close()
+			return nil, err
+		}
+	}
 	if config.ServerName == "" {
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address) // The dial has accepted address.

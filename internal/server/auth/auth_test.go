@@ -112,7 +112,7 @@ func TestPeerPortAcceptsOnlyCertificatesOfItsAuthority(t *testing.T) {
 	client, err := ClientOptions{AuthorityFile: filepath.Join(directory, AuthorityFileName)}.Load()
 	require.NoError(t, err)
 	require.Error(t, callWith(client.TLS))
-	foreign := issueCredentials(t, t.TempDir(), "127.0.0.1").PeerTLS
+	foreign := issueCredentials(t, t.TempDir(), "127.0.0.1").hostTLS.Load().peer
 	foreign.RootCAs = client.TLS.RootCAs
 	require.Error(t, callWith(foreign))
 }

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -18,6 +19,8 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/slotkv/slotkv/internal/base/fsutil"
 )
 
 // AuthorityFileName is the authority's certificate, which is all that a client needs.
@@ -78,7 +81,16 @@ func openAuthority(directory string) (tls.Certificate, error) {
 			return tls.Certificate{}, err
 		}
 	}
-	return tls.LoadX509KeyPair(certificatePath, keyPath)
+	return loadKeyPair(certificatePath, keyPath)
+}
+
+func loadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
+	certificate, certificateErr := fsutil.ReadTextFile(certificatePath)
+	key, keyErr := fsutil.ReadTextFile(keyPath)
+	if err := cmp.Or(certificateErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
 }
 
 func issueHostCertificate(directory, host string, validity time.Duration, authority *tls.Certificate) error {
@@ -138,7 +150,7 @@ func writePEM(path, blockType string, content []byte, mode fs.FileMode) error {
 }
 
 func loadAuthorityPool(path string) (*x509.CertPool, error) {
-	encoded, err := os.ReadFile(path)
+	encoded, err := fsutil.ReadTextFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read certificate authority: %w", err)
 	}

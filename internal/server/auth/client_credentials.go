@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"strings"
+
+	"github.com/slotkv/slotkv/internal/base/fsutil"
 )
 
 // PasswordVariable is the environment variable that holds a client's password.
@@ -30,7 +32,7 @@ type ClientCredentials struct {
 func (o ClientOptions) Load() (ClientCredentials, error) {
 	credentials := ClientCredentials{User: o.User, Password: os.Getenv(PasswordVariable)}
 	if o.PasswordFile != "" {
-		content, err := os.ReadFile(o.PasswordFile)
+		content, err := fsutil.ReadTextFile(o.PasswordFile)
 		if err != nil {
 			return ClientCredentials{}, fmt.Errorf("read password file: %w", err)
 		}

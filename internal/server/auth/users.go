@@ -1,50 +1,51 @@
 package auth
 
 import (
-	"bytes"
-	"crypto/rand"
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"regexp"
 	"slices"
-
-	"github.com/google/renameio/v2"
-	"github.com/pelletier/go-toml/v2"
+	"sync/atomic"
 )
 
 // DefaultUserName is the user of an AUTH command that gives only a password.
 const DefaultUserName = "default"
 
-const usersFileVersion = 1
-
 var userNamePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
 
-type usersFile struct {
-	Version int          `toml:"version"`
-	Users   []userRecord `toml:"users"`
-}
-
-// userRecord stores a fast hash because 20,000 clients may authenticate at
-// once. That is safe for the random 130-bit passwords that SetUser generates.
-type userRecord struct {
-	Name           string `toml:"name"`
-	Role           string `toml:"role"`
-	PasswordSHA256 string `toml:"password_sha256"`
-}
-
 type account struct {
+	role Role
+	// passwordHashes has the current and the old password's hash, which are equal outside a rotation.
+	passwordHashes [2][sha256.Size]byte
+}
+
+// credential is what a session is authenticated with.
+type credential struct {
+	name         string
 	role         Role
 	passwordHash [sha256.Size]byte
 }
 
-// Users is an immutable set of accounts. A nil *Users disables authentication.
+// validity ends when a reload removes its credential.
+type validity struct {
+	context.Context
+	revoke context.CancelFunc
+}
+
+// accountTable is immutable once it is published.
+type accountTable struct {
+	accounts   map[string]account
+	validities map[credential]validity
+}
+
+// Users is the current set of accounts, and is safe for concurrent use. A nil *Users disables authentication.
 type Users struct {
-	accounts map[string]account
+	table atomic.Pointer[accountTable]
 }
 
 // LoadUsers reads the users file at path. An empty path returns nil.
@@ -52,101 +53,99 @@ func LoadUsers(path string) (*Users, error) {
 	if path == "" {
 		return nil, nil
 	}
-	file, err := readUsersFile(path)
+	accounts, err := readAccounts(path)
 	if err != nil {
 		return nil, err
 	}
-	users, err := buildUsers(file.Users)
-	if err != nil {
-		return nil, fmt.Errorf("users file %s: %w", path, err)
-	}
+	users := &Users{}
+	users.table.Store(&accountTable{})
+	users.replaceAccounts(accounts)
 	return users, nil
+}
+
+// replaceAccounts revokes the credentials that accounts lacks. Calls must not be concurrent.
+func (u *Users) replaceAccounts(accounts map[string]account) {
+	previous, next := u.table.Load(), &accountTable{accounts: accounts, validities: map[credential]validity{}}
+	for name, account := range accounts {
+		for _, hash := range slices.Compact(account.passwordHashes[:]) {
+			key := credential{name, account.role, hash}
+			v, isKept := previous.validities[key]
+			if !isKept {
+				v.Context, v.revoke = context.WithCancel(context.Background())
+			}
+			next.validities[key] = v
+		}
+	}
+	u.table.Store(next)
+	for key, v := range previous.validities {
+		if _, isKept := next.validities[key]; !isKept {
+			v.revoke()
+		}
+	}
 }
 
 // Authenticate returns the role of the named user, or RoleNone if the name or
 // the password is wrong. Without authentication everyone is an operator.
 func (u *Users) Authenticate(name, password string) Role {
+	role, _ := u.OpenSession(name, password)
+	return role
+}
+
+// OpenSession is Authenticate for a connection that stays open. Unless the role is RoleNone, session
+// ends when a reload removes the user or this password, or changes the role.
+func (u *Users) OpenSession(name, password string) (role Role, session context.Context) {
 	if u == nil {
-		return RoleOperator
+		return RoleOperator, context.Background()
 	}
 	// An unknown name takes the same path, so timing does not reveal which names exist.
-	account := u.accounts[name]
+	table := u.table.Load()
+	account := table.accounts[name]
 	hash := sha256.Sum256([]byte(password))
-	if subtle.ConstantTimeCompare(hash[:], account.passwordHash[:]) != 1 {
-		return RoleNone
+	if subtle.ConstantTimeCompare(hash[:], account.passwordHashes[0][:])|subtle.ConstantTimeCompare(hash[:], account.passwordHashes[1][:]) != 1 {
+		return RoleNone, nil
 	}
-	return account.role
+	return account.role, table.validities[credential{name, account.role, hash}].Context
 }
 
-// SetUser adds or replaces a user in the file at path, which it creates if
-// necessary, and returns the user's newly generated password.
-func SetUser(path, name string, role Role) (password string, err error) {
+func readAccounts(path string) (map[string]account, error) {
 	file, err := readUsersFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		file, err = usersFile{Version: usersFileVersion}, nil
-	}
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	password = rand.Text()
-	hash := sha256.Sum256([]byte(password))
-	file.Users = slices.DeleteFunc(file.Users, func(record userRecord) bool { return record.Name == name })
-	file.Users = append(file.Users, userRecord{Name: name, Role: role.String(), PasswordSHA256: hex.EncodeToString(hash[:])})
-	if _, err := buildUsers(file.Users); err != nil {
-		return "", err
-	}
-	encoded, err := toml.Marshal(file)
+	accounts, err := buildAccounts(file.Users)
 	if err != nil {
-		return "", err
+		return nil, fmt.Errorf("users file %s: %w", path, err)
 	}
-	return password, renameio.WriteFile(path, encoded, secretFileMode)
+	return accounts, nil
 }
 
-func readUsersFile(path string) (file usersFile, err error) {
-	encoded, err := os.ReadFile(path)
-	if err != nil {
-		return file, fmt.Errorf("read users file: %w", err)
-	}
-	encoded = bytes.TrimPrefix(encoded, []byte("\uFEFF"))
-	// The decoder's messages can quote the file, so only their position is reported.
-	err = toml.NewDecoder(bytes.NewReader(encoded)).DisallowUnknownFields().Decode(&file)
-	if unknownKeys, isUnknownKey := errors.AsType[*toml.StrictMissingError](err); isUnknownKey {
-		err = &unknownKeys.Errors[0]
-	}
-	if decodeError, hasPosition := errors.AsType[*toml.DecodeError](err); hasPosition {
-		line, _ := decodeError.Position()
-		return file, fmt.Errorf("users file %s: line %d has invalid syntax or an unknown key", path, line)
-	}
-	if err != nil {
-		return file, fmt.Errorf("users file %s: a value has the wrong type or a key is repeated", path)
-	}
-	if file.Version != usersFileVersion {
-		return file, fmt.Errorf("users file %s has version %d, expected %d", path, file.Version, usersFileVersion)
-	}
-	return file, nil
-}
-
-func buildUsers(records []userRecord) (*Users, error) {
+func buildAccounts(records []userRecord) (map[string]account, error) {
 	if len(records) == 0 {
 		return nil, errors.New("no user is defined")
 	}
-	users := &Users{accounts: make(map[string]account, len(records))}
+	accounts := make(map[string]account, len(records))
 	for _, record := range records {
 		if !userNamePattern.MatchString(record.Name) {
 			return nil, fmt.Errorf("user name %q does not match %s", record.Name, userNamePattern)
 		}
-		if _, isDuplicate := users.accounts[record.Name]; isDuplicate {
+		if _, isDuplicate := accounts[record.Name]; isDuplicate {
 			return nil, fmt.Errorf("user %q is defined twice", record.Name)
 		}
 		role, err := ParseRole(record.Role)
 		if err != nil {
 			return nil, fmt.Errorf("user %q: %w", record.Name, err)
 		}
-		hash, err := hex.DecodeString(record.PasswordSHA256)
-		if err != nil || len(hash) != sha256.Size {
-			return nil, fmt.Errorf("user %q: password_sha256 is not %d hexadecimal digits", record.Name, 2*sha256.Size)
+		parsed := account{role: role}
+		for index, field := range []struct{ key, text string }{
+			{"password_sha256", record.PasswordSHA256}, {"old_password_sha256", cmp.Or(record.OldPasswordSHA256, record.PasswordSHA256)},
+		} {
+			hash, err := hex.DecodeString(field.text)
+			if err != nil || len(hash) != sha256.Size {
+				return nil, fmt.Errorf("user %q: %s is not %d hexadecimal digits", record.Name, field.key, 2*sha256.Size)
+			}
+			parsed.passwordHashes[index] = [sha256.Size]byte(hash)
 		}
-		users.accounts[record.Name] = account{role: role, passwordHash: [sha256.Size]byte(hash)}
+		accounts[record.Name] = parsed
 	}
-	return users, nil
+	return accounts, nil
 }
