@@ -32,8 +32,8 @@ var plantedBugs = map[string]struct {
 	// faults are the ones that can expose the bug.
 	faults string
 }{
-	"no read quorum": {"internal/raft/replica/leader_term.go", []string{
-		"t.waiting = append(t.waiting, done)", "if true { go done(true); r.mutex.Unlock(); return }",
+	"no read quorum": {"internal/raft/core/leader_term.go", []string{
+		"t.waiting = append(t.waiting, done)", "n.host.RunCallback(func() { done(true) })",
 	}, "stale-leader"},
 	"acknowledgement before fsync": {"internal/raft/raftlog/write.go", []string{
 		// Each batch is synced only before the next one.

@@ -3,37 +3,17 @@ package replica
 import (
 	"context"
 	"fmt"
-	"slices"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/slotkv/slotkv/internal/raft/raftlog"
+	"github.com/slotkv/slotkv/internal/raft/core"
 )
-
-// A follower under load wakes its apply goroutine once for this many entries or bytes.
-const (
-	maxDeferredApplyEntries = 16
-	maxDeferredApplyBytes   = 128 << 10
-)
-
-// mayDeferApply saves a follower a thread wakeup per commit. It requires an uncommitted entry, whose
-// commit or the loss of the leader repeats the decision, so an idle follower defers nothing.
-func (r *Replica) mayDeferApply() bool {
-	return !r.isLeader() && r.softState.Lead != raft.None && !r.config.AnnouncesCommits && r.applyingIndex < r.last.Index &&
-		r.applyingIndex-r.appliedIndex < maxDeferredApplyEntries && r.deferredApplyBytes < maxDeferredApplyBytes &&
-		!slices.ContainsFunc(r.applyQueue, hasMembershipEntry)
-}
-
-func hasMembershipEntry(request *raftpb.Message) bool {
-	return slices.ContainsFunc(request.GetEntries(), func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
-}
 
 // runApplier is the apply goroutine.
 func (r *Replica) runApplier() {
 	for r.lifetime.Err() == nil {
 		select {
-		case <-r.applySignal:
+		case <-r.taskSignals[core.TaskApply]:
 			if err := r.applyQueuedEntries(); err != nil {
 				r.stopFatally(err)
 			}
@@ -59,12 +39,10 @@ func (r *Replica) runOnApplier(ctx context.Context, task func() error) error {
 
 func (r *Replica) applyQueuedEntries() error {
 	r.mutex.Lock()
-	requests, proposals, appliedIndex := r.applyQueue, r.proposals, r.appliedIndex
-	r.applyQueue, r.applyTicks = nil, 0
+	batch := r.node.BeginApply()
 	r.mutex.Unlock()
 
-	resolvedCount := 0
-	for _, request := range requests {
+	for _, request := range batch.Requests {
 		entries, err := r.log.Load(request.GetEntries())
 		if err != nil {
 			return fmt.Errorf("load committed entries: %w", err)
@@ -74,27 +52,16 @@ func (r *Replica) applyQueuedEntries() error {
 			if err != nil {
 				return err
 			}
-			appliedIndex = entry.GetIndex()
-			resolvedCount += resolveProposals(proposals[resolvedCount:], raftlog.GetPosition(entry), result)
+			batch.FinishEntry(entry, result)
 		}
 	}
 
-	r.mutex.Lock()
-	r.appliedIndex, r.applyTicks, r.proposals = appliedIndex, -1, r.proposals[resolvedCount:]
 	var leaderTerm *LeaderTerm
-	if r.node != nil {
-		for _, request := range requests {
-			r.dispatchResponses(request)
-		}
-		if r.leadership.isDraining {
-			r.continueTransfer()
-		}
-		leaderTerm = r.beginLeaderTermIfDue()
-		if r.leadership.pendingChangeIndex != 0 || leaderTerm != nil {
-			r.reconcileMembership()
-		}
+	r.mutex.Lock()
+	if begun := r.node.FinishApply(&batch); begun != nil {
+		leaderTerm = &LeaderTerm{replica: r, state: begun, ctx: r.leaderTermContext}
 	}
-	r.processAndUnlock()
+	r.finishStep()
 	if leaderTerm != nil {
 		r.notifyLeaderObserver()
 		r.config.StateMachine.StartLeaderTerm(leaderTerm)
@@ -113,31 +80,50 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) (result any, err error) {
 	return r.config.StateMachine.Apply(entry.GetIndex(), data), nil
 }
 
-// applyMembershipEntry skips changes that the stored membership, which may be ahead of the state
-// machine, already includes.
 func (r *Replica) applyMembershipEntry(entry *raftpb.Entry) error {
-	if entry.GetIndex() <= r.metadata.Membership.Index {
-		return nil
-	}
-	change, next, err := decodeMembershipEntry(entry)
-	if err != nil {
-		return err
-	}
-	updated := r.metadata
-	updated.Membership = next
-	if err := r.log.SaveMetadata(updated.encode()); err != nil {
-		return err
-	}
-	r.logger.Info("the membership changed", "index", next.Index, "members", next.Members)
 	r.mutex.Lock()
-	defer r.processAndUnlock()
-	r.metadata = updated
-	if r.node != nil {
-		r.node.ApplyConfChange(change)
-		// A follower that misses this commit keeps requiring the previous quorum.
-		r.sendDeferredAppends()
-		r.updateLinks()
+	update, err := r.node.DecodeMembership(entry)
+	r.mutex.Unlock()
+	if update == nil {
+		return err
 	}
-	r.announceChange()
+	if err := r.log.SaveMetadata(update.Metadata); err != nil {
+		return err
+	}
+	r.runStep(func() { r.node.ApplyMembership(update) })
 	return nil
+}
+
+// runTransition runs t on the apply goroutine. An error of t itself stops the replica.
+func (r *Replica) runTransition(ctx context.Context, t *core.Transition) error {
+	return r.runOnApplier(ctx, func() error {
+		err := r.executeTransition(t)
+		if err != nil {
+			r.stopFatally(err)
+		}
+		return err
+	})
+}
+
+// executeTransition must be called on the apply goroutine.
+func (r *Replica) executeTransition(t *core.Transition) error {
+	r.mutex.Lock()
+	isValid := r.node.BeginTransition(t)
+	for isValid && r.node.IsAppending() {
+		r.appendFinished.Wait()
+	}
+	r.finishStep()
+	if !isValid {
+		return context.Cause(r.lifetime)
+	}
+	return r.finishTransition(t)
+}
+
+func (r *Replica) finishTransition(t *core.Transition) error {
+	if err := t.Write(r.log, r.config.StateMachine); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.finishStep()
+	return r.node.FinishTransition(t)
 }

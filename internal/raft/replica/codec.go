@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 )
 
@@ -22,13 +23,15 @@ import (
 //	entry:   term uint64 | type uint8 | data length uint32 | data
 //
 // The sender and the recipient are fixed by the handshake, and entries follow the message's index.
+// A heartbeat response holds the follower's applied index in commit, "disk full" in reject, and "CPU
+// contended" in bit 0 of reject hint. The context of MsgTimeoutNow is the cause of the transfer.
 const (
 	wireVersion = 1
 
 	frameHeaderBytes   = 8
 	messageHeaderBytes = 44
 	entryHeaderBytes   = 13
-	maxFrameBytes      = MaxProposalBytes + maxAppendBytes
+	maxFrameBytes      = MaxProposalBytes + core.MaxAppendBytes
 	// Data of at least minSharedDataBytes is written from the entry instead of being copied.
 	minSharedDataBytes = 4 << 10
 )
@@ -37,22 +40,6 @@ var (
 	errMalformedFrame = errors.New("malformed frame")
 	castagnoliTable   = crc32.MakeTable(crc32.Castagnoli)
 )
-
-func isRequestType(messageType raftpb.MessageType) bool {
-	switch messageType {
-	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgTimeoutNow:
-		return true
-	}
-	return false
-}
-
-func isResponseType(messageType raftpb.MessageType) bool {
-	switch messageType {
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		return true
-	}
-	return false
-}
 
 func writeFrame(w io.Writer, body []byte) error {
 	header := binary.LittleEndian.AppendUint32(nil, uint32(len(body)))
@@ -183,7 +170,7 @@ func decodeMessage(body []byte, senderID, recipientID uint64) (*raftpb.Message, 
 	contextBytes, remaining := int(binary.LittleEndian.Uint16(body[2:])), body[messageHeaderBytes:]
 	// Raft takes term zero for a local message, and reads the context of a heartbeat as an integer.
 	isHeartbeat := message.GetType() == raftpb.MsgHeartbeat || message.GetType() == raftpb.MsgHeartbeatResp
-	if !isRequestType(message.GetType()) && !isResponseType(message.GetType()) || message.GetTerm() == 0 ||
+	if !core.IsRequest(message.GetType()) && !core.IsResponse(message.GetType()) || message.GetTerm() == 0 ||
 		contextBytes > len(remaining) || isHeartbeat && contextBytes != 0 && contextBytes != 8 {
 		return nil, errMalformedFrame
 	}

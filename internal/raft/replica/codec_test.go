@@ -66,30 +66,3 @@ func FuzzDecodeMessage(f *testing.F) {
 		require.True(t, proto.Equal(message, decoded))
 	})
 }
-
-func FuzzDecodeMetadata(f *testing.F) {
-	f.Add(metadata{Version: metadataVersion, Group: "g", MemberID: 1, Membership: makeFirstMembership([]string{"a", "b"})}.encode())
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if decoded, err := decodeMetadata(encoded, "g"); err == nil {
-			voters := decoded.Membership.makeConfState().GetVoters()
-			require.NotEmpty(t, voters)
-			require.NotContains(t, voters, uint64(0))
-		}
-	})
-}
-
-func TestResolveProposals(t *testing.T) {
-	var outcomes []Outcome
-	var proposals []*proposal
-	for _, position := range [][2]uint64{{2, 10}, {2, 11}, {2, 12}, {4, 12}} {
-		proposals = append(proposals, &proposal{
-			position: raftlog.Position{Term: position[0], Index: position[1]},
-			done:     func(outcome Outcome, _ any) { outcomes = append(outcomes, outcome) },
-		})
-	}
-	require.Zero(t, resolveProposals(proposals, raftlog.Position{Term: 2, Index: 9}, nil))
-	require.Equal(t, 1, resolveProposals(proposals, raftlog.Position{Term: 2, Index: 10}, nil))
-	require.Equal(t, 2, resolveProposals(proposals[1:], raftlog.Position{Term: 3, Index: 11}, nil))
-	abandonProposals(proposals)
-	require.Equal(t, []Outcome{Committed, Dropped, Dropped, Unknown}, outcomes)
-}

@@ -1,24 +1,24 @@
-// Package replica runs one member of a Raft group: elections, replication, recovery, membership
-// and catch-up by snapshot. Shards and the controller supply the state machine.
+// Package replica runs one member of a Raft group on sockets and files; package core makes its
+// decisions. Shards and the controller supply the state machine.
 package replica
 
 import (
 	"errors"
 	"io"
 	"log/slog"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
 // MaxProposalBytes limits the data of one entry.
-const MaxProposalBytes = 80 << 20
+const MaxProposalBytes = core.MaxProposalBytes
 
 // Errors of a Replica and a LeaderTerm.
 var (
-	ErrNotLeader      = errors.New("the replica is not the leader")
+	ErrNotLeader      = core.ErrNotLeader
 	ErrDropped        = errors.New("the proposal was dropped and never applies")
 	ErrUnknownOutcome = errors.New("the outcome of the proposal is unknown")
 	ErrCompacted      = errors.New("the requested entries are no longer in the log")
@@ -102,57 +102,23 @@ type Entry struct {
 	Data  []byte
 }
 
-// Role is the part that a replica plays in its group.
-type Role string
-
-// Roles. A recovering replica has no proof that its disk is current, and takes no part in Raft.
-const (
-	RoleRecovering Role = "recovering"
-	RoleLearner    Role = "learner"
-	RoleFollower   Role = "follower"
-	RoleCandidate  Role = "candidate"
-	RoleLeader     Role = "leader"
+// Types that package core documents.
+type (
+	Role         = core.Role
+	Status       = core.Status
+	MemberStatus = core.MemberStatus
+	Outcome      = core.Outcome
 )
 
-// Status describes a replica.
-type Status struct {
-	Role Role `json:"role"`
-	// Detail says what a replica without a leader is waiting for.
-	Detail       string         `json:"detail,omitempty"`
-	Leader       string         `json:"leader"`
-	Term         uint64         `json:"term"`
-	Members      []MemberStatus `json:"members"`
-	FirstIndex   uint64         `json:"first_index"`
-	LastIndex    uint64         `json:"last_index"`
-	CommitIndex  uint64         `json:"commit_index"`
-	AppliedIndex uint64         `json:"applied_index"`
-	LogBytes     int64          `json:"log_bytes"`
-	// SyncCount and SyncTime total the durable writes of entries and votes since Open.
-	SyncCount uint64        `json:"sync_count"`
-	SyncTime  time.Duration `json:"sync_time"`
-	// IsDiskProven is false until a restarted replica is known to hold all that it has acknowledged.
-	IsDiskProven bool `json:"is_disk_proven"`
-	IsDiskFull   bool `json:"is_disk_full"`
-}
-
-// MemberStatus describes one member of the group. Only the leader knows MatchIndex and IsActive.
-type MemberStatus struct {
-	Address    string `json:"address"`
-	IsVoter    bool   `json:"is_voter"`
-	MatchIndex uint64 `json:"match_index"`
-	// IsActive is true if the member answered within the last second.
-	IsActive bool `json:"is_active"`
-}
-
-// Outcome is the result of a proposal.
-type Outcome int
-
-// Outcomes.
+// Roles and outcomes.
 const (
-	// Committed means that the entry has been applied.
-	Committed Outcome = iota + 1
-	// Dropped means that neither the entry nor a later one of its leader term ever applies.
-	Dropped
-	// Unknown means that the entry may still apply.
-	Unknown
+	RoleRecovering = core.RoleRecovering
+	RoleLearner    = core.RoleLearner
+	RoleFollower   = core.RoleFollower
+	RoleCandidate  = core.RoleCandidate
+	RoleLeader     = core.RoleLeader
+
+	Committed = core.Committed
+	Dropped   = core.Dropped
+	Unknown   = core.Unknown
 )

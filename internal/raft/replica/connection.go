@@ -8,34 +8,28 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
 const (
 	// maxQueuedMessages closes the connection to a peer that has stopped reading.
-	maxQueuedMessages = 4 * maxInflightMessages
+	maxQueuedMessages = 4 * core.MaxInflightMessages
 	// Beyond maxInlineBytes, copying into the sockets of all followers in parallel is faster.
 	maxInlineBytes = 256 << 10
 	// maxWriteBytes bounds the entries that are loaded and encoded for one write.
 	maxWriteBytes = 1 << 20
 )
 
-// connection carries the requests of the member that dialed it, and their responses. So the
-// traffic between a leader and a follower uses one socket, and TCP acknowledgements ride on data.
+// connection implements core.Stream.
 type connection struct {
-	replica  *Replica
-	stream   *transport.MessageStream
-	memberID uint64
-	address  string
+	replica *Replica
+	stream  *transport.MessageStream
 	// hasRead is set by every read from the socket, and cleared by the tick.
 	hasRead atomic.Bool
 	// isReading is false while the reader processes what it has read.
 	isReading atomic.Bool
-
-	// Guarded by Replica.mutex.
-	isDropped    bool
-	hasDelivered bool
 
 	mutex sync.Mutex
 	queue []*raftpb.Message
@@ -57,6 +51,18 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+func (c *connection) TakeActivity() bool { return c.hasRead.Swap(false) || !c.isReading.Load() }
+
+// Close returns at once, although closing the stream waits for a read in progress.
+func (c *connection) Close() { go c.stream.Close() }
+
+// Send leaves the write to the end of the step.
+func (c *connection) Send(message *raftpb.Message) {
+	if c.enqueue(message) {
+		c.replica.unflushed = append(c.replica.unflushed, c)
+	}
+}
+
 // enqueue reports whether the caller has to flush.
 func (c *connection) enqueue(message *raftpb.Message) (needsFlush bool) {
 	c.mutex.Lock()
@@ -67,22 +73,12 @@ func (c *connection) enqueue(message *raftpb.Message) (needsFlush bool) {
 	if len(c.queue) > maxQueuedMessages {
 		return false
 	}
-	if count := len(c.queue); count > 0 && isSuperseded(c.queue[count-1], message) {
+	if count := len(c.queue); count > 0 && core.IsSuperseded(c.queue[count-1], message) {
 		c.queue[count-1] = message
 		return false
 	}
 	c.queue = append(c.queue, message)
 	return len(c.queue) == 1 && !c.isWriting
-}
-
-// isSuperseded lets one acknowledgement stand for all appends of a group commit, and one heartbeat
-// for all earlier read rounds.
-func isSuperseded(earlier, later *raftpb.Message) bool {
-	if earlier.GetType() != later.GetType() || earlier.GetTerm() != later.GetTerm() {
-		return false
-	}
-	return later.GetType() == raftpb.MsgHeartbeat && len(later.GetContext()) > 0 ||
-		later.GetType() == raftpb.MsgAppResp && !earlier.GetReject() && !later.GetReject() && earlier.GetIndex() <= later.GetIndex()
 }
 
 // takeBatch moves the queue to batch. If it is empty, the caller stops being the writer.
@@ -123,16 +119,9 @@ func (c *connection) canWriteInline() bool {
 		if raftlog.NeedsLoad(message.GetEntries()) {
 			return false
 		}
-		byteCount += countDataBytes(message.GetEntries())
+		byteCount += core.CountDataBytes(message.GetEntries())
 	}
 	return byteCount <= maxInlineBytes
-}
-
-func countDataBytes(entries []*raftpb.Entry) (byteCount int) {
-	for _, entry := range entries {
-		byteCount += len(entry.GetData())
-	}
-	return byteCount
 }
 
 // writeUntilEmpty finishes the last send, and then writes messages and the queue. After an error
@@ -159,7 +148,7 @@ func (c *connection) writeMessages(messages []*raftpb.Message) error {
 			return err
 		}
 		c.encoder.appendMessage(message, entries)
-		if byteCount += countDataBytes(entries); byteCount >= maxWriteBytes || i == len(messages)-1 {
+		if byteCount += core.CountDataBytes(entries); byteCount >= maxWriteBytes || i == len(messages)-1 {
 			c.stream.Send(c.encoder.finishVector())
 			byteCount = 0
 			if err := c.finishSend(); err != nil {

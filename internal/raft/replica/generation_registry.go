@@ -9,38 +9,26 @@ import (
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/fsutil"
+	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
 const generationRegistryFormat = 1
 
 // exchangeGeneration stores a record if it is the group's newest, and returns the newest.
-const exchangeGeneration = transport.Method[generationRecord, generationRecord]("raft/exchange-generation")
-
-// generationRecord is evidence of a forced recovery, unless Generation is zero.
-type generationRecord struct {
-	Group      string `json:"group"`
-	Generation uint64 `json:"generation"`
-	// RecoveredGroupID is membership.RecoveredGroupID.
-	RecoveredGroupID uint64 `json:"recovered_group_id"`
-}
-
-// supersedes reports whether a replica with the membership m belongs to an earlier generation.
-func (g generationRecord) supersedes(m membership) bool {
-	return g.Generation > m.Generation && !isOtherGroup(membership{GroupID: g.RecoveredGroupID}, m)
-}
+const exchangeGeneration = transport.Method[core.GenerationRecord, core.GenerationRecord]("raft/exchange-generation")
 
 // generationRegistry needs no consensus: a generation only grows, and one record is proof of it.
 type generationRegistry struct {
 	path    string
 	mutex   sync.Mutex
-	records map[string]generationRecord
+	records map[string]core.GenerationRecord
 }
 
 // ServeGenerationRegistry makes endpoint one of the Config.Registries. It keeps the newest
 // generation of each group that has had a forced recovery in the file at path.
 func ServeGenerationRegistry(endpoint *transport.Endpoint, path string, logger *slog.Logger) error {
-	registry := &generationRegistry{path: path, records: map[string]generationRecord{}}
+	registry := &generationRegistry{path: path, records: map[string]core.GenerationRecord{}}
 	if err := fsutil.ReadStateFile(path, generationRegistryFormat, &registry.records); errors.Is(err, fsutil.ErrCorruptStateFile) {
 		logger.Error("recovering the generations from the groups' leaders", "error", err)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -50,14 +38,14 @@ func ServeGenerationRegistry(endpoint *transport.Endpoint, path string, logger *
 	return nil
 }
 
-func (g *generationRegistry) exchangeRecord(_ context.Context, record generationRecord) (generationRecord, error) {
+func (g *generationRegistry) exchangeRecord(_ context.Context, record core.GenerationRecord) (core.GenerationRecord, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if record.Generation > g.records[record.Group].Generation {
 		updated := maps.Clone(g.records)
 		updated[record.Group] = record
 		if err := fsutil.WriteStateFile(g.path, generationRegistryFormat, updated); err != nil {
-			return generationRecord{}, err
+			return core.GenerationRecord{}, err
 		}
 		g.records = updated
 	}

@@ -3,8 +3,7 @@ package replica
 import (
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
+	"github.com/slotkv/slotkv/internal/raft/core"
 )
 
 const (
@@ -45,7 +44,7 @@ type maintainer struct {
 
 func (r *Replica) runMaintenance() {
 	m := &maintainer{Replica: r, idleSince: time.Now(), spareBytes: catchUpFactor * r.config.CheckpointBytes}
-	for r.awaitSignal(r.maintenanceSignal) {
+	for r.awaitSignal(r.taskSignals[core.TaskMaintenance]) {
 		if err := m.maintainLog(); err != nil && r.lifetime.Err() == nil {
 			r.logger.Warn("cannot discard old Raft log segments", "error", err)
 		}
@@ -54,14 +53,16 @@ func (r *Replica) runMaintenance() {
 
 func (m *maintainer) maintainLog() error {
 	m.mutex.Lock()
-	isRunning, appliedIndex := m.node != nil && !m.recovery.isRestoring, m.appliedIndex
-	hasVoteFloor := m.recovery.voteFloor.Index != 0
+	isRunning, appliedIndex, isProofDue := m.node.MayTruncateLog(), m.node.GetAppliedIndex(), m.node.IsProofDue()
 	m.mutex.Unlock()
 	if !isRunning {
 		return nil
 	}
-	if hasVoteFloor {
-		m.finishProof()
+	if isProofDue {
+		if err := m.log.StartDurabilityMarker(); err != nil {
+			m.stopFatally(err)
+		}
+		m.runStep(m.node.FinishProof)
 	}
 	if time.Since(m.cachedSince) >= cacheDuration {
 		m.log.EvictCache(m.cachedIndex)
@@ -100,14 +101,14 @@ func (m *maintainer) maintainLog() error {
 func (r *Replica) DiscardLog(index uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.discardIndex = max(r.discardIndex, index)
+	r.node.DiscardLog(index)
 }
 
 // discardRequestedEntries takes the next step of DiscardLog.
 func (m *maintainer) discardRequestedEntries(appliedIndex, truncationIndex, retainedIndex uint64) error {
 	if base, _ := m.log.GetBounds(); m.discardingIndex <= base.Index {
 		m.mutex.Lock()
-		m.discardingIndex, m.discardingSince = min(m.discardIndex, appliedIndex), time.Now()
+		m.discardingIndex, m.discardingSince = min(m.node.GetDiscardIndex(), appliedIndex), time.Now()
 		m.mutex.Unlock()
 		return nil
 	}
@@ -136,22 +137,11 @@ func (m *maintainer) requestCheckpoint(appliedIndex uint64) {
 func (m *maintainer) findRetainedIndex(checkpointBytes int64) uint64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	retainedIndex := m.appliedIndex
-	if !m.isLeader() {
-		return retainedIndex
-	}
-	base, _ := m.log.GetBounds()
-	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		index, maxBytes := progress.Next-1, checkpointBytes
-		if progress.State == tracker.StateReplicate {
-			index = progress.Match
-		}
-		if m.isMemberActive(id) || progress.State == tracker.StateSnapshot {
+	return m.node.FindRetainedIndex(func(index uint64, isCatchingUp bool) bool {
+		maxBytes := checkpointBytes
+		if isCatchingUp {
 			maxBytes = max(maxBytes, min(catchUpFactor*checkpointBytes, m.spareBytes))
 		}
-		if index >= base.Index && m.log.CountBytesAfter(index) <= maxBytes {
-			retainedIndex = min(retainedIndex, index)
-		}
+		return m.log.CountBytesAfter(index) <= maxBytes
 	})
-	return retainedIndex
 }

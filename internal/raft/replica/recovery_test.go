@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,17 +43,6 @@ func losePower(t *testing.T, nodes ...*replicatest.Node) {
 	for _, node := range nodes {
 		node.Kill()
 		require.NoError(t, replica.RemoveDurabilityMarkers(node.Directory))
-	}
-}
-
-// requireNoLeader watches for many times the duration of an election.
-func requireNoLeader(t *testing.T, g *replicatest.Group) {
-	t.Helper()
-	for range 100 {
-		for _, node := range g.ListOthers() {
-			require.NotEqual(t, replica.RoleLeader, node.Replica.GetStatus().Role, "node %d leads without the acknowledged entries", node.Index)
-		}
-		time.Sleep(10 * time.Millisecond)
 	}
 }
 
@@ -103,7 +91,8 @@ var diskLosses = []diskLoss{
 }
 
 // The damaged replica and the leader hold the only copies of some values. The leader dies as the
-// damaged replica returns, and that replica's vote would elect the third one.
+// damaged replica returns, and that replica's vote would elect the third one. Package core checks
+// that no election follows; this test checks that each kind of damage to real files is noticed.
 func TestDamagedReplicaDoesNotElectALaggingOne(t *testing.T) {
 	t.Parallel()
 	for _, loss := range diskLosses {
@@ -128,7 +117,8 @@ func TestDamagedReplicaDoesNotElectALaggingOne(t *testing.T) {
 				}
 				damaged.Open()
 				lagging.Open()
-				requireNoLeader(t, g)
+				waitForDetail(t, damaged, "waiting for")
+				waitForDetail(t, lagging, "waiting for an election")
 				require.Equal(t, replica.RoleRecovering, damaged.Replica.GetStatus().Role)
 
 				leader.Open()
@@ -204,32 +194,6 @@ func TestPowerLossOfAllReplicasWithOneDamagedDisk(t *testing.T) {
 	}
 }
 
-// Two replicas with short logs have both seen the third one's position, which then disappears.
-func TestVoteFloorOutlivesTheReplicaThatSetIt(t *testing.T) {
-	t.Parallel()
-	g := replicatest.Start(t, replicatest.Options{UsesProxies: true})
-	g.WaitForVoters()
-	holder := g.WaitForLeader()
-	damaged, lagging := g.ListOthers(holder)[0], g.ListOthers(holder)[1]
-	copied := copyDisk(t, damaged)
-	lagging.Kill()
-	values := commitValues(t, g, 10, 100)
-	losePower(t, holder, damaged)
-	copied.restoreTo(t, damaged)
-
-	// The holder answers probes, but gets no proof of its own, so it takes no part in Raft.
-	g.Network.Partition([]string{holder.Address}, []string{lagging.Address})
-	for _, node := range g.Nodes {
-		node.Open()
-	}
-	replicatest.WaitUntil(t, "the damaged replica resumes", func() bool { return damaged.Replica.GetStatus().Role != replica.RoleRecovering })
-	holder.Kill()
-	requireNoLeader(t, g)
-	g.Network.Heal()
-	holder.Open()
-	requireReplicated(t, g, values)
-}
-
 func TestLostStateMachineIsRebuiltFromASnapshot(t *testing.T) {
 	t.Parallel()
 	g := replicatest.Start(t, replicatest.Options{Configure: useSmallLog})
@@ -255,10 +219,11 @@ func TestEmptyReplicasNeverBootstrapBesideASilentPeer(t *testing.T) {
 		eraseDisk(t, node)
 		node.Open()
 	}
-	requireNoLeader(t, g)
+	for _, node := range g.Nodes[:2] {
+		waitForDetail(t, node, "the replica has no log; waiting for "+survivor.Address)
+	}
 	survivor.Open()
 	waitForDetail(t, survivor, "a majority of the voters has lost its log")
-	requireNoLeader(t, g)
 
 	require.ErrorContains(t, g.Nodes[0].Replica.ForceRecovery(t.Context()), "has a later log")
 	require.NoError(t, survivor.Replica.ForceRecovery(t.Context()))

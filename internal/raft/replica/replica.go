@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -12,9 +13,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -27,9 +27,9 @@ const (
 
 // Replica is one member of a Raft group. It is safe for concurrent use.
 //
-// There is no event loop. Whichever goroutine has an input takes the mutex, steps the Raft state
-// machine, and writes the resulting messages to the sockets itself; only fdatasync and Apply have
-// goroutines of their own.
+// It gives a core.Node, which makes all decisions, its sockets, files and timers. There is no event
+// loop. Whichever goroutine has an input takes the mutex, steps the node, and writes the resulting
+// messages to the sockets itself; only fdatasync and Apply have goroutines of their own.
 type Replica struct {
 	config Config
 	logger *slog.Logger
@@ -40,55 +40,34 @@ type Replica struct {
 	goroutines sync.WaitGroup
 	closeOnce  sync.Once
 
-	appendSignal, applySignal, leaderSignal, recoverySignal, maintenanceSignal signal
-	// tasks run on the apply goroutine, which alone changes metadata and starts the node.
-	tasks chan func()
+	appendSignal, leaderSignal signal
+	taskSignals                [core.TaskCount]signal
+	// tasks run on the apply goroutine.
+	tasks      chan func()
+	logRecords chan slog.Record
+	// firstCheckDone is closed when the node accepts connections.
+	firstCheckDone chan struct{}
 
-	// isQuorumDiskFull is set on a leader if too few voters have space.
-	isOwnDiskFull, isQuorumDiskFull atomic.Bool
-
-	leader         atomic.Pointer[leaderView]
-	observerMutex  sync.Mutex
-	observedLeader leaderView
+	isOwnDiskFull atomic.Bool
+	view          atomic.Pointer[core.View]
+	observerMutex sync.Mutex
+	observedView  core.View
 
 	// mutex guards the fields below, and is never held during I/O. After stepping node, release it
-	// with processAndUnlock.
-	mutex sync.Mutex
-	// node is nil while the replica takes no part in Raft.
-	node     *raft.RawNode
-	metadata metadata
-	// state and last include what is not durable yet.
-	state        raftlog.State
-	last         raftlog.Position
-	softState    raft.SoftState
-	appliedIndex uint64
-	// applyingIndex is the last entry handed to the apply goroutine: committed, and durable here.
-	applyingIndex uint64
+	// with finishStep.
+	mutex  sync.Mutex
+	node   *core.Node
+	timers [core.TimerCount]stepTimer
+	// unflushed is written to when the mutex is released.
+	unflushed []*connection
 	// changed is closed and replaced when the leader, the membership or a transfer changes.
-	changed chan struct{}
+	changed        chan struct{}
+	appendFinished sync.Cond
+	syncCount      uint64
+	syncTime       time.Duration
 
-	// discardIndex is the argument of DiscardLog.
-	discardIndex uint64
-	// oversizedData replaces the data of the entry just proposed; see proposeEntry.
-	oversizedData []byte
-
-	appender   appenderState
-	applyQueue []*raftpb.Message
-	// hasNewCommits means that the apply goroutine has yet to be woken for applyQueue.
-	hasNewCommits bool
-	// deferredApplyBytes is the data of those commits.
-	deferredApplyBytes int
-	// applyTicks counts the ticks since the apply goroutine took its current batch, or is -1.
-	applyTicks int
-
-	ticker     tickerState
-	network    networkState
-	election   electionState
-	leadership leadershipState
-	recovery   recoveryState
-	fencing    fencingState
-	// proposals are unapplied, in the order of their entries. Only the apply goroutine removes any.
-	proposals []*proposal
+	leadership, leaderTermContext      context.Context
+	cancelLeadership, cancelLeaderTerm context.CancelFunc
 }
 
 // signal wakes one goroutine; raising it twice is the same as once.
@@ -111,26 +90,30 @@ func Open(config Config) (*Replica, error) {
 	}
 	r := &Replica{
 		config: config, logger: config.Logger.With("group", config.Group),
-		appendSignal: newSignal(), applySignal: newSignal(), leaderSignal: newSignal(),
-		recoverySignal: newSignal(), maintenanceSignal: newSignal(),
-		tasks: make(chan func()), changed: make(chan struct{}), applyTicks: -1,
+		appendSignal: newSignal(), leaderSignal: newSignal(), tasks: make(chan func()),
+		logRecords: make(chan slog.Record, maxQueuedLogRecords), firstCheckDone: make(chan struct{}), changed: make(chan struct{}),
 	}
-	r.appender.idle.L = &r.mutex
-	r.ticker.timer = time.NewTimer(tickInterval)
-	r.leader.Store(&leaderView{})
-	if err := r.openLog(); err != nil {
+	for task := range r.taskSignals {
+		r.taskSignals[task] = newSignal()
+	}
+	r.appendFinished.L = &r.mutex
+	r.view.Store(&core.View{})
+	stored, err := r.openLog()
+	if err != nil {
 		return nil, fmt.Errorf("open the Raft log of group %s: %w", config.Group, err)
 	}
 	r.lifetime, r.cancel = context.WithCancelCause(context.Background())
-	r.fencing = newFencingState(r.metadata.MemberID != 0)
-	if r.metadata.MemberID != 0 && r.metadata.SupersededBy == 0 && r.log.GetFreshness() == raftlog.FreshnessProven {
-		if err := r.startProvenNode(); err != nil {
-			r.cancel(err)
-			return nil, errors.Join(err, r.log.Close())
-		}
+	var start *core.Transition
+	r.node, start = core.NewNode(core.Config{
+		Group: config.Group, Address: config.Endpoint.GetAddress(), Peers: config.Peers, MayBootstrap: config.MayBootstrap,
+		AnnouncesCommits: config.AnnouncesCommits, Log: r.log, Host: host{r}, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}, stored)
+	if err := r.finishTransition(start); err != nil {
+		r.stop(err)
+		return nil, errors.Join(err, r.log.Close())
 	}
 	r.registerHandlers()
-	for _, run := range []func(){r.runAppender, r.runApplier, r.runTicker, r.runLeaderObserver, r.runRecovery, r.runFencing, r.runMaintenance} {
+	for _, run := range []func(){r.runAppender, r.runApplier, r.runLogWriter, r.runLeaderObserver, r.runRecovery, r.runFencing, r.runMaintenance} {
 		r.goroutines.Go(run)
 	}
 	return r, nil
@@ -141,7 +124,7 @@ func completeConfig(config *Config) error {
 		return errors.New("a replica needs Directory, Group, Endpoint and StateMachine")
 	}
 	if config.MayBootstrap {
-		if err := validateAddresses(config.Peers); err != nil {
+		if err := core.ValidateAddresses(config.Peers); err != nil {
 			return err
 		}
 		if !slices.Contains(config.Peers, config.Endpoint.GetAddress()) {
@@ -205,9 +188,9 @@ func (r *Replica) Abort() (err error) {
 func (r *Replica) handOverLeadership() {
 	ctx, cancel := context.WithTimeout(r.lifetime, shutdownTimeout)
 	defer cancel()
-	if r.TransferLeadership(ctx, "") == nil {
+	if r.transferLeadership(ctx, core.TransferRequest{Cause: core.CauseShutdown}) == nil {
 		// The next leader commits the entries in flight, so their outcome need not be unknown.
-		_ = r.waitUntil(ctx, func() (bool, error) { return len(r.proposals) == 0, nil })
+		_ = r.waitUntil(ctx, func() (bool, error) { return !r.node.HasOpenProposals(), nil })
 	}
 }
 
@@ -219,8 +202,7 @@ func (r *Replica) stop(cause error) bool {
 		return false
 	}
 	r.cancel(cause)
-	r.detachNode()
-	r.recovery.detail = cause.Error()
+	r.node.Close(cause.Error())
 	return true
 }
 
@@ -232,22 +214,16 @@ func (r *Replica) stopFatally(err error) {
 	}
 }
 
-// announceChange wakes every waitUntil. The mutex must be held.
-func (r *Replica) announceChange() {
-	close(r.changed)
-	r.changed = make(chan struct{})
-}
-
 // waitUntil calls check under the mutex after every change and at least once a tick, until it
 // reports completion or an error. check may step the node.
 func (r *Replica) waitUntil(ctx context.Context, check func() (isDone bool, err error)) error {
-	ticker := time.NewTicker(tickInterval / 4)
+	ticker := time.NewTicker(core.TickInterval / 4)
 	defer ticker.Stop()
 	for {
 		r.mutex.Lock()
 		isDone, err := check()
 		changed := r.changed
-		r.processAndUnlock()
+		r.finishStep()
 		if isDone || err != nil {
 			return err
 		}

@@ -1,12 +1,10 @@
 package replica_test
 
 import (
-	"context"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -111,20 +109,6 @@ func TestKilledLeadersLoseNoAcknowledgedEntry(t *testing.T) {
 	requireReplicated(t, g, values)
 }
 
-func TestIdleGroupKeepsItsLeaderAndNoticesSilence(t *testing.T) {
-	t.Parallel()
-	g := replicatest.Start(t, replicatest.Options{UsesProxies: true})
-	g.WaitForVoters()
-	leader, leaderTerm := g.WaitForLeaderTerm()
-	time.Sleep(3 * time.Second) // Long enough for the idle tick rates.
-	require.NoError(t, leaderTerm.Context().Err())
-	g.Isolate(leader)
-	values := commitValues(t, g, 1, 10, leader)
-	<-leaderTerm.Context().Done()
-	g.Network.Heal()
-	requireReplicated(t, g, values)
-}
-
 func TestRestartOfAllReplicasNeedsOnlyAMajority(t *testing.T) {
 	t.Parallel()
 	g := replicatest.Start(t, replicatest.Options{Configure: useSmallLog})
@@ -148,6 +132,7 @@ func TestIsolatedLeaderNeitherConfirmsNorCommits(t *testing.T) {
 	require.Error(t, leaderTerm.Context().Err())
 	values := commitValues(t, g, 5, 10, leader)
 	require.Equal(t, replica.Unknown, <-outcomes)
+	replicatest.WaitUntil(t, "the leader points to its followers", func() bool { return len(leader.Replica.GetFallbackAddresses()) == 2 })
 	g.Network.Heal()
 	requireReplicated(t, g, values)
 	require.NotContains(t, leader.Machine.GetValues(), "isolated")
@@ -247,26 +232,6 @@ func TestTransferLeadership(t *testing.T) {
 	require.Equal(t, replica.Committed, <-outcomes)
 	require.Equal(t, target, g.WaitForLeader())
 	requireReplicated(t, g, []string{"in flight"})
-}
-
-func TestFailedTransferStartsANewLeaderTerm(t *testing.T) {
-	t.Parallel()
-	g := replicatest.Start(t, replicatest.Options{UsesProxies: true})
-	g.WaitForVoters()
-	leader, leaderTerm := g.WaitForLeaderTerm()
-	target := g.ListOthers(leader)[0]
-	replicatest.WaitUntil(t, "a transfer has begun", func() bool {
-		g.Network.Heal()
-		requireReplicated(t, g)
-		g.Isolate(target)
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-		defer cancel()
-		require.Error(t, leader.Replica.TransferLeadership(ctx, target.Address))
-		return leaderTerm.Context().Err() != nil
-	})
-	next, nextLeaderTerm := g.WaitForLeaderTerm(target)
-	require.Equal(t, leader, next)
-	require.Equal(t, leaderTerm.GetTerm(), nextLeaderTerm.GetTerm())
 }
 
 func TestSetMembersReplacesTheLeaderAndADeadReplica(t *testing.T) {

@@ -10,9 +10,8 @@ import (
 	"net"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
-	"github.com/slotkv/slotkv/internal/raft/raftlog"
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
@@ -32,41 +31,22 @@ const (
 	answerInstalled = 2
 )
 
-// snapshotDescriptor says where a snapshot continues the log.
-type snapshotDescriptor struct {
-	Position   raftlog.Position `json:"position"`
-	Membership membership       `json:"membership"`
-}
-
 type snapshotOffer struct {
-	Version     int                `json:"version"`
-	RecipientID uint64             `json:"recipient_id"`
-	Descriptor  snapshotDescriptor `json:"descriptor"`
+	Version     int                     `json:"version"`
+	RecipientID uint64                  `json:"recipient_id"`
+	Descriptor  core.SnapshotDescriptor `json:"descriptor"`
 	// HasQuorumWithoutRecipient permits the recipient to give up its state if the snapshot needs the space.
 	HasQuorumWithoutRecipient bool `json:"has_quorum_without_recipient,omitzero"`
 }
 
-func (r *Replica) startSendingSnapshot(recipientID uint64) {
-	ctx, address := r.leadership.ctx, r.findMemberAddress(recipientID)
-	if ctx == nil {
-		return
-	}
-	r.goroutines.Go(func() {
-		status := raft.SnapshotFinish
-		if err := r.sendSnapshot(ctx, recipientID, address); err != nil && ctx.Err() == nil {
-			r.logger.Warn("cannot send a snapshot", "peer", address, "error", err)
-			status = raft.SnapshotFailure
-			select {
-			case <-time.After(snapshotRetryDelay):
-			case <-ctx.Done():
-			}
+func (h host) SendSnapshot(recipient core.Member) {
+	var err error
+	h.runDuringLeadership(func(ctx context.Context) {
+		if err = h.sendSnapshot(ctx, recipient.ID, recipient.Address); err != nil && ctx.Err() == nil {
+			h.logger.Warn("cannot send a snapshot", "peer", recipient.Address, "error", err)
+			_ = clock.Sleep(ctx, snapshotRetryDelay) // The end of ctx also skips the report.
 		}
-		r.mutex.Lock()
-		defer r.processAndUnlock()
-		if ctx.Err() == nil {
-			r.node.ReportSnapshot(recipientID, status)
-		}
-	})
+	}, func() { h.node.ReportSnapshot(recipient.ID, err == nil) })
 }
 
 func (r *Replica) sendSnapshot(ctx context.Context, recipientID uint64, address string) error {
@@ -78,10 +58,13 @@ func (r *Replica) sendSnapshot(ctx context.Context, recipientID uint64, address 
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 
 	var snapshot Snapshot
-	offer := snapshotOffer{Version: wireVersion, RecipientID: recipientID, HasQuorumWithoutRecipient: r.hasQuorumWithout(recipientID)}
+	offer := snapshotOffer{Version: wireVersion, RecipientID: recipientID}
 	if err := r.runOnApplier(ctx, func() (err error) {
-		offer.Descriptor.Membership, offer.Descriptor.Position.Index = r.metadata.Membership, r.appliedIndex
-		if offer.Descriptor.Position.Term, err = r.log.Term(r.appliedIndex); err == nil {
+		r.runStep(func() {
+			offer.HasQuorumWithoutRecipient = r.node.HasQuorumWithout(recipientID)
+			offer.Descriptor, err = r.node.DescribeSnapshot()
+		})
+		if err == nil {
 			snapshot, err = r.config.StateMachine.TakeSnapshot()
 		}
 		return err
@@ -93,8 +76,12 @@ func (r *Replica) sendSnapshot(ctx context.Context, recipientID uint64, address 
 		return fmt.Errorf("the state machine's snapshot has index %d, expected %d", snapshot.GetIndex(), index)
 	}
 
+	encodedOffer, err := json.Marshal(offer)
+	if err != nil {
+		return err
+	}
 	startedAt, frames := time.Now(), frameWriter{socket}
-	answer, err := frames.exchangeFrame(encodeJSON(offer))
+	answer, err := frames.exchangeFrame(encodedOffer)
 	if err != nil || answer == answerInstalled {
 		return err
 	}
@@ -200,28 +187,19 @@ func (r *Replica) acceptSnapshot(socket net.Conn, senderAddress string) {
 	}
 }
 
-// installSnapshot runs on the apply goroutine. A snapshot holds only committed state, so it is valid
-// in any term, and the node keeps voting while it arrives.
-func (r *Replica) installSnapshot(offer snapshotOffer, frames *frameReader) error {
+// installSnapshot runs on the apply goroutine.
+func (r *Replica) installSnapshot(offer snapshotOffer, frames *frameReader) (err error) {
+	if offer.Version != wireVersion {
+		return fmt.Errorf("unsupported snapshot version %d, expected %d", offer.Version, wireVersion)
+	}
 	descriptor := offer.Descriptor
-	r.mutex.Lock()
-	isAcceptable := r.node != nil && !r.isLeader() && !r.recovery.isStale
-	r.mutex.Unlock()
-	if err := descriptor.Membership.validate(); err != nil {
+	var metadata []byte
+	r.runStep(func() { metadata, err = r.node.BeginRestore(offer.RecipientID, descriptor) })
+	if metadata == nil {
 		return err
 	}
-	if offer.Version != wireVersion || offer.RecipientID != r.metadata.MemberID || !isAcceptable {
-		return fmt.Errorf("this replica does not accept a snapshot of version %d for member %d", offer.Version, offer.RecipientID)
-	}
-	if descriptor.Position.Index <= r.appliedIndex {
-		return nil
-	}
-
-	r.setRestoring(true)
-	defer r.setRestoring(false)
-	updated := r.metadata
-	updated.PendingSnapshot = &descriptor
-	if err := r.saveMetadata(updated); err != nil {
+	defer r.runStep(r.node.EndRestore)
+	if err := r.log.SaveMetadata(metadata); err != nil {
 		r.stopFatally(err)
 		return err
 	}
@@ -229,7 +207,7 @@ func (r *Replica) installSnapshot(offer snapshotOffer, frames *frameReader) erro
 		return err
 	}
 	previousIndex := r.config.StateMachine.GetAppliedIndex()
-	err := r.config.StateMachine.Restore(descriptor.Position.Index, frames)
+	err = r.config.StateMachine.Restore(descriptor.Position.Index, frames)
 	if err != nil && r.config.StateMachine.GetAppliedIndex() == previousIndex {
 		if offer.HasQuorumWithoutRecipient && errors.Is(err, storage.ErrOldStateTooLarge) {
 			r.stopFatally(err)
@@ -237,14 +215,7 @@ func (r *Replica) installSnapshot(offer snapshotOffer, frames *frameReader) erro
 		return err
 	}
 	if err == nil {
-		r.stopNode()
-		err = r.finishSnapshot()
-	}
-	if err == nil {
-		r.mutex.Lock()
-		voteFloor := r.recovery.voteFloor
-		r.mutex.Unlock()
-		err = r.startNode(voteFloor)
+		err = r.executeTransition(core.MakeSnapshotTransition())
 	}
 	if err != nil {
 		r.stopFatally(fmt.Errorf("install the snapshot at index %d: %w", descriptor.Position.Index, err))
@@ -252,30 +223,4 @@ func (r *Replica) installSnapshot(offer snapshotOffer, frames *frameReader) erro
 	}
 	r.logger.Info("installed a snapshot", "index", descriptor.Position.Index)
 	return nil
-}
-
-func (r *Replica) setRestoring(isRestoring bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.recovery.isRestoring = isRestoring
-}
-
-// finishSnapshot makes the log continue the restored state machine. The node must be stopped.
-func (r *Replica) finishSnapshot() error {
-	updated, descriptor := r.metadata, r.metadata.PendingSnapshot
-	updated.PendingSnapshot = nil
-	if descriptor.Membership.Index > updated.Membership.Index {
-		updated.Membership = descriptor.Membership
-	}
-	if r.log.Contains(descriptor.Position) {
-		// The entries after it may have been acknowledged.
-		r.setAppliedIndex(descriptor.Position.Index)
-		return r.saveMetadata(updated)
-	}
-	state := r.log.GetState()
-	if state.Term < descriptor.Position.Term {
-		state = raftlog.State{Term: descriptor.Position.Term}
-	}
-	state.Commit = descriptor.Position.Index
-	return r.resetLog(descriptor.Position, state, updated)
 }

@@ -3,40 +3,21 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 )
-
-type leaderView struct {
-	address string
-	term    uint64
-}
 
 // GetLeader returns the peer address of the leader, or "" while it is unknown. It takes no lock.
 func (r *Replica) GetLeader() (peerAddress string, term uint64) {
-	view := r.leader.Load()
-	return view.address, view.term
+	view := r.view.Load()
+	return view.LeaderAddress, view.Term
 }
 
-func (r *Replica) findMemberAddress(id uint64) string {
-	if found := r.metadata.Membership.findMember(id); found != nil {
-		return found.Address
-	}
-	if c := r.network.accepted[id]; c != nil {
-		return c.address
-	}
-	return ""
-}
-
-func (r *Replica) publishLeader() {
-	if view := (leaderView{r.findMemberAddress(r.softState.Lead), r.state.Term}); view != *r.leader.Load() {
-		r.leader.Store(&view)
-		r.leaderSignal.notify()
-		r.announceChange()
-	}
-}
+// GetFallbackAddresses returns the peer addresses of voters that may know the leader, while this replica
+// has stepped down without a quorum and knows none. The result is read-only. It takes no lock.
+func (r *Replica) GetFallbackAddresses() []string { return r.view.Load().FallbackAddresses }
 
 func (r *Replica) runLeaderObserver() {
 	for r.awaitSignal(r.leaderSignal) {
@@ -48,12 +29,14 @@ func (r *Replica) runLeaderObserver() {
 func (r *Replica) notifyLeaderObserver() {
 	r.observerMutex.Lock()
 	defer r.observerMutex.Unlock()
-	if view := *r.leader.Load(); view != r.observedLeader {
-		r.observedLeader = view
-		r.config.StateMachine.ObserveLeader(view.address, view.term)
-		if view.address != "" {
-			r.logger.Info("the leader changed", "leader", view.address, "term", view.term)
-		}
+	view, observed := *r.view.Load(), r.observedView
+	r.observedView = view
+	isLeaderChanged := view.LeaderAddress != observed.LeaderAddress || view.Term != observed.Term
+	if isLeaderChanged || len(view.FallbackAddresses) != len(observed.FallbackAddresses) {
+		r.config.StateMachine.ObserveLeader(view.LeaderAddress, view.Term)
+	}
+	if isLeaderChanged && view.LeaderAddress != "" {
+		host{r}.Log(slog.LevelInfo, "the leader changed", "leader", view.LeaderAddress, "term", view.Term)
 	}
 }
 
@@ -61,47 +44,9 @@ func (r *Replica) notifyLeaderObserver() {
 func (r *Replica) GetStatus() Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	base, _ := r.log.GetBounds()
-	status := Status{
-		Role: r.getRole(), Leader: r.leader.Load().address, Term: r.state.Term,
-		FirstIndex: base.Index + 1, LastIndex: r.last.Index, CommitIndex: r.state.Commit, AppliedIndex: r.appliedIndex,
-		LogBytes: r.log.CountBytesAfter(0), SyncCount: r.appender.syncCount, SyncTime: r.appender.syncTime,
-		IsDiskProven: r.isProven(), IsDiskFull: r.isOwnDiskFull.Load(),
-	}
-	if status.Leader == "" {
-		status.Detail = r.recovery.detail
-	}
-	for _, m := range r.metadata.Membership.Members {
-		isActive := r.isLeader() && (m.ID == r.metadata.MemberID || r.isMemberActive(m.ID))
-		status.Members = append(status.Members, MemberStatus{m.Address, m.IsVoter, r.getMatchIndex(m.ID), isActive})
-	}
+	status := r.node.GetStatus()
+	status.LogBytes, status.SyncCount, status.SyncTime = r.log.CountBytesAfter(0), r.syncCount, r.syncTime
 	return status
-}
-
-func (r *Replica) getMatchIndex(memberID uint64) (matchIndex uint64) {
-	if r.isLeader() {
-		r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if id == memberID {
-				matchIndex = progress.Match
-			}
-		})
-	}
-	return matchIndex
-}
-
-func (r *Replica) getRole() Role {
-	switch {
-	case r.node == nil:
-		return RoleRecovering
-	case r.isLeader():
-		return RoleLeader
-	case !r.metadata.Membership.isVoter(r.metadata.MemberID):
-		return RoleLearner
-	case r.softState.RaftState == raft.StateFollower:
-		return RoleFollower
-	default:
-		return RoleCandidate
-	}
 }
 
 // ReadEntries returns consecutive committed entries from first to at most last, inclusive. It
@@ -109,8 +54,7 @@ func (r *Replica) getRole() Role {
 // Every entry passed to Apply is committed.
 func (r *Replica) ReadEntries(first, last uint64, maxBytes int) ([]Entry, error) {
 	r.mutex.Lock()
-	// Committed entries that are not durable here could still be older ones in the log.
-	last = min(last, r.applyingIndex)
+	last = min(last, r.node.GetReadableIndex())
 	r.mutex.Unlock()
 	if r.lifetime.Err() != nil {
 		return nil, ErrClosed

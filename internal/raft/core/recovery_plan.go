@@ -1,4 +1,4 @@
-package replica
+package core
 
 import (
 	"fmt"
@@ -7,8 +7,8 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 )
 
-// report is a replica's answer to a probe. It includes what is not durable yet.
-type report struct {
+// Report is a replica's answer to a probe. It includes what is not durable yet.
+type Report struct {
 	Address  string `json:"address"`
 	MemberID uint64 `json:"member_id"`
 	// Peers is the replica's sorted Config.Peers.
@@ -19,11 +19,11 @@ type report struct {
 	IsStale    bool             `json:"is_stale"`
 	Term       uint64           `json:"term"`
 	Last       raftlog.Position `json:"last"`
-	Membership membership       `json:"membership"`
+	Membership Membership       `json:"membership"`
 	// SupersededBy is metadata.SupersededBy.
 	SupersededBy uint64 `json:"superseded_by"`
 	// PendingVoters are the voters of the memberships in the log that follow Membership.
-	PendingVoters []member `json:"pending_voters"`
+	PendingVoters []Member `json:"pending_voters"`
 	IsLeader      bool     `json:"is_leader"`
 	// Acknowledged is the last entry that the leader counts as stored by the asking member.
 	Acknowledged raftlog.Position `json:"acknowledged"`
@@ -46,7 +46,9 @@ const (
 type recoveryPlan struct {
 	action recoveryAction
 	// detail explains actionWait and actionRefuse.
-	detail        string
+	detail string
+	// lacksAnswer means that actionWait is for a voter that has not answered, although a leader has.
+	lacksAnswer   bool
 	leaderAddress string
 	discardsLog   bool
 	term          uint64
@@ -55,11 +57,13 @@ type recoveryPlan struct {
 
 // recoveryInput is what a replica without a leader knows after probing its peers.
 type recoveryInput struct {
-	own report
+	own Report
 	// peers holds the reports of the peers that answered, by address.
-	peers        map[string]report
+	peers        map[string]Report
 	mayBootstrap bool
 	isProven     bool
+	// awaitsAnswers keeps the member ID while a voter has not answered.
+	awaitsAnswers bool
 	// holdsEntry reports whether the own log has, or has compacted, an entry.
 	holdsEntry func(raftlog.Position) bool
 }
@@ -94,7 +98,8 @@ func planRecovery(in recoveryInput) recoveryPlan {
 	default:
 		plan = in.planResumption()
 	}
-	if plan.action != actionWait || !hasLeader {
+	plan.lacksAnswer = plan.lacksAnswer && hasLeader
+	if plan.action != actionWait || !hasLeader || plan.lacksAnswer && in.awaitsAnswers {
 		return plan
 	}
 	if !slices.Contains(leader.Membership.Addresses, own.Address) {
@@ -103,19 +108,19 @@ func planRecovery(in recoveryInput) recoveryPlan {
 	return recoveryPlan{action: actionJoin, leaderAddress: leader.Address, discardsLog: isSuperseded || own.Membership.GroupID == 0}
 }
 
-func isOtherGroup(a, b membership) bool {
+func isOtherGroup(a, b Membership) bool {
 	return a.GroupID != 0 && b.GroupID != 0 && a.GroupID != b.GroupID
 }
 
-func isNewerMembership(a, b membership) bool {
+func isNewerMembership(a, b Membership) bool {
 	return a.Generation > b.Generation || a.Generation == b.Generation && a.Index > b.Index
 }
 
-func (in *recoveryInput) findLeader() (leader report, hasLeader bool) {
+func (in *recoveryInput) findLeader() (leader Report, hasLeader bool) {
 	for _, peer := range in.peers {
 		generation := peer.Membership.Generation
 		isLater := generation > leader.Membership.Generation || generation == leader.Membership.Generation && peer.Term > leader.Term
-		if peer.IsLeader && generation >= in.own.getNewestGeneration().Generation && isLater {
+		if peer.IsLeader && generation >= in.own.GetNewestGeneration().Generation && isLater {
 			leader, hasLeader = peer, true
 		}
 	}
@@ -167,11 +172,15 @@ func (in *recoveryInput) planResumption() recoveryPlan {
 		peer, hasAnswered := in.peers[voter.Address]
 		switch {
 		case !hasAnswered:
-			return planWait("there is no proof that the disk is current; waiting for %s or for a leader", voter.Address)
+			wait := planWait("there is no proof that the disk is current; waiting for %s or for a leader", voter.Address)
+			wait.lacksAnswer = true
+			return wait
 		case peer.MemberID != voter.ID || peer.IsStale || isOtherGroup(newest, peer.Membership):
 			lostIDs[voter.ID] = true
 		case peer.IsLeader && !in.holdsEntry(peer.Acknowledged):
 			return planWait("the log lacks entry %d, which this member has acknowledged", peer.Acknowledged.Index)
+		case !newest.isVoter(voter.ID) && !peer.mayBeVoter():
+			// It has not stored its promotion, so no commit has depended on it. Nor can it campaign.
 		case plan.voteFloor.IsBefore(peer.Last):
 			plan.voteFloor = peer.Last
 		}
@@ -183,9 +192,13 @@ func (in *recoveryInput) planResumption() recoveryPlan {
 	return plan
 }
 
+func (p *Report) mayBeVoter() bool {
+	return p.Membership.isVoter(p.MemberID) || slices.ContainsFunc(p.PendingVoters, func(m Member) bool { return m.ID == p.MemberID })
+}
+
 // listPendingVoters returns the voters that a change after newest, possibly committed, adds.
-func (in *recoveryInput) listPendingVoters(newest membership) (voters []member) {
-	addVoters := func(source report) {
+func (in *recoveryInput) listPendingVoters(newest Membership) (voters []Member) {
+	addVoters := func(source Report) {
 		if !isOtherGroup(newest, source.Membership) && !isNewerMembership(newest, source.Membership) {
 			voters = append(voters, source.PendingVoters...)
 		}

@@ -1,4 +1,4 @@
-package replica
+package core
 
 import (
 	"encoding/json"
@@ -13,15 +13,15 @@ import (
 
 const membershipVersion = 1
 
-// member is one Raft identity. A replica that may have lost acknowledged state never reuses its ID.
-type member struct {
+// Member is one Raft identity. A replica that may have lost acknowledged state never reuses its ID.
+type Member struct {
 	ID      uint64 `json:"id"`
 	Address string `json:"address"`
 	IsVoter bool   `json:"is_voter"`
 }
 
-// membership is the replicated configuration. Its slices are never modified in place.
-type membership struct {
+// Membership is the replicated configuration. Its slices are never modified in place.
+type Membership struct {
 	Version int `json:"version"`
 	// Index is the index of the entry that established it.
 	Index uint64 `json:"index"`
@@ -34,12 +34,13 @@ type membership struct {
 	RecoveredGroupID uint64 `json:"recovered_group_id,omitempty"`
 	// Addresses is the sorted list of replicas that should be voters.
 	Addresses []string `json:"addresses"`
-	Members   []member `json:"members"`
+	Members   []Member `json:"members"`
 }
 
 func sortAddresses(addresses []string) []string { return slices.Sorted(slices.Values(addresses)) }
 
-func validateAddresses(addresses []string) error {
+// ValidateAddresses checks a list of peer addresses.
+func ValidateAddresses(addresses []string) error {
 	if len(addresses) == 0 || slices.Contains(addresses, "") || len(slices.Compact(sortAddresses(addresses))) != len(addresses) {
 		return fmt.Errorf("the peer addresses %q must be distinct and not empty", addresses)
 	}
@@ -47,15 +48,15 @@ func validateAddresses(addresses []string) error {
 }
 
 // makeFirstMembership is deterministic, so the replicas of a new group need no coordinator.
-func makeFirstMembership(peers []string) membership {
-	first := membership{Version: membershipVersion, Index: genesis.Index, Addresses: sortAddresses(peers)}
+func makeFirstMembership(peers []string) Membership {
+	first := Membership{Version: membershipVersion, Index: genesis.Index, Addresses: sortAddresses(peers)}
 	for i, address := range first.Addresses {
-		first.Members = append(first.Members, member{ID: uint64(i + 1), Address: address, IsVoter: true})
+		first.Members = append(first.Members, Member{ID: uint64(i + 1), Address: address, IsVoter: true})
 	}
 	return first
 }
 
-func (m *membership) validate() error {
+func (m *Membership) validate() error {
 	if m.Version != membershipVersion {
 		return fmt.Errorf("unsupported membership version %d, expected %d", m.Version, membershipVersion)
 	}
@@ -70,31 +71,45 @@ func (m *membership) validate() error {
 	return nil
 }
 
-func (m *membership) findMemberBy(matches func(member) bool) *member {
+func (m *Membership) findMemberBy(matches func(Member) bool) *Member {
 	if i := slices.IndexFunc(m.Members, matches); i >= 0 {
 		return &m.Members[i]
 	}
 	return nil
 }
 
-func (m *membership) findMember(id uint64) *member {
-	return m.findMemberBy(func(candidate member) bool { return candidate.ID == id })
+func (m *Membership) findMember(id uint64) *Member {
+	return m.findMemberBy(func(candidate Member) bool { return candidate.ID == id })
 }
 
-func (m *membership) findAddress(address string) *member {
-	return m.findMemberBy(func(candidate member) bool { return candidate.Address == address })
+func (m *Membership) findAddress(address string) *Member {
+	return m.findMemberBy(func(candidate Member) bool { return candidate.Address == address })
 }
 
-func (m *membership) isVoter(id uint64) bool {
+func (m *Membership) isVoter(id uint64) bool {
 	found := m.findMember(id)
 	return found != nil && found.IsVoter
 }
 
-func (m *membership) listVoters() []member {
-	return slices.DeleteFunc(slices.Clone(m.Members), func(candidate member) bool { return !candidate.IsVoter })
+func (m *Membership) listVoters() []Member {
+	return slices.DeleteFunc(slices.Clone(m.Members), func(candidate Member) bool { return !candidate.IsVoter })
 }
 
-func (m *membership) hasAllVoters() bool {
+// hasQuorum reports whether isCounted holds for a majority of the voters.
+func (m *Membership) hasQuorum(isCounted func(id uint64) bool) bool {
+	var voterCount, count int
+	for _, candidate := range m.Members {
+		if candidate.IsVoter {
+			voterCount++
+			if isCounted(candidate.ID) {
+				count++
+			}
+		}
+	}
+	return count > voterCount/2
+}
+
+func (m *Membership) hasAllVoters() bool {
 	return !slices.ContainsFunc(m.Addresses, func(address string) bool {
 		found := m.findAddress(address)
 		return found == nil || !found.IsVoter
@@ -102,9 +117,9 @@ func (m *membership) hasAllVoters() bool {
 }
 
 // isSettled reports whether the members are exactly the voters at Addresses.
-func (m *membership) isSettled() bool { return m.hasAllVoters() && len(m.Members) == len(m.Addresses) }
+func (m *Membership) isSettled() bool { return m.hasAllVoters() && len(m.Members) == len(m.Addresses) }
 
-func (m *membership) makeConfState() *raftpb.ConfState {
+func (m *Membership) makeConfState() *raftpb.ConfState {
 	state := &raftpb.ConfState{AutoLeave: new(false)}
 	for _, current := range m.Members {
 		if current.IsVoter {
@@ -125,7 +140,7 @@ type membershipRequests struct {
 
 func (q *membershipRequests) isEmpty() bool { return q.addresses == nil && len(q.joins) == 0 }
 
-func (q *membershipRequests) dropSatisfied(current *membership) {
+func (q *membershipRequests) dropSatisfied(current *Membership) {
 	if slices.Equal(q.addresses, current.Addresses) {
 		q.addresses = nil
 	}
@@ -139,16 +154,21 @@ type membershipChange struct {
 	changeType raftpb.ConfChangeType
 	// memberID is zero if only the other fields of the membership change.
 	memberID uint64
-	next     membership
+	next     Membership
 }
 
-// planMembershipChange returns the next step from current toward the requests. caughtUp holds the
-// IDs of the members that replicate without lag.
-func planMembershipChange(current membership, requests membershipRequests, caughtUp map[uint64]uint64, leaderID, newGroupID uint64) (membershipChange, bool) {
+// memberHealth is the leader's view of the members. Both functions hold for the leader itself.
+type memberHealth struct {
+	// isActive means that the member has answered since the last join request, and isCaughtUp that it also replicates without lag.
+	isActive, isCaughtUp func(id uint64) bool
+}
+
+// planMembershipChange returns the next step from current toward the requests.
+func planMembershipChange(current Membership, requests membershipRequests, health memberHealth, leaderID, newGroupID uint64) (membershipChange, bool) {
 	next := current
 	next.Members = slices.Clone(current.Members)
 	removeMember := func(id uint64) (membershipChange, bool) {
-		next.Members = slices.DeleteFunc(next.Members, func(m member) bool { return m.ID == id })
+		next.Members = slices.DeleteFunc(next.Members, func(m Member) bool { return m.ID == id })
 		return membershipChange{raftpb.ConfChangeRemoveNode, id, next}, true
 	}
 	if current.GroupID == 0 {
@@ -162,19 +182,23 @@ func planMembershipChange(current membership, requests membershipRequests, caugh
 	for _, address := range current.Addresses {
 		id, isJoining := requests.joins[address]
 		if previous := current.findAddress(address); isJoining && previous != nil {
-			return removeMember(previous.ID)
+			// The member may resume under its ID after all, and its own acknowledgement then commit
+			// its removal. The other voters must form a quorum in that case too.
+			if keepsQuorumWithout(current, previous.ID, health.isActive) {
+				return removeMember(previous.ID)
+			}
 		} else if isJoining {
-			next.Members = append(next.Members, member{ID: id, Address: address})
+			next.Members = append(next.Members, Member{ID: id, Address: address})
 			return membershipChange{raftpb.ConfChangeAddLearnerNode, id, next}, true
 		}
 	}
 	for i, m := range current.Members {
 		isListed := slices.Contains(current.Addresses, m.Address)
-		if _, isCaughtUp := caughtUp[m.ID]; isListed && !m.IsVoter && isCaughtUp {
+		if isListed && !m.IsVoter && health.isCaughtUp(m.ID) {
 			next.Members[i].IsVoter = true
 			return membershipChange{raftpb.ConfChangeAddNode, m.ID, next}, true
 		}
-		if !isListed && m.ID != leaderID && (!m.IsVoter || current.hasAllVoters()) && keepsQuorumWithout(current, m.ID, caughtUp, leaderID) {
+		if !isListed && m.ID != leaderID && (!m.IsVoter || current.hasAllVoters()) && keepsQuorumWithout(current, m.ID, health.isCaughtUp) {
 			return removeMember(m.ID)
 		}
 	}
@@ -184,19 +208,10 @@ func planMembershipChange(current membership, requests membershipRequests, caugh
 	return membershipChange{}, false
 }
 
-// keepsQuorumWithout reports whether a majority of the remaining voters is caught up.
-func keepsQuorumWithout(current membership, removedID uint64, caughtUp map[uint64]uint64, leaderID uint64) bool {
-	voterCount, healthyCount := 0, 0
-	for _, voter := range current.listVoters() {
-		if voter.ID == removedID {
-			continue
-		}
-		voterCount++
-		if _, isCaughtUp := caughtUp[voter.ID]; isCaughtUp || voter.ID == leaderID {
-			healthyCount++
-		}
-	}
-	return healthyCount > voterCount/2
+// keepsQuorumWithout reports whether isCounted holds for a majority of the remaining voters.
+func keepsQuorumWithout(current Membership, removedID uint64, isCounted func(id uint64) bool) bool {
+	current.Members = slices.DeleteFunc(slices.Clone(current.Members), func(m Member) bool { return m.ID == removedID })
+	return current.hasQuorum(isCounted)
 }
 
 // encode puts the whole next membership into the entry, so one entry suffices to recover it.
@@ -204,7 +219,7 @@ func (c membershipChange) encode() *raftpb.ConfChange {
 	return &raftpb.ConfChange{Type: &c.changeType, NodeId: &c.memberID, Context: encodeJSON(c.next)}
 }
 
-func decodeMembershipEntry(entry *raftpb.Entry) (change *raftpb.ConfChange, next membership, err error) {
+func decodeMembershipEntry(entry *raftpb.Entry) (change *raftpb.ConfChange, next Membership, err error) {
 	change = &raftpb.ConfChange{}
 	if err = proto.Unmarshal(entry.GetData(), change); err == nil {
 		err = json.Unmarshal(change.GetContext(), &next)

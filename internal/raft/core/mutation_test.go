@@ -1,0 +1,65 @@
+//go:build extended
+
+package core
+
+import (
+	"cmp"
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/mutationtest"
+)
+
+// mutation removes a guard by replacing source text.
+type mutation struct {
+	file, original, replacement string
+	// test is the scenario that must fail, if random schedules reach the guard too rarely.
+	test string
+}
+
+var mutations = map[string]mutation{
+	"an acknowledgement precedes the write": {"appender.go", "if !a.isWriting && len(a.queue) == 0 && !a.needsSync", "if !a.needsSync", ""},
+	"a vote is not synced":                  {"appender.go", " || state.Vote != a.durableState.Vote", "", ""},
+	"a read needs no quorum":                {"leader_term.go", "t.waiting = append(t.waiting, done)", "n.host.RunCallback(func() { done(true) })", ""},
+	"any entry at the index commits":        {"leader_term.go", "case p.position == applied:", "case p.position.Index == applied.Index:", ""},
+	"a timeout drops a proposal":            {"leader_term.go", "p.resolve(Unknown, nil)", "p.resolve(Dropped, nil)", ""},
+	"a leader term starts before the apply": {"leader_term.go", " || n.applier.appliedIndex < n.last.Index", "", ""},
+	"a commit notice overtakes the apply":   {"leader_term.go", " || p.position.Index != n.applier.appliedIndex+1", "", ""},
+	"a rebooted disk is trusted":            {"node.go", "stored.freshness == raftlog.FreshnessProven", "stored.freshness != raftlog.FreshnessStale", ""},
+	"a stale disk is trusted":               {"node.go", "stored.freshness == raftlog.FreshnessProven", "stored.freshness != raftlog.FreshnessUnknown", ""},
+	"a vote ignores the vote floor":         {"election.go", "if candidate.IsBefore(n.recovery.voteFloor) {", "if false {", ""},
+	"the vote floor is never removed":       {"recovery.go", "{ n.recovery.voteFloor = raftlog.Position{} }", "{}", ""},
+	"a campaign ignores the vote floor":     {"election.go", " && !n.last.IsBefore(n.recovery.voteFloor)", "", ""},
+	"a silent voter is skipped":             {"recovery_plan.go", "\t\tcase !hasAnswered:\n\t\t\twait :=", "\t\tcase !hasAnswered:\n\t\tcase false:\n\t\t\twait :=", ""},
+	"the leader's match index is ignored":   {"recovery_plan.go", "peer.IsLeader && !in.holdsEntry(peer.Acknowledged)", "false", "TestReplicaThatLostAnAcknowledgedEntryGivesUpItsID"},
+	"a resumed member votes again":          {"recovery.go", "state.Term < plan.term || state.Vote == raft.None {", "false && state.Vote == raft.None {", "TestResumedMemberDoesNotVoteTwiceInATerm"},
+	"an empty replica bootstraps again":     {"recovery_plan.go", "case !peer.IsFresh:", "case false:", ""},
+	"a restart keeps its old connection":    {"probe.go", "n.dropConnection(l.connection)", "", "TestAcknowledgementOfAPreviousProcessDoesNotCount"},
+	"a snapshot always resets the log":      {"snapshot.go", "if d.log.Contains(descriptor.Position) {", "if false {", "TestSnapshotKeepsLaterEntries"},
+	"a snapshot keeps the old membership":   {"snapshot.go", "updated.Membership = descriptor.Membership", "", ""},
+	"a recovered membership is not saved":   {"transition.go", "return d.saveMetadata(d.metadata)", "return nil", "TestMembershipFoundInTheLogSurvivesItsTruncation"},
+	"a learner stores its promotion early":  {"reconfiguration.go", "request.GetCommit() < n.leadership.lastChangeIndex", "false", "TestPowerLossDuringAPromotion"},
+	"a removal needs no remaining quorum":   {"membership.go", "keepsQuorumWithout(current, previous.ID, health.isActive)", "true", "TestRebootBesideALostDiskKeepsTheQuorum"},
+	"a report omits committed changes":      {"probe.go", "next.Index <= commitIndex", "commitIndex == 0", "TestReportIncludesCommittedChangesThatHaveNotApplied"},
+	"a retiring leader does not drain":      {"transfer.go", "l.isDraining = cause == CauseRemoval", "", "TestRetiringLeaderLearnsTheOutcomeOfItsProposals"},
+	"a transfer never times out":            {"transfer.go", "l.transferTicks < transferTimeoutTicks", "true", "TestFailedTransferStartsANewLeaderTerm"},
+}
+
+// TestSimulationCatchesRemovedGuards builds the simulation against each mutation and expects a failure.
+func TestSimulationCatchesRemovedGuards(t *testing.T) {
+	for name, mutation := range mutations {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			overlayPath := mutationtest.WriteOverlay(t, mutation.file, mutation.original, mutation.replacement)
+			output, err := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath, "-failfast", "-run", "^"+cmp.Or(mutation.test, "TestSimulation")+"$", ".",
+				"-args", "-serial").CombinedOutput()
+			require.Error(t, err, "no schedule failed")
+			failure := regexp.MustCompile(`--- FAIL: (\S+/seed=\d+)`).FindSubmatch(output)
+			require.NotNil(t, failure, "%s", output)
+			t.Logf("caught by %s: %s", failure[1], regexp.MustCompile(`violated at .*`).Find(output))
+		})
+	}
+}

@@ -1,0 +1,252 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	scenarioSeedCount = 20
+	// forever outlasts every scenario.
+	forever = time.Hour
+)
+
+// scenario is a group of three with a leader and two followers, which have the same log.
+type scenario struct {
+	*simulation
+	leader, first, second *server
+}
+
+func runScenario(t *testing.T, run func(t *testing.T, s scenario)) {
+	t.Parallel()
+	for seed := range uint64(scenarioSeedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			s := newSimulation(t, seed, 3, 1)
+			for _, v := range s.servers {
+				v.start()
+			}
+			s.waitUntilIntact()
+			s.runFor(time.Second + s.drawDuration(TickInterval))
+			leader := s.findLeader()
+			run(t, scenario{s, leader, s.listOthers(leader)[0], s.listOthers(leader)[1]})
+			s.healNetwork()
+			for _, v := range s.listOthers() {
+				v.start()
+			}
+			s.waitUntilIntact()
+			s.checkOutcomes()
+		})
+	}
+}
+
+func (s *simulation) healNetwork() {
+	for _, v := range s.servers {
+		clear(v.blockedUntil[:])
+	}
+}
+
+// waitUntil fails the test unless isDone becomes true within timeout of virtual time.
+func (s *simulation) waitUntil(timeout time.Duration, description string, isDone func() bool) {
+	s.t.Helper()
+	s.require(s.runUntil(timeout, isDone), fmt.Sprintf("%s within %v", description, timeout))
+}
+
+func (v *server) isServing() bool {
+	return v.process != nil && v.process.node.leadership.leaderTerm != nil
+}
+
+func (v *server) propose() *writeRequest {
+	request := v.process.propose(v.process.leaderTerm)
+	v.process.finishStep()
+	return request
+}
+
+// waitForSuccessor requires that a follower wins an election for cause and serves within timeout.
+func (s scenario) waitForSuccessor(timeout time.Duration, cause Cause) {
+	s.t.Helper()
+	s.waitUntil(timeout, "a follower serves", func() bool { return s.first.isServing() || s.second.isServing() })
+	require.Equal(s.t, map[Cause]uint64{cause: 1}, s.findLeader().process.node.GetStatus().ElectionCounts)
+}
+
+// requireNoElection runs for duration, in which no term may get a leader.
+func (s *simulation) requireNoElection(duration time.Duration) {
+	s.t.Helper()
+	leaderCount := len(s.leaders)
+	s.runFor(duration)
+	s.require(len(s.leaders) == leaderCount, "no leader is elected")
+}
+
+func TestKilledLeaderIsReplacedAtOnce(t *testing.T) {
+	runScenario(t, func(_ *testing.T, s scenario) {
+		s.leader.kill(0)
+		s.waitForSuccessor(100*time.Millisecond, CauseConnectionClosed)
+	})
+}
+
+func TestIdleGroupKeepsItsLeaderAndNoticesSilence(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.requestInterval = 0
+		leaderTerm := s.leader.process.leaderTerm
+		s.requireNoElection(time.Minute)
+		require.True(t, s.leader.process.node.ticker.isLeaderIdle)
+		require.Same(t, leaderTerm, s.leader.process.node.leadership.leaderTerm)
+		s.isolate(s.leader, forever)
+		s.waitForSuccessor(800*time.Millisecond, CauseLeaderSilent)
+	})
+}
+
+func TestIsolatedLeaderPointsToItsFollowersWithinASecond(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.isolate(s.leader, forever)
+		request := s.leader.propose()
+		s.waitUntil(720*time.Millisecond, "the leader admits no request", func() bool { return !s.leader.isServing() })
+		s.waitUntil(320*time.Millisecond, "the open proposal has an outcome", func() bool { return request.outcome == Unknown })
+		require.Equal(t, []string{s.first.address, s.second.address}, s.leader.process.view.FallbackAddresses)
+		s.waitForSuccessor(0, CauseLeaderSilent)
+
+		s.healNetwork()
+		s.waitUntilIntact()
+		require.Empty(t, s.leader.process.view.FallbackAddresses)
+	})
+}
+
+func TestLeaderThatCannotReceiveIsReplaced(t *testing.T) {
+	runScenario(t, func(_ *testing.T, s scenario) {
+		s.blockTraffic(s.first, s.leader, forever)
+		s.blockTraffic(s.second, s.leader, forever)
+		s.waitForSuccessor(1200*time.Millisecond, CauseQuorumLost)
+	})
+}
+
+func TestLeaderDoesNotPointToExitedFollowers(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.first.kill(0)
+		s.second.kill(0)
+		request := s.leader.propose()
+		s.waitUntil(1100*time.Millisecond, "the leader steps down", func() bool { return s.findLeader() == nil })
+		require.Empty(t, s.leader.process.view.FallbackAddresses)
+		s.first.start()
+		s.waitUntil(time.Second, "the proposal commits", func() bool { return request.outcome == Committed })
+	})
+}
+
+func TestQuorumThatReturnsInTimeNeedsNoElection(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.pause(s.first, 750*time.Millisecond)
+		s.pause(s.second, 750*time.Millisecond)
+		request := s.leader.propose()
+		s.requireNoElection(5 * time.Second)
+		require.Equal(t, 1, s.counts["a quorum answers again"])
+		require.Equal(t, Committed, request.outcome)
+		require.True(t, s.leader.isServing())
+	})
+}
+
+func TestFaultOfOneFollowerInterruptsNoLeaderTerm(t *testing.T) {
+	for name, inject := range map[string]func(s scenario, duration time.Duration){
+		"pause":          func(s scenario, duration time.Duration) { s.pause(s.first, duration) },
+		"CPU starvation": func(s scenario, duration time.Duration) { s.starve(s.first, duration) },
+		"stalled disk":   func(s scenario, duration time.Duration) { s.first.diskStalledUntil = s.now + duration },
+		"stalled apply":  func(s scenario, duration time.Duration) { s.first.applyStalledUntil = s.now + duration },
+		"isolation":      func(s scenario, duration time.Duration) { s.isolate(s.first, duration) },
+		"blocked input":  func(s scenario, duration time.Duration) { s.blockTraffic(s.leader, s.first, duration) },
+		"blocked output": func(s scenario, duration time.Duration) { s.blockTraffic(s.first, s.leader, duration) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(t *testing.T, s scenario) {
+				leaderTerm := s.leader.process.leaderTerm
+				inject(s, 4*time.Second)
+				for range 60 {
+					request := s.leader.propose()
+					s.requireNoElection(TickInterval)
+					require.Equal(t, Committed, request.outcome)
+				}
+				require.Same(t, leaderTerm, s.leader.process.node.leadership.leaderTerm)
+			})
+		})
+	}
+}
+
+func TestImpairedLeaderHandsOver(t *testing.T) {
+	for cause, c := range map[Cause]struct {
+		timeout time.Duration
+		inject  func(s scenario)
+	}{
+		CauseSlowDisk:  {800 * time.Millisecond, func(s scenario) { s.leader.diskStalledUntil = s.now + 2*time.Second }},
+		CauseSlowApply: {3500 * time.Millisecond, func(s scenario) { s.leader.applyStalledUntil = s.now + 5*time.Second }},
+		CauseSlowCPU:   {2 * time.Second, func(s scenario) { s.starve(s.leader, 5*time.Second) }},
+		CauseDiskFull:  {500 * time.Millisecond, func(s scenario) { s.leader.isDiskFull = true }},
+		CauseShutdown: {100 * time.Millisecond, func(s scenario) {
+			s.leader.process.requestTransfer(TransferRequest{Cause: CauseShutdown}, func(err error) { require.NoError(s.t, err) })
+		}},
+	} {
+		t.Run(string(cause), func(t *testing.T) {
+			runScenario(t, func(_ *testing.T, s scenario) {
+				c.inject(s)
+				s.leader.propose()
+				s.waitForSuccessor(c.timeout, cause)
+			})
+		})
+	}
+}
+
+func TestLeadershipDoesNotCirculateAmongStarvedMembers(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		for range 100 {
+			s.starve(s.findLeader(), 280*time.Millisecond)
+			s.runFor(280 * time.Millisecond)
+			s.waitUntil(time.Second, "there is a leader", func() bool { return s.findLeader() != nil })
+		}
+		require.Len(t, s.leaders, 3)
+	})
+}
+
+func TestFailedTransferStartsANewLeaderTerm(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.requestInterval = 0
+		s.runFor(time.Second)
+		s.isolate(s.first, forever)
+		previous := s.leader.process.leaderTerm
+		var err error
+		s.leader.process.requestTransfer(TransferRequest{Address: s.first.address}, func(result error) { err = result })
+		s.waitUntil(550*time.Millisecond, "a new leader term begins", func() bool { return err != nil && s.leader.isServing() })
+		require.ErrorContains(t, err, "timed out")
+		require.NotSame(t, previous, s.leader.process.leaderTerm)
+		require.Equal(t, previous.Term, s.leader.process.leaderTerm.Term)
+	})
+}
+
+func TestConfirmationsOverlap(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.requestInterval = 0
+		s.runFor(time.Second)
+		p := s.leader.process
+		var confirmed, expected []int
+		for i := range 2 * maxReadRounds {
+			p.node.Confirm(p.leaderTerm, func(bool) { confirmed = append(confirmed, i) })
+			p.finishStep()
+			require.Len(t, p.leaderTerm.rounds, min(i+1, maxReadRounds))
+			expected = append(expected, i)
+		}
+		s.runFor(50 * time.Millisecond)
+		require.Equal(t, expected, confirmed)
+		require.True(t, s.leader.isServing())
+	})
+}
+
+// The next leader removes a retiring one, which may then never hear that its proposal was committed.
+func TestRetiringLeaderLearnsTheOutcomeOfItsProposals(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.requestInterval = time.Millisecond
+		s.addresses = []string{s.first.address, s.second.address, "d"}
+		s.leader.process.requestMembers()
+		s.waitUntil(5*time.Second, "the leader retires", func() bool { return s.findLeader() != nil && s.findLeader() != s.leader })
+		s.isolate(s.leader, forever)
+		require.False(t, s.leader.process.node.HasOpenProposals())
+		require.Equal(t, map[Cause]uint64{CauseRemoval: 1}, s.findLeader().process.node.GetStatus().ElectionCounts)
+		s.requestInterval = TickInterval
+	})
+}

@@ -1,0 +1,129 @@
+package core
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// View is the state that requests need without a step.
+type View struct {
+	// LeaderAddress is "" while the leader is unknown.
+	LeaderAddress string
+	Term          uint64
+	// FallbackAddresses is set from the step-down of a leader without a quorum until it learns of a leader.
+	// It lists voters that may have elected one, and is read-only.
+	FallbackAddresses []string
+	// IsQuorumDiskFull is set on a leader if too few voters have space.
+	IsQuorumDiskFull bool
+}
+
+// Role is the part that a replica plays in its group.
+type Role string
+
+// Roles. A recovering replica has no proof that its disk is current, and takes no part in Raft.
+const (
+	RoleRecovering Role = "recovering"
+	RoleLearner    Role = "learner"
+	RoleFollower   Role = "follower"
+	RoleCandidate  Role = "candidate"
+	RoleLeader     Role = "leader"
+)
+
+// Status describes a replica.
+type Status struct {
+	Role Role `json:"role"`
+	// Detail says what a replica without a leader is waiting for.
+	Detail       string         `json:"detail,omitempty"`
+	Leader       string         `json:"leader"`
+	Term         uint64         `json:"term"`
+	Members      []MemberStatus `json:"members"`
+	FirstIndex   uint64         `json:"first_index"`
+	LastIndex    uint64         `json:"last_index"`
+	CommitIndex  uint64         `json:"commit_index"`
+	AppliedIndex uint64         `json:"applied_index"`
+	LogBytes     int64          `json:"log_bytes"`
+	// SyncCount and SyncTime total the durable writes of entries and votes since the start.
+	SyncCount uint64        `json:"sync_count"`
+	SyncTime  time.Duration `json:"sync_time"`
+	// ElectionCounts counts the elections that this replica has won since the start.
+	ElectionCounts map[Cause]uint64 `json:"election_counts,omitempty"`
+	// IsDiskProven is false until a restarted replica is known to hold all that it has acknowledged.
+	IsDiskProven bool `json:"is_disk_proven"`
+	IsDiskFull   bool `json:"is_disk_full"`
+}
+
+// MemberStatus describes one member of the group. Only the leader knows MatchIndex and IsActive.
+type MemberStatus struct {
+	Address    string `json:"address"`
+	IsVoter    bool   `json:"is_voter"`
+	MatchIndex uint64 `json:"match_index"`
+	// IsActive is true if the member answered within the last second.
+	IsActive bool `json:"is_active"`
+}
+
+func (n *Node) findMemberAddress(id uint64) string {
+	if found := n.metadata.Membership.findMember(id); found != nil {
+		return found.Address
+	}
+	if c := n.findAccepted(id); c != nil {
+		return c.address
+	}
+	return ""
+}
+
+func (n *Node) publishView() {
+	view := View{n.findMemberAddress(n.softState.Lead), n.state.Term, n.election.fallbackAddresses, n.leadership.isQuorumDiskFull}
+	if view.LeaderAddress != n.view.LeaderAddress || view.Term != n.view.Term || view.IsQuorumDiskFull != n.view.IsQuorumDiskFull ||
+		!slices.Equal(view.FallbackAddresses, n.view.FallbackAddresses) {
+		n.view = view
+		n.host.PublishView(view)
+		n.host.AnnounceChange()
+	}
+}
+
+// GetStatus leaves LogBytes, SyncCount and SyncTime to the host.
+func (n *Node) GetStatus() Status {
+	base, _ := n.log.GetBounds()
+	status := Status{
+		Role: n.getRole(), Leader: n.view.LeaderAddress, Term: n.state.Term,
+		FirstIndex: base.Index + 1, LastIndex: n.last.Index, CommitIndex: n.state.Commit, AppliedIndex: n.applier.appliedIndex,
+		ElectionCounts: maps.Clone(n.electionCounts), IsDiskProven: n.isProven(), IsDiskFull: n.isDiskFull,
+	}
+	if status.Leader == "" {
+		status.Detail = n.recovery.detail
+	}
+	for _, m := range n.metadata.Membership.Members {
+		status.Members = append(status.Members, MemberStatus{m.Address, m.IsVoter, n.getMatchIndex(m.ID), n.isLeader() && n.isSelfOrActive(m.ID)})
+	}
+	return status
+}
+
+func (n *Node) getMatchIndex(memberID uint64) (matchIndex uint64) {
+	if n.isLeader() {
+		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if id == memberID {
+				matchIndex = progress.Match
+			}
+		})
+	}
+	return matchIndex
+}
+
+func (n *Node) getRole() Role {
+	switch {
+	case n.raft == nil:
+		return RoleRecovering
+	case n.isLeader():
+		return RoleLeader
+	case !n.metadata.Membership.isVoter(n.metadata.MemberID):
+		return RoleLearner
+	case n.softState.RaftState == raft.StateFollower:
+		return RoleFollower
+	default:
+		return RoleCandidate
+	}
+}

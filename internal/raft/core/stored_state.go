@@ -1,0 +1,141 @@
+package core
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/slotkv/slotkv/internal/raft/raftlog"
+)
+
+const metadataVersion = 1
+
+// ErrLogDiscontinuous means that the log does not continue the state machine, and must be replaced by an empty one.
+var ErrLogDiscontinuous = errors.New("the Raft log does not continue the state machine")
+
+// genesis is the base of a new group's log. No replica stores that entry, so one with an empty
+// log always starts from a snapshot, which also replaces whatever its state machine holds.
+var genesis = raftlog.Position{Term: 1, Index: 1}
+
+// DurableLog adds the methods of raftlog.Log that wait for I/O. Only functions that run outside of
+// any step receive one.
+type DurableLog interface {
+	Log
+	GetMetadata() []byte
+	GetFreshness() raftlog.Freshness
+	ListConfigurationEntries(index uint64) []*raftpb.Entry
+	Load(entries []*raftpb.Entry) ([]*raftpb.Entry, error)
+	Append(state raftlog.State, entries []*raftpb.Entry) error
+	SaveMetadata(metadata []byte) error
+	Reset(base raftlog.Position, state raftlog.State, metadata []byte) error
+	StartDurabilityMarker() error
+}
+
+// Machine is the part of replica.StateMachine that those functions use.
+type Machine interface {
+	GetAppliedIndex() uint64
+	Apply(index uint64, data []byte) any
+}
+
+// metadata is stored in the log, so no copy of the directory can separate the two.
+type metadata struct {
+	Version int    `json:"version"`
+	Group   string `json:"group"`
+	// MemberID is zero until the replica has bootstrapped or joined.
+	MemberID   uint64     `json:"member_id"`
+	Membership Membership `json:"membership"`
+	// SupersededBy, if not zero, is a later generation. The member ID must never be used again.
+	SupersededBy uint64 `json:"superseded_by,omitempty"`
+	// PendingSnapshot lets LoadStoredState finish a snapshot that the state machine restored before a crash.
+	PendingSnapshot *SnapshotDescriptor `json:"pending_snapshot,omitempty"`
+}
+
+func (m metadata) encode() []byte { return encodeJSON(m) }
+
+func (n *Node) makeMetadata(memberID uint64, current Membership) metadata {
+	return metadata{Version: metadataVersion, Group: n.config.Group, MemberID: memberID, Membership: current}
+}
+
+func decodeMetadata(encoded []byte, group string) (decoded metadata, err error) {
+	switch err := json.Unmarshal(encoded, &decoded); {
+	case err != nil:
+		return decoded, fmt.Errorf("decode the metadata: %w", err)
+	case decoded.Version != metadataVersion:
+		return decoded, fmt.Errorf("unsupported metadata version %d, expected %d", decoded.Version, metadataVersion)
+	case decoded.Group != group:
+		return decoded, fmt.Errorf("the directory belongs to group %q, not %q", decoded.Group, group)
+	}
+	return decoded, decoded.Membership.validate()
+}
+
+// StoredState is what a process finds on its disk.
+type StoredState struct {
+	// HasHistory keeps a replica that has lost its log from creating a new group. The caller sets it if
+	// it has evidence of an earlier log.
+	HasHistory bool
+
+	metadata     metadata
+	appliedIndex uint64
+	freshness    raftlog.Freshness
+}
+
+// LoadStoredState reads the state of a replica of group. Its error may be ErrLogDiscontinuous.
+func LoadStoredState(log DurableLog, machine Machine, group string) (StoredState, error) {
+	d := &disk{log: log, machine: machine}
+	err := d.loadMetadata(group)
+	return StoredState{machine.GetAppliedIndex() > genesis.Index, d.metadata, d.appliedIndex, log.GetFreshness()}, err
+}
+
+func (d *disk) loadMetadata(group string) (err error) {
+	encoded := d.log.GetMetadata()
+	if encoded == nil {
+		return nil
+	}
+	if d.metadata, err = decodeMetadata(encoded, group); err != nil {
+		return err
+	}
+	appliedIndex := d.machine.GetAppliedIndex()
+	base, last := d.log.GetBounds()
+	if pending := d.metadata.PendingSnapshot; pending != nil && pending.Position.Index == appliedIndex && appliedIndex >= base.Index {
+		// The durability marker must follow the reset, which discards the segment that it points to.
+		if d.log.GetFreshness() == raftlog.FreshnessProven {
+			err = d.log.StartDurabilityMarker()
+		}
+		if err = errors.Join(err, d.finishSnapshot()); err != nil {
+			return err
+		}
+		base, last = d.log.GetBounds()
+	}
+	if last.Index == 0 {
+		return nil
+	}
+	if appliedIndex > last.Index || appliedIndex < base.Index && base != genesis {
+		return fmt.Errorf("%w: base index %d, last index %d, applied index %d", ErrLogDiscontinuous, base.Index, last.Index, appliedIndex)
+	}
+	d.appliedIndex = appliedIndex
+	changes, err := readMembershipsAfter(d.log, d.metadata.Membership.Index)
+	for _, next := range changes {
+		if next.Index <= max(appliedIndex, d.log.GetState().Commit) {
+			d.metadata.Membership = next
+		}
+	}
+	return err
+}
+
+// readMembershipsAfter returns the memberships in the log after index, committed or not.
+func readMembershipsAfter(log DurableLog, index uint64) (memberships []Membership, err error) {
+	entries, err := log.Load(log.ListConfigurationEntries(index))
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		_, next, err := decodeMembershipEntry(entry)
+		if err != nil {
+			return nil, err
+		}
+		memberships = append(memberships, next)
+	}
+	return memberships, nil
+}

@@ -1,0 +1,160 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+const (
+	// transferTimeoutTicks keeps the write pause of a failed transfer under the 450 ms hold.
+	transferTimeoutTicks = 4
+	// A leader whose log write or apply takes this long hands over to a follower.
+	stalledWriteTicks = 5
+	stalledApplyTicks = 30
+	// So does one that ran starvedTickCount of its last 32 ticks a whole tick late.
+	starvedTickCount = 3
+	// The load itself may starve whichever member leads. So a member that has handed over for that
+	// reason is no candidate for another such transfer during cpuBackoffTicks.
+	cpuBackoffTicks = 6000
+)
+
+// cpuHistory records whether the process gets a processor in time.
+type cpuHistory struct {
+	// lateTicks has a bit for each of the last ticks.
+	lateTicks    uint32
+	backoffTicks int
+}
+
+func (h *cpuHistory) recordTick(lateness time.Duration) {
+	if h.lateTicks <<= 1; lateness >= TickInterval {
+		h.lateTicks |= 1
+	}
+	h.backoffTicks = max(h.backoffTicks-1, 0)
+}
+
+func (n *Node) isCPUContended() bool {
+	return n.ticker.cpu.lateTicks != 0 || n.ticker.cpu.backoffTicks > 0
+}
+
+func (n *Node) tickTransfer() {
+	l := &n.leadership
+	if l.transferee == 0 {
+		n.transferIfImpaired()
+		return
+	}
+	// Naming the leader itself aborts the transfer. Naming the transferee again repeats
+	// MsgTimeoutNow, which a follower ignores while it applies a membership change.
+	n.raft.TransferLeader(n.metadata.MemberID)
+	if l.transferTicks++; l.transferTicks < transferTimeoutTicks {
+		n.continueTransfer()
+		return
+	}
+	n.host.Log(slog.LevelWarn, "the leadership transfer timed out", "cause", l.transferCause)
+	l.transferee, l.isDraining = 0, false
+	n.host.RequestTask(TaskApply)
+	n.host.AnnounceChange()
+}
+
+// transferIfImpaired hands over to a follower that does not share this leader's impairment.
+func (n *Node) transferIfImpaired() {
+	switch {
+	case n.appender.writeTicks >= stalledWriteTicks:
+		// A follower that is no further than this log has an equally slow disk.
+		_, durable := n.log.GetBounds()
+		n.transferToBest(CauseSlowDisk, func(_ *Link, matchIndex uint64) bool { return matchIndex > durable.Index })
+	case n.applier.applyTicks >= stalledApplyTicks:
+		n.transferToBest(CauseSlowApply, func(*Link, uint64) bool { return true })
+	case n.isDiskFull && n.hasQuorumWithSpace():
+		n.transferToBest(CauseDiskFull, func(l *Link, _ uint64) bool { return !l.condition.isDiskFull })
+	case bits.OnesCount32(n.ticker.cpu.lateTicks) >= starvedTickCount:
+		if n.transferToBest(CauseSlowCPU, func(l *Link, _ uint64) bool { return !l.condition.isCPUContended && !l.condition.isDiskFull }) {
+			n.ticker.cpu = cpuHistory{backoffTicks: cpuBackoffTicks}
+		}
+	}
+}
+
+// transferToBest begins a transfer to a listed voter for which isEligible holds, and reports whether there is one.
+func (n *Node) transferToBest(cause Cause, isEligible func(l *Link, matchIndex uint64) bool) bool {
+	return n.beginTransfer(cause, func(l *Link, matchIndex uint64) bool {
+		return slices.Contains(n.metadata.Membership.Addresses, l.Peer.Address) && isEligible(l, matchIndex)
+	})
+}
+
+// beginTransfer chooses among the caught-up voters for which isEligible holds. It prefers free disk
+// space, and then the longest log.
+func (n *Node) beginTransfer(cause Cause, isEligible func(l *Link, matchIndex uint64) bool) (hasBegun bool) {
+	var best *Link
+	matchIndexes := n.listCaughtUpMembers()
+	for _, l := range n.network.links {
+		matchIndex := matchIndexes[l.Peer.ID]
+		if matchIndex == 0 || !n.metadata.Membership.isVoter(l.Peer.ID) || !isEligible(l, matchIndex) {
+			continue
+		}
+		if best == nil || best.condition.isDiskFull && !l.condition.isDiskFull ||
+			best.condition.isDiskFull == l.condition.isDiskFull && matchIndex > matchIndexes[best.Peer.ID] {
+			best = l
+		}
+	}
+	if best == nil {
+		return false
+	}
+	n.host.Log(slog.LevelInfo, "transferring leadership", "transferee", best.Peer.Address, "cause", cause)
+	n.endLeaderTerm()
+	l := &n.leadership
+	l.transferee, l.transferCause, l.transferTicks = best.Peer.ID, cause, 0
+	// The next leader removes this member, possibly before it has heard of any further commit.
+	// A proposal that is still open would then never learn its outcome.
+	l.isDraining = cause == CauseRemoval
+	n.continueTransfer()
+	return true
+}
+
+func (n *Node) continueTransfer() {
+	if l := &n.leadership; !l.isDraining || n.applier.appliedIndex >= n.last.Index {
+		l.isDraining = false
+		n.raft.TransferLeader(l.transferee)
+	}
+}
+
+// TransferRequest asks to hand leadership to the voter at Address, or to the best one if that is empty.
+type TransferRequest struct {
+	Address string
+	Cause   Cause
+
+	hasBegun bool
+}
+
+// PollTransfer advances request until the new leader is known. The leader term ends only once the
+// voter has caught up.
+func (n *Node) PollTransfer(request *TransferRequest) (isDone bool, err error) {
+	address, leaderAddress := request.Address, n.view.LeaderAddress
+	switch {
+	case request.hasBegun && !n.isLeader() && address != "" && leaderAddress != "" && leaderAddress != address:
+		return false, fmt.Errorf("%s became the leader instead of %s", leaderAddress, address)
+	case request.hasBegun && !n.isLeader():
+		return leaderAddress != "", nil
+	case request.hasBegun && n.leadership.transferee == 0:
+		return false, errors.New("the leadership transfer timed out")
+	case !n.isLeader():
+		return false, ErrNotLeader
+	case address == leaderAddress:
+		return true, nil
+	case n.leadership.transferee != 0:
+		return false, nil
+	}
+	if !slices.ContainsFunc(n.metadata.Membership.Members, func(m Member) bool {
+		return m.IsVoter && (m.Address == address || address == "" && n.isMemberActive(m.ID))
+	}) {
+		return false, fmt.Errorf("no voter can take over leadership: peerAddress is %q", address)
+	}
+	if address == "" {
+		request.hasBegun = n.transferToBest(request.Cause, func(*Link, uint64) bool { return true })
+	} else {
+		request.hasBegun = n.beginTransfer(request.Cause, func(l *Link, _ uint64) bool { return l.Peer.Address == address })
+	}
+	return false, nil
+}

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/slotkv/slotkv/internal/raft/core"
+	"github.com/slotkv/slotkv/internal/raft/raftlog"
+)
+
+func getDamagedDirectory(directory string) string { return filepath.Clean(directory) + ".damaged" }
+
+// openLog opens a log that continues the state machine, setting aside one that does not.
+func (r *Replica) openLog() (stored core.StoredState, err error) {
+	options := raftlog.Options{
+		Directory: r.config.Directory, FS: r.config.FS, Logger: r.logger, Owner: r.config.Endpoint.GetIdentity(),
+		MaxSegmentBytes:  min(max(r.config.CheckpointBytes/32, 16<<10), 32<<20),
+		MaxRecycledBytes: r.config.CheckpointBytes,
+	}
+	if r.log, err = raftlog.Open(options); err != nil {
+		return stored, err
+	}
+	damagedDirectory := getDamagedDirectory(r.config.Directory)
+	stored, err = core.LoadStoredState(r.log, r.config.StateMachine, r.config.Group)
+	if errors.Is(err, core.ErrLogDiscontinuous) {
+		r.logger.Error("the replica will be rebuilt from its peers", "error", err, "moved_to", damagedDirectory)
+		if err := errors.Join(r.log.Close(), setAside(r.config.FS, r.config.Directory)); err != nil {
+			return stored, err
+		}
+		return r.openLog()
+	}
+	if err != nil {
+		return stored, errors.Join(err, r.log.Close())
+	}
+	_, statErr := r.config.FS.Stat(damagedDirectory)
+	stored.HasHistory = stored.HasHistory || statErr == nil
+	return stored, nil
+}
+
+// SetAside moves the log of a closed replica, if there is one, next to its directory, replacing
+// the one moved before. The replica then rejoins by snapshot, and never creates a new group.
+func SetAside(directory string) error { return setAside(vfs.Default, directory) }
+
+func setAside(fileSystem vfs.FS, directory string) error {
+	if _, err := fileSystem.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := fileSystem.RemoveAll(getDamagedDirectory(directory)); err != nil {
+		return err
+	}
+	return fileSystem.Rename(directory, getDamagedDirectory(directory))
+}
