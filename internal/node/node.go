@@ -13,6 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server"
 )
@@ -91,6 +92,10 @@ func Run(ctx context.Context, config Config) error {
 		Logger:            config.Logger,
 	})
 	host.clientMemory = clients.GetClientMemory()
+	host.regulator.ReadLatencies = func() pacing.Histogram {
+		stats := clients.GetStats()
+		return pacing.NewHistogram(server.GetLatencyBound(0), stats.LatencyCounts[:])
+	}
 
 	// The agent outlives ctx, so that it reports the transfer of leadership.
 	running, stop := context.WithCancel(context.Background())
@@ -99,6 +104,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(p.servePeers)
 	go maintainTimerSlack(running, config.Logger)
 	go releaseIdleMemory(running)
+	go host.regulator.Run(running)
 	group.Go(func() error { return clients.Serve(clientListener) })
 	monitor := &nodeMonitor{host: host, clients: clients}
 	group.Go(func() error { return p.serveMonitoring(running, monitor, nil) })

@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/shard/warmup"
@@ -35,6 +36,7 @@ type shardHost struct {
 	scriptTimeLimit  time.Duration
 	view             *topology.View
 	controllers      *transport.Group
+	regulator        transfer.Regulator
 	// current is nil on a spare.
 	current atomic.Pointer[hostedShard]
 }
@@ -76,6 +78,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		Endpoint:     h.endpoint,
 		View:         h.view,
 		Controllers:  h.controllers,
+		AssignRate:   h.regulator.AssignRate,
 		InitialSlots: assignment.InitialSlots,
 		Directory:    h.getPath(stagingDirectory),
 		Logger:       logger,

@@ -143,7 +143,7 @@ func (s *Store) runCheckpoint(g *generation) {
 	s.checkpointCount.Add(1)
 	s.mutex.Lock()
 	for _, waiting := range g.snapshots {
-		waiting.setContents(nil, s.disk.pinVersion())
+		waiting.setDiskContents()
 	}
 	s.frozen = slices.Delete(s.frozen, 0, 1)
 	s.frozenCount.Add(-1)

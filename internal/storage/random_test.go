@@ -203,11 +203,23 @@ func (r *randomTest) importSlots() {
 
 // openSource returns a snapshot of an unrelated store.
 func (r *randomTest) openSource() (snapshot *Snapshot, state model, closeSource func()) {
-	source, err := Open(Options{Directory: "source", FS: vfs.NewMem()})
+	source, err := Open(Options{Directory: "source", FS: vfs.NewMem(), MemoryBudgetBytes: int64(r.IntN(2)) * 32 << 10})
 	require.NoError(r.t, err)
 	state = newModel()
-	for index := range uint64(2) {
+	for index := range uint64(2 + r.IntN(4)) {
 		require.NoError(r.t, source.Flush(r.t.Context()))
+		if r.IntN(3) == 0 {
+			// This leaves tables in the last level, which can be bases.
+			first := r.pickSlot()
+			require.NoError(r.t, source.disk.database.Compact(r.t.Context(), appendDiskKey(nil, first, nil), checkpointKey, false))
+		}
+		if r.IntN(6) == 0 {
+			// This leaves virtual tables, whose files still hold the slot.
+			id := modelSlots[r.IntN(3)]
+			require.NoError(r.t, source.disk.database.Excise(r.t.Context(), getDiskSpan(slot.Range{First: id, Last: id})))
+			source.ClearSlots(slot.NewSet(id))
+			state[id] = slotModel{}
+		}
 		effects := r.pickEffects(r.IntN(200))
 		source.Apply(effects)
 		source.FinishEntry(index + 1)
@@ -230,8 +242,8 @@ func (r *randomTest) importTables() {
 		next[id] = slotModel{}
 	}
 	r.applyEntry(next, func() { r.store.ClearSlots(slots) })
-	var start Cursor
-	for _, end := range append(source.SplitCursors(slots, start, int64(500+r.IntN(4000))), Cursor{Slot: slot.Count}) {
+	for part := range source.IterateParts(slots, Cursor{}, int64(500+r.IntN(4000))) {
+		start, end := part.Start, part.End
 		var effects Effects
 		for id := range slots.All() {
 			for key, value := range sourceState[id] {
@@ -241,18 +253,31 @@ func (r *randomTest) importTables() {
 				}
 			}
 		}
-		var table bytes.Buffer
-		summary, err := source.WriteTable(&table, slots, start, end)
+		var base, delta bytes.Buffer
+		_, err := part.WriteBase(&base)
 		require.NoError(r.t, err)
-		require.Len(r.t, slices.Collect(effects.IterateOperations()), int(summary.KeyCount))
-		next, start = next.clone(), end
+		summary, err := part.WriteDelta(&delta)
+		require.NoError(r.t, err)
+		if base.Len() == 0 {
+			require.Len(r.t, slices.Collect(effects.IterateOperations()), int(summary.KeyCount))
+		}
+		next = next.clone()
 		next.apply(effects)
-		if table.Len() == 0 || r.IntN(4) == 0 {
+		if base.Len()+delta.Len() == 0 || r.IntN(4) == 0 {
 			r.applyEntry(next, func() { r.store.Apply(effects) })
 		} else {
 			r.lastTableIndex = uint64(len(r.history))
-			path := r.stageTable(table.Bytes())
-			r.applyEntry(next, func() { r.store.IngestTable(path, slots) })
+			var paths []string
+			for _, table := range [][]byte{base.Bytes(), delta.Bytes()} {
+				if len(table) > 0 {
+					paths = append(paths, r.stageTable(table))
+				}
+			}
+			r.applyEntry(next, func() {
+				for _, path := range paths {
+					r.store.IngestTable(path, slots, nil)
+				}
+			})
 		}
 		r.proposed = next.clone()
 		switch r.IntN(6) {

@@ -18,9 +18,10 @@ type Snapshot struct {
 	slots       slot.Set
 	copiedBytes int64
 
-	ready  chan struct{} // closed once memory and disk are set
+	ready  chan struct{} // closed once memory, disk and tables are set
 	memory map[slot.ID]*sortedRun
 	disk   *diskVersion
+	tables []storedTable // those of disk
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -40,7 +41,7 @@ func (s *Store) TakeSnapshot(slots slot.Set) *Snapshot {
 		if newest := s.awaitFrozen(); newest != nil {
 			newest.snapshots = append(newest.snapshots, snapshot)
 		} else {
-			snapshot.setContents(nil, s.disk.pinVersion())
+			snapshot.setDiskContents()
 		}
 	}
 	return snapshot
@@ -76,8 +77,8 @@ func (s *Snapshot) startCopy() bool {
 		captured[i] = dirty.capture()
 	}
 	// A running checkpoint changes only keys that the captured layers hide.
-	disk := store.disk.pinVersion()
-	go func() { s.setContents(copyLayers(store.cache.arena, captured), disk) }()
+	disk, tables := store.disk.pinTables()
+	go func() { s.setContents(copyLayers(store.cache.arena, captured), disk, tables) }()
 	return true
 }
 
@@ -109,10 +110,16 @@ func copyLayers(a *arena, layers []capturedLayer) map[slot.ID]*sortedRun {
 	return runs
 }
 
-func (s *Snapshot) setContents(memory map[slot.ID]*sortedRun, disk *diskVersion) {
+// setDiskContents completes a snapshot whose whole state is on disk.
+func (s *Snapshot) setDiskContents() {
+	disk, tables := s.store.disk.pinTables()
+	s.setContents(nil, disk, tables)
+}
+
+func (s *Snapshot) setContents(memory map[slot.ID]*sortedRun, disk *diskVersion, tables []storedTable) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.memory, s.disk = memory, disk
+	s.memory, s.disk, s.tables = memory, disk, tables
 	if s.isClosed {
 		disk.close()
 	}

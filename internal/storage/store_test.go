@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -145,7 +146,7 @@ func TestSpaceOfClearedSlotsIsReclaimed(t *testing.T) {
 	}, testTimeout, 10*pollInterval)
 }
 
-func TestSplitCursorsDividesOneSlot(t *testing.T) {
+func TestPartsDivideOneSlot(t *testing.T) {
 	const keyCount, valueBytes, bytesPerPart = 8000, 1000, 1 << 20
 	store := openTestStore(t, vfs.NewMem(), 64<<20)
 	putNumberedKeys(store, 1, keyCount, valueBytes)
@@ -153,16 +154,17 @@ func TestSplitCursorsDividesOneSlot(t *testing.T) {
 	slots := slot.NewFullSet()
 	snapshot := store.TakeSnapshot(slots)
 	defer snapshot.Close()
-	var start Cursor
 	var totalCount int64
-	for _, end := range append(snapshot.SplitCursors(slots, start, bytesPerPart), Cursor{Slot: slot.Count}) {
+	<-snapshot.ready
+	// A table that starts before the cursor cannot be a base.
+	for part := range snapshot.IterateParts(slots, decodeDiskCursor(append(slices.Clone(snapshot.tables[0].Smallest.UserKey), 0)), bytesPerPart) {
 		var table bytes.Buffer
-		summary, err := snapshot.WriteTable(&table, slots, start, end)
+		summary, err := part.WriteDelta(&table)
 		require.NoError(t, err)
 		require.InDelta(t, bytesPerPart*3/4, table.Len(), bytesPerPart*0.6)
-		start, totalCount = end, totalCount+summary.KeyCount
+		totalCount += summary.KeyCount
 	}
-	require.EqualValues(t, keyCount, totalCount)
+	require.EqualValues(t, keyCount-1, totalCount)
 }
 
 // TestConcurrentTransfersConserveTheTotal runs transactions, apply, checkpoints,

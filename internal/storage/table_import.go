@@ -16,6 +16,8 @@ import (
 type tableImport struct {
 	path  string
 	slots slot.Set
+	// arrived is nil, or is closed once the file exists.
+	arrived <-chan struct{}
 	// cleared holds the slots whose pending ClearSlots the import has taken over
 	// from the active generation.
 	cleared slot.Set
@@ -24,16 +26,17 @@ type tableImport struct {
 	done        chan struct{}
 }
 
-// IngestTable adds the keys of the synced table at path, which
-// Snapshot.WriteTable wrote for a subset of slots, as part of the current entry.
-// It never waits for I/O; reads of slots wait until the table is ingested.
+// IngestTable adds the keys of the synced table at path, which a Part of a subset of
+// slots wrote, as part of the current entry. Unless arrived is nil, the file exists only
+// once that is closed. IngestTable never waits for I/O; reads of slots, and checkpoints,
+// wait until the table is ingested.
 //
-// Each of slots must have been cleared, and no write since may have touched the
-// table's key span. The file must exist until the durable index reaches the entry.
+// Each of slots must have been cleared, and no write since may have touched the table's key
+// span, except the base of the same Part. The file must exist until the durable index reaches the entry.
 // After a crash, the contents of slots are undefined until the entry is replayed.
-func (s *Store) IngestTable(path string, slots slot.Set) {
+func (s *Store) IngestTable(path string, slots slot.Set, arrived <-chan struct{}) {
 	s.openEntry()
-	queued := &tableImport{path: path, slots: slots, done: make(chan struct{})}
+	queued := &tableImport{path: path, slots: slots, arrived: arrived, done: make(chan struct{})}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, g := range s.frozen {
@@ -109,6 +112,9 @@ func (s *Store) runImports() {
 	for len(s.imports) > 0 {
 		next := s.imports[0]
 		s.mutex.Unlock()
+		if next.arrived != nil {
+			<-next.arrived
+		}
 		if next.predecessor != nil {
 			<-next.predecessor.durable
 			next.predecessor = nil

@@ -2,13 +2,32 @@
 
 package migration
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/slotkv/slotkv/internal/migration/driver"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+)
 
 func TestEveryFaultAtEveryStep(t *testing.T) {
 	for name, inject := range faults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runFaultCases(t, inject, steps)
+			runFaultCases(t, inject, steps, inlineKeyCount)
+		})
+	}
+}
+
+func TestEveryFaultWhileTablesAreStaged(t *testing.T) {
+	for name, inject := range faults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			selected := []step{{destinationShard, driver.StepAcknowledge, protocol.KindImportChunk, false}}
+			// The sender gives up a blocked chain and completes inline, which a cancel would race with.
+			if name != "cancel" {
+				selected = append(selected, step{destinationShard, driver.StepStage, protocol.KindImportChunk, false})
+			}
+			runFaultCases(t, inject, selected, stagedKeyCount)
 		})
 	}
 }

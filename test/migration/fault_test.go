@@ -19,6 +19,9 @@ import (
 // The faults hit migrations from shard 0 to shard 1.
 const sourceShard, destinationShard = 0, 1
 
+// A slot of inlineKeyCount keys travels in the destination's log, and one of stagedKeyCount as tables.
+const inlineKeyCount, stagedKeyCount = 1500, 6000
+
 // step is a failpoint of the leader of one shard.
 type step struct {
 	shard int
@@ -138,8 +141,8 @@ func (c *faultCase) cancelMigration() {
 }
 
 // runFaultCases injects the fault at each step, and expects the migration to resume and succeed.
-func runFaultCases(t *testing.T, inject fault, selected []step) {
-	const keyCount, valueBytes = 1500, 1024
+func runFaultCases(t *testing.T, inject fault, selected []step, keyCount int) {
+	const valueBytes = 1024
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, UsesProxies: true})
 	for index, step := range selected {
 		isPassed := t.Run(fmt.Sprintf("%s:%s", step.name, step.kind), func(t *testing.T) {
@@ -168,5 +171,5 @@ func runFaultCases(t *testing.T, inject fault, selected []step) {
 // TestBothLeadersDieAroundHandoff is the part of the fault matrix that runs by default.
 func TestBothLeadersDieAroundHandoff(t *testing.T) {
 	t.Parallel()
-	runFaultCases(t, faults["kill both"], []step{steps[2], steps[6], steps[7]})
+	runFaultCases(t, faults["kill both"], []step{steps[2], steps[6], steps[7]}, inlineKeyCount)
 }

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"time"
 
 	"github.com/slotkv/slotkv/internal/migration/failpoint"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -31,10 +31,10 @@ type importSession struct {
 }
 
 type importResult struct {
-	kind protocol.Kind
-	ack  protocol.Ack
-	// transferredBytes is the size of the payload, or of the table that it names.
-	transferredBytes int
+	kind     protocol.Kind
+	ack      protocol.Ack
+	epoch    api.Epoch
+	isStaged bool
 }
 
 func (m *Mover) serveImportStream(connection net.Conn, sender string) {
@@ -42,7 +42,8 @@ func (m *Mover) serveImportStream(connection net.Conn, sender string) {
 		mover: m, leader: m.shard.GetLeader(), stream: newStream(connection),
 		credits: make(chan struct{}, maxUnacknowledgedEntries), results: make(chan importResult, maxUnacknowledgedEntries),
 	}
-	hello := m.newHandshake(session.leader != nil)
+	hello := handshake{IsLeader: session.leader != nil, RefusesStageStreams: true}
+	hello.Leader, hello.Term = m.shard.GetReplica().GetLeader()
 	if session.stream.writeJSON(hello) != nil || !hello.IsLeader {
 		return
 	}
@@ -56,19 +57,6 @@ func (m *Mover) serveImportStream(connection net.Conn, sender string) {
 	if err := session.receiveEntries(ctx); ctx.Err() == nil && !errors.Is(err, io.EOF) {
 		m.config.Logger.Info("import stream ended", "sender", sender, "error", err)
 	}
-}
-
-func (m *Mover) newHandshake(isLeader bool) handshake {
-	status := m.shard.GetReplica().GetStatus()
-	hello := handshake{IsLeader: isLeader, Leader: status.Leader, Term: status.Term}
-	for _, member := range status.Members {
-		if member.Address != m.config.Endpoint.GetAddress() {
-			hello.Replicas = append(hello.Replicas, member.Address)
-			hello.HasInactiveReplica = hello.HasInactiveReplica || !member.IsActive
-		}
-	}
-	hello.Replicas = append(hello.Replicas, m.config.Endpoint.GetAddress())
-	return hello
 }
 
 func (s *importSession) receiveEntries(ctx context.Context) (err error) {
@@ -103,60 +91,58 @@ func (s *importSession) handleEntry(ctx context.Context, entry *protocol.Entry, 
 		s.results <- importResult{kind: entry.Kind, ack: protocol.Ack{Rejection: err.Error()}}
 		return nil
 	}
-	transferredBytes := 0
 	switch entry.Kind {
 	case protocol.KindBeginImport:
 		// The source probes only with nothing in flight, so this answer keeps the order.
 		if ack := s.mover.describeImport(entry); ack.IsImporting {
-			s.results <- importResult{kind: entry.Kind, ack: ack}
+			s.results <- importResult{kind: entry.Kind, ack: ack, epoch: entry.Epoch}
 			return nil
 		}
 	case protocol.KindImportChunk, protocol.KindImportChanges:
-		var err error
-		if transferredBytes, err = s.admitPayload(ctx, entry); err != nil {
+		if err := s.admitPayload(ctx, entry); err != nil {
 			return err
 		}
 	case protocol.KindActivate, protocol.KindDiscard:
 	default:
 		return fmt.Errorf("an import stream does not carry %s entries", entry.Kind)
 	}
-	kind := entry.Kind
+	committed := importResult{kind: entry.Kind, epoch: entry.Epoch, isStaged: entry.IsStaged}
 	s.leader.Propose(proposal, func(outcome replica.Outcome, result any) {
 		// Any other outcome ends the leader term, and with it the stream.
 		if outcome == replica.Committed {
-			s.results <- importResult{kind, result.(protocol.Ack), transferredBytes}
+			committed.ack = result.(protocol.Ack)
+			s.results <- committed
 		}
 	})
 	return nil
 }
 
-// admitPayload checks the payload of entry and waits until the destination can take it. It returns
-// the size of the payload, or of the table that it names.
-func (s *importSession) admitPayload(ctx context.Context, entry *protocol.Entry) (transferredBytes int, err error) {
+// admitPayload checks the payload of entry and waits until the destination can take it.
+func (s *importSession) admitPayload(ctx context.Context, entry *protocol.Entry) error {
 	if entry.IsStaged {
-		table, err := decodeStagedTable(entry)
-		if err == nil {
-			err = s.mover.checkTableIsStaged(table)
+		part, err := decodeStagedPart(entry)
+		for _, table := range part.Tables {
+			err = errors.Join(err, s.mover.checkTableIsStaged(part.importID, table))
 		}
 		if err != nil {
-			return 0, err
+			return err
 		}
-		return int(table.FileBytes), s.mover.importLimiter.waitForPayload(ctx, protocol.Payload{OperationCount: table.KeyCount, ByteCount: table.ByteCount})
+		return s.mover.importLimiter.waitForPayload(ctx, protocol.Payload{OperationCount: part.KeyCount, ByteCount: part.ByteCount})
 	}
 	payload, err := measurePayload(entry)
 	switch {
 	case err != nil:
 	case entry.Kind == protocol.KindImportChanges && entry.IsLast:
-		return len(entry.Payload), nil // Clients are waiting for the drain.
+		return nil // Clients are waiting for the drain.
 	case entry.Kind == protocol.KindImportChanges:
 		// Reads wait for tables that are still being ingested, so the cutover must follow those.
 		err = s.mover.shard.Store().WaitForTables(ctx)
 		s.warming.start(ctx, s.mover, entry.Epoch)
 	}
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return len(entry.Payload), s.mover.importLimiter.waitForPayload(ctx, payload)
+	return s.mover.importLimiter.waitForPayload(ctx, payload)
 }
 
 func (s *importSession) sendAcks(ctx context.Context) {
@@ -168,11 +154,10 @@ func (s *importSession) sendAcks(ctx context.Context) {
 				// The answer to a probe acknowledges the last chunk too, on another connection.
 				failpoint.RunHook(StepAcknowledge, string(protocol.KindImportChunk))
 			}
-			ack := pacedAck{Ack: result.ack}
+			ack := routedAck{Ack: result.ack}
 			ack.IsWarming = s.warming.isRunning.Load()
-			if result.kind == protocol.KindImportChunk {
-				pace := s.mover.pacer.updatePace(time.Now(), s.leader.CommitStats(), result.transferredBytes)
-				ack.BytesPerSecond = pace / float64(max(1, s.mover.countSnapshotImports()))
+			if result.kind == protocol.KindBeginImport || result.isStaged {
+				ack.Leader, ack.Followers, ack.StagedBytes = s.mover.config.Endpoint.GetAddress(), s.mover.listFollowers(), s.mover.getStagedBytes(result.epoch)
 			}
 			if s.stream.writeJSON(ack) != nil {
 				return
@@ -188,10 +173,4 @@ func (m *Mover) describeImport(entry *protocol.Entry) protocol.Ack {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.state.DescribeImport(entry.Epoch)
-}
-
-func (m *Mover) countSnapshotImports() int {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.state.CountSnapshotImports()
 }

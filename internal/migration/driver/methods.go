@@ -20,8 +20,8 @@ func (m *Mover) handleMethods() {
 	getExportOutcome.Handle(endpoint, m.serveExportOutcome)
 	endpoint.HandleStream(formatImportStreamName(m.shard.ID()), m.serveImportStream)
 	endpoint.HandleStream(formatRelayStreamName(m.shard.ID()), m.serveRelayStream)
-	endpoint.HandleStream(formatStageStreamName(m.shard.ID()), m.serveStageStream)
-	endpoint.HandleStream(formatFetchStreamName(m.shard.ID()), m.serveFetchStream)
+	requestRate.Handle(endpoint, m.serveRequestRate)
+	resendTable.Handle(endpoint, m.serveResendTable)
 }
 
 func (m *Mover) unhandleMethods() {
@@ -34,8 +34,8 @@ func (m *Mover) unhandleMethods() {
 	getExportOutcome.Unhandle(endpoint)
 	endpoint.HandleStream(formatImportStreamName(m.shard.ID()), nil)
 	endpoint.HandleStream(formatRelayStreamName(m.shard.ID()), nil)
-	endpoint.HandleStream(formatStageStreamName(m.shard.ID()), nil)
-	endpoint.HandleStream(formatFetchStreamName(m.shard.ID()), nil)
+	requestRate.Unhandle(endpoint)
+	resendTable.Unhandle(endpoint)
 }
 
 // checkShard makes a caller with an outdated list of replicas try the next one.

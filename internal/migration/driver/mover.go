@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -28,6 +30,8 @@ const (
 	StepPropose = "propose"
 	// StepSend precedes a message to the destination.
 	StepSend = "send"
+	// StepStage precedes the receipt of a table by any replica; its subject is protocol.KindImportChunk.
+	StepStage = "stage"
 	// StepReceive precedes the proposal of a message at the destination.
 	StepReceive = "receive"
 	// StepAcknowledge follows the commit of a message at the destination.
@@ -44,13 +48,15 @@ type Config struct {
 	Endpoint    *transport.Endpoint
 	View        *topology.View
 	Controllers *transport.Group
+	// AssignRate paces the transfers that affect this node's clients.
+	AssignRate transfer.RateSource
 	// InitialSlots are granted by the first leader of a new shard.
 	InitialSlots slot.Set
 	// Directory holds staged snapshot files.
 	Directory string
 	Logger    *slog.Logger
-	// OnFatal stops the process and does not return. It is called when an entry cannot be applied
-	// because this replica lacks its staged table.
+	// OnFatal stops the process and does not return. It is called when this replica cannot obtain the
+	// staged table of a committed entry.
 	OnFatal func(error)
 }
 
@@ -65,12 +71,19 @@ type Mover struct {
 	tasks         sync.WaitGroup
 	retainedIndex atomic.Uint64
 	importLimiter *importLimiter
-	pacer         pacer
 	space         importSpace
 	inquiries     singleflight.Group
 	sweepSignal   chan struct{}
 
 	requestWatches requestWatches
+	tables         *transfer.Service[tableHeader]
+	// stagedBytes maps the epoch of each import directory to an *atomic.Uint64.
+	stagedBytes sync.Map
+	// missingTableCount counts the tables that are being fetched, or wait for one of fetchTokens.
+	missingTableCount atomic.Int32
+	fetchTokens       chan struct{}
+	// resentAt is when a peer last fetched a table, or nil.
+	resentAt atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	state *protocol.State
@@ -90,11 +103,13 @@ type Mover struct {
 func New(config Config) *Mover {
 	m := &Mover{
 		config: config, shard: config.Shard, importLimiter: newImportLimiter(), sweepSignal: make(chan struct{}, 1),
+		fetchTokens: make(chan struct{}, maxParallelFetches),
 		importEnded: map[api.Epoch]chan struct{}{}, peerGroups: map[api.ShardID]*transport.Group{},
 	}
 	m.state = protocol.NewState(&stateStore{mover: m})
 	m.lifetime, m.cancel = context.WithCancel(context.Background())
 	m.requestWatches.latencies, m.requestWatches.watches = m.shard.GetRequestLatencies(), map[api.Epoch]*requestWatch{}
+	m.tables = transfer.NewService(config.Endpoint, "import", m.acceptTable)
 	m.handleMethods()
 	m.handleSpaceMethods()
 	m.startTask(m.runStagingSweeps)
@@ -102,7 +117,7 @@ func New(config Config) *Mover {
 	return m
 }
 
-// Interrupt cancels all work, so that an apply that waits for a peer cannot keep the shard open.
+// Interrupt cancels all work, so that a fetch from a peer cannot keep the shard open.
 func (m *Mover) Interrupt() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -115,6 +130,7 @@ func (m *Mover) Close() {
 	m.unhandleSpaceMethods()
 	m.Interrupt()
 	m.tasks.Wait()
+	m.tables.Close()
 }
 
 // startTask runs task on a goroutine that Close waits for, unless Close has begun.

@@ -3,7 +3,6 @@ package driver
 import (
 	"bytes"
 	"fmt"
-	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
@@ -43,9 +42,6 @@ func (m *Mover) ApplyOwnershipEntry(index uint64, payload []byte) any {
 	if err != nil {
 		panic(fmt.Errorf("apply index %d: %w", index, err))
 	}
-	if entry.IsStaged {
-		m.ensureTableIsStaged(entry)
-	}
 	if entry.Kind == protocol.KindDiscard && m.isSpaceLow() {
 		m.shard.GetReplica().DiscardLog(index) // The log and the dirty records still hold the import.
 	}
@@ -68,9 +64,6 @@ func (m *Mover) ApplyOwnershipEntry(index uint64, payload []byte) any {
 
 // ObserveEffects implements shard.OwnershipMachine.
 func (m *Mover) ObserveEffects(index uint64, effects storage.Effects) {
-	if leader := m.shard.GetLeader(); leader != nil && m.countSnapshotImports() == 0 {
-		m.pacer.observeEntry(time.Now, leader.CommitStats)
-	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state.RecordEffects(index, func(spec *api.MigrationSpec) (writeCount, byteCount uint64) {

@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -65,16 +64,6 @@ func reserveBurst(limiter *rate.Limiter, remaining *int) time.Duration {
 	}
 	*remaining -= count
 	return reservation.Delay()
-}
-
-// waitForTokens waits until limiter admits count tokens, which may exceed its burst.
-func waitForTokens(ctx context.Context, limiter *rate.Limiter, count int) (err error) {
-	for count > 0 && err == nil {
-		if delay := reserveBurst(limiter, &count); delay > 0 {
-			err = clock.Sleep(ctx, delay)
-		}
-	}
-	return cmp.Or(err, context.Cause(ctx))
 }
 
 // writeThrottle implements shard.Throttle.

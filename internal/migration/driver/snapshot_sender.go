@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
 const (
-	// maxSenderLag is how many entries a follower may lack and still send a snapshot.
-	maxSenderLag = 1000
 	// A follower learns of the commit of BeginExport shortly after the leader.
 	exportRecordTimeout      = time.Second
 	exportRecordPollInterval = 2 * time.Millisecond
@@ -21,20 +21,41 @@ const (
 // sendSnapshot makes a replica of the source transfer the snapshot. It ends with its caller.
 const sendSnapshot = transport.Method[exportRequest, api.Empty]("export.snapshot")
 
-// transferFromChosenReplica prefers a follower as the sender of a large snapshot, because the leader
-// serves the clients. Successive attempts and migrations rotate over the replicas.
-func (m *Mover) transferFromChosenReplica(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64, attempt int) error {
-	var followers []string
+// requestRate asks the leader of a shard for the rate of a transfer that affects its clients.
+const requestRate = transport.Method[transfer.RateRequest, float64]("transfer.rate")
+
+func (m *Mover) serveRequestRate(ctx context.Context, request transfer.RateRequest) (float64, error) {
+	if _, err := m.getLeader(); err != nil {
+		return 0, err
+	}
+	return m.config.AssignRate(ctx, request)
+}
+
+func (m *Mover) newRateSource(id api.ShardID, recordedPeers []string) transfer.RateSource {
+	group := m.getPeerGroup(id, recordedPeers)
+	return func(ctx context.Context, request transfer.RateRequest) (float64, error) {
+		return requestRate.CallLeader(ctx, group, request)
+	}
+}
+
+// listFollowers describes the other replicas. Only a leader knows their activity and lag.
+func (m *Mover) listFollowers() (followers []protocol.Follower) {
 	status := m.shard.GetReplica().GetStatus()
 	for _, member := range status.Members {
-		if member.Address != m.config.Endpoint.GetAddress() && member.IsActive && member.MatchIndex+maxSenderLag >= status.CommitIndex {
-			followers = append(followers, member.Address)
+		if member.Address != m.config.Endpoint.GetAddress() {
+			followers = append(followers, protocol.Follower{
+				Address: member.Address, IsVoter: member.IsVoter, IsActive: member.IsActive, Lag: status.CommitIndex - min(status.CommitIndex, member.MatchIndex),
+			})
 		}
 	}
-	if attempt %= len(followers) + 1; attempt == len(followers) || estimatedBytes < minStagedBytes {
+	return followers
+}
+
+func (m *Mover) transferFromChosenReplica(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64, attempt int) error {
+	follower := protocol.ChooseSender(m.listFollowers(), spec.ID, attempt, estimatedBytes)
+	if follower == "" {
 		return m.transferSnapshot(ctx, spec, estimatedBytes)
 	}
-	follower := followers[(int(spec.ID%api.Epoch(len(followers)))+attempt)%len(followers)]
 	if _, err := sendSnapshot.Call(ctx, m.config.Endpoint, follower, exportRequest{spec.Source, spec.ID}); err != nil {
 		return fmt.Errorf("send the snapshot from %s: %w", follower, err)
 	}

@@ -4,115 +4,100 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
+	"io"
 	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
-const (
-	// minStagedBytes is the size below which a table's syncs and its ingestion cost more than they save.
-	minStagedBytes = 4 << 20
-	// A small snapshot has a low pace, so it travels in small blocks, which delay a
-	// commit less, and stays in the page cache. Both would slow a large one down.
-	maxSmallSnapshotBytes = 128 << 20
-	smallBlockBytes       = 64 << 10
-	// partBytes is the compressed size of the parts of a snapshot, of which a table holds a few.
-	partBytes = 8 << 20
-	// stageTimeout gives up staging before the Exporter replaces the whole transfer.
-	stageTimeout = 3 * time.Second
-)
+// maxCachedSnapshotBytes is the size up to which the destination's leader keeps a snapshot in the page cache.
+const maxCachedSnapshotBytes = 128 << 20
 
-var errImportLimited = errors.New("the import limit is too low for staged tables")
-
-type stageResult struct {
-	chunk  protocol.Chunk
-	timing tableTiming
-	err    error
+// stagingResult is the outcome of one part.
+type stagingResult struct {
+	chain []string
+	chunk protocol.Chunk
+	err   error
 }
 
-// sendTables sends the rest of the snapshot as staged tables, several at a time, and proposes them
-// in order. After an error the transfer can continue inline.
-func (t *snapshotTransfer) sendTables(ctx context.Context) error {
+// sendParts stages the rest of the snapshot, several parts at a time, and proposes them in order. It
+// returns nil also when the route has changed, and the caller then continues at the key cursor.
+func (t *snapshotTransfer) sendParts(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
 	defer func() {
 		cancel()
 		workers.Wait() // None may outlive the snapshot.
 	}()
-	start := decodeCursor(t.sent.KeyCursor)
-	firstPartBytes := protocol.ChooseEntryBytes(t.limit, partBytes)
-	if firstPartBytes < minStagedBytes {
-		return errImportLimited
+	var results []chan stagingResult
+	// proposeParts reports whether all parts but the last maxInFlight were proposed.
+	proposeParts := func(maxInFlight int) (isProposed bool, err error) {
+		for ; len(results) > maxInFlight && err == nil; results = results[1:] {
+			oldest := <-results[0]
+			if oldest.err != nil {
+				t.reportStagingFailure(ctx, oldest)
+				return false, context.Cause(ctx)
+			}
+			if _, err = t.awaitAcks(0); err == nil {
+				err = t.sendEntry(t.sent.AddChunk(oldest.chunk))
+			}
+		}
+		return err == nil, err
 	}
-	boundaries := append(t.snapshot.SplitCursors(t.spec.Slots, start, int64(firstPartBytes)), storage.Cursor{Slot: slot.Count})
-	var results []chan stageResult
-	for shape := (stagingShape{partCount: 1, parallelism: 1}); !t.sent.IsSnapshotComplete; {
-		allowedBytes := protocol.ChooseEntryBytes(t.limit, maxPartsPerTable*partBytes)
-		if allowedBytes < minStagedBytes {
-			return errImportLimited
-		}
-		for len(boundaries) > 0 && len(results) < shape.parallelism {
-			partCount := min(shape.partCount, max(allowedBytes/partBytes, 1), len(boundaries))
-			first, end, result := start, boundaries[partCount-1], make(chan stageResult, 1)
-			start, boundaries, results = end, boundaries[partCount:], append(results, result)
-			workers.Go(func() { result <- t.stageTable(ctx, first, end) })
-		}
-		// The acknowledgement of the previous table carries the pace.
-		if _, err := t.awaitAcks(0); err != nil {
+	for part := range t.snapshot.IterateParts(t.spec.Slots, decodeCursor(t.sent.KeyCursor), int64(protocol.ChoosePartBytes(t.route.Limit))) {
+		if isProposed, err := proposeParts(protocol.ChoosePartsInFlight(t.flow.GetRate()) - 1); !isProposed {
 			return err
 		}
-		oldest := <-results[0]
-		if results = results[1:]; oldest.err != nil {
-			return oldest.err
+		chain, result := t.route.ChooseChain(time.Now()), make(chan stagingResult, 1)
+		if chain == nil {
+			break
 		}
-		if err := t.sendEntry(t.sent.AddChunk(oldest.chunk)); err != nil {
-			return err
-		}
-		shape.adjust(oldest.timing)
+		results = append(results, result)
+		workers.Go(func() {
+			chunk, err := t.stagePart(ctx, part, chain)
+			result <- stagingResult{chain, chunk, err}
+		})
 	}
-	return nil
+	_, err := proposeParts(0)
+	return err
 }
 
-// stageTable makes the keys in [start, end) durable on every replica of the destination.
-func (t *snapshotTransfer) stageTable(ctx context.Context, start, end storage.Cursor) stageResult {
-	ctx, cancel := context.WithTimeout(ctx, stageTimeout)
-	defer cancel()
-	startedAt, idleDuration := time.Now(), time.Duration(0)
-	chunk := protocol.Chunk{Snapshot: t.position, NextKey: encodeCursor(end), IsLast: end.Slot == slot.Count}
-	firstSlot, _ := t.spec.Slots.FindNext(0)
-	table := stagedTable{tableID: tableID{Epoch: t.spec.ID, FirstSlot: firstSlot, Name: rand.Text()}}
-	isSmall, blockBytes := t.estimatedBytes <= maxSmallSnapshotBytes, maxBlockBytes
-	if isSmall {
-		blockBytes = smallBlockBytes
+func (t *snapshotTransfer) reportStagingFailure(ctx context.Context, failed stagingResult) {
+	var unreachable string
+	if failure, isLinkError := errors.AsType[*transfer.LinkError](failed.err); isLinkError {
+		unreachable = failure.Address
 	}
-	chain, err := t.mover.dialStageChain(ctx, t.spec.Destination, stageRequest{
-		Table: table.tableID, Successors: t.stream.handshake.Replicas, IsCacheable: isSmall,
-	})
-	if err != nil {
-		return stageResult{err: err}
+	if t.route.HandleFailure(time.Now(), failed.chain, unreachable); ctx.Err() == nil {
+		t.mover.config.Logger.Info("cannot stage a table", "migration", t.spec.ID, "error", failed.err, "next_chain", t.route.ChooseChain(time.Now()))
 	}
-	sender := newTableSender(chain, blockBytes, func(byteCount int) error {
-		defer func(since time.Time) { idleDuration += time.Since(since) }(time.Now())
-		return waitForTokens(ctx, t.pace, byteCount)
-	})
-	defer sender.release()
-	summary, err := t.snapshot.WriteTable(sender, t.spec.Slots, start, end)
-	if err == nil {
-		table.fileDigest, err = sender.finish()
+}
+
+// stagePart makes the tables of part durable on chain.
+func (t *snapshotTransfer) stagePart(ctx context.Context, part storage.Part, chain []string) (chunk protocol.Chunk, err error) {
+	chunk = protocol.Chunk{Snapshot: t.position, NextKey: encodeCursor(part.End), IsLast: part.End.Slot == slot.Count}
+	staged := stagedPart{importID: importID{Epoch: t.spec.ID}}
+	staged.FirstSlot, _ = t.spec.Slots.FindNext(0)
+	for _, writeTable := range []func(io.Writer) (storage.TableSummary, error){part.WriteBase, part.WriteDelta} {
+		table := stagedTable{Name: rand.Text()}
+		header := tableHeader{importID: staged.importID, Name: table.Name, Destination: t.spec.Destination, IsCacheable: t.route.EstimatedBytes <= maxCachedSnapshotBytes}
+		if table.Digest, err = t.mover.tables.Send(ctx, t.flow, chain, header, func(writer io.Writer) error {
+			summary, err := writeTable(writer)
+			staged.KeyCount += uint64(summary.KeyCount)
+			staged.ByteCount += uint64(summary.ByteCount)
+			return err
+		}); err != nil {
+			return chunk, err
+		}
+		if table.FileBytes > 0 {
+			staged.Tables = append(staged.Tables, table)
+		}
 	}
-	if err == nil {
-		err = chain.readTableReply()
+	if chunk.IsStaged = len(staged.Tables) > 0; chunk.IsStaged {
+		chunk.Payload, err = staged.encodePayload()
 	}
-	if err != nil {
-		return stageResult{err: fmt.Errorf("stage a table: %w", err)}
-	}
-	if summary.KeyCount > 0 {
-		table.KeyCount, table.ByteCount, chunk.IsStaged = uint64(summary.KeyCount), uint64(summary.ByteCount), true
-		chunk.Payload, err = table.encodePayload()
-	}
-	return stageResult{chunk, tableTiming{time.Since(startedAt), idleDuration}, err}
+	return chunk, err
 }

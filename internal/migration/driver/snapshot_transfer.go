@@ -7,24 +7,12 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/storage"
 )
-
-// An inline chunk shares the destination's log with client writes, which queue behind it. Its size
-// and the chunks in flight therefore grow with the pace, from one of minChunkBytes at minPace.
-const (
-	minChunkBytes     = 32 << 10
-	maxChunkBytes     = 256 << 10
-	maxChunksInFlight = 3
-)
-
-// minSnapshotDuration caps the pace above minPace: a burst would save a small migration little time.
-const minSnapshotDuration = 500 * time.Millisecond
 
 // snapshotTransfer sends one snapshot of the moving slots, from the destination's key cursor on.
 type snapshotTransfer struct {
@@ -33,21 +21,22 @@ type snapshotTransfer struct {
 	stream   *stream
 	snapshot *storage.Snapshot
 	position protocol.Position
-	// estimatedBytes is the stored size of the moving slots.
-	estimatedBytes int64
 	// sent is the destination's progress once the chunks in flight have applied.
 	sent          protocol.Progress
 	inFlightCount int
-	limit         api.ImportLimit
-	// pace admits the bytes of chunks and tables at the rate that the destination has chosen.
-	pace   *rate.Limiter
-	buffer storage.Effects
+	route         protocol.SnapshotRoute
+	flow          *transfer.Flow
+	buffer        storage.Effects
 }
 
 // transferSnapshot uses its own connection, so that no control message queues behind a chunk.
 func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64) (err error) {
-	t := &snapshotTransfer{mover: m, spec: spec, estimatedBytes: estimatedBytes, pace: rate.NewLimiter(minPace, 2*maxBlockBytes)}
-	t.pace.AllowN(time.Now(), t.pace.Burst())
+	t := &snapshotTransfer{mover: m, spec: spec, route: protocol.SnapshotRoute{EstimatedBytes: estimatedBytes}}
+	var sources []transfer.RateSource
+	maxRate, isPaced := protocol.ChooseMaxRate(estimatedBytes)
+	if isPaced {
+		sources = append(sources, m.newRateSource(spec.Source, spec.SourcePeers), m.newRateSource(spec.Destination, spec.DestinationPeers))
+	}
 	if t.stream, err = m.dialImportStream(ctx, spec); err != nil {
 		return err
 	}
@@ -62,30 +51,28 @@ func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, e
 	if t.position, err = protocol.ReadSnapshotPosition(spec.ID, t.snapshot.GetIndex(), t.readRecord); err != nil {
 		return err
 	}
-	// A table must reach every replica, whereas an inline chunk needs only a quorum.
-	mayStage := !t.stream.handshake.HasInactiveReplica && t.estimatedBytes >= minStagedBytes
-	for !t.sent.IsSnapshotComplete {
+	t.flow = transfer.StartFlow(ctx, maxRate, sources...)
+	for !t.sent.IsSnapshotComplete && err == nil {
 		// An abbreviated cursor may repeat keys, which a table must not.
-		if cursor := decodeCursor(t.sent.KeyCursor); mayStage && cursor.Slot != storage.ScriptSlot && !cursor.IsAbbreviated() {
-			mayStage = false
-			if err := t.sendTables(ctx); err != nil && ctx.Err() == nil {
-				m.config.Logger.Info("continuing the snapshot inside the destination's log", "migration", spec.ID, "cause", err)
-			}
-		} else if err := t.sendInlineChunk(ctx); err != nil {
-			return err
+		if cursor := decodeCursor(t.sent.KeyCursor); cursor.Slot != storage.ScriptSlot && !cursor.IsAbbreviated() && t.route.ChooseChain(time.Now()) != nil {
+			err = t.sendParts(ctx)
+		} else {
+			err = t.sendInlineChunk(ctx)
 		}
 	}
-	_, err = t.awaitAcks(0)
+	if err == nil {
+		_, err = t.awaitAcks(0)
+	}
 	return err
 }
 
 func (t *snapshotTransfer) sendInlineChunk(ctx context.Context) error {
-	scale := max(1, int(t.pace.Limit()/minPace))
-	chunk := t.readChunk(protocol.ChooseEntryBytes(t.limit, min(scale*minChunkBytes, maxChunkBytes)))
-	if _, err := t.awaitAcks(min(scale, maxChunksInFlight) - 1); err != nil {
+	chunkBytes, inFlightCount := protocol.ChooseChunkShape(t.route.Limit, t.flow.GetRate())
+	chunk := t.readChunk(chunkBytes)
+	if _, err := t.awaitAcks(inFlightCount - 1); err != nil {
 		return err
 	}
-	if err := waitForTokens(ctx, t.pace, len(chunk.Data)); err != nil {
+	if err := t.flow.WaitToSend(ctx, len(chunk.Data)); err != nil {
 		return err
 	}
 	return t.sendEntry(t.sent.AddChunk(chunk))
@@ -109,9 +96,8 @@ func (t *snapshotTransfer) awaitAcks(maxInFlight int) (progress protocol.Progres
 			t.stream.connection.Close() // The chunks in flight are void, so nothing may follow them.
 			return progress, err
 		}
-		progress, t.limit = ack.Progress, ack.Limit
-		if ack.BytesPerSecond > 0 {
-			t.pace.SetLimit(rate.Limit(min(ack.BytesPerSecond, max(float64(t.estimatedBytes)/minSnapshotDuration.Seconds(), minPace))))
+		if progress, t.route.Limit = ack.Progress, ack.Limit; ack.Leader != "" {
+			t.route.Leader, t.route.Followers = ack.Leader, ack.Followers
 		}
 	}
 	return progress, nil
@@ -132,10 +118,13 @@ func (t *snapshotTransfer) readRecord(key string) []byte {
 func (t *snapshotTransfer) readChunk(maxBytes int) protocol.Chunk {
 	cursor, isLast := t.snapshot.ResolveCursor(decodeCursor(t.sent.KeyCursor)), false
 	t.buffer = t.buffer[:0]
+	mayReadSlots := true
 	if cursor.Slot == storage.ScriptSlot {
 		cursor = t.readScripts(cursor.Key, maxBytes)
+		// A cursor inside a stored table would keep that from being copied whole.
+		mayReadSlots = cursor.Slot != storage.ScriptSlot && t.route.ChooseChain(time.Now()) == nil
 	}
-	if cursor.Slot != storage.ScriptSlot {
+	if mayReadSlots {
 		t.buffer, cursor, isLast = t.snapshot.ReadChunk(t.buffer, t.spec.Slots, cursor, maxBytes-len(t.buffer))
 	}
 	return protocol.Chunk{Payload: measureEffects(t.buffer), Snapshot: t.position, NextKey: encodeCursor(cursor), IsLast: isLast}

@@ -62,14 +62,11 @@ func (m *Mover) runStagingSweeps() {
 }
 
 func (m *Mover) sweepImportDirectory(name string, endedImports map[string]endedImport, isIdle bool) {
-	var id tableID
+	var id importID
 	if _, err := fmt.Sscanf(name, importDirectoryFormat, &id.Epoch, &id.FirstSlot); err != nil || id.FirstSlot >= slot.Count {
 		return
 	}
-	m.mutex.Lock()
-	hasEnded := m.state.HasImportEnded(id.Epoch, id.FirstSlot)
-	m.mutex.Unlock()
-	if !hasEnded {
+	if !m.hasImportEnded(id) {
 		return
 	}
 	log, store := m.shard.GetReplica(), m.shard.Store()
@@ -79,7 +76,11 @@ func (m *Mover) sweepImportDirectory(name string, endedImports map[string]endedI
 		endedImports[name] = ended
 	}
 	if log.GetStatus().FirstIndex > ended.lastIndex {
+		if resentAt := m.resentAt.Load(); resentAt != nil && time.Since(*resentAt) < fetchTimeout && !m.isSpaceLow() {
+			return // A peer has the entries, and is still fetching their tables.
+		}
 		delete(endedImports, name)
+		m.stagedBytes.Delete(id.Epoch)
 		if err := m.removeImportDirectory(filepath.Join(m.config.Directory, name)); err != nil {
 			m.config.Logger.Warn("cannot delete staged tables", "error", err)
 		}

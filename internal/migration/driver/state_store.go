@@ -16,7 +16,7 @@ const (
 )
 
 // stateStore implements protocol.Store on the apply goroutine. A payload is storage.Effects or a
-// stagedTable.
+// stagedPart.
 type stateStore struct {
 	mover   *Mover
 	effects storage.Effects
@@ -54,8 +54,10 @@ func (s *stateStore) ApplyPayload(entry *protocol.Entry, spec *api.MigrationSpec
 		s.mover.shard.Store().Apply(entry.Payload)
 		return
 	}
-	table, _ := decodeStagedTable(entry) // InspectPayload has accepted it.
-	s.mover.shard.Store().IngestTable(s.mover.getTablePath(table.tableID), spec.Slots)
+	part, _ := decodeStagedPart(entry) // InspectPayload has accepted it.
+	for _, table := range part.Tables {
+		s.mover.shard.Store().IngestTable(s.mover.getTablePath(part.importID, table.Name), spec.Slots, s.mover.startFetchIfMissing(part.importID, table))
+	}
 }
 
 // isScriptLoad reports whether group only adds scripts. A SCRIPT FLUSH does not travel with a
@@ -75,8 +77,8 @@ func isScriptLoad(group storage.Group) bool {
 // measurePayload validates and measures the payload of an entry from another process.
 func measurePayload(entry *protocol.Entry) (protocol.Payload, error) {
 	if entry.IsStaged {
-		table, err := decodeStagedTable(entry)
-		return protocol.Payload{Data: entry.Payload, OperationCount: table.KeyCount, ByteCount: table.ByteCount}, err
+		part, err := decodeStagedPart(entry)
+		return protocol.Payload{Data: entry.Payload, OperationCount: part.KeyCount, ByteCount: part.ByteCount}, err
 	}
 	if err := storage.Effects(entry.Payload).Validate(); err != nil {
 		return protocol.Payload{}, err

@@ -17,7 +17,7 @@ import (
 )
 
 // An import stream carries frames, each a big-endian 32-bit length and a body. The destination
-// sends a handshake and then one pacedAck for each encoded protocol.Entry of the source, in
+// sends a handshake and then one routedAck for each encoded protocol.Entry of the source, in
 // order. transport.WireVersion versions it.
 const (
 	frameHeaderBytes = 4
@@ -30,15 +30,15 @@ type handshake struct {
 	IsLeader bool   `json:"is_leader"`
 	Leader   string `json:"leader"`
 	Term     uint64 `json:"term"`
-	// Replicas are all members. The leader is last, so in a chain it forwards nothing.
-	Replicas           []string `json:"replicas"`
-	HasInactiveReplica bool     `json:"has_inactive_replica"`
+	// RefusesStageStreams is always set. It makes a sender of format version 1 use inline chunks.
+	RefusesStageStreams bool `json:"has_inactive_replica"`
 }
 
-// pacedAck answers an entry. For an ImportChunk it also sets the rate of the sender.
-type pacedAck struct {
+// routedAck answers an entry. For a probe or a staged chunk it also lists the destination's replicas.
+type routedAck struct {
 	protocol.Ack
-	BytesPerSecond float64 `json:"bytes_per_second,omitzero"`
+	Leader    string              `json:"leader,omitzero"`
+	Followers []protocol.Follower `json:"followers,omitzero"`
 }
 
 func formatImportStreamName(destination api.ShardID) string {
@@ -51,8 +51,6 @@ type stream struct {
 	reader      *bufio.Reader
 	readBuffer  []byte
 	writeBuffer []byte
-	// handshake is set on a dialed import stream.
-	handshake handshake
 }
 
 func newStream(connection net.Conn) *stream {
@@ -74,8 +72,8 @@ func (m *Mover) dialImportStream(ctx context.Context, spec *api.MigrationSpec) (
 		}
 		stopClosing := context.AfterFunc(attempt, func() { connection.Close() })
 		connected := newStream(connection)
-		hello := &connected.handshake
-		if err := connected.readJSON(hello); err != nil {
+		var hello handshake
+		if err := connected.readJSON(&hello); err != nil {
 			return nil, err
 		}
 		// The redirects of the cutover must name this leader, with or without a controller.
@@ -138,7 +136,7 @@ func (s *stream) readJSON(value any) (err error) {
 	return json.Unmarshal(s.readBuffer, value)
 }
 
-func (s *stream) readAck() (ack pacedAck, err error) {
+func (s *stream) readAck() (ack routedAck, err error) {
 	err = s.readJSON(&ack)
 	return ack, err
 }

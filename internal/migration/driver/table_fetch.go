@@ -4,111 +4,133 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
-	"net"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
-	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
+	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
 const (
-	fetchTimeout    = 30 * time.Second
-	fetchRetryDelay = 200 * time.Millisecond
+	// fetchTimeout bounds an attempt. It doubles with each round over the peers, so a slow link completes.
+	fetchTimeout       = 10 * time.Second
+	maxFetchTimeout    = 5 * time.Minute
+	fetchRetryDelay    = 200 * time.Millisecond
+	maxParallelFetches = 4
 )
 
 // ErrTableLost means that the peers have discarded a staged table, with its entry, that this
 // replica still needs. Only a snapshot can bring its store up to date.
 var ErrTableLost = errors.New("the peers no longer hold a staged table")
 
-var errTableNotFound = errors.New("the peer does not hold the table")
+// codeTableDiscarded is the answer of a replica that will never hold the table again.
+const codeTableDiscarded transport.Code = "table_discarded"
 
-// fetchReply answers the tableID that starts a fetch stream. If IsFound, the table follows it.
-type fetchReply struct {
-	IsFound bool `json:"is_found"`
+// resendTable makes a replica send a staged table to a peer that its chain has omitted.
+const resendTable = transport.Method[resendRequest, api.Empty]("import.resend")
+
+type resendRequest struct {
+	Table     tableHeader `json:"table"`
+	Recipient string      `json:"recipient"`
 }
 
-func formatFetchStreamName(id api.ShardID) string { return fmt.Sprintf("fetch/%d", id) }
-
-func (m *Mover) checkTableIsStaged(table stagedTable) error {
-	info, err := os.Stat(m.getTablePath(table.tableID))
-	if err == nil && info.Size() != table.FileBytes {
-		err = fmt.Errorf("table %s has %d bytes, expected %d", table.Name, info.Size(), table.FileBytes)
+// startFetchIfMissing returns nil if the table of a committed entry is staged here, and otherwise a
+// channel that is closed once it is. A majority held it when the entry was proposed.
+func (m *Mover) startFetchIfMissing(id importID, table stagedTable) <-chan struct{} {
+	if m.checkTableIsStaged(id, table) == nil {
+		return nil
 	}
-	return err
+	staged := make(chan struct{})
+	m.missingTableCount.Add(1)
+	go func() {
+		// The store cannot close before it has the table, so the end of the lifetime is fatal too.
+		if err := m.fetchTable(tableHeader{importID: id, Name: table.Name, Destination: m.shard.ID(), Committed: table.Digest}); err != nil {
+			m.config.OnFatal(fmt.Errorf("apply table %s of migration %d: %w", table.Name, id.Epoch, err))
+		}
+		m.missingTableCount.Add(-1)
+		close(staged)
+	}()
+	return staged
 }
 
-// ensureTableIsStaged runs before a staged entry applies. Every member held the table when it was
-// proposed, so only a replica that has since joined, or lost its disk, has to wait for a peer here.
-func (m *Mover) ensureTableIsStaged(entry *protocol.Entry) {
-	table, err := decodeStagedTable(entry)
-	if err != nil || !m.describeImport(entry).IsImporting {
-		return // Apply rejects the entry.
-	}
-	for m.checkTableIsStaged(table) != nil {
-		err := m.fetchTableFromAnyPeer(table)
-		if err == nil {
-			return
+func (m *Mover) fetchTable(table tableHeader) error {
+	m.fetchTokens <- struct{}{}
+	defer func() { <-m.fetchTokens }()
+	for timeout := fetchTimeout; ; timeout = min(2*timeout, maxFetchTimeout) {
+		err := m.fetchTableFromAnyPeer(table, timeout)
+		if err == nil || errors.Is(err, ErrTableLost) {
+			return err
 		}
 		m.config.Logger.Warn("waiting for a staged table", "migration", table.Epoch, "error", err)
-		if errors.Is(err, ErrTableLost) || clock.Sleep(m.lifetime, fetchRetryDelay) != nil {
-			m.config.OnFatal(fmt.Errorf("apply table %s of migration %d: %w", table.Name, table.Epoch, err))
+		if clock.Sleep(m.lifetime, fetchRetryDelay) != nil {
+			return err
 		}
 	}
 }
 
-func (m *Mover) fetchTableFromAnyPeer(table stagedTable) error {
-	status := m.shard.GetReplica().GetStatus()
-	failure := errors.New("no peer is known")
-	isLost := false
+// fetchTableFromAnyPeer asks the leader first, which is in every chain and is known to be reachable.
+func (m *Mover) fetchTableFromAnyPeer(table tableHeader, timeout time.Duration) error {
+	status, own := m.shard.GetReplica().GetStatus(), m.config.Endpoint.GetAddress()
+	var peers []string
 	for _, member := range status.Members {
-		if member.Address == m.config.Endpoint.GetAddress() {
-			continue
+		if member.Address == status.Leader && member.Address != own {
+			peers = slices.Insert(peers, 0, member.Address)
+		} else if member.Address != own {
+			peers = append(peers, member.Address)
 		}
-		if failure = m.fetchTable(member.Address, table); failure == nil {
-			return nil
-		}
-		isLost = isLost || member.Address == status.Leader && errors.Is(failure, errTableNotFound)
 	}
-	if isLost {
+	failure, discardedBy := errors.New("no peer is known"), []string(nil)
+	for _, peer := range peers {
+		ctx, cancel := context.WithTimeout(m.lifetime, timeout)
+		_, failure = resendTable.Call(ctx, m.config.Endpoint, peer, resendRequest{table, own})
+		cancel()
+		if failure == nil {
+			return nil
+		} else if transport.HasCode(failure, codeTableDiscarded) {
+			discardedBy = append(discardedBy, peer)
+		}
+	}
+	if slices.Contains(discardedBy, status.Leader) || len(peers) > 0 && len(discardedBy) == len(peers) {
 		return ErrTableLost
 	}
 	return failure
 }
 
-func (m *Mover) fetchTable(address string, table stagedTable) error {
-	ctx, cancel := context.WithTimeout(m.lifetime, fetchTimeout)
-	defer cancel()
-	peer, err := m.dialPeerStream(ctx, address, formatFetchStreamName(m.shard.ID()), table.tableID)
-	if err != nil {
+func (m *Mover) serveResendTable(ctx context.Context, request resendRequest) (api.Empty, error) {
+	table := request.Table
+	if err := errors.Join(m.checkShard(table.Destination), table.validateTableName(table.Name)); err != nil {
+		return api.Empty{}, err
+	}
+	if !slices.ContainsFunc(m.shard.GetReplica().GetStatus().Members, func(member replica.MemberStatus) bool { return member.Address == request.Recipient }) {
+		return api.Empty{}, fmt.Errorf("%s is not a replica of shard %d", request.Recipient, table.Destination)
+	}
+	// This order finds a table that arrives meanwhile.
+	mayArrive := !m.hasImportEnded(table.importID) || m.missingTableCount.Load() > 0
+	file, err := os.Open(m.getTablePath(table.importID, table.Name))
+	if errors.Is(err, fs.ErrNotExist) && !mayArrive {
+		return api.Empty{}, transport.Errorf(codeTableDiscarded, "%s has discarded table %s", m.config.Endpoint.GetAddress(), table.Name)
+	} else if err != nil {
+		return api.Empty{}, err
+	}
+	defer file.Close()
+	m.resentAt.Store(new(time.Now()))
+	flow := transfer.StartFlow(ctx, pacing.MaxRate, m.newRateSource(table.Destination, nil))
+	_, err = m.tables.Send(ctx, flow, []string{request.Recipient}, table, func(writer io.Writer) error {
+		_, err := io.Copy(writer, file)
 		return err
-	}
-	var reply fetchReply
-	if err := peer.readJSON(&reply); err != nil {
-		return err
-	}
-	if !reply.IsFound {
-		return errTableNotFound
-	}
-	return m.receiveTable(peer, nil, stageRequest{Table: table.tableID}, &table.fileDigest)
+	})
+	return api.Empty{}, err
 }
 
-func (m *Mover) serveFetchStream(connection net.Conn, _ string) {
-	requester := newStream(connection)
-	var id tableID
-	if connection.SetDeadline(time.Now().Add(fetchTimeout)) != nil || requester.readJSON(&id) != nil || id.validate() != nil {
-		return
-	}
-	// The requester detects a stream that ends early, and retries.
-	file, err := os.Open(m.getTablePath(id))
-	if errors.Is(err, fs.ErrNotExist) {
-		_ = requester.writeJSON(fetchReply{})
-	} else if err == nil {
-		defer file.Close()
-		if requester.writeJSON(fetchReply{IsFound: true}) == nil {
-			_ = sendTableFile(requester, file)
-		}
-	}
+func (m *Mover) hasImportEnded(id importID) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.state.HasImportEnded(id.Epoch, id.FirstSlot)
 }

@@ -19,6 +19,8 @@ type Ack struct {
 	Progress    Progress `json:"progress,omitzero"`
 	// Limit is this import's share of the destination's import limit.
 	Limit api.ImportLimit `json:"limit,omitzero"`
+	// StagedBytes is what the destination's leader has received of tables, committed or not. Apply never sets it.
+	StagedBytes uint64 `json:"staged_bytes,omitzero"`
 	// IsWarming postpones the hold. Apply never sets it; the destination's leader does, for a bounded
 	// time, while it loads its cache.
 	IsWarming bool `json:"is_warming,omitzero"`

@@ -12,6 +12,10 @@ import (
 // FormatVersion is the version of encoded entries and of the stored records.
 const FormatVersion = 1
 
+// stagedFormatVersion replaces it in a staged ImportChunk, which may name several tables. A replica
+// that knows only one table for each entry then stops instead of diverging.
+const stagedFormatVersion = 2
+
 // entryPrefixBytes is the size of the version byte and the header length.
 const entryPrefixBytes = 5
 
@@ -65,7 +69,7 @@ type Entry struct {
 	// IsLast marks the end of the snapshot for ImportChunk. For ImportChanges it marks the drain
 	// during a hold, which the import limit does not delay.
 	IsLast bool `json:"is_last,omitzero"`
-	// IsStaged marks an ImportChunk whose payload describes a file that the replicas already hold.
+	// IsStaged marks an ImportChunk whose payload describes files that a majority of the replicas already hold.
 	IsStaged bool `json:"is_staged,omitzero"`
 	// Digest covers all payloads up to and including that of this ImportChunk or ImportChanges. For
 	// Handoff and Activate it covers only their own.
@@ -82,7 +86,11 @@ type Entry struct {
 // verbatim, so a sender need not copy it.
 func (e *Entry) AppendHeader(buffer []byte) []byte {
 	header := encodeJSON(e)
-	buffer = append(buffer, FormatVersion)
+	version := byte(FormatVersion)
+	if e.IsStaged {
+		version = stagedFormatVersion
+	}
+	buffer = append(buffer, version)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(header)))
 	return append(buffer, header...)
 }
@@ -93,8 +101,8 @@ func (e *Entry) Append(buffer []byte) []byte { return append(e.AppendHeader(buff
 // DecodeEntry decodes an entry and checks that it has the fields that its kind requires. The
 // payload aliases data.
 func DecodeEntry(data []byte) (*Entry, error) {
-	if len(data) < entryPrefixBytes || data[0] != FormatVersion {
-		return nil, fmt.Errorf("ownership entry of %d bytes does not have format version %d", len(data), FormatVersion)
+	if len(data) < entryPrefixBytes || data[0] != FormatVersion && data[0] != stagedFormatVersion {
+		return nil, fmt.Errorf("ownership entry of %d bytes does not have format version %d or %d", len(data), FormatVersion, stagedFormatVersion)
 	}
 	headerBytes, body := uint64(binary.BigEndian.Uint32(data[1:])), data[entryPrefixBytes:]
 	if headerBytes > uint64(len(body)) {

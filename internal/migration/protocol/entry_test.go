@@ -11,7 +11,7 @@ import (
 
 func TestDecodeEntryRejectsMalformedInput(t *testing.T) {
 	for expected, data := range map[string][]byte{
-		"format version 1":     {FormatVersion + 1, 0, 0, 0, 2, '{', '}'},
+		"format version 1":     {stagedFormatVersion + 1, 0, 0, 0, 2, '{', '}'},
 		"exceeds":              {FormatVersion, 0, 0, 0, 9, '{', '}'},
 		"invalid":              {FormatVersion, 0, 0, 0, 1, '{'},
 		"unknown":              (&Entry{Kind: "resize"}).Append(nil),

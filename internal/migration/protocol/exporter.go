@@ -33,6 +33,8 @@ const (
 	advanceLogInterval = time.Second
 	// reconnectDelay keeps a destination that rejects or disconnects at once from causing a busy loop.
 	reconnectDelay = 5 * time.Millisecond
+	// maxUncommittedBytes bounds the tables whose arrival counts as progress although none commits.
+	maxUncommittedBytes = 1 << 30
 )
 
 // request is a message that the destination has not acknowledged.
@@ -65,6 +67,8 @@ type Exporter struct {
 	isSnapshotRunning bool
 	snapshotStartedAt time.Time
 	snapshotTimeout   time.Duration
+	// stagedBytes is the last Ack.StagedBytes, and uncommittedBytes its growth since the last commit.
+	stagedBytes, uncommittedBytes uint64
 
 	cutover     cutover
 	control     convergenceControl
@@ -255,8 +259,12 @@ func (e *Exporter) handleProbeAck(ack Ack) {
 
 func (e *Exporter) recordProgress(ack Ack) {
 	if ack.Progress.Digest != e.acknowledged.Digest {
-		e.progressAt, e.ackTimeout = e.now, e.limits.AckTimeout
+		e.progressAt, e.ackTimeout, e.uncommittedBytes = e.now, e.limits.AckTimeout, 0
+	} else if ack.StagedBytes > e.stagedBytes && e.uncommittedBytes < maxUncommittedBytes {
+		// At a low rate, one table takes longer than the timeouts.
+		e.progressAt, e.uncommittedBytes = e.now, e.uncommittedBytes+ack.StagedBytes-e.stagedBytes
 	}
+	e.stagedBytes = ack.StagedBytes
 	e.acknowledged, e.importLimit = ack.Progress, ack.Limit
 	e.acknowledged.describe(&e.status)
 }

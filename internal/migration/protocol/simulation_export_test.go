@@ -134,7 +134,10 @@ func (x *simulatedExport) sendOnStream(stream *simulatedStream, entry *Entry, ha
 		})
 	}
 	transmit(&stream.sendTail, func() {
-		stream.peer.receiveEntry(entry, func(ack Ack) { transmit(&stream.replyTail, func() { handleAck(ack) }) })
+		stream.peer.receiveEntry(entry, func(ack Ack) {
+			ack.StagedBytes = w.stagedBytes
+			transmit(&stream.replyTail, func() { handleAck(ack) })
+		})
 	})
 }
 
@@ -167,6 +170,7 @@ func (x *simulatedExport) StartSnapshot() {
 			x.runEvent(func(now time.Time) { x.exporter.HandleSnapshotEnd(now, cause) })
 		}
 	}
+	route := &SnapshotRoute{EstimatedBytes: w.estimatedBytes}
 	var handleAck func(ack Ack)
 	send := func(entry *Entry) {
 		entry.Epoch = x.epoch
@@ -188,7 +192,9 @@ func (x *simulatedExport) StartSnapshot() {
 			if !chunk.IsLast {
 				chunk.NextKey = formatCursor(puts[end])
 			}
-			send(ack.Progress.AddChunk(chunk))
+			if route.Limit = ack.Limit; !w.isStagingStuck {
+				w.stageChunk(route, chunk, puts[first:end], func(chunk Chunk) { send(ack.Progress.AddChunk(chunk)) })
+			}
 		}
 	}
 	send(&Entry{Kind: KindBeginImport, Spec: x.record.Spec})

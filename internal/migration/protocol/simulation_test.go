@@ -34,6 +34,7 @@ func TestMain(m *testing.M) {
 func runSchedule(t *testing.T, seed uint64, faultRate float64) *world {
 	w := newWorld(t, seed)
 	w.limits.MaxBatchBytes = (1 + w.random.IntN(4)) * operationBytes
+	w.estimatedBytes = int64(w.random.IntN(2)) * MinStagedBytes
 	drawSlot := func() slot.ID { return slot.ID(w.random.IntN(slotCount)) }
 	drawShard := func() *simulatedShard { return w.shards[w.random.IntN(shardCount)] }
 	for range slotCount * keysPerSlot {

@@ -37,6 +37,11 @@ type world struct {
 	limits Limits
 	// faultRate is the probability of a fault at each opportunity.
 	faultRate float64
+	// estimatedBytes is the size that a SnapshotRoute assumes.
+	estimatedBytes int64
+	// While isStagingStuck, no chunk is proposed. The destinations report stagedBytes.
+	isStagingStuck bool
+	stagedBytes    uint64
 
 	shards     []*simulatedShard
 	expected   dataset

@@ -149,16 +149,6 @@ func (s *State) HasImportEnded(epoch api.Epoch, id slot.ID) bool {
 	return s.imports[epoch] == nil && s.highestEpochs[id] >= epoch
 }
 
-// CountSnapshotImports returns the number of live imports whose snapshot is incomplete.
-func (s *State) CountSnapshotImports() (count int) {
-	for _, record := range s.imports {
-		if !record.Progress.IsSnapshotComplete {
-			count++
-		}
-	}
-	return count
-}
-
 // GetImportingSlots returns the slots of all live imports.
 func (s *State) GetImportingSlots() (slots slot.Set) {
 	for _, record := range s.imports {

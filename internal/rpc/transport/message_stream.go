@@ -12,8 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxEncryptedBytes bounds the plaintext that is encrypted ahead of the socket.
-const maxEncryptedBytes = 256 << 10
+// maxEncryptedBytes bounds the plaintext that is encrypted ahead of the socket. It admits a block
+// of a bulk transfer with its header.
+const maxEncryptedBytes = 257 << 10
 
 // MessageStream is a stream for latency-critical messages. It sends without blocking, also under
 // TLS, so its user needs no goroutine for writes. One goroutine may read while another sends.

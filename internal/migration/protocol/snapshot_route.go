@@ -1,0 +1,130 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+const (
+	// MinStagedBytes is the size below which a table's syncs and its ingestion cost more than they save.
+	MinStagedBytes = 4 << 20
+	// maxPartBytes is the stored size of a part that has no base table.
+	maxPartBytes = 16 << 20
+	// maxSenderLag is how many entries a follower may lack and still send a snapshot.
+	maxSenderLag = 1000
+
+	// A snapshot that takes less than minSnapshotDuration at smallSnapshotRate is sent at that rate, and a
+	// larger one in no less time: a burst would save a small migration little.
+	smallSnapshotRate   = 48 << 20
+	minSnapshotDuration = 500 * time.Millisecond
+
+	// An inline chunk shares the destination's log with client writes, which queue behind it. Its size
+	// and the chunks in flight therefore grow with the rate, from one of minChunkBytes at smallSnapshotRate.
+	minChunkBytes, maxChunkBytes = 32 << 10, 256 << 10
+	maxChunksInFlight            = 3
+	// Each part in flight has its own connections, and adds about ratePerPart bytes per second.
+	ratePerPart      = 48 << 20
+	maxPartsInFlight = 6
+
+	// exclusionDuration is how long a chain omits a follower whose link has failed.
+	exclusionDuration = 30 * time.Second
+	// firstInlineDuration is how long chunks replace tables after a failure. It doubles each time.
+	firstInlineDuration = 5 * time.Second
+)
+
+// Follower is a replica of a shard as its leader sees it.
+type Follower struct {
+	Address  string `json:"address"`
+	IsVoter  bool   `json:"is_voter"`
+	IsActive bool   `json:"is_active"`
+	// Lag counts the committed entries that it lacks.
+	Lag uint64 `json:"lag"`
+}
+
+// ChooseSender returns the follower of the source that sends a snapshot, or "" for its leader. A
+// follower is preferred for a large one, because the leader serves the clients. Successive attempts
+// rotate over all replicas, and successive migrations over the followers.
+func ChooseSender(followers []Follower, epoch api.Epoch, attempt int, estimatedBytes int64) string {
+	followers = slices.DeleteFunc(slices.Clone(followers), func(f Follower) bool { return !f.IsActive || f.Lag > maxSenderLag })
+	if attempt %= len(followers) + 1; attempt == len(followers) || estimatedBytes < MinStagedBytes {
+		return ""
+	}
+	return followers[(int(epoch%api.Epoch(len(followers)))+attempt)%len(followers)].Address
+}
+
+// ChooseMaxRate returns the highest bytes per second for a snapshot, and whether the leaders of both
+// shards are to be asked for a lower one.
+func ChooseMaxRate(estimatedBytes int64) (maxRate float64, isPaced bool) {
+	maxRate = max(float64(estimatedBytes)/minSnapshotDuration.Seconds(), smallSnapshotRate)
+	return maxRate, maxRate > smallSnapshotRate
+}
+
+// ChooseChunkShape returns the size of an inline chunk and the number in flight.
+func ChooseChunkShape(limit api.ImportLimit, bytesPerSecond float64) (chunkBytes, inFlightCount int) {
+	scale := max(1, int(bytesPerSecond/smallSnapshotRate))
+	return ChooseEntryBytes(limit, min(scale*minChunkBytes, maxChunkBytes)), min(scale, maxChunksInFlight)
+}
+
+// ChoosePartBytes returns the target size of the parts of a staged snapshot.
+func ChoosePartBytes(limit api.ImportLimit) int { return ChooseEntryBytes(limit, maxPartBytes) }
+
+// ChoosePartsInFlight returns how many parts are staged at a time.
+func ChoosePartsInFlight(bytesPerSecond float64) int {
+	return min(1+int(bytesPerSecond/ratePerPart), maxPartsInFlight)
+}
+
+// SnapshotRoute chooses how one sender reaches the destination: with tables along a chain of its
+// replicas, or with chunks inside its log.
+type SnapshotRoute struct {
+	EstimatedBytes int64
+	// Leader and Followers are the destination's, and Limit is its import limit, as last reported.
+	Leader    string
+	Followers []Follower
+	Limit     api.ImportLimit
+
+	excludedUntil  map[string]time.Time
+	inlineUntil    time.Time
+	inlineDuration time.Duration
+}
+
+// ChooseChain returns the replicas that stage the next part, or nil if the next chunk travels inline.
+// They include a majority of the voters, so a table is as durable as the entry that names it. The
+// leader is last, so that it forwards nothing.
+func (r *SnapshotRoute) ChooseChain(now time.Time) (chain []string) {
+	if r.Leader == "" || r.EstimatedBytes < MinStagedBytes || ChoosePartBytes(r.Limit) < MinStagedBytes || now.Before(r.inlineUntil) {
+		return nil
+	}
+	voterCount, holderCount := 1, 1
+	for _, follower := range r.Followers {
+		isUsable := follower.IsActive && !now.Before(r.excludedUntil[follower.Address])
+		if isUsable {
+			chain = append(chain, follower.Address)
+		}
+		if follower.IsVoter {
+			if voterCount++; isUsable {
+				holderCount++
+			}
+		}
+	}
+	if 2*holderCount <= voterCount {
+		return nil
+	}
+	return append(chain, r.Leader)
+}
+
+// HandleFailure learns that staging along chain has failed: at the link to unreachable, or for another
+// reason if that is empty. The chain then omits one end of the link. Without one to omit, chunks
+// replace tables for a while, since they need only a quorum and can be relayed.
+func (r *SnapshotRoute) HandleFailure(now time.Time, chain []string, unreachable string) {
+	if index := min(slices.Index(chain, unreachable), len(chain)-2); index >= 0 {
+		if r.excludedUntil == nil {
+			r.excludedUntil = map[string]time.Time{}
+		}
+		r.excludedUntil[chain[index]] = now.Add(exclusionDuration)
+		return
+	}
+	r.inlineDuration = max(2*r.inlineDuration, firstInlineDuration)
+	r.inlineUntil = now.Add(r.inlineDuration)
+}

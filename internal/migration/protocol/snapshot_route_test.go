@@ -1,0 +1,79 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+func newHealthyRoute() *SnapshotRoute {
+	return &SnapshotRoute{EstimatedBytes: 1 << 30, Leader: "leader", Followers: []Follower{
+		{Address: "first", IsVoter: true, IsActive: true}, {Address: "second", IsVoter: true, IsActive: true},
+	}}
+}
+
+func TestChainOmitsOneEndOfAFailedLink(t *testing.T) {
+	now := time.Unix(1, 0)
+	for unreachable, expected := range map[string][]string{
+		"first": {"second", "leader"}, "second": {"first", "leader"}, "leader": {"first", "leader"}, "": nil,
+	} {
+		route := newHealthyRoute()
+		full := route.ChooseChain(now)
+		require.Equal(t, []string{"first", "second", "leader"}, full)
+		route.HandleFailure(now, full, unreachable)
+		require.Equal(t, expected, route.ChooseChain(now), unreachable)
+		require.Equal(t, full, route.ChooseChain(now.Add(exclusionDuration)))
+	}
+}
+
+func TestChunksReplaceTables(t *testing.T) {
+	now := time.Unix(1, 0)
+	for name, change := range map[string]func(*SnapshotRoute){
+		"small snapshot":   func(r *SnapshotRoute) { r.EstimatedBytes = MinStagedBytes - 1 },
+		"low import limit": func(r *SnapshotRoute) { r.Limit.BytesPerSecond = 10 << 20 },
+		"unknown replicas": func(r *SnapshotRoute) { r.Leader, r.Followers = "", nil },
+		"no majority": func(r *SnapshotRoute) {
+			r.Followers[0].IsActive = false
+			r.HandleFailure(now, r.ChooseChain(now), "leader")
+		},
+	} {
+		route := newHealthyRoute()
+		change(route)
+		require.Nil(t, route.ChooseChain(now), name)
+	}
+}
+
+func TestSenderRotatesOverCurrentReplicas(t *testing.T) {
+	followers := append(newHealthyRoute().Followers, Follower{Address: "down"}, Follower{Address: "behind", IsActive: true, Lag: maxSenderLag + 1})
+	var senders []string
+	for attempt := range 4 {
+		senders = append(senders, ChooseSender(followers, 3, attempt, MinStagedBytes))
+	}
+	require.Equal(t, []string{"second", "first", "", "second"}, senders)
+	require.Equal(t, "first", ChooseSender(followers, 4, 0, MinStagedBytes))
+	require.Empty(t, ChooseSender(followers, 4, 0, MinStagedBytes-1))
+}
+
+// A table may take longer than every timeout, but tables that never commit must end the export.
+func TestArrivingTablesCountAsProgressUpToALimit(t *testing.T) {
+	w := newWorld(t, 1)
+	w.writeKey(0, 0)
+	w.isStagingStuck = true
+	migration := w.admitMigration(slot.NewSet(0), 1, api.PolicyThrottle)
+	const stepCount = 100
+	for range stepCount {
+		w.stagedBytes += maxUncommittedBytes / stepCount
+		w.runFor(time.Second)
+	}
+	require.Equal(t, api.MigrationSnapshotting, migration.State)
+	require.Equal(t, 1, w.shards[0].leader.exports[migration.ID].snapshotID, "the transfer was replaced")
+	for range 40 {
+		w.stagedBytes += maxUncommittedBytes / stepCount
+		w.runFor(time.Second)
+	}
+	require.Equal(t, api.MigrationFailed, migration.State)
+}

@@ -1,0 +1,187 @@
+package transfer
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+// A connection carries one file after another. A file is a frame with its request, frames of data,
+// an empty frame and a frame with its Digest. The recipient answers with one frame, its reply. A
+// frame is a big-endian 32-bit length and a body.
+const (
+	frameHeaderBytes = 4
+	maxMessageBytes  = 64 << 10
+
+	maxIdleConnectionsPerPeer = 8
+	// The dialer closes an idle connection well before its recipient would.
+	idleTimeout    = 30 * time.Second
+	receiveTimeout = 2 * idleTimeout
+)
+
+// connection reads and writes frames. One goroutine may read while another writes.
+type connection struct {
+	stream                  *transport.MessageStream
+	readHeader, writeHeader [frameHeaderBytes]byte
+	// unreadBytes is the rest of the current frame of data.
+	unreadBytes int
+}
+
+// runWithTimeout closes the connection if operation takes longer than timeout.
+func (c *connection) runWithTimeout(timeout time.Duration, operation func() error) error {
+	timer := time.AfterFunc(timeout, c.stream.Close)
+	err := operation()
+	if !timer.Stop() {
+		return fmt.Errorf("the peer was silent for %v", timeout)
+	}
+	return err
+}
+
+func (c *connection) writeFrame(body []byte, timeout time.Duration) error {
+	binary.BigEndian.PutUint32(c.writeHeader[:], uint32(len(body)))
+	if c.stream.Send([][]byte{c.writeHeader[:], body}) {
+		return nil
+	}
+	return c.runWithTimeout(timeout, c.stream.Flush)
+}
+
+func (c *connection) writeMessage(message any, timeout time.Duration) error {
+	body, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return c.writeFrame(body, timeout)
+}
+
+func (c *connection) readFrameLength() (int, error) {
+	_, err := io.ReadFull(c.stream, c.readHeader[:])
+	return int(binary.BigEndian.Uint32(c.readHeader[:])), err
+}
+
+func (c *connection) readMessage(message any) error {
+	length, err := c.readFrameLength()
+	if err != nil {
+		return err
+	} else if length > maxMessageBytes {
+		return fmt.Errorf("a message of %d bytes exceeds the limit of %d", length, maxMessageBytes)
+	}
+	body := make([]byte, length)
+	if _, err := io.ReadFull(c.stream, body); err != nil {
+		return err
+	}
+	return json.Unmarshal(body, message)
+}
+
+// readBlock fills buffer from frames of data. It returns fewer bytes only at the end of the file.
+func (c *connection) readBlock(buffer []byte) (count int, err error) {
+	for count < len(buffer) && err == nil {
+		if c.unreadBytes == 0 {
+			if c.unreadBytes, err = c.readFrameLength(); err != nil || c.unreadBytes == 0 {
+				break
+			}
+		}
+		var readBytes int
+		readBytes, err = io.ReadFull(c.stream, buffer[count:min(len(buffer), count+c.unreadBytes)])
+		count, c.unreadBytes = count+readBytes, c.unreadBytes-readBytes
+	}
+	return count, err
+}
+
+// dialedConnection is the sender's end of a connection.
+type dialedConnection struct {
+	connection
+	// replies is closed once the connection has failed, so a restart of the peer is noticed while idle.
+	replies   chan reply
+	idleTimer *time.Timer
+}
+
+func (c *dialedConnection) receiveReplies() {
+	defer close(c.replies)
+	defer c.stream.Close()
+	for {
+		var received reply
+		if c.readMessage(&received) != nil || len(c.replies) > 0 {
+			return
+		}
+		c.replies <- received
+	}
+}
+
+// connectionPool keeps connections open between files, which saves three round trips and TCP's
+// slow start on every link of a chain.
+type connectionPool struct {
+	endpoint   *transport.Endpoint
+	streamName string
+
+	mutex sync.Mutex
+	idle  map[string][]*dialedConnection
+}
+
+func (p *connectionPool) acquire(ctx context.Context, address string) (*dialedConnection, error) {
+	if c := p.takeIdle(address); c != nil {
+		return c, nil
+	}
+	stream, err := p.endpoint.DialMessageStream(ctx, address, p.streamName)
+	if err != nil {
+		return nil, err
+	}
+	c := &dialedConnection{connection: connection{stream: stream}, replies: make(chan reply, 1)}
+	go c.receiveReplies()
+	return c, nil
+}
+
+func (p *connectionPool) takeIdle(address string) *dialedConnection {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for count := len(p.idle[address]); count > 0; count-- {
+		c := p.idle[address][count-1]
+		p.idle[address] = p.idle[address][:count-1]
+		select {
+		case <-c.replies:
+			c.stream.Close()
+		default:
+			if c.idleTimer.Stop() {
+				return c
+			}
+		}
+	}
+	return nil
+}
+
+// release takes back a connection whose reply has arrived.
+func (p *connectionPool) release(address string, c *dialedConnection) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.idle == nil || len(p.idle[address]) >= maxIdleConnectionsPerPeer {
+		c.stream.Close()
+		return
+	}
+	p.idle[address] = append(p.idle[address], c)
+	c.idleTimer = time.AfterFunc(idleTimeout, func() {
+		c.stream.Close()
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if index := slices.Index(p.idle[address], c); index >= 0 {
+			p.idle[address] = slices.Delete(p.idle[address], index, index+1)
+		}
+	})
+}
+
+func (p *connectionPool) close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, connections := range p.idle {
+		for _, c := range connections {
+			c.idleTimer.Stop()
+			c.stream.Close()
+		}
+	}
+	p.idle = nil
+}

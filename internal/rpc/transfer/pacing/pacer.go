@@ -1,0 +1,122 @@
+// Package pacing chooses the rate of a node's bulk transfers from the tail latency of its clients.
+// It has no I/O and no clock. journal/bulk-transfer.md has the measurements behind the constants.
+package pacing
+
+import (
+	"maps"
+	"math"
+	"time"
+)
+
+const (
+	// MinRate, in bytes per second, lets transfers complete on a node whose latency is high for
+	// another reason. MaxRate is the rate of a node without clients.
+	MinRate, MaxRate = 32 << 20, 2 << 30
+	// InitialRate is the rate of a node with clients, until it has measured the effect of a transfer.
+	InitialRate = 96 << 20
+	// Interval is how often a transfer asks for its rate.
+	Interval = 100 * time.Millisecond
+
+	// A command is slow if it takes slowdown times the baselineQuantile of the time without transfers.
+	baselineQuantile, slowdown = 0.995, 1.6
+	// defaultThreshold applies until the baseline has minBaselineCount commands.
+	defaultThreshold = 25 * time.Millisecond
+	minBaselineCount = 200
+	// The baseline covers about the last maxBaselineCount commands.
+	maxBaselineCount = 50_000
+	// The rate is steady while toleratedSlowShare of the commands are slow. Each Interval multiplies
+	// it by a factor between minFactor and maxFactor.
+	toleratedSlowShare   = 0.005
+	minFactor, maxFactor = 0.75, 1.12
+	// Within these multiples of the rate that was last too high, the factor is at most probeFactor. A
+	// large step beyond the capacity of a link would fill its queue.
+	minProbeShare, maxProbeShare, probeFactor = 0.8, 1.1, 1.02
+	// maxLead bounds the rate by what the transfers achieve, so that a reduction takes effect at once.
+	maxLead = 1.5
+	// rateWindow is the time over which the achieved rate is averaged.
+	rateWindow = 500 * time.Millisecond
+	// A node that serves fewer commands per second is idle.
+	minCommandsPerSecond = 50
+	// A transfer that has not asked for shareTimeout has ended. A rate lasts for rateTimeout, so that
+	// the next transfer of a plan starts with it.
+	shareTimeout, rateTimeout = 3 * Interval, 2 * time.Second
+)
+
+// Pacer divides one rate among the transfers that affect the clients of a node. Its zero value is
+// ready. It is not safe for concurrent use.
+type Pacer struct {
+	// previous holds the cumulative latencies at sampledAt.
+	previous  Histogram
+	sampledAt time.Time
+	baseline  Histogram
+
+	// askedAt holds the time of each transfer's last request.
+	askedAt     map[string]time.Time
+	lastAskedAt time.Time
+	// sentBytes counts what the transfers have reported since sampledAt.
+	sentBytes          int64
+	rate, achievedRate float64
+	// congestedRate is the rate at the last large reduction.
+	congestedRate float64
+}
+
+// ObserveLatencies updates the baseline from the node's cumulative latencies, unless transfers run.
+func (p *Pacer) ObserveLatencies(now time.Time, latencies Histogram) {
+	if now.Sub(p.lastAskedAt) < rateTimeout {
+		return
+	}
+	// The sample that a transfer left open includes its end.
+	isDisturbed := p.sampledAt.Sub(p.lastAskedAt) < rateTimeout && !p.lastAskedAt.IsZero()
+	if sample := p.takeSample(now, latencies); !isDisturbed {
+		p.baseline = p.baseline.add(sample, maxBaselineCount)
+	}
+}
+
+func (p *Pacer) takeSample(now time.Time, latencies Histogram) Histogram {
+	sample := latencies.subtract(p.previous)
+	p.previous, p.sampledAt, p.sentBytes = latencies, now, 0
+	return sample
+}
+
+// AssignRate returns the bytes per second for the transfer called id, which has sent sentBytes since
+// its previous request.
+func (p *Pacer) AssignRate(now time.Time, latencies Histogram, id string, sentBytes int64) float64 {
+	if now.Sub(p.lastAskedAt) >= rateTimeout {
+		p.ObserveLatencies(now, latencies)
+		p.rate, p.achievedRate, p.congestedRate, p.askedAt = InitialRate, InitialRate, 0, map[string]time.Time{}
+	}
+	maps.DeleteFunc(p.askedAt, func(_ string, askedAt time.Time) bool { return now.Sub(askedAt) > shareTimeout })
+	p.askedAt[id], p.lastAskedAt = now, now
+	// A request may arrive slightly early.
+	if p.sentBytes += sentBytes; now.Sub(p.sampledAt) >= Interval*3/4 {
+		p.adjustRate(now, latencies)
+	}
+	return p.rate / float64(len(p.askedAt))
+}
+
+func (p *Pacer) adjustRate(now time.Time, latencies Histogram) {
+	elapsed := now.Sub(p.sampledAt)
+	p.achievedRate += (float64(p.sentBytes) - p.achievedRate*elapsed.Seconds()) / max(elapsed, rateWindow).Seconds()
+	sample := p.takeSample(now, latencies)
+	if sample.countAll() < minCommandsPerSecond*elapsed.Seconds() {
+		p.rate = MaxRate
+		return
+	}
+	slowShare := sample.countAbove(p.getThreshold()) / sample.countAll()
+	factor := max(math.Pow(maxFactor, 1-slowShare/toleratedSlowShare), minFactor)
+	p.rate = min(p.rate, maxLead*p.achievedRate)
+	if factor == minFactor {
+		p.congestedRate = p.rate
+	} else if p.rate > minProbeShare*p.congestedRate && p.rate < maxProbeShare*p.congestedRate {
+		factor = min(factor, probeFactor)
+	}
+	p.rate = min(max(p.rate*factor, MinRate), MaxRate)
+}
+
+// getThreshold returns the latency from which a command is slow.
+func (p *Pacer) getThreshold() time.Duration {
+	if p.baseline.countAll() < minBaselineCount {
+		return defaultThreshold
+	}
+	return time.Duration(slowdown * float64(p.baseline.findQuantile(baselineQuantile)))
+}

@@ -1,0 +1,184 @@
+package transfer
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+// The last link of a chain fails after linkTimeout without progress. Each earlier one waits
+// linkTimeoutStep longer, so that the link next to a silent process fails first.
+const (
+	linkTimeout     = 2 * time.Second
+	linkTimeoutStep = 500 * time.Millisecond
+)
+
+// request precedes a file.
+type request[Header any] struct {
+	Header Header `json:"header"`
+	// Successors are the further recipients of the chain.
+	Successors []string `json:"successors,omitempty"`
+}
+
+// reply is empty once the recipient and all its successors hold the file durably.
+type reply struct {
+	Error string `json:"error,omitempty"`
+	// Unreachable is the Address of a LinkError.
+	Unreachable string `json:"unreachable,omitempty"`
+}
+
+// LinkError means that a recipient did not answer its predecessor in the chain.
+type LinkError struct {
+	Address string
+	message string
+}
+
+func (e *LinkError) Error() string { return e.message }
+
+func encodeReply(err error) (encoded reply) {
+	if err != nil {
+		encoded.Error = err.Error()
+	}
+	if failure, isLinkError := errors.AsType[*LinkError](err); isLinkError {
+		encoded.Unreachable = failure.Address
+	}
+	return encoded
+}
+
+func (r reply) decodeError() error {
+	if r.Unreachable != "" {
+		return &LinkError{r.Unreachable, r.Error}
+	} else if r.Error != "" {
+		return errors.New(r.Error)
+	}
+	return nil
+}
+
+// Send streams what write writes along chain at the rate of flow, and returns once every recipient holds it durably.
+// Each forwards it to the next, so no machine sends it twice. If write writes nothing, Send contacts
+// no one and returns the zero Digest. Concurrent calls use separate connections.
+func (s *Service[Header]) Send(ctx context.Context, flow *Flow, chain []string, header Header, write func(io.Writer) error) (Digest, error) {
+	output := &digestWriter{link: s.newLink(ctx, chain, header), hasher: xxh3.New()}
+	defer output.link.close()
+	buffered := bufio.NewWriterSize(flow.PaceWriter(ctx, output), blockBytes)
+	err := write(buffered)
+	if err == nil {
+		err = buffered.Flush()
+	}
+	if err != nil || output.byteCount == 0 {
+		return Digest{}, err
+	}
+	digest := Digest{output.byteCount, output.hasher.Sum64()}
+	output.link.endFile(digest)
+	return digest, output.link.awaitReply()
+}
+
+type digestWriter struct {
+	link      *link
+	hasher    *xxh3.Hasher
+	byteCount int64
+}
+
+func (w *digestWriter) Write(data []byte) (int, error) {
+	w.byteCount += int64(len(data))
+	_, _ = w.hasher.Write(data) // A hash never fails.
+	if w.link.sendData(data); w.link.err != nil {
+		return 0, w.link.err
+	}
+	return len(data), nil
+}
+
+// link sends one file to the next recipient of a chain. It connects at its first use. The first
+// error makes all later calls no-ops.
+type link struct {
+	ctx     context.Context
+	pool    *connectionPool
+	address string
+	request any
+	timeout time.Duration
+
+	connection  *dialedConnection
+	stopClosing func() bool
+	err         error
+}
+
+func (s *Service[Header]) newLink(ctx context.Context, chain []string, header Header) *link {
+	return &link{
+		ctx: ctx, pool: &s.pool, address: chain[0], request: request[Header]{header, chain[1:]},
+		timeout: linkTimeout + time.Duration(len(chain)-1)*linkTimeoutStep,
+	}
+}
+
+// run runs operation on the connection, unless the link has failed.
+func (l *link) run(operation func() error) {
+	if l.err != nil {
+		return
+	}
+	err := l.connect()
+	if err == nil {
+		err = operation()
+	}
+	if _, isRefusal := errors.AsType[*transport.Error](err); isRefusal {
+		l.err = err
+	} else if err != nil {
+		l.err = &LinkError{l.address, fmt.Sprintf("send a file from %s to %s: %v", l.pool.endpoint.GetAddress(), l.address, err)}
+	}
+}
+
+func (l *link) connect() (err error) {
+	if l.connection != nil {
+		return nil
+	}
+	if l.connection, err = l.pool.acquire(l.ctx, l.address); err != nil {
+		return err
+	}
+	l.stopClosing = context.AfterFunc(l.ctx, l.connection.stream.Close)
+	return l.connection.writeMessage(l.request, l.timeout)
+}
+
+func (l *link) sendData(data []byte) {
+	if len(data) > 0 {
+		l.run(func() error { return l.connection.writeFrame(data, l.timeout) })
+	}
+}
+
+func (l *link) endFile(digest Digest) {
+	l.run(func() error { return l.connection.writeFrame(nil, l.timeout) })
+	l.run(func() error { return l.connection.writeMessage(digest, l.timeout) })
+}
+
+func (l *link) awaitReply() error {
+	var received reply
+	l.run(func() error {
+		return l.connection.runWithTimeout(l.timeout, func() error {
+			var isOpen bool
+			if received, isOpen = <-l.connection.replies; !isOpen {
+				return io.ErrUnexpectedEOF
+			}
+			return nil
+		})
+	})
+	if l.err != nil {
+		return l.err
+	}
+	if l.stopClosing() {
+		l.pool.release(l.address, l.connection)
+	}
+	l.connection = nil
+	return received.decodeError()
+}
+
+// close ends a file that is incomplete, which makes the recipients discard it.
+func (l *link) close() {
+	if l.connection != nil {
+		l.stopClosing()
+		l.connection.stream.Close()
+	}
+}

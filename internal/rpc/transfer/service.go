@@ -1,0 +1,119 @@
+// Package transfer moves files between the processes of a cluster at the speed of the link. A file
+// streams along a chain of recipients on persistent connections, and each recipient verifies and
+// syncs it. Package pacing chooses the rate.
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+// Digest identifies the bytes of a file.
+type Digest struct {
+	FileBytes int64  `json:"file_bytes"`
+	Checksum  uint64 `json:"checksum"`
+}
+
+// Target says how a recipient stores a file.
+type Target struct {
+	// Path is where the file appears. Its directory and the parent of that are created if needed.
+	Path string
+	// IsCached keeps the file in the page cache.
+	IsCached bool
+	// Expected, unless it is zero, is the only content that the recipient accepts.
+	Expected Digest
+	// CheckWrite precedes the write of each block, and may refuse the file.
+	CheckWrite func(byteCount int) error
+}
+
+// Service sends and receives the files of one stream name. A Header describes each file to its
+// recipients. It is safe for concurrent use.
+type Service[Header any] struct {
+	pool     connectionPool
+	accept   func(Header) (Target, error)
+	lifetime context.Context
+	cancel   context.CancelFunc
+	// receiving is held for reading by each accepted connection.
+	receiving sync.RWMutex
+}
+
+// NewService starts to receive the files that accept admits. The name includes the version of Header.
+func NewService[Header any](endpoint *transport.Endpoint, name string, accept func(Header) (Target, error)) *Service[Header] {
+	s := &Service[Header]{accept: accept}
+	s.pool.endpoint, s.pool.streamName, s.pool.idle = endpoint, "transfer/v1/"+name, map[string][]*dialedConnection{}
+	s.lifetime, s.cancel = context.WithCancel(context.Background())
+	endpoint.HandleMessageStream(s.pool.streamName, s.serveConnection)
+	return s
+}
+
+// Close stops receiving. No call of accept or of a Target's CheckWrite follows it.
+func (s *Service[Header]) Close() {
+	s.pool.endpoint.HandleMessageStream(s.pool.streamName, nil)
+	s.cancel()
+	s.receiving.Lock()
+	defer s.receiving.Unlock()
+	s.pool.close()
+}
+
+func (s *Service[Header]) serveConnection(stream *transport.MessageStream, _ string) {
+	s.receiving.RLock()
+	defer s.receiving.RUnlock()
+	defer context.AfterFunc(s.lifetime, stream.Close)()
+	predecessor := &connection{stream: stream}
+	for s.lifetime.Err() == nil {
+		var next request[Header]
+		if predecessor.runWithTimeout(receiveTimeout, func() error { return predecessor.readMessage(&next) }) != nil {
+			return
+		}
+		// The sender detects a broken connection.
+		if result, err := s.receiveFile(predecessor, next); err != nil || predecessor.writeMessage(result, linkTimeout) != nil {
+			return
+		}
+	}
+}
+
+// receiveFile stores and forwards one file. It fails only if predecessor does. After any other
+// failure it reads on, so that its reply reaches a sender that is still writing.
+func (s *Service[Header]) receiveFile(predecessor *connection, next request[Header]) (reply, error) {
+	var successor *link
+	if len(next.Successors) > 0 {
+		successor = s.newLink(s.lifetime, next.Successors, next.Header)
+		defer successor.close()
+	}
+	file := createFile(s.accept(next.Header))
+	defer file.discard(s.lifetime)
+	hasher, buffer := xxh3.New(), blockPool.Get().(*[blockBytes]byte)
+	defer blockPool.Put(buffer)
+	for count := blockBytes; count == blockBytes; {
+		if err := predecessor.runWithTimeout(receiveTimeout, func() (err error) {
+			count, err = predecessor.readBlock(buffer[:])
+			return err
+		}); err != nil {
+			return reply{}, err
+		}
+		if successor != nil && file.err == nil {
+			successor.sendData(buffer[:count])
+		}
+		_, _ = hasher.Write(buffer[:count]) // A hash never fails.
+		file.writeBlock(buffer[:count])
+	}
+	var sent Digest
+	if err := predecessor.runWithTimeout(receiveTimeout, func() error { return predecessor.readMessage(&sent) }); err != nil {
+		return reply{}, err
+	}
+	if file.verify(hasher.Sum64(), sent); successor != nil && file.err == nil {
+		successor.endFile(sent)
+	}
+	if err := file.commit(); err != nil {
+		return encodeReply(fmt.Errorf("receive a file on %s: %w", s.pool.endpoint.GetAddress(), err)), nil
+	}
+	if successor == nil {
+		return reply{}, nil
+	}
+	return encodeReply(successor.awaitReply()), nil
+}

@@ -1,0 +1,107 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+)
+
+// openLayeredStore returns a store whose slots 1 and 2 have tables in the last level, with random
+// puts, deletes and range deletes above them in other levels and in memory.
+func openLayeredStore(t *testing.T, random *rand.Rand) (*Store, model) {
+	store, expected := openTestStore(t, vfs.NewMem(), 256<<10), newModel()
+	formatKey := func(number int) []byte { return fmt.Appendf(nil, "%04d", number) }
+	for round := range 8 {
+		var effects Effects
+		for range 2000 / (1 + 10*round) {
+			id, number := slot.ID(random.IntN(3)), random.IntN(1000)
+			switch choice := random.IntN(40); {
+			case round == 0 || choice > 10:
+				effects = AppendPut(effects, id, formatKey(number), fmt.Appendf(nil, "%x", rand.New(random).Perm(150)))
+			case choice > 0:
+				effects = AppendDelete(effects, id, formatKey(number))
+			default:
+				effects = AppendDeleteRange(effects, id, formatKey(number), formatKey(number+1+random.IntN(150)))
+			}
+		}
+		require.NoError(t, store.Flush(t.Context()))
+		if round == 2 {
+			require.NoError(t, store.disk.database.Compact(t.Context(), appendDiskKey(nil, 0, nil), checkpointKey, false))
+		}
+		store.Apply(effects)
+		store.FinishEntry(uint64(round + 1))
+		expected.apply(effects)
+	}
+	return store, expected
+}
+
+func writeTestFile(t *testing.T, fs vfs.FS, path string, data []byte) {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write(slices.Clone(data))
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+}
+
+func TestBasesAndDeltasReproduceTheSlots(t *testing.T) {
+	baseCount := 0
+	for seed := range uint64(20) {
+		source, expected := openLayeredStore(t, rand.New(rand.NewPCG(seed, 0)))
+		slots, fs := slot.NewSet(1, 2), vfs.NewMem()
+		snapshot, destination := source.TakeSnapshot(slots), openTestStore(t, fs, 256<<10)
+		// The tables arrive only after their entry has applied.
+		arrived, tables := make(chan struct{}), map[string][]byte{}
+		destination.ClearSlots(slots)
+		for part := range snapshot.IterateParts(slots, Cursor{}, 16<<10) {
+			for index, writeTable := range []func(io.Writer) (TableSummary, error){part.WriteBase, part.WriteDelta} {
+				var table bytes.Buffer
+				_, err := writeTable(&table)
+				require.NoError(t, err)
+				if path := fmt.Sprint("table-", len(tables)); table.Len() > 0 {
+					tables[path], baseCount = table.Bytes(), baseCount+1-index
+					destination.IngestTable(path, slots, arrived)
+				}
+			}
+		}
+		destination.FinishEntry(1)
+		snapshot.Close()
+		for path, table := range tables {
+			writeTestFile(t, fs, path, table)
+		}
+		close(arrived)
+		expected[0] = slotModel{}
+		requireStore(t, destination, expected)
+	}
+	require.Greater(t, baseCount, 20)
+}
+
+func TestDamagedBaseIsNotSent(t *testing.T) {
+	fs, failures := vfs.NewMem(), make(chan error, 1)
+	store, err := Open(Options{Directory: "store", FS: fs, OnFatal: func(err error) { failures <- err }})
+	require.NoError(t, err)
+	defer store.Close()
+	putNumberedKeys(store, 1, 2000, 1000)
+	require.NoError(t, store.Flush(t.Context()))
+	snapshot := store.TakeSnapshot(slot.NewFullSet())
+	defer snapshot.Close()
+	part := slices.Collect(snapshot.IterateParts(slot.NewFullSet(), Cursor{}, 1<<20))[0]
+	var intact bytes.Buffer
+	summary, err := part.WriteBase(&intact)
+	require.NoError(t, err)
+	require.EqualValues(t, 2000, summary.KeyCount)
+
+	damaged, sent := intact.Bytes(), bytes.Buffer{}
+	damaged[len(damaged)/2] ^= 1
+	writeTestFile(t, fs, fmt.Sprintf("store/%s.sst", part.base.BackingSSTNum), damaged)
+	require.Panics(t, func() { _, _ = part.WriteBase(&sent) })
+	require.ErrorIs(t, <-failures, ErrCorruption)
+	require.LessOrEqual(t, sent.Len(), len(damaged)/2)
+}
