@@ -67,6 +67,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		OnLeaderChange: func(address string, term uint64) { h.view.ObserveLeader(assignment.Shard, address, term) },
 		OnMarker:       hosted.inspection.ApplyMarker,
 		IsDiskFull:     func() bool { return hosted.GetReplica().IsDiskFull() },
+		AssignRate:     h.regulator.AssignRate,
 		ClientMemory:   h.clientMemory,
 
 		ScriptTimeLimit: h.scriptTimeLimit,

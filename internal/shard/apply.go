@@ -72,7 +72,7 @@ func (m stateMachine) GetTruncationIndex() uint64 {
 func (m stateMachine) RequestCheckpoint() { m.store.RequestCheckpoint() }
 
 func (m stateMachine) TakeSnapshot() (replica.Snapshot, error) {
-	return m.store.TakeSnapshot(slot.NewFullSet()), nil
+	return pacedSnapshot{m.store.TakeSnapshot(slot.NewFullSet()), m.config.AssignRate}, nil
 }
 
 func (m stateMachine) Restore(index uint64, reader io.Reader) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/storage"
 )
@@ -45,6 +46,8 @@ type Config struct {
 	ClientMemory *membudget.Budget
 	// ScriptTimeLimit replaces the default unless it is 0.
 	ScriptTimeLimit time.Duration
+	// AssignRate, if set, paces the snapshots that rebuild other replicas.
+	AssignRate transfer.RateSource
 }
 
 // Shard is one replica of a shard.

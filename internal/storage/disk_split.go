@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"math/big"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,12 +15,14 @@ const splitKeyBytes = 40
 
 // splitSlots is splitSpan up to the end of all slots.
 func (d *disk) splitSlots(slots slot.Set, start Cursor, bytesPerPart int64) []Cursor {
-	return d.splitSpan(slots, start, Cursor{Slot: slot.Count}, bytesPerPart)
+	return slices.Collect(func(yield func(Cursor) bool) {
+		d.splitSpan(slots, start, Cursor{Slot: slot.Count}, bytesPerPart, yield)
+	})
 }
 
-// splitSpan returns ascending positions in (start, end) that divide slots into parts of about
-// bytesPerPart on disk. It reads only index blocks.
-func (d *disk) splitSpan(slots slot.Set, start, end Cursor, bytesPerPart int64) (cursors []Cursor) {
+// splitSpan yields ascending positions in (start, end) that divide slots into parts of about
+// bytesPerPart on disk. It reads only index blocks, and reports false if yield has stopped it.
+func (d *disk) splitSpan(slots slot.Set, start, end Cursor, bytesPerPart int64, yield func(Cursor) bool) bool {
 	bytesPerPart = max(bytesPerPart, 8)
 	targetBytes := bytesPerPart // from the start of the current range to the next position
 	for _, r := range slots.ListRanges() {
@@ -33,12 +36,14 @@ func (d *disk) splitSpan(slots slot.Set, start, end Cursor, bytesPerPart int64) 
 			if lower = d.findSplitKey(span, lower, targetBytes, bytesPerPart/8); bytes.Equal(lower, span.End) {
 				break
 			}
-			cursors = append(cursors, decodeDiskCursor(lower))
+			if !yield(decodeDiskCursor(lower)) {
+				return false
+			}
 			targetBytes = max(targetBytes, d.estimateBytes(span.Start, lower)) + bytesPerPart
 		}
 		targetBytes = max(targetBytes-spanBytes, 0)
 	}
-	return cursors
+	return true
 }
 
 // findSplitKey returns a disk key in (lower, span.End] that about targetBytes of span precede.

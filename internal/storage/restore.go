@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -18,8 +19,9 @@ func (s *Store) Restore(index uint64, reader io.Reader) error {
 	writer := &tableWriter{disk: s.disk, targetBytes: 4 * s.limits.tableBytes}
 	var paths []string
 	err := s.guardRestoreSpace(func() (err error) {
-		if paths, err = copyStreamToTables(NewChunkReader(reader), writer, record); err != nil {
+		if paths, err = s.disk.receiveSnapshot(bufio.NewReader(reader), writer, record); err != nil {
 			writer.discard()
+			s.disk.check("remove deltas", s.disk.removeDeltaDirectories())
 		}
 		return err
 	})
@@ -38,6 +40,7 @@ func (s *Store) Restore(index uint64, reader io.Reader) error {
 	everything := pebble.KeyRange{Start: appendDiskKey(nil, 0, nil), End: appendDiskKey(nil, 0xFFFF, nil)}
 	_, err = s.disk.database.IngestAndExcise(context.Background(), paths, nil, nil, everything)
 	s.disk.check("ingest snapshot", err)
+	s.disk.check("ingest the deltas of a snapshot", s.disk.ingestDeltas(index))
 	s.slotsOnDisk.Store(&record.slotsOnDisk)
 	s.cache.reset()
 	s.writer.active.release(s.cache.arena)
@@ -54,6 +57,22 @@ func (s *Store) lockWithoutFrozen() {
 		s.applyMutex.Unlock()
 		<-s.expediteFrozen()
 	}
+}
+
+// receiveSnapshot returns the tables of the first ingestion. A sender of format version 1 writes
+// all slots into the chunk stream, and no table stream.
+func (d *disk) receiveSnapshot(reader *bufio.Reader, writer *tableWriter, record *checkpointRecord) (_ []string, err error) {
+	deltaDirectory := d.getDeltaDirectory(record.index)
+	if err := d.options.FS.MkdirAll(deltaDirectory, 0o755); err != nil {
+		return nil, err
+	}
+	if record.slotsOnDisk, err = d.receiveTableStream(reader, writer, deltaDirectory); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(d.syncDirectory(deltaDirectory), d.syncDirectory(d.options.Directory)); err != nil {
+		return nil, err
+	}
+	return copyStreamToTables(NewChunkReader(reader), writer, record)
 }
 
 func copyStreamToTables(stream *ChunkReader, writer *tableWriter, record *checkpointRecord) ([]string, error) {

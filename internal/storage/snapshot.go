@@ -22,6 +22,8 @@ type Snapshot struct {
 	memory map[slot.ID]*sortedRun
 	disk   *diskVersion
 	tables []storedTable // those of disk
+	// slotsOnDisk includes every slot that has keys in disk but not in memory.
+	slotsOnDisk *slotBitmap
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -78,6 +80,7 @@ func (s *Snapshot) startCopy() bool {
 	}
 	// A running checkpoint changes only keys that the captured layers hide.
 	disk, tables := store.disk.pinTables()
+	s.slotsOnDisk = store.slotsOnDisk.Load()
 	go func() { s.setContents(copyLayers(store.cache.arena, captured), disk, tables) }()
 	return true
 }
@@ -113,6 +116,7 @@ func copyLayers(a *arena, layers []capturedLayer) map[slot.ID]*sortedRun {
 // setDiskContents completes a snapshot whose whole state is on disk.
 func (s *Snapshot) setDiskContents() {
 	disk, tables := s.store.disk.pinTables()
+	s.slotsOnDisk = s.store.slotsOnDisk.Load()
 	s.setContents(nil, disk, tables)
 }
 

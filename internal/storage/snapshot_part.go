@@ -46,12 +46,7 @@ func (s *Snapshot) IterateParts(slots slot.Set, start Cursor, targetBytes int64)
 		}
 		// yieldGap leaves the last keys before end to the following part.
 		yieldGap := func(end Cursor) bool {
-			for _, boundary := range s.store.disk.splitSpan(slots, next.Start, end, targetBytes) {
-				if !yieldPart(boundary, nil) {
-					return false
-				}
-			}
-			return true
+			return s.store.disk.splitSpan(slots, next.Start, end, targetBytes, func(boundary Cursor) bool { return yieldPart(boundary, nil) })
 		}
 		for i := range s.tables {
 			table := &s.tables[i]

@@ -53,27 +53,30 @@ func (s *Snapshot) readSlot(builder *EffectsBuilder, start Cursor, limit int) (n
 	return Cursor{}, true
 }
 
-// WriteTo writes the snapshot's slots and both pseudo-slots as a chunk stream,
-// which Store.Restore reads.
+// WriteTo writes the snapshot's slots as a table stream and then both pseudo-slots as a
+// chunk stream. Store.Restore reads them.
 func (s *Snapshot) WriteTo(writer io.Writer) (int64, error) {
+	tableBytes, err := s.writeTableStream(writer)
+	if err != nil {
+		return tableBytes, err
+	}
 	stream := NewChunkWriter(writer)
 	var builder EffectsBuilder
-	for id := range slot.ID(SlotLimit) {
-		position, isDone := Cursor{Slot: id}, !s.contains(id)
-		for !isDone {
+	for id := slot.ID(slot.Count); id < SlotLimit; id++ {
+		for position, isDone := (Cursor{Slot: id}), false; !isDone; {
 			if position, isDone = s.readSlot(&builder, position, streamChunkBytes); !isDone {
 				if err := stream.WriteChunk(builder.Effects); err != nil {
-					return stream.GetWrittenBytes(), err
+					return tableBytes + stream.GetWrittenBytes(), err
 				}
 				builder = EffectsBuilder{Effects: builder.Effects[:0]}
 			}
 		}
 	}
-	err := stream.WriteChunk(builder.Effects)
+	err = stream.WriteChunk(builder.Effects)
 	if err == nil {
 		err = stream.Finish()
 	}
-	return stream.GetWrittenBytes(), err
+	return tableBytes + stream.GetWrittenBytes(), err
 }
 
 func (s *Snapshot) contains(id slot.ID) bool { return id >= slot.Count || s.slots.Contains(id) }

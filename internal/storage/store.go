@@ -65,6 +65,9 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	record, err := d.readCheckpointRecord()
+	if err == nil {
+		err = d.ingestDeltas(record.index)
+	}
 	if err != nil {
 		return nil, errors.Join(d.describeError("open", err), d.release())
 	}

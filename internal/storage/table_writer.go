@@ -77,15 +77,23 @@ func (w *tableWriter) passBoundaries(id slot.ID, key []byte) (isPassed bool) {
 // openTable reports whether a table is ready for writing.
 func (w *tableWriter) openTable() bool {
 	if w.table == nil && w.err == nil {
-		path := w.disk.makeScratchPath()
 		var file vfs.File
-		if file, w.err = w.disk.options.FS.Create(path, vfs.WriteCategoryUnspecified); w.err == nil {
-			w.paths = append(w.paths, path)
-			file = vfs.NewSyncingFile(newBufferedFile(file), vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
+		if file, w.err = w.createFile(); w.err == nil {
 			w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), w.disk.makeWriterOptions())
 		}
 	}
 	return w.err == nil
+}
+
+// createFile adds an empty file to the tables.
+func (w *tableWriter) createFile() (vfs.File, error) {
+	path := w.disk.makeScratchPath()
+	file, err := w.disk.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	w.paths = append(w.paths, path)
+	return vfs.NewSyncingFile(newBufferedFile(file), vfs.SyncingFileOptions{BytesPerSync: writebackBytes}), nil
 }
 
 func (d *disk) makeWriterOptions() sstable.WriterOptions {
