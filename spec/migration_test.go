@@ -14,18 +14,21 @@ import (
 )
 
 //go:embed migration.pml
-var model []byte
+var migrationModel []byte
+
+//go:embed staging.pml
+var stagingModel []byte
 
 // variantPattern matches the names in the list of variants in the model's header.
 var variantPattern = regexp.MustCompile(`(?m)^ \*   ([A-Z]+(?:_[A-Z]+)+) `)
 
 // checkModel explores the model with the given preprocessor options and returns Spin's report.
-func checkModel(t *testing.T, options ...string) string {
+func checkModel(t *testing.T, model []byte, options ...string) string {
 	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "migration.pml"), model, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "model.pml"), model, 0o600))
 	var output []byte
 	for _, arguments := range [][]string{
-		append(append([]string{"spin"}, options...), "-a", "migration.pml"),
+		append(append([]string{"spin"}, options...), "-a", "model.pml"),
 		{"gcc", "-O1", "-w", "-DSAFETY", "-DCOLLAPSE", "-DMEMLIM=4000", "-o", "pan", "pan.c"},
 		{"./pan", "-m100000", "-w24"},
 	} {
@@ -38,21 +41,28 @@ func checkModel(t *testing.T, options ...string) string {
 	return string(output)
 }
 
-func TestModelSatisfiesItsProperties(t *testing.T) {
+func TestModelsSatisfyTheirProperties(t *testing.T) {
 	t.Parallel()
-	report := checkModel(t, "-DMAX_WRITES=3")
-	require.Contains(t, report, "errors: 0")
-	require.NotRegexp(t, "Search not completed|max search depth too small", report)
-	t.Log(regexp.MustCompile(`\d+ states, stored`).FindString(report))
+	for _, model := range [][]byte{stagingModel, migrationModel} {
+		report := checkModel(t, model, "-DMAX_WRITES=3")
+		require.Contains(t, report, "errors: 0")
+		require.NotRegexp(t, "Search not completed|max search depth too small", report)
+		t.Log(regexp.MustCompile(`\d+ states, stored`).FindString(report))
+	}
 }
 
 func TestEveryVariantViolatesAProperty(t *testing.T) {
+	checkVariants(t, migrationModel, 17)
+	checkVariants(t, stagingModel, 5)
+}
+
+func checkVariants(t *testing.T, model []byte, expectedCount int) {
 	variants := variantPattern.FindAllSubmatch(model, -1)
-	require.Len(t, variants, 17)
+	require.Len(t, variants, expectedCount)
 	for _, match := range variants {
 		t.Run(string(match[1]), func(t *testing.T) {
 			t.Parallel()
-			require.Contains(t, checkModel(t, "-D"+string(match[1])), "assertion violated")
+			require.Contains(t, checkModel(t, model, "-D"+string(match[1])), "assertion violated")
 		})
 	}
 }
