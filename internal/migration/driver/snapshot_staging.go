@@ -52,7 +52,7 @@ func (t *snapshotTransfer) sendParts(ctx context.Context) error {
 		if isProposed, err := proposeParts(protocol.ChoosePartsInFlight(t.flow.GetRate()) - 1); !isProposed {
 			return err
 		}
-		chain, result := t.route.ChooseChain(time.Now()), make(chan stagingResult, 1)
+		chain, result := t.route.BeginPart(time.Now()), make(chan stagingResult, 1)
 		if chain == nil {
 			break
 		}

@@ -20,7 +20,7 @@ func (w *world) drawFollowers() (followers []Follower) {
 // propose. A staged chunk carries stale keys first, as a base table does, and then what corrects them.
 func (w *world) stageChunk(route *SnapshotRoute, chunk Chunk, puts []operation, propose func(Chunk)) {
 	route.Leader, route.Followers = "leader", w.drawFollowers()
-	chain := route.ChooseChain(w.now)
+	chain := route.BeginPart(w.now)
 	if chain == nil {
 		propose(chunk)
 		return

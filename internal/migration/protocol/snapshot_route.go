@@ -84,12 +84,13 @@ type SnapshotRoute struct {
 	Followers []Follower
 	Limit     api.ImportLimit
 
+	partCount      int
 	excludedUntil  map[string]time.Time
 	inlineUntil    time.Time
 	inlineDuration time.Duration
 }
 
-// ChooseChain returns the replicas that stage the next part, or nil if the next chunk travels inline.
+// ChooseChain returns the replicas that would stage the next part, or nil if the next chunk travels inline.
 // They include a majority of the voters, so a table is as durable as the entry that names it. The
 // leader is last, so that it forwards nothing.
 func (r *SnapshotRoute) ChooseChain(now time.Time) (chain []string) {
@@ -112,6 +113,16 @@ func (r *SnapshotRoute) ChooseChain(now time.Time) (chain []string) {
 		return nil
 	}
 	return append(chain, r.Leader)
+}
+
+// BeginPart is ChooseChain for a part that is about to be staged. Successive parts pass the followers
+// in opposite orders, which for three replicas use disjoint links.
+func (r *SnapshotRoute) BeginPart(now time.Time) []string {
+	chain := r.ChooseChain(now)
+	if r.partCount++; chain != nil && r.partCount%2 == 0 {
+		slices.Reverse(chain[:len(chain)-1])
+	}
+	return chain
 }
 
 // HandleFailure learns that staging along chain has failed: at the link to unreachable, or for another

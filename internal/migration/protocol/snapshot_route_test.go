@@ -30,6 +30,12 @@ func TestChainOmitsOneEndOfAFailedLink(t *testing.T) {
 	}
 }
 
+func TestSuccessivePartsUseDisjointLinks(t *testing.T) {
+	route, now := newHealthyRoute(), time.Unix(1, 0)
+	require.Equal(t, []string{"first", "second", "leader"}, route.BeginPart(now))
+	require.Equal(t, []string{"second", "first", "leader"}, route.BeginPart(now))
+}
+
 func TestChunksReplaceTables(t *testing.T) {
 	now := time.Unix(1, 0)
 	for name, change := range map[string]func(*SnapshotRoute){
