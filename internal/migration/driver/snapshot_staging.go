@@ -81,7 +81,7 @@ func (t *snapshotTransfer) stagePart(ctx context.Context, part storage.Part, cha
 	chunk = protocol.Chunk{Snapshot: t.position, NextKey: encodeCursor(part.End), IsLast: part.End.Slot == slot.Count}
 	staged := stagedPart{importID: importID{Epoch: t.spec.ID}}
 	staged.FirstSlot, _ = t.spec.Slots.FindNext(0)
-	for _, writeTable := range []func(io.Writer) (storage.TableSummary, error){part.WriteBase, part.WriteDelta} {
+	for layer, writeTable := range []func(io.Writer) (storage.TableSummary, error){part.WriteBase, part.WriteDelta} {
 		table := stagedTable{Name: rand.Text()}
 		header := tableHeader{importID: staged.importID, Name: table.Name, Destination: t.spec.Destination, IsCacheable: t.route.EstimatedBytes <= maxCachedSnapshotBytes}
 		if table.Digest, err = t.mover.tables.Send(ctx, t.flow, chain, header, func(writer io.Writer) error {
@@ -92,7 +92,7 @@ func (t *snapshotTransfer) stagePart(ctx context.Context, part storage.Part, cha
 		}); err != nil {
 			return chunk, err
 		}
-		if table.FileBytes > 0 {
+		if t.layerBytes[layer].Add(table.FileBytes); table.FileBytes > 0 {
 			staged.Tables = append(staged.Tables, table)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -27,6 +28,8 @@ type snapshotTransfer struct {
 	route         protocol.SnapshotRoute
 	flow          *transfer.Flow
 	buffer        storage.Effects
+	// layerBytes counts the staged bases and deltas.
+	layerBytes [2]atomic.Int64
 }
 
 // transferSnapshot uses its own connection, so that no control message queues behind a chunk.
@@ -52,6 +55,10 @@ func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, e
 		return err
 	}
 	t.flow = transfer.StartFlow(ctx, maxRate, sources...)
+	defer func(startedAt time.Time) {
+		m.config.Logger.Info("snapshot transfer ended", "migration", spec.ID, "base_bytes", t.layerBytes[0].Load(), "delta_bytes", t.layerBytes[1].Load(),
+			"duration", time.Since(startedAt), "error", err)
+	}(time.Now())
 	for !t.sent.IsSnapshotComplete && err == nil {
 		// An abbreviated cursor may repeat keys, which a table must not.
 		if cursor := decodeCursor(t.sent.KeyCursor); cursor.Slot != storage.ScriptSlot && !cursor.IsAbbreviated() && t.route.ChooseChain(time.Now()) != nil {
