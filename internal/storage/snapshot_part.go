@@ -50,8 +50,10 @@ func (s *Snapshot) IterateParts(slots slot.Set, start Cursor, targetBytes int64)
 		}
 		for i := range s.tables {
 			table := &s.tables[i]
-			if int64(table.Size) >= targetBytes/minBaseDivisor && s.isUsableAsBase(table, &slots, next.Start) &&
-				!(yieldGap(decodeDiskCursor(table.Smallest.UserKey)) && yieldPart(decodeDiskCursor(table.getEnd()), table)) {
+			if int64(table.Size) < targetBytes/minBaseDivisor || !s.isUsableAsBase(table, &slots, next.Start) {
+				continue
+			}
+			if !yieldGap(decodeDiskCursor(table.Smallest.UserKey)) || !yieldPart(decodeDiskCursor(table.getEnd()), table) {
 				return
 			}
 		}

@@ -17,11 +17,12 @@ import (
 // maxCachedSnapshotBytes is the size up to which the destination's leader keeps a snapshot in the page cache.
 const maxCachedSnapshotBytes = 128 << 20
 
-// stagingResult is the outcome of one part.
-type stagingResult struct {
-	chain []string
-	chunk protocol.Chunk
-	err   error
+// stagingPart is a part that has not been proposed. Its worker sets chunk and err.
+type stagingPart struct {
+	chain    []string
+	chunk    protocol.Chunk
+	err      error
+	isStaged bool
 }
 
 // sendParts stages the rest of the snapshot, several parts at a time, and proposes them in order. It
@@ -33,40 +34,52 @@ func (t *snapshotTransfer) sendParts(ctx context.Context) error {
 		cancel()
 		workers.Wait() // None may outlive the snapshot.
 	}()
-	var results []chan stagingResult
-	// proposeParts reports whether all parts but the last maxInFlight were proposed.
-	proposeParts := func(maxInFlight int) (isProposed bool, err error) {
-		for ; len(results) > maxInFlight && err == nil; results = results[1:] {
-			oldest := <-results[0]
-			if oldest.err != nil {
-				t.reportStagingFailure(ctx, oldest)
+	var queue []*stagingPart
+	finished, runningCount := make(chan *stagingPart), 0
+	// awaitWorkers proposes staged parts until at most maxRunning workers remain, and as many parts
+	// wait behind them. It reports false after a failure.
+	awaitWorkers := func(maxRunning int) (isRouteIntact bool, err error) {
+		for err == nil && (runningCount > maxRunning || len(queue) > 2*maxRunning) {
+			var part *stagingPart
+			select {
+			case part = <-finished:
+			case <-ctx.Done():
 				return false, context.Cause(ctx)
 			}
-			if _, err = t.awaitAcks(0); err == nil {
-				err = t.sendEntry(t.sent.AddChunk(oldest.chunk))
+			if part.err != nil {
+				t.reportStagingFailure(ctx, part)
+				return false, context.Cause(ctx)
+			}
+			for part.isStaged, runningCount = true, runningCount-1; err == nil && len(queue) > 0 && queue[0].isStaged; queue = queue[1:] {
+				if _, err = t.awaitAcks(1); err == nil {
+					err = t.sendEntry(t.sent.AddChunk(queue[0].chunk))
+				}
 			}
 		}
 		return err == nil, err
 	}
 	for part := range t.snapshot.IterateParts(t.spec.Slots, decodeCursor(t.sent.KeyCursor), int64(protocol.ChoosePartBytes(t.route.Limit))) {
-		if isProposed, err := proposeParts(protocol.ChoosePartsInFlight(t.flow.GetRate()) - 1); !isProposed {
+		if isRouteIntact, err := awaitWorkers(protocol.ChoosePartsInFlight(t.flow.GetRate()) - 1); !isRouteIntact {
 			return err
 		}
-		chain, result := t.route.BeginPart(time.Now()), make(chan stagingResult, 1)
-		if chain == nil {
+		next := &stagingPart{chain: t.route.BeginPart(time.Now())}
+		if next.chain == nil {
 			break
 		}
-		results = append(results, result)
+		queue, runningCount = append(queue, next), runningCount+1
 		workers.Go(func() {
-			chunk, err := t.stagePart(ctx, part, chain)
-			result <- stagingResult{chain, chunk, err}
+			next.chunk, next.err = t.stagePart(ctx, part, next.chain)
+			select {
+			case finished <- next:
+			case <-ctx.Done():
+			}
 		})
 	}
-	_, err := proposeParts(0)
+	_, err := awaitWorkers(0)
 	return err
 }
 
-func (t *snapshotTransfer) reportStagingFailure(ctx context.Context, failed stagingResult) {
+func (t *snapshotTransfer) reportStagingFailure(ctx context.Context, failed *stagingPart) {
 	var unreachable string
 	if failure, isLinkError := errors.AsType[*transfer.LinkError](failed.err); isLinkError {
 		unreachable = failure.Address

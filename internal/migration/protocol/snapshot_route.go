@@ -24,9 +24,10 @@ const (
 	// and the chunks in flight therefore grow with the rate, from one of minChunkBytes at smallSnapshotRate.
 	minChunkBytes, maxChunkBytes = 32 << 10, 256 << 10
 	maxChunksInFlight            = 3
-	// Each part in flight has its own connections, and adds about ratePerPart bytes per second.
-	ratePerPart      = 48 << 20
-	maxPartsInFlight = 6
+	// Each part in flight has its own connections. ratePerPart is less than one achieves on a slow link:
+	// the paced rate follows the achieved one, so too few parts would keep both low.
+	ratePerPart      = 12 << 20
+	maxPartsInFlight = 8
 
 	// exclusionDuration is how long a chain omits a follower whose link has failed.
 	exclusionDuration = 30 * time.Second
