@@ -18,9 +18,6 @@ const (
 	// usableDiskFraction of the free space may receive slots. The rest is for the Raft log and for
 	// compactions of the imported data.
 	usableDiskFraction = 0.5
-	// defaultBytesPerSecond predicts a plan's duration until minRateSampleBytes have been migrated.
-	defaultBytesPerSecond = 100e6
-	minRateSampleBytes    = 256e6
 )
 
 func (l *leader) startPlan(ctx context.Context, request api.PlanRequest) (api.Plan, error) {
@@ -77,9 +74,7 @@ func (l *leader) createPlan(ctx context.Context, origin api.PlanOrigin, request 
 	if len(load.UnreachableShards) > 0 {
 		plan.Message = strings.TrimSuffix(fmt.Sprintf("shards %v did not answer and are left out; %s", load.UnreachableShards, plan.Message), "; ")
 	}
-	l.machine.read(func(state *clusterstate.State) {
-		plan.EstimatedSeconds = rebalance.EstimateDuration(plan.Moves, measureMigrationRate(state), state.Settings, state.ListMachines).Seconds()
-	})
+	plan.EstimatedSeconds = l.estimateDuration(ctx, plan.Moves).Seconds()
 	return plan, nil
 }
 
@@ -119,23 +114,6 @@ func (l *leader) describeForPlanner(state *clusterstate.State, load api.LoadRepo
 		cluster.Shards = append(cluster.Shards, described)
 	}
 	return cluster
-}
-
-// measureMigrationRate returns the bytes per second of one migration in the recorded history.
-func measureMigrationRate(state *clusterstate.State) float64 {
-	var byteCount, seconds float64
-	for index := range state.FinishedMigrations {
-		migration := &state.FinishedMigrations[index]
-		// The duration of a small migration is all overhead.
-		if migration.State == api.MigrationSucceeded && migration.Progress.EstimatedBytes >= minRateSampleBytes/16 {
-			byteCount += float64(migration.Progress.EstimatedBytes)
-			seconds += migration.UpdatedAt.Sub(migration.CreatedAt).Seconds()
-		}
-	}
-	if byteCount < minRateSampleBytes || seconds <= 0 {
-		return defaultBytesPerSecond
-	}
-	return byteCount / seconds
 }
 
 func (l *leader) getPlan(ctx context.Context, selector api.PlanSelector) (api.Plan, error) {

@@ -24,8 +24,8 @@ func (e *planExecutor) startMoves(ctx context.Context) error {
 			e.observeLatencies(state, now)
 		}
 		command = state.SelectMoves(now, func(id api.ShardID) bool {
-			// An operator's plan runs at full speed; the import path paces itself in any case.
-			isYielding := state.GetActivePlan().Origin != api.OriginOperator && e.backoff.IsCongested(id)
+			// In an event, latency rises because of the load that the plan relieves. Transfers pace themselves in any case.
+			isYielding := state.GetActivePlan().Origin == api.OriginWindow && e.backoff.IsCongested(id)
 			return !isYielding && e.heartbeats.getLeaderReport(state.Shards[id], now) != nil
 		})
 	})

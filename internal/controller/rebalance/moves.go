@@ -3,37 +3,46 @@ package rebalance
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// moveOverhead is the time that a migration takes besides copying.
-const moveOverhead = 100 * time.Millisecond
+// maxLoadMoveBytes takes about a second to move. A migration relieves its source only at its cutover,
+// so a plan by load moves larger slots one by one.
+const maxLoadMoveBytes = 128 << 20
 
-// groupMoves joins all slots between one pair of shards into as few migrations as MaxMoveBytes
+// groupMoves joins the slots between one pair of shards into as few migrations as the size limit
 // allows, because each cutover makes every client refresh its map. The moves that shift the most
 // weight per byte come first.
 func (p *planner) groupMoves() []api.PlannedMove {
+	var movedSlots []slot.ID
+	for id, owner := range p.owners {
+		if owner != nil && owner.ID != p.cluster.Slots[id].Shard {
+			movedSlots = append(movedSlots, slot.ID(id))
+		}
+	}
+	maxBytes := p.options.MaxMoveBytes
+	// A drain relieves nobody, so it keeps its large moves.
+	if p.options.Metric == api.MetricLoad && p.options.Scope != ScopeDraining {
+		maxBytes = min(maxBytes, maxLoadMoveBytes)
+		slices.SortStableFunc(movedSlots, func(a, b slot.ID) int { return cmp.Compare(p.weights[b]/p.costs[b], p.weights[a]/p.costs[a]) })
+	}
 	type group struct {
 		move         api.PlannedMove
 		weight, cost float64
 	}
 	var groups []*group
 	openGroups := map[[2]api.ShardID]*group{}
-	for id, s := range p.cluster.Slots {
-		owner := p.owners[id]
-		if owner == nil || owner.ID == s.Shard {
-			continue
-		}
+	for _, id := range movedSlots {
+		s, owner := p.cluster.Slots[id], p.owners[id]
 		pair := [2]api.ShardID{s.Shard, owner.ID}
 		g := openGroups[pair]
-		if g == nil || g.move.Bytes+s.Bytes > p.options.MaxMoveBytes {
+		if g == nil || g.move.Bytes+s.Bytes > maxBytes {
 			g = &group{move: api.PlannedMove{Source: s.Shard, Destination: owner.ID, State: api.PlanPending}}
 			openGroups[pair], groups = g, append(groups, g)
 		}
-		g.move.Slots.Add(slot.ID(id))
+		g.move.Slots.Add(id)
 		g.move.Bytes, g.weight, g.cost = g.move.Bytes+s.Bytes, g.weight+p.weights[id], g.cost+p.costs[id]
 	}
 	slices.SortStableFunc(groups, func(a, b *group) int { return cmp.Compare(b.weight/b.cost, a.weight/a.cost) })
@@ -42,25 +51,4 @@ func (p *planner) groupMoves() []api.PlannedMove {
 		moves[index] = g.move
 	}
 	return moves
-}
-
-// EstimateDuration returns the time that the busiest shard or machine needs for its moves, if each
-// migration copies bytesPerSecond. listMachines returns the machines that a move occupies.
-func EstimateDuration(moves []api.PlannedMove, bytesPerSecond float64, settings api.Settings, listMachines func(...api.ShardID) []string) time.Duration {
-	var longest time.Duration
-	shardTimes, machineTimes := map[api.ShardID]time.Duration{}, map[string]time.Duration{}
-	for index := range moves {
-		move := &moves[index]
-		duration := moveOverhead + time.Duration(float64(move.Bytes)/bytesPerSecond*float64(time.Second))
-		longest = max(longest, duration)
-		for _, id := range []api.ShardID{move.Source, move.Destination} {
-			shardTimes[id] += duration / time.Duration(settings.MovesPerShard)
-			longest = max(longest, shardTimes[id])
-		}
-		for _, machine := range listMachines(move.Source, move.Destination) {
-			machineTimes[machine] += duration / time.Duration(settings.MovesPerMachine)
-			longest = max(longest, machineTimes[machine])
-		}
-	}
-	return longest
 }

@@ -1,0 +1,104 @@
+package rebalance
+
+import (
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+const (
+	// moveOverhead is the time that a migration takes besides copying.
+	moveOverhead = 100 * time.Millisecond
+	// defaultBytesPerSecond stands in for a measurement until minSampleBytes have been migrated.
+	defaultBytesPerSecond = 100e6
+	minSampleBytes        = 256e6
+	// minSampledMigrationBytes leaves out the migrations whose duration is all overhead.
+	minSampledMigrationBytes = 16e6
+	// maxSampledMigrationCount lets the rates follow a change of hardware or load.
+	maxSampledMigrationCount = 200
+)
+
+// ListMachinesFunc returns the distinct machines of the replicas of shards.
+type ListMachinesFunc func(shards ...api.ShardID) []string
+
+// Rates are stored bytes per second. Concurrent migrations share a link and a disk, so a rate is that
+// of a shard or machine and not of a migration.
+type Rates struct {
+	Shard, Machine float64
+	// ImportLimits are those of the destinations that have one.
+	ImportLimits map[api.ShardID]float64
+}
+
+// throughput adds up migrations, in the order of their start.
+type throughput struct {
+	byteCount float64
+	// busyDuration is the time in which at least one of them ran.
+	busyDuration time.Duration
+	busyUntil    time.Time
+}
+
+func (t throughput) add(migration *api.Migration) throughput {
+	t.byteCount += float64(migration.Progress.EstimatedBytes)
+	if migration.UpdatedAt.After(t.busyUntil) {
+		t.busyDuration += min(migration.UpdatedAt.Sub(migration.CreatedAt), migration.UpdatedAt.Sub(t.busyUntil))
+		t.busyUntil = migration.UpdatedAt
+	}
+	return t
+}
+
+func (t throughput) getRate() float64 { return t.byteCount / t.busyDuration.Seconds() }
+
+// MeasureRates derives the rates from finished migrations, oldest first.
+func MeasureRates(finished []api.Migration, listMachines ListMachinesFunc) Rates {
+	samples := slices.DeleteFunc(slices.Clone(finished), func(m api.Migration) bool {
+		return m.State != api.MigrationSucceeded || m.Progress.EstimatedBytes < minSampledMigrationBytes || !m.UpdatedAt.After(m.CreatedAt)
+	})
+	samples = samples[max(len(samples)-maxSampledMigrationCount, 0):]
+	slices.SortFunc(samples, func(a, b api.Migration) int { return a.CreatedAt.Compare(b.CreatedAt) })
+	shards, machines := map[api.ShardID]throughput{}, map[string]throughput{}
+	for index := range samples {
+		m := &samples[index]
+		shards[m.Source], shards[m.Destination] = shards[m.Source].add(m), shards[m.Destination].add(m)
+		for _, machine := range listMachines(m.Source, m.Destination) {
+			machines[machine] = machines[machine].add(m)
+		}
+	}
+	// The faster end of a migration was its bottleneck; the other had capacity to spare.
+	var byteCount, seconds float64
+	for _, m := range samples {
+		byteCount += float64(m.Progress.EstimatedBytes)
+		seconds += float64(m.Progress.EstimatedBytes) / max(shards[m.Source].getRate(), shards[m.Destination].getRate())
+	}
+	if byteCount < minSampleBytes {
+		return Rates{Shard: defaultBytesPerSecond, Machine: defaultBytesPerSecond}
+	}
+	rates := Rates{Shard: byteCount / seconds, Machine: byteCount / seconds}
+	for _, machine := range machines {
+		rates.Machine = max(rates.Machine, machine.getRate())
+	}
+	return rates
+}
+
+// EstimateDuration returns the time that the busiest shard or machine needs for its moves.
+func EstimateDuration(moves []api.PlannedMove, rates Rates, settings api.Settings, listMachines ListMachinesFunc) time.Duration {
+	var longest time.Duration
+	shardTimes, machineTimes := map[api.ShardID]time.Duration{}, map[string]time.Duration{}
+	for _, move := range moves {
+		computeShare := func(bytesPerSecond float64, concurrency int) time.Duration {
+			return max(time.Duration(float64(move.Bytes)/bytesPerSecond*float64(time.Second)), moveOverhead/time.Duration(concurrency))
+		}
+		importRate := rates.Shard
+		if limit := rates.ImportLimits[move.Destination]; limit > 0 {
+			importRate = min(importRate, limit)
+		}
+		shardTimes[move.Source] += computeShare(rates.Shard, settings.MovesPerShard)
+		shardTimes[move.Destination] += computeShare(importRate, settings.MovesPerShard)
+		longest = max(longest, moveOverhead, shardTimes[move.Source], shardTimes[move.Destination])
+		for _, machine := range listMachines(move.Source, move.Destination) {
+			machineTimes[machine] += computeShare(rates.Machine, settings.MovesPerMachine)
+			longest = max(longest, machineTimes[machine])
+		}
+	}
+	return longest
+}

@@ -1,0 +1,55 @@
+package rebalance
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+func makeFinishedMigration(source, destination api.ShardID, startSecond, endSecond int64) api.Migration {
+	return api.Migration{
+		MigrationSpec: api.MigrationSpec{Source: source, Destination: destination, CreatedAt: time.Unix(startSecond, 0)},
+		State:         api.MigrationSucceeded, UpdatedAt: time.Unix(endSecond, 0), Progress: api.MigrationProgress{EstimatedBytes: 1e9},
+	}
+}
+
+func TestEstimateSharesTheMeasuredRateAmongConcurrentMoves(t *testing.T) {
+	listNoMachines := func(...api.ShardID) []string { return nil }
+	listOneMachine := func(...api.ShardID) []string { return []string{"only"} }
+	settings := api.Settings{MovesPerShard: 2, MovesPerMachine: 8}
+	// Shard 0 has sent 2 GB in 10 s, and after a pause 1 GB in 5 s.
+	history := []api.Migration{makeFinishedMigration(0, 1, 0, 10), makeFinishedMigration(0, 2, 0, 10), makeFinishedMigration(0, 3, 100, 105)}
+	rates := MeasureRates(history, listNoMachines)
+	require.InEpsilon(t, 200e6, rates.Shard, 1e-9)
+
+	fromOneShard := []api.PlannedMove{{Source: 4, Destination: 5, Bytes: 2e9}, {Source: 4, Destination: 6, Bytes: 2e9}}
+	fromTwoShards := []api.PlannedMove{{Source: 4, Destination: 5, Bytes: 2e9}, {Source: 7, Destination: 6, Bytes: 2e9}}
+	require.InEpsilon(t, 20, EstimateDuration(fromOneShard, rates, settings, listNoMachines).Seconds(), 1e-6)
+	require.InEpsilon(t, 10, EstimateDuration(fromTwoShards, rates, settings, listNoMachines).Seconds(), 1e-6)
+	require.InEpsilon(t, 20, EstimateDuration(fromTwoShards, MeasureRates(history, listOneMachine), settings, listOneMachine).Seconds(), 1e-6)
+
+	rates.ImportLimits = map[api.ShardID]float64{6: 20e6}
+	require.InEpsilon(t, 100, EstimateDuration(fromTwoShards, rates, settings, listNoMachines).Seconds(), 1e-6)
+}
+
+func TestLoadPlanMovesLargeSlotsSinglyAndHottestFirst(t *testing.T) {
+	cluster := &Cluster{Slots: make([]Slot, 16384), Shards: []Shard{{ID: 0}, {ID: 1}, {ID: 2}}}
+	for id := range cluster.Slots {
+		cluster.Slots[id] = Slot{Shard: api.ShardID(id * 3 / len(cluster.Slots)), Bytes: 500e6, OperationsPerSecond: 1}
+	}
+	for id := range 30 {
+		cluster.Slots[id].OperationsPerSecond = float64(1000 + 37*id%500)
+	}
+	plan := CreatePlan(cluster, newOptions(api.MetricLoad, ScopeOverloaded))
+	require.Greater(t, len(plan.Moves), 10)
+	previousLoad := 2000.0
+	for _, move := range plan.Moves {
+		require.Equal(t, 1, move.Slots.Len())
+		id, _ := move.Slots.FindNext(0)
+		require.LessOrEqual(t, cluster.Slots[id].OperationsPerSecond, previousLoad)
+		previousLoad = cluster.Slots[id].OperationsPerSecond
+	}
+}
