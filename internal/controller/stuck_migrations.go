@@ -19,7 +19,8 @@ func hasProgressed(previous, current api.Migration) bool {
 		return state == api.MigrationReplicating || state == api.MigrationPaused
 	}
 	return previous.State != current.State && (!isStreaming(previous.State) || !isStreaming(current.State)) ||
-		previous.Progress.SnapshotBytes != current.Progress.SnapshotBytes || previous.Progress.ChangeBytes != current.Progress.ChangeBytes
+		previous.Progress.SnapshotBytes != current.Progress.SnapshotBytes || previous.Progress.ChangeBytes != current.Progress.ChangeBytes ||
+		previous.Progress.StagedBytes != current.Progress.StagedBytes
 }
 
 // listStuckMigrations returns a warning for each active migration without recent progress.

@@ -90,7 +90,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 			h.exitOnFault(err)
 		},
 	})
-	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.mover.GetSlotRoles)
+	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.mover.GetSlotRoles, h.regulator.AssignRate)
 	err = hosted.Open(hosted.mover, replica.Config{
 		Directory:    h.getPath(logDirectory),
 		Group:        group,

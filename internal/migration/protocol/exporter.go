@@ -67,8 +67,8 @@ type Exporter struct {
 	isSnapshotRunning bool
 	snapshotStartedAt time.Time
 	snapshotTimeout   time.Duration
-	// stagedBytes is the last Ack.StagedBytes, and uncommittedBytes its growth since the last commit.
-	stagedBytes, uncommittedBytes uint64
+	// stagedBytes is the last Ack.StagedBytes.
+	stagedBytes uint64
 
 	cutover     cutover
 	control     convergenceControl
@@ -259,10 +259,10 @@ func (e *Exporter) handleProbeAck(ack Ack) {
 
 func (e *Exporter) recordProgress(ack Ack) {
 	if ack.Progress.Digest != e.acknowledged.Digest {
-		e.progressAt, e.ackTimeout, e.uncommittedBytes = e.now, e.limits.AckTimeout, 0
-	} else if ack.StagedBytes > e.stagedBytes && e.uncommittedBytes < maxUncommittedBytes {
+		e.progressAt, e.ackTimeout, e.status.StagedBytes = e.now, e.limits.AckTimeout, 0
+	} else if ack.StagedBytes > e.stagedBytes && e.status.StagedBytes < maxUncommittedBytes {
 		// At a low rate, one table takes longer than the timeouts.
-		e.progressAt, e.uncommittedBytes = e.now, e.uncommittedBytes+ack.StagedBytes-e.stagedBytes
+		e.progressAt, e.status.StagedBytes = e.now, e.status.StagedBytes+int64(ack.StagedBytes-e.stagedBytes)
 	}
 	e.stagedBytes = ack.StagedBytes
 	e.acknowledged, e.importLimit = ack.Progress, ack.Limit

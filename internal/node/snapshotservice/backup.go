@@ -7,19 +7,25 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
 const recordPageBytes = 1 << 20
 
 func (s *Service) serveRead(ctx context.Context, request api.ReadSnapshotRequest) (page api.RecordPage, err error) {
+	var flow *transfer.Flow
 	err = s.readPinned(ctx, request.SnapshotID, func(p *pinnedSnapshot) {
+		flow = p.getFlow()
 		start := p.snapshot.ResolveCursor(storage.Cursor(request.Start))
 		puts, next, isDone := p.snapshot.ReadChunk(make([]byte, 0, recordPageBytes*9/8), request.Slots, start, recordPageBytes)
 		if page = (api.RecordPage{Puts: puts, Checksum: xxh3.Hash(puts)}); !isDone {
 			page.Next = new(api.SnapshotCursor(next.Abbreviate()))
 		}
 	})
+	if err == nil {
+		err = flow.WaitToSend(ctx, len(page.Puts))
+	}
 	return page, err
 }
 

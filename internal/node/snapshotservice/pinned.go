@@ -10,6 +10,8 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
+	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
@@ -26,6 +28,9 @@ type pinnedSnapshot struct {
 	roles     api.SlotRoles
 	index     uint64
 	idleTimer *time.Timer
+	// getFlow paces the pages of a backup, from its first call until stopFlow.
+	getFlow  func() *transfer.Flow
+	stopFlow context.CancelFunc
 
 	// mutex is held for reading while snapshot is in use.
 	mutex sync.RWMutex
@@ -38,6 +43,7 @@ func (p *pinnedSnapshot) close() {
 	defer p.mutex.Unlock()
 	if p.snapshot != nil {
 		p.idleTimer.Stop()
+		p.stopFlow()
 		p.snapshot.Close()
 		p.snapshot = nil
 	}
@@ -49,6 +55,9 @@ func (s *Service) ApplyMarker(index uint64, payload []byte) {
 	var p *pinnedSnapshot
 	if len(payload) == 0 || string(payload) == s.endpoint.GetAddress() {
 		p = &pinnedSnapshot{index: index, roles: s.getSlotRoles(), snapshot: s.shard.Store().TakeSnapshot(slot.NewFullSet())}
+		var pinning context.Context
+		pinning, p.stopFlow = context.WithCancel(context.Background())
+		p.getFlow = sync.OnceValue(func() *transfer.Flow { return transfer.StartFlow(pinning, pacing.MaxRate, s.assignRate) })
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -16,6 +17,7 @@ type Service struct {
 	endpoint     *transport.Endpoint
 	shard        *shard.Shard
 	getSlotRoles func() api.SlotRoles
+	assignRate   transfer.RateSource
 
 	mutex sync.Mutex
 	// pinned is ordered by index.
@@ -25,8 +27,8 @@ type Service struct {
 }
 
 // Bind sets the service's dependencies before the shard opens. The shard must call ApplyMarker.
-func (s *Service) Bind(endpoint *transport.Endpoint, hosted *shard.Shard, getSlotRoles func() api.SlotRoles) {
-	s.endpoint, s.shard, s.getSlotRoles = endpoint, hosted, getSlotRoles
+func (s *Service) Bind(endpoint *transport.Endpoint, hosted *shard.Shard, getSlotRoles func() api.SlotRoles, assignRate transfer.RateSource) {
+	s.endpoint, s.shard, s.getSlotRoles, s.assignRate = endpoint, hosted, getSlotRoles, assignRate
 }
 
 // Serve registers the methods, after the shard has opened.

@@ -57,6 +57,8 @@ type MigrationProgress struct {
 	LagBytes         int64   `json:"lag_bytes"`
 	WritesPerSecond  float64 `json:"writes_per_second"`
 	AppliesPerSecond float64 `json:"applies_per_second"`
+	// StagedBytes is what the destination has received of tables since SnapshotBytes last grew.
+	StagedBytes int64 `json:"staged_bytes,omitzero"`
 	// ThrottlePerSecond is the admitted write rate of the moving slots, or 0 without a throttle.
 	ThrottlePerSecond float64 `json:"throttle_per_second"`
 	BusiestSlot       slot.ID `json:"busiest_slot"`
