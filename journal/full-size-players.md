@@ -76,6 +76,16 @@ slotkv bench --seed HOST:PORT --workload full-size --reuse --rate 3000 --load-ra
   --cutovers 2 --cancel-every 1 --tolerate-faults --random-seed 4
 ```
 
+## With tag locks, a cancel and a killed leader
+
+312de9b, mixed shapes, 6,250 ops/s, one run: a migration (29 s), a cancelled one, and a migration (26 s) whose source's leader
+was killed after 10 s and restarted 5 s later. **There was no wrong answer,** and all 9,838 records were read back in 52 s.
+
+The leader was still overloaded at this rate, with or without a migration: it completed 5,650 ops/s, writes took up to 3.8 s,
+reads still waited for more than 10 s, and 70,663 operations failed (621 with an unknown outcome). It had 1.75 cores of samples, 39% of them in
+Pebble's `Get`, while the device answered in 0.1 ms. A quarter of its machine stayed idle, because a goroutine keeps its processor
+during a short read: with `GOMAXPROCS=8` one run held 6,250 ops/s, at a p99 of 67 ms.
+
 ## Peers
 
 With 120 players on one machine, Valkey 9.1 and Redis 8.8 pass two runs of two cutovers, the second with reuse.

@@ -67,3 +67,25 @@ probe writes another tag of that slot.
 | 1 client, 990 ms | moved, 921 ms | moved, 2 ms, 1.0 ms |
 
 With 500 clients the node's peak memory rose from 100 to 346 MiB, because each waiting script now has an interpreter.
+
+## Full-size players on separate machines
+
+The setting is that of [full-size-players.md](full-size-players.md): mixed shapes, uniform access, all four slots (2.9 GB)
+in one migration. The binaries alternated on the same data, with a restart before each run, so the direction alternates too.
+312de9b has the tag locks and nothing else; the third binary adds [warming](warm-leaders.md). Each cell is the longest write
+in ms: in the 8 s before the migration / during it / in the 15 s after it.
+
+| Ops/s | Direction | 94888bb | 312de9b | With warming |
+| --- | --- | --- | --- | --- |
+| 3,000 | one run each | 46 / 47 / 54 | 36 / 59 / 109 | 22 / 72 / 83 |
+| 4,500 | to shard 1 | 50 / 96 / 322, and 44 / 594 / 1,180 | 39 / 79 / 3,965 (s) | 55 / 141 / 3,015 (s) |
+| 4,500 | to shard 0 | 1,057 / 1,573 / 1,982 (s) | 196 / 1,270 / 1,425, and 3,179 / 6,816 / 7,569 (s) | 102 / 1,450 / 1,204, and 209 / 1,933 / 2,376 |
+
+In the runs marked (s), shard 1 was led by a machine that lost 15 to 36% of its CPU time to its host, which I noticed only afterwards.
+
+**By themselves the tag locks gained nothing here, and may have lost.** I had expected them to remove the stall. These disks answer in
+0.1 to 0.2 ms, so a queue depth of one was not the limit; the leader's CPU was, at about 100 µs for each lookup in Pebble. 4,500
+ops/s was close to its capacity, an export or a cold start pushed it over, and the backlog then followed the slots to the destination.
+In the traces single lookups took 100 to 370 ms, and the goroutines were queued on the four locks of Pebble's block cache. `Preload` took another
+16% of the CPU, just when it was short. What the locks do gain is isolation (the table above), and the overlap of reads on a slower
+device, which these runs do not show. The stall went away with cheaper lookups; see [warm-leaders.md](warm-leaders.md).
