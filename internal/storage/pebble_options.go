@@ -26,6 +26,17 @@ const (
 	writebackBytes = 256 << 10
 )
 
+// lastLevelCompression samples each table and uses Zstandard where it beats Snappy by 15%, as on
+// hexadecimal text, which Snappy leaves at full size. Elsewhere it gains 5% for three times the CPU.
+var lastLevelCompression = sstable.CompressionProfile{
+	Name:                           "SnappyOrZstd",
+	DataBlocks:                     sstable.BalancedCompression.DataBlocks,
+	ValueBlocks:                    sstable.SnappyCompression.ValueBlocks,
+	OtherBlocks:                    sstable.SnappyCompression.OtherBlocks,
+	MinReductionPercent:            sstable.SnappyCompression.MinReductionPercent,
+	AdaptiveReductionCutoffPercent: 15,
+}
+
 // getPointReaderFileQuota favors lookups, because Pebble reopens the tables beyond its own quota.
 func getPointReaderFileQuota() int { return descriptors.GetQuota().StoreFiles * 2 / 3 }
 
@@ -70,6 +81,7 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 		FilterPolicy:   bloom.FilterPolicy(filterBitsPerKey),
 		Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 	}
+	options.Levels[len(options.Levels)-1].Compression = func() *sstable.CompressionProfile { return &lastLevelCompression }
 	// The kernel's own read-ahead issues requests of megabytes, which delay the Raft log.
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)

@@ -1,0 +1,71 @@
+package storage
+
+import (
+	"encoding/hex"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// countMisses reads the numbered keys in [first, limit) of slot 0, each in its own Txn.
+func countMisses(t *testing.T, store *Store, first, limit int) uint64 {
+	overlay, before := store.NewOverlay(), store.GetStats().CacheMisses
+	var txn Txn
+	for number := first; number < limit; number++ {
+		overlay.Begin(&txn, 0)
+		_, isFound := txn.Get(makeNumberedKey(number))
+		txn.End()
+		require.True(t, isFound)
+	}
+	return store.GetStats().CacheMisses - before
+}
+
+func TestLargeValuesReadOnceDoNotEvictSmallRecords(t *testing.T) {
+	const smallCount, keyCount = 100, 3100
+	store := openTestStore(t, vfs.NewMem(), 2<<20)
+	for number := range keyCount {
+		valueBytes := 2000
+		if number < smallCount {
+			valueBytes = 50
+		}
+		applyEntry(store, AppendPut(nil, 0, makeNumberedKey(number), makeNumberedValue(number, valueBytes)))
+	}
+	require.NoError(t, store.Flush(t.Context()))
+	countMisses(t, store, 0, smallCount)
+	require.Positive(t, countMisses(t, store, smallCount, keyCount))
+	require.Zero(t, countMisses(t, store, 0, smallCount))
+
+	countMisses(t, store, smallCount, smallCount+1)
+	countMisses(t, store, smallCount, smallCount+1)
+	require.Zero(t, countMisses(t, store, smallCount, smallCount+1), "a large value that is read twice is cached")
+}
+
+func TestLastLevelHalvesHexadecimalValues(t *testing.T) {
+	const keyCount, valueBytes = 1000, 1000
+	options := Options{Directory: testDirectory, FS: vfs.NewMem(), OnFatal: func(err error) { panic(err) }}
+	store, err := Open(options)
+	require.NoError(t, err)
+	random, values := rand.NewChaCha8([32]byte{}), make([][]byte, keyCount)
+	for parity := range 2 {
+		for number := parity; number < keyCount; number += 2 {
+			digest := make([]byte, valueBytes/2)
+			_, _ = random.Read(digest) // It never fails.
+			values[number] = hex.AppendEncode(nil, digest)
+			applyEntry(store, AppendPut(nil, 0, makeNumberedKey(number), values[number]))
+		}
+		require.NoError(t, store.Flush(t.Context()))
+	}
+	store.compactAll(1 << 30)
+	require.Less(t, store.disk.estimateBytes(appendDiskKey(nil, 0, nil), appendDiskKey(nil, 1, nil)), int64(keyCount*valueBytes*6/10))
+
+	require.NoError(t, store.Close())
+	store, err = Open(options)
+	require.NoError(t, err)
+	defer store.Close()
+	for number, expected := range values {
+		actual, _ := store.Get(0, makeNumberedKey(number))
+		require.Equal(t, expected, actual)
+	}
+}
