@@ -72,15 +72,23 @@ func openBenchmarkStore(b *testing.B) *Store {
 	return store
 }
 
+func getResourceUsage(b *testing.B) (usage syscall.Rusage) {
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage
+}
+
+func getProcessCPU(b *testing.B) time.Duration {
+	usage := getResourceUsage(b)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 // measureProcess reports, when the returned function is called, the CPU time
 // of all goroutines per operation and the peak resident memory.
 func measureProcess(b *testing.B) (report func()) {
-	var before, after syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
+	startCPU := getProcessCPU(b)
 	return func() {
-		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
-		b.ReportMetric(float64(after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano())/float64(b.N), "cpu-ns/op")
-		b.ReportMetric(float64(after.Maxrss>>10), "rss-MiB")
+		b.ReportMetric(float64(getProcessCPU(b)-startCPU)/float64(b.N), "cpu-ns/op")
+		b.ReportMetric(float64(getResourceUsage(b).Maxrss>>10), "rss-MiB")
 	}
 }
 
