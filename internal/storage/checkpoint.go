@@ -160,6 +160,8 @@ func (s *Store) writeCheckpoint(layers []*layer, index uint64, pacer *checkpoint
 	if s.IsDiskFull() {
 		// A small table of deletes that spans the store would make one compaction rewrite all of it.
 		writer.boundaries = s.disk.splitSlots(slot.NewFullSet(), Cursor{}, s.disk.reserveBytes.Load()/8)
+	} else {
+		defer s.alignTables(writer, pacer.generation.getSize())()
 	}
 	var sorted []sortedRecord
 	var nonEmpty slotBitmap

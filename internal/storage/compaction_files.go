@@ -83,7 +83,8 @@ func (f *compactionFile) Write(data []byte) (int, error) {
 		duration := time.Duration(f.stepBytes) * time.Second / (minCompactionBytesPerSecond << excess)
 		if delay := duration - time.Since(f.stepStart); delay >= minPacingDelay && !f.disk.isFull.Load() {
 			_ = clock.Sleep(f.disk.closing, delay) // Closing ends the pacing.
-		} else {
+		} else if excess == 0 {
+			// On a saturated node a yield lasts many milliseconds, which a compaction that is behind cannot afford.
 			runtime.Gosched()
 		}
 		f.stepStart, f.stepBytes = time.Now(), 0

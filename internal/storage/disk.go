@@ -53,8 +53,9 @@ type disk struct {
 	readLimiter   *deviceread.Limiter
 	// references counts the Store and the iterators of Views and Snapshots,
 	// which may outlive it.
-	references   atomic.Int64
-	scratchCount atomic.Uint64
+	references      atomic.Int64
+	scratchCount    atomic.Uint64
+	tableBoundaries atomic.Pointer[[]Cursor]
 	// level0Sublevels measures how far compaction is behind.
 	level0Sublevels                   atomic.Int32
 	compactionCount                   atomic.Int32 // in progress

@@ -86,6 +86,7 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	options.Experimental.EnableColumnarBlocks = tableFormat.BlockColumnar
+	options.Experimental.SpanPolicyFunc = d.findCompactionBoundary
 	// Point reads see only tables.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Experimental.ReadSamplingMultiplier = -1

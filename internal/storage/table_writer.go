@@ -20,6 +20,8 @@ type tableWriter struct {
 	targetBytes int64
 	// boundaries are further ascending positions at which a table ends.
 	boundaries []Cursor
+	// sizeBoundaries are the positions at which a table has ended because of targetBytes.
+	sizeBoundaries []Cursor
 
 	paths      []string
 	table      *sstable.Writer // nil between tables
@@ -52,7 +54,10 @@ func appendDiskTombstones(dst []tombstone, id slot.ID, tombstones tombstoneSet) 
 
 func (w *tableWriter) addPoint(id slot.ID, key, value []byte, isLive bool) {
 	w.diskKey = appendDiskKey(w.diskKey[:0], id, key)
-	if w.passBoundaries(id, key) || w.tableBytes >= w.targetBytes {
+	if w.passBoundaries(id, key) {
+		w.finishTable(w.diskKey)
+	} else if w.tableBytes >= w.targetBytes {
+		w.sizeBoundaries = append(w.sizeBoundaries, Cursor{Slot: id, Key: bytes.Clone(key[:min(len(key), maxBoundaryBytes)])})
 		w.finishTable(w.diskKey)
 	}
 	if !w.openTable() {

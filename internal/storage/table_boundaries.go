@@ -1,0 +1,59 @@
+package storage
+
+import (
+	"bytes"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Consecutive checkpoints end their tables at the same keys, and so do compactions. Tables that
+// ended anywhere would overlap in a chain, and each compaction of level 0 would rewrite the whole
+// next level at once, with both copies on disk and in the page cache. See journal/stored-layout.md.
+const (
+	// tablesPerCheckpoint is the least number of key ranges that compact independently.
+	tablesPerCheckpoint = 8
+	// maxTableGrowth is the factor by which a table may exceed its share before the boundaries are chosen again.
+	maxTableGrowth = 3
+	// maxBoundaryBytes truncates the key of a boundary.
+	maxBoundaryBytes = 32
+)
+
+// getTableBoundaries returns ascending positions, or nil if the next full checkpoint chooses them.
+func (d *disk) getTableBoundaries() []Cursor {
+	if boundaries := d.tableBoundaries.Load(); boundaries != nil {
+		return *boundaries
+	}
+	return nil
+}
+
+// alignTables makes writer, which is about to write a checkpoint of dirtyBytes, follow or choose the
+// boundaries. The caller runs the result once all points are added.
+func (s *Store) alignTables(writer *tableWriter, dirtyBytes int64) (updateBoundaries func()) {
+	if dirtyBytes < s.limits.generationBytes/4 {
+		return func() {}
+	}
+	writer.targetBytes = min(s.limits.generationBytes/tablesPerCheckpoint, s.limits.tableBytes)
+	if writer.boundaries = s.disk.getTableBoundaries(); writer.boundaries == nil {
+		return func() {
+			chosen := writer.sizeBoundaries
+			s.disk.tableBoundaries.Store(&chosen)
+		}
+	}
+	writer.targetBytes *= maxTableGrowth
+	return func() {
+		if len(writer.sizeBoundaries) > 0 {
+			s.disk.tableBoundaries.Store(nil)
+		}
+	}
+}
+
+// findCompactionBoundary is a pebble.SpanPolicyFunc. It returns the first boundary above diskKey, or nil.
+func (d *disk) findCompactionBoundary(diskKey []byte) (_ pebble.SpanPolicy, limit []byte, _ error) {
+	boundaries := d.getTableBoundaries()
+	encode := func(index int) []byte { return appendDiskKey(nil, boundaries[index].Slot, boundaries[index].Key) }
+	if index := sort.Search(len(boundaries), func(index int) bool { return bytes.Compare(encode(index), diskKey) > 0 }); index < len(boundaries) {
+		limit = encode(index)
+	}
+	return pebble.SpanPolicy{}, limit, nil
+}
