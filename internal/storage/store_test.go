@@ -148,7 +148,8 @@ func TestSpaceOfClearedSlotsIsReclaimed(t *testing.T) {
 
 func TestPartsDivideOneSlot(t *testing.T) {
 	const keyCount, valueBytes, bytesPerPart = 8000, 1000, 1 << 20
-	store := openTestStore(t, vfs.NewMem(), 64<<20)
+	// At this budget the checkpoint is small, and so is one table.
+	store := openTestStore(t, vfs.NewMem(), 256<<20)
 	putNumberedKeys(store, 1, keyCount, valueBytes)
 	require.NoError(t, store.Flush(t.Context()))
 	slots := slot.NewFullSet()
