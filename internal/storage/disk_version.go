@@ -20,9 +20,11 @@ type diskVersion struct {
 }
 
 // pinVersion returns the current state. Its files stay on disk until it is closed.
-func (d *disk) pinVersion() *diskVersion {
+func (d *disk) pinVersion() *diskVersion { return d.newVersion(d.newIterator()) }
+
+func (d *disk) newVersion(base *pebble.Iterator) *diskVersion {
 	d.references.Add(1)
-	return &diskVersion{disk: d, base: d.newIterator()}
+	return &diskVersion{disk: d, base: base}
 }
 
 // newIterator merges runs, which are newest first and may be nil, with slot id of v.

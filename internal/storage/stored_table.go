@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"github.com/slotkv/slotkv/internal/storage/pointread"
 )
 
 // copyStepBytes is the size of the reads that copy a stored table.
@@ -25,20 +27,8 @@ type storedTable struct {
 
 // pinTables is pinVersion, and also lists the tables of the version. Where two overlap, the newer
 // comes first. Those of the last level are in key order.
-func (d *disk) pinTables() (*diskVersion, []storedTable) {
-	for {
-		// Pebble does not tell which tables an iterator holds. One that exists both before and after
-		// its creation is among them.
-		before, version := d.listTables(), d.pinVersion()
-		if slices.EqualFunc(before, d.listTables(), func(a, b storedTable) bool { return a.FileNum == b.FileNum }) {
-			return version, before
-		}
-		version.close()
-	}
-}
-
-func (d *disk) listTables() (tables []storedTable) {
-	levels, err := d.database.SSTables()
+func (d *disk) pinTables() (_ *diskVersion, tables []storedTable) {
+	levels, pin, err := pointread.PinTables(d.database)
 	d.check("list tables", err)
 	slices.Reverse(levels[0]) // Pebble lists level 0 from the oldest table on.
 	for level, infos := range levels {
@@ -46,16 +36,11 @@ func (d *disk) listTables() (tables []storedTable) {
 			tables = append(tables, storedTable{info, level == len(levels)-1})
 		}
 	}
-	return tables
+	return d.newVersion(pin), tables
 }
 
 // getEnd returns the exclusive upper bound of the table's disk keys.
-func (t *storedTable) getEnd() []byte {
-	if t.Largest.IsExclusiveSentinel() {
-		return t.Largest.UserKey
-	}
-	return slices.Concat(t.Largest.UserKey, []byte{0})
-}
+func (t *storedTable) getEnd() []byte { return pointread.GetTableEnd(&t.SSTableInfo) }
 
 func (t *storedTable) overlaps(lower, upper []byte) bool {
 	order := bytes.Compare(t.Largest.UserKey, lower)

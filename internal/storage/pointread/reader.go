@@ -115,10 +115,12 @@ func (r *Reader) replaceVersion(database *pebble.DB, outdated *version) error {
 	if r.current.Load() != outdated {
 		return nil
 	}
-	next, err := r.pinVersion(database)
+	changeCount := r.changeCount.Load()
+	levels, pin, err := PinTables(database)
 	if err != nil {
 		return err
 	}
+	next := &version{runs: r.arrangeRuns(levels), levels: levels, pin: pin, changeCount: changeCount}
 	if r.current.Store(next); outdated != nil {
 		r.retired = append(r.retired, outdated)
 	}

@@ -49,26 +49,33 @@ func (run sortedRun) overlaps(other table) bool {
 	return index < len(run) && bytes.Compare(run[index].smallest, other.limit) < 0
 }
 
-// pinVersion requires r.mutex. Pebble cannot list the tables of an iterator, so they are listed
-// before and after it is opened: a table in both lists was live in between.
-func (r *Reader) pinVersion(database *pebble.DB) (*version, error) {
-	for changeCount := r.changeCount.Load(); ; {
-		before, err := database.SSTables()
-		if err != nil {
-			return nil, err
+// PinTables lists the tables of database by level, and returns an iterator that keeps them on disk.
+// Pebble cannot list the tables of an iterator, so they are listed before and after it is opened: a
+// table in both lists was live in between.
+func PinTables(database *pebble.DB) (levels [][]pebble.SSTableInfo, pin *pebble.Iterator, err error) {
+	for {
+		if levels, err = database.SSTables(); err != nil {
+			return nil, nil, err
 		}
-		pin, err := database.NewIter(nil)
-		if err != nil {
-			return nil, err
+		if pin, err = database.NewIter(nil); err != nil {
+			return nil, nil, err
 		}
 		after, err := database.SSTables()
-		if err == nil && areLevelsEqual(before, after) {
-			return &version{runs: r.arrangeRuns(after), levels: after, pin: pin, changeCount: changeCount}, nil
+		if err == nil && areLevelsEqual(levels, after) {
+			return levels, pin, nil
 		}
 		if err = errors.Join(err, pin.Close()); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
+}
+
+// GetTableEnd returns the exclusive upper bound of a table's keys.
+func GetTableEnd(info *pebble.SSTableInfo) []byte {
+	if info.Largest.IsExclusiveSentinel() {
+		return info.Largest.UserKey
+	}
+	return slices.Concat(info.Largest.UserKey, []byte{0})
 }
 
 func areLevelsEqual(a, b [][]pebble.SSTableInfo) bool {
@@ -77,7 +84,7 @@ func areLevelsEqual(a, b [][]pebble.SSTableInfo) bool {
 	})
 }
 
-// arrangeRuns relies on Pebble's order: level 0 from oldest to newest, and the others by key.
+// arrangeRuns relies on Pebble's order: level 0 from oldest to newest, and the others by key. It requires r.mutex.
 func (r *Reader) arrangeRuns(levels [][]pebble.SSTableInfo) (runs []sortedRun) {
 	for _, info := range slices.Backward(levels[0]) {
 		added, runIndex := r.attachTable(info), len(runs)
@@ -109,11 +116,7 @@ func (r *Reader) attachTable(info pebble.SSTableInfo) table {
 		r.files[number] = file
 	}
 	file.tableCount++
-	limit := info.Largest.UserKey
-	if !info.Largest.IsExclusiveSentinel() {
-		limit = slices.Concat(limit, []byte{0})
-	}
-	return table{smallest: info.Smallest.UserKey, limit: limit, file: file}
+	return table{smallest: info.Smallest.UserKey, limit: GetTableEnd(&info), file: file}
 }
 
 // detachFiles returns the files that only v has used. It requires r.mutex.
