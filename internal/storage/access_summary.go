@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
@@ -52,6 +53,7 @@ func (s *Store) ReadSummaryPage(slots *slot.Set, cursor uint) (page []byte, next
 func (s *accessStripe) appendAccesses(page []byte, slots *slot.Set) []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	page = slices.Grow(page, len(s.entries)*accessEntryBytes)
 	for index := range s.entries {
 		entry := &s.entries[index]
 		if entry.count == 0 || !slots.Contains(entry.slot) {

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// readBytes is the size of one read of the log, which may go to the disk.
-	readBytes = 1 << 20
+	// These bound one read of the log, which may go to the disk.
+	minReadBytes = 64 << 10
+	maxReadBytes = 1 << 20
 	// maxScanBytes bounds the log that one batch reads when few of its effects are on the moving slots.
 	maxScanBytes = 4 << 20
 )
@@ -29,7 +30,10 @@ func (r *changeReader) readChanges(log logReader, slots *slot.Set, start protoco
 	r.selected = r.selected[:0]
 	hasRoom := func() bool { return len(r.selected) < maxBytes && scannedBytes < maxScanBytes }
 	for end.Index < lastIndex && hasRoom() {
-		entries, err := log.ReadEntries(end.Index+1, lastIndex, readBytes)
+		// The next batch reads again what this one does not use, so a read is as large as the missing
+		// bytes need at the share of the moving slots so far.
+		readBytes := (maxBytes - len(r.selected)) * (scannedBytes + 1) / (len(r.selected) + 1)
+		entries, err := log.ReadEntries(end.Index+1, lastIndex, min(max(readBytes, minReadBytes), maxReadBytes))
 		if err != nil {
 			return protocol.Changes{}, err
 		}

@@ -73,3 +73,34 @@ func TestPayloadsOutsideTheImportAreRejected(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+// repeatingLog holds one entry at every index, and counts the bytes that it returns.
+type repeatingLog struct {
+	data      []byte
+	readBytes int
+}
+
+func (l *repeatingLog) ReadEntries(first, last uint64, maxBytes int) (entries []replica.Entry, err error) {
+	for index := first; index <= last && (len(entries)+1)*len(l.data) <= maxBytes; index++ {
+		entries = append(entries, replica.Entry{Index: index, Data: l.data})
+	}
+	l.readBytes += len(entries) * len(l.data)
+	return entries, nil
+}
+
+func TestCatchingUpReadsTheLogAboutOnce(t *testing.T) {
+	const lastIndex = 4000
+	value := string(make([]byte, 1000))
+	data := encodeEffectsEntry(encodePut(1, "key", value), encodePut(2, "key", value), encodePut(2, "key", value))
+	for _, slots := range []slot.Set{slot.NewSet(1), slot.NewSet(1, 2)} {
+		for _, maxBytes := range []int{256 << 10, 1 << 20} {
+			log, reader := &repeatingLog{data: data}, &changeReader{}
+			for position := (protocol.Position{}); position.Index < lastIndex; {
+				changes, err := reader.readChanges(log, &slots, position, lastIndex, maxBytes)
+				require.NoError(t, err)
+				position = changes.End
+			}
+			require.Less(t, log.readBytes, lastIndex*len(data)*13/10, "slots %s, batches of %d bytes", slots, maxBytes)
+		}
+	}
+}
