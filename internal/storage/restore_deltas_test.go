@@ -13,14 +13,17 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
-func TestCrashDuringARestoreLeavesTheOldOrTheNewState(t *testing.T) {
-	source, restored := openLayeredStore(t, rand.New(rand.NewPCG(1, 0)))
-	snapshot := source.TakeSnapshot(slot.NewFullSet())
+func encodeLayeredSnapshot(t *testing.T) (stream *bytes.Buffer, index uint64, contents model) {
+	source, contents := openLayeredStore(t, rand.New(rand.NewPCG(1, 0)))
+	snapshot, stream := source.TakeSnapshot(slot.NewFullSet()), new(bytes.Buffer)
 	defer snapshot.Close()
-	var stream bytes.Buffer
-	_, err := snapshot.WriteTo(&stream)
+	_, err := snapshot.WriteTo(stream)
 	require.NoError(t, err)
+	return stream, snapshot.GetIndex(), contents
+}
 
+func TestCrashDuringARestoreLeavesTheOldOrTheNewState(t *testing.T) {
+	stream, index, restored := encodeLayeredSnapshot(t)
 	memory, crashes := vfs.NewCrashableMem(), make(chan *vfs.MemFS, 1000)
 	store := openTestStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if strings.Contains(operation.Path, deltaDirectoryPrefix) && operation.Kind != errorfs.OpFileReadAt {
@@ -36,10 +39,10 @@ func TestCrashDuringARestoreLeavesTheOldOrTheNewState(t *testing.T) {
 	for len(crashes) > 0 {
 		<-crashes
 	}
-	require.NoError(t, store.Restore(snapshot.GetIndex(), &stream))
+	require.NoError(t, store.Restore(index, stream))
 	requireStore(t, store, restored)
 
-	expected, counts := map[uint64]model{1: old, snapshot.GetIndex(): restored}, map[uint64]int{}
+	expected, counts := map[uint64]model{1: old, index: restored}, map[uint64]int{}
 	for len(crashes) > 0 {
 		fs := <-crashes
 		recovered := openTestStore(t, fs, 256<<10)
@@ -53,17 +56,12 @@ func TestCrashDuringARestoreLeavesTheOldOrTheNewState(t *testing.T) {
 }
 
 func TestDamagedTableStreamIsRefused(t *testing.T) {
-	source, _ := openLayeredStore(t, rand.New(rand.NewPCG(1, 0)))
-	snapshot := source.TakeSnapshot(slot.NewFullSet())
-	defer snapshot.Close()
-	var stream bytes.Buffer
-	_, err := snapshot.WriteTo(&stream)
-	require.NoError(t, err)
+	stream, index, _ := encodeLayeredSnapshot(t)
 	store := openTestStore(t, vfs.NewMem(), 256<<10)
 	for _, offset := range []int{0, 4, 5, 8, 9, 13, stream.Len() / 2, stream.Len() - 1} {
 		damaged := bytes.Clone(stream.Bytes())
 		damaged[offset] ^= 1
-		require.ErrorIs(t, store.Restore(snapshot.GetIndex(), bytes.NewReader(damaged)), ErrCorruptStream, "offset %d", offset)
+		require.ErrorIs(t, store.Restore(index, bytes.NewReader(damaged)), ErrCorruptStream, "offset %d", offset)
 	}
 	requireStore(t, store, newModel())
 }

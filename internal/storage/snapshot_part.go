@@ -104,8 +104,8 @@ func (p Part) WriteDelta(writer io.Writer) (_ TableSummary, err error) {
 	disk, lower, upper := p.snapshot.store.disk, p.Start.encodeDiskKey(), p.End.encodeDiskKey()
 	var cursors []*storedTableCursor
 	for i := range p.snapshot.tables {
-		if table := &p.snapshot.tables[i]; table != p.base && table.overlaps(lower, upper) && p.overlapsSlots(table) {
-			cursors = append(cursors, disk.openTableCursor(table, lower, upper))
+		if table := &p.snapshot.tables[i]; table != p.base && table.overlaps(lower, upper) {
+			cursors = append(cursors, &storedTableCursor{table: table, end: table.getEnd()})
 			defer cursors[len(cursors)-1].close()
 		}
 	}
@@ -119,25 +119,37 @@ func (p Part) WriteDelta(writer io.Writer) (_ TableSummary, err error) {
 	return delta.summary, err
 }
 
-func (p Part) overlapsSlots(table *storedTable) bool {
-	id, isFound := p.slots.FindNext(min(decodeDiskCursor(table.Smallest.UserKey).Slot, slot.Count))
-	return isFound && id <= decodeDiskCursor(table.Largest.UserKey).Slot
+// mergeSlot writes what the memory and cursors hold of slot id within the part. It proceeds in
+// segments between the bounds of the tables, so that at most one of each level or sublevel is open.
+func (p Part) mergeSlot(delta *deltaWriter, id slot.ID, cursors []*storedTableCursor) (err error) {
+	lower, end := maxKey(p.Start.encodeDiskKey(), appendDiskKey(nil, id, nil)), minKey(p.End.encodeDiskKey(), appendDiskKey(nil, id+1, nil))
+	for err == nil && bytes.Compare(lower, end) < 0 {
+		upper := end
+		var overlapping []*storedTableCursor
+		for _, c := range cursors {
+			switch start := c.table.Smallest.UserKey; {
+			case bytes.Compare(c.end, lower) <= 0:
+				c.close()
+			case bytes.Compare(start, lower) > 0:
+				upper = minKey(upper, start)
+			default:
+				upper, overlapping = minKey(upper, c.end), append(overlapping, c)
+			}
+		}
+		lower, err = upper, p.mergeSegment(delta, lower, upper, overlapping)
+	}
+	return err
 }
 
-// mergeSlot writes what the memory and cursors hold of slot id within the part.
-func (p Part) mergeSlot(delta *deltaWriter, id slot.ID, cursors []*storedTableCursor) (err error) {
-	lower, upper := maxKey(p.Start.encodeDiskKey(), appendDiskKey(nil, id, nil)), minKey(p.End.encodeDiskKey(), appendDiskKey(nil, id+1, nil))
-	if bytes.Compare(lower, upper) >= 0 {
-		return nil
-	}
-	it := newIterator(lower[slotPrefixBytes:], upper[slotPrefixBytes:])
+// mergeSegment writes the disk keys [lower, upper) of one slot.
+func (p Part) mergeSegment(delta *deltaWriter, lower, upper []byte, cursors []*storedTableCursor) (err error) {
+	id, it := decodeDiskCursor(lower).Slot, newIterator(lower[slotPrefixBytes:], upper[slotPrefixBytes:])
 	if run := p.snapshot.memory[id]; run != nil {
 		it.addInput(&sortedRunCursor{run: run})
 	}
 	for _, c := range cursors {
-		if c.selectSlot(id) {
-			it.addInput(c)
-		}
+		c.selectSegment(delta.disk, lower, upper)
+		it.addInput(c)
 	}
 	if it.includesDeletions = p.base != nil; it.includesDeletions {
 		var merged tombstoneSet

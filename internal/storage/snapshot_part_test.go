@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -81,6 +82,60 @@ func TestBasesAndDeltasReproduceTheSlots(t *testing.T) {
 		requireStore(t, destination, expected)
 	}
 	require.Greater(t, baseCount, 20)
+}
+
+// openCountingFS counts the files that are open for reading.
+type openCountingFS struct {
+	vfs.FS
+	openCount *atomic.Int64
+}
+
+type countedFile struct {
+	vfs.File
+	openCount *atomic.Int64
+}
+
+func (fs openCountingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	fs.openCount.Add(1)
+	return countedFile{file, fs.openCount}, nil
+}
+
+func (f countedFile) Close() error {
+	f.openCount.Add(-1)
+	return f.File.Close()
+}
+
+type writerFunc func([]byte)
+
+func (f writerFunc) Write(data []byte) (int, error) {
+	f(data)
+	return len(data), nil
+}
+
+func TestDeltaOpensDisjointTablesOneAtATime(t *testing.T) {
+	const tableCount = 100
+	fs := openCountingFS{vfs.NewMem(), new(atomic.Int64)}
+	store := openTestStore(t, fs, 64<<20)
+	for number := range uint64(tableCount) {
+		store.Apply(AppendPut(nil, 1, fmt.Appendf(nil, "%03d", number), make([]byte, 20_000)))
+		store.FinishEntry(number + 1)
+		require.NoError(t, store.Flush(t.Context()))
+	}
+	snapshot := store.TakeSnapshot(slot.NewSet(1))
+	defer snapshot.Close()
+	parts := slices.Collect(snapshot.IterateParts(slot.NewSet(1), Cursor{}, 1<<30))
+	require.GreaterOrEqual(t, len(snapshot.tables), tableCount)
+	initialCount := fs.openCount.Load()
+	summary, err := parts[0].WriteDelta(writerFunc(func([]byte) {
+		// Pebble's own cache of open files may grow in the background.
+		require.Less(t, fs.openCount.Load()-initialCount, int64(tableCount/2))
+	}))
+	require.NoError(t, err)
+	require.EqualValues(t, tableCount, summary.KeyCount)
 }
 
 func TestDamagedBaseIsNotSent(t *testing.T) {

@@ -138,19 +138,19 @@ func (r tableReader) copyTo(writer io.Writer) error {
 	return nil
 }
 
-// readTombstones returns the range deletes within [lower, upper), in disk keys.
-func (r tableReader) readTombstones(lower, upper []byte) (tombstones tombstoneSet) {
+// readTombstones returns the range deletes of the file, in disk keys.
+func (r tableReader) readTombstones() (tombstones tombstoneSet) {
 	spans, err := r.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
 	if r.check(err); spans == nil {
 		return nil
 	}
 	defer spans.Close()
-	span, err := spans.SeekGE(lower)
-	for ; span != nil && bytes.Compare(span.Start, upper) < 0; span, err = spans.Next() {
+	span, err := spans.First()
+	for ; span != nil; span, err = spans.Next() {
 		tombstones = append(tombstones, tombstone{lower: bytes.Clone(span.Start), upper: bytes.Clone(span.End)})
 	}
 	r.check(err)
-	return clipTombstones(tombstones, lower, upper)
+	return tombstones
 }
 
 // clipTombstones returns a copy of the parts of tombstones within [lower, upper). All keys are disk keys.
