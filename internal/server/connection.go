@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 
@@ -55,7 +56,7 @@ func (c *connection) serve() {
 }
 
 // tlsRequiredReply is sent in plaintext to a client that starts without a handshake.
-const tlsRequiredReply = "-ERR this port requires TLS; pass the cluster's ca.pem (slotkv: --tls-ca, valkey-cli: --tls --cacert)\r\n"
+const tlsRequiredReply = "-ERR this port requires TLS; connect to %s with the cluster's ca.pem (slotkv: --tls-ca, valkey-cli: --tls --cacert)\r\n"
 
 func (c *connection) performHandshake() error {
 	ctx, cancel := context.WithTimeout(c.server.lifetime, c.server.config.AuthTimeout)
@@ -68,7 +69,7 @@ func (c *connection) performHandshake() error {
 	defer context.AfterFunc(ctx, c.socket.kill)()
 	err := tlsConn.Handshake()
 	if header, isNotTLS := errors.AsType[tls.RecordHeaderError](err); isNotTLS && header.Conn != nil {
-		_, _ = io.WriteString(header.Conn, tlsRequiredReply) // The connection closes either way.
+		_, _ = fmt.Fprintf(header.Conn, tlsRequiredReply, header.Conn.LocalAddr()) // The connection closes either way.
 	}
 	return err
 }
