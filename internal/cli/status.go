@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -18,7 +19,8 @@ func newStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status --seed HOST:PORT",
 		Short: "Show the shards with their slots, leaders and load",
-		Long:  "Show the shards with their slots, leaders and load. The exit code is non-zero unless every shard is serving.",
+		Long: "Show the shards with their slots, leaders and load. The exit code is non-zero unless every slot is served.\n" +
+			"Use 'slotkv ok-to-stop' to decide whether a process may stop.",
 	}
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		status, err := client.GetStatus(cmd.Context())
@@ -28,7 +30,7 @@ func newStatusCommand() *cobra.Command {
 		if err := printReport(cmd, status, func(w io.Writer) { writeStatus(w, status) }); err != nil {
 			return err
 		}
-		if !status.IsReady {
+		if !status.IsReady || slices.ContainsFunc(status.Shards, func(shard api.ShardStatus) bool { return !shard.FencedSlots.IsEmpty() }) {
 			return errors.New("not every slot is served")
 		}
 		return nil
@@ -41,6 +43,8 @@ func writeStatus(w io.Writer, status api.ClusterStatus) {
 		leader := shard.Leader
 		if !shard.IsServing {
 			leader = strings.TrimSpace(leader + " (not serving)")
+		} else if !shard.FencedSlots.IsEmpty() {
+			leader += fmt.Sprintf(" (%d slots fenced)", shard.FencedSlots.Len())
 		} else if shard.IsDraining {
 			leader += " (draining)"
 		}
@@ -58,6 +62,8 @@ func writeStatus(w io.Writer, status api.ClusterStatus) {
 		switch {
 		case controller.IsLeader:
 			controllers = append(controllers, controller.Address+" (leader)")
+		case controller.IsDown:
+			controllers = append(controllers, controller.Address+" (down)")
 		case !controller.IsVoter:
 			controllers = append(controllers, controller.Address+" (learner)")
 		default:
@@ -83,6 +89,8 @@ func formatNode(node api.NodeStatus) string {
 	switch {
 	case node.IsDown:
 		return node.ClientAddress + " (down)"
+	case node.IsUnresponsive:
+		return node.ClientAddress + " (unresponsive)"
 	case node.Role == api.RoleLearner || node.Role == api.RoleRetiring:
 		return fmt.Sprintf("%s (%s)", node.ClientAddress, node.Role)
 	default:

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -42,7 +43,8 @@ type Config struct {
 	ShardCount int
 	Logger     *slog.Logger
 	// OnFatal ends the process after an error that leaves the replica unusable.
-	OnFatal func(error)
+	OnFatal         func(error)
+	DescribeProcess func() api.ProcessReport
 }
 
 type controller struct {
@@ -140,6 +142,11 @@ func (c *controller) runLeaderTerms(ctx context.Context) error {
 }
 
 func (c *controller) registerMethods() {
+	member := health.Member{Endpoint: c.config.Endpoint, GetStatus: c.replica.GetStatus, DescribeProcess: c.config.DescribeProcess}
+	api.GetMemberHealth.Handle(c.config.Endpoint, member.DescribeHealth)
+	handleOnLeader(c, api.CheckStop, (*leader).checkStop)
+	handleOnLeader(c, api.ListEvents, (*leader).listEvents)
+	handleOnLeader(c, api.ReportAction, (*leader).recordAction)
 	handleOnLeader(c, api.RegisterNode, (*leader).registerNode)
 	handleOnLeader(c, api.SendHeartbeat, (*leader).receiveHeartbeat)
 	handleOnLeader(c, api.GetClusterStatus, (*leader).getStatus)

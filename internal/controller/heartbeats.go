@@ -15,7 +15,6 @@ const (
 	// hints and repair, never elections.
 	nodeTimeout          = 3 * api.FollowerHeartbeatInterval
 	failureCheckInterval = 500 * time.Millisecond
-	maxLoggedNodeCount   = 20
 )
 
 type receivedHeartbeat struct {
@@ -35,10 +34,15 @@ func newHeartbeatTable(now time.Time) *heartbeatTable {
 	return &heartbeatTable{latest: map[string]receivedHeartbeat{}, lastCheckAt: now, listeningSince: now}
 }
 
-func (t *heartbeatTable) record(heartbeat api.Heartbeat, now time.Time) {
+// record ignores a heartbeat that its process's final one has overtaken.
+func (t *heartbeatTable) record(heartbeat api.Heartbeat, now time.Time) (isCurrent bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if latest := t.latest[heartbeat.PeerAddress]; latest.IsFinal && !heartbeat.IsFinal && latest.Process.StartedAt.Equal(heartbeat.Process.StartedAt) {
+		return false
+	}
 	t.latest[heartbeat.PeerAddress] = receivedHeartbeat{heartbeat, now}
+	return true
 }
 
 func (t *heartbeatTable) get(peerAddress string) receivedHeartbeat {
@@ -91,6 +95,9 @@ func (l *leader) registerNode(ctx context.Context, request api.RegisterRequest) 
 
 // receiveHeartbeat writes to the log only when a heartbeat changes the map.
 func (l *leader) receiveHeartbeat(ctx context.Context, heartbeat api.Heartbeat) (reply api.HeartbeatReply, err error) {
+	if heartbeat.IsFinal {
+		ctx = l.leaderTerm.Context() // The sender may exit before the commit.
+	}
 	if err := l.checkStaleness(ctx, heartbeat); err != nil {
 		return reply, err
 	}
@@ -98,10 +105,9 @@ func (l *leader) receiveHeartbeat(ctx context.Context, heartbeat api.Heartbeat) 
 		reply.MapVersion = state.Version
 		return interpretHeartbeat(state, heartbeat)
 	})
-	if err != nil {
+	if err != nil || !l.heartbeats.record(heartbeat, time.Now()) {
 		return reply, err
 	}
-	l.heartbeats.record(heartbeat, time.Now())
 	for _, command := range commands {
 		if _, err := l.commit(ctx, "", command); err != nil {
 			return reply, err
@@ -114,6 +120,9 @@ func interpretHeartbeat(state *clusterstate.State, heartbeat api.Heartbeat) (com
 	node := state.Nodes[heartbeat.PeerAddress]
 	if node == nil {
 		return nil, transport.Errorf(api.CodeUnknownNode, "node %s is not registered", heartbeat.PeerAddress)
+	}
+	if heartbeat.IsFinal {
+		return []clusterstate.Command{clusterstate.Observe{DownNodes: []string{node.PeerAddress}, IsPlannedStop: true}}, nil
 	}
 	if node.IsDown {
 		commands = append(commands, clusterstate.Observe{UpNodes: []string{node.PeerAddress}})
@@ -148,7 +157,6 @@ func (l *leader) detectFailures(ctx context.Context) error {
 	if len(silentNodes) == 0 {
 		return nil
 	}
-	l.config.Logger.Warn("nodes are down", "node_count", len(silentNodes), "first_nodes", silentNodes[:min(len(silentNodes), maxLoggedNodeCount)])
 	_, err := l.commit(ctx, "", clusterstate.Observe{DownNodes: silentNodes})
 	return err
 }

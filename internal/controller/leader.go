@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -24,6 +25,10 @@ type leader struct {
 	startedAt  time.Time
 	heartbeats *heartbeatTable
 	drivers    *driverTable
+	// controllerHealth holds the latest answers of the controllers.
+	controllerHealth atomic.Pointer[health.Answers]
+	// imbalanceExplanation says why the automatic mode leaves an imbalance, if it does.
+	imbalanceExplanation atomic.Pointer[string]
 	// transferredAt maps a shard to the time of its last deliberate change of leader.
 	transferredAt sync.Map
 	// admissionMutex makes each check of disk space count the migrations admitted before it.
@@ -43,7 +48,9 @@ type periodicTask struct {
 
 func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 	l := &leader{controller: c, leaderTerm: leaderTerm, startedAt: time.Now(), heartbeats: newHeartbeatTable(time.Now()), drivers: newDriverTable()}
+	l.controllerHealth.Store(&health.Answers{})
 	l.periodicTasks = []periodicTask{
+		{name: "observe the controllers", interval: api.FollowerHeartbeatInterval, run: l.observeControllers},
 		{name: "rebuild the state", interval: rebuildCheckInterval, run: l.rebuildState},
 		{name: "detect failures", interval: failureCheckInterval, run: l.detectFailures},
 		{name: "drive migrations", interval: time.Second, committed: make(chan struct{}, 1), run: l.startDrivers},
@@ -108,6 +115,9 @@ func (l *leader) commit(ctx context.Context, requestID string, command clusterst
 		signal(d.committed)
 	}
 	result := value.(clusterstate.Result)
+	for _, event := range result.Events {
+		l.config.Logger.Info(event.Message, "event", event.Kind)
+	}
 	return result.CreatedIDs, result.Err
 }
 

@@ -93,7 +93,7 @@ func (l *leader) spreadLeaders(ctx context.Context) error {
 	transfers := rebalance.SpreadLeaders(leaderships)
 	var calls errgroup.Group
 	for _, transfer := range transfers[:min(len(transfers), maxTransferCount)] {
-		l.config.Logger.Info("spreading leaders", "shard", transfer.Shard, "new_leader", transfer.To.PeerAddress)
+		l.config.Logger.Info("spreading leaders", "shard", transfer.Shard, "new_leader", transfer.To.ClientAddress)
 		calls.Go(func() error {
 			_, err := l.transferLeadership(ctx, api.TransferLeadershipRequest{Shard: transfer.Shard, Node: transfer.To.PeerAddress})
 			return err

@@ -68,11 +68,9 @@ func (l *leader) repairReplicas(ctx context.Context) error {
 		if deadNode == "" {
 			return nil
 		}
-		shard, err := l.commitShardChange(ctx, "", clusterstate.ReplaceReplica{Node: deadNode})
-		if err != nil {
+		if _, err := l.commit(ctx, "", clusterstate.ReplaceReplica{Node: deadNode}); err != nil {
 			return err
 		}
-		l.config.Logger.Warn("replacing a dead replica", "node", deadNode, "shard", shard.ID, "replicas", shard.Replicas)
 	}
 }
 

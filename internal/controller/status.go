@@ -2,8 +2,6 @@ package controller
 
 import (
 	"context"
-	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -22,16 +20,12 @@ const (
 
 func (l *leader) getStatus(ctx context.Context, _ api.Empty) (api.ClusterStatus, error) {
 	l.waitForReports(ctx)
-	status, err := queryState(ctx, l, func(state *clusterstate.State) (api.ClusterStatus, error) {
-		status := l.describeCluster(state, time.Now())
+	controllers := l.listControllers()
+	return queryState(ctx, l, func(state *clusterstate.State) (api.ClusterStatus, error) {
+		status := l.describeCluster(state, controllers, time.Now())
 		l.describeStaleness(state, &status, time.Now())
 		return status, nil
 	})
-	for _, member := range l.replica.GetStatus().Members {
-		isLeader := member.Address == l.config.Endpoint.GetAddress()
-		status.Controllers = append(status.Controllers, api.ControllerStatus{Address: member.Address, IsLeader: isLeader, IsVoter: member.IsVoter})
-	}
-	return status, err
 }
 
 func (l *leader) waitForReports(ctx context.Context) {
@@ -49,13 +43,14 @@ func (l *leader) isAwaitingReports() (isAwaiting bool) {
 	return isAwaiting
 }
 
-func (l *leader) describeCluster(state *clusterstate.State, now time.Time) api.ClusterStatus {
+func (l *leader) describeCluster(state *clusterstate.State, controllers []api.ControllerStatus, now time.Time) api.ClusterStatus {
 	status := api.ClusterStatus{
 		ClusterID:            state.ClusterID,
 		MapVersion:           state.Version,
 		Epoch:                state.Epoch,
 		IsFormed:             state.IsFormed(),
 		IsReady:              state.IsFormed(),
+		Controllers:          controllers,
 		Shards:               []api.ShardStatus{},
 		Spares:               []api.NodeStatus{},
 		ActiveMigrationCount: len(state.ActiveMigrations),
@@ -85,7 +80,7 @@ func (l *leader) describeCluster(state *clusterstate.State, now time.Time) api.C
 			status.Spares = append(status.Spares, l.describeNode(node, api.RoleSpare))
 		}
 	}
-	status.Warnings = append(listWarnings(state, status.Shards), l.listStuckMigrations(state, now)...)
+	status.Warnings = append(l.listWarnings(state, &status), l.listStuckMigrations(state, now)...)
 	return status
 }
 
@@ -93,7 +88,7 @@ func (l *leader) describeShard(state *clusterstate.State, shard *clusterstate.Sh
 	status := api.ShardStatus{ID: shard.ID, Term: shard.Term, IsDraining: shard.IsDraining}
 	report := l.heartbeats.getLeaderReport(shard, now)
 	if report != nil {
-		status.IsServing, status.Load = true, report.Load
+		status.IsServing, status.Load, status.FencedSlots = true, report.Load, report.FencedSlots
 	}
 	for _, address := range shard.ListPeers() {
 		role := api.RoleFollower
@@ -105,7 +100,9 @@ func (l *leader) describeShard(state *clusterstate.State, shard *clusterstate.Sh
 		case report != nil && !slices.Contains(report.Voters, address):
 			role = api.RoleLearner
 		}
-		status.Replicas = append(status.Replicas, l.describeNode(state.Nodes[address], role))
+		node := l.describeNode(state.Nodes[address], role)
+		node.IsUnresponsive = report != nil && slices.Contains(report.InactiveMembers, address)
+		status.Replicas = append(status.Replicas, node)
 	}
 	return status
 }
@@ -118,6 +115,7 @@ func (l *leader) describeNode(node *clusterstate.Node, role api.NodeRole) api.No
 		Role:         role,
 		IsDown:       node.IsDown,
 		MapVersion:   heartbeat.MapVersion,
+		Version:      heartbeat.Process.Version,
 	}
 	if heartbeat.DiskFreeBytes != nil {
 		status.DiskFreeBytes = *heartbeat.DiskFreeBytes
@@ -126,49 +124,4 @@ func (l *leader) describeNode(node *clusterstate.Node, role api.NodeRole) api.No
 		status.AppliedIndex, status.IsDiskFull, status.Detail = report.AppliedIndex, report.IsDiskFull, report.Detail
 	}
 	return status
-}
-
-func listWarnings(state *clusterstate.State, shards []api.ShardStatus) []string {
-	warnings := []string{}
-	warnf := func(format string, arguments ...any) { warnings = append(warnings, fmt.Sprintf(format, arguments...)) }
-	waitingNodes := state.GroupWaitingNodes()
-	for index := range state.InitialShardCount {
-		if id := api.ShardID(index); !state.IsFormed() && waitingNodes[id] == nil {
-			waitingNodes[id] = []string{}
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(waitingNodes)) {
-		if count := len(waitingNodes[id]); count < api.ReplicaCount {
-			warnf("shard %d has %d of %d nodes registered", id, count, api.ReplicaCount)
-		}
-	}
-	machines, zones := map[string]bool{}, map[string]bool{}
-	for _, node := range state.Nodes {
-		machines[node.Machine], zones[node.Zone] = true, true
-	}
-	for _, shard := range shards {
-		if !shard.IsServing {
-			warnf("shard %d has no serving leader", shard.ID)
-		}
-		var identities []api.NodeIdentity
-		for _, node := range shard.Replicas {
-			if node.IsDown {
-				warnf("replica %s of shard %d is down", node.ClientAddress, shard.ID)
-			} else if node.IsDiskFull {
-				warnf("the disk of replica %s of shard %d is full", node.ClientAddress, shard.ID)
-			} else if node.Detail != "" {
-				warnf("replica %s of shard %d has no leader: %s", node.ClientAddress, shard.ID, node.Detail)
-			}
-			if slices.Contains(state.Shards[shard.ID].Replicas, node.PeerAddress) {
-				identities = append(identities, node.NodeIdentity)
-			}
-		}
-		sharing := rebalance.CountSharing(identities)
-		if sharing.MachinePairs > 0 && len(machines) >= api.ReplicaCount {
-			warnf("replicas of shard %d share a machine", shard.ID)
-		} else if sharing.ZonePairs > 0 && len(zones) >= api.ReplicaCount {
-			warnf("replicas of shard %d share a zone", shard.ID)
-		}
-	}
-	return warnings
 }

@@ -37,6 +37,7 @@ func RunController(ctx context.Context, config ControllerConfig) error {
 	if err := p.lockDirectory(); err != nil {
 		return err
 	}
+	defer p.logLifecycle(ctx, "controller", p.endpoint.GetAddress())()
 	if err := replica.ServeGenerationRegistry(p.endpoint, filepath.Join(config.Directory, generationsFileName), config.Logger); err != nil {
 		return err
 	}
@@ -55,6 +56,8 @@ func RunController(ctx context.Context, config ControllerConfig) error {
 			ShardCount:  config.ShardCount,
 			Logger:      config.Logger,
 			OnFatal:     p.exitOnFault,
+
+			DescribeProcess: p.describeProcess,
 		})
 	})
 	return group.Wait()

@@ -9,6 +9,7 @@ import (
 	"github.com/slotkv/slotkv/internal/migration/driver"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/node/snapshotservice"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -39,6 +40,10 @@ func (s *hostedShard) CollectLoad() api.LoadSample {
 }
 
 func (s *hostedShard) EstimateBytes(slots slot.Set) int64 { return s.Store().EstimateBytes(slots) }
+
+func (s *hostedShard) IsFenced(id slot.ID) bool { return keyspace.IsSlotFenced(s.Store(), id) }
+
+func (s *hostedShard) CountRestoreSteps() uint64 { return s.inspection.CountRestoreSteps() }
 
 func (s *hostedShard) GetOwnership() controllerclient.Ownership { return s.mover }
 

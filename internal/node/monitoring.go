@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/node/monitoring"
@@ -40,9 +39,8 @@ func (p *process) serveMonitoring(ctx context.Context, source monitoring.Source,
 
 // nodeMonitor is the monitoring.Source of a node.
 type nodeMonitor struct {
-	host       *shardHost
-	clients    *server.Server
-	isStopping atomic.Bool
+	host    *shardHost
+	clients *server.Server
 }
 
 // CheckReady passes on a spare, and on a voter that has caught up with a leader.
@@ -51,7 +49,7 @@ func (m *nodeMonitor) CheckReady(context.Context) error {
 	hosted := m.host.getShard()
 	self, _, mapVersion := m.host.view.GetAssignment()
 	switch {
-	case m.isStopping.Load():
+	case m.host.shutdown.Err() != nil:
 		return errors.New("the node is stopping")
 	case hosted == nil && (mapVersion == 0 || self.Shard != nil):
 		return errors.New("the node has not registered or has not opened its replica")

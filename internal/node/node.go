@@ -68,6 +68,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := p.lockDirectory(); err != nil {
 		return err
 	}
+	defer p.logLifecycle(ctx, "node", config.Advertise)()
 	limitHeap(config.MemoryBytes)
 
 	host := &shardHost{
@@ -80,6 +81,7 @@ func Run(ctx context.Context, config Config) error {
 			PeerAddress: p.endpoint.GetAddress(), ClientAddress: config.Advertise, Machine: config.Machine, Zone: config.Zone,
 		}),
 	}
+	actions := newActionLog(config.Advertise, host.controllers, config.Logger)
 	clients := server.New(server.Config{
 		View:  host.view,
 		Shard: host.getShard,
@@ -87,6 +89,7 @@ func Run(ctx context.Context, config Config) error {
 		Users: p.credentials.Users,
 		TLS:   p.credentials.ClientTLS,
 
+		OnOperatorAction:  actions.recordAction,
 		MemoryBudgetBytes: config.MemoryBytes,
 		ClientMemoryBytes: config.MemoryBytes * clientPercent / 100,
 		Logger:            config.Logger,
@@ -104,6 +107,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(p.servePeers)
 	go maintainTimerSlack(running, config.Logger)
 	go releaseIdleMemory(running)
+	go actions.reportActions(running)
 	go host.regulator.Run(running)
 	group.Go(func() error { return clients.Serve(clientListener) })
 	monitor := &nodeMonitor{host: host, clients: clients}
@@ -119,13 +123,14 @@ func Run(ctx context.Context, config Config) error {
 			View:        host.view,
 			Host:        host,
 			Logger:      config.Logger,
+
+			DescribeProcess: p.describeProcess,
 		})
 		clients.Close()
 		return errors.Join(err, host.closeShard())
 	})
 	select {
 	case <-ctx.Done():
-		monitor.isStopping.Store(true)
 		host.yieldLeadership()
 		stop()
 	case <-running.Done():

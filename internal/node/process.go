@@ -3,6 +3,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -10,9 +11,12 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/gofrs/flock"
 
+	"github.com/slotkv/slotkv/internal/base/buildinfo"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
 )
@@ -33,7 +37,10 @@ type ProcessConfig struct {
 
 // process holds the resources that nodes and controllers share.
 type process struct {
-	config       ProcessConfig
+	config   ProcessConfig
+	identity api.ProcessIdentity
+	// shutdown ends when the process is asked to stop.
+	shutdown     context.Context
 	credentials  auth.ServerCredentials
 	endpoint     *transport.Endpoint
 	peerListener net.Listener
@@ -58,7 +65,7 @@ func bindProcess(config ProcessConfig, maxPeerConnections int) (*process, error)
 	if err != nil {
 		return nil, err
 	}
-	p := &process{config: config, credentials: credentials}
+	p := &process{config: config, credentials: credentials, identity: api.ProcessIdentity{Version: buildinfo.Version, StartedAt: time.Now().UTC()}}
 	if p.peerListener, err = credentials.ListenForPeers(config.PeerListen); err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ const (
 )
 
 // reportMethods change nothing and reveal no keys, so every user may call them.
-var reportMethods = []string{api.GetClusterStatus.Name(), api.ListMigrations.Name()}
+var reportMethods = []string{api.GetClusterStatus.Name(), api.ListMigrations.Name(), api.CheckStop.Name()}
 
 func init() {
 	command.RegisterGroup("server", newContainer("slotkv",
@@ -61,7 +61,9 @@ func callAdmin(c *client, call adminCall, timeout time.Duration, method string, 
 	defer c.batch.markArrival()
 	ctx, cancel := context.WithTimeout(c.server.lifetime, timeout)
 	defer cancel()
-	return call(ctx, method, request)
+	response, err := call(ctx, method, request)
+	c.recordMethodAction(method, request, err)
+	return response, err
 }
 
 func callMethod[Request, Response any](

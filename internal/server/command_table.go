@@ -18,6 +18,7 @@ type commandEntry struct {
 	handler                  handler
 	requiredRole             auth.Role
 	isNeverQueued            bool
+	isOperatorAction         bool
 	isAllowedWhileSubscribed bool
 }
 
@@ -71,6 +72,7 @@ func buildCommandEntries() []commandEntry {
 			entries[row.ID] = commandEntry{
 				handler:                  findHandler(row),
 				requiredRole:             getRequiredRole(row),
+				isOperatorAction:         slices.Contains(actionCommands, row.FullName),
 				isNeverQueued:            slices.Contains(neverQueuedCommands, row.FullName),
 				isAllowedWhileSubscribed: slices.Contains(subscriberCommands, row.FullName),
 			}

@@ -20,6 +20,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/descriptors"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/topology"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -49,6 +50,8 @@ type Config struct {
 	Shard  func() *shard.Shard
 	Admin  Admin
 	Logger *slog.Logger
+	// OnOperatorAction, if set, is told of each request that can change the cluster. It must not block.
+	OnOperatorAction func(api.OperatorAction)
 
 	// Users, if set, makes clients authenticate.
 	Users *auth.Users

@@ -61,6 +61,16 @@ func interruptRestore(t *testing.T, c *clustertest.Cluster, directory string, st
 	return err
 }
 
+func waitForStatusOutput(t *testing.T, c *clustertest.Cluster, expectedExitCode int, expectedText string) {
+	clustertest.WaitUntil(t, "the status shows the fences as they are", func() error {
+		result := clustertest.RunCommand(t, "status", "--seed", c.GetSeed())
+		if result.ExitCode != expectedExitCode || !strings.Contains(result.Stdout, expectedText) {
+			return fmt.Errorf("the result is %+v", result)
+		}
+		return nil
+	})
+}
+
 func TestRestoreKeepsWritesWhenInterruptedBeforeOrAfterLoading(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{})
 	client, directory, ctx := c.NewClient(), t.TempDir(), t.Context()
@@ -76,7 +86,9 @@ func TestRestoreKeepsWritesWhenInterruptedBeforeOrAfterLoading(t *testing.T) {
 	require.ErrorContains(t, interruptRestore(t, c, directory, api.RestoreStepRelease), "all data is loaded")
 	require.True(t, client.SetNX(ctx, firstKey, "after", 0).Val())
 	require.ErrorContains(t, client.Get(ctx, lastKey).Err(), "being restored")
+	waitForStatusOutput(t, c, 1, "a restore has fenced")
 	c.RunCLI("restore", "--dir", directory, "--replace")
+	waitForStatusOutput(t, c, 0, "")
 	require.Equal(t, "after", client.Get(ctx, firstKey).Val())
 	require.Equal(t, "saved", client.Get(ctx, lastKey).Val())
 }

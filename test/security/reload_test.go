@@ -3,12 +3,14 @@ package security
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
@@ -39,6 +41,17 @@ func reloadCredentials(t *testing.T, cluster *clustertest.Cluster, expectedMessa
 	}
 }
 
+func waitForWarning(t *testing.T, cluster *clustertest.Cluster, expected string) {
+	t.Helper()
+	clustertest.WaitUntil(t, "the status warns: "+expected, func() error {
+		status, err := cluster.Admin.GetStatus(t.Context())
+		if !strings.Contains(strings.Join(status.Warnings, "\n"), expected) {
+			return errors.Join(err, fmt.Errorf("the warnings are %q", status.Warnings))
+		}
+		return nil
+	})
+}
+
 func readFile(t *testing.T, path string) string {
 	t.Helper()
 	content, err := os.ReadFile(path)
@@ -54,7 +67,8 @@ func TestPasswordAndAuthorityAreReplacedWithoutARestart(t *testing.T) {
 		clustertest.RequireSuccess(t, append([]string{"users", "--users-file", getPath("users")}, args...)...)
 	}
 	clustertest.RequireSuccess(t, "certs", "--dir", directory, "--hosts", loopbackHost)
-	clustertest.RequireSuccess(t, "certs", "--dir", newDirectory, "--hosts", loopbackHost)
+	// Certificates are backdated by an hour, so this one is in the last quarter of its validity.
+	require.NoError(t, auth.IssueCertificates(newDirectory, []string{loopbackHost}, 15*time.Minute))
 	hostDirectory, newHostDirectory := auth.GetHostDirectory(directory, loopbackHost), auth.GetHostDirectory(newDirectory, loopbackHost)
 	bothAuthorities := readFile(t, getPath("ca.pem")) + readFile(t, filepath.Join(newDirectory, "ca.pem"))
 	require.NoError(t, os.WriteFile(getPath("both.pem"), []byte(bothAuthorities), 0o600))
@@ -88,10 +102,12 @@ func TestPasswordAndAuthorityAreReplacedWithoutARestart(t *testing.T) {
 	}
 	installFile("cert.pem")
 	reloadCredentials(t, cluster, "the reload of the credentials failed")
+	waitForWarning(t, cluster, "and 3 more, the reload of the credentials failed")
 	require.NoError(t, connect("old").Ping(t.Context()).Err())
 
 	installFile("key.pem")
 	reloadCredentials(t, cluster, "reloaded the credentials")
+	waitForWarning(t, cluster, "and 3 more, the TLS certificate or its issuer expires on")
 	clustertest.WaitUntil(t, "the connection with the old password is closed", func() error {
 		if oldConnection.Ping(t.Context()).Err() == nil {
 			return errors.New("it answers")

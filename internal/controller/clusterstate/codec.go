@@ -65,6 +65,7 @@ type Result struct {
 	Err error
 	// Update is nil if the map did not change.
 	Update *api.MapUpdate
+	Events []api.Event
 }
 
 // EncodeCommand returns the log entry of a command. Of the entries with the same non-empty
@@ -103,7 +104,7 @@ func (s *State) Apply(entry []byte) (Result, error) {
 	if err == nil && header.RequestID != "" {
 		s.Receipts = keepLast(append(s.Receipts, receipt{header.RequestID, createdIDs}), maxReceiptCount)
 	}
-	return Result{CreatedIDs: createdIDs, Err: err, Update: s.takeUpdate()}, nil
+	return Result{CreatedIDs: createdIDs, Err: err, Update: s.takeUpdate(), Events: s.takeEvents(header.Time)}, nil
 }
 
 // FindReceipt returns what a recent request has created.

@@ -144,6 +144,7 @@ func (s *State) createMigration(spec api.MigrationSpec, now time.Time) api.Epoch
 	spec.ID, spec.CreatedAt, spec.OnDivergence = s.Epoch, now, cmp.Or(spec.OnDivergence, api.PolicyThrottle)
 	spec.SourcePeers, spec.DestinationPeers = s.Shards[spec.Source].ListPeers(), s.Shards[spec.Destination].ListPeers()
 	s.ActiveMigrations = append(s.ActiveMigrations, &Migration{MigrationSpec: spec})
+	s.recordMigrationEvent(spec, "started")
 	return spec.ID
 }
 
@@ -181,6 +182,7 @@ func (c FinishMigration) apply(s *State, now time.Time) ([]uint64, error) {
 	s.ActiveMigrations = slices.DeleteFunc(s.ActiveMigrations, func(m *Migration) bool { return m == migration })
 	finished := api.Migration{MigrationSpec: migration.MigrationSpec, State: c.State, Message: c.Message, UpdatedAt: now, Progress: c.Progress}
 	s.FinishedMigrations = keepLast(append(s.FinishedMigrations, finished), maxFinishedMigrationCount)
+	s.recordMigrationEvent(finished.MigrationSpec, describeOutcome(finished))
 	if c.State == api.MigrationSucceeded {
 		for _, slotRange := range migration.Slots.ListRanges() {
 			ownership := api.Ownership{Range: slotRange, Shard: migration.Destination, Epoch: migration.ID}

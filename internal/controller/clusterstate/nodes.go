@@ -1,6 +1,7 @@
 package clusterstate
 
 import (
+	"maps"
 	"net"
 	"slices"
 	"strconv"
@@ -54,10 +55,17 @@ func (c Register) apply(s *State, _ time.Time) ([]uint64, error) {
 		node = &Node{RequestedShard: c.Shard}
 		s.Nodes[c.PeerAddress] = node
 	}
+	wasDown := node.IsDown
 	// A restart of the whole cluster must not send every node's record to every node.
 	if node.NodeIdentity != c.NodeIdentity || node.IsDown {
 		node.NodeIdentity, node.IsDown = c.NodeIdentity, false
 		s.publishNode(node)
+	}
+	if isNewProcess(node.Process, c.Process) {
+		node.Process = c.Process
+		s.recordNodeEvent(node, "started with version "+c.Process.Version)
+	} else if wasDown {
+		s.recordNodeEvent(node, "answers again")
 	}
 	if node.RequestedShard != nil {
 		s.formShards()
@@ -120,9 +128,8 @@ func (s *State) formShards() {
 		s.publishAll()
 		s.spreadFirstLeaders(groups)
 	}
-	// The order does not matter: after formation, one registration completes at most one group.
-	for id, replicas := range groups {
-		if len(replicas) == api.ReplicaCount {
+	for _, id := range slices.Sorted(maps.Keys(groups)) {
+		if replicas := groups[id]; len(replicas) == api.ReplicaCount {
 			s.createShard(id, replicas)
 		}
 	}
@@ -157,6 +164,7 @@ func (s *State) createShard(id api.ShardID, replicas []string) {
 	}
 	s.Shards[id] = shard
 	s.publishShard(shard)
+	s.recordEvent(api.EventMembership, []api.ShardID{id}, "shard %d is formed from %v", id, s.nameNodes(replicas))
 	for _, address := range replicas {
 		s.assignNode(address, &id)
 	}
@@ -187,6 +195,10 @@ type Observe struct {
 	Leaderships []Leadership `json:"leaderships,omitempty"`
 	UpNodes     []string     `json:"up_nodes,omitempty"`
 	DownNodes   []string     `json:"down_nodes,omitempty"`
+	// The other fields change only the History, and release 0.1.0 ignores them.
+	IsPlannedStop bool                `json:"is_planned_stop,omitempty"`
+	Controllers   []Controller        `json:"controllers,omitempty"`
+	Action        *api.OperatorAction `json:"action,omitempty"`
 }
 
 func (c Observe) apply(s *State, _ time.Time) ([]uint64, error) {
@@ -194,18 +206,30 @@ func (c Observe) apply(s *State, _ time.Time) ([]uint64, error) {
 		if s.IsNewLeadership(leadership) {
 			shard := s.Shards[leadership.Shard]
 			shard.Leader, shard.Term = leadership.Leader, leadership.Term
+			s.recordEvent(api.EventElection, []api.ShardID{shard.ID}, "%s leads shard %d in term %d", s.NameNode(shard.Leader), shard.ID, shard.Term)
 			s.publishShard(shard)
 		}
 	}
-	s.setLiveness(c.DownNodes, true)
-	s.setLiveness(c.UpNodes, false)
+	downChange := "is down: its heartbeats have ceased"
+	if c.IsPlannedStop {
+		downChange = "stopped as planned"
+	}
+	s.setLiveness(c.DownNodes, true, downChange)
+	s.setLiveness(c.UpNodes, false, "answers again")
+	for _, controller := range c.Controllers {
+		s.observeController(controller)
+	}
+	if c.Action != nil {
+		s.recordAction(*c.Action)
+	}
 	return nil, nil
 }
 
-func (s *State) setLiveness(peerAddresses []string, isDown bool) {
+func (s *State) setLiveness(peerAddresses []string, isDown bool, change string) {
 	for _, address := range peerAddresses {
 		if node := s.Nodes[address]; node != nil && node.IsDown != isDown {
 			node.IsDown = isDown
+			s.recordNodeEvent(node, change)
 			s.publishNode(node)
 		}
 	}
@@ -225,6 +249,7 @@ func (c ForgetNode) apply(s *State, _ time.Time) ([]uint64, error) {
 		return nil, Refusef("node %s is running and would register again; stop it first", c.Node)
 	}
 	delete(s.Nodes, node.PeerAddress)
+	s.recordEvent(api.EventMembership, nil, "node %s is forgotten", node.ClientAddress)
 	s.publishAll()
 	return nil, nil
 }

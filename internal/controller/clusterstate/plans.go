@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -82,7 +84,9 @@ func (c StartPlan) apply(s *State, now time.Time) ([]uint64, error) {
 		plan.ID = previous.ID + 1
 	}
 	s.Plans = keepLast(append(s.Plans, plan), maxPlanCount)
-	settlePlan(plan, now)
+	s.recordEvent(api.EventPlan, c.Drain, "plan %d (%s) started: %d migrations of %s take the imbalance by %s from %.2f to %.2f",
+		plan.ID, plan.Origin, len(plan.Moves), humanize.Bytes(uint64(plan.TotalBytes)), plan.Metric, plan.Before.Imbalance, plan.After.Imbalance)
+	s.settlePlan(plan, now)
 	return []uint64{plan.ID}, nil
 }
 
@@ -116,6 +120,7 @@ func (c SetPlanState) apply(s *State, now time.Time) ([]uint64, error) {
 			}
 		}
 	}
+	s.recordPlanState(plan)
 	return []uint64{plan.ID}, nil
 }
 
@@ -152,7 +157,7 @@ func (c StartMoves) apply(s *State, now time.Time) ([]uint64, error) {
 		move.AttemptCount++
 		migratingSlots = migratingSlots.Union(slots)
 	}
-	settlePlan(plan, now)
+	s.settlePlan(plan, now)
 	return nil, nil
 }
 
@@ -229,7 +234,7 @@ func (s *State) finishMove(migration api.Migration) {
 				move.State = api.PlanFailed
 				plan.Message = fmt.Sprintf("slots %s failed to move %d times: %s", move.Slots, move.AttemptCount, migration.Message)
 			}
-			settlePlan(plan, migration.UpdatedAt)
+			s.settlePlan(plan, migration.UpdatedAt)
 			return
 		}
 	}
@@ -237,7 +242,7 @@ func (s *State) finishMove(migration api.Migration) {
 
 // settlePlan ends an active plan that has no work left. It completes only if no move failed or was
 // cancelled.
-func settlePlan(plan *api.Plan, now time.Time) {
+func (s *State) settlePlan(plan *api.Plan, now time.Time) {
 	plan.UpdatedAt = now
 	if !plan.State.IsActive() {
 		return
@@ -252,4 +257,5 @@ func settlePlan(plan *api.Plan, now time.Time) {
 		}
 	}
 	plan.State = outcome
+	s.recordPlanState(plan)
 }

@@ -159,6 +159,7 @@ func (c Rebuild) apply(s *State, now time.Time) ([]uint64, error) {
 	s.Slots = slots
 	s.installShards(records, removedShards)
 	c.installNodes(s)
+	s.recordEvent(api.EventMembership, nil, "the controllers rebuilt their state from the nodes, so earlier events may be missing: %s", c.Reason)
 	s.LastRebuild = &RebuildRecord{Time: now, Reason: c.Reason}
 	for _, shard := range s.ListShards() {
 		if leaders[shard.ID] == nil {

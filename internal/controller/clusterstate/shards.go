@@ -97,6 +97,7 @@ func (c RemoveShard) apply(s *State, _ time.Time) ([]uint64, error) {
 		s.assignNode(address, nil)
 	}
 	delete(s.Shards, c.Shard)
+	s.recordEvent(api.EventMembership, []api.ShardID{c.Shard}, "shard %d is removed", c.Shard)
 	s.RemovedShards = append(s.RemovedShards, c.Shard)
 	s.publishAll()
 	return nil, nil
@@ -164,6 +165,11 @@ func (c ReplaceReplica) apply(s *State, _ time.Time) ([]uint64, error) {
 	shard.Replicas, shard.Retiring = slices.Concat(kept, added), slices.Concat(shard.Retiring, []string{node.PeerAddress})
 	s.publishShard(shard)
 	s.assignNode(added[0], node.Shard)
+	condition := "running"
+	if node.IsDown {
+		condition = "dead"
+	}
+	s.recordEvent(api.EventMembership, []api.ShardID{shard.ID}, "shard %d starts to replace its %s replica %s by %s", shard.ID, condition, node.ClientAddress, s.NameNode(added[0]))
 	return []uint64{uint64(shard.ID)}, nil
 }
 
@@ -193,6 +199,7 @@ func (c FinishReplacement) apply(s *State, _ time.Time) ([]uint64, error) {
 		for _, address := range shard.Retiring {
 			s.assignNode(address, nil)
 		}
+		s.recordEvent(api.EventMembership, []api.ShardID{shard.ID}, "shard %d has replaced %v, and its replicas are %v", shard.ID, s.nameNodes(shard.Retiring), s.nameNodes(shard.Replicas))
 		shard.Retiring = nil
 		s.publishShard(shard)
 	}

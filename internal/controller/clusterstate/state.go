@@ -17,6 +17,8 @@ type Node struct {
 	api.NodeRecord
 	// RequestedShard is set while the node waits for the other replicas of a new shard.
 	RequestedShard *api.ShardID `json:"requested_shard,omitempty"`
+	// Process is that of the last registration. Like History, it affects only events.
+	Process api.ProcessIdentity `json:"process,omitzero"`
 }
 
 // IsSpare reports whether the node is free to become a replica.
@@ -50,6 +52,7 @@ type State struct {
 	Receipts []receipt    `json:"receipts"`
 	// LastRebuild is nil unless the state has been rebuilt from the nodes.
 	LastRebuild *RebuildRecord `json:"last_rebuild,omitempty"`
+	History
 
 	// pendingUpdate collects the map changes of the command being applied.
 	pendingUpdate api.MapUpdate

@@ -18,6 +18,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -43,6 +44,8 @@ type Config struct {
 	View   *topology.View
 	Host   Host
 	Logger *slog.Logger
+	// DescribeProcess is safe for concurrent use.
+	DescribeProcess func() api.ProcessReport
 }
 
 // Host holds at most one replica. The agent never calls its methods concurrently, and leaves the
@@ -67,6 +70,10 @@ type Shard interface {
 	// PrepareFollowers waits, for a limited time, until the follower at peerAddress or else each is warm.
 	PrepareFollowers(ctx context.Context, peerAddress string)
 	GetOwnership() Ownership
+	// IsFenced reports whether a restore has fenced the slot. It may read from the disk.
+	IsFenced(id slot.ID) bool
+	// CountRestoreSteps increases whenever this replica may have fenced a slot as the leader.
+	CountRestoreSteps() uint64
 }
 
 // Ownership is the replicated ownership state of a shard. Only a leader can change it.
@@ -100,6 +107,8 @@ type agent struct {
 	// reportDue asks for a heartbeat ahead of its schedule.
 	reportDue chan struct{}
 	load      loadTracker
+	// fencedSlots is empty unless the replica leads.
+	fencedSlots atomic.Pointer[slot.Set]
 
 	// shardMutex is held for reading while the replica is in use, so that it is not destroyed.
 	shardMutex sync.RWMutex
@@ -117,8 +126,11 @@ func Run(ctx context.Context, config Config) error {
 		return errors.New("the list of controllers is empty")
 	}
 	a := &agent{config: config, controllers: config.Endpoint.NewGroup(config.Controllers), reportDue: make(chan struct{}, 1), outageBegun: make(chan struct{}, 1)}
+	a.fencedSlots.Store(new(slot.Set))
 	isRegistered, err := a.join(ctx)
 	if err == nil {
+		member := health.Member{Endpoint: config.Endpoint, GetStatus: a.getReplicaStatus, DescribeProcess: config.DescribeProcess}
+		api.GetMemberHealth.Handle(config.Endpoint, member.DescribeHealth)
 		api.GetRoute.Handle(config.Endpoint, a.getRoute)
 		api.GetShardLoad.Handle(config.Endpoint, a.getLoad)
 		api.YieldLeadership.Handle(config.Endpoint, a.yieldLeadership)
@@ -127,12 +139,15 @@ func Run(ctx context.Context, config Config) error {
 		api.RecoverControllers.Handle(config.Endpoint, a.recoverControllers)
 		group, groupContext := errgroup.WithContext(ctx)
 		for _, task := range []func(context.Context) error{
-			a.watchMap, a.persistMap, a.probeShards, a.followAssignment, a.reconcileMembers, a.discardAbandonedImports,
+			a.watchMap, a.persistMap, a.probeShards, a.followAssignment, a.reconcileMembers, a.discardAbandonedImports, a.watchRestoreFences,
 			func(ctx context.Context) error { return a.sendHeartbeats(ctx, isRegistered) },
 		} {
 			group.Go(func() error { return task(groupContext) })
 		}
 		err = group.Wait()
+		if ctx.Err() != nil && config.DescribeProcess().IsStopping {
+			a.announceStop()
+		}
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -181,6 +196,7 @@ func (a *agent) checkClusterID(ctx context.Context) error {
 
 func (a *agent) register(ctx context.Context) (clusterID string, err error) {
 	request := api.RegisterRequest{NodeIdentity: a.config.View.GetSelf().NodeIdentity, Shard: a.config.Shard, MapVersion: a.config.View.GetVersion()}
+	request.Process = a.config.DescribeProcess().ProcessIdentity
 	registration, err := api.RegisterNode.CallLeader(ctx, a.controllers, request)
 	if transport.HasCode(err, transport.CodeWrongCluster) && a.mayControllersAdopt(ctx) {
 		return "", fmt.Errorf("the controllers do not know cluster %s; if they have lost their directories, run 'slotkv recover-controllers'", a.clusterID)
@@ -204,6 +220,11 @@ func (a *agent) useShard(use func(*openShard)) (isOpen bool) {
 		use(a.shard)
 	}
 	return a.shard != nil
+}
+
+func (a *agent) getReplicaStatus() (status replica.Status) {
+	a.useShard(func(shard *openShard) { status = shard.GetReplica().GetStatus() })
+	return status
 }
 
 // isMapCurrent reports whether the map is as new as the controller's last word.

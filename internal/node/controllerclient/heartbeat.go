@@ -10,8 +10,12 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
-// startupReportInterval is the heartbeat interval of a leader that does not serve yet.
-const startupReportInterval = 50 * time.Millisecond
+const (
+	// startupReportInterval is the heartbeat interval of a leader that does not serve yet.
+	startupReportInterval = 50 * time.Millisecond
+	// announceTimeout bounds the delay of a shutdown by silent controllers.
+	announceTimeout = time.Second
+)
 
 // sendHeartbeats reports to the controller's leader until ctx ends. Only a refusal of the process's
 // first registration is fatal: a serving node outlives controllers that have lost their state.
@@ -75,6 +79,18 @@ func (a *agent) sendHeartbeat(ctx context.Context) (interval time.Duration, err 
 	return interval, nil
 }
 
+// announceStop spares the controller the wait for the node's timeout. A controller of release 0.1.0
+// takes it for an ordinary heartbeat.
+func (a *agent) announceStop() {
+	ctx, cancel := context.WithTimeout(context.Background(), announceTimeout)
+	defer cancel()
+	heartbeat := a.buildHeartbeat()
+	heartbeat.IsFinal, heartbeat.Replica, heartbeat.Process.Warnings = true, nil, nil
+	if _, err := api.SendHeartbeat.CallLeader(ctx, a.controllers, heartbeat); err != nil {
+		a.config.Logger.Info("stopping without notice to the controller", "error", err)
+	}
+}
+
 // selectInterval returns the time from heartbeat to the next one.
 func selectInterval(heartbeat api.Heartbeat) time.Duration {
 	switch report := heartbeat.Replica; {
@@ -87,7 +103,7 @@ func selectInterval(heartbeat api.Heartbeat) time.Duration {
 }
 
 func (a *agent) buildHeartbeat() api.Heartbeat {
-	heartbeat := api.Heartbeat{PeerAddress: a.config.Endpoint.GetAddress(), MapVersion: a.config.View.GetVersion()}
+	heartbeat := api.Heartbeat{PeerAddress: a.config.Endpoint.GetAddress(), MapVersion: a.config.View.GetVersion(), Process: a.config.DescribeProcess()}
 	var fileSystem unix.Statfs_t
 	if unix.Statfs(a.config.Directory, &fileSystem) == nil {
 		heartbeat.DiskFreeBytes = new(int64(fileSystem.Bavail * uint64(fileSystem.Bsize)))
@@ -108,6 +124,7 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 		}
 		report.Leadership = describeMembers(status)
 		report.Leadership.HighestEpoch, report.Leadership.OwnsSlots = shard.GetOwnership().GetHighestEpoch(), !shard.GetOwnedSlots().IsEmpty()
+		report.Leadership.FencedSlots = a.fencedSlots.Load().Intersect(shard.GetOwnedSlots())
 		report.Leadership.Load = a.load.update(shard, time.Now())
 	})
 	return heartbeat

@@ -55,6 +55,9 @@ func (a *agent) changeMembers(ctx context.Context, shard *openShard, record api.
 func describeMembers(status replica.Status) *api.LeaderReport {
 	var report api.LeaderReport
 	for _, member := range status.Members {
+		if !member.IsActive {
+			report.InactiveMembers = append(report.InactiveMembers, member.Address)
+		}
 		if !member.IsVoter {
 			report.Learners = append(report.Learners, member.Address)
 			continue

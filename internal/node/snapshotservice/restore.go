@@ -71,8 +71,12 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 	}
 	response := s.executeOnSlots(requests)
 	response.Survey = survey
+	s.restoreStepCount.Add(1)
 	return response, nil
 }
+
+// CountRestoreSteps returns the number of steps that this replica has run as the leader.
+func (s *Service) CountRestoreSteps() uint64 { return s.restoreStepCount.Load() }
 
 func surveySlot(c *command.Context, restoreID uint64, survey *api.RestoreSurvey) {
 	id := c.Txn.GetSlot()

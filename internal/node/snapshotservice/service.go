@@ -5,6 +5,7 @@ package snapshotservice
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
@@ -18,6 +19,8 @@ type Service struct {
 	shard        *shard.Shard
 	getSlotRoles func() api.SlotRoles
 	assignRate   transfer.RateSource
+
+	restoreStepCount atomic.Uint64
 
 	mutex sync.Mutex
 	// pinned is ordered by index.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
@@ -133,6 +134,12 @@ func (t *Transaction) IsRestoring() bool {
 // IsRestoreFence reports whether a stored record marks its slot as fenced by a restore.
 func IsRestoreFence(storageKey, value []byte) bool {
 	return bytes.Equal(storageKey, restoreKey) && len(value) == 16 && isFencedState(binary.BigEndian.Uint64(value[8:]))
+}
+
+// IsSlotFenced is IsRestoring for the applied state, outside a transaction.
+func IsSlotFenced(store *storage.Store, id slot.ID) bool {
+	value, _ := store.Get(id, restoreKey)
+	return IsRestoreFence(restoreKey, value)
 }
 
 func isFencedState(state uint64) bool { return state != restoreReleased && state != restoreCanceled }

@@ -28,7 +28,8 @@ type RegisterRequest struct {
 	// Shard asks for membership of a shard that does not exist yet. It is ignored for a known node.
 	Shard *ShardID `json:"shard,omitempty"`
 	// MapVersion is that of the node's map. It shows the controller whether it is behind, and is not stored.
-	MapVersion uint64 `json:"map_version,omitempty"`
+	MapVersion uint64          `json:"map_version,omitempty"`
+	Process    ProcessIdentity `json:"process,omitzero"`
 }
 
 // Registration is the response to a RegisterRequest.
@@ -45,7 +46,10 @@ type Heartbeat struct {
 	// Replica is nil for a spare.
 	Replica *ReplicaReport `json:"replica,omitempty"`
 	// DiskFreeBytes is the space available on the file system of the data directory, if known.
-	DiskFreeBytes *int64 `json:"disk_free_bytes,omitempty"`
+	DiskFreeBytes *int64        `json:"disk_free_bytes,omitempty"`
+	Process       ProcessReport `json:"process,omitzero"`
+	// IsFinal announces that the process exits after a planned stop.
+	IsFinal bool `json:"is_final,omitempty"`
 }
 
 // ReplicaReport is the state of a node's replica.
@@ -66,12 +70,16 @@ type ReplicaReport struct {
 type LeaderReport struct {
 	Voters   []string `json:"voters"`
 	Learners []string `json:"learners,omitempty"`
+	// InactiveMembers have no connection to the leader, or have not answered it for a second.
+	InactiveMembers []string `json:"inactive_members,omitempty"`
 	// Candidates are the other voters that could take over at once.
 	Candidates []string  `json:"candidates,omitempty"`
 	Load       ShardLoad `json:"load"`
 	// HighestEpoch is the ID of the newest migration in the shard's log.
 	HighestEpoch Epoch `json:"highest_epoch,omitempty"`
 	OwnsSlots    bool  `json:"owns_slots,omitempty"`
+	// FencedSlots refuse commands because a restore is incomplete.
+	FencedSlots slot.Set `json:"fenced_slots,omitzero"`
 }
 
 // HeartbeatReply is the response to a Heartbeat.

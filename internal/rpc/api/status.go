@@ -30,6 +30,9 @@ type ControllerStatus struct {
 	Address  string `json:"address"`
 	IsLeader bool   `json:"is_leader"`
 	IsVoter  bool   `json:"is_voter"`
+	// IsDown is true while the controller does not answer the leader.
+	IsDown  bool   `json:"is_down"`
+	Version string `json:"version,omitempty"`
 }
 
 // ShardStatus describes a shard.
@@ -45,6 +48,8 @@ type ShardStatus struct {
 	IsDraining bool         `json:"is_draining"`
 	Replicas   []NodeStatus `json:"replicas"`
 	Load       ShardLoad    `json:"load"`
+	// FencedSlots refuse commands because a restore is incomplete.
+	FencedSlots slot.Set `json:"fenced_slots,omitzero"`
 }
 
 // NodeRole is the part that a node plays in its shard.
@@ -70,6 +75,9 @@ type NodeStatus struct {
 	AppliedIndex  uint64   `json:"applied_index"`
 	DiskFreeBytes int64    `json:"disk_free_bytes"`
 	IsDiskFull    bool     `json:"is_disk_full"`
+	// IsUnresponsive is true while the shard's leader gets no answer, which shows seconds before IsDown.
+	IsUnresponsive bool   `json:"is_unresponsive,omitempty"`
+	Version        string `json:"version,omitempty"`
 	// Detail says what a replica without a leader is waiting for.
 	Detail string `json:"detail,omitempty"`
 }

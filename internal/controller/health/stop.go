@@ -1,0 +1,83 @@
+package health
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// Group is a Raft group of which some members would stop.
+type Group struct {
+	// Name is the subject of a sentence, such as "shard 3".
+	Name string
+	// Names maps the peer address of each member to the address that the status shows.
+	Names map[string]string
+	// IsStopping is true for the peer addresses that would stop.
+	IsStopping map[string]bool
+}
+
+// AskFunc sends request to the members at addresses.
+type AskFunc func(addresses []string, request api.HealthRequest) Answers
+
+// FindObstacle returns why the group would not keep a working majority, or "". isPermanent means that
+// too few members would remain even if all were healthy.
+//
+// A member counts only if it confirms the leader's term and has applied all that the leader had
+// committed. So a majority of them also proves that the leader's list of voters is current.
+func (g Group) FindObstacle(ask AskFunc) (obstacle string, isPermanent bool) {
+	members := slices.Sorted(maps.Keys(g.Names))
+	remaining := slices.DeleteFunc(slices.Clone(members), func(address string) bool { return g.IsStopping[address] })
+	// A replacement adds members only for a time, so its majority is not permanent.
+	if len(remaining) <= min(len(members), api.ReplicaCount)/2 {
+		return fmt.Sprintf("%s would keep only %d of its %d members", g.Name, len(remaining), len(members)), true
+	}
+	answers := ask(members, api.HealthRequest{})
+	var leader *api.MemberHealth
+	for address, answer := range answers {
+		if answer.Leader == address && (leader == nil || answer.Term > leader.Term) {
+			leader = answer
+		}
+	}
+	if leader == nil {
+		return g.Name + " has no leader", false
+	}
+	running := slices.DeleteFunc(slices.Clone(remaining), func(address string) bool { return answers[address] == nil })
+	answers = ask(running, api.HealthRequest{MinAppliedIndex: leader.CommitIndex, Peers: running})
+	var faults []string
+	for _, address := range remaining {
+		if fault := g.findFault(address, answers[address], leader); fault != "" {
+			faults = append(faults, g.Names[address]+" "+fault)
+		}
+	}
+	healthyCount, requiredCount := len(remaining)-len(faults), max(len(leader.Voters), min(len(members), api.ReplicaCount))/2+1
+	if healthyCount >= requiredCount {
+		return "", false
+	}
+	if len(faults) == 0 {
+		faults = []string{"its membership is changing"}
+	}
+	return fmt.Sprintf("%s would keep %d of the %d healthy voters that it needs: %s", g.Name, healthyCount, requiredCount, strings.Join(faults, ", ")), false
+}
+
+func (g Group) findFault(address string, member, leader *api.MemberHealth) string {
+	switch {
+	case member == nil:
+		return "does not answer"
+	case member.Process.IsStopping:
+		return "is stopping"
+	case !member.CanVote || !slices.Contains(leader.Voters, address):
+		return "has no vote yet"
+	case member.Term != leader.Term || member.Leader != leader.Leader || slices.Contains(leader.InactiveMembers, address):
+		return "does not follow the leader"
+	case member.AppliedIndex < leader.CommitIndex:
+		return fmt.Sprintf("is %d entries behind", leader.CommitIndex-member.AppliedIndex)
+	case member.IsDiskFull:
+		return "has a full disk"
+	case len(member.UnreachablePeers) > 0:
+		return "cannot reach " + g.Names[member.UnreachablePeers[0]]
+	}
+	return ""
+}

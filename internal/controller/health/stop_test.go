@@ -1,0 +1,53 @@
+package health
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+func TestGroupKeepsAMajorityOfHealthyVoters(t *testing.T) {
+	const prefix = "shard 0 would keep 1 of the 2 healthy voters that it needs: "
+	for name, test := range map[string]struct {
+		stopping []string
+		change   func(Answers)
+		expected string
+	}{
+		"healthy follower":   {[]string{"b"}, func(Answers) {}, ""},
+		"healthy leader":     {[]string{"a"}, func(Answers) {}, ""},
+		"target is dead":     {[]string{"b"}, func(a Answers) { delete(a, "b") }, ""},
+		"target is learner":  {[]string{"b"}, func(a Answers) { a["a"].Voters, a["b"].CanVote = []string{"a", "c"}, false }, ""},
+		"majority":           {[]string{"a", "b"}, func(Answers) {}, "shard 0 would keep only 1 of its 3 members"},
+		"no leader":          {[]string{"a"}, func(a Answers) { delete(a, "a") }, "shard 0 has no leader"},
+		"other is dead":      {[]string{"b"}, func(a Answers) { delete(a, "c") }, prefix + "C does not answer"},
+		"other is stopping":  {[]string{"b"}, func(a Answers) { a["c"].Process.IsStopping = true }, prefix + "C is stopping"},
+		"other is unproven":  {[]string{"b"}, func(a Answers) { a["c"].CanVote = false }, prefix + "C has no vote yet"},
+		"other is learner":   {[]string{"b"}, func(a Answers) { a["a"].Voters = []string{"a", "b"} }, prefix + "C has no vote yet"},
+		"other is inactive":  {[]string{"b"}, func(a Answers) { a["a"].InactiveMembers = []string{"c"} }, prefix + "C does not follow the leader"},
+		"leader is deposed":  {[]string{"b"}, func(a Answers) { a["c"].Term++ }, prefix + "C does not follow the leader"},
+		"other lags":         {[]string{"b"}, func(a Answers) { a["c"].AppliedIndex-- }, prefix + "C is 1 entries behind"},
+		"other has no space": {[]string{"b"}, func(a Answers) { a["c"].IsDiskFull = true }, prefix + "C has a full disk"},
+		"failed link":        {[]string{"a"}, func(a Answers) { a["c"].UnreachablePeers = []string{"b"} }, prefix + "C cannot reach B"},
+		"sole voter":         {[]string{"b"}, func(a Answers) { a["a"].Voters = []string{"a"} }, prefix + "C has no vote yet"},
+		"fourth voter": {
+			[]string{"b"}, func(a Answers) { a["a"].Voters = []string{"a", "b", "c", "d"} },
+			"shard 0 would keep 2 of the 3 healthy voters that it needs: its membership is changing",
+		},
+	} {
+		answers := Answers{}
+		for _, address := range []string{"a", "b", "c"} {
+			answers[address] = &api.MemberHealth{Leader: "a", Term: 2, CommitIndex: 9, AppliedIndex: 9, CanVote: true}
+		}
+		answers["a"].Voters = []string{"a", "b", "c"}
+		test.change(answers)
+		group := Group{Name: "shard 0", Names: map[string]string{"a": "A", "b": "B", "c": "C"}, IsStopping: map[string]bool{}}
+		for _, address := range test.stopping {
+			group.IsStopping[address] = true
+		}
+		obstacle, isPermanent := group.FindObstacle(func([]string, api.HealthRequest) Answers { return answers })
+		require.Equal(t, test.expected, obstacle, name)
+		require.Equal(t, name == "majority", isPermanent, name)
+	}
+}

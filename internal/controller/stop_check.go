@@ -1,0 +1,116 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/controller/health"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// checkStop uses no heartbeat, because the newest one may be seconds old.
+func (l *leader) checkStop(ctx context.Context, request api.StopRequest) (verdict api.StopVerdict, err error) {
+	if evidence := l.staleness.Load(); evidence != nil {
+		return verdict, evidence.newError()
+	}
+	groups, err := queryState(ctx, l, func(state *clusterstate.State) ([]health.Group, error) {
+		selected, err := selectProcesses(state, l.config.Controllers, request)
+		verdict.Processes = slices.Sorted(maps.Values(selected))
+		return listAffectedGroups(state, l.config.Controllers, selected), err
+	})
+	if err != nil {
+		return verdict, err
+	}
+	ask := func(addresses []string, request api.HealthRequest) health.Answers {
+		return health.AskMembers(ctx, l.config.Endpoint, addresses, request)
+	}
+	obstacles, isPermanent := make([]string, len(groups)), make([]bool, len(groups))
+	var checks errgroup.Group
+	checks.SetLimit(maxConcurrentCalls)
+	for index, group := range groups {
+		checks.Go(func() error {
+			obstacles[index], isPermanent[index] = group.FindObstacle(ask)
+			return ctx.Err()
+		})
+	}
+	err = checks.Wait()
+	verdict.Obstacles = slices.DeleteFunc(obstacles, func(obstacle string) bool { return obstacle == "" })
+	verdict.IsPermanent = slices.Contains(isPermanent, true)
+	return verdict, err
+}
+
+// selectProcesses maps the peer address of each process in request to the address that the status shows.
+func selectProcesses(state *clusterstate.State, controllers []string, request api.StopRequest) (map[string]string, error) {
+	selected := map[string]string{}
+	for _, address := range request.Addresses {
+		if node, err := state.FindNode(address); err == nil {
+			selected[node.PeerAddress] = node.ClientAddress
+		} else if slices.Contains(controllers, address) {
+			selected[address] = address
+		} else {
+			return nil, clusterstate.Refusef("no node or controller has the address %q", address)
+		}
+	}
+	for _, machine := range request.Machines {
+		processes := listMachineProcesses(state, controllers, machine)
+		if len(processes) == 0 {
+			return nil, clusterstate.Refusef("no node or controller has the machine label or host %q", machine)
+		}
+		maps.Copy(selected, processes)
+	}
+	if len(selected) == 0 {
+		return nil, clusterstate.Refusef("the request names no machine and no address")
+	}
+	return selected, nil
+}
+
+// listMachineProcesses resolves a machine label or host. Controllers have no label, so a controller
+// belongs to the machine that has all the nodes on its host.
+func listMachineProcesses(state *clusterstate.State, controllers []string, machine string) map[string]string {
+	processes := map[string]string{}
+	ownHosts, otherHosts := map[string]bool{}, map[string]bool{}
+	for _, node := range state.Nodes {
+		hosts, nodeHosts := otherHosts, []string{getHost(node.PeerAddress), getHost(node.ClientAddress)}
+		if node.Machine != "" && strings.EqualFold(node.Machine, machine) || slices.Contains(nodeHosts, strings.ToLower(machine)) {
+			hosts, processes[node.PeerAddress] = ownHosts, node.ClientAddress
+		}
+		hosts[nodeHosts[0]], hosts[nodeHosts[1]] = true, true
+	}
+	for _, address := range controllers {
+		if host := getHost(address); strings.EqualFold(host, machine) || ownHosts[host] && !otherHosts[host] {
+			processes[address] = address
+		}
+	}
+	return processes
+}
+
+func getHost(address string) string {
+	host, _, _ := net.SplitHostPort(address) // Processes advertise only valid addresses.
+	return strings.ToLower(host)
+}
+
+func listAffectedGroups(state *clusterstate.State, controllers []string, selected map[string]string) (groups []health.Group) {
+	addGroup := func(name string, members []string) {
+		group := health.Group{Name: name, Names: map[string]string{}, IsStopping: map[string]bool{}}
+		for _, address := range members {
+			if group.Names[address] = state.NameNode(address); selected[address] != "" {
+				group.IsStopping[address] = true
+			}
+		}
+		if len(group.IsStopping) > 0 {
+			groups = append(groups, group)
+		}
+	}
+	addGroup("the group of controllers", controllers)
+	for _, shard := range state.ListShards() {
+		addGroup(fmt.Sprint("shard ", shard.ID), shard.ListPeers())
+	}
+	return groups
+}

@@ -1,0 +1,160 @@
+package controller
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/controller/rebalance"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// maxNamedProcessCount bounds the addresses in a warning that many processes share.
+const maxNamedProcessCount = 3
+
+// warningList holds one sentence for each condition.
+type warningList []string
+
+func (w *warningList) add(format string, arguments ...any) {
+	*w = append(*w, fmt.Sprintf(format, arguments...))
+}
+
+func (l *leader) listWarnings(state *clusterstate.State, status *api.ClusterStatus) []string {
+	warnings := warningList{}
+	warnings.addUnformedShards(state)
+	warnings.addUnavailableSlots(status.Shards)
+	for _, shard := range status.Shards {
+		for _, node := range shard.Replicas {
+			warnings.addReplica(&shard, node, l.heartbeats.get(node.PeerAddress).Heartbeat)
+		}
+	}
+	l.addControllerWarnings(&warnings, status.Controllers)
+	warnings.addSpares(status)
+	l.addProcessWarnings(&warnings, state)
+	warnings.addPlacement(state)
+	if explanation := l.imbalanceExplanation.Load(); explanation != nil && *explanation != "" {
+		warnings.add("%s", *explanation)
+	}
+	return warnings
+}
+
+func (w *warningList) addUnformedShards(state *clusterstate.State) {
+	waitingNodes := state.GroupWaitingNodes()
+	for index := range state.InitialShardCount {
+		if id := api.ShardID(index); !state.IsFormed() && waitingNodes[id] == nil {
+			waitingNodes[id] = []string{}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(waitingNodes)) {
+		if count := len(waitingNodes[id]); count < api.ReplicaCount {
+			w.add("shard %d has %d of %d nodes registered", id, count, api.ReplicaCount)
+		}
+	}
+}
+
+func (w *warningList) addUnavailableSlots(shards []api.ShardStatus) {
+	fencedCount := 0
+	for _, shard := range shards {
+		if fencedCount += shard.FencedSlots.Len(); !shard.IsServing {
+			w.add("shard %d has no serving leader", shard.ID)
+		}
+	}
+	if fencedCount > 0 {
+		w.add("a restore has fenced %d slots, which refuse commands; repeat 'slotkv restore' unless it is still running", fencedCount)
+	}
+}
+
+func (w *warningList) addReplica(shard *api.ShardStatus, node api.NodeStatus, heartbeat api.Heartbeat) {
+	subject := fmt.Sprintf("replica %s of shard %d", node.ClientAddress, shard.ID)
+	switch {
+	case node.IsDown && heartbeat.IsFinal:
+		w.add("%s is down after a planned stop", subject)
+	case node.IsDown:
+		w.add("%s is down", subject)
+	case node.IsDiskFull:
+		w.add("the disk of %s is full", subject)
+	case node.Detail != "":
+		w.add("%s has no leader: %s", subject, node.Detail)
+	case node.IsUnresponsive:
+		w.add("%s does not answer its leader", subject)
+	case node.Role == api.RoleLearner:
+		w.add("%s is catching up, and has no vote yet", subject)
+	case heartbeat.Replica != nil && heartbeat.Replica.Leader == "" && heartbeat.Replica.Term >= shard.Term:
+		w.add("%s has no leader", subject)
+	}
+}
+
+func (l *leader) addControllerWarnings(w *warningList, controllers []api.ControllerStatus) {
+	answers := *l.controllerHealth.Load()
+	for _, controller := range controllers {
+		switch answer := answers[controller.Address]; {
+		case controller.IsDown:
+			w.add("controller %s is down", controller.Address)
+		case !controller.IsVoter:
+			w.add("controller %s is catching up, and has no vote yet", controller.Address)
+		case answer != nil && answer.IsDiskFull:
+			w.add("the disk of controller %s is full", controller.Address)
+		}
+	}
+}
+
+func (w *warningList) addSpares(status *api.ClusterStatus) {
+	var largestBytes int64
+	for _, shard := range status.Shards {
+		largestBytes = max(largestBytes, shard.Load.StoredBytes)
+	}
+	for _, spare := range status.Spares {
+		if spare.IsDown {
+			w.add("spare %s is down; start it, or run 'slotkv replica forget'", spare.ClientAddress)
+		} else if spare.MapVersion > 0 && spare.DiskFreeBytes < largestBytes {
+			w.add("the disk of spare %s has %s free, and the largest shard stores %s",
+				spare.ClientAddress, humanize.Bytes(uint64(spare.DiskFreeBytes)), humanize.Bytes(uint64(largestBytes)))
+		}
+	}
+}
+
+// addProcessWarnings merges equal warnings, because one bad file can affect every process.
+func (l *leader) addProcessWarnings(w *warningList, state *clusterstate.State) {
+	addresses := map[string][]string{}
+	for address, answer := range *l.controllerHealth.Load() {
+		for _, warning := range answer.Process.Warnings {
+			addresses[warning] = append(addresses[warning], address)
+		}
+	}
+	for _, node := range state.Nodes {
+		for _, warning := range l.heartbeats.get(node.PeerAddress).Process.Warnings {
+			addresses[warning] = append(addresses[warning], node.ClientAddress)
+		}
+	}
+	for _, warning := range slices.Sorted(maps.Keys(addresses)) {
+		names := slices.Sorted(slices.Values(addresses[warning]))
+		subject := strings.Join(names[:min(len(names), maxNamedProcessCount)], ", ")
+		if len(names) > maxNamedProcessCount {
+			subject += fmt.Sprintf(" and %d more", len(names)-maxNamedProcessCount)
+		}
+		w.add("on %s, %s", subject, warning)
+	}
+}
+
+func (w *warningList) addPlacement(state *clusterstate.State) {
+	machines, zones := map[string]bool{}, map[string]bool{}
+	for _, node := range state.Nodes {
+		machines[node.Machine], zones[node.Zone] = true, true
+	}
+	for _, shard := range state.ListShards() {
+		var identities []api.NodeIdentity
+		for _, address := range shard.Replicas {
+			identities = append(identities, state.Nodes[address].NodeIdentity)
+		}
+		sharing := rebalance.CountSharing(identities)
+		if sharing.MachinePairs > 0 && len(machines) >= api.ReplicaCount {
+			w.add("replicas of shard %d share a machine", shard.ID)
+		} else if sharing.ZonePairs > 0 && len(zones) >= api.ReplicaCount {
+			w.add("replicas of shard %d share a zone", shard.ID)
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package api
+
+import (
+	"time"
+
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+// ProcessIdentity distinguishes one run of a node or controller from the next.
+type ProcessIdentity struct {
+	Version   string    `json:"version,omitempty"`
+	StartedAt time.Time `json:"started_at,omitzero"`
+}
+
+// ProcessReport is what a node or controller says about its process. It is empty for release 0.1.0.
+type ProcessReport struct {
+	ProcessIdentity
+	// IsStopping is true once the process has received SIGTERM.
+	IsStopping bool `json:"is_stopping,omitempty"`
+	// Warnings do not name the process, so that equal ones can be merged.
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// HealthRequest states what a member of a Raft group has to show.
+type HealthRequest struct {
+	// MinAppliedIndex delays the answer briefly until the member has applied that entry.
+	MinAppliedIndex uint64 `json:"min_applied_index,omitempty"`
+	// Peers are peer addresses that the member calls before it answers.
+	Peers []string `json:"peers,omitempty"`
+}
+
+// MemberHealth is the current state of a node's or a controller's replica.
+type MemberHealth struct {
+	Process ProcessReport `json:"process"`
+	// Leader is the peer address of the leader of Term, or empty.
+	Leader       string `json:"leader,omitempty"`
+	Term         uint64 `json:"term"`
+	CommitIndex  uint64 `json:"commit_index"`
+	AppliedIndex uint64 `json:"applied_index"`
+	// CanVote is false for a learner, and for a replica whose disk is not proven to be current.
+	CanVote    bool `json:"can_vote"`
+	IsDiskFull bool `json:"is_disk_full,omitempty"`
+	// Voters and InactiveMembers are peer addresses, and are set only by a leader.
+	Voters          []string `json:"voters,omitempty"`
+	InactiveMembers []string `json:"inactive_members,omitempty"`
+	// UnreachablePeers are those of HealthRequest.Peers that did not answer.
+	UnreachablePeers []string `json:"unreachable_peers,omitempty"`
+}
+
+// StopRequest names processes that would stop together.
+type StopRequest struct {
+	// Machines are machine labels or hosts. Each stands for all its nodes and controllers.
+	Machines []string `json:"machines,omitempty"`
+	// Addresses are those of nodes or controllers.
+	Addresses []string `json:"addresses,omitempty"`
+}
+
+// StopVerdict answers a StopRequest.
+type StopVerdict struct {
+	// Processes has the client address of each selected node, and the address of each selected controller.
+	Processes []string `json:"processes"`
+	// Obstacles has one sentence for each Raft group that would lack a majority. The processes may stop if it is empty.
+	Obstacles []string `json:"obstacles"`
+	// IsPermanent means that waiting cannot help, because the request includes a majority of a group.
+	IsPermanent bool `json:"is_permanent,omitempty"`
+}
+
+const (
+	// GetMemberHealth is served by every node and controller.
+	GetMemberHealth = transport.Method[HealthRequest, MemberHealth]("member.health")
+	// CheckStop is served by the controller's leader, which asks the members of each affected group.
+	CheckStop = transport.Method[StopRequest, StopVerdict]("cluster.check_stop")
+)

@@ -1,0 +1,55 @@
+package server
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// maxActionBytes bounds the logged part of a request.
+const maxActionBytes = 256
+
+var (
+	// actionCommands change the cluster without a method of package api.
+	actionCommands = append([]string{"client|kill", "slowlog|reset"}, operatorCommands...)
+	// actionMethods can change the cluster, and carry no keys or values.
+	actionMethods = []string{
+		api.AdmitMigrations.Name(), api.CancelMigration.Name(), api.UpdateImportLimit.Name(),
+		api.StartPlan.Name(), api.PausePlan.Name(), api.ResumePlan.Name(), api.CancelPlan.Name(), api.UpdateSettings.Name(),
+		api.AddShard.Name(), api.RemoveShard.Name(), api.UndrainShard.Name(), api.ReplaceReplica.Name(), api.ForgetNode.Name(),
+		api.TransferLeadership.Name(), api.ForceRecovery.Name(), api.RecoverControllers.Name(), api.RunRestoreStep.Name(),
+	}
+)
+
+// recordCommandAction reports a command before it runs or is queued, so without its outcome.
+func (c *client) recordCommandAction(args [][]byte) {
+	c.recordAction(fmt.Sprintf("%q", bytes.Join(args, []byte(" "))), nil)
+}
+
+// recordMethodAction reports a call, unless it only reads.
+func (c *client) recordMethodAction(method string, request []byte, err error) {
+	var fields map[string]json.RawMessage
+	if !slices.Contains(actionMethods, method) || json.Unmarshal(request, &fields) != nil {
+		return
+	}
+	isQuery := string(fields["is_dry_run"]) == "true" || string(fields["step"]) == `"`+string(api.RestoreStepSurvey)+`"` ||
+		method == api.UpdateImportLimit.Name() && len(fields) == 1
+	if !isQuery {
+		delete(fields, "request_id")
+		arguments, _ := json.Marshal(fields) // The values have just been parsed.
+		c.recordAction(method+" "+string(arguments), err)
+	}
+}
+
+func (c *client) recordAction(request string, err error) {
+	action := api.OperatorAction{User: c.profile.getUser(), ClientAddress: c.socket.RemoteAddr().String(), Request: fmt.Sprintf("%.*s", maxActionBytes, request)}
+	if err != nil {
+		action.Error = err.Error()
+	}
+	if record := c.server.config.OnOperatorAction; record != nil {
+		record(action)
+	}
+}
