@@ -18,7 +18,6 @@ type commandEntry struct {
 	handler                  handler
 	requiredRole             auth.Role
 	isNeverQueued            bool
-	isOperatorAction         bool
 	isAllowedWhileSubscribed bool
 }
 
@@ -70,9 +69,8 @@ func buildCommandEntries() []commandEntry {
 	for _, container := range command.ListCommands() {
 		for _, row := range append([]*command.Command{container}, container.Subcommands...) {
 			entries[row.ID] = commandEntry{
-				handler:                  findHandler(row),
+				handler:                  addActionRecording(row, findHandler(row)),
 				requiredRole:             getRequiredRole(row),
-				isOperatorAction:         slices.Contains(actionCommands, row.FullName),
 				isNeverQueued:            slices.Contains(neverQueuedCommands, row.FullName),
 				isAllowedWhileSubscribed: slices.Contains(subscriberCommands, row.FullName),
 			}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -24,9 +25,20 @@ var (
 	}
 )
 
-// recordCommandAction reports a command before it runs or is queued, so without its outcome.
-func (c *client) recordCommandAction(args [][]byte) {
-	c.recordAction(fmt.Sprintf("%q", bytes.Join(args, []byte(" "))), nil)
+// addActionRecording makes one of actionCommands report itself before it runs, so without its outcome.
+// Those without a handler are shard-wide, and so never part of a transaction.
+func addActionRecording(row *command.Command, handle handler) handler {
+	if !slices.Contains(actionCommands, row.FullName) {
+		return handle
+	}
+	return func(c *client, args [][]byte) error {
+		c.recordAction(fmt.Sprintf("%.*q", maxActionBytes, bytes.Join(args, []byte(" "))), nil)
+		if handle != nil {
+			return handle(c, args)
+		}
+		c.executeCommand(row, args)
+		return nil
+	}
 }
 
 // recordMethodAction reports a call, unless it only reads.

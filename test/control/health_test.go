@@ -134,8 +134,9 @@ func TestWarningsAndEventsExplainAnIncident(t *testing.T) {
 		"shard 1 has replaced ["+leader.ClientAddress+"]",
 	)
 	cluster.RunCLI("settings", "--repair-delay", "0")
-	actions := waitForEvents(t, cluster, "--kind operator", "user default at 127.0.0.1:", "migration.admit", "which failed: shard 1 owns", "plan.start", `"repair_delay_nanos":0`)
-	require.Len(t, actions, 5, "a dry run or a query is no action, and none is listed twice")
+	require.NoError(t, cluster.NewNodeClient(cluster.FindLeader(0)).FlushAll(t.Context()).Err())
+	actions := waitForEvents(t, cluster, "--kind operator", "user default at 127.0.0.1:", "migration.admit", "which failed: shard 1 owns", "plan.start", `"repair_delay_nanos":0`, "flushall")
+	require.Len(t, actions, 6, "a dry run or a query is no action, and none is listed twice")
 
 	// The events are replicated.
 	controller := findControllerLeader(t, cluster)

@@ -41,7 +41,7 @@ func TestSecuredClusterServesEachRoleAndNoOtherPeer(t *testing.T) {
 	clustertest.RequireSuccess(t, addUserFlags("application", "status")...)
 	clustertest.RequireFailure(t, "NOPERM", addUserFlags("application", "migrate", "--slots", "0", "--to", "1")...)
 	clustertest.RequireFailure(t, "NOAUTH", "status", "--seed", cluster.GetSeed(), "--tls-ca", authorityFile)
-	clustertest.RequireFailure(t, cluster.GetSeed(), "status", "--seed", cluster.GetSeed())
+	clustertest.RequireFailure(t, "--tls-ca", "status", "--seed", cluster.GetSeed())
 	plaintext, err := net.Dial("tcp", cluster.GetSeed())
 	require.NoError(t, err)
 	defer plaintext.Close()

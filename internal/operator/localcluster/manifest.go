@@ -7,13 +7,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/slotkv/slotkv/internal/base/fsutil"
 )
 
 const (
@@ -175,12 +176,12 @@ func nameProcess(kind Kind, port int) string { return fmt.Sprintf("%s-%d", kind,
 
 func readManifest(directory string) (*Manifest, error) {
 	path := filepath.Join(directory, manifestFileName)
-	content, err := os.ReadFile(path)
+	content, err := fsutil.ReadTextFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("directory %s holds no cluster: %w", directory, err)
 	}
 	var manifest Manifest
-	if err := json.Unmarshal(trimByteOrderMark(content), &manifest); err != nil {
+	if err := json.Unmarshal(content, &manifest); err != nil {
 		return nil, fmt.Errorf("parse %s: %w", path, err)
 	}
 	if manifest.Version != manifestVersion {
@@ -195,10 +196,6 @@ func writeManifest(directory string, manifest *Manifest) error {
 		return err
 	}
 	return renameio.WriteFile(filepath.Join(directory, manifestFileName), append(content, '\n'), 0o644)
-}
-
-func trimByteOrderMark(content []byte) []byte {
-	return []byte(strings.TrimPrefix(string(content), "\uFEFF"))
 }
 
 // ListPeerAddresses returns the advertised peer addresses of processes.
