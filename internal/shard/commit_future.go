@@ -1,6 +1,9 @@
 package shard
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // Outcome says what may be done with the reply of an executed command.
 type Outcome int32
@@ -47,11 +50,12 @@ func (t CommitFuture) Wait() Outcome {
 // Submit starts the commit of a non-zero commit future's batch, and returns a channel that is closed when
 // Wait no longer blocks.
 func (t CommitFuture) Submit() <-chan struct{} {
-	if b := t.batch; !b.isAwaited.Load() && !b.isAwaited.Swap(true) {
-		b.committer.mutex.Lock()
-		b.committer.proposeAndUnlock()
+	b, c := t.batch, t.batch.committer
+	if !b.isAwaited.Load() && !b.isAwaited.Swap(true) || c.hasReached(time.Duration(c.overlapAt.Load())) {
+		c.mutex.Lock()
+		c.proposeAndUnlock()
 	}
-	return t.batch.resolved
+	return b.resolved
 }
 
 // waitUntilApplied reports whether the batch of a commit future with effects is confirmed and in the store.

@@ -40,7 +40,7 @@ type batch struct {
 	entry []byte
 	// effectBytes is exact once the batch is closed.
 	effectBytes int
-	proposedAt  time.Time
+	proposedAt  time.Duration
 	// result is what Raft reported. It becomes the outcome once all earlier batches have theirs.
 	result Outcome
 }
@@ -75,14 +75,18 @@ type commitHooks struct {
 type committer struct {
 	proposer proposer
 	commitHooks
+	startedAt time.Time
 
 	// open is the batch that commands join. It is replaced before it is proposed, so its quorum
 	// round starts after every command that loaded it. Replacing it takes the mutexes of all stripes.
 	open atomic.Pointer[batch]
 	// backlogBytes omits the open batch, so that commands only read it.
 	backlogBytes atomic.Int64
-	admission    admission
-	_            cpu.CacheLinePad
+	// overlapAt is the time from which a Submit proposes the open batch, although an earlier one found
+	// it not due. Arrivals thus stand in for a timer, which would cost a wakeup for each batch.
+	overlapAt atomic.Int64
+	admission admission
+	_         cpu.CacheLinePad
 
 	stripes [stripeCount]stripe
 
@@ -98,11 +102,13 @@ type committer struct {
 	isEnded   bool
 	// spareEntry is the buffer of a proposed entry, which the proposer has copied.
 	spareEntry []byte
+	overlap    overlapPolicy
 	stats      CommitStats
 }
 
 func newCommitter(p proposer, hooks commitHooks) *committer {
-	c := &committer{proposer: p, commitHooks: hooks}
+	c := &committer{proposer: p, commitHooks: hooks, startedAt: time.Now()}
+	c.overlapAt.Store(int64(never))
 	c.admission.turn = make(chan struct{}, 1)
 	c.openBatch(1)
 	return c
@@ -162,6 +168,7 @@ func (c *committer) closeOpenBatch(lastEffects storage.Effects) {
 		c.stripes[i].mutex.Lock()
 		b.effectBytes += len(c.stripes[i].effects)
 	}
+	c.overlapAt.Store(int64(never))
 	c.openBatch(b.sequence + 1)
 	if b.effectBytes > 0 {
 		b.entry, c.spareEntry = appendEntryHeader(slices.Grow(c.spareEntry[:0], entryHeaderBytes+b.effectBytes), kindEffects), nil
@@ -188,6 +195,13 @@ func (c *committer) end() {
 	}
 }
 
+func (c *committer) getTime() time.Duration { return time.Since(c.startedAt) }
+
+// hasReached reads the clock only if the answer depends on it.
+func (c *committer) hasReached(deadline time.Duration) bool {
+	return deadline == 0 || deadline != never && c.getTime() >= deadline
+}
+
 // proposeAndUnlock proposes the batches that are due, and releases c.mutex.
 func (c *committer) proposeAndUnlock() {
 	defer c.mutex.Unlock()
@@ -197,9 +211,12 @@ func (c *committer) proposeAndUnlock() {
 	c.isProposing = true
 	for {
 		if c.inFlightCount == len(c.closed) {
-			// A second batch in flight that is not full would halve the batch size and gain no
-			// latency; see journal/request-path.md.
-			if c.isEnded || !c.open.Load().isAwaited.Load() || c.inFlightCount > 0 {
+			if c.isEnded || !c.open.Load().isAwaited.Load() {
+				break
+			}
+			if dueAt := c.overlap.getProposalTime(c.inFlightCount); !c.hasReached(dueAt) {
+				c.overlap.hasDelayedBatch = true
+				c.overlapAt.Store(int64(dueAt))
 				break
 			}
 			c.closeOpenBatch(nil)
@@ -207,8 +224,12 @@ func (c *committer) proposeAndUnlock() {
 		b := c.closed[c.inFlightCount]
 		c.inFlightCount++
 		entry := b.entry
-		b.entry, b.proposedAt = nil, time.Now()
+		b.entry, b.proposedAt = nil, c.getTime()
+		isProbeDue := c.overlap.recordProposal(b.proposedAt)
 		c.mutex.Unlock()
+		if isProbeDue {
+			c.probeRoundTrip()
+		}
 		c.propose(b, entry)
 		c.mutex.Lock()
 		if cap(entry) > cap(c.spareEntry) && cap(entry) <= 2*maxBatchBytes {
@@ -216,6 +237,18 @@ func (c *committer) proposeAndUnlock() {
 		}
 	}
 	c.isProposing = false
+}
+
+// probeRoundTrip measures a quorum round, which waits for no disk. It confirms no batch.
+func (c *committer) probeRoundTrip() {
+	sentAt := c.getTime()
+	c.proposer.Confirm(func(isConfirmed bool) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if isConfirmed {
+			c.overlap.recordRoundTrip(c.getTime() - sentAt)
+		}
+	})
 }
 
 func (c *committer) propose(b *batch, entry []byte) {
@@ -297,7 +330,8 @@ func (c *committer) resolve(b *batch) {
 		outcome = NotExecuted
 	}
 	if outcome == Confirmed {
-		latency := time.Since(b.proposedAt)
+		latency := c.getTime() - b.proposedAt
+		c.overlap.recordLatency(latency)
 		c.stats.BatchCount++
 		c.stats.TotalLatency += latency
 		c.onConfirmed(latency)

@@ -1,0 +1,215 @@
+package shard
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// quorumRequest is an entry of writeCount writes or, if that is 0, a quorum round.
+type quorumRequest struct {
+	sentAt time.Time
+	// commandCount is the number of commands that had executed at sentAt.
+	commandCount, writeCount int
+	finish                   func(replica.Outcome)
+}
+
+// modelGroup is a proposer that knows what its quorum has proven.
+type modelGroup struct {
+	committer       *committer
+	futures         []CommitFuture
+	entries, rounds []quorumRequest
+	requestCount    int
+	// The first confirmedCount commands precede a successful request, and the first committedCount writes are committed.
+	confirmedCount, committedCount int
+	maxEntriesInFlight             int
+}
+
+func newModelGroup() *modelGroup {
+	g := &modelGroup{}
+	g.committer, _ = newTestCommitter()
+	g.committer.proposer = g
+	return g
+}
+
+func (g *modelGroup) ProposeWithCommitNotice(entry []byte, _ func([]byte), done func(replica.Outcome, any)) {
+	writeCount := strings.Count(string(DecodeEffects(entry)), "w")
+	g.entries = append(g.entries, quorumRequest{time.Now(), len(g.futures), writeCount, func(outcome replica.Outcome) { done(outcome, nil) }})
+	g.requestCount, g.maxEntriesInFlight = g.requestCount+1, max(g.maxEntriesInFlight, len(g.entries))
+}
+
+func (g *modelGroup) Confirm(done func(bool)) {
+	g.rounds = append(g.rounds, quorumRequest{time.Now(), len(g.futures), 0, func(outcome replica.Outcome) { done(outcome == replica.Committed) }})
+	g.requestCount++
+}
+
+// execute runs a read if effectBytes is 0, and otherwise a write.
+func (g *modelGroup) execute(effectBytes int) CommitFuture {
+	index := len(g.futures)
+	g.futures = append(g.futures, g.committer.addRead())
+	if effectBytes > 0 {
+		g.futures[index] = g.committer.addEffects(append(make(storage.Effects, effectBytes-1), 'w'), 0)
+	}
+	return g.futures[index]
+}
+
+func (g *modelGroup) finishOldest(queue *[]quorumRequest, outcome replica.Outcome) {
+	if len(*queue) == 0 {
+		return
+	}
+	oldest := (*queue)[0]
+	*queue = (*queue)[1:]
+	if outcome == replica.Committed {
+		g.confirmedCount, g.committedCount = max(g.confirmedCount, oldest.commandCount), g.committedCount+oldest.writeCount
+	}
+	oldest.finish(outcome)
+}
+
+// findViolation checks the resolved futures against what the quorum has proven.
+func (g *modelGroup) findViolation() string {
+	writeCount, hasPending, hasFailure := 0, false, false
+	for index, future := range g.futures {
+		if future.hasEffects {
+			writeCount++
+		}
+		if !future.IsResolved() {
+			hasPending = true
+			continue
+		}
+		outcome := future.Wait()
+		switch {
+		case outcome == NotExecuted && future.hasEffects && writeCount <= g.committedCount:
+			return "a committed write is redirected"
+		case outcome != Confirmed:
+			hasFailure = true
+		case hasPending || hasFailure:
+			return "a command is confirmed before an earlier one"
+		case writeCount > g.committedCount:
+			return "a command is confirmed before the writes that it observed"
+		case index >= g.confirmedCount:
+			return "a command is confirmed by a request that was sent before it executed"
+		}
+	}
+	return ""
+}
+
+// runTraffic submits a command every 160 µs for a second, and returns their mean latency. A round takes
+// roundTrip, and an entry syncTime more.
+func (g *modelGroup) runTraffic(roundTrip, syncTime time.Duration, effectBytes int) time.Duration {
+	const step, stepsPerCommand, stepCount = 20 * time.Microsecond, 8, 50_000
+	var total time.Duration
+	first := len(g.futures)
+	resolvedCount := first
+	g.requestCount = 0
+	for index := range stepCount {
+		time.Sleep(step)
+		for len(g.rounds) > 0 && time.Since(g.rounds[0].sentAt) >= roundTrip {
+			g.finishOldest(&g.rounds, replica.Committed)
+		}
+		for len(g.entries) > 0 && time.Since(g.entries[0].sentAt) >= roundTrip+syncTime {
+			g.finishOldest(&g.entries, replica.Committed)
+		}
+		if index%stepsPerCommand == 0 {
+			g.execute(effectBytes).Submit()
+		}
+		for resolvedCount < len(g.futures) && g.futures[resolvedCount].IsResolved() {
+			resolvedCount++
+		}
+		total += time.Duration(len(g.futures)-resolvedCount) * step
+	}
+	return total / time.Duration(len(g.futures)-first)
+}
+
+func TestBatchesOverlapOnlyWhileTheRoundTripIsLong(t *testing.T) {
+	const syncTime = 500 * time.Microsecond
+	for name, effectBytes := range map[string]int{"reads": 0, "writes": 100} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g := newModelGroup()
+				for _, roundTrip := range []time.Duration{2 * time.Millisecond, 10 * time.Millisecond} {
+					g.runTraffic(roundTrip, syncTime, effectBytes)
+					g.runTraffic(roundTrip, syncTime, effectBytes)
+					// Without overlap a command waits for half a commit more than its own.
+					commitTime := roundTrip + syncTime*time.Duration(min(effectBytes, 1))
+					require.Less(t, g.runTraffic(roundTrip, syncTime, effectBytes), commitTime+(roundTrip+commitTime)/6)
+					require.Less(t, g.requestCount, int(time.Second/minOverlapInterval))
+				}
+				g.runTraffic(minOverlapRoundTrip/2, 10*syncTime, effectBytes)
+				g.maxEntriesInFlight = 0
+				g.runTraffic(minOverlapRoundTrip/2, 10*syncTime, effectBytes)
+				require.LessOrEqual(t, g.maxEntriesInFlight, 1, "a slow disk is no reason to overlap")
+				require.Empty(t, g.findViolation())
+			})
+		})
+	}
+}
+
+func TestStalledGroupGetsABoundedNumberOfBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newModelGroup()
+		g.committer.overlap.recordRoundTrip(time.Second)
+		g.runTraffic(time.Hour, 0, 1)
+		require.Len(t, g.entries, 2*maxIntervalCount)
+	})
+}
+
+// TestOverlappingBatchesAreLinearizable finishes rounds and entries in any interleaving, and ends the
+// leader term with several of both in flight.
+func TestOverlappingBatchesAreLinearizable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		overlapCount := 0
+		for seed := range uint64(1000) {
+			g, random := newModelGroup(), rand.New(rand.NewPCG(seed, 0))
+			g.committer.overlap.recordRoundTrip(10 * time.Millisecond)
+			executeCommand := func() {
+				if future := g.execute([]int{0, 0, 0, 0, 1, 1, 1, maxBatchBytes}[random.IntN(7+random.IntN(9)/8)]); random.IntN(3) > 0 {
+					future.Submit()
+				}
+			}
+			for range random.IntN(100) {
+				time.Sleep(time.Duration(random.Int64N(int64(probeInterval)) >> random.IntN(10)))
+				switch random.IntN(5) {
+				case 0:
+					g.finishOldest(&g.rounds, replica.Committed)
+				case 1:
+					g.finishOldest(&g.entries, replica.Committed)
+				default:
+					executeCommand()
+				}
+				require.Empty(t, g.findViolation(), "seed %d", seed)
+			}
+			if len(g.rounds) > 1 && len(g.entries) > 1 {
+				overlapCount++
+			}
+			// The next leader commits a prefix of the entries. The committer learns of the end later than Raft.
+			survivorCount := random.IntN(len(g.entries) + 1)
+			failure := []replica.Outcome{replica.Dropped, replica.Unknown}[random.IntN(2)]
+			for !g.committer.isEnded || len(g.rounds)+len(g.entries) > 0 {
+				switch action := random.IntN(6); {
+				case action == 0:
+					g.committer.end()
+				case action == 1:
+					executeCommand()
+				case action < 4:
+					g.finishOldest(&g.rounds, replica.Dropped)
+				case survivorCount > 0:
+					survivorCount--
+					g.finishOldest(&g.entries, replica.Committed)
+				default:
+					g.finishOldest(&g.entries, failure)
+				}
+				require.Empty(t, g.findViolation(), "seed %d", seed)
+			}
+			require.False(t, slices.ContainsFunc(g.futures, func(f CommitFuture) bool { return !f.IsResolved() }), "seed %d", seed)
+		}
+		require.Greater(t, overlapCount, 100, "too few schedules end with several rounds and entries in flight")
+	})
+}
