@@ -51,16 +51,22 @@ func (t CommitFuture) Wait() Outcome {
 // Wait no longer blocks.
 func (t CommitFuture) Submit() <-chan struct{} {
 	b, c := t.batch, t.batch.committer
-	if !b.isAwaited.Load() && !b.isAwaited.Swap(true) || c.hasReached(time.Duration(c.overlapAt.Load())) {
-		c.mutex.Lock()
-		c.proposeAndUnlock()
+	waiterCount := int32(0)
+	if b.waiterCount.Load() < maxPacedWaiters {
+		waiterCount = b.waiterCount.Add(1)
+	}
+	if waiterCount == 1 || waiterCount == maxPacedWaiters || c.hasReached(time.Duration(c.dueAt.Load())) {
+		c.proposeDueBatches()
 	}
 	return b.resolved
 }
 
 // waitUntilApplied reports whether the batch of a commit future with effects is confirmed and in the store.
+// It exempts the batch from pacing, because held writes wait for it.
 func (t CommitFuture) waitUntilApplied(ctx context.Context) (isApplied bool, err error) {
-	for _, done := range [...]<-chan struct{}{t.Submit(), t.batch.finished} {
+	t.batch.waiterCount.Store(maxPacedWaiters)
+	t.batch.committer.proposeDueBatches()
+	for _, done := range [...]<-chan struct{}{t.batch.resolved, t.batch.finished} {
 		select {
 		case <-done:
 		case <-ctx.Done():

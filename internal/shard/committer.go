@@ -28,9 +28,10 @@ const (
 type batch struct {
 	committer *committer
 	sequence  uint64
-	isAwaited atomic.Bool
-	outcome   atomic.Int32
-	resolved  chan struct{}
+	// waiterCount counts the calls of Submit, up to at least maxPacedWaiters.
+	waiterCount atomic.Int32
+	outcome     atomic.Int32
+	resolved    chan struct{}
 	// finished is closed when Raft has reported the entry's outcome, after setting isApplied.
 	finished  chan struct{}
 	isApplied bool
@@ -82,9 +83,9 @@ type committer struct {
 	open atomic.Pointer[batch]
 	// backlogBytes omits the open batch, so that commands only read it.
 	backlogBytes atomic.Int64
-	// overlapAt is the time from which a Submit proposes the open batch, although an earlier one found
-	// it not due. Arrivals thus stand in for a timer, which would cost a wakeup for each batch.
-	overlapAt atomic.Int64
+	// dueAt is the time from which a Submit proposes the open batch, although an earlier one found
+	// it not due. Arrivals thus stand in for a timer, which is coarser and costs a wakeup.
+	dueAt     atomic.Int64
 	admission admission
 	_         cpu.CacheLinePad
 
@@ -102,13 +103,18 @@ type committer struct {
 	isEnded   bool
 	// spareEntry is the buffer of a proposed entry, which the proposer has copied.
 	spareEntry []byte
-	overlap    overlapPolicy
-	stats      CommitStats
+	schedule   commitSchedule
+	// pacingTimer runs until pacingDeadline while the open batch waits and none is in flight.
+	pacingTimer    *time.Timer
+	pacingDeadline time.Duration
+	stats          CommitStats
 }
 
 func newCommitter(p proposer, hooks commitHooks) *committer {
-	c := &committer{proposer: p, commitHooks: hooks, startedAt: time.Now()}
-	c.overlapAt.Store(int64(never))
+	c := &committer{proposer: p, commitHooks: hooks, startedAt: time.Now(), pacingDeadline: never}
+	c.pacingTimer = time.AfterFunc(never, c.handlePacingTimeout)
+	c.pacingTimer.Stop()
+	c.dueAt.Store(int64(never))
 	c.admission.turn = make(chan struct{}, 1)
 	c.openBatch(1)
 	return c
@@ -168,7 +174,11 @@ func (c *committer) closeOpenBatch(lastEffects storage.Effects) {
 		c.stripes[i].mutex.Lock()
 		b.effectBytes += len(c.stripes[i].effects)
 	}
-	c.overlapAt.Store(int64(never))
+	if c.pacingDeadline != never {
+		c.pacingDeadline = never
+		c.pacingTimer.Stop()
+	}
+	c.dueAt.Store(int64(never))
 	c.openBatch(b.sequence + 1)
 	if b.effectBytes > 0 {
 		b.entry, c.spareEntry = appendEntryHeader(slices.Grow(c.spareEntry[:0], entryHeaderBytes+b.effectBytes), kindEffects), nil
@@ -202,6 +212,38 @@ func (c *committer) hasReached(deadline time.Duration) bool {
 	return deadline == 0 || deadline != never && c.getTime() >= deadline
 }
 
+// isOpenBatchDue arranges another call if a client waits for the open batch and it is not due.
+func (c *committer) isOpenBatchDue() bool {
+	waiterCount := c.open.Load().waiterCount.Load()
+	if waiterCount == 0 {
+		return false
+	}
+	dueAt := c.schedule.getProposalTime(c.inFlightCount, waiterCount)
+	if c.hasReached(dueAt) {
+		return true
+	}
+	c.schedule.isOpenBatchDelayed = true
+	c.dueAt.Store(int64(dueAt))
+	if c.inFlightCount == 0 && c.pacingDeadline == never {
+		c.pacingDeadline = dueAt + pacingTimeout
+		c.pacingTimer.Reset(c.pacingDeadline - c.getTime())
+	}
+	return false
+}
+
+func (c *committer) handlePacingTimeout() {
+	c.mutex.Lock()
+	if c.hasReached(c.pacingDeadline) {
+		c.schedule.recordPacingTimeout(c.getTime())
+	}
+	c.proposeAndUnlock()
+}
+
+func (c *committer) proposeDueBatches() {
+	c.mutex.Lock()
+	c.proposeAndUnlock()
+}
+
 // proposeAndUnlock proposes the batches that are due, and releases c.mutex.
 func (c *committer) proposeAndUnlock() {
 	defer c.mutex.Unlock()
@@ -211,12 +253,7 @@ func (c *committer) proposeAndUnlock() {
 	c.isProposing = true
 	for {
 		if c.inFlightCount == len(c.closed) {
-			if c.isEnded || !c.open.Load().isAwaited.Load() {
-				break
-			}
-			if dueAt := c.overlap.getProposalTime(c.inFlightCount); !c.hasReached(dueAt) {
-				c.overlap.hasDelayedBatch = true
-				c.overlapAt.Store(int64(dueAt))
+			if c.isEnded || !c.isOpenBatchDue() {
 				break
 			}
 			c.closeOpenBatch(nil)
@@ -225,7 +262,7 @@ func (c *committer) proposeAndUnlock() {
 		c.inFlightCount++
 		entry := b.entry
 		b.entry, b.proposedAt = nil, c.getTime()
-		isProbeDue := c.overlap.recordProposal(b.proposedAt)
+		isProbeDue := c.schedule.recordProposal(b.proposedAt)
 		c.mutex.Unlock()
 		if isProbeDue {
 			c.probeRoundTrip()
@@ -246,7 +283,7 @@ func (c *committer) probeRoundTrip() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if isConfirmed {
-			c.overlap.recordRoundTrip(c.getTime() - sentAt)
+			c.schedule.recordRoundTrip(c.getTime() - sentAt)
 		}
 	})
 }
@@ -331,7 +368,7 @@ func (c *committer) resolve(b *batch) {
 	}
 	if outcome == Confirmed {
 		latency := c.getTime() - b.proposedAt
-		c.overlap.recordLatency(latency)
+		c.schedule.recordLatency(latency)
 		c.stats.BatchCount++
 		c.stats.TotalLatency += latency
 		c.onConfirmed(latency)

@@ -29,9 +29,12 @@ func (p *recordingProposer) Confirm(done func(bool)) { p.rounds = append(p.round
 
 func newTestCommitter() (*committer, *recordingProposer) {
 	p := &recordingProposer{}
-	return newCommitter(p, commitHooks{
+	c := newCommitter(p, commitHooks{
 		isApplicable: func([]byte) bool { return true }, onApplied: func(uint64) {}, onConfirmed: func(time.Duration) {}, onBacklogDrained: func() {},
-	}), p
+	})
+	// A probe after a pause of the test would shift the indexes of rounds.
+	c.schedule.lastProbeAt = never
+	return c, p
 }
 
 func submitWrite(c *committer, payload string) CommitFuture {

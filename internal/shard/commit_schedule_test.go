@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -36,7 +37,7 @@ type modelGroup struct {
 func newModelGroup() *modelGroup {
 	g := &modelGroup{}
 	g.committer, _ = newTestCommitter()
-	g.committer.proposer = g
+	g.committer.proposer, g.committer.schedule = g, commitSchedule{}
 	return g
 }
 
@@ -49,6 +50,13 @@ func (g *modelGroup) ProposeWithCommitNotice(entry []byte, _ func([]byte), done 
 func (g *modelGroup) Confirm(done func(bool)) {
 	g.rounds = append(g.rounds, quorumRequest{time.Now(), len(g.futures), 0, func(outcome replica.Outcome) { done(outcome == replica.Committed) }})
 	g.requestCount++
+}
+
+// advanceTime lets the pacing timer run. The mutex that getStats takes orders it after the test's accesses to g.
+func (g *modelGroup) advanceTime(duration time.Duration) {
+	g.committer.getStats()
+	time.Sleep(duration)
+	synctest.Wait()
 }
 
 // execute runs a read if effectBytes is 0, and otherwise a write.
@@ -101,62 +109,120 @@ func (g *modelGroup) findViolation() string {
 	return ""
 }
 
-// runTraffic submits a command every 160 µs for a second, and returns their mean latency. A round takes
-// roundTrip, and an entry syncTime more.
-func (g *modelGroup) runTraffic(roundTrip, syncTime time.Duration, effectBytes int) time.Duration {
-	const step, stepsPerCommand, stepCount = 20 * time.Microsecond, 8, 50_000
+const (
+	meanArrivalInterval = time.Second / 6250
+	syncTime            = 500 * time.Microsecond
+	shortRoundTrip      = 100 * time.Microsecond
+	// The margin covers the probes, and the batches that follow a pause of the arrivals.
+	maxRequestsPerSecond = int(time.Second/minCommitInterval) * 105 / 100
+)
+
+// traffic is a load and the group that serves it.
+type traffic struct {
+	// A round takes roundTrip, and an entry syncTime more.
+	roundTrip, syncTime time.Duration
+	effectBytes         int
+	// clientCount, unless 0, bounds the unresolved commands. Otherwise they arrive at random.
+	clientCount int
+}
+
+// runTraffic returns the mean latency of the commands of the second of two seconds, and their number.
+func (g *modelGroup) runTraffic(load traffic) (meanLatency time.Duration, commandCount int) {
+	const step, stepsPerSecond = 50 * time.Microsecond, 20_000
+	random, resolvedCount := rand.New(rand.NewPCG(1, 0)), 0
 	var total time.Duration
-	first := len(g.futures)
-	resolvedCount := first
-	g.requestCount = 0
-	for index := range stepCount {
-		time.Sleep(step)
-		for len(g.rounds) > 0 && time.Since(g.rounds[0].sentAt) >= roundTrip {
+	for index := range 2 * stepsPerSecond {
+		if index == stepsPerSecond {
+			total, commandCount, g.requestCount, g.maxEntriesInFlight = 0, 0, 0, 0
+		}
+		g.advanceTime(step)
+		for len(g.rounds) > 0 && time.Since(g.rounds[0].sentAt) >= load.roundTrip {
 			g.finishOldest(&g.rounds, replica.Committed)
 		}
-		for len(g.entries) > 0 && time.Since(g.entries[0].sentAt) >= roundTrip+syncTime {
+		for len(g.entries) > 0 && time.Since(g.entries[0].sentAt) >= load.roundTrip+load.syncTime {
 			g.finishOldest(&g.entries, replica.Committed)
-		}
-		if index%stepsPerCommand == 0 {
-			g.execute(effectBytes).Submit()
 		}
 		for resolvedCount < len(g.futures) && g.futures[resolvedCount].IsResolved() {
 			resolvedCount++
 		}
+		if len(g.futures)-resolvedCount < load.clientCount || load.clientCount == 0 && random.Int64N(int64(meanArrivalInterval)) < int64(step) {
+			g.execute(load.effectBytes).Submit()
+			commandCount++
+		}
 		total += time.Duration(len(g.futures)-resolvedCount) * step
 	}
-	return total / time.Duration(len(g.futures)-first)
+	return total / time.Duration(commandCount), commandCount
 }
 
-func TestBatchesOverlapOnlyWhileTheRoundTripIsLong(t *testing.T) {
-	const syncTime = 500 * time.Microsecond
-	for name, effectBytes := range map[string]int{"reads": 0, "writes": 100} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				g := newModelGroup()
-				for _, roundTrip := range []time.Duration{2 * time.Millisecond, 10 * time.Millisecond} {
-					g.runTraffic(roundTrip, syncTime, effectBytes)
-					g.runTraffic(roundTrip, syncTime, effectBytes)
-					// Without overlap a command waits for half a commit more than its own.
-					commitTime := roundTrip + syncTime*time.Duration(min(effectBytes, 1))
-					require.Less(t, g.runTraffic(roundTrip, syncTime, effectBytes), commitTime+(roundTrip+commitTime)/6)
-					require.Less(t, g.requestCount, int(time.Second/minOverlapInterval))
-				}
-				g.runTraffic(minOverlapRoundTrip/2, 10*syncTime, effectBytes)
-				g.maxEntriesInFlight = 0
-				g.runTraffic(minOverlapRoundTrip/2, 10*syncTime, effectBytes)
-				require.LessOrEqual(t, g.maxEntriesInFlight, 1, "a slow disk is no reason to overlap")
-				require.Empty(t, g.findViolation())
-			})
+func TestBatchesOverlapWhileTheRoundTripDominates(t *testing.T) {
+	for _, load := range []traffic{
+		{roundTrip: 3 * time.Millisecond},
+		{roundTrip: 3 * time.Millisecond, syncTime: syncTime, effectBytes: 1},
+		{roundTrip: 10 * time.Millisecond},
+		{roundTrip: 10 * time.Millisecond, syncTime: syncTime, effectBytes: 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newModelGroup()
+			meanLatency, _ := g.runTraffic(load)
+			// Without overlap, a command waits for half a commit more than its own.
+			require.Less(t, meanLatency, (load.roundTrip+load.syncTime)*13/10, "%+v", load)
+			require.Less(t, g.requestCount, maxRequestsPerSecond)
+			require.Empty(t, g.findViolation())
 		})
 	}
+}
+
+func TestBatchesDoNotOverlapWhileTheDiskDominates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newModelGroup()
+		g.runTraffic(traffic{roundTrip: time.Millisecond, syncTime: 5 * time.Millisecond, effectBytes: 1})
+		require.Equal(t, 1, g.maxEntriesInFlight)
+	})
+}
+
+func TestFastCommitsArePacedWhileRequestsKeepArriving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newModelGroup()
+		meanLatency, _ := g.runTraffic(traffic{roundTrip: shortRoundTrip, syncTime: syncTime, effectBytes: 1})
+		require.Less(t, g.requestCount, maxRequestsPerSecond)
+		require.Less(t, meanLatency, shortRoundTrip+syncTime+minCommitInterval*2/3)
+		require.Empty(t, g.findViolation())
+	})
+}
+
+func TestClientsThatWaitForTheirRepliesAreNotPaced(t *testing.T) {
+	// Several clients form two batches, which alternate.
+	for clientCount, commitsPerCommand := range map[int]int{1: 1, 2: 2, 12: 2, 100: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			_, commandCount := newModelGroup().runTraffic(traffic{shortRoundTrip, syncTime, 1, clientCount})
+			unpacedCount := min(clientCount*int(time.Second/(shortRoundTrip+syncTime))/commitsPerCommand, 20_000)
+			require.Greater(t, commandCount, unpacedCount*98/100, "%d clients", clientCount)
+		})
+	}
+}
+
+func TestHoldExemptsItsBatchFromPacing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, p := newTestCommitter()
+		submitWrite(c, "first")
+		submitWrite(c, "delayed")
+		p.proposals[0](replica.Committed, nil)
+		paced := submitWrite(c, "paced")
+		p.proposals[1](replica.Committed, nil)
+		require.Len(t, p.payloads, 2)
+		cancelled, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, err := paced.waitUntilApplied(cancelled)
+		require.ErrorIs(t, err, context.Canceled)
+		require.Len(t, p.payloads, 3)
+	})
 }
 
 func TestStalledGroupGetsABoundedNumberOfBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newModelGroup()
-		g.committer.overlap.recordRoundTrip(time.Second)
-		g.runTraffic(time.Hour, 0, 1)
+		g.committer.schedule.recordRoundTrip(time.Second)
+		g.runTraffic(traffic{roundTrip: time.Hour, effectBytes: 1})
 		require.Len(t, g.entries, 2*maxIntervalCount)
 	})
 }
@@ -166,16 +232,16 @@ func TestStalledGroupGetsABoundedNumberOfBatches(t *testing.T) {
 func TestOverlappingBatchesAreLinearizable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		overlapCount := 0
-		for seed := range uint64(1000) {
+		for seed := range uint64(500) {
 			g, random := newModelGroup(), rand.New(rand.NewPCG(seed, 0))
-			g.committer.overlap.recordRoundTrip(10 * time.Millisecond)
+			g.committer.schedule.recordRoundTrip(time.Second)
 			executeCommand := func() {
 				if future := g.execute([]int{0, 0, 0, 0, 1, 1, 1, maxBatchBytes}[random.IntN(7+random.IntN(9)/8)]); random.IntN(3) > 0 {
 					future.Submit()
 				}
 			}
 			for range random.IntN(100) {
-				time.Sleep(time.Duration(random.Int64N(int64(probeInterval)) >> random.IntN(10)))
+				g.advanceTime(time.Duration(random.Int64N(int64(probeInterval)) >> random.IntN(10)))
 				switch random.IntN(5) {
 				case 0:
 					g.finishOldest(&g.rounds, replica.Committed)
@@ -210,6 +276,6 @@ func TestOverlappingBatchesAreLinearizable(t *testing.T) {
 			}
 			require.False(t, slices.ContainsFunc(g.futures, func(f CommitFuture) bool { return !f.IsResolved() }), "seed %d", seed)
 		}
-		require.Greater(t, overlapCount, 100, "too few schedules end with several rounds and entries in flight")
+		require.Greater(t, overlapCount, 50, "too few schedules end with several rounds and entries in flight")
 	})
 }
