@@ -75,9 +75,6 @@ func (s *socket) open(conn *net.TCPConn, budget *membudget.Budget) (err error) {
 // or wake is called, until handle returns true. Staying inside one
 // RawConn.Read keeps the poller from discarding readiness between calls.
 func (s *socket) pollInput(handle func() (isDone bool)) error {
-	if xTick > 0 {
-		return s.pollInTicks(handle)
-	}
 	handleReadiness := func(uintptr) bool { return handle() }
 	for {
 		if err := s.SetReadDeadline(time.Time{}); err != nil {
@@ -91,10 +88,7 @@ func (s *socket) pollInput(handle func() (isDone bool)) error {
 
 // wake makes pollInput call its handler, which must clear isWoken. It does not block.
 func (s *socket) wake() {
-	if xTick > 0 {
-		s.isWoken.Store(true)
-		signalReady(int32(s.descriptor))
-	} else if !s.isWoken.Swap(true) {
+	if !s.isWoken.Swap(true) {
 		_ = s.SetReadDeadline(time.Unix(1, 0)) // It fails only on a closed connection.
 	}
 }

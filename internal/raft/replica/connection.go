@@ -2,10 +2,8 @@ package replica
 
 import (
 	"errors"
-	"os"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -38,14 +36,9 @@ type connection struct {
 	// isWriting makes one goroutine the owner of the socket's write side and the fields below.
 	isWriting bool
 
-	flushedAt time.Time
-	isLazy    bool
-	batch     []*raftpb.Message
-	encoder   messageEncoder
+	batch   []*raftpb.Message
+	encoder messageEncoder
 }
-
-var xInline = os.Getenv("XN") != ""
-var xLazy, _ = time.ParseDuration(os.Getenv("XL"))
 
 // Read implements io.Reader.
 func (c *connection) Read(buffer []byte) (int, error) {
@@ -85,13 +78,7 @@ func (c *connection) enqueue(message *raftpb.Message) (needsFlush bool) {
 		return false
 	}
 	c.queue = append(c.queue, message)
-	if xLazy > 0 && c.isLazy && message.GetType() == raftpb.MsgApp {
-		if time.Since(c.flushedAt) < xLazy {
-			return false
-		}
-		c.flushedAt = time.Now()
-	}
-	return !c.isWriting
+	return len(c.queue) == 1 && !c.isWriting
 }
 
 // takeBatch moves the queue to batch. If it is empty, the caller stops being the writer.
@@ -176,5 +163,3 @@ func (c *connection) finishSend() error {
 	defer c.encoder.reset()
 	return c.stream.Flush()
 }
-
-var xLazyAddress = os.Getenv("XA")

@@ -120,9 +120,6 @@ func (r *Replica) acceptConnection(stream *transport.MessageStream, senderAddres
 // readMessages steps the messages of each read together, until the connection ends.
 func (r *Replica) readMessages(c *connection, adopted *core.Connection, peer core.Member, ownID uint64, isExpectedType func(raftpb.MessageType) bool) {
 	defer r.runStep(func() { r.node.Disconnect(adopted) })
-	c.mutex.Lock()
-	c.isLazy = peer.Address == xLazyAddress
-	c.mutex.Unlock()
 	reader := bufio.NewReaderSize(c, readBufferBytes)
 	var messages []*raftpb.Message
 	for {
