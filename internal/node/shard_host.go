@@ -72,6 +72,9 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 
 		ScriptTimeLimit: h.scriptTimeLimit,
 
+		OnIsolation:      h.view.ObserveIsolation,
+		HasRemotePrimary: func() bool { return h.view.HasRemotePrimary(assignment.Shard) },
+
 		OnCommit: hosted.recordCommit,
 	})
 	hosted.mover = driver.New(driver.Config{

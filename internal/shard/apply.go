@@ -101,9 +101,14 @@ func (m stateMachine) ObserveLeader(peerAddress string, term uint64) {
 	if m.config.OnLeaderChange != nil {
 		m.config.OnLeaderChange(peerAddress, term)
 	}
-	isRemote := peerAddress != "" && peerAddress != m.config.Endpoint.GetAddress()
-	if m.election.Load().hasRemoteLeader != isRemote {
-		m.election.Store(&election{hasRemoteLeader: isRemote, since: time.Now()})
+	next := election{hasRemoteLeader: peerAddress != "" && peerAddress != m.config.Endpoint.GetAddress(), since: time.Now()}
+	if m.config.OnIsolation != nil {
+		fallbackAddresses := m.GetReplica().GetFallbackAddresses()
+		m.config.OnIsolation(fallbackAddresses)
+		next.isIsolated = len(fallbackAddresses) > 0
+	}
+	if last := m.election.Load(); last.hasRemoteLeader != next.hasRemoteLeader || last.isIsolated != next.isIsolated {
+		m.election.Store(&next)
 	}
 	m.stateChanged.broadcast()
 }

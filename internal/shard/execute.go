@@ -150,11 +150,10 @@ func (l *Leader) waitForThrottle(r *Request) {
 }
 
 func (s *Shard) getStatusWithoutLeaderTerm() Status {
-	last := s.election.Load()
-	if last.hasRemoteLeader {
+	if s.canRedirect() {
 		return NotLeader
 	}
-	// While s.leader is set, the leader term has only just ended and last.since may still predate it.
+	// While s.leader is set, the leader term has only just ended and election.since may still predate it.
 	if s.leader.Load() == nil && time.Since(s.election.Load().since) > unavailableAfter {
 		return Unavailable
 	}

@@ -55,7 +55,7 @@ func (l *Leader) run(previous *Leader) {
 	context.AfterFunc(l.Context(), l.committer.end)
 	l.runSweeper()
 	if last := l.shard.election.Load(); !last.hasRemoteLeader {
-		l.shard.election.CompareAndSwap(last, &election{since: time.Now()})
+		l.shard.election.CompareAndSwap(last, &election{isIsolated: last.isIsolated, since: time.Now()})
 	}
 	l.abortTransactions()
 	l.shard.stateChanged.broadcast()

@@ -35,6 +35,10 @@ type Config struct {
 	// OnLeaderChange receives the leader's peer address, or "" while it is unknown, before any
 	// held request is released. It must not block.
 	OnLeaderChange func(peerAddress string, term uint64)
+	// OnIsolation, if set, receives replica.Replica.GetFallbackAddresses after each OnLeaderChange. It must not block.
+	OnIsolation func(fallbackAddresses []string)
+	// HasRemotePrimary, which OnIsolation requires, reports whether a redirect names another replica that may be running.
+	HasRemotePrimary func() bool
 	// OnMarker runs on the apply goroutine for each entry of Leader.ProposeMarker, while the store
 	// is exactly at index. It also runs when a restart replays the entry.
 	OnMarker func(index uint64, payload []byte)
@@ -75,7 +79,9 @@ type Shard struct {
 type election struct {
 	// hasRemoteLeader is true if another replica is known to lead.
 	hasRemoteLeader bool
-	// since is when hasRemoteLeader last changed, or the last leader term ended.
+	// isIsolated is true if this replica has lost its quorum as the leader, and others may have elected one.
+	isIsolated bool
+	// since is when the other fields last changed, or the last leader term ended.
 	since time.Time
 }
 
@@ -151,5 +157,11 @@ func (s *Shard) GetImportingSlots() slot.Set { return s.slots.Load().importing }
 
 // AwaitLeader waits until a redirect can name a leader, and reports whether it can at deadline.
 func (s *Shard) AwaitLeader(deadline time.Time) bool {
-	return s.stateChanged.waitUntil(deadline, func() bool { return s.IsLeader() || s.election.Load().hasRemoteLeader })
+	return s.stateChanged.waitUntil(deadline, func() bool { return s.IsLeader() || s.canRedirect() })
+}
+
+// canRedirect reports whether another replica leads, or can know the leader better than this one.
+func (s *Shard) canRedirect() bool {
+	last := s.election.Load()
+	return last.hasRemoteLeader || last.isIsolated && s.config.HasRemotePrimary()
 }

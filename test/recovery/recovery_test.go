@@ -91,14 +91,19 @@ func (f *shardFixture) requireRejoined(node *clustertest.Process) {
 	f.requireAllKeys()
 }
 
-// requireNoAnswer watches for several times the duration of an election.
+// requireNoAnswer sends reads until all nodes say UNAVAILABLE, which takes many times the duration of an election.
 func (f *shardFixture) requireNoAnswer(nodes ...*clustertest.Process) {
 	f.t.Helper()
-	for deadline := time.Now().Add(1500 * time.Millisecond); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+	clustertest.WaitUntil(f.t, "the nodes are unavailable", func() (otherErr error) {
 		for _, node := range nodes {
-			require.Error(f.t, f.ConnectNode(node.ClientAddress).Exists(f.t.Context(), "key:0").Err(), "%s answered", node.Name)
+			err := f.ConnectNode(node.ClientAddress).Exists(f.t.Context(), "key:0").Err()
+			require.Error(f.t, err, "%s answered", node.Name)
+			if !redis.HasErrorPrefix(err, "UNAVAILABLE the shard has no quorum") {
+				otherErr = err
+			}
 		}
-	}
+		return otherErr
+	})
 }
 
 func (f *shardFixture) eraseDisk(p *clustertest.Process) {

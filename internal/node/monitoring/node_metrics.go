@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/server"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -60,6 +61,9 @@ func (s *MetricSet) addReplica(status replica.Status, isLeader bool, label []str
 	s.addGauge("raft_applied_index", "The highest applied index.", float64(status.AppliedIndex), label...)
 	s.addGauge("raft_log_bytes", "The size of the retained log.", float64(status.LogBytes), label...)
 	s.addSummary("raft_fsync_duration_seconds", "Time to write and sync the log.", status.SyncCount, status.SyncTime.Seconds(), label...)
+	for _, cause := range core.ListCauses() {
+		s.addCounter("raft_leader_changes_total", "Elections that this replica has won.", float64(status.ElectionCounts[cause]), append([]string{"cause", string(cause)}, label...)...)
+	}
 	if !isLeader {
 		return
 	}

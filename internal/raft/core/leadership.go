@@ -108,9 +108,10 @@ func (n *Node) stepDown() {
 	}
 	n.election.cause = CauseQuorumLost
 	// Voters that have not closed their connections may be running, and may have elected a leader.
+	// Each must have followed this term, so a chain of redirects leads to later terms and has no cycle.
 	mayBeRunning := func(id uint64) bool {
 		l := n.findLink(id)
-		return l != nil && (l.connection != nil || l.isSilent)
+		return l != nil && l.answeredTerm == n.state.Term && (l.connection != nil || l.isSilent)
 	}
 	if !n.metadata.Membership.hasQuorum(mayBeRunning) {
 		return

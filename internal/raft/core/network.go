@@ -64,6 +64,8 @@ type Link struct {
 	lastAppend  sentAppend
 	appendTicks int
 	condition   followerCondition
+	// answeredTerm is the term of the last heartbeat response.
+	answeredTerm uint64
 	// isUnverified means that no heartbeat response has arrived since the last JoinRequest.
 	isUnverified bool
 	// deferredAppend has no entries. The next append supersedes it, or the next tick sends it.

@@ -113,6 +113,19 @@ func TestIsolatedLeaderPointsToItsFollowersWithinASecond(t *testing.T) {
 	})
 }
 
+func TestIsolatedLeadersDoNotPointToEachOther(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.isolate(s.leader, forever)
+		s.waitForSuccessor(800*time.Millisecond, CauseLeaderSilent)
+		s.runFor(time.Second)
+		successor := s.findLeader()
+		s.isolate(successor, forever)
+		s.waitUntil(1100*time.Millisecond, "the successor steps down", func() bool { return s.findLeader() == nil })
+		require.Contains(t, s.leader.process.view.FallbackAddresses, successor.address)
+		require.Empty(t, successor.process.view.FallbackAddresses)
+	})
+}
+
 func TestLeaderThatCannotReceiveIsReplaced(t *testing.T) {
 	runScenario(t, func(_ *testing.T, s scenario) {
 		s.blockTraffic(s.first, s.leader, forever)

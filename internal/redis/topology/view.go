@@ -60,6 +60,8 @@ type View struct {
 	nodes     map[string]Node // by peer address
 	shards    map[api.ShardID]*shardEntry
 	slots     SlotTable
+	// fallbackAddresses is the argument of ObserveIsolation.
+	fallbackAddresses []string
 	// changed is closed and replaced at every change.
 	changed chan struct{}
 
@@ -147,6 +149,29 @@ func (v *View) ObserveLeader(shard api.ShardID, peerAddress string, term uint64)
 	}
 }
 
+// ObserveIsolation records that this node has lost its quorum as a leader, and that the replicas at
+// fallbackAddresses may know its successor. No addresses end the isolation.
+func (v *View) ObserveIsolation(fallbackAddresses []string) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if !slices.Equal(v.fallbackAddresses, fallbackAddresses) {
+		v.fallbackAddresses = fallbackAddresses
+		v.publishChange()
+	}
+}
+
+// HasRemotePrimary reports whether the shard's clients are sent to another node, which is not known to be down.
+func (v *View) HasRemotePrimary(id api.ShardID) bool {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	entry := v.shards[id]
+	if entry == nil {
+		return false
+	}
+	primary := v.selectPrimary(&entry.record)
+	return primary.PeerAddress != "" && primary.PeerAddress != v.self.PeerAddress && !primary.IsDown
+}
+
 // publishChange requires the write lock.
 func (v *View) publishChange() {
 	v.replies.Store(newReplyCache(v))
@@ -218,18 +243,31 @@ func (v *View) LocateShard(id api.ShardID) string {
 func (v *View) selectPrimary(shard *api.ShardRecord) Node {
 	leader, hasLeader := v.nodes[shard.Leader]
 	isOwnShard := v.self.Shard != nil && *v.self.Shard == shard.ID
+	if isOwnShard && shard.Leader == v.self.PeerAddress {
+		if fallback, isFound := v.findLiveNode(v.fallbackAddresses); isFound {
+			return fallback
+		}
+	}
 	if hasLeader && (!leader.IsDown || isOwnShard) {
 		return leader
 	}
-	for _, address := range shard.Replicas {
-		if node, isKnown := v.nodes[address]; isKnown && !node.IsDown {
-			return node
-		}
+	if replica, isFound := v.findLiveNode(shard.Replicas); isFound {
+		return replica
 	}
 	if hasLeader || len(shard.Replicas) == 0 {
 		return leader
 	}
 	return v.nodes[shard.Replicas[0]]
+}
+
+// findLiveNode returns the first node at peerAddresses that is not down.
+func (v *View) findLiveNode(peerAddresses []string) (node Node, isFound bool) {
+	for _, address := range peerAddresses {
+		if node, isKnown := v.nodes[address]; isKnown && !node.IsDown {
+			return node, true
+		}
+	}
+	return Node{}, false
 }
 
 // FindNode returns the node with the given ID.

@@ -127,3 +127,18 @@ func BenchmarkEncode(b *testing.B) {
 		}
 	}
 }
+
+func TestIsolatedLeaderSendsClientsToAFallback(t *testing.T) {
+	view := NewView(newIdentity(0))
+	view.Merge(newMap(1, 1))
+	require.False(t, view.HasRemotePrimary(0))
+
+	view.ObserveIsolation([]string{newIdentity(1).PeerAddress, newIdentity(2).PeerAddress})
+	require.True(t, view.HasRemotePrimary(0))
+	require.Equal(t, newIdentity(1).ClientAddress, view.LocateShard(0))
+	markDown(view, 1)
+	require.Equal(t, newIdentity(2).ClientAddress, view.LocateShard(0))
+	markDown(view, 2)
+	require.False(t, view.HasRemotePrimary(0))
+	require.Equal(t, newIdentity(0).ClientAddress, view.LocateShard(0))
+}
