@@ -60,6 +60,8 @@ it also gives up the faster of two answers.
 
 ## Large entries
 
+The copy outside the mutex was later removed; see [the Raft core](raft-core.md).
+
 A 40 MB entry caused elections under the race detector, and would on a slow machine. The library copies a proposal
 inside `Step`, under the mutex, and heartbeats then queue behind it on the wire. Now a proposal over 4 MiB is copied
 outside the mutex in preemptible chunks, any byte from the leader counts as a heartbeat, and a follower that is
