@@ -13,8 +13,9 @@ import (
 const (
 	suspendTicks  = electionTimeoutTicks
 	stepDownTicks = 9
-	// quorumCheckTicks is the period of the library's own check, which acts after one to two periods.
-	quorumCheckTicks = stepDownTicks + 1
+	// quorumCheckTicks is the period of the library's own check, which acts after one to two periods. It
+	// sees only the responses that have been read, and so ends the leadership of a node that reads nothing.
+	quorumCheckTicks = 30
 )
 
 // leadershipState is reset whenever the node stops being the leader.
@@ -106,7 +107,6 @@ func (n *Node) stepDown() {
 			n.raft.Tick()
 		}
 	}
-	n.election.cause = CauseQuorumLost
 	// Voters that have not closed their connections may be running, and may have elected a leader.
 	// Each must have followed this term, so a chain of redirects leads to later terms and has no cycle.
 	mayBeRunning := func(id uint64) bool {

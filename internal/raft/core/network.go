@@ -78,13 +78,13 @@ type sentAppend struct{ term, previousIndex, lastIndex uint64 }
 type followerCondition struct {
 	appliedIndex uint64
 	isDiskFull   bool
-	// isCPUContended is false in the responses of versions that do not measure it.
-	isCPUContended bool
+	// isPunctual means that the follower gets a processor in time. Earlier versions never say so.
+	isPunctual bool
 }
 
 func attachCondition(response *raftpb.Message, condition followerCondition) {
 	response.Commit, response.Reject = &condition.appliedIndex, &condition.isDiskFull
-	if condition.isCPUContended {
+	if condition.isPunctual {
 		response.RejectHint = new(uint64(1))
 	}
 }
@@ -261,7 +261,7 @@ func (n *Node) tickLinks(elapsedTicks int) {
 func (n *Node) sendMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgHeartbeatResp:
-		attachCondition(message, followerCondition{n.applier.appliedIndex, n.isDiskFull, n.isCPUContended()})
+		attachCondition(message, followerCondition{n.applier.appliedIndex, n.isDiskFull, n.ticker.cpu.isPunctual()})
 	case raftpb.MsgTimeoutNow:
 		message.Context = []byte(n.leadership.transferCause)
 	}

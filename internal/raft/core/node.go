@@ -237,6 +237,9 @@ func (n *Node) trackState(ready *raft.Ready) {
 	}
 	if wasLeader := previousSoftState.RaftState == raft.StateLeader; wasLeader && !n.isLeader() {
 		n.endLeadership()
+		if n.state.Term == previousState.Term {
+			n.election.cause = CauseQuorumLost
+		}
 	} else if !wasLeader && n.isLeader() {
 		n.beginLeadership()
 	}

@@ -158,6 +158,27 @@ func TestQuorumThatReturnsInTimeNeedsNoElection(t *testing.T) {
 	})
 }
 
+func TestLeaderThatReadsLateKeepsItsLeaderTerm(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		leaderTerm := s.leader.process.leaderTerm
+		s.leader.readStalledUntil = s.now + 2500*time.Millisecond
+		s.requireNoElection(5 * time.Second)
+		require.Same(t, leaderTerm, s.leader.process.node.leadership.leaderTerm)
+
+		s.leader.readStalledUntil = s.now + 10*time.Second
+		s.waitForSuccessor(6500*time.Millisecond, CauseQuorumLost)
+	})
+}
+
+func TestStarvedLeaderOfAnIdleGroupStays(t *testing.T) {
+	runScenario(t, func(_ *testing.T, s scenario) {
+		s.requestInterval = 0
+		s.runFor(time.Second)
+		s.starve(s.leader, 10*time.Second)
+		s.requireNoElection(10 * time.Second)
+	})
+}
+
 func TestFaultOfOneFollowerInterruptsNoLeaderTerm(t *testing.T) {
 	for name, inject := range map[string]func(s scenario, duration time.Duration){
 		"pause":          func(s scenario, duration time.Duration) { s.pause(s.first, duration) },
@@ -190,8 +211,12 @@ func TestImpairedLeaderHandsOver(t *testing.T) {
 	}{
 		CauseSlowDisk:  {800 * time.Millisecond, func(s scenario) { s.leader.diskStalledUntil = s.now + 2*time.Second }},
 		CauseSlowApply: {3500 * time.Millisecond, func(s scenario) { s.leader.applyStalledUntil = s.now + 5*time.Second }},
-		CauseSlowCPU:   {2 * time.Second, func(s scenario) { s.starve(s.leader, 5*time.Second) }},
-		CauseDiskFull:  {500 * time.Millisecond, func(s scenario) { s.leader.isDiskFull = true }},
+		CauseSlowCPU: {5 * time.Second, func(s scenario) {
+			s.requestInterval = 2 * time.Millisecond
+			s.runFor(3 * time.Second)
+			s.starve(s.leader, 5*time.Second)
+		}},
+		CauseDiskFull: {500 * time.Millisecond, func(s scenario) { s.leader.isDiskFull = true }},
 		CauseShutdown: {100 * time.Millisecond, func(s scenario) {
 			s.leader.process.requestTransfer(TransferRequest{Cause: CauseShutdown}, func(err error) { require.NoError(s.t, err) })
 		}},
@@ -208,9 +233,10 @@ func TestImpairedLeaderHandsOver(t *testing.T) {
 
 func TestLeadershipDoesNotCirculateAmongStarvedMembers(t *testing.T) {
 	runScenario(t, func(t *testing.T, s scenario) {
+		s.requestInterval = 5 * time.Millisecond
 		for range 100 {
-			s.starve(s.findLeader(), 280*time.Millisecond)
-			s.runFor(280 * time.Millisecond)
+			s.starve(s.findLeader(), 380*time.Millisecond)
+			s.runFor(380 * time.Millisecond)
 			s.waitUntil(time.Second, "there is a leader", func() bool { return s.findLeader() != nil })
 		}
 		require.Len(t, s.leaders, 3)

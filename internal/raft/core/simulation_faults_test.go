@@ -47,6 +47,7 @@ var faults = []fault{
 	}},
 	{"pause", func(f *faultInjector, v *server, duration time.Duration) { f.pause(v, duration) }},
 	{"CPU starvation", func(f *faultInjector, v *server, duration time.Duration) { f.starve(v, 2*duration) }},
+	{"starved readers", func(f *faultInjector, v *server, duration time.Duration) { v.readStalledUntil = f.now + 2*duration }},
 	{"isolation", func(f *faultInjector, v *server, duration time.Duration) { f.isolate(v, duration) }},
 	{"blocked input", func(f *faultInjector, v *server, duration time.Duration) {
 		for _, other := range f.servers {
@@ -107,10 +108,10 @@ func (s *simulation) pause(v *server, duration time.Duration) {
 	}
 }
 
-// starve lets v run for only 30 of every 280 ms.
+// starve lets v run for only 30 of every 380 ms.
 func (s *simulation) starve(v *server, duration time.Duration) {
-	for delay := time.Duration(0); delay < duration; delay += 280 * time.Millisecond {
-		s.schedule(nil, delay, func() { s.pause(v, 250*time.Millisecond) })
+	for delay := time.Duration(0); delay < duration; delay += 380 * time.Millisecond {
+		s.schedule(nil, delay, func() { s.pause(v, 350*time.Millisecond) })
 	}
 }
 

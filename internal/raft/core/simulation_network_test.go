@@ -123,6 +123,11 @@ func (c *simulatedStream) startDelivery() {
 
 func (c *simulatedStream) deliver() {
 	s, node := c.owner.simulation, c.owner.node
+	if s.now < c.owner.readStalledUntil {
+		c.hasRead = len(c.inbox) > 0
+		c.owner.schedule(TickInterval/2, c.deliver)
+		return
+	}
 	c.isDelivering = false
 	if count := len(c.inbox); count > 0 {
 		if s.drawChance(20) {

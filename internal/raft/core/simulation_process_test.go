@@ -23,9 +23,9 @@ type server struct {
 	hasMarker     bool
 	markedVersion uint64
 
-	diskDelay                           time.Duration
-	diskStalledUntil, applyStalledUntil time.Duration
-	isDiskFull                          bool
+	diskDelay                                             time.Duration
+	diskStalledUntil, applyStalledUntil, readStalledUntil time.Duration
+	isDiskFull                                            bool
 	// writesUntilFailure, if positive, counts down to a write that fails.
 	writesUntilFailure int
 	blockedUntil       [8]time.Duration

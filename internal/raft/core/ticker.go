@@ -101,7 +101,7 @@ func (n *Node) adjustTick(c *Connection, last *raftpb.Message) {
 	}
 	c.stream.TakeActivity()
 	c.hasDelivered, n.election.silentTicks, n.ticker.isPostponed = false, 0, true
-	n.ticker.cpu.recordTick(0)
+	n.ticker.cpu = cpuHistory{backoffTicks: max(n.ticker.cpu.backoffTicks-idleLeaderTicks, 0)}
 	n.host.StartTimer(TimerTick, idleFollowerTicks*TickInterval)
 	n.scheduleMaintenance(idleLeaderTicks)
 }

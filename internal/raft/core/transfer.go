@@ -15,8 +15,11 @@ const (
 	// A leader whose log write or apply takes this long hands over to a follower.
 	stalledWriteTicks = 5
 	stalledApplyTicks = 30
-	// So does one that ran starvedTickCount of its last 32 ticks a whole tick late.
+	// So does one that ran starvedTickCount of its last 32 ticks starvedLateness late, if the last
+	// minPunctualTicks of a follower were less than a tick late.
 	starvedTickCount = 3
+	starvedLateness  = 2 * TickInterval
+	minPunctualTicks = 20
 	// The load itself may starve whichever member leads. So a member that has handed over for that
 	// reason is no candidate for another such transfer during cpuBackoffTicks.
 	cpuBackoffTicks = 6000
@@ -25,19 +28,24 @@ const (
 // cpuHistory records whether the process gets a processor in time.
 type cpuHistory struct {
 	// lateTicks has a bit for each of the last ticks.
-	lateTicks    uint32
-	backoffTicks int
+	lateTicks uint32
+	// punctualTicks counts consecutive ticks. It stays low on an idle follower, which runs none.
+	punctualTicks int
+	backoffTicks  int
 }
 
 func (h *cpuHistory) recordTick(lateness time.Duration) {
-	if h.lateTicks <<= 1; lateness >= TickInterval {
+	if h.lateTicks <<= 1; lateness >= starvedLateness {
 		h.lateTicks |= 1
+	}
+	if h.punctualTicks++; lateness >= TickInterval {
+		h.punctualTicks = 0
 	}
 	h.backoffTicks = max(h.backoffTicks-1, 0)
 }
 
-func (n *Node) isCPUContended() bool {
-	return n.ticker.cpu.lateTicks != 0 || n.ticker.cpu.backoffTicks > 0
+func (h *cpuHistory) isPunctual() bool {
+	return h.punctualTicks >= minPunctualTicks && h.backoffTicks == 0
 }
 
 func (n *Node) tickTransfer() {
@@ -71,7 +79,7 @@ func (n *Node) transferIfImpaired() {
 	case n.isDiskFull && n.hasQuorumWithSpace():
 		n.transferToBest(CauseDiskFull, func(l *Link, _ uint64) bool { return !l.condition.isDiskFull })
 	case bits.OnesCount32(n.ticker.cpu.lateTicks) >= starvedTickCount:
-		if n.transferToBest(CauseSlowCPU, func(l *Link, _ uint64) bool { return !l.condition.isCPUContended && !l.condition.isDiskFull }) {
+		if n.transferToBest(CauseSlowCPU, func(l *Link, _ uint64) bool { return l.condition.isPunctual && !l.condition.isDiskFull }) {
 			n.ticker.cpu = cpuHistory{backoffTicks: cpuBackoffTicks}
 		}
 	}

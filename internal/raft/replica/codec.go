@@ -23,8 +23,8 @@ import (
 //	entry:   term uint64 | type uint8 | data length uint32 | data
 //
 // The sender and the recipient are fixed by the handshake, and entries follow the message's index.
-// A heartbeat response holds the follower's applied index in commit, "disk full" in reject, and "CPU
-// contended" in bit 0 of reject hint. The context of MsgTimeoutNow is the cause of the transfer.
+// A heartbeat response holds the follower's applied index in commit, "disk full" in reject, and "ticks
+// are punctual" in bit 0 of reject hint. The context of MsgTimeoutNow is the cause of the transfer.
 const (
 	wireVersion = 1
 

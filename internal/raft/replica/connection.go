@@ -51,7 +51,10 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (c *connection) TakeActivity() bool { return c.hasRead.Swap(false) || !c.isReading.Load() }
+// TakeActivity asks the socket too, because the reader may wait for a processor behind the goroutines of clients.
+func (c *connection) TakeActivity() bool {
+	return c.hasRead.Swap(false) || !c.isReading.Load() || c.stream.HasUnreadBytes()
+}
 
 // Close returns at once, although closing the stream waits for a read in progress.
 func (c *connection) Close() { go c.stream.Close() }

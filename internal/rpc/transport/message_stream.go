@@ -86,6 +86,14 @@ func (s *MessageStream) Read(buffer []byte) (int, error) {
 	return s.conn.Read(buffer)
 }
 
+// HasUnreadBytes reports whether the socket holds input. It does not wait for a Read in progress.
+func (s *MessageStream) HasUnreadBytes() bool {
+	var byteCount int
+	// A closed socket has no input.
+	_ = s.raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) })
+	return byteCount > 0
+}
+
 // Send starts to write buffers without blocking, and reports whether all were written. If not, the
 // caller must leave them unchanged and call Flush, which also returns any error.
 func (s *MessageStream) Send(buffers [][]byte) (isSent bool) {

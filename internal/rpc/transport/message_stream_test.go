@@ -74,3 +74,14 @@ func TestClosingInterruptsReadAndFlush(t *testing.T) {
 		require.Error(t, <-results)
 	})
 }
+
+func TestHasUnreadBytes(t *testing.T) {
+	runOnStreamPairs(t, func(t *testing.T, _ *Endpoint, dialed, accepted *MessageStream) {
+		require.False(t, accepted.HasUnreadBytes())
+		require.True(t, dialed.Send([][]byte{{1}}))
+		require.Eventually(t, accepted.HasUnreadBytes, 30*time.Second, time.Millisecond)
+		_, err := accepted.Read(make([]byte, 1))
+		require.NoError(t, err)
+		require.False(t, accepted.HasUnreadBytes())
+	})
+}
