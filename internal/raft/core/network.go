@@ -64,7 +64,7 @@ type Link struct {
 	lastAppend  sentAppend
 	appendTicks int
 	condition   followerCondition
-	// answeredTerm is the term of the last heartbeat response.
+	// answeredTerm is the term of the last response to an append or a heartbeat.
 	answeredTerm uint64
 	// isUnverified means that no heartbeat response has arrived since the last JoinRequest.
 	isUnverified bool

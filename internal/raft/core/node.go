@@ -297,6 +297,9 @@ func (n *Node) receiveMessage(message *raftpb.Message) {
 		if message.GetIndex() == 0 && !message.GetReject() && message.GetTerm() == n.state.Term {
 			return
 		}
+		if l := n.findLink(message.GetFrom()); l != nil {
+			l.answeredTerm = message.GetTerm()
+		}
 	case raftpb.MsgTimeoutNow:
 		n.acceptTransfer(message)
 		return

@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -110,6 +111,19 @@ func TestIsolatedLeaderPointsToItsFollowersWithinASecond(t *testing.T) {
 		s.healNetwork()
 		s.waitUntilIntact()
 		require.Empty(t, s.leader.process.view.FallbackAddresses)
+	})
+}
+
+func TestLeaderThatIsIsolatedBeforeItsFirstHeartbeatPointsToItsFollowers(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.leader.process.requestTransfer(TransferRequest{Address: s.first.address}, func(error) {})
+		s.waitUntil(time.Second, "both followers have answered an append", func() bool {
+			n := s.first.process.node
+			return !slices.ContainsFunc(n.GetStatus().Members, func(m MemberStatus) bool { return m.MatchIndex == 0 })
+		})
+		s.isolate(s.first, forever)
+		s.runFor(1100 * time.Millisecond)
+		require.Len(t, s.first.process.view.FallbackAddresses, 2)
 	})
 }
 

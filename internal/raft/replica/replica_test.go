@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -126,6 +127,9 @@ func TestIsolatedLeaderNeitherConfirmsNorCommits(t *testing.T) {
 	g := replicatest.Start(t, replicatest.Options{UsesProxies: true})
 	g.WaitForVoters()
 	leader, leaderTerm := g.WaitForLeaderTerm()
+	replicatest.WaitUntil(t, "both followers have answered the leader", func() bool {
+		return !slices.ContainsFunc(leader.Replica.GetStatus().Members, func(m replica.MemberStatus) bool { return m.MatchIndex == 0 })
+	})
 	g.Isolate(leader)
 	outcomes := proposeValue(leaderTerm, "isolated")
 	require.ErrorIs(t, leaderTerm.ConfirmAndWait(t.Context()), replica.ErrNotLeader)
