@@ -30,9 +30,9 @@ func TestIsolatedLeaderSendsItsClientsToAFollower(t *testing.T) {
 		require.Contains(t, followerAddresses, address)
 		return nil
 	})
-	slots, err := f.ConnectNode(leader.ClientAddress).ClusterSlots(t.Context()).Result()
+	nodes, err := f.ConnectNode(leader.ClientAddress).ClusterNodes(t.Context()).Result()
 	require.NoError(t, err)
-	require.Contains(t, followerAddresses, slots[0].Nodes[0].Addr)
+	require.Regexp(t, leader.ClientAddress+`@\S+ myself,slave`, nodes)
 
 	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{leader.ClientAddress}})
 	defer client.Close()
