@@ -25,6 +25,34 @@ func (l *leader) estimateDuration(ctx context.Context, moves []api.PlannedMove) 
 	return duration
 }
 
+// measureMoves replaces the size of each move by the estimate that its migration will make. The
+// planner adds up single slots, which counts a block once for every slot that it holds.
+func (l *leader) measureMoves(ctx context.Context, plan *api.Plan) {
+	ctx, cancel := context.WithTimeout(ctx, spaceCallTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentCalls)
+	for index := range plan.Moves {
+		move := &plan.Moves[index]
+		calls.Go(func() error {
+			source, err := l.getShardRecord(move.Source)
+			if err != nil {
+				return err
+			}
+			report, err := api.MeasureSpace.Call(ctx, l.config.Endpoint, source.Leader, api.SpaceRequest{Shard: move.Source, Slots: move.Slots})
+			if err == nil {
+				move.Bytes = report.StoredBytes
+			}
+			return err
+		})
+	}
+	_ = calls.Wait() // A failed call leaves the planner's sum.
+	plan.TotalBytes = 0
+	for index := range plan.Moves {
+		plan.TotalBytes += plan.Moves[index].Bytes
+	}
+}
+
 // fetchImportLimits returns the limits in bytes per second of the destinations that answer.
 func (l *leader) fetchImportLimits(ctx context.Context, moves []api.PlannedMove) map[api.ShardID]float64 {
 	ctx, cancel := context.WithTimeout(ctx, importLimitTimeout)

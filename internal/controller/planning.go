@@ -74,6 +74,7 @@ func (l *leader) createPlan(ctx context.Context, origin api.PlanOrigin, request 
 	if len(load.UnreachableShards) > 0 {
 		plan.Message = strings.TrimSuffix(fmt.Sprintf("shards %v did not answer and are left out; %s", load.UnreachableShards, plan.Message), "; ")
 	}
+	l.measureMoves(ctx, &plan)
 	plan.EstimatedSeconds = l.estimateDuration(ctx, plan.Moves).Seconds()
 	return plan, nil
 }
@@ -81,7 +82,8 @@ func (l *leader) createPlan(ctx context.Context, origin api.PlanOrigin, request 
 func (l *leader) describeForPlanner(state *clusterstate.State, load api.LoadReport, spareBytes map[string]int64, origin api.PlanOrigin, drain []api.ShardID) *rebalance.Cluster {
 	cluster := &rebalance.Cluster{Slots: make([]rebalance.Slot, slot.Count), PinnedSlots: state.ListMigratingSlots(), AvailableBytes: map[string]int64{}}
 	if origin == api.OriginEvent {
-		cluster.PinnedSlots = cluster.PinnedSlots.Union(rebalance.FindOscillatingSlots(state.FinishedMigrations, time.Now()))
+		cluster.OscillatingSlots = rebalance.FindOscillatingSlots(state.Plans, state.FinishedMigrations, time.Now())
+		cluster.PinnedSlots = cluster.PinnedSlots.Union(cluster.OscillatingSlots)
 	}
 	for id, owner := range state.Slots {
 		cluster.Slots[id].Shard = owner.Shard

@@ -54,6 +54,7 @@ type autoRebalancer struct {
 
 func (r *autoRebalancer) runOnce(ctx context.Context) error {
 	observation := r.observeCluster(time.Now())
+	defer func() { r.imbalanceExplanation.Store(new(r.trigger.ExplainImbalance(observation))) }()
 	var origin api.PlanOrigin
 	var request api.PlanRequest
 	switch r.trigger.Decide(observation) {
@@ -73,8 +74,6 @@ func (r *autoRebalancer) runOnce(ctx context.Context) error {
 	if err := r.cancelOwnPlan(ctx, observation, "replaced by an event plan"); err != nil {
 		return err
 	}
-	r.config.Logger.Info("starting an automatic plan", "origin", origin, "imbalance", plan.Before.Imbalance,
-		"predicted_imbalance", plan.After.Imbalance, "move_count", len(plan.Moves), "bytes", plan.TotalBytes)
 	_, err = r.commit(ctx, "", clusterstate.StartPlan{Plan: plan})
 	return err
 }

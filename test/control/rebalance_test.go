@@ -74,6 +74,9 @@ func TestPlanIsCancelledPausedAndResumedAcrossControllerFailover(t *testing.T) {
 func TestAutomaticModeSpreadsHotSlots(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 3})
+	// An operator's moves do not count toward the limit on the moves of a slot.
+	cluster.Migrate("0-59", 1)
+	cluster.Migrate("0-59", 0)
 	traffic := startTraffic(t, cluster, listSlots(60, 1))
 	waitForStatus(t, cluster, "the status shows the imbalance", func(status api.ClusterStatus) bool { return status.Imbalance.Load > 2.9 })
 	// The first sample that shows the imbalance may hold only the first few writes.
@@ -104,4 +107,34 @@ func TestAutomaticModeSpreadsHotSlots(t *testing.T) {
 	})
 	require.Equal(t, api.OriginEvent, runJSON[api.Plan](t, cluster, "rebalance status").Origin)
 	traffic.verify()
+}
+
+func TestAutomaticModeWarnsOfASlotThatItCannotSplit(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	traffic := startTraffic(t, cluster, []slot.ID{7})
+	cluster.RunCLI("rebalance", "auto", "on", "--min-ops", "1")
+	waitForWarning(t, cluster, "2.00 times the mean load: shard 0 stays overloaded because slot 7 alone has 100% of the cluster's load")
+	traffic.verify()
+	cluster.RunCLI("rebalance", "auto", "off")
+	waitForNoWarning(t, cluster)
+}
+
+func TestPlanAndItsMigrationHaveTheSameSize(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	_, err := cluster.NewClient().Pipelined(t.Context(), func(pipeline redis.Pipeliner) error {
+		for _, id := range listSlots(2000, 1) {
+			pipeline.Set(t.Context(), slot.MakeKey(id, "value"), "value", 0)
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	// A stop writes the keys to a table, in which many slots share each block.
+	cluster.Stop(cluster.ListShardNodes(0)...)
+	cluster.StartAll()
+	plan := runJSON[api.Plan](t, cluster, "shard drain 0 --by slots")
+	migrations := runJSON[[]api.Migration](t, cluster, "migrations")
+	require.Len(t, migrations, 1)
+	require.InEpsilon(t, migrations[0].Progress.EstimatedBytes, plan.TotalBytes, 0.5)
 }

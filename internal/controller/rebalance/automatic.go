@@ -1,6 +1,8 @@
 package rebalance
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -19,8 +21,7 @@ const (
 	firstCooldown = 4 * time.Second
 	maxCooldown   = 5 * time.Minute
 	historyPeriod = 10 * time.Minute
-	// maxRecentMoveCount is how often a slot may move within historyPeriod before event plans
-	// leave it alone.
+	// maxRecentMoveCount is how often event plans may move a slot within historyPeriod.
 	maxRecentMoveCount = 2
 	// minGain is the fall in imbalance that an event plan must predict.
 	minGain = 0.04
@@ -61,6 +62,8 @@ type Trigger struct {
 	imbalance       float64
 	// plannedOpening is the start of the last window that needed no plan.
 	plannedOpening time.Time
+	// rejection says why the last event plan of this imbalance was not worth running.
+	rejection string
 }
 
 // Decide must be called at intervals of about a second.
@@ -99,7 +102,7 @@ func (t *Trigger) detectEvent(o Observation) bool {
 	imbalance, previousImbalance := ComputeImbalance(o.Loads), t.imbalance
 	t.imbalance = imbalance
 	if imbalance <= o.Settings.EventThreshold || slices.Max(o.Loads) < o.Settings.EventMinOperations {
-		t.imbalancedSince = time.Time{}
+		t.imbalancedSince, t.rejection = time.Time{}, ""
 		return false
 	}
 	// A jump starts a new event. Otherwise a mild imbalance would vouch for a burst of one second.
@@ -134,6 +137,9 @@ func hasWindowPlan(plans []*api.Plan, openedAt time.Time) bool {
 // imbalance, such as one slot that outweighs a shard, then does not block the window's plan.
 func (t *Trigger) Review(o Observation, plan *api.Plan) bool {
 	if len(plan.Moves) > 0 && (plan.Origin == api.OriginWindow || plan.Before.Imbalance-plan.After.Imbalance >= minGain) {
+		if plan.Origin == api.OriginEvent {
+			t.rejection = ""
+		}
 		return true
 	}
 	if plan.Origin == api.OriginWindow {
@@ -141,15 +147,47 @@ func (t *Trigger) Review(o Observation, plan *api.Plan) bool {
 		t.plannedOpening, _ = window.FindOpening(o.Now)
 	} else {
 		t.imbalancedSince = o.Now.Add(replanDelay - eventDelay)
+		t.rejection = cmp.Or(plan.Message, fmt.Sprintf("a plan would gain less than %g", minGain))
 	}
 	return false
 }
 
-// FindOscillatingSlots returns the slots that have moved too often for another event plan.
-func FindOscillatingSlots(migrations []api.Migration, now time.Time) (slots slot.Set) {
+// ExplainImbalance says why an event is not being relieved, or returns "". It follows Decide and Review.
+func (t *Trigger) ExplainImbalance(o Observation) string {
+	if !o.Settings.IsAutomatic || t.imbalancedSince.IsZero() {
+		return ""
+	}
+	reason := t.rejection
+	if len(o.Plans) > 0 && o.Now.Sub(t.imbalancedSince) >= eventDelay {
+		last := o.Plans[len(o.Plans)-1]
+		switch cooldownEnd := last.UpdatedAt.Add(computeCooldown(o)); {
+		case last.State == api.PlanPaused || last.State.IsActive() && last.Origin == api.OriginOperator:
+			reason = fmt.Sprintf("plan %d (%s) is %s", last.ID, last.Origin, last.State)
+		// For eventDelay after a plan, the averages still include the earlier load.
+		case !last.State.IsActive() && o.Now.Before(cooldownEnd) && o.Now.Sub(last.UpdatedAt) > eventDelay:
+			reason = fmt.Sprintf("it backs off for another %v after event plans in quick succession, of which plan %d is %s",
+				cooldownEnd.Sub(o.Now).Round(time.Second), last.ID, last.State)
+		}
+	}
+	if reason == "" {
+		return ""
+	}
+	return fmt.Sprintf("the automatic mode leaves the busiest shard at %.2f times the mean load: %s", t.imbalance, reason)
+}
+
+// FindOscillatingSlots returns the slots that event plans have moved too often for another. Other
+// migrations do not count, because they are no sign of load that moves faster than its slots.
+func FindOscillatingSlots(plans []*api.Plan, migrations []api.Migration, now time.Time) (slots slot.Set) {
+	isEventMove := map[api.Epoch]bool{}
+	for _, plan := range plans {
+		for index := range plan.Moves {
+			isEventMove[plan.Moves[index].Migration] = plan.Origin == api.OriginEvent
+		}
+	}
 	moveCounts := make([]int, slot.Count)
 	for index := range migrations {
-		if migration := &migrations[index]; migration.State == api.MigrationSucceeded && now.Sub(migration.UpdatedAt) < historyPeriod {
+		migration := &migrations[index]
+		if isEventMove[migration.ID] && migration.State == api.MigrationSucceeded && now.Sub(migration.UpdatedAt) < historyPeriod {
 			for id := range migration.Slots.All() {
 				if moveCounts[id]++; moveCounts[id] >= maxRecentMoveCount {
 					slots.Add(id)

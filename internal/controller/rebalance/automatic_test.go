@@ -1,6 +1,7 @@
 package rebalance
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -105,15 +106,68 @@ func TestWindowSpansMidnight(t *testing.T) {
 	}
 }
 
-func TestSlotsThatMovedTwiceRecentlyAreOscillating(t *testing.T) {
-	newMigration := func(last slot.ID, state api.MigrationState, age time.Duration) api.Migration {
-		return api.Migration{MigrationSpec: api.MigrationSpec{Slots: slot.NewRangeSet(0, last)}, State: state, UpdatedAt: noon.Add(-age)}
+func TestOnlySlotsThatEventPlansMovedTwiceRecentlyAreOscillating(t *testing.T) {
+	var plans []*api.Plan
+	var migrations []api.Migration
+	addMove := func(origin api.PlanOrigin, last slot.ID, state api.MigrationState, age time.Duration) {
+		spec := api.MigrationSpec{ID: api.Epoch(len(migrations) + 2), Slots: slot.NewRangeSet(0, last)}
+		migrations = append(migrations, api.Migration{MigrationSpec: spec, State: state, UpdatedAt: noon.Add(-age)})
+		plans = append(plans, &api.Plan{Origin: origin, Moves: []api.PlannedMove{{Migration: spec.ID}}})
 	}
-	slots := FindOscillatingSlots([]api.Migration{
-		newMigration(9, api.MigrationSucceeded, time.Hour), newMigration(9, api.MigrationFailed, 0),
-		newMigration(9, api.MigrationSucceeded, time.Minute), newMigration(3, api.MigrationSucceeded, 0),
-	}, noon)
-	require.Equal(t, "0-3", slots.String())
+	addMove(api.OriginEvent, 9, api.MigrationSucceeded, time.Hour)
+	addMove(api.OriginEvent, 9, api.MigrationFailed, 0)
+	addMove(api.OriginWindow, 9, api.MigrationSucceeded, 0)
+	addMove(api.OriginOperator, 9, api.MigrationSucceeded, 0)
+	addMove(api.OriginEvent, 9, api.MigrationSucceeded, time.Minute)
+	addMove(api.OriginEvent, 3, api.MigrationSucceeded, 0)
+	require.Equal(t, "0-3", FindOscillatingSlots(plans, migrations, noon).String())
+}
+
+func TestUnrelievedEventIsExplained(t *testing.T) {
+	var trigger Trigger
+	o := newObservation(skewedLoads)
+	requireAction(t, &trigger, &o, ActionPlanEvent, eventDelay)
+	require.Empty(t, trigger.ExplainImbalance(o))
+	for expected, plan := range map[string]api.Plan{
+		"1.80 times the mean load: plan 1 (operator) is running": {Origin: api.OriginOperator, State: api.PlanRunning},
+		"plan 1 (event) is paused":                               {Origin: api.OriginEvent, State: api.PlanPaused},
+		"backs off for another 1s":                               {Origin: api.OriginEvent, State: api.PlanFailed},
+	} {
+		plan.ID, plan.UpdatedAt = 1, o.Now.Add(-7*time.Second)
+		o.Plans = []*api.Plan{&plan}
+		require.Contains(t, trigger.ExplainImbalance(o), expected)
+	}
+	o.Plans = []*api.Plan{{Origin: api.OriginEvent, State: api.PlanRunning}}
+	require.Empty(t, trigger.ExplainImbalance(o))
+
+	o.Plans = nil
+	require.False(t, trigger.Review(o, &api.Plan{Origin: api.OriginEvent, Message: "the planner's reason"}))
+	require.Contains(t, trigger.ExplainImbalance(o), "the planner's reason")
+	o.Loads = balancedLoads
+	require.Equal(t, ActionNone, trigger.Decide(o))
+	require.Empty(t, trigger.ExplainImbalance(o))
+}
+
+func TestPlanNamesItsOwnObstacle(t *testing.T) {
+	hotSlots := slot.NewRangeSet(0, 99)
+	for expected, change := range map[string]func(*Cluster){
+		"": func(*Cluster) {},
+		"slot 7 alone has 90% of the cluster's load":                 func(c *Cluster) { c.Slots[7].OperationsPerSecond = 90_000 },
+		"100 of its slots are migrating":                             func(c *Cluster) { c.PinnedSlots = hotSlots },
+		"event plans have moved 100 of its slots twice within 10m0s": func(c *Cluster) { c.PinnedSlots, c.OscillatingSlots = hotSlots, hotSlots },
+		"no lighter shard has disk space for 8192 of its slots":      func(c *Cluster) { c.AvailableBytes = map[string]int64{"b": 0} },
+	} {
+		cluster := &Cluster{Slots: make([]Slot, slot.Count), Shards: []Shard{{ID: 0}, {ID: 1, Disks: []string{"b"}}}}
+		for id := range cluster.Slots {
+			cluster.Slots[id] = Slot{Shard: api.ShardID(2 * id / slot.Count), Bytes: 1e6}
+		}
+		for id := range hotSlots.All() {
+			cluster.Slots[id].OperationsPerSecond = 100
+		}
+		change(cluster)
+		message := CreatePlan(cluster, newOptions(api.MetricLoad, ScopeOverloaded)).Message
+		require.Equal(t, expected, strings.TrimPrefix(message, "shard 0 stays overloaded because "))
+	}
 }
 
 func TestBackoffLastsWhileMigrationsRaiseLatency(t *testing.T) {

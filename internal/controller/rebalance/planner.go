@@ -48,6 +48,8 @@ type Cluster struct {
 	Shards []Shard
 	// PinnedSlots count toward their shard but do not move.
 	PinnedSlots slot.Set
+	// OscillatingSlots are the PinnedSlots that have moved too often. The others are migrating.
+	OscillatingSlots slot.Set
 	// AvailableBytes is what each disk may receive. A disk without an entry is unlimited.
 	AvailableBytes map[string]int64
 }
@@ -119,9 +121,7 @@ func CreatePlan(cluster *Cluster, options Options) api.Plan {
 	for index := range plan.Moves {
 		plan.TotalBytes += plan.Moves[index].Bytes
 	}
-	if slices.ContainsFunc(p.shards, func(s *plannedShard) bool { return s.isExhausted && (s.IsDraining || s.weight > s.limit) }) {
-		plan.Message = "some slots stay on a draining or overloaded shard: they are migrating, or no shard has room for them"
-	}
+	plan.Message = p.describeObstacles()
 	return plan
 }
 
