@@ -13,9 +13,11 @@ func init() {
 	const inSize = "O(N) in the size of the value"
 	RegisterGroup("generic",
 		&Command{Name: "dump", Arity: 2, Flags: ReadOnly, Keys: FirstKey, Handler: runDump, Complexity: inSize,
-			Note: "Valkey and Redis can restore the payload, but its bytes differ from theirs. Limited to 32 MB."},
+			Note: "Valkey and Redis can restore the payload, but its bytes differ from theirs. Limited to 32 MB. They restore a ONCE token as a string."},
 		&Command{Name: "restore", Arity: -4, Flags: Write, Keys: FirstKey, Handler: runRestore, Complexity: inSize,
-			Note: "Accepts payloads of Valkey and of Redis 7 to 8.8, except Redis hashes with field expiry. Ignores IDLETIME and FREQ."},
+			Note: "Accepts payloads of Valkey and of Redis 7 to 8.8. Ignores IDLETIME and FREQ."},
+		&Command{Name: "restore-asking", Arity: -4, Flags: Write, Keys: FirstKey, Handler: runRestore, Complexity: inSize,
+			Note: "Same as RESTORE. A Valkey or Redis cluster node sends it for MIGRATE."},
 	)
 }
 
@@ -23,59 +25,78 @@ const errDumpTooLarge = Error("ERR DUMP payload exceeds 32 MB")
 
 func runDump(c *Context) error {
 	record := c.Lookup(c.Args[1])
-	var encoder *rdb.Encoder
-	add := func(element rdb.Element) (more bool) {
-		encoder.Add(element)
-		return encoder.Len() <= MaxArgumentBytes
-	}
-	addMember := func(member []byte) bool { return add(rdb.Element{Member: member}) }
-	if record.Count > MaxArgumentBytes {
-		return errDumpTooLarge
-	}
-	switch record.Type {
-	case keyspace.TypeString:
-		encoder = rdb.NewEncoder(rdb.String, 1)
-		addMember(c.ReadStringRange(&record, 0, record.Count))
-	case keyspace.TypeList:
-		encoder = rdb.NewEncoder(rdb.List, record.Count)
-		c.visitElements(&record, addMember)
-	case keyspace.TypeSet:
-		encoder = rdb.NewEncoder(rdb.Set, record.Count)
-		c.visitElements(&record, addMember)
-	case keyspace.TypeSortedSet:
-		encoder = rdb.NewEncoder(rdb.SortedSet, record.Count)
-		set := c.NewSortedSet(record)
-		defer set.Close()
-		set.Scan(ranktree.Span{End: set.Count}, false, func(entry ranktree.Entry) bool {
-			return add(rdb.Element{Member: entry.Member, Score: entry.Score})
-		})
-	case keyspace.TypeHash:
-		hash, err := c.openMemberMap(keyspace.TypeHash)
-		if err != nil {
+	if record.Type == keyspace.TypeHash {
+		// This deletes the expired fields.
+		if _, err := c.openMemberMap(keyspace.TypeHash); err != nil {
 			return err
 		}
-		if hash.MayHaveExpiringFields() {
-			encoder = rdb.NewEncoder(rdb.ExpiringHash, hash.Count)
-		} else if hash.Exists() {
-			encoder = rdb.NewEncoder(rdb.Hash, hash.Count)
-		}
-		for fields := hash.NewReader(); fields.Next(c.Txn); {
-			if !add(rdb.Element{Member: fields.Name(), Value: fields.Value(), ExpireAtMillis: fields.ExpireAtMillis()}) {
-				break
-			}
-		}
-	case keyspace.TypeOnceToken:
-		return ErrWrongType
+		record = c.Lookup(c.Args[1])
 	}
-	switch {
-	case encoder == nil:
+	if !record.Exists() {
 		c.Reply.WriteNull()
-	case encoder.Len() > MaxArgumentBytes:
+		return nil
+	} else if record.Count > MaxArgumentBytes {
 		return errDumpTooLarge
-	default:
-		c.Reply.WriteBulk(encoder.Finish())
 	}
+	encoder := rdb.NewEncoder(c.DescribeValue(&record))
+	c.VisitValue(&record, func(element rdb.Element) (more bool) {
+		encoder.Add(element)
+		return encoder.Len() <= MaxArgumentBytes
+	})
+	if encoder.Len() > MaxArgumentBytes {
+		return errDumpTooLarge
+	}
+	c.Reply.WriteBulk(encoder.Finish())
 	return nil
+}
+
+var rdbKindsByType = map[keyspace.Type]rdb.Kind{
+	keyspace.TypeString: rdb.String, keyspace.TypeList: rdb.List, keyspace.TypeSet: rdb.Set, keyspace.TypeSortedSet: rdb.SortedSet, keyspace.TypeHash: rdb.Hash,
+}
+
+// DescribeValue returns the arguments of rdb.NewEncoder for a record that exists.
+func (c *Context) DescribeValue(record *keyspace.Record) (kind rdb.Kind, elementCount int64) {
+	switch {
+	case record.Type == keyspace.TypeOnceToken:
+		return rdb.OnceToken, int64(len(record.Payload))
+	case c.mayHaveExpiringFields(record):
+		return rdb.ExpiringHash, record.Count
+	}
+	return rdbKindsByType[record.Type], record.Count
+}
+
+func (c *Context) mayHaveExpiringFields(record *keyspace.Record) bool {
+	if record.Type != keyspace.TypeHash {
+		return false
+	}
+	hash := c.NewMemberMap(*record, keyspace.TypeHash)
+	return hash.MayHaveExpiringFields()
+}
+
+// VisitValue visits the elements of a record, or the pieces of a string. Each is valid only during the call.
+func (c *Context) VisitValue(record *keyspace.Record, visit func(rdb.Element) (more bool)) {
+	switch record.Type {
+	case keyspace.TypeOnceToken:
+		visit(rdb.Element{Member: record.Payload})
+	case keyspace.TypeString:
+		const pieceBytes = 64 * keyspace.ChunkBytes
+		for offset, more := int64(0), true; more && offset < record.Count; offset += pieceBytes {
+			more = visit(rdb.Element{Member: c.ReadStringRange(record, offset, min(pieceBytes, record.Count-offset))})
+		}
+	case keyspace.TypeList, keyspace.TypeSet:
+		c.visitElements(record, func(member []byte) bool { return visit(rdb.Element{Member: member}) })
+	case keyspace.TypeSortedSet:
+		set := c.NewSortedSet(*record)
+		defer set.Close()
+		set.Scan(ranktree.Span{End: set.Count}, false, func(entry ranktree.Entry) bool {
+			return visit(rdb.Element{Member: entry.Member, Score: entry.Score})
+		})
+	case keyspace.TypeHash:
+		hash := c.NewMemberMap(*record, keyspace.TypeHash)
+		for fields, more := hash.NewReader(), true; more && fields.Next(c.Txn); {
+			more = visit(rdb.Element{Member: fields.Name(), Value: fields.Value(), ExpireAtMillis: fields.ExpireAtMillis()})
+		}
+	}
 }
 
 func parseRestoreOptions(args [][]byte) (replaces bool, unit timeUnit, err error) {
@@ -162,6 +183,16 @@ func (c *Context) restoreValue(record keyspace.Record, decoder *rdb.Decoder) err
 	case rdb.String:
 		return decoder.VisitElements(func(element rdb.Element) error {
 			c.storeString(&record, element.Member, 0)
+			return nil
+		})
+	case rdb.OnceToken:
+		return decoder.VisitElements(func(element rdb.Element) error {
+			if !isValidToken(element.Member) {
+				return rdb.ErrMalformed
+			}
+			record.Reset(keyspace.TypeOnceToken)
+			record.Payload = element.Member
+			c.Save(&record)
 			return nil
 		})
 	case rdb.List:

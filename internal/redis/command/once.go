@@ -32,6 +32,16 @@ const (
 	maxStoredReplyBytes = 8 << 20
 )
 
+// isValidToken reports whether payload holds exactly one reply, which replayToken sends without parsing it.
+func isValidToken(payload []byte) bool {
+	if len(payload) <= tokenHeaderLength || len(payload) > maxStoredReplyBytes {
+		return false
+	}
+	reply := payload[tokenHeaderLength:]
+	encoded, err := resp.NewReplyReader(bytes.NewReader(reply)).ReadRaw()
+	return err == nil && len(encoded) == len(reply)
+}
+
 func lookupWrappedCommand(args [][]byte) (*Command, error) {
 	wrapped, err := Lookup(args[wrappedCommandIndex:])
 	if err == nil && (wrapped.Scope != ScopeSlot || wrapped.Handler == nil || wrapped.Name == "once") {

@@ -9,7 +9,7 @@ func init() {
 		{"HyperLogLog is not supported", "pfadd pfcount pfmerge"},
 		{"functions are not supported; use EVAL or EVALSHA", "fcall fcall_ro function"},
 		{"modules are not supported", "module"},
-		{"keys move between shards only with their slots; use CLUSTER MIGRATESLOTS", "migrate restore-asking"},
+		{"keys move between shards only with their slots; use CLUSTER MIGRATESLOTS", "migrate"},
 		{"a cluster has only database 0", "move swapdb"},
 		{"use SCAN on each shard's leader", "clusterscan"},
 	} {

@@ -28,7 +28,7 @@ func TestRestoreNamesAnUnsupportedType(t *testing.T) {
 		21:  "stream (RDB type 21)",
 		7:   "module value (RDB type 7)",
 		13:  "encoding from before Redis 7 (RDB type 13)",
-		24:  "Redis hash with field expiry (RDB type 24)",
+		23:  "Redis hash with field expiry from a release candidate (RDB type 23)",
 		200: "unknown type (RDB type 200)",
 	} {
 		payload := rdb.NewEncoder(typeByte, 0).Finish()

@@ -1,6 +1,7 @@
 package rdb
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 var (
 	ErrChecksum  = errors.New("payload has an unknown version or a wrong checksum")
 	ErrMalformed = errors.New("payload is malformed")
+	ErrTruncated = errors.New("the file is truncated")
 	// ErrUnsupportedType is wrapped in an error that names the type.
 	ErrUnsupportedType = errors.New("payload has an unsupported type")
 )
@@ -23,6 +25,9 @@ const (
 	typeSortedSetListpack = 17
 	typeQuicklist         = 18
 	typeSetListpack       = 20
+	// Redis 7.4 and later write these for a hash with field expiry.
+	typeRedisExpiringHash     = 24
+	typeRedisExpiringListpack = 25
 
 	quicklistPlainNode  = 1
 	quicklistPackedNode = 2
@@ -31,14 +36,15 @@ const (
 var kindsByType = map[byte]Kind{
 	byte(String): String, byte(List): List, byte(Set): Set, byte(Hash): Hash, byte(SortedSet): SortedSet, byte(ExpiringHash): ExpiringHash,
 	typeIntset: Set, typeHashListpack: Hash, typeSortedSetListpack: SortedSet, typeQuicklist: List, typeSetListpack: Set,
+	typeRedisExpiringHash: ExpiringHash, typeRedisExpiringListpack: ExpiringHash,
 }
 
-// Decoder reads the elements of one payload.
+// Decoder reads the elements of one value.
 type Decoder struct {
 	Kind Kind
 
 	typeByte byte
-	input    input
+	input    *input
 	visit    func(Element) error
 }
 
@@ -54,53 +60,74 @@ func NewDecoder(payload []byte, maxExpandedBytes uint64) (*Decoder, error) {
 	if !isKnownVersion || binary.LittleEndian.Uint64(footer[2:]) != computeChecksum(payload[:len(body)+2]) {
 		return nil, ErrChecksum
 	}
-	decoder := &Decoder{input: input{unread: body, expansionBudget: maxExpandedBytes}}
-	decoder.typeByte = decoder.input.readByte()
-	kind, isKnown := kindsByType[decoder.typeByte]
-	if decoder.Kind = kind; !isKnown || kind == ExpiringHash && version != valkey9Version {
-		return nil, fmt.Errorf("%w: %s (RDB type %d)", ErrUnsupportedType, describeUnsupportedType(decoder.typeByte), decoder.typeByte)
+	in := &input{unread: body, expansionBudget: maxExpandedBytes}
+	typeByte := in.readByte()
+	decoder := newDecoder(in, typeByte, int(version))
+	if decoder == nil {
+		return nil, fmt.Errorf("%w: %s", ErrUnsupportedType, describeUnsupportedType(typeByte))
 	}
 	return decoder, nil
 }
 
-func describeUnsupportedType(typeByte byte) string {
-	switch typeByte {
-	case 15, 19, 21:
-		return "stream"
-	case 6, 7:
-		return "module value"
-	case 3, 9, 10, 12, 13, 14:
-		return "encoding from before Redis 7"
-	case 22, 23, 24, 25:
-		return "Redis hash with field expiry"
-	default:
-		return "unknown type"
+// newDecoder returns nil for an unsupported type. Redis and Valkey assign the type bytes from 22 on differently.
+func newDecoder(in *input, typeByte byte, version int) *Decoder {
+	kind, isKnown := kindsByType[typeByte]
+	if !isKnown || kind == ExpiringHash && (typeByte == byte(ExpiringHash)) != (version == valkey9Version) {
+		return nil
 	}
+	if kind == String && in.isAtToken() {
+		kind = OnceToken
+	}
+	return &Decoder{Kind: kind, typeByte: typeByte, input: in}
 }
 
-// VisitElements calls visit for each element, and returns its first error or
-// ErrMalformed. It does not check that members are distinct, or that there are any.
+// VisitElements calls visit for each element, and returns its first error or that of the input. A long
+// String of a file is visited in pieces. Elements stay valid. It does not check that members are
+// distinct, or that there are any.
 func (d *Decoder) VisitElements(visit func(Element) error) error {
 	d.visit = visit
-	in := &d.input
-	switch d.typeByte {
-	case byte(String):
+	in := d.input
+	switch {
+	case d.Kind == OnceToken:
+		token, hasPrefix := bytes.CutPrefix(in.readString(), []byte(tokenPrefix))
+		in.require(hasPrefix)
+		d.emit(Element{Member: token})
+	case d.Kind == String && in.source != nil:
+		in.visitString(pieceBytes, func(piece []byte) { d.emit(Element{Member: piece}) })
+	case d.Kind == String:
 		d.emit(Element{Member: in.readString()})
+	default:
+		d.readCollection()
+	}
+	in.require(in.source != nil || len(in.unread) == 0)
+	return in.err
+}
+
+func (d *Decoder) readCollection() {
+	in := d.input
+	switch d.typeByte {
 	case typeIntset:
 		d.readIntset(&input{unread: in.readString()})
+	case typeRedisExpiringListpack:
+		in.readSigned(8) // the earliest expiry
+		fallthrough
 	case typeHashListpack, typeSortedSetListpack, typeSetListpack:
 		d.readListpack(&input{unread: in.readString()})
-	default:
-		for count := in.readLength(); count > 0 && in.err == nil; count-- {
-			if d.typeByte == typeQuicklist {
-				d.readQuicklistNode()
-			} else {
-				d.readPlainElement()
+	case typeQuicklist:
+		in.repeat(d.readQuicklistNode)
+	case typeRedisExpiringHash:
+		earliestMillis := in.readSigned(8)
+		in.repeat(func() {
+			var element Element
+			if distance := in.readLength(); distance != 0 {
+				element.ExpireAtMillis = max(earliestMillis+int64(distance)-1, 1)
 			}
-		}
+			element.Member, element.Value = in.readString(), in.readString()
+			d.emit(element)
+		})
+	default:
+		in.repeat(d.readPlainElement)
 	}
-	in.require(len(in.unread) == 0)
-	return in.err
 }
 
 func (d *Decoder) emit(element Element) {
@@ -148,14 +175,17 @@ func (d *Decoder) readListpack(listpack *input) {
 	listpack.readBytes(headerLength)
 	for string(listpack.unread) != terminator && d.input.err == nil {
 		element := Element{Member: listpack.readListpackEntry()}
-		var scoreErr error
+		var numberErr error
 		switch d.Kind {
 		case Hash:
 			element.Value = listpack.readListpackEntry()
+		case ExpiringHash:
+			element.Value = listpack.readListpackEntry()
+			element.ExpireAtMillis, numberErr = strconv.ParseInt(string(listpack.readListpackEntry()), 10, 64)
 		case SortedSet:
-			element.Score, scoreErr = strconv.ParseFloat(string(listpack.readListpackEntry()), 64)
+			element.Score, numberErr = strconv.ParseFloat(string(listpack.readListpackEntry()), 64)
 		}
-		d.input.require(listpack.err == nil && scoreErr == nil)
+		d.input.require(listpack.err == nil && numberErr == nil)
 		d.emit(element)
 	}
 }

@@ -1,7 +1,12 @@
 package rdb
 
 import (
+	"bytes"
+	"errors"
+	"io"
+	"math"
 	"math/bits"
+	"slices"
 	"strconv"
 )
 
@@ -11,6 +16,47 @@ type input struct {
 	unread          []byte
 	expansionBudget uint64
 	err             error
+
+	// source, if set, continues unread. Its buffers are never reused, so results stay valid.
+	source io.Reader
+	// buffer ends with unread. checksum and offset cover the bytes before it.
+	buffer   []byte
+	checksum uint64
+	offset   int64
+}
+
+const (
+	// pieceBytes is the size of a read from the source, and of a piece of a long string.
+	pieceBytes = 256 << 10
+	// maxStringBytes is the protocol's bound on a string.
+	maxStringBytes = 512 << 20
+)
+
+// foldConsumedBytes moves the consumed part of buffer into checksum and offset.
+func (in *input) foldConsumedBytes() {
+	consumed := in.buffer[:len(in.buffer)-len(in.unread)]
+	in.checksum, in.offset, in.buffer = updateChecksum(in.checksum, consumed), in.offset+int64(len(consumed)), in.unread
+}
+
+// fill tries to make count bytes available, and reports whether they are.
+func (in *input) fill(count uint64) bool {
+	if count > uint64(len(in.unread)) && count <= maxStringBytes && in.source != nil && in.err == nil {
+		in.foldConsumedBytes()
+		buffer := slices.Clip(in.unread)
+		for uint64(len(buffer)) < count {
+			// The buffer grows with the data, so a corrupt count allocates no more than the file's size.
+			buffer = slices.Grow(buffer, pieceBytes)
+			readCount, err := io.ReadAtLeast(in.source, buffer[len(buffer):cap(buffer)], 1)
+			if buffer = buffer[:len(buffer)+readCount]; err != nil {
+				if !errors.Is(err, io.EOF) {
+					in.err = err
+				}
+				break
+			}
+		}
+		in.buffer, in.unread = buffer, buffer
+	}
+	return count <= uint64(len(in.unread))
 }
 
 func (in *input) require(isValid bool) {
@@ -20,7 +66,11 @@ func (in *input) require(isValid bool) {
 }
 
 func (in *input) readBytes(count uint64) (data []byte) {
-	if in.require(count <= uint64(len(in.unread))); in.err == nil {
+	isAvailable := in.fill(count)
+	if !isAvailable && in.source != nil && count <= maxStringBytes && in.err == nil {
+		in.err = ErrTruncated
+	}
+	if in.require(isAvailable); in.err == nil {
 		data, in.unread = in.unread[:count], in.unread[count:]
 	}
 	return data
@@ -56,38 +106,74 @@ func (in *input) readLength() uint64 {
 
 func formatInt(value int64) []byte { return strconv.AppendInt(nil, value, 10) }
 
-func (in *input) readString() []byte {
+func (in *input) readString() (text []byte) {
+	in.visitString(math.MaxInt, func(piece []byte) { text = piece })
+	return text
+}
+
+func (in *input) skipString() { in.visitString(pieceBytes, func([]byte) {}) }
+
+func (in *input) skipLengths(count int) {
+	for range count {
+		in.readLength()
+	}
+}
+
+// repeat reads a count, and calls read that many times.
+func (in *input) repeat(read func()) {
+	for count := in.readLength(); count > 0 && in.err == nil; count-- {
+		read()
+	}
+}
+
+// isAtToken reports whether the next string is a ONCE token.
+func (in *input) isAtToken() bool {
+	const lengthBytes = 1 + 8
+	return in.fill(lengthBytes+uint64(len(tokenPrefix))) && in.unread[0] == length64Bit && bytes.HasPrefix(in.unread[lengthBytes:], []byte(tokenPrefix))
+}
+
+// visitString passes a string to visit in one or more pieces of at most maxPieceBytes.
+func (in *input) visitString(maxPieceBytes int, visit func(piece []byte)) {
 	const compressedForm = 3
-	if len(in.unread) == 0 || in.unread[0] < specialString {
-		return in.readBytes(in.readLength())
+	if !in.fill(1) || in.unread[0] < specialString {
+		length := in.readLength()
+		for ; length > uint64(maxPieceBytes) && in.err == nil; length -= uint64(maxPieceBytes) {
+			visit(in.readBytes(uint64(maxPieceBytes)))
+		}
+		visit(in.readBytes(length))
+		return
 	}
 	form := in.readByte() &^ specialString
 	if form < compressedForm {
-		return formatInt(in.readSigned(1 << form))
+		visit(formatInt(in.readSigned(1 << form)))
+		return
 	}
 	compressedLength, length := in.readLength(), in.readLength()
-	compressed := input{unread: in.readBytes(compressedLength)}
-	if in.require(form == compressedForm && length <= in.expansionBudget); in.err != nil {
-		return nil
+	if in.require(form == compressedForm && length <= in.expansionBudget); in.source == nil {
+		in.expansionBudget -= length
 	}
-	in.expansionBudget -= length
-	expanded := compressed.expandLZF(int(length))
-	in.err = compressed.err
-	return expanded
+	in.expandLZF(compressedLength, length, maxPieceBytes, visit)
 }
 
-// expandLZF decompresses the whole input, which must yield length bytes.
-func (in *input) expandLZF(length int) (expanded []byte) {
-	const literalLimit, extendedMatch, minMatchLength = 32, 7, 2
-	for len(in.unread) > 0 && len(expanded) <= length && in.err == nil {
+// expandLZF decompresses the next compressedLength bytes, which must yield length bytes.
+func (in *input) expandLZF(compressedLength, length uint64, maxPieceBytes int, visit func(piece []byte)) {
+	const literalLimit, extendedMatch, minMatchLength, windowBytes, maxMatchLength = 32, 7, 2, 8 << 10, 264
+	var expanded []byte
+	var consumed uint64
+	for consumed < compressedLength && uint64(len(expanded)) <= length && in.err == nil {
+		if len(expanded) > maxPieceBytes-maxMatchLength {
+			piece := expanded[:len(expanded)-windowBytes]
+			expanded, length = bytes.Clone(expanded[len(piece):]), length-uint64(len(piece))
+			visit(piece)
+		}
 		control := int(in.readByte())
-		if control < literalLimit {
-			expanded = append(expanded, in.readBytes(uint64(control+1))...)
+		if consumed += 2; control < literalLimit {
+			expanded, consumed = append(expanded, in.readBytes(uint64(control+1))...), consumed+uint64(control)
 			continue
 		}
 		matchLength := control / literalLimit
 		if matchLength == extendedMatch {
-			matchLength += int(in.readByte())
+			matchLength, consumed = matchLength+int(in.readByte()), consumed+1
 		}
 		distance := control%literalLimit<<8 + int(in.readByte()) + 1
 		in.require(distance <= len(expanded))
@@ -96,8 +182,8 @@ func (in *input) expandLZF(length int) (expanded []byte) {
 			expanded = append(expanded, expanded[len(expanded)-distance])
 		}
 	}
-	in.require(len(expanded) == length)
-	return expanded
+	in.require(consumed == compressedLength && uint64(len(expanded)) == length)
+	visit(expanded)
 }
 
 // readListpackEntry returns an entry as a string.

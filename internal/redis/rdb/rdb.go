@@ -1,5 +1,5 @@
-// Package rdb encodes and decodes the payloads of DUMP and RESTORE: one value in
-// the RDB format of Redis and Valkey, then the format version and a checksum.
+// Package rdb reads and writes the RDB format of Redis and Valkey: whole files as streams, and the
+// payloads of DUMP and RESTORE, which are one value, the format version and a checksum.
 package rdb
 
 import (
@@ -18,11 +18,14 @@ const (
 	Set       Kind = 2
 	Hash      Kind = 4
 	SortedSet Kind = 5
-	// ExpiringHash is a hash with field expiry, which exists only in Valkey 9.
+	// ExpiringHash is a hash with field expiry. Its type byte is that of Valkey 9.
 	ExpiringHash Kind = 22
+	// OnceToken is a ONCE token. It is encoded as a String that starts with tokenPrefix and has a 64-bit
+	// length. Other servers load that as a string and never write it, so no string is mistaken for a token.
+	OnceToken Kind = 0x80
 )
 
-// Element is a whole string, a list element, a member or a hash field.
+// Element is a string or a piece of one, a list element, a member or a hash field.
 type Element struct {
 	Member         []byte
 	Value          []byte  // hashes only
@@ -35,6 +38,10 @@ const (
 	portableVersion = 9
 	maxRedisVersion = 14
 	valkey9Version  = 80
+	// redis74Version is the first with Redis's hash field expiry.
+	redis74Version = 12
+
+	tokenPrefix = "slotkv-once-1:"
 
 	footerLength = 2 + 8
 	noExpiry     = -1
@@ -48,8 +55,12 @@ const (
 
 var jonesTable = crc64.MakeTable(0x95ac9329ac4bc9b5)
 
-// computeChecksum undoes the inversions that package crc64 adds.
-func computeChecksum(data []byte) uint64 { return ^crc64.Update(math.MaxUint64, jonesTable, data) }
+// updateChecksum undoes the inversions that package crc64 adds.
+func updateChecksum(checksum uint64, data []byte) uint64 {
+	return ^crc64.Update(^checksum, jonesTable, data)
+}
+
+func computeChecksum(data []byte) uint64 { return updateChecksum(0, data) }
 
 // Encoder builds one payload.
 type Encoder struct {
@@ -57,17 +68,46 @@ type Encoder struct {
 	payload []byte
 }
 
-// NewEncoder starts a value of elementCount elements; a String has one.
+// NewEncoder starts a value of elementCount elements; for a String or OnceToken, it counts bytes.
 func NewEncoder(kind Kind, elementCount int64) *Encoder {
-	encoder := &Encoder{kind: kind, payload: []byte{byte(kind)}}
-	if kind != String {
-		encoder.appendLength(uint64(elementCount))
-	}
+	encoder := &Encoder{kind: kind, payload: []byte{kind.getTypeByte()}}
+	encoder.appendElementCount(elementCount)
 	return encoder
 }
 
-// Add appends an element.
+// CountElements returns the elementCount of NewEncoder for a value that consists of elements.
+func CountElements(kind Kind, elements []Element) (count int64) {
+	if kind != String && kind != OnceToken {
+		return int64(len(elements))
+	}
+	for _, piece := range elements {
+		count += int64(len(piece.Member))
+	}
+	return count
+}
+
+func (k Kind) getTypeByte() byte {
+	if k == OnceToken {
+		return byte(String)
+	}
+	return byte(k)
+}
+
+func (e *Encoder) appendElementCount(elementCount int64) {
+	if e.kind != OnceToken {
+		e.appendLength(uint64(elementCount))
+		return
+	}
+	e.payload = binary.BigEndian.AppendUint64(append(e.payload, length64Bit), uint64(elementCount)+uint64(len(tokenPrefix)))
+	e.payload = append(e.payload, tokenPrefix...)
+}
+
+// Add appends an element, or the next bytes of a String or OnceToken.
 func (e *Encoder) Add(element Element) {
+	if e.kind == String || e.kind == OnceToken {
+		e.payload = append(e.payload, element.Member...)
+		return
+	}
 	e.appendString(element.Member)
 	switch e.kind {
 	case Hash:

@@ -22,7 +22,7 @@ func decodeAll(payload []byte) (kind Kind, elements []Element, err error) {
 }
 
 func encodeAll(kind Kind, elements []Element) []byte {
-	encoder := NewEncoder(kind, int64(len(elements)))
+	encoder := NewEncoder(kind, CountElements(kind, elements))
 	for _, element := range elements {
 		encoder.Add(element)
 	}
@@ -36,6 +36,7 @@ func TestChecksumMatchesTheCheckValueOfRedis(t *testing.T) {
 func TestEncodedValuesDecodeUnlessDamaged(t *testing.T) {
 	for kind, elements := range map[Kind][]Element{
 		String:       {{Member: bytes.Repeat([]byte("x"), 20_000)}},
+		OnceToken:    {{Member: []byte("token")}},
 		List:         {{Member: []byte("a")}, {Member: bytes.Repeat([]byte("x"), 64)}},
 		SortedSet:    {{Member: []byte("a"), Score: math.Inf(-1)}},
 		ExpiringHash: {{Member: []byte("a"), Value: []byte("1"), ExpireAtMillis: 5}, {Member: []byte("b"), Value: []byte("2")}},

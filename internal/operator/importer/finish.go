@@ -1,0 +1,207 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+)
+
+// slotsPerRound bounds the pages of keys that are held at once.
+const slotsPerRound = 64
+
+// compareAtZeroLag fails if the sides differ, or if the source has accepted a write meanwhile.
+func (l *liveImport) compareAtZeroLag(ctx context.Context) error {
+	writeCount, err := l.waitForZeroLag(ctx)
+	if err != nil {
+		return err
+	}
+	shards, err := l.source.listShards(ctx)
+	if err != nil {
+		return err
+	} else if err := l.setPrimaries(shards); err != nil {
+		return err
+	}
+	c := &comparer{source: newBulkRouter(&l.source.Pool, shards, l.reporter.StallTimeout), destination: l.router, reporter: l.reporter}
+	compareErr := runConcurrently(ctx, l.followers, len(l.followers), func(ctx context.Context, f *follower) error {
+		f.setPhase("comparing", 0)
+		return c.compareShard(ctx, f.getPrimary(), f.slots, func(fraction float64) { f.setPhase("comparing", fraction) })
+	})
+	if laterWriteCount, err := l.waitForZeroLag(ctx); err != nil {
+		return err
+	} else if laterWriteCount != writeCount {
+		return errors.New("the source accepted writes during the comparison; pause its writes and repeat the command")
+	} else if compareErr != nil {
+		return compareErr
+	} else if count := c.differenceCount.Load(); count > 0 {
+		return fmt.Errorf("the comparison found %d differences; --restart takes new snapshots", count)
+	}
+	return l.reporter.checkSkipped()
+}
+
+// waitForZeroLag returns the sum of the followers' write counts, once each has applied all that its primary had at the call.
+func (l *liveImport) waitForZeroLag(ctx context.Context) (int64, error) {
+	var writeCount atomic.Int64
+	err := runConcurrently(ctx, l.followers, len(l.followers), func(ctx context.Context, f *follower) error {
+		var targetOffset, targetGeneration int64
+		for {
+			if state := f.getState(); state.Generation != targetGeneration || targetGeneration == 0 {
+				targetOffset, targetGeneration, _ = f.readSourceOffset(ctx) // The progress shows a failure.
+			} else if state.IsSnapshotLoaded && state.AppliedOffset >= targetOffset {
+				f.runLocked(func() { writeCount.Add(f.writeCount) })
+				return nil
+			} else if _, _, err := f.readSourceOffset(ctx); err != nil {
+				targetGeneration = 0 // A new primary may never reach targetOffset.
+			}
+			if err := clock.Sleep(ctx, spoolSyncInterval); err != nil {
+				return err
+			}
+		}
+	})
+	return writeCount.Load(), err
+}
+
+// destinationKey is an entry of IMPORTSLOT KEYS.
+type destinationKey struct {
+	name                  []byte
+	expireAtMillis        int64
+	mayHaveExpiringFields bool
+}
+
+// visitDestinationKeys passes all keys but the markers to visit. Unlike SCAN, it misses none while slots move.
+func visitDestinationKeys(ctx context.Context, router *bulkRouter, slots slot.Set, visit func([]destinationKey) error) error {
+	makeRequest := func(id slot.ID, cursor int64) request {
+		return newRequest(id, "IMPORTSLOT", "KEYS", slot.MakeKey(id, markerPrefix), formatInt(cursor))
+	}
+	for ids := range slices.Chunk(slices.Collect(slots.All()), slotsPerRound) {
+		var requests []request
+		for _, id := range ids {
+			requests = append(requests, makeRequest(id, 0))
+		}
+		for len(requests) > 0 {
+			replies, err := router.doAll(ctx, requests)
+			if err != nil {
+				return err
+			}
+			var keys []destinationKey
+			var continuations []request
+			for index, reply := range replies {
+				if cursor := reply.Elements[0].Integer; cursor != 0 {
+					continuations = append(continuations, makeRequest(requests[index].slot, cursor))
+				}
+				for fields := range slices.Chunk(reply.Elements[1:], 3) {
+					keys = append(keys, destinationKey{fields[0].Bytes, fields[1].Integer, fields[2].Integer != 0})
+				}
+			}
+			if requests = continuations; len(keys) > 0 {
+				if err := visit(keys); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// release restores the expiry times and deletes the markers. It can be repeated.
+func (l *liveImport) release(ctx context.Context) error {
+	const partCount = 16
+	var parts []slot.Set
+	for first := 0; first < slot.Count; first += slot.Count / partCount {
+		parts = append(parts, slot.NewRangeSet(slot.ID(first), slot.ID(first+slot.Count/partCount-1)))
+	}
+	var doneCount atomic.Int64
+	l.reporter.reportProgress(Progress{Source: "destination", Phase: "restoring expiry times", LagBytes: -1})
+	err := runConcurrently(ctx, parts, partCount, func(ctx context.Context, slots slot.Set) error {
+		// Without its marker, a slot rejects any batch that is still in the network.
+		if err := deleteMarkers(ctx, l.router, markerPrefix, slots); err != nil {
+			return err
+		}
+		err := visitDestinationKeys(ctx, l.router, slots, func(keys []destinationKey) error { return l.restoreExpiryTimes(ctx, keys) })
+		l.reporter.reportProgress(Progress{Source: "destination", Phase: "restoring expiry times", Fraction: float64(doneCount.Add(1)) / partCount, LagBytes: -1})
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("%w; the cluster is not ready for clients until --finish succeeds", err)
+	}
+	l.plan.IsFinished = true
+	return errors.Join(l.savePlan(), os.RemoveAll(filepath.Join(l.Directory, shardDirectoryName)))
+}
+
+func (l *liveImport) restoreExpiryTimes(ctx context.Context, keys []destinationKey) error {
+	var updates []request
+	var hashes [][]byte
+	for _, key := range keys {
+		if isDeferred(key.expireAtMillis) {
+			updates = append(updates, newKeyRequest("PEXPIREAT", key.name, formatInt(restoreExpiry(key.expireAtMillis))))
+		}
+		if key.mayHaveExpiringFields {
+			hashes = append(hashes, key.name)
+		}
+	}
+	if _, err := l.router.doAll(ctx, updates); err != nil {
+		return err
+	}
+	return runConcurrently(ctx, hashes, slotsPerRound, func(ctx context.Context, key []byte) error {
+		return scanNames(ctx, l.router, "HSCAN", key, func(names []string) error {
+			replies, err := l.router.doAll(ctx, []request{newFieldExpiryRequest(key, names)})
+			if err != nil {
+				return err
+			}
+			var updates []request
+			for index, expiry := range replies[0].Elements {
+				if isDeferred(expiry.Integer) {
+					updates = append(updates, newKeyRequest("HPEXPIREAT", key, formatInt(restoreExpiry(expiry.Integer)), "FIELDS", "1", names[index]))
+				}
+			}
+			_, err = l.router.doAll(ctx, updates)
+			return err
+		})
+	})
+}
+
+func newFieldExpiryRequest(key []byte, names []string) request {
+	return newKeyRequest("HPEXPIRETIME", key, append([]string{"FIELDS", formatInt(len(names))}, names...)...)
+}
+
+// scanNames passes the fields of HSCAN or the members of SSCAN to visit, in pages that are not empty.
+func scanNames(ctx context.Context, router *bulkRouter, commandName string, key []byte, visit func(names []string) error) error {
+	stride := 1
+	if commandName == "HSCAN" {
+		stride = 2
+	}
+	for cursor := "0"; ; {
+		replies, err := router.doAll(ctx, []request{newKeyRequest(commandName, key, cursor, "COUNT", formatInt(pageElementCount))})
+		if err != nil {
+			return err
+		}
+		var elements []resp.Value
+		if cursor, elements, err = splitScanReply(replies[0]); err != nil {
+			return err
+		}
+		var names []string
+		for group := range slices.Chunk(elements, stride) {
+			names = append(names, string(group[0].Bytes))
+		}
+		if len(names) > 0 {
+			err = visit(names)
+		}
+		if err != nil || cursor == "0" {
+			return err
+		}
+	}
+}
+
+func splitScanReply(reply resp.Value) (cursor string, elements []resp.Value, err error) {
+	if len(reply.Elements) != 2 {
+		return "", nil, fmt.Errorf("a scan reply has %d elements, expected 2", len(reply.Elements))
+	}
+	return string(reply.Elements[0].Bytes), reply.Elements[1].Elements, nil
+}

@@ -1,0 +1,167 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/slotkv/slotkv/internal/base/fsutil"
+	"github.com/slotkv/slotkv/internal/base/slot"
+)
+
+// errSnapshotNeeded ends a generation: the source cannot continue its stream, or has deleted all keys.
+var errSnapshotNeeded = errors.New("a new snapshot is needed")
+
+// followerState is the durable progress of one source shard. Offsets are those of the replication stream.
+type followerState struct {
+	// Generation identifies a snapshot and the stream that follows it.
+	Generation int64 `json:"generation"`
+	// ReplicationID is empty until the snapshot is on the disk.
+	ReplicationID    string `json:"replication_id"`
+	SnapshotOffset   int64  `json:"snapshot_offset"`
+	IsSnapshotLoaded bool   `json:"is_snapshot_loaded"`
+	// ReceivedOffset is the durable end of the spool. Nothing beyond it is applied, so a primary that
+	// agrees to continue from it has every write that the destination has.
+	ReceivedOffset int64 `json:"received_offset"`
+	// AppliedOffset is a lower bound for all slots, outside any transaction. Database is the one selected there.
+	AppliedOffset int64 `json:"applied_offset"`
+	Database      int64 `json:"database"`
+}
+
+// follower replicates one source shard. Its receiver copies the snapshot and the stream to the disk at the
+// source's pace, so that a slow destination never overflows the source's buffer for replicas.
+type follower struct {
+	source   *source
+	router   *bulkRouter
+	reporter *reporter
+	slots    slot.Set
+	// pathPrefix starts the names of the state file, the snapshot and the spool.
+	pathPrefix string
+	// link belongs to the receiver, and is nil between connections.
+	link *link
+	// hasReceived wakes the goroutine that applies the spool.
+	hasReceived chan struct{}
+
+	mutex   sync.Mutex
+	state   followerState
+	primary string
+	// phase and fraction are for Progress. linkFailure is the reason why there is no link.
+	phase       string
+	fraction    float64
+	linkFailure error
+	// writeCount grows with each generation, and with each write that the expiry of a key cannot explain.
+	writeCount int64
+}
+
+func (f *follower) getStatePath() string    { return f.pathPrefix + ".json" }
+func (f *follower) getSnapshotPath() string { return f.pathPrefix + ".rdb" }
+func (f *follower) getSpoolPath() string    { return f.pathPrefix + ".spool" }
+
+func (f *follower) runLocked(access func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	access()
+}
+
+func (f *follower) getState() (state followerState) {
+	f.runLocked(func() { state = f.state })
+	return state
+}
+
+func (f *follower) getPrimary() (address string) {
+	f.runLocked(func() { address = f.primary })
+	return address
+}
+
+func (f *follower) setPhase(phase string, fraction float64) {
+	f.runLocked(func() { f.phase, f.fraction = phase, fraction })
+}
+
+// saveState makes a change durable before any other goroutine sees it.
+func (f *follower) saveState(change func(*followerState)) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	state := f.state
+	change(&state)
+	err := fsutil.WriteStateFile(f.getStatePath(), formatVersion, state)
+	if err == nil {
+		f.state = state
+	}
+	return err
+}
+
+// run replicates until ctx ends or an error needs the operator.
+func (f *follower) run(ctx context.Context) error {
+	defer f.closeLink()
+	for {
+		if f.getState().ReplicationID == "" {
+			if err := f.retryLink(ctx, func() error { return f.receiveSnapshot(ctx) }); err != nil {
+				return err
+			}
+		}
+		err := f.runGeneration(ctx)
+		if !errors.Is(err, errSnapshotNeeded) {
+			return err
+		}
+		f.reporter.reportFinding(Finding{Reason: fmt.Sprintf("slots %s: %v", f.slots, err)})
+		if err := f.saveState(func(state *followerState) { *state = followerState{Generation: state.Generation} }); err != nil {
+			return err
+		}
+		if f.runLocked(func() { f.writeCount++ }); f.link != nil && !f.link.hasSnapshot {
+			f.closeLink()
+		}
+	}
+}
+
+func (f *follower) runGeneration(linkContext context.Context) error {
+	spool, err := os.OpenFile(f.getSpoolPath(), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer spool.Close()
+	group, ctx := errgroup.WithContext(linkContext)
+	group.Go(func() error {
+		return f.retryLink(ctx, func() error { return f.receiveStream(ctx, linkContext, spool) })
+	})
+	group.Go(func() error {
+		applier := newApplier(f.router, markerPrefix, f.getState().Generation)
+		if err := f.loadSnapshot(ctx, applier); err != nil {
+			return err
+		}
+		f.setPhase("following", 0)
+		return f.applySpool(ctx, applier, spool)
+	})
+	return group.Wait()
+}
+
+func (f *follower) loadSnapshot(ctx context.Context, applier *applier) error {
+	if !f.getState().IsSnapshotLoaded {
+		file := &snapshotFile{path: f.getSnapshotPath(), reporter: f.reporter, onProgress: f.setPhase}
+		if err := file.check(ctx, true); err != nil {
+			return err
+		} else if foreign := file.slots.Subtract(f.slots); !foreign.IsEmpty() {
+			return fmt.Errorf("the shard of slots %s has keys of slots %s: %w", f.slots, foreign, errResharded)
+		} else if err := f.reporter.checkSkipped(); err != nil {
+			return err
+		} else if err := applier.beginSlots(ctx, f.slots, "EXCLUSIVE"); err != nil {
+			return err
+		} else if err := file.load(ctx, applier, valueLoader{defersExpiry: true}); err != nil {
+			return err
+		} else if err := f.saveState(func(state *followerState) { state.IsSnapshotLoaded = true }); err != nil {
+			return err
+		}
+	}
+	if err := os.Remove(f.getSnapshotPath()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// makeGeneration exceeds previous, and the generations of earlier runs whose state was discarded.
+func makeGeneration(previous int64) int64 { return max(previous+1, time.Now().UnixMicro()) }

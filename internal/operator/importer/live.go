@@ -1,0 +1,241 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/gofrs/flock"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/fsutil"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/server/auth"
+)
+
+const (
+	monitorInterval = 500 * time.Millisecond
+	planName        = "import.json"
+	// shardDirectoryName holds the files of the followers.
+	shardDirectoryName = "shards"
+)
+
+// LiveOptions configures ImportLive.
+type LiveOptions struct {
+	// Sources are nodes of a cluster, or a standalone primary and the replicas that may succeed it.
+	Sources     []string
+	Credentials auth.ClientCredentials
+	Directory   string
+	// Finishes completes the import. The source's writes must be paused.
+	Finishes bool
+	// Restarts discards the snapshots and streams so far.
+	Restarts bool
+}
+
+// plan is the durable state of a live import as a whole.
+type plan struct {
+	DestinationID string     `json:"destination_id"`
+	ShardSlots    []slot.Set `json:"shard_slots"`
+	// IsCompared is set once both sides have matched, after which the source is not used again.
+	IsCompared bool `json:"is_compared"`
+	IsFinished bool `json:"is_finished"`
+}
+
+type liveImport struct {
+	LiveOptions
+	plan      plan
+	source    *source
+	router    *bulkRouter
+	reporter  *reporter
+	followers []*follower
+}
+
+// ImportLive replicates a source into an empty cluster. It returns without an error only if live.Finishes is set.
+func ImportLive(ctx context.Context, client *admin.Client, live LiveOptions, options Options) (Summary, error) {
+	if err := os.MkdirAll(live.Directory, 0o700); err != nil {
+		return Summary{}, err
+	}
+	lock := flock.New(filepath.Join(live.Directory, "lock"))
+	if isLocked, err := lock.TryLock(); err != nil {
+		return Summary{}, err
+	} else if !isLocked {
+		return Summary{}, fmt.Errorf("another import is using %s; stop it first", live.Directory)
+	}
+	defer lock.Close()
+	shards, err := client.DiscoverShards(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	l := &liveImport{LiveOptions: live, router: newBulkRouter(&client.Pool, shards, options.StallTimeout), reporter: newReporter(options)}
+	l.source = &source{Client: admin.NewClient(live.Sources[0], live.Sources[1:]...)}
+	l.source.Credentials = live.Credentials
+	defer l.source.Close()
+	if err = l.loadPlan(ctx, client); err == nil && !l.plan.IsCompared {
+		err = l.replicate(ctx)
+	}
+	if err == nil && !l.plan.IsFinished {
+		err = l.release(ctx)
+	}
+	if err != nil && ctx.Err() != nil {
+		err = errors.New("the import was interrupted and is not finished; repeating the command resumes it")
+	}
+	return l.reporter.getSummary(), err
+}
+
+func (l *liveImport) savePlan() error {
+	return fsutil.WriteStateFile(filepath.Join(l.Directory, planName), formatVersion, l.plan)
+}
+
+func (l *liveImport) loadPlan(ctx context.Context, client *admin.Client) error {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	err = fsutil.ReadStateFile(filepath.Join(l.Directory, planName), formatVersion, &l.plan)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		l.plan.DestinationID = status.ClusterID
+		return visitDestinationKeys(ctx, l.router, slot.NewFullSet(), func(keys []destinationKey) error {
+			return fmt.Errorf("a live import requires an empty cluster, but it has key %.200q", keys[0].name)
+		})
+	case err != nil:
+		return err
+	case l.plan.DestinationID != status.ClusterID:
+		return fmt.Errorf("%s belongs to an import into cluster %s, not %s", l.Directory, l.plan.DestinationID, status.ClusterID)
+	case l.plan.IsCompared && (!l.Finishes || l.Restarts):
+		return fmt.Errorf("the import in %s has passed its comparison and cannot follow the source again; only --finish is allowed", l.Directory)
+	}
+	return nil
+}
+
+func (l *liveImport) createFollowers(ctx context.Context) error {
+	if err := l.source.inspect(ctx, l.reporter); err != nil {
+		return err
+	}
+	shards, err := l.source.listShards(ctx)
+	if err != nil {
+		return err
+	}
+	if l.source.isCluster {
+		l.source.AddSeeds(shards)
+	}
+	shardDirectory := filepath.Join(l.Directory, shardDirectoryName)
+	if l.plan.ShardSlots == nil || l.Restarts {
+		if err := errors.Join(os.RemoveAll(shardDirectory), os.Mkdir(shardDirectory, 0o700), fsutil.SyncDirectory(l.Directory)); err != nil {
+			return err
+		}
+		l.plan.ShardSlots = listSlotSets(shards)
+		if err := l.savePlan(); err != nil {
+			return err
+		}
+	} else if !slices.Equal(l.plan.ShardSlots, listSlotSets(shards)) {
+		return errResharded
+	}
+	for index, shard := range shards {
+		f := &follower{
+			source: l.source, router: l.router, reporter: l.reporter, slots: shard.Slots, primary: shard.Primary, phase: "connecting",
+			pathPrefix: filepath.Join(shardDirectory, strconv.Itoa(index)), hasReceived: make(chan struct{}, 1),
+		}
+		if err := fsutil.ReadStateFile(f.getStatePath(), formatVersion, &f.state); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		l.followers = append(l.followers, f)
+	}
+	return nil
+}
+
+// replicate returns nil once both sides have matched.
+func (l *liveImport) replicate(ctx context.Context) error {
+	if err := l.createFollowers(ctx); err != nil {
+		return err
+	}
+	errCompared := errors.New("both sides match")
+	group, ctx := errgroup.WithContext(ctx)
+	for _, f := range l.followers {
+		group.Go(func() error { return f.run(ctx) })
+		group.Go(func() error { return repeatPeriodically(ctx, func() error { f.reportProgress(ctx); return nil }) })
+	}
+	group.Go(func() error { return repeatPeriodically(ctx, func() error { return l.refreshPrimaries(ctx) }) })
+	if l.Finishes {
+		group.Go(func() error {
+			if err := l.compareAtZeroLag(ctx); err != nil {
+				return err
+			}
+			return errCompared
+		})
+	}
+	if err := group.Wait(); !errors.Is(err, errCompared) {
+		return err
+	}
+	l.plan.IsCompared = true
+	return l.savePlan()
+}
+
+func repeatPeriodically(ctx context.Context, run func() error) (err error) {
+	for err == nil {
+		if err = run(); err == nil {
+			err = clock.Sleep(ctx, monitorInterval)
+		}
+	}
+	return err
+}
+
+// refreshPrimaries keeps the known primaries while the source has no complete map.
+func (l *liveImport) refreshPrimaries(ctx context.Context) error {
+	shards, err := l.source.listShards(ctx)
+	if err != nil {
+		return nil
+	}
+	return l.setPrimaries(shards)
+}
+
+func (l *liveImport) setPrimaries(shards []*admin.Shard) error {
+	if !slices.Equal(l.plan.ShardSlots, listSlotSets(shards)) {
+		return errResharded
+	}
+	for index, f := range l.followers {
+		f.runLocked(func() { f.primary = shards[index].Primary })
+	}
+	return nil
+}
+
+// readSourceOffset returns the end of the primary's stream. It fails unless the follower has that history.
+func (f *follower) readSourceOffset(ctx context.Context) (offset, generation int64, err error) {
+	address := f.getPrimary()
+	info, err := f.source.readInfo(ctx, address, "replication")
+	state := f.getState()
+	if err != nil {
+		return 0, 0, err
+	} else if info["role"] != "master" || info["master_replid"] != state.ReplicationID {
+		return 0, 0, fmt.Errorf("source %s is not the primary that is being followed", address)
+	}
+	offset, err = strconv.ParseInt(info["master_repl_offset"], 10, 64)
+	return offset, state.Generation, err
+}
+
+func (f *follower) reportProgress(ctx context.Context) {
+	sourceOffset, _, err := f.readSourceOffset(ctx)
+	progress := Progress{Source: "slots " + f.slots.String(), LagBytes: -1}
+	f.runLocked(func() {
+		if progress.Phase, progress.Fraction = f.phase, f.fraction; f.linkFailure != nil {
+			progress.Phase += fmt.Sprintf(" (disconnected from %s: %v)", f.primary, f.linkFailure)
+		}
+		if err == nil {
+			progress.LagBytes = max(sourceOffset-f.state.AppliedOffset, 0)
+		}
+		if streamBytes := f.state.AppliedOffset - f.state.SnapshotOffset; f.phase == "following" {
+			progress.Fraction = min(float64(streamBytes+1)/float64(streamBytes+max(progress.LagBytes, 0)+1), 0.99)
+		}
+	})
+	if ctx.Err() == nil {
+		f.reporter.reportProgress(progress)
+	}
+}

@@ -1,0 +1,133 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+)
+
+// spoolSyncInterval spaces the syncs of the spool, and so adds to the lag.
+const spoolSyncInterval = 50 * time.Millisecond
+
+func (f *follower) closeLink() {
+	if f.link != nil {
+		f.link.close()
+		f.link = nil
+	}
+}
+
+// retryLink calls receive again after each linkError. The source may be down for any length of time.
+func (f *follower) retryLink(ctx context.Context, receive func() error) error {
+	for {
+		err := receive()
+		if _, isLinkError := errors.AsType[linkError](err); !isLinkError {
+			return err
+		}
+		f.closeLink()
+		f.runLocked(func() { f.linkFailure = err })
+		if err := clock.Sleep(ctx, retryInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *follower) ensureLink(ctx context.Context) (err error) {
+	if state := f.getState(); f.link == nil {
+		f.link, err = openLink(ctx, &f.source.Pool, f.getPrimary(), state.ReplicationID, state.ReceivedOffset)
+		f.runLocked(func() { f.linkFailure = err })
+	}
+	return err
+}
+
+// receiveSnapshot starts a generation.
+func (f *follower) receiveSnapshot(ctx context.Context) error {
+	f.setPhase("receiving", 0)
+	if err := f.ensureLink(ctx); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(f.getSnapshotPath(), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := f.link.copySnapshot(file, func(fraction float64) { f.setPhase("receiving", fraction) }); err != nil {
+		return err
+	} else if err := errors.Join(file.Sync(), os.WriteFile(f.getSpoolPath(), nil, 0o600)); err != nil {
+		return err
+	}
+	f.link.hasSnapshot = false
+	return f.saveState(func(state *followerState) {
+		offset := f.link.offset
+		*state = followerState{
+			Generation: makeGeneration(state.Generation), ReplicationID: f.link.replicationID,
+			SnapshotOffset: offset, ReceivedOffset: offset, AppliedOffset: offset,
+		}
+	})
+}
+
+// receiveStream appends the stream to the spool until an error. The link may outlive ctx, but not linkContext.
+func (f *follower) receiveStream(ctx, linkContext context.Context, spool *os.File) error {
+	if err := f.ensureLink(linkContext); err != nil {
+		return err
+	} else if f.link.hasSnapshot {
+		return fmt.Errorf("%s cannot continue from offset %d, so %w", f.link.address, f.getState().ReceivedOffset, errSnapshotNeeded)
+	}
+	l, buffer := f.link, make([]byte, linkBufferBytes)
+	var saved followerState
+	for receivedAt := time.Now(); ctx.Err() == nil; {
+		if err := f.syncSpool(spool, &saved); err != nil {
+			return err
+		} else if err := l.send("REPLCONF", "ACK", formatInt(saved.AppliedOffset)); err != nil {
+			return err
+		} else if primary := f.getPrimary(); primary != l.address {
+			return linkError{fmt.Errorf("the primary has changed from %s to %s", l.address, primary)}
+		} else if time.Since(receivedAt) > linkTimeout {
+			return linkError{fmt.Errorf("source %s has sent nothing for %s", l.address, linkTimeout)}
+		}
+		readErr := l.SetReadDeadline(time.Now().Add(spoolSyncInterval))
+		for readErr == nil {
+			var count int
+			if count, readErr = l.reader.Read(buffer); count > 0 {
+				if _, err := spool.WriteAt(buffer[:count], l.offset-saved.SnapshotOffset); err != nil {
+					return err
+				}
+				l.offset, receivedAt = l.offset+int64(count), time.Now()
+			}
+		}
+		if !errors.Is(readErr, os.ErrDeadlineExceeded) {
+			return linkError{readErr}
+		}
+	}
+	return ctx.Err()
+}
+
+// syncSpool makes the received bytes durable and available to apply, and frees the disk space of the applied ones.
+func (f *follower) syncSpool(spool *os.File, saved *followerState) error {
+	if f.link.offset == saved.ReceivedOffset && f.getState() == *saved {
+		return nil
+	} else if err := spool.Sync(); err != nil {
+		return err
+	}
+	err := f.saveState(func(state *followerState) {
+		state.ReplicationID, state.ReceivedOffset = f.link.replicationID, f.link.offset
+		*saved = *state
+	})
+	if err != nil {
+		return err
+	}
+	select {
+	case f.hasReceived <- struct{}{}:
+	default:
+	}
+	if appliedBytes := saved.AppliedOffset - saved.SnapshotOffset; appliedBytes > 0 {
+		// A file system without holes keeps the space until the import ends.
+		_ = unix.Fallocate(int(spool.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, appliedBytes)
+	}
+	return nil
+}

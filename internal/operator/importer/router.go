@@ -1,0 +1,198 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/operator/respclient"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+)
+
+const (
+	// connectionsPerNode pipelines run on each node, which executes one pipeline serially.
+	connectionsPerNode = 4
+	retryInterval      = 100 * time.Millisecond
+)
+
+// request is an encoded command that may be executed any number of times.
+type request struct {
+	slot    slot.ID
+	encoded []byte
+}
+
+// newKeyRequest returns the command "name key args...".
+func newKeyRequest(name string, key []byte, args ...string) request {
+	return newRequest(slot.HashKey(key), append(append(strings.Fields(name), string(key)), args...)...)
+}
+
+func newRequest(id slot.ID, args ...string) request {
+	var w resp.Writer
+	w.WriteCommand(args...)
+	return request{id, w.Bytes()}
+}
+
+func formatInt[Integer int | int64](value Integer) string { return strconv.FormatInt(int64(value), 10) }
+
+// rejectionError is an error reply that a retry would not change.
+type rejectionError struct {
+	requestIndex int
+	reply        string
+}
+
+func (e *rejectionError) Error() string { return e.reply }
+
+// bulkRouter pipelines many requests to the owners of their slots at once. It is safe for concurrent use.
+type bulkRouter struct {
+	pool         *respclient.Pool
+	stallTimeout time.Duration
+	addresses    []string
+	// shardSlots has one slot of each shard.
+	shardSlots []slot.ID
+
+	mutex         sync.Mutex
+	addressBySlot [slot.Count]string
+}
+
+func newBulkRouter(pool *respclient.Pool, shards []*admin.Shard, stallTimeout time.Duration) *bulkRouter {
+	r := &bulkRouter{pool: pool, stallTimeout: stallTimeout}
+	for _, shard := range shards {
+		r.addresses = append(append(r.addresses, shard.Primary), shard.Replicas...)
+		r.shardSlots = append(r.shardSlots, shard.Slots.ListRanges()[0].First)
+		for id := range shard.Slots.All() {
+			r.addressBySlot[id] = shard.Primary
+		}
+	}
+	return r
+}
+
+// doAll returns a reply for each request. The requests of a slot are sent in order, but an earlier one may
+// be retried after a later one.
+func (r *bulkRouter) doAll(ctx context.Context, requests []request) ([]resp.Value, error) {
+	replies := make([]resp.Value, len(requests))
+	pending := make([]int, len(requests))
+	for index := range pending {
+		pending[index] = index
+	}
+	for deadline := time.Now().Add(r.stallTimeout); len(pending) > 0; {
+		failure := r.sendRound(ctx, requests, pending, replies)
+		var remaining []int
+		for _, index := range pending {
+			if reply := replies[index]; reply.Kind == resp.KindError {
+				if failure = errors.New(string(reply.Bytes)); !r.handleErrorReply(requests[index].slot, string(reply.Bytes)) {
+					return nil, &rejectionError{index, string(reply.Bytes)}
+				}
+			} else if reply.Kind != 0 {
+				continue
+			}
+			remaining, replies[index] = append(remaining, index), resp.Value{}
+		}
+		if len(remaining) < len(pending) {
+			deadline = time.Now().Add(r.stallTimeout)
+		} else if time.Now().After(deadline) {
+			return nil, fmt.Errorf("no request succeeded for %s: %w", r.stallTimeout, failure)
+		} else if err := clock.Sleep(ctx, retryInterval); err != nil {
+			return nil, err
+		}
+		pending = remaining
+	}
+	return replies, nil
+}
+
+// loadScript stores a script on the leader of every shard.
+func (r *bulkRouter) loadScript(ctx context.Context, body []byte) error {
+	router := respclient.Router{Pool: r.pool, Seeds: r.addresses, ResendsCommands: true}
+	ctx, cancel := context.WithTimeout(ctx, r.stallTimeout)
+	defer cancel()
+	for _, id := range r.shardSlots {
+		err := router.WithOwner(ctx, id, func(c *respclient.Connection) error {
+			// SCRIPT LOAD has no key, so a read first checks that the node serves the slot.
+			_, err := c.Do(ctx, "EXISTS", slot.MakeKey(id, markerPrefix))
+			if err == nil {
+				_, err = c.Do(ctx, "SCRIPT", "LOAD", body)
+			}
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("load script %.80q: %w", body, err)
+		}
+	}
+	return nil
+}
+
+// handleErrorReply updates the slot's address, and reports whether to retry.
+func (r *bulkRouter) handleErrorReply(id slot.ID, reply string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if address, isMoved := resp.ParseMoved(reply); isMoved {
+		r.addressBySlot[id] = address
+		return true
+	}
+	code, _, _ := strings.Cut(reply, " ")
+	if code == "UNAVAILABLE" || code == "UNKNOWNOUTCOME" {
+		// The node may be cut off from a new leader, and then never sends MOVED.
+		r.addressBySlot[id] = r.addresses[rand.IntN(len(r.addresses))]
+	}
+	return respclient.IsRetryableCode(code) || code == "UNKNOWNOUTCOME" || code == "OOM"
+}
+
+// sendRound sends each pending request once, and returns a network error if there was one.
+func (r *bulkRouter) sendRound(ctx context.Context, requests []request, pending []int, replies []resp.Value) (failure error) {
+	type pipeline struct {
+		address         string
+		connectionIndex slot.ID
+	}
+	indexesByPipeline := map[pipeline][]int{}
+	r.mutex.Lock()
+	for _, index := range pending {
+		id := requests[index].slot
+		target := pipeline{r.addressBySlot[id], id % connectionsPerNode}
+		indexesByPipeline[target] = append(indexesByPipeline[target], index)
+	}
+	r.mutex.Unlock()
+	var group sync.WaitGroup
+	for target, indexes := range indexesByPipeline {
+		group.Go(func() {
+			if err := r.sendPipeline(ctx, target.address, requests, indexes, replies); err != nil {
+				r.mutex.Lock()
+				defer r.mutex.Unlock()
+				failure = fmt.Errorf("node %s: %w", target.address, err)
+				replacement := r.addresses[rand.IntN(len(r.addresses))]
+				for id, address := range &r.addressBySlot {
+					if address == target.address {
+						r.addressBySlot[id] = replacement
+					}
+				}
+			}
+		})
+	}
+	group.Wait()
+	return failure
+}
+
+func (r *bulkRouter) sendPipeline(ctx context.Context, address string, requests []request, indexes []int, replies []resp.Value) error {
+	parts := make([][]byte, len(indexes))
+	for partIndex, index := range indexes {
+		parts[partIndex] = requests[index].encoded
+	}
+	// A paused node is abandoned early enough to try the others.
+	replyTimeout := r.stallTimeout / 4
+	return r.pool.WithConnection(ctx, address, func(c *respclient.Connection) error {
+		defer context.AfterFunc(ctx, func() { _ = c.Close() })()
+		return c.Exchange(time.Now().Add(replyTimeout), slices.Concat(parts...), len(indexes), func(encoded []byte) {
+			replies[indexes[0]], _, _ = resp.ParseValue(bytes.Clone(encoded)) // Exchange has parsed it.
+			indexes = indexes[1:]
+			_ = c.SetDeadline(time.Now().Add(replyTimeout)) // It fails only on a closed connection.
+		})
+	})
+}

@@ -1,0 +1,101 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/admin"
+)
+
+const sourceCallTimeout = 5 * time.Second
+
+var errResharded = errors.New("the source has moved slots between shards; repeat the command with --restart when it has finished")
+
+// source is a Redis or Valkey cluster, or a standalone primary with its replicas.
+type source struct {
+	*admin.Client
+	isCluster bool
+}
+
+// readInfo returns the fields of one section of INFO.
+func (s *source) readInfo(ctx context.Context, address, section string) (map[string]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, sourceCallTimeout)
+	defer cancel()
+	reply, err := s.Do(ctx, address, "INFO", section)
+	if err != nil {
+		return nil, fmt.Errorf("INFO on source %s: %w", address, err)
+	}
+	fields := map[string]string{}
+	for line := range strings.Lines(string(reply.Bytes)) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), ":")
+		fields[name] = value
+	}
+	return fields, nil
+}
+
+// inspect checks the version of the first node that answers, and finds out whether it is part of a cluster.
+func (s *source) inspect(ctx context.Context, reporter *reporter) (err error) {
+	const minMajorVersion = 7
+	for _, address := range s.ListSeeds() {
+		var info map[string]string
+		if info, err = s.readInfo(ctx, address, "default"); err != nil {
+			continue
+		}
+		major, _, _ := strings.Cut(info["redis_version"], ".")
+		if number, _ := strconv.Atoi(major); number < minMajorVersion {
+			return fmt.Errorf("source %s has version %q; a live import requires Redis %d or later, or Valkey", address, info["redis_version"], minMajorVersion)
+		}
+		if count, _ := strconv.Atoi(info["number_of_cached_scripts"]); count > 0 {
+			reporter.reportFinding(Finding{Reason: "the source has cached scripts, which it neither lists nor replicates; clients must load them again after NOSCRIPT"})
+		}
+		s.isCluster = info["cluster_enabled"] == "1"
+		return nil
+	}
+	return err
+}
+
+// listShards returns the source's shards in slot order.
+func (s *source) listShards(ctx context.Context) ([]*admin.Shard, error) {
+	if !s.isCluster {
+		return s.findStandalonePrimary(ctx)
+	}
+	shards, err := s.DiscoverShards(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(shards) == 1 && strings.HasPrefix(shards[0].Primary, ":") { // A node without peers does not know its host.
+		shards[0].Primary = s.ListSeeds()[0]
+	}
+	slices.SortFunc(shards, func(a, b *admin.Shard) int {
+		return int(a.Slots.ListRanges()[0].First) - int(b.Slots.ListRanges()[0].First)
+	})
+	return shards, nil
+}
+
+func (s *source) findStandalonePrimary(ctx context.Context) ([]*admin.Shard, error) {
+	var primaries []string
+	var failure error
+	for _, address := range s.ListSeeds() {
+		info, err := s.readInfo(ctx, address, "replication")
+		if failure = errors.Join(failure, err); info["role"] == "master" {
+			primaries = append(primaries, address)
+		}
+	}
+	if len(primaries) != 1 {
+		return nil, errors.Join(fmt.Errorf("%d of the standalone sources %v are primaries, expected 1", len(primaries), s.ListSeeds()), failure)
+	}
+	return []*admin.Shard{{Primary: primaries[0], Slots: slot.NewFullSet()}}, nil
+}
+
+func listSlotSets(shards []*admin.Shard) (sets []slot.Set) {
+	for _, shard := range shards {
+		sets = append(sets, shard.Slots)
+	}
+	return sets
+}

@@ -1,0 +1,224 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/rdb"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+)
+
+// streamPositionBase puts the units of the stream after those of the snapshot. The units of a command or
+// transaction are numbered from its offset on, and are fewer than its bytes.
+const streamPositionBase = 1 << 62
+
+// applySpool applies the stream from the last checkpoint on, until an error.
+func (f *follower) applySpool(ctx context.Context, applier *applier, spool *os.File) error {
+	state := f.getState()
+	t := &translator{slots: f.slots, reporter: f.reporter, database: state.Database}
+	t.addUnit = func(key []byte, commands ...[][]byte) error { return applier.addUnit(ctx, key, commands...) }
+	parser := resp.Parser{Limits: resp.Limits{MaxArgumentCount: math.MaxInt, MaxArgumentBytes: math.MaxInt, MaxCommandBytes: math.MaxInt}}
+	// unparsed starts at parsedOffset. Its parsed prefix is never overwritten, because an open transaction refers to it.
+	var unparsed []byte
+	for parsedOffset := state.AppliedOffset; ; {
+		readOffset := parsedOffset + int64(len(unparsed))
+		count := int(min(f.getState().ReceivedOffset-readOffset, maxRoundBytes))
+		if count == 0 {
+			select {
+			case <-f.hasReceived:
+				continue
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		unparsed = slices.Grow(unparsed, count)[:len(unparsed)+count]
+		if _, err := spool.ReadAt(unparsed[len(unparsed)-count:], readOffset-state.SnapshotOffset); err != nil {
+			return fmt.Errorf("read %s: %w", spool.Name(), err)
+		}
+		for len(unparsed) > 0 {
+			args, consumed, err := parser.Parse(nil, unparsed)
+			if errors.Is(err, resp.ErrIncomplete) {
+				break
+			} else if err != nil || unparsed[0] != '*' || len(args) == 0 {
+				return errors.Join(fmt.Errorf("%s has no command at offset %d; --restart takes a new snapshot", spool.Name(), parsedOffset), err)
+			}
+			if !t.isInTransaction {
+				applier.position = streamPositionBase + parsedOffset
+			}
+			if err := t.translateCommand(args); err != nil {
+				return err
+			}
+			if unparsed, parsedOffset = unparsed[consumed:], parsedOffset+int64(consumed); !t.isInTransaction {
+				state.AppliedOffset, state.Database = parsedOffset, t.database
+			}
+		}
+		if err := applier.flush(ctx); err != nil {
+			return fmt.Errorf("%w; if repeating the command fails too, --restart takes a new snapshot", err)
+		}
+		// The receiver saves the checkpoint. An older one only repeats units that the slots then ignore.
+		f.runLocked(func() {
+			f.state.AppliedOffset, f.state.Database, f.writeCount, t.writeCount = state.AppliedOffset, state.Database, f.writeCount+t.writeCount, 0
+		})
+	}
+}
+
+// translator turns the commands of a replication stream into units. It does no I/O.
+type translator struct {
+	slots    slot.Set
+	reporter *reporter
+	addUnit  func(key []byte, commands ...[][]byte) error
+
+	database        int64
+	writeCount      int64
+	isInTransaction bool
+	// pending holds the commands of the open transaction or current command, by slot in the order of first use.
+	pending       []slotCommands
+	indexesBySlot map[slot.ID]int
+}
+
+type slotCommands struct {
+	key      []byte
+	commands [][][]byte
+}
+
+func (t *translator) translateCommand(args [][]byte) (err error) {
+	switch name := strings.ToLower(string(args[0])); {
+	case name == "ping" || name == "replconf" || name == "publish" || name == "spublish":
+	case name == "select" && len(args) == 2:
+		t.database, err = strconv.ParseInt(string(args[1]), 10, 64)
+	case name == "multi":
+		t.isInTransaction = true
+	case name == "exec":
+		if t.isInTransaction = false; len(t.pending) > 1 {
+			for _, part := range t.pending {
+				t.reporter.reportFinding(Finding{Key: string(part.key), Reason: "transaction across slots, applied as one transaction for each slot"})
+			}
+		}
+	case name == "flushall" || name == "flushdb" && t.database == 0:
+		return fmt.Errorf("the source has run %s, so %w", strings.ToUpper(name), errSnapshotNeeded)
+	case name == "cluster" || name == "trimslots":
+		return errResharded
+	default:
+		err = t.translateWrite(name, args)
+	}
+	if err != nil || t.isInTransaction {
+		return err
+	}
+	return t.addPendingUnits()
+}
+
+func (t *translator) addPendingUnits() error {
+	for _, part := range t.pending {
+		if err := t.addUnit(part.key, part.commands...); err != nil {
+			return err
+		}
+	}
+	t.pending, t.indexesBySlot = nil, nil
+	return nil
+}
+
+func (t *translator) queueCommands(key []byte, commands ...[][]byte) error {
+	id := slot.HashKey(key)
+	if !t.slots.Contains(id) {
+		return fmt.Errorf("the shard of slots %s has written key %.200q of slot %d: %w", t.slots, key, id, errResharded)
+	}
+	index, isKnown := t.indexesBySlot[id]
+	if !isKnown {
+		if t.indexesBySlot == nil {
+			t.indexesBySlot = map[slot.ID]int{}
+		}
+		index, t.indexesBySlot[id], t.pending = len(t.pending), len(t.pending), append(t.pending, slotCommands{key: key})
+	}
+	t.pending[index].commands = append(t.pending[index].commands, commands...)
+	return nil
+}
+
+// skipCommand reports keys, and fails unless skipping is permitted.
+func (t *translator) skipCommand(reason string, keys ...[]byte) error {
+	for _, key := range keys {
+		t.reporter.reportSkipped(key, reason)
+	}
+	if err := t.reporter.checkSkipped(); err != nil {
+		return fmt.Errorf("%w, and --restart takes a new snapshot, which has the results of all commands so far", err)
+	}
+	return nil
+}
+
+func (t *translator) translateWrite(name string, args [][]byte) error {
+	if name != "del" && name != "unlink" && name != "hdel" {
+		t.writeCount++
+	}
+	row, err := command.LookupImportable(args)
+	if err != nil {
+		keyIndex := 1
+		if name == "xgroup" {
+			keyIndex = 2
+		}
+		return t.skipCommand("command "+strings.ToUpper(name), args[min(keyIndex, len(args)-1)])
+	}
+	keys := row.AppendKeys(nil, args)
+	_, hasKeys, slotErr := row.FindSlot(args)
+	switch {
+	case !hasKeys:
+		return t.skipCommand("command "+strings.ToUpper(name), nil)
+	case t.database != 0:
+		return t.skipCommand(fmt.Sprintf("key of database %d", t.database), keys...)
+	case name == "restore" || name == "restore-asking":
+		return t.translateRestore(args)
+	case slices.ContainsFunc(args, func(argument []byte) bool { return len(argument) > command.MaxArgumentBytes }):
+		return t.skipCommand("command with an argument above 32 MB", keys...)
+	}
+	if err := deferCommandExpiry(name, args); err != nil {
+		return t.skipCommand(err.Error(), keys...)
+	} else if slotErr == nil {
+		return t.queueCommands(keys[0], args)
+	}
+	// These commands of a standalone source treat each key independently. MSETNX is replicated only if it succeeded.
+	stride, singleName := 1, "DEL"
+	if name == "mset" || name == "msetnx" {
+		stride, singleName = 2, "SET"
+	} else if name != "del" && name != "unlink" {
+		return t.skipCommand(strings.ToUpper(name)+" across slots", keys...)
+	}
+	for operands := range slices.Chunk(args[1:], stride) {
+		if err := t.queueCommands(operands[0], makeCommand(singleName, operands...)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// translateRestore decodes the payload, which may have expiring fields and any size.
+func (t *translator) translateRestore(args [][]byte) error {
+	entry := rdb.Entry{Key: args[1]}
+	var err error
+	if entry.ExpireAtMillis, err = strconv.ParseInt(string(args[2]), 10, 64); err != nil {
+		return err
+	} else if entry.ExpireAtMillis != 0 && !slices.ContainsFunc(args[4:], func(option []byte) bool { return bytes.EqualFold(option, []byte("absttl")) }) {
+		return t.skipCommand(errRelativeExpiry.Error(), entry.Key)
+	}
+	value, err := rdb.NewDecoder(args[3], math.MaxInt64)
+	if err != nil {
+		return t.skipCommand("RESTORE "+err.Error(), entry.Key)
+	}
+	loader := valueLoader{reporter: t.reporter, markerName: markerPrefix, replacesKeys: true, defersExpiry: true}
+	loader.addUnit = func(key []byte, commands ...[][]byte) error {
+		if err := t.queueCommands(key, commands...); err != nil || t.isInTransaction {
+			return err
+		}
+		return t.addPendingUnits()
+	}
+	if _, err := loader.loadValue(entry, value); err != nil {
+		return err
+	}
+	return t.reporter.checkSkipped()
+}

@@ -1,0 +1,182 @@
+package command
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+)
+
+// IMPORTSLOT is the server's side of `slotkv import`. Its first key is the slot's marker, a string that
+// holds the import's generation and the position of the last applied unit. A unit is one or more
+// commands with the same position. It commits with the marker, so any request can be repeated.
+func init() {
+	markerKey := KeySpec{First: 2, Last: 2, Step: 1}
+	batchKeys := markerKey
+	batchKeys.AppendExtra = appendImportedKeys
+	const flags = NoScript | NoMulti
+	RegisterGroup("generic", &Command{Name: "importslot", Arity: -2, Subcommands: []*Command{
+		{Name: "begin", Arity: 5, Flags: Write | flags, Keys: markerKey, Handler: runImportBegin, Complexity: "O(1)",
+			Note: "Only for `slotkv import`: starts to record the progress of an import in a slot."},
+		{Name: "apply", Arity: -8, Flags: Write | flags, Keys: batchKeys, Handler: runImportApply, Complexity: "That of the wrapped commands",
+			Note: "Only for `slotkv import`: runs those of a batch of commands that the slot has not applied yet."},
+		{Name: "keys", Arity: 4, Flags: ReadOnly | flags, Keys: markerKey, Handler: runImportKeys, Complexity: "O(1)",
+			Note: "Only for `slotkv import`: lists a page of a slot's keys with their expiry."},
+	}})
+}
+
+const (
+	importMarkerFormat = "v1 generation %d position %d"
+	importBatchIndex   = 5
+	importPageKeyCount = 256
+)
+
+type importMarker struct{ generation, position int64 }
+
+// readImportMarker returns the zero value if there is no marker.
+func (c *Context) readImportMarker() (marker importMarker, err error) {
+	record, err := c.LookupTyped(c.Args[2], keyspace.TypeString)
+	if err != nil || !record.Exists() {
+		return marker, err
+	}
+	if _, err := fmt.Sscanf(string(record.Payload), importMarkerFormat, &marker.generation, &marker.position); err != nil {
+		return marker, Errorf("ERR key '%.128s' is not an import marker of this version", c.Args[2])
+	}
+	return marker, nil
+}
+
+func (c *Context) saveImportMarker(marker importMarker) {
+	record := c.Lookup(c.Args[2])
+	c.storeString(&record, fmt.Appendf(nil, importMarkerFormat, marker.generation, marker.position), 0)
+}
+
+// runImportBegin handles BEGIN marker generation SHARED|EXCLUSIVE. An exclusive import requires an empty
+// slot, or one that an earlier generation has marked. It deletes the keys of that one and replies 0,
+// and the caller repeats the command until the reply is 1.
+func runImportBegin(c *Context) error {
+	generation, err := ParseInt(c.Args[3])
+	isExclusive := IsKeyword(c.Args[4], "exclusive")
+	if err != nil || generation < 1 || !isExclusive && !IsKeyword(c.Args[4], "shared") {
+		return ErrSyntax
+	}
+	marker, err := c.readImportMarker()
+	switch {
+	case err != nil:
+		return err
+	case marker.generation > generation:
+		return Errorf("ERR the slot belongs to import generation %d, which is later than %d", marker.generation, generation)
+	case isExclusive && marker.generation == 0 && c.CountKeys() > 0:
+		return Errorf("ERR slot %d has keys, and a live import requires an empty cluster", c.Txn.GetSlot())
+	case isExclusive && marker.generation < generation && c.CountKeys() > 1:
+		// No write may follow FlushSlot in its transaction.
+		c.FlushSlot()
+		c.Reply.WriteInt(0)
+		return nil
+	case marker.generation < generation:
+		c.saveImportMarker(importMarker{generation: generation})
+	}
+	c.Reply.WriteInt(1)
+	return nil
+}
+
+// visitImportedCommands parses a sequence of "position argument-count command [argument ...]".
+func visitImportedCommands(batch [][]byte, visit func(position int64, command *Command, args [][]byte, isOnly bool) error) error {
+	for rest := batch; len(rest) > 0; {
+		if len(rest) < 3 {
+			return ErrSyntax
+		}
+		position, positionErr := ParseInt(rest[0])
+		count, countErr := ParseInt(rest[1])
+		if positionErr != nil || countErr != nil || count < 1 || count > int64(len(rest)-2) {
+			return ErrSyntax
+		}
+		args := rest[2 : 2+count]
+		command, err := LookupImportable(args)
+		if err == nil {
+			err = visit(position, command, args, len(args)+2 == len(batch))
+		}
+		if err != nil {
+			return err
+		}
+		rest = rest[2+count:]
+	}
+	return nil
+}
+
+// LookupImportable is Lookup for a command that IMPORTSLOT APPLY accepts.
+func LookupImportable(args [][]byte) (*Command, error) {
+	command, err := Lookup(args)
+	if err == nil && (command.Scope != ScopeSlot || command.Handler == nil || !command.Has(Write) || command.Has(NoScript|Blocking) || command.Group == "scripting") {
+		return nil, Errorf("ERR command '%s' cannot be imported", command.FullName)
+	}
+	return command, err
+}
+
+func appendImportedKeys(dst, args [][]byte) [][]byte {
+	// The handler reports a malformed batch.
+	_ = visitImportedCommands(args[importBatchIndex:], func(_ int64, command *Command, args [][]byte, _ bool) error {
+		dst = command.AppendKeys(dst, args)
+		return nil
+	})
+	return dst
+}
+
+// runImportApply handles APPLY marker generation previous-position batch.
+func runImportApply(c *Context) error {
+	generation, generationErr := ParseInt(c.Args[3])
+	previousPosition, positionErr := ParseInt(c.Args[4])
+	marker, err := c.readImportMarker()
+	switch err = errors.Join(err, generationErr, positionErr); {
+	case err != nil:
+		return err
+	case marker.generation != generation || generation < 1:
+		return Errorf("ERR the slot has import generation %d, expected %d: it was flushed, or another import has started", marker.generation, generation)
+	case marker.position < previousPosition:
+		return Errorf("TRYAGAIN the slot has applied position %d, expected %d", marker.position, previousPosition)
+	}
+	defer func(wasNested bool) { c.IsNested = wasNested }(c.IsNested)
+	appliedPosition, reply := marker.position, resp.Writer{Protocol: resp.Protocol2}
+	err = visitImportedCommands(c.Args[importBatchIndex:], func(position int64, command *Command, args [][]byte, isOnly bool) error {
+		if position <= appliedPosition {
+			return nil
+		}
+		// A command alone may commit parts, and so has no limit on its effects.
+		marker.position, c.IsNested = max(marker.position, position), c.IsNested || !isOnly
+		reply.Reset()
+		return c.runCaptured(command, args, &reply)
+	})
+	if err != nil {
+		return err
+	}
+	if marker.position != appliedPosition {
+		c.saveImportMarker(marker)
+	}
+	c.Reply.WriteOK()
+	return nil
+}
+
+// runImportKeys handles KEYS marker cursor. The reply is the next cursor, and then for each key but the
+// marker its name, its expiry and whether it may have expiring fields.
+func runImportKeys(c *Context) error {
+	cursor, err := ParseInt(c.Args[3])
+	if err != nil || cursor < 0 || cursor >= keyspace.PositionLimit {
+		return Error("ERR invalid cursor")
+	}
+	var keys [][]byte
+	nextCursor, _ := c.ScanKeys(uint64(cursor), keyspace.PositionLimit, importPageKeyCount, func(key []byte, _ keyspace.Type) {
+		if !bytes.Equal(key, c.Args[2]) {
+			keys = append(keys, bytes.Clone(key))
+		}
+	})
+	c.Reply.WriteArrayHeader(1 + 3*len(keys))
+	c.Reply.WriteInt(int64(nextCursor))
+	for _, key := range keys {
+		record := c.Lookup(key)
+		c.Reply.WriteBulk(key)
+		c.Reply.WriteInt(record.ExpireAtMillis)
+		c.Reply.WriteBool(c.mayHaveExpiringFields(&record))
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package command_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/redis/command/commandtest"
+	"github.com/slotkv/slotkv/internal/redis/rdb"
+)
+
+func TestImportedUnitsApplyOnceAndInOrder(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	executor.Require("importslot begin {a}marker 5 exclusive", "1")
+	executor.Require("importslot apply {a}marker 5 20 30 2 incr {a}n", "TRYAGAIN the slot has applied position 0, expected 20")
+	executor.Require("importslot apply {a}marker 5 0 10 2 incr {a}n 10 2 incr {a}n", "OK")
+	executor.Require("importslot begin {a}marker 5 exclusive", "1")
+	executor.Require("importslot apply {a}marker 5 0 10 2 incr {a}n 10 2 incr {a}n 20 2 incr {a}n", "OK")
+	executor.Require("get {a}n", "3")
+
+	executor.Require("importslot apply {a}marker 5 20 30 2 incr {a}n 30 3 sadd {a}n x", "WRONGTYPE Operation against a key holding the wrong kind of value")
+	executor.Require("importslot apply {a}marker 5 20 30 2 incr {a}n", "OK")
+	executor.Require("get {a}n", "4")
+	executor.Require("importslot keys {a}marker 0", "[0 {a}n 0 0]")
+}
+
+func TestImportGenerationsFenceEachOther(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	executor.Require("importslot begin {a}marker 5 exclusive", "1")
+	executor.Require("importslot apply {a}marker 5 0 1 2 incr {a}n", "OK")
+	executor.Require("importslot begin {a}marker 6 exclusive", "0")
+	executor.Require("importslot begin {a}marker 6 exclusive", "1")
+	executor.Require("exists {a}n", "0")
+	executor.Require("importslot begin {a}marker 5 exclusive", "ERR the slot belongs to import generation 6, which is later than 5")
+	require.Contains(t, executor.Do("importslot", "apply", "{a}marker", "5", "0", "2", "2", "incr", "{a}n"), "generation 6, expected 5")
+
+	// A request that arrives after the end of the import deletes nothing.
+	executor.Require("importslot apply {a}marker 6 0 1 2 incr {a}n", "OK")
+	executor.Require("del {a}marker", "1")
+	executor.Require("importslot begin {a}marker 7 exclusive", "ERR slot 15495 has keys, and a live import requires an empty cluster")
+	executor.Require("get {a}n", "1")
+}
+
+func TestMalformedImportBatchesAreRefused(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	executor.Require("importslot begin {a}marker 1 shared", "1")
+	for batch, expected := range map[string]string{
+		"1 9 incr {a}n":         "ERR syntax error",
+		"1 2 incr {a}n 2":       "ERR syntax error",
+		"1 1 flushall":          "ERR command 'flushall' cannot be imported",
+		"1 4 eval x 1 {a}n":     "ERR command 'eval' cannot be imported",
+		"1 2 incr {elsewhere}n": "CROSSSLOT Keys in request don't hash to the same slot",
+	} {
+		executor.Require("importslot apply {a}marker 1 0 "+batch, expected)
+	}
+	executor.Require("exists {a}n", "0")
+}
+
+func TestRestoreRefusesATokenWithoutExactlyOneReply(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	for reply, expected := range map[string]string{"": "ERR Bad data format", ":1\r\n:2\r\n": "ERR Bad data format", "*2\r\n:1\r\n": "ERR Bad data format", ":1\r\n": "OK"} {
+		token := append(make([]byte, 17), reply...)
+		encoder := rdb.NewEncoder(rdb.OnceToken, int64(len(token)))
+		encoder.Add(rdb.Element{Member: token})
+		require.Equal(t, expected, executor.Do("restore", "token", "0", string(encoder.Finish()), "replace"), reply)
+	}
+}

@@ -1,0 +1,163 @@
+package rdb
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+)
+
+// The opcodes that take the position of a type byte in a file.
+const (
+	opcodeFirst         = 240
+	opcodeSlotInfo      = 244
+	opcodeFunction      = 245
+	opcodeModuleData    = 247
+	opcodeIdleTime      = 248
+	opcodeFrequency     = 249
+	opcodeAuxiliary     = 250
+	opcodeResize        = 251
+	opcodeExpiryMillis  = 252
+	opcodeExpirySeconds = 253
+	opcodeDatabase      = 254
+	opcodeEnd           = 255
+
+	headerBytes     = 9
+	scriptFieldName = "lua"
+)
+
+// Entry is a key of a file.
+type Entry struct {
+	Key []byte
+	// ExpireAtMillis is 0 if the key does not expire.
+	ExpireAtMillis int64
+}
+
+// FileVisitor receives the contents of a file. An error of a function ends ReadFile.
+type FileVisitor struct {
+	// VisitKey receives a key of database 0, and must call value.VisitElements once.
+	VisitKey    func(entry Entry, value *Decoder) error
+	VisitScript func(body []byte) error
+	// VisitUnsupported receives what was skipped: a key, or the first line of a function library.
+	VisitUnsupported func(name []byte, reason string) error
+}
+
+// ReadFile reads an RDB file with memory for one element or listpack. The checksum is verified after the last visit.
+func ReadFile(source io.Reader, visitor FileVisitor) error {
+	reader := fileReader{FileVisitor: visitor, input: &input{source: source, expansionBudget: maxStringBytes}}
+	err := reader.readAll()
+	if reader.foldConsumedBytes(); errors.Is(err, ErrMalformed) {
+		return fmt.Errorf("the file is corrupt before byte %d: %w", reader.offset, err)
+	} else if errors.Is(err, ErrTruncated) {
+		return fmt.Errorf("%w or corrupt: it ends at byte %d, inside a record", err, reader.offset+int64(len(reader.unread)))
+	}
+	return err
+}
+
+type fileReader struct {
+	FileVisitor
+	*input
+	version        int
+	database       uint64
+	expireAtMillis int64
+}
+
+func (r *fileReader) readAll() error {
+	for r.readHeader(); r.err == nil; {
+		if opcode := r.readByte(); opcode == opcodeEnd {
+			return r.readTrailer()
+		} else if err := r.readRecord(opcode); r.err == nil {
+			r.err = err
+		}
+	}
+	return r.err
+}
+
+func (r *fileReader) readHeader() {
+	const firstVersionWithChecksum = 5
+	header := string(r.readBytes(headerBytes))
+	if r.err != nil {
+		return
+	}
+	digits, isRedis := strings.CutPrefix(header, "REDIS")
+	r.version, _ = strconv.Atoi(digits) // 0 is refused below.
+	if header == Valkey9.getHeader() {
+		r.version = valkey9Version
+	} else if !isRedis || r.version < firstVersionWithChecksum || r.version > maxRedisVersion {
+		r.err = fmt.Errorf("the file starts with %q, expected an RDB header from REDIS0005 to REDIS%04d, or %s", header, maxRedisVersion, Valkey9.getHeader())
+	}
+}
+
+func (r *fileReader) readTrailer() error {
+	r.foldConsumedBytes()
+	computed := r.checksum
+	// A server with "rdbchecksum no" stores 0.
+	if stored := uint64(r.readSigned(8)); stored != 0 && stored != computed {
+		return fmt.Errorf("the file is corrupt: its checksum is %016x, expected %016x", computed, stored)
+	} else if r.err == nil && r.fill(1) {
+		return errors.New("the file has data after its checksum; an append-only file cannot be imported")
+	}
+	return r.err
+}
+
+func (r *fileReader) readRecord(opcode byte) error {
+	switch opcode {
+	case opcodeSlotInfo:
+		r.skipLengths(3)
+	case opcodeResize:
+		r.skipLengths(2)
+	case opcodeIdleTime:
+		r.skipLengths(1)
+	case opcodeFrequency:
+		r.readByte()
+	case opcodeDatabase:
+		r.database = r.readLength()
+	case opcodeExpiryMillis:
+		r.expireAtMillis = max(r.readSigned(8), 1)
+	case opcodeExpirySeconds:
+		r.expireAtMillis = max(r.readSigned(4)*1000, 1)
+	case opcodeAuxiliary:
+		if name, value := r.readString(), r.readString(); string(name) == scriptFieldName && r.err == nil {
+			return r.VisitScript(value)
+		}
+	case opcodeFunction:
+		firstLine, _, _ := bytes.Cut(r.readString(), []byte("\n"))
+		return r.reportUnsupported(firstLine, "function library")
+	case opcodeModuleData:
+		r.skipModuleData()
+		return r.reportUnsupported(nil, "global data of a module")
+	default:
+		if opcode >= opcodeFirst {
+			return fmt.Errorf("the file has the unsupported opcode %d: it is corrupt, holds key metadata of a module, or was saved during a slot migration", opcode)
+		}
+		return r.readKey(opcode)
+	}
+	return nil
+}
+
+func (r *fileReader) readKey(typeByte byte) error {
+	entry := Entry{Key: r.readString(), ExpireAtMillis: r.expireAtMillis}
+	r.expireAtMillis = 0
+	switch value := newDecoder(r.input, typeByte, r.version); {
+	case r.err != nil:
+		return r.err
+	case value == nil && !r.skipUnsupportedValue(typeByte):
+		return fmt.Errorf("the file cannot be read beyond key %.200q: %w: %s", entry.Key, ErrUnsupportedType, describeUnsupportedType(typeByte))
+	case value == nil:
+		return r.reportUnsupported(entry.Key, describeUnsupportedType(typeByte))
+	case r.database != 0:
+		r.err = value.VisitElements(func(Element) error { return nil })
+		return r.reportUnsupported(entry.Key, fmt.Sprintf("key of database %d", r.database))
+	default:
+		return r.VisitKey(entry, value)
+	}
+}
+
+func (r *fileReader) reportUnsupported(name []byte, reason string) error {
+	if r.err != nil {
+		return r.err
+	}
+	return r.VisitUnsupported(name, reason)
+}

@@ -1,0 +1,285 @@
+//go:build extended
+
+package importexport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+// liveImport runs `slotkv import live`, each time with the same directory.
+type liveImport struct {
+	t           *testing.T
+	args        []string
+	logPath     string
+	process     *exec.Cmd
+	destination *redis.ClusterClient
+	probeCount  int
+}
+
+func startImport(t *testing.T, cluster *clustertest.Cluster, sources ...*server) *liveImport {
+	var addresses []string
+	for _, source := range sources {
+		addresses = append(addresses, source.address)
+	}
+	seeds := cluster.GetSeed() + "," + cluster.FindFollowers(0)[1].ClientAddress
+	l := &liveImport{t: t, logPath: filepath.Join(t.TempDir(), "log"), destination: cluster.NewClient()}
+	l.args = []string{"import", "live", "--seed", seeds, "--source", strings.Join(addresses, ","), "--dir", t.TempDir()}
+	l.start()
+	t.Cleanup(func() {
+		if l.kill(); t.Failed() {
+			log := l.readLog()
+			t.Log(log[max(len(log)-2000, 0):])
+		}
+	})
+	return l
+}
+
+func (l *liveImport) start() {
+	log, err := os.OpenFile(l.logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	require.NoError(l.t, err)
+	defer log.Close()
+	l.process = exec.Command(clustertest.GetBinary(l.t), l.args...)
+	l.process.Stderr = log
+	require.NoError(l.t, l.process.Start())
+}
+
+func (l *liveImport) kill() {
+	_ = l.process.Process.Kill()
+	_ = l.process.Wait()
+}
+
+func (l *liveImport) readLog() string {
+	content, err := os.ReadFile(l.logPath)
+	require.NoError(l.t, err)
+	return string(content)
+}
+
+func (l *liveImport) waitForLog(expected string) {
+	clustertest.WaitUntil(l.t, "the importer prints "+expected, func() error {
+		if !strings.Contains(l.readLog(), expected) {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+}
+
+// waitForWrites returns when the writes so far have reached a slot in each third of the key space.
+func (l *liveImport) waitForWrites(source redis.UniversalClient) {
+	l.t.Helper()
+	l.probeCount++
+	for _, id := range []slot.ID{0, slot.Count / 2, slot.Count - 1} {
+		key := slot.MakeKey(id, "probe")
+		clustertest.WaitUntil(l.t, "the source accepts a write", func() error { return source.Set(l.t.Context(), key, l.probeCount, 0).Err() })
+		clustertest.WaitUntil(l.t, "the write is imported", func() error {
+			if count, err := l.destination.Get(l.t.Context(), key).Int(); count != l.probeCount {
+				return fmt.Errorf("%s is %d, expected %d (error %w)", key, count, l.probeCount, err)
+			}
+			return nil
+		})
+	}
+}
+
+func (l *liveImport) finish(args ...string) clustertest.CommandResult {
+	l.kill()
+	return clustertest.RunCommand(l.t, slices.Concat(l.args, args, []string{"--finish"})...)
+}
+
+func (l *liveImport) requireFinish(args ...string) string {
+	l.t.Helper()
+	result := l.finish(args...)
+	require.Zero(l.t, result.ExitCode, result.Stderr)
+	return result.Stderr
+}
+
+// trafficLines are commands whose repetition or loss changes the result. # is the number of a player.
+var trafficLines = []string{
+	"incr {#}coins", "rpush {#}log a b", "lpop {#}log", "append {#}text x", "zincrby zset10000 1.5 member#", "hincrbyfloat {#}stats speed 0.1",
+	"sadd {#}bag 1 2 3 4", "spop {#}bag", "set {#}session value ex 100000", "getex {#}session px 200000000", "expire {#}coins 300000 gt",
+	"hset {#}buffs a 1 b 2", "hexpire {#}buffs 100000 fields 1 a", "setex {#}lease 100000 pxat", "sunionstore {#}copy {#}bag", "incrbyfloat {#}speed 0.3",
+}
+
+// startTraffic ignores errors, because the final state of the source is what the tests expect.
+func startTraffic(t *testing.T, client redis.UniversalClient) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	group.Go(func() {
+		for round := 0; ctx.Err() == nil; round++ {
+			player := fmt.Sprint(round % 50)
+			for _, line := range trafficLines {
+				client.Do(ctx, toArguments(strings.ReplaceAll(line, "#", player))...)
+			}
+			debit, credit := "{"+player+"}debit", "{"+player+"}credit"
+			client.Eval(ctx, "redis.call('decr', KEYS[1]) return redis.call('incr', KEYS[2])", []string{debit, credit})
+			client.RestoreReplace(ctx, "{"+player+"}restored", time.Hour, client.Dump(ctx, "{"+player+"}buffs").Val())
+		}
+	})
+	stop = func() {
+		cancel()
+		group.Wait()
+	}
+	t.Cleanup(stop)
+	return stop
+}
+
+func TestClusterImportSurvivesFailuresOfAllParties(t *testing.T) {
+	primaries, source := startSourceCluster(t, 3)
+	replica := startClusterNode(t)
+	for _, primary := range primaries {
+		replica.meet(t, primary)
+	}
+	replica.run(t, "cluster", "replicate", primaries[1].run(t, "cluster", "myid"))
+	replica.waitForText(t, "master_link_status:up", "info", "replication")
+	loadEveryType(t, source)
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 4})
+	stopTraffic := startTraffic(t, source)
+	live := startImport(t, cluster, primaries[0])
+	clustertest.WaitUntil(t, "a snapshot is being loaded", func() error { return live.destination.Get(t.Context(), "number").Err() })
+	live.kill()
+	live.start()
+	for shard := range 2 {
+		live.waitForWrites(source)
+		leader := cluster.FindLeader(shard)
+		cluster.Kill(leader)
+		live.waitForWrites(source)
+		live.kill()
+		live.start()
+		cluster.Start(leader)
+		debit, credit := live.readBalances()
+		require.Equal(t, -debit, credit, "a transaction was applied in part")
+	}
+	cluster.Migrate("0-500", 3)
+	replica.run(t, "cluster", "failover")
+	replica.waitForText(t, "role:master", "info", "replication")
+	live.waitForWrites(source)
+	require.NotContains(t, live.readLog(), "new snapshot", "every interruption allows a partial resynchronization")
+	require.Contains(t, live.finish().Stderr, "the source accepted writes during the comparison")
+
+	stopTraffic()
+	live.requireFinish()
+	expected := map[string]string{}
+	for _, primary := range []*server{primaries[0], replica, primaries[2]} {
+		for key, description := range readContents(t, primary.Client) {
+			expected[key] = description
+		}
+	}
+	requireSameContents(t, expected, cluster.NewClient())
+	directory := t.TempDir()
+	cluster.RunCLI("export", "live", "--output", filepath.Join(directory, "dump.rdb"), "--format", getExportFormat())
+	requireSameContents(t, expected, startServer(t, directory).Client)
+}
+
+func (l *liveImport) readBalances() (debit, credit int) {
+	clustertest.WaitUntil(l.t, "the balances are imported", func() error {
+		values, err := l.destination.MGet(l.t.Context(), "{0}debit", "{0}credit").Result()
+		if err == nil {
+			_, err = fmt.Sscan(fmt.Sprint(values[0], " ", values[1]), &debit, &credit)
+		}
+		return err
+	})
+	return debit, credit
+}
+
+func TestKeyOutlivesItsExpiryWhileTheImportLags(t *testing.T) {
+	source, cluster := startServer(t, t.TempDir(), "--repl-diskless-sync", "no"), clustertest.Start(t, clustertest.Options{})
+	live := startImport(t, cluster, source)
+	live.waitForWrites(source.Client)
+	// The importer sees each short expiry only after its time, together with the command that removes it.
+	require.NoError(t, live.process.Process.Signal(syscall.SIGSTOP))
+	source.run(t, "eval", `
+		redis.call('set', KEYS[1], 'value', 'px', 50) redis.call('persist', KEYS[1])
+		redis.call('hset', KEYS[2], 'a', 1) redis.call('hpexpire', KEYS[2], 50, 'fields', 1, 'a') redis.call('hpersist', KEYS[2], 'fields', 1, 'a')
+		return redis.call('set', KEYS[3], 'value', 'px', 50)`, 3, "string", "hash", "expired")
+	source.waitForText(t, "0", "exists", "expired")
+	require.NoError(t, live.process.Process.Signal(syscall.SIGCONT))
+	source.run(t, toArguments("mset a 1 b 2 c 3")...)
+	source.run(t, toArguments("del a b")...)
+	// The source has not deleted these when they are compared.
+	source.run(t, toArguments("debug set-active-expire 0")...)
+	source.run(t, "eval", "redis.call('set', 'stale', 1, 'px', 1) redis.call('hset', 'fields', 'a', 1, 'b', 2) return redis.call('hpexpire', 'fields', 1, 'fields', 1, 'a')", 0)
+	live.waitForWrites(source.Client)
+	source.run(t, "client", "pause", clustertest.WaitTimeout.Milliseconds(), "write")
+	live.requireFinish()
+	require.Regexp(t, `transaction across slots.*"hash"`, live.readLog())
+	require.EqualValues(t, 2, live.destination.Exists(t.Context(), "string").Val()+live.destination.Exists(t.Context(), "hash").Val())
+	requireSameContents(t, readContents(t, source.Client), live.destination)
+}
+
+func TestWritesThatTheSourceLostAreRemoved(t *testing.T) {
+	primary, cluster := startServer(t, t.TempDir()), clustertest.Start(t, clustertest.Options{})
+	replica := startServer(t, t.TempDir(), "--replicaof", "127.0.0.1", fmt.Sprint(primary.port))
+	primary.run(t, "set", "flushed", 1)
+	live := startImport(t, cluster, primary, replica)
+	live.waitForWrites(primary.Client)
+	primary.run(t, "flushall")
+	primary.run(t, "incr", "counter")
+	replica.waitForText(t, "1", "exists", "counter")
+	live.waitForWrites(primary.Client)
+
+	// The importer stays with the old primary while there are two, and so gets a write that the new one lacks.
+	replica.run(t, "replicaof", "no", "one")
+	primary.run(t, "incr", "counter")
+	primary.run(t, "set", "lost", 1)
+	live.waitForWrites(primary.Client)
+	replica.run(t, "set", "beyond-the-lost-offsets", strings.Repeat("x", 10_000))
+	primary.kill()
+	live.waitForWrites(replica.Client)
+	live.requireFinish()
+	requireSameContents(t, readContents(t, replica.Client), live.destination)
+}
+
+func TestComparisonFindsEachDifference(t *testing.T) {
+	source, cluster := startServer(t, t.TempDir()), clustertest.Start(t, clustertest.Options{})
+	loadEveryType(t, source.Client)
+	live := startImport(t, cluster, source)
+	live.waitForWrites(source.Client)
+	changes := []string{
+		"set extra 1", "del number", "append compressible x", "persist string5", "lset list10000 15000 x", "lset list100 3 x", "sadd set10000 x",
+		"srem intset10000 -5", "zincrby zset10000 1e-9 member-0", "zadd zset100 1 x", "hset hash10000 member-0 x", "hdel hash100 member-0",
+		"hpersist expiring10000 fields 1 member-0", "hpersist expiring100 fields 1 member-0",
+	}
+	for _, line := range changes {
+		require.NoError(t, live.destination.Do(t.Context(), toArguments(line)...).Err(), line)
+	}
+	result := live.finish()
+	require.Contains(t, result.Stderr, fmt.Sprint("found ", len(changes), " differences"))
+	for _, line := range changes {
+		require.Contains(t, result.Stderr, fmt.Sprintf("%q", strings.Fields(line)[1]))
+	}
+
+	source.run(t, "xadd", "events", "*", "a", 1)
+	require.Contains(t, live.finish().Stderr, `unsupported: command XADD: "events"`)
+	require.Regexp(t, `stream.*"events"`, live.requireFinish("--restart", "--skip-unsupported"))
+	source.run(t, "del", "events")
+	requireSameContents(t, readContents(t, source.Client), live.destination)
+	clustertest.RequireFailure(t, "has passed its comparison", live.args...)
+	clustertest.RequireFailure(t, "requires an empty cluster", append(live.args, "--dir", t.TempDir())...)
+}
+
+func TestReshardingStopsTheImport(t *testing.T) {
+	primaries, source := startSourceCluster(t, 2)
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), primaries[0])
+	live.waitForWrites(source)
+	for _, primary := range slices.Backward(primaries) {
+		primary.run(t, "cluster", "setslot", 7, "node", primaries[1].run(t, "cluster", "myid"))
+	}
+	live.waitForLog("the source has moved slots")
+	live.requireFinish("--restart")
+	requireSameContents(t, readContents(t, source), live.destination)
+}
