@@ -165,8 +165,7 @@ func TestClusterImportSurvivesFailuresOfAllParties(t *testing.T) {
 		require.Equal(t, -debit, credit, "a transaction was applied in part")
 	}
 	cluster.Migrate("0-500", 3)
-	replica.run(t, "cluster", "failover")
-	replica.waitForText(t, "role:master", "info", "replication")
+	promoteReplica(t, primaries[1], replica)
 	live.waitForWrites(source)
 	require.NotContains(t, live.readLog(), "new snapshot", "every interruption allows a partial resynchronization")
 	require.Contains(t, live.finish().Stderr, "the source accepted writes during the comparison")

@@ -89,6 +89,16 @@ func (s *server) meet(t *testing.T, other *server) {
 	s.waitForText(t, other.run(t, "cluster", "myid").(string), "cluster", "nodes")
 }
 
+// promoteReplica does the steps of CLUSTER FAILOVER, which gives up after 5 s on a busy machine.
+func promoteReplica(t *testing.T, primary, replica *server) {
+	primary.run(t, "client", "pause", clustertest.WaitTimeout.Milliseconds(), "write")
+	offset := primary.InfoMap(t.Context(), "replication").Item("Replication", "master_repl_offset")
+	replica.waitForText(t, "slave_repl_offset:"+offset+"\r", "info", "replication")
+	replica.run(t, "cluster", "failover", "takeover")
+	primary.waitForText(t, "role:slave", "info", "replication")
+	primary.run(t, "client", "unpause")
+}
+
 func startClusterNode(t *testing.T) *server {
 	return startServer(t, t.TempDir(), "--cluster-enabled", "yes")
 }
