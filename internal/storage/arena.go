@@ -40,9 +40,8 @@ func (s *segment) makeAddress(offset int) address {
 // arena allocates the segments of the record cache. An allocation never blocks
 // or fails; the caller evicts afterwards.
 type arena struct {
-	segmentBytes    int
-	capacityBytes   int64
-	admissionFilter admissionFilter
+	segmentBytes  int
+	capacityBytes int64
 	// usedBytes counts the segments, and the indexes and copies made of them.
 	usedBytes atomic.Int64
 	// directory holds the segments by ID, densely, because every lookup reads it.
@@ -56,7 +55,7 @@ type arena struct {
 }
 
 func newArena(limits memoryLimits) *arena {
-	return &arena{segmentBytes: limits.segmentBytes, capacityBytes: limits.recordCacheBytes, admissionFilter: newAdmissionFilter(limits.recordCacheBytes)}
+	return &arena{segmentBytes: limits.segmentBytes, capacityBytes: limits.recordCacheBytes}
 }
 
 func (a *arena) getSegment(at address) *segment {

@@ -84,7 +84,6 @@ func (o *Overlay) Begin(txn *Txn, id slot.ID) {
 	state := &o.slots[id]
 	txn.slot, txn.overlay, txn.invalidationCount = id, o, state.invalidationCount.Load()
 	txn.applied.begin(o.store, id)
-	txn.applied.usesAdmissionFilter = true
 	if state.end.Load() <= o.released.Load() {
 		return
 	}

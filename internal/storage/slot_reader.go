@@ -19,8 +19,6 @@ const hitBatchLength = 32
 type slotReader struct {
 	store *Store
 	slot  slot.ID
-	// usesAdmissionFilter is false for Store.Get, whose caller may be about to read the key again.
-	usesAdmissionFilter bool
 
 	values           []byte // the results of lookups
 	diskKey          []byte
@@ -63,7 +61,7 @@ func (r *slotReader) readDisk(key []byte, hash uint64, shouldCache bool, revisio
 		result = keyPresent
 	}
 	value := r.takeValue(values, result)
-	if shouldCache && (!r.usesAdmissionFilter || r.store.cache.arena.shouldAdmit(hash, len(value))) {
+	if shouldCache {
 		r.store.cache.fill(r.slot, key, hash, value, isFound, revision)
 	}
 	return value, result

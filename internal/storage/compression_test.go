@@ -9,39 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// countMisses reads the numbered keys in [first, limit) of slot 0, each in its own Txn.
-func countMisses(t *testing.T, store *Store, first, limit int) uint64 {
-	overlay, before := store.NewOverlay(), store.GetStats().CacheMisses
-	var txn Txn
-	for number := first; number < limit; number++ {
-		overlay.Begin(&txn, 0)
-		_, isFound := txn.Get(makeNumberedKey(number))
-		txn.End()
-		require.True(t, isFound)
-	}
-	return store.GetStats().CacheMisses - before
-}
-
-func TestLargeValuesReadOnceDoNotEvictSmallRecords(t *testing.T) {
-	const smallCount, keyCount = 100, 3100
-	store := openTestStore(t, vfs.NewMem(), 2<<20)
-	for number := range keyCount {
-		valueBytes := 2000
-		if number < smallCount {
-			valueBytes = 50
-		}
-		applyEntry(store, AppendPut(nil, 0, makeNumberedKey(number), makeNumberedValue(number, valueBytes)))
-	}
-	require.NoError(t, store.Flush(t.Context()))
-	countMisses(t, store, 0, smallCount)
-	require.Positive(t, countMisses(t, store, smallCount, keyCount))
-	require.Zero(t, countMisses(t, store, 0, smallCount))
-
-	countMisses(t, store, smallCount, smallCount+1)
-	countMisses(t, store, smallCount, smallCount+1)
-	require.Zero(t, countMisses(t, store, smallCount, smallCount+1), "a large value that is read twice is cached")
-}
-
 func TestLastLevelHalvesHexadecimalValues(t *testing.T) {
 	const keyCount, valueBytes = 1000, 1000
 	options := Options{Directory: testDirectory, FS: vfs.NewMem(), OnFatal: func(err error) { panic(err) }}
