@@ -40,6 +40,9 @@ type Overlay struct {
 	queue      []queuedSlot // the slots to prune when a sequence is released
 	pruneMutex sync.Mutex
 	prunable   []queuedSlot
+
+	// rewriteBytes is what Txn.TryChargeRewrite has charged during the Unix second rewriteSecond.
+	rewriteSecond, rewriteBytes atomic.Int64
 }
 
 type overlaySlot struct {

@@ -79,12 +79,6 @@ func (t *Txn) GetOwnWrite(key []byte) ([]byte, bool) {
 	return value, result == keyPresent
 }
 
-// HasUnappliedWrite reports whether the Overlay holds a write of key.
-func (t *Txn) HasUnappliedWrite(key []byte) bool {
-	_, result := t.lookupPinned(key, hashKey(key))
-	return result != keyUnknown
-}
-
 func (t *Txn) getOverlayMutex() *sync.Mutex { return &t.overlay.slots[t.slot].mutex }
 
 func (t *Txn) lookupPinned(key []byte, hash uint64) (value []byte, result lookupResult) {

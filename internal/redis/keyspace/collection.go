@@ -14,9 +14,10 @@ type collection struct {
 	transaction *Transaction
 	valueType   Type
 	// metadata is stored as the payload of a large collection, unless it is 0.
-	metadata      uint64
-	ownsPayload   bool
-	isRecordDirty bool
+	metadata         uint64
+	ownsPayload      bool
+	isRecordDirty    bool
+	isRewriteCharged bool
 
 	isRebuilding    bool
 	commitPart      PartialCommitFunc
@@ -105,12 +106,18 @@ func (c *collection) replacePayloadRange(start, end int, elements ...[]byte) {
 // fitsPacked reports whether the collection may stay packed after growing by addedBytes.
 func (c *collection) fitsPacked(addedBytes int) bool {
 	payloadBytes := len(c.Payload) + addedBytes
-	if payloadBytes <= maxHotPackedBytes {
+	if payloadBytes <= maxAlwaysPackedBytes {
 		return true
 	}
-	t := c.transaction
-	return payloadBytes <= maxPackedBytes && c.Count <= maxPackedElements && c.valueType != TypeList &&
-		!t.Txn.HasUnappliedWrite(t.encodeRecordKey(&c.Record))
+	if payloadBytes > maxPackedBytes || c.Count > maxPackedElements || c.valueType == TypeList {
+		return false
+	}
+	// A new value has to be written whole anyway.
+	isRewrite := c.stored.valueType != TypeNone && !c.isRebuilding
+	if isRewrite && !c.isRewriteCharged {
+		c.isRewriteCharged = c.transaction.Txn.TryChargeRewrite(c.transaction.NowMillis, payloadBytes)
+	}
+	return !isRewrite || c.isRewriteCharged
 }
 
 // isVersionNew reports whether all members are among the transaction's own writes.

@@ -13,12 +13,11 @@ import (
 
 var collectionKey = []byte("collection")
 
-// leaderFixture keeps the effects of transactions in an overlay until applyEffects.
+// leaderFixture runs the transactions of one leader term.
 type leaderFixture struct {
 	Transaction
-	store     *storage.Store
-	overlay   *storage.Overlay
-	unapplied storage.Effects
+	store   *storage.Store
+	overlay *storage.Overlay
 }
 
 func newLeaderFixture(t *testing.T) *leaderFixture {
@@ -31,16 +30,12 @@ func (f *leaderFixture) runTransaction(run func()) {
 	f.overlay.Begin(f.Txn, 0)
 	defer f.Txn.End()
 	if run(); f.HasEffects() {
-		f.Commit(func() {
-			f.unapplied = append(f.unapplied, f.Txn.GetEffects()...)
-			f.overlay.Add(f.Txn, f.store.GetAppliedIndex()+1)
-		})
+		f.Commit(func() { storagetest.Apply(f.store, f.Txn.GetEffects()) })
 	}
 }
 
-func (f *leaderFixture) applyEffects() {
-	storagetest.Apply(f.store, f.unapplied)
-	f.overlay, f.unapplied = f.store.NewOverlay(), nil
+func (f *leaderFixture) exhaustRewriteBudget() {
+	f.runTransaction(func() { f.Txn.TryChargeRewrite(f.NowMillis, storage.RewriteBytesPerSecond) })
 }
 
 func makeMemberName(number, nameBytes int) []byte { return fmt.Appendf(nil, "%0*d", nameBytes, number) }
@@ -92,22 +87,33 @@ func (f *leaderFixture) findValue(valueType Type, name []byte) (value byte) {
 func TestPackedLimits(t *testing.T) {
 	for _, valueType := range []Type{TypeHash, TypeSortedSet} {
 		for _, size := range []struct {
-			count, nameBytes          int
-			isPacked, isPackedWhenHot bool
+			count, nameBytes                int
+			isPacked, isPackedWithoutBudget bool
 		}{{10, 60, true, true}, {50, 60, true, false}, {70, 60, false, false}, {140, 10, false, false}} {
 			f, description := newLeaderFixture(t), fmt.Sprintf("%s of %d members", valueType, size.count)
+			f.exhaustRewriteBudget()
 			f.storeMembers(valueType, size.count, size.nameBytes, 1)
-			f.applyEffects()
+			f.NowMillis += 1000
 			record := f.storeMembers(valueType, 2, size.nameBytes, 2)
 			require.Equal(t, size.isPacked, record.IsPacked(), description)
+			f.exhaustRewriteBudget()
 			record = f.storeMembers(valueType, 1, size.nameBytes, 3)
-			require.Equal(t, size.isPackedWhenHot, record.IsPacked(), description)
+			require.Equal(t, size.isPackedWithoutBudget, record.IsPacked(), description)
 			require.EqualValues(t, size.count, record.Count, description)
 			for number := range size.count {
 				require.EqualValues(t, max(3-number, 1), f.findValue(valueType, makeMemberName(number, size.nameBytes)), description)
 			}
 		}
 	}
+}
+
+func TestRewritesOfPackedValueEndAtBudget(t *testing.T) {
+	f, writeCount := newLeaderFixture(t), 0
+	for record := f.storeMembers(TypeHash, 50, 61, 0); record.IsPacked(); writeCount++ {
+		require.Less(t, writeCount, storage.RewriteBytesPerSecond/3000)
+		record = f.storeMembers(TypeHash, 3, 61, byte(writeCount))
+	}
+	require.Greater(t, writeCount, storage.RewriteBytesPerSecond/3300)
 }
 
 func TestFillingNewVersionReadsNoMembers(t *testing.T) {

@@ -5,9 +5,9 @@ import "encoding/binary"
 // A packed value is read with one lookup, but every write replicates all of it. See
 // journal/stored-layout.md.
 const (
-	// maxHotPackedBytes bounds a list, and a value that is written again before its last write has applied.
-	maxHotPackedBytes = 1 << 10
-	// maxPackedBytes and maxPackedElements bound any other hash, set or sorted set.
+	maxAlwaysPackedBytes = 1 << 10
+	// A hash, set or sorted set stays packed up to maxPackedBytes and maxPackedElements, unless it is
+	// written while storage.RewriteBytesPerSecond is used up. That selects the most written values.
 	maxPackedBytes    = 4 << 10
 	maxPackedElements = 128
 )
