@@ -80,8 +80,9 @@ type Mover struct {
 	// stagedBytes maps the epoch of each import directory to an *atomic.Uint64.
 	stagedBytes sync.Map
 	// missingTableCount counts the tables that are being fetched, or wait for one of fetchTokens.
-	missingTableCount atomic.Int32
-	fetchTokens       chan struct{}
+	missingTableCount  atomic.Int32
+	missingTablesMutex sync.Mutex
+	fetchTokens        chan struct{}
 	// resentAt is when a peer last fetched a table, or nil.
 	resentAt atomic.Pointer[time.Time]
 

@@ -50,14 +50,23 @@ func (m *Mover) startFetchIfMissing(id importID, table stagedTable) <-chan struc
 	staged := make(chan struct{})
 	m.missingTableCount.Add(1)
 	go func() {
+		m.publishMissingTables()
 		// The store cannot close before it has the table, so the end of the lifetime is fatal too.
 		if err := m.fetchTable(tableHeader{importID: id, Name: table.Name, Destination: m.shard.ID(), Committed: table.Digest}); err != nil {
 			m.config.OnFatal(fmt.Errorf("apply table %s of migration %d: %w", table.Name, id.Epoch, err))
 		}
 		m.missingTableCount.Add(-1)
 		close(staged)
+		m.publishMissingTables()
 	}()
 	return staged
+}
+
+// publishMissingTables follows each change of missingTableCount. The last call reads the final count.
+func (m *Mover) publishMissingTables() {
+	m.missingTablesMutex.Lock()
+	defer m.missingTablesMutex.Unlock()
+	m.shard.GetReplica().SetIncomplete(m.missingTableCount.Load() > 0)
 }
 
 func (m *Mover) fetchTable(table tableHeader) error {
@@ -121,6 +130,7 @@ func (m *Mover) serveResendTable(ctx context.Context, request resendRequest) (ap
 	}
 	defer file.Close()
 	m.resentAt.Store(new(time.Now()))
+	defer func() { m.resentAt.Store(new(time.Now())) }()
 	flow := transfer.StartFlow(ctx, pacing.MaxRate, m.newRateSource(table.Destination, nil))
 	_, err = m.tables.Send(ctx, flow, []string{request.Recipient}, table, func(writer io.Writer) error {
 		_, err := io.Copy(writer, file)

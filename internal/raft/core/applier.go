@@ -26,6 +26,20 @@ type applierState struct {
 	// While isApplying, applyTicks counts the ticks since BeginApply.
 	isApplying bool
 	applyTicks int
+	// isIncomplete means that the state machine cannot yet read all that it has applied.
+	isIncomplete bool
+}
+
+// SetIncomplete says whether the state machine still fetches data of applied entries. Meanwhile the
+// leader does not count this replica as caught up, so it hands it no leadership.
+func (n *Node) SetIncomplete(isIncomplete bool) { n.applier.isIncomplete = isIncomplete }
+
+// getReportedIndex returns the applied index for the leader.
+func (a *applierState) getReportedIndex() uint64 {
+	if a.isIncomplete {
+		return 0
+	}
+	return a.appliedIndex
 }
 
 func (n *Node) queueApply(request *raftpb.Message) {

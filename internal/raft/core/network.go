@@ -261,7 +261,7 @@ func (n *Node) tickLinks(elapsedTicks int) {
 func (n *Node) sendMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgHeartbeatResp:
-		attachCondition(message, followerCondition{n.applier.appliedIndex, n.isDiskFull, n.ticker.cpu.isPunctual()})
+		attachCondition(message, followerCondition{n.applier.getReportedIndex(), n.isDiskFull, n.ticker.cpu.isPunctual()})
 	case raftpb.MsgTimeoutNow:
 		message.Context = []byte(n.leadership.transferCause)
 	}

@@ -54,6 +54,8 @@ type Status struct {
 	// IsDiskProven is false until a restarted replica is known to hold all that it has acknowledged.
 	IsDiskProven bool `json:"is_disk_proven"`
 	IsDiskFull   bool `json:"is_disk_full"`
+	// IsIncomplete is true while the state machine fetches data of applied entries.
+	IsIncomplete bool `json:"is_incomplete,omitzero"`
 }
 
 // MemberStatus describes one member of the group. Only the leader knows MatchIndex and IsActive.
@@ -91,7 +93,7 @@ func (n *Node) GetStatus() Status {
 	status := Status{
 		Role: n.getRole(), Leader: n.view.LeaderAddress, Term: n.state.Term,
 		FirstIndex: base.Index + 1, LastIndex: n.last.Index, CommitIndex: n.state.Commit, AppliedIndex: n.applier.appliedIndex,
-		ElectionCounts: maps.Clone(n.electionCounts), IsDiskProven: n.isProven(), IsDiskFull: n.isDiskFull,
+		ElectionCounts: maps.Clone(n.electionCounts), IsDiskProven: n.isProven(), IsDiskFull: n.isDiskFull, IsIncomplete: n.applier.isIncomplete,
 	}
 	if status.Leader == "" {
 		status.Detail = n.recovery.detail

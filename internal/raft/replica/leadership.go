@@ -12,6 +12,12 @@ func (r *Replica) TransferLeadership(ctx context.Context, peerAddress string) er
 	return r.transferLeadership(ctx, core.TransferRequest{Address: peerAddress, Cause: core.CauseTransfer})
 }
 
+// SetIncomplete says whether the state machine still fetches data of applied entries. Meanwhile no
+// leadership is transferred to this replica.
+func (r *Replica) SetIncomplete(isIncomplete bool) {
+	r.runStep(func() { r.node.SetIncomplete(isIncomplete) })
+}
+
 func (r *Replica) transferLeadership(ctx context.Context, request core.TransferRequest) error {
 	return r.waitUntil(ctx, func() (bool, error) { return r.node.PollTransfer(&request) })
 }
