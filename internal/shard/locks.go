@@ -13,9 +13,41 @@ type tagLock struct {
 	// turn admits one long reader of the tag at a time to the cpuScheduler.
 	turn sync.Mutex
 	tag  keyspace.Tag
-	// slotState.mutex guards next and the changes of referenceCount.
+	// slotState.mutex guards children and the changes of referenceCount.
 	referenceCount atomic.Int32
-	next           *tagLock
+	children       [2]*tagLock
+}
+
+// tagLockTree is a digital search tree: the bit of a tag at each depth selects the child. Tags are
+// hashes, so it stays shallow when thousands of connections write to one slot.
+type tagLockTree struct{ root *tagLock }
+
+// findLink returns the link that points to the lock of tag, or would if there were one.
+func (t *tagLockTree) findLink(tag keyspace.Tag) **tagLock {
+	link := &t.root
+	for bits := tag; *link != nil && (*link).tag != tag; bits >>= 1 {
+		link = &(*link).children[bits&1]
+	}
+	return link
+}
+
+// removeLock replaces lock by any leaf below it, whose tag has the same path up to there.
+func (t *tagLockTree) removeLock(lock *tagLock) {
+	link := t.findLink(lock.tag)
+	leafLink := link
+	for {
+		if children := &(*leafLink).children; children[0] != nil {
+			leafLink = &children[0]
+		} else if children[1] != nil {
+			leafLink = &children[1]
+		} else {
+			break
+		}
+	}
+	leaf := *leafLink
+	if *leafLink = nil; leaf != lock {
+		*link, leaf.children, lock.children = leaf, lock.children, [2]*tagLock{}
+	}
 }
 
 // heldLocks is the locks of one transaction. Its zero value holds none.
@@ -49,15 +81,13 @@ func (h *heldLocks) lock(state *slotState, set *keyspace.LockSet, isExclusive bo
 func (h *heldLocks) referenceTag(tag keyspace.Tag) *tagLock {
 	h.state.mutex.Lock()
 	defer h.state.mutex.Unlock()
-	lock := h.state.tagLocks
-	for lock != nil && lock.tag != tag {
-		lock = lock.next
-	}
+	link := h.state.tagLocks.findLink(tag)
+	lock := *link
 	if lock == nil {
 		if lock, h.spare = h.spare, nil; lock == nil {
 			lock = new(tagLock)
 		}
-		lock.tag, lock.next, h.state.tagLocks = tag, h.state.tagLocks, lock
+		lock.tag, *link = tag, lock
 	}
 	lock.referenceCount.Add(1)
 	return lock
@@ -93,11 +123,8 @@ func (h *heldLocks) releaseTag(lock *tagLock) {
 	if lock.referenceCount.Add(-1) > 0 {
 		return
 	}
-	link := &h.state.tagLocks
-	for *link != lock {
-		link = &(*link).next
-	}
-	*link, lock.next, h.spare = lock.next, nil, lock
+	h.state.tagLocks.removeLock(lock)
+	h.spare = lock
 }
 
 func (h *heldLocks) unlock() {

@@ -17,7 +17,7 @@ type slotState struct {
 	// mutex orders the slot's effects. No command runs and no disk is read under it, except in
 	// storage.ScriptSlot, which has no other lock.
 	mutex    sync.Mutex
-	tagLocks *tagLock
+	tagLocks tagLockTree
 	// lastWrite is the batch of the slot's newest effects, and stripe holds them.
 	lastWrite *batch
 	stripe    stripeIndex
