@@ -282,3 +282,17 @@ func TestReshardingStopsTheImport(t *testing.T) {
 	live.requireFinish("--restart")
 	requireSameContents(t, readContents(t, source), live.destination)
 }
+
+func TestSourceUserNeedsOnlyTheDocumentedPermissions(t *testing.T) {
+	source, cluster := startServer(t, t.TempDir()), clustertest.Start(t, clustertest.Options{})
+	source.run(t, "set", "key", "value", "pxat", farFutureMillis)
+	expected := readContents(t, source.Client)
+	source.run(t, toArguments("acl setuser importer on >secret ~* +psync +replconf +info +time +cluster|slots +@read")...)
+	source.run(t, toArguments("config set requirepass other")...)
+	passwordPath := filepath.Join(t.TempDir(), "password")
+	require.NoError(t, os.WriteFile(passwordPath, []byte("secret\n"), 0o600))
+	args := []string{"import", "live", "--seed", cluster.GetSeed(), "--source", source.address, "--dir", t.TempDir(), "--finish"}
+	clustertest.RequireFailure(t, "NOAUTH", args...)
+	clustertest.RequireSuccess(t, append(args, "--source-user", "importer", "--source-password-file", passwordPath)...)
+	requireSameContents(t, expected, cluster.NewClient())
+}

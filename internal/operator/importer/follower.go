@@ -34,6 +34,14 @@ type followerState struct {
 	Database      int64 `json:"database"`
 }
 
+// getCommittedOffset returns the offset up to which the destination has all of the source's data.
+func (s *followerState) getCommittedOffset() int64 {
+	if !s.IsSnapshotLoaded {
+		return 0
+	}
+	return s.AppliedOffset
+}
+
 // follower replicates one source shard. Its receiver copies the snapshot and the stream to the disk at the
 // source's pace, so that a slow destination never overflows the source's buffer for replicas.
 type follower struct {

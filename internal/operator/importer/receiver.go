@@ -83,7 +83,7 @@ func (f *follower) receiveStream(ctx, linkContext context.Context, spool *os.Fil
 	for receivedAt := time.Now(); ctx.Err() == nil; {
 		if err := f.syncSpool(spool, &saved); err != nil {
 			return err
-		} else if err := l.send("REPLCONF", "ACK", formatInt(saved.AppliedOffset)); err != nil {
+		} else if err := l.send("REPLCONF", "ACK", formatInt(saved.getCommittedOffset())); err != nil {
 			return err
 		} else if primary := f.getPrimary(); primary != l.address {
 			return linkError{fmt.Errorf("the primary has changed from %s to %s", l.address, primary)}

@@ -53,6 +53,7 @@ func TestMalformedImportBatchesAreRefused(t *testing.T) {
 	} {
 		executor.Require("importslot apply {a}marker 1 0 "+batch, expected)
 	}
+	require.Contains(t, executor.Do("once", "{a}token", "9", "importslot", "begin", "{a}marker", "2", "exclusive"), "ONCE cannot wrap")
 	executor.Require("exists {a}n", "0")
 }
 

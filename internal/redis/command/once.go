@@ -44,7 +44,7 @@ func isValidToken(payload []byte) bool {
 
 func lookupWrappedCommand(args [][]byte) (*Command, error) {
 	wrapped, err := Lookup(args[wrappedCommandIndex:])
-	if err == nil && (wrapped.Scope != ScopeSlot || wrapped.Handler == nil || wrapped.Name == "once") {
+	if err == nil && (wrapped.Scope != ScopeSlot || wrapped.Handler == nil || wrapped.Has(NoMulti) || wrapped.Name == "once") {
 		return nil, Errorf("ERR ONCE cannot wrap '%s': only commands on the keys of one slot are allowed", wrapped.FullName)
 	}
 	return wrapped, err
