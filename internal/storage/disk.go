@@ -50,7 +50,9 @@ type disk struct {
 	pebbleOptions *pebble.Options
 	options       Options
 	pointReader   *pointread.Reader
-	readLimiter   *deviceread.Limiter
+	// hasCompacted makes the next estimate list the tables again.
+	hasCompacted atomic.Bool
+	readLimiter  *deviceread.Limiter
 	// references counts the Store and the iterators of Views and Snapshots,
 	// which may outlive it.
 	references      atomic.Int64
@@ -155,9 +157,12 @@ func (d *disk) newIterator() *pebble.Iterator {
 }
 
 func (d *disk) estimateBytes(lower, upper []byte) int64 {
-	size, err := d.database.EstimateDiskUsage(lower, upper)
+	if d.hasCompacted.Swap(false) {
+		d.check("list tables", d.pointReader.Refresh(d.database))
+	}
+	size, err := d.pointReader.EstimateBytes(d.database, lower, upper)
 	d.check("estimate size", err)
-	return int64(size)
+	return size
 }
 
 func (d *disk) estimateSlotBytes(slots slot.Set) (total int64) {

@@ -65,7 +65,10 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 			BackgroundError: d.handleBackgroundError,
 			TableIngested:   func(pebble.TableIngestInfo) { d.pointReader.Invalidate() },
 			CompactionBegin: func(pebble.CompactionInfo) { d.compactionCount.Add(1) },
-			CompactionEnd:   func(pebble.CompactionInfo) { d.compactionCount.Add(-1) },
+			CompactionEnd: func(pebble.CompactionInfo) {
+				d.hasCompacted.Store(true)
+				d.compactionCount.Add(-1)
+			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				d.handleBackgroundError(fmt.Errorf("%w: %w", ErrCorruption, info.Details))
 			},

@@ -48,6 +48,7 @@ type tableFile struct {
 	partitions   []partition
 	rangeDeletes []rangeDelete
 	pinnedBytes  int64
+	dataBytes    int64 // the size of the data blocks
 
 	filter cachedBlock
 	// wastedReadCount counts the data blocks that the filter would have saved since it was last loaded.
@@ -206,6 +207,9 @@ func (f *tableFile) readMetadata(buffer *blockBuffer) (isSupported bool, err err
 	layout, err := parser.Layout()
 	if err != nil || layout.Format != sstable.TableFormatPebblev4 || parser.Attributes.Intersects(sstable.AttributeValueBlocks|sstable.AttributeBlobValues) {
 		return false, err
+	}
+	if count := len(layout.Data); count > 0 {
+		f.dataBytes = int64(layout.Data[count-1].Offset + layout.Data[count-1].Length + block.TrailerLen)
 	}
 	f.checksumType = parser.BlockReader().ChecksumType()
 	f.filter.handle, _ = layout.FilterByName("fullfilter." + bloom.FilterPolicy(0).Name())

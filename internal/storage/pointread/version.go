@@ -25,8 +25,9 @@ type version struct {
 type table struct {
 	smallest []byte
 	// limit is exclusive.
-	limit []byte
-	file  *tableFile
+	limit     []byte
+	file      *tableFile
+	sizeBytes int64
 }
 
 // sortedRun holds disjoint tables in key order.
@@ -116,7 +117,7 @@ func (r *Reader) attachTable(info pebble.SSTableInfo) table {
 		r.files[number] = file
 	}
 	file.tableCount++
-	return table{smallest: info.Smallest.UserKey, limit: GetTableEnd(&info), file: file}
+	return table{smallest: info.Smallest.UserKey, limit: GetTableEnd(&info), file: file, sizeBytes: int64(info.Size)}
 }
 
 // detachFiles returns the files that only v has used. It requires r.mutex.

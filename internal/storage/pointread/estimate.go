@@ -1,0 +1,61 @@
+package pointread
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+)
+
+// EstimateBytes returns the size of the tables and data blocks that hold keys in [lower, upper].
+// It replaces Pebble's EstimateDiskUsage, whose cached sums race with the compaction picker in v2.1.7
+// (Annotator.findAnnotation copies them while another goroutine stores one).
+func (r *Reader) EstimateBytes(database *pebble.DB, lower, upper []byte) (total int64, err error) {
+	v, err := r.acquireVersion(database)
+	if err != nil {
+		return 0, err
+	}
+	defer v.userCount.Add(-1)
+	buffer := bufferPool.Get().(*blockBuffer)
+	defer buffer.release()
+	for _, run := range v.runs {
+		for _, t := range run[run.findFirstAbove(lower):] {
+			if bytes.Compare(t.smallest, upper) > 0 {
+				break
+			}
+			byteCount, err := t.estimateBytes(buffer, lower, upper)
+			if err != nil {
+				return 0, fmt.Errorf("table %s: %w", t.file.getName(), err)
+			}
+			total += byteCount
+		}
+	}
+	return total, nil
+}
+
+func (t *table) estimateBytes(buffer *blockBuffer, lower, upper []byte) (int64, error) {
+	coversStart, coversEnd := bytes.Compare(lower, t.smallest) <= 0, bytes.Compare(bytes.TrimSuffix(t.limit, []byte{0}), upper) <= 0
+	if coversStart && coversEnd {
+		return t.sizeBytes, nil
+	}
+	f := t.file
+	if f.openOnce.Do(func() { f.openErr = f.open(buffer) }); f.file == nil {
+		// Without its index, half of the table is the estimate with the smallest error.
+		return t.sizeBytes / 2, f.openErr
+	}
+	if coversStart {
+		lower = t.smallest
+	} else if coversEnd {
+		upper = t.limit
+	}
+	first, isFound, err := f.findDataBlock(buffer, lower)
+	if !isFound {
+		return 0, err
+	}
+	last, isFound, err := f.findDataBlock(buffer, upper)
+	if !isFound {
+		return max(f.dataBytes-int64(first.Offset), 0), err
+	}
+	return int64(last.Offset + last.Length + block.TrailerLen - first.Offset), nil
+}
