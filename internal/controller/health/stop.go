@@ -9,6 +9,8 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
+const noAnswer = "does not answer"
+
 // Group is a Raft group of which some members would stop.
 type Group struct {
 	// Name is the subject of a sentence, such as "shard 3".
@@ -42,7 +44,13 @@ func (g Group) FindObstacle(ask AskFunc) (obstacle string, isPermanent bool) {
 		}
 	}
 	if leader == nil {
-		return g.Name + " has no leader", false
+		obstacle = g.Name + " has no leader that answers"
+		for _, address := range members {
+			if answers[address] == nil {
+				obstacle += ", " + g.Names[address] + " " + noAnswer
+			}
+		}
+		return obstacle, false
 	}
 	running := slices.DeleteFunc(slices.Clone(remaining), func(address string) bool { return answers[address] == nil })
 	answers = ask(running, api.HealthRequest{MinAppliedIndex: leader.CommitIndex, Peers: running})
@@ -65,7 +73,7 @@ func (g Group) FindObstacle(ask AskFunc) (obstacle string, isPermanent bool) {
 func (g Group) findFault(address string, member, leader *api.MemberHealth) string {
 	switch {
 	case member == nil:
-		return "does not answer"
+		return noAnswer
 	case member.Process.IsStopping:
 		return "is stopping"
 	case !member.CanVote || !slices.Contains(leader.Voters, address):

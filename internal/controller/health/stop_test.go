@@ -20,7 +20,7 @@ func TestGroupKeepsAMajorityOfHealthyVoters(t *testing.T) {
 		"target is dead":     {[]string{"b"}, func(a Answers) { delete(a, "b") }, ""},
 		"target is learner":  {[]string{"b"}, func(a Answers) { a["a"].Voters, a["b"].CanVote = []string{"a", "c"}, false }, ""},
 		"majority":           {[]string{"a", "b"}, func(Answers) {}, "shard 0 would keep only 1 of its 3 members"},
-		"no leader":          {[]string{"a"}, func(a Answers) { delete(a, "a") }, "shard 0 has no leader"},
+		"no leader":          {[]string{"a"}, func(a Answers) { delete(a, "a") }, "shard 0 has no leader that answers, A does not answer"},
 		"other is dead":      {[]string{"b"}, func(a Answers) { delete(a, "c") }, prefix + "C does not answer"},
 		"other is stopping":  {[]string{"b"}, func(a Answers) { a["c"].Process.IsStopping = true }, prefix + "C is stopping"},
 		"other is unproven":  {[]string{"b"}, func(a Answers) { a["c"].CanVote = false }, prefix + "C has no vote yet"},

@@ -1,4 +1,4 @@
-// Package driver moves slots between shards. It connects the state machines of package migration to
+// Package driver moves slots between shards. It connects the state machines of package protocol to
 // a shard's Raft log and store, to the peer shards and to the controller.
 //
 // Lock order: an export's mutex, then Mover.mutex. The apply goroutine takes only the latter.

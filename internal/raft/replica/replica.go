@@ -29,7 +29,8 @@ const (
 //
 // It gives a core.Node, which makes all decisions, its sockets, files and timers. There is no event
 // loop. Whichever goroutine has an input takes the mutex, steps the node, and writes the resulting
-// messages to the sockets itself; only fdatasync and Apply have goroutines of their own.
+// messages to the sockets itself. Work that can block has goroutines of its own: fdatasync, Apply,
+// dialing, writes to a full socket, snapshots, recovery, fencing and maintenance.
 type Replica struct {
 	config Config
 	logger *slog.Logger

@@ -36,14 +36,14 @@ func (t *counterTable) beginIncrement(o *Operation) {
 	state, locked := t.lockRecord(o.record)
 	defer locked.Unlock()
 	state.begunCount++
-	o.future = future{sequence: state.begunCount, floor: state.getFloor()}
+	o.startState = startState{sequence: state.begunCount, floor: state.getFloor()}
 }
 
 // acknowledgeIncrement checks count, the value after the increment.
 func (t *counterTable) acknowledgeIncrement(o *Operation, count int64) error {
 	state, locked := t.lockRecord(o.record)
 	defer locked.Unlock()
-	if err := state.observeCount(count, int64(o.future.floor)+1); err != nil {
+	if err := state.observeCount(count, int64(o.startState.floor)+1); err != nil {
 		return err
 	}
 	state.acknowledgedCount++
@@ -56,10 +56,10 @@ func (t *counterTable) abandonIncrement(o *Operation, mayHaveApplied bool) {
 	if !mayHaveApplied {
 		state.rejectedCount++
 	}
-	locked.recordOutcome(o.record, o.future, mayHaveApplied)
+	locked.recordOutcome(o.record, o.startState, mayHaveApplied)
 }
 
-func (t *counterTable) beginRead(o *Operation) { o.future.floor = t.getState(o.record).getFloor() }
+func (t *counterTable) beginRead(o *Operation) { o.startState.floor = t.getState(o.record).getFloor() }
 
 func (t *counterTable) getState(record uint32) counterState {
 	state, locked := t.lockRecord(record)

@@ -34,7 +34,7 @@ func (e *Encoder) writeKey(records *population, record uint32, suffix string) {
 	e.WriteBulk(e.scratch)
 }
 
-func (e *Encoder) writeValue(identity uint64, write future, size, zeroBytes int) {
+func (e *Encoder) writeValue(identity uint64, write startState, size, zeroBytes int) {
 	e.scratch = append(appendValue(e.scratch[:0], identity, write, size), make([]byte, zeroBytes)...)
 	e.payloadBytes += len(e.scratch)
 	e.WriteBulk(e.scratch)

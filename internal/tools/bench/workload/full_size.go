@@ -197,7 +197,7 @@ func (p *fullSizePlayers) checkLogin(o *Operation, replies *replyCursor) error {
 	if replies.err != nil {
 		return nil
 	}
-	return p.purchaseCounts.checkRead(o.record, o.future.floor, boughtCount)
+	return p.purchaseCounts.checkRead(o.record, o.startState.floor, boughtCount)
 }
 
 func (p *fullSizePlayers) encodeLoad(e *Encoder, o *Operation) {

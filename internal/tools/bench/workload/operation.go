@@ -54,8 +54,8 @@ type Operation struct {
 
 	record uint32
 	// entropy supplies the operation's random arguments.
-	entropy uint32
-	future  future
+	entropy    uint32
+	startState startState
 	// itemFloor is the lowest purchase count that the operation may observe for its item.
 	itemFloor uint32
 	isBegun   bool

@@ -157,7 +157,7 @@ func newCounterReadKind(
 			if replies.err != nil {
 				return nil
 			}
-			return counts.checkRead(o.record, o.future.floor, count)
+			return counts.checkRead(o.record, o.startState.floor, count)
 		},
 	}
 }
@@ -217,7 +217,7 @@ func (p *players) checkWatchPurchase(o *Operation, replies *replyCursor) error {
 			return nil
 		}
 		o.isWatching, o.watchedCount = true, uint32(count)
-		return cmp.Or(p.purchaseCounts.checkRead(o.record, o.future.floor, count), ErrUnfinished)
+		return cmp.Or(p.purchaseCounts.checkRead(o.record, o.startState.floor, count), ErrUnfinished)
 	}
 	o.isWatching = false
 	replies.expectQueued(watchPurchaseCommandCount)

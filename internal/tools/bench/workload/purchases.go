@@ -123,10 +123,10 @@ func (b *buyers) encodePurchase(e *Encoder, o *Operation) {
 	e.beginCommand("EVALSHA", 7)
 	e.writeStrings(b.scriptDigest, "2")
 	e.writeKey(b.records, o.record, "")
-	b.writeReceiptKey(e, o.record, o.future.sequence)
+	b.writeReceiptKey(e, o.record, o.startState.sequence)
 	e.WriteBulkInt(itemPrice)
 	e.WriteBulkString(o.pickItem())
-	e.writeValue(b.records.identify(o.record), future{sequence: o.future.sequence}, b.receiptBytes, 0)
+	e.writeValue(b.records.identify(o.record), startState{sequence: o.startState.sequence}, b.receiptBytes, 0)
 }
 
 func (b *buyers) encodeReadBack(e *Encoder, o *Operation) {
@@ -163,5 +163,5 @@ func (b *buyers) checkReadBack(o *Operation, replies *replyCursor) error {
 			return fmt.Errorf("the receipt of acknowledged purchase %d is missing or corrupt", index+1)
 		}
 	}
-	return b.counts.checkRead(o.record, o.future.floor, boughtCount)
+	return b.counts.checkRead(o.record, o.startState.floor, boughtCount)
 }

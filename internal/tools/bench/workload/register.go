@@ -32,13 +32,13 @@ func (t *registerTable) beginWrite(o *Operation) {
 		state.recentStart, state.recentCount = state.lastVersion, 0
 	}
 	state.recentCount++
-	o.future = future{sequence: state.lastVersion, floor: state.recentStart}
+	o.startState = startState{sequence: state.lastVersion, floor: state.recentStart}
 	if state.olderCount > 0 {
-		o.future.floor = state.olderStart
+		o.startState.floor = state.olderStart
 	}
 }
 
-func (s *registerState) endWrite(write future) {
+func (s *registerState) endWrite(write startState) {
 	if write.sequence >= s.recentStart {
 		s.recentCount--
 	} else {
@@ -49,24 +49,24 @@ func (s *registerState) endWrite(write future) {
 func (t *registerTable) acknowledgeWrite(o *Operation) {
 	state, locked := t.lockRecord(o.record)
 	defer locked.Unlock()
-	state.endWrite(o.future)
-	state.floor = max(state.floor, o.future.floor)
+	state.endWrite(o.startState)
+	state.floor = max(state.floor, o.startState.floor)
 }
 
 func (t *registerTable) abandonWrite(o *Operation, mayHaveApplied bool) {
 	state, locked := t.lockRecord(o.record)
 	defer locked.Unlock()
-	state.endWrite(o.future)
-	locked.recordOutcome(o.record, o.future, mayHaveApplied)
+	state.endWrite(o.startState)
+	locked.recordOutcome(o.record, o.startState, mayHaveApplied)
 }
 
 func (t *registerTable) beginRead(o *Operation) {
 	state, locked := t.lockRecord(o.record)
 	defer locked.Unlock()
-	o.future.floor = state.floor
+	o.startState.floor = state.floor
 }
 
-func (t *registerTable) checkRead(o *Operation, observed future) error {
+func (t *registerTable) checkRead(o *Operation, observed startState) error {
 	state, locked := t.lockRecord(o.record)
 	defer locked.Unlock()
 	switch outcome := locked.outcomes[writeID{o.record, observed.sequence}]; {
@@ -74,9 +74,9 @@ func (t *registerTable) checkRead(o *Operation, observed future) error {
 		return fmt.Errorf("read version %d, but the last one written is %d", observed.sequence, state.lastVersion)
 	case outcome == outcomeRejected:
 		return fmt.Errorf("read version %d, which the server had refused", observed.sequence)
-	case observed.sequence < o.future.floor && outcome != outcomeUnknown:
+	case observed.sequence < o.startState.floor && outcome != outcomeUnknown:
 		return fmt.Errorf("stale read or lost write: read version %d, expected %d to %d",
-			observed.sequence, o.future.floor, state.lastVersion)
+			observed.sequence, o.startState.floor, state.lastVersion)
 	}
 	state.floor = max(state.floor, observed.floor)
 	return nil

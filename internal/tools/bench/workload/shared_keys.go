@@ -88,7 +88,7 @@ func (l *leaderboards) checkGetRank(o *Operation, replies *replyCursor) error {
 	if memberCount := l.countMembers(l.findBoard(o.record)); rank < 0 || rank >= int64(memberCount) {
 		return fmt.Errorf("the rank is %d on a board of %d members", rank, memberCount)
 	}
-	return l.scores.checkRead(o.record, o.future.floor, score)
+	return l.scores.checkRead(o.record, o.startState.floor, score)
 }
 
 func (l *leaderboards) encodeRange(e *Encoder, board uint32, length int) {
@@ -134,10 +134,10 @@ func (l *leaderboards) checkGetTop(o *Operation, replies *replyCursor) error {
 			return 0
 		}
 		isListed = true
-		return o.future.floor
+		return o.startState.floor
 	})
-	if err == nil && !isListed && int64(o.future.floor) > lowestScore {
-		return fmt.Errorf("the top list ends at score %d and omits this player, who has at least %d", lowestScore, o.future.floor)
+	if err == nil && !isListed && int64(o.startState.floor) > lowestScore {
+		return fmt.Errorf("the top list ends at score %d and omits this player, who has at least %d", lowestScore, o.startState.floor)
 	}
 	return err
 }

@@ -34,7 +34,7 @@ func (f *stringField) encodeSet(e *Encoder, o *Operation) {
 		moreCount = 3
 	}
 	e.beginKeyCommand("SET", f.records, o.record, f.suffix, moreCount)
-	e.writeValue(identity, o.future, f.sizes.pickSize(identity, o.future.sequence), f.zeroBytes)
+	e.writeValue(identity, o.startState, f.sizes.pickSize(identity, o.startState.sequence), f.zeroBytes)
 	if f.ttlSeconds != "" {
 		e.writeStrings("EX", f.ttlSeconds)
 	}
@@ -45,18 +45,18 @@ func (f *stringField) encodeGet(e *Encoder, o *Operation) {
 }
 
 // readVersion consumes the reply to a GET and returns the write that it shows.
-func (f *stringField) readVersion(record uint32, replies *replyCursor) (future, error) {
+func (f *stringField) readVersion(record uint32, replies *replyCursor) (startState, error) {
 	if replies.skipNull() {
 		if f.ttlSeconds == "" {
-			return future{}, errors.New("the key is missing")
+			return startState{}, errors.New("the key is missing")
 		}
-		return future{}, nil
+		return startState{}, nil
 	}
 	value, identity := replies.readBulk(), f.identify(record)
 	if f.zeroBytes > 0 {
 		end := max(len(value)-f.zeroBytes, 0)
 		if bytes.Count(value[end:], []byte{0}) != f.zeroBytes {
-			return future{}, fmt.Errorf("the value does not end in %d zero bytes", f.zeroBytes)
+			return startState{}, fmt.Errorf("the value does not end in %d zero bytes", f.zeroBytes)
 		}
 		value = value[:end]
 	}

@@ -4,8 +4,8 @@ import "sync"
 
 const stripeCount = 1024
 
-// future is what an operation takes from its checker when it begins.
-type future struct {
+// startState is what an operation takes from its checker when it begins.
+type startState struct {
 	// sequence numbers the writes of a record from 1.
 	sequence uint32
 	// floor is the lowest version or count that the operation may observe or, for a
@@ -31,7 +31,7 @@ type stripe struct {
 	_        [48]byte // one cache line for each stripe
 }
 
-func (s *stripe) recordOutcome(record uint32, write future, mayHaveApplied bool) {
+func (s *stripe) recordOutcome(record uint32, write startState, mayHaveApplied bool) {
 	if s.outcomes == nil {
 		s.outcomes = map[writeID]outcome{}
 	}

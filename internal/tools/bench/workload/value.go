@@ -24,7 +24,7 @@ func mixBits(x uint64) uint64 {
 	return x ^ x>>31
 }
 
-func appendValue(dst []byte, identity uint64, write future, size int) []byte {
+func appendValue(dst []byte, identity uint64, write startState, size int) []byte {
 	start, header := len(dst), uint64(write.floor)<<32|uint64(write.sequence)
 	dst = binary.LittleEndian.AppendUint64(slices.Grow(dst, size+8), header)
 	for state := identity ^ mixBits(header); len(dst) < start+size; state += goldenRatio {
@@ -34,9 +34,9 @@ func appendValue(dst []byte, identity uint64, write future, size int) []byte {
 }
 
 // parseValue returns the write that produced value, after checking every byte of it.
-func parseValue(value []byte, identity uint64) (future, error) {
+func parseValue(value []byte, identity uint64) (startState, error) {
 	if len(value) < MinValueBytes {
-		return future{}, fmt.Errorf("the value %q was never written", value)
+		return startState{}, fmt.Errorf("the value %q was never written", value)
 	}
 	header := binary.LittleEndian.Uint64(value)
 	state := identity ^ mixBits(header)
@@ -51,10 +51,10 @@ func parseValue(value []byte, identity uint64) (future, error) {
 			actual, expected = binary.LittleEndian.Uint64(padded[:]), expected&(1<<(8*len(rest))-1)
 		}
 		if actual != expected {
-			return future{}, fmt.Errorf("the value is corrupt at byte %d of %d, or belongs to another key", offset, len(value))
+			return startState{}, fmt.Errorf("the value is corrupt at byte %d of %d, or belongs to another key", offset, len(value))
 		}
 	}
-	return future{sequence: uint32(header), floor: uint32(header >> 32)}, nil
+	return startState{sequence: uint32(header), floor: uint32(header >> 32)}, nil
 }
 
 // sizeDistribution holds equally likely value sizes.

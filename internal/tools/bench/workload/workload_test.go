@@ -44,7 +44,7 @@ func TestZipfFrequenciesMatchTheExponent(t *testing.T) {
 }
 
 func TestValuesDetectEveryChangedByte(t *testing.T) {
-	write := future{sequence: 9, floor: 7}
+	write := startState{sequence: 9, floor: 7}
 	value := appendValue(nil, 1, write, 29)
 	parsed, err := parseValue(value, 1)
 	require.NoError(t, err)
@@ -62,7 +62,7 @@ func TestValuesDetectEveryChangedByte(t *testing.T) {
 func TestValuesDoNotCompress(t *testing.T) {
 	var values []byte
 	for record := range uint64(1000) {
-		values = appendValue(values, mixBits(record), future{sequence: 1}, 64)
+		values = appendValue(values, mixBits(record), startState{sequence: 1}, 64)
 	}
 	var compressed bytes.Buffer
 	compressor, err := flate.NewWriter(&compressed, flate.BestCompression)
@@ -78,13 +78,13 @@ func TestRegisterAcceptsEveryLinearizableHistory(t *testing.T) {
 	type pending struct {
 		Operation
 		isWrite, hasEffect bool
-		observed           future
+		observed           startState
 	}
 	for seed := range uint64(200) {
 		random, versions := rand.New(rand.NewPCG(seed, 0)), newRegisterTable(1)
-		var current future
+		var current startState
 		var inFlight []*pending
-		var unknown []future
+		var unknown []startState
 		for range 2000 {
 			index := random.IntN(8)
 			if index >= len(inFlight) {
@@ -102,10 +102,10 @@ func TestRegisterAcceptsEveryLinearizableHistory(t *testing.T) {
 				continue
 			case p.isWrite && !p.hasEffect && random.IntN(30) == 0:
 				versions.abandonWrite(&p.Operation, true)
-				unknown = append(unknown, p.future)
+				unknown = append(unknown, p.startState)
 			case !p.hasEffect:
 				if p.hasEffect, p.observed = true, current; p.isWrite {
-					current = p.future
+					current = p.startState
 				}
 				continue
 			case p.isWrite:
@@ -125,9 +125,9 @@ func TestRegisterRejectsAnOlderReadAfterANewerOne(t *testing.T) {
 	var write, first, second Operation
 	versions.beginWrite(&write)
 	versions.beginRead(&first)
-	require.NoError(t, versions.checkRead(&first, write.future))
+	require.NoError(t, versions.checkRead(&first, write.startState))
 	versions.beginRead(&second)
-	require.ErrorContains(t, versions.checkRead(&second, future{}), "stale read")
+	require.ErrorContains(t, versions.checkRead(&second, startState{}), "stale read")
 }
 
 func TestInvalidConfigurationsAreRejected(t *testing.T) {
