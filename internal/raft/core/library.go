@@ -57,11 +57,12 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 }
 
 // Snapshot only tells Raft where the follower continues. Host.SendSnapshot captures and sends the
-// data, at this index or a later one.
+// data, at this index or a later one. After a restart the membership may be ahead of that index, and
+// the leader may need this follower to commit the entries in between.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	index := s.node.applier.appliedIndex
 	term, err := s.Term(index)
-	if err != nil || index < max(1, s.node.metadata.Membership.Index) {
+	if err != nil || index == 0 {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term}}, nil

@@ -44,6 +44,7 @@ var mutations = map[string]mutation{
 	"a learner stores its promotion early":  {"reconfiguration.go", "request.GetCommit() < n.leadership.lastChangeIndex", "false", "TestPowerLossDuringAPromotion"},
 	"a removal needs no remaining quorum":   {"membership.go", "keepsQuorumWithout(current, previous.ID, health.isActive)", "true", "TestRebootBesideALostDiskKeepsTheQuorum"},
 	"a report omits committed changes":      {"probe.go", "next.Index <= commitIndex", "commitIndex == 0", "TestReportIncludesCommittedChangesThatHaveNotApplied"},
+	"a snapshot waits for the membership":   {"library.go", "index == 0", "index < s.node.metadata.Membership.Index", "TestLeaderWithAnUnappliedMembershipSendsASnapshot"},
 	"a retiring leader does not drain":      {"transfer.go", "l.isDraining = cause == CauseRemoval", "", "TestRetiringLeaderLearnsTheOutcomeOfItsProposals"},
 	"a transfer never times out":            {"transfer.go", "l.transferTicks < transferTimeoutTicks", "true", "TestFailedTransferStartsANewLeaderTerm"},
 }

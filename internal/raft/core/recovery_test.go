@@ -211,3 +211,23 @@ func TestSnapshotKeepsLaterEntries(t *testing.T) {
 		require.True(t, p.log.Contains(acknowledged))
 	})
 }
+
+// The leader has saved a membership, but not the commit index of its entry. It commits nothing more
+// until a follower has received a snapshot.
+func TestLeaderWithAnUnappliedMembershipSendsASnapshot(t *testing.T) {
+	runScenario(t, func(_ *testing.T, s scenario) {
+		s.requestInterval = 0
+		s.second.kill(0)
+		s.leader.propose()
+		s.runFor(time.Second)
+		p := s.leader.process
+		appliedIndex := p.machine.index
+		s.addresses = sortAddresses([]string{s.leader.address, s.second.address})
+		p.requestMembers()
+		s.waitUntil(time.Second, "the change applies", func() bool { return p.machine.index > appliedIndex })
+		s.first.kill(0)
+		s.leader.kill(0)
+		s.leader.disk.checkpointIndex, s.leader.disk.state.Commit = appliedIndex, appliedIndex
+		p.log.truncate(appliedIndex)
+	})
+}
