@@ -33,7 +33,7 @@ The differences are within the noise of that machine.
 ## What the simulation found
 
 A schedule has 14 faults, about 10 s of virtual time, and costs 7 ms. The first 500 passed, which proved little: the faults
-below appeared in about 1 of 1,000 to 1 of 10,000 schedules. All were in 94888bb. Each now has a scenario and a mutation.
+below appeared in about 1 of 1,000 to 1 of 100,000 schedules. All were in 94888bb. Each now has a mutation that must fail.
 
 1. **A recovered membership was never saved.** A restart took a committed change from the log into memory. The apply then
    skipped that entry, the log discarded it, and the next restart fell back to the earlier members, for good. One replica
@@ -54,6 +54,18 @@ below appeared in about 1 of 1,000 to 1 of 10,000 schedules. All were in 94888bb
 4. **A report hid a voter** (found by reading the code for fault 2, not by a schedule). The pending voters of a peer with an
    older membership were ignored, so a peer whose apply lagged two changes concealed a promoted voter. A report now includes the
    changes that its log knows to be committed.
+5. **A leader refused the snapshot that it needed for a quorum.** It restarted with a saved membership but an older commit index,
+   and offered no snapshot older than its membership. That condition protected nothing, and is gone.
+6. **One member led the same term twice** (seed 213,562). With asynchronous writes the library sends vote requests before the
+   candidate's own term is durable, and lets it win on the votes of the two others. It crashed before the sync, campaigned in the
+   same term, and got the same votes. If it has also lost entries of the previous term, its second leadership gives a position of
+   the first to another entry, and the logs diverge unnoticed. Holding back the requests would put two syncs in series; the
+   candidate now holds back the answers until its own sync. The check "a leader's term is durable" makes this fail within a few
+   schedules, where "one leader for each term" needed some 200,000.
+
+One stall is not fixed (1 of 100,000 schedules). A leader commits a removal and loses its disk when only the removed member has
+heard of the commit, and that member reboots. The others still count it toward their quorum. Nothing is lost, but the group needs
+`force-recovery`. It follows from the library's rule that a change takes effect at its apply.
 
 A further 17 of the first 12,000 schedules stopped for good, and mostly showed a limit: between the removal of a rejoining
 member and its promotion, a second lost disk leaves no quorum. Joint consensus would not help, because the replica has given up
@@ -62,7 +74,7 @@ the leader. They now wait 3 s for it. In 6,000 schedules with about 14,500 resum
 simulation counts a rejoining replica as one of the minority that may be damaged.
 
 My first mutation run was the other lesson. "A rebooted disk is trusted" survived 450 schedules, because uniform faults rarely
-damage exactly the second copy of a commit. With one compound fault for that, it fails at the 18th. Ten guards that
+damage exactly the second copy of a commit. With one compound fault for that, it fails at the 18th. Eleven guards that
 random schedules reach too rarely have scenarios instead.
 
 The simulation forces no recovery and has no registries, so fencing is tested only with sockets.
@@ -115,6 +127,9 @@ A kill and a pause did not change: 86 to 156 ms before and 76 to 146 ms now for 
 - A leader whose timers fire late hands over. The first version took an idle follower, which runs no timer, for a punctual one,
   so every idle shard of an overloaded machine would have moved. The load may also starve whichever replica leads, so each hands
   over at most once in 10 minutes.
+
+A real leader that was stopped for 350 of every 380 ms, 20 times, delayed 20 writes by more than 100 ms at 94888bb. It now delays
+3 and hands over (two runs each).
 
 Go has no priorities, so a goroutine that is preempted while it holds the mutex or a socket still delays a heartbeat by one pass of
 the run queue.

@@ -14,6 +14,8 @@ type appenderState struct {
 	// queue holds the storage requests that the next batch covers.
 	queue        []*raftpb.Message
 	durableState raftlog.State
+	// deferredVotes were granted to this node in a term that is not durable yet.
+	deferredVotes []*raftpb.Message
 
 	// While isWriting, batch covers requests, which came from requester writeTicks ago.
 	isWriting  bool
@@ -69,10 +71,25 @@ func (n *Node) FinishAppend() {
 		for _, request := range a.requests {
 			n.dispatchResponses(request)
 		}
+		votes := a.deferredVotes
+		a.deferredVotes = nil
+		for _, vote := range votes {
+			n.receiveMessage(vote)
+		}
 	}
 	clear(a.requests)
 	clear(a.batch.Entries)
 	a.batch.Entries, a.requester = a.batch.Entries[:0], nil
+}
+
+// deferVote keeps a candidate from winning before its term is durable, which the library allows if the
+// other voters form a quorum. After a crash it could win that term again, and reuse its positions for other entries.
+func (n *Node) deferVote(response *raftpb.Message) (isDeferred bool) {
+	a := &n.appender
+	if isDeferred = !response.GetReject() && response.GetTerm() == n.state.Term && a.durableState.Term < n.state.Term; isDeferred {
+		a.deferredVotes = append(a.deferredVotes, response)
+	}
+	return isDeferred
 }
 
 // IsAppending reports whether a batch is being written.

@@ -90,7 +90,7 @@ func (n *Node) stopRaft() {
 	n.endLeadership()
 	n.cancelCampaign()
 	n.closeNetwork()
-	n.appender.queue, n.applier.queue, n.election.fallbackAddresses = nil, nil, nil
+	n.appender.queue, n.appender.deferredVotes, n.applier.queue, n.election.fallbackAddresses = nil, nil, nil, nil
 	n.abandonProposals()
 	n.publishView()
 }

@@ -230,6 +230,20 @@ func TestLibraryFollowerIgnoresPreVotesUntilItForgetsTheLeader(t *testing.T) {
 	require.Equal(t, raft.StateLeader, g.members[2].BasicStatus().RaftState)
 }
 
+// Node.deferVote.
+func TestLibraryElectsACandidateWhoseTermIsNotDurable(t *testing.T) {
+	g, leader := startLibraryGroup(t)
+	leader.TransferLeader(2)
+	candidate := g.members[2]
+	require.NoError(t, candidate.Step(selectMessages(g.takeMessages(leader), raftpb.MsgTimeoutNow, 2)[0]))
+	requests := candidate.Ready().Messages
+	for _, id := range []uint64{1, 3} {
+		require.NoError(t, g.members[id].Step(selectMessages(requests, raftpb.MsgVote, id)[0]))
+		require.NoError(t, candidate.Step(selectMessages(g.takeMessages(g.members[id]), raftpb.MsgVoteResp, 2)[0]))
+	}
+	require.Equal(t, raft.StateLeader, candidate.BasicStatus().RaftState)
+}
+
 // tickTransfer.
 func TestLibraryAbortsATransferThatNamesTheLeader(t *testing.T) {
 	g, leader := startLibraryGroup(t)

@@ -45,6 +45,7 @@ var mutations = map[string]mutation{
 	"a removal needs no remaining quorum":   {"membership.go", "keepsQuorumWithout(current, previous.ID, health.isActive)", "true", "TestRebootBesideALostDiskKeepsTheQuorum"},
 	"a report omits committed changes":      {"probe.go", "next.Index <= commitIndex", "commitIndex == 0", "TestReportIncludesCommittedChangesThatHaveNotApplied"},
 	"a snapshot waits for the membership":   {"library.go", "index == 0", "index < s.node.metadata.Membership.Index", "TestLeaderWithAnUnappliedMembershipSendsASnapshot"},
+	"a candidate wins before its sync":      {"node.go", "if n.deferVote(message) {", "if false {", ""},
 	"a retiring leader does not drain":      {"transfer.go", "l.isDraining = cause == CauseRemoval", "", "TestRetiringLeaderLearnsTheOutcomeOfItsProposals"},
 	"a transfer never times out":            {"transfer.go", "l.transferTicks < transferTimeoutTicks", "true", "TestFailedTransferStartsANewLeaderTerm"},
 }

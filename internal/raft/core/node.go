@@ -300,6 +300,10 @@ func (n *Node) receiveMessage(message *raftpb.Message) {
 		if l := n.findLink(message.GetFrom()); l != nil {
 			l.answeredTerm = message.GetTerm()
 		}
+	case raftpb.MsgVoteResp:
+		if n.deferVote(message) {
+			return
+		}
 	case raftpb.MsgTimeoutNow:
 		n.acceptTransfer(message)
 		return

@@ -181,6 +181,7 @@ func (s *simulation) checkLeader(n *Node) {
 	previous, hasLeader := s.leaders[n.state.Term]
 	s.require(!hasLeader, fmt.Sprintf("term %d has one leader, but had member %d", n.state.Term, previous))
 	s.leaders[n.state.Term] = n.metadata.MemberID
+	s.require(n.log.GetState().Term == n.state.Term, "a leader's term is durable")
 	// The leader's last entry is the one that begins its term.
 	if last := s.getLastCommitted(); n.state.Term > last.Term {
 		s.require(n.last.Index > last.Index, "a new leader has every committed entry")
