@@ -86,6 +86,6 @@ In the runs marked (s), shard 1 was led by a machine that lost 15 to 36% of its 
 **By themselves the tag locks gained nothing here, and may have lost.** I had expected them to remove the stall. These disks answer in
 0.1 to 0.2 ms, so a queue depth of one was not the limit; the leader's CPU was, at about 100 µs for each lookup in Pebble. 4,500
 ops/s was close to its capacity, an export or a cold start pushed it over, and the backlog then followed the slots to the destination.
-In the traces single lookups took 100 to 370 ms, and the goroutines were queued on the four locks of Pebble's block cache. `Preload` took another
+In the traces single lookups took 100 to 250 ms, and the goroutines were queued on the four locks of Pebble's block cache. `Preload` took another
 16% of the CPU, just when it was short. What the locks do gain is isolation (the table above), and the overlap of reads on a slower
 device, which these runs do not show. The stall went away with cheaper lookups; see [warm-leaders.md](warm-leaders.md).

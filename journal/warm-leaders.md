@@ -1,0 +1,85 @@
+# Warm leaders, and the longest write of a cutover
+
+## Problem
+
+A cutover, a transfer of leadership and a failover each put a replica with cold caches in front of the full load. With
+full-size players, writes took 0.7 to 2.4 s after a cutover whose hold was 8 to 132 ms. Only slots with more than 4,000 writes/s were
+warmed, by a scan from their first key, which for a slot of 732 MB loads an arbitrary eighth. No figure of the server showed the stall.
+
+## What to load
+
+A player's busy records (wallet, profile, headers) are a few KB, scattered among 300 KB of items that are read about once in minutes.
+
+| Option | Verdict |
+| --- | --- |
+| Counters for fixed key ranges | Not built. Every range of a slot has the same density, so it cannot find the busy 2%. |
+| List the leader's record cache | Not built. It misses what iterators read, costs a walk of a million records, and ties warming to the cache's design. |
+| Repeat a sample of the leader's commands on the followers | Not built. Followers would pay for the cold reads too, which warm nothing, and a destination does not have the data yet. |
+| Keep the transferred tables in the page cache | Not built. It evicts the destination's own data, and does nothing for a failover. |
+| **Count storage keys in a set-associative table** | Chosen. It knows nothing of the key layout or of the caches. |
+
+Keys that were read twice or more are loaded exactly. The keys that were read once are a sample of everything else: where they
+lie densely the whole range is scanned, which covers a hot slot with more keys than the table has entries, and elsewhere one lookup in 32 opens the
+tables and loads their filters and indexes. The receiver sorts and plans, so the leader only copies pages of 64 KiB or a little more.
+
+- **A request counts a key once.** A purchase reads its item and then writes it, which would make every item look busy.
+- **The first density threshold was too loose.** At 16 KiB for each sample a destination loaded 406,000 to 462,000 records and exhausted its
+  92 MB. With 8 KiB, on data with the newer packing, it loads 64,000 records (68 MB) in 1.7 to 3.2 s, and a single slot in 0.4 to 1.0 s.
+- **The cutover waits for the whole summary,** up to 30 s, and not for a predicted miss rate. A prediction needs rates, and decayed counts
+  understate them ninefold five seconds into an event. The summary's size already follows the load: an idle slot waits one round trip.
+- **Warming starts after the snapshot,** because each ingestion invalidates the slot's cached reads. It overlaps the catching up of the change
+  stream, and lengthens a move of 12 s by 1 to 2 s. A first pass during the snapshot could hide that; it was not built.
+- **Cost.** Recording is 0.9% of a leader's CPU profile at 6,250 ops/s, and is capped at 50,000 reads a second. The table takes 6 MB at `--memory 512MiB`.
+
+## What warming gains
+
+Seven virtual machines of 4 cores, as in [full-size-players.md](full-size-players.md); mixed shapes, uniform access, all four slots. 5179004 at
+8,000 ops/s, which is at or above the capacity of shard 1's leader. Runs alternate, and each has a move in both directions. The figures are the longest write
+and the p99 in ms, in the 5 s after the cutover.
+
+| | To shard 0 | To shard 1 | Longest write before any move |
+| --- | --- | --- | --- |
+| No warming | 1,114 / 823; 354 / 156 | 1,081 / 1,393; 705 / 623 | 225; 709 |
+| Warming | 258 / 85 | 131 / 79 | 268 |
+| Warming and `GOMAXPROCS=8` | 115 / 45; 152 / 46 | 59 / 38; 84 / 47 | 289; 111 |
+
+That is two runs, or one: the other collided with a migration that an aborted run had left. A move to shard 0 starts from an overloaded source, whose backlog it inherits.
+Twice as many Go processors as cores looks like a further gain. It is not the default, because it was not measured with cached keys.
+
+Before lookups became cheaper, warming did not help at all; see [tag-locks.md](tag-locks.md). Two other cases, on one busy machine:
+
+| Case | Without warming | With warming |
+| --- | --- | --- |
+| Killed leader, 3,000 ops/s on two slots: cache misses in the next 2 s (5,700 to 8,800 on the old leader) | 9,496; 9,480; 9,598 | 7,731; 7,091; 8,665 |
+| Sorted set of 30 million members, 1,000 ops/s: ZRANK p99 in the 3 s after its cutover, ms (8 to 17 before) | 30; 10 | 14; 27 |
+
+A follower already has the written keys, and most misses are items that no cache holds, so a failover gains little with this traffic. For the
+sorted set a destination loads 308,000 records in 1.5 to 1.9 s, but the gain is below this machine's noise. In both runs without warming, which were also
+the two in the other direction, the set's own operations queued for 2.3 and 6.9 s **during** the transfer. That was not traced; all nodes shared one disk.
+
+## Tracing the rest
+
+A throwaway patch logged, for each 200 ms, the slowest execution, lookup, commit, log sync and apply, the lateness of a timer and the collections,
+beside the machine's disk and CPU counters.
+
+| Suspect | Finding |
+| --- | --- |
+| A disk queue depth of one | Wrong for these disks, which answer in 0.1 to 0.4 ms. The leader ran out of CPU. |
+| Pebble's block cache | A cache of 52 MB has four locks, and lookups waited up to 250 ms. [Point reads](point-reads.md) now bypass it. With them and the new transfer, the longest write at 6,250 ops/s fell from 3.8 s to 98 ms. |
+| Catching up the change stream | Each batch read whole mebibytes of the log and used a part: 200 MB in 1.2 s for 80 MB of changes, with a collection in each 200 ms and commits of 20 to 37 ms. A read is now as large as the batch needs. Only a unit test measures this by itself. |
+| The host of a machine | One lost 15 to 48% of its CPU time, and every run that it led collapsed. Record steal time, and pin the leaders. |
+| `Purge` and file deletion | No slow interval was specific to them. |
+| The first second after a cutover | Executions of up to 32 ms, while the page cache is still empty. Not removed. |
+| Receiving tables on a busy leader | **Most of what remains.** At 70 to 78% CPU, a collection (20 ms of marking) then stretches lookups and commits to 15 to 35 ms each. The same happens without a migration, less often. Not removed. |
+
+The same runs exposed a fault elsewhere: after an upgrade, a downgrade to 94888bb and a second upgrade, every replica found the durability marker
+of the first upgrade and refused to vote. The older version's marker now takes precedence.
+
+## The slowest request
+
+Leaders keep one maximum for each slot, so a request costs one set lookup however many migrations run, and send it to the controller when it
+rises. The figure cannot travel in the migration's outcome, because it is complete only 15 s later, and on the other shard. For a finished migration the controller commits
+a repeated `FinishMigration`: a new command would stop older controllers during an upgrade, and they ignore the repetition.
+
+For the two overloaded cold moves above it reported 1,275 and 1,366 ms, with holds of 69 and 18 ms. It counts reads too. It omits the network and the client's queue, so it
+showed 76 ms for a move whose clients saw a longest write of 59 ms, and 34 and 44 ms in a run whose median for the slowest write was 53 ms.
