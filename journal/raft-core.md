@@ -63,7 +63,7 @@ below appeared in about 1 of 1,000 to 1 of 100,000 schedules. All were in 94888b
    candidate now holds back the answers until its own sync. The check "a leader's term is durable" makes this fail within a few
    schedules, where "one leader for each term" needed some 200,000.
 
-One stall is not fixed (1 of 100,000 schedules). A leader commits a removal and loses its disk when only the removed member has
+One stall is not fixed. It was the only failure in the last 110,000 schedules (seed 242,332). A leader commits a removal and loses its disk when only the removed member has
 heard of the commit, and that member reboots. The others still count it toward their quorum. Nothing is lost, but the group needs
 `force-recovery`. It follows from the library's rule that a change takes effect at its apply.
 
