@@ -120,7 +120,7 @@ func (c *client) newPermissionError(commandName string) error {
 	if c.role == auth.RoleNone {
 		return errNoAuth
 	}
-	return command.Errorf("NOPERM User %s has no permissions to run the '%s' command", c.profile.getUser(), commandName)
+	return command.Errorf("NOPERM User %s has no permissions to run the '%s' command", c.profile.user.get(), commandName)
 }
 
 // rejectCommand answers a command that is neither executed nor queued.

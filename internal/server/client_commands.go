@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,11 +17,11 @@ const maxClientTextBytes = 1 << 10
 
 func init() {
 	command.RegisterGroup("connection", newContainer("client",
-		newCommand("id", 2, 0, handleClientID, ""),
+		newCommand("id", 2, 0, newQuery(func(c *client) any { return c.id }), ""),
 		newCommand("getname", 2, 0, handleClientGetName, ""),
 		newCommand("setname", 3, stateful, handleClientSetName, ""),
 		newCommand("setinfo", 4, stateful, handleClientSetInfo, ""),
-		newCommand("info", 2, 0, handleClientInfo, ""),
+		newCommand("info", 2, 0, newQuery(func(c *client) any { return verbatim(describeClient(c, time.Now())) }), ""),
 		markLinear("the connections", newCommand("list", 2, command.Admin|stateful, handleClientList, "Filters are not supported.")),
 		markLinear("the connections", newCommand("kill", 4, command.Admin|stateful, handleClientKill, "Takes one filter: ID, ADDR or USER.")),
 		newCommand("tracking", -3, stateful, handleClientTracking,
@@ -41,8 +40,16 @@ type clientProfile struct {
 	lastCommand    atomic.Pointer[command.Command]
 	lastActiveUnix atomic.Int64
 
-	mutex                                   sync.Mutex
-	user, name, libraryName, libraryVersion string
+	user, name, libraryName, libraryVersion atomicString
+}
+
+type atomicString struct{ value atomic.Value }
+
+func (s *atomicString) set(text string) { s.value.Store(text) }
+
+func (s *atomicString) get() string {
+	text, _ := s.value.Load().(string)
+	return text
 }
 
 func (p *clientProfile) initialize() {
@@ -56,32 +63,15 @@ func (p *clientProfile) observeCommand(cmd *command.Command, now time.Time) {
 	p.lastActiveUnix.Store(now.Unix())
 }
 
-// setText and getText access one of the fields that the mutex guards.
-func (p *clientProfile) setText(target *string, value string) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	*target = value
-}
-
-func (p *clientProfile) getText(source *string) string {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return *source
-}
-
-func (p *clientProfile) getUser() string { return p.getText(&p.user) }
-
 func describeClient(c *client, now time.Time) string {
 	p := &c.profile
 	commandName := "NULL"
 	if cmd := p.lastCommand.Load(); cmd != nil {
 		commandName = cmd.FullName
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	return fmt.Sprintf("id=%d addr=%s laddr=%s fd=%d name=%s age=%d idle=%d db=0 cmd=%s user=%s resp=%d lib-name=%s lib-ver=%s\n",
-		c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.socket.descriptor, p.name, now.Sub(p.createdAt)/time.Second,
-		now.Unix()-p.lastActiveUnix.Load(), commandName, p.user, p.protocol.Load(), p.libraryName, p.libraryVersion)
+		c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.socket.descriptor, p.name.get(), now.Sub(p.createdAt)/time.Second,
+		now.Unix()-p.lastActiveUnix.Load(), commandName, p.user.get(), p.protocol.Load(), p.libraryName.get(), p.libraryVersion.get())
 }
 
 // validateClientText keeps text from breaking the format of CLIENT LIST.
@@ -95,18 +85,11 @@ func validateClientText(subject string, text []byte) error {
 	return nil
 }
 
-func handleClientID(c *client, _ [][]byte) error {
-	c.batch.output.WriteInt(c.id)
-	return nil
-}
-
 func handleClientGetName(c *client, _ [][]byte) error {
-	if name := c.profile.getText(&c.profile.name); name != "" {
-		c.batch.output.WriteBulkString(name)
-	} else {
-		c.batch.output.WriteNull()
+	if name := c.profile.name.get(); name != "" {
+		return c.reply(name)
 	}
-	return nil
+	return c.reply(nil)
 }
 
 func handleClientSetName(c *client, args [][]byte) error {
@@ -124,17 +107,12 @@ func handleClientSetInfo(c *client, args [][]byte) error {
 	}
 }
 
-func setClientText(c *client, target *string, subject string, text []byte) error {
+func setClientText(c *client, target *atomicString, subject string, text []byte) error {
 	if err := validateClientText(subject, text); err != nil {
 		return err
 	}
-	c.profile.setText(target, string(text))
+	target.set(string(text))
 	return replyOK(c, nil)
-}
-
-func handleClientInfo(c *client, _ [][]byte) error {
-	c.batch.output.WriteVerbatim(describeClient(c, time.Now()))
-	return nil
 }
 
 func handleClientList(c *client, _ [][]byte) error {
@@ -144,8 +122,7 @@ func handleClientList(c *client, _ [][]byte) error {
 	for _, other := range connections {
 		text.WriteString(describeClient(other, now))
 	}
-	c.batch.output.WriteVerbatim(text.String())
-	return nil
+	return c.reply(verbatim(text.String()))
 }
 
 func handleClientKill(c *client, args [][]byte) error {
@@ -156,7 +133,7 @@ func handleClientKill(c *client, args [][]byte) error {
 	case command.IsKeyword(args[2], "addr"):
 		getProperty = func(other *client) string { return other.socket.RemoteAddr().String() }
 	case command.IsKeyword(args[2], "user"):
-		getProperty = func(other *client) string { return other.profile.getUser() }
+		getProperty = func(other *client) string { return other.profile.user.get() }
 	default:
 		return command.ErrSyntax
 	}
@@ -167,6 +144,5 @@ func handleClientKill(c *client, args [][]byte) error {
 			killedCount++
 		}
 	}
-	c.batch.output.WriteInt(killedCount)
-	return nil
+	return c.reply(killedCount)
 }

@@ -5,6 +5,8 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/topology"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -23,33 +25,30 @@ func init() {
 		newCommand("readwrite", 1, command.Fast, replyOK, ""),
 		newCommand("asking", 1, command.Fast, replyOK, "Has no effect: ASK is never sent."),
 		newContainer("cluster",
-			markLinear("the size of the map", newCommand("slots", 2, stateful, handleClusterSlots, "")),
-			markLinear("the size of the map", newCommand("shards", 2, stateful, handleClusterShards, "")),
+			markLinear("the size of the map", newCommand("slots", 2, stateful, newMapHandler((*topology.View).GetEncodedSlots), "")),
+			markLinear("the size of the map", newCommand("shards", 2, stateful, newMapHandler((*topology.View).GetEncodedShards), "")),
 			markLinear("the size of the map", newCommand("nodes", 2, stateful, handleClusterNodes, "")),
-			newCommand("info", 2, 0, handleClusterInfo, ""),
-			newCommand("myid", 2, 0, handleClusterMyID, ""),
-			newCommand("myshardid", 2, 0, handleClusterMyShardID, ""),
+			newCommand("info", 2, 0, newQuery(func(c *client) any { return verbatim(c.server.config.View.GetClusterInfo()) }), ""),
+			newCommand("myid", 2, 0, newQuery(func(c *client) any { return c.server.config.View.GetSelf().ID }), ""),
+			newCommand("myshardid", 2, 0, requireShard(handleClusterMyShardID), ""),
 			newCommand("keyslot", 3, 0, handleClusterKeySlot, ""),
 			newCommand("countkeysinslot", 3, stateful, handleCountKeysInSlot, ""),
 			markLinear("the keys returned", newCommand("getkeysinslot", 4, stateful, handleGetKeysInSlot, "Returns at most 100,000 keys.")),
 			markLinear("the slots", newCommand("slot-stats", -4, stateful, handleSlotStats,
 				"Metrics: key-count, cpu-usec, operations and write-bytes, counted on this node since it started.")),
-			markLinear("the slots", newCommand("migrateslots", -7, operator, handleMigrateSlots, "")),
-			markLinear("the migrations", newCommand("getslotmigrations", 2, stateful, handleGetSlotMigrations, "Adds fields for bytes, lag, rates and pause.")),
-			markLinear("the migrations", newCommand("cancelslotmigrations", 2, operator, handleCancelSlotMigrations,
+			markLinear("the slots", newCommand("migrateslots", -7, operator, requireShard(handleMigrateSlots), "")),
+			markLinear("the migrations", newCommand("getslotmigrations", 2, stateful, requireShard(handleGetSlotMigrations), "Adds fields for bytes, lag, rates and pause.")),
+			markLinear("the migrations", newCommand("cancelslotmigrations", 2, operator, requireShard(handleCancelSlotMigrations),
 				"Replies OK only when every export has been rolled back.")),
 		),
 	)
 }
 
-func handleClusterSlots(c *client, _ [][]byte) error {
-	c.replies.writeSharedReply(sharedReply{getBody: func() []byte { return c.server.config.View.GetEncodedSlots(c.replies.protocol) }})
-	return nil
-}
-
-func handleClusterShards(c *client, _ [][]byte) error {
-	c.replies.writeSharedReply(sharedReply{getBody: func() []byte { return c.server.config.View.GetEncodedShards(c.replies.protocol) }})
-	return nil
+func newMapHandler(getEncoded func(view *topology.View, protocol int) []byte) handler {
+	return func(c *client, _ [][]byte) error {
+		c.replies.writeSharedReply(sharedReply{getBody: func() []byte { return getEncoded(c.server.config.View, c.replies.protocol) }})
+		return nil
+	}
 }
 
 func handleClusterNodes(c *client, _ [][]byte) error {
@@ -59,28 +58,22 @@ func handleClusterNodes(c *client, _ [][]byte) error {
 	return nil
 }
 
-func handleClusterInfo(c *client, _ [][]byte) error {
-	c.batch.output.WriteVerbatim(string(c.server.config.View.GetClusterInfo()))
-	return nil
-}
-
-func handleClusterMyID(c *client, _ [][]byte) error {
-	c.batch.output.WriteBulkString(c.server.config.View.GetSelf().ID)
-	return nil
-}
-
-func handleClusterMyShardID(c *client, _ [][]byte) error {
-	shardID := c.server.config.View.GetSelf().Shard
-	if shardID == nil {
+// requireShard returns a handler that refuses a spare node.
+func requireShard(handle func(c *client, args [][]byte, id api.ShardID) error) handler {
+	return func(c *client, args [][]byte) error {
+		if id := c.server.config.View.GetSelf().Shard; id != nil {
+			return handle(c, args, *id)
+		}
 		return errSpareNode
 	}
-	c.batch.output.WriteBulkString(fmt.Sprintf("%040x", *shardID))
-	return nil
+}
+
+func handleClusterMyShardID(c *client, _ [][]byte, id api.ShardID) error {
+	return c.reply(fmt.Sprintf("%040x", id))
 }
 
 func handleClusterKeySlot(c *client, args [][]byte) error {
-	c.batch.output.WriteInt(int64(slot.HashKey(args[2])))
-	return nil
+	return c.reply(slot.HashKey(args[2]))
 }
 
 func parseSlot(argument []byte) (slot.ID, error) {
@@ -103,8 +96,7 @@ func parseSlotRange(firstArgument, lastArgument []byte) (slotRange slot.Range, e
 
 func handleCountKeysInSlot(c *client, args [][]byte) error {
 	return inspectSlot(c, args[2], ":0\r\n", func(c *client) error {
-		c.batch.output.WriteInt(command.CountKeys(&c.batch.context))
-		return nil
+		return c.reply(command.CountKeys(&c.batch.context))
 	})
 }
 
@@ -114,12 +106,7 @@ func handleGetKeysInSlot(c *client, args [][]byte) error {
 		return err
 	}
 	return inspectSlot(c, args[2], "*0\r\n", func(c *client) error {
-		keys := command.ListKeys(&c.batch.context, int(min(limit, maxListedKeyCount)))
-		c.batch.output.WriteArrayHeader(len(keys))
-		for _, key := range keys {
-			c.batch.output.WriteBulk(key)
-		}
-		return nil
+		return c.reply(command.ListKeys(&c.batch.context, int(min(limit, maxListedKeyCount))))
 	})
 }
 

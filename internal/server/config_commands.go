@@ -35,8 +35,7 @@ func handleConfigGet(c *client, args [][]byte) error {
 			matches = append(matches, field{parameter.name, fmt.Sprint(parameter.value)})
 		}
 	}
-	writeFields(&c.batch.output, matches)
-	return nil
+	return c.reply(matches)
 }
 
 func handleConfigSet(c *client, _ [][]byte) error {

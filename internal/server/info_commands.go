@@ -20,7 +20,7 @@ func init() {
 	command.RegisterGroup("server",
 		newCommand("info", -1, stateful, handleInfo,
 			"Describes this process. The Keyspace section is empty; use DBSIZE. Adds the sections Raft and Storage."),
-		newCommand("role", 1, stateful, handleRole, "Offsets are Raft log indexes."),
+		newCommand("role", 1, stateful, newQuery(describeRole), "Offsets are Raft log indexes."),
 	)
 }
 
@@ -56,8 +56,7 @@ func handleInfo(c *client, args [][]byte) error {
 		}
 		sections = append(sections, string(text))
 	}
-	c.batch.output.WriteVerbatim(strings.Join(sections, "\r\n"))
-	return nil
+	return c.reply(verbatim(strings.Join(sections, "\r\n")))
 }
 
 func (s *Server) describeProcess() []field {
@@ -197,27 +196,17 @@ func (s *Server) describeReplication() []field {
 	return append(fields, field{"master_repl_offset", state.offset})
 }
 
-func handleRole(c *client, _ [][]byte) error {
-	state, output := c.server.getReplicationState(), &c.batch.output
-	if state.isLeader {
-		output.WriteArrayHeader(3)
-		output.WriteBulkString("master")
-		output.WriteInt(int64(state.offset))
-		output.WriteArrayHeader(len(state.followers))
+func describeRole(c *client) any {
+	switch state := c.server.getReplicationState(); {
+	case state.isLeader:
+		var followers []any
 		for _, peer := range state.followers {
-			writeStrings(output, []string{peer.host, fmt.Sprint(peer.port), fmt.Sprint(peer.matchIndex)})
+			followers = append(followers, []string{peer.host, fmt.Sprint(peer.port), fmt.Sprint(peer.matchIndex)})
 		}
-		return nil
+		return []any{"master", state.offset, followers}
+	case state.leader != nil:
+		return []any{"slave", state.leader.host, state.leader.port, "connected", state.offset}
+	default:
+		return []any{"slave", "", 0, "connecting", state.offset}
 	}
-	leader, linkState := replicationPeer{}, "connecting"
-	if state.leader != nil {
-		leader, linkState = *state.leader, "connected"
-	}
-	output.WriteArrayHeader(5)
-	output.WriteBulkString("slave")
-	output.WriteBulkString(leader.host)
-	output.WriteInt(leader.port)
-	output.WriteBulkString(linkState)
-	output.WriteInt(int64(state.offset))
-	return nil
 }

@@ -91,7 +91,9 @@ func (c *client) deliverMail() {
 	for _, item := range c.mailbox.takeItems() {
 		switch {
 		case item.message != nil:
-			writeMessage(c, item.message)
+			if c.subscriptions[item.message.channel] != nil {
+				writeValue(&c.batch.output, push{"smessage", item.message.channel, item.message.payload})
+			}
 			item.message.release()
 		case item.invalidation != nil:
 			c.writeInvalidation(item.invalidation)

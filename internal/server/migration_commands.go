@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"slices"
@@ -11,22 +12,18 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-func handleMigrateSlots(c *client, args [][]byte) error {
-	source := c.server.config.View.GetSelf().Shard
-	if source == nil {
-		return errSpareNode
-	}
-	request := api.AdmitRequest{RequestID: rand.Text(), Source: source}
+func handleMigrateSlots(c *client, args [][]byte, source api.ShardID) error {
+	request := api.AdmitRequest{RequestID: rand.Text(), Source: &source}
 	var requested slot.Set
 	for rest := args[2:]; len(rest) > 0; {
 		var move api.Move
 		var err error
-		if move, rest, err = c.server.parseMove(rest, *source, &requested); err != nil {
+		if move, rest, err = c.server.parseMove(rest, source, &requested); err != nil {
 			return err
 		}
 		request.Moves = append(request.Moves, move)
 	}
-	active, err := listActiveExports(c, *source)
+	active, err := listActiveExports(c, source)
 	if err != nil {
 		return err
 	}
@@ -90,12 +87,8 @@ func listActiveExports(c *client, source api.ShardID) ([]api.Migration, error) {
 	}), err
 }
 
-func handleCancelSlotMigrations(c *client, _ [][]byte) error {
-	source := c.server.config.View.GetSelf().Shard
-	if source == nil {
-		return errSpareNode
-	}
-	active, err := listActiveExports(c, *source)
+func handleCancelSlotMigrations(c *client, _ [][]byte, source api.ShardID) error {
+	active, err := listActiveExports(c, source)
 	if err != nil {
 		return err
 	}
@@ -105,9 +98,7 @@ func handleCancelSlotMigrations(c *client, _ [][]byte) error {
 	var firstError error
 	for _, migration := range active {
 		_, err := callMethod(c, c.server.config.Admin.CallController, controllerCallTimeout, api.CancelMigration, api.CancelRequest{ID: migration.ID})
-		if firstError == nil {
-			firstError = err
-		}
+		firstError = cmp.Or(firstError, err)
 	}
 	if firstError != nil {
 		return firstError
@@ -115,31 +106,21 @@ func handleCancelSlotMigrations(c *client, _ [][]byte) error {
 	return replyOK(c, nil)
 }
 
-func handleGetSlotMigrations(c *client, _ [][]byte) error {
-	shardID := c.server.config.View.GetSelf().Shard
-	if shardID == nil {
-		return errSpareNode
-	}
-	migrations, err := listShardMigrations(c, *shardID)
-	if err != nil {
-		return err
-	}
-	c.batch.output.WriteArrayHeader(len(migrations))
-	for _, migration := range migrations {
-		writeFields(&c.batch.output, c.server.describeMigration(migration, *shardID))
-	}
-	return nil
-}
-
-// listShardMigrations prefers the controller, which knows a migration from its
+// handleGetSlotMigrations prefers the controller, which knows a migration from its
 // admission on. Without the controller the shard's own records serve.
-func listShardMigrations(c *client, id api.ShardID) ([]api.Migration, error) {
+func handleGetSlotMigrations(c *client, _ [][]byte, id api.ShardID) error {
 	admin := c.server.config.Admin
 	migrations, err := callMethod(c, admin.CallController, statusCallTimeout, api.ListMigrations, api.ListMigrationsRequest{Shard: &id})
 	if err != nil {
-		return callMethod(c, admin.CallNode, statusCallTimeout, api.ListShardMigrations, api.Empty{})
+		if migrations, err = callMethod(c, admin.CallNode, statusCallTimeout, api.ListShardMigrations, api.Empty{}); err != nil {
+			return err
+		}
 	}
-	return migrations, nil
+	var descriptions []any
+	for _, migration := range migrations {
+		descriptions = append(descriptions, c.server.describeMigration(migration, id))
+	}
+	return c.reply(descriptions)
 }
 
 func (s *Server) describeMigration(migration api.Migration, local api.ShardID) []field {

@@ -57,7 +57,7 @@ func (c *client) recordMethodAction(method string, request []byte, err error) {
 }
 
 func (c *client) recordAction(request string, err error) {
-	action := api.OperatorAction{User: c.profile.getUser(), ClientAddress: c.socket.RemoteAddr().String(), Request: fmt.Sprintf("%.*s", maxActionBytes, request)}
+	action := api.OperatorAction{User: c.profile.user.get(), ClientAddress: c.socket.RemoteAddr().String(), Request: fmt.Sprintf("%.*s", maxActionBytes, request)}
 	if err != nil {
 		action.Error = err.Error()
 	}

@@ -119,11 +119,8 @@ func handleUnsubscribe(c *client, args [][]byte) error {
 		c.removeSubscription(channel)
 		writeSubscriptionChange(c, "sunsubscribe", channel)
 	}
-	if output := &c.batch.output; len(channels) == 0 {
-		output.WritePushHeader(3)
-		output.WriteBulkString("sunsubscribe")
-		output.WriteNull()
-		output.WriteInt(0)
+	if len(channels) == 0 {
+		return c.reply(push{"sunsubscribe", nil, 0})
 	}
 	return nil
 }
@@ -137,22 +134,7 @@ func (c *client) removeSubscription(channel string) {
 }
 
 func writeSubscriptionChange(c *client, kind, channel string) {
-	output := &c.batch.output
-	output.WritePushHeader(3)
-	output.WriteBulkString(kind)
-	output.WriteBulkString(channel)
-	output.WriteInt(int64(len(c.subscriptions)))
-}
-
-func writeMessage(c *client, message *channelMessage) {
-	if c.subscriptions[message.channel] == nil {
-		return
-	}
-	output := &c.batch.output
-	output.WritePushHeader(3)
-	output.WriteBulkString("smessage")
-	output.WriteBulkString(message.channel)
-	output.WriteBulk(message.payload)
+	writeValue(&c.batch.output, push{kind, channel, len(c.subscriptions)})
 }
 
 func handlePublish(c *client, args [][]byte) error {
@@ -193,19 +175,15 @@ func handleShardChannels(c *client, args [][]byte) error {
 	if len(args) > 3 {
 		return command.NewArityError("pubsub|shardchannels")
 	}
-	channels := slices.DeleteFunc(c.server.channels.listChannels(), func(channel string) bool {
+	return c.reply(slices.DeleteFunc(c.server.channels.listChannels(), func(channel string) bool {
 		return len(args) == 3 && !command.MatchGlob(args[2], []byte(channel))
-	})
-	writeStrings(&c.batch.output, channels)
-	return nil
+	}))
 }
 
 func handleShardNumSub(c *client, args [][]byte) error {
-	output := &c.batch.output
-	output.WriteArrayHeader(2 * len(args[2:]))
+	var counts []any
 	for _, channel := range args[2:] {
-		output.WriteBulk(channel)
-		output.WriteInt(int64(c.server.channels.countSubscribers(channel)))
+		counts = append(counts, channel, c.server.channels.countSubscribers(channel))
 	}
-	return nil
+	return c.reply(counts)
 }

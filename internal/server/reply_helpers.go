@@ -1,38 +1,70 @@
 package server
 
 import (
+	"reflect"
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
-// field is a pair of a map reply. Its value is a string, a []string or an int64.
+// field is a pair of a map reply.
 type field struct {
 	name  string
 	value any
 }
 
-func writeFields(output *resp.Writer, fields []field) {
-	output.WriteMapHeader(len(fields))
-	for _, item := range fields {
-		output.WriteBulkString(item.name)
-		switch value := item.value.(type) {
-		case string:
-			output.WriteBulkString(value)
-		case []string:
-			writeStrings(output, value)
-		default:
-			output.WriteInt(value.(int64))
-		}
+// push is the value of a push, and verbatim that of a verbatim string.
+type (
+	push     []any
+	verbatim string
+)
+
+// writeValue encodes nil, a bulk string, an integer, an array, a map of fields, or one of the types above.
+func writeValue(output *resp.Writer, value any) {
+	switch value := value.(type) {
+	case nil:
+		output.WriteNull()
+	case string:
+		output.WriteBulkString(value)
+	case []byte:
+		output.WriteBulk(value)
+	case verbatim:
+		output.WriteVerbatim(string(value))
+	case []any:
+		writeElements(output, output.WriteArrayHeader, value)
+	case []string:
+		writeElements(output, output.WriteArrayHeader, value)
+	case [][]byte:
+		writeElements(output, output.WriteArrayHeader, value)
+	case push:
+		writeElements(output, output.WritePushHeader, value)
+	case []field:
+		writeElements(output, output.WriteMapHeader, value)
+	case field:
+		output.WriteBulkString(value.name)
+		writeValue(output, value.value)
+	default:
+		output.WriteInt(reflect.ValueOf(value).Convert(reflect.TypeFor[int64]()).Int())
 	}
 }
 
-func writeStrings(output *resp.Writer, values []string) {
-	output.WriteArrayHeader(len(values))
-	for _, value := range values {
-		output.WriteBulkString(value)
+func writeElements[Element any](output *resp.Writer, writeHeader func(count int), elements []Element) {
+	writeHeader(len(elements))
+	for _, element := range elements {
+		writeValue(output, element)
 	}
+}
+
+// reply writes value as writeValue does, and returns the result of a handler.
+func (c *client) reply(value any) error {
+	writeValue(&c.batch.output, value)
+	return nil
+}
+
+// newQuery returns the handler of a command that has no arguments and cannot fail.
+func newQuery(getValue func(*client) any) handler {
+	return func(c *client, _ [][]byte) error { return c.reply(getValue(c)) }
 }
 
 func isAnyKeyword(argument []byte, keywords ...string) bool {

@@ -47,7 +47,7 @@ func (c *client) resetAuthentication() {
 		c.authTimer = time.AfterFunc(c.server.config.AuthTimeout, c.socket.kill)
 	}
 	c.role, *c.inputLimits, c.socket.mayReadAhead = auth.RoleNone, unauthenticatedLimits, false
-	c.profile.setText(&c.profile.user, "")
+	c.profile.user.set("")
 }
 
 func (c *client) grantRole(user string, role auth.Role) {
@@ -56,7 +56,7 @@ func (c *client) grantRole(user string, role auth.Role) {
 		c.authTimer = nil
 	}
 	c.role, *c.inputLimits, c.socket.mayReadAhead = role, authenticatedLimits, true
-	c.profile.setText(&c.profile.user, user)
+	c.profile.user.set(user)
 }
 
 func authenticate(c *client, user string, password []byte) error {
@@ -142,18 +142,17 @@ func handleHello(c *client, args [][]byte) error {
 			"option can be used to authenticate the client and select the RESP protocol version at the same time")
 	}
 	if request.name != nil {
-		c.profile.setText(&c.profile.name, string(request.name))
+		c.profile.name.set(string(request.name))
 	}
 	switchProtocol(c, request.protocol)
 	role := "replica"
 	if c.server.isLeader() {
 		role = "master"
 	}
-	writeFields(&c.batch.output, []field{
-		{"server", "redis"}, {"version", compatibleVersion}, {"proto", int64(c.replies.protocol)}, {"id", c.id},
+	return c.reply([]field{
+		{"server", "redis"}, {"version", compatibleVersion}, {"proto", c.replies.protocol}, {"id", c.id},
 		{"mode", "cluster"}, {"role", role}, {"modules", []string{}},
 	})
-	return nil
 }
 
 func switchProtocol(c *client, protocol int) {
@@ -172,7 +171,7 @@ func handleReset(c *client, _ [][]byte) error {
 	c.resetSession()
 	c.resetAuthentication()
 	switchProtocol(c, resp.Protocol2)
-	c.profile.setText(&c.profile.name, "")
+	c.profile.name.set("")
 	c.batch.output.WriteSimple("RESET")
 	return nil
 }
@@ -183,10 +182,7 @@ func handlePing(c *client, args [][]byte) error {
 		b.context.Args = args
 		return writePong(&b.context)
 	}
-	b.output.WriteArrayHeader(2)
-	b.output.WriteBulkString("pong")
-	b.output.WriteBulk(bytes.Join(args[1:], nil))
-	return nil
+	return c.reply([]any{"pong", bytes.Join(args[1:], nil)})
 }
 
 func writePong(c *command.Context) error {

@@ -20,23 +20,16 @@ func init() {
 	const operator = command.Admin | stateful
 	command.RegisterGroup("server", newContainer("slowlog",
 		markLinear("the entries", newCommand("get", -2, operator, handleSlowLogGet, "Durations include holds and lock waits, but not the wait for a quorum.")),
-		newCommand("len", 2, operator, handleSlowLogLen, ""),
+		newCommand("len", 2, operator, newQuery(func(c *client) any { return len(c.server.slowLog.listEntries()) }), ""),
 		newCommand("reset", 2, operator, handleSlowLogReset, ""),
 	))
 }
 
-type slowLogEntry struct {
-	id                        int64
-	time                      time.Time
-	duration                  time.Duration
-	args                      []string
-	clientAddress, clientName string
-}
-
 // slowLog keeps the latest slow commands, newest first.
 type slowLog struct {
-	mutex   sync.Mutex
-	entries []*slowLogEntry
+	mutex sync.Mutex
+	// entries holds the values of the reply to SLOWLOG GET.
+	entries []any
 	nextID  int64
 }
 
@@ -45,13 +38,9 @@ func (l *slowLog) record(c *client, cmd *command.Command, args [][]byte, duratio
 	if cmd.Has(command.NoAuth) {
 		args = args[:1]
 	}
-	entry := &slowLogEntry{
-		time: time.Now(), duration: duration, args: abbreviateArguments(args),
-		clientAddress: c.socket.RemoteAddr().String(), clientName: c.profile.getText(&c.profile.name),
-	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	entry.id = l.nextID
+	var entry any = []any{l.nextID, time.Now().Unix(), duration.Microseconds(), abbreviateArguments(args), c.socket.RemoteAddr().String(), c.profile.name.get()}
 	l.nextID++
 	l.entries = slices.Insert(l.entries[:min(len(l.entries), slowLogCapacity-1)], 0, entry)
 }
@@ -70,7 +59,7 @@ func abbreviateArguments(args [][]byte) (texts []string) {
 	return texts
 }
 
-func (l *slowLog) listEntries() []*slowLogEntry {
+func (l *slowLog) listEntries() []any {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return slices.Clone(l.entries)
@@ -90,23 +79,7 @@ func handleSlowLogGet(c *client, args [][]byte) (err error) {
 	if limit >= 0 && limit < int64(len(entries)) {
 		entries = entries[:limit]
 	}
-	output := &c.batch.output
-	output.WriteArrayHeader(len(entries))
-	for _, entry := range entries {
-		output.WriteArrayHeader(6)
-		output.WriteInt(entry.id)
-		output.WriteInt(entry.time.Unix())
-		output.WriteInt(entry.duration.Microseconds())
-		writeStrings(output, entry.args)
-		output.WriteBulkString(entry.clientAddress)
-		output.WriteBulkString(entry.clientName)
-	}
-	return nil
-}
-
-func handleSlowLogLen(c *client, _ [][]byte) error {
-	c.batch.output.WriteInt(int64(len(c.server.slowLog.listEntries())))
-	return nil
+	return c.reply(entries)
 }
 
 func handleSlowLogReset(c *client, _ [][]byte) error {

@@ -60,11 +60,8 @@ func (c *client) writeInvalidation(item *invalidation) {
 		return
 	}
 	c.tracking.keys.remove(item.key)
-	if output := &c.batch.output; output.IsRESP3() {
-		output.WritePushHeader(2)
-		output.WriteBulkString("invalidate")
-		output.WriteArrayHeader(1)
-		output.WriteBulkString(item.key)
+	if c.batch.output.IsRESP3() {
+		writeValue(&c.batch.output, push{"invalidate", []string{item.key}})
 	}
 }
 
@@ -85,8 +82,7 @@ func handleClientTracking(c *client, args [][]byte) error {
 	case c.tracking.mode != mode:
 		return command.Error("ERR You can't switch OPTIN/OPTOUT mode before disabling tracking for this client, and then re-enabling it with a different mode.")
 	}
-	c.batch.output.WriteOK()
-	return nil
+	return replyOK(c, nil)
 }
 
 func parseTrackingMode(options [][]byte) (trackingMode, error) {
@@ -124,8 +120,7 @@ func handleClientCaching(c *client, args [][]byte) error {
 		return command.Error("ERR CLIENT CACHING NO is only valid when tracking is enabled in OPTOUT mode.")
 	}
 	t.overrideCount = 2
-	c.batch.output.WriteOK()
-	return nil
+	return replyOK(c, nil)
 }
 
 func (c *client) stopTracking() {

@@ -46,8 +46,7 @@ type transaction struct {
 func handleMulti(c *client, _ [][]byte) error {
 	c.awaitPendingWatch()
 	c.transaction.isOpen, c.transaction.queue = true, acquireCommandQueue()
-	c.batch.output.WriteOK()
-	return nil
+	return replyOK(c, nil)
 }
 
 func handleDiscard(c *client, _ [][]byte) error {
@@ -55,8 +54,7 @@ func handleDiscard(c *client, _ [][]byte) error {
 		return command.Error("ERR DISCARD without MULTI")
 	}
 	c.discardTransaction()
-	c.batch.output.WriteOK()
-	return nil
+	return replyOK(c, nil)
 }
 
 func (c *client) discardTransaction() {

@@ -111,8 +111,7 @@ func handleUnwatch(c *client, _ [][]byte) error {
 	if !c.transaction.isOpen {
 		c.clearWatches()
 	}
-	c.batch.output.WriteOK()
-	return nil
+	return replyOK(c, nil)
 }
 
 func (c *client) clearWatches() {

@@ -178,24 +178,17 @@ func (p *filePool) recycleFile(pacing context.Context, path string) error {
 	return nil
 }
 
-func (p *filePool) releaseRecycledFiles() error {
-	for name := p.takeRecycledName(); name != ""; name = p.takeRecycledName() {
-		if err := p.options.FS.Remove(p.getPath(name)); err != nil {
-			return err
+// releaseRecycledFiles deletes all recycled files at once or, if isGradual, those that maxRemovalDelay allows.
+func (p *filePool) releaseRecycledFiles(isGradual bool) (err error) {
+	for start := time.Now(); err == nil && (!isGradual || time.Since(start) < maxRemovalDelay); {
+		switch name := p.takeRecycledName(); {
+		case name == "":
+			return nil
+		case isGradual:
+			err = fsutil.RemoveGradually(context.Background(), p.options.FS, p.getPath(name))
+		default:
+			err = p.options.FS.Remove(p.getPath(name))
 		}
 	}
-	return nil
-}
-
-func (p *filePool) releaseRecycledFilesGradually() error {
-	for start := time.Now(); time.Since(start) < maxRemovalDelay; {
-		name := p.takeRecycledName()
-		if name == "" {
-			break
-		}
-		if err := fsutil.RemoveGradually(context.Background(), p.options.FS, p.getPath(name)); err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }

@@ -236,4 +236,4 @@ func (l *Log) closeSegments(segments []*segment) (names []string) {
 
 // ReleaseRecycledFiles gradually deletes the files that are kept for reuse. After about a second it
 // leaves the rest to the next call.
-func (l *Log) ReleaseRecycledFiles() error { return l.files.releaseRecycledFilesGradually() }
+func (l *Log) ReleaseRecycledFiles() error { return l.files.releaseRecycledFiles(true) }

@@ -145,7 +145,7 @@ func (l *Log) recoverSegments(sequences []uint64) error {
 	}
 	if len(l.segments) == 0 {
 		// Sequence numbers start again, and could match the header in a recycled file.
-		return l.files.releaseRecycledFiles()
+		return l.files.releaseRecycledFiles(false)
 	}
 	return l.rewriteLastBatch(lastBatchStart)
 }

@@ -186,7 +186,7 @@ func (l *Log) retryWhileDiskIsFull(operation func() error) error {
 		if attempt == 0 {
 			l.options.Logger.Warn("the disk is full; the Raft log waits for space", "error", err)
 		}
-		if err := l.files.releaseRecycledFiles(); err != nil {
+		if err := l.files.releaseRecycledFiles(false); err != nil {
 			return err
 		}
 		select {
