@@ -19,8 +19,15 @@ const (
 	maxBatchOutputBytes  = 64 << 10
 
 	maxPooledOutputBytes = 256 << 10
-	// stalledBatchBytes estimates the small replies, or the piece of a stream, that a blocked write holds.
-	stalledBatchBytes = 256 << 10
+	// maxBatchMemoryBytes of effects are enough to keep replication busy.
+	maxBatchMemoryBytes = 4 << 20
+	// maxUnchargedOutputBytes is part of the memory of a connection. It also limits a batch while client
+	// memory is under pressure.
+	maxUnchargedOutputBytes = 8 << 10
+	// flushingConnectionBytes estimates the input buffer, stack and batch of a connection that flushes, and
+	// stalledStreamBytes the piece of a stream.
+	flushingConnectionBytes = 64 << 10
+	stalledStreamBytes      = 384 << 10
 )
 
 // batch is the working memory of a connection between a read and the write of
@@ -31,15 +38,16 @@ type batch struct {
 	args, keys    [][]byte
 	lookaheadArgs [maxLookaheadArguments][]byte
 	context       command.Context
+	meter         membudget.Meter
 	request       shard.Request
 	// operation is what request.Run executes.
 	operation operation
 
 	output resp.Writer
-	// outputMemory accounts for large replies until they are sent.
-	outputMemory membudget.Reservation
-	pending      []pendingReply
-	callbacks    []outcomeCallback
+	// memory accounts for the effects of large requests until their commit, and for the output until it is sent.
+	memory    membudget.Reservation
+	pending   []pendingReply
+	callbacks []outcomeCallback
 	// queuedEnd is the end of the last QUEUED reply, or zero.
 	queuedEnd resp.Mark
 	// diskWait is that of the last command, and decides whether the next ones are preloaded.
@@ -85,7 +93,7 @@ type outcomeCallback struct {
 
 var batchPool = sync.Pool{New: func() any {
 	b := new(batch)
-	b.context.Reply = &b.output
+	b.resetContext()
 	b.request.Run = func(context *command.Context) error { return b.client.runOperation(context) }
 	return b
 }}
@@ -99,7 +107,20 @@ func (b *batch) markArrival() {
 }
 
 func (b *batch) isFull() bool {
-	return b.commandCount >= maxBatchCommandCount || b.output.Len() >= maxBatchOutputBytes || b.output.HasStreams()
+	return b.commandCount >= maxBatchCommandCount || b.output.Len() >= maxBatchOutputBytes || b.output.HasStreams() ||
+		b.memory.GetBytes() >= maxBatchMemoryBytes || b.output.Len() > maxUnchargedOutputBytes && b.memory.Budget.IsUnderPressure()
+}
+
+func (b *batch) resetContext() {
+	b.context = command.Context{Reply: &b.output}
+	b.context.Meter, b.output.Meter = &b.meter, &b.meter
+}
+
+// coverOutput precedes each wait of the replies.
+func (b *batch) coverOutput() {
+	if missingBytes := b.output.Cap() - b.memory.GetBytes(); b.output.Len() > maxUnchargedOutputBytes && missingBytes > 0 {
+		b.memory.Grow(missingBytes)
+	}
 }
 
 // addCallback registers run for the outcome of the current operation.

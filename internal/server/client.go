@@ -77,6 +77,7 @@ func (c *client) dispatchCommand(args [][]byte) {
 		return
 	}
 
+	command.Precompile(cmd, args)
 	switch entry := &c.server.commands[cmd.ID]; {
 	case c.transaction.isOpen && !entry.isNeverQueued:
 		c.queueCommand(cmd, args)

@@ -117,6 +117,8 @@ func (c *connection) processInput() (isDelegated bool) {
 
 // executeBatch handles wakeups and input until none is left or the execution is suspended.
 func (c *connection) executeBatch() {
+	// Other commands may be yielding to a blocked client, and a partial command already holds memory.
+	c.server.gate.enter(c.client.blocked == nil && len(c.input.getUnparsed()) == 0)
 	b := c.replies.acquireBatch()
 	b.client, c.client.batch = &c.client, b
 	if len(c.input.getUnparsed()) > 0 {
@@ -131,9 +133,11 @@ func (c *connection) executeBatch() {
 	b.client, c.client.batch, b.operation, b.request.Key = nil, nil, operation{}, nil
 	if c.input.memory.GetBytes() > 0 {
 		// Stale arguments would keep a large input buffer alive.
-		b.args, b.keys, b.context = nil, nil, command.Context{Reply: &b.output}
+		b.args, b.keys = nil, nil
+		b.resetContext()
 	}
 	c.input.releaseIfEmpty()
+	c.server.gate.leave()
 }
 
 func (c *connection) isExecuting() bool {

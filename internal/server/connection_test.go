@@ -102,8 +102,8 @@ func TestStreamedReplyIsASnapshotAndBlocksNoWriter(t *testing.T) {
 	require.Equal(t, "*20000\r\n", string(header))
 
 	writer.requireExchange("DEL {b}list", ":1")
-	// Of the 20 MB, only the first megabyte and one piece are in memory.
-	require.Less(t, s.findLeader().server.GetStats().ClientMemoryBytes, int64(2<<20))
+	// Of the 20 MB, only the first megabyte, one piece and the view's copy of recent writes are in memory.
+	require.Less(t, s.findLeader().server.GetStats().ClientMemoryBytes, int64(4<<20))
 	for range elementCount {
 		reader.requireReplies("$1000 " + element)
 	}
@@ -126,16 +126,16 @@ func TestSlowReaderIsDisconnectedUnderMemoryPressure(t *testing.T) {
 }
 
 func TestSlowReadersOfSmallRepliesCountAgainstTheBudget(t *testing.T) {
-	s := startTestShard(t, Config{ClientMemoryBytes: 2 * stalledBatchBytes})
+	s := startTestShard(t, Config{ClientMemoryBytes: 2 * flushingConnectionBytes})
 	client, server := s.connect(), s.findLeader().server
-	client.requireExchange("SET {b}k "+strings.Repeat("v", 50_000), "+OK")
+	client.requireExchange("SET {b}k "+strings.Repeat("v", 20_000), "+OK")
 	for range 4 {
 		slowReader := s.connect()
 		slowReader.requireExchange("PING", "+PONG")
 		slowReader.sendRaw(strings.Repeat("GET {b}k\n", 1000))
 	}
 	waitUntil(t, "the slow readers are disconnected", func() bool { return server.GetStats().ConnectedClients == 1 })
-	client.requireExchange("STRLEN {b}k", ":50000")
+	client.requireExchange("STRLEN {b}k", ":20000")
 }
 
 func TestCommandBeyondTheMemoryBudgetIsRefused(t *testing.T) {

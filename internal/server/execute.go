@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -21,6 +20,8 @@ type operation struct {
 	run     func(c *client) error
 	command *command.Command
 	args    [][]byte
+	// queuedBytes is the size of the commands of a transaction.
+	queuedBytes int
 	// key, if set, names the first tag to lock, and is sampled to find hot keys.
 	key []byte
 	// shard is set by submit.
@@ -76,12 +77,8 @@ func (c *client) runCommand() error {
 
 func (c *client) runAndTrack(cmd *command.Command, args [][]byte) error {
 	b := c.batch
-	start := b.output.Len()
 	if err := b.context.Run(cmd, args); err != nil {
 		return err
-	}
-	if size := b.output.Len() - start; size > maxBatchOutputBytes && !b.outputMemory.TryGrow(size) {
-		return membudget.ErrExhausted
 	}
 	if c.tracking != nil && cmd.Has(command.ReadOnly) {
 		c.trackKeys(cmd, args)
@@ -95,8 +92,8 @@ func (c *client) executeOperation(op *operation) {
 	c.recordResult(reply, result)
 }
 
-// submit hands op to the shard. On success its reply is at the end of the output.
-func (c *client) submit(op *operation) (pendingReply, shard.Result) {
+// submitOnce is submit without the queue of large requests.
+func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 	b := c.batch
 	op.shard, op.yieldDuration, op.hasYieldTimedOut = c.server.config.Shard(), 0, false
 	b.trackedSlots.addOperation(op)
@@ -140,7 +137,12 @@ func (c *client) runOperation(context *command.Context) error {
 		return errWaiterReady
 	}
 	context.IsNested = false
-	return b.operation.run(c)
+	b.meter.Start()
+	defer b.meter.Stop()
+	if err := b.operation.run(c); err != nil {
+		return err
+	}
+	return b.meter.GetError()
 }
 
 // recordResult completes the reply that submit began.

@@ -59,7 +59,7 @@ func (w *replyWriter) replaceFailedReplies() {
 			lastExecutedIndexes[reply.route.slot] = index
 		}
 	}
-	replaced := resp.Writer{Protocol: b.output.Protocol}
+	replaced := resp.Writer{Protocol: b.output.Protocol, Meter: b.output.Meter}
 	var copiedEnd resp.Mark
 	for index, reply := range b.pending {
 		outcome := reply.future.Wait()

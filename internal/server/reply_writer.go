@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
@@ -37,7 +38,7 @@ type replyWriter struct {
 func (w *replyWriter) acquireBatch() *batch {
 	if w.batch == nil {
 		w.batch = batchPool.Get().(*batch)
-		w.batch.output.Protocol, w.batch.outputMemory.Budget = w.protocol, &w.server.bufferBudget
+		w.batch.output.Protocol, w.batch.memory.Budget, w.batch.meter.Budget = w.protocol, &w.server.bufferBudget, &w.server.bufferBudget
 	}
 	return w.batch
 }
@@ -45,6 +46,14 @@ func (w *replyWriter) acquireBatch() *batch {
 // flush sends the replies so far. The time that the client takes to read them does not count against
 // the rest of its input.
 func (w *replyWriter) flush() {
+	if w.batch.client != nil {
+		// The wait may be long, so the budget takes the place of the gate.
+		memory := membudget.Reservation{Budget: &w.server.bufferBudget}
+		memory.Grow(flushingConnectionBytes)
+		w.server.gate.leave()
+		defer w.server.gate.enter(false)
+		defer memory.Release()
+	}
 	w.sendOutput()
 	w.batch.markArrival()
 }
@@ -52,15 +61,14 @@ func (w *replyWriter) flush() {
 // finishBatch sends the replies and releases the batch.
 func (w *replyWriter) finishBatch() {
 	w.sendOutput()
-	if w.batch.output.Cap() <= maxPooledOutputBytes {
-		batchPool.Put(w.batch)
-	}
+	batchPool.Put(w.batch)
 	w.batch = nil
 }
 
 // sendOutput first waits for the outcome of every pending reply.
 func (w *replyWriter) sendOutput() {
 	b := w.batch
+	b.coverOutput()
 	w.settle()
 	b.trackedSlots.recordLatency(b.firstArrival)
 	if b.commandCount > 0 {
@@ -69,18 +77,19 @@ func (w *replyWriter) sendOutput() {
 		w.profile.observeCommand(b.lastCommand, b.firstArrival)
 		b.commandCount = 0
 	}
-	if size := b.output.Len(); size > maxBatchOutputBytes {
-		b.outputMemory.Grow(size - b.outputMemory.GetBytes())
-	}
 	if b.hasNewRedirect {
 		// Whatever has arrived by now was sent before the client saw the redirect.
 		b.hasNewRedirect = false
 		w.socket.readAhead()
 	}
-	w.socket.heldBytes = stalledBatchBytes
+	if b.output.HasStreams() {
+		b.memory.Grow(stalledStreamBytes)
+	} else if b.memory.GetBytes() > b.output.Cap() {
+		b.memory.Grow(b.output.Cap() - b.memory.GetBytes()) // The effects have committed.
+	}
 	w.closeOnError(b.output.Drain(w.sendBytes))
-	w.socket.heldBytes = 0
-	b.outputMemory.Release()
+	b.output.Shrink(maxPooledOutputBytes)
+	b.memory.Release()
 	b.queuedEnd = resp.Mark{}
 }
 
@@ -98,6 +107,7 @@ func (w *replyWriter) closeOnError(err error) {
 // delegateBatch has the batch sent by the replyGroup of its last commit.
 func (w *replyWriter) delegateBatch() {
 	w.hasUnexecutedInput = false
+	w.batch.coverOutput()
 	w.delegation.Add(1)
 	w.server.replyGroups.flushWhenResolved(w, w.batch.pending[len(w.batch.pending)-1].future.Submit())
 }

@@ -17,6 +17,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/slotkv/slotkv/internal/base/descriptors"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/topology"
@@ -86,12 +88,14 @@ type Server struct {
 	watchBudget  membudget.Budget
 	replyGroups  replyGroups
 	// sharedWrites has room for every connection, each of which is in it at most once.
-	sharedWrites chan *replyWriter
-	stopWriter   func()
-	waiters      waiterQueues
-	channels     channelRegistry
-	slowLog      slowLog
-	counters     counters
+	sharedWrites  chan *replyWriter
+	stopWriter    func()
+	largeRequests *semaphore.Weighted
+	gate          executionGate
+	waiters       waiterQueues
+	channels      channelRegistry
+	slowLog       slowLog
+	counters      counters
 
 	mutex            sync.Mutex
 	connections      map[int64]*client
@@ -107,14 +111,16 @@ func New(config Config) *Server {
 	config.ClientMemoryBytes = cmp.Or(config.ClientMemoryBytes, defaultClientMemoryBytes)
 	config.SlowThreshold = cmp.Or(config.SlowThreshold, defaultSlowThreshold)
 	s := &Server{
-		config:       config,
-		startTime:    time.Now(),
-		runID:        topology.DeriveNodeID(rand.Text()),
-		commands:     buildCommandEntries(),
-		sharedWrites: make(chan *replyWriter, config.MaxClients),
-		connections:  map[int64]*client{},
+		config:        config,
+		startTime:     time.Now(),
+		runID:         topology.DeriveNodeID(rand.Text()),
+		commands:      buildCommandEntries(),
+		largeRequests: semaphore.NewWeighted(maxLargeWriteBytes),
+		sharedWrites:  make(chan *replyWriter, config.MaxClients),
+		connections:   map[int64]*client{},
 	}
 	s.bufferBudget.LimitBytes, s.watchBudget.LimitBytes = config.ClientMemoryBytes, config.ClientMemoryBytes/4
+	s.gate.budget = &s.bufferBudget
 	s.stopWriter = sync.OnceFunc(func() { close(s.sharedWrites) })
 	go sendSharedReplies(s.sharedWrites)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())

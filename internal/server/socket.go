@@ -19,8 +19,13 @@ const (
 	maxStallCheckInterval = 500 * time.Millisecond
 	// stallTimeoutUnderPressure applies to a blocked write while client memory is under pressure.
 	stallTimeoutUnderPressure = time.Second
+	// stallTimeoutNearLimit applies to a write that blocks while others hold most of client memory, so
+	// stalled clients cannot take the rest.
+	stallTimeoutNearLimit = 50 * time.Millisecond
 	// stallTimeout applies to a write that makes no progress.
 	stallTimeout = time.Minute
+	// stalledConnectionBytes estimates the stack and the batch that a blocked write holds.
+	stalledConnectionBytes = 32 << 10
 )
 
 // errWouldBlock is temporary, so a tls.Conn can resume reading after it.
@@ -52,8 +57,6 @@ type socket struct {
 	// isNonBlocking makes Write keep in unsent what the kernel does not accept.
 	isNonBlocking bool
 	unsent        []byte
-	// heldBytes is memory of the caller that counts against the budget while a write waits.
-	heldBytes int
 
 	isWoken atomic.Bool
 	// isKilled makes a write fail instead of waiting.
@@ -198,10 +201,14 @@ func (s *socket) sendUnsent() error {
 // writeBlocking reads ahead while it waits: many clients send a whole pipeline
 // before they read, and would otherwise deadlock with the server.
 func (s *socket) writeBlocking(data []byte) (total int, err error) {
-	s.memory.Grow(s.heldBytes)
-	defer s.memory.Grow(-s.heldBytes)
-	lastProgress := time.Now()
-	for interval := maxStallCheckInterval; ; interval = min(2*interval, maxStallCheckInterval) {
+	s.memory.Grow(stalledConnectionBytes)
+	defer s.memory.Grow(-stalledConnectionBytes)
+	lastProgress, timeoutUnderPressure := time.Now(), stallTimeoutUnderPressure
+	if budget := s.memory.Budget; budget.GetUsedBytes()-int64(cap(data)) > budget.LimitBytes*3/4 {
+		timeoutUnderPressure = stallTimeoutNearLimit
+	}
+	maxInterval := min(maxStallCheckInterval, timeoutUnderPressure)
+	for interval := maxInterval; ; interval = min(2*interval, maxInterval) {
 		heldBytes := s.memory.GetBytes()
 		if s.readAhead(); s.memory.GetBytes() > heldBytes {
 			interval = minStallCheckInterval
@@ -218,7 +225,7 @@ func (s *socket) writeBlocking(data []byte) (total int, err error) {
 			lastProgress = time.Now()
 		}
 		stall := time.Since(lastProgress)
-		if s.isKilled.Load() || stall > stallTimeout || (stall > stallTimeoutUnderPressure && s.memory.Budget.IsUnderPressure()) {
+		if s.isKilled.Load() || stall > stallTimeout || (stall >= timeoutUnderPressure && s.memory.Budget.IsUnderPressure()) {
 			return total, err
 		}
 	}

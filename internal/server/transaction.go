@@ -132,7 +132,7 @@ func handleExec(c *client, _ [][]byte) error {
 		return command.Error("ERR EXEC without MULTI")
 	}
 	defer c.discardTransaction()
-	op := operation{route: t.route, flags: t.flags, key: t.firstKey, run: runTransaction}
+	op := operation{route: t.route, flags: t.flags, key: t.firstKey, queuedBytes: t.queue.byteCount, run: runTransaction}
 	op.route.followsQueued = c.batch.queuedEnd != (resp.Mark{}) && c.batch.queuedEnd == c.batch.output.GetMark()
 	if t.keepsSpace {
 		op.flags &^= command.FreesSpace

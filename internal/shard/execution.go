@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
@@ -44,7 +46,7 @@ func beginExecution(c *command.Context, leader *Leader) *execution {
 	x.leader, x.hasVisitedWithEffects, x.isScriptLoadHeld, x.cpuShare = leader, false, false, cpuShare{}
 	c.Reset()
 	config := &leader.shard.config
-	c.Txn, c.Locks, c.MemoryBudget, c.ScriptTimeLimit = nil, &x.lockSet, config.ClientMemory, config.ScriptTimeLimit
+	c.Txn, c.Locks, x.txn.Meter, c.ScriptTimeLimit = nil, &x.lockSet, c.Meter, config.ScriptTimeLimit
 	return x
 }
 
@@ -230,4 +232,18 @@ func (l *Leader) submitTransaction(state *slotState, txn *storage.Txn) CommitFut
 	l.overlay.Add(txn, future.batch.sequence)
 	state.lastWrite = future.batch
 	return future
+}
+
+// newMeteredContext returns the context of a request that has no connection. The caller releases its Meter.
+func (s *Shard) newMeteredContext(protocol int) *command.Context {
+	c := &command.Context{Reply: &resp.Writer{Protocol: protocol}}
+	c.Meter = &membudget.Meter{Reservation: membudget.Reservation{Budget: s.config.ClientMemory}}
+	c.Reply.Meter = c.Meter
+	return c
+}
+
+func runMetered(c *command.Context, definition *command.Command, args [][]byte) error {
+	c.Meter.Start()
+	defer c.Meter.Stop()
+	return c.Run(definition, args)
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
-	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
@@ -69,10 +68,11 @@ func (s *Shard) serveForwarded(_ context.Context, request forwardRequest) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	c := &command.Context{Reply: &resp.Writer{Protocol: request.Protocol}}
+	c := s.newMeteredContext(request.Protocol)
+	defer c.Meter.Release()
 	result := s.ExecuteOnShard(c, &Request{
 		Arrival: time.Now(),
-		Run:     func(c *command.Context) error { return c.Run(definition, request.Arguments) },
+		Run:     func(c *command.Context) error { return runMetered(c, definition, request.Arguments) },
 	})
 	switch outcome := result.CommitFuture.Wait(); {
 	case result.Status != Executed, outcome == NotExecuted:

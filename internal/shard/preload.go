@@ -39,11 +39,13 @@ func (s *Shard) Preload(definition *command.Command, args [][]byte) {
 	go func() {
 		defer s.preloadCount.Add(-1)
 		// A nested command neither blocks, streams nor commits in parts.
-		c := &command.Context{Reply: &resp.Writer{}, IsNested: true}
+		c := s.newMeteredContext(resp.Protocol2)
+		defer c.Meter.Release()
+		c.IsNested = true
 		x := beginExecution(c, leader)
 		defer x.end()
 		x.runOnSlot(c, &Request{Slot: id, Key: definition.AppendKeys(nil, copied)[0], isPreload: true, Run: func(c *command.Context) error {
-			return c.Run(definition, copied)
+			return runMetered(c, definition, copied)
 		}})
 	}()
 }

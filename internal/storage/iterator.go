@@ -216,7 +216,7 @@ func (it *Iterator) findVisibleKey() bool {
 
 func (it *Iterator) finishRead() {
 	if it.txn != nil {
-		it.txn.finishRead()
+		it.txn.finishRead(len(it.key) + len(it.value))
 	}
 }
 

@@ -38,6 +38,9 @@ func copyInputsUpTo(it *Iterator, maxBytes int64) *sortedRun {
 	}
 	it.includesDeletions = true
 	for isValid := it.First(); isValid; isValid = it.Next() {
+		if it.txn != nil {
+			it.txn.ChargeScratch(len(it.key) + len(it.value))
+		}
 		if run.appendPoint(it.key, it.value, it.isLive); int64(len(run.buffer)) > maxBytes {
 			return nil
 		}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
@@ -18,6 +19,8 @@ import (
 type Txn struct {
 	// Scheduler, if set, decides when the Txn may use the CPU and the disk.
 	Scheduler Scheduler
+	// Meter, if set, is charged for reads and writes, which unwind to Run if it refuses.
+	Meter *membudget.Meter
 
 	slot    slot.ID
 	overlay *Overlay // nil outside Begin and End
@@ -28,6 +31,7 @@ type Txn struct {
 
 	invalidationCount uint32 // of the slot at Begin
 	stepCount         int
+	memory            txnMemory
 	diskWait          time.Duration
 	isUnwinding       bool
 	isAborted         bool
@@ -68,14 +72,14 @@ func (t *Txn) GetPrefix(key []byte, byteCount int) ([]byte, bool) {
 			t.diskWait += time.Since(start)
 		}
 	}
-	t.finishRead()
+	t.finishRead(len(value))
 	return value, result == keyPresent
 }
 
 // GetOwnWrite is Get for a key that only t can have written.
 func (t *Txn) GetOwnWrite(key []byte) ([]byte, bool) {
 	value, result := t.writes.lookup(key, hashKey(key))
-	t.finishRead()
+	t.finishRead(len(value))
 	return value, result == keyPresent
 }
 
@@ -116,6 +120,7 @@ func (t *Txn) DeleteRange(lower, upper []byte) {
 }
 
 func (t *Txn) addWrite(kind OperationKind, key, value []byte) {
+	t.chargeWrite(len(key) + len(value))
 	t.revision++
 	t.writes.add(kind, key, value)
 	t.stepCount++
@@ -192,5 +197,6 @@ func (t *Txn) End() {
 		mutex.Unlock()
 	}
 	t.writes.reset()
+	t.refundMemory()
 	t.overlay, t.stepCount, t.isAborted, t.deferredKey, t.diskWait = nil, 0, false, nil, 0
 }

@@ -72,11 +72,14 @@ func (t *Txn) GetDiskWait() time.Duration { return t.diskWait }
 func (t *Txn) GetDeferredKey() []byte { return t.deferredKey }
 
 // finishRead follows each read, so a value that was applied after Invalidate is never returned.
-func (t *Txn) finishRead() {
+func (t *Txn) finishRead(byteCount int) {
 	if t.IsAborted() {
 		t.Abort()
 	}
-	t.CountSteps(1)
+	if byteCount > maxUnchargedReadBytes {
+		t.ChargeRead(byteCount)
+	}
+	t.CountSteps(1 + byteCount/bytesPerStep)
 }
 
 // CountSteps accounts for work that takes as long as stepCount reads of cached keys. It may block
@@ -84,6 +87,7 @@ func (t *Txn) finishRead() {
 func (t *Txn) CountSteps(stepCount int) {
 	if t.stepCount += stepCount; t.stepCount >= stepsPerProgressReport && t.Scheduler != nil {
 		t.stepCount = 0
+		t.charge(0) // A refusal elsewhere, such as in the reply, ends the command here.
 		t.Scheduler.ReportProgress()
 	}
 }

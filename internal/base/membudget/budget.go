@@ -9,9 +9,6 @@ import (
 // ErrExhausted is the RESP error of a command whose memory does not fit the budget.
 var ErrExhausted = errors.New("OOM the memory for client buffers is exhausted; the command was not executed")
 
-// coverStepBytes is the granularity of Cover. Less than one step is not accounted.
-const coverStepBytes = 256 << 10
-
 // Budget bounds the bytes that all its reservations hold together.
 type Budget struct {
 	LimitBytes int64
@@ -25,6 +22,9 @@ func (b *Budget) GetUsedBytes() int64 { return b.usedBytes.Load() }
 // keep that half; the other stays free for commands that make progress.
 func (b *Budget) IsUnderPressure() bool { return b.usedBytes.Load() >= b.LimitBytes/2 }
 
+// IsExceeded is true while bytes that could not be refused are above the limit.
+func (b *Budget) IsExceeded() bool { return b.usedBytes.Load() > b.LimitBytes }
+
 // Reservation is one holder's part of a Budget. It is not safe for concurrent use.
 type Reservation struct {
 	Budget    *Budget
@@ -37,20 +37,11 @@ func (r *Reservation) GetBytes() int { return r.byteCount }
 // TryGrow reserves byteCount more bytes if they fit the budget.
 func (r *Reservation) TryGrow(byteCount int) bool {
 	r.Grow(byteCount)
-	if r.Budget.usedBytes.Load() > r.Budget.LimitBytes {
+	if r.Budget.IsExceeded() {
 		r.Grow(-byteCount)
 		return false
 	}
 	return true
-}
-
-// Cover grows the reservation to about totalBytes, or fails with ErrExhausted. It is cheap enough
-// to follow each allocation. A nil Budget has no limit.
-func (r *Reservation) Cover(totalBytes int) error {
-	if missing := totalBytes - r.byteCount; missing >= coverStepBytes && r.Budget != nil && !r.TryGrow(missing) {
-		return ErrExhausted
-	}
-	return nil
 }
 
 // Grow accounts for bytes that cannot be refused, or returns some if byteCount is negative.

@@ -274,12 +274,15 @@ func runBitOp(c *Context) error {
 		return Error("ERR BITOP NOT must be called with a single source key.")
 	}
 	var length int64
+	const sourceBytes = 512
+	c.Txn.ChargeScratch(sourceBytes * len(keys))
 	sources := make([]keyspace.StringReader, len(keys))
 	for index, key := range keys {
 		record, err := c.LookupTyped(key, keyspace.TypeString)
 		if err != nil {
 			return err
 		}
+		c.Txn.ChargeScratch(keyspace.EstimateReaderBytes(&record))
 		record.Payload = bytes.Clone(record.Payload) // it must outlive a partial commit
 		sources[index], length = keyspace.NewStringReader(&record, 0, record.Count), max(length, record.Count)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -15,6 +16,8 @@ const (
 	MaxEffectBytes = keyspace.MaxEffectBytes
 	// MaxArgumentBytes bounds one argument.
 	MaxArgumentBytes = 32 << 20
+	// argumentOverheadBytes estimates the slice of an argument, and what a command derives from it.
+	argumentOverheadBytes = 128
 )
 
 // Host is what commands need from the shard that executes them.
@@ -65,10 +68,20 @@ type Context struct {
 // Run executes a command that Lookup resolved from args. The text of a returned
 // error is the RESP error; the caller drops the effects and the partial reply.
 func (c *Context) Run(command *Command, args [][]byte) error {
-	outerArgs := c.Args
+	outerArgs, outerScratchBytes := c.Args, c.Meter.GetScratchBytes()
+	if !c.Meter.ChargeScratch(argumentOverheadBytes * len(args)) {
+		return membudget.ErrExhausted
+	}
 	c.Args = args
 	err := command.Handler(c)
 	c.Args = outerArgs
+	if refusal := c.Meter.GetError(); refusal != nil {
+		return refusal
+	}
+	// A streamed reply keeps the command's cursors, and so their charge.
+	if c.IsNested {
+		c.Meter.RefundScratch(outerScratchBytes)
+	}
 	if err == nil && command.Has(Write) && command.Scope == ScopeSlot && c.Txn != nil {
 		return c.CheckEffectSize()
 	}
@@ -109,6 +122,7 @@ func ListKeys(c *Context, maxKeys int) [][]byte {
 	var keys [][]byte
 	for position := uint64(0); len(keys) < maxKeys; {
 		position, _ = c.ScanKeys(position, keyspace.PositionLimit, int64(maxKeys-len(keys)), func(key []byte, _ keyspace.Type) {
+			c.Txn.ChargeScratch(len(key) + argumentOverheadBytes)
 			keys = append(keys, bytes.Clone(key))
 		})
 		if position == 0 {

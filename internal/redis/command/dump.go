@@ -40,6 +40,8 @@ func runDump(c *Context) error {
 	}
 	encoder := rdb.NewEncoder(c.DescribeValue(&record))
 	c.VisitValue(&record, func(element rdb.Element) (more bool) {
+		// The payload exists twice while it grows.
+		c.Txn.ChargeScratch(2 * (len(element.Member) + len(element.Value) + sliceHeaderBytes))
 		encoder.Add(element)
 		return encoder.Len() <= MaxArgumentBytes
 	})

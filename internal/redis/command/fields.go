@@ -202,7 +202,7 @@ func newMemberMapScanHandler(valueType keyspace.Type) func(*Context) error {
 		if err != nil && memberMap.Exists() {
 			return err
 		}
-		var page ScanPage
+		page := ScanPage{elements: c.newScratchWriter()}
 		cursor = memberMap.Scan(cursor, options.Count, func(name, value []byte) {
 			if !options.Matches(c, name) {
 				return

@@ -77,6 +77,8 @@ type commonRun struct{ firstStart, secondStart, length int }
 func (c *Context) findCommonRuns(first, second []byte) (runs []commonRun, length int) {
 	// skipsFirst has a bit for each pair of prefixes: whether dropping the last
 	// byte of first leaves a longer subsequence than dropping that of second.
+	const runBytes = 48
+	c.Txn.ChargeScratch(len(first)*len(second)/8 + 2*len(second) + runBytes*min(len(first), len(second)))
 	skipsFirst := make([]uint64, (len(first)*len(second)+63)/64)
 	lengths := make([]uint16, len(second)) // maxLCSCells bounds the shorter string to 11,585 bytes
 	for row, firstByte := range first {

@@ -201,7 +201,7 @@ func runLPos(c *Context) error {
 	if err != nil {
 		return err
 	}
-	var indexes resp.Writer
+	indexes := c.newScratchWriter()
 	foundCount := 1 - max(options.rank, -options.rank) // not positive while matches are skipped
 	c.findMatches(&list, c.Args[2], options.rank < 0, options.maxLength, func(index int64) bool {
 		if foundCount++; foundCount <= 0 {

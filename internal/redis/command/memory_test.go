@@ -1,19 +1,30 @@
 package command_test
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+	"runtime"
+	"runtime/metrics"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/command/commandtest"
+	"github.com/slotkv/slotkv/internal/storage/storagetest"
 )
 
 func TestScriptsAndSortsDrawFromTheMemoryBudget(t *testing.T) {
 	executor := commandtest.NewExecutor(t)
 	fill(executor, "sadd", "{t}set", makeMembers(0, 50_000))
 	budget := &membudget.Budget{LimitBytes: 64 << 20}
-	executor.Context.MemoryBudget = budget
+	executor.SetMemoryBudget(budget)
 	others := membudget.Reservation{Budget: budget}
 	for _, words := range [][]string{
 		{"eval", "return #('x'):rep(6e6)", "0"},
@@ -31,3 +42,136 @@ func TestScriptsAndSortsDrawFromTheMemoryBudget(t *testing.T) {
 		require.Zero(t, budget.GetUsedBytes(), words)
 	}
 }
+
+// heapProbe bounds the live heap of a command from above: it is at most the heap after the last
+// collection plus all that was allocated since.
+type heapProbe struct {
+	baseBytes, liveBytes, allocationMark, peakBytes int64
+}
+
+func readMetric(name string) int64 {
+	sample := []metrics.Sample{{Name: name}}
+	metrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
+}
+
+func (p *heapProbe) collectGarbage() {
+	runtime.GC()
+	p.liveBytes, p.allocationMark = readMetric("/gc/heap/live:bytes"), readMetric("/gc/heap/allocs:bytes")
+}
+
+func (p *heapProbe) sampleHeap() {
+	allocatedBytes := readMetric("/gc/heap/allocs:bytes") - p.allocationMark
+	if p.peakBytes = max(p.peakBytes, p.liveBytes+allocatedBytes-p.baseBytes); allocatedBytes > 2<<20 {
+		p.collectGarbage()
+	}
+}
+
+// measurePeak returns the bound for the growth of the heap during run, which calls sampleHeap.
+func (p *heapProbe) measurePeak(run func()) int64 {
+	p.sampleHeap()
+	p.baseBytes, p.peakBytes = p.liveBytes, 0
+	run()
+	p.sampleHeap()
+	return p.peakBytes
+}
+
+// auditShapes are the arguments after a command's name. KEY stands for each stored key, N for the
+// number of repetitions, and a word that ends in "..." is repeated that often.
+var auditShapes = []string{
+	"KEY", "KEY {t}new", "{t}new KEY", "KEY KEY", "KEY {t}string", "KEY...", "KEY... 0", "{t}new KEY...", "or {t}new KEY...", "not {t}new KEY",
+	"N KEY...", "{t}new N KEY...", "1 KEY", "{t}new 1 KEY", "1 KEY left count 1000000", "1 KEY min count 1000000",
+	"KEY 1000000", "KEY -1000000", "KEY -1000000 withvalues", "KEY -1000000 withscores", "KEY 0 -1", "KEY 1 -2", "{t}new KEY 0 -1",
+	"KEY -inf +inf", "KEY - +", "KEY 0 count 1000000", "KEY 0 field", "KEY before field field", "KEY 60000000 x",
+	"KEY field...", "KEY fields N field...", "KEY 100 fields N field...", "KEY alpha", "KEY alpha store {t}new", "KEY by nosort get {t}*",
+	"*", "0 count 1000000", "{t}new 0 PAYLOAD", "{t}new 60 get KEY", "SCRIPT 1 KEY",
+}
+
+// expandShape returns the arguments of shape, with the substitutions of words.
+func expandShape(name []string, shape string, words map[string][]byte) [][]byte {
+	const repetitionCount = 3000
+	args := commandtest.ToArguments(name...)
+	for word := range strings.FieldsSeq(strings.ReplaceAll(shape, "N ", fmt.Sprint(repetitionCount, " "))) {
+		word, isRepeated := strings.CutSuffix(word, "...")
+		argument, isSubstituted := words[word]
+		if !isSubstituted {
+			argument = []byte(word)
+		}
+		if args = append(args, argument); isRepeated {
+			args = append(args, slices.Repeat([][]byte{argument}, repetitionCount-1)...)
+		}
+	}
+	return args
+}
+
+// storeAuditedValues returns keys whose contents, or whose repetitions, far exceed the audit's budget.
+func storeAuditedValues(executor *commandtest.Executor) (keys []string) {
+	executor.Do("setrange", "{t}string", "60000000", "x")
+	executor.Do("set", "{t}packed-string", strings.Repeat("x", 16_000))
+	executor.Do("hset", "{t}hash", "field", strings.Repeat("x", 100_000))
+	fill(executor, "sadd", "{t}packed-set", makeMembers(0, 100))
+	for index := range 6000 {
+		member := fmt.Sprint(index, strings.Repeat("x", 4000))
+		executor.Do("hset", "{t}hash", member, "1")
+		executor.Do("sadd", "{t}set", member)
+		executor.Do("rpush", "{t}list", member)
+		executor.Do("zadd", "{t}zset", "0", member)
+		executor.Do("set", "{t}"+member, "1")
+	}
+	return []string{"{t}string", "{t}packed-string", "{t}hash", "{t}packed-set", "{t}set", "{t}list", "{t}zset"}
+}
+
+func TestEveryCommandStaysWithinTheMemoryBudget(t *testing.T) {
+	// The slack is the garbage between two samples.
+	const budgetBytes, slackBytes = 2 << 20, 16 << 20
+	executor := commandtest.NewExecutor(t)
+	keys := storeAuditedValues(executor)
+	words := map[string][]byte{
+		"PAYLOAD": []byte(executor.Do("dump", "{t}packed-set")),
+		"SCRIPT":  []byte("for i = 1, 3000 do redis.call('set', KEYS[1] .. i, ('x'):rep(16000)) end"),
+	}
+	storagetest.Flush(t, executor.Store)
+	executor.SetMemoryBudget(&membudget.Budget{LimitBytes: budgetBytes})
+	var probe heapProbe
+	executor.OnProgressReport = probe.sampleHeap
+	c, refusalCount := executor.Context, 0
+	// A nested command neither streams nor commits in parts, so it needs the most memory.
+	c.IsNested = true
+	runAndDiscard := func(row *command.Command, args [][]byte) (err error) {
+		c.Reset()
+		c.Meter.Start()
+		defer c.Meter.Release()
+		defer c.Meter.Stop()
+		if row.Scope == command.ScopeShard {
+			return c.Run(row, args)
+		}
+		return executor.RunOnSlot(slot.HashKey([]byte("t")), func() error { return cmp.Or(c.Run(row, args), errDiscarded) })
+	}
+	for _, container := range command.ListCommands() {
+		for _, row := range append([]*command.Command{container}, container.Subcommands...) {
+			if row.Handler == nil || row.Scope == command.ScopeShard && row.Has(command.Write) {
+				continue
+			}
+			for _, shape := range auditShapes {
+				for _, key := range keys {
+					words["KEY"] = []byte(key)
+					args := expandShape(strings.Split(row.FullName, "|"), shape, words)
+					if _, err := command.Lookup(args); err != nil {
+						break
+					}
+					peakBytes := probe.measurePeak(func() {
+						if errors.Is(runAndDiscard(row, args), membudget.ErrExhausted) {
+							refusalCount++
+						}
+						c.Reply.Reset()
+						c.Reply.Shrink(0)
+					})
+					assert.LessOrEqual(t, peakBytes, int64(budgetBytes+slackBytes), "%s %s with KEY %s", row.FullName, shape, key)
+				}
+			}
+		}
+	}
+	require.Greater(t, refusalCount, 50, "too few shapes reach the budget")
+}
+
+var errDiscarded = errors.New("the effects are discarded")

@@ -79,7 +79,7 @@ func runOnce(c *Context) error {
 		return c.replayToken(token.Payload, fingerprint)
 	}
 
-	payload := resp.Writer{Protocol: c.Reply.Protocol}
+	payload := c.newScratchWriter()
 	payload.WriteRaw(append(fingerprint[:], byte(c.Reply.Protocol)))
 	writeCount := c.CountWrites()
 	if err := c.runCaptured(wrapped, args, &payload); err != nil {

@@ -10,7 +10,7 @@ const (
 	// firstPartBytes is the size up to which a reply is not streamed: a view
 	// of a recently written slot may have to wait for a checkpoint.
 	firstPartBytes = 1 << 20
-	// replyPartBytes is the size of the later parts of a streamed reply.
+	// replyPartBytes is the size of the later parts of a streamed reply, and of the first while memory is under pressure.
 	replyPartBytes = 128 << 10
 	// maxBufferedReplyBytes bounds a reply that cannot be streamed.
 	maxBufferedReplyBytes = 64 << 20
@@ -31,13 +31,16 @@ func (c *Context) WriteElements(writeNext ElementWriter, versions ...uint64) err
 // writeElementsWithin is WriteElements for a range of storage keys. Freezing
 // copies the range's recent writes, so it should be narrow.
 func (c *Context) writeElementsWithin(writeNext ElementWriter, getBounds func() (lower, upper []byte)) error {
-	canStream := !c.IsNested && c.onceArgs == nil
 	writeAndCount := func(reader storage.Reader, w *resp.Writer) bool {
 		c.CountSteps(1)
 		return writeNext(reader, w)
 	}
-	for !writePart(writeAndCount, c.Txn, c.Reply, firstPartBytes) {
-		if canStream {
+	partBytes := firstPartBytes
+	if c.Meter.IsUnderPressure() {
+		partBytes = replyPartBytes
+	}
+	for !writePart(writeAndCount, c.Txn, c.Reply, partBytes) {
+		if c.canStream() {
 			c.Reply.WriteStream(&elementStream{view: c.Txn.Freeze(getBounds()), writeNext: writeNext})
 			return nil
 		}
@@ -48,12 +51,19 @@ func (c *Context) writeElementsWithin(writeNext ElementWriter, getBounds func() 
 	return nil
 }
 
+func (c *Context) canStream() bool { return !c.IsNested && c.onceArgs == nil }
+
+// newScratchWriter returns a buffer for a part of the reply that the command copies before it ends.
+func (c *Context) newScratchWriter() resp.Writer {
+	return resp.Writer{Protocol: c.Reply.Protocol, Meter: c.Meter, IsScratch: true}
+}
+
 // CheckReplySize bounds a reply that is not streamed.
 func (c *Context) CheckReplySize() error {
 	if c.Reply.Len() > maxBufferedReplyBytes {
 		return ErrReplyTooLarge
 	}
-	return nil
+	return c.Meter.GetError()
 }
 
 func getVersionBounds(versions []uint64) (lower, upper []byte) {

@@ -106,7 +106,7 @@ func newEvalHandler(findProgram func(*Context, []byte) (*script.Program, error),
 		defer host.release()
 		return script.Run(script.Invocation{
 			Program: program, Keys: values[:keyCount], Arguments: values[keyCount:], Host: host, Scheduler: c.Host, Limits: limits,
-			MemoryBudget: c.MemoryBudget,
+			Meter: c.Meter,
 		}, c.Reply)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -131,6 +132,7 @@ func (c *Context) popMembers(set *keyspace.MemberMap, count int64) error {
 	c.Reply.WriteSetHeader(int(count))
 	for sampler := set.NewSampler(count, true); sampler.Next(c.Txn); {
 		c.Reply.WriteBulk(sampler.Name())
+		c.Txn.ChargeScratch(2 * (len(sampler.Name()) + sliceHeaderBytes))
 		members = append(members, bytes.Clone(sampler.Name()))
 		if err := c.CheckReplySize(); err != nil {
 			return err
@@ -165,12 +167,18 @@ func (c *Context) popByRebuilding(set *keyspace.MemberMap, count int64) error {
 	return nil
 }
 
+// openSets omits the repetitions among the keys after the first, which change no result.
 func (c *Context) openSets(keys [][]byte) (sets []keyspace.MemberMap, err error) {
-	sets = make([]keyspace.MemberMap, len(keys))
-	for index := 0; index < len(keys) && err == nil; index++ {
-		sets[index], err = c.OpenMemberMap(keys[index], keyspace.TypeSet)
+	others := slices.SortedFunc(slices.Values(keys[1:]), bytes.Compare)
+	for _, key := range slices.Insert(slices.CompactFunc(others, bytes.Equal), 0, keys[0]) {
+		set, err := c.OpenMemberMap(key, keyspace.TypeSet)
+		if err != nil {
+			return nil, err
+		}
+		c.Txn.ChargeScratch(keyspace.EstimateCursorBytes(&set.Record))
+		sets = append(sets, set)
 	}
-	return sets, err
+	return sets, nil
 }
 
 func countMembers(combiner *keyspace.SetCombiner, reader storage.Reader, limit int64) (count int64) {
@@ -188,7 +196,7 @@ func newCombineHandler(operation keyspace.SetOperation) func(*Context) error {
 		}
 		// The header needs the count, so a result that is too large to buffer is
 		// computed twice: once to count it and once to stream it.
-		var firstPart ScanPage
+		firstPart := ScanPage{elements: c.newScratchWriter()}
 		counter := keyspace.NewSetCombiner(operation, sets)
 		for firstPart.elements.Len() < firstPartBytes {
 			if !counter.Next(c.Txn) {

@@ -35,6 +35,8 @@ const (
 
 	// keysPageSize bounds one transaction of KEYS.
 	keysPageSize = 1024
+
+	sliceHeaderBytes = 24
 )
 
 // scanKeys visits about options.Count keys from cursor on, those that options
@@ -60,10 +62,13 @@ func (c *Context) scanKeys(cursor uint64, options *ScanOptions, visit func(key [
 		} else if c.IsRestoring() {
 			return keyspace.ErrRestoring
 		}
+		acceptedBytes := 0
 		accepted, position = accepted[:0], max(cursor, slotStart)-slotStart
 		if count > 0 {
 			position, keyCount = c.ScanKeys(position, min(limit-slotStart, keyspace.PositionLimit), count, func(key []byte, valueType keyspace.Type) {
 				if options.Matches(c, key) && (options.valueType == keyspace.TypeNone || options.valueType == valueType) {
+					acceptedBytes += len(key) + sliceHeaderBytes
+					c.Txn.ChargeRead(acceptedBytes)
 					accepted = append(accepted, bytes.Clone(key))
 				}
 			})
@@ -95,7 +100,7 @@ func runScan(c *Context) error {
 	if err != nil {
 		return err
 	}
-	var page ScanPage
+	page := ScanPage{elements: c.newScratchWriter()}
 	cursor, err = c.scanKeys(cursor, &options, page.Add)
 	page.WriteReply(c.Reply, cursor)
 	return err
@@ -103,7 +108,7 @@ func runScan(c *Context) error {
 
 func runKeys(c *Context) (err error) {
 	options := ScanOptions{Count: keysPageSize}
-	var page ScanPage
+	page := ScanPage{elements: c.newScratchWriter()}
 	options.setPattern(c.Args[1])
 	for cursor := uint64(0); ; {
 		cursor, err = c.scanKeys(cursor, &options, page.Add)

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 )
@@ -36,8 +35,6 @@ type sortOptions struct {
 	byPattern                  []byte
 	getPatterns                [][]byte
 	destination                []byte
-	// memory covers the items and the values to store.
-	memory membudget.Reservation
 }
 
 // appendSortDestination tolerates invalid options, which the handler rejects.
@@ -179,7 +176,7 @@ func (c *Context) selectSorted(record *keyspace.Record, options *sortOptions, ke
 		}
 		return cmp.Or(bytes.Compare(first.weight, second.weight), bytes.Compare(first.element, second.element))
 	}
-	itemBytes, index, hasDiscarded := 0, 0, false
+	itemBytes, chargedBytes, index, hasDiscarded := 0, 0, 0, false
 	discardExcess := func() {
 		slices.SortFunc(items, compare)
 		for ; len(items) > keptCount; items = items[:len(items)-1] {
@@ -200,7 +197,10 @@ func (c *Context) selectSorted(record *keyspace.Record, options *sortOptions, ke
 				err = errSortTooLarge
 			}
 		}
-		err = cmp.Or(err, options.memory.Cover(itemBytes))
+		if itemBytes > chargedBytes {
+			c.Txn.ChargeScratch(itemBytes - chargedBytes + sortItemOverheadBytes)
+			chargedBytes = itemBytes
+		}
 		return err == nil
 	})
 	if discardExcess(); err == nil && itemBytes > maxSortBytes {
@@ -215,8 +215,6 @@ func newSortHandler(allowsStore bool) func(*Context) error {
 		if err != nil {
 			return err
 		}
-		options.memory.Budget = c.MemoryBudget
-		defer options.memory.Release()
 		record := c.Lookup(c.Args[1])
 		if !slices.Contains([]keyspace.Type{keyspace.TypeNone, keyspace.TypeList, keyspace.TypeSet, keyspace.TypeSortedSet}, record.Type) {
 			return ErrWrongType
@@ -244,22 +242,18 @@ func (c *Context) emitSorted(items []sortItem, options *sortOptions) error {
 		c.Reply.WriteArrayHeader(len(items) * len(options.getPatterns))
 	}
 	var stored [][]byte
-	itemBytes, outputBytes := options.memory.GetBytes(), 0
+	outputBytes := 0
 	for _, item := range items {
 		for _, pattern := range options.getPatterns {
 			value, exists := c.lookupByPattern(pattern, item.element)
 			if outputBytes += len(value) + sortItemOverheadBytes; outputBytes > maxSortBytes {
 				return errSortTooLarge
-			} else if err := options.memory.Cover(itemBytes + outputBytes); err != nil {
-				return err
 			}
-			switch {
-			case !options.hasDestination:
-				c.writeOptionalBulk(value, exists)
-			case exists:
+			if options.hasDestination {
+				c.Txn.ChargeScratch(len(value) + sortItemOverheadBytes)
 				stored = append(stored, bytes.Clone(value))
-			default:
-				stored = append(stored, nil)
+			} else {
+				c.writeOptionalBulk(value, exists)
 			}
 		}
 	}

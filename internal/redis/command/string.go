@@ -5,6 +5,7 @@ import (
 	"math"
 	"strconv"
 
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -68,6 +69,11 @@ func (c *Context) writeStringRange(record *keyspace.Record, offset, count int64)
 		c.Reply.WriteBulk(record.Payload[offset : offset+count])
 		return nil
 	}
+	// One allocation of the final size takes less memory than growing does.
+	const framingBytes = 64
+	if !c.canStream() && count <= maxBufferedReplyBytes && !c.Reply.Reserve(int(count)+framingBytes) {
+		return membudget.ErrExhausted
+	}
 	c.Reply.WriteRaw(append(strconv.AppendInt(append(c.numberBuffer[:0], '$'), count, 10), '\r', '\n'))
 	parts := keyspace.NewStringReader(record, offset, count)
 	return c.writeElementsWithin(func(reader storage.Reader, w *resp.Writer) bool {
@@ -109,7 +115,7 @@ func runGetDel(c *Context) error {
 func runGetSet(c *Context) error {
 	record, err := c.replyWithString()
 	if err == nil {
-		c.storeString(&record, c.Args[2], 0)
+		err = c.storeOnlyString(&record, c.Args[2], 0)
 	}
 	return err
 }
@@ -154,6 +160,19 @@ func (c *Context) storeString(record *keyspace.Record, value []byte, expireAtMil
 	c.SaveString(record, value)
 }
 
+// minMultiEntryStringBytes is the size from which one log entry would delay other writes noticeably.
+const minMultiEntryStringBytes = 2 << 20
+
+// storeOnlyString is storeString for a command that changes nothing else.
+func (c *Context) storeOnlyString(record *keyspace.Record, value []byte, expireAtMillis int64) error {
+	if len(value) < minMultiEntryStringBytes || expireAtMillis != 0 && expireAtMillis < c.NowMillis {
+		c.storeString(record, value, expireAtMillis)
+		return nil
+	}
+	record.ExpireAtMillis = expireAtMillis
+	return c.SaveLargeString(record, value, c.GetPartialCommitFunc())
+}
+
 func runSet(c *Context) error {
 	options, err := parseWriteOptions(c.Args[3:], optionNX|optionXX|optionIfEqual|optionGet|optionExpiry|optionKeepTTL)
 	if err != nil {
@@ -181,8 +200,8 @@ func runSet(c *Context) error {
 	default:
 		c.Reply.WriteNull()
 	}
-	if isAllowed {
-		c.storeString(&record, c.Args[2], expireAtMillis)
+	if isAllowed && err == nil {
+		err = c.storeOnlyString(&record, c.Args[2], expireAtMillis)
 	}
 	return err
 }
@@ -190,7 +209,7 @@ func runSet(c *Context) error {
 func runSetNX(c *Context) error {
 	record := c.Lookup(c.Args[1])
 	if c.WriteFlag(!record.Exists()); !record.Exists() {
-		c.storeString(&record, c.Args[2], 0)
+		return c.storeOnlyString(&record, c.Args[2], 0)
 	}
 	return nil
 }
@@ -202,9 +221,8 @@ func newSetExHandler(unit timeUnit, name string) func(*Context) error {
 			return err
 		}
 		record := c.LookupWithoutPayload(c.Args[1])
-		c.storeString(&record, c.Args[3], expireAtMillis)
 		c.Reply.WriteOK()
-		return nil
+		return c.storeOnlyString(&record, c.Args[3], expireAtMillis)
 	}
 }
 

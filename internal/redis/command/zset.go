@@ -243,7 +243,7 @@ func runZScan(c *Context) error {
 		return err
 	}
 	defer set.Close()
-	var page ScanPage
+	page := ScanPage{elements: c.newScratchWriter()}
 	if !set.Exists() {
 		page.WriteReply(c.Reply, 0)
 		return nil

@@ -74,6 +74,7 @@ func (m *combination) openInputs(c *Context, args [][]byte) (options [][]byte, e
 		if record.Exists() && record.Type != keyspace.TypeSortedSet && record.Type != keyspace.TypeSet {
 			return nil, ErrWrongType
 		}
+		c.Txn.ChargeScratch(keyspace.EstimateCursorBytes(&record))
 		m.inputs = append(m.inputs, keyspace.WeightedSet{Record: record, Weight: 1})
 	}
 	return args[1+keyCount:], nil
@@ -159,7 +160,6 @@ func newScoreCombineHandler(defaults combination) func(*Context) error {
 			return nil
 		}
 		sorter := c.NewEntrySorter(commitPart)
-		defer sorter.Close()
 		if err := m.sortResult(c, sorter, commitPart); err != nil {
 			return err
 		}

@@ -85,10 +85,11 @@ func (s *Scanner) readBatch(reader storage.Reader) {
 	} else {
 		iterator.First()
 	}
+	oldCapacity := cap(s.batch)
 	if s.batch = s.batch[:0]; iterator.Valid() {
 		const slackBytes = 8
 		entryBytes := len(iterator.Key()) + len(iterator.Value()) + slackBytes
-		s.batch = slices.Grow(s.batch, min(s.batchEntries*entryBytes, maxScanBatchBytes+entryBytes))
+		s.batch = slices.Grow(s.batch, min(s.batchEntries*entryBytes, cmp.Or(s.batchByteLimit, maxScanBatchBytes)+entryBytes))
 	}
 	for entryCount := 1; iterator.Valid(); entryCount++ {
 		s.batch = appendPacked(appendPacked(s.batch, iterator.Key()), iterator.Value())
@@ -100,6 +101,10 @@ func (s *Scanner) readBatch(reader storage.Reader) {
 		} else {
 			iterator.Next()
 		}
+	}
+	if txn, isTxn := reader.(*storage.Txn); isTxn && s.batchByteLimit != 0 {
+		// A batch holds at least one entry, so the limit alone does not bound the scanners together.
+		txn.ChargeScratch(cap(s.batch) - oldCapacity)
 	}
 	s.unread, s.batchEntries = s.batch, min(4*s.batchEntries, maxScanBatchEntries)
 	switch {

@@ -102,6 +102,15 @@ type setCursor struct {
 	targetBuffer []byte
 }
 
+// EstimateCursorBytes returns the memory of one input of a set operation, without its read-ahead.
+func EstimateCursorBytes(record *Record) int {
+	const cursorBytes, packedMemberBytes = 1 << 10, 64
+	if record.IsPacked() {
+		return cursorBytes + 3*len(record.Payload) + packedMemberBytes*int(record.Count)
+	}
+	return cursorBytes
+}
+
 func newSetCursor(set *MemberMap) *setCursor {
 	cursor := &setCursor{version: set.Version, count: set.Count}
 	if !set.IsPacked() {

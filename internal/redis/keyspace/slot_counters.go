@@ -72,6 +72,7 @@ func (t *Transaction) HasEffects() bool {
 // The counters change after submit, so a reader's reply waits for the effects that it has counted.
 // After IsSlotFlushed or a restore step, the host must load the counters again.
 func (t *Transaction) Commit(submit func()) {
+	defer t.attachMeter(t.detachMeter())
 	counters, changes := t.Counters, t.changes
 	if changes.keyCountDelta != 0 {
 		t.putCounter(countKey, uint64(t.CountKeys()))

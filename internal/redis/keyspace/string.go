@@ -36,6 +36,17 @@ func (t *Transaction) SaveString(record *Record, value []byte) {
 	t.Save(record)
 }
 
+// SaveLargeString is SaveString in log entries of bounded size, so that other writes pass it.
+func (t *Transaction) SaveLargeString(record *Record, value []byte, commitPart PartialCommitFunc) error {
+	expireAtMillis := record.ExpireAtMillis
+	err := t.buildChunks(record, int64(len(value)), commitPart, func(part []byte) { value = value[copy(part, value):] })
+	if err == nil {
+		record.ExpireAtMillis = expireAtMillis
+		t.Save(record)
+	}
+	return err
+}
+
 // WriteStringRange overwrites a string from offset on, creating it or padding
 // it with zeros as needed, and saves the record.
 func (t *Transaction) WriteStringRange(record *Record, offset int64, data []byte) {
@@ -89,8 +100,8 @@ func (t *Transaction) writeChunks(version uint64, oldLength, offset int64, data 
 // BuildString replaces the record's value by length bytes, and clears its
 // expiry. produce fills consecutive parts of at most ChunkBytes.
 func (t *Transaction) BuildString(record *Record, length int64, commitPart PartialCommitFunc, produce func(part []byte)) error {
-	record.Reset(TypeString)
 	if length <= maxPackedStringBytes {
+		record.Reset(TypeString)
 		value := make([]byte, length)
 		for offset := int64(0); offset < length; offset += ChunkBytes {
 			produce(value[offset:min(offset+ChunkBytes, length)])
@@ -98,6 +109,16 @@ func (t *Transaction) BuildString(record *Record, length int64, commitPart Parti
 		t.SaveString(record, value)
 		return nil
 	}
+	err := t.buildChunks(record, length, commitPart, produce)
+	if err == nil {
+		t.Save(record)
+	}
+	return err
+}
+
+// buildChunks resets record to a new version of length bytes, which the caller saves.
+func (t *Transaction) buildChunks(record *Record, length int64, commitPart PartialCommitFunc, produce func(part []byte)) error {
+	record.Reset(TypeString)
 	multiEntryWrite, chunk := t.StartMultiEntryWrite(commitPart), make([]byte, ChunkBytes)
 	for offset := int64(0); offset < length; offset += ChunkBytes {
 		part := chunk[:min(ChunkBytes, length-offset)]
@@ -111,7 +132,6 @@ func (t *Transaction) BuildString(record *Record, length int64, commitPart Parti
 	}
 	multiEntryWrite.Finish()
 	record.Version, record.Count = multiEntryWrite.Version, length
-	t.Save(record)
 	return nil
 }
 
@@ -121,6 +141,7 @@ func (t *Transaction) ReadStringRange(record *Record, offset, count int64) []byt
 	if record.IsPacked() {
 		return record.Payload[offset : offset+count]
 	}
+	t.Txn.ChargeScratch(int(count))
 	value := make([]byte, 0, count)
 	reader := NewStringReader(record, offset, count)
 	for reader.Next(t.Txn) {
@@ -144,6 +165,9 @@ type StringReader struct {
 	scannedIndex int64
 	keyBuffer    []byte
 }
+
+// EstimateReaderBytes returns the memory that a StringReader of the whole string holds.
+func EstimateReaderBytes(record *Record) int { return 2 * int(min(record.Count, maxScanBatchBytes)) }
 
 // NewStringReader reads count bytes from offset on, which must lie inside the string.
 func NewStringReader(record *Record, offset, count int64) StringReader {

@@ -42,8 +42,8 @@ type Transaction struct {
 	// Locks is nil if no other transaction runs on the slot.
 	Locks     *LockSet
 	NowMillis int64
-	// MemoryBudget, if set, bounds the working memory of scripts and sorts.
-	MemoryBudget *membudget.Budget
+	// Meter, if set, is charged for the memory of the request. It is also that of Txn.
+	Meter *membudget.Meter
 
 	// ModifiedKeys lists the user keys that were changed or expired, possibly
 	// more than once. It is valid until Reset.
@@ -132,6 +132,7 @@ func (t *Transaction) RollbackTo(savepoint Savepoint) {
 // ReplayExpirations replaces the effects and outputs of a failed transaction by the deletion of the
 // expired keys that it observed: its error reply may depend on their absence.
 func (t *Transaction) ReplayExpirations() {
+	defer t.attachMeter(t.detachMeter())
 	t.RollbackTo(Savepoint{})
 	expiredKeys := t.expiredKeys
 	t.ModifiedKeys, t.expiredKeys, t.IsSlotFlushed = t.ModifiedKeys[:0], t.expiredKeys[:0], false
@@ -319,3 +320,11 @@ func (t *Transaction) deleteIndexedMembers(version, first, limit uint64) {
 		t.Txn.Delete(t.encodeIndexedMemberKey(version, index))
 	}
 }
+
+// detachMeter precedes writes that must not be refused halfway.
+func (t *Transaction) detachMeter() (meter *membudget.Meter) {
+	meter, t.Txn.Meter = t.Txn.Meter, nil
+	return meter
+}
+
+func (t *Transaction) attachMeter(meter *membudget.Meter) { t.Txn.Meter = meter }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/keyspace/ranktree"
 )
 
@@ -32,7 +31,7 @@ type EntrySorter struct {
 	entries         []ranktree.Entry
 	members         []byte // the block that new members are copied into
 	byteCount       int
-	memory          membudget.Reservation
+	chargedBytes    int // the highest byteCount so far
 	multiEntryWrite MultiEntryWrite
 	runs            []*sortedRun
 	chunkCount      uint64
@@ -46,13 +45,10 @@ type sortedRun struct {
 	entry               ranktree.Entry
 }
 
-// NewEntrySorter returns a sorter, which has no effects if commitPart is nil. The caller closes it.
+// NewEntrySorter returns a sorter, which has no effects if commitPart is nil.
 func (t *Transaction) NewEntrySorter(commitPart PartialCommitFunc) *EntrySorter {
-	return &EntrySorter{transaction: t, commitPart: commitPart, memory: membudget.Reservation{Budget: t.MemoryBudget}}
+	return &EntrySorter{transaction: t, commitPart: commitPart}
 }
-
-// Close returns the sorter's memory to the budget.
-func (s *EntrySorter) Close() { s.memory.Release() }
 
 // Add adds a copy of entry. It may commit a part.
 func (s *EntrySorter) Add(entry ranktree.Entry) error {
@@ -69,7 +65,12 @@ func (s *EntrySorter) Add(entry ranktree.Entry) error {
 	} else if s.byteCount > maxInMemorySortBytes {
 		return ErrResultTooLarge
 	}
-	return s.memory.Cover(s.byteCount)
+	if s.byteCount > s.chargedBytes {
+		// The entries are copied as they grow.
+		s.transaction.Txn.ChargeScratch(s.byteCount - s.chargedBytes + sortEntryOverhead)
+		s.chargedBytes = s.byteCount
+	}
+	return nil
 }
 
 // Drain visits the entries in ascending order, and then drops the stored runs.

@@ -2,7 +2,11 @@
 // It performs no I/O of its own except in ReplyReader.
 package resp
 
-import "strconv"
+import (
+	"strconv"
+
+	"github.com/slotkv/slotkv/internal/base/membudget"
+)
 
 // Protocol versions, as negotiated by HELLO.
 const (
@@ -34,6 +38,11 @@ type positionedStream struct {
 type Writer struct {
 	// Protocol selects the encoding of the types that RESP3 added.
 	Protocol int
+	// Meter, if set, is charged for a large buffer. Output that it refuses is dropped, so the caller
+	// must check it before it uses the output.
+	Meter *membudget.Meter
+	// IsScratch charges the buffer as scratch memory.
+	IsScratch bool
 
 	buffer  []byte
 	streams []positionedStream
@@ -43,7 +52,7 @@ type Writer struct {
 func (w *Writer) IsRESP3() bool { return w.Protocol == Protocol3 }
 
 // WriteOK appends the simple string OK.
-func (w *Writer) WriteOK() { w.buffer = append(w.buffer, "+OK\r\n"...) }
+func (w *Writer) WriteOK() { w.writeVariant("+OK\r\n", "+OK\r\n") }
 
 // WriteSimple appends a simple string. Line breaks in text become spaces.
 func (w *Writer) WriteSimple(text string) { w.writeLine('+', text) }
@@ -57,14 +66,18 @@ func (w *Writer) WriteInt(value int64) { w.writeHeader(':', value) }
 
 // WriteBulk appends a bulk string. A nil value is the empty string, not null.
 func (w *Writer) WriteBulk(value []byte) {
-	w.writeHeader('$', int64(len(value)))
-	w.buffer = append(append(w.buffer, value...), '\r', '\n')
+	if w.Reserve(len(value) + 2*maxScalarBytes) {
+		w.writeHeader('$', int64(len(value)))
+		w.buffer = append(append(w.buffer, value...), '\r', '\n')
+	}
 }
 
 // WriteBulkString appends a bulk string.
 func (w *Writer) WriteBulkString(value string) {
-	w.writeHeader('$', int64(len(value)))
-	w.buffer = append(append(w.buffer, value...), '\r', '\n')
+	if w.Reserve(len(value) + 2*maxScalarBytes) {
+		w.writeHeader('$', int64(len(value)))
+		w.buffer = append(append(w.buffer, value...), '\r', '\n')
+	}
 }
 
 // WriteBulkInt appends the decimal form of value as a bulk string.
@@ -90,7 +103,7 @@ func (w *Writer) WriteBool(value bool) {
 
 // WriteDouble appends a double, which is a bulk string in RESP2.
 func (w *Writer) WriteDouble(value float64) {
-	if w.IsRESP3() {
+	if w.IsRESP3() && w.Reserve(maxScalarBytes) {
 		w.buffer = append(AppendFloat(append(w.buffer, ','), value), '\r', '\n')
 		return
 	}
@@ -134,7 +147,11 @@ func (w *Writer) WriteSetHeader(count int) { w.writeAggregateHeader('~', count) 
 func (w *Writer) WritePushHeader(count int) { w.writeAggregateHeader('>', count) }
 
 // WriteRaw appends bytes that are already encoded.
-func (w *Writer) WriteRaw(encoded []byte) { w.buffer = append(w.buffer, encoded...) }
+func (w *Writer) WriteRaw(encoded []byte) {
+	if w.Reserve(len(encoded)) {
+		w.buffer = append(w.buffer, encoded...)
+	}
+}
 
 // WriteStream appends a reply that stream produces later. w takes ownership of
 // stream: Truncate, Reset and Drain close it.
@@ -180,6 +197,13 @@ func (w *Writer) Truncate(mark Mark) {
 // DropSuffix discards the last byteCount bytes, which must follow every stream.
 func (w *Writer) DropSuffix(byteCount int) { w.buffer = w.buffer[:len(w.buffer)-byteCount] }
 
+// Shrink frees the unused capacity if that exceeds maxUnusedBytes.
+func (w *Writer) Shrink(maxUnusedBytes int) {
+	if cap(w.buffer)-len(w.buffer) > maxUnusedBytes {
+		w.buffer = append([]byte(nil), w.buffer...)
+	}
+}
+
 // Reset discards all output and keeps the protocol and the capacity.
 func (w *Writer) Reset() { w.Truncate(Mark{}) }
 
@@ -217,7 +241,11 @@ const streamPieceBytes = 64 << 10
 func (w *Writer) drainStream(prefix []byte, stream Stream, emit func([]byte) error) error {
 	defer stream.Close()
 	piece := Writer{Protocol: w.Protocol}
-	piece.WriteRaw(prefix)
+	if len(prefix) < streamPieceBytes {
+		piece.WriteRaw(prefix)
+	} else if err := emit(prefix); err != nil {
+		return err
+	}
 	for {
 		done := stream.WriteNext(&piece)
 		if done || piece.Len() >= streamPieceBytes {
@@ -242,10 +270,39 @@ func (w *Writer) takeStream(index int) Stream {
 	return stream
 }
 
+// maxScalarBytes fits a header, an integer or a double.
+const maxScalarBytes = 32
+
+// Reserve makes room for byteCount more bytes, and reports whether the Meter admits them.
+func (w *Writer) Reserve(byteCount int) bool {
+	return cap(w.buffer)-len(w.buffer) >= byteCount || w.grow(byteCount)
+}
+
+func (w *Writer) grow(byteCount int) bool {
+	const maxUnchargedBytes = 64 << 10
+	if w.Meter == nil || len(w.buffer)+byteCount <= maxUnchargedBytes {
+		return true // append grows the buffer.
+	}
+	oldCapacity := cap(w.buffer)
+	capacity := max(len(w.buffer)+byteCount, oldCapacity+oldCapacity/2)
+	charge := w.Meter.Charge
+	if w.IsScratch {
+		charge = w.Meter.ChargeScratch
+	}
+	if !charge(capacity) {
+		return false
+	}
+	w.buffer = append(make([]byte, 0, capacity), w.buffer...)
+	charge(-oldCapacity)
+	return true
+}
+
 func (w *Writer) writeVariant(resp2, resp3 string) {
-	if w.IsRESP3() {
+	switch {
+	case !w.Reserve(maxScalarBytes):
+	case w.IsRESP3():
 		w.buffer = append(w.buffer, resp3...)
-	} else {
+	default:
 		w.buffer = append(w.buffer, resp2...)
 	}
 }
@@ -260,6 +317,7 @@ func (w *Writer) writeAggregateHeader(resp3Prefix byte, count int) {
 
 func (w *Writer) writeHeader(prefix byte, value int64) {
 	switch {
+	case !w.Reserve(maxScalarBytes):
 	case uint64(value) < 10:
 		w.buffer = append(w.buffer, prefix, '0'+byte(value), '\r', '\n')
 	case uint64(value) < 100:
@@ -270,6 +328,9 @@ func (w *Writer) writeHeader(prefix byte, value int64) {
 }
 
 func (w *Writer) writeLine(prefix byte, text string) {
+	if !w.Reserve(len(text) + maxScalarBytes) {
+		return
+	}
 	start := len(w.buffer)
 	w.buffer = append(append(w.buffer, prefix), text...)
 	for index := start; index < len(w.buffer); index++ {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	lua "github.com/yuin/gopher-lua"
 
@@ -19,6 +20,10 @@ const (
 	maxRegisterCount = 64 << 10
 	// maxRetainedBytes bounds the scratch memory of a pooled interpreter.
 	maxRetainedBytes = 64 << 10
+	// Scripts that wait for the CPU or the disk each hold an interpreter. Those beyond
+	// maxUnchargedInterpreters are charged interpreterBytes, which include values not yet measured.
+	maxUnchargedInterpreters = 16
+	interpreterBytes         = 256 << 10
 )
 
 // Host executes the commands that a script calls.
@@ -37,8 +42,8 @@ type Invocation struct {
 	Limits          Limits
 	// Scheduler, if set, may pause or abort the script.
 	Scheduler Scheduler
-	// MemoryBudget, if set, is charged for the script's values.
-	MemoryBudget *membudget.Budget
+	// Meter, if set, is charged for the interpreter, the script's values and the replies of its commands.
+	Meter *membudget.Meter
 }
 
 // interpreter is a reusable Lua state. A script can modify nothing that a later
@@ -68,6 +73,9 @@ type interpreter struct {
 	jsonNull      lua.LValue
 }
 
+// runningCount is the number of interpreters in use.
+var runningCount atomic.Int32
+
 var interpreterPool = sync.Pool{New: func() any { return newInterpreter() }}
 
 func newInterpreter() *interpreter {
@@ -93,6 +101,19 @@ func newInterpreter() *interpreter {
 // Run runs a script and writes its result to reply. The text of an error is a
 // RESP error; the caller then drops the script's effects and any partial reply.
 func Run(invocation Invocation, reply *resp.Writer) error {
+	defer runningCount.Add(-1)
+	byteCount := 0
+	if runningCount.Add(1) > maxUnchargedInterpreters {
+		byteCount = interpreterBytes
+	}
+	for _, values := range [...][][]byte{invocation.Keys, invocation.Arguments} {
+		for _, value := range values {
+			byteCount += len(value)
+		}
+	}
+	if !invocation.Meter.ChargeScratch(byteCount) {
+		return membudget.ErrExhausted
+	}
 	in := interpreterPool.Get().(*interpreter)
 	err := in.run(&invocation, reply)
 	if in.hostCallDepth != 0 {
@@ -108,8 +129,8 @@ func Run(invocation Invocation, reply *resp.Writer) error {
 
 func (in *interpreter) run(invocation *Invocation, reply *resp.Writer) error {
 	in.host, in.errorLine, in.seededRandom, in.jsonSettings = invocation.Host, 0, nil, defaultJSONSettings
-	in.commandReply.Protocol = resp.Protocol2
-	in.start(invocation.Limits, invocation.MemoryBudget, invocation.Scheduler)
+	in.commandReply.Protocol, in.commandReply.Meter = resp.Protocol2, invocation.Meter
+	in.start(invocation.Limits, invocation.Meter, invocation.Scheduler)
 	defer in.finish()
 	if max(len(invocation.Keys), len(invocation.Arguments)) > maxSequenceLength {
 		return fmt.Errorf("ERR Script has more than %d keys or arguments", maxSequenceLength)
@@ -153,7 +174,7 @@ func (in *interpreter) isSmall() bool {
 
 func (in *interpreter) clearRun() {
 	in.state.SetTop(0)
-	in.host = nil
+	in.host, in.commandReply.Meter = nil, nil
 	in.keys, in.arguments = in.recycleSequence("KEYS", in.keys), in.recycleSequence("ARGV", in.arguments)
 }
 

@@ -34,7 +34,7 @@ const (
 	maxBytesPerStep = 1024
 	// samplesPerLimit is how often allocation is sampled per Limits.MemoryBytes reserved.
 	samplesPerLimit = 16
-	// A script below 1/smallHeapDivisor of its limit is not charged to the budget.
+	// The heap is measured at most once for each 1/smallHeapDivisor of its limit.
 	smallHeapDivisor = 16
 )
 
@@ -52,8 +52,6 @@ type Scheduler interface {
 var ErrTimeLimit = errors.New("ERR the command was interrupted by the time limit of its script")
 
 var errAborted = errors.New("ERR the script was interrupted and rolled back")
-
-var errSharedMemory = errors.New("OOM the node's memory for scripts is exhausted; this one was rolled back")
 
 var closedChannel = func() chan struct{} {
 	channel := make(chan struct{})
@@ -82,17 +80,19 @@ type limiter struct {
 	reservedBytes     int    // since the last sample
 	allocationMark    uint64 // process-wide allocation at the last measurement; 0 before the first sample
 	heapBytes         int    // the last measurement
-	memory            membudget.Reservation
-	violation         error
+	meter             *membudget.Meter
+	// unmeasuredBytes have been reserved since the last measurement, and chargedBytes is the highest charge.
+	unmeasuredBytes, chargedBytes int
+	violation                     error
 }
 
-func (l *limiter) start(limits Limits, budget *membudget.Budget, scheduler Scheduler) {
+func (l *limiter) start(limits Limits, meter *membudget.Meter, scheduler Scheduler) {
 	if l.scheduler, l.checkCount = scheduler, 0; scheduler != nil {
 		l.startDuration = scheduler.GetRunDuration()
 	} else {
 		l.startTime = time.Now()
 	}
-	l.limits, l.memory.Budget, l.outerPendingBytes = limits, budget, 0
+	l.limits, l.meter, l.outerPendingBytes = limits, meter, 0
 	l.remainingSteps, l.reservedBytes, l.allocationMark, l.violation = stepsPerCheck, 0, 0, nil
 }
 
@@ -132,7 +132,9 @@ func (l *limiter) addSteps(stepCount int) { l.remainingSteps -= stepCount }
 
 // reserveBytes is called before allocating, or working through, byteCount bytes.
 func (l *limiter) reserveBytes(state *lua.LState, byteCount int) {
-	if l.accountBytes(byteCount, byteCount); l.violation != nil {
+	l.unmeasuredBytes += byteCount
+	l.accountBytes(byteCount, byteCount)
+	if l.chargeMemory(min(l.unmeasuredBytes, l.computeUnmeasuredBytes())); l.violation != nil {
 		l.raiseViolation(state)
 	}
 }
@@ -143,6 +145,8 @@ func (l *limiter) checkPendingBytes(state *lua.LState, byteCount int) {
 	if byteCount+l.outerPendingBytes > l.limits.MemoryBytes {
 		l.failOnMemory()
 	}
+	// A buffer exists twice while it grows.
+	l.chargeMemory(2*byteCount + l.outerPendingBytes)
 	l.countStep(state)
 }
 
@@ -196,15 +200,21 @@ func (l *limiter) computeUnmeasuredBytes() int {
 }
 
 func (l *limiter) recordHeapBytes(heapBytes int) {
-	if l.heapBytes = heapBytes; heapBytes > l.limits.MemoryBytes {
+	if l.heapBytes, l.unmeasuredBytes = heapBytes, 0; heapBytes > l.limits.MemoryBytes {
 		l.failOnMemory()
-	} else if heapBytes > l.limits.MemoryBytes/smallHeapDivisor && l.memory.Cover(heapBytes+l.computeUnmeasuredBytes()) != nil {
-		l.violation, l.remainingSteps = errSharedMemory, 0
+	}
+	l.chargeMemory(heapBytes / 2)
+}
+
+// chargeMemory covers the measured heap and additionalBytes.
+func (l *limiter) chargeMemory(additionalBytes int) {
+	if missingBytes := l.heapBytes + additionalBytes - l.chargedBytes; missingBytes > 0 && l.violation == nil {
+		if l.chargedBytes += missingBytes; !l.meter.ChargeScratch(missingBytes) {
+			l.violation, l.remainingSteps = membudget.ErrExhausted, 0
+		}
 	}
 }
 
-// finish returns the run's memory to the budget.
 func (l *limiter) finish() {
-	l.heapBytes, l.scheduler = 0, nil
-	l.memory.Release()
+	l.heapBytes, l.unmeasuredBytes, l.chargedBytes, l.scheduler, l.meter = 0, 0, 0, nil, nil
 }

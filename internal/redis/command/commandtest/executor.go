@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
@@ -37,6 +38,8 @@ type Executor struct {
 	MaxEffectBytes int
 	// ProgressReportCount counts the points at which a command has offered to yield.
 	ProgressReportCount int
+	// OnProgressReport, if set, runs at each of those points.
+	OnProgressReport func()
 
 	t         testing.TB
 	startTime time.Time
@@ -54,6 +57,12 @@ func NewExecutor(t testing.TB) *Executor {
 	e.Context = &command.Context{Reply: &resp.Writer{Protocol: resp.Protocol2}, Host: e}
 	e.Context.NowMillis = StartMillis
 	return e
+}
+
+// SetMemoryBudget makes Execute charge its commands to budget.
+func (e *Executor) SetMemoryBudget(budget *membudget.Budget) {
+	meter := &membudget.Meter{Reservation: membudget.Reservation{Budget: budget}}
+	e.Context.Meter, e.Context.Reply.Meter, e.txn.Meter = meter, meter, meter
 }
 
 // ToArguments converts strings to command arguments.
@@ -79,6 +88,11 @@ func (e *Executor) Execute(args [][]byte) error {
 	c := e.Context
 	c.Reset()
 	mark := c.Reply.GetMark()
+	if c.Meter != nil {
+		c.Meter.Start()
+		defer c.Meter.Release()
+		defer c.Meter.Stop()
+	}
 	if hasKeys {
 		err = e.RunOnSlot(id, func() error { return c.Run(row, args) })
 	} else {
@@ -96,7 +110,7 @@ func (e *Executor) RunOnSlot(id slot.ID, run func() error) error {
 	e.counters.Load(keyspace.ReadCounters(&e.txn))
 	e.Context.Txn, e.Context.Counters = &e.txn, &e.counters
 	e.usedSlots[id] = struct{}{}
-	err := run()
+	err := e.txn.Run(run)
 	if err != nil {
 		e.Context.ReplayExpirations()
 	}
@@ -209,7 +223,11 @@ func (*Executor) IsAborted() bool { return false }
 func (e *Executor) GetRunDuration() time.Duration { return time.Since(e.startTime) }
 
 // ReportProgress implements storage.Scheduler.
-func (e *Executor) ReportProgress() { e.ProgressReportCount++ }
+func (e *Executor) ReportProgress() {
+	if e.ProgressReportCount++; e.OnProgressReport != nil {
+		e.OnProgressReport()
+	}
+}
 
 // ShouldDeferDiskRead implements storage.Scheduler.
 func (*Executor) ShouldDeferDiskRead() bool { return false }
