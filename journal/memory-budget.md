@@ -1,0 +1,66 @@
+# Charging every request's memory
+
+**Problem.** At 94888bb only input buffers, finished replies, sorts and large scripts counted against client memory.
+64 transactions with a `BITOP` of 50 MB took 5.1 GB at `--memory 1GiB`, 32 `KEYS *` took 1.7 GB, and a `SUNION` that
+names one set 200,000 times took 1.7 GB at 256 MiB.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A reservation in each handler, as sorts had | Rejected: 200 handlers, and the next one forgets it. |
+| Estimating a request's memory before it runs | Rejected: it depends on stored data. |
+| Charging all bytes that a request reads | Rejected: `BITCOUNT` reads 512 MB in constant memory. Only the largest value counts. |
+| Waiting for memory inside the request | Rejected: it holds locks and memory meanwhile, so requests deadlock. |
+| One meter, charged where all commands pass: `Txn` writes and reads, and the growth of `resp.Writer` | Chosen. Few commands need a charge of their own: those that open a cursor per key, sort, or build a payload. |
+
+`Txn` unwinds on a refusal, as it does for an abort. The reply buffer cannot, because Lua would catch the panic, so it
+drops the output and the refusal stays set until the request ends. The commit's counters and the replay of expirations
+run without the meter, because half of either must not be committed. Scratch memory is refunded after each nested command;
+otherwise a script's loop would add up to a false `OOM`.
+
+A refused request releases everything, takes the semaphore of large writes and runs again. Writes above 256 KiB take a share
+of that semaphore until their commit, and a `SET` above 2 MiB is written in parts.
+
+`TestEveryCommandStaysWithinTheMemoryBudget` runs each command with 40 argument shapes on seven values, and bounds the live heap.
+It found that `DUMP` (59 MB) and `ONCE` (122 MB) escaped a budget of 2 MB. Reading the code after that found `LPOS`.
+
+## Results
+
+Three replicas on one overloaded machine with tmpfs, one run each, so the latencies are upper bounds. "Other write" is the slowest `INCR` on another tag.
+
+| Load | Peak resident size | Other write | Replies |
+| --- | --- | --- | --- |
+| 4 connections, `SET` of 32 MB | 855 of 1,024 MiB | 41 ms (was 0.5 to 1.6 s) | all OK |
+| 64 connections, `SET` of 1 MB | 843 | 27 ms | all OK |
+| 64 transactions, `BITOP` of 50 MB | 854 | 896 ms | 3 OK, 61 `OOM` |
+| 64 scripts that write 50 MB | 935 | 436 ms | 3 OK, 61 `OOM` |
+| 32 `KEYS *` on a million keys | 841 | 84 ms | 5 OK, 27 `OOM` |
+| `SUNION` of 200,000 repetitions | 199 of 256 MiB | | the answer, in 0.3 s |
+| `BITOP` of 60,000 keys; `MGET` of 1 GB | 199 of 256 MiB | | `OOM` in 0.1 s |
+
+None had an election. These runs preceded the limit on executing connections.
+
+## Clients that do not read
+
+At 256 MiB, with socket send buffers of 64 KB:
+
+| Build | 6,000 clients, GETs of 16 KB | 3,000 clients, GETs of 2 MB |
+| --- | --- | --- |
+| The meter alone | 271 MiB, an election | 784 MiB, an election |
+| Refused requests free their buffer; connections wait while the budget is exceeded | 481, 479 | 867, 442 |
+| A limit on executing connections; a step of 64 KiB | 168 | 506, an election |
+| A stream does not copy its first part, which is smaller under pressure | 236 | 344, an election |
+
+My wrong guess was that the stalled writers held the memory. The heap profile showed thousands of connections in the middle of
+executing, each with a stack, an input buffer, a value and a reply that were too small to be charged. A plain semaphore
+for them would let one locked key stop every client, so the wait ends after 2 s, and a connection that flushes leaves the count.
+
+## Not solved
+
+- Thousands of clients that request megabytes and do not read still exceed a small `--memory` for a moment, and can cause an election. I suspect
+  the garbage of refused runs, and did not profile the last build. Other clients wait for seconds in each of these storms.
+- A transaction of 50 MB is one log entry, and other writes wait behind it.
+- Not charged: the later pieces of a stream beyond their estimate (one huge hash field), the decompression of a `RESTORE` payload, and a follower's copy
+  of a forwarded reply.
+- The test runs commands as nested ones, which needs the most memory, so it does not cover streams or writes in parts.

@@ -1,0 +1,50 @@
+# Removing optimizations that showed no gain
+
+**Problem.** Several tweaks had been kept although their own measurements were within the noise. Commit 94888bb
+holds all of their code.
+
+| Removed | Evidence before | Removed in |
+| --- | --- | --- |
+| The peer socket's poll mode and its duplicated descriptors (`transport/socket.go`) | 120, 124, 125 against 119, 130, 130 µs ([go-scheduler.md](go-scheduler.md)) | 21c24fd |
+| The time slice of 400 µs (`node/time_slice.go`) | never compared by itself ([cutover-stall.md](cutover-stall.md)) | 21c24fd |
+| The pool of execution memory (`server/workspace.go`) and the reply writer's prefetch | 140, 116, 130 against 132, 113, 138 thousand SET/s ([write-path.md](write-path.md)) | 78be91c |
+| The pause of compaction during an export | none | abb70a2 |
+
+78be91c also splits `server.connection` (133 methods) into the read loop, the `client` that commands change and the
+`replyWriter`. Only the last is lent to the goroutine that writes after a commit, and a `WaitGroup` ends the loan. I
+considered a mutex that each side locks for itself, with `TryLock` in the writer. A writer of an earlier commit can
+then hold it when the current one tries, so it needs spurious wakeups to lose no reply; I did not build it.
+
+## Comparison
+
+An otherwise idle machine with 32 AMD EPYC cores, alternating, with the load generator of 78be91c for both:
+`slotkv bench compare --systems baseline --baseline BINARY --targets set-p1,set-p16,purchase-p1,get-p1,get-p16 --duration 5s`.
+Thousands of operations a second:
+
+| | 94888bb | 78be91c |
+| --- | --- | --- |
+| SET | 112, 128, 141 | 138, 142, 129 |
+| SET, pipeline 16 | 483, 569, 626 | 494, 520, 516 |
+| Purchase | 112, 93, 118 | 104, 100, 102 |
+| GET | 257, 254, 250 | 219, 236, 253 |
+| GET, pipeline 16 | 2,040, 2,028, 1,755 | 1,338, 1,727, 1,780 |
+
+The medians of the writes lie inside the old ranges, although two are 9% lower. Those of the reads lie below them, so I ran the reads
+on six commits in turn, six times for 3 s. Both loads ran at once on separate cores, which lowers all figures, and the machine became 25% faster
+during the series, so compare within a column.
+
+| Commit | GET, pipeline 16 | Median | GET, median |
+| --- | --- | --- | --- |
+| 94888bb | 1,381, 1,522, 1,583, 1,641, 1,771, 1,736 | 1,612 | 233 |
+| ba09a4f, before the tag locks | 1,359, 1,420, 1,456, 1,611, 1,725, 1,797 | 1,534 | 236 |
+| 312de9b, with them | 1,319, 1,283, 1,366, 1,635, 1,613, 1,613 | 1,490 | 229 |
+| 1d0dc13, before the removals | 1,316, 1,255, 1,451, 1,539, 1,630, 1,734 | 1,495 | 232 |
+| 78be91c, after them | 1,337, 1,269, 1,368, 1,555, 1,584, 1,712 | 1,462 | 223 |
+| with the access tracker and the first [meter](memory-budget.md) | 1,235, 1,173, 1,349, 1,418, 1,575, 1,605 | 1,384 | 224 |
+
+The removals cost pipelined GET between +2 and -6% in a round, with a median of 0, so nothing is restored. The tag locks cost a
+median of 6% in a round, and the changes before them 2%. Unpipelined GET shows no difference beyond the noise.
+
+A profile shows no single cause: locking and unlocking the tag take 3.2% of the leader's CPU, the clock reading under the lock 1.6%,
+hashing the tag about 1%, and the access tracker 1.2%. **This loss is not recovered.** The meter's common path was
+shortened afterwards, which was not measured. A lock-free path for a read of an uncontended tag is the next thing to try.
