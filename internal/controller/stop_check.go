@@ -97,8 +97,8 @@ func getHost(address string) string {
 }
 
 func listAffectedGroups(state *clusterstate.State, controllers []string, selected map[string]string) (groups []health.Group) {
-	addGroup := func(name string, members []string) {
-		group := health.Group{Name: name, Names: map[string]string{}, IsStopping: map[string]bool{}}
+	addGroup := func(name string, size int, members []string) {
+		group := health.Group{Name: name, Size: size, Names: map[string]string{}, IsStopping: map[string]bool{}}
 		for _, address := range members {
 			if group.Names[address] = state.NameNode(address); selected[address] != "" {
 				group.IsStopping[address] = true
@@ -108,9 +108,9 @@ func listAffectedGroups(state *clusterstate.State, controllers []string, selecte
 			groups = append(groups, group)
 		}
 	}
-	addGroup("the group of controllers", controllers)
+	addGroup("the group of controllers", len(controllers), controllers)
 	for _, shard := range state.ListShards() {
-		addGroup(fmt.Sprint("shard ", shard.ID), shard.ListPeers())
+		addGroup(fmt.Sprint("shard ", shard.ID), api.ReplicaCount, shard.ListPeers())
 	}
 	return groups
 }

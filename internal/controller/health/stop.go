@@ -15,6 +15,8 @@ const noAnswer = "does not answer"
 type Group struct {
 	// Name is the subject of a sentence, such as "shard 3".
 	Name string
+	// Size is the number of members outside a replacement.
+	Size int
 	// Names maps the peer address of each member to the address that the status shows.
 	Names map[string]string
 	// IsStopping is true for the peer addresses that would stop.
@@ -32,8 +34,7 @@ type AskFunc func(addresses []string, request api.HealthRequest) Answers
 func (g Group) FindObstacle(ask AskFunc) (obstacle string, isPermanent bool) {
 	members := slices.Sorted(maps.Keys(g.Names))
 	remaining := slices.DeleteFunc(slices.Clone(members), func(address string) bool { return g.IsStopping[address] })
-	// A replacement adds members only for a time, so its majority is not permanent.
-	if len(remaining) <= min(len(members), api.ReplicaCount)/2 {
+	if len(remaining) <= g.Size/2 {
 		return fmt.Sprintf("%s would keep only %d of its %d members", g.Name, len(remaining), len(members)), true
 	}
 	answers := ask(members, api.HealthRequest{})
@@ -60,7 +61,7 @@ func (g Group) FindObstacle(ask AskFunc) (obstacle string, isPermanent bool) {
 			faults = append(faults, g.Names[address]+" "+fault)
 		}
 	}
-	healthyCount, requiredCount := len(remaining)-len(faults), max(len(leader.Voters), min(len(members), api.ReplicaCount))/2+1
+	healthyCount, requiredCount := len(remaining)-len(faults), max(len(leader.Voters), g.Size)/2+1
 	if healthyCount >= requiredCount {
 		return "", false
 	}

@@ -42,7 +42,7 @@ func TestGroupKeepsAMajorityOfHealthyVoters(t *testing.T) {
 		}
 		answers["a"].Voters = []string{"a", "b", "c"}
 		test.change(answers)
-		group := Group{Name: "shard 0", Names: map[string]string{"a": "A", "b": "B", "c": "C"}, IsStopping: map[string]bool{}}
+		group := Group{Name: "shard 0", Size: 3, Names: map[string]string{"a": "A", "b": "B", "c": "C"}, IsStopping: map[string]bool{}}
 		for _, address := range test.stopping {
 			group.IsStopping[address] = true
 		}
