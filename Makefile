@@ -7,21 +7,25 @@ GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2
 # The packages to which the build tag `extended` adds tests.
 EXTENDED_PACKAGES = $(sort $(dir $(shell grep -rlx --include='*_test.go' '//go:build extended' .)))
 
+# Most packages start clusters. A leader that other packages deprive of CPU or disk for 500 ms hands
+# over, which tests without injected faults do not expect.
+GO_TEST = go test -p 2
+
 .PHONY: build test test-race test-extended lint dist clean
 
 build:
 	$(GO_BUILD) -o bin/slotkv ./cmd/slotkv
 
 test:
-	go test ./...
+	$(GO_TEST) ./...
 
 # The packages whose goroutines share state.
 test-race:
-	go test -race -timeout 40m $(addprefix ./internal/,$(addsuffix /...,rpc storage raft shard server migration/driver controller node redis/topology tools/peerproxy))
+	$(GO_TEST) -race -timeout 40m $(addprefix ./internal/,$(addsuffix /...,rpc storage raft shard server migration/driver controller node redis/topology tools/peerproxy))
 
 # test-extended and lint need the programs that .ci/run installs.
 test-extended:
-	go test -tags extended -timeout 40m $(EXTENDED_PACKAGES)
+	$(GO_TEST) -tags extended -timeout 40m $(EXTENDED_PACKAGES)
 
 lint:
 	! git ls-files '*.go' | xargs gofmt -l | grep .
