@@ -7,6 +7,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/shard"
 )
 
 // client is the state that commands read and change. It belongs to the goroutine of its connection.
@@ -30,6 +31,9 @@ type client struct {
 	watches       *watchSet
 	tracking      *trackingState
 	subscriptions map[string]*subscription
+
+	// backpressure suspends the reading of input while it is set.
+	backpressure *shard.Backpressure
 
 	mailbox mailbox
 	profile clientProfile

@@ -17,6 +17,10 @@ import (
 // maxCommandBytes bounds one command, and all commands of one transaction.
 const maxCommandBytes = command.MaxEffectBytes + 16<<20
 
+// maxSuspendedInputBytes bounds the incomplete command that a throttled connection keeps while it waits.
+// It finishes a longer one first, in reads of this size.
+const maxSuspendedInputBytes = 4 << 10
+
 var (
 	authenticatedLimits   = resp.Limits{MaxArgumentCount: 1 << 20, MaxArgumentBytes: command.MaxArgumentBytes, MaxCommandBytes: maxCommandBytes}
 	unauthenticatedLimits = resp.Limits{MaxArgumentCount: 10, MaxArgumentBytes: 1 << 10, MaxCommandBytes: 4 << 10}
@@ -31,6 +35,8 @@ type connection struct {
 	input   inputBuffer
 	client  client
 	replies replyWriter
+	// awaitedBackpressure wakes the connection when it ends.
+	awaitedBackpressure *shard.Backpressure
 }
 
 func newConnection(server *Server, conn *net.TCPConn) (*connection, error) {
@@ -92,7 +98,7 @@ func (c *connection) processInput() (isDelegated bool) {
 	}
 	for {
 		c.executeBatch()
-		if len(replies.batch.pending) > 0 && c.isExecuting() && replies.redirectedSlots == nil && !c.socket.hasUnreadInput() {
+		if len(replies.batch.pending) > 0 && c.isExecuting() && c.client.backpressure == nil && replies.redirectedSlots == nil && !c.socket.hasUnreadInput() {
 			replies.delegateBatch()
 			return true
 		}
@@ -108,6 +114,10 @@ func (c *connection) processInput() (isDelegated bool) {
 			c.socket.readAhead()
 			replies.isClosing = c.socket.readError != nil
 			return false
+		case c.client.backpressure != nil:
+			if c.suspendWhileThrottled() {
+				return false
+			}
 		case !c.socket.hasUnreadInput():
 			replies.redirectedSlots = nil
 			return false
@@ -140,20 +150,44 @@ func (c *connection) executeBatch() {
 	c.server.gate.leave()
 }
 
+// suspendWhileThrottled reports whether the connection must wait for a wakeup before it reads again.
+func (c *connection) suspendWhileThrottled() (isSuspended bool) {
+	backpressure := c.client.backpressure
+	if !backpressure.IsActive() {
+		c.client.backpressure, c.awaitedBackpressure = nil, nil
+		return false
+	}
+	if c.awaitedBackpressure != backpressure {
+		c.awaitedBackpressure = backpressure
+		backpressure.NotifyEnd(c.socket.wake)
+	}
+	c.input.shrink()
+	return true
+}
+
 func (c *connection) isExecuting() bool {
 	return !c.replies.isClosing && c.client.blocked == nil && c.replies.deferredReply == nil
 }
 
 func (c *connection) receiveInput() (hasReceived bool) {
+	isThrottled := c.client.backpressure != nil
+	if isThrottled && len(c.input.getUnparsed()) <= maxSuspendedInputBytes {
+		return false
+	}
 	space := c.input.getFreeSpace()
 	if space == nil {
 		c.closeWithError(membudget.ErrExhausted)
 		return false
 	}
+	if isThrottled {
+		space = space[:min(len(space), maxSuspendedInputBytes)]
+	}
 	count, err := c.replies.stream.Read(space)
 	if count > 0 {
 		c.input.extend(count)
-		c.replies.batch.markArrival()
+		if !isThrottled {
+			c.replies.batch.markArrival()
+		}
 		return true
 	}
 	c.replies.isClosing = !errors.Is(err, errWouldBlock)

@@ -113,6 +113,9 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 			result = op.shard.ExecuteOnShard(&b.context, &b.request)
 		}
 		b.diskWait += result.DiskWait
+		if result.Backpressure != nil && result.Backpressure.Outlasts(c.backpressure) {
+			c.backpressure = result.Backpressure
+		}
 		switch {
 		case result.Err == nil:
 			return reply, result

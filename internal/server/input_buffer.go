@@ -16,7 +16,7 @@ type inputBuffer struct {
 	pooled *[inputBufferBytes]byte
 	data   []byte
 	start  int
-	// memory accounts for a buffer larger than the pooled one.
+	// memory accounts for a buffer other than the pooled one.
 	memory membudget.Reservation
 }
 
@@ -27,9 +27,10 @@ func (b *inputBuffer) consume(byteCount int) { b.start += byteCount }
 // getFreeSpace returns room for a read, or nil if the budget has none. It
 // invalidates the arguments of earlier commands.
 func (b *inputBuffer) getFreeSpace() []byte {
-	if b.data == nil {
+	if cap(b.data) < inputBufferBytes {
 		b.pooled = inputPool.Get().(*[inputBufferBytes]byte)
-		b.data = b.pooled[:0]
+		b.data = append(b.pooled[:0], b.data...)
+		b.memory.Release()
 	}
 	if b.start > 0 {
 		b.data, b.start = b.data[:copy(b.data, b.getUnparsed())], 0
@@ -51,6 +52,16 @@ func (b *inputBuffer) extend(byteCount int) { b.data = b.data[:len(b.data)+byteC
 func (b *inputBuffer) releaseIfEmpty() {
 	if b.start == len(b.data) {
 		b.release()
+	}
+}
+
+// shrink replaces the buffer by one that just holds the unparsed input, unless that is long.
+func (b *inputBuffer) shrink() {
+	if unparsed := b.getUnparsed(); len(unparsed) <= maxSuspendedInputBytes && cap(b.data) > len(unparsed) {
+		kept := append(make([]byte, 0, len(unparsed)), unparsed...)
+		b.release()
+		b.data = kept
+		b.memory.Grow(len(kept))
 	}
 }
 

@@ -69,18 +69,22 @@ type Result struct {
 	CommitFuture CommitFuture
 	// DiskWait is the time that lookups of the request have waited for the disk.
 	DiskWait time.Duration
+	// Backpressure is set for a write to a throttled slot.
+	Backpressure *Backpressure
 }
 
 // Execute runs r under the locks of its tags and adds its effects to the open batch. It does not wait for
 // the commit; the caller must wait for the commit future, which is what starts it.
 func (s *Shard) Execute(c *command.Context, r *Request) Result {
-	if leader := s.leader.Load(); leader != nil {
+	leader := s.leader.Load()
+	if leader != nil {
 		leader.prefetchSlot(r.Slot)
-		if r.IsWrite {
-			leader.waitForThrottle(r)
-		}
 	}
-	return s.executeOrHold(c, r, (*Shard).tryExecute)
+	result := s.executeOrHold(c, r, (*Shard).tryExecute)
+	if leader != nil && r.IsWrite && result.CommitFuture.hasEffects {
+		result.Backpressure = leader.throttleWrite(r)
+	}
+	return result
 }
 
 // ExecuteOnShard runs a request that has no slot. It reaches data only through command.Host.
@@ -138,15 +142,6 @@ func (s *Shard) tryExecuteOnShard(c *command.Context, r *Request) Result {
 		return Result{Status: NotLeader}
 	}
 	return Result{Err: err, CommitFuture: future}
-}
-
-func (l *Leader) waitForThrottle(r *Request) {
-	if throttle := l.slots[r.Slot].throttle.Load(); throttle != nil {
-		if delay := (*throttle).ReserveWrite(); delay > 0 {
-			// Half of MaxHold remains for a cutover that follows the delay.
-			time.Sleep(min(delay, time.Until(r.Arrival.Add(MaxHold/2))))
-		}
-	}
 }
 
 func (s *Shard) getStatusWithoutLeaderTerm() Status {

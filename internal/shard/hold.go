@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -24,12 +23,6 @@ var ErrMultiEntryWriteInProgress = errors.New("a command is building a large key
 
 // errLeaderTermEnded is returned when a hold cannot be established because leadership was lost.
 var errLeaderTermEnded = errors.New("the replica is no longer the leader")
-
-// Throttle paces the writes to a set of slots.
-type Throttle interface {
-	// ReserveWrite admits one write transaction and returns how long it must wait first.
-	ReserveWrite() time.Duration
-}
 
 // HoldWrites holds script loads and every producer of effects on slots; reads continue. When it
 // returns nil, all such effects are applied on this replica, and none follows until Release or the
@@ -57,17 +50,6 @@ func (l *Leader) HoldReads(slots slot.Set) { l.setGates(slots, gateHoldAll) }
 func (l *Leader) Release(slots slot.Set) {
 	l.setGates(slots, gateOpen)
 	l.shard.stateChanged.broadcast()
-}
-
-// SetThrottle paces client writes to slots with throttle, or stops pacing them if it is nil.
-func (l *Leader) SetThrottle(slots slot.Set, throttle Throttle) {
-	var shared *Throttle
-	if throttle != nil {
-		shared = &throttle
-	}
-	for id := range slots.All() {
-		l.slots[id].throttle.Store(shared)
-	}
 }
 
 func (l *Leader) setGates(slots slot.Set, gate int32) {

@@ -28,7 +28,7 @@ type slotState struct {
 	isRestoring      atomic.Bool
 	// multiEntryWrites is a list that changes under mutex.
 	multiEntryWrites atomic.Pointer[multiEntryWrite]
-	throttle         atomic.Pointer[Throttle]
+	throttle         atomic.Pointer[slotThrottle]
 	watches          atomic.Pointer[watchTable]
 	counters         keyspace.SlotCounters
 }

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/failpoint"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
@@ -42,7 +40,7 @@ type export struct {
 	timer    *time.Timer
 	record   protocol.Export
 	changes  changeReader
-	throttle writeThrottle
+	throttle *writeThrottle
 	// snapshotCount counts the transfers that were started.
 	snapshotCount int
 	// Cancelling one of these activities suppresses its events.
@@ -55,7 +53,6 @@ type export struct {
 func newExport(m *Mover, leader *shard.Leader, record protocol.Export) *export {
 	x := &export{
 		mover: m, leader: leader, spec: record.Spec, record: record, logger: m.config.Logger.With("migration", record.Spec.ID),
-		throttle: writeThrottle{rate.NewLimiter(rate.Inf, 1)},
 	}
 	x.lifetime, x.cancel = context.WithCancel(leader.Context())
 	return x
@@ -224,15 +221,4 @@ func (x *export) HoldReads() { x.leader.HoldReads(x.spec.Slots) }
 func (x *export) ReleaseHold() {
 	x.stopHolding()
 	x.leader.Release(x.spec.Slots)
-}
-
-func (x *export) Throttle(writesPerSecond float64) {
-	wasThrottled := x.throttle.limiter.Limit() != rate.Inf
-	setRate(x.throttle.limiter, writesPerSecond)
-	if writesPerSecond == 0 {
-		x.leader.SetThrottle(x.spec.Slots, nil)
-	} else if !wasThrottled {
-		x.logger.Warn("throttling writes to the moving slots", "writes_per_second", int64(writesPerSecond))
-		x.leader.SetThrottle(x.spec.Slots, x.throttle)
-	}
 }

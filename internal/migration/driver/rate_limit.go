@@ -9,7 +9,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/shard"
 )
 
 // burstDuration is the unused time that a limiter credits, which absorbs late wake-ups.
@@ -64,18 +63,4 @@ func reserveBurst(limiter *rate.Limiter, remaining *int) time.Duration {
 	}
 	*remaining -= count
 	return reservation.Delay()
-}
-
-// writeThrottle implements shard.Throttle.
-type writeThrottle struct{ limiter *rate.Limiter }
-
-func (t writeThrottle) ReserveWrite() time.Duration {
-	now := time.Now()
-	reservation := t.limiter.ReserveN(now, 1)
-	delay := reservation.DelayFrom(now)
-	if delay > shard.MaxHold/2 {
-		// The shard cuts this wait short, so the debt would grow without bound.
-		reservation.CancelAt(now)
-	}
-	return delay
 }

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -24,22 +23,23 @@ const (
 
 // sample is the cumulative work of both shards at one time.
 type sample struct {
-	time            time.Time
-	writeCount      uint64
-	importedWrites  uint64
-	importedBytes   uint64
-	isStreamLagging bool
+	time              time.Time
+	written, streamed Position
+	importedBytes     uint64
+	isStreamLagging   bool
 }
 
 // rates are averages over the measurement window, in the source's transactions and in bytes.
 type rates struct {
-	writesPerSecond  float64
-	appliesPerSecond float64
-	bytesPerSecond   float64
+	written, streamed WriteRate
+	// bytesPerSecond is what the destination has imported, after coalescing.
+	bytesPerSecond float64
+	// isImportSteady means that the import began before the window.
+	isImportSteady bool
 	// isWindowFull is false while the samples span less than measurementWindow.
 	isWindowFull bool
 	// isSaturated means that the destination had a backlog and made progress throughout the window,
-	// so appliesPerSecond is its capacity and not the write rate or an outage.
+	// so streamed is its capacity and not the write rate or an outage.
 	isSaturated bool
 }
 
@@ -59,27 +59,34 @@ func (m *rateMeter) addSample(latest sample) rates {
 		return rates{}
 	}
 	computeRate := func(first, last uint64) float64 { return (float64(last) - float64(first)) / span.Seconds() }
+	computeWriteRate := func(first, last Position) WriteRate {
+		return WriteRate{max(0, computeRate(first.WriteCount, last.WriteCount)), max(0, computeRate(first.ByteCount, last.ByteCount))}
+	}
 	isWindowFull := span >= measurementWindow
 	return rates{
-		writesPerSecond:  computeRate(oldest.writeCount, latest.writeCount),
-		appliesPerSecond: max(0, computeRate(oldest.importedWrites, latest.importedWrites)),
-		bytesPerSecond:   computeRate(oldest.importedBytes, latest.importedBytes),
-		isWindowFull:     isWindowFull,
-		isSaturated: isWindowFull && oldest.importedWrites < middle.importedWrites && middle.importedWrites < latest.importedWrites &&
+		written:        computeWriteRate(oldest.written, latest.written),
+		streamed:       computeWriteRate(oldest.streamed, latest.streamed),
+		isImportSteady: isWindowFull && oldest.importedBytes > 0,
+		bytesPerSecond: computeRate(oldest.importedBytes, latest.importedBytes),
+		isWindowFull:   isWindowFull,
+		isSaturated: isWindowFull && oldest.streamed.WriteCount < middle.streamed.WriteCount && middle.streamed.WriteCount < latest.streamed.WriteCount &&
 			!slices.ContainsFunc(m.samples, func(s sample) bool { return !s.isStreamLagging }),
 	}
 }
 
-// predictCapacity returns the transactions per second that limit admits if they cost as much as
-// the writeCount transactions that coalesced into payload.
-func predictCapacity(limit api.ImportLimit, payload Payload, writeCount uint64) float64 {
-	capacity := math.Inf(1)
-	for _, resource := range [][2]uint64{{limit.KeysPerSecond, payload.OperationCount}, {limit.BytesPerSecond, payload.ByteCount}} {
-		if rate, cost := resource[0], resource[1]; rate > 0 && cost > 0 && writeCount > 0 {
-			capacity = min(capacity, float64(rate)*float64(writeCount)/float64(cost))
+// predictCapacity returns the rate that limit admits of transactions like those from start to
+// changes.End. It is zero if they do not count against the limit.
+func predictCapacity(limit api.ImportLimit, start Position, changes Changes) WriteRate {
+	var seconds float64
+	for _, resource := range [][2]uint64{{limit.KeysPerSecond, changes.OperationCount}, {limit.BytesPerSecond, changes.ByteCount}} {
+		if rate, cost := resource[0], resource[1]; rate > 0 {
+			seconds = max(seconds, float64(cost)/float64(rate))
 		}
 	}
-	return capacity
+	if seconds == 0 {
+		return WriteRate{}
+	}
+	return WriteRate{float64(changes.End.WriteCount - start.WriteCount), float64(changes.End.ByteCount - start.ByteCount)}.scale(1 / seconds)
 }
 
 func isDiverging(writesPerSecond, capacity float64) bool {
@@ -87,7 +94,7 @@ func isDiverging(writesPerSecond, capacity float64) bool {
 }
 
 // chooseThrottle returns the write rate to admit while the destination is lagWrites behind.
-func chooseThrottle(capacity float64, lagWrites uint64) float64 {
-	draining := capacity - float64(lagWrites)/targetDrainTime.Seconds()
-	return min(max(draining, minThrottleRatio*capacity), maxThrottleRatio*capacity)
+func chooseThrottle(capacity WriteRate, lagWrites uint64) WriteRate {
+	drainingRatio := 1 - float64(lagWrites)/targetDrainTime.Seconds()/capacity.WritesPerSecond
+	return capacity.scale(min(max(drainingRatio, minThrottleRatio), maxThrottleRatio))
 }

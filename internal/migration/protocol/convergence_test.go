@@ -54,9 +54,10 @@ func TestThrottlePolicyCompletesAboveItsFloor(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w, migration := startHotMigration(t, api.PolicyThrottle, initialKeyCount, 1<<20)
 			source := w.shards[0].leader
-			require.True(t, w.runUntil(3*time.Second, func() bool { return source.throttle > 0 }))
+			require.True(t, w.runUntil(3*time.Second, func() bool { return source.throttle.Rate.WritesPerSecond > 0 }))
 			require.True(t, w.runUntil(time.Minute, func() bool {
-				require.False(t, source.throttle > 0 && source.throttle < 0.9*minThrottleRatio*importKeysLimit, "throttle %v", source.throttle)
+				throttle := source.throttle.Rate.WritesPerSecond
+				require.False(t, throttle > 0 && throttle < 0.9*minThrottleRatio*importKeysLimit, "throttle %v", throttle)
 				return migration.State.IsTerminal()
 			}))
 			require.Equal(t, api.MigrationSucceeded, migration.State, migration.Message)
@@ -67,13 +68,11 @@ func TestThrottlePolicyCompletesAboveItsFloor(t *testing.T) {
 
 func TestIneffectiveThrottleRollsBack(t *testing.T) {
 	w, migration := startHotMigration(t, api.PolicyThrottle, 100, 1<<20)
-	// These writers ignore the throttle, as enough connections with a bounded delay do.
+	// These writers ignore the throttle, as clients with a new connection for each request do.
 	source := w.shards[0].leader
 	w.repeatUntil(time.Second/hotWritesPerSecond, func() bool {
-		throttle := source.throttle
-		source.throttle = 0
-		w.writeKey(0, w.lastValue)
-		source.throttle = throttle
+		w.lastValue++
+		source.executeWrite(operation{0, w.lastValue, w.lastValue})
 		return migration.State.IsTerminal()
 	})
 	require.True(t, w.runUntil(time.Minute, func() bool { return migration.State.IsTerminal() }))

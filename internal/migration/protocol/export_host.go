@@ -44,8 +44,8 @@ type ExportHost interface {
 	// HoldReads extends the hold to reads.
 	HoldReads()
 	ReleaseHold()
-	// Throttle limits the transactions on the moving slots; 0 removes the limit.
-	Throttle(writesPerSecond float64)
+	// Throttle limits the transactions on the moving slots with a WriteBudget. The zero rate ends that.
+	Throttle(rate WriteRate)
 
 	// Report sends status to the controller. A terminal status is repeated until the controller has
 	// committed it, and HandleReported follows.

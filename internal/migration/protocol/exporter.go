@@ -319,7 +319,7 @@ func (e *Exporter) beginConclusion(export Export) {
 	e.sendMessages()
 	e.releaseHold()
 	e.stopSnapshot()
-	e.setThrottle(0)
+	e.setThrottle(WriteRate{})
 	// A rollback does not wait for the destination, which may be its cause.
 	if !export.IsHandedOff() {
 		e.host.Report(describeEnd(e.spec, e.completeOutcome(export.Outcome)))

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -15,10 +14,14 @@ type convergenceControl struct {
 	hasCaughtUp bool
 	// sampledUpTo is where the next sample of the log starts during the snapshot.
 	sampledUpTo Position
+	// peakSnapshotRate is the most bytes per second that the snapshot has moved since limitedAt, when it last had an import limit.
+	peakSnapshotRate uint64
+	limitedAt        time.Time
+	throttle         WriteRate
 	// divergence describes the measurement that started the throttle.
 	divergence  string
 	throttledAt time.Time
-	// checkedLagBytes is the lag at checkedAt, the start of the interval in which it must shrink.
+	// checkedLagBytes is the highest lag in the first half of the interval from checkedAt, in which it must shrink.
 	checkedLagBytes int64
 	checkedAt       time.Time
 }
@@ -53,10 +56,13 @@ func (e *Exporter) superviseExport() {
 	}
 }
 
-// requireShrinkingLag ends an export whose throttle has no effect. The delay of one command is
-// bounded, so many connections or large commands can outpace any throttle.
+// requireShrinkingLag ends an export whose throttle has no effect. The lag first grows by one read
+// of each connection, and clients that open a new connection for each request escape the throttle.
 func (e *Exporter) requireShrinkingLag(isExpectedToShrink bool) {
-	if isExpectedToShrink && e.now.Sub(e.control.checkedAt) < e.limits.StallTimeout {
+	if elapsed := e.now.Sub(e.control.checkedAt); isExpectedToShrink && elapsed < e.limits.StallTimeout {
+		if elapsed < e.limits.StallTimeout/2 {
+			e.control.checkedLagBytes = max(e.control.checkedLagBytes, e.status.LagBytes)
+		}
 		return
 	}
 	if isExpectedToShrink && !e.control.checkedAt.IsZero() && e.status.LagBytes >= e.control.checkedLagBytes {
@@ -72,13 +78,13 @@ func (e *Exporter) measureRates(export Export) rates {
 	}
 	measured := e.control.meter.addSample(sample{
 		time:            e.now,
-		writeCount:      export.Changes.WriteCount,
-		importedWrites:  e.acknowledged.Stream.WriteCount,
+		written:         export.Changes,
+		streamed:        e.acknowledged.Stream,
 		importedBytes:   e.acknowledged.Digest.ByteCount,
 		isStreamLagging: isStreamLagging,
 	})
 	e.control.hasCaughtUp = false
-	e.status.WritesPerSecond, e.status.AppliesPerSecond = measured.writesPerSecond, measured.appliesPerSecond
+	e.status.WritesPerSecond, e.status.AppliesPerSecond = measured.written.WritesPerSecond, measured.streamed.WritesPerSecond
 	e.status.BytesPerSecond = measured.bytesPerSecond
 	e.status.LagBytes = int64(export.Changes.ByteCount - min(export.Changes.ByteCount, e.acknowledged.Stream.ByteCount))
 	e.status.BusiestSlot = e.host.FindBusiestSlot()
@@ -86,23 +92,25 @@ func (e *Exporter) measureRates(export Export) rates {
 }
 
 func (e *Exporter) controlConvergence(export Export, measured rates) {
-	capacity, lagWrites := measured.appliesPerSecond, export.Changes.WriteCount-e.acknowledged.Stream.WriteCount
+	capacity, lagWrites := measured.streamed, export.Changes.WriteCount-e.acknowledged.Stream.WriteCount
+	sampleStart, isThrottled := e.control.sampledUpTo, e.status.ThrottlePerSecond > 0
+	e.control.sampledUpTo = export.Changes
 	switch {
 	case e.isSnapshotRunning && measured.isWindowFull:
 		// No lag can drain yet, so the throttle only keeps it from growing faster than it will drain.
-		capacity, lagWrites = e.predictStreamCapacity(export), 0
-	case !measured.isSaturated:
-		e.control.sampledUpTo = export.Changes
-		return
-	}
-	isThrottled := e.status.ThrottlePerSecond > 0
-	if math.IsInf(capacity, 1) || !isThrottled && !isDiverging(measured.writesPerSecond, capacity) {
-		if e.importLimit == (api.ImportLimit{}) {
-			e.setThrottle(0)
+		limit := e.estimateStreamLimit(measured)
+		if limit == (api.ImportLimit{}) {
+			e.setThrottle(WriteRate{})
+			return
 		}
+		capacity, lagWrites = e.predictStreamCapacity(limit, sampleStart, export.Changes), 0
+	case !measured.isSaturated:
 		return
 	}
-	e.status.AppliesPerSecond = capacity
+	if capacity.WritesPerSecond == 0 || !isThrottled && !isDiverging(measured.written.WritesPerSecond, capacity.WritesPerSecond) {
+		return
+	}
+	e.status.AppliesPerSecond = capacity.WritesPerSecond
 	if e.spec.OnDivergence == api.PolicyRefuse {
 		e.abortExport("the migration does not converge: %s", e.describeRates())
 		return
@@ -113,26 +121,43 @@ func (e *Exporter) controlConvergence(export Export, measured rates) {
 	e.setThrottle(chooseThrottle(capacity, lagWrites))
 }
 
-// predictStreamCapacity applies the import limit to the latest writes, coalesced as the stream
-// would send them. The snapshot's own rate predicts nothing, because its keys differ in size and
-// the destination paces it.
-func (e *Exporter) predictStreamCapacity(export Export) float64 {
-	start := e.control.sampledUpTo
-	e.control.sampledUpTo = export.Changes
-	if e.importLimit == (api.ImportLimit{}) || start == export.Changes {
-		return math.Inf(1)
+// estimateStreamLimit returns what will bound the change stream, or zero if no bound is in sight. Without
+// an import limit that is the snapshot's peak rate. Pacing may have lowered it, so it counts only once the
+// lag is large.
+func (e *Exporter) estimateStreamLimit(measured rates) api.ImportLimit {
+	c := &e.control
+	if e.importLimit != (api.ImportLimit{}) {
+		c.limitedAt, c.peakSnapshotRate = e.now, 0
+		return e.importLimit
+	}
+	if measured.isImportSteady && e.now.Sub(c.limitedAt) >= measurementWindow {
+		c.peakSnapshotRate = max(c.peakSnapshotRate, uint64(measured.bytesPerSecond))
+	}
+	// Coalescing only lowers the written bytes, so a lower rate needs no sample of the log.
+	mayDiverge := e.status.LagBytes > e.limits.MaxSnapshotLagBytes && isDiverging(measured.written.BytesPerSecond, float64(c.peakSnapshotRate))
+	if !mayDiverge && e.status.ThrottlePerSecond == 0 {
+		return api.ImportLimit{}
+	}
+	return api.ImportLimit{BytesPerSecond: c.peakSnapshotRate}
+}
+
+// predictStreamCapacity applies limit to the writes from start to end, coalesced as the stream would
+// send them. It is zero if they allow no prediction.
+func (e *Exporter) predictStreamCapacity(limit api.ImportLimit, start, end Position) WriteRate {
+	if start == end {
+		return WriteRate{}
 	}
 	changes, err := e.host.ReadChanges(start, ChooseEntryBytes(e.importLimit, e.limits.MaxBatchBytes))
 	if err != nil {
-		return math.Inf(1) // The stream aborts the export if it needs these entries.
+		return WriteRate{} // The stream aborts the export if it needs these entries.
 	}
-	return predictCapacity(e.importLimit, changes.Payload, changes.End.WriteCount-start.WriteCount)
+	return predictCapacity(limit, start, changes)
 }
 
-func (e *Exporter) setThrottle(writesPerSecond float64) {
-	if writesPerSecond != e.status.ThrottlePerSecond {
-		e.status.ThrottlePerSecond = writesPerSecond
-		e.host.Throttle(writesPerSecond)
+func (e *Exporter) setThrottle(rate WriteRate) {
+	if rate != e.control.throttle {
+		e.control.throttle, e.status.ThrottlePerSecond = rate, rate.WritesPerSecond
+		e.host.Throttle(rate)
 	}
 }
 

@@ -32,6 +32,8 @@ type Limits struct {
 	StallTimeout time.Duration
 	// MaxLogBytes is the size of the source's log at which the export aborts.
 	MaxLogBytes int64
+	// MaxSnapshotLagBytes is the lag up to which writes may outpace a snapshot that has no import limit.
+	MaxSnapshotLagBytes int64
 	// MaxThrottleDuration is how long writers may be throttled before the export aborts.
 	MaxThrottleDuration time.Duration
 }
@@ -49,6 +51,7 @@ func NewDefaultLimits() Limits {
 		SnapshotTimeout:        4 * time.Second,
 		StallTimeout:           30 * time.Second,
 		MaxLogBytes:            8 << 30,
+		MaxSnapshotLagBytes:    64 << 20,
 		MaxThrottleDuration:    10 * time.Minute,
 	}
 }

@@ -87,12 +87,12 @@ func (x *simulatedExport) ReadChanges(start Position, maxBytes int) (Changes, er
 	}
 	var effects []operation
 	end := start
-	for end.Index < x.leader.appliedIndex && len(effects)*operationBytes < maxBytes {
+	for end.Index < x.leader.appliedIndex && end.ByteCount-start.ByteCount < uint64(maxBytes) {
 		end.Index++
 		if effect := x.leader.shard.log[end.Index]; effect != nil && x.record.Spec.Slots.Contains(effect.Slot) {
 			effects = append(effects, *effect)
 			end.WriteCount++
-			end.ByteCount += operationBytes
+			end.ByteCount += effect.getBytes()
 		}
 	}
 	return Changes{Payload: encodePayload(coalesceOperations(effects)), End: end, IsTruncated: end.Index < x.leader.appliedIndex}, nil
@@ -229,8 +229,11 @@ func (x *simulatedExport) ReleaseHold() {
 	x.leader.heldSlots = x.leader.heldSlots.Subtract(x.record.Spec.Slots)
 }
 
-func (x *simulatedExport) Throttle(writesPerSecond float64) {
-	x.leader.throttle, x.leader.throttledSlots = writesPerSecond, x.record.Spec.Slots
+func (x *simulatedExport) Throttle(rate WriteRate) {
+	if rate == (WriteRate{}) {
+		x.leader.throttle, x.leader.throttlePaidAt = WriteBudget{}, time.Time{}
+	}
+	x.leader.throttle.Rate, x.leader.throttledSlots = rate, x.record.Spec.Slots
 }
 
 func (x *simulatedExport) Report(status api.Migration) {

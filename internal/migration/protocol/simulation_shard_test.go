@@ -21,6 +21,8 @@ type simulatedShard struct {
 	leader         *simulatedLeader
 	// importFreeAt is when the import limit admits the next entry.
 	importFreeAt time.Time
+	// diskBytesPerSecond, unless 0, bounds imports like an import limit that the source cannot see.
+	diskBytesPerSecond uint64
 }
 
 // simulatedLeader is one leader term. Once deposed it commits nothing, but it keeps running on a frozen
@@ -37,9 +39,9 @@ type simulatedLeader struct {
 
 	exports        map[api.Epoch]*simulatedExport
 	heldSlots      slot.Set
-	throttle       float64
+	throttle       WriteBudget
 	throttledSlots slot.Set
-	throttleFreeAt time.Time
+	throttlePaidAt time.Time
 }
 
 func newSimulatedShard(w *world, id api.ShardID, slots slot.Set) *simulatedShard {
@@ -115,28 +117,19 @@ func (l *simulatedLeader) applyEntry(entry *Entry) Ack {
 }
 
 // executeWrite proposes effect if the leader serves its slot. Under faults it also ignores the
-// hold, as a defective producer of effects would: Handoff must be safe by itself.
-func (l *simulatedLeader) executeWrite(effect operation) {
+// hold, as a defective producer of effects would: Handoff must be safe by itself. It returns when the
+// write's connection may be read again.
+func (l *simulatedLeader) executeWrite(effect operation) (paidAt time.Time) {
 	w := l.shard.world
 	if !l.shard.owned.Contains(effect.Slot) || l.heldSlots.Contains(effect.Slot) && w.random.Float64() >= 10*w.faultRate {
-		return
+		return paidAt
 	}
-	if l.throttle > 0 && l.throttledSlots.Contains(effect.Slot) && !reserveTime(&l.throttleFreeAt, w.now, 1/l.throttle) {
-		return
+	if l.throttle.Rate != (WriteRate{}) && l.throttledSlots.Contains(effect.Slot) {
+		paidAt = l.throttle.ChargeWrite(w.now, effect.getBytes())
+		l.throttlePaidAt = paidAt
 	}
 	l.propose(func(applier *simulatedLeader) { applier.applyWrite(effect) })
-}
-
-// reserveTime is a token bucket with a burst of 20 ms.
-func reserveTime(freeAt *time.Time, now time.Time, seconds float64) bool {
-	if freeAt.After(now) {
-		return false
-	}
-	if earliest := now.Add(-20 * time.Millisecond); freeAt.Before(earliest) {
-		*freeAt = earliest
-	}
-	*freeAt = freeAt.Add(time.Duration(seconds * float64(time.Second)))
-	return true
+	return paidAt
 }
 
 func (l *simulatedLeader) applyWrite(effect operation) {
@@ -149,7 +142,7 @@ func (l *simulatedLeader) applyWrite(effect operation) {
 	l.shard.world.expected.applyOperation(effect)
 	l.state.RecordEffects(l.appliedIndex, func(spec *api.MigrationSpec) (writeCount, byteCount uint64) {
 		if spec.Slots.Contains(effect.Slot) {
-			return 1, operationBytes
+			return 1, effect.getBytes()
 		}
 		return 0, 0
 	})
@@ -169,7 +162,7 @@ func (l *simulatedLeader) notifyExports() {
 // receiveEntry is the destination's end of a stream.
 func (l *simulatedLeader) receiveEntry(entry *Entry, done func(Ack)) {
 	w, limit := l.shard.world, l.state.ImportLimit().KeysPerSecond
-	if limit == 0 || entry.Kind == KindImportChanges && entry.IsLast {
+	if limit == 0 && l.shard.diskBytesPerSecond == 0 || limit > 0 && entry.Kind == KindImportChanges && entry.IsLast {
 		l.proposeEntry(entry, done)
 		return
 	}
@@ -177,7 +170,14 @@ func (l *simulatedLeader) receiveEntry(entry *Entry, done func(Ack)) {
 	if l.shard.importFreeAt.Before(w.now) {
 		l.shard.importFreeAt = w.now
 	}
-	l.shard.importFreeAt = l.shard.importFreeAt.Add(time.Duration(len(effects)) * time.Second / time.Duration(limit))
+	cost := uint64(len(effects))
+	if limit == 0 {
+		cost, limit = 0, l.shard.diskBytesPerSecond
+		for _, effect := range effects {
+			cost += effect.getBytes()
+		}
+	}
+	l.shard.importFreeAt = l.shard.importFreeAt.Add(time.Duration(cost) * time.Second / time.Duration(limit))
 	w.scheduleAt(l.shard.importFreeAt, func() { l.proposeEntry(entry, done) })
 }
 

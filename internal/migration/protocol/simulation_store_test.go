@@ -18,7 +18,13 @@ type operation struct {
 	Value int
 }
 
-const wholeSlot = -1
+const (
+	wholeSlot = -1
+	// Each sizeClass in a key adds operationBytes to the size of its value.
+	sizeClass = 1 << 24
+)
+
+func (o operation) getBytes() uint64 { return uint64(1+o.Key/sizeClass) * operationBytes }
 
 type dataKey struct {
 	slot slot.ID

@@ -160,9 +160,12 @@ func (w *world) writeKey(id slot.ID, key int) {
 	w.submitWrite(operation{id, key, w.lastValue})
 }
 
+// submitWrite is one client, which sends nothing while a throttle has suspended it.
 func (w *world) submitWrite(effect operation) {
 	for _, shard := range w.shards {
-		shard.leader.executeWrite(effect)
+		if !shard.leader.throttlePaidAt.After(w.now) {
+			shard.leader.executeWrite(effect)
+		}
 	}
 }
 

@@ -1,0 +1,42 @@
+package driver
+
+import (
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+)
+
+// writeThrottle implements shard.Throttle.
+type writeThrottle struct {
+	stop func()
+
+	mutex  sync.Mutex
+	budget protocol.WriteBudget
+}
+
+func (t *writeThrottle) ChargeWrite(byteCount uint64) (paidAt time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.budget.ChargeWrite(time.Now(), byteCount)
+}
+
+func (t *writeThrottle) setRate(rate protocol.WriteRate) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.budget.Rate = rate
+}
+
+func (x *export) Throttle(rate protocol.WriteRate) {
+	switch {
+	case rate == protocol.WriteRate{}:
+		x.throttle.stop()
+		x.throttle = nil
+	case x.throttle != nil:
+		x.throttle.setRate(rate)
+	default:
+		x.logger.Warn("throttling writes to the moving slots", "writes_per_second", int64(rate.WritesPerSecond), "bytes_per_second", int64(rate.BytesPerSecond))
+		x.throttle = &writeThrottle{budget: protocol.WriteBudget{Rate: rate}}
+		x.throttle.stop = x.leader.StartThrottle(x.spec.Slots, x.throttle)
+	}
+}

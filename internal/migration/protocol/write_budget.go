@@ -1,0 +1,41 @@
+package protocol
+
+import "time"
+
+// budgetBurst is the unused time that a WriteBudget credits, which absorbs late wake-ups.
+const budgetBurst = 20 * time.Millisecond
+
+// WriteRate is a rate of transactions on the moving slots, and of the bytes of their effects.
+type WriteRate struct {
+	WritesPerSecond, BytesPerSecond float64
+}
+
+func (r WriteRate) scale(factor float64) WriteRate {
+	return WriteRate{factor * r.WritesPerSecond, factor * r.BytesPerSecond}
+}
+
+// WriteBudget is the accounting of a throttle. It charges a write after its execution, when its size
+// is known, and never forgives a debt. So if each connection waits as told before it reads again, all
+// of them together exceed Rate by at most one read each; see journal/throttle.md.
+type WriteBudget struct {
+	// Rate must be positive. A change applies to later charges.
+	Rate                      WriteRate
+	writesPaidAt, bytesPaidAt time.Time
+}
+
+// ChargeWrite returns the time at which Rate has covered this write and all earlier ones.
+func (b *WriteBudget) ChargeWrite(now time.Time, byteCount uint64) (paidAt time.Time) {
+	charge := func(paidAt time.Time, seconds float64) time.Time {
+		return chooseLaterTime(paidAt, now.Add(-budgetBurst)).Add(time.Duration(seconds * float64(time.Second)))
+	}
+	b.writesPaidAt = charge(b.writesPaidAt, 1/b.Rate.WritesPerSecond)
+	b.bytesPaidAt = charge(b.bytesPaidAt, float64(byteCount)/b.Rate.BytesPerSecond)
+	return chooseLaterTime(b.writesPaidAt, b.bytesPaidAt)
+}
+
+func chooseLaterTime(first, second time.Time) time.Time {
+	if first.After(second) {
+		return first
+	}
+	return second
+}

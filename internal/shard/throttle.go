@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/slot"
+)
+
+// maxThrottleDelay leaves half of MaxHold for a cutover that the rest of a pipeline may meet.
+const maxThrottleDelay = MaxHold / 2
+
+// Throttle accounts for the writes to a set of slots.
+type Throttle interface {
+	// ChargeWrite records an executed transaction, and returns when its client may continue.
+	ChargeWrite(byteCount uint64) (paidAt time.Time)
+}
+
+// slotThrottle attaches a Throttle to one slot.
+type slotThrottle struct {
+	Throttle
+	lifetime context.Context
+
+	mutex sync.Mutex
+	// chargedBytes follows the slot's count of written bytes, which includes the parts of multi-entry
+	// writes and the sweeper's effects.
+	chargedBytes uint64
+}
+
+// Backpressure tells the caller of Execute to send its replies, and to read no further request of the
+// client while it is active. The excess load then waits in the sockets; see journal/throttle.md.
+type Backpressure struct {
+	throttleLifetime context.Context
+	until            time.Time
+}
+
+// IsActive reports whether the client must still wait.
+func (b *Backpressure) IsActive() bool {
+	return b.throttleLifetime.Err() == nil && time.Now().Before(b.until)
+}
+
+// Outlasts reports whether b ends after other, which may be nil.
+func (b *Backpressure) Outlasts(other *Backpressure) bool {
+	return other == nil || !other.IsActive() || b.until.After(other.until)
+}
+
+// NotifyEnd calls notify on another goroutine once b is no longer active.
+func (b *Backpressure) NotifyEnd(notify func()) {
+	active, cancel := context.WithDeadline(b.throttleLifetime, b.until)
+	context.AfterFunc(active, func() {
+		cancel()
+		notify()
+	})
+}
+
+// StartThrottle paces client writes to slots with throttle until stop is called or the leader term ends.
+func (l *Leader) StartThrottle(slots slot.Set, throttle Throttle) (stop func()) {
+	lifetime, stop := context.WithCancel(l.Context())
+	for id := range slots.All() {
+		l.slots[id].throttle.Store(&slotThrottle{Throttle: throttle, lifetime: lifetime, chargedBytes: l.shard.load.slots[id].writeBytes.Load()})
+	}
+	return stop
+}
+
+// throttleWrite charges r, which has executed. A short wait delays its reply, so it falls on the writer
+// and not on the next user of a pooled connection. A longer one is left to the caller.
+func (l *Leader) throttleWrite(r *Request) *Backpressure {
+	t := l.slots[r.Slot].throttle.Load()
+	if t == nil || t.lifetime.Err() != nil {
+		return nil
+	}
+	t.mutex.Lock()
+	byteCount := l.shard.load.slots[r.Slot].writeBytes.Load() - t.chargedBytes
+	t.chargedBytes += byteCount
+	t.mutex.Unlock()
+	paidAt := t.ChargeWrite(byteCount)
+	if delay := time.Until(paidAt); delay > 0 && paidAt.Sub(r.Arrival) <= maxThrottleDelay {
+		_ = clock.Sleep(t.lifetime, delay) // The end of the throttle is no failure.
+	}
+	return &Backpressure{t.lifetime, paidAt}
+}
