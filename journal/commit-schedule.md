@@ -1,0 +1,100 @@
+# When to propose a batch: overlap on a slow network, pacing on a fast one
+
+## Problem
+
+With one batch in flight a request waits for half a commit and then for its own. And at the user's mean load of 6,250
+ops/s an operation cost 250 µs of CPU time on loopback and 125 to 155 µs on separate machines, against 35 µs at saturation.
+Both follow from the number of commits a second, in opposite directions.
+
+All figures are for one shard and `slotkv bench --workload mixed --rate 6250 --connections 256` with cached keys. CPU time is
+that of three replicas. The virtual machines have 4 cores and TLS between the peers. Their hosts were busy: the median TCP handshake from
+the client took 1.8 to 5.4 ms from run to run, so it is given beside the latencies. Reads and writes differed by less than 0.15 ms.
+
+## Where the CPU time goes
+
+| Process | Cost | Shares |
+| --- | --- | --- |
+| Follower | about 350 µs and 7 context switches a commit | log write and fdatasync 37%, `sysmon` 15%, receive 14%, scheduler 11%, send 10% |
+| Leader | 75 to 115 µs and 1.8 context switches an operation | scheduler 28 to 40%, own log 13 to 17%, client sockets 11%, commands 10%, proposing 6 to 10%, `sysmon` 6% |
+
+No part dominates. A commit costs about 1 ms on the three replicas together, so only fewer commits save much.
+
+## Depth and interval (separate machines, one run each)
+
+| In flight, interval | p50 ms | CPU µs |
+| --- | --- | --- |
+| 94888bb, before and after the series | 6.0, 8.5 | 135, 149 |
+| 1 | 5.3 | 129 |
+| 2, 1.2 ms | 4.2 | 156 |
+| 4, 0.8 ms | 4.4 | 217 |
+| 8, 0.4 ms | 6.5 | 244 |
+| 8, none | 5.6 | 265 |
+
+The machines slowed down during this series, but more than two gained nothing at this round trip in any case. So batches are spaced evenly, two to a
+commit's latency, and up to four as the round trip grows. Arrivals trigger the proposals, because a Go timer is rounded up to 1 ms.
+
+Latency alone cannot tell a long round trip from a busy CPU or a slow disk, where a second batch
+[lost 18%](request-path.md#batches-in-flight-two-was-a-wrong-guess). A quorum round, up to ten times a second, measures the network by itself.
+The first version overlapped whenever it took 0.5 ms. On overloaded hosts that cost 40 µs for a gain of 5 to 10%, so
+overlap now also ends when a commit takes more than three round trips.
+
+## Pacing (loopback, six cores, ext4, idle machine, three alternating runs)
+
+| Least interval | CPU µs | p50 ms | At 30,000 ops/s: CPU µs | p50 ms |
+| --- | --- | --- | --- | --- |
+| 94888bb | 251, 251, 244 | 1.18, 1.16, 1.14 | 67, 67, 66 | 1.30, 1.31, 1.19 |
+| none | 275, 268, 270 | 1.09, 1.18, 1.11 | 74, 71, 70 | 1.28, 1.28, 1.22 |
+| 1 ms | 197, 175, 179 | 1.53, 1.41, 1.42 | 64, 60, 59 | 1.65, 1.50, 1.50 |
+| **1.5 ms** | 147, 150, 149 | 1.76, 1.77, 1.77 | 57, 62, 59 | 1.55, 1.53, 1.57 |
+
+A second series, on a noisier machine, gave 164, 187, 201 against 247, 254, 283 for 94888bb. Half of 94888bb would need about 2 ms, which would end the overlap at a round trip of 2 ms.
+
+A fixed interval would cut the throughput of a few clients that wait for their replies. The leader tells the two cases apart by trying: if no request
+arrives within 1 ms after the interval, it stops pacing for 8 ms, doubling up to 1 s. Thousands of operations a second in closed loops, second series:
+
+| Load | 94888bb | Schedule off | Schedule on |
+| --- | --- | --- | --- |
+| SET, 4 connections | 4.0, 3.8, 2.7 | 3.3, 3.3, 3.9 | 3.3, 3.1, 3.1 |
+| SET, 256 | 132, 132, 110 | 92, 85, 130 | 118, 107, 91 |
+| SET, 256 x 16 | 650, 576, 648 | 386, 458, 487 | 593, 487, 465 |
+| GET, 4 | 9.7, 9.8, 10.1 | 6.0, 7.9, 9.2 | 8.6, 8.4, 7.1 |
+| GET, 256 | 267, 240, 232 | 185, 172, 190 | 210, 191, 193 |
+| GET, 256 x 16 | 1,787, 1,672, 1,792 | 1,374, 1,153, 1,333 | 1,461, 1,383, 1,580 |
+
+In the quieter first series, pacing at 1 ms cost four writers 3 to 10% and changed nothing else beyond the noise. Both series show GET 10 to 20% below
+94888bb with the schedule off, so that loss has another cause, which was not traced.
+
+## Result on separate machines (five alternating runs, sorted by the handshake)
+
+| Build | Handshake ms | p50 of a write, ms | CPU µs |
+| --- | --- | --- | --- |
+| 94888bb | 2.5, 2.6, 2.9, 3.8, 4.1 | 7.1, 7.2, 7.7, 8.8, 9.3 | 152, 141, 150, 135, 140 |
+| Schedule off | 2.4, 3.1, 3.2, 3.6, 3.9 | 6.9, 8.1, 7.1, 8.1, 8.5 | 159, 161, 145, 141, 153 |
+| **Schedule on** | 2.4, 3.0, 3.4, 3.5, 4.6 | 6.3, 7.0, 7.9, 7.5, 9.2 | 182, 179, 190, 170, 153 |
+| On, with the follower's blocking read restored | 2.2, 2.8, 3.3, 3.3, 5.4 | 6.0, 6.9, 7.0, 7.7, 10.6 | 163, 182, 152, 155, 155 |
+
+At an equal round trip the latency falls by about 10%, for about 20% more CPU time. Taking the handshake for both round trips and assuming 0.5 ms for the
+fdatasync, the target is 6.3 to 11.6 ms in these runs. The schedule meets it in four and misses it by 0.01 ms in one; 94888bb meets it in two.
+
+## What did not work
+
+The commit "Prototype three ways to save wakeups at a low load" has these. Three alternating runs on separate machines, with the first overlap:
+
+| Variant | CPU µs | p50 ms | Handshake ms |
+| --- | --- | --- | --- |
+| 94888bb | 125, 136, 134 | 6.3, 5.5, 5.8 | 2.7, 2.1, 2.4 |
+| Overlap | 178, 193, 184 | 6.0, 5.2, 6.2 | 2.8, 2.5, 3.2 |
+| + the follower writes overlapping appends on its reader | 161, 180, 177 | 5.3, 5.1, 5.6 | 2.3, 2.6, 2.5 |
+| + one follower gets its appends every 8 ms | 145, 146, 148 | 5.3, 5.9, 7.5 | 2.3, 2.9, 3.5 |
+| Inline appends, and client sockets read once a tick | 149, 191, 176 | 6.8, 6.3, 8.4 | 2.7, 2.5, 3.8 |
+| All three, without overlap | 156, 155, 140 | 7.3, 6.9, 6.0 | 3.3, 2.7, 2.3 |
+
+- I expected the tick to halve the leader's cost. It cut context switches from 11,000 to 7,100 a second but the CPU time by only 9%, and added 1 ms.
+- Inline appends gained 3% in six more runs, which is within the noise.
+- A delayed follower saves 15%, but a commit no longer takes the faster of two replicas, which gave back most of the overlap's gain.
+- With GOMAXPROCS at 1 or 2 the leader's cost was 83 and 74 µs against 71, one run each on slowing machines.
+
+## The limit
+
+Separate machines already commit only about 300 times a second without overlap, and that is half of their CPU time. The rest is a wakeup, a receive and a send for each request.
+By that estimate, halving the total would need commits at least 10 ms apart, and the latency target needs them 1.5 ms apart. So the CPU figure is not met there.
