@@ -76,6 +76,13 @@ In the quieter first series, pacing at 1 ms cost four writers 3 to 10% and chang
 At an equal round trip the latency falls by about 10%, for about 20% more CPU time. Taking the handshake for both round trips and assuming 0.5 ms for the
 fdatasync, the target is 6.3 to 11.6 ms in these runs. The schedule meets it in four and misses it by 0.01 ms in one; 94888bb meets it in two.
 
+With 8 ms added to both followers (three alternating runs; the targets are 18.4, 16.2 and 15.9 ms), and in a closed loop of 256 connections without it:
+
+| Build | Added 8 ms: p50 of a write, ms | CPU µs | Closed loop: 1,000 ops/s | CPU µs |
+| --- | --- | --- | --- | --- |
+| 94888bb | 24.5, 24.1, 23.2 | 93, 96, 96 | 19.6, 17.9, 20.3 | 60, 64, 62 |
+| Schedule on | 18.1, 15.7, 16.6 | 178, 161, 183 | 23.0, 22.1 (my script stopped the nodes before the third) | 72, 70 |
+
 ## What did not work
 
 The commit "Prototype three ways to save wakeups at a low load" has these. Three alternating runs on separate machines, with the first overlap:
@@ -97,4 +104,5 @@ The commit "Prototype three ways to save wakeups at a low load" has these. Three
 ## The limit
 
 Separate machines already commit only about 300 times a second without overlap, and that is half of their CPU time. The rest is a wakeup, a receive and a send for each request.
-By that estimate, halving the total would need commits at least 10 ms apart, and the latency target needs them 1.5 ms apart. So the CPU figure is not met there.
+With the added 8 ms, 94888bb commits fewer than 100 times a second and still needs 95 µs, of which the leader takes 69. So no schedule halves the CPU
+time there, and the latency target needs commits 1.5 ms apart. Only a cheaper request path on the leader could. Full-size players were not measured.
