@@ -116,3 +116,20 @@ func TestManyExpiredFieldsAreDeletedInBoundedEntries(t *testing.T) {
 	require.Greater(t, partialCommitCount, 1)
 	require.Zero(t, executor.CountStorageKeys("h")["m"], "the remaining field is packed again")
 }
+
+func TestReadOfAFieldDeletesNoOtherExpiredField(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	executor.Require("HSETEX h PX 10 FIELDS 4 a 1 b 2 c 3 d 4", "1")
+	executor.Require("HSET h permanent 5", "1")
+	executor.Context.NowMillis += 20
+	executor.Require("HGET h permanent", "5")
+	require.Empty(t, executor.LastEffects)
+	executor.Require("HMGET h a permanent a", "[nil 5 nil]")
+	executor.Require("HDEL h b", "0")
+	executor.Require("HEXISTS h c", "0")
+	// The fields that were found expired stay deleted under a slower clock.
+	executor.Context.NowMillis -= 20
+	executor.Require("HMGET h a b c d", "[nil nil nil 4]")
+	executor.Context.NowMillis += 20
+	executor.Require("HLEN h", "1")
+}

@@ -21,6 +21,16 @@ func (c *Context) openMemberMap(valueType keyspace.Type) (keyspace.MemberMap, er
 	return memberMap, err
 }
 
+// openNamedFields is openMemberMap for a command that uses only the fields in names and adds none.
+// Its time does not depend on how many others have expired.
+func (c *Context) openNamedFields(valueType keyspace.Type, names [][]byte) (keyspace.MemberMap, error) {
+	memberMap, err := c.OpenMemberMap(c.Args[1], valueType)
+	if err == nil && memberMap.HasExpiredFields() {
+		memberMap.DeleteNamedExpiredFields(names)
+	}
+	return memberMap, err
+}
+
 // fieldFormat is the shape of a reply that lists fields.
 type fieldFormat uint8
 
@@ -99,7 +109,7 @@ func newListingHandler(valueType keyspace.Type, format fieldFormat) func(*Contex
 
 func newContainsHandler(valueType keyspace.Type) func(*Context) error {
 	return func(c *Context) error {
-		memberMap, err := c.openMemberMap(valueType)
+		memberMap, err := c.openNamedFields(valueType, c.Args[2:])
 		if err != nil {
 			return err
 		}
@@ -110,7 +120,7 @@ func newContainsHandler(valueType keyspace.Type) func(*Context) error {
 
 func newRemoveHandler(valueType keyspace.Type) func(*Context) error {
 	return func(c *Context) error {
-		memberMap, err := c.openMemberMap(valueType)
+		memberMap, err := c.openNamedFields(valueType, c.Args[2:])
 		if err != nil {
 			return err
 		}

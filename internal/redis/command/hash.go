@@ -33,7 +33,7 @@ func init() {
 }
 
 func runHGet(c *Context) error {
-	hash, err := c.openMemberMap(keyspace.TypeHash)
+	hash, err := c.openNamedFields(keyspace.TypeHash, c.Args[2:])
 	if err != nil {
 		return err
 	}
@@ -49,7 +49,7 @@ func runHMGet(c *Context) error {
 }
 
 func runHStrLen(c *Context) error {
-	hash, err := c.openMemberMap(keyspace.TypeHash)
+	hash, err := c.openNamedFields(keyspace.TypeHash, c.Args[2:])
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func parseFieldList(args [][]byte, argumentsPerField int) (fields [][]byte, err 
 // replyPerField opens the hash, and calls reply, which writes one element and
 // may modify the field, for each name.
 func (c *Context) replyPerField(names [][]byte, reply func(hash *keyspace.MemberMap, field keyspace.Field)) error {
-	hash, err := c.openMemberMap(keyspace.TypeHash)
+	hash, err := c.openNamedFields(keyspace.TypeHash, names)
 	if err != nil {
 		return err
 	}

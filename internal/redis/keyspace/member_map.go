@@ -134,6 +134,21 @@ func (t *MemberMap) DeleteExpiredFields(commitPart PartialCommitFunc) error {
 	return nil
 }
 
+// DeleteNamedExpiredFields deletes those of the fields in names that have expired.
+// It replaces DeleteExpiredFields for a caller that finds no other field.
+func (t *MemberMap) DeleteNamedExpiredFields(names [][]byte) {
+	oldCount := t.Count
+	for _, name := range names {
+		if field := t.Find(name); t.transaction.isExpired(field.ExpireAtMillis) {
+			t.Remove(&field)
+		}
+	}
+	if t.Count < oldCount {
+		t.Commit()
+		t.transaction.markExpired()
+	}
+}
+
 // deleteExpiredFields deletes up to maxFields expired fields, fewer if their names are long, and commits.
 func (t *MemberMap) deleteExpiredFields(maxFields int) (deletedCount int) {
 	if !t.HasExpiredFields() {
