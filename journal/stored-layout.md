@@ -59,4 +59,38 @@ being rewritten keep Snappy.
 
 ## Results
 
-RESULTS
+One shard on three virtual machines of 4 cores, `--memory 512MiB`, about 800 MB of page cache. Two such shards shared one client. The same binary varied by 40% between
+runs. Each row used the same machines for all three systems, but these are **single runs, one after another**, except where a range is given.
+Kvrocks 2.14 had 4 workers, strict script keys, a block cache of 256 MB and no sync. It gave 2 to 8 wrong answers in each skewed run; slotkv gave none in any run.
+
+Closed loop with 512 connections (256 for Kvrocks's mixed row), 30 to 60 s uniform and 15 to 20 s with Zipf 1.0, with compactions. Cells are uniform ops/s, skewed ops/s, and the load in MB/s.
+
+| Shape | Now | 94888bb | Kvrocks |
+| --- | --- | --- | --- |
+| mixed | 13,400 to 16,900 (4 runs); 18,500; 52 | 7,500 with timeouts; 10,900; 23 | 8,300; 10,500; 18 |
+| hash (before the yield) | 13,800; 19,300; 52 | 9,200; 15,700; 14 | 6,800; 9,200; 42 |
+| strings | 10,800; 14,300; 87 | 6,800; 13,200; 82 | 7,800; 9,100; 88 |
+| collections | 13,900; 18,400; 57 | invalid (the script was not loaded); 10,400; 17 | 6,200; 8,100; 7 |
+
+| Target | Result |
+| --- | --- |
+| 70% of the cached capacity | **Missed.** By the target's definition (p99 within three times that at low load) it is about 8,000 against 14,000 ops/s, or 57%. The p99 was 17 ms at 3,000, 49 at 8,000, and 58 and 132 at 10,000; 12,000 was overloaded in both runs. In a closed loop it is 13,600 against 21,900, or 62%. |
+| twice Kvrocks | In a closed loop 2.0 for hashes and 2.2 for collections, but **1.6 to 2.0 for mixed and 1.4 for strings**. Kvrocks's open-loop capacity was not measured. |
+| load as fast as Kvrocks | Met, or equal for strings. Compaction now limits it. |
+| disk at most 0.7 of the data | **Missed.** The live data take about 0.68 (they compress by only 1.6 to 1.8). With overwritten values the store was 0.74 to 0.87 after a minute of traffic, and up to 0.99 under sustained overload. |
+
+Small keys on the same machines, alternating, three runs, in thousands a second:
+
+| Load | Now | 94888bb |
+| --- | --- | --- |
+| SET at pipeline 16, keys of three times the cache | 103, 101, 105 | 39, 47, 47 |
+| the same, cached | 196, 216, 217 | 214, 150, 207 |
+| GET at pipeline 16, cached | 298, 402, 387 | 305, 199, 275 |
+| Lua purchase, cached | 25, 31, 26 | 22, 16, 20 |
+
+## Not done
+
+- Device reads and compaction are what remains of the gap to cached data. A smaller level above the last would save about 0.08 of disk for
+  15% more compaction, by arithmetic only. An idle store does not compact its overwritten values away.
+- A collection above 4 KB is listed through Pebble's iterator over every level.
+- The hot slot of 80,000 writes a second was not migrated with keys beyond the cache.
