@@ -31,13 +31,11 @@ func (h Histogram) subtract(earlier Histogram) Histogram {
 	return h
 }
 
-// add returns h with sample, after scaling h down so that old commands fade over about maxCount new ones.
-func (h Histogram) add(sample Histogram, maxCount float64) Histogram {
-	weight := math.Exp(-sample.countAll() / maxCount)
-	for index, count := range h.Counts {
-		sample.Counts[index] += weight * count
+func (h Histogram) add(other Histogram) Histogram {
+	for index, count := range other.Counts {
+		h.Counts[index] += count
 	}
-	return sample
+	return h
 }
 
 func (h Histogram) countAll() (total float64) {

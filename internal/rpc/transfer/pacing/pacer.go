@@ -22,8 +22,9 @@ const (
 	// defaultThreshold applies until the baseline has minBaselineCount commands.
 	defaultThreshold = 25 * time.Millisecond
 	minBaselineCount = 200
-	// The baseline covers about the last maxBaselineCount commands.
-	maxBaselineCount = 50_000
+	// The baseline is the last baselineSampleCount samples, and up to maxSampleCount if that adds commands
+	// below targetBaselineCount. A decaying sum would keep the tail of a past overload much longer.
+	baselineSampleCount, maxSampleCount, targetBaselineCount = 10, 256, 2000
 	// The rate is steady while toleratedSlowShare of the commands are slow. Each Interval multiplies
 	// it by a factor between minFactor and maxFactor.
 	toleratedSlowShare   = 0.005
@@ -48,7 +49,9 @@ type Pacer struct {
 	// previous holds the cumulative latencies at sampledAt.
 	previous  Histogram
 	sampledAt time.Time
-	baseline  Histogram
+	// baseline is the sum of baselineSamples, which are oldest first.
+	baseline        Histogram
+	baselineSamples []Histogram
 
 	// askedAt holds the time of each transfer's last request.
 	askedAt     map[string]time.Time
@@ -67,8 +70,19 @@ func (p *Pacer) ObserveLatencies(now time.Time, latencies Histogram) {
 	}
 	// The sample that a transfer left open includes its end.
 	isDisturbed := p.sampledAt.Sub(p.lastAskedAt) < rateTimeout && !p.lastAskedAt.IsZero()
-	if sample := p.takeSample(now, latencies); !isDisturbed {
-		p.baseline = p.baseline.add(sample, maxBaselineCount)
+	if sample := p.takeSample(now, latencies); !isDisturbed && sample.countAll() > 0 {
+		p.extendBaseline(sample)
+	}
+}
+
+func (p *Pacer) extendBaseline(sample Histogram) {
+	p.baseline, p.baselineSamples = sample.add(p.baseline), append(p.baselineSamples, sample)
+	for len(p.baselineSamples) > baselineSampleCount {
+		remainder := p.baseline.subtract(p.baselineSamples[0])
+		if remainder.countAll() < targetBaselineCount && len(p.baselineSamples) <= maxSampleCount {
+			return
+		}
+		p.baseline, p.baselineSamples = remainder, p.baselineSamples[1:]
 	}
 }
 

@@ -44,7 +44,9 @@ func (n *simulatedNode) run(duration time.Duration, transferCount int) (meanRate
 	n.latencies = n.latencies[:0]
 	for range duration / Interval {
 		histogram, totalRate := NewHistogram(firstBound, n.counts[:]), 0.0
-		n.pacer.ObserveLatencies(n.now, histogram)
+		if n.now.Nanosecond() == 0 {
+			n.pacer.ObserveLatencies(n.now, histogram)
+		}
 		for index, rate := range rates {
 			assigned := n.pacer.AssignRate(n.now, histogram, fmt.Sprint(index), int64(rate*Interval.Seconds()))
 			rates[index] = min(assigned, n.senderRate)
@@ -108,6 +110,14 @@ func TestTransfersDoNotRaiseTheBaseline(t *testing.T) {
 		node.run(10*time.Second, 1)
 		node.run(3*time.Second, 0)
 	}
+	require.InEpsilon(t, expected, node.pacer.getThreshold(), 0.1)
+}
+
+func TestBaselineForgetsAnOverload(t *testing.T) {
+	node := newSimulatedNode(100e6, time.Millisecond)
+	expected := node.pacer.getThreshold()
+	node.counts[len(node.counts)-1] += 1_000_000
+	node.run(12*time.Second, 0)
 	require.InEpsilon(t, expected, node.pacer.getThreshold(), 0.1)
 }
 
