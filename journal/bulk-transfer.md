@@ -82,9 +82,11 @@ The systems alternated in the order new, Redis, old, new, Redis, old. That is tw
 | 94888bb | 65 to 99 | | 83, 92 and 85; 83, 109 and 76 |
 | Redis | 55 to 61 | | 24, 150 and 241; 15, 281 and 252 |
 | 6,250 ops/s, just loaded (021269c) | 160, 158 | 136, 142 | 55, 84 and 54 |
+| 6,250 ops/s, the final pacer (3166283) | 155, 107 | | 57, 49 and 60 |
 | 3,000 ops/s, round trip of 10 ms (021269c) | 166, 94 | 166 and 92, repeats included; 146 and 126 | 99, 112 and 109 |
 
-Four times Redis is beyond these links. The snapshot runs at 89% or more of the plain TCP figure at 2 ms. About 2.5 s of each
+Four times Redis is beyond these links. At 2 ms the snapshots that were logged ran at 86% or more of the plain TCP figure,
+which was measured minutes apart. Only one run used the final pacer; whether it or the link slowed the second move is not known. About 2.5 s of each
 migration under traffic follow the snapshot: the change stream and the warming.
 
 At 10 ms each of the two moves lost one link for over 2 s, once in a write and once in a dial. The chain dropped a follower, the
@@ -117,8 +119,8 @@ at 0.5% of the commands above 1.6 times the earlier p99.5. It was tuned in a sim
 | Steps of 2% near the last congested rate, in a model with a backlog | 0.85 and 2.3; 0.97 and 1.7 |
 | Threshold 1.6 (kept) | 0.76 and 1.7; 0.96 and 1.5 |
 
-The model changed between the first two lines, so the gain of the small steps is not isolated. On the virtual machines the link
-was the limit before the tail was.
+The model changed between the first two lines, so the gain of the small steps is not isolated. On separate machines the link
+was the limit before the tail was, with the decaying baseline described next.
 
 **On one machine no setting meets both targets.** Each virtual machine ran two whole shards and the client on its 4 cores, with 1 GB of
 1 KB strings at 4,000 ops/s. The first two lines alternated on the same six machines.
