@@ -83,3 +83,28 @@ a repeated `FinishMigration`: a new command would stop older controllers during 
 
 For the two overloaded cold moves above it reported 1,275 and 1,366 ms, with holds of 69 and 18 ms. It counts reads too. It omits the network and the client's queue, so it
 showed 76 ms for a move whose clients saw a longest write of 59 ms, and 34 and 44 ms in a run whose median for the slowest write was 53 ms.
+
+## 100 cutovers
+
+The same machines, with the leaders pinned. One of the four slots (0.75 GB) moves back and forth, 3 s apart, so every moment from the first start to the last pause counts,
+and the deletion after one move falls into the next. The rows ran in this order: 15d97ad for the first four, 10f98e8 for the rest. Redis 8.8 is in memory and not durable.
+Each cell is the longest write to any slot / p50 / p99 / p99.9 in ms. "Before" lasted 25 to 40 s for slotkv and 10 s for Redis, against 190 s or more and 45 to 70 s of migrations.
+
+| Server, load | Cutovers, MB/s | Before | During | In the pauses | Slowest write to the moving slot: median, maximum | Longest hold |
+| --- | --- | --- | --- | --- | --- | --- |
+| slotkv, 6,250, uniform | 30, 138 | 76 / 10 / 36 / 68 | 168 / 12 / 59 / 128 | 90 / 9.3 / 38 / 76 | 53, 87 | 18 |
+| Redis | 6, 87 | 15 / 1.5 / 5.7 / 9.5 | 210 / 2.3 / 67 / 191 | 37 / 1.5 / 6.0 / 11 | 96, 210 | 20 |
+| slotkv, 6,250, Zipf 1 | 24, 143 | 36 / 9.7 / 22 / 51 | 128 / 11 / 44 / 90 | 60 / 8.5 / 23 / 47 | 38, 71 | 19 |
+| Redis | 4, 76 | 26 / 2.2 / 7.4 / 17 | 260 / 2.9 / 67 / 226 | 19 / 1.8 / 6.6 / 13 | 86, 245 | 17 |
+| slotkv, 6,250, go-redis | 22, 147 | 62 / 7.1 / 26 / 51 | 181 / 7.8 / 54 / 119 | 88 / 6.3 / 22 / 42 | 40, 88 | 8.8 |
+| Redis | 4, 82 | 14 / 2.1 / 7.7 / 13 | 268 / 3.2 / 108 / 219 | 53 / 2.1 / 8.1 / 15 | 86, 256 | 17 |
+| slotkv, 8,000, uniform | 24, 137 | 152 / 11 / 46 / 103 | 140 / 12 / 64 / 122 | 92 / 9.2 / 39 / 70 | 55, 78 | 44 |
+| Redis | 4, 87 | 13 / 2.5 / 8.2 / 11 | 246 / 3.7 / 90 / 211 | 19 / 2.7 / 9.0 / 13 | 93, 232 | 19 |
+
+No write came near 500 ms, no operation failed, no answer was wrong, and all 9,838 records were read back at the end. The longest write was 0.80, 0.49, 0.68 and 0.57 times Redis's, which had a fifth of the cutovers, so **half of Redis's is missed** in
+three of four runs. It was 2.2, 3.5, 2.9 and 0.9 times that of the much shorter time without migrations; an equally long one was not run. The slowest writes were to the three slots
+that stayed, mostly while their busy leader was receiving the fourth. The p99.9 in the pauses was 0.7 to 1.1 times that before.
+
+Earlier runs at 6,250 ops/s, on 3783368 with the tracing patch: all four slots twice, 15 s apart, 35 ms before, 85 during and 98 after (p99.9 39, 79, 67); one slot eight times, 66, 106 and 57 ms.
+
+Not measured: the other shapes, a disk capped at 3,000 operations a second, a shard's exact capacity, and a failover or a transfer of leadership on separate machines.
