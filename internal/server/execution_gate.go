@@ -12,7 +12,7 @@ const (
 	// executingConnectionBytes estimates what an executing connection holds without a charge: its input
 	// buffer, its stack, and a request below the step of its Meter.
 	executingConnectionBytes = 128 << 10
-	minExecutingCount        = 256
+	minExecutingCount        = 128
 	// maxGateWait keeps connections that wait for a locked key from stopping all others.
 	maxGateWait = 2 * time.Second
 )
@@ -27,7 +27,9 @@ type executionGate struct {
 }
 
 func (g *executionGate) isFull() bool {
-	return g.executingCount.Load() >= max(g.budget.LimitBytes/executingConnectionBytes, minExecutingCount) || g.budget.IsExceeded()
+	count := g.executingCount.Load()
+	// Many small charges, such as those of waiting scripts, queue here before they cause refusals.
+	return g.budget.IsExceeded() || count >= minExecutingCount && (count >= g.budget.LimitBytes/executingConnectionBytes || g.budget.IsNearLimit(0))
 }
 
 // enter counts a connection as executing. Unless mayWait, it does so at once.

@@ -204,7 +204,7 @@ func (s *socket) writeBlocking(data []byte) (total int, err error) {
 	s.memory.Grow(stalledConnectionBytes)
 	defer s.memory.Grow(-stalledConnectionBytes)
 	lastProgress, timeoutUnderPressure := time.Now(), stallTimeoutUnderPressure
-	if budget := s.memory.Budget; budget.GetUsedBytes()-int64(cap(data)) > budget.LimitBytes*3/4 {
+	if s.memory.Budget.IsNearLimit(cap(data)) {
 		timeoutUnderPressure = stallTimeoutNearLimit
 	}
 	maxInterval := min(maxStallCheckInterval, timeoutUnderPressure)

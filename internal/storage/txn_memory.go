@@ -16,7 +16,7 @@ const (
 )
 
 // txnMemory is what a Txn has charged to its Meter.
-type txnMemory struct{ effectBytes, largestReadBytes int }
+type txnMemory struct{ effectBytes, largestBufferBytes int }
 
 // ChargeScratch precedes the allocation of byteCount bytes that the current command keeps until it
 // ends. It unwinds to Run if they do not fit the budget.
@@ -26,12 +26,15 @@ func (t *Txn) ChargeScratch(byteCount int) {
 	}
 }
 
-// ChargeRead accounts for a value that the caller drops before long, so only the largest one counts.
-// It unwinds to Run if that does not fit the budget.
-func (t *Txn) ChargeRead(byteCount int) {
-	if byteCount > t.memory.largestReadBytes {
-		t.charge(readCopyCount * (byteCount - t.memory.largestReadBytes))
-		t.memory.largestReadBytes = byteCount
+// ChargeRead accounts for a value that the caller drops before long.
+func (t *Txn) ChargeRead(byteCount int) { t.ChargeBuffer(readCopyCount * byteCount) }
+
+// ChargeBuffer accounts for a short-lived buffer, so only the largest one counts. It unwinds to Run
+// if that does not fit the budget.
+func (t *Txn) ChargeBuffer(byteCount int) {
+	if byteCount > t.memory.largestBufferBytes {
+		t.charge(byteCount - t.memory.largestBufferBytes)
+		t.memory.largestBufferBytes = byteCount
 	}
 }
 
@@ -49,6 +52,6 @@ func (t *Txn) charge(byteCount int) {
 
 // refundMemory has no effect on a stopped Meter, whose owner keeps the last effects charged until their commit.
 func (t *Txn) refundMemory() {
-	t.Meter.Charge(-t.memory.effectBytes - readCopyCount*t.memory.largestReadBytes)
+	t.Meter.Charge(-t.memory.effectBytes - t.memory.largestBufferBytes)
 	t.memory = txnMemory{}
 }

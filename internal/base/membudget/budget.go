@@ -22,6 +22,11 @@ func (b *Budget) GetUsedBytes() int64 { return b.usedBytes.Load() }
 // keep that half; the other stays free for commands that make progress.
 func (b *Budget) IsUnderPressure() bool { return b.usedBytes.Load() >= b.LimitBytes/2 }
 
+// IsNearLimit reports whether the reservations, without ownBytes, hold over three quarters of the limit.
+func (b *Budget) IsNearLimit(ownBytes int) bool {
+	return b.usedBytes.Load()-int64(ownBytes) > b.LimitBytes*3/4
+}
+
 // IsExceeded is true while bytes that could not be refused are above the limit.
 func (b *Budget) IsExceeded() bool { return b.usedBytes.Load() > b.LimitBytes }
 

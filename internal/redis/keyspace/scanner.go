@@ -86,10 +86,15 @@ func (s *Scanner) readBatch(reader storage.Reader) {
 		iterator.First()
 	}
 	oldCapacity := cap(s.batch)
+	txn, isTxn := reader.(*storage.Txn)
 	if s.batch = s.batch[:0]; iterator.Valid() {
 		const slackBytes = 8
 		entryBytes := len(iterator.Key()) + len(iterator.Value()) + slackBytes
-		s.batch = slices.Grow(s.batch, min(s.batchEntries*entryBytes, cmp.Or(s.batchByteLimit, maxScanBatchBytes)+entryBytes))
+		batchBytes := min(s.batchEntries*entryBytes, cmp.Or(s.batchByteLimit, maxScanBatchBytes)+entryBytes)
+		if isTxn {
+			txn.ChargeBuffer(batchBytes)
+		}
+		s.batch = slices.Grow(s.batch, batchBytes)
 	}
 	for entryCount := 1; iterator.Valid(); entryCount++ {
 		s.batch = appendPacked(appendPacked(s.batch, iterator.Key()), iterator.Value())
@@ -102,7 +107,7 @@ func (s *Scanner) readBatch(reader storage.Reader) {
 			iterator.Next()
 		}
 	}
-	if txn, isTxn := reader.(*storage.Txn); isTxn && s.batchByteLimit != 0 {
+	if isTxn && s.batchByteLimit != 0 {
 		// A batch holds at least one entry, so the limit alone does not bound the scanners together.
 		txn.ChargeScratch(cap(s.batch) - oldCapacity)
 	}
