@@ -50,7 +50,8 @@ At 256 MiB, with socket send buffers of 64 KB:
 | The meter alone | 271 MiB, an election | 784 MiB, an election |
 | Refused requests free their buffer; connections wait while the budget is exceeded | 481, 479 | 867, 442 |
 | A limit on executing connections; a step of 64 KiB | 168 | 506, an election |
-| A stream does not copy its first part, which is smaller under pressure | 236 | 344, an election |
+| A stream does not copy its first part, which is smaller under pressure | 236 | 344, an election; 238 |
+| A scanner's read-ahead is charged; connections wait near the limit | 159 | 201 |
 
 My wrong guess was that the stalled writers held the memory. The heap profile showed thousands of connections in the middle of
 executing, each with a stack, an input buffer, a value and a reply that were too small to be charged. A plain semaphore
@@ -58,8 +59,9 @@ for them would let one locked key stop every client, so the wait ends after 2 s,
 
 ## Not solved
 
-- Thousands of clients that request megabytes and do not read still exceed a small `--memory` for a moment, and can cause an election. I suspect
-  the garbage of refused runs, and did not profile the last build. Other clients wait for seconds in each of these storms.
+- Other clients wait 0.9 to 2.2 s in these storms, and in one of 4,000 scripts (191 MiB), because they queue behind the storm. The last build has one run.
+- Over slow peer links (send buffers of 64 KB on loopback, a few MB/s), the wait for the semaphore ends and the backlog's hold
+  expires: 387 of 512 `SET`s of 1 MB got `MOVED` without a leader change, and a small write waited 7.9 s.
 - A transaction of 50 MB is one log entry, and other writes wait behind it.
 - Not charged: the later pieces of a stream beyond their estimate (one huge hash field), the decompression of a `RESTORE` payload, and a follower's copy
   of a forwarded reply.
