@@ -102,8 +102,8 @@ func TestStreamedReplyIsASnapshotAndBlocksNoWriter(t *testing.T) {
 	require.Equal(t, "*20000\r\n", string(header))
 
 	writer.requireExchange("DEL {b}list", ":1")
-	// Of the 20 MB, only the first megabyte, one piece and the view's copy of recent writes are in memory.
-	require.Less(t, s.findLeader().server.GetStats().ClientMemoryBytes, int64(4<<20))
+	// Of the 20 MB, only the first megabyte (twice, while it grew), one piece and the view's copy of recent writes are charged.
+	require.Less(t, s.findLeader().server.GetStats().ClientMemoryBytes, int64(6<<20))
 	for range elementCount {
 		reader.requireReplies("$1000 " + element)
 	}
