@@ -24,15 +24,23 @@ func (l *leader) getLoad(ctx context.Context, request api.LoadRequest) (api.Load
 	merged := api.LoadReport{Slots: []api.SlotLoad{}, Keys: []api.KeyLoad{}}
 	l.machine.read(func(state *clusterstate.State) {
 		for _, shard := range state.ListShards() {
-			ids = append(ids, shard.ID)
+			if request.Timeout > 0 && l.heartbeats.getLeaderReport(shard, time.Now()) == nil {
+				merged.UnreachableShards = append(merged.UnreachableShards, shard.ID)
+			} else {
+				ids = append(ids, shard.ID)
+			}
 		}
 	})
 	var mutex sync.Mutex
 	var calls errgroup.Group
-	calls.SetLimit(maxConcurrentCalls)
+	timeout := request.Timeout
+	if timeout <= 0 { // With request.Timeout, no call may queue behind shards that do not answer.
+		timeout = loadCallTimeout
+		calls.SetLimit(maxConcurrentCalls)
+	}
 	for _, id := range ids {
 		calls.Go(func() error {
-			report, err := l.getShardLoad(ctx, id, request)
+			report, err := l.getShardLoad(ctx, id, api.LoadRequest{Limit: request.Limit}, timeout)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
@@ -48,8 +56,8 @@ func (l *leader) getLoad(ctx context.Context, request api.LoadRequest) (api.Load
 	return merged, err
 }
 
-func (l *leader) getShardLoad(ctx context.Context, id api.ShardID, request api.LoadRequest) (api.LoadReport, error) {
-	ctx, cancel := context.WithTimeout(ctx, loadCallTimeout)
+func (l *leader) getShardLoad(ctx context.Context, id api.ShardID, request api.LoadRequest, timeout time.Duration) (api.LoadReport, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	shard, err := l.connectShard(id)
 	if err != nil {

@@ -180,7 +180,7 @@ func (l *leader) describeStaleness(state *clusterstate.State, status *api.Cluste
 	}
 	if evidence := l.staleness.Load(); evidence != nil {
 		status.IsReady = false
-		warnf("the controllers are behind the cluster and are rebuilding their state from the nodes: %s", evidence.reason)
+		status.Warnings = slices.Insert(status.Warnings, 0, "the controllers are behind the cluster and are rebuilding their state from the nodes: "+evidence.reason)
 	}
 	if rebuild := state.LastRebuild; rebuild != nil {
 		if now.Sub(rebuild.Time) < rebuildNoticeDuration {

@@ -80,7 +80,7 @@ func (l *leader) describeCluster(state *clusterstate.State, controllers []api.Co
 			status.Spares = append(status.Spares, l.describeNode(node, api.RoleSpare))
 		}
 	}
-	status.Warnings = append(l.listWarnings(state, &status), l.listStuckMigrations(state, now)...)
+	status.Warnings = l.listWarnings(state, &status, now)
 	return status
 }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -23,7 +24,8 @@ func (w *warningList) add(format string, arguments ...any) {
 	*w = append(*w, fmt.Sprintf(format, arguments...))
 }
 
-func (l *leader) listWarnings(state *clusterstate.State, status *api.ClusterStatus) []string {
+// listWarnings returns the most severe warnings first.
+func (l *leader) listWarnings(state *clusterstate.State, status *api.ClusterStatus, now time.Time) []string {
 	warnings := warningList{}
 	warnings.addUnformedShards(state)
 	warnings.addUnavailableSlots(status.Shards)
@@ -33,6 +35,7 @@ func (l *leader) listWarnings(state *clusterstate.State, status *api.ClusterStat
 		}
 	}
 	l.addControllerWarnings(&warnings, status.Controllers)
+	warnings = append(warnings, l.listStuckMigrations(state, now)...)
 	warnings.addSpares(status)
 	l.addProcessWarnings(&warnings, state)
 	warnings.addPlacement(state)
@@ -60,7 +63,7 @@ func (w *warningList) addUnavailableSlots(shards []api.ShardStatus) {
 	fencedCount := 0
 	for _, shard := range shards {
 		if fencedCount += shard.FencedSlots.Len(); !shard.IsServing {
-			w.add("shard %d has no serving leader", shard.ID)
+			w.add("%s", api.FormatNoLeaderWarning(shard.ID))
 		}
 	}
 	if fencedCount > 0 {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/node/monitoring"
 	"github.com/slotkv/slotkv/internal/node/monitoring/statuspage"
 	"github.com/slotkv/slotkv/internal/raft/replica"
@@ -116,11 +117,16 @@ func (m controllerMonitor) fetchSnapshot(ctx context.Context) (snapshot statuspa
 	var statusErr, loadErr, migrationsErr error
 	var calls sync.WaitGroup
 	calls.Go(func() { snapshot.Status, statusErr = api.GetClusterStatus.CallLeader(ctx, m.controllers, api.Empty{}) })
-	calls.Go(func() { snapshot.Load, loadErr = api.GetClusterLoad.CallLeader(ctx, m.controllers, api.LoadRequest{}) })
+	calls.Go(func() {
+		snapshot.Load, loadErr = api.GetClusterLoad.CallLeader(ctx, m.controllers, api.LoadRequest{Timeout: statuspage.LoadTimeout})
+	})
 	calls.Go(func() {
 		snapshot.Migrations, migrationsErr = api.ListMigrations.CallLeader(ctx, m.controllers, api.ListMigrationsRequest{})
 	})
 	calls.Wait()
+	snapshot.ProbeUnreachableShards(func(addresses []string) health.Answers {
+		return health.AskMembers(ctx, m.endpoint, addresses, api.HealthRequest{})
+	})
 	addProblem := func(subject string, err error) {
 		if err != nil {
 			snapshot.Problems = append(snapshot.Problems, fmt.Sprintf("Cannot read %s: %v", subject, err))

@@ -69,7 +69,7 @@ func TestEndpointsFollowTheCluster(t *testing.T) {
 	metrics := waitForResponse(t, cluster.FindLeader(0), "/metrics", http.StatusOK, `slotkv_owned_slots{shard="0"} 8092`)
 	leaderCount := 0
 	for _, controller := range cluster.ListControllers() {
-		waitForResponse(t, controller, "/", http.StatusOK, "<td>success</td>")
+		waitForResponse(t, controller, "/", http.StatusOK, `<span class="badge healthy">success</span>`)
 		text := waitForResponse(t, controller, "/metrics", http.StatusOK, "slotkv_controller_is_leader")
 		leaderCount += strings.Count(text, "slotkv_controller_is_leader 1\n")
 		metrics += text

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -74,6 +75,9 @@ type KeyLoad struct {
 type LoadRequest struct {
 	// Limit is the number of slots and of keys to return. 0 returns all.
 	Limit int `json:"limit,omitempty"`
+	// Timeout, if set, bounds the controller's wait for all shards together. It then does not ask a
+	// shard that is known to have no serving leader.
+	Timeout time.Duration `json:"timeout_ns,omitempty"`
 }
 
 // LoadReport lists slots and keys in descending order of operations.

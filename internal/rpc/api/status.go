@@ -1,6 +1,8 @@
 package api
 
 import (
+	"fmt"
+
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -50,6 +52,11 @@ type ShardStatus struct {
 	Load       ShardLoad    `json:"load"`
 	// FencedSlots refuse commands because a restore is incomplete.
 	FencedSlots slot.Set `json:"fenced_slots,omitzero"`
+}
+
+// FormatNoLeaderWarning returns the warning for a shard that is not serving.
+func FormatNoLeaderWarning(id ShardID) string {
+	return fmt.Sprintf("shard %d has no serving leader", id)
 }
 
 // NodeRole is the part that a node plays in its shard.

@@ -7,10 +7,13 @@ import (
 	"image"
 	"image/color"
 	"image/png"
+	"io"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,14 +21,15 @@ import (
 
 var screenshotFlag = flag.String("screenshot", "", "absolute path at which to keep the screenshot of 240 shards")
 
-// runChromium opens the page of snapshot, and returns Chromium's standard output.
-func runChromium(t *testing.T, snapshot Snapshot, action string) string {
-	server := httptest.NewServer(newFixedHandler("example", snapshot))
+// runChromium opens target on a server with handler, and returns Chromium's standard output.
+func runChromium(t *testing.T, handler http.Handler, target string, extraArgs ...string) string {
+	server := httptest.NewServer(handler)
 	defer server.Close()
 	// The resolver rule keeps the browser's background requests from leaving the machine.
 	args := []string{"--headless", "--disable-gpu", "--hide-scrollbars", "--no-proxy-server",
 		"--disable-background-networking", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-		"--user-data-dir=" + t.TempDir(), "--window-size=1920,1200", action, server.URL + "/?paused"}
+		"--user-data-dir=" + t.TempDir(), "--window-size=1920,1200", server.URL + target}
+	args = append(args, extraArgs...)
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox") // Chromium refuses to start as root without it.
 	}
@@ -49,15 +53,16 @@ func TestBrowserShowsOneHotSlotAmong240Shards(t *testing.T) {
 	if path == "" {
 		path = filepath.Join(t.TempDir(), "page.png")
 	}
-	runChromium(t, buildEventSnapshot(), "--screenshot="+path)
+	runChromium(t, newFixedHandler("example", buildEventSnapshot()), "/?paused", "--screenshot="+path)
 	file, err := os.Open(path)
 	require.NoError(t, err)
 	defer file.Close()
 	screenshot, err := png.Decode(file)
 	require.NoError(t, err)
 
-	const legendPixels, minCellPixels, maxCellPixels = 14 * 10, 3 * 3, 5 * 5
-	hottestPixels := countPixels(screenshot, color.RGBA{R: 0x65, G: 0x0f, B: 0x2e, A: 0xff}) - legendPixels
+	// The legend and the slot's table row each have a swatch.
+	const swatchPixels, minCellPixels, maxCellPixels = 2 * 14 * 10, 3 * 3, 5 * 5
+	hottestPixels := countPixels(screenshot, color.RGBA{R: 0x65, G: 0x0f, B: 0x2e, A: 0xff}) - swatchPixels
 	require.GreaterOrEqual(t, hottestPixels, minCellPixels, "the one slot of the highest level is visible")
 	require.LessOrEqual(t, hottestPixels, maxCellPixels, "no other slot has that level")
 	const minTilePixels = 300
@@ -65,8 +70,50 @@ func TestBrowserShowsOneHotSlotAmong240Shards(t *testing.T) {
 }
 
 func TestBrowserKeepsTextAsText(t *testing.T) {
-	document := runChromium(t, addMarkup(buildEventSnapshot()), "--dump-dom")
+	document := runChromium(t, newFixedHandler("example", addMarkup(buildEventSnapshot())), "/?paused", "--dump-dom")
 	require.Contains(t, document, "<title>slotkv example</title>")
-	require.Contains(t, document, "<li>&lt;img src=x")
+	require.Contains(t, document, `<li class="degraded">&lt;img src=x`)
 	require.NotContains(t, document, `<img src="x"`)
+}
+
+// probeScript focuses a tile, and writes into the title what is left of that state after the updates.
+const probeScript = `
+const tile = document.getElementById("tile-200"), details = document.querySelector("details");
+const isFirstScreenComplete = document.getElementById("running-migrations").getBoundingClientRect().bottom < 600;
+details.open = true;
+tile.focus();
+const tileTop = tile.getBoundingClientRect().top;
+setTimeout(() => {
+  document.title = ["firstScreen", isFirstScreenComplete, "focus", document.activeElement === tile, "open", details.isConnected && details.open,
+    "scroll", scrollY > 0 && Math.abs(tile.getBoundingClientRect().top - tileTop) < 2].join(" ");
+}, 7000);`
+
+func TestBrowserUpdatesInPlace(t *testing.T) {
+	first, second := buildEventSnapshot(), addMarkup(buildEventSnapshot())
+	first.Status.Warnings = append(first.Status.Warnings, "collapsed warning")
+	second.Status.Shards, second.Migrations = second.Status.Shards[1:], second.Migrations[:1]
+	var requestCount atomic.Int32
+	mux := http.NewServeMux()
+	mux.HandleFunc("/probe.js", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, probeScript) })
+	mux.HandleFunc("/{$}", func(w http.ResponseWriter, r *http.Request) {
+		switch requestCount.Add(1) {
+		case 1:
+			w.Header().Set("Content-Security-Policy", getContentSecurityPolicy()+" 'self'")
+			recorder := httptest.NewRecorder()
+			newFixedHandler("example", first).ServeHTTP(recorder, r)
+			_, _ = io.WriteString(w, recorder.Body.String()+`<script src="/probe.js"></script>`)
+		case 2:
+			newFixedHandler("example", second).ServeHTTP(w, r)
+		default:
+			w.WriteHeader(http.StatusBadGateway)
+		}
+	})
+	document := runChromium(t, mux, "/", "--window-size=1366,768", "--virtual-time-budget=9000", "--dump-dom")
+	require.Regexp(t, "<title>firstScreen true focus true open true scroll true</title>", document[:min(len(document), 8000)])
+	for _, text := range []string{`<li class="degraded">&lt;img src=x`, "does not answer (HTTP status 502)", `id="running-412"`} {
+		require.Contains(t, document, text)
+	}
+	for _, text := range []string{`<img src="x"`, `id="shard-0"`, `id="running-411"`} {
+		require.NotContains(t, document, text)
+	}
 }

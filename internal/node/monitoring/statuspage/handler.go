@@ -1,11 +1,13 @@
 // Package statuspage renders the controller's read-only status page. The page is
-// one HTML document with inline SVG, and has no scripts.
+// one HTML document with inline SVG, and its script only refreshes it.
 package statuspage
 
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	_ "embed"
+	"encoding/base64"
 	"fmt"
 	"html/template"
 	"net/http"
@@ -13,40 +15,37 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
-
-	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 const (
 	// maxSnapshotAge bounds the load that viewers cause: a snapshot asks every shard.
 	maxSnapshotAge = 2 * time.Second
 	fetchTimeout   = 5 * time.Second
-
-	contentSecurityPolicy = "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'"
 )
-
-// Snapshot is what the page shows.
-type Snapshot struct {
-	Status     api.ClusterStatus
-	Load       api.LoadReport
-	Migrations []api.Migration
-	// Problems say which of the other fields could not be read.
-	Problems []string
-}
 
 var (
 	//go:embed page.html
 	pageSource string
 	//go:embed page.css
 	styleSheet string
+	//go:embed refresh.js
+	refreshScript string
 )
+
+// getContentSecurityPolicy allows no script but refreshScript.
+var getContentSecurityPolicy = sync.OnceValue(func() string {
+	digest := sha256.Sum256([]byte(refreshScript))
+	return "default-src 'none'; style-src 'unsafe-inline'; connect-src 'self'; frame-ancestors 'none'; script-src 'sha256-" +
+		base64.StdEncoding.EncodeToString(digest[:]) + "'"
+})
 
 var getPageTemplate = sync.OnceValue(func() *template.Template {
 	return template.Must(template.New("page").Funcs(template.FuncMap{
-		"styleSheet":   func() template.CSS { return template.CSS(styleSheet) },
-		"formatRate":   formatRate,
-		"formatBytes":  func(byteCount int64) string { return humanize.Bytes(uint64(max(byteCount, 0))) },
-		"formatMicros": func(micros int64) string { return fmt.Sprintf("%.1f ms", float64(micros)/1000) },
+		"styleSheet":    func() template.CSS { return template.CSS(styleSheet) },
+		"refreshScript": func() template.JS { return template.JS(refreshScript) },
+		"formatRate":    formatRate,
+		"formatBytes":   func(byteCount int64) string { return humanize.Bytes(uint64(max(byteCount, 0))) },
+		"formatMicros":  func(micros int64) string { return fmt.Sprintf("%.1f ms", float64(micros)/1000) },
 	}).Parse(pageSource))
 })
 
@@ -99,7 +98,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	w.Header().Set("Content-Security-Policy", contentSecurityPolicy)
+	w.Header().Set("Content-Security-Policy", getContentSecurityPolicy())
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
 	_, _ = page.WriteTo(w) // It fails only if the viewer has left.

@@ -8,10 +8,12 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -26,7 +28,6 @@ const (
 func buildEventSnapshot() Snapshot {
 	random := rand.New(rand.NewPCG(1, 1))
 	snapshot := Snapshot{Status: api.ClusterStatus{IsFormed: true, ActiveMigrationCount: 3, Spares: make([]api.NodeStatus, 6)}}
-	totalRate, highestRate := 0.0, 0.0
 	for index := range testShardCount {
 		id := api.ShardID(index)
 		shard := api.ShardStatus{ID: id, IsServing: index != 171, Leader: fmt.Sprintf("node-%d-0.test:7000", index)}
@@ -44,15 +45,15 @@ func buildEventSnapshot() Snapshot {
 				rate *= 2 + 14*random.Float64()
 			}
 			if shard.IsServing {
-				snapshot.Load.Slots = append(snapshot.Load.Slots, api.SlotLoad{Slot: slotID, Shard: id, Rates: api.Rates{OperationsPerSecond: rate}})
+				snapshot.Load.Slots = append(snapshot.Load.Slots, api.SlotLoad{Slot: slotID, Shard: id, StoredBytes: 730e6, Rates: api.Rates{OperationsPerSecond: rate}})
 				shard.Load.OperationsPerSecond += rate
 			}
 		}
-		totalRate, highestRate = totalRate+shard.Load.OperationsPerSecond, max(highestRate, shard.Load.OperationsPerSecond)
 		snapshot.Status.Shards = append(snapshot.Status.Shards, shard)
 	}
-	snapshot.Status.Imbalance.Load = highestRate * testShardCount / totalRate
-	snapshot.Status.Warnings = []string{"Shard 171 is not serving."}
+	snapshot.Load.UnreachableShards = []api.ShardID{171}
+	snapshot.Status.Warnings = []string{api.FormatNoLeaderWarning(171), "replica node-20-2.test:7000 of shard 20 is down",
+		"replica node-171-1.test:7000 of shard 171 is down", "replica node-171-2.test:7000 of shard 171 is down"}
 	snapshot.Load.Keys = []api.KeyLoad{{Key: "{event}:leaderboard", Slot: hottestSlot, Shard: 73, OperationsPerSecond: 8800}}
 	for index, state := range []api.MigrationState{api.MigrationSnapshotting, api.MigrationSnapshotting, api.MigrationReplicating, api.MigrationSucceeded} {
 		first := slot.ID(4870 + 68*index)
@@ -62,6 +63,8 @@ func buildEventSnapshot() Snapshot {
 		migration.MigrationSpec = api.MigrationSpec{ID: api.Epoch(412 - index), Slots: slot.NewRangeSet(first, first+23), Source: api.ShardID(71 + index), Destination: api.ShardID(200 + index)}
 		if state.IsTerminal() {
 			migration.Progress.PauseMicros = 2400
+			migration.UpdatedAt = time.Now()
+			migration.CreatedAt = migration.UpdatedAt.Add(-95 * time.Second)
 		}
 		snapshot.Migrations = append(snapshot.Migrations, migration)
 	}
@@ -70,7 +73,7 @@ func buildEventSnapshot() Snapshot {
 
 func addMarkup(snapshot Snapshot) Snapshot {
 	snapshot.Load.Keys[0].Key, snapshot.Migrations[0].Message = markupText, markupText
-	snapshot.Status.Warnings[0], snapshot.Status.Shards[171].Leader = markupText, markupText
+	snapshot.Status.Warnings[0], snapshot.Status.Shards[170].Leader = markupText, markupText
 	snapshot.Status.Shards[0].Replicas[0].ClientAddress = markupText
 	return snapshot
 }
@@ -89,7 +92,7 @@ func newFixedHandler(clusterName string, snapshot Snapshot) http.Handler {
 func TestPageShowsShardsAndMigrations(t *testing.T) {
 	handler := newFixedHandler("test", buildEventSnapshot())
 	page := renderPage(t, handler, "/")
-	for _, text := range []string{"239 / 240", "717 / 720", "2 of 3 voters", "not serving", "71 → 200", "21 MB", "2.4 ms", `http-equiv="refresh"`} {
+	for _, text := range []string{"239 / 240", "717 / 720", "2 of 3 voters", "not serving", `>71</a> → <a href="#shard-200">`, "21 MB", "2.4 ms", `http-equiv="refresh"`} {
 		require.Contains(t, page, text)
 	}
 	require.Equal(t, testShardCount, strings.Count(page, `<text class="owner"`), "every shard has a label")
@@ -108,6 +111,98 @@ func TestPageWithoutLeaderShowsTheProblem(t *testing.T) {
 	page := renderPage(t, newFixedHandler("test", Snapshot{Problems: []string{"no leader answered"}}), "/")
 	require.Contains(t, page, "Not ready")
 	require.Contains(t, page, "no leader answered")
+}
+
+func TestShardWithoutLeaderShowsNoLeaderAndNoSize(t *testing.T) {
+	snapshot := buildEventSnapshot()
+	snapshot.Status.Warnings = append([]string{"a", "b", "c", "d"}, snapshot.Status.Warnings...)
+	view := buildPageView("test", snapshot, time.Now())
+	require.Equal(t, condition{down, "shard 171 has no serving leader, so 68 slots are unavailable"}, view.Alerts[0])
+	require.Len(t, view.CollapsedAlerts, 4)
+	require.Equal(t, buildFillPath(snapshot.Status.Shards[171].Slots), view.UnknownPath)
+	require.Contains(t, renderPage(t, newFixedHandler("test", snapshot), "/"), `not serving</span></td><td class="number">unknown</td><td class="number">unknown</td><td>none</td>`)
+}
+
+func TestProbeOverridesHeartbeats(t *testing.T) {
+	for name, test := range map[string]struct {
+		answers         health.Answers
+		expectedHealth  string
+		expectedLeader  string
+		expectedUpCount int
+	}{
+		"leader and follower crashed": {health.Answers{"c": {Leader: "a"}}, "Not ready", "", 1},
+		"both followers crashed":      {health.Answers{"a": {Leader: "a"}}, "Not ready", "a", 1},
+		"new leader":                  {health.Answers{"b": {Leader: "b", Term: 1}, "c": {Leader: "b", Term: 1}}, "Ready, with warnings", "b", 2},
+		"slow load report":            {health.Answers{"a": {Leader: "a"}, "b": {Leader: "a"}, "c": {Leader: "a"}}, "Ready, with warnings", "a", 3},
+	} {
+		shard := api.ShardStatus{IsServing: true, Leader: "a"}
+		for _, address := range []string{"a", "b", "c"} {
+			shard.Replicas = append(shard.Replicas, api.NodeStatus{NodeIdentity: api.NodeIdentity{PeerAddress: address, ClientAddress: address}})
+		}
+		snapshot := Snapshot{Status: api.ClusterStatus{IsReady: true, Shards: []api.ShardStatus{shard}}, Load: api.LoadReport{UnreachableShards: []api.ShardID{0}}}
+		snapshot.ProbeUnreachableShards(func([]string) health.Answers { return test.answers })
+		view := buildPageView("test", snapshot, time.Now())
+		require.Equal(t, test.expectedHealth, view.Health.Text, name)
+		require.Equal(t, test.expectedLeader, view.Shards[0].Leader, name)
+		require.Equal(t, test.expectedUpCount, view.UpNodeCount, name)
+	}
+}
+
+func buildLoadView(shardCount int, getRate func(id int) float64) *pageView {
+	var snapshot Snapshot
+	for id := range slot.Count {
+		snapshot.Load.Slots = append(snapshot.Load.Slots, api.SlotLoad{
+			Slot: slot.ID(id), Shard: api.ShardID(id * shardCount / slot.Count), Rates: api.Rates{OperationsPerSecond: getRate(id)},
+		})
+	}
+	return buildPageView("test", snapshot, time.Now())
+}
+
+func TestBusiestRangesHaveSharesAndOneOwner(t *testing.T) {
+	view := buildLoadView(2, func(id int) float64 {
+		if id == 8186 {
+			return 7000
+		} else if id > 8186 && id <= 8196 {
+			return 300
+		}
+		return 0
+	})
+	var rows []string
+	for _, row := range view.BusiestRanges {
+		rows = append(rows, fmt.Sprintf("%s %d %.0f%%", row.Slots, row.Shard, row.Percent))
+	}
+	require.Equal(t, []string{"8186 0 70%", "8187-8191 0 15%", "8192-8196 1 15%"}, rows)
+	require.Greater(t, view.BusiestRanges[0].Level, view.BusiestRanges[1].Level)
+}
+
+func TestEvenLoadIsNotHot(t *testing.T) {
+	for name, view := range map[string]*pageView{
+		"all slots":     buildLoadView(testShardCount, func(id int) float64 { return float64(60 + id%20) }),
+		"light traffic": buildLoadView(testShardCount, func(id int) float64 { return float64(id%50/49) * 0.4 }),
+		"1,024 keys":    buildLoadView(3, func(id int) float64 { return float64(id%16/15) * 100 }),
+	} {
+		require.False(t, view.BusiestRanges[0].IsHot, name)
+		for _, level := range view.LoadLevels[2:] {
+			require.Empty(t, level.Path, name)
+		}
+	}
+}
+
+func TestEndedMigrationsAreSelectedByEndTimeAndOutcome(t *testing.T) {
+	var snapshot Snapshot
+	addMigration := func(id int, state api.MigrationState, endSeconds int) {
+		snapshot.Migrations = append(snapshot.Migrations, api.Migration{MigrationSpec: api.MigrationSpec{ID: api.Epoch(id)}, State: state, UpdatedAt: time.Unix(int64(endSeconds), 0)})
+	}
+	for id := 20; id > 2; id-- {
+		addMigration(id, api.MigrationSucceeded, id)
+	}
+	addMigration(2, api.MigrationFailed, 2)
+	addMigration(1, api.MigrationCancelled, 30)
+	var rows []string
+	for _, row := range buildPageView("test", snapshot, time.Now()).EndedMigrations {
+		rows = append(rows, fmt.Sprint(row.ID, " ", row.Severity))
+	}
+	require.Equal(t, []string{"1 degraded", "20 healthy", "19 healthy", "18 healthy", "17 healthy", "16 healthy", "2 down"}, rows)
 }
 
 func TestFillPathCoversExactlyItsSlots(t *testing.T) {

@@ -3,7 +3,6 @@ package statuspage
 import (
 	"fmt"
 	"math"
-	"sort"
 	"strconv"
 	"strings"
 
@@ -22,9 +21,6 @@ const (
 	// columnsPerLabelDigit is the width of a label's digit.
 	columnsPerLabelDigit = 2
 )
-
-// loadThresholds separate the load levels, as multiples of the mean slot's load.
-var loadThresholds = []float64{0, 0.5, 1.5, 3, 6, 12, 25}
 
 type point struct{ X, Y float64 }
 
@@ -89,34 +85,6 @@ func locateLabels(shard api.ShardStatus) (centers []point) {
 
 // computeHue steps by the golden angle, so that shards with close IDs differ clearly.
 func computeHue(id api.ShardID) int { return int(math.Mod(float64(id)*137.508, 360)) }
-
-// loadLevel is one color of the load map.
-type loadLevel struct {
-	// MinRate is the lower bound in operations per second.
-	MinRate float64
-	Path    string
-}
-
-func buildLoadLevels(loads []api.SlotLoad) []loadLevel {
-	var meanRate float64
-	for _, load := range loads {
-		meanRate += load.OperationsPerSecond / slot.Count
-	}
-	if meanRate <= 0 {
-		return nil
-	}
-	slotsByLevel := make([]slot.Set, len(loadThresholds))
-	for _, load := range loads {
-		if level := sort.SearchFloat64s(loadThresholds, load.OperationsPerSecond/meanRate) - 1; level >= 0 && load.Slot < slot.Count {
-			slotsByLevel[level].Add(load.Slot)
-		}
-	}
-	levels := make([]loadLevel, len(loadThresholds))
-	for index, threshold := range loadThresholds {
-		levels[index] = loadLevel{MinRate: threshold * meanRate, Path: buildFillPath(slotsByLevel[index])}
-	}
-	return levels
-}
 
 type bandLabel struct{ FirstSlot, Y int }
 

@@ -4,36 +4,41 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/controller/rebalance"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// The limits of the page's tables, which the CLI shows in full.
+// The limits of the page's lists, which the CLI shows in full.
 const (
-	maxListedShards   = 8
-	maxListedKeys     = 8
-	maxEndedRows      = 3
-	maxListedWarnings = 6
-	maxKeyLength      = 64
+	maxListedRows    = 8
+	maxEndedRows     = 5
+	maxVisibleAlerts = 4
+	maxKeyLength     = 64
 )
 
-// health is also a CSS class. Each value but healthy has a symbol besides its color.
-type health string
+// severity is also a CSS class. Each value but healthy has a symbol besides its color.
+type severity string
 
 const (
-	healthy  health = "healthy"
-	degraded health = "degraded"
-	down     health = "down"
+	healthy  severity = "healthy"
+	degraded severity = "degraded"
+	down     severity = "down"
 )
+
+// condition is a text with the severity that styles it.
+type condition struct {
+	Severity severity
+	Text     string
+}
 
 type shardView struct {
 	api.ShardStatus
-	Health health
-	// Detail explains Health, and Nodes lists the replicas.
-	Detail, Nodes string
+	Health condition
+	// OtherReplicas excludes a serving leader.
+	OtherReplicas []condition
 	// LoadPercent is relative to the busiest shard.
 	LoadPercent int
 	Hue         int
@@ -43,8 +48,10 @@ type shardView struct {
 
 type migrationView struct {
 	api.Migration
-	SlotCount, Percent int
-	BytesPerSecond     int64
+	Severity       severity
+	Percent        int
+	BytesPerSecond int64
+	Duration       time.Duration
 }
 
 type pageView struct {
@@ -52,40 +59,80 @@ type pageView struct {
 	Time        time.Time
 	IsPaused    bool
 	Status      api.ClusterStatus
-	Total       api.ShardLoad
-	// Alerts are the problems and warnings; OmittedAlertCount more exist.
-	Alerts            []string
-	OmittedAlertCount int
+	Health      condition
+	// Total and LoadImbalance cover the serving shards.
+	Total         api.ShardLoad
+	LoadImbalance float64
+	// Alerts and CollapsedAlerts are in descending order of severity.
+	Alerts, CollapsedAlerts []condition
 
 	ServingCount, NodeCount, UpNodeCount int
 
-	Shards, ListedShards []shardView
-	Migrations           []migrationView
-	Keys                 []api.KeyLoad
+	Shards, ListedShards               []shardView
+	RunningMigrations, EndedMigrations []migrationView
+	BusiestRanges                      []busyRange
+	Keys                               []api.KeyLoad
 
-	Bands                           []bandLabel
-	LoadLevels                      []loadLevel
-	AllPath, BorderPath, MovingPath string
+	Bands                                        []bandLabel
+	LoadLevels                                   []loadLevel
+	AllPath, BorderPath, MovingPath, UnknownPath string
 }
 
 func buildPageView(clusterName string, snapshot Snapshot, now time.Time) *pageView {
+	loads := indexSlotLoads(snapshot.Load.Slots)
+	snapshot.Load.KeepBusiest(0)
 	view := &pageView{
 		ClusterName: clusterName, Time: now, Status: snapshot.Status,
-		Bands: listBandLabels(), LoadLevels: buildLoadLevels(snapshot.Load.Slots),
+		Bands: listBandLabels(), LoadLevels: loads.buildLevels(), BusiestRanges: loads.listBusiestRanges(snapshot.Load.Slots, maxListedRows),
 		AllPath: buildFillPath(slot.NewFullSet()), BorderPath: buildBorderPath(snapshot.Status.Shards),
 	}
-	alerts := slices.Concat(snapshot.Problems, snapshot.Status.Warnings)
-	if unreachable := snapshot.Load.UnreachableShards; len(unreachable) > 0 {
-		alerts = append(alerts, fmt.Sprintf("The load map lacks these shards, which did not answer: %s.", strings.Trim(fmt.Sprint(unreachable), "[]")))
+	var unknownSlots slot.Set
+	for _, shard := range snapshot.Status.Shards {
+		if slices.Contains(snapshot.Load.UnreachableShards, shard.ID) {
+			unknownSlots = unknownSlots.Union(shard.Slots)
+		}
 	}
-	view.Alerts, view.OmittedAlertCount = takeFirst(alerts, maxListedWarnings), max(len(alerts)-maxListedWarnings, 0)
-	for _, key := range takeFirst(snapshot.Load.Keys, maxListedKeys) {
+	view.UnknownPath = buildFillPath(unknownSlots)
+	for _, key := range takeFirst(snapshot.Load.Keys, maxListedRows) {
 		key.Key = formatKey(key.Key)
 		view.Keys = append(view.Keys, key)
 	}
 	view.addShards(snapshot.Status.Shards)
+	view.addAlerts(snapshot)
 	view.addMigrations(snapshot.Migrations)
 	return view
+}
+
+// addAlerts lists the shards that do not serve first. It keeps the order of the warnings, which is by severity.
+func (v *pageView) addAlerts(snapshot Snapshot) {
+	var alerts, missingLoads []condition
+	warnings, isReady := slices.Clone(snapshot.Status.Warnings), snapshot.Status.IsReady
+	for _, shard := range snapshot.Status.Shards {
+		isReady = isReady && shard.IsServing && shard.FencedSlots.IsEmpty()
+		if !shard.IsServing {
+			text := api.FormatNoLeaderWarning(shard.ID)
+			warnings = slices.DeleteFunc(warnings, func(warning string) bool { return warning == text })
+			alerts = append(alerts, condition{down, fmt.Sprintf("%s, so %d slots are unavailable", text, shard.SlotCount)})
+		} else if slices.Contains(snapshot.Load.UnreachableShards, shard.ID) {
+			missingLoads = append(missingLoads, condition{degraded, fmt.Sprintf("shard %d did not report the load of its slots within %v", shard.ID, LoadTimeout)})
+		}
+	}
+	for _, text := range slices.Concat(snapshot.Problems, warnings) {
+		alerts = append(alerts, condition{degraded, text})
+	}
+	alerts = append(alerts, missingLoads...)
+	switch {
+	case !isReady:
+		if v.Health = (condition{down, "Not ready"}); len(alerts) > 0 {
+			alerts[0].Severity = down
+		}
+	case len(alerts) > 0:
+		v.Health = condition{degraded, "Ready, with warnings"}
+	default:
+		v.Health = condition{healthy, "Ready"}
+	}
+	v.Alerts = takeFirst(alerts, maxVisibleAlerts)
+	v.CollapsedAlerts = alerts[len(v.Alerts):]
 }
 
 func takeFirst[Element any](elements []Element, count int) []Element {
@@ -103,69 +150,106 @@ func formatKey(key string) string {
 
 func (v *pageView) addShards(shards []api.ShardStatus) {
 	highestRate := 1.0
+	var rates []float64
 	for _, shard := range shards {
+		if !shard.IsServing {
+			continue
+		}
 		highestRate = max(highestRate, shard.Load.OperationsPerSecond)
+		v.ServingCount++
+		v.Total.Add(shard.Load.Rates, 1)
+		if v.Total.StoredBytes += shard.Load.StoredBytes; !shard.IsDraining {
+			rates = append(rates, shard.Load.OperationsPerSecond)
+		}
 	}
+	v.LoadImbalance = rebalance.ComputeImbalance(rates)
 	for _, shard := range shards {
 		view := shardView{
-			ShardStatus: shard, LoadPercent: int(100 * shard.Load.OperationsPerSecond / highestRate),
-			Hue: computeHue(shard.ID), Path: buildFillPath(shard.Slots), Labels: locateLabels(shard),
-		}
-		view.Health, view.Detail = assessHealth(shard)
-		for _, node := range shard.Replicas {
-			view.Nodes += fmt.Sprintf("\n%s %s", node.ClientAddress, node.Role)
-			if v.NodeCount++; node.IsDown {
-				view.Nodes += ", down"
-			} else {
-				v.UpNodeCount++
-			}
+			ShardStatus: shard, Health: assessShard(shard), Hue: computeHue(shard.ID), Path: buildFillPath(shard.Slots), Labels: locateLabels(shard),
 		}
 		if shard.IsServing {
-			v.ServingCount++
+			view.LoadPercent = int(100 * shard.Load.OperationsPerSecond / highestRate)
 		}
-		v.Total.Add(shard.Load.Rates, 1)
-		v.Total.StoredBytes += shard.Load.StoredBytes
+		for _, node := range shard.Replicas {
+			if v.NodeCount++; isAnswering(node) {
+				v.UpNodeCount++
+			}
+			if !shard.IsServing || node.ClientAddress != shard.Leader {
+				view.OtherReplicas = append(view.OtherReplicas, assessReplica(node))
+			}
+		}
 		v.Shards = append(v.Shards, view)
 	}
-	severity := map[health]int{down: 2, degraded: 1}
+	ranks := map[severity]int{down: 2, degraded: 1}
 	v.ListedShards = takeFirst(slices.SortedStableFunc(slices.Values(v.Shards), func(first, second shardView) int {
-		return cmp.Or(severity[second.Health]-severity[first.Health], cmp.Compare(second.Load.OperationsPerSecond, first.Load.OperationsPerSecond))
-	}), maxListedShards)
+		return cmp.Or(ranks[second.Health.Severity]-ranks[first.Health.Severity], cmp.Compare(second.Load.OperationsPerSecond, first.Load.OperationsPerSecond))
+	}), maxListedRows)
 }
 
-func assessHealth(shard api.ShardStatus) (state health, detail string) {
+func isAnswering(node api.NodeStatus) bool { return !node.IsDown && !node.IsUnresponsive }
+
+func assessReplica(node api.NodeStatus) condition {
+	switch {
+	case node.IsDown:
+		return condition{down, node.ClientAddress + " (down)"}
+	case node.IsUnresponsive:
+		return condition{down, node.ClientAddress + " (unresponsive)"}
+	case node.IsDiskFull:
+		return condition{degraded, node.ClientAddress + " (disk full)"}
+	case node.Role == api.RoleLearner || node.Role == api.RoleRetiring:
+		return condition{degraded, fmt.Sprintf("%s (%s)", node.ClientAddress, node.Role)}
+	}
+	return condition{Text: node.ClientAddress}
+}
+
+func assessShard(shard api.ShardStatus) condition {
 	voterCount := 0
 	for _, node := range shard.Replicas {
-		if !node.IsDown && (node.Role == api.RoleLeader || node.Role == api.RoleFollower) {
+		if isAnswering(node) && (node.Role == api.RoleLeader || node.Role == api.RoleFollower) {
 			voterCount++
 		}
 	}
 	switch {
 	case !shard.IsServing:
-		return down, "not serving"
+		return condition{down, "not serving"}
+	case !shard.FencedSlots.IsEmpty():
+		return condition{down, fmt.Sprintf("%d slots fenced", shard.FencedSlots.Len())}
 	case voterCount < api.ReplicaCount:
-		return degraded, fmt.Sprintf("%d of %d voters", voterCount, api.ReplicaCount)
+		return condition{degraded, fmt.Sprintf("%d of %d voters", voterCount, api.ReplicaCount)}
+	case slices.ContainsFunc(shard.Replicas, func(node api.NodeStatus) bool { return node.IsDiskFull }):
+		return condition{degraded, "disk full"}
 	case shard.IsDraining:
-		return healthy, "draining"
+		return condition{healthy, "draining"}
 	}
-	return healthy, "healthy"
+	return condition{healthy, "healthy"}
 }
 
-// addMigrations lists the running migrations, and then the newest that ended.
+var migrationSeverities = map[api.MigrationState]severity{api.MigrationSucceeded: healthy, api.MigrationCancelled: degraded, api.MigrationFailed: down}
+
+// addMigrations keeps the last maxEndedRows to end in each state, so that successes do not displace a failure.
 func (v *pageView) addMigrations(migrations []api.Migration) {
 	var moving slot.Set
-	var ended []migrationView
 	for _, migration := range migrations {
-		progress := migration.Progress
-		view := migrationView{Migration: migration, SlotCount: migration.Slots.Len(), Percent: 100, BytesPerSecond: int64(progress.BytesPerSecond)}
-		if migration.State.IsTerminal() {
-			ended = append(ended, view)
+		if !migration.IsActive() {
 			continue
 		}
+		progress := migration.Progress
+		view := migrationView{Migration: migration, Percent: 100, BytesPerSecond: int64(progress.BytesPerSecond)}
 		if migration.State == api.MigrationConnecting || migration.State == api.MigrationSnapshotting {
 			view.Percent = int(min(100*progress.SnapshotBytes/max(progress.EstimatedBytes, 1), 99))
 		}
-		v.Migrations, moving = append(v.Migrations, view), moving.Union(migration.Slots)
+		v.RunningMigrations, moving = append(v.RunningMigrations, view), moving.Union(migration.Slots)
 	}
-	v.Migrations, v.MovingPath = append(v.Migrations, takeFirst(ended, maxEndedRows)...), buildFillPath(moving)
+	v.MovingPath = buildFillPath(moving)
+
+	ended := slices.DeleteFunc(slices.Clone(migrations), api.Migration.IsActive)
+	slices.SortStableFunc(ended, func(first, second api.Migration) int { return second.UpdatedAt.Compare(first.UpdatedAt) })
+	rowCounts := map[api.MigrationState]int{}
+	for _, migration := range ended {
+		if rowCounts[migration.State]++; rowCounts[migration.State] <= maxEndedRows {
+			v.EndedMigrations = append(v.EndedMigrations, migrationView{
+				Migration: migration, Severity: migrationSeverities[migration.State], Duration: migration.UpdatedAt.Sub(migration.CreatedAt).Round(time.Millisecond),
+			})
+		}
+	}
 }

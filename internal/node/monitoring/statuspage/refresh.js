@@ -1,0 +1,60 @@
+// Updates the document in place, which preserves scroll positions, focus and expanded lists.
+"use strict";
+const refreshIntervalMillis = 2000;
+const requestTimeoutMillis = 10000;
+
+// An element is reused only for one with the same ID, so that focus never moves to another shard.
+function isSameNode(current, next) {
+  return current.nodeName === next.nodeName && current.id === next.id;
+}
+
+function patchNode(current, next) {
+  if (current.isEqualNode(next)) return;
+  if (current.nodeType !== Node.ELEMENT_NODE) {
+    current.nodeValue = next.nodeValue;
+    return;
+  }
+  for (const name of current.getAttributeNames()) {
+    if (name !== "open" && !next.hasAttribute(name)) current.removeAttribute(name);
+  }
+  for (const { name, value } of next.attributes) {
+    if (current.getAttribute(name) !== value) current.setAttribute(name, value);
+  }
+  let cursor = current.firstChild;
+  for (const child of [...next.childNodes]) {
+    let match = cursor;
+    while (child.id && match && !isSameNode(match, child)) match = match.nextSibling;
+    if (match && isSameNode(match, child)) {
+      while (cursor !== match) cursor = removeNode(cursor);
+      patchNode(match, child);
+      cursor = match.nextSibling;
+    } else {
+      current.insertBefore(child, cursor);
+    }
+  }
+  while (cursor) cursor = removeNode(cursor);
+}
+
+// Returns the next sibling of node.
+function removeNode(node) {
+  const sibling = node.nextSibling;
+  node.remove();
+  return sibling;
+}
+
+async function refreshPage() {
+  try {
+    // Unlike location.href, the origin has no credentials, which fetch refuses in a URL.
+    const response = await fetch(location.origin + location.pathname, { signal: AbortSignal.timeout(requestTimeoutMillis) });
+    if (!response.ok) throw new Error(`HTTP status ${response.status}`);
+    const next = new DOMParser().parseFromString(await response.text(), "text/html");
+    patchNode(document.body, next.body);
+  } catch (error) {
+    const badge = document.getElementById("health");
+    badge.className = "badge down";
+    badge.textContent = `Outdated: this controller does not answer (${error.message})`;
+  }
+  setTimeout(refreshPage, refreshIntervalMillis);
+}
+
+setTimeout(refreshPage, refreshIntervalMillis);
