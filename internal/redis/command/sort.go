@@ -99,8 +99,10 @@ func (c *Context) checkPatternSlot(option string, pattern []byte) error {
 // "prefix*suffix->field", with the star replaced by element.
 func (c *Context) lookupByPattern(pattern, element []byte) (value []byte, exists bool) {
 	prefix, suffix, hasStar := bytes.Cut(pattern, []byte("*"))
-	if !hasStar {
-		return element, string(pattern) == "#"
+	if string(pattern) == "#" {
+		return element, true
+	} else if !hasStar {
+		return nil, false
 	}
 	if keySuffix, name, _ := bytes.Cut(suffix, []byte("->")); len(name) > 0 {
 		hash, err := c.OpenMemberMap(slices.Concat(prefix, element, keySuffix), keyspace.TypeHash)
