@@ -251,11 +251,15 @@ func (c *Context) emitSorted(items []sortItem, options *sortOptions) error {
 			if outputBytes += len(value) + sortItemOverheadBytes; outputBytes > maxSortBytes {
 				return errSortTooLarge
 			}
-			if options.hasDestination {
+			switch {
+			case !options.hasDestination:
+				c.writeOptionalBulk(value, exists)
+			case exists:
 				c.Txn.ChargeScratch(len(value) + sortItemOverheadBytes)
 				stored = append(stored, bytes.Clone(value))
-			} else {
-				c.writeOptionalBulk(value, exists)
+			default:
+				c.Txn.ChargeScratch(sortItemOverheadBytes)
+				stored = append(stored, nil)
 			}
 		}
 	}
