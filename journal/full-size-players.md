@@ -86,6 +86,11 @@ reads still waited for more than 10 s, and 70,663 operations failed (621 with an
 Pebble's `Get`, while the device answered in 0.1 ms. A quarter of its machine stayed idle, because a goroutine keeps its processor
 during a short read: with `GOMAXPROCS=8` one run held 6,250 ops/s, at a p99 of 67 ms.
 
+The same run at 8426b75, with point reads, the bulk transfer and warming, held 6,250 ops/s. The migrations took 10.5 and 15.4 s
+(224 MB/s on average), the second with its source's leader killed after about 3 s. No answer was wrong, the read-back and `verify`
+passed, and the only failures were the 187 writes in flight at the killed leader. The longest write that succeeded took 45 ms before,
+111 ms during and 38 ms after the migrations.
+
 ## Peers
 
 With 120 players on one machine, Valkey 9.1 and Redis 8.8 pass two runs of two cutovers, the second with reuse.
