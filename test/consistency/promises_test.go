@@ -102,6 +102,26 @@ func (e *experiment) startClients() (stop func()) {
 	return e.startLoops(steps...)
 }
 
+// migrateDuringFaults repeats move on two goroutines while inject runs, and returns once every migration has ended.
+func (e *experiment) migrateDuringFaults(move func(*migrationDriver, *rand.Rand), inject func(*rand.Rand) (faultCount int)) (migrations []migrationRecord) {
+	driver := &migrationDriver{experiment: e, records: map[api.Epoch]*migrationRecord{}}
+	stopPolling := e.startLoops(func() { _ = driver.pollMigrations(); time.Sleep(100 * time.Millisecond) })
+	first, second := e.newRandom(-1), e.newRandom(-2)
+	stopMigrations := e.startLoops(func() { move(driver, first) }, func() { move(driver, second) })
+	e.t.Logf("injected %d faults", inject(e.newRandom(-3)))
+	e.hasFaults.Store(false)
+	stopMigrations()
+	e.cluster.WaitUntilReady()
+	// Requests that timed out must reach their nodes before the final reads.
+	time.Sleep(3 * time.Second)
+	clustertest.WaitUntil(e.t, "all migrations have ended", driver.pollMigrations)
+	stopPolling()
+	for _, record := range driver.records {
+		migrations = append(migrations, *record)
+	}
+	return migrations
+}
+
 func (e *experiment) recordHistory() *history {
 	h := &history{InitialOwners: map[slot.ID]int{}}
 	for _, id := range workloadSlots {
@@ -113,22 +133,8 @@ func (e *experiment) recordHistory() *history {
 
 	e.hasFaults.Store(true)
 	stopClients := e.startClients()
-	driver := &migrationDriver{experiment: e, records: map[api.Epoch]*migrationRecord{}}
-	stopPolling := e.startLoops(func() { _ = driver.pollMigrations(); time.Sleep(100 * time.Millisecond) })
-	first, second := e.newRandom(-1), e.newRandom(-2)
-	stopMigrations := e.startLoops(func() { driver.moveRandomSlots(first) }, func() { driver.moveRandomSlots(second) })
-	e.t.Logf("injected %d faults", e.injectFaults(e.newRandom(-3), *durationFlag))
-	e.hasFaults.Store(false)
-	stopMigrations()
-	e.cluster.WaitUntilReady()
-	// Requests that timed out must reach their nodes before the final reads.
-	time.Sleep(3 * time.Second)
-	clustertest.WaitUntil(e.t, "all migrations have ended", driver.pollMigrations)
-	stopPolling()
+	h.Migrations = e.migrateDuringFaults((*migrationDriver).moveRandomSlots, func(random *rand.Rand) int { return e.injectFaults(random, *durationFlag) })
 	stopClients()
-	for _, record := range driver.records {
-		h.Migrations = append(h.Migrations, *record)
-	}
 	h.sortMigrations()
 
 	time.Sleep(leaseTTL + clockTolerance)
@@ -199,28 +205,34 @@ func (e *experiment) saveEvidence(h *history, directory string) {
 	}
 }
 
-func TestPromisesHoldUnderFaults(t *testing.T) {
+func (e *experiment) saveEvidenceOnFailure(h *history) {
+	if e.t.Failed() && *outputFlag != "" {
+		e.saveEvidence(h, *outputFlag)
+	}
+}
+
+func startExperiment(t *testing.T) *experiment {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: shardCount, MemoryBytes: 128 << 20, UsesProxies: true})
 	ctx, cancel := context.WithTimeout(t.Context(), *durationFlag+4*clustertest.WaitTimeout)
-	defer cancel()
+	t.Cleanup(cancel)
 	e := &experiment{t: t, context: ctx, cluster: cluster, seed: *seedFlag, start: time.Now(), addresses: cluster.ListSeeds(), shardOf: map[string]int{}}
 	for _, node := range cluster.ListNodes() {
 		e.shardOf[node.ClientAddress] = node.Shard
 	}
 	t.Logf("seed %d, started at %s", e.seed, e.start.Format(time.RFC3339Nano))
-	h := &history{}
-	defer func() {
-		if t.Failed() && *outputFlag != "" {
-			e.saveEvidence(h, *outputFlag)
-		}
-	}()
-	h = e.recordHistory()
+	return e
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	e, h := startExperiment(t), &history{}
+	defer e.saveEvidenceOnFailure(h)
+	*h = *e.recordHistory()
 	logCounts(t, h)
 	for _, check := range checks {
 		reportViolations(t, check(h))
 	}
-	require.NoError(t, cluster.CheckRunning(cluster.Processes))
-	cluster.RunCLI("verify")
+	require.NoError(t, e.cluster.CheckRunning(e.cluster.Processes))
+	e.cluster.RunCLI("verify")
 	if !t.Failed() {
 		requireCorruptionsAreDetected(t, h)
 	}
