@@ -10,6 +10,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/storage/storagetest"
 )
 
 func TestPipelineKeepsReplyOrder(t *testing.T) {
@@ -88,12 +89,24 @@ func TestPipelineLargerThanSocketBuffersDoesNotDeadlock(t *testing.T) {
 }
 
 func TestStreamedReplyIsASnapshotAndBlocksNoWriter(t *testing.T) {
+	// Of the 20 MB, only the first megabyte (twice, while it grew), one piece and the view's copy of unflushed writes are charged.
+	t.Run("unflushed", func(t *testing.T) { checkStreamedReply(t, false, 6<<20) })
+	t.Run("flushed", func(t *testing.T) { checkStreamedReply(t, true, 3<<20) })
+}
+
+func checkStreamedReply(t *testing.T, isFlushed bool, limitBytes int64) {
 	const elementCount = 20_000
 	s := startTestShard(t, Config{})
 	reader, writer := s.connect(), s.connect()
 	element := strings.Repeat("e", 1000)
 	for index := range elementCount / 1000 {
 		writer.requireExchange("RPUSH {b}list"+strings.Repeat(" "+element, 1000), fmt.Sprintf(":%d", 1000*(index+1)))
+	}
+	if isFlushed {
+		// A write is acknowledged before it applies. The marker applies after it.
+		_, err := s.findLeader().shard.GetLeader().ProposeMarker(t.Context(), nil)
+		require.NoError(t, err)
+		storagetest.Flush(t, s.findLeader().shard.Store())
 	}
 	reader.send("LRANGE {b}list 0 -1", "PING")
 	header := make([]byte, len("*20000\r\n"))
@@ -102,8 +115,7 @@ func TestStreamedReplyIsASnapshotAndBlocksNoWriter(t *testing.T) {
 	require.Equal(t, "*20000\r\n", string(header))
 
 	writer.requireExchange("DEL {b}list", ":1")
-	// Of the 20 MB, only the first megabyte (twice, while it grew), one piece and the view's copy of recent writes are charged.
-	require.Less(t, s.findLeader().server.GetStats().ClientMemoryBytes, int64(6<<20))
+	require.Less(t, s.findLeader().server.GetStats().ClientMemoryBytes, limitBytes)
 	for range elementCount {
 		reader.requireReplies("$1000 " + element)
 	}
