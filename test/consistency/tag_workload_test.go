@@ -267,3 +267,39 @@ func (c playerClient) auditGuild(playerIndex int) *operation {
 	recorded.Counts = parseCounts(r.elements...)
 	return recorded
 }
+
+// makeLargeString returns a string that takes several log entries, and of which each part identifies value.
+func makeLargeString(value string) string { return strings.Repeat(value, 2500_000/valueLength) }
+
+// useLargeValue writes values of several log entries to contended tags. It copies collections from another tag.
+func (c playerClient) useLargeValue() {
+	index := c.random.IntN(2) // The first two of largeSlots are in tagSlots.
+	c.selectNode(largeSlots[index])
+	key := fmt.Sprintf("%slarge:%d", c.players[c.slot][c.random.IntN(2)].prefix, c.getTime()/(8*time.Second))
+	o := operation{Object: key, Model: registerModel, Action: getAction}
+	switch c.random.IntN(4) {
+	case 0:
+		o.Action, o.Value = setAction, fmt.Sprint("template", c.random.IntN(templateCount))
+		c.runCommand(o, collectionCommands[index].copy, key, c.makeKey("large:"+o.Value))
+	case 1:
+		c.readLargeCollection(o)
+	case 2:
+		o.Object, o.Action, o.Value = key+":string", setAction, c.makeValue()
+		c.runCommand(o, "SET %s %s", o.Object, makeLargeString(o.Value))
+	default:
+		o.Object = key + ":string"
+		recorded, r := c.runCommand(o, "GET %s", o.Object)
+		if recorded.Observed = strings.Clone(r.text[:min(len(r.text), valueLength)]); r.text != makeLargeString(recorded.Observed) {
+			recorded.Observed = fmt.Sprintf("partial string of %d bytes", len(r.text))
+		}
+	}
+	time.Sleep(100 * time.Millisecond)
+}
+
+// deleteLargeValues deletes all keys that the client's useLargeValue has named.
+func (c playerClient) deleteLargeValues() {
+	for key, operations := range groupOperations(c.operations, func(o operation) string { return o.Object }) {
+		c.slot = operations[0].Slot
+		c.readKey(operation{Key: key}, "DEL %s")
+	}
+}

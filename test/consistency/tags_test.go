@@ -6,6 +6,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -146,7 +147,7 @@ func (e *experiment) requireKeys(h *history, expectedKeys []string) {
 }
 
 func (e *experiment) recordTagHistory(h *history) (expectedKeys []string) {
-	for _, id := range tagSlots {
+	for _, id := range slices.Concat(tagSlots, largeSlots) {
 		h.InitialOwners[id] = e.cluster.FindOwner(id).Shard
 	}
 	players := makePlayers(*playerCountFlag)
@@ -157,6 +158,11 @@ func (e *experiment) recordTagHistory(h *history) (expectedKeys []string) {
 		clients, steps = append(clients, c), append(steps, c.runRandomOperation)
 	}
 	visitPlayers(clients, func(c playerClient, playerIndex int) { c.loadPlayer(&players[c.slot][playerIndex]) })
+	largeClients := []playerClient{{e.addClient(), players}, {e.addClient(), players}}
+	steps = append(steps, largeClients[0].useLargeValue, largeClients[1].useLargeValue)
+	templateClient := e.addClient()
+	templateClient.createTemplates()
+	expectedKeys = slices.Collect(maps.Keys(groupOperations(templateClient.operations, func(o operation) string { return o.Object })))
 	e.t.Logf("%v: loaded", e.getTime().Round(time.Millisecond))
 
 	e.hasFaults.Store(true)
@@ -165,6 +171,9 @@ func (e *experiment) recordTagHistory(h *history) (expectedKeys []string) {
 	stopClients()
 	h.sortMigrations()
 
+	for _, c := range largeClients {
+		c.deleteLargeValues()
+	}
 	var mutex sync.Mutex
 	visitPlayers(clients, func(c playerClient, playerIndex int) {
 		keys := c.readFinalPlayer(playerIndex)
@@ -189,7 +198,8 @@ func TestManyTagsInFewSlots(t *testing.T) {
 	defer e.saveEvidenceOnFailure(h)
 	expectedKeys := e.recordTagHistory(h)
 	logCounts(t, h)
-	for _, check := range []func(*history) violations{checkErrors, checkSequences, checkGroupPurchases, checkGuilds, checkMigrations} {
+	t.Logf("%d keys of players and templates", len(expectedKeys))
+	for _, check := range []func(*history) violations{checkErrors, checkSequences, checkRegisters, checkGroupPurchases, checkGuilds, checkMigrations} {
 		reportViolations(t, check(h))
 	}
 	e.requireKeys(h, expectedKeys)
