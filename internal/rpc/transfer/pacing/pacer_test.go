@@ -100,7 +100,7 @@ func TestRateStaysNearThatOfASlowSender(t *testing.T) {
 	node := newSimulatedNode(1e9, time.Millisecond)
 	node.senderRate = 50e6
 	node.run(5*time.Second, 1)
-	require.Less(t, node.pacer.rate, 2*node.senderRate)
+	require.InEpsilon(t, maxLead*maxFactor*node.senderRate, node.pacer.rate, 0.02)
 }
 
 func TestTransfersDoNotRaiseTheBaseline(t *testing.T) {
@@ -126,4 +126,13 @@ func TestNodeWithoutClientsIsNotPaced(t *testing.T) {
 	now, idle := time.Unix(1e9, 0), NewHistogram(firstBound, nil)
 	require.EqualValues(t, InitialRate, pacer.AssignRate(now, idle, "transfer", 0))
 	require.EqualValues(t, MaxRate, pacer.AssignRate(now.Add(Interval), idle, "transfer", 0))
+}
+
+func TestNodeWhoseClientsHaveLeftIsNotPaced(t *testing.T) {
+	node := newSimulatedNode(100e6, time.Millisecond)
+	node.run(5*time.Second, 1)
+	require.Less(t, node.pacer.rate, float64(MaxRate))
+	unchanged := NewHistogram(firstBound, node.counts[:])
+	node.pacer.AssignRate(node.now, unchanged, "0", 0)
+	require.EqualValues(t, MaxRate, node.pacer.AssignRate(node.now.Add(Interval), unchanged, "0", 0))
 }
