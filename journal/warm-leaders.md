@@ -108,3 +108,17 @@ that stayed, mostly while their busy leader was receiving the fourth. The p99.9 
 Earlier runs at 6,250 ops/s, on 3783368 with the tracing patch: all four slots twice, 15 s apart, 35 ms before, 85 during and 98 after (p99.9 39, 79, 67); one slot eight times, 66, 106 and 57 ms.
 
 Not measured: the other shapes, a disk capped at 3,000 operations a second, a shard's exact capacity, and a failover or a transfer of leadership on separate machines.
+
+## Each shape, and a capped disk
+
+8426b75 on seven machines of 4 cores, four slots in one migration, uniform access, there and back, one run each, with no peer
+beside it. No operation failed and no answer was wrong. Each cell is before / during / in the 15 s after the migrations, in ms.
+
+| Shape, ops/s | MB/s | Longest write | p99.9 |
+| --- | --- | --- | --- |
+| hash, 6,250 | 136 | 41 / 49 / 40 | 27 / 33 / 27 |
+| strings, 6,250 | 144 | 42 / 131 / 125 | 35 / 65 / 73 |
+| collections, 6,250 | 166 | 32 / 48 / 49 | 42 / 58 / 54 |
+| mixed, 3,000, disks capped at 3,000 operations a second | 158 | 32 / 25 / 34 | 36 / 34 / 34 |
+
+The strings miss both bounds: their longest write is three times the earlier one, and their p99.9 after the cutover 2.1 times.
