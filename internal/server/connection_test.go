@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"testing"
@@ -183,4 +184,20 @@ func TestWarmRequestPathDoesNotAllocate(t *testing.T) {
 	})
 	// What remains is one quorum round of three replicas for the whole pipeline.
 	require.Less(t, allocationCount, float64(pipelineDepth))
+}
+
+func TestConnectionAcceptedDuringShutdownIsClosedWithoutAnError(t *testing.T) {
+	node := startTestShard(t, Config{}).findLeader()
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	client := dialTestClient(t, listener.Addr().String())
+	accepted, err := listener.AcceptTCP()
+	require.NoError(t, err)
+	node.stop()
+	node.server.admitConnection(accepted)
+	received, err := io.ReadAll(client.conn)
+	require.NoError(t, err)
+	require.Empty(t, string(received))
+	require.Zero(t, node.server.counters.rejectedConnectionCount.Load())
 }

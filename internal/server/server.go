@@ -171,13 +171,17 @@ func (s *Server) admitConnection(conn *net.TCPConn) {
 		_ = conn.Close()
 		return
 	}
-	if !s.startConnection(c) {
+	if s.startConnection(c) {
+		return
+	}
+	// A node that is stopping only closes the connection, so that the client tries another node.
+	if s.lifetime.Err() == nil {
 		s.counters.rejectedConnectionCount.Add(1)
 		if s.config.TLS == nil {
 			sendAvailable(c.socket.descriptor, []byte("-ERR max number of clients reached\r\n"))
 		}
-		_ = conn.Close()
 	}
+	_ = conn.Close()
 }
 
 func (s *Server) startConnection(c *connection) (isStarted bool) {
