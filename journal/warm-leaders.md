@@ -122,3 +122,7 @@ beside it. No operation failed and no answer was wrong. Each cell is before / du
 | mixed, 3,000, disks capped at 3,000 operations a second | 158 | 32 / 25 / 34 | 36 / 34 / 34 |
 
 The strings miss both bounds: their longest write is three times the earlier one, and their p99.9 after the cutover 2.1 times.
+
+On the same machines a sorted set of 30 million members, in ascending order, loaded in 303 s and moved in 21 s beside 5,000 ops/s
+on other slots (one run). The queueing seen on one machine did not occur: over the move, ZRANK's p99 was 14 ms and the longest
+ZADD 23 ms. The other slots' p99.9 rose from 17 to 28 ms, and no node exceeded 473 MB.
