@@ -44,3 +44,15 @@ Four moves at once were no faster than two, so the default stays. Two followers 
 TCP, which would carry the nine slots in 6.5 s. The plan takes five times that. A slot takes 4.4 s at best, and I have not
 divided that among pacing, copying, catching up and warming. The estimate is within 30% in six of eight runs; the history
 includes the slower moves back into one shard.
+
+## The same load at 8426b75, with two shards
+
+Seven other machines, the same 12 slots, 6,250 ops/s. Nine slots moved four times, back and forth, in one run.
+
+| | Before | During each move | After |
+| --- | --- | --- | --- |
+| Longest write | 67 ms | 145, 114, 354, 101 ms | at most 124 ms |
+| Write p99.9 | 65 ms | 173 ms | 89 ms |
+
+The moves ran at 169-208 MB/s. No operation failed and no answer was wrong. The growing stalls did not recur, but the commit,
+the machines and the number of destinations all differ, so their cause is still unknown.
