@@ -6,6 +6,38 @@ stood at the release, 94888bb: the targets (T1 to T12), the commit of each figur
 and with the rooflines, and the runs that were never explained. [full-size-players.md](full-size-players.md) has the
 later figures with players of 300 KB.
 
+## After the redesign: 358dab3
+
+**Full size.** The three runs beside Redis in [the manual](../docs/performance.md#data-larger-than-memory) used
+`slotkv bench --workload full-size --reuse --cutovers 2 --skip-read-back`, on data that earlier builds had loaded and moved. No operation failed,
+no answer was wrong, and all 9,838 records were read back at the end. Shard 1's leader lost up to 28, 26 and 6% of its CPU time to its host
+in intervals of 10 s. In the first two runs p50 was 17 to 31 ms while it owned the players, and 6 to 7 ms otherwise. Redis's primary had the same
+machine, which lost up to 24% between slotkv's runs. The move at 83 MB/s was not traced. The manual's earlier row, one run of 3783368, had 242 MB/s
+and longest writes of 35, 85 and 98 ms.
+
+**Small cached keys.** An idle machine of 32 cores, alternating, with the load generator of 358dab3 for both and `--duration 4s`. No peer ran.
+
+| | 94888bb | 358dab3 |
+| --- | --- | --- |
+| Longest write in 100 cutovers, ms | 17.2, 11.1, 10.8 | 15.4, 19.8, 16.2 |
+| Hold p99, ms | 4.6, 3.7, 3.4 | 2.7, 3.3, 3.4 |
+| Seconds for that benchmark | 54, 54, 53 | 76, 76, 76 |
+| Migration of 1 GB, MB/s | 284, 349, 305 | 174, 174, 208 |
+| p99.9 before it, ms | 4.0, 8.9, 4.9 | 4.6, 5.4, 4.2 |
+| p99.9 during it, ms | 11.7, 11.1, 9.0 | 26, 24, 25 |
+| SET, k/s | 136, 138, 130 | 130, 120, 136 |
+| SET at pipeline 16, k/s | 530, 566, 524 | 558, 429, 445 |
+| Purchase, k/s | 104, 104, 99 | 97, cut off, 97 |
+| GET, k/s | 268, 290, 256 | cut off |
+| GET at pipeline 16, k/s | 1,934, 1,875, 1,727 | cut off |
+
+**On one machine the migration lost 43% of its rate, and its p99.9 doubled.** That was not profiled. I had limited each series to 126 s and
+did not expect the cutovers to take 22 s longer, so the last benchmarks of 358dab3 were cut off. The manual's GET rows are therefore
+[those of 78be91c](removed-optimizations.md#comparison).
+
+The manual's other current figures have their commits in [warm-leaders.md](warm-leaders.md), [stored-layout.md](stored-layout.md),
+[commit-schedule.md](commit-schedule.md), [hot-event-plans.md](hot-event-plans.md) and [bulk-transfer.md](bulk-transfer.md). The rest of this file is of 94888bb.
+
 ## Performance
 
 slotkv meets its targets for linearizable reads, hot slots, load balancing and scale. Its cutover stall is about that of
