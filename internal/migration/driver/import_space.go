@@ -111,10 +111,10 @@ func (m *Mover) pollFollowerSpace() {
 	ctx, cancel := context.WithTimeout(m.lifetime, spacePollTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
-	for _, member := range m.shard.GetReplica().GetStatus().Members {
-		if member.IsActive && member.Address != m.config.Endpoint.GetAddress() {
+	for _, follower := range m.listFollowers() {
+		if follower.IsActive {
 			calls.Go(func() {
-				if refusal, err := getSpaceRefusal.Call(ctx, m.config.Endpoint, member.Address, api.Empty{}); err == nil && refusal != "" {
+				if refusal, err := getSpaceRefusal.Call(ctx, m.config.Endpoint, follower.Address, api.Empty{}); err == nil && refusal != "" {
 					m.space.recordRefusal(&m.space.follower, refusal)
 				}
 			})
