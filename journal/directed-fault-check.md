@@ -63,4 +63,3 @@ It now shares the concurrent check of the nodes.
 - `status` shows no warning for an incomplete restore, although every command gets `UNAVAILABLE`. `verify` reports it.
 - A leader that lost its quorum answered the pending `WATCH` with a `MOVED` to its own address.
 - Directly after `recover-controllers`, the controller logged two running nodes as down.
-- A refused `shard.forward` has the prefix `ERR ERR`.

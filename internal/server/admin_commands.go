@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -22,6 +23,9 @@ const (
 
 // reportMethods change nothing and reveal no keys, so every user may call them.
 var reportMethods = []string{api.GetClusterStatus.Name(), api.ListMigrations.Name(), api.CheckStop.Name()}
+
+// methodErrorCodes are the codes of the RESP errors that a method passes on from the shard.
+var methodErrorCodes = []string{"ERR", "OOM", "UNAVAILABLE", "UNKNOWNOUTCOME", "NOSCRIPT", "WRONGTYPE", "CROSSSLOT"}
 
 func init() {
 	command.RegisterGroup("server", newContainer("slotkv",
@@ -49,7 +53,7 @@ func relayCall(c *client, call adminCall, timeout time.Duration, args [][]byte) 
 	// argument arrives in several.
 	response, err := callAdmin(c, call, timeout, string(args[2]), slices.Concat(args[3:]...))
 	if err != nil {
-		return command.Errorf("ERR %s", err)
+		return convertMethodError(err)
 	}
 	c.batch.output.WriteBulk(response)
 	return nil
@@ -73,7 +77,15 @@ func callMethod[Request, Response any](
 		return callAdmin(c, call, timeout, method.Name(), encoded)
 	})
 	if err != nil {
-		return response, command.Errorf("ERR %s", err)
+		return response, convertMethodError(err)
 	}
 	return response, nil
+}
+
+// convertMethodError returns err as a RESP error with exactly one code.
+func convertMethodError(err error) error {
+	if code, _, _ := strings.Cut(err.Error(), " "); slices.Contains(methodErrorCodes, code) {
+		return err
+	}
+	return command.Errorf("ERR %s", err)
 }
