@@ -41,6 +41,22 @@ It reported nothing in five runs of all unit tests and one of all end-to-end tes
 of 12 further runs it slowed the `replica` tests enough for a leader to lose its tenure, so `make test-race` leaves
 that package out, as well as `server`, `storage` and `command`, which take 80 to 240 s under it.
 
+## A second rejection: `MOVED` under the race detector
+
+`make test-race` later came to include `server`, and CI failed on `TestSlowReaderIsDisconnectedUnderMemoryPressure`:
+a `SET` of 24 MB got `MOVED`. The same reply had been seen once before on an overloaded machine and left untraced, which was the
+mistake. The harness discarded the replicas' logs. With them, eight instrumented processes on eight cores failed in
+seven, each after `transferring leadership cause=slow_disk`. A write to the log's in-memory file took over 500 ms
+under the detector, and the leader handed over as designed. I had guessed a hold that outlasted its deadline, or a pause of the collector.
+
+| Option | Verdict |
+| --- | --- |
+| One replica in tests that need no follower | Immune, but no longer covers replies that wait for a quorum |
+| Follow `MOVED` in the test client | The tests could no longer detect a wrong redirect |
+| Ten times the tick interval in tests without faults (`replica.Config.TickFactor`) | Chosen: the replicas, workloads and assertions stay. 24 of 24 runs passed in the setting that failed. |
+
+The two tests of a lost quorum keep the default timeouts.
+
 ## What remains
 
 Tests without injected faults assume a working machine. A log write that takes 500 ms moves the leadership, by

@@ -56,7 +56,7 @@ func TestHTTPRequestIsNotExecuted(t *testing.T) {
 func TestOversizedArgumentLeavesConnectionUsable(t *testing.T) {
 	largest := strings.Repeat("v", command.MaxArgumentBytes)
 	// With followers, a leader hands over if a busy machine makes its write of 32 MiB slow.
-	startReplicas(t, Config{}, 1).connect().requireExchange(
+	startReplicas(t, Config{}, 1, 1).connect().requireExchange(
 		"SET {b}k v"+largest, "-ERR argument size in bytes is 33554433, which exceeds the limit of 33554432",
 		"EXISTS {b}k", ":0",
 		"SET {b}k "+largest, "+OK",

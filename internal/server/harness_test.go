@@ -63,12 +63,19 @@ func (fixedOwnership) StartLeading(*shard.Leader)             {}
 func (fixedOwnership) GetRetainedIndex() uint64               { return math.MaxUint64 }
 func (fixedOwnership) AwaitImport(slot.ID, time.Time)         {}
 
+// startTestShard keeps the leadership in place while the race detector stalls a log write for seconds.
 func startTestShard(t testing.TB, config Config) *testShard {
 	t.Helper()
-	return startReplicas(t, config, api.ReplicaCount)
+	return startReplicas(t, config, api.ReplicaCount, 10)
 }
 
-func startReplicas(t testing.TB, config Config, replicaCount int) *testShard {
+// startShardWithDefaultTimeouts is for tests of a lost quorum.
+func startShardWithDefaultTimeouts(t testing.TB) *testShard {
+	t.Helper()
+	return startReplicas(t, Config{}, api.ReplicaCount, 1)
+}
+
+func startReplicas(t testing.TB, config Config, replicaCount, tickFactor int) *testShard {
 	t.Helper()
 	localID, foreignID := api.ShardID(0), api.ShardID(1)
 	update := api.MapUpdate{
@@ -80,7 +87,7 @@ func startReplicas(t testing.TB, config Config, replicaCount int) *testShard {
 			{Range: slot.Range{First: localSlots.Last + 1, Last: slot.Count - 1}, Shard: foreignID, Epoch: 1},
 		},
 	}
-	s, logger := &testShard{t: t}, slog.New(slog.DiscardHandler)
+	s, logger := &testShard{t: t}, slog.New(slog.NewTextHandler(t.Output(), nil))
 	var starts []func()
 	for range replicaCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -101,7 +108,7 @@ func startReplicas(t testing.TB, config Config, replicaCount int) *testShard {
 			node.view.Merge(update)
 			require.NoError(t, node.shard.Open(fixedOwnership{node.shard}, replica.Config{
 				Directory: t.TempDir(), FS: vfs.NewMem(), Group: "test", Endpoint: endpoint,
-				Peers: update.Shards[0].Replicas, MayBootstrap: true, Logger: logger,
+				Peers: update.Shards[0].Replicas, MayBootstrap: true, Logger: logger, TickFactor: tickFactor,
 			}))
 			go func() { _ = node.server.Serve(listener) }()
 			node.stop = sync.OnceFunc(func() {

@@ -73,7 +73,7 @@ func TestRedirectAfterFailoverMeansNotExecuted(t *testing.T) {
 }
 
 func TestLeaderWithoutQuorumConfirmsNothing(t *testing.T) {
-	s := startTestShard(t, Config{})
+	s := startShardWithDefaultTimeouts(t)
 	reader, writer := s.connect(), s.connect()
 	writer.requireExchange("SET {b}k 1", "+OK")
 	for _, follower := range s.findFollowers() {

@@ -18,7 +18,7 @@ func TestPanicInACommandEndsTheProcess(t *testing.T) {
 			Name: "panic", Arity: 2, Flags: command.Write, Keys: command.FirstKey,
 			Handler: func(*command.Context) error { panic(message) },
 		})
-		client := startReplicas(t, Config{}, 1).connect()
+		client := startReplicas(t, Config{}, 1, 1).connect()
 		client.send("PANIC {b}k")
 		select {} // The panic or the test's timeout ends the process.
 	}

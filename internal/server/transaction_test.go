@@ -117,7 +117,7 @@ func TestMisplacedTransactionCommandAbortsTheTransaction(t *testing.T) {
 
 func TestUnconfirmedCommandsLeaveNoConnectionState(t *testing.T) {
 	const refusal = "^-(MOVED|UNAVAILABLE) "
-	s := startTestShard(t, Config{})
+	s := startShardWithDefaultTimeouts(t)
 	watching, subscribing, executing, leader := s.connect(), s.connect(), s.connect(), s.findLeader()
 	executing.requireExchange("WATCH {b}k", "+OK", "MULTI", "+OK", "GET {b}k", queued)
 	for _, follower := range s.findFollowers() {

@@ -87,6 +87,9 @@ type Config struct {
 
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
+	// TickFactor multiplies the tick interval, and so the timeouts after which a slow leader is
+	// replaced. The default is 1. Tests without faults raise it, because the race detector stalls them.
+	TickFactor int
 	// CheckpointBytes is the log growth after which a checkpoint is requested. The default is 1 GiB.
 	CheckpointBytes int64
 	// DiskReserveBytes is the free space below which the disk counts as full. The default is a

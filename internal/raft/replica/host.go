@@ -21,6 +21,9 @@ type stepTimer struct {
 }
 
 func (h host) StartTimer(name core.Timer, delay time.Duration) {
+	if name == core.TimerTick {
+		delay *= time.Duration(h.config.TickFactor)
+	}
 	t := &h.timers[name]
 	if t.deadline = time.Now().Add(delay); t.timer == nil {
 		t.timer = time.AfterFunc(delay, func() { h.runTimer(name) })
@@ -44,7 +47,7 @@ func (r *Replica) runTimer(name core.Timer) {
 	if t := &r.timers[name]; !t.deadline.IsZero() && !now.Before(t.deadline) {
 		lateness := now.Sub(t.deadline)
 		t.deadline = time.Time{}
-		r.node.HandleTimer(name, lateness)
+		r.node.HandleTimer(name, lateness/time.Duration(r.config.TickFactor))
 	}
 }
 

@@ -142,6 +142,7 @@ func completeConfig(config *Config) error {
 	if config.FS == nil {
 		config.FS = vfs.Default
 	}
+	config.TickFactor = max(config.TickFactor, 1)
 	if config.CheckpointBytes <= 0 {
 		config.CheckpointBytes = defaultCheckpointBytes
 	}
