@@ -41,6 +41,10 @@ The rollback needed no new message: the rejection of the source's periodic probe
   links would keep the old store's space, so they now go when a replica is set aside.
 - The first two runs of the reproduction passed because its load generator had not started. The migration's
   size of 0 B gave that away.
+- A test of a full store timed out once, and I took it for slowness. It was a store that could never free space. Checkpoints
+  cut their tables by the stored bytes below them only while the disk was full. Deletes written just before became one small table
+  over the whole store, and its compaction needed half of the store's size. Every checkpoint now limits that overlap to an eighth
+  of the spare space or of the reserve, whichever is larger, and the reclaimer continues after a part that does not fit.
 
 ## On ext4 volumes of 768 MB
 

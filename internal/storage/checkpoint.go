@@ -157,12 +157,8 @@ func (s *Store) runCheckpoint(g *generation) {
 func (s *Store) writeCheckpoint(layers []*layer, index uint64, pacer *checkpointPacer) error {
 	writer := &tableWriter{disk: s.disk, targetBytes: s.limits.tableBytes}
 	defer writer.discard()
-	if s.IsDiskFull() {
-		// A small table of deletes that spans the store would make one compaction rewrite all of it.
-		writer.boundaries = s.disk.splitSlots(slot.NewFullSet(), Cursor{}, s.disk.reserveBytes.Load()/8)
-	} else {
-		defer s.alignTables(writer, pacer.generation.getSize())()
-	}
+	defer s.alignTables(writer, pacer.generation.getSize())()
+	s.limitTableOverlap(writer)
 	var sorted []sortedRecord
 	var nonEmpty slotBitmap
 	for _, dirty := range layers {

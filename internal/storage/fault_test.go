@@ -50,24 +50,37 @@ func newLimitedFS(capacityBytes int64) *limitedFS {
 }
 
 func TestFullStoreFreesTheSpaceOfDeletedKeys(t *testing.T) {
-	store := openTestStore(t, newLimitedFS(24<<20), 2<<20)
-	keyCount := 0
-	for ; !store.IsDiskFull(); keyCount++ {
-		applyEntry(store, AppendPut(nil, slot.ID(keyCount/1000), makeNumberedKey(keyCount), makeNumberedValue(keyCount, 1000)))
-		if keyCount%100 == 0 {
-			store.sampleDisk()
-		}
+	const keyCount, keysPerSlot, valueBytes = 4000, 200, 4000
+	for name, isFullDuringDeletes := range map[string]bool{"deleted while full": true, "deleted shortly before": false} {
+		t.Run(name, func(t *testing.T) {
+			fs := newLimitedFS(24 << 20)
+			store := openTestStore(t, fs, 2<<20)
+			for number := range keyCount {
+				applyEntry(store, AppendPut(nil, slot.ID(number/keysPerSlot), makeNumberedKey(number), makeNumberedValue(number, valueBytes)))
+			}
+			require.NoError(t, store.Flush(t.Context()))
+			fillDisk := func() {
+				fs.capacityBytes.Store(19 << 20)
+				store.sampleDisk()
+			}
+			if isFullDuringDeletes {
+				fillDisk()
+				require.True(t, store.IsDiskFull())
+			}
+			for number := 0; number < keyCount; number += 2 {
+				applyEntry(store, AppendDelete(nil, slot.ID(number/keysPerSlot), makeNumberedKey(number)))
+			}
+			require.NoError(t, store.Flush(t.Context()))
+			fillDisk()
+			require.Eventually(t, func() bool {
+				store.reclaimSpace()
+				store.sampleDisk()
+				return !store.IsDiskFull()
+			}, testTimeout, 10*pollInterval)
+			value, _ := store.Get(0, makeNumberedKey(1))
+			require.Equal(t, makeNumberedValue(1, valueBytes), value)
+		})
 	}
-	for number := 0; number < keyCount; number += 2 {
-		applyEntry(store, AppendDelete(nil, slot.ID(number/1000), makeNumberedKey(number)))
-	}
-	require.Eventually(t, func() bool {
-		store.reclaimSpace()
-		store.sampleDisk()
-		return !store.IsDiskFull()
-	}, testTimeout, 10*pollInterval)
-	value, _ := store.Get(0, makeNumberedKey(1))
-	require.Equal(t, makeNumberedValue(1, 1000), value)
 }
 
 func TestCheckpointWaitsForDiskSpace(t *testing.T) {

@@ -133,8 +133,9 @@ func (s *Store) compactAll(bytesPerPart int64) {
 	lower := appendDiskKey(nil, 0, nil)
 	for _, end := range append(s.disk.splitSlots(slot.NewFullSet(), Cursor{}, bytesPerPart), Cursor{Slot: SlotLimit}) {
 		upper := appendDiskKey(nil, end.Slot, end.Key)
-		// The event listener reports a failure, and a later round repeats the work.
-		if s.disk.database.Compact(s.disk.closing, lower, upper, true) != nil {
+		// The event listener reports a failure, and a later round repeats the work. The other parts
+		// may free the space that this one lacks.
+		if s.disk.database.Compact(s.disk.closing, lower, upper, true) != nil && s.disk.closing.Err() != nil {
 			return
 		}
 		lower = upper

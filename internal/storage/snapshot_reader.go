@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -17,8 +18,10 @@ type Cursor struct {
 }
 
 // Equal reports whether c and other are the same position.
-func (c Cursor) Equal(other Cursor) bool {
-	return c.Slot == other.Slot && bytes.Equal(c.Key, other.Key)
+func (c Cursor) Equal(other Cursor) bool { return c.compare(other) == 0 }
+
+func (c Cursor) compare(other Cursor) int {
+	return cmp.Or(cmp.Compare(c.Slot, other.Slot), bytes.Compare(c.Key, other.Key))
 }
 
 // ReadChunk appends to dst puts for the keys of slots, in order from start,

@@ -2,9 +2,12 @@ package storage
 
 import (
 	"bytes"
+	"slices"
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 // Consecutive checkpoints end their tables at the same keys, and so do compactions. Tables that
@@ -46,6 +49,15 @@ func (s *Store) alignTables(writer *tableWriter, dirtyBytes int64) (updateBounda
 			s.disk.tableBoundaries.Store(nil)
 		}
 	}
+}
+
+// limitTableOverlap ends the tables of writer so that each one's compaction fits on the disk, also
+// if the disk fills afterwards. A small table of deletes that spans the store would otherwise make
+// one compaction rewrite all of it, and their space would never be freed.
+func (s *Store) limitTableOverlap(writer *tableWriter) {
+	overlapBytes := max(s.disk.reserveBytes.Load(), s.disk.measureSpareBytes(BulkImport)) / 8
+	writer.boundaries = append(s.disk.splitSlots(slot.NewFullSet(), Cursor{}, overlapBytes), writer.boundaries...)
+	slices.SortFunc(writer.boundaries, Cursor.compare)
 }
 
 // findCompactionBoundary is a pebble.SpanPolicyFunc. It returns the first boundary above diskKey, or nil.

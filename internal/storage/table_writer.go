@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 
@@ -73,7 +72,7 @@ func (w *tableWriter) addPoint(id slot.ID, key, value []byte, isLive bool) {
 
 // passBoundaries drops the boundaries up to a key, and reports whether there were any.
 func (w *tableWriter) passBoundaries(id slot.ID, key []byte) (isPassed bool) {
-	for len(w.boundaries) > 0 && cmp.Or(cmp.Compare(w.boundaries[0].Slot, id), bytes.Compare(w.boundaries[0].Key, key)) <= 0 {
+	for len(w.boundaries) > 0 && w.boundaries[0].compare(Cursor{Slot: id, Key: key}) <= 0 {
 		w.boundaries, isPassed = w.boundaries[1:], true
 	}
 	return isPassed
