@@ -49,3 +49,26 @@ Only the source sends `Discard`, so removing the source while the destination wa
 Refusing the removal would tie it to an unrelated dead shard. The destination's leader now asks the controller about an
 import with a shard that is not in its map, and discards it if the migration has ended and that shard is removed. This
 also lets a removed destination with a cancelled import retire.
+
+## Running nodes marked down after a rebuild
+
+A leader that is behind refuses every heartbeat, and it counted that time as the nodes' silence. If it had led for more than
+6 s, the first check after the rebuild marked every node down that had not reported again. It now marks no node while it is
+behind, and counts silence from the end of the rebuild. Three recoveries of three nodes logged 9 nodes as down before, and 0 now.
+
+## Do the regression tests catch the faults?
+
+On 94888bb the tests stop early, at commands and calls that it lacks. So each fix was reverted on today's code instead.
+
+| Reverted | Test | First failure |
+| --- | --- | --- |
+| Release by the Raft group, and detection of a stale state (as 94888bb) | `TestRestoredControllersKeepNewerShardsAndCatchUp` | `shard add` reuses ID 1. |
+| | `TestShardWithSlotsSurvivesItsRemovalByRestoredControllers` | A replica of the shard that owns a slot deleted its store. |
+| Release only | The second test | The same. The first test passes, because the detection comes before any new map. |
+| Detection only | The first test | `shard add` reuses ID 1. The second test times out without a rebuild, and loses nothing. |
+| Rebuild of empty controllers | `TestControllersAreRecoveredAfterAllDirectoriesAreLost` | The controllers list 0 of 3 shards. |
+| Discard of an abandoned import | `TestCancelledImportIsDiscardedAfterItsSourceIsRemoved` | Slot 0 is still importing after 90 s. |
+
+Two tests were strengthened for this. The second had failed by a timeout or an index out of range, and never looked at the store.
+The third had failed at the text of a warning. `TestRemovedDestinationDeletesItsCancelledImport` passes without the discard, because its
+source is alive and sends `Discard`; it only guards against a release that waits forever.

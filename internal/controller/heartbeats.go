@@ -61,6 +61,13 @@ func (t *heartbeatTable) beginCheck(now time.Time) {
 	t.lastCheckAt = now
 }
 
+// restartListening discounts the silence before now.
+func (t *heartbeatTable) restartListening(now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.listeningSince = now
+}
+
 // measureSilence returns how long this leader has listened without hearing from the node.
 func (t *heartbeatTable) measureSilence(peerAddress string, now time.Time) time.Duration {
 	t.mutex.Lock()
@@ -144,9 +151,20 @@ func interpretHeartbeat(state *clusterstate.State, heartbeat api.Heartbeat) (com
 }
 
 func (l *leader) detectFailures(ctx context.Context) error {
-	now := time.Now()
+	silentNodes := l.listSilentNodes(time.Now())
+	if len(silentNodes) == 0 {
+		return nil
+	}
+	_, err := l.commit(ctx, "", clusterstate.Observe{DownNodes: silentNodes})
+	return err
+}
+
+// listSilentNodes returns the nodes to mark down. A stale leader refuses every heartbeat, so it lists none.
+func (l *leader) listSilentNodes(now time.Time) (silentNodes []string) {
 	l.heartbeats.beginCheck(now)
-	var silentNodes []string
+	if l.staleness.Load() != nil {
+		return nil
+	}
 	l.machine.read(func(state *clusterstate.State) {
 		for address, node := range state.Nodes {
 			if !node.IsDown && l.heartbeats.measureSilence(address, now) > nodeTimeout {
@@ -154,9 +172,5 @@ func (l *leader) detectFailures(ctx context.Context) error {
 			}
 		}
 	})
-	if len(silentNodes) == 0 {
-		return nil
-	}
-	_, err := l.commit(ctx, "", clusterstate.Observe{DownNodes: silentNodes})
-	return err
+	return silentNodes
 }

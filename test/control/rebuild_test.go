@@ -52,8 +52,12 @@ func describeLayout(status api.ClusterStatus) map[api.ShardID]map[string]bool {
 	return layout
 }
 
-func waitForRebuild(t *testing.T, cluster *clustertest.Cluster) api.ClusterStatus {
+// waitForRebuild fails as soon as one of the replicas has deleted its store.
+func waitForRebuild(t *testing.T, cluster *clustertest.Cluster, replicas ...*clustertest.Process) api.ClusterStatus {
 	return waitForStatus(t, cluster, "the controllers have rebuilt their state", func(status api.ClusterStatus) bool {
+		for _, node := range replicas {
+			require.DirExists(t, filepath.Join(cluster.GetDataDirectory(node), "store"), "%s deleted its store", node.Name)
+		}
 		return status.IsReady && len(status.Warnings) == 1 && strings.Contains(status.Warnings[0], "rebuilt their state")
 	})
 }
@@ -93,6 +97,7 @@ func TestShardWithSlotsSurvivesItsRemovalByRestoredControllers(t *testing.T) {
 	key := slot.MakeKey(0, "key")
 	require.NoError(t, cluster.NewClient().Set(t.Context(), key, "value", 0).Err())
 	cluster.Migrate("0", 1)
+	owner := cluster.FindLeader(1)
 	cluster.Kill(cluster.ListNodes()...)
 	restoreControllers()
 	callController(t, cluster, api.RemoveShard, api.ShardRequest{Shard: 1}, cluster.ListControllers()...)
@@ -102,7 +107,9 @@ func TestShardWithSlotsSurvivesItsRemovalByRestoredControllers(t *testing.T) {
 		callController(t, cluster, api.RegisterNode, api.RegisterRequest{NodeIdentity: identity}, cluster.ListControllers()...)
 	}
 	cluster.Start(cluster.ListNodes()...)
-	require.Equal(t, "0", waitForRebuild(t, cluster).Shards[1].Slots.String())
+	shards := waitForRebuild(t, cluster, owner).Shards
+	require.Len(t, shards, 2, "the rebuild lost a shard")
+	require.Equal(t, "0", shards[1].Slots.String())
 	require.Equal(t, "value", cluster.NewNodeClient(cluster.FindLeader(1)).Get(t.Context(), key).Val())
 	cluster.RunCLI("verify")
 }
@@ -121,7 +128,9 @@ func TestControllersAreRecoveredAfterAllDirectoriesAreLost(t *testing.T) {
 	// A node that restarts next to the empty controllers keeps running.
 	cluster.Start(absentNodes[0])
 
-	require.Equal(t, expected.ClusterID, runJSON[api.ClusterStatus](t, cluster, "recover-controllers").ClusterID)
+	recovered := runJSON[api.ClusterStatus](t, cluster, "recover-controllers")
+	require.Equal(t, expected.ClusterID, recovered.ClusterID)
+	require.Len(t, recovered.Shards, len(expected.Shards), "the controllers did not recover the shards")
 	require.Contains(t, clustertest.RunCommand(t, "status", "--seed", cluster.GetSeed()).Stdout, "shard 2 are unconfirmed")
 	cluster.Start(absentNodes[1:]...)
 	require.Equal(t, describeLayout(expected), describeLayout(waitForRebuild(t, cluster)))
