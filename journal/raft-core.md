@@ -63,9 +63,16 @@ below appeared in about 1 of 1,000 to 1 of 100,000 schedules. All were in 94888b
    candidate now holds back the answers until its own sync. The check "a leader's term is durable" makes this fail within a few
    schedules, where "one leader for each term" needed some 200,000.
 
-One stall is not fixed. It was the only failure in the last 110,000 schedules (seed 242,332). A leader commits a removal and loses its disk when only the removed member has
-heard of the commit, and that member reboots. The others still count it toward their quorum. Nothing is lost, but the group needs
-`force-recovery`. It follows from the library's rule that a change takes effect at its apply.
+7. **A removal that only the removed member knew of** (seed 242,332, the only failure in 110,000 schedules). A leader commits a
+   removal and loses its disk, and the removed member reboots. The others still count it toward their quorum, because the library
+   lets a change take effect at its apply. I first took that for a limit of the library. Options:
+   - Let a change take effect at its append, as in the Raft thesis. The library cannot undo a change, so each overwritten entry would need a restart of Raft.
+   - Let the removed member resume and vote. It cannot campaign, so it blocks every election if its log is the longest.
+   - **Take the commit from the probe.** A report already holds the newest membership that its sender knows to be committed. A replica
+     without a leader now saves it and restarts Raft. It need not hold the entry, because every quorum of that membership has a voter that does.
+
+   That left a case that the simulation does not model: a node deletes a removed replica as soon as the leader confirms the removal, and
+   the evidence with it. The leader now confirms only when a quorum has applied the removal.
 
 A further 17 of the first 12,000 schedules stopped for good, and mostly showed a limit: between the removal of a rejoining
 member and its promotion, a second lost disk leaves no quorum. Joint consensus would not help, because the replica has given up

@@ -77,7 +77,7 @@ func (a *agent) confirmRelease(ctx context.Context, request api.ReleaseRequest) 
 		}
 		isCaller := func(member replica.MemberStatus) bool { return member.Address == request.Node }
 		if !slices.ContainsFunc(shard.GetReplica().GetStatus().Members, isCaller) {
-			return nil
+			return shard.GetReplica().WaitUntilMembershipApplied(ctx)
 		}
 		if !request.IsShardRemoved {
 			return transport.Errorf(api.CodeRefused, "node %s is a member of the Raft group of shard %d", request.Node, request.Shard)

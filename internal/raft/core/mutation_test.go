@@ -47,6 +47,8 @@ var mutations = map[string]mutation{
 	"a snapshot waits for the membership":   {"library.go", "index == 0", "index < s.node.metadata.Membership.Index", "TestLeaderWithAnUnappliedMembershipSendsASnapshot"},
 	"a candidate wins before its sync":      {"node.go", "if n.deferVote(message) {", "if false {", ""},
 	"a retiring leader does not drain":      {"transfer.go", "l.isDraining = cause == CauseRemoval", "", "TestRetiringLeaderLearnsTheOutcomeOfItsProposals"},
+	"a committed membership is not adopted": {"recovery_plan.go", "case in.isRunning && !hasLeader &&", "case false &&", "TestVotersLearnOfARemovalFromTheRemovedMember"},
+	"a removed member is released at once":  {"reconfiguration.go", "condition.appliedIndex >= current.Index", "condition.appliedIndex >= 0", "TestReleasedMemberIsNotNeededAfterTheLeaderLosesItsDisk"},
 	"a transfer never times out":            {"transfer.go", "l.transferTicks < transferTimeoutTicks", "true", "TestFailedTransferStartsANewLeaderTerm"},
 }
 

@@ -71,6 +71,18 @@ func (n *Node) PollMembers(request *MembersRequest) (isDone bool, err error) {
 	return isListed && current.isSettled() && n.leadership.pendingChangeIndex == 0, nil
 }
 
+// PollMembershipApplied reports whether a quorum has applied the leader's membership. Until then a removed member
+// must keep its data: if the leader's disk is lost, the others need its vote or its evidence of the commit.
+func (n *Node) PollMembershipApplied() (isDone bool, err error) {
+	if !n.isLeader() {
+		return false, ErrNotLeader
+	}
+	current := &n.metadata.Membership
+	return current.hasQuorum(func(id uint64) bool {
+		return id == n.metadata.MemberID || n.findLink(id).condition.appliedIndex >= current.Index
+	}), nil
+}
+
 // JoinRequest asks the leader to admit a replica as a learner, in place of the member at its address.
 type JoinRequest struct {
 	MemberID uint64 `json:"member_id"`

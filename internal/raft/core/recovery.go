@@ -129,8 +129,8 @@ func (n *Node) PlanRecovery(attempt *RecoveryAttempt, peers map[string]Report) (
 		n.recovery.learnedAddresses = append(n.recovery.learnedAddresses, peer.listAddresses()...)
 	}
 	plan := planRecovery(recoveryInput{
-		own: attempt.Own, peers: peers, mayBootstrap: n.config.MayBootstrap, isProven: attempt.isProven, holdsEntry: n.holdsEntry,
-		awaitsAnswers: n.recovery.lackingTicks < rejoinAfterTicks,
+		own: attempt.Own, peers: peers, mayBootstrap: n.config.MayBootstrap, isRunning: attempt.isRunning, isProven: attempt.isProven,
+		holdsEntry: n.holdsEntry, awaitsAnswers: n.recovery.lackingTicks < rejoinAfterTicks,
 	})
 	if n.recovery.lacksAnswer = plan.lacksAnswer; !plan.lacksAnswer && plan.action != actionJoin {
 		n.recovery.lackingTicks = 0
@@ -140,6 +140,8 @@ func (n *Node) PlanRecovery(attempt *RecoveryAttempt, peers map[string]Report) (
 		err = errors.New(plan.detail)
 	case plan.action == actionBootstrap:
 		step.Transition = n.makeBootstrapTransition(attempt)
+	case plan.action == actionAdoptMembership:
+		step.Transition = n.makeAdoptionTransition(plan.membership)
 	case plan.action == actionResume && !attempt.isRunning:
 		step.Transition = n.makeResumeTransition(attempt, plan)
 	case plan.action == actionResume:
@@ -217,6 +219,24 @@ func (n *Node) makeResumeTransition(attempt *RecoveryAttempt, plan recoveryPlan)
 	}, func() {
 		n.host.Log(slog.LevelInfo, "resuming with the positions of all other voters", "term", plan.term, "vote_floor", plan.voteFloor)
 	})
+}
+
+// makeAdoptionTransition restarts Raft with a committed membership whose announcement this node has missed.
+// The log need not hold its entry: every quorum of committed includes a voter that does, and that voter
+// refuses a candidate without it.
+func (n *Node) makeAdoptionTransition(committed Membership) *Transition {
+	return &Transition{
+		isValid: func() bool {
+			return n.raft != nil && !n.recovery.isStale && !n.hasLeader() && committed.isSuccessorOf(n.metadata.Membership)
+		},
+		write: func(d *disk) error {
+			d.metadata.Membership = committed
+			return d.startWithVoteFloor(d.voteFloor)
+		},
+		finish: func() {
+			n.host.Log(slog.LevelInfo, "adopted a committed membership from a peer", "index", committed.Index, "members", committed.Members)
+		},
+	}
 }
 
 // FinishJoin takes the result of step.Join, and returns the transition to a learner under the new ID,

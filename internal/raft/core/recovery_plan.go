@@ -37,6 +37,8 @@ const (
 	actionBootstrap
 	// actionResume keeps the member ID, without voting in term or below voteFloor.
 	actionResume
+	// actionAdoptMembership continues with membership, which a peer knows to be committed.
+	actionAdoptMembership
 	// actionJoin asks leaderAddress for a new member ID.
 	actionJoin
 	// actionRefuse stops a replica whose data belongs to another group.
@@ -53,6 +55,7 @@ type recoveryPlan struct {
 	discardsLog   bool
 	term          uint64
 	voteFloor     raftlog.Position
+	membership    Membership
 }
 
 // recoveryInput is what a replica without a leader knows after probing its peers.
@@ -61,6 +64,7 @@ type recoveryInput struct {
 	// peers holds the reports of the peers that answered, by address.
 	peers        map[string]Report
 	mayBootstrap bool
+	isRunning    bool
 	isProven     bool
 	// awaitsAnswers keeps the member ID while a voter has not answered.
 	awaitsAnswers bool
@@ -83,6 +87,7 @@ func planRecovery(in recoveryInput) recoveryPlan {
 	}
 	isSuperseded := hasLeader && leader.Membership.Generation > own.Membership.Generation
 	isReplaced := hasLeader && leader.Membership.Index >= own.Membership.Index && leader.Membership.findMember(own.MemberID) == nil
+	newest := in.findNewestMembership()
 
 	var plan recoveryPlan
 	switch {
@@ -93,10 +98,12 @@ func planRecovery(in recoveryInput) recoveryPlan {
 		plan = planWait("a forced recovery has superseded this replica; waiting for a leader of generation %d to rejoin", own.SupersededBy)
 	case own.IsStale:
 		plan = planWait("the log has lost acknowledged writes; waiting for a leader to rejoin")
+	case in.isRunning && !hasLeader && newest.isSuccessorOf(own.Membership) && newest.findMember(own.MemberID) != nil:
+		return recoveryPlan{action: actionAdoptMembership, membership: newest}
 	case in.isProven:
 		return planWait("waiting for an election")
 	default:
-		plan = in.planResumption()
+		plan = in.planResumption(newest)
 	}
 	plan.lacksAnswer = plan.lacksAnswer && hasLeader
 	if plan.action != actionWait || !hasLeader || plan.lacksAnswer && in.awaitsAnswers {
@@ -114,6 +121,21 @@ func isOtherGroup(a, b Membership) bool {
 
 func isNewerMembership(a, b Membership) bool {
 	return a.Generation > b.Generation || a.Generation == b.Generation && a.Index > b.Index
+}
+
+// isSuccessorOf reports whether m follows previous in the same log.
+func (m *Membership) isSuccessorOf(previous Membership) bool {
+	return m.GroupID == previous.GroupID && m.Generation == previous.Generation && m.Index > previous.Index
+}
+
+func (in *recoveryInput) findNewestMembership() Membership {
+	newest := in.own.Membership
+	for _, peer := range in.peers {
+		if !isOtherGroup(newest, peer.Membership) && isNewerMembership(peer.Membership, newest) {
+			newest = peer.Membership
+		}
+	}
+	return newest
 }
 
 func (in *recoveryInput) findLeader() (leader Report, hasLeader bool) {
@@ -149,13 +171,7 @@ func (in *recoveryInput) planBootstrap() recoveryPlan {
 // planResumption bounds what this replica may have forgotten by the positions of all other voters.
 // Any entry that it helped to commit is in another voter's log, and any vote that it cast was for
 // a term that the candidate has reached.
-func (in *recoveryInput) planResumption() recoveryPlan {
-	newest := in.own.Membership
-	for _, peer := range in.peers {
-		if !isOtherGroup(newest, peer.Membership) && isNewerMembership(peer.Membership, newest) {
-			newest = peer.Membership
-		}
-	}
+func (in *recoveryInput) planResumption(newest Membership) recoveryPlan {
 	if newest.findMember(in.own.MemberID) == nil {
 		return planWait("this member has been replaced; waiting for a leader to rejoin")
 	}

@@ -231,3 +231,54 @@ func TestLeaderWithAnUnappliedMembershipSendsASnapshot(t *testing.T) {
 		p.log.truncate(appliedIndex)
 	})
 }
+
+// commitRemovalUnannounced replaces s.second by a fourth server. It returns once the leader has applied the
+// removal, whose commit reaches no other voter. s.first does not even store the entry.
+func (s scenario) commitRemovalUnannounced() {
+	s.requestInterval = 0
+	added, removed, leader := s.findServer("d"), s.second, s.leader.process.node
+	s.addresses = sortAddresses([]string{s.leader.address, s.first.address, added.address})
+	s.leader.process.requestMembers()
+	runUntilStep := func(isDone func() bool) {
+		for deadline := s.now + 5*time.Second; !isDone(); s.runFor(10 * time.Microsecond) {
+			s.require(s.now < deadline, "the membership change advances")
+		}
+	}
+	runUntilStep(func() bool {
+		return len(leader.metadata.Membership.listVoters()) == 4 && leader.leadership.pendingChangeIndex > leader.metadata.Membership.Index
+	})
+	index := leader.leadership.pendingChangeIndex
+	s.blockTraffic(s.leader, s.first, forever)
+	runUntilStep(func() bool { return added.process.node.last.Index >= index })
+	s.blockTraffic(s.leader, added, forever)
+	runUntilStep(func() bool { return leader.metadata.Membership.findAddress(removed.address) == nil })
+}
+
+func (s scenario) eraseDisk(v *server) {
+	v.losePower()
+	v.disk = diskContent{}
+}
+
+// The voters count the removed member toward their quorum, but after its reboot it takes no part in Raft.
+func TestVotersLearnOfARemovalFromTheRemovedMember(t *testing.T) {
+	runScenario(t, func(_ *testing.T, s scenario) {
+		s.commitRemovalUnannounced()
+		s.waitUntil(TickInterval, "the removed member applies its removal", func() bool { return s.second.process.node.GetStatus().Role == RoleLearner })
+		s.eraseDisk(s.leader)
+		s.second.losePower()
+		s.second.start()
+	})
+}
+
+func TestReleasedMemberIsNotNeededAfterTheLeaderLosesItsDisk(t *testing.T) {
+	runScenario(t, func(_ *testing.T, s scenario) {
+		s.commitRemovalUnannounced()
+		s.schedule(nil, 2*TickInterval, s.healNetwork)
+		s.waitUntil(time.Second, "the removed member is released", func() bool {
+			isApplied, _ := s.leader.process.node.PollMembershipApplied()
+			return isApplied
+		})
+		s.eraseDisk(s.leader)
+		s.eraseDisk(s.second)
+	})
+}

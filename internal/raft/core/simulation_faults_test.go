@@ -258,6 +258,11 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
+// In this schedule a leader loses its disk when only the member that it has removed knows of the commit.
+func TestScheduleWithAnUnannouncedRemoval(t *testing.T) {
+	require.Positive(t, runSchedule(t, 242332).counts["adopted a committed membership from a peer"])
+}
+
 func TestSimulationIsDeterministic(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20) {

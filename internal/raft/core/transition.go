@@ -96,6 +96,6 @@ func (d *disk) startWithVoteFloor(voteFloor raftlog.Position) error {
 	if bytes.Equal(d.log.GetMetadata(), d.metadata.encode()) {
 		return nil
 	}
-	// LoadStoredState took the membership from an entry, which the apply will skip and the log will discard.
+	// The membership is from a peer, or from an entry that the apply will skip and the log will discard.
 	return d.saveMetadata(d.metadata)
 }

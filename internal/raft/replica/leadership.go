@@ -30,6 +30,12 @@ func (r *Replica) SetMembers(ctx context.Context, peerAddresses []string) error 
 	return r.waitUntil(ctx, func() (bool, error) { return r.node.PollMembers(&request) })
 }
 
+// WaitUntilMembershipApplied waits until a quorum has applied the leader's membership. Only then may a
+// removed member delete its data.
+func (r *Replica) WaitUntilMembershipApplied(ctx context.Context) error {
+	return r.waitUntil(ctx, r.node.PollMembershipApplied)
+}
+
 func (r *Replica) serveJoin(ctx context.Context, request core.JoinRequest) (admitted core.Membership, err error) {
 	err = r.waitUntil(ctx, func() (isDone bool, err error) {
 		admitted, isDone, err = r.node.PollJoin(&request)
