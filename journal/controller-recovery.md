@@ -72,3 +72,9 @@ On 94888bb the tests stop early, at commands and calls that it lacks. So each fi
 Two tests were strengthened for this. The second had failed by a timeout or an index out of range, and never looked at the store.
 The third had failed at the text of a warning. `TestRemovedDestinationDeletesItsCancelledImport` passes without the discard, because its
 source is alive and sends `Discard`; it only guards against a release that waits forever.
+
+## A fix that was lost
+
+1144be9, a change of the storage, also undid all of 14f0052 with its test: `replica forget` and `shard transfer-leadership` again took
+effect twice when repeated, and a starting controller asked its peers in sequence. It was noticed because the code contradicted the journal,
+and is restored. A scan of the history for commits that return a file to an earlier content found no other lost source change.

@@ -42,10 +42,10 @@ func newReplicaForgetCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, args []string) error {
-		request := api.NodeRequest{Node: args[0]}
+		request := api.ForgetNodeRequest{RequestID: rand.Text(), Node: args[0]}
 		if _, err := admin.CallController(cmd.Context(), client, api.ForgetNode, request); err != nil {
 			return err
 		}
-		return printReport(cmd, request, func(w io.Writer) { fmt.Fprintln(w, "node", request.Node, "is forgotten") })
+		return printReport(cmd, api.ForgetNodeRequest{Node: request.Node}, func(w io.Writer) { fmt.Fprintln(w, "node", request.Node, "is forgotten") })
 	})
 }

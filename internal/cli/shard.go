@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -69,7 +70,18 @@ func newShardTransferCommand() *cobra.Command {
 	}
 	node := cmd.Flags().String("to", "", "address of the new leader (default: the most current follower)")
 	return bindShardAction(cmd, func(client *admin.Client, ids []api.ShardID) error {
-		if _, err := admin.CallController(cmd.Context(), client, api.TransferLeadership, api.TransferLeadershipRequest{Shard: ids[0], Node: *node}); err != nil {
+		request := api.TransferLeadershipRequest{Shard: ids[0], Node: *node}
+		if request.Node == "" {
+			// Without Term, a repeated call would also depose the new leader.
+			status, err := client.GetStatus(cmd.Context())
+			if err != nil {
+				return err
+			}
+			if index := slices.IndexFunc(status.Shards, func(shard api.ShardStatus) bool { return shard.ID == request.Shard }); index >= 0 {
+				request.Term = status.Shards[index].Term
+			}
+		}
+		if _, err := admin.CallController(cmd.Context(), client, api.TransferLeadership, request); err != nil {
 			return err
 		}
 		return printSettledShard(cmd, client, ids[0])

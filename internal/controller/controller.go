@@ -109,16 +109,8 @@ func (c *controller) getClusterID(context.Context, api.Empty) (id string, err er
 func (c *controller) checkIdentity(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, identityCheckTimeout)
 	defer cancel()
-	refusalCount := 0
-	for _, address := range c.config.Controllers {
-		if address == c.config.Endpoint.GetAddress() {
-			continue
-		}
-		if _, err := api.GetClusterID.Call(ctx, c.config.Endpoint, address, api.Empty{}); transport.HasCode(err, transport.CodeWrongCluster) {
-			if refusalCount++; refusalCount > len(c.config.Controllers)/2 {
-				return fmt.Errorf("data directory %s does not match the other controllers: %w", c.config.Directory, err)
-			}
-		}
+	if err := api.CheckClusterID(ctx, c.config.Endpoint, c.config.Controllers); err != nil {
+		return fmt.Errorf("data directory %s does not match the other controllers: %w", c.config.Directory, err)
 	}
 	return nil
 }

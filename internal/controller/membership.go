@@ -54,8 +54,8 @@ func (l *leader) undrainShard(ctx context.Context, request api.ShardRequest) (ap
 	return api.Empty{}, err
 }
 
-func (l *leader) forgetNode(ctx context.Context, request api.NodeRequest) (api.Empty, error) {
-	_, err := l.commit(ctx, "", clusterstate.ForgetNode(request))
+func (l *leader) forgetNode(ctx context.Context, request api.ForgetNodeRequest) (api.Empty, error) {
+	_, err := l.commit(ctx, request.RequestID, clusterstate.ForgetNode{Node: request.Node})
 	return api.Empty{}, err
 }
 

@@ -236,7 +236,9 @@ func (s *State) setLiveness(peerAddresses []string, isDown bool, change string) 
 }
 
 // ForgetNode removes a stopped node that holds no replica.
-type ForgetNode api.NodeRequest
+type ForgetNode struct {
+	Node string `json:"node"`
+}
 
 func (c ForgetNode) apply(s *State, _ time.Time) ([]uint64, error) {
 	node, err := s.FindNode(c.Node)

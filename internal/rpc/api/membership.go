@@ -123,9 +123,10 @@ type ReplaceReplicaRequest struct {
 	Spare string `json:"spare,omitempty"`
 }
 
-// NodeRequest names a node by its client or peer address.
-type NodeRequest struct {
-	Node string `json:"node"`
+// ForgetNodeRequest names a node by its client or peer address.
+type ForgetNodeRequest struct {
+	RequestID string `json:"request_id,omitempty"`
+	Node      string `json:"node"`
 }
 
 // TransferLeadershipRequest moves the leadership of a shard.
@@ -142,7 +143,7 @@ type TransferLeadershipRequest struct {
 const (
 	RegisterNode   = transport.Method[RegisterRequest, Registration]("node.register")
 	SendHeartbeat  = transport.Method[Heartbeat, HeartbeatReply]("node.heartbeat")
-	ForgetNode     = transport.Method[NodeRequest, Empty]("node.forget")
+	ForgetNode     = transport.Method[ForgetNodeRequest, Empty]("node.forget")
 	AddShard       = transport.Method[AddShardRequest, ShardRecord]("shard.add")
 	RemoveShard    = transport.Method[ShardRequest, Empty]("shard.remove")
 	ReplaceReplica = transport.Method[ReplaceReplicaRequest, ShardRecord]("replica.replace")
