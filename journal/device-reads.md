@@ -43,5 +43,5 @@ All three replicas capped, hash shape, one run each unless stated.
 
 **The limit on depth showed no gain on this device.** The latencies (p50 15 ms, p90 92 ms) suggest a cap that grants its budget every 100 ms.
 Once reads have spent it, a sync waits for the next period whatever the depth. Only a limit on the rate could reserve a share for the log; it was not
-built. The limit is kept for devices that queue, where only a simulation has tested it. The gain after a restart probably comes from the
+built. So the controller that moved the depth between 4 and 64 by latency was removed (aad648a has it), and the depth is fixed at 32. The gain after a restart probably comes from the
 wider reads, which load a table's index with three requests instead of about fifteen.

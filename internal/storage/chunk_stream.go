@@ -1,12 +1,12 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"slices"
 )
 
 // A chunk stream carries Effects between stores and to backup files.
@@ -31,9 +31,9 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // ChunkWriter encodes a chunk stream.
 type ChunkWriter struct {
-	writer       io.Writer
-	checksum     uint32
-	writtenBytes int64
+	writer          io.Writer
+	checksum        uint32
+	isHeaderWritten bool
 }
 
 // NewChunkWriter returns a ChunkWriter that writes to writer.
@@ -44,31 +44,28 @@ func (w *ChunkWriter) WriteChunk(effects Effects) error {
 	if len(effects) == 0 {
 		return nil
 	}
-	w.checksum = crc32.Update(w.checksum, castagnoliTable, effects)
-	if err := w.writeChunkHeader(len(effects)); err != nil {
-		return err
-	}
-	return w.writeBytes(effects)
+	return w.writeFrame(effects)
 }
 
 // Finish writes the end marker. It does not close the underlying writer.
-func (w *ChunkWriter) Finish() error { return w.writeChunkHeader(0) }
+func (w *ChunkWriter) Finish() error { return w.writeFrame(nil) }
 
-// GetWrittenBytes returns the length of the stream so far.
-func (w *ChunkWriter) GetWrittenBytes() int64 { return w.writtenBytes }
-
-func (w *ChunkWriter) writeChunkHeader(length int) error {
+func (w *ChunkWriter) writeFrame(effects Effects) error {
 	var header []byte
-	if w.writtenBytes == 0 {
-		header = binary.LittleEndian.AppendUint32([]byte(streamMagic), FormatVersion)
+	if !w.isHeaderWritten {
+		header, w.isHeaderWritten = binary.LittleEndian.AppendUint32([]byte(streamMagic), FormatVersion), true
 	}
-	header = binary.LittleEndian.AppendUint32(header, uint32(length))
-	return w.writeBytes(binary.LittleEndian.AppendUint32(header, w.checksum))
+	w.checksum = crc32.Update(w.checksum, castagnoliTable, effects)
+	return writeChecksummed(w.writer, header, effects, w.checksum)
 }
 
-func (w *ChunkWriter) writeBytes(data []byte) error {
-	count, err := w.writer.Write(data)
-	w.writtenBytes += int64(count)
+// writeChecksummed writes prefix, the length of body, checksum and body.
+func writeChecksummed(writer io.Writer, prefix, body []byte, checksum uint32) error {
+	header := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(prefix, uint32(len(body))), checksum)
+	_, err := writer.Write(header)
+	if err == nil && len(body) > 0 {
+		_, err = writer.Write(body)
+	}
 	return err
 }
 
@@ -77,7 +74,7 @@ type ChunkReader struct {
 	reader       io.Reader
 	isHeaderRead bool
 	checksum     uint32
-	buffer       []byte
+	buffer       bytes.Buffer
 }
 
 // NewChunkReader returns a ChunkReader that reads from reader.
@@ -133,16 +130,11 @@ func (r *ChunkReader) readStreamHeader() error {
 // readBytes grows the buffer as data arrives, so that a corrupt length cannot
 // cause a large allocation.
 func (r *ChunkReader) readBytes(length int) ([]byte, error) {
-	r.buffer = r.buffer[:0]
-	for len(r.buffer) < length {
-		start := len(r.buffer)
-		count := min(length-start, max(start, 64<<10))
-		r.buffer = slices.Grow(r.buffer, count)[:start+count]
-		if _, err := io.ReadFull(r.reader, r.buffer[start:]); errors.Is(err, io.EOF) {
-			return nil, fmt.Errorf("read chunk stream: %w", io.ErrUnexpectedEOF)
-		} else if err != nil {
-			return nil, fmt.Errorf("read chunk stream: %w", err)
-		}
+	r.buffer.Reset()
+	if _, err := io.CopyN(&r.buffer, r.reader, int64(length)); errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("read chunk stream: %w", io.ErrUnexpectedEOF)
+	} else if err != nil {
+		return nil, fmt.Errorf("read chunk stream: %w", err)
 	}
-	return r.buffer, nil
+	return r.buffer.Bytes(), nil
 }

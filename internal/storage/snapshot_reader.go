@@ -59,27 +59,31 @@ func (s *Snapshot) readSlot(builder *EffectsBuilder, start Cursor, limit int) (n
 // WriteTo writes the snapshot's slots as a table stream and then both pseudo-slots as a
 // chunk stream. Store.Restore reads them.
 func (s *Snapshot) WriteTo(writer io.Writer) (int64, error) {
-	tableBytes, err := s.writeTableStream(writer)
-	if err != nil {
-		return tableBytes, err
-	}
-	stream := NewChunkWriter(writer)
-	var builder EffectsBuilder
+	counted := &countingWriter{Writer: writer}
+	err := s.writeTableStream(counted)
+	stream := NewChunkWriter(counted)
 	for id := slot.ID(slot.Count); id < SlotLimit; id++ {
-		for position, isDone := (Cursor{Slot: id}), false; !isDone; {
-			if position, isDone = s.readSlot(&builder, position, streamChunkBytes); !isDone {
-				if err := stream.WriteChunk(builder.Effects); err != nil {
-					return tableBytes + stream.GetWrittenBytes(), err
-				}
-				builder = EffectsBuilder{Effects: builder.Effects[:0]}
-			}
+		for position, isDone := (Cursor{Slot: id}), false; !isDone && err == nil; {
+			var builder EffectsBuilder
+			position, isDone = s.readSlot(&builder, position, streamChunkBytes)
+			err = stream.WriteChunk(builder.Effects)
 		}
 	}
-	err = stream.WriteChunk(builder.Effects)
 	if err == nil {
 		err = stream.Finish()
 	}
-	return tableBytes + stream.GetWrittenBytes(), err
+	return counted.byteCount, err
+}
+
+type countingWriter struct {
+	io.Writer
+	byteCount int64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	count, err := w.Writer.Write(data)
+	w.byteCount += int64(count)
+	return count, err
 }
 
 func (s *Snapshot) contains(id slot.ID) bool { return id >= slot.Count || s.slots.Contains(id) }

@@ -43,8 +43,7 @@ func (d *disk) pinTables() (_ *diskVersion, tables []storedTable) {
 func (t *storedTable) getEnd() []byte { return pointread.GetTableEnd(&t.SSTableInfo) }
 
 func (t *storedTable) overlaps(lower, upper []byte) bool {
-	order := bytes.Compare(t.Largest.UserKey, lower)
-	return bytes.Compare(t.Smallest.UserKey, upper) < 0 && (order > 0 || order == 0 && !t.Largest.IsExclusiveSentinel())
+	return bytes.Compare(t.Smallest.UserKey, upper) < 0 && bytes.Compare(t.getEnd(), lower) > 0
 }
 
 // tableReader reads a stored table without the block cache, which a bulk read would flush.
@@ -140,16 +139,11 @@ func (r tableReader) copyTo(writer io.Writer) error {
 
 // readTombstones returns the range deletes of the file, in disk keys.
 func (r tableReader) readTombstones() (tombstones tombstoneSet) {
-	spans, err := r.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
-	if r.check(err); spans == nil {
-		return nil
-	}
-	defer spans.Close()
-	span, err := spans.First()
-	for ; span != nil; span, err = spans.Next() {
-		tombstones = append(tombstones, tombstone{lower: bytes.Clone(span.Start), upper: bytes.Clone(span.End)})
-	}
+	spans, err := pointread.ReadRangeDeletes(r.Reader)
 	r.check(err)
+	for _, span := range spans {
+		tombstones = append(tombstones, tombstone{lower: span.Lower, upper: span.Upper})
+	}
 	return tombstones
 }
 

@@ -41,9 +41,9 @@ const (
 
 // tableStreamWriter writes its input as data frames.
 type tableStreamWriter struct {
-	output       io.Writer
-	checksum     uint32
-	writtenBytes int64
+	output   io.Writer
+	checksum uint32
+	hasData  bool // since the end of the last table
 }
 
 func extendFrameChecksum(checksum uint32, kind tableFrameKind, body []byte) uint32 {
@@ -52,17 +52,8 @@ func extendFrameChecksum(checksum uint32, kind tableFrameKind, body []byte) uint
 
 func (w *tableStreamWriter) writeFrame(kind tableFrameKind, body []byte) error {
 	w.checksum = extendFrameChecksum(w.checksum, kind, body)
-	header := binary.LittleEndian.AppendUint32([]byte{byte(kind)}, uint32(len(body)))
-	if err := w.writeBytes(binary.LittleEndian.AppendUint32(header, w.checksum)); err != nil {
-		return err
-	}
-	return w.writeBytes(body)
-}
-
-func (w *tableStreamWriter) writeBytes(data []byte) error {
-	count, err := w.output.Write(data)
-	w.writtenBytes += int64(count)
-	return err
+	w.hasData = kind == frameData
+	return writeChecksummed(w.output, []byte{byte(kind)}, body, w.checksum)
 }
 
 func (w *tableStreamWriter) Write(data []byte) (count int, err error) {
@@ -75,29 +66,28 @@ func (w *tableStreamWriter) Write(data []byte) (count int, err error) {
 
 // writeTable writes the frames of one table, or nothing if encode does not.
 func (w *tableStreamWriter) writeTable(end tableFrameKind, encode func(io.Writer) (TableSummary, error)) error {
-	previousBytes, buffered := w.writtenBytes, bufio.NewWriterSize(w, maxTableFrameBytes)
+	buffered := bufio.NewWriterSize(w, maxTableFrameBytes)
 	_, err := encode(buffered)
 	if err == nil {
 		err = buffered.Flush()
 	}
-	if err != nil || w.writtenBytes == previousBytes {
+	if err != nil || !w.hasData {
 		return err
 	}
 	return w.writeFrame(end, nil)
 }
 
-func (s *Snapshot) writeTableStream(writer io.Writer) (int64, error) {
+func (s *Snapshot) writeTableStream(writer io.Writer) error {
+	if _, err := io.WriteString(writer, tableStreamMagic); err != nil {
+		return err
+	}
 	stream := &tableStreamWriter{output: writer}
-	err := stream.writeBytes([]byte(tableStreamMagic))
 	for part := range s.IterateParts(s.slots, Cursor{}, min(rebuildPartBytes, 4*s.store.limits.tableBytes)) {
-		if err == nil {
-			err = stream.writeTable(frameBaseEnd, part.WriteBase)
+		if err := stream.writeTable(frameBaseEnd, part.WriteBase); err != nil {
+			return err
 		}
-		if err == nil {
-			err = stream.writeTable(frameDeltaEnd, part.WriteDelta)
-		}
-		if err != nil {
-			return stream.writtenBytes, err
+		if err := stream.writeTable(frameDeltaEnd, part.WriteDelta); err != nil {
+			return err
 		}
 	}
 	var record checkpointRecord
@@ -106,8 +96,7 @@ func (s *Snapshot) writeTableStream(writer io.Writer) (int64, error) {
 			record.slotsOnDisk.add(id)
 		}
 	}
-	err = stream.writeFrame(frameRecord, record.encode())
-	return stream.writtenBytes, err
+	return stream.writeFrame(frameRecord, record.encode())
 }
 
 // receiveTableStream stores the bases of a table stream among the tables of writer, and its deltas in

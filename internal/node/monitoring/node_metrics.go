@@ -89,7 +89,6 @@ func (s *MetricSet) addStore(stats storage.Stats, label []string) {
 	s.addCounter("store_block_reads_total", "Blocks that lookups have read from tables.", float64(stats.BlockReads), label...)
 	s.addCounter("store_device_reads_total", "Reads of tables that missed the page cache.", float64(stats.DeviceReads.ReadCount), label...)
 	s.addCounter("store_device_read_bytes_total", "The size of those reads.", float64(stats.DeviceReads.ReadBytes), label...)
-	s.addGauge("store_device_read_depth", "The limit on those reads in flight.", float64(stats.DeviceReads.Depth), label...)
 	s.addGauge("store_level0_sublevels", "Overlapping tables that await compaction.", float64(stats.Level0Sublevels), label...)
 	s.addCounter("store_cache_hits_total", "Lookups served by the record cache.", float64(stats.CacheHits), label...)
 	s.addCounter("store_cache_misses_total", "Lookups that read a table.", float64(stats.CacheMisses), label...)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -24,9 +23,8 @@ var scratchPool = sync.Pool{New: func() any { return new([maxRequestBytes]byte) 
 // pageCache is the operating system's cache of one file.
 type pageCache interface {
 	contains(offset, length int64) bool
-	// load reads a range, and returns the time that the device took. It ignores errors, which the
-	// following ReadAt reports.
-	load(offset, length int64) time.Duration
+	// load reads a range. It ignores errors, which the following ReadAt reports.
+	load(offset, length int64)
 }
 
 // file loads a range into the page cache before it reads it.
@@ -41,15 +39,14 @@ type file struct {
 
 // WrapFile subjects the reads of opened to l. It closes opened if it fails.
 func (l *Limiter) WrapFile(opened vfs.File) (vfs.File, error) {
-	cache := findPageCache(opened.Fd())
-	if cache == nil {
+	if opened.Fd() == vfs.InvalidFd {
 		return opened, nil
 	}
 	info, err := opened.Stat()
 	if err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
-	return l.newFile(opened, cache, info.Size()), nil
+	return l.newFile(opened, newLinuxPageCache(opened.Fd()), info.Size()), nil
 }
 
 func (l *Limiter) newFile(opened vfs.File, cache pageCache, size int64) *file {
@@ -94,8 +91,6 @@ func (f *file) widenRange(start, end int64) (widenedStart, widenedEnd int64) {
 
 func (f *file) loadRange(start, end int64) {
 	for end = min(end, f.size); start < end; start += maxRequestBytes {
-		length := min(end-start, maxRequestBytes)
-		f.limiter.acquire()
-		f.limiter.release(length, f.pageCache.load(start, length))
+		f.limiter.loadRange(f.pageCache, start, min(end-start, maxRequestBytes))
 	}
 }

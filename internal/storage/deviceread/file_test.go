@@ -23,9 +23,9 @@ type zeroFile struct{ vfs.File }
 
 func (zeroFile) ReadAt(data []byte, _ int64) (int, error) { return len(data), nil }
 
-// simulatedDevice starts one read in each serviceTime, and completes it minLatency later.
+// simulatedDevice starts one read in each serviceTime.
 type simulatedDevice struct {
-	serviceTime, minLatency time.Duration
+	serviceTime time.Duration
 
 	mutex       sync.Mutex
 	busyUntil   time.Time
@@ -43,26 +43,24 @@ func (d *simulatedDevice) contains(offset, length int64) bool {
 	return true
 }
 
-func (d *simulatedDevice) load(offset, length int64) time.Duration {
-	latency := d.enqueueRequest()
-	time.Sleep(latency)
+func (d *simulatedDevice) load(offset, length int64) {
+	time.Sleep(d.enqueueRequest())
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for page := offset / blockBytes; page*blockBytes < offset+length; page++ {
 		d.cachedPages[page] = true
 	}
-	return latency
 }
 
 func (d *simulatedDevice) enqueueRequest() (latency time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.busyUntil = time.Now().Add(max(time.Until(d.busyUntil), 0) + d.serviceTime)
-	return time.Until(d.busyUntil) + d.minLatency
+	return time.Until(d.busyUntil)
 }
 
-func newSimulatedFile(serviceTime, minLatency time.Duration) (*file, *simulatedDevice) {
-	device := &simulatedDevice{serviceTime: serviceTime, minLatency: minLatency, cachedPages: map[int64]bool{}}
+func newSimulatedFile(serviceTime time.Duration) (*file, *simulatedDevice) {
+	device := &simulatedDevice{serviceTime: serviceTime, cachedPages: map[int64]bool{}}
 	return NewLimiter().newFile(zeroFile{}, device, testFileBytes), device
 }
 
@@ -83,13 +81,13 @@ func startReaders(f *file, readsPerReader int64) (readers *sync.WaitGroup) {
 	return readers
 }
 
-func TestSaturatedDeviceDelaysNeitherLogNorCachedReads(t *testing.T) {
+func TestSaturatedDeviceHasBoundedQueueAndDelaysNoCachedRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, device := newSimulatedFile(time.Second/3000, 0)
+		f, device := newSimulatedFile(time.Second / 3000)
 		device.cachedPages[0] = true
 		defer startReaders(f, 10).Wait()
 		for time.Sleep(200 * time.Millisecond); f.limiter.GetStats().ReadCount < 1800; time.Sleep(10 * time.Millisecond) {
-			require.Less(t, device.enqueueRequest(), 2*targetLatency, "latency of a write")
+			require.LessOrEqual(t, device.enqueueRequest(), (maxDepth+2)*device.serviceTime, "latency of a write")
 			start := time.Now()
 			_, _ = f.ReadAt(make([]byte, blockBytes), 0)
 			require.Zero(t, time.Since(start))
@@ -97,21 +95,13 @@ func TestSaturatedDeviceDelaysNeitherLogNorCachedReads(t *testing.T) {
 	})
 }
 
-func TestDepthGrowsOnParallelDevice(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, _ := newSimulatedFile(time.Microsecond, time.Millisecond)
-		startReaders(f, 15).Wait()
-		require.Equal(t, maxDepth, f.limiter.GetStats().Depth)
-	})
-}
-
 func TestOnlyAdjacentMissesAreWidened(t *testing.T) {
-	f, _ := newSimulatedFile(0, 0)
+	f, _ := newSimulatedFile(0)
 	const blockCount = 40
 	for index := range int64(blockCount) {
 		_, _ = f.ReadAt(make([]byte, blockBytes), (1+index)<<20)
 	}
-	require.Equal(t, Stats{ReadCount: blockCount, ReadBytes: blockCount * blockBytes, Depth: initialDepth}, f.limiter.GetStats())
+	require.Equal(t, Stats{ReadCount: blockCount, ReadBytes: blockCount * blockBytes}, f.limiter.GetStats())
 	for index := range int64(blockCount) {
 		_, _ = f.ReadAt(make([]byte, blockBytes), 1<<30+index*17%blockCount*blockBytes)
 	}

@@ -19,7 +19,7 @@ import (
 // filterBytesPerBlockRead is the part of a filter that costs as much to load as one data block.
 const filterBytesPerBlockRead = 32 << 10
 
-// entryOverheadBytes estimates a partition or a rangeDelete without its keys.
+// entryOverheadBytes estimates a partition or a RangeDelete without its keys.
 const entryOverheadBytes = 64
 
 // lookupOutcome is what one table knows about a key.
@@ -46,7 +46,7 @@ type tableFile struct {
 	file         vfs.File
 	checksumType block.ChecksumType
 	partitions   []partition
-	rangeDeletes []rangeDelete
+	rangeDeletes []RangeDelete
 	pinnedBytes  int64
 	dataBytes    int64 // the size of the data blocks
 
@@ -62,9 +62,9 @@ type partition struct {
 	cachedBlock
 }
 
-// rangeDelete hides the keys in [lower, upper) of older tables, and those of its own table that have a lower sequence number.
-type rangeDelete struct {
-	lower, upper   []byte
+// RangeDelete hides the keys in [Lower, Upper) of older tables, and those of its own table that have a lower sequence number.
+type RangeDelete struct {
+	Lower, Upper   []byte
 	sequenceNumber pebble.SeqNum
 }
 
@@ -81,8 +81,8 @@ func (f *tableFile) findValue(buffer *blockBuffer, key []byte) (value []byte, ou
 	if err != nil {
 		return nil, keyUnknown, fmt.Errorf("table %s: %w", f.getName(), err)
 	}
-	index := sort.Search(len(f.rangeDeletes), func(index int) bool { return bytes.Compare(key, f.rangeDeletes[index].upper) < 0 })
-	if index < len(f.rangeDeletes) && bytes.Compare(f.rangeDeletes[index].lower, key) <= 0 &&
+	index := sort.Search(len(f.rangeDeletes), func(index int) bool { return bytes.Compare(key, f.rangeDeletes[index].Upper) < 0 })
+	if index < len(f.rangeDeletes) && bytes.Compare(f.rangeDeletes[index].Lower, key) <= 0 &&
 		(outcome == keyUnknown || f.rangeDeletes[index].sequenceNumber > sequenceNumber) {
 		return nil, keyDeleted, nil
 	}
@@ -213,7 +213,11 @@ func (f *tableFile) readMetadata(buffer *blockBuffer) (isSupported bool, err err
 	}
 	f.checksumType = parser.BlockReader().ChecksumType()
 	f.filter.handle, _ = layout.FilterByName("fullfilter." + bloom.FilterPolicy(0).Name())
-	return true, errors.Join(f.readPartitions(buffer, layout), f.readRangeDeletes(parser))
+	f.rangeDeletes, err = ReadRangeDeletes(parser)
+	for _, span := range f.rangeDeletes {
+		f.pinnedBytes += int64(len(span.Lower)+len(span.Upper)) + entryOverheadBytes
+	}
+	return true, errors.Join(err, f.readPartitions(buffer, layout))
 }
 
 func (f *tableFile) readPartitions(buffer *blockBuffer, layout *sstable.Layout) error {
@@ -239,18 +243,18 @@ func (f *tableFile) readPartitions(buffer *blockBuffer, layout *sstable.Layout) 
 	return nil
 }
 
-func (f *tableFile) readRangeDeletes(parser *sstable.Reader) error {
+// ReadRangeDeletes returns the range deletes of a table in key order.
+func ReadRangeDeletes(parser *sstable.Reader) (deletes []RangeDelete, err error) {
 	spans, err := parser.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
 	if spans == nil {
-		return err
+		return nil, err
 	}
 	defer spans.Close()
 	span, err := spans.First()
 	for ; span != nil; span, err = spans.Next() {
-		f.rangeDeletes = append(f.rangeDeletes, rangeDelete{bytes.Clone(span.Start), bytes.Clone(span.End), span.LargestSeqNum()})
-		f.pinnedBytes += int64(len(span.Start)+len(span.End)) + entryOverheadBytes
+		deletes = append(deletes, RangeDelete{bytes.Clone(span.Start), bytes.Clone(span.End), span.LargestSeqNum()})
 	}
-	return err
+	return deletes, err
 }
 
 // close follows the last lookup of the file.

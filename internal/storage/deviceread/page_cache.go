@@ -1,5 +1,3 @@
-//go:build amd64 || arm64
-
 package deviceread
 
 import (
@@ -7,10 +5,8 @@ import (
 	"os"
 	"runtime"
 	"syscall"
-	"time"
 	"unsafe"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -23,10 +19,7 @@ type linuxPageCache struct {
 	hasCachestat bool
 }
 
-func findPageCache(descriptor uintptr) pageCache {
-	if descriptor == vfs.InvalidFd {
-		return nil
-	}
+func newLinuxPageCache(descriptor uintptr) linuxPageCache {
 	err := unix.Cachestat(uint(descriptor), &unix.CachestatRange{Len: 1}, &unix.Cachestat_t{}, 0)
 	return linuxPageCache{descriptor: descriptor, hasCachestat: err == nil}
 }
@@ -45,19 +38,15 @@ func (c linuxPageCache) contains(offset, length int64) bool {
 }
 
 // load starts the read and yields. On a busy node the data has arrived by the goroutine's next turn,
-// which saves two thread switches. The result is then 0, because the device has not delayed it.
-func (c linuxPageCache) load(offset, length int64) time.Duration {
+// which saves two thread switches.
+func (c linuxPageCache) load(offset, length int64) {
 	scratch := scratchPool.Get().(*[maxRequestBytes]byte)
 	defer scratchPool.Put(scratch)
-	start := time.Now()
 	_, _, _ = unix.Syscall(unix.SYS_READAHEAD, c.descriptor, uintptr(offset), uintptr(length))
 	runtime.Gosched()
-	if isRead, _ := c.tryRead(scratch[:length], offset); isRead {
-		return 0
+	if isRead, _ := c.tryRead(scratch[:length], offset); !isRead {
+		readWithoutProcessor(c.descriptor, uintptr(unsafe.Pointer(scratch)), uintptr(length), uintptr(offset))
 	}
-	latency := time.Since(start) + readWithoutProcessor(c.descriptor, uintptr(unsafe.Pointer(scratch)), uintptr(length), uintptr(offset))
-	runtime.KeepAlive(scratch)
-	return latency
 }
 
 // tryRead reports whether it has filled data without waiting for the device.
@@ -68,26 +57,20 @@ func (c linuxPageCache) tryRead(data []byte, offset int64) (isRead bool, err err
 
 // readWithoutProcessor is pread that hands its Go processor to another thread first. An ordinary
 // system call keeps it until the runtime's monitor notices, which takes longer than the read, so
-// GOMAXPROCS misses would stop the whole node. The result excludes the wait for a processor afterwards.
+// GOMAXPROCS misses would stop the whole node.
 //
 //go:nosplit
 //go:norace
-func readWithoutProcessor(descriptor, heapAddress, length, offset uintptr) time.Duration {
+func readWithoutProcessor(descriptor, heapAddress, length, offset uintptr) {
 	enterBlockingSyscall()
-	start := getMonotonicNanoseconds()
 	_, _, _ = syscall.RawSyscall6(syscall.SYS_PREAD64, descriptor, heapAddress, length, offset, 0, 0)
-	latency := getMonotonicNanoseconds() - start
 	exitSyscall()
-	return time.Duration(latency)
 }
 
-// The runtime keeps these three linkable and their signatures fixed; see go.dev/issue/67401.
+// The runtime keeps these two linkable and their signatures fixed; see go.dev/issue/67401.
 
 //go:linkname enterBlockingSyscall runtime.entersyscallblock
 func enterBlockingSyscall()
 
 //go:linkname exitSyscall runtime.exitsyscall
 func exitSyscall()
-
-//go:linkname getMonotonicNanoseconds runtime.nanotime
-func getMonotonicNanoseconds() int64
