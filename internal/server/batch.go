@@ -36,7 +36,7 @@ type batch struct {
 	// client is nil while the replies wait, and the rest of this group is then unused.
 	client        *client
 	args, keys    [][]byte
-	lookaheadArgs [maxLookaheadArguments][]byte
+	lookaheadArgs [][]byte
 	context       command.Context
 	meter         membudget.Meter
 	request       shard.Request

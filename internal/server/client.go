@@ -60,27 +60,30 @@ func (c *client) resetSession() {
 
 const errNoAuth = command.Error("NOAUTH Authentication required.")
 
-func (c *client) dispatchCommand(args [][]byte) {
-	b := c.batch
-	cmd, err := command.Lookup(args)
-	if err == nil {
-		err = c.checkPermitted(cmd)
-	} else if isHTTPRequest(args[0]) {
+// rejectInvalidCommand answers a command that is unknown, malformed or not permitted.
+func (c *client) rejectInvalidCommand(args [][]byte, err error) {
+	if isHTTPRequest(args[0]) {
 		// A web page can make a browser post commands to a loopback port.
 		c.replies.isClosing = true
 		return
-	} else if c.role == auth.RoleNone {
+	}
+	if c.role == auth.RoleNone {
 		err = errNoAuth
 	}
-	if err != nil {
-		if c.transaction.isOpen && command.IsKeyword(args[0], "exec") {
-			c.discardTransaction()
-			err = command.Errorf("EXECABORT Transaction discarded because of: %s", strings.TrimPrefix(err.Error(), "ERR "))
-		}
-		c.rejectCommand(err)
+	if c.transaction.isOpen && command.IsKeyword(args[0], "exec") {
+		c.discardTransaction()
+		err = command.Errorf("EXECABORT Transaction discarded because of: %s", strings.TrimPrefix(err.Error(), "ERR "))
+	}
+	c.rejectCommand(err)
+}
+
+func (c *client) dispatchCommand(cmd *command.Command, args [][]byte) {
+	b := c.batch
+	if err := c.checkPermitted(cmd); err != nil {
+		c.rejectInvalidCommand(args, err)
 		return
 	}
-
+	b.diskWait = 0
 	command.Precompile(cmd, args)
 	switch entry := &c.server.commands[cmd.ID]; {
 	case c.transaction.isOpen && !entry.isNeverQueued:

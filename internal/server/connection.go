@@ -143,7 +143,7 @@ func (c *connection) executeBatch() {
 	b.client, c.client.batch, b.operation, b.request.Key = nil, nil, operation{}, nil
 	if c.input.memory.GetBytes() > 0 {
 		// Stale arguments would keep a large input buffer alive.
-		b.args, b.keys = nil, nil
+		b.args, b.keys, b.lookaheadArgs = nil, nil, nil
 		b.resetContext()
 	}
 	c.input.releaseIfEmpty()
@@ -196,7 +196,7 @@ func (c *connection) receiveInput() (hasReceived bool) {
 
 func (c *connection) executeInput() {
 	b := c.replies.batch
-	for prefetchedCount, preloadedCount := 0, 0; c.isExecuting() && len(c.input.getUnparsed()) > 0; prefetchedCount, preloadedCount = prefetchedCount-1, preloadedCount-1 {
+	for c.isExecuting() && len(c.input.getUnparsed()) > 0 {
 		args, consumed, err := c.parser.Parse(b.args[:0], c.input.getUnparsed())
 		b.args = args
 		c.input.consume(consumed)
@@ -210,18 +210,20 @@ func (c *connection) executeInput() {
 				c.closeWithError(err)
 			}
 		} else if len(args) > 0 {
-			if prefetchedCount <= 0 && len(c.input.getUnparsed()) > 0 {
-				prefetchedCount = c.prefetchPipeline()
-			}
-			if preloadedCount < 0 && b.diskWait >= shard.MinPreloadDiskWait {
-				preloadedCount = c.preloadPipeline()
-			}
-			b.diskWait = 0
-			c.client.dispatchCommand(args)
+			c.executeParsed(args)
 		}
-		if b.isFull() {
-			c.replies.flush()
-		}
+		c.replies.flushIfFull()
+	}
+}
+
+func (c *connection) executeParsed(args [][]byte) {
+	switch cmd, err := command.Lookup(args); {
+	case err != nil:
+		c.client.rejectInvalidCommand(args, err)
+	case len(c.input.getUnparsed()) == 0:
+		c.client.dispatchCommand(cmd, args)
+	default:
+		c.executePipeline(parsedCommand{command: cmd, args: args})
 	}
 }
 

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -9,53 +11,78 @@ import (
 
 const (
 	maxLookaheadBytes     = 32 << 10
-	maxLookaheadArguments = 16
+	maxLookaheadArguments = 256
 )
 
-// peekCommands visits the next commands in the input, and returns how many it has covered. It
-// ignores errors, which the connection's own parser reports.
-func (c *connection) peekCommands(visit func(*command.Command, [][]byte)) (commandCount int) {
-	input := c.input.getUnparsed()
+// parsedCommand is a command of a pipeline that has been parsed before its turn.
+type parsedCommand struct {
+	command *command.Command
+	args    [][]byte
+	// byteCount is what its execution consumes of the input.
+	byteCount int
+}
+
+// executePipeline executes first and a group of the commands that follow it. It overlaps their CPU
+// cache misses and, once one has waited for the disk, their disk reads.
+func (c *connection) executePipeline(first parsedCommand) {
+	b, hosted := c.replies.batch, c.server.config.Shard()
+	var buffer [storage.PrefetchGroupLength]parsedCommand
+	group := c.parseAhead(append(buffer[:0], first))
+	if hosted != nil {
+		prefetchCommands(hosted, group)
+	}
+	mayPreload := hosted != nil
+	for index := 0; index < len(group) && c.isExecuting(); index++ {
+		if mayPreload && b.diskWait >= shard.MinPreloadDiskWait {
+			c.preloadCommands(hosted, group[index+1:])
+			mayPreload = false
+		}
+		c.input.consume(group[index].byteCount)
+		c.client.dispatchCommand(group[index].command, group[index].args)
+		c.replies.flushIfFull()
+	}
+}
+
+// parseAhead fills group from the input. It stops at any error, which the connection's own parser reports.
+func (c *connection) parseAhead(group []parsedCommand) []parsedCommand {
+	b, input := c.replies.batch, c.input.getUnparsed()
 	input = input[:min(len(input), maxLookaheadBytes)]
 	parser := resp.Parser{Limits: c.parser.Limits}
-	storedArgs := &c.replies.batch.lookaheadArgs
-	defer clear(storedArgs[:])
-	for ; commandCount < storage.PrefetchGroupLength && len(input) > 0 && input[0] == '*'; commandCount++ {
-		args, consumed, err := parser.Parse(storedArgs[:0], input)
-		if err != nil || len(args) == 0 || len(args) > len(storedArgs) {
+	parser.Limits.MaxArgumentCount = min(parser.Limits.MaxArgumentCount, maxLookaheadArguments)
+	b.lookaheadArgs = b.lookaheadArgs[:0]
+	for len(group) < cap(group) && len(input) > 0 && input[0] == '*' && len(b.lookaheadArgs) < maxLookaheadArguments {
+		start := len(b.lookaheadArgs)
+		extended, consumed, err := parser.Parse(b.lookaheadArgs, input)
+		if err != nil || len(extended) == start {
 			break
 		}
-		input = input[consumed:]
-		if cmd, err := command.Lookup(args); err == nil {
-			visit(cmd, args)
+		b.lookaheadArgs, input = extended, input[consumed:]
+		args := slices.Clip(extended[start:])
+		cmd, err := command.Lookup(args)
+		if err != nil {
+			break
 		}
+		group = append(group, parsedCommand{cmd, args, consumed})
 	}
-	return commandCount
+	return group
 }
 
-// prefetchPipeline loads the first keys of the next commands into the CPU's caches, and returns how
-// many commands it has covered. Parsing them twice costs a tenth of the cache misses that it avoids.
-func (c *connection) prefetchPipeline() (commandCount int) {
-	var group shard.PrefetchGroup
-	commandCount = c.peekCommands(func(cmd *command.Command, args [][]byte) {
-		if cmd.Keys.First != 0 && cmd.Keys.First < len(args) {
-			group.Add(args[cmd.Keys.First], getAccess(cmd))
+func prefetchCommands(hosted *shard.Shard, group []parsedCommand) {
+	var keys shard.PrefetchGroup
+	for _, parsed := range group {
+		if keyIndex := parsed.command.Keys.First; keyIndex != 0 && keyIndex < len(parsed.args) {
+			keys.Add(parsed.args[keyIndex], getAccess(parsed.command))
 		}
-	})
-	if hosted := c.server.config.Shard(); hosted != nil {
-		hosted.Prefetch(&group)
 	}
-	return commandCount
+	hosted.Prefetch(&keys)
 }
 
-// preloadPipeline starts the disk reads of the next commands, and returns how many it has covered.
-func (c *connection) preloadPipeline() (commandCount int) {
-	hosted := c.server.config.Shard()
-	return c.peekCommands(func(cmd *command.Command, args [][]byte) {
-		if hosted != nil && c.client.checkPermitted(cmd) == nil {
-			hosted.Preload(cmd, args)
+func (c *connection) preloadCommands(hosted *shard.Shard, group []parsedCommand) {
+	for _, parsed := range group {
+		if c.client.checkPermitted(parsed.command) == nil {
+			hosted.Preload(parsed.command, parsed.args)
 		}
-	})
+	}
 }
 
 func getAccess(cmd *command.Command) storage.Access {

@@ -58,6 +58,12 @@ func (w *replyWriter) flush() {
 	w.batch.markArrival()
 }
 
+func (w *replyWriter) flushIfFull() {
+	if w.batch.isFull() {
+		w.flush()
+	}
+}
+
 // finishBatch sends the replies and releases the batch.
 func (w *replyWriter) finishBatch() {
 	w.sendOutput()

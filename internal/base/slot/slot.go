@@ -12,17 +12,21 @@ type ID uint16
 // crcPolynomial defines CRC-16/XMODEM, which every Redis Cluster client uses to route.
 const crcPolynomial = 0x1021
 
-var crcTable = buildCRCTable()
+// crcTables[n] holds the remainder of each byte that is followed by n zero bytes. The lookups of four
+// bytes thus overlap, instead of each waiting for the previous one.
+var crcTables = buildCRCTables()
 
-func buildCRCTable() (table [256]uint16) {
-	for index := range table {
+func buildCRCTables() (tables [4][256]uint16) {
+	for index := range 256 {
 		remainder := uint16(index) << 8
-		for range 8 {
-			remainder = remainder<<1 ^ remainder>>15*crcPolynomial
+		for zeroCount := range tables {
+			for range 8 {
+				remainder = remainder<<1 ^ remainder>>15*crcPolynomial
+			}
+			tables[zeroCount][index] = remainder
 		}
-		table[index] = remainder
 	}
-	return table
+	return tables
 }
 
 // FindHashTag returns the part of key that determines its slot: the text between the first "{" and
@@ -42,8 +46,12 @@ func FindHashTag(key []byte) []byte {
 // HashKey returns the slot of key.
 func HashKey(key []byte) ID {
 	var checksum uint16
-	for _, octet := range FindHashTag(key) {
-		checksum = checksum<<8 ^ crcTable[byte(checksum>>8)^octet]
+	tag := FindHashTag(key)
+	for ; len(tag) >= 4; tag = tag[4:] {
+		checksum = crcTables[3][byte(checksum>>8)^tag[0]] ^ crcTables[2][byte(checksum)^tag[1]] ^ crcTables[1][tag[2]] ^ crcTables[0][tag[3]]
+	}
+	for _, octet := range tag {
+		checksum = checksum<<8 ^ crcTables[0][byte(checksum>>8)^octet]
 	}
 	return ID(checksum % Count)
 }
