@@ -99,11 +99,8 @@ func (c *client) blockOnKeys(op *operation, blockedError *command.BlockedError) 
 	c.socket.wake()
 }
 
-func findBlockedError(result shard.Result) *command.BlockedError {
-	if result.Err == nil {
-		return nil
-	}
-	blockedError, _ := errors.AsType[*command.BlockedError](result.Err)
+func findBlockedError(err error) *command.BlockedError {
+	blockedError, _ := errors.AsType[*command.BlockedError](err)
 	return blockedError
 }
 
@@ -114,7 +111,7 @@ func (w *keyWaiter) retry(hasTimedOut bool) (isDone bool) {
 		return false
 	}
 	reply, result := c.submit(&w.operation)
-	if findBlockedError(result) != nil {
+	if findBlockedError(result.Err) != nil {
 		if !hasTimedOut {
 			return false
 		}
@@ -135,7 +132,7 @@ func (w *keyWaiter) runCommand(c *client) error {
 		// A value of another type does not end the wait.
 		err = &w.condition
 	}
-	if _, isBlocked := errors.AsType[*command.BlockedError](err); !isBlocked {
+	if findBlockedError(err) == nil {
 		return err
 	}
 	w.registrations.removeAll()

@@ -15,9 +15,6 @@ type channelRegistry struct {
 func (r *channelRegistry) add(channel string, subscriber *client) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.byChannel == nil {
-		r.byChannel = map[string]map[*client]struct{}{}
-	}
 	if r.byChannel[channel] == nil {
 		r.byChannel[channel] = map[*client]struct{}{}
 	}

@@ -42,7 +42,7 @@ func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 		op.key = c.batch.findFirstKey(cmd, args)
 	}
 	reply, result := c.submit(&op)
-	if blockedError := findBlockedError(result); blockedError != nil {
+	if blockedError := findBlockedError(result.Err); blockedError != nil {
 		c.blockOnKeys(&op, blockedError)
 	} else if result.Status == shard.NotLeader && !hasKeys {
 		c.forwardToLeader(&op)
@@ -71,8 +71,7 @@ func (c *client) forwardToLeader(op *operation) {
 }
 
 func (c *client) runCommand() error {
-	op := &c.batch.operation
-	return c.runAndTrack(op.command, op.args)
+	return c.runAndTrack(c.batch.operation.command, c.batch.operation.args)
 }
 
 func (c *client) runAndTrack(cmd *command.Command, args [][]byte) error {
@@ -88,8 +87,7 @@ func (c *client) runAndTrack(cmd *command.Command, args [][]byte) error {
 
 // executeOperation submits op and answers it, without waiting for its outcome.
 func (c *client) executeOperation(op *operation) {
-	reply, result := c.submit(op)
-	c.recordResult(reply, result)
+	c.recordResult(c.submit(op))
 }
 
 // submitOnce is submit without the queue of large requests.

@@ -28,10 +28,8 @@ func handleMigrateSlots(c *client, args [][]byte, source api.ShardID) error {
 		return err
 	}
 	for _, migration := range active {
-		for id := range migration.Slots.All() {
-			if requested.Contains(id) {
-				return command.Errorf("ERR I am already migrating slot %d.", id)
-			}
+		if ranges := migration.Slots.Intersect(requested).ListRanges(); len(ranges) > 0 {
+			return command.Errorf("ERR I am already migrating slot %d.", ranges[0].First)
 		}
 	}
 	if _, err := callMethod(c, c.server.config.Admin.CallController, controllerCallTimeout, api.AdmitMigrations, request); err != nil {

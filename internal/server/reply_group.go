@@ -2,7 +2,6 @@ package server
 
 import (
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -16,7 +15,6 @@ var maxWriterCount = (2*runtime.GOMAXPROCS(0) + 2) / 3
 // first one waits; it then writes for all, so a commit wakes one goroutine and not one for each
 // connection. See journal/connection-loop.md.
 type replyGroup struct {
-	resolved    <-chan struct{}
 	connections []*replyWriter
 	// takenCount is the number of connections that a writer has taken.
 	takenCount atomic.Int32
@@ -25,7 +23,8 @@ type replyGroup struct {
 // replyGroups lists the groups that connections may still join.
 type replyGroups struct {
 	mutex sync.Mutex
-	open  []*replyGroup
+	// byCommit is indexed by the channel that the commit closes.
+	byCommit map[<-chan struct{}]*replyGroup
 }
 
 // flushWhenResolved has the replies of w sent once resolved is closed. It blocks only if w is the
@@ -36,7 +35,9 @@ func (r *replyGroups) flushWhenResolved(w *replyWriter, resolved <-chan struct{}
 		return
 	}
 	<-resolved
-	r.closeGroup(group)
+	r.mutex.Lock()
+	delete(r.byCommit, resolved)
+	r.mutex.Unlock()
 	for range min(len(group.connections)/connectionsPerWriter, maxWriterCount) - 1 {
 		go group.flushConnections()
 	}
@@ -46,22 +47,12 @@ func (r *replyGroups) flushWhenResolved(w *replyWriter, resolved <-chan struct{}
 func (r *replyGroups) joinGroup(w *replyWriter, resolved <-chan struct{}) (group *replyGroup, isFirst bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, group := range slices.Backward(r.open) {
-		if group.resolved == resolved {
-			group.connections = append(group.connections, w)
-			return group, false
-		}
+	if group = r.byCommit[resolved]; group == nil {
+		group = &replyGroup{connections: make([]*replyWriter, 0, 2*connectionsPerWriter)}
+		r.byCommit[resolved] = group
 	}
-	group = &replyGroup{resolved: resolved, connections: append(make([]*replyWriter, 0, 2*connectionsPerWriter), w)}
-	r.open = append(r.open, group)
-	return group, true
-}
-
-func (r *replyGroups) closeGroup(group *replyGroup) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	index := slices.Index(r.open, group)
-	r.open = slices.Delete(r.open, index, index+1)
+	group.connections = append(group.connections, w)
+	return group, len(group.connections) == 1
 }
 
 // flushConnections runs on each goroutine that writes for a closed group.

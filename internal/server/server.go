@@ -21,6 +21,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/descriptors"
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/server/auth"
@@ -118,6 +119,9 @@ func New(config Config) *Server {
 		largeRequests: semaphore.NewWeighted(maxLargeWriteBytes),
 		sharedWrites:  make(chan *replyWriter, config.MaxClients),
 		connections:   map[int64]*client{},
+		replyGroups:   replyGroups{byCommit: map[<-chan struct{}]*replyGroup{}},
+		waiters:       waiterQueues{byKey: map[queueKey][]*keyWaiter{}, readyBySlot: map[slot.ID]map[*keyWaiter]chan struct{}{}},
+		channels:      channelRegistry{byChannel: map[string]map[*client]struct{}{}},
 	}
 	s.bufferBudget.LimitBytes, s.watchBudget.LimitBytes = config.ClientMemoryBytes, config.ClientMemoryBytes/4
 	s.gate.budget = &s.bufferBudget

@@ -146,7 +146,7 @@ func handleHello(c *client, args [][]byte) error {
 	}
 	switchProtocol(c, request.protocol)
 	role := "replica"
-	if c.server.isLeader() {
+	if c.server.getLeader() != nil {
 		role = "master"
 	}
 	return c.reply([]field{

@@ -65,19 +65,15 @@ func handleSlotStats(c *client, args [][]byte) error {
 			return err
 		}
 		query.sortRows(rows)
-		rows = rows[:min(int64(len(rows)), query.limit)]
-		output := &c.batch.output
-		output.WriteArrayHeader(len(rows))
-		for _, row := range rows {
-			output.WriteArrayHeader(2)
-			output.WriteInt(int64(row.id))
-			output.WriteMapHeader(len(row.values))
+		var replies []any
+		for _, row := range rows[:min(int64(len(rows)), query.limit)] {
+			var fields []field
 			for index, value := range row.values {
-				output.WriteBulkString(slotMetricNames[index])
-				output.WriteInt(value)
+				fields = append(fields, field{slotMetricNames[index], value})
 			}
+			replies = append(replies, []any{row.id, fields})
 		}
-		return nil
+		return c.reply(replies)
 	}})
 	return nil
 }

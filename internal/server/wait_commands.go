@@ -117,5 +117,3 @@ func (s *Server) getLeader() *shard.Leader {
 	}
 	return nil
 }
-
-func (s *Server) isLeader() bool { return s.getLeader() != nil }

@@ -43,9 +43,6 @@ type waiterQueues struct {
 func (q *waiterQueues) join(waiter *keyWaiter) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.byKey == nil {
-		q.byKey, q.readyBySlot = map[queueKey][]*keyWaiter{}, map[slot.ID]map[*keyWaiter]chan struct{}{}
-	}
 	for _, key := range waiter.keys {
 		if q.byKey[key] = append(q.byKey[key], waiter); len(q.byKey[key]) == 1 {
 			q.markReadyLocked(waiter)

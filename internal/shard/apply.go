@@ -85,14 +85,15 @@ func (m stateMachine) Restore(index uint64, reader io.Reader) error {
 
 func (m stateMachine) StartLeaderTerm(leaderTerm *replica.LeaderTerm) {
 	leader := newLeader(m.Shard, leaderTerm)
-	previous := m.leader.Load()
-	if previous != nil {
+	var previousStopped <-chan struct{}
+	if previous := m.leader.Load(); previous != nil {
+		previousStopped = previous.isStopped
 		// No command runs in this leader term while a commit future of the previous one is open.
 		previous.committer.end()
 		previous.abortTransactions()
 	}
 	m.leader.Store(leader)
-	go leader.run(previous)
+	go leader.run(previousStopped)
 	m.ownership.StartLeading(leader)
 	m.stateChanged.broadcast()
 }

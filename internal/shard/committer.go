@@ -66,7 +66,7 @@ type commitHooks struct {
 	isApplicable func(entry []byte) bool
 	// onApplied runs for each batch whose effects have reached the store, in order.
 	onApplied func(sequence uint64)
-	// onConfirmed runs before the waiters of a confirmed batch wake.
+	// onConfirmed, if set, runs before the waiters of a confirmed batch wake.
 	onConfirmed func(latency time.Duration)
 	// onBacklogDrained runs when the backlog falls below maxBacklogBytes.
 	onBacklogDrained func()
@@ -371,7 +371,9 @@ func (c *committer) resolve(b *batch) {
 		c.schedule.recordLatency(latency)
 		c.stats.BatchCount++
 		c.stats.TotalLatency += latency
-		c.onConfirmed(latency)
+		if c.onConfirmed != nil {
+			c.onConfirmed(latency)
+		}
 	} else {
 		c.hasFailed = true
 	}

@@ -15,9 +15,10 @@ import (
 // All of it is discarded when the leader term ends.
 type Leader struct {
 	// slots is first, so that its elements are aligned to cache lines.
-	slots      [storage.SlotLimit]slotState
-	shard      *Shard
-	leaderTerm *replica.LeaderTerm
+	slots [storage.SlotLimit]slotState
+	shard *Shard
+	// LeaderTerm takes the entries that are built on AppendOwnershipHeader.
+	*replica.LeaderTerm
 	ended      <-chan struct{}
 	overlay    *storage.Overlay
 	committer  *committer
@@ -31,27 +32,19 @@ type Leader struct {
 }
 
 func newLeader(s *Shard, leaderTerm *replica.LeaderTerm) *Leader {
-	l := &Leader{shard: s, leaderTerm: leaderTerm, ended: leaderTerm.Context().Done(), overlay: s.store.NewOverlay(), isStopped: make(chan struct{})}
+	l := &Leader{shard: s, LeaderTerm: leaderTerm, ended: leaderTerm.Context().Done(), overlay: s.store.NewOverlay(), isStopped: make(chan struct{})}
 	l.committer = newCommitter(leaderTerm, commitHooks{
-		isApplicable: func(entry []byte) bool { return s.checkOwnership(DecodeEffects(entry)) == nil },
-		onApplied:    l.overlay.Release,
-		onConfirmed: func(latency time.Duration) {
-			if s.config.OnCommit != nil {
-				s.config.OnCommit(latency)
-			}
-		},
+		isApplicable:     func(entry []byte) bool { return s.checkOwnership(DecodeEffects(entry)) == nil },
+		onApplied:        l.overlay.Release,
+		onConfirmed:      s.config.OnCommit,
 		onBacklogDrained: s.stateChanged.broadcast,
 	})
 	return l
 }
 
 // run does the leader term's background work and then releases everything that depends on the leader term.
-func (l *Leader) run(previous *Leader) {
+func (l *Leader) run(previousStopped <-chan struct{}) {
 	defer close(l.isStopped)
-	var previousStopped <-chan struct{}
-	if previous != nil {
-		previousStopped = previous.isStopped
-	}
 	context.AfterFunc(l.Context(), l.committer.end)
 	l.runSweeper()
 	if last := l.shard.election.Load(); !last.hasRemoteLeader {
@@ -89,28 +82,9 @@ func (l *Leader) hasEnded() bool {
 	}
 }
 
-// Context ends with the leader term.
-func (l *Leader) Context() context.Context { return l.leaderTerm.Context() }
-
-// GetTerm returns the Raft term of the leader term.
-func (l *Leader) GetTerm() uint64 { return l.leaderTerm.GetTerm() }
-
-// Propose appends an entry built on AppendOwnershipHeader; see replica.LeaderTerm.Propose.
-func (l *Leader) Propose(entry []byte, done func(replica.Outcome, any)) {
-	l.leaderTerm.Propose(entry, done)
-}
-
-// ProposeAndWait appends an entry built on AppendOwnershipHeader and returns the result of applying it.
-func (l *Leader) ProposeAndWait(ctx context.Context, entry []byte) (any, error) {
-	return l.leaderTerm.ProposeAndWait(ctx, entry)
-}
-
-// ConfirmAndWait returns once a quorum has confirmed the leader term.
-func (l *Leader) ConfirmAndWait(ctx context.Context) error { return l.leaderTerm.ConfirmAndWait(ctx) }
-
 // ProposeMarker makes every replica call Config.OnMarker at the same log index, and returns it.
 func (l *Leader) ProposeMarker(ctx context.Context, payload []byte) (uint64, error) {
-	index, err := l.leaderTerm.ProposeAndWait(ctx, append(appendEntryHeader(nil, kindMarker), payload...))
+	index, err := l.ProposeAndWait(ctx, append(appendEntryHeader(nil, kindMarker), payload...))
 	if err != nil {
 		return 0, err
 	}

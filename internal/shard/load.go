@@ -56,9 +56,6 @@ func (t *loadTracker) recordOperation(r *Request, sampleStart time.Time) {
 func (t *loadTracker) countKey(key string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.keyCounts == nil {
-		t.keyCounts = map[string]uint64{}
-	}
 	if t.keyCounts[key]++; len(t.keyCounts) <= maxSampledKeys {
 		return
 	}
@@ -81,7 +78,7 @@ func (s *Shard) CollectLoad() (sample api.LoadSample) {
 	}
 	s.load.mutex.Lock()
 	keyCounts := s.load.keyCounts
-	s.load.keyCounts = nil
+	s.load.keyCounts = map[string]uint64{}
 	s.load.mutex.Unlock()
 	for key, count := range keyCounts {
 		sample.HotKeys = append(sample.HotKeys, api.KeyCount{Key: key, Operations: count * samplePeriod})
@@ -89,4 +86,15 @@ func (s *Shard) CollectLoad() (sample api.LoadSample) {
 	slices.SortFunc(sample.HotKeys, func(a, b api.KeyCount) int { return cmp.Compare(b.Operations, a.Operations) })
 	sample.HotKeys = sample.HotKeys[:min(len(sample.HotKeys), maxHotKeys)]
 	return sample
+}
+
+// GetSlotCounters returns the cumulative counters of a slot on this replica.
+func (s *Shard) GetSlotCounters(id slot.ID) api.SlotCounters {
+	counters := &s.load.slots[id]
+	return api.SlotCounters{
+		Slot:       id,
+		Operations: counters.operationCount.Load(),
+		WriteBytes: counters.writeBytes.Load(),
+		CPUMicros:  counters.cpuNanos.Load() / uint64(time.Microsecond),
+	}
 }

@@ -57,13 +57,6 @@ func (x *execution) findConflictingMultiEntryWrite(c *command.Context) *multiEnt
 	})
 }
 
-// waitForMultiEntryWrites returns once the slot has no multi-entry write.
-func (state *slotState) waitForMultiEntryWrites() {
-	for b := state.multiEntryWrites.Load(); b != nil; b = state.multiEntryWrites.Load() {
-		<-b.done
-	}
-}
-
 // CommitPart implements command.Host. It waits for the previous part, so a multi-entry write has at most two parts
 // in flight and other commands commit between them.
 func (x *execution) CommitPart(c *command.Context, listKeys func() [][]byte) error {

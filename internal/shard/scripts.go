@@ -206,6 +206,22 @@ func (x *execution) FlushScripts() error {
 	})
 }
 
+// RestoreScripts stores the script records of a backup. Like those of a migration they are exempt from
+// the shard's limit, because another shard has accepted them.
+func (l *Leader) RestoreScripts(puts storage.Effects) (CommitFuture, error) {
+	err := l.accessScripts(func(txn *storage.Txn) error {
+		if l.heldSlotCount.Load() > 0 {
+			return errHeld
+		}
+		for put := range puts.IterateOperations() {
+			txn.Put(put.Key, put.Value)
+		}
+		l.scripts.storedBytes, l.scripts.isCounted = 0, false
+		return nil
+	})
+	return l.committer.addRead(), err
+}
+
 // measureScripts maps each SHA-1 in a range of keys to its size with that of its script. A key in
 // the range is a SHA-1 after prefix.
 func measureScripts(reader storage.Reader, prefix, upper []byte) map[string]int {

@@ -89,6 +89,7 @@ type election struct {
 func New(config Config) *Shard {
 	s := &Shard{config: config, store: config.Store, isOpen: make(chan struct{})}
 	s.slots.Store(&slotRoles{})
+	s.load.keyCounts = map[string]uint64{}
 	s.election.Store(&election{since: time.Now()})
 	return s
 }
@@ -165,3 +166,6 @@ func (s *Shard) canRedirect() bool {
 	last := s.election.Load()
 	return last.hasRemoteLeader || last.isIsolated && s.config.HasRemotePrimary()
 }
+
+// IsDiskFull reports whether the shard refuses writes that free no space.
+func (s *Shard) IsDiskFull() bool { return s.config.IsDiskFull != nil && s.config.IsDiskFull() }

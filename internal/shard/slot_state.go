@@ -67,5 +67,7 @@ func (state *slotState) waitForTransactions() {
 	state.lastWrite = nil
 	state.mutex.Unlock()
 	state.slotLock.Unlock()
-	state.waitForMultiEntryWrites()
+	for b := state.multiEntryWrites.Load(); b != nil; b = state.multiEntryWrites.Load() {
+		<-b.done
+	}
 }

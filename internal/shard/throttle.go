@@ -76,7 +76,11 @@ func (l *Leader) throttleWrite(r *Request) *Backpressure {
 	t.chargedBytes += byteCount
 	t.mutex.Unlock()
 	paidAt := t.ChargeWrite(byteCount)
-	if delay := time.Until(paidAt); delay > 0 && paidAt.Sub(r.Arrival) <= maxThrottleDelay {
+	delay := time.Until(paidAt)
+	if delay <= 0 {
+		return nil
+	}
+	if paidAt.Sub(r.Arrival) <= maxThrottleDelay {
 		_ = clock.Sleep(t.lifetime, delay) // The end of the throttle is no failure.
 	}
 	return &Backpressure{t.lifetime, paidAt}
