@@ -13,6 +13,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/tools/chaos"
+	"github.com/slotkv/slotkv/internal/tools/chaos/injector"
 )
 
 func init() { registerCommand(newChaosCommand) }
@@ -32,7 +33,7 @@ The faults power-loss and clock-jump need a binary built with -tags failpoints.`
 	flags := cmd.Flags()
 	flags.IntVar(&config.ShardCount, "shards", 3, "number of shards")
 	flags.IntVar(&config.FaultCount, "min-faults", 0, "faults that must be injected")
-	flags.StringSliceVar(&config.FaultNames, "faults", nil, "any of "+strings.Join(chaos.ListFaultNames(), ", ")+" (default: all)")
+	flags.StringSliceVar(&config.FaultNames, "faults", nil, "any of "+strings.Join(injector.ListFaultNames(), ", ")+" (default: all)")
 	flags.BoolVar(&config.IsWorstCase, "worst-case", false, "use the worst variant of each fault, for the tests with planted bugs")
 	flags.Lookup("worst-case").Hidden = true
 	addJSONFlag(cmd)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 	"github.com/slotkv/slotkv/internal/tools/chaos"
+	"github.com/slotkv/slotkv/internal/tools/chaos/injector"
 )
 
 // Two injectors each go through all kinds of fault in turn, so twice their number includes every kind.
@@ -20,11 +21,11 @@ func TestShortRunHasNoViolation(t *testing.T) {
 	directory, err := os.MkdirTemp("", "slotkv-chaos-")
 	require.NoError(t, err)
 	output := clustertest.RequireSuccess(t, "chaos", "--json", "--dir", directory, "--rate", "500",
-		"--duration", "0", "--min-migrations", "50", "--min-faults", fmt.Sprint(2*len(chaos.ListFaultNames())))
+		"--duration", "0", "--min-migrations", "50", "--min-faults", fmt.Sprint(2*len(injector.ListFaultNames())))
 	var report chaos.Report
 	require.NoError(t, json.Unmarshal([]byte(output), &report))
 	require.Empty(t, report.Violations)
-	require.Len(t, report.Faults, len(chaos.ListFaultNames()))
+	require.Len(t, report.Faults, len(injector.ListFaultNames()))
 	require.Positive(t, report.Migrations["success"])
 
 	timeline, err := os.ReadFile(report.TimelinePath)

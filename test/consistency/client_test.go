@@ -158,9 +158,6 @@ func (c *client) sendCommands(commands ...string) (call time.Duration, replies [
 func (c *client) recordReply(o operation, call time.Duration, r reply) *operation {
 	o.Slot, o.Node, o.Shard = c.slot, c.address, c.shardOf[c.address]
 	o.Call, o.Return, o.Outcome, o.Error = call, r.arrival, classifyReply(r), r.errorText
-	if o.Outcome == okOutcome {
-		c.lastLeaders.Store(o.Shard, o.Node)
-	}
 	c.operations = append(c.operations, o)
 	return &c.operations[len(c.operations)-1]
 }

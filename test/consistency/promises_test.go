@@ -21,6 +21,7 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/respclient"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/tools/chaos/injector"
 )
 
 var (
@@ -48,8 +49,9 @@ type experiment struct {
 	start         time.Time
 	addresses     []string
 	shardOf       map[string]int // by client address
-	lastLeaders   sync.Map       // by shard, the address of the node that answered last
-	readOnlyNodes sync.Map       // the addresses that get only reads
+	injector      *injector.Injector
+	faultCount    atomic.Int64
+	readOnlyNodes sync.Map // the addresses that get only reads
 	hasFaults     atomic.Bool
 	clients       []*client
 }
@@ -103,12 +105,13 @@ func (e *experiment) startClients() (stop func()) {
 }
 
 // migrateDuringFaults repeats move on two goroutines while inject runs, and returns once every migration has ended.
-func (e *experiment) migrateDuringFaults(move func(*migrationDriver, *rand.Rand), inject func(*rand.Rand) (faultCount int)) (migrations []migrationRecord) {
+func (e *experiment) migrateDuringFaults(move func(*migrationDriver, *rand.Rand), inject func(*rand.Rand)) (migrations []migrationRecord) {
 	driver := &migrationDriver{experiment: e, records: map[api.Epoch]*migrationRecord{}}
 	stopPolling := e.startLoops(func() { _ = driver.pollMigrations(); time.Sleep(100 * time.Millisecond) })
 	first, second := e.newRandom(-1), e.newRandom(-2)
 	stopMigrations := e.startLoops(func() { move(driver, first) }, func() { move(driver, second) })
-	e.t.Logf("injected %d faults", inject(e.newRandom(-3)))
+	inject(e.newRandom(-3))
+	e.t.Logf("injected %d faults", e.faultCount.Load())
 	e.hasFaults.Store(false)
 	stopMigrations()
 	e.cluster.WaitUntilReady()
@@ -133,7 +136,7 @@ func (e *experiment) recordHistory() *history {
 
 	e.hasFaults.Store(true)
 	stopClients := e.startClients()
-	h.Migrations = e.migrateDuringFaults((*migrationDriver).moveRandomSlots, func(random *rand.Rand) int { return e.injectFaults(random, *durationFlag) })
+	h.Migrations = e.migrateDuringFaults((*migrationDriver).moveRandomSlots, func(random *rand.Rand) { e.injectFaults(random, *durationFlag) })
 	stopClients()
 	h.sortMigrations()
 
@@ -212,13 +215,14 @@ func (e *experiment) saveEvidenceOnFailure(h *history) {
 }
 
 func startExperiment(t *testing.T) *experiment {
-	cluster := clustertest.Start(t, clustertest.Options{ShardCount: shardCount, MemoryBytes: 128 << 20, UsesProxies: true})
+	cluster := clustertest.Create(t, clustertest.Options{ShardCount: shardCount, MemoryBytes: 128 << 20, UsesProxies: true})
 	ctx, cancel := context.WithTimeout(t.Context(), *durationFlag+4*clustertest.WaitTimeout)
 	t.Cleanup(cancel)
 	e := &experiment{t: t, context: ctx, cluster: cluster, seed: *seedFlag, start: time.Now(), addresses: cluster.ListSeeds(), shardOf: map[string]int{}}
 	for _, node := range cluster.ListNodes() {
 		e.shardOf[node.ClientAddress] = node.Shard
 	}
+	e.startCluster()
 	t.Logf("seed %d, started at %s", e.seed, e.start.Format(time.RFC3339Nano))
 	return e
 }

@@ -80,9 +80,9 @@ func (d *migrationDriver) moveLargeSlots(random *rand.Rand) {
 }
 
 // injectSpacedFaults leaves time for large migrations. In some of it a replica is down, and so misses whole imports.
-func (e *experiment) injectSpacedFaults(random *rand.Rand) (faultCount int) {
+func (e *experiment) injectSpacedFaults(random *rand.Rand) {
 	for end := e.getTime() + *durationFlag; e.getTime() < end; {
-		faultCount += e.injectFaults(random, time.Millisecond)
+		e.injectFaults(random, time.Second)
 		var stopped []*clustertest.Process
 		for shard := range shardCount {
 			if random.IntN(4) == 0 {
@@ -93,9 +93,8 @@ func (e *experiment) injectSpacedFaults(random *rand.Rand) (faultCount int) {
 		e.cluster.Kill(stopped...)
 		time.Sleep(time.Duration(random.Int64N(1 + 2*int64(*faultPauseFlag))))
 		e.cluster.Start(stopped...)
-		faultCount += len(stopped)
+		e.faultCount.Add(int64(len(stopped)))
 	}
-	return faultCount
 }
 
 func visitPlayers(clients []playerClient, visit func(c playerClient, playerIndex int)) {

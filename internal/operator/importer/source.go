@@ -27,16 +27,7 @@ type source struct {
 func (s *source) readInfo(ctx context.Context, address, section string) (map[string]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, sourceCallTimeout)
 	defer cancel()
-	reply, err := s.Do(ctx, address, "INFO", section)
-	if err != nil {
-		return nil, fmt.Errorf("INFO on source %s: %w", address, err)
-	}
-	fields := map[string]string{}
-	for line := range strings.Lines(string(reply.Bytes)) {
-		name, value, _ := strings.Cut(strings.TrimSpace(line), ":")
-		fields[name] = value
-	}
-	return fields, nil
+	return s.ReadInfo(ctx, address, section)
 }
 
 // inspect checks the version of the first node that answers, and finds out whether it is part of a cluster.

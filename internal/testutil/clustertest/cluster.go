@@ -12,6 +12,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/operator/localcluster"
 	"github.com/slotkv/slotkv/internal/operator/process"
@@ -191,11 +192,7 @@ func (c *Cluster) RunCLI(args ...string) string {
 // WaitUntil polls check until it returns nil, and fails the test with its last error after WaitTimeout.
 func WaitUntil(t testing.TB, description string, check func() error) {
 	t.Helper()
-	deadline := time.Now().Add(WaitTimeout)
-	for err := check(); err != nil; err = check() {
-		require.False(t, time.Now().After(deadline), "timed out waiting until %s: %v", description, err)
-		time.Sleep(pollInterval)
-	}
+	require.NoError(t, clock.Retry(context.Background(), WaitTimeout, pollInterval, check), "timed out waiting until %s", description)
 }
 
 // Isolate partitions processes from all others until Network.Heal. Clients still reach them.

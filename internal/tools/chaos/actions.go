@@ -8,6 +8,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/tools/chaos/history"
+	"github.com/slotkv/slotkv/internal/tools/chaos/injector"
 )
 
 const (
@@ -33,6 +34,8 @@ var randomActions = []history.Action{
 
 // readActions omits ReadLease, which writes when it finds the lease expired.
 var readActions = []history.Action{history.ReadRegister, history.Audit}
+
+var actionsByProbe = [][]history.Action{injector.ProbeReads: readActions, injector.ProbeAll: randomActions}
 
 func isWrite(action history.Action) bool {
 	switch action {

@@ -16,6 +16,7 @@ import (
 	"github.com/slotkv/slotkv/internal/tools/bench"
 	"github.com/slotkv/slotkv/internal/tools/chaos/faulthook"
 	"github.com/slotkv/slotkv/internal/tools/chaos/history"
+	"github.com/slotkv/slotkv/internal/tools/chaos/injector"
 	"github.com/slotkv/slotkv/internal/tools/peerproxy"
 )
 
@@ -36,7 +37,7 @@ type Config struct {
 	Duration       time.Duration
 	MigrationCount int
 	FaultCount     int
-	// FaultNames selects among ListFaultNames. Empty selects all that the binary supports.
+	// FaultNames selects among injector.ListFaultNames. Empty selects all that the binary supports.
 	FaultNames []string
 	// IsWorstCase replaces the random choices of targets, durations and variants by those that expose a bug soonest.
 	IsWorstCase bool
@@ -47,19 +48,11 @@ type Config struct {
 	ReportProgress func(message string)
 }
 
-func (c Config) validate() error {
-	switch {
-	case !(c.Rate >= 1):
-		return fmt.Errorf("rate is %v, expected at least 1", c.Rate)
-	case c.Duration <= 0 && c.MigrationCount <= 0 && c.FaultCount <= 0:
-		return errors.New("the duration, the migration count and the fault count are all 0")
-	}
-	return nil
-}
-
 func newRun(config Config) (*run, error) {
-	if err := config.validate(); err != nil {
-		return nil, err
+	if !(config.Rate >= 1) {
+		return nil, fmt.Errorf("rate is %v, expected at least 1", config.Rate)
+	} else if config.Duration <= 0 && config.MigrationCount <= 0 && config.FaultCount <= 0 {
+		return nil, errors.New("the duration, the migration count and the fault count are all 0")
 	}
 	return &run{config: config, report: newReport(config), id: rand.Text()[:8]}, os.MkdirAll(config.Directory, 0o755)
 }
@@ -80,10 +73,6 @@ func Record(ctx context.Context, client *admin.Client, config Config) (*Report, 
 
 // Run starts a cluster from the running executable. An error means that there is no verdict; see also Report.Check.
 func Run(ctx context.Context, config Config) (_ *Report, err error) {
-	faultKinds, err := selectFaultKinds(config.FaultNames)
-	if err != nil {
-		return nil, err
-	}
 	if config.ShardCount < 2 || config.ShardCount > maxShardCount {
 		return nil, fmt.Errorf("shard count is %d, expected 2 to %d", config.ShardCount, maxShardCount)
 	}
@@ -91,7 +80,6 @@ func Run(ctx context.Context, config Config) (_ *Report, err error) {
 	if err != nil {
 		return nil, err
 	}
-	r.faultKinds = faultKinds
 	cluster, err := localcluster.CreateTemporary(config.Directory, localcluster.Layout{ShardCount: config.ShardCount, UsesProxies: true})
 	if err != nil {
 		return nil, err
@@ -104,18 +92,20 @@ func Run(ctx context.Context, config Config) (_ *Report, err error) {
 			err = errors.Join(err, cluster.Destroy())
 		}
 	}()
-	r.cluster, r.raftGroups, cluster.MemoryBytes = cluster.Cluster, listRaftGroups(cluster.Cluster), nodeMemoryBytes
-	if config.IsWorstCase {
-		// Only a fault of a shard can change an answer.
-		r.raftGroups = r.raftGroups[1:]
-	}
-	for _, p := range cluster.Processes {
-		p.Environment = []string{faulthook.DirectoryVariable + "=" + r.getHookDirectory(p)}
-	}
-	if r.network, err = peerproxy.Listen(cluster.MapPeerAddresses()); err != nil {
+	cluster.MemoryBytes = nodeMemoryBytes
+	network, err := peerproxy.Listen(cluster.MapPeerAddresses())
+	if err != nil {
 		return nil, err
 	}
-	defer r.network.Close()
+	defer network.Close()
+	r.injector = injector.Injector{
+		Cluster: cluster.Cluster, Network: network, OnFault: r.recordFault, IsWorstCase: config.IsWorstCase,
+		ProbeNodes: r.probeNodes, PickMigrationOffset: r.pickMigrationOffset, WriteAndReadBack: r.writeAndReadBack,
+		SuspendWrites: func([]*localcluster.Process) func() { return r.session.Workload.SuspendWrites() },
+	}
+	if err := r.injector.Prepare(config.FaultNames, faulthook.IsEnabled); err != nil {
+		return nil, err
+	}
 	config.ReportProgress(fmt.Sprintf("starting %d shards in %s, random seed %d", config.ShardCount, cluster.Directory, config.Seed))
 	client, err := cluster.Launch(ctx)
 	if err != nil {
@@ -134,13 +124,14 @@ func Run(ctx context.Context, config Config) (_ *Report, err error) {
 	return &r.report, errors.Join(cluster.Kill(cluster.Processes...), r.checkHistory(ctx))
 }
 
-func (r *run) runTraffic(ctx context.Context, client *admin.Client) error {
-	status, err := client.GetStatus(ctx)
-	if err != nil {
+func (r *run) runTraffic(ctx context.Context, client *admin.Client) (err error) {
+	ctx, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	if r.getStatus, err = injector.WatchStatus(ctx, client); err != nil {
 		return err
 	}
-	r.status.Store(&status)
-	if r.groups, err = chooseSlotGroups(status); err != nil {
+	r.injector.Client, r.injector.GetStatus = client, r.getStatus
+	if r.groups, err = chooseSlotGroups(*r.getStatus()); err != nil {
 		return err
 	}
 	config := bench.NewConfig()
@@ -170,7 +161,7 @@ func (r *run) runTraffic(ctx context.Context, client *admin.Client) error {
 
 func (r *run) verifyCluster(ctx context.Context, client *admin.Client) {
 	r.config.ReportProgress("verifying owners and replicas")
-	verification, err := verify.Run(ctx, client, verify.Options{SettleTimeout: recoveryTimeout})
+	verification, err := verify.Run(ctx, client, verify.Options{SettleTimeout: injector.RecoveryTimeout})
 	if err == nil {
 		err = verification.Check()
 	}

@@ -6,14 +6,17 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/localcluster"
 	"github.com/slotkv/slotkv/internal/operator/respclient"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/tools/bench/traffic"
 	"github.com/slotkv/slotkv/internal/tools/chaos/history"
+	"github.com/slotkv/slotkv/internal/tools/chaos/injector"
 )
 
 const (
@@ -51,9 +54,9 @@ func (r *run) newClient(pinnedAddress string) *client {
 func (c *client) sendUntilCancelled(ctx context.Context, slots []slot.ID, actions []history.Action, thinkTime time.Duration) {
 	defer c.connections.Close()
 	for clock.Sleep(ctx, time.Duration(c.random.ExpFloat64()*float64(thinkTime))) == nil {
-		id, action := pickRandom(c.random, slots), pickRandom(c.random, actions)
+		id, action := injector.PickRandom(c.random, slots), injector.PickRandom(c.random, actions)
 		if c.obeysSuspension && c.run.session.Workload.AreWritesSuspended() {
-			action = pickRandom(c.random, readActions)
+			action = injector.PickRandom(c.random, readActions)
 		}
 		operation := c.sendOperation(id, action, c.makeValue(action))
 		switch {
@@ -83,7 +86,7 @@ func (c *client) makeValue(action history.Action) string {
 
 func (c *client) sendOperation(id slot.ID, action history.Action, value string) history.Operation {
 	if c.routes[id] == "" {
-		c.routes[id] = pickRandom(c.random, c.run.session.Client.ListSeeds())
+		c.routes[id] = injector.PickRandom(c.random, c.run.session.Client.ListSeeds())
 	}
 	operation := history.Operation{Client: c.id, Node: cmp.Or(c.pinnedAddress, c.routes[id]), Slot: id, Action: action, Value: value}
 	c.exchange(&operation)
@@ -142,7 +145,7 @@ func (c *client) readFinalState(ctx context.Context, slots []slot.ID) error {
 	defer c.connections.Close()
 	for _, id := range slots {
 		for _, action := range []history.Action{history.ReadRegister, history.ReadLease, history.Audit, history.ListReceipts} {
-			err := retryUntilRecovered(ctx, func(context.Context) error { return c.requireOperation(id, action) })
+			err := injector.RetryUntilRecovered(ctx, func(context.Context) error { return c.requireOperation(id, action) })
 			if err != nil {
 				return fmt.Errorf("final read of %w", err)
 			}
@@ -151,4 +154,52 @@ func (c *client) readFinalState(ctx context.Context, slots []slot.ID) error {
 	return nil
 }
 
-func pickRandom[T any](random *rand.Rand, choices []T) T { return choices[random.IntN(len(choices))] }
+// probeNodes implements injector.Injector.ProbeNodes, on the slots of each node's shard.
+func (r *run) probeNodes(ctx context.Context, nodes []*localcluster.Process, probes ...injector.Probe) (stop func()) {
+	var loops []func(context.Context)
+	for _, node := range nodes {
+		if node.Kind != localcluster.KindNode {
+			continue
+		}
+		slots := r.listHistorySlots(r.getStatus().Shards[node.Shard].Slots)
+		for _, probe := range probes {
+			if c := r.newClient(node.ClientAddress); len(slots) > 0 {
+				loops = append(loops, func(ctx context.Context) { c.sendUntilCancelled(ctx, slots, actionsByProbe[probe], retryDelay) })
+			}
+		}
+	}
+	return startLoops(ctx, loops...)
+}
+
+// startLoops runs each of loops on a goroutine. stop cancels them and waits.
+func startLoops(ctx context.Context, loops ...func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	for _, loop := range loops {
+		group.Go(func() { loop(ctx) })
+	}
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+func (r *run) writeAndReadBack(ctx context.Context, shard int, inject func() error) error {
+	c := r.newClient("")
+	defer c.connections.Close()
+	var id slot.ID
+	err := injector.RetryUntilRecovered(ctx, func(context.Context) error {
+		slots := r.listHistorySlots(r.getStatus().Shards[shard].Slots)
+		if len(slots) == 0 {
+			return fmt.Errorf("shard %d owns no recorded slot", shard)
+		}
+		id = injector.PickRandom(c.random, slots)
+		return c.requireOperation(id, history.WriteRegister)
+	})
+	if err != nil {
+		return err
+	} else if err := inject(); err != nil {
+		return err
+	}
+	return injector.RetryUntilRecovered(ctx, func(context.Context) error { return c.requireOperation(id, history.ReadRegister) })
+}

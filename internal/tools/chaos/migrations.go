@@ -7,13 +7,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/tools/chaos/injector"
 )
 
 const (
@@ -73,10 +73,10 @@ func (r *run) migrateUntilDone(ctx context.Context, groups []*slotGroup) error {
 	client.Credentials = r.session.Client.Credentials
 	defer client.Close()
 	for !r.isDone() {
-		if err := r.migrateGroup(ctx, client, pickRandom(random, groups), random); err != nil {
+		if err := r.migrateGroup(ctx, client, injector.PickRandom(random, groups), random); err != nil {
 			return err
 		}
-		if err := clock.Sleep(ctx, pickDuration(random, 0, maxMigrationGap)); err != nil {
+		if err := clock.Sleep(ctx, injector.PickDuration(random, 0, maxMigrationGap)); err != nil {
 			return err
 		}
 	}
@@ -84,14 +84,14 @@ func (r *run) migrateUntilDone(ctx context.Context, groups []*slotGroup) error {
 }
 
 func (r *run) migrateGroup(ctx context.Context, client *admin.Client, group *slotGroup, random *rand.Rand) error {
-	others := slices.DeleteFunc(listOwners(*r.status.Load()), func(shard api.ShardStatus) bool { return shard.ID == group.owner })
-	destination := pickRandom(random, others).ID
+	others := slices.DeleteFunc(listOwners(*r.getStatus()), func(shard api.ShardStatus) bool { return shard.ID == group.owner })
+	destination := injector.PickRandom(random, others).ID
 	if r.config.IsWorstCase {
 		defer r.probeLeaders(ctx, group, destination)()
 	}
 	request := api.AdmitRequest{RequestID: cryptorand.Text(), Moves: []api.Move{{Slots: group.slots, Destination: destination}}, Source: &group.owner}
 	var migrations []api.Migration
-	err := retryUntilRecovered(ctx, func(ctx context.Context) (err error) {
+	err := injector.RetryUntilRecovered(ctx, func(ctx context.Context) (err error) {
 		migrations, err = admin.CallController(ctx, client, api.AdmitMigrations, request)
 		return err
 	})
@@ -102,14 +102,14 @@ func (r *run) migrateGroup(ctx context.Context, client *admin.Client, group *slo
 		return fmt.Errorf("start moving slots %s from shard %d to %d: %w", group.slots, group.owner, destination, err)
 	}
 	startedAt, id, isCancelAcknowledged := time.Now(), migrations[0].ID, false
-	defer r.trackMigration(migrations[0])()
+	defer r.injector.TrackMigration(migrations[0])()
 	if random.Float64() < cancelShare && clock.Sleep(ctx, r.pickMigrationOffset(random)) == nil {
-		cancelContext, cancel := context.WithTimeout(ctx, callTimeout)
+		cancelContext, cancel := context.WithTimeout(ctx, injector.CallTimeout)
 		_, err := client.CancelMigration(cancelContext, id)
 		cancel()
 		isCancelAcknowledged = err == nil
 	}
-	waitContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	waitContext, cancel := context.WithTimeout(ctx, injector.RecoveryTimeout)
 	defer cancel()
 	migrations, err = client.WaitForMigrations(waitContext, migrations, nil)
 	final := migrations[0]
@@ -131,22 +131,20 @@ func (r *run) migrateGroup(ctx context.Context, client *admin.Client, group *slo
 
 // probeLeaders sends operations on group to both leaders of its migration. Ordinary clients reach only one at a time.
 func (r *run) probeLeaders(ctx context.Context, group *slotGroup, destination api.ShardID) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var probes sync.WaitGroup
+	var loops []func(context.Context)
 	for _, shard := range []api.ShardID{group.owner, destination} {
-		c := r.newClient(r.status.Load().Shards[shard].Leader)
+		c := r.newClient(r.getStatus().Shards[shard].Leader)
 		c.obeysSuspension = true
-		probes.Go(func() { c.sendUntilCancelled(ctx, r.listHistorySlots(group.slots), randomActions, retryDelay/5) })
+		loops = append(loops, func(ctx context.Context) {
+			c.sendUntilCancelled(ctx, r.listHistorySlots(group.slots), randomActions, retryDelay/5)
+		})
 	}
-	return func() {
-		cancel()
-		probes.Wait()
-	}
+	return startLoops(ctx, loops...)
 }
 
 // checkOwners requires that the controller's map agrees with the outcome of every migration.
 func (r *run) checkOwners(ctx context.Context) error {
-	return retryUntilRecovered(ctx, func(ctx context.Context) error {
+	return injector.RetryUntilRecovered(ctx, func(ctx context.Context) error {
 		status, err := r.session.Client.GetStatus(ctx)
 		if err != nil {
 			return err
@@ -163,8 +161,4 @@ func (r *run) checkOwners(ctx context.Context) error {
 // pickMigrationOffset returns a delay that falls into a random step of a migration that has just begun.
 func (r *run) pickMigrationOffset(random *rand.Rand) time.Duration {
 	return time.Duration(random.Float64() * float64(r.lastMigrationNanos.Load()))
-}
-
-func pickDuration(random *rand.Rand, shortest, longest time.Duration) time.Duration {
-	return shortest + time.Duration(random.Int64N(int64(longest-shortest)))
 }

@@ -16,19 +16,15 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/operator/localcluster"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/tools/bench"
 	"github.com/slotkv/slotkv/internal/tools/chaos/history"
-	"github.com/slotkv/slotkv/internal/tools/peerproxy"
+	"github.com/slotkv/slotkv/internal/tools/chaos/injector"
 )
 
 const (
 	historyClientCount = 24
-	callTimeout        = 2 * time.Second
 	progressInterval   = 10 * time.Second
-	// recoveryTimeout is the time after which a lack of progress is a violation.
-	recoveryTimeout = 90 * time.Second
 )
 
 // run is the bench.Scenario that injects the faults. The benchmark around it
@@ -38,18 +34,15 @@ type run struct {
 	// id makes the keys of the history new.
 	id      string
 	history *history.Writer
-	// cluster, network, faultKinds and raftGroups are nil when recording an existing cluster.
-	cluster    *localcluster.Cluster
-	network    *peerproxy.Network
-	faultKinds []faultKind
-	raftGroups []*raftGroup
-	groups     []*slotGroup
+	// injector has no cluster, and does nothing, when recording an existing cluster.
+	injector injector.Injector
+	groups   []*slotGroup
 	// historySlots are the slots whose operations are recorded.
 	historySlots []slot.ID
 
 	session     *bench.Session
 	startedAt   time.Time
-	status      atomic.Pointer[api.ClusterStatus]
+	getStatus   func() *api.ClusterStatus
 	streamCount atomic.Uint64
 	clientCount atomic.Int64
 	// lastMigrationNanos is the duration of the latest successful migration.
@@ -64,10 +57,6 @@ func (r *run) newRandom() *rand.Rand {
 }
 
 func (r *run) getNanos() int64 { return int64(time.Since(r.startedAt)) }
-
-func (r *run) getHookDirectory(p *localcluster.Process) string {
-	return r.cluster.GetDataDirectory(p) + ".faults"
-}
 
 func (r *run) listHistorySlots(within slot.Set) []slot.ID {
 	return slices.DeleteFunc(slices.Clone(r.historySlots), func(id slot.ID) bool { return !within.Contains(id) })
@@ -84,29 +73,21 @@ func (r *run) recordEvent(kind, detail string, startedAt time.Time) {
 	r.history.AddEvent(history.Event{Kind: kind, Detail: detail, StartNanos: int64(startedAt.Sub(r.startedAt)), EndNanos: r.getNanos()})
 }
 
+func (r *run) recordFault(fault injector.Record) {
+	r.recordEvent(fault.Name, fault.Detail, fault.StartedAt)
+	r.updateReport(func(report *Report) {
+		report.Faults[fault.Name]++
+		if report.LostWriteCount += fault.LostWriteCount; fault.IsDuringMigration {
+			report.MidMigrationFaultCount++
+		}
+	})
+}
+
 func (r *run) isDone() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return time.Since(r.startedAt) >= r.config.Duration &&
 		sumCounts(r.report.Migrations) >= r.config.MigrationCount && sumCounts(r.report.Faults) >= r.config.FaultCount
-}
-
-// retryUntilRecovered calls attempt, with a short timeout each time, until it succeeds or recoveryTimeout has passed.
-func retryUntilRecovered(ctx context.Context, attempt func(context.Context) error) error {
-	for deadline := time.Now().Add(recoveryTimeout); ; {
-		attemptContext, cancel := context.WithTimeout(ctx, callTimeout)
-		err := attempt(attemptContext)
-		cancel()
-		if err == nil {
-			return nil
-		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("no recovery within %s: %w", recoveryTimeout, err)
-		}
-		if err := clock.Sleep(ctx, 5*retryDelay); err != nil {
-			return err
-		}
-	}
 }
 
 // Name implements bench.Scenario.
@@ -132,27 +113,22 @@ func (r *run) Prepare(ctx context.Context, session *bench.Session) error {
 // Run implements bench.Scenario. It returns with all faults healed and the history complete.
 func (r *run) Run(ctx context.Context, _ *bench.Session) error {
 	r.startedAt = time.Now()
-	clientContext, stopClients := context.WithCancel(ctx)
-	var clients sync.WaitGroup
-	clients.Go(func() { r.watchStatus(clientContext) })
-	clients.Go(func() { r.logProgress(clientContext) })
+	loops := []func(context.Context){r.logProgress}
 	thinkTime := time.Duration(historyClientCount * float64(time.Second) / r.config.Rate)
 	for range historyClientCount {
 		c := r.newClient("")
-		clients.Go(func() { c.sendUntilCancelled(clientContext, r.historySlots, randomActions, thinkTime) })
+		loops = append(loops, func(ctx context.Context) { c.sendUntilCancelled(ctx, r.historySlots, randomActions, thinkTime) })
 	}
+	stopClients := startLoops(ctx, loops...)
 
 	workers, workerContext := errgroup.WithContext(ctx)
 	for groups := range slices.Chunk(r.groups, slotGroupCount/migratorCount) {
 		workers.Go(func() error { return r.migrateUntilDone(workerContext, groups) })
 	}
-	for range min(injectorCount, len(r.raftGroups)) {
-		workers.Go(func() error { return r.injectUntilDone(workerContext) })
-	}
+	workers.Go(func() error { return r.injector.InjectUntil(workerContext, r.newRandom(), r.isDone) })
 	err := workers.Wait()
 	stopClients()
-	clients.Wait()
-	if r.cluster != nil {
+	if r.injector.Cluster != nil {
 		err = errors.Join(err, r.waitForCluster(ctx))
 	}
 	r.session.Logf("reading the final state")
@@ -164,12 +140,13 @@ func (r *run) Run(ctx context.Context, _ *bench.Session) error {
 
 // waitForCluster reports a process that has exited by itself, and restarts it so that the history can end.
 func (r *run) waitForCluster(ctx context.Context) error {
-	if err := r.cluster.CheckRunning(r.cluster.Processes); err != nil {
-		return errors.Join(err, r.cluster.Start(r.cluster.ListStopped()...))
+	cluster := r.injector.Cluster
+	if err := cluster.CheckRunning(cluster.Processes); err != nil {
+		return errors.Join(err, cluster.Start(cluster.ListStopped()...))
 	}
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, injector.RecoveryTimeout)
 	defer cancel()
-	return r.cluster.WaitUntilReady(ctx, r.cluster.Processes)
+	return cluster.WaitUntilReady(ctx, cluster.Processes)
 }
 
 // Finish implements bench.Scenario.

@@ -104,7 +104,7 @@ func (m *Migrator) Migrate(ctx context.Context, cancelAfter time.Duration) (Resu
 	from, to := m.ownerIndex, 1-m.ownerIndex
 	var startedAt time.Time
 	// Redis and Valkey refuse a start while they clean up after the previous migration.
-	err := pollUntil(ctx, m.startTimeout, func() error {
+	err := clock.Retry(ctx, m.startTimeout, pollInterval, func() error {
 		startedAt = time.Now()
 		return m.driver.startMigration(ctx, from, to)
 	})
@@ -127,16 +127,3 @@ func (m *Migrator) Migrate(ctx context.Context, cancelAfter time.Duration) (Resu
 }
 
 const pollInterval = 5 * time.Millisecond
-
-// pollUntil calls attempt until it succeeds, and returns its last error after timeout.
-func pollUntil(ctx context.Context, timeout time.Duration, attempt func() error) error {
-	for deadline := time.Now().Add(timeout); ; {
-		err := attempt()
-		if err == nil || time.Now().After(deadline) {
-			return err
-		}
-		if sleepErr := clock.Sleep(ctx, pollInterval); sleepErr != nil {
-			return fmt.Errorf("%w; last status: %w", sleepErr, err)
-		}
-	}
-}

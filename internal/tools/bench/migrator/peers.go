@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
@@ -36,7 +37,7 @@ func (p *peerCluster) appendRanges(args []any) []any {
 func (p *peerCluster) waitForState(
 	ctx context.Context, endIndex int, terminalStates []string, args ...any,
 ) (fields map[string]string, err error) {
-	err = pollUntil(ctx, peerMigrationTimeout, func() error {
+	err = clock.Retry(ctx, peerMigrationTimeout, pollInterval, func() error {
 		entries, err := p.sendCommand(ctx, endIndex, args...)
 		if err != nil {
 			return err
@@ -62,7 +63,7 @@ func (p *peerCluster) waitForState(
 
 // waitForOwner waits until both primaries agree on the owner, and reports whether that is the end to.
 func (p *peerCluster) waitForOwner(ctx context.Context, to int) (isMoved bool, err error) {
-	err = pollUntil(ctx, p.StartTimeout, func() error {
+	err = clock.Retry(ctx, p.StartTimeout, pollInterval, func() error {
 		var owners [2]string
 		for endIndex, end := range p.ends {
 			shards, err := p.Client.ReadShards(ctx, end.Primary)
@@ -154,7 +155,7 @@ func (d *kvrocksDriver) cancelMigration(context.Context, int, int) bool { return
 // waitForMigration also publishes the new map, which Kvrocks leaves to the operator.
 func (d *kvrocksDriver) waitForMigration(ctx context.Context, from, to int) (Result, error) {
 	var state string
-	err := pollUntil(ctx, peerMigrationTimeout, func() error {
+	err := clock.Retry(ctx, peerMigrationTimeout, pollInterval, func() error {
 		info, err := d.sendCommand(ctx, from, "CLUSTER", "INFO")
 		if err != nil {
 			return err

@@ -1,4 +1,4 @@
-package chaos
+package injector
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/operator/localcluster"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -33,10 +34,10 @@ func listRaftGroups(cluster *localcluster.Cluster) []*raftGroup {
 	return groups
 }
 
-// trackMigration counts a migration in its source, its destination and the controllers.
-func (r *run) trackMigration(migration api.Migration) (untrack func()) {
+// TrackMigration aims faults at the source, the destination and the controllers of migration, until untrack is called.
+func (i *Injector) TrackMigration(migration api.Migration) (untrack func()) {
 	add := func(delta int32) {
-		for _, group := range r.raftGroups {
+		for _, group := range i.raftGroups {
 			if slices.Contains([]int{localcluster.NoShard, int(migration.Source), int(migration.Destination)}, group.shard) {
 				group.migrationCount.Add(delta)
 			}
@@ -47,15 +48,15 @@ func (r *run) trackMigration(migration api.Migration) (untrack func()) {
 }
 
 // lockGroups locks between 1 and count groups that no other fault is using.
-func (r *run) lockGroups(random *rand.Rand, count int) (locked []*raftGroup) {
+func (i *Injector) lockGroups(random *rand.Rand, count int) (locked []*raftGroup) {
 	for len(locked) == 0 {
-		for _, index := range random.Perm(len(r.raftGroups)) {
-			if group := r.raftGroups[index]; len(locked) < count && group.TryLock() {
+		for _, index := range random.Perm(len(i.raftGroups)) {
+			if group := i.raftGroups[index]; len(locked) < count && group.TryLock() {
 				locked = append(locked, group)
 			}
 		}
 		if len(locked) == 0 {
-			time.Sleep(retryDelay)
+			time.Sleep(lockRetryDelay)
 		}
 	}
 	return locked
@@ -91,11 +92,11 @@ func (g *raftGroup) countVoters(status api.ClusterStatus) (count int) {
 }
 
 // waitForFullStrength returns once all replicas of g have been voters for longer than a status can be stale.
-func (r *run) waitForFullStrength(ctx context.Context, g *raftGroup) error {
+func (i *Injector) waitForFullStrength(ctx context.Context, g *raftGroup) error {
 	const stableTime = 2*api.HeartbeatInterval + 500*time.Millisecond
 	completeSince := time.Now()
-	return retryUntilRecovered(ctx, func(ctx context.Context) error {
-		status, err := r.session.Client.GetStatus(ctx)
+	return RetryUntilRecovered(ctx, func(ctx context.Context) error {
+		status, err := i.Client.GetStatus(ctx)
 		if err == nil && g.countVoters(status) != len(g.processes) {
 			err = fmt.Errorf("the group of %s has %d voters; warnings: %q", g.processes[0].Name, g.countVoters(status), status.Warnings)
 			completeSince = time.Now()
@@ -107,13 +108,25 @@ func (r *run) waitForFullStrength(ctx context.Context, g *raftGroup) error {
 	})
 }
 
-// watchStatus keeps r.status recent, so that choosing a target never waits for the controller.
-func (r *run) watchStatus(ctx context.Context) {
-	for clock.Sleep(ctx, 100*time.Millisecond) == nil {
-		callContext, cancel := context.WithTimeout(ctx, callTimeout/4)
-		if status, err := r.session.Client.GetStatus(callContext); err == nil {
-			r.status.Store(&status)
+// WatchStatus reads the status until ctx ends. The result returns the latest one, so that its callers never wait for the controller.
+func WatchStatus(ctx context.Context, client *admin.Client) (getStatus func() *api.ClusterStatus, err error) {
+	var latest atomic.Pointer[api.ClusterStatus]
+	refresh := func(ctx context.Context) error {
+		status, err := client.GetStatus(ctx)
+		if err == nil {
+			latest.Store(&status)
 		}
-		cancel()
+		return err
 	}
+	if err := refresh(ctx); err != nil {
+		return nil, err
+	}
+	go func() {
+		for clock.Sleep(ctx, 100*time.Millisecond) == nil {
+			callContext, cancel := context.WithTimeout(ctx, CallTimeout/4)
+			_ = refresh(callContext) // The controllers may be the target of a fault.
+			cancel()
+		}
+	}()
+	return latest.Load, nil
 }

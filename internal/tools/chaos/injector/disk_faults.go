@@ -1,4 +1,4 @@
-package chaos
+package injector
 
 import (
 	"context"
@@ -12,16 +12,21 @@ import (
 	"github.com/slotkv/slotkv/internal/tools/chaos/faulthook"
 )
 
+const lostDiskSuffix = ".lost"
+
 func (f *fault) emptyDisk(ctx context.Context) error {
 	return f.replaceDisk(ctx, func(string) error { return nil })
 }
 
-// restoreOldDisk brings back a copy that was taken while the target ran, and so may be inconsistent.
+// restoreOldDisk brings back the disk that the target lost at its previous disk fault, or a copy
+// that was taken while it ran, and so may be inconsistent.
 func (f *fault) restoreOldDisk(ctx context.Context) error {
-	directory := f.cluster.GetDataDirectory(f.targets[0])
+	directory := f.Cluster.GetDataDirectory(f.targets[0])
 	copyDirectory := directory + ".copy"
 	defer os.RemoveAll(copyDirectory)
-	if err := copyLiveDirectory(directory, copyDirectory); err != nil {
+	if !f.IsWorstCase && f.random.IntN(2) == 0 && os.Rename(directory+lostDiskSuffix, copyDirectory) == nil {
+		f.addNote("from its previous disk fault")
+	} else if err := copyLiveDirectory(directory, copyDirectory); err != nil {
 		return err
 	}
 	f.hold(ctx)
@@ -33,29 +38,30 @@ func (f *fault) restoreOldDisk(ctx context.Context) error {
 func (f *fault) replaceDisk(ctx context.Context, fillDirectory func(directory string) error) error {
 	group, target := f.groups[0], f.targets[0]
 	changeDisk := func(p *localcluster.Process) error {
-		directory := f.cluster.GetDataDirectory(p)
-		err := errors.Join(os.RemoveAll(directory), faulthook.ForgetUnsyncedWrites(f.getHookDirectory(p)), fillDirectory(directory))
+		directory := f.Cluster.GetDataDirectory(p)
+		err := errors.Join(os.RemoveAll(directory+lostDiskSuffix), os.Rename(directory, directory+lostDiskSuffix),
+			faulthook.ForgetUnsyncedWrites(f.getHookDirectory(p)), fillDirectory(directory))
 		if f.random.IntN(2) == 0 {
 			f.addNote("rebooted")
 			err = errors.Join(err, replica.RemoveDurabilityMarkers(directory))
 		}
 		return err
 	}
-	if f.random.IntN(2) == 0 && !f.config.IsWorstCase {
+	if f.random.IntN(2) == 0 && !f.IsWorstCase {
 		return f.restart(ctx, f.targets, changeDisk)
 	}
 	others := localcluster.ExcludeProcesses(group.processes, target)
 	lagging, current := others[0], others[1]
-	if lagging == group.findLeader(f.status.Load()) {
+	if lagging == group.findLeader(f.GetStatus()) {
 		lagging, current = current, lagging
 	}
 	f.addNote("%s lags, %s is down", lagging.Name, current.Name)
-	unblock := f.network.Partition(localcluster.ListPeerAddresses(lagging), localcluster.ListPeerAddresses(target, current))
+	unblock := f.Network.Partition(localcluster.ListPeerAddresses(lagging), localcluster.ListPeerAddresses(target, current))
 	defer unblock()
 	f.hold(ctx)
 	return f.restart(ctx, []*localcluster.Process{current}, func(*localcluster.Process) error {
 		return f.restart(ctx, f.targets, func(p *localcluster.Process) error {
-			f.network.Disconnect(lagging.PeerAddress)
+			f.Network.Disconnect(lagging.PeerAddress)
 			unblock()
 			return changeDisk(p)
 		})
