@@ -155,11 +155,7 @@ func (n *Node) finishReadRound(encodedID []byte, confirmed []func(bool)) []func(
 	if t == nil || len(t.rounds) == 0 || binary.LittleEndian.Uint64(encodedID) != t.rounds[0].id {
 		return confirmed
 	}
-	if confirmed == nil {
-		confirmed = t.rounds[0].callbacks
-	} else {
-		confirmed = append(confirmed, t.rounds[0].callbacks...)
-	}
+	confirmed = append(confirmed, t.rounds[0].callbacks...)
 	t.rounds = slices.Delete(t.rounds, 0, 1)
 	n.beginReadRoundIfDue(t)
 	return confirmed

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"log"
+	"log/slog"
 	"slices"
 	"testing"
 
@@ -46,7 +47,7 @@ func startLibraryGroup(t *testing.T) (*libraryGroup, *libraryMember) {
 	t.Parallel()
 	g := &libraryGroup{t: t}
 	for id := uint64(1); id <= 3; id++ {
-		stored, err := raftlog.Open(raftlog.Options{Directory: t.TempDir(), FS: vfs.NewMem(), CacheBytes: 1})
+		stored, err := raftlog.Open(raftlog.Options{Directory: t.TempDir(), FS: vfs.NewMem(), Logger: slog.Default(), CacheBytes: 1, MaxSegmentBytes: 32 << 20})
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, stored.Close()) })
 		require.NoError(t, stored.Reset(genesis, raftlog.State{}, []byte("metadata")))

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
 )
 
 // View is the state that requests need without a step.
@@ -104,15 +103,11 @@ func (n *Node) GetStatus() Status {
 	return status
 }
 
-func (n *Node) getMatchIndex(memberID uint64) (matchIndex uint64) {
-	if n.isLeader() {
-		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if id == memberID {
-				matchIndex = progress.Match
-			}
-		})
+func (n *Node) getMatchIndex(memberID uint64) uint64 {
+	if !n.isLeader() {
+		return 0
 	}
-	return matchIndex
+	return n.raft.Status().Progress[memberID].Match
 }
 
 func (n *Node) getRole() Role {

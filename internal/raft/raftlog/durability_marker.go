@@ -46,10 +46,7 @@ func (l *Log) StartDurabilityMarker() error {
 		return l.writer.failure
 	}
 	l.mutex.Lock()
-	var end mark
-	if len(l.segments) > 0 {
-		end = l.segments[len(l.segments)-1].getEndMark()
-	}
+	end := l.getEndMark()
 	l.mutex.Unlock()
 	// A durability marker that is no longer updated would vouch for an old copy.
 	if err := RemoveDurabilityMarker(l.options.Directory, ""); err != nil {
@@ -73,11 +70,6 @@ func RemoveDurabilityMarker(logDirectory, owner string) error {
 		return err
 	}
 	return nil
-}
-
-type durabilityMarker struct {
-	file   *os.File
-	buffer []byte
 }
 
 func getDurabilityMarkerDirectory() string {
@@ -135,7 +127,7 @@ func readDurabilityMarker(logDirectory, owner string) (marked mark, hasDurabilit
 	return marked, hasDurabilityMarker
 }
 
-func createDurabilityMarker(logDirectory, owner string, end mark) (*durabilityMarker, error) {
+func createDurabilityMarker(logDirectory, owner string, end mark) (*os.File, error) {
 	if err := os.Mkdir(getDurabilityMarkerDirectory(), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
@@ -150,24 +142,15 @@ func createDurabilityMarker(logDirectory, owner string, end mark) (*durabilityMa
 	if _, err := file.WriteAt(content, 0); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &durabilityMarker{file: file}, nil
+	return file, nil
 }
 
-// writeMark uses one system call, which a process crash cannot tear. w may be nil.
-func (w *durabilityMarker) writeMark(end mark) error {
-	if w == nil {
-		return nil
+// writeMark uses one system call, which a process crash cannot tear.
+func (l *Log) writeMark(end mark) (err error) {
+	if l.durabilityMarker != nil {
+		_, err = l.durabilityMarker.WriteAt(appendIntegers(l.writer.scratch[:0], durabilityMarkerVersion, end.salt, end.length), 0)
 	}
-	w.buffer = appendIntegers(w.buffer[:0], durabilityMarkerVersion, end.salt, end.length)
-	_, err := w.file.WriteAt(w.buffer, 0)
 	return err
-}
-
-func (w *durabilityMarker) close() error {
-	if w == nil {
-		return nil
-	}
-	return w.file.Close()
 }
 
 // RemoveDurabilityMarkers deletes the durability markers of all logs in or below rootDirectory, as a reboot does.

@@ -5,6 +5,7 @@ package raftlog
 import (
 	"errors"
 	"log/slog"
+	"os"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,15 +15,10 @@ import (
 // MaxEntryBytes limits the data of one entry.
 const MaxEntryBytes = 96 << 20
 
-const (
-	defaultCacheBytes      = 32 << 20
-	defaultMaxSegmentBytes = 32 << 20
-)
-
 // ErrClosed is returned by writes after Close.
 var ErrClosed = errors.New("the Raft log is closed")
 
-// Options configures a Log. Only Directory is required.
+// Options configures a Log. Only Owner and MaxRecycledBytes may be zero.
 type Options struct {
 	Directory string
 	// Owner separates the durability markers of processes that share /dev/shm and use the same Directory in
@@ -49,7 +45,7 @@ type Log struct {
 	// writeMutex serializes batches. It is taken before the other locks.
 	writeMutex       sync.Mutex
 	writer           segmentWriter
-	durabilityMarker *durabilityMarker // nil until StartDurabilityMarker
+	durabilityMarker *os.File // nil until StartDurabilityMarker
 
 	// fileMutex is held shared while a segment is read, and exclusively to close one.
 	fileMutex sync.RWMutex
@@ -74,25 +70,11 @@ type segment struct {
 	length int64
 }
 
-func (s *segment) getEndMark() mark { return mark{salt: s.header.salt, length: uint64(s.length)} }
-
 func (s *segment) getEndAddress() int64 { return s.address + s.length }
 
 // Open recovers the longest intact suffix of the log in options.Directory, which it creates if
 // needed. Damage is not an error here: it shows as a later base, or as FreshnessStale.
 func Open(options Options) (*Log, error) {
-	if options.FS == nil {
-		options.FS = vfs.Default
-	}
-	if options.Logger == nil {
-		options.Logger = slog.Default()
-	}
-	if options.CacheBytes == 0 {
-		options.CacheBytes = defaultCacheBytes
-	}
-	if options.MaxSegmentBytes == 0 {
-		options.MaxSegmentBytes = defaultMaxSegmentBytes
-	}
 	files, sequences, err := openFilePool(options)
 	if err != nil {
 		return nil, err
@@ -111,7 +93,10 @@ func (l *Log) Close() error {
 	defer l.writeMutex.Unlock()
 	l.fileMutex.Lock()
 	defer l.fileMutex.Unlock()
-	err := errors.Join(l.writer.close(), l.durabilityMarker.close())
+	err := l.writer.close()
+	if l.durabilityMarker != nil {
+		err = errors.Join(err, l.durabilityMarker.Close())
+	}
 	l.mutex.Lock()
 	segments := l.segments
 	l.segments, l.index, l.cache = nil, entryIndex{base: l.index.getLastPosition()}, tailCache{}
@@ -167,18 +152,25 @@ func (l *Log) getEndAddress() int64 {
 	return l.segments[len(l.segments)-1].getEndAddress()
 }
 
+// getEndMark is zero for a log without segments.
+func (l *Log) getEndMark() mark {
+	if len(l.segments) == 0 {
+		return mark{}
+	}
+	last := l.segments[len(l.segments)-1]
+	return mark{salt: last.header.salt, length: uint64(last.length)}
+}
+
 // FirstIndex implements raft.Storage.
 func (l *Log) FirstIndex() (uint64, error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.index.base.Index + 1, nil
+	base, _ := l.GetBounds()
+	return base.Index + 1, nil
 }
 
 // LastIndex implements raft.Storage.
 func (l *Log) LastIndex() (uint64, error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.index.getLastIndex(), nil
+	_, last := l.GetBounds()
+	return last.Index, nil
 }
 
 // Term implements raft.Storage.

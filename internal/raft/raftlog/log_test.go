@@ -387,7 +387,7 @@ func FuzzRecoverSegment(f *testing.F) {
 			content = append(content, finishRecord(append(make([]byte, 8), input[1:end]...), nil, salt)...)
 			input = input[end:]
 		}
-		options := Options{Directory: "/log", FS: vfs.NewMem()}
+		options := Options{Directory: "/log", FS: vfs.NewMem(), Logger: slog.Default(), CacheBytes: 32 << 20, MaxSegmentBytes: 32 << 20}
 		require.NoError(t, options.FS.MkdirAll("/log", 0o700))
 		file, err := options.FS.Create("/log/"+formatSegmentName(1), writeCategory)
 		require.NoError(t, err)

@@ -170,7 +170,7 @@ func (l *Log) openSegment(sequence uint64) (vfs.File, scannedSegment, error) {
 // the previous segment.
 func (l *Log) adoptSegment(file vfs.File, scanned scannedSegment) {
 	header := scanned.header
-	if len(l.segments) == 0 || l.segments[len(l.segments)-1].getEndMark() != header.previous || l.index.getLastPosition() != header.base {
+	if len(l.segments) == 0 || l.getEndMark() != header.previous || l.index.getLastPosition() != header.base {
 		if len(l.segments) > 0 && header.previous != (mark{}) {
 			l.options.Logger.Error("the Raft log is damaged; ignoring everything before a segment",
 				"segment", l.files.getPath(formatSegmentName(header.sequence)), "base_index", header.base.Index)

@@ -162,7 +162,7 @@ func (l *Log) syncBatch(b batch) error {
 	if err := w.file.SyncData(); err != nil {
 		return err
 	}
-	if err := l.durabilityMarker.writeMark(mark{salt: salt, length: uint64(w.blocks.getLength())}); err != nil {
+	if err := l.writeMark(mark{salt: salt, length: uint64(w.blocks.getLength())}); err != nil {
 		return err
 	}
 	l.publishBatch(b, w.blocks.getLength())
@@ -286,11 +286,9 @@ func (l *Log) switchSegment(spare preparedFile, b *batch) error {
 	enableDirectIO(reader)
 	next := &segment{file: reader, header: segmentHeader{sequence: w.nextSequence, salt: rand.Uint64() | 1}}
 	l.mutex.Lock()
-	next.address, next.header.base = l.getEndAddress(), l.index.getLastPosition()
+	next.address, next.header.base, next.header.previous = l.getEndAddress(), l.index.getLastPosition(), l.getEndMark()
 	if b.resetBase != nil {
-		next.header.base = *b.resetBase
-	} else if len(l.segments) > 0 {
-		next.header.previous = l.segments[len(l.segments)-1].getEndMark()
+		next.header.base, next.header.previous = *b.resetBase, mark{}
 	}
 	if b.metadata == nil {
 		b.metadata = l.metadata

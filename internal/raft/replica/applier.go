@@ -38,21 +38,21 @@ func (r *Replica) runOnApplier(ctx context.Context, task func() error) error {
 }
 
 func (r *Replica) applyQueuedEntries() error {
-	r.mutex.Lock()
-	batch := r.node.BeginApply()
-	r.mutex.Unlock()
-
+	batch := queryNode(r, r.node.BeginApply)
 	for _, request := range batch.Requests {
 		entries, err := r.log.Load(request.GetEntries())
 		if err != nil {
 			return fmt.Errorf("load committed entries: %w", err)
 		}
 		for _, entry := range entries {
-			result, err := r.applyEntry(entry)
-			if err != nil {
-				return err
+			data := entry.GetData()
+			if entry.GetType() != raftpb.EntryNormal {
+				data = nil
+				if err := r.applyMembershipEntry(entry); err != nil {
+					return err
+				}
 			}
-			batch.FinishEntry(entry, result)
+			batch.FinishEntry(entry, r.config.StateMachine.Apply(entry.GetIndex(), data))
 		}
 	}
 
@@ -67,17 +67,6 @@ func (r *Replica) applyQueuedEntries() error {
 		r.config.StateMachine.StartLeaderTerm(leaderTerm)
 	}
 	return nil
-}
-
-func (r *Replica) applyEntry(entry *raftpb.Entry) (result any, err error) {
-	data := entry.GetData()
-	if entry.GetType() != raftpb.EntryNormal {
-		data = nil
-		if err := r.applyMembershipEntry(entry); err != nil {
-			return nil, err
-		}
-	}
-	return r.config.StateMachine.Apply(entry.GetIndex(), data), nil
 }
 
 func (r *Replica) applyMembershipEntry(entry *raftpb.Entry) error {

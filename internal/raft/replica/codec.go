@@ -146,6 +146,14 @@ func (e *messageEncoder) reset() {
 	e.copied, e.shared, e.vector = e.copied[:0], e.shared[:0], e.vector[:0]
 }
 
+func readMessage(reader *bufio.Reader, senderID, recipientID uint64) (*raftpb.Message, error) {
+	body, err := readFrame(reader, nil, maxFrameBytes)
+	if err != nil {
+		return nil, err
+	}
+	return decodeMessage(body, senderID, recipientID)
+}
+
 // decodeMessage returns a message whose context and entry data alias body.
 func decodeMessage(body []byte, senderID, recipientID uint64) (*raftpb.Message, error) {
 	if len(body) < messageHeaderBytes {

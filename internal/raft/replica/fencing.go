@@ -12,10 +12,7 @@ import (
 const generationCheckInterval = 500 * time.Millisecond
 
 func (r *Replica) runFencing() {
-	r.mutex.Lock()
-	needsFirstCheck := r.node.NeedsFirstCheck()
-	r.mutex.Unlock()
-	if needsFirstCheck {
+	if queryNode(r, r.node.NeedsFirstCheck) {
 		r.checkGeneration(r.lifetime)
 		r.runStep(r.node.FinishFirstCheck)
 	}
@@ -58,10 +55,7 @@ func (r *Replica) exchangeWithRegistries(ctx context.Context, own core.Report) [
 }
 
 func (r *Replica) fenceIfSuperseded(ctx context.Context, newest core.GenerationRecord) {
-	r.mutex.Lock()
-	fence := r.node.MakeFence(newest)
-	r.mutex.Unlock()
-	if fence != nil {
+	if fence := queryNode(r, func() *core.Transition { return r.node.MakeFence(newest) }); fence != nil {
 		_ = r.runTransition(ctx, fence) // After the end of ctx, the next check repeats this one.
 	}
 }

@@ -30,17 +30,15 @@ func (r *Replica) ForceRecovery(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if address, _ := r.GetLeader(); address != "" {
-		return fmt.Errorf("the group needs no recovery: %s is its leader", address)
-	}
-	plan, err := core.PlanForcedRecovery(own, r.probePeers(ctx, own.MakeProbe()))
-	if err != nil {
+	if err := r.requireNoLeader(ctx, 0); err != nil {
 		return err
 	}
-	if plan.HasIntactQuorum {
-		if address := r.waitForLeader(ctx); address != "" {
-			return fmt.Errorf("the group needs no recovery: %s is its leader", address)
-		}
+	plan, err := core.PlanForcedRecovery(own, r.probePeers(ctx, own.MakeProbe()))
+	if err == nil && plan.HasIntactQuorum {
+		err = r.requireNoLeader(ctx, electionWait)
+	}
+	if err != nil {
+		return err
 	}
 	records := r.exchangeWithRegistries(ctx, own)
 	var transition *core.Transition
@@ -52,13 +50,15 @@ func (r *Replica) ForceRecovery(ctx context.Context) error {
 	return err
 }
 
-// waitForLeader returns the leader's address, or "" if there is none within electionWait.
-func (r *Replica) waitForLeader(ctx context.Context) (address string) {
-	ctx, cancel := context.WithTimeout(ctx, electionWait)
+// requireNoLeader fails if the replica knows a leader within duration.
+func (r *Replica) requireNoLeader(ctx context.Context, duration time.Duration) (refusal error) {
+	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
-	_ = r.waitUntil(ctx, func() (bool, error) {
-		address, _ = r.GetLeader()
-		return address != "", nil
+	_ = r.waitUntil(ctx, func() (bool, error) { // The timeout is the expected result.
+		if address, _ := r.GetLeader(); address != "" {
+			refusal = fmt.Errorf("the group needs no recovery: %s is its leader", address)
+		}
+		return false, refusal
 	})
-	return address
+	return refusal
 }

@@ -120,6 +120,13 @@ func (r *Replica) runLogWriter() {
 	}
 }
 
+// queryNode calls a method of the node that sends no message, and so needs no step.
+func queryNode[T any](r *Replica, query func() T) T {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return query()
+}
+
 // runStep runs one step of the node.
 func (r *Replica) runStep(step func()) {
 	r.mutex.Lock()

@@ -43,6 +43,8 @@ func (t *LeaderTerm) Confirm(done func(ok bool)) {
 	t.replica.node.Confirm(t.state, done)
 }
 
+var outcomeErrors = map[Outcome]error{Dropped: ErrDropped, Unknown: ErrUnknownOutcome}
+
 // ProposeAndWait returns the result of Apply, ErrDropped, ErrUnknownOutcome, or the cause of ctx,
 // which also leaves the outcome unknown.
 func (t *LeaderTerm) ProposeAndWait(ctx context.Context, data []byte) (any, error) {
@@ -54,14 +56,7 @@ func (t *LeaderTerm) ProposeAndWait(ctx context.Context, data []byte) (any, erro
 	})
 	select {
 	case outcome := <-outcomes:
-		switch outcome {
-		case Committed:
-			return result, nil
-		case Dropped:
-			return nil, ErrDropped
-		default:
-			return nil, ErrUnknownOutcome
-		}
+		return result, outcomeErrors[outcome]
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}

@@ -98,18 +98,12 @@ func (m *maintainer) maintainLog() error {
 
 // DiscardLog asks to truncate the log through the applied entry at index soon, even if the log is
 // short: that entry keeps a large file alive. It does not block.
-func (r *Replica) DiscardLog(index uint64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.node.DiscardLog(index)
-}
+func (r *Replica) DiscardLog(index uint64) { r.runStep(func() { r.node.DiscardLog(index) }) }
 
 // discardRequestedEntries takes the next step of DiscardLog.
 func (m *maintainer) discardRequestedEntries(appliedIndex, truncationIndex, retainedIndex uint64) error {
 	if base, _ := m.log.GetBounds(); m.discardingIndex <= base.Index {
-		m.mutex.Lock()
-		m.discardingIndex, m.discardingSince = min(m.node.GetDiscardIndex(), appliedIndex), time.Now()
-		m.mutex.Unlock()
+		m.discardingIndex, m.discardingSince = min(queryNode(m.Replica, m.node.GetDiscardIndex), appliedIndex), time.Now()
 		return nil
 	}
 	if time.Since(m.discardingSince) < discardDelay || m.discardingIndex > appliedIndex {

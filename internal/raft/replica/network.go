@@ -152,11 +152,3 @@ func (r *Replica) readMessages(c *connection, adopted *core.Connection, peer cor
 		messages = messages[:0]
 	}
 }
-
-func readMessage(reader *bufio.Reader, senderID, recipientID uint64) (*raftpb.Message, error) {
-	body, err := readFrame(reader, nil, maxFrameBytes)
-	if err != nil {
-		return nil, err
-	}
-	return decodeMessage(body, senderID, recipientID)
-}

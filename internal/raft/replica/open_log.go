@@ -11,12 +11,15 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 )
 
+const logCacheBytes = 32 << 20
+
 func getDamagedDirectory(directory string) string { return filepath.Clean(directory) + ".damaged" }
 
 // openLog opens a log that continues the state machine, setting aside one that does not.
 func (r *Replica) openLog() (stored core.StoredState, err error) {
 	options := raftlog.Options{
 		Directory: r.config.Directory, FS: r.config.FS, Logger: r.logger, Owner: r.config.Endpoint.GetIdentity(),
+		CacheBytes:       logCacheBytes,
 		MaxSegmentBytes:  min(max(r.config.CheckpointBytes/32, 16<<10), 32<<20),
 		MaxRecycledBytes: r.config.CheckpointBytes,
 	}

@@ -28,9 +28,7 @@ func (r *Replica) serveProbe(_ context.Context, request core.ProbeRequest) (core
 }
 
 func (r *Replica) makeReport(askingID uint64) (core.Report, error) {
-	r.mutex.Lock()
-	own := r.node.MakeReport(askingID)
-	r.mutex.Unlock()
+	own := queryNode(r, func() core.Report { return r.node.MakeReport(askingID) })
 	if err := context.Cause(r.lifetime); err != nil {
 		return own, err
 	}

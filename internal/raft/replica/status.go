@@ -53,9 +53,7 @@ func (r *Replica) GetStatus() Status {
 // returns at least one entry, and no more than fit into maxBytes, unless first is not committed yet.
 // Every entry passed to Apply is committed.
 func (r *Replica) ReadEntries(first, last uint64, maxBytes int) ([]Entry, error) {
-	r.mutex.Lock()
-	last = min(last, r.node.GetReadableIndex())
-	r.mutex.Unlock()
+	last = min(last, queryNode(r, r.node.GetReadableIndex))
 	if r.lifetime.Err() != nil {
 		return nil, ErrClosed
 	}
