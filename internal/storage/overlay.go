@@ -52,9 +52,11 @@ type overlaySlot struct {
 	newer atomic.Pointer[overlaySegment]
 	older *overlaySegment
 	// end is the sequence after that of the slot's last effects.
-	end               atomic.Uint64
-	invalidationCount atomic.Uint32
-	_                 [28]byte // completes the cache line
+	end atomic.Uint64
+	// bufferHint and writesHint are the addresses of newer's arrays, for prefetching without the mutex.
+	bufferHint, writesHint atomic.Uintptr
+	invalidationCount      atomic.Uint32
+	_                      [12]byte // completes the cache line
 }
 
 type queuedSlot struct {
@@ -113,6 +115,7 @@ func (o *Overlay) Add(txn *Txn, sequence uint64) {
 	txn.unpinLocked()
 	segment := o.getWritableSegment(state)
 	segment.addAll(&txn.writes)
+	state.updateHints(&segment.writeSet)
 	segment.end = sequence + 1
 	state.end.Store(segment.end)
 	isQueued := !o.keepResident(segment) && segment.queuedEnd != segment.end

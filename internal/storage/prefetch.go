@@ -58,8 +58,16 @@ func (o *Overlay) PrefetchAdd(id slot.ID) {
 	state := &o.slots[id]
 	if segment := state.newer.Load(); segment != nil {
 		prefetch.ValueForWrite(state)
-		prefetch.LoadBytesForWrite(unsafe.Slice((*byte)(unsafe.Pointer(segment)), maxPrefetchBytes))
+		prefetch.AddressForWrite(uintptr(unsafe.Pointer(segment)), unsafe.Offsetof(segment.writeStorage))
+		prefetch.AddressForWrite(state.bufferHint.Load(), maxPrefetchBytes)
+		prefetch.AddressForWrite(state.writesHint.Load(), 1)
 	}
+}
+
+// updateHints follows the arrays of a resident segment, which leave its inline storage when they grow.
+func (s *overlaySlot) updateHints(set *writeSet) {
+	s.bufferHint.Store(uintptr(unsafe.Pointer(unsafe.SliceData(set.buffer))))
+	s.writesHint.Store(uintptr(unsafe.Pointer(unsafe.SliceData(set.writes))))
 }
 
 // PrefetchLookups loads into the CPU's caches what the Txns of hints will

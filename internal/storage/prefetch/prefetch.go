@@ -21,3 +21,6 @@ func ValueForWrite[T any](pointer *T) {
 func LoadBytesForWrite(data []byte) {
 	ownLines(uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
 }
+
+// AddressForWrite prefetches length bytes at address for a store. The memory may have been freed.
+func AddressForWrite(address, length uintptr) { ownLines(address, length) }
