@@ -33,8 +33,7 @@ func (l *leader) observeControllers(ctx context.Context) error {
 	if len(observed) == 0 {
 		return nil
 	}
-	_, err := l.commit(ctx, "", clusterstate.Observe{Controllers: observed})
-	return err
+	return l.commitIdempotent(ctx, clusterstate.Observe{Controllers: observed})
 }
 
 // listControllers includes a controller that the Raft group has removed while it rejoins.

@@ -2,11 +2,11 @@ package controller
 
 import (
 	"context"
-	"sync"
+	"maps"
+	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/rebalance"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -28,28 +28,17 @@ func (l *leader) estimateDuration(ctx context.Context, moves []api.PlannedMove) 
 // measureMoves replaces the size of each move by the estimate that its migration will make. The
 // planner adds up single slots, which counts a block once for every slot that it holds.
 func (l *leader) measureMoves(ctx context.Context, plan *api.Plan) {
-	ctx, cancel := context.WithTimeout(ctx, spaceCallTimeout)
-	defer cancel()
-	var calls errgroup.Group
-	calls.SetLimit(maxConcurrentCalls)
-	for index := range plan.Moves {
-		move := &plan.Moves[index]
-		calls.Go(func() error {
-			source, err := l.getShardRecord(move.Source)
-			if err != nil {
-				return err
-			}
-			report, err := api.MeasureSpace.Call(ctx, l.config.Endpoint, source.Leader, api.SpaceRequest{Shard: move.Source, Slots: move.Slots})
-			if err == nil {
-				move.Bytes = report.StoredBytes
-			}
-			return err
-		})
+	var queries []spaceQuery
+	for _, move := range plan.Moves {
+		source, _ := l.getShardRecord(move.Source) // The query to a removed shard fails.
+		queries = append(queries, spaceQuery{source.Leader, api.SpaceRequest{Shard: move.Source, Slots: move.Slots}})
 	}
-	_ = calls.Wait() // A failed call leaves the planner's sum.
-	plan.TotalBytes = 0
-	for index := range plan.Moves {
-		plan.TotalBytes += plan.Moves[index].Bytes
+	reports := l.measureSpace(ctx, queries)
+	for index, query := range queries {
+		if move, report := &plan.Moves[index], reports[query]; report != nil {
+			plan.TotalBytes += report.StoredBytes - move.Bytes
+			move.Bytes = report.StoredBytes
+		}
 	}
 }
 
@@ -61,22 +50,10 @@ func (l *leader) fetchImportLimits(ctx context.Context, moves []api.PlannedMove)
 	for _, move := range moves {
 		destinations[move.Destination] = true
 	}
-	var mutex sync.Mutex
-	var calls errgroup.Group
-	calls.SetLimit(maxConcurrentCalls)
-	for id := range destinations {
-		calls.Go(func() error {
-			shard, err := l.connectShard(id)
-			if err != nil {
-				return err
-			}
-			limit, err := api.UpdateImportLimit.CallLeader(ctx, shard, api.ImportLimitRequest{Shard: id})
-			mutex.Lock()
-			defer mutex.Unlock()
-			limits[id] = float64(limit.BytesPerSecond)
-			return err
-		})
+	for id, limit := range concurrent.Collect(slices.Collect(maps.Keys(destinations)), maxConcurrentCalls, func(id api.ShardID) (api.ImportLimit, error) {
+		return callShard(ctx, l, id, api.UpdateImportLimit, api.ImportLimitRequest{Shard: id})
+	}) {
+		limits[id] = float64(limit.BytesPerSecond)
 	}
-	_ = calls.Wait() // A failed call leaves its shard without a limit.
 	return limits
 }

@@ -35,6 +35,5 @@ func (l *leader) listEvents(ctx context.Context, request api.EventsRequest) ([]a
 }
 
 func (l *leader) recordAction(ctx context.Context, action api.OperatorAction) (api.Empty, error) {
-	_, err := l.commit(ctx, "", clusterstate.Observe{Action: &action})
-	return api.Empty{}, err
+	return api.Empty{}, l.commitIdempotent(ctx, clusterstate.Observe{Action: &action})
 }

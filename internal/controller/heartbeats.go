@@ -91,7 +91,7 @@ func (l *leader) registerNode(ctx context.Context, request api.RegisterRequest) 
 		return api.Registration{}, err
 	}
 	request.MapVersion = 0
-	if _, err := l.commit(ctx, "", clusterstate.Register(request)); err != nil {
+	if err := l.commitIdempotent(ctx, clusterstate.Register(request)); err != nil {
 		return api.Registration{}, err
 	}
 	l.heartbeats.record(api.Heartbeat{PeerAddress: request.PeerAddress}, time.Now())
@@ -116,7 +116,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, heartbeat api.Heartbeat) 
 		return reply, err
 	}
 	for _, command := range commands {
-		if _, err := l.commit(ctx, "", command); err != nil {
+		if err := l.commitIdempotent(ctx, command); err != nil {
 			return reply, err
 		}
 	}
@@ -155,8 +155,7 @@ func (l *leader) detectFailures(ctx context.Context) error {
 	if len(silentNodes) == 0 {
 		return nil
 	}
-	_, err := l.commit(ctx, "", clusterstate.Observe{DownNodes: silentNodes})
-	return err
+	return l.commitIdempotent(ctx, clusterstate.Observe{DownNodes: silentNodes})
 }
 
 // listSilentNodes returns the nodes to mark down. A stale leader refuses every heartbeat, so it lists none.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/raft/replica"
@@ -47,7 +48,7 @@ type periodicTask struct {
 }
 
 func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
-	l := &leader{controller: c, leaderTerm: leaderTerm, startedAt: time.Now(), heartbeats: newHeartbeatTable(time.Now()), drivers: newDriverTable()}
+	l := &leader{controller: c, leaderTerm: leaderTerm, startedAt: time.Now(), heartbeats: newHeartbeatTable(time.Now()), drivers: &driverTable{drivers: map[api.Epoch]*driver{}}}
 	l.controllerHealth.Store(&health.Answers{})
 	l.periodicTasks = []periodicTask{
 		{name: "observe the controllers", interval: api.FollowerHeartbeatInterval, run: l.observeControllers},
@@ -66,8 +67,7 @@ func (l *leader) initializeCluster(ctx context.Context) error {
 	if clusterID, _ := l.getClusterID(ctx, api.Empty{}); clusterID != "" {
 		return nil
 	}
-	_, err := l.commit(ctx, "", clusterstate.Initialize{ClusterID: rand.Text(), ShardCount: l.config.ShardCount})
-	return err
+	return l.commitIdempotent(ctx, clusterstate.Initialize{ClusterID: rand.Text(), ShardCount: l.config.ShardCount})
 }
 
 // run performs the periodic tasks until ctx or the leader term ends.
@@ -112,7 +112,7 @@ func (l *leader) commit(ctx context.Context, requestID string, command clusterst
 		return nil, transport.Errorf(transport.CodeUnavailable, "the controller could not commit the request: %v", err)
 	}
 	for _, d := range l.periodicTasks {
-		signal(d.committed)
+		concurrent.Signal(d.committed)
 	}
 	result := value.(clusterstate.Result)
 	for _, event := range result.Events {
@@ -135,13 +135,17 @@ func readState[T any](l *leader, query func(*clusterstate.State) (T, error)) (re
 	return result, err
 }
 
-// connectShard returns a client of the shard's leader.
-func (l *leader) connectShard(id api.ShardID) (*transport.Group, error) {
-	return readState(l, func(state *clusterstate.State) (*transport.Group, error) {
-		shard, err := state.FindShard(id)
-		if err != nil {
-			return nil, err
-		}
-		return l.config.Endpoint.NewGroup(append([]string{shard.Leader}, shard.ListPeers()...)), nil
-	})
+// callShard calls method on the leader of a shard.
+func callShard[Request, Response any](ctx context.Context, l *leader, id api.ShardID, method transport.Method[Request, Response], request Request) (response Response, err error) {
+	shard, err := l.getShardRecord(id)
+	if err != nil {
+		return response, err
+	}
+	return method.CallLeader(ctx, l.config.Endpoint.NewGroup(append([]string{shard.Leader}, shard.ListPeers()...)), request)
+}
+
+// commitIdempotent commits a command that needs no request ID.
+func (l *leader) commitIdempotent(ctx context.Context, command clusterstate.Command) error {
+	_, err := l.commit(ctx, "", command)
+	return err
 }

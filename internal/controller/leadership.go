@@ -3,12 +3,12 @@ package controller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/rebalance"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -33,12 +33,8 @@ func (l *leader) transferLeadership(ctx context.Context, request api.TransferLea
 	}
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	shard, err := l.connectShard(request.Shard)
-	if err != nil {
-		return api.ShardRecord{}, err
-	}
 	l.transferredAt.Store(request.Shard, time.Now())
-	if _, err := api.YieldLeadership.CallLeader(ctx, shard, request); err != nil {
+	if _, err := callShard(ctx, l, request.Shard, api.YieldLeadership, request); err != nil {
 		return api.ShardRecord{}, fmt.Errorf("transfer the leadership of shard %d: %s", request.Shard, err.Error())
 	}
 	for {
@@ -91,15 +87,11 @@ func (l *leader) spreadLeaders(ctx context.Context) error {
 		}
 	})
 	transfers := rebalance.SpreadLeaders(leaderships)
-	var calls errgroup.Group
-	for _, transfer := range transfers[:min(len(transfers), maxTransferCount)] {
+	return errors.Join(concurrent.Map(transfers[:min(len(transfers), maxTransferCount)], maxTransferCount, func(transfer rebalance.Transfer) error {
 		l.config.Logger.Info("spreading leaders", "shard", transfer.Shard, "new_leader", transfer.To.ClientAddress)
-		calls.Go(func() error {
-			_, err := l.transferLeadership(ctx, api.TransferLeadershipRequest{Shard: transfer.Shard, Node: transfer.To.PeerAddress})
-			return err
-		})
-	}
-	return calls.Wait()
+		_, err := l.transferLeadership(ctx, api.TransferLeadershipRequest{Shard: transfer.Shard, Node: transfer.To.PeerAddress})
+		return err
+	})...)
 }
 
 func (l *leader) canLead(node *clusterstate.Node) bool {

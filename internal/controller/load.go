@@ -3,11 +3,9 @@ package controller
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -31,37 +29,24 @@ func (l *leader) getLoad(ctx context.Context, request api.LoadRequest) (api.Load
 			}
 		}
 	})
-	var mutex sync.Mutex
-	var calls errgroup.Group
-	timeout := request.Timeout
-	if timeout <= 0 { // With request.Timeout, no call may queue behind shards that do not answer.
-		timeout = loadCallTimeout
-		calls.SetLimit(maxConcurrentCalls)
+	// With request.Timeout, no call may queue behind shards that do not answer.
+	timeout, callLimit := request.Timeout, len(ids)
+	if timeout <= 0 {
+		timeout, callLimit = loadCallTimeout, maxConcurrentCalls
 	}
+	reports := concurrent.Collect(ids, callLimit, func(id api.ShardID) (api.LoadReport, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return callShard(ctx, l, id, api.GetShardLoad, api.LoadRequest{Limit: request.Limit})
+	})
 	for _, id := range ids {
-		calls.Go(func() error {
-			report, err := l.getShardLoad(ctx, id, api.LoadRequest{Limit: request.Limit}, timeout)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err != nil {
-				merged.UnreachableShards = append(merged.UnreachableShards, id)
-			}
+		if report := reports[id]; report != nil {
 			merged.Slots, merged.Keys = append(merged.Slots, report.Slots...), append(merged.Keys, report.Keys...)
-			return ctx.Err()
-		})
+		} else {
+			merged.UnreachableShards = append(merged.UnreachableShards, id)
+		}
 	}
-	err := calls.Wait()
 	slices.Sort(merged.UnreachableShards)
 	merged.KeepBusiest(request.Limit)
-	return merged, err
-}
-
-func (l *leader) getShardLoad(ctx context.Context, id api.ShardID, request api.LoadRequest, timeout time.Duration) (api.LoadReport, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	shard, err := l.connectShard(id)
-	if err != nil {
-		return api.LoadReport{}, err
-	}
-	return api.GetShardLoad.CallLeader(ctx, shard, request)
+	return merged, ctx.Err()
 }

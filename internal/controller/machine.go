@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/raft/replica"
@@ -148,7 +149,7 @@ func (m *machine) Apply(index uint64, data []byte) any {
 func (m *machine) GetTruncationIndex() uint64 { return m.durableIndex.Load() }
 
 // RequestCheckpoint implements replica.StateMachine.
-func (m *machine) RequestCheckpoint() { signal(m.checkpointRequest) }
+func (m *machine) RequestCheckpoint() { concurrent.Signal(m.checkpointRequest) }
 
 func (m *machine) runCheckpoints(ctx context.Context) error {
 	for {
@@ -230,11 +231,3 @@ type snapshot struct {
 func (s snapshot) GetIndex() uint64 { return s.index }
 
 func (s snapshot) Close() {}
-
-// signal wakes the receiver of a channel with capacity 1, without blocking.
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}

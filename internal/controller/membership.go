@@ -38,20 +38,18 @@ func (l *leader) getShardRecord(id api.ShardID) (api.ShardRecord, error) {
 }
 
 func (l *leader) removeShard(ctx context.Context, request api.ShardRequest) (api.Empty, error) {
-	_, err := l.commit(ctx, "", clusterstate.RemoveShard(request))
-	return api.Empty{}, err
+	return api.Empty{}, l.commitIdempotent(ctx, clusterstate.RemoveShard(request))
 }
 
 func (l *leader) isImportAbandoned(ctx context.Context, spec api.MigrationSpec) (bool, error) {
-	if evidence := l.staleness.Load(); evidence != nil {
-		return false, evidence.newError()
+	if err := l.staleness.Load().newError(); err != nil {
+		return false, err
 	}
 	return queryState(ctx, l, func(state *clusterstate.State) (bool, error) { return state.IsAbandoned(spec), nil })
 }
 
 func (l *leader) undrainShard(ctx context.Context, request api.ShardRequest) (api.Empty, error) {
-	_, err := l.commit(ctx, "", clusterstate.UndrainShard(request))
-	return api.Empty{}, err
+	return api.Empty{}, l.commitIdempotent(ctx, clusterstate.UndrainShard(request))
 }
 
 func (l *leader) forgetNode(ctx context.Context, request api.ForgetNodeRequest) (api.Empty, error) {
@@ -68,7 +66,7 @@ func (l *leader) repairReplicas(ctx context.Context) error {
 		if deadNode == "" {
 			return nil
 		}
-		if _, err := l.commit(ctx, "", clusterstate.ReplaceReplica{Node: deadNode}); err != nil {
+		if err := l.commitIdempotent(ctx, clusterstate.ReplaceReplica{Node: deadNode}); err != nil {
 			return err
 		}
 	}

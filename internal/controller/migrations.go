@@ -35,8 +35,6 @@ type driverTable struct {
 	drivers map[api.Epoch]*driver
 }
 
-func newDriverTable() *driverTable { return &driverTable{drivers: map[api.Epoch]*driver{}} }
-
 func (t *driverTable) recordReport(report api.Migration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -90,7 +88,7 @@ func (l *leader) driveMigration(ctx context.Context, id api.Epoch) {
 			return
 		}
 		if migration.IsCancelRequested || time.Since(l.drivers.get(id).reportedAt) > sourcePollInterval {
-			if _, err := l.callSource(ctx, migration); err != nil && ctx.Err() == nil {
+			if err := l.callSource(ctx, migration); err != nil && ctx.Err() == nil {
 				l.config.Logger.Warn("cannot reach the source of a migration", "migration", id, "source", migration.Source, "error", err)
 			}
 		}
@@ -111,22 +109,18 @@ func (l *leader) getActiveMigration(id api.Epoch) (migration clusterstate.Migrat
 }
 
 // callSource asks the source to begin or to abort, and records its answer.
-func (l *leader) callSource(ctx context.Context, migration clusterstate.Migration) (report api.Migration, err error) {
+func (l *leader) callSource(ctx context.Context, migration clusterstate.Migration) error {
 	ctx, cancel := context.WithTimeout(ctx, sourceCallTimeout)
 	defer cancel()
-	source, err := l.connectShard(migration.Source)
-	if err != nil {
-		return report, err
-	}
 	method := api.BeginExport
 	if migration.IsCancelRequested {
 		method = api.AbortExport
 	}
-	if report, err = method.CallLeader(ctx, source, migration.MigrationSpec); err != nil {
-		return report, err
+	report, err := callShard(ctx, l, migration.Source, method, migration.MigrationSpec)
+	if err == nil {
+		_, err = l.receiveMigrationReport(ctx, report)
 	}
-	_, err = l.receiveMigrationReport(ctx, report)
-	return report, err
+	return err
 }
 
 func (l *leader) receiveMigrationReport(ctx context.Context, report api.Migration) (api.Empty, error) {
@@ -138,8 +132,7 @@ func (l *leader) receiveMigrationReport(ctx context.Context, report api.Migratio
 	reported := l.drivers.get(report.ID).report.Progress
 	progress := cmp.Or(report.Progress, reported)
 	progress.SlowestRequestMicros = reported.SlowestRequestMicros
-	_, err := l.commit(ctx, "", clusterstate.FinishMigration{ID: report.ID, State: report.State, Message: report.Message, Progress: progress})
-	return api.Empty{}, err
+	return api.Empty{}, l.commitIdempotent(ctx, clusterstate.FinishMigration{ID: report.ID, State: report.State, Message: report.Message, Progress: progress})
 }
 
 func (l *leader) admitMigrations(ctx context.Context, request api.AdmitRequest) ([]api.Migration, error) {
@@ -201,12 +194,12 @@ func (l *leader) selectMigrations(selector api.ListMigrationsRequest) func(*clus
 
 // cancelMigration commits the request first, so that it outlives this call and this leader.
 func (l *leader) cancelMigration(ctx context.Context, request api.CancelRequest) (api.Migration, error) {
-	if _, err := l.commit(ctx, "", clusterstate.RequestCancel(request)); err != nil {
+	if err := l.commitIdempotent(ctx, clusterstate.RequestCancel(request)); err != nil {
 		return api.Migration{}, err
 	}
 	var sourceErr error
 	if migration, isActive := l.getActiveMigration(request.ID); isActive {
-		_, sourceErr = l.callSource(ctx, migration)
+		sourceErr = l.callSource(ctx, migration)
 	}
 	migrations, err := l.listMigrations(ctx, api.ListMigrationsRequest{IDs: []api.Epoch{request.ID}})
 	if err != nil {

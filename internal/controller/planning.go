@@ -145,6 +145,5 @@ func (l *leader) getSettings(ctx context.Context, _ api.Empty) (api.Settings, er
 }
 
 func (l *leader) updateSettings(ctx context.Context, settings api.Settings) (api.Settings, error) {
-	_, err := l.commit(ctx, "", clusterstate.UpdateSettings(settings))
-	return settings, err
+	return settings, l.commitIdempotent(ctx, clusterstate.UpdateSettings(settings))
 }

@@ -32,8 +32,7 @@ func (e *planExecutor) startMoves(ctx context.Context) error {
 	if len(command.Indexes) == 0 {
 		return nil
 	}
-	_, err := e.commit(ctx, "", command)
-	return err
+	return e.commitIdempotent(ctx, command)
 }
 
 func (e *planExecutor) observeLatencies(state *clusterstate.State, now time.Time) {
@@ -74,8 +73,7 @@ func (r *autoRebalancer) runOnce(ctx context.Context) error {
 	if err := r.cancelOwnPlan(ctx, observation, "replaced by an event plan"); err != nil {
 		return err
 	}
-	_, err = r.commit(ctx, "", clusterstate.StartPlan{Plan: plan})
-	return err
+	return r.commitIdempotent(ctx, clusterstate.StartPlan{Plan: plan})
 }
 
 // cancelOwnPlan cancels the plan that was active at the observation, which the trigger has found
@@ -83,8 +81,7 @@ func (r *autoRebalancer) runOnce(ctx context.Context) error {
 func (r *autoRebalancer) cancelOwnPlan(ctx context.Context, observation rebalance.Observation, reason string) error {
 	for _, plan := range observation.Plans {
 		if plan.State.IsActive() {
-			_, err := r.commit(ctx, "", clusterstate.SetPlanState{ID: plan.ID, State: api.PlanCancelled, Message: reason})
-			return err
+			return r.commitIdempotent(ctx, clusterstate.SetPlanState{ID: plan.ID, State: api.PlanCancelled, Message: reason})
 		}
 	}
 	return nil

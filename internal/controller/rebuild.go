@@ -1,17 +1,16 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -35,7 +34,11 @@ type staleness struct {
 	reporter string
 }
 
+// newError returns nil for a nil s, which is a current state.
 func (s *staleness) newError() error {
+	if s == nil {
+		return nil
+	}
 	return transport.Errorf(transport.CodeUnavailable, "the controllers are behind the cluster and are rebuilding their state from the nodes: %s", s.reason)
 }
 
@@ -62,10 +65,7 @@ func (l *leader) checkStaleness(ctx context.Context, heartbeat api.Heartbeat) er
 			l.config.Logger.Error("the controllers are behind the cluster", "reason", reason)
 		}
 	}
-	if evidence := l.staleness.Load(); evidence != nil {
-		return evidence.newError()
-	}
-	return nil
+	return l.staleness.Load().newError()
 }
 
 // checkCommand keeps a state that is behind from changing. A command that assigns an ID or releases
@@ -77,14 +77,11 @@ func (l *leader) checkCommand(ctx context.Context, command clusterstate.Command)
 	case clusterstate.Admit, clusterstate.AddShard, clusterstate.RemoveShard, clusterstate.ReplaceReplica, clusterstate.StartPlan:
 		l.waitForReports(ctx)
 	}
-	if evidence := l.staleness.Load(); evidence != nil {
-		return evidence.newError()
-	}
-	return ctx.Err()
+	return cmp.Or(l.staleness.Load().newError(), ctx.Err())
 }
 
 func (l *leader) adoptCluster(ctx context.Context, request api.ClusterAdoption) (api.Empty, error) {
-	if _, err := l.commit(ctx, "", clusterstate.AdoptCluster{ClusterID: request.ClusterID}); err != nil {
+	if err := l.commitIdempotent(ctx, clusterstate.AdoptCluster{ClusterID: request.ClusterID}); err != nil {
 		return api.Empty{}, err
 	}
 	if isFormed, _ := readState(l, func(state *clusterstate.State) (bool, error) { return state.IsFormed(), nil }); isFormed {
@@ -104,7 +101,7 @@ func (l *leader) rebuildState(ctx context.Context) error {
 	command := l.surveyCluster(ctx, evidence)
 	err := errors.New("no node answered the survey")
 	if len(command.Nodes) > 0 {
-		_, err = l.commit(ctx, "", command)
+		err = l.commitIdempotent(ctx, command)
 	}
 	if err != nil {
 		return errors.Join(err, clock.Sleep(ctx, rebuildRetryDelay))
@@ -132,26 +129,19 @@ func (l *leader) surveyCluster(ctx context.Context, evidence *staleness) cluster
 	})
 	isAsked := map[string]bool{}
 	for round := []string{evidence.reporter}; len(round) > 0; {
-		var mutex sync.Mutex
-		var calls errgroup.Group
-		calls.SetLimit(maxConcurrentSurveys)
+		surveys := concurrent.Collect(round, maxConcurrentSurveys, func(address string) (api.NodeSurvey, error) {
+			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+			defer cancel()
+			return api.SurveyNode.Call(ctx, l.config.Endpoint, address, request)
+		})
 		for _, address := range round {
 			isAsked[address] = true
-			calls.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-				defer cancel()
-				survey, err := api.SurveyNode.Call(ctx, l.config.Endpoint, address, request)
-				if err != nil || survey.PeerAddress != address {
-					return nil // The rebuild records the shards that did not answer.
-				}
-				mutex.Lock()
-				defer mutex.Unlock()
-				named = append(named, listNamedNodes(survey)...)
-				command.AddSurvey(survey)
-				return nil
-			})
+			// The rebuild records the shards that did not answer.
+			if survey := surveys[address]; survey != nil && survey.PeerAddress == address {
+				named = append(named, listNamedNodes(*survey)...)
+				command.AddSurvey(*survey)
+			}
 		}
-		_ = calls.Wait()
 		if command.Map != nil {
 			request.MapVersion = command.Map.Version
 		}
@@ -182,27 +172,25 @@ func listNamedNodes(survey api.NodeSurvey) (addresses []string) {
 
 // describeStaleness adds to status what the controllers know about their own state.
 func (l *leader) describeStaleness(state *clusterstate.State, status *api.ClusterStatus, now time.Time) {
-	warnf := func(format string, arguments ...any) {
-		status.Warnings = append(status.Warnings, fmt.Sprintf(format, arguments...))
-	}
+	warnings := (*warningList)(&status.Warnings)
 	if evidence := l.staleness.Load(); evidence != nil {
 		status.IsReady = false
 		status.Warnings = slices.Insert(status.Warnings, 0, "the controllers are behind the cluster and are rebuilding their state from the nodes: "+evidence.reason)
 	}
 	if rebuild := state.LastRebuild; rebuild != nil {
 		if now.Sub(rebuild.Time) < rebuildNoticeDuration {
-			warnf("the controllers rebuilt their state from the nodes at %s, so check 'slotkv settings': %s", rebuild.Time.Format(time.RFC3339), rebuild.Reason)
+			warnings.add("the controllers rebuilt their state from the nodes at %s, so check 'slotkv settings': %s", rebuild.Time.Format(time.RFC3339), rebuild.Reason)
 		}
 		for _, id := range rebuild.UnsurveyedShards {
 			if state.Shards[id] != nil {
-				warnf("the slots and replicas of shard %d are unconfirmed, because it did not answer during the controllers' rebuild", id)
+				warnings.add("the slots and replicas of shard %d are unconfirmed, because it did not answer during the controllers' rebuild", id)
 			}
 		}
 	}
 	for _, node := range state.ListNodes() {
 		heartbeat := l.heartbeats.get(node.PeerAddress)
 		if report := heartbeat.Replica; report != nil && !node.IsDown && heartbeat.MapVersion >= node.AssignedVersion && (node.Shard == nil || *node.Shard != report.Shard) {
-			warnf("node %s keeps its replica of shard %d until that shard confirms its release", node.ClientAddress, report.Shard)
+			warnings.add("node %s keeps its replica of shard %d until that shard confirms its release", node.ClientAddress, report.Shard)
 		}
 	}
 }

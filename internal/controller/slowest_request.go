@@ -21,7 +21,7 @@ func (l *leader) receiveSlowestRequests(ctx context.Context, requests []api.Slow
 		})
 		l.drivers.recordSlowestRequest(request.ID, micros)
 		if update != nil {
-			if _, err := l.commit(ctx, "", *update); err != nil {
+			if err := l.commitIdempotent(ctx, *update); err != nil {
 				return nil, err
 			}
 		}

@@ -17,8 +17,8 @@ import (
 
 // checkStop uses no heartbeat, because the newest one may be seconds old.
 func (l *leader) checkStop(ctx context.Context, request api.StopRequest) (verdict api.StopVerdict, err error) {
-	if evidence := l.staleness.Load(); evidence != nil {
-		return verdict, evidence.newError()
+	if err := l.staleness.Load().newError(); err != nil {
+		return verdict, err
 	}
 	groups, err := queryState(ctx, l, func(state *clusterstate.State) ([]health.Group, error) {
 		selected, err := selectProcesses(state, l.config.Controllers, request)

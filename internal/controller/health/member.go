@@ -5,10 +5,10 @@ package health
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -66,18 +66,7 @@ func AskMembers(ctx context.Context, endpoint *transport.Endpoint, addresses []s
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	answers := Answers{}
-	for _, address := range addresses {
-		calls.Go(func() {
-			if health, err := api.GetMemberHealth.Call(ctx, endpoint, address, request); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				answers[address] = &health
-			}
-		})
-	}
-	calls.Wait()
-	return answers
+	return concurrent.Collect(addresses, len(addresses), func(address string) (api.MemberHealth, error) {
+		return api.GetMemberHealth.Call(ctx, endpoint, address, request)
+	})
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/raft/replica"
@@ -230,17 +231,9 @@ func (a *agent) getReplicaStatus() (status replica.Status) {
 // isMapCurrent reports whether the map is as new as the controller's last word.
 func (a *agent) isMapCurrent() bool { return a.config.View.GetVersion() >= a.newestVersion.Load() }
 
-func (a *agent) requestReport() { signal(a.reportDue) }
+func (a *agent) requestReport() { concurrent.Signal(a.reportDue) }
 
-func (a *agent) reportOutage() { signal(a.outageBegun) }
-
-// signal wakes the receiver of a channel with capacity 1, without blocking.
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
+func (a *agent) reportOutage() { concurrent.Signal(a.outageBegun) }
 
 // sleepWithJitter waits between half and one and a half times duration, which keeps the nodes of a
 // machine from waking together. It returns false if ctx ends first.
