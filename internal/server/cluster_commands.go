@@ -96,7 +96,7 @@ func parseSlotRange(firstArgument, lastArgument []byte) (slotRange slot.Range, e
 
 func handleCountKeysInSlot(c *client, args [][]byte) error {
 	return inspectSlot(c, args[2], ":0\r\n", func(c *client) error {
-		return c.reply(command.CountKeys(&c.batch.context))
+		return c.reply(c.batch.context.CountKeys())
 	})
 }
 

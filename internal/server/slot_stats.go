@@ -81,7 +81,7 @@ func handleSlotStats(c *client, args [][]byte) error {
 func (b *batch) collectSlotMetrics(slots slot.Range) (rows []slotMetrics, err error) {
 	var keyCount int64
 	err = b.context.Host.VisitSlots(&b.context, slots.First, func(slot.ID) error {
-		keyCount = command.CountKeys(&b.context)
+		keyCount = b.context.CountKeys()
 		return nil
 	}, func(id slot.ID) (more bool) {
 		if id <= slots.Last {

@@ -32,7 +32,7 @@ func (w *watchSet) hasConflict(context *command.Context) bool {
 		return true
 	}
 	for key := range w.keys.byKey {
-		command.TouchKey(context, []byte(key))
+		context.Expire([]byte(key))
 	}
 	return len(context.ModifiedKeys) > 0
 }
@@ -85,7 +85,7 @@ func registerWatches(c *client, id slot.ID, keys [][]byte) (pendingReply, shard.
 	op := operation{route: route{slot: id, hasSlot: true}, key: keys[0], run: func(c *client) error {
 		b := c.batch
 		for _, key := range keys {
-			command.TouchKey(&b.context, key)
+			b.context.Expire(key)
 		}
 		// Deleting a key that had expired before WATCH must not count as a conflict.
 		if hasExpiredKeys = len(b.context.ModifiedKeys) > 0; hasExpiredKeys {

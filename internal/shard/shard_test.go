@@ -133,7 +133,7 @@ func TestReadThatExpiresAKeyIsHeldLikeAWrite(t *testing.T) {
 	c := &command.Context{Reply: &resp.Writer{}}
 	result := s.tryExecute(c, &Request{Slot: slot.HashKey([]byte("held")), Run: func(c *command.Context) error {
 		c.NowMillis += (2 * time.Hour).Milliseconds()
-		command.TouchKey(c, []byte("held"))
+		c.Expire([]byte("held"))
 		return nil
 	}})
 	require.Equal(t, statusHeld, result.Status)

@@ -20,6 +20,21 @@ func IsKeyword(argument []byte, keyword string) bool {
 	return true
 }
 
+// parseKeyword returns the index of argument among keywords, or else invalid.
+func parseKeyword[Index ~uint8](argument []byte, invalid error, keywords ...string) (Index, error) {
+	for index, keyword := range keywords {
+		if IsKeyword(argument, keyword) {
+			return Index(index), nil
+		}
+	}
+	return 0, invalid
+}
+
+// isFlushMode reports whether options is empty, SYNC or ASYNC.
+func isFlushMode(options [][]byte) bool {
+	return len(options) == 0 || len(options) == 1 && (IsKeyword(options[0], "sync") || IsKeyword(options[0], "async"))
+}
+
 func toLower(character byte) byte {
 	if 'A' <= character && character <= 'Z' {
 		return character + 'a' - 'A'
@@ -121,37 +136,4 @@ func ClampRange(start, stop, length int64) (first, count int64) {
 		return 0, 0
 	}
 	return start, stop - start + 1
-}
-
-// MultiPop holds the arguments of LMPOP, ZMPOP and their blocking forms.
-type MultiPop struct {
-	Keys        [][]byte
-	IsSecondEnd bool
-	Count       int64
-}
-
-// ParseMultiPop parses "numkeys key... firstEnd|secondEnd [COUNT count]".
-func ParseMultiPop(args [][]byte, firstEnd, secondEnd string) (MultiPop, error) {
-	keyCount, err := ParseIntAtLeast(args[0], 1, Error("ERR numkeys should be greater than 0"))
-	if err != nil {
-		return MultiPop{}, err
-	}
-	if keyCount >= int64(len(args)-1) {
-		return MultiPop{}, ErrSyntax
-	}
-	end, options := args[1+keyCount], args[2+keyCount:]
-	pop := MultiPop{Keys: args[1 : 1+keyCount], IsSecondEnd: IsKeyword(end, secondEnd), Count: 1}
-	if !pop.IsSecondEnd && !IsKeyword(end, firstEnd) {
-		return MultiPop{}, ErrSyntax
-	}
-	if len(options) >= 2 && IsKeyword(options[0], "count") {
-		if pop.Count, err = ParseIntAtLeast(options[1], 1, Error("ERR count should be greater than 0")); err != nil {
-			return MultiPop{}, err
-		}
-		options = options[2:]
-	}
-	if len(options) > 0 {
-		return MultiPop{}, ErrSyntax
-	}
-	return pop, nil
 }

@@ -40,7 +40,7 @@ func parseBitFieldOperations(args [][]byte) (operations []bitFieldOperation, err
 		operation.isWrite = operation.isIncrement || IsKeyword(args[0], "set")
 		switch {
 		case IsKeyword(args[0], "overflow") && len(args) >= 2:
-			if policy, err = parseOverflowPolicy(args[1]); err != nil {
+			if policy, err = parseKeyword[overflowPolicy](args[1], Error("ERR Invalid OVERFLOW type specified"), "wrap", "sat", "fail"); err != nil {
 				return nil, err
 			}
 			args = args[2:]
@@ -61,15 +61,6 @@ func parseBitFieldOperations(args [][]byte) (operations []bitFieldOperation, err
 		operations = append(operations, operation)
 	}
 	return operations, nil
-}
-
-func parseOverflowPolicy(name []byte) (overflowPolicy, error) {
-	for policy, keyword := range []string{overflowWraps: "wrap", overflowSaturates: "sat", overflowFails: "fail"} {
-		if IsKeyword(name, keyword) {
-			return overflowPolicy(policy), nil
-		}
-	}
-	return 0, Error("ERR Invalid OVERFLOW type specified")
 }
 
 func (o *bitFieldOperation) parseField(encoding, offset []byte) (err error) {

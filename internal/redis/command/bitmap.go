@@ -291,6 +291,7 @@ func runBitOp(c *Context) error {
 		c.Delete(&destination)
 		return nil
 	}
+	destination.ExpireAtMillis = 0
 	operand := make([]byte, min(length, keyspace.ChunkBytes))
 	return c.BuildString(&destination, length, c.GetPartialCommitFunc(), func(result []byte) {
 		if sources[0].ReadChunk(c.Txn, result); isUnary {

@@ -114,9 +114,6 @@ func (c *Context) listDeclaredKeys() [][]byte {
 // of about 200 ns. It lets other commands run, and does not return if the transaction has to end.
 func (c *Context) CountSteps(stepCount int) { c.Txn.CountSteps(stepCount) }
 
-// CountKeys returns the number of keys in the slot of c.Txn.
-func CountKeys(c *Context) int64 { return c.CountKeys() }
-
 // ListKeys returns up to maxKeys keys of the slot of c.Txn.
 func ListKeys(c *Context, maxKeys int) [][]byte {
 	var keys [][]byte
@@ -131,6 +128,3 @@ func ListKeys(c *Context, maxKeys int) [][]byte {
 	}
 	return keys[:min(len(keys), max(maxKeys, 0))]
 }
-
-// TouchKey logs the expiry of key or of its hash fields, if one is due.
-func TouchKey(c *Context, key []byte) { c.Expire(key) }

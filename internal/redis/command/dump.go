@@ -85,14 +85,8 @@ func (c *Context) VisitValue(record *keyspace.Record, visit func(rdb.Element) (m
 		for offset, more := int64(0), true; more && offset < record.Count; offset += pieceBytes {
 			more = visit(rdb.Element{Member: c.ReadStringRange(record, offset, min(pieceBytes, record.Count-offset))})
 		}
-	case keyspace.TypeList, keyspace.TypeSet:
-		c.visitElements(record, func(member []byte) bool { return visit(rdb.Element{Member: member}) })
-	case keyspace.TypeSortedSet:
-		set := c.NewSortedSet(*record)
-		defer set.Close()
-		set.Scan(ranktree.Span{End: set.Count}, false, func(entry ranktree.Entry) bool {
-			return visit(rdb.Element{Member: entry.Member, Score: entry.Score})
-		})
+	case keyspace.TypeList, keyspace.TypeSet, keyspace.TypeSortedSet:
+		c.VisitMembers(record, func(entry ranktree.Entry) bool { return visit(rdb.Element{Member: entry.Member, Score: entry.Score}) })
 	case keyspace.TypeHash:
 		hash := c.NewMemberMap(*record, keyspace.TypeHash)
 		for fields, more := hash.NewReader(), true; more && fields.Next(c.Txn); {

@@ -107,16 +107,24 @@ func newListingHandler(valueType keyspace.Type, format fieldFormat) func(*Contex
 	}
 }
 
-func newContainsHandler(valueType keyspace.Type) func(*Context) error {
+// newFieldHandler serves a command that replies with a property of one field.
+func newFieldHandler(valueType keyspace.Type, reply func(*Context, keyspace.Field)) func(*Context) error {
 	return func(c *Context) error {
 		memberMap, err := c.openNamedFields(valueType, c.Args[2:])
-		if err != nil {
-			return err
+		if err == nil {
+			reply(c, memberMap.Find(c.Args[2]))
 		}
-		c.WriteFlag(memberMap.Find(c.Args[2]).Exists)
-		return nil
+		return err
 	}
 }
+
+func (c *Context) writeFieldExistence(field keyspace.Field) { c.WriteFlag(field.Exists) }
+
+func (c *Context) writeFieldValue(field keyspace.Field) {
+	c.writeOptionalBulk(field.Value, field.Exists)
+}
+
+func (c *Context) writeFieldLength(field keyspace.Field) { c.Reply.WriteInt(int64(len(field.Value))) }
 
 func newRemoveHandler(valueType keyspace.Type) func(*Context) error {
 	return func(c *Context) error {

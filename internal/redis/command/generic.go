@@ -14,8 +14,8 @@ func init() {
 		&Command{Name: "exists", Arity: -2, Flags: ReadOnly | Fast, Keys: AllKeys, Handler: runExists, Complexity: inKeys},
 		&Command{Name: "touch", Arity: -2, Flags: ReadOnly | Fast, Keys: AllKeys, Handler: runExists, Complexity: inKeys, Note: "Same as EXISTS: access times are not kept."},
 		&Command{Name: "type", Arity: 2, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: runType, Complexity: "O(1)", Note: "The type of a ONCE token is `once`."},
-		&Command{Name: "rename", Arity: 3, Flags: Write, Keys: FirstTwoKeys, Handler: runRename, Complexity: "O(1)"},
-		&Command{Name: "renamenx", Arity: 3, Flags: Write | Fast, Keys: FirstTwoKeys, Handler: runRenameNX, Complexity: "O(1)"},
+		&Command{Name: "rename", Arity: 3, Flags: Write, Keys: FirstTwoKeys, Handler: newRenameHandler(true), Complexity: "O(1)"},
+		&Command{Name: "renamenx", Arity: 3, Flags: Write | Fast, Keys: FirstTwoKeys, Handler: newRenameHandler(false), Complexity: "O(1)"},
 		&Command{Name: "copy", Arity: -3, Flags: Write, Keys: FirstTwoKeys, Handler: runCopy, Complexity: "O(N) in the size of the value", Note: BuildNote},
 	)
 }
@@ -48,27 +48,22 @@ func runType(c *Context) error {
 	return nil
 }
 
-func runRename(c *Context) error {
-	_, err := c.renameKey(true)
-	c.Reply.WriteOK()
-	return err
-}
-
-func runRenameNX(c *Context) error {
-	isRenamed, err := c.renameKey(false)
-	c.WriteFlag(isRenamed)
-	return err
-}
-
-func (c *Context) renameKey(replaces bool) (isRenamed bool, err error) {
-	source, destination, isAllowed := c.lookupTransfer(replaces)
-	if !source.Exists() {
-		return false, ErrNoSuchKey
+func newRenameHandler(replaces bool) func(*Context) error {
+	return func(c *Context) error {
+		source, destination, isAllowed := c.lookupTransfer(replaces)
+		if !source.Exists() {
+			return ErrNoSuchKey
+		}
+		if isAllowed && !bytes.Equal(source.Key, destination.Key) {
+			c.Rename(&source, &destination)
+		}
+		if replaces {
+			c.Reply.WriteOK()
+		} else {
+			c.WriteFlag(isAllowed)
+		}
+		return nil
 	}
-	if isRenamed = isAllowed && !bytes.Equal(source.Key, destination.Key); isRenamed {
-		c.Rename(&source, &destination)
-	}
-	return isRenamed, nil
 }
 
 func (c *Context) lookupTransfer(replaces bool) (source, destination keyspace.Record, isAllowed bool) {

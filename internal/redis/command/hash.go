@@ -13,10 +13,10 @@ func init() {
 	)
 	hash := keyspace.TypeHash
 	RegisterGroup("hash",
-		&Command{Name: "hget", Arity: 3, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: runHGet, Complexity: "O(1)"},
+		&Command{Name: "hget", Arity: 3, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: newFieldHandler(hash, (*Context).writeFieldValue), Complexity: "O(1)"},
 		&Command{Name: "hmget", Arity: -3, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: runHMGet, Complexity: inFields},
-		&Command{Name: "hexists", Arity: 3, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: newContainsHandler(hash), Complexity: "O(1)"},
-		&Command{Name: "hstrlen", Arity: 3, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: runHStrLen, Complexity: "O(1)"},
+		&Command{Name: "hexists", Arity: 3, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: newFieldHandler(hash, (*Context).writeFieldExistence), Complexity: "O(1)"},
+		&Command{Name: "hstrlen", Arity: 3, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: newFieldHandler(hash, (*Context).writeFieldLength), Complexity: "O(1)"},
 		&Command{Name: "hlen", Arity: 2, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: runHLen, Complexity: "O(1)"},
 		&Command{Name: "hset", Arity: -4, Flags: Write | Fast, Keys: FirstKey, Handler: runHSet, Complexity: inFields},
 		&Command{Name: "hmset", Arity: -4, Flags: Write | Fast, Keys: FirstKey, Handler: runHMSet, Complexity: inFields},
@@ -32,29 +32,8 @@ func init() {
 	)
 }
 
-func runHGet(c *Context) error {
-	hash, err := c.openNamedFields(keyspace.TypeHash, c.Args[2:])
-	if err != nil {
-		return err
-	}
-	field := hash.Find(c.Args[2])
-	c.writeOptionalBulk(field.Value, field.Exists)
-	return nil
-}
-
 func runHMGet(c *Context) error {
-	return c.replyPerField(c.Args[2:], func(_ *keyspace.MemberMap, field keyspace.Field) {
-		c.writeOptionalBulk(field.Value, field.Exists)
-	})
-}
-
-func runHStrLen(c *Context) error {
-	hash, err := c.openNamedFields(keyspace.TypeHash, c.Args[2:])
-	if err != nil {
-		return err
-	}
-	c.Reply.WriteInt(int64(len(hash.Find(c.Args[2]).Value)))
-	return nil
+	return c.replyPerField(c.Args[2:], func(_ *keyspace.MemberMap, field keyspace.Field) { c.writeFieldValue(field) })
 }
 
 func runHLen(c *Context) error {

@@ -157,7 +157,7 @@ func runHGetDel(c *Context) error {
 		return err
 	}
 	return c.replyPerField(names, func(hash *keyspace.MemberMap, field keyspace.Field) {
-		c.writeOptionalBulk(field.Value, field.Exists)
+		c.writeFieldValue(field)
 		hash.Remove(&field)
 	})
 }
@@ -193,7 +193,7 @@ func runHGetEx(c *Context) error {
 		return err
 	}
 	return c.replyPerField(write.fields, func(hash *keyspace.MemberMap, field keyspace.Field) {
-		c.writeOptionalBulk(field.Value, field.Exists)
+		c.writeFieldValue(field)
 		if field.Exists && write.has(optionExpiry|optionPersist) && field.ExpireAtMillis != write.expireAtMillis {
 			c.storeField(hash, &field, field.Value, write.expireAtMillis)
 		}

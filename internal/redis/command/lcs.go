@@ -1,6 +1,10 @@
 package command
 
-import "github.com/slotkv/slotkv/internal/redis/keyspace"
+import (
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+)
 
 // maxLCSCells bounds the time and the memory (one bit per cell) of LCS.
 const maxLCSCells = 128 << 20
@@ -115,12 +119,7 @@ func (c *Context) findCommonRuns(first, second []byte) (runs []commonRun, length
 }
 
 func (c *Context) writeCommonRuns(runs []commonRun, length int, options lcsOptions) {
-	var selected []commonRun
-	for _, run := range runs {
-		if int64(run.length) >= options.minMatchLength {
-			selected = append(selected, run)
-		}
-	}
+	selected := slices.DeleteFunc(runs, func(run commonRun) bool { return int64(run.length) < options.minMatchLength })
 	c.Reply.WriteMapHeader(2)
 	c.Reply.WriteBulkString("matches")
 	c.Reply.WriteArrayHeader(len(selected))

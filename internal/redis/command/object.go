@@ -35,25 +35,23 @@ func init() {
 	RegisterGroup("server", &Command{Name: "memory", Arity: -2, Scope: ScopeConnection, Subcommands: []*Command{usage, NewHelpCommand("memory")}})
 }
 
+var largeEncodings = map[keyspace.Type]string{
+	keyspace.TypeList: "quicklist", keyspace.TypeSortedSet: "skiplist", keyspace.TypeHash: "hashtable", keyspace.TypeSet: "hashtable",
+}
+
 func writeEncoding(c *Context, record *keyspace.Record) error {
 	const maxEmbeddedStringBytes = 44
-	encoding := "raw"
-	switch record.Type {
-	case keyspace.TypeString, keyspace.TypeOnceToken:
-		if _, err := ParseInt(record.Payload); err == nil {
-			encoding = "int"
-		} else if record.Count <= maxEmbeddedStringBytes {
-			encoding = "embstr"
-		}
-	case keyspace.TypeList:
-		encoding = "quicklist"
-	case keyspace.TypeSortedSet:
-		encoding = "skiplist"
-	default:
-		encoding = "hashtable"
-	}
-	if record.IsPacked() && record.Type != keyspace.TypeString && record.Type != keyspace.TypeOnceToken {
+	encoding, isCollection := largeEncodings[record.Type]
+	switch _, err := ParseInt(record.Payload); {
+	case isCollection && record.IsPacked():
 		encoding = "listpack"
+	case isCollection:
+	case err == nil:
+		encoding = "int"
+	case record.Count <= maxEmbeddedStringBytes:
+		encoding = "embstr"
+	default:
+		encoding = "raw"
 	}
 	c.Reply.WriteBulkString(encoding)
 	return nil

@@ -160,7 +160,7 @@ func (h *scriptHost) CallCommand(args [][]byte, reply *resp.Writer) error {
 	c.RollbackTo(savepoint)
 	if touchErr := c.Txn.Run(func() error {
 		for _, key := range command.AppendKeys(nil, args) {
-			TouchKey(c, key)
+			c.Expire(key)
 		}
 		return nil
 	}); touchErr != nil {
@@ -234,7 +234,7 @@ func runScriptShow(c *Context) error {
 }
 
 func runScriptFlush(c *Context) error {
-	if options := c.Args[2:]; len(options) > 1 || (len(options) == 1 && !IsKeyword(options[0], "sync") && !IsKeyword(options[0], "async")) {
+	if !isFlushMode(c.Args[2:]) {
 		return Error("ERR SCRIPT FLUSH only support SYNC|ASYNC option")
 	}
 	c.Reply.WriteOK()

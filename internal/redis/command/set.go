@@ -2,7 +2,6 @@ package command
 
 import (
 	"bytes"
-	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -18,7 +17,7 @@ func init() {
 		&Command{Name: "sadd", Arity: -3, Flags: Write | Fast, Keys: FirstKey, Handler: runSAdd, Complexity: inMembers},
 		&Command{Name: "srem", Arity: -3, Flags: Write | Fast | FreesSpace, Keys: FirstKey, Handler: newRemoveHandler(set), Complexity: inMembers},
 		&Command{Name: "scard", Arity: 2, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: newLengthHandler(set), Complexity: "O(1)"},
-		&Command{Name: "sismember", Arity: 3, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: newContainsHandler(set), Complexity: "O(1)"},
+		&Command{Name: "sismember", Arity: 3, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: newFieldHandler(set, (*Context).writeFieldExistence), Complexity: "O(1)"},
 		&Command{Name: "smismember", Arity: -3, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: runSMIsMember, Complexity: inMembers},
 		&Command{Name: "smembers", Arity: 2, Flags: ReadOnly, Keys: FirstKey, Handler: newListingHandler(set, asSet), Complexity: "O(N) in the size of the set",
 			Note: "A set of integers is not returned in sorted order."},
@@ -97,15 +96,10 @@ func runSMove(c *Context) error {
 	return nil
 }
 
-func runSPop(c *Context) (err error) {
-	count, hasCount := int64(1), len(c.Args) > 2
-	if len(c.Args) > 3 {
-		return ErrSyntax
-	}
-	if hasCount {
-		if count, err = ParseIntAtLeast(c.Args[2], 0, ErrNotPositive); err != nil {
-			return err
-		}
+func runSPop(c *Context) error {
+	count, hasCount, err := parsePopCount(c.Args[2:], ErrSyntax)
+	if err != nil {
+		return err
 	}
 	set, err := c.openMemberMap(keyspace.TypeSet)
 	switch {
@@ -168,24 +162,17 @@ func (c *Context) popByRebuilding(set *keyspace.MemberMap, count int64) error {
 }
 
 // openSets omits the repetitions among the keys after the first, which change no result.
-func (c *Context) openSets(keys [][]byte) (sets []keyspace.MemberMap, err error) {
+func (c *Context) openSets(keys [][]byte) (sets []keyspace.WeightedSet, err error) {
 	others := slices.SortedFunc(slices.Values(keys[1:]), bytes.Compare)
 	for _, key := range slices.Insert(slices.CompactFunc(others, bytes.Equal), 0, keys[0]) {
-		set, err := c.OpenMemberMap(key, keyspace.TypeSet)
+		record, err := c.LookupTyped(key, keyspace.TypeSet)
 		if err != nil {
 			return nil, err
 		}
-		c.Txn.ChargeScratch(keyspace.EstimateCursorBytes(&set.Record))
-		sets = append(sets, set)
+		c.Txn.ChargeScratch(keyspace.EstimateCursorBytes(&record))
+		sets = append(sets, keyspace.WeightedSet{Record: record})
 	}
 	return sets, nil
-}
-
-func countMembers(combiner *keyspace.SetCombiner, reader storage.Reader, limit int64) (count int64) {
-	for count < limit && combiner.Next(reader) {
-		count++
-	}
-	return count
 }
 
 func newCombineHandler(operation keyspace.SetOperation) func(*Context) error {
@@ -197,26 +184,26 @@ func newCombineHandler(operation keyspace.SetOperation) func(*Context) error {
 		// The header needs the count, so a result that is too large to buffer is
 		// computed twice: once to count it and once to stream it.
 		firstPart := ScanPage{elements: c.newScratchWriter()}
-		counter := keyspace.NewSetCombiner(operation, sets)
+		counter := c.NewSetCombiner(operation, sets, nil)
 		for firstPart.elements.Len() < firstPartBytes {
 			if !counter.Next(c.Txn) {
 				c.Reply.WriteSetHeader(firstPart.elementCount)
 				c.Reply.WriteRaw(firstPart.elements.Bytes())
 				return nil
 			}
-			firstPart.Add(counter.GetMember())
+			firstPart.Add(counter.GetEntry().Member)
 		}
-		c.Reply.WriteSetHeader(firstPart.elementCount + int(countMembers(counter, c.Txn, math.MaxInt64)))
+		c.Reply.WriteSetHeader(firstPart.elementCount + int(counter.CountMembers(c.Txn, 0)))
 		versions := make([]uint64, len(sets))
 		for index := range sets {
-			versions[index] = sets[index].Version
+			versions[index] = sets[index].Record.Version
 		}
-		members := keyspace.NewSetCombiner(operation, sets)
+		members := c.NewSetCombiner(operation, sets, nil)
 		return c.WriteElements(func(reader storage.Reader, w *resp.Writer) bool {
 			if !members.Next(reader) {
 				return false
 			}
-			w.WriteBulk(members.GetMember())
+			w.WriteBulk(members.GetEntry().Member)
 			return true
 		}, versions...)
 	}
@@ -228,11 +215,15 @@ func newCombineStoreHandler(operation keyspace.SetOperation) func(*Context) erro
 		if err != nil {
 			return err
 		}
-		members := keyspace.NewSetCombiner(operation, sets)
+		var commitPart keyspace.PartialCommitFunc
+		if operation != keyspace.Union { // A union writes a member for each that it reads.
+			commitPart = c.GetPartialCommitFunc()
+		}
+		members := c.NewSetCombiner(operation, sets, commitPart)
 		destination := c.NewMemberMap(c.Lookup(c.Args[1]), keyspace.TypeSet)
 		destination.StartRebuild(c.GetPartialCommitFunc())
-		for members.AllowPartialCommits(c.GetPartialCommitFunc()); members.Next(c.Txn); {
-			destination.AppendMember(members.GetMember())
+		for members.Next(c.Txn) {
+			destination.AppendMember(members.GetEntry().Member)
 			if err := destination.CommitPartIfNeeded(); err != nil {
 				return err
 			}
@@ -263,13 +254,10 @@ func runSInterCard(c *Context) error {
 			return err
 		}
 	}
-	if limit == 0 {
-		limit = math.MaxInt64
-	}
 	sets, err := c.openSets(c.Args[2 : 2+keyCount])
 	if err != nil {
 		return err
 	}
-	c.Reply.WriteInt(countMembers(keyspace.NewSetCombiner(keyspace.Intersection, sets), c.Txn, limit))
+	c.Reply.WriteInt(c.NewSetCombiner(keyspace.Intersection, sets, nil).CountMembers(c.Txn, limit))
 	return nil
 }

@@ -153,7 +153,7 @@ func runDBSize(c *Context) error {
 }
 
 func runFlushAll(c *Context) error {
-	if options := c.Args[1:]; len(options) > 1 || len(options) == 1 && !IsKeyword(options[0], "sync") && !IsKeyword(options[0], "async") {
+	if !isFlushMode(c.Args[1:]) {
 		return ErrSyntax
 	}
 	c.Reply.WriteOK()

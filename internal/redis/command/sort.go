@@ -8,6 +8,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/keyspace/ranktree"
 )
 
 func init() {
@@ -119,22 +120,6 @@ func (c *Context) lookupByPattern(pattern, element []byte) (value []byte, exists
 	return c.ReadStringRange(&record, 0, min(record.Count, maxSortBytes+1)), true
 }
 
-// visitElements visits a list, set or sorted set in its own order.
-func (c *Context) visitElements(record *keyspace.Record, visit func(element []byte) (more bool)) {
-	switch record.Type {
-	case keyspace.TypeList:
-		list := c.NewList(*record)
-		for elements := list.NewReader(0, list.Count, false); elements.Next(c.Txn) && visit(elements.GetElement()); {
-		}
-	case keyspace.TypeSet:
-		set := c.NewMemberMap(*record, keyspace.TypeSet)
-		for members := set.NewReader(); members.Next(c.Txn) && visit(members.Name()); {
-		}
-	case keyspace.TypeSortedSet:
-		c.VisitSortedSetMembers(record, visit)
-	}
-}
-
 // sortItem is ordered by score, then weight, then element.
 type sortItem struct {
 	score           float64
@@ -185,13 +170,13 @@ func (c *Context) selectSorted(record *keyspace.Record, options *sortOptions, ke
 			itemBytes -= items[len(items)-1].countBytes()
 		}
 	}
-	c.visitElements(record, func(element []byte) bool {
+	c.VisitMembers(record, func(entry ranktree.Entry) bool {
 		var item sortItem
-		item, err = c.makeSortItem(options, index, element)
+		item, err = c.makeSortItem(options, index, entry.Member)
 		if index++; err != nil || keptCount == 0 || hasDiscarded && compare(item, items[keptCount-1]) >= 0 {
 			return err == nil
 		}
-		item.element = bytes.Clone(element)
+		item.element = bytes.Clone(entry.Member)
 		items, itemBytes = append(items, item), itemBytes+item.countBytes()
 		if len(items) > 2*keptCount || itemBytes > 2*maxSortBytes {
 			discardExcess()

@@ -43,7 +43,7 @@ func init() {
 
 const errStringTooLong = Error("ERR string exceeds maximum allowed size (proto-max-bulk-len)")
 
-// newLengthHandler serves STRLEN, HLEN, LLEN and SCARD.
+// newLengthHandler serves STRLEN, LLEN, SCARD and ZCARD.
 func newLengthHandler(valueType keyspace.Type) func(*Context) error {
 	return func(c *Context) error {
 		record, err := c.LookupTyped(c.Args[1], valueType)
@@ -170,7 +170,7 @@ func (c *Context) storeOnlyString(record *keyspace.Record, value []byte, expireA
 		return nil
 	}
 	record.ExpireAtMillis = expireAtMillis
-	return c.SaveLargeString(record, value, c.GetPartialCommitFunc())
+	return c.BuildString(record, int64(len(value)), c.GetPartialCommitFunc(), func(part []byte) { value = value[copy(part, value):] })
 }
 
 func runSet(c *Context) error {

@@ -17,7 +17,7 @@ func init() {
 			Note: "A score of -0 is stored as 0."},
 		&Command{Name: "zincrby", Arity: 4, Flags: Write | Fast, Keys: FirstKey, Handler: func(c *Context) error { return c.addEntries(addOptions{increments: true}) }, Complexity: "O(log N)"},
 		&Command{Name: "zrem", Arity: -3, Flags: Write | Fast | FreesSpace, Keys: FirstKey, Handler: runZRem, Complexity: perMember},
-		&Command{Name: "zcard", Arity: 2, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: runZCard, Complexity: "O(1)"},
+		&Command{Name: "zcard", Arity: 2, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: newLengthHandler(keyspace.TypeSortedSet), Complexity: "O(1)"},
 		&Command{Name: "zscore", Arity: 3, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: func(c *Context) error { return c.writeScores(false) }, Complexity: "O(1)"},
 		&Command{Name: "zmscore", Arity: -3, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: func(c *Context) error { return c.writeScores(true) }, Complexity: "O(1) per member given"},
 		&Command{Name: "zrank", Arity: -3, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: newRankHandler("zrank", false), Complexity: "O(log N)"},
@@ -166,12 +166,6 @@ func runZRem(c *Context) error {
 	return nil
 }
 
-func runZCard(c *Context) error {
-	record, err := c.LookupTyped(c.Args[1], keyspace.TypeSortedSet)
-	c.Reply.WriteInt(record.Count)
-	return err
-}
-
 func (c *Context) writeScores(asArray bool) error {
 	set, err := c.OpenSortedSet(c.Args[1])
 	if err != nil {
@@ -243,15 +237,11 @@ func runZScan(c *Context) error {
 		return err
 	}
 	defer set.Close()
-	page := ScanPage{elements: c.newScratchWriter()}
-	if !set.Exists() {
-		page.WriteReply(c.Reply, 0)
-		return nil
-	}
 	options, err := ParseScanOptions(c.Args[3:], keyspace.TypeSortedSet)
-	if err != nil {
+	if err != nil && set.Exists() {
 		return err
 	}
+	page := ScanPage{elements: c.newScratchWriter()}
 	cursor = set.ScanByCursor(cursor, options.Count, func(entry ranktree.Entry) {
 		if !options.Matches(c, entry.Member) {
 			return

@@ -88,7 +88,8 @@ func (m *combination) parseOptions(options [][]byte) (err error) {
 		case isWeighted && len(values) >= len(m.inputs) && IsKeyword(name, "weights"):
 			err, options = m.parseWeights(values), values[len(m.inputs):]
 		case isWeighted && len(values) > 0 && IsKeyword(name, "aggregate"):
-			err, options = m.parseAggregate(values[0]), values[1:]
+			m.aggregate, err = parseKeyword[keyspace.Aggregate](values[0], ErrSyntax, "sum", "min", "max")
+			options = values[1:]
 		case m.output == repliesEntries && IsKeyword(name, "withscores"):
 			m.withScores, options = true, values
 		case m.output == repliesCount && len(values) > 0 && IsKeyword(name, "limit"):
@@ -110,37 +111,6 @@ func (m *combination) parseWeights(values [][]byte) (err error) {
 	return nil
 }
 
-func (m *combination) parseAggregate(name []byte) error {
-	switch {
-	case IsKeyword(name, "sum"):
-		m.aggregate = keyspace.AggregateSum
-	case IsKeyword(name, "min"):
-		m.aggregate = keyspace.AggregateMin
-	case IsKeyword(name, "max"):
-		m.aggregate = keyspace.AggregateMax
-	default:
-		return ErrSyntax
-	}
-	return nil
-}
-
-func (m *combination) countResult(c *Context) (count int64) {
-	// Only a partial commit can fail.
-	_ = c.CombineSortedSets(m.operation, m.aggregate, m.inputs, nil, func(ranktree.Entry) bool {
-		count++
-		return count != m.limit
-	})
-	return count
-}
-
-func (m *combination) sortResult(c *Context, sorter *keyspace.EntrySorter, commitPart keyspace.PartialCommitFunc) (err error) {
-	partialCommitErr := c.CombineSortedSets(m.operation, m.aggregate, m.inputs, commitPart, func(entry ranktree.Entry) bool {
-		err = sorter.Add(entry)
-		return err == nil
-	})
-	return cmp.Or(err, partialCommitErr)
-}
-
 func newScoreCombineHandler(defaults combination) func(*Context) error {
 	return func(c *Context) error {
 		m, args := defaults, c.Args[1:]
@@ -155,12 +125,17 @@ func newScoreCombineHandler(defaults combination) func(*Context) error {
 		if err := m.parseOptions(options); err != nil {
 			return err
 		}
-		if m.output == repliesCount {
-			c.Reply.WriteInt(m.countResult(c))
+		result := c.NewSetCombiner(m.operation, m.inputs, commitPart)
+		defer result.Close()
+		if result.Aggregate = m.aggregate; m.output == repliesCount {
+			c.Reply.WriteInt(result.CountMembers(c.Txn, m.limit))
 			return nil
 		}
 		sorter := c.NewEntrySorter(commitPart)
-		if err := m.sortResult(c, sorter, commitPart); err != nil {
+		for err == nil && result.Next(c.Txn) {
+			err = sorter.Add(result.GetEntry())
+		}
+		if err := cmp.Or(err, result.GetError()); err != nil {
 			return err
 		}
 		if m.output == storesEntries {

@@ -12,12 +12,7 @@ var cleanupDropsVersion = []byte{1}
 // the cleanup locks the whole slot.
 const cleanupCollectsGarbage = 2
 
-// collectGarbage deletes up to about budget unreachable storage keys of a
-// version, which may have been dropped since, and reports whether none is left.
-// The sorted-set type, the only one that leaves garbage, sets it.
-var collectGarbage func(t *Transaction, version uint64, budget int) (done bool)
-
-// scheduleGarbageCollection makes the Sweeper call collectGarbage for the version
+// scheduleGarbageCollection makes the Sweeper call collectSortedSetGarbage for the version
 // of key, which must not be under construction, until it is done.
 func (t *Transaction) scheduleGarbageCollection(key []byte, version uint64) {
 	t.Txn.Put(t.encodeCleanupKey(version), binary.BigEndian.AppendUint64([]byte{cleanupCollectsGarbage}, uint64(ComputeTag(key))))
@@ -56,7 +51,7 @@ func (t *Transaction) runCleanup(version uint64, budget int) (isDone bool) {
 		} else {
 			t.requireWholeSlot()
 		}
-		if budget == 0 || !collectGarbage(t, version, budget) {
+		if budget == 0 || !t.collectSortedSetGarbage(version, budget) {
 			return false
 		}
 	}

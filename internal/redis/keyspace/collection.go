@@ -3,6 +3,8 @@ package keyspace
 import (
 	"encoding/binary"
 	"slices"
+
+	"github.com/slotkv/slotkv/internal/redis/keyspace/ranktree"
 )
 
 // collection is the state that List and MemberMap share while they are modified.
@@ -70,7 +72,11 @@ func (c *collection) Commit() {
 			c.stored.version = 0 // every member has been deleted already
 		}
 	}
-	t.SaveOrDelete(&c.Record, c.valueType)
+	if c.Type = c.valueType; c.Count == 0 {
+		t.Delete(&c.Record)
+	} else {
+		t.Save(&c.Record)
+	}
 	c.isRecordDirty, c.isRebuilding = false, false
 }
 
@@ -129,4 +135,22 @@ func (c *collection) getMember(storageKey []byte) ([]byte, bool) {
 		return c.transaction.Txn.GetOwnWrite(storageKey)
 	}
 	return c.transaction.Txn.Get(storageKey)
+}
+
+// VisitMembers visits a list, set or sorted set in its own order. Only the last has scores.
+func (t *Transaction) VisitMembers(record *Record, visit func(ranktree.Entry) (more bool)) {
+	switch record.Type {
+	case TypeList:
+		list := t.NewList(*record)
+		for elements := list.NewReader(0, list.Count, false); elements.Next(t.Txn) && visit(ranktree.Entry{Member: elements.GetElement()}); {
+		}
+	case TypeSet:
+		set := t.NewMemberMap(*record, TypeSet)
+		for members := set.NewReader(); members.Next(t.Txn) && visit(ranktree.Entry{Member: members.Name()}); {
+		}
+	case TypeSortedSet:
+		set := t.NewSortedSet(*record)
+		defer set.Close()
+		set.Scan(ranktree.Span{End: set.Count}, false, visit)
+	}
 }

@@ -154,7 +154,7 @@ func (t *MemberMap) deleteExpiredFields(maxFields int) (deletedCount int) {
 	if !t.HasExpiredFields() {
 		return 0
 	}
-	scanner := NewScanner(appendFieldExpiryKey(nil, t.Version, t.getEarliestExpiry(), nil), AppendMemberPrefix(nil, t.Version+1))
+	scanner := NewScanner(appendFieldExpiryKey(nil, t.Version, int64(t.metadata), nil), AppendMemberPrefix(nil, t.Version+1))
 	t.metadata, t.isRecordDirty = 0, true
 	for ; scanner.Next(t.transaction.Txn); deletedCount++ {
 		expireAtMillis := int64(binary.BigEndian.Uint64(scanner.Key()[MemberPrefixLength+1:]))
@@ -169,8 +169,6 @@ func (t *MemberMap) deleteExpiredFields(maxFields int) (deletedCount int) {
 	return deletedCount
 }
 
-func (t *MemberMap) getEarliestExpiry() int64 { return int64(t.metadata) }
-
 func (t *MemberMap) reindexExpiry(field *Field, expireAtMillis int64) {
 	if field.ExpireAtMillis == expireAtMillis {
 		return
@@ -183,7 +181,7 @@ func (t *MemberMap) reindexExpiry(field *Field, expireAtMillis int64) {
 	if expireAtMillis != 0 {
 		transaction.keyBuffer = appendFieldExpiryKey(transaction.keyBuffer[:0], t.Version, expireAtMillis, field.Name)
 		transaction.Txn.Put(transaction.keyBuffer, nil)
-		if chooseEarlier(t.getEarliestExpiry(), expireAtMillis) != t.getEarliestExpiry() {
+		if t.metadata == 0 || expireAtMillis < int64(t.metadata) {
 			t.metadata, t.isRecordDirty = uint64(expireAtMillis), true
 		}
 	}

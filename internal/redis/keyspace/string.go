@@ -3,6 +3,7 @@ package keyspace
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/slotkv/slotkv/internal/storage"
 )
@@ -34,17 +35,6 @@ func (t *Transaction) SaveString(record *Record, value []byte) {
 		t.writeChunks(record.Version, 0, 0, value)
 	}
 	t.Save(record)
-}
-
-// SaveLargeString is SaveString in log entries of bounded size, so that other writes pass it.
-func (t *Transaction) SaveLargeString(record *Record, value []byte, commitPart PartialCommitFunc) error {
-	expireAtMillis := record.ExpireAtMillis
-	err := t.buildChunks(record, int64(len(value)), commitPart, func(part []byte) { value = value[copy(part, value):] })
-	if err == nil {
-		record.ExpireAtMillis = expireAtMillis
-		t.Save(record)
-	}
-	return err
 }
 
 // WriteStringRange overwrites a string from offset on, creating it or padding
@@ -97,28 +87,17 @@ func (t *Transaction) writeChunks(version uint64, oldLength, offset int64, data 
 	}
 }
 
-// BuildString replaces the record's value by length bytes, and clears its
-// expiry. produce fills consecutive parts of at most ChunkBytes.
+// BuildString is SaveString in log entries of bounded size, so that other writes pass it. produce
+// fills consecutive parts of at most ChunkBytes, length bytes in all.
 func (t *Transaction) BuildString(record *Record, length int64, commitPart PartialCommitFunc, produce func(part []byte)) error {
 	if length <= maxPackedStringBytes {
-		record.Reset(TypeString)
 		value := make([]byte, length)
-		for offset := int64(0); offset < length; offset += ChunkBytes {
-			produce(value[offset:min(offset+ChunkBytes, length)])
+		for part := range slices.Chunk(value, ChunkBytes) {
+			produce(part)
 		}
 		t.SaveString(record, value)
 		return nil
 	}
-	err := t.buildChunks(record, length, commitPart, produce)
-	if err == nil {
-		t.Save(record)
-	}
-	return err
-}
-
-// buildChunks resets record to a new version of length bytes, which the caller saves.
-func (t *Transaction) buildChunks(record *Record, length int64, commitPart PartialCommitFunc, produce func(part []byte)) error {
-	record.Reset(TypeString)
 	multiEntryWrite, chunk := t.StartMultiEntryWrite(commitPart), make([]byte, ChunkBytes)
 	for offset := int64(0); offset < length; offset += ChunkBytes {
 		part := chunk[:min(ChunkBytes, length-offset)]
@@ -131,7 +110,8 @@ func (t *Transaction) buildChunks(record *Record, length int64, commitPart Parti
 		}
 	}
 	multiEntryWrite.Finish()
-	record.Version, record.Count = multiEntryWrite.Version, length
+	record.Type, record.Version, record.Count, record.Payload = TypeString, multiEntryWrite.Version, length, nil
+	t.Save(record)
 	return nil
 }
 

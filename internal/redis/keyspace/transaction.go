@@ -178,16 +178,6 @@ func (t *Transaction) Delete(record *Record) {
 	record.rememberStoredState()
 }
 
-// SaveOrDelete saves a collection as valueType, or deletes it if Count is 0.
-func (t *Transaction) SaveOrDelete(record *Record, valueType Type) {
-	if record.Count == 0 {
-		t.Delete(record)
-		return
-	}
-	record.Type = valueType
-	t.Save(record)
-}
-
 // Rename moves the value and expiry of source to destination, another key.
 func (t *Transaction) Rename(source, destination *Record) {
 	t.dropStoredMembers(destination)

@@ -23,8 +23,6 @@ const (
 
 var treePool = sync.Pool{New: func() any { return new(ranktree.Tree) }}
 
-func init() { collectGarbage = collectSortedSetGarbage }
-
 // SortedSet is an open sorted set. Changes take effect at Commit, and the caller
 // must call Close. Members passed to its methods must not alias its own entries.
 type SortedSet struct {
@@ -41,13 +39,6 @@ func (t *Transaction) OpenSortedSet(key []byte) (SortedSet, error) {
 // NewSortedSet opens a record that is a sorted set, does not exist, or will be rebuilt.
 func (t *Transaction) NewSortedSet(record Record) SortedSet {
 	return SortedSet{collection: t.newCollection(record, TypeSortedSet)}
-}
-
-// VisitSortedSetMembers visits the members of a sorted set in score order.
-func (t *Transaction) VisitSortedSetMembers(record *Record, visit func(member []byte) (more bool)) {
-	set := t.NewSortedSet(*record)
-	defer set.Close()
-	set.Scan(ranktree.Span{End: set.Count}, false, func(entry ranktree.Entry) bool { return visit(entry.Member) })
 }
 
 // Close releases the set's buffers, and drops changes that were not committed.
@@ -121,10 +112,9 @@ func (s *SortedSet) Scan(span ranktree.Span, isReverse bool, visit func(ranktree
 // ScanByCursor is ScanFields for a sorted set. A packed set is returned whole.
 func (s *SortedSet) ScanByCursor(cursor uint64, count int64, visit func(ranktree.Entry)) (nextCursor uint64) {
 	if s.IsPacked() {
-		s.Scan(ranktree.Span{End: s.Count}, false, func(entry ranktree.Entry) bool {
+		for entry := range ranktree.Leaf(s.Payload).All() {
 			visit(entry)
-			return true
-		})
+		}
 		return 0
 	}
 	return ScanFields(s.transaction.Txn, s.Version, cursor, count, func(member, storedScore []byte) {
@@ -257,9 +247,9 @@ func (t *Transaction) encodeMemberPrefix(version uint64) []byte {
 	return t.keyBuffer
 }
 
-// collectSortedSetGarbage deletes the field keys of detached entries, except
-// those of members that have been added again.
-func collectSortedSetGarbage(t *Transaction, version uint64, budget int) (done bool) {
+// collectSortedSetGarbage deletes about budget field keys of detached entries, except those of members
+// that have been added again, and reports whether none is left. The version may have been dropped since.
+func (t *Transaction) collectSortedSetGarbage(version uint64, budget int) (done bool) {
 	set := t.NewSortedSet(Record{Version: version})
 	set.tree = treePool.Get().(*ranktree.Tree)
 	defer set.Close()

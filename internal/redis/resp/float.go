@@ -28,21 +28,10 @@ func AppendFloat(dst []byte, value float64) []byte {
 	var scratch [32]byte
 	scientific := strconv.AppendFloat(scratch[:0], value, 'e', -1, 64)
 	separator := bytes.IndexByte(scientific, 'e')
-	digitCount := 0
-	for _, character := range scientific[:separator] {
-		if character >= '0' {
-			digitCount++
-		}
-	}
-	exponent := 0
-	for _, digit := range scientific[separator+2:] {
-		exponent = exponent*10 + int(digit-'0')
-	}
+	digitCount := len(bytes.TrimPrefix(scientific[:separator], []byte("-"))) - bytes.Count(scientific, []byte("."))
+	signedExponent, _ := strconv.Atoi(string(scientific[separator+1:])) // AppendFloat has written it.
 	// lastDigitExponent is the power of ten of the least significant digit.
-	lastDigitExponent := exponent - (digitCount - 1)
-	if scientific[separator+1] == '-' {
-		lastDigitExponent = -exponent - (digitCount - 1)
-	}
+	exponent, lastDigitExponent := max(signedExponent, -signedExponent), signedExponent-(digitCount-1)
 	if (lastDigitExponent >= 0 && exponent < digitCount+7) || (lastDigitExponent < 0 && (lastDigitExponent > -7 || exponent < 4)) {
 		return strconv.AppendFloat(dst, value, 'f', -1, 64)
 	}

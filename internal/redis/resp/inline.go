@@ -1,6 +1,9 @@
 package resp
 
-import "encoding/hex"
+import (
+	"encoding/hex"
+	"strings"
+)
 
 // splitInline appends the words of line to args. It unquotes in place, which is
 // safe because a word is never longer than its quoted form.
@@ -52,23 +55,12 @@ func decodeEscape(text []byte, quote byte) (character byte, size int) {
 		}
 		return '\\', 1
 	}
-	switch text[1] {
-	case 'n':
-		return '\n', 2
-	case 'r':
-		return '\r', 2
-	case 't':
-		return '\t', 2
-	case 'b':
-		return '\b', 2
-	case 'a':
-		return '\a', 2
-	case 'x':
-		var decoded [1]byte
-		if len(text) >= 4 {
-			if _, err := hex.Decode(decoded[:], text[2:4]); err == nil {
-				return decoded[0], 4
-			}
+	if index := strings.IndexByte("nrtba", text[1]); index >= 0 {
+		return "\n\r\t\b\a"[index], 2
+	}
+	if text[1] == 'x' && len(text) >= 4 {
+		if decoded, err := hex.DecodeString(string(text[2:4])); err == nil {
+			return decoded[0], 4
 		}
 	}
 	return text[1], 2

@@ -175,7 +175,11 @@ func (w *Writer) Bytes() []byte {
 		expanded := Writer{Protocol: w.Protocol}
 		expanded.MoveFrom(w, Mark{}, w.GetMark())
 		w.buffer, w.streams = w.buffer[:0], w.streams[:0]
-		expanded.expandInto(w)
+		// Drain fails only if emit does.
+		_ = expanded.Drain(func(piece []byte) error {
+			w.WriteRaw(piece)
+			return nil
+		})
 	}
 	return w.buffer
 }
@@ -254,14 +258,6 @@ func (w *Writer) drainStream(prefix []byte, stream Stream, emit func([]byte) err
 			}
 		}
 	}
-}
-
-func (w *Writer) expandInto(target *Writer) {
-	// Drain fails only if emit does.
-	_ = w.Drain(func(piece []byte) error {
-		target.WriteRaw(piece)
-		return nil
-	})
 }
 
 func (w *Writer) takeStream(index int) Stream {
