@@ -15,6 +15,8 @@ const (
 	// importMarginDivisor sets the share of the reserve that an import leaves free on top of it, so
 	// that client writes are still accepted while the import stops and rolls back.
 	importMarginDivisor = 4
+	// unlimitedBytes is the spare space of a file system that reports no limit.
+	unlimitedBytes = math.MaxInt64 / 2
 )
 
 // ErrNoSpace is wrapped by the error of a bulk write that the Store refuses.
@@ -29,6 +31,8 @@ const (
 	// BulkRepair is a compaction, or committed data that this replica lacks. It leaves only the last
 	// quarter of the reserve, because a full shard must be able to free space and regain a replica.
 	BulkRepair
+	// BulkRestore is the data of a backup. It leaves the reserve but no margin, because it never rolls back.
+	BulkRestore
 )
 
 func isOutOfSpace(err error) bool {
@@ -45,10 +49,24 @@ func (s *Store) IsDiskFull() bool { return s.disk.isFull.Load() || s.getRecentRe
 // negative if the free space is already below their limit.
 func (s *Store) MeasureSpareBytes(class BulkClass) int64 {
 	spareBytes := s.disk.measureSpareBytes(class)
-	if class == BulkImport {
+	if class != BulkRepair {
 		spareBytes -= s.getDirtyBytes()
 	}
 	return spareBytes
+}
+
+// MeasureSpareBytesAt returns what MeasureSpareBytes(BulkRestore) would return if the Store's size
+// were storedBytes and the caller had freed freedBytes. The reserve grows with that size.
+func (s *Store) MeasureSpareBytesAt(storedBytes, freedBytes int64) int64 {
+	d := s.disk
+	usage, err := d.options.FS.GetDiskUsage(d.options.Directory)
+	if err != nil {
+		return unlimitedBytes
+	}
+	totalBytes := int64(usage.TotalBytes)
+	freeBytes := int64(usage.AvailBytes) + freedBytes + s.GetStats().DiskBytes - storedBytes
+	reserveBytes := computeReserveBytes(s.limits, storedBytes, totalBytes)
+	return freeBytes - max(reserveBytes-d.checkpointBallast.getSize(), d.options.ComputeReserveBytes(totalBytes))
 }
 
 // CheckBulkWrite precedes each block of every bulk write to the Store's file
@@ -70,14 +88,24 @@ func (s *Store) getDirtyBytes() int64 { return s.activeBytes.Load() + s.unwritte
 func (d *disk) measureSpareBytes(class BulkClass) int64 {
 	usage, err := d.options.FS.GetDiskUsage(d.options.Directory)
 	if err != nil {
-		return math.MaxInt64 / 2 // The file system has no limit that it reports.
+		return unlimitedBytes
 	}
 	freeBytes, reserveBytes, ballastBytes := int64(usage.AvailBytes), d.reserveBytes.Load(), d.checkpointBallast.getSize()
 	if class == BulkRepair {
 		return freeBytes - max(reserveBytes/4-ballastBytes, reserveBytes/8)
 	}
 	callerBytes := d.options.ComputeReserveBytes(int64(usage.TotalBytes))
-	return freeBytes - max(reserveBytes-ballastBytes, callerBytes) - max(reserveBytes, callerBytes)/importMarginDivisor
+	spareBytes := freeBytes - max(reserveBytes-ballastBytes, callerBytes)
+	if class == BulkImport {
+		spareBytes -= max(reserveBytes, callerBytes) / importMarginDivisor
+	}
+	return spareBytes
+}
+
+// computeReserveBytes covers all dirty records, one compaction and the log.
+func computeReserveBytes(limits memoryLimits, storedBytes, totalBytes int64) int64 {
+	compactionBytes := max(storedBytes/20, min(storedBytes, 2*level0CompactionSublevels*limits.generationBytes))
+	return min(3*limits.generationBytes+compactionBytes+logReserveBytes, totalBytes/3)
 }
 
 // measureFreeSpace updates isFull and the ballast for a store of storedBytes.
@@ -86,9 +114,7 @@ func (d *disk) measureFreeSpace(limits memoryLimits, storedBytes, dirtyBytes int
 	if err != nil {
 		return // The file system has no limit that it reports.
 	}
-	// All dirty records, one compaction and the log.
-	reserveBytes := 3*limits.generationBytes + max(storedBytes/20, min(storedBytes, 2*level0CompactionSublevels*limits.generationBytes)) + logReserveBytes
-	reserveBytes = min(reserveBytes, int64(usage.TotalBytes/3))
+	reserveBytes := computeReserveBytes(limits, storedBytes, int64(usage.TotalBytes))
 	d.reserveBytes.Store(reserveBytes)
 	freeBytes := int64(usage.AvailBytes)
 	isFull := freeBytes+d.checkpointBallast.getSize() < reserveBytes

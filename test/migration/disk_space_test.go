@@ -134,15 +134,18 @@ func TestImportRollsBackAtTheReserve(t *testing.T) {
 			point := enableFailpoint(t, cluster.Cluster, cluster.FindLeader(1), driver.StepReceive, protocol.KindBeginImport)
 			started := cluster.StartMigration("5", 1)
 			for _, node := range limited {
-				cluster.fillVolume(node, 80*mebibyte)
+				cluster.fillVolume(node, 70*mebibyte)
 			}
 			traffic := startLedger(t, cluster.Cluster, destinationSlot)
 			point.disable()
 
 			final := cluster.WaitForMigration(started)
+			traffic.finish()
+			for _, node := range limited {
+				require.NotContains(t, cluster.readLog(node), "is_full=true", "the import crossed the reserve")
+			}
 			require.Equal(t, api.MigrationFailed, final.State)
 			require.Contains(t, final.Message, "not enough disk space")
-			traffic.finish()
 			for _, node := range limited {
 				clustertest.WaitUntil(t, node.Name+" frees the imported data", func() error {
 					if usedBytes := faulthook.MeasureVolumeBytes(filepath.Join(cluster.GetDataDirectory(node), "staging")); usedBytes > mebibyte {
@@ -196,10 +199,10 @@ func TestReplicaIsRebuiltOnADiskThatHoldsOneCopy(t *testing.T) {
 	t.Parallel()
 	cluster := startVolumeCluster(t)
 	// Staged tables leave no log whose truncation would free space, and are hard links to the old state.
-	hash := cluster.loadHash(5)
-	cluster.Migrate("5", 1)
+	hash, _ := cluster.loadHash(5), cluster.loadHash(6)
+	cluster.Migrate("5-6", 1)
 	follower := cluster.FindFollowers(1)[0]
-	cluster.setCapacity(320*mebibyte, cluster.ListShardNodes(1)...)
+	cluster.setCapacity(400*mebibyte, cluster.ListShardNodes(1)...)
 	verifyCluster(t, cluster.Cluster)
 	cluster.Stop(follower)
 	// A leader on such a volume keeps less than 100 MiB of log for a follower that is down.
@@ -207,18 +210,20 @@ func TestReplicaIsRebuiltOnADiskThatHoldsOneCopy(t *testing.T) {
 	for range 250 {
 		require.NoError(t, client.Set(t.Context(), slot.MakeKey(destinationSlot, "overwritten"), value, 0).Err())
 	}
-	cluster.fillVolume(follower, 38*mebibyte)
+	cluster.fillVolume(follower, 50*mebibyte) // The snapshot has 83 MB.
 	clustertest.WaitUntil(t, follower.Name+" installs a snapshot", func() error {
 		// As a supervisor would, restart the node after it has exited for the rebuild.
 		if !cluster.IsRunning(follower) {
 			require.NoError(t, cluster.Cluster.Cluster.Start(follower))
 		}
-		if !strings.Contains(cluster.readLog(follower), "installed a snapshot") {
+		log := cluster.readLog(follower)
+		require.NotContains(t, log, syscall.ENOSPC.Error())
+		if !strings.Contains(log, "installed a snapshot") {
 			return fmt.Errorf("%s has no snapshot", follower.Name)
 		}
 		return nil
 	})
-	require.NotContains(t, cluster.readLog(follower), syscall.ENOSPC.Error())
+	require.Contains(t, cluster.readLog(follower), "setting the store aside")
 	cluster.WaitUntilReady()
 	hash.requireFields(t, cluster.NewClient())
 	verifyCluster(t, cluster.Cluster)

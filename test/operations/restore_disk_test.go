@@ -51,3 +51,39 @@ func TestRestoreStopsAtTheDiskReserveAndCanBeRepeated(t *testing.T) {
 	require.Equal(t, "saved", target.NewClient().Get(t.Context(), "small").Val())
 	target.RunCLI("verify")
 }
+
+// The shard's own data and log put it inside its reserve, so only the space that they give back decides.
+func TestRestoreIsRefusedOnlyIfItCannotFit(t *testing.T) {
+	t.Parallel()
+	const valueCount = 60
+	cluster := clustertest.Create(t, clustertest.Options{MemoryBytes: 256 * mebibyte})
+	for _, node := range cluster.ListNodes() {
+		node.Environment = []string{faulthook.VolumeVariable + "=" + cluster.GetDataDirectory(node)}
+	}
+	cluster.StartAll()
+	// The reserve of these volumes is a third of their size.
+	setCapacity := func(capacityBytes int64) {
+		for _, node := range cluster.ListNodes() {
+			require.NoError(t, faulthook.SetVolumeCapacity(cluster.GetDataDirectory(node), capacityBytes))
+		}
+	}
+	setCapacity(320 * mebibyte)
+	client, value, directory := cluster.NewClient(), makeRandomText(valueCount*mebibyte), t.TempDir()
+	for index := range valueCount {
+		require.NoError(t, client.Set(t.Context(), fmt.Sprint(index), value[index*mebibyte:][:mebibyte], 0).Err())
+	}
+	cluster.RunCLI("backup", "--dir", directory)
+	require.NoError(t, client.Set(t.Context(), "later", "kept", 0).Err())
+
+	setCapacity(100 * mebibyte)
+	clustertest.RequireFailure(t, "the backup needs about", "restore", "--seed", cluster.GetSeed(), "--dir", directory, "--replace")
+	require.Equal(t, "kept", client.Get(t.Context(), "later").Val())
+
+	setCapacity(134 * mebibyte)
+	cluster.RunCLI("restore", "--dir", directory, "--replace")
+	require.Zero(t, client.Exists(t.Context(), "later").Val())
+	for index := range valueCount {
+		require.True(t, value[index*mebibyte:][:mebibyte] == client.Get(t.Context(), fmt.Sprint(index)).Val(), "value %d differs", index)
+	}
+	cluster.RunCLI("verify")
+}

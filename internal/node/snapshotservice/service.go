@@ -22,6 +22,10 @@ type Service struct {
 
 	restoreStepCount atomic.Uint64
 
+	// storeMutex is held for reading while the store is used without a pinned snapshot.
+	storeMutex sync.RWMutex
+	isClosed   bool
+
 	mutex sync.Mutex
 	// pinned is ordered by index.
 	pinned []*pinnedSnapshot
@@ -43,6 +47,7 @@ func (s *Service) Serve() {
 	api.CloseSnapshot.Handle(s.endpoint, s.serveClose)
 	api.ReadSnapshot.Handle(s.endpoint, s.serveRead)
 	api.ReadSnapshotScripts.Handle(s.endpoint, s.serveScripts)
+	api.MeasureRestoreSpace.Handle(s.endpoint, s.serveRestoreSpace)
 	api.RestoreSlots.Handle(s.endpoint, s.serveRestore)
 	api.RunRestoreStep.Handle(s.endpoint, s.serveRestoreStep)
 	api.RestoreScripts.Handle(s.endpoint, s.serveRestoreScripts)
@@ -58,9 +63,13 @@ func (s *Service) Close() {
 	api.CloseSnapshot.Unhandle(s.endpoint)
 	api.ReadSnapshot.Unhandle(s.endpoint)
 	api.ReadSnapshotScripts.Unhandle(s.endpoint)
+	api.MeasureRestoreSpace.Unhandle(s.endpoint)
 	api.RestoreSlots.Unhandle(s.endpoint)
 	api.RunRestoreStep.Unhandle(s.endpoint)
 	api.RestoreScripts.Unhandle(s.endpoint)
+	s.storeMutex.Lock()
+	s.isClosed = true
+	s.storeMutex.Unlock()
 	s.mutex.Lock()
 	pinned := s.pinned
 	s.pinned = nil

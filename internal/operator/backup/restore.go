@@ -100,22 +100,17 @@ func (r *restorer) checkDiskSpace(ctx context.Context, slotBytes *slotSizes) err
 			group.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, measureTimeout)
 				defer cancel()
-				space, err := admin.CallNode(ctx, r.client, replica.ClientAddress, api.MeasureSpace, api.SpaceRequest{Shard: shard.ID, Slots: shard.Slots})
-				if err != nil || requiredBytes <= computeRestoreCapacity(space) {
+				request := api.RestoreSpaceRequest{Shard: shard.ID, RestoredBytes: requiredBytes}
+				spareBytes, err := admin.CallNode(ctx, r.client, replica.ClientAddress, api.MeasureRestoreSpace, request)
+				if err != nil || spareBytes >= 0 {
 					return nil
 				}
-				return fmt.Errorf("the backup needs about %d MiB on shard %d, but the disk of node %s has %d MiB above its reserve",
-					requiredBytes>>20, shard.ID, replica.ClientAddress, computeRestoreCapacity(space)>>20)
+				return fmt.Errorf("the backup needs about %d MiB on shard %d, but the disk of node %s would have only %d MiB above its reserve",
+					requiredBytes>>20, shard.ID, replica.ClientAddress, max(requiredBytes+spareBytes, 0)>>20)
 			})
 		}
 	}
 	return group.Wait()
-}
-
-// computeRestoreCapacity returns the bytes that a replica can load once its slots are cleared. If
-// SpareBytes is negative, the cleared bytes refill the reserve first.
-func computeRestoreCapacity(space api.SpaceReport) int64 {
-	return max(space.SpareBytes+space.StoredBytes, 0)
 }
 
 // loadSlots fences every slot, and only then deletes and writes data.

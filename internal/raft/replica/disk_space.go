@@ -14,6 +14,30 @@ func (c Config) ComputeDiskReserve(totalBytes int64) int64 {
 	return cmp.Or(c.DiskReserveBytes, min(totalBytes/10, 2*cmp.Or(c.CheckpointBytes, defaultCheckpointBytes)))
 }
 
+// MeasureReclaimableLogBytes returns the space that the log gives back if the disk is full after
+// appendedBytes more. It is negative if the log would be larger then than it is now.
+func (r *Replica) MeasureReclaimableLogBytes(appendedBytes int64) int64 {
+	const retainedSegmentCount = 3 // The previous, the current and the prepared one.
+	usage, err := r.config.FS.GetDiskUsage(r.config.Directory)
+	names, listErr := r.config.FS.List(r.config.Directory)
+	if err != nil || listErr != nil {
+		return 0
+	}
+	var logBytes, largestBytes int64
+	for _, name := range names {
+		// A file that has been deleted meanwhile uses no space.
+		if info, err := r.config.FS.Stat(r.config.FS.PathJoin(r.config.Directory, name)); err == nil {
+			logBytes, largestBytes = logBytes+info.Size(), max(largestBytes, info.Size())
+		}
+	}
+	// A new segment takes at most 1/32 of the free space, and at most a third of a full disk is free.
+	segmentBytes := min(int64(usage.TotalBytes/3/32), maxSegmentBytes)
+	if appendedBytes < retainedSegmentCount*largestBytes {
+		segmentBytes = max(segmentBytes, largestBytes)
+	}
+	return logBytes - minCheckpointBytes - retainedSegmentCount*segmentBytes
+}
+
 // RemoveDamagedLog deletes the log that SetAside has moved out of directory.
 func RemoveDamagedLog(directory string) error { return os.RemoveAll(getDamagedDirectory(directory)) }
 

@@ -70,6 +70,10 @@ func (m *maintainer) maintainLog() error {
 	}
 	m.measureDisk()
 	checkpointBytes := min(m.config.CheckpointBytes, max(m.spareBytes/2, minCheckpointBytes))
+	retainedIndex := m.findRetainedIndex(checkpointBytes)
+	if m.isOwnDiskFull.Load() {
+		checkpointBytes = min(checkpointBytes, minCheckpointBytes) // MeasureReclaimableLogBytes relies on it.
+	}
 	marginBytes := checkpointBytes / marginDivisor
 
 	if m.log.CountBytesAfter(m.idleIndex) > marginBytes {
@@ -83,7 +87,6 @@ func (m *maintainer) maintainLog() error {
 		isIdle && byteCount >= marginBytes || appliedIndex-checkpointIndex >= maxUncheckpointedEntries {
 		m.requestCheckpoint(appliedIndex)
 	}
-	retainedIndex := m.findRetainedIndex(checkpointBytes)
 	if err := m.log.Truncate(min(truncationIndex, retainedIndex), marginBytes); err != nil {
 		return err
 	}

@@ -11,7 +11,10 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 )
 
-const logCacheBytes = 32 << 20
+const (
+	logCacheBytes   = 32 << 20
+	maxSegmentBytes = 32 << 20
+)
 
 func getDamagedDirectory(directory string) string { return filepath.Clean(directory) + ".damaged" }
 
@@ -20,7 +23,7 @@ func (r *Replica) openLog() (stored core.StoredState, err error) {
 	options := raftlog.Options{
 		Directory: r.config.Directory, FS: r.config.FS, Logger: r.logger, Owner: r.config.Endpoint.GetIdentity(),
 		CacheBytes:       logCacheBytes,
-		MaxSegmentBytes:  min(max(r.config.CheckpointBytes/32, 16<<10), 32<<20),
+		MaxSegmentBytes:  min(max(r.config.CheckpointBytes/32, 16<<10), maxSegmentBytes),
 		MaxRecycledBytes: r.config.CheckpointBytes,
 	}
 	if r.log, err = raftlog.Open(options); err != nil {

@@ -87,10 +87,18 @@ type RestoreResponse struct {
 	Survey     RestoreSurvey `json:"survey,omitzero"`
 }
 
-// The methods of a node for backups. Those of a restore need the leader.
+// RestoreSpaceRequest asks a replica for its space above the reserve after its data has been replaced
+// by RestoredBytes. The answer is negative if they do not fit.
+type RestoreSpaceRequest struct {
+	Shard         ShardID `json:"shard"`
+	RestoredBytes int64   `json:"restored_bytes"`
+}
+
+// The methods of a node for backups. Those that write need the leader.
 const (
 	ReadSnapshot        = transport.Method[ReadSnapshotRequest, RecordPage]("snapshot.read")
 	ReadSnapshotScripts = transport.Method[SnapshotPageRequest, RecordPage]("snapshot.scripts")
+	MeasureRestoreSpace = transport.Method[RestoreSpaceRequest, int64]("shard.restore_space")
 	RestoreSlots        = transport.Method[RestoreRequest, RestoreResponse]("shard.restore")
 	RunRestoreStep      = transport.Method[RestoreStepRequest, RestoreResponse]("shard.restore_step")
 	RestoreScripts      = transport.Method[RestoreScriptsRequest, RestoreResponse]("shard.restore_scripts")
