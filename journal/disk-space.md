@@ -54,6 +54,34 @@ The rollback needed no new message: the rejection of the source's periodic probe
 | Move 400 MB; another program takes 250 MiB meanwhile | Rolled back with 310 MiB free. The space was back within 4 s, and no replica crossed the reserve. |
 | Kill all three replicas, fill the volumes to 0 bytes, restart | All start with 12 MiB of released ballast and elect a leader that serves reads and deletes. |
 
+## A restore that fits
+
+The restore's check used an import's limit and counted the Raft log as used, so it refused backups that fit. Each replica
+now computes its spare space for the state after the restore: its store replaced by the backup's size, the reserve that
+this size implies, and a log of three segments. There is no rollback margin, because a restore never rolls back. A full
+disk shortens the checkpoint interval to 4 MiB, which makes the assumption about the log true on followers too.
+
+I expected that to be enough. The new test (60 MiB on volumes of 134 MiB) then stalled in 3 of 12 runs with every slot
+fenced, which is the loss that the check exists to prevent. The followers still held the tables of the cleared slots. Each slot keeps
+its fence record, so no table lies wholly inside a range delete, and once new data lay above the old tables their compaction needed more
+space than was free. The old margin had only made this rarer. A replica without room for both copies now compacts between the
+clear and the load, when the compaction writes almost nothing. 12 of 12 runs passed after that, in 8 s instead of 9 to 35 s.
+
+## Do the tests catch the faults?
+
+On 94888bb these tests stop early, because that binary lacks the space query and the simulated volume. So each fix was
+reverted alone on 0757133.
+
+| Reverted | Test | Failure |
+| --- | --- | --- |
+| Admission | `TestAdmissionCountsEveryReplicaAndRunningImports` | The migration is admitted and copies 41 MB. |
+| The planner's spare bytes | `TestPlanLeavesTheReserveFree` | The slot is planned onto the full replica. |
+| `CheckBulkWrite` | `TestImportRollsBackAtTheReserve` | With log entries the follower crosses its reserve. With staged tables the import succeeds instead of rolling back. |
+| Ballast files | `TestShardRestartsOnExhaustedDisksAndFreesAnImport` | All three replicas exit: `MANIFEST flush failed: no space left on device`. |
+| The check of each snapshot block | `TestReplicaIsRebuiltOnADiskThatHoldsOneCopy` | **It passed**, because its snapshot of 41 MB nearly fitted anyway. It now has 83 MB for 50 MiB and requires the rebuild, and fails with `no space left on device`. |
+| The restore's check before each request | `TestRestoreStopsAtTheDiskReserveAndCanBeRepeated` | The volumes reach `ENOSPC`, and the shard has no leader. |
+| The new space check | `TestRestoreIsRefusedOnlyIfItCannotFit` | The backup that fits is refused. |
+
 ## Limits
 
 A program that keeps filling the disk also takes the released ballast. Admission treats each replica's disk as its

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
@@ -76,7 +77,7 @@ func (s *Store) reclaimSpace() {
 		rangeBytes = max(rangeBytes, s.estimateEmptySlotBytes())
 	}
 	if int64(garbage.PointDeletionsBytesEstimate)+rangeBytes >= minCompactionBytes {
-		s.compactAll(max(storedBytes/reclaimPartCount, 4*s.limits.tableBytes))
+		s.compactAll(s.disk.closing, s.computeCompactionPartBytes(storedBytes))
 	}
 }
 
@@ -129,13 +130,24 @@ func (s *Store) estimateEmptySlotBytes() int64 {
 	return s.disk.estimateSlotBytes(empty)
 }
 
-func (s *Store) compactAll(bytesPerPart int64) {
+// CompactDeletedData frees the space of all keys that were deleted before the call.
+func (s *Store) CompactDeletedData(ctx context.Context) {
+	if s.Flush(ctx) == nil {
+		s.compactAll(ctx, s.computeCompactionPartBytes(s.GetStats().DiskBytes))
+	}
+}
+
+func (s *Store) computeCompactionPartBytes(storedBytes int64) int64 {
+	return max(storedBytes/reclaimPartCount, 4*s.limits.tableBytes)
+}
+
+func (s *Store) compactAll(ctx context.Context, bytesPerPart int64) {
 	lower := appendDiskKey(nil, 0, nil)
 	for _, end := range append(s.disk.splitSlots(slot.NewFullSet(), Cursor{}, bytesPerPart), Cursor{Slot: SlotLimit}) {
 		upper := appendDiskKey(nil, end.Slot, end.Key)
 		// The event listener reports a failure, and a later round repeats the work. The other parts
 		// may free the space that this one lacks.
-		if s.disk.database.Compact(s.disk.closing, lower, upper, true) != nil && s.disk.closing.Err() != nil {
+		if s.disk.database.Compact(ctx, lower, upper, true) != nil && s.disk.closing.Err() != nil {
 			return
 		}
 		lower = upper

@@ -13,7 +13,6 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/storage"
 )
@@ -128,19 +127,6 @@ func (s *Service) serveRestoreScripts(_ context.Context, request api.RestoreScri
 		response.Committed = s.getSlotRoles().Owned
 	}
 	return response, err
-}
-
-func (s *Service) serveRestoreSpace(_ context.Context, request api.RestoreSpaceRequest) (int64, error) {
-	if err := s.checkShard(request.Shard); err != nil {
-		return 0, err
-	}
-	s.storeMutex.RLock()
-	defer s.storeMutex.RUnlock()
-	if s.isClosed {
-		return 0, transport.Errorf(transport.CodeUnavailable, "the replica of shard %d is closed", request.Shard)
-	}
-	logBytes := s.shard.GetReplica().MeasureReclaimableLogBytes(request.RestoredBytes)
-	return s.shard.Store().MeasureSpareBytesAt(request.RestoredBytes, logBytes), nil
 }
 
 // isDiskFull measures the disk, because a restore writes faster than the shard's periodic check reacts.

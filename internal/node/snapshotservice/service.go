@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -22,9 +24,13 @@ type Service struct {
 
 	restoreStepCount atomic.Uint64
 
+	lifetime context.Context
+	stop     context.CancelFunc
 	// storeMutex is held for reading while the store is used without a pinned snapshot.
 	storeMutex sync.RWMutex
-	isClosed   bool
+	reclaims   singleflight.Group
+	// reclaimedIndex is the highest index before which the space of deleted data has been freed.
+	reclaimedIndex atomic.Uint64
 
 	mutex sync.Mutex
 	// pinned is ordered by index.
@@ -36,6 +42,7 @@ type Service struct {
 // Bind sets the service's dependencies before the shard opens. The shard must call ApplyMarker.
 func (s *Service) Bind(endpoint *transport.Endpoint, hosted *shard.Shard, getSlotRoles func() api.SlotRoles, assignRate transfer.RateSource) {
 	s.endpoint, s.shard, s.getSlotRoles, s.assignRate = endpoint, hosted, getSlotRoles, assignRate
+	s.lifetime, s.stop = context.WithCancel(context.Background())
 }
 
 // Serve registers the methods, after the shard has opened.
@@ -48,6 +55,7 @@ func (s *Service) Serve() {
 	api.ReadSnapshot.Handle(s.endpoint, s.serveRead)
 	api.ReadSnapshotScripts.Handle(s.endpoint, s.serveScripts)
 	api.MeasureRestoreSpace.Handle(s.endpoint, s.serveRestoreSpace)
+	api.ReclaimRestoreSpace.Handle(s.endpoint, s.serveReclaimSpace)
 	api.RestoreSlots.Handle(s.endpoint, s.serveRestore)
 	api.RunRestoreStep.Handle(s.endpoint, s.serveRestoreStep)
 	api.RestoreScripts.Handle(s.endpoint, s.serveRestoreScripts)
@@ -64,12 +72,13 @@ func (s *Service) Close() {
 	api.ReadSnapshot.Unhandle(s.endpoint)
 	api.ReadSnapshotScripts.Unhandle(s.endpoint)
 	api.MeasureRestoreSpace.Unhandle(s.endpoint)
+	api.ReclaimRestoreSpace.Unhandle(s.endpoint)
 	api.RestoreSlots.Unhandle(s.endpoint)
 	api.RunRestoreStep.Unhandle(s.endpoint)
 	api.RestoreScripts.Unhandle(s.endpoint)
+	s.stop()
 	s.storeMutex.Lock()
-	s.isClosed = true
-	s.storeMutex.Unlock()
+	defer s.storeMutex.Unlock()
 	s.mutex.Lock()
 	pinned := s.pinned
 	s.pinned = nil

@@ -8,18 +8,14 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-const (
-	// cancelTimeout bounds the removal of the fences after a failure that has deleted nothing.
-	cancelTimeout  = 15 * time.Second
-	measureTimeout = 5 * time.Second
-)
+// cancelTimeout bounds the removal of the fences after a failure that has deleted nothing.
+const cancelTimeout = 15 * time.Second
 
 // Restore replaces the contents of the cluster of client by the backup in options.Directory. It changes
 // nothing if the backup is damaged or incomplete, if it exceeds the disks, or if the cluster has keys and
@@ -40,7 +36,7 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 	} else if !status.IsFormed {
 		return Summary{}, errors.New("the cluster has not assigned its slots yet")
 	}
-	r := &restorer{Options: options, client: client, manifest: manifest, restoreID: newRestoreID(manifest)}
+	r := &restorer{Options: options, client: client, manifest: manifest, slotBytes: slotBytes, restoreID: newRestoreID(manifest)}
 	r.status.Store(&status)
 	survey, err := r.runStep(ctx, api.RestoreStepSurvey)
 	if err != nil {
@@ -51,7 +47,7 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 		err := r.checkEmpty(survey)
 		// A cluster that is already fenced has nothing to lose, and its logs may occupy space that clearing frees.
 		if err == nil && survey.Fenced != slot.NewFullSet() {
-			err = r.checkDiskSpace(ctx, slotBytes)
+			err = r.checkDiskSpace(ctx)
 		}
 		if err == nil {
 			err = r.loadSlots(ctx)
@@ -86,33 +82,6 @@ func (r *restorer) checkEmpty(survey api.RestoreSurvey) error {
 	return nil
 }
 
-// checkDiskSpace refuses a backup that exceeds a replica's disk even after the shard's data is deleted.
-// It ignores a replica that does not answer, because loading also stops at the reserve.
-func (r *restorer) checkDiskSpace(ctx context.Context, slotBytes *slotSizes) error {
-	var group errgroup.Group
-	group.SetLimit(r.Concurrency)
-	for _, shard := range r.status.Load().Shards {
-		var requiredBytes int64
-		for id := range shard.Slots.All() {
-			requiredBytes += slotBytes[id]
-		}
-		for _, replica := range shard.Replicas {
-			group.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, measureTimeout)
-				defer cancel()
-				request := api.RestoreSpaceRequest{Shard: shard.ID, RestoredBytes: requiredBytes}
-				spareBytes, err := admin.CallNode(ctx, r.client, replica.ClientAddress, api.MeasureRestoreSpace, request)
-				if err != nil || spareBytes >= 0 {
-					return nil
-				}
-				return fmt.Errorf("the backup needs about %d MiB on shard %d, but the disk of node %s would have only %d MiB above its reserve",
-					requiredBytes>>20, shard.ID, replica.ClientAddress, max(requiredBytes+spareBytes, 0)>>20)
-			})
-		}
-	}
-	return group.Wait()
-}
-
 // loadSlots fences every slot, and only then deletes and writes data.
 func (r *restorer) loadSlots(ctx context.Context) error {
 	if _, err := r.runStep(ctx, api.RestoreStepFence); err != nil {
@@ -124,6 +93,9 @@ func (r *restorer) loadSlots(ctx context.Context) error {
 		return fmt.Errorf("no key was deleted: %w", err)
 	}
 	_, err := r.runStep(ctx, api.RestoreStepClear)
+	if err == nil {
+		err = r.reclaimDiskSpace(ctx)
+	}
 	if err == nil {
 		err = visitParts(ctx, "restoring", r.manifest, r.Options, r.restorePart)
 	}

@@ -24,6 +24,7 @@ type restorer struct {
 	Options
 	client    *admin.Client
 	manifest  *Manifest
+	slotBytes *slotSizes
 	restoreID uint64
 	status    atomic.Pointer[api.ClusterStatus]
 }

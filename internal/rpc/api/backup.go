@@ -94,11 +94,19 @@ type RestoreSpaceRequest struct {
 	RestoredBytes int64   `json:"restored_bytes"`
 }
 
+// ReclaimSpaceRequest asks a replica to free the space of the data that was deleted before Index, unless
+// RestoredBytes fit beside it. It is repeated until the answer is true.
+type ReclaimSpaceRequest struct {
+	RestoreSpaceRequest
+	Index uint64 `json:"index"`
+}
+
 // The methods of a node for backups. Those that write need the leader.
 const (
 	ReadSnapshot        = transport.Method[ReadSnapshotRequest, RecordPage]("snapshot.read")
 	ReadSnapshotScripts = transport.Method[SnapshotPageRequest, RecordPage]("snapshot.scripts")
 	MeasureRestoreSpace = transport.Method[RestoreSpaceRequest, int64]("shard.restore_space")
+	ReclaimRestoreSpace = transport.Method[ReclaimSpaceRequest, bool]("shard.restore_reclaim")
 	RestoreSlots        = transport.Method[RestoreRequest, RestoreResponse]("shard.restore")
 	RunRestoreStep      = transport.Method[RestoreStepRequest, RestoreResponse]("shard.restore_step")
 	RestoreScripts      = transport.Method[RestoreScriptsRequest, RestoreResponse]("shard.restore_scripts")

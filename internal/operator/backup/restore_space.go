@@ -1,0 +1,74 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+const measureTimeout = 5 * time.Second
+
+func (r *restorer) buildSpaceRequest(shard api.ShardStatus) api.RestoreSpaceRequest {
+	request := api.RestoreSpaceRequest{Shard: shard.ID}
+	for id := range shard.Slots.All() {
+		request.RestoredBytes += r.slotBytes[id]
+	}
+	return request
+}
+
+// checkDiskSpace refuses a backup that exceeds a replica's disk even after the shard's data is deleted.
+// It ignores a replica that does not answer, because loading also stops at the reserve.
+func (r *restorer) checkDiskSpace(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(r.Concurrency)
+	for _, shard := range r.status.Load().Shards {
+		request := r.buildSpaceRequest(shard)
+		for _, replica := range shard.Replicas {
+			group.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, measureTimeout)
+				defer cancel()
+				spareBytes, err := admin.CallNode(ctx, r.client, replica.ClientAddress, api.MeasureRestoreSpace, request)
+				if err != nil || spareBytes >= 0 {
+					return nil
+				}
+				return fmt.Errorf("the backup needs about %d MiB on shard %d, but the disk of node %s would have only %d MiB above its reserve",
+					request.RestoredBytes>>20, shard.ID, replica.ClientAddress, max(request.RestoredBytes+spareBytes, 0)>>20)
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// reclaimDiskSpace returns once every replica that answers has room for its share of the backup, or
+// has freed the space of its cleared slots.
+func (r *restorer) reclaimDiskSpace(ctx context.Context) error {
+	var group errgroup.Group
+	for _, shard := range r.status.Load().Shards {
+		group.Go(func() error {
+			// The marker of a snapshot follows the entries that cleared the slots.
+			marker, address, err := admin.CallShardLeader(ctx, r.client, shard, api.OpenSnapshot, api.OpenSnapshotRequest{Shard: shard.ID})
+			if err != nil {
+				return ctx.Err()
+			}
+			r.client.CloseSnapshot(ctx, address, marker.SnapshotID)
+			request := api.ReclaimSpaceRequest{RestoreSpaceRequest: r.buildSpaceRequest(shard), Index: marker.Index}
+			for _, replica := range shard.Replicas {
+				group.Go(func() error {
+					for isDone, err := false, error(nil); !isDone && err == nil; {
+						callContext, cancel := context.WithTimeout(ctx, callTimeout)
+						isDone, err = admin.CallNode(callContext, r.client, replica.ClientAddress, api.ReclaimRestoreSpace, request)
+						cancel()
+					}
+					return ctx.Err()
+				})
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
