@@ -11,11 +11,6 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/backup"
 )
 
-func init() {
-	registerCommand(newBackupCommand)
-	registerCommand(newRestoreCommand)
-}
-
 func newBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup --seed HOST:PORT --dir DIR",

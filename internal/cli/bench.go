@@ -10,31 +10,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/slotkv/slotkv/internal/operator/admin"
-	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/tools/bench"
 	"github.com/slotkv/slotkv/internal/tools/bench/traffic"
 	"github.com/slotkv/slotkv/internal/tools/bench/workload"
 )
 
-func init() {
-	registerCommand(newBenchCommand)
-	registerBenchOption(addCutoverFlags)
-}
-
-// benchOption defines flags on `slotkv bench`. The function that it returns runs
-// after parsing, and typically appends to config.Scenarios.
-type benchOption func(cmd *cobra.Command) (apply func(config *bench.Config) error)
-
-var benchOptions []benchOption
-
-func registerBenchOption(option benchOption) { benchOptions = append(benchOptions, option) }
-
 // fullSizeFlagDefaults make `--workload full-size` the standard run.
 var fullSizeFlagDefaults = map[string]string{
 	"rate": "6250", "connections": "256", "warmup": "5s", "duration": "15s", "cutover-interval": "15s",
 }
-
-func newBenchCommand() *cobra.Command { return NewBenchCommand(nil) }
 
 // NewBenchCommand returns `slotkv bench`. Unless connectExternalClient is nil, its result carries the measured traffic.
 func NewBenchCommand(connectExternalClient func(context.Context, *admin.Client, bench.Config) traffic.ExternalClient) *cobra.Command {
@@ -68,9 +52,8 @@ The workload full-size has players of 300 KB, and changes these defaults:
 	flags.BoolVar(&config.ToleratesFaults, "tolerate-faults", false, "accept failed operations and rolled-back migrations, but no wrong answer")
 	flags.DurationVar(&config.MaxWriteStall, "max-stall", 0, "fail if any write takes longer")
 	durabilityCommand := flags.String("durability-command", "", `command sent after each pipeline that writes, such as "WAITAOF 1 1 5000"`)
-	var applyFunctions []func(*bench.Config) error
-	for _, option := range benchOptions {
-		applyFunctions = append(applyFunctions, option(cmd))
+	applyFunctions := []func(*bench.Config) error{
+		addCutoverFlags(cmd), addBigKeyFlags(cmd), addClientGroupFlags(cmd), addHotEventFlags(cmd), addStormFlags(cmd),
 	}
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		if !flags.Changed("load-rate") {
@@ -122,26 +105,6 @@ func addWorkloadFlags(cmd *cobra.Command, config *workload.Config) {
 	flags.IntVar(&config.BulkValueBytes, "bulk-value-size", config.BulkValueBytes, "bytes of each value of --bulk")
 	flags.StringVar(&config.KeyPrefix, "key-prefix", "", "separates the keys of concurrent runs")
 	flags.Uint64Var(&config.Seed, "random-seed", 0, "seed of the keys and values (default: random)")
-}
-
-func addCutoverFlags(cmd *cobra.Command) func(*bench.Config) error {
-	var cutovers bench.Cutovers
-	flags := cmd.Flags()
-	flags.IntVar(&cutovers.Count, "cutovers", 0, "move --moving-slots this many times between two shards")
-	flags.IntVar(&cutovers.CancelEvery, "cancel-every", 0, "also start and cancel a migration after every N cutovers")
-	flags.DurationVar(&cutovers.Interval, "cutover-interval", 100*time.Millisecond, "pause after each migration")
-	policy := flags.String("on-divergence", string(api.PolicyThrottle), "policy of the migrations: throttle or refuse")
-	return func(config *bench.Config) (err error) {
-		if cutovers.Count < 0 || cutovers.CancelEvery < 0 || cutovers.Interval < 0 {
-			return fmt.Errorf("--cutovers is %d, --cancel-every %d and --cutover-interval %s, expected none to be negative",
-				cutovers.Count, cutovers.CancelEvery, cutovers.Interval)
-		}
-		if cutovers.Count > 0 {
-			config.NeedsMigrations, config.Scenarios = true, append(config.Scenarios, &cutovers)
-		}
-		config.OnDivergence, err = parseDivergencePolicy(*policy)
-		return err
-	}
 }
 
 // newProgressLogger prints messages to stderr with the seconds since this call.

@@ -10,8 +10,6 @@ import (
 	"github.com/slotkv/slotkv/internal/tools/bench"
 )
 
-func init() { registerBenchOption(addClientGroupFlags) }
-
 func addClientGroupFlags(cmd *cobra.Command) func(*bench.Config) error {
 	flags := cmd.Flags()
 	clientCount := flags.Int("clients", 1, "number of bench processes that share --players and --rate; see 'slotkv bench merge'")

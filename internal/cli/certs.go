@@ -11,8 +11,6 @@ import (
 	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
-func init() { registerCommand(newCertsCommand) }
-
 type certificateReport struct {
 	AuthorityFile   string            `json:"authority_file"`
 	HostDirectories map[string]string `json:"host_directories"`

@@ -16,8 +16,6 @@ import (
 	"github.com/slotkv/slotkv/internal/tools/chaos/injector"
 )
 
-func init() { registerCommand(newChaosCommand) }
-
 func newChaosCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "chaos",

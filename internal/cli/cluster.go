@@ -16,8 +16,6 @@ import (
 	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
-func init() { registerCommand(newClusterCommand) }
-
 const (
 	defaultReadyTimeout = 3 * time.Minute
 	exitPollInterval    = 500 * time.Millisecond

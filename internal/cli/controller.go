@@ -6,8 +6,6 @@ import (
 	"github.com/slotkv/slotkv/internal/node"
 )
 
-func init() { registerCommand(newControllerCommand) }
-
 func newControllerCommand() *cobra.Command {
 	var config node.ControllerConfig
 	cmd := &cobra.Command{

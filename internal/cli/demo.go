@@ -17,8 +17,6 @@ import (
 	"github.com/slotkv/slotkv/internal/tools/bench"
 )
 
-func init() { registerCommand(newDemoCommand) }
-
 // The demo is sized for two cores, which its 12 processes and the load share.
 const (
 	demoShardCount  = 3

@@ -10,8 +10,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-func init() { registerCommand(newEventsCommand) }
-
 func newEventsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "events --seed HOST:PORT",

@@ -14,10 +14,8 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/rdb"
 )
 
-func init() {
-	registerCommand(func() *cobra.Command {
-		return newGroupCommand("export", "Write an RDB file that Valkey and Redis load", newExportLiveCommand(), newExportBackupCommand())
-	})
+func newExportCommand() *cobra.Command {
+	return newGroupCommand("export", "Write an RDB file that Valkey and Redis load", newExportLiveCommand(), newExportBackupCommand())
 }
 
 func newExportLiveCommand() *cobra.Command {

@@ -11,8 +11,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-func init() { registerCommand(newForceRecoveryCommand) }
-
 func newForceRecoveryCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "force-recovery --seed HOST:PORT [--controller HOST:PORT] --accept-data-loss",
@@ -20,7 +18,6 @@ func newForceRecoveryCommand() *cobra.Command {
 		Long: "Make the node at --seed, or the controller at --controller, the only voter of its group. " +
 			"Acknowledged writes that this replica lacks are lost. The other replicas discard their state and rejoin. " +
 			"Replicas that cannot be reached must be stopped for good, or restarted only with empty directories.",
-		Args: cobra.NoArgs,
 	}
 	controller := cmd.Flags().String("controller", "", "recover the controllers from the one at this address")
 	isAccepted := cmd.Flags().Bool("accept-data-loss", false, "confirm that acknowledged writes may be lost")

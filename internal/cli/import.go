@@ -14,10 +14,8 @@ import (
 	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
-func init() {
-	registerCommand(func() *cobra.Command {
-		return newGroupCommand("import", "Load the data of Redis or Valkey", newImportFilesCommand(), newImportLiveCommand())
-	})
+func newImportCommand() *cobra.Command {
+	return newGroupCommand("import", "Load the data of Redis or Valkey", newImportFilesCommand(), newImportLiveCommand())
 }
 
 func newImportFilesCommand() *cobra.Command {

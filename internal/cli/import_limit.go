@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -11,8 +10,6 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
-
-func init() { registerCommand(newImportLimitCommand) }
 
 func newImportLimitCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -36,18 +33,13 @@ a migration diverge; see --on-divergence of 'slotkv migrate'.`,
 		if flags.Changed("bytes-per-second") {
 			request.BytesPerSecond = new(uint64(bytesPerSecond))
 		}
-		status, err := client.GetStatus(cmd.Context())
+		shard, err := client.GetShard(cmd.Context(), request.Shard)
 		if err != nil {
 			return err
-		}
-		index := slices.IndexFunc(status.Shards, func(shard api.ShardStatus) bool { return shard.ID == request.Shard })
-		if index < 0 {
-			return fmt.Errorf("shard %d does not exist", request.Shard)
-		}
-		if status.Shards[index].Leader == "" {
+		} else if shard.Leader == "" {
 			return fmt.Errorf("shard %d has no leader", request.Shard)
 		}
-		limit, err := admin.CallNode(cmd.Context(), client, status.Shards[index].Leader, api.UpdateImportLimit, request)
+		limit, err := admin.CallNode(cmd.Context(), client, shard.Leader, api.UpdateImportLimit, request)
 		if err != nil {
 			return err
 		}

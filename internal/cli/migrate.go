@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"strings"
 	"time"
@@ -13,8 +12,6 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
-
-func init() { registerCommand(newMigrateCommand) }
 
 func newMigrateCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -63,17 +60,18 @@ func parseDivergencePolicy(text string) (api.DivergencePolicy, error) {
 // followMigrations shows progress until migrations end, prints them, and fails unless all succeeded.
 func followMigrations(cmd *cobra.Command, client *admin.Client, migrations []api.Migration, observeDuration time.Duration) error {
 	display := newProgressDisplay(cmd.ErrOrStderr())
+	var observe func([]api.Migration)
 	if !isJSONOutput(cmd) {
-		display.showMigrations(migrations)
+		observe = display.showMigrations
+		observe(migrations)
 	}
-	migrations, waitErr := client.WaitForMigrations(cmd.Context(), migrations, func(current []api.Migration) {
-		if !isJSONOutput(cmd) {
-			display.showMigrations(current)
-		}
-	})
+	migrations, waitErr := client.WaitForMigrations(cmd.Context(), migrations, observe)
 	display.close()
 	if waitErr == nil && observeDuration > 0 && clock.Sleep(cmd.Context(), observeDuration) == nil {
-		migrations = refreshMigrations(cmd.Context(), client, migrations)
+		// The outcome is known, so a failure leaves the status as it is.
+		if current, err := client.RefreshMigrations(cmd.Context(), migrations, 0); err == nil {
+			migrations = current
+		}
 	}
 	if err := printMigrations(cmd, migrations); err != nil {
 		return err
@@ -87,17 +85,4 @@ func followMigrations(cmd *cobra.Command, client *admin.Client, migrations []api
 		}
 	}
 	return nil
-}
-
-// refreshMigrations returns the latest status of ended migrations. Their outcome is known, so a failure
-// leaves them as they are.
-func refreshMigrations(ctx context.Context, client *admin.Client, ended []api.Migration) []api.Migration {
-	var ids []api.Epoch
-	for _, migration := range ended {
-		ids = append(ids, migration.ID)
-	}
-	if current, err := client.ListMigrations(ctx, ids...); err == nil && len(current) == len(ended) {
-		return current
-	}
-	return ended
 }

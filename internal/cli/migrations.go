@@ -13,11 +13,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-func init() {
-	registerCommand(newMigrationsCommand)
-	registerCommand(newCancelCommand)
-}
-
 func newMigrationsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "migrations --seed HOST:PORT", Short: "List migrations, newest first"}
 	isActiveOnly := cmd.Flags().Bool("active", false, "omit migrations that have ended")

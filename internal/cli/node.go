@@ -8,8 +8,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-func init() { registerCommand(newNodeCommand) }
-
 func newNodeCommand() *cobra.Command {
 	config := node.Config{MemoryBytes: node.DefaultMemoryBytes}
 	var shardID api.ShardID

@@ -16,8 +16,6 @@ import (
 
 const stopCheckInterval = 500 * time.Millisecond
 
-func init() { registerCommand(newOKToStopCommand) }
-
 func newOKToStopCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "ok-to-stop [--machine NAME] [ADDRESS...] --seed HOST:PORT",

@@ -16,8 +16,6 @@ import (
 // maxShownMoves keeps the plan of a large cluster to one screen; --json has all moves.
 const maxShownMoves = 20
 
-func init() { registerCommand(newRebalanceCommand) }
-
 func newRebalanceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rebalance [--by load|bytes|slots] [--dry-run] --seed HOST:PORT",

@@ -10,8 +10,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-func init() { registerCommand(newRecoverControllersCommand) }
-
 func newRecoverControllersCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recover-controllers --seed HOST:PORT",
@@ -19,7 +17,6 @@ func newRecoverControllersCommand() *cobra.Command {
 		Long: "Start the controllers with empty directories, and then run this command. The controllers join the cluster of " +
 			"the first seed, and rebuild its shards, slot map and migrations from the nodes. No key is changed. " +
 			"Settings return to their defaults. Controllers that hold the state of another cluster refuse.",
-		Args: cobra.NoArgs,
 	}
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		if _, err := admin.CallNode(cmd.Context(), client, client.ListSeeds()[0], api.RecoverControllers, api.Empty{}); err != nil {

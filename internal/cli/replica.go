@@ -11,8 +11,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-func init() { registerCommand(newReplicaCommand) }
-
 func newReplicaCommand() *cobra.Command {
 	return newGroupCommand("replica", "Replace replicas and forget their nodes", newReplicaReplaceCommand(), newReplicaForgetCommand())
 }

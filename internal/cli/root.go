@@ -1,5 +1,4 @@
-// Package cli implements the slotkv command line. Each subcommand has its own
-// file and registers itself with registerCommand.
+// Package cli implements the slotkv command line.
 package cli
 
 import (
@@ -10,14 +9,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-var commandConstructors []func() *cobra.Command
-
-// registerCommand adds a top-level subcommand. It stores the constructor, so
-// that each Execute call has its own flag values.
-func registerCommand(constructor func() *cobra.Command) {
-	commandConstructors = append(commandConstructors, constructor)
-}
-
 // Execute runs one command line and returns its exit code. Cancelling ctx asks
 // the command to shut down cleanly; commands read it from cmd.Context().
 func Execute(ctx context.Context, args []string, stdout, stderr io.Writer) int {
@@ -27,9 +18,14 @@ func Execute(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	for _, constructor := range commandConstructors {
-		root.AddCommand(constructor())
-	}
+	root.AddCommand(
+		newBackupCommand(), NewBenchCommand(nil), newCancelCommand(), newCertsCommand(), newChaosCommand(),
+		newClusterCommand(), newControllerCommand(), newDemoCommand(), newEventsCommand(), newExportCommand(),
+		newForceRecoveryCommand(), newImportCommand(), newImportLimitCommand(), newMigrateCommand(), newMigrationsCommand(),
+		newNodeCommand(), newOKToStopCommand(), newRebalanceCommand(), newRecoverControllersCommand(), newReplicaCommand(),
+		newRestoreCommand(), newSettingsCommand(), newShardCommand(), newStatusCommand(), newTopCommand(),
+		newUsersCommand(), newVerifyCommand(), newVersionCommand(),
+	)
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
 	})

@@ -51,3 +51,11 @@ func validateSeeds(seeds []string) error {
 	}
 	return nil
 }
+
+// addClientCredentialFlags defines the security flags of a command that connects to a cluster.
+func addClientCredentialFlags(cmd *cobra.Command, options *auth.ClientOptions) {
+	flags := cmd.Flags()
+	flags.StringVar(&options.User, "user", "", "user name; the password comes from --password-file or "+auth.PasswordVariable)
+	flags.StringVar(&options.PasswordFile, "password-file", "", "file that holds the user's password")
+	flags.StringVar(&options.AuthorityFile, "tls-ca", "", "the cluster's "+auth.AuthorityFileName+"; enables TLS")
+}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"io"
 	"log/slog"
 	"strings"
 
@@ -14,45 +13,34 @@ import (
 // bindProcessFlags adds the flags that `node` and `controller` share, and makes all flags of cmd
 // settable from the environment and a config file.
 func bindProcessFlags(cmd *cobra.Command, config *node.ProcessConfig) {
-	var configPath string
-	var logOptions logOptions
+	var logLevel slog.Level
+	var isJSONLog bool
 	flags := cmd.Flags()
-	flags.StringVar(&configPath, configFlag, "", "TOML file whose keys are the names of these flags")
+	flags.String(configFlag, "", "TOML file whose keys are the names of these flags")
 	flags.StringVar(&config.Directory, "dir", "", "data directory")
 	flags.StringSliceVar(&config.Controllers, "controllers", nil, "advertised addresses of all controllers")
 	flags.StringVar(&config.ClusterName, "cluster-name", "slotkv", "name that all processes of the cluster share")
 	flags.StringVar(&config.HTTPListen, "http-listen", "", "address of the monitoring endpoints (default none)")
-	flags.TextVar(&logOptions.level, "log-level", slog.LevelInfo, "debug, info, warn or error")
-	flags.Func("log-format", "text or json (default text)", logOptions.setFormat)
-	addServerCredentialFlags(cmd, &config.Credentials)
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.Func("log-format", "text or json (default text)", func(format string) error {
+		if isJSONLog = strings.EqualFold(format, "json"); !isJSONLog && !strings.EqualFold(format, "text") {
+			return fmt.Errorf("format %q is neither text nor json", format)
+		}
+		return nil
+	})
+	flags.StringVar(&config.Credentials.UsersFile, "users-file", "", "file written by 'slotkv users set'; clients must then authenticate")
+	flags.StringVar(&config.Credentials.TLSDirectory, "tls-dir", "", "this host's directory written by 'slotkv certs'; enables TLS on every port")
+	flags.BoolVar(&config.Credentials.PlaintextClients, "plaintext-clients", false, "with --tls-dir, leave the client and HTTP ports unencrypted")
 	requireFlags(cmd, "dir", "controllers")
 	cmd.Args = cobra.NoArgs
 	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
 		if err := loadConfiguration(flags); err != nil {
 			return err
 		}
-		config.Logger = logOptions.newLogger(cmd.ErrOrStderr())
+		options := &slog.HandlerOptions{Level: logLevel}
+		if config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options)); isJSONLog {
+			config.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+		}
 		return nil
 	}
-}
-
-type logOptions struct {
-	level  slog.Level
-	isJSON bool
-}
-
-func (o *logOptions) setFormat(format string) error {
-	o.isJSON = strings.EqualFold(format, "json")
-	if !o.isJSON && !strings.EqualFold(format, "text") {
-		return fmt.Errorf("format %q is neither text nor json", format)
-	}
-	return nil
-}
-
-func (o *logOptions) newLogger(output io.Writer) *slog.Logger {
-	options := &slog.HandlerOptions{Level: o.level}
-	if o.isJSON {
-		return slog.New(slog.NewJSONHandler(output, options))
-	}
-	return slog.New(slog.NewTextHandler(output, options))
 }

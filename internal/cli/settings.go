@@ -11,8 +11,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-func init() { registerCommand(newSettingsCommand) }
-
 func newSettingsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "settings [flags] --seed HOST:PORT",

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
-	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -13,8 +12,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
-
-func init() { registerCommand(newShardCommand) }
 
 func newShardCommand() *cobra.Command {
 	return newGroupCommand("shard", "Add, drain and remove shards, and move their leaders",
@@ -47,8 +44,7 @@ func newShardDrainCommand() *cobra.Command {
 		Short: "Move all slots off shards, which then accept no more",
 		Args:  cobra.MinimumNArgs(1),
 	}
-	runPlan := addPlanFlags(cmd, api.MetricBytes)
-	return bindShardAction(cmd, runPlan)
+	return bindShardAction(cmd, addPlanFlags(cmd, api.MetricBytes))
 }
 
 func newShardMethodCommand(use, short, outcome string, method transport.Method[api.ShardRequest, api.Empty]) *cobra.Command {
@@ -77,9 +73,8 @@ func newShardTransferCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if index := slices.IndexFunc(status.Shards, func(shard api.ShardStatus) bool { return shard.ID == request.Shard }); index >= 0 {
-				request.Term = status.Shards[index].Term
-			}
+			shard, _ := status.FindShard(request.Shard) // The controller reports an unknown shard.
+			request.Term = shard.Term
 		}
 		if _, err := admin.CallController(cmd.Context(), client, api.TransferLeadership, request); err != nil {
 			return err

@@ -10,8 +10,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-func init() { registerCommand(newTopCommand) }
-
 func newTopCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "top --seed HOST:PORT",

@@ -13,15 +13,13 @@ import (
 
 const reloadHelp = "Nodes and controllers read the users file when they start, and on SIGHUP."
 
-func init() {
-	registerCommand(func() *cobra.Command {
-		return newGroupCommand("users", "Edit the file of users that nodes and controllers load",
-			newUsersSetCommand(),
-			newPasswordCommand("rotate NAME", "Give a user a new password, and keep accepting its current one", auth.StartRotation),
-			newUsersFileCommand("finish-rotation NAME", "Stop accepting the older of a user's two passwords", auth.FinishRotation),
-			newUsersFileCommand("remove NAME", "Delete a user", auth.RemoveUser),
-		)
-	})
+func newUsersCommand() *cobra.Command {
+	return newGroupCommand("users", "Edit the file of users that nodes and controllers load",
+		newUsersSetCommand(),
+		newPasswordCommand("rotate NAME", "Give a user a new password, and keep accepting its current one", auth.StartRotation),
+		newUsersFileCommand("finish-rotation NAME", "Stop accepting the older of a user's two passwords", auth.FinishRotation),
+		newUsersFileCommand("remove NAME", "Delete a user", auth.RemoveUser),
+	)
 }
 
 func newUsersSetCommand() *cobra.Command {

@@ -10,8 +10,6 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/verify"
 )
 
-func init() { registerCommand(newVerifyCommand) }
-
 func newVerifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verify --seed HOST:PORT",

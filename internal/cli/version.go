@@ -11,8 +11,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
-func init() { registerCommand(newVersionCommand) }
-
 func newVersionCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "version",

@@ -109,3 +109,12 @@ func IsRefusal(err error) bool {
 func (c *Client) GetStatus(ctx context.Context) (api.ClusterStatus, error) {
 	return CallController(ctx, c, api.GetClusterStatus, api.Empty{})
 }
+
+// GetShard returns one shard of GetStatus.
+func (c *Client) GetShard(ctx context.Context, id api.ShardID) (api.ShardStatus, error) {
+	status, err := c.GetStatus(ctx)
+	if err != nil {
+		return api.ShardStatus{}, err
+	}
+	return status.FindShard(id)
+}

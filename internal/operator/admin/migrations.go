@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -15,7 +14,7 @@ import (
 const (
 	minPollInterval = 2 * time.Millisecond
 	maxPollInterval = 100 * time.Millisecond
-	// maxStatusOutage bounds how long WaitForMigrations tolerates an unreachable controller.
+	// maxStatusOutage bounds how long a wait tolerates an unreachable controller.
 	maxStatusOutage = time.Minute
 )
 
@@ -45,28 +44,24 @@ func (c *Client) CancelMigration(ctx context.Context, id api.Epoch) (api.Migrati
 func (c *Client) WaitForMigrations(
 	ctx context.Context, migrations []api.Migration, observe func([]api.Migration),
 ) ([]api.Migration, error) {
-	var ids []api.Epoch
+	if !slices.ContainsFunc(migrations, api.Migration.IsActive) {
+		return migrations, nil
+	}
+	read := func() ([]api.Migration, error) { return c.RefreshMigrations(ctx, migrations, maxPollInterval) }
+	return pollController(ctx, minPollInterval, migrations, read, observe, func(current []api.Migration) bool {
+		return !slices.ContainsFunc(current, api.Migration.IsActive)
+	})
+}
+
+// RefreshMigrations returns the current status of migrations. The controller waits up to waitTimeout for their end.
+func (c *Client) RefreshMigrations(ctx context.Context, migrations []api.Migration, waitTimeout time.Duration) ([]api.Migration, error) {
+	request := api.ListMigrationsRequest{WaitTimeout: waitTimeout}
 	for _, migration := range migrations {
-		ids = append(ids, migration.ID)
+		request.IDs = append(request.IDs, migration.ID)
 	}
-	for lastReadAt := time.Now(); slices.ContainsFunc(migrations, api.Migration.IsActive); {
-		if err := clock.Sleep(ctx, minPollInterval); err != nil {
-			return migrations, err
-		}
-		current, err := CallController(ctx, c, api.ListMigrations, api.ListMigrationsRequest{IDs: ids, WaitTimeout: maxPollInterval})
-		if err == nil && len(current) != len(ids) {
-			err = fmt.Errorf("the controller lists %d of them", len(current))
-		}
-		if err != nil {
-			if time.Since(lastReadAt) > maxStatusOutage {
-				return migrations, fmt.Errorf("read the status of migrations %v: %w", ids, err)
-			}
-			continue
-		}
-		migrations, lastReadAt = current, time.Now()
-		if observe != nil {
-			observe(migrations)
-		}
+	current, err := CallController(ctx, c, api.ListMigrations, request)
+	if err == nil && len(current) != len(migrations) {
+		err = fmt.Errorf("the controller lists %d of migrations %v", len(current), request.IDs)
 	}
-	return migrations, nil
+	return current, err
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,14 +35,10 @@ func CallShardLeader[Request, Response any](
 		cancel()
 		if err == nil {
 			return response, address, nil
-		} else if firstErr == nil {
-			firstErr = err
 		}
+		firstErr = cmp.Or(firstErr, err)
 	}
-	if firstErr == nil {
-		firstErr = errors.New("it has no replicas")
-	}
-	return response, "", fmt.Errorf("no leader of shard %d answered: %w", shard.ID, firstErr)
+	return response, "", fmt.Errorf("no leader of shard %d answered: %w", shard.ID, cmp.Or(firstErr, errors.New("it has no replicas")))
 }
 
 // CloseSnapshot releases a pinned state of the node at address, even after ctx has ended. If that

@@ -164,6 +164,17 @@ func ReserveBasePort(nodeCount int) (*PortReservation, error) {
 	return nil, fmt.Errorf("find free ports for %d nodes: %w", nodeCount, err)
 }
 
+// ReserveFixedBasePort reserves one block of ports at basePort, for a cluster whose data records its
+// addresses. basePort is one that ReserveBasePort can choose.
+func ReserveFixedBasePort(basePort, nodeCount int) (*PortReservation, error) {
+	reservation := &PortReservation{BasePort: basePort}
+	if err := reservation.acquire(nodeCount, 1); err != nil {
+		reservation.Release()
+		return nil, err
+	}
+	return reservation, nil
+}
+
 func (r *PortReservation) acquire(nodeCount, blockCount int) error {
 	for block := 1; block <= blockCount; block++ {
 		guard, err := net.Listen("tcp", joinHostPort(loopbackHost, r.BasePort+controllerPortOffset+block*portBlockSize-1))

@@ -29,8 +29,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, processes []*Process) erro
 	if len(seeds) == 0 {
 		return c.CheckRunning(processes)
 	}
-	client := admin.NewClient(seeds[0], seeds[1:]...)
-	client.Credentials = c.Credentials
+	client := c.newClient(seeds)
 	defer client.Close()
 	if len(started.ListControllers()) > len(c.ControllerAddresses)/2 {
 		err := c.pollWhileRunning(ctx, processes, func(ctx context.Context) error { return probeStatus(ctx, client, seeds) })
@@ -159,8 +158,11 @@ func (c *Cluster) Launch(ctx context.Context) (*admin.Client, error) {
 	if err := c.WaitUntilReady(ctx, c.Processes); err != nil {
 		return nil, err
 	}
-	seeds := c.ListSeeds()
+	return c.newClient(c.ListSeeds()), nil
+}
+
+func (c *Cluster) newClient(seeds []string) *admin.Client {
 	client := admin.NewClient(seeds[0], seeds[1:]...)
 	client.Credentials = c.Credentials
-	return client, nil
+	return client
 }

@@ -32,22 +32,12 @@ func (v *verifier) checkShard(ctx context.Context, shard api.ShardStatus) (repor
 		} else if report.addReplicas(info, v.readReplicas(ctx, shard, info.SnapshotID)) {
 			return true
 		}
-		shard = v.refreshShard(ctx, shard)
+		if current, err := v.client.GetShard(ctx, shard.ID); err == nil {
+			shard = current // The leader or the replicas may have changed.
+		}
 		return false
 	})
 	return report
-}
-
-// refreshShard follows a change of the shard's leader or replicas.
-func (v *verifier) refreshShard(ctx context.Context, shard api.ShardStatus) api.ShardStatus {
-	if status, err := v.client.GetStatus(ctx); err == nil {
-		for _, current := range status.Shards {
-			if current.ID == shard.ID {
-				return current
-			}
-		}
-	}
-	return shard
 }
 
 func (v *verifier) readReplicas(ctx context.Context, shard api.ShardStatus, id api.SnapshotID) []replicaState {

@@ -98,3 +98,13 @@ type Imbalance struct {
 
 // GetClusterStatus is served by the controller's leader.
 const GetClusterStatus = transport.Method[Empty, ClusterStatus]("cluster.status")
+
+// FindShard returns the shard with the given ID.
+func (s ClusterStatus) FindShard(id ShardID) (ShardStatus, error) {
+	for _, shard := range s.Shards {
+		if shard.ID == id {
+			return shard, nil
+		}
+	}
+	return ShardStatus{}, fmt.Errorf("shard %d does not exist", id)
+}

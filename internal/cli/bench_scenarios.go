@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/tools/bench"
+)
+
+// Each function defines the flags of one scenario. Its result runs after parsing, and appends to config.Scenarios.
+
+func addCutoverFlags(cmd *cobra.Command) func(*bench.Config) error {
+	var cutovers bench.Cutovers
+	flags := cmd.Flags()
+	flags.IntVar(&cutovers.Count, "cutovers", 0, "move --moving-slots this many times between two shards")
+	flags.IntVar(&cutovers.CancelEvery, "cancel-every", 0, "also start and cancel a migration after every N cutovers")
+	flags.DurationVar(&cutovers.Interval, "cutover-interval", 100*time.Millisecond, "pause after each migration")
+	policy := flags.String("on-divergence", string(api.PolicyThrottle), "policy of the migrations: throttle or refuse")
+	return func(config *bench.Config) (err error) {
+		if cutovers.Count < 0 || cutovers.CancelEvery < 0 || cutovers.Interval < 0 {
+			return fmt.Errorf("--cutovers is %d, --cancel-every %d and --cutover-interval %s, expected none to be negative",
+				cutovers.Count, cutovers.CancelEvery, cutovers.Interval)
+		}
+		if cutovers.Count > 0 {
+			config.NeedsMigrations, config.Scenarios = true, append(config.Scenarios, &cutovers)
+		}
+		config.OnDivergence, err = parseDivergencePolicy(*policy)
+		return err
+	}
+}
+
+func addBigKeyFlags(cmd *cobra.Command) func(*bench.Config) error {
+	var bigKey bench.BigKey
+	flags := cmd.Flags()
+	flags.Int64Var(&bigKey.MemberCount, "big-key-members", 0, "load one sorted set of this many members into the moving slots; 30000000 make 2 GB")
+	flags.StringSliceVar(&bigKey.Steps, "big-key-steps", bench.ListBigKeySteps(), "what is done with the big key, in order: "+strings.Join(bench.ListBigKeySteps(), ", "))
+	flags.Float64Var(&bigKey.Rate, "big-key-rate", 1000, "operations per second on the big key; a third are writes")
+	flags.BoolVar(&bigKey.IsShuffled, "big-key-shuffled", false, "load the members in scattered instead of ascending order")
+	flags.BoolVar(&bigKey.IsReused, "big-key-reuse", false, "skip the load, and use the set of an earlier run with the same --moving-slots")
+	return func(config *bench.Config) error {
+		if bigKey.MemberCount == 0 {
+			return nil
+		}
+		config.NeedsMigrations, config.Scenarios = true, append(config.Scenarios, &bigKey)
+		return bigKey.Validate()
+	}
+}
+
+func addHotEventFlags(cmd *cobra.Command) func(*bench.Config) error {
+	var event bench.HotEvent
+	flags := cmd.Flags()
+	slotCount := flags.Int("hot-event", 0, "number of slots that turn hot after the steady phase; see 'slotkv rebalance auto'")
+	shardCount := flags.Int("hot-shards", 1, "number of shards that own the hot slots")
+	flags.Float64Var(&event.Share, "hot-share", 0.5, "share of the traffic that goes to the hot slots")
+	flags.DurationVar(&event.Duration, "hot-duration", time.Minute, "length of the hot event")
+	return func(config *bench.Config) error {
+		if *slotCount < 0 || !(event.Share > 0 && event.Share <= 1) {
+			return fmt.Errorf("--hot-event is %d and --hot-share %v, expected a slot count and a share above 0 and at most 1",
+				*slotCount, event.Share)
+		}
+		if *slotCount > 0 {
+			config.HotSlotCount, config.HotShardCount = *slotCount, *shardCount
+			config.Scenarios = append(config.Scenarios, &event)
+		}
+		return nil
+	}
+}
+
+func addStormFlags(cmd *cobra.Command) func(*bench.Config) error {
+	var storm bench.Storm
+	flags := cmd.Flags()
+	flags.IntVar(&storm.ClientCount, "storm-clients", 0, "connections that all refresh their routing at once after a cutover")
+	flags.IntVar(&storm.RoundCount, "storm-rounds", 5, "cutovers that are each followed by a storm")
+	flags.StringVar(&storm.Subcommand, "storm-command", "slots", "CLUSTER subcommand of a refresh: slots, shards or nodes")
+	flags.BoolVar(&storm.IsAimedAtOneShard, "storm-one-shard", false, "aim the storm at the replicas of the shard that owns --moving-slots, not at every node")
+	flags.BoolVar(&storm.SkipsCutovers, "storm-without-cutovers", false, "run the storms back to back, without migrations")
+	return func(config *bench.Config) error {
+		switch {
+		case storm.ClientCount < 0 || storm.RoundCount < 1:
+			return fmt.Errorf("--storm-clients is %d and --storm-rounds %d, expected at least 0 and 1", storm.ClientCount, storm.RoundCount)
+		case !slices.Contains([]string{"slots", "shards", "nodes"}, strings.ToLower(storm.Subcommand)):
+			return fmt.Errorf("--storm-command is %q, expected slots, shards or nodes", storm.Subcommand)
+		case storm.ClientCount > 0:
+			config.NeedsMigrations, config.Scenarios = true, append(config.Scenarios, &storm)
+		}
+		return nil
+	}
+}
