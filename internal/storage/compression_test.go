@@ -24,7 +24,7 @@ func TestLastLevelHalvesHexadecimalValues(t *testing.T) {
 		}
 		require.NoError(t, store.Flush(t.Context()))
 	}
-	store.compactAll(t.Context(), 1 << 30)
+	store.compactAll(t.Context(), 1<<30)
 	require.Less(t, store.disk.estimateBytes(appendDiskKey(nil, 0, nil), appendDiskKey(nil, 1, nil)), int64(keyCount*valueBytes*6/10))
 
 	require.NoError(t, store.Close())

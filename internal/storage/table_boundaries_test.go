@@ -40,7 +40,7 @@ func TestCheckpointsAndCompactionsShareTableBoundaries(t *testing.T) {
 	writeCheckpoint(0, 100_000)
 	require.Equal(t, boundaries, store.disk.getTableBoundaries())
 	lastFileNumber := requireAlignedTables(t, store)
-	store.compactAll(t.Context(), 1 << 30)
+	store.compactAll(t.Context(), 1<<30)
 	require.Greater(t, requireAlignedTables(t, store), lastFileNumber)
 
 	writeCheckpoint(200_000, 100_000)
