@@ -126,6 +126,7 @@ func Run(ctx context.Context, config Config) error {
 
 			DescribeProcess: p.describeProcess,
 		})
+		host.stopFetching()
 		clients.Close()
 		return errors.Join(err, host.closeShard())
 	})

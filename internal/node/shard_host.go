@@ -86,12 +86,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		InitialSlots: assignment.InitialSlots,
 		Directory:    h.getPath(stagingDirectory),
 		Logger:       logger,
-		OnFatal: func(err error) {
-			if errors.Is(err, driver.ErrTableLost) {
-				h.exitForRebuild(err)
-			}
-			h.exitOnFault(err)
-		},
+		OnFatal:      h.exitForRebuild,
 	})
 	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.mover.GetSlotRoles, h.regulator.AssignRate)
 	err = hosted.Open(hosted.mover, replica.Config{
@@ -127,6 +122,13 @@ func (h *shardHost) DestroyShard() error {
 		err = errors.Join(err, os.RemoveAll(h.getPath(name)))
 	}
 	return err
+}
+
+// stopFetching keeps commands that wait for a missing table from delaying a shutdown.
+func (h *shardHost) stopFetching() {
+	if hosted := h.current.Load(); hosted != nil {
+		hosted.mover.StopFetching()
+	}
 }
 
 func (h *shardHost) closeShard() error {

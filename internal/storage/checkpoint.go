@@ -14,7 +14,10 @@ import (
 func (s *Store) runCheckpoints() {
 	for {
 		if oldest := s.getOldestFrozen(); oldest != nil {
-			s.runCheckpoint(oldest)
+			if s.runCheckpoint(oldest) != nil {
+				s.copyWaitingSnapshots()
+				return
+			}
 			continue
 		}
 		if s.isCheckpointRequested.Swap(false) {
@@ -91,7 +94,7 @@ func (s *Store) RequestCheckpoint() {
 
 // Flush waits until all entries finished before the call are durable. The
 // apply goroutine may call it only between entries.
-func (s *Store) Flush(ctx context.Context) error { return waitForChannel(ctx, s.startFlush()) }
+func (s *Store) Flush(ctx context.Context) error { return s.waitForWrite(ctx, s.startFlush()) }
 
 func (s *Store) startFlush() (durable <-chan struct{}) {
 	s.applyMutex.Lock()
@@ -116,25 +119,20 @@ var closedChannel = func() chan struct{} {
 	return closed
 }()
 
-func waitForChannel(ctx context.Context, done <-chan struct{}) error {
-	select {
-	case <-done:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// runCheckpoint makes the oldest frozen generation durable and retires it.
-func (s *Store) runCheckpoint(g *generation) {
+// runCheckpoint makes the oldest frozen generation durable and retires it. It fails only with ErrAbandoned.
+func (s *Store) runCheckpoint(g *generation) error {
 	if g.lastImport != nil {
-		<-g.lastImport.done
+		if err := s.waitForWrite(context.Background(), g.lastImport.done); err != nil {
+			return err
+		}
 	}
 	start := time.Now()
 	layers := slices.Clone(g.layers)
 	slices.SortFunc(layers, func(a, b *layer) int { return int(a.slot) - int(b.slot) })
 	pacer := newCheckpointPacer(s, g)
-	s.disk.check("write checkpoint", s.retryWhileDiskFull(func() error { return s.writeCheckpoint(layers, g.lastIndex, pacer) }))
+	if err := s.retryWhileDiskFull("write checkpoint", func() error { return s.writeCheckpoint(layers, g.lastIndex, pacer) }); err != nil {
+		return err
+	}
 	pacer.finish()
 
 	for _, durable := range layers {
@@ -151,6 +149,7 @@ func (s *Store) runCheckpoint(g *generation) {
 	s.disk.options.Logger.Debug("wrote checkpoint", "index", g.lastIndex, "dirty_bytes", g.getSize(), "duration", time.Since(start))
 	g.release(s.cache.arena)
 	close(g.durable)
+	return nil
 }
 
 // writeCheckpoint ingests layers, which are sorted by slot, together with index.

@@ -124,12 +124,14 @@ func (d *disk) measureFreeSpace(limits memoryLimits, storedBytes, dirtyBytes int
 	d.adjustBallast(freeBytes, reserveBytes, dirtyBytes)
 }
 
-// retryWhileDiskFull repeats write while it fails for lack of space and the store is open.
-func (s *Store) retryWhileDiskFull(write func() error) error {
+// retryWhileDiskFull repeats write while it fails for lack of space. If the store closes meanwhile, it
+// abandons the store and returns ErrAbandoned. Any other failure is fatal.
+func (s *Store) retryWhileDiskFull(operation string, write func() error) error {
 	for attempt := 0; ; attempt++ {
 		err := write()
 		if !isOutOfSpace(err) {
-			return err
+			s.disk.check(operation, err)
+			return nil
 		}
 		if attempt == 0 {
 			s.disk.options.Logger.Warn("waiting for disk space", "error", err)
@@ -137,7 +139,8 @@ func (s *Store) retryWhileDiskFull(write func() error) error {
 		s.disk.checkpointBallast.release()
 		select {
 		case <-s.disk.closing.Done():
-			return err
+			s.abandon()
+			return ErrAbandoned
 		case <-time.After(diskFullRetryInterval):
 		}
 	}

@@ -70,7 +70,7 @@ func (p *checkpointPacer) finish() { p.report(p.generation.getSize()) }
 // 1 if it must stop. The active generation may grow as the checkpoint
 // advances, up to 1.25 times its nominal size.
 func (s *Store) measureBackpressure() float64 {
-	if s.frozenCount.Load() == 0 {
+	if s.frozenCount.Load() == 0 || s.abandoned.Err() != nil {
 		return 0
 	}
 	excessBytes := s.activeBytes.Load() + s.unwrittenBytes.Load()*6/10 - s.limits.generationBytes

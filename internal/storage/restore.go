@@ -29,12 +29,11 @@ func (s *Store) Restore(index uint64, reader io.Reader) error {
 		return fmt.Errorf("restore snapshot at index %d: %w", index, err)
 	}
 
-	s.lockWithoutFrozen()
-	defer s.applyMutex.Unlock()
-	if err := s.WaitForTables(context.Background()); err != nil {
+	if err := s.lockWithoutPendingWrites(); err != nil {
 		writer.discard()
-		return err
+		return errors.Join(err, s.disk.removeDeltaDirectories())
 	}
+	defer s.applyMutex.Unlock()
 	s.ingestMutex.Lock()
 	defer s.ingestMutex.Unlock()
 	everything := pebble.KeyRange{Start: appendDiskKey(nil, 0, nil), End: appendDiskKey(nil, 0xFFFF, nil)}
@@ -50,13 +49,18 @@ func (s *Store) Restore(index uint64, reader io.Reader) error {
 	return nil
 }
 
-// lockWithoutFrozen acquires applyMutex with no checkpoint queued, so that none
+// lockWithoutPendingWrites acquires applyMutex with no table or checkpoint queued, so that none
 // can start. It waits without the mutex, which the checkpointer may be waiting for.
-func (s *Store) lockWithoutFrozen() {
-	for s.applyMutex.Lock(); s.frozenCount.Load() > 0; s.applyMutex.Lock() {
+func (s *Store) lockWithoutPendingWrites() error {
+	err := s.WaitForTables(context.Background())
+	for err == nil {
+		if s.applyMutex.Lock(); s.frozenCount.Load() == 0 {
+			break
+		}
 		s.applyMutex.Unlock()
-		<-s.expediteFrozen()
+		err = s.waitForWrite(context.Background(), s.expediteFrozen())
 	}
+	return err
 }
 
 // receiveSnapshot returns the tables of the first ingestion. A sender of format version 1 writes

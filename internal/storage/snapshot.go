@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
@@ -16,7 +18,7 @@ type Snapshot struct {
 	store       *Store
 	index       uint64
 	slots       slot.Set
-	copiedBytes int64
+	copiedBytes atomic.Int64
 
 	ready  chan struct{} // closed once memory, disk and tables are set
 	memory map[slot.ID]*sortedRun
@@ -36,7 +38,10 @@ func (s *Store) TakeSnapshot(slots slot.Set) *Snapshot {
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
 	snapshot := &Snapshot{store: s, index: s.GetAppliedIndex(), slots: slots, ready: make(chan struct{})}
-	if !snapshot.startCopy() {
+	s.mutex.Lock()
+	isCopied := snapshot.startCopy(append(slices.Clone(s.frozen), s.writer.active), s.limits.snapshotCopyBytes-s.snapshotBytes.Load())
+	s.mutex.Unlock()
+	if !isCopied {
 		s.freezeGeneration()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -49,18 +54,16 @@ func (s *Store) TakeSnapshot(slots slot.Set) *Snapshot {
 	return snapshot
 }
 
-// startCopy starts to copy the dirty records of the snapshot's slots, and
-// reports false if they exceed the memory limit or a table is pending.
-func (s *Snapshot) startCopy() bool {
+// startCopy starts to copy the records of the snapshot's slots in generations, and reports false
+// if they exceed availableBytes or a table is pending. The caller holds applyMutex and Store.mutex.
+func (s *Snapshot) startCopy(generations []*generation, availableBytes int64) bool {
 	store := s.store
-	store.mutex.Lock()
-	defer store.mutex.Unlock()
 	if slices.ContainsFunc(store.imports, func(pending *tableImport) bool { return pending.slots.Overlaps(s.slots) }) {
 		return false
 	}
 	var selected []*layer
-	copiedBytes, availableBytes := int64(0), store.limits.snapshotCopyBytes-store.snapshotBytes.Load()
-	for _, g := range append(slices.Clone(store.frozen), store.writer.active) {
+	var copiedBytes int64
+	for _, g := range generations {
 		for _, dirty := range g.layers {
 			if !s.contains(dirty.slot) {
 				continue
@@ -71,7 +74,7 @@ func (s *Snapshot) startCopy() bool {
 			selected = append(selected, dirty)
 		}
 	}
-	s.copiedBytes = copiedBytes
+	s.copiedBytes.Store(copiedBytes)
 	store.reserveSnapshotBytes(copiedBytes)
 	store.writer.protectRecords()
 	captured := make([]capturedLayer, len(selected))
@@ -130,6 +133,11 @@ func (s *Snapshot) setContents(memory map[slot.ID]*sortedRun, disk *diskVersion,
 	close(s.ready)
 }
 
+// WaitUntilReadable waits for the contents. After an error, a read may block forever.
+func (s *Snapshot) WaitUntilReadable(ctx context.Context) error {
+	return s.store.waitForWrite(ctx, s.ready)
+}
+
 // GetIndex returns the log index of the snapshot.
 func (s *Snapshot) GetIndex() uint64 { return s.index }
 
@@ -150,7 +158,7 @@ func (s *Snapshot) Close() {
 		return
 	}
 	s.isClosed, s.memory = true, nil
-	s.store.reserveSnapshotBytes(-s.copiedBytes)
+	s.store.reserveSnapshotBytes(-s.copiedBytes.Load())
 	if s.disk != nil {
 		s.disk.close()
 	}

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"io"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -59,6 +60,9 @@ func (s *Snapshot) readSlot(builder *EffectsBuilder, start Cursor, limit int) (n
 // WriteTo writes the snapshot's slots as a table stream and then both pseudo-slots as a
 // chunk stream. Store.Restore reads them.
 func (s *Snapshot) WriteTo(writer io.Writer) (int64, error) {
+	if err := s.WaitUntilReadable(context.Background()); err != nil {
+		return 0, err
+	}
 	counted := &countingWriter{Writer: writer}
 	err := s.writeTableStream(counted)
 	stream := NewChunkWriter(counted)

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"math"
 	"sync"
@@ -53,6 +54,10 @@ type Store struct {
 	isCheckpointRequested atomic.Bool
 	checkpointSignal      chan struct{}
 	goroutines            sync.WaitGroup
+
+	// abandoned ends when the store gives up its pending tables and checkpoints.
+	abandoned context.Context
+	abandon   context.CancelFunc
 }
 
 // Open opens or creates the store in options.Directory. The error wraps
@@ -77,6 +82,7 @@ func Open(options Options) (*Store, error) {
 		checkpointSignal: make(chan struct{}, 1),
 	}
 	s.writer.cache, s.accesses = s.cache, newAccessTracker(options.MemoryBudgetBytes)
+	s.abandoned, s.abandon = context.WithCancel(context.Background())
 	s.startGeneration()
 	s.slotsOnDisk.Store(&record.slotsOnDisk)
 	s.appliedIndex.Store(record.index)
@@ -88,9 +94,9 @@ func Open(options Options) (*Store, error) {
 	return s, nil
 }
 
-// Close makes all finished entries durable and closes the store. No Txn or
-// entry may be open. Open Views and Snapshots keep the files open until they
-// are closed.
+// Close makes all finished entries durable, unless the store is abandoned or its
+// disk is full, and closes the store. No Txn or entry may be open. Open Views and
+// Snapshots keep the files open until they are closed.
 func (s *Store) Close() error {
 	s.startFlush()
 	s.disk.startClosing()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -251,7 +252,7 @@ func TestRestoreDoesNotDeadlockWithARequestedCheckpoint(t *testing.T) {
 		store.writer.active.hasEntries, store.isEntryOpen = true, false
 		store.freezeGeneration()
 		store.applyMutex.Unlock()
-		store.lockWithoutFrozen()
+		assert.NoError(t, store.lockWithoutPendingWrites())
 		store.applyMutex.Unlock()
 		require.NoError(t, store.Restore(1, bytes.NewReader(encodeStream(t))))
 		_, isFound := store.Get(0, []byte("key"))

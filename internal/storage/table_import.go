@@ -23,7 +23,9 @@ type tableImport struct {
 	cleared slot.Set
 	// predecessor is the last earlier generation that writes or reads the slots, or nil.
 	predecessor *generation
-	done        chan struct{}
+	// done is closed once the table is ingested. abandoned is that of the Store.
+	done      chan struct{}
+	abandoned <-chan struct{}
 }
 
 // IngestTable adds the keys of the synced table at path, which a Part of a subset of
@@ -36,7 +38,7 @@ type tableImport struct {
 // After a crash, the contents of slots are undefined until the entry is replayed.
 func (s *Store) IngestTable(path string, slots slot.Set, arrived <-chan struct{}) {
 	s.openEntry()
-	queued := &tableImport{path: path, slots: slots, arrived: arrived, done: make(chan struct{})}
+	queued := &tableImport{path: path, slots: slots, arrived: arrived, done: make(chan struct{}), abandoned: s.abandoned.Done()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, g := range s.frozen {
@@ -66,7 +68,7 @@ func (s *Store) WaitForTables(ctx context.Context) error {
 		done = s.imports[len(s.imports)-1].done
 	}
 	s.mutex.Unlock()
-	return waitForChannel(ctx, done)
+	return s.waitForWrite(ctx, done)
 }
 
 // involvesSlots requires Store.mutex.
@@ -96,30 +98,31 @@ func (w *cacheWriter) beginImport(id slot.ID, pending *tableImport) (wasCleared 
 	return true
 }
 
-// lockForRead locks the slot once no import of it is pending.
+// lockForRead locks the slot once no import of it is pending, or the store is abandoned.
 func (s *slotCache) lockForRead() {
 	for s.mutex.Lock(); s.pendingImport != nil; s.mutex.Lock() {
 		pending := s.pendingImport
 		s.mutex.Unlock()
-		<-pending.done
+		select {
+		case <-pending.done:
+		case <-pending.abandoned:
+			s.mutex.Lock()
+			return
+		}
 	}
 }
 
-// runImports runs while the queue is not empty.
+// runImports runs while the queue is not empty. An abandoned store keeps its queue.
 func (s *Store) runImports() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for len(s.imports) > 0 {
 		next := s.imports[0]
 		s.mutex.Unlock()
-		if next.arrived != nil {
-			<-next.arrived
+		if s.waitAndImportTable(next) != nil {
+			s.mutex.Lock()
+			return
 		}
-		if next.predecessor != nil {
-			<-next.predecessor.durable
-			next.predecessor = nil
-		}
-		s.disk.check("ingest table "+next.path, s.retryWhileDiskFull(func() error { return s.importTable(next) }))
 		for id := range next.slots.All() {
 			state := &s.cache.slots[id]
 			state.mutex.Lock()
@@ -132,6 +135,21 @@ func (s *Store) runImports() {
 		s.imports = slices.Delete(s.imports, 0, 1)
 		close(next.done)
 	}
+}
+
+// waitAndImportTable fails only with ErrAbandoned.
+func (s *Store) waitAndImportTable(next *tableImport) (err error) {
+	if next.arrived != nil {
+		err = s.waitForWrite(context.Background(), next.arrived)
+	}
+	if err == nil && next.predecessor != nil {
+		err = s.waitForWrite(context.Background(), next.predecessor.durable)
+		next.predecessor = nil
+	}
+	if err != nil {
+		return err
+	}
+	return s.retryWhileDiskFull("ingest table "+next.path, func() error { return s.importTable(next) })
 }
 
 func (s *Store) importTable(next *tableImport) error {

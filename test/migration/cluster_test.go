@@ -1,7 +1,9 @@
 package migration
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -42,12 +44,20 @@ func (p *enabledFailpoint) callMethod(method transport.Method[failpoint.Name, ap
 
 func (p *enabledFailpoint) waitUntilReached() {
 	p.t.Helper()
-	clustertest.WaitUntil(p.t, fmt.Sprintf("%s reaches %s", p.node.Name, p.name), func() error {
-		isReached, err := admin.CallNode(p.t.Context(), p.cluster.Admin, p.node.ClientAddress, failpoint.IsReached, p.name)
-		if err == nil && !isReached {
-			err = fmt.Errorf("%s is not reached", p.name)
+	waitUntilAnyIsReached(p.t, []*enabledFailpoint{p})
+}
+
+func waitUntilAnyIsReached(t *testing.T, points []*enabledFailpoint) {
+	t.Helper()
+	clustertest.WaitUntil(t, fmt.Sprintf("a node reaches %s", points[0].name), func() (failure error) {
+		for _, p := range points {
+			isReached, err := admin.CallNode(t.Context(), p.cluster.Admin, p.node.ClientAddress, failpoint.IsReached, p.name)
+			if isReached {
+				return nil
+			}
+			failure = errors.Join(failure, cmp.Or(err, fmt.Errorf("%s has not reached it", p.node.Name)))
 		}
-		return err
+		return failure
 	})
 }
 

@@ -143,3 +143,40 @@ func TestLowImportLimitMovesASlotThatIsOnDisk(t *testing.T) {
 	cluster.Migrate(fmt.Sprint(id), 1)
 	hash.requireFields(t, cluster.NewClient())
 }
+
+func TestReplicaStopsCleanlyWhileItFetchesATable(t *testing.T) {
+	t.Parallel()
+	const id = 5
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	hash := largeHash{key: slot.MakeKey(id, "large"), fieldCount: 10_000, valueBytes: 4096}
+	hash.loadFields(t, cluster.NewClient())
+	follower := cluster.FindFollowers(destinationShard)[0]
+	cluster.Kill(follower)
+	// The import stays open, so the peers keep its tables, and they send none of them.
+	var resends, holds []*enabledFailpoint
+	for _, node := range slices.DeleteFunc(cluster.ListShardNodes(destinationShard), func(node *clustertest.Process) bool { return node == follower }) {
+		resends = append(resends, enableFailpoint(t, cluster, node, driver.StepResend, protocol.KindImportChunk))
+	}
+	for _, node := range cluster.ListShardNodes(sourceShard) {
+		holds = append(holds, enableFailpoint(t, cluster, node, driver.StepHold, protocol.KindHandoff))
+	}
+	started := cluster.StartMigration(fmt.Sprint(id), destinationShard)
+	waitUntilAnyIsReached(t, holds)
+	cluster.Start(follower)
+	waitUntilAnyIsReached(t, resends)
+
+	cluster.Stop(follower)
+	log, err := os.ReadFile(cluster.GetLogPath(follower))
+	require.NoError(t, err)
+	require.Contains(t, string(log), "the node has stopped")
+	require.NotContains(t, string(log), "storage fault")
+
+	for _, point := range slices.Concat(resends, holds) {
+		point.disable()
+	}
+	cluster.Start(follower)
+	final := cluster.WaitForMigration(started)
+	require.Equal(t, api.MigrationSucceeded, final.State, final.Message)
+	hash.requireFields(t, cluster.NewClient())
+	verifyCluster(t, cluster)
+}

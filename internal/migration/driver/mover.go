@@ -32,6 +32,8 @@ const (
 	StepSend = "send"
 	// StepStage precedes the receipt of a table by any replica; its subject is protocol.KindImportChunk.
 	StepStage = "stage"
+	// StepResend precedes the sending of a table to a peer that lacks it; its subject is protocol.KindImportChunk.
+	StepResend = "resend"
 	// StepReceive precedes the proposal of a message at the destination.
 	StepReceive = "receive"
 	// StepAcknowledge follows the commit of a message at the destination.
@@ -55,8 +57,7 @@ type Config struct {
 	// Directory holds staged snapshot files.
 	Directory string
 	Logger    *slog.Logger
-	// OnFatal stops the process and does not return. It is called when this replica cannot obtain the
-	// staged table of a committed entry.
+	// OnFatal stops the process and does not return. Its error wraps ErrTableLost.
 	OnFatal func(error)
 }
 
@@ -83,6 +84,9 @@ type Mover struct {
 	missingTableCount  atomic.Int32
 	missingTablesMutex sync.Mutex
 	fetchTokens        chan struct{}
+	// fetching ends at StopFetching, or with lifetime.
+	fetching     context.Context
+	stopFetching context.CancelFunc
 	// resentAt is when a peer last fetched a table, or nil.
 	resentAt atomic.Pointer[time.Time]
 
@@ -109,6 +113,7 @@ func New(config Config) *Mover {
 	}
 	m.state = protocol.NewState(&stateStore{mover: m})
 	m.lifetime, m.cancel = context.WithCancel(context.Background())
+	m.fetching, m.stopFetching = context.WithCancel(m.lifetime)
 	m.requestWatches.latencies, m.requestWatches.watches = m.shard.GetRequestLatencies(), map[api.Epoch]*requestWatch{}
 	m.tables = transfer.NewService(config.Endpoint, "import", m.acceptTable)
 	m.handleMethods()
@@ -118,7 +123,7 @@ func New(config Config) *Mover {
 	return m
 }
 
-// Interrupt cancels all work, so that a fetch from a peer cannot keep the shard open.
+// Interrupt cancels all work, so that none can keep the shard open.
 func (m *Mover) Interrupt() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -51,6 +51,9 @@ func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, e
 	}
 	t.snapshot = m.shard.Store().TakeSnapshot(spec.Slots)
 	defer t.snapshot.Close()
+	if err := t.snapshot.WaitUntilReadable(ctx); err != nil {
+		return err
+	}
 	if t.position, err = protocol.ReadSnapshotPosition(spec.ID, t.snapshot.GetIndex(), t.readRecord); err != nil {
 		return err
 	}

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/migration/failpoint"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
@@ -51,8 +53,13 @@ func (m *Mover) startFetchIfMissing(id importID, table stagedTable) <-chan struc
 	m.missingTableCount.Add(1)
 	go func() {
 		m.publishMissingTables()
-		// The store cannot close before it has the table, so the end of the lifetime is fatal too.
-		if err := m.fetchTable(tableHeader{importID: id, Name: table.Name, Destination: m.shard.ID(), Committed: table.Digest}); err != nil {
+		err := m.fetchTable(tableHeader{importID: id, Name: table.Name, Destination: m.shard.ID(), Committed: table.Digest})
+		if err != nil && m.fetching.Err() != nil {
+			// The replica stops first, so that nothing that reads the incomplete slots is confirmed.
+			m.shard.GetReplica().Stop()
+			m.shard.Store().Abandon()
+			return
+		} else if err != nil {
 			m.config.OnFatal(fmt.Errorf("apply table %s of migration %d: %w", table.Name, id.Epoch, err))
 		}
 		m.missingTableCount.Add(-1)
@@ -61,6 +68,10 @@ func (m *Mover) startFetchIfMissing(id importID, table stagedTable) <-chan struc
 	}()
 	return staged
 }
+
+// StopFetching begins a shutdown. If a table is or becomes missing, the replica stops at once, so that neither
+// apply nor a command waits for it. The next start replays its entry and fetches it.
+func (m *Mover) StopFetching() { m.stopFetching() }
 
 // publishMissingTables follows each change of missingTableCount. The last call reads the final count.
 func (m *Mover) publishMissingTables() {
@@ -78,7 +89,7 @@ func (m *Mover) fetchTable(table tableHeader) error {
 			return err
 		}
 		m.config.Logger.Warn("waiting for a staged table", "migration", table.Epoch, "error", err)
-		if clock.Sleep(m.lifetime, fetchRetryDelay) != nil {
+		if clock.Sleep(m.fetching, fetchRetryDelay) != nil {
 			return err
 		}
 	}
@@ -97,7 +108,7 @@ func (m *Mover) fetchTableFromAnyPeer(table tableHeader, timeout time.Duration) 
 	}
 	failure, discardedBy := errors.New("no peer is known"), []string(nil)
 	for _, peer := range peers {
-		ctx, cancel := context.WithTimeout(m.lifetime, timeout)
+		ctx, cancel := context.WithTimeout(m.fetching, timeout)
 		_, failure = resendTable.Call(ctx, m.config.Endpoint, peer, resendRequest{table, own})
 		cancel()
 		if failure == nil {
@@ -120,6 +131,7 @@ func (m *Mover) serveResendTable(ctx context.Context, request resendRequest) (ap
 	if !slices.ContainsFunc(m.shard.GetReplica().GetStatus().Members, func(member replica.MemberStatus) bool { return member.Address == request.Recipient }) {
 		return api.Empty{}, fmt.Errorf("%s is not a replica of shard %d", request.Recipient, table.Destination)
 	}
+	failpoint.RunHook(StepResend, string(protocol.KindImportChunk))
 	// This order finds a table that arrives meanwhile.
 	mayArrive := !m.hasImportEnded(table.importID) || m.missingTableCount.Load() > 0
 	file, err := os.Open(m.getTablePath(table.importID, table.Name))

@@ -110,6 +110,9 @@ func (s *Service) readPinned(ctx context.Context, id api.SnapshotID, read func(*
 		defer p.mutex.RUnlock()
 		if p.snapshot != nil {
 			p.idleTimer.Reset(idleTimeout)
+			if err := p.snapshot.WaitUntilReadable(ctx); err != nil {
+				return err
+			}
 			read(p)
 			return nil
 		}

@@ -187,6 +187,9 @@ func (r *Replica) Abort() (err error) {
 	return err
 }
 
+// Stop ends all commits and confirmations at once, without waiting for the goroutines. Close or Abort must follow.
+func (r *Replica) Stop() { r.stop(ErrClosed) }
+
 func (r *Replica) handOverLeadership() {
 	ctx, cancel := context.WithTimeout(r.lifetime, shutdownTimeout)
 	defer cancel()
