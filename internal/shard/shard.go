@@ -74,6 +74,7 @@ type Shard struct {
 	load         loadTracker
 
 	requestLatencies RequestLatencies
+	stopForwarding   transport.Registration
 }
 
 type election struct {
@@ -105,13 +106,13 @@ func (s *Shard) Open(ownership OwnershipMachine, replicaConfig replica.Config) (
 		return err
 	}
 	close(s.isOpen)
-	forwardMethod.Handle(s.config.Endpoint, s.serveForwarded)
+	s.stopForwarding = forwardMethod.Handle(s.config.Endpoint, s.serveForwarded)
 	return nil
 }
 
 // Close stops the replica and waits for its leader's work to end. The caller closes the store.
 func (s *Shard) Close() error {
-	forwardMethod.Unhandle(s.config.Endpoint)
+	s.stopForwarding()
 	err := s.replica.Close()
 	if leader := s.leader.Load(); leader != nil {
 		<-leader.isStopped

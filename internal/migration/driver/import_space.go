@@ -1,11 +1,15 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -27,65 +31,45 @@ const getSpaceRefusal = transport.Method[api.Empty, string]("import.space")
 
 // importSpace holds the latest refusal of any replica. It is safe for concurrent use.
 type importSpace struct {
-	mutex sync.Mutex
 	// own is separate, so that the replicas never prolong each other's refusals.
-	own, follower spaceRefusal
-	polledAt      time.Time
+	own, follower latestRefusal
+	polls         rate.Sometimes
 }
+
+type latestRefusal struct{ atomic.Pointer[spaceRefusal] }
 
 type spaceRefusal struct {
 	message string
 	madeAt  time.Time
 }
 
-func (s *importSpace) recordRefusal(refusal *spaceRefusal, message string) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	*refusal = spaceRefusal{message, time.Now()}
-}
+func (r *latestRefusal) record(message string) { r.Store(&spaceRefusal{message, time.Now()}) }
 
-func (s *importSpace) getRecentRefusal(refusal *spaceRefusal) string {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if time.Since(refusal.madeAt) > refusalDuration {
-		return ""
+// getMessage returns "" if the refusal is older than maxAge.
+func (r *latestRefusal) getMessage(maxAge time.Duration) string {
+	if refusal := r.Load(); refusal != nil && time.Since(refusal.madeAt) <= maxAge {
+		return refusal.message
 	}
-	return refusal.message
-}
-
-func (s *importSpace) hasRefusedWithin(duration time.Duration) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return min(time.Since(s.own.madeAt), time.Since(s.follower.madeAt)) < duration
-}
-
-func (s *importSpace) beginPollIfDue() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	isDue := time.Since(s.polledAt) >= spacePollInterval
-	if isDue {
-		s.polledAt = time.Now()
-	}
-	return isDue
+	return ""
 }
 
 // checkBulkWrite precedes each write of imported data on this replica.
 func (m *Mover) checkBulkWrite(class storage.BulkClass, byteCount int) error {
 	err := m.shard.Store().CheckBulkWrite(class, int64(byteCount))
 	if err != nil {
-		m.space.recordRefusal(&m.space.own, fmt.Sprintf("replica %s has %v", m.config.Endpoint.GetAddress(), err))
+		m.space.own.record(fmt.Sprintf("replica %s has %v", m.config.Endpoint.GetAddress(), err))
 	}
 	return err
 }
 
 // isSpaceLow reports whether the space of an ended import is worth an early checkpoint.
 func (m *Mover) isSpaceLow() bool {
-	return m.shard.Store().MeasureSpareBytes(storage.BulkImport) < 0 || m.space.hasRefusedWithin(maxStagedDuration)
+	return m.shard.Store().MeasureSpareBytes(storage.BulkImport) < 0 || cmp.Or(m.space.own.getMessage(maxStagedDuration), m.space.follower.getMessage(maxStagedDuration)) != ""
 }
 
 func (m *Mover) findOwnRefusal(byteCount int) string {
 	_ = m.checkBulkWrite(storage.BulkImport, byteCount) // It records the refusal.
-	return m.space.getRecentRefusal(&m.space.own)
+	return m.space.own.getMessage(refusalDuration)
 }
 
 // checkImportSpace fails if entry begins or extends an import for which a replica has no space. It
@@ -96,13 +80,9 @@ func (m *Mover) checkImportSpace(entry *protocol.Entry) error {
 	if !isGrowing {
 		return nil
 	}
-	if m.space.beginPollIfDue() {
-		m.startTask(m.pollFollowerSpace)
-	}
-	for _, refusal := range []string{m.findOwnRefusal(len(entry.Payload)), m.space.getRecentRefusal(&m.space.follower)} {
-		if refusal != "" {
-			return errors.New(refusal)
-		}
+	m.space.polls.Do(func() { m.startTask(m.pollFollowerSpace) })
+	if refusal := cmp.Or(m.findOwnRefusal(len(entry.Payload)), m.space.follower.getMessage(refusalDuration)); refusal != "" {
+		return errors.New(refusal)
 	}
 	return nil
 }
@@ -115,22 +95,12 @@ func (m *Mover) pollFollowerSpace() {
 		if follower.IsActive {
 			calls.Go(func() {
 				if refusal, err := getSpaceRefusal.Call(ctx, m.config.Endpoint, follower.Address, api.Empty{}); err == nil && refusal != "" {
-					m.space.recordRefusal(&m.space.follower, refusal)
+					m.space.follower.record(refusal)
 				}
 			})
 		}
 	}
 	calls.Wait()
-}
-
-func (m *Mover) handleSpaceMethods() {
-	api.MeasureSpace.Handle(m.config.Endpoint, m.serveMeasureSpace)
-	getSpaceRefusal.Handle(m.config.Endpoint, m.serveSpaceRefusal)
-}
-
-func (m *Mover) unhandleSpaceMethods() {
-	api.MeasureSpace.Unhandle(m.config.Endpoint)
-	getSpaceRefusal.Unhandle(m.config.Endpoint)
 }
 
 func (m *Mover) serveSpaceRefusal(context.Context, api.Empty) (string, error) {

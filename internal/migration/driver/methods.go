@@ -10,32 +10,22 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
-func (m *Mover) handleMethods() {
+func (m *Mover) handleMethods() transport.Registrations {
 	endpoint := m.config.Endpoint
-	api.BeginExport.Handle(endpoint, m.serveBeginExport)
-	api.AbortExport.Handle(endpoint, m.serveAbortExport)
-	api.ListShardMigrations.Handle(endpoint, m.serveListMigrations)
-	api.UpdateImportLimit.Handle(endpoint, m.serveImportLimit)
-	sendSnapshot.Handle(endpoint, m.serveSendSnapshot)
-	getExportOutcome.Handle(endpoint, m.serveExportOutcome)
-	endpoint.HandleStream(formatImportStreamName(m.shard.ID()), m.serveImportStream)
-	endpoint.HandleStream(formatRelayStreamName(m.shard.ID()), m.serveRelayStream)
-	requestRate.Handle(endpoint, m.serveRequestRate)
-	resendTable.Handle(endpoint, m.serveResendTable)
-}
-
-func (m *Mover) unhandleMethods() {
-	endpoint := m.config.Endpoint
-	api.BeginExport.Unhandle(endpoint)
-	api.AbortExport.Unhandle(endpoint)
-	api.ListShardMigrations.Unhandle(endpoint)
-	api.UpdateImportLimit.Unhandle(endpoint)
-	sendSnapshot.Unhandle(endpoint)
-	getExportOutcome.Unhandle(endpoint)
-	endpoint.HandleStream(formatImportStreamName(m.shard.ID()), nil)
-	endpoint.HandleStream(formatRelayStreamName(m.shard.ID()), nil)
-	requestRate.Unhandle(endpoint)
-	resendTable.Unhandle(endpoint)
+	return transport.Registrations{
+		api.BeginExport.Handle(endpoint, m.serveBeginExport),
+		api.AbortExport.Handle(endpoint, m.serveAbortExport),
+		api.ListShardMigrations.Handle(endpoint, m.serveListMigrations),
+		api.UpdateImportLimit.Handle(endpoint, m.serveImportLimit),
+		api.MeasureSpace.Handle(endpoint, m.serveMeasureSpace),
+		getSpaceRefusal.Handle(endpoint, m.serveSpaceRefusal),
+		sendSnapshot.Handle(endpoint, m.serveSendSnapshot),
+		getExportOutcome.Handle(endpoint, m.serveExportOutcome),
+		requestRate.Handle(endpoint, m.serveRequestRate),
+		resendTable.Handle(endpoint, m.serveResendTable),
+		endpoint.HandleStream(formatImportStreamName(m.shard.ID()), m.serveImportStream),
+		endpoint.HandleStream(formatRelayStreamName(m.shard.ID()), m.serveRelayStream),
+	}
 }
 
 // checkShard makes a caller with an outdated list of replicas try the next one.

@@ -66,6 +66,7 @@ type Config struct {
 type Mover struct {
 	config   Config
 	shard    *shard.Shard
+	handlers transport.Registrations
 	lifetime context.Context
 	cancel   context.CancelFunc
 	// tasks counts the goroutines that Close waits for, because they may use the store.
@@ -74,7 +75,8 @@ type Mover struct {
 	importLimiter *importLimiter
 	space         importSpace
 	inquiries     singleflight.Group
-	sweepSignal   chan struct{}
+	// sweepSignal makes runStagingSweeps look at the staging directory until it is empty.
+	sweepSignal chan struct{}
 
 	requestWatches requestWatches
 	tables         *transfer.Service[tableHeader]
@@ -113,11 +115,11 @@ func New(config Config) *Mover {
 	}
 	m.state = protocol.NewState(&stateStore{mover: m})
 	m.lifetime, m.cancel = context.WithCancel(context.Background())
+	m.space.polls.Interval = spacePollInterval
 	m.fetching, m.stopFetching = context.WithCancel(m.lifetime)
 	m.requestWatches.latencies, m.requestWatches.watches = m.shard.GetRequestLatencies(), map[api.Epoch]*requestWatch{}
 	m.tables = transfer.NewService(config.Endpoint, "import", m.acceptTable)
-	m.handleMethods()
-	m.handleSpaceMethods()
+	m.handlers = m.handleMethods()
 	m.startTask(m.runStagingSweeps)
 	failpoint.HandleMethods(config.Endpoint)
 	return m
@@ -132,8 +134,7 @@ func (m *Mover) Interrupt() {
 
 // Close ends all work. The caller closes the shard before it, and the store after it.
 func (m *Mover) Close() {
-	m.unhandleMethods()
-	m.unhandleSpaceMethods()
+	m.handlers.Remove()
 	m.Interrupt()
 	m.tasks.Wait()
 	m.tables.Close()

@@ -5,9 +5,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
-	"sync"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
@@ -17,76 +17,44 @@ import (
 // maxCachedSnapshotBytes is the size up to which the destination's leader keeps a snapshot in the page cache.
 const maxCachedSnapshotBytes = 128 << 20
 
-// stagingPart is a part that has not been proposed. Its worker sets chunk and err.
-type stagingPart struct {
-	chain    []string
-	chunk    protocol.Chunk
-	err      error
-	isStaged bool
+// stagingError is the failure to stage a part along chain, which another route may avoid.
+type stagingError struct {
+	error
+	chain []string
 }
 
 // sendParts stages the rest of the snapshot, several parts at a time, and proposes them in order. It
 // returns nil also when the route has changed, and the caller then continues at the key cursor.
 func (t *snapshotTransfer) sendParts(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	var workers sync.WaitGroup
-	defer func() {
-		cancel()
-		workers.Wait() // None may outlive the snapshot.
-	}()
-	var queue []*stagingPart
-	finished, runningCount := make(chan *stagingPart), 0
-	// awaitWorkers proposes staged parts until at most maxRunning workers remain, and as many parts
-	// wait behind them. It reports false after a failure.
-	awaitWorkers := func(maxRunning int) (isRouteIntact bool, err error) {
-		for err == nil && (runningCount > maxRunning || len(queue) > 2*maxRunning) {
-			var part *stagingPart
-			select {
-			case part = <-finished:
-			case <-ctx.Done():
-				return false, context.Cause(ctx)
-			}
-			if part.err != nil {
-				t.reportStagingFailure(ctx, part)
-				return false, context.Cause(ctx)
-			}
-			for part.isStaged, runningCount = true, runningCount-1; err == nil && len(queue) > 0 && queue[0].isStaged; queue = queue[1:] {
-				if _, err = t.awaitAcks(1); err == nil {
-					err = t.sendEntry(t.sent.AddChunk(queue[0].chunk))
-				}
-			}
-		}
-		return err == nil, err
+	err := concurrent.RunOrdered(ctx, t.iterateStagingTasks, func() int { return protocol.ChoosePartsInFlight(t.flow.GetRate()) }, t.proposePart)
+	failure, isStagingError := errors.AsType[stagingError](err)
+	if !isStagingError || ctx.Err() != nil {
+		return err
 	}
-	for part := range t.snapshot.IterateParts(t.spec.Slots, decodeCursor(t.sent.KeyCursor), int64(protocol.ChoosePartBytes(t.route.Limit))) {
-		if isRouteIntact, err := awaitWorkers(protocol.ChoosePartsInFlight(t.flow.GetRate()) - 1); !isRouteIntact {
-			return err
-		}
-		next := &stagingPart{chain: t.route.BeginPart(time.Now())}
-		if next.chain == nil {
-			break
-		}
-		queue, runningCount = append(queue, next), runningCount+1
-		workers.Go(func() {
-			next.chunk, next.err = t.stagePart(ctx, part, next.chain)
-			select {
-			case finished <- next:
-			case <-ctx.Done():
-			}
-		})
+	var unreachable string
+	if link, isLinkError := errors.AsType[*transfer.LinkError](failure.error); isLinkError {
+		unreachable = link.Address
 	}
-	_, err := awaitWorkers(0)
-	return err
+	t.route.HandleFailure(time.Now(), failure.chain, unreachable)
+	t.mover.config.Logger.Info("cannot stage a table", "migration", t.spec.ID, "error", err, "next_chain", t.route.ChooseChain(time.Now()))
+	return nil
 }
 
-func (t *snapshotTransfer) reportStagingFailure(ctx context.Context, failed *stagingPart) {
-	var unreachable string
-	if failure, isLinkError := errors.AsType[*transfer.LinkError](failed.err); isLinkError {
-		unreachable = failure.Address
+// iterateStagingTasks ends early if the route no longer has a chain.
+func (t *snapshotTransfer) iterateStagingTasks(yield func(concurrent.Task[protocol.Chunk]) bool) {
+	for part := range t.snapshot.IterateParts(t.spec.Slots, decodeCursor(t.sent.KeyCursor), int64(protocol.ChoosePartBytes(t.route.Limit))) {
+		chain := t.route.BeginPart(time.Now())
+		if chain == nil || !yield(func(ctx context.Context) (protocol.Chunk, error) { return t.stagePart(ctx, part, chain) }) {
+			return
+		}
 	}
-	if t.route.HandleFailure(time.Now(), failed.chain, unreachable); ctx.Err() == nil {
-		t.mover.config.Logger.Info("cannot stage a table", "migration", t.spec.ID, "error", failed.err, "next_chain", t.route.ChooseChain(time.Now()))
+}
+
+func (t *snapshotTransfer) proposePart(chunk protocol.Chunk) error {
+	if _, err := t.awaitAcks(1); err != nil {
+		return err
 	}
+	return t.sendEntry(t.sent.AddChunk(chunk))
 }
 
 // stagePart makes the tables of part durable on chain.
@@ -103,7 +71,7 @@ func (t *snapshotTransfer) stagePart(ctx context.Context, part storage.Part, cha
 			staged.ByteCount += uint64(summary.ByteCount)
 			return err
 		}); err != nil {
-			return chunk, err
+			return chunk, stagingError{err, chain}
 		}
 		if t.layerBytes[layer].Add(table.FileBytes); table.FileBytes > 0 {
 			staged.Tables = append(staged.Tables, table)

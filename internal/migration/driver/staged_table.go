@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"sync/atomic"
 
+	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/failpoint"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
@@ -111,7 +112,7 @@ func (m *Mover) acceptTable(header tableHeader) (transfer.Target, error) {
 		return transfer.Target{}, err
 	}
 	failpoint.RunHook(StepStage, string(protocol.KindImportChunk))
-	m.scheduleStagingSweep()
+	concurrent.Signal(m.sweepSignal)
 	class := storage.BulkImport
 	if header.Committed != (transfer.Digest{}) {
 		class = storage.BulkRepair

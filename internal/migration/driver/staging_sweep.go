@@ -23,14 +23,6 @@ const (
 	maxStagedDuration = 30 * time.Second
 )
 
-// scheduleStagingSweep makes runStagingSweeps look at the staging directory until it is empty.
-func (m *Mover) scheduleStagingSweep() {
-	select {
-	case m.sweepSignal <- struct{}{}:
-	default:
-	}
-}
-
 // endedImport is an import whose tables are still staged.
 type endedImport struct {
 	// lastIndex follows all of its entries.

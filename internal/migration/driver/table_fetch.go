@@ -13,7 +13,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/migration/failpoint"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
-	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
@@ -97,19 +96,15 @@ func (m *Mover) fetchTable(table tableHeader) error {
 
 // fetchTableFromAnyPeer asks the leader first, which is in every chain and is known to be reachable.
 func (m *Mover) fetchTableFromAnyPeer(table tableHeader, timeout time.Duration) error {
-	status, own := m.shard.GetReplica().GetStatus(), m.config.Endpoint.GetAddress()
-	var peers []string
-	for _, member := range status.Members {
-		if member.Address == status.Leader && member.Address != own {
-			peers = slices.Insert(peers, 0, member.Address)
-		} else if member.Address != own {
-			peers = append(peers, member.Address)
-		}
+	leader, _ := m.shard.GetReplica().GetLeader()
+	peers := m.listPeers()
+	if index := slices.Index(peers, leader); index > 0 {
+		peers[0], peers[index] = peers[index], peers[0]
 	}
 	failure, discardedBy := errors.New("no peer is known"), []string(nil)
 	for _, peer := range peers {
 		ctx, cancel := context.WithTimeout(m.fetching, timeout)
-		_, failure = resendTable.Call(ctx, m.config.Endpoint, peer, resendRequest{table, own})
+		_, failure = resendTable.Call(ctx, m.config.Endpoint, peer, resendRequest{table, m.config.Endpoint.GetAddress()})
 		cancel()
 		if failure == nil {
 			return nil
@@ -117,10 +112,17 @@ func (m *Mover) fetchTableFromAnyPeer(table tableHeader, timeout time.Duration) 
 			discardedBy = append(discardedBy, peer)
 		}
 	}
-	if slices.Contains(discardedBy, status.Leader) || len(peers) > 0 && len(discardedBy) == len(peers) {
+	if slices.Contains(discardedBy, leader) || len(peers) > 0 && len(discardedBy) == len(peers) {
 		return ErrTableLost
 	}
 	return failure
+}
+
+func (m *Mover) listPeers() (addresses []string) {
+	for _, peer := range m.listFollowers() {
+		addresses = append(addresses, peer.Address)
+	}
+	return addresses
 }
 
 func (m *Mover) serveResendTable(ctx context.Context, request resendRequest) (api.Empty, error) {
@@ -128,7 +130,7 @@ func (m *Mover) serveResendTable(ctx context.Context, request resendRequest) (ap
 	if err := errors.Join(m.checkShard(table.Destination), table.validateTableName(table.Name)); err != nil {
 		return api.Empty{}, err
 	}
-	if !slices.ContainsFunc(m.shard.GetReplica().GetStatus().Members, func(member replica.MemberStatus) bool { return member.Address == request.Recipient }) {
+	if !slices.Contains(m.listPeers(), request.Recipient) {
 		return api.Empty{}, fmt.Errorf("%s is not a replica of shard %d", request.Recipient, table.Destination)
 	}
 	failpoint.RunHook(StepResend, string(protocol.KindImportChunk))

@@ -22,7 +22,7 @@ type Service struct {
 	getSlotRoles func() api.SlotRoles
 	assignRate   transfer.RateSource
 
-	unhandlers       []func(*transport.Endpoint)
+	handlers         transport.Registrations
 	restoreStepCount atomic.Uint64
 
 	lifetime context.Context
@@ -48,31 +48,26 @@ func (s *Service) Bind(endpoint *transport.Endpoint, hosted *shard.Shard, getSlo
 
 // Serve registers the methods, after the shard has opened.
 func (s *Service) Serve() {
-	handleUntilClosed(s, api.GetSlotRoles, s.serveSlotRoles)
-	handleUntilClosed(s, api.OpenSnapshot, s.serveOpen)
-	handleUntilClosed(s, api.DescribeSnapshot, s.serveDescribe)
-	handleUntilClosed(s, api.ChecksumSnapshot, s.serveChecksum)
-	handleUntilClosed(s, api.CloseSnapshot, s.serveClose)
-	handleUntilClosed(s, api.ReadSnapshot, s.serveRead)
-	handleUntilClosed(s, api.ReadSnapshotScripts, s.serveScripts)
-	handleUntilClosed(s, api.MeasureRestoreSpace, s.serveRestoreSpace)
-	handleUntilClosed(s, api.ReclaimRestoreSpace, s.serveReclaimSpace)
-	handleUntilClosed(s, api.RestoreSlots, s.serveRestore)
-	handleUntilClosed(s, api.RunRestoreStep, s.serveRestoreStep)
-	handleUntilClosed(s, api.RestoreScripts, s.serveRestoreScripts)
-}
-
-func handleUntilClosed[Request, Response any](s *Service, method transport.Method[Request, Response], handler func(context.Context, Request) (Response, error)) {
-	method.Handle(s.endpoint, handler)
-	s.unhandlers = append(s.unhandlers, method.Unhandle)
+	s.handlers = transport.Registrations{
+		api.GetSlotRoles.Handle(s.endpoint, s.serveSlotRoles),
+		api.OpenSnapshot.Handle(s.endpoint, s.serveOpen),
+		api.DescribeSnapshot.Handle(s.endpoint, s.serveDescribe),
+		api.ChecksumSnapshot.Handle(s.endpoint, s.serveChecksum),
+		api.CloseSnapshot.Handle(s.endpoint, s.serveClose),
+		api.ReadSnapshot.Handle(s.endpoint, s.serveRead),
+		api.ReadSnapshotScripts.Handle(s.endpoint, s.serveScripts),
+		api.MeasureRestoreSpace.Handle(s.endpoint, s.serveRestoreSpace),
+		api.ReclaimRestoreSpace.Handle(s.endpoint, s.serveReclaimSpace),
+		api.RestoreSlots.Handle(s.endpoint, s.serveRestore),
+		api.RunRestoreStep.Handle(s.endpoint, s.serveRestoreStep),
+		api.RestoreScripts.Handle(s.endpoint, s.serveRestoreScripts),
+	}
 }
 
 // Close waits for running reads and drops all pinned state. The caller closes the shard before it,
 // and the store after it.
 func (s *Service) Close() {
-	for _, unhandle := range s.unhandlers {
-		unhandle(s.endpoint)
-	}
+	s.handlers.Remove()
 	s.stop()
 	s.storeMutex.Lock()
 	defer s.storeMutex.Unlock()

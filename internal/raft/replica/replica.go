@@ -39,6 +39,7 @@ type Replica struct {
 	lifetime   context.Context
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
+	handlers   transport.Registrations
 	closeOnce  sync.Once
 
 	appendSignal, leaderSignal signal
@@ -113,7 +114,7 @@ func Open(config Config) (*Replica, error) {
 		r.stop(err)
 		return nil, errors.Join(err, r.log.Close())
 	}
-	r.registerHandlers()
+	r.handlers = r.registerHandlers()
 	for _, run := range []func(){r.runAppender, r.runApplier, r.runLogWriter, r.runLeaderObserver, r.runRecovery, r.runFencing, r.runMaintenance} {
 		r.goroutines.Go(run)
 	}
@@ -149,22 +150,15 @@ func completeConfig(config *Config) error {
 	return nil
 }
 
-func (r *Replica) registerHandlers() {
+func (r *Replica) registerHandlers() transport.Registrations {
 	endpoint, group := r.config.Endpoint, r.config.Group
-	endpoint.HandleMessageStream(formatName(group, messageStream), r.acceptConnection)
-	endpoint.HandleStream(formatName(group, snapshotStream), r.acceptSnapshot)
-	getProbeMethod(group).Handle(endpoint, r.serveProbe)
-	getJoinMethod(group).Handle(endpoint, r.serveJoin)
-	GetForceRecoveryMethod(group).Handle(endpoint, r.serveForceRecovery)
-}
-
-func (r *Replica) unregisterHandlers() {
-	endpoint, group := r.config.Endpoint, r.config.Group
-	endpoint.HandleMessageStream(formatName(group, messageStream), nil)
-	endpoint.HandleStream(formatName(group, snapshotStream), nil)
-	getProbeMethod(group).Unhandle(endpoint)
-	getJoinMethod(group).Unhandle(endpoint)
-	GetForceRecoveryMethod(group).Unhandle(endpoint)
+	return transport.Registrations{
+		endpoint.HandleMessageStream(formatName(group, messageStream), r.acceptConnection),
+		endpoint.HandleStream(formatName(group, snapshotStream), r.acceptSnapshot),
+		getProbeMethod(group).Handle(endpoint, r.serveProbe),
+		getJoinMethod(group).Handle(endpoint, r.serveJoin),
+		GetForceRecoveryMethod(group).Handle(endpoint, r.serveForceRecovery),
+	}
 }
 
 func formatName(group, operation string) string { return "raft/" + group + "/" + operation }
@@ -180,7 +174,7 @@ func (r *Replica) Close() error {
 func (r *Replica) Abort() (err error) {
 	r.closeOnce.Do(func() {
 		r.stop(ErrClosed)
-		r.unregisterHandlers()
+		r.handlers.Remove()
 		err = r.log.Close()
 		r.goroutines.Wait()
 	})

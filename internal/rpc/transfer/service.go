@@ -34,10 +34,11 @@ type Target struct {
 // Service sends and receives the files of one stream name. A Header describes each file to its
 // recipients. It is safe for concurrent use.
 type Service[Header any] struct {
-	pool     connectionPool
-	accept   func(Header) (Target, error)
-	lifetime context.Context
-	cancel   context.CancelFunc
+	pool       connectionPool
+	accept     func(Header) (Target, error)
+	unregister transport.Registration
+	lifetime   context.Context
+	cancel     context.CancelFunc
 	// receiving is held for reading by each accepted connection.
 	receiving sync.RWMutex
 }
@@ -47,13 +48,13 @@ func NewService[Header any](endpoint *transport.Endpoint, name string, accept fu
 	s := &Service[Header]{accept: accept}
 	s.pool.endpoint, s.pool.streamName, s.pool.idle = endpoint, "transfer/v1/"+name, map[string][]*dialedConnection{}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
-	endpoint.HandleMessageStream(s.pool.streamName, s.serveConnection)
+	s.unregister = endpoint.HandleMessageStream(s.pool.streamName, s.serveConnection)
 	return s
 }
 
 // Close stops receiving. No call of accept or of a Target's CheckWrite follows it.
 func (s *Service[Header]) Close() {
-	s.pool.endpoint.HandleMessageStream(s.pool.streamName, nil)
+	s.unregister()
 	s.cancel()
 	s.receiving.Lock()
 	defer s.receiving.Unlock()

@@ -32,13 +32,9 @@ type MessageStream struct {
 	sendError           error
 }
 
-// HandleMessageStream is HandleStream for a MessageStream. A nil handler removes it.
-func (e *Endpoint) HandleMessageStream(name string, handler func(stream *MessageStream, sender string)) {
-	if handler == nil {
-		e.HandleStream(name, nil)
-		return
-	}
-	e.HandleStream(name, func(connection net.Conn, sender string) {
+// HandleMessageStream is HandleStream for a MessageStream.
+func (e *Endpoint) HandleMessageStream(name string, handler func(stream *MessageStream, sender string)) Registration {
+	return e.HandleStream(name, func(connection net.Conn, sender string) {
 		stream, err := newMessageStream(connection)
 		if err != nil {
 			e.config.Logger.Warn("cannot accept a stream", "name", name, "sender", sender, "error", err)

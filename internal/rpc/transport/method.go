@@ -18,6 +18,19 @@ const relayHeader = "Slotkv-Relay"
 
 type rawHandler func(ctx context.Context, request []byte) ([]byte, error)
 
+// Registration removes a handler when it is called. The handler's callers then get CodeUnavailable.
+type Registration func()
+
+// Registrations are the handlers of one service.
+type Registrations []Registration
+
+// Remove removes all of them.
+func (r Registrations) Remove() {
+	for _, remove := range r {
+		remove()
+	}
+}
+
 // Method names a remote procedure and fixes the types of its request and response.
 type Method[Request, Response any] string
 
@@ -25,7 +38,7 @@ type Method[Request, Response any] string
 func (m Method[Request, Response]) Name() string { return string(m) }
 
 // Handle registers handler on e, replacing any earlier handler of the method.
-func (m Method[Request, Response]) Handle(e *Endpoint, handler func(context.Context, Request) (Response, error)) {
+func (m Method[Request, Response]) Handle(e *Endpoint, handler func(context.Context, Request) (Response, error)) Registration {
 	e.methods.Store(m.Name(), rawHandler(func(ctx context.Context, encoded []byte) ([]byte, error) {
 		var request Request
 		if err := json.Unmarshal(encoded, &request); err != nil {
@@ -37,10 +50,8 @@ func (m Method[Request, Response]) Handle(e *Endpoint, handler func(context.Cont
 		}
 		return encodeResponse(&response)
 	}))
+	return func() { e.methods.Delete(m.Name()) }
 }
-
-// Unhandle removes the handler of the method; its callers then get CodeUnavailable.
-func (m Method[Request, Response]) Unhandle(e *Endpoint) { e.methods.Delete(m.Name()) }
 
 // Call runs the method once on the process at address.
 func (m Method[Request, Response]) Call(ctx context.Context, e *Endpoint, address string, request Request) (Response, error) {

@@ -72,7 +72,7 @@ func TestAliasIsServedAndResolvedAgainAfterAnError(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "first:1", responder)
 
-	getAddressMethod.Unhandle(first)
+	first.methods.Delete(getAddressMethod.Name())
 	_, err = getAddressMethod.Call(t.Context(), client, "alias:1", struct{}{})
 	require.True(t, HasCode(err, CodeUnavailable), err)
 	record.Store(secondAddress)

@@ -15,13 +15,10 @@ const upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade
 // connection is closed when the handler returns or the endpoint closes.
 type StreamHandler func(connection net.Conn, sender string)
 
-// HandleStream registers handler for the streams called name. A nil handler removes it.
-func (e *Endpoint) HandleStream(name string, handler StreamHandler) {
-	if handler == nil {
-		e.streams.Delete(name)
-		return
-	}
+// HandleStream registers handler for the streams called name.
+func (e *Endpoint) HandleStream(name string, handler StreamHandler) Registration {
 	e.streams.Store(name, handler)
+	return func() { e.streams.Delete(name) }
 }
 
 // DialStream opens the stream called name to the process at address. It returns the TCP or TLS

@@ -57,6 +57,7 @@ type Service struct {
 	shard    *shard.Shard
 	endpoint *transport.Endpoint
 	logger   *slog.Logger
+	handlers transport.Registrations
 	lifetime context.Context
 	cancel   context.CancelFunc
 	// storeMutex is shared by all users of the store, and taken by Close.
@@ -67,8 +68,7 @@ type Service struct {
 func Start(local *shard.Shard, endpoint *transport.Endpoint, logger *slog.Logger) *Service {
 	s := &Service{shard: local, endpoint: endpoint, logger: logger}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
-	readSummaryPage.Handle(endpoint, s.serveSummaryPage)
-	prepareToLead.Handle(endpoint, s.servePrepareToLead)
+	s.handlers = transport.Registrations{readSummaryPage.Handle(endpoint, s.serveSummaryPage), prepareToLead.Handle(endpoint, s.servePrepareToLead)}
 	go func() {
 		for clock.Sleep(s.lifetime, followerInterval/2+rand.N(followerInterval)) == nil {
 			s.loadFromLeader(s.lifetime, storage.WarmInBackground, followerPageDelay)
@@ -79,8 +79,7 @@ func Start(local *shard.Shard, endpoint *transport.Endpoint, logger *slog.Logger
 
 // Close returns once the Service no longer reads the store.
 func (s *Service) Close() {
-	readSummaryPage.Unhandle(s.endpoint)
-	prepareToLead.Unhandle(s.endpoint)
+	s.handlers.Remove()
 	s.cancel()
 	s.storeMutex.Lock()
 	defer s.storeMutex.Unlock()
