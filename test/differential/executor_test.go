@@ -5,6 +5,7 @@ package differential
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,7 +62,7 @@ func TestExecutorMatchesValkey(t *testing.T) {
 			}
 		})
 
-		r.check(nil, append([]string{"del", equalScoreKey}, listKeys()...)...)
+		r.check(nil, slices.Concat([]string{"del"}, privateKeys, listKeys())...)
 		for executor.Sweep(keyPrefix, 100) != 0 {
 			executor.Context.NowMillis++
 		}

@@ -32,7 +32,16 @@ var luaGrammar = map[string][]string{
 		"(($string):gsub($pattern, '<%0>', 2)):sub(1, 20)", "tostring((($string):match($pattern)))", "tostring((($string):find($pattern, $digit)))",
 		"string.format('%3d|%-6.2f|%g', $digit, $number + 101, $number + 101)", "cjson.encode({$digit, {k = $string}}):sub(1, 30)",
 	},
-	"value": {"$number", "$string", "$condition", "nil", "{$number, $string}", "($value or $value)", "($value and $value)"},
+	"integerOption": {"b", "B", "h", "H", "i", "I", "l", "L", "T", "i1", "I3", "i5", "I7", "i8", "!4 h", ">i3", "<I2", "xi", "!l", "!2 >I", "f", "d"},
+	"integer":       {"$digit", "300", "-70000", "2^40 + 5", "-2^33", "2^63", "1.9", "'12'"},
+	"jsonSwitch":    {"true", "false", "nil", "'on'", "'off'", "'null'", "'x'"},
+	"jsonSetting": {
+		"encode_invalid_numbers, $jsonSwitch", "decode_invalid_numbers, $jsonSwitch", "encode_keep_buffer, $jsonSwitch", "encode_max_depth, $digit",
+		"decode_max_depth, $digit", "encode_sparse_array, $jsonSwitch, $digit, $digit", "encode_number_precision, $digit", "encode_max_depth, 1, 2",
+	},
+	"jsonValue": {"1 / 3", "{[7] = 1}", "1 / 0", "-1 / 0", "0 / 0", "{[12] = 1}", "{$jsonValue}", "{{$jsonValue}, j.null}"},
+	"jsonText":  {"-0.5", "0x10", "012", "-inf", "NaN", "+1", "1e3", "0", "[$jsonText]", `{"a":[$jsonText]}`},
+	"value":     {"$number", "$string", "$condition", "nil", "{$number, $string}", "($value or $value)", "($value and $value)"},
 	"statement": {
 		"$target = $number", "s = $string", "r = $string", "$target, $target = $number, $number", "a, b, c = c, a, b", "s, r = r, s",
 		"$target, $target = swap($number, $number)", "t = {t[3], $number, t[1]}", "u = {x = u.x + $digit}", "emit($value)", "emit($value, $value)",
@@ -44,6 +53,10 @@ var luaGrammar = map[string][]string{
 		"local a = $number; $block", "emit((pcall(function() $block; error('x') end)))", "for m in ($string):gmatch($pattern) do emit(m) end",
 		"table.sort(t, function(x, y) return x > y end)", "table.insert(t, $index, table.remove(t, $index))",
 		"emit(cmsgpack.pack($value), (cmsgpack.unpack(cmsgpack.pack($value))))", "emit(cjson.decode(cjson.encode({$number, $string})))",
+		"local f = '$integerOption $integerOption'; local p = struct.pack(f, $integer, $integer); emit(p, struct.size(f), table.concat({struct.unpack(f, p)}, ' '))",
+		"emit(try(struct.pack, 'c2s>Hc0', $string, $string, 2, $string))", "emit(try(struct.size, 'b$integerOption c$digit !$digit h'))",
+		"emit(try(struct.unpack, 'Bc0', '\\2' .. $string, $digit))", "emit(try(struct.unpack, '>Hsc2', $string))",
+		"local j = cjson.new(); emit(try(j.$jsonSetting)); emit(try(j.$jsonSetting)); emit(try(j.encode, $jsonValue)); emit(try(j.encode, {(select(2, try(j.decode, '$jsonText')))}))",
 		"emit(coroutine.wrap(function(x) $block; coroutine.yield(x + 1) end)($number))",
 	},
 	"block": {"do $statement end", "do $statement end", "do $statement end; $block"},
@@ -52,11 +65,12 @@ var luaGrammar = map[string][]string{
 const luaProgramFormat = `local a, b, c, s, r, t, u, calls, output = 1, 2, 3, 'abc', '42', {4, 5, 6}, {x = 7}, 0, {}
 local function bump() calls = calls + 1; return calls %% 100 end
 local function swap(x, y) return y, x end
+local function try(...) local results = {pcall(...)}; return unpack(results, 1, results[1] and #results or 1) end
 local function emit(...) for i = 1, select('#', ...) do output[#output + 1] = select(i, ...) or false end end
 %s
 return {a * 4, b * 4, c * 4, s, r, t, u.x * 4, calls, output}`
 
-var luaRuleReference = regexp.MustCompile(`\$[a-z]+`)
+var luaRuleReference = regexp.MustCompile(`\$[a-zA-Z]+`)
 
 func expandLua(random *rand.Rand, text string, depth int) string {
 	const maxDepth = 6

@@ -17,6 +17,9 @@ const (
 
 var keyKinds = []string{"string", "counter", "hash", "list", "set", "zset"}
 
+// privateKeys are used only by the templates of one family.
+var privateKeys = []string{equalScoreKey}
+
 func listKeys() (keys []string) {
 	for _, kind := range keyKinds {
 		for index := range keysPerType {

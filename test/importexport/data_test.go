@@ -31,6 +31,8 @@ func loadEveryType(t *testing.T, client redis.UniversalClient) {
 			pipeline.SAdd(ctx, fmt.Sprint("set", size), member)
 			pipeline.SAdd(ctx, fmt.Sprint("intset", size), index*index*index-5)
 			pipeline.ZAdd(ctx, fmt.Sprint("zset", size), redis.Z{Member: member, Score: float64(index) / 7})
+			pipeline.PFAdd(ctx, fmt.Sprint("sketch", size), member)
+			pipeline.GeoAdd(ctx, fmt.Sprint("points", size), &redis.GeoLocation{Name: member, Longitude: float64(index) / 61, Latitude: float64(index % 80)})
 			pipeline.HSet(ctx, fmt.Sprint("hash", size), member, index)
 			if pipeline.HSet(ctx, fmt.Sprint("expiring", size), member, index); index%3 == 0 {
 				pipeline.Do(ctx, "hpexpireat", fmt.Sprint("expiring", size), farFutureMillis+index, "fields", 1, member)
@@ -63,7 +65,10 @@ func readContents(t *testing.T, client redis.UniversalClient) map[string]string 
 			var value any
 			switch valueType {
 			case "string":
-				value = node.Get(ctx, key).Val()
+				text := node.Get(ctx, key).Val()
+				if value = text; strings.HasPrefix(text, "HYLL") {
+					value = []any{text[:8], text[16:], node.PFCount(ctx, key, key).Val()} // Bytes 8 to 15 cache the count.
+				}
 			case "list":
 				value = node.LRange(ctx, key, 0, -1).Val()
 			case "set":

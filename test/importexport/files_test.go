@@ -56,7 +56,7 @@ func TestUnsupportedDataIsReportedWithItsKeys(t *testing.T) {
 	source := startServer(t, t.TempDir())
 	for _, line := range []string{
 		"set kept value", "xadd events 1-1 a 1", "xadd events 2-1 b 2", "xgroup create events workers 0", "xreadgroup group workers first streams events >",
-		"pfadd visitors a b", "set elsewhere value", "move elsewhere 3",
+		"set elsewhere value", "move elsewhere 3",
 	} {
 		source.run(t, toArguments(line)...)
 	}
@@ -68,7 +68,7 @@ func TestUnsupportedDataIsReportedWithItsKeys(t *testing.T) {
 
 	result := clustertest.RunCommand(t, append(args, "--skip-unsupported")...)
 	require.Zero(t, result.ExitCode, result.Stderr)
-	for _, expected := range []string{`stream .*"events"`, `database 3: "elsewhere"`, `function library: .*name=library`, `HyperLogLog.*"visitors"`} {
+	for _, expected := range []string{`stream .*"events"`, `database 3: "elsewhere"`, `function library: .*name=library`} {
 		require.Regexp(t, expected, result.Stderr)
 	}
 	expected := readContents(t, source.Client)

@@ -113,6 +113,8 @@ var trafficLines = []string{
 	"incr {#}coins", "rpush {#}log a b", "lpop {#}log", "append {#}text x", "zincrby zset10000 1.5 member#", "hincrbyfloat {#}stats speed 0.1",
 	"sadd {#}bag 1 2 3 4", "spop {#}bag", "set {#}session value ex 100000", "getex {#}session px 200000000", "expire {#}coins 300000 gt",
 	"hset {#}buffs a 1 b 2", "hexpire {#}buffs 100000 fields 1 a", "setex {#}lease 100000 pxat", "sunionstore {#}copy {#}bag", "incrbyfloat {#}speed 0.3",
+	"pfadd {#}friends #", "pfcount {#}friends", "pfadd sketch100 #", "pfmerge {#}known {#}friends", "geoadd {#}places # 1 home # 9 work",
+	"geosearchstore {#}near {#}places frommember home byradius 500 km",
 }
 
 // startTraffic ignores errors, because the final state of the source is what the tests expect.
@@ -251,7 +253,7 @@ func TestComparisonFindsEachDifference(t *testing.T) {
 	changes := []string{
 		"set extra 1", "del number", "append compressible x", "persist string5", "lset list10000 15000 x", "lset list100 3 x", "sadd set10000 x",
 		"srem intset10000 -5", "zincrby zset10000 1e-9 member-0", "zadd zset100 1 x", "hset hash10000 member-0 x", "hdel hash100 member-0",
-		"hpersist expiring10000 fields 1 member-0", "hpersist expiring100 fields 1 member-0",
+		"hpersist expiring10000 fields 1 member-0", "hpersist expiring100 fields 1 member-0", "pfadd sketch100 x",
 	}
 	for _, line := range changes {
 		require.NoError(t, live.destination.Do(t.Context(), toArguments(line)...).Err(), line)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/hyperloglog"
 	"github.com/slotkv/slotkv/internal/redis/rdb"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
@@ -166,7 +167,7 @@ func (c *comparer) compareKeys(ctx context.Context, keys [][]byte) error {
 	for index, key := range dumpedKeys {
 		source, sourceErr := pair.listElements(pair.source[index])
 		destination, destinationErr := pair.listElements(pair.destination[index])
-		if err = errors.Join(sourceErr, destinationErr); err == nil && !slices.EqualFunc(source, destination, isSameElement) {
+		if err = errors.Join(sourceErr, destinationErr); err == nil && !slices.EqualFunc(source, destination, isSameElement) && !isSameSketch(pair.source[index], source, destination) {
 			err = c.reportDifference(ctx, key, errDifferentValue.Error())
 		}
 		if err != nil {
@@ -185,12 +186,6 @@ func (c *comparer) reportDifference(ctx context.Context, key []byte, reason stri
 	const replyMissing = -2
 	isAbsent := func(reply resp.Value) bool { return reply.Integer == replyMissing || pair.hasExpired(reply.Integer) }
 	if isAbsent(pair.source[0]) && isAbsent(pair.destination[0]) {
-		return nil
-	}
-	// GETRANGE fails for other types.
-	replies, err := c.source.doAll(ctx, []request{newKeyRequest("GETRANGE", key, "0", formatInt(len(hyperLogLogPrefix)-1))})
-	if err == nil && string(replies[0].Bytes) == hyperLogLogPrefix {
-		c.reporter.reportSkipped(key, "HyperLogLog that has changed since the snapshot")
 		return nil
 	}
 	c.differenceCount.Add(1)
@@ -221,4 +216,9 @@ func (p *replyPair) listElements(reply resp.Value) (elements []rdb.Element, err 
 
 func isSameElement(a, b rdb.Element) bool {
 	return bytes.Equal(a.Member, b.Member) && bytes.Equal(a.Value, b.Value) && a.Score == b.Score && a.ExpireAtMillis == b.ExpireAtMillis
+}
+
+// isSameSketch compares HyperLogLogs by their registers, because the cached count and the encoding depend on the server.
+func isSameSketch(dump resp.Value, source, destination []rdb.Element) bool {
+	return len(source) == 1 && len(destination) == 1 && rdb.Kind(dump.Bytes[0]) == rdb.String && hyperloglog.AreEquivalent(source[0].Member, destination[0].Member)
 }

@@ -93,6 +93,7 @@ type slotCommands struct {
 func (t *translator) translateCommand(args [][]byte) (err error) {
 	switch name := strings.ToLower(string(args[0])); {
 	case name == "ping" || name == "replconf" || name == "publish" || name == "spublish":
+	case name == "pfcount" || name == "pfdebug": // They change only the cached count or the encoding.
 	case name == "select" && len(args) == 2:
 		t.database, err = strconv.ParseInt(string(args[1]), 10, 64)
 	case name == "multi":

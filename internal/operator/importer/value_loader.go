@@ -17,8 +17,6 @@ const (
 	maxPieceElementCount = 4096
 )
 
-const hyperLogLogPrefix = "HYLL"
-
 // valueLoader turns values into units. A value of one piece becomes a RESTORE. A larger one is built
 // in a staging key and then renamed, so its key never holds a part of it.
 type valueLoader struct {
@@ -52,9 +50,7 @@ func (l *valueLoader) loadValue(entry rdb.Entry, value *rdb.Decoder) (isLoaded b
 	convertExpiry(&entry.ExpireAtMillis)
 	elementCount := 0
 	err = value.VisitElements(func(element rdb.Element) (err error) {
-		if elementCount++; elementCount == 1 && value.Kind == rdb.String && bytes.HasPrefix(element.Member, []byte(hyperLogLogPrefix)) {
-			l.reporter.reportFinding(Finding{Key: string(entry.Key), Reason: "HyperLogLog, imported as a string without its commands"})
-		}
+		elementCount++
 		if convertExpiry(&element.ExpireAtMillis); value.Kind != rdb.String && max(len(element.Member), len(element.Value)) > command.MaxArgumentBytes {
 			skipReason = "element above 32 MB"
 		}

@@ -84,6 +84,7 @@ var auditShapes = []string{
 	"KEY 1000000", "KEY -1000000", "KEY -1000000 withvalues", "KEY -1000000 withscores", "KEY 0 -1", "KEY 1 -2", "{t}new KEY 0 -1",
 	"KEY -inf +inf", "KEY - +", "KEY 0 count 1000000", "KEY 0 field", "KEY before field field", "KEY 60000000 x",
 	"KEY field...", "KEY fields N field...", "KEY 100 fields N field...", "KEY alpha", "KEY alpha store {t}new", "KEY by nosort get {t}*",
+	"KEY -180 -85 100 km", "KEY -180 -85 100 km count 1000000", "{t}new KEY fromlonlat -180 -85 byradius 100 km",
 	"*", "0 count 1000000", "{t}new 0 PAYLOAD", "{t}new 60 get KEY", "SCRIPT 1 KEY",
 }
 

@@ -5,8 +5,6 @@ import "strings"
 func init() {
 	for _, family := range []struct{ reason, names string }{
 		{"streams are not supported", "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup xrevrange xsetid xtrim"},
-		{"geospatial indexes are not supported", "geoadd geodist geohash geopos georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore"},
-		{"HyperLogLog is not supported", "pfadd pfcount pfmerge"},
 		{"functions are not supported; use EVAL or EVALSHA", "fcall fcall_ro function"},
 		{"modules are not supported", "module"},
 		{"keys move between shards only with their slots; use CLUSTER MIGRATESLOTS", "migrate"},

@@ -236,10 +236,14 @@ func runZRangeStore(c *Context) error {
 		return err
 	}
 	defer source.Close()
-	span, reader := query.resolve(&source), source.NewReader()
-	return c.storeSortedSet(func(add func(ranktree.Entry) error) error {
-		// Entries are copied in batches, because add may commit a part, which invalidates pages.
-		var batch ranktree.Leaf
+	spans, reader := []ranktree.Span{query.resolve(&source)}, source.NewReader()
+	return c.storeSortedSet(func(add func(ranktree.Entry) error) error { return c.visitEntries(reader, spans, add) })
+}
+
+// visitEntries copies the entries of spans in batches, because visit may commit a part, which invalidates pages.
+func (c *Context) visitEntries(reader *keyspace.SortedSetReader, spans []ranktree.Span, visit func(ranktree.Entry) error) error {
+	var batch ranktree.Leaf
+	for _, span := range spans {
 		for span.Len() > 0 {
 			batch = batch[:0]
 			reader.Scan(c.Txn, span, false, func(entry ranktree.Entry) bool {
@@ -248,19 +252,24 @@ func runZRangeStore(c *Context) error {
 				return len(batch) < replyPartBytes
 			})
 			for entry := range batch.All() {
-				if err := add(entry); err != nil {
+				if err := visit(entry); err != nil {
 					return err
 				}
 			}
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
-// storeSortedSet replaces the first key by the entries that produce passes to
-// add, in ascending order, and replies with their number.
+// storeSortedSet is storeSortedSetAt for the first key.
 func (c *Context) storeSortedSet(produce func(add func(ranktree.Entry) error) error) error {
-	destination := c.NewSortedSet(c.Lookup(c.Args[1]))
+	return c.storeSortedSetAt(c.Args[1], produce)
+}
+
+// storeSortedSetAt replaces key by the entries that produce passes to add, and replies
+// with their number. Ascending order is the fastest.
+func (c *Context) storeSortedSetAt(key []byte, produce func(add func(ranktree.Entry) error) error) error {
+	destination := c.NewSortedSet(c.Lookup(key))
 	defer destination.Close()
 	destination.StartRebuild(c.GetPartialCommitFunc())
 	err := produce(func(entry ranktree.Entry) error {

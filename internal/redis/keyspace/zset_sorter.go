@@ -25,7 +25,9 @@ var ErrResultTooLarge = errors.New("ERR result exceeds 64 MB; use the STORE form
 type EntrySorter struct {
 	transaction *Transaction
 	commitPart  PartialCommitFunc
-	// Count is the number of entries added.
+	// MaxCount, if positive, keeps only that many of the least entries. It is set before the first Add.
+	MaxCount int64
+	// Count is the number of entries that Drain visits.
 	Count int64
 
 	entries         []ranktree.Entry
@@ -50,16 +52,34 @@ func (t *Transaction) NewEntrySorter(commitPart PartialCommitFunc) *EntrySorter 
 	return &EntrySorter{transaction: t, commitPart: commitPart}
 }
 
-// Add adds a copy of entry. It may commit a part.
-func (s *EntrySorter) Add(entry ranktree.Entry) error {
+func (s *EntrySorter) appendCopy(entry ranktree.Entry) {
 	if len(s.members)+len(entry.Member) > cap(s.members) {
 		s.members = make([]byte, 0, max(len(entry.Member), min(2*cap(s.members)+256, sortChunkBytes)))
 	}
 	start := len(s.members)
 	s.members = append(s.members, entry.Member...)
 	s.entries = append(s.entries, ranktree.Entry{Score: entry.Score, Member: s.members[start:]})
-	s.Count++
 	s.byteCount += len(entry.Member) + sortEntryOverhead
+}
+
+// discardExcess copies the least MaxCount entries, so that the blocks of the others are freed.
+func (s *EntrySorter) discardExcess() {
+	s.sortEntries()
+	kept := s.entries[:s.MaxCount]
+	clear(s.entries[s.MaxCount:])
+	s.entries, s.members, s.byteCount = s.entries[:0], nil, 0
+	for _, entry := range kept {
+		s.appendCopy(entry)
+	}
+}
+
+// Add adds a copy of entry. It may commit a part.
+func (s *EntrySorter) Add(entry ranktree.Entry) error {
+	if s.appendCopy(entry); s.Count < s.MaxCount || s.MaxCount <= 0 {
+		s.Count++
+	} else if int64(len(s.entries))/2 >= s.MaxCount {
+		s.discardExcess()
+	}
 	if s.commitPart != nil && s.byteCount >= sortRunBytes {
 		return s.storeRun()
 	} else if s.byteCount > maxInMemorySortBytes {
@@ -78,7 +98,7 @@ func (s *EntrySorter) Add(entry ranktree.Entry) error {
 func (s *EntrySorter) Drain(visit func(ranktree.Entry) error) error {
 	if len(s.runs) == 0 {
 		s.sortEntries()
-		for _, entry := range s.entries {
+		for _, entry := range s.entries[:s.Count] {
 			if err := visit(entry); err != nil {
 				return err
 			}
@@ -90,10 +110,12 @@ func (s *EntrySorter) Drain(visit func(ranktree.Entry) error) error {
 	}
 	s.entries = nil
 	merger := newMerger(s.runs, s.advanceRun, func(first, second *sortedRun) int { return ranktree.Compare(first.entry, second.entry) })
-	for run, isValid := merger.getLeast(); isValid; run, isValid = merger.advance() {
+	run, _ := merger.getLeast()
+	for range s.Count {
 		if err := visit(run.entry); err != nil {
 			return err
 		}
+		run, _ = merger.advance()
 	}
 	s.multiEntryWrite.Abandon()
 	return nil

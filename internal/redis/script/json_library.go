@@ -3,6 +3,7 @@ package script
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode/utf16"
@@ -14,52 +15,23 @@ import (
 // Package encoding/json cannot serve here: it replaces bytes that are not UTF-8,
 // which cjson preserves.
 
-const (
-	maxJSONDepth = 1000
-	// An array is too sparse if it is longer than jsonSparseLength and has more
-	// than jsonSparseRatio indexes per element.
-	jsonSparseLength = 10
-	jsonSparseRatio  = 2
-)
-
-// jsonSettings last for one run of a script.
-type jsonSettings struct {
-	numberPrecision      int
-	convertsSparseArrays bool
-}
-
-var defaultJSONSettings = jsonSettings{numberPrecision: 14}
-
-func (in *interpreter) defineJSONLibrary() library {
-	const maxPrecision = 17
-	in.jsonNull = in.state.NewUserData()
-	return library{
-		functions: map[string]lua.LGFunction{
-			"encode": func(state *lua.LState) int {
-				encoder := jsonEncoder{in: in, state: state}
-				encoder.appendValue(state.CheckAny(1), 1)
-				in.reserveBytes(state, len(encoder.output))
-				return returnValues(state, lua.LString(encoder.output))
-			},
-			"decode": func(state *lua.LState) int {
-				decoder := jsonDecoder{in: in, state: state, text: checkString(state, 1)}
-				return returnValues(state, decoder.readDocument())
-			},
-			"encode_number_precision": func(state *lua.LState) int {
-				precision := checkOptionalInteger(state, 1, in.jsonSettings.numberPrecision)
-				if precision < 1 || precision > maxPrecision {
-					state.ArgError(1, fmt.Sprintf("expected integer between 1 and %d", maxPrecision))
-				}
-				in.jsonSettings.numberPrecision = precision
-				return returnValues(state, lua.LNumber(precision))
-			},
-			"encode_sparse_array": func(state *lua.LState) int {
-				in.jsonSettings.convertsSparseArrays = state.OptBool(1, in.jsonSettings.convertsSparseArrays)
-				return returnValues(state, lua.LBool(in.jsonSettings.convertsSparseArrays), lua.LNumber(jsonSparseRatio), lua.LNumber(jsonSparseLength))
-			},
-		},
-		constants: map[string]lua.LValue{"null": in.jsonNull},
+func (in *interpreter) defineJSONLibrary(settings *jsonSettings) library {
+	functions := settings.defineFunctions()
+	functions["encode"] = func(state *lua.LState) int {
+		encoder := jsonEncoder{in: in, state: state, jsonSettings: settings}
+		encoder.appendValue(state.CheckAny(1), 1)
+		in.reserveBytes(state, len(encoder.output))
+		return returnValues(state, lua.LString(encoder.output))
 	}
+	functions["decode"] = func(state *lua.LState) int {
+		decoder := jsonDecoder{in: in, state: state, jsonSettings: settings, text: checkString(state, 1)}
+		return returnValues(state, decoder.readDocument())
+	}
+	functions["new"] = func(state *lua.LState) int {
+		in.reserveBytes(state, hashPartBytes+len(functions)*(hashEntryBytes+functionBytes))
+		return returnValues(state, in.buildTable(in.defineJSONLibrary(new(defaultJSONSettings))))
+	}
+	return library{functions, map[string]lua.LValue{"null": in.jsonNull, "_NAME": lua.LString("cjson"), "_VERSION": lua.LString("2.1.0")}}
 }
 
 // The bytes that have a two-character escape, and the second characters.
@@ -69,13 +41,15 @@ const (
 )
 
 type jsonEncoder struct {
+	*jsonSettings
 	in     *interpreter
 	state  *lua.LState
 	output []byte
 }
 
 func (e *jsonEncoder) appendValue(value lua.LValue, depth int) {
-	e.in.checkPendingBytes(e.state, len(e.output))
+	// A script can raise the limit of depth, so the Go stack counts too.
+	e.in.checkPendingBytes(e.state, len(e.output)+depth*frameBytes)
 	switch typed := value.(type) {
 	case lua.LString:
 		e.appendString(string(typed))
@@ -94,10 +68,18 @@ func (e *jsonEncoder) appendValue(value lua.LValue, depth int) {
 }
 
 func (e *jsonEncoder) appendNumber(number float64) {
-	if math.IsNaN(number) || math.IsInf(number, 0) {
+	switch {
+	case !math.IsNaN(number) && !math.IsInf(number, 0):
+		e.output = strconv.AppendFloat(e.output, number, 'g', e.numberPrecision, 64)
+	case e.encodesInvalidNumbers == jsonOff:
 		e.state.RaiseError("Cannot serialise number: must not be NaN or Inf")
+	case e.encodesInvalidNumbers == jsonAsNull:
+		e.output = append(e.output, "null"...)
+	case math.IsNaN(number):
+		e.output = append(e.output, "nan"...)
+	default:
+		e.output = append(e.output, formatNonFinite(number)...)
 	}
-	e.output = strconv.AppendFloat(e.output, number, 'g', e.in.jsonSettings.numberPrecision, 64)
 }
 
 func (e *jsonEncoder) appendString(text string) {
@@ -118,12 +100,12 @@ func (e *jsonEncoder) appendString(text string) {
 }
 
 func (e *jsonEncoder) appendTable(table *lua.LTable, depth int) {
-	if depth > maxJSONDepth {
+	if depth > e.maxEncodeDepth {
 		e.state.RaiseError("Cannot serialise, excessive nesting (%d)", depth)
 	}
 	pairCount, length := measureTable(table)
-	if length > jsonSparseLength && length > jsonSparseRatio*pairCount {
-		if !e.in.jsonSettings.convertsSparseArrays {
+	if e.sparseRatio > 0 && length > e.sparseLength && length > e.sparseRatio*pairCount {
+		if e.convertsSparseArrays == jsonOff {
 			e.state.RaiseError("Cannot serialise table: excessively sparse array")
 		}
 		length = 0
@@ -159,12 +141,16 @@ func (e *jsonEncoder) appendObject(table *lua.LTable, depth int) {
 }
 
 type jsonDecoder struct {
+	*jsonSettings
 	in           *interpreter
 	state        *lua.LState
 	text         string
 	offset       int
 	decodedBytes int
 }
+
+// invalidNumberPrefix starts the hexadecimal, zero-padded and non-finite numbers, which JSON lacks.
+var invalidNumberPrefix = regexp.MustCompile(`^-?(0[0-9xX]|[iInN])`)
 
 var jsonTokenNames = map[byte]string{
 	'{': "T_OBJ_BEGIN", '}': "T_OBJ_END", '[': "T_ARR_BEGIN", ']': "T_ARR_END", ',': "T_COMMA", ':': "T_COLON", '"': "T_STRING", 0: "T_END",
@@ -206,11 +192,11 @@ func (d *jsonDecoder) raiseUnexpected(expected string) {
 
 func (d *jsonDecoder) readValue(depth int) lua.LValue {
 	d.decodedBytes += 2 * valueBytes
-	d.in.checkPendingBytes(d.state, d.decodedBytes)
+	d.in.checkPendingBytes(d.state, d.decodedBytes+depth*frameBytes)
 	switch first := d.peekByte(); {
 	case first == '"':
 		return d.readString()
-	case (first == '[' || first == '{') && depth > maxJSONDepth:
+	case (first == '[' || first == '{') && depth > d.maxDecodeDepth:
 		d.state.RaiseError("Found too many nested data structures (%d) at character %d", depth, d.offset+1)
 	case first == '[':
 		return d.readArray(depth)
@@ -230,8 +216,10 @@ func (d *jsonDecoder) readValue(depth int) lua.LValue {
 		value = d.in.jsonNull
 	default:
 		number, ok := parseNumber(word)
-		if !ok {
+		if !ok || d.decodesInvalidNumbers == jsonOff && word[0] != '-' && !isDigit(word[0]) {
 			d.raiseUnexpected("value")
+		} else if d.decodesInvalidNumbers == jsonOff && invalidNumberPrefix.MatchString(word) {
+			d.state.RaiseError("Expected value but found invalid number at character %d", d.offset+1)
 		}
 		value = lua.LNumber(number)
 	}

@@ -20,16 +20,18 @@ func (in *interpreter) installSandbox() {
 	}
 	stock := state.G.Global
 
+	in.jsonNull = state.NewUserData()
 	in.globals = in.buildTable(in.defineBaseLibrary(stock))
 	for name, contents := range map[string]library{
 		"bit":       defineBitLibrary(),
-		"cjson":     in.defineJSONLibrary(),
+		"cjson":     in.defineJSONLibrary(&in.jsonSettings),
 		"cmsgpack":  in.defineMessagePackLibrary(),
 		"coroutine": in.defineCoroutineLibrary(stock.RawGetString("coroutine").(*lua.LTable)),
 		"math":      in.defineMathLibrary(stock.RawGetString("math").(*lua.LTable)),
 		"os":        in.defineOSLibrary(),
 		"redis":     in.defineRedisLibrary(),
 		"string":    in.defineStringLibrary(),
+		"struct":    in.defineStructLibrary(),
 		"table":     in.defineTableLibrary(),
 	} {
 		in.globals.RawSetString(name, in.makeReadOnly(in.buildTable(contents)))

@@ -170,6 +170,7 @@ func TestTimeLimitEndsEveryLoop(t *testing.T) {
 		"return xpcall(function() while true do end end, function() return 1 end)",
 		"return ('a'):rep(100):find(('a*'):rep(50) .. 'b')",
 		"while true do redis.pcall('fail') end",
+		"local format = (' '):rep(2e7) while true do struct.size(format) end",
 		"local s = {} s[100000] = 1 local e, r = {set = s}, {} for i = 1, 100000 do r[i] = e end return r",
 		"return ('a'):rep(100000):find('[' .. ('b'):rep(2000000) .. ']')",
 	} {
@@ -189,6 +190,10 @@ func TestMemoryLimitCountsReachableValues(t *testing.T) {
 		"local t = {} for i = 1, 1e9 do t[i] = coroutine.create(function() end) end",
 		"local t = {1} for i = 1, 60 do t = {t, t} end return t",
 		"local t = {1} for i = 1, 60 do t = {t, t} end return cjson.encode(t)",
+		"local t = {} t[1] = t cjson.encode_max_depth(2^31 - 1) return cjson.encode(t)",
+		"cjson.decode_max_depth(2^31 - 1) return cjson.decode(('['):rep(1e6))",
+		"cjson.encode_sparse_array(false, 0) return cjson.encode({[2^30] = 1})",
+		"local s = ('x'):rep(3e6) return struct.pack('ssssss', s, s, s, s, s, s)",
 		"return (('x'):rep(1e5):gsub('.', ('%0'):rep(1000)))",
 		"local s = ('x'):rep(1e6) local function f(c) if c == 'a' then return s end string.gsub('ab', '.', f) end f('b')",
 	} {
@@ -231,4 +236,11 @@ func FuzzRun(f *testing.F) {
 		require.NotEmpty(t, runSource(source, Limits{Timeout: 50 * time.Millisecond, MemoryBytes: 4 << 20}, resp.Protocol3))
 		require.Equal(t, "*2|:1|$3|010|", runSource("return {#KEYS, ARGV[2]}", generousLimits, resp.Protocol2), "the next run is unaffected")
 	})
+}
+
+func TestJSONSettingsEndWithTheirRunOrTable(t *testing.T) {
+	const source = "local before = cjson.encode_max_depth() cjson.encode_max_depth(5) cjson.new().encode_max_depth(7) return {before, cjson.encode_max_depth()}"
+	for range 2 {
+		require.Equal(t, "*2|:1000|:5|", runSource(source, generousLimits, resp.Protocol2))
+	}
 }

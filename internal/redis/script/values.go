@@ -42,6 +42,7 @@ func parseNumber(text string) (number float64, ok bool) {
 	if integer, isDecimal := parseShortDecimal(text); isDecimal {
 		return float64(integer), true
 	}
+	text, _, _ = strings.Cut(text, "\x00") // Lua reads it as a C string.
 	text = strings.Trim(text, whitespace)
 	if strings.ContainsAny(text, "xX") && !strings.ContainsAny(text, "pP") {
 		text += "p0"
