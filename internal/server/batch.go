@@ -18,7 +18,7 @@ const (
 	maxBatchCommandCount = 1024
 	maxBatchOutputBytes  = 64 << 10
 
-	maxPooledOutputBytes = 256 << 10
+	maxPooledOutputBytes = 16 << 10
 	// maxBatchMemoryBytes of effects are enough to keep replication busy.
 	maxBatchMemoryBytes = 4 << 20
 	// maxUnchargedOutputBytes is part of the memory of a connection. It also limits a batch while client

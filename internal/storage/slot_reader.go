@@ -20,7 +20,7 @@ type slotReader struct {
 	store *Store
 	slot  slot.ID
 
-	values           []byte // the results of lookups
+	values           valueBuffer
 	diskKey          []byte
 	hitCount         uint64
 	areLayersHeld    bool
@@ -34,14 +34,14 @@ type slotReader struct {
 func (r *slotReader) begin(store *Store, id slot.ID) { r.store, r.slot = store, id }
 
 // lookupCached may return only the first maxBytes of the value. For keyUnknown, the caller passes
-// revision to readDisk.
+// revision to readDisk. Both append to r.values.free, and a caller that continues takes the value.
 func (r *slotReader) lookupCached(key []byte, hash uint64, maxBytes int) (value []byte, result lookupResult, revision uint64) {
 	if r.absentKeys != nil {
 		if absent, isListed := r.absentKeys[hash]; isListed && bytes.Equal(absent, key) {
 			return nil, keyAbsent, 0
 		}
 	}
-	values, result, revision := r.store.cache.lookup(r.values, r.slot, key, hash, maxBytes)
+	value, result, revision = r.store.cache.lookup(r.values.free, r.slot, key, hash, maxBytes)
 	if result == keyUnknown {
 		if r.store.slotsOnDisk.contains(r.slot) {
 			return nil, keyUnknown, revision
@@ -49,35 +49,21 @@ func (r *slotReader) lookupCached(key []byte, hash uint64, maxBytes int) (value 
 		result = keyAbsent
 	}
 	r.hitCount++
-	return r.takeValue(values, result), result, 0
+	return value, result, 0
 }
 
 func (r *slotReader) readDisk(key []byte, hash uint64, shouldCache bool, revision uint64) ([]byte, lookupResult) {
 	r.store.cache.missCount.Add(1)
 	r.diskKey = appendDiskKey(r.diskKey[:0], r.slot, key)
-	values, isFound := r.store.disk.appendValue(r.values, r.diskKey)
+	value, isFound := r.store.disk.appendValue(r.values.free, r.diskKey)
 	result := keyAbsent
 	if isFound {
 		result = keyPresent
 	}
-	value := r.takeValue(values, result)
 	if shouldCache {
 		r.store.cache.fill(r.slot, key, hash, value, isFound, revision)
 	}
 	return value, result
-}
-
-// takeValue returns what a lookup has appended to r.values.
-func (r *slotReader) takeValue(values []byte, result lookupResult) []byte {
-	start := len(r.values)
-	if r.values = values; len(values) > maxRetainedBufferBytes {
-		// Growing the buffer further would copy results that are no longer in use.
-		r.values = nil
-	}
-	if result != keyPresent {
-		return nil
-	}
-	return values[start:len(values):len(values)]
 }
 
 // captureLayers sets r.layers, once for each Txn.
@@ -154,7 +140,8 @@ func (r *slotReader) end() {
 	if r.hitCount >= hitBatchLength {
 		r.publishHits()
 	}
-	r.values, r.absentKeys = r.values[:0], nil
+	r.values.reset()
+	r.absentKeys = nil
 	if cap(r.diskKey) > maxRetainedBufferBytes {
 		r.diskKey = nil
 	}

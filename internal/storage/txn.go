@@ -56,9 +56,6 @@ func (t *Txn) Get(key []byte) ([]byte, bool) { return t.GetPrefix(key, math.MaxI
 // byteCount, and does not add the key to the cache.
 func (t *Txn) GetPrefix(key []byte, byteCount int) ([]byte, bool) {
 	hash := hashKey(key)
-	if t.sample.isActive {
-		t.recordAccess(key, hash, false)
-	}
 	value, result := t.writes.lookup(key, hash)
 	if result == keyUnknown && len(t.pinned) > 0 {
 		value, result = t.lookupPinned(key, hash)
@@ -67,10 +64,20 @@ func (t *Txn) GetPrefix(key []byte, byteCount int) ([]byte, bool) {
 		var revision uint64
 		if value, result, revision = t.applied.lookupCached(key, hash, byteCount); result == keyUnknown {
 			t.admitDiskRead(key)
+			t.applied.values.reserve()
 			start := time.Now()
 			value, result = t.applied.readDisk(key, hash, byteCount == math.MaxInt, revision)
 			t.diskWait += time.Since(start)
 		}
+		if result == keyPresent {
+			value = t.applied.values.takeValue(value)
+		} else {
+			value = nil
+		}
+	}
+	// The lookup that precedes the creation of a key predicts no later read.
+	if t.sample.isActive && result == keyPresent {
+		t.recordAccess(key, hash, false)
 	}
 	t.finishRead(len(value))
 	return value, result == keyPresent

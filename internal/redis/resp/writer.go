@@ -5,6 +5,7 @@ package resp
 import (
 	"strconv"
 
+	"github.com/slotkv/slotkv/internal/base/bytepool"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 )
 
@@ -204,7 +205,7 @@ func (w *Writer) DropSuffix(byteCount int) { w.buffer = w.buffer[:len(w.buffer)-
 // Shrink frees the unused capacity if that exceeds maxUnusedBytes.
 func (w *Writer) Shrink(maxUnusedBytes int) {
 	if cap(w.buffer)-len(w.buffer) > maxUnusedBytes {
-		w.buffer = append([]byte(nil), w.buffer...)
+		w.moveTo(nil)
 	}
 }
 
@@ -276,11 +277,15 @@ func (w *Writer) Reserve(byteCount int) bool {
 
 func (w *Writer) grow(byteCount int) bool {
 	const maxUnchargedBytes = 64 << 10
-	if w.Meter == nil || len(w.buffer)+byteCount <= maxUnchargedBytes {
+	if w.Meter == nil {
 		return true // append grows the buffer.
 	}
 	oldCapacity := cap(w.buffer)
-	capacity := max(len(w.buffer)+byteCount, oldCapacity+oldCapacity/2)
+	capacity := bytepool.RoundCapacity(max(len(w.buffer)+byteCount, oldCapacity+oldCapacity/4))
+	if capacity <= maxUnchargedBytes {
+		w.moveTo(bytepool.Get(capacity))
+		return true
+	}
 	charge := w.Meter.Charge
 	if w.IsScratch {
 		charge = w.Meter.ChargeScratch
@@ -288,9 +293,15 @@ func (w *Writer) grow(byteCount int) bool {
 	if !charge(capacity) {
 		return false
 	}
-	w.buffer = append(make([]byte, 0, capacity), w.buffer...)
+	w.moveTo(bytepool.Get(capacity))
 	charge(-oldCapacity)
 	return true
+}
+
+func (w *Writer) moveTo(empty []byte) {
+	previous := w.buffer
+	w.buffer = append(empty, previous...)
+	bytepool.Put(previous)
 }
 
 func (w *Writer) writeVariant(resp2, resp3 string) {

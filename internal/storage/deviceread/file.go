@@ -5,7 +5,6 @@ package deviceread
 
 import (
 	"errors"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,16 +17,18 @@ const (
 	readAheadBytes = 32 << 10
 )
 
-var scratchPool = sync.Pool{New: func() any { return new([maxRequestBytes]byte) }}
-
 // pageCache is the operating system's cache of one file.
 type pageCache interface {
 	contains(offset, length int64) bool
-	// load reads a range. It ignores errors, which the following ReadAt reports.
-	load(offset, length int64)
+	// tryRead reports whether it has filled data without waiting for the device. A failure may start
+	// the read of that range.
+	tryRead(data []byte, offset int64) bool
+	startLoad(offset, length int64)
+	// waitForRead reports whether it has filled data.
+	waitForRead(data []byte, offset int64) bool
 }
 
-// file loads a range into the page cache before it reads it.
+// file schedules the reads that miss the page cache. It leaves errors and short reads to File.
 type file struct {
 	vfs.File
 	limiter   *Limiter
@@ -46,7 +47,7 @@ func (l *Limiter) WrapFile(opened vfs.File) (vfs.File, error) {
 	if err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
-	return l.newFile(opened, newLinuxPageCache(opened.Fd()), info.Size()), nil
+	return l.newFile(opened, linuxPageCache(opened.Fd()), info.Size()), nil
 }
 
 func (l *Limiter) newFile(opened vfs.File, cache pageCache, size int64) *file {
@@ -56,23 +57,40 @@ func (l *Limiter) newFile(opened vfs.File, cache pageCache, size int64) *file {
 }
 
 func (f *file) ReadAt(data []byte, offset int64) (int, error) {
-	if end := offset + int64(len(data)); !f.isCached(offset, end) {
-		f.loadRange(f.widenRange(offset, end))
+	end := offset + int64(len(data))
+	if len(data) > maxRequestBytes {
+		_ = f.Prefetch(offset, end-offset)
+	} else if f.tryRead(data, offset) || end <= f.size && f.readFromDevice(data, offset) {
+		return len(data), nil
 	}
 	return f.File.ReadAt(data, offset)
 }
 
-// Prefetch waits for the device, so that read-ahead counts toward the limit too.
-func (f *file) Prefetch(offset, length int64) error {
-	if !f.isCached(offset, offset+length) {
-		f.loadRange(offset, offset+length)
-	}
-	return nil
+// tryRead asks first while the device's queue is full, because a miss must not start its read then.
+func (f *file) tryRead(data []byte, offset int64) bool {
+	return (!f.limiter.isFull() || f.pageCache.contains(offset, int64(len(data)))) && f.pageCache.tryRead(data, offset)
 }
 
-func (f *file) isCached(start, end int64) bool {
-	end = min(end, f.size)
-	return start >= end || f.pageCache.contains(start, end-start)
+func (f *file) readFromDevice(data []byte, offset int64) bool {
+	start, end := f.widenRange(offset, offset+int64(len(data)))
+	f.limiter.acquire()
+	defer f.limiter.release(min(end, f.size) - start)
+	f.pageCache.startLoad(start, end-start)
+	return f.pageCache.waitForRead(data, offset)
+}
+
+// Prefetch waits for the device, so that read-ahead counts toward the limit too.
+func (f *file) Prefetch(offset, length int64) error {
+	lastByte := make([]byte, 1)
+	for end := min(offset+length, f.size); offset < end; offset += maxRequestBytes {
+		if length = min(end-offset, maxRequestBytes); !f.pageCache.contains(offset, length) {
+			f.limiter.acquire()
+			f.pageCache.startLoad(offset, length)
+			f.pageCache.waitForRead(lastByte, offset+length-1)
+			f.limiter.release(length)
+		}
+	}
+	return nil
 }
 
 // widenRange detects the reads of one value or one hash tag, whose blocks are adjacent but may be read in any order.
@@ -86,11 +104,5 @@ func (f *file) widenRange(start, end int64) (widenedStart, widenedEnd int64) {
 		return start, max(end, start+readAheadBytes)
 	default:
 		return max(start-maxRequestBytes/2, 0), max(end, start+maxRequestBytes/2)
-	}
-}
-
-func (f *file) loadRange(start, end int64) {
-	for end = min(end, f.size); start < end; start += maxRequestBytes {
-		f.limiter.loadRange(f.pageCache, start, min(end-start, maxRequestBytes))
 	}
 }

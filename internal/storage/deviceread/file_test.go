@@ -43,7 +43,13 @@ func (d *simulatedDevice) contains(offset, length int64) bool {
 	return true
 }
 
-func (d *simulatedDevice) load(offset, length int64) {
+func (d *simulatedDevice) tryRead(data []byte, offset int64) bool {
+	return d.contains(offset, int64(len(data)))
+}
+
+func (d *simulatedDevice) waitForRead([]byte, int64) bool { return true }
+
+func (d *simulatedDevice) startLoad(offset, length int64) {
 	time.Sleep(d.enqueueRequest())
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

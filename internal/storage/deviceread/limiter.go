@@ -18,12 +18,14 @@ type Stats struct{ ReadCount, ReadBytes uint64 }
 // NewLimiter returns the Limiter of one device.
 func NewLimiter() *Limiter { return &Limiter{inFlight: make(chan struct{}, maxDepth)} }
 
-func (l *Limiter) loadRange(cache pageCache, offset, length int64) {
-	l.inFlight <- struct{}{}
-	cache.load(offset, length)
+func (l *Limiter) isFull() bool { return len(l.inFlight) == maxDepth }
+
+func (l *Limiter) acquire() { l.inFlight <- struct{}{} }
+
+func (l *Limiter) release(byteCount int64) {
 	<-l.inFlight
 	l.readCount.Add(1)
-	l.readBytes.Add(uint64(length))
+	l.readBytes.Add(uint64(byteCount))
 }
 
 // GetStats returns the current counters.

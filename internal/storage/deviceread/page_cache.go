@@ -1,7 +1,6 @@
 package deviceread
 
 import (
-	"errors"
 	"os"
 	"runtime"
 	"syscall"
@@ -12,47 +11,30 @@ import (
 
 var pageBytes = int64(os.Getpagesize())
 
-// linuxPageCache is the page cache of one open file.
-type linuxPageCache struct {
-	descriptor uintptr
-	// hasCachestat is false before Linux 6.5, and under a seccomp filter that is as old.
-	hasCachestat bool
-}
+// linuxPageCache is the page cache of a file descriptor.
+type linuxPageCache uintptr
 
-func newLinuxPageCache(descriptor uintptr) linuxPageCache {
-	err := unix.Cachestat(uint(descriptor), &unix.CachestatRange{Len: 1}, &unix.Cachestat_t{}, 0)
-	return linuxPageCache{descriptor: descriptor, hasCachestat: err == nil}
-}
-
-// contains prefers cachestat, because since Linux 6.12 a read with RWF_NOWAIT starts the I/O that it does not wait for.
+// contains needs Linux 6.5. Without cachestat, cached reads wait for their turn while the device's queue is full.
 func (c linuxPageCache) contains(offset, length int64) bool {
-	if !c.hasCachestat {
-		scratch := scratchPool.Get().(*[maxRequestBytes]byte)
-		defer scratchPool.Put(scratch)
-		isRead, err := c.tryRead(scratch[:min(length, maxRequestBytes)], offset)
-		return isRead || errors.Is(err, unix.EOPNOTSUPP)
-	}
 	var stat unix.Cachestat_t
-	err := unix.Cachestat(uint(c.descriptor), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &stat, 0)
+	err := unix.Cachestat(uint(c), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &stat, 0)
 	return err == nil && int64(stat.Cache) > (offset+length-1)/pageBytes-offset/pageBytes
 }
 
-// load starts the read and yields. On a busy node the data has arrived by the goroutine's next turn,
-// which saves two thread switches.
-func (c linuxPageCache) load(offset, length int64) {
-	scratch := scratchPool.Get().(*[maxRequestBytes]byte)
-	defer scratchPool.Put(scratch)
-	_, _, _ = unix.Syscall(unix.SYS_READAHEAD, c.descriptor, uintptr(offset), uintptr(length))
-	runtime.Gosched()
-	if isRead, _ := c.tryRead(scratch[:length], offset); !isRead {
-		readWithoutProcessor(c.descriptor, uintptr(unsafe.Pointer(scratch)), uintptr(length), uintptr(offset))
-	}
+func (c linuxPageCache) tryRead(data []byte, offset int64) bool {
+	readCount, _ := unix.Preadv2(int(c), [][]byte{data}, offset, unix.RWF_NOWAIT)
+	return readCount == len(data)
 }
 
-// tryRead reports whether it has filled data without waiting for the device.
-func (c linuxPageCache) tryRead(data []byte, offset int64) (isRead bool, err error) {
-	readCount, err := unix.Preadv2(int(c.descriptor), [][]byte{data}, offset, unix.RWF_NOWAIT)
-	return readCount == len(data), err
+func (c linuxPageCache) startLoad(offset, length int64) {
+	_, _, _ = unix.Syscall(unix.SYS_READAHEAD, uintptr(c), uintptr(offset), uintptr(length))
+}
+
+// waitForRead yields first. On a busy node the data has arrived by the goroutine's next turn, which
+// saves two thread switches.
+func (c linuxPageCache) waitForRead(data []byte, offset int64) bool {
+	runtime.Gosched()
+	return c.tryRead(data, offset) || readWithoutProcessor(uintptr(c), unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data)), uintptr(offset))
 }
 
 // readWithoutProcessor is pread that hands its Go processor to another thread first. An ordinary
@@ -61,10 +43,11 @@ func (c linuxPageCache) tryRead(data []byte, offset int64) (isRead bool, err err
 //
 //go:nosplit
 //go:norace
-func readWithoutProcessor(descriptor, heapAddress, length, offset uintptr) {
+func readWithoutProcessor(descriptor uintptr, data unsafe.Pointer, length, offset uintptr) (isFilled bool) {
 	enterBlockingSyscall()
-	_, _, _ = syscall.RawSyscall6(syscall.SYS_PREAD64, descriptor, heapAddress, length, offset, 0, 0)
+	readCount, _, _ := syscall.RawSyscall6(syscall.SYS_PREAD64, descriptor, uintptr(data), length, offset, 0, 0)
 	exitSyscall()
+	return readCount == length
 }
 
 // The runtime keeps these two linkable and their signatures fixed; see go.dev/issue/67401.
