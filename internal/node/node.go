@@ -95,6 +95,7 @@ func Run(ctx context.Context, config Config) error {
 		Logger:            config.Logger,
 	})
 	host.clientMemory = clients.GetClientMemory()
+	host.regulator.Endpoint, host.regulator.ListLeaders = p.endpoint, host.view.ListLeadersOnMachines
 	host.regulator.ReadLatencies = func() pacing.Histogram {
 		stats := clients.GetStats()
 		return pacing.NewHistogram(server.GetLatencyBound(0), stats.LatencyCounts[:])

@@ -67,7 +67,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		OnLeaderChange: func(address string, term uint64) { h.view.ObserveLeader(assignment.Shard, address, term) },
 		OnMarker:       hosted.inspection.ApplyMarker,
 		IsDiskFull:     func() bool { return hosted.GetReplica().IsDiskFull() },
-		AssignRate:     h.regulator.AssignRate,
+		NewRateSource:  h.regulator.NewRateSource,
 		ClientMemory:   h.clientMemory,
 
 		ScriptTimeLimit: h.scriptTimeLimit,
@@ -82,13 +82,13 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		Endpoint:     h.endpoint,
 		View:         h.view,
 		Controllers:  h.controllers,
-		AssignRate:   h.regulator.AssignRate,
+		Regulator:    &h.regulator,
 		InitialSlots: assignment.InitialSlots,
 		Directory:    h.getPath(stagingDirectory),
 		Logger:       logger,
 		OnFatal:      h.exitForRebuild,
 	})
-	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.mover.GetSlotRoles, h.regulator.AssignRate)
+	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.mover.GetSlotRoles, h.regulator.NewRateSource())
 	err = hosted.Open(hosted.mover, replica.Config{
 		Directory:    h.getPath(logDirectory),
 		Group:        group,

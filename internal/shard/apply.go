@@ -7,6 +7,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/shard/rebuild"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
@@ -72,12 +73,12 @@ func (m stateMachine) GetTruncationIndex() uint64 {
 func (m stateMachine) RequestCheckpoint() { m.store.RequestCheckpoint() }
 
 func (m stateMachine) TakeSnapshot() (replica.Snapshot, error) {
-	return pacedSnapshot{m.store.TakeSnapshot(slot.NewFullSet()), m.config.AssignRate}, nil
+	return rebuild.Snapshot{Snapshot: m.store.TakeSnapshot(slot.NewFullSet()), Endpoint: m.config.Endpoint, NewRateSource: m.config.NewRateSource}, nil
 }
 
 func (m stateMachine) Restore(index uint64, reader io.Reader) error {
 	m.abortEndedLeader()
-	if err := m.store.Restore(index, reader); err != nil {
+	if err := rebuild.Restore(m.store, m.config.Endpoint, index, reader); err != nil {
 		return err
 	}
 	return m.ownership.LoadOwnership()

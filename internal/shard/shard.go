@@ -50,8 +50,8 @@ type Config struct {
 	ClientMemory *membudget.Budget
 	// ScriptTimeLimit replaces the default unless it is 0.
 	ScriptTimeLimit time.Duration
-	// AssignRate, if set, paces the snapshots that rebuild other replicas.
-	AssignRate transfer.RateSource
+	// NewRateSource, if set, paces the rebuild of another replica.
+	NewRateSource func(recipients ...string) transfer.RateSource
 }
 
 // Shard is one replica of a shard.

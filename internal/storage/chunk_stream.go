@@ -56,15 +56,10 @@ func (w *ChunkWriter) writeFrame(effects Effects) error {
 		header, w.isHeaderWritten = binary.LittleEndian.AppendUint32([]byte(streamMagic), FormatVersion), true
 	}
 	w.checksum = crc32.Update(w.checksum, castagnoliTable, effects)
-	return writeChecksummed(w.writer, header, effects, w.checksum)
-}
-
-// writeChecksummed writes prefix, the length of body, checksum and body.
-func writeChecksummed(writer io.Writer, prefix, body []byte, checksum uint32) error {
-	header := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(prefix, uint32(len(body))), checksum)
-	_, err := writer.Write(header)
-	if err == nil && len(body) > 0 {
-		_, err = writer.Write(body)
+	header = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(header, uint32(len(effects))), w.checksum)
+	_, err := w.writer.Write(header)
+	if err == nil && len(effects) > 0 {
+		_, err = w.writer.Write(effects)
 	}
 	return err
 }

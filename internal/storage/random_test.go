@@ -352,12 +352,16 @@ func (r *randomTest) restore() {
 	var stream bytes.Buffer
 	_, err := source.WriteTo(&stream)
 	require.NoError(r.t, err)
-	closeSource()
+	defer closeSource()
 
 	index := uint64(len(r.history))
 	require.Error(r.t, r.store.Restore(index, bytes.NewReader(stream.Bytes()[:r.IntN(stream.Len())])))
 	requireStore(r.t, r.store, r.getApplied())
-	require.NoError(r.t, r.store.Restore(index, &stream))
+	if r.IntN(4) == 0 {
+		require.NoError(r.t, r.store.Restore(index, &stream))
+	} else {
+		require.NoError(r.t, r.store.RestoreTables(index, receiveParts(r.t, source, r.store.disk.options.FS)))
+	}
 	require.Equal(r.t, index, r.store.GetDurableIndex())
 	r.history = append(r.history, state)
 	r.startLeaderTerm()

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -9,17 +8,33 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 // Restore replaces all contents, atomically and durably, by the stream that
 // Snapshot.WriteTo wrote at index. An error leaves the store unchanged; it
 // wraps ErrNoSpace if the new state does not fit beside the old one. The apply goroutine calls it between entries.
 func (s *Store) Restore(index uint64, reader io.Reader) error {
+	return s.RestoreTables(index, func(string) (ReceivedTables, error) { return ReceivedTables{Remainder: reader}, nil })
+}
+
+// ReceivedTables is a snapshot whose Parts have arrived as synced files.
+type ReceivedTables struct {
+	BasePaths, DeltaPaths []string
+	// Slots includes every slot that has keys in the tables.
+	Slots slot.Set
+	// Remainder is the chunk stream of all later slots.
+	Remainder io.Reader
+}
+
+// RestoreTables is Restore for a snapshot whose tables receive stores in directory, which the store removes afterwards.
+func (s *Store) RestoreTables(index uint64, receive func(directory string) (ReceivedTables, error)) error {
 	record := &checkpointRecord{index: index}
 	writer := &tableWriter{disk: s.disk, targetBytes: 4 * s.limits.tableBytes}
 	var paths []string
 	err := s.guardRestoreSpace(func() (err error) {
-		if paths, err = s.disk.receiveSnapshot(bufio.NewReader(reader), writer, record); err != nil {
+		if paths, err = s.disk.receiveSnapshot(receive, writer, record); err != nil {
 			writer.discard()
 			s.disk.check("remove deltas", s.disk.removeDeltaDirectories())
 		}
@@ -63,20 +78,28 @@ func (s *Store) lockWithoutPendingWrites() error {
 	return err
 }
 
-// receiveSnapshot returns the tables of the first ingestion. A sender of format version 1 writes
-// all slots into the chunk stream, and no table stream.
-func (d *disk) receiveSnapshot(reader *bufio.Reader, writer *tableWriter, record *checkpointRecord) (_ []string, err error) {
-	deltaDirectory := d.getDeltaDirectory(record.index)
-	if err := d.options.FS.MkdirAll(deltaDirectory, 0o755); err != nil {
+// receiveSnapshot returns the tables of the first ingestion.
+func (d *disk) receiveSnapshot(receive func(string) (ReceivedTables, error), writer *tableWriter, record *checkpointRecord) ([]string, error) {
+	fs, deltaDirectory := d.options.FS, d.getDeltaDirectory(record.index)
+	incomingDirectory := deltaDirectory + incomingDirectorySuffix
+	if err := errors.Join(fs.MkdirAll(deltaDirectory, 0o755), fs.MkdirAll(incomingDirectory, 0o755)); err != nil {
 		return nil, err
 	}
-	if record.slotsOnDisk, err = d.receiveTableStream(reader, writer, deltaDirectory); err != nil {
+	received, err := receive(incomingDirectory)
+	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(d.syncDirectory(deltaDirectory), d.syncDirectory(d.options.Directory)); err != nil {
+	for _, path := range received.DeltaPaths {
+		err = errors.Join(err, fs.Rename(path, fs.PathJoin(deltaDirectory, fs.PathBase(path))))
+	}
+	if err := errors.Join(err, d.syncDirectory(deltaDirectory), d.syncDirectory(d.options.Directory)); err != nil {
 		return nil, err
 	}
-	return copyStreamToTables(NewChunkReader(reader), writer, record)
+	for id := range received.Slots.All() {
+		record.slotsOnDisk.add(id)
+	}
+	paths, err := copyStreamToTables(NewChunkReader(received.Remainder), writer, record)
+	return append(received.BasePaths, paths...), err
 }
 
 func copyStreamToTables(stream *ChunkReader, writer *tableWriter, record *checkpointRecord) ([]string, error) {

@@ -11,7 +11,11 @@ import (
 // One ingestion cannot hold overlapping tables, so a restore takes two. The first replaces all contents
 // by the bases and the checkpoint record, and commits the restore. The second adds the deltas. These
 // wait durably in a directory that is named after the index, so that Open can repeat the second.
-const deltaDirectoryPrefix = "restore-"
+const (
+	deltaDirectoryPrefix = "restore-"
+	// incomingDirectorySuffix names the sibling of that directory in which all tables arrive.
+	incomingDirectorySuffix = "-incoming"
+)
 
 func (d *disk) getDeltaDirectory(index uint64) string {
 	return d.options.FS.PathJoin(d.options.Directory, fmt.Sprint(deltaDirectoryPrefix, index))

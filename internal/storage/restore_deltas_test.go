@@ -2,6 +2,8 @@ package storage
 
 import (
 	"bytes"
+	"fmt"
+	"io"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -13,17 +15,39 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
-func encodeLayeredSnapshot(t *testing.T) (stream *bytes.Buffer, index uint64, contents model) {
+// receiveParts returns the argument of RestoreTables that stores the parts of snapshot on fs.
+func receiveParts(t *testing.T, snapshot *Snapshot, fs vfs.FS) func(string) (ReceivedTables, error) {
+	return func(directory string) (ReceivedTables, error) {
+		remainder := new(bytes.Buffer)
+		received := ReceivedTables{Slots: snapshot.ListStoredSlots(), Remainder: remainder}
+		storeTable := func(paths *[]string, writeTable func(io.Writer) (TableSummary, error)) {
+			var table bytes.Buffer
+			_, err := writeTable(&table)
+			require.NoError(t, err)
+			if path := fs.PathJoin(directory, fmt.Sprint(len(received.BasePaths)+len(received.DeltaPaths))); table.Len() > 0 {
+				writeTestFile(t, fs, path, table.Bytes())
+				*paths = append(*paths, path)
+			}
+		}
+		for part := range snapshot.IterateParts(snapshot.slots, Cursor{}, 128<<10) {
+			storeTable(&received.BasePaths, part.WriteBase)
+			storeTable(&received.DeltaPaths, part.WriteDelta)
+		}
+		_, err := snapshot.WriteSlots(remainder, slot.Set{})
+		return received, err
+	}
+}
+
+func takeLayeredSnapshot(t *testing.T) (*Snapshot, model) {
 	source, contents := openLayeredStore(t, rand.New(rand.NewPCG(1, 0)))
-	snapshot, stream := source.TakeSnapshot(slot.NewFullSet()), new(bytes.Buffer)
-	defer snapshot.Close()
-	_, err := snapshot.WriteTo(stream)
-	require.NoError(t, err)
-	return stream, snapshot.GetIndex(), contents
+	snapshot := source.TakeSnapshot(slot.NewFullSet())
+	t.Cleanup(snapshot.Close)
+	return snapshot, contents
 }
 
 func TestCrashDuringARestoreLeavesTheOldOrTheNewState(t *testing.T) {
-	stream, index, restored := encodeLayeredSnapshot(t)
+	snapshot, restored := takeLayeredSnapshot(t)
+	index := snapshot.GetIndex()
 	memory, crashes := vfs.NewCrashableMem(), make(chan *vfs.MemFS, 1000)
 	store := openTestStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if strings.Contains(operation.Path, deltaDirectoryPrefix) && operation.Kind != errorfs.OpFileReadAt {
@@ -39,7 +63,7 @@ func TestCrashDuringARestoreLeavesTheOldOrTheNewState(t *testing.T) {
 	for len(crashes) > 0 {
 		<-crashes
 	}
-	require.NoError(t, store.Restore(index, stream))
+	require.NoError(t, store.RestoreTables(index, receiveParts(t, snapshot, store.disk.options.FS)))
 	requireStore(t, store, restored)
 
 	expected, counts := map[uint64]model{1: old, index: restored}, map[uint64]int{}
@@ -55,10 +79,13 @@ func TestCrashDuringARestoreLeavesTheOldOrTheNewState(t *testing.T) {
 	require.Len(t, counts, 2)
 }
 
-func TestDamagedTableStreamIsRefused(t *testing.T) {
-	stream, index, _ := encodeLayeredSnapshot(t)
+func TestDamagedStreamIsRefused(t *testing.T) {
+	snapshot, _ := takeLayeredSnapshot(t)
+	stream, index := new(bytes.Buffer), snapshot.GetIndex()
+	_, err := snapshot.WriteTo(stream)
+	require.NoError(t, err)
 	store := openTestStore(t, vfs.NewMem(), 256<<10)
-	for _, offset := range []int{0, 4, 5, 8, 9, 13, stream.Len() / 2, stream.Len() - 1} {
+	for _, offset := range []int{0, 8, 12, 16, stream.Len() / 2, stream.Len() - 1} {
 		damaged := bytes.Clone(stream.Bytes())
 		damaged[offset] ^= 1
 		require.ErrorIs(t, store.Restore(index, bytes.NewReader(damaged)), ErrCorruptStream, "offset %d", offset)

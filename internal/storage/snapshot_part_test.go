@@ -49,6 +49,7 @@ func writeTestFile(t *testing.T, fs vfs.FS, path string, data []byte) {
 	require.NoError(t, err)
 	_, err = file.Write(slices.Clone(data))
 	require.NoError(t, err)
+	require.NoError(t, file.Sync())
 	require.NoError(t, file.Close())
 }
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -57,26 +58,50 @@ func (s *Snapshot) readSlot(builder *EffectsBuilder, start Cursor, limit int) (n
 	return Cursor{}, true
 }
 
-// WriteTo writes the snapshot's slots as a table stream and then both pseudo-slots as a
-// chunk stream. Store.Restore reads them.
-func (s *Snapshot) WriteTo(writer io.Writer) (int64, error) {
+// WriteTo writes the whole snapshot as the chunk stream that Store.Restore reads.
+func (s *Snapshot) WriteTo(writer io.Writer) (int64, error) { return s.WriteSlots(writer, s.slots) }
+
+// WriteSlots writes slots, a subset of the snapshot's, and both pseudo-slots as a chunk stream.
+func (s *Snapshot) WriteSlots(writer io.Writer, slots slot.Set) (_ int64, err error) {
 	if err := s.WaitUntilReadable(context.Background()); err != nil {
 		return 0, err
 	}
 	counted := &countingWriter{Writer: writer}
-	err := s.writeTableStream(counted)
-	stream := NewChunkWriter(counted)
-	for id := slot.ID(slot.Count); id < SlotLimit; id++ {
-		for position, isDone := (Cursor{Slot: id}), false; !isDone && err == nil; {
+	buffered := bufio.NewWriterSize(counted, streamChunkBytes)
+	stream, stored := NewChunkWriter(buffered), s.ListStoredSlots()
+	for id := range slot.ID(SlotLimit) {
+		isDone := id < slot.Count && (!slots.Contains(id) || !stored.Contains(id))
+		for position := (Cursor{Slot: id}); !isDone && err == nil; {
 			var builder EffectsBuilder
 			position, isDone = s.readSlot(&builder, position, streamChunkBytes)
 			err = stream.WriteChunk(builder.Effects)
 		}
 	}
 	if err == nil {
-		err = stream.Finish()
+		err = cmp.Or(stream.Finish(), buffered.Flush())
 	}
 	return counted.byteCount, err
+}
+
+// ListStoredSlots returns a superset of the snapshot's slots that have keys.
+func (s *Snapshot) ListStoredSlots() (stored slot.Set) {
+	<-s.ready
+	for id := range s.slots.All() {
+		if s.slotsOnDisk.contains(id) || s.memory[id] != nil {
+			stored.Add(id)
+		}
+	}
+	return stored
+}
+
+// EstimateBytes returns the size of the store's tables at the snapshot, and of the records that it has copied.
+func (s *Snapshot) EstimateBytes() int64 {
+	<-s.ready
+	byteCount := s.copiedBytes.Load()
+	for i := range s.tables {
+		byteCount += int64(s.tables[i].Size)
+	}
+	return byteCount
 }
 
 type countingWriter struct {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
@@ -21,7 +22,7 @@ func (m *Mover) handleMethods() transport.Registrations {
 		getSpaceRefusal.Handle(endpoint, m.serveSpaceRefusal),
 		sendSnapshot.Handle(endpoint, m.serveSendSnapshot),
 		getExportOutcome.Handle(endpoint, m.serveExportOutcome),
-		requestRate.Handle(endpoint, m.serveRequestRate),
+		transfer.RequestRate.Handle(endpoint, m.serveRequestRate),
 		resendTable.Handle(endpoint, m.serveResendTable),
 		endpoint.HandleStream(formatImportStreamName(m.shard.ID()), m.serveImportStream),
 		endpoint.HandleStream(formatRelayStreamName(m.shard.ID()), m.serveRelayStream),

@@ -50,8 +50,7 @@ type Config struct {
 	Endpoint    *transport.Endpoint
 	View        *topology.View
 	Controllers *transport.Group
-	// AssignRate paces the transfers that affect this node's clients.
-	AssignRate transfer.RateSource
+	Regulator   *transfer.Regulator
 	// InitialSlots are granted by the first leader of a new shard.
 	InitialSlots slot.Set
 	// Directory holds staged snapshot files.

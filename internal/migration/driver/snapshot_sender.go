@@ -21,20 +21,17 @@ const (
 // sendSnapshot makes a replica of the source transfer the snapshot. It ends with its caller.
 const sendSnapshot = transport.Method[exportRequest, api.Empty]("export.snapshot")
 
-// requestRate asks the leader of a shard for the rate of a transfer that affects its clients.
-const requestRate = transport.Method[transfer.RateRequest, float64]("transfer.rate")
-
 func (m *Mover) serveRequestRate(ctx context.Context, request transfer.RateRequest) (float64, error) {
 	if _, err := m.getLeader(); err != nil {
 		return 0, err
 	}
-	return m.config.AssignRate(ctx, request)
+	return m.config.Regulator.AssignRate(ctx, request)
 }
 
 func (m *Mover) newRateSource(id api.ShardID, recordedPeers []string) transfer.RateSource {
 	group := m.getPeerGroup(id, recordedPeers)
 	return func(ctx context.Context, request transfer.RateRequest) (float64, error) {
-		return requestRate.CallLeader(ctx, group, request)
+		return transfer.RequestRate.CallLeader(ctx, group, request)
 	}
 }
 

@@ -26,7 +26,7 @@ type stagingError struct {
 // sendParts stages the rest of the snapshot, several parts at a time, and proposes them in order. It
 // returns nil also when the route has changed, and the caller then continues at the key cursor.
 func (t *snapshotTransfer) sendParts(ctx context.Context) error {
-	err := concurrent.RunOrdered(ctx, t.iterateStagingTasks, func() int { return protocol.ChoosePartsInFlight(t.flow.GetRate()) }, t.proposePart)
+	err := concurrent.RunOrdered(ctx, t.iterateStagingTasks, t.flow.GetConcurrency, t.proposePart)
 	failure, isStagingError := errors.AsType[stagingError](err)
 	if !isStagingError || ctx.Err() != nil {
 		return err

@@ -38,7 +38,8 @@ func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, e
 	var sources []transfer.RateSource
 	maxRate, isPaced := protocol.ChooseMaxRate(estimatedBytes)
 	if isPaced {
-		sources = append(sources, m.newRateSource(spec.Source, spec.SourcePeers), m.newRateSource(spec.Destination, spec.DestinationPeers))
+		sources = append(sources, m.newRateSource(spec.Source, spec.SourcePeers), m.newRateSource(spec.Destination, spec.DestinationPeers),
+			m.config.Regulator.NewRateSource(spec.DestinationPeers...))
 	}
 	if t.stream, err = m.dialImportStream(ctx, spec); err != nil {
 		return err

@@ -145,7 +145,7 @@ func (m *Mover) serveResendTable(ctx context.Context, request resendRequest) (ap
 	defer file.Close()
 	m.resentAt.Store(new(time.Now()))
 	defer func() { m.resentAt.Store(new(time.Now())) }()
-	flow := transfer.StartFlow(ctx, pacing.MaxRate, m.newRateSource(table.Destination, nil))
+	flow := transfer.StartFlow(ctx, pacing.MaxRate, m.newRateSource(table.Destination, nil), m.config.Regulator.NewRateSource(request.Recipient))
 	_, err = m.tables.Send(ctx, flow, []string{request.Recipient}, table, func(writer io.Writer) error {
 		_, err := io.Copy(writer, file)
 		return err

@@ -24,10 +24,6 @@ const (
 	// and the chunks in flight therefore grow with the rate, from one of minChunkBytes at smallSnapshotRate.
 	minChunkBytes, maxChunkBytes = 32 << 10, 256 << 10
 	maxChunksInFlight            = 3
-	// Each part in flight has its own connections. ratePerPart is less than one achieves on a slow link:
-	// the paced rate follows the achieved one, so too few parts would keep both low.
-	ratePerPart      = 12 << 20
-	maxPartsInFlight = 8
 
 	// exclusionDuration is how long a chain omits a follower whose link has failed.
 	exclusionDuration = 30 * time.Second
@@ -70,11 +66,6 @@ func ChooseChunkShape(limit api.ImportLimit, bytesPerSecond float64) (chunkBytes
 
 // ChoosePartBytes returns the target size of the parts of a staged snapshot.
 func ChoosePartBytes(limit api.ImportLimit) int { return ChooseEntryBytes(limit, maxPartBytes) }
-
-// ChoosePartsInFlight returns how many parts are staged at a time.
-func ChoosePartsInFlight(bytesPerSecond float64) int {
-	return min(1+int(bytesPerSecond/ratePerPart), maxPartsInFlight)
-}
 
 // SnapshotRoute chooses how one sender reaches the destination: with tables along a chain of its
 // replicas, or with chunks inside its log.

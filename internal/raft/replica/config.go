@@ -3,6 +3,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -57,6 +58,12 @@ type Snapshot interface {
 	GetIndex() uint64
 	io.WriterTo
 	Close()
+}
+
+// BulkSnapshot is a Snapshot that sends its data on connections of its own.
+type BulkSnapshot interface {
+	// SendTo replaces WriteTo. stream must not be silent for 10 s.
+	SendTo(ctx context.Context, recipient string, stream io.Writer) (byteCount int64, _ error)
 }
 
 // Config configures a Replica.

@@ -16,7 +16,7 @@ import (
 )
 
 // A snapshot stream is a frame with the offer, the answer, frames of data, an empty frame, and
-// the final answer. The data goes straight into StateMachine.Restore, and is never spooled.
+// the final answer. The data goes straight into StateMachine.Restore.
 const (
 	snapshotStream = "snapshot"
 
@@ -85,11 +85,7 @@ func (r *Replica) sendSnapshot(ctx context.Context, recipientID uint64, address 
 	if err != nil || answer == answerInstalled {
 		return err
 	}
-	buffered := bufio.NewWriterSize(frames, snapshotChunkBytes)
-	byteCount, err := snapshot.WriteTo(buffered)
-	if err == nil {
-		err = buffered.Flush()
-	}
+	byteCount, err := writeSnapshot(ctx, snapshot, address, frames)
 	if err == nil {
 		_, err = frames.exchangeFrame(nil)
 	}
@@ -97,6 +93,13 @@ func (r *Replica) sendSnapshot(ctx context.Context, recipientID uint64, address 
 		r.logger.Info("sent a snapshot", "peer", address, "index", snapshot.GetIndex(), "bytes", byteCount, "duration", time.Since(startedAt))
 	}
 	return err
+}
+
+func writeSnapshot(ctx context.Context, snapshot Snapshot, recipient string, stream io.Writer) (int64, error) {
+	if bulk, isBulk := snapshot.(BulkSnapshot); isBulk {
+		return bulk.SendTo(ctx, recipient, stream)
+	}
+	return snapshot.WriteTo(stream)
 }
 
 // frameWriter splits a byte stream into frames that are not empty.

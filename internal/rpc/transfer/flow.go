@@ -21,46 +21,21 @@ const (
 	// burstBytes is small, because a burst delays the Raft messages on the same link.
 	burstBytes         = 2 * blockBytes
 	rateRequestTimeout = time.Second
-	baselineInterval   = time.Second
 )
 
 // RateRequest asks a node for the rate of one Flow.
 type RateRequest struct {
 	FlowID string `json:"flow_id"`
-	// SentBytes counts from the previous request.
+	// SentBytes counts from the start of the Flow, so a node may be asked on several paths.
 	SentBytes int64 `json:"sent_bytes"`
 }
 
 // RateSource returns the bytes per second that the clients of one node tolerate.
 type RateSource func(context.Context, RateRequest) (float64, error)
 
-// Regulator runs the pacing.Pacer of a node. It is safe for concurrent use.
-type Regulator struct {
-	// ReadLatencies returns the cumulative latencies of the node's clients.
-	ReadLatencies func() pacing.Histogram
-
-	mutex sync.Mutex
-	pacer pacing.Pacer
-}
-
-// Run keeps the baseline current until ctx ends.
-func (r *Regulator) Run(ctx context.Context) {
-	for clock.Sleep(ctx, baselineInterval) == nil {
-		r.mutex.Lock()
-		r.pacer.ObserveLatencies(time.Now(), r.ReadLatencies())
-		r.mutex.Unlock()
-	}
-}
-
-// AssignRate is the RateSource of this node.
-func (r *Regulator) AssignRate(_ context.Context, request RateRequest) (float64, error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.pacer.AssignRate(time.Now(), r.ReadLatencies(), request.FlowID, request.SentBytes), nil
-}
-
 // Flow holds the bytes of one transfer to the lowest rate of its sources. It is safe for concurrent use.
 type Flow struct {
+	id        string
 	limiter   *rate.Limiter
 	sentBytes atomic.Int64
 
@@ -71,7 +46,7 @@ type Flow struct {
 
 // StartFlow returns a Flow of at most maxRate, which asks its sources until ctx ends.
 func StartFlow(ctx context.Context, maxRate float64, sources ...RateSource) *Flow {
-	f := &Flow{rates: append(slices.Repeat([]float64{unassignedRate}, len(sources)), maxRate)}
+	f := &Flow{id: rand.Text(), rates: append(slices.Repeat([]float64{unassignedRate}, len(sources)), maxRate)}
 	f.limiter = rate.NewLimiter(rate.Limit(slices.Min(f.rates)), burstBytes)
 	f.limiter.AllowN(time.Now(), burstBytes)
 	for index, source := range sources {
@@ -82,15 +57,13 @@ func StartFlow(ctx context.Context, maxRate float64, sources ...RateSource) *Flo
 
 // followSource keeps the last rate of a source that does not answer.
 func (f *Flow) followSource(ctx context.Context, index int, source RateSource) {
-	id := rand.Text()
-	for reportedBytes := int64(0); ctx.Err() == nil; _ = clock.Sleep(ctx, pacing.Interval) {
-		sentBytes := f.sentBytes.Load()
+	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, pacing.Interval) {
 		attempt, cancel := context.WithTimeout(ctx, rateRequestTimeout)
-		assigned, err := source(attempt, RateRequest{id, sentBytes - reportedBytes})
+		assigned, err := source(attempt, RateRequest{f.id, f.sentBytes.Load()})
 		cancel()
 		if err == nil && assigned > 0 {
 			f.mutex.Lock()
-			f.rates[index], reportedBytes = assigned, sentBytes
+			f.rates[index] = assigned
 			f.limiter.SetLimit(rate.Limit(slices.Min(f.rates)))
 			f.mutex.Unlock()
 		}
@@ -99,6 +72,9 @@ func (f *Flow) followSource(ctx context.Context, index int, source RateSource) {
 
 // GetRate returns the current bytes per second.
 func (f *Flow) GetRate() float64 { return float64(f.limiter.Limit()) }
+
+// GetConcurrency returns how many files the current rate needs in flight.
+func (f *Flow) GetConcurrency() int { return pacing.ChooseConcurrency(f.GetRate()) }
 
 // WaitToSend waits until byteCount more bytes may be sent.
 func (f *Flow) WaitToSend(ctx context.Context, byteCount int) error {

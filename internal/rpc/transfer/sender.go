@@ -13,7 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
-// The last link of a chain fails after linkTimeout without progress. Each earlier one waits
+// The last link of a Service's chain fails after linkTimeout without progress. Each earlier one waits
 // linkTimeoutStep longer, so that the link next to a silent process fails first.
 const (
 	linkTimeout     = 2 * time.Second
@@ -61,10 +61,24 @@ func (r reply) decodeError() error {
 	return nil
 }
 
+// Sender sends files to the Services of one name. It is safe for concurrent use.
+type Sender[Header any] struct {
+	pool    connectionPool
+	timeout time.Duration
+}
+
+// NewSender returns a Sender whose link to a last recipient fails after timeout without progress.
+func NewSender[Header any](endpoint *transport.Endpoint, name string, timeout time.Duration) *Sender[Header] {
+	return &Sender[Header]{connectionPool{endpoint: endpoint, streamName: "transfer/v1/" + name, idle: map[string][]*dialedConnection{}}, timeout}
+}
+
+// Close closes the idle connections.
+func (s *Sender[Header]) Close() { s.pool.close() }
+
 // Send streams what write writes along chain at the rate of flow, and returns once every recipient holds it durably.
 // Each forwards it to the next, so no machine sends it twice. If write writes nothing, Send contacts
 // no one and returns the zero Digest. Concurrent calls use separate connections.
-func (s *Service[Header]) Send(ctx context.Context, flow *Flow, chain []string, header Header, write func(io.Writer) error) (Digest, error) {
+func (s *Sender[Header]) Send(ctx context.Context, flow *Flow, chain []string, header Header, write func(io.Writer) error) (Digest, error) {
 	output := &digestWriter{link: s.newLink(ctx, chain, header), hasher: xxh3.New()}
 	defer output.link.close()
 	buffered := bufio.NewWriterSize(flow.PaceWriter(ctx, output), blockBytes)
@@ -109,10 +123,10 @@ type link struct {
 	err         error
 }
 
-func (s *Service[Header]) newLink(ctx context.Context, chain []string, header Header) *link {
+func (s *Sender[Header]) newLink(ctx context.Context, chain []string, header Header) *link {
 	return &link{
 		ctx: ctx, pool: &s.pool, address: chain[0], request: request[Header]{header, chain[1:]},
-		timeout: linkTimeout + time.Duration(len(chain)-1)*linkTimeoutStep,
+		timeout: s.timeout + time.Duration(len(chain)-1)*linkTimeoutStep,
 	}
 }
 

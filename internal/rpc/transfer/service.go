@@ -34,7 +34,7 @@ type Target struct {
 // Service sends and receives the files of one stream name. A Header describes each file to its
 // recipients. It is safe for concurrent use.
 type Service[Header any] struct {
-	pool       connectionPool
+	*Sender[Header]
 	accept     func(Header) (Target, error)
 	unregister transport.Registration
 	lifetime   context.Context
@@ -45,8 +45,7 @@ type Service[Header any] struct {
 
 // NewService starts to receive the files that accept admits. The name includes the version of Header.
 func NewService[Header any](endpoint *transport.Endpoint, name string, accept func(Header) (Target, error)) *Service[Header] {
-	s := &Service[Header]{accept: accept}
-	s.pool.endpoint, s.pool.streamName, s.pool.idle = endpoint, "transfer/v1/"+name, map[string][]*dialedConnection{}
+	s := &Service[Header]{Sender: NewSender[Header](endpoint, name, linkTimeout), accept: accept}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	s.unregister = endpoint.HandleMessageStream(s.pool.streamName, s.serveConnection)
 	return s
@@ -58,7 +57,7 @@ func (s *Service[Header]) Close() {
 	s.cancel()
 	s.receiving.Lock()
 	defer s.receiving.Unlock()
-	s.pool.close()
+	s.Sender.Close()
 }
 
 func (s *Service[Header]) serveConnection(stream *transport.MessageStream, _ string) {

@@ -41,6 +41,11 @@ const (
 	// A transfer that has not asked for shareTimeout has ended. A rate lasts for rateTimeout, so that
 	// the next transfer of a plan starts with it.
 	shareTimeout, rateTimeout = 3 * Interval, 2 * time.Second
+
+	// Each file in flight has its own connections. ratePerFile is less than one achieves on a slow link:
+	// the paced rate follows the achieved one, so too few files would keep both low.
+	ratePerFile    = 12 << 20
+	maxConcurrency = 8
 )
 
 // Pacer divides one rate among the transfers that affect the clients of a node. Its zero value is
@@ -53,14 +58,23 @@ type Pacer struct {
 	baseline        Histogram
 	baselineSamples []Histogram
 
-	// askedAt holds the time of each transfer's last request.
-	askedAt     map[string]time.Time
-	lastAskedAt time.Time
+	lastRequests map[string]rateRequest // by transfer
+	lastAskedAt  time.Time
 	// sentBytes counts what the transfers have reported since sampledAt.
 	sentBytes          int64
 	rate, achievedRate float64
 	// congestedRate is the rate at the last large reduction.
 	congestedRate float64
+}
+
+type rateRequest struct {
+	time      time.Time
+	sentBytes int64
+}
+
+// ChooseConcurrency returns how many files a transfer of bytesPerSecond keeps in flight.
+func ChooseConcurrency(bytesPerSecond float64) int {
+	return min(1+int(bytesPerSecond/ratePerFile), maxConcurrency)
 }
 
 // ObserveLatencies updates the baseline from the node's cumulative latencies, unless transfers run.
@@ -93,19 +107,23 @@ func (p *Pacer) takeSample(now time.Time, latencies Histogram) Histogram {
 }
 
 // AssignRate returns the bytes per second for the transfer called id, which has sent sentBytes since
-// its previous request.
+// its start.
 func (p *Pacer) AssignRate(now time.Time, latencies Histogram, id string, sentBytes int64) float64 {
 	if now.Sub(p.lastAskedAt) >= rateTimeout {
 		p.ObserveLatencies(now, latencies)
-		p.rate, p.achievedRate, p.congestedRate, p.askedAt = InitialRate, InitialRate, 0, map[string]time.Time{}
+		p.rate, p.achievedRate, p.congestedRate, p.lastRequests = InitialRate, InitialRate, 0, map[string]rateRequest{}
 	}
-	maps.DeleteFunc(p.askedAt, func(_ string, askedAt time.Time) bool { return now.Sub(askedAt) > shareTimeout })
-	p.askedAt[id], p.lastAskedAt = now, now
+	if last, isKnown := p.lastRequests[id]; isKnown {
+		sentBytes = max(sentBytes, last.sentBytes) // Requests on different paths may pass each other.
+		p.sentBytes += sentBytes - last.sentBytes
+	}
+	p.lastRequests[id], p.lastAskedAt = rateRequest{now, sentBytes}, now
+	maps.DeleteFunc(p.lastRequests, func(_ string, last rateRequest) bool { return now.Sub(last.time) > shareTimeout })
 	// A request may arrive slightly early.
-	if p.sentBytes += sentBytes; now.Sub(p.sampledAt) >= Interval*3/4 {
+	if now.Sub(p.sampledAt) >= Interval*3/4 {
 		p.adjustRate(now, latencies)
 	}
-	return p.rate / float64(len(p.askedAt))
+	return p.rate / float64(len(p.lastRequests))
 }
 
 func (p *Pacer) adjustRate(now time.Time, latencies Histogram) {

@@ -28,6 +28,7 @@ type simulatedNode struct {
 	random     *rand.Rand
 	now        time.Time
 	counts     [18]int64
+	sentBytes  [3]int64
 	latencies  []time.Duration
 	queueDelay time.Duration
 }
@@ -48,7 +49,8 @@ func (n *simulatedNode) run(duration time.Duration, transferCount int) (meanRate
 			n.pacer.ObserveLatencies(n.now, histogram)
 		}
 		for index, rate := range rates {
-			assigned := n.pacer.AssignRate(n.now, histogram, fmt.Sprint(index), int64(rate*Interval.Seconds()))
+			n.sentBytes[index] += int64(rate * Interval.Seconds())
+			assigned := n.pacer.AssignRate(n.now, histogram, fmt.Sprint(index), n.sentBytes[index])
 			rates[index] = min(assigned, n.senderRate)
 			totalRate += rates[index]
 		}
