@@ -46,9 +46,8 @@ failpoint matrix remains the main evidence for that window.
 bytes as available. `restore --replace` cleared every shard, stopped at 65%, failed again when repeated, and left all
 slots fenced. The cleared bytes now refill the reserve first, and this restore is refused before any deletion.
 
-The check is now conservative, because it applies the margin of an import and counts a recently grown Raft log as used.
-Directly after the load it also refused the same backup with foreign files of 100 MiB and 1 MiB; the former had restored
-before. A refusal loses nothing, so this was preferred. Counting the reclaimable log would narrow the gap.
+That check was too conservative at first: it applied the margin of an import and counted a recently grown Raft log as
+used, and so refused backups that fit. [disk-space.md](disk-space.md) has the correction.
 
 **Repeated controller calls.** A proxy that sends each call twice showed that `replica forget` reported an unknown node
 after it had succeeded, and that `shard transfer-leadership` without `--to` raised the term from 2 to 4. The first now
@@ -58,8 +57,14 @@ because it hides a mistyped address. By reading, the controller's other commands
 **A starting controller asked its peers for the cluster ID in sequence,** so one silent peer could use up the deadline.
 It now shares the concurrent check of the nodes.
 
-## Still open
+## Smaller findings
 
-- `status` shows no warning for an incomplete restore, although every command gets `UNAVAILABLE`. `verify` reports it.
-- A leader that lost its quorum answered the pending `WATCH` with a `MOVED` to its own address.
-- Directly after `recover-controllers`, the controller logged two running nodes as down.
+| Finding | Outcome |
+|---|---|
+| `status` showed no warning for an incomplete restore | It does now. |
+| Directly after `recover-controllers`, two running nodes were logged as down | Refused heartbeats no longer count as silence; see [controller-recovery.md](controller-recovery.md). |
+| A refused `shard.forward` had the prefix `ERR ERR` | A relayed error has one code. |
+| A leader that lost its quorum answered a pending `WATCH` with a `MOVED` to its own address | Kept, and documented. It knows no better replica until it steps down 300 ms later, and `MOVED` is the only reply after which stock clients resend safely. |
+| The tests of the full disk and four of the controllers stop on 94888bb before they reach their faults | Each fix was reverted alone on later code instead; the two entries above list the failures. |
+
+The fix for repeated controller calls was later lost in a squashed commit (1144be9), together with its test, and restored in f1dc888.

@@ -19,8 +19,10 @@ const (
 	// The tracker takes 1/accessBudgetDivisor of the memory budget, up to maxAccessCount entries.
 	accessBudgetDivisor = 40
 	maxAccessCount      = 256 << 10
-	// maxAccessesPerSecond bounds the tracker's CPU time to about 1% of a core.
-	maxAccessesPerSecond = 50_000
+	// maxAccessesPerSecond bounds the tracker's CPU time to about 5% of a core. While no lookup reads
+	// a table, the keys in use fit in the cache and change slowly, so a smaller sample finds them.
+	maxAccessesPerSecond       = 50_000
+	maxCachedAccessesPerSecond = 5_000
 	// maxAccessesPerRequest keeps one large command from displacing the keys of all others.
 	maxAccessesPerRequest = 32
 	accessHalfLife        = 30 * time.Second
@@ -33,8 +35,9 @@ type accessTracker struct {
 	stripes      [accessStripeCount]accessStripe
 	// quota is the number of reads that may still be recorded before the next call of advance.
 	quota atomic.Int64
-	// sinceDecay belongs to the caller of advance.
-	sinceDecay time.Duration
+	// The remaining fields belong to the caller of advance.
+	sinceDecay     time.Duration
+	blockReadCount uint64
 }
 
 type accessStripe struct {
@@ -92,8 +95,13 @@ func (t *accessTracker) record(id slot.ID, key []byte, hash uint64, isSeek bool)
 }
 
 // advance renews the quota for the next interval, and halves the counts once in accessHalfLife.
-func (t *accessTracker) advance(interval time.Duration) {
-	t.quota.Store(int64(interval.Seconds() * maxAccessesPerSecond))
+// blockReadCount is cumulative.
+func (t *accessTracker) advance(interval time.Duration, blockReadCount uint64) {
+	rate := maxCachedAccessesPerSecond
+	if blockReadCount != t.blockReadCount {
+		rate, t.blockReadCount = maxAccessesPerSecond, blockReadCount
+	}
+	t.quota.Store(int64(interval.Seconds() * float64(rate)))
 	if t.sinceDecay += interval; t.sinceDecay < accessHalfLife {
 		return
 	}

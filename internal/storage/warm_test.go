@@ -161,9 +161,11 @@ func TestTrackerKeepsRepeatedKeysAndForgetsIdleOnes(t *testing.T) {
 	}
 	require.Len(t, collectSummary().accesses, tracker.stripeLength*accessStripeCount)
 	require.Negative(t, tracker.quota.Load())
-	tracker.advance(accessHalfLife)
+	tracker.advance(accessHalfLife, 1)
+	require.EqualValues(t, accessHalfLife.Seconds()*maxAccessesPerSecond, tracker.quota.Load())
 	require.Equal(t, []access{{key: repeated, slot: warmTestSlot, count: 1}}, collectSummary().accesses)
-	tracker.advance(accessHalfLife)
+	tracker.advance(accessHalfLife, 1)
+	require.EqualValues(t, accessHalfLife.Seconds()*maxCachedAccessesPerSecond, tracker.quota.Load())
 	require.Empty(t, collectSummary().accesses)
 }
 
