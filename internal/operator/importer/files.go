@@ -3,15 +3,11 @@ package importer
 import (
 	"context"
 	"fmt"
-	"io"
-	"os"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
-	"github.com/slotkv/slotkv/internal/redis/rdb"
 )
 
 const (
@@ -22,19 +18,6 @@ const (
 	maxConcurrentFiles = 16
 )
 
-// snapshotFile is an RDB file, which is read once to check it and once to load it.
-type snapshotFile struct {
-	path     string
-	reporter *reporter
-	// onProgress receives the fraction of the file that has been read.
-	onProgress func(phase string, fraction float64)
-
-	// check sets these.
-	digest   uint64
-	slots    slot.Set
-	keyCount int64
-}
-
 // ImportFiles checks all files, and then loads them concurrently. Repeating an interrupted call resumes it.
 func ImportFiles(ctx context.Context, client *admin.Client, paths []string, replacesKeys bool, options Options) (Summary, error) {
 	shards, err := client.DiscoverShards(ctx)
@@ -44,25 +27,23 @@ func ImportFiles(ctx context.Context, client *admin.Client, paths []string, repl
 	router, reporter := newBulkRouter(&client.Pool, shards, options.StallTimeout), newReporter(options)
 	var files []*snapshotFile
 	for _, path := range paths {
-		files = append(files, &snapshotFile{path: path, reporter: reporter, onProgress: func(phase string, fraction float64) {
+		file, err := openSnapshot(path, reporter, func(phase string, fraction float64) {
 			reporter.reportProgress(Progress{Source: path, Phase: phase, Fraction: fraction, LagBytes: -1})
-		}})
-	}
-	getMarkerName := func(file *snapshotFile) string {
-		return fmt.Sprintf("%s:%d:%016x", markerPrefix, formatVersion, file.digest)
+		})
+		if err != nil {
+			return Summary{}, err
+		}
+		defer file.Close()
+		files = append(files, file)
 	}
 	for _, step := range []func(context.Context, *snapshotFile) error{
 		func(ctx context.Context, file *snapshotFile) error { return file.check(ctx, false) },
 		func(ctx context.Context, file *snapshotFile) error {
-			applier := newApplier(router, getMarkerName(file), 1)
-			if err := applier.beginSlots(ctx, file.slots, "SHARED"); err != nil {
-				return err
-			}
-			return file.load(ctx, applier, valueLoader{replacesKeys: replacesKeys})
+			return loadFileOnce(ctx, router, file, replacesKeys)
 		},
 		func(ctx context.Context, file *snapshotFile) error {
 			reporter.addKeys(file.keyCount)
-			return deleteMarkers(ctx, router, getMarkerName(file), file.slots)
+			return file.deleteMarkers(ctx, router, getFileMarkerName(file))
 		},
 	} {
 		if err := runConcurrently(ctx, files, maxConcurrentFiles, step); err != nil {
@@ -71,7 +52,29 @@ func ImportFiles(ctx context.Context, client *admin.Client, paths []string, repl
 			return Summary{}, err
 		}
 	}
-	return reporter.getSummary(), nil
+	deletion := []string{"DEL"}
+	for _, file := range files {
+		deletion = append(deletion, getLoadedKey(file))
+	}
+	_, err = router.doAll(ctx, []request{newRequest(0, deletion...)})
+	return reporter.getSummary(), err
+}
+
+func getFileMarkerName(file *snapshotFile) string {
+	return fmt.Sprintf("%s:%d:%016x", markerPrefix, formatVersion, file.digest)
+}
+
+// getLoadedKey names the key that shows a file to be loaded while its markers are being deleted. One command deletes those of all files.
+func getLoadedKey(file *snapshotFile) string { return slot.MakeKey(0, getFileMarkerName(file)) }
+
+func loadFileOnce(ctx context.Context, router *bulkRouter, file *snapshotFile, replacesKeys bool) error {
+	if replies, err := router.doAll(ctx, []request{newRequest(0, "EXISTS", getLoadedKey(file))}); err != nil || replies[0].Integer != 0 {
+		return err
+	} else if err := file.load(ctx, router, getFileMarkerName(file), 1, valueLoader{replacesKeys: replacesKeys}); err != nil {
+		return err
+	}
+	_, err := router.doAll(ctx, []request{newRequest(0, "SET", getLoadedKey(file), "loaded")})
+	return err
 }
 
 func runConcurrently[Item any](ctx context.Context, items []Item, limit int, process func(context.Context, Item) error) error {
@@ -81,78 +84,4 @@ func runConcurrently[Item any](ctx context.Context, items []Item, limit int, pro
 		group.Go(func() error { return process(ctx, item) })
 	}
 	return group.Wait()
-}
-
-// check reads the whole file, and reports what cannot be imported.
-func (f *snapshotFile) check(ctx context.Context, defersExpiry bool) error {
-	loader := valueLoader{reporter: f.reporter, defersExpiry: defersExpiry}
-	return f.read(ctx, "checking", rdb.FileVisitor{
-		VisitKey: func(entry rdb.Entry, value *rdb.Decoder) error {
-			f.slots.Add(slot.HashKey(entry.Key))
-			isLoaded, err := loader.loadValue(entry, value)
-			if isLoaded {
-				f.keyCount++
-			}
-			return err
-		},
-		VisitScript: func([]byte) error { return nil },
-		VisitUnsupported: func(name []byte, reason string) error {
-			f.reporter.reportSkipped(name, reason)
-			return nil
-		},
-	})
-}
-
-func (f *snapshotFile) load(ctx context.Context, applier *applier, loader valueLoader) error {
-	loader.reporter, loader.markerName = f.reporter, applier.markerName
-	loader.addUnit = func(key []byte, commands ...[][]byte) error { return applier.addUnit(ctx, key, commands...) }
-	err := f.read(ctx, "loading", rdb.FileVisitor{
-		VisitKey: func(entry rdb.Entry, value *rdb.Decoder) error {
-			_, err := loader.loadValue(entry, value)
-			return err
-		},
-		VisitScript:      func(body []byte) error { return applier.router.loadScript(ctx, body) },
-		VisitUnsupported: func([]byte, string) error { return nil },
-	})
-	if err != nil {
-		return err
-	}
-	return applier.flush(ctx)
-}
-
-func (f *snapshotFile) read(ctx context.Context, phase string, visitor rdb.FileVisitor) error {
-	file, err := os.Open(f.path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	} else if !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a regular file", f.path)
-	}
-	var digest xxh3.Hasher
-	var readBytes int64
-	err = rdb.ReadFile(io.TeeReader(file, writerFunc(func(data []byte) error {
-		_, _ = digest.Write(data) // a Hasher never fails
-		readBytes += int64(len(data))
-		f.onProgress(phase, float64(readBytes)/float64(max(info.Size(), readBytes)))
-		return ctx.Err()
-	})), visitor)
-	if err != nil {
-		return fmt.Errorf("%s: %w", f.path, err)
-	}
-	f.digest = digest.Sum64()
-	return ctx.Err()
-}
-
-// writerFunc is an io.Writer that accepts all data or fails.
-type writerFunc func(data []byte) error
-
-func (write writerFunc) Write(data []byte) (int, error) {
-	if err := write(data); err != nil {
-		return 0, err
-	}
-	return len(data), nil
 }

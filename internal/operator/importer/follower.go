@@ -139,7 +139,7 @@ func (f *follower) runGeneration(linkContext context.Context) error {
 	})
 	group.Go(func() error {
 		applier := newApplier(f.router, markerPrefix, f.getState().Generation)
-		if err := f.loadSnapshot(ctx, applier); err != nil {
+		if err := f.ensureSnapshotLoaded(ctx, applier); err != nil {
 			return err
 		}
 		f.setPhase("following", 0)
@@ -148,18 +148,9 @@ func (f *follower) runGeneration(linkContext context.Context) error {
 	return group.Wait()
 }
 
-func (f *follower) loadSnapshot(ctx context.Context, applier *applier) error {
+func (f *follower) ensureSnapshotLoaded(ctx context.Context, applier *applier) error {
 	if !f.getState().IsSnapshotLoaded {
-		file := &snapshotFile{path: f.getSnapshotPath(), reporter: f.reporter, onProgress: f.setPhase}
-		if err := file.check(ctx, true); err != nil {
-			return err
-		} else if foreign := file.slots.Subtract(f.slots); !foreign.IsEmpty() {
-			return fmt.Errorf("the shard of slots %s has keys of slots %s: %w", f.slots, foreign, errResharded)
-		} else if err := f.reporter.checkSkipped(); err != nil {
-			return err
-		} else if err := applier.beginSlots(ctx, f.slots, "EXCLUSIVE"); err != nil {
-			return err
-		} else if err := file.load(ctx, applier, valueLoader{defersExpiry: true}); err != nil {
+		if err := f.loadSnapshot(ctx, applier); err != nil {
 			return err
 		} else if err := f.saveState(func(state *followerState) { state.IsSnapshotLoaded = true }); err != nil {
 			return err
@@ -169,6 +160,27 @@ func (f *follower) loadSnapshot(ctx context.Context, applier *applier) error {
 		return err
 	}
 	return nil
+}
+
+// loadSnapshot replaces keys, because a run that has already deleted a section's marker loads that slot again.
+func (f *follower) loadSnapshot(ctx context.Context, applier *applier) error {
+	file, err := openSnapshot(f.getSnapshotPath(), f.reporter, f.setPhase)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := file.check(ctx, true); err != nil {
+		return err
+	} else if foreign := file.listSlots().Subtract(f.slots); !foreign.IsEmpty() {
+		return fmt.Errorf("the shard of slots %s has keys of slots %s: %w", f.slots, foreign, errResharded)
+	} else if err := f.reporter.checkSkipped(); err != nil {
+		return err
+	} else if err := applier.beginSlots(ctx, f.slots, "EXCLUSIVE"); err != nil {
+		return err
+	} else if err := file.load(ctx, f.router, markerPrefix, applier.generation, valueLoader{replacesKeys: true, defersExpiry: true}); err != nil {
+		return err
+	}
+	return file.deleteMarkers(ctx, f.router, markerPrefix)
 }
 
 // makeGeneration exceeds previous, and the generations of earlier runs whose state was discarded.

@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -22,6 +25,7 @@ import (
 const (
 	// connectionsPerNode pipelines run on each node, which executes one pipeline serially.
 	connectionsPerNode = 4
+	sectionsPerShard   = 4
 	retryInterval      = 100 * time.Millisecond
 )
 
@@ -59,13 +63,15 @@ type bulkRouter struct {
 	addresses    []string
 	// shardSlots has one slot of each shard.
 	shardSlots []slot.ID
+	// loadPermits admits the sections that load at once, and so bounds their memory.
+	loadPermits *semaphore.Weighted
 
 	mutex         sync.Mutex
 	addressBySlot [slot.Count]string
 }
 
 func newBulkRouter(pool *respclient.Pool, shards []*admin.Shard, stallTimeout time.Duration) *bulkRouter {
-	r := &bulkRouter{pool: pool, stallTimeout: stallTimeout}
+	r := &bulkRouter{pool: pool, stallTimeout: stallTimeout, loadPermits: semaphore.NewWeighted(int64(min(sectionsPerShard*len(shards), runtime.GOMAXPROCS(0))))}
 	for _, shard := range shards {
 		r.addresses = append(append(r.addresses, shard.Primary), shard.Replicas...)
 		r.shardSlots = append(r.shardSlots, shard.Slots.ListRanges()[0].First)

@@ -56,6 +56,19 @@ func ReadFile(source io.Reader, visitor FileVisitor) error {
 	return err
 }
 
+// GetFileOffset returns the offset in a file up to which the value has been read.
+func (d *Decoder) GetFileOffset() int64 {
+	return d.input.offset + int64(len(d.input.buffer)-len(d.input.unread))
+}
+
+// OpenSection returns a file without a checksum that has the records from start up to end of a valid one. start is 0 or
+// the offset after a value of database 0. So is end, or it is the file's size.
+func OpenSection(file *io.SectionReader, start, end int64) io.Reader {
+	trailer := [1 + 8]byte{opcodeEnd}
+	start, end = max(start, headerBytes), min(end, file.Size()-int64(len(trailer)))
+	return io.MultiReader(io.NewSectionReader(file, 0, headerBytes), io.NewSectionReader(file, start, end-start), bytes.NewReader(trailer[:]))
+}
+
 type fileReader struct {
 	FileVisitor
 	*input
