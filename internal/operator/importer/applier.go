@@ -13,17 +13,16 @@ import (
 const (
 	maxBatchBytes     = 256 << 10
 	maxBatchUnitCount = 256
-	maxRoundBytes     = 4 << 20
+	maxRoundBytes     = 1 << 20
 )
 
 // unit is a sequence of commands of one slot that apply atomically and once.
 type unit struct {
 	position int64
-	// encoded holds argumentCount arguments of IMPORTSLOT APPLY.
-	encoded       []byte
-	argumentCount int
-	// key names the unit in errors.
-	key string
+	// The round's buffer has the key that names the unit in errors from keyStart on, and then
+	// argumentCount arguments of IMPORTSLOT APPLY from start up to end.
+	keyStart, start, end int
+	argumentCount        int
 }
 
 // batch is one IMPORTSLOT APPLY.
@@ -33,6 +32,12 @@ type batch struct {
 	previousPosition int64
 	units            []unit
 	byteCount        int
+}
+
+// round is the batches that are sent together.
+type round struct {
+	batches []*batch
+	units   resp.Writer
 }
 
 // applier writes the commands of one source to the destination. The same input must yield the same
@@ -46,15 +51,17 @@ type applier struct {
 	position int64
 
 	lastPositions [slot.Count]int64
-	batches       []*batch
 	openBatches   map[slot.ID]*batch
-	roundBytes    int
+	// open collects units while previous is in flight. Then they swap, and so reuse their buffers.
+	open, previous *round
+	// requests belongs to the round in flight.
+	requests resp.Writer
 	// roundResult is nil unless a round is in flight.
 	roundResult chan error
 }
 
 func newApplier(router *bulkRouter, markerName string, generation int64) *applier {
-	return &applier{router: router, markerName: markerName, generation: generation, openBatches: map[slot.ID]*batch{}}
+	return &applier{router: router, markerName: markerName, generation: generation, openBatches: map[slot.ID]*batch{}, open: new(round), previous: new(round)}
 }
 
 // beginSlots creates the markers. mode is SHARED or EXCLUSIVE.
@@ -91,8 +98,9 @@ func deleteMarkers(ctx context.Context, router *bulkRouter, markerName string, s
 // addUnit copies commands, whose keys are in the slot of key. It may send a round.
 func (a *applier) addUnit(ctx context.Context, key []byte, commands ...[][]byte) error {
 	a.position++
-	added := unit{position: a.position, key: string(key)}
-	var w resp.Writer
+	w := &a.open.units
+	added := unit{position: a.position, keyStart: w.Len(), start: w.Len() + len(key)}
+	w.WriteRaw(key)
 	for _, args := range commands {
 		w.WriteBulkInt(a.position)
 		w.WriteBulkInt(int64(len(args)))
@@ -101,15 +109,15 @@ func (a *applier) addUnit(ctx context.Context, key []byte, commands ...[][]byte)
 		}
 		added.argumentCount += 2 + len(args)
 	}
-	added.encoded = w.Bytes()
-	id := slot.HashKey(key)
+	added.end = w.Len()
+	id, byteCount := slot.HashKey(key), added.end-added.start
 	open := a.openBatches[id]
-	if open == nil || open.byteCount+w.Len() > maxBatchBytes || len(open.units) == maxBatchUnitCount {
+	if open == nil || open.byteCount+byteCount > maxBatchBytes || len(open.units) == maxBatchUnitCount {
 		open = &batch{slot: id, previousPosition: a.lastPositions[id]}
-		a.openBatches[id], a.batches = open, append(a.batches, open)
+		a.openBatches[id], a.open.batches = open, append(a.open.batches, open)
 	}
-	open.units, open.byteCount, a.lastPositions[id] = append(open.units, added), open.byteCount+w.Len(), a.position
-	if a.roundBytes += w.Len(); a.roundBytes >= maxRoundBytes {
+	open.units, open.byteCount, a.lastPositions[id] = append(open.units, added), open.byteCount+byteCount, a.position
+	if w.Len() >= maxRoundBytes {
 		return a.startRound(ctx)
 	}
 	return nil
@@ -134,20 +142,23 @@ func (a *applier) startRound(ctx context.Context) error {
 	if err := a.waitForRound(); err != nil {
 		return err
 	}
-	batches, result := a.batches, make(chan error, 1)
-	a.batches, a.roundBytes, a.roundResult = nil, 0, result
+	sent, result := a.open, make(chan error, 1)
+	a.open, a.previous, a.roundResult = a.previous, sent, result
+	a.open.batches = nil
+	a.open.units.Reset()
 	clear(a.openBatches)
-	go func() { result <- a.sendBatches(ctx, batches) }()
+	go func() { result <- a.sendRound(ctx, sent) }()
 	return ctx.Err()
 }
 
-// sendBatches splits a rejected batch into its units. That isolates the one at fault, and lifts
+// sendRound splits a rejected batch into its units. That isolates the one at fault, and lifts
 // the limit on the effects of a single command.
-func (a *applier) sendBatches(ctx context.Context, batches []*batch) error {
-	for {
+func (a *applier) sendRound(ctx context.Context, r *round) error {
+	for batches := r.batches; ; {
+		a.requests.Reset()
 		requests := make([]request, len(batches))
 		for index, batch := range batches {
-			requests[index] = a.encodeBatch(batch)
+			requests[index] = a.encodeBatch(r, batch)
 		}
 		_, err := a.router.doAll(ctx, requests)
 		rejection, isRejected := errors.AsType[*rejectionError](err)
@@ -156,7 +167,7 @@ func (a *applier) sendBatches(ctx context.Context, batches []*batch) error {
 		}
 		rejected := batches[rejection.requestIndex]
 		if len(rejected.units) == 1 {
-			return fmt.Errorf("the destination rejected key %.200q: %w", rejected.units[0].key, err)
+			return fmt.Errorf("the destination rejected key %.200q: %w", r.units.Bytes()[rejected.units[0].keyStart:rejected.units[0].start], err)
 		}
 		var singles []*batch
 		previousPosition := rejected.previousPosition
@@ -168,19 +179,19 @@ func (a *applier) sendBatches(ctx context.Context, batches []*batch) error {
 	}
 }
 
-func (a *applier) encodeBatch(batch *batch) request {
+func (a *applier) encodeBatch(r *round, batch *batch) request {
 	header := []string{"IMPORTSLOT", "APPLY", slot.MakeKey(batch.slot, a.markerName), formatInt(a.generation), formatInt(batch.previousPosition)}
 	argumentCount := len(header)
 	for _, unit := range batch.units {
 		argumentCount += unit.argumentCount
 	}
-	var w resp.Writer
+	w, start := &a.requests, a.requests.Len()
 	w.WriteArrayHeader(argumentCount)
 	for _, argument := range header {
 		w.WriteBulkString(argument)
 	}
 	for _, unit := range batch.units {
-		w.WriteRaw(unit.encoded)
+		w.WriteRaw(r.units.Bytes()[unit.start:unit.end])
 	}
-	return request{batch.slot, w.Bytes()}
+	return request{batch.slot, w.Bytes()[start:]}
 }

@@ -21,6 +21,9 @@ import (
 // transaction are numbered from its offset on, and are fewer than its bytes.
 const streamPositionBase = 1 << 62
 
+// maxCheckpointBytes of the stream are applied between two checkpoints.
+const maxCheckpointBytes = 4 << 20
+
 // applySpool applies the stream from the last checkpoint on, until an error.
 func (f *follower) applySpool(ctx context.Context, applier *applier, spool *os.File) error {
 	state := f.getState()
@@ -31,7 +34,7 @@ func (f *follower) applySpool(ctx context.Context, applier *applier, spool *os.F
 	var unparsed []byte
 	for parsedOffset := state.AppliedOffset; ; {
 		readOffset := parsedOffset + int64(len(unparsed))
-		count := int(min(f.getState().ReceivedOffset-readOffset, maxRoundBytes))
+		count := int(min(f.getState().ReceivedOffset-readOffset, maxCheckpointBytes))
 		if count == 0 {
 			select {
 			case <-f.hasReceived:

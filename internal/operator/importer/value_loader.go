@@ -26,6 +26,8 @@ type valueLoader struct {
 	addUnit      func(key []byte, commands ...[][]byte) error
 	replacesKeys bool
 	defersExpiry bool
+	// pieceBuffer is reused for each value.
+	pieceBuffer []rdb.Element
 }
 
 func makeCommand(name string, args ...[]byte) [][]byte {
@@ -36,7 +38,12 @@ func appendInt(value int64) []byte { return strconv.AppendInt(nil, value, 10) }
 
 // loadValue reports whether the value is representable.
 func (l *valueLoader) loadValue(entry rdb.Entry, value *rdb.Decoder) (isLoaded bool, err error) {
-	var piece []rdb.Element
+	piece := l.pieceBuffer[:0]
+	defer func() {
+		// The elements would keep the buffers of the file alive.
+		clear(piece)
+		l.pieceBuffer = piece
+	}()
 	var pieceBytes int
 	var stagingKey []byte
 	var skipReason string
@@ -60,6 +67,7 @@ func (l *valueLoader) loadValue(entry rdb.Entry, value *rdb.Decoder) (isLoaded b
 		piece, pieceBytes = append(piece, element), pieceBytes+len(element.Member)+len(element.Value)
 		if value.Kind != rdb.OnceToken && (pieceBytes >= maxPieceBytes || len(piece) == maxPieceElementCount) {
 			stagingKey, err = l.stagePiece(entry.Key, stagingKey, value.Kind, piece)
+			clear(piece)
 			piece, pieceBytes = piece[:0], 0
 		}
 		return err

@@ -46,7 +46,8 @@ type FileVisitor struct {
 
 // ReadFile reads an RDB file with memory for one element or listpack. The checksum is verified after the last visit.
 func ReadFile(source io.Reader, visitor FileVisitor) error {
-	reader := fileReader{FileVisitor: visitor, input: &input{source: source, expansionBudget: maxStringBytes}}
+	reader := fileReader{FileVisitor: visitor, input: &input{source: source, expansionBudget: maxStringBytes, checksum: make(chan uint64, 1)}}
+	reader.checksum <- 0
 	err := reader.readAll()
 	if reader.foldConsumedBytes(); errors.Is(err, ErrMalformed) {
 		return fmt.Errorf("the file is corrupt before byte %d: %w", reader.offset, err)
@@ -105,7 +106,8 @@ func (r *fileReader) readHeader() {
 
 func (r *fileReader) readTrailer() error {
 	r.foldConsumedBytes()
-	computed := r.checksum
+	computed := <-r.checksum
+	r.checksum <- computed
 	// A server with "rdbchecksum no" stores 0.
 	if stored := uint64(r.readSigned(8)); stored != 0 && stored != computed {
 		return fmt.Errorf("the file is corrupt: its checksum is %016x, expected %016x", computed, stored)

@@ -19,9 +19,10 @@ type input struct {
 
 	// source, if set, continues unread. Its buffers are never reused, so results stay valid.
 	source io.Reader
-	// buffer ends with unread. checksum and offset cover the bytes before it.
+	// buffer ends with unread. checksum and offset cover the bytes before it. checksum
+	// holds one value, except while another goroutine is updating it.
 	buffer   []byte
-	checksum uint64
+	checksum chan uint64
 	offset   int64
 }
 
@@ -35,7 +36,9 @@ const (
 // foldConsumedBytes moves the consumed part of buffer into checksum and offset.
 func (in *input) foldConsumedBytes() {
 	consumed := in.buffer[:len(in.buffer)-len(in.unread)]
-	in.checksum, in.offset, in.buffer = updateChecksum(in.checksum, consumed), in.offset+int64(len(consumed)), in.unread
+	in.offset, in.buffer = in.offset+int64(len(consumed)), in.unread
+	checksum := <-in.checksum
+	go func() { in.checksum <- updateChecksum(checksum, consumed) }()
 }
 
 // fill tries to make count bytes available, and reports whether they are.
@@ -66,7 +69,7 @@ func (in *input) require(isValid bool) {
 }
 
 func (in *input) readBytes(count uint64) (data []byte) {
-	isAvailable := in.fill(count)
+	isAvailable := count <= uint64(len(in.unread)) || in.fill(count)
 	if !isAvailable && in.source != nil && count <= maxStringBytes && in.err == nil {
 		in.err = ErrTruncated
 	}
@@ -76,7 +79,13 @@ func (in *input) readBytes(count uint64) (data []byte) {
 	return data
 }
 
-func (in *input) readByte() byte { return byte(in.readBigEndian(1)) }
+func (in *input) readByte() (value byte) {
+	if len(in.unread) == 0 || in.err != nil {
+		return byte(in.readBigEndian(1))
+	}
+	value, in.unread = in.unread[0], in.unread[1:]
+	return value
+}
 
 func (in *input) readBigEndian(byteCount uint64) (value uint64) {
 	for _, digit := range in.readBytes(byteCount) {
@@ -158,7 +167,8 @@ func (in *input) visitString(maxPieceBytes int, visit func(piece []byte)) {
 // expandLZF decompresses the next compressedLength bytes, which must yield length bytes.
 func (in *input) expandLZF(compressedLength, length uint64, maxPieceBytes int, visit func(piece []byte)) {
 	const literalLimit, extendedMatch, minMatchLength, windowBytes, maxMatchLength = 32, 7, 2, 8 << 10, 264
-	var expanded []byte
+	// A corrupt length allocates no more than one piece.
+	expanded := make([]byte, 0, min(length, pieceBytes))
 	var consumed uint64
 	for consumed < compressedLength && uint64(len(expanded)) <= length && in.err == nil {
 		if len(expanded) > maxPieceBytes-maxMatchLength {
@@ -177,9 +187,9 @@ func (in *input) expandLZF(compressedLength, length uint64, maxPieceBytes int, v
 		}
 		distance := control%literalLimit<<8 + int(in.readByte()) + 1
 		in.require(distance <= len(expanded))
-		// A match may overlap its own output, so it is copied byte by byte.
-		for remaining := matchLength + minMatchLength; remaining > 0 && in.err == nil; remaining-- {
-			expanded = append(expanded, expanded[len(expanded)-distance])
+		// A match may overlap its own output, which then repeats.
+		for start, end := len(expanded)-distance, len(expanded)+matchLength+minMatchLength; len(expanded) < end && in.err == nil; {
+			expanded = append(expanded, expanded[start:min(len(expanded), start+end-len(expanded))]...)
 		}
 	}
 	in.require(consumed == compressedLength && uint64(len(expanded)) == length)
