@@ -298,3 +298,29 @@ func TestSourceUserNeedsOnlyTheDocumentedPermissions(t *testing.T) {
 	clustertest.RequireSuccess(t, append(args, "--source-user", "importer", "--source-password-file", passwordPath)...)
 	requireSameContents(t, expected, cluster.NewClient())
 }
+
+func TestScriptsInUseAreImported(t *testing.T) {
+	ctx, source, cluster := t.Context(), startServer(t, t.TempDir()), clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	const reloadedBody = "return 'é\\n\"' -- \t\r\n"
+	called, reloaded := source.ScriptLoad(ctx, "return 'called'").Val(), source.ScriptLoad(ctx, reloadedBody).Val()
+	source.ScriptLoad(ctx, "return 'unused'")
+	live := startImport(t, cluster, source)
+	// Redis cannot show a script, so it yields only those that a client sends.
+	isRedis := getExportFormat() == "redis"
+	clustertest.WaitUntil(t, "the scripts are on both shards", func() (err error) {
+		source.EvalSha(ctx, called, nil)
+		source.ScriptLoad(ctx, reloadedBody)
+		for _, id := range []slot.ID{0, slot.Count - 1} {
+			if err = errors.Join(err, live.destination.EvalSha(ctx, reloaded, []string{slot.MakeKey(id, "")}).Err()); !isRedis {
+				err = errors.Join(err, live.destination.EvalSha(ctx, called, []string{slot.MakeKey(id, "")}).Err())
+			}
+		}
+		if state, _ := os.ReadFile(filepath.Join(live.args[len(live.args)-1], "scripts.json")); !strings.Contains(string(state), called) || !strings.Contains(string(state), reloaded) {
+			err = errors.Join(err, errors.New("the importer has not saved both digests"))
+		}
+		return err
+	})
+	output := live.requireFinish()
+	require.Contains(t, output, "1 cached scripts of "+source.address)
+	require.Equal(t, isRedis, strings.Contains(output, called), output)
+}

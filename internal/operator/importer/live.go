@@ -117,7 +117,7 @@ func (l *liveImport) loadPlan(ctx context.Context, client *admin.Client) error {
 }
 
 func (l *liveImport) createFollowers(ctx context.Context) error {
-	if err := l.source.inspect(ctx, l.reporter); err != nil {
+	if err := l.source.inspect(ctx); err != nil {
 		return err
 	}
 	shards, err := l.source.listShards(ctx)
@@ -157,16 +157,23 @@ func (l *liveImport) replicate(ctx context.Context) error {
 	if err := l.createFollowers(ctx); err != nil {
 		return err
 	}
+	scripts := &scriptCollector{source: l.source, router: l.router, reporter: l.reporter, path: filepath.Join(l.Directory, scriptsName)}
+	if err := scripts.loadStatuses(); err != nil {
+		return err
+	}
 	errCompared := errors.New("both sides match")
 	group, ctx := errgroup.WithContext(ctx)
 	for _, f := range l.followers {
 		group.Go(func() error { return f.run(ctx) })
+		group.Go(func() error { return scripts.collect(ctx, f) })
 		group.Go(func() error { return repeatPeriodically(ctx, func() error { f.reportProgress(ctx); return nil }) })
 	}
 	group.Go(func() error { return repeatPeriodically(ctx, func() error { return l.refreshPrimaries(ctx) }) })
 	if l.Finishes {
 		group.Go(func() error {
 			if err := l.compareAtZeroLag(ctx); err != nil {
+				return err
+			} else if err := scripts.reportGaps(ctx, l.followers); err != nil {
 				return err
 			}
 			return errCompared

@@ -11,6 +11,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
 const sourceCallTimeout = 5 * time.Second
@@ -23,6 +24,12 @@ type source struct {
 	isCluster bool
 }
 
+func (s *source) call(ctx context.Context, address string, args ...any) (resp.Value, error) {
+	ctx, cancel := context.WithTimeout(ctx, sourceCallTimeout)
+	defer cancel()
+	return s.Do(ctx, address, args...)
+}
+
 // readInfo returns the fields of one section of INFO.
 func (s *source) readInfo(ctx context.Context, address, section string) (map[string]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, sourceCallTimeout)
@@ -31,7 +38,7 @@ func (s *source) readInfo(ctx context.Context, address, section string) (map[str
 }
 
 // inspect checks the version of the first node that answers, and finds out whether it is part of a cluster.
-func (s *source) inspect(ctx context.Context, reporter *reporter) (err error) {
+func (s *source) inspect(ctx context.Context) (err error) {
 	const minMajorVersion = 7
 	for _, address := range s.ListSeeds() {
 		var info map[string]string
@@ -41,9 +48,6 @@ func (s *source) inspect(ctx context.Context, reporter *reporter) (err error) {
 		major, _, _ := strings.Cut(info["redis_version"], ".")
 		if number, _ := strconv.Atoi(major); number < minMajorVersion {
 			return fmt.Errorf("source %s has version %q; a live import requires Redis %d or later, or Valkey", address, info["redis_version"], minMajorVersion)
-		}
-		if count, _ := strconv.Atoi(info["number_of_cached_scripts"]); count > 0 {
-			reporter.reportFinding(Finding{Reason: "the source has cached scripts, which it neither lists nor replicates; clients must load them again after NOSCRIPT"})
 		}
 		s.isCluster = info["cluster_enabled"] == "1"
 		return nil
