@@ -119,3 +119,16 @@ func TestMigrateFromAClusterNode(t *testing.T) {
 	source.run(t, "migrate", host, port, "player", 0, clustertest.WaitTimeout.Milliseconds())
 	requireSameContents(t, expected, cluster.NewClient())
 }
+
+func TestInterruptedLoadOfSeveralSectionsResumes(t *testing.T) {
+	source := startServer(t, t.TempDir(), "--rdbcompression", "no")
+	source.run(t, "eval", "for i = 1, 2000 do redis.call('set', 'key' .. i, i .. ('x'):rep(i % 50 == 0 and 2e6 or 1), 'pxat', ARGV[1] + i) end return 1", 0, farFutureMillis)
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	client, args := cluster.NewClient(), []string{"import", "files", "--seed", cluster.GetSeed(), source.saveFile(t)}
+	// Without --replace, a key that the second run loaded again would end it too.
+	require.NoError(t, client.Set(t.Context(), "key1000", "old", 0).Err())
+	clustertest.RequireFailure(t, `key "key1000": BUSYKEY`, args...)
+	require.NoError(t, client.Del(t.Context(), "key1000").Err())
+	require.Contains(t, clustertest.RequireSuccess(t, args...), "2000 keys")
+	requireSameContents(t, readContents(t, source.Client), client)
+}
