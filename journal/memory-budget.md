@@ -57,12 +57,41 @@ My wrong guess was that the stalled writers held the memory. The heap profile sh
 executing, each with a stack, an input buffer, a value and a reply that were too small to be charged. A plain semaphore
 for them would let one locked key stop every client, so the wait ends after 2 s, and a connection that flushes leaves the count.
 
+## Small requests pass the storm
+
+With one queue at the gate, another client waited behind the whole storm. The setting is that of the last table, on a machine
+with a load average of 10 to 25. The figure is the slowest `INCR` of a client that sends one every millisecond, in ms.
+
+| Build | 6,000 clients, GETs of 16 KB | 3,000 clients, GETs of 2 MB |
+| --- | --- | --- |
+| One queue | 1,132, 1,103 | 2,065 |
+| New input first; a full batch or a refusal yields to the low priority | 134, 326 | 966 |
+| The piece of a stream is charged before it exists; a stalled write counts 256 KB | 522, 220, 193 | 635, 900 |
+| A request that has passed others may reserve nothing; no grace 25% above the budget | 246, 145 | 548, 695 |
+| Reads count as having passed others from 128 executing connections on | 318, 193 | 173, 997, 179, 512 |
+| `GET` reserves its buffer before it reads a chunk | 268, 198, 310 | 65, 1,555, 79 |
+| The low priority stays paced after its timeout; a refused request does not wait while 128 others execute | 199, 173, 178 | 49, 48, 23 |
+
+In the last row p99.9 is 7 to 20 ms, and the resident size at most 200 MiB.
+
+I first wanted to rank connections by their history. That fails for the realistic case, application servers that pause: their
+connections were all well-behaved a moment ago. So the request decides, as in a multilevel feedback queue. A command that
+yields has had no effect, and is parsed again from an input buffer that has shrunk to its size.
+
+My second wrong guess was that the budget still closed the gate. A goroutine dump showed 640 readers of one value in a convoy on
+the slot's cache mutex, while the collector ran continuously.
+
+## Large buffers
+
+64 scripts of 50 MB allocated 5.1 GB for 200 MB of committed effects, because `append` grows a large buffer by a quarter. Each copy also
+delayed the collector's pauses, for all goroutines. With doubling and copies in pieces, the slowest other write fell from 295 and 166 ms to 90
+and 50 ms. An input buffer now ends at the announced size, and a large allocation waits for a collection if the heap is at its limit.
+
+A stream kept the highest charge of its request, including a view that had been discarded: 4.2 MB where 1.7 are held. It now keeps
+what it holds, so its test has the bound of 2 MiB again.
+
 ## Not solved
 
-- Other clients wait 0.9 to 2.2 s in these storms, and in one of 4,000 scripts (191 MiB), because they queue behind the storm. The last build has one run.
-- Over slow peer links (send buffers of 64 KB on loopback, a few MB/s), the wait for the semaphore ends and the backlog's hold
-  expires: 387 of 512 `SET`s of 1 MB got `MOVED` without a leader change, and a small write waited 7.9 s.
-- A transaction of 50 MB is one log entry, and other writes wait behind it.
-- Not charged: the later pieces of a stream beyond their estimate (one huge hash field), the decompression of a `RESTORE` payload, and a follower's copy
-  of a forwarded reply.
+- The arrival of thousands of requests at once still delays one request of another client by up to 200 ms at 256 MiB.
+- Not charged: the later pieces of a stream beyond their estimate (one huge hash field), and a follower's copy of a forwarded reply.
 - The test runs commands as nested ones, which needs the most memory, so it does not cover streams or writes in parts.

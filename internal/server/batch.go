@@ -25,7 +25,9 @@ const (
 	// memory is under pressure.
 	maxUnchargedOutputBytes = 8 << 10
 	// flushingConnectionBytes estimates the input buffer, stack and batch of a connection that flushes, and
-	// stalledStreamBytes the piece of a stream.
+	// stalledStreamBytes the piece of a stream. A batch whose write blocks counts as at least
+	// stalledBatchBytes, because it has also filled the socket's buffer.
+	stalledBatchBytes       = 256 << 10
 	flushingConnectionBytes = 64 << 10
 	stalledStreamBytes      = 384 << 10
 )
@@ -45,9 +47,11 @@ type batch struct {
 
 	output resp.Writer
 	// memory accounts for the effects of large requests until their commit, and for the output until it is sent.
-	memory    membudget.Reservation
-	pending   []pendingReply
-	callbacks []outcomeCallback
+	memory membudget.Reservation
+	// streamBytes is the part of memory that the streams of the output keep.
+	streamBytes int
+	pending     []pendingReply
+	callbacks   []outcomeCallback
 	// queuedEnd is the end of the last QUEUED reply, or zero.
 	queuedEnd resp.Mark
 	// diskWait is that of the last command, and decides whether the next ones are preloaded.

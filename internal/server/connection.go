@@ -106,6 +106,8 @@ func (c *connection) processInput() (isDelegated bool) {
 		switch {
 		case replies.isClosing:
 			return false
+		case replies.isYielding:
+			c.input.shrink()
 		case replies.deferredReply != nil:
 			// TLS may hold decrypted input of its own.
 			replies.delegateDeferredReply(len(c.input.getUnparsed()) > 0 || c.socket.hasUnreadInput() || c.server.config.TLS != nil)
@@ -127,8 +129,18 @@ func (c *connection) processInput() (isDelegated bool) {
 
 // executeBatch handles wakeups and input until none is left or the execution is suspended.
 func (c *connection) executeBatch() {
+	p := highPriority
+	if c.replies.isYielding {
+		p = lowPriority
+	}
 	// Other commands may be yielding to a blocked client, and a partial command already holds memory.
-	c.server.gate.enter(c.client.blocked == nil && len(c.input.getUnparsed()) == 0)
+	if c.replies.isYielding || c.client.blocked == nil && len(c.input.getUnparsed()) == 0 {
+		c.replies.hasPassedOthers = c.server.gate.waitAndEnter(p)
+	} else {
+		c.replies.hasPassedOthers = false
+		c.server.gate.enter()
+	}
+	c.replies.isYielding = false
 	b := c.replies.acquireBatch()
 	b.client, c.client.batch = &c.client, b
 	if len(c.input.getUnparsed()) > 0 {
@@ -166,7 +178,7 @@ func (c *connection) suspendWhileThrottled() (isSuspended bool) {
 }
 
 func (c *connection) isExecuting() bool {
-	return !c.replies.isClosing && c.client.blocked == nil && c.replies.deferredReply == nil
+	return !c.replies.isClosing && !c.replies.isYielding && c.client.blocked == nil && c.replies.deferredReply == nil
 }
 
 func (c *connection) receiveInput() (hasReceived bool) {
@@ -174,7 +186,7 @@ func (c *connection) receiveInput() (hasReceived bool) {
 	if isThrottled && len(c.input.getUnparsed()) <= maxSuspendedInputBytes {
 		return false
 	}
-	space := c.input.getFreeSpace()
+	space := c.input.getFreeSpace(c.parser.GetAnnouncedBytes())
 	if space == nil {
 		c.closeWithError(membudget.ErrExhausted)
 		return false
@@ -210,20 +222,43 @@ func (c *connection) executeInput() {
 				c.closeWithError(err)
 			}
 		} else if len(args) > 0 {
-			c.executeParsed(args)
+			c.executeParsed(args, consumed)
+			continue
 		}
-		c.replies.flushIfFull()
+		c.flushIfFull()
 	}
 }
 
-func (c *connection) executeParsed(args [][]byte) {
+func (c *connection) executeParsed(args [][]byte, byteCount int) {
 	switch cmd, err := command.Lookup(args); {
 	case err != nil:
 		c.client.rejectInvalidCommand(args, err)
+		c.flushIfFull()
 	case len(c.input.getUnparsed()) == 0:
-		c.client.dispatchCommand(cmd, args)
+		c.executeCommand(parsedCommand{cmd, args, byteCount})
 	default:
-		c.executePipeline(parsedCommand{command: cmd, args: args})
+		c.input.consume(-byteCount)
+		c.executePipeline(parsedCommand{cmd, args, byteCount})
+	}
+}
+
+// executeCommand follows the consumption of parsed, which it reverts if the command must run later.
+func (c *connection) executeCommand(parsed parsedCommand) {
+	if c.client.dispatchCommand(parsed.command, parsed.args); c.replies.isYielding {
+		c.input.consume(-parsed.byteCount)
+	} else {
+		c.flushIfFull()
+	}
+}
+
+// flushIfFull yields instead while others may be waiting at the gate.
+func (c *connection) flushIfFull() {
+	switch {
+	case !c.replies.batch.isFull():
+	case c.isExecuting() && len(c.input.getUnparsed()) > 0 && c.server.gate.isFull(lowPriority):
+		c.replies.isYielding = true
+	default:
+		c.replies.flush()
 	}
 }
 

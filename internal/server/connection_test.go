@@ -90,12 +90,11 @@ func TestPipelineLargerThanSocketBuffersDoesNotDeadlock(t *testing.T) {
 }
 
 func TestStreamedReplyIsASnapshotAndBlocksNoWriter(t *testing.T) {
-	// Of the 20 MB, only the first megabyte (twice, while it grew), one piece and the view's copy of unflushed writes are charged.
-	t.Run("unflushed", func(t *testing.T) { checkStreamedReply(t, false, 6<<20) })
-	t.Run("flushed", func(t *testing.T) { checkStreamedReply(t, true, 3<<20) })
+	t.Run("unflushed", func(t *testing.T) { checkStreamedReply(t, false) })
+	t.Run("flushed", func(t *testing.T) { checkStreamedReply(t, true) })
 }
 
-func checkStreamedReply(t *testing.T, isFlushed bool, limitBytes int64) {
+func checkStreamedReply(t *testing.T, isFlushed bool) {
 	const elementCount = 20_000
 	s := startTestShard(t, Config{})
 	reader, writer := s.connect(), s.connect()
@@ -103,20 +102,21 @@ func checkStreamedReply(t *testing.T, isFlushed bool, limitBytes int64) {
 	for index := range elementCount / 1000 {
 		writer.requireExchange("RPUSH {b}list"+strings.Repeat(" "+element, 1000), fmt.Sprintf(":%d", 1000*(index+1)))
 	}
+	// A write is acknowledged before it applies. The marker applies after it.
+	_, err := s.findLeader().shard.GetLeader().ProposeMarker(t.Context(), nil)
+	require.NoError(t, err)
 	if isFlushed {
-		// A write is acknowledged before it applies. The marker applies after it.
-		_, err := s.findLeader().shard.GetLeader().ProposeMarker(t.Context(), nil)
-		require.NoError(t, err)
 		storagetest.Flush(t, s.findLeader().shard.Store())
 	}
 	reader.send("LRANGE {b}list 0 -1", "PING")
 	header := make([]byte, len("*20000\r\n"))
-	_, err := reader.conn.Read(header)
+	_, err = reader.conn.Read(header)
 	require.NoError(t, err)
 	require.Equal(t, "*20000\r\n", string(header))
 
 	writer.requireExchange("DEL {b}list", ":1")
-	require.Less(t, s.findLeader().server.GetStats().ClientMemoryBytes, limitBytes)
+	// Of the 20 MB, only the first megabyte and one piece are in memory.
+	require.Less(t, s.findLeader().server.GetStats().ClientMemoryBytes, int64(2<<20))
 	for range elementCount {
 		reader.requireReplies("$1000 " + element)
 	}
@@ -139,16 +139,16 @@ func TestSlowReaderIsDisconnectedUnderMemoryPressure(t *testing.T) {
 }
 
 func TestSlowReadersOfSmallRepliesCountAgainstTheBudget(t *testing.T) {
-	s := startTestShard(t, Config{ClientMemoryBytes: 2 * flushingConnectionBytes})
+	s := startTestShard(t, Config{ClientMemoryBytes: 2 * stalledBatchBytes})
 	client, server := s.connect(), s.findLeader().server
-	client.requireExchange("SET {b}k "+strings.Repeat("v", 20_000), "+OK")
+	client.requireExchange("SET {b}k "+strings.Repeat("v", 50_000), "+OK")
 	for range 4 {
 		slowReader := s.connect()
 		slowReader.requireExchange("PING", "+PONG")
 		slowReader.sendRaw(strings.Repeat("GET {b}k\n", 1000))
 	}
 	waitUntil(t, "the slow readers are disconnected", func() bool { return server.GetStats().ConnectedClients == 1 })
-	client.requireExchange("STRLEN {b}k", ":20000")
+	client.requireExchange("STRLEN {b}k", ":50000")
 }
 
 func TestCommandBeyondTheMemoryBudgetIsRefused(t *testing.T) {

@@ -24,6 +24,8 @@ type operation struct {
 	queuedBytes int
 	// key, if set, names the first tag to lock, and is sampled to find hot keys.
 	key []byte
+	// mayYield lets submit leave a command that needs a reservation to a later batch.
+	mayYield bool
 	// shard is set by submit.
 	shard *shard.Shard
 	// yieldDuration is the time that submit has waited for blocked clients.
@@ -40,8 +42,12 @@ func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 	op := operation{route: route{slot: id, hasSlot: hasKeys}, flags: cmd.Flags, run: (*client).runCommand, command: cmd, args: args}
 	if hasKeys {
 		op.key = c.batch.findFirstKey(cmd, args)
+		op.mayYield = c.replies.hasPassedOthers && c.tracking == nil && (cmd.Has(command.ReadOnly) || c.server.gate.isFull(lowPriority))
 	}
 	reply, result := c.submit(&op)
+	if op.mayYield = false; c.replies.isYielding {
+		return
+	}
 	if blockedError := findBlockedError(result.Err); blockedError != nil {
 		c.blockOnKeys(&op, blockedError)
 	} else if result.Status == shard.NotLeader && !hasKeys {
@@ -138,10 +144,14 @@ func (c *client) runOperation(context *command.Context) error {
 		return errWaiterReady
 	}
 	context.IsNested = false
+	b.meter.IsRestricted = b.operation.mayYield
 	b.meter.Start()
 	defer b.meter.Stop()
 	if err := b.operation.run(c); err != nil {
 		return err
+	}
+	if b.output.HasStreams() {
+		b.meter.ChargeScratch(stalledStreamBytes)
 	}
 	return b.meter.GetError()
 }

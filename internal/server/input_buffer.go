@@ -6,12 +6,15 @@ import (
 	"github.com/slotkv/slotkv/internal/base/membudget"
 )
 
-const inputBufferBytes = 16 << 10
+const (
+	inputBufferBytes = 16 << 10
+	maxGrowthFactor  = 4
+)
 
 var inputPool = sync.Pool{New: func() any { return new([inputBufferBytes]byte) }}
 
 // inputBuffer holds received bytes until they are parsed. It grows with the
-// bytes that arrive, never with a length that the client merely announces.
+// bytes that arrive, to at most maxGrowthFactor times those, whatever length the client announces.
 type inputBuffer struct {
 	pooled *[inputBufferBytes]byte
 	data   []byte
@@ -26,11 +29,10 @@ func (b *inputBuffer) consume(byteCount int) { b.start += byteCount }
 
 // getFreeSpace returns room for a read, or nil if the budget has none. It
 // invalidates the arguments of earlier commands.
-func (b *inputBuffer) getFreeSpace() []byte {
+func (b *inputBuffer) getFreeSpace(announcedBytes int) []byte {
 	if cap(b.data) < inputBufferBytes {
 		b.pooled = inputPool.Get().(*[inputBufferBytes]byte)
 		b.data = append(b.pooled[:0], b.data...)
-		b.memory.Release()
 	}
 	if b.start > 0 {
 		b.data, b.start = b.data[:copy(b.data, b.getUnparsed())], 0
@@ -38,10 +40,14 @@ func (b *inputBuffer) getFreeSpace() []byte {
 	if len(b.data) == cap(b.data) {
 		const doublingLimit = 1 << 20
 		growth := max(min(cap(b.data), doublingLimit), cap(b.data)/2)
+		// A long argument ends in a buffer of its own size, after few copies.
+		if missingBytes := announcedBytes - cap(b.data); missingBytes > doublingLimit {
+			growth = min(missingBytes+inputBufferBytes, (maxGrowthFactor-1)*cap(b.data))
+		}
 		if !b.memory.TryGrow(growth) {
 			return nil
 		}
-		b.data = append(make([]byte, 0, cap(b.data)+growth), b.data...)
+		b.data = membudget.GrowBuffer(b.data, cap(b.data)+growth)
 	}
 	return b.data[len(b.data):cap(b.data)]
 }
@@ -55,13 +61,13 @@ func (b *inputBuffer) releaseIfEmpty() {
 	}
 }
 
-// shrink replaces the buffer by one that just holds the unparsed input, unless that is long.
+// shrink replaces the buffer by one that just holds the unparsed input, unless that is long. It
+// then counts as part of the connection.
 func (b *inputBuffer) shrink() {
 	if unparsed := b.getUnparsed(); len(unparsed) <= maxSuspendedInputBytes && cap(b.data) > len(unparsed) {
 		kept := append(make([]byte, 0, len(unparsed)), unparsed...)
 		b.release()
 		b.data = kept
-		b.memory.Grow(len(kept))
 	}
 }
 

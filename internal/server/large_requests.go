@@ -4,17 +4,18 @@ import (
 	"context"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
 // Large requests pass a semaphore in order, and keep their share until they have committed. So they
-// neither fill the log ahead of small writes nor refuse each other's memory. See journal/memory-budget.md.
+// do not refuse each other's memory. See journal/memory-budget.md.
 const (
 	// minLargeWriteBytes of arguments make a write take a share of maxLargeWriteBytes.
 	minLargeWriteBytes = 256 << 10
 	maxLargeWriteBytes = 2 << 20
-	// maxLargeRequestWait bounds the wait for the semaphore, whose holder may wait for a locked key.
+	// maxLargeRequestWait ends the wait for a semaphore whose holders make no progress, as behind a locked key.
 	maxLargeRequestWait = 2 * time.Second
 	// maxExclusiveRunCount allows for requests that were running when the semaphore was taken.
 	maxExclusiveRunCount = 2
@@ -25,15 +26,24 @@ func (c *client) submit(op *operation) (reply pendingReply, result shard.Result)
 	share := int64(0)
 	if op.flags&command.Write != 0 {
 		if byteCount := op.queuedBytes + measureArguments(op.args); byteCount >= minLargeWriteBytes {
-			share = c.acquireShare(min(int64(byteCount), maxLargeWriteBytes))
+			share = c.acquireShare(min(int64(byteCount), maxLargeWriteBytes), true)
 		}
 	}
 	reply, result = c.submitOnce(op)
 	for runCount := 0; result.Err != nil && runCount < maxExclusiveRunCount && c.mayFitAlone(); runCount++ {
 		c.batch.releaseRefusedMemory()
+		if op.mayYield {
+			// A wait here would hold a batch and an input buffer, which one at the gate does not.
+			c.replies.isYielding = true
+			break
+		}
 		if share < maxLargeWriteBytes {
-			c.server.largeRequests.Release(share)
-			if share = c.acquireShare(maxLargeWriteBytes); share == 0 {
+			// Further waiters would fill the gate, and so stop small requests.
+			if c.server.gate.isShortOfMemory() {
+				break
+			}
+			c.server.releaseShare(share)
+			if share = c.acquireShare(maxLargeWriteBytes, false); share == 0 {
 				break
 			}
 		}
@@ -47,15 +57,35 @@ func (c *client) submit(op *operation) (reply pendingReply, result shard.Result)
 	return reply, result
 }
 
-// acquireShare returns share, or 0 after maxLargeRequestWait.
-func (c *client) acquireShare(share int64) int64 {
-	ctx, cancel := context.WithTimeout(c.server.lifetime, maxLargeRequestWait)
-	defer cancel()
+// acquireShare returns share, or 0 if the wait has ended. After each maxLargeRequestWait it ends unless
+// mayContinue, and then if running at once risks no refusal and no share has been released meanwhile.
+func (c *client) acquireShare(share int64, mayContinue bool) int64 {
 	defer c.batch.markArrival()
-	if c.server.largeRequests.Acquire(ctx, share) != nil {
+	s := c.server
+	if s.largeRequests.TryAcquire(share) {
+		return share
+	}
+	ctx, cancel := context.WithCancel(s.lifetime)
+	defer cancel()
+	go func() {
+		for count := s.gate.releasedShareCount.Load(); clock.Sleep(ctx, maxLargeRequestWait) == nil; {
+			previousCount := count
+			if count = s.gate.releasedShareCount.Load(); !mayContinue || count == previousCount && !s.bufferBudget.IsUnderPressure() {
+				cancel()
+			}
+		}
+	}()
+	if s.largeRequests.Acquire(ctx, share) != nil {
 		return 0
 	}
 	return share
+}
+
+func (s *Server) releaseShare(share int64) {
+	if share > 0 {
+		s.gate.releasedShareCount.Add(1)
+		s.largeRequests.Release(share)
+	}
 }
 
 // mayFitAlone reports whether the last request was refused memory that other requests hold.
@@ -70,9 +100,11 @@ func (c *client) keepMemory(result shard.Result, share int64) {
 	b := c.batch
 	if result.Err != nil {
 		b.releaseRefusedMemory()
+	} else if b.output.HasStreams() {
+		b.streamBytes += b.meter.GetScratchBytes()
 	}
 	if share > 0 {
-		defer c.server.largeRequests.Release(share)
+		defer c.server.releaseShare(share)
 		result.CommitFuture.Wait()
 		if b.markArrival(); !b.output.HasStreams() {
 			b.coverOutput()

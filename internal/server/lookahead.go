@@ -22,7 +22,7 @@ type parsedCommand struct {
 	byteCount int
 }
 
-// executePipeline executes first and a group of the commands that follow it. It overlaps their CPU
+// executePipeline executes first, which starts the unparsed input, and a group of the commands that follow it. It overlaps their CPU
 // cache misses and, once one has waited for the disk, their disk reads.
 func (c *connection) executePipeline(first parsedCommand) {
 	b, hosted := c.replies.batch, c.server.config.Shard()
@@ -38,14 +38,13 @@ func (c *connection) executePipeline(first parsedCommand) {
 			mayPreload = false
 		}
 		c.input.consume(group[index].byteCount)
-		c.client.dispatchCommand(group[index].command, group[index].args)
-		c.replies.flushIfFull()
+		c.executeCommand(group[index])
 	}
 }
 
 // parseAhead fills group from the input. It stops at any error, which the connection's own parser reports.
 func (c *connection) parseAhead(group []parsedCommand) []parsedCommand {
-	b, input := c.replies.batch, c.input.getUnparsed()
+	b, input := c.replies.batch, c.input.getUnparsed()[group[0].byteCount:]
 	input = input[:min(len(input), maxLookaheadBytes)]
 	parser := resp.Parser{Limits: c.parser.Limits}
 	parser.Limits.MaxArgumentCount = min(parser.Limits.MaxArgumentCount, maxLookaheadArguments)

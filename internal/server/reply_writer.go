@@ -29,6 +29,10 @@ type replyWriter struct {
 	redirectedSlots map[slot.ID]struct{}
 	// isClosing ends the connection after the replies written so far.
 	isClosing bool
+	// isYielding suspends the execution of input until the batch is sent and the gate admits lowPriority.
+	isYielding bool
+	// hasPassedOthers is set if the gate has admitted the batch ahead of those with lowPriority.
+	hasPassedOthers bool
 
 	delegation sync.WaitGroup
 	// hasUnexecutedInput tells the delegate to wake the connection afterwards.
@@ -51,17 +55,11 @@ func (w *replyWriter) flush() {
 		memory := membudget.Reservation{Budget: &w.server.bufferBudget}
 		memory.Grow(flushingConnectionBytes)
 		w.server.gate.leave()
-		defer w.server.gate.enter(false)
+		defer w.server.gate.enter()
 		defer memory.Release()
 	}
 	w.sendOutput()
 	w.batch.markArrival()
-}
-
-func (w *replyWriter) flushIfFull() {
-	if w.batch.isFull() {
-		w.flush()
-	}
 }
 
 // finishBatch sends the replies and releases the batch.
@@ -88,12 +86,12 @@ func (w *replyWriter) sendOutput() {
 		b.hasNewRedirect = false
 		w.socket.readAhead()
 	}
-	if b.output.HasStreams() {
-		b.memory.Grow(stalledStreamBytes)
-	} else if b.memory.GetBytes() > b.output.Cap() {
-		b.memory.Grow(b.output.Cap() - b.memory.GetBytes()) // The effects have committed.
+	if keptBytes := b.output.Cap() + b.streamBytes; b.memory.GetBytes() > keptBytes {
+		b.memory.Grow(keptBytes - b.memory.GetBytes()) // The effects have committed.
 	}
+	w.socket.stallBytes = stalledBatchBytes - b.memory.GetBytes()
 	w.closeOnError(b.output.Drain(w.sendBytes))
+	w.socket.stallBytes, b.streamBytes = 0, 0
 	b.output.Shrink(maxPooledOutputBytes)
 	b.memory.Release()
 	b.queuedEnd = resp.Mark{}

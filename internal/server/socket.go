@@ -22,6 +22,8 @@ const (
 	// stallTimeoutNearLimit applies to a write that blocks while others hold most of client memory, so
 	// stalled clients cannot take the rest.
 	stallTimeoutNearLimit = 50 * time.Millisecond
+	// maxStalledExcessPercent above the limit of client memory, a write that blocks gets no time at all.
+	maxStalledExcessPercent = 25
 	// stallTimeout applies to a write that makes no progress.
 	stallTimeout = time.Minute
 	// stalledConnectionBytes estimates the stack and the batch that a blocked write holds.
@@ -49,6 +51,8 @@ type socket struct {
 	readError     error
 	// memory accounts for backlog and unsent.
 	memory membudget.Reservation
+	// stallBytes is charged while a write blocks, if it is above stalledConnectionBytes.
+	stallBytes int
 
 	// backlog is input that was read ahead; Read returns it first.
 	backlog      [][]byte
@@ -201,11 +205,15 @@ func (s *socket) sendUnsent() error {
 // writeBlocking reads ahead while it waits: many clients send a whole pipeline
 // before they read, and would otherwise deadlock with the server.
 func (s *socket) writeBlocking(data []byte) (total int, err error) {
-	s.memory.Grow(stalledConnectionBytes)
-	defer s.memory.Grow(-stalledConnectionBytes)
+	stallBytes := max(s.stallBytes, stalledConnectionBytes)
+	s.memory.Grow(stallBytes)
+	defer s.memory.Grow(-stallBytes)
 	lastProgress, timeoutUnderPressure := time.Now(), stallTimeoutUnderPressure
 	if s.memory.Budget.IsNearLimit(cap(data)) {
 		timeoutUnderPressure = stallTimeoutNearLimit
+		if s.memory.Budget.IsExceededBy(maxStalledExcessPercent) {
+			timeoutUnderPressure = minStallCheckInterval
+		}
 	}
 	maxInterval := min(maxStallCheckInterval, timeoutUnderPressure)
 	for interval := maxInterval; ; interval = min(2*interval, maxInterval) {

@@ -37,11 +37,18 @@ func copyInputsUpTo(it *Iterator, maxBytes int64) *sortedRun {
 		}
 	}
 	it.includesDeletions = true
+	var keptBytes int
+	if it.txn != nil {
+		keptBytes = it.txn.Meter.GetScratchBytes()
+	}
 	for isValid := it.First(); isValid; isValid = it.Next() {
 		if it.txn != nil {
 			it.txn.ChargeScratch(len(it.key) + len(it.value))
 		}
 		if run.appendPoint(it.key, it.value, it.isLive); int64(len(run.buffer)) > maxBytes {
+			if it.txn != nil {
+				it.txn.Meter.RefundScratch(keptBytes)
+			}
 			return nil
 		}
 	}

@@ -2,9 +2,12 @@ package storage
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/maphash"
 	"slices"
 	"sync"
+
+	"github.com/slotkv/slotkv/internal/base/membudget"
 )
 
 const (
@@ -14,8 +17,9 @@ const (
 	// maxRetainedBufferBytes bounds the capacity that a reused buffer keeps.
 	maxRetainedBufferBytes = 64 << 10
 	// largeBufferBytes holds one part of a build. Growing to it by append would copy it five times.
-	largeBufferBytes = 320 << 10
-	noWrite          = -1
+	largeBufferBytes        = 320 << 10
+	maxOperationHeaderBytes = 1 + 2*binary.MaxVarintLen32
+	noWrite                 = -1
 )
 
 var largeBufferPool = sync.Pool{New: func() any { return new([largeBufferBytes]byte) }}
@@ -52,8 +56,11 @@ func (s *writeSet) add(kind OperationKind, key, value []byte) {
 		var header [groupHeaderBytes]byte
 		s.buffer = append(s.buffer, header[:]...)
 	}
-	if required := len(s.buffer) + len(key) + len(value); required > max(cap(s.buffer), maxRetainedBufferBytes/2) && required < largeBufferBytes {
+	if required := len(s.buffer) + len(key) + len(value) + maxOperationHeaderBytes; required > max(cap(s.buffer), maxRetainedBufferBytes/2) && required < largeBufferBytes {
 		s.buffer = append(largeBufferPool.Get().(*[largeBufferBytes]byte)[:0], s.buffer...)
+	} else if required > max(cap(s.buffer), largeBufferBytes) {
+		// append would leave five times the final size as garbage.
+		s.buffer = membudget.GrowBuffer(s.buffer, max(required, 2*len(s.buffer)))
 	}
 	s.buffer = appendOperation(s.buffer, kind, key, value)
 	end := uint32(len(s.buffer))

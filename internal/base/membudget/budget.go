@@ -30,6 +30,11 @@ func (b *Budget) IsNearLimit(ownBytes int) bool {
 // IsExceeded is true while bytes that could not be refused are above the limit.
 func (b *Budget) IsExceeded() bool { return b.usedBytes.Load() > b.LimitBytes }
 
+// IsExceededBy reports whether the reservations are more than percent above the limit.
+func (b *Budget) IsExceededBy(percent int64) bool {
+	return b.usedBytes.Load() > b.LimitBytes*(100+percent)/100
+}
+
 // Reservation is one holder's part of a Budget. It is not safe for concurrent use.
 type Reservation struct {
 	Budget    *Budget

@@ -71,7 +71,11 @@ func (c *Context) writeStringRange(record *keyspace.Record, offset, count int64)
 	}
 	// One allocation of the final size takes less memory than growing does.
 	const framingBytes = 64
-	if !c.canStream() && count <= maxBufferedReplyBytes && !c.Reply.Reserve(int(count)+framingBytes) {
+	bufferedBytes := count
+	if c.canStream() || count > maxBufferedReplyBytes {
+		bufferedBytes = min(count, replyPartBytes)
+	}
+	if !c.Reply.Reserve(int(bufferedBytes) + framingBytes) {
 		return membudget.ErrExhausted
 	}
 	c.Reply.WriteRaw(append(strconv.AppendInt(append(c.numberBuffer[:0], '$'), count, 10), '\r', '\n'))
@@ -161,7 +165,7 @@ func (c *Context) storeString(record *keyspace.Record, value []byte, expireAtMil
 }
 
 // minMultiEntryStringBytes is the size from which one log entry would delay other writes noticeably.
-const minMultiEntryStringBytes = 2 << 20
+const minMultiEntryStringBytes = 512 << 10
 
 // storeOnlyString is storeString for a command that changes nothing else.
 func (c *Context) storeOnlyString(record *keyspace.Record, value []byte, expireAtMillis int64) error {

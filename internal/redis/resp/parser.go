@@ -49,6 +49,8 @@ type Parser struct {
 	// The progress through an incomplete command. resumeOffset is 0 if there is none.
 	resumeOffset   int
 	remainingCount int
+	// announcedBytes is the end of the incomplete argument.
+	announcedBytes int
 
 	// The unread part of a command that exceeded a limit.
 	discardCount int
@@ -90,8 +92,11 @@ func (p *Parser) Parse(args [][]byte, buffer []byte) (result [][]byte, consumed 
 	return result, consumed, nil
 }
 
+// GetAnnouncedBytes returns a lower bound on the size of the incomplete command, which may be 0.
+func (p *Parser) GetAnnouncedBytes() int { return p.announcedBytes }
+
 func (p *Parser) parseArguments(args [][]byte, buffer []byte, offset, count int, shouldCollect bool) ([][]byte, int, error) {
-	p.resumeOffset = 0
+	p.resumeOffset, p.announcedBytes = 0, 0
 	for ; count > 0; count-- {
 		length, start, err := parseBulkHeader(buffer, offset)
 		if err != nil {
@@ -107,7 +112,7 @@ func (p *Parser) parseArguments(args [][]byte, buffer []byte, offset, count int,
 			return nil, start, &LimitError{"command size in bytes", end, p.Limits.MaxCommandBytes}
 		}
 		if end+2 > len(buffer) {
-			p.resumeOffset, p.remainingCount = offset, count
+			p.resumeOffset, p.remainingCount, p.announcedBytes = offset, count, end+2
 			return nil, 0, ErrIncomplete
 		}
 		if buffer[end] != '\r' || buffer[end+1] != '\n' {
