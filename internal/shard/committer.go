@@ -19,7 +19,7 @@ const (
 	// minEarlyConfirmationBytes is the entry size from which a batch is confirmed before it is
 	// applied. A smaller entry applies faster than a second thread wakes.
 	minEarlyConfirmationBytes = 8 << 10
-	// maxBacklogBytes bounds uncommitted effects; above it, writes are held.
+	// maxBacklogBytes bounds uncommitted effects; above it, writes wait.
 	maxBacklogBytes = 16 << 20
 )
 
@@ -384,6 +384,13 @@ func (c *committer) resolve(b *batch) {
 	if backlog < maxBacklogBytes && backlog+int64(b.effectBytes) >= maxBacklogBytes {
 		c.onBacklogDrained()
 	}
+}
+
+// getQueueingDelay returns the part of the mean latency of a commit that the distance to the quorum does not explain.
+func (c *committer) getQueueingDelay() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.schedule.meanLatency - c.schedule.roundTrip
 }
 
 func (c *committer) getStats() CommitStats {

@@ -41,6 +41,8 @@ type Request struct {
 	isPreload bool
 }
 
+func (r *Request) isMaintenance() bool { return r.AccessesWholeSlot || r.isSweep }
+
 // Status says whether a request ran. With any value but Executed it certainly had no effect.
 type Status uint8
 
@@ -57,6 +59,7 @@ const (
 
 	// The remaining values never leave the package.
 	statusHeld
+	statusBacklogged
 	statusImporting
 	statusRestart
 )
@@ -92,7 +95,8 @@ func (s *Shard) ExecuteOnShard(c *command.Context, r *Request) Result {
 	return s.executeOrHold(c, r, (*Shard).tryExecuteOnShard)
 }
 
-// executeOrHold repeats try after each change of state, until it decides r or MaxHold has passed.
+// executeOrHold repeats try after each change of state, until it decides r or MaxHold has passed. The
+// wait for a backlog does not count, because a redirect would only name this replica again.
 func (s *Shard) executeOrHold(c *command.Context, r *Request, try func(*Shard, *command.Context, *Request) Result) Result {
 	result := try(s, c, r)
 	if result.Status < statusHeld {
@@ -100,15 +104,18 @@ func (s *Shard) executeOrHold(c *command.Context, r *Request, try func(*Shard, *
 	}
 	deadline := r.Arrival.Add(MaxHold)
 	hasAwaitedImport := false
-	s.stateChanged.waitUntil(deadline, func() bool {
+	isDecided := func() bool {
 		result = try(s, c, r)
 		if result.Status == statusImporting && !hasAwaitedImport {
 			hasAwaitedImport = true
 			s.ownership.AwaitImport(r.Slot, deadline)
 			result = try(s, c, r)
 		}
-		return result.Status != statusHeld
-	})
+		return result.Status != statusHeld && result.Status != statusBacklogged
+	}
+	for !s.stateChanged.waitUntil(deadline, isDecided) && result.Status == statusBacklogged {
+		deadline = time.Now().Add(MaxHold)
+	}
 	switch result.Status {
 	case statusHeld:
 		result.Status = NotLeader

@@ -128,6 +128,8 @@ func (x *execution) runLocked(c *command.Context) Result {
 		result = Result{Status: statusHeld}
 	case !c.HasEffects():
 		result.CommitFuture = x.leader.committer.addRead()
+	case x.locks.isExclusive && x.multiEntryWrite == nil && !r.isMaintenance() && c.ShouldStage():
+		result.CommitFuture, result.Status = x.commitInStages(c)
 	default:
 		result.CommitFuture, result.Status = x.commit(c)
 	}
@@ -149,8 +151,10 @@ func (x *execution) checkAdmission() Result {
 		return Result{Status: NotOwner}
 	case gate == gateHoldAll, leader.hasEnded():
 		return Result{Status: statusHeld}
-	case r.IsWrite && (gate == gateHoldWrites || leader.committer.isBacklogged()):
+	case r.IsWrite && gate == gateHoldWrites:
 		return Result{Status: statusHeld}
+	case r.IsWrite && leader.committer.isBacklogged():
+		return Result{Status: statusBacklogged}
 	case r.IsWrite && !r.FreesSpace && s.IsDiskFull():
 		return Result{Err: errDiskFull}
 	}
@@ -160,6 +164,10 @@ func (x *execution) checkAdmission() Result {
 func (x *execution) runRequest(c *command.Context) error {
 	r, state := x.request, x.locks.state
 	if !state.isLoadedFor(&x.txn) {
+		// A restore may have written the staging record before the rest of the slot.
+		if c.HasStagedEffects() && !c.IsRestoring() {
+			return x.finishStagedCommit(c)
+		}
 		state.load(c)
 	}
 	if state.isRestoring.Load() && !r.AccessesWholeSlot && !r.runsDuringRestore {
@@ -196,7 +204,13 @@ func (x *execution) commit(c *command.Context) (CommitFuture, Status) {
 		x.needsExclusiveLocks = true
 		return CommitFuture{}, statusRestart
 	}
+	share := int64(0)
+	if byteCount := len(x.txn.GetEffects()); byteCount >= minLargeEntryBytes && !x.request.isMaintenance() {
+		x.releaseProcessor()
+		share = x.leader.largeEntries.acquire(byteCount)
+	}
 	future, status := x.submitEffects(c)
+	x.leader.largeEntries.releaseAfter(future, share)
 	if status == Executed {
 		x.locks.state.watches.Load().notifyModified(c)
 	}

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -19,11 +21,12 @@ type Leader struct {
 	shard *Shard
 	// LeaderTerm takes the entries that are built on AppendOwnershipHeader.
 	*replica.LeaderTerm
-	ended      <-chan struct{}
-	overlay    *storage.Overlay
-	committer  *committer
-	expiryDebt expiryDebt
-	scripts    scriptCache
+	ended        <-chan struct{}
+	overlay      *storage.Overlay
+	committer    *committer
+	largeEntries largeEntryLimiter
+	expiryDebt   expiryDebt
+	scripts      scriptCache
 	// heldSlotCount counts the slots whose gate holds writes.
 	heldSlotCount atomic.Int32
 	invalidation  sync.Once
@@ -39,6 +42,7 @@ func newLeader(s *Shard, leaderTerm *replica.LeaderTerm) *Leader {
 		onConfirmed:      s.config.OnCommit,
 		onBacklogDrained: s.stateChanged.broadcast,
 	})
+	l.largeEntries = largeEntryLimiter{l.committer, semaphore.NewWeighted(maxLargeEntryBytes)}
 	return l
 }
 

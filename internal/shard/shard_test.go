@@ -35,9 +35,13 @@ func (fixedOwnership) GetRetainedIndex() uint64               { return math.MaxU
 func (fixedOwnership) AwaitImport(slot.ID, time.Time)         {}
 
 func startSingleReplica(t *testing.T) *Shard {
+	return startSingleReplicaWith(t, func(fixed OwnershipMachine) OwnershipMachine { return fixed })
+}
+
+func startSingleReplicaWith(t *testing.T, wrapOwnership func(OwnershipMachine) OwnershipMachine) *Shard {
 	endpoint, directory := transporttest.StartEndpoint(t), t.TempDir()
 	s := New(Config{Store: storagetest.NewStore(t), Endpoint: endpoint})
-	require.NoError(t, s.Open(fixedOwnership{s}, replica.Config{
+	require.NoError(t, s.Open(wrapOwnership(fixedOwnership{s}), replica.Config{
 		Directory: directory, Group: "test", Endpoint: endpoint, Peers: []string{endpoint.GetAddress()}, MayBootstrap: true,
 	}))
 	t.Cleanup(func() {

@@ -9,6 +9,7 @@
 //	'k' position(5) key     key record: type, expiry, and packed value or version
 //	'm' version(8) suffix   member of a large value; the suffix depends on the type
 //	'r'                     progress of the last restore from a backup
+//	't'                     staging record of a transaction that is being applied in parts
 //	'v'                     last allocated version
 //
 // A version is unique within its slot and does not mention the user key, so
@@ -31,6 +32,7 @@ const (
 	recordPrefix  = 'k'
 	memberPrefix  = 'm'
 	restorePrefix = 'r'
+	stagingPrefix = 't'
 	versionPrefix = 'v'
 )
 

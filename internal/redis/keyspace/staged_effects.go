@@ -1,0 +1,106 @@
+package keyspace
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// A transaction whose effects would be a very large log entry takes effect in small ones. It stores its
+// effects in parts, as the members of a version that no key names. One entry then writes the staging
+// record, which commits the transaction. The next entries each replace one part by its operations.
+//
+// The host keeps the transaction's locks throughout. If it finds a staging record when it loads a slot, it
+// applies the remaining parts before anything else reads the slot. See journal/staged-transactions.md.
+
+// minStagedBytes is the size from which an entry delays other writes for longer than it is worth to
+// replicate the effects twice.
+const minStagedBytes = 4 << 20
+
+// The staging record holds the version of the parts, and the indexes of the next one and of the end.
+var stagingKey = []byte{stagingPrefix}
+
+type stagingRecord struct{ Version, NextIndex, EndIndex uint64 }
+
+// ShouldStage reports whether the effects are large, and parts of them would be much smaller.
+func (t *Transaction) ShouldStage() bool {
+	effects := t.Txn.GetEffects()
+	if len(effects) < minStagedBytes || t.IsSlotFlushed {
+		return false
+	}
+	for operation := range effects.IterateOperations() {
+		if len(operation.Key)+len(operation.Value) > len(effects)/2 {
+			return false
+		}
+	}
+	return true
+}
+
+// StageEffects stores the effects of source, and calls commitPart after each part. It leaves the
+// staging record and the counter changes of source in t, so the next Commit of t commits source.
+func (t *Transaction) StageEffects(source *Transaction, commitPart PartialCommitFunc) error {
+	multiEntryWrite := t.StartMultiEntryWrite(commitPart)
+	record, part := stagingRecord{Version: multiEntryWrite.Version}, storage.EffectsBuilder{}
+	storePart := func() {
+		t.Txn.Put(t.encodeIndexedMemberKey(record.Version, record.EndIndex), part.Effects)
+		record.EndIndex, part = record.EndIndex+1, storage.EffectsBuilder{Effects: part.Effects[:0]}
+	}
+	for operation := range source.Txn.GetEffects().IterateOperations() {
+		if len(part.Effects) >= partialCommitBytes {
+			storePart()
+			if err := multiEntryWrite.CommitPartIfNeeded(); err != nil {
+				return err
+			}
+		}
+		part.Append(operation)
+	}
+	storePart()
+	multiEntryWrite.Finish()
+	t.putStagingRecord(record)
+	t.changes.keyCountDelta, t.SweepAtMillis = source.changes.keyCountDelta, source.SweepAtMillis
+	return nil
+}
+
+// HasStagedEffects reports whether a committed transaction has parts that are not applied.
+func (t *Transaction) HasStagedEffects() bool {
+	_, exists := t.Txn.Get(stagingKey)
+	return exists
+}
+
+// ApplyStagedPart replaces the next part by its operations, and reports whether there was one.
+func (t *Transaction) ApplyStagedPart() (isApplied bool) {
+	encoded, exists := t.Txn.Get(stagingKey)
+	if !exists {
+		return false
+	}
+	var record stagingRecord
+	if _, err := binary.Decode(encoded, binary.BigEndian, &record); err != nil {
+		panic(err)
+	}
+	partKey := t.encodeIndexedMemberKey(record.Version, record.NextIndex)
+	// The limit keeps the part out of the record cache.
+	part, _ := t.Txn.GetPrefix(partKey, math.MaxInt32)
+	for operation := range storage.Effects(part).IterateOperations() {
+		switch operation.Kind {
+		case storage.OperationPut:
+			t.Txn.Put(operation.Key, operation.Value)
+		case storage.OperationDelete:
+			t.Txn.Delete(operation.Key)
+		case storage.OperationDeleteRange:
+			t.Txn.DeleteRange(operation.Key, operation.Value)
+		}
+	}
+	t.Txn.Delete(partKey)
+	if record.NextIndex++; record.NextIndex < record.EndIndex {
+		t.putStagingRecord(record)
+	} else {
+		t.Txn.Delete(stagingKey)
+	}
+	return true
+}
+
+func (t *Transaction) putStagingRecord(record stagingRecord) {
+	encoded, _ := binary.Append(nil, binary.BigEndian, record) // The type has a fixed size.
+	t.Txn.Put(stagingKey, encoded)
+}

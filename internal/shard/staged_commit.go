@@ -1,0 +1,98 @@
+package shard
+
+import (
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// stagedCommit writes the entries of a transaction that keyspace stages, so that the writes of other tags
+// commit between them. Its execution keeps its locks, and is a multi-entry write meanwhile.
+type stagedCommit struct {
+	keyspace.Transaction
+	execution *execution
+	txn       storage.Txn
+	// lastPart is the commit future of the newest entry.
+	lastPart CommitFuture
+}
+
+// startStagedCommit returns nil if the request must wait for a hold or for x.blocker.
+func (x *execution) startStagedCommit(c *command.Context) *stagedCommit {
+	if x.startMultiEntryWrite(newMultiEntryWrite(x.lockSet, nil)) != nil {
+		return nil
+	}
+	x.releaseProcessor()
+	s := &stagedCommit{execution: x}
+	s.Transaction = keyspace.Transaction{Txn: &s.txn, Counters: c.Counters, NowMillis: c.NowMillis}
+	x.leader.overlay.Begin(&s.txn, x.request.Slot)
+	return s
+}
+
+// commitInStages is commit for effects that should be staged. The returned future is that of the entry
+// that commits them. If the leader term ends after it, the next leader applies the remaining parts.
+func (x *execution) commitInStages(c *command.Context) (CommitFuture, Status) {
+	s := x.startStagedCommit(c)
+	if s == nil && x.blocker != nil {
+		return CommitFuture{}, statusRestart
+	} else if s == nil {
+		return CommitFuture{}, statusHeld
+	}
+	defer s.txn.End()
+	if s.StageEffects(&c.Transaction, s.commitPart) != nil || s.commitPart() != nil {
+		return CommitFuture{}, statusHeld
+	}
+	future := s.lastPart
+	x.locks.state.watches.Load().notifyModified(c)
+	s.applyParts()
+	return future, Executed
+}
+
+// finishStagedCommit applies the parts that an earlier leader or owner of the slot has left. It never
+// returns nil, because the request must then run again.
+func (x *execution) finishStagedCommit(c *command.Context) error {
+	if x.isPreload() || !x.lockSet.IsWholeSlot {
+		x.lockSet.Tags, x.lockSet.IsWholeSlot = x.lockSet.Tags[:0], true
+		x.txn.Abort()
+	}
+	// The entries rely on no counter, so the slot stays unloaded, and other requests come here too.
+	s := x.startStagedCommit(c)
+	if s == nil {
+		return errHeld
+	}
+	defer s.txn.End()
+	s.applyParts()
+	x.txn.Abort()
+	return errHeld
+}
+
+// applyParts stops early only if the transactions of the slot are aborted, so none reads a part of the effects.
+func (s *stagedCommit) applyParts() {
+	_ = s.txn.Run(func() (err error) {
+		for err == nil && s.ApplyStagedPart() {
+			err = s.commitPart()
+		}
+		return err
+	})
+}
+
+// commitPart submits the effects of s, unless it returns an error. It then waits for the previous entry.
+func (s *stagedCommit) commitPart() error {
+	x, previousPart := s.execution, s.lastPart
+	state, share := x.locks.state, x.leader.largeEntries.acquire(len(s.txn.GetEffects()))
+	state.mutex.Lock()
+	isAborted := x.txn.IsAborted()
+	if !isAborted {
+		s.Commit(func() { s.lastPart = x.leader.submitTransaction(state, &s.txn) })
+	}
+	state.mutex.Unlock()
+	x.leader.largeEntries.releaseAfter(s.lastPart, share)
+	if isAborted {
+		return errHeld
+	}
+	x.leader.shard.load.slots[x.request.Slot].writeBytes.Add(uint64(len(s.txn.GetEffects())))
+	s.lastPart.Submit()
+	previousPart.Wait()
+	s.Reset()
+	x.leader.overlay.Begin(&s.txn, x.request.Slot)
+	return nil
+}

@@ -1,0 +1,176 @@
+package shard
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+const stagedKeyCount = 450
+
+var stagedValue = strings.Repeat("v", 10_000)
+
+// recordingOwnership keeps the effects of each entry.
+type recordingOwnership struct {
+	OwnershipMachine
+	mutex   sync.Mutex
+	entries []storage.Effects
+}
+
+func (o *recordingOwnership) ObserveEffects(_ uint64, effects storage.Effects) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.entries = append(o.entries, bytes.Clone(effects))
+}
+
+// takeEntries returns the entries since the last call, once all are applied.
+func (o *recordingOwnership) takeEntries(t *testing.T, s *Shard) []storage.Effects {
+	_, err := s.GetLeader().ProposeMarker(t.Context(), nil)
+	require.NoError(t, err)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	entries := o.entries
+	o.entries = nil
+	return entries
+}
+
+// runLargeTransaction deletes a string of many chunks, and then writes 4.5 MB between two increments.
+func runLargeTransaction(c *command.Context) error {
+	lines := []string{"INCR held", "DEL {held}chunks"}
+	for index := range stagedKeyCount {
+		lines = append(lines, fmt.Sprintf("SET {held}%d %s EX 3600", index, stagedValue))
+	}
+	c.IsNested = true
+	for _, line := range append(lines, "INCR held") {
+		args := bytes.Fields([]byte(line))
+		definition, _ := command.Lookup(args)
+		if err := c.Run(definition, args); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func requireLargeTransaction(t *testing.T, s *Shard, isCommitted bool) {
+	t.Helper()
+	last := fmt.Sprint("{held}", stagedKeyCount-1)
+	if isCommitted {
+		requireReply(t, s, "GET held", "$1\r\n3\r\n")
+		requireReply(t, s, "EXISTS {held}chunks {held}0 "+last, ":2\r\n")
+		requireReply(t, s, "GET "+last, "$10000\r\n"+stagedValue+"\r\n")
+		requireReply(t, s, "DBSIZE", fmt.Sprintf(":%d\r\n", stagedKeyCount+1))
+	} else {
+		requireReply(t, s, "GET held", "$1\r\n1\r\n")
+		requireReply(t, s, "EXISTS {held}0 "+last, ":0\r\n")
+		requireReply(t, s, "GETRANGE {held}chunks -1 -1", "$1\r\nx\r\n")
+		requireReply(t, s, "DBSIZE", ":2\r\n")
+	}
+}
+
+// A successor or a restored backup has any prefix of the entries.
+func TestLargeTransactionIsAtomicAfterEachOfItsSmallEntries(t *testing.T) {
+	recorder := &recordingOwnership{}
+	s := startSingleReplicaWith(t, func(fixed OwnershipMachine) OwnershipMachine {
+		recorder.OwnershipMachine = fixed
+		return recorder
+	})
+	requireReply(t, s, "SET held 1", "+OK\r\n")
+	requireReply(t, s, "SETRANGE {held}chunks 1000000 x", ":1000001\r\n")
+	initialEntries := recorder.takeEntries(t, s)
+	result := executeOnHeldSlot(s, Request{Run: runLargeTransaction})
+	require.NoError(t, result.Err)
+	require.Equal(t, Confirmed, result.CommitFuture.Wait())
+	entries := recorder.takeEntries(t, s)
+	requireLargeTransaction(t, s, true)
+
+	commitIndex := -1
+	for index, entry := range entries {
+		require.Less(t, len(entry), 300<<10)
+		for operation := range entry.IterateOperations() {
+			if commitIndex < 0 && string(operation.Key) == "t" {
+				commitIndex = index
+			}
+		}
+	}
+	id := slot.HashKey([]byte("held"))
+	for _, count := range []int{1, commitIndex, commitIndex + 1, commitIndex + 2, len(entries) - 1} {
+		successor := startSingleReplica(t)
+		leader := successor.GetLeader()
+		successor.SetSlots(slot.Set{}, slot.Set{})
+		// The sweeper must not load the slot before it has all entries.
+		leader.slots[id].slotLock.Lock()
+		successor.SetSlots(slot.NewFullSet(), slot.Set{})
+		for _, entry := range append(initialEntries, entries[:count]...) {
+			isApplied, err := leader.committer.addEffects(entry, 0).waitUntilApplied(t.Context())
+			require.True(t, isApplied, err)
+		}
+		leader.slots[id].slotLock.Unlock()
+		requireLargeTransaction(t, successor, count > commitIndex)
+		replicatest.WaitUntil(t, "no part is left", func() bool { return countMemberBytes(successor, id) < 1000 })
+	}
+}
+
+func countMemberBytes(s *Shard, id slot.ID) (byteCount int) {
+	var txn storage.Txn
+	s.GetLeader().overlay.Begin(&txn, id)
+	defer txn.End()
+	iterator := txn.NewIterator([]byte("m"), []byte("n"))
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		byteCount += len(iterator.Value())
+	}
+	return byteCount
+}
+
+func TestSmallWritePassesALargeTransactionWhichPreventsAHold(t *testing.T) {
+	s := startSingleReplica(t)
+	requireReply(t, s, "SET held 1", "+OK\r\n")
+	leader, result := s.GetLeader(), make(chan Result)
+	require.NoError(t, leader.largeEntries.shares.Acquire(t.Context(), maxLargeEntryBytes))
+	go func() { result <- executeOnHeldSlot(s, Request{Run: runLargeTransaction}) }()
+	state := &leader.slots[slot.HashKey([]byte("held"))]
+	replicatest.WaitUntil(t, "the transaction is being staged", func() bool { return state.multiEntryWrites.Load() != nil })
+	requireReply(t, s, "INCR other", ":1\r\n")
+	require.ErrorIs(t, leader.HoldWrites(t.Context(), heldSlots), ErrMultiEntryWriteInProgress)
+	leader.largeEntries.shares.Release(maxLargeEntryBytes)
+	require.Equal(t, Confirmed, (<-result).CommitFuture.Wait())
+	requireReply(t, s, "GET held", "$1\r\n3\r\n")
+}
+
+func TestWriteWaitsForABacklogBeyondTheLimitOfAHold(t *testing.T) {
+	s := startSingleReplica(t)
+	leader, attempts, result := s.GetLeader(), make(chan struct{}), make(chan Result)
+	leader.committer.backlogBytes.Add(maxBacklogBytes)
+	go func() {
+		request := &Request{IsWrite: true, Arrival: time.Now().Add(-MaxHold), Run: func(*command.Context) error { return nil }}
+		result <- s.executeOrHold(s.newMeteredContext(0), request, func(s *Shard, c *command.Context, r *Request) Result {
+			attempt := s.tryExecute(c, r)
+			if attempt.Status != Executed {
+				attempts <- struct{}{}
+			}
+			return attempt
+		})
+	}()
+	// The third attempt follows the deadline of the hold.
+	for count := 0; ; count++ {
+		if count == 3 {
+			leader.committer.backlogBytes.Add(-maxBacklogBytes)
+			s.stateChanged.broadcast()
+		}
+		select {
+		case <-attempts:
+		case final := <-result:
+			require.Equal(t, Executed, final.Status)
+			return
+		}
+	}
+}
