@@ -56,7 +56,7 @@ func (c *client) resumeBlocked() {
 	}
 }
 
-// keyWaiter is a blocking pop or move that has found its keys empty.
+// keyWaiter is a blocking pop, move or stream read that has found its keys empty.
 type keyWaiter struct {
 	client        *client
 	operation     operation
@@ -87,10 +87,21 @@ func (c *client) blockOnKeys(op *operation, blockedError *command.BlockedError) 
 	w.copiedCommand.push(op.command, op.args)
 	w.operation.args, w.operation.run = w.copiedCommand.args, w.runCommand
 	w.operation.key = c.batch.findFirstKey(op.command, w.operation.args)
-	w.condition.Type = blockedError.Type
+	w.condition = *blockedError
+	w.condition.Keys, w.condition.Prepare = nil, nil
+	queue := queueKey{valueType: blockedError.Type, group: blockedError.Group}
+	if blockedError.IsBroadcast {
+		queue.owner = w
+	}
 	for _, key := range blockedError.Keys {
 		w.condition.Keys = append(w.condition.Keys, bytes.Clone(key))
-		w.keys = append(w.keys, queueKey{key: string(key), valueType: blockedError.Type})
+		queue.key = string(key)
+		w.keys = append(w.keys, queue)
+	}
+	if prepare := blockedError.Prepare; prepare != nil {
+		op.run = func(c *client) error { return prepare(&c.batch.context) }
+		// The command's next run meets the same refusal and reports it.
+		_, _ = c.submitAndWait(op)
 	}
 	// A client that is slow to read its earlier replies must not head a queue meanwhile.
 	c.replies.flush()
@@ -126,7 +137,10 @@ func (w *keyWaiter) retry(hasTimedOut bool) (isDone bool) {
 
 // runCommand registers under the lock that found the keys empty, so no push is missed.
 func (w *keyWaiter) runCommand(c *client) error {
-	isServable := w.condition.HasKeyOfType(&c.batch.context)
+	context := &c.batch.context
+	context.Resumed = &w.condition
+	defer func() { context.Resumed = nil }()
+	isServable := w.condition.IsServable(context)
 	err := c.runCommand()
 	if !isServable && errors.Is(err, command.ErrWrongType) {
 		// A value of another type does not end the wait.

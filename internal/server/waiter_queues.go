@@ -22,6 +22,9 @@ var errWaiterReady = errors.New("a blocked client of the slot must be served fir
 type queueKey struct {
 	key       string
 	valueType keyspace.Type
+	// Each consumer group of a stream has its own queue, and so has each XREAD, whose waiter is owner.
+	group string
+	owner *keyWaiter
 }
 
 // waiterQueues orders the clients that are blocked on each key. Only the head of

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/command/commandtest"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -21,6 +22,7 @@ import (
 // is fast enough to reach rare states.
 type executorServer struct {
 	*commandtest.Executor
+	t *testing.T
 	// isNested runs commands as MULTI does, which changes only blocking commands' replies.
 	isNested bool
 }
@@ -32,7 +34,11 @@ func (s *executorServer) execute(args ...string) []byte {
 	reply := s.Context.Reply
 	defer reply.Reset()
 	err := s.Execute(commandtest.ToArguments(args...))
-	if _, isBlocked := errors.AsType[*command.BlockedError](err); isBlocked {
+	if blocked, isBlocked := errors.AsType[*command.BlockedError](err); isBlocked {
+		if blocked.Prepare != nil {
+			err = s.RunOnSlot(slot.HashKey(blocked.Keys[0]), func() error { return blocked.Prepare(s.Context) })
+			require.NoError(s.t, err)
+		}
 		reply.WriteNullArray()
 	} else if err != nil {
 		reply.WriteError(err.Error())
@@ -53,7 +59,7 @@ func TestExecutorMatchesValkey(t *testing.T) {
 	forEachProtocol(t, func(t *testing.T, protocol int) {
 		executor := commandtest.NewExecutor(t)
 		executor.Context.Reply.Protocol = protocol
-		slotkv := &executorServer{Executor: executor}
+		slotkv := &executorServer{Executor: executor, t: t}
 		r := newRunner(t, slotkv, protocol)
 		startRound := func(round int) { slotkv.isNested = round%5 == 4 }
 		r.run(*commandCountFlag, startRound, func(round int) {

@@ -149,6 +149,8 @@ func (r *runner) compareAllData() {
 		case "zset":
 			r.check(nil, "zrange", key, "0", "-1", "withscores")
 			r.compareScans(2, "zscan", key)
+		case "stream":
+			r.check(compareStreamInfo, "xinfo", "stream", key, "full", "count", "0")
 		}
 	}
 	r.check(nil, "dbsize")

@@ -15,7 +15,7 @@ const (
 	keysPerType = 3
 )
 
-var keyKinds = []string{"string", "counter", "hash", "list", "set", "zset"}
+var keyKinds = []string{"string", "counter", "hash", "list", "set", "zset", "stream"}
 
 // privateKeys are used only by the templates of one family.
 var privateKeys = []string{equalScoreKey}

@@ -28,7 +28,7 @@ type section struct{ group, title string }
 // sections lists the groups in page order. The last one takes all other groups.
 var sections = []section{
 	{"string", "Strings"}, {"bitmap", "Bitmaps"}, {"hash", "Hashes"}, {"list", "Lists"}, {"set", "Sets"},
-	{"sorted-set", "Sorted sets"}, {"geo", "Geospatial indexes"}, {"hyperloglog", "HyperLogLog"},
+	{"sorted-set", "Sorted sets"}, {"stream", "Streams"}, {"geo", "Geospatial indexes"}, {"hyperloglog", "HyperLogLog"},
 	{"generic", "Keys and expiry"}, {"transactions", "Transactions"}, {"scripting", "Scripts"},
 	{"pubsub", "Pub/sub"}, {"connection", "Connections"}, {"cluster", "Cluster"}, {"server", "Server"},
 }

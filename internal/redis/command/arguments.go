@@ -107,6 +107,12 @@ func hasNonzeroMantissa(number []byte) bool {
 	return bytes.ContainsAny(number, "123456789")
 }
 
+const (
+	errTimeoutRange    = Error("ERR timeout is out of range")
+	errNegativeTimeout = Error("ERR timeout is negative")
+	maxTimeoutMillis   = 100 * 365 * 24 * 3600 * 1000
+)
+
 // ParseTimeout parses the timeout of a blocking command, in seconds.
 func ParseTimeout(argument []byte) (time.Duration, error) {
 	seconds, err := ParseFloat(argument)
@@ -115,12 +121,11 @@ func ParseTimeout(argument []byte) (time.Duration, error) {
 	case err != nil:
 		return 0, Error("ERR timeout is not a float or out of range")
 	case millis >= math.MaxInt64:
-		return 0, Error("ERR timeout is out of range")
+		return 0, errTimeoutRange
 	case millis < 0:
-		return 0, Error("ERR timeout is negative")
+		return 0, errNegativeTimeout
 	}
-	const maxMillis = float64(100 * 365 * 24 * time.Hour / time.Millisecond)
-	return time.Duration(min(millis, maxMillis)) * time.Millisecond, nil
+	return time.Duration(min(millis, maxTimeoutMillis)) * time.Millisecond, nil
 }
 
 // ClampRange resolves the inclusive indexes start and stop, of which negative

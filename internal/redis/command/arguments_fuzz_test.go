@@ -14,11 +14,12 @@ import (
 )
 
 var (
-	fuzzKeys    = strings.Fields("{t}string {t}long {t}hash {t}table {t}list {t}queue {t}set {t}members {t}zset {t}ranking {t}missing")
+	fuzzKeys    = strings.Fields("{t}string {t}long {t}hash {t}table {t}list {t}queue {t}set {t}members {t}zset {t}ranking {t}stream {t}missing")
 	fuzzNumbers = strings.Fields("0 1 1 2 2 3 -1 -2 100 70000 9223372036854775807 -9223372036854775807 -9223372036854775808 4611686018427387904 0.5 inf -inf nan")
 	fuzzWords   = append(strings.Fields(`nx xx gt lt ch incr get set ex px pxat keepttl persist ifeq fnx fxx fields left right min max before
 		count match type rank maxlen limit by store alpha desc withscores withvalues byscore bylex rev weights aggregate bit and not overflow
-		sat incrby i64 u1 #1 idx replace absttl samples usage encoding getkeys info sort lpop ( [a + - * {t}* # a`), "", strings.Repeat("x", 2000))
+		sat incrby i64 u1 #1 idx replace absttl samples usage encoding getkeys info sort lpop
+		minid ~ > $ force justid idle streams create setid destroy delconsumer stream groups consumers full ( [a + - * {t}* # a`), "", strings.Repeat("x", 2000))
 )
 
 // FuzzArguments checks that no arguments make a handler panic, write a malformed
@@ -59,6 +60,9 @@ func resetFuzzKeys(executor *commandtest.Executor) {
 	}
 	executor.Do("zadd", "{t}zset", "1", "a", "2", "1")
 	executor.Do("zunionstore", "{t}ranking", "1", "{t}members")
+	fillStream(executor, "{t}stream", 200, getMixedValue)
+	executor.Do("xgroup", "create", "{t}stream", "1", "0")
+	executor.Do("xreadgroup", "group", "1", "1", "count", "150", "streams", "{t}stream", ">")
 }
 
 func generateArguments(random *rand.Rand, row *command.Command) []string {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/stream"
 )
 
 // BlockedError means that a blocking command found nothing. The caller runs the
@@ -13,13 +14,24 @@ type BlockedError struct {
 	Keys    [][]byte      // aliases the command's arguments
 	Type    keyspace.Type // the type that the command pops from
 	Timeout time.Duration // 0 means no limit
+
+	// Commands that wait for the same Group of a stream take its entries in turn. A command with
+	// IsBroadcast consumes nothing, so it waits for no other.
+	Group       string
+	IsBroadcast bool
+	// Prepare, if set, is a write that the caller runs once before it waits. It aliases the command's arguments.
+	Prepare func(*Context) error
+
+	// previousIDs are those of XREAD. "$" keeps the meaning that it had when the wait began.
+	previousIDs []stream.ID
 }
 
 func (*BlockedError) Error() string { return "ERR command would block" }
 
-// HasKeyOfType reports whether one of e.Keys holds e.Type in the transaction of c.
-func (e *BlockedError) HasKeyOfType(c *Context) bool {
-	return slices.ContainsFunc(e.Keys, func(key []byte) bool { return c.LookupWithoutPayload(key).Type == e.Type })
+// IsServable reports whether a WRONGTYPE error of the command, if run again in the transaction of c, ends
+// its wait. For a pop, that requires that one of e.Keys holds e.Type.
+func (e *BlockedError) IsServable(c *Context) bool {
+	return e.Type == keyspace.TypeStream || slices.ContainsFunc(e.Keys, func(key []byte) bool { return c.LookupWithoutPayload(key).Type == e.Type })
 }
 
 // blockOnKeys ends a blocking command that found no value of valueType in keys.

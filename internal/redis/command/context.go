@@ -58,6 +58,8 @@ type Context struct {
 	// IsNested is set inside MULTI or a script, where a command can neither
 	// block, commit a part nor stream its reply.
 	IsNested bool
+	// Resumed is set while a blocked command runs again, to the error of its first run.
+	Resumed *BlockedError
 
 	// onceArgs holds the arguments of ONCE while it runs the command that it wraps,
 	// whose whole reply it needs in Reply's buffer.

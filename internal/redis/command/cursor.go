@@ -71,7 +71,7 @@ func ParseScanOptions(args [][]byte, scannedType keyspace.Type) (options ScanOpt
 }
 
 func parseTypeName(name []byte) (keyspace.Type, error) {
-	for valueType := keyspace.TypeString; valueType <= keyspace.TypeOnceToken; valueType++ {
+	for valueType := keyspace.TypeString; valueType <= keyspace.TypeStream; valueType++ {
 		if IsKeyword(name, valueType.String()) {
 			return valueType, nil
 		}
@@ -102,6 +102,18 @@ type ScanPage struct {
 func (p *ScanPage) Add(element []byte) {
 	p.elements.WriteBulk(element)
 	p.elementCount++
+}
+
+// startArray appends an element that is an array. The caller writes its length elements.
+func (p *ScanPage) startArray(length int) *resp.Writer {
+	p.elements.WriteArrayHeader(length)
+	p.elementCount++
+	return &p.elements
+}
+
+// hasCapacity reports whether CheckReplySize may still accept the page.
+func (p *ScanPage) hasCapacity() bool {
+	return p.elements.Len() <= maxBufferedReplyBytes && p.elements.Meter.GetError() == nil
 }
 
 // WriteReply writes the next cursor and the elements.

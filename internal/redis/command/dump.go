@@ -7,6 +7,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/keyspace/ranktree"
 	"github.com/slotkv/slotkv/internal/redis/rdb"
+	"github.com/slotkv/slotkv/internal/redis/stream"
 )
 
 func init() {
@@ -41,7 +42,7 @@ func runDump(c *Context) error {
 	encoder := rdb.NewEncoder(c.DescribeValue(&record))
 	c.VisitValue(&record, func(element rdb.Element) (more bool) {
 		// The payload exists twice while it grows.
-		c.Txn.ChargeScratch(2 * (len(element.Member) + len(element.Value) + sliceHeaderBytes))
+		c.Txn.ChargeScratch(2 * (element.CountBytes() + sliceHeaderBytes))
 		encoder.Add(element)
 		return encoder.Len() <= MaxArgumentBytes
 	})
@@ -61,6 +62,8 @@ func (c *Context) DescribeValue(record *keyspace.Record) (kind rdb.Kind, element
 	switch {
 	case record.Type == keyspace.TypeOnceToken:
 		return rdb.OnceToken, int64(len(record.Payload))
+	case record.Type == keyspace.TypeStream:
+		return rdb.Stream, c.countStreamNodes(record)
 	case c.mayHaveExpiringFields(record):
 		return rdb.ExpiringHash, record.Count
 	}
@@ -87,6 +90,10 @@ func (c *Context) VisitValue(record *keyspace.Record, visit func(rdb.Element) (m
 		}
 	case keyspace.TypeList, keyspace.TypeSet, keyspace.TypeSortedSet:
 		c.VisitMembers(record, func(entry ranktree.Entry) bool { return visit(rdb.Element{Member: entry.Member, Score: entry.Score}) })
+	case keyspace.TypeStream:
+		s := c.NewStream(*record)
+		defer s.Close()
+		s.VisitItems(func(item *stream.Item) bool { return visit(rdb.Element{Item: item}) })
 	case keyspace.TypeHash:
 		hash := c.NewMemberMap(*record, keyspace.TypeHash)
 		for fields, more := hash.NewReader(), true; more && fields.Next(c.Txn); {
@@ -165,7 +172,7 @@ func runRestore(c *Context) error {
 	return nil
 }
 
-// rebuiltCollection is a keyspace.List, MemberMap or SortedSet.
+// rebuiltCollection is a keyspace.List, MemberMap, SortedSet or Stream.
 type rebuiltCollection interface {
 	StartRebuild(keyspace.PartialCommitFunc)
 	CommitPartIfNeeded() error
@@ -191,6 +198,10 @@ func (c *Context) restoreValue(record keyspace.Record, decoder *rdb.Decoder) err
 			c.Save(&record)
 			return nil
 		})
+	case rdb.Stream:
+		s := c.NewStream(record)
+		defer s.Close()
+		collection, add = s, func(element rdb.Element) bool { return s.RestoreItem(element.Item) }
 	case rdb.List:
 		list := c.NewList(record)
 		collection, add = &list, func(element rdb.Element) bool {

@@ -22,6 +22,8 @@ func init() {
 			Note: "Only for `slotkv import`: starts to record the progress of an import in a slot."},
 		{Name: "apply", Arity: -8, Flags: Write | flags, Keys: batchKeys, Handler: runImportApply, Complexity: "That of the wrapped commands",
 			Note: "Only for `slotkv import`: runs those of a batch of commands that the slot has not applied yet."},
+		{Name: "stream", Arity: -4, Flags: Write, Keys: secondKey, Handler: runImportStream, Complexity: "O(log N) per item",
+			Note: "Only for `slotkv import`: adds a piece to a stream, with its groups and pending entries."},
 		{Name: "keys", Arity: 4, Flags: ReadOnly | flags, Keys: markerKey, Handler: runImportKeys, Complexity: "O(1)",
 			Note: "Only for `slotkv import`: lists a page of a slot's keys with their expiry."},
 	}})

@@ -93,7 +93,7 @@ func writeSimpleSet(w *resp.Writer, names []string) {
 
 type specField struct {
 	name  string
-	value int
+	value any // an int or a string
 }
 
 func writeKeySpecs(w *resp.Writer, command *Command) {
@@ -117,7 +117,11 @@ func writeKeySpecs(w *resp.Writer, command *Command) {
 		writeKeySpecHead(w, command, "index", specField{"index", keys.CountIndex})
 		writeKeySpecStep(w, "find_keys", "keynum", specField{"keynumidx", 0}, specField{"firstkey", 1}, specField{"keystep", 1})
 	}
-	if keys.AppendExtra != nil {
+	if keys.Keyword != "" {
+		// The search starts after the name, or after "GROUP group consumer".
+		writeKeySpecHead(w, command, "keyword", specField{"keyword", keys.Keyword}, specField{"startfrom", -command.Arity - 3})
+		writeKeySpecStep(w, "find_keys", "range", specField{"lastkey", -1}, specField{"keystep", 1}, specField{"limit", 2})
+	} else if keys.AppendExtra != nil {
 		writeKeySpecHead(w, command, "unknown")
 		writeKeySpecStep(w, "find_keys", "unknown")
 	}
@@ -143,6 +147,10 @@ func writeKeySpecStep(w *resp.Writer, name, stepType string, fields ...specField
 	w.WriteMapHeader(len(fields))
 	for _, field := range fields {
 		w.WriteBulkString(field.name)
-		w.WriteInt(int64(field.value))
+		if text, isText := field.value.(string); isText {
+			w.WriteBulkString(text)
+		} else {
+			w.WriteInt(int64(field.value.(int)))
+		}
 	}
 }

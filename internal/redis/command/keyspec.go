@@ -12,11 +12,14 @@ type KeySpec struct {
 	CountIndex int
 	// AppendExtra, if set, appends further keys whose positions depend on the arguments.
 	AppendExtra func(dst, args [][]byte) [][]byte
+	// Keyword, if set, tells clients that the keys of AppendExtra are the first half of the arguments after it.
+	Keyword string
 }
 
 // The common key positions.
 var (
 	FirstKey     = KeySpec{First: 1, Last: 1, Step: 1}
+	secondKey    = KeySpec{First: 2, Last: 2, Step: 1}
 	FirstTwoKeys = KeySpec{First: 1, Last: 2, Step: 1}
 	AllKeys      = KeySpec{First: 1, Last: -1, Step: 1}
 	// AllKeysButLast leaves out the timeout of a blocking command.

@@ -88,6 +88,14 @@ var auditShapes = []string{
 	"*", "0 count 1000000", "{t}new 0 PAYLOAD", "{t}new 60 get KEY", "SCRIPT 1 KEY",
 }
 
+// streamShapes replace auditShapes for the stream commands. The group "g" has all entries pending for the
+// consumer NAME, and the group "new" has read none.
+var streamShapes = []string{
+	"KEY", "KEY - +", "KEY + -", "KEY * NAME NAME...", "KEY maxlen 0", "KEY 1...", "KEY g", "KEY g NAME", "KEY g 1...", "KEY g - + 1000000",
+	"KEY g other 0 1...", "KEY g NAME 0 - count 1000000", "KEY full count 0", "streams KEY 0", "streams KEY... 0...",
+	"group g NAME streams KEY 0", "group new NAME streams KEY >", "group new other streams KEY... >...",
+}
+
 // expandShape returns the arguments of shape, with the substitutions of words.
 func expandShape(name []string, shape string, words map[string][]byte) [][]byte {
 	const repetitionCount = 3000
@@ -105,6 +113,8 @@ func expandShape(name []string, shape string, words map[string][]byte) [][]byte 
 	return args
 }
 
+var auditedName = strings.Repeat("x", 4000)
+
 // storeAuditedValues returns keys whose contents, or whose repetitions, far exceed the audit's budget.
 func storeAuditedValues(executor *commandtest.Executor) (keys []string) {
 	executor.Do("setrange", "{t}string", "60000000", "x")
@@ -119,7 +129,12 @@ func storeAuditedValues(executor *commandtest.Executor) (keys []string) {
 		executor.Do("zadd", "{t}zset", "0", member)
 		executor.Do("set", "{t}"+member, "1")
 	}
-	return []string{"{t}string", "{t}packed-string", "{t}hash", "{t}packed-set", "{t}set", "{t}list", "{t}zset"}
+	fillStream(executor, "{t}stream", 6000, func(int) string { return auditedName })
+	executor.Do("xgroup", "create", "{t}stream", "new", "0")
+	executor.Do("xgroup", "create", "{t}stream", "g", "0")
+	for executor.Do("xreadgroup", "group", "g", auditedName, "streams", "{t}stream", ">") != "nil" {
+	}
+	return []string{"{t}string", "{t}packed-string", "{t}hash", "{t}packed-set", "{t}set", "{t}list", "{t}zset", "{t}stream"}
 }
 
 func TestEveryCommandStaysWithinTheMemoryBudget(t *testing.T) {
@@ -129,6 +144,7 @@ func TestEveryCommandStaysWithinTheMemoryBudget(t *testing.T) {
 	keys := storeAuditedValues(executor)
 	words := map[string][]byte{
 		"PAYLOAD": []byte(executor.Do("dump", "{t}packed-set")),
+		"NAME":    []byte(auditedName),
 		"SCRIPT":  []byte("for i = 1, 3000 do redis.call('set', KEYS[1] .. i, ('x'):rep(16000)) end"),
 	}
 	storagetest.Flush(t, executor.Store)
@@ -153,7 +169,13 @@ func TestEveryCommandStaysWithinTheMemoryBudget(t *testing.T) {
 			if row.Handler == nil || row.Scope == command.ScopeShard && row.Has(command.Write) {
 				continue
 			}
-			for _, shape := range auditShapes {
+			shapes, keys := auditShapes, keys
+			if row.Group == "stream" {
+				shapes, keys = streamShapes, []string{"{t}stream"}
+			} else if row.Group != "generic" && row.Group != "server" {
+				keys = keys[:len(keys)-1]
+			}
+			for _, shape := range shapes {
 				for _, key := range keys {
 					words["KEY"] = []byte(key)
 					args := expandShape(strings.Split(row.FullName, "|"), shape, words)

@@ -3,7 +3,6 @@ package command
 import "github.com/slotkv/slotkv/internal/redis/keyspace"
 
 func init() {
-	secondKey := KeySpec{First: 2, Last: 2, Step: 1}
 	newSubcommand := func(name string, arity int, note string, reply func(*Context, *keyspace.Record) error) *Command {
 		return &Command{Name: name, Arity: arity, Flags: ReadOnly, Keys: secondKey, Complexity: "O(1)", Note: note,
 			Handler: func(c *Context) error {
@@ -43,6 +42,8 @@ func writeEncoding(c *Context, record *keyspace.Record) error {
 	const maxEmbeddedStringBytes = 44
 	encoding, isCollection := largeEncodings[record.Type]
 	switch _, err := ParseInt(record.Payload); {
+	case record.Type == keyspace.TypeStream:
+		encoding = "stream"
 	case isCollection && record.IsPacked():
 		encoding = "listpack"
 	case isCollection:

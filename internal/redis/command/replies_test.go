@@ -106,11 +106,11 @@ var scripts = map[string]string{
 	"table": `
 		get -> ERR wrong number of arguments for 'get' command
 		object nothing -> ERR unknown subcommand 'nothing'. Try OBJECT HELP.
-		XADD s * a b -> ERR unsupported command 'xadd': streams are not supported
+		MOVE k 1 -> ERR unsupported command 'move': a cluster has only database 0
 		command getkeys blmpop 0 2 a b left -> [a b]
 		command getkeys once t 1 mset a 1 b 2 -> [t a b]
 		command list filterby pattern object|e* -> [object|encoding]
-		command info xadd mset -> [nil [mset -3 [write] 1 -1 2 [@write @slow @string] [] ` +
+		command info move mset -> [nil [mset -3 [write] 1 -1 2 [@write @slow @string] [] ` +
 		`[[flags [RW access update] begin_search [type index spec [index 1]] find_keys [type range spec [lastkey -1 keystep 2 limit 0]]]] []]]`,
 }
 

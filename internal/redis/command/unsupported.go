@@ -4,7 +4,6 @@ import "strings"
 
 func init() {
 	for _, family := range []struct{ reason, names string }{
-		{"streams are not supported", "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup xrevrange xsetid xtrim"},
 		{"functions are not supported; use EVAL or EVALSHA", "fcall fcall_ro function"},
 		{"modules are not supported", "module"},
 		{"keys move between shards only with their slots; use CLUSTER MIGRATESLOTS", "migrate"},

@@ -12,11 +12,11 @@ import (
 func TestScriptNamesTheCauseOfARefusedCommand(t *testing.T) {
 	executor := commandtest.NewExecutor(t)
 	for arguments, expected := range map[string]string{
-		"'xadd', KEYS[1], '*', 'f', 'v'": "ERR unsupported command 'xadd': streams are not supported",
-		"'object', 'missing'":            "ERR unknown subcommand 'missing'",
-		"'object', 'encoding'":           "ERR Wrong number of args",
-		"'get'":                          "ERR Wrong number of args",
-		"'missing'":                      "ERR Unknown command",
+		"'move', KEYS[1], 1":   "ERR unsupported command 'move': a cluster has only database 0",
+		"'object', 'missing'":  "ERR unknown subcommand 'missing'",
+		"'object', 'encoding'": "ERR Wrong number of args",
+		"'get'":                "ERR Wrong number of args",
+		"'missing'":            "ERR Unknown command",
 	} {
 		require.Contains(t, executor.Do("eval", "return redis.call("+arguments+")", "1", "k"), expected)
 	}
@@ -25,7 +25,6 @@ func TestScriptNamesTheCauseOfARefusedCommand(t *testing.T) {
 func TestRestoreNamesAnUnsupportedType(t *testing.T) {
 	executor := commandtest.NewExecutor(t)
 	for typeByte, expected := range map[rdb.Kind]string{
-		21:  "stream (RDB type 21)",
 		7:   "module value (RDB type 7)",
 		13:  "encoding from before Redis 7 (RDB type 13)",
 		23:  "Redis hash with field expiry from a release candidate (RDB type 23)",

@@ -8,24 +8,31 @@ import (
 // cleanupDropsVersion is the value of the cleanup record of a multi-entry write.
 var cleanupDropsVersion = []byte{1}
 
-// cleanupCollectsGarbage is followed by the Tag of the key that has the version. Without one,
-// the cleanup locks the whole slot.
-const cleanupCollectsGarbage = 2
+// These values are followed by the Tag of the key that has the version. Without one, the cleanup locks
+// the whole slot.
+const (
+	cleanupCollectsGarbage       = 2
+	cleanupCollectsStreamGarbage = 3
+)
 
 // scheduleGarbageCollection makes the Sweeper call collectSortedSetGarbage for the version
 // of key, which must not be under construction, until it is done.
-func (t *Transaction) scheduleGarbageCollection(key []byte, version uint64) {
-	t.Txn.Put(t.encodeCleanupKey(version), binary.BigEndian.AppendUint64([]byte{cleanupCollectsGarbage}, uint64(ComputeTag(key))))
+func (t *Transaction) scheduleGarbageCollection(key []byte, version uint64, valueType Type) {
+	kind := byte(cleanupCollectsGarbage)
+	if valueType == TypeStream {
+		kind = cleanupCollectsStreamGarbage
+	}
+	t.Txn.Put(t.encodeCleanupKey(version), binary.BigEndian.AppendUint64([]byte{kind}, uint64(ComputeTag(key))))
 	t.requestSweep(t.NowMillis)
 }
 
 // inheritGarbageCollection follows the move or copy of the members of source to the version of key.
 func (t *Transaction) inheritGarbageCollection(source *Record, version uint64, key []byte) {
-	if source.Type != TypeSortedSet || source.IsPacked() {
+	if source.Type != TypeSortedSet && source.Type != TypeStream || source.IsPacked() {
 		return
 	}
 	if _, hasGarbage := t.Txn.Get(t.encodeCleanupKey(source.Version)); hasGarbage {
-		t.scheduleGarbageCollection(key, version)
+		t.scheduleGarbageCollection(key, version, source.Type)
 	}
 }
 
@@ -51,7 +58,7 @@ func (t *Transaction) runCleanup(version uint64, budget int) (isDone bool) {
 		} else {
 			t.requireWholeSlot()
 		}
-		if budget == 0 || !t.collectSortedSetGarbage(version, budget) {
+		if budget == 0 || !t.collectSortedSetGarbage(version, value[0] == cleanupCollectsGarbage, budget) {
 			return false
 		}
 	}

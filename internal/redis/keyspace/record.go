@@ -18,10 +18,11 @@ const (
 	TypeSet
 	TypeSortedSet
 	TypeOnceToken
+	TypeStream
 	typeLimit
 )
 
-var typeNames = [typeLimit]string{"none", "string", "hash", "list", "set", "zset", "once"}
+var typeNames = [typeLimit]string{"none", "string", "hash", "list", "set", "zset", "once", "stream"}
 
 // String returns the name that the TYPE command reports.
 func (t Type) String() string { return typeNames[t] }
@@ -36,7 +37,8 @@ type Record struct {
 	ExpireAtMillis int64
 	// Version names the member keys of a large value. It is 0 for a packed value.
 	Version uint64
-	// Count is the number of elements; for a string, the number of bytes.
+	// Count is the number of elements; for a string, the number of bytes. A stream counts its groups
+	// and their contents too.
 	Count int64
 	// Payload is the packed value, or the type's own metadata of a large value.
 	// It aliases storage memory: replace it, never modify it in place.

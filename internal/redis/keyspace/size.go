@@ -10,6 +10,10 @@ func (t *Transaction) EstimateStoredBytes(record *Record, sampleCount int64) int
 	}
 	scanner, memberCount := NewScanner(GetMemberBounds(record.Version)), record.Count
 	switch record.Type {
+	case TypeStream:
+		s := t.NewStream(*record)
+		defer s.Close()
+		return recordBytes + s.estimateStoredBytes(sampleCount)
 	case TypeString:
 		memberCount = countChunks(record.Count)
 	case TypeHash, TypeSet, TypeSortedSet:

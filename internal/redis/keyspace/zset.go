@@ -149,7 +149,7 @@ func (s *SortedSet) ChangeScore(entry ranktree.Entry, score float64) {
 func (s *SortedSet) Remove(entry ranktree.Entry) {
 	s.Count--
 	s.removeFromIndex(entry)
-	if !s.IsPacked() {
+	if !s.IsPacked() && s.hasMemberKeys() {
 		s.transaction.Txn.Delete(s.encodeMemberKey(entry.Member))
 	}
 	s.isRecordDirty = true
@@ -166,7 +166,7 @@ func (s *SortedSet) RemoveRange(span ranktree.Span) {
 		s.replacePacked(s.editPacked().RemoveRange(span))
 	case span.Len() > maxEagerRemovals:
 		s.openTree().DetachRange(span)
-		s.transaction.scheduleGarbageCollection(s.Key, s.Version)
+		s.transaction.scheduleGarbageCollection(s.Key, s.Version, s.valueType)
 	default:
 		s.removeEach(span)
 		return
@@ -192,10 +192,14 @@ func (s *SortedSet) storeEntry(entry ranktree.Entry) {
 		return
 	}
 	t := s.transaction
-	s.openTree().Insert(entry)
-	t.valueBuffer = ranktree.AppendScore(t.valueBuffer[:0], entry.Score)
-	t.Txn.Put(s.encodeMemberKey(entry.Member), t.valueBuffer)
+	if s.openTree().Insert(entry); s.hasMemberKeys() {
+		t.valueBuffer = ranktree.AppendScore(t.valueBuffer[:0], entry.Score)
+		t.Txn.Put(s.encodeMemberKey(entry.Member), t.valueBuffer)
+	}
 }
+
+// hasMemberKeys is false for the index of a Stream, which is searched only in order.
+func (s *SortedSet) hasMemberKeys() bool { return s.valueType == TypeSortedSet }
 
 func (s *SortedSet) removeFromIndex(entry ranktree.Entry) {
 	if s.IsPacked() {
@@ -249,7 +253,7 @@ func (t *Transaction) encodeMemberPrefix(version uint64) []byte {
 
 // collectSortedSetGarbage deletes about budget field keys of detached entries, except those of members
 // that have been added again, and reports whether none is left. The version may have been dropped since.
-func (t *Transaction) collectSortedSetGarbage(version uint64, budget int) (done bool) {
+func (t *Transaction) collectSortedSetGarbage(version uint64, hasMemberKeys bool, budget int) (done bool) {
 	set := t.NewSortedSet(Record{Version: version})
 	set.tree = treePool.Get().(*ranktree.Tree)
 	defer set.Close()
@@ -257,6 +261,9 @@ func (t *Transaction) collectSortedSetGarbage(version uint64, budget int) (done 
 		return true
 	}
 	deleteMemberKey := func(detached ranktree.Entry) {
+		if !hasMemberKeys {
+			return
+		}
 		budget--
 		memberKey := set.encodeMemberKey(detached.Member)
 		storedScore, found := t.Txn.Get(memberKey)
@@ -265,7 +272,9 @@ func (t *Transaction) collectSortedSetGarbage(version uint64, budget int) (done 
 		}
 	}
 	for budget > 0 && set.tree.HasGarbage() && !t.isCleanupLimitReached() {
-		set.tree.CollectGarbage(1, deleteMemberKey)
+		if set.tree.CollectGarbage(1, deleteMemberKey); !hasMemberKeys {
+			budget-- // one leaf
+		}
 	}
 	set.tree.Flush(t.Txn)
 	return !set.tree.HasGarbage()

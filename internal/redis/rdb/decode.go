@@ -31,17 +31,23 @@ const (
 
 	quicklistPlainNode  = 1
 	quicklistPackedNode = 2
+
+	listpackHeaderBytes = 4 + 2
+	listpackTerminator  = "\xff"
 )
 
 var kindsByType = map[byte]Kind{
 	byte(String): String, byte(List): List, byte(Set): Set, byte(Hash): Hash, byte(SortedSet): SortedSet, byte(ExpiringHash): ExpiringHash,
 	typeIntset: Set, typeHashListpack: Hash, typeSortedSetListpack: SortedSet, typeQuicklist: List, typeSetListpack: Set,
+	typeStreamV1: Stream, typeStreamV2: Stream, typeStreamV3: Stream, typeStreamV4: Stream, typeStreamV5: Stream,
 	typeRedisExpiringHash: ExpiringHash, typeRedisExpiringListpack: ExpiringHash,
 }
 
 // Decoder reads the elements of one value.
 type Decoder struct {
 	Kind Kind
+	// Omission, after VisitElements, describes a part of the value that it has left out, if any.
+	Omission string
 
 	typeByte byte
 	input    *input
@@ -92,6 +98,8 @@ func (d *Decoder) VisitElements(visit func(Element) error) error {
 		token, hasPrefix := bytes.CutPrefix(in.readString(), []byte(tokenPrefix))
 		in.require(hasPrefix)
 		d.emit(Element{Member: token})
+	case d.Kind == Stream:
+		d.readStream()
 	case d.Kind == String && in.source != nil:
 		in.visitString(pieceBytes, func(piece []byte) { d.emit(Element{Member: piece}) })
 	case d.Kind == String:
@@ -171,9 +179,8 @@ func (d *Decoder) readIntset(intset *input) {
 }
 
 func (d *Decoder) readListpack(listpack *input) {
-	const headerLength, terminator = 4 + 2, "\xff"
-	listpack.readBytes(headerLength)
-	for string(listpack.unread) != terminator && d.input.err == nil {
+	listpack.readBytes(listpackHeaderBytes)
+	for string(listpack.unread) != listpackTerminator && d.input.err == nil {
 		element := Element{Member: listpack.readListpackEntry()}
 		var numberErr error
 		switch d.Kind {

@@ -12,6 +12,7 @@ type Format string
 // The formats.
 const (
 	// Portable is loaded by Redis 5 and later and by every Valkey, and cannot hold hash field expiry.
+	// A stream requires Redis 7.2, whose encoding is the first that holds all of it.
 	Portable Format = "portable"
 	// Valkey9 is loaded by Valkey 9 and later.
 	Valkey9 Format = "valkey"

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"hash/crc64"
 	"math"
+
+	"github.com/slotkv/slotkv/internal/redis/stream"
 )
 
 // Kind is the data type of a value.
@@ -18,6 +20,8 @@ const (
 	Set       Kind = 2
 	Hash      Kind = 4
 	SortedSet Kind = 5
+	// Stream has the type byte of Redis 7.2 and Valkey.
+	Stream Kind = typeStreamV3
 	// ExpiringHash is a hash with field expiry. Its type byte is that of Valkey 9.
 	ExpiringHash Kind = 22
 	// OnceToken is a ONCE token. It is encoded as a String that starts with tokenPrefix and has a 64-bit
@@ -25,12 +29,21 @@ const (
 	OnceToken Kind = 0x80
 )
 
-// Element is a string or a piece of one, a list element, a member or a hash field.
+// Element is a string or a piece of one, a list element, a member, a hash field or an item of a stream.
 type Element struct {
 	Member         []byte
-	Value          []byte  // hashes only
-	Score          float64 // sorted sets only
-	ExpireAtMillis int64   // ExpiringHash only; 0 if none
+	Value          []byte       // hashes only
+	Score          float64      // sorted sets only
+	ExpireAtMillis int64        // ExpiringHash only; 0 if none
+	Item           *stream.Item // streams only
+}
+
+// CountBytes returns the size of the element's strings.
+func (e Element) CountBytes() int {
+	if e.Item != nil {
+		return len(e.Item.Fields) + len(e.Item.Group) + len(e.Item.Consumer)
+	}
+	return len(e.Member) + len(e.Value)
 }
 
 const (
@@ -38,6 +51,8 @@ const (
 	portableVersion = 9
 	maxRedisVersion = 14
 	valkey9Version  = 80
+	// streamV3Version is the first with typeStreamV3.
+	streamV3Version = 11
 	// redis74Version is the first with Redis's hash field expiry.
 	redis74Version = 12
 
@@ -66,9 +81,11 @@ func computeChecksum(data []byte) uint64 { return updateChecksum(0, data) }
 type Encoder struct {
 	kind    Kind
 	payload []byte
+	stream  streamEncoder
 }
 
-// NewEncoder starts a value of elementCount elements; for a String or OnceToken, it counts bytes.
+// NewEncoder starts a value of elementCount elements; for a String or OnceToken, it counts bytes, and
+// for a Stream, the nodes of a StreamNodeCounter.
 func NewEncoder(kind Kind, elementCount int64) *Encoder {
 	encoder := &Encoder{kind: kind, payload: []byte{kind.getTypeByte()}}
 	encoder.appendElementCount(elementCount)
@@ -107,6 +124,9 @@ func (e *Encoder) Add(element Element) {
 	if e.kind == String || e.kind == OnceToken {
 		e.payload = append(e.payload, element.Member...)
 		return
+	} else if e.kind == Stream {
+		e.addStreamItem(element.Item)
+		return
 	}
 	e.appendString(element.Member)
 	switch e.kind {
@@ -129,8 +149,11 @@ func (e *Encoder) Len() int { return len(e.payload) + footerLength }
 // Finish returns the payload.
 func (e *Encoder) Finish() []byte {
 	version := uint16(portableVersion)
-	if e.kind == ExpiringHash {
+	switch e.kind {
+	case ExpiringHash:
 		version = valkey9Version
+	case Stream:
+		version = streamV3Version
 	}
 	e.payload = binary.LittleEndian.AppendUint16(e.payload, version)
 	return binary.LittleEndian.AppendUint64(e.payload, computeChecksum(e.payload))

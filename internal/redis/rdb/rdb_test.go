@@ -84,6 +84,9 @@ func FuzzDecode(f *testing.F) {
 	for body := range compactBodies {
 		f.Add([]byte(body))
 	}
+	for _, body := range streamBodies {
+		f.Add([]byte(body))
+	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		kind, elements, err := decodeAll(addFooter(body))
 		if errors.Is(err, ErrUnsupportedType) {
@@ -91,6 +94,8 @@ func FuzzDecode(f *testing.F) {
 		} else if err != nil {
 			require.ErrorIs(t, err, ErrMalformed)
 			return
+		} else if kind == Stream {
+			return // Its encoder needs the lengths that a stored stream supplies.
 		}
 		payload := encodeAll(kind, elements)
 		_, decoded, err := decodeAll(payload)

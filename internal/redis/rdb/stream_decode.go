@@ -1,0 +1,158 @@
+package rdb
+
+import (
+	"encoding/binary"
+	"strconv"
+
+	"github.com/slotkv/slotkv/internal/redis/stream"
+)
+
+// The type bytes of streams. Each version extends the one before; only Redis writes the last two.
+const (
+	typeStreamV1 = 15
+	typeStreamV2 = 19
+	typeStreamV3 = 21
+	typeStreamV4 = 26
+	typeStreamV5 = 27
+)
+
+// A stream is a sequence of nodes. Each has a base ID and a listpack, whose entries are flagged:
+//
+//	liveCount deletedCount nameCount name... 0
+//	(flags millisOffset sequenceOffset (value... | pairCount (name value)...) stringCount)...
+const (
+	entryIsDeleted    = 1
+	entryHasNodeNames = 2
+
+	rawIDBytes = 16
+)
+
+func (d *Decoder) emitItem(item stream.Item) { d.emit(Element{Item: &item}) }
+
+func (in *input) readID() stream.ID {
+	return stream.ID{Millis: in.readLength(), Sequence: in.readLength()}
+}
+
+func (in *input) readRawID() stream.ID {
+	return stream.ID{Millis: in.readBigEndian(8), Sequence: in.readBigEndian(8)}
+}
+
+func (in *input) readListpackInt() int64 {
+	value, err := strconv.ParseInt(string(in.readListpackEntry()), 10, 64)
+	in.require(err == nil)
+	return value
+}
+
+// readListpackStrings appends count strings to texts.
+func (in *input) readListpackStrings(texts [][]byte, count int64) [][]byte {
+	const maxCount = 1 << 21 // It bounds the memory of texts, which can be 12 times that of the input.
+	for in.require(count <= maxCount); count > 0 && in.err == nil; count-- {
+		texts = append(texts, in.readListpackEntry())
+	}
+	return texts
+}
+
+// readStream emits the items of a stream, except those of kind ItemLength.
+func (d *Decoder) readStream() {
+	in := d.input
+	var summary stream.Summary
+	in.repeat(func() { d.readStreamNode(&summary) })
+	length, lastID := in.readLength(), in.readID()
+	in.require(length == uint64(summary.Length) && !lastID.IsBelow(summary.LastID))
+	if summary.LastID, summary.AddedCount = lastID, summary.Length; d.typeByte >= typeStreamV2 {
+		in.readID() // the first ID
+		summary.MaxDeletedID, summary.AddedCount = in.readID(), int64(in.readLength())
+		in.require(summary.AddedCount >= summary.Length)
+	}
+	d.emitItem(stream.Item{Kind: stream.ItemSummary, ID: lastID, MaxDeletedID: summary.MaxDeletedID, Count: summary.AddedCount})
+	in.repeat(func() { d.readStreamGroup(&summary) })
+	if d.typeByte >= typeStreamV4 {
+		in.skipLengths(2) // the settings for idempotent producers
+		in.repeat(func() {
+			in.skipString()
+			in.repeat(func() { in.skipString(); in.readID() })
+			d.Omission = "stream imported without the IDs of its idempotent producers"
+		})
+		in.skipLengths(2)
+	}
+}
+
+func (d *Decoder) readStreamNode(summary *stream.Summary) {
+	rawID, node := d.input.readString(), &input{unread: d.input.readString()}
+	if d.input.require(len(rawID) == rawIDBytes); d.input.err != nil {
+		return
+	}
+	baseID := stream.ID{Millis: binary.BigEndian.Uint64(rawID), Sequence: binary.BigEndian.Uint64(rawID[8:])}
+	node.readBytes(listpackHeaderBytes)
+	node.readListpackStrings(nil, 2)
+	names := node.readListpackStrings(nil, node.readListpackInt())
+	node.readListpackEntry()
+	var texts [][]byte
+	for string(node.unread) != listpackTerminator && node.err == nil && d.input.err == nil {
+		flags := node.readListpackInt()
+		id := stream.ID{Millis: baseID.Millis + uint64(node.readListpackInt()), Sequence: baseID.Sequence + uint64(node.readListpackInt())}
+		if texts = texts[:0]; flags&entryHasNodeNames == 0 {
+			texts = node.readListpackStrings(texts, 2*node.readListpackInt())
+		} else {
+			for _, name := range names {
+				texts = append(texts, name, node.readListpackEntry())
+			}
+		}
+		node.readListpackEntry()
+		if node.require(len(texts) > 0 && (flags&entryIsDeleted != 0 || summary.LastID.IsBelow(id))); node.err != nil || flags&entryIsDeleted != 0 {
+			continue
+		}
+		if summary.Length++; summary.Length == 1 {
+			summary.FirstID = id
+		}
+		summary.LastID = id
+		d.emitItem(stream.Item{Kind: stream.ItemEntry, ID: id, Fields: stream.AppendFields(make([]byte, 0, measureFields(texts)), texts)})
+	}
+	d.input.require(node.err == nil)
+}
+
+func measureFields(texts [][]byte) (byteCount int) {
+	for _, text := range texts {
+		byteCount += binary.MaxVarintLen32 + len(text)
+	}
+	return byteCount
+}
+
+func (d *Decoder) readStreamGroup(summary *stream.Summary) {
+	in := d.input
+	group := stream.Item{Kind: stream.ItemGroup, Group: in.readString(), ID: in.readID()}
+	if group.Count = summary.EstimateReadCount(group.ID); d.typeByte >= typeStreamV2 {
+		group.Count = int64(in.readLength())
+	}
+	d.emitItem(group)
+	unownedCount := 0
+	in.repeat(func() {
+		d.emitItem(stream.Item{Kind: stream.ItemPending, Group: group.Group, ID: in.readRawID(), TimeMillis: in.readSigned(8), Count: int64(in.readLength())})
+		unownedCount++
+	})
+	emitOwner := func(consumer []byte) {
+		d.emitItem(stream.Item{Kind: stream.ItemOwner, Group: group.Group, Consumer: consumer, ID: in.readRawID()})
+		unownedCount--
+	}
+	hasUnnamedConsumer := false
+	in.repeat(func() {
+		consumer := stream.Item{Kind: stream.ItemConsumer, Group: group.Group, Consumer: in.readString(), TimeMillis: in.readSigned(8)}
+		if consumer.ActiveMillis = consumer.TimeMillis; d.typeByte >= typeStreamV3 {
+			consumer.ActiveMillis = in.readSigned(8)
+		}
+		d.emitItem(consumer)
+		hasUnnamedConsumer = hasUnnamedConsumer || len(consumer.Consumer) == 0
+		in.repeat(func() { emitOwner(consumer.Consumer) })
+	})
+	if d.typeByte >= typeStreamV5 {
+		// Redis lists the entries that XNACK has released under the empty name, and so they go to that consumer.
+		in.repeat(func() {
+			if !hasUnnamedConsumer {
+				d.emitItem(stream.Item{Kind: stream.ItemConsumer, Group: group.Group, ActiveMillis: stream.Unknown})
+			}
+			hasUnnamedConsumer = true
+			emitOwner(nil)
+		})
+	}
+	in.require(unownedCount == 0)
+}
