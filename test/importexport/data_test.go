@@ -5,6 +5,7 @@ package importexport
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -15,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -38,6 +40,7 @@ func loadEveryType(t *testing.T, client redis.UniversalClient) {
 				pipeline.Do(ctx, "hpexpireat", fmt.Sprint("expiring", size), farFutureMillis+index, "fields", 1, member)
 			}
 		}
+		addStream(ctx, pipeline, fmt.Sprint("stream", size), size)
 		pipeline.Do(ctx, "pexpireat", fmt.Sprint("list", size), farFutureMillis+size)
 	}
 	incompressible := make([]byte, 700_000)
@@ -52,6 +55,41 @@ func loadEveryType(t *testing.T, client redis.UniversalClient) {
 	}
 	_, err := pipeline.Exec(ctx)
 	require.NoError(t, err)
+}
+
+// addStream makes a stream with deleted entries, two groups, and a pending entry that has been deleted.
+func addStream(ctx context.Context, pipeline redis.Pipeliner, key string, length int) {
+	for index := range length {
+		fields := []any{"item", index, "note", strings.Repeat("x", index%300)}
+		pipeline.XAdd(ctx, &redis.XAddArgs{Stream: key, ID: fmt.Sprint(1+index/3, "-*"), Values: fields[:2+2*min(index%7, 1)]})
+	}
+	for _, line := range []string{
+		"xgroup create # workers 0", "xgroup create # idle $", "xreadgroup group workers first count 6000 streams # >",
+		"xgroup createconsumer # workers unused", "xclaim # workers second 0 2-0 3-1", "xack # workers 2-1", "xdel # 1-0 2-0",
+	} {
+		pipeline.Do(ctx, toArguments(strings.ReplaceAll(line, "#", key))...)
+	}
+	pipeline.Do(ctx, "pexpireat", key, farFutureMillis+length)
+}
+
+// readStream omits the times of the consumers, which a source does not replicate.
+func readStream(ctx context.Context, t *testing.T, node *redis.Client, key string) []any {
+	info, infoErr := node.XInfoStream(ctx, key).Result()
+	entries, entriesErr := node.Do(ctx, "xrange", key, "-", "+").Result()
+	groups, groupsErr := node.XInfoGroups(ctx, key).Result()
+	if !assert.NoError(t, errors.Join(infoErr, entriesErr, groupsErr), key) {
+		return nil
+	}
+	value := []any{entries, info.Length, info.LastGeneratedID, info.MaxDeletedEntryID, info.EntriesAdded}
+	for _, group := range groups {
+		value = append(value, group.Name, group.Consumers, group.LastDeliveredID, group.EntriesRead)
+		pendingEntries, err := node.XPendingExt(ctx, &redis.XPendingExtArgs{Stream: key, Group: group.Name, Start: "-", End: "+", Count: math.MaxInt32}).Result()
+		assert.NoError(t, err, key)
+		for _, pending := range pendingEntries {
+			value = append(value, pending.ID, pending.Consumer, pending.RetryCount)
+		}
+	}
+	return value
 }
 
 // readContents returns the type, expiry time and a digest of the value of each key. It shares no code with the importer.
@@ -75,6 +113,8 @@ func readContents(t *testing.T, client redis.UniversalClient) map[string]string 
 				value = slices.Sorted(slices.Values(node.SMembers(ctx, key).Val()))
 			case "zset":
 				value = node.ZRangeWithScores(ctx, key, 0, -1).Val()
+			case "stream":
+				value = readStream(ctx, t, node, key)
 			case "hash":
 				fields := node.HGetAll(ctx, key).Val()
 				value = []any{fields, node.HPExpireTime(ctx, key, slices.Sorted(maps.Keys(fields))...).Val()}

@@ -60,6 +60,7 @@ func TestUnsupportedDataIsReportedWithItsKeys(t *testing.T) {
 	} {
 		source.run(t, toArguments(line)...)
 	}
+	source.run(t, "xgroup", "createconsumer", "events", "workers", strings.Repeat("c", 5000))
 	source.run(t, "function", "load", "#!lua name=library\nredis.register_function('one', function() return 1 end)")
 	cluster := clustertest.Start(t, clustertest.Options{})
 	args := []string{"import", "files", "--seed", cluster.GetSeed(), source.saveFile(t)}

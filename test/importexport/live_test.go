@@ -110,6 +110,9 @@ func (l *liveImport) requireFinish(args ...string) string {
 
 // trafficLines are commands whose repetition or loss changes the result. # is the number of a player.
 var trafficLines = []string{
+	"xgroup create {#}orders g $ mkstream", "xadd {#}orders * a 1", "xadd {#}orders maxlen ~ 5 limit 200 * limit 2", "xadd {#}orders nomkstream * maxlen 3",
+	"xreadgroup group g first count 2 streams {#}orders >", "xreadgroup group g first count 1 noack streams {#}orders >",
+	"xautoclaim {#}orders g first 0 - count 2", "xtrim {#}orders minid ~ 1 limit 100", "xack stream10000 workers #-0", "xdel stream10000 1#-1",
 	"incr {#}coins", "rpush {#}log a b", "lpop {#}log", "append {#}text x", "zincrby zset10000 1.5 member#", "hincrbyfloat {#}stats speed 0.1",
 	"sadd {#}bag 1 2 3 4", "spop {#}bag", "set {#}session value ex 100000", "getex {#}session px 200000000", "expire {#}coins 300000 gt",
 	"hset {#}buffs a 1 b 2", "hexpire {#}buffs 100000 fields 1 a", "setex {#}lease 100000 pxat", "sunionstore {#}copy {#}bag", "incrbyfloat {#}speed 0.3",
@@ -254,6 +257,7 @@ func TestComparisonFindsEachDifference(t *testing.T) {
 		"set extra 1", "del number", "append compressible x", "persist string5", "lset list10000 15000 x", "lset list100 3 x", "sadd set10000 x",
 		"srem intset10000 -5", "zincrby zset10000 1e-9 member-0", "zadd zset100 1 x", "hset hash10000 member-0 x", "hdel hash100 member-0",
 		"hpersist expiring10000 fields 1 member-0", "hpersist expiring100 fields 1 member-0", "pfadd sketch100 x",
+		"xclaim stream10000 workers other 0 1500-0", "xsetid stream1 9-0", "xdel stream100 30-0",
 	}
 	for _, line := range changes {
 		require.NoError(t, live.destination.Do(t.Context(), toArguments(line)...).Err(), line)
@@ -264,10 +268,10 @@ func TestComparisonFindsEachDifference(t *testing.T) {
 		require.Contains(t, result.Stderr, fmt.Sprintf("%q", strings.Fields(line)[1]))
 	}
 
-	source.run(t, "xadd", "events", "*", "a", 1)
-	require.Contains(t, live.finish().Stderr, `unsupported: command XADD: "events"`)
-	require.Regexp(t, `stream.*"events"`, live.requireFinish("--restart", "--skip-unsupported"))
-	source.run(t, "del", "events")
+	source.run(t, "xgroup", "create", "events", strings.Repeat("g", 5000), "$", "mkstream")
+	require.Contains(t, live.finish().Stderr, `unsupported: stream with a group or consumer name above 4 KB: "events"`)
+	source.run(t, "move", "events", 3)
+	require.Regexp(t, `database 3.*"events"`, live.requireFinish("--restart", "--skip-unsupported"))
 	requireSameContents(t, readContents(t, source.Client), live.destination)
 	clustertest.RequireFailure(t, "has passed its comparison", live.args...)
 	clustertest.RequireFailure(t, "requires an empty cluster", append(live.args, "--dir", t.TempDir())...)

@@ -84,6 +84,8 @@ func formatName(row *command.Command) string {
 
 func formatAccess(row *command.Command) string {
 	switch {
+	case row.Has(command.Blocking) && row.Has(command.ReadOnly):
+		return "read, blocking"
 	case row.Has(command.Blocking):
 		return "write, blocking"
 	case row.Has(command.Write):

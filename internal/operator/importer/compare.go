@@ -150,7 +150,7 @@ func (c *comparer) compareKeys(ctx context.Context, keys [][]byte) error {
 			err = c.reportDifference(ctx, key, fmt.Sprintf("type %s at the source and %s at the destination", sourceType, destinationType))
 		case sourceType != "none" && source[1].Integer != restoreExpiry(destination[1].Integer):
 			err = c.reportDifference(ctx, key, "different expiry time")
-		case max(source[2].Integer, destination[2].Integer) <= maxDumpedBytes:
+		case sourceType != "stream" && max(source[2].Integer, destination[2].Integer) <= maxDumpedBytes:
 			dumps, dumpedKeys = append(dumps, newKeyRequest("DUMP", key)), append(dumpedKeys, key)
 		default:
 			if err = c.comparePages(ctx, key, destinationType); errors.Is(err, errDifferentValue) {

@@ -14,7 +14,7 @@ import (
 var errDifferentValue = errors.New("different value")
 
 // rangeCommandsByType has the command that reads a page of each type that can be imported.
-var rangeCommandsByType = map[string]string{"string": "GETRANGE", "list": "LRANGE", "zset": "ZRANGE", "set": "SSCAN", "hash": "HSCAN"}
+var rangeCommandsByType = map[string]string{"string": "GETRANGE", "list": "LRANGE", "zset": "ZRANGE", "set": "SSCAN", "hash": "HSCAN", "stream": "XRANGE"}
 
 // comparePages returns errDifferentValue if the values of key differ.
 func (c *comparer) comparePages(ctx context.Context, key []byte, valueType string) error {
@@ -24,6 +24,8 @@ func (c *comparer) comparePages(ctx context.Context, key []byte, valueType strin
 	case "set":
 		compareNames = func(names []string) error { return c.compareMembers(ctx, key, names) }
 	case "hash":
+	case "stream":
+		return c.compareStreams(ctx, key)
 	case "string":
 		return c.compareRanges(ctx, commandName, key, maxPieceBytes)
 	case "zset":

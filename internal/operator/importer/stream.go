@@ -161,13 +161,18 @@ func (t *translator) translateWrite(name string, args [][]byte) error {
 	if name != "del" && name != "unlink" && name != "hdel" {
 		t.writeCount++
 	}
+	firstKey := args[min(1, len(args)-1)]
+	if name == "xgroup" && len(args) > 2 {
+		firstKey = args[2]
+	}
+	if translated, err := t.translateStreamWrite(name, args); err != nil {
+		return t.skipCommand(err.Error(), firstKey)
+	} else if args = translated; args == nil {
+		return nil
+	}
 	row, err := command.LookupImportable(args)
 	if err != nil {
-		keyIndex := 1
-		if name == "xgroup" {
-			keyIndex = 2
-		}
-		return t.skipCommand("command "+strings.ToUpper(name), args[min(keyIndex, len(args)-1)])
+		return t.skipCommand("command "+strings.ToUpper(name), firstKey)
 	}
 	keys := row.AppendKeys(nil, args)
 	_, hasKeys, slotErr := row.FindSlot(args)

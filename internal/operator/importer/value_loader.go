@@ -54,7 +54,9 @@ func (l *valueLoader) loadValue(entry rdb.Entry, value *rdb.Decoder) (isLoaded b
 			*expireAtMillis = deferExpiry(*expireAtMillis)
 		}
 	}
-	convertExpiry(&entry.ExpireAtMillis)
+	if convertExpiry(&entry.ExpireAtMillis); value.Kind == rdb.Stream {
+		return l.loadStreamValue(entry, value, skipReason)
+	}
 	elementCount := 0
 	err = value.VisitElements(func(element rdb.Element) (err error) {
 		elementCount++
@@ -108,11 +110,15 @@ var appendCommandsByKind = map[rdb.Kind]string{
 	rdb.List: "RPUSH", rdb.Set: "SADD", rdb.SortedSet: "ZADD", rdb.Hash: "HSET", rdb.ExpiringHash: "HSET",
 }
 
+func (l *valueLoader) makeStagingKey(key []byte) []byte {
+	return []byte(slot.MakeKey(slot.HashKey(key), l.markerName+":staging"))
+}
+
 // stagePiece adds elements to stagingKey, which is nil before the first piece.
 func (l *valueLoader) stagePiece(key, stagingKey []byte, kind rdb.Kind, elements []rdb.Element) ([]byte, error) {
 	var commands [][][]byte
 	if stagingKey == nil {
-		stagingKey = []byte(slot.MakeKey(slot.HashKey(key), l.markerName+":staging"))
+		stagingKey = l.makeStagingKey(key)
 		if commands = append(commands, makeCommand("DEL", stagingKey)); kind == rdb.ExpiringHash {
 			// This field keeps the staging key in existence if all others expire.
 			commands = append(commands, makeCommand("HSET", stagingKey, stagingKey, nil))

@@ -27,6 +27,9 @@ const (
 	rawIDBytes = 16
 )
 
+// OmittedProducers is the Omission for the state of Redis's XADD IDMP.
+const OmittedProducers = "stream imported without the state of its idempotent producers"
+
 func (d *Decoder) emitItem(item stream.Item) { d.emit(Element{Item: &item}) }
 
 func (in *input) readID() stream.ID {
@@ -71,7 +74,7 @@ func (d *Decoder) readStream() {
 		in.repeat(func() {
 			in.skipString()
 			in.repeat(func() { in.skipString(); in.readID() })
-			d.Omission = "stream imported without the IDs of its idempotent producers"
+			d.Omission = OmittedProducers
 		})
 		in.skipLengths(2)
 	}
