@@ -7,13 +7,17 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
-// nodeDriver controls node/counters.js through its standard input and output.
+// nodeDriver controls a program in node/ through its standard input and output.
 type nodeDriver struct {
 	t       *testing.T
 	process *exec.Cmd
@@ -31,9 +35,12 @@ func (d *nodeDriver) tolerateFaults() {
 
 func (d *nodeDriver) stop() error {
 	_ = d.input.Close()
+	// A program that waits for a lost job never ends.
+	defer time.AfterFunc(clustertest.WaitTimeout, func() { _ = d.process.Process.Kill() }).Stop()
 	if err := d.process.Wait(); err != nil {
 		return fmt.Errorf("%w: %s", err, &d.errors)
 	}
+	d.t.Log(&d.errors)
 	return nil
 }
 
@@ -42,10 +49,12 @@ func TestNodeClients(t *testing.T) {
 	npm.Dir = "node"
 	output, err := npm.CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	for _, library := range []string{"ioredis", "node-redis"} {
+	for library, args := range map[string][]string{
+		"ioredis": {"node/counters.js", "ioredis"}, "node-redis": {"node/counters.js", "node-redis"}, "BullMQ": {"node/purchases.js"},
+	} {
 		t.Run(library, func(t *testing.T) {
 			runScenario(t, func(seed string) driver {
-				d := &nodeDriver{t: t, process: exec.CommandContext(t.Context(), "node", append([]string{"node/counters.js", library, seed}, counterKeys...)...)}
+				d := &nodeDriver{t: t, process: exec.CommandContext(t.Context(), "node", slices.Concat(args, []string{seed}, counterKeys)...)}
 				output, err := d.process.StdoutPipe()
 				require.NoError(t, err)
 				d.output, d.process.Stderr = bufio.NewReader(output), &d.errors
