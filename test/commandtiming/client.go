@@ -34,7 +34,7 @@ func connect(address string) (*client, error) {
 		return nil, err
 	}
 	c := &client{Connection: connection}
-	c.enqueue("exists A", 0)
+	c.enqueue("exists A", 0, 0)
 	errorReply, err := c.flush()
 	if target, isMoved := resp.ParseMoved(errorReply); isMoved {
 		_ = c.Close()
@@ -44,9 +44,9 @@ func connect(address string) (*client, error) {
 }
 
 // enqueue adds the commands of a workload, for the element at index.
-func (c *client) enqueue(workload string, index int) {
+func (c *client) enqueue(workload string, index, size int) {
 	for commandLine := range strings.SplitSeq(workload, ";") {
-		c.requests.WriteCommand(expandArguments(commandLine, index)...)
+		c.requests.WriteCommand(expandArguments(commandLine, index, size)...)
 		c.pending++
 	}
 }
@@ -72,19 +72,23 @@ func (c *client) flushWithoutErrors() error {
 }
 
 func (c *client) deleteKeys() error {
-	c.enqueue("del A B C", 0)
+	c.enqueue("del A B C", 0, 0)
 	return c.flushWithoutErrors()
 }
 
 // load gives the keys A and B size elements each, half of them common.
 func (c *client) load(family family, size int) error {
-	const batchSize = 1000
+	batchSize := 1000
 	err := c.deleteKeys()
+	if family.loadCommand == "xadd" {
+		batchSize = 1
+		c.enqueue("xgroup create A g 0 mkstream", 0, size)
+	}
 	for first := 0; first < size && err == nil; first += batchSize {
 		for key, offset := range map[string]int{"A": 0, "B": size / 2} {
-			args := expandArguments(family.loadCommand+" "+key, 0)
+			args := expandArguments(family.loadCommand+" "+key, 0, size)
 			for index := first; index < min(first+batchSize, size); index++ {
-				args = append(args, expandArguments(family.loadElement, offset+index)...)
+				args = append(args, expandArguments(family.loadElement, offset+index, size)...)
 			}
 			if family.loadCommand == "append" {
 				args = append(args[:2], strings.Join(args[2:], ""))
@@ -92,7 +96,9 @@ func (c *client) load(family family, size int) error {
 			c.requests.WriteCommand(args...)
 			c.pending++
 		}
-		err = c.flushWithoutErrors()
+		if c.pending >= 2000/batchSize || first+batchSize >= size {
+			err = c.flushWithoutErrors()
+		}
 	}
 	return err
 }
@@ -103,7 +109,7 @@ func (c *client) measure(workload string, size int) (micros float64, err error) 
 	executedCount := 0
 	for depth, isWarm := 1, false; elapsed < *durationFlag; isWarm = true {
 		for range depth {
-			c.enqueue(workload, rand.IntN(size))
+			c.enqueue(workload, rand.IntN(size), size)
 		}
 		start := time.Now()
 		errorReply, err := c.flush()

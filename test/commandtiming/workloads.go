@@ -36,13 +36,18 @@ var families = []family{
 		"zscore A M", "zrank A M", "zcount A I +inf", "zrange A 0 9 withscores", "zrange A I +inf byscore limit 0 10", "zrange A 0 -1",
 		"zincrby A 1 M", "zrem A M; zadd A I M", "zrandmember A", "zscan A 0 count 100", "zunionstore C 2 A B", "zinterstore C 2 A B", "zpopmin A; zadd A I N",
 	}},
+	{"xadd", "I-1 field M", []string{
+		"xlen A", "xrange A I + count 1", "xrange A I + count 10", "xrevrange A + - count 10", "xread count 10 streams A I", "xrange A - +", "xinfo stream A",
+		"xgroup setid A g I; xreadgroup group g c count 1 streams A >; xack A g I-1", "xclaim A g c 0 I-1 force", "xpending A g", "xpending A g I + 10",
+		"xautoclaim A g c 0 I count 10", "xadd B maxlen S * field M", "xadd B maxlen ~ S * field M", "copy A C; del C",
+	}},
 }
 
 var newMemberCount int
 
-// expandArguments replaces A, B, C and C0 by keys, I by index, M by the
-// 16-byte member at index, and N by a new member.
-func expandArguments(commandLine string, index int) []string {
+// expandArguments replaces A, B, C and C0 by keys, I by index, I-1 by the stream ID of index, M by the
+// 16-byte member at index, N by a new member, and S by size.
+func expandArguments(commandLine string, index, size int) []string {
 	args := strings.Fields(commandLine)
 	for position, argument := range args {
 		switch argument {
@@ -50,6 +55,10 @@ func expandArguments(commandLine string, index int) []string {
 			args[position] = "{timing}" + argument
 		case "I":
 			args[position] = strconv.Itoa(index)
+		case "I-1":
+			args[position] = fmt.Sprint(index, "-1")
+		case "S":
+			args[position] = strconv.Itoa(size)
 		case "M":
 			args[position] = fmt.Sprintf("member-%09d", index)
 		case "N":

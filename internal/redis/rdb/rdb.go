@@ -121,10 +121,11 @@ func (e *Encoder) appendElementCount(elementCount int64) {
 
 // Add appends an element, or the next bytes of a String or OnceToken.
 func (e *Encoder) Add(element Element) {
-	if e.kind == String || e.kind == OnceToken {
+	switch e.kind {
+	case String, OnceToken:
 		e.payload = append(e.payload, element.Member...)
 		return
-	} else if e.kind == Stream {
+	case Stream:
 		e.addStreamItem(element.Item)
 		return
 	}
