@@ -18,7 +18,7 @@ func TestAbandonEndsEveryWaitForAMissingTable(t *testing.T) {
 	applyEntry(store, AppendPut(nil, servedSlot, []byte("durable"), nil))
 	require.NoError(t, store.Flush(t.Context()))
 
-	store.IngestTable("missing", slot.NewSet(importedSlot), make(chan struct{}))
+	store.IngestTable("missing", slot.NewSet(importedSlot), slot.Range{First: importedSlot, Last: importedSlot}, make(chan struct{}))
 	// The keys are too many for a snapshot to copy, and too few for backpressure.
 	keyCount := int(store.limits.snapshotCopyBytes/1000) + 1
 	var effects Effects

@@ -275,7 +275,7 @@ func (r *randomTest) importTables() {
 			}
 			r.applyEntry(next, func() {
 				for _, path := range paths {
-					r.store.IngestTable(path, slots, nil)
+					r.store.IngestTable(path, slots, slot.Range{First: part.Start.Slot, Last: part.End.Slot}, nil)
 				}
 			})
 		}

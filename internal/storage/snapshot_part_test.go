@@ -69,7 +69,7 @@ func TestBasesAndDeltasReproduceTheSlots(t *testing.T) {
 				require.NoError(t, err)
 				if path := fmt.Sprint("table-", len(tables)); table.Len() > 0 {
 					tables[path], baseCount = table.Bytes(), baseCount+1-index
-					destination.IngestTable(path, slots, arrived)
+					destination.IngestTable(path, slots, slot.Range{First: part.Start.Slot, Last: part.End.Slot}, arrived)
 				}
 			}
 		}

@@ -28,15 +28,15 @@ type tableImport struct {
 	abandoned <-chan struct{}
 }
 
-// IngestTable adds the keys of the synced table at path, which a Part of a subset of
-// slots wrote, as part of the current entry. Unless arrived is nil, the file exists only
-// once that is closed. IngestTable never waits for I/O; reads of slots, and checkpoints,
-// wait until the table is ingested.
+// IngestTable adds the keys of the synced table at path, which a Part of slots within span
+// wrote, as part of the current entry. Unless arrived is nil, the file exists only once that
+// is closed. IngestTable never waits for I/O; reads of the slots in span, and checkpoints,
+// wait until the table is ingested. The other slots keep their cached reads.
 //
 // Each of slots must have been cleared, and no write since may have touched the table's key
 // span, except the base of the same Part. The file must exist until the durable index reaches the entry.
 // After a crash, the contents of slots are undefined until the entry is replayed.
-func (s *Store) IngestTable(path string, slots slot.Set, arrived <-chan struct{}) {
+func (s *Store) IngestTable(path string, slots slot.Set, span slot.Range, arrived <-chan struct{}) {
 	s.openEntry()
 	queued := &tableImport{path: path, slots: slots, arrived: arrived, done: make(chan struct{}), abandoned: s.abandoned.Done()}
 	s.mutex.Lock()
@@ -50,7 +50,7 @@ func (s *Store) IngestTable(path string, slots slot.Set, arrived <-chan struct{}
 		s.awaitFrozen()
 	}
 	for id := range slots.All() {
-		if s.writer.beginImport(id, queued) {
+		if s.writer.beginImport(id, queued, span.First <= id && id <= span.Last) {
 			queued.cleared.Add(id)
 		}
 	}
@@ -77,18 +77,20 @@ func (g *generation) involvesSlots(slots *slot.Set) bool {
 		slices.ContainsFunc(g.snapshots, func(s *Snapshot) bool { return s.slots.Overlaps(*slots) })
 }
 
-// beginImport blocks the reads of a slot and invalidates its cached reads. It
-// removes a pending ClearSlots, which would hide the table, and reports whether
-// there was one.
-func (w *cacheWriter) beginImport(id slot.ID, pending *tableImport) (wasCleared bool) {
+// beginImport removes a pending ClearSlots, which would hide a table, and reports whether there was one.
+// Then, or if the table may hold keys of the slot, it blocks the slot's reads and invalidates the cached ones.
+func (w *cacheWriter) beginImport(id slot.ID, pending *tableImport, isInSpan bool) (wasCleared bool) {
 	state := &w.cache.slots[id]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	w.sequence++
-	state.pendingImport, state.minReadSequence, state.readSequence = pending, w.sequence, w.sequence
-	state.revision++
 	active := w.findActiveLayer(state)
-	if active == nil || active.clearSequence == 0 {
+	wasCleared = active != nil && active.clearSequence != 0
+	if isInSpan || wasCleared {
+		w.sequence++
+		state.pendingImport, state.minReadSequence, state.readSequence = pending, w.sequence, w.sequence
+		state.revision++
+	}
+	if !wasCleared {
 		return false
 	}
 	active.tombstones = slices.DeleteFunc(slices.Clone(active.tombstones), func(span tombstone) bool {

@@ -33,19 +33,29 @@ type WarmPace struct {
 	readerCount int
 	// Each reader sleeps idleRatio times as long as it works.
 	idleRatio time.Duration
-	// One call loads at most 1/cacheDivisor of the record cache.
-	cacheDivisor int64
+	// One call loads at most cacheShare of the record cache.
+	cacheShare float64
+}
+
+// ScaleBudget returns p with factor times its share of the cache.
+func (p WarmPace) ScaleBudget(factor float64) WarmPace {
+	p.cacheShare *= factor
+	return p
 }
 
 var (
 	// WarmInBackground keeps a follower warm, with one read in flight for a fifth of the time.
-	WarmInBackground = WarmPace{readerCount: 1, idleRatio: 4, cacheDivisor: 8}
+	WarmInBackground = WarmPace{readerCount: 1, idleRatio: 4, cacheShare: 0.125}
 	// WarmForHandoff prepares a replica that is about to serve.
-	WarmForHandoff = WarmPace{readerCount: 4, cacheDivisor: 2}
+	WarmForHandoff = WarmPace{readerCount: 4, cacheShare: 0.5}
 )
 
 // WarmResult counts what Store.Warm has read from the disk.
-type WarmResult struct{ RecordCount, ByteCount int64 }
+type WarmResult struct {
+	RecordCount, ByteCount int64
+	// BudgetShare is the used part of the pace's share of the cache. From 1 on, records were left out.
+	BudgetShare float64
+}
 
 // Warm loads what the requests of summary are likely to read next, until ctx ends or the pace's share
 // of the cache is used. First come the keys that were read repeatedly, the busiest first. The keys that
@@ -66,7 +76,7 @@ func (s *Store) Warm(ctx context.Context, summary *AccessSummary, pace WarmPace)
 	run := &warmRun{store: s, ctx: ctx, pace: pace}
 	run.runSteps(repeated, (*warmReader).loadKeys)
 	run.runSteps(sampled, (*warmReader).loadSampledRange)
-	return WarmResult{RecordCount: run.recordCount.Load(), ByteCount: run.byteCount.Load()}
+	return WarmResult{RecordCount: run.recordCount.Load(), ByteCount: run.byteCount.Load(), BudgetShare: run.getBudgetShare()}
 }
 
 // warmRun is one call of Store.Warm.
@@ -96,9 +106,11 @@ func (w *warmRun) runSteps(accesses []access, load func(*warmReader, []access)) 
 	readers.Wait()
 }
 
-func (w *warmRun) hasCacheSpace() bool {
-	return w.byteCount.Load() < w.store.limits.recordCacheBytes/w.pace.cacheDivisor
+func (w *warmRun) getBudgetShare() float64 {
+	return float64(w.byteCount.Load()) / max(float64(w.store.limits.recordCacheBytes)*w.pace.cacheShare, 1)
 }
+
+func (w *warmRun) hasCacheSpace() bool { return w.getBudgetShare() < 1 }
 
 // warmReader is one goroutine of a warmRun.
 type warmReader struct {

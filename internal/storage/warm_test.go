@@ -118,7 +118,7 @@ func TestWarmLoadsBusiestKeysWithinItsShareOfTheCache(t *testing.T) {
 	}
 	requestKeys(leader, keys...)
 	result := follower.Warm(t.Context(), readSummary(t, leader, slot.NewFullSet()), WarmInBackground)
-	require.InDelta(t, follower.limits.recordCacheBytes/WarmInBackground.cacheDivisor, result.ByteCount, 1.1*valueBytes)
+	require.InDelta(t, int64(float64(follower.limits.recordCacheBytes)*WarmInBackground.cacheShare), result.ByteCount, 1.1*valueBytes)
 	require.True(t, isCached(follower, busiest))
 }
 

@@ -95,6 +95,7 @@ func (s *importSession) handleEntry(ctx context.Context, entry *protocol.Entry, 
 	case protocol.KindBeginImport:
 		// The source probes only with nothing in flight, so this answer keeps the order.
 		if ack := s.mover.describeImport(entry); ack.IsImporting {
+			s.warming.startEarlyRound(ctx, s.mover, entry.Epoch)
 			s.results <- importResult{kind: entry.Kind, ack: ack, epoch: entry.Epoch}
 			return nil
 		}
@@ -137,7 +138,7 @@ func (s *importSession) admitPayload(ctx context.Context, entry *protocol.Entry)
 	case entry.Kind == protocol.KindImportChanges:
 		// Reads wait for tables that are still being ingested, so the cutover must follow those.
 		err = s.mover.shard.Store().WaitForTables(ctx)
-		s.warming.start(ctx, s.mover, entry.Epoch)
+		s.warming.startLastRound(ctx, s.mover, entry.Epoch)
 	}
 	if err != nil {
 		return err
@@ -155,7 +156,7 @@ func (s *importSession) sendAcks(ctx context.Context) {
 				failpoint.RunHook(StepAcknowledge, string(protocol.KindImportChunk))
 			}
 			ack := routedAck{Ack: result.ack}
-			ack.IsWarming = s.warming.isRunning.Load()
+			ack.IsWarming = s.warming.isLastRoundRunning.Load()
 			if result.kind == protocol.KindBeginImport || result.isStaged {
 				ack.Leader, ack.Followers, ack.StagedBytes = s.mover.config.Endpoint.GetAddress(), s.mover.listFollowers(), s.mover.getStagedBytes(result.epoch)
 			}

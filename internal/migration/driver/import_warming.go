@@ -2,38 +2,74 @@ package driver
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/shard/warmup"
 )
 
+// earlyRoundInterval bounds the summaries that the source's leader produces during a snapshot.
+const earlyRoundInterval = 500 * time.Millisecond
+
 // importWarming loads what the source's clients read into the caches of the destination's leader, once
-// for each import stream. The stream goes on meanwhile, and its acknowledgements postpone the hold.
+// for each import stream. The stream goes on meanwhile, and during the last round its acknowledgements
+// postpone the hold.
 type importWarming struct {
-	// hasStarted belongs to the goroutine that receives.
-	hasStarted bool
-	isRunning  atomic.Bool
+	// These belong to the goroutine that receives.
+	loader              *warmup.Import
+	earlyRoundAt        time.Time
+	hasLastRoundStarted bool
+
+	// roundMutex is held while a round uses loader.
+	roundMutex         sync.Mutex
+	isLastRoundRunning atomic.Bool
 }
 
-// start requires that the snapshot of import epoch is readable.
-func (w *importWarming) start(ctx context.Context, m *Mover, epoch api.Epoch) {
-	if w.hasStarted {
-		return
-	}
+// findImport also creates the loader.
+func (w *importWarming) findImport(m *Mover, epoch api.Epoch) (record protocol.Import, isImporting bool) {
 	m.mutex.Lock()
-	record, isImporting := m.state.GetImport(epoch)
+	record, isImporting = m.state.GetImport(epoch)
 	m.mutex.Unlock()
-	if !isImporting {
+	if isImporting && w.loader == nil {
+		w.loader = &warmup.Import{Store: m.shard.Store(), Source: m.getPeerGroup(record.Spec.Source, record.Spec.SourcePeers), Spec: record.Spec}
+		w.earlyRoundAt = time.Now().Add(earlyRoundInterval)
+	}
+	return record, isImporting
+}
+
+// startEarlyRound follows each probe of the source.
+func (w *importWarming) startEarlyRound(ctx context.Context, m *Mover, epoch api.Epoch) {
+	record, isImporting := w.findImport(m, epoch)
+	if !isImporting || record.Progress.IsSnapshotComplete || time.Now().Before(w.earlyRoundAt) {
 		return
 	}
-	w.hasStarted = true
-	w.isRunning.Store(true)
+	w.earlyRoundAt = time.Now().Add(earlyRoundInterval)
 	m.startTask(func() {
-		defer w.isRunning.Store(false)
+		if w.roundMutex.TryLock() {
+			defer w.roundMutex.Unlock()
+			w.loader.LoadCompletedSlots(ctx, decodeCursorSlot(record.Progress.KeyCursor))
+		}
+	})
+}
+
+// startLastRound requires that the snapshot of import epoch is readable.
+func (w *importWarming) startLastRound(ctx context.Context, m *Mover, epoch api.Epoch) {
+	if w.hasLastRoundStarted {
+		return
+	}
+	if _, w.hasLastRoundStarted = w.findImport(m, epoch); !w.hasLastRoundStarted {
+		return
+	}
+	w.isLastRoundRunning.Store(true)
+	m.startTask(func() {
+		defer w.isLastRoundRunning.Store(false)
 		start := time.Now()
-		result, err := warmup.LoadImport(ctx, m.shard.Store(), m.getPeerGroup(record.Spec.Source, record.Spec.SourcePeers), record.Spec)
+		w.roundMutex.Lock()
+		defer w.roundMutex.Unlock()
+		result, err := w.loader.LoadRemainingSlots(ctx)
 		m.config.Logger.Info("warmed the imported slots", "migration", epoch, "records", result.RecordCount, "bytes", result.ByteCount,
 			"duration", time.Since(start), "error", err)
 	})

@@ -163,3 +163,11 @@ func decodeCursor(encoded []byte) storage.Cursor {
 	}
 	return storage.Cursor{Slot: slot.ID(binary.BigEndian.Uint16(encoded)), Key: encoded[2:]}
 }
+
+// decodeCursorSlot returns the first slot that the snapshot has not completed at a key cursor.
+func decodeCursorSlot(encoded []byte) slot.ID {
+	if id := decodeCursor(encoded).Slot; id < slot.Count {
+		return id
+	}
+	return 0
+}

@@ -55,8 +55,9 @@ func (s *stateStore) ApplyPayload(entry *protocol.Entry, spec *api.MigrationSpec
 		return
 	}
 	part, _ := decodeStagedPart(entry) // InspectPayload has accepted it.
+	span := slot.Range{First: decodeCursorSlot(entry.FirstKey), Last: decodeCursor(entry.NextKey).Slot}
 	for _, table := range part.Tables {
-		s.mover.shard.Store().IngestTable(s.mover.getTablePath(part.importID, table.Name), spec.Slots, s.mover.startFetchIfMissing(part.importID, table))
+		s.mover.shard.Store().IngestTable(s.mover.getTablePath(part.importID, table.Name), spec.Slots, span, s.mover.startFetchIfMissing(part.importID, table))
 	}
 }
 

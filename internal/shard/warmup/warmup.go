@@ -25,8 +25,6 @@ const (
 	// followerPageDelay spreads a follower's fetch, which shares the leader's link with the log.
 	followerPageDelay = 20 * time.Millisecond
 	pageTimeout       = time.Second
-	// importTimeout bounds how long a cutover waits. A disk of 3,000 reads a second needs most of it.
-	importTimeout = 30 * time.Second
 	// transferTimeout bounds how long a transfer of leadership waits. The rounds have done most of the work.
 	transferTimeout = 1500 * time.Millisecond
 )
@@ -148,17 +146,6 @@ func (s *Service) PrepareFollowers(ctx context.Context, peerAddress string) {
 		}
 	}
 	calls.Wait()
-}
-
-// LoadImport loads the recent reads of the slots of spec from source, the replicas of its source shard.
-// It takes at most importTimeout. After an error it has still loaded the part that arrived.
-func LoadImport(ctx context.Context, store *storage.Store, source *transport.Group, spec *api.MigrationSpec) (storage.WarmResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, importTimeout)
-	defer cancel()
-	summary, err := fetchSummary(ctx, pageRequest{Shard: spec.Source, Slots: spec.Slots}, 0, func(ctx context.Context, request pageRequest) (summaryPage, error) {
-		return readSummaryPage.CallLeader(ctx, source, request)
-	})
-	return store.Warm(ctx, summary, storage.WarmForHandoff), err
 }
 
 // fetchSummary returns the pages that arrived, also with an error. Each is a random part of the whole.
