@@ -2,6 +2,7 @@ package server
 
 import (
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -11,7 +12,7 @@ import (
 )
 
 // client is the state that commands read and change. It belongs to the goroutine of its connection.
-// Other goroutines use only id, profile, enqueueMail, and the socket's wake and kill.
+// Other goroutines use only id, profile, receivesLeaderNotices, enqueueMail, and the socket's wake and kill.
 type client struct {
 	server      *Server
 	id          int64
@@ -35,6 +36,8 @@ type client struct {
 	// backpressure suspends the reading of input while it is set.
 	backpressure *shard.Backpressure
 
+	receivesLeaderNotices atomic.Bool
+
 	mailbox mailbox
 	profile clientProfile
 }
@@ -53,6 +56,7 @@ func (c *client) close() {
 func (c *client) resetSession() {
 	c.discardTransaction()
 	c.stopTracking()
+	c.receivesLeaderNotices.Store(false)
 	for channel := range c.subscriptions {
 		c.removeSubscription(channel)
 	}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
 // maxMailboxBytes bounds the messages that wait for one subscriber, which is
@@ -18,6 +19,8 @@ type mail struct {
 	invalidation *invalidation
 	// unverified is a subscription whose slot may have left this node.
 	unverified *subscription
+	// leaderNotice is shared by all mailboxes, and read-only.
+	leaderNotice push
 }
 
 // channelMessage is shared by the mailboxes of all its subscribers.
@@ -97,6 +100,10 @@ func (c *client) deliverMail() {
 			item.message.release()
 		case item.invalidation != nil:
 			c.writeInvalidation(item.invalidation)
+		case item.leaderNotice != nil:
+			if c.replies.protocol == resp.Protocol3 {
+				writeValue(&c.batch.output, item.leaderNotice)
+			}
 		default:
 			c.verifySubscription(item.unverified)
 		}

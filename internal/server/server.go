@@ -128,6 +128,7 @@ func New(config Config) *Server {
 	s.stopWriter = sync.OnceFunc(func() { close(s.sharedWrites) })
 	go sendSharedReplies(s.sharedWrites)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
+	go s.announceLeaderChanges()
 	return s
 }
 

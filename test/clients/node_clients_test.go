@@ -4,6 +4,7 @@ package clients
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"os/exec"
@@ -44,6 +45,17 @@ func (d *nodeDriver) stop() error {
 	return nil
 }
 
+func startNodeDriver(t *testing.T, args []string, seed string) driver {
+	d := &nodeDriver{t: t, process: exec.CommandContext(t.Context(), "node", slices.Concat(args, []string{seed}, counterKeys)...)}
+	output, err := d.process.StdoutPipe()
+	require.NoError(t, err)
+	d.output, d.process.Stderr = bufio.NewReader(output), &d.errors
+	d.input, err = d.process.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, d.process.Start())
+	return d
+}
+
 func TestNodeClients(t *testing.T) {
 	npm := exec.Command("npm", "ci", "--no-audit", "--no-fund")
 	npm.Dir = "node"
@@ -53,16 +65,34 @@ func TestNodeClients(t *testing.T) {
 		"ioredis": {"node/counters.js", "ioredis"}, "node-redis": {"node/counters.js", "node-redis"}, "BullMQ": {"node/purchases.js"},
 	} {
 		t.Run(library, func(t *testing.T) {
-			runScenario(t, func(seed string) driver {
-				d := &nodeDriver{t: t, process: exec.CommandContext(t.Context(), "node", slices.Concat(args, []string{seed}, counterKeys)...)}
-				output, err := d.process.StdoutPipe()
-				require.NoError(t, err)
-				d.output, d.process.Stderr = bufio.NewReader(output), &d.errors
-				d.input, err = d.process.StdinPipe()
-				require.NoError(t, err)
-				require.NoError(t, d.process.Start())
-				return d
-			})
+			runScenario(t, func(seed string) driver { return startNodeDriver(t, args, seed) })
 		})
 	}
+	t.Run("node-redis leaves a paused leader", testNodeRedisLeavesAPausedLeader)
+}
+
+// node-redis has no timeout for a reply, so only the other shard's notice ends its wait.
+func testNodeRedisLeavesAPausedLeader(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	d := startNodeDriver(t, []string{"node/counters.js", "node-redis"}, cluster.GetSeed())
+	defer func() { require.NoError(t, d.stop()) }()
+	d.tolerateFaults()
+	waitForProgress(t, cluster.NewClient())
+	paused := cluster.FindLeader(0)
+	cluster.Pause(paused)
+	defer cluster.Resume(paused)
+	var firstValue int64
+	clustertest.WaitUntil(t, "a counter advances on the new leader", func() error {
+		for _, node := range cluster.ListShardNodes(0) {
+			if node == paused {
+				continue
+			}
+			if value, err := cluster.ConnectNode(node.ClientAddress).Get(t.Context(), counterKeys[0]).Int64(); err == nil {
+				if firstValue = cmp.Or(firstValue, value); value >= firstValue+progressCount {
+					return nil
+				}
+			}
+		}
+		return fmt.Errorf("the counter has not reached %d", firstValue+progressCount)
+	})
 }
