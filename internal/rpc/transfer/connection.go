@@ -8,17 +8,22 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
 // A connection carries one file after another. A file is a frame with its request, frames of data,
-// an empty frame and a frame with its Digest. The recipient answers with one frame, its reply. A
-// frame is a big-endian 32-bit length and a body.
+// an empty frame and a frame with its Digest. The recipient answers with frames that report progress, and
+// then its reply. A frame is a big-endian 32-bit length and a body.
 const (
 	frameHeaderBytes = 4
 	maxMessageBytes  = 64 << 10
+
+	progressInterval = 200 * time.Millisecond
 
 	maxIdleConnectionsPerPeer = 8
 	// The dialer closes an idle connection well before its recipient would.
@@ -32,13 +37,25 @@ type connection struct {
 	readHeader, writeHeader [frameHeaderBytes]byte
 	// unreadBytes is the rest of the current frame of data.
 	unreadBytes int
+	// progressAt is when the peer last reported progress, or nil.
+	progressAt atomic.Pointer[time.Time]
 }
 
-// runWithTimeout closes the connection if operation takes longer than timeout.
+// runWithTimeout closes the connection if operation takes timeout without a report of progress.
 func (c *connection) runWithTimeout(timeout time.Duration, operation func() error) error {
-	timer := time.AfterFunc(timeout, c.stream.Close)
+	// isDecided is set by the end of operation or by its timeout, whichever is first.
+	var isDecided atomic.Bool
+	var checkProgress func()
+	checkProgress = func() {
+		if progressAt := c.progressAt.Load(); !isDecided.Load() && progressAt != nil && time.Since(*progressAt) < timeout {
+			time.AfterFunc(timeout-time.Since(*progressAt), checkProgress)
+		} else if !isDecided.Swap(true) {
+			c.stream.Close()
+		}
+	}
+	defer time.AfterFunc(timeout, checkProgress).Stop()
 	err := operation()
-	if !timer.Stop() {
+	if isDecided.Swap(true) {
 		return fmt.Errorf("the peer was silent for %v", timeout)
 	}
 	return err
@@ -94,12 +111,33 @@ func (c *connection) readBlock(buffer []byte) (count int, err error) {
 	return count, err
 }
 
+// acceptedConnection is the recipient's end of a connection. Its writes are safe for concurrent use.
+type acceptedConnection struct {
+	connection
+	writeMutex sync.Mutex
+	reports    rate.Sometimes
+}
+
+func (c *acceptedConnection) writeReply(message reply) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	return c.writeMessage(message, linkTimeout)
+}
+
+// reportProgress keeps the sender from timing out. Socket buffers can hold a whole file, so its
+// own writes do not show whether a slow chain advances.
+func (c *acceptedConnection) reportProgress() {
+	c.reports.Do(func() { _ = c.writeReply(reply{IsProgress: true}) }) // The next read reports a failure.
+}
+
 // dialedConnection is the sender's end of a connection.
 type dialedConnection struct {
 	connection
 	// replies is closed once the connection has failed, so a restart of the peer is noticed while idle.
 	replies   chan reply
 	idleTimer *time.Timer
+	// onProgress belongs to the link that uses the connection.
+	onProgress atomic.Pointer[func()]
 }
 
 func (c *dialedConnection) receiveReplies() {
@@ -110,7 +148,14 @@ func (c *dialedConnection) receiveReplies() {
 		if c.readMessage(&received) != nil || len(c.replies) > 0 {
 			return
 		}
-		c.replies <- received
+		if received.IsProgress {
+			c.progressAt.Store(new(time.Now()))
+			if onProgress := c.onProgress.Load(); onProgress != nil {
+				(*onProgress)()
+			}
+		} else {
+			c.replies <- received
+		}
 	}
 }
 

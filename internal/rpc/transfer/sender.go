@@ -29,7 +29,9 @@ type request[Header any] struct {
 
 // reply is empty once the recipient and all its successors hold the file durably.
 type reply struct {
-	Error string `json:"error,omitempty"`
+	// IsProgress marks a report that precedes the reply.
+	IsProgress bool   `json:"is_progress,omitempty"`
+	Error      string `json:"error,omitempty"`
 	// Unreachable is the Address of a LinkError.
 	Unreachable string `json:"unreachable,omitempty"`
 }
@@ -79,8 +81,17 @@ func (s *Sender[Header]) Close() { s.pool.close() }
 // Each forwards it to the next, so no machine sends it twice. If write writes nothing, Send contacts
 // no one and returns the zero Digest. Concurrent calls use separate connections.
 func (s *Sender[Header]) Send(ctx context.Context, flow *Flow, chain []string, header Header, write func(io.Writer) error) (Digest, error) {
-	output := &digestWriter{link: s.newLink(ctx, chain, header), hasher: xxh3.New()}
-	defer output.link.close()
+	return s.SendAlong(ctx, flow, [][]string{chain}, header, write)
+}
+
+// SendAlong is Send for several disjoint chains, which each get a copy. flow counts the bytes once.
+func (s *Sender[Header]) SendAlong(ctx context.Context, flow *Flow, chains [][]string, header Header, write func(io.Writer) error) (Digest, error) {
+	output := &digestWriter{hasher: xxh3.New()}
+	for _, chain := range chains {
+		next := s.newLink(ctx, chain, header)
+		defer next.close()
+		output.links = append(output.links, next)
+	}
 	buffered := bufio.NewWriterSize(flow.PaceWriter(ctx, output), blockBytes)
 	err := write(buffered)
 	if err == nil {
@@ -90,12 +101,19 @@ func (s *Sender[Header]) Send(ctx context.Context, flow *Flow, chain []string, h
 		return Digest{}, err
 	}
 	digest := Digest{output.byteCount, output.hasher.Sum64()}
-	output.link.endFile(digest)
-	return digest, output.link.awaitReply()
+	for _, next := range output.links {
+		next.endFile(digest)
+	}
+	for _, next := range output.links {
+		if err := next.awaitReply(); err != nil {
+			return Digest{}, err
+		}
+	}
+	return digest, nil
 }
 
 type digestWriter struct {
-	link      *link
+	links     []*link
 	hasher    *xxh3.Hasher
 	byteCount int64
 }
@@ -103,8 +121,10 @@ type digestWriter struct {
 func (w *digestWriter) Write(data []byte) (int, error) {
 	w.byteCount += int64(len(data))
 	_, _ = w.hasher.Write(data) // A hash never fails.
-	if w.link.sendData(data); w.link.err != nil {
-		return 0, w.link.err
+	for _, next := range w.links {
+		if next.sendData(data); next.err != nil {
+			return 0, next.err
+		}
 	}
 	return len(data), nil
 }
@@ -117,6 +137,8 @@ type link struct {
 	address string
 	request any
 	timeout time.Duration
+	// onProgress receives the reports of the recipient.
+	onProgress func()
 
 	connection  *dialedConnection
 	stopClosing func() bool
@@ -126,7 +148,7 @@ type link struct {
 func (s *Sender[Header]) newLink(ctx context.Context, chain []string, header Header) *link {
 	return &link{
 		ctx: ctx, pool: &s.pool, address: chain[0], request: request[Header]{header, chain[1:]},
-		timeout: s.timeout + time.Duration(len(chain)-1)*linkTimeoutStep,
+		timeout: s.timeout + time.Duration(len(chain)-1)*linkTimeoutStep, onProgress: func() {},
 	}
 }
 
@@ -153,6 +175,7 @@ func (l *link) connect() (err error) {
 	if l.connection, err = l.pool.acquire(l.ctx, l.address); err != nil {
 		return err
 	}
+	l.connection.onProgress.Store(new(l.onProgress))
 	l.stopClosing = context.AfterFunc(l.ctx, l.connection.stream.Close)
 	return l.connection.writeMessage(l.request, l.timeout)
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/time/rate"
 
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -64,14 +65,15 @@ func (s *Service[Header]) serveConnection(stream *transport.MessageStream, _ str
 	s.receiving.RLock()
 	defer s.receiving.RUnlock()
 	defer context.AfterFunc(s.lifetime, stream.Close)()
-	predecessor := &connection{stream: stream}
+	stream.BufferReads(blockBytes)
+	predecessor := &acceptedConnection{connection: connection{stream: stream}, reports: rate.Sometimes{Interval: progressInterval}}
 	for s.lifetime.Err() == nil {
 		var next request[Header]
 		if predecessor.runWithTimeout(receiveTimeout, func() error { return predecessor.readMessage(&next) }) != nil {
 			return
 		}
 		// The sender detects a broken connection.
-		if result, err := s.receiveFile(predecessor, next); err != nil || predecessor.writeMessage(result, linkTimeout) != nil {
+		if result, err := s.receiveFile(predecessor, next); err != nil || predecessor.writeReply(result) != nil {
 			return
 		}
 	}
@@ -79,10 +81,11 @@ func (s *Service[Header]) serveConnection(stream *transport.MessageStream, _ str
 
 // receiveFile stores and forwards one file. It fails only if predecessor does. After any other
 // failure it reads on, so that its reply reaches a sender that is still writing.
-func (s *Service[Header]) receiveFile(predecessor *connection, next request[Header]) (reply, error) {
+func (s *Service[Header]) receiveFile(predecessor *acceptedConnection, next request[Header]) (reply, error) {
 	var successor *link
 	if len(next.Successors) > 0 {
 		successor = s.newLink(s.lifetime, next.Successors, next.Header)
+		successor.onProgress = predecessor.reportProgress
 		defer successor.close()
 	}
 	file := createFile(s.accept(next.Header))
@@ -101,6 +104,7 @@ func (s *Service[Header]) receiveFile(predecessor *connection, next request[Head
 		}
 		_, _ = hasher.Write(buffer[:count]) // A hash never fails.
 		file.writeBlock(buffer[:count])
+		predecessor.reportProgress()
 	}
 	var sent Digest
 	if err := predecessor.runWithTimeout(receiveTimeout, func() error { return predecessor.readMessage(&sent) }); err != nil {

@@ -7,9 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/rpc/transport/transporttest"
@@ -130,4 +133,49 @@ func TestSilentRecipientTimesOut(t *testing.T) {
 	_, err := sender.sendData(t, chain[:1], testHeader{Name: "file", FailingAddress: chain[0], IsSilent: true}, makeData(10))
 	require.ErrorContains(t, err, "silent")
 	require.Equal(t, chain[0], encodeReply(err).Unreachable)
+}
+
+func TestEveryChainGetsACopy(t *testing.T) {
+	sender, recipients, chain := startPeers(t)
+	data := makeData(3*blockBytes + 1)
+	_, err := sender.SendAlong(t.Context(), StartFlow(t.Context(), pacing.MaxRate), [][]string{chain[:2], chain[2:]}, testHeader{Name: "file"}, func(writer io.Writer) error {
+		_, err := writer.Write(data)
+		return err
+	})
+	require.NoError(t, err)
+	for _, recipient := range recipients {
+		stored, err := os.ReadFile(filepath.Join(recipient.directory, "file"))
+		require.NoError(t, err)
+		require.Equal(t, data, stored)
+	}
+}
+
+func TestProgressExtendsATimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &connection{} // A timeout would close its nil stream.
+		require.NoError(t, c.runWithTimeout(linkTimeout, func() error {
+			for range 10 {
+				time.Sleep(linkTimeout * 3 / 4)
+				c.progressAt.Store(new(time.Now()))
+			}
+			return nil
+		}))
+	})
+}
+
+// The first recipient gets one block, so it has at most one report of its own.
+func TestReportOfASuccessorReachesTheSender(t *testing.T) {
+	sender, recipients, chain := startPeers(t)
+	recipients[1].endpoint.HandleMessageStream(sender.pool.streamName, func(stream *transport.MessageStream, _ string) {
+		for successor := (&acceptedConnection{connection: connection{stream: stream}}); successor.writeReply(reply{IsProgress: true}) == nil; {
+			time.Sleep(time.Millisecond)
+		}
+	})
+	next, reports := sender.newLink(t.Context(), chain[:2], testHeader{Name: "file"}), make(chan struct{}, 1)
+	defer next.close()
+	next.onProgress = func() { concurrent.Signal(reports) }
+	next.sendData(makeData(blockBytes))
+	for range 3 {
+		<-reports
+	}
 }

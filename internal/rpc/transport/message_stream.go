@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -80,6 +81,14 @@ func (s *MessageStream) Read(buffer []byte) (int, error) {
 		return s.tls.Read(buffer)
 	}
 	return s.conn.Read(buffer)
+}
+
+// BufferReads makes one system call read up to byteCount bytes under TLS, which otherwise reads a record of
+// 16 KiB at a time. It precedes the first Read, and HasUnreadBytes does not see the buffer.
+func (s *MessageStream) BufferReads(byteCount int) {
+	if s.carrier != nil {
+		s.carrier.input = bufio.NewReaderSize(s.conn, byteCount)
+	}
 }
 
 // HasUnreadBytes reports whether the socket holds input. It does not wait for a Read in progress.

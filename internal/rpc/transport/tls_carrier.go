@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"fmt"
 	"net"
 	"sync"
@@ -12,10 +13,19 @@ import (
 type tlsCarrier struct {
 	net.Conn
 	isCollecting atomic.Bool
+	// input is nil unless reads are buffered.
+	input *bufio.Reader
 
 	// mutex guards output, because the TLS layer also writes during a read.
 	mutex  sync.Mutex
 	output []byte
+}
+
+func (c *tlsCarrier) Read(buffer []byte) (int, error) {
+	if c.input != nil {
+		return c.input.Read(buffer)
+	}
+	return c.Conn.Read(buffer)
 }
 
 func (c *tlsCarrier) Write(data []byte) (int, error) {
