@@ -91,6 +91,8 @@ func (s *server) meet(t *testing.T, other *server) {
 
 // promoteReplica does the steps of CLUSTER FAILOVER, which gives up after 5 s on a busy machine.
 func promoteReplica(t *testing.T, primary, replica *server) {
+	// A PING after the takeover would reach only the importer, which would then be ahead of the new primary.
+	primary.run(t, "config", "set", "repl-ping-replica-period", 3600)
 	primary.run(t, "client", "pause", clustertest.WaitTimeout.Milliseconds(), "write")
 	offset := primary.InfoMap(t.Context(), "replication").Item("Replication", "master_repl_offset")
 	replica.waitForText(t, "slave_repl_offset:"+offset+"\r", "info", "replication")

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/operator/respclient"
 )
 
@@ -49,11 +50,28 @@ func openLink(ctx context.Context, pool *respclient.Pool, address, replicationID
 	}
 	l := &link{Conn: connection.Conn, reader: bufio.NewReader(connection.Conn), address: address, replicationID: replicationID, offset: offset}
 	l.stopClose = context.AfterFunc(ctx, func() { _ = connection.Close() })
-	if err := l.requestStream(); err != nil {
+	if err = requirePrimary(ctx, connection); err == nil {
+		err = l.requestStream()
+	}
+	if err != nil {
 		l.close()
 		return nil, err
 	}
 	return l, nil
+}
+
+// requirePrimary rejects a node that has been demoted. It may have discarded its backlog, which its successor still has.
+func requirePrimary(ctx context.Context, connection *respclient.Connection) error {
+	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
+	defer cancel()
+	reply, err := connection.Do(ctx, "INFO", "replication")
+	if err == nil && admin.ParseInfo(string(reply.Bytes))["role"] != "master" {
+		err = errors.New("the node is no longer a primary")
+	}
+	if err != nil {
+		return linkError{err}
+	}
+	return nil
 }
 
 func (l *link) close() {
