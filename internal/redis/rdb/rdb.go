@@ -4,7 +4,6 @@ package rdb
 
 import (
 	"encoding/binary"
-	"hash/crc64"
 	"math"
 
 	"github.com/slotkv/slotkv/internal/redis/stream"
@@ -67,15 +66,6 @@ const (
 	length64Bit   = 0x81
 	specialString = 0xc0
 )
-
-var jonesTable = crc64.MakeTable(0x95ac9329ac4bc9b5)
-
-// updateChecksum undoes the inversions that package crc64 adds.
-func updateChecksum(checksum uint64, data []byte) uint64 {
-	return ^crc64.Update(^checksum, jonesTable, data)
-}
-
-func computeChecksum(data []byte) uint64 { return updateChecksum(0, data) }
 
 // Encoder builds one payload.
 type Encoder struct {
