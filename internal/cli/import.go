@@ -49,6 +49,7 @@ func newImportLiveCommand() *cobra.Command {
 	flags.StringSliceVar(&live.Sources, "source", nil, "HOST:PORT of any node of a cluster, or of a standalone primary and its replicas; separate several by commas")
 	flags.StringVar(&live.Directory, "dir", "", "directory for the import's state, the snapshots and the writes that are not applied yet")
 	flags.BoolVar(&live.Finishes, "finish", false, "wait for zero lag, compare both sides, and make the cluster ready for clients")
+	flags.BoolVar(&live.Repairs, "repair", false, "with --finish, make each key that differs equal to the source's, which may delete it")
 	flags.BoolVar(&live.Restarts, "restart", false, "discard the progress so far and take new snapshots")
 	flags.StringVar(&credentials.User, "source-user", "", "user name at the source")
 	flags.StringVar(&credentials.PasswordFile, "source-password-file", "", "file that holds the password at the source")
@@ -57,6 +58,8 @@ func newImportLiveCommand() *cobra.Command {
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) (err error) {
 		if len(live.Sources) == 0 {
 			return fmt.Errorf("--source is empty, expected HOST:PORT")
+		} else if live.Repairs && !live.Finishes {
+			return fmt.Errorf("--repair requires --finish")
 		} else if credentials.User != "" && credentials.PasswordFile == "" {
 			return fmt.Errorf("--source-user requires --source-password-file")
 		} else if live.Credentials, err = credentials.Load(); err != nil {

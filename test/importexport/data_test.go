@@ -92,6 +92,17 @@ func readStream(ctx context.Context, t *testing.T, node *redis.Client, key strin
 	return value
 }
 
+func digestSortedSet(ctx context.Context, t *testing.T, node *redis.Client, key string) []byte {
+	const pageLength = 4000
+	digest := sha256.New()
+	for first := int64(0); ; first += pageLength {
+		page, err := node.ZRangeWithScores(ctx, key, first, first+pageLength-1).Result()
+		if fmt.Fprint(digest, page); !assert.NoError(t, err, key) || len(page) < pageLength {
+			return digest.Sum(nil)
+		}
+	}
+}
+
 // readContents returns the type, expiry time and a digest of the value of each key. It shares no code with the importer.
 func readContents(t *testing.T, client redis.UniversalClient) map[string]string {
 	contents := map[string]string{}
@@ -112,7 +123,7 @@ func readContents(t *testing.T, client redis.UniversalClient) map[string]string 
 			case "set":
 				value = slices.Sorted(slices.Values(node.SMembers(ctx, key).Val()))
 			case "zset":
-				value = node.ZRangeWithScores(ctx, key, 0, -1).Val()
+				value = digestSortedSet(ctx, t, node, key)
 			case "stream":
 				value = readStream(ctx, t, node, key)
 			case "hash":

@@ -121,13 +121,13 @@ var trafficLines = []string{
 }
 
 // startTraffic ignores errors, because the final state of the source is what the tests expect.
-func startTraffic(t *testing.T, client redis.UniversalClient) (stop func()) {
+func startTraffic(t *testing.T, client redis.UniversalClient, extraLines ...string) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
 	group.Go(func() {
 		for round := 0; ctx.Err() == nil; round++ {
 			player := fmt.Sprint(round % 50)
-			for _, line := range trafficLines {
+			for _, line := range slices.Concat(trafficLines, extraLines) {
 				client.Do(ctx, toArguments(strings.ReplaceAll(line, "#", player))...)
 			}
 			debit, credit := "{"+player+"}debit", "{"+player+"}credit"
@@ -327,4 +327,20 @@ func TestScriptsInUseAreImported(t *testing.T) {
 	output := live.requireFinish()
 	require.Contains(t, output, "1 cached scripts of "+source.address)
 	require.Equal(t, isRedis, strings.Contains(output, called), output)
+}
+
+func TestRepairCopiesTheKeysThatDiffer(t *testing.T) {
+	source, cluster := startServer(t, t.TempDir()), clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	loadEveryType(t, source.Client)
+	live := startImport(t, cluster, source)
+	live.waitForWrites(source.Client)
+	for _, line := range []string{"set extra 1", "del number", "persist string5", "hdel expiring10000 member-0", "xdel stream100 30-0", "set zset100 x"} {
+		require.NoError(t, live.destination.Do(t.Context(), toArguments(line)...).Err(), line)
+	}
+	// slotkv cannot apply the first command, and its results of the second may differ.
+	source.run(t, toArguments("rename list10000 renamed")...)
+	source.run(t, toArguments("geosearchstore {points10000}near points10000 fromlonlat 9 9 byradius 5000 km count 500 any storedist")...)
+	require.Contains(t, live.finish("--skip-unsupported").Stderr, "--repair copies")
+	require.Contains(t, live.requireFinish("--skip-unsupported", "--repair"), `"renamed"`)
+	requireSameContents(t, readContents(t, source.Client), live.destination)
 }

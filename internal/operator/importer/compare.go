@@ -8,7 +8,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"sync/atomic"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,7 +32,11 @@ const (
 type comparer struct {
 	source, destination *bulkRouter
 	reporter            *reporter
-	differenceCount     atomic.Int64
+
+	mutex           sync.Mutex
+	differenceCount int
+	// differingKeys has the first maxRepairedKeyCount keys that differ.
+	differingKeys [][]byte
 }
 
 // replyPair holds the replies of both sides to the same requests, and the source's time after them.
@@ -188,7 +192,11 @@ func (c *comparer) reportDifference(ctx context.Context, key []byte, reason stri
 	if isAbsent(pair.source[0]) && isAbsent(pair.destination[0]) {
 		return nil
 	}
-	c.differenceCount.Add(1)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.differenceCount++; c.differenceCount <= maxRepairedKeyCount {
+		c.differingKeys = append(c.differingKeys, bytes.Clone(key))
+	}
 	c.reporter.reportFinding(Finding{Key: string(key), Reason: reason})
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
@@ -40,27 +41,36 @@ func (c *comparer) comparePages(ctx context.Context, key []byte, valueType strin
 	return scanNames(ctx, c.destination, commandName, key, compareNames)
 }
 
+// compareRanges reads concurrentPageCount pages at once, because the source's writes are paused meanwhile.
 func (c *comparer) compareRanges(ctx context.Context, commandName string, key []byte, pageLength int, options ...string) error {
-	for first := 0; ; first += pageLength {
-		page := newKeyRequest(commandName, key, append([]string{formatInt(first), formatInt(first + pageLength - 1)}, options...)...)
-		pair, err := c.askBothSides(ctx, []request{page})
-		if err != nil {
-			return err
-		}
-		source, destination := pair.source[0], pair.destination[0]
-		if !bytes.Equal(source.Bytes, destination.Bytes) || len(source.Elements) != len(destination.Elements) {
-			return errDifferentValue
-		}
-		for index, element := range source.Elements {
-			other, isScore := destination.Elements[index], commandName == "ZRANGE" && index%2 == 1
-			if !bytes.Equal(element.Bytes, other.Bytes) && (!isScore || !isSameScore(element.Bytes, other.Bytes)) {
+	var pageCount atomic.Int64
+	return runConcurrently(ctx, make([]struct{}, concurrentPageCount), concurrentPageCount, func(ctx context.Context, _ struct{}) error {
+		for {
+			first := int(pageCount.Add(1)-1) * pageLength
+			page := newKeyRequest(commandName, key, append([]string{formatInt(first), formatInt(first + pageLength - 1)}, options...)...)
+			pair, err := c.askBothSides(ctx, []request{page})
+			if err != nil {
+				return err
+			} else if source := pair.source[0]; !isSamePage(source, pair.destination[0], commandName == "ZRANGE") {
 				return errDifferentValue
+			} else if len(source.Bytes)+len(source.Elements) < pageLength {
+				return nil
 			}
 		}
-		if len(source.Bytes)+len(source.Elements) < pageLength {
-			return nil
+	})
+}
+
+func isSamePage(source, destination resp.Value, hasScores bool) bool {
+	if !bytes.Equal(source.Bytes, destination.Bytes) || len(source.Elements) != len(destination.Elements) {
+		return false
+	}
+	for index, element := range source.Elements {
+		other, isScore := destination.Elements[index], hasScores && index%2 == 1
+		if !bytes.Equal(element.Bytes, other.Bytes) && (!isScore || !isSameScore(element.Bytes, other.Bytes)) {
+			return false
 		}
 	}
+	return true
 }
 
 // isSameScore compares numbers, because versions of Redis format them differently.

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,16 +35,30 @@ func (l *liveImport) compareAtZeroLag(ctx context.Context) error {
 		f.setPhase("comparing", 0)
 		return c.compareShard(ctx, f.getPrimary(), f.slots, func(fraction float64) { f.setPhase("comparing", fraction) })
 	})
-	if laterWriteCount, err := l.waitForZeroLag(ctx); err != nil {
-		return err
-	} else if laterWriteCount != writeCount {
-		return errors.New("the source accepted writes during the comparison; pause its writes and repeat the command")
-	} else if compareErr != nil {
-		return compareErr
-	} else if count := c.differenceCount.Load(); count > 0 {
-		return fmt.Errorf("the comparison found %d differences; --restart takes new snapshots", count)
+	if err := l.requireNoWrites(ctx, writeCount); err != nil || compareErr != nil {
+		return cmp.Or(err, compareErr)
+	}
+	if l.Repairs && c.differenceCount > 0 && c.differenceCount <= maxRepairedKeyCount {
+		if err := c.repairKeys(ctx); err != nil {
+			return err
+		} else if err := l.requireNoWrites(ctx, writeCount); err != nil {
+			return err
+		}
+	}
+	if c.differenceCount > 0 {
+		return fmt.Errorf("the comparison found %d differences; --repair copies up to %d such keys from the source, and --restart takes new snapshots",
+			c.differenceCount, maxRepairedKeyCount)
 	}
 	return l.reporter.checkSkipped()
+}
+
+// requireNoWrites fails if waitForZeroLag no longer returns writeCount.
+func (l *liveImport) requireNoWrites(ctx context.Context, writeCount int64) error {
+	laterWriteCount, err := l.waitForZeroLag(ctx)
+	if err == nil && laterWriteCount != writeCount {
+		return errors.New("the source accepted writes during the comparison; pause its writes and repeat the command")
+	}
+	return err
 }
 
 // waitForZeroLag returns the sum of the followers' write counts, once each has applied all that its primary had at the call.

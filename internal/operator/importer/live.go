@@ -36,6 +36,8 @@ type LiveOptions struct {
 	Directory   string
 	// Finishes completes the import. The source's writes must be paused.
 	Finishes bool
+	// Repairs makes the comparison overwrite or delete the keys that differ.
+	Repairs bool
 	// Restarts discards the snapshots and streams so far.
 	Restarts bool
 }

@@ -169,7 +169,7 @@ func (r *bulkRouter) sendRound(ctx context.Context, requests []request, pending 
 	var group sync.WaitGroup
 	for target, indexes := range indexesByPipeline {
 		group.Go(func() {
-			if err := r.sendPipeline(ctx, target.address, requests, indexes, replies); err != nil {
+			if err := r.sendPipeline(ctx, target.address, requests, indexes, replies); err != nil && ctx.Err() == nil {
 				r.mutex.Lock()
 				defer r.mutex.Unlock()
 				failure = fmt.Errorf("node %s: %w", target.address, err)

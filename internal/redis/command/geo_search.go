@@ -72,7 +72,7 @@ func newGeoSearchHandler(defaults geoQuery) func(*Context) error {
 				return c.CheckReplySize()
 			})
 		}
-		return c.storeSortedSetAt(q.destination, func(add func(ranktree.Entry) error) error {
+		return c.storeSortedSet(q.destination, func(add func(ranktree.Entry) error) error {
 			return matches.Drain(func(match ranktree.Entry) error {
 				entry := decodeGeoMatch(match)
 				if q.storesDistance {

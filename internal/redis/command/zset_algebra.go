@@ -139,7 +139,7 @@ func newScoreCombineHandler(defaults combination) func(*Context) error {
 			return err
 		}
 		if m.output == storesEntries {
-			return c.storeSortedSet(sorter.Drain)
+			return c.storeSortedSet(c.Args[1], sorter.Drain)
 		}
 		format := c.chooseEntryFormat(m.withScores)
 		format.writeHeader(c.Reply, sorter.Count)

@@ -237,7 +237,7 @@ func runZRangeStore(c *Context) error {
 	}
 	defer source.Close()
 	spans, reader := []ranktree.Span{query.resolve(&source)}, source.NewReader()
-	return c.storeSortedSet(func(add func(ranktree.Entry) error) error { return c.visitEntries(reader, spans, add) })
+	return c.storeSortedSet(c.Args[1], func(add func(ranktree.Entry) error) error { return c.visitEntries(reader, spans, add) })
 }
 
 // visitEntries copies the entries of spans in batches, because visit may commit a part, which invalidates pages.
@@ -261,14 +261,9 @@ func (c *Context) visitEntries(reader *keyspace.SortedSetReader, spans []ranktre
 	return nil
 }
 
-// storeSortedSet is storeSortedSetAt for the first key.
-func (c *Context) storeSortedSet(produce func(add func(ranktree.Entry) error) error) error {
-	return c.storeSortedSetAt(c.Args[1], produce)
-}
-
-// storeSortedSetAt replaces key by the entries that produce passes to add, and replies
+// storeSortedSet replaces key by the entries that produce passes to add, and replies
 // with their number. Ascending order is the fastest.
-func (c *Context) storeSortedSetAt(key []byte, produce func(add func(ranktree.Entry) error) error) error {
+func (c *Context) storeSortedSet(key []byte, produce func(add func(ranktree.Entry) error) error) error {
 	destination := c.NewSortedSet(c.Lookup(key))
 	defer destination.Close()
 	destination.StartRebuild(c.GetPartialCommitFunc())

@@ -1,0 +1,100 @@
+//go:build extended
+
+package importexport
+
+import (
+	"encoding/base64"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+var memberCountFlag = flag.Int("members", 0, "members of 250 bytes in the sorted set of TestLargeClusterImport; 0 skips it")
+
+const (
+	largeKey     = "leaderboard"
+	largeTimeout = 15 * time.Minute
+)
+
+func loadLargeSet(t *testing.T, client redis.UniversalClient) {
+	random, noise := rand.NewChaCha8([32]byte{}), make([]byte, 189)
+	for first := 0; first < *memberCountFlag; first += 1000 {
+		members := make([]redis.Z, min(1000, *memberCountFlag-first))
+		for index := range members {
+			_, _ = random.Read(noise)
+			members[index] = redis.Z{Member: base64.StdEncoding.EncodeToString(noise)[:250], Score: float64(random.Uint64() >> 24)}
+		}
+		require.NoError(t, client.ZAdd(t.Context(), largeKey, members...).Err())
+	}
+}
+
+// waitForMembers returns once the large set or its staging key has memberCount members at the destination.
+func waitForMembers(t *testing.T, cluster *clustertest.Cluster, memberCount int) {
+	id := slot.HashKey([]byte(largeKey))
+	require.NoError(t, clock.Retry(t.Context(), largeTimeout, 200*time.Millisecond, func() error {
+		owner := cluster.ConnectNode(cluster.FindOwner(id).ClientAddress)
+		for _, key := range append(owner.Keys(t.Context(), slot.MakeKey(id, "slotkv-import*:staging")).Val(), largeKey) {
+			if owner.ZCard(t.Context(), key).Val() >= int64(memberCount) {
+				return nil
+			}
+		}
+		return fmt.Errorf("no key has %d members", memberCount)
+	}))
+}
+
+func TestLargeClusterImport(t *testing.T) {
+	if *memberCountFlag == 0 {
+		t.Skip("needs -members")
+	}
+	primaries, source := startSourceCluster(t, 3)
+	loadEveryType(t, source)
+	loadLargeSet(t, source)
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 4})
+	stopTraffic := startTraffic(t, source, "zincrby "+largeKey+" 1.5 player#", "zpopmin "+largeKey)
+	startedAt := time.Now()
+	logStep := func(step string) {
+		t.Logf("%s after %s", step, time.Since(startedAt).Round(time.Second))
+		startedAt = time.Now()
+	}
+	live := startImport(t, cluster, primaries[0])
+	waitForMembers(t, cluster, *memberCountFlag/4)
+	live.kill()
+	live.start()
+	waitForMembers(t, cluster, *memberCountFlag/2)
+	cluster.Restart(cluster.FindOwner(slot.HashKey([]byte(largeKey))))
+	require.NoError(t, clock.Retry(t.Context(), largeTimeout, time.Second, func() error {
+		return live.destination.ZScore(t.Context(), largeKey, "player0").Err()
+	}))
+	live.waitForWrites(source)
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", live.process.Process.Pid))
+	require.NoError(t, err)
+	logStep(fmt.Sprintf("caught up with %s", regexp.MustCompile(`VmHWM:.*`).Find(status)))
+	require.NotContains(t, live.readLog(), "new snapshot")
+
+	stopTraffic()
+	live.requireFinish()
+	logStep("finished")
+	directory := t.TempDir()
+	cluster.RunCLI("export", "live", "--output", filepath.Join(directory, "dump.rdb"), "--format", getExportFormat())
+	logStep("exported")
+	expected := map[string]string{}
+	for _, primary := range primaries {
+		maps.Copy(expected, readContents(t, primary.Client))
+	}
+	requireSameContents(t, expected, cluster.NewClient())
+	requireSameContents(t, expected, startServer(t, directory).Client)
+	logStep(fmt.Sprintf("compared %d keys", len(expected)))
+}
