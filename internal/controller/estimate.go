@@ -15,12 +15,12 @@ import (
 // importLimitTimeout is short, because an event's plan waits for its estimate.
 const importLimitTimeout = 500 * time.Millisecond
 
-func (l *leader) estimateDuration(ctx context.Context, moves []api.PlannedMove) (duration time.Duration) {
-	importLimits := l.fetchImportLimits(ctx, moves)
+func (l *leader) estimateDuration(ctx context.Context, plan *api.Plan) (duration time.Duration) {
+	importLimits := l.fetchImportLimits(ctx, plan.Moves)
 	l.machine.read(func(state *clusterstate.State) {
-		rates := rebalance.MeasureRates(state.FinishedMigrations, state.ListMachines)
+		rates := rebalance.MeasureRates(state.FinishedMigrations, plan.IsUrgent, state.ListMachines)
 		rates.ImportLimits = importLimits
-		duration = rebalance.EstimateDuration(moves, rates, state.Settings, state.ListMachines)
+		duration = rebalance.EstimateDuration(plan.Moves, rates, state.Settings, state.ListMachines)
 	})
 	return duration
 }

@@ -65,17 +65,19 @@ func (l *leader) createPlan(ctx context.Context, origin api.PlanOrigin, request 
 	}
 	spareBytes := l.measureSpareBytes(ctx)
 	var cluster *rebalance.Cluster
+	var settings api.Settings
 	l.machine.read(func(state *clusterstate.State) {
-		options.MaxMoveBytes = state.Settings.MaxMoveBytes
+		settings, options.MaxMoveBytes = state.Settings, state.Settings.MaxMoveBytes
 		cluster = l.describeForPlanner(state, load, spareBytes, origin, request.Drain)
 	})
 	plan := rebalance.CreatePlan(cluster, options)
 	plan.Origin, plan.CreatedAt = origin, time.Now().UTC()
+	plan.IsUrgent = origin != api.OriginWindow && request.Metric == api.MetricLoad && len(request.Drain) == 0 && rebalance.IsHot(cluster.SumLoads(), settings)
 	if len(load.UnreachableShards) > 0 {
 		plan.Message = strings.TrimSuffix(fmt.Sprintf("shards %v did not answer and are left out; %s", load.UnreachableShards, plan.Message), "; ")
 	}
 	l.measureMoves(ctx, &plan)
-	plan.EstimatedSeconds = l.estimateDuration(ctx, plan.Moves).Seconds()
+	plan.EstimatedSeconds = l.estimateDuration(ctx, &plan).Seconds()
 	return plan, nil
 }
 

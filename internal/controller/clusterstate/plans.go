@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/controller/rebalance"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -152,7 +153,7 @@ func (c StartMoves) apply(s *State, now time.Time) ([]uint64, error) {
 			move.State = api.PlanSkipped
 			continue
 		}
-		move.Migration = s.createMigration(api.MigrationSpec{Slots: slots, Source: move.Source, Destination: move.Destination}, now)
+		move.Migration = s.createMigration(api.MigrationSpec{Slots: slots, Source: move.Source, Destination: move.Destination, IsUrgent: plan.IsUrgent}, now)
 		move.State = api.PlanRunning
 		move.AttemptCount++
 		migratingSlots = migratingSlots.Union(slots)
@@ -170,10 +171,13 @@ func (s *State) SelectMoves(now time.Time, isAvailable func(api.ShardID) bool) (
 		return command
 	}
 	command.PlanID = plan.ID
-	shardCounts, machineCounts := map[api.ShardID]int{}, map[string]int{}
+	// In an urgent plan each replica of a source sends its own moves, so an export takes one share of its
+	// shard where an import takes all.
+	senderCount := rebalance.CountSenders(plan.IsUrgent)
+	shareCounts, machineCounts := map[api.ShardID]int{}, map[string]int{}
 	reserve := func(source, destination api.ShardID) {
-		shardCounts[source]++
-		shardCounts[destination]++
+		shareCounts[source]++
+		shareCounts[destination] += senderCount
 		for _, machine := range s.ListMachines(source, destination) {
 			machineCounts[machine]++
 		}
@@ -181,8 +185,8 @@ func (s *State) SelectMoves(now time.Time, isAvailable func(api.ShardID) bool) (
 	for _, migration := range s.ActiveMigrations {
 		reserve(migration.Source, migration.Destination)
 	}
-	isShardBusy := func(id api.ShardID) bool {
-		return shardCounts[id] >= s.Settings.MovesPerShard || s.Shards[id] != nil && !isAvailable(id)
+	isShardBusy := func(id api.ShardID, shareCount int) bool {
+		return (shareCounts[id]+shareCount-1)/senderCount >= s.Settings.MovesPerShard || s.Shards[id] != nil && !isAvailable(id)
 	}
 	isMachineBusy := func(machine string) bool { return machineCounts[machine] >= s.Settings.MovesPerMachine }
 	migratingSlots := s.ListMigratingSlots()
@@ -191,7 +195,7 @@ func (s *State) SelectMoves(now time.Time, isAvailable func(api.ShardID) bool) (
 		if len(s.ActiveMigrations)+len(command.Indexes) >= maxActiveMigrationCount {
 			break
 		}
-		if move.State != api.PlanPending || now.Before(move.RetryAt) || isShardBusy(move.Source) || isShardBusy(move.Destination) ||
+		if move.State != api.PlanPending || now.Before(move.RetryAt) || isShardBusy(move.Source, 1) || isShardBusy(move.Destination, senderCount) ||
 			slices.ContainsFunc(s.ListMachines(move.Source, move.Destination), isMachineBusy) || move.Slots.Overlaps(migratingSlots) {
 			continue
 		}

@@ -56,6 +56,16 @@ func TestPlanRunsWithinItsLimits(t *testing.T) {
 	f.requireRefusal(SetPlanState{State: api.PlanPaused}, "already ended as completed")
 }
 
+func TestUrgentPlanGivesEachReplicaOfTheSourceItsOwnMoves(t *testing.T) {
+	f := newFormedFixture(t, 5)
+	f.startPlan(1, 1, 1, 2, 2, 3, 3, 4).IsUrgent = true
+	require.Equal(t, []int{0, 1, 3, 4, 5, 6}, f.startMoves())
+	require.True(t, f.ActiveMigrations[0].IsUrgent)
+	require.Empty(t, f.startMoves())
+	f.finish(uint64(f.ActiveMigrations[2].ID), api.MigrationSucceeded)
+	require.Equal(t, []int{7}, f.startMoves())
+}
+
 func TestFailedMoveIsRetriedABoundedNumberOfTimes(t *testing.T) {
 	f := newFormedFixture(t, 2)
 	plan := f.startPlan(1)

@@ -3,7 +3,6 @@ package rebalance
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -101,7 +100,7 @@ func (t *Trigger) Decide(o Observation) Action {
 func (t *Trigger) detectEvent(o Observation) bool {
 	imbalance, previousImbalance := ComputeImbalance(o.Loads), t.imbalance
 	t.imbalance = imbalance
-	if imbalance <= o.Settings.EventThreshold || slices.Max(o.Loads) < o.Settings.EventMinOperations {
+	if !IsHot(o.Loads, o.Settings) {
 		t.imbalancedSince, t.rejection = time.Time{}, ""
 		return false
 	}

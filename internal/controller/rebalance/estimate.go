@@ -1,6 +1,7 @@
 package rebalance
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ type ListMachinesFunc func(shards ...api.ShardID) []string
 // of a shard or machine and not of a migration.
 type Rates struct {
 	Shard, Machine float64
+	// SenderCount is the number of replicas of a source that each export at these rates.
+	SenderCount int
 	// ImportLimits are those of the destinations that have one.
 	ImportLimits map[api.ShardID]float64
 }
@@ -38,8 +41,9 @@ type throughput struct {
 	busyUntil    time.Time
 }
 
-func (t throughput) add(migration *api.Migration) throughput {
-	t.byteCount += float64(migration.Progress.EstimatedBytes)
+// add counts share of the bytes of migration.
+func (t throughput) add(migration *api.Migration, share float64) throughput {
+	t.byteCount += share * float64(migration.Progress.EstimatedBytes)
 	if migration.UpdatedAt.After(t.busyUntil) {
 		t.busyDuration += min(migration.UpdatedAt.Sub(migration.CreatedAt), migration.UpdatedAt.Sub(t.busyUntil))
 		t.busyUntil = migration.UpdatedAt
@@ -49,19 +53,27 @@ func (t throughput) add(migration *api.Migration) throughput {
 
 func (t throughput) getRate() float64 { return t.byteCount / t.busyDuration.Seconds() }
 
-// MeasureRates derives the rates from finished migrations, oldest first.
-func MeasureRates(finished []api.Migration, listMachines ListMachinesFunc) Rates {
+// MeasureRates derives the rates of a plan from finished migrations, oldest first. Urgent migrations are
+// paced differently, so those of the other kind count only while the plan's own kind has too few.
+func MeasureRates(finished []api.Migration, isUrgent bool, listMachines ListMachinesFunc) Rates {
+	rates := cmp.Or(measureKind(finished, isUrgent, listMachines), measureKind(finished, !isUrgent, listMachines), &Rates{Shard: defaultBytesPerSecond, Machine: defaultBytesPerSecond})
+	rates.SenderCount = CountSenders(isUrgent)
+	return *rates
+}
+
+// measureKind returns nil if the migrations of the kind have moved less than minSampleBytes.
+func measureKind(finished []api.Migration, isUrgent bool, listMachines ListMachinesFunc) *Rates {
 	samples := slices.DeleteFunc(slices.Clone(finished), func(m api.Migration) bool {
-		return m.State != api.MigrationSucceeded || m.Progress.EstimatedBytes < minSampledMigrationBytes || !m.UpdatedAt.After(m.CreatedAt)
+		return m.IsUrgent != isUrgent || m.State != api.MigrationSucceeded || m.Progress.EstimatedBytes < minSampledMigrationBytes || !m.UpdatedAt.After(m.CreatedAt)
 	})
 	samples = samples[max(len(samples)-maxSampledMigrationCount, 0):]
 	slices.SortFunc(samples, func(a, b api.Migration) int { return a.CreatedAt.Compare(b.CreatedAt) })
 	shards, machines := map[api.ShardID]throughput{}, map[string]throughput{}
 	for index := range samples {
 		m := &samples[index]
-		shards[m.Source], shards[m.Destination] = shards[m.Source].add(m), shards[m.Destination].add(m)
-		for _, machine := range listMachines(m.Source, m.Destination) {
-			machines[machine] = machines[machine].add(m)
+		shards[m.Source], shards[m.Destination] = shards[m.Source].add(m, 1/float64(CountSenders(isUrgent))), shards[m.Destination].add(m, 1)
+		for machine, share := range listMachineShares(m.Source, m.Destination, CountSenders(isUrgent), listMachines) {
+			machines[machine] = machines[machine].add(m, share)
 		}
 	}
 	// The faster end of a migration was its bottleneck; the other had capacity to spare.
@@ -71,13 +83,25 @@ func MeasureRates(finished []api.Migration, listMachines ListMachinesFunc) Rates
 		seconds += float64(m.Progress.EstimatedBytes) / max(shards[m.Source].getRate(), shards[m.Destination].getRate())
 	}
 	if byteCount < minSampleBytes {
-		return Rates{Shard: defaultBytesPerSecond, Machine: defaultBytesPerSecond}
+		return nil
 	}
-	rates := Rates{Shard: byteCount / seconds, Machine: byteCount / seconds}
+	rates := &Rates{Shard: byteCount / seconds, Machine: byteCount / seconds}
 	for _, machine := range machines {
 		rates.Machine = max(rates.Machine, machine.getRate())
 	}
 	return rates
+}
+
+// listMachineShares returns the share of a migration's bytes that each of its machines handles.
+func listMachineShares(source, destination api.ShardID, senderCount int, listMachines ListMachinesFunc) map[string]float64 {
+	shares := map[string]float64{}
+	for _, machine := range listMachines(source) {
+		shares[machine] = 1 / float64(senderCount)
+	}
+	for _, machine := range listMachines(destination) {
+		shares[machine] = 1
+	}
+	return shares
 }
 
 // EstimateDuration returns the time that the busiest shard or machine needs for its moves.
@@ -92,11 +116,11 @@ func EstimateDuration(moves []api.PlannedMove, rates Rates, settings api.Setting
 		if limit := rates.ImportLimits[move.Destination]; limit > 0 {
 			importRate = min(importRate, limit)
 		}
-		shardTimes[move.Source] += computeShare(rates.Shard, settings.MovesPerShard)
+		shardTimes[move.Source] += computeShare(rates.Shard, settings.MovesPerShard) / time.Duration(rates.SenderCount)
 		shardTimes[move.Destination] += computeShare(importRate, settings.MovesPerShard)
 		longest = max(longest, moveOverhead, shardTimes[move.Source], shardTimes[move.Destination])
-		for _, machine := range listMachines(move.Source, move.Destination) {
-			machineTimes[machine] += computeShare(rates.Machine, settings.MovesPerMachine)
+		for machine, share := range listMachineShares(move.Source, move.Destination, rates.SenderCount, listMachines) {
+			machineTimes[machine] += computeShare(rates.Machine/share, settings.MovesPerMachine)
 			longest = max(longest, machineTimes[machine])
 		}
 	}

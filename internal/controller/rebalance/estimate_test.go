@@ -1,6 +1,7 @@
 package rebalance
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -22,17 +23,42 @@ func TestEstimateSharesTheMeasuredRateAmongConcurrentMoves(t *testing.T) {
 	settings := api.Settings{MovesPerShard: 2, MovesPerMachine: 8}
 	// Shard 0 has sent 2 GB in 10 s, and after a pause 1 GB in 5 s.
 	history := []api.Migration{makeFinishedMigration(0, 1, 0, 10), makeFinishedMigration(0, 2, 0, 10), makeFinishedMigration(0, 3, 100, 105)}
-	rates := MeasureRates(history, listNoMachines)
+	rates := MeasureRates(history, false, listNoMachines)
 	require.InEpsilon(t, 200e6, rates.Shard, 1e-9)
 
 	fromOneShard := []api.PlannedMove{{Source: 4, Destination: 5, Bytes: 2e9}, {Source: 4, Destination: 6, Bytes: 2e9}}
 	fromTwoShards := []api.PlannedMove{{Source: 4, Destination: 5, Bytes: 2e9}, {Source: 7, Destination: 6, Bytes: 2e9}}
 	require.InEpsilon(t, 20, EstimateDuration(fromOneShard, rates, settings, listNoMachines).Seconds(), 1e-6)
 	require.InEpsilon(t, 10, EstimateDuration(fromTwoShards, rates, settings, listNoMachines).Seconds(), 1e-6)
-	require.InEpsilon(t, 20, EstimateDuration(fromTwoShards, MeasureRates(history, listOneMachine), settings, listOneMachine).Seconds(), 1e-6)
+	require.InEpsilon(t, 20, EstimateDuration(fromTwoShards, MeasureRates(history, false, listOneMachine), settings, listOneMachine).Seconds(), 1e-6)
 
 	rates.ImportLimits = map[api.ShardID]float64{6: 20e6}
 	require.InEpsilon(t, 100, EstimateDuration(fromTwoShards, rates, settings, listNoMachines).Seconds(), 1e-6)
+}
+
+func TestEstimateOfAnUrgentPlanCountsEveryReplicaOfTheSource(t *testing.T) {
+	listMachines := func(ids ...api.ShardID) []string { return []string{fmt.Sprint(ids)} }
+	estimateSeconds := func(history []api.Migration, isUrgent bool, destinations ...api.ShardID) float64 {
+		var moves []api.PlannedMove
+		for _, destination := range destinations {
+			moves = append(moves, api.PlannedMove{Destination: destination, Bytes: 1e9})
+		}
+		settings := api.Settings{MovesPerShard: 2, MovesPerMachine: 8}
+		return EstimateDuration(moves, MeasureRates(history, isUrgent, listMachines), settings, listMachines).Seconds()
+	}
+	history := []api.Migration{makeFinishedMigration(0, 1, 0, 20)}
+	require.InEpsilon(t, 60, estimateSeconds(history, false, 1, 2, 3), 1e-6)
+	require.InEpsilon(t, 20, estimateSeconds(history, true, 1, 2, 3), 1e-6)
+
+	for destination := range api.ShardID(3) {
+		urgent := makeFinishedMigration(0, 1+destination, 100, 105)
+		urgent.IsUrgent = true
+		history = append(history, urgent)
+	}
+	require.InEpsilon(t, 60, estimateSeconds(history, false, 1, 2, 3), 1e-6)
+	require.InEpsilon(t, 5, estimateSeconds(history, true, 1, 2, 3), 1e-6)
+	require.InEpsilon(t, 15, estimateSeconds(history, true, 1, 1, 1), 1e-6)
+	require.InEpsilon(t, 10, estimateSeconds(history, true, 1, 2, 3, 4, 5, 6), 1e-6)
 }
 
 func TestLoadPlanMovesLargeSlotsSinglyAndHottestFirst(t *testing.T) {

@@ -103,12 +103,15 @@ type Mover struct {
 	// closed at its end.
 	importEnded map[api.Epoch]chan struct{}
 	peerGroups  map[api.ShardID]*transport.Group
+	// transferCounts holds the snapshots that each follower, or "" for this replica, is sending for it.
+	transferCounts map[string]int
 }
 
 // New returns a Mover that is ready for shard.Shard.Open.
 func New(config Config) *Mover {
 	m := &Mover{
-		config: config, shard: config.Shard, importLimiter: newImportLimiter(), sweepSignal: make(chan struct{}, 1),
+		transferCounts: map[string]int{},
+		config:         config, shard: config.Shard, importLimiter: newImportLimiter(), sweepSignal: make(chan struct{}, 1),
 		fetchTokens: make(chan struct{}, maxParallelFetches),
 		importEnded: map[api.Epoch]chan struct{}{}, peerGroups: map[api.ShardID]*transport.Group{},
 	}

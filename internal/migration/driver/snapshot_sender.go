@@ -49,7 +49,16 @@ func (m *Mover) listFollowers() (followers []protocol.Follower) {
 }
 
 func (m *Mover) transferFromChosenReplica(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64, attempt int) error {
-	follower := protocol.ChooseSender(m.listFollowers(), spec.ID, attempt, estimatedBytes)
+	followers := m.listFollowers()
+	m.mutex.Lock()
+	follower := protocol.ChooseSender(followers, m.transferCounts, spec.ID, attempt, estimatedBytes)
+	m.transferCounts[follower]++
+	m.mutex.Unlock()
+	defer func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.transferCounts[follower]--
+	}()
 	if follower == "" {
 		return m.transferSnapshot(ctx, spec, estimatedBytes)
 	}

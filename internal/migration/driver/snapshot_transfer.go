@@ -41,6 +41,11 @@ func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, e
 		sources = append(sources, m.newRateSource(spec.Source, spec.SourcePeers), m.newRateSource(spec.Destination, spec.DestinationPeers),
 			m.config.Regulator.NewRateSource(spec.DestinationPeers...))
 	}
+	for index := range sources {
+		if spec.IsUrgent {
+			sources[index] = sources[index].MarkUrgent()
+		}
+	}
 	if t.stream, err = m.dialImportStream(ctx, spec); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,15 +41,21 @@ type Follower struct {
 	Lag uint64 `json:"lag"`
 }
 
-// ChooseSender returns the follower of the source that sends a snapshot, or "" for its leader. A
-// follower is preferred for a large one, because the leader serves the clients. Successive attempts
+// ChooseSender returns the follower of the source that sends a snapshot, or "" for its leader.
+// transferCounts holds the snapshots that each is sending. A large snapshot comes from the replica with the
+// fewest, and among those from a follower, because the leader serves the clients. Successive attempts
 // rotate over all replicas, and successive migrations over the followers.
-func ChooseSender(followers []Follower, epoch api.Epoch, attempt int, estimatedBytes int64) string {
-	followers = slices.DeleteFunc(slices.Clone(followers), func(f Follower) bool { return !f.IsActive || f.Lag > maxSenderLag })
-	if attempt %= len(followers) + 1; attempt == len(followers) || estimatedBytes < MinStagedBytes {
-		return ""
+func ChooseSender(followers []Follower, transferCounts map[string]int, epoch api.Epoch, attempt int, estimatedBytes int64) string {
+	var senders []string
+	for _, f := range followers {
+		if f.IsActive && f.Lag <= maxSenderLag && estimatedBytes >= MinStagedBytes {
+			senders = append(senders, f.Address)
+		}
 	}
-	return followers[(int(epoch%api.Epoch(len(followers)))+attempt)%len(followers)].Address
+	first := int(epoch % api.Epoch(max(len(senders), 1)))
+	senders = slices.Concat(senders[first:], senders[:first], []string{""})
+	slices.SortStableFunc(senders, func(a, b string) int { return cmp.Compare(transferCounts[a], transferCounts[b]) })
+	return senders[attempt%len(senders)]
 }
 
 // ChooseMaxRate returns the highest bytes per second for a snapshot, and whether the leaders of both

@@ -57,11 +57,22 @@ func TestSenderRotatesOverCurrentReplicas(t *testing.T) {
 	followers := append(newHealthyRoute().Followers, Follower{Address: "down"}, Follower{Address: "behind", IsActive: true, Lag: maxSenderLag + 1})
 	var senders []string
 	for attempt := range 4 {
-		senders = append(senders, ChooseSender(followers, 3, attempt, MinStagedBytes))
+		senders = append(senders, ChooseSender(followers, nil, 3, attempt, MinStagedBytes))
 	}
 	require.Equal(t, []string{"second", "first", "", "second"}, senders)
-	require.Equal(t, "first", ChooseSender(followers, 4, 0, MinStagedBytes))
-	require.Empty(t, ChooseSender(followers, 4, 0, MinStagedBytes-1))
+	require.Equal(t, "first", ChooseSender(followers, nil, 4, 0, MinStagedBytes))
+	require.Empty(t, ChooseSender(followers, nil, 4, 0, MinStagedBytes-1))
+}
+
+func TestConcurrentSnapshotsComeFromDifferentReplicas(t *testing.T) {
+	transferCounts := map[string]int{}
+	var senders []string
+	for range 4 {
+		sender := ChooseSender(newHealthyRoute().Followers, transferCounts, 2, 0, MinStagedBytes)
+		senders = append(senders, sender)
+		transferCounts[sender]++
+	}
+	require.Equal(t, []string{"first", "second", "", "first"}, senders)
 }
 
 // A table may take longer than every timeout, but tables that never commit must end the export.

@@ -46,6 +46,8 @@ type MigrationSpec struct {
 	DestinationPeers []string         `json:"destination_peers"`
 	OnDivergence     DivergencePolicy `json:"on_divergence"`
 	CreatedAt        time.Time        `json:"created_at"`
+	// IsUrgent is that of the migration's Plan. It affects only the rate, and release 0.1.0 drops it.
+	IsUrgent bool `json:"is_urgent,omitempty"`
 }
 
 // MigrationProgress is measured by the source's leader.

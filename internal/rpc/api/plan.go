@@ -77,6 +77,8 @@ type Plan struct {
 	Message   string     `json:"message,omitempty"`
 	CreatedAt time.Time  `json:"created_at"`
 	UpdatedAt time.Time  `json:"updated_at"`
+	// IsUrgent marks the relief of a hot event, which favors a short duration over the clients' tail latency.
+	IsUrgent bool `json:"is_urgent,omitempty"`
 	// Before and After are measured and predicted at CreatedAt.
 	Before           PlanBalance   `json:"before"`
 	After            PlanBalance   `json:"after"`

@@ -24,14 +24,18 @@ const (
 )
 
 // RateRequest asks a node for the rate of one Flow.
-type RateRequest struct {
-	FlowID string `json:"flow_id"`
-	// SentBytes counts from the start of the Flow, so a node may be asked on several paths.
-	SentBytes int64 `json:"sent_bytes"`
-}
+type RateRequest = pacing.Request
 
 // RateSource returns the bytes per second that the clients of one node tolerate.
 type RateSource func(context.Context, RateRequest) (float64, error)
+
+// MarkUrgent returns a RateSource that asks s on behalf of an urgent transfer.
+func (s RateSource) MarkUrgent() RateSource {
+	return func(ctx context.Context, request RateRequest) (float64, error) {
+		request.IsUrgent = true
+		return s(ctx, request)
+	}
+}
 
 // Flow holds the bytes of one transfer to the lowest rate of its sources. It is safe for concurrent use.
 type Flow struct {
@@ -59,7 +63,7 @@ func StartFlow(ctx context.Context, maxRate float64, sources ...RateSource) *Flo
 func (f *Flow) followSource(ctx context.Context, index int, source RateSource) {
 	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, pacing.Interval) {
 		attempt, cancel := context.WithTimeout(ctx, rateRequestTimeout)
-		assigned, err := source(attempt, RateRequest{f.id, f.sentBytes.Load()})
+		assigned, err := source(attempt, RateRequest{FlowID: f.id, SentBytes: f.sentBytes.Load()})
 		cancel()
 		if err == nil && assigned > 0 {
 			f.mutex.Lock()

@@ -42,7 +42,7 @@ func (r *Regulator) Run(ctx context.Context) {
 func (r *Regulator) AssignRate(_ context.Context, request RateRequest) (float64, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.pacer.AssignRate(time.Now(), r.ReadLatencies(), request.FlowID, request.SentBytes), nil
+	return r.pacer.AssignRate(time.Now(), r.ReadLatencies(), request), nil
 }
 
 // NewRateSource returns the RateSource of a transfer from this node to recipients: the lowest rate of all

@@ -19,6 +19,11 @@ const (
 
 	// A command is slow if it takes slowdown times the baselineQuantile of the time without transfers.
 	baselineQuantile, slowdown = 0.995, 1.6
+	// maxThreshold keeps the baseline of an overloaded node from excusing a delay near the bound of 500 ms.
+	maxThreshold = 250 * time.Millisecond
+	// An urgent transfer relieves an overload, so it accepts the latency of that overload, and any below
+	// minUrgentThreshold. It starts at urgentInitialRate. See journal/hot-event-plans.md.
+	minUrgentThreshold, urgentInitialRate = 100 * time.Millisecond, 4 * InitialRate
 	// defaultThreshold applies until the baseline has minBaselineCount commands.
 	defaultThreshold = 25 * time.Millisecond
 	minBaselineCount = 200
@@ -58,8 +63,10 @@ type Pacer struct {
 	baseline        Histogram
 	baselineSamples []Histogram
 
-	lastRequests map[string]rateRequest // by transfer
+	lastRequests map[string]timedRequest // by transfer
 	lastAskedAt  time.Time
+	// isUrgent is true while any of the transfers is.
+	isUrgent bool
 	// sentBytes counts what the transfers have reported since sampledAt.
 	sentBytes          int64
 	rate, achievedRate float64
@@ -67,9 +74,17 @@ type Pacer struct {
 	congestedRate float64
 }
 
-type rateRequest struct {
-	time      time.Time
-	sentBytes int64
+// Request asks a node for the rate of one transfer.
+type Request struct {
+	FlowID string `json:"flow_id"`
+	// SentBytes counts from the start of the transfer, so a node may be asked on several paths.
+	SentBytes int64 `json:"sent_bytes"`
+	IsUrgent  bool  `json:"is_urgent,omitempty"`
+}
+
+type timedRequest struct {
+	Request
+	time time.Time
 }
 
 // ChooseConcurrency returns how many files a transfer of bytesPerSecond keeps in flight.
@@ -106,19 +121,25 @@ func (p *Pacer) takeSample(now time.Time, latencies Histogram) Histogram {
 	return sample
 }
 
-// AssignRate returns the bytes per second for the transfer called id, which has sent sentBytes since
-// its start.
-func (p *Pacer) AssignRate(now time.Time, latencies Histogram, id string, sentBytes int64) float64 {
+// AssignRate returns the bytes per second for the transfer that sent request.
+func (p *Pacer) AssignRate(now time.Time, latencies Histogram, request Request) float64 {
 	if now.Sub(p.lastAskedAt) >= rateTimeout {
 		p.ObserveLatencies(now, latencies)
-		p.rate, p.achievedRate, p.congestedRate, p.lastRequests = InitialRate, InitialRate, 0, map[string]rateRequest{}
+		if p.rate = InitialRate; request.IsUrgent {
+			p.rate = urgentInitialRate
+		}
+		p.achievedRate, p.congestedRate, p.lastRequests = p.rate, 0, map[string]timedRequest{}
 	}
-	if last, isKnown := p.lastRequests[id]; isKnown {
-		sentBytes = max(sentBytes, last.sentBytes) // Requests on different paths may pass each other.
-		p.sentBytes += sentBytes - last.sentBytes
+	if last, isKnown := p.lastRequests[request.FlowID]; isKnown {
+		request.SentBytes = max(request.SentBytes, last.SentBytes) // Requests on different paths may pass each other.
+		p.sentBytes += request.SentBytes - last.SentBytes
 	}
-	p.lastRequests[id], p.lastAskedAt = rateRequest{now, sentBytes}, now
-	maps.DeleteFunc(p.lastRequests, func(_ string, last rateRequest) bool { return now.Sub(last.time) > shareTimeout })
+	p.lastRequests[request.FlowID], p.lastAskedAt = timedRequest{request, now}, now
+	maps.DeleteFunc(p.lastRequests, func(_ string, last timedRequest) bool { return now.Sub(last.time) > shareTimeout })
+	p.isUrgent = false
+	for _, last := range p.lastRequests {
+		p.isUrgent = p.isUrgent || last.IsUrgent
+	}
 	// A request may arrive slightly early.
 	if now.Sub(p.sampledAt) >= Interval*3/4 {
 		p.adjustRate(now, latencies)
@@ -147,8 +168,12 @@ func (p *Pacer) adjustRate(now time.Time, latencies Histogram) {
 
 // getThreshold returns the latency from which a command is slow.
 func (p *Pacer) getThreshold() time.Duration {
-	if p.baseline.countAll() < minBaselineCount {
-		return defaultThreshold
+	threshold := defaultThreshold
+	if p.baseline.countAll() >= minBaselineCount {
+		threshold = time.Duration(slowdown * float64(p.baseline.findQuantile(baselineQuantile)))
 	}
-	return time.Duration(slowdown * float64(p.baseline.findQuantile(baselineQuantile)))
+	if p.isUrgent {
+		return max(threshold, minUrgentThreshold)
+	}
+	return min(threshold, maxThreshold)
 }

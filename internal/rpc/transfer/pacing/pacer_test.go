@@ -23,6 +23,7 @@ type simulatedNode struct {
 	roundTrip time.Duration
 	// senderRate is the most that a transfer achieves.
 	senderRate float64
+	isUrgent   bool
 
 	pacer      Pacer
 	random     *rand.Rand
@@ -50,7 +51,7 @@ func (n *simulatedNode) run(duration time.Duration, transferCount int) (meanRate
 		}
 		for index, rate := range rates {
 			n.sentBytes[index] += int64(rate * Interval.Seconds())
-			assigned := n.pacer.AssignRate(n.now, histogram, fmt.Sprint(index), n.sentBytes[index])
+			assigned := n.pacer.AssignRate(n.now, histogram, Request{fmt.Sprint(index), n.sentBytes[index], n.isUrgent})
 			rates[index] = min(assigned, n.senderRate)
 			totalRate += rates[index]
 		}
@@ -126,8 +127,8 @@ func TestBaselineForgetsAnOverload(t *testing.T) {
 func TestNodeWithoutClientsIsNotPaced(t *testing.T) {
 	var pacer Pacer
 	now, idle := time.Unix(1e9, 0), NewHistogram(firstBound, nil)
-	require.EqualValues(t, InitialRate, pacer.AssignRate(now, idle, "transfer", 0))
-	require.EqualValues(t, MaxRate, pacer.AssignRate(now.Add(Interval), idle, "transfer", 0))
+	require.EqualValues(t, InitialRate, pacer.AssignRate(now, idle, Request{}))
+	require.EqualValues(t, MaxRate, pacer.AssignRate(now.Add(Interval), idle, Request{}))
 }
 
 func TestNodeWhoseClientsHaveLeftIsNotPaced(t *testing.T) {
@@ -135,6 +136,30 @@ func TestNodeWhoseClientsHaveLeftIsNotPaced(t *testing.T) {
 	node.run(5*time.Second, 1)
 	require.Less(t, node.pacer.rate, float64(MaxRate))
 	unchanged := NewHistogram(firstBound, node.counts[:])
-	node.pacer.AssignRate(node.now, unchanged, "0", 0)
-	require.EqualValues(t, MaxRate, node.pacer.AssignRate(node.now.Add(Interval), unchanged, "0", 0))
+	node.pacer.AssignRate(node.now, unchanged, Request{FlowID: "0"})
+	require.EqualValues(t, MaxRate, node.pacer.AssignRate(node.now.Add(Interval), unchanged, Request{FlowID: "0"}))
+}
+
+func TestUrgentTransferIgnoresAMildSlowdownButNotALargeOne(t *testing.T) {
+	node := newSimulatedNode(1e9, time.Millisecond)
+	node.isUrgent, node.roundTrip = true, 10*time.Millisecond
+	rate, _ := node.run(5*time.Second, 3)
+	require.Greater(t, rate, 0.7*node.capacity)
+
+	node.roundTrip = 2 * minUrgentThreshold
+	node.run(2*time.Second, 3)
+	require.EqualValues(t, MinRate, node.pacer.rate)
+
+	node.isUrgent, node.roundTrip = false, 10*time.Millisecond
+	rate, _ = node.run(5*time.Second, 3)
+	require.InEpsilon(t, MinRate, rate, 0.01)
+}
+
+func TestOnlyAnUrgentTransferAcceptsTheLatencyOfAnOverload(t *testing.T) {
+	for _, isUrgent := range []bool{false, true} {
+		node := newSimulatedNode(1e9, 2*maxThreshold)
+		node.isUrgent = isUrgent
+		node.run(2*time.Second, 1)
+		require.Equal(t, isUrgent, node.pacer.rate > MinRate)
+	}
 }
