@@ -42,9 +42,9 @@ type Follower struct {
 }
 
 // ChooseSender returns the follower of the source that sends a snapshot, or "" for its leader.
-// transferCounts holds the snapshots that each is sending. A large snapshot comes from the replica with the
-// fewest, and among those from a follower, because the leader serves the clients. Successive attempts
-// rotate over all replicas, and successive migrations over the followers.
+// A large snapshot comes from the follower with the lowest of transferCounts, the snapshots that each is sending,
+// because the leader serves the clients. Successive attempts rotate over all replicas, and successive
+// migrations over equally busy followers.
 func ChooseSender(followers []Follower, transferCounts map[string]int, epoch api.Epoch, attempt int, estimatedBytes int64) string {
 	var senders []string
 	for _, f := range followers {
@@ -53,9 +53,9 @@ func ChooseSender(followers []Follower, transferCounts map[string]int, epoch api
 		}
 	}
 	first := int(epoch % api.Epoch(max(len(senders), 1)))
-	senders = slices.Concat(senders[first:], senders[:first], []string{""})
+	senders = slices.Concat(senders[first:], senders[:first])
 	slices.SortStableFunc(senders, func(a, b string) int { return cmp.Compare(transferCounts[a], transferCounts[b]) })
-	return senders[attempt%len(senders)]
+	return append(senders, "")[attempt%(len(senders)+1)]
 }
 
 // ChooseMaxRate returns the highest bytes per second for a snapshot, and whether the leaders of both

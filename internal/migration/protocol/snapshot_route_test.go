@@ -64,7 +64,7 @@ func TestSenderRotatesOverCurrentReplicas(t *testing.T) {
 	require.Empty(t, ChooseSender(followers, nil, 4, 0, MinStagedBytes-1))
 }
 
-func TestConcurrentSnapshotsComeFromDifferentReplicas(t *testing.T) {
+func TestConcurrentSnapshotsComeFromTheLeastBusyFollower(t *testing.T) {
 	transferCounts := map[string]int{}
 	var senders []string
 	for range 4 {
@@ -72,7 +72,7 @@ func TestConcurrentSnapshotsComeFromDifferentReplicas(t *testing.T) {
 		senders = append(senders, sender)
 		transferCounts[sender]++
 	}
-	require.Equal(t, []string{"first", "second", "", "first"}, senders)
+	require.Equal(t, []string{"first", "second", "first", "second"}, senders)
 }
 
 // A table may take longer than every timeout, but tables that never commit must end the export.
