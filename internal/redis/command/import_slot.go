@@ -30,9 +30,11 @@ func init() {
 }
 
 const (
-	importMarkerFormat = "v1 generation %d position %d"
-	importBatchIndex   = 5
-	importPageKeyCount = 256
+	// A marker is "v1 generation G position P".
+	importMarkerPrefix    = "v1 generation "
+	importMarkerSeparator = " position "
+	importBatchIndex      = 5
+	importPageKeyCount    = 256
 )
 
 type importMarker struct{ generation, position int64 }
@@ -43,7 +45,9 @@ func (c *Context) readImportMarker() (marker importMarker, err error) {
 	if err != nil || !record.Exists() {
 		return marker, err
 	}
-	if _, err := fmt.Sscanf(string(record.Payload), importMarkerFormat, &marker.generation, &marker.position); err != nil {
+	numbers, hasPrefix := bytes.CutPrefix(record.Payload, []byte(importMarkerPrefix))
+	generation, position, _ := bytes.Cut(numbers, []byte(importMarkerSeparator))
+	if marker.generation, marker.position, err = ParseIntPair(generation, position); err != nil || !hasPrefix {
 		return marker, Errorf("ERR key '%.128s' is not an import marker of this version", c.Args[2])
 	}
 	return marker, nil
@@ -51,7 +55,7 @@ func (c *Context) readImportMarker() (marker importMarker, err error) {
 
 func (c *Context) saveImportMarker(marker importMarker) {
 	record := c.Lookup(c.Args[2])
-	c.storeString(&record, fmt.Appendf(nil, importMarkerFormat, marker.generation, marker.position), 0)
+	c.storeString(&record, fmt.Appendf(nil, importMarkerPrefix+"%d"+importMarkerSeparator+"%d", marker.generation, marker.position), 0)
 }
 
 // runImportBegin handles BEGIN marker generation SHARED|EXCLUSIVE. An exclusive import requires an empty
@@ -127,6 +131,7 @@ func appendImportedKeys(dst, args [][]byte) [][]byte {
 
 // runImportApply handles APPLY marker generation previous-position batch.
 func runImportApply(c *Context) error {
+	c.RequireKeys(appendImportedKeys(nil, c.Args))
 	generation, generationErr := ParseInt(c.Args[3])
 	previousPosition, positionErr := ParseInt(c.Args[4])
 	marker, err := c.readImportMarker()

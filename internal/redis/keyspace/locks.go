@@ -33,17 +33,34 @@ func (s *LockSet) Overlaps(other *LockSet) bool {
 	return s.IsWholeSlot || other.IsWholeSlot || slices.ContainsFunc(s.Tags, other.Covers)
 }
 
+// RequireKeys locks the tags of keys with at most one restart, where using them in turn restarts for each tag.
+func (t *Transaction) RequireKeys(keys [][]byte) {
+	isAdded := false
+	for _, key := range keys {
+		isAdded = t.addMissingTag(ComputeTag(key)) || isAdded
+	}
+	if isAdded {
+		t.Txn.Abort()
+	}
+}
+
 // requireTag precedes each access to the storage keys of a user key.
 func (t *Transaction) requireTag(tag Tag) {
+	if t.addMissingTag(tag) {
+		t.Txn.Abort()
+	}
+}
+
+func (t *Transaction) addMissingTag(tag Tag) (isAdded bool) {
 	if t.Locks == nil || t.Locks.Covers(tag) {
-		return
+		return false
 	}
 	if len(t.Locks.Tags) == maxLockedTags {
 		t.requireWholeSlot()
 	}
 	index, _ := slices.BinarySearch(t.Locks.Tags, tag)
 	t.Locks.Tags = slices.Insert(t.Locks.Tags, index, tag)
-	t.Txn.Abort()
+	return true
 }
 
 func (t *Transaction) requireWholeSlot() {
