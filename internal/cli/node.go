@@ -6,6 +6,7 @@ import (
 	"github.com/slotkv/slotkv/internal/node"
 	"github.com/slotkv/slotkv/internal/redis/script"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/server"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -33,5 +34,6 @@ func newNodeCommand() *cobra.Command {
 	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "memory budget of the process")
 	flags.Var((*byteSize)(&config.DiskReserveBytes), "disk-reserve", "free space below which writes are refused; 0 means a tenth of the disk, at most 2GiB")
 	flags.DurationVar(&config.ScriptTimeLimit, "script-time-limit", script.DefaultLimits.Timeout, "run time after which a script is rolled back")
+	flags.DurationVar(&config.SlowThreshold, "slowlog-threshold", server.DefaultSlowThreshold, "latency from which a request enters SLOWLOG; negative disables it")
 	return cmd
 }

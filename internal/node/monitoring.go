@@ -72,6 +72,7 @@ func (m *nodeMonitor) CheckReady(context.Context) error {
 
 func (m *nodeMonitor) CollectMetrics(_ context.Context, set *monitoring.MetricSet) {
 	set.AddServer(m.clients.GetStats(), m.host.memoryBytes)
+	set.AddCommands(m.clients.ListCommandStats())
 	if hosted := m.host.getShard(); hosted != nil {
 		set.AddShard(hosted)
 	}

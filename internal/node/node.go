@@ -41,6 +41,8 @@ type Config struct {
 	DiskReserveBytes int64
 	// ScriptTimeLimit is the run time after which a script is rolled back, or zero for the default.
 	ScriptTimeLimit time.Duration
+	// SlowThreshold is the latency from which a request enters SLOWLOG. A negative one disables the log.
+	SlowThreshold time.Duration
 }
 
 // Run runs a node until ctx ends, and then hands over its leadership.
@@ -89,6 +91,7 @@ func Run(ctx context.Context, config Config) error {
 		Users: p.credentials.Users,
 		TLS:   p.credentials.ClientTLS,
 
+		SlowThreshold:     cmp.Or(config.SlowThreshold, time.Nanosecond),
 		OnOperatorAction:  actions.recordAction,
 		MemoryBudgetBytes: config.MemoryBytes,
 		ClientMemoryBytes: config.MemoryBytes * clientPercent / 100,

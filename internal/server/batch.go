@@ -63,10 +63,8 @@ type batch struct {
 	arrival time.Time
 	// firstArrival starts the latency of all commands in the batch.
 	firstArrival time.Time
-	// commandStart is when the current command began, relative to arrival.
-	commandStart time.Duration
 	commandCount int
-	lastCommand  *command.Command
+	timing       batchTiming
 	trackedSlots trackedSlots
 }
 
@@ -104,10 +102,10 @@ var batchPool = sync.Pool{New: func() any {
 
 // markArrival starts the deadline of holds for the commands that follow.
 func (b *batch) markArrival() {
-	b.arrival, b.commandStart = time.Now(), 0
-	if b.commandCount == 0 {
+	if b.arrival = time.Now(); b.commandCount == 0 {
 		b.firstArrival = b.arrival
 	}
+	b.timing.commandStart = b.arrival.Sub(b.firstArrival)
 }
 
 func (b *batch) isFull() bool {

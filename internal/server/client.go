@@ -84,17 +84,19 @@ func (c *client) rejectInvalidCommand(args [][]byte, err error) {
 func (c *client) dispatchCommand(cmd *command.Command, args [][]byte) {
 	b := c.batch
 	if err := c.checkPermitted(cmd); err != nil {
+		c.server.getCommandCounters(cmd).rejectedCount.Add(1)
 		c.rejectInvalidCommand(args, err)
 		return
 	}
-	b.diskWait = 0
+	b.timing.command = cmd
+	previousDiskWait := b.request.Waits.Disk
 	command.Precompile(cmd, args)
 	switch entry := &c.server.commands[cmd.ID]; {
 	case c.transaction.isOpen && !entry.isNeverQueued:
 		c.queueCommand(cmd, args)
 	case entry.handler != nil:
 		if err := entry.handler(c, args); err != nil {
-			b.output.WriteError(err.Error())
+			c.failCommand(err)
 		}
 	default:
 		c.executeCommand(cmd, args)
@@ -102,14 +104,18 @@ func (c *client) dispatchCommand(cmd *command.Command, args [][]byte) {
 	if c.tracking != nil {
 		c.tracking.finishCommand(c.transaction.isOpen)
 	}
-
-	b.commandCount++
-	b.lastCommand = cmd
-	end := time.Since(b.arrival)
-	if duration := end - b.commandStart; duration >= c.server.config.SlowThreshold {
-		c.server.slowLog.record(c, cmd, args, duration)
+	b.diskWait = b.request.Waits.Disk - previousDiskWait
+	if !c.replies.isYielding {
+		b.finishCommand(cmd, args)
 	}
-	b.commandStart = end
+}
+
+// failCommand answers the running command with err.
+func (c *client) failCommand(err error) {
+	c.batch.output.WriteError(err.Error())
+	if cmd := c.batch.timing.command; cmd != nil {
+		c.server.getCommandCounters(cmd).failedCount.Add(1)
+	}
 }
 
 func isHTTPRequest(name []byte) bool {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/server/auth"
@@ -19,6 +20,7 @@ type commandEntry struct {
 	requiredRole             auth.Role
 	isNeverQueued            bool
 	isAllowedWhileSubscribed bool
+	counters                 atomic.Pointer[commandCounters]
 }
 
 // Commands with properties that the table's flags do not express, by full name.

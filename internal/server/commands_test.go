@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -139,11 +137,4 @@ func TestLargeTopologyRepliesKeepTheirPositionInAPipeline(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, slices.Equal(expected, reply), "expected %.40q, got %.40q", expected, reply)
 	}
-}
-
-func TestSlowLogAbbreviatesArguments(t *testing.T) {
-	client := startTestShard(t, Config{SlowThreshold: time.Nanosecond}).connect()
-	client.requireExchange("SET {b}k "+strings.Repeat("v", 130), "+OK")
-	require.Contains(t, client.call("SLOWLOG GET 1"), "SET $4 {b}k $146 "+strings.Repeat("v", 128)+"... (2 more bytes)")
-	client.requireExchange("SLOWLOG RESET", "+OK", "SLOWLOG LEN", ":1")
 }

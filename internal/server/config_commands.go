@@ -3,7 +3,9 @@ package server
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 )
@@ -11,7 +13,7 @@ import (
 func init() {
 	command.RegisterGroup("server", newContainer("config",
 		newCommand("get", -3, 0, handleConfigGet, "Reports the parameters that clients and tools ask for."),
-		newCommand("set", -4, command.Admin|stateful, handleConfigSet, "Not supported: settings are flags of slotkv node."),
+		newCommand("set", -4, command.Admin|stateful, handleConfigSet, "Sets only slowlog-log-slower-than, until the node restarts. Other settings are flags of slotkv node."),
 	))
 }
 
@@ -23,7 +25,7 @@ func (s *Server) listParameters() []field {
 		{"databases", 1}, {"maxclients", s.config.MaxClients}, {"maxmemory", s.config.MemoryBudgetBytes},
 		{"maxmemory-clients", s.config.ClientMemoryBytes}, {"maxmemory-policy", "noeviction"}, {"notify-keyspace-events", ""},
 		{"proto-max-bulk-len", command.MaxArgumentBytes}, {"replica-read-only", "yes"}, {"save", ""}, {"slave-read-only", "yes"},
-		{"slowlog-log-slower-than", s.config.SlowThreshold.Microseconds()}, {"slowlog-max-len", slowLogCapacity}, {"timeout", 0},
+		{"slowlog-log-slower-than", time.Duration(s.slowLog.threshold.Load()).Microseconds()}, {"slowlog-max-len", slowLogCapacity}, {"timeout", 0},
 	}
 }
 
@@ -38,6 +40,14 @@ func handleConfigGet(c *client, args [][]byte) error {
 	return c.reply(matches)
 }
 
-func handleConfigSet(c *client, _ [][]byte) error {
-	return command.Error("ERR CONFIG SET is not supported; settings are flags of 'slotkv node'")
+func handleConfigSet(c *client, args [][]byte) error {
+	if len(args) != 4 || !command.IsKeyword(args[2], "slowlog-log-slower-than") {
+		return command.Error("ERR CONFIG SET supports only slowlog-log-slower-than; other settings are flags of 'slotkv node'")
+	}
+	micros, err := command.ParseInt(args[3])
+	if maxMicros := int64(math.MaxInt64 / time.Microsecond); err != nil || micros < -1 || micros > maxMicros {
+		return command.Errorf("ERR slowlog-log-slower-than is '%.32s', expected microseconds from -1 to %d", args[3], maxMicros)
+	}
+	c.server.slowLog.threshold.Store(micros * int64(time.Microsecond))
+	return replyOK(c, nil)
 }

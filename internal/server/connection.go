@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -37,6 +38,8 @@ type connection struct {
 	replies replyWriter
 	// awaitedBackpressure wakes the connection when it ends.
 	awaitedBackpressure *shard.Backpressure
+	// throttledSince is when backpressure first left input unread, or zero.
+	throttledSince time.Time
 }
 
 func newConnection(server *Server, conn *net.TCPConn) (*connection, error) {
@@ -93,11 +96,12 @@ func (c *connection) handleReadiness() (isDone bool) {
 func (c *connection) processInput() (isDelegated bool) {
 	replies := &c.replies
 	// A blocked client reads no request, and other commands may be yielding to it.
+	var admissionWait time.Duration
 	if hosted := c.server.config.Shard(); hosted != nil && c.client.blocked == nil {
-		hosted.AwaitAdmission()
+		admissionWait = hosted.AwaitAdmission()
 	}
-	for {
-		c.executeBatch()
+	for ; ; admissionWait = 0 {
+		c.executeBatch(admissionWait)
 		if len(replies.batch.pending) > 0 && c.isExecuting() && c.client.backpressure == nil && replies.redirectedSlots == nil && !c.socket.hasUnreadInput() {
 			replies.delegateBatch()
 			return true
@@ -128,14 +132,14 @@ func (c *connection) processInput() (isDelegated bool) {
 }
 
 // executeBatch handles wakeups and input until none is left or the execution is suspended.
-func (c *connection) executeBatch() {
-	p := highPriority
+func (c *connection) executeBatch(admissionWait time.Duration) {
+	p, gateWait := highPriority, time.Duration(0)
 	if c.replies.isYielding {
 		p = lowPriority
 	}
 	// Other commands may be yielding to a blocked client, and a partial command already holds memory.
 	if c.replies.isYielding || c.client.blocked == nil && len(c.input.getUnparsed()) == 0 {
-		c.replies.hasPassedOthers = c.server.gate.waitAndEnter(p)
+		c.replies.hasPassedOthers, gateWait = c.server.gate.waitAndEnter(p)
 	} else {
 		c.replies.hasPassedOthers = false
 		c.server.gate.enter()
@@ -143,6 +147,10 @@ func (c *connection) executeBatch() {
 	c.replies.isYielding = false
 	b := c.replies.acquireBatch()
 	b.client, c.client.batch = &c.client, b
+	b.timing.gateWait = admissionWait + gateWait
+	if !c.throttledSince.IsZero() && c.client.backpressure == nil {
+		b.timing.throttleWait, c.throttledSince = time.Since(c.throttledSince)-gateWait, time.Time{}
+	}
 	if len(c.input.getUnparsed()) > 0 {
 		b.markArrival()
 	}
@@ -168,6 +176,9 @@ func (c *connection) suspendWhileThrottled() (isSuspended bool) {
 	if !backpressure.IsActive() {
 		c.client.backpressure, c.awaitedBackpressure = nil, nil
 		return false
+	}
+	if c.throttledSince.IsZero() && c.socket.hasUnreadInput() {
+		c.throttledSince = time.Now()
 	}
 	if c.awaitedBackpressure != backpressure {
 		c.awaitedBackpressure = backpressure
@@ -197,6 +208,7 @@ func (c *connection) receiveInput() (hasReceived bool) {
 	count, err := c.replies.stream.Read(space)
 	if count > 0 {
 		c.input.extend(count)
+		c.replies.batch.timing.inputBytes += count
 		if !isThrottled {
 			c.replies.batch.markArrival()
 		}

@@ -36,7 +36,7 @@ type operation struct {
 func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 	id, hasKeys, err := cmd.FindSlot(args)
 	if err != nil {
-		c.batch.output.WriteError(err.Error())
+		c.failCommand(err)
 		return
 	}
 	op := operation{route: route{slot: id, hasSlot: hasKeys}, flags: cmd.Flags, run: (*client).runCommand, command: cmd, args: args}
@@ -116,7 +116,6 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 		} else {
 			result = op.shard.ExecuteOnShard(&b.context, &b.request)
 		}
-		b.diskWait += result.DiskWait
 		if result.Backpressure != nil && result.Backpressure.Outlasts(c.backpressure) {
 			c.backpressure = result.Backpressure
 		}
@@ -164,11 +163,14 @@ func (c *client) recordResult(reply pendingReply, result shard.Result) {
 		b.cancelCallbacks()
 	}
 	if result.Status != shard.Executed {
+		if cmd := b.timing.command; cmd != nil {
+			c.server.getCommandCounters(cmd).rejectedCount.Add(1)
+		}
 		c.replies.writeRefusal(&b.output, reply.route, result.Status)
 		return
 	}
 	if result.Err != nil {
-		b.output.WriteError(result.Err.Error())
+		c.failCommand(result.Err)
 	}
 	if result.CommitFuture != (shard.CommitFuture{}) {
 		reply.end, reply.future = b.output.GetMark(), result.CommitFuture

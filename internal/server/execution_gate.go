@@ -60,18 +60,20 @@ func (g *executionGate) isBusy() bool {
 
 // waitAndEnter is enter once the gate has room for p, or after maxGateWait. While it is busy, it admits
 // one connection of lowPriority for each gatePollInterval. It reports whether others have had to wait.
-func (g *executionGate) waitAndEnter(p priority) (hasPassedOthers bool) {
+func (g *executionGate) waitAndEnter(p priority) (hasPassedOthers bool, wait time.Duration) {
 	isBusy := g.isBusy()
 	if isBusy && (p == lowPriority || g.isFull(p)) {
-		deadline := time.Now().Add(maxGateWait)
+		start := time.Now()
+		deadline := start.Add(maxGateWait)
 		g.mutexes[p].Lock()
 		defer g.mutexes[p].Unlock()
 		for isDelayed := p == lowPriority && g.isBusy() || g.isFull(p) && time.Now().Before(deadline); isDelayed; isDelayed = g.isFull(p) && time.Now().Before(deadline) {
 			time.Sleep(gatePollInterval)
 		}
+		wait = time.Since(start)
 	}
 	g.enter()
-	return isBusy && p == highPriority
+	return isBusy && p == highPriority, wait
 }
 
 // enter counts a connection as executing.

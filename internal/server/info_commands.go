@@ -19,7 +19,7 @@ import (
 func init() {
 	command.RegisterGroup("server",
 		newCommand("info", -1, stateful, handleInfo,
-			"Describes this process. The Keyspace section is empty; use DBSIZE. Adds the sections Raft and Storage."),
+			"Describes this process. Only a leader reports keys, and it does not count those that expire. Adds the sections Raft and Storage."),
 		newCommand("role", 1, stateful, newQuery(describeRole), "Offsets are Raft log indexes."),
 	)
 }
@@ -38,16 +38,22 @@ var infoSections = []struct {
 	{"Cluster", func(*Server) []field { return []field{{"cluster_enabled", 1}} }},
 	{"Raft", (*Server).describeRaft},
 	{"Storage", (*Server).describeStorage},
-	{"Keyspace", func(*Server) []field { return nil }},
+	{"Commandstats", (*Server).describeCommandCalls},
+	{"Latencystats", (*Server).describeCommandLatencies},
+	{"Keyspace", (*Server).describeKeyspace},
 }
+
+// nonDefaultSections are long, and many clients send INFO when they connect.
+var nonDefaultSections = []string{"Commandstats", "Latencystats"}
 
 func handleInfo(c *client, args [][]byte) error {
 	var sections []string
 	for _, section := range infoSections {
+		isDefault := !slices.Contains(nonDefaultSections, section.title)
 		isSelected := func(name []byte) bool {
-			return isAnyKeyword(name, strings.ToLower(section.title), "all", "default", "everything")
+			return isAnyKeyword(name, strings.ToLower(section.title), "all", "everything") || isDefault && command.IsKeyword(name, "default")
 		}
-		if len(args) > 1 && !slices.ContainsFunc(args[1:], isSelected) {
+		if (len(args) > 1 || !isDefault) && !slices.ContainsFunc(args[1:], isSelected) {
 			continue
 		}
 		text := fmt.Appendf(nil, "# %s\r\n", section.title)
@@ -98,8 +104,22 @@ func (s *Server) describeTraffic() []field {
 		{"total_connections_received", stats.AcceptedConnections}, {"total_commands_processed", stats.Commands},
 		{"rejected_connections", stats.RejectedConnections}, {"acl_access_denied_auth", stats.FailedAuthentications},
 		{"total_redirects", stats.Redirects}, {"total_unavailable_replies", stats.UnavailableReplies},
-		{"total_unknown_outcomes", stats.UnknownOutcomes},
+		{"total_unknown_outcomes", stats.UnknownOutcomes}, {"evicted_keys", 0},
+		{"total_net_input_bytes", stats.InputBytes}, {"total_net_output_bytes", stats.OutputBytes},
 	}
+}
+
+func (s *Server) describeKeyspace() []field {
+	local := s.config.Shard()
+	if local == nil {
+		return nil
+	}
+	leader := local.GetLeader()
+	if leader == nil {
+		return nil
+	}
+	// Parsers require all three values.
+	return []field{{"db0", fmt.Sprintf("keys=%d,expires=-1,avg_ttl=0", leader.EstimateKeyCount())}}
 }
 
 func (s *Server) describeCPU() []field {

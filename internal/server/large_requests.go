@@ -48,7 +48,7 @@ func (c *client) submit(op *operation) (reply pendingReply, result shard.Result)
 			}
 		}
 		// Earlier writes hold their memory until they commit.
-		result.CommitFuture.Wait()
+		c.batch.waitForCommit(result.CommitFuture)
 		reply, result = c.submitOnce(op)
 	}
 	if meter := &c.batch.meter; meter.GetBytes() > 0 || meter.GetRefusedBytes() > 0 || share > 0 {
@@ -60,7 +60,7 @@ func (c *client) submit(op *operation) (reply pendingReply, result shard.Result)
 // acquireShare returns share, or 0 if the wait has ended. After each maxLargeRequestWait it ends unless
 // mayContinue, and then if running at once risks no refusal and no share has been released meanwhile.
 func (c *client) acquireShare(share int64, mayContinue bool) int64 {
-	defer c.batch.markArrival()
+	defer c.batch.recordWait(&c.batch.timing.largeQueueWait, time.Now())
 	s := c.server
 	if s.largeRequests.TryAcquire(share) {
 		return share
@@ -105,14 +105,18 @@ func (c *client) keepMemory(result shard.Result, share int64) {
 	}
 	if share > 0 {
 		defer c.server.releaseShare(share)
-		result.CommitFuture.Wait()
-		if b.markArrival(); !b.output.HasStreams() {
+		if b.waitForCommit(result.CommitFuture); !b.output.HasStreams() {
 			b.coverOutput()
 			b.meter.Release()
 		}
 	}
 	b.memory.Grow(b.meter.GetBytes())
 	b.meter.Release()
+}
+
+func (b *batch) waitForCommit(future shard.CommitFuture) {
+	defer b.recordWait(&b.timing.largeCommitWait, time.Now())
+	future.Wait()
 }
 
 // releaseRefusedMemory follows a failed request, whose reply has been truncated.

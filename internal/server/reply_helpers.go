@@ -41,6 +41,12 @@ func writeValue(output *resp.Writer, value any) {
 		writeElements(output, output.WritePushHeader, value)
 	case []field:
 		writeElements(output, output.WriteMapHeader, value)
+	case cumulativeCounts:
+		output.WriteMapHeader(len(value))
+		for _, pair := range value {
+			output.WriteInt(pair[0])
+			output.WriteInt(pair[1])
+		}
 	case field:
 		output.WriteBulkString(value.name)
 		writeValue(output, value.value)

@@ -3,7 +3,6 @@ package server
 import (
 	"io"
 	"sync"
-	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -74,13 +73,7 @@ func (w *replyWriter) sendOutput() {
 	b := w.batch
 	b.coverOutput()
 	w.settle()
-	b.trackedSlots.recordLatency(b.firstArrival)
-	if b.commandCount > 0 {
-		elapsed := time.Since(b.firstArrival)
-		w.server.counters.observeBatch(b.commandCount, elapsed)
-		w.profile.observeCommand(b.lastCommand, b.firstArrival)
-		b.commandCount = 0
-	}
+	w.observeReplies()
 	if b.hasNewRedirect {
 		// Whatever has arrived by now was sent before the client saw the redirect.
 		b.hasNewRedirect = false
@@ -98,7 +91,8 @@ func (w *replyWriter) sendOutput() {
 }
 
 func (w *replyWriter) sendBytes(data []byte) error {
-	_, err := w.stream.Write(data)
+	byteCount, err := w.stream.Write(data)
+	w.server.counters.outputBytes.Add(int64(byteCount))
 	return err
 }
 

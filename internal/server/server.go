@@ -30,7 +30,6 @@ import (
 
 const (
 	defaultClientMemoryBytes = 256 << 20
-	defaultSlowThreshold     = 10 * time.Millisecond
 	defaultAuthTimeout       = 10 * time.Second
 	// budgetBytesPerClient keeps the goroutines of all connections within half of the node's memory.
 	budgetBytesPerClient = 32 << 10
@@ -67,7 +66,7 @@ type Config struct {
 	// ClientMemoryBytes bounds the large commands, queued transactions and unsent
 	// replies of all connections. A quarter as much again bounds watched and tracked keys.
 	ClientMemoryBytes int64
-	// SlowThreshold is the execution time from which a command enters SLOWLOG.
+	// SlowThreshold is the latency from which a request enters SLOWLOG. A negative one disables the log.
 	SlowThreshold time.Duration
 	// MemoryBudgetBytes is the node's memory budget. It sets the default of MaxClients.
 	MemoryBudgetBytes int64
@@ -110,7 +109,7 @@ func New(config Config) *Server {
 	config.AuthTimeout = cmp.Or(config.AuthTimeout, defaultAuthTimeout)
 	config.MaxClients = cmp.Or(config.MaxClients, getDefaultMaxClients(config.MemoryBudgetBytes))
 	config.ClientMemoryBytes = cmp.Or(config.ClientMemoryBytes, defaultClientMemoryBytes)
-	config.SlowThreshold = cmp.Or(config.SlowThreshold, defaultSlowThreshold)
+	config.SlowThreshold = cmp.Or(config.SlowThreshold, DefaultSlowThreshold)
 	s := &Server{
 		config:        config,
 		startTime:     time.Now(),
@@ -125,6 +124,7 @@ func New(config Config) *Server {
 	}
 	s.bufferBudget.LimitBytes, s.watchBudget.LimitBytes = config.ClientMemoryBytes, config.ClientMemoryBytes/4
 	s.gate.budget = &s.bufferBudget
+	s.slowLog.threshold.Store(int64(config.SlowThreshold))
 	s.stopWriter = sync.OnceFunc(func() { close(s.sharedWrites) })
 	go sendSharedReplies(s.sharedWrites)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())

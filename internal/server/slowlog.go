@@ -4,14 +4,18 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 )
 
+// DefaultSlowThreshold is well above the latency of a commit, so that ordinary requests do not displace an incident.
+const DefaultSlowThreshold = 100 * time.Millisecond
+
 const (
 	slowLogCapacity        = 128
-	maxLoggedArgumentCount = 32
+	maxLoggedArgumentCount = 31
 	maxLoggedArgumentBytes = 128
 	defaultSlowLogCount    = 10
 )
@@ -19,42 +23,69 @@ const (
 func init() {
 	const operator = command.Admin | stateful
 	command.RegisterGroup("server", newContainer("slowlog",
-		markLinear("the entries", newCommand("get", -2, operator, handleSlowLogGet, "Durations include holds and lock waits, but not the wait for a quorum.")),
+		markLinear("the entries", newCommand("get", -2, operator, handleSlowLogGet, "A duration is the time that the client waited. An additional last argument says where it went.")),
 		newCommand("len", 2, operator, newQuery(func(c *client) any { return len(c.server.slowLog.listEntries()) }), ""),
 		newCommand("reset", 2, operator, handleSlowLogReset, ""),
 	))
 }
 
-// slowLog keeps the latest slow commands, newest first.
+// slowLog keeps the latest slow batches, newest first.
 type slowLog struct {
+	// threshold is a time.Duration. A negative one disables the log.
+	threshold atomic.Int64
+
 	mutex sync.Mutex
 	// entries holds the values of the reply to SLOWLOG GET.
 	entries []any
 	nextID  int64
 }
 
-func (l *slowLog) record(c *client, cmd *command.Command, args [][]byte, duration time.Duration) {
-	// The commands that are allowed before authentication are those that can carry a password.
-	if cmd.Has(command.NoAuth) {
-		args = args[:1]
-	}
+func (l *slowLog) isSlow(duration time.Duration) bool {
+	threshold := time.Duration(l.threshold.Load())
+	return threshold >= 0 && duration >= threshold
+}
+
+// record puts waits among the arguments, because clients fail on an entry with more than six fields.
+func (l *slowLog) record(w *replyWriter, duration time.Duration, waits string) {
+	args := append(w.batch.timing.longest.formatArguments(), waits)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	var entry any = []any{l.nextID, time.Now().Unix(), duration.Microseconds(), abbreviateArguments(args), c.socket.RemoteAddr().String(), c.profile.name.get()}
+	var entry any = []any{l.nextID, time.Now().Unix(), duration.Microseconds(), args, w.socket.RemoteAddr().String(), w.profile.name.get()}
 	l.nextID++
 	l.entries = slices.Insert(l.entries[:min(len(l.entries), slowLogCapacity-1)], 0, entry)
 }
 
-func abbreviateArguments(args [][]byte) (texts []string) {
-	for index, argument := range args {
-		switch {
-		case index == maxLoggedArgumentCount-1 && len(args) > maxLoggedArgumentCount:
-			return append(texts, fmt.Sprintf("... (%d more arguments)", len(args)-index))
-		case len(argument) > maxLoggedArgumentBytes:
-			texts = append(texts, fmt.Sprintf("%s... (%d more bytes)", argument[:maxLoggedArgumentBytes], len(argument)-maxLoggedArgumentBytes))
-		default:
-			texts = append(texts, string(argument))
+// abbreviatedCommand holds the prefixes of the first arguments of a command, in reusable buffers.
+type abbreviatedCommand struct {
+	prefixes     []byte
+	lengths      []int
+	omittedCount int
+}
+
+func (a *abbreviatedCommand) copyFrom(cmd *command.Command, args [][]byte) {
+	// The commands that are allowed before authentication are those that can carry a password.
+	if cmd.Has(command.NoAuth) {
+		args = args[:1]
+	}
+	kept := args[:min(len(args), maxLoggedArgumentCount)]
+	a.prefixes, a.lengths, a.omittedCount = a.prefixes[:0], a.lengths[:0], len(args)-len(kept)
+	for _, argument := range kept {
+		a.prefixes = append(a.prefixes, argument[:min(len(argument), maxLoggedArgumentBytes)]...)
+		a.lengths = append(a.lengths, len(argument))
+	}
+}
+
+func (a *abbreviatedCommand) formatArguments() (texts []string) {
+	rest := a.prefixes
+	for _, length := range a.lengths {
+		text := string(rest[:min(length, maxLoggedArgumentBytes)])
+		if rest = rest[len(text):]; length > len(text) {
+			text += fmt.Sprintf("... (%d more bytes)", length-len(text))
 		}
+		texts = append(texts, text)
+	}
+	if a.omittedCount > 0 {
+		texts = append(texts, fmt.Sprintf("... (%d more arguments)", a.omittedCount))
 	}
 	return texts
 }

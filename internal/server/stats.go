@@ -20,13 +20,14 @@ type Stats struct {
 	// ClientMemoryBytes is the accounted part of Config.ClientMemoryBytes.
 	ClientMemoryBytes int64
 
-	AcceptedConnections   int64
-	RejectedConnections   int64
-	FailedAuthentications int64
-	Commands              int64
-	Redirects             int64
-	UnavailableReplies    int64
-	UnknownOutcomes       int64
+	AcceptedConnections     int64
+	RejectedConnections     int64
+	FailedAuthentications   int64
+	Commands                int64
+	Redirects               int64
+	UnavailableReplies      int64
+	UnknownOutcomes         int64
+	InputBytes, OutputBytes int64
 
 	// LatencyCounts counts commands by the time from their arrival until their
 	// reply was ready. Each is in the first bucket whose GetLatencyBound exceeds
@@ -47,8 +48,9 @@ type counters struct {
 	unavailableCount        atomic.Int64
 	unknownOutcomeCount     atomic.Int64
 
-	latencySumMicros atomic.Int64
-	latencyCounts    [LatencyBucketCount]atomic.Int64
+	inputBytes, outputBytes atomic.Int64
+	latencySumMicros        atomic.Int64
+	latencyCounts           [LatencyBucketCount]atomic.Int64
 }
 
 func (c *counters) observeBatch(commandCount int, latency time.Duration) {
@@ -68,6 +70,8 @@ func (s *Server) GetStats() Stats {
 		Redirects:             s.counters.redirectCount.Load(),
 		UnavailableReplies:    s.counters.unavailableCount.Load(),
 		UnknownOutcomes:       s.counters.unknownOutcomeCount.Load(),
+		InputBytes:            s.counters.inputBytes.Load(),
+		OutputBytes:           s.counters.outputBytes.Load(),
 		LatencySum:            time.Duration(s.counters.latencySumMicros.Load()) * time.Microsecond,
 	}
 	for index := range stats.LatencyCounts {

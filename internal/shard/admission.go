@@ -34,10 +34,11 @@ func (a *admission) observeBacklog(byteCount int64) {
 	}
 }
 
-func (a *admission) waitForTurn() {
+func (a *admission) waitForTurn() (wait time.Duration) {
 	if a.congestedSince.Load() == nil && a.queuedCount.Load() == 0 {
-		return
+		return 0
 	}
+	start := time.Now()
 	a.queuedCount.Add(1)
 	a.turn <- struct{}{}
 	if since := a.congestedSince.Load(); since != nil && time.Since(*since) < maxCongestion {
@@ -45,11 +46,13 @@ func (a *admission) waitForTurn() {
 	}
 	<-a.turn
 	a.queuedCount.Add(-1)
+	return time.Since(start)
 }
 
-// AwaitAdmission delays a client that is about to read requests while the shard is overloaded.
-func (s *Shard) AwaitAdmission() {
+// AwaitAdmission delays a client that is about to read requests while the shard is overloaded, and returns how long.
+func (s *Shard) AwaitAdmission() (wait time.Duration) {
 	if leader := s.leader.Load(); leader != nil {
-		leader.committer.admission.waitForTurn()
+		return leader.committer.admission.waitForTurn()
 	}
+	return 0
 }

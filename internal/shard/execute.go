@@ -33,6 +33,8 @@ type Request struct {
 	// Run executes the request. It may run several times, with all but the last reply and effects discarded.
 	// If it returns an error, its reply and effects are discarded too.
 	Run func(*command.Context) error
+	// Waits grows with each execution of the request.
+	Waits Waits
 
 	runsDuringRestore bool
 	// isSweep holds the request while the slot has a multi-entry write, whose data the sweeper must not touch.
@@ -42,6 +44,18 @@ type Request struct {
 }
 
 func (r *Request) isMaintenance() bool { return r.AccessesWholeSlot || r.isSweep }
+
+// Waits holds the times for which requests have waited, by cause.
+type Waits struct {
+	Lock, Disk time.Duration
+	// Hold is for a cutover or an election, and Backlog for uncommitted effects to drain.
+	Hold, Backlog time.Duration
+	// Commit is for the earlier parts of a write that takes several entries.
+	Commit time.Duration
+}
+
+// GetTotal returns the sum of the waits.
+func (w *Waits) GetTotal() time.Duration { return w.Lock + w.Disk + w.Hold + w.Backlog + w.Commit }
 
 // Status says whether a request ran. With any value but Executed it certainly had no effect.
 type Status uint8
@@ -70,8 +84,6 @@ type Result struct {
 	// Err is the error of Request.Run. Like any reply, it may be sent only after the commit future.
 	Err          error
 	CommitFuture CommitFuture
-	// DiskWait is the time that lookups of the request have waited for the disk.
-	DiskWait time.Duration
 	// Backpressure is set for a write to a throttled slot.
 	Backpressure *Backpressure
 }
@@ -103,19 +115,31 @@ func (s *Shard) executeOrHold(c *command.Context, r *Request, try func(*Shard, *
 		return result
 	}
 	deadline := r.Arrival.Add(MaxHold)
-	hasAwaitedImport := false
-	isDecided := func() bool {
+	hasAwaitedImport, waitStart := false, time.Now()
+	recordWait := func() {
+		if result.Status == statusBacklogged {
+			r.Waits.Backlog += time.Since(waitStart)
+		} else {
+			r.Waits.Hold += time.Since(waitStart)
+		}
+	}
+	tryAgain := func() {
+		recordWait()
 		result = try(s, c, r)
-		if result.Status == statusImporting && !hasAwaitedImport {
+		waitStart = time.Now()
+	}
+	isDecided := func() bool {
+		if tryAgain(); result.Status == statusImporting && !hasAwaitedImport {
 			hasAwaitedImport = true
 			s.ownership.AwaitImport(r.Slot, deadline)
-			result = try(s, c, r)
+			tryAgain()
 		}
 		return result.Status != statusHeld && result.Status != statusBacklogged
 	}
 	for !s.stateChanged.waitUntil(deadline, isDecided) && result.Status == statusBacklogged {
 		deadline = time.Now().Add(MaxHold)
 	}
+	recordWait()
 	switch result.Status {
 	case statusHeld:
 		result.Status = NotLeader

@@ -56,6 +56,14 @@ func (x *execution) end() {
 	x.leader = nil
 }
 
+// waitForPart waits for the commit of an earlier entry of the running request.
+func (x *execution) waitForPart(part CommitFuture) Outcome {
+	start := time.Now()
+	outcome := part.Wait()
+	x.request.Waits.Commit += time.Since(start)
+	return outcome
+}
+
 // runOnSlot runs r as one transaction. It starts with the lock of the tag of r.Key, and starts again
 // each time that the transaction turns out to need more.
 func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
@@ -68,12 +76,12 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 	c.Txn, c.Counters = &x.txn, &state.counters
 	x.txn.BeginRequest(x.leader.shard.store, r.Key != nil && !r.isSweep && !r.isPreload)
 	x.releaseProcessor()
-	for diskWait := time.Duration(0); ; {
+	for {
 		c.Reset()
-		x.locks.lock(state, &x.lockSet, x.needsExclusiveLocks)
+		r.Waits.Lock += x.locks.lock(state, &x.lockSet, x.needsExclusiveLocks)
 		result := x.runLocked(c)
 		deferredKey := x.txn.GetDeferredKey()
-		diskWait += x.txn.GetDiskWait()
+		r.Waits.Disk += x.txn.GetDiskWait()
 		x.txn.End()
 		x.releaseProcessor()
 		if x.multiEntryWrite != nil {
@@ -83,17 +91,18 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 			x.locks.unlockTags()
 			start := time.Now()
 			x.leader.shard.store.Get(r.Slot, deferredKey)
-			diskWait += time.Since(start)
+			r.Waits.Disk += time.Since(start)
 			x.deferredReadCount++
 		}
 		x.locks.unlock()
 		if result.Status != statusRestart || r.isPreload && deferredKey == nil {
-			x.request, c.Txn, c.Counters, result.DiskWait = nil, nil, nil, diskWait
+			x.request, c.Txn, c.Counters = nil, nil, nil
 			return result
 		}
 		if x.blocker != nil {
+			start := time.Now()
 			<-x.blocker.done
-			x.blocker = nil
+			x.blocker, r.Waits.Lock = nil, r.Waits.Lock+time.Since(start)
 		}
 	}
 }

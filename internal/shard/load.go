@@ -98,3 +98,12 @@ func (s *Shard) GetSlotCounters(id slot.ID) api.SlotCounters {
 		CPUMicros:  counters.cpuNanos.Load() / uint64(time.Microsecond),
 	}
 }
+
+// EstimateKeyCount sums the key counts of the owned slots without a lock or a quorum. A new leader
+// omits the slots that its sweeper has not visited yet.
+func (l *Leader) EstimateKeyCount() (keyCount int64) {
+	for id := range l.shard.slots.Load().owned.All() {
+		keyCount += l.slots[id].counters.GetKeyCount()
+	}
+	return keyCount
+}

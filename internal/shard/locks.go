@@ -3,6 +3,7 @@ package shard
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 )
@@ -59,23 +60,33 @@ type heldLocks struct {
 	spare *tagLock
 }
 
-// lock waits for the locks of set in slot state. Unless isExclusive, readers share its tags.
-func (h *heldLocks) lock(state *slotState, set *keyspace.LockSet, isExclusive bool) {
+// lock waits for the locks of set in slot state, and returns how long. Unless isExclusive, readers share its tags.
+func (h *heldLocks) lock(state *slotState, set *keyspace.LockSet, isExclusive bool) (wait time.Duration) {
 	h.state, h.isExclusive, h.isWholeSlot = state, isExclusive || set.IsWholeSlot, set.IsWholeSlot
+	wait = acquireMutex(&state.slotLock, h.isWholeSlot)
 	if h.isWholeSlot {
-		state.slotLock.Lock()
-		return
+		return wait
 	}
-	state.slotLock.RLock()
 	for _, tag := range set.Tags {
 		lock := h.referenceTag(tag)
 		h.tags = append(h.tags, lock)
-		if isExclusive {
-			lock.mutex.Lock()
-		} else {
-			lock.mutex.RLock()
-		}
+		wait += acquireMutex(&lock.mutex, isExclusive)
 	}
+	return wait
+}
+
+// acquireMutex reads the clock only if it has to wait.
+func acquireMutex(mutex *sync.RWMutex, isExclusive bool) (wait time.Duration) {
+	if isExclusive && mutex.TryLock() || !isExclusive && mutex.TryRLock() {
+		return 0
+	}
+	start := time.Now()
+	if isExclusive {
+		mutex.Lock()
+	} else {
+		mutex.RLock()
+	}
+	return time.Since(start)
 }
 
 func (h *heldLocks) referenceTag(tag keyspace.Tag) *tagLock {

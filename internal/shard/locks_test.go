@@ -237,10 +237,12 @@ func TestPreloadCachesWhatACommandReadsAndChangesNothing(t *testing.T) {
 		s.Preload(definition, args)
 	}
 	replicatest.WaitUntil(t, "the preloads have ended", func() bool { return s.preloadCount.Load() == 0 })
-	result, reply := submitCommand(t, s, time.Now(), "MGET held {held}counter")
-	require.Equal(t, "*2\r\n$1\r\n1\r\n$-1\r\n", reply)
-	require.Zero(t, result.DiskWait)
-	result, _ = submitCommand(t, s, time.Now(), "GET {held}other")
-	require.Positive(t, result.DiskWait)
+	c, request, execute := prepareCommand(t, s, time.Now(), "MGET held {held}counter")
+	execute(c, request)
+	require.Equal(t, "*2\r\n$1\r\n1\r\n$-1\r\n", string(c.Reply.Bytes()))
+	require.Zero(t, request.Waits.Disk)
+	c, request, execute = prepareCommand(t, s, time.Now(), "GET {held}other")
+	execute(c, request)
+	require.Positive(t, request.Waits.Disk)
 	requireReply(t, s, fmt.Sprintf("SCRIPT EXISTS %x", sha1.Sum([]byte("redis.call('del',KEYS[1])"))), "*1\r\n:0\r\n")
 }

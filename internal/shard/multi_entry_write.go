@@ -80,10 +80,10 @@ func (x *execution) CommitPart(c *command.Context, listKeys func() [][]byte) err
 	if part := x.multiEntryWrite.lastPart; part != previousPart {
 		part.Submit()
 	}
-	outcome := previousPart.Wait()
+	outcome := x.waitForPart(previousPart)
 	// A waiter that unlock has woken must get the lock first.
 	runtime.Gosched()
-	x.locks.lock(state, &x.lockSet, x.needsExclusiveLocks)
+	x.request.Waits.Lock += x.locks.lock(state, &x.lockSet, x.needsExclusiveLocks)
 	x.leader.overlay.Begin(&x.txn, x.request.Slot)
 	if outcome != Confirmed || x.leader.hasEnded() {
 		return errHeld

@@ -55,6 +55,12 @@ func startSingleReplicaWith(t *testing.T, wrapOwnership func(OwnershipMachine) O
 // submitCommand executes line without waiting for its commit future. An arrival in the past makes a held
 // command return at once.
 func submitCommand(t *testing.T, s *Shard, arrival time.Time, line string) (Result, string) {
+	c, request, execute := prepareCommand(t, s, arrival, line)
+	result := execute(c, request)
+	return result, string(c.Reply.Bytes())
+}
+
+func prepareCommand(t *testing.T, s *Shard, arrival time.Time, line string) (*command.Context, *Request, func(*command.Context, *Request) Result) {
 	args := bytes.Fields([]byte(line))
 	definition, err := command.Lookup(args)
 	require.NoError(t, err)
@@ -69,8 +75,7 @@ func submitCommand(t *testing.T, s *Shard, arrival time.Time, line string) (Resu
 	if hasKeys {
 		execute, request.Key = s.Execute, definition.AppendKeys(nil, args)[0]
 	}
-	result := execute(c, request)
-	return result, string(c.Reply.Bytes())
+	return c, request, execute
 }
 
 func requireReply(t *testing.T, s *Shard, line, expected string) {

@@ -91,7 +91,7 @@ func (s *stagedCommit) commitPart() error {
 	}
 	x.leader.shard.load.slots[x.request.Slot].writeBytes.Add(uint64(len(s.txn.GetEffects())))
 	s.lastPart.Submit()
-	previousPart.Wait()
+	x.waitForPart(previousPart)
 	s.Reset()
 	x.leader.overlay.Begin(&s.txn, x.request.Slot)
 	return nil

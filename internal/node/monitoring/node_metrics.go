@@ -38,6 +38,16 @@ func (s *MetricSet) AddServer(stats server.Stats, memoryBudgetBytes int64) {
 	s.metrics = append(s.metrics, prometheus.MustNewConstHistogram(description, count, stats.LatencySum.Seconds(), buckets))
 }
 
+// AddCommands adds the metrics of each command that has been called.
+func (s *MetricSet) AddCommands(list []server.CommandStats) {
+	for _, stats := range list {
+		label := []string{"command", stats.Name}
+		s.addSummary("command_call_duration_seconds", "Time from the arrival of one command's calls until their replies are ready.", uint64(stats.Calls), stats.LatencySum.Seconds(), label...)
+		s.addCounter("command_rejected_calls_total", "Calls that were not permitted or were redirected.", float64(stats.RejectedCalls), label...)
+		s.addCounter("command_failed_calls_total", "Calls that ran and returned an error.", float64(stats.FailedCalls), label...)
+	}
+}
+
 // AddShard adds the metrics of a node's replica, labeled with its shard.
 func (s *MetricSet) AddShard(hosted *shard.Shard) {
 	label := []string{"shard", fmt.Sprint(hosted.ID())}

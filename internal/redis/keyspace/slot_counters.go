@@ -43,6 +43,9 @@ func (c *SlotCounters) Load(stored StoredCounters) {
 	c.lastVersion.Store(stored.version)
 }
 
+// GetKeyCount returns the number of keys, or 0 before Load.
+func (c *SlotCounters) GetKeyCount() int64 { return c.keyCount.Load() }
+
 // IsSweepDue reports whether a Sweeper may find work at nowMillis.
 func (c *SlotCounters) IsSweepDue(nowMillis int64) bool { return c.sweepAtMillis.Load() <= nowMillis }
 

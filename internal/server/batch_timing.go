@@ -1,0 +1,85 @@
+package server
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+// batchTiming records where the time of a batch goes. Its replies leave together, so its commands share one latency.
+type batchTiming struct {
+	// command is nil unless it is being dispatched.
+	command *command.Command
+	// commandStart is when the current command began, relative to batch.firstArrival.
+	commandStart time.Duration
+	// dispatchTime is the sum of the commands' durations, their waits included.
+	dispatchTime time.Duration
+	// largeQueueWait and largeCommitWait are the waits of large requests, within dispatchTime.
+	largeQueueWait, largeCommitWait time.Duration
+	// gateWait, for the gate and the shard's admission, and throttleWait precede the read of the input.
+	gateWait, throttleWait time.Duration
+	inputBytes             int
+	// runs counts the consecutive calls of each command, so that a pipeline updates shared counters once.
+	runs []commandRun
+
+	// The input may be gone when the batch turns out to be slow, so the longest command is copied.
+	longestDuration time.Duration
+	longest         abbreviatedCommand
+}
+
+type commandRun struct {
+	command   *command.Command
+	callCount int
+}
+
+// finishCommand follows the dispatch of each command.
+func (b *batch) finishCommand(cmd *command.Command, args [][]byte) {
+	t, end := &b.timing, time.Since(b.firstArrival)
+	duration := end - t.commandStart
+	t.command, t.commandStart, t.dispatchTime = nil, end, t.dispatchTime+duration
+	if b.commandCount == 0 || duration > t.longestDuration {
+		t.longestDuration = duration
+		t.longest.copyFrom(cmd, args)
+	}
+	if b.commandCount++; len(t.runs) == 0 || t.runs[len(t.runs)-1].command != cmd {
+		t.runs = append(t.runs, commandRun{command: cmd})
+	}
+	t.runs[len(t.runs)-1].callCount++
+}
+
+// recordWait adds the time since start to total. It does not count against the deadline of holds.
+func (b *batch) recordWait(total *time.Duration, start time.Time) {
+	b.arrival = time.Now()
+	*total += b.arrival.Sub(start)
+}
+
+// observeReplies runs when the outcomes of all commands of the batch are known.
+func (w *replyWriter) observeReplies() {
+	b, t := w.batch, &w.batch.timing
+	b.trackedSlots.recordLatency(b.firstArrival)
+	w.server.counters.inputBytes.Add(int64(t.inputBytes))
+	if b.commandCount > 0 {
+		latency := time.Since(b.firstArrival)
+		w.server.counters.observeBatch(b.commandCount, latency)
+		for _, run := range t.runs {
+			w.server.getCommandCounters(run.command).observeCalls(run.callCount, latency)
+		}
+		w.profile.observeCommand(t.runs[len(t.runs)-1].command, b.firstArrival)
+		if total := latency + t.gateWait + t.throttleWait; w.server.slowLog.isSlow(total) {
+			w.server.slowLog.record(w, total, b.describeWaits(latency))
+		}
+	}
+	*t = batchTiming{runs: t.runs[:0], longest: t.longest}
+	b.commandCount, b.request.Waits = 0, shard.Waits{}
+}
+
+// describeWaits divides the time that the client has waited, in microseconds.
+func (b *batch) describeWaits(latency time.Duration) string {
+	t, waits := &b.timing, &b.request.Waits
+	execution := t.dispatchTime - t.largeQueueWait - t.largeCommitWait - waits.GetTotal()
+	return fmt.Sprintf("(commands=%d queue=%d throttle=%d hold=%d lock=%d device=%d execution=%d quorum=%d)", b.commandCount,
+		(t.gateWait + t.largeQueueWait).Microseconds(), (t.throttleWait + waits.Backlog).Microseconds(), waits.Hold.Microseconds(),
+		waits.Lock.Microseconds(), waits.Disk.Microseconds(), max(execution, 0).Microseconds(), (latency - t.dispatchTime + t.largeCommitWait + waits.Commit).Microseconds())
+}

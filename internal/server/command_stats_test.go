@@ -1,0 +1,47 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCommandBucketsBoundEveryLatency(t *testing.T) {
+	for micros := int64(0); micros < time.Minute.Microseconds(); micros += 1 + micros/100 {
+		index := findCommandBucket(micros)
+		bound := getCommandBucketBound(index)
+		require.Greater(t, bound, micros)
+		require.LessOrEqual(t, bound, micros+micros/8+1)
+		require.Equal(t, index+1, findCommandBucket(bound), "micros %d", micros)
+	}
+	require.Equal(t, commandBucketCount-1, findCommandBucket(time.Hour.Microseconds()))
+}
+
+func TestPercentilesFollowTheCounts(t *testing.T) {
+	stats := CommandStats{Calls: 1000}
+	stats.latencyCounts[findCommandBucket(100)], stats.latencyCounts[findCommandBucket(5000)] = 990, 10
+	require.Equal(t, []int64{104, 104, 5120}, []int64{stats.findPercentile(50), stats.findPercentile(99), stats.findPercentile(99.9)})
+}
+
+func TestStatisticsCountEachCommand(t *testing.T) {
+	s := startTestShard(t, Config{})
+	client := s.connect()
+	client.requireExchange("SET {b}1 x", "+OK", "SET {c}2 x", "+OK", "GET {b}1", "$1 x", "GET {a}1", formatMoved(15495, foreignAddress),
+		"INCR {b}1", "-ERR value is not an integer or out of range", "CLIENT SETNAME name", "+OK")
+	info := client.call("INFO all")
+	for _, expected := range []string{
+		`cmdstat_set:calls=2,usec=[1-9]\d*,usec_per_call=[\d.]+,rejected_calls=0,failed_calls=0 `,
+		`cmdstat_get:calls=2,\S+,rejected_calls=1,failed_calls=0 `,
+		`cmdstat_incr:calls=1,\S+,rejected_calls=0,failed_calls=1 `,
+		`cmdstat_client\|setname:calls=1,`,
+		`latency_percentiles_usec_set:p50=\d+\.000,p99=\d+\.000,p99\.9=\d+\.000 `,
+		`db0:keys=2,`, `total_net_input_bytes:[1-9]`, `total_net_output_bytes:[1-9]`,
+	} {
+		require.Regexp(t, expected, info)
+	}
+	require.NotContains(t, client.call("INFO"), "cmdstat_")
+	require.NotContains(t, dialTestClient(t, s.findFollowers()[0].address).call("INFO keyspace"), "db0")
+	require.Regexp(t, `^\*2 \$3 set \*4 \$5 calls :2 \$14 histogram_usec \*\d+ (:\d+ :1 )?:\d+ :2$`, client.call("LATENCY HISTOGRAM SET unknown"))
+	require.Contains(t, client.call("LATENCY HISTOGRAM client"), "client|setname")
+}
