@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,12 +17,14 @@ import (
 func newBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup --seed HOST:PORT --dir DIR",
-		Short: "Copy a live cluster to a directory",
+		Short: "Copy a live cluster to a directory or an S3-compatible bucket",
 		Long: "Copy every slot exactly once to a new or empty directory, each as it was at one instant of the backup. " +
-			"Traffic, migrations and failovers may continue.",
+			"Traffic, migrations and failovers may continue. A follower of each shard writes its own part if it can reach --dir.",
+		Example: "  slotkv backup --seed db1:6379 --dir /backups/tuesday --base /backups/monday",
 	}
 	options := addBackupFlags(cmd)
-	addStallTimeoutFlag(cmd, options)
+	addTransferFlags(cmd, options)
+	cmd.Flags().StringVar(&options.BaseDirectory, "base", "", "earlier backup beside --dir whose unchanged data is not copied again; the new backup needs it")
 	cmd.AddCommand(newBackupCheckCommand())
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		return runBackupAction(cmd, options, "copied", func() (backup.Summary, error) { return backup.Create(cmd.Context(), client, *options) })
@@ -39,24 +44,49 @@ func newBackupCheckCommand() *cobra.Command {
 func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore --seed HOST:PORT --dir DIR",
-		Short: "Load a backup into a cluster with any number of shards",
+		Short: "Load a backup, some of its slots or one hash tag into a cluster",
 		Long: "Check a backup and then load it. A damaged or incomplete backup is refused before anything changes. " +
-			"Clients get UNAVAILABLE from before the first deletion until all data is loaded.",
+			"The restored slots answer UNAVAILABLE from before the first deletion until all data is loaded. " +
+			"With --tag, one transaction replaces the keys of that hash tag, and no command is refused.",
+		Example: "  slotkv restore --seed db1:6379 --dir /backups/monday --tag player:42 --replace",
 	}
 	options := addBackupFlags(cmd)
-	addStallTimeoutFlag(cmd, options)
-	cmd.Flags().BoolVar(&options.ReplacesKeys, "replace", false, "delete all keys that the cluster has; without it, the cluster must be empty")
+	addTransferFlags(cmd, options)
+	cmd.Flags().BoolVar(&options.ReplacesKeys, "replace", false, "delete the keys of the restored slots or tag; without it, they must have none")
+	cmd.Flags().Var((*slotSetValue)(&options.Slots), "slots", "restore only these slots, for example 0-99,200")
+	tag := cmd.Flags().String("tag", "", "restore only the keys with this hash tag, or with the tag of this key")
+	cmd.MarkFlagsMutuallyExclusive("slots", "tag")
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		return runBackupAction(cmd, options, "restored", func() (backup.Summary, error) { return backup.Restore(cmd.Context(), client, *options) })
+		return runBackupAction(cmd, options, "restored", func() (backup.Summary, error) {
+			if !cmd.Flags().Changed("tag") {
+				return backup.Restore(cmd.Context(), client, *options)
+			} else if *tag == "" {
+				return backup.Summary{}, errors.New("--tag is empty, expected a hash tag")
+			}
+			return backup.RestoreTag(cmd.Context(), client, *tag, *options)
+		})
 	})
 }
 
 func addBackupFlags(cmd *cobra.Command) *backup.Options {
 	options := &backup.Options{}
-	cmd.Flags().StringVar(&options.Directory, "dir", "", "directory of the backup")
-	cmd.Flags().IntVar(&options.Concurrency, "concurrency", backup.DefaultConcurrency, "shards or files processed at once")
-	requireFlags(cmd, "dir")
+	addLocationFlags(cmd, options)
+	cmd.Flags().IntVar(&options.Concurrency, "concurrency", 0, "shards or parts processed at once (default: all shards, or 8 whose data passes through this command)")
 	return options
+}
+
+func addLocationFlags(cmd *cobra.Command, options *backup.Options) {
+	flags, s3 := cmd.Flags(), &options.S3
+	flags.StringVar(&options.Directory, "dir", "", "directory of the backup, or s3://BUCKET/PREFIX")
+	flags.StringVar(&s3.Endpoint, "s3-endpoint", "", "URL of the S3 server; the credentials come from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN")
+	flags.StringVar(&s3.Region, "s3-region", "", "region of the bucket (default: ask the server)")
+	s3.AccessKeyID, s3.SecretAccessKey, s3.SessionToken = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY"), os.Getenv("AWS_SESSION_TOKEN")
+	requireFlags(cmd, "dir")
+}
+
+func addTransferFlags(cmd *cobra.Command, options *backup.Options) {
+	addStallTimeoutFlag(cmd, options)
+	cmd.Flags().BoolVar(&options.IsRelayed, "relay", false, "pass all data through this command, and tell the nodes neither --dir nor its credentials")
 }
 
 func addStallTimeoutFlag(cmd *cobra.Command, options *backup.Options) {
@@ -81,6 +111,12 @@ func runBackupAction(cmd *cobra.Command, options *backup.Options, verb string, a
 	return printReport(cmd, summary, func(w io.Writer) {
 		fmt.Fprintf(w, "%s:\t%d keys, %s\n", verb, summary.KeyCount, formatBytes(summary.RecordBytes))
 		fmt.Fprintf(w, "backup:\t%s, %d parts, %s\n", summary.Directory, summary.PartCount, formatBytes(summary.FileBytes))
+		if len(summary.Dependencies) > 0 {
+			fmt.Fprintf(w, "needs:\t%s\n", strings.Join(summary.Dependencies, " "))
+		}
+		if summary.RelayReason != "" {
+			fmt.Fprintf(w, "relayed:\tdata passed through this command, because %s\n", summary.RelayReason)
+		}
 		fmt.Fprintf(w, "taken:\t%s to %s from cluster %s\n", summary.StartedAt.Format(time.RFC3339), summary.FinishedAt.Format(time.RFC3339), summary.ClusterID)
 	})
 }

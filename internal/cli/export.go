@@ -32,8 +32,7 @@ func newExportLiveCommand() *cobra.Command {
 func newExportBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "backup --dir DIR --output FILE", Short: "Export a backup, without a cluster", Args: cobra.NoArgs}
 	options, runExport := addExportFlags(cmd)
-	cmd.Flags().StringVar(&options.Backup.Directory, "dir", "", "directory of the backup")
-	requireFlags(cmd, "dir")
+	addLocationFlags(cmd, &options.Backup)
 	addJSONFlag(cmd)
 	cmd.RunE = func(*cobra.Command, []string) error {
 		if options.Backup.Directory == "" {

@@ -21,7 +21,7 @@ var (
 		api.AdmitMigrations.Name(), api.CancelMigration.Name(), api.UpdateImportLimit.Name(),
 		api.StartPlan.Name(), api.PausePlan.Name(), api.ResumePlan.Name(), api.CancelPlan.Name(), api.UpdateSettings.Name(),
 		api.AddShard.Name(), api.RemoveShard.Name(), api.UndrainShard.Name(), api.ReplaceReplica.Name(), api.ForgetNode.Name(),
-		api.TransferLeadership.Name(), api.ForceRecovery.Name(), api.RecoverControllers.Name(), api.RunRestoreStep.Name(),
+		api.TransferLeadership.Name(), api.ForceRecovery.Name(), api.RecoverControllers.Name(), api.RunRestoreStep.Name(), api.RestoreTag.Name(),
 	}
 )
 
@@ -51,6 +51,7 @@ func (c *client) recordMethodAction(method string, request []byte, err error) {
 		method == api.UpdateImportLimit.Name() && len(fields) == 1
 	if !isQuery {
 		delete(fields, "request_id")
+		delete(fields, "puts") // They are users' data.
 		arguments, _ := json.Marshal(fields) // The values have just been parsed.
 		c.recordAction(method+" "+string(arguments), err)
 	}

@@ -106,19 +106,20 @@ func TestBackupSurvivesMigrationAndFailoverAndRestoresToAnotherShardCount(t *tes
 		minimums[player] = acknowledged[player].Load()
 	}
 
-	// Shard 0 is being read when half of each shard's slots move and its leader dies.
+	// A relayed job waits for this process. So shard 0 is being read when half of each shard's slots
+	// move, and its leader and the follower that reads it die.
 	directory := filepath.Join(t.TempDir(), "backup")
-	summary, err := backup.Create(t.Context(), source.Admin, backup.Options{Directory: directory, Concurrency: 1, OnProgress: runOnce("copying", func() {
+	summary, err := backup.Create(t.Context(), source.Admin, backup.Options{Directory: directory, IsRelayed: true, Concurrency: 1, OnProgress: runOnce("copying", func() {
 		source.Migrate("0-4095", 1)
 		source.Migrate("12288-16383", 0)
-		source.Restart(source.FindLeader(0))
+		source.Restart(source.ListShardNodes(0)...)
 	})})
 	require.NoError(t, err)
 	stopTraffic()
 	source.Kill(source.ListNodes()...)
 
 	target := clustertest.Start(t, clustertest.Options{ShardCount: 1})
-	_, err = backup.Restore(t.Context(), target.Admin, backup.Options{Directory: directory, Concurrency: 1, OnProgress: runOnce("restoring", func() {
+	_, err = backup.Restore(t.Context(), target.Admin, backup.Options{Directory: directory, IsRelayed: true, Concurrency: 1, OnProgress: runOnce("restoring", func() {
 		target.Restart(target.FindLeader(0))
 	})})
 	require.NoError(t, err)
@@ -149,12 +150,14 @@ func TestRestoreRefusesBadInputBeforeAnyChange(t *testing.T) {
 		name, expectedMessage string
 		change                func(contents string) string // nil removes the file
 	}{
-		{"part-000002.s2", "is damaged", func(s string) string { return s[:len(s)/2] + string(s[len(s)/2]^1) + s[len(s)/2+1:] }},
-		{"part-000002.s2", "is damaged", func(s string) string { return s[:len(s)-1] }},
-		{"part-000001.s2", "is incomplete", nil},
+		{"part-000002-0001-0000.pack", "is damaged", func(s string) string { return s[:len(s)/2] + string(s[len(s)/2]^1) + s[len(s)/2+1:] }},
+		{"part-000002-0001-0000.pack", "is damaged", func(s string) string { return s[:len(s)-1] }},
+		{"part-000001-0001-0000.pack", "is incomplete", nil},
+		{"part-000001-0001.index", "is damaged", func(s string) string { return s[:len(s)-1] }},
+		{"part-000001-0001.index", "is incomplete", nil},
 		{"manifest.json", "not a complete backup", nil},
 		{"manifest.json", "are in no part", func(s string) string { return strings.Replace(s, `"0-`, `"1-`, 1) }},
-		{"manifest.json", "format version 2", func(s string) string { return strings.Replace(s, `"format_version": 1`, `"format_version": 2`, 1) }},
+		{"manifest.json", "format version 3", func(s string) string { return strings.Replace(s, `"format_version": 2`, `"format_version": 3`, 1) }},
 	} {
 		path := filepath.Join(directory, damage.name)
 		original, err := os.ReadFile(path)

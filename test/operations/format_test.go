@@ -53,6 +53,8 @@ func TestFormatVersion1Opens(t *testing.T) {
 
 	clustertest.RequireSuccess(t, "restore", "--seed", fixtureSeed, "--dir", filepath.Join(directory, "backup"), "--replace")
 	requireFixtureKeys(t, client)
+	clustertest.RequireSuccess(t, "restore", "--seed", fixtureSeed, "--dir", filepath.Join(directory, "backup"), "--replace", "--tag", fixtureTags[0])
+	requireTagKeys(t, client, fixtureTags[0])
 }
 
 func prepareFixtureDirectory(t *testing.T) (directory string) {
@@ -104,18 +106,23 @@ func writeFixtureKeys(t *testing.T, client *redis.ClusterClient, tag string) {
 }
 
 func requireFixtureKeys(t *testing.T, client *redis.ClusterClient) {
-	ctx := t.Context()
 	for _, tag := range fixtureTags {
-		require.EqualValues(t, 42, redis.NewScript(fixtureScript).EvalSha(ctx, client, []string{tag + "counter"}).Val())
-		require.Equal(t, fixtureExpiry*time.Second, client.ExpireTime(ctx, tag+"session").Val())
-		require.True(t, strings.Repeat("long", 50_000) == client.Get(ctx, tag+"text").Val())
-		for _, count := range []int{3, fixtureElementCount} {
-			last := fmt.Sprintf("member-%020d", count-1)
-			require.Equal(t, fmt.Sprint(count-1), client.HGet(ctx, fmt.Sprint(tag, "hash", count), last).Val())
-			require.Equal(t, last, client.LIndex(ctx, fmt.Sprint(tag, "list", count), int64(count-1)).Val())
-			require.Len(t, client.SMembers(ctx, fmt.Sprint(tag, "set", count)).Val(), count)
-			require.EqualValues(t, count-1, client.ZRank(ctx, fmt.Sprint(tag, "zset", count), last).Val())
-		}
+		requireTagKeys(t, client, tag)
+	}
+}
+
+// requireTagKeys checks what writeFixtureKeys has written, and increments the counter.
+func requireTagKeys(t *testing.T, client *redis.ClusterClient, tag string) {
+	ctx := t.Context()
+	require.EqualValues(t, 42, redis.NewScript(fixtureScript).EvalSha(ctx, client, []string{tag + "counter"}).Val())
+	require.Equal(t, fixtureExpiry*time.Second, client.ExpireTime(ctx, tag+"session").Val())
+	require.True(t, strings.Repeat("long", 50_000) == client.Get(ctx, tag+"text").Val())
+	for _, count := range []int{3, fixtureElementCount} {
+		last := fmt.Sprintf("member-%020d", count-1)
+		require.Equal(t, fmt.Sprint(count-1), client.HGet(ctx, fmt.Sprint(tag, "hash", count), last).Val())
+		require.Equal(t, last, client.LIndex(ctx, fmt.Sprint(tag, "list", count), int64(count-1)).Val())
+		require.Len(t, client.SMembers(ctx, fmt.Sprint(tag, "set", count)).Val(), count)
+		require.EqualValues(t, count-1, client.ZRank(ctx, fmt.Sprint(tag, "zset", count), last).Val())
 	}
 }
 

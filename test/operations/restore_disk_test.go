@@ -33,9 +33,9 @@ func TestRestoreStopsAtTheDiskReserveAndCanBeRepeated(t *testing.T) {
 		node.Environment = []string{faulthook.VolumeVariable + "=" + target.GetDataDirectory(node)}
 	}
 	target.StartAll()
-	// The volumes shrink after the restore's check of their size.
+	// The volumes shrink after the restore's check of their size. A relayed job waits for that.
 	_, err := backup.Restore(t.Context(), target.Admin, backup.Options{
-		Directory: largeDirectory, StallTimeout: 5 * time.Second,
+		Directory: largeDirectory, IsRelayed: true, StallTimeout: 5 * time.Second,
 		OnProgress: runOnce("restoring", func() {
 			for _, node := range target.ListNodes() {
 				require.NoError(t, faulthook.SetVolumeCapacity(target.GetDataDirectory(node), 128*mebibyte))

@@ -1,6 +1,7 @@
 package snapshotservice
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,8 +11,6 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/rpc/transfer"
-	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
@@ -28,9 +27,9 @@ type pinnedSnapshot struct {
 	roles     api.SlotRoles
 	index     uint64
 	idleTimer *time.Timer
-	// getFlow paces the pages of a backup, from its first call until stopFlow.
-	getFlow  func() *transfer.Flow
-	stopFlow context.CancelFunc
+	// pinning ends before close waits for the readers.
+	pinning     context.Context
+	stopReaders context.CancelFunc
 
 	// mutex is held for reading while snapshot is in use.
 	mutex sync.RWMutex
@@ -39,11 +38,11 @@ type pinnedSnapshot struct {
 }
 
 func (p *pinnedSnapshot) close() {
+	p.stopReaders()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.snapshot != nil {
 		p.idleTimer.Stop()
-		p.stopFlow()
 		p.snapshot.Close()
 		p.snapshot = nil
 	}
@@ -55,9 +54,7 @@ func (s *Service) ApplyMarker(index uint64, payload []byte) {
 	var p *pinnedSnapshot
 	if len(payload) == 0 || string(payload) == s.endpoint.GetAddress() {
 		p = &pinnedSnapshot{index: index, roles: s.getSlotRoles(), snapshot: s.shard.Store().TakeSnapshot(slot.NewFullSet())}
-		var pinning context.Context
-		pinning, p.stopFlow = context.WithCancel(context.Background())
-		p.getFlow = sync.OnceValue(func() *transfer.Flow { return transfer.StartFlow(pinning, pacing.MaxRate, s.assignRate) })
+		p.pinning, p.stopReaders = context.WithCancel(context.Background())
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -127,13 +124,17 @@ func (s *Service) serveOpen(ctx context.Context, request api.OpenSnapshotRequest
 	}
 	var payload []byte
 	if !request.IsOnAllReplicas {
-		payload = []byte(s.endpoint.GetAddress())
+		payload = []byte(cmp.Or(request.Replica, s.endpoint.GetAddress()))
 	}
 	index, err := leader.ProposeMarker(ctx, payload)
 	if err != nil {
 		return api.SnapshotInfo{}, err
 	}
-	return s.serveDescribe(ctx, api.SnapshotID{Shard: request.Shard, Index: index})
+	id := api.SnapshotID{Shard: request.Shard, Index: index}
+	if request.Replica != "" {
+		return api.SnapshotInfo{SnapshotID: id}, nil
+	}
+	return s.serveDescribe(ctx, id)
 }
 
 func (s *Service) serveDescribe(ctx context.Context, id api.SnapshotID) (info api.SnapshotInfo, err error) {

@@ -1,16 +1,17 @@
 package snapshotservice
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
-	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -25,7 +26,7 @@ func (s *Service) executeOnSlots(requests []shard.Request) (response api.Restore
 	results := make([]shard.Result, len(requests))
 	arrival := time.Now()
 	for i := range requests {
-		requests[i].AccessesWholeSlot, requests[i].Arrival = true, arrival
+		requests[i].Arrival = arrival
 		results[i] = s.shard.Execute(c, &requests[i])
 	}
 	for i, result := range results {
@@ -67,7 +68,7 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 	var requests []shard.Request
 	for id := range request.Slots.All() {
 		// No step adds data, and a full disk must not keep a restore from replacing its contents.
-		requests = append(requests, shard.Request{Slot: id, IsWrite: request.Step != api.RestoreStepSurvey, FreesSpace: true, Run: run})
+		requests = append(requests, shard.Request{Slot: id, IsWrite: request.Step != api.RestoreStepSurvey, FreesSpace: true, AccessesWholeSlot: true, Run: run})
 	}
 	response := s.executeOnSlots(requests)
 	response.Survey = survey
@@ -91,42 +92,22 @@ func surveySlot(c *command.Context, restoreID uint64, survey *api.RestoreSurvey)
 	}
 }
 
-func (s *Service) serveRestore(_ context.Context, request api.RestoreRequest) (api.RestoreResponse, error) {
+// serveRestoreTag writes as a client's transaction does, so it locks only its tag and notifies watchers.
+func (s *Service) serveRestoreTag(_ context.Context, request api.RestoreTagRequest) (api.RestoreResponse, error) {
 	if _, err := s.getLeader(request.Shard); err != nil {
 		return api.RestoreResponse{}, err
-	} else if err := validateRestoreRequest(request); err != nil {
+	}
+	unquoted, err := strconv.Unquote(request.QuotedKey)
+	if checksum := xxh3.Hash(request.Puts); checksum != request.Checksum {
+		err = fmt.Errorf("the checksum of the records is %x, expected %x", checksum, request.Checksum)
+	}
+	if err = cmp.Or(err, storage.Effects(request.Puts).Validate()); err != nil {
 		return api.RestoreResponse{Refusal: err.Error()}, nil
-	} else if s.isDiskFull() {
-		return api.RestoreResponse{IsDiskFull: true}, nil
 	}
-	requests := make([]shard.Request, len(request.Batches))
-	for i, batch := range request.Batches {
-		// The disk has been checked for the whole request.
-		requests[i] = shard.Request{Slot: batch.Slot, IsWrite: true, FreesSpace: true, Run: func(c *command.Context) error {
-			return c.RestoreBatch(keyspace.RestoreBatch{
-				RestoreID: request.RestoreID, Sequence: batch.Sequence, IsLast: batch.IsLast, IsContinuation: batch.IsContinuation, Puts: batch.Puts,
-			})
-		}}
-	}
-	return s.executeOnSlots(requests), nil
-}
-
-// serveRestoreScripts reports the slots that the shard owns after the commit, because any later
-// migration of those carries the scripts.
-func (s *Service) serveRestoreScripts(_ context.Context, request api.RestoreScriptsRequest) (response api.RestoreResponse, err error) {
-	leader, err := s.getLeader(request.Shard)
-	if err != nil {
-		return response, err
-	} else if err := validatePuts(request.Puts, request.Checksum); err != nil {
-		return api.RestoreResponse{Refusal: err.Error()}, nil
-	} else if s.isDiskFull() {
-		return api.RestoreResponse{IsDiskFull: true}, nil
-	}
-	future, err := leader.RestoreScripts(request.Puts)
-	if err == nil && future.Wait() == shard.Confirmed {
-		response.Committed = s.getSlotRoles().Owned
-	}
-	return response, err
+	key := []byte(unquoted)
+	return s.executeOnSlots([]shard.Request{{Slot: slot.HashKey(key), Key: key, IsWrite: true, Run: func(c *command.Context) error {
+		return c.RestoreTag(key, request.RestoreID, request.Puts, request.ReplacesKeys)
+	}}}), nil
 }
 
 // isDiskFull measures the disk, because a restore writes faster than the shard's periodic check reacts.
@@ -137,25 +118,4 @@ func (s *Service) isDiskFull() bool {
 		store.RequestCheckpoint() // It frees the log and the cleared slots.
 	}
 	return isFull
-}
-
-func validateRestoreRequest(request api.RestoreRequest) error {
-	if request.RestoreID == 0 {
-		return errNoRestoreID
-	}
-	for _, batch := range request.Batches {
-		if batch.Slot >= slot.Count {
-			return fmt.Errorf("a batch has the invalid slot %d", batch.Slot)
-		} else if err := validatePuts(batch.Puts, batch.Checksum); err != nil {
-			return fmt.Errorf("the batch of slot %d: %w", batch.Slot, err)
-		}
-	}
-	return nil
-}
-
-func validatePuts(puts storage.Effects, checksum uint64) error {
-	if actual := xxh3.Hash(puts); actual != checksum {
-		return fmt.Errorf("the checksum of the records is %x, expected %x", actual, checksum)
-	}
-	return puts.Validate()
 }

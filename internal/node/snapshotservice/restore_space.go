@@ -27,7 +27,7 @@ func (s *Service) useStore(id api.ShardID, use func(*storage.Store)) error {
 
 func (s *Service) serveRestoreSpace(_ context.Context, request api.RestoreSpaceRequest) (spareBytes int64, err error) {
 	err = s.useStore(request.Shard, func(store *storage.Store) {
-		spareBytes = store.MeasureSpareBytesAt(request.RestoredBytes, s.shard.GetReplica().MeasureReclaimableLogBytes(request.RestoredBytes))
+		spareBytes = store.MeasureSpareBytesAt(request.RestoredBytes+store.EstimateBytes(request.KeptSlots), s.shard.GetReplica().MeasureReclaimableLogBytes(request.RestoredBytes))
 	})
 	return spareBytes, err
 }

@@ -1,5 +1,5 @@
 // Package snapshotservice is the node's side of verification, backup and restore. It pins the state of a shard
-// at one log index, on one replica or on all, and serves it in pages while the shard keeps applying.
+// at one log index, on one replica or on all, and checksums it or writes it to a backup while the shard keeps applying.
 package snapshotservice
 
 import (
@@ -28,8 +28,9 @@ type Service struct {
 	lifetime context.Context
 	stop     context.CancelFunc
 	// storeMutex is held for reading while the store is used without a pinned snapshot.
-	storeMutex sync.RWMutex
-	reclaims   singleflight.Group
+	storeMutex  sync.RWMutex
+	runningJobs sync.WaitGroup
+	reclaims    singleflight.Group
 	// reclaimedIndex is the highest index before which the space of deleted data has been freed.
 	reclaimedIndex atomic.Uint64
 
@@ -38,11 +39,13 @@ type Service struct {
 	pinned []*pinnedSnapshot
 	// markerIndex is the index of the last applied marker.
 	markerIndex uint64
+	jobs        map[string]*job
 }
 
 // Bind sets the service's dependencies before the shard opens. The shard must call ApplyMarker.
 func (s *Service) Bind(endpoint *transport.Endpoint, hosted *shard.Shard, getSlotRoles func() api.SlotRoles, assignRate transfer.RateSource) {
 	s.endpoint, s.shard, s.getSlotRoles, s.assignRate = endpoint, hosted, getSlotRoles, assignRate
+	s.jobs = map[string]*job{}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 }
 
@@ -54,21 +57,26 @@ func (s *Service) Serve() {
 		api.DescribeSnapshot.Handle(s.endpoint, s.serveDescribe),
 		api.ChecksumSnapshot.Handle(s.endpoint, s.serveChecksum),
 		api.CloseSnapshot.Handle(s.endpoint, s.serveClose),
-		api.ReadSnapshot.Handle(s.endpoint, s.serveRead),
-		api.ReadSnapshotScripts.Handle(s.endpoint, s.serveScripts),
 		api.MeasureRestoreSpace.Handle(s.endpoint, s.serveRestoreSpace),
 		api.ReclaimRestoreSpace.Handle(s.endpoint, s.serveReclaimSpace),
-		api.RestoreSlots.Handle(s.endpoint, s.serveRestore),
 		api.RunRestoreStep.Handle(s.endpoint, s.serveRestoreStep),
-		api.RestoreScripts.Handle(s.endpoint, s.serveRestoreScripts),
+		api.RestoreTag.Handle(s.endpoint, s.serveRestoreTag),
+		api.ProbeBackup.Handle(s.endpoint, s.serveProbe),
+		api.StartBackupJob.Handle(s.endpoint, s.serveStartJob),
+		api.PollBackupJob.Handle(s.endpoint, s.servePollJob),
+		api.CancelBackupJob.Handle(s.endpoint, s.serveCancelJob),
+		requestRate.Handle(s.endpoint, s.assignRate),
 	}
 }
 
-// Close waits for running reads and drops all pinned state. The caller closes the shard before it,
+// Close waits for running reads and jobs, and drops all pinned state. The caller closes the shard before it,
 // and the store after it.
 func (s *Service) Close() {
 	s.handlers.Remove()
-	s.stop()
+	s.mutex.Lock()
+	s.stop() // No job starts after this.
+	s.mutex.Unlock()
+	s.runningJobs.Wait()
 	s.storeMutex.Lock()
 	defer s.storeMutex.Unlock()
 	s.mutex.Lock()

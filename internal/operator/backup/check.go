@@ -2,78 +2,82 @@ package backup
 
 import (
 	"context"
-	"fmt"
+	"maps"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/redis/keyspace"
-	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/node/archive"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 // Check reads the whole backup in options.Directory, and fails if it is damaged or incomplete.
 func Check(ctx context.Context, options Options) (Summary, error) {
-	options = options.applyDefaults()
-	manifest, err := readManifest(options.Directory)
+	s, err := openSession(ctx, nil, options)
 	if err != nil {
 		return Summary{}, err
 	}
-	_, err = checkParts(ctx, manifest, options)
-	return manifest.summarize(options.Directory), err
-}
-
-// slotSizes holds the estimated compressed size of each slot in bytes.
-type slotSizes [slot.Count]int64
-
-func checkParts(ctx context.Context, manifest *Manifest, options Options) (*slotSizes, error) {
-	sizes := new(slotSizes)
-	return sizes, visitParts(ctx, "checking", manifest, options, func(_ context.Context, part Part, read groupSource) error {
-		return read(func(group storage.Group) error {
-			if group.Slot < slot.Count { // No other part has this slot.
-				sizes[group.Slot] += int64(float64(len(group.Effects)) * float64(part.FileBytes) / float64(max(part.RecordBytes, 1)))
-			}
-			return checkGroup(group)
-		})
+	err = s.visitParts(ctx, "checking", slot.NewFullSet(), func(ctx context.Context, part Part, slots slot.Set, onProgress func(int)) error {
+		_, err := s.checkLocally(ctx, part, slots, onProgress)
+		return err
 	})
+	return s.summarize(), err
 }
 
-// checkGroup refuses records that a restore cannot load or that are not the whole data of their slot.
-func checkGroup(group storage.Group) error {
-	for put := range group.Effects.IterateOperations() {
-		if put.Kind != storage.OperationPut {
-			return fmt.Errorf("slot %d has an operation of kind %d, expected a put", group.Slot, put.Kind)
-		} else if keyspace.IsRestoreFence(put.Key, put.Value) {
-			return fmt.Errorf("slot %d was read during an incomplete restore, so the backup would lack keys", group.Slot)
+func (s *session) checkLocally(ctx context.Context, part Part, slots slot.Set, onProgress func(int)) (map[slot.ID]api.SlotTotals, error) {
+	defer s.localTurns.acquire()()
+	return archive.CheckPart(ctx, s.store, part, slots, onProgress)
+}
+
+// checkPart has the shard that will load part read it. This process decides if that fails.
+func (r *restorer) checkPart(ctx context.Context, part Part, slots slot.Set, onProgress func(int)) (totals map[slot.ID]api.SlotTotals, err error) {
+	first, _ := slots.FindNext(0)
+	for _, shard := range r.status.Load().Shards {
+		if replicas := listCopyingReplicas(shard); shard.Slots.Contains(first) && len(replicas) > 0 {
+			address, totals := replicas[0].ClientAddress, map[slot.ID]api.SlotTotals{}
+			release := r.acquireShard(shard.ID)
+			location, err := r.probeNode(ctx, address)
+			if location != nil {
+				request := api.BackupJobRequest{Location: location, Check: &api.ReadBackupRequest{Part: part, Slots: slots}}
+				err = r.runJob(ctx, address, request, func(status api.BackupJobStatus) {
+					maps.Copy(totals, status.Totals)
+					onProgress(int(status.RecordBytes))
+				})
+			}
+			if release(); location != nil && err == nil {
+				return totals, nil
+			}
 		}
 	}
-	return nil
+	return r.checkLocally(ctx, part, slots, onProgress)
 }
 
-// groupSource calls visit with each group of a part.
-type groupSource func(visit func(storage.Group) error) error
-
-// visitParts runs process on the parts concurrently, and reports what it has read as the progress of phase.
-func visitParts(ctx context.Context, phase string, manifest *Manifest, options Options, process func(context.Context, Part, groupSource) error) error {
-	meter := newProgressMeter(phase, options)
-	totalBytes := float64(max(manifest.summarize("").RecordBytes, 1))
+// visitParts runs process concurrently on each part that slots need, with those of them that need it.
+// The scripts of a shard are needed by all of its slots.
+func (s *session) visitParts(ctx context.Context, phase string, slots slot.Set, process func(context.Context, Part, slot.Set, func(recordBytes int)) error) error {
+	slotsByShard := map[api.ShardID]slot.Set{}
+	var totalBytes float64
+	for _, part := range s.manifest.Parts {
+		slotsByShard[part.Shard] = slotsByShard[part.Shard].Union(part.Slots)
+		totalBytes += float64(part.RecordBytes) * float64(part.Slots.Intersect(slots).Len()) / float64(max(part.Slots.Len(), 1))
+	}
+	meter := newProgressMeter(phase, s.Options)
+	// The total is an estimate, and a failure repeats some bytes.
+	onProgress := func(recordBytes int) { meter.addProgress(float64(recordBytes)/max(totalBytes, 1), int64(recordBytes)) }
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(options.Concurrency)
-	for _, part := range manifest.Parts {
-		group.Go(func() error {
-			return process(ctx, part, func(visit func(storage.Group) error) error {
-				return readPart(options.Directory, part, func(group storage.Group) error {
-					if err := ctx.Err(); err != nil {
-						return err
-					}
-					meter.addProgress(float64(len(group.Effects))/totalBytes, int64(len(group.Effects)))
-					return visit(group)
-				})
-			})
-		})
+	s.limitConcurrency(group)
+	for _, part := range s.manifest.Parts {
+		selected, isScripts := part.Slots.Intersect(slots), part.Slots.IsEmpty()
+		if isScripts {
+			selected = slotsByShard[part.Shard].Intersect(slots)
+		}
+		if !selected.IsEmpty() || slots == slot.NewFullSet() {
+			group.Go(func() error { return process(ctx, part, selected, onProgress) })
+		}
 	}
 	err := group.Wait()
 	if err == nil {
-		meter.addProgress(1, 0)
+		meter.finish()
 	}
 	return err
 }

@@ -3,10 +3,10 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
+	"path"
 	"slices"
 	"sync"
 	"time"
@@ -15,68 +15,86 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/node/archive"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// creator copies shards in rounds. In each, a shard's leader pins its state and is asked for those of
+// partPrefix starts the name of every file that a node writes.
+const partPrefix = "part-"
+
+// creator copies shards in rounds. In each, a replica of a shard pins its state and writes those of
 // its slots that no other shard has claimed. Slots that moved or failed remain for the next round.
 type creator struct {
-	Options
-	client *admin.Client
-	meter  *progressMeter
+	*session
+	meter *progressMeter
+	base  api.BackupBase
 
 	mutex     sync.Mutex
 	unclaimed slot.Set
 	parts     []Part
-	fileCount int
-	// lastFailure is the last error of a node.
-	lastFailure error
+	jobCount  int
+	// failureCounts counts the failed attempts by client address, and lastFailure is the last of them.
+	failureCounts map[string]int
+	lastFailure   error
 }
 
 // Create copies the cluster of client into options.Directory, which must be empty or absent. Each slot
 // is a state that it had during the call.
 func Create(ctx context.Context, client *admin.Client, options Options) (Summary, error) {
-	options = options.applyDefaults()
+	s, err := newSession(client, options)
+	if err != nil {
+		return Summary{}, err
+	}
+	c := &creator{session: s, meter: newProgressMeter("copying", s.Options), unclaimed: slot.NewFullSet(), failureCounts: map[string]int{}}
+	if err := c.openBase(ctx); err != nil {
+		return Summary{}, err
+	}
 	status, err := client.GetStatus(ctx)
 	if err != nil {
 		return Summary{}, err
 	}
-	if err := createEmptyDirectory(options.Directory); err != nil {
+	manifest := &archive.Manifest{FormatVersion: archive.FormatVersion, ID: rand.Text(), ClusterID: status.ClusterID, StartedAt: time.Now().UTC()}
+	s.manifest = manifest
+	if err := s.store.Create(ctx); err != nil {
+		return Summary{}, err
+	} else if err := s.store.Put(ctx, archive.IDName, []byte(manifest.ID)); err != nil {
+		return Summary{}, err
+	} else if err := c.copySlots(ctx, status); err != nil {
 		return Summary{}, err
 	}
-	manifest := &Manifest{FormatVersion: FormatVersion, ClusterID: status.ClusterID, StartedAt: time.Now().UTC()}
-	c := &creator{Options: options, client: client, meter: newProgressMeter("copying", options), unclaimed: slot.NewFullSet()}
-	if err := c.copySlots(ctx, status); err != nil {
-		return Summary{}, err
-	}
+	c.meter.finish()
 	slices.SortFunc(c.parts, func(a, b Part) int { return cmp.Compare(a.Name, b.Name) })
 	manifest.Parts, manifest.PartCount, manifest.FinishedAt = c.parts, len(c.parts), time.Now().UTC()
-	if err := manifest.validate(); err != nil {
-		return Summary{}, err
-	} else if _, err := checkParts(ctx, manifest, options); err != nil {
+	if err := manifest.Validate(); err != nil {
 		return Summary{}, err
 	}
-	return manifest.summarize(options.Directory), writeManifest(options.Directory, manifest)
+	return s.summarize(), archive.WriteManifest(ctx, s.store, manifest)
 }
 
-func createEmptyDirectory(path string) error {
-	entries, err := os.ReadDir(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return os.MkdirAll(path, 0o700)
-	} else if len(entries) > 0 {
-		return fmt.Errorf("directory %s is not empty", path)
+func (c *creator) openBase(ctx context.Context) error {
+	if c.BaseDirectory == "" {
+		return nil
 	}
-	return err
+	base, err := openSession(ctx, nil, Options{Directory: c.BaseDirectory, S3: c.S3})
+	if err != nil {
+		return fmt.Errorf("--base: %w", err)
+	} else if parent := path.Dir(base.location.Path); parent != path.Dir(c.location.Path) || parent == "s3:" {
+		return fmt.Errorf("--base %s and --dir %s must have the same parent directory", base.location.Path, c.location.Path)
+	} else if base.manifest.FormatVersion == 1 {
+		return fmt.Errorf("--base %s has format version 1, which has no index; take one backup without --base", c.BaseDirectory)
+	}
+	c.base = api.BackupBase{Name: path.Base(base.location.Path), Parts: base.manifest.Parts}
+	return nil
 }
 
 func (c *creator) copySlots(ctx context.Context, status api.ClusterStatus) error {
 	for deadline := time.Now().Add(c.StallTimeout); ; {
 		missing := c.unclaimed
 		group, groupContext := errgroup.WithContext(ctx)
-		group.SetLimit(c.Concurrency)
+		c.limitConcurrency(group)
 		for _, shard := range status.Shards {
-			if shard.Slots.Overlaps(missing) {
+			if shard.Slots.Overlaps(missing) && len(shard.Replicas) > 0 {
 				group.Go(func() error { return c.copyShard(groupContext, shard) })
 			}
 		}
@@ -85,7 +103,7 @@ func (c *creator) copySlots(ctx context.Context, status api.ClusterStatus) error
 		}
 		if c.unclaimed != missing {
 			deadline = time.Now().Add(c.StallTimeout)
-		} else if time.Now().After(deadline) {
+		} else if time.Now().After(deadline) && c.hasTriedEveryReplica(status) {
 			return errors.Join(fmt.Errorf("no shard served slots %s for %s", missing, c.StallTimeout), c.lastFailure)
 		}
 		if err := clock.Sleep(ctx, retryInterval); err != nil {
@@ -97,47 +115,94 @@ func (c *creator) copySlots(ctx context.Context, status api.ClusterStatus) error
 	}
 }
 
+// hasTriedEveryReplica keeps one stalled replica from using up the whole timeout.
+func (c *creator) hasTriedEveryReplica(status api.ClusterStatus) bool {
+	return !slices.ContainsFunc(status.Shards, func(shard api.ShardStatus) bool {
+		return shard.Slots.Overlaps(c.unclaimed) &&
+			slices.ContainsFunc(shard.Replicas, func(replica api.NodeStatus) bool { return c.failureCounts[replica.ClientAddress] == 0 })
+	})
+}
+
+// listCopyingReplicas orders the replicas by their fitness for bulk work: followers, the leader, and
+// then those that lag or do not answer.
+func listCopyingReplicas(shard api.ShardStatus) []api.NodeStatus {
+	getRank := func(replica api.NodeStatus) int {
+		switch {
+		case replica.IsDown || replica.IsUnresponsive || replica.Role == api.RoleLearner:
+			return 2
+		case replica.ClientAddress == shard.Leader:
+			return 1
+		}
+		return 0
+	}
+	return slices.SortedStableFunc(slices.Values(shard.Replicas), func(a, b api.NodeStatus) int { return getRank(a) - getRank(b) })
+}
+
 // copyShard returns only the errors that another round cannot repair.
 func (c *creator) copyShard(ctx context.Context, shard api.ShardStatus) error {
-	info, address, err := admin.CallShardLeader(ctx, c.client, shard, api.OpenSnapshot, api.OpenSnapshotRequest{Shard: shard.ID})
+	c.mutex.Lock()
+	replica := slices.MinFunc(listCopyingReplicas(shard), func(a, b api.NodeStatus) int {
+		return c.failureCounts[a.ClientAddress] - c.failureCounts[b.ClientAddress]
+	})
+	c.mutex.Unlock()
+	remaining, err := c.copyReplica(ctx, shard, replica)
+	if !isNodeError(err) {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.failureCounts[replica.ClientAddress]++
+	c.unclaimed, c.lastFailure = c.unclaimed.Union(remaining), err
+	return ctx.Err()
+}
+
+// copyReplica returns the slots that it has claimed and not finished.
+func (c *creator) copyReplica(ctx context.Context, shard api.ShardStatus, replica api.NodeStatus) (remaining slot.Set, _ error) {
+	address := replica.ClientAddress
+	location, release, err := c.awaitTurn(ctx, address)
+	defer release()
 	if err != nil {
-		c.releaseSlots(slot.Set{}, err)
-		return ctx.Err()
+		return remaining, err
 	}
-	defer c.client.CloseSnapshot(ctx, address, info.SnapshotID)
-	copier := &shardCopier{creator: c, address: address, snapshot: info.SnapshotID, remaining: c.claimSlots(info.Roles.Owned)}
-	err = copier.copyClaimedSlots(ctx)
-	if _, isRemote := errors.AsType[nodeError](err); isRemote {
-		c.releaseSlots(copier.remaining, err)
-		return ctx.Err()
+	marker, _, err := admin.CallShardLeader(ctx, c.client, shard, api.OpenSnapshot, api.OpenSnapshotRequest{Shard: shard.ID, Replica: replica.PeerAddress})
+	if err != nil {
+		return remaining, nodeError{err}
 	}
-	return err
+	defer c.client.CloseSnapshot(ctx, address, marker.SnapshotID)
+	info, err := callNode(ctx, c.client, address, api.DescribeSnapshot, marker.SnapshotID)
+	if err != nil {
+		return remaining, err
+	}
+	request := c.claimSlots(info)
+	if remaining = request.Slots; remaining.IsEmpty() {
+		return remaining, nodeError{fmt.Errorf("shard %d owns no slot that remains to be copied", shard.ID)}
+	}
+	err = c.runJob(ctx, address, api.BackupJobRequest{Location: location, Write: &request}, func(status api.BackupJobStatus) {
+		previousCount := remaining.Len()
+		for _, part := range status.Parts {
+			remaining = remaining.Subtract(part.Slots)
+		}
+		c.mutex.Lock()
+		c.parts = append(c.parts, status.Parts...)
+		c.mutex.Unlock()
+		c.meter.addProgress(float64(previousCount-remaining.Len())/slot.Count, status.RecordBytes)
+	})
+	return remaining, err
 }
 
-func (c *creator) claimSlots(owned slot.Set) (claimed slot.Set) {
+func (c *creator) claimSlots(info api.SnapshotInfo) api.WriteBackupRequest {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	claimed = c.unclaimed.Intersect(owned)
-	c.unclaimed = c.unclaimed.Subtract(claimed)
-	return claimed
-}
-
-func (c *creator) releaseSlots(slots slot.Set, failure error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.unclaimed, c.lastFailure = c.unclaimed.Union(slots), failure
-}
-
-func (c *creator) allocatePartName() string {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.fileCount++
-	return fmt.Sprintf("part-%06d.s2", c.fileCount)
-}
-
-func (c *creator) addPart(part Part) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.parts = append(c.parts, part)
-	c.meter.addProgress(float64(part.Slots.Len())/slot.Count, 0)
+	c.jobCount++
+	request := api.WriteBackupRequest{
+		SnapshotID: info.SnapshotID, Slots: c.unclaimed.Intersect(info.Roles.Owned), NamePrefix: fmt.Sprintf("%s%06d", partPrefix, c.jobCount),
+		Base: api.BackupBase{Name: c.base.Name},
+	}
+	c.unclaimed = c.unclaimed.Subtract(request.Slots)
+	for _, part := range c.base.Parts {
+		if part.Slots.Overlaps(request.Slots) || part.Slots.IsEmpty() && part.Shard == info.Shard {
+			request.Base.Parts = append(request.Base.Parts, part)
+		}
+	}
+	return request
 }

@@ -1,13 +1,19 @@
 package backup
 
 import (
+	"cmp"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/slotkv/slotkv/internal/base/objectstore"
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 const (
-	// DefaultConcurrency is the default of Options.Concurrency.
-	DefaultConcurrency = 8
+	// defaultLocalConcurrency is the number of jobs whose data passes through this process at once.
+	defaultLocalConcurrency = 8
 	// DefaultStallTimeout is the default of Options.StallTimeout.
 	DefaultStallTimeout = time.Minute
 	retryInterval       = 100 * time.Millisecond
@@ -17,8 +23,16 @@ const (
 
 // Options configures Create, Check and Restore.
 type Options struct {
+	// Directory is a path or s3://BUCKET/PREFIX, which needs S3.
 	Directory string
-	// Concurrency is the number of shards that are read, or of parts that are checked or restored, at once.
+	S3        objectstore.S3Options
+	// BaseDirectory is an earlier backup whose unchanged data Create does not copy again.
+	BaseDirectory string
+	// Slots selects what Restore loads. The empty set means all.
+	Slots slot.Set
+	// IsRelayed passes all data through this process, even if the nodes could reach Directory.
+	IsRelayed bool
+	// Concurrency, unless 0, limits the shards that are read, or the parts that are checked or restored, at once.
 	Concurrency int
 	// StallTimeout is how long failures are retried without any progress.
 	StallTimeout time.Duration
@@ -29,8 +43,8 @@ type Options struct {
 }
 
 func (o Options) applyDefaults() Options {
-	if o.Concurrency <= 0 {
-		o.Concurrency = DefaultConcurrency
+	if o.Slots.IsEmpty() {
+		o.Slots = slot.NewFullSet()
 	}
 	if o.StallTimeout <= 0 {
 		o.StallTimeout = DefaultStallTimeout
@@ -39,6 +53,16 @@ func (o Options) applyDefaults() Options {
 		o.OnProgress = func(Progress) {}
 	}
 	return o
+}
+
+func (o Options) getLocalConcurrency() int {
+	return cmp.Or(max(o.Concurrency, 0), defaultLocalConcurrency)
+}
+
+func (o Options) limitConcurrency(group *errgroup.Group) {
+	if o.Concurrency > 0 {
+		group.SetLimit(o.Concurrency)
+	}
 }
 
 // Progress describes the current phase.
@@ -63,7 +87,13 @@ func newProgressMeter(phase string, options Options) *progressMeter {
 func (m *progressMeter) addProgress(fraction float64, recordBytes int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.progress.Fraction = min(max(m.progress.Fraction+fraction, 0), 1)
+	m.progress.Fraction = min(m.progress.Fraction+fraction, 0.99) // Only finish knows that the phase has ended.
 	m.progress.RecordBytes += recordBytes
+	m.onProgress(m.progress)
+}
+
+// finish follows the last addProgress.
+func (m *progressMeter) finish() {
+	m.progress.Fraction = 1
 	m.onProgress(m.progress)
 }

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/node/archive"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -17,36 +19,27 @@ import (
 // cancelTimeout bounds the removal of the fences after a failure that has deleted nothing.
 const cancelTimeout = 15 * time.Second
 
-// Restore replaces the contents of the cluster of client by the backup in options.Directory. It changes
-// nothing if the backup is damaged or incomplete, if it exceeds the disks, or if the cluster has keys and
-// ReplacesKeys is false. No slot serves clients from before the first deletion until all are loaded.
+// Restore replaces options.Slots of the cluster of client by the backup in options.Directory. It changes
+// nothing if the backup is damaged or incomplete, if it exceeds the disks, or if the slots have keys and
+// ReplacesKeys is false. None of them serves clients from before the first deletion until all are loaded.
 func Restore(ctx context.Context, client *admin.Client, options Options) (Summary, error) {
-	options = options.applyDefaults()
-	manifest, err := readManifest(options.Directory)
+	r, err := newRestorer(ctx, client, options)
 	if err != nil {
 		return Summary{}, err
 	}
-	slotBytes, err := checkParts(ctx, manifest, options)
+	selected, err := r.checkSelection(ctx)
 	if err != nil {
 		return Summary{}, err
 	}
-	status, err := client.GetStatus(ctx)
-	if err != nil {
-		return Summary{}, err
-	} else if !status.IsFormed {
-		return Summary{}, errors.New("the cluster has not assigned its slots yet")
-	}
-	r := &restorer{Options: options, client: client, manifest: manifest, slotBytes: slotBytes, restoreID: newRestoreID(manifest)}
-	r.status.Store(&status)
 	survey, err := r.runStep(ctx, api.RestoreStepSurvey)
 	if err != nil {
 		return Summary{}, err
 	}
 	// After an interrupted release, loading again would delete the writes to the released slots.
-	if survey.Fenced.IsEmpty() || survey.Loaded != slot.NewFullSet() {
+	if survey.Fenced.IsEmpty() || survey.Loaded != r.Slots {
 		err := r.checkEmpty(survey)
-		// A cluster that is already fenced has nothing to lose, and its logs may occupy space that clearing frees.
-		if err == nil && survey.Fenced != slot.NewFullSet() {
+		// Slots that are already fenced have nothing to lose, and the logs may occupy space that clearing frees.
+		if err == nil && survey.Fenced != r.Slots {
 			err = r.checkDiskSpace(ctx)
 		}
 		if err == nil {
@@ -59,16 +52,53 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 	if _, err := r.runStep(ctx, api.RestoreStepRelease); err != nil {
 		return Summary{}, fmt.Errorf("all data is loaded, but some slots still refuse commands; repeat the restore: %w", err)
 	}
-	return manifest.summarize(options.Directory), nil
+	summary := r.summarize()
+	summary.KeyCount, summary.RecordBytes = selected.KeyCount, selected.RecordBytes
+	return summary, nil
 }
 
-// newRestoreID returns an ID whose high 32 bits identify the backup.
-func newRestoreID(manifest *Manifest) uint64 {
+func newRestorer(ctx context.Context, client *admin.Client, options Options) (*restorer, error) {
+	s, err := openSession(ctx, client, options)
+	if err != nil {
+		return nil, err
+	}
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	} else if !status.IsFormed {
+		return nil, errors.New("the cluster has not assigned its slots yet")
+	}
+	r := &restorer{session: s, restoreID: newRestoreID(s.manifest, s.Slots)}
+	r.status.Store(&status)
+	return r, nil
+}
+
+// newRestoreID returns an ID whose high 32 bits identify the backup and the selection of its slots.
+func newRestoreID(manifest *archive.Manifest, slots slot.Set) uint64 {
 	hasher := xxh3.New()
 	for _, part := range manifest.Parts {
 		_, _ = hasher.WriteString(part.SHA256) // A hash never fails.
 	}
+	_, _ = hasher.WriteString(slot.NewFullSet().Subtract(slots).String())
 	return hasher.Sum64()<<32 | uint64(rand.Uint32()) | 1
+}
+
+// checkSelection reads all that the restore will load, and sets slotBytes.
+func (r *restorer) checkSelection(ctx context.Context) (selected api.SlotTotals, err error) {
+	var mutex sync.Mutex
+	err = r.visitParts(ctx, "checking", r.Slots, func(ctx context.Context, part Part, slots slot.Set, onProgress func(int)) error {
+		totals, err := r.checkPart(ctx, part, slots, onProgress)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for id, total := range totals {
+			selected.KeyCount, selected.RecordBytes = selected.KeyCount+total.KeyCount, selected.RecordBytes+total.RecordBytes
+			if id < slot.Count {
+				r.slotBytes[id] = int64(float64(total.RecordBytes) * float64(part.FileBytes) / float64(max(part.RecordBytes, 1)))
+			}
+		}
+		return err
+	})
+	return selected, err
 }
 
 func (r *restorer) checkEmpty(survey api.RestoreSurvey) error {
@@ -77,7 +107,7 @@ func (r *restorer) checkEmpty(survey api.RestoreSurvey) error {
 	case !survey.Fenced.IsEmpty():
 		return fmt.Errorf("%d slots belong to an incomplete restore; --replace deletes them", survey.Fenced.Len())
 	case !survey.WithKeys.IsEmpty():
-		return fmt.Errorf("%d slots of the cluster have keys; --replace deletes them", survey.WithKeys.Len())
+		return fmt.Errorf("%d of the slots have keys; --replace deletes them", survey.WithKeys.Len())
 	}
 	return nil
 }
@@ -97,10 +127,10 @@ func (r *restorer) loadSlots(ctx context.Context) error {
 		err = r.reclaimDiskSpace(ctx)
 	}
 	if err == nil {
-		err = visitParts(ctx, "restoring", r.manifest, r.Options, r.restorePart)
+		err = r.visitParts(ctx, "restoring", r.Slots, r.loadPart)
 	}
 	if err != nil {
-		return fmt.Errorf("the cluster is partly restored and refuses commands; repeat the restore with --replace: %w", err)
+		return fmt.Errorf("the slots are partly restored and refuse commands; repeat the restore with --replace: %w", err)
 	}
 	return nil
 }

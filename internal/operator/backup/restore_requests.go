@@ -1,38 +1,49 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
-	"github.com/slotkv/slotkv/internal/storage"
 )
 
-// maxSlotsPerStep keeps a request short on a node that reads each slot from its disk.
-const maxSlotsPerStep = 2048
+const (
+	// maxSlotsPerStep keeps a request short on a node that reads each slot from its disk.
+	maxSlotsPerStep = 2048
+	// maxJobsPerShard lets one job read while another commits.
+	maxJobsPerShard = 3
+)
+
+var errAtReserve = errors.New("its free space has reached the reserve")
 
 // restorer sends the requests of one restore to the current owners of their slots.
 type restorer struct {
-	Options
-	client    *admin.Client
-	manifest  *Manifest
-	slotBytes *slotSizes
+	*session
 	restoreID uint64
+	// slotBytes holds the estimated compressed size of each selected slot.
+	slotBytes [slot.Count]int64
 	status    atomic.Pointer[api.ClusterStatus]
+	// shardTurns holds a semaphore for each shard ID.
+	shardTurns sync.Map
 }
 
-// runStep returns once step is committed on every slot.
+func (r *restorer) acquireShard(id api.ShardID) (release func()) {
+	turns, _ := r.shardTurns.LoadOrStore(id, make(semaphore, maxJobsPerShard))
+	return turns.(semaphore).acquire()
+}
+
+// runStep returns once step is committed on every selected slot.
 func (r *restorer) runStep(ctx context.Context, step api.RestoreStep) (survey api.RestoreSurvey, err error) {
 	meter := newProgressMeter(string(step), r.Options)
-	err = r.sendToOwners(ctx, slot.NewFullSet(), func(shard api.ShardStatus, pending slot.Set) (api.RestoreResponse, error) {
+	err = r.sendToOwners(ctx, r.Slots, func(shard api.ShardStatus, pending slot.Set) (api.RestoreResponse, error) {
 		first, _ := pending.FindNext(0)
 		response, _, err := admin.CallShardLeader(ctx, r.client, shard, api.RunRestoreStep, api.RestoreStepRequest{
 			Shard: shard.ID, RestoreID: r.restoreID, Step: step, ReplacesKeys: r.ReplacesKeys,
@@ -41,41 +52,37 @@ func (r *restorer) runStep(ctx context.Context, step api.RestoreStep) (survey ap
 		survey.WithKeys = survey.WithKeys.Union(response.Survey.WithKeys.Intersect(response.Committed))
 		survey.Fenced = survey.Fenced.Union(response.Survey.Fenced.Intersect(response.Committed))
 		survey.Loaded = survey.Loaded.Union(response.Survey.Loaded.Intersect(response.Committed))
-		meter.addProgress(float64(response.Committed.Len())/slot.Count, 0)
+		meter.addProgress(float64(response.Committed.Len())/float64(r.Slots.Len()), 0)
 		return response, err
 	})
+	if err == nil {
+		meter.finish()
+	}
 	return survey, err
 }
 
-// sendBatches returns once all batches, which have distinct slots, are committed.
-func (r *restorer) sendBatches(ctx context.Context, batches []api.RestoreBatch) error {
-	var slots slot.Set
-	for _, batch := range batches {
-		slots.Add(batch.Slot)
-	}
-	return r.sendToOwners(ctx, slots, func(shard api.ShardStatus, pending slot.Set) (api.RestoreResponse, error) {
-		request := api.RestoreRequest{Shard: shard.ID, RestoreID: r.restoreID}
-		for _, batch := range batches {
-			if pending.Contains(batch.Slot) {
-				request.Batches = append(request.Batches, batch)
-			}
+// loadPart returns once the owners of slots have committed what part holds for them.
+func (r *restorer) loadPart(ctx context.Context, part Part, slots slot.Set, onProgress func(int)) error {
+	return r.sendToOwners(ctx, slots, func(shard api.ShardStatus, pending slot.Set) (response api.RestoreResponse, _ error) {
+		defer r.acquireShard(shard.ID)()
+		_, address, err := admin.CallShardLeader(ctx, r.client, shard, api.GetSlotRoles, shard.ID)
+		if err != nil {
+			return response, err
 		}
-		response, _, err := admin.CallShardLeader(ctx, r.client, shard, api.RestoreSlots, request)
-		return response, err
-	})
-}
-
-// sendScripts stores scripts of the backup's shard source wherever that shard's slots are now.
-func (r *restorer) sendScripts(ctx context.Context, source api.ShardID, puts storage.Effects) error {
-	var slots slot.Set
-	for _, part := range r.manifest.Parts {
-		if part.Shard == source {
-			slots = slots.Union(part.Slots)
+		location, release, err := r.awaitTurn(ctx, address)
+		defer release()
+		if err != nil {
+			return response, err
 		}
-	}
-	return r.sendToOwners(ctx, slots, func(shard api.ShardStatus, _ slot.Set) (api.RestoreResponse, error) {
-		request := api.RestoreScriptsRequest{Shard: shard.ID, Puts: puts, Checksum: xxh3.Hash(puts)}
-		response, _, err := admin.CallShardLeader(ctx, r.client, shard, api.RestoreScripts, request)
+		request := api.LoadBackupRequest{
+			ReadBackupRequest: api.ReadBackupRequest{Part: part, Slots: pending},
+			Shard:             shard.ID, RestoreID: r.restoreID, IsPaced: r.Slots != slot.NewFullSet(),
+		}
+		err = r.runJob(ctx, address, api.BackupJobRequest{Location: location, Load: &request}, func(status api.BackupJobStatus) {
+			response.Committed, response.Refusal = response.Committed.Union(status.Restore.Committed), cmp.Or(response.Refusal, status.Restore.Refusal)
+			response.IsDiskFull = status.Restore.IsDiskFull || response.IsDiskFull && status.RecordBytes == 0
+			onProgress(int(status.RecordBytes))
+		})
 		return response, err
 	})
 }
@@ -83,8 +90,8 @@ func (r *restorer) sendScripts(ctx context.Context, source api.ShardID, puts sto
 // sendToOwners calls send with each shard and its share of pending until all slots are committed, a shard
 // refuses, or none has been committed for StallTimeout. It retries a full disk, which compaction may free.
 func (r *restorer) sendToOwners(ctx context.Context, pending slot.Set, send func(api.ShardStatus, slot.Set) (api.RestoreResponse, error)) error {
-	for deadline := time.Now().Add(r.StallTimeout); !pending.IsEmpty(); {
-		var failure error
+	var failure error
+	for deadline := (time.Time{}); !pending.IsEmpty(); {
 		previous := pending
 		for _, shard := range r.status.Load().Shards {
 			if !shard.Slots.Overlaps(pending) {
@@ -94,13 +101,17 @@ func (r *restorer) sendToOwners(ctx context.Context, pending slot.Set, send func
 			if response.Refusal != "" {
 				return fmt.Errorf("shard %d refused the restore: %s", shard.ID, response.Refusal)
 			} else if response.IsDiskFull {
-				err = fmt.Errorf("the disk of shard %d is full: its free space has reached the reserve", shard.ID)
+				err = fmt.Errorf("the disk of shard %d is full: %w", shard.ID, errAtReserve)
+			} else if errors.Is(failure, errAtReserve) {
+				err = nil // A full leader hands over, so later failures follow from it.
 			}
-			pending, failure = pending.Subtract(response.Committed), errors.Join(failure, err)
+			pending, failure = pending.Subtract(response.Committed), cmp.Or(err, failure)
 		}
 		if pending != previous {
-			deadline = time.Now().Add(r.StallTimeout)
+			deadline, failure = time.Time{}, nil
 			continue
+		} else if deadline.IsZero() {
+			deadline = time.Now().Add(r.StallTimeout) // One attempt can take longer.
 		} else if time.Now().After(deadline) {
 			return errors.Join(fmt.Errorf("no shard accepted writes to %d slots for %s", pending.Len(), r.StallTimeout), failure)
 		}

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,8 +14,12 @@ import (
 
 const measureTimeout = 5 * time.Second
 
+func (r *restorer) listRestoredShards() []api.ShardStatus {
+	return slices.DeleteFunc(slices.Clone(r.status.Load().Shards), func(shard api.ShardStatus) bool { return !shard.Slots.Overlaps(r.Slots) })
+}
+
 func (r *restorer) buildSpaceRequest(shard api.ShardStatus) api.RestoreSpaceRequest {
-	request := api.RestoreSpaceRequest{Shard: shard.ID}
+	request := api.RestoreSpaceRequest{Shard: shard.ID, KeptSlots: shard.Slots.Subtract(r.Slots)}
 	for id := range shard.Slots.All() {
 		request.RestoredBytes += r.slotBytes[id]
 	}
@@ -25,8 +30,7 @@ func (r *restorer) buildSpaceRequest(shard api.ShardStatus) api.RestoreSpaceRequ
 // It ignores a replica that does not answer, because loading also stops at the reserve.
 func (r *restorer) checkDiskSpace(ctx context.Context) error {
 	var group errgroup.Group
-	group.SetLimit(r.Concurrency)
-	for _, shard := range r.status.Load().Shards {
+	for _, shard := range r.listRestoredShards() {
 		request := r.buildSpaceRequest(shard)
 		for _, replica := range shard.Replicas {
 			group.Go(func() error {
@@ -48,7 +52,7 @@ func (r *restorer) checkDiskSpace(ctx context.Context) error {
 // has freed the space of its cleared slots.
 func (r *restorer) reclaimDiskSpace(ctx context.Context) error {
 	var group errgroup.Group
-	for _, shard := range r.status.Load().Shards {
+	for _, shard := range r.listRestoredShards() {
 		group.Go(func() error {
 			// The marker of a snapshot follows the entries that cleared the slots.
 			marker, address, err := admin.CallShardLeader(ctx, r.client, shard, api.OpenSnapshot, api.OpenSnapshotRequest{Shard: shard.ID})
@@ -60,9 +64,7 @@ func (r *restorer) reclaimDiskSpace(ctx context.Context) error {
 			for _, replica := range shard.Replicas {
 				group.Go(func() error {
 					for isDone, err := false, error(nil); !isDone && err == nil; {
-						callContext, cancel := context.WithTimeout(ctx, callTimeout)
-						isDone, err = admin.CallNode(callContext, r.client, replica.ClientAddress, api.ReclaimRestoreSpace, request)
-						cancel()
+						isDone, err = callNode(ctx, r.client, replica.ClientAddress, api.ReclaimRestoreSpace, request)
 					}
 					return ctx.Err()
 				})

@@ -9,6 +9,7 @@
 //	'k' position(5) key     key record: type, expiry, and packed value or version
 //	'm' version(8) suffix   member of a large value; the suffix depends on the type
 //	'r'                     progress of the last restore from a backup
+//	'r' tag(8)              ID of the last restore of one hash tag
 //	't'                     staging record of a transaction that is being applied in parts
 //	'v'                     last allocated version
 //

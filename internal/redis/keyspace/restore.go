@@ -36,8 +36,6 @@ type RestoreBatch struct {
 	// Sequence counts the batches of the slot from 0.
 	Sequence uint64
 	IsLast   bool
-	// IsContinuation appends the first value to the last value of the preceding batch.
-	IsContinuation bool
 	// Puts is well-formed.
 	Puts storage.Effects
 }
@@ -88,14 +86,9 @@ func (t *Transaction) RestoreBatch(batch RestoreBatch) error {
 	} else if batch.Sequence < expected {
 		return nil
 	}
-	isContinuation := batch.IsContinuation
 	for put := range batch.Puts.IterateOperations() {
 		if put.Kind != storage.OperationPut || put.Slot != t.Txn.GetSlot() {
 			return fmt.Errorf("a restore batch of slot %d has an operation of kind %d on slot %d", t.Txn.GetSlot(), put.Kind, put.Slot)
-		}
-		if isContinuation {
-			head, _ := t.Txn.Get(put.Key)
-			put.Value, isContinuation = append(head[:len(head):len(head)], put.Value...), false
 		}
 		t.Txn.Put(put.Key, put.Value)
 	}

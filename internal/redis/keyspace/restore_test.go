@@ -28,7 +28,7 @@ func TestRestoreIgnoresRepeatedBatchesAndDefersTheSweep(t *testing.T) {
 	batches := []RestoreBatch{
 		{RestoreID: 7, Puts: storage.AppendPut(nil, 0, appendCleanupKey(nil, 1), cleanupDropsVersion)},
 		{RestoreID: 7, Sequence: 1, Puts: storage.AppendPut(nil, 0, member, []byte("head"))},
-		{RestoreID: 7, Sequence: 2, IsLast: true, IsContinuation: true, Puts: append(storage.AppendPut(nil, 0, member, []byte("tail")), versionCounter...)},
+		{RestoreID: 7, Sequence: 2, IsLast: true, Puts: append(storage.AppendPut(nil, 0, member, []byte("tail")), versionCounter...)},
 	}
 	run(func(transaction *Transaction) { require.Error(t, transaction.RestoreBatch(batches[0])) })
 	run(func(transaction *Transaction) { require.NoError(t, transaction.FenceForRestore(7, false)) })
@@ -43,7 +43,7 @@ func TestRestoreIgnoresRepeatedBatchesAndDefersTheSweep(t *testing.T) {
 	}
 	run(func(transaction *Transaction) { require.NoError(t, transaction.RestoreBatch(batches[2])) })
 	value, _ := store.Get(0, member)
-	require.Equal(t, "headtail", string(value))
+	require.Equal(t, "tail", string(value))
 
 	run(func(transaction *Transaction) { require.NoError(t, transaction.ReleaseRestore(7)) })
 	sweeper.Sweep(transaction.Counters, 10)

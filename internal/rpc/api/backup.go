@@ -5,43 +5,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
-// ReadSnapshotRequest selects a page of the records of Slots in a pinned state.
-type ReadSnapshotRequest struct {
-	SnapshotPageRequest
-	Slots slot.Set `json:"slots"`
-}
-
-// RecordPage is a run of stored records in key order.
-type RecordPage struct {
-	// Puts is encoded as storage.Effects, and Checksum is its XXH3 hash.
-	Puts     []byte `json:"puts"`
-	Checksum uint64 `json:"checksum"`
-	// Next is nil after the last page.
-	Next *SnapshotCursor `json:"next,omitempty"`
-}
-
-// GetAttachment implements transport.AttachmentHolder.
-func (p *RecordPage) GetAttachment() *[]byte { return &p.Puts }
-
-// RestoreRequest writes at most one batch to each of some slots.
-type RestoreRequest struct {
-	Shard ShardID `json:"shard"`
-	// RestoreID is not 0. Its high 32 bits identify the backup, and the others are random.
-	// With a batch's sequence number it identifies a repetition.
-	RestoreID uint64         `json:"restore_id"`
-	Batches   []RestoreBatch `json:"batches"`
-}
-
-// RestoreBatch is the wire form of keyspace.RestoreBatch.
-type RestoreBatch struct {
-	Slot           slot.ID `json:"slot"`
-	Sequence       uint64  `json:"sequence,omitempty"`
-	IsLast         bool    `json:"is_last,omitempty"`
-	IsContinuation bool    `json:"is_continuation,omitempty"`
-	Puts           []byte  `json:"puts,omitempty"`
-	Checksum       uint64  `json:"checksum"`
-}
-
 // RestoreStep is an operation of a restore that carries no data.
 type RestoreStep string
 
@@ -56,7 +19,8 @@ const (
 
 // RestoreStepRequest runs Step on each of Slots.
 type RestoreStepRequest struct {
-	Shard        ShardID     `json:"shard"`
+	Shard ShardID `json:"shard"`
+	// RestoreID is not 0. Its high 32 bits identify the backup, and the others are random.
 	RestoreID    uint64      `json:"restore_id"`
 	Step         RestoreStep `json:"step"`
 	Slots        slot.Set    `json:"slots"`
@@ -71,11 +35,16 @@ type RestoreSurvey struct {
 	Loaded slot.Set `json:"loaded"`
 }
 
-// RestoreScriptsRequest stores script records, encoded like those of a RecordPage.
-type RestoreScriptsRequest struct {
-	Shard    ShardID `json:"shard"`
-	Puts     []byte  `json:"puts"`
-	Checksum uint64  `json:"checksum"`
+// RestoreTagRequest replaces the keys of one hash tag. A repetition with the same RestoreID changes nothing.
+type RestoreTagRequest struct {
+	Shard     ShardID `json:"shard"`
+	RestoreID uint64  `json:"restore_id"`
+	// QuotedKey is any key with the tag, as a Go string literal.
+	QuotedKey    string `json:"key"`
+	ReplacesKeys bool   `json:"replaces_keys,omitempty"`
+	// Puts comes from keyspace.TagRecords, and Checksum is its XXH3 hash.
+	Puts     []byte `json:"puts"`
+	Checksum uint64 `json:"checksum"`
 }
 
 // RestoreResponse reports the slots for which a request is committed. The others may be repeated,
@@ -87,11 +56,12 @@ type RestoreResponse struct {
 	Survey     RestoreSurvey `json:"survey,omitzero"`
 }
 
-// RestoreSpaceRequest asks a replica for its space above the reserve after its data has been replaced
+// RestoreSpaceRequest asks a replica for its space above the reserve after all but KeptSlots have been replaced
 // by RestoredBytes. The answer is negative if they do not fit.
 type RestoreSpaceRequest struct {
-	Shard         ShardID `json:"shard"`
-	RestoredBytes int64   `json:"restored_bytes"`
+	Shard         ShardID  `json:"shard"`
+	RestoredBytes int64    `json:"restored_bytes"`
+	KeptSlots     slot.Set `json:"kept_slots,omitzero"`
 }
 
 // ReclaimSpaceRequest asks a replica to free the space of the data that was deleted before Index, unless
@@ -101,13 +71,10 @@ type ReclaimSpaceRequest struct {
 	Index uint64 `json:"index"`
 }
 
-// The methods of a node for backups. Those that write need the leader.
+// The methods of a node for restores. Those that write need the leader.
 const (
-	ReadSnapshot        = transport.Method[ReadSnapshotRequest, RecordPage]("snapshot.read")
-	ReadSnapshotScripts = transport.Method[SnapshotPageRequest, RecordPage]("snapshot.scripts")
 	MeasureRestoreSpace = transport.Method[RestoreSpaceRequest, int64]("shard.restore_space")
 	ReclaimRestoreSpace = transport.Method[ReclaimSpaceRequest, bool]("shard.restore_reclaim")
-	RestoreSlots        = transport.Method[RestoreRequest, RestoreResponse]("shard.restore")
 	RunRestoreStep      = transport.Method[RestoreStepRequest, RestoreResponse]("shard.restore_step")
-	RestoreScripts      = transport.Method[RestoreScriptsRequest, RestoreResponse]("shard.restore_scripts")
+	RestoreTag          = transport.Method[RestoreTagRequest, RestoreResponse]("shard.restore_tag")
 )

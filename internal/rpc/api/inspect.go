@@ -18,6 +18,8 @@ type OpenSnapshotRequest struct {
 	Shard ShardID `json:"shard"`
 	// IsOnAllReplicas pins the state on the followers too.
 	IsOnAllReplicas bool `json:"is_on_all_replicas"`
+	// Replica is the peer address of the one replica that pins it instead of the leader. The response then has only the ID.
+	Replica string `json:"replica,omitempty"`
 }
 
 // SnapshotID names a pinned state. A replica drops it when it is unused for a minute.

@@ -1,0 +1,80 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/slotkv/slotkv/internal/base/fsutil"
+)
+
+type directory string
+
+func (d directory) Create(context.Context) error {
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return err
+	} else if entries, err := os.ReadDir(string(d)); err != nil {
+		return err
+	} else if len(entries) > 0 {
+		return fmt.Errorf("directory %s is not empty", d)
+	}
+	return fsutil.SyncDirectory(filepath.Dir(string(d)))
+}
+
+func (d directory) Put(ctx context.Context, name string, data []byte) error {
+	_, err := runUntilCanceled(ctx, func() ([]byte, error) {
+		if err := renameio.WriteFile(filepath.Join(string(d), name), data, 0o600, renameio.WithTempDir(string(d))); err != nil {
+			return nil, err
+		}
+		return nil, fsutil.SyncDirectory(string(d))
+	})
+	return err
+}
+
+func (d directory) Read(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	return runUntilCanceled(ctx, func() ([]byte, error) {
+		file, err := os.Open(filepath.Join(string(d), name))
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		info, err := file.Stat()
+		if err != nil {
+			return nil, err
+		}
+		if remainingBytes := max(info.Size()-offset, 0); length == ToEnd || length > remainingBytes {
+			length = remainingBytes
+		}
+		data := make([]byte, length)
+		count, err := file.ReadAt(data, offset)
+		if errors.Is(err, io.EOF) {
+			err = nil
+		}
+		return data[:count], err
+	})
+}
+
+// runUntilCanceled abandons operation when ctx ends, because a network file system can block forever.
+func runUntilCanceled(ctx context.Context, operation func() ([]byte, error)) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	var data []byte
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		data, err = operation()
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return data, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

@@ -1,0 +1,96 @@
+// Package archive is the format of a backup, which nodes and the command line read and write.
+// docs/backup.md describes it.
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/objectstore"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+const (
+	// FormatVersion covers the manifest, the parts and the stored layout of the keys in them.
+	FormatVersion = 2
+	// IDName is the file that holds Manifest.ID. It is written first. A node that reads the expected ID
+	// there sees the same location as the command, and not a directory of its own with that path.
+	IDName       = "backup.id"
+	manifestName = "manifest.json"
+)
+
+// Manifest describes a backup. It is written last, so a location without it is incomplete.
+type Manifest struct {
+	FormatVersion int `json:"format_version"`
+	// ID is random. Format version 1 has none.
+	ID         string    `json:"id,omitempty"`
+	ClusterID  string    `json:"cluster_id"`
+	StartedAt  time.Time `json:"started_at"`
+	FinishedAt time.Time `json:"finished_at"`
+	// PartCount detects a manifest that has lost a part without slots.
+	PartCount int              `json:"part_count"`
+	Parts     []api.BackupPart `json:"parts"`
+}
+
+// Validate checks that the parts hold every slot exactly once.
+func (m *Manifest) Validate() error {
+	if m.FormatVersion < 1 || m.FormatVersion > FormatVersion {
+		return fmt.Errorf("it has format version %d; this binary supports 1 to %d", m.FormatVersion, FormatVersion)
+	}
+	if m.PartCount != len(m.Parts) {
+		return fmt.Errorf("it lists %d parts, expected %d", len(m.Parts), m.PartCount)
+	}
+	var covered slot.Set
+	for _, part := range m.Parts {
+		if !IsFileName(part.Name) {
+			return fmt.Errorf("part name %q is not a file name", part.Name)
+		}
+		if repeated := covered.Intersect(part.Slots); !repeated.IsEmpty() {
+			return fmt.Errorf("slots %s are in more than one part", repeated)
+		}
+		covered = covered.Union(part.Slots)
+	}
+	if missing := slot.NewFullSet().Subtract(covered); !missing.IsEmpty() {
+		return fmt.Errorf("slots %s are in no part", missing)
+	}
+	return nil
+}
+
+// IsFileName reports whether name stays within its directory.
+func IsFileName(name string) bool {
+	return name != "." && name == path.Base(name) && filepath.IsLocal(name)
+}
+
+// ReadManifest returns the valid manifest of the backup in store. Errors name it as location.
+func ReadManifest(ctx context.Context, store objectstore.Store, location string) (*Manifest, error) {
+	encoded, err := store.Read(ctx, manifestName, 0, objectstore.ToEnd)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is not a complete backup: it has no %s", location, manifestName)
+	} else if err != nil {
+		return nil, err
+	}
+	manifest := &Manifest{}
+	if err = json.Unmarshal(encoded, manifest); err == nil {
+		err = manifest.Validate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s/%s is invalid: %w", location, manifestName, err)
+	}
+	return manifest, nil
+}
+
+// WriteManifest completes a backup.
+func WriteManifest(ctx context.Context, store objectstore.Store, manifest *Manifest) error {
+	encoded, err := json.MarshalIndent(manifest, "", "  ")
+	if err != nil {
+		return err
+	}
+	return store.Put(ctx, manifestName, append(encoded, '\n'))
+}

@@ -1,0 +1,170 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/klauspost/compress/s2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/slotkv/slotkv/internal/base/objectstore"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+const (
+	// windowBytes is the compressed size of the chunks that are fetched together.
+	windowBytes        = 4 << 20
+	maxConcurrentReads = 4
+)
+
+// Selection names the records to read. Scripts are always selected.
+type Selection struct {
+	Slots slot.Set
+	// Ranges, unless nil, lets a reader skip the chunks outside it. It may still deliver other records.
+	Ranges []keyspace.KeyRange
+}
+
+func (s *Selection) hasSlot(id slot.ID) bool { return id == storage.ScriptSlot || s.Slots.Contains(id) }
+
+// ReadPart calls visit with the selected puts of part in order. Each group has passed its checksum, and
+// is valid during the call. If the whole part is selected, its totals are checked after the last one.
+func ReadPart(ctx context.Context, store objectstore.Store, part api.BackupPart, selection Selection, visit func(storage.Group) error) error {
+	var actual api.BackupPart
+	visitChecked := func(group storage.Group) error {
+		actual.RecordBytes += int64(len(group.Effects))
+		for put := range group.Effects.IterateOperations() {
+			if put.Kind != storage.OperationPut {
+				return newDamageError(part.Name, fmt.Errorf("slot %d has an operation of kind %d, expected a put", group.Slot, put.Kind))
+			} else if err := countRecord(&actual, group.Slot, put.Key, put.Value); err != nil {
+				return err
+			}
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return visit(group)
+	}
+	read := readStream
+	if strings.HasSuffix(part.Name, indexSuffix) {
+		read = readChunks
+	}
+	if err := read(ctx, store, part, selection, visitChecked); err != nil {
+		return err
+	}
+	isWhole := selection.Ranges == nil && selection.Slots.ContainsAll(part.Slots)
+	if isWhole && (actual.KeyCount != part.KeyCount || actual.RecordBytes != part.RecordBytes) {
+		return newDamageError(part.Name, fmt.Errorf("it has %d keys in %d bytes, expected %d in %d", actual.KeyCount, actual.RecordBytes, part.KeyCount, part.RecordBytes))
+	}
+	return nil
+}
+
+// CheckPart reads slots of part, and returns the totals of each.
+func CheckPart(ctx context.Context, store objectstore.Store, part api.BackupPart, slots slot.Set, onProgress func(recordBytes int)) (map[slot.ID]api.SlotTotals, error) {
+	totals := map[slot.ID]api.SlotTotals{}
+	return totals, ReadPart(ctx, store, part, Selection{Slots: slots}, func(group storage.Group) error {
+		total := totals[group.Slot]
+		total.RecordBytes += int64(len(group.Effects))
+		for put := range group.Effects.IterateOperations() {
+			if _, isKeyRecord := keyspace.ParseUserKey(put.Key); isKeyRecord && group.Slot < slot.Count {
+				total.KeyCount++
+			}
+		}
+		totals[group.Slot] = total
+		onProgress(len(group.Effects))
+		return nil
+	})
+}
+
+// readChunks reads a part of format version 2.
+func readChunks(ctx context.Context, store objectstore.Store, part api.BackupPart, selection Selection, visit func(storage.Group) error) error {
+	x, err := readIndex(ctx, store, "", part)
+	if err != nil {
+		return err
+	}
+	var records []byte
+	for chunks := x.selectChunks(selection); len(chunks) > 0; {
+		blocks, err := x.fetchWindow(ctx, store, chunks)
+		if err != nil {
+			return err
+		}
+		for i, block := range blocks {
+			if records, err = decodeChunk(records, block, chunks[i]); err != nil {
+				return newDamageError(x.Packs[chunks[i].PackIndex].getPath(), fmt.Errorf("the chunk at offset %d: %w", chunks[i].Offset, err))
+			}
+			for group := range storage.Effects(records).IterateGroups() {
+				if group.Slot != chunks[i].Slot {
+					return newDamageError(part.Name, fmt.Errorf("a chunk of slot %d holds slot %d", chunks[i].Slot, group.Slot))
+				} else if err := visit(group); err != nil {
+					return err
+				}
+			}
+		}
+		chunks = chunks[len(blocks):]
+	}
+	return nil
+}
+
+func (x *index) selectChunks(selection Selection) (selected []chunk) {
+	for i, c := range x.Chunks {
+		isLastOfSlot := i+1 == len(x.Chunks) || x.Chunks[i+1].Slot != c.Slot
+		mayOverlap := func(r keyspace.KeyRange) bool {
+			return bytes.Compare(c.FirstKey, r.Upper) < 0 && (isLastOfSlot || bytes.Compare(x.Chunks[i+1].FirstKey, r.Lower) >= 0)
+		}
+		if selection.hasSlot(c.Slot) && (selection.Ranges == nil || slices.ContainsFunc(selection.Ranges, mayOverlap)) {
+			selected = append(selected, c)
+		}
+	}
+	return selected
+}
+
+// fetchWindow returns the blocks of the first chunks. It reads each of their packs once, because the
+// chunks of an incremental backup alternate between packs.
+func (x *index) fetchWindow(ctx context.Context, store objectstore.Store, chunks []chunk) (blocks [][]byte, _ error) {
+	chunkIndexesByPack := map[int][]int{}
+	count := 0
+	for byteCount := int64(0); count < len(chunks) && byteCount < windowBytes; count++ {
+		c := chunks[count]
+		chunkIndexesByPack[c.PackIndex], byteCount = append(chunkIndexesByPack[c.PackIndex], count), byteCount+c.Length
+	}
+	blocks = make([][]byte, count)
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxConcurrentReads)
+	for packIndex, chunkIndexes := range chunkIndexesByPack {
+		reads.Go(func() error {
+			start, end := x.Packs[packIndex].FileBytes, int64(0)
+			for _, i := range chunkIndexes {
+				start, end = min(start, chunks[i].Offset), max(end, chunks[i].Offset+chunks[i].Length)
+			}
+			span, err := readObject(ctx, store, x.Packs[packIndex].getPath(), start, end-start)
+			if err != nil {
+				return err
+			} else if int64(len(span)) != end-start {
+				return newDamageError(x.Packs[packIndex].getPath(), fmt.Errorf("it ends before offset %d", end))
+			}
+			for _, i := range chunkIndexes {
+				blocks[i] = bytes.Clone(span[chunks[i].Offset-start:][:chunks[i].Length]) // The rest of span can be freed.
+			}
+			return nil
+		})
+	}
+	return blocks, reads.Wait()
+}
+
+func decodeChunk(buffer, block []byte, c chunk) (records []byte, err error) {
+	if length, err := s2.DecodedLen(block); err != nil || length > maxChunkBytes {
+		return nil, errors.New("its length is invalid")
+	}
+	if records, err = s2.Decode(buffer[:cap(buffer)], block); err != nil {
+		return nil, err
+	} else if hashChunk(records) != c.Hash {
+		return nil, errors.New("it fails its hash")
+	}
+	return records, storage.Effects(records).Validate()
+}

@@ -1,0 +1,55 @@
+package snapshotservice
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/slotkv/slotkv/internal/base/objectstore"
+	"github.com/slotkv/slotkv/internal/node/archive"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
+	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+// requestRate asks a replica for the rate that its clients tolerate.
+const requestRate = transport.Method[transfer.RateRequest, float64]("snapshot.rate")
+
+// startFlow paces a job by the clients of the shard, which a follower's work delays through its commits.
+func (s *Service) startFlow(ctx context.Context) *transfer.Flow {
+	return transfer.StartFlow(ctx, pacing.MaxRate, func(ctx context.Context, request transfer.RateRequest) (float64, error) {
+		if address, _ := s.shard.GetReplica().GetLeader(); address != "" && address != s.endpoint.GetAddress() {
+			return requestRate.Call(ctx, s.endpoint, address, request)
+		}
+		return s.assignRate(ctx, request)
+	})
+}
+
+func (s *Service) writeBackup(ctx context.Context, j *job, store objectstore.Store, request api.WriteBackupRequest) (err error) {
+	if !archive.IsFileName(request.NamePrefix) || request.Base.Name != "" && !archive.IsFileName(request.Base.Name) {
+		return fmt.Errorf("name prefix %q or base %q is not a file name", request.NamePrefix, request.Base.Name)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pinErr := s.readPinned(ctx, request.SnapshotID, func(p *pinnedSnapshot) {
+		if !p.roles.Owned.ContainsAll(request.Slots) {
+			err = fmt.Errorf("shard %d does not own slots %s at log index %d", request.Shard, request.Slots, request.Index)
+			return
+		}
+		defer context.AfterFunc(p.pinning, cancel)()
+		// The job's own idle timeout applies meanwhile.
+		p.idleTimer.Stop()
+		defer p.idleTimer.Reset(idleTimeout)
+		flow := s.startFlow(ctx)
+		paceChunk := func(recordBytes int) error {
+			j.addProgress(recordBytes)
+			return flow.WaitToSend(ctx, recordBytes)
+		}
+		reportPart := func(part api.BackupPart) {
+			j.updateStatus(func(status *api.BackupJobStatus) { status.Parts = append(status.Parts, part) })
+		}
+		err = archive.NewWriter(ctx, store, request, paceChunk, reportPart).WriteSnapshot(p.snapshot)
+	})
+	return errors.Join(pinErr, err)
+}

@@ -1,0 +1,92 @@
+// Package backup copies a live cluster to a directory or a bucket, and loads all or a part of that into
+// a cluster with any number of shards. The nodes move the data; docs/backup.md describes the guarantees.
+package backup
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/objectstore"
+	"github.com/slotkv/slotkv/internal/node/archive"
+	"github.com/slotkv/slotkv/internal/operator/admin"
+)
+
+// Summary totals the parts of a backup, or what a restore has selected of them.
+type Summary struct {
+	Directory   string    `json:"directory"`
+	ClusterID   string    `json:"cluster_id"`
+	StartedAt   time.Time `json:"started_at"`
+	FinishedAt  time.Time `json:"finished_at"`
+	PartCount   int       `json:"part_count"`
+	KeyCount    int64     `json:"key_count"`
+	RecordBytes int64     `json:"record_bytes"`
+	// FileBytes is the size of the backup's own files. Its other records are in the backups of Dependencies.
+	FileBytes    int64    `json:"file_bytes"`
+	Dependencies []string `json:"dependencies,omitempty"`
+	// RelayReason says why data has passed through this process, and is empty if none has.
+	RelayReason string `json:"relay_reason,omitempty"`
+}
+
+// session is one command on one backup.
+type session struct {
+	Options
+	// client is nil without a cluster.
+	client   *admin.Client
+	location objectstore.Location
+	store    objectstore.Root
+	manifest *archive.Manifest
+	// localTurns bounds the work whose data passes through this process.
+	localTurns semaphore
+
+	// probes holds a func() error for each node, which fails if the node's jobs must be relayed.
+	probes      sync.Map
+	relayOnce   sync.Once
+	relayReason string
+}
+
+func newSession(client *admin.Client, options Options) (s *session, err error) {
+	s = &session{Options: options.applyDefaults(), client: client}
+	s.localTurns = make(semaphore, s.getLocalConcurrency())
+	if s.location, err = (objectstore.Location{Path: options.Directory, S3: options.S3}).Normalize(); err != nil {
+		return nil, err
+	}
+	s.store, err = objectstore.Open(s.location)
+	return s, err
+}
+
+// openSession is newSession for a complete backup.
+func openSession(ctx context.Context, client *admin.Client, options Options) (*session, error) {
+	s, err := newSession(client, options)
+	if err != nil {
+		return nil, err
+	}
+	s.manifest, err = archive.ReadManifest(ctx, s.store, options.Directory)
+	return s, err
+}
+
+// summarize must not run concurrently with a job.
+func (s *session) summarize() Summary {
+	m := s.manifest
+	summary := Summary{Directory: s.Directory, ClusterID: m.ClusterID, StartedAt: m.StartedAt, FinishedAt: m.FinishedAt, PartCount: len(m.Parts), RelayReason: s.relayReason}
+	for _, part := range m.Parts {
+		summary.KeyCount += part.KeyCount
+		summary.RecordBytes += part.RecordBytes
+		if summary.FileBytes += part.WrittenBytes; m.FormatVersion == 1 {
+			summary.FileBytes += part.FileBytes
+		}
+		summary.Dependencies = append(summary.Dependencies, part.Dependencies...)
+	}
+	slices.Sort(summary.Dependencies)
+	summary.Dependencies = slices.Compact(summary.Dependencies)
+	return summary
+}
+
+// semaphore admits as many holders as its capacity. Each ends when its context does.
+type semaphore chan struct{}
+
+func (s semaphore) acquire() (release func()) {
+	s <- struct{}{}
+	return func() { <-s }
+}

@@ -1,0 +1,172 @@
+package operations
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/operator/backup"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+// findTagInSlot returns another hash tag of the slot of tag.
+func findTagInSlot(tag string) string {
+	for number := 0; ; number++ {
+		if other := fmt.Sprintf("{other%d}", number); slot.HashKey([]byte(other)) == slot.HashKey([]byte(tag)) {
+			return other
+		}
+	}
+}
+
+func TestTagRestoreIsAtomicAndLeavesOtherTags(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	client, ctx, directory := c.NewClient(), t.Context(), t.TempDir()
+	const tag = "{b}"
+	neighbor, id := findTagInSlot(tag), slot.HashKey([]byte(tag))
+	require.NoError(t, client.ScriptLoad(ctx, fixtureScript).Err())
+	writeFixtureKeys(t, client, tag)
+	require.NoError(t, client.HExpire(ctx, tag+"hash3", time.Hour, fmt.Sprintf("member-%020d", 0)).Err())
+	require.NoError(t, client.Set(ctx, neighbor+"old", 1, 0).Err())
+	c.RunCLI("backup", "--dir", directory)
+
+	// After a flush, the neighbor's large values get the versions that the tag has in the backup.
+	require.NoError(t, c.NewNodeClient(c.FindOwner(id)).FlushAll(ctx).Err())
+	writeFixtureKeys(t, client, neighbor)
+	require.NoError(t, client.MSet(ctx, tag+"counter", "damaged", tag+"text", "damaged", tag+"later", 1).Err())
+	c.Migrate(fmt.Sprint(id), 1)
+	restore := []string{"restore", "--seed", c.GetSeed(), "--dir", directory, "--tag"}
+	clustertest.RequireFailure(t, "--replace deletes them", append(restore, "b")...)
+	clustertest.RequireFailure(t, `no key with hash tag "absent"`, append(restore, "absent", "--replace")...)
+
+	var readers errgroup.Group
+	readContext, stopReads := context.WithCancel(ctx)
+	defer stopReads()
+	readers.Go(func() error {
+		for readContext.Err() == nil {
+			values, err := client.MGet(ctx, tag+"counter", tag+"session", tag+"later").Result()
+			if state := fmt.Sprint(values); err == nil && state != "[damaged <nil> 1]" && state != "[41 token <nil>]" {
+				return fmt.Errorf("a reader saw %s", state)
+			} else if err != nil && strings.Contains(err.Error(), "being restored") {
+				return err
+			}
+		}
+		return nil
+	})
+	err := client.Watch(ctx, func(transaction *redis.Tx) error {
+		require.Contains(t, clustertest.RequireSuccess(t, append(restore, "b", "--replace")...), "11 keys")
+		_, err := transaction.TxPipelined(ctx, func(p redis.Pipeliner) error { return p.Del(ctx, tag+"counter").Err() })
+		return err
+	}, tag+"counter")
+	require.ErrorIs(t, err, redis.TxFailedErr)
+	stopReads()
+	require.NoError(t, readers.Wait())
+
+	requireTagKeys(t, client, tag)
+	requireTagKeys(t, client, neighbor)
+	require.Positive(t, client.HTTL(ctx, tag+"hash3", fmt.Sprintf("member-%020d", 0)).Val()[0])
+	require.Zero(t, client.Exists(ctx, neighbor+"old").Val())
+	require.EqualValues(t, 22, client.DBSize(ctx).Val())
+	require.Contains(t, c.RunCLI("verify"), "OK: 22 keys")
+}
+
+func TestBlockedClientIsServedByATagRestore(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	client, ctx, directory := c.NewClient(), t.Context(), t.TempDir()
+	require.NoError(t, client.RPush(ctx, "queue", "job").Err())
+	c.RunCLI("backup", "--dir", directory)
+	require.NoError(t, client.Del(ctx, "queue").Err())
+	popped := make(chan []string, 1)
+	go func() { popped <- client.BLPop(ctx, clustertest.WaitTimeout, "queue").Val() }()
+	clustertest.WaitUntil(t, "the client blocks", func() error {
+		if info := c.NewNodeClient(c.FindLeader(0)).Info(ctx, "clients").Val(); !strings.Contains(info, "blocked_clients:1") {
+			return fmt.Errorf("INFO is %q", info)
+		}
+		return nil
+	})
+	c.RunCLI("restore", "--dir", directory, "--tag", "queue")
+	require.Equal(t, []string{"queue", "job"}, <-popped)
+
+	// A request that is sent again after an unknown outcome must not delete later writes.
+	key := []byte("queue")
+	request := api.RestoreTagRequest{RestoreID: 7, QuotedKey: strconv.Quote("queue"), ReplacesKeys: true, Checksum: xxh3.Hash(nil)}
+	for _, expectedLength := range []int64{0, 1} {
+		require.NoError(t, client.RPush(ctx, "queue", "later").Err())
+		clustertest.WaitUntil(t, "the request commits", func() error {
+			response, err := admin.CallNode(ctx, c.Admin, c.FindLeader(0).ClientAddress, api.RestoreTag, request)
+			if err == nil && response.Committed.IsEmpty() {
+				err = fmt.Errorf("the response is %+v", response)
+			}
+			return err
+		})
+		require.Equal(t, expectedLength, client.LLen(ctx, "queue").Val())
+	}
+	request.RestoreID, request.Puts = 8, storage.AppendPut(nil, slot.HashKey(key), keyspace.AppendRecordKey(nil, key), []byte("not a record"))
+	request.Checksum = xxh3.Hash(request.Puts)
+	clustertest.WaitUntil(t, "a malformed record is refused", func() error {
+		response, err := admin.CallNode(ctx, c.Admin, c.FindLeader(0).ClientAddress, api.RestoreTag, request)
+		if err == nil && !strings.Contains(response.Refusal, "is not a record") {
+			err = fmt.Errorf("the response is %+v", response)
+		}
+		return err
+	})
+	require.EqualValues(t, 1, client.LLen(ctx, "queue").Val())
+}
+
+func TestSlotRestoreFencesOnlyItsSlotsAndSurvivesTheirMigration(t *testing.T) {
+	t.Parallel()
+	const valueCount = 12
+	c := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	client, ctx, directory := c.NewClient(), t.Context(), t.TempDir()
+	value := makeRandomText(valueCount * mebibyte)
+	for index := range valueCount {
+		require.NoError(t, client.Set(ctx, slot.MakeKey(5, fmt.Sprint(index)), value[index*mebibyte:][:mebibyte], 0).Err())
+	}
+	setAll := func(text string) {
+		for _, id := range []slot.ID{4, 5, 6, 16000} {
+			require.NoError(t, client.Set(ctx, slot.MakeKey(id, "state"), text, 0).Err())
+		}
+	}
+	setAll("saved")
+	c.RunCLI("backup", "--dir", directory)
+	setAll("later")
+	require.NoError(t, client.Del(ctx, slot.MakeKey(5, "0")).Err())
+	require.NoError(t, client.Set(ctx, slot.MakeKey(7, "new"), 1, 0).Err())
+	clustertest.RequireFailure(t, "--replace deletes them", "restore", "--seed", c.GetSeed(), "--dir", directory, "--slots", "5")
+
+	// A relayed job waits for this process, so slot 5 moves while it is loaded in part.
+	summary, err := backup.Restore(ctx, c.Admin, backup.Options{
+		Directory: directory, Slots: slot.NewSet(5, 7, 16000), ReplacesKeys: true, IsRelayed: true, Concurrency: 1,
+		OnProgress: runOnce("restoring", func() {
+			c.Migrate("5-6", 1)
+			for _, id := range []slot.ID{5, 16000} {
+				require.ErrorContains(t, client.Get(ctx, slot.MakeKey(id, "state")).Err(), "being restored")
+			}
+			require.NoError(t, client.Append(ctx, slot.MakeKey(6, "state"), " and meanwhile").Err())
+		}),
+	})
+	require.NoError(t, err)
+	require.EqualValues(t, valueCount+2, summary.KeyCount)
+	for id, expected := range map[slot.ID]string{4: "later", 5: "saved", 6: "later and meanwhile", 16000: "saved"} {
+		require.Equal(t, expected, client.Get(ctx, slot.MakeKey(id, "state")).Val(), "slot %d", id)
+	}
+	for index := range valueCount {
+		require.True(t, value[index*mebibyte:][:mebibyte] == client.Get(ctx, slot.MakeKey(5, fmt.Sprint(index))).Val(), "value %d differs", index)
+	}
+	require.Zero(t, client.Exists(ctx, slot.MakeKey(7, "new")).Val())
+	c.RunCLI("verify")
+}
