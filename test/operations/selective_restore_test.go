@@ -115,7 +115,7 @@ func TestBlockedClientIsServedByATagRestore(t *testing.T) {
 		})
 		require.Equal(t, expectedLength, client.LLen(ctx, "queue").Val())
 	}
-	request.RestoreID, request.Puts = 8, storage.AppendPut(nil, slot.HashKey(key), keyspace.AppendRecordKey(nil, key), []byte("not a record"))
+	request.RestoreID, request.Puts = 8, storage.AppendPut(nil, slot.HashKey(key), keyspace.AppendRecordKey(nil, key), []byte{0})
 	request.Checksum = xxh3.Hash(request.Puts)
 	clustertest.WaitUntil(t, "a malformed record is refused", func() error {
 		response, err := admin.CallNode(ctx, c.Admin, c.FindLeader(0).ClientAddress, api.RestoreTag, request)
