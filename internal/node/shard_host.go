@@ -88,7 +88,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		Logger:       logger,
 		OnFatal:      h.exitForRebuild,
 	})
-	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.mover.GetSlotRoles, h.regulator.NewRateSource())
+	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.mover.GetSlotRoles, h.regulator.NewRateSource)
 	err = hosted.Open(hosted.mover, replica.Config{
 		Directory:    h.getPath(logDirectory),
 		Group:        group,

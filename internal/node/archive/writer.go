@@ -18,11 +18,11 @@ import (
 )
 
 const (
-	// meanChunkBytes weighs the size of an index against the unchanged bytes that are copied with a
-	// changed record; see journal/backup-format.md.
-	meanChunkBytes = 16 << 10
+	// A chunk has minChunkBytes, and on average as many again. That weighs the size of an index against
+	// the unchanged bytes that are copied with a changed record; see journal/backup-format.md.
+	minChunkBytes = 4 << 10
 	// chunkLimitBytes ends a chunk whose keys avoid every boundary.
-	chunkLimitBytes = 16 * meanChunkBytes
+	chunkLimitBytes = 32 * minChunkBytes
 	packTargetBytes = 4 << 20
 	// partTargetBytes is the size after which a part ends at the next slot. A failure repeats one part.
 	partTargetBytes      = 32 << 20
@@ -104,8 +104,9 @@ func (w *Writer) writeSlot(id slot.ID, records *storage.Iterator) error {
 			w.firstKey = bytes.Clone(key[:min(len(key), firstKeyBytes)])
 		}
 		w.records.Append(storage.Operation{Slot: id, Kind: storage.OperationPut, Key: key, Value: value})
-		// A boundary depends on its record alone, so a change elsewhere does not move it.
-		if xxh3.Hash(key)%meanChunkBytes < uint64(len(key)+len(value)) || len(w.records.Effects) >= chunkLimitBytes {
+		// Boundaries follow the keys, so they soon agree again after an insertion or a deletion.
+		isBoundary := xxh3.Hash(key)%minChunkBytes < uint64(len(key)+len(value))
+		if size := len(w.records.Effects); isBoundary && size >= minChunkBytes || size >= chunkLimitBytes {
 			if err := w.finishChunk(id); err != nil {
 				return err
 			}

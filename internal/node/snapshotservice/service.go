@@ -17,10 +17,10 @@ import (
 
 // Service serves the inspection methods of one replica. The zero value is ready for Bind.
 type Service struct {
-	endpoint     *transport.Endpoint
-	shard        *shard.Shard
-	getSlotRoles func() api.SlotRoles
-	assignRate   transfer.RateSource
+	endpoint      *transport.Endpoint
+	shard         *shard.Shard
+	getSlotRoles  func() api.SlotRoles
+	newRateSource func(recipients ...string) transfer.RateSource
 
 	handlers         transport.Registrations
 	restoreStepCount atomic.Uint64
@@ -43,8 +43,8 @@ type Service struct {
 }
 
 // Bind sets the service's dependencies before the shard opens. The shard must call ApplyMarker.
-func (s *Service) Bind(endpoint *transport.Endpoint, hosted *shard.Shard, getSlotRoles func() api.SlotRoles, assignRate transfer.RateSource) {
-	s.endpoint, s.shard, s.getSlotRoles, s.assignRate = endpoint, hosted, getSlotRoles, assignRate
+func (s *Service) Bind(endpoint *transport.Endpoint, hosted *shard.Shard, getSlotRoles func() api.SlotRoles, newRateSource func(recipients ...string) transfer.RateSource) {
+	s.endpoint, s.shard, s.getSlotRoles, s.newRateSource = endpoint, hosted, getSlotRoles, newRateSource
 	s.jobs = map[string]*job{}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 }
@@ -65,7 +65,6 @@ func (s *Service) Serve() {
 		api.StartBackupJob.Handle(s.endpoint, s.serveStartJob),
 		api.PollBackupJob.Handle(s.endpoint, s.servePollJob),
 		api.CancelBackupJob.Handle(s.endpoint, s.serveCancelJob),
-		requestRate.Handle(s.endpoint, s.assignRate),
 	}
 }
 

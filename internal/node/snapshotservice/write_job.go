@@ -10,20 +10,12 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
-	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
-// requestRate asks a replica for the rate that its clients tolerate.
-const requestRate = transport.Method[transfer.RateRequest, float64]("snapshot.rate")
-
-// startFlow paces a job by the clients of the shard, which a follower's work delays through its commits.
+// startFlow paces a job by the clients of this machine and of the leader's, whose commits a follower's work delays.
 func (s *Service) startFlow(ctx context.Context) *transfer.Flow {
-	return transfer.StartFlow(ctx, pacing.MaxRate, func(ctx context.Context, request transfer.RateRequest) (float64, error) {
-		if address, _ := s.shard.GetReplica().GetLeader(); address != "" && address != s.endpoint.GetAddress() {
-			return requestRate.Call(ctx, s.endpoint, address, request)
-		}
-		return s.assignRate(ctx, request)
-	})
+	leader, _ := s.shard.GetReplica().GetLeader()
+	return transfer.StartFlow(ctx, pacing.MaxRate, s.newRateSource(leader))
 }
 
 func (s *Service) writeBackup(ctx context.Context, j *job, store objectstore.Store, request api.WriteBackupRequest) (err error) {

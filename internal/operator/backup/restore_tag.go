@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -28,13 +29,13 @@ func RestoreTag(ctx context.Context, client *admin.Client, tag string, options O
 		return Summary{}, err
 	}
 	slots := slot.NewSet(slot.HashKey([]byte(tag)))
-	records, err := r.readTag(ctx, tag, slots)
+	puts, keyCount, err := r.readTag(ctx, tag, slots)
 	if err != nil {
 		return Summary{}, err
 	}
 	request := api.RestoreTagRequest{
 		RestoreID: rand.Uint64() | 1, QuotedKey: strconv.Quote(tag), ReplacesKeys: r.ReplacesKeys,
-		Puts: records.Puts.Effects, Checksum: xxh3.Hash(records.Puts.Effects),
+		Puts: puts, Checksum: xxh3.Hash(puts),
 	}
 	err = r.sendToOwners(ctx, slots, func(shard api.ShardStatus, _ slot.Set) (api.RestoreResponse, error) {
 		request.Shard = shard.ID
@@ -42,29 +43,26 @@ func RestoreTag(ctx context.Context, client *admin.Client, tag string, options O
 		return response, err
 	})
 	summary := r.summarize()
-	summary.KeyCount, summary.RecordBytes = records.KeyCount, int64(len(request.Puts))
+	summary.KeyCount, summary.RecordBytes = int64(keyCount), int64(len(puts))
 	return summary, err
 }
 
-func (s *session) readTag(ctx context.Context, tag string, slots slot.Set) (*keyspace.TagRecords, error) {
+func (s *session) readTag(ctx context.Context, tag string, slots slot.Set) (puts storage.Effects, keyCount int, err error) {
 	part := s.manifest.Parts[slices.IndexFunc(s.manifest.Parts, func(part Part) bool { return part.Slots.Overlaps(slots) })]
-	records := &keyspace.TagRecords{Key: []byte(tag)}
-	readRanges := func(ranges []keyspace.KeyRange, add func(storage.Operation) error) error {
+	puts, keyCount, err = keyspace.CollectTag([]byte(tag), maxTagBytes, func(ranges []keyspace.KeyRange, visit func(storage.Operation) error) error {
 		return archive.ReadPart(ctx, s.store, part, archive.Selection{Slots: slots, Ranges: ranges}, func(group storage.Group) error {
 			for put := range group.Effects.IterateOperations() {
-				if err := add(put); err != nil {
+				if err := visit(put); err != nil {
 					return err
-				} else if len(records.Puts.Effects) > maxTagBytes {
-					return fmt.Errorf("hash tag %q has more than %d MiB in the backup; restore its whole slot with --slots %s", tag, maxTagBytes>>20, slots)
 				}
 			}
 			return nil
 		})
+	})
+	if errors.Is(err, keyspace.ErrTagTooLarge) {
+		err = fmt.Errorf("%w of %d MiB; restore its whole slot with --slots %s", err, maxTagBytes>>20, slots)
+	} else if err == nil && keyCount == 0 {
+		err = fmt.Errorf("the backup has no key with hash tag %q", slot.FindHashTag([]byte(tag)))
 	}
-	if err := readRanges(records.ListRecordRanges(), records.AddKeyRecord); err != nil {
-		return nil, err
-	} else if records.KeyCount == 0 {
-		return nil, fmt.Errorf("the backup has no key with hash tag %q", slot.FindHashTag(records.Key))
-	}
-	return records, readRanges(records.ListMemberRanges(), records.AddMember)
+	return puts, keyCount, err
 }

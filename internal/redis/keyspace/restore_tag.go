@@ -6,81 +6,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
-// KeyRange is a half-open range of storage keys. Each bound has at most MemberPrefixLength bytes.
-type KeyRange struct{ Lower, Upper []byte }
-
-// TagRecords collects the storage keys of one hash tag from the records of its slot. It needs the key
-// records before the members.
-type TagRecords struct {
-	// Key is any key with the tag.
-	Key      []byte
-	Puts     storage.EffectsBuilder
-	KeyCount int64
-	versions map[uint64]bool
-}
-
-func hasSameTag(a, b []byte) bool { return bytes.Equal(slot.FindHashTag(a), slot.FindHashTag(b)) }
-
-func getTagRange(key []byte) KeyRange {
-	first, limit := GetTagPositions(key)
-	return KeyRange{appendRecordKey(nil, first, nil), appendRecordKey(nil, limit, nil)}
-}
-
-// ListRecordRanges returns the ranges that hold the key records of the tag.
-func (r *TagRecords) ListRecordRanges() []KeyRange { return []KeyRange{getTagRange(r.Key)} }
-
-// AddKeyRecord keeps put if it is a key record of the tag.
-func (r *TagRecords) AddKeyRecord(put storage.Operation) error {
-	key, isKeyRecord := ParseUserKey(put.Key)
-	if !isKeyRecord || !hasSameTag(key, r.Key) {
-		return nil
-	}
-	var record Record
-	if err := record.decode(put.Value); err != nil {
-		return fmt.Errorf("key %.100q: %w", key, err)
-	}
-	if r.versions == nil {
-		r.versions = map[uint64]bool{}
-	}
-	if !record.IsPacked() {
-		r.versions[record.Version] = true
-	}
-	r.KeyCount++
-	r.Puts.Append(put)
-	return nil
-}
-
-// ListMemberRanges returns the ranges that hold the members of the added key records. It is never nil.
-func (r *TagRecords) ListMemberRanges() []KeyRange {
-	ranges := make([]KeyRange, 0, len(r.versions))
-	for version := range r.versions {
-		lower, upper := GetMemberBounds(version)
-		ranges = append(ranges, KeyRange{lower, upper})
-	}
-	return ranges
-}
-
-// AddMember keeps put if it is a member of an added key record.
-func (r *TagRecords) AddMember(put storage.Operation) error {
-	if r.versions[parseMemberVersion(put.Key)] {
-		r.Puts.Append(put)
-	}
-	return nil
-}
-
-// parseMemberVersion returns 0 for a storage key of another kind.
-func parseMemberVersion(storageKey []byte) uint64 {
-	if len(storageKey) < MemberPrefixLength || storageKey[0] != memberPrefix {
-		return 0
-	}
-	return binary.BigEndian.Uint64(storageKey[1:])
-}
-
-// RestoreTag replaces the keys that have the hash tag of tagKey by puts, which TagRecords has collected.
+// RestoreTag replaces the keys that have the hash tag of tagKey by puts, which CollectTag has returned.
 // A repetition with the same restoreID changes nothing, so it cannot delete later writes.
 func (t *Transaction) RestoreTag(tagKey []byte, restoreID uint64, puts storage.Effects, replacesKeys bool) error {
 	tag := ComputeTag(tagKey)

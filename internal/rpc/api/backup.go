@@ -42,7 +42,7 @@ type RestoreTagRequest struct {
 	// QuotedKey is any key with the tag, as a Go string literal.
 	QuotedKey    string `json:"key"`
 	ReplacesKeys bool   `json:"replaces_keys,omitempty"`
-	// Puts comes from keyspace.TagRecords, and Checksum is its XXH3 hash.
+	// Puts comes from keyspace.CollectTag, and Checksum is its XXH3 hash.
 	Puts     []byte `json:"puts"`
 	Checksum uint64 `json:"checksum"`
 }

@@ -1,0 +1,61 @@
+package keyspace
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage"
+	"github.com/slotkv/slotkv/internal/storage/storagetest"
+)
+
+func TestTagOfAPartlyAppliedTransactionIsCollectedWhole(t *testing.T) {
+	const keyCount, tag = 20, "{b}"
+	id, store, counters := slot.HashKey([]byte(tag)), storagetest.NewStore(t), &SlotCounters{}
+	begin := func() *Transaction { return &Transaction{Txn: storagetest.Begin(store, id), Counters: counters} }
+	// Each value is large, so replacing it deletes members and allocates a version.
+	writeKeys := func(transaction *Transaction, content string) {
+		for index := range keyCount {
+			record := transaction.Lookup(fmt.Append(nil, tag, index))
+			transaction.SaveString(&record, []byte(strings.Repeat(content, 600_000)))
+		}
+	}
+	collect := func(maxBytes int) (storage.Effects, int, error) {
+		return CollectTag([]byte(tag), maxBytes, func(_ []KeyRange, visit func(storage.Operation) error) (err error) {
+			transaction := begin()
+			defer transaction.Txn.End()
+			for scanner := NewScanner(nil, []byte{0xff}); err == nil && scanner.Next(transaction.Txn); {
+				err = visit(storage.Operation{Slot: id, Kind: storage.OperationPut, Key: scanner.Key(), Value: scanner.Value()})
+			}
+			return err
+		})
+	}
+	applyPart := func() bool {
+		transaction := begin()
+		defer storagetest.Commit(store, transaction.Txn)
+		return transaction.ApplyStagedPart()
+	}
+	loader := begin()
+	writeKeys(loader, "a")
+	storagetest.Commit(store, loader.Txn)
+	source, stager := begin(), begin()
+	writeKeys(source, "b")
+	require.NoError(t, stager.StageEffects(source, nil))
+	source.Txn.End()
+	storagetest.Commit(store, stager.Txn)
+
+	require.True(t, applyPart())
+	partlyApplied, count, err := collect(64 << 20)
+	require.NoError(t, err)
+	require.Equal(t, keyCount, count)
+	for applyPart() {
+	}
+	expected, _, err := collect(64 << 20)
+	require.NoError(t, err)
+	require.True(t, string(expected) == string(partlyApplied), "the records differ from those after the transaction")
+	_, _, err = collect(1 << 20)
+	require.ErrorIs(t, err, ErrTagTooLarge)
+}
