@@ -6,6 +6,8 @@ import (
 	"math"
 	"syscall"
 	"time"
+
+	"github.com/slotkv/slotkv/internal/base/fsutil"
 )
 
 const (
@@ -64,7 +66,9 @@ func (s *Store) MeasureSpareBytesAt(storedBytes, freedBytes int64) int64 {
 		return unlimitedBytes
 	}
 	totalBytes := int64(usage.TotalBytes)
-	freeBytes := int64(usage.AvailBytes) + freedBytes + s.GetStats().DiskBytes - storedBytes
+	// Pebble's own count omits the tables of a running checkpoint. The ballast files have length 0.
+	fileBytes, _ := fsutil.MeasureFiles(d.options.FS, d.options.Directory)
+	freeBytes := int64(usage.AvailBytes) + freedBytes + fileBytes - storedBytes
 	reserveBytes := computeReserveBytes(s.limits, storedBytes, totalBytes)
 	return freeBytes - max(reserveBytes-d.checkpointBallast.getSize(), d.options.ComputeReserveBytes(totalBytes))
 }

@@ -40,6 +40,10 @@ func TestTagRestoreIsAtomicAndLeavesOtherTags(t *testing.T) {
 	require.NoError(t, client.ScriptLoad(ctx, fixtureScript).Err())
 	writeFixtureKeys(t, client, tag)
 	require.NoError(t, client.HExpire(ctx, tag+"hash3", time.Hour, fmt.Sprintf("member-%020d", 0)).Err())
+	for index := range 300 {
+		require.NoError(t, client.XAdd(ctx, &redis.XAddArgs{Stream: tag + "events", Values: []any{"index", index}}).Err())
+	}
+	events := client.XRange(ctx, tag+"events", "-", "+").Val()
 	require.NoError(t, client.Set(ctx, neighbor+"old", 1, 0).Err())
 	c.RunCLI("backup", "--dir", directory)
 
@@ -67,7 +71,7 @@ func TestTagRestoreIsAtomicAndLeavesOtherTags(t *testing.T) {
 		return nil
 	})
 	err := client.Watch(ctx, func(transaction *redis.Tx) error {
-		require.Contains(t, clustertest.RequireSuccess(t, append(restore, "b", "--replace")...), "11 keys")
+		require.Contains(t, clustertest.RequireSuccess(t, append(restore, "b", "--replace")...), "12 keys")
 		_, err := transaction.TxPipelined(ctx, func(p redis.Pipeliner) error { return p.Del(ctx, tag+"counter").Err() })
 		return err
 	}, tag+"counter")
@@ -77,10 +81,11 @@ func TestTagRestoreIsAtomicAndLeavesOtherTags(t *testing.T) {
 
 	requireTagKeys(t, client, tag)
 	requireTagKeys(t, client, neighbor)
+	require.Equal(t, events, client.XRange(ctx, tag+"events", "-", "+").Val())
 	require.Positive(t, client.HTTL(ctx, tag+"hash3", fmt.Sprintf("member-%020d", 0)).Val()[0])
 	require.Zero(t, client.Exists(ctx, neighbor+"old").Val())
-	require.EqualValues(t, 22, client.DBSize(ctx).Val())
-	require.Contains(t, c.RunCLI("verify"), "OK: 22 keys")
+	require.EqualValues(t, 23, client.DBSize(ctx).Val())
+	require.Contains(t, c.RunCLI("verify"), "OK: 23 keys")
 }
 
 func TestBlockedClientIsServedByATagRestore(t *testing.T) {

@@ -3,6 +3,8 @@ package replica
 import (
 	"cmp"
 	"os"
+
+	"github.com/slotkv/slotkv/internal/base/fsutil"
 )
 
 // IsDiskFull reports whether the leader should refuse writes that free no space: its own disk is
@@ -19,17 +21,10 @@ func (c Config) ComputeDiskReserve(totalBytes int64) int64 {
 func (r *Replica) MeasureReclaimableLogBytes(appendedBytes int64) int64 {
 	const retainedSegmentCount = 3 // The previous, the current and the prepared one.
 	usage, err := r.config.FS.GetDiskUsage(r.config.Directory)
-	names, listErr := r.config.FS.List(r.config.Directory)
-	if err != nil || listErr != nil {
+	if err != nil {
 		return 0
 	}
-	var logBytes, largestBytes int64
-	for _, name := range names {
-		// A file that has been deleted meanwhile uses no space.
-		if info, err := r.config.FS.Stat(r.config.FS.PathJoin(r.config.Directory, name)); err == nil {
-			logBytes, largestBytes = logBytes+info.Size(), max(largestBytes, info.Size())
-		}
-	}
+	logBytes, largestBytes := fsutil.MeasureFiles(r.config.FS, r.config.Directory)
 	// A new segment takes at most 1/32 of the free space, and at most a third of a full disk is free.
 	segmentBytes := min(int64(usage.TotalBytes/3/32), maxSegmentBytes)
 	if appendedBytes < retainedSegmentCount*largestBytes {

@@ -26,9 +26,13 @@ func (t *Transaction) scheduleGarbageCollection(key []byte, version uint64, valu
 	t.requestSweep(t.NowMillis)
 }
 
+func (r *Record) mayHaveGarbage() bool {
+	return (r.Type == TypeSortedSet || r.Type == TypeStream) && !r.IsPacked()
+}
+
 // inheritGarbageCollection follows the move or copy of the members of source to the version of key.
 func (t *Transaction) inheritGarbageCollection(source *Record, version uint64, key []byte) {
-	if source.Type != TypeSortedSet && source.Type != TypeStream || source.IsPacked() {
+	if !source.mayHaveGarbage() {
 		return
 	}
 	if _, hasGarbage := t.Txn.Get(t.encodeCleanupKey(source.Version)); hasGarbage {

@@ -38,8 +38,8 @@ func (t *Transaction) RestoreTag(tagKey []byte, restoreID uint64, puts storage.E
 		destination := t.LookupWithoutPayload(key)
 		if destination.assignValue(&source); !source.IsPacked() {
 			destination.Version = t.AllocateVersion()
-			if newVersions[source.Version] = destination.Version; source.Type == TypeSortedSet {
-				t.scheduleGarbageCollection(key, destination.Version) // The backup may have caught it with garbage.
+			if newVersions[source.Version] = destination.Version; source.mayHaveGarbage() {
+				t.scheduleGarbageCollection(key, destination.Version, source.Type)
 			}
 		}
 		t.Save(&destination)
