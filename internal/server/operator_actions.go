@@ -51,7 +51,7 @@ func (c *client) recordMethodAction(method string, request []byte, err error) {
 		method == api.UpdateImportLimit.Name() && len(fields) == 1
 	if !isQuery {
 		delete(fields, "request_id")
-		delete(fields, "puts") // They are users' data.
+		delete(fields, "puts")               // They are users' data.
 		arguments, _ := json.Marshal(fields) // The values have just been parsed.
 		c.recordAction(method+" "+string(arguments), err)
 	}
