@@ -122,11 +122,13 @@ func (c *Context) addEntries(options addOptions) error {
 		return err
 	}
 	defer set.Close()
+	getEntry := func(index int) ranktree.Entry { return ranktree.Entry{Score: scores[index], Member: pairs[2*index+1]} }
+	set.LoadPages(len(scores), getEntry)
 	set.LoadNames(pairs[1:], 2)
 	var changedCount int64
 	var outcome addOutcome
-	for index, score := range scores {
-		if scores[index], outcome, err = options.apply(&set, ranktree.Entry{Score: score, Member: pairs[2*index+1]}); err != nil {
+	for index := range scores {
+		if scores[index], outcome, err = options.apply(&set, getEntry(index)); err != nil {
 			return err
 		}
 		if outcome == entryAdded || (outcome == entryUpdated && options.countsUpdates) {
