@@ -57,3 +57,14 @@ session's write although that adds nothing to the backlog.
   adds fields still deletes all expired fields first: whether the key, with its own expiry, still exists depends on all of them.
 - A script that is stopped for memory reached up to 145 MB of resident growth, because garbage and Go stacks that double
   are not counted.
+
+## Space after a mass deletion
+
+Point deletes are small, so they stayed in the active generation, and nothing told Pebble of them. Only the Raft log's idle checkpoint
+did, after 30 s and only if the deletes were 64 MiB of log. A store below 256 MiB was then still not compacted.
+
+A checkpoint on every wave of deletes would defeat the write-back cache for keys that live a second. So the store waits for the end of
+the wave: the deletes since the last one are ten times the writes of the last 5 s. Under steady traffic that is true at most every 50 s.
+
+600,000 keys of 300 bytes, of which 99% go, one run each: a full `SCAN` took 0.8 s until 30 s had passed, and now takes 0.03 s after 10 s. The tables
+shrink from 112 MB to 2 MB within 20 s. I took the remaining 140 MB for garbage; they are the ballast files, which depend on `--memory` and not on the data.

@@ -62,11 +62,16 @@ func (s *Store) reclaimSpace() {
 	// An early checkpoint must free more than it writes.
 	minCheckpointBytes := max(storedBytes/50, s.limits.tableBytes, s.activeBytes.Load())
 	minCompactionBytes := max(storedBytes/4, 4*s.limits.tableBytes)
+	hasJustEnded, hasRecentlyEnded := s.deletions.detectEnd()
+	if hasRecentlyEnded {
+		// Tombstones slow scans also in a store that is too small for its space to matter.
+		minCompactionBytes = max(storedBytes/4, 1)
+	}
 	if s.IsDiskFull() {
 		minCheckpointBytes, minCompactionBytes = 0, max(storedBytes/200, 1)
 	}
 	// Once a range delete is on disk, Pebble drops the tables inside it by itself.
-	if s.hasRangeDeletes.Swap(false) && s.estimateDeletedBytes() >= minCheckpointBytes || s.IsDiskFull() {
+	if s.hasRangeDeletes.Swap(false) && s.estimateDeletedBytes() >= minCheckpointBytes || hasJustEnded || s.IsDiskFull() {
 		s.isCheckpointRequested.Store(true)
 		s.signalCheckpointer()
 	}

@@ -49,6 +49,7 @@ type Store struct {
 	checkpointCount            atomic.Uint64
 	throttledNanoseconds       atomic.Int64
 
+	deletions             deletionDetector
 	hasRangeDeletes       atomic.Bool // since the last reclaimSpace
 	hasEmptiedSlots       atomic.Bool // on disk, since the last reclaimSpace
 	isCheckpointRequested atomic.Bool
@@ -109,9 +110,12 @@ func (s *Store) Apply(effects Effects) {
 	s.openEntry()
 	var group [PrefetchGroupLength]Operation
 	count := 0
+	var writeCount, deleteCount int64
 	for operation := range effects.IterateOperations() {
-		if operation.Kind == OperationDeleteRange {
+		if writeCount++; operation.Kind == OperationDeleteRange {
 			s.hasRangeDeletes.Store(true)
+		} else if operation.Kind == OperationDelete {
+			deleteCount++
 		}
 		group[count] = operation
 		if count++; count == len(group) {
@@ -120,6 +124,7 @@ func (s *Store) Apply(effects Effects) {
 		}
 	}
 	s.writer.applyOperations(group[:count])
+	s.deletions.recordWrites(writeCount, deleteCount)
 }
 
 // ClearSlots deletes all keys of slots, as part of the current entry. It takes

@@ -147,6 +147,24 @@ func TestSpaceOfClearedSlotsIsReclaimed(t *testing.T) {
 	}, testTimeout, 10*pollInterval)
 }
 
+func TestSpaceOfDeletedKeysIsReclaimedWithoutFurtherWrites(t *testing.T) {
+	const keyCount = 8000
+	// At this budget the deletes fill no generation, and the data is less than one table.
+	store := openTestStore(t, vfs.NewMem(), 256<<20)
+	putNumberedKeys(store, 1, keyCount, 1000)
+	require.NoError(t, store.Flush(t.Context()))
+	loadedBytes := store.GetStats().DiskBytes
+	for number := range keyCount {
+		if number%100 != 0 {
+			applyEntry(store, AppendDelete(nil, 0, makeNumberedKey(number)))
+		}
+	}
+	require.Eventually(t, func() bool {
+		store.reclaimSpace()
+		return store.GetStats().DiskBytes < loadedBytes/4
+	}, testTimeout, 10*pollInterval)
+}
+
 func TestPartsDivideOneSlot(t *testing.T) {
 	const keyCount, valueBytes, bytesPerPart = 8000, 1000, 1 << 20
 	// At this budget the checkpoint is small, and so is one table.
