@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,12 +34,18 @@ type Storm struct {
 	IsAimedAtOneShard bool
 	// SkipsCutovers refreshes without migrating.
 	SkipsCutovers bool
+	// Reconnects makes each refresh close its connection and use a new one.
+	Reconnects bool
 
 	// A few goroutines drive all clients, so that the storm does not delay the
 	// benchmark's own data requests.
 	clients []net.Conn
-	readers [stormReaderCount]stormReader
-	result  StormResult
+	// mutex orders the replacement of a client with closeClients.
+	mutex     sync.Mutex
+	session   *Session
+	addresses []string
+	readers   [stormReaderCount]stormReader
+	result    StormResult
 }
 
 // StormResult is the result of Storm.
@@ -69,24 +76,38 @@ func (s *Storm) Prepare(ctx context.Context, session *Session) error {
 	}
 	s.result = StormResult{ClientCount: s.ClientCount, NodeCount: len(addresses)}
 	session.Logf("connecting %d clients to %d nodes", s.ClientCount, len(addresses))
-	clients := make([]net.Conn, s.ClientCount)
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(stormDialConcurrency)
-	for index := range clients {
-		group.Go(func() error {
-			connection, err := session.Client.DialNode(ctx, addresses[index%len(addresses)])
-			if err == nil {
-				clients[index] = connection.Conn
-			}
-			return err
-		})
-	}
-	err := group.Wait()
-	s.clients = slices.DeleteFunc(clients, func(client net.Conn) bool { return client == nil })
+	s.session, s.addresses, s.clients = session, addresses, make([]net.Conn, s.ClientCount)
+	err := s.connectAll(ctx, func(net.Conn) error { return nil })
 	if err != nil {
 		s.closeClients()
 	}
 	return err
+}
+
+// connectAll replaces the connection of each client, and passes it to use.
+func (s *Storm) connectAll(ctx context.Context, use func(net.Conn) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for first := range stormDialConcurrency {
+		group.Go(func() error {
+			for index := first; index < len(s.clients); index += stormDialConcurrency {
+				if client := s.clients[index]; client != nil {
+					_ = client.Close() // The new connection does not depend on it.
+				}
+				connection, err := s.session.Client.DialNode(ctx, s.addresses[index%len(s.addresses)])
+				if err != nil {
+					return err
+				}
+				s.mutex.Lock()
+				s.clients[index] = connection.Conn
+				s.mutex.Unlock()
+				if err := use(connection.Conn); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 // Run implements Scenario.
@@ -105,7 +126,7 @@ func (s *Storm) Run(ctx context.Context, session *Session) error {
 			}
 		}
 		startedAt := time.Now()
-		if err := s.refreshAll(request.Bytes(), startedAt, session.Config.Timeout); err != nil {
+		if err := s.refreshAll(ctx, request.Bytes(), startedAt, session.Config.Timeout); err != nil {
 			return fmt.Errorf("routing refresh: %w", err)
 		}
 		session.AddEvent("storm", startedAt)
@@ -114,16 +135,36 @@ func (s *Storm) Run(ctx context.Context, session *Session) error {
 	return nil
 }
 
-func (s *Storm) refreshAll(request []byte, startedAt time.Time, timeout time.Duration) error {
+func (s *Storm) refreshAll(ctx context.Context, request []byte, startedAt time.Time, timeout time.Duration) (err error) {
 	sent := make(chan net.Conn, len(s.clients))
-	var senders, readers errgroup.Group
+	var readers errgroup.Group
+	for index := range s.readers {
+		readers.Go(func() error { return s.readers[index].readReplies(sent, startedAt, timeout) })
+	}
+	send := func(client net.Conn) error {
+		_, err := client.Write(request)
+		if err == nil {
+			sent <- client
+		}
+		return err
+	}
+	if s.Reconnects {
+		err = s.connectAll(ctx, send)
+	} else {
+		err = s.visitClients(send)
+	}
+	close(sent)
+	return errors.Join(err, readers.Wait())
+}
+
+func (s *Storm) visitClients(visit func(net.Conn) error) error {
+	var group errgroup.Group
 	for clients := range slices.Chunk(s.clients, len(s.clients)/max(1, runtime.GOMAXPROCS(0)/4)+1) {
-		senders.Go(func() error {
+		group.Go(func() error {
 			for index, client := range clients {
-				if _, err := client.Write(request); err != nil {
+				if err := visit(client); err != nil {
 					return err
 				}
-				sent <- client
 				// A goroutine that never blocks delays the timers of its processor by 10 ms.
 				if index%stormSendsPerYield == 0 {
 					runtime.Gosched()
@@ -132,12 +173,7 @@ func (s *Storm) refreshAll(request []byte, startedAt time.Time, timeout time.Dur
 			return nil
 		})
 	}
-	for index := range s.readers {
-		readers.Go(func() error { return s.readers[index].readReplies(sent, startedAt, timeout) })
-	}
-	err := senders.Wait()
-	close(sent)
-	return errors.Join(err, readers.Wait())
+	return group.Wait()
 }
 
 // Finish implements Scenario.
@@ -153,7 +189,11 @@ func (s *Storm) Finish(context.Context, *Session) (fmt.Stringer, error) {
 }
 
 func (s *Storm) closeClients() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for _, client := range s.clients {
-		_ = client.Close() // A second Close fails and does no harm.
+		if client != nil {
+			_ = client.Close() // A second Close fails and does no harm.
+		}
 	}
 }
