@@ -93,5 +93,5 @@ what it holds, so its test has the bound of 2 MiB again.
 ## Not solved
 
 - The arrival of thousands of requests at once still delays one request of another client by up to 200 ms at 256 MiB.
-- Not charged: the later pieces of a stream beyond their estimate (one huge hash field), and a follower's copy of a forwarded reply.
+- `RESTORE` charges twice its largest compressed string before it expands it. Not charged: the later pieces of a stream beyond their estimate (one huge hash field), and a follower's copy of a forwarded reply.
 - The test runs commands as nested ones, which needs the most memory, so it does not cover streams or writes in parts.

@@ -152,6 +152,7 @@ func runRestore(c *Context) error {
 	}
 	decoder, err := rdb.NewDecoder(c.Args[3], MaxEffectBytes)
 	if err == nil {
+		decoder.SetAccountant(c.Txn)
 		err = c.restoreValue(record, decoder)
 	}
 	switch {
@@ -185,8 +186,7 @@ func (c *Context) restoreValue(record keyspace.Record, decoder *rdb.Decoder) err
 	switch decoder.Kind {
 	case rdb.String:
 		return decoder.VisitElements(func(element rdb.Element) error {
-			c.storeString(&record, element.Member, 0)
-			return nil
+			return c.storeOnlyString(&record, element.Member, 0)
 		})
 	case rdb.OnceToken:
 		return decoder.VisitElements(func(element rdb.Element) error {

@@ -1,12 +1,17 @@
 package command_test
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc64"
+	"math"
 	"runtime"
 	"runtime/metrics"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -41,6 +46,24 @@ func TestScriptsAndSortsDrawFromTheMemoryBudget(t *testing.T) {
 		require.NotEqual(t, byte('-'), executor.DoRaw(words...)[0], words)
 		require.Zero(t, budget.GetUsedBytes(), words)
 	}
+}
+
+func TestDecompressionOfRestoreDrawsFromTheMemoryBudget(t *testing.T) {
+	// One literal and matches of 264 bytes make a string of zeros, which needs no effects beyond its record.
+	const matchCount, length = 40_000, 1 + 264*40_000
+	compressed := append([]byte{0, 0}, bytes.Repeat([]byte{0xe0, 0xff, 0}, matchCount)...)
+	payload := binary.BigEndian.AppendUint32([]byte{0, 0xc3, 0x80}, uint32(len(compressed)))
+	payload = append(binary.BigEndian.AppendUint32(append(payload, 0x80), length), compressed...)
+	payload = append(payload, 11, 0)
+	// The checksum of Redis is this CRC without its two inversions.
+	payload = binary.LittleEndian.AppendUint64(payload, ^crc64.Update(math.MaxUint64, crc64.MakeTable(0x95ac9329ac4bc9b5), payload))
+
+	executor := commandtest.NewExecutor(t)
+	executor.SetMemoryBudget(&membudget.Budget{LimitBytes: 8 << 20})
+	require.Regexp(t, "^-OOM", string(executor.DoRaw("restore", "k", "0", string(payload))))
+	executor.SetMemoryBudget(&membudget.Budget{LimitBytes: 24 << 20})
+	require.Equal(t, "+OK\r\n", string(executor.DoRaw("restore", "k", "0", string(payload))))
+	executor.Require("strlen k", strconv.Itoa(length))
 }
 
 // heapProbe bounds the live heap of a command from above: it is at most the heap after the last

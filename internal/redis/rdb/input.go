@@ -16,6 +16,9 @@ type input struct {
 	unread          []byte
 	expansionBudget uint64
 	err             error
+	// accountant is nil for a file, whose strings expand in pieces.
+	accountant           Accountant
+	largestExpandedBytes uint64
 
 	// source, if set, continues unread. Its buffers are never reused, so results stay valid.
 	source io.Reader
@@ -25,6 +28,15 @@ type input struct {
 	checksum chan uint64
 	offset   int64
 }
+
+// Accountant is told of the memory and the work of a decompression. Its methods may panic to end it.
+type Accountant interface {
+	ChargeScratch(byteCount int)
+	CountSteps(stepCount int)
+}
+
+// SetAccountant makes d report to accountant before it expands a compressed string.
+func (d *Decoder) SetAccountant(accountant Accountant) { d.input.accountant = accountant }
 
 const (
 	// pieceBytes is the size of a read from the source, and of a piece of a long string.
@@ -167,10 +179,20 @@ func (in *input) visitString(maxPieceBytes int, visit func(piece []byte)) {
 // expandLZF decompresses the next compressedLength bytes, which must yield length bytes.
 func (in *input) expandLZF(compressedLength, length uint64, maxPieceBytes int, visit func(piece []byte)) {
 	const literalLimit, extendedMatch, minMatchLength, windowBytes, maxMatchLength = 32, 7, 2, 8 << 10, 264
-	// A corrupt length allocates no more than one piece.
-	expanded := make([]byte, 0, min(length, pieceBytes))
+	const tokensPerStep = 8
+	// A corrupt length allocates no more than one piece, or than the accountant admits.
+	capacity := min(length, pieceBytes)
+	if in.accountant != nil && in.err == nil {
+		// A field and its value are the most that is expanded at a time.
+		in.accountant.ChargeScratch(2 * int(max(length, in.largestExpandedBytes)-in.largestExpandedBytes))
+		in.largestExpandedBytes, capacity = max(length, in.largestExpandedBytes), length
+	}
+	expanded := make([]byte, 0, capacity)
 	var consumed uint64
-	for consumed < compressedLength && uint64(len(expanded)) <= length && in.err == nil {
+	for tokenCount := 1; consumed < compressedLength && uint64(len(expanded)) <= length && in.err == nil; tokenCount++ {
+		if tokenCount%tokensPerStep == 0 && in.accountant != nil {
+			in.accountant.CountSteps(1)
+		}
 		if len(expanded) > maxPieceBytes-maxMatchLength {
 			piece := expanded[:len(expanded)-windowBytes]
 			expanded, length = bytes.Clone(expanded[len(piece):]), length-uint64(len(piece))
