@@ -20,3 +20,12 @@ Nine empty nodes on six cores of a busy machine, three alternating runs of 10 s,
 The memory is the sweep's gain and the CPU the scheduler's. The same "before" took 0.59% on an idle machine, so the
 target of 0.5% may be met there; that was not measured. What remains on a leader is five rounds of Raft heartbeats, one report
 to the controller and two sweeps a second.
+
+## Slots that were never written
+
+With streams, imports and the other additions, the same leaders had 41.4 to 41.9 MB and their followers 39.3. The first sweep loaded every
+slot, which touched its state in the leader, the overlay and the cache. The sweeper now skips a slot that has nothing on disk and was never written:
+40.5 to 40.6 MB (one run each). That is still above 40 MB, and a node with data in its slots gains nothing.
+
+32 MB of each figure are the binary's pages, which the kernel maps in large pieces and all processes of a machine share. The
+node's own memory is 8.4 MB. `MADV_DONTNEED` on the binary would lower the resident size without freeing a page, so I did not build it.

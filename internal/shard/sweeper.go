@@ -113,7 +113,8 @@ func (s *sweeper) sweepDueSlots() time.Duration {
 	nowMillis := clock.ToUnixMillis(sliceStart)
 	for id := range l.shard.slots.Load().owned.All() {
 		counters := &l.slots[id].counters
-		if !counters.IsSweepDue(nowMillis) {
+		// An unused slot stays due, and its state in the leader and the store stays out of memory.
+		if !counters.IsSweepDue(nowMillis) || l.shard.store.IsSlotUnused(id) {
 			continue
 		}
 		s.request.Slot, s.hasWritten = id, false

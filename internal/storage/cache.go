@@ -19,6 +19,8 @@ const maxDurableTombstones = 32
 type cache struct {
 	arena *arena
 	slots [SlotLimit]slotCache
+	// writtenSlots has a bit for each slot that has ever had a layer.
+	writtenSlots [slotBitmapWords]atomic.Uint64
 
 	readMutex     sync.Mutex
 	readAllocator recordAllocator // for records read from disk or spared by eviction
@@ -219,6 +221,7 @@ func (w *cacheWriter) getActiveLayer(state *slotCache, id slot.ID) *layer {
 	active := w.findActiveLayer(state)
 	if active == nil {
 		active = w.active.addLayer(id)
+		w.cache.writtenSlots[id/64].Or(1 << (id % 64))
 		state.layers, state.newestLayer = append(state.layers, active), active
 	}
 	return active

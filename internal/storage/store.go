@@ -167,6 +167,12 @@ func (s *Store) GetAppliedIndex() uint64 { return s.appliedIndex.Load() }
 // GetDurableIndex returns the index of the last entry that survives a crash.
 func (s *Store) GetDurableIndex() uint64 { return s.durableIndex.Load() }
 
+// IsSlotUnused reports whether the slot has no keys on disk and has not been written since Open. It
+// touches none of the slot's memory. An import counts once it has been ingested.
+func (s *Store) IsSlotUnused(id slot.ID) bool {
+	return !s.slotsOnDisk.contains(id) && s.cache.writtenSlots[id/64].Load()>>(id%64)&1 == 0
+}
+
 // Get returns a copy of the applied value of key in slot id.
 func (s *Store) Get(id slot.ID, key []byte) ([]byte, bool) {
 	var reader slotReader
