@@ -46,5 +46,28 @@ The removals cost pipelined GET between +2 and -6% in a round, with a median of 
 median of 6% in a round, and the changes before them 2%. Unpipelined GET shows no difference beyond the noise.
 
 A profile shows no single cause: locking and unlocking the tag take 3.2% of the leader's CPU, the clock reading under the lock 1.6%,
-hashing the tag about 1%, and the access tracker 1.2%. **This loss is not recovered.** The meter's common path was
-shortened afterwards, which was not measured. A lock-free path for a read of an uncontended tag is the next thing to try.
+hashing the tag about 1%, and the access tracker 1.2%.
+
+## Recovering the loss
+
+| Change | Evidence by itself, as a share of the leader's CPU profile |
+| --- | --- |
+| **The overlay's address hints are restored** (65949dd). They went with 1144be9, which the comparison above did not isolate. | `Overlay.Add` under pipelined SET: 7.3 to 1.3%. A resident segment's arrays outgrow its inline storage, so the prefetch loaded the wrong lines. |
+| The lookahead keeps the commands that it parses (0e0e246) | Parsing under pipelined SET: 2.0 to 0.8% |
+| CRC16 takes four bytes in a step (0e0e246) | `HashKey` under pipelined GET: 2.2 to 0.9% |
+| The access tracker samples a tenth while no lookup reads a table (10a0b21) | It was 2.0% under GET and 2.1% under pipelined SET |
+| Profile-guided optimization, with a profile of five workloads; not kept | See below. The first build takes three times as long. |
+
+Five alternating runs of 3 s on an idle machine, in thousands of operations a second:
+
+| | 94888bb | 10a0b21 | 10a0b21 with the profile |
+| --- | --- | --- | --- |
+| SET, pipeline 16 | 475, 532, 540, 540, 533 | 566, 569, 433, 565, 604 | 545, 542, 536, 582, 552 |
+| Purchase | 117, 116, 109, 112, 113 | 109, 107, 95, 104, 108 | 107, 108, 103, 109, 105 |
+| GET | 281, 305, 296, 282, 304 | 248, 272, 238, 282, 257 | 260, 264, 249, 293, 314 |
+| GET, pipeline 16 | 2,206, 2,031, 2,078, 2,016, 1,977 | 1,916, 1,874, 1,768, 1,864, 1,977 | 1,823, 1,897, 1,824, 2,046, 1,930 |
+
+Pipelined SET has recovered. Purchases remain 5% slower, and reads 8 to 13%. I expected 5 to 10% from the profile, because the remaining
+loss is spread over many small functions, and it gave nothing beyond the noise. I also suspected the followers' warming,
+but their CPU time is unchanged. A read that skips the tag table would have to abort at each disk read to keep other tags
+running, and can save at most the 2% that the table costs; it is not built.

@@ -20,7 +20,8 @@ type batchTiming struct {
 	largeQueueWait, largeCommitWait time.Duration
 	// gateWait, for the gate and the shard's admission, and throttleWait precede the read of the input.
 	gateWait, throttleWait time.Duration
-	inputBytes             int
+
+	inputBytes, hitCount, missCount int
 	// runs counts the consecutive calls of each command, so that a pipeline updates shared counters once.
 	runs []commandRun
 
@@ -59,7 +60,7 @@ func (b *batch) recordWait(total *time.Duration, start time.Time) {
 func (w *replyWriter) observeReplies() {
 	b, t := w.batch, &w.batch.timing
 	b.trackedSlots.recordLatency(b.firstArrival)
-	w.server.counters.inputBytes.Add(int64(t.inputBytes))
+	w.server.counters.observeInput(t.inputBytes, t.hitCount, t.missCount)
 	if b.commandCount > 0 {
 		latency := time.Since(b.firstArrival)
 		w.server.counters.observeBatch(b.commandCount, latency)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -44,4 +45,12 @@ func TestStatisticsCountEachCommand(t *testing.T) {
 	require.NotContains(t, dialTestClient(t, s.findFollowers()[0].address).call("INFO keyspace"), "db0")
 	require.Regexp(t, `^\*2 \$3 set \*4 \$5 calls :2 \$14 histogram_usec \*\d+ (:\d+ :1 )?:\d+ :2$`, client.call("LATENCY HISTOGRAM SET unknown"))
 	require.Contains(t, client.call("LATENCY HISTOGRAM client"), "client|setname")
+}
+
+func TestStatisticsCountLookupsAndExpiredKeys(t *testing.T) {
+	client := startTestShard(t, Config{}).connect()
+	client.requireExchange("SET {b}1 x", "+OK", "SET {c}1 x PX 1", "+OK", "MGET {b}1 {b}1 {b}2", "*3 $1 x $1 x $-1")
+	waitUntil(t, "the sweeper deletes the key", func() bool {
+		return strings.Contains(client.call("INFO stats"), "keyspace_hits:2 keyspace_misses:1 expired_keys:1 ")
+	})
 }

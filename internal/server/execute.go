@@ -171,6 +171,9 @@ func (c *client) recordResult(reply pendingReply, result shard.Result) {
 	}
 	if result.Err != nil {
 		c.failCommand(result.Err)
+	} else if lookups := &b.context.Lookups; reply.route.hasSlot && !b.request.IsWrite {
+		b.timing.hitCount += int(lookups.Total - lookups.Missed)
+		b.timing.missCount += int(lookups.Missed)
 	}
 	if result.CommitFuture != (shard.CommitFuture{}) {
 		reply.end, reply.future = b.output.GetMark(), result.CommitFuture

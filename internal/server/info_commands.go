@@ -99,12 +99,16 @@ func (s *Server) describeMemory() []field {
 }
 
 func (s *Server) describeTraffic() []field {
-	stats := s.GetStats()
+	stats, expiredKeyCount := s.GetStats(), int64(0)
+	if local := s.config.Shard(); local != nil {
+		expiredKeyCount = local.CountExpiredKeys()
+	}
 	return []field{
 		{"total_connections_received", stats.AcceptedConnections}, {"total_commands_processed", stats.Commands},
 		{"rejected_connections", stats.RejectedConnections}, {"acl_access_denied_auth", stats.FailedAuthentications},
 		{"total_redirects", stats.Redirects}, {"total_unavailable_replies", stats.UnavailableReplies},
-		{"total_unknown_outcomes", stats.UnknownOutcomes}, {"evicted_keys", 0},
+		{"total_unknown_outcomes", stats.UnknownOutcomes},
+		{"keyspace_hits", stats.KeyHits}, {"keyspace_misses", stats.KeyMisses}, {"expired_keys", expiredKeyCount}, {"evicted_keys", 0},
 		{"total_net_input_bytes", stats.InputBytes}, {"total_net_output_bytes", stats.OutputBytes},
 	}
 }

@@ -28,6 +28,8 @@ type Stats struct {
 	UnavailableReplies      int64
 	UnknownOutcomes         int64
 	InputBytes, OutputBytes int64
+	// KeyHits and KeyMisses count the lookups of requests that only read.
+	KeyHits, KeyMisses int64
 
 	// LatencyCounts counts commands by the time from their arrival until their
 	// reply was ready. Each is in the first bucket whose GetLatencyBound exceeds
@@ -49,6 +51,7 @@ type counters struct {
 	unknownOutcomeCount     atomic.Int64
 
 	inputBytes, outputBytes atomic.Int64
+	hitCount, missCount     atomic.Int64
 	latencySumMicros        atomic.Int64
 	latencyCounts           [LatencyBucketCount]atomic.Int64
 }
@@ -57,6 +60,12 @@ func (c *counters) observeBatch(commandCount int, latency time.Duration) {
 	bucketIndex := min(bits.Len64(uint64(latency/firstLatencyBound)), LatencyBucketCount-1)
 	c.latencyCounts[bucketIndex].Add(int64(commandCount))
 	c.latencySumMicros.Add(int64(commandCount) * latency.Microseconds())
+}
+
+func (c *counters) observeInput(byteCount, hitCount, missCount int) {
+	c.inputBytes.Add(int64(byteCount))
+	c.hitCount.Add(int64(hitCount))
+	c.missCount.Add(int64(missCount))
 }
 
 // GetStats returns the current statistics.
@@ -72,6 +81,8 @@ func (s *Server) GetStats() Stats {
 		UnknownOutcomes:       s.counters.unknownOutcomeCount.Load(),
 		InputBytes:            s.counters.inputBytes.Load(),
 		OutputBytes:           s.counters.outputBytes.Load(),
+		KeyHits:               s.counters.hitCount.Load(),
+		KeyMisses:             s.counters.missCount.Load(),
 		LatencySum:            time.Duration(s.counters.latencySumMicros.Load()) * time.Microsecond,
 	}
 	for index := range stats.LatencyCounts {

@@ -241,7 +241,12 @@ func (x *execution) submitEffects(c *command.Context) (future CommitFuture, stat
 	if c.IsSlotFlushed || x.request.AccessesWholeSlot {
 		state.loadedValidityID.Store(0)
 	}
-	x.leader.shard.load.slots[x.request.Slot].writeBytes.Add(uint64(len(x.txn.GetEffects())))
+	load := &x.leader.shard.load
+	load.slots[x.request.Slot].writeBytes.Add(uint64(len(x.txn.GetEffects())))
+	if c.Lookups.Expired > 0 {
+		load.expiredKeyCount.Add(int64(c.Lookups.Expired))
+		c.Lookups.Expired = 0
+	}
 	return future, Executed
 }
 

@@ -25,7 +25,8 @@ const (
 type slotCounters struct{ operationCount, writeBytes, cpuNanos atomic.Uint64 }
 
 type loadTracker struct {
-	slots [slot.Count]slotCounters
+	slots           [slot.Count]slotCounters
+	expiredKeyCount atomic.Int64
 
 	mutex sync.Mutex
 	// keyCounts covers the samples since the previous CollectLoad.
@@ -107,3 +108,6 @@ func (l *Leader) EstimateKeyCount() (keyCount int64) {
 	}
 	return keyCount
 }
+
+// CountExpiredKeys returns the number of expired keys that this replica has deleted as the leader.
+func (s *Shard) CountExpiredKeys() int64 { return s.load.expiredKeyCount.Load() }

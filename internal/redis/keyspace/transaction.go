@@ -53,6 +53,7 @@ type Transaction struct {
 	// SweepAtMillis is the earliest time at which the transaction's writes need
 	// Sweep, or 0.
 	SweepAtMillis int64
+	Lookups       LookupCounts
 
 	changes       counterChanges
 	writeCount    int
@@ -63,10 +64,13 @@ type Transaction struct {
 	payloadBuffer []byte
 }
 
+// LookupCounts counts the lookups of keys. Missed includes Expired.
+type LookupCounts struct{ Total, Missed, Expired int32 }
+
 // Reset clears the outputs of the previous transaction.
 func (t *Transaction) Reset() {
 	t.ModifiedKeys, t.expiredKeys = t.ModifiedKeys[:0], t.expiredKeys[:0]
-	t.IsSlotFlushed, t.SweepAtMillis, t.changes = false, 0, counterChanges{}
+	t.IsSlotFlushed, t.SweepAtMillis, t.changes, t.Lookups = false, 0, counterChanges{}, LookupCounts{}
 	t.keyArena = t.keyArena[:0]
 	if cap(t.keyArena)+cap(t.keyBuffer) > maxRetainedBufferBytes {
 		t.keyArena, t.keyBuffer, t.ModifiedKeys, t.expiredKeys = nil, nil, nil, nil
@@ -92,11 +96,14 @@ func (t *Transaction) lookupPrefix(key []byte, byteCount int) Record {
 	t.requireTag(tag)
 	record := Record{Key: key, position: position}
 	encoded, exists := t.Txn.GetPrefix(t.encodeRecordKey(&record), byteCount)
-	if !exists {
+	if t.Lookups.Total++; !exists {
+		t.Lookups.Missed++
 		return record
 	}
 	record.mustDecode(encoded)
 	if t.isExpired(record.ExpireAtMillis) {
+		t.Lookups.Missed++
+		t.Lookups.Expired++
 		t.Delete(&record)
 		t.markExpired()
 	}
@@ -135,6 +142,7 @@ func (t *Transaction) ReplayExpirations() {
 	defer t.attachMeter(t.detachMeter())
 	t.RollbackTo(Savepoint{})
 	expiredKeys := t.expiredKeys
+	t.Lookups = LookupCounts{}
 	t.ModifiedKeys, t.expiredKeys, t.IsSlotFlushed = t.ModifiedKeys[:0], t.expiredKeys[:0], false
 	for _, key := range expiredKeys {
 		savepoint := t.Txn.CreateSavepoint()
