@@ -28,7 +28,8 @@ one for each 32 KiB of filter. This replaced three heuristics (`doFiltersFit`, i
 **Freshness cannot be forgotten.** A stale list would give stale reads. So Pebble's own ingestion event invalidates it, not the
 callers. Only a bare excise has no event. A compaction changes no result, so the old list stays valid while an iterator pins its files.
 
-**Anything unusual goes to Pebble:** another table format, value blocks, or a table beyond the quota of descriptors or memory.
+**Anything unusual goes to Pebble:** another table format, value blocks, or a table beyond the quota of memory. A table beyond the quota of
+descriptors did too, which halved a shard's capacity at once; see [hot-event-plans.md](hot-event-plans.md).
 
 ## Results
 

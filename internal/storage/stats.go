@@ -20,6 +20,8 @@ type Stats struct {
 	DiskBytes          int64
 	// BlockReads counts the blocks that lookups have read from tables.
 	BlockReads uint64
+	// LookupFallbacks counts the lookups that took Pebble's slower path.
+	LookupFallbacks uint64
 	// DeviceReads describes the reads of tables that missed the page cache.
 	DeviceReads deviceread.Stats
 	// CacheHits and CacheMisses count the lookups without and with a Pebble read.
@@ -40,6 +42,7 @@ func (s *Store) GetStats() Stats {
 	stats := Stats{
 		MetadataCacheBytes: pointReads.CacheBytes,
 		BlockReads:         pointReads.BlockReads,
+		LookupFallbacks:    pointReads.Fallbacks,
 		DeviceReads:        s.disk.readLimiter.GetStats(),
 		AppliedIndex:       s.GetAppliedIndex(),
 		DurableIndex:       s.GetDurableIndex(),

@@ -97,6 +97,7 @@ func (s *MetricSet) addStore(stats storage.Stats, label []string) {
 	s.addGauge("store_block_cache_bytes", "The block cache.", float64(stats.BlockCacheBytes), label...)
 	s.addGauge("store_metadata_cache_bytes", "The indexes and filters that lookups use.", float64(stats.MetadataCacheBytes), label...)
 	s.addCounter("store_block_reads_total", "Blocks that lookups have read from tables.", float64(stats.BlockReads), label...)
+	s.addCounter("store_lookup_fallbacks_total", "Lookups that took Pebble's slower path.", float64(stats.LookupFallbacks), label...)
 	s.addCounter("store_device_reads_total", "Reads of tables that missed the page cache.", float64(stats.DeviceReads.ReadCount), label...)
 	s.addCounter("store_device_read_bytes_total", "The size of those reads.", float64(stats.DeviceReads.ReadBytes), label...)
 	s.addGauge("store_level0_sublevels", "Overlapping tables that await compaction.", float64(stats.Level0Sublevels), label...)

@@ -38,7 +38,7 @@ func (b *blockBuffer) readBlock(f *tableFile, handle block.Handle) ([]byte, erro
 	}
 	f.reader.blockReadCount.Add(1)
 	b.file, b.stored = nil, resize(b.stored, int(handle.Length)+block.TrailerLen)
-	if _, err := f.file.ReadAt(b.stored, int64(handle.Offset)); err != nil {
+	if err := f.readAt(b.stored, int64(handle.Offset)); err != nil {
 		return nil, err
 	}
 	if err := block.ValidateChecksum(f.checksumType, b.stored, handle); err != nil {

@@ -40,7 +40,7 @@ func (t *table) estimateBytes(buffer *blockBuffer, lower, upper []byte) (int64, 
 		return t.sizeBytes, nil
 	}
 	f := t.file
-	if f.openOnce.Do(func() { f.openErr = f.open(buffer) }); f.file == nil {
+	if f.openOnce.Do(func() { f.openErr = f.open(buffer) }); !f.isSupported {
 		// Without its index, half of the table is the estimate with the smallest error.
 		return t.sizeBytes / 2, f.openErr
 	}

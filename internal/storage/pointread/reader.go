@@ -23,15 +23,15 @@ type Options struct {
 	ReaderOptions sstable.ReaderOptions
 	// CacheBytes bounds the indexes, filters and range deletes in memory.
 	CacheBytes int64
-	// MaxOpenFiles bounds the open tables. Pebble serves the lookups that reach any further one.
+	// MaxOpenFiles bounds the descriptors. A lookup in a table without one reopens it.
 	MaxOpenFiles int
 }
 
 // Reader is safe for concurrent use.
 type Reader struct {
-	options       Options
-	cache         metadataCache
-	openFileCount atomic.Int64
+	options     Options
+	cache       metadataCache
+	descriptors descriptorCache
 	// changeCount counts the calls of Invalidate.
 	changeCount atomic.Uint64
 	current     atomic.Pointer[version] // nil before the first lookup
@@ -45,7 +45,10 @@ type Reader struct {
 
 // NewReader returns a Reader. All its calls must name the same database.
 func NewReader(options Options) *Reader {
-	return &Reader{options: options, cache: metadataCache{capacityBytes: options.CacheBytes}, files: map[uint64]*tableFile{}}
+	return &Reader{
+		options: options, files: map[uint64]*tableFile{},
+		cache: metadataCache{capacityBytes: options.CacheBytes}, descriptors: descriptorCache{fs: options.FS, capacity: options.MaxOpenFiles},
+	}
 }
 
 // Invalidate must be called after each ingestion or excise, before a lookup has to observe it. A

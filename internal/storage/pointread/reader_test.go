@@ -47,7 +47,7 @@ func newFixture(t *testing.T, cacheBytes int64, maxOpenFiles int) *fixture {
 	t.Cleanup(func() {
 		require.NoError(t, errors.Join(f.reader.Close(), f.database.Close()))
 		require.Zero(t, f.reader.GetStats().CacheBytes)
-		require.Zero(t, f.reader.openFileCount.Load())
+		require.Empty(t, f.reader.descriptors.queue)
 	})
 	return f
 }
@@ -127,7 +127,7 @@ func TestLookupsEqualPebbles(t *testing.T) {
 		cacheBytes   int64
 		maxOpenFiles int
 		isExceeded   bool
-	}{"ample": {1 << 20, 1000, false}, "small cache": {4 << 10, 1000, true}, "few files": {1 << 20, 3, true}} {
+	}{"ample": {1 << 20, 1000, false}, "small cache": {4 << 10, 1000, true}, "few files": {1 << 20, 3, false}} {
 		t.Run(name, func(t *testing.T) {
 			f, random := newFixture(t, limits.cacheBytes, limits.maxOpenFiles), rand.New(rand.NewPCG(1, uint64(len(name))))
 			for step := range 50 {
@@ -136,11 +136,26 @@ func TestLookupsEqualPebbles(t *testing.T) {
 				}
 				f.requireEqualToPebble()
 				require.LessOrEqual(t, f.reader.GetStats().CacheBytes, limits.cacheBytes*3/2)
-				require.LessOrEqual(t, f.reader.openFileCount.Load(), int64(limits.maxOpenFiles))
+				require.LessOrEqual(t, len(f.reader.descriptors.queue), limits.maxOpenFiles)
 			}
 			require.Equal(t, limits.isExceeded, f.reader.GetStats().Fallbacks > 0)
 		})
 	}
+}
+
+// A checkpoint's table spans every key, so all lookups would slow down if Pebble had to serve it.
+func TestNewTableBeyondTheDescriptorLimitNeedsNoFallback(t *testing.T) {
+	const maxOpenFiles = 4
+	f := newFixture(t, 1<<20, maxOpenFiles)
+	f.ingestValues(0, 2, strings.Repeat("old", 20))
+	f.ingestValues(1, 2, strings.Repeat("old", 20))
+	f.compactRange(0, keyCount)
+	require.Greater(t, f.database.Metrics().Total().TablesCount, int64(maxOpenFiles))
+	f.requireEqualToPebble()
+	f.ingestValues(0, 50, "new")
+	f.requireEqualToPebble()
+	require.Zero(t, f.reader.GetStats().Fallbacks)
+	require.Len(t, f.reader.descriptors.queue, maxOpenFiles)
 }
 
 func TestPebbleServesColumnarTables(t *testing.T) {
@@ -192,11 +207,16 @@ func TestRefreshReleasesCompactedTables(t *testing.T) {
 	require.Positive(t, f.database.Metrics().Table.ZombieCount)
 	require.NoError(t, f.reader.Refresh(f.database))
 	require.Zero(t, f.database.Metrics().Table.ZombieCount)
-	require.Zero(t, f.reader.openFileCount.Load())
+	require.Empty(t, f.reader.descriptors.queue)
 }
 
 func TestConcurrentLookupsNeverSeeOlderTables(t *testing.T) {
-	f := newFixture(t, 16<<10, 100)
+	for _, maxOpenFiles := range []int{1, 100} {
+		t.Run(fmt.Sprint(maxOpenFiles), func(t *testing.T) { runConcurrentLookups(t, newFixture(t, 16<<10, maxOpenFiles)) })
+	}
+}
+
+func runConcurrentLookups(t *testing.T, f *fixture) {
 	f.ingestValues(0, 1, "000")
 	var lastStep atomic.Int64
 	var isDone atomic.Bool
@@ -235,6 +255,7 @@ func TestFlippedBitNeverYieldsWrongValue(t *testing.T) {
 		size = int64(info.Size)
 		// A copy, because Pebble reads its own file in the background.
 		f.reader.options.FS = vfs.NewMem()
+		f.reader.descriptors.fs = f.reader.options.FS
 		path := f.options.FS.PathJoin(testDirectory, info.BackingSSTNum.String()+".sst")
 		require.NoError(t, errors.Join(f.reader.options.FS.MkdirAll(testDirectory, 0o755), vfs.CopyAcrossFS(f.options.FS, path, f.reader.options.FS, path)))
 		file, err := f.reader.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)

@@ -40,10 +40,11 @@ type tableFile struct {
 	// tableCount counts the tables of all versions that refer to the file. Reader.mutex guards it.
 	tableCount int
 
-	openOnce sync.Once
-	openErr  error
-	// file is nil if the table is unsupported.
-	file         vfs.File
+	descriptor descriptor
+	openOnce   sync.Once
+	openErr    error
+	// The remaining fields are set only if isSupported.
+	isSupported  bool
 	checksumType block.ChecksumType
 	partitions   []partition
 	rangeDeletes []RangeDelete
@@ -71,7 +72,7 @@ type RangeDelete struct {
 // findValue returns a value that is valid until buffer is used again.
 func (f *tableFile) findValue(buffer *blockBuffer, key []byte) (value []byte, outcome lookupOutcome, err error) {
 	f.openOnce.Do(func() { f.openErr = f.open(buffer) })
-	if err = f.openErr; err == nil && f.file == nil {
+	if err = f.openErr; err == nil && !f.isSupported {
 		return nil, tableUnsupported, nil
 	}
 	var sequenceNumber pebble.SeqNum
@@ -171,22 +172,29 @@ func (f *tableFile) loadBlock(buffer *blockBuffer, b *cachedBlock) ([]byte, erro
 
 func (f *tableFile) getName() string { return fmt.Sprintf("%06d.sst", f.number) }
 
-// open leaves f.file nil if the table has another format than the store writes, or exceeds a limit.
-func (f *tableFile) open(buffer *blockBuffer) (err error) {
-	r := f.reader
-	if r.openFileCount.Add(1) <= int64(r.options.MaxOpenFiles) {
-		f.file, err = r.options.FS.Open(r.options.FS.PathJoin(r.options.Directory, f.getName()))
+// open reads the metadata. A table is unsupported if it has another format than the store writes, or if its
+// metadata does not fit.
+func (f *tableFile) open(buffer *blockBuffer) error {
+	var layout *sstable.Layout
+	err := f.reader.descriptors.useFile(&f.descriptor, func(file vfs.File) (err error) {
+		layout, err = f.readMetadata(file)
+		return err
+	})
+	if err == nil && layout != nil {
+		err = f.readPartitions(buffer, layout)
+		f.isSupported = err == nil && f.reader.cache.tryPin(f.pinnedBytes)
 	}
-	if f.file != nil {
-		var isSupported bool
-		if isSupported, err = f.readMetadata(buffer); isSupported && err == nil && r.cache.tryPin(f.pinnedBytes) {
-			return nil
-		}
-		err = errors.Join(err, f.file.Close())
+	if !f.isSupported {
+		f.partitions, f.rangeDeletes = nil, nil
 	}
-	f.file, f.partitions, f.rangeDeletes = nil, nil, nil
-	r.openFileCount.Add(-1)
 	return err
+}
+
+func (f *tableFile) readAt(data []byte, offset int64) error {
+	return f.reader.descriptors.useFile(&f.descriptor, func(file vfs.File) error {
+		_, err := file.ReadAt(data, offset)
+		return err
+	})
 }
 
 // borrowedFile outlives the sstable.Reader that parses its metadata.
@@ -194,19 +202,20 @@ type borrowedFile struct{ vfs.File }
 
 func (borrowedFile) Close() error { return nil }
 
-func (f *tableFile) readMetadata(buffer *blockBuffer) (isSupported bool, err error) {
-	readable, err := sstable.NewSimpleReadable(borrowedFile{f.file})
+// readMetadata returns no layout for a table of another format.
+func (f *tableFile) readMetadata(file vfs.File) (_ *sstable.Layout, err error) {
+	readable, err := sstable.NewSimpleReadable(borrowedFile{file})
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	parser, err := sstable.NewReader(context.Background(), readable, f.reader.options.ReaderOptions)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	defer func() { err = errors.Join(err, parser.Close()) }()
 	layout, err := parser.Layout()
 	if err != nil || layout.Format != sstable.TableFormatPebblev4 || parser.Attributes.Intersects(sstable.AttributeValueBlocks|sstable.AttributeBlobValues) {
-		return false, err
+		return nil, err
 	}
 	if count := len(layout.Data); count > 0 {
 		f.dataBytes = int64(layout.Data[count-1].Offset + layout.Data[count-1].Length + block.TrailerLen)
@@ -217,7 +226,7 @@ func (f *tableFile) readMetadata(buffer *blockBuffer) (isSupported bool, err err
 	for _, span := range f.rangeDeletes {
 		f.pinnedBytes += int64(len(span.Lower)+len(span.Upper)) + entryOverheadBytes
 	}
-	return true, errors.Join(err, f.readPartitions(buffer, layout))
+	return layout, err
 }
 
 func (f *tableFile) readPartitions(buffer *blockBuffer, layout *sstable.Layout) error {
@@ -259,15 +268,12 @@ func ReadRangeDeletes(parser *sstable.Reader) (deletes []RangeDelete, err error)
 
 // close follows the last lookup of the file.
 func (f *tableFile) close() error {
-	if f.file == nil {
-		return nil
+	if cache := &f.reader.cache; f.isSupported {
+		cache.dropData(&f.filter)
+		for index := range f.partitions {
+			cache.dropData(&f.partitions[index].cachedBlock)
+		}
+		cache.unpin(f.pinnedBytes)
 	}
-	cache := &f.reader.cache
-	cache.dropData(&f.filter)
-	for index := range f.partitions {
-		cache.dropData(&f.partitions[index].cachedBlock)
-	}
-	cache.unpin(f.pinnedBytes)
-	f.reader.openFileCount.Add(-1)
-	return f.file.Close()
+	return f.reader.descriptors.remove(&f.descriptor)
 }

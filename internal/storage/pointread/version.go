@@ -114,6 +114,7 @@ func (r *Reader) attachTable(info pebble.SSTableInfo) table {
 	file := r.files[number]
 	if file == nil {
 		file = &tableFile{reader: r, number: number}
+		file.descriptor.path = r.options.FS.PathJoin(r.options.Directory, file.getName())
 		r.files[number] = file
 	}
 	file.tableCount++
