@@ -24,9 +24,10 @@ const (
 	CauseSlowDisk  Cause = "slow_disk"
 	CauseSlowApply Cause = "slow_apply"
 	CauseSlowCPU   Cause = "slow_cpu"
+	CauseCPUSteal  Cause = "cpu_steal"
 )
 
-var transferCauses = []Cause{CauseTransfer, CauseShutdown, CauseRemoval, CauseDiskFull, CauseSlowDisk, CauseSlowApply, CauseSlowCPU}
+var transferCauses = []Cause{CauseTransfer, CauseShutdown, CauseRemoval, CauseDiskFull, CauseSlowDisk, CauseSlowApply, CauseSlowCPU, CauseCPUSteal}
 
 // ListCauses returns every Cause.
 func ListCauses() []Cause {

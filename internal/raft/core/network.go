@@ -80,17 +80,30 @@ type followerCondition struct {
 	isDiskFull   bool
 	// isPunctual means that the follower gets a processor in time. Earlier versions never say so.
 	isPunctual bool
+	// hasLowSteal is stealLow. Earlier versions never say so.
+	hasLowSteal bool
 }
 
+// Bits of the reject hint of a heartbeat response.
+const (
+	hintPunctual = 1 << iota
+	hintLowSteal
+)
+
 func attachCondition(response *raftpb.Message, condition followerCondition) {
-	response.Commit, response.Reject = &condition.appliedIndex, &condition.isDiskFull
+	var hint uint64
 	if condition.isPunctual {
-		response.RejectHint = new(uint64(1))
+		hint |= hintPunctual
 	}
+	if condition.hasLowSteal {
+		hint |= hintLowSteal
+	}
+	response.Commit, response.Reject, response.RejectHint = &condition.appliedIndex, &condition.isDiskFull, &hint
 }
 
 func detachCondition(response *raftpb.Message) followerCondition {
-	condition := followerCondition{response.GetCommit(), response.GetReject(), response.GetRejectHint()&1 != 0}
+	hint := response.GetRejectHint()
+	condition := followerCondition{response.GetCommit(), response.GetReject(), hint&hintPunctual != 0, hint&hintLowSteal != 0}
 	response.Commit, response.Reject, response.RejectHint = nil, nil, nil
 	return condition
 }
@@ -261,7 +274,7 @@ func (n *Node) tickLinks(elapsedTicks int) {
 func (n *Node) sendMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgHeartbeatResp:
-		attachCondition(message, followerCondition{n.applier.getReportedIndex(), n.isDiskFull, n.ticker.cpu.isPunctual()})
+		attachCondition(message, followerCondition{n.applier.getReportedIndex(), n.isDiskFull, n.ticker.cpu.isPunctual(), n.steal.getLevel() == stealLow})
 	case raftpb.MsgTimeoutNow:
 		message.Context = []byte(n.leadership.transferCause)
 	}

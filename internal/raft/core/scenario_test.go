@@ -257,6 +257,32 @@ func TestLeadershipDoesNotCirculateAmongStarvedMembers(t *testing.T) {
 	})
 }
 
+// recordCPUTimes runs for a second without an election, and then gives each server its sample.
+func (s scenario) recordCPUTimes(leader, first, second CPUTimes) {
+	s.requireNoElection(time.Second)
+	for v, sample := range map[*server]CPUTimes{s.leader: leader, s.first: first, s.second: second} {
+		totals := v.process.node.steal.totals
+		v.process.node.RecordCPUTimes(CPUTimes{totals.Busy + sample.Busy, totals.Idle + sample.Idle, totals.Stolen + sample.Stolen})
+	}
+}
+
+func TestLeaderWithStolenCPUTimeHandsOverOnlyToAFollowerWithout(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.requestInterval = 10 * time.Millisecond
+		high, low := CPUTimes{Busy: 50, Idle: 20, Stolen: 30}, CPUTimes{Busy: 20, Idle: 79, Stolen: 1}
+		// A follower on an equally contended host loses less, because it has less work.
+		contended := CPUTimes{Busy: 10, Idle: 84, Stolen: 6}
+		for range 5 {
+			s.recordCPUTimes(high, contended, high)
+		}
+		for _, leader := range []CPUTimes{contended, contended, contended, high, high, low, high, high, high} {
+			s.recordCPUTimes(leader, contended, low)
+		}
+		s.waitForSuccessor(500*time.Millisecond, CauseCPUSteal)
+		require.Same(t, s.second, s.findLeader())
+	})
+}
+
 func TestFailedTransferStartsANewLeaderTerm(t *testing.T) {
 	runScenario(t, func(t *testing.T, s scenario) {
 		s.requestInterval = 0

@@ -79,9 +79,17 @@ func (n *Node) transferIfImpaired() {
 	case n.isDiskFull && n.hasQuorumWithSpace():
 		n.transferToBest(CauseDiskFull, func(l *Link, _ uint64) bool { return !l.condition.isDiskFull })
 	case bits.OnesCount32(n.ticker.cpu.lateTicks) >= starvedTickCount:
-		if n.transferToBest(CauseSlowCPU, func(l *Link, _ uint64) bool { return l.condition.isPunctual && !l.condition.isDiskFull }) {
-			n.ticker.cpu = cpuHistory{backoffTicks: cpuBackoffTicks}
-		}
+		n.transferForCPU(CauseSlowCPU, func(followerCondition) bool { return true })
+	case n.steal.getLevel() == stealHigh:
+		n.transferForCPU(CauseCPUSteal, func(c followerCondition) bool { return c.hasLowSteal })
+	}
+}
+
+func (n *Node) transferForCPU(cause Cause, isEligible func(followerCondition) bool) {
+	if n.transferToBest(cause, func(l *Link, _ uint64) bool {
+		return l.condition.isPunctual && !l.condition.isDiskFull && isEligible(l.condition)
+	}) {
+		n.ticker.cpu = cpuHistory{backoffTicks: cpuBackoffTicks}
 	}
 }
 

@@ -39,7 +39,8 @@ type maintainer struct {
 	idleIndex uint64
 	idleSince time.Time
 	// spareBytes is the part of the disk that the log may use.
-	spareBytes int64
+	spareBytes     int64
+	cpuTimesReadAt time.Time
 }
 
 func (r *Replica) runMaintenance() {
@@ -69,6 +70,7 @@ func (m *maintainer) maintainLog() error {
 		m.cachedIndex, m.cachedSince = appliedIndex, time.Now()
 	}
 	m.measureDisk()
+	m.measureSteal()
 	checkpointBytes := min(m.config.CheckpointBytes, max(m.spareBytes/2, minCheckpointBytes))
 	retainedIndex := m.findRetainedIndex(checkpointBytes)
 	if m.isOwnDiskFull.Load() {
