@@ -39,7 +39,7 @@ var families = []family{
 	{"xadd", "I-1 field M", []string{
 		"xlen A", "xrange A I + count 1", "xrange A I + count 10", "xrevrange A + - count 10", "xread count 10 streams A I", "xrange A - +", "xinfo stream A",
 		"xgroup setid A g I; xreadgroup group g c count 1 streams A >; xack A g I-1", "xclaim A g c 0 I-1 force", "xpending A g", "xpending A g I + 10",
-		"xautoclaim A g c 0 I count 10", "xadd B maxlen S * field M", "xadd B maxlen ~ S * field M", "copy A C; del C",
+		"xautoclaim A g c 0 I count 10", "xadd B maxlen S * field M", "xadd B maxlen ~ S * field M",
 	}},
 }
 

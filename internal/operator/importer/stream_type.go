@@ -1,10 +1,10 @@
 package importer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -149,7 +149,7 @@ func (c *comparer) compareIDPages(ctx context.Context, newPageRequest func(start
 		}
 		page := pair.source[0].Elements
 		if !slices.EqualFunc(page, pair.destination[0].Elements, func(a, b resp.Value) bool {
-			return len(a.Elements) >= 2 && len(b.Elements) >= 2 && reflect.DeepEqual(a.Elements[:2], b.Elements[:2])
+			return len(a.Elements) >= 2 && len(b.Elements) >= 2 && slices.EqualFunc(a.Elements[:2], b.Elements[:2], isSameReply)
 		}) {
 			return errDifferentValue
 		} else if len(page) < pageElementCount {
@@ -175,5 +175,9 @@ func findField(reply resp.Value, name string) resp.Value {
 }
 
 func haveSameFields(first, second resp.Value, names ...string) bool {
-	return !slices.ContainsFunc(names, func(name string) bool { return !reflect.DeepEqual(findField(first, name), findField(second, name)) })
+	return !slices.ContainsFunc(names, func(name string) bool { return !isSameReply(findField(first, name), findField(second, name)) })
+}
+
+func isSameReply(a, b resp.Value) bool {
+	return a.Kind == b.Kind && a.Integer == b.Integer && bytes.Equal(a.Bytes, b.Bytes) && slices.EqualFunc(a.Elements, b.Elements, isSameReply)
 }

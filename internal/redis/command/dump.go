@@ -39,7 +39,12 @@ func runDump(c *Context) error {
 	} else if record.Count > MaxArgumentBytes {
 		return errDumpTooLarge
 	}
-	encoder := rdb.NewEncoder(c.DescribeValue(&record))
+	var encoder *rdb.Encoder
+	if record.Type == keyspace.TypeStream {
+		encoder = rdb.NewStreamEncoder() // DescribeValue would read all of a stream that is too large.
+	} else {
+		encoder = rdb.NewEncoder(c.DescribeValue(&record))
+	}
 	c.VisitValue(&record, func(element rdb.Element) (more bool) {
 		// The payload exists twice while it grows.
 		c.Txn.ChargeScratch(2 * (element.CountBytes() + sliceHeaderBytes))

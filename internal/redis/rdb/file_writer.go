@@ -89,6 +89,9 @@ func (w *FileWriter) AddElement(element Element) (more bool) {
 		w.encoder.appendLength(uint64(element.ExpireAtMillis))
 	case element.ExpireAtMillis != 0 && w.format == Portable:
 		w.err = fmt.Errorf("hash %.200q has field expiry, which requires format %q or %q", w.key, Valkey9, Redis74)
+	case element.Item != nil && w.format == Portable && hasAmbiguousString(element.Item.Fields):
+		w.err = fmt.Errorf("entry %s of stream %.200q has a string of %d or %d bytes, which Valkey up to 9.0 and Redis 7 encode differently from Valkey 9.1 and Redis 8.8; "+
+			"format %q or %q writes it for the latter", element.Item.ID.AppendText(nil), w.key, ambiguousLength2, ambiguousLength3, Valkey9, Redis74)
 	}
 	if w.encoder.Add(element); len(w.encoder.payload) >= pieceBytes {
 		w.flush()

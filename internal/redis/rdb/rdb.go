@@ -82,6 +82,11 @@ func NewEncoder(kind Kind, elementCount int64) *Encoder {
 	return encoder
 }
 
+// NewStreamEncoder starts a Stream without the count of its nodes, which it fills in after the last one.
+func NewStreamEncoder() *Encoder {
+	return &Encoder{kind: Stream, payload: []byte{byte(Stream), length64Bit, 9: 0}, stream: streamEncoder{setsNodeCount: true}}
+}
+
 // CountElements returns the elementCount of NewEncoder for a value that consists of elements.
 func CountElements(kind Kind, elements []Element) (count int64) {
 	if kind != String && kind != OnceToken {

@@ -19,7 +19,8 @@ type StreamNodeCounter struct {
 
 // AddEntry counts an entry by the size of its stream.Fields, and reports whether it starts a node.
 func (n *StreamNodeCounter) AddEntry(fieldBytes int) (startsNode bool) {
-	const maxNodeEntries, maxNodeBytes = 100, 4096
+	const maxNodeEntries, maxNodeBytes, entryOverheadBytes = 100, 4096, 16
+	fieldBytes += entryOverheadBytes
 	if startsNode = n.NodeCount == 0 || n.entryCount == maxNodeEntries || n.byteCount+fieldBytes > maxNodeBytes; startsNode {
 		*n = StreamNodeCounter{NodeCount: n.NodeCount + 1}
 	}
@@ -32,6 +33,8 @@ type streamEncoder struct {
 	nodes   StreamNodeCounter
 	length  uint64
 	firstID stream.ID
+	// setsNodeCount means that the payload starts as NewStreamEncoder left it.
+	setsNodeCount bool
 
 	// The open node.
 	baseID     stream.ID
@@ -49,7 +52,9 @@ func (e *Encoder) addStreamItem(item *stream.Item) {
 		}
 		e.stream.addEntry(item.ID, item.Fields)
 	case stream.ItemSummary:
-		e.finishStreamNode()
+		if e.finishStreamNode(); e.stream.setsNodeCount {
+			binary.BigEndian.PutUint64(e.payload[2:], uint64(e.stream.nodes.NodeCount))
+		}
 		e.appendLength(e.stream.length)
 		e.appendID(item.ID)
 		e.appendID(e.stream.firstID)
@@ -176,4 +181,20 @@ func (l *listpack) finishEntry(start int) {
 		l.encoded, continuation = append(l.encoded, byte(length>>shift)&0x7f|continuation), 0x80
 	}
 	l.count++
+}
+
+// For strings of these lengths, the trailing length of a listpack entry just fits 2 or 3 bytes. Older servers
+// expect one byte more than newer ones, and both crash on the other form.
+const (
+	ambiguousLength2 = 1<<14 - 1 - 5
+	ambiguousLength3 = 1<<21 - 1 - 5
+)
+
+func hasAmbiguousString(fields stream.Fields) bool {
+	for text := range fields.IterateTexts() {
+		if len(text) == ambiguousLength2 || len(text) == ambiguousLength3 {
+			return true
+		}
+	}
+	return false
 }

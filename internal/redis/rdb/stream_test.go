@@ -1,6 +1,7 @@
 package rdb
 
 import (
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -72,4 +73,16 @@ func TestEachStreamEncodingDecodes(t *testing.T) {
 func TestPendingEntryWithoutAConsumerIsMalformed(t *testing.T) {
 	_, _, err := decodeAll(addFooter([]byte("\x15" + streamNodes + streamCounters + streamV3Group + "\x00")))
 	require.ErrorIs(t, err, ErrMalformed)
+}
+
+func TestPortableFileRefusesAStringThatServersEncodeDifferently(t *testing.T) {
+	for length, isPortable := range map[int]bool{16_377: true, 16_378: false, 16_379: true, 2_097_146: false} {
+		for _, format := range []Format{Portable, Valkey9} {
+			writer := NewFileWriter(io.Discard, format)
+			writer.StartKey(Entry{Key: []byte("s")}, Stream, 1)
+			fields := stream.AppendFields(nil, [][]byte{[]byte("f"), make([]byte, length)})
+			isAccepted := writer.AddElement(Element{Item: &stream.Item{Kind: stream.ItemEntry, ID: stream.MaxID, Fields: fields}})
+			require.Equal(t, isPortable || format != Portable, isAccepted, length)
+		}
+	}
 }

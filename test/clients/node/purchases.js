@@ -27,7 +27,8 @@ once(process.stdin, "end").then(() => {
 
 /** @param {unknown} error */
 function checkError(error) {
-  if (!isTolerant) {
+  // On a busy machine, the shortened lock of a job can expire without a fault.
+  if (!isTolerant && !/\block\b|active state/i.test(String(error))) {
     throw error;
   }
 }

@@ -1,0 +1,39 @@
+//go:build extended
+
+package importexport
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+func TestStreamFeaturesOfRedisAreTranslatedOrReported(t *testing.T) {
+	source := startServer(t, t.TempDir())
+	if info, err := source.Do(t.Context(), "command", "info", "xnack").Slice(); err != nil || info[0] == nil {
+		t.Skip("it needs -server with Redis 8.8")
+	}
+	runLines := func(lines ...string) {
+		for _, line := range lines {
+			source.run(t, toArguments(line)...)
+		}
+	}
+	runLines("xadd s 1-0 a 1", "xadd s 2-0 a 2", "xadd s 3-0 a 3", "xgroup create s g 0", "xreadgroup group g c streams s >",
+		"xnack s g fail ids 1 2-0", "xadd s idmp producer first * a 4")
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source)
+	runLines("xadd other 1-0 a 1")
+	live.waitForWrites(source.Client)
+	runLines("xadd s keepref maxlen 10 idmpauto producer * a 5", "xadd s idmp producer second * a 6", "xcfgset s idmp-duration 50",
+		"xdelex s ids 1 1-0", "xdelex other keepref ids 1 1-0")
+	live.waitForWrites(source.Client)
+	require.Contains(t, live.readLog(), `idempotent producers: "s"`)
+	require.Equal(t, source.XRange(t.Context(), "s", "-", "+").Val(), live.destination.XRange(t.Context(), "s", "-", "+").Val())
+	require.Zero(t, live.destination.XLen(t.Context(), "other").Val())
+
+	runLines("xackdel s g ids 1 3-0")
+	require.Contains(t, live.finish().Stderr, `unsupported: command XACKDEL: "s"`)
+	live.requireFinish("--restart")
+	require.Equal(t, map[string]int64{"": 1, "c": 1}, live.destination.XPending(t.Context(), "s", "g").Val().Consumers)
+}
