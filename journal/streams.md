@@ -75,6 +75,8 @@ in the importer, and 57 s to compare. Its export had the same `DEBUG DIGEST-VALU
 - Valkey's `XREAD ... +` returns nothing if the newest entry was deleted, the greatest ID means `>` to `XREADGROUP`, and the lag is unknown below the greatest deleted ID
   even if that was trimmed. The differential test found all three, and slotkv follows Valkey.
 - A primary replicates `MAXLEN ~ n LIMIT m` as `MAXLEN = n LIMIT m`, which is a syntax error from any client but a primary. The importer removes the limit.
+- A delivery is replicated as a transaction of one `XCLAIM` for each entry. For 70,000 entries that exceeded the limits of a transaction here and stopped the
+  import. The importer now merges equal claims.
 
 ## Not done
 

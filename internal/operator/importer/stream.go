@@ -142,7 +142,9 @@ func (t *translator) queueCommands(key []byte, commands ...[][]byte) error {
 		}
 		index, t.indexesBySlot[id], t.pending = len(t.pending), len(t.pending), append(t.pending, slotCommands{key: key})
 	}
-	t.pending[index].commands = append(t.pending[index].commands, commands...)
+	for _, args := range commands {
+		t.pending[index].commands = appendMergingClaims(t.pending[index].commands, args)
+	}
 	return nil
 }
 

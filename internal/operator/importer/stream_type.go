@@ -115,6 +115,26 @@ func (t *translator) translateStreamWrite(name string, args [][]byte) ([][]byte,
 	return translated, nil
 }
 
+// appendMergingClaims appends args to the commands of a transaction. A source replicates a delivery as one XCLAIM
+// for each entry, of which a large one would exceed the limits of a transaction, so equal claims become one:
+//
+//	XCLAIM key group consumer 0 id... TIME time RETRYCOUNT count FORCE JUSTID LASTID id
+func appendMergingClaims(commands [][][]byte, args [][]byte) [][][]byte {
+	const idIndex, optionCount = 5, 8
+	isReplicatedClaim := len(args) == idIndex+1+optionCount && command.IsKeyword(args[0], "xclaim") && command.IsKeyword(args[len(args)-2], "lastid")
+	if !isReplicatedClaim || len(commands) == 0 || len(commands[len(commands)-1]) < len(args) {
+		return append(commands, args)
+	}
+	last := &commands[len(commands)-1]
+	optionIndex := len(*last) - optionCount
+	// The group's last ID never decreases between two such claims, so that of the later one covers both.
+	if !slices.EqualFunc((*last)[:idIndex], args[:idIndex], bytes.Equal) || !slices.EqualFunc((*last)[optionIndex:len(*last)-1], args[idIndex+1:len(args)-1], bytes.Equal) {
+		return append(commands, args)
+	}
+	*last = append((*last)[:optionIndex], args[idIndex:]...)
+	return commands
+}
+
 // compareStreams returns errDifferentValue if the entries, counters, group positions or owners of pending
 // entries differ. The source does not replicate every change of its consumers, delivery times and counts.
 func (c *comparer) compareStreams(ctx context.Context, key []byte) error {

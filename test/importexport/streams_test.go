@@ -37,3 +37,15 @@ func TestStreamFeaturesOfRedisAreTranslatedOrReported(t *testing.T) {
 	live.requireFinish("--restart")
 	require.Equal(t, map[string]int64{"": 1, "c": 1}, live.destination.XPending(t.Context(), "s", "g").Val().Consumers)
 }
+
+func TestLargeDeliveryIsImported(t *testing.T) {
+	const entryCount = 70_000
+	source := startServer(t, t.TempDir())
+	source.run(t, "eval", "for i = 1, ARGV[1] do redis.call('xadd', KEYS[1], '*', 'n', i) end return 1", 1, "s", entryCount)
+	source.run(t, toArguments("xgroup create s g 0")...)
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source)
+	live.waitForWrites(source.Client)
+	source.run(t, "eval", "return #redis.call('xreadgroup', 'group', 'g', 'c', 'streams', KEYS[1], '>')", 1, "s")
+	live.requireFinish()
+	require.EqualValues(t, entryCount, live.destination.XPending(t.Context(), "s", "g").Val().Count)
+}
