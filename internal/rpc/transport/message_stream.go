@@ -25,6 +25,8 @@ type MessageStream struct {
 	// tls and carrier are nil on a plaintext stream.
 	tls     *tls.Conn
 	carrier *tlsCarrier
+	// write is writeRaw under TLS, where it gets one buffer of bounded size.
+	write func(descriptor int, buffers [][]byte) (int, error)
 
 	// unsent is what the socket has yet to accept, and unencrypted follows it.
 	unsent, unencrypted [][]byte
@@ -59,11 +61,10 @@ func (e *Endpoint) DialMessageStream(ctx context.Context, address, name string) 
 }
 
 func newMessageStream(connection net.Conn) (_ *MessageStream, err error) {
-	s := &MessageStream{conn: connection}
+	s := &MessageStream{conn: connection, write: unix.Writev}
 	if secured, isTLS := connection.(*tls.Conn); isTLS {
 		s.tls, s.carrier = secured, secured.NetConn().(*tlsCarrier)
 		s.conn = s.carrier.Conn
-		s.carrier.isCollecting.Store(true)
 	}
 	source, hasDescriptor := s.conn.(syscall.Conn)
 	if !hasDescriptor {
@@ -71,6 +72,10 @@ func newMessageStream(connection net.Conn) (_ *MessageStream, err error) {
 	}
 	if s.raw, err = source.SyscallConn(); err != nil {
 		return nil, errors.Join(err, s.conn.Close())
+	}
+	if s.carrier != nil {
+		s.carrier.socket, s.write = s.raw, writeRaw
+		s.carrier.isCollecting.Store(true)
 	}
 	return s, nil
 }
@@ -109,7 +114,7 @@ func (s *MessageStream) Send(buffers [][]byte) (isSent bool) {
 		s.encryptNext()
 	}
 	if s.sendError == nil {
-		err := s.raw.Control(func(descriptor uintptr) { s.unsent, s.sendError = writeVector(descriptor, s.unsent) })
+		err := s.raw.Control(func(descriptor uintptr) { s.unsent, s.sendError = s.writeVector(descriptor, s.unsent) })
 		s.sendError = errors.Join(s.sendError, err)
 	}
 	return s.sendError == nil && len(s.unsent)+len(s.unencrypted) == 0
@@ -144,10 +149,10 @@ func (s *MessageStream) encryptNext() {
 func (s *MessageStream) Close() { _ = s.conn.Close() }
 
 // writeVector writes until the socket is full. It modifies the elements of buffers.
-func writeVector(descriptor uintptr, buffers [][]byte) (unsent [][]byte, err error) {
+func (s *MessageStream) writeVector(descriptor uintptr, buffers [][]byte) (unsent [][]byte, err error) {
 	const maxVectorLength = 1024
 	for len(buffers) > 0 {
-		count, err := unix.Writev(int(descriptor), buffers[:min(len(buffers), maxVectorLength)])
+		count, err := s.write(int(descriptor), buffers[:min(len(buffers), maxVectorLength)])
 		if errors.Is(err, unix.EAGAIN) {
 			break
 		} else if err != nil {

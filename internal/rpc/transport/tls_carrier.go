@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 )
 
 // tlsCarrier is the connection beneath TLS. Once a MessageStream has set isCollecting, it
@@ -13,6 +14,8 @@ import (
 type tlsCarrier struct {
 	net.Conn
 	isCollecting atomic.Bool
+	// socket is set before isCollecting.
+	socket syscall.RawConn
 	// input is nil unless reads are buffered.
 	input *bufio.Reader
 
@@ -22,10 +25,14 @@ type tlsCarrier struct {
 }
 
 func (c *tlsCarrier) Read(buffer []byte) (int, error) {
-	if c.input != nil {
+	switch {
+	case c.input != nil:
 		return c.input.Read(buffer)
+	case c.isCollecting.Load() && len(buffer) > 0:
+		return readRaw(c.socket, buffer)
+	default:
+		return c.Conn.Read(buffer)
 	}
-	return c.Conn.Read(buffer)
 }
 
 func (c *tlsCarrier) Write(data []byte) (int, error) {
