@@ -159,7 +159,8 @@ func (l *Log) syncBatch(b batch) error {
 	if err := w.blocks.flush(); err != nil {
 		return err
 	}
-	if err := w.file.SyncData(); err != nil {
+	if xAsync {
+	} else if err := w.file.SyncData(); err != nil {
 		return err
 	}
 	if err := l.writeMark(mark{salt: salt, length: uint64(w.blocks.getLength())}); err != nil {
@@ -171,6 +172,9 @@ func (l *Log) syncBatch(b batch) error {
 
 func (l *Log) writeBlocks(blocks []byte, offset int64) error {
 	return l.retryWhileDiskIsFull(func() error {
+		if xAsync {
+			return writeAsync(l.writer.file.Fd(), blocks, offset)
+		}
 		_, err := l.writer.file.WriteAt(blocks, offset)
 		return err
 	})
