@@ -2,7 +2,6 @@ package shard
 
 import (
 	"math"
-	"os"
 	"slices"
 	"time"
 )
@@ -36,8 +35,6 @@ const (
 	never time.Duration = math.MaxInt64
 )
 
-var xSerial = os.Getenv("XS") != ""
-
 // commitSchedule decides when a batch that is not full is proposed. On a slow network it overlaps
 // commits, and on a fast one it paces them. Its times are relative to the start of the leader term.
 type commitSchedule struct {
@@ -68,7 +65,7 @@ func (s *commitSchedule) getProposalTime(inFlightCount int, waiterCount int32) t
 	}
 	intervalCount := min(2+int(s.roundTrip/roundTripPerInterval), maxIntervalCount)
 	// Twice the usual number in flight absorbs jitter, and bounds what a stalled group receives.
-	if xSerial || s.meanLatency >= maxRoundTripsPerCommit*s.roundTrip || inFlightCount >= 2*intervalCount {
+	if s.meanLatency >= maxRoundTripsPerCommit*s.roundTrip || inFlightCount >= 2*intervalCount {
 		return never
 	}
 	return s.lastProposalAt + max(s.meanLatency/time.Duration(intervalCount), minCommitInterval)

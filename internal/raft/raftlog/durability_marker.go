@@ -147,9 +147,7 @@ func createDurabilityMarker(logDirectory, owner string, end mark) (*os.File, err
 
 // writeMark uses one system call, which a process crash cannot tear.
 func (l *Log) writeMark(end mark) (err error) {
-	if l.durabilityMarker != nil && xAsync {
-		writeRaw(l.durabilityMarker.Fd(), appendIntegers(l.writer.scratch[:0], durabilityMarkerVersion, end.salt, end.length))
-	} else if l.durabilityMarker != nil {
+	if l.durabilityMarker != nil {
 		_, err = l.durabilityMarker.WriteAt(appendIntegers(l.writer.scratch[:0], durabilityMarkerVersion, end.salt, end.length), 0)
 	}
 	return err

@@ -159,8 +159,7 @@ func (l *Log) syncBatch(b batch) error {
 	if err := w.blocks.flush(); err != nil {
 		return err
 	}
-	if xAsync {
-	} else if err := w.file.SyncData(); err != nil {
+	if err := w.file.SyncData(); err != nil {
 		return err
 	}
 	if err := l.writeMark(mark{salt: salt, length: uint64(w.blocks.getLength())}); err != nil {
@@ -172,9 +171,6 @@ func (l *Log) syncBatch(b batch) error {
 
 func (l *Log) writeBlocks(blocks []byte, offset int64) error {
 	return l.retryWhileDiskIsFull(func() error {
-		if xAsync {
-			return writeAsync(l.writer.file.Fd(), blocks, offset)
-		}
 		_, err := l.writer.file.WriteAt(blocks, offset)
 		return err
 	})

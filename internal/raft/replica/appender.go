@@ -1,15 +1,12 @@
 package replica
 
 import (
-	"os"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/slotkv/slotkv/internal/raft/core"
 )
-
-var xInline = os.Getenv("XN") != ""
 
 func (r *Replica) runAppender() {
 	for r.awaitSignal(r.appendSignal) {
@@ -21,7 +18,7 @@ func (r *Replica) runAppender() {
 // saves a thread wakeup per commit. It then reads nothing meanwhile, so the leader must not be
 // pipelining: it has committed everything before this append.
 func isWorthAppendingInline(message *raftpb.Message) bool {
-	return message.GetType() == raftpb.MsgApp && (xInline || message.GetCommit() == message.GetIndex()) && core.CountDataBytes(message.GetEntries()) <= maxInlineBytes
+	return message.GetType() == raftpb.MsgApp && message.GetCommit() == message.GetIndex() && core.CountDataBytes(message.GetEntries()) <= maxInlineBytes
 }
 
 // drainAppendQueue writes batches until none is left, unless another goroutine does.
