@@ -1,8 +1,10 @@
 package server
 
 import (
+	"bytes"
 	"slices"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -34,7 +36,7 @@ func (c *connection) executePipeline(first parsedCommand) {
 	mayPreload := hosted != nil
 	for index := 0; index < len(group) && c.isExecuting(); index++ {
 		if mayPreload && b.diskWait >= shard.MinPreloadDiskWait {
-			c.preloadCommands(hosted, group[index+1:])
+			c.preloadCommands(hosted, group[index:])
 			mayPreload = false
 		}
 		c.input.consume(group[index].byteCount)
@@ -76,11 +78,20 @@ func prefetchCommands(hosted *shard.Shard, group []parsedCommand) {
 	hosted.Prefetch(&keys)
 }
 
+// preloadCommands starts the disk reads of the commands after the first. It skips a command with the hash
+// tag of its predecessor: their records are adjacent, so the store's wider reads cover them for less CPU time.
 func (c *connection) preloadCommands(hosted *shard.Shard, group []parsedCommand) {
-	for _, parsed := range group {
-		if c.client.checkPermitted(parsed.command) == nil {
+	var previousTag []byte
+	for index, parsed := range group {
+		keys := parsed.command.AppendKeys(nil, parsed.args)
+		if len(keys) == 0 {
+			continue
+		}
+		tag := slot.FindHashTag(keys[0])
+		if index > 0 && !bytes.Equal(tag, previousTag) && c.client.checkPermitted(parsed.command) == nil {
 			hosted.Preload(parsed.command, parsed.args)
 		}
+		previousTag = tag
 	}
 }
 
