@@ -33,11 +33,10 @@ func (t *Txn) LoadKeys(keys [][]byte) {
 		return
 	}
 	missing := make([]missingKey, 0, len(keys))
-	var value []byte
 	for _, key := range keys {
 		candidate := missingKey{key: key, hash: hashKey(key)}
 		var result lookupResult
-		if value, result, candidate.revision = store.cache.lookup(value[:0], t.slot, key, candidate.hash, 0); result == keyUnknown {
+		if _, result, candidate.revision = store.cache.lookup(&t.applied.values, t.slot, key, candidate.hash, 0); result == keyUnknown {
 			missing = append(missing, candidate)
 		}
 	}

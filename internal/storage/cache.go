@@ -54,9 +54,9 @@ func (s *slotCache) isValid(r record) bool {
 	return r.getSequence() >= s.minSequence && (r.getFlags()&recordIsRead == 0 || r.getSequence() >= s.minReadSequence)
 }
 
-// lookup appends up to maxBytes of the value of key to dst. For keyUnknown, the
+// lookup copies up to maxBytes of the value of key to values. For keyUnknown, the
 // caller reads the disk and passes the result and the revision to fill.
-func (c *cache) lookup(dst []byte, id slot.ID, key []byte, hash uint64, maxBytes int) (_ []byte, _ lookupResult, revision uint64) {
+func (c *cache) lookup(values *valueBuffer, id slot.ID, key []byte, hash uint64, maxBytes int) (_ []byte, _ lookupResult, revision uint64) {
 	state := &c.slots[id]
 	state.lockForRead()
 	defer state.mutex.Unlock()
@@ -65,17 +65,17 @@ func (c *cache) lookup(dst []byte, id slot.ID, key []byte, hash uint64, maxBytes
 			*entry |= entryIsReferenced
 		}
 		if !found.isLive(state.tombstones) {
-			return dst, keyAbsent, 0
+			return nil, keyAbsent, 0
 		}
 		value := found.getValue()
-		return append(dst, value[:min(len(value), maxBytes)]...), keyPresent, 0
+		return values.copyValue(value[:min(len(value), maxBytes)]), keyPresent, 0
 	}
 	for _, dirty := range state.layers {
 		if _, isCovered := dirty.tombstones.findCovering(key); isCovered {
-			return dst, keyAbsent, 0
+			return nil, keyAbsent, 0
 		}
 	}
-	return dst, keyUnknown, state.revision
+	return nil, keyUnknown, state.revision
 }
 
 // fill caches the result of a disk read, unless a write may have overtaken it.

@@ -34,14 +34,14 @@ type slotReader struct {
 func (r *slotReader) begin(store *Store, id slot.ID) { r.store, r.slot = store, id }
 
 // lookupCached may return only the first maxBytes of the value. For keyUnknown, the caller passes
-// revision to readDisk. Both append to r.values.free, and a caller that continues takes the value.
+// revision to readDisk.
 func (r *slotReader) lookupCached(key []byte, hash uint64, maxBytes int) (value []byte, result lookupResult, revision uint64) {
 	if r.absentKeys != nil {
 		if absent, isListed := r.absentKeys[hash]; isListed && bytes.Equal(absent, key) {
 			return nil, keyAbsent, 0
 		}
 	}
-	value, result, revision = r.store.cache.lookup(r.values.free, r.slot, key, hash, maxBytes)
+	value, result, revision = r.store.cache.lookup(&r.values, r.slot, key, hash, maxBytes)
 	if result == keyUnknown {
 		if r.store.slotsOnDisk.contains(r.slot) {
 			return nil, keyUnknown, revision
@@ -55,10 +55,11 @@ func (r *slotReader) lookupCached(key []byte, hash uint64, maxBytes int) (value 
 func (r *slotReader) readDisk(key []byte, hash uint64, shouldCache bool, revision uint64) ([]byte, lookupResult) {
 	r.store.cache.missCount.Add(1)
 	r.diskKey = appendDiskKey(r.diskKey[:0], r.slot, key)
+	r.values.reserveBytes(expectedDiskValueBytes)
 	value, isFound := r.store.disk.appendValue(r.values.free, r.diskKey)
-	result := keyAbsent
-	if isFound {
-		result = keyPresent
+	result := keyPresent
+	if value = r.values.takeValue(value); !isFound {
+		value, result = nil, keyAbsent
 	}
 	if shouldCache {
 		r.store.cache.fill(r.slot, key, hash, value, isFound, revision)

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
@@ -178,10 +179,11 @@ func (s *Store) Get(id slot.ID, key []byte) ([]byte, bool) {
 	var reader slotReader
 	reader.begin(s, id)
 	defer reader.publishHits()
+	defer reader.values.reset()
 	hash := hashKey(key)
 	value, result, revision := reader.lookupCached(key, hash, math.MaxInt)
 	if result == keyUnknown {
 		value, result = reader.readDisk(key, hash, true, revision)
 	}
-	return value, result == keyPresent
+	return bytes.Clone(value), result == keyPresent
 }

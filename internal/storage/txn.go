@@ -64,15 +64,9 @@ func (t *Txn) GetPrefix(key []byte, byteCount int) ([]byte, bool) {
 		var revision uint64
 		if value, result, revision = t.applied.lookupCached(key, hash, byteCount); result == keyUnknown {
 			t.admitDiskRead(key)
-			t.applied.values.reserve()
 			start := time.Now()
 			value, result = t.applied.readDisk(key, hash, byteCount == math.MaxInt, revision)
 			t.diskWait += time.Since(start)
-		}
-		if result == keyPresent {
-			value = t.applied.values.takeValue(value)
-		} else {
-			value = nil
 		}
 	}
 	// The lookup that precedes the creation of a key predicts no later read.

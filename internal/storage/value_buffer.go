@@ -6,8 +6,8 @@ const (
 	// retainedValueBytes serves the Txns that read a few small cached values.
 	retainedValueBytes = 4 << 10
 	borrowedValueBytes = 64 << 10
-	// minFreeValueBytes fits a packed string. A larger value may get an allocation of its own.
-	minFreeValueBytes = 17 << 10
+	// expectedDiskValueBytes fits a packed string. A larger value may get an allocation of its own.
+	expectedDiskValueBytes = 17 << 10
 	// maxBorrowedCount bounds what a Txn holds. The collector frees the later results that it has dropped.
 	maxBorrowedCount = 8
 )
@@ -20,28 +20,31 @@ type valueBuffer struct {
 	borrowed [][]byte
 }
 
-// reserve precedes a lookup whose result is likely to be large.
-func (b *valueBuffer) reserve() {
-	if cap(b.free) >= minFreeValueBytes {
-		return
-	}
-	if b.free = bytepool.Get(borrowedValueBytes); len(b.borrowed) < maxBorrowedCount {
-		b.borrowed = append(b.borrowed, b.free)
+// reserveBytes makes room for a result of byteCount bytes, unless no borrowed buffer could hold it.
+func (b *valueBuffer) reserveBytes(byteCount int) {
+	switch {
+	case byteCount <= cap(b.free) || byteCount > borrowedValueBytes:
+	case b.retained == nil && byteCount <= retainedValueBytes:
+		b.retained = make([]byte, 0, retainedValueBytes)
+		b.free = b.retained
+	default:
+		if b.free = bytepool.Get(borrowedValueBytes); len(b.borrowed) < maxBorrowedCount {
+			b.borrowed = append(b.borrowed, b.free)
+		}
 	}
 }
 
 // takeValue receives the result of appending a value to free.
 func (b *valueBuffer) takeValue(value []byte) []byte {
-	switch {
-	case len(value) <= cap(b.free):
+	if len(value) <= cap(b.free) {
 		b.free = value[len(value):]
-	case b.retained == nil:
-		b.retained = make([]byte, 0, retainedValueBytes)
-		b.free = b.retained
-	default:
-		b.reserve()
 	}
 	return value[:len(value):len(value)]
+}
+
+func (b *valueBuffer) copyValue(value []byte) []byte {
+	b.reserveBytes(len(value))
+	return b.takeValue(append(b.free, value...))
 }
 
 // reset invalidates all results.

@@ -14,10 +14,12 @@ func TestValuesStayIntactUntilReset(t *testing.T) {
 		var actual, expected [][]byte
 		for number := range random.IntN(200) {
 			b, value := &buffers[number%2], makeNumberedValue(number, random.IntN(1<<random.IntN(18)))
-			if random.IntN(8) == 0 {
-				b.reserve()
+			if expected = append(expected, value); random.IntN(2) == 0 {
+				actual = append(actual, b.copyValue(value))
+			} else {
+				b.reserveBytes(expectedDiskValueBytes)
+				actual = append(actual, b.takeValue(append(b.free, value...)))
 			}
-			actual, expected = append(actual, b.takeValue(append(b.free, value...))), append(expected, value)
 		}
 		for i := range expected {
 			require.Equal(t, string(expected[i]), string(actual[i]))

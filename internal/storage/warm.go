@@ -132,7 +132,7 @@ func (r *warmReader) waitForTurn() bool {
 
 // findUncached reports whether a lookup of key would read the disk, and returns the revision for fill.
 func (r *warmReader) findUncached(id slot.ID, key []byte) (revision uint64, isUncached bool) {
-	_, result, revision := r.store.cache.lookup(nil, id, key, hashKey(key), 0)
+	_, result, revision := r.store.cache.lookup(&valueBuffer{}, id, key, hashKey(key), 0)
 	return revision, result == keyUnknown && r.store.slotsOnDisk.contains(id)
 }
 

@@ -59,7 +59,7 @@ func readSummary(t *testing.T, store *Store, slots slot.Set) *AccessSummary {
 }
 
 func isCached(store *Store, key []byte) bool {
-	_, result, _ := store.cache.lookup(nil, warmTestSlot, key, hashKey(key), 0)
+	_, result, _ := store.cache.lookup(&valueBuffer{}, warmTestSlot, key, hashKey(key), 0)
 	return result != keyUnknown
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/slotkv/slotkv/internal/base/bytepool"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 )
 
@@ -16,20 +17,21 @@ const (
 	maxUnindexedWrites = 16
 	// maxRetainedBufferBytes bounds the capacity that a reused buffer keeps.
 	maxRetainedBufferBytes = 64 << 10
-	// largeBufferBytes holds one part of a build. Growing to it by append would copy it five times.
-	largeBufferBytes        = 320 << 10
+	// A buffer between these sizes comes from package bytepool.
+	minPooledBufferBytes    = maxResidentBytes
+	maxPooledBufferBytes    = 1 << 20
 	maxOperationHeaderBytes = 1 + 2*binary.MaxVarintLen32
 	noWrite                 = -1
 )
-
-var largeBufferPool = sync.Pool{New: func() any { return new([largeBufferBytes]byte) }}
 
 // writeSet is a searchable list of uncommitted operations on one slot. Its
 // indexes are built by the first lookup that needs them. It is not safe for
 // concurrent use, even by readers.
 type writeSet struct {
-	buffer     []byte // space for a group header, then the encoded operations
-	writes     []write
+	buffer []byte // space for a group header, then the encoded operations
+	writes []write
+	// outgrown lists the earlier buffers, which readers may refer to until reset.
+	outgrown   [][]byte
 	tombstones tombstoneSet // the sequence number of an operation is its index in writes
 
 	latestByHash map[uint64]int32 // covers writes[:hashedCount]
@@ -56,12 +58,7 @@ func (s *writeSet) add(kind OperationKind, key, value []byte) {
 		var header [groupHeaderBytes]byte
 		s.buffer = append(s.buffer, header[:]...)
 	}
-	if required := len(s.buffer) + len(key) + len(value) + maxOperationHeaderBytes; required > max(cap(s.buffer), maxRetainedBufferBytes/2) && required < largeBufferBytes {
-		s.buffer = append(largeBufferPool.Get().(*[largeBufferBytes]byte)[:0], s.buffer...)
-	} else if required > max(cap(s.buffer), largeBufferBytes) {
-		// append would leave five times the final size as garbage.
-		s.buffer = membudget.GrowBuffer(s.buffer, max(required, 2*len(s.buffer)))
-	}
+	s.reserveBytes(len(key) + len(value) + maxOperationHeaderBytes)
 	s.buffer = appendOperation(s.buffer, kind, key, value)
 	end := uint32(len(s.buffer))
 	valueOffset := end - uint32(len(value))
@@ -71,6 +68,17 @@ func (s *writeSet) add(kind OperationKind, key, value []byte) {
 	s.indexTombstone(len(s.writes) - 1)
 }
 
+// reserveBytes grows a large buffer, because append would leave five times its final size as garbage.
+func (s *writeSet) reserveBytes(byteCount int) {
+	switch required := len(s.buffer) + byteCount; {
+	case required <= max(cap(s.buffer), minPooledBufferBytes):
+	case required <= maxPooledBufferBytes:
+		s.outgrown, s.buffer = append(s.outgrown, s.buffer), append(bytepool.Get(required), s.buffer...)
+	default:
+		s.buffer = membudget.GrowBuffer(s.buffer, max(required, 2*len(s.buffer)))
+	}
+}
+
 // addAll appends the operations of other. What cursors have read stays intact.
 func (s *writeSet) addAll(other *writeSet) {
 	if len(other.tombstones) > 0 {
@@ -78,6 +86,7 @@ func (s *writeSet) addAll(other *writeSet) {
 	}
 	skipped := min(len(s.buffer), groupHeaderBytes)
 	shift := uint32(len(s.buffer) - skipped)
+	s.reserveBytes(len(other.buffer))
 	s.buffer = append(s.buffer, other.buffer[skipped:]...)
 	for _, added := range other.writes {
 		added.keyOffset += shift
@@ -224,10 +233,11 @@ func (s *writeSet) resetIndexes() {
 
 // reset empties s for reuse, which invalidates all slices of it.
 func (s *writeSet) reset() {
-	if cap(s.buffer) > maxRetainedBufferBytes {
-		if cap(s.buffer) == largeBufferBytes {
-			largeBufferPool.Put((*[largeBufferBytes]byte)(s.buffer[:largeBufferBytes]))
-		}
+	for _, buffer := range s.outgrown {
+		bytepool.Put(buffer)
+	}
+	if s.outgrown = nil; cap(s.buffer) > maxRetainedBufferBytes {
+		bytepool.Put(s.buffer)
 		*s = writeSet{}
 		return
 	}
