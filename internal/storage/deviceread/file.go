@@ -38,16 +38,17 @@ type file struct {
 	lastMissOffset, nearMissCount atomic.Int64
 }
 
-// WrapFile subjects the reads of opened to l. It closes opened if it fails.
+// WrapFile subjects the reads of opened to l, if its file system can tell a miss. It closes opened if it fails.
 func (l *Limiter) WrapFile(opened vfs.File) (vfs.File, error) {
-	if opened.Fd() == vfs.InvalidFd {
-		return opened, nil
-	}
 	info, err := opened.Stat()
 	if err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
-	return l.newFile(opened, linuxPageCache(opened.Fd()), info.Size()), nil
+	cache := linuxPageCache(opened.Fd())
+	if !cache.supportsTryRead(info.Size()) {
+		return opened, nil
+	}
+	return l.newFile(opened, cache, info.Size()), nil
 }
 
 func (l *Limiter) newFile(opened vfs.File, cache pageCache, size int64) *file {

@@ -2,6 +2,7 @@ package deviceread
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"sync"
@@ -130,4 +131,21 @@ func TestWrappedFileReturnsContents(t *testing.T) {
 	_, err = wrapped.ReadAt(actual, 0)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected, actual))
+}
+
+func TestFileInMemoryNeedsNoDeviceRead(t *testing.T) {
+	written, err := os.CreateTemp("/dev/shm", "table")
+	require.NoError(t, err)
+	defer os.Remove(written.Name())
+	_, err = written.Write(make([]byte, blockBytes))
+	require.NoError(t, errors.Join(err, written.Close()))
+	opened, err := vfs.Default.Open(written.Name())
+	require.NoError(t, err)
+	limiter := NewLimiter()
+	wrapped, err := limiter.WrapFile(opened)
+	require.NoError(t, err)
+	defer wrapped.Close()
+	_, err = wrapped.ReadAt(make([]byte, blockBytes), 0)
+	require.NoError(t, err)
+	require.Zero(t, limiter.GetStats())
 }

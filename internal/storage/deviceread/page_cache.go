@@ -1,6 +1,7 @@
 package deviceread
 
 import (
+	"errors"
 	"os"
 	"runtime"
 	"syscall"
@@ -13,6 +14,12 @@ var pageBytes = int64(os.Getpagesize())
 
 // linuxPageCache is the page cache of a file descriptor.
 type linuxPageCache uintptr
+
+// supportsTryRead is false on a file system such as tmpfs. It reads at the end of the file, which starts no I/O.
+func (c linuxPageCache) supportsTryRead(size int64) bool {
+	_, err := unix.Preadv2(int(c), [][]byte{{0}}, size, unix.RWF_NOWAIT)
+	return err == nil || errors.Is(err, unix.EAGAIN)
+}
 
 // contains needs Linux 6.5. Without cachestat, cached reads wait for their turn while the device's queue is full.
 func (c linuxPageCache) contains(offset, length int64) bool {
