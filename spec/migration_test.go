@@ -19,6 +19,9 @@ var migrationModel []byte
 //go:embed staging.pml
 var stagingModel []byte
 
+//go:embed rebuild.pml
+var rebuildModel []byte
+
 // variantPattern matches the names in the list of variants in the model's header.
 var variantPattern = regexp.MustCompile(`(?m)^ \*   ([A-Z]+(?:_[A-Z]+)+) `)
 
@@ -43,7 +46,7 @@ func checkModel(t *testing.T, model []byte, options ...string) string {
 
 func TestModelsSatisfyTheirProperties(t *testing.T) {
 	t.Parallel()
-	for _, model := range [][]byte{stagingModel, migrationModel} {
+	for _, model := range [][]byte{rebuildModel, stagingModel, migrationModel} {
 		report := checkModel(t, model, "-DMAX_WRITES=3")
 		require.Contains(t, report, "errors: 0")
 		require.NotRegexp(t, "Search not completed|max search depth too small", report)
@@ -54,6 +57,7 @@ func TestModelsSatisfyTheirProperties(t *testing.T) {
 func TestEveryVariantViolatesAProperty(t *testing.T) {
 	checkVariants(t, migrationModel, 17)
 	checkVariants(t, stagingModel, 5)
+	checkVariants(t, rebuildModel, 5)
 }
 
 func checkVariants(t *testing.T, model []byte, expectedCount int) {

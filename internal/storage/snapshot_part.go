@@ -63,6 +63,21 @@ func (s *Snapshot) IterateParts(slots slot.Set, start Cursor, targetBytes int64)
 	}
 }
 
+// IterateRange is IterateParts for the keys before end. A part that end cuts has no base.
+func (s *Snapshot) IterateRange(slots slot.Set, start, end Cursor, targetBytes int64) iter.Seq[Part] {
+	return func(yield func(Part) bool) {
+		for part := range s.IterateParts(slots, start, targetBytes) {
+			order := bytes.Compare(part.End.encodeDiskKey(), end.encodeDiskKey())
+			if order > 0 {
+				part.End, part.base = end, nil
+			}
+			if !yield(part) || order >= 0 {
+				return
+			}
+		}
+	}
+}
+
 func decodeDiskCursor(diskKey []byte) Cursor {
 	id, key := splitDiskKey(diskKey)
 	return Cursor{Slot: id, Key: key}

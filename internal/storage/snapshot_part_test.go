@@ -85,6 +85,42 @@ func TestBasesAndDeltasReproduceTheSlots(t *testing.T) {
 	require.Greater(t, baseCount, 20)
 }
 
+// The two stores have equal contents in different files, as two replicas have.
+func TestRangesOfTwoStoresReproduceTheSlots(t *testing.T) {
+	for seed := range uint64(10) {
+		first, expected := openLayeredStore(t, rand.New(rand.NewPCG(seed, 0)))
+		second, _ := openLayeredStore(t, rand.New(rand.NewPCG(seed, 0)))
+		require.NoError(t, second.Flush(t.Context()))
+		require.NoError(t, second.disk.database.Compact(t.Context(), appendDiskKey(nil, 0, nil), checkpointKey, false))
+		slots, fs := slot.NewSet(1, 2), vfs.NewMem()
+		sender, assistant, destination := first.TakeSnapshot(slots), second.TakeSnapshot(slots), openTestStore(t, fs, 256<<10)
+		destination.ClearSlots(slots)
+		for number, own := range slices.Collect(sender.IterateParts(slots, Cursor{}, 16<<10)) {
+			parts := []Part{own}
+			if (uint64(number)+seed)%2 == 0 {
+				parts = slices.Collect(assistant.IterateRange(slots, own.Start, own.End, 8<<10))
+				require.True(t, parts[len(parts)-1].End.Equal(own.End))
+			}
+			for index, part := range parts {
+				for layer, writeTable := range []func(io.Writer) (TableSummary, error){part.WriteBase, part.WriteDelta} {
+					var table bytes.Buffer
+					_, err := writeTable(&table)
+					require.NoError(t, err)
+					if path := fmt.Sprint(number, index, layer); table.Len() > 0 {
+						writeTestFile(t, fs, path, table.Bytes())
+						destination.IngestTable(path, slots, slot.Range{First: part.Start.Slot, Last: part.End.Slot}, nil)
+					}
+				}
+			}
+		}
+		destination.FinishEntry(1)
+		sender.Close()
+		assistant.Close()
+		expected[0] = slotModel{}
+		requireStore(t, destination, expected)
+	}
+}
+
 // openCountingFS counts the files that are open for reading.
 type openCountingFS struct {
 	vfs.FS

@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/migration/failpoint"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/failpoint"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
@@ -49,16 +49,21 @@ func (p *enabledFailpoint) waitUntilReached() {
 
 func waitUntilAnyIsReached(t *testing.T, points []*enabledFailpoint) {
 	t.Helper()
-	clustertest.WaitUntil(t, fmt.Sprintf("a node reaches %s", points[0].name), func() (failure error) {
-		for _, p := range points {
-			isReached, err := admin.CallNode(t.Context(), p.cluster.Admin, p.node.ClientAddress, failpoint.IsReached, p.name)
-			if isReached {
-				return nil
-			}
-			failure = errors.Join(failure, cmp.Or(err, fmt.Errorf("%s has not reached it", p.node.Name)))
-		}
-		return failure
+	clustertest.WaitUntil(t, fmt.Sprintf("a node reaches %s", points[0].name), func() error {
+		_, err := findReachedNode(t, points)
+		return err
 	})
+}
+
+func findReachedNode(t *testing.T, points []*enabledFailpoint) (_ *clustertest.Process, failure error) {
+	for _, p := range points {
+		isReached, err := admin.CallNode(t.Context(), p.cluster.Admin, p.node.ClientAddress, failpoint.IsReached, p.name)
+		if isReached {
+			return p.node, nil
+		}
+		failure = errors.Join(failure, cmp.Or(err, fmt.Errorf("%s has not reached it", p.node.Name)))
+	}
+	return nil, failure
 }
 
 func (p *enabledFailpoint) disable() { p.callMethod(failpoint.Disable) }

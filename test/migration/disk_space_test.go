@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -209,6 +210,21 @@ func TestReplicaIsRebuiltOnADiskThatHoldsOneCopy(t *testing.T) {
 	client, value := cluster.NewClient(), make([]byte, mebibyte)
 	for range 250 {
 		require.NoError(t, client.Set(t.Context(), slot.MakeKey(destinationSlot, "overwritten"), value, 0).Err())
+	}
+	// The truncation follows a checkpoint. A follower that returned before it would catch up from the log.
+	for _, node := range cluster.ListShardNodes(1) {
+		clustertest.WaitUntil(t, node.Name+" truncates its log", func() error {
+			if node == follower {
+				return nil
+			}
+			info := cluster.NewNodeClient(node).Info(t.Context(), "all").Val()
+			_, value, _ := strings.Cut(info, "raft_log_bytes:")
+			var logBytes int64
+			if _, err := fmt.Sscanf(value, "%d", &logBytes); err != nil || logBytes > 200*mebibyte {
+				return errors.Join(fmt.Errorf("the log has %d bytes", logBytes), err)
+			}
+			return nil
+		})
 	}
 	cluster.fillVolume(follower, 50*mebibyte) // The snapshot has 83 MB.
 	clustertest.WaitUntil(t, follower.Name+" installs a snapshot", func() error {

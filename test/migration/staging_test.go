@@ -120,6 +120,10 @@ func TestStagedTables(t *testing.T) {
 		})
 		require.True(t, isPassed, "the remaining cases need a healthy cluster")
 	}
+	waitUntilTablesAreDeleted(t, cluster)
+}
+
+func waitUntilTablesAreDeleted(t *testing.T, cluster *clustertest.Cluster) {
 	for _, node := range cluster.ListNodes() {
 		clustertest.WaitUntil(t, node.Name+" deletes its staged tables", func() error {
 			if paths := listStagedTables(t, cluster, node); len(paths) > 0 {

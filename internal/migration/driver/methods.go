@@ -21,6 +21,7 @@ func (m *Mover) handleMethods() transport.Registrations {
 		api.MeasureSpace.Handle(endpoint, m.serveMeasureSpace),
 		getSpaceRefusal.Handle(endpoint, m.serveSpaceRefusal),
 		sendSnapshot.Handle(endpoint, m.serveSendSnapshot),
+		stageRange.Handle(endpoint, m.serveStageRange),
 		getExportOutcome.Handle(endpoint, m.serveExportOutcome),
 		transfer.RequestRate.Handle(endpoint, m.serveRequestRate),
 		resendTable.Handle(endpoint, m.serveResendTable),

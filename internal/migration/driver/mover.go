@@ -15,10 +15,10 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/migration/failpoint"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/failpoint"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -30,6 +30,8 @@ const (
 	StepPropose = "propose"
 	// StepSend precedes a message to the destination.
 	StepSend = "send"
+	// StepAssist precedes the staging of a key range by a second sender; its subject is protocol.KindImportChunk.
+	StepAssist = "assist"
 	// StepStage precedes the receipt of a table by any replica; its subject is protocol.KindImportChunk.
 	StepStage = "stage"
 	// StepResend precedes the sending of a table to a peer that lacks it; its subject is protocol.KindImportChunk.
@@ -78,6 +80,7 @@ type Mover struct {
 	sweepSignal chan struct{}
 
 	requestWatches requestWatches
+	sharedStagers  sharedStagers
 	tables         *transfer.Service[tableHeader]
 	// stagedBytes maps the epoch of each import directory to an *atomic.Uint64.
 	stagedBytes sync.Map
@@ -117,6 +120,7 @@ func New(config Config) *Mover {
 	}
 	m.state = protocol.NewState(&stateStore{mover: m})
 	m.lifetime, m.cancel = context.WithCancel(context.Background())
+	m.sharedStagers.byEpoch = map[api.Epoch]*sharedStager{}
 	m.space.polls.Interval = spacePollInterval
 	m.fetching, m.stopFetching = context.WithCancel(m.lifetime)
 	m.requestWatches.latencies, m.requestWatches.watches = m.shard.GetRequestLatencies(), map[api.Epoch]*requestWatch{}

@@ -19,7 +19,12 @@ const (
 )
 
 // sendSnapshot makes a replica of the source transfer the snapshot. It ends with its caller.
-const sendSnapshot = transport.Method[exportRequest, api.Empty]("export.snapshot")
+const sendSnapshot = transport.Method[snapshotRequest, api.Empty]("export.snapshot")
+
+type snapshotRequest struct {
+	exportRequest
+	Assistant string `json:"assistant,omitempty"`
+}
 
 func (m *Mover) serveRequestRate(ctx context.Context, request transfer.RateRequest) (float64, error) {
 	if _, err := m.getLeader(); err != nil {
@@ -53,6 +58,7 @@ func (m *Mover) transferFromChosenReplica(ctx context.Context, spec *api.Migrati
 	m.mutex.Lock()
 	follower := protocol.ChooseSender(followers, m.transferCounts, spec.ID, attempt, estimatedBytes)
 	m.transferCounts[follower]++
+	assistant := protocol.ChooseAssistant(followers, m.transferCounts, attempt, estimatedBytes)
 	m.mutex.Unlock()
 	defer func() {
 		m.mutex.Lock()
@@ -60,22 +66,30 @@ func (m *Mover) transferFromChosenReplica(ctx context.Context, spec *api.Migrati
 		m.transferCounts[follower]--
 	}()
 	if follower == "" {
-		return m.transferSnapshot(ctx, spec, estimatedBytes)
+		return m.transferSnapshot(ctx, spec, estimatedBytes, "")
 	}
-	if _, err := sendSnapshot.Call(ctx, m.config.Endpoint, follower, exportRequest{spec.Source, spec.ID}); err != nil {
+	request := snapshotRequest{exportRequest{spec.Source, spec.ID}, assistant}
+	if _, err := sendSnapshot.Call(ctx, m.config.Endpoint, follower, request); err != nil {
 		return fmt.Errorf("send the snapshot from %s: %w", follower, err)
 	}
 	return nil
 }
 
-func (m *Mover) serveSendSnapshot(ctx context.Context, request exportRequest) (api.Empty, error) {
+func (m *Mover) serveSendSnapshot(ctx context.Context, request snapshotRequest) (api.Empty, error) {
+	return api.Empty{}, m.runExportTask(ctx, request.exportRequest, func(ctx context.Context, spec *api.MigrationSpec) error {
+		return m.transferSnapshot(ctx, spec, m.shard.Store().EstimateBytes(spec.Slots), request.Assistant)
+	})
+}
+
+// runExportTask is runTask for a task that needs this replica to have applied the start of an export.
+func (m *Mover) runExportTask(ctx context.Context, request exportRequest, task func(context.Context, *api.MigrationSpec) error) error {
 	if err := m.checkShard(request.Source); err != nil {
-		return api.Empty{}, err
+		return err
 	}
-	return api.Empty{}, m.runTask(ctx, func(ctx context.Context) error {
+	return m.runTask(ctx, func(ctx context.Context) error {
 		for deadline := time.Now().Add(exportRecordTimeout); time.Now().Before(deadline); {
 			if record, isRecorded := m.getExport(request.ID); isRecorded {
-				return m.transferSnapshot(ctx, record.Spec, m.shard.Store().EstimateBytes(record.Spec.Slots))
+				return task(ctx, record.Spec)
 			}
 			if err := clock.Sleep(ctx, exportRecordPollInterval); err != nil {
 				return err

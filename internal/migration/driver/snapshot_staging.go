@@ -1,10 +1,10 @@
 package driver
 
 import (
+	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
-	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/concurrent"
@@ -14,71 +14,92 @@ import (
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
-// maxCachedSnapshotBytes is the size up to which the destination's leader keeps a snapshot in the page cache.
-const maxCachedSnapshotBytes = 128 << 20
+// maxUnacknowledgedParts lets the parts that waited behind a slow one commit together.
+const maxUnacknowledgedParts = 4
 
-// stagingError is the failure to stage a part along chain, which another route may avoid.
-type stagingError struct {
-	error
-	chain []string
-}
+// stagingTask stages consecutive parts.
+type stagingTask = concurrent.Task[[]protocol.Chunk]
 
 // sendParts stages the rest of the snapshot, several parts at a time, and proposes them in order. It
 // returns nil also when the route has changed, and the caller then continues at the key cursor.
 func (t *snapshotTransfer) sendParts(ctx context.Context) error {
-	err := concurrent.RunOrdered(ctx, t.iterateStagingTasks, t.flow.GetConcurrency, t.proposePart)
-	failure, isStagingError := errors.AsType[stagingError](err)
-	if !isStagingError || ctx.Err() != nil {
+	getLimit := func() int {
+		if t.route.HasAssistant() {
+			return t.flow.GetConcurrency() + protocol.AssistedRangesInFlight
+		}
+		return t.flow.GetConcurrency()
+	}
+	err := concurrent.RunOrdered(ctx, t.iterateStagingTasks, getLimit, t.proposeChunks)
+	if ctx.Err() != nil {
 		return err
 	}
-	var unreachable string
-	if link, isLinkError := errors.AsType[*transfer.LinkError](failure.error); isLinkError {
-		unreachable = link.Address
+	if failure, isStagingError := errors.AsType[stagingError](err); isStagingError {
+		var unreachable string
+		if link, isLinkError := errors.AsType[*transfer.LinkError](failure.error); isLinkError {
+			unreachable = link.Address
+		}
+		t.route.HandleFailure(time.Now(), failure.path, failure.chain, unreachable)
+	} else if _, isAssistantError := errors.AsType[assistantError](err); isAssistantError {
+		t.route.Assistant = ""
+	} else {
+		return err
 	}
-	t.route.HandleFailure(time.Now(), failure.chain, unreachable)
 	t.mover.config.Logger.Info("cannot stage a table", "migration", t.spec.ID, "error", err, "next_chain", t.route.ChooseChain(time.Now()))
 	return nil
 }
 
-// iterateStagingTasks ends early if the route no longer has a chain.
-func (t *snapshotTransfer) iterateStagingTasks(yield func(concurrent.Task[protocol.Chunk]) bool) {
+// iterateStagingTasks gives the next parts to the assistant whenever it has capacity. It ends early if the
+// route no longer has a chain.
+func (t *snapshotTransfer) iterateStagingTasks(yield func(stagingTask) bool) {
+	var assistedCount atomic.Int32
+	var assisted []storage.Part
+	isFirst := true
 	for part := range t.snapshot.IterateParts(t.spec.Slots, decodeCursor(t.sent.KeyCursor), int64(protocol.ChoosePartBytes(t.route.Limit))) {
-		chain := t.route.BeginPart(time.Now())
-		if chain == nil || !yield(func(ctx context.Context) (protocol.Chunk, error) { return t.stagePart(ctx, part, chain) }) {
+		target := stagingTarget{t.route.ChooseChain(time.Now()), t.route.GetPathLimit()}
+		if target.Chain == nil {
+			return
+		}
+		task := func(ctx context.Context) ([]protocol.Chunk, error) {
+			chunk, err := t.stagePart(ctx, part, target)
+			return []protocol.Chunk{chunk}, err
+		}
+		if len(assisted) > 0 || !isFirst && t.route.HasAssistant() && assistedCount.Load() < protocol.AssistedRangesInFlight {
+			if assisted = append(assisted, part); len(assisted) < protocol.ChoosePartsPerAssistedRange(t.route.EstimatedBytes) && part.End.Slot < slot.Count {
+				continue
+			}
+			task, assisted = t.newAssistedTask(assisted[0].Start, part.End, target, &assistedCount), nil
+		}
+		if isFirst = false; !yield(task) {
 			return
 		}
 	}
 }
 
-func (t *snapshotTransfer) proposePart(chunk protocol.Chunk) error {
-	if _, err := t.awaitAcks(1); err != nil {
-		return err
+// newAssistedTask counts the task in runningCount until it ends.
+func (t *snapshotTransfer) newAssistedTask(start, end storage.Cursor, target stagingTarget, runningCount *atomic.Int32) stagingTask {
+	runningCount.Add(1)
+	assistant, request := t.route.Assistant, rangeRequest{exportRequest{t.spec.Source, t.spec.ID}, target, start, end, t.route.EstimatedBytes}
+	return func(ctx context.Context) ([]protocol.Chunk, error) {
+		defer runningCount.Add(-1)
+		chunks, err := stageRange.Call(ctx, t.mover.config.Endpoint, assistant, request)
+		if err == nil && (len(chunks) == 0 || !bytes.Equal(chunks[len(chunks)-1].NextKey, encodeCursor(end))) {
+			err = errors.New("the assistant has not staged the whole key range")
+		}
+		if err != nil {
+			return nil, assistantError{err}
+		}
+		return chunks, nil
 	}
-	return t.sendEntry(t.sent.AddChunk(chunk))
 }
 
-// stagePart makes the tables of part durable on chain.
-func (t *snapshotTransfer) stagePart(ctx context.Context, part storage.Part, chain []string) (chunk protocol.Chunk, err error) {
-	chunk = protocol.Chunk{Snapshot: t.position, NextKey: encodeCursor(part.End), IsLast: part.End.Slot == slot.Count}
-	staged := stagedPart{importID: importID{Epoch: t.spec.ID}}
-	staged.FirstSlot, _ = t.spec.Slots.FindNext(0)
-	for layer, writeTable := range []func(io.Writer) (storage.TableSummary, error){part.WriteBase, part.WriteDelta} {
-		table := stagedTable{Name: rand.Text()}
-		header := tableHeader{importID: staged.importID, Name: table.Name, Destination: t.spec.Destination, IsCacheable: t.route.EstimatedBytes <= maxCachedSnapshotBytes}
-		if table.Digest, err = t.mover.tables.Send(ctx, t.flow, chain, header, func(writer io.Writer) error {
-			summary, err := writeTable(writer)
-			staged.KeyCount += uint64(summary.KeyCount)
-			staged.ByteCount += uint64(summary.ByteCount)
+func (t *snapshotTransfer) proposeChunks(chunks []protocol.Chunk) error {
+	for _, chunk := range chunks {
+		if _, err := t.awaitAcks(maxUnacknowledgedParts - 1); err != nil {
 			return err
-		}); err != nil {
-			return chunk, stagingError{err, chain}
 		}
-		if t.layerBytes[layer].Add(table.FileBytes); table.FileBytes > 0 {
-			staged.Tables = append(staged.Tables, table)
+		if err := t.sendChunk(chunk); err != nil {
+			return err
 		}
 	}
-	if chunk.IsStaged = len(staged.Tables) > 0; chunk.IsStaged {
-		chunk.Payload, err = staged.encodePayload()
-	}
-	return chunk, err
+	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -17,56 +16,33 @@ import (
 
 // snapshotTransfer sends one snapshot of the moving slots, from the destination's key cursor on.
 type snapshotTransfer struct {
-	mover    *Mover
-	spec     *api.MigrationSpec
-	stream   *stream
-	snapshot *storage.Snapshot
-	position protocol.Position
+	*partStager
+	stream *stream
 	// sent is the destination's progress once the chunks in flight have applied.
 	sent          protocol.Progress
 	inFlightCount int
 	route         protocol.SnapshotRoute
-	flow          *transfer.Flow
 	buffer        storage.Effects
-	// layerBytes counts the staged bases and deltas.
-	layerBytes [2]atomic.Int64
 }
 
 // transferSnapshot uses its own connection, so that no control message queues behind a chunk.
-func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64) (err error) {
-	t := &snapshotTransfer{mover: m, spec: spec, route: protocol.SnapshotRoute{EstimatedBytes: estimatedBytes}}
-	var sources []transfer.RateSource
-	maxRate, isPaced := protocol.ChooseMaxRate(estimatedBytes)
-	if isPaced {
-		sources = append(sources, m.newRateSource(spec.Source, spec.SourcePeers), m.newRateSource(spec.Destination, spec.DestinationPeers),
-			m.config.Regulator.NewRateSource(spec.DestinationPeers...))
-	}
-	for index := range sources {
-		if spec.IsUrgent {
-			sources[index] = sources[index].MarkUrgent()
-		}
-	}
+func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64, assistant string) (err error) {
+	t := &snapshotTransfer{route: protocol.SnapshotRoute{EstimatedBytes: estimatedBytes, Assistant: assistant}}
 	if t.stream, err = m.dialImportStream(ctx, spec); err != nil {
 		return err
 	}
-	if err := t.sendEntry(&protocol.Entry{Kind: protocol.KindBeginImport, Spec: spec}); err != nil {
+	if err := t.sendEntry(&protocol.Entry{Kind: protocol.KindBeginImport, Epoch: spec.ID, Spec: spec}); err != nil {
 		return err
 	}
 	if t.sent, err = t.awaitAcks(0); err != nil {
 		return err
 	}
-	t.snapshot = m.shard.Store().TakeSnapshot(spec.Slots)
-	defer t.snapshot.Close()
-	if err := t.snapshot.WaitUntilReadable(ctx); err != nil {
+	if t.partStager, err = m.openStager(ctx, spec, estimatedBytes); err != nil {
 		return err
 	}
-	if t.position, err = protocol.ReadSnapshotPosition(spec.ID, t.snapshot.GetIndex(), t.readRecord); err != nil {
-		return err
-	}
-	t.flow = transfer.StartFlow(ctx, maxRate, sources...)
+	defer t.close()
 	defer func(startedAt time.Time) {
-		m.config.Logger.Info("snapshot transfer ended", "migration", spec.ID, "base_bytes", t.layerBytes[0].Load(), "delta_bytes", t.layerBytes[1].Load(),
-			"duration", time.Since(startedAt), "error", err)
+		t.logTotals("snapshot transfer ended", "duration", time.Since(startedAt), "error", err)
 	}(time.Now())
 	for !t.sent.IsSnapshotComplete && err == nil {
 		// An abbreviated cursor may repeat keys, which a table must not.
@@ -82,6 +58,21 @@ func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, e
 	return err
 }
 
+func (m *Mover) startSnapshotFlow(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64) *transfer.Flow {
+	var sources []transfer.RateSource
+	maxRate, isPaced := protocol.ChooseMaxRate(estimatedBytes)
+	if isPaced {
+		sources = append(sources, m.newRateSource(spec.Source, spec.SourcePeers), m.newRateSource(spec.Destination, spec.DestinationPeers),
+			m.config.Regulator.NewRateSource(spec.DestinationPeers...))
+	}
+	for index := range sources {
+		if spec.IsUrgent {
+			sources[index] = sources[index].MarkUrgent()
+		}
+	}
+	return transfer.StartFlow(ctx, maxRate, sources...)
+}
+
 func (t *snapshotTransfer) sendInlineChunk(ctx context.Context) error {
 	chunkBytes, inFlightCount := protocol.ChooseChunkShape(t.route.Limit, t.flow.GetRate())
 	chunk := t.readChunk(chunkBytes)
@@ -91,11 +82,16 @@ func (t *snapshotTransfer) sendInlineChunk(ctx context.Context) error {
 	if err := t.flow.WaitToSend(ctx, len(chunk.Data)); err != nil {
 		return err
 	}
-	return t.sendEntry(t.sent.AddChunk(chunk))
+	return t.sendChunk(chunk)
+}
+
+func (t *snapshotTransfer) sendChunk(chunk protocol.Chunk) error {
+	entry := t.sent.AddChunk(chunk)
+	entry.Epoch = t.spec.ID
+	return t.sendEntry(entry)
 }
 
 func (t *snapshotTransfer) sendEntry(entry *protocol.Entry) error {
-	entry.Epoch = t.spec.ID
 	t.inFlightCount++
 	return t.stream.writeEntry(entry)
 }
@@ -117,16 +113,6 @@ func (t *snapshotTransfer) awaitAcks(maxInFlight int) (progress protocol.Progres
 		}
 	}
 	return progress, nil
-}
-
-func (t *snapshotTransfer) readRecord(key string) []byte {
-	lower := formatRecordKey(key)
-	iterator := t.snapshot.NewIterator(storage.MetadataSlot, lower, append(bytes.Clone(lower), 0))
-	defer iterator.Close()
-	if !iterator.First() {
-		return nil
-	}
-	return bytes.Clone(iterator.Value())
 }
 
 // readChunk reads from the key cursor: first the scripts, then the moving slots. The chunk is

@@ -10,9 +10,9 @@ import (
 	"net"
 	"slices"
 
-	"github.com/slotkv/slotkv/internal/migration/failpoint"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/failpoint"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 

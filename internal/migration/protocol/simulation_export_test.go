@@ -158,19 +158,29 @@ func (x *simulatedExport) Send(entry *Entry) {
 
 func (x *simulatedExport) Disconnect() { x.stream = nil }
 
+type simulatedSnapshot struct {
+	position Position
+	puts     []operation
+}
+
+func (x *simulatedExport) takeSnapshot() simulatedSnapshot {
+	position, err := ReadSnapshotPosition(x.epoch, x.leader.appliedIndex, func(key string) []byte { return x.leader.store.records[key] })
+	require.NoError(x.world.t, err)
+	return simulatedSnapshot{position, x.leader.store.data.selectSlots(x.record.Spec.Slots).listPuts()}
+}
+
 func (x *simulatedExport) StartSnapshot() {
 	x.snapshotID++
 	w, id, stream := x.world, x.snapshotID, &simulatedStream{}
-	position, err := ReadSnapshotPosition(x.epoch, x.leader.appliedIndex, func(key string) []byte { return x.leader.store.records[key] })
-	require.NoError(w.t, err)
-	puts := x.leader.store.data.selectSlots(x.record.Spec.Slots).listPuts()
+	// An assistant's snapshot may be older or newer than the sender's, so each chunk comes from any of these.
+	snapshots := []simulatedSnapshot{x.takeSnapshot()}
 	endTransfer := func(cause error) {
 		if x.snapshotID == id {
 			x.snapshotID++
 			x.runEvent(func(now time.Time) { x.exporter.HandleSnapshotEnd(now, cause) })
 		}
 	}
-	route := &SnapshotRoute{EstimatedBytes: w.estimatedBytes}
+	route := &SnapshotRoute{EstimatedBytes: w.estimatedBytes, Assistant: "assistant"}
 	var handleAck func(ack Ack)
 	send := func(entry *Entry) {
 		entry.Epoch = x.epoch
@@ -184,6 +194,11 @@ func (x *simulatedExport) StartSnapshot() {
 		case ack.Progress.IsSnapshotComplete:
 			endTransfer(nil)
 		default:
+			if export, _ := x.leader.state.GetExport(x.epoch); len(snapshots) == 1 && export.Spec != nil && export.IsLive() && w.random.IntN(2) == 0 {
+				snapshots = append(snapshots, x.takeSnapshot())
+			}
+			chosen := snapshots[w.random.IntN(len(snapshots))]
+			position, puts := chosen.position, chosen.puts
 			first, _ := slices.BinarySearchFunc(puts, ack.Progress.KeyCursor, func(put operation, cursor []byte) int {
 				return bytes.Compare(formatCursor(put), cursor)
 			})

@@ -20,16 +20,17 @@ func (w *world) drawFollowers() (followers []Follower) {
 // propose. A staged chunk carries stale keys first, as a base table does, and then what corrects them.
 func (w *world) stageChunk(route *SnapshotRoute, chunk Chunk, puts []operation, propose func(Chunk)) {
 	route.Leader, route.Followers = "leader", w.drawFollowers()
-	chain := route.BeginPart(w.now)
+	chain := route.ChooseChain(w.now)
 	if chain == nil {
 		propose(chunk)
 		return
 	}
+	path := Path(w.random.IntN(int(route.GetPathLimit())))
 	holders := map[string]bool{}
-	for _, address := range chain {
+	for _, address := range slices.Concat(path.ListChains(chain)...) {
 		if w.drawFault() || slices.ContainsFunc(route.Followers, func(f Follower) bool { return f.Address == address && !f.IsActive }) {
 			w.scheduleAfter(w.drawDelay(), func() {
-				route.HandleFailure(w.now, chain, address)
+				route.HandleFailure(w.now, path, chain, address)
 				w.stageChunk(route, chunk, puts, propose)
 			})
 			return

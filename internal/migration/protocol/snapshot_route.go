@@ -82,16 +82,18 @@ type SnapshotRoute struct {
 	Leader    string
 	Followers []Follower
 	Limit     api.ImportLimit
+	// Assistant is the result of ChooseAssistant, until it fails.
+	Assistant string
 
-	partCount      int
-	excludedUntil  map[string]time.Time
-	inlineUntil    time.Time
-	inlineDuration time.Duration
+	isLeaderUnreachable bool
+	excludedUntil       map[string]time.Time
+	inlineUntil         time.Time
+	inlineDuration      time.Duration
 }
 
 // ChooseChain returns the replicas that would stage the next part, or nil if the next chunk travels inline.
 // They include a majority of the voters, so a table is as durable as the entry that names it. The
-// leader is last, so that it forwards nothing.
+// leader is last.
 func (r *SnapshotRoute) ChooseChain(now time.Time) (chain []string) {
 	if r.Leader == "" || r.EstimatedBytes < MinStagedBytes || ChoosePartBytes(r.Limit) < MinStagedBytes || now.Before(r.inlineUntil) {
 		return nil
@@ -114,25 +116,37 @@ func (r *SnapshotRoute) ChooseChain(now time.Time) (chain []string) {
 	return append(chain, r.Leader)
 }
 
-// BeginPart is ChooseChain for a part that is about to be staged. Successive parts pass the followers
-// in opposite orders, which for three replicas use disjoint links.
-func (r *SnapshotRoute) BeginPart(now time.Time) []string {
-	chain := r.ChooseChain(now)
-	if r.partCount++; chain != nil && r.partCount%2 == 0 {
-		slices.Reverse(chain[:len(chain)-1])
+// HasAssistant reports whether the next parts are shared with the assistant. One sender reaches any import limit.
+func (r *SnapshotRoute) HasAssistant() bool { return r.Assistant != "" && r.Limit == api.ImportLimit{} }
+
+// GetPathLimit returns the first Path that the next part may not take. Only two senders have the capacity to fan out.
+func (r *SnapshotRoute) GetPathLimit() Path {
+	if r.isLeaderUnreachable {
+		return indirectPathCount
+	} else if r.HasAssistant() {
+		return pathCount
 	}
-	return chain
+	return chainPathCount
 }
 
-// HandleFailure learns that staging along chain has failed: at the link to unreachable, or for another
-// reason if that is empty. The chain then omits one end of the link. Without one to omit, chunks
-// replace tables for a while, since they need only a quorum and can be relayed.
-func (r *SnapshotRoute) HandleFailure(now time.Time, chain []string, unreachable string) {
-	if index := min(slices.Index(chain, unreachable), len(chain)-2); index >= 0 {
+// HandleFailure learns that staging on a path to chain has failed: at the link to unreachable, or for another
+// reason if that is empty. The next parts avoid that link, if necessary by omitting the follower at one end. Without one
+// to omit, chunks replace tables for a while, since they need only a quorum and can be relayed.
+func (r *SnapshotRoute) HandleFailure(now time.Time, path Path, chain []string, unreachable string) {
+	order := slices.Concat(path.ListChains(chain)...)
+	index := slices.Index(order, unreachable)
+	if unreachable == chain[len(chain)-1] {
+		if path >= indirectPathCount && len(chain) > 1 {
+			r.isLeaderUnreachable = true
+			return
+		}
+		index--
+	}
+	if index >= 0 {
 		if r.excludedUntil == nil {
 			r.excludedUntil = map[string]time.Time{}
 		}
-		r.excludedUntil[chain[index]] = now.Add(exclusionDuration)
+		r.excludedUntil[order[index]] = now.Add(exclusionDuration)
 		return
 	}
 	r.inlineDuration = max(2*r.inlineDuration, firstInlineDuration)

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -24,16 +25,34 @@ func TestChainOmitsOneEndOfAFailedLink(t *testing.T) {
 		route := newHealthyRoute()
 		full := route.ChooseChain(now)
 		require.Equal(t, []string{"first", "second", "leader"}, full)
-		route.HandleFailure(now, full, unreachable)
+		route.HandleFailure(now, 0, full, unreachable)
 		require.Equal(t, expected, route.ChooseChain(now), unreachable)
 		require.Equal(t, full, route.ChooseChain(now.Add(exclusionDuration)))
 	}
 }
 
-func TestSuccessivePartsUseDisjointLinks(t *testing.T) {
-	route, now := newHealthyRoute(), time.Unix(1, 0)
-	require.Equal(t, []string{"first", "second", "leader"}, route.BeginPart(now))
-	require.Equal(t, []string{"second", "first", "leader"}, route.BeginPart(now))
+func TestTablesAvoidAnyOneFailedLink(t *testing.T) {
+	now, replicas := time.Unix(1, 0), []string{"first", "second", "leader"}
+	for _, from := range append([]string{"sender"}, replicas...) {
+		for _, to := range replicas {
+			for firstPath := range pathCount {
+				route := newHealthyRoute()
+				route.Assistant = "assistant"
+				failureCount := 0
+				for attempt := range 2 * pathCount {
+					chain, path := route.ChooseChain(now), (firstPath+attempt)%route.GetPathLimit()
+					require.NotNil(t, chain, "the link from %s to %s has stopped the tables", from, to)
+					for _, order := range path.ListChains(chain) {
+						if index := slices.Index(order, to); index >= 0 && append([]string{"sender"}, order...)[index] == from {
+							route.HandleFailure(now, path, chain, to)
+							failureCount++
+						}
+					}
+				}
+				require.LessOrEqual(t, failureCount, 1, "the link from %s to %s", from, to)
+			}
+		}
+	}
 }
 
 func TestChunksReplaceTables(t *testing.T) {
@@ -44,7 +63,7 @@ func TestChunksReplaceTables(t *testing.T) {
 		"unknown replicas": func(r *SnapshotRoute) { r.Leader, r.Followers = "", nil },
 		"no majority": func(r *SnapshotRoute) {
 			r.Followers[0].IsActive = false
-			r.HandleFailure(now, r.ChooseChain(now), "leader")
+			r.HandleFailure(now, 0, r.ChooseChain(now), "leader")
 		},
 	} {
 		route := newHealthyRoute()
@@ -93,4 +112,12 @@ func TestArrivingTablesCountAsProgressUpToALimit(t *testing.T) {
 		w.runFor(time.Second)
 	}
 	require.Equal(t, api.MigrationFailed, migration.State)
+}
+
+func TestOnlyAnIdleCurrentFollowerAssists(t *testing.T) {
+	followers := append([]Follower{{Address: "down"}, {Address: "behind", IsActive: true, Lag: maxSenderLag + 1}}, newHealthyRoute().Followers...)
+	require.Equal(t, "second", ChooseAssistant(followers, map[string]int{"first": 1}, 0, minAssistedBytes))
+	require.Empty(t, ChooseAssistant(followers, map[string]int{"first": 1, "second": 1}, 0, minAssistedBytes))
+	require.Empty(t, ChooseAssistant(followers, map[string]int{"first": 1}, 1, minAssistedBytes))
+	require.Empty(t, ChooseAssistant(followers, map[string]int{"first": 1}, 0, minAssistedBytes-1))
 }

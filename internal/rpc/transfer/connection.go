@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -25,7 +26,7 @@ const (
 
 	progressInterval = 200 * time.Millisecond
 
-	maxIdleConnectionsPerPeer = 8
+	maxIdleConnectionsPerPeer = 16
 	// The dialer closes an idle connection well before its recipient would.
 	idleTimeout    = 30 * time.Second
 	receiveTimeout = 2 * idleTimeout
@@ -164,6 +165,8 @@ func (c *dialedConnection) receiveReplies() {
 type connectionPool struct {
 	endpoint   *transport.Endpoint
 	streamName string
+	// progressTimes maps an address to the time.Time of its last report on any connection.
+	progressTimes sync.Map
 
 	mutex sync.Mutex
 	idle  map[string][]*dialedConnection
@@ -173,13 +176,25 @@ func (p *connectionPool) acquire(ctx context.Context, address string) (*dialedCo
 	if c := p.takeIdle(address); c != nil {
 		return c, nil
 	}
-	stream, err := p.endpoint.DialMessageStream(ctx, address, p.streamName)
+	stream, err := p.dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
 	c := &dialedConnection{connection: connection{stream: stream}, replies: make(chan reply, 1)}
 	go c.receiveReplies()
 	return c, nil
+}
+
+// dial repeats an attempt that times out while the peer reports progress on other connections, which
+// then only saturate the link.
+func (p *connectionPool) dial(ctx context.Context, address string) (*transport.MessageStream, error) {
+	for {
+		stream, err := p.endpoint.DialMessageStream(ctx, address, p.streamName)
+		progressAt, isKnown := p.progressTimes.Load(address)
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || !isKnown || time.Since(progressAt.(time.Time)) > linkTimeout/2 {
+			return stream, err
+		}
+	}
 }
 
 func (p *connectionPool) takeIdle(address string) *dialedConnection {

@@ -10,10 +10,14 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
+	"github.com/slotkv/slotkv/internal/rpc/failpoint"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/storage"
 )
+
+// The failpoints of Step precede the receipt of each table, and follow that of the manifest.
+const Step, SubjectTable, SubjectManifest = "rebuild", "table", "manifest"
 
 // Restore replaces the contents of store by the snapshot at index that Snapshot.SendTo sends. It fails as
 // storage.Store.Restore does.
@@ -51,6 +55,7 @@ func (r *recipient) receiveTables(endpoint *transport.Endpoint, stream io.Reader
 		}
 		return received, fmt.Errorf("wait for the tables: %w", err)
 	}
+	failpoint.RunHook(Step, SubjectManifest)
 	received = storage.ReceivedTables{Slots: sent.Slots, Remainder: io.MultiReader(decoder.Buffered(), stream)}
 	for _, table := range sent.Tables {
 		path := r.getPath(table.tableID)
@@ -71,6 +76,7 @@ func (r *recipient) getPath(id tableID) string {
 }
 
 func (r *recipient) acceptTable(id tableID) (transfer.Target, error) {
+	failpoint.RunHook(Step, SubjectTable)
 	return transfer.Target{Path: r.getPath(id), CheckWrite: func(byteCount int) error {
 		err := r.store.CheckBulkWrite(storage.BulkRepair, int64(byteCount))
 		if err != nil {

@@ -1,0 +1,137 @@
+package driver
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// maxCachedSnapshotBytes is the size up to which the destination's leader keeps a snapshot in the page cache.
+const maxCachedSnapshotBytes = 128 << 20
+
+// partStager stages the parts of this replica's snapshot of the moving slots. It is safe for concurrent use.
+type partStager struct {
+	mover       *Mover
+	spec        *api.MigrationSpec
+	snapshot    *storage.Snapshot
+	position    protocol.Position
+	flow        *transfer.Flow
+	stopFlow    context.CancelFunc
+	isCacheable bool
+
+	mutex    sync.Mutex
+	balancer protocol.PathBalancer
+	// layerBytes counts the staged bases and deltas, and pathBytes the same by path.
+	layerBytes [2]int64
+	pathBytes  map[protocol.Path]int64
+}
+
+// stagingTarget says where a part goes.
+type stagingTarget struct {
+	Chain     []string      `json:"chain"`
+	PathLimit protocol.Path `json:"path_limit"`
+}
+
+// stagingError is the failure to stage a part, which another route may avoid.
+type stagingError struct {
+	error
+	path  protocol.Path
+	chain []string
+}
+
+// openStager takes a snapshot. ctx bounds only the wait for it, and the caller closes the result.
+func (m *Mover) openStager(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64) (*partStager, error) {
+	s := &partStager{
+		mover: m, spec: spec, snapshot: m.shard.Store().TakeSnapshot(spec.Slots),
+		isCacheable: estimatedBytes <= maxCachedSnapshotBytes, pathBytes: map[protocol.Path]int64{},
+	}
+	err := s.snapshot.WaitUntilReadable(ctx)
+	if err == nil {
+		s.position, err = protocol.ReadSnapshotPosition(spec.ID, s.snapshot.GetIndex(), s.readRecord)
+	}
+	if err != nil {
+		s.snapshot.Close()
+		return nil, err
+	}
+	var pacing context.Context
+	pacing, s.stopFlow = context.WithCancel(m.lifetime)
+	s.flow = m.startSnapshotFlow(pacing, spec, estimatedBytes)
+	return s, nil
+}
+
+func (s *partStager) close() {
+	s.stopFlow()
+	s.snapshot.Close()
+}
+
+func (s *partStager) readRecord(key string) []byte {
+	lower := formatRecordKey(key)
+	iterator := s.snapshot.NewIterator(storage.MetadataSlot, lower, append(bytes.Clone(lower), 0))
+	defer iterator.Close()
+	if !iterator.First() {
+		return nil
+	}
+	return bytes.Clone(iterator.Value())
+}
+
+// stagePart makes the tables of part durable on the replicas of target. Its error is a stagingError.
+func (s *partStager) stagePart(ctx context.Context, part storage.Part, target stagingTarget) (protocol.Chunk, error) {
+	s.mutex.Lock()
+	path := s.balancer.BeginPart(target.PathLimit)
+	s.mutex.Unlock()
+	startedAt := time.Now()
+	staged, layerBytes, err := s.sendTables(ctx, part, path.ListChains(target.Chain))
+	s.mutex.Lock()
+	s.balancer.EndPart(path, layerBytes[0]+layerBytes[1], time.Since(startedAt))
+	for layer, byteCount := range layerBytes {
+		s.layerBytes[layer] += byteCount
+		s.pathBytes[path] += byteCount
+	}
+	s.mutex.Unlock()
+
+	chunk := protocol.Chunk{Snapshot: s.position, NextKey: encodeCursor(part.End), IsLast: part.End.Slot == slot.Count, IsStaged: len(staged.Tables) > 0}
+	if err == nil && chunk.IsStaged {
+		chunk.Payload, err = staged.encodePayload()
+	}
+	if err != nil {
+		return chunk, stagingError{err, path, target.Chain}
+	}
+	return chunk, nil
+}
+
+func (s *partStager) sendTables(ctx context.Context, part storage.Part, chains [][]string) (staged stagedPart, layerBytes [2]int64, err error) {
+	staged.Epoch = s.spec.ID
+	staged.FirstSlot, _ = s.spec.Slots.FindNext(0)
+	for layer, writeTable := range []func(io.Writer) (storage.TableSummary, error){part.WriteBase, part.WriteDelta} {
+		table := stagedTable{Name: rand.Text()}
+		header := tableHeader{importID: staged.importID, Name: table.Name, Destination: s.spec.Destination, IsCacheable: s.isCacheable}
+		if table.Digest, err = s.mover.tables.SendAlong(ctx, s.flow, chains, header, func(writer io.Writer) error {
+			summary, err := writeTable(writer)
+			staged.KeyCount += uint64(summary.KeyCount)
+			staged.ByteCount += uint64(summary.ByteCount)
+			return err
+		}); err != nil {
+			return staged, [2]int64{}, err
+		}
+		if layerBytes[layer] = table.FileBytes; table.FileBytes > 0 {
+			staged.Tables = append(staged.Tables, table)
+		}
+	}
+	return staged, layerBytes, nil
+}
+
+// logTotals requires that no part is being staged.
+func (s *partStager) logTotals(message string, attributes ...any) {
+	s.mover.config.Logger.Info(message, append([]any{
+		"migration", s.spec.ID, "base_bytes", s.layerBytes[0], "delta_bytes", s.layerBytes[1], "fan_out_bytes", s.pathBytes[protocol.PathFanOut],
+	}, attributes...)...)
+}

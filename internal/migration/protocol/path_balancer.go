@@ -1,0 +1,73 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+)
+
+// Path is one way to carry a part to the replicas of a chain. The first chainPathCount are the orders of
+// three replicas, in pairs with the leader last, in the middle and first. Together they use every link.
+type Path int
+
+const (
+	// indirectPathCount counts the paths that need no link from the sender to the leader.
+	indirectPathCount = 4
+	chainPathCount    = 6
+	// PathFanOut needs no replica to forward, and takes the sender's link once for each.
+	PathFanOut Path = chainPathCount
+	pathCount       = PathFanOut + 1
+
+	// minPathWeight lets a path that was very slow get a part again.
+	minPathWeight = 1.0 / 16
+)
+
+// ListChains returns the disjoint chains along which p reaches the replicas of chain, whose leader is last.
+func (p Path) ListChains(chain []string) [][]string {
+	if p == PathFanOut {
+		return slices.Collect(slices.Chunk(chain, 1))
+	}
+	followers, leader := slices.Clone(chain[:len(chain)-1]), chain[len(chain)-1]
+	if p%2 == 1 {
+		slices.Reverse(followers)
+	}
+	leaderIndex := [...]int{len(followers), min(1, len(followers)), 0}[p/2]
+	return [][]string{slices.Insert(followers, leaderIndex, leader)}
+}
+
+// PathBalancer divides the parts of one sender among the paths by their measured rates, so that one slow
+// machine or link does not set the rate of all. Its zero value is ready. See journal/transfer-paths.md.
+type PathBalancer struct {
+	inFlightCounts [pathCount]int
+	// rates holds the recent bytes per second of one part, or 0 before the first.
+	rates [pathCount]float64
+}
+
+// BeginPart returns the path of the next part, below pathLimit. Each path gets parts in flight in proportion to the square of
+// its rate, which grows as it gets fewer.
+func (b *PathBalancer) BeginPart(pathLimit Path) (chosen Path) {
+	bestRate, highestPriority := slices.Max(b.rates[:]), 0.0
+	for path := range min(pathLimit, pathCount) {
+		weight := 1.0
+		if rate := b.rates[path]; rate > 0 {
+			weight = max(rate*rate/(bestRate*bestRate), minPathWeight)
+		}
+		if priority := weight / (float64(b.inFlightCounts[path]) + 0.5); priority > highestPriority {
+			chosen, highestPriority = path, priority
+		}
+	}
+	b.inFlightCounts[chosen]++
+	return chosen
+}
+
+// EndPart records that a part has taken duration for byteCount, which is 0 if it has failed.
+func (b *PathBalancer) EndPart(path Path, byteCount int64, duration time.Duration) {
+	b.inFlightCounts[path]--
+	if byteCount < MinStagedBytes || duration <= 0 {
+		return // Its syncs and round trips hide the rate.
+	}
+	rate := float64(byteCount) / duration.Seconds()
+	if previous := b.rates[path]; previous > 0 {
+		rate = (previous + rate) / 2
+	}
+	b.rates[path] = rate
+}
