@@ -26,8 +26,9 @@ const (
 	minChunkBytes, maxChunkBytes = 32 << 10, 256 << 10
 	maxChunksInFlight            = 3
 
-	// exclusionDuration is how long a chain omits a follower whose link has failed.
-	exclusionDuration = 30 * time.Second
+	// firstExclusionDuration is how long a chain omits a follower whose link has failed. It doubles each time:
+	// most failures are one stall of a machine, and the follower must fetch every table that omits it.
+	firstExclusionDuration = 3 * time.Second
 	// firstInlineDuration is how long chunks replace tables after a failure. It doubles each time.
 	firstInlineDuration = 5 * time.Second
 )
@@ -86,9 +87,14 @@ type SnapshotRoute struct {
 	Assistant string
 
 	isLeaderUnreachable bool
-	excludedUntil       map[string]time.Time
+	exclusions          map[string]exclusion
 	inlineUntil         time.Time
 	inlineDuration      time.Duration
+}
+
+type exclusion struct {
+	until    time.Time
+	duration time.Duration
 }
 
 // ChooseChain returns the replicas that would stage the next part, or nil if the next chunk travels inline.
@@ -100,7 +106,7 @@ func (r *SnapshotRoute) ChooseChain(now time.Time) (chain []string) {
 	}
 	voterCount, holderCount := 1, 1
 	for _, follower := range r.Followers {
-		isUsable := follower.IsActive && !now.Before(r.excludedUntil[follower.Address])
+		isUsable := follower.IsActive && !now.Before(r.exclusions[follower.Address].until)
 		if isUsable {
 			chain = append(chain, follower.Address)
 		}
@@ -143,10 +149,11 @@ func (r *SnapshotRoute) HandleFailure(now time.Time, path Path, chain []string, 
 		index--
 	}
 	if index >= 0 {
-		if r.excludedUntil == nil {
-			r.excludedUntil = map[string]time.Time{}
+		if r.exclusions == nil {
+			r.exclusions = map[string]exclusion{}
 		}
-		r.excludedUntil[order[index]] = now.Add(exclusionDuration)
+		duration := max(2*r.exclusions[order[index]].duration, firstExclusionDuration)
+		r.exclusions[order[index]] = exclusion{now.Add(duration), duration}
 		return
 	}
 	r.inlineDuration = max(2*r.inlineDuration, firstInlineDuration)

@@ -27,7 +27,17 @@ func TestChainOmitsOneEndOfAFailedLink(t *testing.T) {
 		require.Equal(t, []string{"first", "second", "leader"}, full)
 		route.HandleFailure(now, 0, full, unreachable)
 		require.Equal(t, expected, route.ChooseChain(now), unreachable)
-		require.Equal(t, full, route.ChooseChain(now.Add(exclusionDuration)))
+		require.Equal(t, full, route.ChooseChain(now.Add(max(firstExclusionDuration, firstInlineDuration))))
+	}
+}
+
+func TestRepeatedFailuresOmitAFollowerForLonger(t *testing.T) {
+	route, now := newHealthyRoute(), time.Unix(1, 0)
+	for _, duration := range []time.Duration{firstExclusionDuration, 2 * firstExclusionDuration, 4 * firstExclusionDuration} {
+		route.HandleFailure(now, 0, route.ChooseChain(now), "first")
+		now = now.Add(duration)
+		require.NotContains(t, route.ChooseChain(now.Add(-1)), "first")
+		require.Contains(t, route.ChooseChain(now), "first")
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,8 +39,19 @@ type connection struct {
 	readHeader, writeHeader [frameHeaderBytes]byte
 	// unreadBytes is the rest of the current frame of data.
 	unreadBytes int
-	// progressAt is when the peer last reported progress, or nil.
-	progressAt atomic.Pointer[time.Time]
+	// progress is shared by the dialed connections to one peer, and nil on an accepted one.
+	progress *peerProgress
+}
+
+// peerProgress holds when a peer last reported progress. On a saturated link one connection can stall for
+// seconds while the others advance, and that is no failure.
+type peerProgress struct{ reportedAt atomic.Pointer[time.Time] }
+
+func (p *peerProgress) measureSilence() time.Duration {
+	if p == nil || p.reportedAt.Load() == nil {
+		return math.MaxInt64
+	}
+	return time.Since(*p.reportedAt.Load())
 }
 
 // runWithTimeout closes the connection if operation takes timeout without a report of progress.
@@ -48,8 +60,8 @@ func (c *connection) runWithTimeout(timeout time.Duration, operation func() erro
 	var isDecided atomic.Bool
 	var checkProgress func()
 	checkProgress = func() {
-		if progressAt := c.progressAt.Load(); !isDecided.Load() && progressAt != nil && time.Since(*progressAt) < timeout {
-			time.AfterFunc(timeout-time.Since(*progressAt), checkProgress)
+		if silence := c.progress.measureSilence(); !isDecided.Load() && silence < timeout {
+			time.AfterFunc(timeout-silence, checkProgress)
 		} else if !isDecided.Swap(true) {
 			c.stream.Close()
 		}
@@ -150,7 +162,7 @@ func (c *dialedConnection) receiveReplies() {
 			return
 		}
 		if received.IsProgress {
-			c.progressAt.Store(new(time.Now()))
+			c.progress.reportedAt.Store(new(time.Now()))
 			if onProgress := c.onProgress.Load(); onProgress != nil {
 				(*onProgress)()
 			}
@@ -165,8 +177,8 @@ func (c *dialedConnection) receiveReplies() {
 type connectionPool struct {
 	endpoint   *transport.Endpoint
 	streamName string
-	// progressTimes maps an address to the time.Time of its last report on any connection.
-	progressTimes sync.Map
+	// progress maps an address to its *peerProgress.
+	progress sync.Map
 
 	mutex sync.Mutex
 	idle  map[string][]*dialedConnection
@@ -176,25 +188,18 @@ func (p *connectionPool) acquire(ctx context.Context, address string) (*dialedCo
 	if c := p.takeIdle(address); c != nil {
 		return c, nil
 	}
-	stream, err := p.dial(ctx, address)
+	shared, _ := p.progress.LoadOrStore(address, &peerProgress{})
+	progress := shared.(*peerProgress)
+	stream, err := p.endpoint.DialMessageStream(ctx, address, p.streamName)
+	for errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && progress.measureSilence() < linkTimeout/2 {
+		stream, err = p.endpoint.DialMessageStream(ctx, address, p.streamName)
+	}
 	if err != nil {
 		return nil, err
 	}
-	c := &dialedConnection{connection: connection{stream: stream}, replies: make(chan reply, 1)}
+	c := &dialedConnection{connection: connection{stream: stream, progress: progress}, replies: make(chan reply, 1)}
 	go c.receiveReplies()
 	return c, nil
-}
-
-// dial repeats an attempt that times out while the peer reports progress on other connections, which
-// then only saturate the link.
-func (p *connectionPool) dial(ctx context.Context, address string) (*transport.MessageStream, error) {
-	for {
-		stream, err := p.endpoint.DialMessageStream(ctx, address, p.streamName)
-		progressAt, isKnown := p.progressTimes.Load(address)
-		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || !isKnown || time.Since(progressAt.(time.Time)) > linkTimeout/2 {
-			return stream, err
-		}
-	}
 }
 
 func (p *connectionPool) takeIdle(address string) *dialedConnection {

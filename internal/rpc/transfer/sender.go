@@ -175,10 +175,7 @@ func (l *link) connect() (err error) {
 	if l.connection, err = l.pool.acquire(l.ctx, l.address); err != nil {
 		return err
 	}
-	l.connection.onProgress.Store(new(func() {
-		l.pool.progressTimes.Store(l.address, time.Now())
-		l.onProgress()
-	}))
+	l.connection.onProgress.Store(new(l.onProgress))
 	l.stopClosing = context.AfterFunc(l.ctx, l.connection.stream.Close)
 	return l.connection.writeMessage(l.request, l.timeout)
 }

@@ -152,11 +152,11 @@ func TestEveryChainGetsACopy(t *testing.T) {
 
 func TestProgressExtendsATimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &connection{} // A timeout would close its nil stream.
+		c := &connection{progress: &peerProgress{}} // A timeout would close its nil stream.
 		require.NoError(t, c.runWithTimeout(linkTimeout, func() error {
 			for range 10 {
 				time.Sleep(linkTimeout * 3 / 4)
-				c.progressAt.Store(new(time.Now()))
+				c.progress.reportedAt.Store(new(time.Now()))
 			}
 			return nil
 		}))
