@@ -24,6 +24,9 @@ const (
 	// An urgent transfer relieves an overload, so it accepts the latency of that overload, and any below
 	// minUrgentThreshold. It starts at urgentInitialRate. See journal/hot-event-plans.md.
 	minUrgentThreshold, urgentInitialRate = 100 * time.Millisecond, 4 * InitialRate
+	// Commands that stay slow for overloadDelay at MinRate are slow because of the overload. An urgent
+	// transfer then takes them as the baseline, because at MinRate it would only prolong their cause.
+	overloadDelay = time.Second
 	// defaultThreshold applies until the baseline has minBaselineCount commands.
 	defaultThreshold = 25 * time.Millisecond
 	minBaselineCount = 200
@@ -72,6 +75,8 @@ type Pacer struct {
 	rate, achievedRate float64
 	// congestedRate is the rate at the last large reduction.
 	congestedRate float64
+	// aboveMinimumAt is the last time at which the rate exceeded MinRate.
+	aboveMinimumAt time.Time
 }
 
 // Request asks a node for the rate of one transfer.
@@ -155,9 +160,17 @@ func (p *Pacer) adjustRate(now time.Time, latencies Histogram) {
 		p.rate = MaxRate
 		return
 	}
+	if p.rate > MinRate {
+		p.aboveMinimumAt = now
+	} else if p.isUrgent && now.Sub(p.aboveMinimumAt) > overloadDelay {
+		p.extendBaseline(sample)
+	}
 	slowShare := sample.countAbove(p.getThreshold()) / sample.countAll()
 	factor := max(math.Pow(maxFactor, 1-slowShare/toleratedSlowShare), minFactor)
-	p.rate = min(p.rate, maxLead*p.achievedRate)
+	// An urgent rate keeps its lead until a reduction, so a move's last parts do not slow the next move's start.
+	if !p.isUrgent || factor < 1 {
+		p.rate = min(p.rate, maxLead*p.achievedRate)
+	}
 	if factor == minFactor {
 		p.congestedRate = p.rate
 	} else if p.rate > minProbeShare*p.congestedRate && p.rate < maxProbeShare*p.congestedRate {

@@ -149,10 +149,16 @@ func TestUrgentTransferIgnoresAMildSlowdownButNotALargeOne(t *testing.T) {
 	node.roundTrip = 2 * minUrgentThreshold
 	node.run(2*time.Second, 3)
 	require.EqualValues(t, MinRate, node.pacer.rate)
+}
 
-	node.isUrgent, node.roundTrip = false, 10*time.Millisecond
-	rate, _ = node.run(5*time.Second, 3)
-	require.InEpsilon(t, MinRate, rate, 0.01)
+func TestUrgentTransferRecoversIfSlowingDownDoesNotHelp(t *testing.T) {
+	for _, isUrgent := range []bool{false, true} {
+		node := newSimulatedNode(400e6, time.Millisecond)
+		node.isUrgent, node.roundTrip = isUrgent, 2*minUrgentThreshold
+		node.run(7*time.Second, 3)
+		rate, _ := node.run(3*time.Second, 3)
+		require.Equal(t, isUrgent, rate > 0.7*node.capacity, "%g bytes per second", rate)
+	}
 }
 
 func TestOnlyAnUrgentTransferAcceptsTheLatencyOfAnOverload(t *testing.T) {
@@ -162,4 +168,14 @@ func TestOnlyAnUrgentTransferAcceptsTheLatencyOfAnOverload(t *testing.T) {
 		node.run(2*time.Second, 1)
 		require.Equal(t, isUrgent, node.pacer.rate > MinRate)
 	}
+}
+
+func TestUrgentRateOutlastsASlowPartAndStillFallsAtOnce(t *testing.T) {
+	node := newSimulatedNode(1e9, time.Millisecond)
+	node.isUrgent, node.senderRate = true, 50e6
+	node.run(5*time.Second, 1)
+	require.GreaterOrEqual(t, node.pacer.rate, float64(urgentInitialRate))
+	node.roundTrip = 2 * minUrgentThreshold
+	node.run(2*Interval, 1)
+	require.Less(t, node.pacer.rate, maxLead*node.senderRate)
 }
