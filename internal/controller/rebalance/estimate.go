@@ -16,8 +16,8 @@ const (
 	minSampleBytes        = 256e6
 	// minSampledMigrationBytes leaves out the migrations whose duration is all overhead.
 	minSampledMigrationBytes = 16e6
-	// maxSampledMigrationCount lets the rates follow a change of hardware or load.
-	maxSampledMigrationCount = 200
+	// maxSamplesPerDestination lets the rates follow a change of hardware or load.
+	maxSamplesPerDestination = 8
 )
 
 // ListMachinesFunc returns the distinct machines of the replicas of shards.
@@ -27,6 +27,8 @@ type ListMachinesFunc func(shards ...api.ShardID) []string
 // of a shard or machine and not of a migration.
 type Rates struct {
 	Shard, Machine float64
+	// Imports replace Shard for the destinations that have been measured, because the slowest one ends a plan.
+	Imports map[api.ShardID]float64
 	// SenderCount is the number of replicas of a source that each export at these rates.
 	SenderCount int
 	// ImportLimits are those of the destinations that have one.
@@ -51,6 +53,12 @@ func (t throughput) add(migration *api.Migration, share float64) throughput {
 	return t
 }
 
+func (t throughput) addAtRate(byteCount int64, bytesPerSecond float64) throughput {
+	t.byteCount += float64(byteCount)
+	t.busyDuration += time.Duration(float64(byteCount) / bytesPerSecond * float64(time.Second))
+	return t
+}
+
 func (t throughput) getRate() float64 { return t.byteCount / t.busyDuration.Seconds() }
 
 // MeasureRates derives the rates of a plan from finished migrations, oldest first. Urgent migrations are
@@ -66,7 +74,12 @@ func measureKind(finished []api.Migration, isUrgent bool, listMachines ListMachi
 	samples := slices.DeleteFunc(slices.Clone(finished), func(m api.Migration) bool {
 		return m.IsUrgent != isUrgent || m.State != api.MigrationSucceeded || m.Progress.EstimatedBytes < minSampledMigrationBytes || !m.UpdatedAt.After(m.CreatedAt)
 	})
-	samples = samples[max(len(samples)-maxSampledMigrationCount, 0):]
+	sampleCounts := map[api.ShardID]int{}
+	slices.Reverse(samples)
+	samples = slices.DeleteFunc(samples, func(m api.Migration) bool {
+		sampleCounts[m.Destination]++
+		return sampleCounts[m.Destination] > maxSamplesPerDestination
+	})
 	slices.SortFunc(samples, func(a, b api.Migration) int { return a.CreatedAt.Compare(b.CreatedAt) })
 	shards, machines := map[api.ShardID]throughput{}, map[string]throughput{}
 	for index := range samples {
@@ -77,15 +90,21 @@ func measureKind(finished []api.Migration, isUrgent bool, listMachines ListMachi
 		}
 	}
 	// The faster end of a migration was its bottleneck; the other had capacity to spare.
-	var byteCount, seconds float64
+	var total throughput
+	imports := map[api.ShardID]throughput{}
 	for _, m := range samples {
-		byteCount += float64(m.Progress.EstimatedBytes)
-		seconds += float64(m.Progress.EstimatedBytes) / max(shards[m.Source].getRate(), shards[m.Destination].getRate())
+		rate := max(shards[m.Source].getRate(), shards[m.Destination].getRate())
+		total, imports[m.Destination] = total.addAtRate(m.Progress.EstimatedBytes, rate), imports[m.Destination].addAtRate(m.Progress.EstimatedBytes, rate)
 	}
-	if byteCount < minSampleBytes {
+	if total.byteCount < minSampleBytes {
 		return nil
 	}
-	rates := &Rates{Shard: byteCount / seconds, Machine: byteCount / seconds}
+	rates := &Rates{Shard: total.getRate(), Machine: total.getRate(), Imports: map[api.ShardID]float64{}}
+	for id, imported := range imports {
+		if imported.byteCount >= minSampleBytes {
+			rates.Imports[id] = imported.getRate()
+		}
+	}
 	for _, machine := range machines {
 		rates.Machine = max(rates.Machine, machine.getRate())
 	}
@@ -112,11 +131,11 @@ func EstimateDuration(moves []api.PlannedMove, rates Rates, settings api.Setting
 		computeShare := func(bytesPerSecond float64, concurrency int) time.Duration {
 			return max(time.Duration(float64(move.Bytes)/bytesPerSecond*float64(time.Second)), moveOverhead/time.Duration(concurrency))
 		}
-		importRate := rates.Shard
+		importRate := cmp.Or(rates.Imports[move.Destination], rates.Shard)
 		if limit := rates.ImportLimits[move.Destination]; limit > 0 {
 			importRate = min(importRate, limit)
 		}
-		shardTimes[move.Source] += computeShare(rates.Shard, settings.MovesPerShard) / time.Duration(rates.SenderCount)
+		shardTimes[move.Source] += computeShare(max(rates.Shard, rates.Imports[move.Destination]), settings.MovesPerShard) / time.Duration(rates.SenderCount)
 		shardTimes[move.Destination] += computeShare(importRate, settings.MovesPerShard)
 		longest = max(longest, moveOverhead, shardTimes[move.Source], shardTimes[move.Destination])
 		for machine, share := range listMachineShares(move.Source, move.Destination, rates.SenderCount, listMachines) {

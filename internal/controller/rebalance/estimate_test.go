@@ -61,6 +61,18 @@ func TestEstimateOfAnUrgentPlanCountsEveryReplicaOfTheSource(t *testing.T) {
 	require.InEpsilon(t, 10, estimateSeconds(history, true, 1, 2, 3, 4, 5, 6), 1e-6)
 }
 
+func TestEstimateFollowsTheRecentRateOfEachDestination(t *testing.T) {
+	listNoMachines := func(...api.ShardID) []string { return nil }
+	history := []api.Migration{makeFinishedMigration(0, 1, 0, 500)}
+	for index := range int64(maxSamplesPerDestination) {
+		history = append(history, makeFinishedMigration(0, 1, 1000+100*index, 1005+100*index), makeFinishedMigration(2, 3, 1000+100*index, 1020+100*index))
+	}
+	rates := MeasureRates(history, false, listNoMachines)
+	require.InEpsilonSlice(t, []float64{200e6, 50e6, 80e6}, []float64{rates.Imports[1], rates.Imports[3], rates.Shard}, 1e-6)
+	moves := []api.PlannedMove{{Source: 4, Destination: 3, Bytes: 1e9}}
+	require.InEpsilon(t, 20, EstimateDuration(moves, rates, api.Settings{MovesPerShard: 2, MovesPerMachine: 8}, listNoMachines).Seconds(), 1e-6)
+}
+
 func TestLoadPlanMovesLargeSlotsSinglyAndHottestFirst(t *testing.T) {
 	cluster := &Cluster{Slots: make([]Slot, 16384), Shards: []Shard{{ID: 0}, {ID: 1}, {ID: 2}}}
 	for id := range cluster.Slots {
