@@ -3,6 +3,7 @@ package driver
 import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/raft/raftlog"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -17,11 +18,16 @@ const (
 )
 
 type logReader interface {
-	ReadEntries(first, last uint64, maxBytes int) ([]replica.Entry, error)
+	ReadEntries(buffer *raftlog.ReadBuffer, first, last uint64, maxBytes int) ([]replica.Entry, error)
 }
 
 // changeReader turns the committed log into the change stream of a set of slots.
-type changeReader struct{ selected storage.Effects }
+type changeReader struct {
+	selected storage.Effects
+	// buffer is reused, because catching up reads the whole log since the snapshot. As garbage, that
+	// started more than ten collections a second on the leader.
+	buffer raftlog.ReadBuffer
+}
 
 // readChanges returns the effects on slots, and the loaded scripts, of the entries after start, up
 // to lastIndex or the entry that reaches maxBytes.
@@ -33,7 +39,7 @@ func (r *changeReader) readChanges(log logReader, slots *slot.Set, start protoco
 		// The next batch reads again what this one does not use, so a read is as large as the missing
 		// bytes need at the share of the moving slots so far.
 		readBytes := (maxBytes - len(r.selected)) * (scannedBytes + 1) / (len(r.selected) + 1)
-		entries, err := log.ReadEntries(end.Index+1, lastIndex, min(max(readBytes, minReadBytes), maxReadBytes))
+		entries, err := log.ReadEntries(&r.buffer, end.Index+1, lastIndex, min(max(readBytes, minReadBytes), maxReadBytes))
 		if err != nil {
 			return protocol.Changes{}, err
 		}

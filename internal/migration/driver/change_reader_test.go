@@ -8,6 +8,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/raft/raftlog"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -17,7 +18,7 @@ import (
 // memoryLog holds the entries from index 1 on, and returns two at a time.
 type memoryLog [][]byte
 
-func (l memoryLog) ReadEntries(first, last uint64, _ int) (entries []replica.Entry, err error) {
+func (l memoryLog) ReadEntries(_ *raftlog.ReadBuffer, first, last uint64, _ int) (entries []replica.Entry, err error) {
 	for index := first; index <= min(last, first+1); index++ {
 		entries = append(entries, replica.Entry{Index: index, Data: l[index-1]})
 	}
@@ -80,7 +81,7 @@ type repeatingLog struct {
 	readBytes int
 }
 
-func (l *repeatingLog) ReadEntries(first, last uint64, maxBytes int) (entries []replica.Entry, err error) {
+func (l *repeatingLog) ReadEntries(_ *raftlog.ReadBuffer, first, last uint64, maxBytes int) (entries []replica.Entry, err error) {
 	for index := first; index <= last && (len(entries)+1)*len(l.data) <= maxBytes; index++ {
 		entries = append(entries, replica.Entry{Index: index, Data: l.data})
 	}

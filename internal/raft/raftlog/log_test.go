@@ -211,6 +211,26 @@ func TestRandomOperationsOnRealFiles(t *testing.T) {
 	}
 }
 
+func TestReadsShareOneBufferAlsoAcrossSegments(t *testing.T) {
+	l := openLog(t, makeOptions(t, vfs.NewMem()))
+	defer func() { require.NoError(t, l.Close()) }()
+	appendEntries(t, l, 1, 200)
+	require.Greater(t, len(l.segments), 2)
+	var buffer ReadBuffer
+	allocations := map[*byte]bool{}
+	for first := uint64(1); first <= 150; first++ {
+		entries, err := l.Entries(first, first+20, math.MaxUint64)
+		require.NoError(t, err)
+		entries, err = l.LoadInto(&buffer, entries)
+		require.NoError(t, err)
+		for _, entry := range entries {
+			require.True(t, bytes.Equal(makeEntry(GetPosition(entry)).Data, entry.Data), "entry %d has other data", entry.GetIndex())
+		}
+		allocations[&buffer.aligned[:1][0]] = true
+	}
+	require.LessOrEqual(t, len(allocations), testSegmentBytes/blockBytes+1)
+}
+
 func TestEntryLargerThanBufferAndSegment(t *testing.T) {
 	options := makeOptions(t, vfs.Default)
 	l := openLog(t, options)

@@ -80,6 +80,14 @@ func (l *Log) ListConfigurationEntries(index uint64) (entries []*raftpb.Entry) {
 // Load returns entries with every placeholder replaced by the stored entry. It returns
 // raft.ErrCompacted if one has been truncated or overwritten since.
 func (l *Log) Load(entries []*raftpb.Entry) ([]*raftpb.Entry, error) {
+	return l.LoadInto(&ReadBuffer{}, entries)
+}
+
+// ReadBuffer is memory that successive reads of the log reuse. Its zero value is ready.
+type ReadBuffer struct{ aligned []byte }
+
+// LoadInto is Load for a caller that is done with the result before it passes buffer again.
+func (l *Log) LoadInto(buffer *ReadBuffer, entries []*raftpb.Entry) ([]*raftpb.Entry, error) {
 	if !NeedsLoad(entries) {
 		return entries, nil
 	}
@@ -95,11 +103,11 @@ func (l *Log) Load(entries []*raftpb.Entry) ([]*raftpb.Entry, error) {
 		if len(locations) == 0 {
 			return nil, raft.ErrCompacted
 		}
-		if err := readRun(source, locations, remaining); err != nil {
+		if err := readRun(buffer, source, locations, remaining); err != nil {
 			return nil, fmt.Errorf("read from entry %d in %s: %w", remaining[0].GetIndex(),
 				l.files.getPath(formatSegmentName(source.header.sequence)), err)
 		}
-		remaining = remaining[len(locations):]
+		remaining, buffer = remaining[len(locations):], &ReadBuffer{}
 	}
 	return loaded, nil
 }
@@ -127,13 +135,16 @@ func (l *Log) locateRun(entries []*raftpb.Entry) (source *segment, locations []l
 }
 
 // readRun replaces the first len(locations) entries, with one read.
-func readRun(source *segment, locations []location, entries []*raftpb.Entry) error {
+func readRun(reused *ReadBuffer, source *segment, locations []location, entries []*raftpb.Entry) error {
 	// Direct I/O reads whole blocks. A segment's address need not be aligned, but its offsets are.
 	offset := (locations[0].address - source.address) / blockBytes * blockBytes
 	start := source.address + offset
 	requiredBytes := locations[len(locations)-1].getEndAddress() - start
-	buffer := allocateAligned(int(roundUpToBlock(requiredBytes)))
-	buffer = buffer[:cap(buffer)]
+	byteCount := int(roundUpToBlock(requiredBytes))
+	if cap(reused.aligned) < byteCount {
+		reused.aligned = allocateAligned(byteCount)
+	}
+	buffer := reused.aligned[:byteCount]
 	if count, err := source.file.ReadAt(buffer, offset); int64(count) < requiredBytes {
 		return err
 	}

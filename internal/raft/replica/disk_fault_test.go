@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/raft/raftlog"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
 )
@@ -143,7 +144,7 @@ func TestBitFlippedWhileRunningStopsTheReplica(t *testing.T) {
 	leader := g.WaitForLeader()
 	flipBitInValue(t, leader.Directory, values[2])
 	replicatest.WaitUntil(t, "the entry is read from the disk", func() bool {
-		entries, err := leader.Replica.ReadEntries(2, 100, 1<<20)
+		entries, err := leader.Replica.ReadEntries(&raftlog.ReadBuffer{}, 2, 100, 1<<20)
 		require.True(t, err != nil || slices.ContainsFunc(entries, func(e replica.Entry) bool { return string(e.Data) == values[2] }))
 		return err != nil
 	})

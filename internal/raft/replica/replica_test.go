@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/raft/raftlog"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
 )
@@ -181,7 +182,7 @@ func TestReadEntries(t *testing.T) {
 	g := replicatest.Start(t, replicatest.Options{Configure: useSmallLog})
 	values := commitValues(t, g, 5, 100)
 	leader := g.WaitForLeader().Replica
-	entries, err := leader.ReadEntries(2, 1000, 1<<20)
+	entries, err := leader.ReadEntries(&raftlog.ReadBuffer{}, 2, 1000, 1<<20)
 	require.NoError(t, err)
 	var read []string
 	for i, entry := range entries {
@@ -192,15 +193,15 @@ func TestReadEntries(t *testing.T) {
 	}
 	require.Equal(t, values, read)
 
-	entries, err = leader.ReadEntries(2, 1000, 1)
+	entries, err = leader.ReadEntries(&raftlog.ReadBuffer{}, 2, 1000, 1)
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
-	entries, err = leader.ReadEntries(1000, 2000, 1<<20)
+	entries, err = leader.ReadEntries(&raftlog.ReadBuffer{}, 1000, 2000, 1<<20)
 	require.NoError(t, err)
 	require.Empty(t, entries)
 
 	truncateLeaderLog(t, g, 2)
-	_, err = g.WaitForLeader().Replica.ReadEntries(2, 3, 1<<20)
+	_, err = g.WaitForLeader().Replica.ReadEntries(&raftlog.ReadBuffer{}, 2, 3, 1<<20)
 	require.ErrorIs(t, err, replica.ErrCompacted)
 }
 

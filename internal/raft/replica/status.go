@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/slotkv/slotkv/internal/raft/raftlog"
 )
 
 // GetLeader returns the peer address of the leader, or "" while it is unknown. It takes no lock.
@@ -51,8 +53,8 @@ func (r *Replica) GetStatus() Status {
 
 // ReadEntries returns consecutive committed entries from first to at most last, inclusive. It
 // returns at least one entry, and no more than fit into maxBytes, unless first is not committed yet.
-// Every entry passed to Apply is committed.
-func (r *Replica) ReadEntries(first, last uint64, maxBytes int) ([]Entry, error) {
+// Every entry passed to Apply is committed. The entries are valid until buffer is passed again.
+func (r *Replica) ReadEntries(buffer *raftlog.ReadBuffer, first, last uint64, maxBytes int) ([]Entry, error) {
 	last = min(last, queryNode(r, r.node.GetReadableIndex))
 	if r.lifetime.Err() != nil {
 		return nil, ErrClosed
@@ -62,7 +64,7 @@ func (r *Replica) ReadEntries(first, last uint64, maxBytes int) ([]Entry, error)
 	}
 	stored, err := r.log.Entries(first, last+1, uint64(max(maxBytes, 0)))
 	if err == nil {
-		stored, err = r.log.Load(stored)
+		stored, err = r.log.LoadInto(buffer, stored)
 	}
 	if errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) {
 		return nil, fmt.Errorf("%w: first is %d", ErrCompacted, first)
