@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -33,5 +34,7 @@ func TestRestoreStopsBeforeTheDiskIsExhausted(t *testing.T) {
 
 	fs.capacityBytes.Store(1 << 30)
 	require.NoError(t, store.Restore(snapshot.GetIndex(), retry))
-	require.False(t, store.IsDiskFull())
+	require.Nil(t, store.getRecentRestoreRefusal())
+	// The other cause of IsDiskFull is a periodic sample, which may predate the new capacity.
+	require.Eventually(t, func() bool { return !store.IsDiskFull() }, restoreRetryInterval/2, time.Millisecond)
 }
