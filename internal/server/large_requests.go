@@ -102,6 +102,9 @@ func (c *client) keepMemory(result shard.Result, share int64) {
 		b.releaseRefusedMemory()
 	} else if b.output.HasStreams() {
 		b.streamBytes += b.meter.GetScratchBytes()
+	} else {
+		// Otherwise a pipeline of scripts would hold the charge of one interpreter for each.
+		b.meter.Grow(-min(b.meter.GetScratchBytes(), b.meter.GetBytes()))
 	}
 	if share > 0 {
 		defer c.server.releaseShare(share)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/shard"
 )
 
 func TestEffectsBeyondTheBudgetRollBack(t *testing.T) {
@@ -47,4 +48,15 @@ func TestLargeStringIsWrittenInParts(t *testing.T) {
 	client, value := s.connect(), strings.Repeat("0123456", 600_000)+strings.Repeat("\x01", 5)
 	client.requireExchange("SET {b}k old EX 1000", "+OK", "SET {b}k "+value+" KEEPTTL GET", "$3 old", "PERSIST {b}k", ":1")
 	require.True(t, client.call("GET {b}k") == fmt.Sprintf("$%d %s", len(value), value), "the value differs")
+}
+
+func TestOnlyEffectsStayChargedUntilTheCommit(t *testing.T) {
+	const effectBytes, scratchBytes = 100 << 10, 256 << 10
+	budget, b := &membudget.Budget{LimitBytes: 1 << 20}, &batch{}
+	b.meter.Budget, b.memory.Budget = budget, budget
+	b.meter.Start()
+	require.True(t, b.meter.ChargeScratch(scratchBytes) && b.meter.Charge(effectBytes))
+	b.meter.Stop()
+	(&client{batch: b}).keepMemory(shard.Result{}, 0)
+	require.EqualValues(t, effectBytes, budget.GetUsedBytes())
 }
