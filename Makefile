@@ -4,6 +4,8 @@ PLATFORM = $(shell go env GOOS)-$(shell go env GOARCH)
 RELEASE = slotkv-$(VERSION)-$(PLATFORM)
 GO_BUILD = go build -trimpath -ldflags '-X github.com/slotkv/slotkv/internal/base/buildinfo.Version=$(VERSION)'
 GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+# An interpreter that has redis-py, ruff and mypy.
+export PYTHON ?= python3
 # The packages to which the build tag `extended` adds tests.
 EXTENDED_PACKAGES = $(sort $(dir $(shell grep -rlx --include='*_test.go' '//go:build extended' .)))
 
@@ -33,6 +35,8 @@ lint:
 	go vet ./...
 	$(GOLANGCI_LINT) run
 	shellcheck .ci/run
+	cd test/clients/python && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check && $(PYTHON) -m mypy --cache-dir /dev/null .
+	php -l test/clients/php/transactions.php
 	cd test/clients/node && npm ci --no-audit --no-fund && npm run lint
 
 dist:

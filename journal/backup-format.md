@@ -56,6 +56,8 @@ sends its file operations to the command through the polls. That is one code pat
 Most of the gain in time is the final reread, which is gone: in a directory it read the page cache, and a bucket checks each upload's MD5.
 With chunks of 8 KiB a backup took 9.9 to 10.7 s, and an incremental one 7.7 to 10.8 s. In two runs, restoring one player took 0.2 and 0.5 s,
 one slot of 790 MB 9 and 12 s, and everything 18 and 27 s, each with its check. The read-back of all players had no wrong answer.
+Once each, MinIO on the same machine took 13 s to write and 19 s to restore, and the relay 10 and 28 s. Under 6,250 uniform ops/s a backup took 12.2 to 12.6 s.
+In three alternating runs the clients' p99.9 was 30, 21 and 22 ms with it, and 29, 22 and 33 ms without, so this machine's noise hides its cost.
 
 A restore still writes through the Raft log. Ingesting tables, as a migration does, was not built.
 

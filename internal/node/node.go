@@ -92,6 +92,7 @@ func Run(ctx context.Context, config Config) error {
 		TLS:   p.credentials.ClientTLS,
 
 		SlowThreshold:     cmp.Or(config.SlowThreshold, time.Nanosecond),
+		Endpoint:          p.endpoint,
 		OnOperatorAction:  actions.recordAction,
 		MemoryBudgetBytes: config.MemoryBytes,
 		ClientMemoryBytes: config.MemoryBytes * clientPercent / 100,

@@ -100,6 +100,9 @@ func startReplicas(t testing.TB, config Config, replicaCount, tickFactor int) *t
 			OnLeaderChange: func(leader string, term uint64) { node.view.ObserveLeader(localID, leader, term) },
 		})
 		config.View, config.Shard, config.Logger = node.view, func() *shard.Shard { return node.shard }, logger
+		if config.Endpoint != nil { // It only asks for forwarding.
+			config.Endpoint = endpoint
+		}
 		node.server = New(config)
 		s.nodes = append(s.nodes, node)
 		update.Nodes = append(update.Nodes, api.NodeRecord{NodeIdentity: identity, Shard: &localID})

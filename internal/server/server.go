@@ -24,6 +24,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -49,9 +50,11 @@ type Admin interface {
 type Config struct {
 	View *topology.View
 	// Shard returns the node's replica, or nil while the node is a spare.
-	Shard  func() *shard.Shard
-	Admin  Admin
-	Logger *slog.Logger
+	Shard func() *shard.Shard
+	Admin Admin
+	// Endpoint, if set, forwards some transactions to other nodes, and serves theirs.
+	Endpoint *transport.Endpoint
+	Logger   *slog.Logger
 	// OnOperatorAction, if set, is told of each request that can change the cluster. It must not block.
 	OnOperatorAction func(api.OperatorAction)
 
@@ -96,6 +99,7 @@ type Server struct {
 	channels      channelRegistry
 	slowLog       slowLog
 	counters      counters
+	forwarding    forwardingState
 
 	mutex            sync.Mutex
 	connections      map[int64]*client
@@ -129,6 +133,9 @@ func New(config Config) *Server {
 	go sendSharedReplies(s.sharedWrites)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	go s.announceLeaderChanges()
+	if config.Endpoint != nil {
+		forwardTransactionMethod.Handle(config.Endpoint, s.serveForwardedTransaction)
+	}
 	return s
 }
 

@@ -25,6 +25,7 @@ type Stats struct {
 	FailedAuthentications   int64
 	Commands                int64
 	Redirects               int64
+	ForwardedTransactions   int64
 	UnavailableReplies      int64
 	UnknownOutcomes         int64
 	InputBytes, OutputBytes int64
@@ -47,6 +48,7 @@ type counters struct {
 	rejectedConnectionCount atomic.Int64
 	failedAuthCount         atomic.Int64
 	redirectCount           atomic.Int64
+	forwardedCount          atomic.Int64
 	unavailableCount        atomic.Int64
 	unknownOutcomeCount     atomic.Int64
 
@@ -76,6 +78,7 @@ func (s *Server) GetStats() Stats {
 		ClientMemoryBytes:     s.bufferBudget.GetUsedBytes() + s.watchBudget.GetUsedBytes(),
 		RejectedConnections:   s.counters.rejectedConnectionCount.Load(),
 		FailedAuthentications: s.counters.failedAuthCount.Load(),
+		ForwardedTransactions: s.counters.forwardedCount.Load(),
 		Redirects:             s.counters.redirectCount.Load(),
 		UnavailableReplies:    s.counters.unavailableCount.Load(),
 		UnknownOutcomes:       s.counters.unknownOutcomeCount.Load(),

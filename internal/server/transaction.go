@@ -39,6 +39,8 @@ type transaction struct {
 	flags       command.Flags
 	// keepsSpace is set by a write that may not run on a full disk.
 	keepsSpace bool
+	// mayForward replaces a redirect by the forwarding of the transaction.
+	mayForward bool
 	queue      *commandQueue
 	memory     membudget.Reservation
 }
@@ -77,9 +79,13 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 		c.rejectCommand(err)
 		return
 	}
+	if len(t.queue.commands) == 0 {
+		t.mayForward = c.mishandlesRedirect()
+	}
+	t.mayForward = t.mayForward && c.server.isForwardable(cmd) && t.queue.byteCount+measureArguments(args) <= maxForwardedBytes
 	if target := (route{slot: id, hasSlot: true}); hasKeys {
 		// Under WATCH, EXEC reports a slot that has moved as a conflict.
-		if c.watches == nil {
+		if c.watches == nil && !t.mayForward {
 			if status := c.checkServed(target); status != shard.Executed {
 				c.replies.writeRefusal(&c.batch.output, target, status)
 				t.isFailed = true
@@ -89,6 +95,13 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 		t.isCrossSlot = t.isCrossSlot || (t.route.hasSlot && t.route != target)
 		t.route = target
 	}
+	c.pushCommand(cmd, args, hasKeys)
+	c.batch.output.WriteRaw([]byte(queuedReply))
+	c.batch.queuedEnd = c.batch.output.GetMark()
+}
+
+func (c *client) pushCommand(cmd *command.Command, args [][]byte, hasKeys bool) {
+	t := &c.transaction
 	t.flags |= cmd.Flags
 	t.keepsSpace = t.keepsSpace || (cmd.Has(command.Write) && !cmd.Has(command.FreesSpace))
 	if !t.isFailed {
@@ -97,8 +110,14 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 			t.firstKey = c.batch.findFirstKey(cmd, copied)
 		}
 	}
-	c.batch.output.WriteRaw([]byte(queuedReply))
-	c.batch.queuedEnd = c.batch.output.GetMark()
+}
+
+func (t *transaction) buildOperation() operation {
+	op := operation{route: t.route, flags: t.flags, key: t.firstKey, queuedBytes: t.queue.byteCount, run: runTransaction}
+	if t.keepsSpace {
+		op.flags &^= command.FreesSpace
+	}
+	return op
 }
 
 func (t *transaction) admitCommand(cmd *command.Command, args [][]byte) error {
@@ -132,11 +151,8 @@ func handleExec(c *client, _ [][]byte) error {
 		return command.Error("ERR EXEC without MULTI")
 	}
 	defer c.discardTransaction()
-	op := operation{route: t.route, flags: t.flags, key: t.firstKey, queuedBytes: t.queue.byteCount, run: runTransaction}
+	op := t.buildOperation()
 	op.route.followsQueued = c.batch.queuedEnd != (resp.Mark{}) && c.batch.queuedEnd == c.batch.output.GetMark()
-	if t.keepsSpace {
-		op.flags &^= command.FreesSpace
-	}
 	if w := c.watches; w != nil {
 		// A transaction locks tags of one slot, so conflicts in another could be missed.
 		t.isCrossSlot = t.isCrossSlot || w.isCrossSlot || (t.route.hasSlot && t.route.slot != w.slot)
@@ -148,7 +164,12 @@ func handleExec(c *client, _ [][]byte) error {
 	case t.isCrossSlot:
 		return command.ErrCrossSlot
 	}
-	c.executeOperation(&op)
+	reply, result := c.submit(&op)
+	if t.mayForward && t.route.hasSlot && (result.Status == shard.NotOwner || result.Status == shard.NotLeader) {
+		c.forwardTransaction(reply, result.Status)
+	} else {
+		c.recordResult(reply, result)
+	}
 	return nil
 }
 

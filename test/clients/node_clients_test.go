@@ -3,58 +3,15 @@
 package clients
 
 import (
-	"bufio"
 	"cmp"
 	"fmt"
-	"io"
 	"os/exec"
-	"slices"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
-
-// nodeDriver controls a program in node/ through its standard input and output.
-type nodeDriver struct {
-	t       *testing.T
-	process *exec.Cmd
-	input   io.WriteCloser
-	output  *bufio.Reader
-	errors  strings.Builder
-}
-
-func (d *nodeDriver) tolerateFaults() {
-	_, err := fmt.Fprintln(d.input)
-	require.NoError(d.t, err)
-	_, err = d.output.ReadString('\n')
-	require.NoError(d.t, err)
-}
-
-func (d *nodeDriver) stop() error {
-	_ = d.input.Close()
-	// A program that waits for a lost job never ends.
-	defer time.AfterFunc(clustertest.WaitTimeout, func() { _ = d.process.Process.Kill() }).Stop()
-	if err := d.process.Wait(); err != nil {
-		return fmt.Errorf("%w: %s", err, &d.errors)
-	}
-	d.t.Log(&d.errors)
-	return nil
-}
-
-func startNodeDriver(t *testing.T, args []string, seed string) driver {
-	d := &nodeDriver{t: t, process: exec.CommandContext(t.Context(), "node", slices.Concat(args, []string{seed}, counterKeys)...)}
-	output, err := d.process.StdoutPipe()
-	require.NoError(t, err)
-	d.output, d.process.Stderr = bufio.NewReader(output), &d.errors
-	d.input, err = d.process.StdinPipe()
-	require.NoError(t, err)
-	require.NoError(t, d.process.Start())
-	return d
-}
 
 func TestNodeClients(t *testing.T) {
 	npm := exec.Command("npm", "ci", "--no-audit", "--no-fund")

@@ -24,6 +24,7 @@ func (s *MetricSet) AddServer(stats server.Stats, memoryBudgetBytes int64) {
 	s.addCounter("failed_authentications_total", "Failed client authentications.", float64(stats.FailedAuthentications))
 	s.addCounter("commands_total", "Commands received.", float64(stats.Commands))
 	s.addCounter("redirects_total", "MOVED replies.", float64(stats.Redirects))
+	s.addCounter("forwarded_transactions_total", "Transactions that ran on another node instead of getting MOVED.", float64(stats.ForwardedTransactions))
 	s.addCounter("unavailable_replies_total", "UNAVAILABLE replies.", float64(stats.UnavailableReplies))
 	s.addCounter("unknown_outcomes_total", "UNKNOWNOUTCOME replies.", float64(stats.UnknownOutcomes))
 

@@ -61,7 +61,7 @@ func (c *Command) selectNames(candidates []flagName) (names []string) {
 
 func (c *Command) listFlagNames() []string {
 	names := c.selectNames(flagNames)
-	if c.Keys.isMovable() {
+	if c.Keys.isMovable() && !c.Keys.HidesExtra {
 		names = append(names, "movablekeys")
 	}
 	return names

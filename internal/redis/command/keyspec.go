@@ -14,6 +14,9 @@ type KeySpec struct {
 	AppendExtra func(dst, args [][]byte) [][]byte
 	// Keyword, if set, tells clients that the keys of AppendExtra are the first half of the arguments after it.
 	Keyword string
+	// HidesExtra lets clients route by First alone. For "movablekeys", redis-py asks one fixed node for the
+	// keys of every call, and fails for good if that node dies.
+	HidesExtra bool
 }
 
 // The common key positions.

@@ -18,7 +18,7 @@ import (
 func init() {
 	RegisterGroup("generic", &Command{
 		Name: "once", Arity: -4, Flags: Write | NoScript, Handler: runOnce,
-		Keys:       KeySpec{First: 1, Last: 1, Step: 1, AppendExtra: appendWrappedKeys},
+		Keys:       KeySpec{First: 1, Last: 1, Step: 1, AppendExtra: appendWrappedKeys, HidesExtra: true},
 		Complexity: "That of the wrapped command",
 		Note:       "Only in slotkv: `ONCE token-key ttl-seconds command [argument ...]` runs the command at most once per token.",
 	})

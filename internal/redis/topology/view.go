@@ -226,16 +226,27 @@ func (v *View) LocateSlot(id slot.ID) string {
 	return ""
 }
 
+// LocatePeer is LocateSlot for the peer address.
+func (v *View) LocatePeer(id slot.ID) string {
+	owner, isKnown := v.GetOwner(id)
+	if !isKnown {
+		return ""
+	}
+	return v.locatePrimary(owner.Shard).PeerAddress
+}
+
 // LocateShard returns the client address of the shard's primary, or "" if the shard is unknown.
-func (v *View) LocateShard(id api.ShardID) string {
+func (v *View) LocateShard(id api.ShardID) string { return v.locatePrimary(id).ClientAddress }
+
+func (v *View) locatePrimary(id api.ShardID) Node {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()
 	entry := v.shards[id]
 	if entry == nil {
-		return ""
+		return Node{}
 	}
 	raiseFlag(&entry.isRedirectedTo)
-	return v.selectPrimary(&entry.record).ClientAddress
+	return v.selectPrimary(&entry.record)
 }
 
 // selectPrimary avoids a leader that is down, because some clients cannot connect to a cluster

@@ -92,7 +92,7 @@ func NewEndpoint(config Config) *Endpoint {
 	}
 	e.client = &http.Transport{
 		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return e.dial(ctx, address) },
-		MaxIdleConnsPerHost: 4,
+		MaxIdleConnsPerHost: 16,
 		IdleConnTimeout:     clientIdleTimeout,
 		DisableCompression:  true,
 	}

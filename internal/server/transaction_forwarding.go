@@ -1,0 +1,205 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+// After MOVED in a transaction, redis-py sleeps for seconds, and phpredis keeps its old map for good. So
+// their transactions run on the slot's leader through this node, until a plain command has taught them
+// the map. See journal/forwarded-transactions.md.
+const (
+	// maxForwardedBytes bounds the commands and the reply, which no budget covers between the nodes.
+	maxForwardedBytes = 256 << 10
+	// maxForwardingCount leaves the executionGate to other clients while a leader does not answer.
+	maxForwardingCount = minExecutingCount / 2
+	// forwardingTimeout is below the shortest default reply timeout of a stock client.
+	forwardingTimeout = 1800 * time.Millisecond
+	// forwardingSuspension redirects clients after a failed call, because they may reach what this node cannot.
+	forwardingSuspension = 10 * time.Second
+	maxForwardingHops    = 3
+
+	forwardingFailedText = "UNKNOWNOUTCOME the slot's leader did not answer; the transaction may or may not have been executed"
+)
+
+type forwardedTransaction struct {
+	Commands [][][]byte `json:"commands"`
+	Protocol int        `json:"protocol"`
+}
+
+type forwardingResult struct {
+	// Reply is that of EXEC. It is empty if the transaction has certainly not been executed.
+	Reply []byte `json:"reply,omitempty"`
+	// Leader is the peer address to try then, if there is one.
+	Leader string `json:"leader,omitempty"`
+}
+
+const forwardTransactionMethod = transport.Method[forwardedTransaction, forwardingResult]("server.forward_transaction")
+
+var errReplyNotForwardable = errors.New("the reply is too large to be forwarded")
+
+// forwardingState is shared by all connections.
+type forwardingState struct {
+	activeCount atomic.Int32
+	// failedAt holds the time of the last failed call for each peer address.
+	failedAt sync.Map
+}
+
+// mishandlesRedirect reports whether the transaction that is being opened is one of redis-py or phpredis.
+// The latter does not name itself, but waits for the reply to MULTI before it sends the first command.
+func (c *client) mishandlesRedirect() bool {
+	return c.server.config.Endpoint != nil && c.watches == nil && c.tracking == nil &&
+		(c.batch.commandCount == 0 || strings.HasPrefix(c.profile.libraryName.get(), "redis-py"))
+}
+
+// isForwardable reports whether cmd needs no state of its connection.
+func (s *Server) isForwardable(cmd *command.Command) bool {
+	return s.commands[cmd.ID].handler == nil && !cmd.Has(command.NoMulti) && cmd.Scope != command.ScopeShard
+}
+
+// forwardTransaction answers an EXEC that the local shard has refused with status.
+func (c *client) forwardTransaction(refused pendingReply, status shard.Status) {
+	b, queue, target := c.batch, c.transaction.queue, refused.route
+	b.output.Truncate(refused.start)
+	// A redirect of an earlier command keeps this one from overtaking it.
+	c.replies.settle()
+	if !c.replies.isRedirected(target) {
+		request := forwardedTransaction{Protocol: c.replies.protocol}
+		for _, queued := range queue.commands {
+			request.Commands = append(request.Commands, queue.getArguments(queued))
+		}
+		if reply, err := c.server.callLeader(target.slot, request); err != nil {
+			c.server.counters.unknownOutcomeCount.Add(1)
+			c.failCommand(command.Error(forwardingFailedText))
+			return
+		} else if len(reply) > 0 {
+			c.server.counters.forwardedCount.Add(1)
+			b.output.WriteRaw(reply)
+			return
+		}
+	}
+	target.followsQueued = target.followsQueued && b.queuedEnd == b.output.GetMark()
+	c.replies.writeRefusal(&b.output, target, status)
+}
+
+// callLeader fails only if the outcome is unknown.
+func (s *Server) callLeader(id slot.ID, request forwardedTransaction) (reply []byte, _ error) {
+	defer s.forwarding.activeCount.Add(-1)
+	if s.forwarding.activeCount.Add(1) > maxForwardingCount {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(s.lifetime, forwardingTimeout)
+	defer cancel()
+	result := forwardingResult{Leader: s.config.View.LocatePeer(id)}
+	for hop := 0; hop < maxForwardingHops && result.Leader != "" && ctx.Err() == nil; hop++ {
+		address := result.Leader
+		if failedAt, hasFailed := s.forwarding.failedAt.Load(address); hasFailed && time.Since(failedAt.(time.Time)) < forwardingSuspension {
+			break
+		}
+		var err error
+		if result, err = forwardTransactionMethod.Call(ctx, s.config.Endpoint, address, request); err != nil {
+			s.forwarding.failedAt.Store(address, time.Now())
+			if networkError, ok := errors.AsType[*net.OpError](err); ok && networkError.Op == "dial" || transport.HasCode(err, transport.CodeUnavailable) {
+				break
+			}
+			return nil, err
+		}
+	}
+	return result.Reply, nil
+}
+
+// serveForwardedTransaction runs EXEC for a client without a socket. The caller has checked the permissions.
+func (s *Server) serveForwardedTransaction(ctx context.Context, request forwardedTransaction) (result forwardingResult, _ error) {
+	// Close waits for it, because the shard closes next.
+	s.mutex.Lock()
+	isClosed := s.lifetime.Err() != nil
+	if !isClosed {
+		s.running.Add(1)
+		defer s.running.Done()
+	}
+	if s.mutex.Unlock(); isClosed {
+		return result, nil
+	}
+	c := &client{server: s, role: auth.RoleApplication, replies: &replyWriter{server: s, protocol: request.Protocol}}
+	b := c.replies.acquireBatch()
+	c.batch, b.client = b, c
+	b.markArrival()
+	defer func() {
+		b.output.Reset()
+		b.memory.Release()
+		b.meter.Release()
+	}()
+	op, err := c.queueForwardedCommands(request)
+	defer c.discardTransaction()
+	if err != nil {
+		return result, err
+	}
+	_, executed := c.submit(&op)
+	outcome := executed.CommitFuture.Wait()
+	switch {
+	case outcome == shard.Unknown:
+		b.output.Reset()
+		b.output.WriteError(unknownOutcomeText)
+	case executed.Status != shard.Executed, outcome == shard.NotExecuted:
+		return forwardingResult{Leader: s.config.View.LocatePeer(op.route.slot)}, nil
+	case errors.Is(executed.Err, errReplyNotForwardable):
+		return result, nil
+	case executed.Err != nil:
+		b.output.Reset()
+		b.output.WriteError(executed.Err.Error())
+	}
+	// A throttled client has no socket here to wait in.
+	for deadline := time.Now().Add(shard.MaxHold); c.backpressure != nil && c.backpressure.IsActive() && time.Now().Before(deadline); {
+		if clock.Sleep(ctx, gatePollInterval) != nil {
+			break
+		}
+	}
+	return forwardingResult{Reply: slices.Clone(b.output.Bytes())}, nil
+}
+
+func (c *client) queueForwardedCommands(request forwardedTransaction) (op operation, _ error) {
+	t := &c.transaction
+	t.queue, t.memory.Budget = acquireCommandQueue(), &c.server.bufferBudget
+	for _, args := range request.Commands {
+		if len(args) == 0 {
+			return op, errors.New("a forwarded command is empty")
+		}
+		cmd, err := command.Lookup(args)
+		if err != nil {
+			return op, err
+		}
+		id, hasKeys, err := cmd.FindSlot(args)
+		if err != nil || !c.server.isForwardable(cmd) || hasKeys && t.route.hasSlot && t.route.slot != id {
+			return op, command.Errorf("command '%s' cannot be part of a forwarded transaction", cmd.FullName)
+		} else if hasKeys {
+			t.route = route{slot: id, hasSlot: true}
+		}
+		command.Precompile(cmd, args)
+		c.pushCommand(cmd, args, hasKeys)
+	}
+	if !t.route.hasSlot {
+		return op, errors.New("a forwarded transaction has no key")
+	}
+	op = t.buildOperation()
+	op.run = func(c *client) error {
+		err := runTransaction(c)
+		if output := &c.batch.output; err == nil && (output.HasStreams() || output.Len() > maxForwardedBytes) {
+			return errReplyNotForwardable
+		}
+		return err
+	}
+	return op, nil
+}

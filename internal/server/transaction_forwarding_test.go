@@ -1,0 +1,85 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+// startForwardingShard returns clients of the leader and of a follower, and the follower's redirect for {b}.
+func startForwardingShard(t *testing.T) (s *testShard, leader, follower *testClient, moved string) {
+	s = startTestShard(t, Config{Endpoint: &transport.Endpoint{}})
+	node, leaderAddress := s.findFollowers()[0], s.findLeader().address
+	waitUntil(t, "the follower knows the leader", func() bool { return node.view.LocateSlot(slotOfB) == leaderAddress })
+	return s, s.connect(), dialTestClient(t, node.address), fmt.Sprint("-MOVED ", slotOfB, " ", leaderAddress)
+}
+
+// runInLockstep waits for each reply, as phpredis does, and returns that of EXEC.
+func (c *testClient) runInLockstep(commands ...string) string {
+	c.t.Helper()
+	require.Equal(c.t, "+OK", c.call("MULTI"))
+	for _, text := range commands {
+		require.Equal(c.t, queued, c.call(text), text)
+	}
+	return c.call("EXEC")
+}
+
+func TestForwardedTransactionIsAllOrNothing(t *testing.T) {
+	_, leader, follower, moved := startForwardingShard(t)
+	require.Equal(t, "*3 :1 :2 *-1", follower.runInLockstep("INCR {b}k", "INCR {b}k", "BLPOP {b}list 0"))
+	require.Contains(t, follower.runInLockstep("INCR {b}k", "LPUSH {b}k x"), "-EXECABORT Transaction rolled back because command 2")
+	require.Equal(t, crossSlot, follower.runInLockstep("INCR {b}k", "INCR {c}k"))
+
+	leader.requireExchange("SETRANGE {b}large 300000 x", ":300001")
+	require.Equal(t, moved, follower.runInLockstep("INCR {b}k", "GET {b}large"))
+	require.Equal(t, moved, follower.runInLockstep("INCR {b}k", "PING"))
+	follower.requireExchange("MULTI", "+OK")
+	follower.requireExchange("SET {b}k "+strings.Repeat("v", maxForwardedBytes), moved, "EXEC", execAbort)
+	leader.requireExchange("GET {b}k", "$1 2")
+}
+
+func TestOnlyRedisPyHasItsPipelinedTransactionsForwarded(t *testing.T) {
+	_, leader, follower, moved := startForwardingShard(t)
+	follower.requireExchange("MULTI", "+OK", "INCR {b}k", moved, "EXEC", execAbort)
+	follower.requireExchange("CLIENT SETINFO LIB-NAME redis-py", "+OK")
+	follower.requireExchange("MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*1 :1")
+	// The transaction must not overtake the command that the client sends again.
+	follower.requireExchange("SET {b}k 10", moved, "MULTI", "+OK", "INCR {b}k", moved, "EXEC", execAbort)
+	leader.requireExchange("GET {b}k", "$1 1")
+}
+
+func TestFailedForwardingIsUnknownAndThenRedirected(t *testing.T) {
+	s, _, follower, moved := startForwardingShard(t)
+	forwardTransactionMethod.Handle(s.findLeader().server.config.Endpoint, func(context.Context, forwardedTransaction) (forwardingResult, error) {
+		return forwardingResult{}, errors.New("injected failure")
+	})
+	require.Equal(t, "-"+forwardingFailedText, follower.runInLockstep("INCR {b}k"))
+	for _, node := range s.findFollowers() {
+		// The suspension must outlast any stall of the test.
+		node.server.forwarding.failedAt.Range(func(address, _ any) bool {
+			node.server.forwarding.failedAt.Store(address, time.Now().Add(testTimeout))
+			return true
+		})
+	}
+	require.Equal(t, moved, follower.runInLockstep("INCR {b}k"))
+}
+
+func TestMalformedForwardedTransactionIsRefused(t *testing.T) {
+	leader := startTestShard(t, Config{}).findLeader().server
+	for _, commands := range [][]string{{}, {""}, {"FLUSHALL"}, {"DBSIZE"}, {"GET {b}k", "QUIT"}, {"GET {b}k", "GET {c}k"}, {"GET"}, {"NOSUCH k"}} {
+		var request forwardedTransaction
+		for _, text := range commands {
+			request.Commands = append(request.Commands, bytes.Fields([]byte(text)))
+		}
+		_, err := leader.serveForwardedTransaction(t.Context(), request)
+		require.Error(t, err, "%q", commands)
+	}
+}

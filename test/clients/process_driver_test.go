@@ -1,0 +1,65 @@
+//go:build extended
+
+package clients
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+// processDriver controls a client program through its standard input and output.
+type processDriver struct {
+	t       *testing.T
+	process *exec.Cmd
+	input   io.WriteCloser
+	output  *bufio.Reader
+	errors  strings.Builder
+}
+
+func startProcessDriver(t *testing.T, program string, args ...string) *processDriver {
+	d := &processDriver{t: t, process: exec.CommandContext(t.Context(), program, args...)}
+	output, err := d.process.StdoutPipe()
+	require.NoError(t, err)
+	d.output, d.process.Stderr = bufio.NewReader(output), &d.errors
+	d.input, err = d.process.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, d.process.Start())
+	return d
+}
+
+// exchangeLine sends an empty line, and returns the line that answers it.
+func (d *processDriver) exchangeLine() string {
+	_, writeErr := fmt.Fprintln(d.input)
+	line, err := d.output.ReadString('\n')
+	if writeErr != nil || err != nil {
+		d.t.Fatalf("the client has exited: %v", d.stop())
+	}
+	return strings.TrimSpace(line)
+}
+
+func (d *processDriver) tolerateFaults() { d.exchangeLine() }
+
+func (d *processDriver) stop() error {
+	_ = d.input.Close()
+	// A program that waits for a lost job never ends.
+	defer time.AfterFunc(clustertest.WaitTimeout, func() { _ = d.process.Process.Kill() }).Stop()
+	if err := d.process.Wait(); err != nil {
+		return fmt.Errorf("%w: %s", err, &d.errors)
+	}
+	d.t.Log(&d.errors)
+	return nil
+}
+
+func startNodeDriver(t *testing.T, args []string, seed string) driver {
+	return startProcessDriver(t, "node", slices.Concat(args, []string{seed}, counterKeys)...)
+}
