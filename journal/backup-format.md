@@ -61,6 +61,11 @@ In three alternating runs the clients' p99.9 was 30, 21 and 22 ms with it, and 2
 
 A restore still writes through the Raft log. Ingesting tables, as a migration does, was not built.
 
+## Under faults
+
+Three shards ran 96,154 transactions for 100 s, with 142 migrations, 17 kills and 6 pauses, while 32 backups were taken in chains of five.
+None failed. 14 random ones were restored: each had whole transactions, all that were acknowledged before its start, and none from after its end.
+
 ## One tag
 
 Fencing the slot would stop 2,440 other players. One transaction replaces the tag instead, with new versions for its large values, because the slot may

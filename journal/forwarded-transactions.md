@@ -37,6 +37,12 @@ Nine cutovers of one slot, a second apart, on loopback; three alternating runs. 
 | redis-py, `WATCH`, backoff from 10 ms | 31, 23, 22 ms | 28, 28, 31 ms |
 | phpredis, `MULTI` | an exception at the first cutover, and the program then ended | no exception |
 
+The [fault run of the backups](backup-format.md#under-faults) used redis-py without retries, in RESP2 and RESP3. At least 7,000 of its transactions were
+forwarded, and no counter lost or repeated one. 23 got `UNKNOWNOUTCOME`.
+
+I feared that phpredis ignores a refused `WATCH`, so that forwarding would run its transaction unprotected. It follows that redirect, and a conflict
+aborted the transaction as it should.
+
 ## A fault that the test found
 
 After a killed leader, redis-py never sent `ONCE` again. `COMMAND` marked it `movablekeys`, so redis-py asked its default node for the keys of each

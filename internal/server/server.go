@@ -53,8 +53,9 @@ type Config struct {
 	Shard func() *shard.Shard
 	Admin Admin
 	// Endpoint, if set, forwards some transactions to other nodes, and serves theirs.
-	Endpoint *transport.Endpoint
-	Logger   *slog.Logger
+	Endpoint          *transport.Endpoint
+	ForwardingTimeout time.Duration
+	Logger            *slog.Logger
 	// OnOperatorAction, if set, is told of each request that can change the cluster. It must not block.
 	OnOperatorAction func(api.OperatorAction)
 
@@ -111,6 +112,7 @@ type Server struct {
 func New(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.AuthTimeout = cmp.Or(config.AuthTimeout, defaultAuthTimeout)
+	config.ForwardingTimeout = cmp.Or(config.ForwardingTimeout, defaultForwardingTimeout)
 	config.MaxClients = cmp.Or(config.MaxClients, getDefaultMaxClients(config.MemoryBudgetBytes))
 	config.ClientMemoryBytes = cmp.Or(config.ClientMemoryBytes, defaultClientMemoryBytes)
 	config.SlowThreshold = cmp.Or(config.SlowThreshold, DefaultSlowThreshold)

@@ -26,8 +26,8 @@ const (
 	maxForwardedBytes = 256 << 10
 	// maxForwardingCount leaves the executionGate to other clients while a leader does not answer.
 	maxForwardingCount = minExecutingCount / 2
-	// forwardingTimeout is below the shortest default reply timeout of a stock client.
-	forwardingTimeout = 1800 * time.Millisecond
+	// defaultForwardingTimeout is below the shortest default reply timeout of a stock client.
+	defaultForwardingTimeout = 1800 * time.Millisecond
 	// forwardingSuspension redirects clients after a failed call, because they may reach what this node cannot.
 	forwardingSuspension = 10 * time.Second
 	maxForwardingHops    = 3
@@ -101,7 +101,7 @@ func (s *Server) callLeader(id slot.ID, request forwardedTransaction) (reply []b
 	if s.forwarding.activeCount.Add(1) > maxForwardingCount {
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(s.lifetime, forwardingTimeout)
+	ctx, cancel := context.WithTimeout(s.lifetime, s.config.ForwardingTimeout)
 	defer cancel()
 	result := forwardingResult{Leader: s.config.View.LocatePeer(id)}
 	for hop := 0; hop < maxForwardingHops && result.Leader != "" && ctx.Err() == nil; hop++ {

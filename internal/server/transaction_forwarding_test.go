@@ -16,7 +16,7 @@ import (
 
 // startForwardingShard returns clients of the leader and of a follower, and the follower's redirect for {b}.
 func startForwardingShard(t *testing.T) (s *testShard, leader, follower *testClient, moved string) {
-	s = startTestShard(t, Config{Endpoint: &transport.Endpoint{}})
+	s = startTestShard(t, Config{Endpoint: &transport.Endpoint{}, ForwardingTimeout: testTimeout})
 	node, leaderAddress := s.findFollowers()[0], s.findLeader().address
 	waitUntil(t, "the follower knows the leader", func() bool { return node.view.LocateSlot(slotOfB) == leaderAddress })
 	return s, s.connect(), dialTestClient(t, node.address), fmt.Sprint("-MOVED ", slotOfB, " ", leaderAddress)

@@ -57,6 +57,21 @@ func TestFormatVersion1Opens(t *testing.T) {
 	requireTagKeys(t, client, fixtureTags[0])
 }
 
+// The second fixture holds a backup of the same keys, and an incremental one after a change of one key.
+func TestBackupFormatVersion2Restores(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	archive, err := zip.OpenReader("testdata/backup-v2.zip")
+	require.NoError(t, err)
+	defer archive.Close()
+	require.NoError(t, os.CopyFS(directory, archive))
+	c := clustertest.Start(t, clustertest.Options{})
+	require.Contains(t, c.RunCLI("restore", "--dir", filepath.Join(directory, "incremental")), "needs:")
+	client := c.NewClient()
+	requireFixtureKeys(t, client)
+	require.Equal(t, "incremental", client.Get(t.Context(), "changed").Val())
+}
+
 func prepareFixtureDirectory(t *testing.T) (directory string) {
 	var ports *localcluster.PortReservation
 	require.Eventually(t, func() (isReserved bool) {

@@ -59,9 +59,11 @@ func openLocation(ctx context.Context, location api.BackupLocation) (objectstore
 	return store, err
 }
 
-func (s *Service) serveProbe(ctx context.Context, location api.BackupLocation) (api.Empty, error) {
-	_, err := openLocation(ctx, location)
-	return api.Empty{}, err
+func serveProbe(ctx context.Context, location api.BackupLocation) (obstacle string, _ error) {
+	if _, err := openLocation(ctx, location); err != nil {
+		return err.Error(), nil
+	}
+	return "", nil
 }
 
 func (s *Service) serveStartJob(_ context.Context, request api.BackupJobRequest) (string, error) {

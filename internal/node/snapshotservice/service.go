@@ -61,7 +61,7 @@ func (s *Service) Serve() {
 		api.ReclaimRestoreSpace.Handle(s.endpoint, s.serveReclaimSpace),
 		api.RunRestoreStep.Handle(s.endpoint, s.serveRestoreStep),
 		api.RestoreTag.Handle(s.endpoint, s.serveRestoreTag),
-		api.ProbeBackup.Handle(s.endpoint, s.serveProbe),
+		api.ProbeBackup.Handle(s.endpoint, serveProbe),
 		api.StartBackupJob.Handle(s.endpoint, s.serveStartJob),
 		api.PollBackupJob.Handle(s.endpoint, s.servePollJob),
 		api.CancelBackupJob.Handle(s.endpoint, s.serveCancelJob),

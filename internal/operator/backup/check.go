@@ -29,24 +29,24 @@ func (s *session) checkLocally(ctx context.Context, part Part, slots slot.Set, o
 	return archive.CheckPart(ctx, s.store, part, slots, onProgress)
 }
 
-// checkPart has the shard that will load part read it. This process decides if that fails.
-func (r *restorer) checkPart(ctx context.Context, part Part, slots slot.Set, onProgress func(int)) (totals map[slot.ID]api.SlotTotals, err error) {
-	first, _ := slots.FindNext(0)
-	for _, shard := range r.status.Load().Shards {
-		if replicas := listCopyingReplicas(shard); shard.Slots.Contains(first) && len(replicas) > 0 {
-			address, totals := replicas[0].ClientAddress, map[slot.ID]api.SlotTotals{}
-			release := r.acquireShard(shard.ID)
-			location, err := r.probeNode(ctx, address)
-			if location != nil {
-				request := api.BackupJobRequest{Location: location, Check: &api.ReadBackupRequest{Part: part, Slots: slots}}
-				err = r.runJob(ctx, address, request, func(status api.BackupJobStatus) {
-					maps.Copy(totals, status.Totals)
-					onProgress(int(status.RecordBytes))
-				})
-			}
-			if release(); location != nil && err == nil {
-				return totals, nil
-			}
+// checkPart has the shard that will load part read it. This process decides if no replica succeeds.
+func (r *restorer) checkPart(ctx context.Context, part Part, slots slot.Set, onProgress func(int)) (map[slot.ID]api.SlotTotals, error) {
+	owner := r.findFirstOwner(slots)
+	defer r.acquireShard(owner.ID)()
+	for _, replica := range listCopyingReplicas(owner) {
+		location, err := r.probeNode(ctx, replica.ClientAddress)
+		if err != nil {
+			continue
+		} else if location == nil {
+			break
+		}
+		totals := map[slot.ID]api.SlotTotals{}
+		request := api.BackupJobRequest{Location: location, Check: &api.ReadBackupRequest{Part: part, Slots: slots}}
+		if r.runJob(ctx, replica.ClientAddress, request, func(status api.BackupJobStatus) {
+			maps.Copy(totals, status.Totals)
+			onProgress(int(status.RecordBytes))
+		}) == nil {
+			return totals, nil
 		}
 	}
 	return r.checkLocally(ctx, part, slots, onProgress)

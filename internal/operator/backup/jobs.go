@@ -27,6 +27,8 @@ func isNodeError(err error) bool {
 	return isNodeError
 }
 
+var errStalled = errors.New("has made no progress")
+
 func callNode[Request, Response any](
 	ctx context.Context, client *admin.Client, address string, method transport.Method[Request, Response], request Request,
 ) (Response, error) {
@@ -46,18 +48,17 @@ func (s *session) probeNode(ctx context.Context, address string) (*api.BackupLoc
 	if location.ID == "" {
 		reason = "the backup has format version 1"
 	} else if !s.IsRelayed {
-		probe, _ := s.probes.LoadOrStore(address, sync.OnceValue(func() error {
-			_, err := callNode(context.WithoutCancel(ctx), s.client, address, api.ProbeBackup, *location)
-			return err
+		probe, _ := s.probes.LoadOrStore(address, sync.OnceValues(func() (string, error) {
+			return callNode(ctx, s.client, address, api.ProbeBackup, *location)
 		}))
-		err := probe.(func() error)()
-		if err == nil {
-			return location, nil
-		} else if !admin.IsRefusal(err) {
+		obstacle, err := probe.(func() (string, error))()
+		if err != nil {
 			s.probes.Delete(address)
 			return nil, err
+		} else if obstacle == "" {
+			return location, nil
 		}
-		reason = fmt.Sprintf("node %s cannot read the backup: %v", address, err)
+		reason = fmt.Sprintf("node %s cannot read the backup: %s", address, obstacle)
 	}
 	s.relayOnce.Do(func() { s.relayReason = reason })
 	return nil, nil
@@ -106,7 +107,7 @@ func (s *session) runJob(ctx context.Context, address string, request api.Backup
 			progressAt = time.Now()
 		}
 	}
-	return nodeError{fmt.Errorf("node %s has made no progress for %s", address, s.StallTimeout)}
+	return nodeError{fmt.Errorf("node %s %w for %s", address, errStalled, s.StallTimeout)}
 }
 
 // relayOperation confines a node to the files of this backup and, for reading, of its siblings.

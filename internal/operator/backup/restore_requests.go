@@ -35,6 +35,16 @@ type restorer struct {
 	shardTurns sync.Map
 }
 
+// findFirstOwner returns the first shard that has some of slots, or the zero value.
+func (r *restorer) findFirstOwner(slots slot.Set) api.ShardStatus {
+	for _, shard := range r.status.Load().Shards {
+		if shard.Slots.Overlaps(slots) {
+			return shard
+		}
+	}
+	return api.ShardStatus{}
+}
+
 func (r *restorer) acquireShard(id api.ShardID) (release func()) {
 	turns, _ := r.shardTurns.LoadOrStore(id, make(semaphore, maxJobsPerShard))
 	return turns.(semaphore).acquire()
@@ -63,14 +73,17 @@ func (r *restorer) runStep(ctx context.Context, step api.RestoreStep) (survey ap
 
 // loadPart returns once the owners of slots have committed what part holds for them.
 func (r *restorer) loadPart(ctx context.Context, part Part, slots slot.Set, onProgress func(int)) error {
+	// The turns cover all attempts, so that waiting for them never counts as a stall.
+	owner := r.findFirstOwner(slots)
+	defer r.acquireShard(owner.ID)()
+	_, release, _ := r.awaitTurn(ctx, owner.Leader) // The attempts report a leader that does not answer.
+	defer release()
 	return r.sendToOwners(ctx, slots, func(shard api.ShardStatus, pending slot.Set) (response api.RestoreResponse, _ error) {
-		defer r.acquireShard(shard.ID)()
 		_, address, err := admin.CallShardLeader(ctx, r.client, shard, api.GetSlotRoles, shard.ID)
 		if err != nil {
 			return response, err
 		}
-		location, release, err := r.awaitTurn(ctx, address)
-		defer release()
+		location, err := r.probeNode(ctx, address)
 		if err != nil {
 			return response, err
 		}
@@ -98,6 +111,9 @@ func (r *restorer) sendToOwners(ctx context.Context, pending slot.Set, send func
 				continue
 			}
 			response, err := send(shard, shard.Slots.Intersect(pending))
+			if errors.Is(err, errStalled) {
+				deadline = time.Now() // The job has waited for the timeout already.
+			}
 			if response.Refusal != "" {
 				return fmt.Errorf("shard %d refused the restore: %s", shard.ID, response.Refusal)
 			} else if response.IsDiskFull {

@@ -40,7 +40,7 @@ type session struct {
 	// localTurns bounds the work whose data passes through this process.
 	localTurns semaphore
 
-	// probes holds a func() error for each node, which fails if the node's jobs must be relayed.
+	// probes holds a function for each node, which calls api.ProbeBackup once.
 	probes      sync.Map
 	relayOnce   sync.Once
 	relayReason string
@@ -83,7 +83,7 @@ func (s *session) summarize() Summary {
 	return summary
 }
 
-// semaphore admits as many holders as its capacity. Each ends when its context does.
+// semaphore admits as many holders as its capacity.
 type semaphore chan struct{}
 
 func (s semaphore) acquire() (release func()) {

@@ -121,8 +121,8 @@ func (s *BackupJobStatus) GetAttachment() *[]byte { return &s.PutData }
 
 // The methods of a node that move data to and from a backup. A job is named by the result of StartBackupJob.
 const (
-	// ProbeBackup fails unless the node can read the backup by itself.
-	ProbeBackup     = transport.Method[BackupLocation, Empty]("backup.probe")
+	// ProbeBackup returns why the node cannot read the backup by itself, or "".
+	ProbeBackup     = transport.Method[BackupLocation, string]("backup.probe")
 	StartBackupJob  = transport.Method[BackupJobRequest, string]("backup.start_job")
 	PollBackupJob   = transport.Method[BackupJobPoll, BackupJobStatus]("backup.poll_job")
 	CancelBackupJob = transport.Method[string, Empty]("backup.cancel_job")
