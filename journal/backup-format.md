@@ -65,6 +65,7 @@ A restore still writes through the Raft log. Ingesting tables, as a migration do
 
 Three shards ran 96,154 transactions for 100 s, with 142 migrations, 17 kills and 6 pauses, while 32 backups were taken in chains of five.
 None failed. 14 random ones were restored: each had whole transactions, all that were acknowledged before its start, and none from after its end.
+In a second run, six backups were each restored whole, by slots and by tag during 114 migrations, 12 kills and a pause, with the same result.
 
 ## One tag
 
@@ -83,6 +84,6 @@ lookup and error parsing, and was not built.
 
 ## Not done
 
-- Nothing ran on separate machines, on more than two shards, or against another S3 server than MinIO.
+- Nothing ran on separate machines, on more than three shards, or against another S3 server than MinIO.
 - An incremental backup does not read the base's packs, so it inherits their damage until `backup check` finds it.
 - The slots of `--slots` are unavailable while they load.
