@@ -15,6 +15,8 @@ timer slack ([go-scheduler.md](go-scheduler.md)). A cold login also read its 37 
 | The depth | fixed; by latency | By latency. At 3,000 operations a second a depth of 32 is a queue of 11 ms, while a local disk needs that depth. |
 | How to wait | block; hand the processor off; start the read and yield | Yield, and hand off only if the data is still missing. |
 
+The read path has since changed; see [full-size-capacity.md](full-size-capacity.md#changes).
+
 ## Results
 
 Separate machines, mixed shapes, closed loop, alternating, in ops/s. The same binary varies by 40% there.
