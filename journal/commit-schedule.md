@@ -106,3 +106,33 @@ The commit "Prototype three ways to save wakeups at a low load" has these. Three
 Separate machines already commit only about 300 times a second without overlap, and that is half of their CPU time. The rest is a wakeup, a receive and a send for each request.
 With the added 8 ms, 94888bb commits fewer than 100 times a second and still needs 95 µs, of which the leader takes 69. So no schedule halves the CPU
 time there, and the latency target needs commits 1.5 ms apart. Only a cheaper request path on the leader could. Full-size players were not measured.
+
+## Second round: the floor, and system calls
+
+I had argued the limit from our own profile. To measure it, I wrote a C program that makes only the system calls of this load: a leader
+reads 256 sockets through `epoll`, sends a batch to two followers at most every 1.5 ms, all three write 4 KiB directly and sync, and the first
+acknowledgement releases the replies. It has no TLS, parser, store or runtime. At 6,250 ops/s and 520 commits a second it needs
+**66 and 64 µs** an operation (leader 26 and 28, each follower 15 to 21), with a p50 of 7.5 ms. Half of 94888bb on the same machines is 66 µs.
+So the CPU target and the latency target together leave nothing for the database, in any language.
+
+The variants alternated in two series, on fresh clusters, for 9 s each. Two shards on six machines give two samples a run. "Machine" is all
+CPU time of the three machines, with the kernel's workers and the network's tunnels, from the second series.
+
+| Variant | CPU µs | Machine µs, mean | p50 of a write, ms | Within the latency target |
+| --- | --- | --- | --- | --- |
+| 94888bb | 116, 129, 129, 131, 135, 139, 143, 145 | 342 | 7.7 to 9.5, median 8.4 | 8 of 8 |
+| Overlap | 183, 188, 189, 192, 193, 195, 198, 200 | 446 | 6.9 to 10.6, median 7.9 | 7 of 8 |
+| One batch in flight | 147, 151 | | 8.3, 10.0 (overlap in that round: 7.7, 9.0) | 2 of 2 |
+| **Overlap, raw system calls on peer sockets** | 165, 171, 179, 185 | 404 | 7.5, 7.6, 7.9, 11.0 | 3 of 4 |
+| + inline appends | 163, 180, 182, 189 | 436 | 6.8 to 7.5 | 4 of 4 |
+| + asynchronous log write, regular submission | 157, 168, 172, 175 | 430 | 7.9, 7.9, 9.5, 12.0 | 4 of 4 |
+| + asynchronous log write, raw submission | 135, 143, 148, 151, 157, 163 | 428 | 6.7 to 9.2 | 6 of 6 |
+| + that, inline appends and GOMAXPROCS=1 | 111, 116 | | 6.4, 6.8 | 2 of 2 |
+
+The target is again computed from a TCP handshake, 3.4 to 5.2 ms here. That is lenient, because an idle machine answers slowly, and 94888bb meets it too.
+The C program's 7.5 ms is the better yardstick, and the overlap's median is 5% above it.
+
+- Raw calls on the peer sockets save 9% by themselves and are kept. They apply under TLS, which separate machines require.
+- The asynchronous write (74a5c73) looked like the answer after its first run, at -27%. It gains only if `io_submit` bypasses the scheduler too, and that call can
+  block on a stalled disk, which would stop the next garbage collection and with it all heartbeats. The machine's time also shows that it only moves the sync into kernel workers.
+- One processor saves another quarter, but a cache miss or a compaction would then block all requests. Even so it is at 1.7 times the floor.
