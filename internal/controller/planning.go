@@ -72,7 +72,8 @@ func (l *leader) createPlan(ctx context.Context, origin api.PlanOrigin, request 
 	})
 	plan := rebalance.CreatePlan(cluster, options)
 	plan.Origin, plan.CreatedAt = origin, time.Now().UTC()
-	plan.IsUrgent = origin != api.OriginWindow && request.Metric == api.MetricLoad && len(request.Drain) == 0 && rebalance.IsHot(cluster.SumLoads(), settings)
+	plan.IsUrgent = origin == api.OriginEvent ||
+		origin == api.OriginOperator && request.Metric == api.MetricLoad && len(request.Drain) == 0 && rebalance.IsHot(cluster.SumLoads(), settings)
 	if len(load.UnreachableShards) > 0 {
 		plan.Message = strings.TrimSuffix(fmt.Sprintf("shards %v did not answer and are left out; %s", load.UnreachableShards, plan.Message), "; ")
 	}

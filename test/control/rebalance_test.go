@@ -105,7 +105,9 @@ func TestAutomaticModeSpreadsHotSlots(t *testing.T) {
 			return shard.Slots.Intersect(slot.NewRangeSet(0, 59)).Len() > 24
 		})
 	})
-	require.Equal(t, api.OriginEvent, runJSON[api.Plan](t, cluster, "rebalance status").Origin)
+	plan := runJSON[api.Plan](t, cluster, "rebalance status")
+	require.Equal(t, api.OriginEvent, plan.Origin)
+	require.True(t, plan.IsUrgent)
 	traffic.verify()
 }
 
@@ -136,5 +138,6 @@ func TestPlanAndItsMigrationHaveTheSameSize(t *testing.T) {
 	plan := runJSON[api.Plan](t, cluster, "shard drain 0 --by slots")
 	migrations := runJSON[[]api.Migration](t, cluster, "migrations")
 	require.Len(t, migrations, 1)
+	require.False(t, migrations[0].IsUrgent)
 	require.InEpsilon(t, migrations[0].Progress.EstimatedBytes, plan.TotalBytes, 0.5)
 }
