@@ -3,6 +3,8 @@ package server
 import (
 	"runtime"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -11,6 +13,7 @@ const (
 	// maxUnsentSharedBytes keeps the rest of a reply out of the kernel until the client
 	// reads. A copy for each client of a storm can exhaust the machine's TCP memory.
 	maxUnsentSharedBytes = 64 << 10
+	sharedWriterNiceness = 10
 	tlsRecordBytes       = 16 << 10
 	// sharedWriteSlice is how long a process with one processor sends shared replies before it pauses.
 	sharedWriteSlice = time.Millisecond
@@ -79,6 +82,9 @@ func (w *replyWriter) sendSharedBytes(data []byte) int {
 
 // sendSharedReplies serves all connections, so a routing storm takes one processor at most.
 func sendSharedReplies(writers <-chan *replyWriter) {
+	// The thread ends with the goroutine. At a lower priority it yields the core to threads with data requests.
+	runtime.LockOSThread()
+	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), sharedWriterNiceness) // Lowering a priority needs no privilege.
 	sliceStart := time.Now()
 	for w := range writers {
 		w.runDelegated()
