@@ -9,6 +9,9 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 )
 
+// minScheduledVisitDuration exempts commands that only read a counter of each slot.
+const minScheduledVisitDuration = 20 * time.Microsecond
+
 var errNestedShardCommand = errors.New("ERR a command that covers all slots cannot run in a transaction or script that uses keys")
 
 // VisitSlots implements command.Host. A visit starts without the lock of any tag.
@@ -18,7 +21,17 @@ func (x *execution) VisitSlots(c *command.Context, first slot.ID, visit func(slo
 	}
 	s := x.leader.shard
 	r := &Request{Slot: first, runsDuringRestore: true}
-	r.Run = func(*command.Context) error { return visit(r.Slot) }
+	var lastDuration time.Duration
+	r.Run = func(*command.Context) error {
+		// Each visit counts its steps from 0, so many short ones would never reach the cpuScheduler.
+		if lastDuration > minScheduledVisitDuration {
+			x.Yield()
+		}
+		start := time.Now()
+		err := visit(r.Slot)
+		lastDuration = time.Since(start)
+		return err
+	}
 	var result Result
 	tryVisit := func() bool {
 		result = x.runOnSlot(c, r)

@@ -11,7 +11,7 @@ import (
 // The pooled capacities are the powers of two between these.
 const (
 	minBytes = 1 << 10
-	maxBytes = 1 << 20
+	MaxBytes = 1 << 20
 )
 
 // pools holds the first bytes of idle buffers, by the logarithm of their capacity.
@@ -19,7 +19,7 @@ var pools [bits.UintSize]sync.Pool
 
 // RoundCapacity returns the capacity of the result of Get.
 func RoundCapacity(byteCount int) int {
-	if byteCount > maxBytes {
+	if byteCount > MaxBytes {
 		return byteCount
 	}
 	return 1 << bits.Len(uint(max(byteCount, minBytes)-1))
@@ -28,7 +28,7 @@ func RoundCapacity(byteCount int) int {
 // Get returns an empty buffer with room for byteCount bytes.
 func Get(byteCount int) []byte {
 	capacity := RoundCapacity(byteCount)
-	if capacity <= maxBytes {
+	if capacity <= MaxBytes {
 		if first, isIdle := pools[bits.Len(uint(capacity))].Get().(*byte); isIdle {
 			return unsafe.Slice(first, capacity)[:0]
 		}
@@ -38,7 +38,7 @@ func Get(byteCount int) []byte {
 
 // Put takes a buffer to which no other reference remains. It drops one of any capacity that is not pooled.
 func Put(buffer []byte) {
-	if capacity := cap(buffer); capacity <= maxBytes && capacity == RoundCapacity(capacity) {
+	if capacity := cap(buffer); capacity <= MaxBytes && capacity == RoundCapacity(capacity) {
 		pools[bits.Len(uint(capacity))].Put(unsafe.SliceData(buffer))
 	}
 }

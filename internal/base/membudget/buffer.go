@@ -3,7 +3,6 @@ package membudget
 import (
 	"runtime"
 	"runtime/metrics"
-	"slices"
 )
 
 const (
@@ -19,13 +18,16 @@ func GrowBuffer(buffer []byte, capacity int) []byte {
 	if capacity >= minCollectingBytes && isHeapFull(capacity) {
 		runtime.GC()
 	}
-	grown := make([]byte, 0, capacity)
-	for piece := range slices.Chunk(buffer, copyPieceBytes) {
-		if grown = append(grown, piece...); len(grown) < len(buffer) {
-			runtime.Gosched()
-		}
+	return AppendBytes(make([]byte, 0, capacity), buffer)
+}
+
+// AppendBytes is append for data that may be very long.
+func AppendBytes(buffer, data []byte) []byte {
+	for ; len(data) > copyPieceBytes; data = data[copyPieceBytes:] {
+		buffer = append(buffer, data[:copyPieceBytes]...)
+		runtime.Gosched()
 	}
-	return grown
+	return append(buffer, data...)
 }
 
 func isHeapFull(addedBytes int) bool {

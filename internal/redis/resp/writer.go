@@ -150,7 +150,7 @@ func (w *Writer) WritePushHeader(count int) { w.writeAggregateHeader('>', count)
 // WriteRaw appends bytes that are already encoded.
 func (w *Writer) WriteRaw(encoded []byte) {
 	if w.Reserve(len(encoded)) {
-		w.buffer = append(w.buffer, encoded...)
+		w.buffer = membudget.AppendBytes(w.buffer, encoded)
 	}
 }
 
@@ -281,7 +281,7 @@ func (w *Writer) grow(byteCount int) bool {
 		return true // append grows the buffer.
 	}
 	oldCapacity := cap(w.buffer)
-	capacity := bytepool.RoundCapacity(max(len(w.buffer)+byteCount, oldCapacity+oldCapacity/4))
+	capacity := bytepool.RoundCapacity(max(len(w.buffer)+byteCount, oldCapacity+oldCapacity/2))
 	if capacity <= maxUnchargedBytes {
 		w.moveTo(bytepool.Get(capacity))
 		return true
@@ -293,7 +293,11 @@ func (w *Writer) grow(byteCount int) bool {
 	if !charge(capacity) {
 		return false
 	}
-	w.moveTo(bytepool.Get(capacity))
+	if capacity <= bytepool.MaxBytes {
+		w.moveTo(bytepool.Get(capacity))
+	} else {
+		w.buffer = membudget.GrowBuffer(w.buffer, capacity)
+	}
 	charge(-oldCapacity)
 	return true
 }
