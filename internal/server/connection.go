@@ -259,6 +259,7 @@ func (c *connection) executeCommand(parsed parsedCommand) {
 	if c.client.dispatchCommand(parsed.command, parsed.args); c.replies.isYielding {
 		c.input.consume(-parsed.byteCount)
 	} else {
+		c.replies.firstYieldAt = time.Time{}
 		c.flushIfFull()
 	}
 }

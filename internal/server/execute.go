@@ -42,7 +42,7 @@ func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 	op := operation{route: route{slot: id, hasSlot: hasKeys}, flags: cmd.Flags, run: (*client).runCommand, command: cmd, args: args}
 	if hasKeys {
 		op.key = c.batch.findFirstKey(cmd, args)
-		op.mayYield = c.replies.hasPassedOthers && c.tracking == nil && (cmd.Has(command.ReadOnly) || c.server.gate.isFull(lowPriority))
+		op.mayYield = c.tracking == nil
 	}
 	reply, result := c.submit(&op)
 	if op.mayYield = false; c.replies.isYielding {
@@ -143,7 +143,8 @@ func (c *client) runOperation(context *command.Context) error {
 		return errWaiterReady
 	}
 	context.IsNested = false
-	b.meter.IsRestricted = b.operation.mayYield
+	b.meter.IsRestricted = c.replies.hasPassedOthers && b.operation.mayYield &&
+		(b.operation.flags&command.ReadOnly != 0 || c.server.gate.isFull(lowPriority))
 	b.meter.Start()
 	defer b.meter.Stop()
 	if err := b.operation.run(c); err != nil {

@@ -32,16 +32,12 @@ func (c *client) submit(op *operation) (reply pendingReply, result shard.Result)
 	reply, result = c.submitOnce(op)
 	for runCount := 0; result.Err != nil && runCount < maxExclusiveRunCount && c.mayFitAlone(); runCount++ {
 		c.batch.releaseRefusedMemory()
-		if op.mayYield {
-			// A wait here would hold a batch and an input buffer, which one at the gate does not.
-			c.replies.isYielding = true
+		// A wait here holds a batch and an input buffer, and many would fill the gate. One at the gate does not.
+		if op.mayYield && (c.batch.meter.IsRestricted || c.server.gate.isShortOfMemory()) {
+			c.replies.yieldCommand()
 			break
 		}
 		if share < maxLargeWriteBytes {
-			// Further waiters would fill the gate, and so stop small requests.
-			if c.server.gate.isShortOfMemory() {
-				break
-			}
 			c.server.releaseShare(share)
 			if share = c.acquireShare(maxLargeWriteBytes, false); share == 0 {
 				break
@@ -86,6 +82,14 @@ func (s *Server) releaseShare(share int64) {
 		s.gate.releasedShareCount.Add(1)
 		s.largeRequests.Release(share)
 	}
+}
+
+// yieldCommand leaves the current command to a later batch, unless it has waited for maxLargeRequestWait.
+func (w *replyWriter) yieldCommand() {
+	if w.firstYieldAt.IsZero() {
+		w.firstYieldAt = time.Now()
+	}
+	w.isYielding = time.Since(w.firstYieldAt) < maxLargeRequestWait
 }
 
 // mayFitAlone reports whether the last request was refused memory that other requests hold.

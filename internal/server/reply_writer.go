@@ -3,6 +3,7 @@ package server
 import (
 	"io"
 	"sync"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -30,6 +31,8 @@ type replyWriter struct {
 	isClosing bool
 	// isYielding suspends the execution of input until the batch is sent and the gate admits lowPriority.
 	isYielding bool
+	// firstYieldAt is zero unless the next command has yielded for lack of memory.
+	firstYieldAt time.Time
 	// hasPassedOthers is set if the gate has admitted the batch ahead of those with lowPriority.
 	hasPassedOthers bool
 
