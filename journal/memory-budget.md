@@ -72,7 +72,8 @@ with a load average of 10 to 25. The figure is the slowest `INCR` of a client th
 | `GET` reserves its buffer before it reads a chunk | 268, 198, 310 | 65, 1,555, 79 |
 | The low priority stays paced after its timeout; a refused request does not wait while 128 others execute | 199, 173, 178 | 49, 48, 23 |
 
-In the last row p99.9 is 7 to 20 ms, and the resident size at most 200 MiB.
+In the last row p99.9 is 7 to 20 ms, and the resident size at most 200 MiB. Its immediate `OOM` could also hit an ordinary burst, so such a
+command now queues at the gate again for up to 2 s. That gave 97, 153 and 145 ms with GETs of 2 MB at a load average of 60.
 
 I first wanted to rank connections by their history. That fails for the realistic case, application servers that pause: their
 connections were all well-behaved a moment ago. So the request decides, as in a multilevel feedback queue. A command that
@@ -90,8 +91,29 @@ and 50 ms. An input buffer now ends at the announced size, and a large allocatio
 A stream kept the highest charge of its request, including a view that had been discarded: 4.2 MB where 1.7 are held. It now keeps
 what it holds, so its test has the bound of 2 MiB again.
 
+`KEYS *` still delayed others, for two reasons that were measured only together: its reply was copied in one piece, and its visits
+of small slots each counted their steps from 0, so they never reached the CPU scheduler.
+
+## On an idle machine
+
+Three replicas share six cores of 32, on tmpfs. The probe sends an `INCR` on another tag, and the next 1 ms after its reply. Ranges are of six runs, and none had an
+election. The runs preceded the last change of the gate.
+
+| Load | `--memory` | Peak resident MiB | Probe's p99.9, ms | Its maximum, ms |
+| --- | --- | --- | --- | --- |
+| 64 transactions, `BITOP` of 50 MB | 1 GiB | 781-835 | 20-66 | the same |
+| 64 scripts that write 50 MB | 1 GiB | 868-922 | 20-36 | the same |
+| 4 connections, `SET` of 32 MB | 1 GiB | 846-853 | 8-19 | 8-41 |
+| 64 connections, `SET` of 1 MB | 1 GiB | 845-851 | 9-27 | the same |
+| 32 `KEYS *`, before that change | 1 GiB | 857-881 | 65-201 | 71-261 |
+| 32 `KEYS *` | 1 GiB | 851-856 | 14-21 | 16-25 |
+| 6,000 clients that do not read, GETs of 16 KB | 256 MiB | 203-206 | 12-91 | 246-431 |
+| 3,000 clients that do not read, GETs of 2 MB | 256 MiB | 214-217 | 12-55 | 33-198 |
+
+The probe is a closed loop, so one stall is one sample, and an open loop would show a p99.9 near the maximum.
+
 ## Not solved
 
-- The arrival of thousands of requests at once still delays one request of another client by up to 200 ms at 256 MiB.
+- The arrival of thousands of requests at once still delays one request of another client by up to 430 ms at 256 MiB.
 - `RESTORE` charges twice its largest compressed string before it expands it. Not charged: the later pieces of a stream beyond their estimate (one huge hash field), and a follower's copy of a forwarded reply.
 - The test runs commands as nested ones, which needs the most memory, so it does not cover streams or writes in parts.

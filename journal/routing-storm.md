@@ -50,3 +50,20 @@ now wakes often only while input arrives. With both changes, and 32 concurrent r
 in lockstep needed 10 s by itself), the slowest refresh takes 1.2 to 1.5 s and data p99.9 is 21, 22 and 57 ms.
 
 A follower with 6,633 connections had an RSS of 110 to 117 MB, so the default limit on connections follows the memory budget.
+
+## A writer of lower priority
+
+Half of the leader's CPU time in a storm is the writer's copy into the sockets. Pauses in the goroutine had not helped, because the kernel, and not Go,
+decides which of three processes gets a core. The writer now has its own thread at a niceness of 10.
+
+19,500 clients, on six cores of an idle machine, alternating. `--storm-reconnect` opens a new connection for each refresh.
+
+| Storm | Data p99.9 before, ms | After | Slowest refresh after, ms |
+| --- | --- | --- | --- |
+| 240 ranges | 40, 45, 48 | 11, 31, 12 | 332, 319, 317 |
+| 240 ranges, reconnecting | 38, 22, 98 | 33, 44, 56 | 918, 950, 922 |
+| 2,000 ranges | 9.4, 7.6, 9.8 | 8.2, 10.6, 6.0 | 1,458, 1,450, 1,581 |
+
+The target of 10 ms is met only with 2,000 ranges, where the bursts are rarer. There a round is 9.8 GB, which three writers copy in 1.5 s, and which
+would take three links of 10 Gbit/s 2.6 s. Reconnecting clients gain nothing: `close` and `accept` are 35% of the leader's CPU time, and `close`
+runs on the goroutines of the connections. A poller of our own for idle connections, on the same thread, is the design that remains. I did not build it.

@@ -134,3 +134,23 @@ busy machine, and the data was on tmpfs. No run had a wrong answer or a failed o
 
 The 558 MB of f4b357b did not recur, and nothing was changed for it here. `ZRANK` is as slow as any other command on
 these cores (p50 0.8 ms before the steps). One connection alone, on 3 million members, got 0.30 ms for `ZCOUNT` and 0.22 ms for `ZCARD`.
+
+## Loading in scattered order
+
+The loads of about 300 s above were in ascending order. In scattered order each member costs about 80 µs of the leader's CPU time at 2 million members:
+a lookup that finds it absent, a descent that misses the CPU's caches and then the record cache, a rewritten leaf, and their compaction. 30 million in 100 s would
+allow 13 µs on four cores.
+
+`ZADD` now reads the pages of its members level by level, in parallel, as it did their score records.
+
+| Members, `--memory 512MiB` | Before, s | After, s |
+| --- | --- | --- |
+| 2.5 million, idle machine, alternating | 50.1, 51.1, 52.5 | 43.9, 44.1, 43.2 |
+| 4 million, busy machine, one run each | 194 | 143 |
+
+These runs had a fault that made table reads on tmpfs slower (fixed in 7b6bb10), which overstates the gain.
+The p99.9 of other slots rose from 2.7-3.6 ms to 8.6-8.9 ms during the load; it was 7.3-8.0 ms without the change. 30 million were not loaded again. At 57,000 members/s and
+falling they take well over 500 s, so **the target is missed**.
+
+A buffer of recent inserts would not help, because a leaf holds five members: merging a million into 30 million touches nearly a million leaves. Option A, with blind
+puts and counted buckets, is the design that could load fast. It needs a second stored format and has the tombstones that ruled it out, and I did not build it.
