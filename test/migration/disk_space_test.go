@@ -209,7 +209,7 @@ func TestReplicaIsRebuiltOnADiskThatHoldsOneCopy(t *testing.T) {
 	cluster.Stop(follower)
 	// A leader on such a volume keeps less than 100 MiB of log for a follower that is down.
 	client, value := cluster.NewClient(), make([]byte, mebibyte)
-	_, _ = rand.Read(value) // The log holds values compressed. Read never fails.
+	_, _ = rand.Read(value) // A string omits its chunks of zeros. Read never fails.
 	for range 250 {
 		require.NoError(t, client.Set(t.Context(), slot.MakeKey(destinationSlot, "overwritten"), value, 0).Err())
 	}
