@@ -153,6 +153,8 @@ load average of 70.
 
 ## Not done
 
+[transfer-paths.md](transfer-paths.md) continues from this list.
+
 - The code grew by about 1,400 lines instead of shrinking. Inline chunks remain for small and limited imports, the rebuild has its own
   framing, and a backup shares only the pacing.
 - Each node paces by its own clients. A third shard on the same machine is not observed.
