@@ -183,7 +183,7 @@ func (p *Pacer) adjustRate(now time.Time, latencies Histogram) {
 func (p *Pacer) getThreshold() time.Duration {
 	threshold := defaultThreshold
 	if p.baseline.countAll() >= minBaselineCount {
-		threshold = time.Duration(slowdown * float64(p.baseline.findQuantile(baselineQuantile)))
+		threshold = time.Duration(slowdown * float64(p.findBaselineLatency()))
 	}
 	if p.isUrgent {
 		return max(threshold, minUrgentThreshold)
