@@ -70,6 +70,16 @@ the assistant carried 33 to 57%. It helps only while it has no snapshot of its o
 
 **Wrong guess.** The first probe showed no gain from six chains over two, and I nearly left them out. The real transfer gained most from them.
 
+## Beside Redis
+
+19561f5 and Redis 8.8 alternated three times, with two moves each; [the manual](../docs/performance.md#data-larger-than-memory) has the latencies.
+slotkv moved 267, 266, 171, 114, 258 and 240 MB/s, and Redis 67, 88, 69, 89, 70 and 90. That is **3.2 times at the median, not 4**. The p99.9 during and
+after a move was at most 1.2 times that before it. The four fast moves took 11 to 12 s, of which 9.4 to about 10.5 were the snapshot: about 260 MB/s of tables, where plain TCP had reached 259 and
+341. The rest is the change stream and the last warming. Four times Redis would need 9.2 s in all, and the slower direction's links need 9.8.
+
+The two slow moves had no failed table. Their run began overloaded (p50 of 31 ms before any move), and the machines lost 76 to 743 s to their hosts in 48 minutes, but I
+did not record the pace or the steal time of that minute. The table that the manual had before (358dab3, other machines): 231, 215, 212, 185, 213 and 83 MB/s against Redis's 51, 87, 107, 112, 89 and 115.
+
 ## Warming
 
 The cutover also waited 2.2 to 3.0 s for [warming](warm-leaders.md), which could start only after the last table, because each ingestion dropped the
@@ -112,7 +122,8 @@ would save the forwarding, and was 30 to 40% slower in one direction. Go has no 
 ## Rebuild and pacing by machine
 
 A rebuild's tables now use the transfer, and Raft's snapshot stream carries only their list. Its own framing is gone. The leader still sends alone, so the limit is
-one pair of machines.
+one pair of machines. An idle follower received 2.49 GB of tables in 14.9 s (one run; 38 s before, on other machines). That is 168 MB/s, where eight plain
+connections had carried 185 just before, and three quarters of a migration's rate.
 
 A transfer asks every leader on the machines that send and receive it. A coordinator for each machine would need an election or a shared file, and each leader already
 divides its rate among those that ask. Followers of other shards are not observed: a quorum hides one slow follower, and asking their leaders would tie
