@@ -74,7 +74,7 @@ the assistant carried 33 to 57%. It helps only while it has no snapshot of its o
 
 19561f5 and Redis 8.8 alternated three times, with two moves each; [the manual](../docs/performance.md#data-larger-than-memory) has the latencies.
 slotkv moved 267, 266, 171, 114, 258 and 240 MB/s, and Redis 67, 88, 69, 89, 70 and 90. That is **3.2 times at the median, not 4**. The p99.9 during and
-after a move was at most 1.2 times that before it. The four fast moves took 11 to 12 s, of which 9.4 to about 10.5 were the snapshot: about 260 MB/s of tables, where plain TCP had reached 259 and
+after a move was at most 1.2 times that before it. The four fast moves took 11 to 12 s, of which 9.4 to 10.5 were the snapshot: about 260 MB/s of tables, where plain TCP had reached 259 and
 341. The rest is the change stream and the last warming. Four times Redis would need 9.2 s in all, and the slower direction's links need 9.8.
 
 The two slow moves had no failed table. Their run began overloaded (p50 of 31 ms before any move), and the machines lost 76 to 743 s to their hosts in 48 minutes, but I
@@ -102,8 +102,11 @@ On an idle machine, alternating:
 | and a fixed pace of 200 MB/s | 167 | 5; 22 |
 | of 300 | 232, 246, 252 | 4, 6, 13; 13, 12, 16 |
 | of 450 | 320 | 4; 30 |
+| A second series: 94888bb | 293, 334, 279 | 5, 3, 4; 8, 10, 10 |
+| The baseline at most twice its median second (kept); the threshold was 12.5 ms | 255, 256, 264 | 4, 3, 4; 14, 10, 11 |
 
-Above about 330 MB/s the six cores saturate. Below that the tail is 12 ms or more at any pace, three times that before, as at 94888bb. In a profile
+Above about 330 MB/s the six cores saturate. Below that the tail is 10 ms or more at any pace, three times that before, as at 94888bb. **The rate is still 13% below that of 94888bb,**
+which is the 0.45 s of the last warming; 94888bb warmed nothing here. In a profile
 the three recipients took 25% of the CPU time, the sender 17% and the source's compactions after the load 17%.
 
 ## CPU
