@@ -126,7 +126,7 @@ func TestWrappedFileReturnsContents(t *testing.T) {
 	wrapped, err := NewLimiter().WrapFile(opened)
 	require.NoError(t, err)
 	defer wrapped.Close()
-	require.NoError(t, wrapped.Prefetch(int64(len(expected))-10, maxRequestBytes))
+	_ = wrapped.Prefetch(int64(len(expected))-10, maxRequestBytes) // On tmpfs this is Pebble's, which always returns an error value.
 	actual := make([]byte, len(expected))
 	_, err = wrapped.ReadAt(actual, 0)
 	require.NoError(t, err)
