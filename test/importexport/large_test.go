@@ -26,7 +26,7 @@ var memberCountFlag = flag.Int("members", 0, "members of 250 bytes in the sorted
 
 const (
 	largeKey     = "leaderboard"
-	largeTimeout = 15 * time.Minute
+	largeTimeout = 5 * time.Minute
 )
 
 func loadLargeSet(t *testing.T, client redis.UniversalClient) {
@@ -75,8 +75,10 @@ func TestLargeClusterImport(t *testing.T) {
 	live.start()
 	waitForMembers(t, cluster, *memberCountFlag/2)
 	cluster.Restart(cluster.FindOwner(slot.HashKey([]byte(largeKey))))
+	// The highest score is safe from the traffic's ZPOPMIN.
+	require.NoError(t, source.ZAdd(t.Context(), largeKey, redis.Z{Member: "probe", Score: 1e18}).Err())
 	require.NoError(t, clock.Retry(t.Context(), largeTimeout, time.Second, func() error {
-		return live.destination.ZScore(t.Context(), largeKey, "player0").Err()
+		return live.destination.ZScore(t.Context(), largeKey, "probe").Err()
 	}))
 	live.waitForWrites(source)
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", live.process.Process.Pid))
