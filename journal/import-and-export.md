@@ -41,7 +41,6 @@ costs one pass over the keys in the final step. The offset is not 2^52, because 
 - `FlushSlot` cannot be followed by a write in its transaction, because the key count would be stale. So `BEGIN` flushes, replies 0, and is repeated.
 - A `ONCE` token is dumped as a string with a 64-bit length and a prefix. A prefix alone would turn a user's string into a token.
 - Export loads one part of a backup at a time into a temporary store, so it shares `DUMP`'s code and knows nothing of the stored layout.
-- Redis 7 and Valkey do not replicate or save cached scripts, and no command lists them. The import warns.
 
 ## Measurements
 
@@ -66,6 +65,77 @@ A standalone file of 1.5 million 200-byte strings (326 MB) into 4 shards, with i
 The guess that small batches were the limit was not confirmed, so neither change was kept. 16 to 25 MB/s is below the 79 MB/s
 at which the benchmark loads players on dedicated machines. Not yet done: a profile on a quiet machine. A cluster's file is in slot
 order, so one source shard feeds few destination shards at a time.
+
+## The load rate
+
+On a quieter machine, 883 MB of full-size players took 18 s into one shard and 19 s into four, so the importer was the limit, and not the batches.
+One goroutine decoded the file twice, for 38 CPU seconds.
+
+| Option | Verdict |
+| --- | --- |
+| One reader, and workers that encode | The reader stays the limit, and a file in slot order still feeds one shard at a time. |
+| A reader for each destination shard that skips the others' keys | Every reader parses the whole file. |
+| Sections of whole keys, found by the check, each with its own markers | Chosen. A section is read as a small file: the header, its bytes and an empty checksum. |
+
+Section markers must be gone before the comparison, so a live import deletes them before it records the snapshot as loaded, and replaces keys
+if it repeats a slot. An import of files cannot replace keys, so it sets one key that says "loaded" before it deletes markers. Previously, a kill
+during that deletion made the next run fail with `BUSYKEY`.
+
+Each step by itself, one run unless there are two figures. The load average varied from 14 to 47, so CPU seconds are the better measure.
+
+| Change | Data | Before | After |
+| --- | --- | --- | --- |
+| Sections | players, 4 shards | 47 MB/s | 101 MB/s |
+| Reused buffers, block copies in LZF, and the checksum on another core | the same | 28 CPU s in the importer, of which the check 4.4 | 19, and 2.7 |
+| Rounds of 1 MB instead of 2 | the same | 594 MB resident | 290 MB |
+| The marker parsed without `Sscanf` | 1.5 million strings, standalone | 45 and 50 CPU s in the leader | 42 and 41 |
+| All tags of a batch locked with one restart | the same | 42 and 41 | 36 and 35 |
+
+The checksum's own tables were not measured by themselves; package `crc64` had 13% of the importer's profile and 8% of a leader's.
+The result, alternating with the start (1dabf60), on tmpfs, in MB/s:
+
+| Files | Shards | Load average | Start | Now |
+| --- | --- | --- | --- | --- |
+| players, one file | 1 | 50-85 | 32, 50, 46 | 106, 60, 47 |
+| players, one file | 4 | 59-80 | 34, 36, 44 | 161, 108, 91 |
+| players, three files | 4 | 29-47 | 87, 86, 126 | 152, 175, 163 |
+| players, one file, on the disk | 1; 4 | 40-43 | | 89; 101 |
+
+The aim is 52 MB/s for each shard. One shard reaches it in two of three runs. Four reach 38 to 44 MB/s each: the 883 MB cost 44 CPU seconds in the nodes
+and 18 in the importer, so 208 MB/s needs 15 free cores, which this machine did not have. Separate machines were not measured. A sorted
+set of 1 GB loads at 27 MB/s, because one connection runs its `ZADD`s in order, and 40% of their time looks up the new members. In a
+standalone file of small keys, a batch has about one key, so each key also writes a marker: 31 MB/s for one shard.
+
+## Scripts of a live source
+
+Redis 7 and Valkey neither replicate nor save cached scripts, and no command lists them.
+
+| Option | Verdict |
+| --- | --- |
+| `DEBUG SCRIPT LIST` | Only Redis has it, it is disabled by default, and it writes to the server's log. |
+| A flag with script files | It adds nothing to `SCRIPT LOAD`, and does not tell the operator which scripts matter. |
+| Continuous `MONITOR` | It slows the source for the whole import. |
+| Samples of `MONITOR` with a growing pause, then `SCRIPT SHOW` | Chosen. The count in `INFO` says when to stop, and how many were missed. |
+
+On Redis, a script that clients call only by digest cannot be obtained at all. Its digest is reported.
+
+## Recheck on running clusters
+
+| Case | Result |
+| --- | --- |
+| `MIGRATE` from a Valkey cluster node with `KEYS`, `COPY` and `REPLACE`; `valkey-cli --cluster import` | Works. A follower answers `MOVED`, a payload above 32 MB is refused, and the source keeps the key in both cases. |
+| A loop of `SCAN`, `DUMP` and `RESTORE`; `valkey-cli --bigkeys` and `--memkeys` | Works with `ONCE` tokens. A token that Valkey has dumped again returns as a string, which the docs now say. |
+| A source primary is killed and its replica is elected, Valkey and Redis | The import continues. |
+| Resharding key by key, and by atomic migration, Valkey and Redis | The import stops with its reason, and `--restart` completes it. |
+| 150 truncated or bit-flipped files | All refused, with no key written. |
+| Three shards with every type and 4 million members into four, with the importer and a leader killed | Equal, and so is the export loaded into the source's product. Valkey: 83 s, `--finish` 15 s, export 35 s. Redis: 90, 14 and 39 s. |
+
+The test of a source failover once took a needless new snapshot. We could not reproduce it, and removed two causes: the importer
+could send `PSYNC` to the demoted primary, and in the test that primary's `PING` could reach only the importer.
+
+A key that differed at `--finish` could be fixed only by new snapshots during the pause. `--repair` copies such keys. It is not the default, because it deletes
+what clients have written to the destination too early, and because a default would hide the importer's own defects. Reading four pages of a large value at
+once halved the comparison, from 30 s in the earlier runs.
 
 ## Weak points
 
