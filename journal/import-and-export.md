@@ -92,7 +92,7 @@ Each step by itself, one run unless there are two figures. The load average vari
 | All tags of a batch locked with one restart | the same | 42 and 41 | 36 and 35 |
 
 The checksum's own tables were not measured by themselves; package `crc64` had 13% of the importer's profile and 8% of a leader's.
-The result, alternating with the start (1dabf60), on tmpfs, in MB/s:
+The result, alternating with a build from before these changes, on tmpfs, in MB/s:
 
 | Files | Shards | Load average | Start | Now |
 | --- | --- | --- | --- | --- |

@@ -193,8 +193,9 @@ func (c *scriptCollector) reportGaps(ctx context.Context, followers []*follower)
 		}
 	}
 	for _, f := range followers {
-		// If the source refuses SCRIPT EXISTS, all of its scripts count.
-		if count, _ := c.countScriptsBelow(ctx, f.getPrimary(), scriptSentWhole); count > 0 {
+		if count, err := c.countScriptsBelow(ctx, f.getPrimary(), scriptSentWhole); err != nil {
+			c.reporter.reportFinding(Finding{Reason: fmt.Sprintf("the cached scripts of %s cannot be checked: %v", f.getPrimary(), err)})
+		} else if count > 0 {
 			c.reporter.reportFinding(Finding{Reason: fmt.Sprintf(
 				"%d cached scripts of %s were not seen in use and are not imported; their clients get NOSCRIPT", count, f.getPrimary())})
 		}
