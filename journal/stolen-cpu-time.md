@@ -1,0 +1,36 @@
+# Ten minutes on machines that other work shares
+
+## The test
+
+No write may take 500 ms in ten minutes at peak load with migrations, while other work takes 30% of every machine. Two shards ran on six machines of 4 cores, with 2.9 GB of
+full-size players. On each core of all seven machines, the load generator's too, a real-time thread spun for 30% of the time, in exponential bursts of 10 ms on average.
+
+```sh
+slotkv bench --workload full-size --reuse --duration 30s --cutovers 60 --moving-slots 0 --cutover-interval 8s
+```
+
+That is harsher than it sounds. The shard holds about 8,000 ops/s on four free cores, so 6,250 is its whole capacity on the rest, and p50 was 25 to 130 ms. The machines' own hosts
+stole further time, which I could not control. I ended each run by a signal, so the figures are those of the progress lines, and nothing was read back.
+
+| Build | Minutes, cutovers | Host's steal time on the leader | Longest write during a move, ms | After one, ms | Moves over 500 ms | Median MB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before the changes below | 10.7, 28 | 0 to 30% | 668 | 1,098 | 6 | |
+| With the handover | 3, 7 | not attributed, at most 17% | 610 | 426 | 2 | |
+| 7b6bb10, which also has the store's fix for many tables | 10.3, 27 | 0 to 2% | 885 | 326 | 2 | 64 |
+
+No run had an election.
+
+## Steal time
+
+The first run stayed below 400 ms for six minutes, and failed once the leader's host took 12 to 30% as well. Without the spinning threads, the same leader then had 38% steal time and a p99 of 600 to 1,000 ms. When it was killed,
+a follower with 1% served the same load at 25 ms. The rule for a slow leader had not acted, because it needs ticks that are 200 ms late, and a hypervisor takes the processors in far shorter slices.
+
+| Signal | Why not, or why |
+| --- | --- |
+| A lower bound on the lateness of ticks | The leader's own load makes them late too, and I had no data to choose a bound. |
+| Commit latency | A follower has none to compare, and it rises with the load. |
+| Run-queue delay of the threads | It would also see neighbors in the same kernel. But a follower has less work, so its share is not comparable, and nodes of one machine would trade leadership. |
+| **Steal time of the machine** | The kernel counts it. All nodes of a machine see the same value, so none hands over to another there. |
+
+A leader whose machine loses 15% of all processor time for three seconds hands over to a follower that loses at most 7% of the time in which it has work. The backoff of ten minutes applies, so a
+group makes at most two such transfers in that time. I cannot inject steal time, so **only the simulation has exercised this transfer**. The thresholds come from the first run.
