@@ -17,8 +17,11 @@ type multiEntryWrite struct {
 	lockedKeys map[string]struct{}
 	// lastPart is the commit future of the newest entry. Only the building command uses it.
 	lastPart CommitFuture
+	// isStaged is set for a stagedCommit, which never releases its locks.
+	isStaged bool
 	done     chan struct{}
-	next     *multiEntryWrite
+	// next is the next older multi-entry write of the slot.
+	next *multiEntryWrite
 }
 
 func newMultiEntryWrite(lockSet keyspace.LockSet, keys [][]byte) *multiEntryWrite {
@@ -43,7 +46,11 @@ func (b *multiEntryWrite) isKeyLocked(key []byte) bool {
 
 // findMultiEntryWrite returns a multi-entry write of the slot that isMatch accepts, or nil. The caller holds state.mutex.
 func (state *slotState) findMultiEntryWrite(isMatch func(*multiEntryWrite) bool) *multiEntryWrite {
-	b := state.multiEntryWrites.Load()
+	return state.multiEntryWrites.Load().findMatch(isMatch)
+}
+
+// findMatch returns the newest of b and the older multi-entry writes that isMatch accepts, or nil.
+func (b *multiEntryWrite) findMatch(isMatch func(*multiEntryWrite) bool) *multiEntryWrite {
 	for b != nil && !isMatch(b) {
 		b = b.next
 	}

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -18,14 +20,30 @@ type stagedCommit struct {
 
 // startStagedCommit returns nil if the request must wait for a hold or for x.blocker.
 func (x *execution) startStagedCommit(c *command.Context) *stagedCommit {
-	if x.startMultiEntryWrite(newMultiEntryWrite(x.lockSet, nil)) != nil {
+	write := newMultiEntryWrite(x.lockSet, nil)
+	if write.isStaged = true; x.startMultiEntryWrite(write) != nil {
 		return nil
 	}
 	x.releaseProcessor()
+	x.waitForOlderStagedCommit()
 	s := &stagedCommit{execution: x}
 	s.Transaction = keyspace.Transaction{Txn: &s.txn, Counters: c.Counters, NowMillis: c.NowMillis}
 	x.leader.overlay.Begin(&s.txn, x.request.Slot)
 	return s
+}
+
+// waitForOlderStagedCommit keeps the transactions of different tags from overwriting the slot's one staging
+// record. The older commit acquires no further lock, and has itself waited for those before it.
+func (x *execution) waitForOlderStagedCommit() {
+	state := x.locks.state
+	state.mutex.Lock()
+	older := x.multiEntryWrite.next.findMatch(func(other *multiEntryWrite) bool { return other.isStaged })
+	state.mutex.Unlock()
+	if older != nil {
+		start := time.Now()
+		<-older.done
+		x.request.Waits.Lock += time.Since(start)
+	}
 }
 
 // commitInStages is commit for effects that should be staged. The returned future is that of the entry

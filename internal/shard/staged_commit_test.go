@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,6 +14,8 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
@@ -50,8 +53,12 @@ func runLargeTransaction(c *command.Context) error {
 	for index := range stagedKeyCount {
 		lines = append(lines, fmt.Sprintf("SET {held}%d %s EX 3600", index, stagedValue))
 	}
+	return runNestedCommands(c, append(lines, "INCR held"))
+}
+
+func runNestedCommands(c *command.Context, lines []string) error {
 	c.IsNested = true
-	for _, line := range append(lines, "INCR held") {
+	for _, line := range lines {
 		args := bytes.Fields([]byte(line))
 		definition, _ := command.Lookup(args)
 		if err := c.Run(definition, args); err != nil {
@@ -144,6 +151,82 @@ func TestSmallWritePassesALargeTransactionWhichPreventsAHold(t *testing.T) {
 	leader.largeEntries.shares.Release(maxLargeEntryBytes)
 	require.Equal(t, Confirmed, (<-result).CommitFuture.Wait())
 	requireReply(t, s, "GET held", "$1\r\n3\r\n")
+}
+
+// formatLargeWrites returns commands that write 4.5 MB to keys that start with prefix.
+func formatLargeWrites(prefix string) (lines []string) {
+	for index := range stagedKeyCount {
+		lines = append(lines, fmt.Sprintf("SET %s%d %s", prefix, index, stagedValue))
+	}
+	return lines
+}
+
+func TestConcurrentLargeTransactionsOnOneSlotAreAllApplied(t *testing.T) {
+	const transactionCount = 3
+	s, id := startSingleReplica(t), slot.HashKey([]byte("held"))
+	var tags []string
+	for index := 0; len(tags) < transactionCount; index++ {
+		if tag := fmt.Sprintf("{%d}", index); slot.HashKey([]byte(tag)) == id {
+			tags = append(tags, tag)
+		}
+	}
+	leader, results := s.GetLeader(), make(chan Result)
+	require.NoError(t, leader.largeEntries.shares.Acquire(t.Context(), maxLargeEntryBytes))
+	for _, tag := range tags {
+		go func() {
+			results <- s.Execute(&command.Context{Reply: &resp.Writer{}}, &Request{
+				Slot: id, Key: []byte(tag), IsWrite: true, Arrival: time.Now(),
+				Run: func(c *command.Context) error { return runNestedCommands(c, formatLargeWrites(tag)) },
+			})
+		}()
+	}
+	state := &leader.slots[id]
+	replicatest.WaitUntil(t, "all transactions are being staged", func() bool {
+		state.mutex.Lock()
+		defer state.mutex.Unlock()
+		count := 0
+		return state.findMultiEntryWrite(func(*multiEntryWrite) bool { count++; return count == transactionCount }) != nil
+	})
+	leader.largeEntries.shares.Release(maxLargeEntryBytes)
+	for range tags {
+		result := <-results
+		require.Equal(t, Executed, result.Status)
+		require.Equal(t, Confirmed, result.CommitFuture.Wait())
+	}
+	for _, tag := range tags {
+		line := "EXISTS"
+		for index := range stagedKeyCount {
+			line += fmt.Sprint(" ", tag, index)
+		}
+		requireReply(t, s, line, fmt.Sprintf(":%d\r\n", stagedKeyCount))
+	}
+	replicatest.WaitUntil(t, "no part is left", func() bool { return countMemberBytes(s, id) < 1000 })
+}
+
+// SCAN locks no tag, so it reads the key records between any two entries.
+func TestLargeTransactionStoresNoIntermediateKeyRecord(t *testing.T) {
+	recorder := &recordingOwnership{}
+	s := startSingleReplicaWith(t, func(fixed OwnershipMachine) OwnershipMachine {
+		recorder.OwnershipMachine = fixed
+		return recorder
+	})
+	requireReply(t, s, "SET {held}replaced old", "+OK\r\n")
+	recorder.takeEntries(t, s)
+	lines := slices.Concat([]string{"DEL {held}replaced", "SET {held}temporary 1"}, formatLargeWrites("{held}"), []string{"DEL {held}temporary", "SET {held}replaced new"})
+	result := executeOnHeldSlot(s, Request{Run: func(c *command.Context) error { return runNestedCommands(c, lines) }})
+	require.NoError(t, result.Err)
+	require.Equal(t, Confirmed, result.CommitFuture.Wait())
+	kindsByKey := map[string][]storage.OperationKind{}
+	for _, entry := range recorder.takeEntries(t, s) {
+		for operation := range entry.IterateOperations() {
+			if key, isKeyRecord := keyspace.ParseUserKey(operation.Key); isKeyRecord {
+				kindsByKey[string(key)] = append(kindsByKey[string(key)], operation.Kind)
+			}
+		}
+	}
+	require.Equal(t, []storage.OperationKind{storage.OperationPut}, kindsByKey["{held}replaced"])
+	require.NotContains(t, kindsByKey["{held}temporary"], storage.OperationPut)
+	requireReply(t, s, "MGET {held}replaced {held}temporary", "*2\r\n$3\r\nnew\r\n$-1\r\n")
 }
 
 func TestWriteWaitsForABacklogBeyondTheLimitOfAHold(t *testing.T) {

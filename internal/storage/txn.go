@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"iter"
 	"math"
 	"sync"
 	"time"
@@ -165,6 +166,20 @@ func (t *Txn) GetEffects() Effects {
 	}
 	encodeGroupHeader(t.writes.buffer, t.slot, len(t.writes.writes))
 	return t.writes.buffer
+}
+
+// IterateFinalOperations yields the writes in order, without each put or delete of a key that a later
+// put or delete replaces. Their result is that of GetEffects.
+func (t *Txn) IterateFinalOperations() iter.Seq[Operation] {
+	return func(yield func(Operation) bool) {
+		for i, w := range t.writes.writes {
+			key := t.writes.getKey(i)
+			isFinal := w.kind == OperationDeleteRange || t.writes.findLatest(key, w.hash) == i
+			if isFinal && !yield(Operation{Slot: t.slot, Kind: w.kind, Key: key, Value: t.writes.getValue(i)}) {
+				return
+			}
+		}
+	}
 }
 
 // CreateSavepoint returns the current position for RollbackTo.

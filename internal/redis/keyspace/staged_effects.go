@@ -11,8 +11,9 @@ import (
 // effects in parts, as the members of a version that no key names. One entry then writes the staging
 // record, which commits the transaction. The next entries each replace one part by its operations.
 //
-// The host keeps the transaction's locks throughout. If it finds a staging record when it loads a slot, it
-// applies the remaining parts before anything else reads the slot. See journal/staged-transactions.md.
+// The host keeps the transaction's locks throughout, and stages one transaction of a slot at a time, because
+// a slot has one staging record. If the host finds that record when it loads a slot, it applies the
+// remaining parts before anything else reads the slot. See journal/staged-transactions.md.
 
 // minStagedBytes is the size from which an entry delays other writes for longer than it is worth to
 // replicate the effects twice.
@@ -46,7 +47,9 @@ func (t *Transaction) StageEffects(source *Transaction, commitPart PartialCommit
 		t.Txn.Put(t.encodeIndexedMemberKey(record.Version, record.EndIndex), part.Effects)
 		record.EndIndex, part = record.EndIndex+1, storage.EffectsBuilder{Effects: part.Effects[:0]}
 	}
-	for operation := range source.Txn.GetEffects().IterateOperations() {
+	// ScanKeys locks no tag, so a key record must change only once: a scan would miss a key between its
+	// deletion and its recreation.
+	for operation := range source.Txn.IterateFinalOperations() {
 		if len(part.Effects) >= partialCommitBytes {
 			storePart()
 			if err := multiEntryWrite.CommitPartIfNeeded(); err != nil {
