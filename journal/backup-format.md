@@ -76,6 +76,16 @@ The slot's restore record could not be that token, because an interrupted releas
 Staged transactions arrived while this was built. A backup can catch one between its parts, and the first version would have restored half of it.
 The reader now applies the remaining parts.
 
+## Damage in the base
+
+The first version read only the last byte of each reused pack. One changed byte in a pack therefore made every later backup of the chain
+unrestorable, although each reported success and the cluster still had the data. The writer now reads a pack's chunks when it first reuses one,
+four packs at a time, and copies them again if any fails its hash. Checking all packs when a part's index is loaded would be less code, but a
+part is at least one slot, 730 MB at 12 TB, which would be read in one burst without pacing or progress. Comparing the store's own
+checksums was not built, because a shared directory has none.
+
+The cost is reading about a full backup's bytes; the written bytes are unchanged. `--trust-base` keeps the first behavior. The time was not measured at scale.
+
 ## The S3 client
 
 minio-go with static credentials adds 3.9 MB to the binary (50.3 to 54.2 MB). Four seconds after their start, empty nodes had 46 to 52 MB resident instead of 42 to 47. About 1.3 MB
@@ -85,5 +95,4 @@ lookup and error parsing, and was not built.
 ## Not done
 
 - Nothing ran on separate machines, on more than three shards, or against another S3 server than MinIO.
-- An incremental backup does not read the base's packs, so it inherits their damage until `backup check` finds it.
 - The slots of `--slots` are unavailable while they load.

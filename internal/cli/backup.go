@@ -25,6 +25,7 @@ func newBackupCommand() *cobra.Command {
 	options := addBackupFlags(cmd)
 	addTransferFlags(cmd, options)
 	cmd.Flags().StringVar(&options.BaseDirectory, "base", "", "earlier backup beside --dir whose unchanged data is not copied again; the new backup needs it")
+	cmd.Flags().BoolVar(&options.TrustsBase, "trust-base", false, "do not read the data that is reused from --base; the new backup inherits any damage in it")
 	cmd.AddCommand(newBackupCheckCommand())
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		return runBackupAction(cmd, options, "copied", func() (backup.Summary, error) { return backup.Create(cmd.Context(), client, *options) })

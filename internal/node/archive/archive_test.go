@@ -120,6 +120,31 @@ func TestIncrementalBackupStoresOnlyChangedChunks(t *testing.T) {
 	s.requireContents(s.writeBackup("repaired", third))
 }
 
+func TestIncrementalBackupDoesNotInheritDamage(t *testing.T) {
+	flipByte := func(content []byte) []byte { content[len(content)/2] ^= 1; return content }
+	truncate := func(content []byte) []byte { return content[:len(content)-1] }
+	for name, test := range map[string]struct {
+		damage    func([]byte) []byte
+		isTrusted bool
+	}{"flipped byte": {flipByte, false}, "truncated": {truncate, false}, "truncated and trusted": {truncate, true}} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t)
+			full := s.writeBackup("full", api.BackupBase{})
+			base := s.writeBackup("second", full)
+			content, err := os.ReadFile(s.findPack("full"))
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(s.findPack("full"), test.damage(content), 0o600))
+			_, err = s.readBackup(base, Selection{Slots: testSlots})
+			require.ErrorContains(t, err, "is damaged")
+
+			base.IsTrusted = test.isTrusted
+			third := s.writeBackup("third", base)
+			s.requireContents(third)
+			require.Less(t, third.Parts[0].WrittenBytes, full.Parts[0].WrittenBytes/2, "intact packs are reused")
+		})
+	}
+}
+
 func TestChainDropsABackupThatIsMostlyReplaced(t *testing.T) {
 	s := newTestShard(t)
 	full := s.writeBackup("full", api.BackupBase{})

@@ -88,8 +88,22 @@ func readChunks(ctx context.Context, store objectstore.Store, part api.BackupPar
 	if err != nil {
 		return err
 	}
+	return x.visitChunks(ctx, store, x.selectChunks(selection), func(c chunk, records storage.Effects) error {
+		for group := range records.IterateGroups() {
+			if group.Slot != c.Slot {
+				return newDamageError(part.Name, fmt.Errorf("a chunk of slot %d holds slot %d", c.Slot, group.Slot))
+			} else if err := visit(group); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// visitChunks calls visit with the records of each chunk, which have passed its hash and are valid during the call.
+func (x *index) visitChunks(ctx context.Context, store objectstore.Store, chunks []chunk, visit func(chunk, storage.Effects) error) error {
 	var records []byte
-	for chunks := x.selectChunks(selection); len(chunks) > 0; {
+	for len(chunks) > 0 {
 		blocks, err := x.fetchWindow(ctx, store, chunks)
 		if err != nil {
 			return err
@@ -97,13 +111,8 @@ func readChunks(ctx context.Context, store objectstore.Store, part api.BackupPar
 		for i, block := range blocks {
 			if records, err = decodeChunk(records, block, chunks[i]); err != nil {
 				return newDamageError(x.Packs[chunks[i].PackIndex].getPath(), fmt.Errorf("the chunk at offset %d: %w", chunks[i].Offset, err))
-			}
-			for group := range storage.Effects(records).IterateGroups() {
-				if group.Slot != chunks[i].Slot {
-					return newDamageError(part.Name, fmt.Errorf("a chunk of slot %d holds slot %d", chunks[i].Slot, group.Slot))
-				} else if err := visit(group); err != nil {
-					return err
-				}
+			} else if err := visit(chunks[i], records); err != nil {
+				return err
 			}
 		}
 		chunks = chunks[len(blocks):]

@@ -123,9 +123,8 @@ func (w *Writer) finishChunk(id slot.ID) error {
 		return err
 	}
 	c := chunk{Slot: id, FirstKey: w.firstKey, Hash: hashChunk(records)}
-	w.base.selectSlot(w.ctx, id)
-	if earlier, isUnchanged := w.base.chunks[c.Hash]; isUnchanged {
-		c.PackIndex, c.Offset, c.Length = w.addPack(*earlier.pack), earlier.offset, earlier.length
+	if earlierPack, earlier, isFound := w.base.findChunk(w.ctx, id, c.Hash); isFound {
+		c.PackIndex, c.Offset, c.Length = w.addPack(earlierPack), earlier.Offset, earlier.Length
 	} else {
 		if w.openPack == nil {
 			w.openPack = make([]byte, 0, packTargetBytes+chunkLimitBytes)

@@ -73,7 +73,9 @@ func Create(ctx context.Context, client *admin.Client, options Options) (Summary
 }
 
 func (c *creator) openBase(ctx context.Context) error {
-	if c.BaseDirectory == "" {
+	if c.BaseDirectory == "" && c.TrustsBase {
+		return errors.New("--trust-base needs --base")
+	} else if c.BaseDirectory == "" {
 		return nil
 	}
 	base, err := openSession(ctx, nil, Options{Directory: c.BaseDirectory, S3: c.S3})
@@ -196,7 +198,7 @@ func (c *creator) claimSlots(info api.SnapshotInfo) api.WriteBackupRequest {
 	c.jobCount++
 	request := api.WriteBackupRequest{
 		SnapshotID: info.SnapshotID, Slots: c.unclaimed.Intersect(info.Roles.Owned), NamePrefix: fmt.Sprintf("%s%06d", partPrefix, c.jobCount),
-		Base: api.BackupBase{Name: c.base.Name},
+		Base: api.BackupBase{Name: c.base.Name, IsTrusted: c.TrustsBase},
 	}
 	c.unclaimed = c.unclaimed.Subtract(request.Slots)
 	for _, part := range c.base.Parts {

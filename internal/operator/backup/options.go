@@ -28,6 +28,9 @@ type Options struct {
 	S3        objectstore.S3Options
 	// BaseDirectory is an earlier backup whose unchanged data Create does not copy again.
 	BaseDirectory string
+	// TrustsBase saves reading the reused data of the base. It is off because the new backup then inherits damaged
+	// contents, and suits a store that verifies its own checksums; see journal/backup-format.md.
+	TrustsBase bool
 	// Slots selects what Restore loads. The empty set means all.
 	Slots slot.Set
 	// IsRelayed passes all data through this process, even if the nodes could reach Directory.

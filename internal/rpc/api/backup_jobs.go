@@ -34,6 +34,8 @@ type BackupLocation struct {
 // BackupBase is the earlier backup whose chunks are not copied again. It has the same parent directory.
 type BackupBase struct {
 	Name string `json:"name"`
+	// IsTrusted checks only the length of the reused files, not their contents.
+	IsTrusted bool `json:"is_trusted,omitempty"`
 	// Parts includes those that hold the slots or the scripts to write.
 	Parts []BackupPart `json:"parts"`
 }
