@@ -148,7 +148,9 @@ allow 13 µs on four cores.
 | 2.5 million, idle machine, alternating | 50.1, 51.1, 52.5 | 43.9, 44.1, 43.2 |
 | 4 million, busy machine, one run each | 194 | 143 |
 
-These runs had a fault that made table reads on tmpfs slower (fixed in 7b6bb10), which overstates the gain.
+In these runs a fault sent every table read on tmpfs through the slower path for devices (fixed in 7b6bb10). Without it, 2 million members
+on a busy machine took 53.6, 58.2 and 55.8 s before, and 57.7, 54.7 and 61.8 s after: **no gain while the page cache holds the tables**. The change stays for
+reads that do take that path; it was not measured on a real device.
 The p99.9 of other slots rose from 2.7-3.6 ms to 8.6-8.9 ms during the load; it was 7.3-8.0 ms without the change. 30 million were not loaded again. At 57,000 members/s and
 falling they take well over 500 s, so **the target is missed**.
 
