@@ -16,6 +16,9 @@ import (
 // smaller file would cost its recipient more in syncs and ingestions than encoding it costs.
 const minBaseDivisor = 8
 
+// maxDeltaFactor bounds a delta by a multiple of its base, or of the target size of a part.
+const maxDeltaFactor = 2
+
 // Part is a key range of a Snapshot that travels as at most two tables. The base is a file of
 // Pebble's last level, which is copied without decoding it. The delta merges all other data of the
 // range, and above a base it also holds the deletes. A recipient ingests the base first.
@@ -50,7 +53,7 @@ func (s *Snapshot) IterateParts(slots slot.Set, start Cursor, targetBytes int64)
 		}
 		for i := range s.tables {
 			table := &s.tables[i]
-			if int64(table.Size) < targetBytes/minBaseDivisor || !s.isUsableAsBase(table, &slots, next.Start) {
+			if int64(table.Size) < targetBytes/minBaseDivisor || !s.isUsableAsBase(table, &slots, next.Start) || s.hasOversizedDelta(table, targetBytes) {
 				continue
 			}
 			if !yieldGap(decodeDiskCursor(table.Smallest.UserKey)) || !yieldPart(decodeDiskCursor(table.getEnd()), table) {
@@ -98,6 +101,13 @@ func (s *Snapshot) isUsableAsBase(table *storedTable, slots *slot.Set, start Cur
 	reader := s.store.disk.openTableReader(table)
 	defer reader.close()
 	return reader.isIngestible()
+}
+
+// hasOversizedDelta reports whether the levels above table hold too much of its key range for one part.
+// Such a part would keep all later ones from committing.
+func (s *Snapshot) hasOversizedDelta(table *storedTable, targetBytes int64) bool {
+	deltaBytes := s.store.disk.estimateBytes(table.Smallest.UserKey, table.Largest.UserKey) - int64(table.Size)
+	return deltaBytes > maxDeltaFactor*max(int64(table.Size), targetBytes)
 }
 
 // WriteBase writes the base table, or nothing if the part has none.

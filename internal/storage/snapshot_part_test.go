@@ -121,6 +121,25 @@ func TestRangesOfTwoStoresReproduceTheSlots(t *testing.T) {
 	}
 }
 
+func TestSmallBaseDoesNotMakeAnOversizedPart(t *testing.T) {
+	const targetBytes, keyCount, valueBytes = 64 << 10, 2000, 1000
+	store, random, value := openTestStore(t, vfs.NewMem(), 64<<20), rand.NewChaCha8([32]byte{}), make([]byte, valueBytes)
+	for _, step := range []int{100, 1} {
+		for number := 0; number < keyCount; number += step {
+			_, _ = random.Read(value) // It never fails.
+			applyEntry(store, AppendPut(nil, 1, makeNumberedKey(number), value))
+		}
+		require.NoError(t, store.Flush(t.Context()))
+	}
+	snapshot := store.TakeSnapshot(slot.NewSet(1))
+	defer snapshot.Close()
+	for part := range snapshot.IterateParts(slot.NewSet(1), Cursor{}, targetBytes) {
+		summary, err := part.WriteDelta(io.Discard)
+		require.NoError(t, err)
+		require.Less(t, summary.ByteCount, int64((maxDeltaFactor+1)*targetBytes))
+	}
+}
+
 // openCountingFS counts the files that are open for reading.
 type openCountingFS struct {
 	vfs.FS

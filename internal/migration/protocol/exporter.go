@@ -33,8 +33,9 @@ const (
 	advanceLogInterval = time.Second
 	// reconnectDelay keeps a destination that rejects or disconnects at once from causing a busy loop.
 	reconnectDelay = 5 * time.Millisecond
-	// maxUncommittedBytes bounds the tables whose arrival counts as progress although none commits.
-	maxUncommittedBytes = 1 << 30
+	// maxUncommittedBytes bounds the tables whose arrival counts as progress although none commits. It exceeds
+	// what two senders may stage behind one slow part.
+	maxUncommittedBytes = 4 << 30
 )
 
 // request is a message that the destination has not acknowledged.
