@@ -20,7 +20,8 @@ const (
 	// A command is slow if it takes slowdown times the baselineQuantile of the time without transfers.
 	baselineQuantile, slowdown = 0.995, 1.6
 	// maxThreshold keeps the baseline of an overloaded node from excusing a delay near the bound of 500 ms.
-	maxThreshold = 250 * time.Millisecond
+	// The longest write takes several times the threshold; see journal/stolen-cpu-time.md.
+	maxThreshold = 100 * time.Millisecond
 	// An urgent transfer relieves an overload, so it accepts the latency of that overload, and any below
 	// minUrgentThreshold. It starts at urgentInitialRate. See journal/hot-event-plans.md.
 	minUrgentThreshold, urgentInitialRate = 100 * time.Millisecond, 4 * InitialRate
