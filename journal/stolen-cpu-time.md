@@ -17,8 +17,18 @@ stole further time, which I could not control. I ended each run by a signal, so 
 | Before the changes below | 10.7, 28 | 0 to 30% | 668 | 1,098 | 6 | |
 | With the handover | 3, 7 | not attributed, at most 17% | 610 | 426 | 2 | |
 | 7b6bb10, which also has the store's fix for many tables | 10.3, 27 | 0 to 2% | 885 | 326 | 2 | 64 |
+| **b0dd080 with a threshold of at most 100 ms** | 10.3, 26 | 0 to 3% | 320 | 224 | 0 | 53 |
 
-No run had an election.
+No run had an election. The progress lines omit the first 30 s, which had no migration.
+
+## The pacer's threshold
+
+In the third run every write above 330 ms fell into a move. The pacer calls a command slow at 1.6 times the baseline's p99.5, which was capped at 250 ms. Here that baseline
+was above 100 ms, so a transfer kept its rate at latencies of which the longest write is a multiple. The cap is now 100 ms, and changes nothing for a node whose p99.5 is below 62 ms.
+An urgent transfer is exempt as before.
+
+The gain is not isolated: the last run also had other commits of that hour and another machine as the leader, and there was one run of each. A host that steals more than
+about 10% on top of the 30% leaves less capacity than the load needs, and no pacing helps then.
 
 ## Steal time
 
