@@ -79,3 +79,58 @@ await deletion, which add up to 0.1.
 The last level alone is 0.67 with Zstandard, so 0.7 leaves 100 MB for overwritten values, which this load writes in 25 s. No shape reached it.
 I expected a smaller level 5 to save 0.08; it saved nothing, and the gain of the last two rows is Zstandard's 0.03. That costs nearly three times
 the CPU time of Snappy for writing and 1.7 times for each miss, on a leader whose limit is its CPU, so the default stays. Each row is one run, and none had reached a steady state.
+
+## Capacity
+
+One run of 10 or 12 s for each cell, before the second pooling change. A cell is the p99 in ms, and the capacity is the highest rate within three times the first cell.
+A large sorted set was loading on the other shard during the first two rows. Kvrocks 2.14 had the third row's machines, 4 workers and no sync.
+
+| Server | 3,000 | 5,000 | 7,000 | 8,000 | 10,000 | 12,000 | 17,000 | 20,000 | Closed loop, ops/s | Load, MB/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| first leader | 15 | | | 30 | 41 | 129 | | | 14,800 to 19,500 | 59 |
+| the same, 400 cached players | 14 | | | | | | 27 | 20 | | |
+| second leader | 23, 30 | | | 57 | 79 | 2,261 | | | 12,300 | 32 |
+| Kvrocks | 481 | 247 | 3,080 | | | | | | 5,300 | 18 |
+
+- **70% of the cached capacity is missed:** 10,000 against at least 20,000. The cached run at 14,000 had a p99 of 61 ms, which shows the noise. Cached players
+  also need no compaction, because their overwrites coalesce. Block reads and compaction are 20 to 30% of the machine, and the page cache holds only 35% of the tables.
+  This is a limit of the present design, and not shown to be one of the hardware.
+- Twice Kvrocks is met in the closed loop (2.3 times). Kvrocks completed 9,900 ops/s while overloaded at 9,000, so that ratio is uncertain.
+- The second leader at 12,000 and 14,000 ops/s, with 512 connections, refused 123 and 449 requests with `OOM`. In a similar run the refused requests were logins and
+  purchases, for lack of client memory.
+
+## 100 cutovers at 8,000 ops/s
+
+That is 80% of the first leader's capacity, and at the limit of the second's. One slot of 0.75 GB moves back and forth, 2 s apart. The rows ran in this order, the last on
+82b62b3 and the others on bf5f982's storage with the tracing patch. Each cell is the longest write to any slot / p99 / p99.9 in ms.
+
+| Server, access | Cutovers | Before (20 to 60 s) | During | In the pauses | Slowest write to the moving slot: median, maximum | Longest hold |
+| --- | --- | --- | --- | --- | --- | --- |
+| slotkv, uniform | 40 | 77 / 32 / 66 | 145 / 49 / 99 | 69 / 26 / 50 | 44, 97 | 36 |
+| slotkv, Zipf 1 | 36 | 37 / 16 / 37 | 74 / 23 / 46 | 56 / 13 / 39 | 29, 56 | 21 |
+| Redis 8.8, uniform | 6 | 31 / 10 / 18 | 406 / 49 / 261 | 53 / 23 / 45 | 151, 295 | 28 |
+| slotkv, uniform | 24 | 40 / 23 / 51 | 203 / 77 / 160 | 83 / 39 / 77 | 50, 85 | 27 |
+
+No operation failed, no answer was wrong, and all 9,838 records were read back at the end. The longest write was 0.36, 0.18 and 0.50 times Redis's. It was 1.9, 2.0 and **5.0** times that
+of the much shorter time before. The last run's migrations were also slower (80 against 112 MB/s). It was not traced, so a busier host and a change of the code are both possible.
+
+## One hot slot beyond the cache
+
+1.8 million keys of 256 bytes in one slot, SET at pipeline 16, 80,000 a second offered. **The slot cannot take that even without a migration:** it completed 68,600 and 64,200 a second,
+and 56,400 and 55,700 over two moves. The moves took 17 and 24 s on average, with holds of at most 42 ms. The client's queue grew until 1.5 and 1.2 million writes timed out unexecuted. No answer was wrong.
+
+On one machine with four processors the leader takes 87,000 a second at 39 µs each. The lookup of the replaced key is 27% of that, and mutexes 12%. SET needs that lookup for the key count,
+the expiry index and the old value's members. A blind write would need another layout, which was not built.
+
+## The large sorted set
+
+30 million members, 1,000 ops/s on the set and 5,000 on other slots, four moves in this order. ZRANK's p99 in ms:
+
+| Move | Warming | 3 s before | During | 3 s after | Seconds |
+| --- | --- | --- | --- | --- | --- |
+| to shard 0 | 331,000 records in 0.8 s | 44 (the first reads since a restart) | 11 | **8.6** | 33 |
+| to shard 1 | off | 6.9 | 9.6 | 26 | 57 |
+| to shard 0 | off | 12 | 9.7 | 12 | 29 |
+| to shard 1 | 330,000 records in 1.0 s | 9.0 | 9.7 | **7.8** | 47 |
+
+All operations on small keys had a p99 of 9 to 13 ms in these runs, so a warm set is no slower than they are, and warming gains a factor of 1.4 to 3.
