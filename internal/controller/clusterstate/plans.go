@@ -171,13 +171,12 @@ func (s *State) SelectMoves(now time.Time, isAvailable func(api.ShardID) bool) (
 		return command
 	}
 	command.PlanID = plan.ID
-	// In an urgent plan each replica of a source sends its own moves, so an export takes one share of its
-	// shard where an import takes all.
-	senderCount := rebalance.CountSenders(plan.IsUrgent)
+	// An export takes one share of its shard, and an import takes fanOut shares.
+	fanOut := rebalance.GetFanOut(plan.IsUrgent)
 	shareCounts, machineCounts := map[api.ShardID]int{}, map[string]int{}
 	reserve := func(source, destination api.ShardID) {
 		shareCounts[source]++
-		shareCounts[destination] += senderCount
+		shareCounts[destination] += fanOut
 		for _, machine := range s.ListMachines(source, destination) {
 			machineCounts[machine]++
 		}
@@ -186,7 +185,7 @@ func (s *State) SelectMoves(now time.Time, isAvailable func(api.ShardID) bool) (
 		reserve(migration.Source, migration.Destination)
 	}
 	isShardBusy := func(id api.ShardID, shareCount int) bool {
-		return (shareCounts[id]+shareCount-1)/senderCount >= s.Settings.MovesPerShard || s.Shards[id] != nil && !isAvailable(id)
+		return (shareCounts[id]+shareCount-1)/fanOut >= s.Settings.MovesPerShard || s.Shards[id] != nil && !isAvailable(id)
 	}
 	isMachineBusy := func(machine string) bool { return machineCounts[machine] >= s.Settings.MovesPerMachine }
 	migratingSlots := s.ListMigratingSlots()
@@ -195,7 +194,7 @@ func (s *State) SelectMoves(now time.Time, isAvailable func(api.ShardID) bool) (
 		if len(s.ActiveMigrations)+len(command.Indexes) >= maxActiveMigrationCount {
 			break
 		}
-		if move.State != api.PlanPending || now.Before(move.RetryAt) || isShardBusy(move.Source, 1) || isShardBusy(move.Destination, senderCount) ||
+		if move.State != api.PlanPending || now.Before(move.RetryAt) || isShardBusy(move.Source, 1) || isShardBusy(move.Destination, fanOut) ||
 			slices.ContainsFunc(s.ListMachines(move.Source, move.Destination), isMachineBusy) || move.Slots.Overlaps(migratingSlots) {
 			continue
 		}

@@ -56,7 +56,7 @@ func TestPlanRunsWithinItsLimits(t *testing.T) {
 	f.requireRefusal(SetPlanState{State: api.PlanPaused}, "already ended as completed")
 }
 
-func TestUrgentPlanGivesEachReplicaOfTheSourceItsOwnMoves(t *testing.T) {
+func TestUrgentPlanFillsSeveralDestinationsAtOnce(t *testing.T) {
 	f := newFormedFixture(t, 5)
 	f.startPlan(1, 1, 1, 2, 2, 3, 3, 4).IsUrgent = true
 	require.Equal(t, []int{0, 1, 3, 4, 5, 6}, f.startMoves())

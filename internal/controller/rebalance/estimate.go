@@ -29,8 +29,8 @@ type Rates struct {
 	Shard, Machine float64
 	// Imports replace Shard for the destinations that have been measured, because the slowest one ends a plan.
 	Imports map[api.ShardID]float64
-	// SenderCount is the number of replicas of a source that each export at these rates.
-	SenderCount int
+	// FanOut is the number of destinations to which a source exports at these rates.
+	FanOut int
 	// ImportLimits are those of the destinations that have one.
 	ImportLimits map[api.ShardID]float64
 }
@@ -65,7 +65,7 @@ func (t throughput) getRate() float64 { return t.byteCount / t.busyDuration.Seco
 // paced differently, so those of the other kind count only while the plan's own kind has too few.
 func MeasureRates(finished []api.Migration, isUrgent bool, listMachines ListMachinesFunc) Rates {
 	rates := cmp.Or(measureKind(finished, isUrgent, listMachines), measureKind(finished, !isUrgent, listMachines), &Rates{Shard: defaultBytesPerSecond, Machine: defaultBytesPerSecond})
-	rates.SenderCount = CountSenders(isUrgent)
+	rates.FanOut = GetFanOut(isUrgent)
 	return *rates
 }
 
@@ -84,8 +84,8 @@ func measureKind(finished []api.Migration, isUrgent bool, listMachines ListMachi
 	shards, machines := map[api.ShardID]throughput{}, map[string]throughput{}
 	for index := range samples {
 		m := &samples[index]
-		shards[m.Source], shards[m.Destination] = shards[m.Source].add(m, 1/float64(CountSenders(isUrgent))), shards[m.Destination].add(m, 1)
-		for machine, share := range listMachineShares(m.Source, m.Destination, CountSenders(isUrgent), listMachines) {
+		shards[m.Source], shards[m.Destination] = shards[m.Source].add(m, 1/float64(GetFanOut(isUrgent))), shards[m.Destination].add(m, 1)
+		for machine, share := range listMachineShares(m.Source, m.Destination, GetFanOut(isUrgent), listMachines) {
 			machines[machine] = machines[machine].add(m, share)
 		}
 	}
@@ -112,10 +112,10 @@ func measureKind(finished []api.Migration, isUrgent bool, listMachines ListMachi
 }
 
 // listMachineShares returns the share of a migration's bytes that each of its machines handles.
-func listMachineShares(source, destination api.ShardID, senderCount int, listMachines ListMachinesFunc) map[string]float64 {
+func listMachineShares(source, destination api.ShardID, fanOut int, listMachines ListMachinesFunc) map[string]float64 {
 	shares := map[string]float64{}
 	for _, machine := range listMachines(source) {
-		shares[machine] = 1 / float64(senderCount)
+		shares[machine] = 1 / float64(fanOut)
 	}
 	for _, machine := range listMachines(destination) {
 		shares[machine] = 1
@@ -135,10 +135,10 @@ func EstimateDuration(moves []api.PlannedMove, rates Rates, settings api.Setting
 		if limit := rates.ImportLimits[move.Destination]; limit > 0 {
 			importRate = min(importRate, limit)
 		}
-		shardTimes[move.Source] += computeShare(max(rates.Shard, rates.Imports[move.Destination]), settings.MovesPerShard) / time.Duration(rates.SenderCount)
+		shardTimes[move.Source] += computeShare(max(rates.Shard, rates.Imports[move.Destination]), settings.MovesPerShard) / time.Duration(rates.FanOut)
 		shardTimes[move.Destination] += computeShare(importRate, settings.MovesPerShard)
 		longest = max(longest, moveOverhead, shardTimes[move.Source], shardTimes[move.Destination])
-		for machine, share := range listMachineShares(move.Source, move.Destination, rates.SenderCount, listMachines) {
+		for machine, share := range listMachineShares(move.Source, move.Destination, rates.FanOut, listMachines) {
 			machineTimes[machine] += computeShare(rates.Machine/share, settings.MovesPerMachine)
 			longest = max(longest, machineTimes[machine])
 		}

@@ -36,7 +36,7 @@ func TestEstimateSharesTheMeasuredRateAmongConcurrentMoves(t *testing.T) {
 	require.InEpsilon(t, 100, EstimateDuration(fromTwoShards, rates, settings, listNoMachines).Seconds(), 1e-6)
 }
 
-func TestEstimateOfAnUrgentPlanCountsEveryReplicaOfTheSource(t *testing.T) {
+func TestEstimateOfAnUrgentPlanCountsItsFanOut(t *testing.T) {
 	listMachines := func(ids ...api.ShardID) []string { return []string{fmt.Sprint(ids)} }
 	estimateSeconds := func(history []api.Migration, isUrgent bool, destinations ...api.ShardID) float64 {
 		var moves []api.PlannedMove

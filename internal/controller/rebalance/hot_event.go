@@ -25,10 +25,14 @@ func (c *Cluster) SumLoads() (loads []float64) {
 	return loads
 }
 
-// CountSenders returns how many replicas of a source a plan keeps busy, each with migrations of its own.
-func CountSenders(isUrgent bool) int {
+// urgentFanOut is the number of destinations that a source can fill at once. Each replica of a destination
+// receives and forwards every byte, while the source's followers send each once and share the work.
+const urgentFanOut = 3
+
+// GetFanOut returns how many destinations a plan makes a source fill at their full rate.
+func GetFanOut(isUrgent bool) int {
 	if isUrgent {
-		return api.ReplicaCount
+		return urgentFanOut
 	}
 	return 1
 }
