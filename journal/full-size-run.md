@@ -116,7 +116,7 @@ The runs had different machines, and the set had its own in the second, so the d
   load (imbalance 16), and moved 20 runs of slots away from it. The hot event's plan started 8 s after the event. Its
   last migrations all left one shard, whose leader's machine had about 20% steal time.
 - **The hot event's onset had a 2.7 s operation,** as it had 2.3 s before. Each load machine then opens 60 connections to each of
-  six further shards, which is the likely cause; it was not traced. Nor was the 0.4 to 0.9 s that nearly all load machines saw 21 s later.
+  six further shards, which seemed the likely cause, but [does not reproduce it](hot-event-plans.md#the-onset-of-an-event). Nor was the 0.4 to 0.9 s that nearly all load machines saw 21 s later.
 - **The large set's cutover missed the load by 2 s,** because the set took 377 s to load, and we had planned 340.
 - **The large set is cold after its cutover:** ZRANK p50 was 754 ms for the next 3 s, and then 5 ms. Its 1,000 ops/s are
   below the rate at which a destination warms a slot.
