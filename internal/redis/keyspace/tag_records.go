@@ -92,13 +92,16 @@ func (c *tagCollector) addRecords(ranges []KeyRange, isSelected func(storageKey 
 		switch {
 		case operation.Kind == storage.OperationDeleteRange:
 			lower, upper := string(operation.Key), string(operation.Value)
-			maps.DeleteFunc(c.records, func(key string, _ []byte) bool {
-				return key >= lower && (upper == "" || key < upper) && isSelected([]byte(key))
-			})
+			for key := range c.records {
+				if key >= lower && (upper == "" || key < upper) && isSelected([]byte(key)) {
+					c.removeRecord(key)
+				}
+			}
 		case !isSelected(operation.Key):
 		case operation.Kind == storage.OperationDelete:
-			delete(c.records, string(operation.Key))
+			c.removeRecord(string(operation.Key))
 		default:
+			c.removeRecord(string(operation.Key))
 			c.records[string(operation.Key)] = bytes.Clone(operation.Value)
 			if c.remainingBytes -= len(operation.Key) + len(operation.Value); c.remainingBytes < 0 {
 				return ErrTagTooLarge
@@ -115,6 +118,13 @@ func (c *tagCollector) addRecords(ranges []KeyRange, isSelected func(storageKey 
 		}
 	}
 	return nil
+}
+
+func (c *tagCollector) removeRecord(storageKey string) {
+	if value, exists := c.records[storageKey]; exists {
+		c.remainingBytes += len(storageKey) + len(value)
+		delete(c.records, storageKey)
+	}
 }
 
 func hasSameTag(a, b []byte) bool { return bytes.Equal(slot.FindHashTag(a), slot.FindHashTag(b)) }

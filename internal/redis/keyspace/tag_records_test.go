@@ -24,14 +24,7 @@ func TestTagOfAPartlyAppliedTransactionIsCollectedWhole(t *testing.T) {
 		}
 	}
 	collect := func(maxBytes int) (storage.Effects, int, error) {
-		return CollectTag([]byte(tag), maxBytes, func(_ []KeyRange, visit func(storage.Operation) error) (err error) {
-			transaction := begin()
-			defer transaction.Txn.End()
-			for scanner := NewScanner(nil, []byte{0xff}); err == nil && scanner.Next(transaction.Txn); {
-				err = visit(storage.Operation{Slot: id, Kind: storage.OperationPut, Key: scanner.Key(), Value: scanner.Value()})
-			}
-			return err
-		})
+		return CollectTag([]byte(tag), maxBytes, newStoreReader(store, id))
 	}
 	applyPart := func() bool {
 		transaction := begin()
@@ -58,4 +51,38 @@ func TestTagOfAPartlyAppliedTransactionIsCollectedWhole(t *testing.T) {
 	require.True(t, string(expected) == string(partlyApplied), "the records differ from those after the transaction")
 	_, _, err = collect(1 << 20)
 	require.ErrorIs(t, err, ErrTagTooLarge)
+}
+
+func TestRecordsThatAStagedTransactionReplacesCountOnce(t *testing.T) {
+	const keyCount, valueBytes, tag = 100, 1000, "{b}"
+	id, store, counters := slot.HashKey([]byte(tag)), storagetest.NewStore(t), &SlotCounters{}
+	begin := func() *Transaction { return &Transaction{Txn: storagetest.Begin(store, id), Counters: counters} }
+	writeKeys := func() *Transaction {
+		transaction := begin()
+		for index := range keyCount {
+			record := transaction.Lookup(fmt.Append(nil, tag, index))
+			transaction.SaveString(&record, []byte(strings.Repeat("v", valueBytes)))
+		}
+		return transaction
+	}
+	storagetest.Commit(store, writeKeys().Txn)
+	source, stager := writeKeys(), begin()
+	require.NoError(t, stager.StageEffects(source, nil))
+	source.Txn.End()
+	storagetest.Commit(store, stager.Txn)
+
+	_, count, err := CollectTag([]byte(tag), keyCount*valueBytes*3/2, newStoreReader(store, id))
+	require.NoError(t, err)
+	require.Equal(t, keyCount, count)
+}
+
+func newStoreReader(store *storage.Store, id slot.ID) RangeReader {
+	return func(_ []KeyRange, visit func(storage.Operation) error) (err error) {
+		txn := storagetest.Begin(store, id)
+		defer txn.End()
+		for scanner := NewScanner(nil, []byte{0xff}); err == nil && scanner.Next(txn); {
+			err = visit(storage.Operation{Slot: id, Kind: storage.OperationPut, Key: scanner.Key(), Value: scanner.Value()})
+		}
+		return err
+	}
 }
