@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/rpc/transport"
+	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
 // startForwardingShard returns clients of the leader and of a follower, and the follower's redirect for {b}.
@@ -54,6 +55,25 @@ func TestOnlyRedisPyHasItsPipelinedTransactionsForwarded(t *testing.T) {
 	// The transaction must not overtake the command that the client sends again.
 	follower.requireExchange("SET {b}k 10", moved, "MULTI", "+OK", "INCR {b}k", moved, "EXEC", execAbort)
 	leader.requireExchange("GET {b}k", "$1 1")
+}
+
+// The leader runs a forwarded transaction with the application role, so only the first node can refuse it.
+func TestForwardedTransactionNeedsThePermissionsOfItsClient(t *testing.T) {
+	users, passwords := createUsers(t)
+	s := startTestShard(t, Config{Endpoint: &transport.Endpoint{}, ForwardingTimeout: testTimeout, Users: users})
+	node, leaderAddress := s.findFollowers()[0], s.findLeader().address
+	waitUntil(t, "the follower knows the leader", func() bool { return node.view.LocateSlot(slotOfB) == leaderAddress })
+	client := dialTestClient(t, node.address)
+	require.Contains(t, client.call("MULTI"), "-NOAUTH")
+	client.requireExchange("AUTH read-only "+passwords[auth.RoleReadOnly], "+OK")
+	for _, text := range []string{"SET {b}k 1", "EVAL redis.call('incr',KEYS[1]) 1 {b}k", "ONCE {b}token 60 INCR {b}k"} {
+		client.requireExchange("MULTI", "+OK")
+		client.requireExchange("GET {b}k", queued)
+		require.Contains(t, client.call(text), "-NOPERM", text)
+		client.requireExchange("EXEC", execAbort)
+	}
+	require.Contains(t, client.runInLockstep("EVAL_RO redis.call('incr',KEYS[1]) 1 {b}k"), "-EXECABORT Transaction rolled back")
+	require.Equal(t, "*1 :0", client.runInLockstep("EXISTS {b}k"))
 }
 
 func TestFailedForwardingIsUnknownAndThenRedirected(t *testing.T) {
