@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	// hints and repair, never elections.
 	nodeTimeout          = 3 * api.FollowerHeartbeatInterval
 	failureCheckInterval = 500 * time.Millisecond
+	// heartbeatMargin is how late a heartbeat may be before it counts as overdue.
+	heartbeatMargin = api.HeartbeatInterval / 2
 )
 
 type receivedHeartbeat struct {
@@ -84,6 +87,25 @@ func (t *heartbeatTable) getLeaderReport(shard *clusterstate.Shard, now time.Tim
 		return nil
 	}
 	return report.Leadership
+}
+
+// isOverdue reports whether a replica of shard has missed a heartbeat.
+func (t *heartbeatTable) isOverdue(shard *clusterstate.Shard, peerAddress string, now time.Time) bool {
+	interval := api.FollowerHeartbeatInterval
+	if peerAddress == shard.Leader {
+		interval = api.HeartbeatInterval
+	}
+	return t.measureSilence(peerAddress, now) > interval+heartbeatMargin
+}
+
+// isLeaderLost reports whether the leader of shard is overdue, and another replica has since reported
+// that it has no leader. Without a majority, no election replaces that leader's report before nodeTimeout.
+func (t *heartbeatTable) isLeaderLost(shard *clusterstate.Shard, now time.Time) bool {
+	return t.isOverdue(shard, shard.Leader, now) && slices.ContainsFunc(shard.ListPeers(), func(address string) bool {
+		heartbeat := t.get(address)
+		report := heartbeat.Replica
+		return report != nil && report.Leader == "" && report.Term >= shard.Term && heartbeat.receivedAt.After(t.get(shard.Leader).receivedAt)
+	})
 }
 
 func (l *leader) registerNode(ctx context.Context, request api.RegisterRequest) (api.Registration, error) {

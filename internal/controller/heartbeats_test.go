@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 func TestHeartbeatsRefusedBeforeARebuildDoNotCountAsSilence(t *testing.T) {
@@ -25,4 +26,43 @@ func TestHeartbeatsRefusedBeforeARebuildDoNotCountAsSilence(t *testing.T) {
 	l.clearStaleness(now)
 	requireNoSilentNodes(nodeTimeout)
 	require.Equal(t, []string{"node:1"}, l.listSilentNodes(now.Add(failureCheckInterval)))
+}
+
+func TestShardWithoutAMajorityStopsServingBeforeTheNodeTimeout(t *testing.T) {
+	start := time.Unix(1000, 0)
+	state, shard := clusterstate.New(), &clusterstate.Shard{}
+	shard.Replicas, shard.Leader, shard.Term = []string{"a", "b", "c"}, "a", 2
+	l := &leader{heartbeats: newHeartbeatTable(start)}
+	recordReport := func(address string, report api.ReplicaReport, elapsed time.Duration) {
+		report.Term = shard.Term
+		l.heartbeats.record(api.Heartbeat{PeerAddress: address, Replica: &report}, start.Add(elapsed))
+	}
+	requireStatus := func(elapsed time.Duration, isServing bool, expectedUnresponsive ...string) {
+		t.Helper()
+		status := l.describeShard(state, shard, start.Add(elapsed))
+		require.Equal(t, isServing, status.IsServing)
+		var unresponsive []string
+		for _, node := range status.Replicas {
+			if node.IsUnresponsive {
+				unresponsive = append(unresponsive, node.PeerAddress)
+			}
+		}
+		require.Equal(t, expectedUnresponsive, unresponsive)
+	}
+	for _, address := range shard.Replicas {
+		state.Nodes[address] = &clusterstate.Node{}
+		state.Nodes[address].PeerAddress = address
+		recordReport(address, api.ReplicaReport{Leader: "a"}, 0)
+	}
+	leaderReport := api.ReplicaReport{Leader: "a", Leadership: &api.LeaderReport{Voters: shard.Replicas}}
+	recordReport("a", leaderReport, 0)
+	requireStatus(3*time.Second, true) // A late heartbeat alone is no evidence.
+
+	recordReport("c", api.ReplicaReport{}, time.Second)
+	requireStatus(time.Second, true) // Neither is one replica without a leader.
+	requireStatus(2*time.Second, false, "a")
+	requireStatus(3*time.Second, false, "a", "b")
+
+	recordReport("a", leaderReport, 3*time.Second)
+	requireStatus(5*time.Second, true) // The leader's report is newer than that of c.
 }

@@ -86,8 +86,8 @@ func (l *leader) describeCluster(state *clusterstate.State, controllers []api.Co
 
 func (l *leader) describeShard(state *clusterstate.State, shard *clusterstate.Shard, now time.Time) api.ShardStatus {
 	status := api.ShardStatus{ID: shard.ID, Term: shard.Term, IsDraining: shard.IsDraining}
-	report := l.heartbeats.getLeaderReport(shard, now)
-	if report != nil {
+	report, isLeaderLost := l.heartbeats.getLeaderReport(shard, now), l.heartbeats.isLeaderLost(shard, now)
+	if report != nil && !isLeaderLost {
 		status.IsServing, status.Load, status.FencedSlots = true, report.Load, report.FencedSlots
 	}
 	for _, address := range shard.ListPeers() {
@@ -102,6 +102,9 @@ func (l *leader) describeShard(state *clusterstate.State, shard *clusterstate.Sh
 		}
 		node := l.describeNode(state.Nodes[address], role)
 		node.IsUnresponsive = report != nil && slices.Contains(report.InactiveMembers, address)
+		if isLeaderLost {
+			node.IsUnresponsive = l.heartbeats.isOverdue(shard, address, now)
+		}
 		status.Replicas = append(status.Replicas, node)
 	}
 	return status

@@ -78,6 +78,8 @@ func (w *warningList) addReplica(shard *api.ShardStatus, node api.NodeStatus, he
 		w.add("%s is down after a planned stop", subject)
 	case node.IsDown:
 		w.add("%s is down", subject)
+	case node.IsUnresponsive && !shard.IsServing:
+		w.add("%s has missed its heartbeat", subject)
 	case node.IsDiskFull:
 		w.add("the disk of %s is full", subject)
 	case node.Detail != "":

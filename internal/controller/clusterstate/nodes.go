@@ -248,7 +248,7 @@ func (c ForgetNode) apply(s *State, _ time.Time) ([]uint64, error) {
 	case node.Shard != nil:
 		return nil, Refusef("node %s is a replica of shard %d; replace it first", c.Node, *node.Shard)
 	case !node.IsDown:
-		return nil, Refusef("node %s is running and would register again; stop it first", c.Node)
+		return nil, Refusef("node %s is not marked down yet; stop it first, and wait until 'slotkv status' shows it as down", c.Node)
 	}
 	delete(s.Nodes, node.PeerAddress)
 	s.recordEvent(api.EventMembership, nil, "node %s is forgotten", node.ClientAddress)

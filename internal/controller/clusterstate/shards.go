@@ -165,11 +165,11 @@ func (c ReplaceReplica) apply(s *State, _ time.Time) ([]uint64, error) {
 	shard.Replicas, shard.Retiring = slices.Concat(kept, added), slices.Concat(shard.Retiring, []string{node.PeerAddress})
 	s.publishShard(shard)
 	s.assignNode(added[0], node.Shard)
-	condition := "running"
+	subject := "replica"
 	if node.IsDown {
-		condition = "dead"
+		subject = "dead replica"
 	}
-	s.recordEvent(api.EventMembership, []api.ShardID{shard.ID}, "shard %d starts to replace its %s replica %s by %s", shard.ID, condition, node.ClientAddress, s.NameNode(added[0]))
+	s.recordEvent(api.EventMembership, []api.ShardID{shard.ID}, "shard %d starts to replace its %s %s by %s", shard.ID, subject, node.ClientAddress, s.NameNode(added[0]))
 	return []uint64{uint64(shard.ID)}, nil
 }
 

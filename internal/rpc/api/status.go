@@ -82,7 +82,8 @@ type NodeStatus struct {
 	AppliedIndex  uint64   `json:"applied_index"`
 	DiskFreeBytes int64    `json:"disk_free_bytes"`
 	IsDiskFull    bool     `json:"is_disk_full"`
-	// IsUnresponsive is true while the shard's leader gets no answer, which shows seconds before IsDown.
+	// IsUnresponsive is true while the shard's leader gets no answer, or the shard has lost its leader and
+	// this node's heartbeat is overdue. It shows seconds before IsDown.
 	IsUnresponsive bool   `json:"is_unresponsive,omitempty"`
 	Version        string `json:"version,omitempty"`
 	// Detail says what a replica without a leader is waiting for.
