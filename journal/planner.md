@@ -51,3 +51,9 @@ more bytes in the first four scenarios for 41% to 84% fewer ranges and about hal
 
 The planner is greedy and gives no bound on the bytes moved. It balances one metric at a time, so a plan by
 load can leave bytes uneven; only free disk space constrains that. It never defragments for its own sake.
+
+## Idle slots
+
+After some plans by load with 12 busy slots, two of four shards owned only their three busy ones. A shard slightly above the mean could shed none of those,
+so it shed 4,000 idle slots for a gain of 0.1%. They were empty there, but cold data would have moved too. A run must now carry load, unless idle slots are
+all that can be balanced. Only a unit test measures this.

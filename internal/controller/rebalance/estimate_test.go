@@ -73,6 +73,27 @@ func TestEstimateFollowsTheRecentRateOfEachDestination(t *testing.T) {
 	require.InEpsilon(t, 20, EstimateDuration(moves, rates, api.Settings{MovesPerShard: 2, MovesPerMachine: 8}, listNoMachines).Seconds(), 1e-6)
 }
 
+func TestLoadPlanLeavesIdleSlotsInPlace(t *testing.T) {
+	cluster := &Cluster{Slots: make([]Slot, 16384), Shards: []Shard{{ID: 0}, {ID: 1}, {ID: 2}, {ID: 3}}}
+	for id := range cluster.Slots {
+		cluster.Slots[id] = Slot{Shard: api.ShardID(id / 4096), Bytes: 500e6}
+	}
+	// Shard 3 is below the tolerance, and the others are above the mean by less than any of their busy slots.
+	for shard, load := range []float64{520, 515, 515, 450} {
+		for index := range 3 {
+			cluster.Slots[4096*shard+index].OperationsPerSecond = load
+		}
+	}
+	require.Empty(t, CreatePlan(cluster, newOptions(api.MetricLoad, ScopeAll)).Moves)
+
+	// With one busy slot, a new shard still gets its share of the others.
+	for id := 1; id < len(cluster.Slots); id++ {
+		cluster.Slots[id].OperationsPerSecond = 0
+	}
+	cluster.Shards = append(cluster.Shards, Shard{ID: 4})
+	require.NotEmpty(t, CreatePlan(cluster, newOptions(api.MetricLoad, ScopeAll)).Moves)
+}
+
 func TestLoadPlanMovesLargeSlotsSinglyAndHottestFirst(t *testing.T) {
 	cluster := &Cluster{Slots: make([]Slot, 16384), Shards: []Shard{{ID: 0}, {ID: 1}, {ID: 2}}}
 	for id := range cluster.Slots {

@@ -97,8 +97,10 @@ type planner struct {
 	options        Options
 	weights, costs []float64
 	rangePenalty   float64
-	owners         []*plannedShard
-	shards         []*plannedShard
+	// idleWeight is the weight of a slot without load in a plan by load. It is 0 if such slots are all that can be balanced.
+	idleWeight float64
+	owners     []*plannedShard
+	shards     []*plannedShard
 	// receivers are the shards that are not draining.
 	receivers      []*plannedShard
 	availableBytes map[string]int64
@@ -143,7 +145,9 @@ func newPlanner(cluster *Cluster, options Options) *planner {
 			p.weights[id] = float64(s.Bytes)
 		}
 	}
-	addBase(p.weights)
+	if base := addBase(p.weights); options.Metric == api.MetricLoad {
+		p.idleWeight = base
+	}
 	addBase(p.costs)
 	p.rangePenalty = options.RangeCost * max(sum(p.costs)/slot.Count, minRangeBytes)
 
@@ -165,11 +169,12 @@ func newPlanner(cluster *Cluster, options Options) *planner {
 	return p
 }
 
-func addBase(values []float64) {
-	base := cmp.Or(baseFraction*sum(values)/float64(len(values)), 1)
+func addBase(values []float64) (base float64) {
+	base = cmp.Or(baseFraction*sum(values)/float64(len(values)), 1)
 	for index := range values {
 		values[index] += base
 	}
+	return base
 }
 
 // computeMean leaves out each slot that outweighs a balanced shard, together with the shard that
@@ -189,7 +194,9 @@ func (p *planner) computeMean() {
 		}
 		total, shardCount = total-weight, shardCount-1
 	}
-	p.mean = total / float64(shardCount)
+	if p.mean = total / float64(shardCount); total < 2*p.idleWeight*float64(len(weights)) {
+		p.idleWeight = 0
+	}
 	// No balance is finer than one average slot.
 	p.margin = max(p.mean*cmp.Or(p.options.Tolerance, defaultTolerances[p.options.Metric]), total/slot.Count)
 	for _, shard := range p.receivers {

@@ -25,6 +25,10 @@ func (p *planner) selectRun(donor, receiver *plannedShard, amount, receiverTarge
 			if weight > maxWeight || byteCounts[end]-byteCounts[start] > availableBytes || end-start > 1 && weight > amount+p.margin {
 				return
 			}
+			// Idle slots relieve nobody. The bound allows for the rounding of the prefix sums.
+			if !donor.IsDraining && weight < 2*p.idleWeight*float64(end-start) {
+				return
+			}
 			run := slot.Range{First: segment.First + slot.ID(start), Last: segment.First + slot.ID(end-1)}
 			// The constant keeps the cost positive for a run that removes two ranges.
 			addedRangeCount := 2 + p.countAddedRanges(int(run.First)-1, donor, receiver) + p.countAddedRanges(int(run.Last)+1, donor, receiver)
