@@ -131,3 +131,36 @@ connections had carried 185 just before, and three quarters of a migration's rat
 A transfer asks every leader on the machines that send and receive it. A coordinator for each machine would need an election or a shared file, and each leader already
 divides its rate among those that ask. Followers of other shards are not observed: a quorum hides one slow follower, and asking their leaders would tie
 each transfer to the tails of 24 shards.
+
+## Other settings
+
+Each row is one run at 6,250 ops/s. The delayed ones had the pacer variant of the next section. Links are plain TCP from both senders, in MB/s for each replica.
+
+| Setting | Moves, MB/s | MB/s of tables; links | p99.9 before; during; after, ms |
+| --- | --- | --- | --- |
+| Round trip of 2 ms, that variant | 284, 263 | 263 and 252 | 47; 62, 66; 88, 70 |
+| Round trip of 4 ms | 252, 259 | 254 and 272; 320 and 379 | 54; 76, 67; 67, 82 |
+| Round trip of 12 ms | 227, 216 | 236 and 229; 308 and 262 | 125; 131, 124; 203, 211 |
+| Four shards, two nodes on each machine; a third shard with a third of the traffic shares the first one's machines | 269, 112, 297, 117 | | 47; 68, 40, 58, 41; 34, 46, 35, 58 |
+
+With shared machines both moves towards the third shard's machines were slow, at an unchanged tail. That leader's pacer is the suspect; it was not traced.
+
+**A hot slot beyond the cache.** With 2 million keys of 256 B in one slot, a shard of these machines completed only 71,000 of 80,000 writes/s *before* any move (p50 438 ms).
+Both moves converged, in 7.7 s on average with holds of 27 and 33 ms, but the queue grew to 10 s and 10,840 operations timed out. That target is missed for lack of capacity.
+
+## The large sorted set, and a pacer that is too careful
+
+30 million members in ascending order are 3.8 GB of tables. They moved beside 5,000 ops/s on small cached keys. An earlier run on other machines had taken 21 s.
+
+| | Seconds | Other slots' p99.9 before; during, ms |
+| --- | --- | --- |
+| 19561f5, directly after the load | 102 | 20; 30 |
+| Back, after a restart | 58 | 17; 21 |
+| With a geometric tail inside the histogram's buckets, and a factor of 1.5 (not kept) | 42 | 15; 24 |
+
+The first run restarted its snapshot twice. One base lay under 286 MB of newer data. At a low pace more than 1 GiB was staged behind that part, which counted as no
+progress. A base now needs a delta of at most twice its size, and the limit is 4 GiB. The later runs had no such base, so only a unit test shows that change.
+
+**The pacer held all three runs at 35 to 120 MB/s,** a third of the links' rate or less, although the clients' tail stayed below 1.7 times its earlier value. Its
+threshold of 12 to 15 ms lay inside the bucket from 8 to 16 ms, so a part of every commit that took 9 ms counted as slow. The variant moved faster and had a longer
+tail, which is the same trade-off at another point, and it failed one of the pacer's simulations. Finer buckets are the next step. **The set does not move at the players' rate.**
