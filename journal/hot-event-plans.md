@@ -96,7 +96,7 @@ quota, its machines were of the same kind and its stalls grew in the same way, s
 
 A table whose range deletes do not fit into half of the metadata cache still falls back in this way. No run reached that, and
 `store_lookup_fallbacks_total` now shows it. The pacer also took any baseline as normal, so after an overload a transfer could cause 500 ms; its threshold
-now ends at 250 ms. Only the simulation measures that.
+now has an upper bound, except in an urgent plan. Only the simulation measures that.
 
 ## Relief at the speed of the links
 
