@@ -136,3 +136,7 @@ The C program's 7.5 ms is the better yardstick, and the overlap's median is 5% a
 - The asynchronous write (74a5c73) looked like the answer after its first run, at -27%. It gains only if `io_submit` bypasses the scheduler too, and that call can
   block on a stalled disk, which would stop the next garbage collection and with it all heartbeats. The machine's time also shows that it only moves the sync into kernel workers.
 - One processor saves another quarter, but a cache miss or a compaction would then block all requests. Even so it is at 1.7 times the floor.
+
+**The final build shows none of that 9%.** b0dd080, with all other changes of that hour, alternated with 94888bb three more times. It took 178 to 200 µs (median 193) against 132 to 141 (139), at a p50
+of 5.4 to 7.0 ms against 7.1 to 8.5. Each met the latency target in five of six samples. So a write is 17% faster, for 39% more CPU time. I did not trace whether the shorter commits, which are
+more frequent, or the new timing of each command took the saving.

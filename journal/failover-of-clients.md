@@ -36,7 +36,7 @@ so they include a commit of 10 to 20 ms. A pause lasted 13 s. The partition cut 
 An earlier series had a leader with up to 39% steal time. Kills then cost valkey-go 876 and 886 ms, and a pause cost ioredis with its settings up to 1,681 ms and valkey-go 2,226.
 go-redis with its settings also has `DialerRetries: 1`, which cuts a kill to 330 to 434 ms.
 
-**The partition meets its 1.5 s. The kill misses its 250 ms.** The successor led 34, 110 and 162 ms after the signal, and the election was about 10 ms of that. The rest passed
+**The partition meets its 1.5 s. The kill misses its 250 ms with the Go clients, and at times with the others.** The successor led 34, 110 and 162 ms after the signal, and the election was about 10 ms of that. The rest passed
 before the followers saw the connection close, presumably because Linux frees the memory of a process before its sockets. The libraries then add their own delays: go-redis
 repeats a refused dial for half a second, and valkey-go delays its reload by up to 1 s.
 
@@ -45,7 +45,10 @@ repeats a refused dial for half a second, and valkey-go delays its reload by up 
 After a kill, p99 was back within 0.5 s. After a pause or a partition it grew for another 2 s, and 162 requests got `OOM`. I first took the tail for the backlog draining near capacity, but the
 throughput showed that drained in 0.5 s. Stopping the load generator for 0.9 s reproduced the errors on one machine without any fault. A request kept its peak charge until its commit, and that includes
 256 KiB for the interpreter when more than 16 scripts run. A backlog of 256 connections with 32 purchases each thus exhausted client memory with interpreters that had long been returned. Scratch memory is now
-released when the request ends. The same burst went from 35 errors in two stops to none in three.
+released when the request ends. The same burst went from 35 errors in two stops to none in three, although the second binary also had a fix for reads on tmpfs.
+
+On the separate machines again, with that change, three kills and three pauses of 5 s caused no `OOM`. p99 was back 0.5, 1.0 and 1.6 s after the writes resumed from a pause. The kills cost
+go-redis 553 to 640 ms and valkey-go 294, 308 and 1,072, and neither ioredis nor node-redis more than 244. `slotkv bench`, which retries at once, had a p99 of 111 ms in the interval of the one kill that I looked at.
 
 ## The two stalls of the promise check
 
