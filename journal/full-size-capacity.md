@@ -114,6 +114,9 @@ That is 80% of the first leader's capacity, and at the limit of the second's. On
 No operation failed, no answer was wrong, and all 9,838 records were read back at the end. The longest write was 0.36, 0.18 and 0.50 times Redis's. It was 1.9, 2.0 and **5.0** times that
 of the much shorter time before. The last run's migrations were also slower (80 against 112 MB/s). It was not traced, so a busier host and a change of the code are both possible.
 
+With all disks capped at 3,000 operations a second, a closed loop completed 6,600 ops/s. Ten more cutovers at 3,000 ops/s had a longest write of 24 ms before, 153 during and 37 in
+the pauses, with no failure. Redis did not run beside them.
+
 ## One hot slot beyond the cache
 
 1.8 million keys of 256 bytes in one slot, SET at pipeline 16, 80,000 a second offered. **The slot cannot take that even without a migration:** it completed 68,600 and 64,200 a second,
