@@ -130,12 +130,13 @@ func (f *fault) deposeIdleLeader(ctx context.Context) error {
 
 func (f *fault) pauseAndResume(ctx context.Context, resumesInPartition bool, probes ...Probe) {
 	f.Cluster.Pause(f.targets...)
-	defer f.ProbeNodes(ctx, f.listBystanders(), ProbeAll)()
-	f.hold(ctx)
 	if resumesInPartition {
+		// The partition precedes the election, whose messages would otherwise wait in the targets' socket buffers.
 		f.addNote("resumed in a partition")
 		defer f.Network.Partition(f.Cluster.SplitPeerAddresses(f.targets...))()
 	}
+	defer f.ProbeNodes(ctx, f.listBystanders(), ProbeAll)()
+	f.hold(ctx)
 	defer f.ProbeNodes(ctx, f.targets, probes...)()
 	f.Cluster.Resume(f.targets...)
 	f.duration /= 2
