@@ -40,7 +40,7 @@ The final lists had to hold each acknowledged value once, at the returned index 
 
 The backups were taken under those faults. Each was restored by slots and by tag, and exported and loaded into Valkey, and all three had to agree.
 By their sizes, 30 held staged parts. `DBSIZE` matched `KEYS` after each restore, and `verify` passed during and after the faults.
-In the second run a leader was also killed during each restore of slots. One of 18 failed with a connection reset, before any change, because the seed died during the first status request.
+In the second run a leader was also killed during each restore of slots. One of 18 failed with a connection reset, before any change; by its message, the seed died during the first status request.
 
 No forwarded transaction was applied twice, reordered, or applied after a refusal. The leader runs them with the application role, so the first node's check is the only one.
 It is complete, and `TestForwardedTransactionNeedsThePermissionsOfItsClient` now covers it.
@@ -67,3 +67,18 @@ The old test partitioned a stale leader when it paused it, and the injector only
 With a planted read that skips the quorum, the test passed with the injector and failed with 37 violations after the change. The test of 0757133 also
 missed that bug, so one run of 50 s proves little for either; each had two or three such faults. A planted old owner that keeps serving failed the test after 2 s, by the
 nodes' own check, and a trusted old disk made it time out.
+`slotkv chaos` still catches its two planted bugs that need a pause.
+
+## Random faults on the final code
+
+These ran on d188964 with the changed injector. None found a violation. The nodes' logs of the first three show 20 replica rebuilds from a snapshot.
+
+| Run | Faults | Migrations | Operations |
+| --- | --- | --- | --- |
+| `slotkv chaos --duration 200s` | 113 | 788 | 226,964, and 305,918 of players |
+| `test/consistency`, seed 7, 150 s | 73 | 728 | 306,518 |
+| `TestManyTagsInFewSlots`, 400 players, 150 s | 35 | 42 | 165,517 |
+| `slotkv chaos --duration 75s` | 40 | 392 | 103,068, and 128,134 of players |
+| `test/consistency`, seed 1, 50 s | 25 | 296 | 190,814 |
+
+Their workloads have no staged transaction on several tags of a slot. Only the unit tests named above cover that in the repository.

@@ -19,6 +19,8 @@ The parts are the members of a version with a cleanup record, so the sweeper dro
 whoever loads the slot finishes it: the next leader, the destination of a migration, a restored cluster or `slotkv export`. They all use the
 function that applies the parts in the normal case. The test starts a leader on five prefixes of the entries, around the commit.
 
+The first version let two tags of a slot stage at once, which [lost writes](promise-check-of-staging.md#faults-found).
+
 The threshold is 4 MiB. Below it a bulk load with large commands would pay double, and lose the overlap of execution and replication,
 to spare others about 30 ms.
 
