@@ -71,3 +71,36 @@ Pipelined SET has recovered. Purchases remain 5% slower, and reads 8 to 13%. I e
 loss is spread over many small functions, and it gave nothing beyond the noise. I also suspected the followers' warming,
 but their CPU time is unchanged. A read that skips the tag table would have to abort at each disk read to keep other tags
 running, and can save at most the 2% that the table costs; it is not built.
+
+Three alternating runs of 4 s at 3cc960d, which also has the [timing of requests](slow-requests.md) and direct system calls for peers:
+
+| | 94888bb | 3cc960d |
+| --- | --- | --- |
+| SET | 120, 138, 131 | 116, 135, 128 |
+| SET, pipeline 16 | 454, 581, 523 | 472, 524, 557 |
+| Purchase | 97, 112, 103 | 95, 109, 103 |
+| GET | 249, 289, 277 | 220, 253, 268 |
+| GET, pipeline 16 | 1,706, 2,019, 1,807 | 1,609, 1,790, 1,853 |
+| Longest write in 100 cutovers, ms | 30, 15, 10 | 29, 20, 13 |
+
+Only GET's median is still clearly lower, by 9%. Each run of the new build took 22 s longer. The other benchmarks have fixed durations, so each
+of the 100 small migrations probably takes 0.2 s longer; that is not traced.
+
+## The search for 1,500 lines
+
+The aim was a source that is 1,500 lines shorter. The first pass removed about 250. A second one read every package for repeated logic,
+dead code, plumbing and tweaks without a gain:
+
+| Area | Net lines without tests | Commit |
+| --- | --- | --- |
+| Commands and keyspace | -250 | 8b21705 |
+| Command line and operator's tools | -164 | 6808362 |
+| Storage | -111 | 42ac9aa |
+| Controller | -64 | 93570c7 |
+| Server and shard | -61 | c6962d9 |
+| Raft | -58 | 519d776 |
+| Migration and RPC | +3 | d022e4c |
+| One fault injector for chaos and the consistency test, which moved code out of a test | +115 | ceab3cb |
+
+So the total is about 840, and features have since added much more. The remaining candidates of a search for duplicates are import blocks and
+structs of the same shape, and each remaining fast path has a measured gain. Of all removals, the address hints had to return.
