@@ -83,8 +83,8 @@ Three alternating runs of 4 s at 3cc960d, which also has the [timing of requests
 | GET, pipeline 16 | 1,706, 2,019, 1,807 | 1,609, 1,790, 1,853 |
 | Longest write in 100 cutovers, ms | 30, 15, 10 | 29, 20, 13 |
 
-Only GET's median is still clearly lower, by 9%. Each run of the new build took 22 s longer. The other benchmarks have fixed durations, so each
-of the 100 small migrations probably takes 0.2 s longer; that is not traced.
+Only GET's median is still clearly lower, by 9%. Each run of the new build took 22 s longer. I guessed that each of the 100 small
+migrations takes 0.2 s longer, but at 10,000 ops/s a move of 11 MB takes 249 to 270 ms against 232 to 238. The rest is not traced.
 
 ## The search for 1,500 lines
 
