@@ -55,7 +55,13 @@ under the detector, and the leader handed over as designed. I had guessed a hold
 | Follow `MOVED` in the test client | The tests could no longer detect a wrong redirect |
 | Ten times the tick interval in tests without faults (`replica.Config.TickFactor`) | Chosen: the replicas, workloads and assertions stay. 24 of 24 runs passed in the setting that failed. |
 
-The two tests of a lost quorum keep the default timeouts.
+The two tests of a lost quorum keep the default timeouts. Further runs on an overloaded machine and on two cores found three wrong preconditions:
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `TestRestoreStopsBeforeTheDiskIsExhausted` | It read a periodic sample of the free space directly after enlarging the disk. | It asserts that the refusal ends at once, and waits for the sample. |
+| `TestReplicaIsRebuiltOnADiskThatHoldsOneCopy` | Its values were zeros, which a string no longer stores, so the follower caught up from the log. | Random values; it waits for the truncation. |
+| `TestReadsShareOneBufferAlsoAcrossSegments` | Segments are prepared in the background, and on two cores only two existed. | Each append waits for the preparation. |
 
 ## What remains
 

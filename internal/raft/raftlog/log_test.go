@@ -53,6 +53,14 @@ func appendEntries(t testing.TB, l *Log, term uint64, count int) {
 	}
 }
 
+// appendAndPrepare waits for the next segment to be prepared, because the current one grows past its capacity until then.
+func appendAndPrepare(t *testing.T, l *Log) {
+	appendEntries(t, l, 1, 1)
+	if spare := l.writer.spare; spare != nil {
+		spare <- <-spare
+	}
+}
+
 // readPositions verifies the data of all entries.
 func readPositions(t testing.TB, l *Log) (positions []Position) {
 	base, last := l.GetBounds()
@@ -214,7 +222,9 @@ func TestRandomOperationsOnRealFiles(t *testing.T) {
 func TestReadsShareOneBufferAlsoAcrossSegments(t *testing.T) {
 	l := openLog(t, makeOptions(t, vfs.NewMem()))
 	defer func() { require.NoError(t, l.Close()) }()
-	appendEntries(t, l, 1, 200)
+	for range 200 {
+		appendAndPrepare(t, l)
+	}
 	require.Greater(t, len(l.segments), 2)
 	var buffer ReadBuffer
 	allocations := map[*byte]bool{}
@@ -257,15 +267,8 @@ func TestTruncateKeepsTheMarginAndRecyclesFiles(t *testing.T) {
 	options := makeOptions(t, vfs.NewMem())
 	l := openLog(t, options)
 	defer l.Close()
-	// A segment grows past its capacity until the next one is prepared, so each append waits for that.
-	appendAndPrepare := func() {
-		appendEntries(t, l, 1, 1)
-		if spare := l.writer.spare; spare != nil {
-			spare <- <-spare
-		}
-	}
 	for range 400 {
-		appendAndPrepare()
+		appendAndPrepare(t, l)
 	}
 	require.NoError(t, l.Truncate(400, 3*testSegmentBytes))
 	require.GreaterOrEqual(t, l.CountBytesAfter(0), int64(3*testSegmentBytes-blockBytes))
@@ -280,7 +283,7 @@ func TestTruncateKeepsTheMarginAndRecyclesFiles(t *testing.T) {
 	require.Positive(t, recycledCount)
 	require.LessOrEqual(t, recycledCount, 8)
 	for countRecycled() == recycledCount {
-		appendAndPrepare()
+		appendAndPrepare(t, l)
 	}
 	require.NotEmpty(t, readPositions(t, l))
 	require.NoError(t, l.ReleaseRecycledFiles())
