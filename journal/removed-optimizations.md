@@ -88,7 +88,7 @@ migrations takes 0.2 s longer, but at 10,000 ops/s a move of 11 MB takes 249 to 
 
 ## The search for 1,500 lines
 
-The aim was a source that is 1,500 lines shorter. The first pass removed about 250. A second one read every package for repeated logic,
+The aim was a source that is 1,500 lines shorter. The first pass removed about 250. A second one, of about 20 minutes for each area, searched for repeated logic,
 dead code, plumbing and tweaks without a gain:
 
 | Area | Net lines without tests | Commit |
