@@ -114,7 +114,7 @@ func (b *batch) isFull() bool {
 }
 
 func (b *batch) resetContext() {
-	b.context = command.Context{Reply: &b.output}
+	b.context = command.Context{Reply: &b.output, Publisher: b}
 	b.context.Meter, b.output.Meter = &b.meter, &b.meter
 }
 

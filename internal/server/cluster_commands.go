@@ -31,7 +31,7 @@ func init() {
 			newCommand("info", 2, 0, newQuery(func(c *client) any { return verbatim(c.server.config.View.GetClusterInfo()) }), ""),
 			newCommand("myid", 2, 0, newQuery(func(c *client) any { return c.server.config.View.GetSelf().ID }), ""),
 			newCommand("myshardid", 2, 0, requireShard(handleClusterMyShardID), ""),
-			newCommand("keyslot", 3, 0, handleClusterKeySlot, ""),
+			allowInScripts(newCommand("keyslot", 3, 0, nil, ""), writeKeySlot),
 			newCommand("countkeysinslot", 3, stateful, handleCountKeysInSlot, ""),
 			markLinear("the keys returned", newCommand("getkeysinslot", 4, stateful, handleGetKeysInSlot, "Returns at most 100,000 keys.")),
 			markLinear("the slots", newCommand("slot-stats", -4, stateful, handleSlotStats,
@@ -72,8 +72,9 @@ func handleClusterMyShardID(c *client, _ [][]byte, id api.ShardID) error {
 	return c.reply(fmt.Sprintf("%040x", id))
 }
 
-func handleClusterKeySlot(c *client, args [][]byte) error {
-	return c.reply(slot.HashKey(args[2]))
+func writeKeySlot(c *command.Context) error {
+	c.Reply.WriteInt(int64(slot.HashKey(c.Args[2])))
+	return nil
 }
 
 func parseSlot(argument []byte) (slot.ID, error) {

@@ -116,6 +116,9 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 		} else {
 			result = op.shard.ExecuteOnShard(&b.context, &b.request)
 		}
+		if result.Status != shard.Executed || result.Err != nil {
+			b.cancelCallbacks()
+		}
 		if result.Backpressure != nil && result.Backpressure.Outlasts(c.backpressure) {
 			c.backpressure = result.Backpressure
 		}
@@ -132,6 +135,8 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 
 func (c *client) runOperation(context *command.Context) error {
 	b := c.batch
+	// An earlier run of the operation may have prepared publications.
+	b.cancelCallbacks()
 	// The commit futures of a leadership resolve before the next one executes anything,
 	// so this check keeps a command from overtaking a dropped predecessor.
 	if count := len(b.pending); count > 0 {

@@ -21,7 +21,7 @@ func init() {
 	publish := markLinear("the subscribers", newCommand("spublish", 3, command.PubSub|command.Fast, handlePublish,
 		"Messages are not stored, and are delivered at most once."))
 	subscribe.Keys, unsubscribe.Keys, publish.Keys = command.AllKeys, command.AllKeys, command.FirstKey
-	command.RegisterGroup("pubsub", subscribe, unsubscribe, publish, newContainer("pubsub",
+	command.RegisterGroup("pubsub", subscribe, unsubscribe, allowInScripts(publish, runPublish), newContainer("pubsub",
 		markLinear("the channels", newCommand("shardchannels", -2, command.PubSub, handleShardChannels, "")),
 		markLinear("the channels", newCommand("shardnumsub", -2, command.PubSub, handleShardNumSub, "")),
 	))
@@ -138,37 +138,45 @@ func writeSubscriptionChange(c *client, kind, channel string) {
 }
 
 func handlePublish(c *client, args [][]byte) error {
+	row := command.FindByFullName(args[0])
 	if c.transaction.isOpen {
-		return preparePublication(c, args)
+		return c.batch.context.Run(row, args)
 	}
-	c.executeOperation(&operation{route: route{slot: slot.HashKey(args[1]), hasSlot: true}, args: args, run: func(c *client) error {
-		c.batch.cancelCallbacks()
-		return preparePublication(c, c.batch.operation.args)
-	}})
+	c.executeOperation(&operation{route: route{slot: slot.HashKey(args[1]), hasSlot: true}, command: row, args: args, run: (*client).runCommand})
 	return nil
 }
 
-// preparePublication delivers nothing yet: a client resends a redirected
-// SPUBLISH, and a transaction may still roll back.
-func preparePublication(c *client, args [][]byte) error {
-	b, channels := c.batch, &c.server.channels
-	subscriberCount := channels.countSubscribers(args[1])
+func runPublish(c *command.Context) (err error) {
+	subscriberCount := 0
+	if c.Publisher != nil {
+		subscriberCount, err = c.Publisher.PreparePublication(c.Args[1], c.Args[2])
+	}
+	if err == nil {
+		c.Reply.WriteInt(int64(subscriberCount))
+	}
+	return err
+}
+
+// PreparePublication implements command.Publisher. It delivers nothing yet: a client resends a
+// redirected SPUBLISH, and a transaction or script may still run again or roll back.
+func (b *batch) PreparePublication(channel, payload []byte) (subscriberCount int, _ error) {
+	server := b.client.server
+	subscriberCount = server.channels.countSubscribers(channel)
 	if subscriberCount > 0 {
-		message := &channelMessage{memory: membudget.Reservation{Budget: &c.server.bufferBudget}}
-		if !message.memory.TryGrow(len(args[1]) + len(args[2]) + messageOverheadBytes) {
-			return membudget.ErrExhausted
+		message := &channelMessage{memory: membudget.Reservation{Budget: &server.bufferBudget}}
+		if !message.memory.TryGrow(len(channel) + len(payload) + messageOverheadBytes) {
+			return 0, membudget.ErrExhausted
 		}
-		message.channel, message.payload = string(args[1]), bytes.Clone(args[2])
+		message.channel, message.payload = string(channel), bytes.Clone(payload)
 		message.referenceCount.Store(1)
 		b.addCallback(func(isConfirmed bool) {
 			if isConfirmed {
-				channels.broadcast(message)
+				server.channels.broadcast(message)
 			}
 			message.release()
 		})
 	}
-	b.output.WriteInt(int64(subscriberCount))
-	return nil
+	return subscriberCount, nil
 }
 
 func handleShardChannels(c *client, args [][]byte) error {

@@ -25,7 +25,7 @@ func init() {
 		newCommand("reset", 1, handshake, handleReset, ""),
 		allowInScripts(newCommand("ping", -1, command.Fast, handlePing, ""), writePong),
 		allowInScripts(newCommand("echo", 2, command.Fast, nil, ""), writeEcho),
-		newCommand("select", 2, command.Fast, handleSelect, "Only database 0 exists."),
+		allowInScripts(newCommand("select", 2, command.Fast, nil, "Only database 0 exists."), runSelect),
 	)
 	command.RegisterGroup("server", allowInScripts(newCommand("time", 1, command.Fast, nil, ""), writeTime))
 }
@@ -210,13 +210,14 @@ func writeTime(c *command.Context) error {
 	return nil
 }
 
-func handleSelect(c *client, args [][]byte) error {
-	index, err := command.ParseInt(args[1])
+func runSelect(c *command.Context) error {
+	index, err := command.ParseInt(c.Args[1])
 	if err != nil {
 		return err
 	}
 	if index != 0 {
 		return command.Error("ERR SELECT is not allowed in cluster mode")
 	}
-	return replyOK(c, nil)
+	c.Reply.WriteOK()
+	return nil
 }

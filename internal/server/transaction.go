@@ -179,7 +179,6 @@ func runTransaction(c *client) error {
 		b.output.WriteNullArray()
 		return nil
 	}
-	b.cancelCallbacks()
 	b.output.WriteArrayHeader(len(queue.commands))
 	for index, queued := range queue.commands {
 		var err error

@@ -149,6 +149,10 @@ func (s *Server) serveForwardedTransaction(ctx context.Context, request forwarde
 	}
 	_, executed := c.submit(&op)
 	outcome := executed.CommitFuture.Wait()
+	for _, callback := range b.callbacks {
+		callback.run(outcome == shard.Confirmed)
+	}
+	b.callbacks = nil
 	switch {
 	case outcome == shard.Unknown:
 		b.output.Reset()

@@ -43,6 +43,12 @@ type Host interface {
 	CommitPart(c *Context, listKeys func() [][]byte) error
 }
 
+// Publisher is what SPUBLISH needs from the connection that runs it.
+type Publisher interface {
+	// PreparePublication copies a message, which is delivered if and when the running transaction commits.
+	PreparePublication(channel, payload []byte) (subscriberCount int, err error)
+}
+
 // Context is the state of one transaction: a command, an EXEC or a script. It
 // is reusable after Reset.
 type Context struct {
@@ -53,6 +59,8 @@ type Context struct {
 	Args  [][]byte
 	Reply *resp.Writer
 	Host  Host
+	// Publisher is nil in a preload, whose effects are discarded.
+	Publisher Publisher
 	// ScriptTimeLimit replaces the default unless it is 0.
 	ScriptTimeLimit time.Duration
 	// IsNested is set inside MULTI or a script, where a command can neither

@@ -176,7 +176,7 @@ func (h *scriptHost) admitCommand(args [][]byte) (*Command, error) {
 		return nil, convertLookupError(args, err)
 	case command.Has(NoScript|Admin) || command.Handler == nil || command.Scope == ScopeShard:
 		return nil, Error("ERR This Valkey command is not allowed from script")
-	case command.Has(Write) && h.isReadOnly:
+	case command.Has(Write|PubSub) && h.isReadOnly:
 		return nil, Error("ERR Write commands are not allowed from read-only scripts.")
 	}
 	for _, argument := range args {

@@ -1,0 +1,49 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// publishInLua contains no space, because the test client splits commands at spaces.
+const publishInLua = "local\tcount=redis.call('spublish',KEYS[1],ARGV[1]);"
+
+func subscribeToNews(s *testShard) *testClient {
+	subscriber := s.connect()
+	subscriber.requireExchange("SSUBSCRIBE {b}news", "*3 $10 ssubscribe $7 {b}news :1")
+	return subscriber
+}
+
+func TestScriptPublishesOnceAndOnlyIfItCommits(t *testing.T) {
+	s := startTestShard(t, Config{})
+	subscriber, publisher := subscribeToNews(s), s.connect()
+	publisher.requireExchange("EVAL "+publishInLua+"return(count) 1 {b}news 1", ":1")
+	require.Contains(t, publisher.call("EVAL "+publishInLua+"error('x') 1 {b}news raised"), "-ERR")
+	require.Contains(t, publisher.call("EVAL_RO "+publishInLua+" 1 {b}news read-only"), "not allowed from read-only scripts")
+	require.Contains(t, publisher.call("EVAL redis.call('spublish','{c}news','x') 1 {b}news"), "do not hash to the same slot")
+	require.Contains(t, publisher.runInLockstep("EVAL "+publishInLua+" 1 {b}news aborted", "INCRBY {b}k x"), "-EXECABORT")
+	// {b} and {k111294} share a slot, so the undeclared key makes the script run again with a second lock.
+	publisher.requireExchange("EVAL "+publishInLua+"return(redis.call('incr','{k111294}')) 1 {b}news 2", ":1")
+	for range 2 {
+		publisher.requireExchange("ONCE {b}token 60 EVAL "+publishInLua+"return(count) 1 {b}news 3", ":1")
+	}
+	publisher.requireExchange("SPUBLISH {b}news 4", ":1")
+	for _, payload := range []string{"1", "2", "3", "4"} {
+		subscriber.requireReplies("*3 $8 smessage $7 {b}news $1 " + payload)
+	}
+}
+
+func TestScriptOfForwardedTransactionPublishes(t *testing.T) {
+	s, _, follower, _ := startForwardingShard(t)
+	subscriber := subscribeToNews(s)
+	require.Contains(t, follower.runInLockstep("EVAL "+publishInLua+" 1 {b}news aborted", "INCRBY {b}k x"), "-EXECABORT")
+	require.Equal(t, "*1 :1", follower.runInLockstep("EVAL "+publishInLua+"return(count) 1 {b}news 1"))
+	subscriber.requireReplies("*3 $8 smessage $7 {b}news $1 1")
+}
+
+func TestScriptCallsStatelessConnectionCommands(t *testing.T) {
+	startTestShard(t, Config{}).connect().requireExchange(
+		"EVAL return{redis.call('cluster','keyslot','{b}1'),redis.call('select',0)} 0", "*2 :3300 +OK",
+		"CLUSTER KEYSLOT {k111294}", ":3300")
+}
