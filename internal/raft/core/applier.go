@@ -143,13 +143,15 @@ func (n *Node) DecodeMembership(entry *raftpb.Entry) (*MembershipUpdate, error) 
 // ApplyMembership makes a saved update take effect.
 func (n *Node) ApplyMembership(update *MembershipUpdate) {
 	n.metadata = update.updated
-	n.host.Log(slog.LevelInfo, "the membership changed", "index", n.metadata.Membership.Index, "members", n.metadata.Membership.Members)
+	n.host.Log(slog.LevelInfo, "the membership changed", "index", n.metadata.Membership.Index, "members", n.metadata.Membership.Members,
+		"cluster_version", n.metadata.Membership.Version)
 	if n.raft != nil {
 		n.raft.ApplyConfChange(update.change)
 		// A follower that misses this commit keeps requiring the previous quorum.
 		n.sendDeferredAppends()
 		n.updateLinks()
 	}
+	n.publishView()
 	n.host.AnnounceChange()
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 )
 
@@ -63,8 +64,9 @@ func (n *Node) MakeForcedTransition(plan ForcedRecovery, records []GenerationRec
 	if len(addresses) == 0 {
 		addresses = n.config.Peers
 	}
+	// The log or the state machine may rely on a version that no surviving membership records.
 	updated := n.makeMetadata(only.ID, Membership{
-		Version: membershipVersion, GroupID: previous.GroupID, Generation: plan.generation + 1, RecoveredGroupID: previous.GroupID,
+		Version: clusterversion.Latest, GroupID: previous.GroupID, Generation: plan.generation + 1, RecoveredGroupID: previous.GroupID,
 		Addresses: slices.Compact(sortAddresses(append(slices.Clone(addresses), only.Address))), Members: []Member{only},
 	})
 	return &Transition{

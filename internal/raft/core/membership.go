@@ -9,9 +9,9 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
-)
 
-const membershipVersion = 1
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
+)
 
 // Member is one Raft identity. A replica that may have lost acknowledged state never reuses its ID.
 type Member struct {
@@ -22,7 +22,8 @@ type Member struct {
 
 // Membership is the replicated configuration. Its slices are never modified in place.
 type Membership struct {
-	Version int `json:"version"`
+	// Version is the committed cluster version.
+	Version clusterversion.Version `json:"version"`
 	// Index is the index of the entry that established it.
 	Index uint64 `json:"index"`
 	// GroupID, chosen by the first leader, tells apart groups created with the same name and peers.
@@ -49,7 +50,7 @@ func ValidateAddresses(addresses []string) error {
 
 // makeFirstMembership is deterministic, so the replicas of a new group need no coordinator.
 func makeFirstMembership(peers []string) Membership {
-	first := Membership{Version: membershipVersion, Index: genesis.Index, Addresses: sortAddresses(peers)}
+	first := Membership{Version: clusterversion.Release010, Index: genesis.Index, Addresses: sortAddresses(peers)}
 	for i, address := range first.Addresses {
 		first.Members = append(first.Members, Member{ID: uint64(i + 1), Address: address, IsVoter: true})
 	}
@@ -57,8 +58,8 @@ func makeFirstMembership(peers []string) Membership {
 }
 
 func (m *Membership) validate() error {
-	if m.Version != membershipVersion {
-		return fmt.Errorf("unsupported membership version %d, expected %d", m.Version, membershipVersion)
+	if err := validateVersion(m.Version); err != nil {
+		return err
 	}
 	for i, candidate := range m.Members {
 		if candidate.ID == 0 || raft.IsLocalMsgTarget(candidate.ID) || m.findMember(candidate.ID) != &m.Members[i] {

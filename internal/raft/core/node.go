@@ -128,6 +128,7 @@ type Node struct {
 	leadership leadershipState
 	recovery   recoveryState
 	fencing    fencingState
+	versions   versionState
 	// proposals are unapplied, in the order of their entries.
 	proposals []*Proposal
 }

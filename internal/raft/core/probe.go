@@ -1,6 +1,10 @@
 package core
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
+)
 
 const maxNotedPeers = 16
 
@@ -45,7 +49,7 @@ func (n *Node) MakeReport(askingID uint64) Report {
 		Address: n.config.Address, MemberID: n.metadata.MemberID, Peers: sortAddresses(n.config.Peers),
 		IsFresh: (n.metadata.MemberID == 0 || n.isAtGenesis() && !n.recovery.isStale) && !n.recovery.hasHistory,
 		IsStale: n.recovery.isStale, Term: n.state.Term, Last: n.last, Membership: n.metadata.Membership, IsLeader: n.isLeader(),
-		SupersededBy: n.metadata.SupersededBy,
+		SupersededBy: n.metadata.SupersededBy, SupportedVersion: clusterversion.Latest,
 	}
 	own.Acknowledged.Index = n.getMatchIndex(askingID)
 	// An unknown term never matches, which makes the asking replica rejoin.

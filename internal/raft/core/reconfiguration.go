@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 )
 
 // reconcileMembership proposes the next membership change, if one is needed and none is pending.
@@ -17,6 +19,11 @@ func (n *Node) reconcileMembership() {
 	l.pendingChangeIndex = 0
 	l.requests.dropSatisfied(current)
 	if current.GroupID != 0 && current.isSettled() && l.requests.isEmpty() {
+		if n.isVersionRaiseDue() {
+			next := *current
+			next.Version = clusterversion.Latest
+			n.proposeMembership(membershipChange{raftpb.ConfChangeUpdateNode, 0, next})
+		}
 		return
 	}
 	matchIndexes := n.listCaughtUpMembers()
@@ -31,7 +38,13 @@ func (n *Node) reconcileMembership() {
 	case !isNeeded:
 	case change.memberID == n.metadata.MemberID:
 		n.transferToBest(CauseRemoval, func(*Link, uint64) bool { return true })
-	case n.raft.ProposeConfChange(change.encode()) == nil:
+	default:
+		n.proposeMembership(change)
+	}
+}
+
+func (n *Node) proposeMembership(change membershipChange) {
+	if l := &n.leadership; n.raft.ProposeConfChange(change.encode()) == nil {
 		l.pendingChangeIndex = n.advanceLastPosition().Index
 		l.lastChangeIndex = l.pendingChangeIndex
 	}
@@ -87,6 +100,8 @@ func (n *Node) PollMembershipApplied() (isDone bool, err error) {
 type JoinRequest struct {
 	MemberID uint64 `json:"member_id"`
 	Address  string `json:"address"`
+	// SupportedVersion is zero for the releases before 0.3.0.
+	SupportedVersion clusterversion.Version `json:"supported_version"`
 
 	isRequested bool
 }
@@ -101,6 +116,8 @@ func (n *Node) PollJoin(request *JoinRequest) (admitted Membership, isDone bool,
 		err = ErrNotLeader
 	case !slices.Contains(admitted.Addresses, request.Address) || request.Address == n.config.Address:
 		err = fmt.Errorf("%s may not join; the replicas of the group are %v", request.Address, admitted.Addresses)
+	case max(request.SupportedVersion, clusterversion.Release010) < admitted.Version:
+		err = fmt.Errorf("%s may not join, because its binary does not support cluster version %d; upgrade it", request.Address, admitted.Version)
 	case admitted.findMember(request.MemberID) != nil:
 		isDone = true
 	case !request.isRequested:

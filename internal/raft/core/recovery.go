@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 )
 
@@ -139,7 +140,7 @@ func (n *Node) PlanRecovery(attempt *RecoveryAttempt, peers map[string]Report) (
 	case plan.action == actionRefuse:
 		err = errors.New(plan.detail)
 	case plan.action == actionBootstrap:
-		step.Transition = n.makeBootstrapTransition(attempt)
+		step.Transition = n.makeBootstrapTransition(attempt, peers)
 	case plan.action == actionAdoptMembership:
 		step.Transition = n.makeAdoptionTransition(plan.membership)
 	case plan.action == actionResume && !attempt.isRunning:
@@ -154,7 +155,7 @@ func (n *Node) PlanRecovery(attempt *RecoveryAttempt, peers map[string]Report) (
 			n.recovery.joinID = n.generateMemberID()
 		}
 		attempt.discardsLog = plan.discardsLog
-		step.LeaderAddress, step.Join = plan.leaderAddress, JoinRequest{MemberID: n.recovery.joinID, Address: n.config.Address}
+		step.LeaderAddress, step.Join = plan.leaderAddress, JoinRequest{MemberID: n.recovery.joinID, Address: n.config.Address, SupportedVersion: clusterversion.Latest}
 	default:
 		n.recordWait(plan.detail)
 		n.beginFirstElectionIfDue(peers)
@@ -192,8 +193,12 @@ func (n *Node) makeRecoveryTransition(attempt *RecoveryAttempt, write func(*disk
 	}}
 }
 
-func (n *Node) makeBootstrapTransition(attempt *RecoveryAttempt) *Transition {
+func (n *Node) makeBootstrapTransition(attempt *RecoveryAttempt, peers map[string]Report) *Transition {
 	first := makeFirstMembership(n.config.Peers)
+	// The peers may choose differently. The first leader's choice is in the first membership change.
+	if FindCommonVersion(peers) == clusterversion.Latest {
+		first.Version = clusterversion.Latest
+	}
 	updated := n.makeMetadata(first.findAddress(n.config.Address).ID, first)
 	return n.makeRecoveryTransition(attempt, func(d *disk) error {
 		if err := d.resetLog(genesis, raftlog.State{Term: genesis.Term, Commit: genesis.Index}, updated); err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 )
 
@@ -27,6 +28,8 @@ type Report struct {
 	IsLeader      bool     `json:"is_leader"`
 	// Acknowledged is the last entry that the leader counts as stored by the asking member.
 	Acknowledged raftlog.Position `json:"acknowledged"`
+	// SupportedVersion is that of the replica's binary.
+	SupportedVersion clusterversion.Version `json:"supported_version"`
 }
 
 type recoveryAction int

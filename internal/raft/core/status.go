@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 )
 
 // View is the state that requests need without a step.
@@ -18,6 +20,7 @@ type View struct {
 	FallbackAddresses []string
 	// IsQuorumDiskFull is set on a leader if too few voters have space.
 	IsQuorumDiskFull bool
+	ClusterVersion   clusterversion.Version
 }
 
 // Role is the part that a replica plays in its group.
@@ -77,9 +80,9 @@ func (n *Node) findMemberAddress(id uint64) string {
 }
 
 func (n *Node) publishView() {
-	view := View{n.findMemberAddress(n.softState.Lead), n.state.Term, n.election.fallbackAddresses, n.leadership.isQuorumDiskFull}
+	view := View{n.findMemberAddress(n.softState.Lead), n.state.Term, n.election.fallbackAddresses, n.leadership.isQuorumDiskFull, n.getClusterVersion()}
 	if view.LeaderAddress != n.view.LeaderAddress || view.Term != n.view.Term || view.IsQuorumDiskFull != n.view.IsQuorumDiskFull ||
-		!slices.Equal(view.FallbackAddresses, n.view.FallbackAddresses) {
+		view.ClusterVersion != n.view.ClusterVersion || !slices.Equal(view.FallbackAddresses, n.view.FallbackAddresses) {
 		n.view = view
 		n.host.PublishView(view)
 		n.host.AnnounceChange()

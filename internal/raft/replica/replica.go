@@ -115,7 +115,7 @@ func Open(config Config) (*Replica, error) {
 		return nil, errors.Join(err, r.log.Close())
 	}
 	r.handlers = r.registerHandlers()
-	for _, run := range []func(){r.runAppender, r.runApplier, r.runLogWriter, r.runLeaderObserver, r.runRecovery, r.runFencing, r.runMaintenance} {
+	for _, run := range []func(){r.runAppender, r.runApplier, r.runLogWriter, r.runLeaderObserver, r.runRecovery, r.runFencing, r.runMaintenance, r.runVersionProbe} {
 		r.goroutines.Go(run)
 	}
 	return r, nil

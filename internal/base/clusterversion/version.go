@@ -1,0 +1,19 @@
+// Package clusterversion numbers the sets of records, log entries and messages that releases understand.
+// A Raft group uses those of a version only once replica.Replica.GetClusterVersion has reached it.
+package clusterversion
+
+// Version grows with each release that adds a record, an entry or a message.
+type Version uint32
+
+// Versions, by the release that introduced them.
+const (
+	Release010 Version = 1
+	// Release020 adds streams, staged transactions, restore fences, table transfers and three commands of the
+	// controller. That release can neither report nor commit a version, so groups infer this one.
+	Release020 Version = 2
+	// Release030 is the first that a group commits. Earlier releases then refuse the group's data.
+	Release030 Version = 3
+
+	// Latest is the version of this binary.
+	Latest = Release030
+)

@@ -1,0 +1,87 @@
+package core
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
+)
+
+// The cluster version is Membership.Version. So it is ordered in the log before every entry that relies on it,
+// travels with snapshots and joins, and makes an earlier binary refuse each of those.
+
+// versionState holds what the peers have reported while the committed version is not the latest.
+type versionState struct {
+	// supported holds the last report of each address, which may be that of a stopped process.
+	supported map[string]clusterversion.Version
+	// upgradedIndex is the index of a membership whose members all reported the latest version to one probe.
+	upgradedIndex uint64
+}
+
+// UnmarshalJSON infers SupportedVersion for the releases that omit it. Release 0.1.0 omits SupersededBy too.
+func (p *Report) UnmarshalJSON(encoded []byte) error {
+	type plainReport Report
+	var optional struct {
+		SupersededBy *uint64 `json:"superseded_by"`
+	}
+	if err := json.Unmarshal(encoded, &optional); err != nil {
+		return err
+	}
+	if p.SupportedVersion = clusterversion.Release010; optional.SupersededBy != nil {
+		p.SupportedVersion = clusterversion.Release020
+	}
+	return json.Unmarshal(encoded, (*plainReport)(p))
+}
+
+// FindCommonVersion returns the latest version that this binary and all of peers support.
+func FindCommonVersion(peers map[string]Report) clusterversion.Version {
+	common := clusterversion.Latest
+	for _, peer := range peers {
+		common = min(common, peer.SupportedVersion)
+	}
+	return common
+}
+
+// NeedsVersionProbe reports whether the host must keep passing the reports of the peers to ObserveVersions.
+func (n *Node) NeedsVersionProbe() bool { return n.metadata.Membership.Version < clusterversion.Latest }
+
+// ObserveVersions takes the result of one probe. A leader raises the version if every member has answered with the latest.
+func (n *Node) ObserveVersions(peers map[string]Report) {
+	s, current := &n.versions, &n.metadata.Membership
+	if s.supported == nil {
+		s.supported = map[string]clusterversion.Version{n.config.Address: clusterversion.Latest}
+	}
+	for address, peer := range peers {
+		s.supported[address] = peer.SupportedVersion
+	}
+	mayBeOutdated := func(m Member) bool {
+		return m.ID != n.metadata.MemberID && (peers[m.Address].MemberID != m.ID || peers[m.Address].SupportedVersion < clusterversion.Latest)
+	}
+	if s.upgradedIndex = 0; current.isSettled() && !slices.ContainsFunc(current.Members, mayBeOutdated) {
+		s.upgradedIndex = current.Index
+	}
+	n.publishView()
+	n.reconcileMembership()
+}
+
+func (n *Node) isVersionRaiseDue() bool {
+	return n.NeedsVersionProbe() && n.versions.upgradedIndex == n.metadata.Membership.Index
+}
+
+// getClusterVersion returns the committed version, or Release020 if no member is known or assumed to be older.
+func (n *Node) getClusterVersion() clusterversion.Version {
+	current := &n.metadata.Membership
+	mayBeFirstRelease := func(m Member) bool { return n.versions.supported[m.Address] < clusterversion.Release020 }
+	if current.Version == clusterversion.Release010 && !slices.ContainsFunc(current.Members, mayBeFirstRelease) {
+		return clusterversion.Release020
+	}
+	return current.Version
+}
+
+func validateVersion(version clusterversion.Version) error {
+	if version < clusterversion.Release010 || version > clusterversion.Latest {
+		return fmt.Errorf("the group has cluster version %d, and this binary supports 1 to %d; run a later release", version, clusterversion.Latest)
+	}
+	return nil
+}

@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
+)
+
+const versionProbeInterval = 250 * time.Millisecond
+
+// GetClusterVersion returns the version whose records, entries and messages every member understands, or zero
+// before the replica has joined. It takes no lock. From clusterversion.Release030 on it is committed and never
+// falls. Only a proposer may branch on it: during Apply it may be that of a later entry.
+func (r *Replica) GetClusterVersion() clusterversion.Version { return r.view.Load().ClusterVersion }
+
+// runVersionProbe also runs on followers, so that a new leader knows the version of a member that has stopped.
+func (r *Replica) runVersionProbe() {
+	for queryNode(r, r.node.NeedsVersionProbe) {
+		if own, err := r.makeReport(0); err == nil && own.MemberID != 0 {
+			probe := own.MakeProbe()
+			probe.Request.MemberID, probe.Request.IsLeader = 0, false
+			peers := r.probePeers(r.lifetime, probe)
+			r.runStep(func() { r.node.ObserveVersions(peers) })
+		}
+		if clock.Sleep(r.lifetime, versionProbeInterval) != nil {
+			return
+		}
+	}
+}

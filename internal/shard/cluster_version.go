@@ -1,0 +1,9 @@
+package shard
+
+import "github.com/slotkv/slotkv/internal/base/clusterversion"
+
+// HasClusterVersion reports whether every replica understands the records, entries and messages of version.
+// The effect of an entry must not depend on it.
+func (s *Shard) HasClusterVersion(version clusterversion.Version) bool {
+	return s.GetReplica().GetClusterVersion() >= version
+}
