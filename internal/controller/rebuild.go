@@ -17,12 +17,12 @@ import (
 )
 
 const (
-	rebuildCheckInterval = 100 * time.Millisecond
-	rebuildRetryDelay    = time.Second
-	surveyTimeout        = 3 * time.Second
-	maxConcurrentSurveys = 128
-	// resurveyInterval spaces the rebuilds for a shard that reports but does not answer a survey.
-	resurveyInterval = 5 * time.Second
+	rebuildCheckInterval     = 100 * time.Millisecond
+	rebuildRetryDelay        = time.Second
+	nodeReportTimeout        = 3 * time.Second
+	maxConcurrentNodeReports = 128
+	// unreportedShardRetryInterval spaces the rebuilds for a shard that sends heartbeats but no ownership report.
+	unreportedShardRetryInterval = 5 * time.Second
 	// rebuildNoticeDuration is how long the status mentions a rebuild.
 	rebuildNoticeDuration = 10 * time.Minute
 )
@@ -46,7 +46,7 @@ func (s *staleness) newError() error {
 func (l *leader) checkStaleness(ctx context.Context, heartbeat api.Heartbeat) error {
 	findReason := func(state *clusterstate.State) (string, error) {
 		if rebuild, report := state.LastRebuild, heartbeat.Replica; rebuild != nil && report != nil && report.Leadership != nil &&
-			slices.Contains(rebuild.UnsurveyedShards, report.Shard) && time.Since(rebuild.Time).Abs() > resurveyInterval {
+			slices.Contains(rebuild.UnreportedShards, report.Shard) && time.Since(rebuild.Time).Abs() > unreportedShardRetryInterval {
 			return fmt.Sprintf("shard %d had not answered during the previous rebuild", report.Shard), nil
 		}
 		return state.FindStaleness(heartbeat), nil
@@ -92,14 +92,14 @@ func (l *leader) adoptCluster(ctx context.Context, request api.ClusterAdoption) 
 	return api.Empty{}, evidence.newError() // The caller retries until the rebuild has committed.
 }
 
-// rebuildState surveys the nodes if the state is behind, and commits what they hold.
+// rebuildState collects the reports of the nodes if the state is behind, and commits what they hold.
 func (l *leader) rebuildState(ctx context.Context) error {
 	evidence := l.staleness.Load()
 	if evidence == nil {
 		return nil
 	}
-	command := l.surveyCluster(ctx, evidence)
-	err := errors.New("no node answered the survey")
+	command := l.collectNodeReports(ctx, evidence)
+	err := errors.New("no node returned its ownership report")
 	if len(command.Nodes) > 0 {
 		err = l.commitIdempotent(ctx, command)
 	}
@@ -118,28 +118,28 @@ func (l *leader) clearStaleness(now time.Time) {
 	l.staleness.Store(nil)
 }
 
-// surveyCluster asks the reporter, and then every node that the state or an answer names. The reporter
+// collectNodeReports asks the reporter, and then every node that the state or an answer names. The reporter
 // goes first, so that the others need not send the same map.
-func (l *leader) surveyCluster(ctx context.Context, evidence *staleness) clusterstate.Rebuild {
+func (l *leader) collectNodeReports(ctx context.Context, evidence *staleness) clusterstate.Rebuild {
 	command := clusterstate.Rebuild{Reason: evidence.reason}
-	var request api.SurveyRequest
+	var request api.NodeReportRequest
 	var named []string
 	l.machine.read(func(state *clusterstate.State) {
 		request.MapVersion, named = state.Version, slices.Collect(maps.Keys(state.Nodes))
 	})
 	isAsked := map[string]bool{}
 	for round := []string{evidence.reporter}; len(round) > 0; {
-		surveys := concurrent.Collect(round, maxConcurrentSurveys, func(address string) (api.NodeSurvey, error) {
-			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+		reports := concurrent.Collect(round, maxConcurrentNodeReports, func(address string) (api.NodeReport, error) {
+			ctx, cancel := context.WithTimeout(ctx, nodeReportTimeout)
 			defer cancel()
-			return api.SurveyNode.Call(ctx, l.config.Endpoint, address, request)
+			return api.GetNodeReport.Call(ctx, l.config.Endpoint, address, request)
 		})
 		for _, address := range round {
 			isAsked[address] = true
 			// The rebuild records the shards that did not answer.
-			if survey := surveys[address]; survey != nil && survey.PeerAddress == address {
-				named = append(named, listNamedNodes(*survey)...)
-				command.AddSurvey(*survey)
+			if report := reports[address]; report != nil && report.PeerAddress == address {
+				named = append(named, listNamedNodes(*report)...)
+				command.AddReport(*report)
 			}
 		}
 		if command.Map != nil {
@@ -152,18 +152,18 @@ func (l *leader) surveyCluster(ctx context.Context, evidence *staleness) cluster
 	return command
 }
 
-func listNamedNodes(survey api.NodeSurvey) (addresses []string) {
-	if survey.Map != nil {
-		for _, node := range survey.Map.Nodes {
+func listNamedNodes(report api.NodeReport) (addresses []string) {
+	if report.Map != nil {
+		for _, node := range report.Map.Nodes {
 			addresses = append(addresses, node.PeerAddress)
 		}
 	}
-	if survey.Replica != nil {
-		addresses = append(addresses, survey.Replica.Peers...)
+	if report.Replica != nil {
+		addresses = append(addresses, report.Replica.Peers...)
 	}
-	if survey.Leadership != nil {
-		addresses = append(addresses, survey.Leadership.Members...)
-		for _, migration := range survey.Leadership.Migrations {
+	if report.Leadership != nil {
+		addresses = append(addresses, report.Leadership.Members...)
+		for _, migration := range report.Leadership.Migrations {
 			addresses = slices.Concat(addresses, migration.SourcePeers, migration.DestinationPeers)
 		}
 	}
@@ -181,7 +181,7 @@ func (l *leader) describeStaleness(state *clusterstate.State, status *api.Cluste
 		if now.Sub(rebuild.Time) < rebuildNoticeDuration {
 			warnings.add("the controllers rebuilt their state from the nodes at %s, so check 'slotkv settings': %s", rebuild.Time.Format(time.RFC3339), rebuild.Reason)
 		}
-		for _, id := range rebuild.UnsurveyedShards {
+		for _, id := range rebuild.UnreportedShards {
 			if state.Shards[id] != nil {
 				warnings.add("the slots and replicas of shard %d are unconfirmed, because it did not answer during the controllers' rebuild", id)
 			}

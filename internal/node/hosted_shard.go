@@ -19,7 +19,7 @@ import (
 // hostedShard is the node's open replica. It implements controllerclient.Shard.
 type hostedShard struct {
 	*shard.Shard
-	mover      *driver.Mover
+	driver     *driver.Driver
 	inspection snapshotservice.Service
 	warmer     *warmup.Service
 	// commitCount and commitNanos cover the time since the previous CollectLoad.
@@ -45,7 +45,7 @@ func (s *hostedShard) IsFenced(id slot.ID) bool { return keyspace.IsSlotFenced(s
 
 func (s *hostedShard) CountRestoreSteps() uint64 { return s.inspection.CountRestoreSteps() }
 
-func (s *hostedShard) GetOwnership() controllerclient.Ownership { return s.mover }
+func (s *hostedShard) GetOwnership() controllerclient.Ownership { return s.driver }
 
 func (s *hostedShard) PrepareFollowers(ctx context.Context, peerAddress string) {
 	s.warmer.PrepareFollowers(ctx, peerAddress)

@@ -77,7 +77,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 
 		OnCommit: hosted.recordCommit,
 	})
-	hosted.mover = driver.New(driver.Config{
+	hosted.driver = driver.New(driver.Config{
 		Shard:        hosted.Shard,
 		Endpoint:     h.endpoint,
 		View:         h.view,
@@ -88,8 +88,8 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		Logger:       logger,
 		OnFatal:      h.exitForRebuild,
 	})
-	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.mover.GetSlotRoles, h.regulator.NewRateSource)
-	err = hosted.Open(hosted.mover, replica.Config{
+	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.driver.GetSlotRoles, h.regulator.NewRateSource)
+	err = hosted.Open(hosted.driver, replica.Config{
 		Directory:    h.getPath(logDirectory),
 		Group:        group,
 		Endpoint:     h.endpoint,
@@ -103,7 +103,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		IsStateMachineFull: store.IsDiskFull,
 	})
 	if err != nil {
-		hosted.mover.Close()
+		hosted.driver.Close()
 		return nil, errors.Join(err, store.Close())
 	}
 	hosted.inspection.Serve()
@@ -127,7 +127,7 @@ func (h *shardHost) DestroyShard() error {
 // stopFetching keeps commands that wait for a missing table from delaying a shutdown.
 func (h *shardHost) stopFetching() {
 	if hosted := h.current.Load(); hosted != nil {
-		hosted.mover.StopFetching()
+		hosted.driver.StopFetching()
 	}
 }
 
@@ -136,11 +136,11 @@ func (h *shardHost) closeShard() error {
 	if hosted == nil {
 		return nil
 	}
-	hosted.mover.Interrupt()
+	hosted.driver.Interrupt()
 	err := hosted.Close()
 	hosted.inspection.Close()
 	hosted.warmer.Close()
-	hosted.mover.Close()
+	hosted.driver.Close()
 	return errors.Join(err, hosted.Store().Close())
 }
 

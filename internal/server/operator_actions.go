@@ -47,7 +47,7 @@ func (c *client) recordMethodAction(method string, request []byte, err error) {
 	if !slices.Contains(actionMethods, method) || json.Unmarshal(request, &fields) != nil {
 		return
 	}
-	isQuery := string(fields["is_dry_run"]) == "true" || string(fields["step"]) == `"`+string(api.RestoreStepSurvey)+`"` ||
+	isQuery := string(fields["is_dry_run"]) == "true" || string(fields["step"]) == `"`+string(api.RestoreStepInspect)+`"` ||
 		method == api.UpdateImportLimit.Name() && len(fields) == 1
 	if !isQuery {
 		delete(fields, "request_id")

@@ -137,8 +137,8 @@ func (x *execution) runLocked(c *command.Context) Result {
 		result = Result{Status: statusHeld}
 	case !c.HasEffects():
 		result.CommitFuture = x.leader.committer.addRead()
-	case x.locks.isExclusive && x.multiEntryWrite == nil && !r.isMaintenance() && c.ShouldStage():
-		result.CommitFuture, result.Status = x.commitInStages(c)
+	case x.locks.isExclusive && x.multiEntryWrite == nil && !r.isMaintenance() && c.ShouldSpill():
+		result.CommitFuture, result.Status = x.commitSpilled(c)
 	default:
 		result.CommitFuture, result.Status = x.commit(c)
 	}
@@ -173,9 +173,9 @@ func (x *execution) checkAdmission() Result {
 func (x *execution) runRequest(c *command.Context) error {
 	r, state := x.request, x.locks.state
 	if !state.isLoadedFor(&x.txn) {
-		// A restore may have written the staging record before the rest of the slot.
-		if c.HasStagedEffects() && !c.IsRestoring() {
-			return x.finishStagedCommit(c)
+		// A restore may have written the spill record before the rest of the slot.
+		if c.HasSpilledEffects() && !c.IsRestoring() {
+			return x.finishSpilledCommit(c)
 		}
 		state.load(c)
 	}

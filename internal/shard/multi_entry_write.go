@@ -17,9 +17,9 @@ type multiEntryWrite struct {
 	lockedKeys map[string]struct{}
 	// lastPart is the commit future of the newest entry. Only the building command uses it.
 	lastPart CommitFuture
-	// isStaged is set for a stagedCommit, which never releases its locks.
-	isStaged bool
-	done     chan struct{}
+	// isSpilled is set for a spilledCommit, which never releases its locks.
+	isSpilled bool
+	done      chan struct{}
 	// next is the next older multi-entry write of the slot.
 	next *multiEntryWrite
 }

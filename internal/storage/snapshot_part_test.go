@@ -93,12 +93,12 @@ func TestRangesOfTwoStoresReproduceTheSlots(t *testing.T) {
 		require.NoError(t, second.Flush(t.Context()))
 		require.NoError(t, second.disk.database.Compact(t.Context(), appendDiskKey(nil, 0, nil), checkpointKey, false))
 		slots, fs := slot.NewSet(1, 2), vfs.NewMem()
-		sender, assistant, destination := first.TakeSnapshot(slots), second.TakeSnapshot(slots), openTestStore(t, fs, 256<<10)
+		sender, secondarySender, destination := first.TakeSnapshot(slots), second.TakeSnapshot(slots), openTestStore(t, fs, 256<<10)
 		destination.ClearSlots(slots)
 		for number, own := range slices.Collect(sender.IterateParts(slots, Cursor{}, 16<<10)) {
 			parts := []Part{own}
 			if (uint64(number)+seed)%2 == 0 {
-				parts = slices.Collect(assistant.IterateRange(slots, own.Start, own.End, 8<<10))
+				parts = slices.Collect(secondarySender.IterateRange(slots, own.Start, own.End, 8<<10))
 				require.True(t, parts[len(parts)-1].End.Equal(own.End))
 			}
 			for index, part := range parts {
@@ -115,7 +115,7 @@ func TestRangesOfTwoStoresReproduceTheSlots(t *testing.T) {
 		}
 		destination.FinishEntry(1)
 		sender.Close()
-		assistant.Close()
+		secondarySender.Close()
 		expected[0] = slotModel{}
 		requireStore(t, destination, expected)
 	}

@@ -38,7 +38,7 @@ var processFaults = map[string]func(*clustertest.Cluster, *clustertest.Process) 
 	},
 }
 
-func TestMigrationCompletesWithoutItsAssistant(t *testing.T) {
+func TestMigrationCompletesWithoutItsSecondarySender(t *testing.T) {
 	t.Parallel()
 	const id = 5
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, UsesProxies: true})
@@ -52,20 +52,20 @@ func TestMigrationCompletesWithoutItsAssistant(t *testing.T) {
 			traffic := startLedger(t, cluster, id)
 			var points []*enabledFailpoint
 			for _, node := range cluster.ListNodes() {
-				points = append(points, enableFailpoint(t, cluster, node, driver.StepAssist, protocol.KindImportChunk))
+				points = append(points, enableFailpoint(t, cluster, node, driver.StepStageRange, protocol.KindImportChunk))
 			}
 			var started api.Migration
-			var assistant *clustertest.Process
-			// A follower that lags at the start of a migration does not assist in it.
-			clustertest.WaitUntil(t, "a follower assists", func() error {
+			var secondarySender *clustertest.Process
+			// A follower that lags at the start of a migration is not its secondary sender.
+			clustertest.WaitUntil(t, "a follower is the secondary sender", func() error {
 				if started.ID == 0 || !isMigrationRunning(t, cluster, started) {
 					started = cluster.StartMigration(fmt.Sprint(id), 1-cluster.FindOwner(id).Shard)
 				}
 				var err error
-				assistant, err = findReachedNode(t, points)
+				secondarySender, err = findReachedNode(t, points)
 				return err
 			})
-			heal := inject(cluster, assistant)
+			heal := inject(cluster, secondarySender)
 			final := cluster.WaitForMigration(started)
 			require.Equal(t, api.MigrationSucceeded, final.State, final.Message)
 			heal()

@@ -66,8 +66,8 @@ func (c AdoptCluster) apply(s *State, _ time.Time) ([]uint64, error) {
 type RebuildRecord struct {
 	Time   time.Time `json:"time"`
 	Reason string    `json:"reason"`
-	// UnsurveyedShards had no reachable leader, so their records are the best that a map offered.
-	UnsurveyedShards []api.ShardID `json:"unsurveyed_shards,omitempty"`
+	// UnreportedShards had no reachable leader, so their records are the best that a map offered.
+	UnreportedShards []api.ShardID `json:"unsurveyed_shards,omitempty"`
 }
 
 // Rebuild brings a state that is behind the cluster up to date with what the nodes hold. The newest
@@ -77,21 +77,21 @@ type Rebuild struct {
 	// Map is the newest map of any node, or nil if none is newer than the state.
 	Map *api.MapUpdate `json:"map,omitempty"`
 	// Nodes have neither maps nor migrations.
-	Nodes []api.NodeSurvey `json:"nodes"`
+	Nodes []api.NodeReport `json:"nodes"`
 	// Migrations holds one status for each ID.
 	Migrations map[api.Epoch]api.Migration `json:"migrations"`
 }
 
-// AddSurvey merges the answer of one node into the command.
-func (c *Rebuild) AddSurvey(survey api.NodeSurvey) {
-	if survey.Map != nil && (c.Map == nil || survey.Map.Version > c.Map.Version) {
-		c.Map = survey.Map
+// AddReport merges the answer of one node into the command.
+func (c *Rebuild) AddReport(report api.NodeReport) {
+	if report.Map != nil && (c.Map == nil || report.Map.Version > c.Map.Version) {
+		c.Map = report.Map
 	}
-	survey.Map = nil
-	if survey.Replica == nil {
-		survey.Leadership = nil
+	report.Map = nil
+	if report.Replica == nil {
+		report.Leadership = nil
 	}
-	if leadership := survey.Leadership; leadership != nil {
+	if leadership := report.Leadership; leadership != nil {
 		if c.Migrations == nil {
 			c.Migrations = map[api.Epoch]api.Migration{}
 		}
@@ -103,7 +103,7 @@ func (c *Rebuild) AddSurvey(survey api.NodeSurvey) {
 		}
 		leadership.Migrations = nil
 	}
-	c.Nodes = append(c.Nodes, survey)
+	c.Nodes = append(c.Nodes, report)
 }
 
 // TrimHistory drops the ended migrations that state would neither keep nor needs to finish.
@@ -120,7 +120,7 @@ func (c Rebuild) apply(s *State, now time.Time) ([]uint64, error) {
 	if c.Map != nil && c.Map.Version <= s.Version {
 		c.Map = nil
 	}
-	leaders := map[api.ShardID]*api.ShardSurvey{}
+	leaders := map[api.ShardID]*api.OwnershipReport{}
 	for _, node := range c.Nodes {
 		if node.Leadership != nil && (leaders[node.Replica.Shard] == nil || leaders[node.Replica.Shard].Term < node.Leadership.Term) {
 			leaders[node.Replica.Shard] = node.Leadership
@@ -163,7 +163,7 @@ func (c Rebuild) apply(s *State, now time.Time) ([]uint64, error) {
 	s.LastRebuild = &RebuildRecord{Time: now, Reason: c.Reason}
 	for _, shard := range s.ListShards() {
 		if leaders[shard.ID] == nil {
-			s.LastRebuild.UnsurveyedShards = append(s.LastRebuild.UnsurveyedShards, shard.ID)
+			s.LastRebuild.UnreportedShards = append(s.LastRebuild.UnreportedShards, shard.ID)
 		}
 	}
 	c.installMigrations(s, leaders, now)
@@ -173,7 +173,7 @@ func (c Rebuild) apply(s *State, now time.Time) ([]uint64, error) {
 
 // mergeShardRecords returns a record of every shard that the state or a node lists, and the shards
 // that have been removed. It does not modify s.
-func (c Rebuild) mergeShardRecords(s *State, leaders map[api.ShardID]*api.ShardSurvey) (records map[api.ShardID]api.ShardRecord, isRemoved map[api.ShardID]bool) {
+func (c Rebuild) mergeShardRecords(s *State, leaders map[api.ShardID]*api.OwnershipReport) (records map[api.ShardID]api.ShardRecord, isRemoved map[api.ShardID]bool) {
 	records, isRemoved = map[api.ShardID]api.ShardRecord{}, map[api.ShardID]bool{}
 	for _, id := range s.RemovedShards {
 		isRemoved[id] = true
@@ -265,12 +265,12 @@ func (c Rebuild) installNodes(s *State) {
 		}
 	}
 	heldShards := map[string]*api.Assignment{}
-	for _, survey := range c.Nodes {
-		if s.Nodes[survey.PeerAddress] == nil {
-			s.Nodes[survey.PeerAddress] = &Node{}
+	for _, report := range c.Nodes {
+		if s.Nodes[report.PeerAddress] == nil {
+			s.Nodes[report.PeerAddress] = &Node{}
 		}
-		s.Nodes[survey.PeerAddress].NodeIdentity, s.Nodes[survey.PeerAddress].IsDown = survey.NodeIdentity, false
-		heldShards[survey.PeerAddress] = survey.Replica
+		s.Nodes[report.PeerAddress].NodeIdentity, s.Nodes[report.PeerAddress].IsDown = report.NodeIdentity, false
+		heldShards[report.PeerAddress] = report.Replica
 	}
 	shards := map[string]*api.ShardID{}
 	for _, shard := range s.ListShards() {
@@ -296,7 +296,7 @@ func (c Rebuild) installNodes(s *State) {
 }
 
 // installMigrations takes over the shards' migrations, and raises the epoch above all of them.
-func (c Rebuild) installMigrations(s *State, leaders map[api.ShardID]*api.ShardSurvey, now time.Time) {
+func (c Rebuild) installMigrations(s *State, leaders map[api.ShardID]*api.OwnershipReport, now time.Time) {
 	for _, active := range slices.Clone(s.ActiveMigrations) {
 		finish := FinishMigration{ID: active.ID, State: api.MigrationFailed, Message: "the controllers were behind the cluster, and the outcome is unknown"}
 		status, isRecorded := c.Migrations[active.ID]
@@ -339,7 +339,7 @@ func (c Rebuild) installMigrations(s *State, leaders map[api.ShardID]*api.ShardS
 	for _, leader := range leaders {
 		s.Epoch = max(s.Epoch, leader.HighestEpoch)
 	}
-	if len(s.LastRebuild.UnsurveyedShards) > 0 {
+	if len(s.LastRebuild.UnreportedShards) > 0 {
 		s.Epoch += rebuildGap
 	}
 }

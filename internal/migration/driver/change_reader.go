@@ -53,7 +53,7 @@ func (r *changeReader) readChanges(log logReader, slots *slot.Set, start protoco
 	return protocol.Changes{Payload: measureEffects(coalesced), End: end, IsTruncated: end.Index < lastIndex}, nil
 }
 
-// selectEffects counts transactions into position as Mover.ObserveEffects does at apply.
+// selectEffects counts transactions into position as Driver.ObserveEffects does at apply.
 func (r *changeReader) selectEffects(effects storage.Effects, slots *slot.Set, position *protocol.Position) {
 	for group := range effects.IterateGroups() {
 		if slots.Contains(group.Slot) {

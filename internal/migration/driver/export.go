@@ -19,7 +19,7 @@ import (
 // export runs one protocol.Exporter for one leader term, and implements its protocol.ExportHost. An
 // event runs on the goroutine that produced it, which saves a wake-up at each step of a cutover.
 type export struct {
-	mover  *Mover
+	driver *Driver
 	leader *shard.Leader
 	spec   *api.MigrationSpec
 	logger *slog.Logger
@@ -31,7 +31,7 @@ type export struct {
 
 	lastStatus  atomic.Pointer[api.Migration]
 	isReporting atomic.Bool
-	// slotWriteCounts decays with each FindBusiestSlot. Mover.mutex guards it.
+	// slotWriteCounts decays with each FindBusiestSlot. Driver.mutex guards it.
 	slotWriteCounts [slot.Count]uint32
 
 	// mutex serializes the events and guards the remaining fields.
@@ -50,9 +50,9 @@ type export struct {
 	stopHolding  func()
 }
 
-func newExport(m *Mover, leader *shard.Leader, record protocol.Export) *export {
+func newExport(d *Driver, leader *shard.Leader, record protocol.Export) *export {
 	x := &export{
-		mover: m, leader: leader, spec: record.Spec, record: record, logger: m.config.Logger.With("migration", record.Spec.ID),
+		driver: d, leader: leader, spec: record.Spec, record: record, logger: d.config.Logger.With("migration", record.Spec.ID),
 	}
 	x.lifetime, x.cancel = context.WithCancel(leader.Context())
 	return x
@@ -60,8 +60,8 @@ func newExport(m *Mover, leader *shard.Leader, record protocol.Export) *export {
 
 // run starts the Exporter and returns once no event runs any more.
 func (x *export) run() {
-	defer context.AfterFunc(x.mover.lifetime, x.cancel)()
-	x.estimatedBytes = x.mover.shard.Store().EstimateBytes(x.spec.Slots)
+	defer context.AfterFunc(x.driver.lifetime, x.cancel)()
+	x.estimatedBytes = x.driver.shard.Store().EstimateBytes(x.spec.Slots)
 	x.logger.Info("driving export", "slots", x.spec.Slots, "destination", x.spec.Destination, "estimated_bytes", x.estimatedBytes)
 	x.mutex.Lock()
 	x.exporter = protocol.StartExporter(time.Now(), x, protocol.NewDefaultLimits(), x.estimatedBytes)
@@ -86,7 +86,7 @@ func (x *export) runEvent(activity context.Context, handle func(*protocol.Export
 }
 
 func (x *export) GetExport() protocol.Export {
-	if record, isRecorded := x.mover.getExport(x.spec.ID); isRecorded {
+	if record, isRecorded := x.driver.getExport(x.spec.ID); isRecorded {
 		x.record = record
 	}
 	return x.record
@@ -103,15 +103,15 @@ func (x *export) Propose(entry *protocol.Entry) {
 
 func (x *export) ReadChanges(start protocol.Position, maxBytes int) (protocol.Changes, error) {
 	// The record is updated before the store counts its entry as applied.
-	lastIndex := max(x.GetExport().Changes.Index, x.mover.shard.Store().GetAppliedIndex())
-	return x.changes.readChanges(x.mover.shard.GetReplica(), &x.spec.Slots, start, lastIndex, maxBytes)
+	lastIndex := max(x.GetExport().Changes.Index, x.driver.shard.Store().GetAppliedIndex())
+	return x.changes.readChanges(x.driver.shard.GetReplica(), &x.spec.Slots, start, lastIndex, maxBytes)
 }
 
-func (x *export) GetLogBytes() int64 { return x.mover.shard.GetReplica().GetStatus().LogBytes }
+func (x *export) GetLogBytes() int64 { return x.driver.shard.GetReplica().GetStatus().LogBytes }
 
 func (x *export) FindBusiestSlot() slot.ID {
-	x.mover.mutex.Lock()
-	defer x.mover.mutex.Unlock()
+	x.driver.mutex.Lock()
+	defer x.driver.mutex.Unlock()
 	busiest, _ := x.spec.Slots.FindNext(0)
 	var highestCount uint32
 	for id := range x.spec.Slots.All() {
@@ -143,7 +143,7 @@ func (x *export) Disconnect() {
 }
 
 func (x *export) runConnection(connection context.Context, outbox <-chan *protocol.Entry) {
-	stream, err := x.mover.dialImportStream(connection, x.spec)
+	stream, err := x.driver.dialImportStream(connection, x.spec)
 	if err == nil {
 		go x.receiveAcks(connection, stream)
 	}
@@ -181,9 +181,9 @@ func (x *export) StartSnapshot() {
 	x.stopSnapshot = stop
 	attempt := x.snapshotCount
 	x.snapshotCount++
-	x.mover.startTask(func() {
+	x.driver.startTask(func() {
 		defer stop()
-		err := x.mover.transferFromChosenReplica(transfer, x.spec, x.estimatedBytes, attempt)
+		err := x.driver.transferFromChosenReplica(transfer, x.spec, x.estimatedBytes, attempt)
 		x.runEvent(transfer, func(e *protocol.Exporter, now time.Time) {
 			if err != nil {
 				x.logger.Info("snapshot transfer interrupted", "error", err)

@@ -26,7 +26,7 @@ func (x *export) Report(status api.Migration) {
 			ctx, cancel := context.WithTimeout(x.lifetime, reportTimeout)
 			defer cancel()
 			// The next report replaces a lost one.
-			_, _ = api.ReportMigration.CallLeader(ctx, x.mover.config.Controllers, status)
+			_, _ = api.ReportMigration.CallLeader(ctx, x.driver.config.Controllers, status)
 		}()
 	}
 }
@@ -36,7 +36,7 @@ func (x *export) reportOutcome(status api.Migration) {
 		"snapshot_bytes", status.Progress.SnapshotBytes, "change_bytes", status.Progress.ChangeBytes)
 	failpoint.RunHook(StepReport, string(protocol.KindPurge))
 	for {
-		_, err := api.ReportMigration.CallLeader(x.lifetime, x.mover.config.Controllers, status)
+		_, err := api.ReportMigration.CallLeader(x.lifetime, x.driver.config.Controllers, status)
 		if err == nil {
 			x.runEvent(x.lifetime, (*protocol.Exporter).HandleReported)
 			x.watchDestination()
@@ -52,11 +52,11 @@ func (x *export) reportOutcome(status api.Migration) {
 // watchDestination ends an export whose destination is removed before it has heard of the rollback.
 func (x *export) watchDestination() {
 	for clock.Sleep(x.lifetime, reportTimeout) == nil {
-		if _, isKnown := x.mover.config.View.GetShard(x.spec.Destination); isKnown {
+		if _, isKnown := x.driver.config.View.GetShard(x.spec.Destination); isKnown {
 			continue
 		}
 		// The view may also lack a shard because it is older than the shard.
-		cluster, err := api.GetClusterStatus.CallLeader(x.lifetime, x.mover.config.Controllers, api.Empty{})
+		cluster, err := api.GetClusterStatus.CallLeader(x.lifetime, x.driver.config.Controllers, api.Empty{})
 		if err == nil && !slices.ContainsFunc(cluster.Shards, func(shard api.ShardStatus) bool { return shard.ID == x.spec.Destination }) {
 			x.runEvent(x.lifetime, (*protocol.Exporter).HandleDestinationRemoved)
 		}

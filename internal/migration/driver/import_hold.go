@@ -25,8 +25,8 @@ type exportRequest struct {
 const getExportOutcome = transport.Method[exportRequest, *protocol.Export]("export.outcome")
 
 // AwaitImport implements shard.OwnershipMachine.
-func (m *Mover) AwaitImport(id slot.ID, deadline time.Time) {
-	spec, ended := m.findActivatableImport(id)
+func (d *Driver) AwaitImport(id slot.ID, deadline time.Time) {
+	spec, ended := d.findActivatableImport(id)
 	if spec == nil {
 		return
 	}
@@ -38,8 +38,8 @@ func (m *Mover) AwaitImport(id slot.ID, deadline time.Time) {
 	case <-timer.C:
 	}
 	timer.Reset(time.Until(deadline))
-	answered := m.inquiries.DoChan(strconv.FormatUint(uint64(spec.ID), 10), func() (any, error) {
-		return nil, m.fetchOutcome(spec)
+	answered := d.inquiries.DoChan(strconv.FormatUint(uint64(spec.ID), 10), func() (any, error) {
+		return nil, d.fetchOutcome(spec)
 	})
 	select {
 	case <-ended:
@@ -50,38 +50,38 @@ func (m *Mover) AwaitImport(id slot.ID, deadline time.Time) {
 
 // findActivatableImport returns the import of slot id and a channel that is closed at its end,
 // unless its snapshot is incomplete: the source then still owns the slot.
-func (m *Mover) findActivatableImport(id slot.ID) (*api.MigrationSpec, <-chan struct{}) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	record, isImporting := m.state.FindImport(id)
+func (d *Driver) findActivatableImport(id slot.ID) (*api.MigrationSpec, <-chan struct{}) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	record, isImporting := d.state.FindImport(id)
 	if !isImporting || !record.Progress.IsSnapshotComplete {
 		return nil, nil
 	}
-	if m.importEnded[record.Spec.ID] == nil {
-		m.importEnded[record.Spec.ID] = make(chan struct{})
+	if d.importEnded[record.Spec.ID] == nil {
+		d.importEnded[record.Spec.ID] = make(chan struct{})
 	}
-	return record.Spec, m.importEnded[record.Spec.ID]
+	return record.Spec, d.importEnded[record.Spec.ID]
 }
 
 // fetchOutcome commits the source's outcome here, if it has one.
-func (m *Mover) fetchOutcome(spec *api.MigrationSpec) error {
-	ctx, cancel := context.WithTimeout(m.lifetime, shard.MaxHold)
+func (d *Driver) fetchOutcome(spec *api.MigrationSpec) error {
+	ctx, cancel := context.WithTimeout(d.lifetime, shard.MaxHold)
 	defer cancel()
-	record, err := getExportOutcome.CallLeader(ctx, m.getPeerGroup(spec.Source, spec.SourcePeers), exportRequest{spec.Source, spec.ID})
+	record, err := getExportOutcome.CallLeader(ctx, d.getPeerGroup(spec.Source, spec.SourcePeers), exportRequest{spec.Source, spec.ID})
 	if err == nil && record != nil {
-		_, err = m.commitEntry(ctx, record.NewOutcomeEntry())
+		_, err = d.commitEntry(ctx, record.NewOutcomeEntry())
 	}
 	return err
 }
 
-func (m *Mover) serveExportOutcome(_ context.Context, request exportRequest) (*protocol.Export, error) {
-	if err := m.checkShard(request.Source); err != nil {
+func (d *Driver) serveExportOutcome(_ context.Context, request exportRequest) (*protocol.Export, error) {
+	if err := d.checkShard(request.Source); err != nil {
 		return nil, err
 	}
-	if record, isRecorded := m.getExport(request.ID); isRecorded && !record.IsLive() {
+	if record, isRecorded := d.getExport(request.ID); isRecorded && !record.IsLive() {
 		return &record, nil
 	}
 	// Any replica can prove an outcome, but a follower may lag behind one.
-	_, err := m.getLeader()
+	_, err := d.getLeader()
 	return nil, err
 }

@@ -15,17 +15,17 @@ func formatRelayStreamName(destination api.ShardID) string {
 
 // serveRelayStream connects a source that cannot reach this shard's leader to that leader's import
 // stream. The source treats any failure as a lost connection.
-func (m *Mover) serveRelayStream(source net.Conn, _ string) {
-	address, _ := m.shard.GetReplica().GetLeader()
+func (d *Driver) serveRelayStream(source net.Conn, _ string) {
+	address, _ := d.shard.GetReplica().GetLeader()
 	if address == "" {
 		return
 	}
-	leader, err := m.config.Endpoint.DialStream(m.lifetime, address, formatImportStreamName(m.shard.ID()))
+	leader, err := d.config.Endpoint.DialStream(d.lifetime, address, formatImportStreamName(d.shard.ID()))
 	if err != nil {
 		return
 	}
 	defer leader.Close()
-	defer context.AfterFunc(m.lifetime, func() { leader.Close() })()
+	defer context.AfterFunc(d.lifetime, func() { leader.Close() })()
 	go func() {
 		defer leader.Close()
 		_, _ = io.Copy(leader, source)

@@ -54,48 +54,48 @@ func (r *latestRefusal) getMessage(maxAge time.Duration) string {
 }
 
 // checkBulkWrite precedes each write of imported data on this replica.
-func (m *Mover) checkBulkWrite(class storage.BulkClass, byteCount int) error {
-	err := m.shard.Store().CheckBulkWrite(class, int64(byteCount))
+func (d *Driver) checkBulkWrite(class storage.BulkClass, byteCount int) error {
+	err := d.shard.Store().CheckBulkWrite(class, int64(byteCount))
 	if err != nil {
-		m.space.own.record(fmt.Sprintf("replica %s has %v", m.config.Endpoint.GetAddress(), err))
+		d.space.own.record(fmt.Sprintf("replica %s has %v", d.config.Endpoint.GetAddress(), err))
 	}
 	return err
 }
 
 // isSpaceLow reports whether the space of an ended import is worth an early checkpoint.
-func (m *Mover) isSpaceLow() bool {
-	return m.shard.Store().MeasureSpareBytes(storage.BulkImport) < 0 || cmp.Or(m.space.own.getMessage(maxStagedDuration), m.space.follower.getMessage(maxStagedDuration)) != ""
+func (d *Driver) isSpaceLow() bool {
+	return d.shard.Store().MeasureSpareBytes(storage.BulkImport) < 0 || cmp.Or(d.space.own.getMessage(maxStagedDuration), d.space.follower.getMessage(maxStagedDuration)) != ""
 }
 
-func (m *Mover) findOwnRefusal(byteCount int) string {
-	_ = m.checkBulkWrite(storage.BulkImport, byteCount) // It records the refusal.
-	return m.space.own.getMessage(refusalDuration)
+func (d *Driver) findOwnRefusal(byteCount int) string {
+	_ = d.checkBulkWrite(storage.BulkImport, byteCount) // It records the refusal.
+	return d.space.own.getMessage(refusalDuration)
 }
 
 // checkImportSpace fails if entry begins or extends an import for which a replica has no space. It
 // does not wait for the followers, and never refuses a cutover or a rollback.
-func (m *Mover) checkImportSpace(entry *protocol.Entry) error {
+func (d *Driver) checkImportSpace(entry *protocol.Entry) error {
 	isGrowing := entry.Kind == protocol.KindBeginImport || entry.Kind == protocol.KindImportChunk ||
 		entry.Kind == protocol.KindImportChanges && !entry.IsLast
 	if !isGrowing {
 		return nil
 	}
-	m.space.polls.Do(func() { m.startTask(m.pollFollowerSpace) })
-	if refusal := cmp.Or(m.findOwnRefusal(len(entry.Payload)), m.space.follower.getMessage(refusalDuration)); refusal != "" {
+	d.space.polls.Do(func() { d.startTask(d.pollFollowerSpace) })
+	if refusal := cmp.Or(d.findOwnRefusal(len(entry.Payload)), d.space.follower.getMessage(refusalDuration)); refusal != "" {
 		return errors.New(refusal)
 	}
 	return nil
 }
 
-func (m *Mover) pollFollowerSpace() {
-	ctx, cancel := context.WithTimeout(m.lifetime, spacePollTimeout)
+func (d *Driver) pollFollowerSpace() {
+	ctx, cancel := context.WithTimeout(d.lifetime, spacePollTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
-	for _, follower := range m.listFollowers() {
+	for _, follower := range d.listFollowers() {
 		if follower.IsActive {
 			calls.Go(func() {
-				if refusal, err := getSpaceRefusal.Call(ctx, m.config.Endpoint, follower.Address, api.Empty{}); err == nil && refusal != "" {
-					m.space.follower.record(refusal)
+				if refusal, err := getSpaceRefusal.Call(ctx, d.config.Endpoint, follower.Address, api.Empty{}); err == nil && refusal != "" {
+					d.space.follower.record(refusal)
 				}
 			})
 		}
@@ -103,17 +103,17 @@ func (m *Mover) pollFollowerSpace() {
 	calls.Wait()
 }
 
-func (m *Mover) serveSpaceRefusal(context.Context, api.Empty) (string, error) {
-	return m.findOwnRefusal(0), nil
+func (d *Driver) serveSpaceRefusal(context.Context, api.Empty) (string, error) {
+	return d.findOwnRefusal(0), nil
 }
 
-func (m *Mover) serveMeasureSpace(ctx context.Context, request api.SpaceRequest) (api.SpaceReport, error) {
-	if err := m.checkShard(request.Shard); err != nil {
+func (d *Driver) serveMeasureSpace(ctx context.Context, request api.SpaceRequest) (api.SpaceReport, error) {
+	if err := d.checkShard(request.Shard); err != nil {
 		return api.SpaceReport{}, err
 	}
 	var report api.SpaceReport
-	if err := m.runTask(ctx, func(context.Context) error {
-		store := m.shard.Store()
+	if err := d.runTask(ctx, func(context.Context) error {
+		store := d.shard.Store()
 		report = api.SpaceReport{StoredBytes: store.EstimateBytes(request.Slots), SpareBytes: store.MeasureSpareBytes(storage.BulkImport)}
 		return nil
 	}); err != nil {

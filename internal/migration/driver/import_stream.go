@@ -21,7 +21,7 @@ const (
 
 // importSession is the destination's end of an import stream, for one leader term.
 type importSession struct {
-	mover  *Mover
+	driver *Driver
 	leader *shard.Leader
 	stream *stream
 	// credits holds one token for each unacknowledged entry, so sending to results never blocks.
@@ -37,13 +37,13 @@ type importResult struct {
 	isStaged bool
 }
 
-func (m *Mover) serveImportStream(connection net.Conn, sender string) {
+func (d *Driver) serveImportStream(connection net.Conn, sender string) {
 	session := importSession{
-		mover: m, leader: m.shard.GetLeader(), stream: newStream(connection),
+		driver: d, leader: d.shard.GetLeader(), stream: newStream(connection),
 		credits: make(chan struct{}, maxUnacknowledgedEntries), results: make(chan importResult, maxUnacknowledgedEntries),
 	}
 	hello := handshake{IsLeader: session.leader != nil, RefusesStageStreams: true}
-	hello.Leader, hello.Term = m.shard.GetReplica().GetLeader()
+	hello.Leader, hello.Term = d.shard.GetReplica().GetLeader()
 	if session.stream.writeJSON(hello) != nil || !hello.IsLeader {
 		return
 	}
@@ -55,7 +55,7 @@ func (m *Mover) serveImportStream(connection net.Conn, sender string) {
 		session.sendAcks(ctx)
 	}()
 	if err := session.receiveEntries(ctx); ctx.Err() == nil && !errors.Is(err, io.EOF) {
-		m.config.Logger.Info("import stream ended", "sender", sender, "error", err)
+		d.config.Logger.Info("import stream ended", "sender", sender, "error", err)
 	}
 }
 
@@ -84,7 +84,7 @@ func (s *importSession) receiveEntries(ctx context.Context) (err error) {
 
 // handleEntry proposes entry. Apply validates it, so no decision depends on this leader's state.
 func (s *importSession) handleEntry(ctx context.Context, entry *protocol.Entry, proposal []byte) error {
-	if err := s.mover.checkImportSpace(entry); err != nil {
+	if err := s.driver.checkImportSpace(entry); err != nil {
 		if entry.Kind != protocol.KindBeginImport {
 			return err // The source reconnects and probes, and the rejection of a probe aborts its export.
 		}
@@ -94,8 +94,8 @@ func (s *importSession) handleEntry(ctx context.Context, entry *protocol.Entry, 
 	switch entry.Kind {
 	case protocol.KindBeginImport:
 		// The source probes only with nothing in flight, so this answer keeps the order.
-		if ack := s.mover.describeImport(entry); ack.IsImporting {
-			s.warming.startEarlyRound(ctx, s.mover, entry.Epoch)
+		if ack := s.driver.describeImport(entry); ack.IsImporting {
+			s.warming.startEarlyRound(ctx, s.driver, entry.Epoch)
 			s.results <- importResult{kind: entry.Kind, ack: ack, epoch: entry.Epoch}
 			return nil
 		}
@@ -123,12 +123,12 @@ func (s *importSession) admitPayload(ctx context.Context, entry *protocol.Entry)
 	if entry.IsStaged {
 		part, err := decodeStagedPart(entry)
 		for _, table := range part.Tables {
-			err = errors.Join(err, s.mover.checkTableIsStaged(part.importID, table))
+			err = errors.Join(err, s.driver.checkTableIsStaged(part.importID, table))
 		}
 		if err != nil {
 			return err
 		}
-		return s.mover.importLimiter.waitForPayload(ctx, protocol.Payload{OperationCount: part.KeyCount, ByteCount: part.ByteCount})
+		return s.driver.importLimiter.waitForPayload(ctx, protocol.Payload{OperationCount: part.KeyCount, ByteCount: part.ByteCount})
 	}
 	payload, err := measurePayload(entry)
 	switch {
@@ -137,13 +137,13 @@ func (s *importSession) admitPayload(ctx context.Context, entry *protocol.Entry)
 		return nil // Clients are waiting for the drain.
 	case entry.Kind == protocol.KindImportChanges:
 		// Reads wait for tables that are still being ingested, so the cutover must follow those.
-		err = s.mover.shard.Store().WaitForTables(ctx)
-		s.warming.startLastRound(ctx, s.mover, entry.Epoch)
+		err = s.driver.shard.Store().WaitForTables(ctx)
+		s.warming.startLastRound(ctx, s.driver, entry.Epoch)
 	}
 	if err != nil {
 		return err
 	}
-	return s.mover.importLimiter.waitForPayload(ctx, payload)
+	return s.driver.importLimiter.waitForPayload(ctx, payload)
 }
 
 func (s *importSession) sendAcks(ctx context.Context) {
@@ -158,7 +158,7 @@ func (s *importSession) sendAcks(ctx context.Context) {
 			ack := routedAck{Ack: result.ack}
 			ack.IsWarming = s.warming.isLastRoundRunning.Load()
 			if result.kind == protocol.KindBeginImport || result.isStaged {
-				ack.Leader, ack.Followers, ack.StagedBytes = s.mover.config.Endpoint.GetAddress(), s.mover.listFollowers(), s.mover.getStagedBytes(result.epoch)
+				ack.Leader, ack.Followers, ack.StagedBytes = s.driver.config.Endpoint.GetAddress(), s.driver.listFollowers(), s.driver.getStagedBytes(result.epoch)
 			}
 			if s.stream.writeJSON(ack) != nil {
 				return
@@ -170,8 +170,8 @@ func (s *importSession) sendAcks(ctx context.Context) {
 	}
 }
 
-func (m *Mover) describeImport(entry *protocol.Entry) protocol.Ack {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.state.DescribeImport(entry.Epoch)
+func (d *Driver) describeImport(entry *protocol.Entry) protocol.Ack {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.state.DescribeImport(entry.Epoch)
 }

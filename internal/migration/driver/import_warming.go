@@ -29,25 +29,25 @@ type importWarming struct {
 }
 
 // findImport also creates the loader.
-func (w *importWarming) findImport(m *Mover, epoch api.Epoch) (record protocol.Import, isImporting bool) {
-	m.mutex.Lock()
-	record, isImporting = m.state.GetImport(epoch)
-	m.mutex.Unlock()
+func (w *importWarming) findImport(d *Driver, epoch api.Epoch) (record protocol.Import, isImporting bool) {
+	d.mutex.Lock()
+	record, isImporting = d.state.GetImport(epoch)
+	d.mutex.Unlock()
 	if isImporting && w.loader == nil {
-		w.loader = &warmup.Import{Store: m.shard.Store(), Source: m.getPeerGroup(record.Spec.Source, record.Spec.SourcePeers), Spec: record.Spec}
+		w.loader = &warmup.Import{Store: d.shard.Store(), Source: d.getPeerGroup(record.Spec.Source, record.Spec.SourcePeers), Spec: record.Spec}
 		w.earlyRoundAt = time.Now().Add(earlyRoundInterval)
 	}
 	return record, isImporting
 }
 
 // startEarlyRound follows each probe of the source.
-func (w *importWarming) startEarlyRound(ctx context.Context, m *Mover, epoch api.Epoch) {
-	record, isImporting := w.findImport(m, epoch)
+func (w *importWarming) startEarlyRound(ctx context.Context, d *Driver, epoch api.Epoch) {
+	record, isImporting := w.findImport(d, epoch)
 	if !isImporting || record.Progress.IsSnapshotComplete || time.Now().Before(w.earlyRoundAt) {
 		return
 	}
 	w.earlyRoundAt = time.Now().Add(earlyRoundInterval)
-	m.startTask(func() {
+	d.startTask(func() {
 		if w.roundMutex.TryLock() {
 			defer w.roundMutex.Unlock()
 			w.loader.LoadCompletedSlots(ctx, decodeCursorSlot(record.Progress.KeyCursor))
@@ -56,21 +56,21 @@ func (w *importWarming) startEarlyRound(ctx context.Context, m *Mover, epoch api
 }
 
 // startLastRound requires that the snapshot of import epoch is readable.
-func (w *importWarming) startLastRound(ctx context.Context, m *Mover, epoch api.Epoch) {
+func (w *importWarming) startLastRound(ctx context.Context, d *Driver, epoch api.Epoch) {
 	if w.hasLastRoundStarted {
 		return
 	}
-	if _, w.hasLastRoundStarted = w.findImport(m, epoch); !w.hasLastRoundStarted {
+	if _, w.hasLastRoundStarted = w.findImport(d, epoch); !w.hasLastRoundStarted {
 		return
 	}
 	w.isLastRoundRunning.Store(true)
-	m.startTask(func() {
+	d.startTask(func() {
 		defer w.isLastRoundRunning.Store(false)
 		start := time.Now()
 		w.roundMutex.Lock()
 		defer w.roundMutex.Unlock()
 		result, err := w.loader.LoadRemainingSlots(ctx)
-		m.config.Logger.Info("warmed the imported slots", "migration", epoch, "records", result.RecordCount, "bytes", result.ByteCount,
+		d.config.Logger.Info("warmed the imported slots", "migration", epoch, "records", result.RecordCount, "bytes", result.ByteCount,
 			"duration", time.Since(start), "error", err)
 	})
 }

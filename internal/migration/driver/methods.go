@@ -11,99 +11,99 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
-func (m *Mover) handleMethods() transport.Registrations {
-	endpoint := m.config.Endpoint
+func (d *Driver) handleMethods() transport.Registrations {
+	endpoint := d.config.Endpoint
 	return transport.Registrations{
-		api.BeginExport.Handle(endpoint, m.serveBeginExport),
-		api.AbortExport.Handle(endpoint, m.serveAbortExport),
-		api.ListShardMigrations.Handle(endpoint, m.serveListMigrations),
-		api.UpdateImportLimit.Handle(endpoint, m.serveImportLimit),
-		api.MeasureSpace.Handle(endpoint, m.serveMeasureSpace),
-		getSpaceRefusal.Handle(endpoint, m.serveSpaceRefusal),
-		sendSnapshot.Handle(endpoint, m.serveSendSnapshot),
-		stageRange.Handle(endpoint, m.serveStageRange),
-		getExportOutcome.Handle(endpoint, m.serveExportOutcome),
-		transfer.RequestRate.Handle(endpoint, m.serveRequestRate),
-		resendTable.Handle(endpoint, m.serveResendTable),
-		endpoint.HandleStream(formatImportStreamName(m.shard.ID()), m.serveImportStream),
-		endpoint.HandleStream(formatRelayStreamName(m.shard.ID()), m.serveRelayStream),
+		api.BeginExport.Handle(endpoint, d.serveBeginExport),
+		api.AbortExport.Handle(endpoint, d.serveAbortExport),
+		api.ListShardMigrations.Handle(endpoint, d.serveListMigrations),
+		api.UpdateImportLimit.Handle(endpoint, d.serveImportLimit),
+		api.MeasureSpace.Handle(endpoint, d.serveMeasureSpace),
+		getSpaceRefusal.Handle(endpoint, d.serveSpaceRefusal),
+		sendSnapshot.Handle(endpoint, d.serveSendSnapshot),
+		stageRange.Handle(endpoint, d.serveStageRange),
+		getExportOutcome.Handle(endpoint, d.serveExportOutcome),
+		transfer.RequestRate.Handle(endpoint, d.serveRequestRate),
+		resendTable.Handle(endpoint, d.serveResendTable),
+		endpoint.HandleStream(formatImportStreamName(d.shard.ID()), d.serveImportStream),
+		endpoint.HandleStream(formatRelayStreamName(d.shard.ID()), d.serveRelayStream),
 	}
 }
 
 // checkShard makes a caller with an outdated list of replicas try the next one.
-func (m *Mover) checkShard(id api.ShardID) error {
-	if id != m.shard.ID() {
-		return transport.Errorf(transport.CodeUnavailable, "%s is a replica of shard %d, not %d", m.config.Endpoint.GetAddress(), m.shard.ID(), id)
+func (d *Driver) checkShard(id api.ShardID) error {
+	if id != d.shard.ID() {
+		return transport.Errorf(transport.CodeUnavailable, "%s is a replica of shard %d, not %d", d.config.Endpoint.GetAddress(), d.shard.ID(), id)
 	}
 	return nil
 }
 
-func (m *Mover) serveBeginExport(ctx context.Context, spec api.MigrationSpec) (api.Migration, error) {
-	return m.commitExportEntry(ctx, &protocol.Entry{Kind: protocol.KindBeginExport, Epoch: spec.ID, Spec: &spec})
+func (d *Driver) serveBeginExport(ctx context.Context, spec api.MigrationSpec) (api.Migration, error) {
+	return d.commitExportEntry(ctx, &protocol.Entry{Kind: protocol.KindBeginExport, Epoch: spec.ID, Spec: &spec})
 }
 
-func (m *Mover) serveAbortExport(ctx context.Context, spec api.MigrationSpec) (api.Migration, error) {
-	status, _ := m.getMigration(spec.ID)
+func (d *Driver) serveAbortExport(ctx context.Context, spec api.MigrationSpec) (api.Migration, error) {
+	status, _ := d.getMigration(spec.ID)
 	outcome := protocol.Outcome{State: api.MigrationCancelled, Message: "cancelled on request", DecidedAt: time.Now(), Progress: status.Progress}
-	return m.commitExportEntry(ctx, &protocol.Entry{Kind: protocol.KindAbort, Epoch: spec.ID, Spec: &spec, Outcome: outcome})
+	return d.commitExportEntry(ctx, &protocol.Entry{Kind: protocol.KindAbort, Epoch: spec.ID, Spec: &spec, Outcome: outcome})
 }
 
 // commitExportEntry returns the status after entry, which shows whether it won.
-func (m *Mover) commitExportEntry(ctx context.Context, entry *protocol.Entry) (api.Migration, error) {
+func (d *Driver) commitExportEntry(ctx context.Context, entry *protocol.Entry) (api.Migration, error) {
 	spec := entry.Spec
-	if err := m.checkShard(spec.Source); err != nil {
+	if err := d.checkShard(spec.Source); err != nil {
 		return api.Migration{}, err
 	}
 	if spec.ID <= api.InitialEpoch || spec.Slots.IsEmpty() || spec.Destination == spec.Source {
 		return api.Migration{}, fmt.Errorf("migration %d of slots %q from shard %d to shard %d is invalid", spec.ID, spec.Slots, spec.Source, spec.Destination)
 	}
-	ack, err := m.commitEntry(ctx, entry)
+	ack, err := d.commitEntry(ctx, entry)
 	if err != nil {
 		return api.Migration{}, err
 	}
-	status, isFound := m.getMigration(spec.ID)
+	status, isFound := d.getMigration(spec.ID)
 	if !isFound {
 		return status, fmt.Errorf("shard %d has no record of migration %d: %s", spec.Source, spec.ID, ack.Rejection)
 	}
 	return status, nil
 }
 
-func (m *Mover) getMigration(epoch api.Epoch) (api.Migration, bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	status, isFound := m.state.GetMigration(epoch)
-	m.addMeasurements(&status)
+func (d *Driver) getMigration(epoch api.Epoch) (api.Migration, bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	status, isFound := d.state.GetMigration(epoch)
+	d.addMeasurements(&status)
 	return status, isFound
 }
 
-func (m *Mover) serveListMigrations(context.Context, api.Empty) ([]api.Migration, error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	migrations := m.state.ListMigrations()
+func (d *Driver) serveListMigrations(context.Context, api.Empty) ([]api.Migration, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	migrations := d.state.ListMigrations()
 	for index := range migrations {
-		m.addMeasurements(&migrations[index])
+		d.addMeasurements(&migrations[index])
 	}
 	return migrations, nil
 }
 
-// addMeasurements replaces the replicated status of a live export by its driver's. m.mutex is held.
-func (m *Mover) addMeasurements(status *api.Migration) {
-	if driver := m.exports[status.ID]; driver != nil && driver.lifetime.Err() == nil && status.State == api.MigrationConnecting {
+// addMeasurements replaces the replicated status of a live export by its driver's. d.mutex is held.
+func (d *Driver) addMeasurements(status *api.Migration) {
+	if driver := d.exports[status.ID]; driver != nil && driver.lifetime.Err() == nil && status.State == api.MigrationConnecting {
 		if measured := driver.lastStatus.Load(); measured != nil {
 			*status = *measured
 		}
 	}
 }
 
-func (m *Mover) serveImportLimit(ctx context.Context, request api.ImportLimitRequest) (api.ImportLimit, error) {
-	if err := m.checkShard(request.Shard); err != nil {
+func (d *Driver) serveImportLimit(ctx context.Context, request api.ImportLimitRequest) (api.ImportLimit, error) {
+	if err := d.checkShard(request.Shard); err != nil {
 		return api.ImportLimit{}, err
 	}
-	m.mutex.Lock()
-	limit := m.state.ImportLimit()
-	m.mutex.Unlock()
+	d.mutex.Lock()
+	limit := d.state.ImportLimit()
+	d.mutex.Unlock()
 	if request.KeysPerSecond == nil && request.BytesPerSecond == nil {
-		_, err := m.getLeader()
+		_, err := d.getLeader()
 		return limit, err
 	}
 	if request.KeysPerSecond != nil {
@@ -112,6 +112,6 @@ func (m *Mover) serveImportLimit(ctx context.Context, request api.ImportLimitReq
 	if request.BytesPerSecond != nil {
 		limit.BytesPerSecond = *request.BytesPerSecond
 	}
-	_, err := m.commitEntry(ctx, &protocol.Entry{Kind: protocol.KindSetImportLimit, Limit: limit})
+	_, err := d.commitEntry(ctx, &protocol.Entry{Kind: protocol.KindSetImportLimit, Limit: limit})
 	return limit, err
 }

@@ -20,7 +20,7 @@ const maxCachedSnapshotBytes = 128 << 20
 
 // partStager stages the parts of this replica's snapshot of the moving slots. It is safe for concurrent use.
 type partStager struct {
-	mover       *Mover
+	driver      *Driver
 	spec        *api.MigrationSpec
 	snapshot    *storage.Snapshot
 	position    protocol.Position
@@ -49,9 +49,9 @@ type stagingError struct {
 }
 
 // openStager takes a snapshot. ctx bounds only the wait for it, and the caller closes the result.
-func (m *Mover) openStager(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64) (*partStager, error) {
+func (d *Driver) openStager(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64) (*partStager, error) {
 	s := &partStager{
-		mover: m, spec: spec, snapshot: m.shard.Store().TakeSnapshot(spec.Slots),
+		driver: d, spec: spec, snapshot: d.shard.Store().TakeSnapshot(spec.Slots),
 		isCacheable: estimatedBytes <= maxCachedSnapshotBytes, pathBytes: map[protocol.Path]int64{},
 	}
 	err := s.snapshot.WaitUntilReadable(ctx)
@@ -63,8 +63,8 @@ func (m *Mover) openStager(ctx context.Context, spec *api.MigrationSpec, estimat
 		return nil, err
 	}
 	var pacing context.Context
-	pacing, s.stopFlow = context.WithCancel(m.lifetime)
-	s.flow = m.startSnapshotFlow(pacing, spec, estimatedBytes)
+	pacing, s.stopFlow = context.WithCancel(d.lifetime)
+	s.flow = d.startSnapshotFlow(pacing, spec, estimatedBytes)
 	return s, nil
 }
 
@@ -114,7 +114,7 @@ func (s *partStager) sendTables(ctx context.Context, part storage.Part, chains [
 	for layer, writeTable := range []func(io.Writer) (storage.TableSummary, error){part.WriteBase, part.WriteDelta} {
 		table := stagedTable{Name: rand.Text()}
 		header := tableHeader{importID: staged.importID, Name: table.Name, Destination: s.spec.Destination, IsCacheable: s.isCacheable}
-		if table.Digest, err = s.mover.tables.SendAlong(ctx, s.flow, chains, header, func(writer io.Writer) error {
+		if table.Digest, err = s.driver.tables.SendAlong(ctx, s.flow, chains, header, func(writer io.Writer) error {
 			summary, err := writeTable(writer)
 			staged.KeyCount += uint64(summary.KeyCount)
 			staged.ByteCount += uint64(summary.ByteCount)
@@ -131,7 +131,7 @@ func (s *partStager) sendTables(ctx context.Context, part storage.Part, chains [
 
 // logTotals requires that no part is being staged.
 func (s *partStager) logTotals(message string, attributes ...any) {
-	s.mover.config.Logger.Info(message, append([]any{
+	s.driver.config.Logger.Info(message, append([]any{
 		"migration", s.spec.ID, "base_bytes", s.layerBytes[0], "delta_bytes", s.layerBytes[1], "fan_out_bytes", s.pathBytes[protocol.PathFanOut],
 	}, attributes...)...)
 }

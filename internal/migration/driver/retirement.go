@@ -10,15 +10,15 @@ import (
 )
 
 // IsRetired reports whether this replica has applied the retirement of its shard.
-func (m *Mover) IsRetired() bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.state.IsRetired()
+func (d *Driver) IsRetired() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.state.IsRetired()
 }
 
 // RetireShard commits that the shard will never hold a slot again. It is refused while it holds one.
-func (m *Mover) RetireShard(ctx context.Context) error {
-	ack, err := m.commitEntry(ctx, &protocol.Entry{Kind: protocol.KindRetire})
+func (d *Driver) RetireShard(ctx context.Context) error {
+	ack, err := d.commitEntry(ctx, &protocol.Entry{Kind: protocol.KindRetire})
 	if err == nil && ack.Rejection != "" {
 		return transport.Errorf(api.CodeRefused, "%s", ack.Rejection)
 	}
@@ -26,15 +26,15 @@ func (m *Mover) RetireShard(ctx context.Context) error {
 }
 
 // ListImports returns the specifications of the live imports.
-func (m *Mover) ListImports() []api.MigrationSpec {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.state.ListImports()
+func (d *Driver) ListImports() []api.MigrationSpec {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.state.ListImports()
 }
 
 // DiscardImport rolls back an import whose source has not handed off and never will.
-func (m *Mover) DiscardImport(ctx context.Context, spec api.MigrationSpec) error {
+func (d *Driver) DiscardImport(ctx context.Context, spec api.MigrationSpec) error {
 	outcome := protocol.Outcome{State: api.MigrationFailed, Message: "rolled back after the removal of a shard", DecidedAt: time.Now()}
-	_, err := m.commitEntry(ctx, &protocol.Entry{Kind: protocol.KindDiscard, Epoch: spec.ID, Spec: &spec, Outcome: outcome})
+	_, err := d.commitEntry(ctx, &protocol.Entry{Kind: protocol.KindDiscard, Epoch: spec.ID, Spec: &spec, Outcome: outcome})
 	return err
 }

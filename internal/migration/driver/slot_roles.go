@@ -3,12 +3,12 @@ package driver
 import "github.com/slotkv/slotkv/internal/rpc/api"
 
 // GetSlotRoles returns the slots whose keys the shard may store, as of its applied index.
-func (m *Mover) GetSlotRoles() api.SlotRoles {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	roles := api.SlotRoles{Owned: m.state.GetOwnedSlots(), Importing: m.state.GetImportingSlots()}
-	for _, epoch := range m.state.ListExportEpochs() {
-		if record, _ := m.state.GetExport(epoch); record.IsHandedOff() {
+func (d *Driver) GetSlotRoles() api.SlotRoles {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	roles := api.SlotRoles{Owned: d.state.GetOwnedSlots(), Importing: d.state.GetImportingSlots()}
+	for _, epoch := range d.state.ListExportEpochs() {
+		if record, _ := d.state.GetExport(epoch); record.IsHandedOff() {
 			roles.HandedOff = roles.HandedOff.Union(record.Spec.Slots)
 		}
 	}

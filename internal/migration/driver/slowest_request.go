@@ -112,29 +112,29 @@ func (w *requestWatches) markReported(answers []api.SlowestRequest) {
 	}
 }
 
-// watchRequests follows each change of the migrations' records and of the leader. m.mutex is held.
-func (m *Mover) watchRequests() {
+// watchRequests follows each change of the migrations' records and of the leader. d.mutex is held.
+func (d *Driver) watchRequests() {
 	live := map[api.Epoch]*slot.Set{}
-	for _, epoch := range m.state.ListExportEpochs() {
-		record, _ := m.state.GetExport(epoch)
+	for _, epoch := range d.state.ListExportEpochs() {
+		record, _ := d.state.GetExport(epoch)
 		live[epoch] = &record.Spec.Slots
 	}
-	for _, spec := range m.state.ListImports() {
+	for _, spec := range d.state.ListImports() {
 		live[spec.ID] = &spec.Slots
 	}
-	if m.requestWatches.setLive(time.Now(), live, m.leader != nil && m.leader.Context().Err() == nil) {
-		go m.reportSlowestRequests()
+	if d.requestWatches.setLive(time.Now(), live, d.leader != nil && d.leader.Context().Err() == nil) {
+		go d.reportSlowestRequests()
 	}
 }
 
-func (m *Mover) reportSlowestRequests() {
-	for hasWatches := true; hasWatches && clock.Sleep(m.lifetime, slowestRequestInterval) == nil; {
+func (d *Driver) reportSlowestRequests() {
+	for hasWatches := true; hasWatches && clock.Sleep(d.lifetime, slowestRequestInterval) == nil; {
 		var requests []api.SlowestRequest
-		if requests, hasWatches = m.requestWatches.listUnreported(time.Now()); len(requests) > 0 {
-			ctx, cancel := context.WithTimeout(m.lifetime, reportTimeout)
-			answers, _ := api.ReportSlowestRequests.CallLeader(ctx, m.config.Controllers, requests) // The next report replaces a lost one.
+		if requests, hasWatches = d.requestWatches.listUnreported(time.Now()); len(requests) > 0 {
+			ctx, cancel := context.WithTimeout(d.lifetime, reportTimeout)
+			answers, _ := api.ReportSlowestRequests.CallLeader(ctx, d.config.Controllers, requests) // The next report replaces a lost one.
 			cancel()
-			m.requestWatches.markReported(answers)
+			d.requestWatches.markReported(answers)
 		}
 	}
 }

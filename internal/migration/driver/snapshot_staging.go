@@ -24,8 +24,8 @@ type stagingTask = concurrent.Task[[]protocol.Chunk]
 // returns nil also when the route has changed, and the caller then continues at the key cursor.
 func (t *snapshotTransfer) sendParts(ctx context.Context) error {
 	getLimit := func() int {
-		if t.route.HasAssistant() {
-			return t.flow.GetConcurrency() + protocol.AssistedRangesInFlight
+		if t.route.HasSecondarySender() {
+			return t.flow.GetConcurrency() + protocol.SecondaryRangesInFlight
 		}
 		return t.flow.GetConcurrency()
 	}
@@ -39,20 +39,20 @@ func (t *snapshotTransfer) sendParts(ctx context.Context) error {
 			unreachable = link.Address
 		}
 		t.route.HandleFailure(time.Now(), failure.path, failure.chain, unreachable)
-	} else if _, isAssistantError := errors.AsType[assistantError](err); isAssistantError {
-		t.route.Assistant = ""
+	} else if _, isSecondaryError := errors.AsType[secondarySenderError](err); isSecondaryError {
+		t.route.SecondarySender = ""
 	} else {
 		return err
 	}
-	t.mover.config.Logger.Info("cannot stage a table", "migration", t.spec.ID, "error", err, "next_chain", t.route.ChooseChain(time.Now()))
+	t.driver.config.Logger.Info("cannot stage a table", "migration", t.spec.ID, "error", err, "next_chain", t.route.ChooseChain(time.Now()))
 	return nil
 }
 
-// iterateStagingTasks gives the next parts to the assistant whenever it has capacity. It ends early if the
+// iterateStagingTasks gives the next parts to the secondary sender whenever it has capacity. It ends early if the
 // route no longer has a chain.
 func (t *snapshotTransfer) iterateStagingTasks(yield func(stagingTask) bool) {
-	var assistedCount atomic.Int32
-	var assisted []storage.Part
+	var secondaryTaskCount atomic.Int32
+	var secondaryParts []storage.Part
 	isFirst := true
 	for part := range t.snapshot.IterateParts(t.spec.Slots, decodeCursor(t.sent.KeyCursor), int64(protocol.ChoosePartBytes(t.route.Limit))) {
 		target := stagingTarget{t.route.ChooseChain(time.Now()), t.route.GetPathLimit()}
@@ -63,11 +63,11 @@ func (t *snapshotTransfer) iterateStagingTasks(yield func(stagingTask) bool) {
 			chunk, err := t.stagePart(ctx, part, target)
 			return []protocol.Chunk{chunk}, err
 		}
-		if len(assisted) > 0 || !isFirst && t.route.HasAssistant() && assistedCount.Load() < protocol.AssistedRangesInFlight {
-			if assisted = append(assisted, part); len(assisted) < protocol.ChoosePartsPerAssistedRange(t.route.EstimatedBytes) && part.End.Slot < slot.Count {
+		if len(secondaryParts) > 0 || !isFirst && t.route.HasSecondarySender() && secondaryTaskCount.Load() < protocol.SecondaryRangesInFlight {
+			if secondaryParts = append(secondaryParts, part); len(secondaryParts) < protocol.ChoosePartsPerSecondaryRange(t.route.EstimatedBytes) && part.End.Slot < slot.Count {
 				continue
 			}
-			task, assisted = t.newAssistedTask(assisted[0].Start, part.End, target, &assistedCount), nil
+			task, secondaryParts = t.newSecondaryTask(secondaryParts[0].Start, part.End, target, &secondaryTaskCount), nil
 		}
 		if isFirst = false; !yield(task) {
 			return
@@ -75,18 +75,18 @@ func (t *snapshotTransfer) iterateStagingTasks(yield func(stagingTask) bool) {
 	}
 }
 
-// newAssistedTask counts the task in runningCount until it ends.
-func (t *snapshotTransfer) newAssistedTask(start, end storage.Cursor, target stagingTarget, runningCount *atomic.Int32) stagingTask {
+// newSecondaryTask counts the task in runningCount until it ends.
+func (t *snapshotTransfer) newSecondaryTask(start, end storage.Cursor, target stagingTarget, runningCount *atomic.Int32) stagingTask {
 	runningCount.Add(1)
-	assistant, request := t.route.Assistant, rangeRequest{exportRequest{t.spec.Source, t.spec.ID}, target, start, end, t.route.EstimatedBytes}
+	secondarySender, request := t.route.SecondarySender, rangeRequest{exportRequest{t.spec.Source, t.spec.ID}, target, start, end, t.route.EstimatedBytes}
 	return func(ctx context.Context) ([]protocol.Chunk, error) {
 		defer runningCount.Add(-1)
-		chunks, err := stageRange.Call(ctx, t.mover.config.Endpoint, assistant, request)
+		chunks, err := stageRange.Call(ctx, t.driver.config.Endpoint, secondarySender, request)
 		if err == nil && (len(chunks) == 0 || !bytes.Equal(chunks[len(chunks)-1].NextKey, encodeCursor(end))) {
-			err = errors.New("the assistant has not staged the whole key range")
+			err = errors.New("the secondary sender has not staged the whole key range")
 		}
 		if err != nil {
-			return nil, assistantError{err}
+			return nil, secondarySenderError{err}
 		}
 		return chunks, nil
 	}

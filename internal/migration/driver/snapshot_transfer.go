@@ -26,9 +26,9 @@ type snapshotTransfer struct {
 }
 
 // transferSnapshot uses its own connection, so that no control message queues behind a chunk.
-func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64, assistant string) (err error) {
-	t := &snapshotTransfer{route: protocol.SnapshotRoute{EstimatedBytes: estimatedBytes, Assistant: assistant}}
-	if t.stream, err = m.dialImportStream(ctx, spec); err != nil {
+func (d *Driver) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64, secondarySender string) (err error) {
+	t := &snapshotTransfer{route: protocol.SnapshotRoute{EstimatedBytes: estimatedBytes, SecondarySender: secondarySender}}
+	if t.stream, err = d.dialImportStream(ctx, spec); err != nil {
 		return err
 	}
 	if err := t.sendEntry(&protocol.Entry{Kind: protocol.KindBeginImport, Epoch: spec.ID, Spec: spec}); err != nil {
@@ -37,7 +37,7 @@ func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, e
 	if t.sent, err = t.awaitAcks(0); err != nil {
 		return err
 	}
-	if t.partStager, err = m.openStager(ctx, spec, estimatedBytes); err != nil {
+	if t.partStager, err = d.openStager(ctx, spec, estimatedBytes); err != nil {
 		return err
 	}
 	defer t.close()
@@ -58,12 +58,12 @@ func (m *Mover) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, e
 	return err
 }
 
-func (m *Mover) startSnapshotFlow(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64) *transfer.Flow {
+func (d *Driver) startSnapshotFlow(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64) *transfer.Flow {
 	var sources []transfer.RateSource
 	maxRate, isPaced := protocol.ChooseMaxRate(estimatedBytes)
 	if isPaced {
-		sources = append(sources, m.newRateSource(spec.Source, spec.SourcePeers), m.newRateSource(spec.Destination, spec.DestinationPeers),
-			m.config.Regulator.NewRateSource(spec.DestinationPeers...))
+		sources = append(sources, d.newRateSource(spec.Source, spec.SourcePeers), d.newRateSource(spec.Destination, spec.DestinationPeers),
+			d.config.Regulator.NewRateSource(spec.DestinationPeers...))
 	}
 	for index := range sources {
 		if spec.IsUrgent {

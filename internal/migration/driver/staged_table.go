@@ -37,8 +37,8 @@ func (id importID) validateTableName(name string) error {
 	return nil
 }
 
-func (m *Mover) getTablePath(id importID, name string) string {
-	return filepath.Join(m.config.Directory, fmt.Sprintf(importDirectoryFormat, id.Epoch, id.FirstSlot), name+".sst")
+func (d *Driver) getTablePath(id importID, name string) string {
+	return filepath.Join(d.config.Directory, fmt.Sprintf(importDirectoryFormat, id.Epoch, id.FirstSlot), name+".sst")
 }
 
 // stagedTable is a file that the store ingests whole, so that its data passes through neither the
@@ -86,8 +86,8 @@ func decodeStagedPart(entry *protocol.Entry) (stagedPart, error) {
 	return part, err
 }
 
-func (m *Mover) checkTableIsStaged(id importID, table stagedTable) error {
-	info, err := os.Stat(m.getTablePath(id, table.Name))
+func (d *Driver) checkTableIsStaged(id importID, table stagedTable) error {
+	info, err := os.Stat(d.getTablePath(id, table.Name))
 	if err == nil && info.Size() != table.FileBytes {
 		err = fmt.Errorf("table %s has %d bytes, expected %d", table.Name, info.Size(), table.FileBytes)
 	}
@@ -107,29 +107,29 @@ type tableHeader struct {
 	Committed transfer.Digest `json:"committed,omitzero"`
 }
 
-func (m *Mover) acceptTable(header tableHeader) (transfer.Target, error) {
-	if err := errors.Join(m.checkShard(header.Destination), header.validateTableName(header.Name)); err != nil {
+func (d *Driver) acceptTable(header tableHeader) (transfer.Target, error) {
+	if err := errors.Join(d.checkShard(header.Destination), header.validateTableName(header.Name)); err != nil {
 		return transfer.Target{}, err
 	}
 	failpoint.RunHook(StepStage, string(protocol.KindImportChunk))
-	concurrent.Signal(m.sweepSignal)
+	concurrent.Signal(d.sweepSignal)
 	class := storage.BulkImport
 	if header.Committed != (transfer.Digest{}) {
 		class = storage.BulkRepair
 	}
-	stagedBytes, _ := m.stagedBytes.LoadOrStore(header.Epoch, new(atomic.Uint64))
+	stagedBytes, _ := d.stagedBytes.LoadOrStore(header.Epoch, new(atomic.Uint64))
 	return transfer.Target{
-		Path: m.getTablePath(header.importID, header.Name), IsCached: header.IsCacheable && m.shard.IsLeader(), Expected: header.Committed,
+		Path: d.getTablePath(header.importID, header.Name), IsCached: header.IsCacheable && d.shard.IsLeader(), Expected: header.Committed,
 		CheckWrite: func(byteCount int) error {
 			stagedBytes.(*atomic.Uint64).Add(uint64(byteCount))
-			return m.checkBulkWrite(class, byteCount)
+			return d.checkBulkWrite(class, byteCount)
 		},
 	}, nil
 }
 
 // getStagedBytes returns what this process has received of the tables of an import.
-func (m *Mover) getStagedBytes(epoch api.Epoch) uint64 {
-	if stagedBytes, isFound := m.stagedBytes.Load(epoch); isFound {
+func (d *Driver) getStagedBytes(epoch api.Epoch) uint64 {
+	if stagedBytes, isFound := d.stagedBytes.Load(epoch); isFound {
 		return stagedBytes.(*atomic.Uint64).Load()
 	}
 	return 0

@@ -19,8 +19,8 @@ func TestStagedEntryOfFormatVersion1Decodes(t *testing.T) {
 	part, err := decodeStagedPart(entry)
 	require.NoError(t, err)
 	require.Equal(t, stagedPart{importID{7, 5}, []stagedTable{{"ABC234", transfer.Digest{FileBytes: 100, Checksum: 9}}}, 3, 200}, part)
-	mover := &Mover{config: Config{Directory: "staging"}}
-	require.Equal(t, "staging/v1-7-5/ABC234.sst", mover.getTablePath(part.importID, part.Tables[0].Name))
+	driver := &Driver{config: Config{Directory: "staging"}}
+	require.Equal(t, "staging/v1-7-5/ABC234.sst", driver.getTablePath(part.importID, part.Tables[0].Name))
 }
 
 func TestInvalidStagedPartIsRefused(t *testing.T) {

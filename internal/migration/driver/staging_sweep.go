@@ -32,62 +32,62 @@ type endedImport struct {
 
 // runStagingSweeps deletes the tables of each ended import once the log has discarded its entries.
 // Until then this replica may replay them, or send them to a peer that must fetch their tables.
-func (m *Mover) runStagingSweeps() {
+func (d *Driver) runStagingSweeps() {
 	endedImports := map[string]endedImport{}
-	for previousIndex := uint64(0); clock.Sleep(m.lifetime, sweepInterval) == nil; {
-		directories, err := os.ReadDir(m.config.Directory)
+	for previousIndex := uint64(0); clock.Sleep(d.lifetime, sweepInterval) == nil; {
+		directories, err := os.ReadDir(d.config.Directory)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			m.config.Logger.Warn("cannot list the staged tables", "error", err)
+			d.config.Logger.Warn("cannot list the staged tables", "error", err)
 		}
-		appliedIndex := m.shard.Store().GetAppliedIndex()
+		appliedIndex := d.shard.Store().GetAppliedIndex()
 		for _, directory := range directories {
-			m.sweepImportDirectory(directory.Name(), endedImports, appliedIndex == previousIndex)
+			d.sweepImportDirectory(directory.Name(), endedImports, appliedIndex == previousIndex)
 		}
 		previousIndex = appliedIndex
 		if len(directories) == 0 {
 			select {
-			case <-m.sweepSignal:
-			case <-m.lifetime.Done():
+			case <-d.sweepSignal:
+			case <-d.lifetime.Done():
 			}
 		}
 	}
 }
 
-func (m *Mover) sweepImportDirectory(name string, endedImports map[string]endedImport, isIdle bool) {
+func (d *Driver) sweepImportDirectory(name string, endedImports map[string]endedImport, isIdle bool) {
 	var id importID
 	if _, err := fmt.Sscanf(name, importDirectoryFormat, &id.Epoch, &id.FirstSlot); err != nil || id.FirstSlot >= slot.Count {
 		return
 	}
-	if !m.hasImportEnded(id) {
+	if !d.hasImportEnded(id) {
 		return
 	}
-	log, store := m.shard.GetReplica(), m.shard.Store()
+	log, store := d.shard.GetReplica(), d.shard.Store()
 	ended, isKnown := endedImports[name]
 	if !isKnown {
 		ended = endedImport{store.GetAppliedIndex(), time.Now()}
 		endedImports[name] = ended
 	}
 	if log.GetStatus().FirstIndex > ended.lastIndex {
-		if resentAt := m.resentAt.Load(); resentAt != nil && time.Since(*resentAt) < fetchTimeout && !m.isSpaceLow() {
+		if resentAt := d.resentAt.Load(); resentAt != nil && time.Since(*resentAt) < fetchTimeout && !d.isSpaceLow() {
 			return // A peer has the entries, and is still fetching their tables.
 		}
 		delete(endedImports, name)
-		m.stagedBytes.Delete(id.Epoch)
-		if err := m.removeImportDirectory(filepath.Join(m.config.Directory, name)); err != nil {
-			m.config.Logger.Warn("cannot delete staged tables", "error", err)
+		d.stagedBytes.Delete(id.Epoch)
+		if err := d.removeImportDirectory(filepath.Join(d.config.Directory, name)); err != nil {
+			d.config.Logger.Warn("cannot delete staged tables", "error", err)
 		}
-	} else if isIdle || m.isSpaceLow() {
+	} else if isIdle || d.isSpaceLow() {
 		log.DiscardLog(ended.lastIndex)
 	} else if time.Since(ended.foundAt) >= maxStagedDuration {
 		log.DiscardLog(store.GetAppliedIndex()) // One checkpoint serves the younger imports too.
 	}
 }
 
-func (m *Mover) removeImportDirectory(path string) error {
+func (d *Driver) removeImportDirectory(path string) error {
 	files, err := os.ReadDir(path)
 	for _, file := range files {
-		if !m.shard.Store().IsDiskFull() {
-			err = errors.Join(err, fsutil.RemoveGradually(m.lifetime, vfs.Default, filepath.Join(path, file.Name())))
+		if !d.shard.Store().IsDiskFull() {
+			err = errors.Join(err, fsutil.RemoveGradually(d.lifetime, vfs.Default, filepath.Join(path, file.Name())))
 		}
 	}
 	return errors.Join(err, os.RemoveAll(path))

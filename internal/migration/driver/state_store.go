@@ -18,7 +18,7 @@ const (
 // stateStore implements protocol.Store on the apply goroutine. A payload is storage.Effects or a
 // stagedPart.
 type stateStore struct {
-	mover   *Mover
+	driver  *Driver
 	effects storage.Effects
 }
 
@@ -26,15 +26,15 @@ func formatRecordKey(key string) []byte { return []byte(recordPrefix + key) }
 
 func (s *stateStore) PutRecord(key string, value []byte) {
 	s.effects = storage.AppendPut(s.effects[:0], storage.MetadataSlot, formatRecordKey(key), value)
-	s.mover.shard.Store().Apply(s.effects)
+	s.driver.shard.Store().Apply(s.effects)
 }
 
 func (s *stateStore) DeleteRecord(key string) {
 	s.effects = storage.AppendDelete(s.effects[:0], storage.MetadataSlot, formatRecordKey(key))
-	s.mover.shard.Store().Apply(s.effects)
+	s.driver.shard.Store().Apply(s.effects)
 }
 
-func (s *stateStore) ClearSlots(slots slot.Set) { s.mover.shard.Store().ClearSlots(slots) }
+func (s *stateStore) ClearSlots(slots slot.Set) { s.driver.shard.Store().ClearSlots(slots) }
 
 func (s *stateStore) InspectPayload(entry *protocol.Entry, spec *api.MigrationSpec) (protocol.Payload, error) {
 	payload, err := measurePayload(entry)
@@ -51,13 +51,13 @@ func (s *stateStore) InspectPayload(entry *protocol.Entry, spec *api.MigrationSp
 
 func (s *stateStore) ApplyPayload(entry *protocol.Entry, spec *api.MigrationSpec) {
 	if !entry.IsStaged {
-		s.mover.shard.Store().Apply(entry.Payload)
+		s.driver.shard.Store().Apply(entry.Payload)
 		return
 	}
 	part, _ := decodeStagedPart(entry) // InspectPayload has accepted it.
 	span := slot.Range{First: decodeCursorSlot(entry.FirstKey), Last: decodeCursor(entry.NextKey).Slot}
 	for _, table := range part.Tables {
-		s.mover.shard.Store().IngestTable(s.mover.getTablePath(part.importID, table.Name), spec.Slots, span, s.mover.startFetchIfMissing(part.importID, table))
+		s.driver.shard.Store().IngestTable(s.driver.getTablePath(part.importID, table.Name), spec.Slots, span, s.driver.startFetchIfMissing(part.importID, table))
 	}
 }
 

@@ -59,14 +59,14 @@ func newStream(connection net.Conn) *stream {
 
 // dialImportStream connects to the leader of the destination, directly or through one of its
 // followers, retrying until ctx ends, which also closes the stream.
-func (m *Mover) dialImportStream(ctx context.Context, spec *api.MigrationSpec) (*stream, error) {
-	destination := m.getPeerGroup(spec.Destination, spec.DestinationPeers)
+func (d *Driver) dialImportStream(ctx context.Context, spec *api.MigrationSpec) (*stream, error) {
+	destination := d.getPeerGroup(spec.Destination, spec.DestinationPeers)
 	return transport.FindLeader(ctx, destination, func(attempt context.Context, route transport.Route) (*stream, error) {
 		name := formatImportStreamName(spec.Destination)
 		if route.IsRelayed {
 			name = formatRelayStreamName(spec.Destination)
 		}
-		connection, err := m.config.Endpoint.DialStream(attempt, route.Address, name)
+		connection, err := d.config.Endpoint.DialStream(attempt, route.Address, name)
 		if err != nil {
 			return nil, err
 		}
@@ -77,7 +77,7 @@ func (m *Mover) dialImportStream(ctx context.Context, spec *api.MigrationSpec) (
 			return nil, err
 		}
 		// The redirects of the cutover must name this leader, with or without a controller.
-		m.config.View.ObserveLeader(spec.Destination, hello.Leader, hello.Term)
+		d.config.View.ObserveLeader(spec.Destination, hello.Leader, hello.Term)
 		if !hello.IsLeader {
 			return nil, transport.NewNotLeaderError(hello.Leader)
 		}

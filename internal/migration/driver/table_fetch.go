@@ -44,67 +44,67 @@ type resendRequest struct {
 
 // startFetchIfMissing returns nil if the table of a committed entry is staged here, and otherwise a
 // channel that is closed once it is. A majority held it when the entry was proposed.
-func (m *Mover) startFetchIfMissing(id importID, table stagedTable) <-chan struct{} {
-	if m.checkTableIsStaged(id, table) == nil {
+func (d *Driver) startFetchIfMissing(id importID, table stagedTable) <-chan struct{} {
+	if d.checkTableIsStaged(id, table) == nil {
 		return nil
 	}
 	staged := make(chan struct{})
-	m.missingTableCount.Add(1)
+	d.missingTableCount.Add(1)
 	go func() {
-		m.publishMissingTables()
-		err := m.fetchTable(tableHeader{importID: id, Name: table.Name, Destination: m.shard.ID(), Committed: table.Digest})
-		if err != nil && m.fetching.Err() != nil {
+		d.publishMissingTables()
+		err := d.fetchTable(tableHeader{importID: id, Name: table.Name, Destination: d.shard.ID(), Committed: table.Digest})
+		if err != nil && d.fetching.Err() != nil {
 			// The replica stops first, so that nothing that reads the incomplete slots is confirmed.
-			m.shard.GetReplica().Stop()
-			m.shard.Store().Abandon()
+			d.shard.GetReplica().Stop()
+			d.shard.Store().Abandon()
 			return
 		} else if err != nil {
-			m.config.OnFatal(fmt.Errorf("apply table %s of migration %d: %w", table.Name, id.Epoch, err))
+			d.config.OnFatal(fmt.Errorf("apply table %s of migration %d: %w", table.Name, id.Epoch, err))
 		}
-		m.missingTableCount.Add(-1)
+		d.missingTableCount.Add(-1)
 		close(staged)
-		m.publishMissingTables()
+		d.publishMissingTables()
 	}()
 	return staged
 }
 
 // StopFetching begins a shutdown. If a table is or becomes missing, the replica stops at once, so that neither
 // apply nor a command waits for it. The next start replays its entry and fetches it.
-func (m *Mover) StopFetching() { m.stopFetching() }
+func (d *Driver) StopFetching() { d.stopFetching() }
 
 // publishMissingTables follows each change of missingTableCount. The last call reads the final count.
-func (m *Mover) publishMissingTables() {
-	m.missingTablesMutex.Lock()
-	defer m.missingTablesMutex.Unlock()
-	m.shard.GetReplica().SetIncomplete(m.missingTableCount.Load() > 0)
+func (d *Driver) publishMissingTables() {
+	d.missingTablesMutex.Lock()
+	defer d.missingTablesMutex.Unlock()
+	d.shard.GetReplica().SetIncomplete(d.missingTableCount.Load() > 0)
 }
 
-func (m *Mover) fetchTable(table tableHeader) error {
-	m.fetchTokens <- struct{}{}
-	defer func() { <-m.fetchTokens }()
+func (d *Driver) fetchTable(table tableHeader) error {
+	d.fetchTokens <- struct{}{}
+	defer func() { <-d.fetchTokens }()
 	for timeout := fetchTimeout; ; timeout = min(2*timeout, maxFetchTimeout) {
-		err := m.fetchTableFromAnyPeer(table, timeout)
+		err := d.fetchTableFromAnyPeer(table, timeout)
 		if err == nil || errors.Is(err, ErrTableLost) {
 			return err
 		}
-		m.config.Logger.Warn("waiting for a staged table", "migration", table.Epoch, "error", err)
-		if clock.Sleep(m.fetching, fetchRetryDelay) != nil {
+		d.config.Logger.Warn("waiting for a staged table", "migration", table.Epoch, "error", err)
+		if clock.Sleep(d.fetching, fetchRetryDelay) != nil {
 			return err
 		}
 	}
 }
 
 // fetchTableFromAnyPeer asks the leader first, which is in every chain and is known to be reachable.
-func (m *Mover) fetchTableFromAnyPeer(table tableHeader, timeout time.Duration) error {
-	leader, _ := m.shard.GetReplica().GetLeader()
-	peers := m.listPeers()
+func (d *Driver) fetchTableFromAnyPeer(table tableHeader, timeout time.Duration) error {
+	leader, _ := d.shard.GetReplica().GetLeader()
+	peers := d.listPeers()
 	if index := slices.Index(peers, leader); index > 0 {
 		peers[0], peers[index] = peers[index], peers[0]
 	}
 	failure, discardedBy := errors.New("no peer is known"), []string(nil)
 	for _, peer := range peers {
-		ctx, cancel := context.WithTimeout(m.fetching, timeout)
-		_, failure = resendTable.Call(ctx, m.config.Endpoint, peer, resendRequest{table, m.config.Endpoint.GetAddress()})
+		ctx, cancel := context.WithTimeout(d.fetching, timeout)
+		_, failure = resendTable.Call(ctx, d.config.Endpoint, peer, resendRequest{table, d.config.Endpoint.GetAddress()})
 		cancel()
 		if failure == nil {
 			return nil
@@ -118,43 +118,43 @@ func (m *Mover) fetchTableFromAnyPeer(table tableHeader, timeout time.Duration) 
 	return failure
 }
 
-func (m *Mover) listPeers() (addresses []string) {
-	for _, peer := range m.listFollowers() {
+func (d *Driver) listPeers() (addresses []string) {
+	for _, peer := range d.listFollowers() {
 		addresses = append(addresses, peer.Address)
 	}
 	return addresses
 }
 
-func (m *Mover) serveResendTable(ctx context.Context, request resendRequest) (api.Empty, error) {
+func (d *Driver) serveResendTable(ctx context.Context, request resendRequest) (api.Empty, error) {
 	table := request.Table
-	if err := errors.Join(m.checkShard(table.Destination), table.validateTableName(table.Name)); err != nil {
+	if err := errors.Join(d.checkShard(table.Destination), table.validateTableName(table.Name)); err != nil {
 		return api.Empty{}, err
 	}
-	if !slices.Contains(m.listPeers(), request.Recipient) {
+	if !slices.Contains(d.listPeers(), request.Recipient) {
 		return api.Empty{}, fmt.Errorf("%s is not a replica of shard %d", request.Recipient, table.Destination)
 	}
 	failpoint.RunHook(StepResend, string(protocol.KindImportChunk))
 	// This order finds a table that arrives meanwhile.
-	mayArrive := !m.hasImportEnded(table.importID) || m.missingTableCount.Load() > 0
-	file, err := os.Open(m.getTablePath(table.importID, table.Name))
+	mayArrive := !d.hasImportEnded(table.importID) || d.missingTableCount.Load() > 0
+	file, err := os.Open(d.getTablePath(table.importID, table.Name))
 	if errors.Is(err, fs.ErrNotExist) && !mayArrive {
-		return api.Empty{}, transport.Errorf(codeTableDiscarded, "%s has discarded table %s", m.config.Endpoint.GetAddress(), table.Name)
+		return api.Empty{}, transport.Errorf(codeTableDiscarded, "%s has discarded table %s", d.config.Endpoint.GetAddress(), table.Name)
 	} else if err != nil {
 		return api.Empty{}, err
 	}
 	defer file.Close()
-	m.resentAt.Store(new(time.Now()))
-	defer func() { m.resentAt.Store(new(time.Now())) }()
-	flow := transfer.StartFlow(ctx, pacing.MaxRate, m.newRateSource(table.Destination, nil), m.config.Regulator.NewRateSource(request.Recipient))
-	_, err = m.tables.Send(ctx, flow, []string{request.Recipient}, table, func(writer io.Writer) error {
+	d.resentAt.Store(new(time.Now()))
+	defer func() { d.resentAt.Store(new(time.Now())) }()
+	flow := transfer.StartFlow(ctx, pacing.MaxRate, d.newRateSource(table.Destination, nil), d.config.Regulator.NewRateSource(request.Recipient))
+	_, err = d.tables.Send(ctx, flow, []string{request.Recipient}, table, func(writer io.Writer) error {
 		_, err := io.Copy(writer, file)
 		return err
 	})
 	return api.Empty{}, err
 }
 
-func (m *Mover) hasImportEnded(id importID) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.state.HasImportEnded(id.Epoch, id.FirstSlot)
+func (d *Driver) hasImportEnded(id importID) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.state.HasImportEnded(id.Epoch, id.FirstSlot)
 }

@@ -172,7 +172,7 @@ func (x *simulatedExport) takeSnapshot() simulatedSnapshot {
 func (x *simulatedExport) StartSnapshot() {
 	x.snapshotID++
 	w, id, stream := x.world, x.snapshotID, &simulatedStream{}
-	// An assistant's snapshot may be older or newer than the sender's, so each chunk comes from any of these.
+	// A secondary sender's snapshot may be older or newer than the sender's, so each chunk comes from any of these.
 	snapshots := []simulatedSnapshot{x.takeSnapshot()}
 	endTransfer := func(cause error) {
 		if x.snapshotID == id {
@@ -180,7 +180,7 @@ func (x *simulatedExport) StartSnapshot() {
 			x.runEvent(func(now time.Time) { x.exporter.HandleSnapshotEnd(now, cause) })
 		}
 	}
-	route := &SnapshotRoute{EstimatedBytes: w.estimatedBytes, Assistant: "assistant"}
+	route := &SnapshotRoute{EstimatedBytes: w.estimatedBytes, SecondarySender: "secondary"}
 	var handleAck func(ack Ack)
 	send := func(entry *Entry) {
 		entry.Epoch = x.epoch

@@ -83,8 +83,8 @@ type SnapshotRoute struct {
 	Leader    string
 	Followers []Follower
 	Limit     api.ImportLimit
-	// Assistant is the result of ChooseAssistant, until it fails.
-	Assistant string
+	// SecondarySender is the result of ChooseSecondarySender, until it fails.
+	SecondarySender string
 
 	isLeaderUnreachable bool
 	exclusions          map[string]exclusion
@@ -122,14 +122,16 @@ func (r *SnapshotRoute) ChooseChain(now time.Time) (chain []string) {
 	return append(chain, r.Leader)
 }
 
-// HasAssistant reports whether the next parts are shared with the assistant. One sender reaches any import limit.
-func (r *SnapshotRoute) HasAssistant() bool { return r.Assistant != "" && r.Limit == api.ImportLimit{} }
+// HasSecondarySender reports whether the next parts are shared with the secondary sender. One sender reaches any import limit.
+func (r *SnapshotRoute) HasSecondarySender() bool {
+	return r.SecondarySender != "" && r.Limit == api.ImportLimit{}
+}
 
 // GetPathLimit returns the first Path that the next part may not take. Only two senders have the capacity to fan out.
 func (r *SnapshotRoute) GetPathLimit() Path {
 	if r.isLeaderUnreachable {
 		return indirectPathCount
-	} else if r.HasAssistant() {
+	} else if r.HasSecondarySender() {
 		return pathCount
 	}
 	return chainPathCount

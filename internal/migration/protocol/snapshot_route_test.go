@@ -47,7 +47,7 @@ func TestTablesAvoidAnyOneFailedLink(t *testing.T) {
 		for _, to := range replicas {
 			for firstPath := range pathCount {
 				route := newHealthyRoute()
-				route.Assistant = "assistant"
+				route.SecondarySender = "secondary"
 				failureCount := 0
 				for attempt := range 2 * pathCount {
 					chain, path := route.ChooseChain(now), (firstPath+attempt)%route.GetPathLimit()
@@ -124,10 +124,10 @@ func TestArrivingTablesCountAsProgressUpToALimit(t *testing.T) {
 	require.Equal(t, api.MigrationFailed, migration.State)
 }
 
-func TestOnlyAnIdleCurrentFollowerAssists(t *testing.T) {
+func TestOnlyAnIdleCurrentFollowerIsTheSecondarySender(t *testing.T) {
 	followers := append([]Follower{{Address: "down"}, {Address: "behind", IsActive: true, Lag: maxSenderLag + 1}}, newHealthyRoute().Followers...)
-	require.Equal(t, "second", ChooseAssistant(followers, map[string]int{"first": 1}, 0, minAssistedBytes))
-	require.Empty(t, ChooseAssistant(followers, map[string]int{"first": 1, "second": 1}, 0, minAssistedBytes))
-	require.Empty(t, ChooseAssistant(followers, map[string]int{"first": 1}, 1, minAssistedBytes))
-	require.Empty(t, ChooseAssistant(followers, map[string]int{"first": 1}, 0, minAssistedBytes-1))
+	require.Equal(t, "second", ChooseSecondarySender(followers, map[string]int{"first": 1}, 0, minSecondarySenderBytes))
+	require.Empty(t, ChooseSecondarySender(followers, map[string]int{"first": 1, "second": 1}, 0, minSecondarySenderBytes))
+	require.Empty(t, ChooseSecondarySender(followers, map[string]int{"first": 1}, 1, minSecondarySenderBytes))
+	require.Empty(t, ChooseSecondarySender(followers, map[string]int{"first": 1}, 0, minSecondarySenderBytes-1))
 }

@@ -80,7 +80,7 @@ type Shard interface {
 // Ownership is the replicated ownership state of a shard. Only a leader can change it.
 type Ownership interface {
 	GetHighestEpoch() api.Epoch
-	SurveyOwnership() api.ShardSurvey
+	BuildOwnershipReport() api.OwnershipReport
 	IsRetired() bool
 	RetireShard(ctx context.Context) error
 	ListImports() []api.MigrationSpec
@@ -136,7 +136,7 @@ func Run(ctx context.Context, config Config) error {
 		api.GetShardLoad.Handle(config.Endpoint, a.getLoad)
 		api.YieldLeadership.Handle(config.Endpoint, a.yieldLeadership)
 		api.ConfirmRelease.Handle(config.Endpoint, a.confirmRelease)
-		api.SurveyNode.Handle(config.Endpoint, a.surveyNode)
+		api.GetNodeReport.Handle(config.Endpoint, a.buildNodeReport)
 		api.RecoverControllers.Handle(config.Endpoint, a.recoverControllers)
 		group, groupContext := errgroup.WithContext(ctx)
 		for _, task := range []func(context.Context) error{

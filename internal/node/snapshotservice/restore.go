@@ -47,11 +47,11 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 	} else if request.RestoreID == 0 {
 		return api.RestoreResponse{Refusal: errNoRestoreID.Error()}, nil
 	}
-	var survey api.RestoreSurvey
+	var inspection api.RestoreInspection
 	run := func(c *command.Context) error {
 		switch request.Step {
-		case api.RestoreStepSurvey:
-			surveySlot(c, request.RestoreID, &survey)
+		case api.RestoreStepInspect:
+			inspectSlot(c, request.RestoreID, &inspection)
 		case api.RestoreStepFence:
 			return c.FenceForRestore(request.RestoreID, request.ReplacesKeys)
 		case api.RestoreStepCancel:
@@ -68,10 +68,10 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 	var requests []shard.Request
 	for id := range request.Slots.All() {
 		// No step adds data, and a full disk must not keep a restore from replacing its contents.
-		requests = append(requests, shard.Request{Slot: id, IsWrite: request.Step != api.RestoreStepSurvey, FreesSpace: true, AccessesWholeSlot: true, Run: run})
+		requests = append(requests, shard.Request{Slot: id, IsWrite: request.Step != api.RestoreStepInspect, FreesSpace: true, AccessesWholeSlot: true, Run: run})
 	}
 	response := s.executeOnSlots(requests)
-	response.Survey = survey
+	response.Inspection = inspection
 	s.restoreStepCount.Add(1)
 	return response, nil
 }
@@ -79,16 +79,16 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 // CountRestoreSteps returns the number of steps that this replica has run as the leader.
 func (s *Service) CountRestoreSteps() uint64 { return s.restoreStepCount.Load() }
 
-func surveySlot(c *command.Context, restoreID uint64, survey *api.RestoreSurvey) {
+func inspectSlot(c *command.Context, restoreID uint64, inspection *api.RestoreInspection) {
 	id := c.Txn.GetSlot()
 	if c.CountKeys() > 0 {
-		survey.WithKeys.Add(id)
+		inspection.WithKeys.Add(id)
 	}
 	if c.IsRestoring() {
-		survey.Fenced.Add(id)
+		inspection.Fenced.Add(id)
 	}
 	if c.HasLoadedBackup(restoreID) {
-		survey.Loaded.Add(id)
+		inspection.Loaded.Add(id)
 	}
 }
 

@@ -31,15 +31,15 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 	if err != nil {
 		return Summary{}, err
 	}
-	survey, err := r.runStep(ctx, api.RestoreStepSurvey)
+	inspection, err := r.runStep(ctx, api.RestoreStepInspect)
 	if err != nil {
 		return Summary{}, err
 	}
 	// After an interrupted release, loading again would delete the writes to the released slots.
-	if survey.Fenced.IsEmpty() || survey.Loaded != r.Slots {
-		err := r.checkEmpty(survey)
+	if inspection.Fenced.IsEmpty() || inspection.Loaded != r.Slots {
+		err := r.checkEmpty(inspection)
 		// Slots that are already fenced have nothing to lose, and the logs may occupy space that clearing frees.
-		if err == nil && survey.Fenced != r.Slots {
+		if err == nil && inspection.Fenced != r.Slots {
 			err = r.checkDiskSpace(ctx)
 		}
 		if err == nil {
@@ -101,13 +101,13 @@ func (r *restorer) checkSelection(ctx context.Context) (selected api.SlotTotals,
 	return selected, err
 }
 
-func (r *restorer) checkEmpty(survey api.RestoreSurvey) error {
+func (r *restorer) checkEmpty(inspection api.RestoreInspection) error {
 	switch {
 	case r.ReplacesKeys:
-	case !survey.Fenced.IsEmpty():
-		return fmt.Errorf("%d slots belong to an incomplete restore; --replace deletes them", survey.Fenced.Len())
-	case !survey.WithKeys.IsEmpty():
-		return fmt.Errorf("%d of the slots have keys; --replace deletes them", survey.WithKeys.Len())
+	case !inspection.Fenced.IsEmpty():
+		return fmt.Errorf("%d slots belong to an incomplete restore; --replace deletes them", inspection.Fenced.Len())
+	case !inspection.WithKeys.IsEmpty():
+		return fmt.Errorf("%d of the slots have keys; --replace deletes them", inspection.WithKeys.Len())
 	}
 	return nil
 }

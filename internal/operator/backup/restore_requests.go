@@ -51,7 +51,7 @@ func (r *restorer) acquireShard(id api.ShardID) (release func()) {
 }
 
 // runStep returns once step is committed on every selected slot.
-func (r *restorer) runStep(ctx context.Context, step api.RestoreStep) (survey api.RestoreSurvey, err error) {
+func (r *restorer) runStep(ctx context.Context, step api.RestoreStep) (inspection api.RestoreInspection, err error) {
 	meter := newProgressMeter(string(step), r.Options)
 	err = r.sendToOwners(ctx, r.Slots, func(shard api.ShardStatus, pending slot.Set) (api.RestoreResponse, error) {
 		first, _ := pending.FindNext(0)
@@ -59,16 +59,16 @@ func (r *restorer) runStep(ctx context.Context, step api.RestoreStep) (survey ap
 			Shard: shard.ID, RestoreID: r.restoreID, Step: step, ReplacesKeys: r.ReplacesKeys,
 			Slots: pending.Intersect(slot.NewRangeSet(first, min(first+maxSlotsPerStep, slot.Count)-1)),
 		})
-		survey.WithKeys = survey.WithKeys.Union(response.Survey.WithKeys.Intersect(response.Committed))
-		survey.Fenced = survey.Fenced.Union(response.Survey.Fenced.Intersect(response.Committed))
-		survey.Loaded = survey.Loaded.Union(response.Survey.Loaded.Intersect(response.Committed))
+		inspection.WithKeys = inspection.WithKeys.Union(response.Inspection.WithKeys.Intersect(response.Committed))
+		inspection.Fenced = inspection.Fenced.Union(response.Inspection.Fenced.Intersect(response.Committed))
+		inspection.Loaded = inspection.Loaded.Union(response.Inspection.Loaded.Intersect(response.Committed))
 		meter.addProgress(float64(response.Committed.Len())/float64(r.Slots.Len()), 0)
 		return response, err
 	})
 	if err == nil {
 		meter.finish()
 	}
-	return survey, err
+	return inspection, err
 }
 
 // loadPart returns once the owners of slots have committed what part holds for them.

@@ -118,7 +118,7 @@ func (e *exporter) exportPart(ctx context.Context, read func(func(storage.Group)
 	}
 	overlay := store.NewOverlay()
 	for id := range loadedSlots.All() {
-		applyStagedEffects(store, overlay, id)
+		applySpilledEffects(store, overlay, id)
 		for position, isFirst := uint64(0), true; isFirst || position != 0; isFirst = false {
 			position = e.exportPage(ctx, overlay, id, position)
 			if err := errors.Join(ctx.Err(), e.writer.GetError()); err != nil {
@@ -129,11 +129,11 @@ func (e *exporter) exportPart(ctx context.Context, read func(func(storage.Group)
 	return nil
 }
 
-// applyStagedEffects completes a large transaction that the backup has caught between its entries.
-func applyStagedEffects(store *storage.Store, overlay *storage.Overlay, id slot.ID) {
+// applySpilledEffects completes a large transaction that the backup has caught between its entries.
+func applySpilledEffects(store *storage.Store, overlay *storage.Overlay, id slot.ID) {
 	t := keyspace.Transaction{Txn: &storage.Txn{}}
 	defer t.Txn.End()
-	for overlay.Begin(t.Txn, id); t.ApplyStagedPart(); overlay.Begin(t.Txn, id) {
+	for overlay.Begin(t.Txn, id); t.ApplySpilledPart(); overlay.Begin(t.Txn, id) {
 		store.Apply(t.Txn.GetEffects())
 		store.FinishEntry(store.GetAppliedIndex() + 1)
 	}

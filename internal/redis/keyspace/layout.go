@@ -10,7 +10,7 @@
 //	'm' version(8) suffix   member of a large value; the suffix depends on the type
 //	'r'                     progress of the last restore from a backup
 //	'r' tag(8)              ID of the last restore of one hash tag
-//	't'                     staging record of a transaction that is being applied in parts
+//	't'                     spill record of a transaction that is being applied in parts
 //	'v'                     last allocated version
 //
 // A version is unique within its slot and does not mention the user key, so
@@ -33,7 +33,7 @@ const (
 	recordPrefix  = 'k'
 	memberPrefix  = 'm'
 	restorePrefix = 'r'
-	stagingPrefix = 't'
+	spillPrefix   = 't'
 	versionPrefix = 'v'
 )
 

@@ -26,14 +26,14 @@ type tagCollector struct {
 	read           RangeReader
 	records        map[string][]byte
 	remainingBytes int
-	// staged holds what a committed transaction had yet to apply to the slot.
-	staged storage.Effects
+	// spilled holds what a committed transaction had yet to apply to the slot.
+	spilled storage.Effects
 }
 
 // CollectTag returns the key records and then the members of the keys that have the hash tag of tagKey.
 func CollectTag(tagKey []byte, maxBytes int, read RangeReader) (_ storage.Effects, keyCount int, _ error) {
 	c := &tagCollector{read: read, records: map[string][]byte{}, remainingBytes: maxBytes}
-	if err := c.readStagedEffects(); err != nil {
+	if err := c.readSpilledEffects(); err != nil {
 		return nil, 0, err
 	}
 	err := c.addRecords([]KeyRange{getTagRange(tagKey)}, func(storageKey []byte) bool {
@@ -64,11 +64,11 @@ func CollectTag(tagKey []byte, maxBytes int, read RangeReader) (_ storage.Effect
 	return puts.Effects, keyCount, nil
 }
 
-func (c *tagCollector) readStagedEffects() error {
-	var record stagingRecord
-	lower, upper := getPrefixBounds(stagingPrefix)
+func (c *tagCollector) readSpilledEffects() error {
+	var record spillRecord
+	lower, upper := getPrefixBounds(spillPrefix)
 	err := c.read([]KeyRange{{lower, upper}}, func(put storage.Operation) (err error) {
-		if bytes.Equal(put.Key, stagingKey) {
+		if bytes.Equal(put.Key, spillKey) {
 			_, err = binary.Decode(put.Value, binary.BigEndian, &record)
 		}
 		return err
@@ -81,12 +81,12 @@ func (c *tagCollector) readStagedEffects() error {
 		if parseMemberVersion(put.Key) != record.Version {
 			return nil
 		}
-		c.staged = append(c.staged, put.Value...)
+		c.spilled = append(c.spilled, put.Value...)
 		return storage.Effects(put.Value).Validate()
 	})
 }
 
-// addRecords adds the selected storage keys, all within ranges, as they are after the staged effects.
+// addRecords adds the selected storage keys, all within ranges, as they are after the spilled effects.
 func (c *tagCollector) addRecords(ranges []KeyRange, isSelected func(storageKey []byte) bool) error {
 	apply := func(operation storage.Operation) error {
 		switch {
@@ -112,7 +112,7 @@ func (c *tagCollector) addRecords(ranges []KeyRange, isSelected func(storageKey 
 	if err := c.read(ranges, apply); err != nil {
 		return err
 	}
-	for operation := range c.staged.IterateOperations() {
+	for operation := range c.spilled.IterateOperations() {
 		if err := apply(operation); err != nil {
 			return err
 		}

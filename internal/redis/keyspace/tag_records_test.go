@@ -29,16 +29,16 @@ func TestTagOfAPartlyAppliedTransactionIsCollectedWhole(t *testing.T) {
 	applyPart := func() bool {
 		transaction := begin()
 		defer storagetest.Commit(store, transaction.Txn)
-		return transaction.ApplyStagedPart()
+		return transaction.ApplySpilledPart()
 	}
 	loader := begin()
 	writeKeys(loader, "a")
 	storagetest.Commit(store, loader.Txn)
-	source, stager := begin(), begin()
+	source, spiller := begin(), begin()
 	writeKeys(source, "b")
-	require.NoError(t, stager.StageEffects(source, nil))
+	require.NoError(t, spiller.SpillEffects(source, nil))
 	source.Txn.End()
-	storagetest.Commit(store, stager.Txn)
+	storagetest.Commit(store, spiller.Txn)
 
 	require.True(t, applyPart())
 	partlyApplied, count, err := collect(64 << 20)
@@ -53,7 +53,7 @@ func TestTagOfAPartlyAppliedTransactionIsCollectedWhole(t *testing.T) {
 	require.ErrorIs(t, err, ErrTagTooLarge)
 }
 
-func TestRecordsThatAStagedTransactionReplacesCountOnce(t *testing.T) {
+func TestRecordsThatASpilledTransactionReplacesCountOnce(t *testing.T) {
 	const keyCount, valueBytes, tag = 100, 1000, "{b}"
 	id, store, counters := slot.HashKey([]byte(tag)), storagetest.NewStore(t), &SlotCounters{}
 	begin := func() *Transaction { return &Transaction{Txn: storagetest.Begin(store, id), Counters: counters} }
@@ -66,10 +66,10 @@ func TestRecordsThatAStagedTransactionReplacesCountOnce(t *testing.T) {
 		return transaction
 	}
 	storagetest.Commit(store, writeKeys().Txn)
-	source, stager := writeKeys(), begin()
-	require.NoError(t, stager.StageEffects(source, nil))
+	source, spiller := writeKeys(), begin()
+	require.NoError(t, spiller.SpillEffects(source, nil))
 	source.Txn.End()
-	storagetest.Commit(store, stager.Txn)
+	storagetest.Commit(store, spiller.Txn)
 
 	_, count, err := CollectTag([]byte(tag), keyCount*valueBytes*3/2, newStoreReader(store, id))
 	require.NoError(t, err)

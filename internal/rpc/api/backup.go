@@ -10,7 +10,7 @@ type RestoreStep string
 
 // The steps of a restore, in order. The batches follow RestoreStepClear, and RestoreStepCancel reverts RestoreStepFence.
 const (
-	RestoreStepSurvey  RestoreStep = "survey"
+	RestoreStepInspect RestoreStep = "survey"
 	RestoreStepFence   RestoreStep = "fence"
 	RestoreStepCancel  RestoreStep = "cancel"
 	RestoreStepClear   RestoreStep = "clear"
@@ -27,8 +27,8 @@ type RestoreStepRequest struct {
 	ReplacesKeys bool        `json:"replaces_keys,omitempty"`
 }
 
-// RestoreSurvey is the result of RestoreStepSurvey. It is valid for the committed slots.
-type RestoreSurvey struct {
+// RestoreInspection is the result of RestoreStepInspect. It is valid for the committed slots.
+type RestoreInspection struct {
 	WithKeys slot.Set `json:"with_keys"`
 	Fenced   slot.Set `json:"fenced"`
 	// Loaded slots have received all their data from a restore of the same backup.
@@ -50,10 +50,10 @@ type RestoreTagRequest struct {
 // RestoreResponse reports the slots for which a request is committed. The others may be repeated,
 // unless Refusal is set.
 type RestoreResponse struct {
-	Committed  slot.Set      `json:"committed"`
-	Refusal    string        `json:"refusal,omitempty"`
-	IsDiskFull bool          `json:"is_disk_full,omitempty"`
-	Survey     RestoreSurvey `json:"survey,omitzero"`
+	Committed  slot.Set          `json:"committed"`
+	Refusal    string            `json:"refusal,omitempty"`
+	IsDiskFull bool              `json:"is_disk_full,omitempty"`
+	Inspection RestoreInspection `json:"survey,omitzero"`
 }
 
 // RestoreSpaceRequest asks a replica for its space above the reserve after all but KeptSlots have been replaced

@@ -8,24 +8,24 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
-func (a *agent) surveyNode(ctx context.Context, request api.SurveyRequest) (api.NodeSurvey, error) {
-	survey := api.NodeSurvey{NodeIdentity: a.config.View.GetSelf().NodeIdentity, RetiredShards: a.listRetiredShards()}
+func (a *agent) buildNodeReport(ctx context.Context, request api.NodeReportRequest) (api.NodeReport, error) {
+	report := api.NodeReport{NodeIdentity: a.config.View.GetSelf().NodeIdentity, RetiredShards: a.listRetiredShards()}
 	if a.config.View.GetVersion() > request.MapVersion {
-		survey.Map = new(a.config.View.Export())
+		report.Map = new(a.config.View.Export())
 	}
 	a.useShard(func(shard *openShard) {
-		survey.Replica = new(shard.assignment)
+		report.Replica = new(shard.assignment)
 		if shard.ConfirmLeadership(ctx) != nil {
 			return
 		}
 		status := shard.GetReplica().GetStatus()
-		survey.Leadership = new(shard.GetOwnership().SurveyOwnership())
-		survey.Leadership.Term = status.Term
+		report.Leadership = new(shard.GetOwnership().BuildOwnershipReport())
+		report.Leadership.Term = status.Term
 		for _, member := range status.Members {
-			survey.Leadership.Members = append(survey.Leadership.Members, member.Address)
+			report.Leadership.Members = append(report.Leadership.Members, member.Address)
 		}
 	})
-	return survey, nil
+	return report, nil
 }
 
 // callAnonymously calls the leader of controllers that may have another cluster ID than this node.

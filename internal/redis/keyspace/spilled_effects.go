@@ -8,26 +8,26 @@ import (
 )
 
 // A transaction whose effects would be a very large log entry takes effect in small ones. It stores its
-// effects in parts, as the members of a version that no key names. One entry then writes the staging
+// effects in parts, as the members of a version that no key names. One entry then writes the spill
 // record, which commits the transaction. The next entries each replace one part by its operations.
 //
-// The host keeps the transaction's locks throughout, and stages one transaction of a slot at a time, because
-// a slot has one staging record. If the host finds that record when it loads a slot, it applies the
+// The host keeps the transaction's locks throughout, and spills one transaction of a slot at a time, because
+// a slot has one spill record. If the host finds that record when it loads a slot, it applies the
 // remaining parts before anything else reads the slot. See journal/staged-transactions.md.
 
-// minStagedBytes is the size from which an entry delays other writes for longer than it is worth to
+// minSpilledBytes is the size from which an entry delays other writes for longer than it is worth to
 // replicate the effects twice.
-const minStagedBytes = 4 << 20
+const minSpilledBytes = 4 << 20
 
-// The staging record holds the version of the parts, and the indexes of the next one and of the end.
-var stagingKey = []byte{stagingPrefix}
+// The spill record holds the version of the parts, and the indexes of the next one and of the end.
+var spillKey = []byte{spillPrefix}
 
-type stagingRecord struct{ Version, NextIndex, EndIndex uint64 }
+type spillRecord struct{ Version, NextIndex, EndIndex uint64 }
 
-// ShouldStage reports whether the effects are large, and parts of them would be much smaller.
-func (t *Transaction) ShouldStage() bool {
+// ShouldSpill reports whether the effects are large, and parts of them would be much smaller.
+func (t *Transaction) ShouldSpill() bool {
 	effects := t.Txn.GetEffects()
-	if len(effects) < minStagedBytes || t.IsSlotFlushed {
+	if len(effects) < minSpilledBytes || t.IsSlotFlushed {
 		return false
 	}
 	for operation := range effects.IterateOperations() {
@@ -38,11 +38,11 @@ func (t *Transaction) ShouldStage() bool {
 	return true
 }
 
-// StageEffects stores the effects of source, and calls commitPart after each part. It leaves the
-// staging record and the counter changes of source in t, so the next Commit of t commits source.
-func (t *Transaction) StageEffects(source *Transaction, commitPart PartialCommitFunc) error {
+// SpillEffects stores the effects of source, and calls commitPart after each part. It leaves the
+// spill record and the counter changes of source in t, so the next Commit of t commits source.
+func (t *Transaction) SpillEffects(source *Transaction, commitPart PartialCommitFunc) error {
 	multiEntryWrite := t.StartMultiEntryWrite(commitPart)
-	record, part := stagingRecord{Version: multiEntryWrite.Version}, storage.EffectsBuilder{}
+	record, part := spillRecord{Version: multiEntryWrite.Version}, storage.EffectsBuilder{}
 	storePart := func() {
 		t.Txn.Put(t.encodeIndexedMemberKey(record.Version, record.EndIndex), part.Effects)
 		record.EndIndex, part = record.EndIndex+1, storage.EffectsBuilder{Effects: part.Effects[:0]}
@@ -60,24 +60,24 @@ func (t *Transaction) StageEffects(source *Transaction, commitPart PartialCommit
 	}
 	storePart()
 	multiEntryWrite.Finish()
-	t.putStagingRecord(record)
+	t.putSpillRecord(record)
 	t.changes.keyCountDelta, t.SweepAtMillis = source.changes.keyCountDelta, source.SweepAtMillis
 	return nil
 }
 
-// HasStagedEffects reports whether a committed transaction has parts that are not applied.
-func (t *Transaction) HasStagedEffects() bool {
-	_, exists := t.Txn.Get(stagingKey)
+// HasSpilledEffects reports whether a committed transaction has parts that are not applied.
+func (t *Transaction) HasSpilledEffects() bool {
+	_, exists := t.Txn.Get(spillKey)
 	return exists
 }
 
-// ApplyStagedPart replaces the next part by its operations, and reports whether there was one.
-func (t *Transaction) ApplyStagedPart() (isApplied bool) {
-	encoded, exists := t.Txn.Get(stagingKey)
+// ApplySpilledPart replaces the next part by its operations, and reports whether there was one.
+func (t *Transaction) ApplySpilledPart() (isApplied bool) {
+	encoded, exists := t.Txn.Get(spillKey)
 	if !exists {
 		return false
 	}
-	var record stagingRecord
+	var record spillRecord
 	if _, err := binary.Decode(encoded, binary.BigEndian, &record); err != nil {
 		panic(err)
 	}
@@ -96,14 +96,14 @@ func (t *Transaction) ApplyStagedPart() (isApplied bool) {
 	}
 	t.Txn.Delete(partKey)
 	if record.NextIndex++; record.NextIndex < record.EndIndex {
-		t.putStagingRecord(record)
+		t.putSpillRecord(record)
 	} else {
-		t.Txn.Delete(stagingKey)
+		t.Txn.Delete(spillKey)
 	}
 	return true
 }
 
-func (t *Transaction) putStagingRecord(record stagingRecord) {
+func (t *Transaction) putSpillRecord(record spillRecord) {
 	encoded, _ := binary.Append(nil, binary.BigEndian, record) // The type has a fixed size.
-	t.Txn.Put(stagingKey, encoded)
+	t.Txn.Put(spillKey, encoded)
 }

@@ -16,22 +16,22 @@ func (s *State) GetHighestEpoch() api.Epoch {
 	return slices.Max(s.highestEpochs[:])
 }
 
-// SurveyOwnership describes the slots and migrations of the shard, whose ID is shard.
-func (s *State) SurveyOwnership(shard api.ShardID) api.ShardSurvey {
-	survey := api.ShardSurvey{HighestEpoch: s.GetHighestEpoch(), Migrations: s.ListMigrations()}
+// BuildOwnershipReport describes the slots and migrations of the shard, whose ID is shard.
+func (s *State) BuildOwnershipReport(shard api.ShardID) api.OwnershipReport {
+	report := api.OwnershipReport{HighestEpoch: s.GetHighestEpoch(), Migrations: s.ListMigrations()}
 	if len(s.history) == maxHistoryLength {
-		survey.ForgottenEpoch = slices.Min(slices.Collect(maps.Keys(s.history))) - 1
+		report.ForgottenEpoch = slices.Min(slices.Collect(maps.Keys(s.history))) - 1
 	}
 	for id := range s.owned.All() {
 		epoch := max(s.highestEpochs[id], api.InitialEpoch)
 		if export := s.exports[epoch]; export != nil && export.IsLive() {
 			epoch-- // The destination may still gain the slot at the export's epoch.
 		}
-		if last := len(survey.Slots) - 1; last >= 0 && survey.Slots[last].Last == id-1 && survey.Slots[last].Epoch == epoch {
-			survey.Slots[last].Last = id
+		if last := len(report.Slots) - 1; last >= 0 && report.Slots[last].Last == id-1 && report.Slots[last].Epoch == epoch {
+			report.Slots[last].Last = id
 			continue
 		}
-		survey.Slots = append(survey.Slots, api.Ownership{Range: slot.Range{First: id, Last: id}, Shard: shard, Epoch: epoch})
+		report.Slots = append(report.Slots, api.Ownership{Range: slot.Range{First: id, Last: id}, Shard: shard, Epoch: epoch})
 	}
-	return survey
+	return report
 }

@@ -1,7 +1,7 @@
 // Package driver moves slots between shards. It connects the state machines of package protocol to
 // a shard's Raft log and store, to the peer shards and to the controller.
 //
-// Lock order: an export's mutex, then Mover.mutex. The apply goroutine takes only the latter.
+// Lock order: an export's mutex, then Driver.mutex. The apply goroutine takes only the latter.
 package driver
 
 import (
@@ -30,8 +30,8 @@ const (
 	StepPropose = "propose"
 	// StepSend precedes a message to the destination.
 	StepSend = "send"
-	// StepAssist precedes the staging of a key range by a second sender; its subject is protocol.KindImportChunk.
-	StepAssist = "assist"
+	// StepStageRange precedes the staging of a key range by the secondary sender; its subject is protocol.KindImportChunk.
+	StepStageRange = "stage-range"
 	// StepStage precedes the receipt of a table by any replica; its subject is protocol.KindImportChunk.
 	StepStage = "stage"
 	// StepResend precedes the sending of a table to a peer that lacks it; its subject is protocol.KindImportChunk.
@@ -46,7 +46,7 @@ const (
 	StepReport = "report"
 )
 
-// Config configures a Mover.
+// Config configures a Driver.
 type Config struct {
 	Shard       *shard.Shard
 	Endpoint    *transport.Endpoint
@@ -62,9 +62,9 @@ type Config struct {
 	OnFatal func(error)
 }
 
-// Mover is the ownership state of one replica and the driver of its migrations. It implements
+// Driver is the ownership state of one replica and the driver of its migrations. It implements
 // shard.OwnershipMachine.
-type Mover struct {
+type Driver struct {
 	config   Config
 	shard    *shard.Shard
 	handlers transport.Registrations
@@ -110,97 +110,97 @@ type Mover struct {
 	transferCounts map[string]int
 }
 
-// New returns a Mover that is ready for shard.Shard.Open.
-func New(config Config) *Mover {
-	m := &Mover{
+// New returns a Driver that is ready for shard.Shard.Open.
+func New(config Config) *Driver {
+	d := &Driver{
 		transferCounts: map[string]int{},
 		config:         config, shard: config.Shard, importLimiter: newImportLimiter(), sweepSignal: make(chan struct{}, 1),
 		fetchTokens: make(chan struct{}, maxParallelFetches),
 		importEnded: map[api.Epoch]chan struct{}{}, peerGroups: map[api.ShardID]*transport.Group{},
 	}
-	m.state = protocol.NewState(&stateStore{mover: m})
-	m.lifetime, m.cancel = context.WithCancel(context.Background())
-	m.sharedStagers.byEpoch = map[api.Epoch]*sharedStager{}
-	m.space.polls.Interval = spacePollInterval
-	m.fetching, m.stopFetching = context.WithCancel(m.lifetime)
-	m.requestWatches.latencies, m.requestWatches.watches = m.shard.GetRequestLatencies(), map[api.Epoch]*requestWatch{}
-	m.tables = transfer.NewService(config.Endpoint, "import", m.acceptTable)
-	m.handlers = m.handleMethods()
-	m.startTask(m.runStagingSweeps)
+	d.state = protocol.NewState(&stateStore{driver: d})
+	d.lifetime, d.cancel = context.WithCancel(context.Background())
+	d.sharedStagers.byEpoch = map[api.Epoch]*sharedStager{}
+	d.space.polls.Interval = spacePollInterval
+	d.fetching, d.stopFetching = context.WithCancel(d.lifetime)
+	d.requestWatches.latencies, d.requestWatches.watches = d.shard.GetRequestLatencies(), map[api.Epoch]*requestWatch{}
+	d.tables = transfer.NewService(config.Endpoint, "import", d.acceptTable)
+	d.handlers = d.handleMethods()
+	d.startTask(d.runStagingSweeps)
 	failpoint.HandleMethods(config.Endpoint)
-	return m
+	return d
 }
 
 // Interrupt cancels all work, so that none can keep the shard open.
-func (m *Mover) Interrupt() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.cancel()
+func (d *Driver) Interrupt() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.cancel()
 }
 
 // Close ends all work. The caller closes the shard before it, and the store after it.
-func (m *Mover) Close() {
-	m.handlers.Remove()
-	m.Interrupt()
-	m.tasks.Wait()
-	m.tables.Close()
+func (d *Driver) Close() {
+	d.handlers.Remove()
+	d.Interrupt()
+	d.tasks.Wait()
+	d.tables.Close()
 }
 
 // startTask runs task on a goroutine that Close waits for, unless Close has begun.
-func (m *Mover) startTask(task func()) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.lifetime.Err() == nil {
-		m.tasks.Go(task)
+func (d *Driver) startTask(task func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.lifetime.Err() == nil {
+		d.tasks.Go(task)
 	}
 }
 
 // runTask is startTask for a handler: it waits for task, whose context also ends at Close.
-func (m *Mover) runTask(ctx context.Context, task func(context.Context) error) error {
+func (d *Driver) runTask(ctx context.Context, task func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(m.lifetime, cancel)()
+	defer context.AfterFunc(d.lifetime, cancel)()
 	result := make(chan error, 1)
-	m.startTask(func() { result <- task(ctx) })
+	d.startTask(func() { result <- task(ctx) })
 	select {
 	case err := <-result:
 		return err
-	case <-m.lifetime.Done():
-		return context.Cause(m.lifetime)
+	case <-d.lifetime.Done():
+		return context.Cause(d.lifetime)
 	}
 }
 
 // getPeerGroup returns the replicas of a peer shard: those of the routing view, which follows
 // replacements, and then those of the migration's record, which need no controller.
-func (m *Mover) getPeerGroup(id api.ShardID, recordedPeers []string) *transport.Group {
+func (d *Driver) getPeerGroup(id api.ShardID, recordedPeers []string) *transport.Group {
 	var peers []string
-	if known, isKnown := m.config.View.GetShard(id); isKnown {
+	if known, isKnown := d.config.View.GetShard(id); isKnown {
 		peers = known.ListPeers()
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.peerGroups[id] == nil {
-		m.peerGroups[id] = m.config.Endpoint.NewGroup(nil)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.peerGroups[id] == nil {
+		d.peerGroups[id] = d.config.Endpoint.NewGroup(nil)
 	}
-	m.peerGroups[id].SetAddresses(slices.Concat(peers, recordedPeers))
-	return m.peerGroups[id]
+	d.peerGroups[id].SetAddresses(slices.Concat(peers, recordedPeers))
+	return d.peerGroups[id]
 }
 
 // getLeader returns this replica's leader term, or the error that sends a caller on to the leader.
-func (m *Mover) getLeader() (*shard.Leader, error) {
-	if leader := m.shard.GetLeader(); leader != nil {
+func (d *Driver) getLeader() (*shard.Leader, error) {
+	if leader := d.shard.GetLeader(); leader != nil {
 		return leader, nil
 	}
-	address, _ := m.shard.GetReplica().GetLeader()
+	address, _ := d.shard.GetReplica().GetLeader()
 	return nil, transport.NewNotLeaderError(address)
 }
 
 // getExport extends Changes.Index to the last script load, so that the drain includes it.
-func (m *Mover) getExport(epoch api.Epoch) (protocol.Export, bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	record, isRecorded := m.state.GetExport(epoch)
-	record.Changes.Index = max(record.Changes.Index, m.lastScriptLoadIndex)
+func (d *Driver) getExport(epoch api.Epoch) (protocol.Export, bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	record, isRecorded := d.state.GetExport(epoch)
+	record.Changes.Index = max(record.Changes.Index, d.lastScriptLoadIndex)
 	return record, isRecorded
 }
 
@@ -209,8 +209,8 @@ func encodeProposal(entry *protocol.Entry) []byte {
 }
 
 // commitEntry proposes entry and waits for its result. After an error it may still commit.
-func (m *Mover) commitEntry(ctx context.Context, entry *protocol.Entry) (protocol.Ack, error) {
-	leader, err := m.getLeader()
+func (d *Driver) commitEntry(ctx context.Context, entry *protocol.Entry) (protocol.Ack, error) {
+	leader, err := d.getLeader()
 	if err != nil {
 		return protocol.Ack{}, err
 	}

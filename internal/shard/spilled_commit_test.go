@@ -19,9 +19,9 @@ import (
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
-const stagedKeyCount = 450
+const spilledKeyCount = 450
 
-var stagedValue = strings.Repeat("v", 10_000)
+var spilledValue = strings.Repeat("v", 10_000)
 
 // recordingOwnership keeps the effects of each entry.
 type recordingOwnership struct {
@@ -50,8 +50,8 @@ func (o *recordingOwnership) takeEntries(t *testing.T, s *Shard) []storage.Effec
 // runLargeTransaction deletes a string of many chunks, and then writes 4.5 MB between two increments.
 func runLargeTransaction(c *command.Context) error {
 	lines := []string{"INCR held", "DEL {held}chunks"}
-	for index := range stagedKeyCount {
-		lines = append(lines, fmt.Sprintf("SET {held}%d %s EX 3600", index, stagedValue))
+	for index := range spilledKeyCount {
+		lines = append(lines, fmt.Sprintf("SET {held}%d %s EX 3600", index, spilledValue))
 	}
 	return runNestedCommands(c, append(lines, "INCR held"))
 }
@@ -70,12 +70,12 @@ func runNestedCommands(c *command.Context, lines []string) error {
 
 func requireLargeTransaction(t *testing.T, s *Shard, isCommitted bool) {
 	t.Helper()
-	last := fmt.Sprint("{held}", stagedKeyCount-1)
+	last := fmt.Sprint("{held}", spilledKeyCount-1)
 	if isCommitted {
 		requireReply(t, s, "GET held", "$1\r\n3\r\n")
 		requireReply(t, s, "EXISTS {held}chunks {held}0 "+last, ":2\r\n")
-		requireReply(t, s, "GET "+last, "$10000\r\n"+stagedValue+"\r\n")
-		requireReply(t, s, "DBSIZE", fmt.Sprintf(":%d\r\n", stagedKeyCount+1))
+		requireReply(t, s, "GET "+last, "$10000\r\n"+spilledValue+"\r\n")
+		requireReply(t, s, "DBSIZE", fmt.Sprintf(":%d\r\n", spilledKeyCount+1))
 	} else {
 		requireReply(t, s, "GET held", "$1\r\n1\r\n")
 		requireReply(t, s, "EXISTS {held}0 "+last, ":0\r\n")
@@ -145,7 +145,7 @@ func TestSmallWritePassesALargeTransactionWhichPreventsAHold(t *testing.T) {
 	require.NoError(t, leader.largeEntries.shares.Acquire(t.Context(), maxLargeEntryBytes))
 	go func() { result <- executeOnHeldSlot(s, Request{Run: runLargeTransaction}) }()
 	state := &leader.slots[slot.HashKey([]byte("held"))]
-	replicatest.WaitUntil(t, "the transaction is being staged", func() bool { return state.multiEntryWrites.Load() != nil })
+	replicatest.WaitUntil(t, "the transaction is being spilled", func() bool { return state.multiEntryWrites.Load() != nil })
 	requireReply(t, s, "INCR other", ":1\r\n")
 	require.ErrorIs(t, leader.HoldWrites(t.Context(), heldSlots), ErrMultiEntryWriteInProgress)
 	leader.largeEntries.shares.Release(maxLargeEntryBytes)
@@ -155,8 +155,8 @@ func TestSmallWritePassesALargeTransactionWhichPreventsAHold(t *testing.T) {
 
 // formatLargeWrites returns commands that write 4.5 MB to keys that start with prefix.
 func formatLargeWrites(prefix string) (lines []string) {
-	for index := range stagedKeyCount {
-		lines = append(lines, fmt.Sprintf("SET %s%d %s", prefix, index, stagedValue))
+	for index := range spilledKeyCount {
+		lines = append(lines, fmt.Sprintf("SET %s%d %s", prefix, index, spilledValue))
 	}
 	return lines
 }
@@ -181,7 +181,7 @@ func TestConcurrentLargeTransactionsOnOneSlotAreAllApplied(t *testing.T) {
 		}()
 	}
 	state := &leader.slots[id]
-	replicatest.WaitUntil(t, "all transactions are being staged", func() bool {
+	replicatest.WaitUntil(t, "all transactions are being spilled", func() bool {
 		state.mutex.Lock()
 		defer state.mutex.Unlock()
 		count := 0
@@ -195,10 +195,10 @@ func TestConcurrentLargeTransactionsOnOneSlotAreAllApplied(t *testing.T) {
 	}
 	for _, tag := range tags {
 		line := "EXISTS"
-		for index := range stagedKeyCount {
+		for index := range spilledKeyCount {
 			line += fmt.Sprint(" ", tag, index)
 		}
-		requireReply(t, s, line, fmt.Sprintf(":%d\r\n", stagedKeyCount))
+		requireReply(t, s, line, fmt.Sprintf(":%d\r\n", spilledKeyCount))
 	}
 	replicatest.WaitUntil(t, "no part is left", func() bool { return countMemberBytes(s, id) < 1000 })
 }

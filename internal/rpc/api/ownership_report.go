@@ -2,13 +2,13 @@ package api
 
 import "github.com/slotkv/slotkv/internal/rpc/transport"
 
-// SurveyRequest names the newest map version that the controller has found so far.
-type SurveyRequest struct {
+// NodeReportRequest names the newest map version that the controller has found so far.
+type NodeReportRequest struct {
 	MapVersion uint64 `json:"map_version"`
 }
 
-// NodeSurvey is what a node contributes to the rebuild of the controller's state.
-type NodeSurvey struct {
+// NodeReport is what a node contributes to the rebuild of the controller's state.
+type NodeReport struct {
 	NodeIdentity
 	// Map is nil unless it is newer than the request's version.
 	Map *MapUpdate `json:"map,omitempty"`
@@ -16,11 +16,11 @@ type NodeSurvey struct {
 	Replica       *Assignment `json:"replica,omitempty"`
 	RetiredShards []ShardID   `json:"retired_shards,omitempty"`
 	// Leadership is set by a shard's leader whom a quorum has confirmed.
-	Leadership *ShardSurvey `json:"leadership,omitempty"`
+	Leadership *OwnershipReport `json:"leadership,omitempty"`
 }
 
-// ShardSurvey is the replicated state of a shard that the controller's state must agree with.
-type ShardSurvey struct {
+// OwnershipReport is the replicated state of a shard that the controller's state must agree with.
+type OwnershipReport struct {
 	Term uint64 `json:"term"`
 	// Members are the peer addresses of the Raft group.
 	Members []string `json:"members"`
@@ -41,8 +41,8 @@ type ClusterAdoption struct {
 }
 
 const (
-	// SurveyNode is served by every node.
-	SurveyNode = transport.Method[SurveyRequest, NodeSurvey]("node.survey")
+	// GetNodeReport is served by every node.
+	GetNodeReport = transport.Method[NodeReportRequest, NodeReport]("node.survey")
 	// RecoverControllers is served by every node, which calls AdoptCluster with its own cluster ID.
 	RecoverControllers = transport.Method[Empty, Empty]("node.recover_controllers")
 	// AdoptCluster is served by the controller's leader, and refused if it has formed another cluster.

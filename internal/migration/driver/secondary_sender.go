@@ -26,8 +26,8 @@ type rangeRequest struct {
 	EstimatedBytes int64 `json:"estimated_bytes"`
 }
 
-// assistantError is any failure of stageRange.
-type assistantError struct{ error }
+// secondarySenderError is any failure of stageRange.
+type secondarySenderError struct{ error }
 
 // sharedStagers lets the overlapping requests of a migration use one snapshot and one flow.
 type sharedStagers struct {
@@ -58,20 +58,20 @@ func (s *sharedStagers) acquire(epoch api.Epoch, open func() (*partStager, error
 			return
 		}
 		if delete(s.byEpoch, epoch); stager != nil {
-			stager.logTotals("assisted a snapshot transfer")
+			stager.logTotals("staged key ranges as the secondary sender")
 			stager.close()
 		}
 	}, err
 }
 
-func (m *Mover) serveStageRange(ctx context.Context, request rangeRequest) ([]protocol.Chunk, error) {
+func (d *Driver) serveStageRange(ctx context.Context, request rangeRequest) ([]protocol.Chunk, error) {
 	if len(request.Chain) == 0 {
 		return nil, fmt.Errorf("the key range of migration %d has no recipient", request.ID)
 	}
-	failpoint.RunHook(StepAssist, string(protocol.KindImportChunk))
+	failpoint.RunHook(StepStageRange, string(protocol.KindImportChunk))
 	var chunks []protocol.Chunk
-	if err := m.runExportTask(ctx, request.exportRequest, func(ctx context.Context, spec *api.MigrationSpec) error {
-		stager, release, err := m.sharedStagers.acquire(spec.ID, func() (*partStager, error) { return m.openStager(ctx, spec, request.EstimatedBytes) })
+	if err := d.runExportTask(ctx, request.exportRequest, func(ctx context.Context, spec *api.MigrationSpec) error {
+		stager, release, err := d.sharedStagers.acquire(spec.ID, func() (*partStager, error) { return d.openStager(ctx, spec, request.EstimatedBytes) })
 		defer release()
 		if err != nil {
 			return err
@@ -85,7 +85,7 @@ func (m *Mover) serveStageRange(ctx context.Context, request rangeRequest) ([]pr
 				}
 			}
 		}
-		getLimit := func() int { return max(stager.flow.GetConcurrency()/protocol.AssistedRangesInFlight, 1) }
+		getLimit := func() int { return max(stager.flow.GetConcurrency()/protocol.SecondaryRangesInFlight, 1) }
 		return concurrent.RunOrdered(ctx, tasks, getLimit, func(chunk protocol.Chunk) error {
 			chunks = append(chunks, chunk)
 			return nil

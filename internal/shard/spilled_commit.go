@@ -8,9 +8,9 @@ import (
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
-// stagedCommit writes the entries of a transaction that keyspace stages, so that the writes of other tags
+// spilledCommit writes the entries of a transaction that keyspace spills, so that the writes of other tags
 // commit between them. Its execution keeps its locks, and is a multi-entry write meanwhile.
-type stagedCommit struct {
+type spilledCommit struct {
 	keyspace.Transaction
 	execution *execution
 	txn       storage.Txn
@@ -18,26 +18,26 @@ type stagedCommit struct {
 	lastPart CommitFuture
 }
 
-// startStagedCommit returns nil if the request must wait for a hold or for x.blocker.
-func (x *execution) startStagedCommit(c *command.Context) *stagedCommit {
+// startSpilledCommit returns nil if the request must wait for a hold or for x.blocker.
+func (x *execution) startSpilledCommit(c *command.Context) *spilledCommit {
 	write := newMultiEntryWrite(x.lockSet, nil)
-	if write.isStaged = true; x.startMultiEntryWrite(write) != nil {
+	if write.isSpilled = true; x.startMultiEntryWrite(write) != nil {
 		return nil
 	}
 	x.releaseProcessor()
-	x.waitForOlderStagedCommit()
-	s := &stagedCommit{execution: x}
+	x.waitForOlderSpilledCommit()
+	s := &spilledCommit{execution: x}
 	s.Transaction = keyspace.Transaction{Txn: &s.txn, Counters: c.Counters, NowMillis: c.NowMillis}
 	x.leader.overlay.Begin(&s.txn, x.request.Slot)
 	return s
 }
 
-// waitForOlderStagedCommit keeps the transactions of different tags from overwriting the slot's one staging
+// waitForOlderSpilledCommit keeps the transactions of different tags from overwriting the slot's one spill
 // record. The older commit acquires no further lock, and has itself waited for those before it.
-func (x *execution) waitForOlderStagedCommit() {
+func (x *execution) waitForOlderSpilledCommit() {
 	state := x.locks.state
 	state.mutex.Lock()
-	older := x.multiEntryWrite.next.findMatch(func(other *multiEntryWrite) bool { return other.isStaged })
+	older := x.multiEntryWrite.next.findMatch(func(other *multiEntryWrite) bool { return other.isSpilled })
 	state.mutex.Unlock()
 	if older != nil {
 		start := time.Now()
@@ -46,17 +46,17 @@ func (x *execution) waitForOlderStagedCommit() {
 	}
 }
 
-// commitInStages is commit for effects that should be staged. The returned future is that of the entry
+// commitSpilled is commit for effects that should be spilled. The returned future is that of the entry
 // that commits them. If the leader term ends after it, the next leader applies the remaining parts.
-func (x *execution) commitInStages(c *command.Context) (CommitFuture, Status) {
-	s := x.startStagedCommit(c)
+func (x *execution) commitSpilled(c *command.Context) (CommitFuture, Status) {
+	s := x.startSpilledCommit(c)
 	if s == nil && x.blocker != nil {
 		return CommitFuture{}, statusRestart
 	} else if s == nil {
 		return CommitFuture{}, statusHeld
 	}
 	defer s.txn.End()
-	if s.StageEffects(&c.Transaction, s.commitPart) != nil || s.commitPart() != nil {
+	if s.SpillEffects(&c.Transaction, s.commitPart) != nil || s.commitPart() != nil {
 		return CommitFuture{}, statusHeld
 	}
 	future := s.lastPart
@@ -65,15 +65,15 @@ func (x *execution) commitInStages(c *command.Context) (CommitFuture, Status) {
 	return future, Executed
 }
 
-// finishStagedCommit applies the parts that an earlier leader or owner of the slot has left. It never
+// finishSpilledCommit applies the parts that an earlier leader or owner of the slot has left. It never
 // returns nil, because the request must then run again.
-func (x *execution) finishStagedCommit(c *command.Context) error {
+func (x *execution) finishSpilledCommit(c *command.Context) error {
 	if x.isPreload() || !x.lockSet.IsWholeSlot {
 		x.lockSet.Tags, x.lockSet.IsWholeSlot = x.lockSet.Tags[:0], true
 		x.txn.Abort()
 	}
 	// The entries rely on no counter, so the slot stays unloaded, and other requests come here too.
-	s := x.startStagedCommit(c)
+	s := x.startSpilledCommit(c)
 	if s == nil {
 		return errHeld
 	}
@@ -84,9 +84,9 @@ func (x *execution) finishStagedCommit(c *command.Context) error {
 }
 
 // applyParts stops early only if the transactions of the slot are aborted, so none reads a part of the effects.
-func (s *stagedCommit) applyParts() {
+func (s *spilledCommit) applyParts() {
 	_ = s.txn.Run(func() (err error) {
-		for err == nil && s.ApplyStagedPart() {
+		for err == nil && s.ApplySpilledPart() {
 			err = s.commitPart()
 		}
 		return err
@@ -94,7 +94,7 @@ func (s *stagedCommit) applyParts() {
 }
 
 // commitPart submits the effects of s, unless it returns an error. It then waits for the previous entry.
-func (s *stagedCommit) commitPart() error {
+func (s *spilledCommit) commitPart() error {
 	x, previousPart := s.execution, s.lastPart
 	state, share := x.locks.state, x.leader.largeEntries.acquire(len(s.txn.GetEffects()))
 	state.mutex.Lock()
