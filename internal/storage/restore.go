@@ -54,7 +54,7 @@ func (s *Store) RestoreTables(index uint64, receive func(directory string) (Rece
 	everything := pebble.KeyRange{Start: appendDiskKey(nil, 0, nil), End: appendDiskKey(nil, 0xFFFF, nil)}
 	_, err = s.disk.database.IngestAndExcise(context.Background(), paths, nil, nil, everything)
 	s.disk.check("ingest snapshot", err)
-	s.disk.check("ingest the deltas of a snapshot", s.disk.ingestDeltas(index))
+	s.disk.check("ingest the deltas of a snapshot", s.disk.finishRestore(index))
 	s.slotsOnDisk.Store(&record.slotsOnDisk)
 	s.cache.reset()
 	s.writer.active.release(s.cache.arena)

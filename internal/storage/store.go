@@ -73,7 +73,10 @@ func Open(options Options) (*Store, error) {
 	}
 	record, err := d.readCheckpointRecord()
 	if err == nil {
-		err = d.ingestDeltas(record.index)
+		err = d.finishRestore(record.index)
+	}
+	if err == nil {
+		err = d.checkRestoreID()
 	}
 	if err != nil {
 		return nil, errors.Join(d.describeError("open", err), d.release())
