@@ -21,7 +21,7 @@ func (m stateMachine) Apply(index uint64, entry []byte) (result any) {
 	if err != nil {
 		panic(fmt.Errorf("apply index %d: %w", index, err))
 	}
-	m.abortEndedLeader()
+	m.endPreviousLeader()
 	switch kind {
 	case kindEffects:
 		result = m.applyEffects(index, payload)
@@ -38,10 +38,10 @@ func (m stateMachine) Apply(index uint64, entry []byte) (result any) {
 	return result
 }
 
-// abortEndedLeader precedes each change of the store, which may be a successor's.
-func (m stateMachine) abortEndedLeader() {
+// endPreviousLeader precedes each change of the store, which may be a successor's.
+func (m stateMachine) endPreviousLeader() {
 	if leader := m.leader.Load(); leader != nil && leader.hasEnded() {
-		leader.abortTransactions()
+		leader.end()
 	}
 }
 
@@ -77,7 +77,7 @@ func (m stateMachine) TakeSnapshot() (replica.Snapshot, error) {
 }
 
 func (m stateMachine) Restore(index uint64, reader io.Reader) error {
-	m.abortEndedLeader()
+	m.endPreviousLeader()
 	if err := rebuild.Restore(m.store, m.config.Endpoint, index, reader); err != nil {
 		return err
 	}
@@ -89,9 +89,7 @@ func (m stateMachine) StartLeaderTerm(leaderTerm *replica.LeaderTerm) {
 	var previousStopped <-chan struct{}
 	if previous := m.leader.Load(); previous != nil {
 		previousStopped = previous.isStopped
-		// No command runs in this leader term while a commit future of the previous one is open.
-		previous.committer.end()
-		previous.abortTransactions()
+		previous.end()
 	}
 	m.leader.Store(leader)
 	go leader.run(previousStopped)

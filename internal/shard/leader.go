@@ -29,7 +29,7 @@ type Leader struct {
 	scripts      scriptCache
 	// heldSlotCount counts the slots whose gate holds writes.
 	heldSlotCount atomic.Int32
-	invalidation  sync.Once
+	ending        sync.Once
 	// isStopped is closed when no command of this or an earlier leader term uses the store any more.
 	isStopped chan struct{}
 }
@@ -46,19 +46,13 @@ func newLeader(s *Shard, leaderTerm *replica.LeaderTerm) *Leader {
 	return l
 }
 
-// run does the leader term's background work and then releases everything that depends on the leader term.
+// run does the leader term's background work, and then waits until none of its commands runs.
 func (l *Leader) run(previousStopped <-chan struct{}) {
 	defer close(l.isStopped)
-	context.AfterFunc(l.Context(), l.committer.end)
+	// The sweeper may be waiting for a lock, so the end of the leader term must not wait for it.
+	context.AfterFunc(l.Context(), l.end)
 	l.runSweeper()
-	if last := l.shard.election.Load(); !last.hasRemoteLeader {
-		l.shard.election.CompareAndSwap(last, &election{isIsolated: last.isIsolated, since: time.Now()})
-	}
-	l.abortTransactions()
-	l.shard.stateChanged.broadcast()
-	for id := range l.slots {
-		l.slots[id].watches.Load().notifyAll()
-	}
+	l.end()
 	for id := range l.slots {
 		l.slots[id].waitForTransactions()
 	}
@@ -68,12 +62,19 @@ func (l *Leader) run(previousStopped <-chan struct{}) {
 	l.shard.leader.CompareAndSwap(l, nil)
 }
 
-// abortTransactions keeps the commands of an ended leader term from reading what a successor writes.
-func (l *Leader) abortTransactions() {
-	l.invalidation.Do(func() {
+// end fails the open batch, aborts the commands and notifies the watches of a leader term that has ended.
+// It returns only once that is done, and precedes each command and each applied entry of a later one.
+func (l *Leader) end() {
+	l.ending.Do(func() {
+		l.committer.end()
 		for id := range slot.ID(slot.Count) {
 			l.overlay.Invalidate(id)
+			l.slots[id].watches.Load().notifyAll()
 		}
+		if last := l.shard.election.Load(); !last.hasRemoteLeader {
+			l.shard.election.CompareAndSwap(last, &election{isIsolated: last.isIsolated, since: time.Now()})
+		}
+		l.shard.stateChanged.broadcast()
 	})
 }
 
