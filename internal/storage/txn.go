@@ -26,9 +26,11 @@ type Txn struct {
 	slot    slot.ID
 	overlay *Overlay // nil outside Begin and End
 	writes  writeSet
-	pinned  []*overlaySegment // the slot's uncommitted effects at Begin, newest first
-	applied slotReader
-	sample  requestSample
+	// overwritten is what DropOverwrittenWrites has replaced. Values refer to it until End.
+	overwritten writeSet
+	pinned      []*overlaySegment // the slot's uncommitted effects at Begin, newest first
+	applied     slotReader
+	sample      requestSample
 
 	invalidationCount uint32 // of the slot at Begin
 	stepCount         int
@@ -168,14 +170,31 @@ func (t *Txn) GetEffects() Effects {
 	return t.writes.buffer
 }
 
-// IterateFinalOperations yields the writes in order, without each put or delete of a key that a later
-// put or delete replaces. Their result is that of GetEffects.
+// DropOverwrittenWrites removes each put or delete of a key that a later one replaces. The Store applies
+// effects one by one, so a reader without a lock would see it. No write may follow.
+func (t *Txn) DropOverwrittenWrites() {
+	hasOverwritten := false
+	for i := 0; i < len(t.writes.writes)-1 && !hasOverwritten; i++ {
+		hasOverwritten = t.writes.isOverwritten(i)
+	}
+	if !hasOverwritten {
+		return
+	}
+	t.revision++
+	t.rollbackRevision = t.revision
+	t.writes, t.overwritten = t.overwritten, t.writes
+	for i, w := range t.overwritten.writes {
+		if !t.overwritten.isOverwritten(i) {
+			t.writes.add(w.kind, t.overwritten.getKey(i), t.overwritten.getValue(i))
+		}
+	}
+}
+
+// IterateFinalOperations yields what DropOverwrittenWrites would leave, without a copy.
 func (t *Txn) IterateFinalOperations() iter.Seq[Operation] {
 	return func(yield func(Operation) bool) {
 		for i, w := range t.writes.writes {
-			key := t.writes.getKey(i)
-			isFinal := w.kind == OperationDeleteRange || t.writes.findLatest(key, w.hash) == i
-			if isFinal && !yield(Operation{Slot: t.slot, Kind: w.kind, Key: key, Value: t.writes.getValue(i)}) {
+			if !t.writes.isOverwritten(i) && !yield(Operation{Slot: t.slot, Kind: w.kind, Key: t.writes.getKey(i), Value: t.writes.getValue(i)}) {
 				return
 			}
 		}
@@ -212,7 +231,9 @@ func (t *Txn) End() {
 		t.unpinLocked()
 		mutex.Unlock()
 	}
-	t.writes.reset()
+	if t.writes.reset(); len(t.overwritten.writes) > 0 {
+		t.overwritten.reset()
+	}
 	t.refundMemory()
 	t.overlay, t.stepCount, t.isAborted, t.deferredKey, t.diskWait = nil, 0, false, nil, 0
 }

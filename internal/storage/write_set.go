@@ -118,6 +118,11 @@ func (s *writeSet) isLive(i int) bool {
 	return s.writes[i].kind == OperationPut && !s.tombstones.isDeletedAfter(s.getKey(i), uint64(i))
 }
 
+// isOverwritten reports whether write i is a put or delete that a later put or delete replaces.
+func (s *writeSet) isOverwritten(i int) bool {
+	return s.writes[i].kind != OperationDeleteRange && s.findLatest(s.getKey(i), s.writes[i].hash) != i
+}
+
 // lookupResult is what one layer of the store knows about a key.
 type lookupResult uint8
 

@@ -11,7 +11,7 @@ import (
 func init() {
 	const (
 		inSlots   = "O(N) in the number of slots"
-		tagNote   = "A pattern with no wildcard before the end of its hash tag reads only the keys of that tag."
+		tagNote   = "A pattern with no wildcard before the end of its hash tag reads only the keys of that tag, and each page of them atomically."
 		flushNote = "Covers the slots that this shard owns; atomic per slot."
 	)
 	RegisterGroup("generic",
@@ -43,7 +43,8 @@ const (
 // accept, and returns the next cursor, or 0.
 func (c *Context) scanKeys(cursor uint64, options *ScanOptions, visit func(key []byte)) (nextCursor uint64, err error) {
 	limit, count := uint64(cursorLimit), options.Count
-	if options.hasPattern && hasFixedTag(options.pattern) {
+	isOneTag := options.hasPattern && hasFixedTag(options.pattern)
+	if isOneTag {
 		slotStart := uint64(slot.HashKey(options.pattern)) << keyspace.PositionBits
 		firstPosition, limitPosition := keyspace.GetTagPositions(options.pattern)
 		cursor, limit = max(cursor, slotStart+firstPosition), slotStart+limitPosition
@@ -61,6 +62,9 @@ func (c *Context) scanKeys(cursor uint64, options *ScanOptions, visit func(key [
 			return nil
 		} else if c.IsRestoring() {
 			return keyspace.ErrRestoring
+		}
+		if isOneTag && id == slot.HashKey(options.pattern) {
+			c.RequireKeys([][]byte{options.pattern})
 		}
 		acceptedBytes := 0
 		accepted, position = accepted[:0], max(cursor, slotStart)-slotStart

@@ -16,8 +16,8 @@ func GetTagPositions(key []byte) (first, limit uint64) {
 // ScanKeys visits the keys with a position in [first, limit), and deletes the
 // expired ones instead. It stops after about maxKeys, never between two keys of
 // one position, and returns the position at which to resume, or 0 at the end.
-// The key passed to visit is valid only during the call. Keys that other
-// transactions create or delete meanwhile may or may not be visited.
+// The key passed to visit is valid only during the call. It needs no lock: Commit changes
+// each key record once, so a key appears as it was before or after any concurrent transaction.
 func (t *Transaction) ScanKeys(first, limit uint64, maxKeys int64, visit func(key []byte, valueType Type)) (nextPosition uint64, keyCount int64) {
 	if t.CountKeys() == 0 || t.IsRestoring() {
 		return 0, 0

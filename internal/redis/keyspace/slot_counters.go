@@ -96,6 +96,7 @@ func (t *Transaction) Commit(submit func()) {
 		t.putCounter(horizonKey, uint64(horizonMillis))
 	}
 
+	t.Txn.DropOverwrittenWrites()
 	submit()
 
 	if changes.keyCountDelta != 0 {
