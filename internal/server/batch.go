@@ -84,6 +84,8 @@ type route struct {
 	isWatched bool
 	// followsQueued marks an EXEC whose reply directly follows an unsent QUEUED.
 	followsQueued bool
+	// isLastOfPipeline marks a transaction of a client that sends nothing behind it, so none can overtake it.
+	isLastOfPipeline bool
 }
 
 // outcomeCallback learns whether the reply at pendingIndex is confirmed. Only the connection's

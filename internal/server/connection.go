@@ -125,7 +125,9 @@ func (c *connection) processInput() (isDelegated bool) {
 				return false
 			}
 		case !c.socket.hasUnreadInput():
-			replies.redirectedSlots = nil
+			if len(c.input.getUnparsed()) == 0 {
+				replies.redirectedSlots = nil
+			}
 			return false
 		}
 	}

@@ -175,7 +175,7 @@ func (c *client) recordResult(reply pendingReply, result shard.Result) {
 		c.replies.writeRefusal(&b.output, reply.route, result.Status)
 		return
 	}
-	if result.Err != nil {
+	if c.replies.markExecuted(reply.route); result.Err != nil {
 		c.failCommand(result.Err)
 	} else if lookups := &b.context.Lookups; reply.route.hasSlot && !b.request.IsWrite {
 		b.timing.hitCount += int(lookups.Total - lookups.Missed)

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -102,7 +104,7 @@ func (w *replyWriter) writeRedirect(output *resp.Writer, target route, status sh
 	}
 	id, hasSlot := target.slot, target.hasSlot
 	if hasSlot {
-		w.markRedirected(id)
+		w.markRedirected(target)
 	} else {
 		id, hasSlot = w.server.findLocalSlot()
 	}
@@ -138,7 +140,11 @@ func (s *Server) findLocalSlot() (id slot.ID, isFound bool) {
 	return 0, false
 }
 
-func (w *replyWriter) markRedirected(id slot.ID) {
+func (w *replyWriter) markRedirected(target route) {
+	id := target.slot
+	if index, isListed := slices.BinarySearch(w.resentSlots, id); !isListed && !target.isLastOfPipeline {
+		w.resentSlots = slices.Insert(w.resentSlots, index, id)
+	}
 	if w.redirectedSlots == nil {
 		w.redirectedSlots = map[slot.ID]struct{}{}
 	}
@@ -151,4 +157,11 @@ func (w *replyWriter) markRedirected(id slot.ID) {
 func (w *replyWriter) isRedirected(target route) bool {
 	_, isMarked := w.redirectedSlots[target.slot]
 	return isMarked && target.hasSlot
+}
+
+// markExecuted ends the effect of earlier redirects on the forwarding of the slot's transactions.
+func (w *replyWriter) markExecuted(target route) {
+	if index, isListed := slices.BinarySearch(w.resentSlots, target.slot); isListed && target.hasSlot {
+		w.resentSlots = slices.Delete(w.resentSlots, index, index+1)
+	}
 }

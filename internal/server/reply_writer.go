@@ -27,6 +27,9 @@ type replyWriter struct {
 	// redirectedSlots are refused for the rest of the input received so far, so
 	// that no command overtakes an earlier one that the client must resend.
 	redirectedSlots map[slot.ID]struct{}
+	// resentSlots have had a command redirected, and none executed since. The client may not have read
+	// the redirect, so their transactions are not forwarded. The list is sorted.
+	resentSlots []slot.ID
 	// isClosing ends the connection after the replies written so far.
 	isClosing bool
 	// isYielding suspends the execution of input until the batch is sent and the gate admits lowPriority.

@@ -39,6 +39,8 @@ type transaction struct {
 	flags       command.Flags
 	// keepsSpace is set by a write that may not run on a full disk.
 	keepsSpace bool
+	// isLastOfPipeline is set while all commands so far are those of a client that mishandles redirects.
+	isLastOfPipeline bool
 	// mayForward replaces a redirect by the forwarding of the transaction.
 	mayForward bool
 	queue      *commandQueue
@@ -47,7 +49,7 @@ type transaction struct {
 
 func handleMulti(c *client, _ [][]byte) error {
 	c.awaitPendingWatch()
-	c.transaction.isOpen, c.transaction.queue = true, acquireCommandQueue()
+	c.transaction.isOpen, c.transaction.queue, c.transaction.isLastOfPipeline = true, acquireCommandQueue(), c.mishandlesRedirect()
 	return replyOK(c, nil)
 }
 
@@ -82,11 +84,13 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 	if len(t.queue.commands) == 0 {
 		t.mayForward = c.mishandlesRedirect()
 	}
+	t.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
 	t.mayForward = t.mayForward && c.server.isForwardable(cmd) && t.queue.byteCount+measureArguments(args) <= maxForwardedBytes
 	if target := (route{slot: id, hasSlot: true}); hasKeys {
 		// Under WATCH, EXEC reports a slot that has moved as a conflict.
 		if c.watches == nil && !t.mayForward {
 			if status := c.checkServed(target); status != shard.Executed {
+				target.isLastOfPipeline = t.isLastOfPipeline
 				c.replies.writeRefusal(&c.batch.output, target, status)
 				t.isFailed = true
 				return
@@ -153,6 +157,7 @@ func handleExec(c *client, _ [][]byte) error {
 	defer c.discardTransaction()
 	op := t.buildOperation()
 	op.route.followsQueued = c.batch.queuedEnd != (resp.Mark{}) && c.batch.queuedEnd == c.batch.output.GetMark()
+	op.route.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
 	if w := c.watches; w != nil {
 		// A transaction locks tags of one slot, so conflicts in another could be missed.
 		t.isCrossSlot = t.isCrossSlot || w.isCrossSlot || (t.route.hasSlot && t.route.slot != w.slot)

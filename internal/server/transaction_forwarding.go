@@ -58,8 +58,8 @@ type forwardingState struct {
 	failedAt sync.Map
 }
 
-// mishandlesRedirect reports whether the transaction that is being opened is one of redis-py or phpredis.
-// The latter does not name itself, but waits for the reply to MULTI before it sends the first command.
+// mishandlesRedirect reports whether the current command of a transaction can be one of redis-py or phpredis.
+// The latter does not name itself, but waits for each reply before it sends the next command.
 func (c *client) mishandlesRedirect() bool {
 	return c.server.config.Endpoint != nil && c.watches == nil && c.tracking == nil &&
 		(c.batch.commandCount == 0 || strings.HasPrefix(c.profile.libraryName.get(), "redis-py"))
@@ -76,7 +76,7 @@ func (c *client) forwardTransaction(refused pendingReply, status shard.Status) {
 	b.output.Truncate(refused.start)
 	// A redirect of an earlier command keeps this one from overtaking it.
 	c.replies.settle()
-	if !c.replies.isRedirected(target) {
+	if !c.replies.isRedirected(target) && !slices.Contains(c.replies.resentSlots, target.slot) {
 		request := forwardedTransaction{Protocol: c.replies.protocol}
 		for _, queued := range queue.commands {
 			request.Commands = append(request.Commands, queue.getArguments(queued))

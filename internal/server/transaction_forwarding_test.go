@@ -48,8 +48,9 @@ func TestForwardedTransactionIsAllOrNothing(t *testing.T) {
 }
 
 func TestOnlyRedisPyHasItsPipelinedTransactionsForwarded(t *testing.T) {
-	_, leader, follower, moved := startForwardingShard(t)
+	s, leader, follower, moved := startForwardingShard(t)
 	follower.requireExchange("MULTI", "+OK", "INCR {b}k", moved, "EXEC", execAbort)
+	follower = dialTestClient(t, s.findFollowers()[0].address)
 	follower.requireExchange("CLIENT SETINFO LIB-NAME redis-py", "+OK")
 	follower.requireExchange("MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*1 :1")
 	// The transaction must not overtake the command that the client sends again.
@@ -102,4 +103,16 @@ func TestMalformedForwardedTransactionIsRefused(t *testing.T) {
 		_, err := leader.serveForwardedTransaction(t.Context(), request)
 		require.Error(t, err, "%q", commands)
 	}
+}
+
+// The node cannot tell whether the client has read a redirect, wherever the network divides a pipeline.
+func TestForwardedTransactionOvertakesNoRedirectedCommand(t *testing.T) {
+	s, leader, _, moved := startForwardingShard(t)
+	for _, earlier := range [][]string{{"RPUSH {b}log first", moved}, {"MULTI", "+OK", "RPUSH {b}log first", moved, "EXEC", execAbort}} {
+		follower := dialTestClient(t, s.findFollowers()[0].address)
+		follower.requireExchange(earlier...)
+		require.Equal(t, moved, follower.runInLockstep("RPUSH {b}log second"))
+		require.Equal(t, "*1 :0", follower.runInLockstep("EXISTS {c}other"))
+	}
+	leader.requireExchange("LLEN {b}log", ":0")
 }
