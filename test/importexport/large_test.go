@@ -69,7 +69,7 @@ func TestLargeClusterImport(t *testing.T) {
 		t.Logf("%s after %s", step, time.Since(startedAt).Round(time.Second))
 		startedAt = time.Now()
 	}
-	live := startImport(t, cluster, primaries[0])
+	live := startImport(t, cluster, primaries[0].address)
 	waitForMembers(t, cluster, *memberCountFlag/4)
 	live.kill()
 	live.start()

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -23,63 +22,6 @@ import (
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
-// liveImport runs `slotkv import live`, each time with the same directory.
-type liveImport struct {
-	t           *testing.T
-	args        []string
-	logPath     string
-	process     *exec.Cmd
-	destination *redis.ClusterClient
-	probeCount  int
-}
-
-func startImport(t *testing.T, cluster *clustertest.Cluster, sources ...*server) *liveImport {
-	var addresses []string
-	for _, source := range sources {
-		addresses = append(addresses, source.address)
-	}
-	seeds := cluster.GetSeed() + "," + cluster.FindFollowers(0)[1].ClientAddress
-	l := &liveImport{t: t, logPath: filepath.Join(t.TempDir(), "log"), destination: cluster.NewClient()}
-	l.args = []string{"import", "live", "--seed", seeds, "--source", strings.Join(addresses, ","), "--dir", t.TempDir()}
-	l.start()
-	t.Cleanup(func() {
-		if l.kill(); t.Failed() {
-			log := l.readLog()
-			t.Log(log[max(len(log)-2000, 0):])
-		}
-	})
-	return l
-}
-
-func (l *liveImport) start() {
-	log, err := os.OpenFile(l.logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
-	require.NoError(l.t, err)
-	defer log.Close()
-	l.process = exec.Command(clustertest.GetBinary(l.t), l.args...)
-	l.process.Stderr = log
-	require.NoError(l.t, l.process.Start())
-}
-
-func (l *liveImport) kill() {
-	_ = l.process.Process.Kill()
-	_ = l.process.Wait()
-}
-
-func (l *liveImport) readLog() string {
-	content, err := os.ReadFile(l.logPath)
-	require.NoError(l.t, err)
-	return string(content)
-}
-
-func (l *liveImport) waitForLog(expected string) {
-	clustertest.WaitUntil(l.t, "the importer prints "+expected, func() error {
-		if !strings.Contains(l.readLog(), expected) {
-			return errors.New("it has not")
-		}
-		return nil
-	})
-}
-
 // waitForWrites returns when the writes so far have reached a slot in each third of the key space.
 func (l *liveImport) waitForWrites(source redis.UniversalClient) {
 	l.t.Helper()
@@ -94,18 +36,6 @@ func (l *liveImport) waitForWrites(source redis.UniversalClient) {
 			return nil
 		})
 	}
-}
-
-func (l *liveImport) finish(args ...string) clustertest.CommandResult {
-	l.kill()
-	return clustertest.RunCommand(l.t, slices.Concat(l.args, args, []string{"--finish"})...)
-}
-
-func (l *liveImport) requireFinish(args ...string) string {
-	l.t.Helper()
-	result := l.finish(args...)
-	require.Zero(l.t, result.ExitCode, result.Stderr)
-	return result.Stderr
 }
 
 // trafficLines are commands whose repetition or loss changes the result. # is the number of a player.
@@ -154,7 +84,7 @@ func TestClusterImportSurvivesFailuresOfAllParties(t *testing.T) {
 	loadEveryType(t, source)
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 4})
 	stopTraffic := startTraffic(t, source)
-	live := startImport(t, cluster, primaries[0])
+	live := startImport(t, cluster, primaries[0].address)
 	clustertest.WaitUntil(t, "a snapshot is being loaded", func() error { return live.destination.Get(t.Context(), "number").Err() })
 	live.kill()
 	live.start()
@@ -202,7 +132,7 @@ func (l *liveImport) readBalances() (debit, credit int) {
 
 func TestKeyOutlivesItsExpiryWhileTheImportLags(t *testing.T) {
 	source, cluster := startServer(t, t.TempDir(), "--repl-diskless-sync", "no"), clustertest.Start(t, clustertest.Options{})
-	live := startImport(t, cluster, source)
+	live := startImport(t, cluster, source.address)
 	live.waitForWrites(source.Client)
 	// The importer sees each short expiry only after its time, together with the command that removes it.
 	require.NoError(t, live.process.Process.Signal(syscall.SIGSTOP))
@@ -229,7 +159,7 @@ func TestWritesThatTheSourceLostAreRemoved(t *testing.T) {
 	primary, cluster := startServer(t, t.TempDir()), clustertest.Start(t, clustertest.Options{})
 	replica := startServer(t, t.TempDir(), "--replicaof", "127.0.0.1", fmt.Sprint(primary.port))
 	primary.run(t, "set", "flushed", 1)
-	live := startImport(t, cluster, primary, replica)
+	live := startImport(t, cluster, primary.address, replica.address)
 	live.waitForWrites(primary.Client)
 	primary.run(t, "flushall")
 	primary.run(t, "incr", "counter")
@@ -251,7 +181,7 @@ func TestWritesThatTheSourceLostAreRemoved(t *testing.T) {
 func TestComparisonFindsEachDifference(t *testing.T) {
 	source, cluster := startServer(t, t.TempDir()), clustertest.Start(t, clustertest.Options{})
 	loadEveryType(t, source.Client)
-	live := startImport(t, cluster, source)
+	live := startImport(t, cluster, source.address)
 	live.waitForWrites(source.Client)
 	changes := []string{
 		"set extra 1", "del number", "append compressible x", "persist string5", "lset list10000 15000 x", "lset list100 3 x", "sadd set10000 x",
@@ -279,7 +209,7 @@ func TestComparisonFindsEachDifference(t *testing.T) {
 
 func TestReshardingStopsTheImport(t *testing.T) {
 	primaries, source := startSourceCluster(t, 2)
-	live := startImport(t, clustertest.Start(t, clustertest.Options{}), primaries[0])
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), primaries[0].address)
 	live.waitForWrites(source)
 	for _, primary := range slices.Backward(primaries) {
 		primary.run(t, "cluster", "setslot", 7, "node", primaries[1].run(t, "cluster", "myid"))
@@ -293,7 +223,7 @@ func TestSourceUserNeedsOnlyTheDocumentedPermissions(t *testing.T) {
 	source, cluster := startServer(t, t.TempDir()), clustertest.Start(t, clustertest.Options{})
 	source.run(t, "set", "key", "value", "pxat", farFutureMillis)
 	expected := readContents(t, source.Client)
-	source.run(t, toArguments("acl setuser importer on >secret ~* +psync +replconf +info +time +cluster|slots +@read")...)
+	source.run(t, toArguments("acl setuser importer on >secret ~* +psync +replconf +info +time +cluster|slots +cluster|nodes +@read")...)
 	source.run(t, toArguments("config set requirepass other")...)
 	passwordPath := filepath.Join(t.TempDir(), "password")
 	require.NoError(t, os.WriteFile(passwordPath, []byte("secret\n"), 0o600))
@@ -308,7 +238,7 @@ func TestScriptsInUseAreImported(t *testing.T) {
 	const reloadedBody = "return 'é\\n\"' -- \t\r\n"
 	called, reloaded := source.ScriptLoad(ctx, "return 'called'").Val(), source.ScriptLoad(ctx, reloadedBody).Val()
 	source.ScriptLoad(ctx, "return 'unused'")
-	live := startImport(t, cluster, source)
+	live := startImport(t, cluster, source.address)
 	// Redis cannot show a script, so it yields only those that a client sends.
 	isRedis := getExportFormat() == "redis"
 	clustertest.WaitUntil(t, "the scripts are on both shards", func() (err error) {
@@ -332,7 +262,7 @@ func TestScriptsInUseAreImported(t *testing.T) {
 func TestRepairCopiesTheKeysThatDiffer(t *testing.T) {
 	source, cluster := startServer(t, t.TempDir()), clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	loadEveryType(t, source.Client)
-	live := startImport(t, cluster, source)
+	live := startImport(t, cluster, source.address)
 	live.waitForWrites(source.Client)
 	for _, line := range []string{"set extra 1", "del number", "persist string5", "hdel expiring10000 member-0", "xdel stream100 30-0", "set zset100 x"} {
 		require.NoError(t, live.destination.Do(t.Context(), toArguments(line)...).Err(), line)

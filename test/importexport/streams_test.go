@@ -22,7 +22,7 @@ func TestStreamFeaturesOfRedisAreTranslatedOrReported(t *testing.T) {
 	}
 	runLines("xadd s 1-0 a 1", "xadd s 2-0 a 2", "xadd s 3-0 a 3", "xgroup create s g 0", "xreadgroup group g c streams s >",
 		"xnack s g fail ids 1 2-0", "xadd s idmp producer first * a 4")
-	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source)
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source.address)
 	runLines("xadd other 1-0 a 1")
 	live.waitForWrites(source.Client)
 	runLines("xadd s keepref maxlen 10 idmpauto producer * a 5", "xadd s idmp producer second * a 6", "xcfgset s idmp-duration 50",
@@ -43,7 +43,7 @@ func TestLargeDeliveryIsImported(t *testing.T) {
 	source := startServer(t, t.TempDir())
 	source.run(t, "eval", "for i = 1, ARGV[1] do redis.call('xadd', KEYS[1], '*', 'n', i) end return 1", 1, "s", entryCount)
 	source.run(t, toArguments("xgroup create s g 0")...)
-	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source)
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source.address)
 	live.waitForWrites(source.Client)
 	source.run(t, "eval", "return #redis.call('xreadgroup', 'group', 'g', 'c', 'streams', KEYS[1], '>')", 1, "s")
 	live.requireFinish()

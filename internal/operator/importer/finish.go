@@ -12,6 +12,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
@@ -24,10 +25,8 @@ func (l *liveImport) compareAtZeroLag(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	shards, err := l.source.listShards(ctx)
+	shards, err := l.checkSourceShards(ctx)
 	if err != nil {
-		return err
-	} else if err := l.setPrimaries(shards); err != nil {
 		return err
 	}
 	c := &comparer{source: newBulkRouter(&l.source.Pool, shards, l.reporter.StallTimeout), destination: l.router, reporter: l.reporter}
@@ -45,11 +44,25 @@ func (l *liveImport) compareAtZeroLag(ctx context.Context) error {
 			return err
 		}
 	}
-	if c.differenceCount > 0 {
+	// MIGRATE is replicated as DEL, so both sides still match after it has moved a key to a node that is not followed.
+	if _, err := l.checkSourceShards(ctx); err != nil {
+		return err
+	} else if c.differenceCount > 0 {
 		return fmt.Errorf("the comparison found %d differences; --repair copies up to %d such keys from the source, and --restart takes new snapshots",
 			c.differenceCount, maxRepairedKeyCount)
 	}
 	return l.reporter.checkSkipped()
+}
+
+// checkSourceShards returns the source's shards if they are those of the plan, and hold all of its keys.
+func (l *liveImport) checkSourceShards(ctx context.Context) ([]*admin.Shard, error) {
+	shards, err := l.source.listShards(ctx)
+	if err != nil {
+		return nil, err
+	} else if err := l.setPrimaries(shards); err != nil {
+		return nil, err
+	}
+	return shards, l.source.checkSlotOwnership(ctx, shards)
 }
 
 // requireNoWrites fails if waitForZeroLag no longer returns writeCount.

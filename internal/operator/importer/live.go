@@ -126,7 +126,9 @@ func (l *liveImport) createFollowers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if l.source.isCluster {
+	if err := l.source.checkSlotOwnership(ctx, shards); err != nil {
+		return err
+	} else if l.source.isCluster {
 		l.source.AddSeeds(shards)
 	}
 	shardDirectory := filepath.Join(l.Directory, shardDirectoryName)

@@ -1,0 +1,135 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/admin"
+)
+
+const concurrentNodeCheckCount = 16
+
+var errOpenSlot = errors.New("complete or revert the slot migration at the source, for example with 'valkey-cli --cluster fix', and repeat the command")
+
+// clusterNode is a line of CLUSTER NODES.
+type clusterNode struct {
+	id, address, hostname string
+	flags                 []string
+	slots                 slot.Set
+	// openSlots has entries such as "[5->-ID]". A node reports only its own.
+	openSlots []string
+}
+
+func (n *clusterNode) hasAnyFlag(flags ...string) bool {
+	return slices.ContainsFunc(n.flags, func(flag string) bool { return slices.Contains(flags, flag) })
+}
+
+func parseClusterNodes(text string) (nodes []clusterNode, err error) {
+	const firstSlotIndex = 8
+	for line := range strings.Lines(text) {
+		fields := strings.Fields(line)
+		if len(fields) < firstSlotIndex {
+			return nil, fmt.Errorf("line %.200q has %d fields, expected at least %d", line, len(fields), firstSlotIndex)
+		}
+		// The endpoint is ip:port@bus-port[,hostname[,...]], with an IPv6 address not in brackets.
+		endpoint := append(strings.Split(fields[1], ","), "")
+		address, _, _ := strings.Cut(endpoint[0], "@")
+		separatorIndex := strings.LastIndex(address, ":")
+		node := clusterNode{
+			id: fields[0], address: net.JoinHostPort(address[:max(separatorIndex, 0)], address[separatorIndex+1:]),
+			hostname: endpoint[1], flags: strings.Split(fields[2], ","),
+		}
+		for _, field := range fields[firstSlotIndex:] {
+			if strings.HasPrefix(field, "[") {
+				node.openSlots = append(node.openSlots, field)
+			} else if slots, err := slot.ParseSet(field); err != nil {
+				return nil, err
+			} else {
+				node.slots = node.slots.Union(slots)
+			}
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes, nil
+}
+
+// readClusterNodes returns the line of the node at address, and those of its peers. It fails if that node has an open slot.
+func (s *source) readClusterNodes(ctx context.Context, address string) (self clusterNode, peers []clusterNode, err error) {
+	reply, err := s.call(ctx, address, "CLUSTER", "NODES")
+	if err == nil {
+		peers, err = parseClusterNodes(string(reply.Bytes))
+	}
+	if err != nil {
+		return self, nil, fmt.Errorf("CLUSTER NODES on source %s: %w", address, err)
+	}
+	index := slices.IndexFunc(peers, func(node clusterNode) bool { return node.hasAnyFlag("myself") })
+	if index < 0 {
+		return self, nil, fmt.Errorf("CLUSTER NODES on source %s has no line with the flag myself", address)
+	} else if self = peers[index]; len(self.openSlots) > 0 {
+		return self, nil, fmt.Errorf("source %s has the open slots %.200s; %w", address, strings.Join(self.openSlots, " "), errOpenSlot)
+	}
+	return self, slices.Delete(peers, index, index+1), nil
+}
+
+// checkSlotOwnership fails unless the primaries of shards hold every key of the source. CLUSTER SLOTS does not
+// prove that: it shows no migration in progress, omits a primary without slots, and may be out of date.
+func (s *source) checkSlotOwnership(ctx context.Context, shards []*admin.Shard) error {
+	if !s.isCluster {
+		return nil
+	}
+	addressesByShard := make([][]string, len(shards))
+	err := runConcurrently(ctx, shards, concurrentNodeCheckCount, func(ctx context.Context, shard *admin.Shard) error {
+		self, peers, err := s.readClusterNodes(ctx, shard.Primary)
+		if err != nil {
+			return err
+		} else if self.slots != shard.Slots {
+			return fmt.Errorf("source %s claims slots %q, but CLUSTER SLOTS gives it %q; repeat the command when the source's nodes agree", shard.Primary, self.slots, shard.Slots)
+		}
+		addressesByShard[slices.Index(shards, shard)] = listUnfollowedPrimaries(peers, shards)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(addressesByShard...))))
+	return runConcurrently(ctx, addresses, concurrentNodeCheckCount, s.requireNoKeys)
+}
+
+// listUnfollowedPrimaries omits failed nodes, because a replaced primary stays listed. No client is
+// redirected to one unless the slot's owner reports an open slot.
+func listUnfollowedPrimaries(nodes []clusterNode, shards []*admin.Shard) (addresses []string) {
+	host, _, _ := net.SplitHostPort(shards[0].Primary)
+	usesHostnames := net.ParseIP(host) == nil
+	for _, node := range nodes {
+		isFollowed := slices.ContainsFunc(shards, func(shard *admin.Shard) bool { return shard.PrimaryID == node.id })
+		if isFollowed || !node.hasAnyFlag("master") || node.hasAnyFlag("fail", "noaddr", "handshake") {
+			continue
+		}
+		if _, port, _ := net.SplitHostPort(node.address); usesHostnames && node.hostname != "" {
+			node.address = net.JoinHostPort(node.hostname, port)
+		}
+		addresses = append(addresses, node.address)
+	}
+	return addresses
+}
+
+func (s *source) requireNoKeys(ctx context.Context, address string) error {
+	self, _, err := s.readClusterNodes(ctx, address)
+	if err != nil || !self.hasAnyFlag("master") {
+		return err
+	} else if !self.slots.IsEmpty() {
+		return fmt.Errorf("source %s claims slots %q, but CLUSTER SLOTS gives it none; repeat the command when the source's nodes agree", address, self.slots)
+	}
+	reply, err := s.call(ctx, address, "DBSIZE")
+	if err != nil {
+		return fmt.Errorf("DBSIZE on source %s: %w", address, err)
+	} else if reply.Integer > 0 {
+		return fmt.Errorf("source %s is a primary with %d keys and no slot; %w", address, reply.Integer, errOpenSlot)
+	}
+	return nil
+}

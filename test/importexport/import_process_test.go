@@ -1,0 +1,81 @@
+package importexport
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+// liveImport runs `slotkv import live`, each time with the same directory.
+type liveImport struct {
+	t           *testing.T
+	args        []string
+	logPath     string
+	process     *exec.Cmd
+	destination *redis.ClusterClient
+	probeCount  int
+}
+
+func startImport(t *testing.T, cluster *clustertest.Cluster, addresses ...string) *liveImport {
+	seeds := cluster.GetSeed() + "," + cluster.FindFollowers(0)[1].ClientAddress
+	l := &liveImport{t: t, logPath: filepath.Join(t.TempDir(), "log"), destination: cluster.NewClient()}
+	l.args = []string{"import", "live", "--seed", seeds, "--source", strings.Join(addresses, ","), "--dir", t.TempDir()}
+	l.start()
+	t.Cleanup(func() {
+		if l.kill(); t.Failed() {
+			log := l.readLog()
+			t.Log(log[max(len(log)-2000, 0):])
+		}
+	})
+	return l
+}
+
+func (l *liveImport) start() {
+	log, err := os.OpenFile(l.logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	require.NoError(l.t, err)
+	defer log.Close()
+	l.process = exec.Command(clustertest.GetBinary(l.t), l.args...)
+	l.process.Stderr = log
+	require.NoError(l.t, l.process.Start())
+}
+
+func (l *liveImport) kill() {
+	_ = l.process.Process.Kill()
+	_ = l.process.Wait()
+}
+
+func (l *liveImport) readLog() string {
+	content, err := os.ReadFile(l.logPath)
+	require.NoError(l.t, err)
+	return string(content)
+}
+
+func (l *liveImport) waitForLog(expected string) {
+	clustertest.WaitUntil(l.t, "the importer prints "+expected, func() error {
+		if !strings.Contains(l.readLog(), expected) {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+}
+
+func (l *liveImport) finish(args ...string) clustertest.CommandResult {
+	l.kill()
+	return clustertest.RunCommand(l.t, slices.Concat(l.args, args, []string{"--finish"})...)
+}
+
+func (l *liveImport) requireFinish(args ...string) string {
+	l.t.Helper()
+	result := l.finish(args...)
+	require.Zero(l.t, result.ExitCode, result.Stderr)
+	return result.Stderr
+}
