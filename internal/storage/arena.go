@@ -41,7 +41,7 @@ func (s *segment) makeAddress(offset int) address {
 // or fails; the caller evicts afterwards.
 type arena struct {
 	segmentBytes  int
-	capacityBytes int64
+	capacityBytes atomic.Int64
 	// usedBytes counts the segments, and the indexes and copies made of them.
 	usedBytes atomic.Int64
 	// directory holds the segments by ID, densely, because every lookup reads it.
@@ -55,7 +55,9 @@ type arena struct {
 }
 
 func newArena(limits memoryLimits) *arena {
-	return &arena{segmentBytes: limits.segmentBytes, capacityBytes: limits.recordCacheBytes}
+	a := &arena{segmentBytes: limits.segmentBytes}
+	a.capacityBytes.Store(limits.recordCacheBytes)
+	return a
 }
 
 func (a *arena) getSegment(at address) *segment {
@@ -68,7 +70,7 @@ func (a *arena) getRecord(at address) record {
 	return a.getSegment(at).data[at&(1<<offsetBits-1)*recordAlignment:]
 }
 
-func (a *arena) getExcessBytes() int64 { return a.usedBytes.Load() - a.capacityBytes }
+func (a *arena) getExcessBytes() int64 { return a.usedBytes.Load() - a.capacityBytes.Load() }
 
 func (a *arena) allocateSegment(size int, allocatorID uint64) *segment {
 	a.usedBytes.Add(int64(size))

@@ -81,7 +81,7 @@ func (c *cache) lookup(values *valueBuffer, id slot.ID, key []byte, hash uint64,
 // fill caches the result of a disk read, unless a write may have overtaken it.
 func (c *cache) fill(id slot.ID, key []byte, hash uint64, value []byte, isFound bool, revision uint64) {
 	size := computeRecordSize(len(key), len(value))
-	if int64(size) > c.arena.capacityBytes/16 {
+	if int64(size) > c.arena.capacityBytes.Load()/16 {
 		return
 	}
 	if c.evict(size); c.arena.getExcessBytes() > 0 {

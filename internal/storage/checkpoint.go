@@ -69,6 +69,7 @@ func (s *Store) freezeGeneration() {
 }
 
 func (s *Store) startGeneration() {
+	s.resizeGeneration()
 	s.writer.active = newGeneration()
 	s.writer.protectRecords()
 	s.activeBytes.Store(0)

@@ -55,7 +55,7 @@ type memoryLimits struct {
 	blockCacheBytes    int64 // for iterators
 	metadataCacheBytes int64 // the indexes and filters of point reads
 	recordCacheBytes   int64 // dirty and clean records with their indexes
-	generationBytes    int64 // the dirty bytes that start a checkpoint
+	generationBytes    int64 // the dirty bytes that start a checkpoint, without ShrinkCache
 	// snapshotCopyBytes bounds the dirty records that all open Snapshots copy.
 	snapshotCopyBytes int64
 	overlayBytes      int64 // the resident buffers of an Overlay
@@ -69,7 +69,7 @@ func divideMemoryBudget(budgetBytes int64) memoryLimits {
 		blockCacheBytes:    budgetBytes * 7 / 100,
 		metadataCacheBytes: budgetBytes * 16 / 100,
 		recordCacheBytes:   recordCacheBytes,
-		generationBytes:    recordCacheBytes / 3,
+		generationBytes:    recordCacheBytes / generationsPerCache,
 		snapshotCopyBytes:  recordCacheBytes / 8,
 		overlayBytes:       budgetBytes / 25,
 		segmentBytes:       int(min(max(budgetBytes/256, minSegmentBytes), maxSegmentBytes)),

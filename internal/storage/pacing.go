@@ -73,8 +73,9 @@ func (s *Store) measureBackpressure() float64 {
 	if s.frozenCount.Load() == 0 || s.abandoned.Err() != nil {
 		return 0
 	}
-	excessBytes := s.activeBytes.Load() + s.unwrittenBytes.Load()*6/10 - s.limits.generationBytes
-	return 4 * float64(excessBytes) / float64(s.limits.generationBytes)
+	generationBytes := s.generationBytes.Load()
+	excessBytes := s.activeBytes.Load() + s.unwrittenBytes.Load()*6/10 - generationBytes
+	return 4 * float64(excessBytes) / float64(generationBytes)
 }
 
 // throttleApply delays the apply goroutine after an entry that added

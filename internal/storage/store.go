@@ -45,6 +45,7 @@ type Store struct {
 	appliedIndex, durableIndex atomic.Uint64
 	frozenCount                atomic.Int32
 	activeBytes                atomic.Int64 // the size of the active generation
+	generationBytes            atomic.Int64 // the activeBytes that start a checkpoint
 	unwrittenBytes             atomic.Int64 // what checkpoints have yet to write of frozen
 	snapshotBytes              atomic.Int64 // copied by open Snapshots
 	checkpointCount            atomic.Uint64
@@ -157,7 +158,7 @@ func (s *Store) FinishEntry(index uint64) {
 	grownBytes := active.publishSize(s.cache.arena)
 	s.activeBytes.Store(active.getSize())
 	s.appliedIndex.Store(index)
-	if active.getSize() >= s.limits.generationBytes && s.frozenCount.Load() == 0 {
+	if active.getSize() >= s.generationBytes.Load() && s.frozenCount.Load() == 0 {
 		s.freezeGeneration()
 	}
 	s.isEntryOpen = false
