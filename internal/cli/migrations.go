@@ -54,13 +54,13 @@ func printMigrations(cmd *cobra.Command, migrations []api.Migration) error {
 }
 
 func writeMigrations(w io.Writer, migrations []api.Migration) {
-	fmt.Fprintln(w, "ID\tSTATE\tSLOTS\tFROM\tTO\tSIZE\tMOVED\tLAG\tDURATION\tPAUSE\tSLOWEST REQUEST\tMESSAGE")
+	fmt.Fprintln(w, "ID\tSTATE\tSLOTS\tFROM\tTO\tSIZE\tMOVED\tLAG\tDURATION\tREMAINING\tPAUSE\tSLOWEST REQUEST\tMESSAGE")
 	for _, migration := range migrations {
 		progress := migration.Progress
-		fmt.Fprintf(w, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+		fmt.Fprintf(w, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
 			migration.ID, migration.State, formatSlots(migration.Slots), migration.Source, migration.Destination,
-			formatBytes(progress.EstimatedBytes), formatBytes(progress.SnapshotBytes+progress.ChangeBytes), formatBytes(progress.LagBytes),
-			max(0, migration.UpdatedAt.Sub(migration.CreatedAt)).Round(time.Millisecond),
+			formatBytes(progress.EstimatedBytes), formatBytes(migration.GetMovedBytes()), formatBytes(progress.LagBytes),
+			max(0, migration.UpdatedAt.Sub(migration.CreatedAt)).Round(time.Millisecond), formatRemainingTime(progress.RemainingSeconds),
 			time.Duration(progress.PauseMicros)*time.Microsecond, time.Duration(progress.SlowestRequestMicros)*time.Microsecond, migration.Message)
 	}
 }

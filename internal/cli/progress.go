@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"sync/atomic"
 	"time"
@@ -72,8 +73,7 @@ func (d *progressDisplay) showTask(name, phase string, fraction float64, detail 
 
 func (d *progressDisplay) showMigrations(migrations []api.Migration) {
 	for _, migration := range migrations {
-		fraction, detail := describeProgress(migration)
-		d.showTask(fmt.Sprintf("migration %d", migration.ID), string(migration.State), fraction, detail)
+		d.showTask(fmt.Sprintf("migration %d", migration.ID), string(migration.State), migration.GetFraction(), describeProgress(migration))
 	}
 }
 
@@ -87,28 +87,29 @@ func (d *progressDisplay) close() {
 	d.bars.Wait()
 }
 
-func describeProgress(migration api.Migration) (fraction float64, detail string) {
+// formatRemainingTime rounds up, so that it never shows 0s for unfinished work.
+func formatRemainingTime(seconds float64) string {
+	if seconds <= 0 {
+		return "-"
+	}
+	return (time.Duration(math.Ceil(seconds)) * time.Second).String()
+}
+
+func describeProgress(migration api.Migration) (detail string) {
 	progress := migration.Progress
-	movedBytes := progress.SnapshotBytes + progress.ChangeBytes
-	if migration.State == api.MigrationSucceeded {
-		return 1, formatBytes(movedBytes)
+	detail = fmt.Sprintf("%s of %s", formatBytes(migration.GetMovedBytes()), formatBytes(progress.EstimatedBytes))
+	if migration.State.IsTerminal() {
+		return detail
 	}
-	remainingBytes := progress.LagBytes
-	if migration.State == api.MigrationConnecting || migration.State == api.MigrationSnapshotting {
-		remainingBytes += max(0, progress.EstimatedBytes-progress.SnapshotBytes)
+	detail += fmt.Sprintf(", %s/s, lag %s", formatBytes(int64(progress.BytesPerSecond)), formatBytes(progress.LagBytes))
+	if progress.RemainingSeconds > 0 {
+		detail += ", " + formatRemainingTime(progress.RemainingSeconds) + " remaining"
 	}
-	eta := "unknown"
-	if progress.BytesPerSecond > 0 && !migration.State.IsTerminal() {
-		eta = time.Duration(float64(remainingBytes) / progress.BytesPerSecond * float64(time.Second)).Round(time.Second).String()
-	}
-	detail = fmt.Sprintf("%s of %s, %s/s, lag %s, ETA %s", formatBytes(movedBytes), formatBytes(movedBytes+remainingBytes),
-		formatBytes(int64(progress.BytesPerSecond)), formatBytes(progress.LagBytes), eta)
 	if progress.ThrottlePerSecond > 0 {
 		detail += fmt.Sprintf(", throttled to %.0f writes/s", progress.ThrottlePerSecond)
 	}
 	if progress.SlowestRequestMicros > 0 {
 		detail += fmt.Sprintf(", slowest request %v", time.Duration(progress.SlowestRequestMicros)*time.Microsecond)
 	}
-	// EstimatedBytes is only an estimate, so 100% is reserved for success.
-	return min(0.99, float64(movedBytes)/float64(max(1, movedBytes+remainingBytes))), detail
+	return detail
 }

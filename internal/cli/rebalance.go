@@ -133,18 +133,21 @@ func writePlanState(w io.Writer, plan api.Plan) {
 }
 
 func describePlanProgress(plan api.Plan) (fraction float64, detail string) {
-	var movedBytes int64
 	counts := map[api.PlanState]int{}
 	for _, move := range plan.Moves {
-		if counts[move.State]++; move.State == api.PlanCompleted {
-			movedBytes += move.Bytes
-		}
+		counts[move.State]++
 	}
-	detail = fmt.Sprintf("%d of %d migrations done, %s of %s", counts[api.PlanCompleted], len(plan.Moves), formatBytes(movedBytes), formatBytes(plan.TotalBytes))
+	detail = fmt.Sprintf("%d of %d migrations done, %s of %s", counts[api.PlanCompleted], len(plan.Moves), formatBytes(plan.MovedBytes), formatBytes(plan.TotalBytes))
 	for _, state := range []api.PlanState{api.PlanRunning, api.PlanFailed, api.PlanCancelled, api.PlanSkipped} {
 		if counts[state] > 0 {
 			detail += fmt.Sprintf(", %d %s", counts[state], state)
 		}
 	}
-	return float64(counts[api.PlanCompleted]+counts[api.PlanSkipped]) / float64(max(len(plan.Moves), 1)), detail
+	if plan.RemainingSeconds > 0 {
+		detail += ", " + formatRemainingTime(plan.RemainingSeconds) + " remaining"
+	}
+	if plan.TotalBytes == 0 || plan.State == api.PlanCompleted {
+		return float64(counts[api.PlanCompleted]+counts[api.PlanSkipped]) / float64(max(len(plan.Moves), 1)), detail
+	}
+	return min(float64(plan.MovedBytes)/float64(plan.TotalBytes), 0.99), detail
 }

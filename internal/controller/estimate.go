@@ -25,6 +25,28 @@ func (l *leader) estimateDuration(ctx context.Context, plan *api.Plan) (duration
 	return duration
 }
 
+// forecastPlan sets the MovedBytes of plan and, if it is running, its RemainingSeconds.
+func (l *leader) forecastPlan(state *clusterstate.State, plan *api.Plan) {
+	var remainingMoves []api.PlannedMove
+	var slowestSeconds float64
+	for _, move := range plan.Moves {
+		switch report := l.drivers.get(move.Migration).report; move.State {
+		case api.PlanCompleted:
+			plan.MovedBytes += move.Bytes
+		case api.PlanPending:
+			remainingMoves = append(remainingMoves, move)
+		case api.PlanRunning:
+			movedBytes := int64(report.GetFraction() * float64(move.Bytes))
+			plan.MovedBytes, move.Bytes = plan.MovedBytes+movedBytes, move.Bytes-movedBytes
+			remainingMoves, slowestSeconds = append(remainingMoves, move), max(slowestSeconds, report.Progress.RemainingSeconds)
+		}
+	}
+	if plan.State == api.PlanRunning {
+		rates := rebalance.MeasureRates(state.FinishedMigrations, plan.IsUrgent, state.ListMachines)
+		plan.RemainingSeconds = max(slowestSeconds, rebalance.EstimateDuration(remainingMoves, rates, state.Settings, state.ListMachines).Seconds())
+	}
+}
+
 // measureMoves replaces the size of each move by the estimate that its migration will make. The
 // planner adds up single slots, which counts a block once for every slot that it holds.
 func (l *leader) measureMoves(ctx context.Context, plan *api.Plan) {

@@ -129,6 +129,7 @@ func (l *leader) getPlan(ctx context.Context, selector api.PlanSelector) (api.Pl
 		}
 		plan := *stored
 		plan.Moves = slices.Clone(plan.Moves)
+		l.forecastPlan(state, &plan)
 		return plan, nil
 	})
 }

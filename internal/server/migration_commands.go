@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -144,5 +145,6 @@ func (s *Server) describeMigration(migration api.Migration, local api.ShardID) [
 		{"bytes_per_second", int64(progress.BytesPerSecond)}, {"writes_per_second", int64(progress.WritesPerSecond)},
 		{"applies_per_second", int64(progress.AppliesPerSecond)}, {"throttle_per_second", int64(progress.ThrottlePerSecond)},
 		{"pause_micros", progress.PauseMicros}, {"slowest_request_micros", progress.SlowestRequestMicros},
+		{"moved_bytes", migration.GetMovedBytes()}, {"remaining_seconds", int64(math.Ceil(progress.RemainingSeconds))},
 	}
 }

@@ -155,6 +155,14 @@ func decodeCursor(encoded []byte) storage.Cursor {
 	return storage.Cursor{Slot: slot.ID(binary.BigEndian.Uint16(encoded)), Key: encoded[2:]}
 }
 
+func (x *export) EstimateSnapshotFraction(progress protocol.Progress) float64 {
+	cursor := decodeCursor(progress.KeyCursor)
+	if cursor.Slot == storage.ScriptSlot {
+		return 0
+	}
+	return x.driver.shard.Store().EstimateFractionBefore(x.spec.Slots, cursor, int64(progress.SnapshotBytes))
+}
+
 // decodeCursorSlot returns the first slot that the snapshot has not completed at a key cursor.
 func decodeCursorSlot(encoded []byte) slot.ID {
 	if id := decodeCursor(encoded).Slot; id < slot.Count {

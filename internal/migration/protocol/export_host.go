@@ -25,6 +25,8 @@ type ExportHost interface {
 	ReadChanges(start Position, maxBytes int) (Changes, error)
 	GetLogBytes() int64
 	FindBusiestSlot() slot.ID
+	// EstimateSnapshotFraction returns the fraction of the slots' stored bytes that precedes the key cursor of progress.
+	EstimateSnapshotFraction(progress Progress) float64
 
 	// Send sends entry to the destination's leader, connecting if needed. HandleAck follows for
 	// each entry, in order, or else HandleDisconnect.

@@ -73,6 +73,7 @@ type Exporter struct {
 
 	cutover     cutover
 	control     convergenceControl
+	forecast    forecast
 	status      api.MigrationProgress
 	progressAt  time.Time
 	lastFailure string
@@ -267,7 +268,9 @@ func (e *Exporter) recordProgress(ack Ack) {
 	}
 	e.stagedBytes = ack.StagedBytes
 	e.acknowledged, e.importLimit = ack.Progress, ack.Limit
-	e.acknowledged.describe(&e.status)
+	if e.acknowledged.describe(&e.status); ack.Progress.IsSnapshotComplete {
+		e.status.MovedBytes = e.status.EstimatedBytes
+	}
 }
 
 func (e *Exporter) checkAckTimeout() {

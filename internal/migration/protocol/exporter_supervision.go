@@ -52,6 +52,7 @@ func (e *Exporter) superviseExport() {
 	}
 	if !e.now.Before(e.reportAt) {
 		e.reportAt = e.now.Add(reportInterval)
+		e.updateForecast(measured)
 		e.host.Report(e.GetStatus())
 	}
 }
@@ -85,7 +86,6 @@ func (e *Exporter) measureRates(export Export) rates {
 	})
 	e.control.hasCaughtUp = false
 	e.status.WritesPerSecond, e.status.AppliesPerSecond = measured.written.WritesPerSecond, measured.streamed.WritesPerSecond
-	e.status.BytesPerSecond = measured.bytesPerSecond
 	e.status.LagBytes = int64(export.Changes.ByteCount - min(export.Changes.ByteCount, e.acknowledged.Stream.ByteCount))
 	e.status.BusiestSlot = e.host.FindBusiestSlot()
 	return measured

@@ -107,6 +107,8 @@ func (x *simulatedExport) FindBusiestSlot() slot.ID {
 	return id
 }
 
+func (x *simulatedExport) EstimateSnapshotFraction(Progress) float64 { return 0.5 }
+
 // sendOnStream delivers entry and its acknowledgement in order. A broken stream delivers nothing
 // more, and reports that only sometimes, as a partition does.
 func (x *simulatedExport) sendOnStream(stream *simulatedStream, entry *Entry, handleAck func(Ack), handleFailure func()) {

@@ -225,7 +225,7 @@ func describeOutcome(spec *api.MigrationSpec, outcome Outcome) api.Migration {
 		MigrationSpec: *spec, State: outcome.State, Message: outcome.Message,
 		UpdatedAt: outcome.DecidedAt, Progress: outcome.Progress,
 	}
-	if status.UpdatedAt.IsZero() {
+	if status.Progress.RemainingSeconds = 0; status.UpdatedAt.IsZero() {
 		status.UpdatedAt = spec.CreatedAt
 	}
 	return status

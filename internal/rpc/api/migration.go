@@ -52,10 +52,15 @@ type MigrationSpec struct {
 
 // MigrationProgress is measured by the source's leader.
 type MigrationProgress struct {
-	EstimatedBytes   int64   `json:"estimated_bytes"`
+	// EstimatedBytes, MovedBytes and BytesPerSecond count stored bytes.
+	EstimatedBytes int64   `json:"estimated_bytes"`
+	MovedBytes     int64   `json:"moved_bytes,omitzero"`
+	BytesPerSecond float64 `json:"bytes_per_second"`
+	// RemainingSeconds is 0 if it is unknown.
+	RemainingSeconds float64 `json:"remaining_seconds,omitzero"`
+	// SnapshotBytes, ChangeBytes and LagBytes count uncompressed keys and values.
 	SnapshotBytes    int64   `json:"snapshot_bytes"`
 	ChangeBytes      int64   `json:"change_bytes"`
-	BytesPerSecond   float64 `json:"bytes_per_second"`
 	LagBytes         int64   `json:"lag_bytes"`
 	WritesPerSecond  float64 `json:"writes_per_second"`
 	AppliesPerSecond float64 `json:"applies_per_second"`
@@ -81,6 +86,22 @@ type Migration struct {
 
 // IsActive reports whether the migration has not ended.
 func (m Migration) IsActive() bool { return !m.State.IsTerminal() }
+
+// GetMovedBytes returns the part of Progress.EstimatedBytes that the destination has committed.
+func (m Migration) GetMovedBytes() int64 {
+	if m.State == MigrationSucceeded {
+		return m.Progress.EstimatedBytes // Earlier releases do not report MovedBytes.
+	}
+	return m.Progress.MovedBytes
+}
+
+// GetFraction returns the progress between 0 and 1. The cutover follows the last byte, so 1 is reserved for success.
+func (m Migration) GetFraction() float64 {
+	if m.State == MigrationSucceeded {
+		return 1
+	}
+	return min(float64(m.GetMovedBytes())/float64(max(m.Progress.EstimatedBytes, 1)), 0.99)
+}
 
 // Move asks for slots to be migrated to a shard.
 type Move struct {

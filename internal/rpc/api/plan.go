@@ -85,6 +85,9 @@ type Plan struct {
 	TotalBytes       int64         `json:"total_bytes"`
 	EstimatedSeconds float64       `json:"estimated_seconds"`
 	Moves            []PlannedMove `json:"moves"`
+	// MovedBytes and RemainingSeconds include the running migrations. Only GetPlan sets them.
+	MovedBytes       int64   `json:"moved_bytes,omitzero"`
+	RemainingSeconds float64 `json:"remaining_seconds,omitzero"`
 }
 
 // PlanBalance describes a slot map.

@@ -58,7 +58,7 @@ func buildEventSnapshot() Snapshot {
 	for index, state := range []api.MigrationState{api.MigrationSnapshotting, api.MigrationSnapshotting, api.MigrationReplicating, api.MigrationSucceeded} {
 		first := slot.ID(4870 + 68*index)
 		migration := api.Migration{State: state, Progress: api.MigrationProgress{
-			EstimatedBytes: 17e9, SnapshotBytes: min(int64(index+1)*6e9, 17e9), BytesPerSecond: 180e6, LagBytes: int64(3-index) * 7e6, WritesPerSecond: 7200, AppliesPerSecond: 52000,
+			EstimatedBytes: 17e9, MovedBytes: min(int64(index+1)*6e9, 17e9), BytesPerSecond: 180e6, LagBytes: int64(3-index) * 7e6, WritesPerSecond: 7200, AppliesPerSecond: 52000,
 		}}
 		migration.MigrationSpec = api.MigrationSpec{ID: api.Epoch(412 - index), Slots: slot.NewRangeSet(first, first+23), Source: api.ShardID(71 + index), Destination: api.ShardID(200 + index)}
 		if state.IsTerminal() {

@@ -234,10 +234,7 @@ func (v *pageView) addMigrations(migrations []api.Migration) {
 			continue
 		}
 		progress := migration.Progress
-		view := migrationView{Migration: migration, Percent: 100, BytesPerSecond: int64(progress.BytesPerSecond)}
-		if migration.State == api.MigrationConnecting || migration.State == api.MigrationSnapshotting {
-			view.Percent = int(min(100*progress.SnapshotBytes/max(progress.EstimatedBytes, 1), 99))
-		}
+		view := migrationView{Migration: migration, Percent: int(100 * migration.GetFraction()), BytesPerSecond: int64(progress.BytesPerSecond)}
 		v.RunningMigrations, moving = append(v.RunningMigrations, view), moving.Union(migration.Slots)
 	}
 	v.MovingPath = buildFillPath(moving)
