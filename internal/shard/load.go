@@ -27,6 +27,8 @@ type slotCounters struct{ operationCount, writeBytes, cpuNanos atomic.Uint64 }
 type loadTracker struct {
 	slots           [slot.Count]slotCounters
 	expiredKeyCount atomic.Int64
+	// These cover the time since the previous CollectLoad.
+	queueNanos, queuedCount, refusedCount atomic.Uint64
 
 	mutex sync.Mutex
 	// keyCounts covers the samples since the previous CollectLoad.
@@ -50,6 +52,21 @@ func (t *loadTracker) recordOperation(r *Request, sampleStart time.Time) {
 	if len(r.Key) > 0 && len(r.Key) <= maxHotKeyLength {
 		t.countKey(string(r.Key))
 	}
+}
+
+// RecordQueueWait samples the time for which a request has waited before Execute.
+func (s *Shard) RecordQueueWait(wait time.Duration) {
+	if rand.Uint32()%samplePeriod == 0 {
+		s.load.queueNanos.Add(uint64(wait))
+		s.load.queuedCount.Add(1)
+	}
+}
+
+// RecordRefusal counts a request that overload has kept from running. It counts as an operation of
+// slot id, so that a plan sees the demand.
+func (s *Shard) RecordRefusal(id slot.ID) {
+	s.load.slots[id].operationCount.Add(1)
+	s.load.refusedCount.Add(1)
 }
 
 // countKey maintains a Misra-Gries summary, which keeps every key that has more than
@@ -77,6 +94,8 @@ func (s *Shard) CollectLoad() (sample api.LoadSample) {
 			sample.Slots = append(sample.Slots, counters)
 		}
 	}
+	sample.QueueMicros = float64(s.load.queueNanos.Swap(0)) / float64(max(s.load.queuedCount.Swap(0), 1)) / float64(time.Microsecond)
+	sample.RefusedCount = s.load.refusedCount.Swap(0)
 	s.load.mutex.Lock()
 	keyCounts := s.load.keyCounts
 	s.load.keyCounts = map[string]uint64{}

@@ -31,6 +31,10 @@ type LoadSample struct {
 	HotKeys []KeyCount
 	// LatencyMicros is the mean time from executing a request to confirming it, or 0.
 	LatencyMicros float64
+	// QueueMicros is the mean wait of a request for its execution, or 0, and RefusedCount the number of
+	// requests that have waited too long. Both cover the time since the previous sample.
+	QueueMicros  float64
+	RefusedCount uint64
 }
 
 // Rates are moving averages over the last few seconds.
