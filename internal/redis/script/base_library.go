@@ -1,8 +1,6 @@
 package script
 
 import (
-	"math"
-	"math/rand/v2"
 	"strconv"
 	"strings"
 	"time"
@@ -23,6 +21,8 @@ func (in *interpreter) defineBaseLibrary(stock *lua.LTable) library {
 			compiler.IndexFunctionName:  in.guardIndex,
 			compiler.BoundFunctionName:  convertBound,
 			compiler.ModuloFunctionName: makeArithmeticMetamethod("__mod"),
+			compiler.PowerFunctionName:  makeArithmeticMetamethod("__pow"),
+			compiler.LengthFunctionName: measureLength,
 			"collectgarbage":            func(state *lua.LState) int { return returnValues(state, lua.LNumber(0)) },
 			"error":                     raiseScriptError,
 			"loadstring":                in.loadString,
@@ -145,7 +145,7 @@ func (in *interpreter) findNextPair(state *lua.LState) int {
 
 func unpackSequence(state *lua.LState) int {
 	table := state.CheckTable(1)
-	first, last := checkOptionalInteger(state, 2, 1), checkOptionalInteger(state, 3, table.Len())
+	first, last := checkOptionalInteger(state, 2, 1), checkOptionalInteger(state, 3, getLength(table))
 	for index := first; index <= last; index++ {
 		state.Push(table.RawGet(lua.LNumber(index)))
 	}
@@ -256,54 +256,13 @@ func (in *interpreter) getRunningCoroutine() lua.LValue {
 	return lua.LNil
 }
 
-func (in *interpreter) defineMathLibrary(stock *lua.LTable) library {
-	functions := map[string]lua.LGFunction{}
-	stock.ForEach(func(name, value lua.LValue) {
-		if function, isFunction := value.(*lua.LFunction); isFunction {
-			functions[name.String()] = wrapNumberArguments(function.GFunction)
-		}
-	})
-	functions["random"] = in.drawRandom
-	functions["randomseed"] = func(state *lua.LState) int {
-		in.seededRandom = rand.New(rand.NewPCG(math.Float64bits(checkNumber(state, 1)), 0))
-		return 0
-	}
-	return library{functions: functions, constants: map[string]lua.LValue{"pi": lua.LNumber(math.Pi), "huge": lua.LNumber(math.Inf(1))}}
-}
+// processStart is the origin of os.clock. The CPU time of the process would count other clients' work.
+var processStart = time.Now()
 
-func wrapNumberArguments(function lua.LGFunction) lua.LGFunction {
-	return func(state *lua.LState) int {
-		for index := 1; index <= state.GetTop(); index++ {
-			if state.Get(index).Type() == lua.LTString {
-				state.Replace(index, lua.LNumber(checkNumber(state, index)))
-			}
-		}
-		return function(state)
-	}
-}
-
-func (in *interpreter) drawRandom(state *lua.LState) int {
-	fraction := rand.Float64()
-	if in.seededRandom != nil {
-		fraction = in.seededRandom.Float64()
-	}
-	if state.GetTop() == 0 {
-		return returnValues(state, lua.LNumber(fraction))
-	}
-	lower, upper := 1, checkInteger(state, 1)
-	if state.GetTop() > 1 {
-		lower, upper = upper, checkInteger(state, 2)
-	}
-	if lower > upper {
-		state.ArgError(state.GetTop(), "interval is empty")
-	}
-	return returnValues(state, lua.LNumber(lower+int(fraction*float64(upper-lower+1))))
-}
-
-func (in *interpreter) defineOSLibrary() library {
+func defineOSLibrary() library {
 	return library{functions: map[string]lua.LGFunction{
 		"clock": func(state *lua.LState) int {
-			return returnValues(state, lua.LNumber(time.Since(in.startTime).Seconds()))
+			return returnValues(state, lua.LNumber(time.Since(processStart).Seconds()))
 		},
 	}}
 }

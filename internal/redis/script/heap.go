@@ -86,7 +86,7 @@ func (m *heapMeter) addContents(object lua.LValue) {
 		for _, key := range keys {
 			m.addValue(typed.RawGetH(key))
 		}
-		if len(keys) > 0 {
+		if len(readTableKeyIndexes(typed)) > 0 {
 			m.byteCount += hashPartBytes + hashEntryBytes*len(keys)
 		}
 	case *lua.LFunction:

@@ -7,17 +7,18 @@ import (
 	lua "github.com/yuin/gopher-lua"
 )
 
-// These unexported fields of gopher-lua are read, never written, by offset. A
+// These unexported fields of gopher-lua are read by offset. A
 // library version that lacks one fails at initialization.
 var (
 	valuesType = reflect.TypeFor[[]lua.LValue]()
 
-	registersField     = findField(reflect.TypeFor[lua.LState](), "reg", nil)
-	registerArrayField = findField(registersField.Type.Elem(), "array", valuesType)
-	currentFrameField  = findField(reflect.TypeFor[lua.LState](), "currentFrame", nil)
-	resultCountField   = findField(currentFrameField.Type.Elem(), "NRet", reflect.TypeFor[int]())
-	tableArrayField    = findField(reflect.TypeFor[lua.LTable](), "array", valuesType)
-	tableKeysField     = findField(reflect.TypeFor[lua.LTable](), "keys", valuesType)
+	registersField       = findField(reflect.TypeFor[lua.LState](), "reg", nil)
+	registerArrayField   = findField(registersField.Type.Elem(), "array", valuesType)
+	currentFrameField    = findField(reflect.TypeFor[lua.LState](), "currentFrame", nil)
+	resultCountField     = findField(currentFrameField.Type.Elem(), "NRet", reflect.TypeFor[int]())
+	tableArrayField      = findField(reflect.TypeFor[lua.LTable](), "array", valuesType)
+	tableKeysField       = findField(reflect.TypeFor[lua.LTable](), "keys", valuesType)
+	tableKeyIndexesField = findField(reflect.TypeFor[lua.LTable](), "k2i", reflect.TypeFor[map[lua.LValue]int]())
 )
 
 func findField(owner reflect.Type, name string, expectedType reflect.Type) *reflect.StructField {
@@ -50,4 +51,9 @@ func readTableArray(table *lua.LTable) []lua.LValue {
 // readTableKeys returns the keys of a table's hash part, which retains removed ones.
 func readTableKeys(table *lua.LTable) []lua.LValue {
 	return readField[[]lua.LValue](unsafe.Pointer(table), tableKeysField)
+}
+
+// readTableKeyIndexes returns the map from each of readTableKeys to its index. gopher-lua never iterates over it.
+func readTableKeyIndexes(table *lua.LTable) map[lua.LValue]int {
+	return readField[map[lua.LValue]int](unsafe.Pointer(table), tableKeyIndexesField)
 }

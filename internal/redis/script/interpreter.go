@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -68,7 +67,7 @@ type interpreter struct {
 	commandBytes  []byte
 	commandReply  resp.Writer
 	errorLine     int
-	seededRandom  *rand.Rand // set by math.randomseed
+	randomState   uint64 // set by math.randomseed
 	jsonSettings  jsonSettings
 	jsonNull      lua.LValue
 }
@@ -128,7 +127,7 @@ func Run(invocation Invocation, reply *resp.Writer) error {
 }
 
 func (in *interpreter) run(invocation *Invocation, reply *resp.Writer) error {
-	in.host, in.errorLine, in.seededRandom, in.jsonSettings = invocation.Host, 0, nil, defaultJSONSettings
+	in.host, in.errorLine, in.randomState, in.jsonSettings = invocation.Host, 0, unseededRandomState, defaultJSONSettings
 	in.commandReply.Protocol, in.commandReply.Meter = resp.Protocol2, invocation.Meter
 	in.start(invocation.Limits, invocation.Meter, invocation.Scheduler)
 	defer in.finish()
@@ -182,7 +181,7 @@ func (in *interpreter) clearRun() {
 // large, or has gained a metatable or a hash part.
 func (in *interpreter) recycleSequence(name string, table *lua.LTable) *lua.LTable {
 	const initialCapacity, maxCapacity = 8, 256
-	if table == nil || table.Metatable != lua.LNil || len(readTableKeys(table)) > 0 || cap(readTableArray(table)) > maxCapacity {
+	if table == nil || table.Metatable != lua.LNil || len(readTableKeyIndexes(table)) > 0 || cap(readTableArray(table)) > maxCapacity {
 		table = in.state.CreateTable(initialCapacity, 0)
 		in.globals.RawSetString(name, table)
 	}

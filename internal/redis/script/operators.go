@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
+
+	"github.com/slotkv/slotkv/internal/redis/script/libm"
 )
 
 // maxSequenceLength bounds the array part of a table. gopher-lua allocates every
@@ -89,6 +91,9 @@ func (in *interpreter) guardIndex(state *lua.LState) int {
 func (in *interpreter) reserveIndex(state *lua.LState, table *lua.LTable, key lua.LValue) {
 	const maxUnguardedIndex = 64
 	number, isNumber := key.(lua.LNumber)
+	if isNumber && table != nil && number >= 1 && number <= maxSequenceLength && number == lua.LNumber(int(number)) {
+		in.recordStore(table, int(number))
+	}
 	if !isNumber || !(number > maxUnguardedIndex && number <= maxSequenceLength+1) {
 		return
 	}
@@ -127,7 +132,7 @@ var stringArithmetic = map[string]func(left, right float64) float64{
 	"__mul": func(left, right float64) float64 { return left * right },
 	"__div": func(left, right float64) float64 { return left / right },
 	"__mod": func(left, right float64) float64 { return left - float64(math.Floor(left/right)*right) },
-	"__pow": math.Pow,
+	"__pow": func(left, right float64) float64 { return selectNaN(libm.Pow(left, right), left, right, invalidResult) },
 	"__unm": func(operand, _ float64) float64 { return -operand },
 }
 

@@ -15,7 +15,7 @@ type library struct {
 // have no function that changes an environment or a built-in type's metatable.
 func (in *interpreter) installSandbox() {
 	state := in.state
-	for _, open := range []lua.LGFunction{lua.OpenBase, lua.OpenMath, lua.OpenCoroutine} {
+	for _, open := range []lua.LGFunction{lua.OpenBase, lua.OpenCoroutine} {
 		callFunction(state, state.NewFunction(open))
 	}
 	stock := state.G.Global
@@ -27,8 +27,8 @@ func (in *interpreter) installSandbox() {
 		"cjson":     in.defineJSONLibrary(&in.jsonSettings),
 		"cmsgpack":  in.defineMessagePackLibrary(),
 		"coroutine": in.defineCoroutineLibrary(stock.RawGetString("coroutine").(*lua.LTable)),
-		"math":      in.defineMathLibrary(stock.RawGetString("math").(*lua.LTable)),
-		"os":        in.defineOSLibrary(),
+		"math":      in.defineMathLibrary(),
+		"os":        defineOSLibrary(),
 		"redis":     in.defineRedisLibrary(),
 		"string":    in.defineStringLibrary(),
 		"struct":    in.defineStructLibrary(),

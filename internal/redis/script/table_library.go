@@ -10,7 +10,7 @@ import (
 func (in *interpreter) defineTableLibrary() library {
 	return library{functions: map[string]lua.LGFunction{
 		"concat": in.joinTable,
-		"getn":   func(state *lua.LState) int { return returnValues(state, lua.LNumber(state.CheckTable(1).Len())) },
+		"getn":   func(state *lua.LState) int { return returnValues(state, lua.LNumber(getLength(state.CheckTable(1)))) },
 		"insert": in.insertElement,
 		"maxn":   in.findMaxIndex,
 		"remove": in.removeElement,
@@ -23,7 +23,7 @@ func (in *interpreter) joinTable(state *lua.LState) int {
 	if state.Get(2) != lua.LNil {
 		separator = checkString(state, 2)
 	}
-	first, last := checkOptionalInteger(state, 3, 1), checkOptionalInteger(state, 4, table.Len())
+	first, last := checkOptionalInteger(state, 3, 1), checkOptionalInteger(state, 4, getLength(table))
 	return returnValues(state, in.joinValues(state, max(last-first+1, 0), separator, func(index int) lua.LValue {
 		value := table.RawGet(lua.LNumber(first + index))
 		if !lua.LVCanConvToString(value) {
@@ -35,31 +35,46 @@ func (in *interpreter) joinTable(state *lua.LState) int {
 
 func (in *interpreter) insertElement(state *lua.LState) int {
 	table := in.checkWritableTable(state, 1)
-	end := table.Len() + 1
+	end := getLength(table) + 1
 	checkSequenceLength(state, end)
-	switch state.GetTop() {
-	case 2:
-		table.RawSetInt(end, state.Get(2))
-	case 3:
-		position := checkInteger(state, 2)
-		in.reserveIndex(state, table, lua.LNumber(position))
-		in.reserveBytes(state, valueBytes*max(end-max(position, 1), 0))
-		table.Insert(position, state.Get(3))
-	default:
+	position := end
+	if state.GetTop() == 3 {
+		position = checkInteger(state, 2)
+	} else if state.GetTop() != 2 {
 		state.RaiseError("wrong number of arguments to 'insert'")
 	}
+	if position < end {
+		first := max(position, 1)
+		in.reserveBytes(state, valueBytes*(end-first))
+		in.recordStore(table, end)
+		table.RawSetInt(end, lua.LNil)
+		array := readTableArray(table)
+		copy(array[first:end], array[first-1:])
+		for index := first; index > position; index-- {
+			in.countStep(state)
+			table.RawSetInt(index, table.RawGet(lua.LNumber(index-1)))
+		}
+	}
+	in.reserveIndex(state, table, lua.LNumber(position))
+	table.RawSetInt(position, state.Get(-1))
 	return 0
 }
 
 func (in *interpreter) removeElement(state *lua.LState) int {
 	table := in.checkWritableTable(state, 1)
-	length := table.Len()
+	length := getLength(table)
 	position := checkOptionalInteger(state, 2, length)
 	if position < 1 || position > length {
 		return 0
 	}
 	in.reserveBytes(state, valueBytes*(length-position))
-	return returnValues(state, table.Remove(position))
+	array := readTableArray(table)
+	removed := array[position-1]
+	copy(array[position-1:], array[position:length])
+	if array[length-1] = lua.LNil; length == len(array) {
+		table.Remove(length)
+	}
+	return returnValues(state, removed)
 }
 
 func (in *interpreter) findMaxIndex(state *lua.LState) int {
@@ -76,8 +91,8 @@ func (in *interpreter) findMaxIndex(state *lua.LState) int {
 func (in *interpreter) sortTable(state *lua.LState) int {
 	table, comparator := in.checkWritableTable(state, 1), state.OptFunction(2, nil)
 	// The comparator may change the table, so a copy is sorted.
-	in.reserveBytes(state, valueBytes*table.Len())
-	elements := make([]lua.LValue, table.Len())
+	in.reserveBytes(state, valueBytes*getLength(table))
+	elements := make([]lua.LValue, getLength(table))
 	for index := range elements {
 		elements[index] = table.RawGetInt(index + 1)
 	}

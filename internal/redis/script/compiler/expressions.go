@@ -8,7 +8,10 @@ import (
 // allValues is the count of a list that ends at the top of the stack. Operands hold a count plus one.
 const allValues = -1
 
-var arithmeticOpcodes = map[string]int{"+": lua.OP_ADD, "-": lua.OP_SUB, "*": lua.OP_MUL, "/": lua.OP_DIV, "^": lua.OP_POW}
+var arithmeticOpcodes = map[string]int{"+": lua.OP_ADD, "-": lua.OP_SUB, "*": lua.OP_MUL, "/": lua.OP_DIV}
+
+// arithmeticFunctions implement the remaining operators.
+var arithmeticFunctions = map[string]string{"%": ModuloFunctionName, "^": PowerFunctionName}
 
 var comparisons = map[string]struct {
 	opcode               int
@@ -215,8 +218,6 @@ func (f *function) compileInstruction(expression ast.Expr, target int) (isCompil
 		f.emit(lua.OP_UNM, target, f.compileToRegister(node.Expr), 0)
 	case *ast.UnaryNotOpExpr:
 		f.emit(lua.OP_NOT, target, f.compileToRegister(node.Expr), 0)
-	case *ast.UnaryLenOpExpr:
-		f.emit(lua.OP_LEN, target, f.compileToRegister(node.Expr), 0)
 	case *ast.RelationalOpExpr:
 		jump := f.compileComparison(node, true)
 		f.emit(lua.OP_LOADBOOL, target, 0, 1) // C skips the next instruction.
@@ -245,13 +246,9 @@ func (f *function) compileSequence(expression ast.Expr) {
 		f.compileExpression(node.Rhs, base)
 		f.resolveJumps(jump)
 	case *ast.ArithmeticOpExpr:
-		// The left operand comes first, so that a chain needs no register for each operator.
-		f.pushExpression(node.Lhs)
-		call := f.pushRuntimeFunction(ModuloFunctionName)
-		f.emit(lua.OP_MOVE, f.reserveRegister(), base, 0)
-		f.pushExpression(node.Rhs)
-		f.finishRuntimeCall(call)
-		f.emit(lua.OP_MOVE, base, call, 0)
+		f.compileOperatorCall(arithmeticFunctions[node.Operator], node.Lhs, node.Rhs)
+	case *ast.UnaryLenOpExpr:
+		f.compileOperatorCall(LengthFunctionName, node.Expr)
 	case *ast.StringConcatOpExpr:
 		f.pushRuntimeFunction(ConcatFunctionName)
 		for hasNext := true; hasNext; node, hasNext = expression.(*ast.StringConcatOpExpr) {
@@ -263,6 +260,18 @@ func (f *function) compileSequence(expression ast.Expr) {
 	default:
 		f.raiseError("unsupported expression %T", node)
 	}
+}
+
+// compileOperatorCall evaluates the first operand before the function, so that a chain needs no register for each operator.
+func (f *function) compileOperatorCall(name string, operands ...ast.Expr) {
+	base := f.pushExpression(operands[0])
+	call := f.pushRuntimeFunction(name)
+	f.emit(lua.OP_MOVE, f.reserveRegister(), base, 0)
+	for _, operand := range operands[1:] {
+		f.pushExpression(operand)
+	}
+	f.finishRuntimeCall(call)
+	f.emit(lua.OP_MOVE, base, call, 0)
 }
 
 func (f *function) compileTable(node *ast.TableExpr) {

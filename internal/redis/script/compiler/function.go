@@ -13,8 +13,8 @@ import (
 	"github.com/yuin/gopher-lua/ast"
 )
 
-// The virtual machine has no hooks for allocation, and differs from Lua 5.1 in how it converts and
-// divides numbers. Compiled code therefore calls these globals, whose names no identifier can shadow.
+// The virtual machine has no hooks for allocation, and differs from Lua 5.1 in how it computes with
+// numbers and measures tables. Compiled code therefore calls these globals, whose names no identifier can shadow.
 const (
 	// ConcatFunctionName joins all operands of a chain of "..".
 	ConcatFunctionName = "(concat)"
@@ -24,6 +24,10 @@ const (
 	BoundFunctionName = "(bound)"
 	// ModuloFunctionName implements "%".
 	ModuloFunctionName = "(modulo)"
+	// PowerFunctionName implements "^".
+	PowerFunctionName = "(power)"
+	// LengthFunctionName implements "#".
+	LengthFunctionName = "(length)"
 )
 
 // An instruction has an opcode of 6 bits, A of 8, and either C and B of 9 each or Bx of 18.
