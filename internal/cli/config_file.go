@@ -19,7 +19,7 @@ const configFlag = "config"
 func loadConfiguration(flags *pflag.FlagSet) (err error) {
 	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := "SLOTKV_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value := os.Getenv(variable); value != "" && !flag.Changed && err == nil {
+		if value := strings.TrimSpace(os.Getenv(variable)); value != "" && !flag.Changed && err == nil {
 			if err = flags.Set(flag.Name, value); err != nil {
 				err = fmt.Errorf("environment variable %s: %w", variable, err)
 			}
@@ -60,6 +60,8 @@ func applyConfigFile(flags *pflag.FlagSet, content []byte) (line int, err error)
 			return line, fmt.Errorf("unknown key %q; the keys are the flag names that --help lists", key)
 		case lineOfKey[flag.Name] != 0:
 			return line, fmt.Errorf("key %q is already set on line %d", key, lineOfKey[flag.Name])
+		case expression.Value().Kind == unstable.Array && flag.Value.Type() != "stringSlice":
+			return line, fmt.Errorf("key %q takes one value, not an array", key)
 		}
 		lineOfKey[flag.Name] = line
 		if flag.Changed {
@@ -96,6 +98,6 @@ func formatConfigValue(value *unstable.Node) (string, error) {
 		}
 		return strings.Join(items, ","), nil
 	default:
-		return string(value.Data), nil
+		return strings.TrimSpace(string(value.Data)), nil
 	}
 }

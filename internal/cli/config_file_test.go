@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/spf13/pflag"
@@ -12,7 +14,9 @@ import (
 func loadTestConfiguration(t *testing.T, content string, args ...string) (*pflag.FlagSet, error) {
 	path := filepath.Join(t.TempDir(), "node.toml")
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-	flags := newNodeCommand().Flags()
+	cmd := newNodeCommand()
+	correctFlagSyntax(cmd)
+	flags := cmd.Flags()
 	require.NoError(t, flags.Parse(append(args, "--config", path)))
 	return flags, loadConfiguration(flags)
 }
@@ -35,6 +39,37 @@ func TestConfigFileSavedOnWindowsReadsLikeACleanOne(t *testing.T) {
 	}
 }
 
+func TestValuesAreReadAsPeopleWriteThem(t *testing.T) {
+	for _, test := range []struct{ name, text, expected string }{
+		{"shard", "010", "10"}, {"shard", " 08 ", "8"}, {"shard", "000", "0"}, {"memory", " 1.5 GiB", "1.5 GiB"},
+		{"controllers", "a:1, b:1 ,\tc:1,", "[a:1,b:1,c:1]"}, {"controllers", "a:1\r\nb:1", "[a:1,b:1]"},
+	} {
+		requireValue := func(t *testing.T, content string, args ...string) {
+			flags, err := loadTestConfiguration(t, content, args...)
+			require.NoError(t, err)
+			require.Equal(t, test.expected, flags.Lookup(test.name).Value.String(), test.text)
+		}
+		t.Run(test.name, func(t *testing.T) {
+			requireValue(t, "", "--"+test.name, test.text)
+			requireValue(t, fmt.Sprintf("%s = %q", test.name, test.text))
+			t.Setenv("SLOTKV_"+strings.ToUpper(test.name), test.text)
+			requireValue(t, "")
+		})
+	}
+}
+
+func TestSubcommandsShareTheFlagSyntax(t *testing.T) {
+	for expected, args := range map[string][]string{
+		`--seed "b" is not`: {"migrate", "--slots", "1", "--to", "09", "--seed", "a:1, b"},
+		"expected a number": {"rebalance", "auto", "on", "--threshold", "NaN"},
+		"is ambiguous":      {"settings", "--max-move-size", "1,5GB"},
+	} {
+		var output strings.Builder
+		require.Equal(t, 1, Execute(t.Context(), args, &output, &output))
+		require.Contains(t, output.String(), expected)
+	}
+}
+
 func TestConfigFileErrorsNameTheLine(t *testing.T) {
 	for content, expected := range map[string]string{
 		"zone = 'a'\n\nmemroy = '1GiB'": `node.toml:3: unknown key "memroy"`,
@@ -43,6 +78,8 @@ func TestConfigFileErrorsNameTheLine(t *testing.T) {
 		"\n[node]\nzone = 'a'":          `node.toml:2: unexpected table [node]`,
 		"\n\nzone = east\n":             `node.toml:3: invalid TOML`,
 		"\nzone = 'east":                `node.toml:2: invalid TOML`,
+		"memory = '1,5GiB'":             `node.toml:1: key "memory": invalid argument "1,5GiB" for "--memory" flag: the comma in size`,
+		"zone = ['a', 'b']":             `node.toml:1: key "zone" takes one value`,
 		"zone =":                        `node.toml:1: invalid TOML`,
 	} {
 		_, err := loadTestConfiguration(t, content)

@@ -2,11 +2,10 @@ package cli
 
 import (
 	"errors"
-	"fmt"
-	"math"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
@@ -23,12 +22,9 @@ func (s *byteSize) String() string {
 }
 
 func (s *byteSize) Set(text string) error {
-	byteCount, err := humanize.ParseBytes(text)
-	if err != nil || byteCount > math.MaxInt64 {
-		return fmt.Errorf("expected a size such as 512MiB or 1GB, got %q", text)
-	}
+	byteCount, err := fsutil.ParseSize(text)
 	*s = byteSize(byteCount)
-	return nil
+	return err
 }
 
 // slotSetValue is a flag value such as 0-99,200.

@@ -26,6 +26,7 @@ func Execute(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		newRestoreCommand(), newSettingsCommand(), newShardCommand(), newStatusCommand(), newTopCommand(),
 		newUsersCommand(), newVerifyCommand(), newVersionCommand(),
 	)
+	correctFlagSyntax(root)
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
 	})

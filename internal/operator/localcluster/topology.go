@@ -12,7 +12,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/dustin/go-humanize"
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
 
@@ -107,11 +106,13 @@ func normalizeKeys(content []byte) []byte {
 var hostRangePattern = regexp.MustCompile(`^(.*)\{(\d{1,9})\.\.(\d{1,9})\}(.*)$`)
 
 func expandHosts(pattern string) (hosts []string, err error) {
-	parts := hostRangePattern.FindStringSubmatch(pattern)
-	if parts == nil {
-		if pattern == "" || strings.ContainsAny(pattern, "{} ") {
-			return nil, fmt.Errorf("host %q is neither a name nor a range such as db{0..9}", pattern)
-		}
+	parts, literalText := hostRangePattern.FindStringSubmatch(pattern), pattern
+	if parts != nil {
+		literalText = parts[1] + parts[4]
+	}
+	if pattern == "" || strings.ContainsAny(literalText, "{} ,;") {
+		return nil, fmt.Errorf("host %q is neither a name nor a range such as db{0..9}", pattern)
+	} else if parts == nil {
 		return []string{pattern}, nil
 	}
 	// The pattern admits only numbers that fit.
@@ -132,6 +133,7 @@ func (t *Topology) listMachines() (machines []*machine, err error) {
 		if group.NodeCount < 0 || group.NodeCount > maxNodesPerMachine {
 			return nil, fmt.Errorf("hosts %q have %d nodes each, expected 0 to %d", group.Hosts, group.NodeCount, maxNodesPerMachine)
 		}
+		group.Zone = strings.TrimSpace(group.Zone)
 		for _, pattern := range group.Hosts {
 			hosts, err := expandHosts(strings.ToLower(strings.TrimSpace(pattern)))
 			if err != nil {
@@ -189,9 +191,9 @@ func (t *Topology) BuildManifest(host string) (*Manifest, error) {
 	if err := validateBasePort(t.BasePort); err != nil {
 		return nil, err
 	}
-	memoryBytes, err := humanize.ParseBytes(cmp.Or(t.Memory, "0"))
+	memoryBytes, err := fsutil.ParseSize(cmp.Or(t.Memory, "0"))
 	if err != nil {
-		return nil, fmt.Errorf("memory is %q, expected a size such as 512MiB", t.Memory)
+		return nil, fmt.Errorf("memory is invalid: %w", err)
 	}
 	machines, err := t.listMachines()
 	if err != nil {
@@ -203,7 +205,7 @@ func (t *Topology) BuildManifest(host string) (*Manifest, error) {
 	host = strings.ToLower(host)
 	manifest := &Manifest{
 		Version: manifestVersion, ClusterName: t.ClusterName, ShardCount: t.ShardCount, BasePort: t.BasePort,
-		MemoryBytes: int64(memoryBytes),
+		MemoryBytes: memoryBytes,
 		NodeArgs:    append(t.listCredentialArgs(host), t.NodeArgs...), ControllerArgs: append(t.listCredentialArgs(host), t.ControllerArgs...),
 	}
 	for _, m := range machines {

@@ -89,6 +89,8 @@ func TestInvalidTopologiesAreRejected(t *testing.T) {
 		{"shards = 7", "version = 2", "version 2"},
 		{`"256MiB"`, "256MiB", "topology.toml:2:"},
 		{"256MiB", "much", "memory is"},
+		{"256MiB", "1,5GiB", "is ambiguous"},
+		{"db06", "db06,db07", "neither a name"},
 		{"{1..3}", "{1..2}", "expected 3 or 5"},
 		{"{1..3}", "{3..1}", "host range"},
 		{"db06", "db01", "listed twice"},
