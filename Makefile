@@ -13,7 +13,7 @@ EXTENDED_PACKAGES = $(sort $(dir $(shell grep -rlx --include='*_test.go' '//go:b
 # over, which tests without injected faults do not expect.
 GO_TEST = go test -p 2
 
-.PHONY: build test test-race test-extended lint dist clean
+.PHONY: build test test-race test-extended test-benchmarks lint dist clean
 
 build:
 	$(GO_BUILD) -o bin/slotkv ./cmd/slotkv
@@ -28,6 +28,10 @@ test-race:
 # test-extended and lint need the programs that .ci/run installs.
 test-extended:
 	$(GO_TEST) -tags extended -timeout 40m $(EXTENDED_PACKAGES)
+
+# One iteration of each benchmark shows that it still works. -short leaves out the largest clusters.
+test-benchmarks:
+	$(GO_TEST) -short -run '^$$' -bench . -benchtime 1x $(sort $(dir $(shell grep -rl --include='*_test.go' '^func Benchmark' .)))
 
 lint:
 	! git ls-files '*.go' | xargs gofmt -l | grep .

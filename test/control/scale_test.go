@@ -17,11 +17,18 @@ import (
 
 const idleDuration = 6 * time.Second
 
+func selectShardCounts(ascending ...int) []int {
+	if testing.Short() {
+		return ascending[:1]
+	}
+	return ascending
+}
+
 // BenchmarkLocalCluster starts all processes of a cluster on this machine. It measures their idle
 // cost, and the time from the controller's record of a cutover until the last node serves the new
 // map. That time includes polling all nodes, so it is an upper bound.
 func BenchmarkLocalCluster(b *testing.B) {
-	for _, shardCount := range []int{3, 24, 240} {
+	for _, shardCount := range selectShardCounts(3, 24, 240) {
 		b.Run(fmt.Sprint(shardCount, "-shards"), func(b *testing.B) {
 			cluster := clustertest.Create(b, clustertest.Options{ShardCount: shardCount})
 			startedAt := time.Now()

@@ -120,7 +120,7 @@ func (c *simulatedCluster) waitForArrivals(t testing.TB, startedAt time.Time) (l
 // BenchmarkMapPropagation measures the time from a leader's report until the last watcher has the
 // change, and the cost of the idle controllers.
 func BenchmarkMapPropagation(b *testing.B) {
-	for _, shardCount := range []int{3, 24, 240, 1000} {
+	for _, shardCount := range selectShardCounts(3, 24, 240, 1000) {
 		b.Run(fmt.Sprint(shardCount*api.ReplicaCount, "-watchers"), func(b *testing.B) {
 			cluster := startSimulatedCluster(b, shardCount)
 			var durations []time.Duration

@@ -19,7 +19,7 @@ import (
 func benchmarkCommands(b *testing.B, executor *commandtest.Executor, commands ...[][]byte) {
 	storagetest.Flush(b, executor.Store)
 	c, overlay, id := executor.Context, executor.Store.NewOverlay(), slot.HashKey([]byte("{p}"))
-	c.Txn = &storage.Txn{}
+	c.Txn = &storage.Txn{Scheduler: executor}
 	defer func() { c.Txn.End() }()
 	row, err := command.Lookup(commands[0])
 	require.NoError(b, err)
