@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -15,7 +16,8 @@ import (
 )
 
 func newImportCommand() *cobra.Command {
-	return newGroupCommand("import", "Load the data of Redis or Valkey", newImportFilesCommand(), newImportLiveCommand())
+	return newGroupCommand("import", "Load the data of Redis or Valkey",
+		newImportFilesCommand(), newImportLiveCommand(), newImportReleaseCommand(), newImportAbandonCommand())
 }
 
 func newImportFilesCommand() *cobra.Command {
@@ -40,7 +42,7 @@ func newImportLiveCommand() *cobra.Command {
 		Use:   "live --seed HOST:PORT --source HOST:PORT --dir DIR",
 		Short: "Replicate a running Redis or Valkey into an empty cluster",
 		Long: "Load a snapshot of each primary and follow its writes until interrupted. Repeating the command resumes it. " +
-			"To complete the import, pause the source's writes and repeat the command with --finish. Clients must not use the cluster before that succeeds.",
+			"To complete the import, pause the source's writes and repeat the command with --finish. Until that succeeds, every slot answers UNAVAILABLE.",
 	}
 	options := addImportFlags(cmd)
 	var live importer.LiveOptions
@@ -70,6 +72,41 @@ func newImportLiveCommand() *cobra.Command {
 		return runImportAction(cmd, options, "compared", func() (importer.Summary, error) {
 			return importer.ImportLive(cmd.Context(), client, live, *options)
 		})
+	})
+}
+
+func newImportReleaseCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "release --seed HOST:PORT [--dir DIR] --accept-data-loss",
+		Short: "Finish a live import whose source is lost",
+		Long: "Apply what --dir has received, restore the expiry times, and make the cluster ready for clients, without a comparison. " +
+			"Writes that the importer has not received are lost. Stop the importer first.",
+	}
+	options := addImportFlags(cmd)
+	directory := cmd.Flags().String("dir", "", "directory of the import; omit it only if it is lost too")
+	isAccepted := cmd.Flags().Bool("accept-data-loss", false, "confirm that keys and writes of the source may be missing")
+	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		if !*isAccepted {
+			return errors.New("without the source, keys and writes may be missing; confirm it with --accept-data-loss")
+		}
+		return runImportAction(cmd, options, "compared", func() (importer.Summary, error) {
+			return importer.Release(cmd.Context(), client, *directory, *options)
+		})
+	})
+}
+
+func newImportAbandonCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "abandon --seed HOST:PORT",
+		Short: "Delete the keys of an unfinished live import",
+		Long:  "Delete the keys of every slot that a live import has fenced, and make those slots serve commands. Other slots are not changed.",
+	}
+	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		slots, err := importer.Abandon(cmd.Context(), client, importer.Options{})
+		if err != nil {
+			return err
+		}
+		return printReport(cmd, map[string]int{"slot_count": slots.Len()}, func(w io.Writer) { fmt.Fprintf(w, "emptied:\t%d slots\n", slots.Len()) })
 	})
 }
 

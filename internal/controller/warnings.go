@@ -67,7 +67,7 @@ func (w *warningList) addUnavailableSlots(shards []api.ShardStatus) {
 		}
 	}
 	if fencedCount > 0 {
-		w.add("a restore has fenced %d slots, which refuse commands; repeat 'slotkv restore' unless it is still running", fencedCount)
+		w.add("a live import or a restore has fenced %d slots, which refuse commands; unless it is still running, finish or abandon the import, or repeat 'slotkv restore'", fencedCount)
 	}
 }
 

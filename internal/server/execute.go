@@ -110,6 +110,7 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 		b.operation = *op
 		b.request.Slot, b.request.Key, b.request.IsWrite = op.route.slot, op.key, op.flags&command.Write != 0
 		b.request.Arrival, b.request.FreesSpace = b.arrival, op.flags&command.FreesSpace != 0
+		b.request.IsImporter = op.flags&command.Importer != 0
 		var result shard.Result
 		if op.route.hasSlot {
 			result = op.shard.Execute(&b.context, &b.request)

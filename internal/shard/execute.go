@@ -6,12 +6,10 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
-	"github.com/slotkv/slotkv/internal/redis/keyspace"
 )
 
 var (
-	errDiskFull  = errors.New("OOM command not allowed while the shard's disk is full")
-	errRestoring = keyspace.ErrRestoring
+	errDiskFull = errors.New("OOM command not allowed while the shard's disk is full")
 	// errHeld aborts a command that must run again after a hold.
 	errHeld = errors.New("the slot is held")
 )
@@ -28,6 +26,8 @@ type Request struct {
 	// AccessesWholeSlot marks maintenance that changes storage keys without naming their user keys.
 	// It waits for a multi-entry write, and runs while the slot is being restored.
 	AccessesWholeSlot bool
+	// IsImporter admits the request to a slot that a live import has fenced.
+	IsImporter bool
 	// Arrival is when the request was received. It starts MaxHold.
 	Arrival time.Time
 	// Run executes the request. It may run several times, with all but the last reply and effects discarded.

@@ -179,8 +179,10 @@ func (x *execution) runRequest(c *command.Context) error {
 		}
 		state.load(c)
 	}
-	if state.isRestoring.Load() && !r.AccessesWholeSlot && !r.runsDuringRestore {
-		return errRestoring
+	if state.isFenced.Load() && !r.AccessesWholeSlot && !r.runsDuringRestore {
+		if err := c.CheckFence(r.IsImporter); err != nil {
+			return err
+		}
 	}
 	if err := r.Run(c); err != nil {
 		return err

@@ -157,7 +157,7 @@ func TestSlotRefusesCommandsUntilItsRestoreIsComplete(t *testing.T) {
 	runStep(func(c *command.Context) error { return c.FenceForRestore(1, true) })
 	for _, line := range []string{"GET held", "SET held 2"} {
 		result, _ := submitCommand(t, s, time.Now(), line)
-		require.ErrorIs(t, result.Err, errRestoring)
+		require.ErrorIs(t, result.Err, keyspace.ErrRestoring)
 	}
 	requireReply(t, s, "SET other 1", "+OK\r\n")
 	runStep(func(c *command.Context) error { return c.ClearForRestore(1) })
@@ -165,7 +165,7 @@ func TestSlotRefusesCommandsUntilItsRestoreIsComplete(t *testing.T) {
 		return c.RestoreBatch(keyspace.RestoreBatch{RestoreID: 1, IsLast: true})
 	})
 	result, _ := submitCommand(t, s, time.Now(), "GET held")
-	require.ErrorIs(t, result.Err, errRestoring)
+	require.ErrorIs(t, result.Err, keyspace.ErrRestoring)
 	runStep(func(c *command.Context) error { return c.ReleaseRestore(1) })
 	requireReply(t, s, "GET held", "$-1\r\n")
 }

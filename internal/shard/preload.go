@@ -44,7 +44,7 @@ func (s *Shard) Preload(definition *command.Command, args [][]byte) {
 		c.IsNested = true
 		x := beginExecution(c, leader)
 		defer x.end()
-		x.runOnSlot(c, &Request{Slot: id, Key: definition.AppendKeys(nil, copied)[0], isPreload: true, Run: func(c *command.Context) error {
+		x.runOnSlot(c, &Request{Slot: id, Key: definition.AppendKeys(nil, copied)[0], IsImporter: definition.Has(command.Importer), isPreload: true, Run: func(c *command.Context) error {
 			return runMetered(c, definition, copied)
 		}})
 	}()

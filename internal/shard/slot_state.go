@@ -23,9 +23,9 @@ type slotState struct {
 	stripe    stripeIndex
 
 	gate atomic.Int32
-	// loadedValidityID is the storage.Txn.GetValidityID for which counters and isRestoring are valid, or 0.
+	// loadedValidityID is the storage.Txn.GetValidityID for which counters and isFenced are valid, or 0.
 	loadedValidityID atomic.Uint32
-	isRestoring      atomic.Bool
+	isFenced         atomic.Bool
 	// multiEntryWrites is a list that changes under mutex.
 	multiEntryWrites atomic.Pointer[multiEntryWrite]
 	throttle         atomic.Pointer[slotThrottle]
@@ -37,15 +37,15 @@ func (state *slotState) isLoadedFor(txn *storage.Txn) bool {
 	return state.loadedValidityID.Load() == txn.GetValidityID()
 }
 
-// load reads the counters and the restore state. Several transactions may read them at once. The
+// load reads the counters and the fence. Several transactions may read them at once. The
 // first to finish has read current values, because none commits before they are loaded.
 func (state *slotState) load(c *command.Context) {
-	stored, isRestoring := keyspace.ReadCounters(c.Txn), c.IsRestoring()
+	stored, isFenced := keyspace.ReadCounters(c.Txn), c.CheckFence(false) != nil
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if !state.isLoadedFor(c.Txn) && !c.Txn.IsAborted() {
 		state.counters.Load(stored)
-		state.isRestoring.Store(isRestoring)
+		state.isFenced.Store(isFenced)
 		state.loadedValidityID.Store(c.Txn.GetValidityID())
 	}
 }

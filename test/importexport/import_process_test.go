@@ -79,3 +79,22 @@ func (l *liveImport) requireFinish(args ...string) string {
 	require.Zero(l.t, result.ExitCode, result.Stderr)
 	return result.Stderr
 }
+
+// runImportSlot sends IMPORTSLOT to the owner of args[1].
+func (l *liveImport) runImportSlot(args ...any) *redis.Cmd {
+	command := redis.NewCmd(l.t.Context(), append([]any{"importslot"}, args...)...)
+	command.SetFirstKeyPos(2)
+	_ = l.destination.Process(l.t.Context(), command) // command holds the error.
+	return command
+}
+
+func (l *liveImport) readFenced(name string, args ...any) *redis.Cmd {
+	return l.runImportSlot(append([]any{"read", args[0], name}, args...)...)
+}
+
+func (l *liveImport) waitForKey(key string) {
+	l.t.Helper()
+	clustertest.WaitUntil(l.t, "key "+key+" is imported", func() error { return l.readFenced("get", key).Err() })
+}
+
+func (l *liveImport) getDirectory() string { return l.args[len(l.args)-1] }

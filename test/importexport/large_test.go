@@ -78,7 +78,7 @@ func TestLargeClusterImport(t *testing.T) {
 	// The highest score is safe from the traffic's ZPOPMIN.
 	require.NoError(t, source.ZAdd(t.Context(), largeKey, redis.Z{Member: "probe", Score: 1e18}).Err())
 	require.NoError(t, clock.Retry(t.Context(), largeTimeout, time.Second, func() error {
-		return live.destination.ZScore(t.Context(), largeKey, "probe").Err()
+		return live.readFenced("zscore", largeKey, "probe").Err()
 	}))
 	live.waitForWrites(source)
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", live.process.Process.Pid))

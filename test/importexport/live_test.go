@@ -30,12 +30,21 @@ func (l *liveImport) waitForWrites(source redis.UniversalClient) {
 		key := slot.MakeKey(id, "probe")
 		clustertest.WaitUntil(l.t, "the source accepts a write", func() error { return source.Set(l.t.Context(), key, l.probeCount, 0).Err() })
 		clustertest.WaitUntil(l.t, "the write is imported", func() error {
-			if count, err := l.destination.Get(l.t.Context(), key).Int(); count != l.probeCount {
+			if count, err := l.readFenced("get", key).Int(); count != l.probeCount {
 				return fmt.Errorf("%s is %d, expected %d (error %w)", key, count, l.probeCount, err)
 			}
 			return nil
 		})
 	}
+}
+
+// writeFenced changes the destination without the importer's knowledge, as an import of files would.
+func (l *liveImport) writeFenced(line string) {
+	args := toArguments(line)
+	marker := slot.MakeKey(slot.HashKey([]byte(strings.Fields(line)[1])), "test-marker")
+	require.NoError(l.t, l.runImportSlot("begin", marker, 1, "shared").Err())
+	require.NoError(l.t, l.runImportSlot(append([]any{"apply", marker, 1, 0, 1, len(args)}, args...)...).Err(), line)
+	require.NoError(l.t, l.runImportSlot("write", marker, "del", marker).Err())
 }
 
 // trafficLines are commands whose repetition or loss changes the result. # is the number of a player.
@@ -85,7 +94,7 @@ func TestClusterImportSurvivesFailuresOfAllParties(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 4})
 	stopTraffic := startTraffic(t, source)
 	live := startImport(t, cluster, primaries[0].address)
-	clustertest.WaitUntil(t, "a snapshot is being loaded", func() error { return live.destination.Get(t.Context(), "number").Err() })
+	clustertest.WaitUntil(t, "a snapshot is being loaded", func() error { return live.readFenced("get", "number").Err() })
 	live.kill()
 	live.start()
 	for shard := range 2 {
@@ -121,7 +130,7 @@ func TestClusterImportSurvivesFailuresOfAllParties(t *testing.T) {
 
 func (l *liveImport) readBalances() (debit, credit int) {
 	clustertest.WaitUntil(l.t, "the balances are imported", func() error {
-		values, err := l.destination.MGet(l.t.Context(), "{0}debit", "{0}credit").Result()
+		values, err := l.readFenced("mget", "{0}debit", "{0}credit").Slice()
 		if err == nil {
 			_, err = fmt.Sscan(fmt.Sprint(values[0], " ", values[1]), &debit, &credit)
 		}
@@ -190,7 +199,7 @@ func TestComparisonFindsEachDifference(t *testing.T) {
 		"xclaim stream10000 workers other 0 1500-0", "xsetid stream1 9-0", "xdel stream100 30-0",
 	}
 	for _, line := range changes {
-		require.NoError(t, live.destination.Do(t.Context(), toArguments(line)...).Err(), line)
+		live.writeFenced(line)
 	}
 	result := live.finish()
 	require.Contains(t, result.Stderr, fmt.Sprint("found ", len(changes), " differences"))
@@ -241,12 +250,14 @@ func TestScriptsInUseAreImported(t *testing.T) {
 	live := startImport(t, cluster, source.address)
 	// Redis cannot show a script, so it yields only those that a client sends.
 	isRedis := getExportFormat() == "redis"
+	owners := map[slot.ID]*redis.Client{0: cluster.NewNodeClient(cluster.FindLeader(0)), slot.Count - 1: cluster.NewNodeClient(cluster.FindLeader(1))}
 	clustertest.WaitUntil(t, "the scripts are on both shards", func() (err error) {
 		source.EvalSha(ctx, called, nil)
 		source.ScriptLoad(ctx, reloadedBody)
 		for _, id := range []slot.ID{0, slot.Count - 1} {
-			if err = errors.Join(err, live.destination.EvalSha(ctx, reloaded, []string{slot.MakeKey(id, "")}).Err()); !isRedis {
-				err = errors.Join(err, live.destination.EvalSha(ctx, called, []string{slot.MakeKey(id, "")}).Err())
+			exists := owners[id].ScriptExists(ctx, reloaded, called).Val()
+			if len(exists) != 2 || !exists[0] || !exists[1] && !isRedis {
+				err = errors.Join(err, fmt.Errorf("SCRIPT EXISTS answers %v at the owner of slot %d", exists, id))
 			}
 		}
 		if state, _ := os.ReadFile(filepath.Join(live.args[len(live.args)-1], "scripts.json")); !strings.Contains(string(state), called) || !strings.Contains(string(state), reloaded) {
@@ -255,6 +266,9 @@ func TestScriptsInUseAreImported(t *testing.T) {
 		return err
 	})
 	output := live.requireFinish()
+	for id := range owners {
+		require.NoError(t, live.destination.EvalSha(ctx, reloaded, []string{slot.MakeKey(id, "")}).Err())
+	}
 	require.Contains(t, output, "1 cached scripts of "+source.address)
 	require.Equal(t, isRedis, strings.Contains(output, called), output)
 }
@@ -265,7 +279,7 @@ func TestRepairCopiesTheKeysThatDiffer(t *testing.T) {
 	live := startImport(t, cluster, source.address)
 	live.waitForWrites(source.Client)
 	for _, line := range []string{"set extra 1", "del number", "persist string5", "hdel expiring10000 member-0", "xdel stream100 30-0", "set zset100 x"} {
-		require.NoError(t, live.destination.Do(t.Context(), toArguments(line)...).Err(), line)
+		live.writeFenced(line)
 	}
 	// slotkv cannot apply the first command, and its results of the second may differ.
 	source.run(t, toArguments("rename list10000 renamed")...)

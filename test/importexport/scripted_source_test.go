@@ -89,10 +89,14 @@ func (s *scriptedSource) setKey(key, text string, expireAtMillis int64) {
 	})
 }
 
-// replicateCommand needs the mutex.
-func (s *scriptedSource) replicateCommand(args ...string) {
+func (s *scriptedSource) replicateCommand(args ...string) { s.replicateCommands(args) }
+
+// replicateCommands sends commands in one write. It needs the mutex.
+func (s *scriptedSource) replicateCommands(commands ...[]string) {
 	var w resp.Writer
-	w.WriteCommand(args...)
+	for _, args := range commands {
+		w.WriteCommand(args...)
+	}
 	s.stream = append(s.stream, w.Bytes()...)
 	for _, replica := range s.replicas {
 		_, _ = replica.Write(w.Bytes()) // serveConnection removes a closed one.

@@ -29,8 +29,8 @@ func TestStreamFeaturesOfRedisAreTranslatedOrReported(t *testing.T) {
 		"xdelex s ids 1 1-0", "xdelex other keepref ids 1 1-0")
 	live.waitForWrites(source.Client)
 	require.Contains(t, live.readLog(), `idempotent producers: "s"`)
-	require.Equal(t, source.XRange(t.Context(), "s", "-", "+").Val(), live.destination.XRange(t.Context(), "s", "-", "+").Val())
-	require.Zero(t, live.destination.XLen(t.Context(), "other").Val())
+	require.Equal(t, source.run(t, "xrange", "s", "-", "+"), live.readFenced("xrange", "s", "-", "+").Val())
+	require.Equal(t, int64(0), live.readFenced("xlen", "other").Val())
 
 	runLines("xackdel s g ids 1 3-0")
 	require.Contains(t, live.finish().Stderr, `unsupported: command XACKDEL: "s"`)

@@ -27,7 +27,7 @@ const (
 )
 
 // ErrFenced is wrapped by the error for a slot that a restore has written only in part.
-var ErrFenced = errors.New("was read during an incomplete restore, so the backup would lack keys")
+var ErrFenced = errors.New("was read during an incomplete restore or live import, so the backup would lack keys")
 
 // index is the file of a part in format version 2. Its MessagePack arrays follow the order of the fields.
 type index struct {
@@ -134,7 +134,7 @@ func newDamageError(name string, err error) error {
 	return fmt.Errorf("file %s of the backup is damaged: %w", name, err)
 }
 
-// countRecord adds a stored record to the key count of part. It fails for the fence of a restore.
+// countRecord adds a stored record to the key count of part. It fails for the fence of a restore or a live import.
 func countRecord(part *api.BackupPart, id slot.ID, key, value []byte) error {
 	if id >= slot.Count {
 		return nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -46,6 +47,8 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 		return api.RestoreResponse{}, err
 	} else if request.RestoreID == 0 {
 		return api.RestoreResponse{Refusal: errNoRestoreID.Error()}, nil
+	} else if request.Step == api.ImportStepFence && !s.shard.HasClusterVersion(clusterversion.Release030) {
+		return api.RestoreResponse{Refusal: "a live import requires that every replica of the shard is upgraded"}, nil
 	}
 	var inspection api.RestoreInspection
 	run := func(c *command.Context) error {
@@ -60,6 +63,12 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 			return c.ClearForRestore(request.RestoreID)
 		case api.RestoreStepRelease:
 			return c.ReleaseRestore(request.RestoreID)
+		case api.ImportStepFence:
+			return c.FenceForImport(request.RestoreID, request.ReplacesKeys)
+		case api.ImportStepRelease:
+			c.ReleaseImport()
+		case api.ImportStepAbandon:
+			c.AbandonImport()
 		default:
 			return fmt.Errorf("unknown restore step %q", request.Step)
 		}
@@ -84,8 +93,14 @@ func inspectSlot(c *command.Context, restoreID uint64, inspection *api.RestoreIn
 	if c.CountKeys() > 0 {
 		inspection.WithKeys.Add(id)
 	}
-	if c.IsRestoring() {
+	if c.CheckFence(false) != nil {
 		inspection.Fenced.Add(id)
+	}
+	if c.IsImporting() {
+		inspection.Importing.Add(id)
+	}
+	if c.WasFencedBy(restoreID) {
+		inspection.Matching.Add(id)
 	}
 	if c.HasLoadedBackup(restoreID) {
 		inspection.Loaded.Add(id)

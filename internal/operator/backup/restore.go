@@ -105,7 +105,7 @@ func (r *restorer) checkEmpty(inspection api.RestoreInspection) error {
 	switch {
 	case r.ReplacesKeys:
 	case !inspection.Fenced.IsEmpty():
-		return fmt.Errorf("%d slots belong to an incomplete restore; --replace deletes them", inspection.Fenced.Len())
+		return fmt.Errorf("%d slots belong to an incomplete restore or live import; --replace deletes them", inspection.Fenced.Len())
 	case !inspection.WithKeys.IsEmpty():
 		return fmt.Errorf("%d of the slots have keys; --replace deletes them", inspection.WithKeys.Len())
 	}

@@ -50,6 +50,17 @@ func (r *restorer) acquireShard(id api.ShardID) (release func()) {
 	return turns.(semaphore).acquire()
 }
 
+// RunStep runs one step with the given ID on options.Slots, for a caller that has no backup.
+func RunStep(ctx context.Context, client *admin.Client, step api.RestoreStep, id uint64, options Options) (api.RestoreInspection, error) {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return api.RestoreInspection{}, err
+	}
+	r := &restorer{session: &session{Options: options.applyDefaults(), client: client}, restoreID: id}
+	r.status.Store(&status)
+	return r.runStep(ctx, step)
+}
+
 // runStep returns once step is committed on every selected slot.
 func (r *restorer) runStep(ctx context.Context, step api.RestoreStep) (inspection api.RestoreInspection, err error) {
 	meter := newProgressMeter(string(step), r.Options)
@@ -62,6 +73,8 @@ func (r *restorer) runStep(ctx context.Context, step api.RestoreStep) (inspectio
 		inspection.WithKeys = inspection.WithKeys.Union(response.Inspection.WithKeys.Intersect(response.Committed))
 		inspection.Fenced = inspection.Fenced.Union(response.Inspection.Fenced.Intersect(response.Committed))
 		inspection.Loaded = inspection.Loaded.Union(response.Inspection.Loaded.Intersect(response.Committed))
+		inspection.Importing = inspection.Importing.Union(response.Inspection.Importing.Intersect(response.Committed))
+		inspection.Matching = inspection.Matching.Union(response.Inspection.Matching.Intersect(response.Committed))
 		meter.addProgress(float64(response.Committed.Len())/float64(r.Slots.Len()), 0)
 		return response, err
 	})
@@ -115,7 +128,7 @@ func (r *restorer) sendToOwners(ctx context.Context, pending slot.Set, send func
 				deadline = time.Now() // The job has waited for the timeout already.
 			}
 			if response.Refusal != "" {
-				return fmt.Errorf("shard %d refused the restore: %s", shard.ID, response.Refusal)
+				return fmt.Errorf("shard %d refused the request: %s", shard.ID, response.Refusal)
 			} else if response.IsDiskFull {
 				err = fmt.Errorf("the disk of shard %d is full: %w", shard.ID, errAtReserve)
 			} else if errors.Is(failure, errAtReserve) {

@@ -64,7 +64,7 @@ func newApplier(router *bulkRouter, markerName string, generation int64) *applie
 	return &applier{router: router, markerName: markerName, generation: generation, openBatches: map[slot.ID]*batch{}, open: new(round), previous: new(round)}
 }
 
-// beginSlots creates the markers. mode is SHARED or EXCLUSIVE.
+// beginSlots creates the markers. mode is SHARED or FENCED.
 func (a *applier) beginSlots(ctx context.Context, slots slot.Set, mode string) error {
 	var requests []request
 	for id := range slots.All() {
@@ -89,7 +89,7 @@ func (a *applier) beginSlots(ctx context.Context, slots slot.Set, mode string) e
 func deleteMarkers(ctx context.Context, router *bulkRouter, markerName string, slots slot.Set) error {
 	var requests []request
 	for id := range slots.All() {
-		requests = append(requests, newRequest(id, "DEL", slot.MakeKey(id, markerName)))
+		requests = append(requests, newKeyRequest("DEL", []byte(slot.MakeKey(id, markerName))))
 	}
 	_, err := router.doAll(ctx, requests)
 	return err
@@ -193,5 +193,5 @@ func (a *applier) encodeBatch(r *round, batch *batch) request {
 	for _, unit := range batch.units {
 		w.WriteRaw(r.units.Bytes()[unit.start:unit.end])
 	}
-	return request{batch.slot, w.Bytes()[start:]}
+	return request{slot: batch.slot, encoded: w.Bytes()[start:]}
 }

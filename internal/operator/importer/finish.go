@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 
@@ -136,63 +134,6 @@ func visitDestinationKeys(ctx context.Context, router *bulkRouter, slots slot.Se
 		}
 	}
 	return nil
-}
-
-// release restores the expiry times and deletes the markers. It can be repeated.
-func (l *liveImport) release(ctx context.Context) error {
-	const partCount = 16
-	var parts []slot.Set
-	for first := 0; first < slot.Count; first += slot.Count / partCount {
-		parts = append(parts, slot.NewRangeSet(slot.ID(first), slot.ID(first+slot.Count/partCount-1)))
-	}
-	var doneCount atomic.Int64
-	l.reporter.reportProgress(Progress{Source: "destination", Phase: "restoring expiry times", LagBytes: -1})
-	err := runConcurrently(ctx, parts, partCount, func(ctx context.Context, slots slot.Set) error {
-		// Without its marker, a slot rejects any batch that is still in the network.
-		if err := deleteMarkers(ctx, l.router, markerPrefix, slots); err != nil {
-			return err
-		}
-		err := visitDestinationKeys(ctx, l.router, slots, func(keys []destinationKey) error { return l.restoreExpiryTimes(ctx, keys) })
-		l.reporter.reportProgress(Progress{Source: "destination", Phase: "restoring expiry times", Fraction: float64(doneCount.Add(1)) / partCount, LagBytes: -1})
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("%w; the cluster is not ready for clients until --finish succeeds", err)
-	}
-	l.plan.IsFinished = true
-	return errors.Join(l.savePlan(), os.RemoveAll(filepath.Join(l.Directory, shardDirectoryName)))
-}
-
-func (l *liveImport) restoreExpiryTimes(ctx context.Context, keys []destinationKey) error {
-	var updates []request
-	var hashes [][]byte
-	for _, key := range keys {
-		if isDeferred(key.expireAtMillis) {
-			updates = append(updates, newKeyRequest("PEXPIREAT", key.name, formatInt(restoreExpiry(key.expireAtMillis))))
-		}
-		if key.mayHaveExpiringFields {
-			hashes = append(hashes, key.name)
-		}
-	}
-	if _, err := l.router.doAll(ctx, updates); err != nil {
-		return err
-	}
-	return runConcurrently(ctx, hashes, slotsPerRound, func(ctx context.Context, key []byte) error {
-		return scanNames(ctx, l.router, "HSCAN", key, func(names []string) error {
-			replies, err := l.router.doAll(ctx, []request{newFieldExpiryRequest(key, names)})
-			if err != nil {
-				return err
-			}
-			var updates []request
-			for index, expiry := range replies[0].Elements {
-				if isDeferred(expiry.Integer) {
-					updates = append(updates, newKeyRequest("HPEXPIREAT", key, formatInt(restoreExpiry(expiry.Integer)), "FIELDS", "1", names[index]))
-				}
-			}
-			_, err = l.router.doAll(ctx, updates)
-			return err
-		})
-	})
 }
 
 func newFieldExpiryRequest(key []byte, names []string) request {

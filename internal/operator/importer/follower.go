@@ -175,7 +175,7 @@ func (f *follower) loadSnapshot(ctx context.Context, applier *applier) error {
 		return fmt.Errorf("the shard of slots %s has keys of slots %s: %w", f.slots, foreign, errResharded)
 	} else if err := f.reporter.checkSkipped(); err != nil {
 		return err
-	} else if err := applier.beginSlots(ctx, f.slots, "EXCLUSIVE"); err != nil {
+	} else if err := applier.beginSlots(ctx, f.slots, "FENCED"); err != nil {
 		return err
 	} else if err := file.load(ctx, f.router, markerPrefix, applier.generation, valueLoader{replacesKeys: true, defersExpiry: true}); err != nil {
 		return err

@@ -46,17 +46,20 @@ type LiveOptions struct {
 type plan struct {
 	DestinationID string     `json:"destination_id"`
 	ShardSlots    []slot.Set `json:"shard_slots"`
-	// IsCompared is set once both sides have matched, after which the source is not used again.
-	IsCompared bool `json:"is_compared"`
-	IsFinished bool `json:"is_finished"`
+	// ImportID names the fences, and IsFenced is set once every slot has one.
+	ImportID uint64 `json:"import_id"`
+	IsFenced bool   `json:"is_fenced"`
+	// IsCompared is set once both sides have matched or the comparison is waived, after which the source is not used again.
+	IsCompared         bool `json:"is_compared"`
+	IsComparisonWaived bool `json:"is_comparison_waived"`
+	IsFinished         bool `json:"is_finished"`
 }
 
 type liveImport struct {
 	LiveOptions
+	destination
 	plan      plan
 	source    *source
-	router    *bulkRouter
-	reporter  *reporter
 	followers []*follower
 }
 
@@ -65,6 +68,16 @@ func ImportLive(ctx context.Context, client *admin.Client, live LiveOptions, opt
 	if err := os.MkdirAll(live.Directory, 0o700); err != nil {
 		return Summary{}, err
 	}
+	return runLiveImport(ctx, client, live, options, func(l *liveImport) error {
+		l.source = &source{Client: admin.NewClient(live.Sources[0], live.Sources[1:]...)}
+		l.source.Credentials = live.Credentials
+		defer l.source.Close()
+		return l.replicate(ctx)
+	})
+}
+
+// runLiveImport calls loadData unless an earlier call has succeeded, and then releases the slots.
+func runLiveImport(ctx context.Context, client *admin.Client, live LiveOptions, options Options, loadData func(*liveImport) error) (Summary, error) {
 	lock := flock.New(filepath.Join(live.Directory, "lock"))
 	if isLocked, err := lock.TryLock(); err != nil {
 		return Summary{}, err
@@ -72,19 +85,19 @@ func ImportLive(ctx context.Context, client *admin.Client, live LiveOptions, opt
 		return Summary{}, fmt.Errorf("another import is using %s; stop it first", live.Directory)
 	}
 	defer lock.Close()
-	shards, err := client.DiscoverShards(ctx)
+	d, err := openDestination(ctx, client, options)
 	if err != nil {
 		return Summary{}, err
 	}
-	l := &liveImport{LiveOptions: live, router: newBulkRouter(&client.Pool, shards, options.StallTimeout), reporter: newReporter(options)}
-	l.source = &source{Client: admin.NewClient(live.Sources[0], live.Sources[1:]...)}
-	l.source.Credentials = live.Credentials
-	defer l.source.Close()
-	if err = l.loadPlan(ctx, client); err == nil && !l.plan.IsCompared {
-		err = l.replicate(ctx)
+	l := &liveImport{LiveOptions: live, destination: d}
+	if err = l.loadPlan(ctx); err == nil && !l.plan.IsCompared {
+		if err = loadData(l); err == nil {
+			l.plan.IsCompared = true
+			err = l.savePlan()
+		}
 	}
 	if err == nil && !l.plan.IsFinished {
-		err = l.release(ctx)
+		err = l.finish(ctx)
 	}
 	if err != nil && ctx.Err() != nil {
 		err = errors.New("the import was interrupted and is not finished; repeating the command resumes it")
@@ -92,22 +105,32 @@ func ImportLive(ctx context.Context, client *admin.Client, live LiveOptions, opt
 	return l.reporter.getSummary(), err
 }
 
+func (l *liveImport) finish(ctx context.Context) error {
+	if err := l.ensureFenced(ctx); err != nil {
+		return err
+	} else if err := l.releaseSlots(ctx, slot.NewFullSet(), l.plan.IsComparisonWaived); err != nil {
+		return err
+	}
+	l.plan.IsFinished = true
+	return errors.Join(l.savePlan(), os.RemoveAll(filepath.Join(l.Directory, shardDirectoryName)))
+}
+
 func (l *liveImport) savePlan() error {
 	return fsutil.WriteStateFile(filepath.Join(l.Directory, planName), formatVersion, l.plan)
 }
 
-func (l *liveImport) loadPlan(ctx context.Context, client *admin.Client) error {
-	status, err := client.GetStatus(ctx)
+func (l *liveImport) loadPlan(ctx context.Context) error {
+	status, err := l.client.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
 	err = fsutil.ReadStateFile(filepath.Join(l.Directory, planName), formatVersion, &l.plan)
+	if l.plan.ImportID == 0 {
+		l.plan.ImportID = makeImportID()
+	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		l.plan.DestinationID = status.ClusterID
-		return visitDestinationKeys(ctx, l.router, slot.NewFullSet(), func(keys []destinationKey) error {
-			return fmt.Errorf("a live import requires an empty cluster, but it has key %.200q", keys[0].name)
-		})
 	case err != nil:
 		return err
 	case l.plan.DestinationID != status.ClusterID:
@@ -119,14 +142,19 @@ func (l *liveImport) loadPlan(ctx context.Context, client *admin.Client) error {
 }
 
 func (l *liveImport) createFollowers(ctx context.Context) error {
-	if err := l.source.inspect(ctx); err != nil {
-		return err
+	var shards []*admin.Shard
+	err := l.source.inspect(ctx)
+	if err == nil {
+		shards, err = l.source.listShards(ctx)
 	}
-	shards, err := l.source.listShards(ctx)
-	if err != nil {
+	if err != nil && l.plan.IsFenced {
+		return fmt.Errorf("%w; if the source is lost, 'slotkv import release' keeps the imported keys, and 'slotkv import abandon' deletes them", err)
+	} else if err != nil {
 		return err
 	}
 	if err := l.source.checkSlotOwnership(ctx, shards); err != nil {
+		return err
+	} else if err := l.ensureFenced(ctx); err != nil {
 		return err
 	} else if l.source.isCluster {
 		l.source.AddSeeds(shards)
@@ -143,10 +171,17 @@ func (l *liveImport) createFollowers(ctx context.Context) error {
 	} else if !slices.Equal(l.plan.ShardSlots, listSlotSets(shards)) {
 		return errResharded
 	}
-	for index, shard := range shards {
+	if err := l.loadFollowers(); err != nil {
+		return err
+	}
+	return l.setPrimaries(shards)
+}
+
+func (l *liveImport) loadFollowers() error {
+	for index, slots := range l.plan.ShardSlots {
 		f := &follower{
-			source: l.source, router: l.router, reporter: l.reporter, slots: shard.Slots, primary: shard.Primary, phase: "connecting",
-			pathPrefix: filepath.Join(shardDirectory, strconv.Itoa(index)), hasReceived: make(chan struct{}, 1),
+			source: l.source, router: l.router, reporter: l.reporter, slots: slots, phase: "connecting",
+			pathPrefix: filepath.Join(l.Directory, shardDirectoryName, strconv.Itoa(index)), hasReceived: make(chan struct{}, 1),
 		}
 		if err := fsutil.ReadStateFile(f.getStatePath(), formatVersion, &f.state); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -186,8 +221,7 @@ func (l *liveImport) replicate(ctx context.Context) error {
 	if err := group.Wait(); !errors.Is(err, errCompared) {
 		return err
 	}
-	l.plan.IsCompared = true
-	return l.savePlan()
+	return nil
 }
 
 func repeatPeriodically(ctx context.Context, run func() error) (err error) {

@@ -33,17 +33,41 @@ const (
 type request struct {
 	slot    slot.ID
 	encoded []byte
+	// name and key are set by newKeyRequest.
+	name string
+	key  []byte
 }
 
 // newKeyRequest returns the command "name key args...".
 func newKeyRequest(name string, key []byte, args ...string) request {
-	return newRequest(slot.HashKey(key), append(append(strings.Fields(name), string(key)), args...)...)
+	r := newRequest(slot.HashKey(key), append(append(strings.Fields(name), string(key)), args...)...)
+	r.name, r.key = name, key
+	return r
+}
+
+// encodeForFencedSlot wraps a request of newKeyRequest in IMPORTSLOT READ or WRITE.
+func (r *request) encodeForFencedSlot() []byte {
+	if r.name == "" {
+		return r.encoded
+	}
+	subcommand := "READ"
+	if r.name == "DEL" || r.name == "PEXPIREAT" || r.name == "HPEXPIREAT" {
+		subcommand = "WRITE"
+	}
+	header, headerBytes, _ := resp.ParseToken(r.encoded) // newRequest has encoded it.
+	var w resp.Writer
+	w.WriteArrayHeader(3 + header.CountChildren())
+	w.WriteBulkString("IMPORTSLOT")
+	w.WriteBulkString(subcommand)
+	w.WriteBulk(r.key)
+	w.WriteRaw(r.encoded[headerBytes:])
+	return w.Bytes()
 }
 
 func newRequest(id slot.ID, args ...string) request {
 	var w resp.Writer
 	w.WriteCommand(args...)
-	return request{id, w.Bytes()}
+	return request{slot: id, encoded: w.Bytes()}
 }
 
 func formatInt[Integer int | int64](value Integer) string { return strconv.FormatInt(int64(value), 10) }
@@ -61,6 +85,8 @@ type bulkRouter struct {
 	pool         *respclient.Pool
 	stallTimeout time.Duration
 	addresses    []string
+	// bypassesFence is set for the destination of a live import.
+	bypassesFence bool
 	// shardSlots has one slot of each shard.
 	shardSlots []slot.ID
 	// loadPermits admits the sections that load at once, and so bounds their memory.
@@ -123,7 +149,7 @@ func (r *bulkRouter) loadScript(ctx context.Context, body []byte) error {
 	for _, id := range r.shardSlots {
 		err := router.WithOwner(ctx, id, func(c *respclient.Connection) error {
 			// SCRIPT LOAD has no key, so a read first checks that the node serves the slot.
-			_, err := c.Do(ctx, "EXISTS", slot.MakeKey(id, markerPrefix))
+			_, err := c.Do(ctx, "IMPORTSLOT", "KEYS", slot.MakeKey(id, markerPrefix), 0)
 			if err == nil {
 				_, err = c.Do(ctx, "SCRIPT", "LOAD", body)
 			}
@@ -189,7 +215,9 @@ func (r *bulkRouter) sendRound(ctx context.Context, requests []request, pending 
 func (r *bulkRouter) sendPipeline(ctx context.Context, address string, requests []request, indexes []int, replies []resp.Value) error {
 	parts := make([][]byte, len(indexes))
 	for partIndex, index := range indexes {
-		parts[partIndex] = requests[index].encoded
+		if parts[partIndex] = requests[index].encoded; r.bypassesFence {
+			parts[partIndex] = requests[index].encodeForFencedSlot()
+		}
 	}
 	// A paused node is abandoned early enough to try the others.
 	replyTimeout := r.stallTimeout / 4

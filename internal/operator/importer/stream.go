@@ -24,7 +24,7 @@ const streamPositionBase = 1 << 62
 // maxCheckpointBytes of the stream are applied between two checkpoints.
 const maxCheckpointBytes = 4 << 20
 
-// applySpool applies the stream from the last checkpoint on, until an error.
+// applySpool applies the stream from the last checkpoint on, until an error, or until its end if f.hasReceived is closed.
 func (f *follower) applySpool(ctx context.Context, applier *applier, spool *os.File) error {
 	state := f.getState()
 	t := &translator{slots: f.slots, reporter: f.reporter, database: state.Database}
@@ -37,7 +37,10 @@ func (f *follower) applySpool(ctx context.Context, applier *applier, spool *os.F
 		count := int(min(f.getState().ReceivedOffset-readOffset, maxCheckpointBytes))
 		if count == 0 {
 			select {
-			case <-f.hasReceived:
+			case _, isOpen := <-f.hasReceived:
+				if !isOpen {
+					return nil
+				}
 				continue
 			case <-ctx.Done():
 				return ctx.Err()

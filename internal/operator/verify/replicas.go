@@ -138,7 +138,7 @@ func (r *ShardReport) addContents(state *replicaState) {
 		r.addProblem(state, "keeps keys of slots %s, which it neither owns nor moves", stray)
 	}
 	if !restoring.IsEmpty() {
-		r.addProblem(state, "has an incomplete restore of slots %s; if none is running, repeat it with --replace", restoring)
+		r.addProblem(state, "has an incomplete restore or live import of slots %s; if none is running, repeat the restore with --replace, or finish or abandon the import", restoring)
 	}
 	if !withForeignKeys.IsEmpty() {
 		r.addProblem(state, "stores keys under slots %s that hash to other slots", withForeignKeys)

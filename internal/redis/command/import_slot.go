@@ -16,7 +16,9 @@ func init() {
 	markerKey := KeySpec{First: 2, Last: 2, Step: 1}
 	batchKeys := markerKey
 	batchKeys.AppendExtra = appendImportedKeys
-	const flags = NoScript | NoMulti
+	wrappedKeys := markerKey
+	wrappedKeys.AppendExtra = appendFencedKeys
+	const flags = NoScript | NoMulti | Importer
 	RegisterGroup("generic", &Command{Name: "importslot", Arity: -2, Subcommands: []*Command{
 		{Name: "begin", Arity: 5, Flags: Write | flags, Keys: markerKey, Handler: runImportBegin, Complexity: "O(1)",
 			Note: "Only for `slotkv import`: starts to record the progress of an import in a slot."},
@@ -26,6 +28,10 @@ func init() {
 			Note: "Only for `slotkv import`: adds a piece to a stream, with its groups and pending entries."},
 		{Name: "keys", Arity: 4, Flags: ReadOnly | flags, Keys: markerKey, Handler: runImportKeys, Complexity: "O(1)",
 			Note: "Only for `slotkv import`: lists a page of a slot's keys with their expiry."},
+		{Name: "read", Arity: -5, Flags: ReadOnly | Admin | flags, Keys: wrappedKeys, Handler: runImportRead, Complexity: "That of the wrapped command",
+			Note: "Only for `slotkv import`: runs a read command on a slot that an import has fenced."},
+		{Name: "write", Arity: -5, Flags: Write | Admin | FreesSpace | flags, Keys: wrappedKeys, Handler: runImportWrite, Complexity: "That of the wrapped command",
+			Note: "Only for `slotkv import`: deletes keys or sets expiry times on a slot that an import has fenced."},
 	}})
 }
 
@@ -34,6 +40,7 @@ const (
 	importMarkerPrefix    = "v1 generation "
 	importMarkerSeparator = " position "
 	importBatchIndex      = 5
+	importWrappedIndex    = 3
 	importPageKeyCount    = 256
 )
 
@@ -58,12 +65,13 @@ func (c *Context) saveImportMarker(marker importMarker) {
 	c.storeString(&record, fmt.Appendf(nil, importMarkerPrefix+"%d"+importMarkerSeparator+"%d", marker.generation, marker.position), 0)
 }
 
-// runImportBegin handles BEGIN marker generation SHARED|EXCLUSIVE. An exclusive import requires an empty
+// runImportBegin handles BEGIN marker generation SHARED|EXCLUSIVE|FENCED. An exclusive import requires an empty
 // slot, or one that an earlier generation has marked. It deletes the keys of that one and replies 0,
-// and the caller repeats the command until the reply is 1.
+// and the caller repeats the command until the reply is 1. FENCED is EXCLUSIVE, and requires the fence of an import.
 func runImportBegin(c *Context) error {
 	generation, err := ParseInt(c.Args[3])
-	isExclusive := IsKeyword(c.Args[4], "exclusive")
+	requiresFence := IsKeyword(c.Args[4], "fenced")
+	isExclusive := requiresFence || IsKeyword(c.Args[4], "exclusive")
 	if err != nil || generation < 1 || !isExclusive && !IsKeyword(c.Args[4], "shared") {
 		return ErrSyntax
 	}
@@ -71,13 +79,15 @@ func runImportBegin(c *Context) error {
 	switch {
 	case err != nil:
 		return err
+	case requiresFence && !c.IsImporting():
+		return Errorf("ERR slot %d is not fenced: its import was abandoned or released", c.Txn.GetSlot())
 	case marker.generation > generation:
 		return Errorf("ERR the slot belongs to import generation %d, which is later than %d", marker.generation, generation)
 	case isExclusive && marker.generation == 0 && c.CountKeys() > 0:
 		return Errorf("ERR slot %d has keys, and a live import requires an empty cluster", c.Txn.GetSlot())
 	case isExclusive && marker.generation < generation && c.CountKeys() > 1:
-		// No write may follow FlushSlot in its transaction.
-		c.FlushSlot()
+		// No key may be written after a flush in its transaction.
+		c.FlushImportedKeys()
 		c.Reply.WriteInt(0)
 		return nil
 	case marker.generation < generation:
@@ -162,6 +172,39 @@ func runImportApply(c *Context) error {
 	}
 	c.Reply.WriteOK()
 	return nil
+}
+
+func appendFencedKeys(dst, args [][]byte) [][]byte {
+	command, err := Lookup(args[importWrappedIndex:])
+	if err != nil || command.Has(Importer) { // The handler reports it.
+		return dst
+	}
+	return command.AppendKeys(dst, args[importWrappedIndex:])
+}
+
+// runImportRead handles READ key command [argument ...].
+func runImportRead(c *Context) error {
+	return c.runWrapped(func(command *Command) bool {
+		return command.Scope == ScopeSlot && command.Handler != nil && command.Has(ReadOnly) && !command.Has(NoScript|Blocking) && command.Group != "scripting"
+	})
+}
+
+// runImportWrite handles WRITE key command [argument ...]. It accepts only idempotent commands, because it has no position.
+func runImportWrite(c *Context) error {
+	return c.runWrapped(func(command *Command) bool {
+		return command.FullName == "del" || command.FullName == "pexpireat" || command.FullName == "hpexpireat"
+	})
+}
+
+func (c *Context) runWrapped(isAllowed func(*Command) bool) error {
+	args := c.Args[importWrappedIndex:]
+	command, err := Lookup(args)
+	if err != nil {
+		return err
+	} else if !isAllowed(command) {
+		return Errorf("ERR IMPORTSLOT %s cannot run command '%s'", bytes.ToUpper(c.Args[1]), command.FullName)
+	}
+	return c.Run(command, args)
 }
 
 // runImportKeys handles KEYS marker cursor. The reply is the next cursor, and then for each key but the

@@ -66,3 +66,16 @@ func TestRestoreRefusesATokenWithoutExactlyOneReply(t *testing.T) {
 		require.Equal(t, expected, executor.Do("restore", "token", "0", string(encoder.Finish()), "replace"), reply)
 	}
 }
+
+func TestImportWrappersRunOnlyTheirCommands(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	executor.Require("set {a}n 1", "OK")
+	executor.Require("importslot read {a}n get {a}n", "1")
+	executor.Require("importslot read {a}n del {a}n", "ERR IMPORTSLOT READ cannot run command 'del'")
+	executor.Require("importslot read {a}n dbsize x", "ERR wrong number of arguments for 'dbsize' command")
+	executor.Require("importslot read {a}n keys *", "ERR IMPORTSLOT READ cannot run command 'keys'")
+	executor.Require("importslot read {a}n importslot read {a}n get {a}n", "ERR IMPORTSLOT READ cannot run command 'importslot|read'")
+	executor.Require("importslot write {a}n incr {a}n", "ERR IMPORTSLOT WRITE cannot run command 'incr'")
+	executor.Require("importslot write {a}n del {a}n", "1")
+	executor.Require("importslot begin {a}marker 1 fenced", "ERR slot 15495 is not fenced: its import was abandoned or released")
+}

@@ -60,8 +60,8 @@ func (c *Context) scanKeys(cursor uint64, options *ScanOptions, visit func(key [
 		slotStart := uint64(id) << keyspace.PositionBits
 		if isDone = slotStart >= limit; isDone {
 			return nil
-		} else if c.IsRestoring() {
-			return keyspace.ErrRestoring
+		} else if err := c.CheckFence(false); err != nil {
+			return err
 		}
 		if isOneTag && id == slot.HashKey(options.pattern) {
 			c.RequireKeys([][]byte{options.pattern})
@@ -144,10 +144,8 @@ func runRandomKey(c *Context) (err error) {
 func runDBSize(c *Context) error {
 	var keyCount, slotKeyCount int64
 	err := c.Host.VisitSlots(c, 0, func(slot.ID) error {
-		if slotKeyCount = c.CountKeys(); c.IsRestoring() {
-			return keyspace.ErrRestoring
-		}
-		return nil
+		slotKeyCount = c.CountKeys()
+		return c.CheckFence(false)
 	}, func(slot.ID) bool {
 		keyCount += slotKeyCount
 		return true

@@ -26,6 +26,7 @@ const (
 	NoMulti                       // refused inside MULTI
 	Replaces                      // a write that usually reads only the metadata of its first key
 	Unsupported                   // a Valkey command that Lookup refuses, giving Note as the reason
+	Importer                      // runs on a slot that a live import has fenced
 )
 
 // Scope says what a command operates on, and so who executes it.

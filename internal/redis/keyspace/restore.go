@@ -14,7 +14,7 @@ import (
 // ErrRestoring is the RESP error reply for a slot that a restore has fenced.
 var ErrRestoring = errors.New("UNAVAILABLE the slot is being restored from a backup; the command was not executed")
 
-// The restore record holds the ID of the last restore of the slot and its state. It makes a repeated
+// The restore record holds the ID of the last restore or live import of the slot and its state. It makes a repeated
 // step or batch a no-op.
 var restoreKey = []byte{restorePrefix}
 
@@ -28,6 +28,8 @@ const (
 	// restoreFencedAgain has the contents that an earlier, incomplete restore left.
 	restoreFencedAgain
 	restoreCanceled
+	// restoreImporting is the fence of a live import.
+	restoreImporting
 )
 
 // RestoreBatch is a run of storage keys of one slot of a backup.
@@ -81,7 +83,7 @@ func (t *Transaction) ClearForRestore(restoreID uint64) error {
 // RestoreBatch applies batch to a cleared slot, unless it has been applied before.
 func (t *Transaction) RestoreBatch(batch RestoreBatch) error {
 	restoreID, expected := t.getRestoreState()
-	if restoreID != batch.RestoreID || batch.Sequence > expected || expected >= restoreCanceled && expected < restoreLoaded {
+	if restoreID != batch.RestoreID || batch.Sequence > expected || expected >= restoreImporting && expected < restoreLoaded {
 		return t.newInterferenceError()
 	} else if batch.Sequence < expected {
 		return nil
@@ -118,18 +120,18 @@ func (t *Transaction) HasLoadedBackup(restoreID uint64) bool {
 	return currentID != 0 && currentID>>32 == restoreID>>32 && state >= restoreLoaded
 }
 
-// IsRestoring reports whether the slot is fenced. Its indexes may then refer to missing keys.
+// IsRestoring reports whether a restore has fenced the slot. Its indexes may then refer to missing keys.
 func (t *Transaction) IsRestoring() bool {
 	_, state := t.getRestoreState()
-	return isFencedState(state)
+	return isFencedState(state) && state != restoreImporting
 }
 
-// IsRestoreFence reports whether a stored record marks its slot as fenced by a restore.
+// IsRestoreFence reports whether a stored record marks its slot as fenced by a restore or a live import.
 func IsRestoreFence(storageKey, value []byte) bool {
 	return bytes.Equal(storageKey, restoreKey) && len(value) == 16 && isFencedState(binary.BigEndian.Uint64(value[8:]))
 }
 
-// IsSlotFenced is IsRestoring for the applied state, outside a transaction.
+// IsSlotFenced is IsRestoreFence for the applied state, outside a transaction.
 func IsSlotFenced(store *storage.Store, id slot.ID) bool {
 	value, _ := store.Get(id, restoreKey)
 	return IsRestoreFence(restoreKey, value)

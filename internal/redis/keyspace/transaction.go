@@ -224,7 +224,7 @@ func (t *Transaction) markExpired() {
 
 // FlushSlot deletes every key of the slot.
 func (t *Transaction) FlushSlot() {
-	if t.CountKeys() > 0 || t.IsRestoring() {
+	if t.CountKeys() > 0 || t.CheckFence(false) != nil {
 		t.requireWholeSlot()
 		t.Txn.DeleteRange(nil, nil)
 		t.IsSlotFlushed = true

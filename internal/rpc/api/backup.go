@@ -17,6 +17,14 @@ const (
 	RestoreStepRelease RestoreStep = "release"
 )
 
+// The steps of a live import, which fences slots as a restore does. RestoreID is then the import's ID, and
+// ReplacesKeys lets ImportStepFence accept keys. The other two affect the fenced slots of any import.
+const (
+	ImportStepFence   RestoreStep = "import-fence"
+	ImportStepRelease RestoreStep = "import-release"
+	ImportStepAbandon RestoreStep = "import-abandon"
+)
+
 // RestoreStepRequest runs Step on each of Slots.
 type RestoreStepRequest struct {
 	Shard ShardID `json:"shard"`
@@ -33,6 +41,10 @@ type RestoreInspection struct {
 	Fenced   slot.Set `json:"fenced"`
 	// Loaded slots have received all their data from a restore of the same backup.
 	Loaded slot.Set `json:"loaded"`
+	// Importing slots are those of Fenced that a live import has fenced.
+	Importing slot.Set `json:"importing,omitzero"`
+	// Matching slots were last fenced with the request's RestoreID, and may have been released.
+	Matching slot.Set `json:"matching,omitzero"`
 }
 
 // RestoreTagRequest replaces the keys of one hash tag. A repetition with the same RestoreID changes nothing.

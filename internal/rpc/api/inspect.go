@@ -63,7 +63,7 @@ type SlotChecksum struct {
 	// KeyCount counts user keys, and ForeignKeyCount those that hash to another slot.
 	KeyCount        int64 `json:"key_count"`
 	ForeignKeyCount int64 `json:"foreign_key_count,omitempty"`
-	// RestoreFenceCount is 1 while a restore of the slot is incomplete.
+	// RestoreFenceCount is 1 while a restore or a live import of the slot is incomplete.
 	RestoreFenceCount int64 `json:"restore_fence_count,omitempty"`
 }
 

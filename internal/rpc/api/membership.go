@@ -78,7 +78,7 @@ type LeaderReport struct {
 	// HighestEpoch is the ID of the newest migration in the shard's log.
 	HighestEpoch Epoch `json:"highest_epoch,omitempty"`
 	OwnsSlots    bool  `json:"owns_slots,omitempty"`
-	// FencedSlots refuse commands because a restore is incomplete.
+	// FencedSlots refuse commands because a restore or a live import is incomplete.
 	FencedSlots slot.Set `json:"fenced_slots,omitzero"`
 }
 

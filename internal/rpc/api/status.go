@@ -50,7 +50,7 @@ type ShardStatus struct {
 	IsDraining bool         `json:"is_draining"`
 	Replicas   []NodeStatus `json:"replicas"`
 	Load       ShardLoad    `json:"load"`
-	// FencedSlots refuse commands because a restore is incomplete.
+	// FencedSlots refuse commands because a restore or a live import is incomplete.
 	FencedSlots slot.Set `json:"fenced_slots,omitzero"`
 }
 

@@ -1,0 +1,146 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// Release finishes a live import without its source, and so without a comparison. Unless directory is
+// empty, it first applies the snapshots and writes that were received there.
+func Release(ctx context.Context, client *admin.Client, directory string, options Options) (Summary, error) {
+	if directory != "" {
+		if _, err := os.Stat(filepath.Join(directory, planName)); err != nil {
+			return Summary{}, fmt.Errorf("%s is not the directory of a live import: %w", directory, err)
+		}
+		return runLiveImport(ctx, client, LiveOptions{Directory: directory, Finishes: true}, options, func(l *liveImport) error {
+			return l.applyReceivedData(ctx)
+		})
+	}
+	d, err := openDestination(ctx, client, options)
+	if err != nil {
+		return Summary{}, err
+	}
+	slots, err := d.findImportingSlots(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	d.reporter.reportFinding(Finding{Reason: "without --dir, it is unknown whether the snapshots were loaded completely"})
+	return d.reporter.getSummary(), d.releaseSlots(ctx, slots, true)
+}
+
+func (l *liveImport) applyReceivedData(ctx context.Context) error {
+	if l.plan.ShardSlots == nil {
+		return fmt.Errorf("the import in %s has received nothing; 'slotkv import abandon' removes its fences", l.Directory)
+	} else if err := l.ensureFenced(ctx); err != nil {
+		return err
+	} else if err := l.loadFollowers(); err != nil {
+		return err
+	}
+	l.plan.IsComparisonWaived = true
+	return runConcurrently(ctx, l.followers, len(l.followers), func(ctx context.Context, f *follower) error { return f.applyReceivedData(ctx) })
+}
+
+// applyReceivedData is runGeneration without a link.
+func (f *follower) applyReceivedData(ctx context.Context) error {
+	if f.getState().ReplicationID == "" {
+		f.reporter.reportFinding(Finding{Reason: fmt.Sprintf("slots %s have no complete snapshot, so their keys are missing or out of date", f.slots)})
+		return nil
+	}
+	spool, err := os.Open(f.getSpoolPath())
+	if err != nil {
+		return err
+	}
+	defer spool.Close()
+	close(f.hasReceived)
+	applier := newApplier(f.router, markerPrefix, f.getState().Generation)
+	if err = f.ensureSnapshotLoaded(ctx, applier); err != nil {
+		return err
+	} else if err = f.applySpool(ctx, applier, spool); !errors.Is(err, errSnapshotNeeded) && !errors.Is(err, errResharded) {
+		return err
+	}
+	f.reporter.reportFinding(Finding{Reason: fmt.Sprintf("slots %s lack the writes from a flush or a slot migration of the source on", f.slots)})
+	return applier.flush(ctx)
+}
+
+// releaseSlots deletes the markers, restores the expiry times, and only then removes any fence. It can be repeated.
+// deletesTemporaryKeys is for an import that may have stopped in the middle of a snapshot or a value.
+func (d *destination) releaseSlots(ctx context.Context, slots slot.Set, deletesTemporaryKeys bool) error {
+	const partCount = 16
+	var parts []slot.Set
+	for first := 0; first < slot.Count; first += slot.Count / partCount {
+		parts = append(parts, slots.Intersect(slot.NewRangeSet(slot.ID(first), slot.ID(first+slot.Count/partCount-1))))
+	}
+	var doneCount atomic.Int64
+	d.reporter.reportProgress(Progress{Source: "destination", Phase: "restoring expiry times", LagBytes: -1})
+	err := runConcurrently(ctx, parts, partCount, func(ctx context.Context, slots slot.Set) error {
+		// Without its marker, a slot rejects any batch that is still in the network.
+		err := deleteMarkers(ctx, d.router, markerPrefix, slots)
+		if err == nil && deletesTemporaryKeys {
+			err = visitDestinationKeys(ctx, d.router, slots, func(keys []destinationKey) error { return d.deleteTemporaryKeys(ctx, keys) })
+		}
+		if err == nil {
+			err = visitDestinationKeys(ctx, d.router, slots, func(keys []destinationKey) error { return d.restoreExpiryTimes(ctx, keys) })
+		}
+		d.reporter.reportProgress(Progress{Source: "destination", Phase: "restoring expiry times", Fraction: float64(doneCount.Add(1)) / partCount, LagBytes: -1})
+		return err
+	})
+	if err == nil {
+		err = d.runStep(ctx, api.ImportStepRelease, makeImportID(), slots, false)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; slots refuse commands until repeating the command succeeds", err)
+	}
+	return nil
+}
+
+func (d *destination) deleteTemporaryKeys(ctx context.Context, keys []destinationKey) error {
+	var deletions []request
+	for _, key := range keys {
+		if bytes.HasPrefix(key.name, []byte(slot.MakeKey(slot.HashKey(key.name), markerPrefix+":"))) {
+			deletions = append(deletions, newKeyRequest("DEL", key.name))
+		}
+	}
+	_, err := d.router.doAll(ctx, deletions)
+	return err
+}
+
+func (d *destination) restoreExpiryTimes(ctx context.Context, keys []destinationKey) error {
+	var updates []request
+	var hashes [][]byte
+	for _, key := range keys {
+		if isDeferred(key.expireAtMillis) {
+			updates = append(updates, newKeyRequest("PEXPIREAT", key.name, formatInt(restoreExpiry(key.expireAtMillis))))
+		}
+		if key.mayHaveExpiringFields {
+			hashes = append(hashes, key.name)
+		}
+	}
+	if _, err := d.router.doAll(ctx, updates); err != nil {
+		return err
+	}
+	return runConcurrently(ctx, hashes, slotsPerRound, func(ctx context.Context, key []byte) error {
+		return scanNames(ctx, d.router, "HSCAN", key, func(names []string) error {
+			replies, err := d.router.doAll(ctx, []request{newFieldExpiryRequest(key, names)})
+			if err != nil {
+				return err
+			}
+			var updates []request
+			for index, expiry := range replies[0].Elements {
+				if isDeferred(expiry.Integer) {
+					updates = append(updates, newKeyRequest("HPEXPIREAT", key, formatInt(restoreExpiry(expiry.Integer)), "FIELDS", "1", names[index]))
+				}
+			}
+			_, err = d.router.doAll(ctx, updates)
+			return err
+		})
+	})
+}
