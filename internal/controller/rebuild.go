@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -73,6 +74,9 @@ func (l *leader) checkStaleness(ctx context.Context, heartbeat api.Heartbeat) er
 func (l *leader) checkCommand(ctx context.Context, command clusterstate.Command) error {
 	switch command.(type) {
 	case clusterstate.Rebuild, clusterstate.AdoptCluster:
+		if l.replica.GetClusterVersion() < clusterversion.Release020 {
+			return transport.Errorf(transport.CodeUnavailable, "the controllers cannot rebuild their state while one may run release 0.1.0; upgrade it")
+		}
 		return nil
 	case clusterstate.Admit, clusterstate.AddShard, clusterstate.RemoveShard, clusterstate.ReplaceReplica, clusterstate.StartPlan:
 		l.waitForReports(ctx)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/shard/rebuild"
@@ -73,7 +74,10 @@ func (m stateMachine) GetTruncationIndex() uint64 {
 func (m stateMachine) RequestCheckpoint() { m.store.RequestCheckpoint() }
 
 func (m stateMachine) TakeSnapshot() (replica.Snapshot, error) {
-	return rebuild.Snapshot{Snapshot: m.store.TakeSnapshot(slot.NewFullSet()), Endpoint: m.config.Endpoint, NewRateSource: m.config.NewRateSource}, nil
+	return rebuild.Snapshot{
+		Snapshot: m.store.TakeSnapshot(slot.NewFullSet()), Endpoint: m.config.Endpoint, NewRateSource: m.config.NewRateSource,
+		AvoidsTables: !m.HasClusterVersion(clusterversion.Release020),
+	}, nil
 }
 
 func (m stateMachine) Restore(index uint64, reader io.Reader) error {

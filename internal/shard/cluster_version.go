@@ -7,3 +7,8 @@ import "github.com/slotkv/slotkv/internal/base/clusterversion"
 func (s *Shard) HasClusterVersion(version clusterversion.Version) bool {
 	return s.GetReplica().GetClusterVersion() >= version
 }
+
+// HasClusterVersion implements command.Host.
+func (x *execution) HasClusterVersion(version clusterversion.Version) bool {
+	return x.leader.shard.HasClusterVersion(version)
+}

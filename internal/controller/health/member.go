@@ -40,6 +40,7 @@ func (m Member) DescribeHealth(ctx context.Context, request api.HealthRequest) (
 		status = m.GetStatus()
 	}
 	health.Process, health.Leader, health.Term = m.DescribeProcess(), status.Leader, status.Term
+	health.Process.Warnings = append(health.Process.Warnings, status.ListVersionWarnings()...)
 	health.CommitIndex, health.AppliedIndex, health.IsDiskFull = status.CommitIndex, status.AppliedIndex, status.IsDiskFull
 	health.CanVote = status.IsDiskProven && (status.Role == replica.RoleLeader || status.Role == replica.RoleFollower)
 	if status.Role == replica.RoleLeader {

@@ -41,6 +41,7 @@ type export struct {
 	record   protocol.Export
 	changes  changeReader
 	throttle *writeThrottle
+	versions versionGuard
 	// snapshotCount counts the transfers that were started.
 	snapshotCount int
 	// Cancelling one of these activities suppresses its events.
@@ -54,6 +55,7 @@ func newExport(d *Driver, leader *shard.Leader, record protocol.Export) *export 
 	x := &export{
 		driver: d, leader: leader, spec: record.Spec, record: record, logger: d.config.Logger.With("migration", record.Spec.ID),
 	}
+	x.versions.source = d.shard.GetReplica()
 	x.lifetime, x.cancel = context.WithCancel(leader.Context())
 	return x
 }
@@ -165,7 +167,10 @@ func (x *export) receiveAcks(connection context.Context, stream *stream) {
 			x.reportDisconnect(connection, err)
 			return
 		}
-		x.runEvent(connection, func(e *protocol.Exporter, now time.Time) { e.HandleAck(now, ack.Ack) })
+		x.runEvent(connection, func(e *protocol.Exporter, now time.Time) {
+			x.versions.observeAck(&ack)
+			e.HandleAck(now, ack.Ack)
+		})
 	}
 }
 
@@ -209,11 +214,20 @@ func (x *export) HoldWrites() {
 		close(returned)
 		if err == nil {
 			failpoint.RunHook(StepHold, string(protocol.KindHandoff))
-			x.runEvent(hold, (*protocol.Exporter).HandleDrained)
+			x.runEvent(hold, x.handleDrained)
 		} else if errors.Is(err, shard.ErrMultiEntryWriteInProgress) {
 			x.runEvent(hold, (*protocol.Exporter).HandleMultiEntryWriteInProgress)
 		}
 	}()
+}
+
+// handleDrained abandons the hold if the source has raised its cluster version above the destination's.
+func (x *export) handleDrained(e *protocol.Exporter, now time.Time) {
+	if err := x.versions.checkVersions(); err != nil {
+		e.HandleDisconnect(now, err)
+	} else {
+		e.HandleDrained(now)
+	}
 }
 
 func (x *export) HoldReads() { x.leader.HoldReads(x.spec.Slots) }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/failpoint"
@@ -37,8 +38,10 @@ type handshake struct {
 // routedAck answers an entry. For a probe or a staged chunk it also lists the destination's replicas.
 type routedAck struct {
 	protocol.Ack
-	Leader    string              `json:"leader,omitzero"`
-	Followers []protocol.Follower `json:"followers,omitzero"`
+	// ClusterVersion is that of the destination, or zero if its leader runs a release before 0.3.0.
+	ClusterVersion clusterversion.Version `json:"cluster_version,omitzero"`
+	Leader         string                 `json:"leader,omitzero"`
+	Followers      []protocol.Follower    `json:"followers,omitzero"`
 }
 
 func formatImportStreamName(destination api.ShardID) string {
@@ -51,6 +54,8 @@ type stream struct {
 	reader      *bufio.Reader
 	readBuffer  []byte
 	writeBuffer []byte
+	// versionGuard is used only by the source.
+	versionGuard
 }
 
 func newStream(connection net.Conn) *stream {
@@ -72,6 +77,7 @@ func (d *Driver) dialImportStream(ctx context.Context, spec *api.MigrationSpec) 
 		}
 		stopClosing := context.AfterFunc(attempt, func() { connection.Close() })
 		connected := newStream(connection)
+		connected.source = d.shard.GetReplica()
 		var hello handshake
 		if err := connected.readJSON(&hello); err != nil {
 			return nil, err
@@ -90,6 +96,12 @@ func (d *Driver) dialImportStream(ctx context.Context, spec *api.MigrationSpec) 
 }
 
 func (s *stream) writeEntry(entry *protocol.Entry) error {
+	// The hold has checked the changes of an Activate, which nothing may delay.
+	if entry.Kind == protocol.KindImportChunk || entry.Kind == protocol.KindImportChanges {
+		if err := s.checkVersions(); err != nil {
+			return err
+		}
+	}
 	failpoint.RunHook(StepSend, string(entry.Kind))
 	return s.writeFrame(entry.AppendHeader(s.beginFrame()), entry.Payload)
 }
@@ -137,6 +149,8 @@ func (s *stream) readJSON(value any) (err error) {
 }
 
 func (s *stream) readAck() (ack routedAck, err error) {
-	err = s.readJSON(&ack)
+	if err = s.readJSON(&ack); err == nil {
+		s.observeAck(&ack)
+	}
 	return ack, err
 }

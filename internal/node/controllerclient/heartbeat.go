@@ -114,7 +114,7 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 			Shard: shard.assignment.Shard, Leader: status.Leader, Term: status.Term,
 			AppliedIndex: status.AppliedIndex, IsDiskFull: status.IsDiskFull, Detail: status.Detail,
 		}
-		heartbeat.Replica = report
+		heartbeat.Replica, heartbeat.Process.Warnings = report, append(heartbeat.Process.Warnings, status.ListVersionWarnings()...)
 		if !shard.IsLeader() || status.Leader != heartbeat.PeerAddress {
 			a.load.reset()
 			return

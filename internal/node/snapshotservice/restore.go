@@ -19,7 +19,11 @@ import (
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
-var errNoRestoreID = errors.New("restore_id is 0")
+var (
+	errNoRestoreID = errors.New("restore_id is 0")
+	// A backup may hold the records of any version up to the latest.
+	errUpgradeIncomplete = errors.New("a replica of the shard may run an earlier release; finish the upgrade before a restore")
+)
 
 // executeOnSlots runs each request as a client's command is run, so migrations and failovers treat it alike.
 func (s *Service) executeOnSlots(requests []shard.Request) (response api.RestoreResponse) {
@@ -49,6 +53,8 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 		return api.RestoreResponse{Refusal: errNoRestoreID.Error()}, nil
 	} else if request.Step == api.ImportStepFence && !s.shard.HasClusterVersion(clusterversion.Release030) {
 		return api.RestoreResponse{Refusal: "a live import requires that every replica of the shard is upgraded"}, nil
+	} else if request.Step == api.RestoreStepFence && !s.shard.HasClusterVersion(clusterversion.Latest) {
+		return api.RestoreResponse{Refusal: errUpgradeIncomplete.Error()}, nil
 	}
 	var inspection api.RestoreInspection
 	run := func(c *command.Context) error {
@@ -111,6 +117,8 @@ func inspectSlot(c *command.Context, restoreID uint64, inspection *api.RestoreIn
 func (s *Service) serveRestoreTag(_ context.Context, request api.RestoreTagRequest) (api.RestoreResponse, error) {
 	if _, err := s.getLeader(request.Shard); err != nil {
 		return api.RestoreResponse{}, err
+	} else if !s.shard.HasClusterVersion(clusterversion.Latest) {
+		return api.RestoreResponse{Refusal: errUpgradeIncomplete.Error()}, nil
 	}
 	unquoted, err := strconv.Unquote(request.QuotedKey)
 	if checksum := xxh3.Hash(request.Puts); checksum != request.Checksum {

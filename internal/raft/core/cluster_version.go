@@ -85,3 +85,11 @@ func validateVersion(version clusterversion.Version) error {
 	}
 	return nil
 }
+
+// ListVersionWarnings tells the operator of an upgrade that the group has not completed.
+func (s Status) ListVersionWarnings() []string {
+	if s.ClusterVersion == 0 || s.ClusterVersion == clusterversion.Latest {
+		return nil
+	}
+	return []string{"the upgrade is incomplete until every member of the same Raft group runs the new release"}
+}

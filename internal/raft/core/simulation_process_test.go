@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 )
 
 // server is a machine. It outlives its processes.
@@ -17,6 +20,8 @@ type server struct {
 	simulation *simulation
 	address    string
 	process    *process
+	// supportedVersion, unless it is 0, replaces the one in its reports.
+	supportedVersion clusterversion.Version
 
 	disk diskContent
 	// The durability marker lasts until a reboot.
@@ -385,6 +390,7 @@ func (p *process) probePeers(probe Probe, done func(map[string]Report)) {
 			callee.node.HandleProbe(probe.Request)
 			callee.schedule(0, func() {
 				report = callee.node.MakeReport(probe.Request.MemberID)
+				report.SupportedVersion = cmp.Or(callee.supportedVersion, report.SupportedVersion)
 				p.simulation.require(report.LoadPendingVoters(callee.log) == nil, "the pending voters load")
 				reply()
 			})

@@ -58,6 +58,8 @@ type Status struct {
 	IsDiskFull   bool `json:"is_disk_full"`
 	// IsIncomplete is true while the state machine fetches data of applied entries.
 	IsIncomplete bool `json:"is_incomplete,omitzero"`
+	// ClusterVersion is zero until the replica has joined.
+	ClusterVersion clusterversion.Version `json:"cluster_version"`
 }
 
 // MemberStatus describes one member of the group. Only the leader knows MatchIndex and IsActive.
@@ -93,7 +95,7 @@ func (n *Node) publishView() {
 func (n *Node) GetStatus() Status {
 	base, _ := n.log.GetBounds()
 	status := Status{
-		Role: n.getRole(), Leader: n.view.LeaderAddress, Term: n.state.Term,
+		Role: n.getRole(), Leader: n.view.LeaderAddress, Term: n.state.Term, ClusterVersion: n.view.ClusterVersion,
 		FirstIndex: base.Index + 1, LastIndex: n.last.Index, CommitIndex: n.state.Commit, AppliedIndex: n.applier.appliedIndex,
 		ElectionCounts: maps.Clone(n.electionCounts), IsDiskProven: n.isProven(), IsDiskFull: n.isDiskFull, IsIncomplete: n.applier.isIncomplete,
 	}

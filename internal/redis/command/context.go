@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
@@ -27,6 +28,9 @@ type Host interface {
 	VisitSlots(c *Context, first slot.ID, visit func(slot.ID) error, accept func(slot.ID) (more bool)) error
 
 	script.Scheduler
+
+	// HasClusterVersion reports whether every replica understands the records of version.
+	HasClusterVersion(version clusterversion.Version) bool
 
 	// These methods access the replicated scripts. A script of StoreScript stays until FlushScripts.
 	LookupScript(sha string) (body []byte, ok bool)

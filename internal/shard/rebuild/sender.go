@@ -61,6 +61,8 @@ type Snapshot struct {
 	Endpoint *transport.Endpoint
 	// NewRateSource, if set, paces a transfer from this process to recipients.
 	NewRateSource func(recipients ...string) transfer.RateSource
+	// AvoidsTables selects the chunk stream, which release 0.1.0 can read, for any size.
+	AvoidsTables bool
 }
 
 // SendTo writes the stream that Restore reads on recipient, and returns the bytes of the stream and the tables.
@@ -68,7 +70,7 @@ func (s Snapshot) SendTo(ctx context.Context, recipient string, stream io.Writer
 	if err := s.WaitUntilReadable(ctx); err != nil {
 		return 0, err
 	}
-	if s.EstimateBytes() < minTableBytes {
+	if s.AvoidsTables || s.EstimateBytes() < minTableBytes {
 		return s.WriteTo(stream)
 	}
 	name := "rebuild/" + rand.Text()

@@ -4,6 +4,7 @@ package commandtest
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -28,6 +30,9 @@ const StartMillis = 1_700_000_000_000
 // Executor is a command.Host that owns all slots and commits at once. Tests may
 // set Context.NowMillis, Context.IsNested and Context.Reply.Protocol.
 type Executor struct {
+	// ClusterVersion replaces clusterversion.Latest unless it is 0.
+	ClusterVersion clusterversion.Version
+
 	Store   *storage.Store
 	Context *command.Context
 	// OnPartialCommit, if set, runs after each partial commit; its error fails the command.
@@ -265,4 +270,9 @@ func (e *Executor) CommitPart(c *command.Context, _ func() [][]byte) error {
 		return e.OnPartialCommit()
 	}
 	return nil
+}
+
+// HasClusterVersion implements command.Host.
+func (e *Executor) HasClusterVersion(version clusterversion.Version) bool {
+	return cmp.Or(e.ClusterVersion, clusterversion.Latest) >= version
 }

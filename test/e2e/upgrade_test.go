@@ -1,0 +1,204 @@
+//go:build extended
+
+package e2e
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/process"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+const (
+	release010Commit = "94888bb"
+	release020Commit = "e6dd6b0"
+
+	// largeWriteScript writes 10 MB to the tag of its key, and largeReadScript lists the generations in them.
+	largeWriteScript = `for i = 1, 100 do redis.call('SET', KEYS[1] .. i, ARGV[1] .. string.rep('x', 100000)) end return 1`
+	largeReadScript  = `local r = {} for i = 1, 100 do r[i] = redis.call('GETRANGE', KEYS[1] .. i, 0, 3) end return r`
+)
+
+// buildRelease builds the executable of a commit of this repository.
+func buildRelease(t *testing.T, commit string) string {
+	directory := t.TempDir()
+	build := exec.Command("sh", "-ec", `git archive "$0" | tar -x -C "$1"; cd "$1"; go build -trimpath -o slotkv ./cmd/slotkv`, commit, directory)
+	build.Dir = clustertest.GetModuleDirectory()
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return filepath.Join(directory, "slotkv")
+}
+
+// upgradeTest is a cluster of two shards that an earlier release has created. Its keys start in shard 0.
+type upgradeTest struct {
+	*clustertest.Cluster
+	t          *testing.T
+	client     *redis.ClusterClient
+	oldBinary  string
+	generation int
+}
+
+var upgradeKey = slot.MakeKey(5, "")
+
+func startOldCluster(t *testing.T, commit string) *upgradeTest {
+	u := &upgradeTest{Cluster: clustertest.Create(t, clustertest.Options{ShardCount: 2}), t: t, oldBinary: buildRelease(t, commit)}
+	u.Binary = u.oldBinary
+	u.StartAll()
+	u.Binary, u.client = clustertest.GetBinary(t), u.NewClient()
+	return u
+}
+
+func (u *upgradeTest) upgrade(processes ...*clustertest.Process) {
+	for _, p := range processes {
+		u.Stop(p)
+		u.Start(p)
+		u.WaitUntilReady()
+	}
+}
+
+func (u *upgradeTest) makeLeader(node *clustertest.Process) {
+	clustertest.WaitUntil(u.t, node.Name+" leads", func() error {
+		if u.FindLeader(node.Shard) == node {
+			return nil
+		}
+		result := clustertest.RunCommand(u.t, "shard", "transfer-leadership", fmt.Sprint(node.Shard), "--to", node.ClientAddress, "--seed", u.GetSeed())
+		return fmt.Errorf("the last transfer printed %q", result.Stderr)
+	})
+}
+
+// writeLargeTransaction requires that the previous one is whole, and overwrites it.
+func (u *upgradeTest) writeLargeTransaction() {
+	if u.generation > 0 {
+		generations, err := u.client.Eval(u.t.Context(), largeReadScript, []string{upgradeKey}).StringSlice()
+		require.NoError(u.t, err)
+		require.Equal(u.t, []string{fmt.Sprintf("%04d", u.generation)}, slices.Compact(generations))
+	}
+	u.generation++
+	require.NoError(u.t, u.client.Eval(u.t.Context(), largeWriteScript, []string{upgradeKey}, fmt.Sprintf("%04d", u.generation)).Err())
+}
+
+func (u *upgradeTest) addStreamEntry(name string) error {
+	return u.client.XAdd(u.t.Context(), &redis.XAddArgs{Stream: upgradeKey + name, Values: []string{"f", "v"}}).Err()
+}
+
+// waitUntilUpgraded waits for the warning of an incomplete upgrade to end.
+func (u *upgradeTest) waitUntilUpgraded() {
+	clustertest.WaitUntil(u.t, "every process has committed the new version", func() error {
+		for _, p := range u.Processes {
+			if !strings.Contains(process.ReadLogTail(u.GetLogPath(p), 1000), "cluster_version=3") {
+				return fmt.Errorf("%s has not", p.Name)
+			}
+		}
+		if status := u.RunCLI("status"); strings.Contains(status, "upgrade is incomplete") {
+			return fmt.Errorf("the status is %s", status)
+		}
+		return nil
+	})
+}
+
+func (u *upgradeTest) requireOldBinaryRefuses(p *clustertest.Process) {
+	u.Stop(p)
+	output, err := exec.CommandContext(u.t.Context(), u.oldBinary, u.GetArgs(p)...).CombinedOutput()
+	require.Error(u.t, err)
+	require.Contains(u.t, string(output), "unsupported membership version 3")
+	u.Start(p)
+	u.WaitUntilReady()
+}
+
+func TestRollingUpgrade(t *testing.T) {
+	t.Parallel()
+	for commit, hasStreams := range map[string]bool{release010Commit: false, release020Commit: true} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			u, streamLength := startOldCluster(t, commit), int64(0)
+			runPlayersDuring(t, u.Cluster, func(waitForWrites func()) {
+				u.writeLargeTransaction()
+				nodes := u.ListShardNodes(0)
+				for index, node := range nodes[:2] {
+					u.upgrade(node, u.ListShardNodes(1)[index], u.ListControllers()[index])
+					for _, leader := range []*clustertest.Process{node, nodes[2]} {
+						u.makeLeader(leader)
+						waitForWrites()
+						u.writeLargeTransaction()
+						if hasStreams {
+							require.NoError(t, u.addStreamEntry("events"))
+							require.NoError(t, u.addStreamEntry(fmt.Sprint("events", u.generation)))
+							streamLength++
+						} else if leader == node {
+							require.ErrorContains(t, u.addStreamEntry("events"), "finish the upgrade")
+						}
+					}
+				}
+				require.Contains(t, u.RunCLI("status"), "upgrade is incomplete")
+				u.upgrade(nodes[2], u.ListShardNodes(1)[2], u.ListControllers()[2])
+				u.waitUntilUpgraded()
+				require.NoError(t, u.addStreamEntry("events"))
+				u.writeLargeTransaction()
+				u.Migrate("0-99", 1)
+				u.requireOldBinaryRefuses(nodes[0])
+				u.requireOldBinaryRefuses(u.ListControllers()[0])
+				waitForWrites()
+			})
+			u.writeLargeTransaction()
+			require.Equal(t, streamLength+1, u.client.XLen(t.Context(), upgradeKey+"events").Val())
+			u.RunCLI("verify")
+		})
+	}
+}
+
+// A replica of 0.1.0 can apply neither the tables of a migration nor those of a rebuild.
+func TestShardWithAnOldReplicaImportsAndRebuildsIt(t *testing.T) {
+	t.Parallel()
+	u := startOldCluster(t, release010Commit)
+	u.writeLargeTransaction()
+	for range 100 {
+		require.NoError(t, u.client.Set(t.Context(), upgradeKey+rand.Text(), makeRandomValue(), 0).Err())
+	}
+	source, destination := u.ListShardNodes(0), u.ListShardNodes(1)
+	u.upgrade(slices.Concat(u.ListControllers(), source[:2], destination[:2])...)
+	u.makeLeader(source[0])
+	u.makeLeader(destination[0])
+	u.Migrate("0-99", 1)
+
+	u.Stop(destination[2])
+	require.NoError(t, os.RemoveAll(filepath.Join(u.GetDataDirectory(destination[2]), "log")))
+	u.Binary = u.oldBinary
+	u.Start(destination[2])
+	u.makeLeader(destination[2])
+	u.writeLargeTransaction()
+}
+
+func makeRandomValue() []byte {
+	value := make([]byte, 200<<10)
+	rand.Read(value)
+	return value
+}
+
+func TestMigrationWaitsForTheUpgradeOfItsDestination(t *testing.T) {
+	t.Parallel()
+	u := startOldCluster(t, release010Commit)
+	u.upgrade(slices.Concat(u.ListControllers(), u.ListShardNodes(0))...)
+	clustertest.WaitUntil(t, "the source accepts streams", func() error { return u.addStreamEntry("events") })
+	migration := u.StartMigration("0-99", 1)
+	clustertest.WaitUntil(t, "the migration names the cause of its delay", func() error {
+		if listing := u.RunCLI("migrations"); !strings.Contains(listing, "upgrade all replicas of the destination") {
+			return fmt.Errorf("the migrations are %s", listing)
+		}
+		return nil
+	})
+	u.upgrade(u.ListShardNodes(1)...)
+	final := u.WaitForMigration(migration)
+	require.Equal(t, api.MigrationSucceeded, final.State, final.Message)
+	require.EqualValues(t, 1, u.client.XLen(t.Context(), upgradeKey+"events").Val())
+}
