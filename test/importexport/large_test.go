@@ -42,13 +42,16 @@ func loadLargeSet(t *testing.T, client redis.UniversalClient) {
 }
 
 // waitForMembers returns once the large set or its staging key has memberCount members at the destination.
-func waitForMembers(t *testing.T, cluster *clustertest.Cluster, memberCount int) {
+func (l *liveImport) waitForMembers(memberCount int) {
 	id := slot.HashKey([]byte(largeKey))
-	require.NoError(t, clock.Retry(t.Context(), largeTimeout, 200*time.Millisecond, func() error {
-		owner := cluster.ConnectNode(cluster.FindOwner(id).ClientAddress)
-		for _, key := range append(owner.Keys(t.Context(), slot.MakeKey(id, "slotkv-import*:staging")).Val(), largeKey) {
-			if owner.ZCard(t.Context(), key).Val() >= int64(memberCount) {
-				return nil
+	require.NoError(l.t, clock.Retry(l.t.Context(), largeTimeout, 200*time.Millisecond, func() error {
+		// The page has the set and its staging key, if they exist, among other keys and their expiry times.
+		page, _ := l.runImportSlot("keys", slot.MakeKey(id, ""), 0).Slice()
+		for _, element := range page {
+			if key, isKey := element.(string); isKey {
+				if count, _ := l.readFenced("zcard", key).Int(); count >= memberCount {
+					return nil
+				}
 			}
 		}
 		return fmt.Errorf("no key has %d members", memberCount)
@@ -70,10 +73,10 @@ func TestLargeClusterImport(t *testing.T) {
 		startedAt = time.Now()
 	}
 	live := startImport(t, cluster, primaries[0].address)
-	waitForMembers(t, cluster, *memberCountFlag/4)
+	live.waitForMembers(*memberCountFlag / 4)
 	live.kill()
 	live.start()
-	waitForMembers(t, cluster, *memberCountFlag/2)
+	live.waitForMembers(*memberCountFlag / 2)
 	cluster.Restart(cluster.FindOwner(slot.HashKey([]byte(largeKey))))
 	// The highest score is safe from the traffic's ZPOPMIN.
 	require.NoError(t, source.ZAdd(t.Context(), largeKey, redis.Z{Member: "probe", Score: 1e18}).Err())

@@ -41,6 +41,10 @@ type scriptedSource struct {
 	stream []byte
 	// clusterNodes is the reply to CLUSTER NODES, or empty for a standalone server. CLUSTER SLOTS gives this node every slot.
 	clusterNodes string
+	// extraInfo is appended to the reply to INFO.
+	extraInfo string
+	// failsSnapshots closes the connection after FULLRESYNC, as a primary does that cannot save.
+	failsSnapshots bool
 	// onCommand runs under the mutex before each command.
 	onCommand func(args []string)
 }
@@ -125,8 +129,10 @@ func (s *scriptedSource) serveConnection(connection net.Conn) {
 func (s *scriptedSource) executeCommand(connection net.Conn, args []string, w *resp.Writer) {
 	switch args[0] {
 	case "INFO":
-		w.WriteBulkString(fmt.Sprintf("redis_version:7.2.4\r\ncluster_enabled:%d\r\nrole:master\r\nmaster_replid:%s\r\nmaster_repl_offset:%d\r\n",
-			min(len(s.clusterNodes), 1), scriptedReplicationID, len(s.stream)))
+		w.WriteBulkString(fmt.Sprintf("redis_version:7.2.4\r\ncluster_enabled:%d\r\nrole:master\r\nmaster_replid:%s\r\nmaster_repl_offset:%d\r\n%s",
+			min(len(s.clusterNodes), 1), scriptedReplicationID, len(s.stream), s.extraInfo))
+	case "CONFIG":
+		w.WriteCommand(args[2], map[string]string{"min-replicas-to-write": "2", "min-replicas-max-lag": "5"}[args[2]])
 	case "REPLCONF":
 		if !slices.Contains(args, "ACK") {
 			w.WriteOK()
@@ -185,6 +191,10 @@ func (s *scriptedSource) startReplication(connection net.Conn, args []string, w 
 	if offset, _ := strconv.Atoi(args[2]); args[1] == scriptedReplicationID {
 		w.WriteSimple("CONTINUE " + scriptedReplicationID)
 		w.WriteRaw(s.stream[offset-1:])
+		return
+	} else if s.failsSnapshots {
+		_, _ = fmt.Fprintf(connection, "+FULLRESYNC %s %d\r\n", scriptedReplicationID, len(s.stream))
+		_ = connection.Close()
 		return
 	}
 	var snapshot bytes.Buffer

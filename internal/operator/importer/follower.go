@@ -34,14 +34,6 @@ type followerState struct {
 	Database      int64 `json:"database"`
 }
 
-// getCommittedOffset returns the offset up to which the destination has all of the source's data.
-func (s *followerState) getCommittedOffset() int64 {
-	if !s.IsSnapshotLoaded {
-		return 0
-	}
-	return s.AppliedOffset
-}
-
 // follower replicates one source shard. Its receiver copies the snapshot and the stream to the disk at the
 // source's pace, so that a slow destination never overflows the source's buffer for replicas.
 type follower struct {
@@ -53,6 +45,10 @@ type follower struct {
 	pathPrefix string
 	// link belongs to the receiver, and is nil between connections.
 	link *link
+	// failedSnapshotCount belongs to the receiver. It counts the consecutive links that cost the primary a fork and then failed.
+	failedSnapshotCount int
+	// isSourcePaused is set for --finish.
+	isSourcePaused bool
 	// hasReceived wakes the goroutine that applies the spool.
 	hasReceived chan struct{}
 
@@ -63,6 +59,8 @@ type follower struct {
 	phase       string
 	fraction    float64
 	linkFailure error
+	// linkConflict is the latest result of findLinkConflict.
+	linkConflict error
 	// writeCount grows with each generation, and with each write that the expiry of a key cannot explain.
 	writeCount int64
 }

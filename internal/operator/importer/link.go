@@ -39,7 +39,12 @@ type link struct {
 	offset        int64
 	// hasSnapshot is set if a snapshot precedes the stream.
 	hasSnapshot bool
-	stopClose   func() bool
+	// isFullSync is set if the primary has forked for this link.
+	isFullSync bool
+	// streamStartedAt is zero while a snapshot precedes the stream.
+	streamStartedAt   time.Time
+	isVersionDeclared bool
+	stopClose         func() bool
 }
 
 // openLink asks to continue after offset, or for a snapshot if replicationID is empty. The end of ctx closes the link.
@@ -118,14 +123,15 @@ func (l *link) requestStream() (err error) {
 		} else if reply, err = l.readLine(); err != nil {
 			return err
 		}
+		l.isVersionDeclared = l.isVersionDeclared || args[1] == "version" && reply == "+OK"
 	}
 	refusal := fmt.Errorf("source %s answered PSYNC with %.200q", l.address, reply)
 	switch words := strings.Fields(reply); {
 	case words[0] == "+CONTINUE" && len(words) == 2 && l.replicationID != "":
-		l.replicationID = words[1]
+		l.replicationID, l.streamStartedAt = words[1], time.Now()
 		return nil
 	case words[0] == "+FULLRESYNC" && len(words) == 3:
-		l.replicationID, l.hasSnapshot = words[1], true
+		l.replicationID, l.hasSnapshot, l.isFullSync = words[1], true, true
 		l.offset, err = strconv.ParseInt(words[2], 10, 64)
 		return err
 	case words[0] == "-LOADING" || words[0] == "-NOMASTERLINK" || words[0] == "-BUSY":

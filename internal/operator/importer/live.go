@@ -180,7 +180,7 @@ func (l *liveImport) createFollowers(ctx context.Context) error {
 func (l *liveImport) loadFollowers() error {
 	for index, slots := range l.plan.ShardSlots {
 		f := &follower{
-			source: l.source, router: l.router, reporter: l.reporter, slots: slots, phase: "connecting",
+			source: l.source, router: l.router, reporter: l.reporter, slots: slots, phase: "connecting", isSourcePaused: l.Finishes,
 			pathPrefix: filepath.Join(l.Directory, shardDirectoryName, strconv.Itoa(index)), hasReceived: make(chan struct{}, 1),
 		}
 		if err := fsutil.ReadStateFile(f.getStatePath(), formatVersion, &f.state); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -206,6 +206,9 @@ func (l *liveImport) replicate(ctx context.Context) error {
 		group.Go(func() error { return f.run(ctx) })
 		group.Go(func() error { return scripts.collect(ctx, f) })
 		group.Go(func() error { return repeatPeriodically(ctx, func() error { f.reportProgress(ctx); return nil }) })
+		group.Go(func() error {
+			return repeatPeriodically(ctx, func() error { _ = f.refreshLinkConflict(ctx); return nil })
+		})
 	}
 	group.Go(func() error { return repeatPeriodically(ctx, func() error { return l.refreshPrimaries(ctx) }) })
 	if l.Finishes {

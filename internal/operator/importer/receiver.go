@@ -29,9 +29,15 @@ func (f *follower) retryLink(ctx context.Context, receive func() error) error {
 		if _, isLinkError := errors.AsType[linkError](err); !isLinkError {
 			return err
 		}
+		delay := max(f.recordLinkFailure(), retryInterval)
 		f.closeLink()
+		if delay > retryInterval && ctx.Err() == nil {
+			f.reporter.reportFinding(Finding{Reason: fmt.Sprintf(
+				"slots %s: the link failed during or soon after %d snapshots in a row (%v); the source's log has the cause, and the next attempt is in %s",
+				f.slots, f.failedSnapshotCount, err, delay)})
+		}
 		f.runLocked(func() { f.linkFailure = err })
-		if err := clock.Sleep(ctx, retryInterval); err != nil {
+		if err := clock.Sleep(ctx, delay); err != nil {
 			return err
 		}
 	}
@@ -39,6 +45,9 @@ func (f *follower) retryLink(ctx context.Context, receive func() error) error {
 
 func (f *follower) ensureLink(ctx context.Context) (err error) {
 	if state := f.getState(); f.link == nil {
+		if err := f.refreshLinkConflict(ctx); err != nil {
+			return linkError{err}
+		}
 		f.link, err = openLink(ctx, &f.source.Pool, f.getPrimary(), state.ReplicationID, state.ReceivedOffset)
 		f.runLocked(func() { f.linkFailure = err })
 	}
@@ -61,7 +70,7 @@ func (f *follower) receiveSnapshot(ctx context.Context) error {
 	} else if err := errors.Join(file.Sync(), os.WriteFile(f.getSpoolPath(), nil, 0o600)); err != nil {
 		return err
 	}
-	f.link.hasSnapshot = false
+	f.link.hasSnapshot, f.link.streamStartedAt = false, time.Now()
 	return f.saveState(func(state *followerState) {
 		offset := f.link.offset
 		*state = followerState{
@@ -83,8 +92,10 @@ func (f *follower) receiveStream(ctx, linkContext context.Context, spool *os.Fil
 	for receivedAt := time.Now(); ctx.Err() == nil; {
 		if err := f.syncSpool(spool, &saved); err != nil {
 			return err
-		} else if err := l.send("REPLCONF", "ACK", formatInt(saved.getCommittedOffset())); err != nil {
+		} else if err := l.sendHeartbeat(); err != nil {
 			return err
+		} else if err := f.getLinkConflict(); err != nil {
+			return linkError{err}
 		} else if primary := f.getPrimary(); primary != l.address {
 			return linkError{fmt.Errorf("the primary has changed from %s to %s", l.address, primary)}
 		} else if time.Since(receivedAt) > linkTimeout {

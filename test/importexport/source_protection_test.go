@@ -1,0 +1,92 @@
+package importexport
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+// waitForState returns when isReached, which runs under the mutex, is true.
+func (s *scriptedSource) waitForState(t *testing.T, description string, isReached func() bool) {
+	t.Helper()
+	clustertest.WaitUntil(t, description, func() (err error) {
+		s.runLocked(func() {
+			if !isReached() {
+				err = fmt.Errorf("the source has %d replicas and offset %d", len(s.replicas), len(s.stream))
+			}
+		})
+		return err
+	})
+}
+
+func TestImporterAcknowledgesNoWrite(t *testing.T) {
+	source := startScriptedSource(t)
+	var heartbeatCount int
+	var violations []string
+	source.runLocked(func() {
+		source.onCommand = func(args []string) {
+			if !slices.Contains(args, "ACK") {
+				return
+			}
+			heartbeatCount++
+			// An offset above 1 covers a write, and the source's own offset makes FAILOVER elect the importer.
+			offset, _ := strconv.Atoi(args[len(args)-1])
+			if offset > 1 || offset == len(source.stream) || !strings.HasPrefix(strings.Join(args, " "), "REPLCONF version 7.2.0 ") {
+				violations = append(violations, fmt.Sprint(args, " at offset ", len(source.stream)))
+			}
+		}
+	})
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source.address)
+	source.waitForState(t, "the importer sends a heartbeat", func() bool { return heartbeatCount > 0 })
+	source.setKey("payment", "1", 0)
+	live.waitForLog("following")
+	source.runLocked(func() { heartbeatCount = 0 })
+	source.waitForState(t, "the importer sends further heartbeats", func() bool { return heartbeatCount >= 10 })
+	live.requireFinish()
+	source.runLocked(func() { require.Empty(t, violations) })
+	require.Equal(t, "1", live.destination.Get(t.Context(), "payment").Val())
+}
+
+func TestImporterDisconnectsWhileTheSourceWouldCountOrAwaitIt(t *testing.T) {
+	source := startScriptedSource(t)
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source.address)
+	const replicaInfo = "min_slaves_good_slaves:2\r\nslave0:port=0,state=online,lag=0\r\nslave1:port=1,state=online,lag=0\r\n"
+	for _, conflictingInfo := range []string{
+		replicaInfo,
+		replicaInfo + "slave2:port=2,state=online,lag=6\r\nslave3:port=3,state=wait_bgsave,lag=0\r\n",
+		"shutdown_in_milliseconds:9000\r\n",
+	} {
+		source.runLocked(func() { source.extraInfo = replicaInfo + "slave2:port=2,state=online,lag=5\r\n" })
+		source.waitForState(t, "the importer connects", func() bool { return len(source.replicas) == 1 })
+		source.runLocked(func() { source.extraInfo = conflictingInfo })
+		source.waitForState(t, "the importer disconnects", func() bool { return len(source.replicas) == 0 })
+	}
+	source.runLocked(func() { source.extraInfo = replicaInfo })
+	source.setKey("key", "1", 0)
+	live.requireFinish()
+}
+
+func TestFailedSnapshotsAreRetriedWithBackoff(t *testing.T) {
+	source := startScriptedSource(t)
+	var requestTimes []time.Time
+	source.runLocked(func() {
+		source.onCommand = func(args []string) {
+			if args[0] == "PSYNC" {
+				requestTimes = append(requestTimes, time.Now())
+				source.failsSnapshots = len(requestTimes) < 3
+			}
+		}
+	})
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source.address)
+	source.waitForState(t, "the importer requests three snapshots", func() bool { return len(requestTimes) >= 3 })
+	source.runLocked(func() { require.GreaterOrEqual(t, requestTimes[2].Sub(requestTimes[1]), 2*time.Second) })
+	live.waitForLog("2 snapshots in a row")
+	live.requireFinish()
+}

@@ -1,0 +1,71 @@
+//go:build extended
+
+package importexport
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+func TestStandaloneSourceDoesNotRelyOnTheImporter(t *testing.T) {
+	ctx, primary := t.Context(), startServer(t, t.TempDir(), "--shutdown-timeout", "3600")
+	// The importer connects first, so FAILOVER considers it before the replica.
+	replica := startServer(t, t.TempDir(), "--replicaof", "127.0.0.1", "0", "--shutdown-timeout", "3600")
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), primary.address, replica.address)
+	connection := primary.Conn()
+	live.waitForWrites(primary.Client)
+	require.NoError(t, connection.Set(ctx, "payment", 1, 0).Err())
+	live.waitForKey("payment")
+	require.Equal(t, int64(0), connection.Do(ctx, "wait", 1, 500).Val())
+
+	primary.run(t, "config", "set", "min-replicas-to-write", 1)
+	primary.waitForText(t, "min_slaves_good_slaves:0", "info", "replication")
+	require.ErrorContains(t, primary.Set(ctx, "refused", 1, 0).Err(), "NOREPLICAS")
+	primary.run(t, "config", "set", "min-replicas-to-write", 0)
+	live.waitForWrites(primary.Client)
+
+	replica.run(t, "replicaof", "127.0.0.1", primary.port)
+	replica.waitForText(t, "master_link_status:up", "info", "replication")
+	live.waitForWrites(primary.Client)
+	primary.run(t, "failover")
+	replica.waitForText(t, "role:master", "info", "replication")
+	primary.waitForText(t, "master_link_status:up", "info", "replication")
+	live.waitForWrites(replica.Client)
+
+	// SHUTDOWN waits for every connected replica until shutdown-timeout.
+	replica.run(t, "set", "last", 1)
+	go replica.Shutdown(ctx)
+	clustertest.WaitUntil(t, "the primary has exited", func() error {
+		if replica.Ping(ctx).Err() == nil {
+			return fmt.Errorf("%s answers PING", replica.address)
+		}
+		return nil
+	})
+	live.waitForKey("last")
+	require.NotContains(t, live.readLog(), "new snapshot")
+}
+
+func TestSourceMigratesASlotDuringTheImport(t *testing.T) {
+	primaries, source := startSourceCluster(t, 1)
+	owner, replica, target := primaries[0], startClusterNode(t), startClusterNode(t)
+	replica.meet(t, owner)
+	replica.run(t, "cluster", "replicate", owner.run(t, "cluster", "myid"))
+	replica.waitForText(t, "master_link_status:up", "info", "replication")
+	target.meet(t, owner)
+	target.waitForText(t, "cluster_state:ok", "cluster", "info")
+	owner.waitForText(t, target.run(t, "cluster", "myid").(string), "cluster", "nodes")
+	owner.run(t, "set", "{b}order", "paid")
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), owner.address)
+	live.waitForWrites(source)
+
+	// Valkey fails SETSLOT unless every replica of version 8 or later acknowledges it.
+	const slotOfKey = 3300
+	target.run(t, "cluster", "setslot", slotOfKey, "importing", owner.run(t, "cluster", "myid"))
+	owner.run(t, "cluster", "setslot", slotOfKey, "migrating", target.run(t, "cluster", "myid"))
+	owner.run(t, "migrate", "127.0.0.1", target.port, "{b}order", 0, clustertest.WaitTimeout.Milliseconds())
+	require.Contains(t, live.finish().Stderr, "open slots [3300->-")
+}
