@@ -1,0 +1,166 @@
+package simulator
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"syscall"
+	"time"
+)
+
+const retransmissionInterval = 20 * time.Millisecond
+
+// Network carries all connections. Each is two socket pairs with a relay between them, so its ends are
+// real descriptors, and no address reaches the operating system.
+type Network struct {
+	// Latency is the mean one-way delay.
+	Latency time.Duration
+
+	world       *World
+	listeners   map[string]*listener
+	connections []*connection
+	// cutCounts counts the faults that block the traffic from the first machine to the second.
+	cutCounts   map[[2]*Machine]int
+	relayBuffer [64 << 10]byte
+}
+
+type listener struct {
+	process  *Process
+	address  *net.TCPAddr
+	accepted chan net.Conn
+	closed   chan struct{}
+	isClosed bool
+}
+
+// connection holds the relay's sockets toward the dialing and the accepting process.
+type connection struct {
+	processes [2]*Process
+	sockets   [2]*net.TCPConn
+	// openCount counts the directions that have not reached their end.
+	openCount int
+}
+
+// Cut delays all traffic from one machine to another until heal is called.
+func (n *Network) Cut(from, to *Machine) (heal func()) {
+	n.cutCounts[[2]*Machine{from, to}]++
+	return func() { n.cutCounts[[2]*Machine{from, to}]-- }
+}
+
+// ResetConnections breaks the connections between two machines. Data in transit is lost.
+func (n *Network) ResetConnections(first, second *Machine) {
+	n.resetMatching(func(c *connection) bool {
+		ends := [2]*Machine{c.processes[0].Machine, c.processes[1].Machine}
+		return ends == [2]*Machine{first, second} || ends == [2]*Machine{second, first}
+	})
+}
+
+func (n *Network) resetEndedConnections(m *Machine) {
+	n.resetMatching(func(c *connection) bool {
+		return slices.ContainsFunc(c.processes[:], func(p *Process) bool { return p.Machine == m && p.HasEnded() })
+	})
+}
+
+func (n *Network) resetMatching(isMatch func(*connection) bool) {
+	// Close blocks, and the list may change meanwhile.
+	for _, c := range slices.Clone(n.connections) {
+		if isMatch(c) {
+			n.closeConnection(c)
+		}
+	}
+}
+
+func (n *Network) closeConnection(c *connection) {
+	n.connections = slices.DeleteFunc(n.connections, func(other *connection) bool { return other == c })
+	c.sockets[0].Close()
+	c.sockets[1].Close()
+}
+
+func (n *Network) listen(address string) (net.Listener, error) {
+	parsed, err := netip.ParseAddrPort(address)
+	if err != nil {
+		return nil, err
+	}
+	l := &listener{process: n.world.GetProcess(), address: net.TCPAddrFromAddrPort(parsed), accepted: make(chan net.Conn, 1024), closed: make(chan struct{})}
+	n.listeners[address] = l
+	return l, nil
+}
+
+func (l *listener) Addr() net.Addr { return l.address }
+
+func (l *listener) Accept() (net.Conn, error) {
+	select {
+	case accepted := <-l.accepted:
+		return accepted, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *listener) Close() error {
+	if !l.isClosed {
+		l.isClosed = true
+		close(l.closed)
+	}
+	return nil
+}
+
+func (n *Network) dial(ctx context.Context, address string) (net.Conn, error) {
+	dialer := n.world.GetProcess()
+	time.Sleep(n.chooseLatency())
+	l := n.listeners[address]
+	for ; l != nil && (n.isCut(dialer.Machine, l.process.Machine) || n.isCut(l.process.Machine, dialer.Machine)); l = n.listeners[address] {
+		if time.Sleep(retransmissionInterval); ctx.Err() != nil {
+			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: ctx.Err()}
+		}
+	}
+	if l == nil || l.isClosed || l.process.HasEnded() || len(l.accepted) == cap(l.accepted) {
+		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: syscall.ECONNREFUSED}
+	}
+	source := &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 32768 + rand.IntN(32768)}
+	dialed, dialedErr := hooks.newPair(source, l.address)
+	accepted, acceptedErr := hooks.newPair(l.address, source)
+	if err := errors.Join(dialedErr, acceptedErr); err != nil {
+		panic(err)
+	}
+	c := &connection{processes: [2]*Process{dialer, l.process}, sockets: [2]*net.TCPConn{dialed[1], accepted[1]}, openCount: 2}
+	n.connections = append(n.connections, c)
+	n.world.RunExternally(func() { n.relay(c, 0, 1) })
+	n.world.RunExternally(func() { n.relay(c, 1, 0) })
+	l.accepted <- accepted[0]
+	return dialed[0], nil
+}
+
+func (n *Network) isCut(from, to *Machine) bool {
+	return from.isPoweredOff() || to.isPoweredOff() || n.cutCounts[[2]*Machine{from, to}] > 0
+}
+
+func (n *Network) chooseLatency() time.Duration { return n.Latency/2 + rand.N(n.Latency+1) }
+
+// relay forwards one direction of c. What the sender has written in one call arrives in one piece.
+func (n *Network) relay(c *connection, from, to int) {
+	for {
+		data, err := n.readAvailable(c.sockets[from])
+		for time.Sleep(n.chooseLatency()); n.isCut(c.processes[from].Machine, c.processes[to].Machine) && slices.Contains(n.connections, c); {
+			time.Sleep(retransmissionInterval)
+		}
+		if err == nil {
+			_, err = c.sockets[to].Write(data)
+		}
+		if err != nil {
+			if c.openCount--; !errors.Is(err, io.EOF) || c.openCount == 0 || c.sockets[to].CloseWrite() != nil {
+				n.closeConnection(c)
+			}
+			return
+		}
+	}
+}
+
+// readAvailable shares one buffer among all relays, because no goroutine runs between a read and its copy.
+func (n *Network) readAvailable(socket *net.TCPConn) ([]byte, error) {
+	count, err := socket.Read(n.relayBuffer[:])
+	return slices.Clone(n.relayBuffer[:count]), err
+}

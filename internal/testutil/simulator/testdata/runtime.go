@@ -1,0 +1,84 @@
+package runtime
+
+// This file is added to package runtime. One thread runs all goroutines, so nothing here needs a lock.
+
+// simulationProcesses is indexed by g.process. Process 0 is the test itself.
+var simulationProcesses [4096]struct {
+	isStopped bool
+	// stopped holds the goroutines that became runnable while isStopped.
+	stopped gQueue
+}
+
+var (
+	// SimulationPauseHook is called at each synchronizing operation of a simulated process.
+	SimulationPauseHook func(pc uintptr)
+
+	simulationStartupSeed = [16]byte{1, 8: 1}
+	simulationRandomState uint64
+)
+
+func SimulationSetSeed(seed uint64) { simulationRandomState = seed }
+
+// simulationRandom is SplitMix64.
+//
+//go:nosplit
+func simulationRandom() uint64 {
+	simulationRandomState += 0x9e3779b97f4a7c15
+	x := simulationRandomState
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+func SimulationGetProcess() uint32 { return getg().process }
+
+func SimulationSetProcess(process uint32) {
+	getg().process = process
+	if simulationProcesses[process].isStopped {
+		Gosched()
+	}
+}
+
+func SimulationSetStopped(process uint32, isStopped bool) {
+	state := &simulationProcesses[process]
+	for state.isStopped = isStopped; !isStopped && !state.stopped.empty(); {
+		goready(state.stopped.pop(), 0)
+	}
+	if isStopped && process == getg().process {
+		Gosched()
+	}
+}
+
+func SimulationPause(pc uintptr) {
+	if gp := getg(); gp.process != 0 && gp.m.locks == 0 && SimulationPauseHook != nil {
+		SimulationPauseHook(pc)
+	}
+}
+
+// simulationAdmit reports whether gp may run. Each switch takes time, so that a goroutine that spins
+// cannot stop the clock.
+func simulationAdmit(gp *g) bool {
+	faketime += 1000
+	state := &simulationProcesses[gp.process]
+	if state.isStopped {
+		gp.waitreason = waitReasonSleep
+		casgstatus(gp, _Grunnable, _Gwaiting)
+		state.stopped.pushBack(gp)
+	}
+	return !state.isStopped
+}
+
+// simulationShuffle moves a random runnable goroutine to the head of the queue.
+func simulationShuffle(pp *p) {
+	if count := pp.runqtail - pp.runqhead; count > 1 {
+		length := uint32(len(pp.runq))
+		head, chosen := &pp.runq[pp.runqhead%length], &pp.runq[(pp.runqhead+randn(count))%length]
+		*head, *chosen = *chosen, *head
+	}
+}
+
+// simulationAdvanceClock runs when no goroutine is runnable and no socket is ready.
+func simulationAdvanceClock(nextTimer int64) bool {
+	faketime = max(faketime, nextTimer)
+	return nextTimer != 0
+}

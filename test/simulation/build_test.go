@@ -1,0 +1,66 @@
+package simulation
+
+import (
+	"cmp"
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/mutationtest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
+)
+
+// thresholds replaces constants, by package below internal, so that a few bytes take the paths of large data.
+var thresholds = map[string]map[string]string{
+	"base/slot":          {"Count": "256"},
+	"migration/protocol": {"MinStagedBytes": "2 << 10", "maxPartBytes": "4 << 10", "minChunkBytes": "1 << 10", "maxChunkBytes": "2 << 10"},
+	"node":               {"minMemoryBytes": "0"},
+	"raft/raftlog":       {"tmpfsDirectory": `"."`},
+	"raft/replica":       {"defaultCheckpointBytes": "96 << 10", "minCheckpointBytes": "16 << 10", "logCacheBytes": "16 << 10"},
+	"redis/command":      {"minMultiEntryStringBytes": "600", "firstPartBytes": "512", "replyPartBytes": "256"},
+	"redis/keyspace": {
+		"partialCommitBytes": "256", "minSpilledBytes": "1200", "maxPackedStringBytes": "256", "ChunkBytes": "128",
+		"maxAlwaysPackedBytes": "64", "maxPackedBytes": "128",
+	},
+	"rpc/transfer": {"blockBytes": "4 << 10"},
+	"shard": {
+		"maxBatchBytes": "1 << 10", "minEarlyConfirmationBytes": "256", "maxUncountedBytes": "128", "maxBacklogBytes": "8 << 10",
+		"minLargeEntryBytes": "256", "maxLargeEntryBytes": "2 << 10",
+	},
+	"shard/rebuild": {"minTableBytes": "8 << 10", "partBytes": "8 << 10"},
+	"storage":       {"minSegmentBytes": "512", "overlayRotationBytes": "512", "maxResidentBytes": "256"},
+}
+
+func getSourcePath(path string) string {
+	return filepath.Join(clustertest.GetModuleDirectory(), "internal", path)
+}
+
+// lowerThresholds applies all changes that fit the source, and returns an error for the others.
+func lowerThresholds(overlay mutationtest.Overlay) error {
+	// The store gets a KiB for each MiB of node.Config.MemoryBytes.
+	err := overlay.Prepend(getSourcePath("node/memory.go"), "return budgetBytes >> 10", "computeStoreBytes")
+	// The real free space would make two runs differ.
+	err = errors.Join(err, overlay.Replace(getSourcePath("node/controllerclient/heartbeat.go"), "unix.Statfs(a.config.Directory,", `unix.Statfs("",`))
+	for directory, constants := range thresholds {
+		for name, value := range constants {
+			err = errors.Join(err, overlay.SetConstant(getSourcePath(directory), name, value))
+		}
+	}
+	return err
+}
+
+func TestThresholdsExist(t *testing.T) {
+	require.NoError(t, lowerThresholds(mutationtest.Overlay{}), "update thresholds in build_test.go")
+}
+
+// buildSimulation returns the path of a binary that runs one schedule.
+func buildSimulation(t *testing.T, overlay mutationtest.Overlay) string {
+	t.Helper()
+	_ = lowerThresholds(overlay) // TestThresholdsExist reports it.
+	binaryPath, err := simulator.Build(overlay, clustertest.GetModuleDirectory(), cmp.Or(*buildDirectory, t.TempDir()))
+	require.NoError(t, err)
+	return binaryPath
+}

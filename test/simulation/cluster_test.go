@@ -1,0 +1,196 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/node"
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
+)
+
+const (
+	shardCount = 2
+	// progressTimeout bounds each wait once no fault is active.
+	progressTimeout = 60 * time.Second
+)
+
+// cluster is two shards and their controllers. Like all state of a schedule, it needs no lock.
+type cluster struct {
+	*simulator.World
+	nodes, controllers []*member
+	admin              *admin.Client
+	// leaders holds the node of each shard that has last answered a request.
+	leaders [shardCount]*member
+	events  map[string]bool
+	// logMessages counts the messages of all processes.
+	logMessages map[string]int
+}
+
+// member is a node or a controller, which is restarted whenever it ends.
+type member struct {
+	*simulator.Machine
+	shard                      api.ShardID
+	clientAddress, peerAddress string
+	run                        func(context.Context) error
+	// terminate is SIGTERM for the current process.
+	terminate context.CancelFunc
+	// downCount counts the faults that delay the restart.
+	downCount int
+	// mayFail is set once its disk has had a fault, after which it may exit by itself.
+	mayFail     bool
+	lastLogLine string
+}
+
+// startCluster gives the store of each node storeKiB of memory.
+func startCluster(world *simulator.World, storeKiB int64) *cluster {
+	c := &cluster{World: world, events: map[string]bool{}, logMessages: map[string]int{}}
+	var controllerAddresses, clientAddresses []string
+	configureProcess := func(m *member) node.ProcessConfig {
+		return node.ProcessConfig{
+			Directory: m.Name, ClusterName: "simulation", PeerListen: m.peerAddress, Controllers: controllerAddresses,
+			Logger: slog.New(traceHandler{c, m}),
+		}
+	}
+	for index := range api.ReplicaCount {
+		m := &member{Machine: world.NewMachine(fmt.Sprint("c", index)), peerAddress: fmt.Sprint("127.0.0.1:", 9000+index)}
+		m.run = func(ctx context.Context) error {
+			return node.RunController(ctx, node.ControllerConfig{ProcessConfig: configureProcess(m), ShardCount: shardCount})
+		}
+		c.controllers, controllerAddresses = append(c.controllers, m), append(controllerAddresses, m.peerAddress)
+	}
+	for index := range shardCount * api.ReplicaCount {
+		m := &member{
+			Machine: world.NewMachine(fmt.Sprint("n", index)), shard: api.ShardID(index / api.ReplicaCount),
+			clientAddress: fmt.Sprint("127.0.0.1:", 7000+index), peerAddress: fmt.Sprint("127.0.0.1:", 8000+index),
+		}
+		m.run = func(ctx context.Context) error {
+			return node.Run(ctx, node.Config{
+				ProcessConfig: configureProcess(m), Listen: m.clientAddress, Shard: &m.shard, Machine: m.Name, MemoryBytes: storeKiB << 20, SlowThreshold: -1,
+			})
+		}
+		c.nodes, clientAddresses, c.leaders[m.shard] = append(c.nodes, m), append(clientAddresses, m.clientAddress), m
+	}
+	c.admin = admin.NewClient(clientAddresses[0], clientAddresses[1:]...)
+	for _, m := range c.listMembers() {
+		go c.supervise(m)
+	}
+	return c
+}
+
+func (c *cluster) listMembers() []*member { return slices.Concat(c.nodes, c.controllers) }
+
+func (c *cluster) listReplicas(shard api.ShardID) []*member {
+	return c.nodes[int(shard)*api.ReplicaCount:][:api.ReplicaCount]
+}
+
+func (c *cluster) findNode(clientAddress string) *member {
+	index := slices.IndexFunc(c.nodes, func(m *member) bool { return m.clientAddress == clientAddress })
+	if index < 0 {
+		c.fail("no node has the address %q", clientAddress)
+	}
+	return c.nodes[index]
+}
+
+func (c *cluster) supervise(m *member) {
+	for {
+		ctx, terminate := context.WithCancel(context.Background())
+		process := m.Start(func() error { return m.run(ctx) })
+		m.terminate = terminate
+		<-process.Ended
+		c.Logf("%s has ended: %v", m.Name, process.Err)
+		if process.Err != nil {
+			c.recordEvent("a process fails")
+			// A replica that needs a table which its peers have deleted restarts to be rebuilt.
+			if !m.mayFail && !strings.Contains(m.lastLogLine, "no longer hold a staged table") {
+				c.fail("%s has failed without a fault of its disk: %v", m.Name, process.Err)
+			}
+		}
+		for time.Sleep(100 * time.Millisecond); m.downCount > 0; {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+}
+
+// waitUntil fails the schedule unless check succeeds within progressTimeout.
+func (c *cluster) waitUntil(description string, check func(context.Context) error) {
+	for deadline := time.Now().Add(progressTimeout); ; time.Sleep(100 * time.Millisecond) {
+		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+		err := check(ctx)
+		cancel()
+		if err == nil {
+			return
+		} else if time.Now().After(deadline) {
+			c.fail("no progress: waited %v until %s: %v", progressTimeout, description, err)
+		}
+	}
+}
+
+// waitUntilHealthy returns the status once every node is a voter of a serving shard, and no migration is active.
+func (c *cluster) waitUntilHealthy() (status api.ClusterStatus) {
+	c.waitUntil("the cluster is healthy", func(ctx context.Context) (err error) {
+		if status, err = c.admin.GetStatus(ctx); err != nil {
+			return err
+		}
+		isHealthy := status.IsReady && status.ActiveMigrationCount == 0
+		for _, shard := range status.Shards {
+			for _, replica := range shard.Replicas {
+				isHealthy = isHealthy && !replica.IsDown && (replica.Role == api.RoleLeader || replica.Role == api.RoleFollower)
+			}
+		}
+		if !isHealthy {
+			return fmt.Errorf("the status is %+v", status)
+		}
+		return nil
+	})
+	return status
+}
+
+// fail ends the schedule.
+func (c *cluster) fail(format string, arguments ...any) {
+	c.RunExternally(func() {
+		c.Logf("the schedule has failed")
+		fmt.Printf(violationPrefix+format+"\n", arguments...)
+		os.Exit(1)
+	})
+	select {}
+}
+
+// recordEvent notes that the schedule has reached a case, for the statistics of a run.
+func (c *cluster) recordEvent(name string) { c.events[name] = true }
+
+func (c *cluster) printEvents() {
+	fmt.Println(eventsPrefix + strings.Join(slices.Sorted(maps.Keys(c.events)), ";"))
+}
+
+// traceHandler adds the log of a process to the trace. It takes no lock, which a killed process could keep.
+type traceHandler struct {
+	cluster *cluster
+	member  *member
+}
+
+func (h traceHandler) Enabled(_ context.Context, level slog.Level) bool {
+	return level >= slog.LevelInfo
+}
+
+func (h traceHandler) WithAttrs([]slog.Attr) slog.Handler { return h }
+
+func (h traceHandler) WithGroup(string) slog.Handler { return h }
+
+func (h traceHandler) Handle(_ context.Context, record slog.Record) error {
+	line := record.Message
+	for attribute := range record.Attrs {
+		line += " " + attribute.String()
+	}
+	h.cluster.logMessages[record.Message]++
+	h.member.lastLogLine = line
+	h.cluster.Logf("%s %s %s", h.member.Name, record.Level, line)
+	return nil
+}

@@ -1,0 +1,249 @@
+package simulation
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
+)
+
+// fault is injected into a member, and has healed when inject returns.
+type fault struct {
+	name   string
+	inject func(*injector, *member)
+}
+
+var (
+	transferFault  = fault{"leadership transfer", (*injector).transferLeadership}
+	killFault      = fault{"kill", (*injector).kill}
+	terminateFault = fault{"terminate", (*injector).terminate}
+	isolationFault = fault{"isolation", (*injector).isolate}
+	powerFault     = fault{"power loss", (*injector).cutPower}
+	// damageFaults may destroy the data of a replica, so they hit one replica of each shard.
+	damageFaults = []fault{{"empty disk", (*injector).emptyDisk}, {"flipped bit", (*injector).flipBit}, {"read errors", (*injector).failReads}}
+	// faults lists all kinds. A schedule uses a random subset.
+	faults = append([]fault{
+		transferFault, killFault, terminateFault, isolationFault, powerFault,
+		{"pause", (*injector).pause},
+		{"term change", (*injector).changeTerm},
+		{"cut link", (*injector).cutLink},
+		{"connection reset", (*injector).resetConnections},
+		{"stalled disk", (*injector).stallDisk},
+		{"full disk", (*injector).fillDisk},
+	}, damageFaults...)
+)
+
+// injector injects the faults of one schedule.
+type injector struct {
+	*cluster
+	enabled []fault
+	// victims holds the only replica of each shard that may lose data or power, or nil if all may lose power.
+	victims              [shardCount]*member
+	isStopped, isPausing bool
+	activeCount          int
+}
+
+func newInjector(c *cluster) *injector {
+	i := &injector{cluster: c}
+	share := simulator.Choose(0.1, 0.3, 0.6)
+	for _, f := range faults {
+		if simulator.WithProbability(share) {
+			i.enabled = append(i.enabled, f)
+		}
+	}
+	for shard := range i.victims {
+		if slices.ContainsFunc(damageFaults, i.isEnabled) || simulator.WithProbability(0.5) {
+			i.victims[shard] = simulator.Choose(c.listReplicas(api.ShardID(shard))...)
+		}
+	}
+	for _, m := range c.nodes {
+		m.CanLosePower = i.isEnabled(powerFault) && (i.victims[m.shard] == nil || i.victims[m.shard] == m)
+	}
+	return i
+}
+
+func (i *injector) isEnabled(f fault) bool {
+	return slices.ContainsFunc(i.enabled, func(other fault) bool { return other.name == f.name })
+}
+
+func (i *injector) injectRandomFaults() {
+	meanInterval := simulator.ChooseDuration(200*time.Millisecond, 2*time.Second)
+	for time.Sleep(rand.N(2 * meanInterval)); !i.isStopped && i.enabled != nil; time.Sleep(rand.N(2 * meanInterval)) {
+		i.startFault(simulator.Choose(i.enabled...), simulator.Choose(simulator.Choose(i.leaders[:]...), simulator.Choose(i.nodes...)))
+	}
+}
+
+func (i *injector) startFault(f fault, target *member) {
+	if i.isStopped {
+		return
+	}
+	i.activeCount++
+	i.RunExternally(func() {
+		i.Logf("fault: %s of %s", f.name, target.Name)
+		i.recordEvent("fault: " + f.name)
+		f.inject(i, target)
+		i.Logf("healed: %s of %s", f.name, target.Name)
+		i.activeCount--
+	})
+}
+
+func chooseFaultDuration() time.Duration {
+	return simulator.Choose(simulator.ChooseDuration(10*time.Millisecond, time.Second), simulator.ChooseDuration(time.Second, 5*time.Second))
+}
+
+// chooseTarget sometimes replaces a node by a controller.
+func (i *injector) chooseTarget(node *member) *member {
+	if simulator.WithProbability(0.1) {
+		return simulator.Choose(i.controllers...)
+	}
+	return node
+}
+
+func (i *injector) listPeers(m *member) []*member {
+	return slices.DeleteFunc(slices.Clone(i.listReplicas(m.shard)), func(other *member) bool { return other == m })
+}
+
+// keepDown runs stop, which ends the process of m, and delays the restart.
+func (i *injector) keepDown(m *member, stop func()) {
+	m.downCount++
+	stop()
+	time.Sleep(chooseFaultDuration())
+	m.downCount--
+}
+
+func (i *injector) kill(m *member) {
+	m = i.chooseTarget(m)
+	i.keepDown(m, m.Process.Kill)
+}
+
+func (i *injector) terminate(m *member) {
+	m = i.chooseTarget(m)
+	process := m.Process
+	i.keepDown(m, func() {
+		m.terminate()
+		select {
+		case <-process.Ended:
+		case <-time.After(progressTimeout):
+			i.fail("%s has not stopped within %v", m.Name, progressTimeout)
+		}
+	})
+}
+
+func (i *injector) cutPower(m *member) {
+	if victim := i.victims[m.shard]; victim != nil {
+		m = victim
+	}
+	i.keepDown(m, func() {
+		i.requireNoError(m.CutPower())
+		i.requireNoError(replica.RemoveDurabilityMarkers(m.Name))
+	})
+}
+
+func (i *injector) pause(m *member) {
+	process := i.chooseTarget(m).Process
+	process.SetStopped(true)
+	time.Sleep(chooseFaultDuration())
+	process.SetStopped(false)
+}
+
+// isolate cuts m off from the other members, in one or both directions. Clients still reach it.
+func (i *injector) isolate(m *member) { i.cutOff(m, i.listMembers(), chooseFaultDuration()) }
+
+func (i *injector) cutLink(m *member) {
+	i.cutOff(m, []*member{simulator.Choose(simulator.Choose(i.listPeers(m)...), simulator.Choose(i.nodes...))}, 2*chooseFaultDuration())
+}
+
+func (i *injector) cutOff(m *member, others []*member, duration time.Duration) {
+	direction := simulator.Choose("both", "both", "in", "out")
+	for _, other := range others {
+		if other != m && direction != "in" {
+			defer i.Cut(m.Machine, other.Machine)()
+		}
+		if other != m && direction != "out" {
+			defer i.Cut(other.Machine, m.Machine)()
+		}
+	}
+	time.Sleep(duration)
+}
+
+func (i *injector) resetConnections(m *member) {
+	i.ResetConnections(m.Machine, simulator.Choose(simulator.Choose(i.listMembers()...), simulator.Choose(i.listPeers(m)...)).Machine)
+}
+
+// transferLeadership asks m itself, so that it needs no controller.
+func (i *injector) transferLeadership(m *member) { i.yieldLeadership(m, "") }
+
+func (i *injector) yieldLeadership(leader *member, successorAddress string) {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+	defer cancel()
+	// It fails if the node does not lead.
+	_, _ = admin.CallNode(ctx, i.admin, leader.clientAddress, api.YieldLeadership, api.TransferLeadershipRequest{Shard: leader.shard, Node: successorAddress})
+}
+
+// changeTerm makes m the successor of its own successor.
+func (i *injector) changeTerm(m *member) {
+	peer := simulator.Choose(i.listPeers(m)...)
+	i.yieldLeadership(m, peer.peerAddress)
+	time.Sleep(simulator.ChooseDuration(time.Millisecond, 200*time.Millisecond))
+	i.yieldLeadership(peer, m.peerAddress)
+}
+
+func (i *injector) stallDisk(m *member) {
+	m.StalledUntil = time.Now().Add(chooseFaultDuration())
+	time.Sleep(time.Until(m.StalledUntil))
+}
+
+// fillDisk leaves less than the reserve, or nothing.
+func (i *injector) fillDisk(m *member) {
+	m.FreeBytes = simulator.Choose[uint64](0, 1<<20)
+	m.mayFail = m.mayFail || m.FreeBytes == 0
+	time.Sleep(2 * chooseFaultDuration())
+	m.FreeSpace()
+}
+
+func (i *injector) emptyDisk(m *member) {
+	m = i.victims[m.shard]
+	i.keepDown(m, func() {
+		m.Process.Kill()
+		i.requireNoError(m.EraseDisk())
+	})
+}
+
+func (i *injector) flipBit(m *member) {
+	m = i.victims[m.shard]
+	m.mayFail = true
+	paths, _ := filepath.Glob(m.Name + simulator.Choose("/store/*.sst", "/store/*.sst", "/store/MANIFEST-*", "/log/*"))
+	if paths == nil {
+		return
+	}
+	path := simulator.Choose(paths...)
+	if content, err := os.ReadFile(path); err == nil && len(content) > 0 {
+		offset := rand.IntN(len(content))
+		content[offset] ^= 1 << rand.IntN(8)
+		i.Logf("flipping a bit at offset %d of %s", offset, path)
+		i.requireNoError(os.WriteFile(path, content, 0o600))
+	}
+	if simulator.WithProbability(0.5) {
+		i.keepDown(m, m.Process.Kill)
+	}
+}
+
+func (i *injector) failReads(m *member) {
+	m = i.victims[m.shard]
+	m.mayFail, m.HasReadErrors = true, true
+	time.Sleep(chooseFaultDuration())
+	m.HasReadErrors = false
+}
+
+func (c *cluster) requireNoError(err error) {
+	if err != nil {
+		c.fail("%v", err)
+	}
+}

@@ -1,0 +1,204 @@
+package simulation
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+)
+
+// requestForm says how the commands of an operation are sent.
+type requestForm string
+
+const (
+	plainForm       requestForm = "plain"
+	transactionForm requestForm = "MULTI"
+	scriptForm      requestForm = "EVAL"
+)
+
+// operation is one atomic request on a group of keys.
+type operation struct {
+	client   int
+	group    *group
+	form     requestForm
+	commands [][]string
+	// watchedKey makes an operation without commands a WATCH, and a transaction conditional.
+	watchedKey string
+
+	// The operation takes effect between these times. returnedAt is zero if it may do so at any later time.
+	calledAt, returnedAt time.Time
+	reply                string
+	// isUnknown means that it may have taken effect or not.
+	isUnknown bool
+}
+
+func (o *operation) String() string {
+	text := fmt.Sprintf("client %d %s %s %v", o.client, o.group.name, o.form, o.commands)
+	if o.watchedKey != "" {
+		text += " watching " + o.watchedKey
+	}
+	return text
+}
+
+func (o *operation) isRead() bool {
+	return o.watchedKey == "" && !slices.ContainsFunc(o.commands, func(command []string) bool { return !isReadCommand(command) })
+}
+
+func (o *operation) usesLease() bool {
+	return slices.ContainsFunc(o.commands, func(command []string) bool { return command[1] == leaseKey })
+}
+
+func (o *operation) getDeadline() int64 {
+	if o.returnedAt.IsZero() {
+		return math.MaxInt64
+	}
+	return o.returnedAt.UnixNano()
+}
+
+// maxSearchStates bounds the memory of a search. Valid histories need far fewer.
+const maxSearchStates = 300_000
+
+// search looks for an order of a group's operations that the model accepts, and that agrees with real time and with
+// the order in which each client has sent them. Porcupine knows neither that order nor optional operations.
+type search struct {
+	// queues holds the remaining operations of each client, and one queue for each operation without a deadline.
+	queues [][]*operation
+	// progress is the sum of queueWeights over the operations that are done, and so identifies them.
+	progress     uint64
+	queueWeights []uint64
+	visited      map[searchState]bool
+
+	depth, maxDepth int
+	// obstacle describes the state and the next operations at maxDepth.
+	obstacle func() string
+}
+
+type searchState struct {
+	groupState
+	progress uint64
+}
+
+// checkHistory returns an error unless history, which is in the order of each client, is linearizable.
+func checkHistory(history []*operation) error {
+	s := &search{queues: make([][]*operation, maxClientCount), visited: map[searchState]bool{}, maxDepth: -1}
+	for _, o := range history {
+		if o.returnedAt.IsZero() {
+			s.queues = append(s.queues, []*operation{o})
+		} else {
+			s.queues[o.client] = append(s.queues[o.client], o)
+		}
+	}
+	for range s.queues {
+		s.queueWeights = append(s.queueWeights, rand.Uint64())
+	}
+	if s.extendOrder(groupState{}) {
+		return nil
+	}
+	return fmt.Errorf("no linearization among %d states; the longest order ends at\n%s", len(s.visited), s.obstacle())
+}
+
+// listCandidates returns the queues whose first operation may be next, the most urgent first. It is empty once
+// only optional operations without a deadline remain.
+func (s *search) listCandidates() (candidates []int) {
+	deadline := int64(math.MaxInt64)
+	for _, queue := range s.queues {
+		if len(queue) > 0 {
+			deadline = min(deadline, queue[0].getDeadline())
+		}
+	}
+	for index, queue := range s.queues {
+		if len(queue) > 0 && queue[0].calledAt.UnixNano() <= deadline && deadline != math.MaxInt64 {
+			candidates = append(candidates, index)
+		}
+	}
+	slices.SortFunc(candidates, func(a, b int) int { return cmp.Compare(s.queues[a][0].getDeadline(), s.queues[b][0].getDeadline()) })
+	return candidates
+}
+
+func (s *search) extendOrder(state groupState) (isComplete bool) {
+	candidates := s.listCandidates()
+	if len(candidates) == 0 {
+		return true
+	} else if s.visited[searchState{state, s.progress}] || len(s.visited) >= maxSearchStates {
+		return false
+	}
+	s.visited[searchState{state, s.progress}] = true
+	s.recordObstacle(state, candidates)
+	// A read that fits now loses nothing by going first.
+	for _, index := range candidates {
+		if o := s.queues[index][0]; o.isRead() && slices.Contains(listSuccessors(state, o), state) {
+			return s.tryNext(index, state)
+		}
+	}
+	for _, index := range candidates {
+		for _, next := range listSuccessors(state, s.queues[index][0]) {
+			if s.tryNext(index, next) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *search) tryNext(index int, next groupState) (isComplete bool) {
+	queue, progress, depth := s.queues[index], s.progress, s.depth
+	if s.queues[index], s.progress = queue[1:], progress+s.queueWeights[index]; !queue[0].returnedAt.IsZero() {
+		s.depth++
+	}
+	isComplete = s.extendOrder(next)
+	s.queues[index], s.progress, s.depth = queue, progress, depth
+	return isComplete
+}
+
+// listSuccessors returns the states in which o can leave state, given its reply.
+func listSuccessors(state groupState, o *operation) (successors []groupState) {
+	if o.isUnknown && !o.returnedAt.IsZero() {
+		successors = append(successors, state)
+	}
+	for _, next := range listExpiryCases(state, o) {
+		if reply := next.applyOperation(o); reply == o.reply || o.isUnknown && next != state {
+			successors = append(successors, next)
+		}
+	}
+	return successors
+}
+
+// listExpiryCases returns state with a live lease, with an expired one, or both if it expires during o.
+func listExpiryCases(state groupState, o *operation) (cases []groupState) {
+	expiry := state.leaseExpiryMillis
+	if expiry == 0 || !o.usesLease() {
+		return []groupState{state}
+	}
+	if o.calledAt.UnixMilli() <= expiry {
+		cases = append(cases, state)
+	}
+	if o.getDeadline()/int64(time.Millisecond) >= expiry {
+		state.setValue(leaseKey, "")
+		cases = append(cases, state)
+	}
+	return cases
+}
+
+func (s *search) recordObstacle(state groupState, candidates []int) {
+	if s.depth <= s.maxDepth {
+		return
+	}
+	var operations []*operation
+	for _, index := range candidates {
+		operations = append(operations, s.queues[index][0])
+	}
+	s.maxDepth, s.obstacle = s.depth, func() string {
+		var text strings.Builder
+		for index, key := range groupKeys {
+			fmt.Fprintf(&text, "  %s=%q", key, state.values[index])
+		}
+		for _, o := range operations {
+			next := state
+			fmt.Fprintf(&text, "\n%s: %v returned %s, the model %s", o.calledAt.Format("04:05.000000"), o, o.reply, next.applyOperation(o))
+		}
+		return text.String()
+	}
+}

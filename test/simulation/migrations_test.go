@@ -1,0 +1,74 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
+)
+
+// The slots that hold data. Each shard starts with one half of the slots.
+var (
+	fixedSlotOwners = map[slot.ID]api.ShardID{1: 0, slot.Count - 1: 1}
+	movingSlots     = []slot.ID{slot.Count/2 - 1, slot.Count / 2}
+)
+
+// migrator moves slots back and forth, and cancels some of the moves.
+type migrator struct {
+	*cluster
+	// results holds each terminal state that the controllers have reported.
+	results              map[api.Epoch]api.MigrationState
+	isStopped, isRunning bool
+}
+
+func (m *migrator) runMigrations() {
+	cancelShare := simulator.Choose(0, 0.3, 0.7)
+	for m.isRunning = true; !m.isStopped; time.Sleep(simulator.ChooseDuration(10*time.Millisecond, 2*time.Second)) {
+		ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+		m.runMigration(ctx, simulator.WithProbability(cancelShare))
+		cancel()
+	}
+	m.isRunning = false
+}
+
+// runMigration ignores errors: a fault, another migration or the current owner explains each.
+func (m *migrator) runMigration(ctx context.Context, isCancelled bool) {
+	slots := simulator.Choose(slot.NewSet(movingSlots[0]), slot.NewSet(movingSlots[1]), slot.NewSet(movingSlots...))
+	destination := simulator.Choose[api.ShardID](0, 1)
+	migrations, err := m.admin.StartMigrations(ctx, slots, destination, api.PolicyThrottle)
+	if err != nil || len(migrations) == 0 {
+		migrations, err = m.admin.StartMigrations(ctx, slots, 1-destination, api.PolicyThrottle)
+	}
+	if err != nil || len(migrations) == 0 {
+		return
+	}
+	id := migrations[0].ID
+	m.Logf("migration %d of slots %v to shard %d", id, migrations[0].Slots, migrations[0].Destination)
+	if isCancelled {
+		time.Sleep(simulator.ChooseDuration(time.Millisecond, 300*time.Millisecond))
+		if cancelled, err := m.admin.CancelMigration(ctx, id); err == nil {
+			if cancelled.State == api.MigrationSucceeded {
+				m.fail("the cancel of migration %d succeeded, but its state is %s", id, cancelled.State)
+			}
+			m.recordResults([]api.Migration{cancelled})
+		}
+	}
+	_, _ = m.admin.WaitForMigrations(ctx, migrations, m.recordResults)
+}
+
+// recordResults fails the schedule if a migration is reported both as complete and as rolled back.
+func (m *migrator) recordResults(migrations []api.Migration) {
+	for _, migration := range migrations {
+		if migration.IsActive() {
+			continue
+		}
+		if earlier, isKnown := m.results[migration.ID]; isKnown && (earlier == api.MigrationSucceeded) != (migration.State == api.MigrationSucceeded) {
+			m.fail("migration %d has ended as %s and as %s", migration.ID, earlier, migration.State)
+		}
+		m.results[migration.ID] = migration.State
+		m.recordEvent(fmt.Sprint("migration: ", migration.State))
+	}
+}

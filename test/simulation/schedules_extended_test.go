@@ -1,0 +1,5 @@
+//go:build extended
+
+package simulation
+
+const defaultScheduleCount = 3000

@@ -1,0 +1,169 @@
+package simulation
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/mutationtest"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
+)
+
+var (
+	replaySeed     = flag.Uint64("seed", 0, "run only this schedule, and print its trace")
+	firstSeed      = flag.Uint64("first-seed", 1, "the seed of the first schedule")
+	scheduleCount  = flag.Int("schedules", defaultScheduleCount, "the number of schedules")
+	runDuration    = flag.Duration("duration", 0, "run schedules for this long, instead of -schedules")
+	buildDirectory = flag.String("build-directory", "", "keep the binary here; its arguments are a seed and a scenario")
+	maxFailures    = flag.Int("max-failures", 5, "stop after this many failed schedules")
+)
+
+const (
+	// hangTimeout is real time. A schedule takes under a second, unless a goroutine loops without blocking.
+	hangTimeout = 5 * time.Minute
+	// The lines of a trace that start with these are for the parent process.
+	violationPrefix, eventsPrefix = "VIOLATION: ", "EVENTS: "
+)
+
+// TestMain runs one schedule if this is the binary of buildSimulation.
+func TestMain(m *testing.M) {
+	if simulator.IsActive() {
+		seed, _ := strconv.ParseUint(os.Args[1], 10, 64)
+		runSchedule(seed, os.Args[2])
+		os.Exit(0)
+	}
+	os.Exit(m.Run())
+}
+
+// scheduleResult is the outcome of one process of the simulation.
+type scheduleResult struct {
+	seed  uint64
+	trace string
+	err   error
+}
+
+// executeSchedule runs a scenario, or the random faults if scenarioName is empty.
+func executeSchedule(binaryPath, scenarioName string, seed uint64) scheduleResult {
+	// The name has a fixed length, because the addresses of allocations must not vary.
+	directory := fmt.Sprintf("/dev/shm/slotkv-simulation-%010d-%010d", os.Getpid(), directoryCount.Add(1))
+	if err := os.Mkdir(directory, 0o700); err != nil {
+		return scheduleResult{seed: seed, err: err}
+	}
+	defer os.RemoveAll(directory)
+	ctx, cancel := context.WithTimeout(context.Background(), hangTimeout)
+	defer cancel()
+	process := exec.CommandContext(ctx, binaryPath, fmt.Sprint(seed), scenarioName)
+	process.Dir, process.Env = directory, simulator.Environment
+	// A file, unlike a pipe, costs the parent no wakeup for each line.
+	traceFile, err := os.Create(directory + "/trace")
+	if err != nil {
+		return scheduleResult{seed: seed, err: err}
+	}
+	defer traceFile.Close()
+	process.Stdout, process.Stderr = traceFile, traceFile
+	runErr := process.Run()
+	trace, err := os.ReadFile(traceFile.Name())
+	return scheduleResult{seed, string(bytes.ReplaceAll(trace, []byte(directory), nil)), cmp.Or(ctx.Err(), runErr, err)}
+}
+
+var directoryCount atomic.Int64
+
+// describeFailure returns the trace from the violation or panic on.
+func (r scheduleResult) describeFailure() string {
+	const maxBytes = 3000
+	for _, prefix := range []string{violationPrefix, "panic: ", "fatal error: "} {
+		if _, rest, isFound := strings.Cut(r.trace, "\n"+prefix); isFound {
+			return prefix + rest[:min(len(rest), maxBytes)]
+		}
+	}
+	return fmt.Sprintf("%v\n%s", r.err, r.trace[max(len(r.trace)-maxBytes, 0):])
+}
+
+// runSchedules passes the result of each seed from *firstSeed on to handle, one at a time, until that returns false.
+func runSchedules(binaryPath, scenarioName string, count, workerCount int, handle func(scheduleResult) (more bool)) {
+	var mutex sync.Mutex
+	var startedCount atomic.Int64
+	var isStopped atomic.Bool
+	var workers sync.WaitGroup
+	for range workerCount {
+		workers.Go(func() {
+			for index := startedCount.Add(1) - 1; index < int64(count) && !isStopped.Load(); index = startedCount.Add(1) - 1 {
+				result := executeSchedule(binaryPath, scenarioName, *firstSeed+uint64(index))
+				mutex.Lock()
+				if !handle(result) {
+					isStopped.Store(true)
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// checkSchedules fails t for each failed schedule, and returns the number of schedules in which each event occurred.
+func checkSchedules(t *testing.T, binaryPath, scenarioName string, count int) (eventCounts map[string]int) {
+	if *replaySeed != 0 {
+		result := executeSchedule(binaryPath, scenarioName, *replaySeed)
+		fmt.Print(result.trace)
+		require.NoError(t, result.err)
+		return nil
+	}
+	eventCounts = map[string]int{}
+	startedAt, failureCount := time.Now(), 0
+	runSchedules(binaryPath, scenarioName, count, runtime.GOMAXPROCS(0), func(result scheduleResult) bool {
+		eventCounts["schedule"]++
+		if _, events, isFound := strings.Cut(result.trace, "\n"+eventsPrefix); isFound {
+			for event := range strings.SplitSeq(strings.TrimSpace(events), ";") {
+				eventCounts[event]++
+			}
+		}
+		if result.err != nil {
+			failureCount++
+			t.Errorf("replay: go test ./test/simulation -v -run '^%s$' -seed %d\n%s", t.Name(), result.seed, result.describeFailure())
+		}
+		return failureCount < *maxFailures && (*runDuration == 0 || time.Since(startedAt) < *runDuration)
+	})
+	for _, event := range slices.Sorted(maps.Keys(eventCounts)) {
+		t.Logf("%6d %s", eventCounts[event], event)
+	}
+	return eventCounts
+}
+
+func TestSimulation(t *testing.T) {
+	binaryPath := buildSimulation(t, mutationtest.Overlay{})
+	t.Run("random", func(t *testing.T) {
+		count := *scheduleCount
+		if *runDuration > 0 {
+			count = 1 << 30
+		}
+		eventCounts := checkSchedules(t, binaryPath, "", count)
+		if eventCounts["schedule"] >= defaultScheduleCount {
+			for _, event := range requiredEvents {
+				require.NotZero(t, eventCounts[event], "no schedule had the event %q", event)
+			}
+		}
+	})
+	t.Run("deterministic", func(t *testing.T) {
+		runSchedules(binaryPath, "", 8, runtime.GOMAXPROCS(0), func(first scheduleResult) bool {
+			if second := executeSchedule(binaryPath, "", first.seed); first.trace != second.trace {
+				t.Errorf("two runs of seed %d have different traces", first.seed)
+			}
+			return true
+		})
+	})
+}
