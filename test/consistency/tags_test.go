@@ -22,7 +22,7 @@ import (
 )
 
 var (
-	playerCountFlag = flag.Int("players", 0, "players of 145 KB in each slot of TestManyTagsInFewSlots, a multiple of 8; 0 skips it")
+	playerCountFlag = flag.Int("players", 32, "players of 145 KB in each slot of TestManyTagsInFewSlots, a multiple of 8")
 	faultPauseFlag  = flag.Duration("fault-interval", 2*time.Second, "mean time without faults in TestManyTagsInFewSlots")
 )
 
@@ -188,9 +188,6 @@ func (e *experiment) recordTagHistory(h *history) (expectedKeys []string) {
 
 // TestManyTagsInFewSlots aims at the locks of hash tags. With enough players it also covers reads from tables and the bulk transfer.
 func TestManyTagsInFewSlots(t *testing.T) {
-	if *playerCountFlag == 0 {
-		t.Skip("needs -players")
-	}
 	require.True(t, *playerCountFlag >= hotPlayerCount && *playerCountFlag%guildSize == 0,
 		"-players is %d, expected a multiple of %d that is at least %d", *playerCountFlag, guildSize, hotPlayerCount)
 	e, h := startExperiment(t), &history{InitialOwners: map[slot.ID]int{}}
