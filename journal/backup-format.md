@@ -86,6 +86,17 @@ checksums was not built, because a shared directory has none.
 
 The cost is reading about a full backup's bytes; the written bytes are unchanged. `--trust-base` keeps the first behavior. The time was not measured at scale.
 
+## Reused names and retention
+
+Pack names were counters, so a new `monday` had the same files as the deleted one, often with the same lengths. `--trust-base`
+took them for the old ones, and the new backup could not be restored. Hashing one chunk of each pack was rejected: with mostly
+unchanged data, that chunk is likely to match at the same offset. Names now contain the backup's ID, which needs no new format
+version. Packs with the old names are always read.
+
+`backup prune` could have kept every backup that a kept one needs, recursively. Each backup needs its predecessor, so nothing would
+ever be deleted. It instead removes the manifest of an old backup, and deletes its files once no other names it. Deleting single
+packs would free space sooner, but must read every kept index, and was not built.
+
 ## The S3 client
 
 minio-go with static credentials adds 3.9 MB to the binary (50.3 to 54.2 MB). Four seconds after their start, empty nodes had 46 to 52 MB resident instead of 42 to 47. About 1.3 MB

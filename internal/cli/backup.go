@@ -26,7 +26,7 @@ func newBackupCommand() *cobra.Command {
 	addTransferFlags(cmd, options)
 	cmd.Flags().StringVar(&options.BaseDirectory, "base", "", "earlier backup beside --dir whose unchanged data is not copied again; the new backup needs it")
 	cmd.Flags().BoolVar(&options.TrustsBase, "trust-base", false, "do not read the data that is reused from --base; the new backup inherits any damage in it")
-	cmd.AddCommand(newBackupCheckCommand())
+	cmd.AddCommand(newBackupCheckCommand(), newBackupPruneCommand())
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		return runBackupAction(cmd, options, "copied", func() (backup.Summary, error) { return backup.Create(cmd.Context(), client, *options) })
 	})
@@ -35,6 +35,7 @@ func newBackupCommand() *cobra.Command {
 func newBackupCheckCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "check --dir DIR", Short: "Check that a backup is complete and undamaged, without a cluster", Args: cobra.NoArgs}
 	options := addBackupFlags(cmd)
+	addStallTimeoutFlag(cmd, options)
 	addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return runBackupAction(cmd, options, "checked", func() (backup.Summary, error) { return backup.Check(cmd.Context(), *options) })
@@ -91,7 +92,7 @@ func addTransferFlags(cmd *cobra.Command, options *backup.Options) {
 }
 
 func addStallTimeoutFlag(cmd *cobra.Command, options *backup.Options) {
-	cmd.Flags().DurationVar(&options.StallTimeout, "stall-timeout", backup.DefaultStallTimeout, "how long to retry a shard that does not answer")
+	cmd.Flags().DurationVar(&options.StallTimeout, "stall-timeout", backup.DefaultStallTimeout, "how long to retry a node or an S3 server that fails")
 }
 
 // runBackupAction shows the progress of action and prints its summary.

@@ -15,6 +15,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/backup"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
@@ -79,9 +80,18 @@ func runOnce(phase string, action func()) func(backup.Progress) {
 }
 
 func TestBackupSurvivesMigrationAndFailoverAndRestoresToAnotherShardCount(t *testing.T) {
+	forEachTransferPath(t, runFailoverScenario)
+}
+
+func runFailoverScenario(t *testing.T, path transferPath) {
+	const valueCount = 14
 	source := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	client := source.NewClient()
 	loadPlayers(t, client)
+	value := makeRandomText(valueCount * mebibyte)
+	for index := range valueCount {
+		require.NoError(t, client.Set(t.Context(), slot.MakeKey(5, fmt.Sprint(index)), value[index*mebibyte:][:mebibyte], 0).Err())
+	}
 	sha, err := client.ScriptLoad(t.Context(), purchaseScript).Result()
 	require.NoError(t, err)
 
@@ -106,24 +116,28 @@ func TestBackupSurvivesMigrationAndFailoverAndRestoresToAnotherShardCount(t *tes
 		minimums[player] = acknowledged[player].Load()
 	}
 
-	// A relayed job waits for this process. So shard 0 is being read when half of each shard's slots
-	// move, and its leader and the follower that reads it die.
-	directory := filepath.Join(t.TempDir(), "backup")
-	summary, err := backup.Create(t.Context(), source.Admin, backup.Options{Directory: directory, IsRelayed: true, Concurrency: 1, OnProgress: runOnce("copying", func() {
+	// Shard 0 is being read when half of each shard's slots move, and its leader and the follower that reads it die.
+	path.options.Concurrency = 1
+	summary, err := backup.Create(t.Context(), source.Admin, path.interruptPhase("copying", func() {
 		source.Migrate("0-4095", 1)
 		source.Migrate("12288-16383", 0)
 		source.Restart(source.ListShardNodes(0)...)
-	})})
+	}))
 	require.NoError(t, err)
+	path.requirePathTaken(summary)
 	stopTraffic()
 	source.Kill(source.ListNodes()...)
 
 	target := clustertest.Start(t, clustertest.Options{ShardCount: 1})
-	_, err = backup.Restore(t.Context(), target.Admin, backup.Options{Directory: directory, IsRelayed: true, Concurrency: 1, OnProgress: runOnce("restoring", func() {
+	restoreSummary, err := backup.Restore(t.Context(), target.Admin, path.interruptPhase("restoring", func() {
 		target.Restart(target.FindLeader(0))
-	})})
+	}))
 	require.NoError(t, err)
+	path.requirePathTaken(restoreSummary)
 	restored := target.NewClient()
+	for index := range valueCount {
+		require.True(t, value[index*mebibyte:][:mebibyte] == restored.Get(t.Context(), slot.MakeKey(5, fmt.Sprint(index))).Val(), "value %d differs", index)
+	}
 	requirePlayers(t, restored, minimums)
 	require.Equal(t, summary.KeyCount, restored.DBSize(t.Context()).Val())
 	require.NoError(t, restored.EvalSha(t.Context(), sha, formatPlayerKeys(0)).Err())
@@ -150,16 +164,19 @@ func TestRestoreRefusesBadInputBeforeAnyChange(t *testing.T) {
 		name, expectedMessage string
 		change                func(contents string) string // nil removes the file
 	}{
-		{"part-000002-0001-0000.pack", "is damaged", func(s string) string { return s[:len(s)/2] + string(s[len(s)/2]^1) + s[len(s)/2+1:] }},
-		{"part-000002-0001-0000.pack", "is damaged", func(s string) string { return s[:len(s)-1] }},
-		{"part-000001-0001-0000.pack", "is incomplete", nil},
-		{"part-000001-0001.index", "is damaged", func(s string) string { return s[:len(s)-1] }},
-		{"part-000001-0001.index", "is incomplete", nil},
+		{"part-*-000002-0001-0000.pack", "is damaged", func(s string) string { return s[:len(s)/2] + string(s[len(s)/2]^1) + s[len(s)/2+1:] }},
+		{"part-*-000002-0001-0000.pack", "is damaged", func(s string) string { return s[:len(s)-1] }},
+		{"part-*-000001-0001-0000.pack", "is incomplete", nil},
+		{"part-*-000001-0001.index", "is damaged", func(s string) string { return s[:len(s)-1] }},
+		{"part-*-000001-0001.index", "is incomplete", nil},
 		{"manifest.json", "not a complete backup", nil},
 		{"manifest.json", "are in no part", func(s string) string { return strings.Replace(s, `"0-`, `"1-`, 1) }},
 		{"manifest.json", "format version 3", func(s string) string { return strings.Replace(s, `"format_version": 2`, `"format_version": 3`, 1) }},
 	} {
-		path := filepath.Join(directory, damage.name)
+		paths, err := filepath.Glob(filepath.Join(directory, damage.name))
+		require.NoError(t, err)
+		require.Len(t, paths, 1)
+		path := paths[0]
 		original, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.NoError(t, os.Remove(path))

@@ -16,16 +16,21 @@ const mebibyte = 1 << 20
 
 func TestRestoreStopsAtTheDiskReserveAndCanBeRepeated(t *testing.T) {
 	t.Parallel()
+	forEachTransferPath(t, runFullDiskScenario)
+}
+
+func runFullDiskScenario(t *testing.T, path transferPath) {
 	const valueCount = 150
 	source := clustertest.Start(t, clustertest.Options{})
 	client, value := source.NewNodeClient(source.FindLeader(0)), makeRandomText(valueCount*mebibyte)
-	smallDirectory, largeDirectory := t.TempDir(), t.TempDir()
+	smallDirectory := t.TempDir()
 	require.NoError(t, client.Set(t.Context(), "small", "saved", 0).Err())
 	source.RunCLI("backup", "--dir", smallDirectory)
 	for index := range valueCount {
 		require.NoError(t, client.Set(t.Context(), fmt.Sprint(index), value[index*mebibyte:][:mebibyte], 0).Err())
 	}
-	source.RunCLI("backup", "--dir", largeDirectory)
+	_, err := backup.Create(t.Context(), source.Admin, path.options)
+	require.NoError(t, err)
 	source.Kill(source.ListNodes()...)
 
 	target := clustertest.Create(t, clustertest.Options{MemoryBytes: 256 * mebibyte})
@@ -33,21 +38,21 @@ func TestRestoreStopsAtTheDiskReserveAndCanBeRepeated(t *testing.T) {
 		node.Environment = []string{faulthook.VolumeVariable + "=" + target.GetDataDirectory(node)}
 	}
 	target.StartAll()
-	// The volumes shrink after the restore's check of their size. A relayed job waits for that.
-	_, err := backup.Restore(t.Context(), target.Admin, backup.Options{
-		Directory: largeDirectory, IsRelayed: true, StallTimeout: 5 * time.Second,
-		OnProgress: runOnce("restoring", func() {
-			for _, node := range target.ListNodes() {
-				require.NoError(t, faulthook.SetVolumeCapacity(target.GetDataDirectory(node), 128*mebibyte))
-			}
-		}),
-	})
+	// The volumes shrink after the restore's check of their size.
+	path.options.StallTimeout = 5 * time.Second
+	_, err = backup.Restore(t.Context(), target.Admin, path.interruptPhase("restoring", func() {
+		for _, node := range target.ListNodes() {
+			require.NoError(t, faulthook.SetVolumeCapacity(target.GetDataDirectory(node), 128*mebibyte))
+		}
+	}))
 	require.ErrorContains(t, err, "the disk of shard 0 is full")
 
 	target.Restart(target.ListNodes()...)
 	target.WaitUntilReady()
 	target.RunCLI("restore", "--dir", smallDirectory, "--replace")
-	clustertest.RequireFailure(t, "the backup needs about", "restore", "--seed", target.GetSeed(), "--dir", largeDirectory, "--replace", "--stall-timeout", "3s")
+	path.options.ReplacesKeys, path.options.StallTimeout = true, 3*time.Second
+	_, err = backup.Restore(t.Context(), target.Admin, path.options)
+	require.ErrorContains(t, err, "the backup needs about")
 	require.Equal(t, "saved", target.NewClient().Get(t.Context(), "small").Val())
 	target.RunCLI("verify")
 }

@@ -55,6 +55,7 @@ func TestIncrementalBackupInABucket(t *testing.T) {
 		require.NoError(t, err)
 		require.NotContains(t, string(log), secretAccessKey)
 	}
+	startBackupChain(t, "s3://backups/chain", "--s3-endpoint", endpoint).runRetentionScenario()
 
 	backUp := []string{"backup", "--seed", c.GetSeed(), "--dir"}
 	clustertest.RequireFailure(t, "needs --s3-endpoint", append(backUp, "s3://backups/new")...)

@@ -134,9 +134,13 @@ func TestBlockedClientIsServedByATagRestore(t *testing.T) {
 
 func TestSlotRestoreFencesOnlyItsSlotsAndSurvivesTheirMigration(t *testing.T) {
 	t.Parallel()
+	forEachTransferPath(t, runSlotRestoreScenario)
+}
+
+func runSlotRestoreScenario(t *testing.T, path transferPath) {
 	const valueCount = 12
 	c := clustertest.Start(t, clustertest.Options{ShardCount: 2})
-	client, ctx, directory := c.NewClient(), t.Context(), t.TempDir()
+	client, ctx := c.NewClient(), t.Context()
 	value := makeRandomText(valueCount * mebibyte)
 	for index := range valueCount {
 		require.NoError(t, client.Set(ctx, slot.MakeKey(5, fmt.Sprint(index)), value[index*mebibyte:][:mebibyte], 0).Err())
@@ -147,24 +151,26 @@ func TestSlotRestoreFencesOnlyItsSlotsAndSurvivesTheirMigration(t *testing.T) {
 		}
 	}
 	setAll("saved")
-	c.RunCLI("backup", "--dir", directory)
+	_, err := backup.Create(ctx, c.Admin, path.options)
+	require.NoError(t, err)
 	setAll("later")
 	require.NoError(t, client.Del(ctx, slot.MakeKey(5, "0")).Err())
 	require.NoError(t, client.Set(ctx, slot.MakeKey(7, "new"), 1, 0).Err())
-	clustertest.RequireFailure(t, "--replace deletes them", "restore", "--seed", c.GetSeed(), "--dir", directory, "--slots", "5")
+	path.options.Slots = slot.NewSet(5)
+	_, err = backup.Restore(ctx, c.Admin, path.options)
+	require.ErrorContains(t, err, "--replace deletes them")
 
-	// A relayed job waits for this process, so slot 5 moves while it is loaded in part.
-	summary, err := backup.Restore(ctx, c.Admin, backup.Options{
-		Directory: directory, Slots: slot.NewSet(5, 7, 16000), ReplacesKeys: true, IsRelayed: true, Concurrency: 1,
-		OnProgress: runOnce("restoring", func() {
-			c.Migrate("5-6", 1)
-			for _, id := range []slot.ID{5, 16000} {
-				require.ErrorContains(t, client.Get(ctx, slot.MakeKey(id, "state")).Err(), "being restored")
-			}
-			require.NoError(t, client.Append(ctx, slot.MakeKey(6, "state"), " and meanwhile").Err())
-		}),
-	})
+	// Slot 5 moves while it is loaded in part.
+	path.options.Slots, path.options.ReplacesKeys, path.options.Concurrency = slot.NewSet(5, 7, 16000), true, 1
+	summary, err := backup.Restore(ctx, c.Admin, path.interruptPhase("restoring", func() {
+		c.Migrate("5-6", 1)
+		for _, id := range []slot.ID{5, 16000} {
+			require.ErrorContains(t, client.Get(ctx, slot.MakeKey(id, "state")).Err(), "being restored")
+		}
+		require.NoError(t, client.Append(ctx, slot.MakeKey(6, "state"), " and meanwhile").Err())
+	}))
 	require.NoError(t, err)
+	path.requirePathTaken(summary)
 	require.EqualValues(t, valueCount+2, summary.KeyCount)
 	for id, expected := range map[slot.ID]string{4: "later", 5: "saved", 6: "later and meanwhile", 16000: "saved"} {
 		require.Equal(t, expected, client.Get(ctx, slot.MakeKey(id, "state")).Val(), "slot %d", id)

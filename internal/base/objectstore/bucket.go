@@ -2,24 +2,30 @@ package objectstore
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"net/http"
 	"net/url"
 	"path"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
 )
 
-// requestTimeout covers one operation with its retries.
-const requestTimeout = 5 * time.Minute
+const (
+	// requestTimeout covers one operation with the retries of the library.
+	requestTimeout = 5 * time.Minute
+	retryInterval  = 200 * time.Millisecond
+)
 
 // S3Options has no defaults that name a host, and no credentials are looked up elsewhere.
 type S3Options struct {
@@ -34,10 +40,13 @@ type S3Options struct {
 type bucket struct {
 	client       minio.Core
 	name, prefix string
+	retryTimeout time.Duration
+	// hasAnswered tells an outage from a wrong endpoint.
+	hasAnswered *atomic.Bool
 }
 
 func openBucket(l Location) (Root, error) {
-	b := bucket{}
+	b := bucket{retryTimeout: l.RetryTimeout, hasAnswered: new(atomic.Bool)}
 	b.name, b.prefix, _ = strings.Cut(l.Path[len(s3Scheme):], "/")
 	endpoint, err := url.Parse(l.S3.Endpoint)
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || endpoint.User != nil || len(endpoint.Path) > 1 {
@@ -53,26 +62,75 @@ func openBucket(l Location) (Root, error) {
 	return b, err
 }
 
-func (b bucket) Create(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: strings.TrimPrefix(b.prefix+"/", "/"), MaxKeys: 1}) {
-		return b.describeError("", cmp.Or(object.Err, errors.New("the location is not empty")))
+// runWithRetries repeats an idempotent operation on the object name after a transient error.
+func (b bucket) runWithRetries(ctx context.Context, name string, operation func(context.Context) error) error {
+	for deadline := time.Now().Add(b.retryTimeout); ; {
+		attemptContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		err := operation(attemptContext)
+		cancel()
+		response := minio.ToErrorResponse(err)
+		if err == nil || response.StatusCode != 0 {
+			b.hasAnswered.Store(true)
+		}
+		isTransient := response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests ||
+			response.StatusCode == http.StatusRequestTimeout || response.Code == "RequestTimeout" || response.StatusCode == 0 && b.hasAnswered.Load()
+		if err == nil || !isTransient || time.Now().After(deadline) || clock.Sleep(ctx, retryInterval) != nil {
+			return b.describeError(name, err)
+		}
 	}
-	return ctx.Err()
+}
+
+// listNames returns up to maxCount names. It skips the empty object with which a console creates a directory.
+func (b bucket) listNames(ctx context.Context, maxCount int) (names []string, _ error) {
+	prefix := strings.TrimPrefix(b.prefix+"/", "/")
+	err := b.runWithRetries(ctx, "", func(ctx context.Context) error {
+		names = nil
+		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
+			if object.Err == nil && object.Key != prefix {
+				names = append(names, strings.TrimPrefix(object.Key, prefix))
+			}
+			if object.Err != nil || len(names) == maxCount {
+				return object.Err
+			}
+		}
+		return ctx.Err()
+	})
+	return names, err
+}
+
+func (b bucket) Create(ctx context.Context) error {
+	names, err := b.listNames(ctx, 1)
+	if len(names) > 0 {
+		return b.describeError("", errors.New("the location is not empty"))
+	}
+	return err
+}
+
+func (b bucket) List(ctx context.Context) ([]string, error) { return b.listNames(ctx, math.MaxInt) }
+
+func (b bucket) Delete(ctx context.Context, name string) error {
+	return b.runWithRetries(ctx, name, func(ctx context.Context) error {
+		return b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{})
+	})
 }
 
 func (b bucket) Put(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
-	_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
-	return b.describeError(name, err)
+	return b.runWithRetries(ctx, name, func(ctx context.Context) error {
+		_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
+		return err
+	})
 }
 
-func (b bucket) Read(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+func (b bucket) Read(ctx context.Context, name string, offset, length int64) (data []byte, _ error) {
+	err := b.runWithRetries(ctx, name, func(ctx context.Context) (err error) {
+		data, err = b.readOnce(ctx, name, offset, length)
+		return err
+	})
+	return data, err
+}
+
+func (b bucket) readOnce(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	var options minio.GetObjectOptions
 	if length != ToEnd {
 		options.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
@@ -83,12 +141,13 @@ func (b bucket) Read(ctx context.Context, name string, offset, length int64) ([]
 	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
 		return nil, nil
 	} else if err != nil {
-		return nil, b.describeError(name, err)
+		return nil, err
 	}
 	defer body.Close()
+	b.hasAnswered.Store(true)
 	data := bytes.NewBuffer(make([]byte, 0, min(max(info.Size, 0), 16<<20)+bytes.MinRead))
 	_, err = io.Copy(data, body)
-	return data.Bytes(), b.describeError(name, err)
+	return data.Bytes(), err
 }
 
 func (b bucket) describeError(name string, err error) error {

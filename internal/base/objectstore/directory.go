@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 
@@ -57,6 +59,34 @@ func (d directory) Read(ctx context.Context, name string, offset, length int64) 
 		}
 		return data[:count], err
 	})
+}
+
+func (d directory) List(context.Context) (names []string, _ error) {
+	entries, err := os.ReadDir(string(d))
+	for _, entry := range entries {
+		name := entry.Name()
+		if !entry.Type().IsRegular() {
+			if info, err := os.Stat(filepath.Join(string(d), name)); err == nil && info.IsDir() {
+				name += "/"
+			}
+		}
+		names = append(names, name)
+	}
+	return names, ignoreAbsence(err)
+}
+
+func (d directory) Delete(_ context.Context, name string) error {
+	if err := ignoreAbsence(os.Remove(filepath.Join(string(d), name))); err != nil || syscall.Rmdir(string(d)) == nil {
+		return err
+	}
+	return ignoreAbsence(fsutil.SyncDirectory(string(d)))
+}
+
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // runUntilCanceled abandons operation when ctx ends, because a network file system can block forever.

@@ -7,6 +7,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
 // ToEnd is the length that reads the rest of an object.
@@ -28,6 +29,10 @@ type Root interface {
 	Store
 	// Create fails if the location has objects.
 	Create(ctx context.Context) error
+	// List returns the names of its objects, and those of its subdirectories with a final slash.
+	List(ctx context.Context) ([]string, error)
+	// Delete succeeds for a missing object too. A directory disappears with its last object.
+	Delete(ctx context.Context, name string) error
 }
 
 // Location names a Root.
@@ -35,6 +40,9 @@ type Location struct {
 	// Path is a directory, or s3://BUCKET/PREFIX.
 	Path string    `json:"path"`
 	S3   S3Options `json:"s3,omitzero"`
+	// RetryTimeout is how long transient errors of a bucket are retried, beyond the few seconds of its library.
+	// A node has none, because the command repeats its failed job.
+	RetryTimeout time.Duration `json:"-"`
 }
 
 // IsS3 reports whether l is in a bucket.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	cryptorand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -59,11 +60,15 @@ func (s *testShard) openBackup(name string) objectstore.Root {
 }
 
 func (s *testShard) writeBackup(name string, base api.BackupBase) api.BackupBase {
+	return s.writeBackupWithPrefix(name, FormatNamePrefix(cryptorand.Text(), 1), base)
+}
+
+func (s *testShard) writeBackupWithPrefix(name, namePrefix string, base api.BackupBase) api.BackupBase {
 	root, written := s.openBackup(name), api.BackupBase{Name: name}
 	require.NoError(s.t, root.Create(s.t.Context()))
 	snapshot := s.store.TakeSnapshot(slot.NewFullSet())
 	defer snapshot.Close()
-	writer := NewWriter(s.t.Context(), root, api.WriteBackupRequest{Slots: testSlots, NamePrefix: "part", Base: base},
+	writer := NewWriter(s.t.Context(), root, api.WriteBackupRequest{Slots: testSlots, NamePrefix: namePrefix, Base: base},
 		func(int) error { return nil }, func(part api.BackupPart) { written.Parts = append(written.Parts, part) })
 	require.NoError(s.t, writer.WriteSnapshot(snapshot))
 	require.Len(s.t, written.Parts, 1)
@@ -143,6 +148,19 @@ func TestIncrementalBackupDoesNotInheritDamage(t *testing.T) {
 			require.Less(t, third.Parts[0].WrittenBytes, full.Parts[0].WrittenBytes/2, "intact packs are reused")
 		})
 	}
+}
+
+func TestPackWithoutUniqueNameIsNotTrusted(t *testing.T) {
+	const namePrefix = "part-000001" // as in 0.2.0
+	s := newTestShard(t)
+	base := s.writeBackup("second", s.writeBackupWithPrefix("full", namePrefix, api.BackupBase{}))
+	require.NoError(t, os.RemoveAll(filepath.Join(s.directory, "full")))
+	original := s.records[formatKey(100)]
+	s.putRecord(100)
+	s.writeBackupWithPrefix("full", namePrefix, api.BackupBase{})
+	s.records[formatKey(100)], base.IsTrusted = original, true
+	storagetest.Apply(s.store, storage.AppendPut(nil, getSlot(100), []byte(formatKey(100)), []byte(original)))
+	s.requireContents(s.writeBackup("third", base))
 }
 
 func TestChainDropsABackupThatIsMostlyReplaced(t *testing.T) {

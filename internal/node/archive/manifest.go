@@ -10,6 +10,8 @@ import (
 	"io/fs"
 	"path"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/objectstore"
@@ -24,7 +26,21 @@ const (
 	// there sees the same location as the command, and not a directory of its own with that path.
 	IDName       = "backup.id"
 	manifestName = "manifest.json"
+	// PartPrefix starts the name of every file that a node writes.
+	PartPrefix = "part-"
 )
+
+var (
+	errNoManifest = errors.New("it has no " + manifestName)
+	// uniqueNamePattern matches the names of FormatNamePrefix. The files of 0.2.0 have only counters.
+	uniqueNamePattern = regexp.MustCompile(`^` + PartPrefix + `[A-Z2-7]{26,}-`)
+)
+
+// FormatNamePrefix returns the start of the names of a job's files. Because of id, no other backup has
+// such a file, not even one that replaces this backup under its name.
+func FormatNamePrefix(id string, jobNumber int) string {
+	return fmt.Sprintf("%s%s-%06d", PartPrefix, id, jobNumber)
+}
 
 // Manifest describes a backup. It is written last, so a location without it is incomplete.
 type Manifest struct {
@@ -63,6 +79,15 @@ func (m *Manifest) Validate() error {
 	return nil
 }
 
+// ListDependencies returns the sorted names of the other backups that hold its chunks.
+func (m *Manifest) ListDependencies() (names []string) {
+	for _, part := range m.Parts {
+		names = append(names, part.Dependencies...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // IsFileName reports whether name stays within its directory.
 func IsFileName(name string) bool {
 	return name != "." && name == path.Base(name) && filepath.IsLocal(name)
@@ -72,7 +97,7 @@ func IsFileName(name string) bool {
 func ReadManifest(ctx context.Context, store objectstore.Store, location string) (*Manifest, error) {
 	encoded, err := store.Read(ctx, manifestName, 0, objectstore.ToEnd)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s is not a complete backup: it has no %s", location, manifestName)
+		return nil, fmt.Errorf("%s is not a complete backup: %w", location, errNoManifest)
 	} else if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"sync"
 	"time"
@@ -20,15 +19,15 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// partPrefix starts the name of every file that a node writes.
-const partPrefix = "part-"
-
 // creator copies shards in rounds. In each, a replica of a shard pins its state and writes those of
 // its slots that no other shard has claimed. Slots that moved or failed remain for the next round.
 type creator struct {
 	*session
 	meter *progressMeter
-	base  api.BackupBase
+	// These are empty without a base. baseIDs maps the names of the base and its dependencies to their IDs.
+	base        api.BackupBase
+	baseSession *session
+	baseIDs     map[string]string
 
 	mutex     sync.Mutex
 	unclaimed slot.Set
@@ -50,7 +49,7 @@ func Create(ctx context.Context, client *admin.Client, options Options) (Summary
 	if err := c.openBase(ctx); err != nil {
 		return Summary{}, err
 	}
-	status, err := client.GetStatus(ctx)
+	status, err := s.awaitStatus(ctx)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -60,6 +59,8 @@ func Create(ctx context.Context, client *admin.Client, options Options) (Summary
 		return Summary{}, err
 	} else if err := s.store.Put(ctx, archive.IDName, []byte(manifest.ID)); err != nil {
 		return Summary{}, err
+	} else if err := c.reserveBases(ctx); err != nil {
+		return Summary{}, err
 	} else if err := c.copySlots(ctx, status); err != nil {
 		return Summary{}, err
 	}
@@ -68,26 +69,10 @@ func Create(ctx context.Context, client *admin.Client, options Options) (Summary
 	manifest.Parts, manifest.PartCount, manifest.FinishedAt = c.parts, len(c.parts), time.Now().UTC()
 	if err := manifest.Validate(); err != nil {
 		return Summary{}, err
+	} else if err := c.checkIDs(ctx); err != nil {
+		return Summary{}, err
 	}
 	return s.summarize(), archive.WriteManifest(ctx, s.store, manifest)
-}
-
-func (c *creator) openBase(ctx context.Context) error {
-	if c.BaseDirectory == "" && c.TrustsBase {
-		return errors.New("--trust-base needs --base")
-	} else if c.BaseDirectory == "" {
-		return nil
-	}
-	base, err := openSession(ctx, nil, Options{Directory: c.BaseDirectory, S3: c.S3})
-	if err != nil {
-		return fmt.Errorf("--base: %w", err)
-	} else if parent := path.Dir(base.location.Path); parent != path.Dir(c.location.Path) || parent == "s3:" {
-		return fmt.Errorf("--base %s and --dir %s must have the same parent directory", base.location.Path, c.location.Path)
-	} else if base.manifest.FormatVersion == 1 {
-		return fmt.Errorf("--base %s has format version 1, which has no index; take one backup without --base", c.BaseDirectory)
-	}
-	c.base = api.BackupBase{Name: path.Base(base.location.Path), Parts: base.manifest.Parts}
-	return nil
 }
 
 func (c *creator) copySlots(ctx context.Context, status api.ClusterStatus) error {
@@ -197,7 +182,7 @@ func (c *creator) claimSlots(info api.SnapshotInfo) api.WriteBackupRequest {
 	defer c.mutex.Unlock()
 	c.jobCount++
 	request := api.WriteBackupRequest{
-		SnapshotID: info.SnapshotID, Slots: c.unclaimed.Intersect(info.Roles.Owned), NamePrefix: fmt.Sprintf("%s%06d", partPrefix, c.jobCount),
+		SnapshotID: info.SnapshotID, Slots: c.unclaimed.Intersect(info.Roles.Owned), NamePrefix: archive.FormatNamePrefix(c.manifest.ID, c.jobCount),
 		Base: api.BackupBase{Name: c.base.Name, IsTrusted: c.TrustsBase},
 	}
 	c.unclaimed = c.unclaimed.Subtract(request.Slots)

@@ -117,7 +117,7 @@ func (s *session) relayOperation(ctx context.Context, operation api.ObjectOperat
 	sibling := path.Base(path.Dir(operation.Name))
 	isOwn, isSibling := operation.Name == name, archive.IsFileName(sibling) && operation.Name == archive.GetSiblingPath(sibling, name)
 	switch {
-	case !strings.HasPrefix(name, partPrefix) || !isOwn && !isSibling || operation.IsPut && (!isOwn || !mayPut) || !operation.IsPut && (operation.Offset < 0 || operation.Length <= 0):
+	case !strings.HasPrefix(name, archive.PartPrefix) || !isOwn && !isSibling || operation.IsPut && (!isOwn || !mayPut) || !operation.IsPut && (operation.Offset < 0 || operation.Length <= 0):
 		return nil, fmt.Errorf("a node has requested the invalid file operation %+v", operation)
 	case operation.IsPut && xxh3.Hash(data) != operation.Checksum:
 		return nil, nodeError{fmt.Errorf("file %s has arrived with a wrong checksum", name)}

@@ -62,7 +62,7 @@ func newRestorer(ctx context.Context, client *admin.Client, options Options) (*r
 	if err != nil {
 		return nil, err
 	}
-	status, err := client.GetStatus(ctx)
+	status, err := s.awaitStatus(ctx)
 	if err != nil {
 		return nil, err
 	} else if !status.IsFormed {

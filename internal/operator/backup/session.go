@@ -3,14 +3,19 @@
 package backup
 
 import (
+	"cmp"
 	"context"
-	"slices"
+	"errors"
+	"io"
+	"net"
 	"sync"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/node/archive"
 	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 // Summary totals the parts of a backup, or what a restore has selected of them.
@@ -49,7 +54,7 @@ type session struct {
 func newSession(client *admin.Client, options Options) (s *session, err error) {
 	s = &session{Options: options.applyDefaults(), client: client}
 	s.localTurns = make(semaphore, s.getLocalConcurrency())
-	if s.location, err = (objectstore.Location{Path: options.Directory, S3: options.S3}).Normalize(); err != nil {
+	if s.location, err = (objectstore.Location{Path: options.Directory, S3: options.S3, RetryTimeout: s.StallTimeout}).Normalize(); err != nil {
 		return nil, err
 	}
 	s.store, err = objectstore.Open(s.location)
@@ -66,6 +71,18 @@ func openSession(ctx context.Context, client *admin.Client, options Options) (*s
 	return s, err
 }
 
+// awaitStatus retries a seed that is down or restarting, and then the other seeds. A refusal is final.
+func (s *session) awaitStatus(ctx context.Context) (status api.ClusterStatus, err error) {
+	stallErr := clock.Retry(ctx, s.StallTimeout, retryInterval, func() error {
+		status, err = s.client.GetStatus(ctx)
+		if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return err
+		}
+		return nil
+	})
+	return status, cmp.Or(stallErr, err)
+}
+
 // summarize must not run concurrently with a job.
 func (s *session) summarize() Summary {
 	m := s.manifest
@@ -76,10 +93,8 @@ func (s *session) summarize() Summary {
 		if summary.FileBytes += part.WrittenBytes; m.FormatVersion == 1 {
 			summary.FileBytes += part.FileBytes
 		}
-		summary.Dependencies = append(summary.Dependencies, part.Dependencies...)
 	}
-	slices.Sort(summary.Dependencies)
-	summary.Dependencies = slices.Compact(summary.Dependencies)
+	summary.Dependencies = m.ListDependencies()
 	return summary
 }
 

@@ -1,0 +1,80 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"path/filepath"
+
+	"github.com/slotkv/slotkv/internal/node/archive"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// openBase sets c.base and c.baseIDs.
+func (c *creator) openBase(ctx context.Context) error {
+	if c.BaseDirectory == "" && c.TrustsBase {
+		return errors.New("--trust-base needs --base")
+	} else if c.BaseDirectory == "" {
+		return nil
+	}
+	base, err := openSession(ctx, nil, Options{Directory: c.BaseDirectory, S3: c.S3, StallTimeout: c.StallTimeout})
+	if err != nil {
+		return fmt.Errorf("--base: %w", err)
+	} else if parent := path.Dir(base.location.Path); parent != path.Dir(c.location.Path) || parent == "s3:" {
+		return fmt.Errorf("--base %s and --dir %s must have the same parent directory", base.location.Path, c.location.Path)
+	} else if base.manifest.FormatVersion == 1 {
+		return fmt.Errorf("--base %s has format version 1, which has no index; take one backup without --base", c.BaseDirectory)
+	}
+	c.baseSession, c.base = base, api.BackupBase{Name: base.getPermanentName(), Parts: base.manifest.Parts}
+	c.baseIDs = map[string]string{}
+	for _, name := range append(base.manifest.ListDependencies(), c.base.Name) {
+		if c.baseIDs[name], err = archive.ReadID(ctx, base.store, name); err != nil {
+			return fmt.Errorf("--base: %w", err)
+		}
+	}
+	return nil
+}
+
+// getPermanentName follows a link to a sibling, such as "latest", which will later lead to another backup.
+func (s *session) getPermanentName() string {
+	if !s.location.IsS3() {
+		target, targetErr := filepath.EvalSymlinks(s.location.Path)
+		parent, parentErr := filepath.EvalSymlinks(filepath.Dir(s.location.Path))
+		if targetErr == nil && parentErr == nil && filepath.Dir(target) == parent {
+			return filepath.Base(target)
+		}
+	}
+	return path.Base(s.location.Path)
+}
+
+// reserveBases keeps Prune from deleting what the new backup may reuse.
+func (c *creator) reserveBases(ctx context.Context) error {
+	if c.baseSession == nil {
+		return nil
+	} else if err := archive.WriteBaseIDs(ctx, c.store, c.baseIDs); err != nil {
+		return err
+	}
+	_, err := archive.ReadManifest(ctx, c.baseSession.store, c.BaseDirectory)
+	return err
+}
+
+// checkIDs fails if the new backup, or one that it needs, was deleted or replaced while it was written.
+func (c *creator) checkIDs(ctx context.Context) error {
+	expectedIDs := map[string]string{path.Base(c.location.Path): c.manifest.ID}
+	for _, name := range c.manifest.ListDependencies() {
+		expectedIDs[name] = c.baseIDs[name]
+	}
+	for name, expectedID := range expectedIDs {
+		sibling := name
+		if expectedID == c.manifest.ID {
+			sibling = ""
+		}
+		if id, err := archive.ReadID(ctx, c.store, sibling); err != nil {
+			return err
+		} else if id != expectedID {
+			return fmt.Errorf("backup %s was deleted or replaced while this backup was written", name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,78 @@
+package operations
+
+import (
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/operator/backup"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+func TestBackupCommandsRetryTransientS3Errors(t *testing.T) {
+	t.Parallel()
+	c, bucket, ctx := clustertest.Start(t, clustertest.Options{}), startMockS3(t), t.Context()
+	loadPlayers(t, c.NewClient())
+	options := backup.Options{Directory: "s3://bucket/backup", S3: bucket.options, ReplacesKeys: true}
+	// The consoles of S3 stores create a directory as an empty object.
+	bucket.objects.Store("/bucket/backup/", []byte{})
+	bucket.interceptRequests(t, "manifest.json", int32(minio.MaxRetry), func(w http.ResponseWriter) bool {
+		writeS3Error(w, http.StatusServiceUnavailable, "SlowDown")
+		return true
+	})
+	_, err := backup.Create(ctx, c.Admin, options)
+	require.NoError(t, err)
+
+	truncateResponse := func(w http.ResponseWriter) bool {
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		w.Header().Set("Content-Length", "100")
+		_, _ = w.Write([]byte("x"))
+		return true
+	}
+	bucket.interceptRequests(t, ".pack", 1, truncateResponse)
+	_, err = backup.Check(ctx, options)
+	require.NoError(t, err)
+	bucket.interceptRequests(t, ".pack", 1, truncateResponse)
+	_, err = backup.RestoreTag(ctx, c.Admin, "p0", options)
+	require.NoError(t, err)
+
+	// A permanent error is not retried, so the intact second response is never seen.
+	bucket.interceptRequests(t, "manifest.json", 1, func(w http.ResponseWriter) bool {
+		writeS3Error(w, http.StatusForbidden, "AccessDenied")
+		return true
+	})
+	_, err = backup.Check(ctx, options)
+	require.ErrorContains(t, err, "AccessDenied")
+}
+
+func TestBackupAndRestoreRetryTheirFirstStatusRequest(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	loadPlayers(t, c.NewClient())
+	// This seed resets each connection, as a node does that is killed during the request.
+	dyingSeed, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer dyingSeed.Close()
+	go func() {
+		for connection, err := dyingSeed.Accept(); err == nil; connection, err = dyingSeed.Accept() {
+			_, _ = connection.Read(make([]byte, 1))
+			connection.Close()
+		}
+	}()
+	newClient := func() *admin.Client {
+		client := admin.NewClient(dyingSeed.Addr().String(), c.GetSeed())
+		t.Cleanup(client.Close)
+		return client
+	}
+	options := backup.Options{Directory: t.TempDir(), ReplacesKeys: true}
+	_, err = backup.Create(t.Context(), newClient(), options)
+	require.NoError(t, err)
+	_, err = backup.Restore(t.Context(), newClient(), options)
+	require.NoError(t, err)
+	requirePlayers(t, c.NewClient(), make([]int64, playerCount))
+}
