@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -14,10 +15,14 @@ import (
 // The durability marker is a file on tmpfs that holds the end of the last synced batch. It survives a process
 // crash but not a reboot, and no copy of the data directory includes it. Its layout is
 //
-//	version uint64 | segment salt uint64 | segment length uint64 | absolute path of the log
+//	version uint64 | segment salt uint64 | segment length uint64 | absolute path of the log |
+//	0 uint8 | segment salt uint64 | term uint64 | last index uint64
+//
+// Release 0.2.0 neither writes nor updates the second line, which counts only if the salts are equal.
 const (
 	durabilityMarkerVersion = 1
 	durabilityMarkerBytes   = 3 * 8
+	markerSuffixBytes       = 3 * 8
 	tmpfsDirectory          = "/dev/shm"
 )
 
@@ -26,13 +31,48 @@ type Freshness int
 
 // The values of Freshness.
 const (
-	// FreshnessUnknown means that there is no durability marker, as after a reboot.
+	// FreshnessUnknown means that there is no durability marker, as after a reboot, or that the log has been
+	// written since without it, as on another host.
 	FreshnessUnknown Freshness = iota
-	// FreshnessProven means that the log reaches its durability marker.
+	// FreshnessProven means that the log ends at its durability marker, or one batch after it.
 	FreshnessProven
 	// FreshnessStale means that the log has lost a synced batch.
 	FreshnessStale
 )
+
+// markerContent describes the log after a batch.
+type markerContent struct {
+	end          mark
+	logDirectory string
+	// term and lastIndex are zero if release 0.2.0 wrote the marker.
+	term, lastIndex uint64
+}
+
+func (c markerContent) encode(buffer []byte) []byte {
+	buffer = append(appendIntegers(buffer[:0], durabilityMarkerVersion, c.end.salt, c.end.length), c.logDirectory...)
+	return appendIntegers(append(buffer, 0), c.end.salt, c.term, c.lastIndex)
+}
+
+// compareWithMarker takes the end of the log before its last batch, which a crash may have left unmarked.
+func (l *Log) compareWithMarker(marked markerContent, previousEnd mark) Freshness {
+	if len(l.segments) > 0 && (marked.end == l.getEndMark() || marked.end == previousEnd) {
+		return FreshnessProven
+	}
+	for _, s := range l.segments {
+		if s.header.salt != marked.end.salt {
+			continue
+		}
+		if uint64(s.length) < marked.end.length {
+			return FreshnessStale
+		}
+		return FreshnessUnknown
+	}
+	// The marked segment has been lost, or truncated after later writes.
+	if l.state.Term > marked.term || l.index.getLastIndex() > marked.lastIndex {
+		return FreshnessUnknown
+	}
+	return FreshnessStale
+}
 
 // GetFreshness returns what the durability marker said when the log was opened.
 func (l *Log) GetFreshness() Freshness { return l.freshness }
@@ -46,15 +86,15 @@ func (l *Log) StartDurabilityMarker() error {
 		return l.writer.failure
 	}
 	l.mutex.Lock()
-	end := l.getEndMark()
+	content := markerContent{l.getEndMark(), resolvePath(l.options.Directory), l.state.Term, l.index.getLastIndex()}
 	l.mutex.Unlock()
 	// A durability marker that is no longer updated would vouch for an old copy.
 	if err := RemoveDurabilityMarker(l.options.Directory, ""); err != nil {
 		return err
 	}
-	created, err := createDurabilityMarker(l.options.Directory, l.options.Owner, end)
+	created, err := createDurabilityMarker(l.options.Directory, l.options.Owner, content)
 	if err == nil {
-		l.durabilityMarker = created
+		l.durabilityMarker = &markerFile{File: created, logDirectory: content.logDirectory}
 		return nil
 	}
 	l.options.Logger.Warn("cannot keep a durability marker of the Raft log; a restart will need proof from the peers", "error", err)
@@ -111,23 +151,27 @@ func getDurabilityMarkerPath(logDirectory, owner string) string {
 	return filepath.Join(getDurabilityMarkerDirectory(), fmt.Sprintf("%x", digest[:16]))
 }
 
-func readDurabilityMarkerFile(path string) (marked mark, logDirectory string, isValid bool) {
+func readDurabilityMarkerFile(path string) (marked markerContent, isValid bool) {
 	content, err := os.ReadFile(path)
 	if err != nil || len(content) < durabilityMarkerBytes || readInteger(content, 0) != durabilityMarkerVersion {
-		return mark{}, "", false
+		return marked, false
 	}
-	return mark{salt: readInteger(content, 1), length: readInteger(content, 2)}, string(content[durabilityMarkerBytes:]), true
+	logDirectory, suffix, _ := bytes.Cut(content[durabilityMarkerBytes:], []byte{0})
+	marked = markerContent{end: mark{salt: readInteger(content, 1), length: readInteger(content, 2)}, logDirectory: string(logDirectory)}
+	if len(suffix) == markerSuffixBytes && readInteger(suffix, 0) == marked.end.salt {
+		marked.term, marked.lastIndex = readInteger(suffix, 1), readInteger(suffix, 2)
+	}
+	return marked, true
 }
 
-func readDurabilityMarker(logDirectory, owner string) (marked mark, hasDurabilityMarker bool) {
+func readDurabilityMarker(logDirectory, owner string) (marked markerContent, hasDurabilityMarker bool) {
 	if checkDurabilityMarkerDirectory() != nil {
-		return mark{}, false
+		return marked, false
 	}
-	marked, _, hasDurabilityMarker = readDurabilityMarkerFile(getDurabilityMarkerPath(logDirectory, owner))
-	return marked, hasDurabilityMarker
+	return readDurabilityMarkerFile(getDurabilityMarkerPath(logDirectory, owner))
 }
 
-func createDurabilityMarker(logDirectory, owner string, end mark) (*os.File, error) {
+func createDurabilityMarker(logDirectory, owner string, content markerContent) (*os.File, error) {
 	if err := os.Mkdir(getDurabilityMarkerDirectory(), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
@@ -138,18 +182,33 @@ func createDurabilityMarker(logDirectory, owner string, end mark) (*os.File, err
 	if err != nil {
 		return nil, err
 	}
-	content := append(appendIntegers(nil, durabilityMarkerVersion, end.salt, end.length), resolvePath(logDirectory)...)
-	if _, err := file.WriteAt(content, 0); err != nil {
+	if _, err := file.WriteAt(content.encode(nil), 0); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
 }
 
-// writeMark uses one system call, which a process crash cannot tear.
-func (l *Log) writeMark(end mark) (err error) {
-	if l.durabilityMarker != nil {
-		_, err = l.durabilityMarker.WriteAt(appendIntegers(l.writer.scratch[:0], durabilityMarkerVersion, end.salt, end.length), 0)
+// markerFile is a durability marker that is kept up to date.
+type markerFile struct {
+	*os.File
+	logDirectory string
+	buffer       []byte
+}
+
+// writeMark records b, which ends at end. It uses one system call, which a process crash cannot tear.
+func (l *Log) writeMark(end mark, b *batch) error {
+	file := l.durabilityMarker
+	if file == nil {
+		return nil
 	}
+	_, last := l.GetBounds()
+	if len(b.entries) > 0 {
+		last = GetPosition(b.entries[len(b.entries)-1])
+	} else if b.resetBase != nil {
+		last = *b.resetBase
+	}
+	file.buffer = markerContent{end, file.logDirectory, b.state.Term, last.Index}.encode(file.buffer)
+	_, err := file.WriteAt(file.buffer, 0)
 	return err
 }
 
@@ -162,7 +221,7 @@ func RemoveDurabilityMarkers(rootDirectory string) error {
 	prefix := strings.TrimSuffix(resolvePath(rootDirectory), "/") + "/"
 	for _, file := range files {
 		path := filepath.Join(getDurabilityMarkerDirectory(), file.Name())
-		if _, logDirectory, isValid := readDurabilityMarkerFile(path); isValid && strings.HasPrefix(logDirectory+"/", prefix) {
+		if marked, isValid := readDurabilityMarkerFile(path); isValid && strings.HasPrefix(marked.logDirectory+"/", prefix) {
 			if removeErr := os.Remove(path); !errors.Is(removeErr, fs.ErrNotExist) {
 				err = errors.Join(err, removeErr)
 			}

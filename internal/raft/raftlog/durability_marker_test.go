@@ -62,3 +62,32 @@ func TestUpgradeAfterDowngradeIgnoresTheOutdatedDurabilityMarker(t *testing.T) {
 	writeMarkedLog(t, downgraded)
 	requireFreshness(t, FreshnessProven, upgraded)
 }
+
+// The log runs on another host, or without a marker after a restart of its container, and then returns.
+func TestOutdatedDurabilityMarkerNeitherCondemnsNorProvesALog(t *testing.T) {
+	for name, test := range map[string]struct {
+		continueLog func(t *testing.T, l *Log)
+		expected    Freshness
+	}{
+		"one batch, as after a crash": {func(t *testing.T, l *Log) { appendEntries(t, l, 1, 1) }, FreshnessProven},
+		"two batches": {func(t *testing.T, l *Log) {
+			appendEntries(t, l, 1, 1)
+			appendEntries(t, l, 1, 1)
+		}, FreshnessUnknown},
+		"truncation of the marked segment": {func(t *testing.T, l *Log) {
+			for len(l.segments) < 4 {
+				appendAndPrepare(t, l)
+			}
+			require.NoError(t, l.Truncate(l.segments[2].header.base.Index, 0))
+		}, FreshnessUnknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := makeOptions(t, vfs.NewMem())
+			writeMarkedLog(t, options)
+			l := openLog(t, options)
+			test.continueLog(t, l)
+			require.NoError(t, l.Close())
+			requireFreshness(t, test.expected, options)
+		})
+	}
+}

@@ -5,7 +5,6 @@ package raftlog
 import (
 	"errors"
 	"log/slog"
-	"os"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,7 +44,7 @@ type Log struct {
 	// writeMutex serializes batches. It is taken before the other locks.
 	writeMutex       sync.Mutex
 	writer           segmentWriter
-	durabilityMarker *os.File // nil until StartDurabilityMarker
+	durabilityMarker *markerFile // nil until StartDurabilityMarker
 
 	// fileMutex is held shared while a segment is read, and exclusively to close one.
 	fileMutex sync.RWMutex

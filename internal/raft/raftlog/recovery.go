@@ -114,15 +114,15 @@ func (s *scannedSegment) scanBatch(scanner *recordScanner) error {
 
 func (l *Log) recoverSegments(sequences []uint64) error {
 	marked, hasDurabilityMarker := readDurabilityMarker(l.options.Directory, l.options.Owner)
-	if ownerless, isFound := readDurabilityMarker(l.options.Directory, ""); isFound && l.options.Owner != "" {
+	ownerless, isOwnerless := readDurabilityMarker(l.options.Directory, "")
+	if isOwnerless = isOwnerless && l.options.Owner != ""; isOwnerless {
 		// An earlier version wrote it. It supersedes the owner's, which that version does not update after a
 		// downgrade. It may also be another log's, so a mismatch proves nothing.
 		marked, hasDurabilityMarker = ownerless, true
-	} else if hasDurabilityMarker {
-		l.freshness = FreshnessStale
 	}
 	l.writer.nextSequence = 1
 	var lastBatchStart int64
+	var previousEnd mark
 	var unusedNames []string
 	for _, sequence := range sequences {
 		name := formatSegmentName(sequence)
@@ -135,13 +135,16 @@ func (l *Log) recoverSegments(sequences []uint64) error {
 			unusedNames = append(unusedNames, name)
 			continue
 		}
-		if hasDurabilityMarker && marked.salt == scanned.header.salt && marked.length <= uint64(scanned.length) {
-			l.freshness = FreshnessProven
+		if previousEnd = l.getEndMark(); scanned.lastBatchStart > 0 {
+			previousEnd = mark{salt: scanned.header.salt, length: uint64(scanned.lastBatchStart)}
 		}
 		// Unused files at the end are prepared segments, which the writer replaces.
 		l.obsoleteNames, unusedNames = append(l.obsoleteNames, unusedNames...), nil
 		l.adoptSegment(file, scanned)
 		l.writer.nextSequence, lastBatchStart = sequence+1, scanned.lastBatchStart
+	}
+	if freshness := l.compareWithMarker(marked, previousEnd); hasDurabilityMarker && (!isOwnerless || freshness == FreshnessProven) {
+		l.freshness = freshness
 	}
 	if len(l.segments) == 0 {
 		// Sequence numbers start again, and could match the header in a recycled file.

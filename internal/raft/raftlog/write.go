@@ -162,7 +162,7 @@ func (l *Log) syncBatch(b batch) error {
 	if err := w.file.SyncData(); err != nil {
 		return err
 	}
-	if err := l.writeMark(mark{salt: salt, length: uint64(w.blocks.getLength())}); err != nil {
+	if err := l.writeMark(mark{salt: salt, length: uint64(w.blocks.getLength())}, &b); err != nil {
 		return err
 	}
 	l.publishBatch(b, w.blocks.getLength())
