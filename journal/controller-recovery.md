@@ -73,6 +73,27 @@ Two tests were strengthened for this. The second had failed by a timeout or an i
 The third had failed at the text of a warning. `TestRemovedDestinationDeletesItsCancelledImport` passes without the discard, because its
 source is alive and sends `Discard`; it only guards against a release that waits forever.
 
+## Healthy controllers rebuilt their state
+
+5 of 14 fresh starts and 5 of 8 clean restarts of 24 shards on four cores logged "node had map version 7, and the controllers had 6".
+The second check above confirmed the leadership and then read the applied state. But a follower applies an entry as soon as it
+is committed, and the leader may still be syncing or applying it. The confirmation proved nothing about that. Every query of the
+controllers had the same gap. `queryState` now also waits until the commit index of its start has applied.
+`TestMapThatOnlyAFollowerHasAppliedStartsNoRebuild` pauses the leader's apply, and fails in 3 of 3 runs without that wait.
+
+Reading the other kinds of evidence found one more: a heartbeat that is delayed past the drain and removal of its shard.
+It now counts only if it has the current map version.
+
+What such a rebuild lost, from `TestRebuildOfACurrentStateLosesOnlyTheActivePlan`: **the active rebalancing plan**, which was
+cancelled. Settings, shards, nodes, running migrations, their cancel requests and the history are equal afterwards. It also cost
+time: every command waited for the reports, and a shard that had no leader yet became "unconfirmed", which raised the epoch by
+1,000,000 and caused a second rebuild.
+
+`TestRebuildAgreesWithTheShardsAfterRandomHistories` rebuilds an old or empty state after 200 random histories, from maps that lag and
+with a silent shard. Owners, replicas and epochs always agreed. Its first version also required every removed shard to be known
+while a shard is silent, and 3 seeds failed: only the former replicas remember a removal, and they may be the silent ones. Such
+an ID can be assigned again until they answer. Refusing `shard add` meanwhile was rejected, because a lost shard would block it for good.
+
 ## A fix that was lost
 
 1144be9, a change of the storage, also undid all of 14f0052 with its test: `replica forget` and `shard transfer-leadership` again took

@@ -121,9 +121,14 @@ func (l *leader) commit(ctx context.Context, requestID string, command clusterst
 	return result.CreatedIDs, result.Err
 }
 
-// queryState returns query's result on a state that holds every command committed before the call.
+// queryState returns query's result on a state that holds every command committed before the call. A
+// follower may apply and publish a command before the leader does, so a confirmed leadership is not enough.
 func queryState[T any](ctx context.Context, l *leader, query func(*clusterstate.State) (T, error)) (result T, err error) {
-	if err := l.leaderTerm.ConfirmAndWait(ctx); err != nil {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(l.leaderTerm.Context(), cancel)()
+	commitIndex := l.replica.GetStatus().CommitIndex
+	if l.leaderTerm.ConfirmAndWait(ctx) != nil || l.machine.waitUntilApplied(ctx, commitIndex) != nil {
 		return result, transport.NewNotLeaderError(l.machine.getLeaderAddress())
 	}
 	return readState(l, query)

@@ -46,6 +46,8 @@ type machine struct {
 	mutex        sync.RWMutex
 	state        *clusterstate.State
 	appliedIndex uint64
+	// applied is closed and replaced when Apply advances appliedIndex.
+	applied chan struct{}
 
 	// fileMutex keeps a checkpoint of the old state from overwriting a restored one.
 	fileMutex    sync.Mutex
@@ -56,6 +58,7 @@ func openMachine(config Config) (*machine, error) {
 	m := &machine{
 		config:            config,
 		state:             clusterstate.New(),
+		applied:           make(chan struct{}),
 		leaderTerms:       make(chan *replica.LeaderTerm, 1),
 		checkpointRequest: make(chan struct{}, 1),
 	}
@@ -105,6 +108,22 @@ func (m *machine) read(visit func(*clusterstate.State)) {
 	visit(m.state)
 }
 
+func (m *machine) waitUntilApplied(ctx context.Context, index uint64) error {
+	for {
+		m.mutex.RLock()
+		isApplied, applied := m.appliedIndex >= index, m.applied
+		m.mutex.RUnlock()
+		if isApplied {
+			return nil
+		}
+		select {
+		case <-applied:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
 func (m *machine) getLeaderAddress() string { return m.leaderAddress.Load().(string) }
 
 // GetAppliedIndex implements replica.StateMachine.
@@ -129,6 +148,8 @@ func (m *machine) Apply(index uint64, data []byte) any {
 		select {}
 	}
 	m.appliedIndex = index
+	close(m.applied)
+	m.applied = make(chan struct{})
 	clusterID := m.state.ClusterID
 	m.mutex.Unlock()
 

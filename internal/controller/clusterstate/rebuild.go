@@ -25,15 +25,16 @@ func (s *State) FindStaleness(heartbeat api.Heartbeat) string {
 		return ""
 	}
 	shard, leadership := s.Shards[report.Shard], report.Leadership
+	// An older heartbeat may name slots that have been exported since, or a replica that has been replaced.
+	isRecent := heartbeat.MapVersion == s.Version
 	switch {
-	case shard == nil && (!slices.Contains(s.RemovedShards, report.Shard) || leadership != nil && leadership.OwnsSlots):
+	case shard == nil && (!slices.Contains(s.RemovedShards, report.Shard) || isRecent && leadership != nil && leadership.OwnsSlots):
 		return fmt.Sprintf("node %s held a replica of shard %d, which the controllers did not list", heartbeat.PeerAddress, report.Shard)
 	case leadership == nil:
 		return ""
 	case leadership.HighestEpoch > s.Epoch:
 		return fmt.Sprintf("shard %d had seen migration %d, and the controllers' epoch was %d", report.Shard, leadership.HighestEpoch, s.Epoch)
-	// An older heartbeat may name a replica that has been replaced since.
-	case shard != nil && heartbeat.MapVersion == s.Version && report.Term >= shard.Term && !containsAll(shard.ListPeers(), leadership.Voters):
+	case shard != nil && isRecent && report.Term >= shard.Term && !containsAll(shard.ListPeers(), leadership.Voters):
 		return fmt.Sprintf("shard %d had the voters %v, and the controllers listed %v", report.Shard, leadership.Voters, shard.ListPeers())
 	}
 	return ""
