@@ -16,8 +16,10 @@ func newForceRecoveryCommand() *cobra.Command {
 		Use:   "force-recovery --seed HOST:PORT [--controller HOST:PORT] --accept-data-loss",
 		Short: "Restart a Raft group that has lost its majority from one replica",
 		Long: "Make the node at --seed, or the controller at --controller, the only voter of its group. " +
-			"Acknowledged writes that this replica lacks are lost. The other replicas discard their state and rejoin. " +
-			"Replicas that cannot be reached must be stopped for good, or restarted only with empty directories.",
+			"Acknowledged writes that this replica lacks are lost. The other replicas discard their state and rejoin, also if they return later. " +
+			"Only two old replicas that reach each other, but neither this one nor a controller, can still serve old data; " +
+			"to exclude that, stop them or empty their directories. Run it on one survivor only. " +
+			"If a majority is running but waits after a power failure, use 'slotkv trust-disks' instead.",
 	}
 	controller := cmd.Flags().String("controller", "", "recover the controllers from the one at this address")
 	isAccepted := cmd.Flags().Bool("accept-data-loss", false, "confirm that acknowledged writes may be lost")

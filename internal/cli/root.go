@@ -24,7 +24,7 @@ func Execute(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		newForceRecoveryCommand(), newImportCommand(), newImportLimitCommand(), newMigrateCommand(), newMigrationsCommand(),
 		newNodeCommand(), newOKToStopCommand(), newRebalanceCommand(), newRecoverControllersCommand(), newReplicaCommand(),
 		newRestoreCommand(), newSettingsCommand(), newShardCommand(), newStatusCommand(), newTopCommand(),
-		newUsersCommand(), newVerifyCommand(), newVersionCommand(),
+		newTrustDisksCommand(), newUsersCommand(), newVerifyCommand(), newVersionCommand(),
 	)
 	correctFlagSyntax(root)
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,15 +15,19 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
+// controllerStatusTimeout covers an election of the controllers, and their wait for the first heartbeats.
+const controllerStatusTimeout = 3 * time.Second
+
 func newStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status --seed HOST:PORT",
 		Short: "Show the shards with their slots, leaders and load",
-		Long: "Show the shards with their slots, leaders and load. The exit code is non-zero unless every slot is served.\n" +
+		Long: "Show the shards with their slots, leaders and load. The exit code is non-zero unless every slot is served\n" +
+			"and the controllers have a leader. Without one, the seed asks every process about itself.\n" +
 			"Use 'slotkv ok-to-stop' to decide whether a process may stop.",
 	}
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		status, err := client.GetStatus(cmd.Context())
+		status, err := fetchStatus(cmd.Context(), client)
 		if err != nil {
 			return err
 		}
@@ -31,8 +37,24 @@ func newStatusCommand() *cobra.Command {
 		if !status.IsReady || slices.ContainsFunc(status.Shards, func(shard api.ShardStatus) bool { return !shard.FencedSlots.IsEmpty() }) {
 			return errors.New("not every slot is served")
 		}
+		if status.IsDirect {
+			return errors.New("the controllers have no leader")
+		}
 		return nil
 	})
+}
+
+// fetchStatus asks the nodes themselves if the controllers have no leader.
+func fetchStatus(ctx context.Context, client *admin.Client) (api.ClusterStatus, error) {
+	firstContext, cancel := context.WithTimeout(ctx, controllerStatusTimeout)
+	defer cancel()
+	if status, err := client.GetStatus(firstContext); err == nil || admin.IsRefusal(err) {
+		return status, err
+	}
+	if status, err := admin.CallController(ctx, client, api.GetDirectStatus, api.Empty{}); err == nil && !status.HasControllerLeader() {
+		return status, nil
+	}
+	return client.GetStatus(ctx)
 }
 
 func writeStatus(w io.Writer, status api.ClusterStatus) {
@@ -75,9 +97,11 @@ func writeStatus(w io.Writer, status api.ClusterStatus) {
 	if len(spares) > 0 {
 		fmt.Fprintf(w, "spares:\t%s\n", strings.Join(spares, " "))
 	}
-	fmt.Fprintf(w, "migrations:\t%d active, epoch %d\n", status.ActiveMigrationCount, status.Epoch)
-	fmt.Fprintf(w, "imbalance:\tload %.2f, bytes %.2f, slots %.2f (largest shard over the mean)\n",
-		status.Imbalance.Load, status.Imbalance.Bytes, status.Imbalance.Slots)
+	if !status.IsDirect {
+		fmt.Fprintf(w, "migrations:\t%d active, epoch %d\n", status.ActiveMigrationCount, status.Epoch)
+		fmt.Fprintf(w, "imbalance:\tload %.2f, bytes %.2f, slots %.2f (largest shard over the mean)\n",
+			status.Imbalance.Load, status.Imbalance.Bytes, status.Imbalance.Slots)
+	}
 	for _, warning := range status.Warnings {
 		fmt.Fprintf(w, "warning:\t%s\n", warning)
 	}

@@ -136,6 +136,7 @@ func (c *controller) runLeaderTerms(ctx context.Context) error {
 func (c *controller) registerMethods() {
 	member := health.Member{Endpoint: c.config.Endpoint, GetStatus: c.replica.GetStatus, DescribeProcess: c.config.DescribeProcess}
 	api.GetMemberHealth.Handle(c.config.Endpoint, member.DescribeHealth)
+	api.TrustOwnDisk.Handle(c.config.Endpoint, func(context.Context, api.Empty) (bool, error) { return c.replica.TrustDisk(), nil })
 	handleOnLeader(c, api.CheckStop, (*leader).checkStop)
 	handleOnLeader(c, api.ListEvents, (*leader).listEvents)
 	handleOnLeader(c, api.ReportAction, (*leader).recordAction)

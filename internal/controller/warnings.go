@@ -60,7 +60,15 @@ func (w *warningList) addUnformedShards(state *clusterstate.State) {
 }
 
 func (w *warningList) addUnavailableSlots(shards []api.ShardStatus) {
-	fencedCount := 0
+	fencedCount, unprovenCount := 0, 0
+	for _, shard := range shards {
+		for _, node := range shard.Replicas {
+			if node.LacksProof && !node.IsDown {
+				unprovenCount++
+			}
+		}
+	}
+	*w = append(*w, api.ListMissingProofWarnings(unprovenCount)...)
 	for _, shard := range shards {
 		if fencedCount += shard.FencedSlots.Len(); !shard.IsServing {
 			w.add("%s", api.FormatNoLeaderWarning(shard.ID))

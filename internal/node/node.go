@@ -150,7 +150,11 @@ type adminRouter struct {
 	controllers *transport.Group
 }
 
+// CallController stands in for the controllers in the two methods that must work without them.
 func (r adminRouter) CallController(ctx context.Context, method string, request []byte) ([]byte, error) {
+	if method == api.GetDirectStatus.Name() || method == api.TrustDisks.Name() {
+		return r.CallNode(ctx, method, request)
+	}
 	return r.controllers.CallRaw(ctx, method, request)
 }
 

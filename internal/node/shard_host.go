@@ -147,7 +147,10 @@ func (h *shardHost) closeShard() error {
 // yieldLeadership moves the shard's leadership elsewhere before a shutdown.
 func (h *shardHost) yieldLeadership() {
 	s := h.getShard()
-	if s == nil || !s.IsLeader() {
+	if s == nil {
+		return
+	}
+	if s.GetReplica().AnnounceShutdown(); !s.IsLeader() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)

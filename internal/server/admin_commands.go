@@ -22,7 +22,7 @@ const (
 )
 
 // reportMethods change nothing and reveal no keys, so every user may call them.
-var reportMethods = []string{api.GetClusterStatus.Name(), api.ListMigrations.Name(), api.CheckStop.Name()}
+var reportMethods = []string{api.GetClusterStatus.Name(), api.GetDirectStatus.Name(), api.ListMigrations.Name(), api.CheckStop.Name()}
 
 // methodErrorCodes are the codes of the RESP errors that a method passes on from the shard.
 var methodErrorCodes = []string{"ERR", "OOM", "UNAVAILABLE", "UNKNOWNOUTCOME", "NOSCRIPT", "WRONGTYPE", "CROSSSLOT"}

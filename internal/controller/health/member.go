@@ -42,6 +42,7 @@ func (m Member) DescribeHealth(ctx context.Context, request api.HealthRequest) (
 	health.Process, health.Leader, health.Term = m.DescribeProcess(), status.Leader, status.Term
 	health.Process.Warnings = append(health.Process.Warnings, status.ListVersionWarnings()...)
 	health.CommitIndex, health.AppliedIndex, health.IsDiskFull = status.CommitIndex, status.AppliedIndex, status.IsDiskFull
+	health.Detail, health.LacksProof = status.Detail, status.LacksProof
 	health.CanVote = status.IsDiskProven && (status.Role == replica.RoleLeader || status.Role == replica.RoleFollower)
 	if status.Role == replica.RoleLeader {
 		for _, member := range status.Members {
@@ -61,13 +62,18 @@ type Answers map[string]*api.MemberHealth
 
 // AskMembers calls the members at addresses in parallel.
 func AskMembers(ctx context.Context, endpoint *transport.Endpoint, addresses []string, request api.HealthRequest) Answers {
+	return concurrent.Collect(addresses, len(addresses), func(address string) (api.MemberHealth, error) {
+		return AskMember(ctx, endpoint, address, request)
+	})
+}
+
+// AskMember calls the member at address, with a timeout.
+func AskMember(ctx context.Context, endpoint *transport.Endpoint, address string, request api.HealthRequest) (api.MemberHealth, error) {
 	timeout := answerTimeout
 	if request.MinAppliedIndex > 0 {
 		timeout = 3 * answerTimeout // The member may wait for its peers and for its apply.
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return concurrent.Collect(addresses, len(addresses), func(address string) (api.MemberHealth, error) {
-		return api.GetMemberHealth.Call(ctx, endpoint, address, request)
-	})
+	return api.GetMemberHealth.Call(ctx, endpoint, address, request)
 }

@@ -132,6 +132,9 @@ func Run(ctx context.Context, config Config) error {
 	if err == nil {
 		member := health.Member{Endpoint: config.Endpoint, GetStatus: a.getReplicaStatus, DescribeProcess: config.DescribeProcess}
 		api.GetMemberHealth.Handle(config.Endpoint, member.DescribeHealth)
+		api.GetDirectStatus.Handle(config.Endpoint, a.getDirectStatus)
+		api.TrustDisks.Handle(config.Endpoint, a.trustDisks)
+		api.TrustOwnDisk.Handle(config.Endpoint, a.trustOwnDisk)
 		api.GetRoute.Handle(config.Endpoint, a.getRoute)
 		api.GetShardLoad.Handle(config.Endpoint, a.getLoad)
 		api.YieldLeadership.Handle(config.Endpoint, a.yieldLeadership)

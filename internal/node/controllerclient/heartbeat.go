@@ -112,7 +112,7 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 		status := shard.GetReplica().GetStatus()
 		report := &api.ReplicaReport{
 			Shard: shard.assignment.Shard, Leader: status.Leader, Term: status.Term,
-			AppliedIndex: status.AppliedIndex, IsDiskFull: status.IsDiskFull, Detail: status.Detail,
+			AppliedIndex: status.AppliedIndex, IsDiskFull: status.IsDiskFull, Detail: status.Detail, LacksProof: status.LacksProof,
 		}
 		heartbeat.Replica, heartbeat.Process.Warnings = report, append(heartbeat.Process.Warnings, status.ListVersionWarnings()...)
 		if !shard.IsLeader() || status.Leader != heartbeat.PeerAddress {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -39,6 +40,8 @@ type Membership struct {
 }
 
 func sortAddresses(addresses []string) []string { return slices.Sorted(slices.Values(addresses)) }
+
+func compareAddresses(a, b Member) int { return cmp.Compare(a.Address, b.Address) }
 
 // ValidateAddresses checks a list of peer addresses.
 func ValidateAddresses(addresses []string) error {

@@ -93,6 +93,8 @@ type Config struct {
 	Peers            []string
 	MayBootstrap     bool
 	AnnouncesCommits bool
+	// Incarnation is not zero, and differs for every Node at Address.
+	Incarnation uint64
 
 	Log    Log
 	Host   Host
@@ -128,6 +130,7 @@ type Node struct {
 	leadership leadershipState
 	recovery   recoveryState
 	fencing    fencingState
+	witness    witnessState
 	versions   versionState
 	// proposals are unapplied, in the order of their entries.
 	proposals []*Proposal
@@ -141,14 +144,17 @@ func NewNode(config Config, stored StoredState) (*Node, *Transition) {
 	isMember := stored.metadata.MemberID != 0
 	n.recovery = recoveryState{hasHistory: stored.HasHistory, isStale: isMember && stored.freshness == raftlog.FreshnessStale}
 	n.fencing = fencingState{isRestarted: isMember, isFirstCheckPending: isMember}
-	mayStart := isMember && stored.metadata.SupersededBy == 0 && stored.freshness == raftlog.FreshnessProven
+	n.recovery.reachesMarker = isMember && stored.freshness == raftlog.FreshnessProven
 	return n, &Transition{
 		disk: disk{metadata: stored.metadata, appliedIndex: stored.appliedIndex},
 		write: func(d *disk) error {
-			if mayStart {
-				return d.startProven()
+			switch {
+			case !n.recovery.reachesMarker:
+				return nil
+			case d.metadata.SupersededBy != 0 || d.metadata.CleanShutdown != nil:
+				return d.log.StartDurabilityMarker()
 			}
-			return nil
+			return d.startProven()
 		},
 		finish: func() {
 			if n.recovery.isStale {

@@ -15,6 +15,14 @@ type ProbeRequest struct {
 	IsRestarting bool `json:"is_restarting"`
 	// IsLeader means that the leader checks for a newer generation, which its followers then do too.
 	IsLeader bool `json:"is_leader"`
+
+	// The next fields are those of the sender's Report.
+	Address        string         `json:"address,omitempty"`
+	Incarnation    uint64         `json:"incarnation,omitempty"`
+	IsStopping     bool           `json:"is_stopping,omitempty"`
+	WitnessRecords WitnessRecords `json:"witness_records,omitempty"`
+	// ReplacedRecords asks each listed recipient to replace that record of the sender by one of Incarnation.
+	ReplacedRecords WitnessRecords `json:"replaced_records,omitempty"`
 }
 
 // HandleProbe precedes the MakeReport that answers request, in an earlier step.
@@ -26,6 +34,7 @@ func (n *Node) HandleProbe(request ProbeRequest) {
 	if request.MemberID != 0 && (n.metadata.MemberID == 0 && n.config.MayBootstrap || n.isAtGenesis() && n.isFirstPeer()) {
 		n.noteBootstrappedPeer(request.MemberID)
 	}
+	n.noteStoppedWitness(request)
 	if request.IsLeader && !n.isLeader() {
 		n.host.RequestTask(TaskGenerationCheck)
 	}
@@ -50,6 +59,7 @@ func (n *Node) MakeReport(askingID uint64) Report {
 		IsFresh: (n.metadata.MemberID == 0 || n.isAtGenesis() && !n.recovery.isStale) && !n.recovery.hasHistory,
 		IsStale: n.recovery.isStale, Term: n.state.Term, Last: n.last, Membership: n.metadata.Membership, IsLeader: n.isLeader(),
 		SupersededBy: n.metadata.SupersededBy, SupportedVersion: clusterversion.Latest,
+		Incarnation: n.config.Incarnation, IsStopping: n.witness.isStopping, CleanShutdown: n.metadata.CleanShutdown, WitnessRecords: n.metadata.WitnessRecords,
 	}
 	own.Acknowledged.Index = n.getMatchIndex(askingID)
 	// An unknown term never matches, which makes the asking replica rejoin.
@@ -90,5 +100,7 @@ type Probe struct {
 func (p *Report) MakeProbe(otherAddresses ...string) Probe {
 	addresses := slices.Compact(sortAddresses(slices.Concat(p.Peers, p.listAddresses(), otherAddresses)))
 	addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == p.Address })
-	return Probe{addresses, ProbeRequest{MemberID: p.MemberID, IsLeader: p.IsLeader}}
+	return Probe{addresses, ProbeRequest{
+		MemberID: p.MemberID, IsLeader: p.IsLeader, Address: p.Address, Incarnation: p.Incarnation, IsStopping: p.IsStopping, WitnessRecords: p.WitnessRecords,
+	}}
 }

@@ -29,6 +29,12 @@ type recoveryState struct {
 	isStale bool
 	// isDiverged means that the log contradicts the leader's committed entries.
 	isDiverged bool
+	// reachesMarker means that the log had reached its durability marker when the process started.
+	reachesMarker bool
+	// lacksProof means that the last attempt failed only because a voter did not answer, and no leader did.
+	lacksProof bool
+	// isTrusted means that an operator has declared the disk current, so that no silent voter is awaited.
+	isTrusted bool
 	// hasHistory is StoredState.HasHistory.
 	hasHistory  bool
 	isRestoring bool
@@ -85,6 +91,21 @@ func (n *Node) IsProofDue() bool {
 // FinishProof removes the vote floor.
 func (n *Node) FinishProof() { n.recovery.voteFloor = raftlog.Position{} }
 
+// LacksProof reports whether the node waits for a silent voter to prove that its disk is current.
+func (n *Node) LacksProof() bool { return n.recovery.lacksProof && !n.hasLeader() && !n.isProven() }
+
+// TrustDisk ends that wait on an operator's word, and reports whether there was one. The node keeps its log and its
+// member ID, and still respects the positions of the voters that answer.
+func (n *Node) TrustDisk() bool {
+	if !n.LacksProof() {
+		return false
+	}
+	n.recovery.isTrusted = true
+	n.host.Log(slog.LevelWarn, "an operator has declared that the disk is current")
+	n.host.RequestTask(TaskRecovery)
+	return true
+}
+
 // NeedsRecovery reports whether the node must ask its peers how to get back into its group.
 func (n *Node) NeedsRecovery() bool {
 	return n.raft == nil || n.recovery.isStale || !n.hasLeader() && (n.isAtGenesis() || n.election.leaderlessTicks >= probeAfterTicks)
@@ -132,7 +153,9 @@ func (n *Node) PlanRecovery(attempt *RecoveryAttempt, peers map[string]Report) (
 	plan := planRecovery(recoveryInput{
 		own: attempt.Own, peers: peers, mayBootstrap: n.config.MayBootstrap, isRunning: attempt.isRunning, isProven: attempt.isProven,
 		holdsEntry: n.holdsEntry, awaitsAnswers: n.recovery.lackingTicks < rejoinAfterTicks,
+		reachesMarker: n.recovery.reachesMarker, isTrusted: n.recovery.isTrusted,
 	})
+	n.recovery.lacksProof = plan.lacksProof && !plan.lacksAnswer
 	if n.recovery.lacksAnswer = plan.lacksAnswer; !plan.lacksAnswer && plan.action != actionJoin {
 		n.recovery.lackingTicks = 0
 	}
@@ -143,6 +166,10 @@ func (n *Node) PlanRecovery(attempt *RecoveryAttempt, peers map[string]Report) (
 		step.Transition = n.makeBootstrapTransition(attempt, peers)
 	case plan.action == actionAdoptMembership:
 		step.Transition = n.makeAdoptionTransition(plan.membership)
+	case plan.action == actionResumeProven:
+		step.Transition = n.makeRecoveryTransition(attempt, (*disk).startProven, func() {
+			n.host.Log(slog.LevelInfo, "resuming after a clean shutdown", "witness", attempt.Own.CleanShutdown.Witness.Address)
+		})
 	case plan.action == actionResume && !attempt.isRunning:
 		step.Transition = n.makeResumeTransition(attempt, plan)
 	case plan.action == actionResume:

@@ -28,6 +28,12 @@ type Report struct {
 	IsLeader      bool     `json:"is_leader"`
 	// Acknowledged is the last entry that the leader counts as stored by the asking member.
 	Acknowledged raftlog.Position `json:"acknowledged"`
+
+	// Incarnation identifies the process. It is zero for release 0.2.0.
+	Incarnation    uint64         `json:"incarnation,omitempty"`
+	IsStopping     bool           `json:"is_stopping,omitempty"`
+	CleanShutdown  *CleanShutdown `json:"clean_shutdown,omitempty"`
+	WitnessRecords WitnessRecords `json:"witness_records,omitempty"`
 	// SupportedVersion is that of the replica's binary.
 	SupportedVersion clusterversion.Version `json:"supported_version"`
 }
@@ -40,6 +46,8 @@ const (
 	actionBootstrap
 	// actionResume keeps the member ID, without voting in term or below voteFloor.
 	actionResume
+	// actionResumeProven keeps the member ID after a CleanShutdown.
+	actionResumeProven
 	// actionAdoptMembership continues with membership, which a peer knows to be committed.
 	actionAdoptMembership
 	// actionJoin asks leaderAddress for a new member ID.
@@ -52,8 +60,9 @@ type recoveryPlan struct {
 	action recoveryAction
 	// detail explains actionWait and actionRefuse.
 	detail string
-	// lacksAnswer means that actionWait is for a voter that has not answered, although a leader has.
-	lacksAnswer   bool
+	// lacksProof means that actionWait is for a voter that has not answered, and lacksAnswer that a leader has.
+	lacksProof, lacksAnswer bool
+
 	leaderAddress string
 	discardsLog   bool
 	term          uint64
@@ -69,6 +78,8 @@ type recoveryInput struct {
 	mayBootstrap bool
 	isRunning    bool
 	isProven     bool
+	// reachesMarker and isTrusted are those of recoveryState.
+	reachesMarker, isTrusted bool
 	// awaitsAnswers keeps the member ID while a voter has not answered.
 	awaitsAnswers bool
 	// holdsEntry reports whether the own log has, or has compacted, an entry.
@@ -77,6 +88,10 @@ type recoveryInput struct {
 
 func planWait(format string, values ...any) recoveryPlan {
 	return recoveryPlan{detail: fmt.Sprintf(format, values...)}
+}
+
+func planWaitForProof(format string, values ...any) recoveryPlan {
+	return recoveryPlan{detail: fmt.Sprintf(format, values...), lacksProof: true}
 }
 
 // planRecovery decides how a replica gets back into its group.
@@ -105,10 +120,12 @@ func planRecovery(in recoveryInput) recoveryPlan {
 		return recoveryPlan{action: actionAdoptMembership, membership: newest}
 	case in.isProven:
 		return planWait("waiting for an election")
+	case own.CleanShutdown != nil:
+		plan = in.planAfterShutdown(newest)
 	default:
 		plan = in.planResumption(newest)
 	}
-	plan.lacksAnswer = plan.lacksAnswer && hasLeader
+	plan.lacksAnswer = plan.lacksProof && hasLeader
 	if plan.action != actionWait || !hasLeader || plan.lacksAnswer && in.awaitsAnswers {
 		return plan
 	}
@@ -190,10 +207,9 @@ func (in *recoveryInput) planResumption(newest Membership) recoveryPlan {
 		}
 		peer, hasAnswered := in.peers[voter.Address]
 		switch {
+		case !hasAnswered && in.isTrusted:
 		case !hasAnswered:
-			wait := planWait("there is no proof that the disk is current; waiting for %s or for a leader", voter.Address)
-			wait.lacksAnswer = true
-			return wait
+			return planWaitForProof("there is no proof that the disk is current; waiting for %s or for a leader", voter.Address)
 		case peer.MemberID != voter.ID || peer.IsStale || isOtherGroup(newest, peer.Membership):
 			lostIDs[voter.ID] = true
 		case peer.IsLeader && !in.holdsEntry(peer.Acknowledged):

@@ -183,7 +183,8 @@ func (f *faultInjector) damageSecondCopy(_ *server, duration time.Duration) {
 	}
 }
 
-func runSchedule(t testing.TB, seed uint64) *simulation {
+// runSchedule enables a random subset of faults, and all of extraFaults.
+func runSchedule(t testing.TB, seed uint64, extraFaults ...fault) *simulation {
 	voterCount := []int{3, 3, 3, 5}[seed%4]
 	s := newSimulation(t, seed, voterCount, int(seed/4%2))
 	s.networkDelay = []time.Duration{100 * time.Microsecond, time.Millisecond, 10 * time.Millisecond}[s.random.IntN(3)]
@@ -200,7 +201,7 @@ func runSchedule(t testing.TB, seed uint64) *simulation {
 	// A schedule that draws from a few kinds of fault repeats them, and so reaches deeper states.
 	enabled := slices.Clone(faults)
 	s.random.Shuffle(len(enabled), func(i, j int) { enabled[i], enabled[j] = enabled[j], enabled[i] })
-	enabled = enabled[:3+s.random.IntN(len(enabled)-2)]
+	enabled = append(enabled[:3+s.random.IntN(len(enabled)-2)], extraFaults...)
 	meanGap := []time.Duration{50, 300, 700}[s.random.IntN(3)] * time.Millisecond
 	for range faultsPerSchedule {
 		for _, v := range s.servers {
@@ -228,27 +229,31 @@ func runSchedule(t testing.TB, seed uint64) *simulation {
 
 // TestSimulation runs seeded schedules of faults. To see one, pass -first-seed N -schedules 1 -trace-events.
 func TestSimulation(t *testing.T) {
+	runSchedules(t, *scheduleCount, func(t testing.TB, seed uint64) *simulation { return runSchedule(t, seed) },
+		"committed", "dropped", "unknown", "reads at a deposed leader", "snapshots", "failed writes", "damaged disks", "vote floors reached",
+		"resuming with the positions of all other voters", "joined the group as a learner", "transferring leadership",
+		"the leadership transfer timed out", "a quorum answers again", "rejoins of intact disks")
+}
+
+// runSchedules requires that the schedules together cover expectedEvents.
+func runSchedules(t *testing.T, count int, run func(t testing.TB, seed uint64) *simulation, expectedEvents ...string) {
 	var mutex sync.Mutex
 	totals := eventCounts{}
 	t.Cleanup(func() {
 		if t.Failed() || *scheduleCount < defaultScheduleCount {
 			return
 		}
-		for _, name := range []string{
-			"committed", "dropped", "unknown", "reads at a deposed leader", "snapshots", "failed writes", "damaged disks", "vote floors reached",
-			"resuming with the positions of all other voters", "joined the group as a learner", "transferring leadership",
-			"the leadership transfer timed out", "a quorum answers again", "rejoins of intact disks",
-		} {
+		for _, name := range expectedEvents {
 			t.Logf("%9d %s", totals[name], name)
 			require.Positive(t, totals[name], "no schedule covers %q", name)
 		}
 	})
-	for i := range uint64(*scheduleCount) {
+	for i := range uint64(count) {
 		t.Run(fmt.Sprint("seed=", *firstSeed+i), func(t *testing.T) {
 			if !*isSerial {
 				t.Parallel()
 			}
-			s := runSchedule(t, *firstSeed+i)
+			s := run(t, *firstSeed+i)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for name, count := range s.counts {

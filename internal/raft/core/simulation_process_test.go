@@ -27,6 +27,10 @@ type server struct {
 	// The durability marker lasts until a reboot.
 	hasMarker     bool
 	markedVersion uint64
+	// shutdownCopies are the disks after the clean shutdowns that left a proof.
+	shutdownCopies []diskContent
+	// lastIncarnations holds the last process that took part in Raft under each member ID.
+	lastIncarnations map[uint64]uint64
 
 	diskDelay                                             time.Duration
 	diskStalledUntil, applyStalledUntil, readStalledUntil time.Duration
@@ -45,6 +49,8 @@ type process struct {
 	pausedUntil time.Duration
 	streams     []*simulatedStream
 	view        View
+	// storedShutdown is what the process found at its start.
+	storedShutdown *CleanShutdown
 
 	timerVersions [TimerCount]int
 	isRequested   [TaskCount]bool
@@ -63,6 +69,7 @@ func (v *server) start() {
 	}
 	s := v.simulation
 	s.trace("%s starts", v.address)
+	s.startCount++
 	p := &process{server: v, log: v.openLog(), machine: simulatedMachine{v.disk.checkpointIndex}}
 	v.writesUntilFailure = 0
 	stored, err := LoadStoredState(p.log, &p.machine, "group")
@@ -76,9 +83,9 @@ func (v *server) start() {
 	var transition *Transition
 	p.node, transition = NewNode(Config{
 		Group: "group", Address: v.address, Peers: s.peers, MayBootstrap: slices.Contains(s.peers, v.address),
-		AnnouncesCommits: s.announcesCommits, Log: p.log, Host: p, Random: s.random,
+		AnnouncesCommits: s.announcesCommits, Log: p.log, Host: p, Random: s.random, Incarnation: s.startCount,
 	}, stored)
-	v.process = p
+	v.process, p.storedShutdown = p, stored.metadata.CleanShutdown
 	s.require(transition.Write(p.log, &p.machine) == nil && p.node.FinishTransition(transition) == nil, "a node starts")
 	p.RequestTask(TaskRecovery)
 	if p.node.NeedsFirstCheck() {
@@ -130,6 +137,9 @@ func (p *process) scheduleWrite(write func() error, finish func()) {
 func (p *process) finishStep() {
 	if !p.isRunning() {
 		return
+	}
+	if p.node.raft != nil {
+		p.lastIncarnations[p.node.metadata.MemberID] = p.node.config.Incarnation
 	}
 	output := p.node.FinishStep()
 	output.RunCallbacks()
@@ -183,7 +193,9 @@ func (p *process) BeginLeadership() {
 }
 
 func (p *process) Log(level slog.Level, message string, attributes ...any) {
-	p.simulation.counts[message]++
+	if p.simulation.counts[message]++; message == proofResumedMessage {
+		p.checkShutdownProof()
+	}
 	if *isTracing {
 		p.simulation.trace("%s %s %s %v", p.address, level, message, attributes)
 	}
@@ -388,21 +400,28 @@ func (p *process) probePeers(probe Probe, done func(map[string]Report)) {
 		var report Report
 		p.call(address, callTimeout, func(callee *process, reply func()) {
 			callee.node.HandleProbe(probe.Request)
-			callee.schedule(0, func() {
+			answer := func() {
 				report = callee.node.MakeReport(probe.Request.MemberID)
 				report.SupportedVersion = cmp.Or(callee.supportedVersion, report.SupportedVersion)
 				p.simulation.require(report.LoadPendingVoters(callee.log) == nil, "the pending voters load")
 				reply()
-			})
+			}
+			callee.saveWitnessChange(probe.Request.GetWitnessChange(address), func() { callee.schedule(0, answer) })
 		}, func(isAnswered bool) {
+			var change WitnessChange
 			if isAnswered {
-				reports[address] = report
+				change = report.GetWitnessChange()
 			}
-			if pendingCount--; pendingCount == 0 {
-				finish()
-			} else if isAnswered && report.IsLeader {
-				p.schedule(100*time.Millisecond, finish)
-			}
+			p.saveWitnessChange(change, func() {
+				if isAnswered {
+					reports[address] = report
+				}
+				if pendingCount--; pendingCount == 0 {
+					finish()
+				} else if isAnswered && report.IsLeader {
+					p.schedule(100*time.Millisecond, finish)
+				}
+			})
 		})
 	}
 	if pendingCount == 0 {

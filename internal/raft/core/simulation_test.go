@@ -46,6 +46,7 @@ type simulation struct {
 	now        time.Duration
 	events     eventQueue
 	eventCount uint64
+	startCount uint64
 
 	servers []*server
 	// peers are the addresses of the first voters, and addresses those that should vote now.
@@ -92,7 +93,7 @@ func newSimulation(t testing.TB, seed uint64, voterCount, spareCount int) *simul
 		committed: []committedEntry{{}, {term: genesis.Term}}, leaders: map[uint64]uint64{}, counts: eventCounts{},
 	}
 	for i := range voterCount + spareCount {
-		s.servers = append(s.servers, &server{simulation: s, address: string(rune('a' + i)), diskDelay: time.Millisecond})
+		s.servers = append(s.servers, &server{simulation: s, address: string(rune('a' + i)), diskDelay: time.Millisecond, lastIncarnations: map[uint64]uint64{}})
 		if i < voterCount {
 			s.peers = append(s.peers, s.servers[i].address)
 		}

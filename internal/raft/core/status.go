@@ -55,7 +55,9 @@ type Status struct {
 	ElectionCounts map[Cause]uint64 `json:"election_counts,omitempty"`
 	// IsDiskProven is false until a restarted replica is known to hold all that it has acknowledged.
 	IsDiskProven bool `json:"is_disk_proven"`
-	IsDiskFull   bool `json:"is_disk_full"`
+	// LacksProof is true while only a silent voter, or an operator, can prove that.
+	LacksProof bool `json:"lacks_proof,omitzero"`
+	IsDiskFull bool `json:"is_disk_full"`
 	// IsIncomplete is true while the state machine fetches data of applied entries.
 	IsIncomplete bool `json:"is_incomplete,omitzero"`
 	// ClusterVersion is zero until the replica has joined.
@@ -100,7 +102,7 @@ func (n *Node) GetStatus() Status {
 		ElectionCounts: maps.Clone(n.electionCounts), IsDiskProven: n.isProven(), IsDiskFull: n.isDiskFull, IsIncomplete: n.applier.isIncomplete,
 	}
 	if status.Leader == "" {
-		status.Detail = n.recovery.detail
+		status.Detail, status.LacksProof = n.recovery.detail, n.LacksProof()
 	}
 	for _, m := range n.metadata.Membership.Members {
 		status.Members = append(status.Members, MemberStatus{m.Address, m.IsVoter, n.getMatchIndex(m.ID), n.isLeader() && n.isSelfOrActive(m.ID)})

@@ -45,6 +45,9 @@ func (r *Replica) runRecovery() {
 	}
 }
 
+// TrustDisk is core.Node.TrustDisk.
+func (r *Replica) TrustDisk() bool { return queryNode(r, r.node.TrustDisk) }
+
 // attemptRecovery returns only errors that stop the replica.
 func (r *Replica) attemptRecovery(attempt *core.RecoveryAttempt) (hasProgressed bool, err error) {
 	if err := attempt.Own.LoadPendingVoters(r.log); errors.Is(err, raft.ErrCompacted) {

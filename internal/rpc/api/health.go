@@ -40,12 +40,18 @@ type MemberHealth struct {
 	// CanVote is false for a learner, and for a replica whose disk is not proven to be current.
 	CanVote    bool `json:"can_vote"`
 	IsDiskFull bool `json:"is_disk_full,omitempty"`
+	// Detail and LacksProof are those of NodeStatus.
+	Detail     string `json:"detail,omitempty"`
+	LacksProof bool   `json:"lacks_proof,omitempty"`
 	// Voters and InactiveMembers are peer addresses, and are set only by a leader.
 	Voters          []string `json:"voters,omitempty"`
 	InactiveMembers []string `json:"inactive_members,omitempty"`
 	// UnreachablePeers are those of HealthRequest.Peers that did not answer.
 	UnreachablePeers []string `json:"unreachable_peers,omitempty"`
 }
+
+// IsLeader reports whether the member leads its group.
+func (h *MemberHealth) IsLeader() bool { return len(h.Voters) > 0 }
 
 // StopRequest names processes that would stop together.
 type StopRequest struct {

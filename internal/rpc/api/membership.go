@@ -61,7 +61,8 @@ type ReplicaReport struct {
 	AppliedIndex uint64 `json:"applied_index"`
 	IsDiskFull   bool   `json:"is_disk_full,omitempty"`
 	// Detail says what a replica without a leader is waiting for.
-	Detail string `json:"detail,omitempty"`
+	Detail     string `json:"detail,omitempty"`
+	LacksProof bool   `json:"lacks_proof,omitempty"`
 	// Leadership is set only by a leader that serves requests.
 	Leadership *LeaderReport `json:"leadership,omitempty"`
 }

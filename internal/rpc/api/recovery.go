@@ -1,6 +1,10 @@
 package api
 
-import "github.com/slotkv/slotkv/internal/rpc/transport"
+import (
+	"fmt"
+
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
 
 // ForceRecoveryRequest names the replica that becomes the only voter of its group.
 type ForceRecoveryRequest struct {
@@ -17,3 +21,26 @@ type ForceRecoveryResponse struct {
 
 // ForceRecovery is served by every node. It overrides the wait for a quorum.
 const ForceRecovery = transport.Method[ForceRecoveryRequest, ForceRecoveryResponse]("replica.force_recovery")
+
+// TrustedDisks has the client address of each node, and the address of each controller.
+type TrustedDisks struct {
+	// Trusted were waiting for a proof that their disks are current.
+	Trusted     []string `json:"trusted"`
+	Unreachable []string `json:"unreachable"`
+}
+
+const (
+	// TrustDisks is served by every node, which calls TrustOwnDisk on each node and controller.
+	TrustDisks = transport.Method[Empty, TrustedDisks]("cluster.trust_disks")
+	// TrustOwnDisk returns whether the replica was waiting for a proof.
+	TrustOwnDisk = transport.Method[Empty, bool]("replica.trust_disk")
+)
+
+// ListMissingProofWarnings returns one warning if replicaCount replicas wait for a proof, and none for zero.
+func ListMissingProofWarnings(replicaCount int) []string {
+	if replicaCount == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("replicas that cannot prove that their disks are current while a peer is down: %d; "+
+		"start that peer, or run 'slotkv trust-disks' if no disk was restored from a copy", replicaCount)}
+}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -16,7 +17,9 @@ type ClusterStatus struct {
 	// IsFormed is true once the slots have been dealt.
 	IsFormed bool `json:"is_formed"`
 	// IsReady is true while the cluster is formed and every shard is serving.
-	IsReady     bool               `json:"is_ready"`
+	IsReady bool `json:"is_ready"`
+	// IsDirect marks the result of GetDirectStatus, which lacks the epoch, the load, spares and migrations.
+	IsDirect    bool               `json:"is_direct,omitempty"`
 	Controllers []ControllerStatus `json:"controllers"`
 	Shards      []ShardStatus      `json:"shards"`
 	// Spares are the nodes without a shard, including those that wait for one to form.
@@ -88,6 +91,8 @@ type NodeStatus struct {
 	Version        string `json:"version,omitempty"`
 	// Detail says what a replica without a leader is waiting for.
 	Detail string `json:"detail,omitempty"`
+	// LacksProof is true while the replica waits for a silent peer or for TrustDisks.
+	LacksProof bool `json:"lacks_proof,omitempty"`
 }
 
 // Imbalance holds, for each metric, the largest shard's value over the mean. 1 is perfect balance.
@@ -99,6 +104,14 @@ type Imbalance struct {
 
 // GetClusterStatus is served by the controller's leader.
 const GetClusterStatus = transport.Method[Empty, ClusterStatus]("cluster.status")
+
+// GetDirectStatus is served by every node, which asks each process about itself.
+const GetDirectStatus = transport.Method[Empty, ClusterStatus]("cluster.direct_status")
+
+// HasControllerLeader reports whether a controller leads.
+func (s ClusterStatus) HasControllerLeader() bool {
+	return slices.ContainsFunc(s.Controllers, func(controller ControllerStatus) bool { return controller.IsLeader })
+}
 
 // FindShard returns the shard with the given ID.
 func (s ClusterStatus) FindShard(id ShardID) (ShardStatus, error) {

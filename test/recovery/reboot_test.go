@@ -1,0 +1,106 @@
+package recovery
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+// listMachine returns the node and the controller that share the machine at index.
+func (f *shardFixture) listMachine(index int) []*clustertest.Process {
+	return []*clustertest.Process{f.ListShardNodes(0)[index], f.ListControllers()[index]}
+}
+
+func (f *shardFixture) startAfterReboot(processes ...*clustertest.Process) {
+	for _, p := range processes {
+		require.NoError(f.t, replica.RemoveDurabilityMarkers(f.GetDataDirectory(p)))
+	}
+	f.Start(processes...)
+}
+
+// requireService shows that the shard and the controllers both commit.
+func (f *shardFixture) requireService() {
+	f.t.Helper()
+	f.writeKeys(5, 100)
+	f.requireAllKeys()
+	clustertest.WaitUntil(f.t, "the controllers list a serving shard", func() error {
+		if result := clustertest.RunCommand(f.t, "status", "--seed", f.GetSeed()); result.ExitCode != 0 {
+			return fmt.Errorf("%s%s", result.Stdout, result.Stderr)
+		}
+		return nil
+	})
+}
+
+func TestCleanRebootsBesideADeadMachineNeedNoOperator(t *testing.T) {
+	f := startShard(t, clustertest.Options{})
+	f.writeKeys(50, 100)
+	f.Kill(f.listMachine(0)...)
+	for _, rebooted := range [][]*clustertest.Process{f.listMachine(1), slices.Concat(f.listMachine(1), f.listMachine(2))} {
+		f.Stop(rebooted...)
+		f.startAfterReboot(rebooted...)
+		f.requireService()
+	}
+}
+
+func TestCopyOfACleanShutdownDoesNotVote(t *testing.T) {
+	f := startShard(t, clustertest.Options{})
+	nodes, copyDirectory := f.ListShardNodes(0), filepath.Join(t.TempDir(), "copy")
+	dead, restored, witness := nodes[0], nodes[1], nodes[2]
+	f.Kill(dead)
+	f.Stop(restored)
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(f.GetDataDirectory(restored))))
+	f.startAfterReboot(restored)
+	f.writeKeys(5, 100)
+	f.Kill(witness)
+	f.Start(dead)
+	f.writeKeys(5, 100)
+
+	f.Kill(dead, restored)
+	f.eraseDisk(restored)
+	require.NoError(t, os.CopyFS(f.GetDataDirectory(restored), os.DirFS(copyDirectory)))
+	f.startAfterReboot(restored)
+	f.Start(witness)
+	f.requireNoAnswer(restored, witness)
+	f.Start(dead)
+	f.requireAllKeys()
+}
+
+func TestStatusNamesAMissingProofAndOneCommandResumesTheCluster(t *testing.T) {
+	f := startShard(t, clustertest.Options{})
+	f.writeKeys(50, 100)
+	survivors := slices.Concat(f.listMachine(1), f.listMachine(2))
+	f.Kill(f.ListRunning()...)
+	f.startAfterReboot(survivors...)
+
+	var status api.ClusterStatus
+	clustertest.WaitUntil(t, "the status counts the waiting replicas", func() error {
+		result := clustertest.RunCommand(t, "status", "--seed", f.GetSeed(), "--json")
+		require.NotZero(t, result.ExitCode)
+		require.NoError(t, json.Unmarshal([]byte(result.Stdout), &status), result.Stderr)
+		if !slices.Equal(status.Warnings[:1], api.ListMissingProofWarnings(len(survivors))) {
+			return fmt.Errorf("the warnings are %q", status.Warnings)
+		}
+		return nil
+	})
+	require.Equal(t, 16384, status.Shards[0].SlotCount)
+	require.Contains(t, strings.Join(status.Warnings, "\n"), "no proof that the disk is current; waiting for "+f.listMachine(0)[0].PeerAddress)
+
+	clustertest.RequireFailure(t, "--no-disk-was-restored", "trust-disks", "--seed", f.GetSeed())
+	var result api.TrustedDisks
+	require.NoError(t, json.Unmarshal([]byte(f.RunCLI("trust-disks", "--no-disk-was-restored", "--json")), &result))
+	require.Len(t, result.Trusted, len(survivors))
+	require.Len(t, result.Unreachable, len(f.listMachine(0)))
+	f.requireService()
+	f.startAfterReboot(f.listMachine(0)...)
+	f.requireRejoined(f.listMachine(0)[0])
+}
