@@ -67,7 +67,7 @@ its fence record, so no table lies wholly inside a range delete, and once new da
 space than was free. The old margin had only made this rarer. A replica without room for both copies now compacts between the
 clear and the load, when the compaction writes almost nothing. 12 of 12 runs passed after that, in 8 s instead of 9 to 35 s.
 A later run was refused by 1 MiB. Pebble's size omits the tables that a checkpoint is writing, so the check now measures the
-directory. The test's volumes have 140 MiB since, because its own change of capacity can leave an oversized ballast.
+directory.
 
 ## Do the tests catch the faults?
 

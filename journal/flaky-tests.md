@@ -76,3 +76,17 @@ free, which failed two runs after the build cache had filled the disk.
   five slots with load.
 - That CPU starvation would be the best amplifier. Two cores slow everything evenly and exposed nothing.
 - That the promise check's fixed seed makes its self-test deterministic. The outcomes of the operations are not.
+
+## Loosened tests, restored
+
+| Commit | Had been loosened | Now |
+| --- | --- | --- |
+| 038e60a | transactions of redis-py and phpredis were retried until they passed; the check of a forwarded transaction was deleted | both as before; 10 and 25 runs passed at a load average of 95 on 32 cores |
+| fcda332 | an incremental backup could have 1/25 of the full one, not 1/100; volumes of 140 MiB, not 134 | the volumes as before (10 runs); for the size see below |
+| 685d33b | the workloads of `pointread` were halved | as before |
+| 3a72e80 | 500 schedules of overlapping batches, not 1,000 | as before |
+| 79a25fb | the slowest request had to exceed 0, not 50 ms | as before; the test had found that `os.clock` was constant |
+| 5517dbb | the error of `Prefetch` was discarded | it must be nil, or errno 0 from Pebble's own file on tmpfs |
+
+The old bound of the incremental backup fails every time: it has 52 bytes of data and an index of 169,440, which is 1/69 of the
+compressed full backup. The test now bounds the copied data to 1,000 bytes, and the total to 1/100 of the uncompressed records.

@@ -232,7 +232,7 @@ func TestStalledGroupGetsABoundedNumberOfBatches(t *testing.T) {
 func TestOverlappingBatchesAreLinearizable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		overlapCount := 0
-		for seed := range uint64(500) {
+		for seed := range uint64(1000) {
 			g, random := newModelGroup(), rand.New(rand.NewPCG(seed, 0))
 			g.committer.schedule.recordRoundTrip(time.Second)
 			executeCommand := func() {
@@ -276,6 +276,6 @@ func TestOverlappingBatchesAreLinearizable(t *testing.T) {
 			}
 			require.False(t, slices.ContainsFunc(g.futures, func(f CommitFuture) bool { return !f.IsResolved() }), "seed %d", seed)
 		}
-		require.Greater(t, overlapCount, 50, "too few schedules end with several rounds and entries in flight")
+		require.Greater(t, overlapCount, 100, "too few schedules end with several rounds and entries in flight")
 	})
 }

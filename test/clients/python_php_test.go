@@ -4,14 +4,12 @@ package clients
 
 import (
 	"cmp"
-	"crypto/rand"
 	"fmt"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
@@ -27,31 +25,24 @@ func TestRedisPy(t *testing.T) {
 // These clients send nothing but transactions, so no other command corrects their map.
 func TestTransactionsOfRedisPyAndPHPRedisGetNoRedirect(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
-	for name, change := range map[string]func(){
-		"a cutover":         func() { cluster.Migrate(movingSlots, 1-cluster.FindOwner(0).Shard) },
-		"a leader's change": func() { cluster.RunCLI("shard", "transfer-leadership", fmt.Sprint(cluster.FindOwner(0).Shard)) },
+	drivers := map[string]*processDriver{
+		"redis-py": startProcessDriver(t, getPython(), "python/transactions.py", cluster.GetSeed(), counterKeys[0]),
+		"phpredis": startProcessDriver(t, "php", "php/transactions.php", cluster.GetSeed(), counterKeys[1]),
+	}
+	for round, change := range []func(){
+		func() {},
+		func() { cluster.Migrate(movingSlots, 1) },
+		func() { cluster.RunCLI("shard", "transfer-leadership", "1") },
+		func() { cluster.Migrate(movingSlots, 0) },
+		func() { cluster.RunCLI("shard", "transfer-leadership", "0") },
 	} {
-		// A redirect fails every attempt, and an unplanned election or a stall only one.
-		clustertest.WaitUntil(t, "transactions follow "+name, func() error {
-			cluster.WaitUntilReady()
-			drivers := []*processDriver{
-				startProcessDriver(t, getPython(), "python/transactions.py", cluster.GetSeed(), slot.MakeKey(0, rand.Text())),
-				startProcessDriver(t, "php", "php/transactions.php", cluster.GetSeed(), slot.MakeKey(0, rand.Text())),
-			}
-			for _, d := range drivers {
-				defer func() { require.NoError(t, d.stop()) }()
-			}
-			for round, expected := range []string{"2 0", "4 0", "6 0"} {
-				if round == 1 {
-					change()
-				}
-				for _, d := range drivers {
-					if line := d.exchangeLine(); line != expected {
-						return fmt.Errorf("%s printed %q, expected %q", d.process.Args[1], line, expected)
-					}
-				}
-			}
-			return nil
-		})
+		change()
+		cluster.WaitUntilReady()
+		for name, d := range drivers {
+			require.Equal(t, fmt.Sprint(2*(round+1), " 0"), d.exchangeLine(), "%s in round %d", name, round)
+		}
+	}
+	for _, d := range drivers {
+		require.NoError(t, d.stop())
 	}
 }

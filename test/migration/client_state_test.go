@@ -47,9 +47,12 @@ func TestConnectionStateAcrossValkeyMigrationCommand(t *testing.T) {
 	key, list, channel := slot.MakeKey(7, "key"), slot.MakeKey(7, "list"), slot.MakeKey(7, "channel")
 	transaction, watcher := dialRawClient(t, cluster, source), dialRawClient(t, cluster, source)
 	blocked, subscriber := dialRawClient(t, cluster, source), dialRawClient(t, cluster, source)
-	// A client that waits for the reply to MULTI would have its transaction forwarded.
 	transaction.requireReply("MULTI\nSET "+key+" 1", "+OK")
 	transaction.requireReply("", "+QUEUED")
+	// A client that waits for the reply to MULTI has its transaction forwarded.
+	forwarded, forwardedKey := dialRawClient(t, cluster, source), slot.MakeKey(7, "forwarded")
+	forwarded.requireReply("MULTI", "+OK")
+	forwarded.requireReply("INCR "+forwardedKey, "+QUEUED")
 	watcher.requireReply("WATCH "+key, "+OK")
 	blocked.requireReply("PING\nBLPOP "+list+" 0", "+PONG")
 	subscriber.requireReply("SSUBSCRIBE "+channel, "ssubscribe")
@@ -60,6 +63,7 @@ func TestConnectionStateAcrossValkeyMigrationCommand(t *testing.T) {
 	blocked.requireReply("", moved)
 	subscriber.requireReply("", "sunsubscribe")
 	transaction.requireReply("EXEC", moved)
+	forwarded.requireReply("EXEC", "*1 :1")
 	watcher.requireReply("MULTI", "+OK")
 	watcher.requireReply("SET "+key+" 2", "+QUEUED")
 	watcher.requireReply("EXEC", "*-1")
@@ -72,6 +76,7 @@ func TestConnectionStateAcrossValkeyMigrationCommand(t *testing.T) {
 	blocked.requireReply("", "element")
 	subscriber.requireReply("", "news")
 	require.Zero(t, target.Exists(t.Context(), key, list).Val())
+	require.Equal(t, "1", target.Get(t.Context(), forwardedKey).Val())
 
 	clustertest.WaitUntil(t, "the destination reports success", func() error {
 		if status := fmt.Sprint(target.Do(t.Context(), "CLUSTER", "GETSLOTMIGRATIONS").Val()); !strings.Contains(status, "success") {

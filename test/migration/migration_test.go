@@ -193,19 +193,21 @@ func testLateDrain(t *testing.T, cluster *clustertest.Cluster) {
 	require.NoError(t, traffic.getFailure())
 }
 
-// testSlowestRequest sends the slot's only request to the destination, after the migration has ended.
+// testSlowestRequest runs a long script on the destination, after the migration has ended.
 func testSlowestRequest(t *testing.T, cluster *clustertest.Cluster) {
-	final, destination := cluster.Migrate("130", 1), cluster.NewNodeClient(cluster.FindLeader(1))
+	const script = `local start = os.clock() while os.clock() - start < 0.05 do end return 1`
+	final, client := cluster.Migrate("130", 1), cluster.NewClient()
 	require.Zero(t, final.Progress.SlowestRequestMicros)
 	start := time.Now()
-	require.NoError(t, destination.Set(t.Context(), slot.MakeKey(130, "key"), "value", 0).Err())
+	require.NoError(t, client.Eval(t.Context(), script, []string{slot.MakeKey(130, "key")}).Err())
 	observed := time.Since(start)
-	clustertest.WaitUntil(t, "the controller has the request's latency", func() error {
+	clustertest.WaitUntil(t, "the controller has the script's latency", func() error {
 		listed, err := cluster.Admin.ListMigrations(t.Context(), final.ID)
 		require.NoError(t, err)
-		require.LessOrEqual(t, listed[0].Progress.SlowestRequestMicros, observed.Microseconds())
-		if listed[0].Progress.SlowestRequestMicros == 0 {
-			return fmt.Errorf("migration %d has no slowest request", final.ID)
+		slowest := time.Duration(listed[0].Progress.SlowestRequestMicros) * time.Microsecond
+		require.LessOrEqual(t, slowest, observed)
+		if slowest < 50*time.Millisecond {
+			return fmt.Errorf("the slowest request is %v", slowest)
 		}
 		return nil
 	})

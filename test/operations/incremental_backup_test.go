@@ -37,7 +37,10 @@ func runIncrementalScenario(t *testing.T, parent string, flags ...string) *clust
 	incremental := run("backup", "--dir", parent+"/tuesday", "--base", parent+"/monday")
 	require.Equal(t, []string{"monday"}, incremental.Dependencies)
 	require.Equal(t, full.KeyCount, incremental.KeyCount)
-	require.Less(t, incremental.FileBytes, full.FileBytes/25)
+	// A backup without changes has only its index, whose size follows the uncompressed records.
+	unchanged := run("backup", "--dir", parent+"/wednesday", "--base", parent+"/tuesday")
+	require.Less(t, incremental.FileBytes, full.RecordBytes/100)
+	require.InDelta(t, unchanged.FileBytes, incremental.FileBytes, 1000, "only the chunk of the wallet is copied")
 	clustertest.RequireSuccess(t, append([]string{"backup", "check", "--dir", parent + "/tuesday"}, flags...)...)
 	clustertest.RequireFailure(t, "is not empty", append([]string{"backup", "--seed", c.GetSeed(), "--dir", parent + "/monday"}, flags...)...)
 	clustertest.RequireFailure(t, "not a complete backup", append([]string{"backup", "check", "--dir", parent + "/mon"}, flags...)...)

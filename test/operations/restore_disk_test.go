@@ -84,7 +84,7 @@ func TestRestoreIsRefusedOnlyIfItCannotFit(t *testing.T) {
 	clustertest.RequireFailure(t, "the backup needs about", "restore", "--seed", cluster.GetSeed(), "--dir", directory, "--replace")
 	require.Equal(t, "kept", client.Get(t.Context(), "later").Val())
 
-	setCapacity(140 * mebibyte)
+	setCapacity(134 * mebibyte)
 	cluster.RunCLI("restore", "--dir", directory, "--replace")
 	require.Zero(t, client.Exists(t.Context(), "later").Val())
 	for index := range valueCount {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -126,7 +127,12 @@ func TestWrappedFileReturnsContents(t *testing.T) {
 	wrapped, err := NewLimiter().WrapFile(opened)
 	require.NoError(t, err)
 	defer wrapped.Close()
-	_ = wrapped.Prefetch(int64(len(expected))-10, maxRequestBytes) // On tmpfs this is Pebble's, which always returns an error value.
+	var expectedErr error
+	if wrapped == opened {
+		// On tmpfs the file stays Pebble's, which reports success as errno 0.
+		expectedErr = syscall.Errno(0)
+	}
+	require.Equal(t, expectedErr, wrapped.Prefetch(int64(len(expected))-10, maxRequestBytes))
 	actual := make([]byte, len(expected))
 	_, err = wrapped.ReadAt(actual, 0)
 	require.NoError(t, err)

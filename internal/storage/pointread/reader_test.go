@@ -19,7 +19,7 @@ import (
 
 const (
 	testDirectory = "store"
-	keyCount      = 300
+	keyCount      = 600
 )
 
 // fixture is a database with blocks so small that its tables have partitioned indexes.
@@ -130,7 +130,7 @@ func TestLookupsEqualPebbles(t *testing.T) {
 	}{"ample": {1 << 20, 1000, false}, "small cache": {4 << 10, 1000, true}, "few files": {1 << 20, 3, false}} {
 		t.Run(name, func(t *testing.T) {
 			f, random := newFixture(t, limits.cacheBytes, limits.maxOpenFiles), rand.New(rand.NewPCG(1, uint64(len(name))))
-			for step := range 50 {
+			for step := range 80 {
 				if f.changeRandomly(random, step); step%3 == 0 {
 					require.NoError(t, f.reader.Refresh(f.database))
 				}
@@ -235,7 +235,7 @@ func runConcurrentLookups(t *testing.T, f *fixture) {
 	}
 	defer readers.Wait()
 	defer isDone.Store(true)
-	for step := int64(1); step <= 15; step++ {
+	for step := int64(1); step <= 30; step++ {
 		f.ingestValues(0, 1, fmt.Sprintf("%03d", step))
 		if lastStep.Store(step); step%3 == 0 {
 			f.compactRange(0, keyCount)
@@ -246,7 +246,7 @@ func runConcurrentLookups(t *testing.T, f *fixture) {
 
 func TestFlippedBitNeverYieldsWrongValue(t *testing.T) {
 	errorCount := 0
-	for offset, size := int64(0), int64(1); offset < size; offset += 151 {
+	for offset, size := int64(0), int64(1); offset < size; offset += 61 {
 		f := newFixture(t, 1<<20, 100)
 		f.ingestValues(0, 3, "value")
 		levels, err := f.database.SSTables()

@@ -8,7 +8,6 @@ import sys
 
 from redis.backoff import NoBackoff
 from redis.cluster import RedisCluster
-from redis.exceptions import RedisError
 from redis.retry import Retry
 
 DEFAULT_RETRY_COUNT = 3
@@ -29,11 +28,7 @@ def main() -> None:
         pipeline = client.pipeline(transaction=True)
         pipeline.incr(key)
         pipeline.incr(key)
-        try:
-            value = pipeline.execute()[-1]
-        except RedisError as error:
-            value = type(error).__name__
-        print(value, CountingBackoff.sleep_count, flush=True)
+        print(pipeline.execute()[-1], CountingBackoff.sleep_count, flush=True)
 
 
 if __name__ == "__main__":
