@@ -28,15 +28,17 @@ type applierState struct {
 	applyTicks int
 	// isIncomplete means that the state machine cannot yet read all that it has applied.
 	isIncomplete bool
+	// While isLogOnly, appliedIndex covers only the membership.
+	isLogOnly bool
 }
 
 // SetIncomplete says whether the state machine still fetches data of applied entries. Meanwhile the
-// leader does not count this replica as caught up, so it hands it no leadership.
+// leader does not count this replica as caught up, so it hands it no leadership, and as the leader it hands over.
 func (n *Node) SetIncomplete(isIncomplete bool) { n.applier.isIncomplete = isIncomplete }
 
 // getReportedIndex returns the applied index for the leader.
 func (a *applierState) getReportedIndex() uint64 {
-	if a.isIncomplete {
+	if a.lacksData() {
 		return 0
 	}
 	return a.appliedIndex
@@ -74,6 +76,8 @@ func hasMembershipEntry(request *raftpb.Message) bool {
 type ApplyBatch struct {
 	// Requests hold the entries, in order and possibly as placeholders.
 	Requests []*raftpb.Message
+	// IsLogOnly means that the state machine must not see the entries.
+	IsLogOnly bool
 
 	proposals []*Proposal
 	applied   raftlog.Position
@@ -82,7 +86,7 @@ type ApplyBatch struct {
 // BeginApply takes the queued entries. Until FinishApply, no other batch, transition or snapshot may begin.
 func (n *Node) BeginApply() ApplyBatch {
 	a := &n.applier
-	batch := ApplyBatch{Requests: a.queue, proposals: n.proposals}
+	batch := ApplyBatch{Requests: a.queue, IsLogOnly: a.isLogOnly, proposals: n.proposals}
 	a.queue, a.isApplying = nil, true
 	return batch
 }

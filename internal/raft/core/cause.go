@@ -25,9 +25,11 @@ const (
 	CauseSlowApply Cause = "slow_apply"
 	CauseSlowCPU   Cause = "slow_cpu"
 	CauseCPUSteal  Cause = "cpu_steal"
+	// CauseMissingData means that the previous leader was log-only, or still fetched data.
+	CauseMissingData Cause = "missing_data"
 )
 
-var transferCauses = []Cause{CauseTransfer, CauseShutdown, CauseRemoval, CauseDiskFull, CauseSlowDisk, CauseSlowApply, CauseSlowCPU, CauseCPUSteal}
+var transferCauses = []Cause{CauseTransfer, CauseShutdown, CauseRemoval, CauseDiskFull, CauseSlowDisk, CauseSlowApply, CauseSlowCPU, CauseCPUSteal, CauseMissingData}
 
 // ListCauses returns every Cause.
 func ListCauses() []Cause {

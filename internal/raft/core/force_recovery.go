@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -27,6 +28,9 @@ type ForcedRecovery struct {
 // PlanForcedRecovery refuses while any peer is a leader or has a later log.
 func PlanForcedRecovery(own Report, peers map[string]Report) (ForcedRecovery, error) {
 	plan := ForcedRecovery{membership: own.Membership, term: own.Term, generation: own.GetNewestGeneration().Generation}
+	if own.IsLogOnly {
+		return plan, errors.New("this replica has lost its store; force the recovery on one that has its data")
+	}
 	intactCount := 0
 	if own.isIntactVoter(own.Membership) {
 		intactCount++
@@ -35,7 +39,7 @@ func PlanForcedRecovery(own Report, peers map[string]Report) (ForcedRecovery, er
 		if peer.IsLeader {
 			return plan, fmt.Errorf("the group needs no recovery: %s is its leader", address)
 		}
-		if own.Last.IsBefore(peer.Last) {
+		if own.Last.IsBefore(peer.Last) && !peer.IsLogOnly {
 			return plan, fmt.Errorf("%s has a later log, up to index %d; force the recovery there", address, peer.Last.Index)
 		}
 		if isNewerMembership(peer.Membership, plan.membership) && !isOtherGroup(plan.membership, peer.Membership) {

@@ -170,13 +170,20 @@ func runConfirmations(callbacks []func(bool), isConfirmed bool) {
 // beginLeaderTermIfDue returns a new leader term once the leader has applied everything proposed before.
 func (n *Node) beginLeaderTermIfDue() *LeaderTerm {
 	l := &n.leadership
-	if !n.isLeader() || l.leaderTerm != nil || l.transferee != 0 || l.isCheckingGeneration || l.isSuspended || n.applier.appliedIndex < n.last.Index {
+	if l.leaderTerm != nil || n.applier.isLogOnly || !n.isLeaderReady() {
 		return nil
 	}
 	n.host.StopTimer(TimerOutcome)
 	l.leaderTerm = &LeaderTerm{Term: n.state.Term}
 	n.host.BeginLeaderTerm()
 	return l.leaderTerm
+}
+
+// isLeaderReady reports whether the node leads without restriction and has applied its whole log.
+func (n *Node) isLeaderReady() bool {
+	l := &n.leadership
+	isRestricted := l.transferee != 0 || l.isCheckingGeneration || l.isSuspended || n.applier.appliedIndex < n.last.Index
+	return n.isLeader() && !isRestricted
 }
 
 func (n *Node) endLeaderTerm() {

@@ -41,6 +41,8 @@ type leadershipState struct {
 	// lastChangeIndex is the last entry of the log that may be a membership change.
 	lastChangeIndex uint64
 	requests        membershipRequests
+	// snapshotRecipientIDs are the members for which Host.SendSnapshot has not reported yet.
+	snapshotRecipientIDs []uint64
 }
 
 func (n *Node) beginLeadership() {
@@ -69,6 +71,7 @@ func (n *Node) tickLeader() {
 	}
 	n.updateSuspension()
 	n.tickTransfer()
+	n.repairLogOnlyMembers()
 	l := &n.leadership
 	l.isQuorumDiskFull = !n.hasQuorumWithSpace()
 	n.publishView()

@@ -62,7 +62,7 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	index := s.node.applier.appliedIndex
 	term, err := s.Term(index)
-	if err != nil || index == 0 {
+	if err != nil || index == 0 || s.node.applier.isLogOnly {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term}}, nil

@@ -57,6 +57,11 @@ var mutations = map[string]mutation{
 	"a committed membership is not adopted":   {"recovery_plan.go", "case in.isRunning && !hasLeader &&", "case false &&", "TestVotersLearnOfARemovalFromTheRemovedMember"},
 	"a removed member is released at once":    {"reconfiguration.go", "condition.appliedIndex >= current.Index", "condition.appliedIndex >= 0", "TestReleasedMemberIsNotNeededAfterTheLeaderLosesItsDisk"},
 	"a transfer never times out":              {"transfer.go", "l.transferTicks < transferTimeoutTicks", "true", "TestFailedTransferStartsANewLeaderTerm"},
+	"a log-only leader serves":                {"leader_term.go", " || n.applier.isLogOnly", "", "TestSimulationWithStoreLoss"},
+	"a log-only leader sends a snapshot":      {"library.go", " || s.node.applier.isLogOnly", "", "TestSimulationWithStoreLoss"},
+	"a log-only leader stays":                 {"log_only.go", "return n.applier.lacksData() &&", "return false &&", "TestLogOnlyReplicaPassesItsLogToALaggingOne"},
+	"a log-only leader admits nobody":         {"reconfiguration.go", " || n.applier.isLogOnly && n.isLeaderReady()", "", "TestLogOnlyLeaderAdmitsTheOnlyReplicaWithData"},
+	"an old snapshot replaces the log":        {"snapshot.go", "descriptor.Position.Index < base.Index", "base.Index == 0", "TestLogOnlyReplicaRefusesASnapshotBeforeItsLog"},
 }
 
 // TestSimulationCatchesRemovedGuards builds the simulation against each mutation and expects a failure.

@@ -82,12 +82,14 @@ type followerCondition struct {
 	isPunctual bool
 	// hasLowSteal is stealLow. Earlier versions never say so.
 	hasLowSteal bool
+	isLogOnly   bool
 }
 
 // Bits of the reject hint of a heartbeat response.
 const (
 	hintPunctual = 1 << iota
 	hintLowSteal
+	hintLogOnly
 )
 
 func attachCondition(response *raftpb.Message, condition followerCondition) {
@@ -98,12 +100,15 @@ func attachCondition(response *raftpb.Message, condition followerCondition) {
 	if condition.hasLowSteal {
 		hint |= hintLowSteal
 	}
+	if condition.isLogOnly {
+		hint |= hintLogOnly
+	}
 	response.Commit, response.Reject, response.RejectHint = &condition.appliedIndex, &condition.isDiskFull, &hint
 }
 
 func detachCondition(response *raftpb.Message) followerCondition {
 	hint := response.GetRejectHint()
-	condition := followerCondition{response.GetCommit(), response.GetReject(), hint&hintPunctual != 0, hint&hintLowSteal != 0}
+	condition := followerCondition{response.GetCommit(), response.GetReject(), hint&hintPunctual != 0, hint&hintLowSteal != 0, hint&hintLogOnly != 0}
 	response.Commit, response.Reject, response.RejectHint = nil, nil, nil
 	return condition
 }
@@ -241,7 +246,8 @@ func (n *Node) dropConnection(c *Connection) {
 	c.stream.Close()
 	n.network.accepted = slices.DeleteFunc(n.network.accepted, func(other *Connection) bool { return other == c })
 	if l := n.findLink(c.memberID); l != nil && l.connection == c {
-		l.connection, l.deferredAppend, l.lastAppend = nil, nil, sentAppend{}
+		// A member that has installed a snapshot closes its connections.
+		l.connection, l.deferredAppend, l.lastAppend, l.condition.isLogOnly = nil, nil, sentAppend{}, false
 		if n.isLeader() {
 			n.raft.ReportUnreachable(c.memberID)
 		}
@@ -274,7 +280,9 @@ func (n *Node) tickLinks(elapsedTicks int) {
 func (n *Node) sendMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgHeartbeatResp:
-		attachCondition(message, followerCondition{n.applier.getReportedIndex(), n.isDiskFull, n.ticker.cpu.isPunctual(), n.steal.getLevel() == stealLow})
+		attachCondition(message, followerCondition{
+			n.applier.getReportedIndex(), n.isDiskFull, n.ticker.cpu.isPunctual(), n.steal.getLevel() == stealLow, n.applier.isLogOnly,
+		})
 	case raftpb.MsgTimeoutNow:
 		message.Context = []byte(n.leadership.transferCause)
 	}

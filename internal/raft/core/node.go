@@ -140,13 +140,13 @@ type Node struct {
 // returned transition, after its Write.
 func NewNode(config Config, stored StoredState) (*Node, *Transition) {
 	n := &Node{config: config, log: config.Log, host: config.Host, metadata: stored.metadata, electionCounts: map[Cause]uint64{}}
-	n.applier = applierState{appliedIndex: stored.appliedIndex, applyingIndex: stored.appliedIndex}
+	n.applier = applierState{appliedIndex: stored.appliedIndex, applyingIndex: stored.appliedIndex, isLogOnly: stored.isLogOnly}
 	isMember := stored.metadata.MemberID != 0
 	n.recovery = recoveryState{hasHistory: stored.HasHistory, isStale: isMember && stored.freshness == raftlog.FreshnessStale}
 	n.fencing = fencingState{isRestarted: isMember, isFirstCheckPending: isMember}
 	n.recovery.reachesMarker = isMember && stored.freshness == raftlog.FreshnessProven
 	return n, &Transition{
-		disk: disk{metadata: stored.metadata, appliedIndex: stored.appliedIndex},
+		disk: disk{metadata: stored.metadata, appliedIndex: stored.appliedIndex, isLogOnly: stored.isLogOnly},
 		write: func(d *disk) error {
 			switch {
 			case !n.recovery.reachesMarker:
@@ -159,6 +159,9 @@ func NewNode(config Config, stored StoredState) (*Node, *Transition) {
 		finish: func() {
 			if n.recovery.isStale {
 				n.host.Log(slog.LevelWarn, "the Raft log has lost acknowledged writes; the replica will rejoin as a new member", "last_index", n.last.Index)
+			}
+			if n.applier.isLogOnly {
+				n.host.Log(slog.LevelWarn, "the state machine is lost; the replica keeps its log and its vote, and waits for a snapshot", "last_index", n.last.Index)
 			}
 			n.host.StartTimer(TimerTick, TickInterval)
 		},
@@ -271,7 +274,7 @@ func (n *Node) dispatchMessage(message *raftpb.Message) {
 		n.queueApply(message)
 	case message.GetType() == raftpb.MsgSnap:
 		if recipient := n.metadata.Membership.findMember(message.GetTo()); recipient != nil && n.isLeader() {
-			n.host.SendSnapshot(*recipient)
+			n.sendSnapshot(*recipient)
 		}
 	case message.GetTo() == n.metadata.MemberID:
 		_ = n.raft.Step(message) // It fails only once this member has been removed.

@@ -58,7 +58,7 @@ func (n *Node) MakeReport(askingID uint64) Report {
 		Address: n.config.Address, MemberID: n.metadata.MemberID, Peers: sortAddresses(n.config.Peers),
 		IsFresh: (n.metadata.MemberID == 0 || n.isAtGenesis() && !n.recovery.isStale) && !n.recovery.hasHistory,
 		IsStale: n.recovery.isStale, Term: n.state.Term, Last: n.last, Membership: n.metadata.Membership, IsLeader: n.isLeader(),
-		SupersededBy: n.metadata.SupersededBy, SupportedVersion: clusterversion.Latest,
+		SupersededBy: n.metadata.SupersededBy, IsLogOnly: n.applier.isLogOnly, SupportedVersion: clusterversion.Latest,
 		Incarnation: n.config.Incarnation, IsStopping: n.witness.isStopping, CleanShutdown: n.metadata.CleanShutdown, WitnessRecords: n.metadata.WitnessRecords,
 	}
 	own.Acknowledged.Index = n.getMatchIndex(askingID)

@@ -13,7 +13,9 @@ import (
 // reconcileMembership proposes the next membership change, if one is needed and none is pending.
 func (n *Node) reconcileMembership() {
 	l, current := &n.leadership, &n.metadata.Membership
-	if l.leaderTerm == nil || l.pendingChangeIndex > n.applier.appliedIndex {
+	// The only replica with a state machine may be a learner, or may need to rejoin.
+	mayPropose := l.leaderTerm != nil || n.applier.isLogOnly && n.isLeaderReady()
+	if !mayPropose || l.pendingChangeIndex > n.applier.appliedIndex {
 		return
 	}
 	l.pendingChangeIndex = 0

@@ -17,7 +17,9 @@ type Report struct {
 	// IsFresh means that the replica has never voted and holds no data.
 	IsFresh bool `json:"is_fresh"`
 	// IsStale means that the replica knows that it has lost acknowledged state.
-	IsStale    bool             `json:"is_stale"`
+	IsStale bool `json:"is_stale"`
+	// IsLogOnly is Status.IsLogOnly.
+	IsLogOnly  bool             `json:"is_log_only,omitzero"`
 	Term       uint64           `json:"term"`
 	Last       raftlog.Position `json:"last"`
 	Membership Membership       `json:"membership"`

@@ -27,6 +27,8 @@ type faultInjector struct {
 	*simulation
 	copies    map[*server]diskContent
 	hasFormed bool
+	// hasLostStore means that loseStore has run since the group was last intact.
+	hasLostStore bool
 }
 
 type fault struct {
@@ -133,10 +135,10 @@ func (f *faultInjector) replaceMember(v *server, _ time.Duration) {
 
 func (f *faultInjector) damageDisk(v *server, duration time.Duration) {
 	if f.isIntact(f.damagedIndex) {
-		f.damaged, f.hasFormed = nil, true
+		f.damaged, f.hasFormed, f.hasLostStore = nil, true, false
 	}
 	otherCount := len(slices.DeleteFunc(slices.Clone(f.damaged), func(other *server) bool { return other == v }))
-	if !f.hasFormed || otherCount >= len(f.peers)/2 {
+	if !f.hasFormed || otherCount >= len(f.peers)/2 || f.hasLostStore && !f.hasOtherStore(v) {
 		return
 	}
 	f.noteDamage(v)

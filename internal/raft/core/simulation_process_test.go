@@ -24,6 +24,8 @@ type server struct {
 	supportedVersion clusterversion.Version
 
 	disk diskContent
+	// needsSnapshot is the argument of LoadStoredState.
+	needsSnapshot bool
 	// The durability marker lasts until a reboot.
 	hasMarker     bool
 	markedVersion uint64
@@ -72,11 +74,11 @@ func (v *server) start() {
 	s.startCount++
 	p := &process{server: v, log: v.openLog(), machine: simulatedMachine{v.disk.checkpointIndex}}
 	v.writesUntilFailure = 0
-	stored, err := LoadStoredState(p.log, &p.machine, "group")
+	stored, err := LoadStoredState(p.log, &p.machine, "group", v.needsSnapshot)
 	if errors.Is(err, ErrLogDiscontinuous) {
 		v.disk = diskContent{checkpointIndex: v.disk.checkpointIndex}
 		p.log = v.openLog()
-		stored, err = LoadStoredState(p.log, &p.machine, "group")
+		stored, err = LoadStoredState(p.log, &p.machine, "group", false)
 		stored.HasHistory = true
 	}
 	s.require(err == nil, fmt.Sprint("the stored state loads: ", err))
@@ -190,6 +192,9 @@ func (p *process) EndLeadership()              { p.leadershipCount++ }
 func (p *process) BeginLeadership() {
 	p.leadershipCount++
 	p.simulation.checkLeader(p.node)
+	if p.node.IsLogOnly() {
+		p.simulation.counts["log-only leaders"]++
+	}
 }
 
 func (p *process) Log(level slog.Level, message string, attributes ...any) {
@@ -277,7 +282,11 @@ func (p *process) continueApply(batch *ApplyBatch, entries []*raftpb.Entry) {
 				return
 			}
 		}
-		batch.FinishEntry(entry, p.machine.Apply(entry.GetIndex(), nil))
+		var result any
+		if !batch.IsLogOnly {
+			result = p.machine.Apply(entry.GetIndex(), nil)
+		}
+		batch.FinishEntry(entry, result)
 	}
 	p.schedule(s.drawDuration(100*time.Microsecond), func() {
 		if leaderTerm := p.node.FinishApply(batch); leaderTerm != nil {
@@ -514,6 +523,7 @@ func (p *process) SendSnapshot(recipient Member) {
 	report := p.bindToLeadership(func(isInstalled bool) { p.node.ReportSnapshot(recipient.ID, isInstalled) })
 	p.queueJob(func() {
 		descriptor, err := p.node.DescribeSnapshot()
+		p.simulation.require(err != nil || descriptor.Position.Index == p.machine.index || !p.node.isLeader(), "a snapshot describes the state machine")
 		p.finishJob()
 		if err != nil {
 			report(false)
@@ -553,7 +563,9 @@ func (p *process) installSnapshot(recipientID uint64, descriptor SnapshotDescrip
 				done(false)
 				return
 			}
-			s.counts["snapshots"]++
+			if s.counts["snapshots"]++; p.node.IsLogOnly() {
+				s.counts["snapshots for log-only replicas"]++
+			}
 			p.machine.index, p.disk.checkpointIndex = descriptor.Position.Index, descriptor.Position.Index
 			p.runTransition(MakeSnapshotTransition(), func() {
 				p.node.EndRestore()

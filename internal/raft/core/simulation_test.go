@@ -246,7 +246,7 @@ func (s *simulation) isIntact(appliedIndex uint64) bool {
 				return true
 			}
 			n := v.process.node
-			return !n.isProven() || n.metadata.Membership.Index != current.Index || !current.isVoter(n.metadata.MemberID) ||
+			return !n.isProven() || n.IsLogOnly() || n.metadata.Membership.Index != current.Index || !current.isVoter(n.metadata.MemberID) ||
 				n.applier.appliedIndex < appliedIndex
 		})
 }

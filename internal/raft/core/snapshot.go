@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 
@@ -25,8 +26,17 @@ func (n *Node) HasQuorumWithout(excludedID uint64) bool {
 	return n.isLeader() && n.metadata.Membership.hasQuorum(func(id uint64) bool { return id != excludedID && n.isSelfOrActive(id) })
 }
 
+// sendSnapshot sends at most one snapshot at a time to recipient.
+func (n *Node) sendSnapshot(recipient Member) {
+	if l := &n.leadership; !slices.Contains(l.snapshotRecipientIDs, recipient.ID) {
+		l.snapshotRecipientIDs = append(l.snapshotRecipientIDs, recipient.ID)
+		n.host.SendSnapshot(recipient)
+	}
+}
+
 // ReportSnapshot ends a Host.SendSnapshot of the current leadership.
 func (n *Node) ReportSnapshot(recipientID uint64, isInstalled bool) {
+	n.leadership.snapshotRecipientIDs = slices.DeleteFunc(n.leadership.snapshotRecipientIDs, func(id uint64) bool { return id == recipientID })
 	status := raft.SnapshotFailure
 	if isInstalled {
 		status = raft.SnapshotFinish
@@ -46,7 +56,10 @@ func (n *Node) BeginRestore(recipientID uint64, descriptor SnapshotDescriptor) (
 	if recipientID != n.metadata.MemberID || n.raft == nil || n.isLeader() || n.recovery.isStale {
 		return nil, fmt.Errorf("this replica does not accept a snapshot for member %d", recipientID)
 	}
-	if descriptor.Position.Index <= n.applier.appliedIndex {
+	switch base, _ := n.log.GetBounds(); {
+	case n.applier.isLogOnly && descriptor.Position.Index < base.Index:
+		return nil, fmt.Errorf("the snapshot at index %d precedes the log, whose base index is %d", descriptor.Position.Index, base.Index)
+	case !n.applier.isLogOnly && descriptor.Position.Index <= n.applier.appliedIndex:
 		return nil, nil
 	}
 	n.recovery.isRestoring, n.metadata.PendingSnapshot = true, &descriptor
@@ -71,7 +84,7 @@ func MakeSnapshotTransition() *Transition {
 
 func (d *disk) finishSnapshot() error {
 	updated, descriptor := d.metadata, d.metadata.PendingSnapshot
-	updated.PendingSnapshot = nil
+	updated.PendingSnapshot, d.isLogOnly = nil, false
 	if descriptor.Membership.Index > updated.Membership.Index {
 		updated.Membership = descriptor.Membership
 	}

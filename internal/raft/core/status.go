@@ -62,6 +62,8 @@ type Status struct {
 	IsIncomplete bool `json:"is_incomplete,omitzero"`
 	// ClusterVersion is zero until the replica has joined.
 	ClusterVersion clusterversion.Version `json:"cluster_version"`
+	// IsLogOnly is true while the state machine is lost and waits for a snapshot. AppliedIndex is then zero.
+	IsLogOnly bool `json:"is_log_only,omitzero"`
 }
 
 // MemberStatus describes one member of the group. Only the leader knows MatchIndex and IsActive.
@@ -100,6 +102,9 @@ func (n *Node) GetStatus() Status {
 		Role: n.getRole(), Leader: n.view.LeaderAddress, Term: n.state.Term, ClusterVersion: n.view.ClusterVersion,
 		FirstIndex: base.Index + 1, LastIndex: n.last.Index, CommitIndex: n.state.Commit, AppliedIndex: n.applier.appliedIndex,
 		ElectionCounts: maps.Clone(n.electionCounts), IsDiskProven: n.isProven(), IsDiskFull: n.isDiskFull, IsIncomplete: n.applier.isIncomplete,
+	}
+	if status.IsLogOnly = n.applier.isLogOnly; status.IsLogOnly {
+		status.AppliedIndex = 0
 	}
 	if status.Leader == "" {
 		status.Detail, status.LacksProof = n.recovery.detail, n.LacksProof()

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 )
 
@@ -81,17 +82,19 @@ type StoredState struct {
 
 	metadata     metadata
 	appliedIndex uint64
+	isLogOnly    bool
 	freshness    raftlog.Freshness
 }
 
 // LoadStoredState reads the state of a replica of group. Its error may be ErrLogDiscontinuous.
-func LoadStoredState(log DurableLog, machine Machine, group string) (StoredState, error) {
+// needsSnapshot means that an empty state machine must not replay the log, even if that is complete.
+func LoadStoredState(log DurableLog, machine Machine, group string, needsSnapshot bool) (StoredState, error) {
 	d := &disk{log: log, machine: machine}
-	err := d.loadMetadata(group)
-	return StoredState{machine.GetAppliedIndex() > genesis.Index, d.metadata, d.appliedIndex, log.GetFreshness()}, err
+	err := d.loadMetadata(group, needsSnapshot)
+	return StoredState{machine.GetAppliedIndex() > genesis.Index, d.metadata, d.appliedIndex, d.isLogOnly, log.GetFreshness()}, err
 }
 
-func (d *disk) loadMetadata(group string) (err error) {
+func (d *disk) loadMetadata(group string, needsSnapshot bool) (err error) {
 	encoded := d.log.GetMetadata()
 	if encoded == nil {
 		return nil
@@ -114,15 +117,22 @@ func (d *disk) loadMetadata(group string) (err error) {
 	if last.Index == 0 {
 		return nil
 	}
-	if appliedIndex > last.Index || appliedIndex < base.Index && base != genesis {
-		return fmt.Errorf("%w: base index %d, last index %d, applied index %d", ErrLogDiscontinuous, base.Index, last.Index, appliedIndex)
+	discontinuity := fmt.Errorf("%w: base index %d, last index %d, applied index %d", ErrLogDiscontinuous, base.Index, last.Index, appliedIndex)
+	if appliedIndex > last.Index {
+		return discontinuity
 	}
-	d.appliedIndex = appliedIndex
+	d.appliedIndex, d.isLogOnly = appliedIndex, appliedIndex < base.Index && (base != genesis || needsSnapshot)
+	if d.isLogOnly {
+		d.appliedIndex = base.Index
+	}
 	changes, err := readMembershipsAfter(d.log, d.metadata.Membership.Index)
 	for _, next := range changes {
-		if next.Index <= max(appliedIndex, d.log.GetState().Commit) {
+		if next.Index <= max(d.appliedIndex, d.log.GetState().Commit) {
 			d.metadata.Membership = next
 		}
+	}
+	if err == nil && d.isLogOnly && d.metadata.Membership.Version < clusterversion.Release030 {
+		return discontinuity // An older leader would send no snapshot.
 	}
 	return err
 }

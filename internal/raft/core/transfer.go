@@ -51,7 +51,9 @@ func (h *cpuHistory) isPunctual() bool {
 func (n *Node) tickTransfer() {
 	l := &n.leadership
 	if l.transferee == 0 {
-		n.transferIfImpaired()
+		if !n.transferIfLackingData() {
+			n.transferIfImpaired()
+		}
 		return
 	}
 	// Naming the leader itself aborts the transfer. Naming the transferee again repeats
@@ -107,7 +109,7 @@ func (n *Node) beginTransfer(cause Cause, isEligible func(l *Link, matchIndex ui
 	matchIndexes := n.listCaughtUpMembers()
 	for _, l := range n.network.links {
 		matchIndex := matchIndexes[l.Peer.ID]
-		if matchIndex == 0 || !n.metadata.Membership.isVoter(l.Peer.ID) || !isEligible(l, matchIndex) {
+		if matchIndex == 0 || !n.metadata.Membership.isVoter(l.Peer.ID) || l.condition.isLogOnly || !isEligible(l, matchIndex) {
 			continue
 		}
 		if best == nil || best.condition.isDiskFull && !l.condition.isDiskFull ||

@@ -28,6 +28,7 @@ type disk struct {
 	machine      Machine
 	metadata     metadata
 	appliedIndex uint64
+	isLogOnly    bool
 	// isDiverged and voteFloor start as those of recoveryState.
 	isDiverged bool
 	voteFloor  raftlog.Position
@@ -40,7 +41,10 @@ func (n *Node) BeginTransition(t *Transition) bool {
 		return false
 	}
 	n.stopRaft()
-	t.disk = disk{metadata: n.metadata, appliedIndex: n.applier.appliedIndex, isDiverged: n.recovery.isDiverged, voteFloor: n.recovery.voteFloor}
+	t.disk = disk{
+		metadata: n.metadata, appliedIndex: n.applier.appliedIndex, isLogOnly: n.applier.isLogOnly,
+		isDiverged: n.recovery.isDiverged, voteFloor: n.recovery.voteFloor,
+	}
 	return true
 }
 
@@ -58,7 +62,7 @@ func (n *Node) FinishTransition(t *Transition) error {
 	d := &t.disk
 	n.metadata, n.state = d.metadata, n.log.GetState()
 	_, n.last = n.log.GetBounds()
-	n.applier.appliedIndex, n.applier.applyingIndex = d.appliedIndex, d.appliedIndex
+	n.applier.appliedIndex, n.applier.applyingIndex, n.applier.isLogOnly = d.appliedIndex, d.appliedIndex, d.isLogOnly
 	if t.finish != nil {
 		t.finish()
 	}

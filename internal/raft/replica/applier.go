@@ -52,7 +52,11 @@ func (r *Replica) applyQueuedEntries() error {
 					return err
 				}
 			}
-			batch.FinishEntry(entry, r.config.StateMachine.Apply(entry.GetIndex(), data))
+			var result any
+			if !batch.IsLogOnly {
+				result = r.config.StateMachine.Apply(entry.GetIndex(), data)
+			}
+			batch.FinishEntry(entry, result)
 		}
 	}
 

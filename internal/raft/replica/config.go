@@ -31,7 +31,7 @@ var (
 type StateMachine interface {
 	// GetAppliedIndex returns the index of the last entry that the state reflects.
 	GetAppliedIndex() uint64
-	// Apply is called for every index in order. data is read-only, may be retained, and is empty
+	// Apply is called for every index in order, but not while the replica is log-only. data is read-only, may be retained, and is empty
 	// for Raft's own entries. The result goes to the proposer.
 	Apply(index uint64, data []byte) any
 	// GetTruncationIndex returns the index up to which entries may be discarded. It is called
@@ -78,6 +78,8 @@ type Config struct {
 	Peers []string
 	// MayBootstrap allows creating the group once all of Peers are provably fresh.
 	MayBootstrap bool
+	// NeedsSnapshot keeps an empty state machine from replaying a complete log.
+	NeedsSnapshot bool
 	// Registries are the peer addresses of processes that run ServeGenerationRegistry. A replica
 	// that cannot reach the survivor of a forced recovery learns of the recovery from them.
 	Registries   []string

@@ -55,6 +55,7 @@ func (r *Replica) runMaintenance() {
 func (m *maintainer) maintainLog() error {
 	m.mutex.Lock()
 	isRunning, appliedIndex, isProofDue := m.node.MayTruncateLog(), m.node.GetAppliedIndex(), m.node.IsProofDue()
+	isLogOnly := m.node.IsLogOnly()
 	m.mutex.Unlock()
 	if !isRunning {
 		return nil
@@ -83,6 +84,9 @@ func (m *maintainer) maintainLog() error {
 	}
 	isIdle := time.Since(m.idleSince) > idleDuration
 	truncationIndex := min(m.config.StateMachine.GetTruncationIndex(), appliedIndex)
+	if isLogOnly && m.isOwnDiskFull.Load() {
+		truncationIndex = appliedIndex
+	}
 	// Counting from the last request avoids repeating it while a migration retains the log.
 	checkpointIndex := min(max(truncationIndex, m.requestedIndex), appliedIndex)
 	if byteCount := m.log.CountBytesAfter(checkpointIndex) - m.log.CountBytesAfter(appliedIndex); byteCount >= checkpointBytes ||

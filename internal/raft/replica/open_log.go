@@ -30,7 +30,7 @@ func (r *Replica) openLog() (stored core.StoredState, err error) {
 		return stored, err
 	}
 	damagedDirectory := getDamagedDirectory(r.config.Directory)
-	stored, err = core.LoadStoredState(r.log, r.config.StateMachine, r.config.Group)
+	stored, err = core.LoadStoredState(r.log, r.config.StateMachine, r.config.Group, r.config.NeedsSnapshot)
 	if errors.Is(err, core.ErrLogDiscontinuous) {
 		r.logger.Error("the replica will be rebuilt from its peers", "error", err, "moved_to", damagedDirectory)
 		if err := errors.Join(r.log.Close(), setAside(r.config.FS, r.config.Directory)); err != nil {

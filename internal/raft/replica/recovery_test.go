@@ -202,7 +202,7 @@ func TestLostStateMachineIsRebuiltFromASnapshot(t *testing.T) {
 	node.Kill()
 	node.Machine = &replicatest.ListMachine{}
 	node.Open()
-	require.DirExists(t, node.Directory+".damaged")
+	require.NoDirExists(t, node.Directory+".damaged")
 	g.WaitForVoters()
 	requireReplicated(t, g, values)
 }
