@@ -96,7 +96,7 @@ func (l *leader) spreadLeaders(ctx context.Context) error {
 
 func (l *leader) canLead(node *clusterstate.Node) bool {
 	report := l.heartbeats.get(node.PeerAddress).Replica
-	return !node.IsDown && report != nil && !report.IsDiskFull
+	return !node.IsDown && report != nil && !report.IsDiskFull && report.DataFault == ""
 }
 
 // listLeaderships offers no candidates for a shard that is busy or was changed recently.

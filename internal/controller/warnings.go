@@ -90,6 +90,8 @@ func (w *warningList) addReplica(shard *api.ShardStatus, node api.NodeStatus, he
 		w.add("%s has missed its heartbeat", subject)
 	case node.IsDiskFull:
 		w.add("the disk of %s is full", subject)
+	case node.DataFault != "":
+		w.add("%s %s", subject, node.DataFault)
 	case node.Detail != "":
 		w.add("%s has no leader: %s", subject, node.Detail)
 	case node.IsUnresponsive:
@@ -109,6 +111,8 @@ func (l *leader) addControllerWarnings(w *warningList, controllers []api.Control
 			w.add("controller %s is down", controller.Address)
 		case !controller.IsVoter:
 			w.add("controller %s is catching up, and has no vote yet", controller.Address)
+		case answer != nil && answer.DataFault != "":
+			w.add("controller %s %s", controller.Address, answer.DataFault)
 		case answer != nil && answer.IsDiskFull:
 			w.add("the disk of controller %s is full", controller.Address)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/driver"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
+	"github.com/slotkv/slotkv/internal/node/salvage"
 	"github.com/slotkv/slotkv/internal/node/snapshotservice"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -22,6 +23,11 @@ type hostedShard struct {
 	driver     *driver.Driver
 	inspection snapshotservice.Service
 	warmer     *warmup.Service
+	salvager   *salvage.Salvager
+	// damage receives the one call of storage.Options.OnDamage.
+	damage chan error
+	// stopRepair waits until repairStore has returned.
+	stopRepair func()
 	// commitCount and commitNanos cover the time since the previous CollectLoad.
 	commitCount, commitNanos atomic.Int64
 }

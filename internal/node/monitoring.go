@@ -64,7 +64,7 @@ func (m *nodeMonitor) CheckReady(context.Context) error {
 	switch {
 	case status.Leader == "":
 		return errors.New("the replica knows no leader")
-	case !isVoter || status.IsIncomplete || status.AppliedIndex+maxReadyLagEntries < status.CommitIndex:
+	case !isVoter || status.IsIncomplete || status.IsLogOnly || status.AppliedIndex+maxReadyLagEntries < status.CommitIndex:
 		return errors.New("the replica is catching up")
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -126,6 +127,15 @@ func (p *process) servePeers() error { return p.endpoint.Serve(p.peerListener) }
 func (p *process) exitOnFault(err error) {
 	p.config.Logger.Error("stopping after a storage fault", "error", err)
 	os.Exit(1)
+}
+
+// restartProcess replaces the program by a new start with the same arguments. It returns only if that fails.
+func restartProcess() error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(executable, os.Args, os.Environ())
 }
 
 func (p *process) close() {

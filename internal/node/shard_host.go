@@ -54,11 +54,11 @@ func (h *shardHost) getPath(subdirectory string) string {
 
 func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controllerclient.Shard, error) {
 	logger := h.config.Logger.With("shard", assignment.Shard)
-	store, err := h.openStore(logger)
+	hosted := &hostedShard{damage: make(chan error, 1)}
+	store, err := h.openStore(logger, func(err error) { hosted.damage <- err })
 	if err != nil {
 		return nil, err
 	}
-	hosted := &hostedShard{}
 	hosted.Shard = shard.New(shard.Config{
 		ID:             assignment.Shard,
 		Store:          store,
@@ -86,7 +86,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		InitialSlots: assignment.InitialSlots,
 		Directory:    h.getPath(stagingDirectory),
 		Logger:       logger,
-		OnFatal:      h.exitForRebuild,
+		OnFatal:      h.restartForRebuild,
 	})
 	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.driver.GetSlotRoles, h.regulator.NewRateSource)
 	err = hosted.Open(hosted.driver, replica.Config{
@@ -101,6 +101,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 
 		DiskReserveBytes:   h.diskReserveBytes,
 		IsStateMachineFull: store.IsDiskFull,
+		NeedsSnapshot:      h.needsSnapshot(),
 	})
 	if err != nil {
 		hosted.driver.Close()
@@ -108,6 +109,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 	}
 	hosted.inspection.Serve()
 	hosted.warmer = warmup.Start(hosted.Shard, h.endpoint, logger)
+	h.startRepair(hosted, group, logger)
 	h.current.Store(hosted)
 	api.ForceRecovery.Handle(h.endpoint, h.forceRecovery)
 	return hosted, nil
@@ -118,7 +120,7 @@ func (h *shardHost) DestroyShard() error {
 		return err
 	}
 	err := replica.Destroy(h.getPath(logDirectory), h.endpoint)
-	for _, name := range []string{storeDirectory, damagedStoreDirectory, stagingDirectory, rebuildMarker} {
+	for _, name := range []string{storeDirectory, damagedStoreDirectory, stagingDirectory, rebuildMarker, repairMarker} {
 		err = errors.Join(err, os.RemoveAll(h.getPath(name)))
 	}
 	return err
@@ -136,6 +138,7 @@ func (h *shardHost) closeShard() error {
 	if hosted == nil {
 		return nil
 	}
+	hosted.stopRepair()
 	hosted.driver.Interrupt()
 	err := hosted.Close()
 	hosted.inspection.Close()

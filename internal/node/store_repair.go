@@ -1,26 +1,40 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"os"
+	"strings"
+	"sync"
+	"time"
 
 	"github.com/google/renameio/v2"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/controller/health"
+	"github.com/slotkv/slotkv/internal/migration/driver"
+	"github.com/slotkv/slotkv/internal/node/salvage"
 	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
 const (
-	// rebuildMarker, a file in the data directory, makes the next start rebuild the replica.
+	// rebuildMarker, a file in the data directory, makes the next start set the store aside. It holds the reason.
 	rebuildMarker = "REBUILD"
-	// damagedStoreDirectory keeps the last store that was given up, for the operator to delete.
+	// repairMarker is the name of that file from then until the replica has a store again.
+	repairMarker = "REPAIRING"
+	// damagedStoreDirectory keeps the last store that was set aside, for a salvage, until the operator deletes it.
 	damagedStoreDirectory = storeDirectory + ".damaged"
+
+	sparePollInterval = 2 * time.Second
 )
 
-// openStore sets a damaged store aside and opens an empty one, which the replica fills from its peers.
-func (h *shardHost) openStore(logger *slog.Logger) (*storage.Store, error) {
+// openStore sets a damaged store aside and opens an empty one. The log stays, so the replica keeps its vote.
+func (h *shardHost) openStore(logger *slog.Logger, onDamage func(error)) (*storage.Store, error) {
 	options := storage.Options{
 		Directory:           h.getPath(storeDirectory),
 		MemoryBudgetBytes:   computeStoreBytes(h.memoryBytes),
@@ -28,52 +42,72 @@ func (h *shardHost) openStore(logger *slog.Logger) (*storage.Store, error) {
 		OnRestoreRefused:    h.removeDamagedReplica,
 		Logger:              logger,
 		OnFatal:             h.exitOnFault,
+		OnDamage:            onDamage,
 	}
 	reason, err := os.ReadFile(h.getPath(rebuildMarker))
 	if errors.Is(err, fs.ErrNotExist) {
-		store, err := storage.Open(options)
-		if !errors.Is(err, storage.ErrCorruption) {
-			return store, err
+		store, openErr := storage.Open(options)
+		if !errors.Is(openErr, storage.ErrCorruption) {
+			return store, openErr
 		}
-		reason = []byte(err.Error())
-	} else if err != nil {
+		reason, err = []byte(openErr.Error()), h.markForRebuild(openErr)
+	}
+	if err != nil {
 		return nil, err
 	}
 	logger.Error("setting the store aside; the replica will be rebuilt from its peers",
 		"reason", string(reason), "moved_to", h.getPath(damagedStoreDirectory))
-	if err := h.setReplicaAside(); err != nil {
+	if err := h.setStoreAside(); err != nil {
 		return nil, err
 	}
 	return storage.Open(options)
 }
 
-// setReplicaAside can be repeated after a crash at any point. The log goes too: replaying it from
-// the start could need staged files that no longer exist.
-func (h *shardHost) setReplicaAside() error {
-	if err := replica.SetAside(h.getPath(logDirectory)); err != nil {
+func (h *shardHost) hasFile(name string) bool {
+	_, err := os.Stat(h.getPath(name))
+	return err == nil
+}
+
+// setStoreAside can be repeated after a crash at any point.
+func (h *shardHost) setStoreAside() (err error) {
+	store, damaged := h.getPath(storeDirectory), h.getPath(damagedStoreDirectory)
+	switch {
+	case !h.hasFile(storeDirectory):
+	case h.hasFile(repairMarker) && h.hasFile(damagedStoreDirectory):
+		err = os.RemoveAll(store) // The data is in the earlier one.
+	default:
+		if err = os.RemoveAll(damaged); err == nil {
+			err = os.Rename(store, damaged)
+		}
+	}
+	if err != nil {
 		return err
 	}
-	if _, err := os.Stat(h.getPath(storeDirectory)); err == nil {
-		if err := os.RemoveAll(h.getPath(damagedStoreDirectory)); err != nil {
-			return err
-		}
-		if err := os.Rename(h.getPath(storeDirectory), h.getPath(damagedStoreDirectory)); err != nil {
-			return err
-		}
-	}
-	// Staged tables are hard links that would keep the space of the old store.
-	if err := os.RemoveAll(h.getPath(stagingDirectory)); err != nil {
-		return err
-	}
-	return os.RemoveAll(h.getPath(rebuildMarker))
+	return os.Rename(h.getPath(rebuildMarker), h.getPath(repairMarker))
+}
+
+// needsSnapshot reports whether a replay of the whole log could need a staged table that is lost, or is a
+// link to the damaged file. The staged tables stay, because a peer may have to fetch them.
+func (h *shardHost) needsSnapshot() bool {
+	reason, err := os.ReadFile(h.getPath(repairMarker))
+	imports, _ := os.ReadDir(h.getPath(stagingDirectory)) // The first import creates it.
+	return err == nil && (len(imports) > 0 || strings.Contains(string(reason), driver.ErrTableLost.Error()))
 }
 
 // removeDamagedReplica makes room for a leader's snapshot, which supersedes the copy that was set aside.
 func (h *shardHost) removeDamagedReplica() {
-	if _, err := os.Stat(h.getPath(damagedStoreDirectory)); err == nil {
+	if hosted := h.current.Load(); hosted == nil || hosted.salvager.IsSalvaging() {
+		return
+	}
+	if h.hasFile(damagedStoreDirectory) {
 		h.config.Logger.Warn("deleting the store that was set aside, because the snapshot needs its space", "path", h.getPath(damagedStoreDirectory))
 	}
-	if err := errors.Join(os.RemoveAll(h.getPath(damagedStoreDirectory)), replica.RemoveDamagedLog(h.getPath(logDirectory))); err != nil {
+	err := errors.Join(os.RemoveAll(h.getPath(damagedStoreDirectory)), replica.RemoveDamagedLog(h.getPath(logDirectory)))
+	if h.hasFile(repairMarker) {
+		// Staged tables are hard links that keep the space of the old store.
+		err = errors.Join(err, os.RemoveAll(h.getPath(stagingDirectory)))
+	}
+	if err != nil {
 		h.config.Logger.Warn("cannot delete the replica that was set aside", "error", err)
 	}
 }
@@ -81,11 +115,78 @@ func (h *shardHost) removeDamagedReplica() {
 // exitOnFault records the faults that need a rebuild, which opening the store again would not find.
 func (h *shardHost) exitOnFault(err error) {
 	if errors.Is(err, storage.ErrCorruption) || errors.Is(err, storage.ErrOldStateTooLarge) {
-		h.exitForRebuild(err)
+		h.restartForRebuild(err)
 	}
 	h.process.exitOnFault(err)
 }
 
-func (h *shardHost) exitForRebuild(err error) {
-	h.process.exitOnFault(errors.Join(err, renameio.WriteFile(h.getPath(rebuildMarker), []byte(err.Error()), 0o600)))
+func (h *shardHost) markForRebuild(reason error) error {
+	return renameio.WriteFile(h.getPath(rebuildMarker), []byte(reason.Error()), 0o600)
+}
+
+// restartForRebuild does not return. It needs no supervisor, because the group may depend on this vote.
+func (h *shardHost) restartForRebuild(reason error) {
+	err := h.markForRebuild(reason)
+	if err == nil && h.shutdown.Err() == nil {
+		h.config.Logger.Error("restarting after a storage fault", "error", reason)
+		err = restartProcess()
+	}
+	h.process.exitOnFault(errors.Join(reason, err))
+}
+
+func (h *shardHost) startRepair(hosted *hostedShard, group string, logger *slog.Logger) {
+	hosted.salvager = &salvage.Salvager{Group: group, Endpoint: h.endpoint, Replica: hosted.GetReplica(), StoreOptions: storage.Options{
+		Directory: h.getPath(damagedStoreDirectory), MemoryBudgetBytes: computeStoreBytes(h.memoryBytes), Logger: logger,
+	}}
+	ctx, cancel := context.WithCancel(context.Background())
+	var repair sync.WaitGroup
+	repair.Go(func() { h.repairStore(ctx, hosted) })
+	hosted.stopRepair = func() {
+		cancel()
+		repair.Wait()
+	}
+}
+
+// repairStore runs for as long as hosted is open.
+func (h *shardHost) repairStore(ctx context.Context, hosted *hostedShard) {
+	if h.hasFile(repairMarker) && hosted.salvager.RunWhileLogOnly(ctx) == nil {
+		if err := os.Remove(h.getPath(repairMarker)); err != nil {
+			h.config.Logger.Warn("cannot record the end of the repair", "error", err)
+		}
+	}
+	select {
+	case <-ctx.Done():
+	case damage := <-hosted.damage:
+		// No read has needed the damaged block, so the replica serves until the group can spare it.
+		h.config.Logger.Error("a table is damaged; the replica will be rebuilt when the other replicas can serve without it",
+			"error", errors.Join(damage, h.markForRebuild(damage)))
+		hosted.GetReplica().SetDamaged()
+		for clock.Sleep(ctx, rand.N(sparePollInterval)) == nil {
+			if h.canGroupSpareStore(ctx, hosted.GetReplica().GetStatus()) {
+				h.yieldLeadership()
+				h.restartForRebuild(damage)
+			}
+		}
+	}
+}
+
+// canGroupSpareStore reports whether the other voters are a quorum, and one of them has all its data.
+func (h *shardHost) canGroupSpareStore(ctx context.Context, status replica.Status) bool {
+	var voterCount, runningCount, intactCount int
+	var peers []string
+	for _, member := range status.Members {
+		if member.IsVoter {
+			if voterCount++; member.Address != h.endpoint.GetAddress() {
+				peers = append(peers, member.Address)
+			}
+		}
+	}
+	for _, peer := range health.AskMembers(ctx, h.endpoint, peers, api.HealthRequest{MinAppliedIndex: status.CommitIndex}) {
+		if peer.CanVote && !peer.Process.IsStopping && peer.Leader != "" {
+			if runningCount++; peer.DataFault == "" && peer.AppliedIndex >= status.CommitIndex {
+				intactCount++
+			}
+		}
+	}
+	return runningCount > voterCount/2 && intactCount > 0 && ctx.Err() == nil
 }

@@ -31,7 +31,7 @@ func (m stateMachine) Apply(index uint64, entry []byte) (result any) {
 	}
 	m.store.FinishEntry(index)
 	if kind == kindMarker {
-		if m.config.OnMarker != nil {
+		if m.config.OnMarker != nil && m.store.IsExact() {
 			m.config.OnMarker(index, payload)
 		}
 		return index

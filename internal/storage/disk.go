@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/deviceread"
 	"github.com/slotkv/slotkv/internal/storage/pointread"
@@ -117,7 +118,7 @@ func (d *disk) release() error {
 }
 
 func (d *disk) describeError(operation string, err error) error {
-	if pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorruption) {
+	if (pebble.IsCorruptionError(err) || fsutil.IsUnreadable(err)) && !errors.Is(err, ErrCorruption) {
 		err = fmt.Errorf("%w: %w", ErrCorruption, err)
 	}
 	return fmt.Errorf("storage directory %q: %s: %w", d.options.Directory, operation, err)

@@ -124,16 +124,7 @@ func findLargestFile(t *testing.T, fs vfs.FS, pattern string) (path string, size
 	return path, size
 }
 
-func flipBit(t *testing.T, fs vfs.FS, path string, offset int64) {
-	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	require.NoError(t, err)
-	var data [1]byte
-	_, err = file.ReadAt(data[:], offset)
-	require.NoError(t, err)
-	data[0] ^= 4
-	_, err = file.WriteAt(data[:], offset)
-	require.NoError(t, errors.Join(err, file.Close()))
-}
+func flipBit(t *testing.T, fs vfs.FS, path string, offset int64) { flipBitAt(t, fs, path, offset, 2) }
 
 func TestFlippedBitInTableIsFatal(t *testing.T) {
 	fs := createClosedStore(t)

@@ -25,6 +25,8 @@ type Options struct {
 	// OnFatal receives I/O errors and corruption. It must not return; the Store
 	// panics if it does.
 	OnFatal func(error)
+	// OnDamage receives the first damage that the scrubber finds. The Store keeps working until a read reaches it.
+	OnDamage func(error)
 }
 
 func (o Options) applyDefaults() Options {
@@ -45,6 +47,9 @@ func (o Options) applyDefaults() Options {
 	}
 	if o.OnFatal == nil {
 		o.OnFatal = func(error) {}
+	}
+	if o.OnDamage == nil {
+		o.OnDamage = func(error) {}
 	}
 	return o
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/slotkv/slotkv/internal/base/descriptors"
+	"github.com/slotkv/slotkv/internal/base/fsutil"
 )
 
 const (
@@ -42,7 +43,7 @@ func getPointReaderFileQuota() int { return descriptors.GetQuota().StoreFiles * 
 
 func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 compactionFS{d.options.FS, d},
+		FS:                 d.withFooterChecks(compactionFS{d.options.FS, d}),
 		FormatMajorVersion: pebbleFormat,
 		Logger:             pebbleLogger{d},
 		CacheSize:          limits.blockCacheBytes,
@@ -109,7 +110,7 @@ func (d *disk) grantCompactions() {
 
 // handleBackgroundError receives the failures that Pebble retries by itself.
 func (d *disk) handleBackgroundError(err error) {
-	if d.isOpen.Load() && (errors.Is(err, ErrCorruption) || pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO)) {
+	if d.isOpen.Load() && (errors.Is(err, ErrCorruption) || pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO) || fsutil.IsUnreadable(err)) {
 		d.check("access table", err)
 	}
 	if !errors.Is(err, pebble.ErrCancelledCompaction) {

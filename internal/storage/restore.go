@@ -55,6 +55,8 @@ func (s *Store) RestoreTables(index uint64, receive func(directory string) (Rece
 	_, err = s.disk.database.IngestAndExcise(context.Background(), paths, nil, nil, everything)
 	s.disk.check("ingest snapshot", err)
 	s.disk.check("ingest the deltas of a snapshot", s.disk.finishRestore(index))
+	s.exactIndex, err = s.disk.readExactIndex()
+	s.disk.check("read the exact index", err)
 	s.slotsOnDisk.Store(&record.slotsOnDisk)
 	s.cache.reset()
 	s.writer.active.release(s.cache.arena)

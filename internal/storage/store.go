@@ -31,6 +31,8 @@ type Store struct {
 	// isEntryOpen and owedDelay belong to the apply goroutine.
 	isEntryOpen bool
 	owedDelay   time.Duration
+	// exactIndex, the value of exactIndexKey or zero, does too.
+	exactIndex uint64
 
 	// restoreRefusal is nil unless the last Restore failed for lack of space.
 	restoreRefusal atomic.Pointer[restoreRefusal]
@@ -79,13 +81,17 @@ func Open(options Options) (*Store, error) {
 	if err == nil {
 		err = d.checkRestoreID()
 	}
+	var exactIndex uint64
+	if err == nil {
+		exactIndex, err = d.readExactIndex()
+	}
 	if err != nil {
 		return nil, errors.Join(d.describeError("open", err), d.release())
 	}
 	d.isOpen.Store(true)
 	s := &Store{
 		disk: d, cache: &cache{arena: newArena(limits)}, limits: limits,
-		checkpointSignal: make(chan struct{}, 1),
+		checkpointSignal: make(chan struct{}, 1), exactIndex: exactIndex,
 	}
 	s.writer.cache, s.accesses = s.cache, newAccessTracker(options.MemoryBudgetBytes)
 	s.abandoned, s.abandon = context.WithCancel(context.Background())
@@ -97,6 +103,7 @@ func Open(options Options) (*Store, error) {
 	s.sampleDisk()
 	s.goroutines.Go(s.runSampler)
 	s.goroutines.Go(s.runReclaimer)
+	s.goroutines.Go(s.runScrubber)
 	return s, nil
 }
 
@@ -153,6 +160,9 @@ func (s *Store) openEntry() {
 // are behind.
 func (s *Store) FinishEntry(index uint64) {
 	s.openEntry()
+	if !s.IsExact() {
+		s.finishInexactEntry(index)
+	}
 	active := s.writer.active
 	active.hasEntries, active.lastIndex = true, index
 	grownBytes := active.publishSize(s.cache.arena)

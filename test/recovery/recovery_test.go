@@ -78,6 +78,12 @@ func (f *shardFixture) requireAllKeys() {
 // requireRejoined shows that node votes and holds the data: it takes over leadership and serves.
 func (f *shardFixture) requireRejoined(node *clustertest.Process) {
 	f.t.Helper()
+	f.transferLeadership(node)
+	f.requireAllKeys()
+}
+
+func (f *shardFixture) transferLeadership(node *clustertest.Process) {
+	f.t.Helper()
 	clustertest.WaitUntil(f.t, node.Name+" takes over leadership", func() error {
 		leader := f.FindLeader(0)
 		if leader == node {
@@ -88,7 +94,6 @@ func (f *shardFixture) requireRejoined(node *clustertest.Process) {
 		_, err := admin.CallNode(ctx, f.Admin, leader.ClientAddress, api.YieldLeadership, api.TransferLeadershipRequest{Node: node.PeerAddress})
 		return errors.Join(err, fmt.Errorf("%s leads", leader.Name))
 	})
-	f.requireAllKeys()
 }
 
 // requireNoAnswer sends reads until all nodes say UNAVAILABLE, which takes many times the duration of an election.

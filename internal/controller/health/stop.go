@@ -81,6 +81,8 @@ func (g Group) findFault(address string, member, leader *api.MemberHealth) strin
 		return "has no vote yet"
 	case member.Term != leader.Term || member.Leader != leader.Leader || slices.Contains(leader.InactiveMembers, address):
 		return "does not follow the leader"
+	case member.DataFault != "":
+		return member.DataFault
 	case member.AppliedIndex < leader.CommitIndex:
 		return fmt.Sprintf("is %d entries behind", leader.CommitIndex-member.AppliedIndex)
 	case member.IsDiskFull:

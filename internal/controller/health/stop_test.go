@@ -29,6 +29,8 @@ func TestGroupKeepsAMajorityOfHealthyVoters(t *testing.T) {
 		"leader is deposed":  {[]string{"b"}, func(a Answers) { a["c"].Term++ }, prefix + "C does not follow the leader"},
 		"other lags":         {[]string{"b"}, func(a Answers) { a["c"].AppliedIndex-- }, prefix + "C is 1 entries behind"},
 		"other has no space": {[]string{"b"}, func(a Answers) { a["c"].IsDiskFull = true }, prefix + "C has a full disk"},
+		"other lacks data":   {[]string{"b"}, func(a Answers) { a["c"].DataFault = "has a damaged table" }, prefix + "C has a damaged table"},
+		"target lacks data":  {[]string{"b"}, func(a Answers) { a["b"].DataFault = "has a damaged table" }, ""},
 		"failed link":        {[]string{"a"}, func(a Answers) { a["c"].UnreachablePeers = []string{"b"} }, prefix + "C cannot reach B"},
 		"sole voter":         {[]string{"b"}, func(a Answers) { a["a"].Voters = []string{"a"} }, prefix + "C has no vote yet"},
 		"fourth voter": {

@@ -45,6 +45,9 @@ func (d *Driver) listFollowers() (followers []protocol.Follower) {
 	status := d.shard.GetReplica().GetStatus()
 	for _, member := range status.Members {
 		if member.Address != d.config.Endpoint.GetAddress() {
+			if member.IsLogOnly {
+				member.MatchIndex = 0 // Its store has none of the entries.
+			}
 			followers = append(followers, protocol.Follower{
 				Address: member.Address, IsVoter: member.IsVoter, IsActive: member.IsActive, Lag: status.CommitIndex - min(status.CommitIndex, member.MatchIndex),
 			})

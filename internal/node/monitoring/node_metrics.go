@@ -67,6 +67,7 @@ func (s *MetricSet) AddShard(hosted *shard.Shard) {
 
 func (s *MetricSet) addReplica(status replica.Status, isLeader bool, label []string) {
 	s.addFlag("raft_has_leader", "1 if this replica knows a leader.", status.Leader != "", label...)
+	s.addFlag("replica_has_data_fault", "1 while this replica has a damaged table, has lost its store, or fetches imported tables.", status.DescribeDataFault() != "", label...)
 	s.addGauge("raft_term", "The current Raft term.", float64(status.Term), label...)
 	s.addGauge("raft_commit_index", "The highest committed index.", float64(status.CommitIndex), label...)
 	s.addGauge("raft_applied_index", "The highest applied index.", float64(status.AppliedIndex), label...)

@@ -1,6 +1,13 @@
 package core
 
-import "go.etcd.io/raft/v3/tracker"
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/slotkv/slotkv/internal/raft/raftlog"
+)
 
 // A replica is log-only if its log is intact and its state machine is lost. The group may need its vote
 // and its entries, so it keeps both. It acknowledges, votes and follows the membership, but applies no
@@ -27,4 +34,26 @@ func (n *Node) repairLogOnlyMembers() {
 			n.sendSnapshot(l.Peer)
 		}
 	}
+}
+
+// GetSalvageBounds returns the committed indexes from which the log continues. It fails unless the node is log-only.
+func (n *Node) GetSalvageBounds() (minIndex, maxIndex uint64, err error) {
+	base, _ := n.log.GetBounds()
+	if !n.applier.isLogOnly || n.raft == nil || n.recovery.isStale || base.Index == 0 {
+		return 0, 0, errors.New("the replica is not log-only with an intact log")
+	}
+	return base.Index, n.applier.appliedIndex, nil
+}
+
+// BeginSalvage is BeginRestore for a state at index that the host has salvaged, because no replica can send a snapshot.
+func (n *Node) BeginSalvage(index uint64) (encodedMetadata []byte, err error) {
+	minIndex, maxIndex, err := n.GetSalvageBounds()
+	if err != nil {
+		return nil, err
+	}
+	term, err := n.log.Term(index)
+	if err != nil || index > maxIndex {
+		return nil, fmt.Errorf("the salvaged state has index %d, expected %d to %d", index, minIndex, maxIndex)
+	}
+	return n.beginRestore(SnapshotDescriptor{raftlog.Position{Term: term, Index: index}, n.metadata.Membership}), nil
 }

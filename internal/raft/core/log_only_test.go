@@ -64,6 +64,18 @@ func TestTwoLogOnlyReplicasAreRepairedFromTheThird(t *testing.T) {
 	})
 }
 
+func TestOneSalvagedReplicaRepairsTheOthers(t *testing.T) {
+	runScenario(t, func(_ *testing.T, s scenario) {
+		s.waitUntil(time.Minute, "a checkpoint exists", func() bool { return s.first.disk.checkpointIndex > genesis.Index })
+		restartLogOnly(s.leader, s.first, s.second)
+		s.runFor(3 * time.Second)
+		s.first.process.salvageStore()
+		for _, v := range s.listOthers() {
+			s.waitForRepair(v)
+		}
+	})
+}
+
 func TestLogOnlyLeaderAdmitsTheOnlyReplicaWithData(t *testing.T) {
 	runScenario(t, func(_ *testing.T, s scenario) {
 		s.second.kill(0)

@@ -26,6 +26,8 @@ type server struct {
 	disk diskContent
 	// needsSnapshot is the argument of LoadStoredState.
 	needsSnapshot bool
+	// damagedStoreIndex is the checkpoint of the state machine that was last discarded.
+	damagedStoreIndex uint64
 	// The durability marker lasts until a reboot.
 	hasMarker     bool
 	markedVersion uint64
@@ -548,8 +550,13 @@ func (p *process) SendSnapshot(recipient Member) {
 }
 
 func (p *process) installSnapshot(recipientID uint64, descriptor SnapshotDescriptor, done func(isInstalled bool)) {
-	s := p.simulation
 	metadata, err := p.node.BeginRestore(recipientID, descriptor)
+	p.restoreMachine(descriptor.Position.Index, metadata, err, done)
+}
+
+// restoreMachine takes the results of BeginRestore or BeginSalvage, and ends the running job.
+func (p *process) restoreMachine(index uint64, metadata []byte, err error, done func(isInstalled bool)) {
+	s := p.simulation
 	if metadata == nil {
 		p.finishJob()
 		done(err == nil)
@@ -566,7 +573,7 @@ func (p *process) installSnapshot(recipientID uint64, descriptor SnapshotDescrip
 			if s.counts["snapshots"]++; p.node.IsLogOnly() {
 				s.counts["snapshots for log-only replicas"]++
 			}
-			p.machine.index, p.disk.checkpointIndex = descriptor.Position.Index, descriptor.Position.Index
+			p.machine.index, p.disk.checkpointIndex = index, index
 			p.runTransition(MakeSnapshotTransition(), func() {
 				p.node.EndRestore()
 				done(true)

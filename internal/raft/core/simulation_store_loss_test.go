@@ -20,6 +20,13 @@ func (f *faultInjector) loseStore(v *server, duration time.Duration) {
 	f.hasLostStore = true
 	v.discardStore(f.drawChance(50))
 	f.schedule(nil, duration/4, v.start)
+	if f.drawChance(30) {
+		f.schedule(nil, duration/4+f.drawDuration(200*time.Millisecond), func() {
+			if v.process != nil {
+				v.process.salvageStore()
+			}
+		})
+	}
 }
 
 // hasOtherStore reports whether a voter other than v has a state machine that every log continues.
@@ -33,16 +40,30 @@ func (f *faultInjector) hasOtherStore(v *server) bool {
 
 func (v *server) discardStore(needsSnapshot bool) {
 	v.kill(0)
+	v.damagedStoreIndex = max(v.damagedStoreIndex, v.disk.checkpointIndex)
 	v.disk.checkpointIndex, v.needsSnapshot = 0, needsSnapshot
+}
+
+// salvageStore may be refused. It races with elections and with the leader's snapshot.
+func (p *process) salvageStore() {
+	p.queueJob(func() {
+		index := p.damagedStoreIndex
+		metadata, err := p.node.BeginSalvage(index)
+		p.restoreMachine(index, metadata, err, func(isInstalled bool) {
+			if isInstalled {
+				p.simulation.counts["salvages"]++
+			}
+		})
+	})
 }
 
 // TestSimulationWithStoreLoss takes the flags of TestSimulation.
 func TestSimulationWithStoreLoss(t *testing.T) {
-	var leaderCount, repairCount atomic.Int64
+	var leaderCount, repairCount, salvageCount atomic.Int64
 	t.Cleanup(func() {
 		if !t.Failed() && *scheduleCount >= defaultScheduleCount {
-			t.Logf("%d log-only leaders, %d repairs", leaderCount.Load(), repairCount.Load())
-			require.Positive(t, min(leaderCount.Load(), repairCount.Load()))
+			t.Logf("%d log-only leaders, %d repairs, %d salvages", leaderCount.Load(), repairCount.Load(), salvageCount.Load())
+			require.Positive(t, min(leaderCount.Load(), repairCount.Load(), salvageCount.Load()))
 		}
 	})
 	storeLoss := fault{"store loss", (*faultInjector).loseStore}
@@ -53,6 +74,7 @@ func TestSimulationWithStoreLoss(t *testing.T) {
 			}
 			s := runSchedule(t, *firstSeed+i, slices.Repeat([]fault{storeLoss}, 4)...)
 			leaderCount.Add(int64(s.counts["log-only leaders"]))
+			salvageCount.Add(int64(s.counts["salvages"]))
 			repairCount.Add(int64(s.counts["snapshots for log-only replicas"]))
 		})
 	}

@@ -62,8 +62,12 @@ func (n *Node) BeginRestore(recipientID uint64, descriptor SnapshotDescriptor) (
 	case !n.applier.isLogOnly && descriptor.Position.Index <= n.applier.appliedIndex:
 		return nil, nil
 	}
+	return n.beginRestore(descriptor), nil
+}
+
+func (n *Node) beginRestore(descriptor SnapshotDescriptor) (encodedMetadata []byte) {
 	n.recovery.isRestoring, n.metadata.PendingSnapshot = true, &descriptor
-	return n.metadata.encode(), nil
+	return n.metadata.encode()
 }
 
 // EndRestore ends what BeginRestore began.

@@ -64,15 +64,32 @@ type Status struct {
 	ClusterVersion clusterversion.Version `json:"cluster_version"`
 	// IsLogOnly is true while the state machine is lost and waits for a snapshot. AppliedIndex is then zero.
 	IsLogOnly bool `json:"is_log_only,omitzero"`
+	// IsDamaged is true if the state machine works, but knows of data that it cannot read. The host sets it.
+	IsDamaged bool `json:"is_damaged,omitzero"`
 }
 
-// MemberStatus describes one member of the group. Only the leader knows MatchIndex and IsActive.
+// DescribeDataFault returns why the replica could not serve all data, as the predicate of a sentence, or "".
+func (s Status) DescribeDataFault() string {
+	switch {
+	case s.IsLogOnly:
+		return "has lost its store and waits for a repair"
+	case s.IsDamaged:
+		return "has a damaged table"
+	case s.IsIncomplete:
+		return "is fetching imported tables"
+	}
+	return ""
+}
+
+// MemberStatus describes one member of the group. Only the leader knows MatchIndex, IsActive and IsLogOnly.
 type MemberStatus struct {
 	Address    string `json:"address"`
 	IsVoter    bool   `json:"is_voter"`
 	MatchIndex uint64 `json:"match_index"`
 	// IsActive is true if the member answered within the last second.
 	IsActive bool `json:"is_active"`
+	// IsLogOnly is the member's Status.IsLogOnly.
+	IsLogOnly bool `json:"is_log_only,omitzero"`
 }
 
 func (n *Node) findMemberAddress(id uint64) string {
@@ -110,7 +127,10 @@ func (n *Node) GetStatus() Status {
 		status.Detail, status.LacksProof = n.recovery.detail, n.LacksProof()
 	}
 	for _, m := range n.metadata.Membership.Members {
-		status.Members = append(status.Members, MemberStatus{m.Address, m.IsVoter, n.getMatchIndex(m.ID), n.isLeader() && n.isSelfOrActive(m.ID)})
+		l := n.findLink(m.ID)
+		status.Members = append(status.Members, MemberStatus{
+			m.Address, m.IsVoter, n.getMatchIndex(m.ID), n.isLeader() && n.isSelfOrActive(m.ID), n.isLeader() && l != nil && l.condition.isLogOnly,
+		})
 	}
 	return status
 }

@@ -24,7 +24,7 @@ import (
 // faultyDisk is the real file system with switchable faults.
 type faultyDisk struct {
 	vfs.FS
-	isSyncFailing, isOutOfSpace, isInReserve atomic.Bool
+	isSyncFailing, isReadFailing, isOutOfSpace, isInReserve atomic.Bool
 	// stall blocks every sync while it is locked.
 	stall       sync.RWMutex
 	fatalErrors chan error
@@ -41,6 +41,8 @@ func (d *faultyDisk) injectFault(op errorfs.Op) error {
 	switch {
 	case op.Kind == errorfs.OpFileWriteAt && d.isOutOfSpace.Load():
 		return syscall.ENOSPC
+	case op.Kind == errorfs.OpFileReadAt && d.isReadFailing.Load():
+		return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
 	case op.Kind != errorfs.OpFileSyncData:
 		return nil
 	case d.isSyncFailing.Load():
@@ -64,6 +66,29 @@ func startWithFaultyDisks(t *testing.T) (*replicatest.Group, []*faultyDisk) {
 	}})
 	g.WaitForVoters()
 	return g, disks
+}
+
+func TestUnreadableLogIsSetAsideOnlyWhileTheGroupHasALeader(t *testing.T) {
+	t.Parallel()
+	g, disks := startWithFaultyDisks(t)
+	values := commitValues(t, g, 5, 100)
+	for _, node := range g.Nodes {
+		node.Kill()
+	}
+	damaged := g.Nodes[0]
+	disks[0].isReadFailing.Store(true)
+	_, err := replica.Open(damaged.MakeConfig())
+	require.ErrorIs(t, err, syscall.EIO)
+	require.NoDirExists(t, damaged.Directory+".damaged")
+
+	g.Nodes[1].Open()
+	g.Nodes[2].Open()
+	g.WaitForLeader()
+	damaged.Open()
+	disks[0].isReadFailing.Store(false)
+	require.DirExists(t, damaged.Directory+".damaged")
+	g.WaitForVoters()
+	requireReplicated(t, g, values)
 }
 
 func TestFailedSyncStopsTheReplicaWithoutAcknowledging(t *testing.T) {

@@ -33,7 +33,7 @@ func (r *Replica) MeasureReclaimableLogBytes(appendedBytes int64) int64 {
 	return logBytes - minCheckpointBytes - retainedSegmentCount*segmentBytes
 }
 
-// RemoveDamagedLog deletes the log that SetAside has moved out of directory.
+// RemoveDamagedLog deletes the log that setAside has moved out of directory.
 func RemoveDamagedLog(directory string) error { return os.RemoveAll(getDamagedDirectory(directory)) }
 
 func (m *maintainer) measureDisk() {

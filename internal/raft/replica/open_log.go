@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/raft/raftlog"
 )
@@ -26,10 +29,17 @@ func (r *Replica) openLog() (stored core.StoredState, err error) {
 		MaxSegmentBytes:  min(max(r.config.CheckpointBytes/32, 16<<10), maxSegmentBytes),
 		MaxRecycledBytes: r.config.CheckpointBytes,
 	}
-	if r.log, err = raftlog.Open(options); err != nil {
+	damagedDirectory := getDamagedDirectory(r.config.Directory)
+	// A read error may be temporary, and may hit all replicas. So the log stays while the group could need it.
+	if r.log, err = raftlog.Open(options); fsutil.IsUnreadable(err) && r.hasOtherLeader() {
+		r.logger.Error("the Raft log is unreadable; the replica will be rebuilt from its peers", "error", err, "moved_to", damagedDirectory)
+		if err = setAside(r.config.FS, r.config.Directory); err == nil {
+			r.log, err = raftlog.Open(options)
+		}
+	}
+	if err != nil {
 		return stored, err
 	}
-	damagedDirectory := getDamagedDirectory(r.config.Directory)
 	stored, err = core.LoadStoredState(r.log, r.config.StateMachine, r.config.Group, r.config.NeedsSnapshot)
 	if errors.Is(err, core.ErrLogDiscontinuous) {
 		r.logger.Error("the replica will be rebuilt from its peers", "error", err, "moved_to", damagedDirectory)
@@ -46,10 +56,18 @@ func (r *Replica) openLog() (stored core.StoredState, err error) {
 	return stored, nil
 }
 
-// SetAside moves the log of a closed replica, if there is one, next to its directory, replacing
-// the one moved before. The replica then rejoins by snapshot, and never creates a new group.
-func SetAside(directory string) error { return setAside(vfs.Default, directory) }
+// hasOtherLeader reports whether the group has a quorum without this replica, which has not started.
+func (r *Replica) hasOtherLeader() bool {
+	return slices.ContainsFunc(r.config.Peers, func(address string) bool {
+		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+		defer cancel()
+		peer, err := getProbeMethod(r.config.Group).Call(ctx, r.config.Endpoint, address, core.ProbeRequest{})
+		return err == nil && peer.IsLeader
+	})
+}
 
+// setAside moves the log of a closed replica, if there is one, next to its directory, replacing
+// the one moved before. The replica then rejoins by snapshot, and never creates a new group.
 func setAside(fileSystem vfs.FS, directory string) error {
 	if _, err := fileSystem.Stat(directory); errors.Is(err, fs.ErrNotExist) {
 		return nil

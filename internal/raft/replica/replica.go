@@ -51,6 +51,7 @@ type Replica struct {
 	firstCheckDone chan struct{}
 
 	isOwnDiskFull atomic.Bool
+	isDamaged     atomic.Bool
 	view          atomic.Pointer[core.View]
 	observerMutex sync.Mutex
 	observedView  core.View

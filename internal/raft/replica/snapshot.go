@@ -201,18 +201,27 @@ func (r *Replica) installSnapshot(offer snapshotOffer, frames *frameReader) (err
 	if metadata == nil {
 		return err
 	}
+	return r.restoreStateMachine(metadata, descriptor.Position.Index, offer.HasQuorumWithoutRecipient, func() (io.Reader, error) {
+		_, err := frames.socket.Write([]byte{answerSendData})
+		return frames, err
+	})
+}
+
+// restoreStateMachine follows BeginRestore or BeginSalvage on the apply goroutine.
+func (r *Replica) restoreStateMachine(metadata []byte, index uint64, mayDiscardState bool, openStream func() (io.Reader, error)) error {
 	defer r.runStep(r.node.EndRestore)
 	if err := r.log.SaveMetadata(metadata); err != nil {
 		r.stopFatally(err)
 		return err
 	}
-	if _, err := frames.socket.Write([]byte{answerSendData}); err != nil {
+	stream, err := openStream()
+	if err != nil {
 		return err
 	}
 	previousIndex := r.config.StateMachine.GetAppliedIndex()
-	err = r.config.StateMachine.Restore(descriptor.Position.Index, frames)
+	err = r.config.StateMachine.Restore(index, stream)
 	if err != nil && r.config.StateMachine.GetAppliedIndex() == previousIndex {
-		if offer.HasQuorumWithoutRecipient && errors.Is(err, storage.ErrOldStateTooLarge) {
+		if mayDiscardState && errors.Is(err, storage.ErrOldStateTooLarge) {
 			r.stopFatally(err)
 		}
 		return err
@@ -221,9 +230,9 @@ func (r *Replica) installSnapshot(offer snapshotOffer, frames *frameReader) (err
 		err = r.executeTransition(core.MakeSnapshotTransition())
 	}
 	if err != nil {
-		r.stopFatally(fmt.Errorf("install the snapshot at index %d: %w", descriptor.Position.Index, err))
+		r.stopFatally(fmt.Errorf("install the snapshot at index %d: %w", index, err))
 		return err
 	}
-	r.logger.Info("installed a snapshot", "index", descriptor.Position.Index)
+	r.logger.Info("installed a snapshot", "index", index)
 	return nil
 }

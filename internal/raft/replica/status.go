@@ -48,6 +48,7 @@ func (r *Replica) GetStatus() Status {
 	defer r.mutex.Unlock()
 	status := r.node.GetStatus()
 	status.LogBytes, status.SyncCount, status.SyncTime = r.log.CountBytesAfter(0), r.syncCount, r.syncTime
+	status.IsDamaged = r.isDamaged.Load()
 	return status
 }
 

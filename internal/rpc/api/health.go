@@ -43,6 +43,8 @@ type MemberHealth struct {
 	// Detail and LacksProof are those of NodeStatus.
 	Detail     string `json:"detail,omitempty"`
 	LacksProof bool   `json:"lacks_proof,omitempty"`
+	// DataFault says why the replica could not serve all data.
+	DataFault string `json:"data_fault,omitempty"`
 	// Voters and InactiveMembers are peer addresses, and are set only by a leader.
 	Voters          []string `json:"voters,omitempty"`
 	InactiveMembers []string `json:"inactive_members,omitempty"`

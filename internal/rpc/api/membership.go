@@ -60,6 +60,8 @@ type ReplicaReport struct {
 	Term         uint64 `json:"term"`
 	AppliedIndex uint64 `json:"applied_index"`
 	IsDiskFull   bool   `json:"is_disk_full,omitempty"`
+	// DataFault says why the replica could not serve all data.
+	DataFault string `json:"data_fault,omitempty"`
 	// Detail says what a replica without a leader is waiting for.
 	Detail     string `json:"detail,omitempty"`
 	LacksProof bool   `json:"lacks_proof,omitempty"`

@@ -89,6 +89,8 @@ type NodeStatus struct {
 	// this node's heartbeat is overdue. It shows seconds before IsDown.
 	IsUnresponsive bool   `json:"is_unresponsive,omitempty"`
 	Version        string `json:"version,omitempty"`
+	// DataFault says why the replica could not serve all data.
+	DataFault string `json:"data_fault,omitempty"`
 	// Detail says what a replica without a leader is waiting for.
 	Detail string `json:"detail,omitempty"`
 	// LacksProof is true while the replica waits for a silent peer or for TrustDisks.

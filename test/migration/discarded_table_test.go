@@ -1,0 +1,77 @@
+package migration
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/migration/driver"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+// One follower has deleted the tables of an import, and the other still fetches them from the leader.
+func TestShardSurvivesItsLeaderWhileAFollowerFetchesTables(t *testing.T) {
+	t.Parallel()
+	for name, hasLongestLog := range map[string]bool{"equal logs": false, "the fetching follower has the longest log": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const id = 5
+			cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+			hash := largeHash{key: slot.MakeKey(id, "large"), fieldCount: 2500, valueBytes: 4096}
+			hash.loadFields(t, cluster.NewClient())
+			leader, followers := cluster.FindLeader(destinationShard), cluster.FindFollowers(destinationShard)
+			complete, fetching := followers[0], followers[1]
+			cluster.Kill(fetching)
+			resend := enableFailpoint(t, cluster, leader, driver.StepResend, protocol.KindImportChunk)
+			cluster.Migrate(fmt.Sprint(id), destinationShard)
+			clustertest.WaitUntil(t, "the complete follower deletes its tables", func() error {
+				if paths := listStagedTables(t, cluster, complete); len(paths) > 0 {
+					return fmt.Errorf("%d tables remain", len(paths))
+				}
+				return nil
+			})
+			cluster.Start(fetching)
+			resend.waitUntilReached()
+			clustertest.WaitUntil(t, "ok-to-stop names the fetching follower", func() error {
+				return checkOutput(clustertest.RunCommand(t, "ok-to-stop", leader.ClientAddress, "--timeout", "0", "--seed", leader.ClientAddress), "is fetching imported tables")
+			})
+
+			lastKey := slot.MakeKey(slot.Count-1, "last")
+			if hasLongestLog {
+				cluster.Kill(complete)
+			}
+			require.NoError(t, cluster.ConnectNode(leader.ClientAddress).Set(t.Context(), lastKey, "value", 0).Err())
+			cluster.Kill(leader)
+			if hasLongestLog {
+				cluster.Start(complete)
+			}
+			clustertest.WaitUntil(t, "the fetching follower has set its store aside", func() error {
+				_, err := os.Stat(filepath.Join(cluster.GetDataDirectory(fetching), "store.damaged"))
+				return err
+			})
+			clustertest.WaitUntil(t, "the two followers commit a write", func() error {
+				return cluster.ConnectNode(complete.ClientAddress).Append(t.Context(), lastKey, "").Err()
+			})
+			require.Equal(t, "value", cluster.NewClient().Get(t.Context(), lastKey).Val())
+			hash.requireFields(t, cluster.NewClient())
+			cluster.StartAll()
+			clustertest.WaitUntil(t, "the follower is repaired", func() error {
+				return checkOutput(clustertest.RunCommand(t, "ok-to-stop", complete.ClientAddress, "--timeout", "0", "--seed", leader.ClientAddress), "ok to stop "+complete.ClientAddress)
+			})
+			verifyCluster(t, cluster)
+		})
+	}
+}
+
+func checkOutput(result clustertest.CommandResult, expected string) error {
+	if output := result.Stdout + result.Stderr; !strings.Contains(output, expected) {
+		return fmt.Errorf("the output is %q, expected %q", output, expected)
+	}
+	return nil
+}
