@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/server"
+	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
@@ -28,6 +30,8 @@ const (
 	// A node that allocates less than maxIdleBytes in idleCheckInterval has only heartbeats to serve.
 	idleCheckInterval = 30 * time.Second
 	maxIdleBytes      = 2 << 20
+	// connectionCheckInterval is short enough for the heap's slack to cover the connections that arrive meanwhile.
+	connectionCheckInterval = 2 * time.Second
 )
 
 func computeStoreBytes(budgetBytes int64) int64 {
@@ -48,6 +52,15 @@ func releaseIdleMemory(ctx context.Context) {
 	for previousBytes := uint64(0); clock.Sleep(ctx, idleCheckInterval) == nil; previousBytes = allocated[0].Value.Uint64() {
 		if metrics.Read(allocated); allocated[0].Value.Uint64()-previousBytes < maxIdleBytes {
 			debug.FreeOSMemory()
+		}
+	}
+}
+
+// shrinkCacheForConnections takes the memory of the connections from the record cache until ctx ends.
+func shrinkCacheForConnections(ctx context.Context, clients *server.Server, getShard func() *shard.Shard) {
+	for clock.Sleep(ctx, connectionCheckInterval) == nil {
+		if hosted := getShard(); hosted != nil {
+			hosted.Store().ShrinkCache(clients.EstimateConnectionBytes())
 		}
 	}
 }

@@ -84,7 +84,7 @@ func Run(ctx context.Context, config Config) error {
 		}),
 	}
 	actions := newActionLog(config.Advertise, host.controllers, config.Logger)
-	clients := server.New(server.Config{
+	clients, err := server.New(server.Config{
 		View:  host.view,
 		Shard: host.getShard,
 		Admin: adminRouter{p.endpoint, host.controllers},
@@ -98,6 +98,9 @@ func Run(ctx context.Context, config Config) error {
 		ClientMemoryBytes: config.MemoryBytes * clientPercent / 100,
 		Logger:            config.Logger,
 	})
+	if err != nil {
+		return err
+	}
 	host.clientMemory = clients.GetClientMemory()
 	host.regulator.Endpoint, host.regulator.ListLeaders = p.endpoint, host.view.ListLeadersOnMachines
 	host.regulator.ReadLatencies = func() pacing.Histogram {
@@ -112,6 +115,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(p.servePeers)
 	go maintainTimerSlack(running, config.Logger)
 	go releaseIdleMemory(running)
+	go shrinkCacheForConnections(running, clients, host.getShard)
 	go actions.reportActions(running)
 	go host.regulator.Run(running)
 	group.Go(func() error { return clients.Serve(clientListener) })

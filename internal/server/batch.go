@@ -9,6 +9,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -24,12 +25,10 @@ const (
 	// maxUnchargedOutputBytes is part of the memory of a connection. It also limits a batch while client
 	// memory is under pressure.
 	maxUnchargedOutputBytes = 8 << 10
-	// flushingConnectionBytes estimates the input buffer, stack and batch of a connection that flushes, and
-	// stalledStreamBytes the piece of a stream. A batch whose write blocks counts as at least
+	// stalledStreamBytes estimates the piece of a stream. A batch whose write blocks counts as at least
 	// stalledBatchBytes, because it has also filled the socket's buffer.
-	stalledBatchBytes       = 256 << 10
-	flushingConnectionBytes = 64 << 10
-	stalledStreamBytes      = 384 << 10
+	stalledBatchBytes  = 256 << 10
+	stalledStreamBytes = 384 << 10
 )
 
 // batch is the working memory of a connection between a read and the write of
@@ -37,6 +36,7 @@ const (
 type batch struct {
 	// client is nil while the replies wait, and the rest of this group is then unused.
 	client        *client
+	turn          *scheduler.Turn
 	args, keys    [][]byte
 	lookaheadArgs [][]byte
 	context       command.Context
@@ -54,8 +54,6 @@ type batch struct {
 	callbacks   []outcomeCallback
 	// queuedEnd is the end of the last QUEUED reply, or zero.
 	queuedEnd resp.Mark
-	// diskWait is that of the last command, and decides whether the next ones are preloaded.
-	diskWait time.Duration
 	// hasNewRedirect is set when a slot joins redirectedSlots.
 	hasNewRedirect bool
 
@@ -88,8 +86,7 @@ type route struct {
 	isLastOfPipeline bool
 }
 
-// outcomeCallback learns whether the reply at pendingIndex is confirmed. Only the connection's
-// own goroutine reports a failure.
+// outcomeCallback learns whether the reply at pendingIndex is confirmed.
 type outcomeCallback struct {
 	pendingIndex int
 	run          func(isConfirmed bool)
@@ -99,13 +96,20 @@ var batchPool = sync.Pool{New: func() any {
 	b := new(batch)
 	b.resetContext()
 	b.request.Run = func(context *command.Context) error { return b.client.runOperation(context) }
+	b.request.BeforeWait = func() { b.turn.Suspend() }
 	return b
 }}
+
+// markQueued begins a batch whose input has waited in the scheduler.
+func (b *batch) markQueued(wait time.Duration) {
+	b.arrival = time.Now().Add(-wait)
+	b.firstArrival, b.timing.commandStart, b.timing.queueWait = b.arrival, wait, wait
+}
 
 // markArrival starts the deadline of holds for the commands that follow.
 func (b *batch) markArrival() {
 	if b.arrival = time.Now(); b.commandCount == 0 {
-		b.firstArrival = b.arrival
+		b.firstArrival = b.arrival.Add(-b.timing.queueWait)
 	}
 	b.timing.commandStart = b.arrival.Sub(b.firstArrival)
 }
@@ -120,8 +124,8 @@ func (b *batch) resetContext() {
 	b.context.Meter, b.output.Meter = &b.meter, &b.meter
 }
 
-// coverOutput precedes each wait of the replies.
-func (b *batch) coverOutput() {
+// reserveOutputMemory precedes each wait of the replies.
+func (b *batch) reserveOutputMemory() {
 	if missingBytes := b.output.Cap() - b.memory.GetBytes(); b.output.Len() > maxUnchargedOutputBytes && missingBytes > 0 {
 		b.memory.Grow(missingBytes)
 	}

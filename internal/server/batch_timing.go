@@ -16,12 +16,12 @@ type batchTiming struct {
 	commandStart time.Duration
 	// dispatchTime is the sum of the commands' durations, their waits included.
 	dispatchTime time.Duration
-	// largeQueueWait and largeCommitWait are the waits of large requests, within dispatchTime.
-	largeQueueWait, largeCommitWait time.Duration
-	// gateWait, for the gate and the shard's admission, and throttleWait precede the read of the input.
-	gateWait, throttleWait time.Duration
+	// memoryWait is that of requests that were refused memory, within dispatchTime.
+	memoryWait time.Duration
+	// queueWait, in the scheduler, precedes the first command. throttleWait precedes the read of the input.
+	queueWait, throttleWait time.Duration
 
-	inputBytes, hitCount, missCount int
+	hitCount, missCount int
 	// runs counts the consecutive calls of each command, so that a pipeline updates shared counters once.
 	runs []commandRun
 
@@ -50,17 +50,11 @@ func (b *batch) finishCommand(cmd *command.Command, args [][]byte) {
 	t.runs[len(t.runs)-1].callCount++
 }
 
-// recordWait adds the time since start to total. It does not count against the deadline of holds.
-func (b *batch) recordWait(total *time.Duration, start time.Time) {
-	b.arrival = time.Now()
-	*total += b.arrival.Sub(start)
-}
-
 // observeReplies runs when the outcomes of all commands of the batch are known.
 func (w *replyWriter) observeReplies() {
 	b, t := w.batch, &w.batch.timing
 	b.trackedSlots.recordLatency(b.firstArrival)
-	w.server.counters.observeInput(t.inputBytes, t.hitCount, t.missCount)
+	w.server.counters.observeLookups(t.hitCount, t.missCount)
 	if b.commandCount > 0 {
 		latency := time.Since(b.firstArrival)
 		w.server.counters.observeBatch(b.commandCount, latency)
@@ -68,7 +62,7 @@ func (w *replyWriter) observeReplies() {
 			w.server.getCommandCounters(run.command).observeCalls(run.callCount, latency)
 		}
 		w.profile.observeCommand(t.runs[len(t.runs)-1].command, b.firstArrival)
-		if total := latency + t.gateWait + t.throttleWait; w.server.slowLog.isSlow(total) {
+		if total := latency + t.throttleWait; w.server.slowLog.isSlow(total) {
 			w.server.slowLog.record(w, total, b.describeWaits(latency))
 		}
 	}
@@ -79,8 +73,8 @@ func (w *replyWriter) observeReplies() {
 // describeWaits divides the time that the client has waited, in microseconds.
 func (b *batch) describeWaits(latency time.Duration) string {
 	t, waits := &b.timing, &b.request.Waits
-	execution := t.dispatchTime - t.largeQueueWait - t.largeCommitWait - waits.GetTotal()
+	execution := t.dispatchTime - t.memoryWait - waits.GetTotal()
 	return fmt.Sprintf("(commands=%d queue=%d throttle=%d hold=%d lock=%d device=%d execution=%d quorum=%d)", b.commandCount,
-		(t.gateWait + t.largeQueueWait).Microseconds(), (t.throttleWait + waits.Backlog).Microseconds(), waits.Hold.Microseconds(),
-		waits.Lock.Microseconds(), waits.Disk.Microseconds(), max(execution, 0).Microseconds(), (latency - t.dispatchTime + t.largeCommitWait + waits.Commit).Microseconds())
+		(t.queueWait + t.memoryWait).Microseconds(), t.throttleWait.Microseconds(), waits.Hold.Microseconds(), waits.Lock.Microseconds(),
+		waits.Disk.Microseconds(), max(execution, 0).Microseconds(), (latency - t.queueWait - t.dispatchTime + waits.Commit).Microseconds())
 }

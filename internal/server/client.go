@@ -8,10 +8,11 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
-// client is the state that commands read and change. It belongs to the goroutine of its connection.
+// client is the state that commands read and change. It belongs to the owner of its socket.
 // Other goroutines use only id, profile, receivesLeaderNotices, enqueueMail, and the socket's wake and kill.
 type client struct {
 	server      *Server
@@ -36,6 +37,10 @@ type client struct {
 	// backpressure suspends the reading of input while it is set.
 	backpressure *shard.Backpressure
 
+	// claim is the memory of a large request. hasClaim is set from its request to its release.
+	claim    scheduler.Claim
+	hasClaim bool
+
 	receivesLeaderNotices atomic.Bool
 
 	mailbox mailbox
@@ -48,6 +53,7 @@ func (c *client) close() {
 		c.authTimer.Stop()
 	}
 	c.unblock()
+	c.releaseClaim()
 	c.resetSession()
 	c.mailbox.close()
 }
@@ -89,7 +95,6 @@ func (c *client) dispatchCommand(cmd *command.Command, args [][]byte) {
 		return
 	}
 	b.timing.command = cmd
-	previousDiskWait := b.request.Waits.Disk
 	command.Precompile(cmd, args)
 	switch entry := &c.server.commands[cmd.ID]; {
 	case c.transaction.isOpen && !entry.isNeverQueued:
@@ -104,10 +109,7 @@ func (c *client) dispatchCommand(cmd *command.Command, args [][]byte) {
 	if c.tracking != nil {
 		c.tracking.finishCommand(c.transaction.isOpen)
 	}
-	b.diskWait = b.request.Waits.Disk - previousDiskWait
-	if !c.replies.isYielding {
-		b.finishCommand(cmd, args)
-	}
+	b.finishCommand(cmd, args)
 }
 
 // failCommand answers the running command with err.

@@ -1,34 +1,38 @@
 package server
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
+	"math"
 	"net"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
 // maxCommandBytes bounds one command, and all commands of one transaction.
 const maxCommandBytes = command.MaxEffectBytes + 16<<20
 
-// maxSuspendedInputBytes bounds the incomplete command that a throttled connection keeps while it waits.
-// It finishes a longer one first, in reads of this size.
-const maxSuspendedInputBytes = 4 << 10
+const (
+	// maxSuspendedInputBytes bounds the input that a connection reads before it waits in a long queue, and
+	// keeps while it is throttled. A throttled one finishes a longer command first, in reads of this size.
+	maxSuspendedInputBytes = 2 << 10
+	// maxBufferedQueueLength connections may wait with a whole input buffer, which saves them a copy.
+	maxBufferedQueueLength = 256
+)
 
 var (
 	authenticatedLimits   = resp.Limits{MaxArgumentCount: 1 << 20, MaxArgumentBytes: command.MaxArgumentBytes, MaxCommandBytes: maxCommandBytes}
 	unauthenticatedLimits = resp.Limits{MaxArgumentCount: 10, MaxArgumentBytes: 1 << 10, MaxCommandBytes: 4 << 10}
 )
 
-// connection is the goroutine of one client. It reads, executes and writes in turn, which fixes the
-// order of replies and pushes.
+// connection serves one client. It has no goroutine: its socket's owner reads, executes or writes, and
+// then passes it on with advance. So these steps never overlap, which fixes the order of replies and pushes.
 type connection struct {
 	server  *Server
 	socket  socket
@@ -36,6 +40,13 @@ type connection struct {
 	input   inputBuffer
 	client  client
 	replies replyWriter
+	ticket  scheduler.Ticket
+	// isInputIncomplete is set while the unparsed input holds no whole command.
+	isInputIncomplete bool
+	// hasDecryptedInput is set while TLS may hold input that the socket has delivered.
+	hasDecryptedInput bool
+	// isTurnOver leaves the rest of the input to a later turn.
+	isTurnOver bool
 	// awaitedBackpressure wakes the connection when it ends.
 	awaitedBackpressure *shard.Backpressure
 	// throttledSince is when backpressure first left input unread, or zero.
@@ -46,36 +57,32 @@ func newConnection(server *Server, conn *net.TCPConn) (*connection, error) {
 	c := &connection{server: server}
 	c.input.memory.Budget = &server.bufferBudget
 	c.client = client{server: server, socket: &c.socket, replies: &c.replies, inputLimits: &c.parser.Limits}
-	c.client.transaction.memory.Budget = &server.bufferBudget
+	c.client.transaction.memory.Budget, c.client.claim.Wake = &server.bufferBudget, c.socket.wake
 	c.client.profile.initialize()
 	c.replies = replyWriter{server: server, socket: &c.socket, stream: &c.socket, profile: &c.client.profile, protocol: resp.Protocol2}
+	c.ticket.Task, c.socket.onWake = c, func() { server.scheduler.Add(&c.ticket, scheduler.Wakeup) }
 	return c, c.socket.open(conn, &server.bufferBudget)
 }
 
-func (c *connection) serve() {
+func (c *connection) start() {
 	c.client.resetAuthentication()
-	if c.server.config.TLS != nil && c.performHandshake() != nil {
-		c.socket.readError = io.EOF
-	} else {
-		// A failure of the poller ends the connection like any other I/O error.
-		_ = c.socket.pollInput(c.handleReadiness)
+	if c.replies.closeOnError(c.server.poller.add(c)); c.server.config.TLS == nil {
+		c.advance()
+		return
 	}
-	// Not deferred: a panicking command holds locks, and must end the process instead of blocking here.
-	c.close()
+	go func() {
+		c.replies.closeOnError(c.performHandshake())
+		c.advance()
+	}()
 }
 
 // tlsRequiredReply is sent in plaintext to a client that starts without a handshake.
 const tlsRequiredReply = "-ERR this port requires TLS; connect to %s with the cluster's ca.pem (slotkv: --tls-ca, valkey-cli: --tls --cacert)\r\n"
 
 func (c *connection) performHandshake() error {
-	ctx, cancel := context.WithTimeout(c.server.lifetime, c.server.config.AuthTimeout)
-	defer cancel()
 	tlsConn := tls.Server(&c.socket, c.server.config.TLS)
-	c.replies.stream = tlsConn
-	c.socket.isHandshaking = true
-	defer func() { c.socket.isHandshaking = false }()
-	// HandshakeContext would close the descriptor from another goroutine.
-	defer context.AfterFunc(ctx, c.socket.kill)()
+	c.replies.stream, c.hasDecryptedInput, c.socket.handshakeDeadline = tlsConn, true, time.Now().Add(c.server.config.AuthTimeout)
+	defer func() { c.socket.handshakeDeadline = time.Time{} }()
 	err := tlsConn.Handshake()
 	if header, isNotTLS := errors.AsType[tls.RecordHeaderError](err); isNotTLS && header.Conn != nil {
 		_, _ = fmt.Fprintf(header.Conn, tlsRequiredReply, header.Conn.LocalAddr()) // The connection closes either way.
@@ -83,141 +90,190 @@ func (c *connection) performHandshake() error {
 	return err
 }
 
-func (c *connection) handleReadiness() (isDone bool) {
-	c.replies.reclaim()
-	c.socket.isDrained = false
-	c.replies.finishDelegatedWrites()
-	isDelegated := c.processInput()
-	return !isDelegated && c.replies.isClosing
-}
-
-// processInput executes everything received, then waits for the outcomes once
-// and sends the replies in one write.
-func (c *connection) processInput() (isDelegated bool) {
-	replies := &c.replies
-	// A blocked client reads no request, and other commands may be yielding to it.
-	var admissionWait time.Duration
-	if hosted := c.server.config.Shard(); hosted != nil && c.client.blocked == nil {
-		admissionWait = hosted.AwaitAdmission()
-	}
-	for ; ; admissionWait = 0 {
-		c.executeBatch(admissionWait)
-		if len(replies.batch.pending) > 0 && c.isExecuting() && c.client.backpressure == nil && replies.redirectedSlots == nil && !c.socket.hasUnreadInput() {
-			replies.delegateBatch()
-			return true
+// advance passes the connection to whatever it needs next, or leaves it idle. It does not block, and the
+// caller must not use the connection afterwards.
+func (c *connection) advance() {
+	for replies := &c.replies; ; {
+		if replies.batch != nil || replies.deferredReply != nil || len(c.socket.unsent) > 0 {
+			go func() {
+				c.sendRepliesAndWait()
+				c.advance()
+			}()
+			return
 		}
-		replies.finishBatch()
+		if !c.mayHaveInput() && len(c.input.getUnparsed()) == 0 {
+			replies.redirectedSlots = nil
+		}
+		c.socket.collectReadiness()
+		if c.client.blocked != nil && c.socket.hasUnreadInput() {
+			c.socket.readAhead()
+			replies.closeOnError(c.socket.readError)
+		}
 		switch {
 		case replies.isClosing:
-			return false
-		case replies.isYielding:
-			c.input.shrink()
-		case replies.deferredReply != nil:
-			// TLS may hold decrypted input of its own.
-			replies.delegateDeferredReply(len(c.input.getUnparsed()) > 0 || c.socket.hasUnreadInput() || c.server.config.TLS != nil)
-			return true
-		case c.client.blocked != nil:
-			c.socket.readAhead()
-			replies.isClosing = c.socket.readError != nil
-			return false
-		case c.client.backpressure != nil:
-			if c.suspendWhileThrottled() {
-				return false
-			}
-		case !c.socket.hasUnreadInput():
-			if len(c.input.getUnparsed()) == 0 {
-				replies.redirectedSlots = nil
-			}
-			return false
+			go c.close()
+		case c.prepareInput():
+			c.server.scheduler.Add(&c.ticket, c.classifyInput())
+		case c.socket.hasEvent(socketWoken):
+			c.socket.onWake()
+		case replies.isClosing || len(c.socket.unsent) > 0 || !c.socket.tryRelease():
+			continue
 		}
+		return
 	}
 }
 
-// executeBatch handles wakeups and input until none is left or the execution is suspended.
-func (c *connection) executeBatch(admissionWait time.Duration) {
-	p, gateWait := highPriority, time.Duration(0)
-	if c.replies.isYielding {
-		p = lowPriority
+func (c *connection) mayHaveInput() bool { return c.hasDecryptedInput || c.socket.hasUnreadInput() }
+
+// prepareInput reports whether a turn would have input. It reads only enough to classify that.
+func (c *connection) prepareInput() (hasInput bool) {
+	maxBytes := inputBufferBytes
+	if c.server.scheduler.GetQueuedCount() > maxBufferedQueueLength {
+		maxBytes = maxSuspendedInputBytes
 	}
-	// Other commands may be yielding to a blocked client, and a partial command already holds memory.
-	if c.replies.isYielding || c.client.blocked == nil && len(c.input.getUnparsed()) == 0 {
-		c.replies.hasPassedOthers, gateWait = c.server.gate.waitAndEnter(p)
-	} else {
-		c.replies.hasPassedOthers = false
-		c.server.gate.enter()
+	hasCommand := len(c.input.getUnparsed()) > 0 && !c.isInputIncomplete
+	hasInput = c.client.blocked == nil && (hasCommand || !c.isThrottled() && c.receiveInput(maxBytes))
+	if !hasInput || maxBytes < inputBufferBytes {
+		c.input.shrink()
 	}
-	c.replies.isYielding = false
-	b := c.replies.acquireBatch()
-	b.client, c.client.batch = &c.client, b
-	b.timing.gateWait = admissionWait + gateWait
-	if !c.throttledSince.IsZero() && c.client.backpressure == nil {
-		b.timing.throttleWait, c.throttledSince = time.Since(c.throttledSince)-gateWait, time.Time{}
-	}
-	if len(c.input.getUnparsed()) > 0 {
-		b.markArrival()
-	}
-	for hasInput := true; hasInput; hasInput = c.isExecuting() && c.receiveInput() {
-		if c.socket.isWoken.Load() {
-			c.handleWakeup()
-		}
-		c.executeInput()
-	}
-	b.client, c.client.batch, b.operation, b.request.Key = nil, nil, operation{}, nil
-	if c.input.memory.GetBytes() > 0 {
-		// Stale arguments would keep a large input buffer alive.
-		b.args, b.keys, b.lookaheadArgs = nil, nil, nil
-		b.resetContext()
-	}
-	c.input.releaseIfEmpty()
-	c.server.gate.leave()
+	return hasInput
 }
 
-// suspendWhileThrottled reports whether the connection must wait for a wakeup before it reads again.
-func (c *connection) suspendWhileThrottled() (isSuspended bool) {
+// isThrottled reports whether the connection must wait for a wakeup before it reads again.
+func (c *connection) isThrottled() bool {
 	backpressure := c.client.backpressure
-	if !backpressure.IsActive() {
+	if backpressure == nil || !backpressure.IsActive() {
 		c.client.backpressure, c.awaitedBackpressure = nil, nil
 		return false
 	}
-	if c.throttledSince.IsZero() && c.socket.hasUnreadInput() {
+	if c.throttledSince.IsZero() && c.mayHaveInput() {
 		c.throttledSince = time.Now()
 	}
 	if c.awaitedBackpressure != backpressure {
 		c.awaitedBackpressure = backpressure
 		backpressure.NotifyEnd(c.socket.wake)
 	}
-	c.input.shrink()
-	return true
+	return len(c.input.getUnparsed()) <= maxSuspendedInputBytes
 }
 
-func (c *connection) isExecuting() bool {
-	return !c.replies.isClosing && !c.replies.isYielding && c.client.blocked == nil && c.replies.deferredReply == nil
-}
-
-func (c *connection) receiveInput() (hasReceived bool) {
-	isThrottled := c.client.backpressure != nil
-	if isThrottled && len(c.input.getUnparsed()) <= maxSuspendedInputBytes {
+// receiveInput does not block.
+func (c *connection) receiveInput(maxBytes int) (hasReceived bool) {
+	if c.client.backpressure != nil {
+		maxBytes = maxSuspendedInputBytes
+	}
+	announcedBytes := c.parser.GetAnnouncedBytes()
+	if !c.mayHaveInput() || c.socket.readError == nil && !c.client.claimInput(c.client.transaction.memory.GetBytes()+max(announcedBytes, len(c.input.getUnparsed()))) {
 		return false
 	}
-	space := c.input.getFreeSpace(c.parser.GetAnnouncedBytes())
+	space := c.input.getFreeSpace(announcedBytes)
+	// TLS may answer a record.
+	c.socket.isNonBlocking = true
+	defer func() { c.socket.isNonBlocking = false }()
 	if space == nil {
+		c.replies.acquireBatch()
 		c.closeWithError(membudget.ErrExhausted)
 		return false
 	}
-	if isThrottled {
-		space = space[:min(len(space), maxSuspendedInputBytes)]
+	count, err := c.replies.stream.Read(space[:min(len(space), maxBytes)])
+	if c.hasDecryptedInput = count > 0 && c.server.config.TLS != nil; count == 0 {
+		c.replies.isClosing = !errors.Is(err, errWouldBlock)
+		return false
 	}
-	count, err := c.replies.stream.Read(space)
-	if count > 0 {
-		c.input.extend(count)
-		c.replies.batch.timing.inputBytes += count
-		if !isThrottled {
-			c.replies.batch.markArrival()
+	c.input.extend(count)
+	c.server.counters.inputBytes.Add(int64(count))
+	c.isInputIncomplete = false
+	return true
+}
+
+// RunTurn implements scheduler.Task. It executes what has been received, and sends the replies in one
+// write once their outcomes are known.
+func (c *connection) RunTurn(turn *scheduler.Turn) {
+	b := c.replies.acquireBatch()
+	b.client, b.turn, c.client.batch, c.isTurnOver = &c.client, turn, b, false
+	b.markQueued(turn.GetWait())
+	if !c.throttledSince.IsZero() && c.client.backpressure == nil {
+		b.timing.throttleWait, c.throttledSince = b.firstArrival.Sub(c.throttledSince), time.Time{}
+	}
+	if c.handleWakeup(); turn.GetClass() != scheduler.Wakeup {
+		if hosted := c.server.config.Shard(); hosted != nil {
+			hosted.RecordQueueWait(turn.GetWait())
 		}
-		return true
+		for c.executeInput(); c.isExecuting() && !c.isThrottled() && c.receiveInput(math.MaxInt); c.executeInput() {
+			c.handleWakeup()
+			b.markArrival()
+			c.checkTurn()
+		}
 	}
-	c.replies.isClosing = !errors.Is(err, errWouldBlock)
-	return false
+	b.client, b.turn, c.client.batch, b.operation, b.request.Key = nil, nil, nil, operation{}, nil
+	if c.input.memory.GetBytes() > 0 {
+		// Stale arguments would keep a large input buffer alive.
+		b.args, b.keys, b.lookaheadArgs = nil, nil, nil
+		b.resetContext()
+	}
+	c.input.releaseIfEmpty()
+
+	isDelayed := c.client.backpressure != nil && b.commandCount > 0 && c.client.backpressure.ShouldDelayReply(b.firstArrival)
+	switch {
+	case isDelayed || b.output.HasStreams() || b.output.Len() >= maxBatchOutputBytes || c.client.hasClaim && b.commandCount > 0:
+		if turn.End(); isDelayed {
+			c.client.backpressure.Wait(shard.MaxHold)
+		}
+		c.sendRepliesAndWait()
+		c.advance()
+	case len(b.pending) > 0:
+		b.reserveOutputMemory()
+		c.server.replyGroups.add(c, b.pending[len(b.pending)-1].future.Submit())
+	default:
+		c.sendReadyReplies()
+	}
+}
+
+// checkTurn follows each command and each read. A transaction stays in one batch if it can, because a
+// redirect replaces its last QUEUED.
+func (c *connection) checkTurn() {
+	b := c.replies.batch
+	c.isTurnOver = b.isFull() || !c.client.transaction.isOpen && b.turn.ShouldEnd(b.timing.commandStart-b.timing.queueWait)
+}
+
+func (c *connection) isExecuting() bool {
+	return !c.replies.isClosing && !c.isTurnOver && c.client.blocked == nil && c.replies.deferredReply == nil
+}
+
+// sendReadyReplies follows the last outcome of the batch. It waits neither for the client nor for a leader.
+func (c *connection) sendReadyReplies() {
+	w := &c.replies
+	c.socket.isNonBlocking = true
+	if w.batch == nil {
+		w.sendDeferredReply()
+	} else if w.batch.waitForConfirmation() {
+		if w.finishBatch(); w.deferredReply != nil && len(c.socket.unsent) == 0 {
+			c.input.shrink()
+			c.server.sharedWrites <- c
+			return
+		}
+	}
+	c.socket.isNonBlocking = false
+	c.advance()
+}
+
+// sendRepliesAndWait sends all that is left.
+func (c *connection) sendRepliesAndWait() {
+	w := &c.replies
+	if w.deferredReply == nil {
+		c.socket.stallBytes = stalledBatchBytes
+	}
+	w.closeOnError(c.socket.sendUnsent())
+	if c.socket.stallBytes = 0; w.batch != nil {
+		w.batch.reserveOutputMemory()
+		if w.resolvePendingReplies(); !c.client.transaction.isOpen {
+			c.input.shrink()
+			c.client.releaseClaim()
+		}
+		w.finishBatch()
+	}
+	if w.deferredReply != nil {
+		w.sendDeferredReply()
+	}
 }
 
 func (c *connection) executeInput() {
@@ -227,7 +283,7 @@ func (c *connection) executeInput() {
 		b.args = args
 		c.input.consume(consumed)
 		if err != nil {
-			if errors.Is(err, resp.ErrIncomplete) {
+			if c.isInputIncomplete = errors.Is(err, resp.ErrIncomplete); c.isInputIncomplete {
 				return
 			}
 			if _, isRecoverable := errors.AsType[*resp.LimitError](err); isRecoverable {
@@ -236,44 +292,20 @@ func (c *connection) executeInput() {
 				c.closeWithError(err)
 			}
 		} else if len(args) > 0 {
-			c.executeParsed(args, consumed)
-			continue
+			c.executeParsed(args)
 		}
-		c.flushIfFull()
+		c.checkTurn()
 	}
 }
 
-func (c *connection) executeParsed(args [][]byte, byteCount int) {
+func (c *connection) executeParsed(args [][]byte) {
 	switch cmd, err := command.Lookup(args); {
 	case err != nil:
 		c.client.rejectInvalidCommand(args, err)
-		c.flushIfFull()
 	case len(c.input.getUnparsed()) == 0:
-		c.executeCommand(parsedCommand{cmd, args, byteCount})
+		c.client.dispatchCommand(cmd, args)
 	default:
-		c.input.consume(-byteCount)
-		c.executePipeline(parsedCommand{cmd, args, byteCount})
-	}
-}
-
-// executeCommand follows the consumption of parsed, which it reverts if the command must run later.
-func (c *connection) executeCommand(parsed parsedCommand) {
-	if c.client.dispatchCommand(parsed.command, parsed.args); c.replies.isYielding {
-		c.input.consume(-parsed.byteCount)
-	} else {
-		c.replies.firstYieldAt = time.Time{}
-		c.flushIfFull()
-	}
-}
-
-// flushIfFull yields instead while others may be waiting at the gate.
-func (c *connection) flushIfFull() {
-	switch {
-	case !c.replies.batch.isFull():
-	case c.isExecuting() && len(c.input.getUnparsed()) > 0 && c.server.gate.isFull(lowPriority):
-		c.replies.isYielding = true
-	default:
-		c.replies.flush()
+		c.executePipeline(parsedCommand{command: cmd, args: args})
 	}
 }
 
@@ -283,25 +315,27 @@ func (c *connection) closeWithError(err error) {
 }
 
 func (c *connection) handleWakeup() {
-	c.socket.isWoken.Store(false)
-	if c.socket.isKilled.Load() {
+	switch {
+	case !c.socket.takeEvent(socketWoken):
+	case c.socket.isKilled.Load():
 		c.replies.isClosing = true
-		return
-	}
-	c.replies.batch.markArrival()
-	c.client.deliverMail()
-	if c.client.blocked != nil {
-		c.client.resumeBlocked()
+	default:
+		if c.client.deliverMail(); c.client.blocked != nil {
+			c.client.resumeBlocked()
+		}
 	}
 }
 
+// close keeps the socket owned, so no event reaches the connection afterwards.
 func (c *connection) close() {
-	c.replies.reclaim()
 	c.client.close()
 	c.input.release()
 	if tlsConn, isTLS := c.replies.stream.(*tls.Conn); isTLS && c.socket.readError == nil {
 		c.socket.isKilled.Store(true)
 		_ = tlsConn.CloseWrite() // The alert is a courtesy.
 	}
-	c.socket.closeGracefully()
+	c.socket.discardInput()
+	c.server.poller.remove(c)
+	_ = c.socket.Close() // The descriptor is released in any case.
+	c.server.removeConnection(c)
 }

@@ -20,12 +20,8 @@ type operation struct {
 	run     func(c *client) error
 	command *command.Command
 	args    [][]byte
-	// queuedBytes is the size of the commands of a transaction.
-	queuedBytes int
 	// key, if set, names the first tag to lock, and is sampled to find hot keys.
 	key []byte
-	// mayYield lets submit leave a command that needs a reservation to a later batch.
-	mayYield bool
 	// shard is set by submit.
 	shard *shard.Shard
 	// yieldDuration is the time that submit has waited for blocked clients.
@@ -42,12 +38,8 @@ func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 	op := operation{route: route{slot: id, hasSlot: hasKeys}, flags: cmd.Flags, run: (*client).runCommand, command: cmd, args: args}
 	if hasKeys {
 		op.key = c.batch.findFirstKey(cmd, args)
-		op.mayYield = c.tracking == nil
 	}
 	reply, result := c.submit(&op)
-	if op.mayYield = false; c.replies.isYielding {
-		return
-	}
 	if blockedError := findBlockedError(result.Err); blockedError != nil {
 		c.blockOnKeys(&op, blockedError)
 	} else if result.Status == shard.NotLeader && !hasKeys {
@@ -68,7 +60,8 @@ func (b *batch) findFirstKey(cmd *command.Command, args [][]byte) []byte {
 // forwardToLeader serves the commands without keys, such as SCRIPT LOAD, which
 // clients send to followers and never redirect.
 func (c *client) forwardToLeader(op *operation) {
-	c.replies.settle()
+	c.batch.turn.Suspend()
+	c.replies.resolvePendingReplies()
 	if reply, err := op.shard.Forward(op.args, c.replies.protocol); err != nil {
 		c.batch.output.WriteError(err.Error())
 	} else {
@@ -96,7 +89,7 @@ func (c *client) executeOperation(op *operation) {
 	c.recordResult(c.submit(op))
 }
 
-// submitOnce is submit without the queue of large requests.
+// submitOnce is submit without a second run after a refusal of memory.
 func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 	b := c.batch
 	op.shard, op.yieldDuration, op.hasYieldTimedOut = c.server.config.Shard(), 0, false
@@ -105,6 +98,10 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 		reply := pendingReply{start: b.output.GetMark(), route: op.route}
 		if op.shard == nil || c.replies.isRedirected(op.route) {
 			return reply, shard.Result{Status: shard.NotOwner}
+		}
+		if op.route.hasSlot && b.turn.ShouldRefuse(op.route.slot) && op.shard.IsOpen(op.route.slot) {
+			op.shard.RecordRefusal(op.route.slot)
+			return reply, shard.Result{Status: shard.Overloaded}
 		}
 		c.yieldToWaiters(op)
 		b.operation = *op
@@ -115,6 +112,7 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 		if op.route.hasSlot {
 			result = op.shard.Execute(&b.context, &b.request)
 		} else {
+			b.turn.Suspend()
 			result = op.shard.ExecuteOnShard(&b.context, &b.request)
 		}
 		if result.Status != shard.Executed || result.Err != nil {
@@ -127,7 +125,7 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 		case result.Err == nil:
 			return reply, result
 		case errors.Is(result.Err, errEarlierFailure):
-			c.replies.settle()
+			c.replies.resolvePendingReplies()
 		case !errors.Is(result.Err, errWaiterReady):
 			return reply, result
 		}
@@ -149,8 +147,6 @@ func (c *client) runOperation(context *command.Context) error {
 		return errWaiterReady
 	}
 	context.IsNested = false
-	b.meter.IsRestricted = c.replies.hasPassedOthers && b.operation.mayYield &&
-		(b.operation.flags&command.ReadOnly != 0 || c.server.gate.isFull(lowPriority))
 	b.meter.Start()
 	defer b.meter.Stop()
 	if err := b.operation.run(c); err != nil {
@@ -192,7 +188,7 @@ func (c *client) recordResult(reply pendingReply, result shard.Result) {
 // outcome. If the slot is not served here, it returns the reason.
 func (c *client) submitAndWait(op *operation) (shard.Status, error) {
 	_, result := c.submit(op)
-	if result.Status == shard.Executed && result.CommitFuture.Wait() != shard.Confirmed {
+	if c.batch.turn.Suspend(); result.Status == shard.Executed && result.CommitFuture.Wait() != shard.Confirmed {
 		return shard.NotLeader, nil
 	}
 	return result.Status, result.Err

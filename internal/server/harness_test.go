@@ -103,7 +103,8 @@ func startReplicas(t testing.TB, config Config, replicaCount, tickFactor int) *t
 		if config.Endpoint != nil { // It only asks for forwarding.
 			config.Endpoint = endpoint
 		}
-		node.server = New(config)
+		node.server, err = New(config)
+		require.NoError(t, err)
 		s.nodes = append(s.nodes, node)
 		update.Nodes = append(update.Nodes, api.NodeRecord{NodeIdentity: identity, Shard: &localID})
 		update.Shards[0].Replicas = append(update.Shards[0].Replicas, identity.PeerAddress)

@@ -80,7 +80,7 @@ func (s *Server) describeClients() []field {
 	stats := s.GetStats()
 	return []field{
 		{"connected_clients", stats.ConnectedClients}, {"maxclients", s.config.MaxClients},
-		{"blocked_clients", stats.BlockedClients}, {"tracking_clients", stats.TrackingClients},
+		{"blocked_clients", stats.BlockedClients}, {"tracking_clients", stats.TrackingClients}, {"queued_clients", stats.QueuedClients},
 	}
 }
 
@@ -106,7 +106,7 @@ func (s *Server) describeTraffic() []field {
 	return []field{
 		{"total_connections_received", stats.AcceptedConnections}, {"total_commands_processed", stats.Commands},
 		{"rejected_connections", stats.RejectedConnections}, {"acl_access_denied_auth", stats.FailedAuthentications},
-		{"total_redirects", stats.Redirects}, {"total_unavailable_replies", stats.UnavailableReplies},
+		{"total_redirects", stats.Redirects}, {"total_unavailable_replies", stats.UnavailableReplies}, {"total_overload_refusals", stats.OverloadRefusals},
 		{"total_unknown_outcomes", stats.UnknownOutcomes},
 		{"keyspace_hits", stats.KeyHits}, {"keyspace_misses", stats.KeyMisses}, {"expired_keys", expiredKeyCount}, {"evicted_keys", 0},
 		{"total_net_input_bytes", stats.InputBytes}, {"total_net_output_bytes", stats.OutputBytes},

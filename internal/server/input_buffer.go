@@ -1,6 +1,8 @@
 package server
 
 import (
+	"bytes"
+	"slices"
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
@@ -32,7 +34,7 @@ func (b *inputBuffer) consume(byteCount int) { b.start += byteCount }
 func (b *inputBuffer) getFreeSpace(announcedBytes int) []byte {
 	if cap(b.data) < inputBufferBytes {
 		b.pooled = inputPool.Get().(*[inputBufferBytes]byte)
-		b.data = append(b.pooled[:0], b.data...)
+		b.data, b.start = append(b.pooled[:0], b.getUnparsed()...), 0
 	}
 	if b.start > 0 {
 		b.data, b.start = b.data[:copy(b.data, b.getUnparsed())], 0
@@ -61,11 +63,13 @@ func (b *inputBuffer) releaseIfEmpty() {
 	}
 }
 
-// shrink replaces the buffer by one that just holds the unparsed input, unless that is long. It
-// then counts as part of the connection.
+// shrink replaces a buffer that is mostly unused by one that just holds the unparsed input. It then
+// counts as part of the connection.
 func (b *inputBuffer) shrink() {
-	if unparsed := b.getUnparsed(); len(unparsed) <= maxSuspendedInputBytes && cap(b.data) > len(unparsed) {
-		kept := append(make([]byte, 0, len(unparsed)), unparsed...)
+	if unparsed := b.getUnparsed(); len(unparsed) == 0 {
+		b.release()
+	} else if len(unparsed) <= min(cap(b.data)/2, inputBufferBytes) {
+		kept := slices.Clip(bytes.Clone(unparsed))
 		b.release()
 		b.data = kept
 	}

@@ -2,12 +2,15 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -25,20 +28,14 @@ func TestRefusedRequestRunsAgainWhenMemoryIsFree(t *testing.T) {
 	s := startTestShard(t, Config{ClientMemoryBytes: limitBytes})
 	client, server := s.connect(), s.findLeader().server
 	client.requireExchange("SETRANGE {b}source 500000 x", ":500001")
-	// The test stands in for a large request that holds the semaphore and all memory.
-	other := membudget.Reservation{Budget: &server.bufferBudget}
+	// The test stands in for a large request that has the lease and all memory.
+	other, claim := membudget.Reservation{Budget: &server.bufferBudget}, &scheduler.Claim{}
 	other.Grow(limitBytes)
-	require.NoError(t, server.largeRequests.Acquire(t.Context(), maxLargeWriteBytes-1))
+	require.True(t, server.memory.Request(claim, limitBytes))
 	client.send("MULTI", "BITOP NOT {b}inverse {b}source", "EXEC")
-	waitUntil(t, "the transaction waits for the semaphore", func() bool {
-		isFree := server.largeRequests.TryAcquire(1)
-		if isFree {
-			server.largeRequests.Release(1)
-		}
-		return !isFree
-	})
+	waitUntil(t, "the transaction waits for the lease", func() bool { return server.memory.CountWaiters() == 1 })
 	other.Release()
-	server.largeRequests.Release(maxLargeWriteBytes - 1)
+	server.memory.Release(claim)
 	client.requireReplies("+OK", queued, "*1 :500001")
 }
 
@@ -57,6 +54,29 @@ func TestOnlyEffectsStayChargedUntilTheCommit(t *testing.T) {
 	b.meter.Start()
 	require.True(t, b.meter.ChargeScratch(scratchBytes) && b.meter.Charge(effectBytes))
 	b.meter.Stop()
-	(&client{batch: b}).keepMemory(shard.Result{}, 0)
+	b.keepMemory(shard.Result{})
 	require.EqualValues(t, effectBytes, budget.GetUsedBytes())
+}
+
+// Together the transactions are five times the budget, so each must wait in its socket for the earlier ones.
+func TestConcurrentLargeTransactionsAllCommit(t *testing.T) {
+	const clientCount, commandCount = 40, 20
+	s, value := startTestShard(t, Config{ClientMemoryBytes: 8 << 20}), strings.Repeat("v", 50_000)
+	var clients []*testClient
+	for index := range clientCount {
+		var output resp.Writer
+		output.WriteCommand("MULTI")
+		for keyIndex := range commandCount {
+			output.WriteCommand("SET", fmt.Sprint("{b}", index, ":", keyIndex), value)
+		}
+		output.WriteCommand("EXEC")
+		client := s.connect()
+		go func() { _, _ = client.conn.Write(output.Bytes()) }() // A failure leaves replies missing.
+		clients = append(clients, client)
+	}
+	for _, client := range clients {
+		client.requireReplies("+OK")
+		client.requireReplies(slices.Repeat([]string{queued}, commandCount)...)
+		client.requireReplies(fmt.Sprint("*", commandCount, strings.Repeat(" +OK", commandCount)))
+	}
 }

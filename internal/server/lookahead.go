@@ -1,10 +1,8 @@
 package server
 
 import (
-	"bytes"
 	"slices"
 
-	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -24,29 +22,24 @@ type parsedCommand struct {
 	byteCount int
 }
 
-// executePipeline executes first, which starts the unparsed input, and a group of the commands that follow it. It overlaps their CPU
-// cache misses and, once one has waited for the disk, their disk reads.
+// executePipeline executes first, which has been consumed, and a group of the commands that follow it.
+// It overlaps their CPU cache misses.
 func (c *connection) executePipeline(first parsedCommand) {
-	b, hosted := c.replies.batch, c.server.config.Shard()
 	var buffer [storage.PrefetchGroupLength]parsedCommand
 	group := c.parseAhead(append(buffer[:0], first))
-	if hosted != nil {
+	if hosted := c.server.config.Shard(); hosted != nil {
 		prefetchCommands(hosted, group)
 	}
-	mayPreload := hosted != nil
 	for index := 0; index < len(group) && c.isExecuting(); index++ {
-		if mayPreload && b.diskWait >= shard.MinPreloadDiskWait {
-			c.preloadCommands(hosted, group[index:])
-			mayPreload = false
-		}
 		c.input.consume(group[index].byteCount)
-		c.executeCommand(group[index])
+		c.client.dispatchCommand(group[index].command, group[index].args)
+		c.checkTurn()
 	}
 }
 
 // parseAhead fills group from the input. It stops at any error, which the connection's own parser reports.
 func (c *connection) parseAhead(group []parsedCommand) []parsedCommand {
-	b, input := c.replies.batch, c.input.getUnparsed()[group[0].byteCount:]
+	b, input := c.replies.batch, c.input.getUnparsed()
 	input = input[:min(len(input), maxLookaheadBytes)]
 	parser := resp.Parser{Limits: c.parser.Limits}
 	parser.Limits.MaxArgumentCount = min(parser.Limits.MaxArgumentCount, maxLookaheadArguments)
@@ -76,23 +69,6 @@ func prefetchCommands(hosted *shard.Shard, group []parsedCommand) {
 		}
 	}
 	hosted.Prefetch(&keys)
-}
-
-// preloadCommands starts the disk reads of the commands after the first. It skips a command with the hash
-// tag of its predecessor: their records are adjacent, so the store's wider reads cover them for less CPU time.
-func (c *connection) preloadCommands(hosted *shard.Shard, group []parsedCommand) {
-	var previousTag []byte
-	for index, parsed := range group {
-		keys := parsed.command.AppendKeys(nil, parsed.args)
-		if len(keys) == 0 {
-			continue
-		}
-		tag := slot.FindHashTag(keys[0])
-		if index > 0 && !bytes.Equal(tag, previousTag) && c.client.checkPermitted(parsed.command) == nil {
-			hosted.Preload(parsed.command, parsed.args)
-		}
-		previousTag = tag
-	}
 }
 
 func getAccess(cmd *command.Command) storage.Access {

@@ -15,17 +15,18 @@ const (
 	unknownOutcomeText = "UNKNOWNOUTCOME the leader lost its quorum; the command may or may not have been executed"
 	noQuorumText       = "UNAVAILABLE the shard has no quorum or cannot accept writes; the command was not executed"
 	noOwnerText        = "UNAVAILABLE no node is known to serve the request; the command was not executed"
+	overloadedText     = "UNAVAILABLE the shard is overloaded; the command was not executed"
 	overtakenText      = "UNAVAILABLE the command was not executed, but a later one on its slot may have been"
 )
 
-// settle waits for the commit futures of all pending replies and replaces those
+// resolvePendingReplies waits for the commit futures of all pending replies and replaces those
 // that are not confirmed. It invalidates marks of the output.
-func (w *replyWriter) settle() {
+func (w *replyWriter) resolvePendingReplies() {
 	b := w.batch
 	if len(b.pending) == 0 {
 		return
 	}
-	if !b.waitForConfirmation() {
+	if b.turn.Suspend(); !b.waitForConfirmation() {
 		w.replaceFailedReplies()
 	}
 	b.cancelCallbacks()
@@ -75,6 +76,7 @@ func (w *replyWriter) replaceFailedReplies() {
 			w.server.counters.unknownOutcomeCount.Add(1)
 			replaced.WriteError(unknownOutcomeText)
 		case reply.route.hasSlot && index < lastExecutedIndexes[reply.route.slot]:
+			w.markRedirected(reply.route)
 			w.writeUnavailable(&replaced, overtakenText)
 		default:
 			w.writeRefusal(&replaced, reply.route, shard.NotLeader)
@@ -90,6 +92,9 @@ func (w *replyWriter) writeRefusal(output *resp.Writer, target route, status sha
 	switch {
 	case status == shard.Unavailable:
 		w.writeUnavailable(output, noQuorumText)
+	case status == shard.Overloaded:
+		w.server.counters.overloadCount.Add(1)
+		w.writeUnavailable(output, overloadedText)
 	case target.isWatched:
 		output.WriteNullArray()
 	default:
@@ -100,6 +105,7 @@ func (w *replyWriter) writeRefusal(output *resp.Writer, target route, status sha
 func (w *replyWriter) writeRedirect(output *resp.Writer, target route, status shard.Status) {
 	local, view := w.server.config.Shard(), w.server.config.View
 	if status == shard.NotLeader && local != nil {
+		w.batch.turn.Suspend()
 		local.AwaitLeader(w.batch.arrival.Add(shard.MaxHold))
 	}
 	id, hasSlot := target.slot, target.hasSlot

@@ -2,17 +2,12 @@ package server
 
 import (
 	"io"
-	"sync"
-	"time"
 
-	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
-// replyWriter sends the replies of one connection in order, each once its outcome is known. It
-// belongs to the connection's goroutine, except from a delegation until reclaim. Meanwhile it and
-// its socket belong to the goroutine that calls runDelegated.
+// replyWriter sends the replies of one connection in order, each once its outcome is known.
 type replyWriter struct {
 	server *Server
 	socket *socket
@@ -32,16 +27,6 @@ type replyWriter struct {
 	resentSlots []slot.ID
 	// isClosing ends the connection after the replies written so far.
 	isClosing bool
-	// isYielding suspends the execution of input until the batch is sent and the gate admits lowPriority.
-	isYielding bool
-	// firstYieldAt is zero unless the next command has yielded for lack of memory.
-	firstYieldAt time.Time
-	// hasPassedOthers is set if the gate has admitted the batch ahead of those with lowPriority.
-	hasPassedOthers bool
-
-	delegation sync.WaitGroup
-	// hasUnexecutedInput tells the delegate to wake the connection afterwards.
-	hasUnexecutedInput bool
 }
 
 func (w *replyWriter) acquireBatch() *batch {
@@ -52,17 +37,10 @@ func (w *replyWriter) acquireBatch() *batch {
 	return w.batch
 }
 
-// flush sends the replies so far. The time that the client takes to read them does not count against
-// the rest of its input.
+// flush ends the turn and sends the replies so far. The time that the client takes to read them does not
+// count against its current command.
 func (w *replyWriter) flush() {
-	if w.batch.client != nil {
-		// The wait may be long, so the budget takes the place of the gate.
-		memory := membudget.Reservation{Budget: &w.server.bufferBudget}
-		memory.Grow(flushingConnectionBytes)
-		w.server.gate.leave()
-		defer w.server.gate.enter()
-		defer memory.Release()
-	}
+	w.batch.turn.End()
 	w.sendOutput()
 	w.batch.markArrival()
 }
@@ -77,8 +55,8 @@ func (w *replyWriter) finishBatch() {
 // sendOutput first waits for the outcome of every pending reply.
 func (w *replyWriter) sendOutput() {
 	b := w.batch
-	b.coverOutput()
-	w.settle()
+	b.reserveOutputMemory()
+	w.resolvePendingReplies()
 	w.observeReplies()
 	if b.hasNewRedirect {
 		// Whatever has arrived by now was sent before the client saw the redirect.
@@ -105,51 +83,5 @@ func (w *replyWriter) sendBytes(data []byte) error {
 func (w *replyWriter) closeOnError(err error) {
 	if err != nil {
 		w.isClosing, w.socket.readError = true, err
-	}
-}
-
-// delegateBatch has the batch sent by the replyGroup of its last commit.
-func (w *replyWriter) delegateBatch() {
-	w.hasUnexecutedInput = false
-	w.batch.coverOutput()
-	w.delegation.Add(1)
-	w.server.replyGroups.flushWhenResolved(w, w.batch.pending[len(w.batch.pending)-1].future.Submit())
-}
-
-// delegateDeferredReply follows finishBatch, so a queued client holds no buffer.
-func (w *replyWriter) delegateDeferredReply(hasUnexecutedInput bool) {
-	w.hasUnexecutedInput = hasUnexecutedInput || w.redirectedSlots != nil
-	w.delegation.Add(1)
-	w.server.sharedWrites <- w
-}
-
-// runDelegated ends a delegation. It never waits for a client or for a leader: it wakes the
-// connection for what remains.
-func (w *replyWriter) runDelegated() {
-	w.socket.isNonBlocking = true
-	if w.batch == nil {
-		w.sendDeferredReply()
-	} else if w.batch.waitForConfirmation() {
-		w.finishBatch()
-	}
-	w.socket.isNonBlocking = false
-	hasWork := w.batch != nil || w.deferredReply != nil || w.isClosing || w.hasUnexecutedInput || len(w.socket.unsent) > 0
-	w.delegation.Done()
-	if hasWork {
-		w.socket.wake()
-	}
-}
-
-// reclaim waits for the end of a delegation, if there is one.
-func (w *replyWriter) reclaim() { w.delegation.Wait() }
-
-// finishDelegatedWrites does the waiting that runDelegated refused.
-func (w *replyWriter) finishDelegatedWrites() {
-	w.closeOnError(w.socket.sendUnsent())
-	if w.batch != nil {
-		w.flush()
-	}
-	if w.deferredReply != nil {
-		w.sendDeferredReply()
 	}
 }

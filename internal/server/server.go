@@ -17,8 +17,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/slotkv/slotkv/internal/base/descriptors"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -26,16 +24,25 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
 const (
 	defaultClientMemoryBytes = 256 << 20
 	defaultAuthTimeout       = 10 * time.Second
-	// budgetBytesPerClient keeps the goroutines of all connections within half of the node's memory.
-	budgetBytesPerClient = 32 << 10
-	defaultClientCount   = 10_000
-	acceptRetryDelay     = 20 * time.Millisecond
+	// budgetBytesPerClient keeps all connections, with their queued input, within a fifth of the node's memory.
+	budgetBytesPerClient = 20 << 10
+	// These estimate a connection with a queued request, and what TLS adds to it.
+	connectionBytes    = 4 << 10
+	tlsConnectionBytes = 12 << 10
+	// startedRequestBytes estimates what a started request holds without a charge: its input buffer, its
+	// stack, and what is below the step of its Meter. waitingReplyBytes estimates one that has executed.
+	startedRequestBytes = 128 << 10
+	waitingReplyBytes   = 32 << 10
+	minStartedCount     = 128
+	defaultClientCount  = 10_000
+	acceptRetryDelay    = 20 * time.Millisecond
 )
 
 // Admin runs the methods of package api, with requests and responses in JSON.
@@ -92,15 +99,16 @@ type Server struct {
 	watchBudget  membudget.Budget
 	replyGroups  replyGroups
 	// sharedWrites has room for every connection, each of which is in it at most once.
-	sharedWrites  chan *replyWriter
-	stopWriter    func()
-	largeRequests *semaphore.Weighted
-	gate          executionGate
-	waiters       waiterQueues
-	channels      channelRegistry
-	slowLog       slowLog
-	counters      counters
-	forwarding    forwardingState
+	sharedWrites chan *connection
+	stopWorkers  func()
+	poller       *poller
+	scheduler    *scheduler.Scheduler
+	memory       *scheduler.Memory
+	waiters      waiterQueues
+	channels     channelRegistry
+	slowLog      slowLog
+	counters     counters
+	forwarding   forwardingState
 
 	mutex            sync.Mutex
 	connections      map[int64]*client
@@ -109,7 +117,11 @@ type Server struct {
 }
 
 // New returns a server that accepts clients after Serve.
-func New(config Config) *Server {
+func New(config Config) (*Server, error) {
+	poller, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.AuthTimeout = cmp.Or(config.AuthTimeout, defaultAuthTimeout)
 	config.ForwardingTimeout = cmp.Or(config.ForwardingTimeout, defaultForwardingTimeout)
@@ -117,32 +129,58 @@ func New(config Config) *Server {
 	config.ClientMemoryBytes = cmp.Or(config.ClientMemoryBytes, defaultClientMemoryBytes)
 	config.SlowThreshold = cmp.Or(config.SlowThreshold, DefaultSlowThreshold)
 	s := &Server{
-		config:        config,
-		startTime:     time.Now(),
-		runID:         topology.DeriveNodeID(rand.Text()),
-		commands:      buildCommandEntries(),
-		largeRequests: semaphore.NewWeighted(maxLargeWriteBytes),
-		sharedWrites:  make(chan *replyWriter, config.MaxClients),
-		connections:   map[int64]*client{},
-		replyGroups:   replyGroups{byCommit: map[<-chan struct{}]*replyGroup{}},
-		waiters:       waiterQueues{byKey: map[queueKey][]*keyWaiter{}, readyBySlot: map[slot.ID]map[*keyWaiter]chan struct{}{}},
-		channels:      channelRegistry{byChannel: map[string]map[*client]struct{}{}},
+		config:       config,
+		startTime:    time.Now(),
+		runID:        topology.DeriveNodeID(rand.Text()),
+		commands:     buildCommandEntries(),
+		poller:       poller,
+		memory:       scheduler.NewMemory(int(config.ClientMemoryBytes / sharedInputDivisor)),
+		sharedWrites: make(chan *connection, config.MaxClients),
+		connections:  map[int64]*client{},
+		replyGroups:  replyGroups{byCommit: map[<-chan struct{}]*replyGroup{}},
+		waiters:      waiterQueues{byKey: map[queueKey][]*keyWaiter{}, readyBySlot: map[slot.ID]map[*keyWaiter]chan struct{}{}},
+		channels:     channelRegistry{byChannel: map[string]map[*client]struct{}{}},
 	}
 	s.bufferBudget.LimitBytes, s.watchBudget.LimitBytes = config.ClientMemoryBytes, config.ClientMemoryBytes/4
-	s.gate.budget = &s.bufferBudget
+	s.scheduler = scheduler.New(scheduler.Config{
+		MaxStartedCount: max(int(config.ClientMemoryBytes/startedRequestBytes), minStartedCount), Poll: poller.poll, IsPaused: s.isCongested,
+	})
+	s.replyGroups.onResolved = s.scheduler.Resume
 	s.slowLog.threshold.Store(int64(config.SlowThreshold))
-	s.stopWriter = sync.OnceFunc(func() { close(s.sharedWrites) })
+	s.stopWorkers = sync.OnceFunc(func() {
+		close(s.sharedWrites)
+		s.scheduler.Close()
+		_ = poller.file.Close() // The descriptor is released in any case.
+	})
+	go poller.run()
 	go sendSharedReplies(s.sharedWrites)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	go s.announceLeaderChanges()
 	if config.Endpoint != nil {
 		forwardTransactionMethod.Handle(config.Endpoint, s.serveForwardedTransaction)
 	}
-	return s
+	return s, nil
+}
+
+// isCongested reports whether further requests would only hold memory while they wait for earlier ones.
+func (s *Server) isCongested() bool {
+	leader := s.getLeader()
+	return leader != nil && leader.IsBacklogged() || s.bufferBudget.IsExceededBy(2*maxStalledExcessPercent) ||
+		int64(s.replyGroups.waitingCount.Load()) >= max(s.bufferBudget.LimitBytes/waitingReplyBytes, minStartedCount)
 }
 
 // GetClientMemory returns the budget of Config.ClientMemoryBytes, which running commands share.
 func (s *Server) GetClientMemory() *membudget.Budget { return &s.bufferBudget }
+
+// EstimateConnectionBytes returns the memory of the open connections that GetClientMemory omits.
+func (s *Server) EstimateConnectionBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.config.TLS != nil {
+		return int64(len(s.connections)) * (connectionBytes + tlsConnectionBytes)
+	}
+	return int64(len(s.connections)) * connectionBytes
+}
 
 func getDefaultMaxClients(memoryBudgetBytes int64) int {
 	count := int(cmp.Or(memoryBudgetBytes/budgetBytesPerClient, defaultClientCount))
@@ -181,24 +219,24 @@ func (s *Server) Serve(listener net.Listener) error {
 
 func (s *Server) admitConnection(conn *net.TCPConn) {
 	c, err := newConnection(s, conn)
-	if err != nil {
-		_ = conn.Close()
+	if _ = conn.Close(); err != nil {
 		return
 	}
-	if s.startConnection(c) {
+	if s.addConnection(c) {
+		c.start()
 		return
 	}
 	// A node that is stopping only closes the connection, so that the client tries another node.
 	if s.lifetime.Err() == nil {
 		s.counters.rejectedConnectionCount.Add(1)
 		if s.config.TLS == nil {
-			sendAvailable(c.socket.descriptor, []byte("-ERR max number of clients reached\r\n"))
+			_, _ = sendAvailable(c.socket.descriptor, []byte("-ERR max number of clients reached\r\n")) // The connection closes either way.
 		}
 	}
-	_ = conn.Close()
+	_ = c.socket.Close()
 }
 
-func (s *Server) startConnection(c *connection) (isStarted bool) {
+func (s *Server) addConnection(c *connection) (isAdded bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.connections) >= s.config.MaxClients || s.lifetime.Err() != nil {
@@ -207,13 +245,15 @@ func (s *Server) startConnection(c *connection) (isStarted bool) {
 	s.lastConnectionID++
 	c.client.id = s.lastConnectionID
 	s.connections[c.client.id] = &c.client
-	s.running.Go(func() {
-		c.serve()
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		delete(s.connections, c.client.id)
-	})
+	s.running.Add(1)
 	return true
+}
+
+func (s *Server) removeConnection(c *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, c.client.id)
+	s.running.Done()
 }
 
 func (s *Server) listClients() []*client {
@@ -230,5 +270,5 @@ func (s *Server) Close() {
 		c.socket.kill()
 	}
 	s.running.Wait()
-	s.stopWriter()
+	s.stopWorkers()
 }

@@ -157,7 +157,7 @@ func handleHello(c *client, args [][]byte) error {
 
 func switchProtocol(c *client, protocol int) {
 	// A pending reply may still be replaced, which must happen in its own protocol.
-	c.replies.settle()
+	c.replies.resolvePendingReplies()
 	c.replies.protocol, c.batch.output.Protocol = protocol, protocol
 	c.profile.protocol.Store(int32(protocol))
 }

@@ -72,7 +72,8 @@ func (w *replyWriter) sendSharedBytes(data []byte) int {
 	case len(w.socket.unsent) > 0:
 		return 0
 	case w.socket.isNonBlocking && w.server.config.TLS == nil:
-		return sendAvailable(w.socket.descriptor, data)
+		count, _ := sendAvailable(w.socket.descriptor, data) // The blocking write meets the error again.
+		return count
 	case w.socket.isNonBlocking:
 		data = data[:min(len(data), tlsRecordBytes)]
 	}
@@ -81,13 +82,13 @@ func (w *replyWriter) sendSharedBytes(data []byte) int {
 }
 
 // sendSharedReplies serves all connections, so a routing storm takes one processor at most.
-func sendSharedReplies(writers <-chan *replyWriter) {
+func sendSharedReplies(connections <-chan *connection) {
 	// The thread ends with the goroutine. At a lower priority it yields the core to threads with data requests.
 	runtime.LockOSThread()
 	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), sharedWriterNiceness) // Lowering a priority needs no privilege.
 	sliceStart := time.Now()
-	for w := range writers {
-		w.runDelegated()
+	for c := range connections {
+		c.sendReadyReplies()
 		if time.Since(sliceStart) > sharedWriteSlice {
 			// Only an idle processor polls the network; Gosched would leave this one busy.
 			if runtime.GOMAXPROCS(0) == 1 {

@@ -10,13 +10,14 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/slotkv/slotkv/internal/base/membudget"
 )
 
 const (
-	// A blocked write reads ahead and checks its limits often only while input keeps arriving.
-	minStallCheckInterval = time.Millisecond
-	maxStallCheckInterval = 500 * time.Millisecond
+	// stallCheckInterval separates the checks of a blocked write's timeouts.
+	stallCheckInterval = 500 * time.Millisecond
 	// stallTimeoutUnderPressure applies to a blocked write while client memory is under pressure.
 	stallTimeoutUnderPressure = time.Second
 	// stallTimeoutNearLimit applies to a write that blocks while others hold most of client memory, so
@@ -33,22 +34,34 @@ const (
 // errWouldBlock is temporary, so a tls.Conn can resume reading after it.
 var errWouldBlock error = syscall.EAGAIN
 
-// socket is a TCP connection whose reads never wait, so that the connection
-// needs a buffer only while there is input. Any goroutine may call wake and kill. The
-// other methods never run concurrently, so the descriptor is never closed under them.
+// The bits of socket.state.
+const (
+	// socketOwned is set while a goroutine, the scheduler or a replyGroup has the connection.
+	socketOwned uint32 = 1 << iota
+	socketReady
+	socketWoken
+)
+
+// socket is a TCP connection whose reads never wait, so that the connection needs a buffer only while
+// there is input. Any goroutine may call signal, wake and kill. Only the owner calls the other methods.
 type socket struct {
-	*net.TCPConn
-	raw        syscall.RawConn
-	descriptor int
-	receiver   receiver
+	descriptor                  int
+	localAddress, remoteAddress net.Addr
+	receiver                    receiver
+
+	state atomic.Uint32
+	// signaled wakes an owner that waits.
+	signaled chan struct{}
+	// onWake runs when wake has made its caller the owner. It must not block.
+	onWake func()
 
 	// isDrained means that the kernel had no more input, and that any new input
-	// will signal readiness, whose handler clears it. It saves the read that would
+	// will signal readiness, after which collectReadiness clears it. It saves the read that would
 	// fail with EAGAIN.
 	isDrained bool
-	// isHandshaking makes Read wait, because a TLS handshake cannot be resumed.
-	isHandshaking bool
-	readError     error
+	// handshakeDeadline, if set, makes Read wait, because a TLS handshake cannot be resumed.
+	handshakeDeadline time.Time
+	readError         error
 	// memory accounts for backlog and unsent.
 	memory membudget.Reservation
 	// stallBytes is charged while a write blocks, if it is above stalledConnectionBytes.
@@ -62,41 +75,82 @@ type socket struct {
 	isNonBlocking bool
 	unsent        []byte
 
-	isWoken atomic.Bool
-	// isKilled makes a write fail instead of waiting.
+	// isKilled makes a wait fail.
 	isKilled atomic.Bool
 }
 
-func (s *socket) open(conn *net.TCPConn, budget *membudget.Budget) (err error) {
-	s.TCPConn, s.memory.Budget = conn, budget
-	if s.raw, err = conn.SyscallConn(); err != nil {
+// open makes its caller the owner of a duplicate of conn, which the caller then closes.
+func (s *socket) open(conn *net.TCPConn, budget *membudget.Budget) error {
+	s.localAddress, s.remoteAddress, s.memory.Budget, s.signaled = conn.LocalAddr(), conn.RemoteAddr(), budget, make(chan struct{}, 1)
+	s.state.Store(socketOwned)
+	raw, err := conn.SyscallConn()
+	if err != nil {
 		return err
 	}
-	return s.raw.Control(func(descriptor uintptr) {
-		s.descriptor = int(descriptor)
-		s.receiver.configure(s.descriptor)
-	})
+	if controlErr := raw.Control(func(descriptor uintptr) { s.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) }); controlErr != nil || err != nil {
+		return errors.Join(controlErr, err)
+	}
+	s.receiver.configure(s.descriptor)
+	return nil
 }
 
-// pollInput calls handle once, and again whenever the socket becomes readable
-// or wake is called, until handle returns true. Staying inside one
-// RawConn.Read keeps the poller from discarding readiness between calls.
-func (s *socket) pollInput(handle func() (isDone bool)) error {
-	handleReadiness := func(uintptr) bool { return handle() }
-	for {
-		if err := s.SetReadDeadline(time.Time{}); err != nil {
-			return err
-		}
-		if err := s.raw.Read(handleReadiness); !errors.Is(err, os.ErrDeadlineExceeded) {
-			return err
-		}
+// These complete net.Conn for package tls, which sets a deadline only for its last alert.
+func (s *socket) LocalAddr() net.Addr              { return s.localAddress }
+func (s *socket) RemoteAddr() net.Addr             { return s.remoteAddress }
+func (s *socket) SetDeadline(time.Time) error      { return nil }
+func (s *socket) SetReadDeadline(time.Time) error  { return nil }
+func (s *socket) SetWriteDeadline(time.Time) error { return nil }
+func (s *socket) Close() error                     { return unix.Close(s.descriptor) }
+
+// signal records an event, and reports whether its caller has become the owner.
+func (s *socket) signal(event uint32) (isOwner bool) {
+	if s.state.Or(socketOwned|event)&socketOwned == 0 {
+		return true
+	}
+	select {
+	case s.signaled <- struct{}{}:
+	default:
+	}
+	return false
+}
+
+// tryRelease ends the ownership unless an event is pending.
+func (s *socket) tryRelease() bool { return s.state.CompareAndSwap(socketOwned, 0) }
+
+// collectReadiness lets the next read reach the kernel if the poller has signaled since the last call.
+func (s *socket) collectReadiness() {
+	if s.takeEvent(socketReady) {
+		s.isDrained = false
 	}
 }
 
-// wake makes pollInput call its handler, which must clear isWoken. It does not block.
+func (s *socket) hasEvent(event uint32) bool { return s.state.Load()&event != 0 }
+
+func (s *socket) takeEvent(event uint32) bool {
+	return s.hasEvent(event) && s.state.And(^event) != 0
+}
+
+// waitUntil evaluates isMet after each signal, and reports whether it held by deadline and before kill.
+func (s *socket) waitUntil(deadline time.Time, isMet func() bool) bool {
+	timer := time.NewTimer(time.Until(deadline))
+	defer timer.Stop()
+	for s.collectReadiness(); !isMet(); s.collectReadiness() {
+		if s.isKilled.Load() {
+			return false
+		}
+		select {
+		case <-s.signaled:
+		case <-timer.C:
+			return false
+		}
+	}
+	return true
+}
+
+// wake gives the connection a turn without input. It does not block.
 func (s *socket) wake() {
-	if !s.isWoken.Swap(true) {
-		_ = s.SetReadDeadline(time.Unix(1, 0)) // It fails only on a closed connection.
+	if s.signal(socketWoken) {
+		s.onWake()
 	}
 }
 
@@ -107,10 +161,16 @@ func (s *socket) kill() {
 }
 
 // Read returns errWouldBlock if no input is available.
-func (s *socket) Read(buffer []byte) (int, error) {
+func (s *socket) Read(buffer []byte) (count int, err error) {
 	switch {
-	case s.isHandshaking:
-		return s.TCPConn.Read(buffer)
+	case !s.handshakeDeadline.IsZero():
+		if !s.waitUntil(s.handshakeDeadline, func() bool {
+			count, err = s.readKernel(buffer)
+			return !errors.Is(err, errWouldBlock)
+		}) {
+			return 0, os.ErrDeadlineExceeded
+		}
+		return count, err
 	case len(s.backlog) > 0:
 		return s.readBacklog(buffer), nil
 	default:
@@ -177,7 +237,7 @@ func (s *socket) hasUnreadInput() bool {
 func (s *socket) Write(data []byte) (int, error) {
 	count := 0
 	if len(s.unsent) == 0 {
-		count = sendAvailable(s.descriptor, data)
+		count, _ = sendAvailable(s.descriptor, data) // The blocking write meets the error again.
 	}
 	if count == len(data) {
 		return count, nil
@@ -212,43 +272,49 @@ func (s *socket) writeBlocking(data []byte) (total int, err error) {
 	if s.memory.Budget.IsNearLimit(cap(data)) {
 		timeoutUnderPressure = stallTimeoutNearLimit
 		if s.memory.Budget.IsExceededBy(maxStalledExcessPercent) {
-			timeoutUnderPressure = minStallCheckInterval
+			timeoutUnderPressure = 0
 		}
 	}
-	maxInterval := min(maxStallCheckInterval, timeoutUnderPressure)
-	for interval := maxInterval; ; interval = min(2*interval, maxInterval) {
-		heldBytes := s.memory.GetBytes()
-		if s.readAhead(); s.memory.GetBytes() > heldBytes {
-			interval = minStallCheckInterval
+	sendRest := func() (isDone bool) {
+		var count int
+		if count, err = sendAvailable(s.descriptor, data[total:]); count > 0 {
+			total, lastProgress = total+count, time.Now()
 		}
-		if err := s.SetWriteDeadline(time.Now().Add(interval)); err != nil {
-			return total, err
+		if isDone = total == len(data) || err != nil; !isDone {
+			s.readAhead()
 		}
-		count, err := s.TCPConn.Write(data[total:])
-		total += count
-		if !errors.Is(err, os.ErrDeadlineExceeded) {
-			return total, err
-		}
-		if count > 0 {
-			lastProgress = time.Now()
-		}
+		return isDone
+	}
+	for !s.waitUntil(time.Now().Add(min(stallCheckInterval, timeoutUnderPressure)), sendRest) {
 		stall := time.Since(lastProgress)
-		if s.isKilled.Load() || stall > stallTimeout || (stall >= timeoutUnderPressure && s.memory.Budget.IsUnderPressure()) {
-			return total, err
+		if s.isKilled.Load() || stall > stallTimeout || stall >= timeoutUnderPressure && s.memory.Budget.IsUnderPressure() {
+			return total, os.ErrDeadlineExceeded
 		}
+		timeoutUnderPressure = max(timeoutUnderPressure, stallTimeoutNearLimit)
 	}
+	return total, err
 }
 
-// lingerTimeout bounds how long closeGracefully discards input.
+// lingerTimeout bounds how long discardInput waits for the client to close.
 const lingerTimeout = 250 * time.Millisecond
 
-// closeGracefully discards input for a moment: closing a socket with unread
-// input resets the connection, which can destroy replies still in transit.
-func (s *socket) closeGracefully() {
+// discardInput precedes Close: closing a socket with unread input resets the connection, which can
+// destroy replies still in transit.
+func (s *socket) discardInput() {
 	s.backlog = nil
 	s.memory.Release()
-	if s.readError == nil && s.CloseWrite() == nil && s.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
-		_, _ = io.Copy(io.Discard, s.TCPConn) // Any result ends the connection.
+	if s.readError != nil || unix.Shutdown(s.descriptor, unix.SHUT_WR) != nil {
+		return
 	}
-	_ = s.Close()
+	chunk, deadline := inputPool.Get().(*[inputBufferBytes]byte), time.Now().Add(lingerTimeout)
+	defer inputPool.Put(chunk)
+	s.isKilled.Store(false)
+	s.waitUntil(deadline, func() bool {
+		for time.Now().Before(deadline) {
+			if _, err := s.readKernel(chunk[:]); err != nil {
+				return !errors.Is(err, errWouldBlock)
+			}
+		}
+		return true
+	})
 }

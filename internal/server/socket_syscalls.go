@@ -42,22 +42,22 @@ func (r *receiver) receive(descriptor int, buffer []byte) (count int, isDrained 
 	return int(result), r.control.remainingBytes == 0, nil
 }
 
-// sendAvailable returns how many bytes the kernel accepted at once. It leaves
-// errors to the blocking write that follows a short count.
-func sendAvailable(descriptor int, data []byte) int {
+// sendAvailable returns how many bytes the kernel accepted at once. A full socket is no error.
+func sendAvailable(descriptor int, data []byte) (total int, err error) {
 	// The bound keeps one call, which cannot be preempted, short.
 	const maxSendBytes = 256 << 10
-	total := 0
 	for total < len(data) {
 		size := min(len(data)-total, maxSendBytes)
 		count, _, errno := syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(descriptor),
 			uintptr(unsafe.Pointer(&data[total])), uintptr(size), unix.MSG_NOSIGNAL, 0, 0)
-		if errno != 0 {
+		if errno == syscall.EAGAIN {
 			break
+		} else if errno != 0 {
+			return total, errno
 		}
 		total += int(count)
 	}
-	return total
+	return total, nil
 }
 
 // limitUnsentBytes bounds the data that the kernel queues beyond the peer's

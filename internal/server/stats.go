@@ -17,17 +17,21 @@ type Stats struct {
 	ConnectedClients int64
 	BlockedClients   int64
 	TrackingClients  int64
+	// QueuedClients wait for their turn, or for the memory of a large request.
+	QueuedClients int64
 	// ClientMemoryBytes is the accounted part of Config.ClientMemoryBytes.
 	ClientMemoryBytes int64
 
-	AcceptedConnections     int64
-	RejectedConnections     int64
-	FailedAuthentications   int64
-	Commands                int64
-	Redirects               int64
-	ForwardedTransactions   int64
-	UnavailableReplies      int64
-	UnknownOutcomes         int64
+	AcceptedConnections   int64
+	RejectedConnections   int64
+	FailedAuthentications int64
+	Commands              int64
+	Redirects             int64
+	ForwardedTransactions int64
+	UnavailableReplies    int64
+	UnknownOutcomes       int64
+	// OverloadRefusals is a part of UnavailableReplies.
+	OverloadRefusals        int64
 	InputBytes, OutputBytes int64
 	// KeyHits and KeyMisses count the lookups of requests that only read.
 	KeyHits, KeyMisses int64
@@ -51,6 +55,7 @@ type counters struct {
 	forwardedCount          atomic.Int64
 	unavailableCount        atomic.Int64
 	unknownOutcomeCount     atomic.Int64
+	overloadCount           atomic.Int64
 
 	inputBytes, outputBytes atomic.Int64
 	hitCount, missCount     atomic.Int64
@@ -64,8 +69,7 @@ func (c *counters) observeBatch(commandCount int, latency time.Duration) {
 	c.latencySumMicros.Add(int64(commandCount) * latency.Microseconds())
 }
 
-func (c *counters) observeInput(byteCount, hitCount, missCount int) {
-	c.inputBytes.Add(int64(byteCount))
+func (c *counters) observeLookups(hitCount, missCount int) {
 	c.hitCount.Add(int64(hitCount))
 	c.missCount.Add(int64(missCount))
 }
@@ -82,6 +86,8 @@ func (s *Server) GetStats() Stats {
 		Redirects:             s.counters.redirectCount.Load(),
 		UnavailableReplies:    s.counters.unavailableCount.Load(),
 		UnknownOutcomes:       s.counters.unknownOutcomeCount.Load(),
+		OverloadRefusals:      s.counters.overloadCount.Load(),
+		QueuedClients:         int64(s.scheduler.GetQueuedCount() + s.memory.CountWaiters()),
 		InputBytes:            s.counters.inputBytes.Load(),
 		OutputBytes:           s.counters.outputBytes.Load(),
 		KeyHits:               s.counters.hitCount.Load(),

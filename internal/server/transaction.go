@@ -117,7 +117,7 @@ func (c *client) pushCommand(cmd *command.Command, args [][]byte, hasKeys bool) 
 }
 
 func (t *transaction) buildOperation() operation {
-	op := operation{route: t.route, flags: t.flags, key: t.firstKey, queuedBytes: t.queue.byteCount, run: runTransaction}
+	op := operation{route: t.route, flags: t.flags, key: t.firstKey, run: runTransaction}
 	if t.keepsSpace {
 		op.flags &^= command.FreesSpace
 	}

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -24,8 +23,8 @@ import (
 const (
 	// maxForwardedBytes bounds the commands and the reply, which no budget covers between the nodes.
 	maxForwardedBytes = 256 << 10
-	// maxForwardingCount leaves the executionGate to other clients while a leader does not answer.
-	maxForwardingCount = minExecutingCount / 2
+	// maxForwardingCount bounds the transactions that wait for a leader that does not answer.
+	maxForwardingCount = 64
 	// defaultForwardingTimeout is below the shortest default reply timeout of a stock client.
 	defaultForwardingTimeout = 1800 * time.Millisecond
 	// forwardingSuspension redirects clients after a failed call, because they may reach what this node cannot.
@@ -74,8 +73,9 @@ func (s *Server) isForwardable(cmd *command.Command) bool {
 func (c *client) forwardTransaction(refused pendingReply, status shard.Status) {
 	b, queue, target := c.batch, c.transaction.queue, refused.route
 	b.output.Truncate(refused.start)
+	b.turn.Suspend()
 	// A redirect of an earlier command keeps this one from overtaking it.
-	c.replies.settle()
+	c.replies.resolvePendingReplies()
 	if !c.replies.isRedirected(target) && !slices.Contains(c.replies.resentSlots, target.slot) {
 		request := forwardedTransaction{Protocol: c.replies.protocol}
 		for _, queued := range queue.commands {
@@ -122,7 +122,7 @@ func (s *Server) callLeader(id slot.ID, request forwardedTransaction) (reply []b
 }
 
 // serveForwardedTransaction runs EXEC for a client without a socket. The caller has checked the permissions.
-func (s *Server) serveForwardedTransaction(ctx context.Context, request forwardedTransaction) (result forwardingResult, _ error) {
+func (s *Server) serveForwardedTransaction(_ context.Context, request forwardedTransaction) (result forwardingResult, _ error) {
 	// Close waits for it, because the shard closes next.
 	s.mutex.Lock()
 	isClosed := s.lifetime.Err() != nil
@@ -166,10 +166,8 @@ func (s *Server) serveForwardedTransaction(ctx context.Context, request forwarde
 		b.output.WriteError(executed.Err.Error())
 	}
 	// A throttled client has no socket here to wait in.
-	for deadline := time.Now().Add(shard.MaxHold); c.backpressure != nil && c.backpressure.IsActive() && time.Now().Before(deadline); {
-		if clock.Sleep(ctx, gatePollInterval) != nil {
-			break
-		}
+	if c.backpressure != nil {
+		c.backpressure.Wait(shard.MaxHold)
 	}
 	return forwardingResult{Reply: slices.Clone(b.output.Bytes())}, nil
 }

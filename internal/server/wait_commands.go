@@ -67,7 +67,7 @@ func handleWait(c *client, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	c.replies.settle()
+	c.replies.resolvePendingReplies()
 	leader := c.server.getLeader()
 	if leader == nil {
 		return command.Error("ERR WAIT cannot be used with replica instances")

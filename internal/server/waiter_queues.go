@@ -156,6 +156,7 @@ func (c *client) yieldToWaiters(op *operation) {
 		if predecessor == nil {
 			return
 		}
+		c.batch.turn.Suspend()
 		start := time.Now()
 		select {
 		case <-hasRun:

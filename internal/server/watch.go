@@ -75,7 +75,7 @@ func handleWatch(c *client, args [][]byte) error {
 // awaitPendingWatch precedes the commands that depend on whether the last WATCH took effect.
 func (c *client) awaitPendingWatch() {
 	if c.watches != nil && len(c.batch.callbacks) > 0 {
-		c.replies.settle()
+		c.replies.resolvePendingReplies()
 	}
 }
 

@@ -19,8 +19,8 @@ const (
 	// minEarlyConfirmationBytes is the entry size from which a batch is confirmed before it is
 	// applied. A smaller entry applies faster than a second thread wakes.
 	minEarlyConfirmationBytes = 8 << 10
-	// maxBacklogBytes bounds uncommitted effects; above it, writes wait.
-	maxBacklogBytes = 16 << 20
+	// maxBacklogBytes of uncommitted effects keep replication busy; more only occupy memory.
+	maxBacklogBytes = 4 << 20
 )
 
 // batch is a group of commands that share one Raft entry or, if none of them has effects, one
@@ -68,8 +68,6 @@ type commitHooks struct {
 	onApplied func(sequence uint64)
 	// onConfirmed, if set, runs before the waiters of a confirmed batch wake.
 	onConfirmed func(latency time.Duration)
-	// onBacklogDrained runs when the backlog falls below maxBacklogBytes.
-	onBacklogDrained func()
 }
 
 // committer groups the commands of one leader term into batches and resolves them in order.
@@ -85,9 +83,8 @@ type committer struct {
 	backlogBytes atomic.Int64
 	// dueAt is the time from which a Submit proposes the open batch, although an earlier one found
 	// it not due. Arrivals thus stand in for a timer, which is coarser and costs a wakeup.
-	dueAt     atomic.Int64
-	admission admission
-	_         cpu.CacheLinePad
+	dueAt atomic.Int64
+	_     cpu.CacheLinePad
 
 	stripes [stripeCount]stripe
 
@@ -115,7 +112,6 @@ func newCommitter(p proposer, hooks commitHooks) *committer {
 	c.pacingTimer = time.AfterFunc(never, c.handlePacingTimeout)
 	c.pacingTimer.Stop()
 	c.dueAt.Store(int64(never))
-	c.admission.turn = make(chan struct{}, 1)
 	c.openBatch(1)
 	return c
 }
@@ -191,7 +187,7 @@ func (c *committer) closeOpenBatch(lastEffects storage.Effects) {
 	}
 	b.entry = append(b.entry, lastEffects...)
 	c.closed = append(c.closed, b)
-	c.admission.observeBacklog(c.backlogBytes.Add(int64(b.effectBytes)))
+	c.backlogBytes.Add(int64(b.effectBytes))
 }
 
 // end fails the open batch, which was never proposed, and every command that joins it later.
@@ -377,13 +373,9 @@ func (c *committer) resolve(b *batch) {
 	} else {
 		c.hasFailed = true
 	}
+	c.backlogBytes.Add(-int64(b.effectBytes))
 	b.outcome.Store(int32(outcome))
 	close(b.resolved)
-	backlog := c.backlogBytes.Add(-int64(b.effectBytes))
-	c.admission.observeBacklog(backlog)
-	if backlog < maxBacklogBytes && backlog+int64(b.effectBytes) >= maxBacklogBytes {
-		c.onBacklogDrained()
-	}
 }
 
 // getQueueingDelay returns the part of the mean latency of a commit that the distance to the quorum does not explain.

@@ -30,7 +30,7 @@ func (p *recordingProposer) Confirm(done func(bool)) { p.rounds = append(p.round
 func newTestCommitter() (*committer, *recordingProposer) {
 	p := &recordingProposer{}
 	c := newCommitter(p, commitHooks{
-		isApplicable: func([]byte) bool { return true }, onApplied: func(uint64) {}, onConfirmed: func(time.Duration) {}, onBacklogDrained: func() {},
+		isApplicable: func([]byte) bool { return true }, onApplied: func(uint64) {}, onConfirmed: func(time.Duration) {},
 	})
 	// A probe after a pause of the test would shift the indexes of rounds.
 	c.schedule.lastProbeAt = never
@@ -149,11 +149,8 @@ func TestEndedLeaderTermNeverProposesTheOpenBatch(t *testing.T) {
 
 func TestBacklogIsReportedUntilItCommits(t *testing.T) {
 	c, p := newTestCommitter()
-	isDrained := false
-	c.onBacklogDrained = func() { isDrained = true }
 	c.addEffects(make(storage.Effects, maxBacklogBytes), 0)
 	require.True(t, c.isBacklogged())
 	p.proposals[0](replica.Committed, nil)
 	require.False(t, c.isBacklogged())
-	require.True(t, isDrained)
 }

@@ -68,18 +68,12 @@ type cpuShare struct {
 }
 
 // ReportProgress implements storage.Scheduler.
-func (x *execution) ReportProgress() {
-	if x.Yield(); x.isPreload() {
-		x.txn.Abort()
-	}
-}
+func (x *execution) ReportProgress() { x.Yield() }
 
 // Yield implements command.Host.
 func (x *execution) Yield() {
 	share, scheduler := &x.cpuShare, &x.leader.shard.cpuScheduler
-	if share.reportCount++; x.isPreload() {
-		return
-	}
+	share.reportCount++
 	isSliceOver, hasWaiters := share.reportCount%reportsPerSlice == 0, scheduler.waiterCount.Load() > 0
 	if share.hasProcessor {
 		if !isSliceOver || !hasWaiters {
@@ -90,6 +84,7 @@ func (x *execution) Yield() {
 		return
 	}
 	share.clock.endInterval()
+	x.request.announceWait()
 	if share.turn == nil && len(x.locks.tags) > 0 {
 		share.turn = &x.locks.tags[0].turn
 		share.turn.Lock()

@@ -33,29 +33,35 @@ type Request struct {
 	// Run executes the request. It may run several times, with all but the last reply and effects discarded.
 	// If it returns an error, its reply and effects are discarded too.
 	Run func(*command.Context) error
+	// BeforeWait, if set, is called before the request waits for anything but the disk, or runs long.
+	BeforeWait func()
 	// Waits grows with each execution of the request.
 	Waits Waits
 
 	runsDuringRestore bool
 	// isSweep holds the request while the slot has a multi-entry write, whose data the sweeper must not touch.
 	isSweep bool
-	// isPreload discards the request after one run, or when it turns out to be long.
-	isPreload bool
 }
 
 func (r *Request) isMaintenance() bool { return r.AccessesWholeSlot || r.isSweep }
 
+func (r *Request) announceWait() {
+	if r != nil && r.BeforeWait != nil {
+		r.BeforeWait()
+	}
+}
+
 // Waits holds the times for which requests have waited, by cause.
 type Waits struct {
 	Lock, Disk time.Duration
-	// Hold is for a cutover or an election, and Backlog for uncommitted effects to drain.
-	Hold, Backlog time.Duration
+	// Hold is for a cutover or an election.
+	Hold time.Duration
 	// Commit is for the earlier parts of a write that takes several entries.
 	Commit time.Duration
 }
 
 // GetTotal returns the sum of the waits.
-func (w *Waits) GetTotal() time.Duration { return w.Lock + w.Disk + w.Hold + w.Backlog + w.Commit }
+func (w *Waits) GetTotal() time.Duration { return w.Lock + w.Disk + w.Hold + w.Commit }
 
 // Status says whether a request ran. With any value but Executed it certainly had no effect.
 type Status uint8
@@ -70,10 +76,11 @@ const (
 	NotLeader
 	// Unavailable means that the shard has had no leader for seconds.
 	Unavailable
+	// Overloaded means that the request has waited too long for its turn. Only the caller decides that.
+	Overloaded
 
 	// The remaining values never leave the package.
 	statusHeld
-	statusBacklogged
 	statusImporting
 	statusRestart
 )
@@ -107,39 +114,28 @@ func (s *Shard) ExecuteOnShard(c *command.Context, r *Request) Result {
 	return s.executeOrHold(c, r, (*Shard).tryExecuteOnShard)
 }
 
-// executeOrHold repeats try after each change of state, until it decides r or MaxHold has passed. The
-// wait for a backlog does not count, because a redirect would only name this replica again.
+// executeOrHold repeats try after each change of state, until it decides r or MaxHold has passed.
 func (s *Shard) executeOrHold(c *command.Context, r *Request, try func(*Shard, *command.Context, *Request) Result) Result {
 	result := try(s, c, r)
 	if result.Status < statusHeld {
 		return result
 	}
-	deadline := r.Arrival.Add(MaxHold)
-	hasAwaitedImport, waitStart := false, time.Now()
-	recordWait := func() {
-		if result.Status == statusBacklogged {
-			r.Waits.Backlog += time.Since(waitStart)
-		} else {
-			r.Waits.Hold += time.Since(waitStart)
-		}
-	}
+	r.announceWait()
+	deadline, hasAwaitedImport, waitStart := r.Arrival.Add(MaxHold), false, time.Now()
 	tryAgain := func() {
-		recordWait()
+		r.Waits.Hold += time.Since(waitStart)
 		result = try(s, c, r)
 		waitStart = time.Now()
 	}
-	isDecided := func() bool {
+	s.stateChanged.waitUntil(deadline, func() (isDecided bool) {
 		if tryAgain(); result.Status == statusImporting && !hasAwaitedImport {
 			hasAwaitedImport = true
 			s.ownership.AwaitImport(r.Slot, deadline)
 			tryAgain()
 		}
-		return result.Status != statusHeld && result.Status != statusBacklogged
-	}
-	for !s.stateChanged.waitUntil(deadline, isDecided) && result.Status == statusBacklogged {
-		deadline = time.Now().Add(MaxHold)
-	}
-	recordWait()
+		return result.Status != statusHeld
+	})
+	r.Waits.Hold += time.Since(waitStart)
 	switch result.Status {
 	case statusHeld:
 		result.Status = NotLeader
@@ -204,7 +200,7 @@ func (s *Shard) tryExecute(c *command.Context, r *Request) Result {
 	if result.Status == Executed {
 		s.load.recordOperation(r, sampleStart)
 		if c.SweepAtMillis != 0 {
-			leader.expiryDebt.addKeys(len(c.ModifiedKeys))
+			leader.expiryBacklog.addKeys(r, len(c.ModifiedKeys))
 		}
 	}
 	return result

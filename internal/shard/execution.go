@@ -59,6 +59,7 @@ func (x *execution) end() {
 
 // waitForPart waits for the commit of an earlier entry of the running request.
 func (x *execution) waitForPart(part CommitFuture) Outcome {
+	x.request.announceWait()
 	start := time.Now()
 	outcome := part.Wait()
 	x.request.Waits.Commit += time.Since(start)
@@ -75,11 +76,11 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 		x.lockSet.Tags = append(x.lockSet.Tags, keyspace.ComputeTag(r.Key))
 	}
 	c.Txn, c.Counters = &x.txn, &state.counters
-	x.txn.BeginRequest(x.leader.shard.store, r.Key != nil && !r.isSweep && !r.isPreload)
+	x.txn.BeginRequest(x.leader.shard.store, r.Key != nil && !r.isSweep)
 	x.releaseProcessor()
 	for {
 		c.Reset()
-		r.Waits.Lock += x.locks.lock(state, &x.lockSet, x.needsExclusiveLocks)
+		x.locks.lock(state, &x.lockSet, x.needsExclusiveLocks, r)
 		result := x.runLocked(c)
 		deferredKey := x.txn.GetDeferredKey()
 		r.Waits.Disk += x.txn.GetDiskWait()
@@ -96,11 +97,12 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 			x.deferredReadCount++
 		}
 		x.locks.unlock()
-		if result.Status != statusRestart || r.isPreload && deferredKey == nil {
+		if result.Status != statusRestart {
 			x.request, c.Txn, c.Counters = nil, nil, nil
 			return result
 		}
 		if x.blocker != nil {
+			r.announceWait()
 			start := time.Now()
 			<-x.blocker.done
 			x.blocker, r.Waits.Lock = nil, r.Waits.Lock+time.Since(start)
@@ -132,7 +134,7 @@ func (x *execution) runLocked(c *command.Context) Result {
 	}
 	result := Result{Err: err}
 	switch {
-	case x.IsAborted(), x.blocker != nil, r.isPreload:
+	case x.IsAborted(), x.blocker != nil:
 		result = Result{Status: statusRestart}
 	case x.isHeld(err):
 		result = Result{Status: statusHeld}
@@ -163,8 +165,6 @@ func (x *execution) checkAdmission() Result {
 		return Result{Status: statusHeld}
 	case r.IsWrite && gate == gateHoldWrites:
 		return Result{Status: statusHeld}
-	case r.IsWrite && leader.committer.isBacklogged():
-		return Result{Status: statusBacklogged}
 	case r.IsWrite && !r.FreesSpace && s.IsDiskFull():
 		return Result{Err: errDiskFull}
 	}
@@ -200,7 +200,7 @@ func (x *execution) IsAborted() bool {
 	if x.request == nil {
 		return x.leader.hasEnded()
 	}
-	return x.txn.IsAborted() || x.request.isPreload && x.cpuShare.reportCount > 0
+	return x.txn.IsAborted()
 }
 
 // ShouldDeferDiskRead implements storage.Scheduler. The commands of a busy tag, such as a large
@@ -219,6 +219,7 @@ func (x *execution) commit(c *command.Context) (CommitFuture, Status) {
 	share := int64(0)
 	if byteCount := len(x.txn.GetEffects()); byteCount >= minLargeEntryBytes && !x.request.isMaintenance() {
 		x.releaseProcessor()
+		x.request.announceWait()
 		share = x.leader.largeEntries.acquire(byteCount)
 	}
 	future, status := x.submitEffects(c)

@@ -26,7 +26,7 @@ func TestClockIsReadAfterEachWait(t *testing.T) {
 	for name, startWait := range map[string]func() (endWait func()){
 		"lock": func() func() {
 			var locks heldLocks
-			locks.lock(state, &lockSet, true)
+			locks.lock(state, &lockSet, true, &Request{})
 			return locks.unlock
 		},
 		"build": func() func() {

@@ -21,12 +21,12 @@ type Leader struct {
 	shard *Shard
 	// LeaderTerm takes the entries that are built on AppendOwnershipHeader.
 	*replica.LeaderTerm
-	ended        <-chan struct{}
-	overlay      *storage.Overlay
-	committer    *committer
-	largeEntries largeEntryLimiter
-	expiryDebt   expiryDebt
-	scripts      scriptCache
+	ended         <-chan struct{}
+	overlay       *storage.Overlay
+	committer     *committer
+	largeEntries  largeEntryLimiter
+	expiryBacklog expiryBacklog
+	scripts       scriptCache
 	// heldSlotCount counts the slots whose gate holds writes.
 	heldSlotCount atomic.Int32
 	ending        sync.Once
@@ -37,10 +37,9 @@ type Leader struct {
 func newLeader(s *Shard, leaderTerm *replica.LeaderTerm) *Leader {
 	l := &Leader{shard: s, LeaderTerm: leaderTerm, ended: leaderTerm.Context().Done(), overlay: s.store.NewOverlay(), isStopped: make(chan struct{})}
 	l.committer = newCommitter(leaderTerm, commitHooks{
-		isApplicable:     func(entry []byte) bool { return s.checkOwnership(DecodeEffects(entry)) == nil },
-		onApplied:        l.overlay.Release,
-		onConfirmed:      s.config.OnCommit,
-		onBacklogDrained: s.stateChanged.broadcast,
+		isApplicable: func(entry []byte) bool { return s.checkOwnership(DecodeEffects(entry)) == nil },
+		onApplied:    l.overlay.Release,
+		onConfirmed:  s.config.OnCommit,
 	})
 	l.largeEntries = largeEntryLimiter{l.committer, semaphore.NewWeighted(maxLargeEntryBytes)}
 	return l
@@ -95,6 +94,9 @@ func (l *Leader) ProposeMarker(ctx context.Context, payload []byte) (uint64, err
 	}
 	return index.(uint64), nil
 }
+
+// IsBacklogged reports whether further writes would only wait behind uncommitted ones.
+func (l *Leader) IsBacklogged() bool { return l.committer.isBacklogged() }
 
 // CommitStats returns the leader term's cumulative batch counters.
 func (l *Leader) CommitStats() CommitStats { return l.committer.getStats() }

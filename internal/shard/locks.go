@@ -60,33 +60,32 @@ type heldLocks struct {
 	spare *tagLock
 }
 
-// lock waits for the locks of set in slot state, and returns how long. Unless isExclusive, readers share its tags.
-func (h *heldLocks) lock(state *slotState, set *keyspace.LockSet, isExclusive bool) (wait time.Duration) {
+// lock waits for the locks of set in slot state on behalf of r. Unless isExclusive, readers share its tags.
+func (h *heldLocks) lock(state *slotState, set *keyspace.LockSet, isExclusive bool, r *Request) {
 	h.state, h.isExclusive, h.isWholeSlot = state, isExclusive || set.IsWholeSlot, set.IsWholeSlot
-	wait = acquireMutex(&state.slotLock, h.isWholeSlot)
-	if h.isWholeSlot {
-		return wait
+	if r.acquireMutex(&state.slotLock, h.isWholeSlot); h.isWholeSlot {
+		return
 	}
 	for _, tag := range set.Tags {
 		lock := h.referenceTag(tag)
 		h.tags = append(h.tags, lock)
-		wait += acquireMutex(&lock.mutex, isExclusive)
+		r.acquireMutex(&lock.mutex, isExclusive)
 	}
-	return wait
 }
 
 // acquireMutex reads the clock only if it has to wait.
-func acquireMutex(mutex *sync.RWMutex, isExclusive bool) (wait time.Duration) {
+func (r *Request) acquireMutex(mutex *sync.RWMutex, isExclusive bool) {
 	if isExclusive && mutex.TryLock() || !isExclusive && mutex.TryRLock() {
-		return 0
+		return
 	}
+	r.announceWait()
 	start := time.Now()
 	if isExclusive {
 		mutex.Lock()
 	} else {
 		mutex.RLock()
 	}
-	return time.Since(start)
+	r.Waits.Lock += time.Since(start)
 }
 
 func (h *heldLocks) referenceTag(tag keyspace.Tag) *tagLock {

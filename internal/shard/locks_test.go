@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"bytes"
-	"crypto/sha1"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -220,29 +218,4 @@ func TestDiskReadOfAContendedTagReleasesItsLock(t *testing.T) {
 	}})
 	require.Equal(t, Executed, result.Status)
 	require.Equal(t, maxDeferredReads+1, runCount)
-}
-
-func TestPreloadCachesWhatACommandReadsAndChangesNothing(t *testing.T) {
-	s := startSingleReplica(t)
-	requireReply(t, s, "SET held 1", "+OK\r\n")
-	require.NoError(t, s.GetLeader().HoldWrites(t.Context(), heldSlots))
-	s.GetLeader().Release(heldSlots)
-	storagetest.Flush(t, s.store)
-	for _, line := range []string{
-		"INCR {held}counter", "DEL held", "BLPOP {held}list 0", "EVAL redis.call('del',KEYS[1]) 1 held", "EVAL while(1)do(function()end)()end 1 held", "FLUSHALL",
-	} {
-		args := bytes.Fields([]byte(line))
-		definition, err := command.Lookup(args)
-		require.NoError(t, err)
-		s.Preload(definition, args)
-	}
-	replicatest.WaitUntil(t, "the preloads have ended", func() bool { return s.preloadCount.Load() == 0 })
-	c, request, execute := prepareCommand(t, s, time.Now(), "MGET held {held}counter")
-	execute(c, request)
-	require.Equal(t, "*2\r\n$1\r\n1\r\n$-1\r\n", string(c.Reply.Bytes()))
-	require.Zero(t, request.Waits.Disk)
-	c, request, execute = prepareCommand(t, s, time.Now(), "GET {held}other")
-	execute(c, request)
-	require.Positive(t, request.Waits.Disk)
-	requireReply(t, s, fmt.Sprintf("SCRIPT EXISTS %x", sha1.Sum([]byte("redis.call('del',KEYS[1])"))), "*1\r\n:0\r\n")
 }

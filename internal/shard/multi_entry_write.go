@@ -90,7 +90,7 @@ func (x *execution) CommitPart(c *command.Context, listKeys func() [][]byte) err
 	outcome := x.waitForPart(previousPart)
 	// A waiter that unlock has woken must get the lock first.
 	runtime.Gosched()
-	x.request.Waits.Lock += x.locks.lock(state, &x.lockSet, x.needsExclusiveLocks)
+	x.locks.lock(state, &x.lockSet, x.needsExclusiveLocks, x.request)
 	x.leader.overlay.Begin(&x.txn, x.request.Slot)
 	if outcome != Confirmed || x.leader.hasEnded() {
 		return errHeld

@@ -147,7 +147,7 @@ func (x *execution) StoreScript(sha string, body []byte) error {
 // StoreEvictableScript implements command.Host. The eviction is a separate transaction, because a
 // migration carries only transactions that add scripts.
 func (x *execution) StoreEvictableScript(sha string, body []byte) error {
-	if x.leader.findScript(sha) != nil || x.isPreload() {
+	if x.leader.findScript(sha) != nil {
 		return nil
 	}
 	cache, byteCount := &x.leader.scripts, len(sha)+len(body)

@@ -67,10 +67,9 @@ type Shard struct {
 	leader atomic.Pointer[Leader]
 	// election is the last leadership that this replica observed.
 	election atomic.Pointer[election]
-	// stateChanged wakes held requests after any change of leader, ownership, hold or backlog.
+	// stateChanged wakes held requests after any change of leader, ownership or hold.
 	stateChanged signal
 	cpuScheduler cpuScheduler
-	preloadCount atomic.Int32
 	load         loadTracker
 
 	requestLatencies RequestLatencies
@@ -150,6 +149,12 @@ func (s *Shard) IsLeader() bool { return s.GetLeader() != nil }
 
 // IsServing reports whether this replica leads and the shard owns slot id. It is only a hint.
 func (s *Shard) IsServing(id slot.ID) bool { return s.IsLeader() && s.slots.Load().owned.Contains(id) }
+
+// IsOpen is IsServing for a slot whose requests no cutover holds.
+func (s *Shard) IsOpen(id slot.ID) bool {
+	leader := s.GetLeader()
+	return leader != nil && s.slots.Load().owned.Contains(id) && leader.slots[id].gate.Load() < gateHoldWrites
+}
 
 // GetOwnedSlots returns the slots that the shard owns as of this replica's applied index.
 func (s *Shard) GetOwnedSlots() slot.Set { return s.slots.Load().owned }

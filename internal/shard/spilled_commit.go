@@ -25,6 +25,7 @@ func (x *execution) startSpilledCommit(c *command.Context) *spilledCommit {
 		return nil
 	}
 	x.releaseProcessor()
+	x.request.announceWait()
 	x.waitForOlderSpilledCommit()
 	s := &spilledCommit{execution: x}
 	s.Transaction = keyspace.Transaction{Txn: &s.txn, Counters: c.Counters, NowMillis: c.NowMillis}
@@ -68,7 +69,7 @@ func (x *execution) commitSpilled(c *command.Context) (CommitFuture, Status) {
 // finishSpilledCommit applies the parts that an earlier leader or owner of the slot has left. It never
 // returns nil, because the request must then run again.
 func (x *execution) finishSpilledCommit(c *command.Context) error {
-	if x.isPreload() || !x.lockSet.IsWholeSlot {
+	if !x.lockSet.IsWholeSlot {
 		x.lockSet.Tags, x.lockSet.IsWholeSlot = x.lockSet.Tags[:0], true
 		x.txn.Abort()
 	}

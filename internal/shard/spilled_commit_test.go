@@ -228,32 +228,3 @@ func TestLargeTransactionStoresNoIntermediateKeyRecord(t *testing.T) {
 	require.NotContains(t, kindsByKey["{held}temporary"], storage.OperationPut)
 	requireReply(t, s, "MGET {held}replaced {held}temporary", "*2\r\n$3\r\nnew\r\n$-1\r\n")
 }
-
-func TestWriteWaitsForABacklogBeyondTheLimitOfAHold(t *testing.T) {
-	s := startSingleReplica(t)
-	leader, attempts, result := s.GetLeader(), make(chan struct{}), make(chan Result)
-	leader.committer.backlogBytes.Add(maxBacklogBytes)
-	go func() {
-		request := &Request{IsWrite: true, Arrival: time.Now().Add(-MaxHold), Run: func(*command.Context) error { return nil }}
-		result <- s.executeOrHold(s.newMeteredContext(0), request, func(s *Shard, c *command.Context, r *Request) Result {
-			attempt := s.tryExecute(c, r)
-			if attempt.Status != Executed {
-				attempts <- struct{}{}
-			}
-			return attempt
-		})
-	}()
-	// The third attempt follows the deadline of the hold.
-	for count := 0; ; count++ {
-		if count == 3 {
-			leader.committer.backlogBytes.Add(-maxBacklogBytes)
-			s.stateChanged.broadcast()
-		}
-		select {
-		case <-attempts:
-		case final := <-result:
-			require.Equal(t, Executed, final.Status)
-			return
-		}
-	}
-}

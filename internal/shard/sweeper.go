@@ -17,14 +17,14 @@ const (
 	// The sweeper commits after each sweepSlice of work, and pauses for sweepPause unless it is behind.
 	sweepSlice = time.Millisecond
 	sweepPause = 3 * time.Millisecond
-	// maxExpiryDebt is the number of keys with an expiry by which writers may outrun a sweeper that is
+	// maxExpiryBacklog is the number of keys with an expiry by which writers may outrun a sweeper that is
 	// behind. Each further write waits for it, for at most maxExpiryDelay.
-	maxExpiryDebt  = 20_000
-	maxExpiryDelay = 100 * time.Millisecond
+	maxExpiryBacklog = 20_000
+	maxExpiryDelay   = 100 * time.Millisecond
 )
 
-// expiryDebt keeps expired keys from accumulating, whatever the write rate and the cost of a deletion.
-type expiryDebt struct {
+// expiryBacklog keeps expired keys from accumulating, whatever the write rate and the cost of a deletion.
+type expiryBacklog struct {
 	// isBehind is set while the sweeper's last pass has left due keys.
 	isBehind atomic.Bool
 	keyCount atomic.Int64
@@ -32,24 +32,25 @@ type expiryDebt struct {
 }
 
 // addKeys follows a write that has indexed keyCount keys for expiry. The caller holds no lock.
-func (d *expiryDebt) addKeys(keyCount int) {
-	if d.isBehind.Load() && d.keyCount.Add(int64(keyCount)) > maxExpiryDebt {
-		d.reduced.waitUntil(time.Now().Add(maxExpiryDelay), func() bool { return d.keyCount.Load() <= maxExpiryDebt })
+func (b *expiryBacklog) addKeys(r *Request, keyCount int) {
+	if b.isBehind.Load() && b.keyCount.Add(int64(keyCount)) > maxExpiryBacklog {
+		r.announceWait()
+		b.reduced.waitUntil(time.Now().Add(maxExpiryDelay), func() bool { return b.keyCount.Load() <= maxExpiryBacklog })
 	}
 }
 
 // removeKeys credits half of the deleted keys, so that a backlog shrinks under full load.
-func (d *expiryDebt) removeKeys(keyCount int) {
-	if debt := d.keyCount.Load(); debt > 0 {
-		d.keyCount.Add(-min(debt, int64(keyCount+1)/2))
-		d.reduced.broadcast()
+func (b *expiryBacklog) removeKeys(keyCount int) {
+	if excess := b.keyCount.Load(); excess > 0 {
+		b.keyCount.Add(-min(excess, int64(keyCount+1)/2))
+		b.reduced.broadcast()
 	}
 }
 
-func (d *expiryDebt) setBehind(isBehind bool) {
-	if d.isBehind.Swap(isBehind) && !isBehind {
-		d.keyCount.Store(0)
-		d.reduced.broadcast()
+func (b *expiryBacklog) setBehind(isBehind bool) {
+	if b.isBehind.Swap(isBehind) && !isBehind {
+		b.keyCount.Store(0)
+		b.reduced.broadcast()
 	}
 }
 
@@ -58,7 +59,7 @@ func (l *Leader) runSweeper() {
 	s := newSweeper(l)
 	for delay := sweepInterval; l.sleep(delay); {
 		delay = s.sweepDueSlots()
-		l.expiryDebt.setBehind(delay == 0)
+		l.expiryBacklog.setBehind(delay == 0)
 	}
 }
 
@@ -119,14 +120,14 @@ func (s *sweeper) sweepDueSlots() time.Duration {
 		}
 		s.request.Slot, s.hasWritten = id, false
 		s.Sweep(counters, maxKeysPerSweep)
-		l.expiryDebt.removeKeys(s.ExpiredCount)
+		l.expiryBacklog.removeKeys(s.ExpiredCount)
 		if s.ExpiredCount > 0 && (counters.IsSweepDue(nowMillis) || s.context.NowMillis-nowMillis > sweepInterval.Milliseconds()) {
 			delay = 0
 		} else if s.hasWritten && counters.IsSweepDue(s.context.NowMillis) {
 			delay = min(delay, sweepPause)
 		}
 		if time.Since(sliceStart) > sweepSlice {
-			if s.commitSlice(); l.hasEnded() || delay > 0 && !l.expiryDebt.isBehind.Load() && !l.sleep(sweepPause) {
+			if s.commitSlice(); l.hasEnded() || delay > 0 && !l.expiryBacklog.isBehind.Load() && !l.sleep(sweepPause) {
 				break
 			}
 			sliceStart = time.Now()

@@ -10,20 +10,20 @@ import (
 
 func TestWritersWaitOnlyForASweeperThatIsBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var debt expiryDebt
+		var backlog expiryBacklog
 		measureDelay := func(keyCount int) time.Duration {
 			start := time.Now()
-			debt.addKeys(keyCount)
+			backlog.addKeys(nil, keyCount)
 			return time.Since(start)
 		}
-		require.Zero(t, measureDelay(10*maxExpiryDebt))
-		debt.setBehind(true)
-		require.Zero(t, measureDelay(maxExpiryDebt))
+		require.Zero(t, measureDelay(10*maxExpiryBacklog))
+		backlog.setBehind(true)
+		require.Zero(t, measureDelay(maxExpiryBacklog))
 		require.Equal(t, maxExpiryDelay, measureDelay(1))
 
-		time.AfterFunc(time.Millisecond, func() { debt.removeKeys(4) })
+		time.AfterFunc(time.Millisecond, func() { backlog.removeKeys(4) })
 		require.Equal(t, time.Millisecond, measureDelay(1))
-		time.AfterFunc(time.Millisecond, func() { debt.setBehind(false) })
-		require.Equal(t, time.Millisecond, measureDelay(maxExpiryDebt))
+		time.AfterFunc(time.Millisecond, func() { backlog.setBehind(false) })
+		require.Equal(t, time.Millisecond, measureDelay(maxExpiryBacklog))
 	})
 }

@@ -15,7 +15,7 @@ const maxThrottleDelay = MaxHold / 2
 // Throttle accounts for the writes to a set of slots.
 type Throttle interface {
 	// ChargeWrite records an executed transaction, and returns when its client may continue.
-	ChargeWrite(byteCount uint64) (paidAt time.Time)
+	ChargeWrite(byteCount uint64) (resumeAt time.Time)
 }
 
 // slotThrottle attaches a Throttle to one slot.
@@ -41,6 +41,17 @@ func (b *Backpressure) IsActive() bool {
 	return b.throttleLifetime.Err() == nil && time.Now().Before(b.until)
 }
 
+// ShouldDelayReply reports whether the wait is short enough to fall on the writer whose request came at
+// arrival, and not on the next user of a pooled connection.
+func (b *Backpressure) ShouldDelayReply(arrival time.Time) bool {
+	return b.until.Sub(arrival) <= maxThrottleDelay && b.IsActive()
+}
+
+// Wait returns once b is no longer active, or after timeout.
+func (b *Backpressure) Wait(timeout time.Duration) {
+	_ = clock.Sleep(b.throttleLifetime, min(time.Until(b.until), timeout)) // The end of the throttle is no failure.
+}
+
 // Outlasts reports whether b ends after other, which may be nil.
 func (b *Backpressure) Outlasts(other *Backpressure) bool {
 	return other == nil || !other.IsActive() || b.until.After(other.until)
@@ -64,8 +75,7 @@ func (l *Leader) StartThrottle(slots slot.Set, throttle Throttle) (stop func()) 
 	return stop
 }
 
-// throttleWrite charges r, which has executed. A short wait delays its reply, so it falls on the writer
-// and not on the next user of a pooled connection. A longer one is left to the caller.
+// throttleWrite charges r, which has executed.
 func (l *Leader) throttleWrite(r *Request) *Backpressure {
 	t := l.slots[r.Slot].throttle.Load()
 	if t == nil || t.lifetime.Err() != nil {
@@ -75,13 +85,8 @@ func (l *Leader) throttleWrite(r *Request) *Backpressure {
 	byteCount := l.shard.load.slots[r.Slot].writeBytes.Load() - t.chargedBytes
 	t.chargedBytes += byteCount
 	t.mutex.Unlock()
-	paidAt := t.ChargeWrite(byteCount)
-	delay := time.Until(paidAt)
-	if delay <= 0 {
-		return nil
+	if resumeAt := t.ChargeWrite(byteCount); time.Now().Before(resumeAt) {
+		return &Backpressure{t.lifetime, resumeAt}
 	}
-	if paidAt.Sub(r.Arrival) <= maxThrottleDelay {
-		_ = clock.Sleep(t.lifetime, delay) // The end of the throttle is no failure.
-	}
-	return &Backpressure{t.lifetime, paidAt}
+	return nil
 }

@@ -26,6 +26,10 @@ var thresholds = map[string]map[string]string{
 		"maxAlwaysPackedBytes": "64", "maxPackedBytes": "128",
 	},
 	"rpc/transfer": {"blockBytes": "4 << 10"},
+	"server":       {"maxBatchCommandCount": "6", "maxBufferedQueueLength": "1", "maxSuspendedInputBytes": "64"},
+	"server/scheduler": {
+		"MaxWait": "20 * time.Millisecond", "maxUnrefusedCount": "1", "maxStartedPerTag": "2", "deviceDepth": "1", "turnDuration": "0",
+	},
 	"shard": {
 		"maxBatchBytes": "1 << 10", "minEarlyConfirmationBytes": "256", "maxUncountedBytes": "128", "maxBacklogBytes": "8 << 10",
 		"minLargeEntryBytes": "256", "maxLargeEntryBytes": "2 << 10",

@@ -15,9 +15,6 @@ type Meter struct {
 	// Reservation covers the highest charge so far.
 	Reservation
 
-	// IsRestricted refuses every charge that needs a reservation.
-	IsRestricted bool
-
 	isRunning bool
 	// chargedBytes below admittedBytes need no further reservation.
 	chargedBytes, admittedBytes int
@@ -55,7 +52,7 @@ func (m *Meter) reserve() (isAdmitted bool) {
 	if !m.isRunning || m.Budget == nil {
 		return true
 	}
-	if m.refusedBytes == 0 && !m.IsRestricted && m.TryGrow(m.chargedBytes-m.GetBytes()) {
+	if m.refusedBytes == 0 && m.TryGrow(m.chargedBytes-m.GetBytes()) {
 		m.admittedBytes = m.GetBytes() + stepBytes
 		return true
 	}

@@ -25,6 +25,8 @@ func (s *MetricSet) AddServer(stats server.Stats, memoryBudgetBytes int64) {
 	s.addCounter("commands_total", "Commands received.", float64(stats.Commands))
 	s.addCounter("redirects_total", "MOVED replies.", float64(stats.Redirects))
 	s.addCounter("forwarded_transactions_total", "Transactions that ran on another node instead of getting MOVED.", float64(stats.ForwardedTransactions))
+	s.addGauge("queued_clients", "Connections whose request waits for its turn.", float64(stats.QueuedClients))
+	s.addCounter("overload_refusals_total", "UNAVAILABLE replies to requests that waited too long for their turn.", float64(stats.OverloadRefusals))
 	s.addCounter("unavailable_replies_total", "UNAVAILABLE replies.", float64(stats.UnavailableReplies))
 	s.addCounter("unknown_outcomes_total", "UNKNOWNOUTCOME replies.", float64(stats.UnknownOutcomes))
 

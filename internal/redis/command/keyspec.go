@@ -84,3 +84,25 @@ func (s *KeySpec) appendPositional(dst, args [][]byte) [][]byte {
 }
 
 func (s *KeySpec) isMovable() bool { return s.CountIndex != 0 || s.AppendExtra != nil }
+
+// GuessFirstKey returns the first key of a command of which args is a prefix, or nil. It validates nothing.
+func GuessFirstKey(args [][]byte) []byte {
+	if len(args) < 2 {
+		return nil
+	}
+	command := findCommand(args[0])
+	if command != nil && len(command.Subcommands) > 0 {
+		command = command.findSubcommand(args[1])
+	}
+	if command == nil {
+		return nil
+	}
+	index := command.Keys.First
+	if countIndex := command.Keys.CountIndex; index == 0 && countIndex != 0 && countIndex < len(args) && string(args[countIndex]) != "0" {
+		index = countIndex + 1
+	}
+	if index == 0 || index >= len(args) {
+		return nil
+	}
+	return args[index]
+}

@@ -92,6 +92,25 @@ func (p *Parser) Parse(args [][]byte, buffer []byte) (result [][]byte, consumed 
 	return result, consumed, nil
 }
 
+// PeekArguments fills args, up to its capacity, with the complete arguments of the first command in
+// buffer. It returns what follows that command, or nil if it is incomplete, inline or malformed.
+func PeekArguments(args [][]byte, buffer []byte) (result [][]byte, rest []byte) {
+	count, offset, err := parseHeader(buffer, 0, maxArrayLength, "")
+	if err != nil || buffer[0] != '*' {
+		return args, nil
+	}
+	for range count {
+		length, start, err := parseBulkHeader(buffer, offset)
+		if offset = start + length + 2; err != nil || offset > len(buffer) {
+			return args, nil
+		}
+		if len(args) < cap(args) {
+			args = append(args, buffer[start:start+length])
+		}
+	}
+	return args, buffer[offset:]
+}
+
 // GetAnnouncedBytes returns a lower bound on the size of the incomplete command, which may be 0.
 func (p *Parser) GetAnnouncedBytes() int { return p.announcedBytes }
 

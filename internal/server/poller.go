@@ -1,0 +1,86 @@
+package server
+
+import (
+	"errors"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// poller announces the readiness of the clients' sockets. They are not in the runtime's poller, where
+// thousands of ready ones would delay the messages of replication, and each would need a goroutine.
+type poller struct {
+	file       *os.File
+	descriptor int
+
+	mutex sync.RWMutex
+	// connections is indexed by descriptor. An event that outlives its socket only makes the next one read in vain.
+	connections []*connection
+}
+
+func newPoller() (*poller, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	// NewFile adds only a non-blocking descriptor to the runtime's poller.
+	if err := unix.SetNonblock(descriptor, true); err != nil {
+		return nil, errors.Join(err, unix.Close(descriptor))
+	}
+	return &poller{file: os.NewFile(uintptr(descriptor), "epoll"), descriptor: descriptor}, nil
+}
+
+// run polls whenever the runtime reports an event, until p.file is closed.
+func (p *poller) run() {
+	if raw, err := p.file.SyscallConn(); err == nil {
+		_ = raw.Read(func(uintptr) (isDone bool) { // Only the closing of the file fails it.
+			p.poll()
+			return false
+		})
+	}
+}
+
+func (p *poller) add(c *connection) error {
+	descriptor := c.socket.descriptor
+	p.mutex.Lock()
+	if missingCount := descriptor + 1 - len(p.connections); missingCount > 0 {
+		p.connections = append(p.connections, make([]*connection, missingCount)...)
+	}
+	p.connections[descriptor] = c
+	p.mutex.Unlock()
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)}
+	return unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &event)
+}
+
+// remove precedes the closing of the descriptor, which ends its events.
+func (p *poller) remove(c *connection) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.connections[c.socket.descriptor] = nil
+}
+
+// poll reads the request of every idle connection that has one. It does not block.
+func (p *poller) poll() {
+	const maxEventCount = 32
+	var events [maxEventCount]unix.EpollEvent
+	var ready [maxEventCount]*connection
+	for count := maxEventCount; count == maxEventCount; {
+		result, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&events)), maxEventCount, 0, 0, 0)
+		if count = int(result); errno != 0 || count == 0 {
+			return // A call without a timeout is never interrupted.
+		}
+		p.mutex.RLock()
+		for index, event := range events[:count] {
+			ready[index] = p.connections[event.Fd]
+		}
+		p.mutex.RUnlock()
+		for _, c := range ready[:count] {
+			if c != nil && c.socket.signal(socketReady) {
+				c.advance()
+			}
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package scheduler
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestClaimsShareThePoolAndThenTakeTheLeaseInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, claims := NewMemory(100), make([]Claim, 4)
+		var wakeCounts [4]atomic.Int32
+		for index := range claims {
+			claims[index].Wake = func() { wakeCounts[index].Add(1) }
+		}
+		require.True(t, m.Request(&claims[0], 60))
+		require.True(t, m.Request(&claims[1], 30))
+		require.True(t, m.Request(&claims[0], 1000), "the first claim beyond the pool gets the lease")
+		require.False(t, m.Request(&claims[1], 1000))
+		require.False(t, m.Request(&claims[2], 10), "it fits, but must not pass")
+		require.False(t, m.Request(&claims[3], 1000))
+
+		m.Release(&claims[0])
+		require.True(t, m.Request(&claims[1], 2000) && m.Request(&claims[2], 10))
+		require.False(t, m.Request(&claims[3], 1000))
+
+		// The lessee has stopped sending.
+		time.Sleep(leaseDuration)
+		synctest.Wait()
+		require.True(t, m.Request(&claims[3], 1000))
+		require.False(t, m.Request(&claims[1], 2000))
+		for index, expected := range []int32{0, 1, 1, 1} {
+			require.Equal(t, expected, wakeCounts[index].Load(), "claim %d", index)
+		}
+		for index := range claims {
+			m.Release(&claims[index])
+		}
+		require.Equal(t, 100, m.queue.freeBytes)
+		require.Zero(t, m.CountWaiters())
+	})
+}

@@ -1,0 +1,284 @@
+package scheduler
+
+import (
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+)
+
+const (
+	// MaxWait leaves a request that starts just before it 100 ms of the 500 in which it must be answered.
+	MaxWait = 400 * time.Millisecond
+	// maxUnrefusedCount requests may wait for any time. So few wait long only for a stalled disk or for
+	// a long command, and a refusal would relieve neither.
+	maxUnrefusedCount = 256
+	// maxStartedPerTag leaves most workers to other tags.
+	maxStartedPerTag = 16
+)
+
+// Class is what a request contends for.
+type Class struct {
+	Slot slot.ID
+	Tag  uint64
+}
+
+// These classes have no data of their own. They are never paused or refused, and no slot can fill their limit.
+var (
+	// Keyless is the class of commands without a key.
+	Keyless = Class{Slot: slot.Count}
+	// Wakeup is the class of pushes and of blocked commands that run again.
+	Wakeup = Class{Slot: slot.Count + 1}
+)
+
+func (c Class) hasSlot() bool { return c.Slot < slot.Count }
+
+// Ticket is the position of a Task in the queue. It may be added again once its Turn has begun.
+type Ticket struct {
+	Task Task
+
+	queuedAt time.Duration
+	// servedCount is that of the queue at queuedAt.
+	servedCount uint64
+	tag         *flow
+	// next follows in the ticket's flow. older and newer link the tickets of all slots.
+	next, older, newer *Ticket
+}
+
+// flow is the requests of a tag, of a slot, or of all slots. Only that of a tag has tickets, and only
+// the others have children.
+type flow struct {
+	key    flowKey
+	parent *flow
+	// startedCount counts the requests that have been taken and not finished.
+	startedCount, queuedCount int
+	first, last               *Ticket
+
+	// A child is sparse until a request has had to wait behind another of its own. The lists take turns,
+	// so a sparse child does not wait for a round of the backlogged ones, and starves none.
+	sparse, backlogged flowList
+	wasSparseLast      bool
+	// isListed is true while the flow is in a list of its parent. It may have nothing to start then.
+	isListed bool
+	next     *flow
+}
+
+type flowKey struct {
+	tag   uint64
+	slot  uint32
+	isTag uint32
+}
+
+type flowList struct{ first, last *flow }
+
+func (l *flowList) push(f *flow) {
+	if f.isListed, f.next = true, nil; l.first == nil {
+		l.first = f
+	} else {
+		l.last.next = f
+	}
+	l.last = f
+}
+
+// popChild returns the child whose turn it is, or nil.
+func (f *flow) popChild() *flow {
+	list := &f.backlogged
+	if f.wasSparseLast = list.first == nil || f.sparse.first != nil && !f.wasSparseLast; f.wasSparseLast {
+		list = &f.sparse
+	}
+	child := list.first
+	if child != nil {
+		list.first, child.isListed = child.next, false
+	}
+	return child
+}
+
+func (f *flow) hasListedChildren() bool { return f.sparse.first != nil || f.backlogged.first != nil }
+
+// queue decides which request starts next, and which is refused. It serves the slots in turn, and
+// the tags of a slot in turn. It has no clock and is not safe for concurrent use.
+type queue struct {
+	// maxStartedCount bounds the started requests of all slots.
+	maxStartedCount int
+	root            flow
+	flows           map[flowKey]*flow
+	unusedFlows     []*flow
+	oldest, newest  *Ticket
+	// The counts of slots omit the classes without one.
+	slotQueuedCount, slotStartedCount int
+	// servedCount counts the requests that have started in their turn.
+	servedCount uint64
+	// isRefusing is set from a refusal until the oldest ticket is younger than MaxWait.
+	isRefusing bool
+}
+
+func newQueue(maxStartedCount int) *queue {
+	return &queue{maxStartedCount: maxStartedCount, flows: map[flowKey]*flow{}}
+}
+
+func (f *flow) getClass() Class { return Class{slot.ID(f.key.slot), f.key.tag} }
+
+func (q *queue) getFlow(key flowKey, parent *flow) *flow {
+	f := q.flows[key]
+	if f != nil {
+		return f
+	}
+	if last := len(q.unusedFlows) - 1; last >= 0 {
+		f, q.unusedFlows = q.unusedFlows[last], q.unusedFlows[:last]
+	} else {
+		f = new(flow)
+	}
+	*f, q.flows[key] = flow{key: key, parent: parent}, f
+	return f
+}
+
+// add queues t. The time now never decreases.
+func (q *queue) add(t *Ticket, class Class, now time.Duration) {
+	slotFlow := q.getFlow(flowKey{slot: uint32(class.Slot)}, &q.root)
+	tag := q.getFlow(flowKey{class.Tag, uint32(class.Slot), 1}, slotFlow)
+	if t.queuedAt, t.servedCount, t.tag, t.next = now, q.servedCount, tag, nil; tag.first == nil {
+		tag.first = t
+	} else {
+		tag.last.next = t
+	}
+	tag.last = t
+	for f := tag; f != nil; f = f.parent {
+		if f.queuedCount++; f.parent != nil && !f.isListed {
+			f.parent.sparse.push(f)
+		}
+	}
+	if class.hasSlot() {
+		if t.older, t.newer = q.newest, nil; q.oldest == nil {
+			q.oldest = t
+		} else {
+			q.newest.newer = t
+		}
+		q.newest = t
+		q.slotQueuedCount++
+	}
+}
+
+// takeExpired starts the oldest request once it has waited MaxWait. If the whole queue is short, only the
+// order of the turns has delayed it, and it runs as soon as it may. Otherwise it is refused.
+func (q *queue) takeExpired(now time.Duration, isPaused bool) (t *Ticket, isRefused bool) {
+	if t = q.oldest; t == nil || now-t.queuedAt < MaxWait {
+		q.isRefusing = false
+		return nil, false
+	}
+	isShort := uint64(2*q.slotQueuedCount) < q.servedCount-t.servedCount && q.mayStart(t.tag) && q.mayStart(t.tag.parent)
+	if isShort && !isPaused {
+		return q.startFirst(t.tag), false
+	}
+	if q.isRefusing = !isShort && (q.isRefusing || q.slotQueuedCount > maxUnrefusedCount); !q.isRefusing {
+		return nil, false
+	}
+	return q.startFirst(t.tag), true
+}
+
+// takeNext starts the request whose turn it is, if any may start. While isPaused, none of a slot may.
+func (q *queue) takeNext(isPaused bool) *Ticket {
+	if !isPaused && q.slotStartedCount < q.maxStartedCount {
+		t := q.takeFrom(&q.root)
+		if t != nil {
+			q.servedCount++
+		}
+		return t
+	}
+	for _, class := range [...]Class{Wakeup, Keyless} {
+		if f := q.flows[flowKey{slot: uint32(class.Slot)}]; f != nil && q.mayStart(f) {
+			if t := q.takeFrom(f); t != nil {
+				return t
+			}
+		}
+	}
+	return nil
+}
+
+// mayStart limits a slot to as many started requests as remain for all others, and keeps a quarter for
+// the slots that have none. So requests that wait for a lock or a cutover leave room for the others.
+func (q *queue) mayStart(f *flow) bool {
+	switch {
+	case !f.getClass().hasSlot():
+		return f.startedCount < q.maxStartedCount/2
+	case f.key.isTag == 1:
+		return f.startedCount < maxStartedPerTag
+	default:
+		return f.startedCount < max(q.maxStartedCount*3/4-q.slotStartedCount, 1)
+	}
+}
+
+// takeFrom leaves a child that is at its limit unlisted, until one of its requests finishes or arrives.
+func (q *queue) takeFrom(parent *flow) *Ticket {
+	for child := parent.popChild(); child != nil; child = parent.popChild() {
+		var t *Ticket
+		switch {
+		case !q.mayStart(child):
+		case child.first != nil:
+			t = q.startFirst(child)
+		default:
+			t = q.takeFrom(child)
+		}
+		if t == nil {
+			q.deleteIfUnused(child)
+			continue
+		}
+		if child.queuedCount > 0 {
+			parent.backlogged.push(child)
+		}
+		return t
+	}
+	return nil
+}
+
+func (q *queue) startFirst(tag *flow) *Ticket {
+	t := tag.first
+	tag.first = t.next
+	for f := tag; f != nil; f = f.parent {
+		f.queuedCount--
+		f.startedCount++
+	}
+	if !tag.getClass().hasSlot() {
+		return t
+	}
+	q.slotQueuedCount--
+	q.slotStartedCount++
+	if t.older == nil {
+		q.oldest = t.newer
+	} else {
+		t.older.newer = t.newer
+	}
+	if t.newer == nil {
+		q.newest = t.older
+	} else {
+		t.newer.older = t.older
+	}
+	t.next, t.older, t.newer = nil, nil, nil
+	return t
+}
+
+// finish ends a started request of tag.
+func (q *queue) finish(tag *flow) {
+	if q.root.startedCount--; tag.getClass().hasSlot() {
+		q.slotStartedCount--
+	}
+	for f := tag; f.parent != nil; f = f.parent {
+		if f.startedCount--; !f.isListed && (f.first != nil || f.hasListedChildren()) {
+			f.parent.backlogged.push(f)
+		}
+		q.deleteIfUnused(f)
+	}
+}
+
+func (q *queue) deleteIfUnused(f *flow) {
+	if f.startedCount == 0 && f.queuedCount == 0 && !f.isListed && !f.hasListedChildren() {
+		delete(q.flows, f.key)
+		if len(q.unusedFlows) < maxUnrefusedCount {
+			q.unusedFlows = append(q.unusedFlows, f)
+		}
+	}
+}
+
+// hasQueued reports whether a request of slot id waits.
+func (q *queue) hasQueued(id slot.ID) bool {
+	f := q.flows[flowKey{slot: uint32(id)}]
+	return f != nil && f.queuedCount > 0
+}

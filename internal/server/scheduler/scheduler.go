@@ -1,0 +1,279 @@
+// Package scheduler decides when the requests of clients run. A few workers execute them, so overload
+// waits in one queue, which is fair between slots and then between hash tags, and not among the
+// goroutines of replication and migration. See journal/scheduler.md.
+package scheduler
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+)
+
+const (
+	// deviceDepth workers may wait for the disk while the others keep the processors busy. A longer
+	// queue at the device would only delay the log's fdatasync.
+	deviceDepth = 32
+	// pollInterval bounds how long a request stays unread while all workers are busy.
+	pollInterval = 200 * time.Microsecond
+	// yieldInterval is how long a worker runs before other goroutines do. Go would give it 10 ms.
+	yieldInterval = 250 * time.Microsecond
+	// turnDuration is how long a pipeline may run while other requests wait.
+	turnDuration = 2 * time.Millisecond
+	// checkInterval separates the checks of a queue from which no worker could take a request.
+	checkInterval = 5 * time.Millisecond
+)
+
+// Task is the work of one connection.
+type Task interface {
+	// RunTurn runs on a worker, and must tell turn before it blocks. turn is valid until it returns.
+	RunTurn(turn *Turn)
+}
+
+// Config configures a Scheduler.
+type Config struct {
+	// MaxStartedCount bounds the requests that run, or wait for a lock or a cutover.
+	MaxStartedCount int
+	// Poll adds the tasks that have input, without blocking. Several workers may call it at once.
+	Poll func()
+	// IsPaused reports whether the requests of slots must wait for earlier ones to release a resource.
+	IsPaused func() bool
+}
+
+// Scheduler runs tasks. It is safe for concurrent use.
+type Scheduler struct {
+	config         Config
+	maxWorkerCount int
+	epoch          time.Time
+	polledAt       atomic.Int64
+	queuedCount    atomic.Int32
+	goroutines     sync.WaitGroup
+
+	mutex sync.Mutex
+	queue *queue
+	// workerCount omits the workers that are idle or whose turn is suspended.
+	workerCount int
+	// isWaking is set until a woken worker has run. It wakes the next, if that can have work too.
+	isWaking bool
+	// idle holds the channels on which workers wait. Reusing a worker saves the growth of its stack.
+	idle                       []chan struct{}
+	checkTimer                 *time.Timer
+	isCheckScheduled, isClosed bool
+}
+
+// New returns a scheduler that starts its workers on demand.
+func New(config Config) *Scheduler {
+	s := &Scheduler{config: config, maxWorkerCount: runtime.GOMAXPROCS(0) + deviceDepth, epoch: time.Now(), queue: newQueue(config.MaxStartedCount)}
+	s.checkTimer = time.AfterFunc(time.Hour, s.checkQueue)
+	s.checkTimer.Stop()
+	return s
+}
+
+// Close waits for the workers. No ticket may be queued or added.
+func (s *Scheduler) Close() {
+	s.mutex.Lock()
+	s.isClosed = true
+	for _, wake := range s.idle {
+		close(wake)
+	}
+	s.idle = nil
+	s.mutex.Unlock()
+	s.goroutines.Wait()
+}
+
+// Add queues ticket. It does not block.
+func (s *Scheduler) Add(ticket *Ticket, class Class) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queue.add(ticket, class, time.Since(s.epoch))
+	s.queuedCount.Add(1)
+	s.wakeIfNeeded()
+	if s.queue.slotQueuedCount > maxUnrefusedCount {
+		s.scheduleCheck()
+	}
+}
+
+// Resume follows a change that may have ended a pause. Without it a pause ends up to checkInterval late.
+func (s *Scheduler) Resume() {
+	if s.queuedCount.Load() > 0 {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.wakeIfNeeded()
+	}
+}
+
+// GetQueuedCount returns the number of tickets that wait.
+func (s *Scheduler) GetQueuedCount() int { return int(s.queuedCount.Load()) }
+
+func (s *Scheduler) wakeIfNeeded() {
+	if !s.isWaking && s.workerCount < s.maxWorkerCount && s.queue.root.hasListedChildren() {
+		s.wakeWorker()
+	}
+}
+
+func (s *Scheduler) wakeWorker() {
+	if s.isClosed {
+		return
+	}
+	s.isWaking = true
+	s.workerCount++
+	if last := len(s.idle) - 1; last >= 0 {
+		s.idle[last] <- struct{}{}
+		s.idle = s.idle[:last]
+	} else {
+		s.goroutines.Go(s.runWorker)
+	}
+}
+
+func (s *Scheduler) scheduleCheck() {
+	if !s.isCheckScheduled {
+		s.isCheckScheduled = true
+		s.checkTimer.Reset(checkInterval)
+	}
+}
+
+// checkQueue wakes a worker even beyond the limit, so requests are refused while the disk stalls all others.
+func (s *Scheduler) checkQueue() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isCheckScheduled = false; s.queue.root.queuedCount > 0 {
+		s.scheduleCheck()
+		if !s.isWaking {
+			s.wakeWorker()
+		}
+	}
+}
+
+func (s *Scheduler) runWorker() {
+	turn, wake := &Turn{scheduler: s}, make(chan struct{}, 1)
+	for isWoken := true; isWoken; _, isWoken = <-wake {
+		s.mutex.Lock()
+		s.isWaking = false
+		s.runTurns(turn)
+		s.workerCount--
+		if s.queue.root.queuedCount > 0 {
+			s.scheduleCheck()
+		}
+		if s.isClosed || len(s.idle) == s.maxWorkerCount {
+			s.mutex.Unlock()
+			return
+		}
+		s.idle = append(s.idle, wake)
+		s.mutex.Unlock()
+	}
+}
+
+// runTurns returns when the worker may take no ticket. The caller holds s.mutex, which turns run without.
+func (s *Scheduler) runTurns(turn *Turn) {
+	now := time.Since(s.epoch)
+	for yieldedAt := now; ; {
+		isSurplus, isPaused := s.workerCount > s.maxWorkerCount, s.config.IsPaused()
+		var ticket *Ticket
+		if ticket, turn.isExpired = s.queue.takeExpired(now, isPaused || isSurplus); ticket == nil && !isSurplus {
+			ticket = s.queue.takeNext(isPaused)
+		}
+		if ticket == nil {
+			return
+		}
+		s.queuedCount.Add(-1)
+		turn.tag, turn.class, turn.isSuspended, turn.wait = ticket.tag, ticket.tag.getClass(), false, max(now-ticket.queuedAt, 0)
+		s.wakeIfNeeded()
+		s.mutex.Unlock()
+
+		ticket.Task.RunTurn(turn)
+		if now = time.Since(s.epoch); now-time.Duration(s.polledAt.Load()) >= pollInterval {
+			// The runtime polls the network only when a processor is idle.
+			s.polledAt.Store(int64(now))
+			s.config.Poll()
+			now = time.Since(s.epoch)
+		}
+		if now-yieldedAt >= yieldInterval && s.queuedCount.Load() > 0 {
+			turn.finish(false)
+			runtime.Gosched()
+			now = time.Since(s.epoch)
+			yieldedAt = now
+		}
+
+		s.mutex.Lock()
+		if turn.tag != nil {
+			s.queue.finish(turn.tag)
+		}
+		if turn.isSuspended {
+			s.workerCount++
+		}
+	}
+}
+
+// Turn is one run of a Task. A nil Turn is one that has ended.
+type Turn struct {
+	scheduler *Scheduler
+	// tag is nil once the request no longer counts as started.
+	tag                    *flow
+	class                  Class
+	wait                   time.Duration
+	isExpired, isSuspended bool
+}
+
+// GetWait returns the time that the ticket was queued.
+func (t *Turn) GetWait() time.Duration { return t.wait }
+
+// GetClass returns the class with which the ticket was queued.
+func (t *Turn) GetClass() Class { return t.class }
+
+// ShouldRefuse reports whether a command on slot id must be refused. A ticket that has waited too
+// long is refused with those of its later commands that would have to queue again.
+func (t *Turn) ShouldRefuse(id slot.ID) bool {
+	if t == nil || !t.isExpired {
+		return false
+	}
+	s := t.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return id == t.class.Slot || s.queue.hasQueued(id) || s.config.IsPaused()
+}
+
+// ShouldEnd reports whether a task that has run for duration must leave its other commands to a later turn.
+func (t *Turn) ShouldEnd(duration time.Duration) bool {
+	return t.tag == nil || duration >= turnDuration && (t.scheduler.queuedCount.Load() > 0 || t.scheduler.config.IsPaused())
+}
+
+// Suspend precedes a wait for another request or for a quorum, and work that is long. Another worker takes
+// over, and the request still counts as started.
+func (t *Turn) Suspend() {
+	if t == nil || t.isSuspended {
+		return
+	}
+	s := t.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	t.isSuspended = true
+	s.workerCount--
+	s.wakeIfNeeded()
+}
+
+// End precedes a wait for the client, which must delay nobody else.
+func (t *Turn) End() {
+	if t != nil {
+		t.finish(true)
+	}
+}
+
+func (t *Turn) finish(shouldSuspend bool) {
+	if t.tag == nil && (t.isSuspended || !shouldSuspend) {
+		return
+	}
+	s := t.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if t.tag != nil {
+		s.queue.finish(t.tag)
+		t.tag = nil
+	}
+	if shouldSuspend && !t.isSuspended {
+		t.isSuspended = true
+		s.workerCount--
+	}
+	s.wakeIfNeeded()
+}
