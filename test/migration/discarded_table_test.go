@@ -6,12 +6,14 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/driver"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
@@ -67,6 +69,40 @@ func TestShardSurvivesItsLeaderWhileAFollowerFetchesTables(t *testing.T) {
 			verifyCluster(t, cluster)
 		})
 	}
+}
+
+func TestFollowerKeepsTheTablesThatAPeerFetches(t *testing.T) {
+	t.Parallel()
+	const id = 5
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	hash := largeHash{key: slot.MakeKey(id, "large"), fieldCount: 2500, valueBytes: 4096}
+	hash.loadFields(t, cluster.NewClient())
+	leader, followers := cluster.FindLeader(destinationShard), cluster.FindFollowers(destinationShard)
+	complete, fetching := followers[0], followers[1]
+	cluster.Kill(fetching)
+	resends := []*enabledFailpoint{
+		enableFailpoint(t, cluster, leader, driver.StepResend, protocol.KindImportChunk),
+		enableFailpoint(t, cluster, complete, driver.StepResend, protocol.KindImportChunk),
+	}
+	hold := enableFailpoint(t, cluster, cluster.FindLeader(sourceShard), driver.StepHold, protocol.KindHandoff)
+	started := cluster.StartMigration(fmt.Sprint(id), destinationShard)
+	hold.waitUntilReached()
+	cluster.Start(fetching)
+	waitUntilAnyIsReached(t, resends)
+	hold.disable()
+	require.Equal(t, api.MigrationSucceeded, cluster.WaitForMigration(started).State)
+
+	// Without a fetching peer, an idle follower deletes them in its third sweep.
+	require.Never(t, func() bool { return len(listStagedTables(t, cluster, complete)) == 0 }, 10*time.Second, 100*time.Millisecond)
+	resends[1].disable()
+	cluster.Kill(leader)
+	clustertest.WaitUntil(t, "the follower has its tables", func() error {
+		return checkOutput(clustertest.RunCommand(t, "ok-to-stop", leader.ClientAddress, "--timeout", "0", "--seed", complete.ClientAddress), "ok to stop "+leader.ClientAddress)
+	})
+	require.NoDirExists(t, filepath.Join(cluster.GetDataDirectory(fetching), "store.damaged"))
+	cluster.StartAll()
+	waitUntilTablesAreDeleted(t, cluster)
+	verifyCluster(t, cluster)
 }
 
 func checkOutput(result clustertest.CommandResult, expected string) error {

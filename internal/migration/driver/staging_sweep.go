@@ -1,11 +1,13 @@
 package driver
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +15,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 const (
@@ -21,6 +24,8 @@ const (
 	// anyway. Forcing that costs a checkpoint, and frees only the tables that the store has replaced:
 	// the others are hard links to its files.
 	maxStagedDuration = 30 * time.Second
+	// maxRetainedDuration is how long they wait for a peer that fetches them from another replica.
+	maxRetainedDuration = 10 * time.Minute
 )
 
 // endedImport is an import whose tables are still staged.
@@ -68,8 +73,8 @@ func (d *Driver) sweepImportDirectory(name string, endedImports map[string]ended
 		endedImports[name] = ended
 	}
 	if log.GetStatus().FirstIndex > ended.lastIndex {
-		if resentAt := d.resentAt.Load(); resentAt != nil && time.Since(*resentAt) < fetchTimeout && !d.isSpaceLow() {
-			return // A peer has the entries, and is still fetching their tables.
+		if !d.isSpaceLow() && d.mayPeerFetchTables(ended) {
+			return
 		}
 		delete(endedImports, name)
 		d.stagedBytes.Delete(id.Epoch)
@@ -81,6 +86,21 @@ func (d *Driver) sweepImportDirectory(name string, endedImports map[string]ended
 	} else if time.Since(ended.foundAt) >= maxStagedDuration {
 		log.DiscardLog(store.GetAppliedIndex()) // One checkpoint serves the younger imports too.
 	}
+}
+
+// mayPeerFetchTables reports whether a running peer may still need tables of ended. It fetches them from the
+// leader, but without them the loss of that leader would cost it a snapshot of the whole store.
+func (d *Driver) mayPeerFetchTables(ended endedImport) bool {
+	if resentAt := d.resentAt.Load(); resentAt != nil && time.Since(*resentAt) < fetchTimeout {
+		return true
+	}
+	return time.Since(ended.foundAt) < maxRetainedDuration && slices.ContainsFunc(d.listPeers(), func(address string) bool {
+		ctx, cancel := context.WithTimeout(d.lifetime, sweepInterval)
+		defer cancel()
+		peer, err := api.GetMemberHealth.Call(ctx, d.config.Endpoint, address, api.HealthRequest{})
+		// A peer without a store receives a snapshot.
+		return err == nil && peer.AppliedIndex > 0 && (peer.AppliedIndex < ended.lastIndex || peer.DataFault != "")
+	})
 }
 
 func (d *Driver) removeImportDirectory(path string) error {
