@@ -46,6 +46,8 @@ func getSourcePath(path string) string {
 func lowerThresholds(overlay mutationtest.Overlay) error {
 	// The store gets a KiB for each MiB of node.Config.MemoryBytes.
 	err := overlay.Prepend(getSourcePath("node/memory.go"), "return budgetBytes >> 10", "computeStoreBytes")
+	// All simulated processes share the real one.
+	err = errors.Join(err, overlay.Prepend(getSourcePath("node/process.go"), "os.Exit(1)", "restartProcess"))
 	// The real free space would make two runs differ.
 	err = errors.Join(err, overlay.Replace(getSourcePath("node/controllerclient/heartbeat.go"), "unix.Statfs(a.config.Directory,", `unix.Statfs("",`))
 	for directory, constants := range thresholds {
