@@ -42,3 +42,16 @@ A maximum connection age would bound the delay, but still run requests on the wr
 its recipient, and another process refuses it and closes the connection. Refusing every other name would break nodes
 whose `--controllers` spells an address differently, so a controller serves names that are not another controller's,
 and closes such a connection after any error.
+
+## Forced recovery in the simulation
+
+`TestSimulationWithForcedRecoveries` keeps one history for each generation. The new one must apply exactly the survivor's log, a
+replica that starts after a registry knows of it must never vote or acknowledge in an old one, and all must converge. Half of the schedules
+have no registry, and in some the old majority keeps committing behind a partition. Six removed guards fail it.
+
+4 of the first 10,000 schedules failed: a former spare survived, and all three first peers came back empty and formed a new group.
+That was the model's fault. A shard's nodes take their peers from the map and may bootstrap only until it lists a leader, and the controllers have no spares.
+
+The next run found a real fault, in seed 7612. A copy of the survivor's disk, taken while it was the only voter, was restored
+after the others had rejoined. It had "the positions of all other voters" at once, because it knew none, and led a second group
+while its peers were silent. An only voter now waits for all listed replicas after a reboot, or for `trust-disks`.

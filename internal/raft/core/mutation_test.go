@@ -29,6 +29,12 @@ var mutations = map[string]mutation{
 	"a leader term starts before the apply":   {"leader_term.go", " || n.applier.appliedIndex < n.last.Index", "", ""},
 	"a commit notice overtakes the apply":     {"leader_term.go", " || p.position.Index != n.applier.appliedIndex+1", "", ""},
 	"a rebooted disk is trusted":              {"node.go", "stored.freshness == raftlog.FreshnessProven", "stored.freshness != raftlog.FreshnessStale", ""},
+	"no generation is fenced":                 {"fencing.go", "g.Generation > m.Generation &&", "false &&", "TestSimulationWithForcedRecoveries"},
+	"a restart checks no generation":          {"node.go", "isFirstCheckPending: isMember", "isFirstCheckPending: false", "TestSimulationWithForcedRecoveries"},
+	"a fenced generation restarts":            {"node.go", "d.metadata.SupersededBy != 0 || ", "", "TestSimulationWithForcedRecoveries"},
+	"a fenced generation resumes":             {"recovery_plan.go", "case own.SupersededBy != 0:", "case false:", "TestFencedReplicaCannotBeTrusted"},
+	"an old generation keeps its log":         {"recovery.go", "discardsLog || d.isDiverged || admitted.Generation != d.metadata.Membership.Generation", "d.isDiverged", "TestSimulationWithForcedRecoveries"},
+	"a generation reuses terms":               {"force_recovery.go", "termsPerGeneration = 1_000_000", "termsPerGeneration = 0", "TestSimulationWithForcedRecoveries"},
 	"a marker replaces the witness":           {"node.go", " || d.metadata.CleanShutdown != nil", "", "TestSimulationWithCleanShutdowns"},
 	"a marker needs no answer of the witness": {"witness.go", "if !hasAnswered && !in.isTrusted {", "if !hasAnswered && !in.reachesMarker {", "TestSimulationWithCleanShutdowns"},
 	"a record is redeemed repeatedly":         {"witness.go", "isRecorded && record.RedeemedBy == 0 &&", "isRecorded &&", "TestSimulationWithCleanShutdowns"},
@@ -73,7 +79,7 @@ func TestSimulationCatchesRemovedGuards(t *testing.T) {
 			output, err := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath, "-failfast", "-run", "^"+cmp.Or(mutation.test, "TestSimulation")+"$", ".",
 				"-args", "-serial").CombinedOutput()
 			require.Error(t, err, "no schedule failed")
-			failure := regexp.MustCompile(`--- FAIL: (\S+/seed=\d+)`).FindSubmatch(output)
+			failure := regexp.MustCompile(`--- FAIL: (?:\S+ \S+\s+--- FAIL: )?(\S+)`).FindSubmatch(output)
 			require.NotNil(t, failure, "%s", output)
 			t.Logf("caught by %s: %s", failure[1], regexp.MustCompile(`violated at .*`).Find(output))
 		})

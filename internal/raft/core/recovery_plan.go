@@ -88,6 +88,8 @@ type recoveryInput struct {
 	holdsEntry func(raftlog.Position) bool
 }
 
+const missingProofFormat = "there is no proof that the disk is current; waiting for %s or for a leader"
+
 func planWait(format string, values ...any) recoveryPlan {
 	return recoveryPlan{detail: fmt.Sprintf(format, values...)}
 }
@@ -199,6 +201,14 @@ func (in *recoveryInput) planResumption(newest Membership) recoveryPlan {
 	}
 	voters := newest.listVoters()
 	quorumSize := len(voters)/2 + 1
+	if len(voters) == 1 {
+		// The survivor of a forced recovery has promoted the listed replicas by itself, and may have forgotten that.
+		for _, address := range newest.Addresses {
+			if _, hasAnswered := in.peers[address]; !hasAnswered && address != in.own.Address && !in.isTrusted {
+				return planWaitForProof(missingProofFormat, address)
+			}
+		}
+	}
 	voters = append(voters, in.listPendingVoters(newest)...)
 
 	plan := recoveryPlan{action: actionResume, term: in.own.Term, voteFloor: in.own.Last}
@@ -211,7 +221,7 @@ func (in *recoveryInput) planResumption(newest Membership) recoveryPlan {
 		switch {
 		case !hasAnswered && in.isTrusted:
 		case !hasAnswered:
-			return planWaitForProof("there is no proof that the disk is current; waiting for %s or for a leader", voter.Address)
+			return planWaitForProof(missingProofFormat, voter.Address)
 		case peer.MemberID != voter.ID || peer.IsStale || isOtherGroup(newest, peer.Membership):
 			lostIDs[voter.ID] = true
 		case peer.IsLeader && !in.holdsEntry(peer.Acknowledged):

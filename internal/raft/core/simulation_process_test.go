@@ -55,6 +55,8 @@ type process struct {
 	view        View
 	// storedShutdown is what the process found at its start.
 	storedShutdown *CleanShutdown
+	// knownGeneration is that of the registry at the start.
+	knownGeneration uint64
 
 	timerVersions [TimerCount]int
 	isRequested   [TaskCount]bool
@@ -85,11 +87,13 @@ func (v *server) start() {
 	}
 	s.require(err == nil, fmt.Sprint("the stored state loads: ", err))
 	var transition *Transition
+	peers, mayBootstrap := s.getAssignment(v)
 	p.node, transition = NewNode(Config{
-		Group: "group", Address: v.address, Peers: s.peers, MayBootstrap: slices.Contains(s.peers, v.address),
+		Group: "group", Address: v.address, Peers: peers, MayBootstrap: mayBootstrap,
 		AnnouncesCommits: s.announcesCommits, Log: p.log, Host: p, Random: s.random, Incarnation: s.startCount,
 	}, stored)
 	v.process, p.storedShutdown = p, stored.metadata.CleanShutdown
+	p.knownGeneration = s.generations.registered.Generation
 	s.require(transition.Write(p.log, &p.machine) == nil && p.node.FinishTransition(transition) == nil, "a node starts")
 	p.RequestTask(TaskRecovery)
 	if p.node.NeedsFirstCheck() {
@@ -143,6 +147,7 @@ func (p *process) finishStep() {
 		return
 	}
 	if p.node.raft != nil {
+		p.simulation.require(p.node.metadata.SupersededBy == 0, "a fenced replica takes no part in Raft")
 		p.lastIncarnations[p.node.metadata.MemberID] = p.node.config.Incarnation
 	}
 	output := p.node.FinishStep()
@@ -165,6 +170,7 @@ func (p *process) checkDurability(message *raftpb.Message) {
 	if message.GetReject() || message.GetTerm() < state.Term {
 		return
 	}
+	p.checkFencing()
 	switch _, last := p.log.GetBounds(); message.GetType() {
 	case raftpb.MsgVoteResp:
 		p.simulation.require(state.Term == message.GetTerm() && state.Vote == message.GetTo(), "a vote is durable before it is sent")
@@ -218,12 +224,6 @@ func (p *process) bindToLeadership(finish func(isSuccess bool)) func(bool) {
 	}
 }
 
-// checkGeneration only takes time, because the simulation forces no recovery.
-func (p *process) checkGeneration(finish func()) {
-	own := p.node.MakeReport(0)
-	p.probePeers(own.MakeProbe(), func(map[string]Report) { finish() })
-}
-
 func (p *process) CheckGeneration() {
 	finish := p.bindToLeadership(func(bool) { p.node.FinishLeaderCheck() })
 	p.schedule(0, func() { p.checkGeneration(func() { finish(true) }) })
@@ -238,6 +238,8 @@ func (p *process) RequestTask(task Task) {
 		p.queueJob(p.applyEntries)
 	case TaskRecovery:
 		p.schedule(0, func() { p.runRecovery(10 * time.Millisecond) })
+	case TaskGenerationCheck:
+		p.runGenerationCheck()
 	case TaskMaintenance:
 		p.schedule(p.simulation.drawDuration(time.Millisecond), p.maintainLog)
 	}
@@ -324,7 +326,8 @@ func (p *process) sendRequests(leaderTerm *LeaderTerm) {
 
 func (p *process) propose(leaderTerm *LeaderTerm) *writeRequest {
 	s := p.simulation
-	request := &writeRequest{proposer: p, data: strconv.Itoa(len(s.requests))}
+	request := &writeRequest{proposer: p, data: strconv.Itoa(s.requestCount)}
+	s.requestCount++
 	s.requests = append(s.requests, request)
 	proposal := &Proposal{
 		Done: func(outcome Outcome, result any) {

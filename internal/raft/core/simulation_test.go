@@ -62,9 +62,11 @@ type simulation struct {
 	// committed holds the state after each entry that any process has applied. Index 0 is unused.
 	committed []committedEntry
 	// leaders holds the member ID of each term's leader.
-	leaders  map[uint64]uint64
-	requests []*writeRequest
-	counts   eventCounts
+	leaders      map[uint64]uint64
+	requests     []*writeRequest
+	counts       eventCounts
+	requestCount int
+	generations  generations
 	// damaged lists the servers that have lost data, or have asked to give up their member ID, since
 	// the group was last intact. The last did so when damagedIndex was the next index to commit.
 	damaged      []*server
@@ -91,6 +93,7 @@ func newSimulation(t testing.TB, seed uint64, voterCount, spareCount int) *simul
 	s := &simulation{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), networkDelay: time.Millisecond, requestInterval: 30 * time.Millisecond,
 		committed: []committedEntry{{}, {term: genesis.Term}}, leaders: map[uint64]uint64{}, counts: eventCounts{},
+		generations: generations{superseded: map[uint64][]committedEntry{}},
 	}
 	for i := range voterCount + spareCount {
 		s.servers = append(s.servers, &server{simulation: s, address: string(rune('a' + i)), diskDelay: time.Millisecond, lastIncarnations: map[uint64]uint64{}})
@@ -159,8 +162,10 @@ func (s *simulation) runFor(duration time.Duration) {
 		case s.now < e.owner.pausedUntil:
 			s.schedule(e.owner, e.owner.pausedUntil-s.now+s.drawDuration(time.Millisecond), e.run)
 		default:
-			e.run()
-			e.owner.finishStep()
+			s.runInGeneration(e.owner, func() {
+				e.run()
+				e.owner.finishStep()
+			})
 		}
 	}
 	s.now = end

@@ -162,3 +162,21 @@ func TestDiskThatIsKnownToBeOutdatedCannotBeTrusted(t *testing.T) {
 		require.False(t, s.first.process.node.TrustDisk())
 	})
 }
+
+func TestFencedReplicaCannotBeTrusted(t *testing.T) {
+	own := Report{Address: "a", MemberID: 1, Membership: makeFirstMembership([]string{"a", "b", "c"}), SupersededBy: 1}
+	plan := planRecovery(recoveryInput{own: own, isTrusted: true})
+	require.Equal(t, actionWait, plan.action)
+	require.False(t, plan.lacksProof)
+}
+
+// The copy is from the time between a forced recovery and the first promotion.
+func TestOnlyVoterDoesNotResumeAloneAfterAReboot(t *testing.T) {
+	membership := Membership{Generation: 1, Addresses: []string{"a", "b", "c"}, Members: []Member{{ID: 7, Address: "a", IsVoter: true}}}
+	in := recoveryInput{own: Report{Address: "a", MemberID: 7, Membership: membership}, peers: map[string]Report{"b": {}}}
+	require.True(t, planRecovery(in).lacksProof)
+	in.isTrusted = true
+	require.Equal(t, actionResume, planRecovery(in).action)
+	in.isTrusted, in.peers["c"] = false, Report{}
+	require.Equal(t, actionResume, planRecovery(in).action)
+}
