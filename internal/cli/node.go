@@ -6,6 +6,7 @@ import (
 	"github.com/slotkv/slotkv/internal/node"
 	"github.com/slotkv/slotkv/internal/redis/script"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/server"
 )
 
@@ -35,5 +36,6 @@ func newNodeCommand() *cobra.Command {
 	flags.Var((*byteSize)(&config.DiskReserveBytes), "disk-reserve", "free space below which writes are refused; 0 means a tenth of the disk, at most 2GiB")
 	flags.DurationVar(&config.ScriptTimeLimit, "script-time-limit", script.DefaultLimits.Timeout, "run time after which a script is rolled back")
 	flags.DurationVar(&config.SlowThreshold, "slowlog-threshold", server.DefaultSlowThreshold, "latency from which a request enters SLOWLOG; negative disables it")
+	flags.DurationVar(&config.LatencyObjective, "latency-objective", pacing.DefaultObjective, "migrations, rebuilds and backups slow down while over 1% of the commands take longer")
 	return cmd
 }

@@ -114,7 +114,7 @@ func printPlan(cmd *cobra.Command, plan api.Plan) error {
 			fmt.Fprintf(w, "\nmoves:\t%d slots in %d migrations, %s, about %s\n", slotCount, len(plan.Moves), formatBytes(plan.TotalBytes), duration)
 			fmt.Fprintf(w, "imbalance by %s:\t%.2f before, %.2f predicted (largest shard over the mean)\n", plan.Metric, plan.Before.Imbalance, plan.After.Imbalance)
 			if plan.IsUrgent {
-				fmt.Fprintln(w, "pace:\turgent, because a shard is hot; commands may take up to about 100 ms")
+				fmt.Fprintln(w, "pace:\turgent, because a shard is hot; that shard's latency does not slow the transfers")
 			}
 			fmt.Fprintf(w, "slot ranges:\t%d before, %d after\n", plan.Before.RangeCount, plan.After.RangeCount)
 		}

@@ -55,7 +55,7 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 		{name: "rebuild the state", interval: rebuildCheckInterval, run: l.rebuildState},
 		{name: "detect failures", interval: failureCheckInterval, run: l.detectFailures},
 		{name: "drive migrations", interval: time.Second, committed: make(chan struct{}, 1), run: l.startDrivers},
-		{name: "start moves", interval: time.Second, committed: make(chan struct{}, 1), run: (&planExecutor{leader: l}).startMoves},
+		{name: "start moves", interval: time.Second, committed: make(chan struct{}, 1), run: l.startMoves},
 		{name: "rebalance automatically", interval: time.Second, run: (&autoRebalancer{leader: l}).runOnce},
 		{name: "repair replicas", interval: time.Second, run: l.repairReplicas},
 		{name: "spread leaders", interval: spreadInterval, run: l.spreadLeaders},

@@ -9,40 +9,17 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// planExecutor starts the moves of the active plan.
-type planExecutor struct {
-	*leader
-	backoff    rebalance.Backoff
-	observedAt time.Time
-}
-
-func (e *planExecutor) startMoves(ctx context.Context) error {
+// startMoves starts the moves of the active plan whose shards have a leader.
+func (l *leader) startMoves(ctx context.Context) error {
 	now := time.Now()
 	var command clusterstate.StartMoves
-	e.machine.read(func(state *clusterstate.State) {
-		if now.Sub(e.observedAt) > api.HeartbeatInterval*9/10 {
-			e.observeLatencies(state, now)
-		}
-		command = state.SelectMoves(now, func(id api.ShardID) bool {
-			// In an event, latency rises because of the load that the plan relieves. Transfers pace themselves in any case.
-			isYielding := state.GetActivePlan().Origin == api.OriginWindow && e.backoff.IsCongested(id)
-			return !isYielding && e.heartbeats.getLeaderReport(state.Shards[id], now) != nil
-		})
+	l.machine.read(func(state *clusterstate.State) {
+		command = state.SelectMoves(now, func(id api.ShardID) bool { return l.heartbeats.getLeaderReport(state.Shards[id], now) != nil })
 	})
 	if len(command.Indexes) == 0 {
 		return nil
 	}
-	return e.commitIdempotent(ctx, command)
-}
-
-func (e *planExecutor) observeLatencies(state *clusterstate.State, now time.Time) {
-	e.observedAt = now
-	migratingShards := state.ListMigratingShards()
-	for id, shard := range state.Shards {
-		if report := e.heartbeats.getLeaderReport(shard, now); report != nil {
-			e.backoff.Observe(id, report.Load.LatencyMicros, migratingShards[id])
-		}
-	}
+	return l.commitIdempotent(ctx, command)
 }
 
 // autoRebalancer carries out the decisions of a rebalance.Trigger.

@@ -43,6 +43,8 @@ type Config struct {
 	ScriptTimeLimit time.Duration
 	// SlowThreshold is the latency from which a request enters SLOWLOG. A negative one disables the log.
 	SlowThreshold time.Duration
+	// LatencyObjective is the latency above which commands slow the transfers that affect this node.
+	LatencyObjective time.Duration
 }
 
 // Run runs a node until ctx ends, and then hands over its leadership.
@@ -52,6 +54,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	if config.ScriptTimeLimit < 0 {
 		return fmt.Errorf("the script time limit is %v, expected a positive duration", config.ScriptTimeLimit)
+	}
+	if config.LatencyObjective <= 0 {
+		return fmt.Errorf("the latency objective is %v, expected a positive duration", config.LatencyObjective)
 	}
 	p, err := bindProcess(config.ProcessConfig, descriptors.GetQuota().NodePeerConnections)
 	if err != nil {
@@ -84,6 +89,7 @@ func Run(ctx context.Context, config Config) error {
 		}),
 	}
 	actions := newActionLog(config.Advertise, host.controllers, config.Logger)
+	latencyMeter := &pacing.Meter{Objective: config.LatencyObjective}
 	clients, err := server.New(server.Config{
 		View:  host.view,
 		Shard: host.getShard,
@@ -92,6 +98,7 @@ func Run(ctx context.Context, config Config) error {
 		TLS:   p.credentials.ClientTLS,
 
 		SlowThreshold:     cmp.Or(config.SlowThreshold, time.Nanosecond),
+		LatencyMeter:      latencyMeter,
 		Endpoint:          p.endpoint,
 		OnOperatorAction:  actions.recordAction,
 		MemoryBudgetBytes: config.MemoryBytes,
@@ -103,10 +110,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	host.clientMemory = clients.GetClientMemory()
 	host.regulator.Endpoint, host.regulator.ListLeaders = p.endpoint, host.view.ListLeadersOnMachines
-	host.regulator.ReadLatencies = func() pacing.Histogram {
-		stats := clients.GetStats()
-		return pacing.NewHistogram(server.GetLatencyBound(0), stats.LatencyCounts[:])
-	}
+	host.regulator.ReadCounts = func() pacing.Counts { return latencyMeter.GetCounts(clients.GetStats().Commands) }
 
 	// The agent outlives ctx, so that it reports the transfer of leadership.
 	running, stop := context.WithCancel(context.Background())
@@ -117,7 +121,6 @@ func Run(ctx context.Context, config Config) error {
 	go releaseIdleMemory(running)
 	go shrinkCacheForConnections(running, clients, host.getShard)
 	go actions.reportActions(running)
-	go host.regulator.Run(running)
 	group.Go(func() error { return clients.Serve(clientListener) })
 	monitor := &nodeMonitor{host: host, clients: clients}
 	group.Go(func() error { return p.serveMonitoring(running, monitor, nil) })

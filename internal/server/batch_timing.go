@@ -58,6 +58,9 @@ func (w *replyWriter) observeReplies() {
 	if b.commandCount > 0 {
 		latency := time.Since(b.firstArrival)
 		w.server.counters.observeBatch(b.commandCount, latency)
+		if meter := w.server.config.LatencyMeter; meter != nil {
+			meter.ObserveLatency(b.commandCount, latency)
+		}
 		for _, run := range t.runs {
 			w.server.getCommandCounters(run.command).observeCalls(run.callCount, latency)
 		}

@@ -22,6 +22,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transfer/pacing"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
@@ -79,6 +80,8 @@ type Config struct {
 	ClientMemoryBytes int64
 	// SlowThreshold is the latency from which a request enters SLOWLOG. A negative one disables the log.
 	SlowThreshold time.Duration
+	// LatencyMeter, if set, receives the latency of every command.
+	LatencyMeter *pacing.Meter
 	// MemoryBudgetBytes is the node's memory budget. It sets the default of MaxClients.
 	MemoryBudgetBytes int64
 }

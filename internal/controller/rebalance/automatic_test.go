@@ -169,18 +169,3 @@ func TestPlanNamesItsOwnObstacle(t *testing.T) {
 		require.Equal(t, expected, strings.TrimPrefix(message, "shard 0 stays overloaded because "))
 	}
 }
-
-func TestBackoffLastsWhileMigrationsRaiseLatency(t *testing.T) {
-	var backoff Backoff
-	backoff.Observe(0, 1000, false)
-	backoff.Observe(0, 2500, true)
-	require.False(t, backoff.IsCongested(0))
-	for range 100 {
-		backoff.Observe(0, 10_000, true)
-	}
-	require.True(t, backoff.IsCongested(0))
-	for range 12 {
-		backoff.Observe(0, 10_000, false)
-	}
-	require.False(t, backoff.IsCongested(0))
-}

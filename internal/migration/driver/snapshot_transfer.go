@@ -61,14 +61,15 @@ func (d *Driver) transferSnapshot(ctx context.Context, spec *api.MigrationSpec, 
 func (d *Driver) startSnapshotFlow(ctx context.Context, spec *api.MigrationSpec, estimatedBytes int64) *transfer.Flow {
 	var sources []transfer.RateSource
 	maxRate, isPaced := protocol.ChooseMaxRate(estimatedBytes)
-	if isPaced {
+	if isPaced && spec.IsUrgent {
+		getLeader := func() string {
+			address, _ := d.shard.GetReplica().GetLeader()
+			return address
+		}
+		sources = append(sources, d.newRateSource(spec.Destination, spec.DestinationPeers), d.config.Regulator.NewReliefRateSource(getLeader, spec.DestinationPeers...))
+	} else if isPaced {
 		sources = append(sources, d.newRateSource(spec.Source, spec.SourcePeers), d.newRateSource(spec.Destination, spec.DestinationPeers),
 			d.config.Regulator.NewRateSource(spec.DestinationPeers...))
-	}
-	for index := range sources {
-		if spec.IsUrgent {
-			sources[index] = sources[index].MarkUrgent()
-		}
 	}
 	return transfer.StartFlow(ctx, maxRate, sources...)
 }

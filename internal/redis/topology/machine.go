@@ -6,13 +6,16 @@ import (
 )
 
 // ListLeadersOnMachines returns the peer addresses of the other nodes that lead a shard on the machine of
-// this node or of one of peerAddresses.
-func (v *View) ListLeadersOnMachines(peerAddresses []string) (leaders []string) {
+// this node or of one of peerAddresses, except on the machine of the node exempt, which may be empty.
+func (v *View) ListLeadersOnMachines(peerAddresses []string, exempt string) (leaders []string) {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()
 	isAffected := map[string]bool{v.getMachine(v.self.PeerAddress): true}
 	for _, address := range peerAddresses {
 		isAffected[v.getMachine(address)] = true
+	}
+	if exempt != "" {
+		delete(isAffected, v.getMachine(exempt))
 	}
 	for _, shard := range v.shards {
 		if leader := shard.record.Leader; leader != "" && leader != v.self.PeerAddress && isAffected[v.getMachine(leader)] {

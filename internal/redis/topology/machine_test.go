@@ -18,6 +18,7 @@ func TestListLeadersOnMachines(t *testing.T) {
 	}
 	view := NewView(api.NodeIdentity{PeerAddress: "a:1", Machine: "first"})
 	view.Merge(update)
-	require.ElementsMatch(t, []string{"b:1"}, view.ListLeadersOnMachines(nil))
-	require.ElementsMatch(t, []string{"b:1", "c:1"}, view.ListLeadersOnMachines([]string{"c:2"}))
+	require.ElementsMatch(t, []string{"b:1"}, view.ListLeadersOnMachines(nil, ""))
+	require.ElementsMatch(t, []string{"b:1", "c:1"}, view.ListLeadersOnMachines([]string{"c:2"}, ""))
+	require.ElementsMatch(t, []string{"b:1"}, view.ListLeadersOnMachines([]string{"c:2"}, "c:1"))
 }

@@ -29,14 +29,6 @@ type RateRequest = pacing.Request
 // RateSource returns the bytes per second that the clients of one node tolerate.
 type RateSource func(context.Context, RateRequest) (float64, error)
 
-// MarkUrgent returns a RateSource that asks s on behalf of an urgent transfer.
-func (s RateSource) MarkUrgent() RateSource {
-	return func(ctx context.Context, request RateRequest) (float64, error) {
-		request.IsUrgent = true
-		return s(ctx, request)
-	}
-}
-
 // Flow holds the bytes of one transfer to the lowest rate of its sources. It is safe for concurrent use.
 type Flow struct {
 	id        string

@@ -1,5 +1,8 @@
-// Package pacing chooses the rate of a node's bulk transfers from the tail latency of its clients.
-// It has no I/O and no clock. journal/bulk-transfer.md has the measurements behind the constants.
+// Package pacing chooses the rate of the bulk transfers that affect a node's clients. It has no I/O and no clock.
+//
+// Transfers run as fast as they can while 99% of the commands meet the latency objective, and otherwise slow
+// down, to no less than MinRate. If the commands stay slow at MinRate, the transfers are not the cause,
+// and twice or four times the objective applies until that cause ends. See journal/pacing.md.
 package pacing
 
 import (
@@ -9,50 +12,25 @@ import (
 )
 
 const (
-	// MinRate, in bytes per second, lets transfers complete on a node whose latency is high for
-	// another reason. MaxRate is the rate of a node without clients.
+	// MinRate and MaxRate are in bytes per second.
 	MinRate, MaxRate = 32 << 20, 2 << 30
-	// InitialRate is the rate of a node with clients, until it has measured the effect of a transfer.
-	InitialRate = 96 << 20
-	// Interval is how often a transfer asks for its rate.
+	// Interval is how often a transfer asks for its rate, and how often the rate changes.
 	Interval = 100 * time.Millisecond
 
-	// A command is slow if it takes slowdown times the baselineQuantile of the time without transfers.
-	baselineQuantile, slowdown = 0.995, 1.6
-	// maxThreshold keeps the baseline of an overloaded node from excusing a delay near the bound of 500 ms.
-	// The longest write takes several times the threshold; see journal/stolen-cpu-time.md.
-	maxThreshold = 100 * time.Millisecond
-	// An urgent transfer relieves an overload, so it accepts the latency of that overload, and any below
-	// minUrgentThreshold. It starts at urgentInitialRate. See journal/hot-event-plans.md.
-	minUrgentThreshold, urgentInitialRate = 100 * time.Millisecond, 4 * InitialRate
-	// Commands that stay slow for overloadDelay at MinRate are slow because of the overload. An urgent
-	// transfer then takes them as the baseline, because at MinRate it would only prolong their cause.
-	overloadDelay = time.Second
-	// defaultThreshold applies until the baseline has minBaselineCount commands.
-	defaultThreshold = 25 * time.Millisecond
-	minBaselineCount = 200
-	// The baseline is the last baselineSampleCount samples, and up to maxSampleCount if that adds commands
-	// below targetBaselineCount. A decaying sum would keep the tail of a past overload much longer.
-	baselineSampleCount, maxSampleCount, targetBaselineCount = 10, 256, 2000
-	// The rate is steady while toleratedSlowShare of the commands are slow. Each Interval multiplies
-	// it by a factor between minFactor and maxFactor.
-	toleratedSlowShare   = 0.005
-	minFactor, maxFactor = 0.75, 1.12
-	// Within these multiples of the rate that was last too high, the factor is at most probeFactor. A
-	// large step beyond the capacity of a link would fill its queue.
-	minProbeShare, maxProbeShare, probeFactor = 0.8, 1.1, 1.02
-	// maxLead bounds the rate by what the transfers achieve, so that a reduction takes effect at once.
-	maxLead = 1.5
+	toleratedSlowFraction = 0.01
+	// Each Interval multiplies the rate by one of these factors.
+	decreaseFactor, increaseFactor = 0.75, 1.04
+	// settleTime lets a queue that the transfers have caused drain at MinRate. It is also the
+	// time for which commands must meet a lower level before that applies again.
+	settleTime = time.Second
 	// rateWindow is the time over which the achieved rate is averaged.
 	rateWindow = 500 * time.Millisecond
-	// A node that serves fewer commands per second is idle.
-	minCommandsPerSecond = 50
-	// A transfer that has not asked for shareTimeout has ended. A rate lasts for rateTimeout, so that
-	// the next transfer of a plan starts with it.
-	shareTimeout, rateTimeout = 3 * Interval, 2 * time.Second
+	// assumedRate stands in for the achieved rate at the start of a transfer.
+	assumedRate = 256 << 20
+	// flowTimeout is the silence after which a transfer has ended.
+	flowTimeout = 3 * Interval
 
-	// Each file in flight has its own connections. ratePerFile is less than one achieves on a slow link:
-	// the paced rate follows the achieved one, so too few files would keep both low.
+	// Each file in flight has its own connections. ratePerFile is less than one achieves on a slow link.
 	ratePerFile    = 12 << 20
 	maxConcurrency = 8
 )
@@ -60,24 +38,17 @@ const (
 // Pacer divides one rate among the transfers that affect the clients of a node. Its zero value is
 // ready. It is not safe for concurrent use.
 type Pacer struct {
-	// previous holds the cumulative latencies at sampledAt.
-	previous  Histogram
+	flows map[string]timedRequest
+	// counts were read at sampledAt, and sentBytes is what the transfers have reported since.
+	counts    Counts
 	sampledAt time.Time
-	// baseline is the sum of baselineSamples, which are oldest first.
-	baseline        Histogram
-	baselineSamples []Histogram
+	sentBytes int64
 
-	lastRequests map[string]timedRequest // by transfer
-	lastAskedAt  time.Time
-	// isUrgent is true while any of the transfers is.
-	isUrgent bool
-	// sentBytes counts what the transfers have reported since sampledAt.
-	sentBytes          int64
 	rate, achievedRate float64
-	// congestedRate is the rate at the last large reduction.
-	congestedRate float64
-	// aboveMinimumAt is the last time at which the rate exceeded MinRate.
-	aboveMinimumAt time.Time
+	// level selects the threshold of Counts.Slow.
+	level int
+	// aboveMinimumAt is when the rate last exceeded MinRate, and levelNeededAt when commands last missed level-1.
+	aboveMinimumAt, levelNeededAt time.Time
 }
 
 // Request asks a node for the rate of one transfer.
@@ -85,7 +56,6 @@ type Request struct {
 	FlowID string `json:"flow_id"`
 	// SentBytes counts from the start of the transfer, so a node may be asked on several paths.
 	SentBytes int64 `json:"sent_bytes"`
-	IsUrgent  bool  `json:"is_urgent,omitempty"`
 }
 
 type timedRequest struct {
@@ -98,96 +68,52 @@ func ChooseConcurrency(bytesPerSecond float64) int {
 	return min(1+int(bytesPerSecond/ratePerFile), maxConcurrency)
 }
 
-// ObserveLatencies updates the baseline from the node's cumulative latencies, unless transfers run.
-func (p *Pacer) ObserveLatencies(now time.Time, latencies Histogram) {
-	if now.Sub(p.lastAskedAt) < rateTimeout {
-		return
-	}
-	// The sample that a transfer left open includes its end.
-	isDisturbed := p.sampledAt.Sub(p.lastAskedAt) < rateTimeout && !p.lastAskedAt.IsZero()
-	if sample := p.takeSample(now, latencies); !isDisturbed && sample.countAll() > 0 {
-		p.extendBaseline(sample)
-	}
-}
-
-func (p *Pacer) extendBaseline(sample Histogram) {
-	p.baseline, p.baselineSamples = sample.add(p.baseline), append(p.baselineSamples, sample)
-	for len(p.baselineSamples) > baselineSampleCount {
-		remainder := p.baseline.subtract(p.baselineSamples[0])
-		if remainder.countAll() < targetBaselineCount && len(p.baselineSamples) <= maxSampleCount {
-			return
-		}
-		p.baseline, p.baselineSamples = remainder, p.baselineSamples[1:]
-	}
-}
-
-func (p *Pacer) takeSample(now time.Time, latencies Histogram) Histogram {
-	sample := latencies.subtract(p.previous)
-	p.previous, p.sampledAt, p.sentBytes = latencies, now, 0
-	return sample
-}
-
 // AssignRate returns the bytes per second for the transfer that sent request.
-func (p *Pacer) AssignRate(now time.Time, latencies Histogram, request Request) float64 {
-	if now.Sub(p.lastAskedAt) >= rateTimeout {
-		p.ObserveLatencies(now, latencies)
-		if p.rate = InitialRate; request.IsUrgent {
-			p.rate = urgentInitialRate
-		}
-		p.achievedRate, p.congestedRate, p.lastRequests = p.rate, 0, map[string]timedRequest{}
+func (p *Pacer) AssignRate(now time.Time, counts Counts, request Request) float64 {
+	if now.Sub(p.sampledAt) > settleTime {
+		p.resume(now, counts)
 	}
-	if last, isKnown := p.lastRequests[request.FlowID]; isKnown {
+	if last, isKnown := p.flows[request.FlowID]; isKnown {
 		request.SentBytes = max(request.SentBytes, last.SentBytes) // Requests on different paths may pass each other.
 		p.sentBytes += request.SentBytes - last.SentBytes
 	}
-	p.lastRequests[request.FlowID], p.lastAskedAt = timedRequest{request, now}, now
-	maps.DeleteFunc(p.lastRequests, func(_ string, last timedRequest) bool { return now.Sub(last.time) > shareTimeout })
-	p.isUrgent = false
-	for _, last := range p.lastRequests {
-		p.isUrgent = p.isUrgent || last.IsUrgent
-	}
+	p.flows[request.FlowID] = timedRequest{request, now}
+	maps.DeleteFunc(p.flows, func(_ string, last timedRequest) bool { return now.Sub(last.time) > flowTimeout })
 	// A request may arrive slightly early.
 	if now.Sub(p.sampledAt) >= Interval*3/4 {
-		p.adjustRate(now, latencies)
+		p.adjustRate(now, counts)
 	}
-	return p.rate / float64(len(p.lastRequests))
+	return p.rate / float64(len(p.flows))
 }
 
-func (p *Pacer) adjustRate(now time.Time, latencies Histogram) {
-	elapsed := now.Sub(p.sampledAt)
+// resume follows a time without transfers, in which the rate has grown as if no command had been slow.
+func (p *Pacer) resume(now time.Time, counts Counts) {
+	rate := min(max(p.rate, MinRate)*math.Pow(increaseFactor, now.Sub(p.sampledAt).Seconds()/Interval.Seconds()), MaxRate)
+	*p = Pacer{flows: map[string]timedRequest{}, counts: counts, sampledAt: now, rate: rate, achievedRate: assumedRate, aboveMinimumAt: now}
+}
+
+func (p *Pacer) adjustRate(now time.Time, counts Counts) {
+	elapsed, previous := now.Sub(p.sampledAt), p.counts
 	p.achievedRate += (float64(p.sentBytes) - p.achievedRate*elapsed.Seconds()) / max(elapsed, rateWindow).Seconds()
-	sample := p.takeSample(now, latencies)
-	if sample.countAll() < minCommandsPerSecond*elapsed.Seconds() {
-		p.rate = MaxRate
-		return
+	p.counts, p.sampledAt, p.sentBytes = counts, now, 0
+	isMissed := func(level int) bool {
+		return float64(counts.Slow[level]-previous.Slow[level]) > toleratedSlowFraction*float64(counts.Total-previous.Total)
 	}
 	if p.rate > MinRate {
 		p.aboveMinimumAt = now
-	} else if p.isUrgent && now.Sub(p.aboveMinimumAt) > overloadDelay {
-		p.extendBaseline(sample)
 	}
-	slowShare := sample.countAbove(p.getThreshold()) / sample.countAll()
-	factor := max(math.Pow(maxFactor, 1-slowShare/toleratedSlowShare), minFactor)
-	// An urgent rate keeps its lead until a reduction, so a move's last parts do not slow the next move's start.
-	if !p.isUrgent || factor < 1 {
-		p.rate = min(p.rate, maxLead*p.achievedRate)
+	switch {
+	case p.level+1 < levelCount && isMissed(p.level) && now.Sub(p.aboveMinimumAt) >= settleTime:
+		p.level, p.levelNeededAt, p.rate, p.achievedRate = p.level+1, now, assumedRate, assumedRate
+	case p.level > 0 && isMissed(p.level-1):
+		p.levelNeededAt = now
+	case p.level > 0 && now.Sub(p.levelNeededAt) >= settleTime:
+		p.level, p.levelNeededAt = p.level-1, now
 	}
-	if factor == minFactor {
-		p.congestedRate = p.rate
-	} else if p.rate > minProbeShare*p.congestedRate && p.rate < maxProbeShare*p.congestedRate {
-		factor = min(factor, probeFactor)
+	if isMissed(p.level) {
+		// A decrease starts from the achieved rate, so that it takes effect at once.
+		p.rate = max(decreaseFactor*min(p.rate, p.achievedRate), MinRate)
+	} else {
+		p.rate = min(increaseFactor*p.rate, MaxRate)
 	}
-	p.rate = min(max(p.rate*factor, MinRate), MaxRate)
-}
-
-// getThreshold returns the latency from which a command is slow.
-func (p *Pacer) getThreshold() time.Duration {
-	threshold := defaultThreshold
-	if p.baseline.countAll() >= minBaselineCount {
-		threshold = time.Duration(slowdown * float64(p.findBaselineLatency()))
-	}
-	if p.isUrgent {
-		return max(threshold, minUrgentThreshold)
-	}
-	return min(threshold, maxThreshold)
 }
