@@ -55,8 +55,8 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 		{name: "rebuild the state", interval: rebuildCheckInterval, run: l.rebuildState},
 		{name: "detect failures", interval: failureCheckInterval, run: l.detectFailures},
 		{name: "drive migrations", interval: time.Second, committed: make(chan struct{}, 1), run: l.startDrivers},
-		{name: "start moves", interval: time.Second, committed: make(chan struct{}, 1), run: l.startMoves},
-		{name: "rebalance automatically", interval: time.Second, run: (&autoRebalancer{leader: l}).runOnce},
+		{name: "start moves", interval: reactionInterval, committed: make(chan struct{}, 1), run: l.startMoves},
+		{name: "rebalance automatically", interval: reactionInterval, run: (&autoRebalancer{leader: l}).runOnce},
 		{name: "repair replicas", interval: time.Second, run: l.repairReplicas},
 		{name: "spread leaders", interval: spreadInterval, run: l.spreadLeaders},
 	}

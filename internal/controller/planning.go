@@ -69,6 +69,9 @@ func (l *leader) createPlan(ctx context.Context, origin api.PlanOrigin, request 
 	l.machine.read(func(state *clusterstate.State) {
 		settings, options.MaxMoveBytes = state.Settings, state.Settings.MaxMoveBytes
 		cluster = l.describeForPlanner(state, load, spareBytes, origin, request.Drain)
+		if request.Metric == api.MetricLoad && len(request.Drain) == 0 {
+			cluster.OmitOverloadedReceivers(l.getLiveConditions(state, time.Now()).IsOverloaded)
+		}
 	})
 	plan := rebalance.CreatePlan(cluster, options)
 	plan.Origin, plan.CreatedAt = origin, time.Now().UTC()

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
@@ -9,13 +10,36 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// startMoves starts the moves of the active plan whose shards have a leader.
+const (
+	// reactionInterval is how often the leader looks for an overload, and for a link that a move has freed.
+	reactionInterval = 200 * time.Millisecond
+	// moveStartupTime is how long before the end of a snapshot the next move starts, so that the link is never idle.
+	moveStartupTime = 500 * time.Millisecond
+)
+
+// getLiveConditions returns functions that are valid while the caller may read state.
+func (l *leader) getLiveConditions(state *clusterstate.State, now time.Time) clusterstate.LiveConditions {
+	return clusterstate.LiveConditions{
+		HasLeader: func(id api.ShardID) bool { return l.heartbeats.getLeaderReport(state.Shards[id], now) != nil },
+		IsOverloaded: func(id api.ShardID) bool {
+			if state.Shards[id] == nil {
+				return false
+			}
+			report := l.heartbeats.getLeaderReport(state.Shards[id], now)
+			return report != nil && report.Load.IsOverloaded()
+		},
+		IsCopying: func(id api.Epoch) bool {
+			report := l.drivers.get(id).report
+			isAlmostDone := report.Progress.RemainingSeconds > 0 && report.Progress.RemainingSeconds < moveStartupTime.Seconds()
+			return report.State == "" || report.State == api.MigrationConnecting || report.State == api.MigrationSnapshotting && !isAlmostDone
+		},
+	}
+}
+
 func (l *leader) startMoves(ctx context.Context) error {
 	now := time.Now()
 	var command clusterstate.StartMoves
-	l.machine.read(func(state *clusterstate.State) {
-		command = state.SelectMoves(now, func(id api.ShardID) bool { return l.heartbeats.getLeaderReport(state.Shards[id], now) != nil })
-	})
+	l.machine.read(func(state *clusterstate.State) { command = state.SelectMoves(now, l.getLiveConditions(state, now)) })
 	if len(command.Indexes) == 0 {
 		return nil
 	}
@@ -37,7 +61,7 @@ func (r *autoRebalancer) runOnce(ctx context.Context) error {
 	case rebalance.ActionNone:
 		return nil
 	case rebalance.ActionCancel:
-		return r.cancelOwnPlan(ctx, observation, "the window has closed, the plan has stalled, or the automatic mode is off")
+		return r.cancelOwnPlan(ctx, observation, "the window has closed, the plan has stalled, its destinations are overloaded, or the automatic mode is off")
 	case rebalance.ActionPlanEvent:
 		origin, request.Metric = api.OriginEvent, api.MetricLoad
 	case rebalance.ActionPlanWindow:
@@ -76,7 +100,15 @@ func (r *autoRebalancer) observeCluster(now time.Time) rebalance.Observation {
 		for _, shard := range state.Shards {
 			if report := r.heartbeats.getLeaderReport(shard, now); report != nil && !shard.IsDraining {
 				observation.Loads = append(observation.Loads, report.Load.OperationsPerSecond)
+				if report.Load.IsOverloaded() {
+					observation.OverloadedLoad = max(observation.OverloadedLoad, report.Load.OperationsPerSecond)
+				}
 			}
+		}
+		if plan, conditions := state.GetActivePlan(), r.getLiveConditions(state, now); plan != nil && plan.IsUrgent {
+			observation.IsPlanBlocked = !slices.ContainsFunc(plan.Moves, func(move api.PlannedMove) bool {
+				return move.State == api.PlanRunning || move.State == api.PlanPending && !conditions.IsOverloaded(move.Destination)
+			})
 		}
 	})
 	return observation

@@ -162,10 +162,16 @@ func (c StartMoves) apply(s *State, now time.Time) ([]uint64, error) {
 	return nil, nil
 }
 
+// LiveConditions answer what the replicated state does not hold.
+type LiveConditions struct {
+	HasLeader, IsOverloaded func(api.ShardID) bool
+	// IsCopying reports whether a migration will use its links for a while.
+	IsCopying func(api.Epoch) bool
+}
+
 // SelectMoves returns the moves of the running plan that can start within the concurrency limits.
-// Migrations outside the plan count toward the limits too. A shard for which isAvailable returns
-// false gets no new move.
-func (s *State) SelectMoves(now time.Time, isAvailable func(api.ShardID) bool) (command StartMoves) {
+// Migrations outside the plan count toward the limits too.
+func (s *State) SelectMoves(now time.Time, conditions LiveConditions) (command StartMoves) {
 	plan := s.GetActivePlan()
 	if plan == nil || plan.State != api.PlanRunning {
 		return command
@@ -185,9 +191,22 @@ func (s *State) SelectMoves(now time.Time, isAvailable func(api.ShardID) bool) (
 		reserve(migration.Source, migration.Destination)
 	}
 	isShardBusy := func(id api.ShardID, shareCount int) bool {
-		return (shareCounts[id]+shareCount-1)/fanOut >= s.Settings.MovesPerShard || s.Shards[id] != nil && !isAvailable(id)
+		return (shareCounts[id]+shareCount-1)/fanOut >= s.Settings.MovesPerShard || s.Shards[id] != nil && !conditions.HasLeader(id)
 	}
 	isMachineBusy := func(machine string) bool { return machineCounts[machine] >= s.Settings.MovesPerMachine }
+	// A move that needs the whole link takes shares in the same way, of which a shard has fanOut.
+	linkShares := map[api.ShardID]int{}
+	reserveLinks := func(move *api.PlannedMove) {
+		if plan.IsUrgent && rebalance.NeedsWholeLink(move) {
+			linkShares[move.Source]++
+			linkShares[move.Destination] += fanOut
+		}
+	}
+	for index := range plan.Moves {
+		if move := &plan.Moves[index]; move.State == api.PlanRunning && conditions.IsCopying(move.Migration) {
+			reserveLinks(move)
+		}
+	}
 	migratingSlots := s.ListMigratingSlots()
 	for index := range plan.Moves {
 		move := &plan.Moves[index]
@@ -198,7 +217,11 @@ func (s *State) SelectMoves(now time.Time, isAvailable func(api.ShardID) bool) (
 			slices.ContainsFunc(s.ListMachines(move.Source, move.Destination), isMachineBusy) || move.Slots.Overlaps(migratingSlots) {
 			continue
 		}
+		if plan.IsUrgent && (linkShares[move.Source] >= fanOut || linkShares[move.Destination] >= fanOut || conditions.IsOverloaded(move.Destination)) {
+			continue
+		}
 		reserve(move.Source, move.Destination)
+		reserveLinks(move)
 		command.Indexes = append(command.Indexes, index)
 	}
 	return command

@@ -20,8 +20,15 @@ func (f *fixture) startPlan(destinations ...api.ShardID) *api.Plan {
 	return f.GetActivePlan()
 }
 
+func newIdleConditions() LiveConditions {
+	return LiveConditions{
+		HasLeader: func(api.ShardID) bool { return true }, IsOverloaded: func(api.ShardID) bool { return false },
+		IsCopying: func(api.Epoch) bool { return true },
+	}
+}
+
 func (f *fixture) startMoves() []int {
-	command := f.SelectMoves(f.now, func(api.ShardID) bool { return true })
+	command := f.SelectMoves(f.now, newIdleConditions())
 	f.commit(command)
 	return command.Indexes
 }
@@ -36,7 +43,9 @@ func TestPlanRunsWithinItsLimits(t *testing.T) {
 	f := newFormedFixture(t, 3)
 	plan := f.startPlan(1, 2, 1, 2, 1)
 	f.requireRefusal(StartPlan{}, "plan 1 is running")
-	require.Equal(t, []int{1, 3}, f.SelectMoves(f.now, func(id api.ShardID) bool { return id != 1 }).Indexes)
+	conditions := newIdleConditions()
+	conditions.HasLeader = func(id api.ShardID) bool { return id != 1 }
+	require.Equal(t, []int{1, 3}, f.SelectMoves(f.now, conditions).Indexes)
 	require.Equal(t, []int{0, 1}, f.startMoves())
 	require.Empty(t, f.startMoves())
 
@@ -64,6 +73,23 @@ func TestUrgentPlanFillsSeveralDestinationsAtOnce(t *testing.T) {
 	require.Empty(t, f.startMoves())
 	f.finish(uint64(f.ActiveMigrations[2].ID), api.MigrationSucceeded)
 	require.Equal(t, []int{7}, f.startMoves())
+}
+
+func TestLargeUrgentMoveGetsTheWholeLink(t *testing.T) {
+	f := newFormedFixture(t, 5)
+	plan := f.startPlan(1, 1, 2, 2, 3, 4)
+	plan.IsUrgent = true
+	for index := range plan.Moves {
+		plan.Moves[index].Bytes = 500e6
+	}
+	require.Equal(t, []int{0, 2, 4}, f.startMoves())
+	require.Empty(t, f.startMoves())
+
+	conditions := newIdleConditions()
+	conditions.IsCopying = func(id api.Epoch) bool { return id != plan.Moves[2].Migration }
+	require.Equal(t, []int{3}, f.SelectMoves(f.now, conditions).Indexes, "the next move overlaps the cutover")
+	conditions.IsOverloaded = func(id api.ShardID) bool { return id == 0 || id == 2 }
+	require.Equal(t, []int{5}, f.SelectMoves(f.now, conditions).Indexes, "an overloaded destination gets no move")
 }
 
 func TestFailedMoveIsRetriedABoundedNumberOfTimes(t *testing.T) {

@@ -10,11 +10,14 @@ import (
 )
 
 const (
-	// eventDelay is how long an imbalance must last to count as an event. It exceeds the window of
-	// the load averages, so a plan is based on the new load alone.
+	// eventDelay is how long an imbalance without an overload must last to count as an event. It exceeds
+	// the window of the load averages, so a plan is based on the new load alone.
 	eventDelay = 6 * time.Second
 	// jumpFactor is the growth of the excess load between two decisions that restarts eventDelay.
 	jumpFactor = 3
+	// overloadDivisor shortens the cooldown and replanDelay during an overload. Clients may hide part of their
+	// demand in their own queues, so one plan can be too small.
+	overloadDivisor = 4
 	// firstCooldown follows every plan, and doubles with each event plan within historyPeriod, so
 	// load that moves faster than slots can follow causes ever fewer plans.
 	firstCooldown = 4 * time.Second
@@ -48,6 +51,10 @@ type Observation struct {
 	Settings api.Settings
 	// Loads has the operations per second of each serving shard that is not draining.
 	Loads []float64
+	// OverloadedLoad is the highest of Loads among the overloaded shards, or 0.
+	OverloadedLoad float64
+	// IsPlanBlocked means that the active plan has only moves left whose destinations are overloaded.
+	IsPlanBlocked bool
 	// Plans are the recent plans, oldest first.
 	Plans []*api.Plan
 }
@@ -56,16 +63,18 @@ type Observation struct {
 // history comes from the replicated plans, so a new controller leader continues where the last one
 // stopped.
 type Trigger struct {
-	// imbalancedSince is zero during balance, and in the future after a useless event plan.
+	// imbalancedSince is zero during balance.
 	imbalancedSince time.Time
-	imbalance       float64
+	// rejectedAt is when the last event plan of this imbalance was found useless.
+	rejectedAt time.Time
+	imbalance  float64
 	// plannedOpening is the start of the last window that needed no plan.
 	plannedOpening time.Time
 	// rejection says why the last event plan of this imbalance was not worth running.
 	rejection string
 }
 
-// Decide must be called at intervals of about a second.
+// Decide must be called at least once a second.
 func (t *Trigger) Decide(o Observation) Action {
 	isEvent := t.detectEvent(o)
 	window, _ := ParseWindow(o.Settings.Window) // The controller stores only valid settings.
@@ -73,7 +82,7 @@ func (t *Trigger) Decide(o Observation) Action {
 	if len(o.Plans) > 0 {
 		last := o.Plans[len(o.Plans)-1]
 		if last.State.IsActive() {
-			isObsolete := !o.Settings.IsAutomatic || last.Origin == api.OriginWindow && !isOpen || o.Now.Sub(last.UpdatedAt) > stallTimeout
+			isObsolete := !o.Settings.IsAutomatic || last.Origin == api.OriginWindow && !isOpen || o.Now.Sub(last.UpdatedAt) > stallTimeout || o.IsPlanBlocked
 			if last.Origin != api.OriginOperator && last.State == api.PlanRunning && isObsolete {
 				return ActionCancel
 			}
@@ -101,14 +110,30 @@ func (t *Trigger) detectEvent(o Observation) bool {
 	imbalance, previousImbalance := ComputeImbalance(o.Loads), t.imbalance
 	t.imbalance = imbalance
 	if !IsHot(o.Loads, o.Settings) {
-		t.imbalancedSince, t.rejection = time.Time{}, ""
+		t.imbalancedSince, t.rejectedAt, t.rejection = time.Time{}, time.Time{}, ""
 		return false
 	}
 	// A jump starts a new event. Otherwise a mild imbalance would vouch for a burst of one second.
 	if t.imbalancedSince.IsZero() || imbalance-1 > jumpFactor*(previousImbalance-1) {
-		t.imbalancedSince = o.Now
+		t.imbalancedSince, t.rejectedAt = o.Now, time.Time{}
 	}
-	return o.Now.Sub(t.imbalancedSince) >= eventDelay
+	return t.hasEventLasted(o) && o.Now.Sub(t.rejectedAt) >= o.scaleDelay(replanDelay)
+}
+
+// hasEventLasted does not wait in an overload, whose shard has already outwaited a burst.
+func (t *Trigger) hasEventLasted(o Observation) bool {
+	return o.isHotShardOverloaded() || o.Now.Sub(t.imbalancedSince) >= eventDelay
+}
+
+func (o Observation) isHotShardOverloaded() bool {
+	return o.OverloadedLoad*float64(len(o.Loads)) > o.Settings.EventThreshold*sum(o.Loads)
+}
+
+func (o Observation) scaleDelay(delay time.Duration) time.Duration {
+	if o.isHotShardOverloaded() {
+		return delay / overloadDivisor
+	}
+	return delay
 }
 
 func computeCooldown(o Observation) time.Duration {
@@ -118,7 +143,7 @@ func computeCooldown(o Observation) time.Duration {
 			cooldown = min(2*cooldown, maxCooldown)
 		}
 	}
-	return cooldown
+	return o.scaleDelay(cooldown)
 }
 
 // hasWindowPlan ignores a plan that an event plan replaced, so that its work is planned again.
@@ -145,7 +170,7 @@ func (t *Trigger) Review(o Observation, plan *api.Plan) bool {
 		window, _ := ParseWindow(o.Settings.Window)
 		t.plannedOpening, _ = window.FindOpening(o.Now)
 	} else {
-		t.imbalancedSince = o.Now.Add(replanDelay - eventDelay)
+		t.rejectedAt = o.Now
 		t.rejection = cmp.Or(plan.Message, fmt.Sprintf("a plan would gain less than %g", minGain))
 	}
 	return false
@@ -157,7 +182,7 @@ func (t *Trigger) ExplainImbalance(o Observation) string {
 		return ""
 	}
 	reason := t.rejection
-	if len(o.Plans) > 0 && o.Now.Sub(t.imbalancedSince) >= eventDelay {
+	if len(o.Plans) > 0 && t.hasEventLasted(o) && o.Now.Sub(t.rejectedAt) >= o.scaleDelay(replanDelay) {
 		last := o.Plans[len(o.Plans)-1]
 		switch cooldownEnd := last.UpdatedAt.Add(computeCooldown(o)); {
 		case last.State == api.PlanPaused || last.State.IsActive() && last.Origin == api.OriginOperator:

@@ -48,6 +48,45 @@ func TestEventNeedsSustainedImbalanceAndLoad(t *testing.T) {
 	requireAction(t, &trigger, &o, ActionNone, time.Hour)
 }
 
+func TestOverloadOfAHotShardIsRelievedAtOnce(t *testing.T) {
+	var trigger Trigger
+	o := newObservation(balancedLoads)
+	o.OverloadedLoad = balancedLoads[2]
+	requireAction(t, &trigger, &o, ActionNone, time.Hour)
+	o.Loads, o.OverloadedLoad = skewedLoads, skewedLoads[0]
+	requireAction(t, &Trigger{}, new(o), ActionPlanEvent, eventDelay)
+
+	o.OverloadedLoad = skewedLoads[2]
+	for _, expectedDelay := range []time.Duration{0, 2 * time.Second, 4 * time.Second} {
+		requireAction(t, &trigger, &o, ActionPlanEvent, expectedDelay)
+		o.Plans = append(o.Plans, &api.Plan{Origin: api.OriginEvent, State: api.PlanCompleted, UpdatedAt: o.Now})
+	}
+	o.Plans = nil
+	require.False(t, trigger.Review(o, &api.Plan{Origin: api.OriginEvent}))
+	requireAction(t, &trigger, &o, ActionPlanEvent, replanDelay/overloadDivisor)
+}
+
+func TestBlockedEventPlanIsCancelled(t *testing.T) {
+	o := newObservation(skewedLoads)
+	o.Plans, o.IsPlanBlocked = []*api.Plan{{Origin: api.OriginEvent, State: api.PlanRunning, UpdatedAt: o.Now}}, true
+	requireAction(t, &Trigger{}, new(o), ActionCancel, 0)
+	o.Plans[0].Origin = api.OriginOperator
+	requireAction(t, &Trigger{}, new(o), ActionNone, time.Hour)
+}
+
+func TestOverloadedShardReceivesNoLoad(t *testing.T) {
+	cluster := &Cluster{Slots: make([]Slot, slot.Count), Shards: []Shard{{ID: 0}, {ID: 1}, {ID: 2}}}
+	for id := range 90 {
+		cluster.Slots[id].OperationsPerSecond = 100
+	}
+	cluster.OmitOverloadedReceivers(func(id api.ShardID) bool { return id != 2 })
+	plan := CreatePlan(cluster, newOptions(api.MetricLoad, ScopeOverloaded))
+	require.NotEmpty(t, plan.Moves)
+	for _, move := range plan.Moves {
+		require.EqualValues(t, 2, move.Destination)
+	}
+}
+
 func TestBurstOnTopOfAMildImbalanceStartsNoPlan(t *testing.T) {
 	var trigger Trigger
 	o := newObservation(nil)

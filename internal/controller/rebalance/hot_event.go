@@ -13,10 +13,7 @@ func IsHot(loads []float64, settings api.Settings) bool {
 
 // SumLoads returns the operations per second of each of c.Shards that is not draining.
 func (c *Cluster) SumLoads() (loads []float64) {
-	totals := map[api.ShardID]float64{}
-	for _, s := range c.Slots {
-		totals[s.Shard] += s.OperationsPerSecond
-	}
+	totals := c.sumLoadsByShard()
 	for _, shard := range c.Shards {
 		if !shard.IsDraining {
 			loads = append(loads, totals[shard.ID])
@@ -24,6 +21,24 @@ func (c *Cluster) SumLoads() (loads []float64) {
 	}
 	return loads
 }
+
+func (c *Cluster) sumLoadsByShard() map[api.ShardID]float64 {
+	totals := map[api.ShardID]float64{}
+	for _, s := range c.Slots {
+		totals[s.Shard] += s.OperationsPerSecond
+	}
+	return totals
+}
+
+// OmitOverloadedReceivers removes the shards that are overloaded below the mean load, as on a slow machine.
+func (c *Cluster) OmitOverloadedReceivers(isOverloaded func(api.ShardID) bool) {
+	totals, meanLoad := c.sumLoadsByShard(), sum(c.SumLoads())/float64(len(c.Shards))
+	c.Shards = slices.DeleteFunc(c.Shards, func(shard Shard) bool { return totals[shard.ID] < meanLoad && isOverloaded(shard.ID) })
+}
+
+// NeedsWholeLink reports whether an urgent plan lets no other such move share the links of the destination
+// of move. A move relieves its source only at its cutover, so two in sequence relieve it earlier than two at once.
+func NeedsWholeLink(move *api.PlannedMove) bool { return move.Bytes > maxLoadMoveBytes }
 
 // urgentFanOut is the number of destinations that a source can fill at once. Each replica of a destination
 // receives and forwards every byte, while the source's followers send each once and share the work.

@@ -98,6 +98,8 @@ func selectInterval(heartbeat api.Heartbeat) time.Duration {
 		return api.FollowerHeartbeatInterval
 	case report.Leader != "" && report.Leadership == nil:
 		return startupReportInterval
+	case report.Leadership != nil && report.Leadership.Load.IsQueueing:
+		return queueingReportInterval
 	}
 	return api.HeartbeatInterval
 }

@@ -15,7 +15,12 @@ const (
 	// has forgotten the old load entirely when the automatic mode plans for an event.
 	averagingPeriod = 5 * time.Second
 	// minSampleInterval keeps an early heartbeat from measuring a rate over a few milliseconds.
-	minSampleInterval = api.HeartbeatInterval / 2
+	minSampleInterval = queueingReportInterval * 4 / 5
+	// queueingReportInterval is the heartbeat interval of a leader whose requests queue.
+	queueingReportInterval = api.HeartbeatInterval / 2
+	// minQueueMicros is the mean wait from which requests queue. A pool of 256 connections causes four times
+	// as much at saturation, and holds the rest of its backlog in the client.
+	minQueueMicros = 3000
 	// sizeInterval is the age at which the stored size is estimated again.
 	sizeInterval = 5 * time.Second
 	maxKeyCount  = 64
@@ -46,11 +51,13 @@ type loadTracker struct {
 type loadAverages struct {
 	sampledAt, sizedAt time.Time
 	// observed is how long this node has measured as the leader.
-	observed   time.Duration
-	ownedSlots slot.Set
-	slots      map[slot.ID]*slotAverage
-	keys       map[string]float64
-	total      api.ShardLoad
+	observed time.Duration
+	// queuedSince is the value of observed at the first sample of the current queue.
+	queuedSince time.Duration
+	ownedSlots  slot.Set
+	slots       map[slot.ID]*slotAverage
+	keys        map[string]float64
+	total       api.ShardLoad
 }
 
 func (t *loadTracker) reset() {
@@ -88,6 +95,7 @@ func (a *loadAverages) addSample(sample api.LoadSample, ownedSlots slot.Set, now
 	}
 	a.observed += elapsed
 	a.total.Rates, a.total.LatencyMicros = api.Rates{}, sample.LatencyMicros
+	window := a.trackQueue(sample)
 	for _, counters := range sample.Slots {
 		if !ownedSlots.Contains(counters.Slot) {
 			continue
@@ -101,7 +109,7 @@ func (a *loadAverages) addSample(sample api.LoadSample, ownedSlots slot.Set, now
 				average.readings = []reading{{takenAt: max(a.observed-elapsed-averagingPeriod, 0)}}
 			}
 		}
-		average.addReading(reading{SlotCounters: counters, takenAt: a.observed})
+		average.addReading(reading{SlotCounters: counters, takenAt: a.observed}, window)
 		a.total.Add(average.rates, 1)
 	}
 	if elapsed > 0 {
@@ -110,11 +118,25 @@ func (a *loadAverages) addSample(sample api.LoadSample, ownedSlots slot.Set, now
 	a.sampledAt, a.ownedSlots = now, ownedSlots
 }
 
-func (s *slotAverage) addReading(latest reading) {
+// trackQueue returns the length of the averages. In an overload they start with its queue, because
+// its plan cannot wait until the earlier load has left the window.
+func (a *loadAverages) trackQueue(sample api.LoadSample) (window time.Duration) {
+	wasQueueing := a.total.IsQueueing
+	a.total.IsQueueing = sample.QueueMicros >= minQueueMicros || sample.RefusedCount > 0
+	if !a.total.IsQueueing || !wasQueueing {
+		a.queuedSince = a.observed
+	}
+	if a.total.QueuedSeconds = (a.observed - a.queuedSince).Seconds(); a.total.IsOverloaded() {
+		return min(a.observed-a.queuedSince, averagingPeriod)
+	}
+	return averagingPeriod
+}
+
+func (s *slotAverage) addReading(latest reading, window time.Duration) {
 	if len(s.readings) > 0 && latest.Operations < s.readings[len(s.readings)-1].Operations {
 		s.readings = nil // The counters were reset.
 	}
-	for len(s.readings) > 1 && latest.takenAt-s.readings[1].takenAt > averagingPeriod-minSampleInterval {
+	for len(s.readings) > 1 && latest.takenAt-s.readings[1].takenAt > window-minSampleInterval {
 		s.readings = slices.Delete(s.readings, 0, 1)
 	}
 	s.readings, s.rates = append(s.readings, latest), api.Rates{}

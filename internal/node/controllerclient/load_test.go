@@ -39,6 +39,30 @@ func TestAveragesFollowOwnership(t *testing.T) {
 	require.InDelta(t, 500, averages.total.OperationsPerSecond, 1e-6, "the old load has left the window")
 }
 
+func TestOnlyALastingQueueIsAnOverload(t *testing.T) {
+	var averages loadAverages
+	now, counters := time.Unix(1e9, 0), []api.SlotCounters{{Slot: 0}}
+	addSamples := func(count int, operationsPerSecond uint64, sample api.LoadSample) {
+		for range count {
+			now, sample.Slots = now.Add(queueingReportInterval), counters
+			counters[0].Operations += uint64(float64(operationsPerSecond) * queueingReportInterval.Seconds())
+			averages.addSample(sample, slot.NewSet(0), now)
+		}
+	}
+	for _, queued := range []api.LoadSample{{QueueMicros: minQueueMicros}, {RefusedCount: 1}} {
+		addSamples(20, 100, api.LoadSample{QueueMicros: minQueueMicros / 2})
+		require.False(t, averages.total.IsQueueing)
+		addSamples(3, 9000, queued)
+		require.False(t, averages.total.IsOverloaded(), "a burst of one second can touch three samples")
+		addSamples(1, 100, api.LoadSample{})
+		addSamples(3, 9000, queued)
+		require.False(t, averages.total.IsOverloaded(), "bursts do not add up")
+		addSamples(1, 9000, queued)
+		require.True(t, averages.total.IsOverloaded())
+		require.InDelta(t, 9000, averages.total.OperationsPerSecond, 1e-6, "the earlier load has left the window")
+	}
+}
+
 func TestTrackedKeysAreBounded(t *testing.T) {
 	var averages loadAverages
 	for second := range 200 {

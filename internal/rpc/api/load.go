@@ -57,7 +57,17 @@ type ShardLoad struct {
 	Rates
 	StoredBytes   int64   `json:"stored_bytes"`
 	LatencyMicros float64 `json:"latency_micros,omitempty"`
+	// QueuedSeconds is the time from the first to the last of the consecutive samples in which requests have
+	// queued, if IsQueueing. Rates then cover no earlier time.
+	IsQueueing    bool    `json:"is_queueing,omitempty"`
+	QueuedSeconds float64 `json:"queued_seconds,omitempty"`
 }
+
+// overloadDelay is longer than the queue of a checkpoint, a cutover or a burst of requests lasts.
+const overloadDelay = 1400 * time.Millisecond
+
+// IsOverloaded reports whether requests have queued for longer than a burst explains.
+func (l ShardLoad) IsOverloaded() bool { return l.QueuedSeconds >= overloadDelay.Seconds() }
 
 // SlotLoad is the load of one slot.
 type SlotLoad struct {
