@@ -11,9 +11,10 @@ const forecastTimeConstant = 4 * time.Second
 
 // forecast is the state behind the moved bytes, the rate and the remaining time of a status.
 type forecast struct {
-	// cursor is the key cursor for which status.MovedBytes was estimated.
-	cursor    []byte
-	updatedAt time.Time
+	// cursorBytes estimates the stored bytes before the key cursor.
+	cursor      []byte
+	cursorBytes int64
+	updatedAt   time.Time
 	// The rate is the ratio of these sums, which decay with forecastTimeConstant.
 	recentBytes, recentSeconds float64
 }
@@ -23,9 +24,10 @@ type forecast struct {
 func (e *Exporter) updateForecast(measured rates) {
 	f, status, previousBytes := &e.forecast, &e.status, e.status.MovedBytes
 	if !e.acknowledged.IsSnapshotComplete && !bytes.Equal(f.cursor, e.acknowledged.KeyCursor) {
-		f.cursor = e.acknowledged.KeyCursor
-		status.MovedBytes = max(previousBytes, int64(e.host.EstimateSnapshotFraction(e.acknowledged)*float64(status.EstimatedBytes)))
+		f.cursor, f.cursorBytes = e.acknowledged.KeyCursor, int64(e.host.EstimateSnapshotFraction(e.acknowledged)*float64(status.EstimatedBytes))
 	}
+	// Tables commit in order, so many may have arrived behind a slow one.
+	status.MovedBytes = max(previousBytes, min(f.cursorBytes+status.StagedBytes, status.EstimatedBytes))
 	// A new leader's first estimate includes the work of its predecessor, so it is no sample of the rate.
 	if !f.updatedAt.IsZero() && (e.isSnapshotRunning || f.recentSeconds > 0) {
 		elapsed := e.now.Sub(f.updatedAt).Seconds()

@@ -87,7 +87,7 @@ type Migration struct {
 // IsActive reports whether the migration has not ended.
 func (m Migration) IsActive() bool { return !m.State.IsTerminal() }
 
-// GetMovedBytes returns the part of Progress.EstimatedBytes that the destination has committed.
+// GetMovedBytes returns the part of Progress.EstimatedBytes that has reached the destination.
 func (m Migration) GetMovedBytes() int64 {
 	if m.State == MigrationSucceeded {
 		return m.Progress.EstimatedBytes // Earlier releases do not report MovedBytes.
