@@ -10,7 +10,7 @@ import (
 type Task[Result any] func(context.Context) (Result, error)
 
 // maxWaitingFactor bounds the started tasks whose results are not consumed, as a multiple of the limit.
-const maxWaitingFactor = 3
+const maxWaitingFactor = 5
 
 // RunOrdered runs up to getLimit() tasks at once, and passes their results to consume in the order of
 // tasks. The next task starts when any ends, so a slow one delays only the consumption. The first error

@@ -37,8 +37,9 @@ type partStager struct {
 
 // stagingTarget says where a part goes.
 type stagingTarget struct {
-	Chain     []string      `json:"chain"`
-	PathLimit protocol.Path `json:"path_limit"`
+	Chain []string `json:"chain"`
+	// PathLimit has another key than in release 0.2.0, which numbers the paths differently. 0 selects the first path.
+	PathLimit protocol.Path `json:"path_count"`
 }
 
 // stagingError is the failure to stage a part, which another route may avoid.

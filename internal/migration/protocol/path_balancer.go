@@ -5,17 +5,17 @@ import (
 	"time"
 )
 
-// Path is one way to carry a part to the replicas of a chain. The first chainPathCount are the orders of
-// three replicas, in pairs with the leader last, in the middle and first. Together they use every link.
+// Path is one way to carry a part to the replicas of a chain. The leader forwards on none, because
+// its replies and its Raft messages would queue behind the tables. See journal/pacing.md.
 type Path int
 
 const (
-	// indirectPathCount counts the paths that need no link from the sender to the leader.
-	indirectPathCount = 4
-	chainPathCount    = 6
+	// pathForward and pathReverse pass through the followers in opposite orders.
+	pathForward Path = iota
+	pathReverse
 	// PathFanOut needs no replica to forward, and takes the sender's link once for each.
-	PathFanOut Path = chainPathCount
-	pathCount       = PathFanOut + 1
+	PathFanOut
+	pathCount
 
 	// minPathWeight lets a path that was very slow get a part again.
 	minPathWeight = 1.0 / 16
@@ -26,12 +26,11 @@ func (p Path) ListChains(chain []string) [][]string {
 	if p == PathFanOut {
 		return slices.Collect(slices.Chunk(chain, 1))
 	}
-	followers, leader := slices.Clone(chain[:len(chain)-1]), chain[len(chain)-1]
-	if p%2 == 1 {
-		slices.Reverse(followers)
+	order := slices.Clone(chain)
+	if p == pathReverse {
+		slices.Reverse(order[:len(order)-1])
 	}
-	leaderIndex := [...]int{len(followers), min(1, len(followers)), 0}[p/2]
-	return [][]string{slices.Insert(followers, leaderIndex, leader)}
+	return [][]string{order}
 }
 
 // PathBalancer divides the parts of one sender among the paths by their measured rates, so that one slow

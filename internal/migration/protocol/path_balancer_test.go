@@ -12,6 +12,9 @@ func TestEveryPathReachesEachReplicaOnce(t *testing.T) {
 	for _, chain := range [][]string{{"leader"}, {"first", "leader"}, {"first", "second", "leader"}, {"first", "second", "learner", "leader"}} {
 		for path := range pathCount {
 			require.ElementsMatch(t, chain, slices.Concat(path.ListChains(chain)...))
+			for _, order := range path.ListChains(chain) {
+				require.NotContains(t, order[:len(order)-1], "leader", "the leader forwards")
+			}
 		}
 	}
 }

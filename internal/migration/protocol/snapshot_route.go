@@ -129,12 +129,10 @@ func (r *SnapshotRoute) HasSecondarySender() bool {
 
 // GetPathLimit returns the first Path that the next part may not take. Only two senders have the capacity to fan out.
 func (r *SnapshotRoute) GetPathLimit() Path {
-	if r.isLeaderUnreachable {
-		return indirectPathCount
-	} else if r.HasSecondarySender() {
+	if r.HasSecondarySender() && !r.isLeaderUnreachable {
 		return pathCount
 	}
-	return chainPathCount
+	return PathFanOut
 }
 
 // HandleFailure learns that staging on a path to chain has failed: at the link to unreachable, or for another
@@ -144,7 +142,7 @@ func (r *SnapshotRoute) HandleFailure(now time.Time, path Path, chain []string, 
 	order := slices.Concat(path.ListChains(chain)...)
 	index := slices.Index(order, unreachable)
 	if unreachable == chain[len(chain)-1] {
-		if path >= indirectPathCount && len(chain) > 1 {
+		if path == PathFanOut && len(chain) > 1 {
 			r.isLeaderUnreachable = true
 			return
 		}
