@@ -43,7 +43,7 @@ type Config struct {
 	ScriptTimeLimit time.Duration
 	// SlowThreshold is the latency from which a request enters SLOWLOG. A negative one disables the log.
 	SlowThreshold time.Duration
-	// LatencyObjective is the latency above which commands slow the transfers that affect this node.
+	// LatencyObjective is the latency above which commands slow the transfers that affect this node, or zero for the default.
 	LatencyObjective time.Duration
 }
 
@@ -55,7 +55,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.ScriptTimeLimit < 0 {
 		return fmt.Errorf("the script time limit is %v, expected a positive duration", config.ScriptTimeLimit)
 	}
-	if config.LatencyObjective <= 0 {
+	if config.LatencyObjective < 0 {
 		return fmt.Errorf("the latency objective is %v, expected a positive duration", config.LatencyObjective)
 	}
 	p, err := bindProcess(config.ProcessConfig, descriptors.GetQuota().NodePeerConnections)
@@ -89,7 +89,7 @@ func Run(ctx context.Context, config Config) error {
 		}),
 	}
 	actions := newActionLog(config.Advertise, host.controllers, config.Logger)
-	latencyMeter := &pacing.Meter{Objective: config.LatencyObjective}
+	latencyMeter := &pacing.Meter{Objective: cmp.Or(config.LatencyObjective, pacing.DefaultObjective)}
 	clients, err := server.New(server.Config{
 		View:  host.view,
 		Shard: host.getShard,
