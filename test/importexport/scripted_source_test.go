@@ -2,7 +2,9 @@ package importexport
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"hash/crc64"
 	"maps"
 	"net"
 	"slices"
@@ -24,6 +26,8 @@ const scriptedReplicationID = "0123456789012345678901234567890123456789"
 type scriptedValue struct {
 	text           string
 	expireAtMillis int64
+	// typeByte, unless 0, replaces that of the DUMP payload.
+	typeByte byte
 }
 
 // scriptedSource is a primary with string keys that answers the commands of the importer. Its
@@ -41,6 +45,8 @@ type scriptedSource struct {
 	stream []byte
 	// clusterNodes is the reply to CLUSTER NODES, or empty for a standalone server. CLUSTER SLOTS gives this node every slot.
 	clusterNodes string
+	// rdbVersion is that of snapshots and DUMP payloads.
+	rdbVersion uint16
 	// extraInfo is appended to the reply to INFO.
 	extraInfo string
 	// failsSnapshots closes the connection after FULLRESYNC, as a primary does that cannot save.
@@ -54,7 +60,7 @@ func startScriptedSource(t *testing.T) *scriptedSource {
 	require.NoError(t, err)
 	s := &scriptedSource{
 		address: listener.Addr().String(), port: listener.Addr().(*net.TCPAddr).Port, listener: listener,
-		values: map[string]scriptedValue{}, onCommand: func([]string) {},
+		values: map[string]scriptedValue{}, rdbVersion: 11, onCommand: func([]string) {},
 	}
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
@@ -88,7 +94,7 @@ func (s *scriptedSource) setKey(key, text string, expireAtMillis int64) {
 		args = append(args, "PXAT", fmt.Sprint(expireAtMillis))
 	}
 	s.runLocked(func() {
-		s.values[key] = scriptedValue{text, expireAtMillis}
+		s.values[key] = scriptedValue{text: text, expireAtMillis: expireAtMillis}
 		s.replicateCommand(args...)
 	})
 }
@@ -178,7 +184,12 @@ func (s *scriptedSource) readKey(args []string, w *resp.Writer) {
 	case name == "DUMP" && exists:
 		encoder := rdb.NewEncoder(rdb.String, int64(len(value.text)))
 		encoder.Add(rdb.Element{Member: []byte(value.text)})
-		w.WriteBulk(encoder.Finish())
+		payload := encoder.Finish()
+		body := payload[:len(payload)-10]
+		if value.typeByte != 0 {
+			body[0] = value.typeByte
+		}
+		w.WriteBulk(appendChecksum(binary.LittleEndian.AppendUint16(body, s.rdbVersion)))
 	case name == "DUMP":
 		w.WriteNull()
 	default:
@@ -197,6 +208,11 @@ func (s *scriptedSource) startReplication(connection net.Conn, args []string, w 
 		_ = connection.Close()
 		return
 	}
+	snapshot := s.encodeSnapshot()
+	w.WriteRaw(fmt.Appendf(nil, "+FULLRESYNC %s %d\r\n$%d\r\n%s", scriptedReplicationID, len(s.stream), len(snapshot), snapshot))
+}
+
+func (s *scriptedSource) encodeSnapshot() []byte {
 	var snapshot bytes.Buffer
 	file := rdb.NewFileWriter(&snapshot, rdb.Portable)
 	for key, value := range s.values {
@@ -204,5 +220,14 @@ func (s *scriptedSource) startReplication(connection net.Conn, args []string, w 
 		file.AddElement(rdb.Element{Member: []byte(value.text)})
 	}
 	_ = file.Finish() // A buffer never fails.
-	w.WriteRaw(fmt.Appendf(nil, "+FULLRESYNC %s %d\r\n$%d\r\n%s", scriptedReplicationID, len(s.stream), snapshot.Len(), snapshot.Bytes()))
+	header := fmt.Appendf(nil, "REDIS%04d", s.rdbVersion)
+	if s.rdbVersion >= 80 {
+		header = fmt.Appendf(nil, "VALKEY%03d", s.rdbVersion)
+	}
+	return appendChecksum(append(header, snapshot.Bytes()[len(header):snapshot.Len()-8]...))
+}
+
+// appendChecksum appends the CRC-64/Jones of data.
+func appendChecksum(data []byte) []byte {
+	return binary.LittleEndian.AppendUint64(data, ^crc64.Update(^uint64(0), crc64.MakeTable(0x95ac9329ac4bc9b5), data))
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -32,6 +31,8 @@ type batch struct {
 	previousPosition int64
 	units            []unit
 	byteCount        int
+	// rejection is set for a batch of one unit that the destination has rejected. It then only advances the slot's position.
+	rejection error
 }
 
 // round is the batches that are sent together.
@@ -49,6 +50,8 @@ type applier struct {
 	generation int64
 	// position is that of the last unit. The caller may advance it.
 	position int64
+	// onSkipped, if set, makes the applier continue after a unit that the destination rejects.
+	onSkipped func(key []byte, rejection error)
 
 	lastPositions [slot.Count]int64
 	openBatches   map[slot.ID]*batch
@@ -154,33 +157,55 @@ func (a *applier) startRound(ctx context.Context) error {
 // sendRound splits a rejected batch into its units. That isolates the one at fault, and lifts
 // the limit on the effects of a single command.
 func (a *applier) sendRound(ctx context.Context, r *round) error {
-	for batches := r.batches; ; {
+	for batches := r.batches; len(batches) > 0; {
 		a.requests.Reset()
 		requests := make([]request, len(batches))
 		for index, batch := range batches {
 			requests[index] = a.encodeBatch(r, batch)
 		}
-		_, err := a.router.doAll(ctx, requests)
+		replies, err := a.router.doAll(ctx, requests)
 		rejection, isRejected := errors.AsType[*rejectionError](err)
-		if !isRejected {
+		if err != nil && !isRejected {
 			return err
 		}
-		rejected := batches[rejection.requestIndex]
-		if len(rejected.units) == 1 {
-			return fmt.Errorf("the destination rejected key %.200q: %w", r.units.Bytes()[rejected.units[0].keyStart:rejected.units[0].start], err)
+		var remaining []*batch
+		for index, b := range batches {
+			key := r.units.Bytes()[b.units[0].keyStart:b.units[0].start]
+			switch {
+			case replies[index].Kind != 0 && replies[index].Kind != resp.KindError:
+				if b.rejection != nil {
+					a.onSkipped(key, b.rejection)
+				}
+			case index != rejection.requestIndex:
+				remaining = append(remaining, b)
+			case len(b.units) > 1:
+				remaining = append(remaining, b.splitIntoUnits()...)
+			case a.onSkipped == nil || b.rejection != nil:
+				return fmt.Errorf("the destination rejected key %.200q: %w", key, err)
+			default:
+				b.rejection, remaining = err, append(remaining, b)
+			}
 		}
-		var singles []*batch
-		previousPosition := rejected.previousPosition
-		for _, single := range rejected.units {
-			singles = append(singles, &batch{slot: rejected.slot, previousPosition: previousPosition, units: []unit{single}})
-			previousPosition = single.position
-		}
-		batches = slices.Replace(batches, rejection.requestIndex, rejection.requestIndex+1, singles...)
+		batches = remaining
 	}
+	return nil
+}
+
+func (b *batch) splitIntoUnits() (singles []*batch) {
+	previousPosition := b.previousPosition
+	for _, single := range b.units {
+		singles = append(singles, &batch{slot: b.slot, previousPosition: previousPosition, units: []unit{single}})
+		previousPosition = single.position
+	}
+	return singles
 }
 
 func (a *applier) encodeBatch(r *round, batch *batch) request {
 	header := []string{"IMPORTSLOT", "APPLY", slot.MakeKey(batch.slot, a.markerName), formatInt(a.generation), formatInt(batch.previousPosition)}
+	if batch.rejection != nil {
+		absentKey := slot.MakeKey(batch.slot, a.markerName+":skipped")
+		return newRequest(batch.slot, append(header, formatInt(batch.units[0].position), "2", "DEL", absentKey)...)
+	}
 	argumentCount := len(header)
 	for _, unit := range batch.units {
 		argumentCount += unit.argumentCount

@@ -171,6 +171,10 @@ func (c *comparer) compareKeys(ctx context.Context, keys [][]byte) error {
 	for index, key := range dumpedKeys {
 		source, sourceErr := pair.listElements(pair.source[index])
 		destination, destinationErr := pair.listElements(pair.destination[index])
+		if errors.Is(sourceErr, rdb.ErrUnsupportedType) {
+			c.reporter.reportSkipped(key, sourceErr.Error())
+			continue
+		}
 		if err = errors.Join(sourceErr, destinationErr); err == nil && !slices.EqualFunc(source, destination, isSameElement) && !isSameSketch(pair.source[index], source, destination) {
 			err = c.reportDifference(ctx, key, errDifferentValue.Error())
 		}

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -17,6 +18,9 @@ const (
 	concurrentDumpCount = 16
 )
 
+// errValueSkipped means that the key is deleted at the destination, and reported as unsupported.
+var errValueSkipped = errors.New("the value cannot be represented")
+
 // repairKeys copies the keys that differ from the source, whose writes are paused, and compares them again.
 func (c *comparer) repairKeys(ctx context.Context) error {
 	keys := c.differingKeys
@@ -31,8 +35,11 @@ func (c *comparer) repairKeys(ctx context.Context) error {
 	}
 	loader := valueLoader{reporter: c.reporter, markerName: applier.markerName, replacesKeys: true, defersExpiry: true}
 	loader.addUnit = func(key []byte, commands ...[][]byte) error { return applier.addUnit(ctx, key, commands...) }
+	var copiedKeys [][]byte
 	for _, key := range keys {
-		if err := c.copyKey(ctx, &loader, key); err != nil {
+		if err := c.copyKey(ctx, &loader, key); err == nil {
+			copiedKeys = append(copiedKeys, key)
+		} else if !errors.Is(err, errValueSkipped) {
 			return fmt.Errorf("repair key %.200q: %w", key, err)
 		}
 	}
@@ -43,7 +50,7 @@ func (c *comparer) repairKeys(ctx context.Context) error {
 	}
 	c.differingKeys, c.differenceCount = nil, 0
 	// The source's clock decides what has expired, so one comparison covers one source shard.
-	return runConcurrently(ctx, keys, concurrentDumpCount, func(ctx context.Context, key []byte) error { return c.compareKeys(ctx, [][]byte{key}) })
+	return runConcurrently(ctx, copiedKeys, concurrentDumpCount, func(ctx context.Context, key []byte) error { return c.compareKeys(ctx, [][]byte{key}) })
 }
 
 func (c *comparer) copyKey(ctx context.Context, loader *valueLoader, key []byte) error {
@@ -54,8 +61,15 @@ func (c *comparer) copyKey(ctx context.Context, loader *valueLoader, key []byte)
 		return err
 	}
 	value, err := rdb.NewDecoder(replies[1].Bytes, math.MaxInt64)
-	if err == nil {
-		_, err = loader.loadValue(rdb.Entry{Key: key, ExpireAtMillis: max(replies[0].Integer, 0)}, value)
+	if errors.Is(err, rdb.ErrUnsupportedType) {
+		c.reporter.reportSkipped(key, err.Error())
+		return errValueSkipped
+	} else if err != nil {
+		return err
+	}
+	isLoaded, err := loader.loadValue(rdb.Entry{Key: key, ExpireAtMillis: max(replies[0].Integer, 0)}, value)
+	if err == nil && !isLoaded {
+		return errValueSkipped
 	}
 	return err
 }

@@ -109,7 +109,7 @@ func newBulkRouter(pool *respclient.Pool, shards []*admin.Shard, stallTimeout ti
 }
 
 // doAll returns a reply for each request. The requests of a slot are sent in order, but an earlier one may
-// be retried after a later one.
+// be retried after a later one. With a rejectionError, it also returns the replies so far.
 func (r *bulkRouter) doAll(ctx context.Context, requests []request) ([]resp.Value, error) {
 	replies := make([]resp.Value, len(requests))
 	pending := make([]int, len(requests))
@@ -122,7 +122,7 @@ func (r *bulkRouter) doAll(ctx context.Context, requests []request) ([]resp.Valu
 		for _, index := range pending {
 			if reply := replies[index]; reply.Kind == resp.KindError {
 				if failure = errors.New(string(reply.Bytes)); !r.handleErrorReply(requests[index].slot, string(reply.Bytes)) {
-					return nil, &rejectionError{index, string(reply.Bytes)}
+					return replies, &rejectionError{index, string(reply.Bytes)}
 				}
 			} else if reply.Kind != 0 {
 				continue

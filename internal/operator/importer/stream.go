@@ -29,6 +29,12 @@ func (f *follower) applySpool(ctx context.Context, applier *applier, spool *os.F
 	state := f.getState()
 	t := &translator{slots: f.slots, reporter: f.reporter, database: state.Database}
 	t.addUnit = func(key []byte, commands ...[][]byte) error { return applier.addUnit(ctx, key, commands...) }
+	if f.reporter.SkipsUnsupported {
+		// After a skipped command the sides differ, so the destination may reject any later one. --repair copies such keys.
+		applier.onSkipped = func(key []byte, rejection error) {
+			f.reporter.reportSkipped(key, fmt.Sprintf("command that slotkv rejects with %.200q", rejection))
+		}
+	}
 	parser := resp.Parser{Limits: resp.Limits{MaxArgumentCount: math.MaxInt, MaxArgumentBytes: math.MaxInt, MaxCommandBytes: math.MaxInt}}
 	// unparsed starts at parsedOffset. Its parsed prefix is never overwritten, because an open transaction refers to it.
 	var unparsed []byte
@@ -68,7 +74,7 @@ func (f *follower) applySpool(ctx context.Context, applier *applier, spool *os.F
 			}
 		}
 		if err := applier.flush(ctx); err != nil {
-			return fmt.Errorf("%w; if repeating the command fails too, --restart takes a new snapshot", err)
+			return fmt.Errorf("%w; if repeating the command fails too, --skip-unsupported continues after a rejected command, and --restart takes a new snapshot", err)
 		}
 		// The receiver saves the checkpoint. An older one only repeats units that the slots then ignore.
 		f.runLocked(func() {

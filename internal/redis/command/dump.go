@@ -16,7 +16,7 @@ func init() {
 		&Command{Name: "dump", Arity: 2, Flags: ReadOnly, Keys: FirstKey, Handler: runDump, Complexity: inSize,
 			Note: "Valkey and Redis can restore the payload, but its bytes differ from theirs. Limited to 32 MB. They restore a ONCE token as a string."},
 		&Command{Name: "restore", Arity: -4, Flags: Write, Keys: FirstKey, Handler: runRestore, Complexity: inSize,
-			Note: "Accepts payloads of Valkey and of Redis 7 to 8.8. Ignores IDLETIME and FREQ."},
+			Note: "Accepts payloads of Valkey and of Redis 7 or later whose encoding it knows. Ignores IDLETIME and FREQ."},
 		&Command{Name: "restore-asking", Arity: -4, Flags: Write, Keys: FirstKey, Handler: runRestore, Complexity: inSize,
 			Note: "Same as RESTORE. A Valkey or Redis cluster node sends it for MIGRATE."},
 	)

@@ -62,23 +62,23 @@ func NewDecoder(payload []byte, maxExpandedBytes uint64) (*Decoder, error) {
 	}
 	body, footer := payload[:len(payload)-footerLength], payload[len(payload)-footerLength:]
 	version := binary.LittleEndian.Uint16(footer)
-	isKnownVersion := 1 <= version && version <= maxRedisVersion || version == valkey9Version
-	if !isKnownVersion || binary.LittleEndian.Uint64(footer[2:]) != computeChecksum(payload[:len(body)+2]) {
+	if version == 0 || binary.LittleEndian.Uint64(footer[2:]) != computeChecksum(payload[:len(body)+2]) {
 		return nil, ErrChecksum
 	}
 	in := &input{unread: body, expansionBudget: maxExpandedBytes}
 	typeByte := in.readByte()
 	decoder := newDecoder(in, typeByte, int(version))
 	if decoder == nil {
-		return nil, fmt.Errorf("%w: %s", ErrUnsupportedType, describeUnsupportedType(typeByte))
+		return nil, fmt.Errorf("%w: %s", ErrUnsupportedType, describeUnsupportedType(typeByte, int(version)))
 	}
 	return decoder, nil
 }
 
-// newDecoder returns nil for an unsupported type. Redis and Valkey assign the type bytes from 22 on differently.
+// newDecoder returns nil for an unsupported type. A new encoding gets a new type byte, so any later version is
+// accepted. The version only selects the meaning of the bytes from 22 on, which Redis and Valkey assign differently.
 func newDecoder(in *input, typeByte byte, version int) *Decoder {
 	kind, isKnown := kindsByType[typeByte]
-	if !isKnown || kind == ExpiringHash && (typeByte == byte(ExpiringHash)) != (version == valkey9Version) {
+	if !isKnown || typeByte >= byte(ExpiringHash) && (typeByte == byte(ExpiringHash)) != (version >= valkey9Version) {
 		return nil
 	}
 	if kind == String && in.isAtToken() {

@@ -96,11 +96,10 @@ func (r *fileReader) readHeader() {
 		return
 	}
 	digits, isRedis := strings.CutPrefix(header, "REDIS")
+	digits, isValkey := strings.CutPrefix(digits, "VALKEY")
 	r.version, _ = strconv.Atoi(digits) // 0 is refused below.
-	if header == Valkey9.getHeader() {
-		r.version = valkey9Version
-	} else if !isRedis || r.version < firstVersionWithChecksum || r.version > maxRedisVersion {
-		r.err = fmt.Errorf("the file starts with %q, expected an RDB header from REDIS0005 to REDIS%04d, or %s", header, maxRedisVersion, Valkey9.getHeader())
+	if !isRedis && !isValkey || r.version < firstVersionWithChecksum || isValkey != (r.version >= valkey9Version) {
+		r.err = fmt.Errorf("the file starts with %q, expected an RDB header from REDIS0005 to REDIS%04d, or from %s on", header, valkey9Version-1, Valkey9.getHeader())
 	}
 }
 
@@ -145,7 +144,7 @@ func (r *fileReader) readRecord(opcode byte) error {
 		return r.reportUnsupported(nil, "global data of a module")
 	default:
 		if opcode >= opcodeFirst {
-			return fmt.Errorf("the file has the unsupported opcode %d: it is corrupt, holds key metadata of a module, or was saved during a slot migration", opcode)
+			return fmt.Errorf("the file has the unsupported opcode %d: it is corrupt, holds hash templates or key metadata of a module, or was saved during a slot migration", opcode)
 		}
 		return r.readKey(opcode)
 	}
@@ -159,9 +158,9 @@ func (r *fileReader) readKey(typeByte byte) error {
 	case r.err != nil:
 		return r.err
 	case value == nil && !r.skipUnsupportedValue(typeByte):
-		return fmt.Errorf("the file cannot be read beyond key %.200q: %w: %s", entry.Key, ErrUnsupportedType, describeUnsupportedType(typeByte))
+		return fmt.Errorf("the file cannot be read beyond key %.200q: %w: %s", entry.Key, ErrUnsupportedType, describeUnsupportedType(typeByte, r.version))
 	case value == nil:
-		return r.reportUnsupported(entry.Key, describeUnsupportedType(typeByte))
+		return r.reportUnsupported(entry.Key, describeUnsupportedType(typeByte, r.version))
 	case r.database != 0:
 		r.err = value.VisitElements(func(Element) error { return nil })
 		return r.reportUnsupported(entry.Key, fmt.Sprintf("key of database %d", r.database))

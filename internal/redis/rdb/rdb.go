@@ -48,8 +48,8 @@ func (e Element) CountBytes() int {
 const (
 	// portableVersion is accepted by Redis 5 and later, and by Valkey.
 	portableVersion = 9
-	maxRedisVersion = 14
-	valkey9Version  = 80
+	// valkey9Version is the first of Valkey's own versions. Redis has those below it.
+	valkey9Version = 80
 	// streamV3Version is the first with typeStreamV3.
 	streamV3Version = 11
 	// redis74Version is the first with Redis's hash field expiry.

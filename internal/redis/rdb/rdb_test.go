@@ -2,6 +2,7 @@ package rdb
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"math"
 	"testing"
@@ -61,8 +62,35 @@ var compactBodies = map[string][]string{
 	"\x12\x01\x02\x14\x14\x00\x00\x00\x04\x00\x05\x01\x81a\x02\xdf\xff\x02\xf2\x00\x00\x80\x04\xff": {"5", "a", "-1", "-8388608"},
 }
 
+// addFooter uses a version of the product that has the type of body.
 func addFooter(body []byte) []byte {
-	return (&Encoder{kind: ExpiringHash, payload: bytes.Clone(body)}).Finish()
+	if len(body) > 0 && body[0] >= typeStreamV4 {
+		return addVersionedFooter(body, 14)
+	}
+	return addVersionedFooter(body, valkey9Version)
+}
+
+func addVersionedFooter(body []byte, version uint16) []byte {
+	payload := binary.LittleEndian.AppendUint16(bytes.Clone(body), version)
+	return binary.LittleEndian.AppendUint64(payload, computeChecksum(payload))
+}
+
+func TestTypeDecidesWhetherALaterVersionIsAccepted(t *testing.T) {
+	for _, test := range []struct {
+		typeByte    byte
+		version     uint16
+		isSupported bool
+	}{
+		{byte(String), 15, true}, {byte(String), 81, true}, {byte(ExpiringHash), 82, true}, {typeRedisExpiringHash, 15, true},
+		{byte(ExpiringHash), 15, false}, {29, 15, false}, {23, 81, false}, {typeRedisExpiringHash, 82, false}, {typeStreamV4, 82, false},
+	} {
+		_, err := NewDecoder(addVersionedFooter([]byte{test.typeByte, 0}, test.version), 1)
+		if test.isSupported {
+			require.NoError(t, err, test)
+		} else {
+			require.ErrorIs(t, err, ErrUnsupportedType, test)
+		}
+	}
 }
 
 func TestCompactEncodingsDecode(t *testing.T) {

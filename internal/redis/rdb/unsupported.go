@@ -1,18 +1,25 @@
 package rdb
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // typeModule is the type byte of the values of modules, which slotkv cannot store.
 const typeModule = 7
 
-func describeUnsupportedType(typeByte byte) string {
+func describeUnsupportedType(typeByte byte, version int) string {
 	name := "unknown type"
-	switch typeByte {
-	case 6, typeModule:
+	switch isValkey := version >= valkey9Version; {
+	case typeByte == 6 || typeByte == typeModule:
 		name = "module value"
-	case 3, 9, 10, 12, 13, 14:
+	case slices.Contains([]byte{3, 9, 10, 12, 13, 14}, typeByte):
 		name = "encoding from before Redis 7"
-	case 22, 23:
+	case isValkey && typeByte == 23:
+		name = "Valkey path hash"
+	case isValkey && typeByte == 24:
+		name = "Valkey set with member expiry"
+	case !isValkey && (typeByte == 22 || typeByte == 23):
 		name = "Redis hash with field expiry from a release candidate"
 	}
 	return fmt.Sprintf("%s (RDB type %d)", name, typeByte)
