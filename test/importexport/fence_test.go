@@ -48,7 +48,8 @@ func TestUnfinishedImportIsFencedAndReported(t *testing.T) {
 	key, expireAtMillis := slot.MakeKey(0, "session"), time.Now().Add(time.Hour).UnixMilli()
 	source.setKey(key, "token", expireAtMillis)
 	live := startImport(t, cluster, source.address)
-	require.Contains(t, waitForStatusExitCode(t, cluster, 1), "a live import")
+	live.waitForLog("following")
+	clustertest.RequireFailure(t, "not every slot is served", "status", "--seed", cluster.GetSeed())
 	live.waitForKey(key)
 
 	// The fence outlives a new snapshot, a migration and a failover.

@@ -58,14 +58,15 @@ func TestImporterDisconnectsWhileTheSourceWouldCountOrAwaitIt(t *testing.T) {
 	source := startScriptedSource(t)
 	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source.address)
 	const replicaInfo = "min_slaves_good_slaves:2\r\nslave0:port=0,state=online,lag=0\r\nslave1:port=1,state=online,lag=0\r\n"
-	for _, conflictingInfo := range []string{
-		replicaInfo,
-		replicaInfo + "slave2:port=2,state=online,lag=6\r\nslave3:port=3,state=wait_bgsave,lag=0\r\n",
-		"shutdown_in_milliseconds:9000\r\n",
+	for expectedReason, conflictingInfo := range map[string]string{
+		"it has 1 good replicas": replicaInfo,
+		"it has 0 good replicas": "min_slaves_good_slaves:0\r\nslave0:port=2,state=online,lag=6\r\nslave1:port=3,state=wait_bgsave,lag=0\r\n",
+		"it is shutting down":    "shutdown_in_milliseconds:9000\r\n",
 	} {
 		source.runLocked(func() { source.extraInfo = replicaInfo + "slave2:port=2,state=online,lag=5\r\n" })
 		source.waitForState(t, "the importer connects", func() bool { return len(source.replicas) == 1 })
 		source.runLocked(func() { source.extraInfo = conflictingInfo })
+		live.waitForLog(expectedReason)
 		source.waitForState(t, "the importer disconnects", func() bool { return len(source.replicas) == 0 })
 	}
 	source.runLocked(func() { source.extraInfo = replicaInfo })

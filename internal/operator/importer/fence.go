@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/operator/backup"
@@ -94,8 +95,20 @@ func (l *liveImport) ensureFenced(ctx context.Context) error {
 	} else if err := l.runStep(ctx, api.ImportStepFence, l.plan.ImportID, unfenced, hasKeys); err != nil {
 		return fmt.Errorf("%w; some slots may refuse commands until the import is repeated, or 'slotkv import abandon' is run", err)
 	}
+	l.waitUntilFencesAreReported(ctx)
 	l.plan.IsFenced = true
 	return l.savePlan()
+}
+
+// waitUntilFencesAreReported keeps a partly loaded cluster from looking healthy. The fences do not depend on it.
+func (d *destination) waitUntilFencesAreReported(ctx context.Context) {
+	_ = clock.Retry(ctx, d.reporter.StallTimeout, retryInterval, func() error {
+		status, err := d.client.GetStatus(ctx)
+		if err == nil && !slices.ContainsFunc(status.Shards, func(shard api.ShardStatus) bool { return !shard.FencedSlots.IsEmpty() }) {
+			err = errors.New("no shard reports a fence")
+		}
+		return err
+	})
 }
 
 func (d *destination) findImportingSlots(ctx context.Context) (slot.Set, error) {
