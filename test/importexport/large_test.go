@@ -65,7 +65,8 @@ func TestLargeClusterImport(t *testing.T) {
 	primaries, source := startSourceCluster(t, 3)
 	loadEveryType(t, source)
 	loadLargeSet(t, source)
-	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 4})
+	const shardCount = 4
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: shardCount})
 	stopTraffic := startTraffic(t, source, "zincrby "+largeKey+" 1.5 player#", "zpopmin "+largeKey)
 	startedAt := time.Now()
 	logStep := func(step string) {
@@ -77,7 +78,7 @@ func TestLargeClusterImport(t *testing.T) {
 	live.kill()
 	live.start()
 	live.waitForMembers(*memberCountFlag / 2)
-	cluster.Restart(cluster.FindOwner(slot.HashKey([]byte(largeKey))))
+	cluster.Restart(cluster.FindLeader(int(slot.HashKey([]byte(largeKey))) * shardCount / slot.Count))
 	// The highest score is safe from the traffic's ZPOPMIN.
 	require.NoError(t, source.ZAdd(t.Context(), largeKey, redis.Z{Member: "probe", Score: 1e18}).Err())
 	require.NoError(t, clock.Retry(t.Context(), largeTimeout, time.Second, func() error {
