@@ -75,3 +75,5 @@ Neither server was available, so the tests relabel payloads and files.
 After a skipped `RENAME`, the destination rejected a valid `LSET` or `XADD`, and no flag got past it. Tracking the affected keys was
 rejected, because any multi-key command spreads the difference. With `--skip-unsupported`, a rejected unit is replaced by a no-op at
 its position, and the comparison finds the keys. A rejection that concerns the slot, such as a wrong generation, hits the no-op too and stops the import.
+
+That change exposed an older fault: a section that is canceled gets another section's rejection as the cause, and took it for its own.

@@ -165,7 +165,8 @@ func (a *applier) sendRound(ctx context.Context, r *round) error {
 		}
 		replies, err := a.router.doAll(ctx, requests)
 		rejection, isRejected := errors.AsType[*rejectionError](err)
-		if err != nil && !isRejected {
+		// Without replies, a rejection is that of another applier, and the cause of the end of ctx.
+		if err != nil && (!isRejected || replies == nil) {
 			return err
 		}
 		var remaining []*batch
