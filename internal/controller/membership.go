@@ -2,9 +2,12 @@ package controller
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -19,7 +22,35 @@ func (l *leader) replaceReplica(ctx context.Context, request api.ReplaceReplicaR
 	return l.commitShardChange(ctx, request.RequestID, clusterstate.ReplaceReplica{Node: request.Node, Spare: request.Spare})
 }
 
+// awaitSpareLiveness returns once each spare has shown that it runs, or is marked down. One that has just
+// died, as with the machine whose replica is being replaced, would stall the change for the repair delay.
+func (l *leader) awaitSpareLiveness(ctx context.Context) error {
+	start := time.Now()
+	listUnconfirmed := func() (addresses []string) {
+		l.machine.read(func(state *clusterstate.State) {
+			for address, node := range state.Nodes {
+				if node.IsSpare() && !node.IsDown && l.heartbeats.get(address).receivedAt.Before(start) {
+					addresses = append(addresses, address)
+				}
+			}
+		})
+		return addresses
+	}
+	answers := health.AskMembers(ctx, l.config.Endpoint, listUnconfirmed(), api.HealthRequest{})
+	isSilent := func(address string) bool { return answers[address] == nil }
+	// A stale or deposed leader marks no node down, and the commit then reports that.
+	for l.staleness.Load() == nil && l.leaderTerm.Context().Err() == nil && slices.ContainsFunc(listUnconfirmed(), isSilent) {
+		if err := clock.Sleep(ctx, failureCheckInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (l *leader) commitShardChange(ctx context.Context, requestID string, command clusterstate.Command) (api.ShardRecord, error) {
+	if err := l.awaitSpareLiveness(ctx); err != nil {
+		return api.ShardRecord{}, err
+	}
 	ids, err := l.commit(ctx, requestID, command)
 	if err != nil {
 		return api.ShardRecord{}, err

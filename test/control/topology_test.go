@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
@@ -85,6 +86,22 @@ func TestDeadReplicaIsRepairedFromASpare(t *testing.T) {
 	// The shard has a quorum after this second loss only if the spare votes.
 	cluster.Kill(followers[1])
 	traffic.verify()
+}
+
+// A machine dies with a replica and a spare, and the operator reacts before the controller has marked them down.
+func TestReplacementAvoidsASpareThatHasJustDied(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{SpareCount: 2})
+	var spares []api.NodeStatus
+	waitForStatus(t, cluster, "both spares have registered", func(status api.ClusterStatus) bool {
+		spares = status.Spares
+		return len(spares) == 2
+	})
+	follower := cluster.FindFollowers(0)[0]
+	cluster.Kill(follower, cluster.FindProcess(spares[0].ClientAddress))
+	shard, err := admin.CallController(t.Context(), cluster.Admin, api.ReplaceReplica, api.ReplaceReplicaRequest{RequestID: t.Name(), Node: follower.ClientAddress})
+	require.NoError(t, err)
+	require.Contains(t, shard.Replicas, spares[1].PeerAddress)
 }
 
 func TestReplacedNodeReturnsAsASpare(t *testing.T) {
