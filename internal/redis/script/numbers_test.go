@@ -52,6 +52,6 @@ func TestClockAdvancesUnderScheduler(t *testing.T) {
 	program, err := Compile([]byte("local start = os.clock() for i = 1, 1e5 do end return os.clock() > start and start < 1e6"))
 	require.NoError(t, err)
 	var reply resp.Writer
-	require.NoError(t, Run(Invocation{Program: program, Limits: generousLimits, Scheduler: realTimeScheduler{time.Now()}}, &reply))
+	require.NoError(t, newInterpreter().run(&Invocation{Program: program, Limits: generousLimits, Scheduler: realTimeScheduler{time.Now()}}, &reply))
 	require.Equal(t, ":1\r\n", string(reply.Bytes()))
 }
