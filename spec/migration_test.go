@@ -22,6 +22,9 @@ var stagingModel []byte
 //go:embed rebuild.pml
 var rebuildModel []byte
 
+//go:embed follower_read.pml
+var followerReadModel []byte
+
 // variantPattern matches the names in the list of variants in the model's header.
 var variantPattern = regexp.MustCompile(`(?m)^ \*   ([A-Z]+(?:_[A-Z]+)+) `)
 
@@ -46,7 +49,7 @@ func checkModel(t *testing.T, model []byte, options ...string) string {
 
 func TestModelsSatisfyTheirProperties(t *testing.T) {
 	t.Parallel()
-	for _, model := range [][]byte{rebuildModel, stagingModel, migrationModel} {
+	for _, model := range [][]byte{followerReadModel, rebuildModel, stagingModel, migrationModel} {
 		report := checkModel(t, model, "-DMAX_WRITES=3")
 		require.Contains(t, report, "errors: 0")
 		require.NotRegexp(t, "Search not completed|max search depth too small", report)
@@ -56,6 +59,7 @@ func TestModelsSatisfyTheirProperties(t *testing.T) {
 
 func TestEveryVariantViolatesAProperty(t *testing.T) {
 	checkVariants(t, migrationModel, 17)
+	checkVariants(t, followerReadModel, 8)
 	checkVariants(t, stagingModel, 5)
 	checkVariants(t, rebuildModel, 5)
 }

@@ -32,6 +32,7 @@ type client struct {
 	transaction   transaction
 	watches       *watchSet
 	tracking      *trackingState
+	followerReads followerReadState
 	subscriptions map[string]*subscription
 
 	// backpressure suspends the reading of input while it is set.
@@ -62,6 +63,7 @@ func (c *client) close() {
 func (c *client) resetSession() {
 	c.discardTransaction()
 	c.stopTracking()
+	c.followerReads = followerReadState{}
 	c.receivesLeaderNotices.Store(false)
 	for channel := range c.subscriptions {
 		c.removeSubscription(channel)

@@ -21,8 +21,8 @@ const (
 func init() {
 	const operator = command.Admin | stateful
 	command.RegisterGroup("cluster",
-		newCommand("readonly", 1, command.Fast, replyOK, "Accepted. Followers still redirect reads, so none is stale."),
-		newCommand("readwrite", 1, command.Fast, replyOK, ""),
+		newCommand("readonly", 1, command.Fast, newReadModeHandler(true), "A follower then answers reads, and none is stale."),
+		newCommand("readwrite", 1, command.Fast, newReadModeHandler(false), ""),
 		newCommand("asking", 1, command.Fast, replyOK, "Has no effect: ASK is never sent."),
 		newContainer("cluster",
 			markLinear("the size of the map", newCommand("slots", 2, stateful, newMapHandler((*topology.View).GetEncodedSlots), "")),

@@ -55,6 +55,13 @@ func (q *commandQueue) getArguments(queued queuedCommand) [][]byte {
 	return q.args[queued.firstIndex:queued.endIndex:queued.endIndex]
 }
 
+func (q *commandQueue) listArguments() (commands [][][]byte) {
+	for _, queued := range q.commands {
+		commands = append(commands, q.getArguments(queued))
+	}
+	return commands
+}
+
 func measureArguments(args [][]byte) (byteCount int) {
 	for _, argument := range args {
 		byteCount += sliceHeaderBytes + len(argument)

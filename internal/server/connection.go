@@ -180,6 +180,7 @@ func (c *connection) receiveInput(maxBytes int) (hasReceived bool) {
 		return false
 	}
 	c.input.extend(count)
+	c.client.followerReads.clearBarrier()
 	c.server.counters.inputBytes.Add(int64(count))
 	c.isInputIncomplete = false
 	return true

@@ -99,7 +99,7 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 		if op.shard == nil || c.replies.isRedirected(op.route) {
 			return reply, shard.Result{Status: shard.NotOwner}
 		}
-		if op.route.hasSlot && b.turn.ShouldRefuse(op.route.slot) && op.shard.IsOpen(op.route.slot) {
+		if op.route.hasSlot && b.turn.ShouldRefuse(op.route.slot) && (op.shard.IsOpen(op.route.slot) || c.mayRunOnFollower(op)) {
 			op.shard.RecordRefusal(op.route.slot)
 			return reply, shard.Result{Status: shard.Overloaded}
 		}
@@ -110,9 +110,10 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 		b.request.IsImporter = op.flags&command.Importer != 0
 		var result shard.Result
 		if op.route.hasSlot {
-			result = op.shard.Execute(&b.context, &b.request)
+			result = c.executeOnSlot(op)
 		} else {
 			b.turn.Suspend()
+			c.followerReads.clearBarrier()
 			result = op.shard.ExecuteOnShard(&b.context, &b.request)
 		}
 		if result.Status != shard.Executed || result.Err != nil {

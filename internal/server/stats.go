@@ -28,6 +28,8 @@ type Stats struct {
 	Commands              int64
 	Redirects             int64
 	ForwardedTransactions int64
+	FollowerReads         int64
+	ForwardedReads        int64
 	UnavailableReplies    int64
 	UnknownOutcomes       int64
 	// OverloadRefusals is a part of UnavailableReplies.
@@ -52,6 +54,8 @@ type counters struct {
 	rejectedConnectionCount atomic.Int64
 	failedAuthCount         atomic.Int64
 	redirectCount           atomic.Int64
+	followerReadCount       atomic.Int64
+	forwardedReadCount      atomic.Int64
 	forwardedCount          atomic.Int64
 	unavailableCount        atomic.Int64
 	unknownOutcomeCount     atomic.Int64
@@ -82,6 +86,8 @@ func (s *Server) GetStats() Stats {
 		ClientMemoryBytes:     s.bufferBudget.GetUsedBytes() + s.watchBudget.GetUsedBytes(),
 		RejectedConnections:   s.counters.rejectedConnectionCount.Load(),
 		FailedAuthentications: s.counters.failedAuthCount.Load(),
+		FollowerReads:         s.counters.followerReadCount.Load(),
+		ForwardedReads:        s.counters.forwardedReadCount.Load(),
 		ForwardedTransactions: s.counters.forwardedCount.Load(),
 		Redirects:             s.counters.redirectCount.Load(),
 		UnavailableReplies:    s.counters.unavailableCount.Load(),

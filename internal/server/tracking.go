@@ -39,9 +39,12 @@ func (t *trackingState) finishCommand(isInTransaction bool) {
 	}
 }
 
+// coversCommand reports whether the keys that the current command reads are tracked.
+func (t *trackingState) coversCommand() bool { return (t.mode == trackOptIn) == (t.overrideCount > 0) }
+
 func (c *client) trackKeys(cmd *command.Command, args [][]byte) {
 	t, b := c.tracking, c.batch
-	if isTracked := (t.mode == trackOptIn) == (t.overrideCount > 0); !isTracked {
+	if !t.coversCommand() {
 		return
 	}
 	b.keys = cmd.AppendKeys(b.keys[:0], args)

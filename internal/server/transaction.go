@@ -88,7 +88,7 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 	t.mayForward = t.mayForward && c.server.isForwardable(cmd) && t.queue.byteCount+measureArguments(args) <= maxForwardedBytes
 	if target := (route{slot: id, hasSlot: true}); hasKeys {
 		// Under WATCH, EXEC reports a slot that has moved as a conflict.
-		if c.watches == nil && !t.mayForward {
+		if c.watches == nil && !t.mayForward && !c.mayQueueOnFollower(cmd, target) {
 			if status := c.checkServed(target); status != shard.Executed {
 				target.isLastOfPipeline = t.isLastOfPipeline
 				c.replies.writeRefusal(&c.batch.output, target, status)

@@ -37,6 +37,8 @@ const (
 type forwardedTransaction struct {
 	Commands [][][]byte `json:"commands"`
 	Protocol int        `json:"protocol"`
+	// IsPlainCommand runs the one command without MULTI. It needs clusterversion.Release030.
+	IsPlainCommand bool `json:"is_plain_command,omitempty"`
 }
 
 type forwardingResult struct {
@@ -77,10 +79,7 @@ func (c *client) forwardTransaction(refused pendingReply, status shard.Status) {
 	// A redirect of an earlier command keeps this one from overtaking it.
 	c.replies.resolvePendingReplies()
 	if !c.replies.isRedirected(target) && !slices.Contains(c.replies.resentSlots, target.slot) {
-		request := forwardedTransaction{Protocol: c.replies.protocol}
-		for _, queued := range queue.commands {
-			request.Commands = append(request.Commands, queue.getArguments(queued))
-		}
+		request := forwardedTransaction{Commands: queue.listArguments(), Protocol: c.replies.protocol}
 		if reply, err := c.server.callLeader(target.slot, request); err != nil {
 			c.server.counters.unknownOutcomeCount.Add(1)
 			c.failCommand(command.Error(forwardingFailedText))
@@ -159,7 +158,7 @@ func (s *Server) serveForwardedTransaction(_ context.Context, request forwardedT
 		b.output.WriteError(unknownOutcomeText)
 	case executed.Status != shard.Executed, outcome == shard.NotExecuted:
 		return forwardingResult{Leader: s.config.View.LocatePeer(op.route.slot)}, nil
-	case errors.Is(executed.Err, errReplyNotForwardable):
+	case errors.Is(executed.Err, errReplyNotForwardable), findBlockedError(executed.Err) != nil:
 		return result, nil
 	case executed.Err != nil:
 		b.output.Reset()
@@ -196,8 +195,12 @@ func (c *client) queueForwardedCommands(request forwardedTransaction) (op operat
 		return op, errors.New("a forwarded transaction has no key")
 	}
 	op = t.buildOperation()
+	run := runTransaction
+	if first := t.queue.commands[0]; request.IsPlainCommand {
+		op.command, op.args, run = first.command, t.queue.getArguments(first), (*client).runCommand
+	}
 	op.run = func(c *client) error {
-		err := runTransaction(c)
+		err := run(c)
 		if output := &c.batch.output; err == nil && (output.HasStreams() || output.Len() > maxForwardedBytes) {
 			return errReplyNotForwardable
 		}

@@ -82,6 +82,7 @@ func (m stateMachine) TakeSnapshot() (replica.Snapshot, error) {
 
 func (m stateMachine) Restore(index uint64, reader io.Reader) error {
 	m.endPreviousLeader()
+	defer m.store.SuspendIsolatedReads()()
 	if err := rebuild.Restore(m.store, m.config.Endpoint, index, reader); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ package shard
 
 import (
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -72,6 +73,9 @@ type Shard struct {
 	cpuScheduler cpuScheduler
 	load         loadTracker
 
+	// followerReadLock is shared by the reads that run on a follower. Close takes it for good.
+	followerReadLock sync.RWMutex
+
 	requestLatencies RequestLatencies
 	stopForwarding   transport.Registration
 }
@@ -113,6 +117,7 @@ func (s *Shard) Open(ownership OwnershipMachine, replicaConfig replica.Config) (
 func (s *Shard) Close() error {
 	s.stopForwarding()
 	err := s.replica.Close()
+	s.followerReadLock.Lock()
 	if leader := s.leader.Load(); leader != nil {
 		<-leader.isStopped
 	}

@@ -216,6 +216,9 @@ func (it *Iterator) findVisibleKey() bool {
 
 func (it *Iterator) finishRead() {
 	if it.txn != nil {
+		if it.txn.isRangeOutdated(it.lower, it.upper) {
+			it.txn.Abort()
+		}
 		it.txn.finishRead(len(it.key) + len(it.value))
 	}
 }

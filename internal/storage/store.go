@@ -18,11 +18,12 @@ import (
 //
 // Lock order: applyMutex, mutex, then the locks of the cache.
 type Store struct {
-	disk        *disk
-	cache       *cache
-	limits      memoryLimits
-	accesses    *accessTracker
-	slotsOnDisk atomicSlotBitmap
+	disk         *disk
+	cache        *cache
+	limits       memoryLimits
+	accesses     *accessTracker
+	slotsOnDisk  atomicSlotBitmap
+	writeIndexes writeIndexes
 
 	// applyMutex is held from the first write of an entry to FinishEntry, so
 	// that checkpoints and Snapshots see only whole entries.
@@ -129,6 +130,7 @@ func (s *Store) Apply(effects Effects) {
 		} else if operation.Kind == OperationDelete {
 			deleteCount++
 		}
+		s.recordWrite(&operation)
 		group[count] = operation
 		if count++; count == len(group) {
 			s.writer.applyOperations(group[:])
@@ -145,7 +147,9 @@ func (s *Store) ClearSlots(slots slot.Set) {
 	s.openEntry()
 	s.hasRangeDeletes.Store(true)
 	for id := range slots.All() {
-		s.writer.applyOperation(Operation{Slot: id, Kind: OperationDeleteRange}, 0)
+		operation := Operation{Slot: id, Kind: OperationDeleteRange}
+		s.recordWrite(&operation)
+		s.writer.applyOperation(operation, 0)
 	}
 }
 

@@ -31,6 +31,7 @@ type Txn struct {
 	pinned      []*overlaySegment // the slot's uncommitted effects at Begin, newest first
 	applied     slotReader
 	sample      requestSample
+	isolation   isolation
 
 	invalidationCount uint32 // of the slot at Begin
 	stepCount         int
@@ -72,6 +73,7 @@ func (t *Txn) GetPrefix(key []byte, byteCount int) ([]byte, bool) {
 			t.diskWait += time.Since(start)
 		}
 	}
+	t.checkKeyIsolation(key)
 	// The lookup that precedes the creation of a key predicts no later read.
 	if t.sample.isActive && result == keyPresent {
 		t.recordAccess(key, hash, false)
@@ -235,5 +237,6 @@ func (t *Txn) End() {
 		t.overwritten.reset()
 	}
 	t.refundMemory()
+	t.isolation = isolation{}
 	t.overlay, t.stepCount, t.isAborted, t.deferredKey, t.diskWait = nil, 0, false, nil, 0
 }

@@ -28,6 +28,15 @@ const (
 // included. It copies the part of the range that is not yet on disk, so the
 // bounds should be tight. The caller closes the View.
 func (t *Txn) Freeze(lower, upper []byte) *View {
+	view := t.newView(lower, upper)
+	if t.isRangeOutdated(lower, upper) {
+		view.Close()
+		t.Abort()
+	}
+	return view
+}
+
+func (t *Txn) newView(lower, upper []byte) *View {
 	store := t.overlay.store
 	view := &View{slot: t.slot, lower: bytes.Clone(lower), upper: bytes.Clone(upper)}
 	if cacheBytes := store.limits.recordCacheBytes; t.applied.countUnorderedRecords(chooseKeyFilter(lower, upper)) <= cacheBytes/viewSortDivisor {

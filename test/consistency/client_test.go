@@ -72,6 +72,8 @@ type client struct {
 	routes      map[slot.ID]string
 	valueCount  int
 	operations  []operation
+	// usesReplicas makes the client send READONLY, and choose any replica of the shard that it would ask.
+	usesReplicas bool
 
 	// The destination of the next request.
 	slot    slot.ID
@@ -87,6 +89,11 @@ func (c *client) selectNode(id slot.ID) {
 		c.timeout = 150 * time.Millisecond
 	} else if c.index%2 == 0 {
 		c.timeout = 400 * time.Millisecond
+	}
+	for shard := c.shardOf[c.address]; c.usesReplicas; {
+		if c.address = c.addresses[c.random.IntN(len(c.addresses))]; c.shardOf[c.address] == shard {
+			break
+		}
 	}
 	for c.isReadOnly(c.address) {
 		c.address = c.addresses[c.random.IntN(len(c.addresses))]
@@ -111,6 +118,10 @@ func (c *client) closeConnection() {
 // sendCommands sends commands in one write, and returns one reply for each. A command's arguments are separated by spaces.
 func (c *client) sendCommands(commands ...string) (call time.Duration, replies []reply) {
 	var request resp.Writer
+	sendsReadOnly := c.usesReplicas && c.connections[c.address] == nil
+	if sendsReadOnly {
+		request.WriteCommand("READONLY")
+	}
 	for _, command := range commands {
 		request.WriteCommand(strings.Split(command, " ")...)
 	}
@@ -128,6 +139,9 @@ func (c *client) sendCommands(commands ...string) (call time.Duration, replies [
 	if err == nil {
 		_ = open.SetDeadline(time.Now().Add(c.timeout))
 		_, err = open.Write(request.Bytes())
+	}
+	if sendsReadOnly && err == nil {
+		_, err = open.ReadValue()
 	}
 	for range commands {
 		var value resp.Value
@@ -157,6 +171,7 @@ func (c *client) sendCommands(commands ...string) (call time.Duration, replies [
 // recordReply completes o and appends it to the history. The result is valid until the next call.
 func (c *client) recordReply(o operation, call time.Duration, r reply) *operation {
 	o.Slot, o.Node, o.Shard = c.slot, c.address, c.shardOf[c.address]
+	o.IsOnFollower = c.usesReplicas && c.routes[c.slot] != c.address
 	o.Call, o.Return, o.Outcome, o.Error = call, r.arrival, classifyReply(r), r.errorText
 	c.operations = append(c.operations, o)
 	return &c.operations[len(c.operations)-1]

@@ -56,6 +56,7 @@ type operation struct {
 
 	Node         string
 	Shard        int
+	IsOnFollower bool `json:",omitempty"` // as far as the client knew
 	Call, Return time.Duration
 	Outcome      string
 	Error        string   `json:",omitempty"`

@@ -69,6 +69,12 @@ func (e *experiment) addClient() *client {
 	return c
 }
 
+func (e *experiment) addReplicaClient() *client {
+	c := e.addClient()
+	c.usesReplicas = true
+	return c
+}
+
 // startLoops repeats each of steps on its own goroutine until stop is called.
 func (e *experiment) startLoops(steps ...func()) (stop func()) {
 	var isStopped atomic.Bool
@@ -101,6 +107,11 @@ func (e *experiment) startClients() (stop func()) {
 		c := e.addClient()
 		steps = append(steps, func() { c.auditReadOnlyNodes(id) })
 	}
+	for _, id := range workloadSlots {
+		c := e.addReplicaClient()
+		steps = append(steps, e.addReplicaClient().runRandomOperation, func() { c.auditReadOnlyNodes(id) })
+	}
+	steps = append(steps, e.addReplicaClient().useLargeCollection)
 	return e.startLoops(steps...)
 }
 
@@ -171,6 +182,9 @@ func logCounts(t *testing.T, h *history) {
 	for _, o := range h.Operations {
 		code, _, _ := strings.Cut(strings.ReplaceAll(o.Error, "\t", " "), " ")
 		outcomeCounts[strings.TrimSpace(o.Outcome+" "+code)]++
+		if o.IsOnFollower && o.Outcome == okOutcome {
+			outcomeCounts["ok on a follower"]++
+		}
 	}
 	for _, m := range h.Migrations {
 		stateCounts[strings.Join(m.TerminalStates, ",")]++
@@ -179,6 +193,22 @@ func logCounts(t *testing.T, h *history) {
 		keyCount += listing.KeyCount
 	}
 	t.Logf("%d operations %v; %d migrations %v; %d keys", len(h.Operations), outcomeCounts, len(h.Migrations), stateCounts, keyCount)
+}
+
+// checkFollowerCoverage keeps a history without reads on followers from passing.
+func checkFollowerCoverage(h *history) (v violations) {
+	var answeredCount, totalCount int
+	for _, o := range h.Operations {
+		if o.IsOnFollower && o.Action == countAction {
+			if totalCount++; o.Outcome == okOutcome {
+				answeredCount++
+			}
+		}
+	}
+	if answeredCount <= totalCount/10 {
+		v.addf("followers answered only %d of %d reads", answeredCount, totalCount)
+	}
+	return v
 }
 
 func reportViolations(t *testing.T, found violations) {
@@ -235,6 +265,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for _, check := range checks {
 		reportViolations(t, check(h))
 	}
+	reportViolations(t, checkFollowerCoverage(h))
 	require.NoError(t, e.cluster.CheckRunning(e.cluster.Processes))
 	e.cluster.RunCLI("verify")
 	if !t.Failed() {

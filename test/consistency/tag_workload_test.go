@@ -143,6 +143,14 @@ func (c playerClient) runRandomOperation() {
 	time.Sleep(10 * time.Millisecond)
 }
 
+// runRandomRead sends only what a follower can answer.
+func (c playerClient) runRandomRead() {
+	c.selectNode(tagSlots[c.random.IntN(len(tagSlots))])
+	steps := []func(){c.readCounters, func() { c.auditGuild(c.selectPlayerIndex()) }, func() { c.auditInventory(c.selectPlayer()) }}
+	steps[c.random.IntN(len(steps))]()
+	time.Sleep(5 * time.Millisecond)
+}
+
 // makeGroupPurchase returns a command that appends one value to up to three players, and the operation on each.
 func (c playerClient) makeGroupPurchase(ending string) (command string, operations []operation) {
 	value, prefixes := c.makeValue(), []string{}
@@ -202,7 +210,11 @@ func (c playerClient) purchaseUnderWatch() {
 // runCountingScript runs a script that leaves the counts of p unchanged and returns them.
 func (c playerClient) runCountingScript(script string, p player, args ...string) *operation {
 	o := operation{Object: p.prefix, Model: sequenceModel, Action: countAction}
-	recorded, r := c.runCommand(o, "EVAL %s 1 %s %s", script, p.prefix, strings.Join(args, " "))
+	name := "EVAL"
+	if c.usesReplicas {
+		name = "EVAL_RO"
+	}
+	recorded, r := c.runCommand(o, "%s %s 1 %s %s", name, script, p.prefix, strings.Join(args, " "))
 	recorded.Counts = parseCounts(r.elements...)
 	return recorded
 }

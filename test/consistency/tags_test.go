@@ -162,6 +162,11 @@ func (e *experiment) recordTagHistory(h *history) (expectedKeys []string) {
 	templateClient := e.addClient()
 	templateClient.createTemplates()
 	expectedKeys = slices.Collect(maps.Keys(groupOperations(templateClient.operations, func(o operation) string { return o.Object })))
+	for range 8 {
+		steps = append(steps, playerClient{e.addReplicaClient(), players}.runRandomRead)
+	}
+	largeClients = append(largeClients, playerClient{e.addReplicaClient(), players})
+	steps = append(steps, largeClients[2].useLargeValue)
 	e.t.Logf("%v: loaded", e.getTime().Round(time.Millisecond))
 
 	e.hasFaults.Store(true)
@@ -195,7 +200,7 @@ func TestManyTagsInFewSlots(t *testing.T) {
 	expectedKeys := e.recordTagHistory(h)
 	logCounts(t, h)
 	t.Logf("%d keys of players and templates", len(expectedKeys))
-	for _, check := range []func(*history) violations{checkErrors, checkSequences, checkRegisters, checkGroupPurchases, checkGuilds, checkMigrations} {
+	for _, check := range []func(*history) violations{checkErrors, checkSequences, checkRegisters, checkGroupPurchases, checkGuilds, checkMigrations, checkFollowerCoverage} {
 		reportViolations(t, check(h))
 	}
 	e.requireKeys(h, expectedKeys)

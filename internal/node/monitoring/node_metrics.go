@@ -24,6 +24,8 @@ func (s *MetricSet) AddServer(stats server.Stats, memoryBudgetBytes int64) {
 	s.addCounter("failed_authentications_total", "Failed client authentications.", float64(stats.FailedAuthentications))
 	s.addCounter("commands_total", "Commands received.", float64(stats.Commands))
 	s.addCounter("redirects_total", "MOVED replies.", float64(stats.Redirects))
+	s.addCounter("follower_reads_total", "Reads that this node answered as a follower.", float64(stats.FollowerReads))
+	s.addCounter("forwarded_reads_total", "Reads that this follower passed to its leader.", float64(stats.ForwardedReads))
 	s.addCounter("forwarded_transactions_total", "Transactions that ran on another node instead of getting MOVED.", float64(stats.ForwardedTransactions))
 	s.addGauge("queued_clients", "Connections whose request waits for its turn.", float64(stats.QueuedClients))
 	s.addCounter("overload_refusals_total", "UNAVAILABLE replies to requests that waited too long for their turn.", float64(stats.OverloadRefusals))

@@ -63,7 +63,7 @@ func CountDataBytes(entries []*raftpb.Entry) (byteCount int) {
 // commit or the loss of the leader repeats the decision, so an idle follower defers nothing.
 func (n *Node) mayDeferApply() bool {
 	a := &n.applier
-	return !n.isLeader() && n.hasLeader() && !n.config.AnnouncesCommits && a.applyingIndex < n.last.Index &&
+	return !n.isLeader() && n.hasLeader() && !n.config.AnnouncesCommits && len(n.reads.answered) == 0 && a.applyingIndex < n.last.Index &&
 		a.applyingIndex-a.appliedIndex < maxDeferredApplyEntries && a.deferredBytes < maxDeferredApplyBytes &&
 		!slices.ContainsFunc(a.queue, hasMembershipEntry)
 }

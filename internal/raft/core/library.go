@@ -92,6 +92,7 @@ func (n *Node) stopRaft() {
 	n.closeNetwork()
 	n.appender.queue, n.appender.deferredVotes, n.applier.queue, n.election.fallbackAddresses = nil, nil, nil, nil
 	n.abandonProposals()
+	n.ageReads(readTimeoutTicks)
 	n.publishView()
 }
 

@@ -116,7 +116,7 @@ func detachCondition(response *raftpb.Message) followerCondition {
 // IsRequest reports whether the member that dialed a connection may send messageType.
 func IsRequest(messageType raftpb.MessageType) bool {
 	switch messageType {
-	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgTimeoutNow:
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgTimeoutNow, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
 		return true
 	}
 	return false
@@ -322,9 +322,13 @@ func (l *Link) admitAppend(message *raftpb.Message, announcesCommits bool) bool 
 
 func (n *Node) sendDeferredAppends() {
 	for _, l := range n.network.links {
-		if l.deferredAppend != nil && l.deferredAppend.GetTerm() == n.state.Term {
-			l.connection.stream.Send(l.deferredAppend)
-		}
-		l.deferredAppend = nil
+		l.sendDeferredAppend(n.state.Term)
 	}
+}
+
+func (l *Link) sendDeferredAppend(term uint64) {
+	if l.deferredAppend != nil && l.deferredAppend.GetTerm() == term {
+		l.connection.stream.Send(l.deferredAppend)
+	}
+	l.deferredAppend = nil
 }

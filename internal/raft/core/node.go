@@ -99,6 +99,8 @@ type Config struct {
 	Log    Log
 	Host   Host
 	Random *rand.Rand
+	// ReadClock returns Unix milliseconds, which only pass through to a ReadRound.
+	ReadClock func() int64
 }
 
 // Node is one member of a Raft group. It is not safe for concurrent use.
@@ -131,6 +133,7 @@ type Node struct {
 	recovery   recoveryState
 	fencing    fencingState
 	witness    witnessState
+	reads      readState
 	versions   versionState
 	// proposals are unapplied, in the order of their entries.
 	proposals []*Proposal
@@ -220,6 +223,7 @@ func (n *Node) FinishStep() (output Output) {
 			output.confirmed = n.finishReadRound(readState.RequestCtx, output.confirmed)
 		}
 	}
+	n.advanceReads()
 	output.NeedsAppend = len(n.appender.queue) > 0 && !n.appender.isWriting
 	a := &n.applier
 	if output.NeedsApply = a.hasNewCommits && !n.mayDeferApply(); output.NeedsApply {
@@ -315,6 +319,12 @@ func (n *Node) receiveMessage(message *raftpb.Message) {
 		if n.deferVote(message) {
 			return
 		}
+	case raftpb.MsgReadIndex:
+		n.answerReadRequest(message)
+		return
+	case raftpb.MsgReadIndexResp:
+		n.receiveReadAnswer(message)
+		return
 	case raftpb.MsgTimeoutNow:
 		n.acceptTransfer(message)
 		return

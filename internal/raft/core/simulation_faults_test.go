@@ -196,6 +196,9 @@ func runSchedule(t testing.TB, seed uint64, extraFaults ...fault) *simulation {
 	for _, v := range s.servers {
 		s.schedule(nil, s.drawDuration(10*time.Millisecond), v.start)
 	}
+	if seed%2 == 1 {
+		s.sendFollowerReads()
+	}
 	if s.drawChance(80) {
 		s.waitUntilIntact()
 		f.hasFormed = true

@@ -66,7 +66,8 @@ type process struct {
 	// leadershipCount changes when a leadership begins or ends.
 	leadershipCount int
 	// leaderTerm is the latest one, which may have ended.
-	leaderTerm *LeaderTerm
+	leaderTerm    *LeaderTerm
+	followerReads []followerRead
 }
 
 func (v *server) start() {
@@ -90,7 +91,7 @@ func (v *server) start() {
 	peers, mayBootstrap := s.getAssignment(v)
 	p.node, transition = NewNode(Config{
 		Group: "group", Address: v.address, Peers: peers, MayBootstrap: mayBootstrap,
-		AnnouncesCommits: s.announcesCommits, Log: p.log, Host: p, Random: s.random, Incarnation: s.startCount,
+		AnnouncesCommits: s.announcesCommits, Log: p.log, Host: p, Random: s.random, Incarnation: s.startCount, ReadClock: v.readClock,
 	}, stored)
 	v.process, p.storedShutdown = p, stored.metadata.CleanShutdown
 	p.knownGeneration = s.generations.registered.Generation
@@ -152,6 +153,7 @@ func (p *process) finishStep() {
 	}
 	output := p.node.FinishStep()
 	output.RunCallbacks()
+	p.checkFollowerReads()
 	if output.NeedsApply {
 		p.RequestTask(TaskApply)
 	}

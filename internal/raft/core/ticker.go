@@ -73,7 +73,7 @@ func (n *Node) DiscardLog(index uint64) { n.ticker.discardIndex = max(n.ticker.d
 func (n *Node) GetDiscardIndex() uint64 { return n.ticker.discardIndex }
 
 func (n *Node) isIdle() bool {
-	return n.applier.appliedIndex == n.last.Index && !n.appender.isWriting && !n.hasMaintenanceWork()
+	return n.applier.appliedIndex == n.last.Index && !n.appender.isWriting && !n.hasMaintenanceWork() && n.reads.isEmpty()
 }
 
 // isGroupIdle reports whether every active member has long had the leader's whole log.
@@ -114,6 +114,7 @@ func (n *Node) tickRaft(elapsedTicks int) {
 		n.applier.applyTicks++
 	}
 	n.tickLinks(elapsedTicks)
+	n.ageReads(elapsedTicks)
 	n.tickFencing()
 	switch e := &n.election; {
 	case n.isLeader():

@@ -111,6 +111,7 @@ func Open(config Config) (*Replica, error) {
 		Group: config.Group, Address: config.Endpoint.GetAddress(), Peers: config.Peers, MayBootstrap: config.MayBootstrap,
 		AnnouncesCommits: config.AnnouncesCommits, Log: r.log, Host: host{r}, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Incarnation: rand.Uint64() | 1,
+		ReadClock:   func() int64 { return time.Now().UnixMilli() },
 	}, stored)
 	if err := r.finishTransition(start); err != nil {
 		r.stop(err)

@@ -1,0 +1,90 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// followerRead must see every entry that any replica had applied when it arrived.
+type followerRead struct {
+	round          *ReadRound
+	committedIndex uint64
+}
+
+// readClock gives each server a clock that is an hour ahead of the previous one's.
+func (v *server) readClock() int64 {
+	return (v.simulation.now + time.Duration(v.address[0]-'a')*time.Hour).Milliseconds()
+}
+
+// sendFollowerReads sends reads to random servers, in any role, for the rest of the simulation.
+func (s *simulation) sendFollowerReads() {
+	if p := s.drawServer().process; p != nil && s.requestInterval > 0 {
+		p.readOnFollower()
+	}
+	s.schedule(nil, s.drawDuration(15*time.Millisecond), s.sendFollowerReads)
+}
+
+// readOnFollower lets a read arrive now, although p may be paused.
+func (p *process) readOnFollower() *followerRead {
+	s := p.simulation
+	read := &followerRead{committedIndex: s.getLastCommitted().Index}
+	p.schedule(0, func() {
+		if p.node.hasLeader() && s.getLastCommitted().Term > p.node.state.Term {
+			s.counts["follower reads in a deposed leader's term"]++
+		}
+		read.round = p.node.JoinReadRound()
+		p.followerReads = append(p.followerReads, *read)
+	})
+	return read
+}
+
+func (p *process) checkFollowerReads() {
+	p.followerReads = slices.DeleteFunc(p.followerReads, func(read followerRead) bool {
+		if read.round.Outcome == ReadAllowed {
+			p.simulation.counts["allowed follower reads"]++
+			p.simulation.require(p.machine.index >= read.committedIndex, "an allowed follower read is not stale")
+		}
+		return read.round.Outcome != 0
+	})
+}
+
+func (s scenario) awaitRead(v *server, timeout time.Duration) *ReadRound {
+	s.t.Helper()
+	read := v.process.readOnFollower()
+	s.waitUntil(timeout, "the read ends", func() bool { return read.round != nil && read.round.Outcome != 0 })
+	return read.round
+}
+
+func TestFollowerReadWaitsForNoHeartbeatAndGetsTheLeadersTime(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.requestInterval = 0
+		s.runFor(time.Second)
+		for range 10 {
+			request := s.leader.propose()
+			s.waitUntil(time.Second, "the write commits", func() bool { return request.outcome == Committed })
+			round := s.awaitRead(s.first, TickInterval/4)
+			require.Equal(t, ReadAllowed, round.Outcome)
+			require.InDelta(t, s.leader.readClock()-s.first.readClock()+10, round.ClockOffsetMillis, 10)
+		}
+	})
+}
+
+func TestIsolatedFollowerAllowsNoRead(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.isolate(s.first, forever)
+		for range 5 {
+			require.Equal(t, ReadInterrupted, s.awaitRead(s.first, (readTimeoutTicks+1)*TickInterval).Outcome)
+		}
+	})
+}
+
+func TestIncompleteFollowerRefusesReads(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.first.process.node.SetIncomplete(true)
+		require.Equal(t, ReadRefused, s.awaitRead(s.first, TickInterval).Outcome)
+		s.first.process.node.SetIncomplete(false)
+	})
+}

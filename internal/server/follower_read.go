@@ -1,0 +1,88 @@
+package server
+
+import (
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+// followerReadState is a connection's use of reads on a follower.
+type followerReadState struct {
+	// isEnabled is set by READONLY.
+	isEnabled bool
+	// barrier must be cleared whenever input arrives.
+	barrier shard.ReadBarrier
+}
+
+func (s *followerReadState) clearBarrier() { s.barrier = shard.ReadBarrier{} }
+
+func newReadModeHandler(isEnabled bool) func(*client, [][]byte) error {
+	return func(c *client, _ [][]byte) error {
+		c.followerReads.isEnabled = isEnabled
+		return replyOK(c, nil)
+	}
+}
+
+// isFollowerRead reports whether the connection lets a follower run cmd. Only a leader can notify of changes.
+func (c *client) isFollowerRead(cmd *command.Command) bool {
+	return c.followerReads.isEnabled && cmd.Has(command.ReadOnly) && c.server.isForwardable(cmd) &&
+		c.blocked == nil && c.watches == nil && (c.tracking == nil || !c.tracking.coversCommand())
+}
+
+// mayQueueOnFollower reports whether a transaction may still run here after it has queued cmd.
+func (c *client) mayQueueOnFollower(cmd *command.Command, target route) bool {
+	local := c.server.config.Shard()
+	return c.isFollowerRead(cmd) && local != nil && local.OwnsSlot(target.slot) && !c.replies.isRedirected(target)
+}
+
+func (c *client) mayRunOnFollower(op *operation) bool {
+	// Pending replies are those of an ended leader term, which a read must not overtake.
+	if op.flags&command.ReadOnly == 0 || !c.followerReads.isEnabled || len(c.batch.pending) > 0 || op.shard.IsLeader() {
+		return false
+	}
+	if op.command != nil {
+		return c.isFollowerRead(op.command)
+	}
+	return !slices.ContainsFunc(c.transaction.queue.commands, func(queued queuedCommand) bool { return !c.isFollowerRead(queued.command) })
+}
+
+// executeOnSlot passes the batch's request to the shard.
+func (c *client) executeOnSlot(op *operation) shard.Result {
+	b := c.batch
+	if c.mayRunOnFollower(op) {
+		result, needsLeader := op.shard.ExecuteOnFollower(&b.context, &b.request, &c.followerReads.barrier)
+		if result.Status == shard.Executed && findBlockedError(result.Err) == nil {
+			c.server.counters.followerReadCount.Add(1)
+			return result
+		} else if needsLeader && c.forwardRead(op) {
+			return shard.Result{}
+		}
+	}
+	// The barrier may precede what this operation sees or writes elsewhere.
+	c.followerReads.clearBarrier()
+	return op.shard.Execute(&b.context, &b.request)
+}
+
+// forwardRead reports whether it has written the leader's reply. A redirect would make a client that reads only
+// from replicas try another one.
+func (c *client) forwardRead(op *operation) bool {
+	c.followerReads.clearBarrier()
+	request, byteCount := forwardedTransaction{Protocol: c.replies.protocol, IsPlainCommand: op.command != nil}, measureArguments(op.args)
+	if request.IsPlainCommand {
+		request.Commands = [][][]byte{op.args}
+	} else {
+		request.Commands, byteCount = c.transaction.queue.listArguments(), c.transaction.queue.byteCount
+	}
+	if c.batch.turn.Suspend(); c.server.config.Endpoint == nil || byteCount > maxForwardedBytes || !op.shard.HasClusterVersion(clusterversion.Release030) {
+		return false
+	}
+	reply, _ := c.server.callLeader(op.route.slot, request) // A read with an unknown outcome may be repeated.
+	if len(reply) > 0 {
+		c.server.counters.forwardedReadCount.Add(1)
+		c.batch.context.Reset()
+		c.batch.output.WriteRaw(reply)
+	}
+	return len(reply) > 0
+}

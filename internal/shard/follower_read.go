@@ -1,0 +1,218 @@
+package shard
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+const (
+	// maxFollowerReadAttempts bounds the runs of a read whose keys keep changing.
+	maxFollowerReadAttempts = 4
+	// maxFollowerReadHold covers the replacement of a silent leader.
+	maxFollowerReadHold = 2 * MaxHold
+	readRoundRetryDelay = 5 * time.Millisecond
+)
+
+var errNeedsLeader = errors.New("only the leader can answer the request")
+
+// ReadBarrier proves that a follower has applied every commit up to some moment. It serves the reads that had arrived
+// by then, so a pipeline needs one round trip to the leader. The zero value proves nothing.
+type ReadBarrier struct {
+	shard *Shard
+	round *replica.ReadRound
+}
+
+// followerRead is the command.Host of a read on a follower. It takes no lock: the store aborts it if an entry
+// changes what it reads. Whatever would write, even to expire a key, is left to the leader.
+type followerRead struct {
+	shard   *Shard
+	request *Request
+	txn     storage.Txn
+	// counters are unused unless the read has effects.
+	counters    keyspace.SlotCounters
+	cpuShare    cpuShare
+	needsLeader bool
+}
+
+var followerReadPool = sync.Pool{New: func() any { return new(followerRead) }}
+
+// OwnsSlot reports whether the shard owns slot id as of this replica's applied index.
+func (s *Shard) OwnsSlot(id slot.ID) bool { return s.slots.Load().owned.Contains(id) }
+
+// ExecuteOnFollower runs a request that changes nothing, and whose reply needs no commit future. It sets barrier if that
+// is zero. With a status other than Executed, needsLeader means that the leader could answer at once, and
+// otherwise Execute knows where the request belongs.
+func (s *Shard) ExecuteOnFollower(c *command.Context, r *Request, barrier *ReadBarrier) (result Result, needsLeader bool) {
+	if roles := s.slots.Load(); !roles.owned.Contains(r.Slot) && !roles.importing.Contains(r.Slot) {
+		return Result{Status: NotOwner}, false
+	}
+	if barrier.shard != s {
+		round := s.waitForReadRound(r)
+		if round.Outcome != replica.ReadAllowed {
+			return Result{Status: NotLeader}, round.Outcome == replica.ReadRefused
+		}
+		*barrier = ReadBarrier{s, round}
+	}
+	if !s.followerReadLock.TryRLock() {
+		return Result{Status: NotLeader}, false
+	}
+	defer s.followerReadLock.RUnlock()
+
+	f, leaderHost := followerReadPool.Get().(*followerRead), c.Host
+	f.shard, f.request, f.txn.Scheduler, f.txn.Meter = s, r, f, c.Meter
+	c.Host, c.Txn, c.Counters, c.Locks, c.ScriptTimeLimit = f, &f.txn, &f.counters, nil, s.config.ScriptTimeLimit
+	for attempt := 1; ; attempt++ {
+		if result = f.runOnce(c, barrier.round); result.Status != statusRestart {
+			break
+		} else if attempt == maxFollowerReadAttempts {
+			result.Status, f.needsLeader = NotLeader, true
+			break
+		}
+		s.store.WaitForOpenEntry()
+	}
+	needsLeader = f.needsLeader
+	c.Host, c.Txn, c.Counters, f.shard, f.request, f.txn.Meter = leaderHost, nil, nil, nil, nil, nil
+	followerReadPool.Put(f)
+	return result, needsLeader
+}
+
+// waitForReadRound holds r through an election, because a redirect could name only the failed leader.
+func (s *Shard) waitForReadRound(r *Request) *replica.ReadRound {
+	r.announceWait()
+	start, deadline := time.Now(), r.Arrival.Add(maxFollowerReadHold)
+	defer func() { r.Waits.Commit += time.Since(start) }()
+	for {
+		round := s.GetReplica().WaitForReadRound()
+		if round.Outcome != replica.ReadInterrupted || s.election.Load().isIsolated || s.getStatusWithoutLeaderTerm() == Unavailable ||
+			!s.AwaitLeader(deadline) || s.IsLeader() || time.Now().After(deadline) {
+			return round
+		}
+		time.Sleep(readRoundRetryDelay)
+	}
+}
+
+func (f *followerRead) runOnce(c *command.Context, round *replica.ReadRound) Result {
+	s, r := f.shard, f.request
+	f.cpuShare, f.needsLeader = cpuShare{}, false
+	c.Reset()
+	// The index precedes the check of ownership, which therefore covers each Handoff up to it.
+	index := s.store.BeginIsolated(&f.txn, r.Slot)
+	defer f.endRun()
+	if index < round.Index || !s.OwnsSlot(r.Slot) {
+		return Result{Status: NotOwner}
+	}
+	c.NowMillis = clock.ToUnixMillis(time.Now()) + round.ClockOffsetMillis
+	mark := c.Reply.GetMark()
+	err := f.txn.Run(func() error {
+		// A spilled transaction is committed before its parts apply.
+		if c.HasSpilledEffects() || c.CheckFence(false) != nil {
+			return f.requireLeader()
+		}
+		return r.Run(c)
+	})
+	if err != nil && !f.txn.IsAborted() {
+		c.Reply.Truncate(mark)
+		_ = f.txn.Run(func() error { c.ReplayExpirations(); return nil }) // Only an abort fails it.
+	}
+	status := NotLeader
+	switch {
+	case s.GetReplica().IsStopped():
+		// Stopping releases the reads that wait for a missing table, without its records.
+	case f.txn.IsAborted():
+		status = statusRestart
+	case f.needsLeader || c.HasEffects():
+		f.needsLeader = true
+	default:
+		return Result{Err: err}
+	}
+	c.Reply.Truncate(mark)
+	return Result{Status: status}
+}
+
+func (f *followerRead) endRun() {
+	f.request.Waits.Disk += f.txn.GetDiskWait()
+	if f.txn.End(); f.cpuShare.hasProcessor {
+		f.shard.cpuScheduler.release()
+	}
+}
+
+func (f *followerRead) requireLeader() error {
+	f.needsLeader = true
+	return errNeedsLeader
+}
+
+// LookupScript implements command.Host.
+func (f *followerRead) LookupScript(sha string) ([]byte, bool) {
+	if body, isFound := f.shard.store.Get(storage.ScriptSlot, []byte(sha)); isFound {
+		return body, true
+	}
+	body, isFound := f.shard.store.Get(storage.ScriptSlot, encodeEvictableKey(sha))
+	// The script may be between its two keys, in an entry that is being applied.
+	f.needsLeader = f.needsLeader || !isFound
+	return body, isFound
+}
+
+// StoreEvictableScript implements command.Host.
+func (f *followerRead) StoreEvictableScript(sha string, _ []byte) error {
+	if _, isFound := f.LookupScript(sha); !isFound {
+		return errNeedsLeader
+	}
+	return nil
+}
+
+// StoreScript implements command.Host.
+func (f *followerRead) StoreScript(string, []byte) error { return f.requireLeader() }
+
+// FlushScripts implements command.Host.
+func (f *followerRead) FlushScripts() error { return f.requireLeader() }
+
+// CommitPart implements command.Host.
+func (f *followerRead) CommitPart(*command.Context, func() [][]byte) error { return f.requireLeader() }
+
+// VisitSlots implements command.Host.
+func (*followerRead) VisitSlots(*command.Context, slot.ID, func(slot.ID) error, func(slot.ID) bool) error {
+	return errNestedShardCommand
+}
+
+// HasClusterVersion implements command.Host.
+func (f *followerRead) HasClusterVersion(version clusterversion.Version) bool {
+	return f.shard.HasClusterVersion(version)
+}
+
+// IsAborted implements command.Host.
+func (f *followerRead) IsAborted() bool { return f.txn.IsAborted() || f.shard.GetReplica().IsStopped() }
+
+// GetRunDuration implements command.Host.
+func (f *followerRead) GetRunDuration() time.Duration {
+	return f.cpuShare.clock.read() + f.txn.GetDiskWait()
+}
+
+// Yield implements command.Host.
+func (f *followerRead) Yield() {
+	share, scheduler := &f.cpuShare, &f.shard.cpuScheduler
+	if share.reportCount++; share.reportCount%reportsPerSlice != 0 {
+		return
+	}
+	f.request.announceWait()
+	if share.clock.endInterval(); share.hasProcessor {
+		scheduler.release()
+	}
+	scheduler.acquire(share.reportCount >= longWorkReports)
+	share.hasProcessor = true
+	share.clock.startInterval()
+}
+
+// ReportProgress implements storage.Scheduler.
+func (f *followerRead) ReportProgress() { f.Yield() }
+
+// ShouldDeferDiskRead implements storage.Scheduler.
+func (*followerRead) ShouldDeferDiskRead() bool { return false }
