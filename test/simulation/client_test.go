@@ -22,8 +22,10 @@ type client struct {
 	index int
 	// isForwarded makes it name itself redis-py, whose transactions a node forwards instead of redirecting them.
 	isForwarded bool
-	routes      map[slot.ID]*member
-	connections map[*member]*connection
+	// usesReplicas makes it send READONLY, and send many requests to any replica of a shard.
+	usesReplicas bool
+	routes       map[slot.ID]*member
+	connections  map[*member]*connection
 }
 
 type connection struct {
@@ -55,6 +57,9 @@ func (c *client) connectToSlot(id slot.ID) *connection {
 	if c.routes[id] == nil {
 		c.routes[id] = simulator.Choose(c.nodes...)
 	}
+	if shard := c.routes[id].shard; c.usesReplicas && simulator.WithProbability(0.7) {
+		c.routes[id] = simulator.Choose(slices.DeleteFunc(slices.Clone(c.nodes), func(node *member) bool { return node.shard != shard })...)
+	}
 	conn := c.connectToNode(c.routes[id])
 	if conn == nil {
 		delete(c.routes, id)
@@ -72,7 +77,9 @@ func (c *client) connectToNode(node *member) *connection {
 			return nil
 		}
 		c.connections[node] = &connection{Connection: dialed, node: node, process: node.Process}
-		if c.isForwarded {
+		if c.usesReplicas {
+			c.exchange(c.connections[node], []string{"READONLY"})
+		} else if c.isForwarded {
 			c.exchange(c.connections[node], []string{"CLIENT", "SETINFO", "LIB-NAME", "redis-py"})
 		}
 	}
@@ -162,7 +169,9 @@ func (c *client) recordReply(conn *connection, o *operation, replies []timedRepl
 	if index := slices.IndexFunc(replies, func(reply timedReply) bool { return reply.Kind == resp.KindError }); index >= 0 {
 		return c.recordError(o, string(replies[index].Bytes))
 	}
-	if !c.isForwarded && last.Kind != resp.KindNull {
+	if c.usesReplicas && conn.node != c.leaders[conn.node.shard] && o.isRead() {
+		c.recordEvent("a follower answers")
+	} else if !c.isForwarded && last.Kind != resp.KindNull {
 		c.leaders[conn.node.shard] = conn.node
 	}
 	// A watched transaction may abort, and a blocking command may time out, without a cause in the history.

@@ -97,6 +97,9 @@ func encodeOperation(o *operation) (commands [][]string) {
 		return slices.Concat([][]string{{"MULTI"}}, commands, [][]string{{"EXEC"}})
 	case o.form == scriptForm:
 		script := []string{"EVAL", runCommandsScript, "1", commands[0][1]}
+		if o.isRead() {
+			script[0] = "EVAL_RO"
+		}
 		for _, command := range commands {
 			script = append(append(script, strconv.Itoa(len(command))), command...)
 		}

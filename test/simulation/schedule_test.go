@@ -20,6 +20,7 @@ const faultPhaseDuration = 6 * time.Second
 // requiredEvents must each occur in some schedule, which shows that the workload still reaches them.
 var requiredEvents = []string{
 	"migration: success", "migration: cancelled", "reply MOVED", "reply UNKNOWNOUTCOME", "a watched transaction commits", "a scan completes",
+	"a follower answers",
 }
 
 // schedule is one run of the cluster.

@@ -51,6 +51,7 @@ var activities = []struct {
 	{8, (*workload).sendOperation},
 	{4, (*workload).sendPipeline},
 	{3, (*workload).sendWatchedTransaction},
+	{3, (*workload).sendReads},
 	{1, (*workload).sendBlockingPop},
 	{1, (*workload).scanKeys},
 	{1, (*workload).recreateAnchor},
@@ -96,6 +97,7 @@ func (w *workload) startClients(count int) {
 	for index := range count {
 		c := newClient(w.cluster, index)
 		c.isForwarded = simulator.WithProbability(0.15)
+		c.usesReplicas = !c.isForwarded && simulator.WithProbability(0.3)
 		groups := []*group{w.groups[index%len(w.groups)], w.groups[(index+1)%len(w.groups)]}
 		w.runningCount++
 		go func() {
@@ -190,6 +192,21 @@ func (w *workload) sendPipeline(c *client, g *group) {
 		var operations []*operation
 		for range 2 + rand.IntN(3) {
 			operations = append(operations, w.makeOperation(simulator.Choose(g, g, g, g, simulator.Choose(w.groups...)), chooseForm()))
+		}
+		c.sendPipeline(conn, operations...)
+	}
+}
+
+// sendReads sends a pipeline that a follower can answer.
+func (w *workload) sendReads(c *client, g *group) {
+	if conn := c.connectToSlot(g.slot); conn != nil {
+		var operations []*operation
+		for range 1 + rand.IntN(2) {
+			o := &operation{group: g, form: chooseForm()}
+			for len(o.commands) == 0 || o.form != plainForm && simulator.WithProbability(0.6) {
+				o.commands = append(o.commands, makeReadCommand(simulator.Choose(w.generators...)(w)[1]))
+			}
+			operations = append(operations, o)
 		}
 		c.sendPipeline(conn, operations...)
 	}

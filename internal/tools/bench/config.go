@@ -24,12 +24,13 @@ const (
 // phase that lasts until all Scenarios have run, and the read-back.
 type Config struct {
 	Workload workload.Config `json:"workload"`
-	// ConnectionCount, PipelineDepth, Rate, Timeout and DurabilityCommand are described by traffic.Config.
+	// ConnectionCount, PipelineDepth, Rate, Timeout, DurabilityCommand and ReadsFromReplicas are described by traffic.Config.
 	ConnectionCount   int           `json:"connections"`
 	PipelineDepth     int           `json:"pipeline"`
 	Rate              float64       `json:"rate"`
 	Timeout           time.Duration `json:"timeout_ns"`
 	DurabilityCommand []string      `json:"durability_command,omitempty"`
+	ReadsFromReplicas bool          `json:"reads_from_replicas,omitempty"`
 
 	// ExternalClient, if set, carries the measured traffic.
 	ExternalClient traffic.ExternalClient `json:"-"`

@@ -191,7 +191,7 @@ func (s *Session) newTrafficConfig() traffic.Config {
 	return traffic.Config{
 		Client: s.Client, Slots: config.Workload.Slots, MovingSlots: config.MovingSlots, Seed: config.Workload.Seed,
 		ConnectionCount: config.ConnectionCount, PipelineDepth: config.PipelineDepth, Rate: config.Rate,
-		Timeout: config.Timeout, DurabilityCommand: config.DurabilityCommand,
+		Timeout: config.Timeout, DurabilityCommand: config.DurabilityCommand, ReadsFromReplicas: config.ReadsFromReplicas,
 	}
 }
 

@@ -1,4 +1,4 @@
-// Usage: node counters.js ioredis|node-redis HOST:PORT KEY...
+// Usage: node counters.js ioredis|ioredis-replicas|node-redis|node-redis-replicas HOST:PORT KEY...
 //
 // Increments each key in its own loop and checks every reply. A line on standard
 // input switches to ONCE with retries, and the end of the input stops the loops.
@@ -15,6 +15,7 @@ const RETRY_DELAY_MS = 20;
  * @typedef {object} Library
  * @property {Array<(key: string) => Promise<unknown[]>>} incrementers Each increments a key once or more.
  * @property {(key: string, token: string) => Promise<unknown>} incrementOnce
+ * @property {(key: string) => Promise<unknown>} readValue
  */
 
 /**
@@ -31,10 +32,11 @@ function unwrapResults(results) {
 
 /**
  * @param {string} seed
+ * @param {boolean} usesReplicas
  * @returns {Promise<Library>}
  */
-async function connectIoredis(seed) {
-  const client = new Cluster([`redis://${seed}`]);
+async function connectIoredis(seed, usesReplicas) {
+  const client = new Cluster([`redis://${seed}`], { scaleReads: usesReplicas ? "slave" : "master" });
   client.on("error", () => {});
   return {
     incrementers: [
@@ -44,15 +46,17 @@ async function connectIoredis(seed) {
       async (key) => [await client.eval(INCREMENT_SCRIPT, 1, key)],
     ],
     incrementOnce: (key, token) => client.call("ONCE", token, 600, "INCR", key),
+    readValue: (key) => client.get(key),
   };
 }
 
 /**
  * @param {string} seed
+ * @param {boolean} useReplicas
  * @returns {Promise<Library>}
  */
-async function connectNodeRedis(seed) {
-  const client = createCluster({ rootNodes: [{ url: `redis://${seed}` }] });
+async function connectNodeRedis(seed, useReplicas) {
+  const client = createCluster({ rootNodes: [{ url: `redis://${seed}` }], useReplicas });
   client.on("error", () => {});
   await client.connect();
   return {
@@ -62,11 +66,13 @@ async function connectNodeRedis(seed) {
       async (key) => [await client.eval(INCREMENT_SCRIPT, { keys: [key] })],
     ],
     incrementOnce: (key, token) => client.sendCommand(token, false, ["ONCE", token, "600", "INCR", key]),
+    readValue: (key) => client.get(key),
   };
 }
 
 const [libraryName, seed, ...keys] = process.argv.slice(2);
-const library = await (libraryName === "ioredis" ? connectIoredis : connectNodeRedis)(seed);
+const usesReplicas = libraryName.endsWith("-replicas");
+const library = await (libraryName.startsWith("ioredis") ? connectIoredis : connectNodeRedis)(seed, usesReplicas);
 
 let isTolerant = false;
 let isStopped = false;
@@ -93,6 +99,10 @@ async function runCounter(key) {
       : await library.incrementers[round % library.incrementers.length](key);
     for (const reply of replies) {
       assert.equal(reply, ++value, `round ${round} on key ${key} returned ${reply}, expected ${value}`);
+    }
+    if (usesReplicas && replies.length > 0) {
+      const reply = await library.readValue(key).catch((error) => (isTolerant ? value : Promise.reject(error)));
+      assert.equal(Number(reply), value, `GET ${key} returned ${reply}, expected ${value}`);
     }
   }
 }

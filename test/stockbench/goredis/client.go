@@ -20,7 +20,7 @@ const evalKeyIndex = 3
 // Connect returns a client that is closed when ctx ends. It has the default routing and retries of go-redis.
 func Connect(ctx context.Context, cluster *admin.Client, config bench.Config) traffic.ExternalClient {
 	client := redis.NewClusterClient(&redis.ClusterOptions{
-		Addrs: cluster.ListSeeds(), Protocol: 2, PoolSize: config.ConnectionCount,
+		Addrs: cluster.ListSeeds(), Protocol: 2, PoolSize: config.ConnectionCount, ReadOnly: config.ReadsFromReplicas,
 		Username: cluster.Credentials.User, Password: cluster.Credentials.Password, TLSConfig: cluster.Credentials.TLS,
 	})
 	context.AfterFunc(ctx, func() { _ = client.Close() })

@@ -44,6 +44,8 @@ type Config struct {
 	Timeout time.Duration
 	// DurabilityCommand follows each pipeline that writes, and must answer with positive counts.
 	DurabilityCommand []string
+	// ReadsFromReplicas sends the first attempt of each read to a random replica that is not the primary.
+	ReadsFromReplicas bool
 	Seed              uint64
 }
 
@@ -52,6 +54,8 @@ type request struct {
 	workload.Operation
 	intendedAt    time.Duration
 	redirectCount int
+	// mayUseReplica is cleared by the first attempt.
+	mayUseReplica bool
 }
 
 // Engine runs one source to its end.
@@ -103,7 +107,9 @@ func Connect(ctx context.Context, config Config, source workload.Source, recorde
 	for _, shard := range shards {
 		if shard.Slots.Overlaps(config.Slots) {
 			addresses = append(addresses, shard.Primary)
-			e.primaryCount++
+			if e.primaryCount++; config.ReadsFromReplicas {
+				addresses = append(addresses, shard.Replicas...)
+			}
 		}
 	}
 	var dials sync.WaitGroup
@@ -162,7 +168,9 @@ func (e *Engine) classify(r *request) Class {
 // fillRequest makes r the source's next operation, if there is one.
 func (e *Engine) fillRequest(r *request, random *rand.Rand, intendedAt time.Duration) bool {
 	r.intendedAt, r.redirectCount = intendedAt, 0
-	return e.ctx.Err() == nil && e.source(&r.Operation, random)
+	isFilled := e.ctx.Err() == nil && e.source(&r.Operation, random)
+	r.mayUseReplica = isFilled && e.config.ReadsFromReplicas && !r.Kind.IsWrite
+	return isFilled
 }
 
 func (e *Engine) startRequest(random *rand.Rand, intendedAt time.Duration) bool {
@@ -187,7 +195,14 @@ func (e *Engine) releaseRequest(r *request) {
 	e.liveRequests.Done()
 }
 
-func (e *Engine) dispatch(r *request) { e.router.findNode(r.Slot).getPool(r).push(r) }
+func (e *Engine) dispatch(r *request) {
+	target := e.router.findNode(r.Slot)
+	if replicas := target.replicas.Load(); r.mayUseReplica && replicas != nil && len(*replicas) > 0 {
+		target = (*replicas)[rand.IntN(len(*replicas))]
+	}
+	r.mayUseReplica = false
+	target.getPool(r).push(r)
+}
 
 // dispatchLater retries r after a delay that adds about 2% to its latency.
 func (e *Engine) dispatchLater(r *request) {

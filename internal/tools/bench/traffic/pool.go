@@ -11,6 +11,8 @@ type node struct {
 	address string
 	pools   []pool
 	start   sync.Once
+	// replicas are the other nodes of its shard, as of the last map in which it was the primary.
+	replicas atomic.Pointer[[]*node]
 	// generation increases when a connection breaks. The others are then dialed
 	// again before use, so that no write is sent into a connection to a dead process.
 	generation atomic.Uint32

@@ -94,6 +94,11 @@ func (r *router) requestRefresh(address string) {
 func (r *router) installRoutes(shards []*admin.Shard) {
 	for _, shard := range shards {
 		primary := r.getNode(shard.Primary)
+		var replicas []*node
+		for _, address := range shard.Replicas {
+			replicas = append(replicas, r.getNode(address))
+		}
+		primary.replicas.Store(&replicas)
 		for id := range shard.Slots.All() {
 			if r.findNode(id) != primary {
 				r.routes[id].Store(primary)

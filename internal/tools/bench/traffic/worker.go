@@ -75,6 +75,13 @@ func (w *worker) connect() error {
 	if err != nil {
 		return err
 	}
+	if w.engine.config.ReadsFromReplicas {
+		ctx, cancel := context.WithTimeout(w.engine.ctx, w.engine.config.Timeout)
+		defer cancel()
+		if _, err := connection.Do(ctx, "READONLY"); err != nil {
+			return errors.Join(err, connection.Close())
+		}
+	}
 	w.connection, w.generation = connection, generation
 	w.stopClose = context.AfterFunc(w.engine.ctx, func() { _ = connection.Close() })
 	bufferBytes := max(readBytesPerOperation*w.engine.config.PipelineDepth, readBytesPerNode/w.engine.config.ConnectionCount)
@@ -303,7 +310,7 @@ func (w *worker) recycleRequest(r *request, now time.Duration) {
 		w.engine.releaseRequest(r)
 	case w.engine.config.MaxRate > 0:
 		w.engine.dispatchLimited(r)
-	case w.engine.router.findNode(r.Slot) == w.node && w.pool.length.Load() == 0:
+	case w.engine.router.findNode(r.Slot) == w.node && w.pool.length.Load() == 0 && !r.mayUseReplica:
 		w.pending = append(w.pending, r)
 	default:
 		w.engine.dispatch(r)
