@@ -78,7 +78,9 @@ func (c *client) forwardRead(op *operation) bool {
 	if c.batch.turn.Suspend(); c.server.config.Endpoint == nil || byteCount > maxForwardedBytes || !op.shard.HasClusterVersion(clusterversion.Release030) {
 		return false
 	}
-	reply, _ := c.server.callLeader(op.route.slot, request) // A read with an unknown outcome may be repeated.
+	// One hop leaves a slot that has moved to a redirect, from which the client learns the map.
+	leader, _ := op.shard.GetReplica().GetLeader()
+	reply, _ := c.server.callLeader(leader, 1, request) // A read with an unknown outcome may be repeated.
 	if len(reply) > 0 {
 		c.server.counters.forwardedReadCount.Add(1)
 		c.batch.context.Reset()

@@ -23,7 +23,6 @@ func TestFollowerRedirectsReadsAndForwardsKeylessCommands(t *testing.T) {
 	s := startTestShard(t, Config{})
 	s.connect().requireExchange("SET {b}k 1", "+OK")
 	dialTestClient(t, s.findFollowers()[0].address).requireExchange(
-		"READONLY", "+OK",
 		"GET {b}k", formatMoved(slotOfB, s.findLeader().address),
 		"GET {a}k", formatMoved(15495, foreignAddress),
 		"DBSIZE", ":1",

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
@@ -80,7 +79,7 @@ func (c *client) forwardTransaction(refused pendingReply, status shard.Status) {
 	c.replies.resolvePendingReplies()
 	if !c.replies.isRedirected(target) && !slices.Contains(c.replies.resentSlots, target.slot) {
 		request := forwardedTransaction{Commands: queue.listArguments(), Protocol: c.replies.protocol}
-		if reply, err := c.server.callLeader(target.slot, request); err != nil {
+		if reply, err := c.server.callLeader(c.server.config.View.LocatePeer(target.slot), maxForwardingHops, request); err != nil {
 			c.server.counters.unknownOutcomeCount.Add(1)
 			c.failCommand(command.Error(forwardingFailedText))
 			return
@@ -95,15 +94,15 @@ func (c *client) forwardTransaction(refused pendingReply, status shard.Status) {
 }
 
 // callLeader fails only if the outcome is unknown.
-func (s *Server) callLeader(id slot.ID, request forwardedTransaction) (reply []byte, _ error) {
+func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedTransaction) (reply []byte, _ error) {
 	defer s.forwarding.activeCount.Add(-1)
 	if s.forwarding.activeCount.Add(1) > maxForwardingCount {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(s.lifetime, s.config.ForwardingTimeout)
 	defer cancel()
-	result := forwardingResult{Leader: s.config.View.LocatePeer(id)}
-	for hop := 0; hop < maxForwardingHops && result.Leader != "" && ctx.Err() == nil; hop++ {
+	result := forwardingResult{Leader: firstAddress}
+	for hop := 0; hop < maxHops && result.Leader != "" && ctx.Err() == nil; hop++ {
 		address := result.Leader
 		if failedAt, hasFailed := s.forwarding.failedAt.Load(address); hasFailed && time.Since(failedAt.(time.Time)) < forwardingSuspension {
 			break

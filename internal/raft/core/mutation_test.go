@@ -69,7 +69,7 @@ var mutations = map[string]mutation{
 	"a log-only leader admits nobody":         {"reconfiguration.go", " || n.applier.isLogOnly && n.isLeaderReady()", "", "TestLogOnlyLeaderAdmitsTheOnlyReplicaWithData"},
 	"an old snapshot replaces the log":        {"snapshot.go", "descriptor.Position.Index < base.Index", "base.Index == 0", "TestLogOnlyReplicaRefusesASnapshotBeforeItsLog"},
 	"a follower reads before its apply":       {"read_index.go", "s.answered[0].Index <= n.applier.appliedIndex", "true", ""},
-	"a follower read needs no quorum":         {"read_index.go", "id == n.metadata.MemberID || id == otherID", "true", ""},
+	"a follower read needs no quorum":         {"read_index.go", "id == n.metadata.MemberID || id == otherID", "true", "TestFollowerBesideAnIsolatedLeaderOfFiveAllowsNoRead"},
 	"a read joins a sent round":               {"read_index.go", "\tif n.reads.open == nil {", "\tif n.reads.sent != nil {\n\t\treturn n.reads.sent\n\t}\n\tif n.reads.open == nil {", ""},
 	"a new leader answers a read request":     {"read_index.go", " && n.leadership.leaderTerm != nil", "", ""},
 	"any answer ends a read round":            {"read_index.go", " || answer.GetIndex() != round.id", "", ""},

@@ -91,7 +91,7 @@ func (n *Node) advanceReads() {
 	}
 	s.open = nil
 	switch l := n.findLink(n.softState.Lead); {
-	case n.raft == nil || n.recovery.isStale || n.recovery.isRestoring || n.applier.isIncomplete:
+	case n.raft == nil || n.recovery.isStale || n.recovery.isRestoring || n.applier.lacksData():
 		round.finish(ReadRefused)
 	case l == nil || l.connection == nil:
 		round.finish(ReadInterrupted)

@@ -88,3 +88,25 @@ func TestIncompleteFollowerRefusesReads(t *testing.T) {
 		s.first.process.node.SetIncomplete(false)
 	})
 }
+
+func TestFollowerBesideAnIsolatedLeaderOfFiveAllowsNoRead(t *testing.T) {
+	t.Run("seed=1", func(t *testing.T) {
+		s := newSimulation(t, 1, 5, 0)
+		for _, v := range s.servers {
+			v.start()
+		}
+		leader := s.waitUntilIntact()
+		follower := s.listOthers(leader)[0]
+		for _, other := range s.listOthers(leader, follower) {
+			for _, isolated := range []*server{leader, follower} {
+				s.blockTraffic(isolated, other, forever)
+				s.blockTraffic(other, isolated, forever)
+			}
+		}
+		// The pause keeps the leader from noticing that it has lost its quorum.
+		s.pause(leader, 3*time.Second)
+		s.pause(follower, 3*time.Second)
+		s.runFor(2900 * time.Millisecond)
+		require.NotEqual(t, ReadAllowed, scenario{simulation: s}.awaitRead(follower, time.Second).Outcome)
+	})
+}
