@@ -8,10 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// followerRead must see every entry that any replica had applied when it arrived.
+// followerRead must see every entry that any replica had applied when it arrived. As for a leader's reads, that holds
+// within one generation, because a forced recovery abandons the history of the previous one.
 type followerRead struct {
-	round          *ReadRound
-	committedIndex uint64
+	round                      *ReadRound
+	committedIndex, generation uint64
 }
 
 // readClock gives each server a clock that is an hour ahead of the previous one's.
@@ -30,7 +31,8 @@ func (s *simulation) sendFollowerReads() {
 // readOnFollower lets a read arrive now, although p may be paused.
 func (p *process) readOnFollower() *followerRead {
 	s := p.simulation
-	read := &followerRead{committedIndex: s.getLastCommitted().Index}
+	read := &followerRead{generation: p.node.metadata.Membership.Generation}
+	s.runInGeneration(p, func() { read.committedIndex = s.getLastCommitted().Index })
 	p.schedule(0, func() {
 		if p.node.hasLeader() && s.getLastCommitted().Term > p.node.state.Term {
 			s.counts["follower reads in a deposed leader's term"]++
@@ -43,7 +45,7 @@ func (p *process) readOnFollower() *followerRead {
 
 func (p *process) checkFollowerReads() {
 	p.followerReads = slices.DeleteFunc(p.followerReads, func(read followerRead) bool {
-		if read.round.Outcome == ReadAllowed {
+		if read.round.Outcome == ReadAllowed && read.generation == p.node.metadata.Membership.Generation {
 			p.simulation.counts["allowed follower reads"]++
 			p.simulation.require(p.machine.index >= read.committedIndex, "an allowed follower read is not stale")
 		}
