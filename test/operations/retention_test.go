@@ -119,6 +119,8 @@ func TestReusedBackupNameIsNotTakenForTheBase(t *testing.T) {
 	c.setValue("a", 1)
 	c.takeBackup("monday", "")
 	clustertest.RequireFailure(t, "backup tuesday cannot be restored: it needs monday", "backup", "prune", "--dir", c.parent, "--keep", "2")
+	// The unchanged chunk of "a" is now expected in the pack of the new "monday", which has another value.
+	c.setValue("a", 0)
 	c.takeBackup("wednesday", "tuesday", "--trust-base")
 	c.requireRestorable("wednesday")
 
