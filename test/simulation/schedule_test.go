@@ -158,6 +158,7 @@ func (s *schedule) checkMajorityServes() {
 			victim.downCount++
 			victim.Process.Kill()
 			killed = append(killed, victim)
+			go s.trustDisksIfWitness(victim)
 		}
 	}
 	for _, g := range s.workload.groups {
