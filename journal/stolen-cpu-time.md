@@ -44,3 +44,24 @@ a follower with 1% served the same load at 25 ms. The rule for a slow leader had
 
 A leader whose machine loses 15% of all processor time for three seconds hands over to a follower that loses at most 7% of the time in which it has work. The backoff of ten minutes applies, so a
 group makes at most two such transfers in that time. I cannot inject steal time, so **only the simulation has exercised this transfer**. The thresholds come from the first run.
+
+## Removed
+
+The handover on steal time is deleted; e6dd6b0 holds it (`internal/raft/core/steal.go`). It never ran outside the simulation, and steal time
+cannot be injected, so no alternating comparison could show a gain. It had a measured cost: parsing `/proc/stat` of 32 processors took 6% of an idle
+node's CPU time.
+
+## Overload is not a fault of the leader
+
+With 10,000 connections and 150% of its capacity offered, a leader on two cores lost its leadership twice in 15 s, by `leader_silent` and
+`slow_disk`. Its disk was fine: the goroutine that returned from `fdatasync` waited in the run queue. Each successor got the same load with a cold cache.
+
+| Signal that the load explains a delay | Verdict |
+| --- | --- |
+| Requests are queued | They also queue behind a stalled disk. |
+| The process uses CPU time | Right for late ticks: a starved process gets none. But 20,000 clients keep a leader with a stalled disk busy for seconds. |
+| `runtime/metrics` of runnable goroutines | It takes a global lock on the path of the heartbeats. |
+| **It uses CPU time and a goroutine that yields waits 10 ms, or it moves 4 MB/s on its disk** | Chosen for writes and applies. The yield measures the very queue that a finished system call joins, and a stalled disk moves nothing. |
+
+A write or an apply of 10 s still ends the leadership, in case a fault hides behind load. The thresholds are estimates, not fitted.
+With this and the request scheduler, the same run had no election. The two gains are not separated.

@@ -101,6 +101,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 
 		DiskReserveBytes:   h.diskReserveBytes,
 		IsStateMachineFull: store.IsDiskFull,
+		MeasureLoad:        new(loadMeter).measureLoad,
 		NeedsSnapshot:      h.needsSnapshot(),
 	})
 	if err != nil {

@@ -48,6 +48,8 @@ func lowerThresholds(overlay mutationtest.Overlay) error {
 	err := overlay.Prepend(getSourcePath("node/memory.go"), "return budgetBytes >> 10", "computeStoreBytes")
 	// All simulated processes share the real one.
 	err = errors.Join(err, overlay.Prepend(getSourcePath("node/process.go"), "os.Exit(1)", "restartProcess"))
+	// The real CPU time would make two runs differ.
+	err = errors.Join(err, overlay.Prepend(getSourcePath("node/own_load.go"), "return replica.OwnLoad{}", "measureLoad"))
 	// The real free space would make two runs differ.
 	err = errors.Join(err, overlay.Replace(getSourcePath("node/controllerclient/heartbeat.go"), "unix.Statfs(a.config.Directory,", `unix.Statfs("",`))
 	for directory, constants := range thresholds {

@@ -24,12 +24,11 @@ const (
 	CauseSlowDisk  Cause = "slow_disk"
 	CauseSlowApply Cause = "slow_apply"
 	CauseSlowCPU   Cause = "slow_cpu"
-	CauseCPUSteal  Cause = "cpu_steal"
 	// CauseMissingData means that the previous leader was log-only, or still fetched data.
 	CauseMissingData Cause = "missing_data"
 )
 
-var transferCauses = []Cause{CauseTransfer, CauseShutdown, CauseRemoval, CauseDiskFull, CauseSlowDisk, CauseSlowApply, CauseSlowCPU, CauseCPUSteal, CauseMissingData}
+var transferCauses = []Cause{CauseTransfer, CauseShutdown, CauseRemoval, CauseDiskFull, CauseSlowDisk, CauseSlowApply, CauseSlowCPU, CauseMissingData}
 
 // ListCauses returns every Cause.
 func ListCauses() []Cause {

@@ -80,15 +80,13 @@ type followerCondition struct {
 	isDiskFull   bool
 	// isPunctual means that the follower gets a processor in time. Earlier versions never say so.
 	isPunctual bool
-	// hasLowSteal is stealLow. Earlier versions never say so.
-	hasLowSteal bool
-	isLogOnly   bool
+	isLogOnly  bool
 }
 
 // Bits of the reject hint of a heartbeat response.
 const (
 	hintPunctual = 1 << iota
-	hintLowSteal
+	_            // Release 0.2.0 reports low steal time.
 	hintLogOnly
 )
 
@@ -96,9 +94,6 @@ func attachCondition(response *raftpb.Message, condition followerCondition) {
 	var hint uint64
 	if condition.isPunctual {
 		hint |= hintPunctual
-	}
-	if condition.hasLowSteal {
-		hint |= hintLowSteal
 	}
 	if condition.isLogOnly {
 		hint |= hintLogOnly
@@ -108,7 +103,7 @@ func attachCondition(response *raftpb.Message, condition followerCondition) {
 
 func detachCondition(response *raftpb.Message) followerCondition {
 	hint := response.GetRejectHint()
-	condition := followerCondition{response.GetCommit(), response.GetReject(), hint&hintPunctual != 0, hint&hintLowSteal != 0, hint&hintLogOnly != 0}
+	condition := followerCondition{response.GetCommit(), response.GetReject(), hint&hintPunctual != 0, hint&hintLogOnly != 0}
 	response.Commit, response.Reject, response.RejectHint = nil, nil, nil
 	return condition
 }
@@ -281,7 +276,7 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgHeartbeatResp:
 		attachCondition(message, followerCondition{
-			n.applier.getReportedIndex(), n.isDiskFull, n.ticker.cpu.isPunctual(), n.steal.getLevel() == stealLow, n.applier.isLogOnly,
+			n.applier.getReportedIndex(), n.isDiskFull, n.ticker.cpu.isPunctual(), n.applier.isLogOnly,
 		})
 	case raftpb.MsgTimeoutNow:
 		message.Context = []byte(n.leadership.transferCause)

@@ -120,7 +120,6 @@ type Node struct {
 	view      View
 
 	isDiskFull bool
-	steal      stealHistory
 	// electionCounts counts the elections that this node has won.
 	electionCounts map[Cause]uint64
 

@@ -257,30 +257,36 @@ func TestLeadershipDoesNotCirculateAmongStarvedMembers(t *testing.T) {
 	})
 }
 
-// recordCPUTimes runs for a second without an election, and then gives each server its sample.
-func (s scenario) recordCPUTimes(leader, first, second CPUTimes) {
-	s.requireNoElection(time.Second)
-	for v, sample := range map[*server]CPUTimes{s.leader: leader, s.first: first, s.second: second} {
-		totals := v.process.node.steal.totals
-		v.process.node.RecordCPUTimes(CPUTimes{totals.Busy + sample.Busy, totals.Idle + sample.Idle, totals.Stolen + sample.Stolen})
+func TestLeaderThatItsOwnLoadDelaysStays(t *testing.T) {
+	for name, inject := range map[string]func(s scenario){
+		"log write": func(s scenario) { s.leader.diskStalledUntil = s.now + 5*time.Second },
+		"apply":     func(s scenario) { s.leader.applyStalledUntil = s.now + 5*time.Second },
+		"ticks":     func(s scenario) { s.starve(s.leader, 5*time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(_ *testing.T, s scenario) {
+				s.requestInterval = 10 * time.Millisecond
+				s.runFor(3 * time.Second)
+				s.leader.ownLoad = OwnLoad{UsesCPU: true, IsSaturated: true}
+				inject(s)
+				s.requireNoElection(6 * time.Second)
+			})
+		})
 	}
 }
 
-func TestLeaderWithStolenCPUTimeHandsOverOnlyToAFollowerWithout(t *testing.T) {
-	runScenario(t, func(t *testing.T, s scenario) {
-		s.requestInterval = 10 * time.Millisecond
-		high, low := CPUTimes{Busy: 50, Idle: 20, Stolen: 30}, CPUTimes{Busy: 20, Idle: 79, Stolen: 1}
-		// A follower on an equally contended host loses less, because it has less work.
-		contended := CPUTimes{Busy: 10, Idle: 84, Stolen: 6}
-		for range 5 {
-			s.recordCPUTimes(high, contended, high)
-		}
-		for _, leader := range []CPUTimes{contended, contended, contended, high, high, low, high, high, high} {
-			s.recordCPUTimes(leader, contended, low)
-		}
-		s.waitForSuccessor(500*time.Millisecond, CauseCPUSteal)
-		require.Same(t, s.second, s.findLeader())
-	})
+func TestSaturatedLeaderWithAStalledDiskHandsOver(t *testing.T) {
+	for name, saturatedDuration := range map[string]time.Duration{"load ends": time.Second, "load lasts": maxSaturatedTicks * TickInterval} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(_ *testing.T, s scenario) {
+				s.leader.ownLoad, s.leader.diskStalledUntil = OwnLoad{IsSaturated: true}, s.now+saturatedDuration+2*time.Second
+				s.leader.propose()
+				s.requireNoElection(saturatedDuration - 2*TickInterval)
+				s.leader.ownLoad.IsSaturated = name == "load lasts"
+				s.waitForSuccessor(700*time.Millisecond, CauseSlowDisk)
+			})
+		})
+	}
 }
 
 func TestFailedTransferStartsANewLeaderTerm(t *testing.T) {

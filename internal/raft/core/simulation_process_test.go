@@ -39,6 +39,7 @@ type server struct {
 	diskDelay                                             time.Duration
 	diskStalledUntil, applyStalledUntil, readStalledUntil time.Duration
 	isDiskFull                                            bool
+	ownLoad                                               OwnLoad
 	// writesUntilFailure, if positive, counts down to a write that fails.
 	writesUntilFailure int
 	blockedUntil       [8]time.Duration
@@ -186,6 +187,7 @@ func (p *process) StartTimer(timer Timer, delay time.Duration) {
 	version, deadline := p.timerVersions[timer], p.simulation.now+delay
 	p.schedule(delay+p.simulation.drawDuration(200*time.Microsecond), func() {
 		if p.timerVersions[timer] == version {
+			p.node.SetOwnLoad(p.ownLoad)
 			p.node.HandleTimer(timer, p.simulation.now-deadline)
 		}
 	})

@@ -30,11 +30,18 @@ type tickerState struct {
 	// discardIndex is the argument of DiscardLog.
 	discardIndex uint64
 	cpu          cpuHistory
+	ownLoad      OwnLoad
+	// unsaturatedTicks counts the ticks since the last one with OwnLoad.IsSaturated.
+	unsaturatedTicks int
 }
 
 func (n *Node) handleTick(lateness time.Duration) {
 	t := &n.ticker
-	t.cpu.recordTick(lateness)
+	t.cpu.recordTick(lateness, t.ownLoad.UsesCPU)
+	if t.unsaturatedTicks++; t.ownLoad.IsSaturated {
+		t.unsaturatedTicks = 0
+	}
+	t.ownLoad = OwnLoad{}
 	if n.recovery.lacksAnswer {
 		n.recovery.lackingTicks++
 	}

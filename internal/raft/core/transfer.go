@@ -15,12 +15,14 @@ const (
 	// A leader whose log write or apply takes this long hands over to a follower.
 	stalledWriteTicks = 5
 	stalledApplyTicks = 30
-	// So does one that ran starvedTickCount of its last 32 ticks starvedLateness late, if the last
+	// While it is saturated, only one that takes maxSaturatedTicks counts as a fault.
+	maxSaturatedTicks = 100
+	// So does one that ran starvedTickCount of its last 32 ticks starvedLateness late without using the CPU, if the last
 	// minPunctualTicks of a follower were less than a tick late.
 	starvedTickCount = 3
 	starvedLateness  = 2 * TickInterval
 	minPunctualTicks = 20
-	// The load itself may starve whichever member leads. So a member that has handed over for that
+	// The other processes of its machine may starve whichever member leads. So a member that has handed over for that
 	// reason is no candidate for another such transfer during cpuBackoffTicks.
 	cpuBackoffTicks = 6000
 )
@@ -34,8 +36,8 @@ type cpuHistory struct {
 	backoffTicks  int
 }
 
-func (h *cpuHistory) recordTick(lateness time.Duration) {
-	if h.lateTicks <<= 1; lateness >= starvedLateness {
+func (h *cpuHistory) recordTick(lateness time.Duration, usesCPU bool) {
+	if h.lateTicks <<= 1; lateness >= starvedLateness && !usesCPU {
 		h.lateTicks |= 1
 	}
 	if h.punctualTicks++; lateness >= TickInterval {
@@ -72,28 +74,40 @@ func (n *Node) tickTransfer() {
 // transferIfImpaired hands over to a follower that does not share this leader's impairment.
 func (n *Node) transferIfImpaired() {
 	switch {
-	case n.appender.writeTicks >= stalledWriteTicks:
+	case n.isStalled(n.appender.writeTicks, stalledWriteTicks):
 		// A follower that is no further than this log has an equally slow disk.
 		_, durable := n.log.GetBounds()
 		n.transferToBest(CauseSlowDisk, func(_ *Link, matchIndex uint64) bool { return matchIndex > durable.Index })
-	case n.applier.applyTicks >= stalledApplyTicks:
+	case n.isStalled(n.applier.applyTicks, stalledApplyTicks):
 		n.transferToBest(CauseSlowApply, func(*Link, uint64) bool { return true })
 	case n.isDiskFull && n.hasQuorumWithSpace():
 		n.transferToBest(CauseDiskFull, func(l *Link, _ uint64) bool { return !l.condition.isDiskFull })
 	case bits.OnesCount32(n.ticker.cpu.lateTicks) >= starvedTickCount:
-		n.transferForCPU(CauseSlowCPU, func(followerCondition) bool { return true })
-	case n.steal.getLevel() == stealHigh:
-		n.transferForCPU(CauseCPUSteal, func(c followerCondition) bool { return c.hasLowSteal })
+		if n.transferToBest(CauseSlowCPU, func(l *Link, _ uint64) bool { return l.condition.isPunctual && !l.condition.isDiskFull }) {
+			n.ticker.cpu = cpuHistory{backoffTicks: cpuBackoffTicks}
+		}
 	}
 }
 
-func (n *Node) transferForCPU(cause Cause, isEligible func(followerCondition) bool) {
-	if n.transferToBest(cause, func(l *Link, _ uint64) bool {
-		return l.condition.isPunctual && !l.condition.isDiskFull && isEligible(l.condition)
-	}) {
-		n.ticker.cpu = cpuHistory{backoffTicks: cpuBackoffTicks}
-	}
+// isStalled reports whether a write or an apply of elapsedTicks shows a fault. A delay that the leader's own load
+// explains does not, because a successor would get the same load.
+func (n *Node) isStalled(elapsedTicks, limitTicks int) bool {
+	return min(elapsedTicks, n.ticker.unsaturatedTicks) >= limitTicks || elapsedTicks >= max(limitTicks, maxSaturatedTicks)
 }
+
+// OwnLoad describes the work of the process since the previous tick.
+type OwnLoad struct {
+	// UsesCPU means that the process has been running, so that a late tick is not due to other processes.
+	UsesCPU bool
+	// IsSaturated means that its own work queues for the processors, or keeps the disk busy.
+	IsSaturated bool
+}
+
+// HasLeaderWork reports whether the node leads a group that was not idle at the last tick.
+func (n *Node) HasLeaderWork() bool { return n.isLeader() && !n.ticker.isLeaderIdle }
+
+// SetOwnLoad precedes each tick while HasLeaderWork.
+func (n *Node) SetOwnLoad(load OwnLoad) { n.ticker.ownLoad = load }
 
 // transferToBest begins a transfer to a listed voter for which isEligible holds, and reports whether there is one.
 func (n *Node) transferToBest(cause Cause, isEligible func(l *Link, matchIndex uint64) bool) bool {

@@ -106,6 +106,8 @@ type Config struct {
 	DiskReserveBytes int64
 	// IsStateMachineFull, if set, also makes the disk count as full. It must not block.
 	IsStateMachineFull func() bool
+	// MeasureLoad, if set, keeps a leader from handing over because of its own load. It must not block.
+	MeasureLoad func() OwnLoad
 }
 
 // Entry is a committed log entry. Data is read-only, and empty for Raft's own entries.
@@ -120,6 +122,7 @@ type (
 	Status       = core.Status
 	MemberStatus = core.MemberStatus
 	Outcome      = core.Outcome
+	OwnLoad      = core.OwnLoad
 )
 
 // Roles and outcomes.

@@ -47,6 +47,9 @@ func (r *Replica) runTimer(name core.Timer) {
 	if t := &r.timers[name]; !t.deadline.IsZero() && !now.Before(t.deadline) {
 		lateness := now.Sub(t.deadline)
 		t.deadline = time.Time{}
+		if name == core.TimerTick && r.config.MeasureLoad != nil && r.node.HasLeaderWork() {
+			r.node.SetOwnLoad(r.config.MeasureLoad())
+		}
 		r.node.HandleTimer(name, lateness/time.Duration(r.config.TickFactor))
 	}
 }

@@ -39,8 +39,7 @@ type maintainer struct {
 	idleIndex uint64
 	idleSince time.Time
 	// spareBytes is the part of the disk that the log may use.
-	spareBytes     int64
-	cpuTimesReadAt time.Time
+	spareBytes int64
 }
 
 func (r *Replica) runMaintenance() {
@@ -71,7 +70,6 @@ func (m *maintainer) maintainLog() error {
 		m.cachedIndex, m.cachedSince = appliedIndex, time.Now()
 	}
 	m.measureDisk()
-	m.measureSteal()
 	checkpointBytes := min(m.config.CheckpointBytes, max(m.spareBytes/2, minCheckpointBytes))
 	retainedIndex := m.findRetainedIndex(checkpointBytes)
 	if m.isOwnDiskFull.Load() {
