@@ -86,7 +86,7 @@ func (s *DamagedStore) ReadChunk(start, end Cursor) (Chunk, error) {
 	case err == nil && isAtEnd:
 		return Chunk{builder.Effects, end, s.index}, nil
 	case lastKey == nil:
-		return Chunk{}, fmt.Errorf("%w: slot %d is unreadable at key %q: %w", ErrCorruption, start.Slot, start.Key, err)
+		return Chunk{}, fmt.Errorf("%w: the keys from slot %d on are unreadable: %w", ErrCorruption, start.Slot, err)
 	}
 	return Chunk{builder.Effects, decodeDiskCursor(append(lastKey, 0)), s.index}, nil
 }

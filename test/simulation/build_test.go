@@ -35,7 +35,7 @@ var thresholds = map[string]map[string]string{
 		"minLargeEntryBytes": "256", "maxLargeEntryBytes": "2 << 10",
 	},
 	"shard/rebuild": {"minTableBytes": "8 << 10", "partBytes": "8 << 10"},
-	"storage":       {"minSegmentBytes": "512", "overlayRotationBytes": "512", "maxResidentBytes": "256"},
+	"storage":       {"scrubPassDelay": "time.Second", "scrubReadInterval": "time.Millisecond", "minSegmentBytes": "512", "overlayRotationBytes": "512", "maxResidentBytes": "256"},
 }
 
 func getSourcePath(path string) string {
