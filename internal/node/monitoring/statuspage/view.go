@@ -196,6 +196,8 @@ func assessReplica(node api.NodeStatus) condition {
 		return condition{down, node.ClientAddress + " (unresponsive)"}
 	case node.IsDiskFull:
 		return condition{degraded, node.ClientAddress + " (disk full)"}
+	case node.DataFault != "":
+		return condition{degraded, node.ClientAddress + " (" + node.DataFault + ")"}
 	case node.Role == api.RoleLearner || node.Role == api.RoleRetiring:
 		return condition{degraded, fmt.Sprintf("%s (%s)", node.ClientAddress, node.Role)}
 	}
@@ -218,6 +220,8 @@ func assessShard(shard api.ShardStatus) condition {
 		return condition{degraded, fmt.Sprintf("%d of %d voters", voterCount, api.ReplicaCount)}
 	case slices.ContainsFunc(shard.Replicas, func(node api.NodeStatus) bool { return node.IsDiskFull }):
 		return condition{degraded, "disk full"}
+	case slices.ContainsFunc(shard.Replicas, func(node api.NodeStatus) bool { return node.DataFault != "" }):
+		return condition{degraded, "a replica lacks data"}
 	case shard.IsDraining:
 		return condition{healthy, "draining"}
 	}
