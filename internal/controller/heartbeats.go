@@ -188,10 +188,21 @@ func (l *leader) listSilentNodes(now time.Time) (silentNodes []string) {
 	}
 	l.machine.read(func(state *clusterstate.State) {
 		for address, node := range state.Nodes {
-			if !node.IsDown && l.heartbeats.measureSilence(address, now) > nodeTimeout {
+			if !node.IsDown && l.heartbeats.measureSilence(address, now) > l.chooseNodeTimeout(state, node, now) {
 				silentNodes = append(silentNodes, address)
 			}
 		}
 	})
 	return silentNodes
+}
+
+// chooseNodeTimeout is short for a replica that its leader cannot reach either. Clients that read from replicas
+// use it for as long as it is listed, and node-redis waits for ever for one that its refresh after 5 s still finds.
+func (l *leader) chooseNodeTimeout(state *clusterstate.State, node *clusterstate.Node, now time.Time) time.Duration {
+	if node.Shard != nil && state.Shards[*node.Shard] != nil {
+		if report := l.heartbeats.getLeaderReport(state.Shards[*node.Shard], now); report != nil && slices.Contains(report.InactiveMembers, node.PeerAddress) {
+			return nodeTimeout / 2
+		}
+	}
+	return nodeTimeout
 }

@@ -66,3 +66,21 @@ func TestShardWithoutAMajorityStopsServingBeforeTheNodeTimeout(t *testing.T) {
 	recordReport("a", leaderReport, 3*time.Second)
 	requireStatus(5*time.Second, true) // The leader's report is newer than that of c.
 }
+
+func TestReplicaThatItsLeaderHasLostIsMarkedDownEarly(t *testing.T) {
+	now := time.Unix(1000, 0)
+	state, shard := clusterstate.New(), &clusterstate.Shard{}
+	shard.Leader, state.Shards[0] = "a", shard
+	for _, address := range []string{"a", "lost", "silent"} {
+		state.Nodes[address] = &clusterstate.Node{}
+		state.Nodes[address].PeerAddress, state.Nodes[address].Shard = address, &shard.ID
+	}
+	l := &leader{controller: &controller{machine: &machine{state: state}}, heartbeats: newHeartbeatTable(now)}
+	report := api.ReplicaReport{Leadership: &api.LeaderReport{InactiveMembers: []string{"lost"}}}
+	for range nodeTimeout / 2 / failureCheckInterval {
+		now = now.Add(failureCheckInterval)
+		l.heartbeats.record(api.Heartbeat{PeerAddress: "a", Replica: &report}, now)
+		require.Empty(t, l.listSilentNodes(now))
+	}
+	require.Equal(t, []string{"lost"}, l.listSilentNodes(now.Add(failureCheckInterval)))
+}

@@ -20,7 +20,7 @@ func TestNodeClients(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	for library, args := range map[string][]string{
 		"ioredis": {"node/counters.js", "ioredis"}, "node-redis": {"node/counters.js", "node-redis"}, "BullMQ": {"node/purchases.js"},
-		"ioredis with replicas": {"node/counters.js", "ioredis-replicas"},
+		"ioredis with replicas": {"node/counters.js", "ioredis-replicas"}, "node-redis with replicas": {"node/counters.js", "node-redis-replicas"},
 	} {
 		t.Run(library, func(t *testing.T) {
 			runScenario(t, func(seed string) driver { return startNodeDriver(t, args, seed) })
