@@ -116,11 +116,11 @@ func TestReusedBackupNameIsNotTakenForTheBase(t *testing.T) {
 	c.takeBackup("monday", "")
 	c.takeBackup("tuesday", "monday")
 	require.NoError(t, os.RemoveAll(c.parent+"/monday"))
-	c.setValue("a", 1)
-	c.takeBackup("monday", "")
+	// The new pack has the length of the old one, and another value.
+	other := startBackupChain(t, c.parent)
+	other.setValue("a", 1)
+	other.takeBackup("monday", "")
 	clustertest.RequireFailure(t, "backup tuesday cannot be restored: it needs monday", "backup", "prune", "--dir", c.parent, "--keep", "2")
-	// The unchanged chunk of "a" is now expected in the pack of the new "monday", which has another value.
-	c.setValue("a", 0)
 	c.takeBackup("wednesday", "tuesday", "--trust-base")
 	c.requireRestorable("wednesday")
 
