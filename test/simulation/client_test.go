@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"strings"
@@ -34,6 +35,8 @@ type connection struct {
 	process *simulator.Process
 	// closesAfterWrite makes the next request the last, so that the node sees a disconnect while it runs.
 	closesAfterWrite bool
+	// splitsWrite sends requests in two segments, after which the node may forward any transaction.
+	splitsWrite bool
 }
 
 // outcome classifies the reply to an operation.
@@ -98,7 +101,13 @@ func (c *client) exchange(conn *connection, commands ...[]string) (replies []tim
 	for _, command := range commands {
 		request.WriteCommand(command...)
 	}
-	_, err := conn.Write(request.Bytes())
+	unsent := request.Bytes()
+	if conn.splitsWrite {
+		count, _ := conn.Write(unsent[:rand.IntN(len(unsent))]) // The second write fails too.
+		time.Sleep(10 * c.networkLatency)
+		unsent = unsent[count:]
+	}
+	_, err := conn.Write(unsent)
 	if conn.closesAfterWrite && err == nil {
 		err = conn.Conn.(*net.TCPConn).CloseWrite()
 		defer c.disconnect(conn)
@@ -133,10 +142,11 @@ func (c *client) sendPipeline(conn *connection, operations ...*operation) (isExe
 		c.Logf("send to %s: %v", conn.node.Name, o)
 	}
 	replies := c.exchange(conn, commands...)
+	defer func() { conn.splitsWrite = false }()
 	var outcomes []outcome
 	for index, o := range operations {
 		if end := endIndexes[index]; end > len(replies) {
-			outcomes = append(outcomes, c.recordLostReply(o))
+			outcomes = append(outcomes, c.recordLostReply(conn, o))
 		} else {
 			start := append([]int{0}, endIndexes...)[index]
 			outcomes = append(outcomes, c.recordReply(conn, o, replies[start:end]))
@@ -146,16 +156,19 @@ func (c *client) sendPipeline(conn *connection, operations ...*operation) (isExe
 		if outcomes[index] == executed || outcomes[index] == unknown && !o.isRead() {
 			o.group.history = append(o.group.history, o)
 		}
+		if o.isUnknown && !o.isRead() {
+			o.group.unknownCount++
+		}
 	}
 	return !slices.ContainsFunc(outcomes, func(o outcome) bool { return o != executed })
 }
 
 // recordLostReply relies on the node having closed the connection, after which only a forwarded transaction can still run.
-func (c *client) recordLostReply(o *operation) outcome {
+func (c *client) recordLostReply(conn *connection, o *operation) outcome {
 	o.reply, o.isUnknown = "lost", true
 	delete(c.routes, o.group.slot)
 	c.recordEvent("a reply is lost")
-	if !c.isForwarded || o.form != transactionForm {
+	if !c.isForwarded && !conn.splitsWrite || o.form != transactionForm {
 		o.returnedAt = time.Now()
 	}
 	return unknown
@@ -171,8 +184,8 @@ func (c *client) recordReply(conn *connection, o *operation, replies []timedRepl
 	}
 	if c.usesReplicas && conn.node != c.leaders[conn.node.shard] && o.isRead() {
 		c.recordEvent("a follower answers")
-	} else if !c.isForwarded && last.Kind != resp.KindNull {
-		c.leaders[conn.node.shard] = conn.node
+	} else if o.form == plainForm && last.Kind != resp.KindNull && !o.isFlush() {
+		c.leaders[conn.node.shard], c.lastLeader, c.lastSlot = conn.node, conn.node, o.group.slot
 	}
 	// A watched transaction may abort, and a blocking command may time out, without a cause in the history.
 	if last.Kind == resp.KindNull && o.commands != nil && (o.watchedKey != "" || o.commands[0][0] == "BLPOP") {
@@ -191,7 +204,7 @@ func (c *client) recordError(o *operation, text string) outcome {
 		return redirected
 	case code == "UNAVAILABLE" && strings.Contains(text, "a later one"):
 		return overtaken
-	case code == "UNAVAILABLE", code == "OOM":
+	case code == "UNAVAILABLE", code == "OOM", strings.Contains(text, "exceeded the time limit"):
 		delete(c.routes, o.group.slot)
 		return refused
 	case code == "UNKNOWNOUTCOME":

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/node"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -17,7 +18,8 @@ import (
 )
 
 const (
-	shardCount = 2
+	shardCount    = 2
+	snapshotEvent = "installed a snapshot"
 	// progressTimeout bounds each wait once no fault is active.
 	progressTimeout = 60 * time.Second
 )
@@ -25,13 +27,15 @@ const (
 // cluster is two shards and their controllers. Like all state of a schedule, it needs no lock.
 type cluster struct {
 	*simulator.World
+	*settings
 	nodes, controllers []*member
 	admin              *admin.Client
 	// leaders holds the node of each shard that has last answered a request.
 	leaders [shardCount]*member
-	events  map[string]bool
-	// logMessages counts the messages of all processes.
-	logMessages map[string]int
+	// lastLeader has given the last answer, for lastSlot.
+	lastLeader *member
+	lastSlot   slot.ID
+	events     map[string]bool
 }
 
 // member is a node or a controller, which is restarted whenever it ends.
@@ -49,9 +53,9 @@ type member struct {
 	lastLogLine string
 }
 
-// startCluster gives the store of each node storeKiB of memory.
-func startCluster(world *simulator.World, storeKiB int64) *cluster {
-	c := &cluster{World: world, events: map[string]bool{}, logMessages: map[string]int{}}
+func startCluster(world *simulator.World, chosen *settings) *cluster {
+	c := &cluster{World: world, settings: chosen, events: map[string]bool{}}
+	c.Latency = c.networkLatency
 	var controllerAddresses, clientAddresses []string
 	configureProcess := func(m *member) node.ProcessConfig {
 		return node.ProcessConfig{
@@ -73,13 +77,15 @@ func startCluster(world *simulator.World, storeKiB int64) *cluster {
 		}
 		m.run = func(ctx context.Context) error {
 			return node.Run(ctx, node.Config{
-				ProcessConfig: configureProcess(m), Listen: m.clientAddress, Shard: &m.shard, Machine: m.Name, MemoryBytes: storeKiB << 20, SlowThreshold: -1,
+				ProcessConfig: configureProcess(m), Listen: m.clientAddress, Shard: &m.shard, Machine: m.Name, MemoryBytes: c.storeKiB << 20, SlowThreshold: -1,
 			})
 		}
 		c.nodes, clientAddresses, c.leaders[m.shard] = append(c.nodes, m), append(clientAddresses, m.clientAddress), m
 	}
+	c.lastLeader = c.nodes[0]
 	c.admin = admin.NewClient(clientAddresses[0], clientAddresses[1:]...)
 	for _, m := range c.listMembers() {
+		m.SyncLatency, m.ReadLatency = simulator.ChooseDuration(50*time.Microsecond, 3*time.Millisecond), c.readLatency
 		go c.supervise(m)
 	}
 	return c
@@ -189,7 +195,9 @@ func (h traceHandler) Handle(_ context.Context, record slog.Record) error {
 	for attribute := range record.Attrs {
 		line += " " + attribute.String()
 	}
-	h.cluster.logMessages[record.Message]++
+	if record.Message == snapshotEvent {
+		h.cluster.recordEvent(snapshotEvent)
+	}
 	h.member.lastLogLine = line
 	h.cluster.Logf("%s %s %s", h.member.Name, record.Level, line)
 	return nil

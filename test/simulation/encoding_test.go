@@ -18,6 +18,8 @@ type group struct {
 	slot    slot.ID
 	tags    map[byte]string
 	history []*operation
+	// unknownCount counts the writes with an unknown outcome since the last read of all keys.
+	unknownCount int
 }
 
 func newGroup(name string, id slot.ID) *group {

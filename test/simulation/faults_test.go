@@ -21,43 +21,40 @@ type fault struct {
 }
 
 var (
-	transferFault  = fault{"leadership transfer", (*injector).transferLeadership}
-	killFault      = fault{"kill", (*injector).kill}
-	terminateFault = fault{"terminate", (*injector).terminate}
-	isolationFault = fault{"isolation", (*injector).isolate}
-	powerFault     = fault{"power loss", (*injector).cutPower}
+	transferFault   = fault{"leadership transfer", (*injector).transferLeadership}
+	killFault       = fault{"kill", (*injector).kill}
+	terminateFault  = fault{"terminate", (*injector).terminate}
+	isolationFault  = fault{"isolation", (*injector).isolate}
+	powerFault      = fault{"power loss", (*injector).cutPower}
+	termChangeFault = fault{"term change", (*injector).changeTerm}
+	linkFault       = fault{"cut link", (*injector).cutLink}
+	fullDiskFault   = fault{"full disk", (*injector).fillDisk}
+	suspensionFault = fault{"suspension", (*injector).suspendLeader}
+	cutoverFault    = fault{"cutover", (*injector).startCutover}
 	// damageFaults may destroy the data of a replica, so they hit one replica of each shard.
 	damageFaults = []fault{{"empty disk", (*injector).emptyDisk}, {"flipped bit", (*injector).flipBit}, {"read errors", (*injector).failReads}}
-	// faults lists all kinds. A schedule uses a random subset.
+	// faults lists all kinds.
 	faults = append([]fault{
-		transferFault, killFault, terminateFault, isolationFault, powerFault,
+		transferFault, killFault, terminateFault, isolationFault, powerFault, termChangeFault, linkFault, fullDiskFault, suspensionFault, cutoverFault,
 		{"pause", (*injector).pause},
-		{"term change", (*injector).changeTerm},
-		{"cut link", (*injector).cutLink},
 		{"connection reset", (*injector).resetConnections},
 		{"stalled disk", (*injector).stallDisk},
-		{"full disk", (*injector).fillDisk},
 	}, damageFaults...)
 )
 
 // injector injects the faults of one schedule.
 type injector struct {
 	*cluster
-	enabled []fault
 	// victims holds the only replica of each shard that may lose data or power, or nil if all may lose power.
 	victims              [shardCount]*member
 	isStopped, isPausing bool
+	breakpoint           breakpoint
+	migrator             *migrator
 	activeCount          int
 }
 
 func newInjector(c *cluster) *injector {
-	i := &injector{cluster: c}
-	share := simulator.Choose(0.1, 0.3, 0.6)
-	for _, f := range faults {
-		if simulator.WithProbability(share) {
-			i.enabled = append(i.enabled, f)
-		}
-	}
+	i := &injector{cluster: c, migrator: &migrator{cluster: c, results: map[api.Epoch]api.MigrationState{}}}
 	for shard := range i.victims {
 		if slices.ContainsFunc(damageFaults, i.isEnabled) || simulator.WithProbability(0.5) {
 			i.victims[shard] = simulator.Choose(c.listReplicas(api.ShardID(shard))...)
@@ -70,14 +67,25 @@ func newInjector(c *cluster) *injector {
 }
 
 func (i *injector) isEnabled(f fault) bool {
-	return slices.ContainsFunc(i.enabled, func(other fault) bool { return other.name == f.name })
+	return slices.ContainsFunc(i.faults, func(other fault) bool { return other.name == f.name })
 }
 
 func (i *injector) injectRandomFaults() {
-	meanInterval := simulator.ChooseDuration(200*time.Millisecond, 2*time.Second)
-	for time.Sleep(rand.N(2 * meanInterval)); !i.isStopped && i.enabled != nil; time.Sleep(rand.N(2 * meanInterval)) {
-		i.startFault(simulator.Choose(i.enabled...), simulator.Choose(simulator.Choose(i.leaders[:]...), simulator.Choose(i.nodes...)))
+	for len(i.faults) > 0 && !i.isStopped {
+		time.Sleep(rand.N(2 * i.faultInterval))
+		i.waitForBurst()
+		if simulator.WithProbability(i.breakpointShare) {
+			i.breakpoint = breakpoint{i.lastLeader, rand.IntN(simulator.Choose(20, 200))}
+		} else if simulator.WithProbability(i.leaderShare) {
+			i.startRandomFault(i.lastLeader)
+		} else {
+			i.startRandomFault(simulator.Choose(i.nodes...))
+		}
 	}
+}
+
+func (i *injector) startRandomFault(target *member) {
+	i.startFault(simulator.Choose(i.faults...), target)
 }
 
 func (i *injector) startFault(f fault, target *member) {
@@ -194,6 +202,18 @@ func (i *injector) changeTerm(m *member) {
 	time.Sleep(simulator.ChooseDuration(time.Millisecond, 200*time.Millisecond))
 	i.yieldLeadership(peer, m.peerAddress)
 }
+
+// suspendLeader silences the followers until m ends its leader term, but not until it steps down. Its next leader
+// term then starts in the same Raft term, with no entry between the two.
+func (i *injector) suspendLeader(m *member) {
+	for _, peer := range i.listPeers(m) {
+		defer i.Cut(peer.Machine, m.Machine)()
+	}
+	time.Sleep(simulator.ChooseDuration(600*time.Millisecond, 850*time.Millisecond))
+}
+
+// startCutover moves slots away from the shard of m now, which a breakpoint needs.
+func (i *injector) startCutover(m *member) { i.migrator.runMigration(i.lastSlot, 1-m.shard, false) }
 
 func (i *injector) stallDisk(m *member) {
 	m.StalledUntil = time.Now().Add(chooseFaultDuration())

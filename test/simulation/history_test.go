@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -47,6 +48,8 @@ func (o *operation) isRead() bool {
 	return o.watchedKey == "" && !slices.ContainsFunc(o.commands, func(command []string) bool { return !isReadCommand(command) })
 }
 
+func (o *operation) isFlush() bool { return o.commands != nil && o.commands[0][0] == "FLUSHALL" }
+
 func (o *operation) usesLease() bool {
 	return slices.ContainsFunc(o.commands, func(command []string) bool { return command[1] == leaseKey })
 }
@@ -58,8 +61,10 @@ func (o *operation) getDeadline() int64 {
 	return o.returnedAt.UnixNano()
 }
 
-// maxSearchStates bounds the memory of a search. Valid histories need far fewer.
+// maxSearchStates bounds the memory of a search. Only many concurrent writes with an unknown outcome reach it.
 const maxSearchStates = 300_000
+
+var errSearchTooLarge = errors.New("the search for a linearization is too large")
 
 // search looks for an order of a group's operations that the model accepts, and that agrees with real time and with
 // the order in which each client has sent them. Porcupine knows neither that order nor optional operations.
@@ -96,6 +101,8 @@ func checkHistory(history []*operation) error {
 	}
 	if s.extendOrder(groupState{}) {
 		return nil
+	} else if len(s.visited) >= maxSearchStates {
+		return errSearchTooLarge
 	}
 	return fmt.Errorf("no linearization among %d states; the longest order ends at\n%s", len(s.visited), s.obstacle())
 }

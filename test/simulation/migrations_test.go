@@ -14,6 +14,7 @@ import (
 var (
 	fixedSlotOwners = map[slot.ID]api.ShardID{1: 0, slot.Count - 1: 1}
 	movingSlots     = []slot.ID{slot.Count/2 - 1, slot.Count / 2}
+	dataSlots       = []slot.ID{movingSlots[0], movingSlots[1], 1, slot.Count - 1}
 )
 
 // migrator moves slots back and forth, and cancels some of the moves.
@@ -25,19 +26,20 @@ type migrator struct {
 }
 
 func (m *migrator) runMigrations() {
-	cancelShare := simulator.Choose(0, 0.3, 0.7)
 	for m.isRunning = true; !m.isStopped; time.Sleep(simulator.ChooseDuration(10*time.Millisecond, 2*time.Second)) {
-		ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
-		m.runMigration(ctx, simulator.WithProbability(cancelShare))
-		cancel()
+		m.runMigration(simulator.Choose(movingSlots...), simulator.Choose[api.ShardID](0, 1), simulator.WithProbability(m.cancelShare))
 	}
 	m.isRunning = false
 }
 
 // runMigration ignores errors: a fault, another migration or the current owner explains each.
-func (m *migrator) runMigration(ctx context.Context, isCancelled bool) {
-	slots := simulator.Choose(slot.NewSet(movingSlots[0]), slot.NewSet(movingSlots[1]), slot.NewSet(movingSlots...))
-	destination := simulator.Choose[api.ShardID](0, 1)
+func (m *migrator) runMigration(slotID slot.ID, destination api.ShardID, isCancelled bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+	defer cancel()
+	slots := slot.NewSet(movingSlots...)
+	if slots.Contains(slotID) && simulator.WithProbability(0.7) {
+		slots = slot.NewSet(slotID)
+	}
 	migrations, err := m.admin.StartMigrations(ctx, slots, destination, api.PolicyThrottle)
 	if err != nil || len(migrations) == 0 {
 		migrations, err = m.admin.StartMigrations(ctx, slots, 1-destination, api.PolicyThrottle)

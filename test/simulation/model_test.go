@@ -118,6 +118,12 @@ func (s *groupState) applyOperation(o *operation) (reply string) {
 // applyCommand returns the reply in the form of formatReply.
 func (s *groupState) applyCommand(command []string) (reply string) {
 	name, key, arguments := command[0], command[1], command[2:]
+	if name == "FLUSHALL" {
+		for _, key := range groupKeys {
+			s.setValue(key, "")
+		}
+		return okReply
+	}
 	value := s.getValue(key)
 	switch name {
 	case "GET":

@@ -12,54 +12,80 @@ import (
 const modulePrefix = "github.com/slotkv/slotkv/internal/"
 
 // pausedPackages are the packages, with their subpackages, in which every synchronizing operation is a pause point.
-var pausedPackages = []string{"server", "shard", "storage", "migration", "raft/replica", "rpc/transfer", "redis/keyspace"}
+var pausedPackages = []string{"server", "shard", "storage", "migration", "raft/replica", "rpc/transfer"}
 
 // maxPauseTotal bounds the sum of the pauses at one point, which may be in a loop.
 const maxPauseTotal = 3 * time.Second
 
-// enablePauses selects random pause points. Most schedules concentrate on one package, because a race
+// breakpoint places a fault between two instructions: the goroutine of node that reaches the last of
+// remainingCount points starts it, and pauses.
+type breakpoint struct {
+	node           *member
+	remainingCount int
+}
+
+// enablePauses selects the pause points. A schedule concentrates on a few packages, because a race
 // often needs two pauses close to each other.
 func (i *injector) enablePauses() {
-	focus := modulePrefix + simulator.Choose("server.", "shard.", "shard.", "storage.", "migration/")
-	focusShare, otherShare := simulator.Choose(0, 0.03, 0.1, 0.3), simulator.Choose(0, 0.01, 0.03)
 	i.ConfigurePoint = func(point *simulator.PausePoint) {
-		if !slices.ContainsFunc(pausedPackages, func(name string) bool { return strings.HasPrefix(point.Function, modulePrefix+name) }) {
+		isInPackage := func(name string) bool { return strings.HasPrefix(point.Function, modulePrefix+name) }
+		if !slices.ContainsFunc(pausedPackages, isInPackage) {
 			return
 		}
-		if simulator.WithProbability(otherShare) || strings.HasPrefix(point.Function, focus) && simulator.WithProbability(focusShare) {
-			point.Visit = i.makePause(point)
+		isFocus := slices.ContainsFunc(i.pauseFocus, isInPackage)
+		visit := func() {}
+		if simulator.WithProbability(i.otherShare) || isFocus && simulator.WithProbability(i.focusShare) {
+			visit = i.makeRepeatedPause(point)
 		} else if simulator.WithProbability(0.05) {
-			point.Visit = runtime.Gosched
+			visit = runtime.Gosched
+		}
+		var visitedAt time.Time
+		point.Visit = func() {
+			if !i.isPausing {
+				return
+			}
+			if visit(); isFocus {
+				isRare := time.Since(visitedAt) >= i.rareInterval
+				if visitedAt = time.Now(); isRare && simulator.WithProbability(i.rareShare) {
+					i.pauseAt(point, simulator.ChooseDuration(simulator.Choose(5*time.Millisecond, 300*time.Millisecond), 1500*time.Millisecond))
+				}
+				i.checkBreakpoint(point)
+			}
 		}
 	}
 }
 
-// makePause returns either frequent short pauses, or rare long ones. A long one may start a fault of its node,
-// and thereby places that fault between two instructions.
-func (i *injector) makePause(point *simulator.PausePoint) func() {
+func (i *injector) pauseAt(point *simulator.PausePoint, duration time.Duration) {
+	if duration > time.Millisecond {
+		i.Logf("%s pauses for %v at %s", i.GetProcess().Machine.Name, duration, point.Location)
+	}
+	time.Sleep(duration)
+}
+
+// makeRepeatedPause returns anything from frequent short pauses to occasional long ones.
+func (i *injector) makeRepeatedPause(point *simulator.PausePoint) func() {
 	longest := simulator.Choose(time.Millisecond, 20*time.Millisecond, 200*time.Millisecond, time.Second)
 	probability := simulator.Choose(1, 0.3, 0.1, 0.02)
-	startsFault := longest >= 200*time.Millisecond && i.enabled != nil && simulator.WithProbability(0.3)
 	var total time.Duration
 	var resumesAt time.Time
 	return func() {
-		if !i.isPausing || total >= maxPauseTotal || !simulator.WithProbability(probability) || time.Now().Before(resumesAt) {
-			return
+		if total < maxPauseTotal && simulator.WithProbability(probability) && time.Now().After(resumesAt) {
+			duration := simulator.ChooseDuration(longest/10, longest)
+			// Other goroutines pass the point meanwhile, and afterwards the node gets time to make progress.
+			total, resumesAt = total+duration, time.Now().Add(4*duration)
+			i.pauseAt(point, duration)
 		}
-		machine := i.GetProcess().Machine
-		index := slices.IndexFunc(i.nodes, func(m *member) bool { return m.Machine == machine })
-		if index < 0 {
-			return
-		}
-		duration := simulator.ChooseDuration(longest/10, longest)
-		// Other goroutines pass the point meanwhile, and afterwards the node gets time to make progress.
-		total, resumesAt = total+duration, time.Now().Add(4*duration)
-		if longest > time.Millisecond {
-			i.Logf("%s pauses for %v at %s", machine.Name, duration, point.Location)
-		}
-		if startsFault && i.activeCount < 2 {
-			i.startFault(simulator.Choose(i.enabled...), i.nodes[index])
-		}
-		time.Sleep(duration)
+	}
+}
+
+func (i *injector) checkBreakpoint(point *simulator.PausePoint) {
+	b := &i.breakpoint
+	if b.node == nil || b.node.Machine != i.GetProcess().Machine {
+		return
+	}
+	if b.remainingCount--; b.remainingCount <= 0 {
+		i.startRandomFault(b.node)
+		b.node = nil
+		i.pauseAt(point, simulator.ChooseDuration(20*time.Millisecond, time.Second))
 	}
 }

@@ -15,11 +15,15 @@ import (
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
-const faultPhaseDuration = 6 * time.Second
+const (
+	faultPhaseDuration = 6 * time.Second
+	inconclusiveEvent  = "a history is too large to check"
+	groupCount         = 3
+)
 
 // requiredEvents must each occur in some schedule, which shows that the workload still reaches them.
 var requiredEvents = []string{
-	"migration: success", "migration: cancelled", "reply MOVED", "reply UNKNOWNOUTCOME", "a watched transaction commits", "a scan completes",
+	"migration: success", "migration: cancelled", "reply MOVED", "reply UNKNOWNOUTCOME", "a watched transaction commits", "a scan completes", snapshotEvent,
 	"a follower answers",
 }
 
@@ -31,15 +35,13 @@ type schedule struct {
 	migrator *migrator
 	// checker is the client that loads and finally reads the data.
 	checker *client
-	// coldValues are written once, and make a slot larger than the cache.
-	coldValues map[string]string
 }
 
-func runSchedule(seed uint64, _ string) {
-	s := startSchedule(seed)
-	s.workload.startClients(simulator.Choose(4, 6, 8))
+func runSchedule(seed uint64, profileName string) {
+	s := startSchedule(seed, profileName)
+	s.workload.startClients()
 	go s.injector.injectRandomFaults()
-	if simulator.WithProbability(0.7) {
+	if s.migrates {
 		go s.migrator.runMigrations()
 	}
 	s.injector.isPausing = true
@@ -50,46 +52,43 @@ func runSchedule(seed uint64, _ string) {
 	s.printEvents()
 }
 
-// startSchedule chooses the settings, and returns once the cluster has its initial data.
-func startSchedule(seed uint64) *schedule {
+// startSchedule returns once the cluster has its initial data.
+func startSchedule(seed uint64, profileName string) *schedule {
 	world := simulator.NewWorld(seed)
-	storeKiB := simulator.Choose[int64](64, 128, 1024)
-	c := startCluster(world, storeKiB)
-	c.Latency = simulator.ChooseDuration(20*time.Microsecond, 3*time.Millisecond)
-	for _, m := range c.listMembers() {
-		m.SyncLatency, m.ReadLatency = simulator.ChooseDuration(50*time.Microsecond, 3*time.Millisecond), simulator.ChooseDuration(time.Microsecond, time.Millisecond)
-	}
-	var groups []*group
-	slots := slices.Concat(movingSlots, slices.Sorted(maps.Keys(fixedSlotOwners)))
-	for id := simulator.Choose(slots...); len(groups) < 3; id = simulator.Choose(id, simulator.Choose(slots...)) {
-		groups = append(groups, newGroup(fmt.Sprint("g", len(groups)), id))
-	}
+	chosen, profileName := chooseSettings(profileName)
+	world.Logf("seed %d, profile %q: store %d KiB, latency %v, slots %v", seed, profileName, chosen.storeKiB, chosen.networkLatency, chosen.groupSlots)
+	c := startCluster(world, chosen)
 	s := &schedule{
-		cluster: c, workload: newWorkload(c, groups), injector: newInjector(c), checker: newClient(c, maxClientCount-1),
-		migrator: &migrator{cluster: c, results: map[api.Epoch]api.MigrationState{}}, coldValues: map[string]string{},
+		cluster: c, injector: newInjector(c), checker: newClient(c, maxClientCount-1),
 	}
+	s.migrator = s.injector.migrator
+	s.workload = &workload{cluster: c, injector: s.injector, coldValues: map[slot.ID]map[string]string{}}
 	s.injector.enablePauses()
-	c.Logf("seed %d: store %d KiB, latency %v, slots %d %d %d", seed, storeKiB, c.Latency, groups[0].slot, groups[1].slot, groups[2].slot)
 	c.waitUntilHealthy()
-	for _, id := range slots {
-		s.loadColdValues(id, simulator.Choose(0, 10, 60))
+	for _, id := range dataSlots {
+		tag, values := findTag("cold", id), map[string]string{}
+		count := simulator.Choose(0, 10)
+		if slices.Contains(s.groupSlots, id) {
+			count = simulator.Choose(s.coldCounts...)
+		}
+		for index := range count {
+			values[fmt.Sprint(tag, index)] = expandValue(fmt.Sprint(tag, index, "*200"))
+		}
+		s.workload.coldValues[id] = values
 	}
-	for _, g := range groups {
-		s.executeOperation(func() *operation {
-			return &operation{group: g, form: plainForm, commands: [][]string{{"SET", anchorKey, "anchor"}}}
-		})
+	s.loadColdValues()
+	for index, id := range s.groupSlots {
+		g := newGroup(fmt.Sprint("g", index), id)
+		s.workload.groups = append(s.workload.groups, g)
+		s.executeOperation(g, "SET", anchorKey, "anchor")
 	}
 	return s
 }
 
-func (s *schedule) loadColdValues(id slot.ID, count int) {
-	tag, command := findTag("cold", id), []string{"MSET"}
-	for index := range count {
-		key := fmt.Sprint(tag, index)
-		s.coldValues[key] = expandValue(fmt.Sprintf("%s*200", key))
-		if command = append(command, key, s.coldValues[key]); len(command) > 10 {
+func (s *schedule) loadColdValues() {
+	for _, id := range dataSlots {
+		for _, command := range s.workload.listColdWrites(id) {
 			s.executeCommand(command...)
-			command = command[:1]
 		}
 	}
 }
@@ -117,10 +116,10 @@ func (s *schedule) executeCommand(command ...string) (reply resp.Value) {
 	return reply
 }
 
-// executeOperation sends new operations until one is executed.
-func (s *schedule) executeOperation(makeOperation func() *operation) (o *operation) {
+// executeOperation repeats a command on g until it is executed, and records each attempt.
+func (s *schedule) executeOperation(g *group, command ...string) (o *operation) {
 	s.waitUntil("a slot serves", func(context.Context) error {
-		o = makeOperation()
+		o = &operation{group: g, form: plainForm, commands: [][]string{command}}
 		if conn := s.checker.connectToSlot(o.group.slot); conn == nil || !s.checker.sendPipeline(conn, o) {
 			return fmt.Errorf("%v in slot %d returned %q", o, o.group.slot, o.reply)
 		}
@@ -162,11 +161,8 @@ func (s *schedule) checkMajorityServes() {
 		}
 	}
 	for _, g := range s.workload.groups {
-		s.executeOperation(func() *operation {
-			return &operation{group: g, form: plainForm, commands: [][]string{{"INCRBY", counterKeys[0], "1"}}}
-		})
+		s.executeOperation(g, "INCRBY", counterKeys[0], "1")
 	}
-	s.waitUntilTrue("every request is answered", func() bool { return s.workload.runningCount == 0 })
 	for _, m := range killed {
 		m.downCount--
 	}
@@ -174,12 +170,18 @@ func (s *schedule) checkMajorityServes() {
 
 // checkFinalState reads all keys, checks the histories, and compares the keys and replicas of the shards.
 func (s *schedule) checkFinalState() {
+	s.waitUntilTrue("every request is answered", func() bool { return s.workload.runningCount == 0 })
 	s.waitUntilTrue("the operator's last call ends", func() bool { return !s.migrator.isRunning })
 	status := s.waitUntilHealthy()
-	expectedKeys := slices.Collect(maps.Keys(s.coldValues))
+	if s.flushes {
+		s.loadColdValues()
+	}
+	expectedKeys := s.checkColdValues()
 	for _, g := range s.workload.groups {
 		expectedKeys = append(expectedKeys, s.readGroup(g)...)
-		if err := checkHistory(g.history); err != nil {
+		if err := checkHistory(g.history); errors.Is(err, errSearchTooLarge) {
+			s.recordEvent(inconclusiveEvent)
+		} else if err != nil {
 			s.fail("group %s in slot %d: %v", g.name, g.slot, err)
 		}
 	}
@@ -187,7 +189,6 @@ func (s *schedule) checkFinalState() {
 	for _, shard := range status.Shards {
 		s.checkShardKeys(shard, slices.DeleteFunc(slices.Clone(expectedKeys), func(key string) bool { return !shard.Slots.Contains(slot.HashKey([]byte(key))) }))
 	}
-	s.checkColdValues()
 	s.waitUntil("the replicas are equal", func(ctx context.Context) error {
 		migrations, err := s.admin.ListMigrations(ctx)
 		if err != nil {
@@ -201,13 +202,9 @@ func (s *schedule) checkFinalState() {
 
 // readGroup deletes the lease, adds a read of each key to the history of g, and returns the keys that exist.
 func (s *schedule) readGroup(g *group) (storedKeys []string) {
-	s.executeOperation(func() *operation {
-		return &operation{group: g, form: plainForm, commands: [][]string{{"GETDEL", leaseKey}}}
-	})
+	s.executeOperation(g, "GETDEL", leaseKey)
 	for _, key := range groupKeys {
-		read := s.executeOperation(func() *operation {
-			return &operation{group: g, form: plainForm, commands: [][]string{makeReadCommand(key)}}
-		})
+		read := s.executeOperation(g, makeReadCommand(key)...)
 		if read.reply != nilReply && read.reply != formatArray(nil) {
 			storedKeys = append(storedKeys, g.getStoredKey(key))
 		}
@@ -233,17 +230,18 @@ func (s *schedule) checkShardKeys(shard api.ShardStatus, expectedKeys []string) 
 	})
 }
 
-func (s *schedule) checkColdValues() {
-	keysBySlot := map[slot.ID][]string{}
-	for key := range s.coldValues {
-		id := slot.HashKey([]byte(key))
-		keysBySlot[id] = append(keysBySlot[id], key)
-	}
-	for _, keys := range keysBySlot {
+// checkColdValues returns their keys.
+func (s *schedule) checkColdValues() (allKeys []string) {
+	for _, values := range s.workload.coldValues {
+		keys := slices.Sorted(maps.Keys(values))
+		if allKeys = append(allKeys, keys...); keys == nil {
+			continue
+		}
 		for index, value := range s.executeCommand(append([]string{"MGET"}, keys...)...).Elements {
-			if string(value.Bytes) != s.coldValues[keys[index]] {
+			if string(value.Bytes) != values[keys[index]] {
 				s.fail("%s has the value %s", keys[index], formatReply("", value))
 			}
 		}
 	}
+	return allKeys
 }

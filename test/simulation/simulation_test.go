@@ -29,7 +29,8 @@ var (
 	firstSeed      = flag.Uint64("first-seed", 1, "the seed of the first schedule")
 	scheduleCount  = flag.Int("schedules", defaultScheduleCount, "the number of schedules")
 	runDuration    = flag.Duration("duration", 0, "run schedules for this long, instead of -schedules")
-	buildDirectory = flag.String("build-directory", "", "keep the binary here; its arguments are a seed and a scenario")
+	buildDirectory = flag.String("build-directory", "", "keep the binary here; its arguments are a seed and a profile")
+	profileFlag    = flag.String("profile", "", "give all schedules this profile")
 	maxFailures    = flag.Int("max-failures", 5, "stop after this many failed schedules")
 )
 
@@ -57,8 +58,8 @@ type scheduleResult struct {
 	err   error
 }
 
-// executeSchedule runs a scenario, or the random faults if scenarioName is empty.
-func executeSchedule(binaryPath, scenarioName string, seed uint64) scheduleResult {
+// executeSchedule lets the seed choose the profile if profileName is empty.
+func executeSchedule(binaryPath, profileName string, seed uint64) scheduleResult {
 	// The name has a fixed length, because the addresses of allocations must not vary.
 	directory := fmt.Sprintf("/dev/shm/slotkv-simulation-%010d-%010d", os.Getpid(), directoryCount.Add(1))
 	if err := os.Mkdir(directory, 0o700); err != nil {
@@ -67,7 +68,7 @@ func executeSchedule(binaryPath, scenarioName string, seed uint64) scheduleResul
 	defer os.RemoveAll(directory)
 	ctx, cancel := context.WithTimeout(context.Background(), hangTimeout)
 	defer cancel()
-	process := exec.CommandContext(ctx, binaryPath, fmt.Sprint(seed), scenarioName)
+	process := exec.CommandContext(ctx, binaryPath, fmt.Sprint(seed), profileName)
 	process.Dir, process.Env = directory, simulator.Environment
 	// A file, unlike a pipe, costs the parent no wakeup for each line.
 	traceFile, err := os.Create(directory + "/trace")
@@ -95,7 +96,7 @@ func (r scheduleResult) describeFailure() string {
 }
 
 // runSchedules passes the result of each seed from *firstSeed on to handle, one at a time, until that returns false.
-func runSchedules(binaryPath, scenarioName string, count, workerCount int, handle func(scheduleResult) (more bool)) {
+func runSchedules(binaryPath, profileName string, count, workerCount int, handle func(scheduleResult) (more bool)) {
 	var mutex sync.Mutex
 	var startedCount atomic.Int64
 	var isStopped atomic.Bool
@@ -103,7 +104,7 @@ func runSchedules(binaryPath, scenarioName string, count, workerCount int, handl
 	for range workerCount {
 		workers.Go(func() {
 			for index := startedCount.Add(1) - 1; index < int64(count) && !isStopped.Load(); index = startedCount.Add(1) - 1 {
-				result := executeSchedule(binaryPath, scenarioName, *firstSeed+uint64(index))
+				result := executeSchedule(binaryPath, profileName, *firstSeed+uint64(index))
 				mutex.Lock()
 				if !handle(result) {
 					isStopped.Store(true)
@@ -116,16 +117,16 @@ func runSchedules(binaryPath, scenarioName string, count, workerCount int, handl
 }
 
 // checkSchedules fails t for each failed schedule, and returns the number of schedules in which each event occurred.
-func checkSchedules(t *testing.T, binaryPath, scenarioName string, count int) (eventCounts map[string]int) {
+func checkSchedules(t *testing.T, binaryPath, profileName string, count int) (eventCounts map[string]int) {
 	if *replaySeed != 0 {
-		result := executeSchedule(binaryPath, scenarioName, *replaySeed)
+		result := executeSchedule(binaryPath, profileName, *replaySeed)
 		fmt.Print(result.trace)
 		require.NoError(t, result.err)
 		return nil
 	}
 	eventCounts = map[string]int{}
 	startedAt, failureCount := time.Now(), 0
-	runSchedules(binaryPath, scenarioName, count, runtime.GOMAXPROCS(0), func(result scheduleResult) bool {
+	runSchedules(binaryPath, profileName, count, runtime.GOMAXPROCS(0), func(result scheduleResult) bool {
 		eventCounts["schedule"]++
 		if _, events, isFound := strings.Cut(result.trace, "\n"+eventsPrefix); isFound {
 			for event := range strings.SplitSeq(strings.TrimSpace(events), ";") {
@@ -134,7 +135,7 @@ func checkSchedules(t *testing.T, binaryPath, scenarioName string, count int) (e
 		}
 		if result.err != nil {
 			failureCount++
-			t.Errorf("replay: go test ./test/simulation -v -run '^%s$' -seed %d\n%s", t.Name(), result.seed, result.describeFailure())
+			t.Errorf("replay: go test ./test/simulation -v -run '^%s$' -profile '%s' -seed %d\n%s", t.Name(), profileName, result.seed, result.describeFailure())
 		}
 		return failureCount < *maxFailures && (*runDuration == 0 || time.Since(startedAt) < *runDuration)
 	})
@@ -151,8 +152,9 @@ func TestSimulation(t *testing.T) {
 		if *runDuration > 0 {
 			count = 1 << 30
 		}
-		eventCounts := checkSchedules(t, binaryPath, "", count)
-		if eventCounts["schedule"] >= defaultScheduleCount {
+		eventCounts := checkSchedules(t, binaryPath, *profileFlag, count)
+		require.LessOrEqual(t, eventCounts[inconclusiveEvent], 1+eventCounts["schedule"]/1000, inconclusiveEvent)
+		if eventCounts["schedule"] >= defaultScheduleCount && *profileFlag == "" {
 			for _, event := range requiredEvents {
 				require.NotZero(t, eventCounts[event], "no schedule had the event %q", event)
 			}

@@ -113,7 +113,12 @@ func (f *file) Preallocate(_, _ int64) error { return nil }
 
 func (f *file) ReadAt(data []byte, offset int64) (int, error) {
 	if f.isTable {
-		if f.disk.waitForDevice(f.disk.ReadLatency); f.disk.HasReadErrors {
+		// One read in twenty is slow, so that much can happen between its start and its end.
+		latency := f.disk.ReadLatency
+		if WithProbability(0.05) {
+			latency *= 20
+		}
+		if f.disk.waitForDevice(latency); f.disk.HasReadErrors {
 			return 0, syscall.EIO
 		}
 	}

@@ -1,0 +1,192 @@
+package simulation
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
+)
+
+func (w *workload) sendOperation(c *client, g *group) {
+	if conn := c.connectToSlot(g.slot); conn != nil {
+		c.sendPipeline(conn, w.makeOperation(g, chooseForm()))
+	}
+}
+
+// readAllKeys shows which writes have taken effect, and so keeps the search for a linearization small.
+func (w *workload) readAllKeys(c *client, g *group) {
+	o := &operation{group: g, form: transactionForm}
+	for _, key := range groupKeys {
+		o.commands = append(o.commands, makeReadCommand(key))
+	}
+	if conn := c.connectToSlot(g.slot); conn != nil && c.sendPipeline(conn, o) {
+		g.unknownCount = 0
+	}
+}
+
+// sendPipeline sometimes includes another group, whose slot the node may not serve.
+func (w *workload) sendPipeline(c *client, g *group) {
+	if conn := c.connectToSlot(g.slot); conn != nil {
+		conn.closesAfterWrite = simulator.WithProbability(0.05)
+		var operations []*operation
+		for range 2 + rand.IntN(3) {
+			operations = append(operations, w.makeOperation(simulator.Choose(g, g, g, g, simulator.Choose(w.groups...)), chooseForm()))
+		}
+		c.sendPipeline(conn, operations...)
+	}
+}
+
+// sendSplitPipeline sends a command and a transaction in two segments to a node that never serves their slot.
+// The node may take the second for a transaction to forward.
+func (w *workload) sendSplitPipeline(c *client, g *group) {
+	if owner, isFixed := fixedSlotOwners[g.slot]; isFixed {
+		if conn := c.connectToNode(simulator.Choose(w.listReplicas(1 - owner)...)); conn != nil {
+			conn.splitsWrite = true
+			c.sendPipeline(conn, w.makeOperation(g, plainForm), w.makeOperation(g, transactionForm))
+		}
+	}
+}
+
+// sendReads sends a pipeline that a follower can answer.
+func (w *workload) sendReads(c *client, g *group) {
+	if conn := c.connectToSlot(g.slot); conn != nil {
+		var operations []*operation
+		for range 1 + rand.IntN(2) {
+			o := &operation{group: g, form: chooseForm()}
+			for len(o.commands) == 0 || o.form != plainForm && simulator.WithProbability(0.6) {
+				o.commands = append(o.commands, makeReadCommand(simulator.Choose(w.generators...)(w)[1]))
+			}
+			operations = append(operations, o)
+		}
+		c.sendPipeline(conn, operations...)
+	}
+}
+
+func (w *workload) sendWatchedTransaction(c *client, g *group) {
+	conn, key := c.connectToSlot(g.slot), simulator.Choose(w.generators...)(w)[1]
+	if conn == nil || key == leaseKey {
+		return
+	}
+	watch, read := &operation{group: g, watchedKey: key}, &operation{group: g, form: plainForm, commands: [][]string{makeReadCommand(key)}}
+	if !c.sendPipeline(conn, watch, read) {
+		c.exchange(conn, []string{"UNWATCH"})
+		return
+	}
+	time.Sleep(simulator.ChooseDuration(w.minWatchDuration, 2*time.Second))
+	transaction := w.makeOperation(g, transactionForm)
+	if transaction.watchedKey = key; c.sendPipeline(conn, transaction) {
+		c.recordEvent("a watched transaction commits")
+	}
+}
+
+func (w *workload) sendBlockingPop(c *client, g *group) {
+	if conn := c.connectToSlot(g.slot); conn != nil {
+		c.sendPipeline(conn, &operation{group: g, form: plainForm, commands: [][]string{{"BLPOP", simulator.Choose(listKeys...), "0.3"}}})
+	}
+}
+
+// rewriteColdValues causes evictions and checkpoints.
+func (w *workload) rewriteColdValues(c *client, g *group) {
+	if conn := c.connectToSlot(g.slot); conn != nil {
+		c.exchange(conn, w.listColdWrites(g.slot)...)
+	}
+}
+
+func (w *workload) listColdWrites(id slot.ID) (commands [][]string) {
+	for keys := range slices.Chunk(slices.Sorted(maps.Keys(w.coldValues[id])), 4) {
+		command := []string{"MSET"}
+		for _, key := range keys {
+			command = append(command, key, w.coldValues[id][key])
+		}
+		commands = append(commands, command)
+	}
+	return commands
+}
+
+// flushShard records FLUSHALL in the history of each group that the shard may own. It takes several entries,
+// so it often starts a fault.
+func (w *workload) flushShard(c *client, g *group) {
+	conn := c.connectToSlot(g.slot)
+	if conn == nil {
+		return
+	}
+	if len(w.faults) > 0 && simulator.WithProbability(0.3) {
+		w.injector.breakpoint = breakpoint{conn.node, rand.IntN(2000)}
+	}
+	flush := operation{client: c.index, group: g, form: plainForm, commands: [][]string{{"FLUSHALL", ""}}, calledAt: time.Now()}
+	w.Logf("send to %s: %v", conn.node.Name, &flush)
+	result := unknown
+	if replies := c.exchange(conn, []string{"FLUSHALL"}); len(replies) > 0 {
+		result = c.recordReply(conn, &flush, replies)
+	}
+	w.Logf("reply from %s: %v: %s", conn.node.Name, &flush, flush.reply)
+	for _, g := range w.groups {
+		owner, isFixed := fixedSlotOwners[g.slot]
+		if o := flush; (result == executed || result == unknown) && (!isFixed || owner == conn.node.shard) {
+			o.group, o.isUnknown = g, result == unknown || !isFixed
+			g.history = append(g.history, &o)
+		}
+	}
+}
+
+// recreateAnchor passes through a state that scanKeys must never see.
+func (w *workload) recreateAnchor(c *client, g *group) {
+	if conn := c.connectToSlot(g.slot); conn != nil {
+		c.sendPipeline(conn, &operation{group: g, form: simulator.Choose(transactionForm, scriptForm), commands: [][]string{
+			{"DEL", anchorKey}, {"SET", phantomKey, w.makeValue()}, {"SET", stringKeys[0], w.makeValue()}, {"DEL", phantomKey}, {"SET", anchorKey, w.makeValue()},
+		}})
+	}
+}
+
+// scanKeys lists the keys of one tag or of a whole shard, on any node of the shard.
+func (w *workload) scanKeys(c *client, g *group) {
+	conn := c.connectToSlot(g.slot)
+	if conn == nil {
+		return
+	}
+	pattern := simulator.Choose(g.tags['a']+"*", g.tags['b']+"*", "{"+g.name+"*")
+	keys, err := c.listKeys(conn, pattern, simulator.Choose("", "3", "100"))
+	if err != nil {
+		return
+	}
+	c.recordEvent("a scan completes")
+	anchor := g.getStoredKey(anchorKey)
+	owner, isFixed := fixedSlotOwners[g.slot]
+	if isFixed && !w.flushes && owner == conn.node.shard && strings.HasPrefix(anchor, strings.TrimSuffix(pattern, "*")) && !slices.Contains(keys, anchor) {
+		c.fail("a scan of %s on %s has missed %s: %v", pattern, conn.node.Name, anchor, keys)
+	}
+	if slices.Contains(keys, g.getStoredKey(phantomKey)) || len(slices.Compact(slices.Clone(keys))) != len(keys) {
+		c.fail("a scan of %s on %s lists a key twice, or one that never existed: %v", pattern, conn.node.Name, keys)
+	}
+}
+
+// listKeys returns the sorted result of SCAN with pageLength, or of KEYS if that is empty.
+func (c *client) listKeys(conn *connection, pattern, pageLength string) (keys []string, err error) {
+	for cursor := "0"; ; {
+		command := []string{"SCAN", cursor, "MATCH", pattern, "COUNT", pageLength}
+		if pageLength == "" {
+			command = []string{"KEYS", pattern}
+		}
+		replies := c.exchange(conn, command)
+		if len(replies) == 0 || replies[0].Kind != resp.KindArray {
+			return nil, fmt.Errorf("%v on %s returned %v", command, conn.node.Name, replies)
+		}
+		page := replies[0].Elements
+		if pageLength != "" {
+			cursor, page = string(page[0].Bytes), page[1].Elements
+		}
+		for _, key := range page {
+			keys = append(keys, string(key.Bytes))
+		}
+		if cursor == "0" {
+			slices.Sort(keys)
+			return keys, nil
+		}
+	}
+}

@@ -1,0 +1,79 @@
+//go:build extended
+
+package simulation
+
+import (
+	"flag"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/mutationtest"
+)
+
+var measuresMutants = flag.Bool("measure-mutants", false, "run all of -schedules on each mutant, and count the failures")
+
+// mutant removes a guard from the product.
+type mutant struct {
+	name string
+	// profile is the one that finds it soonest.
+	profile string
+	// symptom is a part of the failure, so that no other bug passes for the mutant.
+	symptom string
+	edits   []edit
+}
+
+// edit replaces text that occurs once in a file below internal.
+type edit struct{ file, original, replacement string }
+
+const wrongAnswer, wrongScan, reordering, crash = "no linearization", "a scan of", "a pipeline continued", "panic: "
+
+var mutants = []mutant{
+	{"a read that a write overtook is cached", "cache", wrongAnswer, []edit{{"storage/cache.go", "state.revision != revision ||", ""}}},
+	{"a checkpoint does not outdate a read", "cache", wrongAnswer, []edit{{"storage/cache.go", "\t}\n\tstate.revision++\n\tif len(state.tombstones) >", "\t}\n\tif len(state.tombstones) >"}}},
+	{"the end of a term aborts no command", "term end", crash, []edit{{"shard/leader.go", "l.overlay.Invalidate(id)", ""}}},
+	{"an entry applies before the previous term ends", "term end", crash, []edit{{"shard/apply.go", "leader != nil && leader.hasEnded()", "leader != nil && false"}}},
+	{"a term starts before the previous one ends", "watch", wrongAnswer, []edit{{"shard/apply.go", "previous.end()", ""}}},
+	{"an aborted transaction commits", "cutover", crash, []edit{{"shard/execution.go", "x.blocker != nil || x.txn.IsAborted()", "x.blocker != nil"}}},
+	{"a partly committed command is redirected", "flush", wrongAnswer, []edit{{"shard/commit_future.go", "outcome != Confirmed && t.hasEarlierEffects", "false"}}},
+	{"a command overtakes a dropped predecessor", "failover", reordering, []edit{{"server/execute.go", "future.IsResolved() && future.Wait() != shard.Confirmed", "future.IsResolved() && false"}}},
+	{"an overtaken command is redirected", "failover", reordering, []edit{{"server/outcome.go", "index < lastExecutedIndexes[reply.route.slot]", "index < 0"}}},
+	{"watches outlive their term", "watch", wrongAnswer, []edit{
+		{"shard/leader.go", "l.slots[id].watches.Load().notifyAll()", ""},
+		{"shard/leader.go", "\tl.runSweeper()\n", "\tl.runSweeper()\n\tfor id := range l.slots { l.slots[id].watches.Load().notifyAll() }\n"},
+	}},
+	{"a scan sees the inside of a transaction", "scan", wrongScan, []edit{{"redis/keyspace/slot_counters.go", "t.Txn.DropOverwrittenWrites()", ""}}},
+	{"a forwarded transaction overtakes a redirected command", "", reordering, []edit{{"server/transaction_forwarding.go", "c.replies.resentSlots, target.slot", "c.replies.resentSlots[:0], target.slot"}}},
+	{"two transactions of a slot spill at once", "large writes", wrongAnswer, []edit{{"shard/spilled_commit.go", "\tx.waitForOlderSpilledCommit()\n", ""}}},
+	{"a scan sees the inside of a spilled transaction", "scan", wrongScan, []edit{{"redis/keyspace/spilled_effects.go", "IterateFinalOperations()", "GetEffects().IterateOperations()"}}},
+}
+
+func (m mutant) apply(t *testing.T) mutationtest.Overlay {
+	overlay := mutationtest.Overlay{}
+	for _, e := range m.edits {
+		require.NoError(t, overlay.Replace(getSourcePath(e.file), e.original, e.replacement), m.name)
+	}
+	return overlay
+}
+
+// TestMutants expects a schedule to fail with each mutant.
+func TestMutants(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			var failures []scheduleResult
+			runCount := 0
+			runSchedules(buildSimulation(t, m.apply(t)), m.profile, *scheduleCount, min(runtime.GOMAXPROCS(0), 2), func(result scheduleResult) bool {
+				if runCount++; result.err != nil && strings.Contains(result.describeFailure(), m.symptom) {
+					failures = append(failures, result)
+				}
+				return failures == nil || *measuresMutants
+			})
+			require.NotEmpty(t, failures, "%s: none of %d schedules failed", m.name, runCount)
+			summary, _, _ := strings.Cut(failures[0].describeFailure(), "\n")
+			t.Logf("%s: %d of %d schedules failed, first seed %d: %.100s", m.name, len(failures), runCount, failures[0].seed, summary)
+		})
+	}
+}

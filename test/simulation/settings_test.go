@@ -1,0 +1,170 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/testutil/simulator"
+)
+
+// settings shape one schedule. Each omits many features, because one feature often hides the bugs of another.
+type settings struct {
+	storeKiB                    int64
+	networkLatency, readLatency time.Duration
+	// groupSlots has the slot of each group, and coldCounts the possible numbers of cold values in such a slot.
+	groupSlots []slot.ID
+	coldCounts []int
+
+	clientCount int
+	// Clients act at each multiple of thinkTime, within burstDuration.
+	thinkTime, burstDuration time.Duration
+	generators               []commandGenerator
+	// activities holds each as often as its weight.
+	activities []activity
+	// largeShare of the values exceed the thresholds of several entries.
+	largeShare, readShare float64
+	minWatchDuration      time.Duration
+	// flushes allows FLUSHALL, after which any key may be missing.
+	flushes bool
+
+	faults        []fault
+	faultInterval time.Duration
+	// leaderShare of the faults hit the node that has answered last.
+	leaderShare float64
+	migrates    bool
+	cancelShare float64
+
+	// Of the pause points, focusShare in the packages of pauseFocus pause repeatedly, and otherShare of the rest.
+	pauseFocus             []string
+	focusShare, otherShare float64
+	// In the packages of pauseFocus, rareShare of the visits to rare points pause, and breakpointShare of the faults start.
+	rareShare, breakpointShare float64
+	// A point is rare while no node has reached it for rareInterval.
+	rareInterval time.Duration
+}
+
+// profiles concentrate a schedule on one mechanism. Half of the schedules have one.
+var profiles = map[string]func(*settings){
+	"cache": func(s *settings) {
+		s.useOneSlot(simulator.Choose(dataSlots...))
+		s.storeKiB, s.coldCounts, s.readLatency = 24, []int{100}, simulator.ChooseDuration(100*time.Microsecond, 3*time.Millisecond)
+		s.generators, s.largeShare, s.readShare, s.clientCount = selectGenerators("SET", "INCRBY"), 0, 0.3, 8
+		s.groupSlots, s.thinkTime, s.burstDuration = s.groupSlots[:1], 200*time.Millisecond, 50*time.Microsecond
+		s.activities = append(slices.Repeat([]activity{(*workload).sendOperation}, 4), (*workload).rewriteColdValues)
+		s.faults, s.migrates = nil, false
+		s.pauseFocus, s.focusShare, s.otherShare, s.rareShare, s.rareInterval = []string{"storage.(*cache).fill"}, 0, 0, 0.05, 0
+	},
+	"failover": func(s *settings) {
+		s.faults, s.faultInterval = []fault{transferFault, termChangeFault, suspensionFault, simulator.Choose(termChangeFault, isolationFault)}, 300*time.Millisecond
+		s.activities = append(s.activities, slices.Repeat([]activity{(*workload).sendWatchedTransaction, (*workload).sendPipeline}, len(s.activities))...)
+		s.pauseFocus, s.focusShare, s.migrates = []string{simulator.Choose("shard.", "server.")}, 0.03, simulator.WithProbability(0.3)
+	},
+	"watch": func(s *settings) {
+		s.useOneSlot(simulator.Choose(dataSlots...))
+		s.faults, s.faultInterval, s.migrates = []fault{simulator.Choose(suspensionFault, termChangeFault)}, 1500*time.Millisecond, false
+		s.generators, s.activities = selectGenerators("INCRBY"), []activity{(*workload).sendWatchedTransaction, (*workload).sendOperation, (*workload).sendOperation}
+		s.pauseFocus, s.focusShare, s.otherShare, s.rareShare, s.breakpointShare = []string{"shard.(*Leader).sleep", "shard.(*committer).end"}, 0, 0, 0.5, 0
+		s.groupSlots, s.clientCount, s.leaderShare, s.minWatchDuration = s.groupSlots[:1], 8, 1, 500*time.Millisecond
+	},
+	"term end": func(s *settings) {
+		s.useOneSlot(simulator.Choose(dataSlots...))
+		s.faults, s.faultInterval, s.migrates = []fault{transferFault}, 100*time.Millisecond, false
+		s.generators, s.activities, s.thinkTime = selectGenerators("ZADD", "ZADD", "DEL sorted set"), []activity{(*workload).sendOperation}, 30*time.Millisecond
+		s.pauseFocus, s.focusShare, s.otherShare = []string{"storage.(*Txn)", "storage.(*slotCache)", "shard.(*committer).end"}, 0, 0
+		s.rareShare, s.breakpointShare = 0.5, 1
+	},
+	"large writes": func(s *settings) {
+		s.useOneSlot(simulator.Choose(dataSlots...))
+		s.largeShare, s.readShare, s.activities = 0.7, 0.2, append(s.activities, (*workload).recreateAnchor, (*workload).scanKeys)
+		s.faults, s.faultInterval = []fault{transferFault, termChangeFault, killFault, cutoverFault}, 500*time.Millisecond
+		s.pauseFocus = []string{"shard."}
+	},
+	"cutover": func(s *settings) {
+		s.useOneSlot(simulator.Choose(movingSlots...))
+		s.faults, s.faultInterval, s.migrates, s.coldCounts = []fault{cutoverFault}, 100*time.Millisecond, false, []int{0}
+		s.pauseFocus, s.focusShare, s.rareShare, s.breakpointShare = []string{simulator.Choose("shard.", "shard.(*execution)", "storage", "server")}, 0.03, 0, 1
+	},
+	"tables": func(s *settings) {
+		s.useOneSlot(simulator.Choose(movingSlots...))
+		s.migrates, s.cancelShare, s.coldCounts, s.storeKiB = true, 0.1, []int{60}, 64
+		s.faults, s.faultInterval = []fault{linkFault, terminateFault, simulator.Choose(killFault, transferFault, fullDiskFault)}, 700*time.Millisecond
+		s.pauseFocus = []string{simulator.Choose("migration", "rpc/transfer", "storage")}
+	},
+	"scan": func(s *settings) {
+		s.useOneSlot(simulator.Choose(dataSlots[2:]...))
+		s.flushes, s.faults, s.migrates = false, nil, false
+		s.activities = []activity{(*workload).recreateAnchor, (*workload).scanKeys, (*workload).scanKeys}
+		s.pauseFocus, s.focusShare = []string{"storage"}, 0.2
+	},
+	"flush": func(s *settings) {
+		s.useOneSlot(dataSlots[2])
+		s.flushes, s.activities = true, slices.Repeat([]activity{(*workload).sendOperation}, 8)
+		s.faults, s.migrates, s.thinkTime, s.faultInterval = []fault{transferFault}, false, 60*time.Millisecond, faultPhaseDuration/2
+		s.pauseFocus, s.focusShare, s.rareShare = []string{"shard.(*execution)"}, 0.1, 0
+	},
+}
+
+func (s *settings) useOneSlot(id slot.ID) { s.groupSlots = slices.Repeat([]slot.ID{id}, groupCount) }
+
+func selectGenerators(names ...string) (generators []commandGenerator) {
+	for _, name := range names {
+		generators = append(generators, commandGenerators[name])
+	}
+	return generators
+}
+
+// chooseSettings applies the profile called profileName, or perhaps a random one if that is empty.
+func chooseSettings(profileName string) (s *settings, chosenName string) {
+	commandNames := slices.Sorted(maps.Keys(commandGenerators))
+	s = &settings{
+		storeKiB:       simulator.Choose[int64](64, 128, 1024),
+		networkLatency: simulator.ChooseDuration(20*time.Microsecond, 3*time.Millisecond),
+		readLatency:    simulator.ChooseDuration(time.Microsecond, time.Millisecond),
+		coldCounts:     []int{0, 10, 60},
+
+		clientCount:      simulator.Choose(4, 6, 8),
+		thinkTime:        simulator.Choose(30*time.Millisecond, 60*time.Millisecond, 150*time.Millisecond),
+		burstDuration:    simulator.ChooseDuration(100*time.Microsecond, 100*time.Millisecond),
+		generators:       selectGenerators(append(chooseSubset(commandNames, 0.5), simulator.Choose(commandNames...))...),
+		activities:       []activity{(*workload).sendOperation},
+		largeShare:       simulator.Choose(0, 0.1, 0.5),
+		readShare:        simulator.Choose(0.2, 0.5),
+		minWatchDuration: simulator.Choose(time.Millisecond, 100*time.Millisecond),
+		flushes:          simulator.WithProbability(0.1),
+
+		faults:        chooseSubset(faults, simulator.Choose(0.1, 0.3, 0.6)),
+		faultInterval: simulator.ChooseDuration(200*time.Millisecond, 2*time.Second),
+		leaderShare:   0.5,
+		migrates:      simulator.WithProbability(0.7),
+		cancelShare:   simulator.Choose(0, 0.3, 0.7),
+
+		pauseFocus:      []string{simulator.Choose(pausedPackages...)},
+		focusShare:      simulator.Choose(0, 0.03, 0.1, 0.3),
+		otherShare:      simulator.Choose(0, 0.01, 0.03),
+		rareShare:       simulator.Choose(0, 0.01, 0.05),
+		breakpointShare: 0.5,
+		rareInterval:    200 * time.Millisecond,
+	}
+	for id := simulator.Choose(dataSlots...); len(s.groupSlots) < groupCount; id = simulator.Choose(id, simulator.Choose(dataSlots...)) {
+		s.groupSlots = append(s.groupSlots, id)
+	}
+	for _, weighted := range activities {
+		s.activities = append(s.activities, slices.Repeat([]activity{weighted.activity}, weighted.weight*simulator.Choose(0, 1, 1, 4))...)
+	}
+	if profileName == "" && simulator.WithProbability(0.5) {
+		profileName = simulator.Choose(slices.Sorted(maps.Keys(profiles))...)
+	}
+	if profileName != "" {
+		profiles[profileName](s)
+	}
+	if s.flushes {
+		s.activities = append(s.activities, (*workload).flushShard)
+	}
+	return s, profileName
+}
+
+func chooseSubset[T any](all []T, share float64) []T {
+	return slices.DeleteFunc(slices.Clone(all), func(T) bool { return !simulator.WithProbability(share) })
+}
