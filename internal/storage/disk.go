@@ -80,7 +80,7 @@ func openDisk(options Options, limits memoryLimits) (*disk, error) {
 	d.pebbleOptions = d.makePebbleOptions(limits)
 	d.pointReader = pointread.NewReader(pointread.Options{
 		FS: d.pebbleOptions.FS, Directory: options.Directory, ReaderOptions: d.pebbleOptions.MakeReaderOptions(),
-		CacheBytes: limits.metadataCacheBytes, MaxOpenFiles: getPointReaderFileQuota(),
+		CacheBytes: limits.metadataCacheBytes, BlockCacheBytes: limits.decodedBlockBytes, MaxOpenFiles: getPointReaderFileQuota(),
 	})
 	var err error
 	if d.database, err = pebble.Open(options.Directory, d.pebbleOptions); err != nil {

@@ -2,65 +2,62 @@ package pointread
 
 import (
 	"bytes"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
+
+	"github.com/slotkv/slotkv/internal/base/bytepool"
 )
 
-// maxRetainedBytes bounds each array of an idle blockBuffer.
+// maxRetainedBytes bounds blockBuffer.stored while the buffer is idle.
 const maxRetainedBytes = 64 << 10
 
 var bufferPool = sync.Pool{New: func() any { return new(blockBuffer) }}
 
-// blockBuffer is the memory of one lookup. It remembers its last block, which often holds the next key too.
+// blockBuffer is the memory of one lookup.
 type blockBuffer struct {
-	stored, decompressed []byte
-	// contents is the block at offset of file, unless file is nil.
-	contents []byte
-	file     *tableFile
-	offset   uint64
-	iterator rowblk.Iter
+	stored, contents []byte
+	iterator         rowblk.Iter
 }
 
 func (b *blockBuffer) release() {
-	if max(cap(b.stored), cap(b.decompressed)) <= maxRetainedBytes {
+	if cap(b.stored) <= maxRetainedBytes && cap(b.contents) <= maxCachedBlockBytes {
 		bufferPool.Put(b)
 	}
 }
 
-// readBlock returns a verified block, which is valid until the next call.
-func (b *blockBuffer) readBlock(f *tableFile, handle block.Handle) ([]byte, error) {
-	if b.file == f && b.offset == handle.Offset {
-		return b.contents, nil
-	}
+// readBlock sets b.contents to a verified and decompressed block.
+func (b *blockBuffer) readBlock(f *tableFile, handle block.Handle) error {
 	f.reader.blockReadCount.Add(1)
-	b.file, b.stored = nil, resize(b.stored, int(handle.Length)+block.TrailerLen)
+	b.stored = resize(b.stored, int(handle.Length)+block.TrailerLen)
 	if err := f.readAt(b.stored, int64(handle.Offset)); err != nil {
-		return nil, err
+		return err
 	}
 	if err := block.ValidateChecksum(f.checksumType, b.stored, handle); err != nil {
-		return nil, err
+		return err
 	}
-	b.contents = b.stored[:handle.Length]
-	if compression := block.CompressionIndicator(b.stored[handle.Length]); compression != block.NoCompressionIndicator {
-		length, err := block.DecompressedLen(compression, b.contents)
-		if err != nil {
-			return nil, err
-		}
-		b.decompressed = resize(b.decompressed, length)
-		if err := block.DecompressInto(compression, b.contents, b.decompressed); err != nil {
-			return nil, err
-		}
-		b.contents = b.decompressed
+	compression, payload := block.CompressionIndicator(b.stored[handle.Length]), b.stored[:handle.Length]
+	if compression == block.NoCompressionIndicator {
+		b.stored, b.contents = b.contents, payload
+		return nil
 	}
-	b.file, b.offset = f, handle.Offset
-	return b.contents, nil
+	length, err := block.DecompressedLen(compression, payload)
+	if err != nil {
+		return err
+	}
+	b.contents = resize(b.contents, length)
+	return block.DecompressInto(compression, payload, b.contents)
 }
 
-func resize(buffer []byte, length int) []byte { return slices.Grow(buffer[:0], length)[:length] }
+// resize drops the contents of buffer. Capacities are powers of two, so an array is rarely replaced.
+func resize(buffer []byte, length int) []byte {
+	if length > cap(buffer) {
+		return make([]byte, length, bytepool.RoundCapacity(length))
+	}
+	return buffer[:length]
+}
 
 // openBlock points the iterator at a data block or an index block.
 func (b *blockBuffer) openBlock(contents []byte, hasValuePrefix bool) error {

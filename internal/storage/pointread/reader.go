@@ -1,9 +1,9 @@
 // Package pointread looks single keys up in the tables of a Pebble database that has no memtable.
 //
 // Pebble's Get opens an iterator on one table of every level, and passes every block through a
-// cache that data blocks share with filters and indexes. This package keeps only filters and
+// cache that data blocks share with filters and indexes. This package keeps filters and
 // indexes, tests them without a lock, and reads the one data block into a reused buffer. The
-// operating system caches the data. See journal/point-reads.md.
+// operating system caches the data, except the blocks of adjacent keys. See journal/point-reads.md.
 package pointread
 
 import (
@@ -23,6 +23,8 @@ type Options struct {
 	ReaderOptions sstable.ReaderOptions
 	// CacheBytes bounds the indexes, filters and range deletes in memory.
 	CacheBytes int64
+	// BlockCacheBytes bounds the decoded data blocks.
+	BlockCacheBytes int64
 	// MaxOpenFiles bounds the descriptors. A lookup in a table without one reopens it.
 	MaxOpenFiles int
 }
@@ -31,6 +33,7 @@ type Options struct {
 type Reader struct {
 	options     Options
 	cache       metadataCache
+	blocks      *blockCache
 	descriptors descriptorCache
 	// changeCount counts the calls of Invalidate.
 	changeCount atomic.Uint64
@@ -46,7 +49,7 @@ type Reader struct {
 // NewReader returns a Reader. All its calls must name the same database.
 func NewReader(options Options) *Reader {
 	return &Reader{
-		options: options, files: map[uint64]*tableFile{},
+		options: options, files: map[uint64]*tableFile{}, blocks: newBlockCache(options.BlockCacheBytes),
 		cache: metadataCache{capacityBytes: options.CacheBytes}, descriptors: descriptorCache{fs: options.FS, capacity: options.MaxOpenFiles},
 	}
 }
@@ -62,19 +65,19 @@ func (r *Reader) AppendValue(database *pebble.DB, dst, key []byte) (result []byt
 		return dst, false, err
 	}
 	defer v.userCount.Add(-1)
-	buffer := bufferPool.Get().(*blockBuffer)
-	defer buffer.release()
+	l := lookup{buffer: bufferPool.Get().(*blockBuffer), key: key, result: dst}
+	defer l.buffer.release()
 	for _, run := range v.runs {
 		candidate := run.findTable(key)
 		if candidate == nil {
 			continue
 		}
-		switch value, outcome, err := candidate.file.findValue(buffer, key); {
-		case err != nil || outcome == keyDeleted:
+		switch err := candidate.file.findValue(&l); {
+		case err != nil || l.outcome == keyDeleted:
 			return dst, false, err
-		case outcome == keyLive:
-			return append(dst, value...), true, nil
-		case outcome == tableUnsupported:
+		case l.outcome == keyLive:
+			return l.result, true, nil
+		case l.outcome == tableUnsupported:
 			r.fallbackCount.Add(1)
 			return appendValueWithGet(database, dst, key)
 		}

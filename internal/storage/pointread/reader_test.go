@@ -42,7 +42,7 @@ func newFixture(t *testing.T, cacheBytes int64, maxOpenFiles int) *fixture {
 	f.database, err = pebble.Open(testDirectory, f.options)
 	require.NoError(t, err)
 	f.reader = NewReader(Options{
-		FS: f.options.FS, Directory: testDirectory, ReaderOptions: f.options.MakeReaderOptions(), CacheBytes: cacheBytes, MaxOpenFiles: maxOpenFiles,
+		FS: f.options.FS, Directory: testDirectory, ReaderOptions: f.options.MakeReaderOptions(), CacheBytes: cacheBytes, BlockCacheBytes: cacheBytes, MaxOpenFiles: maxOpenFiles,
 	})
 	t.Cleanup(func() {
 		require.NoError(t, errors.Join(f.reader.Close(), f.database.Close()))

@@ -69,70 +69,87 @@ type RangeDelete struct {
 	sequenceNumber pebble.SeqNum
 }
 
-// findValue returns a value that is valid until buffer is used again.
-func (f *tableFile) findValue(buffer *blockBuffer, key []byte) (value []byte, outcome lookupOutcome, err error) {
-	f.openOnce.Do(func() { f.openErr = f.open(buffer) })
+// lookup is the state of one search.
+type lookup struct {
+	buffer *blockBuffer
+	key    []byte
+	// result is the caller's buffer, with the value appended if outcome is keyLive.
+	result         []byte
+	outcome        lookupOutcome
+	sequenceNumber pebble.SeqNum
+}
+
+// findValue changes l unless the table knows nothing about its key.
+func (f *tableFile) findValue(l *lookup) (err error) {
+	f.openOnce.Do(func() { f.openErr = f.open(l.buffer) })
 	if err = f.openErr; err == nil && !f.isSupported {
-		return nil, tableUnsupported, nil
+		l.outcome = tableUnsupported
+		return nil
 	}
-	var sequenceNumber pebble.SeqNum
 	if err == nil {
-		value, sequenceNumber, outcome, err = f.findFilteredPoint(buffer, key)
+		err = f.findFilteredPoint(l)
 	}
 	if err != nil {
-		return nil, keyUnknown, fmt.Errorf("table %s: %w", f.getName(), err)
+		return fmt.Errorf("table %s: %w", f.getName(), err)
 	}
-	index := sort.Search(len(f.rangeDeletes), func(index int) bool { return bytes.Compare(key, f.rangeDeletes[index].Upper) < 0 })
-	if index < len(f.rangeDeletes) && bytes.Compare(f.rangeDeletes[index].Lower, key) <= 0 &&
-		(outcome == keyUnknown || f.rangeDeletes[index].sequenceNumber > sequenceNumber) {
-		return nil, keyDeleted, nil
+	index := sort.Search(len(f.rangeDeletes), func(index int) bool { return bytes.Compare(l.key, f.rangeDeletes[index].Upper) < 0 })
+	if index < len(f.rangeDeletes) && bytes.Compare(f.rangeDeletes[index].Lower, l.key) <= 0 &&
+		(l.outcome == keyUnknown || f.rangeDeletes[index].sequenceNumber > l.sequenceNumber) {
+		l.outcome = keyDeleted
 	}
-	return value, outcome, nil
+	return nil
 }
 
 // findFilteredPoint loads the filter once its absence has cost as much as loading it. So a table
 // whose lookups succeed spends no memory on one, and filters that exceed the cache at most double
 // the cost of having none.
-func (f *tableFile) findFilteredPoint(buffer *blockBuffer, key []byte) (value []byte, _ pebble.SeqNum, _ lookupOutcome, _ error) {
+func (f *tableFile) findFilteredPoint(l *lookup) error {
 	filter := f.filter.getData()
-	if filter != nil && !bloom.FilterPolicy(0).MayContain(pebble.TableFilter, filter, key) {
-		return nil, 0, keyUnknown, nil
+	if filter != nil && !bloom.FilterPolicy(0).MayContain(pebble.TableFilter, filter, l.key) {
+		return nil
 	}
-	value, sequenceNumber, outcome, err := f.findPoint(buffer, key)
+	err := f.findPoint(l)
 	filterBytes := f.filter.handle.Length
-	if err == nil && outcome == keyUnknown && filter == nil && filterBytes > 0 && int64(filterBytes) <= f.reader.cache.capacityBytes/4 &&
+	if err == nil && l.outcome == keyUnknown && filter == nil && filterBytes > 0 && int64(filterBytes) <= f.reader.cache.capacityBytes/4 &&
 		f.wastedReadCount.Add(1) == filterBytes/filterBytesPerBlockRead+1 {
-		_, err = f.loadBlock(buffer, &f.filter)
+		_, err = f.loadBlock(l.buffer, &f.filter)
 		f.wastedReadCount.Store(0)
 	}
-	return value, sequenceNumber, outcome, err
+	return err
 }
 
-// findPoint returns the newest entry of key.
-func (f *tableFile) findPoint(buffer *blockBuffer, key []byte) (value []byte, _ pebble.SeqNum, _ lookupOutcome, _ error) {
-	handle, isFound, err := f.findDataBlock(buffer, key)
-	if !isFound {
-		return nil, 0, keyUnknown, err
+func (f *tableFile) findPoint(l *lookup) error {
+	handle, isFound, err := f.findDataBlock(l.buffer, l.key)
+	id := blockID{f.number, handle.Offset}
+	if !isFound || f.reader.blocks.visitBlock(id, func(contents []byte) { err = l.searchBlock(contents) }) {
+		return err
 	}
-	contents, err := buffer.readBlock(f, handle)
-	if err == nil {
-		err = buffer.openBlock(contents, true)
+	if err := l.buffer.readBlock(f, handle); err != nil {
+		return err
 	}
-	if err != nil {
-		return nil, 0, keyUnknown, err
+	err = l.searchBlock(l.buffer.contents)
+	l.buffer.contents = f.reader.blocks.offerBlock(id, l.buffer.contents)
+	return err
+}
+
+// searchBlock takes the newest entry of the key from a data block.
+func (l *lookup) searchBlock(contents []byte) error {
+	if err := l.buffer.openBlock(contents, true); err != nil {
+		return err
 	}
-	entry := buffer.iterator.SeekGE(key, 0)
-	if entry == nil || !bytes.Equal(entry.K.UserKey, key) {
-		return nil, 0, keyUnknown, nil
+	entry := l.buffer.iterator.SeekGE(l.key, 0)
+	if entry == nil || !bytes.Equal(entry.K.UserKey, l.key) {
+		return nil
 	}
-	switch entry.Kind() {
+	switch l.sequenceNumber = entry.SeqNum(); entry.Kind() {
 	case pebble.InternalKeyKindSet, pebble.InternalKeyKindSetWithDelete:
-		return entry.InPlaceValue(), entry.SeqNum(), keyLive, nil
+		l.result, l.outcome = append(l.result, entry.InPlaceValue()...), keyLive
 	case pebble.InternalKeyKindDelete, pebble.InternalKeyKindDeleteSized:
-		return nil, entry.SeqNum(), keyDeleted, nil
+		l.outcome = keyDeleted
 	default:
-		return nil, entry.SeqNum(), tableUnsupported, nil
+		l.outcome = tableUnsupported
 	}
+	return nil
 }
 
 func (f *tableFile) findDataBlock(buffer *blockBuffer, key []byte) (_ block.Handle, isFound bool, err error) {
@@ -161,11 +178,10 @@ func (f *tableFile) findDataBlock(buffer *blockBuffer, key []byte) (_ block.Hand
 }
 
 func (f *tableFile) loadBlock(buffer *blockBuffer, b *cachedBlock) ([]byte, error) {
-	contents, err := buffer.readBlock(f, b.handle)
-	if err != nil {
+	if err := buffer.readBlock(f, b.handle); err != nil {
 		return nil, err
 	}
-	contents = bytes.Clone(contents)
+	contents := bytes.Clone(buffer.contents)
 	f.reader.cache.insert(b, contents)
 	return contents, nil
 }
@@ -238,9 +254,9 @@ func (f *tableFile) readPartitions(buffer *blockBuffer, layout *sstable.Layout) 
 	if layout.TopIndex.Length == 0 {
 		return nil
 	}
-	contents, err := buffer.readBlock(f, layout.TopIndex)
+	err := buffer.readBlock(f, layout.TopIndex)
 	if err == nil {
-		err = buffer.openBlock(contents, false)
+		err = buffer.openBlock(buffer.contents, false)
 	}
 	if err != nil {
 		return err
