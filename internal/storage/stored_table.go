@@ -139,11 +139,16 @@ func (r tableReader) copyTo(writer io.Writer) error {
 
 // readTombstones returns the range deletes of the file, in disk keys.
 func (r tableReader) readTombstones() (tombstones tombstoneSet) {
-	spans, err := pointread.ReadRangeDeletes(r.Reader)
-	r.check(err)
-	for _, span := range spans {
-		tombstones = append(tombstones, tombstone{lower: span.Lower, upper: span.Upper})
+	spans, err := r.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	if r.check(err); spans == nil {
+		return nil
 	}
+	defer spans.Close()
+	span, err := spans.First()
+	for ; span != nil; span, err = spans.Next() {
+		tombstones = append(tombstones, tombstone{lower: bytes.Clone(span.Start), upper: bytes.Clone(span.End)})
+	}
+	r.check(err)
 	return tombstones
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 )
 
-// cachedBlock is an index partition or a filter, which may be in memory. A hit takes no lock and
+// cachedBlock is an index partition, a filter or a rangeDeletePage, which may be in memory. A hit takes no lock and
 // rarely writes, and the garbage collector frees an evicted block after its last reader.
 type cachedBlock struct {
 	handle       block.Handle

@@ -158,6 +158,66 @@ func TestNewTableBeyondTheDescriptorLimitNeedsNoFallback(t *testing.T) {
 	require.Len(t, f.reader.descriptors.queue, maxOpenFiles)
 }
 
+// ingestRangeDeletes deletes every other key with a range of its own, and adds empty ranges between the keys.
+func (f *fixture) ingestRangeDeletes(rangesPerKey int) {
+	f.ingestTable(func(writer *sstable.Writer) (err error) {
+		for number := 0; number < keyCount; number += 2 {
+			for part := range rangesPerKey {
+				lower := fmt.Appendf(makeKey(number), "%04d", 2*part)
+				if part == 0 {
+					lower = makeKey(number)
+				}
+				err = errors.Join(err, writer.DeleteRange(lower, fmt.Appendf(makeKey(number), "%04d", 2*part+1)))
+			}
+		}
+		return err
+	})
+}
+
+func TestRangeDeletesBeyondTheCacheNeedNoFallback(t *testing.T) {
+	const cacheBytes = 256 << 10
+	f := newFixture(t, cacheBytes, 100)
+	f.ingestValues(0, 1, "old")
+	f.ingestRangeDeletes(200)
+	require.Greater(t, f.database.Metrics().Levels[0].TablesSize+f.database.Metrics().Levels[5].TablesSize, int64(3*cacheBytes))
+	f.ingestValues(0, 6, "new")
+	f.requireEqualToPebble()
+	require.Zero(t, f.reader.GetStats().Fallbacks)
+	require.LessOrEqual(t, f.reader.GetStats().CacheBytes, int64(cacheBytes))
+}
+
+func TestRangeDeletePageThatIsDamagedAfterOpeningIsDetected(t *testing.T) {
+	f := newFixture(t, 1<<20, 100)
+	f.ingestValues(0, 1, "old")
+	f.ingestRangeDeletes(1)
+	_, _, err := f.reader.AppendValue(f.database, nil, makeKey(0))
+	require.NoError(t, err)
+	table := f.reader.current.Load().runs[0][0].file
+	// A copy, because Pebble reads its own file in the background.
+	copied := vfs.NewMem()
+	require.NoError(t, errors.Join(copied.MkdirAll(testDirectory, 0o755), vfs.CopyAcrossFS(f.options.FS, table.descriptor.path, copied, table.descriptor.path)))
+	file, err := copied.OpenReadWrite(table.descriptor.path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	lastPage := &table.rangeDeletes[len(table.rangeDeletes)-1]
+	_, err = file.WriteAt([]byte{0xff}, int64(lastPage.handle.Offset+lastPage.handle.Length-1))
+	require.NoError(t, errors.Join(err, table.descriptor.file.Close()))
+	table.descriptor.file = file
+	_, _, err = f.reader.AppendValue(f.database, nil, makeKey(keyCount-2))
+	require.True(t, pebble.IsCorruptionError(err), "%v", err)
+}
+
+func TestLookupsOfAdjacentKeysInRandomOrderDecodeEachBlockOnce(t *testing.T) {
+	f := newFixture(t, 8<<20, 100)
+	f.options.Levels[0].BlockSize, f.options.Levels[0].Compression = 8<<10, func() *sstable.CompressionProfile { return sstable.NoCompression }
+	f.ingestValues(0, 1, strings.Repeat("v", 600))
+	for _, number := range rand.Perm(keyCount) {
+		value, _, err := f.reader.AppendValue(f.database, nil, makeKey(number))
+		require.NoError(t, err)
+		require.Len(t, value, 600)
+	}
+	require.Less(t, f.reader.GetStats().BlockReads, uint64(keyCount/6))
+}
+
 func TestPebbleServesColumnarTables(t *testing.T) {
 	f := newFixture(t, 1<<20, 100)
 	f.tableFormat = sstable.TableFormatPebblev6

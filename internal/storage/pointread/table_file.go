@@ -19,7 +19,7 @@ import (
 // filterBytesPerBlockRead is the part of a filter that costs as much to load as one data block.
 const filterBytesPerBlockRead = 32 << 10
 
-// entryOverheadBytes estimates a partition or a RangeDelete without its keys.
+// entryOverheadBytes estimates a partition without its separator.
 const entryOverheadBytes = 64
 
 // lookupOutcome is what one table knows about a key.
@@ -47,7 +47,7 @@ type tableFile struct {
 	isSupported  bool
 	checksumType block.ChecksumType
 	partitions   []partition
-	rangeDeletes []RangeDelete
+	rangeDeletes []rangeDeletePage
 	pinnedBytes  int64
 	dataBytes    int64 // the size of the data blocks
 
@@ -61,12 +61,6 @@ type partition struct {
 	// separator is at least the partition's last key. It is nil if the partition is the whole index.
 	separator []byte
 	cachedBlock
-}
-
-// RangeDelete hides the keys in [Lower, Upper) of older tables, and those of its own table that have a lower sequence number.
-type RangeDelete struct {
-	Lower, Upper   []byte
-	sequenceNumber pebble.SeqNum
 }
 
 // lookup is the state of one search.
@@ -89,13 +83,11 @@ func (f *tableFile) findValue(l *lookup) (err error) {
 	if err == nil {
 		err = f.findFilteredPoint(l)
 	}
+	if err == nil {
+		err = f.applyRangeDeletes(l)
+	}
 	if err != nil {
 		return fmt.Errorf("table %s: %w", f.getName(), err)
-	}
-	index := sort.Search(len(f.rangeDeletes), func(index int) bool { return bytes.Compare(l.key, f.rangeDeletes[index].Upper) < 0 })
-	if index < len(f.rangeDeletes) && bytes.Compare(f.rangeDeletes[index].Lower, l.key) <= 0 &&
-		(l.outcome == keyUnknown || f.rangeDeletes[index].sequenceNumber > l.sequenceNumber) {
-		l.outcome = keyDeleted
 	}
 	return nil
 }
@@ -197,7 +189,7 @@ func (f *tableFile) open(buffer *blockBuffer) error {
 		return err
 	})
 	if err == nil && layout != nil {
-		err = f.readPartitions(buffer, layout)
+		err = errors.Join(f.readPartitions(buffer, layout), f.divideRangeDeletes(buffer, layout.RangeDel))
 		f.isSupported = err == nil && f.reader.cache.tryPin(f.pinnedBytes)
 	}
 	if !f.isSupported {
@@ -238,11 +230,7 @@ func (f *tableFile) readMetadata(file vfs.File) (_ *sstable.Layout, err error) {
 	}
 	f.checksumType = parser.BlockReader().ChecksumType()
 	f.filter.handle, _ = layout.FilterByName("fullfilter." + bloom.FilterPolicy(0).Name())
-	f.rangeDeletes, err = ReadRangeDeletes(parser)
-	for _, span := range f.rangeDeletes {
-		f.pinnedBytes += int64(len(span.Lower)+len(span.Upper)) + entryOverheadBytes
-	}
-	return layout, err
+	return layout, nil
 }
 
 func (f *tableFile) readPartitions(buffer *blockBuffer, layout *sstable.Layout) error {
@@ -268,26 +256,15 @@ func (f *tableFile) readPartitions(buffer *blockBuffer, layout *sstable.Layout) 
 	return nil
 }
 
-// ReadRangeDeletes returns the range deletes of a table in key order.
-func ReadRangeDeletes(parser *sstable.Reader) (deletes []RangeDelete, err error) {
-	spans, err := parser.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
-	if spans == nil {
-		return nil, err
-	}
-	defer spans.Close()
-	span, err := spans.First()
-	for ; span != nil; span, err = spans.Next() {
-		deletes = append(deletes, RangeDelete{bytes.Clone(span.Start), bytes.Clone(span.End), span.LargestSeqNum()})
-	}
-	return deletes, err
-}
-
 // close follows the last lookup of the file.
 func (f *tableFile) close() error {
 	if cache := &f.reader.cache; f.isSupported {
 		cache.dropData(&f.filter)
 		for index := range f.partitions {
 			cache.dropData(&f.partitions[index].cachedBlock)
+		}
+		for index := range f.rangeDeletes {
+			cache.dropData(&f.rangeDeletes[index].cachedBlock)
 		}
 		cache.unpin(f.pinnedBytes)
 	}
