@@ -56,7 +56,7 @@ type tableFile struct {
 	wastedReadCount atomic.Uint64
 }
 
-// partition is one block of the index.
+// partition is one block of the index. It is cached as a packedIndex.
 type partition struct {
 	// separator is at least the partition's last key. It is nil if the partition is the whole index.
 	separator []byte
@@ -104,7 +104,9 @@ func (f *tableFile) findFilteredPoint(l *lookup) error {
 	filterBytes := f.filter.handle.Length
 	if err == nil && l.outcome == keyUnknown && filter == nil && filterBytes > 0 && int64(filterBytes) <= f.reader.cache.capacityBytes/4 &&
 		f.wastedReadCount.Add(1) == filterBytes/filterBytesPerBlockRead+1 {
-		_, err = f.loadBlock(l.buffer, &f.filter)
+		if err = l.buffer.readBlock(f, f.filter.handle); err == nil {
+			f.reader.cache.insert(&f.filter, bytes.Clone(l.buffer.contents))
+		}
 		f.wastedReadCount.Store(0)
 	}
 	return err
@@ -151,31 +153,27 @@ func (f *tableFile) findDataBlock(buffer *blockBuffer, key []byte) (_ block.Hand
 	if index == len(f.partitions) {
 		return block.Handle{}, false, nil
 	}
-	contents := f.partitions[index].getData()
-	if contents == nil {
-		contents, err = f.loadBlock(buffer, &f.partitions[index].cachedBlock)
+	packed := packedIndex(f.partitions[index].getData())
+	if packed == nil {
+		if packed, err = f.loadPartition(buffer, &f.partitions[index]); err != nil {
+			return block.Handle{}, false, err
+		}
 	}
-	if err == nil {
-		err = buffer.openBlock(contents, false)
-	}
-	if err != nil {
-		return block.Handle{}, false, err
-	}
-	entry := buffer.iterator.SeekGE(key, 0)
-	if entry == nil {
-		return block.Handle{}, false, nil
-	}
-	handle, err := block.DecodeHandleWithProperties(entry.InPlaceValue())
-	return handle.Handle, err == nil, err
+	handle, isFound := packed.findBlock(key)
+	return handle, isFound, nil
 }
 
-func (f *tableFile) loadBlock(buffer *blockBuffer, b *cachedBlock) ([]byte, error) {
-	if err := buffer.readBlock(f, b.handle); err != nil {
-		return nil, err
+func (f *tableFile) loadPartition(buffer *blockBuffer, p *partition) (packed packedIndex, err error) {
+	if err = buffer.readBlock(f, p.handle); err == nil {
+		err = buffer.openBlock(buffer.contents, false)
 	}
-	contents := bytes.Clone(buffer.contents)
-	f.reader.cache.insert(b, contents)
-	return contents, nil
+	if err == nil {
+		packed, err = packIndex(&buffer.iterator)
+	}
+	if err == nil {
+		f.reader.cache.insert(&p.cachedBlock, packed)
+	}
+	return packed, err
 }
 
 func (f *tableFile) getName() string { return fmt.Sprintf("%06d.sst", f.number) }
