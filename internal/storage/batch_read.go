@@ -62,14 +62,15 @@ func (t *Txn) LoadKeys(keys [][]byte) {
 }
 
 func (s *Store) loadSortedKeys(id slot.ID, keys []missingKey) {
-	var diskKey, value []byte
+	var diskKey []byte
+	var values valueBuffer
 	for byteCount := 0; len(keys) > 0 && byteCount < maxBytesPerReader; keys = keys[1:] {
 		diskKey = appendDiskKey(diskKey[:0], id, keys[0].key)
-		var isFound bool
-		value, isFound = s.disk.appendValue(value[:0], diskKey)
+		value, isFound := s.disk.getValue(&values, diskKey)
 		byteCount += len(value)
 		if keys[0].isAbsent = !isFound; isFound {
 			s.cache.fill(id, keys[0].key, keys[0].hash, value, true, keys[0].revision)
 		}
+		values.reset()
 	}
 }

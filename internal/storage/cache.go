@@ -68,7 +68,7 @@ func (c *cache) lookup(values *valueBuffer, id slot.ID, key []byte, hash uint64,
 			return nil, keyAbsent, 0
 		}
 		value := found.getValue()
-		return values.copyValue(value[:min(len(value), maxBytes)]), keyPresent, 0
+		return values.CopyValue(value[:min(len(value), maxBytes)]), keyPresent, 0
 	}
 	for _, dirty := range state.layers {
 		if _, isCovered := dirty.tombstones.findCovering(key); isCovered {

@@ -141,14 +141,14 @@ func (d *disk) check(operation string, err error) {
 	}
 }
 
-// appendValue appends the value of diskKey to dst.
-func (d *disk) appendValue(dst, diskKey []byte) (result []byte, isFound bool) {
-	result, isFound, err := d.pointReader.AppendValue(d.database, dst, diskKey)
+// getValue returns a copy in values of the value of diskKey.
+func (d *disk) getValue(values *valueBuffer, diskKey []byte) (value []byte, isFound bool) {
+	value, isFound, err := d.pointReader.GetValue(d.database, values, diskKey)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
 		err = fmt.Errorf("%w: %w", ErrCorruption, err)
 	}
 	d.check("read key", err)
-	return result, isFound
+	return value, isFound
 }
 
 func (d *disk) newIterator() *pebble.Iterator {

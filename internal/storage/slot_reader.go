@@ -55,11 +55,10 @@ func (r *slotReader) lookupCached(key []byte, hash uint64, maxBytes int) (value 
 func (r *slotReader) readDisk(key []byte, hash uint64, shouldCache bool, revision uint64) ([]byte, lookupResult) {
 	r.store.cache.missCount.Add(1)
 	r.diskKey = appendDiskKey(r.diskKey[:0], r.slot, key)
-	r.values.reserveBytes(expectedDiskValueBytes)
-	value, isFound := r.store.disk.appendValue(r.values.free, r.diskKey)
-	result := keyPresent
-	if value = r.values.takeValue(value); !isFound {
-		value, result = nil, keyAbsent
+	value, isFound := r.store.disk.getValue(&r.values, r.diskKey)
+	result := keyAbsent
+	if isFound {
+		result = keyPresent
 	}
 	if shouldCache {
 		r.store.cache.fill(r.slot, key, hash, value, isFound, revision)

@@ -6,8 +6,6 @@ const (
 	// retainedValueBytes serves the Txns that read a few small cached values.
 	retainedValueBytes = 4 << 10
 	borrowedValueBytes = 64 << 10
-	// expectedDiskValueBytes fits a packed string. A larger value may get an allocation of its own.
-	expectedDiskValueBytes = 17 << 10
 	// maxBorrowedCount bounds what a Txn holds. The collector frees the later results that it has dropped.
 	maxBorrowedCount = 8
 )
@@ -34,17 +32,13 @@ func (b *valueBuffer) reserveBytes(byteCount int) {
 	}
 }
 
-// takeValue receives the result of appending a value to free.
-func (b *valueBuffer) takeValue(value []byte) []byte {
-	if len(value) <= cap(b.free) {
+// CopyValue implements pointread.Copier.
+func (b *valueBuffer) CopyValue(value []byte) []byte {
+	b.reserveBytes(len(value))
+	if value = append(b.free, value...); len(value) <= cap(b.free) {
 		b.free = value[len(value):]
 	}
 	return value[:len(value):len(value)]
-}
-
-func (b *valueBuffer) copyValue(value []byte) []byte {
-	b.reserveBytes(len(value))
-	return b.takeValue(append(b.free, value...))
 }
 
 // reset invalidates all results.

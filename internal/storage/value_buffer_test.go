@@ -14,12 +14,7 @@ func TestValuesStayIntactUntilReset(t *testing.T) {
 		var actual, expected [][]byte
 		for number := range random.IntN(200) {
 			b, value := &buffers[number%2], makeNumberedValue(number, random.IntN(1<<random.IntN(18)))
-			if expected = append(expected, value); random.IntN(2) == 0 {
-				actual = append(actual, b.copyValue(value))
-			} else {
-				b.reserveBytes(expectedDiskValueBytes)
-				actual = append(actual, b.takeValue(append(b.free, value...)))
-			}
+			actual, expected = append(actual, b.CopyValue(value)), append(expected, value)
 		}
 		for i := range expected {
 			require.Equal(t, string(expected[i]), string(actual[i]))

@@ -115,8 +115,9 @@ func (w *warmRun) hasCacheSpace() bool { return w.getBudgetShare() < 1 }
 // warmReader is one goroutine of a warmRun.
 type warmReader struct {
 	*warmRun
-	workStart      time.Time
-	diskKey, value []byte
+	workStart time.Time
+	diskKey   []byte
+	values    valueBuffer
 }
 
 // waitForTurn keeps the pace, and reports whether the run continues.
@@ -150,16 +151,17 @@ func (r *warmReader) loadKeys(accesses []access) {
 		if a.isSeek {
 			r.loadRecords(a.slot, a.key, nil, 1)
 		} else if revision, isUncached := r.findUncached(a.slot, a.key); isUncached {
-			isFound := r.readValue(a)
-			r.fillCache(a.slot, a.key, r.value, isFound, revision)
+			value, isFound := r.readValue(a)
+			r.fillCache(a.slot, a.key, value, isFound, revision)
 		}
 	}
 }
 
-func (r *warmReader) readValue(a access) (isFound bool) {
+// readValue invalidates its previous result.
+func (r *warmReader) readValue(a access) (value []byte, isFound bool) {
+	r.values.reset()
 	r.diskKey = appendDiskKey(r.diskKey[:0], a.slot, a.key)
-	r.value, isFound = r.store.disk.appendValue(r.value[:0], r.diskKey)
-	return isFound
+	return r.store.disk.getValue(&r.values, r.diskKey)
 }
 
 // loadSampledRange takes consecutive keys that were read once.

@@ -17,14 +17,12 @@ func (r *Reader) EstimateBytes(database *pebble.DB, lower, upper []byte) (total 
 		return 0, err
 	}
 	defer v.userCount.Add(-1)
-	buffer := bufferPool.Get().(*blockBuffer)
-	defer buffer.release()
 	for _, run := range v.runs {
 		for _, t := range run[run.findFirstAbove(lower):] {
 			if bytes.Compare(t.smallest, upper) > 0 {
 				break
 			}
-			byteCount, err := t.estimateBytes(buffer, lower, upper)
+			byteCount, err := t.estimateBytes(lower, upper)
 			if err != nil {
 				return 0, fmt.Errorf("table %s: %w", t.file.getName(), err)
 			}
@@ -34,13 +32,13 @@ func (r *Reader) EstimateBytes(database *pebble.DB, lower, upper []byte) (total 
 	return total, nil
 }
 
-func (t *table) estimateBytes(buffer *blockBuffer, lower, upper []byte) (int64, error) {
+func (t *table) estimateBytes(lower, upper []byte) (int64, error) {
 	coversStart, coversEnd := bytes.Compare(lower, t.smallest) <= 0, bytes.Compare(bytes.TrimSuffix(t.limit, []byte{0}), upper) <= 0
 	if coversStart && coversEnd {
 		return t.sizeBytes, nil
 	}
 	f := t.file
-	if f.openOnce.Do(func() { f.openErr = f.open(buffer) }); !f.isSupported {
+	if f.openOnce.Do(func() { f.openErr = f.open() }); !f.isSupported {
 		// Without its index, half of the table is the estimate with the smallest error.
 		return t.sizeBytes / 2, f.openErr
 	}
@@ -49,11 +47,11 @@ func (t *table) estimateBytes(buffer *blockBuffer, lower, upper []byte) (int64, 
 	} else if coversEnd {
 		upper = t.limit
 	}
-	first, isFound, err := f.findDataBlock(buffer, lower)
+	first, isFound, err := f.findDataBlock(lower)
 	if !isFound {
 		return 0, err
 	}
-	last, isFound, err := f.findDataBlock(buffer, upper)
+	last, isFound, err := f.findDataBlock(upper)
 	if !isFound {
 		return max(f.dataBytes-int64(first.Offset), 0), err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 	"github.com/zeebo/xxh3"
 )
 
@@ -33,14 +34,14 @@ type rangeDeletePage struct {
 }
 
 // divideRangeDeletes sets f.rangeDeletes from the table's block at handle.
-func (f *tableFile) divideRangeDeletes(buffer *blockBuffer, handle block.Handle) error {
+func (f *tableFile) divideRangeDeletes(handle block.Handle) error {
 	if handle.Length == 0 {
 		return nil
 	}
-	if err := buffer.readBlock(f, handle); err != nil {
+	contents, err := f.readBlock(handle)
+	if err != nil {
 		return err
 	}
-	contents := buffer.contents
 	restartCount := int(binary.LittleEndian.Uint32(contents[len(contents)-restartBytes:]))
 	entriesEnd := len(contents) - (restartCount+1)*restartBytes
 	pageBytes, starts := max(minRangeDeletePageBytes, entriesEnd/maxRangeDeletePageCount), []int{0}
@@ -54,11 +55,12 @@ func (f *tableFile) divideRangeDeletes(buffer *blockBuffer, handle block.Handle)
 	for index := range f.rangeDeletes {
 		page, entries := &f.rangeDeletes[index], contents[starts[index]:starts[index+1]]
 		page.checksum, page.handle = xxh3.Hash(entries), block.Handle{Offset: handle.Offset + uint64(starts[index]), Length: uint64(len(entries))}
-		if err := buffer.openBlock(slices.Concat(entries, singleRestart), false); err != nil {
+		if err := iterateBlock(slices.Concat(entries, singleRestart), false, func(iterator *rowblk.Iter) {
+			page.lower = bytes.Clone(iterator.First().K.UserKey)
+			page.upper = bytes.Clone(iterator.Last().InPlaceValue())
+		}); err != nil {
 			return err
 		}
-		page.lower = bytes.Clone(buffer.iterator.First().K.UserKey)
-		page.upper = bytes.Clone(buffer.iterator.Last().InPlaceValue())
 		f.pinnedBytes += int64(len(page.lower)+len(page.upper)) + 2*entryOverheadBytes
 	}
 	return nil
@@ -74,20 +76,18 @@ func (f *tableFile) applyRangeDeletes(l *lookup) (err error) {
 	if contents == nil {
 		contents, err = f.loadRangeDeletePage(&f.rangeDeletes[index])
 	}
-	if err == nil {
-		err = l.buffer.openBlock(contents, false)
-	}
 	if err != nil {
 		return err
 	}
-	entry := l.buffer.iterator.First()
-	for bytes.Compare(entry.InPlaceValue(), l.key) <= 0 {
-		entry = l.buffer.iterator.Next()
-	}
-	if bytes.Compare(entry.K.UserKey, l.key) <= 0 && (l.outcome == keyUnknown || entry.SeqNum() > l.sequenceNumber) {
-		l.outcome = keyDeleted
-	}
-	return nil
+	return iterateBlock(contents, false, func(iterator *rowblk.Iter) {
+		entry := iterator.First()
+		for bytes.Compare(entry.InPlaceValue(), l.key) <= 0 {
+			entry = iterator.Next()
+		}
+		if bytes.Compare(entry.K.UserKey, l.key) <= 0 && (l.outcome == keyUnknown || entry.SeqNum() > l.sequenceNumber) {
+			l.outcome = keyDeleted
+		}
+	})
 }
 
 func (f *tableFile) loadRangeDeletePage(page *rangeDeletePage) ([]byte, error) {

@@ -58,15 +58,20 @@ func NewReader(options Options) *Reader {
 // compaction changes no result, so it needs no call.
 func (r *Reader) Invalidate() { r.changeCount.Add(1) }
 
-// AppendValue appends the value of key to dst.
-func (r *Reader) AppendValue(database *pebble.DB, dst, key []byte) (result []byte, isFound bool, err error) {
+// Copier keeps the value of a lookup.
+type Copier interface {
+	// CopyValue must not block.
+	CopyValue(value []byte) []byte
+}
+
+// GetValue returns the copy that copier makes of the value of key.
+func (r *Reader) GetValue(database *pebble.DB, copier Copier, key []byte) (value []byte, isFound bool, err error) {
 	v, err := r.acquireVersion(database)
 	if err != nil {
-		return dst, false, err
+		return nil, false, err
 	}
 	defer v.userCount.Add(-1)
-	l := lookup{buffer: bufferPool.Get().(*blockBuffer), key: key, result: dst}
-	defer l.buffer.release()
+	l := lookup{key: key, copier: copier}
 	for _, run := range v.runs {
 		candidate := run.findTable(key)
 		if candidate == nil {
@@ -74,26 +79,26 @@ func (r *Reader) AppendValue(database *pebble.DB, dst, key []byte) (result []byt
 		}
 		switch err := candidate.file.findValue(&l); {
 		case err != nil || l.outcome == keyDeleted:
-			return dst, false, err
+			return nil, false, err
 		case l.outcome == keyLive:
-			return l.result, true, nil
+			return l.value, true, nil
 		case l.outcome == tableUnsupported:
 			r.fallbackCount.Add(1)
-			return appendValueWithGet(database, dst, key)
+			return getValueFromPebble(database, copier, key)
 		}
 	}
-	return dst, false, nil
+	return nil, false, nil
 }
 
-func appendValueWithGet(database *pebble.DB, dst, key []byte) (result []byte, isFound bool, err error) {
+func getValueFromPebble(database *pebble.DB, copier Copier, key []byte) (value []byte, isFound bool, err error) {
 	value, closer, err := database.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return dst, false, nil
+		return nil, false, nil
 	} else if err != nil {
-		return dst, false, err
+		return nil, false, err
 	}
-	result = append(dst, value...)
-	return result, true, closer.Close()
+	value = copier.CopyValue(value)
+	return value, true, closer.Close()
 }
 
 // acquireVersion returns a version that includes all changes so far, and counts the caller as its user.

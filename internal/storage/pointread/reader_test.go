@@ -1,6 +1,7 @@
 package pointread
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -52,6 +53,10 @@ func newFixture(t *testing.T, cacheBytes int64, maxOpenFiles int) *fixture {
 	return f
 }
 
+type cloner struct{}
+
+func (cloner) CopyValue(value []byte) []byte { return bytes.Clone(value) }
+
 func makeKey(number int) []byte { return fmt.Appendf(nil, "key:%05d", number) }
 
 func (f *fixture) ingestTable(write func(*sstable.Writer) error) {
@@ -80,9 +85,9 @@ func (f *fixture) compactRange(first, limit int) {
 func (f *fixture) requireEqualToPebble() {
 	for number := range keyCount + 1 {
 		key := makeKey(number)
-		expected, isExpected, err := appendValueWithGet(f.database, nil, key)
+		expected, isExpected, err := getValueFromPebble(f.database, cloner{}, key)
 		require.NoError(f.t, err)
-		actual, isFound, err := f.reader.AppendValue(f.database, nil, key)
+		actual, isFound, err := f.reader.GetValue(f.database, cloner{}, key)
 		if err != nil || isFound != isExpected || string(actual) != string(expected) {
 			f.t.Fatalf("%s: got %q, %t, %v; expected %q, %t", key, actual, isFound, err, expected, isExpected)
 		}
@@ -190,7 +195,7 @@ func TestRangeDeletePageThatIsDamagedAfterOpeningIsDetected(t *testing.T) {
 	f := newFixture(t, 1<<20, 100)
 	f.ingestValues(0, 1, "old")
 	f.ingestRangeDeletes(1)
-	_, _, err := f.reader.AppendValue(f.database, nil, makeKey(0))
+	_, _, err := f.reader.GetValue(f.database, cloner{}, makeKey(0))
 	require.NoError(t, err)
 	table := f.reader.current.Load().runs[0][0].file
 	// A copy, because Pebble reads its own file in the background.
@@ -202,7 +207,7 @@ func TestRangeDeletePageThatIsDamagedAfterOpeningIsDetected(t *testing.T) {
 	_, err = file.WriteAt([]byte{0xff}, int64(lastPage.handle.Offset+lastPage.handle.Length-1))
 	require.NoError(t, errors.Join(err, table.descriptor.file.Close()))
 	table.descriptor.file = file
-	_, _, err = f.reader.AppendValue(f.database, nil, makeKey(keyCount-2))
+	_, _, err = f.reader.GetValue(f.database, cloner{}, makeKey(keyCount-2))
 	require.True(t, pebble.IsCorruptionError(err), "%v", err)
 }
 
@@ -211,7 +216,7 @@ func TestLookupsOfAdjacentKeysInRandomOrderDecodeEachBlockOnce(t *testing.T) {
 	f.options.Levels[0].BlockSize, f.options.Levels[0].Compression = 8<<10, func() *sstable.CompressionProfile { return sstable.NoCompression }
 	f.ingestValues(0, 1, strings.Repeat("v", 600))
 	for _, number := range rand.Perm(keyCount) {
-		value, _, err := f.reader.AppendValue(f.database, nil, makeKey(number))
+		value, _, err := f.reader.GetValue(f.database, cloner{}, makeKey(number))
 		require.NoError(t, err)
 		require.Len(t, value, 600)
 	}
@@ -249,7 +254,7 @@ func TestSuccessfulLookupsLoadNoFilter(t *testing.T) {
 			if !isPresent {
 				key = makeKey(number + 1)
 			}
-			_, isFound, err := f.reader.AppendValue(f.database, nil, key)
+			_, isFound, err := f.reader.GetValue(f.database, cloner{}, key)
 			require.NoError(t, err)
 			require.Equal(t, isPresent, isFound)
 		}
@@ -285,7 +290,7 @@ func runConcurrentLookups(t *testing.T, f *fixture) {
 		readers.Go(func() {
 			for !isDone.Load() {
 				floor := fmt.Sprintf("%03d", lastStep.Load())
-				value, _, err := f.reader.AppendValue(f.database, nil, makeKey(rand.IntN(keyCount)))
+				value, _, err := f.reader.GetValue(f.database, cloner{}, makeKey(rand.IntN(keyCount)))
 				if err != nil || string(value) < floor {
 					t.Errorf("got %q, %v; expected at least %s", value, err, floor)
 					return
@@ -326,7 +331,7 @@ func TestFlippedBitNeverYieldsWrongValue(t *testing.T) {
 		_, writeErr := file.WriteAt(data[:], offset)
 		require.NoError(t, errors.Join(readErr, writeErr, file.Close()))
 		for number := range keyCount {
-			value, isFound, err := f.reader.AppendValue(f.database, nil, makeKey(number))
+			value, isFound, err := f.reader.GetValue(f.database, cloner{}, makeKey(number))
 			if err != nil {
 				require.True(t, pebble.IsCorruptionError(err), "offset %d: %v", offset, err)
 				errorCount++

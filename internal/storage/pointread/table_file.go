@@ -13,7 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/slotkv/slotkv/internal/base/bytepool"
 )
 
 // filterBytesPerBlockRead is the part of a filter that costs as much to load as one data block.
@@ -65,17 +68,16 @@ type partition struct {
 
 // lookup is the state of one search.
 type lookup struct {
-	buffer *blockBuffer
-	key    []byte
-	// result is the caller's buffer, with the value appended if outcome is keyLive.
-	result         []byte
+	key            []byte
+	copier         Copier
+	value          []byte // if outcome is keyLive
 	outcome        lookupOutcome
 	sequenceNumber pebble.SeqNum
 }
 
 // findValue changes l unless the table knows nothing about its key.
 func (f *tableFile) findValue(l *lookup) (err error) {
-	f.openOnce.Do(func() { f.openErr = f.open(l.buffer) })
+	f.openOnce.Do(func() { f.openErr = f.open() })
 	if err = f.openErr; err == nil && !f.isSupported {
 		l.outcome = tableUnsupported
 		return nil
@@ -104,8 +106,8 @@ func (f *tableFile) findFilteredPoint(l *lookup) error {
 	filterBytes := f.filter.handle.Length
 	if err == nil && l.outcome == keyUnknown && filter == nil && filterBytes > 0 && int64(filterBytes) <= f.reader.cache.capacityBytes/4 &&
 		f.wastedReadCount.Add(1) == filterBytes/filterBytesPerBlockRead+1 {
-		if err = l.buffer.readBlock(f, f.filter.handle); err == nil {
-			f.reader.cache.insert(&f.filter, bytes.Clone(l.buffer.contents))
+		if filter, err = f.readBlock(f.filter.handle); err == nil {
+			f.reader.cache.insert(&f.filter, bytes.Clone(filter))
 		}
 		f.wastedReadCount.Store(0)
 	}
@@ -113,40 +115,39 @@ func (f *tableFile) findFilteredPoint(l *lookup) error {
 }
 
 func (f *tableFile) findPoint(l *lookup) error {
-	handle, isFound, err := f.findDataBlock(l.buffer, l.key)
+	handle, isFound, err := f.findDataBlock(l.key)
 	id := blockID{f.number, handle.Offset}
 	if !isFound || f.reader.blocks.visitBlock(id, func(contents []byte) { err = l.searchBlock(contents) }) {
 		return err
 	}
-	if err := l.buffer.readBlock(f, handle); err != nil {
+	contents, err := f.readBlock(handle)
+	if err != nil {
 		return err
 	}
-	err = l.searchBlock(l.buffer.contents)
-	l.buffer.contents = f.reader.blocks.offerBlock(id, l.buffer.contents)
+	err = l.searchBlock(contents)
+	bytepool.Put(f.reader.blocks.offerBlock(id, contents))
 	return err
 }
 
 // searchBlock takes the newest entry of the key from a data block.
 func (l *lookup) searchBlock(contents []byte) error {
-	if err := l.buffer.openBlock(contents, true); err != nil {
-		return err
-	}
-	entry := l.buffer.iterator.SeekGE(l.key, 0)
-	if entry == nil || !bytes.Equal(entry.K.UserKey, l.key) {
-		return nil
-	}
-	switch l.sequenceNumber = entry.SeqNum(); entry.Kind() {
-	case pebble.InternalKeyKindSet, pebble.InternalKeyKindSetWithDelete:
-		l.result, l.outcome = append(l.result, entry.InPlaceValue()...), keyLive
-	case pebble.InternalKeyKindDelete, pebble.InternalKeyKindDeleteSized:
-		l.outcome = keyDeleted
-	default:
-		l.outcome = tableUnsupported
-	}
-	return nil
+	return iterateBlock(contents, true, func(iterator *rowblk.Iter) {
+		entry := iterator.SeekGE(l.key, 0)
+		if entry == nil || !bytes.Equal(entry.K.UserKey, l.key) {
+			return
+		}
+		switch l.sequenceNumber = entry.SeqNum(); entry.Kind() {
+		case pebble.InternalKeyKindSet, pebble.InternalKeyKindSetWithDelete:
+			l.value, l.outcome = l.copier.CopyValue(entry.InPlaceValue()), keyLive
+		case pebble.InternalKeyKindDelete, pebble.InternalKeyKindDeleteSized:
+			l.outcome = keyDeleted
+		default:
+			l.outcome = tableUnsupported
+		}
+	})
 }
 
-func (f *tableFile) findDataBlock(buffer *blockBuffer, key []byte) (_ block.Handle, isFound bool, err error) {
+func (f *tableFile) findDataBlock(key []byte) (_ block.Handle, isFound bool, err error) {
 	index := sort.Search(len(f.partitions), func(index int) bool {
 		return f.partitions[index].separator == nil || bytes.Compare(key, f.partitions[index].separator) <= 0
 	})
@@ -155,7 +156,7 @@ func (f *tableFile) findDataBlock(buffer *blockBuffer, key []byte) (_ block.Hand
 	}
 	packed := packedIndex(f.partitions[index].getData())
 	if packed == nil {
-		if packed, err = f.loadPartition(buffer, &f.partitions[index]); err != nil {
+		if packed, err = f.loadPartition(&f.partitions[index]); err != nil {
 			return block.Handle{}, false, err
 		}
 	}
@@ -163,14 +164,10 @@ func (f *tableFile) findDataBlock(buffer *blockBuffer, key []byte) (_ block.Hand
 	return handle, isFound, nil
 }
 
-func (f *tableFile) loadPartition(buffer *blockBuffer, p *partition) (packed packedIndex, err error) {
-	if err = buffer.readBlock(f, p.handle); err == nil {
-		err = buffer.openBlock(buffer.contents, false)
-	}
-	if err == nil {
-		packed, err = packIndex(&buffer.iterator)
-	}
-	if err == nil {
+func (f *tableFile) loadPartition(p *partition) (packed packedIndex, err error) {
+	var packErr error
+	err = f.iterateIndexBlock(p.handle, func(iterator *rowblk.Iter) { packed, packErr = packIndex(iterator) })
+	if err = errors.Join(err, packErr); err == nil {
 		f.reader.cache.insert(&p.cachedBlock, packed)
 	}
 	return packed, err
@@ -180,14 +177,14 @@ func (f *tableFile) getName() string { return fmt.Sprintf("%06d.sst", f.number) 
 
 // open reads the metadata. A table is unsupported if it has another format than the store writes, or if its
 // metadata does not fit.
-func (f *tableFile) open(buffer *blockBuffer) error {
+func (f *tableFile) open() error {
 	var layout *sstable.Layout
 	err := f.reader.descriptors.useFile(&f.descriptor, func(file vfs.File) (err error) {
 		layout, err = f.readMetadata(file)
 		return err
 	})
 	if err == nil && layout != nil {
-		err = errors.Join(f.readPartitions(buffer, layout), f.divideRangeDeletes(buffer, layout.RangeDel))
+		err = errors.Join(f.readPartitions(layout), f.divideRangeDeletes(layout.RangeDel))
 		f.isSupported = err == nil && f.reader.cache.tryPin(f.pinnedBytes)
 	}
 	if !f.isSupported {
@@ -231,7 +228,7 @@ func (f *tableFile) readMetadata(file vfs.File) (_ *sstable.Layout, err error) {
 	return layout, nil
 }
 
-func (f *tableFile) readPartitions(buffer *blockBuffer, layout *sstable.Layout) error {
+func (f *tableFile) readPartitions(layout *sstable.Layout) error {
 	f.partitions = make([]partition, len(layout.Index))
 	for index, handle := range layout.Index {
 		f.partitions[index].handle = handle
@@ -240,18 +237,12 @@ func (f *tableFile) readPartitions(buffer *blockBuffer, layout *sstable.Layout) 
 	if layout.TopIndex.Length == 0 {
 		return nil
 	}
-	err := buffer.readBlock(f, layout.TopIndex)
-	if err == nil {
-		err = buffer.openBlock(buffer.contents, false)
-	}
-	if err != nil {
-		return err
-	}
-	for index, entry := 0, buffer.iterator.First(); entry != nil; index, entry = index+1, buffer.iterator.Next() {
-		f.partitions[index].separator = bytes.Clone(entry.K.UserKey)
-		f.pinnedBytes += int64(len(entry.K.UserKey))
-	}
-	return nil
+	return f.iterateIndexBlock(layout.TopIndex, func(iterator *rowblk.Iter) {
+		for index, entry := 0, iterator.First(); entry != nil; index, entry = index+1, iterator.Next() {
+			f.partitions[index].separator = bytes.Clone(entry.K.UserKey)
+			f.pinnedBytes += int64(len(entry.K.UserKey))
+		}
+	})
 }
 
 // close follows the last lookup of the file.

@@ -1,0 +1,62 @@
+package pointread
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
+
+	"github.com/slotkv/slotkv/internal/base/bytepool"
+)
+
+// readBlock returns a verified and decompressed block in a buffer of package bytepool. That is taken
+// after the wait for the device, so it is one that the CPU has cached.
+func (f *tableFile) readBlock(handle block.Handle) ([]byte, error) {
+	f.reader.blockReadCount.Add(1)
+	stored := borrowBytes(int(handle.Length) + block.TrailerLen)
+	if err := f.readAt(stored, int64(handle.Offset)); err != nil {
+		return nil, err
+	}
+	if err := block.ValidateChecksum(f.checksumType, stored, handle); err != nil {
+		return nil, err
+	}
+	compression, payload := block.CompressionIndicator(stored[handle.Length]), stored[:handle.Length]
+	if compression == block.NoCompressionIndicator {
+		return payload, nil
+	}
+	defer bytepool.Put(stored)
+	length, err := block.DecompressedLen(compression, payload)
+	if err != nil {
+		return nil, err
+	}
+	contents := borrowBytes(length)
+	return contents, block.DecompressInto(compression, payload, contents)
+}
+
+func borrowBytes(length int) []byte { return bytepool.Get(length)[:length] }
+
+var iteratorPool = sync.Pool{New: func() any { return new(rowblk.Iter) }}
+
+// iterateBlock passes visit an iterator over contents. The values of a data block have a prefix.
+func iterateBlock(contents []byte, hasValuePrefix bool, visit func(*rowblk.Iter)) error {
+	iterator := iteratorPool.Get().(*rowblk.Iter)
+	defer iteratorPool.Put(iterator)
+	iterator.SetHasValuePrefix(hasValuePrefix)
+	err := iterator.Init(bytes.Compare, nil, pebble.DefaultComparer.Split, contents, block.NoTransforms)
+	if err == nil {
+		visit(iterator)
+	}
+	return err
+}
+
+// iterateIndexBlock is iterateBlock for a stored block of the index.
+func (f *tableFile) iterateIndexBlock(handle block.Handle, visit func(*rowblk.Iter)) error {
+	contents, err := f.readBlock(handle)
+	if err != nil {
+		return err
+	}
+	defer bytepool.Put(contents)
+	return iterateBlock(contents, false, visit)
+}
