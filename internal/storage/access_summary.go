@@ -55,15 +55,15 @@ func (s *accessStripe) appendAccesses(page []byte, slots *slot.Set) []byte {
 	defer s.mutex.Unlock()
 	page = slices.Grow(page, len(s.entries)*accessEntryBytes)
 	for index := range s.entries {
-		entry := &s.entries[index]
-		if entry.count == 0 || !slots.Contains(entry.slot) {
+		entry, count := &s.entries[index], s.counters[index].count
+		if count == 0 || !slots.Contains(entry.slot) {
 			continue
 		}
 		var seekFlag byte
 		if entry.isSeek {
 			seekFlag = 1
 		}
-		page = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(page, uint16(entry.slot)), entry.count)
+		page = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(page, uint16(entry.slot)), count)
 		page = append(append(page, seekFlag, entry.keyLength), entry.getKey()...)
 	}
 	return page

@@ -1,7 +1,7 @@
 package storage
 
 import (
-	"bytes"
+	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
@@ -41,14 +41,21 @@ type accessTracker struct {
 }
 
 type accessStripe struct {
-	mutex   sync.Mutex
-	entries []accessEntry // allocated at the first use
+	mutex sync.Mutex
+	// The arrays are parallel, and allocated at the first use. A search reads only counters, of which
+	// a bucket is one cache line.
+	counters []accessCounter
+	entries  []accessEntry
 }
 
-// accessEntry is free if its count is 0.
+// accessCounter is free if its count is 0. Keys with equal fingerprints in one bucket count as one.
+type accessCounter struct {
+	fingerprint [6]byte
+	count       uint16
+}
+
 type accessEntry struct {
 	slot      slot.ID
-	count     uint16
 	isSeek    bool
 	keyLength uint8
 	key       [maxAccessKeyBytes]byte
@@ -73,25 +80,30 @@ func (t *accessTracker) record(id slot.ID, key []byte, hash uint64, isSeek bool)
 	// Some keys exist in every slot.
 	hash += uint64(id) * 0x9E3779B97F4A7C15
 	stripe := &t.stripes[hash%accessStripeCount]
+	fingerprint := [6]byte(binary.BigEndian.AppendUint64(make([]byte, 0, 8), hash))
+	if isSeek {
+		fingerprint[0]++
+	}
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
 	if stripe.entries == nil {
-		stripe.entries = make([]accessEntry, t.stripeLength)
+		stripe.counters, stripe.entries = make([]accessCounter, t.stripeLength), make([]accessEntry, t.stripeLength)
 	}
-	bucket := stripe.entries[int(hash>>33)%(t.stripeLength/accessBucketLength)*accessBucketLength:][:accessBucketLength]
-	leastUsed := &bucket[hash/accessStripeCount%accessBucketLength]
-	for index := range bucket {
-		entry := &bucket[index]
-		if entry.count > 0 && entry.slot == id && entry.isSeek == isSeek && bytes.Equal(entry.getKey(), key) {
-			entry.count = min(entry.count, math.MaxUint16-1) + 1
+	first := int(hash>>33) % (t.stripeLength / accessBucketLength) * accessBucketLength
+	leastUsed := first + int(hash/accessStripeCount%accessBucketLength)
+	for index := first; index < first+accessBucketLength; index++ {
+		counter := &stripe.counters[index]
+		if counter.count > 0 && counter.fingerprint == fingerprint {
+			counter.count = min(counter.count, math.MaxUint16-1) + 1
 			return
 		}
-		if entry.count < leastUsed.count {
-			leastUsed = entry
+		if counter.count < stripe.counters[leastUsed].count {
+			leastUsed = index
 		}
 	}
-	*leastUsed = accessEntry{slot: id, count: 1, isSeek: isSeek, keyLength: uint8(len(key))}
-	copy(leastUsed.key[:], key)
+	stripe.counters[leastUsed] = accessCounter{fingerprint: fingerprint, count: 1}
+	stripe.entries[leastUsed] = accessEntry{slot: id, isSeek: isSeek, keyLength: uint8(len(key))}
+	copy(stripe.entries[leastUsed].key[:], key)
 }
 
 // advance renews the quota for the next interval, and halves the counts once in accessHalfLife.
@@ -110,12 +122,12 @@ func (t *accessTracker) advance(interval time.Duration, blockReadCount uint64) {
 		stripe := &t.stripes[index]
 		stripe.mutex.Lock()
 		var highestCount uint16
-		for position := range stripe.entries {
-			highestCount = max(highestCount, stripe.entries[position].count)
-			stripe.entries[position].count /= 2
+		for position := range stripe.counters {
+			highestCount = max(highestCount, stripe.counters[position].count)
+			stripe.counters[position].count /= 2
 		}
 		if highestCount == 0 {
-			stripe.entries = nil
+			stripe.counters, stripe.entries = nil, nil
 		}
 		stripe.mutex.Unlock()
 	}
