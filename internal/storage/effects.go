@@ -190,10 +190,14 @@ func decodeGroupHeader(group []byte) (id slot.ID, length, operationCount int) {
 }
 
 func appendOperation(dst []byte, kind OperationKind, key, value []byte) []byte {
+	return append(appendOperationKey(dst, kind, key, len(value)), value...)
+}
+
+// appendOperationKey appends all of an operation but its value.
+func appendOperationKey(dst []byte, kind OperationKind, key []byte, valueLength int) []byte {
 	dst = append(dst, byte(kind))
 	dst = binary.AppendUvarint(dst, uint64(len(key)))
-	dst = binary.AppendUvarint(dst, uint64(len(value)))
-	return append(append(dst, key...), value...)
+	return append(binary.AppendUvarint(dst, uint64(valueLength)), key...)
 }
 
 // decodeOperation decodes the first operation of the non-empty body. The size

@@ -113,22 +113,25 @@ func (t *Txn) unpinLocked() {
 }
 
 // Put sets key to value.
-func (t *Txn) Put(key, value []byte) { t.addWrite(OperationPut, key, value) }
+func (t *Txn) Put(key, value []byte) { t.addWrite(OperationPut, key, value, nil) }
+
+// PutParts sets key to the concatenation of head and tail.
+func (t *Txn) PutParts(key, head, tail []byte) { t.addWrite(OperationPut, key, head, tail) }
 
 // Delete removes key.
-func (t *Txn) Delete(key []byte) { t.addWrite(OperationDelete, key, nil) }
+func (t *Txn) Delete(key []byte) { t.addWrite(OperationDelete, key, nil, nil) }
 
 // DeleteRange removes the keys in [lower, upper). An empty bound is unbounded.
 func (t *Txn) DeleteRange(lower, upper []byte) {
 	if isBelowUpper(lower, upper) {
-		t.addWrite(OperationDeleteRange, lower, upper)
+		t.addWrite(OperationDeleteRange, lower, upper, nil)
 	}
 }
 
-func (t *Txn) addWrite(kind OperationKind, key, value []byte) {
-	t.chargeWrite(len(key) + len(value))
+func (t *Txn) addWrite(kind OperationKind, key, head, tail []byte) {
+	t.chargeWrite(len(key) + len(head) + len(tail))
 	t.revision++
-	t.writes.add(kind, key, value)
+	t.writes.add(kind, key, head, tail)
 	t.stepCount++
 }
 
@@ -187,7 +190,7 @@ func (t *Txn) DropOverwrittenWrites() {
 	t.writes, t.overwritten = t.overwritten, t.writes
 	for i, w := range t.overwritten.writes {
 		if !t.overwritten.isOverwritten(i) {
-			t.writes.add(w.kind, t.overwritten.getKey(i), t.overwritten.getValue(i))
+			t.writes.add(w.kind, t.overwritten.getKey(i), t.overwritten.getValue(i), nil)
 		}
 	}
 }

@@ -53,15 +53,17 @@ var hashSeed = maphash.MakeSeed()
 
 func hashKey(key []byte) uint64 { return maphash.Bytes(hashSeed, key) }
 
-func (s *writeSet) add(kind OperationKind, key, value []byte) {
+// add appends an operation whose value is the concatenation of head and tail.
+func (s *writeSet) add(kind OperationKind, key, head, tail []byte) {
 	if len(s.buffer) == 0 {
 		var header [groupHeaderBytes]byte
 		s.buffer = append(s.buffer, header[:]...)
 	}
-	s.reserveBytes(len(key) + len(value) + maxOperationHeaderBytes)
-	s.buffer = appendOperation(s.buffer, kind, key, value)
+	s.reserveBytes(len(key) + len(head) + len(tail) + maxOperationHeaderBytes)
+	s.buffer = appendOperationKey(s.buffer, kind, key, len(head)+len(tail))
+	valueOffset := uint32(len(s.buffer))
+	s.buffer = append(append(s.buffer, head...), tail...)
 	end := uint32(len(s.buffer))
-	valueOffset := end - uint32(len(value))
 	s.writes = append(s.writes, write{
 		hash: hashKey(key), keyOffset: valueOffset - uint32(len(key)), valueOffset: valueOffset, end: end, kind: kind,
 	})

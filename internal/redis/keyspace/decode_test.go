@@ -8,6 +8,8 @@ import (
 )
 
 // The stored bytes below are format version 1. A change needs a new version.
+func (r *Record) appendEncoded(dst []byte) []byte { return append(r.appendMetadata(dst), r.Payload...) }
+
 func TestStoredFormatIsStable(t *testing.T) {
 	record := Record{Type: TypeList, ExpireAtMillis: 0x0102, Version: 300, Count: 5, Payload: []byte("p")}
 	record.stored.sweepAtMillis, record.stored.removedCount = 0x0103, 7
@@ -61,7 +63,7 @@ func FuzzDecodeFieldValue(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte, expireAtMillis int64) {
 		value, _ := decodeFieldValue(data)
 		require.True(t, bytes.HasSuffix(data, value))
-		value, decodedMillis := decodeFieldValue(appendFieldValue(nil, data, expireAtMillis))
+		value, decodedMillis := decodeFieldValue(append(appendFieldHeader(nil, expireAtMillis), data...))
 		require.True(t, bytes.Equal(data, value))
 		require.Equal(t, expireAtMillis, decodedMillis)
 	})

@@ -101,11 +101,11 @@ func ScanFields(reader storage.Reader, version, cursor uint64, count int64, visi
 // the flag says so, and the value.
 const fieldHasExpiry = 1
 
-func appendFieldValue(dst, value []byte, expireAtMillis int64) []byte {
+func appendFieldHeader(dst []byte, expireAtMillis int64) []byte {
 	if expireAtMillis == 0 {
-		return append(append(dst, 0), value...)
+		return append(dst, 0)
 	}
-	return append(binary.BigEndian.AppendUint64(append(dst, fieldHasExpiry), uint64(expireAtMillis)), value...)
+	return binary.BigEndian.AppendUint64(append(dst, fieldHasExpiry), uint64(expireAtMillis))
 }
 
 func decodeFieldValue(storedValue []byte) (value []byte, expireAtMillis int64) {

@@ -189,8 +189,8 @@ func (t *MemberMap) reindexExpiry(field *Field, expireAtMillis int64) {
 
 func (t *MemberMap) putField(name, value []byte, expireAtMillis int64) {
 	transaction := t.transaction
-	transaction.valueBuffer = appendFieldValue(transaction.valueBuffer[:0], value, expireAtMillis)
-	transaction.Txn.Put(t.encodeFieldKey(name), transaction.valueBuffer)
+	transaction.valueBuffer = appendFieldHeader(transaction.valueBuffer[:0], expireAtMillis)
+	transaction.Txn.PutParts(t.encodeFieldKey(name), transaction.valueBuffer, value)
 }
 
 func (t *MemberMap) encodeFieldKey(name []byte) []byte {

@@ -91,7 +91,8 @@ const (
 
 var errTruncatedRecord = errors.New("key record is truncated")
 
-func (r *Record) appendEncoded(dst []byte) []byte {
+// appendMetadata appends all of the encoded record but the payload.
+func (r *Record) appendMetadata(dst []byte) []byte {
 	headerIndex := len(dst)
 	dst = append(dst, headerFormatV1|byte(r.Type))
 	if r.ExpireAtMillis != 0 {
@@ -106,8 +107,7 @@ func (r *Record) appendEncoded(dst []byte) []byte {
 		dst[headerIndex] |= headerHasVersion
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, r.Version), uint64(r.stored.removedCount))
 	}
-	dst = binary.AppendUvarint(dst, uint64(r.Count))
-	return append(dst, r.Payload...)
+	return binary.AppendUvarint(dst, uint64(r.Count))
 }
 
 func (r *Record) decode(encoded []byte) error {

@@ -3,8 +3,8 @@ package keyspace
 // EstimateStoredBytes estimates the size of a key's storage keys and values,
 // from up to sampleCount of its members.
 func (t *Transaction) EstimateStoredBytes(record *Record, sampleCount int64) int64 {
-	t.valueBuffer = record.appendEncoded(t.valueBuffer[:0])
-	recordBytes := int64(len(t.encodeRecordKey(record)) + len(t.valueBuffer))
+	t.valueBuffer = record.appendMetadata(t.valueBuffer[:0])
+	recordBytes := int64(len(t.encodeRecordKey(record)) + len(t.valueBuffer) + len(record.Payload))
 	if record.IsPacked() {
 		return recordBytes
 	}

@@ -265,8 +265,8 @@ func (t *Transaction) putRecord(record *Record) {
 		t.setSweepTime(record, requiredMillis)
 	}
 	record.stored.removedCount = record.countRemovals()
-	t.valueBuffer = record.appendEncoded(t.valueBuffer[:0])
-	t.Txn.Put(t.encodeRecordKey(record), t.valueBuffer)
+	t.valueBuffer = record.appendMetadata(t.valueBuffer[:0])
+	t.Txn.PutParts(t.encodeRecordKey(record), t.valueBuffer, record.Payload)
 	record.rememberStoredState()
 }
 
