@@ -53,7 +53,7 @@ type disk struct {
 	pointReader   *pointread.Reader
 	// hasCompacted makes the next estimate list the tables again.
 	hasCompacted atomic.Bool
-	readLimiter  *deviceread.Limiter
+	device       deviceread.Device
 	// references counts the Store and the iterators of Views and Snapshots,
 	// which may outlive it.
 	references      atomic.Int64
@@ -76,7 +76,6 @@ type disk struct {
 func openDisk(options Options, limits memoryLimits) (*disk, error) {
 	d := &disk{options: options, startupBallast: openBallast(options, startupBallastName), checkpointBallast: openBallast(options, checkpointBallastName)}
 	d.closing, d.startClosing = context.WithCancel(context.Background())
-	d.readLimiter = deviceread.NewLimiter()
 	d.pebbleOptions = d.makePebbleOptions(limits)
 	d.pointReader = pointread.NewReader(pointread.Options{
 		FS: d.pebbleOptions.FS, Directory: options.Directory, ReaderOptions: d.pebbleOptions.MakeReaderOptions(),

@@ -43,7 +43,7 @@ func (s *Store) GetStats() Stats {
 		MetadataCacheBytes: pointReads.CacheBytes,
 		BlockReads:         pointReads.BlockReads,
 		LookupFallbacks:    pointReads.Fallbacks,
-		DeviceReads:        s.disk.readLimiter.GetStats(),
+		DeviceReads:        s.disk.device.GetStats(),
 		AppliedIndex:       s.GetAppliedIndex(),
 		DurableIndex:       s.GetDurableIndex(),
 		DirtyBytes:         s.getDirtyBytes(),

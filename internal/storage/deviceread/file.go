@@ -1,10 +1,10 @@
-// Package deviceread schedules the reads of immutable files that miss the page cache: it bounds
-// their number in flight, enlarges those that lie close together, and frees the Go processor while
-// they wait. A read that hits the page cache passes unhindered. See journal/device-reads.md.
+// Package deviceread schedules the reads of immutable files that miss the page cache: it enlarges
+// those that lie close together, and lets other goroutines run while they wait. See journal/device-reads.md.
 package deviceread
 
 import (
 	"errors"
+	"runtime"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,27 +19,33 @@ const (
 
 // pageCache is the operating system's cache of one file.
 type pageCache interface {
-	contains(offset, length int64) bool
 	// tryRead reports whether it has filled data without waiting for the device. A failure may start
 	// the read of that range.
 	tryRead(data []byte, offset int64) bool
 	startLoad(offset, length int64)
-	// waitForRead reports whether it has filled data.
-	waitForRead(data []byte, offset int64) bool
 }
 
-// file schedules the reads that miss the page cache. It leaves errors and short reads to File.
+// Stats counts the reads that the page cache could not serve.
+type Stats struct{ ReadCount, ReadBytes uint64 }
+
+// Device counts the reads of its files.
+type Device struct{ readCount, readBytes atomic.Uint64 }
+
+// GetStats returns the current counters.
+func (d *Device) GetStats() Stats { return Stats{d.readCount.Load(), d.readBytes.Load()} }
+
+// file leaves errors, short reads and the blocking wait to File.
 type file struct {
 	vfs.File
-	limiter   *Limiter
+	device    *Device
 	pageCache pageCache
 	size      int64
 	// nearMissCount counts the consecutive misses within maxRequestBytes of their predecessors.
 	lastMissOffset, nearMissCount atomic.Int64
 }
 
-// WrapFile subjects the reads of opened to l, if its file system can tell a miss. It closes opened if it fails.
-func (l *Limiter) WrapFile(opened vfs.File) (vfs.File, error) {
+// WrapFile schedules the reads of opened, if its file system can tell a miss. It closes opened if it fails.
+func (d *Device) WrapFile(opened vfs.File) (vfs.File, error) {
 	info, err := opened.Stat()
 	if err != nil {
 		return nil, errors.Join(err, opened.Close())
@@ -48,47 +54,45 @@ func (l *Limiter) WrapFile(opened vfs.File) (vfs.File, error) {
 	if !cache.supportsTryRead(info.Size()) {
 		return opened, nil
 	}
-	return l.newFile(opened, cache, info.Size()), nil
+	return d.newFile(opened, cache, info.Size()), nil
 }
 
-func (l *Limiter) newFile(opened vfs.File, cache pageCache, size int64) *file {
-	f := &file{File: opened, limiter: l, pageCache: cache, size: size}
+func (d *Device) newFile(opened vfs.File, cache pageCache, size int64) *file {
+	f := &file{File: opened, device: d, pageCache: cache, size: size}
 	f.lastMissOffset.Store(-2 * maxRequestBytes)
 	return f
 }
 
 func (f *file) ReadAt(data []byte, offset int64) (int, error) {
-	end := offset + int64(len(data))
-	if len(data) > maxRequestBytes {
+	switch end := offset + int64(len(data)); {
+	case len(data) > maxRequestBytes:
 		_ = f.Prefetch(offset, end-offset)
-	} else if f.tryRead(data, offset) || end <= f.size && f.readFromDevice(data, offset) {
+	case f.pageCache.tryRead(data, offset):
 		return len(data), nil
+	case end <= f.size:
+		start, end := f.widenRange(offset, end)
+		f.pageCache.startLoad(start, end-start)
+		f.yieldToDevice(min(end, f.size) - start)
 	}
 	return f.File.ReadAt(data, offset)
 }
 
-// tryRead asks first while the device's queue is full, because a miss must not start its read then.
-func (f *file) tryRead(data []byte, offset int64) bool {
-	return (!f.limiter.isFull() || f.pageCache.contains(offset, int64(len(data)))) && f.pageCache.tryRead(data, offset)
+// yieldToDevice follows the start of a read. On a busy node the data has arrived by the goroutine's
+// next turn. A blocking read would keep its Go processor until the runtime's monitor notices.
+func (f *file) yieldToDevice(byteCount int64) {
+	f.device.readCount.Add(1)
+	f.device.readBytes.Add(uint64(byteCount))
+	runtime.Gosched()
 }
 
-func (f *file) readFromDevice(data []byte, offset int64) bool {
-	start, end := f.widenRange(offset, offset+int64(len(data)))
-	f.limiter.acquire()
-	defer f.limiter.release(min(end, f.size) - start)
-	f.pageCache.startLoad(start, end-start)
-	return f.pageCache.waitForRead(data, offset)
-}
-
-// Prefetch waits for the device, so that read-ahead counts toward the limit too.
+// Prefetch waits for each request before it starts the next.
 func (f *file) Prefetch(offset, length int64) error {
 	lastByte := make([]byte, 1)
 	for end := min(offset+length, f.size); offset < end; offset += maxRequestBytes {
-		if length = min(end-offset, maxRequestBytes); !f.pageCache.contains(offset, length) {
-			f.limiter.acquire()
-			f.pageCache.startLoad(offset, length)
-			f.pageCache.waitForRead(lastByte, offset+length-1)
-			f.limiter.release(length)
+		length = min(end-offset, maxRequestBytes)
+		if f.pageCache.startLoad(offset, length); !f.pageCache.tryRead(lastByte, offset+length-1) {
+			f.yieldToDevice(length)
+			_, _ = f.File.ReadAt(lastByte, offset+length-1) // The read that needs the data reports an error.
 		}
 	}
 	return nil

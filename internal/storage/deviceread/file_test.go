@@ -5,11 +5,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"sync"
 	"syscall"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -25,95 +22,35 @@ type zeroFile struct{ vfs.File }
 
 func (zeroFile) ReadAt(data []byte, _ int64) (int, error) { return len(data), nil }
 
-// simulatedDevice starts one read in each serviceTime.
-type simulatedDevice struct {
-	serviceTime time.Duration
+// simulatedPageCache holds the numbers of the cached pages.
+type simulatedPageCache map[int64]bool
 
-	mutex       sync.Mutex
-	busyUntil   time.Time
-	cachedPages map[int64]bool
-}
-
-func (d *simulatedDevice) contains(offset, length int64) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for page := offset / blockBytes; page*blockBytes < offset+length; page++ {
-		if !d.cachedPages[page] {
+func (c simulatedPageCache) tryRead(data []byte, offset int64) bool {
+	for page := offset / blockBytes; page*blockBytes < offset+int64(len(data)); page++ {
+		if !c[page] {
 			return false
 		}
 	}
 	return true
 }
 
-func (d *simulatedDevice) tryRead(data []byte, offset int64) bool {
-	return d.contains(offset, int64(len(data)))
-}
-
-func (d *simulatedDevice) waitForRead([]byte, int64) bool { return true }
-
-func (d *simulatedDevice) startLoad(offset, length int64) {
-	time.Sleep(d.enqueueRequest())
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+func (c simulatedPageCache) startLoad(offset, length int64) {
 	for page := offset / blockBytes; page*blockBytes < offset+length; page++ {
-		d.cachedPages[page] = true
+		c[page] = true
 	}
-}
-
-func (d *simulatedDevice) enqueueRequest() (latency time.Duration) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.busyUntil = time.Now().Add(max(time.Until(d.busyUntil), 0) + d.serviceTime)
-	return time.Until(d.busyUntil)
-}
-
-func newSimulatedFile(serviceTime time.Duration) (*file, *simulatedDevice) {
-	device := &simulatedDevice{serviceTime: serviceTime, cachedPages: map[int64]bool{}}
-	return NewLimiter().newFile(zeroFile{}, device, testFileBytes), device
-}
-
-// startReaders issues scattered point reads and read-ahead from 200 goroutines.
-func startReaders(f *file, readsPerReader int64) (readers *sync.WaitGroup) {
-	readers = &sync.WaitGroup{}
-	for reader := range int64(200) {
-		readers.Go(func() {
-			for index := range readsPerReader {
-				if offset := (1 + reader*readsPerReader + index) << 20; reader%4 == 0 {
-					_ = f.Prefetch(offset, maxRequestBytes)
-				} else {
-					_, _ = f.ReadAt(make([]byte, blockBytes), offset)
-				}
-			}
-		})
-	}
-	return readers
-}
-
-func TestSaturatedDeviceHasBoundedQueueAndDelaysNoCachedRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, device := newSimulatedFile(time.Second / 3000)
-		device.cachedPages[0] = true
-		defer startReaders(f, 10).Wait()
-		for time.Sleep(200 * time.Millisecond); f.limiter.GetStats().ReadCount < 1800; time.Sleep(10 * time.Millisecond) {
-			require.LessOrEqual(t, device.enqueueRequest(), (maxDepth+2)*device.serviceTime, "latency of a write")
-			start := time.Now()
-			_, _ = f.ReadAt(make([]byte, blockBytes), 0)
-			require.Zero(t, time.Since(start))
-		}
-	})
 }
 
 func TestOnlyAdjacentMissesAreWidened(t *testing.T) {
-	f, _ := newSimulatedFile(0)
+	f := new(Device).newFile(zeroFile{}, simulatedPageCache{}, testFileBytes)
 	const blockCount = 40
 	for index := range int64(blockCount) {
 		_, _ = f.ReadAt(make([]byte, blockBytes), (1+index)<<20)
 	}
-	require.Equal(t, Stats{ReadCount: blockCount, ReadBytes: blockCount * blockBytes}, f.limiter.GetStats())
+	require.Equal(t, Stats{ReadCount: blockCount, ReadBytes: blockCount * blockBytes}, f.device.GetStats())
 	for index := range int64(blockCount) {
 		_, _ = f.ReadAt(make([]byte, blockBytes), 1<<30+index*17%blockCount*blockBytes)
 	}
-	require.LessOrEqual(t, f.limiter.GetStats().ReadCount, uint64(blockCount+4))
+	require.LessOrEqual(t, f.device.GetStats().ReadCount, uint64(blockCount+4))
 }
 
 func TestWrappedFileReturnsContents(t *testing.T) {
@@ -124,7 +61,7 @@ func TestWrappedFileReturnsContents(t *testing.T) {
 	require.NoError(t, os.Truncate(path, int64(len(expected))))
 	opened, err := vfs.Default.Open(path, vfs.RandomReadsOption)
 	require.NoError(t, err)
-	wrapped, err := NewLimiter().WrapFile(opened)
+	wrapped, err := new(Device).WrapFile(opened)
 	require.NoError(t, err)
 	defer wrapped.Close()
 	var expectedErr error
@@ -147,11 +84,11 @@ func TestFileInMemoryNeedsNoDeviceRead(t *testing.T) {
 	require.NoError(t, errors.Join(err, written.Close()))
 	opened, err := vfs.Default.Open(written.Name())
 	require.NoError(t, err)
-	limiter := NewLimiter()
-	wrapped, err := limiter.WrapFile(opened)
+	device := new(Device)
+	wrapped, err := device.WrapFile(opened)
 	require.NoError(t, err)
 	defer wrapped.Close()
 	_, err = wrapped.ReadAt(make([]byte, blockBytes), 0)
 	require.NoError(t, err)
-	require.Zero(t, limiter.GetStats())
+	require.Zero(t, device.GetStats())
 }
