@@ -143,11 +143,16 @@ func (d *disk) check(operation string, err error) {
 // getValue returns a copy in values of the value of diskKey.
 func (d *disk) getValue(values *valueBuffer, diskKey []byte) (value []byte, isFound bool) {
 	value, isFound, err := d.pointReader.GetValue(d.database, values, diskKey)
+	d.checkTableRead("read key", err)
+	return value, isFound
+}
+
+// checkTableRead is check for package pointread, to which a missing or short table is an ordinary error.
+func (d *disk) checkTableRead(operation string, err error) {
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
 		err = fmt.Errorf("%w: %w", ErrCorruption, err)
 	}
-	d.check("read key", err)
-	return value, isFound
+	d.check(operation, err)
 }
 
 func (d *disk) newIterator() *pebble.Iterator {

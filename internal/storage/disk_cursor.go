@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/pointread"
 )
 
 // diskIteratorSource lends Pebble iterators. Their bounds are arbitrary.
@@ -14,15 +15,18 @@ type diskIteratorSource interface {
 	releaseIterator(*pebble.Iterator)
 }
 
-// diskCursor is the cursor over the part of a slot that Pebble holds. It
-// acquires its Pebble iterator at the first seek.
+// diskCursor is the cursor over the part of a slot that Pebble holds. It opens forward or iterator at the first seek.
 type diskCursor struct {
 	disk         *disk
 	source       diskIteratorSource
 	slot         slot.ID
 	lower, upper []byte
-	iterator     *pebble.Iterator
-	keyStorage   [128]byte
+	// isCurrent permits any state from now on instead of that of source. forward then serves, until
+	// it declines the range or a seek goes backward.
+	isCurrent  bool
+	forward    pointread.Cursor
+	iterator   *pebble.Iterator
+	keyStorage [128]byte
 }
 
 // addDisk adds the oldest layer.
@@ -33,9 +37,16 @@ func (it *Iterator) addDisk(d *disk, source diskIteratorSource, id slot.ID) {
 
 func (c *diskCursor) seek(target []byte, mode seekMode) ([]byte, bool) {
 	if c.iterator == nil {
+		if mode != seekBefore && (c.forward.IsOpen() || c.openForward()) {
+			diskKey := appendDiskKey(c.keyStorage[:0], c.slot, target)
+			if mode == seekAfter {
+				diskKey = append(diskKey, 0)
+			}
+			return c.getForwardPosition(c.forward.SeekGE(diskKey))
+		}
+		c.forward.Close()
 		c.iterator = c.source.acquireIterator()
-		lower := appendDiskKey(c.keyStorage[:0], c.slot, c.lower)
-		c.iterator.SetBounds(lower, appendDiskUpperBound(lower[len(lower):], c.slot, c.upper))
+		c.iterator.SetBounds(c.appendBounds(c.keyStorage[:0]))
 	}
 	if mode == seekBefore {
 		return c.getPosition(c.iterator.SeekLT(appendDiskUpperBound(c.keyStorage[:0], c.slot, target)))
@@ -48,7 +59,33 @@ func (c *diskCursor) seek(target []byte, mode seekMode) ([]byte, bool) {
 	return c.getPosition(isValid)
 }
 
+func (c *diskCursor) appendBounds(buffer []byte) (lower, upper []byte) {
+	lower = appendDiskKey(buffer, c.slot, c.lower)
+	return lower, appendDiskUpperBound(lower[len(lower):], c.slot, c.upper)
+}
+
+func (c *diskCursor) openForward() bool {
+	if !c.isCurrent {
+		return false
+	}
+	lower, upper := c.appendBounds(c.keyStorage[:0])
+	isOpen, err := c.disk.pointReader.OpenCursor(c.disk.database, &c.forward, lower, bytes.Clone(upper))
+	c.disk.checkTableRead("open cursor", err)
+	return isOpen
+}
+
+func (c *diskCursor) getForwardPosition(diskKey []byte, err error) ([]byte, bool) {
+	if diskKey == nil {
+		c.disk.checkTableRead("iterate", err)
+		return nil, false
+	}
+	return diskKey[slotPrefixBytes:], true
+}
+
 func (c *diskCursor) step(isForward bool) ([]byte, bool) {
+	if c.iterator == nil {
+		return c.getForwardPosition(c.forward.Next())
+	}
 	if isForward {
 		return c.getPosition(c.iterator.Next())
 	}
@@ -64,6 +101,9 @@ func (c *diskCursor) getPosition(isValid bool) ([]byte, bool) {
 }
 
 func (c *diskCursor) loadValue() ([]byte, bool) {
+	if c.iterator == nil {
+		return c.forward.GetValue(), true
+	}
 	value, err := c.iterator.ValueAndErr()
 	c.disk.check("read value", err)
 	return value, true
@@ -72,6 +112,7 @@ func (c *diskCursor) loadValue() ([]byte, bool) {
 func (c *diskCursor) getTombstones() tombstoneSet { return nil }
 
 func (c *diskCursor) close() {
+	c.forward.Close()
 	if c.iterator != nil {
 		c.source.releaseIterator(c.iterator)
 		c.iterator = nil

@@ -108,6 +108,7 @@ func (r *slotReader) addMemory(it *Iterator) {
 func (r *slotReader) addDisk(it *Iterator) {
 	if r.store.slotsOnDisk.contains(r.slot) {
 		it.addDisk(r.store.disk, r, r.slot)
+		it.disk.isCurrent = true
 	}
 }
 

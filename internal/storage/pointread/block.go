@@ -39,12 +39,17 @@ func borrowBytes(length int) []byte { return bytepool.Get(length)[:length] }
 
 var iteratorPool = sync.Pool{New: func() any { return new(rowblk.Iter) }}
 
-// iterateBlock passes visit an iterator over contents. The values of a data block have a prefix.
+// openBlock points iterator at contents. The values of a data block have a prefix.
+func openBlock(iterator *rowblk.Iter, contents []byte, hasValuePrefix bool) error {
+	iterator.SetHasValuePrefix(hasValuePrefix)
+	return iterator.Init(bytes.Compare, nil, pebble.DefaultComparer.Split, contents, block.NoTransforms)
+}
+
+// iterateBlock is openBlock for the duration of visit.
 func iterateBlock(contents []byte, hasValuePrefix bool, visit func(*rowblk.Iter)) error {
 	iterator := iteratorPool.Get().(*rowblk.Iter)
 	defer iteratorPool.Put(iterator)
-	iterator.SetHasValuePrefix(hasValuePrefix)
-	err := iterator.Init(bytes.Compare, nil, pebble.DefaultComparer.Split, contents, block.NoTransforms)
+	err := openBlock(iterator, contents, hasValuePrefix)
 	if err == nil {
 		visit(iterator)
 	}

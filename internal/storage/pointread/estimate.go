@@ -2,7 +2,6 @@ package pointread
 
 import (
 	"bytes"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -24,7 +23,7 @@ func (r *Reader) EstimateBytes(database *pebble.DB, lower, upper []byte) (total 
 			}
 			byteCount, err := t.estimateBytes(lower, upper)
 			if err != nil {
-				return 0, fmt.Errorf("table %s: %w", t.file.getName(), err)
+				return 0, t.file.describeError(err)
 			}
 			total += byteCount
 		}
@@ -38,22 +37,22 @@ func (t *table) estimateBytes(lower, upper []byte) (int64, error) {
 		return t.sizeBytes, nil
 	}
 	f := t.file
-	if f.openOnce.Do(func() { f.openErr = f.open() }); !f.isSupported {
+	if err := f.ensureOpen(); !f.isSupported {
 		// Without its index, half of the table is the estimate with the smallest error.
-		return t.sizeBytes / 2, f.openErr
+		return t.sizeBytes / 2, err
 	}
 	if coversStart {
 		lower = t.smallest
 	} else if coversEnd {
 		upper = t.limit
 	}
-	first, isFound, err := f.findDataBlock(lower)
-	if !isFound {
+	first, err := f.findDataBlock(lower)
+	if !first.isValid() {
 		return 0, err
 	}
-	last, isFound, err := f.findDataBlock(upper)
-	if !isFound {
-		return max(f.dataBytes-int64(first.Offset), 0), err
+	last, err := f.findDataBlock(upper)
+	if !last.isValid() {
+		return max(f.dataBytes-int64(first.getHandle().Offset), 0), err
 	}
-	return int64(last.Offset + last.Length + block.TrailerLen - first.Offset), nil
+	return int64(last.getHandle().Offset + last.getHandle().Length + block.TrailerLen - first.getHandle().Offset), nil
 }

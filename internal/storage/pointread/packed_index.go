@@ -48,27 +48,24 @@ func packIndex(iterator *rowblk.Iter) (packedIndex, error) {
 	return bytes.Clone(packed), nil
 }
 
-// findBlock returns the first block whose separator is at least key.
-func (x packedIndex) findBlock(key []byte) (handle block.Handle, isFound bool) {
+// findBlock returns the index of the first block whose separator is at least key, or countBlocks.
+func (x packedIndex) findBlock(key []byte) int {
 	// The probes of the search depend on each other, so their cache misses would not overlap.
 	prefetch.LoadBytes(x[:min(len(x), maxPrefetchedIndexBytes)])
-	count, index := int(binary.LittleEndian.Uint32(x)), 0
+	count := x.countBlocks()
 	prefix, _ := splitWithLength(x[(1+count)*positionBytes:])
 	if suffix, hasPrefix := bytes.CutPrefix(key, prefix); hasPrefix {
-		index = sort.Search(count, func(index int) bool {
+		return sort.Search(count, func(index int) bool {
 			separator, _ := x.getEntry(index)
 			return bytes.Compare(suffix, separator) <= 0
 		})
 	} else if bytes.Compare(key, prefix) > 0 {
-		index = count
+		return count
 	}
-	if index == count {
-		return block.Handle{}, false
-	}
-	_, encoded := x.getEntry(index)
-	handle, _ = block.DecodeHandle(encoded)
-	return handle, true
+	return 0
 }
+
+func (x packedIndex) countBlocks() int { return int(binary.LittleEndian.Uint32(x)) }
 
 func (x packedIndex) getEntry(index int) (suffix, encodedHandle []byte) {
 	return splitWithLength(x[binary.LittleEndian.Uint32(x[(1+index)*positionBytes:]):])

@@ -66,10 +66,11 @@ func (f *tableFile) divideRangeDeletes(handle block.Handle) error {
 	return nil
 }
 
-// applyRangeDeletes deletes the key of l if a range delete covers it, unless the table has a newer entry of it.
-func (f *tableFile) applyRangeDeletes(l *lookup) (err error) {
-	index := sort.Search(len(f.rangeDeletes), func(index int) bool { return bytes.Compare(l.key, f.rangeDeletes[index].upper) < 0 })
-	if index == len(f.rangeDeletes) || bytes.Compare(l.key, f.rangeDeletes[index].lower) < 0 {
+// visitRangeDelete passes visit the newest of the first range deletes that end above first. It may omit
+// one that starts above last.
+func (f *tableFile) visitRangeDelete(first, last []byte, visit func(start []byte, _ pebble.SeqNum)) (err error) {
+	index := sort.Search(len(f.rangeDeletes), func(index int) bool { return bytes.Compare(first, f.rangeDeletes[index].upper) < 0 })
+	if index == len(f.rangeDeletes) || bytes.Compare(last, f.rangeDeletes[index].lower) < 0 {
 		return nil
 	}
 	contents := f.rangeDeletes[index].getData()
@@ -81,12 +82,10 @@ func (f *tableFile) applyRangeDeletes(l *lookup) (err error) {
 	}
 	return iterateBlock(contents, false, func(iterator *rowblk.Iter) {
 		entry := iterator.First()
-		for bytes.Compare(entry.InPlaceValue(), l.key) <= 0 {
+		for bytes.Compare(entry.InPlaceValue(), first) <= 0 {
 			entry = iterator.Next()
 		}
-		if bytes.Compare(entry.K.UserKey, l.key) <= 0 && (l.outcome == keyUnknown || entry.SeqNum() > l.sequenceNumber) {
-			l.outcome = keyDeleted
-		}
+		visit(entry.K.UserKey, entry.SeqNum())
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -59,13 +58,6 @@ type tableFile struct {
 	wastedReadCount atomic.Uint64
 }
 
-// partition is one block of the index. It is cached as a packedIndex.
-type partition struct {
-	// separator is at least the partition's last key. It is nil if the partition is the whole index.
-	separator []byte
-	cachedBlock
-}
-
 // lookup is the state of one search.
 type lookup struct {
 	key            []byte
@@ -76,22 +68,20 @@ type lookup struct {
 }
 
 // findValue changes l unless the table knows nothing about its key.
-func (f *tableFile) findValue(l *lookup) (err error) {
-	f.openOnce.Do(func() { f.openErr = f.open() })
-	if err = f.openErr; err == nil && !f.isSupported {
+func (f *tableFile) findValue(l *lookup) error {
+	if err := f.ensureOpen(); !f.isSupported {
 		l.outcome = tableUnsupported
-		return nil
+		return f.describeError(err)
 	}
-	if err == nil {
-		err = f.findFilteredPoint(l)
+	err := f.findFilteredPoint(l)
+	if err == nil && len(f.rangeDeletes) > 0 {
+		err = f.visitRangeDelete(l.key, l.key, func(start []byte, sequenceNumber pebble.SeqNum) {
+			if bytes.Compare(start, l.key) <= 0 && (l.outcome == keyUnknown || sequenceNumber > l.sequenceNumber) {
+				l.outcome = keyDeleted
+			}
+		})
 	}
-	if err == nil {
-		err = f.applyRangeDeletes(l)
-	}
-	if err != nil {
-		return fmt.Errorf("table %s: %w", f.getName(), err)
-	}
-	return nil
+	return f.describeError(err)
 }
 
 // findFilteredPoint loads the filter once its absence has cost as much as loading it. So a table
@@ -115,9 +105,13 @@ func (f *tableFile) findFilteredPoint(l *lookup) error {
 }
 
 func (f *tableFile) findPoint(l *lookup) error {
-	handle, isFound, err := f.findDataBlock(l.key)
+	position, err := f.findDataBlock(l.key)
+	if !position.isValid() {
+		return err
+	}
+	handle := position.getHandle()
 	id := blockID{f.number, handle.Offset}
-	if !isFound || f.reader.blocks.visitBlock(id, func(contents []byte) { err = l.searchBlock(contents) }) {
+	if f.reader.blocks.visitBlock(id, func(contents []byte) { err = l.searchBlock(contents) }) {
 		return err
 	}
 	contents, err := f.readBlock(handle)
@@ -136,41 +130,34 @@ func (l *lookup) searchBlock(contents []byte) error {
 		if entry == nil || !bytes.Equal(entry.K.UserKey, l.key) {
 			return
 		}
-		switch l.sequenceNumber = entry.SeqNum(); entry.Kind() {
-		case pebble.InternalKeyKindSet, pebble.InternalKeyKindSetWithDelete:
-			l.value, l.outcome = l.copier.CopyValue(entry.InPlaceValue()), keyLive
-		case pebble.InternalKeyKindDelete, pebble.InternalKeyKindDeleteSized:
-			l.outcome = keyDeleted
-		default:
-			l.outcome = tableUnsupported
+		if l.sequenceNumber, l.outcome = entry.SeqNum(), classifyEntry(entry.Kind()); l.outcome == keyLive {
+			l.value = l.copier.CopyValue(entry.InPlaceValue())
 		}
 	})
 }
 
-func (f *tableFile) findDataBlock(key []byte) (_ block.Handle, isFound bool, err error) {
-	index := sort.Search(len(f.partitions), func(index int) bool {
-		return f.partitions[index].separator == nil || bytes.Compare(key, f.partitions[index].separator) <= 0
-	})
-	if index == len(f.partitions) {
-		return block.Handle{}, false, nil
+func classifyEntry(kind pebble.InternalKeyKind) lookupOutcome {
+	switch kind {
+	case pebble.InternalKeyKindSet, pebble.InternalKeyKindSetWithDelete:
+		return keyLive
+	case pebble.InternalKeyKindDelete, pebble.InternalKeyKindDeleteSized:
+		return keyDeleted
+	default:
+		return tableUnsupported
 	}
-	packed := packedIndex(f.partitions[index].getData())
-	if packed == nil {
-		if packed, err = f.loadPartition(&f.partitions[index]); err != nil {
-			return block.Handle{}, false, err
-		}
-	}
-	handle, isFound := packed.findBlock(key)
-	return handle, isFound, nil
 }
 
-func (f *tableFile) loadPartition(p *partition) (packed packedIndex, err error) {
-	var packErr error
-	err = f.iterateIndexBlock(p.handle, func(iterator *rowblk.Iter) { packed, packErr = packIndex(iterator) })
-	if err = errors.Join(err, packErr); err == nil {
-		f.reader.cache.insert(&p.cachedBlock, packed)
+// describeError returns nil for nil.
+func (f *tableFile) describeError(err error) error {
+	if err == nil {
+		return nil
 	}
-	return packed, err
+	return fmt.Errorf("table %s: %w", f.getName(), err)
+}
+
+func (f *tableFile) ensureOpen() error {
+	f.openOnce.Do(func() { f.openErr = f.open() })
+	return f.openErr
 }
 
 func (f *tableFile) getName() string { return fmt.Sprintf("%06d.sst", f.number) }
@@ -226,23 +213,6 @@ func (f *tableFile) readMetadata(file vfs.File) (_ *sstable.Layout, err error) {
 	f.checksumType = parser.BlockReader().ChecksumType()
 	f.filter.handle, _ = layout.FilterByName("fullfilter." + bloom.FilterPolicy(0).Name())
 	return layout, nil
-}
-
-func (f *tableFile) readPartitions(layout *sstable.Layout) error {
-	f.partitions = make([]partition, len(layout.Index))
-	for index, handle := range layout.Index {
-		f.partitions[index].handle = handle
-		f.pinnedBytes += entryOverheadBytes
-	}
-	if layout.TopIndex.Length == 0 {
-		return nil
-	}
-	return f.iterateIndexBlock(layout.TopIndex, func(iterator *rowblk.Iter) {
-		for index, entry := 0, iterator.First(); entry != nil; index, entry = index+1, iterator.Next() {
-			f.partitions[index].separator = bytes.Clone(entry.K.UserKey)
-			f.pinnedBytes += int64(len(entry.K.UserKey))
-		}
-	})
 }
 
 // close follows the last lookup of the file.

@@ -45,9 +45,10 @@ func (run sortedRun) findTable(key []byte) *table {
 	return nil
 }
 
-func (run sortedRun) overlaps(other table) bool {
-	index := run.findFirstAbove(other.smallest)
-	return index < len(run) && bytes.Compare(run[index].smallest, other.limit) < 0
+// selectTables returns the tables that overlap [lower, upper).
+func (run sortedRun) selectTables(lower, upper []byte) sortedRun {
+	run = run[run.findFirstAbove(lower):]
+	return run[:sort.Search(len(run), func(index int) bool { return bytes.Compare(run[index].smallest, upper) >= 0 })]
 }
 
 // PinTables lists the tables of database by level, and returns an iterator that keeps them on disk.
@@ -89,7 +90,7 @@ func areLevelsEqual(a, b [][]pebble.SSTableInfo) bool {
 func (r *Reader) arrangeRuns(levels [][]pebble.SSTableInfo) (runs []sortedRun) {
 	for _, info := range slices.Backward(levels[0]) {
 		added, runIndex := r.attachTable(info), len(runs)
-		for runIndex > 0 && !runs[runIndex-1].overlaps(added) {
+		for runIndex > 0 && len(runs[runIndex-1].selectTables(added.smallest, added.limit)) == 0 {
 			runIndex--
 		}
 		if runIndex == len(runs) {

@@ -1,0 +1,149 @@
+package pointread
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/slotkv/slotkv/internal/base/bytepool"
+)
+
+const (
+	// A scan that reaches a table's third block reads readAheadBytes at a time, up to its upper bound.
+	minSequentialBlockCount = 2
+	readAheadBytes          = 256 << 10
+)
+
+// runCursor yields the newest entry of each key of one sorted run below upper.
+type runCursor struct {
+	age    int       // the index of the run
+	tables sortedRun // the current one first
+	upper  []byte
+	// key is nil at the end.
+	key, value []byte
+	outcome    lookupOutcome
+
+	// limit is the lower of upper and the current table's limit.
+	limit    []byte
+	position blockPosition
+	contents []byte
+	iterator rowblk.Iter
+	// blockCount blocks of the current table have been read, and its bytes below prefetchedEnd requested.
+	blockCount    int
+	prefetchedEnd uint64
+	keyBuffer     []byte
+}
+
+var runCursorPool = sync.Pool{New: func() any { return new(runCursor) }}
+
+func newRunCursor(age int, tables sortedRun, upper []byte) *runCursor {
+	c := runCursorPool.Get().(*runCursor)
+	c.age, c.tables, c.upper = age, tables, upper
+	return c
+}
+
+func (c *runCursor) release() {
+	bytepool.Put(c.contents)
+	c.tables, c.upper, c.limit, c.contents, c.value, c.position = nil, nil, nil, nil, nil, blockPosition{}
+	runCursorPool.Put(c)
+}
+
+func (c *runCursor) precedes(other *runCursor) bool {
+	order := bytes.Compare(c.key, other.key)
+	return order < 0 || order == 0 && c.age < other.age
+}
+
+// seekGE moves to the first key from target on, in the current table or a later one.
+func (c *runCursor) seekGE(target []byte) error {
+	for c.key = nil; len(c.tables) > 0; c.tables = c.tables[1:] {
+		t := &c.tables[0]
+		// The file of a partly excised table also holds keys outside it.
+		if c.limit = c.upper; bytes.Compare(t.limit, c.upper) < 0 {
+			c.limit = t.limit
+		}
+		if bytes.Compare(target, t.smallest) < 0 {
+			target = t.smallest
+		}
+		c.blockCount, c.prefetchedEnd = 0, 0
+		var err error
+		if c.position, err = t.file.findDataBlock(target); err == nil {
+			err = c.loadBlocks(target)
+		}
+		if err != nil || c.key != nil {
+			return t.file.describeError(err)
+		}
+	}
+	return nil
+}
+
+// advance requires a current key.
+func (c *runCursor) advance() (err error) {
+	entry := c.iterator.Next()
+	for entry != nil && bytes.Equal(entry.K.UserKey, c.key) {
+		entry = c.iterator.Next()
+	}
+	if entry != nil {
+		c.takeEntry()
+	} else if c.position, err = c.tables[0].file.findNextBlock(c.position); err == nil {
+		// The older entries of a key may continue in the next block.
+		c.keyBuffer = append(c.key, 0)
+		err = c.loadBlocks(c.keyBuffer)
+	}
+	if err != nil || c.key != nil {
+		return c.tables[0].file.describeError(err)
+	}
+	c.tables = c.tables[1:]
+	return c.seekGE(nil)
+}
+
+// loadBlocks moves to the first key from target on, from the block at c.position to the end of the table.
+func (c *runCursor) loadBlocks(target []byte) (err error) {
+	f := c.tables[0].file
+	for c.key = nil; c.position.isValid() && err == nil; c.position, err = f.findNextBlock(c.position) {
+		handle := c.position.getHandle()
+		if c.blockCount++; c.blockCount > minSequentialBlockCount && handle.Offset >= c.prefetchedEnd {
+			if err := c.readAhead(f, handle.Offset); err != nil {
+				return err
+			}
+		}
+		bytepool.Put(c.contents)
+		if c.contents, err = f.readBlock(handle); err == nil {
+			err = openBlock(&c.iterator, c.contents, true)
+		}
+		if err != nil {
+			return err
+		} else if c.iterator.SeekGE(target, 0) != nil {
+			c.takeEntry()
+			return nil
+		}
+	}
+	return err
+}
+
+func (c *runCursor) readAhead(f *tableFile, offset uint64) error {
+	last, err := f.findDataBlock(c.limit)
+	if err != nil {
+		return err
+	}
+	if c.prefetchedEnd = offset + readAheadBytes; last.isValid() {
+		handle := last.getHandle()
+		c.prefetchedEnd = min(c.prefetchedEnd, handle.Offset+handle.Length+block.TrailerLen)
+	}
+	return f.reader.descriptors.useFile(&f.descriptor, func(file vfs.File) error {
+		_ = file.Prefetch(int64(offset), int64(c.prefetchedEnd-offset)) // The read that needs the data reports an error.
+		return nil
+	})
+}
+
+// takeEntry copies the iterator's key, which its next move overwrites.
+func (c *runCursor) takeEntry() {
+	if entry := c.iterator.KV(); bytes.Compare(entry.K.UserKey, c.limit) < 0 {
+		c.keyBuffer = append(c.keyBuffer[:0], entry.K.UserKey...)
+		c.key, c.value, c.outcome = c.keyBuffer, entry.InPlaceValue(), classifyEntry(entry.Kind())
+	} else {
+		c.key = nil
+	}
+}
