@@ -42,8 +42,7 @@ func precedes(a, b []byte, isForward bool) bool {
 }
 
 // Iterator reads the keys of a range of one slot in order. Every move returns
-// Valid(). Key and Value are valid until the next move or Close, and must not
-// be modified.
+// Valid(). Key and Value are valid until the next move, and must not be modified.
 //
 // An iterator of a Txn tolerates writes to that Txn: each move observes all
 // writes made before it. Next and Prev on an invalid iterator return false.
@@ -135,7 +134,7 @@ func (it *Iterator) Key() []byte { return it.key[:len(it.key):len(it.key)] }
 // Value returns the value at the position.
 func (it *Iterator) Value() []byte { return it.value[:len(it.value):len(it.value)] }
 
-// Close releases the iterator. It is idempotent.
+// Close releases the iterator, except for its Key. It is idempotent.
 func (it *Iterator) Close() {
 	it.disk.close()
 	it.inputs, it.isValid, it.txn = nil, false, nil

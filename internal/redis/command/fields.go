@@ -87,6 +87,7 @@ func (c *Context) writeFields(source fieldSource, fieldCount int64, format field
 func (c *Context) writeMemberMap(memberMap *keyspace.MemberMap, format fieldFormat) error {
 	if !memberMap.IsPacked() {
 		fields := memberMap.NewReader()
+		fields.ReadDirectlyFrom(c.Txn)
 		return c.writeFields(&fields, memberMap.Count, format, memberMap.Version)
 	}
 	format.writeHeader(c.Reply, memberMap.Count)

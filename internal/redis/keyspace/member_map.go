@@ -232,6 +232,9 @@ func (t *MemberMap) NewReader() MemberMapReader {
 	return reader
 }
 
+// ReadDirectlyFrom is Scanner.ReadDirectlyFrom.
+func (r *MemberMapReader) ReadDirectlyFrom(txn *storage.Txn) { r.scanner.ReadDirectlyFrom(txn) }
+
 // Next advances to the next field and reports whether there is one.
 func (r *MemberMapReader) Next(reader storage.Reader) bool {
 	if r.isPacked {

@@ -30,6 +30,9 @@ type Scanner struct {
 	batch          []byte // packed keys and values
 	unread         []byte
 	key, value     []byte
+	// iterator belongs to source, and is at the current entry.
+	source   *storage.Txn
+	iterator *storage.Iterator
 }
 
 // NewScanner returns a scanner over [lower, upper). It keeps both slices.
@@ -48,8 +51,31 @@ func (s *Scanner) shareReadAhead(scannerCount int) {
 	s.batchByteLimit = min(max(maxSharedBytes/scannerCount, 1), maxScanBatchBytes)
 }
 
+// ReadDirectlyFrom saves the batches while Next gets txn, which must not end or commit a part meanwhile.
+// It precedes the first Next of a scanner that is not reversed.
+func (s *Scanner) ReadDirectlyFrom(txn *storage.Txn) { s.source = txn }
+
+func (s *Scanner) stepIterator() bool {
+	if s.iterator == nil {
+		s.iterator = s.source.NewIterator(s.lower, s.upper)
+		s.iterator.First()
+	} else {
+		s.iterator.Next()
+	}
+	if s.key, s.value = s.iterator.Key(), s.iterator.Value(); !s.iterator.Valid() {
+		s.iterator.Close()
+		s.source, s.iterator, s.isExhausted = nil, nil, true
+	}
+	return !s.isExhausted
+}
+
 // Next advances to the next entry and reports whether there is one.
 func (s *Scanner) Next(reader storage.Reader) bool {
+	if txn, _ := reader.(*storage.Txn); s.source != nil && txn == s.source {
+		return s.stepIterator()
+	} else if s.source = nil; s.iterator != nil {
+		s.lower, s.iterator = slices.Concat(s.iterator.Key(), []byte{0}), nil
+	}
 	if len(s.unread) == 0 {
 		if s.isExhausted {
 			return false

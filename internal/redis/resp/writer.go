@@ -333,6 +333,8 @@ func (w *Writer) writeHeader(prefix byte, value int64) {
 		w.buffer = append(w.buffer, prefix, '0'+byte(value), '\r', '\n')
 	case uint64(value) < 100:
 		w.buffer = append(w.buffer, prefix, '0'+byte(value/10), '0'+byte(value%10), '\r', '\n')
+	case uint64(value) < 1000:
+		w.buffer = append(w.buffer, prefix, '0'+byte(value/100), '0'+byte(value/10%10), '0'+byte(value%10), '\r', '\n')
 	default:
 		w.buffer = append(strconv.AppendInt(append(w.buffer, prefix), value, 10), '\r', '\n')
 	}
