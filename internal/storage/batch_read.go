@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/pointread"
 )
 
 const (
@@ -64,9 +65,11 @@ func (t *Txn) LoadKeys(keys [][]byte) {
 func (s *Store) loadSortedKeys(id slot.ID, keys []missingKey) {
 	var diskKey []byte
 	var values valueBuffer
+	var lastBlock pointread.LastBlock
+	defer lastBlock.Release()
 	for byteCount := 0; len(keys) > 0 && byteCount < maxBytesPerReader; keys = keys[1:] {
 		diskKey = appendDiskKey(diskKey[:0], id, keys[0].key)
-		value, isFound := s.disk.getValue(&values, diskKey)
+		value, isFound := s.disk.getValue(&lastBlock, &values, diskKey)
 		byteCount += len(value)
 		if keys[0].isAbsent = !isFound; isFound {
 			s.cache.fill(id, keys[0].key, keys[0].hash, value, true, keys[0].revision)

@@ -15,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/storage/pointread"
+
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
@@ -49,7 +51,7 @@ func TestFlippedBitInAFooterIsHarmlessOrReported(t *testing.T) {
 		// Background work must not report it, because OnFatal cannot end the test's process.
 		d, err := openDisk(Options{Directory: testDirectory, FS: fs}.applyDefaults(), divideMemoryBudget(1<<20))
 		require.NoError(t, err)
-		value, _, err := d.pointReader.AppendValue(d.database, nil, appendDiskKey(nil, 0, makeNumberedKey(500)))
+		value, _, err := d.pointReader.GetValue(d.database, new(pointread.LastBlock), new(valueBuffer), appendDiskKey(nil, 0, makeNumberedKey(500)))
 		if err == nil {
 			require.Equal(t, makeNumberedValue(500, 100), value, "bit %d", bit)
 		} else {

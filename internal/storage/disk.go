@@ -79,7 +79,7 @@ func openDisk(options Options, limits memoryLimits) (*disk, error) {
 	d.pebbleOptions = d.makePebbleOptions(limits)
 	d.pointReader = pointread.NewReader(pointread.Options{
 		FS: d.pebbleOptions.FS, Directory: options.Directory, ReaderOptions: d.pebbleOptions.MakeReaderOptions(),
-		CacheBytes: limits.metadataCacheBytes, BlockCacheBytes: limits.decodedBlockBytes, MaxOpenFiles: getPointReaderFileQuota(),
+		CacheBytes: limits.metadataCacheBytes, MaxOpenFiles: getPointReaderFileQuota(),
 	})
 	var err error
 	if d.database, err = pebble.Open(options.Directory, d.pebbleOptions); err != nil {
@@ -141,8 +141,8 @@ func (d *disk) check(operation string, err error) {
 }
 
 // getValue returns a copy in values of the value of diskKey.
-func (d *disk) getValue(values *valueBuffer, diskKey []byte) (value []byte, isFound bool) {
-	value, isFound, err := d.pointReader.GetValue(d.database, values, diskKey)
+func (d *disk) getValue(lastBlock *pointread.LastBlock, values *valueBuffer, diskKey []byte) (value []byte, isFound bool) {
+	value, isFound, err := d.pointReader.GetValue(d.database, lastBlock, values, diskKey)
 	d.checkTableRead("read key", err)
 	return value, isFound
 }

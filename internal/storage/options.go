@@ -59,7 +59,6 @@ func (o Options) applyDefaults() Options {
 type memoryLimits struct {
 	blockCacheBytes    int64 // for iterators
 	metadataCacheBytes int64 // the indexes and filters of point reads
-	decodedBlockBytes  int64 // the data blocks of point reads
 	recordCacheBytes   int64 // dirty and clean records with their indexes
 	generationBytes    int64 // the dirty bytes that start a checkpoint, without ShrinkCache
 	// snapshotCopyBytes bounds the dirty records that all open Snapshots copy.
@@ -71,11 +70,9 @@ type memoryLimits struct {
 
 func divideMemoryBudget(budgetBytes int64) memoryLimits {
 	recordCacheBytes := min(budgetBytes*7/10, maxRecordCacheBytes)
-	decodedBlockBytes := min(budgetBytes*3/100, 8<<20)
 	return memoryLimits{
 		blockCacheBytes:    budgetBytes * 7 / 100,
-		metadataCacheBytes: budgetBytes*16/100 - decodedBlockBytes,
-		decodedBlockBytes:  decodedBlockBytes,
+		metadataCacheBytes: budgetBytes * 16 / 100,
 		recordCacheBytes:   recordCacheBytes,
 		generationBytes:    recordCacheBytes / generationsPerCache,
 		snapshotCopyBytes:  recordCacheBytes / 8,

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/pointread"
 )
 
 // hitBatchLength spares most lookups a write to a counter that all cores share.
@@ -21,6 +22,7 @@ type slotReader struct {
 	slot  slot.ID
 
 	values           valueBuffer
+	lastBlock        pointread.LastBlock
 	diskKey          []byte
 	hitCount         uint64
 	areLayersHeld    bool
@@ -55,7 +57,7 @@ func (r *slotReader) lookupCached(key []byte, hash uint64, maxBytes int) (value 
 func (r *slotReader) readDisk(key []byte, hash uint64, shouldCache bool, revision uint64) ([]byte, lookupResult) {
 	r.store.cache.missCount.Add(1)
 	r.diskKey = appendDiskKey(r.diskKey[:0], r.slot, key)
-	value, isFound := r.store.disk.getValue(&r.values, r.diskKey)
+	value, isFound := r.store.disk.getValue(&r.lastBlock, &r.values, r.diskKey)
 	result := keyAbsent
 	if isFound {
 		result = keyPresent
@@ -142,6 +144,7 @@ func (r *slotReader) end() {
 		r.publishHits()
 	}
 	r.values.reset()
+	r.lastBlock.Release()
 	r.absentKeys = nil
 	if cap(r.diskKey) > maxRetainedBufferBytes {
 		r.diskKey = nil

@@ -18,12 +18,13 @@ import (
 //
 // Lock order: applyMutex, mutex, then the locks of the cache.
 type Store struct {
-	disk         *disk
-	cache        *cache
-	limits       memoryLimits
-	accesses     *accessTracker
-	slotsOnDisk  atomicSlotBitmap
-	writeIndexes writeIndexes
+	disk          *disk
+	cache         *cache
+	limits        memoryLimits
+	accesses      *accessTracker
+	slotsOnDisk   atomicSlotBitmap
+	writeIndexes  writeIndexes
+	groupCounters groupCounters
 
 	// applyMutex is held from the first write of an entry to FinishEntry, so
 	// that checkpoints and Snapshots see only whole entries.
@@ -197,7 +198,7 @@ func (s *Store) Get(id slot.ID, key []byte) ([]byte, bool) {
 	var reader slotReader
 	reader.begin(s, id)
 	defer reader.publishHits()
-	defer reader.values.reset()
+	defer reader.end()
 	hash := hashKey(key)
 	value, result, revision := reader.lookupCached(key, hash, math.MaxInt)
 	if result == keyUnknown {

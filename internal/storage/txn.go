@@ -37,6 +37,7 @@ type Txn struct {
 	stepCount         int
 	memory            txnMemory
 	diskWait          time.Duration
+	hasCachedLastRead bool // the last Get has read a value from the disk into the cache
 	isUnwinding       bool
 	isAborted         bool
 	deferredKey       []byte // the key whose disk read aborted the Txn, or nil
@@ -60,6 +61,7 @@ func (t *Txn) Get(key []byte) ([]byte, bool) { return t.GetPrefix(key, math.MaxI
 // byteCount, and does not add the key to the cache.
 func (t *Txn) GetPrefix(key []byte, byteCount int) ([]byte, bool) {
 	hash := hashKey(key)
+	t.hasCachedLastRead = false
 	value, result := t.writes.lookup(key, hash)
 	if result == keyUnknown && len(t.pinned) > 0 {
 		value, result = t.lookupPinned(key, hash)
@@ -71,6 +73,7 @@ func (t *Txn) GetPrefix(key []byte, byteCount int) ([]byte, bool) {
 			start := time.Now()
 			value, result = t.applied.readDisk(key, hash, byteCount == math.MaxInt, revision)
 			t.diskWait += time.Since(start)
+			t.hasCachedLastRead = result == keyPresent && byteCount == math.MaxInt
 		}
 	}
 	t.checkKeyIsolation(key)

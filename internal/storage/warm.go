@@ -13,6 +13,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/pointread"
 )
 
 const (
@@ -118,6 +119,7 @@ type warmReader struct {
 	workStart time.Time
 	diskKey   []byte
 	values    valueBuffer
+	lastBlock pointread.LastBlock
 }
 
 // waitForTurn keeps the pace, and reports whether the run continues.
@@ -161,7 +163,7 @@ func (r *warmReader) loadKeys(accesses []access) {
 func (r *warmReader) readValue(a access) (value []byte, isFound bool) {
 	r.values.reset()
 	r.diskKey = appendDiskKey(r.diskKey[:0], a.slot, a.key)
-	return r.store.disk.getValue(&r.values, r.diskKey)
+	return r.store.disk.getValue(&r.lastBlock, &r.values, r.diskKey)
 }
 
 // loadSampledRange takes consecutive keys that were read once.
@@ -194,32 +196,9 @@ func (r *warmReader) loadSampledRange(samples []access) {
 	}
 }
 
-// loadRecords caches the records of slot id in [lower, upper) until they reach maxBytes. It returns the
-// key after them, or nil at the end of the range.
 func (r *warmReader) loadRecords(id slot.ID, lower, upper []byte, maxBytes int) (next []byte) {
-	s := r.store
-	// As in a lookup, the revision precedes the disk read, so fill drops an overtaken value.
-	state := &s.cache.slots[id]
-	state.lockForRead()
-	revision := state.revision
-	state.mutex.Unlock()
-	if !s.slotsOnDisk.contains(id) {
-		return nil
-	}
-	iterator := s.disk.newIterator()
-	defer func() { s.disk.check("warm cache", iterator.Close()) }()
-	iterator.SetBounds(appendDiskKey(nil, id, lower), appendDiskUpperBound(nil, id, upper))
-	for byteCount, isValid := 0, iterator.First(); isValid; isValid = iterator.Next() {
-		key := iterator.Key()[slotPrefixBytes:]
-		if byteCount >= maxBytes {
-			return bytes.Clone(key)
-		}
-		value, err := iterator.ValueAndErr()
-		s.disk.check("read value", err)
-		byteCount += computeRecordSize(len(key), len(value))
-		if _, isUncached := r.findUncached(id, key); isUncached {
-			r.fillCache(id, key, value, true, revision)
-		}
-	}
-	return nil
+	load := r.store.loadRange(id, lower, upper, maxBytes)
+	r.recordCount.Add(load.recordCount)
+	r.byteCount.Add(load.byteCount)
+	return load.next
 }

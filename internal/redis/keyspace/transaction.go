@@ -100,6 +100,10 @@ func (t *Transaction) lookupPrefix(key []byte, byteCount int) Record {
 		t.Lookups.Missed++
 		return record
 	}
+	t.Txn.LoadGroupIfDue(uint64(tag), func() (lower, upper []byte) {
+		tagRange := getTagRange(key)
+		return tagRange.Lower, tagRange.Upper
+	})
 	record.mustDecode(encoded)
 	if t.isExpired(record.ExpireAtMillis) {
 		t.Lookups.Missed++

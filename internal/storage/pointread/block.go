@@ -32,7 +32,33 @@ func (f *tableFile) readBlock(handle block.Handle) ([]byte, error) {
 		return nil, err
 	}
 	contents := borrowBytes(length)
-	return contents, block.DecompressInto(compression, payload, contents)
+	if err := block.DecompressInto(compression, payload, contents); err != nil {
+		return nil, err
+	}
+	return contents, nil
+}
+
+// LastBlock keeps the data block of a caller's last lookup, which often holds the next key too.
+type LastBlock struct {
+	fileNumber, offset uint64
+	contents           []byte // nil if there is none
+}
+
+func (b *LastBlock) readBlock(f *tableFile, handle block.Handle) (_ []byte, err error) {
+	if b.contents == nil || b.fileNumber != f.number || b.offset != handle.Offset {
+		b.Release()
+		b.fileNumber, b.offset = f.number, handle.Offset
+		b.contents, err = f.readBlock(handle)
+	}
+	return b.contents, err
+}
+
+// Release recycles the block. b stays usable.
+func (b *LastBlock) Release() {
+	if b.contents != nil {
+		bytepool.Put(b.contents)
+		b.contents = nil
+	}
 }
 
 func borrowBytes(length int) []byte { return bytepool.Get(length)[:length] }

@@ -59,6 +59,9 @@ func TestCursorEqualsPebblesIterator(t *testing.T) {
 func TestCursorSkipsOlderEntriesOfAKeyInLaterBlocks(t *testing.T) {
 	f := newFixture(t, 1<<20, 100)
 	for version := range 30 {
+		// Consecutive values of a key would go to value blocks.
+		require.NoError(t, f.database.Delete(makeKey(1), nil))
+		defer f.database.NewSnapshot().Close()
 		require.NoError(t, f.database.Set(makeKey(1), makeKey(version), nil))
 		defer f.database.NewSnapshot().Close()
 	}

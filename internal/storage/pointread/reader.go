@@ -1,9 +1,9 @@
-// Package pointread looks single keys up in the tables of a Pebble database that has no memtable.
+// Package pointread looks keys up and scans ranges in the tables of a Pebble database that has no memtable.
 //
 // Pebble's Get opens an iterator on one table of every level, and passes every block through a
 // cache that data blocks share with filters and indexes. This package keeps filters and
 // indexes, tests them without a lock, and reads the one data block into a reused buffer. The
-// operating system caches the data, except the blocks of adjacent keys. See journal/point-reads.md.
+// operating system caches the data. See journal/point-reads.md.
 package pointread
 
 import (
@@ -23,8 +23,6 @@ type Options struct {
 	ReaderOptions sstable.ReaderOptions
 	// CacheBytes bounds the indexes, filters and range deletes in memory.
 	CacheBytes int64
-	// BlockCacheBytes bounds the decoded data blocks.
-	BlockCacheBytes int64
 	// MaxOpenFiles bounds the descriptors. A lookup in a table without one reopens it.
 	MaxOpenFiles int
 }
@@ -33,7 +31,6 @@ type Options struct {
 type Reader struct {
 	options     Options
 	cache       metadataCache
-	blocks      *blockCache
 	descriptors descriptorCache
 	// changeCount counts the calls of Invalidate.
 	changeCount atomic.Uint64
@@ -49,7 +46,7 @@ type Reader struct {
 // NewReader returns a Reader. All its calls must name the same database.
 func NewReader(options Options) *Reader {
 	return &Reader{
-		options: options, files: map[uint64]*tableFile{}, blocks: newBlockCache(options.BlockCacheBytes),
+		options: options, files: map[uint64]*tableFile{},
 		cache: metadataCache{capacityBytes: options.CacheBytes}, descriptors: descriptorCache{fs: options.FS, capacity: options.MaxOpenFiles},
 	}
 }
@@ -65,13 +62,13 @@ type Copier interface {
 }
 
 // GetValue returns the copy that copier makes of the value of key.
-func (r *Reader) GetValue(database *pebble.DB, copier Copier, key []byte) (value []byte, isFound bool, err error) {
+func (r *Reader) GetValue(database *pebble.DB, lastBlock *LastBlock, copier Copier, key []byte) (value []byte, isFound bool, err error) {
 	v, err := r.acquireVersion(database)
 	if err != nil {
 		return nil, false, err
 	}
 	defer v.userCount.Add(-1)
-	l := lookup{key: key, copier: copier}
+	l := lookup{key: key, lastBlock: lastBlock, copier: copier}
 	for _, run := range v.runs {
 		candidate := run.findTable(key)
 		if candidate == nil {

@@ -34,7 +34,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, cacheBytes int64, maxOpenFiles int) *fixture {
 	f := &fixture{t: t, tableFormat: sstable.TableFormatPebblev4}
-	f.options = &pebble.Options{FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatValueSeparation, DisableAutomaticCompactions: true}
+	f.options = &pebble.Options{FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatValueSeparation, DisableAutomaticCompactions: true, L0StopWritesThreshold: 1000}
 	f.options.Levels[0] = pebble.LevelOptions{BlockSize: 256, IndexBlockSize: 128, FilterPolicy: bloom.FilterPolicy(10)}
 	f.options.TargetFileSizes[0] = 256
 	f.options.Experimental.EnableColumnarBlocks = func() bool { return false }
@@ -43,7 +43,7 @@ func newFixture(t *testing.T, cacheBytes int64, maxOpenFiles int) *fixture {
 	f.database, err = pebble.Open(testDirectory, f.options)
 	require.NoError(t, err)
 	f.reader = NewReader(Options{
-		FS: f.options.FS, Directory: testDirectory, ReaderOptions: f.options.MakeReaderOptions(), CacheBytes: cacheBytes, BlockCacheBytes: cacheBytes, MaxOpenFiles: maxOpenFiles,
+		FS: f.options.FS, Directory: testDirectory, ReaderOptions: f.options.MakeReaderOptions(), CacheBytes: cacheBytes, MaxOpenFiles: maxOpenFiles,
 	})
 	t.Cleanup(func() {
 		require.NoError(t, errors.Join(f.reader.Close(), f.database.Close()))
@@ -83,11 +83,12 @@ func (f *fixture) compactRange(first, limit int) {
 }
 
 func (f *fixture) requireEqualToPebble() {
+	var lastBlock LastBlock
 	for number := range keyCount + 1 {
 		key := makeKey(number)
 		expected, isExpected, err := getValueFromPebble(f.database, cloner{}, key)
 		require.NoError(f.t, err)
-		actual, isFound, err := f.reader.GetValue(f.database, cloner{}, key)
+		actual, isFound, err := f.reader.GetValue(f.database, &lastBlock, cloner{}, key)
 		if err != nil || isFound != isExpected || string(actual) != string(expected) {
 			f.t.Fatalf("%s: got %q, %t, %v; expected %q, %t", key, actual, isFound, err, expected, isExpected)
 		}
@@ -195,7 +196,7 @@ func TestRangeDeletePageThatIsDamagedAfterOpeningIsDetected(t *testing.T) {
 	f := newFixture(t, 1<<20, 100)
 	f.ingestValues(0, 1, "old")
 	f.ingestRangeDeletes(1)
-	_, _, err := f.reader.GetValue(f.database, cloner{}, makeKey(0))
+	_, _, err := f.reader.GetValue(f.database, new(LastBlock), cloner{}, makeKey(0))
 	require.NoError(t, err)
 	table := f.reader.current.Load().runs[0][0].file
 	// A copy, because Pebble reads its own file in the background.
@@ -207,20 +208,8 @@ func TestRangeDeletePageThatIsDamagedAfterOpeningIsDetected(t *testing.T) {
 	_, err = file.WriteAt([]byte{0xff}, int64(lastPage.handle.Offset+lastPage.handle.Length-1))
 	require.NoError(t, errors.Join(err, table.descriptor.file.Close()))
 	table.descriptor.file = file
-	_, _, err = f.reader.GetValue(f.database, cloner{}, makeKey(keyCount-2))
+	_, _, err = f.reader.GetValue(f.database, new(LastBlock), cloner{}, makeKey(keyCount-2))
 	require.True(t, pebble.IsCorruptionError(err), "%v", err)
-}
-
-func TestLookupsOfAdjacentKeysInRandomOrderDecodeEachBlockOnce(t *testing.T) {
-	f := newFixture(t, 8<<20, 100)
-	f.options.Levels[0].BlockSize, f.options.Levels[0].Compression = 8<<10, func() *sstable.CompressionProfile { return sstable.NoCompression }
-	f.ingestValues(0, 1, strings.Repeat("v", 600))
-	for _, number := range rand.Perm(keyCount) {
-		value, _, err := f.reader.GetValue(f.database, cloner{}, makeKey(number))
-		require.NoError(t, err)
-		require.Len(t, value, 600)
-	}
-	require.Less(t, f.reader.GetStats().BlockReads, uint64(keyCount/6))
 }
 
 func TestPebbleServesColumnarTables(t *testing.T) {
@@ -254,7 +243,7 @@ func TestSuccessfulLookupsLoadNoFilter(t *testing.T) {
 			if !isPresent {
 				key = makeKey(number + 1)
 			}
-			_, isFound, err := f.reader.GetValue(f.database, cloner{}, key)
+			_, isFound, err := f.reader.GetValue(f.database, new(LastBlock), cloner{}, key)
 			require.NoError(t, err)
 			require.Equal(t, isPresent, isFound)
 		}
@@ -290,7 +279,7 @@ func runConcurrentLookups(t *testing.T, f *fixture) {
 		readers.Go(func() {
 			for !isDone.Load() {
 				floor := fmt.Sprintf("%03d", lastStep.Load())
-				value, _, err := f.reader.GetValue(f.database, cloner{}, makeKey(rand.IntN(keyCount)))
+				value, _, err := f.reader.GetValue(f.database, new(LastBlock), cloner{}, makeKey(rand.IntN(keyCount)))
 				if err != nil || string(value) < floor {
 					t.Errorf("got %q, %v; expected at least %s", value, err, floor)
 					return
@@ -331,7 +320,7 @@ func TestFlippedBitNeverYieldsWrongValue(t *testing.T) {
 		_, writeErr := file.WriteAt(data[:], offset)
 		require.NoError(t, errors.Join(readErr, writeErr, file.Close()))
 		for number := range keyCount {
-			value, isFound, err := f.reader.GetValue(f.database, cloner{}, makeKey(number))
+			value, isFound, err := f.reader.GetValue(f.database, new(LastBlock), cloner{}, makeKey(number))
 			if err != nil {
 				require.True(t, pebble.IsCorruptionError(err), "offset %d: %v", offset, err)
 				errorCount++

@@ -14,8 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/slotkv/slotkv/internal/base/bytepool"
 )
 
 // filterBytesPerBlockRead is the part of a filter that costs as much to load as one data block.
@@ -61,6 +59,7 @@ type tableFile struct {
 // lookup is the state of one search.
 type lookup struct {
 	key            []byte
+	lastBlock      *LastBlock
 	copier         Copier
 	value          []byte // if outcome is keyLive
 	outcome        lookupOutcome
@@ -109,18 +108,11 @@ func (f *tableFile) findPoint(l *lookup) error {
 	if !position.isValid() {
 		return err
 	}
-	handle := position.getHandle()
-	id := blockID{f.number, handle.Offset}
-	if f.reader.blocks.visitBlock(id, func(contents []byte) { err = l.searchBlock(contents) }) {
-		return err
-	}
-	contents, err := f.readBlock(handle)
+	contents, err := l.lastBlock.readBlock(f, position.getHandle())
 	if err != nil {
 		return err
 	}
-	err = l.searchBlock(contents)
-	bytepool.Put(f.reader.blocks.offerBlock(id, contents))
-	return err
+	return l.searchBlock(contents)
 }
 
 // searchBlock takes the newest entry of the key from a data block.
