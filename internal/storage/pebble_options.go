@@ -80,7 +80,7 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 		options.TargetFileSizes[level] = min(2*options.TargetFileSizes[level-1], 32<<20)
 	}
 	options.Levels[0] = pebble.LevelOptions{
-		BlockSize:      8 << 10,
+		BlockSize:      4 << 10,
 		IndexBlockSize: 8 << 10,
 		FilterPolicy:   bloom.FilterPolicy(filterBitsPerKey),
 		Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
