@@ -13,13 +13,14 @@ const (
 	pacingStepBytes = 128 << 10
 	// minCheckpointBytesPerSecond is the rate of a checkpoint without any writes.
 	minCheckpointBytesPerSecond = 32 << 20
-	// level0CompactionSublevels is the read amplification of level 0 at which it is compacted.
-	level0CompactionSublevels = 8
+	// level0CompactionSublevels is the depth of level 0 from which compaction is behind. Pebble starts
+	// it at half of that. A sublevel costs a lookup one filter probe; see journal/storage-cpu.md.
+	level0CompactionSublevels = 16
 	// Above level0UrgentSublevels, nothing may cancel a compaction.
-	level0UrgentSublevels = 9
+	level0UrgentSublevels = level0CompactionSublevels + 1
 	// level0SlowdownSublevels is the read amplification of level 0 above which
 	// checkpoints wait for compaction.
-	level0SlowdownSublevels = 12
+	level0SlowdownSublevels = level0CompactionSublevels + 4
 	// throttledApplyBytesPerSecond is the rate of apply at the start of backpressure.
 	throttledApplyBytesPerSecond = 256 << 20
 	minPacingDelay               = time.Millisecond
