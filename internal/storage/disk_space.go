@@ -108,7 +108,7 @@ func (d *disk) measureSpareBytes(class BulkClass) int64 {
 
 // computeReserveBytes covers all dirty records, one compaction and the log.
 func computeReserveBytes(limits memoryLimits, storedBytes, totalBytes int64) int64 {
-	compactionBytes := max(storedBytes/20, min(storedBytes, 2*level0CompactionSublevels*limits.generationBytes))
+	compactionBytes := max(storedBytes/20, min(storedBytes, (level0CompactionSublevels+baseLevelGenerations)*limits.generationBytes))
 	return min(3*limits.generationBytes+compactionBytes+logReserveBytes, totalBytes/3)
 }
 

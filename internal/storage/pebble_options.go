@@ -22,6 +22,8 @@ const (
 	// block; see journal/migration-transport.md. Tables of both formats are readable.
 	tableFormat      = sstable.TableFormatPebblev4
 	filterBitsPerKey = 10
+	// baseLevelGenerations is the size of the level below level 0, in checkpoints.
+	baseLevelGenerations = 8
 	// writebackBytes bounds the dirty page cache of one table. A larger burst
 	// of writeback would delay the fdatasync of the Raft log.
 	writebackBytes = 256 << 10
@@ -59,7 +61,7 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 		// Pebble's write stall is unused, because checkpoints pace themselves.
 		L0StopWritesThreshold:      1 << 20,
 		L0CompactionThreshold:      level0CompactionSublevels,
-		LBaseMaxBytes:              8 * limits.generationBytes,
+		LBaseMaxBytes:              baseLevelGenerations * limits.generationBytes,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 
 		EventListener: &pebble.EventListener{
