@@ -34,8 +34,9 @@ var thresholds = map[string]map[string]string{
 		"maxBatchBytes": "1 << 10", "minEarlyConfirmationBytes": "256", "maxUncountedBytes": "128", "maxBacklogBytes": "8 << 10",
 		"minLargeEntryBytes": "256", "maxLargeEntryBytes": "2 << 10",
 	},
-	"shard/rebuild": {"minTableBytes": "8 << 10", "partBytes": "8 << 10"},
-	"storage":       {"scrubPassDelay": "time.Second", "scrubReadInterval": "time.Millisecond", "minSegmentBytes": "512", "overlayRotationBytes": "512", "maxResidentBytes": "256"},
+	"shard/rebuild":     {"minTableBytes": "8 << 10", "partBytes": "8 << 10"},
+	"storage":           {"scrubPassDelay": "time.Second", "scrubReadInterval": "time.Millisecond", "minSegmentBytes": "512", "overlayRotationBytes": "512", "maxResidentBytes": "256", "loadedBytesPerMiss": "4 << 10", "minGroupMissCount": "1"},
+	"storage/pointread": {"minRangeDeletePageBytes": "32", "minSequentialBlockCount": "0"},
 }
 
 func getSourcePath(path string) string {
