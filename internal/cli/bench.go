@@ -55,6 +55,7 @@ The workload full-size has players of 300 KB, and changes these defaults:
 	durabilityCommand := flags.String("durability-command", "", `command sent after each pipeline that writes, such as "WAITAOF 1 1 5000"`)
 	applyFunctions := []func(*bench.Config) error{
 		addCutoverFlags(cmd), addBigKeyFlags(cmd), addClientGroupFlags(cmd), addHotEventFlags(cmd), addStormFlags(cmd),
+		addOverloadFlags(cmd), addSurgeFlags(cmd),
 	}
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		if !flags.Changed("load-rate") {

@@ -71,6 +71,40 @@ func addHotEventFlags(cmd *cobra.Command) func(*bench.Config) error {
 	}
 }
 
+func addOverloadFlags(cmd *cobra.Command) func(*bench.Config) error {
+	var overload bench.Overload
+	flags := cmd.Flags()
+	flags.Float64Var(&overload.Rate, "overload-rate", 0, "operations per second that a separate pool offers to --overload-slots after the steady phase")
+	flags.Var((*slotSetValue)(&overload.Slots), "overload-slots", "slots that the pool addresses (default: the first tenth of --slots)")
+	flags.IntVar(&overload.ConnectionCount, "overload-connections", 256, "connections of that pool to each shard, with one operation at a time")
+	flags.DurationVar(&overload.PoolTimeout, "overload-pool-timeout", 100*time.Millisecond, "longest wait for a free connection of that pool")
+	flags.DurationVar(&overload.Duration, "overload-duration", 15*time.Second, "length of the overload")
+	flags.DurationVar(&overload.RecoveryDuration, "overload-recovery", 5*time.Second, "time at the steady rate after the overload")
+	return func(config *bench.Config) error {
+		if overload.Rate == 0 {
+			return nil
+		}
+		config.Scenarios = append(config.Scenarios, &overload)
+		return overload.Validate(config)
+	}
+}
+
+func addSurgeFlags(cmd *cobra.Command) func(*bench.Config) error {
+	var surge bench.Surge
+	flags := cmd.Flags()
+	flags.Float64Var(&surge.Factor, "surge", 0, "multiply --rate by this factor after the steady phase")
+	flags.DurationVar(&surge.Duration, "surge-duration", time.Minute, "length of the surge")
+	flags.DurationVar(&surge.RebalanceDelay, "surge-rebalance-after", 0, "start 'rebalance --by load' this long after the surge began (default: never)")
+	return func(config *bench.Config) error {
+		if surge.Factor == 0 {
+			return nil
+		}
+		surge.StartsRebalance = flags.Changed("surge-rebalance-after")
+		config.Scenarios = append(config.Scenarios, &surge)
+		return surge.Validate(config)
+	}
+}
+
 func addStormFlags(cmd *cobra.Command) func(*bench.Config) error {
 	var storm bench.Storm
 	flags := cmd.Flags()

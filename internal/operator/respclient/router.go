@@ -25,6 +25,11 @@ func IsRetryableCode(code string) bool {
 	return code == "MOVED" || code == "TRYAGAIN" || code == "UNAVAILABLE" || code == "CLUSTERDOWN" || code == "LOADING"
 }
 
+// IsOverloadRefusal reports whether the text of an error reply is the refusal of an overloaded leader, which is still the right node to ask.
+func IsOverloadRefusal(text string) bool {
+	return strings.HasPrefix(text, "UNAVAILABLE the shard is overloaded")
+}
+
 // Router sends commands to the owners of their slots, which it learns from redirects. It is safe for concurrent use.
 type Router struct {
 	Pool *Pool

@@ -14,10 +14,12 @@ type collector struct {
 	mutex  sync.Mutex
 	report *Report
 	// phase is nil during the warm-up, whose problems count but whose latencies do not.
-	phase          *Phase
-	window         windowHistograms
-	point          TimelinePoint
-	pointLatencies traffic.Histogram
+	phase  *Phase
+	window windowHistograms
+	// scenarioWindows come from openWindow.
+	scenarioWindows []*windowHistograms
+	point           TimelinePoint
+	pointLatencies  traffic.Histogram
 }
 
 func (c *collector) drainLocked() {
@@ -30,7 +32,10 @@ func (c *collector) drainLocked() {
 		c.phase.Histograms[class].Add(latencies)
 		c.pointLatencies.Add(latencies)
 	}
-	c.window.add(windowHistograms{interval.Latencies, interval.Problems.FailedCount})
+	c.window.add(newWindowHistograms(&interval))
+	for _, window := range c.scenarioWindows {
+		window.add(newWindowHistograms(&interval))
+	}
 	c.phase.PacerDelays.Add(interval.PacerDelays)
 	c.point.FailedCount += interval.Problems.FailedCount
 }
@@ -45,12 +50,24 @@ func (c *collector) startPhase(name string) *Phase {
 }
 
 // takeWindow returns the operations that ended since the previous call, or since the warm-up.
-func (c *collector) takeWindow() (window windowHistograms) {
+func (c *collector) takeWindow() windowHistograms { return c.resetWindow(&c.window) }
+
+// openWindow returns a function like takeWindow whose first window starts now, and which affects no other caller.
+func (c *collector) openWindow() (takeWindow func() windowHistograms) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.drainLocked()
-	window, c.window = c.window, windowHistograms{}
-	return window
+	window := new(windowHistograms)
+	c.scenarioWindows = append(c.scenarioWindows, window)
+	return func() windowHistograms { return c.resetWindow(window) }
+}
+
+func (c *collector) resetWindow(window *windowHistograms) (previous windowHistograms) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.drainLocked()
+	previous, *window = *window, windowHistograms{}
+	return previous
 }
 
 func (c *collector) addEvent(event Event) {

@@ -27,6 +27,7 @@ type fakeServer struct {
 	executor     *commandtest.Executor
 	behavior     behavior
 	ignoresWatch bool
+	refusesPing  bool
 }
 
 func startFakeServer(t *testing.T) *fakeServer {
@@ -90,6 +91,10 @@ func (s *fakeServer) answerCommand(state *transaction, args []string) []byte {
 	case "CLUSTER":
 		_, port, _ := net.SplitHostPort(s.address)
 		return fmt.Appendf(nil, "*1\r\n*3\r\n:0\r\n:16383\r\n*3\r\n+127.0.0.1\r\n:%s\r\n+id\r\n", port)
+	case "PING":
+		if s.refusesPing {
+			return []byte("-ERR max number of clients reached\r\n")
+		}
 	case "UNWATCH":
 		*state = transaction{}
 	case "WATCH":

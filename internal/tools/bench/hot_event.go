@@ -40,8 +40,15 @@ type HotEventResult struct {
 	FinalImbalance float64 `json:"final_imbalance"`
 	// BalancedAfterSeconds is the time of the last reading above BalancedImbalance.
 	BalancedAfterSeconds float64 `json:"balanced_after_seconds"`
-	MigrationCount       int     `json:"migrations"`
-	MovedSlotCount       int     `json:"moved_slots"`
+	MigrationTotals
+}
+
+// MigrationTotals counts the migrations that started and succeeded during a scenario.
+type MigrationTotals struct {
+	MigrationCount int `json:"migrations"`
+	MovedSlotCount int `json:"moved_slots"`
+	// LastMigrationSeconds is the time from the start of the scenario to the end of the last migration.
+	LastMigrationSeconds float64 `json:"last_migration_seconds"`
 }
 
 func (r HotEventResult) String() string {
@@ -87,7 +94,7 @@ func (h *HotEvent) Run(ctx context.Context, session *Session) error {
 	if session.Product != migrator.SlotKV || session.Config.ClientIndex != 0 {
 		return clock.Sleep(ctx, h.Duration)
 	}
-	defer h.recordMigrations(ctx, session, startedAt)
+	defer func() { h.result.MigrationTotals = session.recordMigrations(ctx, startedAt) }()
 	for pollCount := 1; time.Since(startedAt) < h.Duration; pollCount++ {
 		if err := clock.Sleep(ctx, imbalancePollInterval); err != nil {
 			return err
@@ -114,18 +121,20 @@ func (h *HotEvent) Run(ctx context.Context, session *Session) error {
 	return nil
 }
 
-func (h *HotEvent) recordMigrations(ctx context.Context, session *Session, since time.Time) {
+func (s *Session) recordMigrations(ctx context.Context, since time.Time) (totals MigrationTotals) {
 	// Without the list, only the migration counts and their marks on the timeline are missing.
-	migrations, _ := session.Client.ListMigrations(ctx)
+	migrations, _ := s.Client.ListMigrations(ctx)
 	for _, migration := range migrations {
 		if migration.State == api.MigrationSucceeded && migration.CreatedAt.After(since) {
-			h.result.MigrationCount++
-			h.result.MovedSlotCount += migration.Slots.Len()
-			session.collector.addEvent(Event{
+			totals.MigrationCount++
+			totals.MovedSlotCount += migration.Slots.Len()
+			totals.LastMigrationSeconds = max(totals.LastMigrationSeconds, migration.UpdatedAt.Sub(since).Seconds())
+			s.collector.addEvent(Event{
 				"migration", "slots " + migration.Slots.String(), migration.CreatedAt.UnixMilli(), migration.UpdatedAt.UnixMilli(),
 			})
 		}
 	}
+	return totals
 }
 
 // Finish implements Scenario.

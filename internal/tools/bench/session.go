@@ -36,6 +36,9 @@ type Session struct {
 
 	report    Report
 	collector collector
+	// engine carries the measured traffic, which leaves out excludedSlots unless they are nil.
+	engine        *traffic.Engine
+	excludedSlots atomic.Pointer[slot.Set]
 	// migratorMutex lets concurrent scenarios take turns.
 	migratorMutex sync.Mutex
 	migrator      *migrator.Migrator
@@ -212,11 +215,17 @@ func (s *Session) Measure(ctx context.Context) error {
 	}
 	var isStopped atomic.Bool
 	engine, err := traffic.Connect(ctx, config, func(operation *workload.Operation, random *rand.Rand) bool {
-		return !isStopped.Load() && s.Workload.NextOperation(operation, random)
+		for !isStopped.Load() && s.Workload.NextOperation(operation, random) {
+			if excluded := s.excludedSlots.Load(); excluded == nil || !excluded.Contains(operation.Slot) {
+				return true
+			}
+		}
+		return false
 	}, s.Recorder)
 	if err != nil {
 		return err
 	}
+	s.engine = engine
 	group, ctx := errgroup.WithContext(ctx)
 	stopTimeline := s.collector.startTimeline(s.Config.TimelineInterval)
 	group.Go(engine.Run)

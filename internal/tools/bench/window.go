@@ -10,6 +10,15 @@ import (
 type windowHistograms struct {
 	latencies   [traffic.ClassCount]traffic.Histogram
 	failedCount int64
+	// timeoutCount is the part of failedCount that found no free connection. refusalCount counts attempts.
+	timeoutCount, refusalCount int64
+}
+
+func newWindowHistograms(interval *traffic.Interval) windowHistograms {
+	return windowHistograms{
+		latencies: interval.Latencies, failedCount: interval.Problems.FailedCount,
+		timeoutCount: interval.Problems.FailureCodes[traffic.ReasonTimeout], refusalCount: interval.Problems.Retries[traffic.ReasonOverload],
+	}
 }
 
 func (w *windowHistograms) add(other windowHistograms) {
@@ -17,6 +26,8 @@ func (w *windowHistograms) add(other windowHistograms) {
 		w.latencies[class].Add(latencies)
 	}
 	w.failedCount += other.failedCount
+	w.timeoutCount += other.timeoutCount
+	w.refusalCount += other.refusalCount
 }
 
 func (w *windowHistograms) summarize() Window {

@@ -7,6 +7,7 @@ package traffic
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -18,8 +19,12 @@ import (
 	"github.com/slotkv/slotkv/internal/tools/bench/workload"
 )
 
-// openLoopBatchLimit is how many operations of a backlog share one pipeline.
-const openLoopBatchLimit = 32
+const (
+	// openLoopBatchLimit is how many operations of a backlog share one pipeline.
+	openLoopBatchLimit = 32
+	// maxConcurrentDials keeps the initial connections within the server's listen backlog.
+	maxConcurrentDials = 256
+)
 
 // Config describes the traffic.
 type Config struct {
@@ -42,6 +47,9 @@ type Config struct {
 	ExternalClient ExternalClient
 	// Timeout bounds both the retries of an operation and the wait for a reply.
 	Timeout time.Duration
+	// PoolTimeout, if positive, makes an open loop behave like a pooled client: a connection carries one operation
+	// at a time, and an operation is dropped if it waits longer for a connection or is refused as overload.
+	PoolTimeout time.Duration
 	// DurabilityCommand follows each pipeline that writes, and must answer with positive counts.
 	DurabilityCommand []string
 	// ReadsFromReplicas sends the first attempt of each read to a random replica that is not the primary.
@@ -65,7 +73,7 @@ type Engine struct {
 	recorder *Recorder
 
 	ctx     context.Context
-	cancel  context.CancelFunc
+	cancel  context.CancelCauseFunc
 	origin  time.Time
 	router  router
 	limiter limiter
@@ -76,6 +84,9 @@ type Engine struct {
 	batchLimit  int
 	// primaryCount is the number of shards that owned Config.Slots at the start.
 	primaryCount int
+	// rateFactor holds the bits of a float64 that multiplies Config.Rate.
+	rateFactor  atomic.Uint64
+	dialPermits chan struct{}
 
 	liveRequests sync.WaitGroup
 	freeRequests sync.Pool
@@ -91,14 +102,15 @@ func Connect(ctx context.Context, config Config, source workload.Source, recorde
 	}
 	e := &Engine{
 		config: config, source: source, recorder: recorder, origin: time.Now(),
-		laneCount: 1, batchLimit: config.PipelineDepth,
+		laneCount: 1, batchLimit: config.PipelineDepth, dialPermits: make(chan struct{}, maxConcurrentDials),
 		freeRequests: sync.Pool{New: func() any { return new(request) }},
 	}
-	e.ctx, e.cancel = context.WithCancel(ctx)
+	e.SetRateFactor(1)
+	e.ctx, e.cancel = context.WithCancelCause(ctx)
 	if config.ExternalClient != nil {
 		return e, nil
 	}
-	if config.Rate > 0 {
+	if config.Rate > 0 && config.PoolTimeout == 0 {
 		e.batchLimit = max(e.batchLimit, openLoopBatchLimit)
 		e.assignLanes()
 	}
@@ -116,7 +128,11 @@ func Connect(ctx context.Context, config Config, source workload.Source, recorde
 	for _, address := range addresses {
 		e.router.getNode(address).startWorkers(&dials)
 	}
-	dials.Wait()
+	if dials.Wait(); e.ctx.Err() != nil {
+		e.router.closePools()
+		e.goroutines.Wait()
+		return nil, context.Cause(e.ctx)
+	}
 	e.goroutines.Go(e.router.maintainRoutes)
 	return e, nil
 }
@@ -134,7 +150,7 @@ func (e *Engine) assignLanes() {
 func (e *Engine) Run() error {
 	defer e.goroutines.Wait()
 	defer e.router.closePools()
-	defer e.cancel()
+	defer e.cancel(nil)
 	defer e.liveRequests.Wait()
 	if e.config.Rate > 0 {
 		return e.runPacers()
@@ -147,6 +163,9 @@ func (e *Engine) Run() error {
 	}
 	return nil
 }
+
+// SetRateFactor multiplies the rate of an open loop by factor, which must be positive.
+func (e *Engine) SetRateFactor(factor float64) { e.rateFactor.Store(math.Float64bits(factor)) }
 
 func (e *Engine) getTime() time.Duration { return time.Since(e.origin) }
 

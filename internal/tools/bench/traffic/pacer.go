@@ -40,8 +40,8 @@ func (e *Engine) runPacer(burstInterval float64) error {
 	}
 	defer ticker.Close()
 	var expirationCount [8]byte
-	for burstIndex := 0.0; ; burstIndex++ {
-		intendedAt := startedAt + time.Duration(burstIndex*burstInterval)
+	for offset := 0.0; ; offset += burstInterval / math.Float64frombits(e.rateFactor.Load()) {
+		intendedAt := startedAt + time.Duration(offset)
 		for e.getTime() < intendedAt {
 			if _, err := ticker.Read(expirationCount[:]); err != nil {
 				return fmt.Errorf("read timerfd: %w", err)

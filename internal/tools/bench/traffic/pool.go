@@ -38,8 +38,7 @@ func (n *node) startWorkers(dials *sync.WaitGroup) {
 			}
 			n.engine.goroutines.Go(func() {
 				if dials != nil {
-					// The first request repeats a dial that fails here, and reports it.
-					_ = w.connect()
+					w.connectInAdvance()
 					dials.Done()
 				}
 				w.run()

@@ -75,6 +75,14 @@ type Interval struct {
 	// PacerDelays measure how late the open loop generated its operations.
 	PacerDelays Histogram
 	Problems    Problems
+	Pool        PoolOutcomes
+}
+
+// PoolOutcomes are recorded only with Config.PoolTimeout.
+type PoolOutcomes struct {
+	// Answers and Refusals hold the time from the send to the reply.
+	Answers, Refusals Histogram
+	TimeoutCount      int64
 }
 
 // CountOperations returns the number of operations that succeeded.
@@ -149,6 +157,22 @@ func (r *Recorder) recordPacerDelay(delay time.Duration) {
 	stripe.PacerDelays.Record(delay)
 }
 
+func (r *Recorder) recordRoundTrip(duration time.Duration, isRefused bool) {
+	stripe := r.lockStripe()
+	defer stripe.Unlock()
+	if isRefused {
+		stripe.Pool.Refusals.Record(duration)
+	} else {
+		stripe.Pool.Answers.Record(duration)
+	}
+}
+
+func (r *Recorder) recordPoolTimeout() {
+	stripe := r.lockStripe()
+	defer stripe.Unlock()
+	stripe.Pool.TimeoutCount++
+}
+
 func (r *Recorder) recordRetry(reason string, redirectCount int) {
 	stripe := r.lockStripe()
 	defer stripe.Unlock()
@@ -156,17 +180,18 @@ func (r *Recorder) recordRetry(reason string, redirectCount int) {
 	stripe.Problems.MaxRedirectCount = max(stripe.Problems.MaxRedirectCount, redirectCount)
 }
 
-func (r *Recorder) recordProblems(problems Problems) {
+// RecordProblems adds the counts and examples of problems.
+func (r *Recorder) RecordProblems(problems Problems) {
 	stripe := r.lockStripe()
 	defer stripe.Unlock()
 	stripe.Problems.AddProblems(problems)
 }
 
-func (r *Recorder) recordConflict() { r.recordProblems(Problems{ConflictCount: 1}) }
+func (r *Recorder) recordConflict() { r.RecordProblems(Problems{ConflictCount: 1}) }
 
 // RecordWrongAnswer counts a violation of the server's guarantees.
 func (r *Recorder) RecordWrongAnswer(message string) {
-	r.recordProblems(Problems{WrongAnswerCount: 1, WrongAnswers: []string{message}})
+	r.RecordProblems(Problems{WrongAnswerCount: 1, WrongAnswers: []string{message}})
 }
 
 func (r *Recorder) recordFailure(reason string, mayHaveApplied bool, message string) {
@@ -175,7 +200,7 @@ func (r *Recorder) recordFailure(reason string, mayHaveApplied bool, message str
 		problems.UnknownCount = 1
 	}
 	r.hasFailure.Store(true)
-	r.recordProblems(problems)
+	r.RecordProblems(problems)
 }
 
 // HasFailure reports whether any operation has ever failed.
@@ -192,7 +217,10 @@ func (r *Recorder) Drain() (interval Interval) {
 		}
 		stripe.PacerDelays.moveTo(&interval.PacerDelays)
 		interval.Problems.AddProblems(stripe.Problems)
-		stripe.PayloadBytes, stripe.Problems = [ClassCount]int64{}, Problems{}
+		stripe.Pool.Answers.moveTo(&interval.Pool.Answers)
+		stripe.Pool.Refusals.moveTo(&interval.Pool.Refusals)
+		interval.Pool.TimeoutCount += stripe.Pool.TimeoutCount
+		stripe.PayloadBytes, stripe.Problems, stripe.Pool.TimeoutCount = [ClassCount]int64{}, Problems{}, 0
 		stripe.Unlock()
 	}
 	return interval

@@ -21,8 +21,12 @@ const (
 	ReasonConflict = "conflict"
 	ReasonTryAgain = "TRYAGAIN"
 
+	// ReasonOverload is the refusal of an overloaded shard.
+	ReasonOverload = "overload"
+	// ReasonTimeout is an operation that found no free connection within Config.Timeout.
+	ReasonTimeout = "timeout"
+
 	reasonConnection = "connection"
-	reasonTimeout    = "timeout"
 
 	// maxImmediateRedirects is the number of MOVED replies after which an operation backs off.
 	maxImmediateRedirects = 3
@@ -30,6 +34,8 @@ const (
 	// readBytesPerNode is divided among the connections, so that a large reply needs few system calls.
 	readBytesPerNode   = 4 << 20
 	maxReadBufferBytes = 64 << 10
+	// maxReplyBytesPerNode bounds the reply buffers that idle connections retain.
+	maxReplyBytesPerNode = 512 << 20
 )
 
 // exchange is a request in the pipeline that is in flight.
@@ -63,6 +69,7 @@ type worker struct {
 	exchanges []exchange
 	replies   []byte
 	samples   []sample
+	sentAt    time.Duration
 }
 
 func (w *worker) connect() error {
@@ -87,6 +94,22 @@ func (w *worker) connect() error {
 	bufferBytes := max(readBytesPerOperation*w.engine.config.PipelineDepth, readBytesPerNode/w.engine.config.ConnectionCount)
 	connection.ReplyReader = resp.NewReplyReader(bufio.NewReaderSize(connection.Conn, min(bufferBytes, maxReadBufferBytes)))
 	return nil
+}
+
+// connectInAdvance leaves a failed dial to the first request, except in a pool, whose size is the point of the run.
+func (w *worker) connectInAdvance() {
+	w.engine.dialPermits <- struct{}{}
+	defer func() { <-w.engine.dialPermits }()
+	if err := w.connect(); w.engine.config.PoolTimeout > 0 {
+		if err == nil {
+			ctx, cancel := context.WithTimeout(w.engine.ctx, w.engine.config.Timeout)
+			defer cancel()
+			_, err = w.connection.Do(ctx, "PING")
+		}
+		if err != nil {
+			w.engine.cancel(fmt.Errorf("open %d connections to %s: %w", w.engine.config.ConnectionCount, w.node.address, err))
+		}
+	}
 }
 
 func (w *worker) disconnect() {
@@ -119,6 +142,9 @@ func (w *worker) run() {
 		}
 		w.engine.recorder.recordSamples(w.samples)
 		w.samples = w.samples[:0]
+		if cap(w.replies) > maxReplyBytesPerNode/w.engine.config.ConnectionCount {
+			w.replies = nil
+		}
 	}
 }
 
@@ -133,11 +159,15 @@ func (w *worker) encodePipeline() (hasWrite bool) {
 		encode(w.watching)
 		w.watching = nil
 	}
-	expiry, hasWatch := w.engine.getTime()-w.engine.config.Timeout, false
+	w.sentAt = w.engine.getTime()
+	poolTimeout, hasWatch := w.engine.config.PoolTimeout, false
 	for _, r := range w.taken {
-		switch {
-		case r.intendedAt < expiry:
-			w.failRequest(r, false, reasonTimeout, "not executed within "+w.engine.config.Timeout.String())
+		switch queueTime := w.sentAt - r.intendedAt; {
+		case poolTimeout > 0 && queueTime > poolTimeout:
+			w.engine.recorder.recordPoolTimeout()
+			w.dropRequest(r)
+		case queueTime > w.engine.config.Timeout:
+			w.failRequest(r, false, ReasonTimeout, "not executed within "+w.engine.config.Timeout.String())
 		case r.Kind.UsesWatch && hasWatch:
 			w.pool.push(r)
 		default:
@@ -231,6 +261,9 @@ func (w *worker) resolveExchange(x *exchange) {
 	switch err := r.Check(&w.encoder, w.replies[x.start:x.end]); {
 	case err == nil:
 		now := w.engine.getTime()
+		if w.engine.config.PoolTimeout > 0 {
+			w.engine.recorder.recordRoundTrip(now-w.sentAt, false)
+		}
 		w.samples = append(w.samples, sample{w.engine.classify(r), now - r.intendedAt, r.PayloadBytes})
 		w.recycleRequest(r, now)
 	case errors.Is(err, workload.ErrUnfinished) && r.IsWatching():
@@ -259,6 +292,11 @@ func (w *worker) resolveError(x *exchange) {
 		w.recycleRequest(r, w.engine.getTime())
 	case isMoved:
 		w.redirectRequest(r, address)
+	case respclient.IsOverloadRefusal(x.firstError) && w.engine.config.PoolTimeout > 0:
+		w.engine.recorder.recordRoundTrip(w.engine.getTime()-w.sentAt, true)
+		w.dropRequest(r)
+	case respclient.IsOverloadRefusal(x.firstError):
+		w.retryRequest(r, ReasonOverload, x.firstError)
 	case respclient.IsRetryableCode(code):
 		if code != ReasonTryAgain {
 			// The node may be cut off from a new leader, and then never sends MOVED.
@@ -293,6 +331,12 @@ func (w *worker) retryRequest(r *request, reason, detail string) {
 	}
 	w.engine.recorder.recordRetry(reason, 0)
 	w.engine.dispatchLater(r)
+}
+
+// dropRequest ends an unexecuted request of an open loop without a failure.
+func (w *worker) dropRequest(r *request) {
+	r.Abandon(false)
+	w.engine.releaseRequest(r)
 }
 
 func (w *worker) failRequest(r *request, mayHaveApplied bool, reason, detail string) {
