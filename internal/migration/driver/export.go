@@ -2,7 +2,6 @@ package driver
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -33,6 +32,8 @@ type export struct {
 	isReporting atomic.Bool
 	// slotWriteCounts decays with each FindBusiestSlot. Driver.mutex guards it.
 	slotWriteCounts [slot.Count]uint32
+	// gatesReleased is set while only this export may change the gates of its slots. Driver.mutex guards it.
+	gatesReleased chan struct{}
 
 	// mutex serializes the events and guards the remaining fields.
 	mutex    sync.Mutex
@@ -199,40 +200,3 @@ func (x *export) StartSnapshot() {
 }
 
 func (x *export) StopSnapshot() { x.stopSnapshot() }
-
-func (x *export) HoldWrites() {
-	hold, cancel := context.WithCancel(x.lifetime)
-	returned := make(chan struct{})
-	// Release must follow the last change that HoldWrites makes to the slots.
-	x.stopHolding = func() {
-		cancel()
-		<-returned
-	}
-	go func() {
-		defer cancel()
-		err := x.leader.HoldWrites(hold, x.spec.Slots)
-		close(returned)
-		if err == nil {
-			failpoint.RunHook(StepHold, string(protocol.KindHandoff))
-			x.runEvent(hold, x.handleDrained)
-		} else if errors.Is(err, shard.ErrMultiEntryWriteInProgress) {
-			x.runEvent(hold, (*protocol.Exporter).HandleMultiEntryWriteInProgress)
-		}
-	}()
-}
-
-// handleDrained abandons the hold if the source has raised its cluster version above the destination's.
-func (x *export) handleDrained(e *protocol.Exporter, now time.Time) {
-	if err := x.versions.checkVersions(); err != nil {
-		e.HandleDisconnect(now, err)
-	} else {
-		e.HandleDrained(now)
-	}
-}
-
-func (x *export) HoldReads() { x.leader.HoldReads(x.spec.Slots) }
-
-func (x *export) ReleaseHold() {
-	x.stopHolding()
-	x.leader.Release(x.spec.Slots)
-}
