@@ -85,6 +85,26 @@ func (w *workload) sendWatchedTransaction(c *client, g *group) {
 	}
 }
 
+// watchOtherTag watches one counter and changes the other, at the same time as other clients do the opposite.
+func (w *workload) watchOtherTag(c *client, g *group) {
+	conn, index := c.connectToSlot(g.slot), rand.IntN(2)
+	if conn == nil || !c.sendPipeline(conn, &operation{group: g, watchedKey: counterKeys[index]}) {
+		return
+	}
+	w.waitForBurst()
+	c.sendPipeline(conn, &operation{group: g, form: transactionForm, watchedKey: counterKeys[index], commands: [][]string{{"INCRBY", counterKeys[1-index], "1"}}})
+}
+
+// sendToBothShards ignores redirects, and so reaches the next owner of a slot before the previous one names it.
+func (w *workload) sendToBothShards(c *client, g *group) {
+	if leader := simulator.Choose(w.leaders[:]...); leader != nil && simulator.WithProbability(0.7) {
+		c.routes[g.slot] = leader
+	}
+	if conn := c.connectToSlot(g.slot); conn != nil {
+		c.sendPipeline(conn, w.makeOperation(g, plainForm))
+	}
+}
+
 func (w *workload) sendBlockingPop(c *client, g *group) {
 	if conn := c.connectToSlot(g.slot); conn != nil {
 		c.sendPipeline(conn, &operation{group: g, form: plainForm, commands: [][]string{{"BLPOP", simulator.Choose(listKeys...), "0.3"}}})

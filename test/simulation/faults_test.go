@@ -31,6 +31,7 @@ var (
 	fullDiskFault   = fault{"full disk", (*injector).fillDisk}
 	suspensionFault = fault{"suspension", (*injector).suspendLeader}
 	cutoverFault    = fault{"cutover", (*injector).startCutover}
+	cancelFault     = fault{"cancel", (*injector).cancelCutover}
 	// damageFaults may destroy the data of a replica, so they hit one replica of each shard.
 	damageFaults = []fault{{"empty disk", (*injector).emptyDisk}, {"flipped bit", (*injector).flipBit}, {"read errors", (*injector).failReads}}
 	// faults lists all kinds.
@@ -214,6 +215,45 @@ func (i *injector) suspendLeader(m *member) {
 
 // startCutover moves slots away from the shard of m now, which a breakpoint needs.
 func (i *injector) startCutover(m *member) { i.migrator.runMigration(i.lastSlot, 1-m.shard, false) }
+
+// loseEntriesInFlight lets the followers of m confirm reads, and then lose the entries that they have not written.
+func (i *injector) loseEntriesInFlight(m *member) {
+	if i.activeCount > 1 {
+		return
+	}
+	for _, peer := range i.listPeers(m) {
+		peer.StalledUntil = time.Now().Add(100 * time.Millisecond)
+	}
+	time.Sleep(90 * time.Millisecond)
+	for _, peer := range i.listPeers(m) {
+		defer i.Cut(m.Machine, peer.Machine)()
+		peer.Process.Kill()
+	}
+	time.Sleep(2 * time.Second)
+}
+
+// startRelayedCutover makes the destination learn of the Handoff from a follower, while m may pause before it applies that.
+func (i *injector) startRelayedCutover(m *member) {
+	if i.activeCount == 1 {
+		defer i.Cut(i.leaders[1-m.shard].Machine, m.Machine)()
+		i.breakpoint = breakpoint{m, rand.IntN(8)}
+		i.startCutover(m)
+	}
+}
+
+// cancelCutover cancels an export that has paused, which may resume while the next one commits its Handoff.
+func (i *injector) cancelCutover(m *member) {
+	if i.activeCount > 1 {
+		return
+	}
+	i.breakpoint = breakpoint{m, rand.IntN(6)}
+	i.migrator.runMigration(i.lastSlot, 1-m.shard, true)
+	for _, replica := range i.listReplicas(m.shard) {
+		defer func(latency time.Duration) { replica.SyncLatency = latency }(replica.SyncLatency)
+		replica.SyncLatency = 30 * time.Millisecond
+	}
+	i.startCutover(m)
+}
 
 func (i *injector) stallDisk(m *member) {
 	m.StalledUntil = time.Now().Add(chooseFaultDuration())

@@ -48,6 +48,17 @@ var mutants = []mutant{
 	{"a forwarded transaction overtakes a redirected command", "", reordering, []edit{{"server/transaction_forwarding.go", "c.replies.resentSlots, target.slot", "c.replies.resentSlots[:0], target.slot"}}},
 	{"two transactions of a slot spill at once", "large writes", wrongAnswer, []edit{{"shard/spilled_commit.go", "\tx.waitForOlderSpilledCommit()\n", ""}}},
 	{"a scan sees the inside of a spilled transaction", "scan", wrongScan, []edit{{"redis/keyspace/spilled_effects.go", "IterateFinalOperations()", "GetEffects().IterateOperations()"}}},
+	{"a range delete hides no record on the disk", "", wrongAnswer, []edit{{"storage/cache.go", "findCovering(key); isCovered {", "findCovering(key); isCovered && false {"}}},
+	{"a write overwrites a record of a checkpoint", "", "verification failed", []edit{{"storage/cache.go", "w.mutableSequence = w.sequence", "w.mutableSequence = w.sequence - 1"}}},
+	{"a read barrier serves later input", "", wrongAnswer, []edit{{"server/connection.go", "c.client.followerReads.clearBarrier()", ""}}},
+	{"a pipeline continues after a redirect", "", reordering, []edit{{"server/execute.go", " || c.replies.isRedirected(op.route)", ""}}},
+	{"a transaction locks no watched key", "write skew", wrongAnswer, []edit{{"server/watch.go", "context.Expire([]byte(key))", "_ = key"}}},
+	{"watches outlive a handoff", "", wrongAnswer, []edit{{"shard/slot_state.go", "state.watches.Load().notifyAll()", ""}}},
+	{"a read of a lost write is confirmed", "lost entries", wrongAnswer, []edit{{"shard/committer.go", "c.hasFailed && b.effectBytes == 0", "false"}}},
+	{"a running write passes a hold", "cutover", crash, []edit{{"shard/execution.go", "state.gate.Load() >= gateHoldWrites && x.multiEntryWrite == nil", "false"}}},
+	{"a handoff holds no read", "handoff", wrongAnswer, []edit{{"shard/execution.go", "gate == gateHoldAll, ", ""}}},
+	{"an export gets the events of a cancelled activity", "cancel", crash, []edit{{"migration/driver/export.go", "activity.Err() == nil &&", "x.lifetime.Err() == nil &&"}}},
+	{"an export releases the hold of its successor", "cancel", "does not own", []edit{{"migration/driver/export_hold.go", "other.gatesReleased != nil &&", "false &&"}}},
 }
 
 func (m mutant) apply(t *testing.T) mutationtest.Overlay {

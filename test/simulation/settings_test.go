@@ -86,6 +86,36 @@ var profiles = map[string]func(*settings){
 		s.faults, s.faultInterval, s.migrates, s.coldCounts = []fault{cutoverFault}, 100*time.Millisecond, false, []int{0}
 		s.pauseFocus, s.focusShare, s.rareShare, s.breakpointShare = []string{simulator.Choose("shard.", "shard.(*execution)", "storage", "server")}, 0.03, 0, 1
 	},
+	"handoff": func(s *settings) {
+		s.useOneSlot(simulator.Choose(movingSlots...))
+		s.faults, s.faultInterval, s.migrates, s.coldCounts = []fault{{"relayed cutover", (*injector).startRelayedCutover}}, 100*time.Millisecond, false, []int{0}
+		s.generators, s.activities, s.flushes = selectGenerators("INCRBY"), []activity{(*workload).sendToBothShards}, false
+		s.pauseFocus, s.focusShare, s.otherShare = []string{"migration/driver.(*Driver).ApplyOwnershipEntry"}, 0, 0
+		s.rareShare, s.breakpointShare, s.leaderShare, s.thinkTime = 0, 0, 1, 60*time.Millisecond
+		s.groupSlots, s.clientCount, s.readShare = s.groupSlots[:1], 8, 0.7
+	},
+	"lost entries": func(s *settings) {
+		s.useOneSlot(simulator.Choose(dataSlots...))
+		s.faults, s.faultInterval, s.leaderShare, s.migrates = []fault{{"lost entries", (*injector).loseEntriesInFlight}}, 700*time.Millisecond, 1, false
+		s.generators, s.activities, s.flushes = selectGenerators("INCRBY"), []activity{(*workload).sendOperation}, false
+		s.groupSlots, s.clientCount, s.readShare, s.networkLatency = s.groupSlots[:1], 8, 0.7, 3*time.Millisecond
+		s.thinkTime, s.burstDuration = 30*time.Millisecond, 30*time.Millisecond
+		s.focusShare, s.otherShare, s.rareShare, s.breakpointShare = 0, 0, 0, 0
+	},
+	"write skew": func(s *settings) {
+		s.useOneSlot(simulator.Choose(dataSlots...))
+		s.activities, s.faults, s.migrates = []activity{(*workload).watchOtherTag}, nil, false
+		s.pauseFocus, s.focusShare, s.thinkTime, s.burstDuration = []string{"shard.(*execution)"}, 0.2, 150*time.Millisecond, time.Millisecond
+	},
+	"cancel": func(s *settings) {
+		s.useOneSlot(simulator.Choose(movingSlots...))
+		s.faults, s.faultInterval, s.migrates, s.coldCounts = []fault{cancelFault}, 100*time.Millisecond, false, []int{0}
+		s.activities, s.thinkTime, s.burstDuration = []activity{(*workload).sendOperation}, 60*time.Millisecond, 60*time.Millisecond
+		s.focusShare, s.otherShare, s.rareShare, s.breakpointShare, s.leaderShare = 0, 0, 0, 0, 1
+		if s.pauseFocus = []string{"migration/driver.(*export).HoldWrites"}; simulator.WithProbability(0.25) {
+			s.pauseFocus, s.rareShare, s.rareInterval = []string{"migration/driver.(*export).runEvent"}, 0.03, 0
+		}
+	},
 	"tables": func(s *settings) {
 		s.useOneSlot(simulator.Choose(movingSlots...))
 		s.migrates, s.cancelShare, s.coldCounts, s.storeKiB = true, 0.1, []int{60}, 64
