@@ -18,15 +18,16 @@ const (
 	Interval = 100 * time.Millisecond
 
 	toleratedSlowFraction = 0.01
-	// Each Interval multiplies the rate by one of these factors.
+	// Each Interval multiplies the rate by increaseFactor, or by decreaseFactor for each level that is missed.
 	decreaseFactor, increaseFactor = 0.75, 1.04
 	// settleTime lets a queue that the transfers have caused drain at MinRate. It is also the
 	// time for which commands must meet a lower level before that applies again.
 	settleTime = time.Second
 	// rateWindow is the time over which the achieved rate is averaged.
 	rateWindow = 500 * time.Millisecond
-	// assumedRate stands in for the achieved rate at the start of a transfer.
-	assumedRate = 256 << 20
+	// initialRate applies to a node with clients. A start far above a link's rate would fill its queue
+	// before the first slow command is counted.
+	initialRate = 160 << 20
 	// flowTimeout is the silence after which a transfer has ended.
 	flowTimeout = 3 * Interval
 
@@ -49,6 +50,8 @@ type Pacer struct {
 	level int
 	// aboveMinimumAt is when the rate last exceeded MinRate, and levelNeededAt when commands last missed level-1.
 	aboveMinimumAt, levelNeededAt time.Time
+	// servedAt is the last sample with commands. One without any may also be a stall.
+	servedAt time.Time
 }
 
 // Request asks a node for the rate of one transfer.
@@ -86,10 +89,10 @@ func (p *Pacer) AssignRate(now time.Time, counts Counts, request Request) float6
 	return p.rate / float64(len(p.flows))
 }
 
-// resume follows a time without transfers, in which the rate has grown as if no command had been slow.
+// resume follows a time without transfers, in which a low rate has grown as if no command had been slow.
 func (p *Pacer) resume(now time.Time, counts Counts) {
-	rate := min(max(p.rate, MinRate)*math.Pow(increaseFactor, now.Sub(p.sampledAt).Seconds()/Interval.Seconds()), MaxRate)
-	*p = Pacer{flows: map[string]timedRequest{}, counts: counts, sampledAt: now, rate: rate, achievedRate: assumedRate, aboveMinimumAt: now}
+	rate := min(max(p.rate, MinRate)*math.Pow(increaseFactor, now.Sub(p.sampledAt).Seconds()/Interval.Seconds()), initialRate)
+	*p = Pacer{flows: map[string]timedRequest{}, counts: counts, sampledAt: now, rate: rate, achievedRate: rate, aboveMinimumAt: now}
 }
 
 func (p *Pacer) adjustRate(now time.Time, counts Counts) {
@@ -104,16 +107,25 @@ func (p *Pacer) adjustRate(now time.Time, counts Counts) {
 	}
 	switch {
 	case p.level+1 < levelCount && isMissed(p.level) && now.Sub(p.aboveMinimumAt) >= settleTime:
-		p.level, p.levelNeededAt, p.rate, p.achievedRate = p.level+1, now, assumedRate, assumedRate
+		p.level, p.levelNeededAt, p.rate, p.achievedRate = p.level+1, now, initialRate, initialRate
 	case p.level > 0 && isMissed(p.level-1):
 		p.levelNeededAt = now
 	case p.level > 0 && now.Sub(p.levelNeededAt) >= settleTime:
 		p.level, p.levelNeededAt = p.level-1, now
 	}
-	if isMissed(p.level) {
+	switch {
+	case counts.Total == previous.Total && now.Sub(p.servedAt) >= settleTime:
+		p.rate = MaxRate
+	case isMissed(p.level):
 		// A decrease starts from the achieved rate, so that it takes effect at once.
-		p.rate = max(decreaseFactor*min(p.rate, p.achievedRate), MinRate)
-	} else {
+		p.rate = min(p.rate, p.achievedRate)
+		for level := p.level; level < levelCount && isMissed(level); level++ {
+			p.rate = max(decreaseFactor*p.rate, MinRate)
+		}
+	default:
 		p.rate = min(increaseFactor*p.rate, MaxRate)
+	}
+	if counts.Total > previous.Total {
+		p.servedAt = now
 	}
 }

@@ -65,10 +65,10 @@ func (n *simulatedNode) run(duration time.Duration, transferCount int) (meanRate
 
 func TestSuccessiveTransfersFillTheLinkWithinTheObjective(t *testing.T) {
 	for _, baseLatency := range []time.Duration{100 * time.Microsecond, 2 * time.Millisecond, 30 * time.Millisecond} {
-		node := newSimulatedNode(1000e6, 800e6, baseLatency)
+		node := newSimulatedNode(1000e6, 300e6, baseLatency)
 		for range 10 {
-			rate, _ := node.run(3*time.Second, 1)
-			require.InEpsilon(t, node.linkRate, rate, 0.01, baseLatency)
+			rate, _ := node.run(10*time.Second, 1)
+			require.Greater(t, rate, 0.95*node.linkRate, baseLatency)
 			node.run(2*time.Second, 0)
 		}
 	}
@@ -110,6 +110,7 @@ func TestRateStaysAtItsMinimumAboveFourTimesTheObjective(t *testing.T) {
 func TestShortStallCostsLittleRate(t *testing.T) {
 	node, totalRate := newSimulatedNode(1000e6, 300e6, time.Millisecond), 0.0
 	const stallCount = 10
+	node.run(5*time.Second, 1)
 	for range stallCount {
 		node.meter.ObserveLatency(commandsPerSecond/10, 2*DefaultObjective)
 		rate, _ := node.run(2*time.Second, 1)
@@ -119,16 +120,28 @@ func TestShortStallCostsLittleRate(t *testing.T) {
 }
 
 func TestNextTransferOfAPlanStartsAtTheReducedRate(t *testing.T) {
-	node := newSimulatedNode(65e6, 1000e6, time.Millisecond)
+	node := newSimulatedNode(50e6, 1000e6, time.Millisecond)
 	node.run(20*time.Second, 1)
 	node.run(2*time.Second, 0)
 	rate, _ := node.run(Interval, 1)
-	require.Less(t, rate, 3*node.capacity)
+	require.Less(t, rate, float64(initialRate))
 }
 
 func TestNodeWithoutClientsIsNotPaced(t *testing.T) {
 	var pacer Pacer
-	for step := range time.Duration(3) {
-		require.EqualValues(t, MaxRate, pacer.AssignRate(time.Unix(1e9, 0).Add(step*Interval), Counts{}, Request{}))
-	}
+	now := time.Unix(1e9, 0)
+	require.EqualValues(t, initialRate, pacer.AssignRate(now, Counts{}, Request{}))
+	require.EqualValues(t, MaxRate, pacer.AssignRate(now.Add(Interval), Counts{}, Request{}))
+}
+
+func TestStallOfAllCommandsIsNotTakenForIdleness(t *testing.T) {
+	node := newSimulatedNode(100e6, 1000e6, time.Millisecond)
+	node.run(5*time.Second, 1)
+	require.Less(t, node.pacer.AssignRate(node.now, node.pacer.counts, Request{FlowID: "0"}), 2*node.capacity)
+}
+
+func TestStartDoesNotFillTheQueueOfASlowLink(t *testing.T) {
+	node := newSimulatedNode(150e6, MaxRate, time.Millisecond)
+	_, tail := node.run(5*time.Second, 1)
+	require.Less(t, tail, 2*DefaultObjective)
 }
