@@ -66,6 +66,8 @@ type disk struct {
 	reserveBytes                      atomic.Int64
 	startupBallast, checkpointBallast *ballast
 	isFull                            atomic.Bool
+	// exciseCount counts the running excises.
+	exciseCount atomic.Int32
 	// isOpen is false while Open can still return an error instead of calling OnFatal.
 	isOpen atomic.Bool
 	// closing ends when the Store starts to close.
@@ -180,21 +182,4 @@ func (d *disk) estimateSlotBytes(slots slot.Set) (total int64) {
 
 func getDiskSpan(r slot.Range) pebble.KeyRange {
 	return pebble.KeyRange{Start: appendDiskKey(nil, r.First, nil), End: appendDiskKey(nil, r.Last+1, nil)}
-}
-
-// tryExcise removes slots from the tables that hold them, without rewriting
-// any. An excise cancels the compactions that it overlaps, so it declines while
-// they are behind: a series of migrations would otherwise starve them.
-func (d *disk) tryExcise(slots slot.Set) (isExcised bool, err error) {
-	for _, r := range slots.ListRanges() {
-		if d.compactionCount.Load() > 0 && d.level0Sublevels.Load() > level0UrgentSublevels {
-			return false, nil
-		}
-		err := d.database.Excise(context.Background(), getDiskSpan(r))
-		// Pebble reports no event for an excise without tables.
-		if d.pointReader.Invalidate(); err != nil {
-			return false, err
-		}
-	}
-	return true, nil
 }

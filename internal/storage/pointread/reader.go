@@ -51,8 +51,8 @@ func NewReader(options Options) *Reader {
 	}
 }
 
-// Invalidate must be called after each ingestion or excise, before a lookup has to observe it. A
-// compaction changes no result, so it needs no call.
+// Invalidate must be called after each change, before a lookup has to observe it. A compaction
+// changes no result, so it needs no call.
 func (r *Reader) Invalidate() { r.changeCount.Add(1) }
 
 // Copier keeps the value of a lookup.

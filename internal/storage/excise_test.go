@@ -1,0 +1,52 @@
+package storage
+
+import (
+	"io/fs"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+)
+
+func TestExciseStopsAtABlockThatItCannotRead(t *testing.T) {
+	const keyCount = 1000
+	var entries []Effects
+	for number := range 3 * keyCount {
+		entries = append(entries, AppendPut(nil, slot.ID(number/keyCount), makeNumberedKey(number), makeNumberedValue(number, 100)))
+	}
+	for name, isReadError := range map[string]bool{"read error": true, "flipped bits": false} {
+		t.Run(name, func(t *testing.T) {
+			files := createReplica(t, entries)
+			path, size := findLargestFile(t, files, ".sst")
+			dataBytes := size * 3 / 4
+			var isFailing atomic.Bool
+			result := make(chan error, 1)
+			// The store stays open, like that of a process that has exited.
+			store, err := Open(Options{Directory: testDirectory, OnFatal: func(err error) { result <- err; select {} }, FS: failReads(files, path, dataBytes, &isFailing)})
+			require.NoError(t, err)
+			isFailing.Store(isReadError)
+			for offset := int64(0); offset < dataBytes && !isReadError; offset += 256 {
+				flipBitAt(t, files, path, offset, 0)
+			}
+			go func() {
+				_, err := store.disk.tryExcise(slot.NewSet(1))
+				result <- err
+			}()
+			require.ErrorIs(t, <-result, ErrCorruption)
+		})
+	}
+}
+
+func failReads(files vfs.FS, path string, endOffset int64, isFailing *atomic.Bool) vfs.FS {
+	return errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && operation.Kind == errorfs.OpFileReadAt && operation.Path == path && operation.Offset < endOffset {
+			return &fs.PathError{Op: "read", Path: path, Err: syscall.EIO}
+		}
+		return nil
+	}))
+}
