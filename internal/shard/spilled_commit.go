@@ -18,7 +18,7 @@ type spilledCommit struct {
 	lastPart CommitFuture
 }
 
-// startSpilledCommit returns nil if the request must wait for a hold or for x.blocker.
+// startSpilledCommit returns nil if the request is aborted, or must wait for a hold or for x.blocker.
 func (x *execution) startSpilledCommit(c *command.Context) *spilledCommit {
 	write := newMultiEntryWrite(x.lockSet, nil)
 	if write.isSpilled = true; x.startMultiEntryWrite(write) != nil {
@@ -29,8 +29,20 @@ func (x *execution) startSpilledCommit(c *command.Context) *spilledCommit {
 	x.waitForOlderSpilledCommit()
 	s := &spilledCommit{execution: x}
 	s.Transaction = keyspace.Transaction{Txn: &s.txn, Counters: c.Counters, NowMillis: c.NowMillis}
-	x.leader.overlay.Begin(&s.txn, x.request.Slot)
+	if s.beginPart() != nil {
+		s.txn.End()
+		return nil
+	}
 	return s
+}
+
+// beginPart fails if the execution has been aborted. The new Txn would miss that, and read what a successor writes.
+func (s *spilledCommit) beginPart() error {
+	x := s.execution
+	if x.leader.overlay.Begin(&s.txn, x.request.Slot); x.txn.IsAborted() {
+		return errHeld
+	}
+	return nil
 }
 
 // waitForOlderSpilledCommit keeps the transactions of different tags from overwriting the slot's one spill
@@ -57,12 +69,14 @@ func (x *execution) commitSpilled(c *command.Context) (CommitFuture, Status) {
 		return CommitFuture{}, statusHeld
 	}
 	defer s.txn.End()
-	if s.SpillEffects(&c.Transaction, s.commitPart) != nil || s.commitPart() != nil {
+	if s.SpillEffects(&c.Transaction, s.commitPart) != nil {
 		return CommitFuture{}, statusHeld
 	}
+	err := s.commitPart()
 	future := s.lastPart
-	x.locks.state.watches.Load().notifyModified(c)
-	s.applyParts()
+	if x.locks.state.watches.Load().notifyModified(c); err == nil {
+		s.applyParts()
+	}
 	return future, Executed
 }
 
@@ -94,24 +108,18 @@ func (s *spilledCommit) applyParts() {
 	})
 }
 
-// commitPart submits the effects of s, unless it returns an error. It then waits for the previous entry.
+// commitPart submits the effects of s, waits for the previous entry, and begins the next part. No hold succeeds
+// meanwhile, so only the end of the leader term aborts it, and the committer then drops the effects.
 func (s *spilledCommit) commitPart() error {
 	x, previousPart := s.execution, s.lastPart
 	state, share := x.locks.state, x.leader.largeEntries.acquire(len(s.txn.GetEffects()))
 	state.mutex.Lock()
-	isAborted := x.txn.IsAborted()
-	if !isAborted {
-		s.Commit(func() { s.lastPart = x.leader.submitTransaction(state, &s.txn) })
-	}
+	s.Commit(func() { s.lastPart = x.leader.submitTransaction(state, &s.txn) })
 	state.mutex.Unlock()
 	x.leader.largeEntries.releaseAfter(s.lastPart, share)
-	if isAborted {
-		return errHeld
-	}
 	x.leader.shard.load.slots[x.request.Slot].writeBytes.Add(uint64(len(s.txn.GetEffects())))
 	s.lastPart.Submit()
 	x.waitForPart(previousPart)
 	s.Reset()
-	x.leader.overlay.Begin(&s.txn, x.request.Slot)
-	return nil
+	return s.beginPart()
 }
