@@ -126,6 +126,8 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return p.serveMonitoring(running, monitor, nil) })
 	group.Go(func() error {
 		defer p.endpoint.Close()
+		// The agent reads the store, so it too may be waiting for a missing table.
+		context.AfterFunc(running, host.stopFetching)
 		err := controllerclient.Run(running, controllerclient.Config{
 			Directory:   config.Directory,
 			Endpoint:    p.endpoint,
