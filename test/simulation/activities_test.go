@@ -136,7 +136,7 @@ func (w *workload) flushShard(c *client, g *group) {
 	if conn == nil {
 		return
 	}
-	if len(w.faults) > 0 && simulator.WithProbability(0.3) {
+	if len(w.faults) > 0 && w.injector.breakpoint.node == nil && simulator.WithProbability(0.3) {
 		w.injector.breakpoint = breakpoint{conn.node, rand.IntN(2000)}
 	}
 	flush := operation{client: c.index, group: g, form: plainForm, commands: [][]string{{"FLUSHALL", ""}}, calledAt: time.Now()}

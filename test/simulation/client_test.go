@@ -222,12 +222,12 @@ func (c *client) recordError(o *operation, text string) outcome {
 }
 
 // checkPipelineOrder checks the last of operations. A client resends a redirected operation, which must
-// therefore not be overtaken in its slot.
+// therefore not be overtaken in its slot. A dropped write takes its successors with it, unlike an unconfirmed read.
 func (c *client) checkPipelineOrder(operations []*operation, outcomes []outcome) {
 	last, lastOutcome := operations[len(operations)-1], outcomes[len(outcomes)-1]
 	for index, earlier := range operations[:len(operations)-1] {
 		isOvertaken := outcomes[index] == redirected && (lastOutcome == executed || lastOutcome == unknown) ||
-			outcomes[index] == overtaken && lastOutcome == executed
+			outcomes[index] == overtaken && lastOutcome == executed && earlier.hasEffects()
 		if isOvertaken && earlier.group.slot == last.group.slot {
 			c.fail("a pipeline continued after %q to %v:\n%v returned %s", earlier.reply, earlier, last, last.reply)
 		}

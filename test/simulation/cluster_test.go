@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -114,7 +115,7 @@ func (c *cluster) supervise(m *member) {
 		c.Logf("%s has ended: %v", m.Name, process.Err)
 		if process.Err != nil {
 			c.recordEvent("a process fails")
-			// A replica that needs a table which its peers have deleted restarts to be rebuilt.
+			// A replica that needs a table which its peers have deleted restarts, and gets a snapshot.
 			if !m.mayFail && !strings.Contains(m.lastLogLine, "no longer hold a staged table") {
 				c.fail("%s has failed without a fault of its disk: %v", m.Name, process.Err)
 			}
@@ -163,6 +164,9 @@ func (c *cluster) waitUntilHealthy() (status api.ClusterStatus) {
 func (c *cluster) fail(format string, arguments ...any) {
 	c.RunExternally(func() {
 		c.Logf("the schedule has failed")
+		if stacks := make([]byte, 4<<20); strings.HasPrefix(format, "no progress") {
+			fmt.Printf("%s\n", stacks[:runtime.Stack(stacks, true)])
+		}
 		fmt.Printf(violationPrefix+format+"\n", arguments...)
 		os.Exit(1)
 	})

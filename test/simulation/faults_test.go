@@ -14,6 +14,8 @@ import (
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
+const terminationEvent = "a process is terminated"
+
 // fault is injected into a member, and has healed when inject returns.
 type fault struct {
 	name   string
@@ -132,15 +134,17 @@ func (i *injector) kill(m *member) {
 	i.keepDown(m, m.Process.Kill)
 }
 
-func (i *injector) terminate(m *member) {
-	m = i.chooseTarget(m)
+func (i *injector) terminate(m *member) { i.terminateMember(i.chooseTarget(m)) }
+
+func (i *injector) terminateMember(m *member) {
+	i.recordEvent(terminationEvent)
 	process := m.Process
 	i.keepDown(m, func() {
 		m.terminate()
 		select {
 		case <-process.Ended:
 		case <-time.After(progressTimeout):
-			i.fail("%s has not stopped within %v", m.Name, progressTimeout)
+			i.fail("no progress: %s has not stopped within %v", m.Name, progressTimeout)
 		}
 	})
 }

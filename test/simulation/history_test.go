@@ -48,6 +48,11 @@ func (o *operation) isRead() bool {
 	return o.watchedKey == "" && !slices.ContainsFunc(o.commands, func(command []string) bool { return !isReadCommand(command) })
 }
 
+// hasEffects reports whether o writes in every state.
+func (o *operation) hasEffects() bool {
+	return o.form == plainForm && slices.Contains([]string{"MSET", "INCRBY", "RPUSH"}, o.commands[0][0])
+}
+
 func (o *operation) isFlush() bool { return o.commands != nil && o.commands[0][0] == "FLUSHALL" }
 
 func (o *operation) usesLease() bool {

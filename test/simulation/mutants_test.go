@@ -28,7 +28,7 @@ type mutant struct {
 // edit replaces text that occurs once in a file below internal.
 type edit struct{ file, original, replacement string }
 
-const wrongAnswer, wrongScan, reordering, crash = "no linearization", "a scan of", "a pipeline continued", "panic: "
+const wrongAnswer, wrongScan, reordering, crash, outage = "no linearization", "a scan of", "a pipeline continued", "panic: ", "no progress"
 
 var mutants = []mutant{
 	{"a read that a write overtook is cached", "cache", wrongAnswer, []edit{{"storage/cache.go", "state.revision != revision ||", ""}}},
@@ -37,14 +37,21 @@ var mutants = []mutant{
 	{"an entry applies before the previous term ends", "term end", crash, []edit{{"shard/apply.go", "leader != nil && leader.hasEnded()", "leader != nil && false"}}},
 	{"a term starts before the previous one ends", "watch", wrongAnswer, []edit{{"shard/apply.go", "previous.end()", ""}}},
 	{"an aborted transaction commits", "cutover", crash, []edit{{"shard/execution.go", "x.blocker != nil || x.txn.IsAborted()", "x.blocker != nil"}}},
+	{"an aborted spilled transaction continues", "spill end", crash, []edit{{"shard/spilled_commit.go", "x.request.Slot); x.txn.IsAborted()", "x.request.Slot); false"}}},
+	{"a node waits for a missing table before it stops", "missing tables", outage, []edit{{"node/node.go", "context.AfterFunc(running, host.stopFetching)", ""}}},
 	{"a partly committed command is redirected", "flush", wrongAnswer, []edit{{"shard/commit_future.go", "outcome != Confirmed && t.hasEarlierEffects", "false"}}},
 	{"a command overtakes a dropped predecessor", "failover", reordering, []edit{{"server/execute.go", "future.IsResolved() && future.Wait() != shard.Confirmed", "future.IsResolved() && false"}}},
 	{"an overtaken command is redirected", "failover", reordering, []edit{{"server/outcome.go", "index < lastExecutedIndexes[reply.route.slot]", "index < 0"}}},
+	{"a replica with a missing table serves while it stops", "missing tables", wrongAnswer, []edit{{"migration/driver/table_fetch.go", "d.shard.GetReplica().Stop()", ""}}},
 	{"watches outlive their term", "watch", wrongAnswer, []edit{
 		{"shard/leader.go", "l.slots[id].watches.Load().notifyAll()", ""},
 		{"shard/leader.go", "\tl.runSweeper()\n", "\tl.runSweeper()\n\tfor id := range l.slots { l.slots[id].watches.Load().notifyAll() }\n"},
 	}},
 	{"a scan sees the inside of a transaction", "scan", wrongScan, []edit{{"redis/keyspace/slot_counters.go", "t.Txn.DropOverwrittenWrites()", ""}}},
+	{"a replica that lacks data discards its log and vote", "missing tables", outage, []edit{
+		{"raft/core/stored_state.go", "d.isLogOnly && d.metadata.Membership.Version < clusterversion.Release030", "d.isLogOnly && clusterversion.Release030 > 0"},
+	}},
+	{"a leader that lacks data never hands over", "missing tables", outage, []edit{{"raft/core/log_only.go", "return n.applier.lacksData() &&", "return false &&"}}},
 	{"a forwarded transaction overtakes a redirected command", "", reordering, []edit{{"server/transaction_forwarding.go", "c.replies.resentSlots, target.slot", "c.replies.resentSlots[:0], target.slot"}}},
 	{"two transactions of a slot spill at once", "large writes", wrongAnswer, []edit{{"shard/spilled_commit.go", "\tx.waitForOlderSpilledCommit()\n", ""}}},
 	{"a scan sees the inside of a spilled transaction", "scan", wrongScan, []edit{{"redis/keyspace/spilled_effects.go", "IterateFinalOperations()", "GetEffects().IterateOperations()"}}},

@@ -45,9 +45,14 @@ func runSchedule(seed uint64, profileName string) {
 		go s.migrator.runMigrations()
 	}
 	s.injector.isPausing = true
-	time.Sleep(faultPhaseDuration)
-	s.stopFaults()
-	s.checkMajorityServes()
+	if s.scenario != nil {
+		s.scenario(s)
+		s.stopFaults()
+	} else {
+		time.Sleep(faultPhaseDuration)
+		s.stopFaults()
+		s.checkMajorityServes()
+	}
 	s.checkFinalState()
 	s.printEvents()
 }
@@ -157,14 +162,21 @@ func (s *schedule) checkMajorityServes() {
 			victim.downCount++
 			victim.Process.Kill()
 			killed = append(killed, victim)
-			go s.trustDisksIfWitness(victim)
 		}
+	}
+	s.requireWrites(killed...)
+	for _, m := range killed {
+		m.downCount--
+	}
+}
+
+// requireWrites writes to each group while dead are down.
+func (s *schedule) requireWrites(dead ...*member) {
+	for _, m := range dead {
+		go s.trustDisksIfWitness(m)
 	}
 	for _, g := range s.workload.groups {
 		s.executeOperation(g, "INCRBY", counterKeys[0], "1")
-	}
-	for _, m := range killed {
-		m.downCount--
 	}
 }
 

@@ -29,6 +29,8 @@ type settings struct {
 	// flushes allows FLUSHALL, after which any key may be missing.
 	flushes bool
 
+	// scenario, if set, replaces the fixed time of random faults.
+	scenario      func(*schedule)
 	faults        []fault
 	faultInterval time.Duration
 	// leaderShare of the faults hit the node that has answered last.
@@ -74,6 +76,13 @@ var profiles = map[string]func(*settings){
 		s.generators, s.activities, s.thinkTime = selectGenerators("ZADD", "ZADD", "DEL sorted set"), []activity{(*workload).sendOperation}, 30*time.Millisecond
 		s.pauseFocus, s.focusShare, s.otherShare = []string{"storage.(*Txn)", "storage.(*slotCache)", "shard.(*committer).end"}, 0, 0
 		s.rareShare, s.breakpointShare = 0.5, 1
+	},
+	"spill end": func(s *settings) {
+		s.useOneSlot(dataSlots[2])
+		s.faults, s.faultInterval, s.migrates, s.flushes, s.coldCounts = []fault{transferFault}, 100*time.Millisecond, false, true, []int{0}
+		s.generators, s.largeShare, s.readShare, s.thinkTime = selectGenerators("MSET"), 1, 0, 150*time.Millisecond
+		s.activities = []activity{(*workload).sendOperation, (*workload).sendOperation, (*workload).sendOperation}
+		s.pauseFocus, s.focusShare, s.otherShare, s.rareShare, s.breakpointShare = []string{"shard.(*spilledCommit)", "shard.CommitFuture"}, 0, 0, 0, 1
 	},
 	"large writes": func(s *settings) {
 		s.useOneSlot(simulator.Choose(dataSlots...))
@@ -121,6 +130,12 @@ var profiles = map[string]func(*settings){
 		s.migrates, s.cancelShare, s.coldCounts, s.storeKiB = true, 0.1, []int{60}, 64
 		s.faults, s.faultInterval = []fault{linkFault, terminateFault, simulator.Choose(killFault, transferFault, fullDiskFault)}, 700*time.Millisecond
 		s.pauseFocus = []string{simulator.Choose("migration", "rpc/transfer", "storage")}
+	},
+	"missing tables": func(s *settings) {
+		s.scenario, s.faults, s.migrates, s.flushes = (*schedule).loseLeaderWithMissingTables, nil, false, false
+		s.groupSlots, s.coldCounts, s.storeKiB = []slot.ID{movingSlots[0], movingSlots[1]}, []int{60}, 64
+		s.activities, s.thinkTime, s.clientCount = []activity{(*workload).sendOperation, (*workload).readAllKeys}, time.Second, 4
+		s.focusShare, s.otherShare, s.rareShare = 0, 0, 0
 	},
 	"scan": func(s *settings) {
 		s.useOneSlot(simulator.Choose(dataSlots[2:]...))

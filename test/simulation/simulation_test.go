@@ -36,7 +36,7 @@ var (
 
 const (
 	// hangTimeout is real time. A schedule takes under a second, unless a goroutine loops without blocking.
-	hangTimeout = 5 * time.Minute
+	hangTimeout = 2 * time.Minute
 	// The lines of a trace that start with these are for the parent process.
 	violationPrefix, eventsPrefix = "VIOLATION: ", "EVENTS: "
 )

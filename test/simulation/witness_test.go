@@ -13,7 +13,7 @@ import (
 // trustDisksIfWitness acts as the operator while dead is down. A replica that stopped cleanly in an incomplete
 // group needs its witness, so no other wait is ended this way.
 func (s *schedule) trustDisksIfWitness(dead *member) {
-	for ; s.events["fault: "+terminateFault.name] && dead.downCount > 0; time.Sleep(time.Second) {
+	for ; s.events[terminationEvent] && dead.downCount > 0; time.Sleep(time.Second) {
 		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 		status, err := admin.CallController(ctx, s.admin, api.GetDirectStatus, api.Empty{})
 		if err == nil && slices.ContainsFunc(status.Warnings, func(warning string) bool { return strings.Contains(warning, "was left with "+dead.peerAddress) }) {

@@ -74,8 +74,7 @@ func patchScheduler(o mutationtest.Overlay, library string) error {
 		importRuntime(o, library+"/time/sleep.go", "time"),
 		o.Prepend(library+"/time/sleep.go",
 			"process, run := simulation.SimulationGetProcess(), f; f = func() { simulation.SimulationSetProcess(process); run() }", "AfterFunc"),
-		// Without a collector, page faults would take a third of the time.
-		o.Prepend(library+"/runtime/mem_linux.go", "defer sysHugePageOS(v, n)", "sysMapOS"),
+		o.Prepend(library+"/runtime/mem_linux.go", "defer simulationMapMemory(v, n)", "sysMapOS"),
 		o.Prepend(library+"/runtime/debug/garbage.go", "return 0", "SetGCPercent", "SetMemoryLimit"),
 		o.Prepend(library+"/runtime/debug/garbage.go", "return", "FreeOSMemory"),
 	)

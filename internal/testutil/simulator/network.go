@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -24,8 +25,9 @@ type Network struct {
 	listeners   map[string]*listener
 	connections []*connection
 	// cutCounts counts the faults that block the traffic from the first machine to the second.
-	cutCounts   map[[2]*Machine]int
-	relayBuffer [64 << 10]byte
+	cutCounts    map[[2]*Machine]int
+	blockedTexts map[*Machine][]string
+	relayBuffer  [64 << 10]byte
 }
 
 type listener struct {
@@ -48,6 +50,21 @@ type connection struct {
 func (n *Network) Cut(from, to *Machine) (heal func()) {
 	n.cutCounts[[2]*Machine{from, to}]++
 	return func() { n.cutCounts[[2]*Machine{from, to}]-- }
+}
+
+// BlockRequests resets each connection on which text is sent to a machine, until heal is called.
+func (n *Network) BlockRequests(to *Machine, text string) (heal func()) {
+	n.blockedTexts[to] = append(n.blockedTexts[to], text)
+	return func() {
+		n.blockedTexts[to] = slices.DeleteFunc(n.blockedTexts[to], func(other string) bool { return other == text })
+	}
+}
+
+// ResetAllConnections breaks the connections that simulated processes have opened to m.
+func (n *Network) ResetAllConnections(m *Machine) {
+	n.resetMatching(func(c *connection) bool {
+		return c.processes[1].Machine == m && c.processes[0].Machine != n.world.External
+	})
 }
 
 // ResetConnections breaks the connections between two machines. Data in transit is lost.
@@ -146,6 +163,9 @@ func (n *Network) relay(c *connection, from, to int) {
 		data, err := n.readAvailable(c.sockets[from])
 		for time.Sleep(n.chooseLatency()); n.isCut(c.processes[from].Machine, c.processes[to].Machine) && slices.Contains(n.connections, c); {
 			time.Sleep(retransmissionInterval)
+		}
+		if slices.ContainsFunc(n.blockedTexts[c.processes[to].Machine], func(text string) bool { return bytes.Contains(data, []byte(text)) }) {
+			err = syscall.ECONNRESET
 		}
 		if err == nil {
 			_, err = c.sockets[to].Write(data)

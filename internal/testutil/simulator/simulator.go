@@ -86,7 +86,7 @@ func NewWorld(seed uint64) *World {
 	cryptorand.Reader = rand.NewChaCha8(key)
 
 	w := &World{startedAt: time.Now()}
-	w.Network = Network{world: w, listeners: map[string]*listener{}, cutCounts: map[[2]*Machine]int{}}
+	w.Network = Network{world: w, listeners: map[string]*listener{}, blockedTexts: map[*Machine][]string{}, cutCounts: map[[2]*Machine]int{}}
 	w.Pauses = Pauses{points: map[uintptr]*PausePoint{}}
 	w.External = w.NewMachine("external")
 	w.External.Process = &Process{Machine: w.External}

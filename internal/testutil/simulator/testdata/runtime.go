@@ -1,5 +1,7 @@
 package runtime
 
+import "unsafe"
+
 // This file is added to package runtime. One thread runs all goroutines, so nothing here needs a lock.
 
 // simulationProcesses is indexed by g.process. Process 0 is the test itself.
@@ -15,6 +17,7 @@ var (
 
 	simulationStartupSeed = [16]byte{1, 8: 1}
 	simulationRandomState uint64
+	simulationMappedBytes uintptr
 )
 
 func SimulationSetSeed(seed uint64) { simulationRandomState = seed }
@@ -66,6 +69,15 @@ func simulationAdmit(gp *g) bool {
 		state.stopped.pushBack(gp)
 	}
 	return !state.isStopped
+}
+
+// simulationMapMemory ends a schedule that loops, before it exhausts the machine.
+func simulationMapMemory(address unsafe.Pointer, byteCount uintptr) {
+	// Without a collector, page faults would otherwise take a third of the time.
+	sysHugePageOS(address, byteCount)
+	if simulationMappedBytes += byteCount; simulationMappedBytes > 3<<30 {
+		throw("no progress: the simulation has allocated 3 GiB")
+	}
 }
 
 // simulationShuffle moves a random runnable goroutine to the head of the queue.
