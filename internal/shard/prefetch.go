@@ -20,7 +20,8 @@ type PrefetchGroup struct {
 func (g *PrefetchGroup) Add(key []byte, access storage.Access) {
 	if len(key) <= maxPrefetchedKeyBytes {
 		var buffer [maxPrefetchedKeyBytes + 8]byte
-		g.hints[g.count] = storage.NewLookupHint(slot.HashKey(key), keyspace.AppendRecordKey(buffer[:0], key), access)
+		recordKey, groupHash := keyspace.LocateRecord(buffer[:0], key)
+		g.hints[g.count] = storage.NewLookupHint(slot.HashKey(key), recordKey, groupHash, access)
 		g.count++
 	}
 }

@@ -23,6 +23,8 @@ type LookupHint struct {
 	Slot    slot.ID
 	IsWrite bool
 	hash    uint64
+	// groupHash is 0 if the lookup would not count as a miss of its group.
+	groupHash uint64
 	// recordBytes is the prefix of the record that will be accessed.
 	recordBytes int
 }
@@ -39,10 +41,10 @@ const (
 )
 
 // NewLookupHint describes a Txn on slot id that accesses key first.
-func NewLookupHint(id slot.ID, key []byte, access Access) LookupHint {
-	hint := LookupHint{Slot: id, IsWrite: access != AccessRead, hash: hashKey(key), recordBytes: maxPrefetchBytes}
+func NewLookupHint(id slot.ID, key []byte, groupHash uint64, access Access) LookupHint {
+	hint := LookupHint{Slot: id, IsWrite: access != AccessRead, hash: hashKey(key), groupHash: groupHash, recordBytes: maxPrefetchBytes}
 	if access == AccessReplace {
-		hint.recordBytes = recordHeaderBytes + len(key) + replacedPrefixBytes
+		hint.groupHash, hint.recordBytes = 0, recordHeaderBytes+len(key)+replacedPrefixBytes
 	}
 	return hint
 }
@@ -77,6 +79,7 @@ func (o *Overlay) PrefetchLookups(hints []LookupHint) {
 		prefetch.Value(&o.slots[hint.Slot])
 	}
 	o.store.cache.prefetchRecords(hints, nil)
+	o.store.predictGroupMisses(hints)
 	for _, hint := range hints {
 		if hint.IsWrite {
 			o.PrefetchAdd(hint.Slot)

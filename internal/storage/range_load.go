@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,18 +25,44 @@ const (
 // 8 and the number of the first counted miss. A lost update only delays a load.
 type groupCounters [groupCounterCount]atomic.Uint64
 
+const groupCountShift, groupFingerprintShift = 32, 40
+
+func (c *groupCounters) setCount(groupHash uint64, count int, firstMissNumber uint32) {
+	c[groupHash%groupCounterCount].Store(groupHash>>groupFingerprintShift<<groupFingerprintShift | uint64(count)<<groupCountShift | uint64(firstMissNumber))
+}
+
 // countMiss returns the misses of a group among the last windowLength, of which missNumber is the newest.
 func (c *groupCounters) countMiss(groupHash uint64, missNumber, windowLength uint32) (count int) {
-	const countShift, fingerprintShift = 32, 40
-	counter := &c[groupHash%groupCounterCount]
-	state := counter.Load()
-	if state>>fingerprintShift != groupHash>>fingerprintShift || missNumber-uint32(state) > windowLength {
-		state = groupHash>>fingerprintShift<<fingerprintShift | uint64(missNumber)
+	state := c[groupHash%groupCounterCount].Load()
+	count, firstMissNumber := int(uint8(state>>groupCountShift))+1, uint32(state)
+	if (state^groupHash)>>groupFingerprintShift != 0 || missNumber-firstMissNumber > windowLength {
+		count, firstMissNumber = 1, missNumber
 	}
-	if count = int(uint8(state>>countShift)) + 1; count <= maxGroupMissCount {
-		counter.Store(state + 1<<countShift)
+	if count <= maxGroupMissCount {
+		c.setCount(groupHash, count, firstMissNumber)
 	}
 	return count
+}
+
+// predictGroupMisses counts the misses of a pipeline on one group in advance. On a busy node each real
+// one ends the connection's turn, so they would be too far apart.
+func (s *Store) predictGroupMisses(hints []LookupHint) {
+	if len(hints) < PrefetchGroupLength || hints[0].groupHash == 0 || hints[0].groupHash != hints[len(hints)-1].groupHash {
+		return
+	}
+	state, uncached := &s.cache.slots[hints[0].Slot], make([]uint64, 0, PrefetchGroupLength)
+	if !state.mutex.TryLock() {
+		return
+	}
+	for _, hint := range hints {
+		if hint.groupHash == hints[0].groupHash && state.index.findCandidate(hint.hash) == 0 && !slices.Contains(uncached, hint.hash) {
+			uncached = append(uncached, hint.hash)
+		}
+	}
+	state.mutex.Unlock()
+	if len(uncached) >= PrefetchGroupLength*3/4 {
+		s.groupCounters.setCount(hints[0].groupHash, PrefetchGroupLength-1, uint32(s.cache.missCount.Load()))
+	}
 }
 
 // LoadGroupIfDue follows a Get of a key of a group, and may load the group into the cache. getRange

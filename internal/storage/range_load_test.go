@@ -9,6 +9,8 @@ import (
 
 const groupValueBytes = 1000
 
+func hashGroup(group int) uint64 { return uint64(group+1) * 0x9e3779b97f4a7c15 }
+
 // readGroupedKey runs one Txn. Each group has groupLength consecutive keys.
 func readGroupedKey(overlay *Overlay, number, groupLength int) (value string, isFound bool) {
 	var txn Txn
@@ -16,7 +18,7 @@ func readGroupedKey(overlay *Overlay, number, groupLength int) (value string, is
 	defer txn.End()
 	stored, isFound := txn.Get(makeNumberedKey(number))
 	group := number / groupLength
-	txn.LoadGroupIfDue(uint64(group+1)*0x9e3779b97f4a7c15, func() (lower, upper []byte) {
+	txn.LoadGroupIfDue(hashGroup(group), func() (lower, upper []byte) {
 		return makeNumberedKey(group * groupLength), makeNumberedKey((group + 1) * groupLength)
 	})
 	return string(stored), isFound
@@ -38,6 +40,22 @@ func TestReadsOfOneGroupLoadItWithoutHidingNewerWrites(t *testing.T) {
 	require.Equal(t, "new", value)
 	_, isFound := readGroupedKey(overlay, 5, groupLength)
 	require.False(t, isFound)
+}
+
+func TestPipelineOfDistinctKeysLoadsItsGroupAtTheFirstMiss(t *testing.T) {
+	const groupLength = 300
+	for distinctCount, expectedMisses := range map[int]uint64{PrefetchGroupLength: 1, 3: 3} {
+		store := openColdStore(t, groupLength, makeNumberedKey, groupValueBytes)
+		overlay, hints := store.NewOverlay(), make([]LookupHint, PrefetchGroupLength)
+		for index := range hints {
+			hints[index] = NewLookupHint(warmTestSlot, makeNumberedKey(index%distinctCount), hashGroup(0), AccessRead)
+		}
+		overlay.PrefetchLookups(hints)
+		for index := range hints {
+			readGroupedKey(overlay, index%distinctCount, groupLength)
+		}
+		require.Equal(t, expectedMisses, store.GetStats().CacheMisses, "distinctCount %d", distinctCount)
+	}
 }
 
 func TestLargeGroupsAndSpreadMissesLoadNothing(t *testing.T) {

@@ -11,3 +11,9 @@ func ParseUserKey(storageKey []byte) (key []byte, isKeyRecord bool) {
 
 // AppendRecordKey appends the storage key of the key record of key.
 func AppendRecordKey(dst, key []byte) []byte { return appendRecordKey(dst, computePosition(key), key) }
+
+// LocateRecord is AppendRecordKey, and also returns the hash of the record's storage group.
+func LocateRecord(dst, key []byte) (_ []byte, groupHash uint64) {
+	position, tag := computePositionAndTag(key)
+	return appendRecordKey(dst, position, key), uint64(tag)
+}
