@@ -83,7 +83,7 @@ func (c *client) blockOnKeys(op *operation, blockedError *command.BlockedError) 
 		c.batch.output.WriteError(errWatchMemory.Error())
 		return
 	}
-	w.copiedCommand, w.registrations = acquireCommandQueue(), c.server.newKeyRegistrations()
+	w.copiedCommand, w.registrations = acquireCommandQueue(), c.server.newKeyRegistrations(shard.WatchReadiness)
 	w.copiedCommand.push(op.command, op.args)
 	w.operation.args, w.operation.run = w.copiedCommand.args, w.runCommand
 	w.operation.key = c.batch.findFirstKey(op.command, w.operation.args)

@@ -1,9 +1,12 @@
 package server
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/shard"
 )
 
 // formatStreamRead returns the reply of a read of {b}s that has the one entry id, with the field "f v".
@@ -64,4 +67,36 @@ func TestStreamReadsDoNotBlockInATransactionOrScript(t *testing.T) {
 		"XADD {b}s 1-0 f v", "+QUEUED", "XREAD BLOCK 0 STREAMS {b}s 0", "+QUEUED", "EXEC", "*4 +OK *-1 $3 1-0 "+formatStreamRead("1-0"),
 		"EVAL return(redis.call('xread','block',0,'streams',KEYS[1],'$')) 1 {b}s", "$-1",
 	)
+}
+
+// With a wakeup for each acknowledgement, one entry costs the square of the number of groups.
+func TestOnlyChangesThatMayEndAWaitWakeStreamReaders(t *testing.T) {
+	s := startTestShard(t, Config{})
+	client := s.connect()
+	client.requireExchange("XGROUP CREATE {b}s idle 9 MKSTREAM", "+OK", "XGROUP CREATE {b}s g 0", "+OK", "XADD {b}s 1-0 f v", "$3 1-0", "XADD {b}s 2-0 f v", "$3 2-0")
+	readers := s.blockClients("XREADGROUP GROUP idle c BLOCK 0 STREAMS {b}s >", "XREAD BLOCK 0 STREAMS {b}s $")
+	waiters := &s.findLeader().server.waiters
+	listRegistrations := func() (registrations []*shard.Registration) {
+		waiters.mutex.Lock()
+		defer waiters.mutex.Unlock()
+		for _, queue := range waiters.byKey {
+			registrations = append(registrations, queue[0].registrations.byKey["{b}s"])
+		}
+		return registrations
+	}
+	// A command waits for the woken readers of its slot, and each run of a reader registers anew.
+	client.requireExchange("XLEN {b}s", ":2")
+	registrations := listRegistrations()
+	client.requireExchange(
+		"XREADGROUP GROUP g c COUNT 1 STREAMS {b}s >", formatStreamRead("1-0"), "XCLAIM {b}s g other 0 1-0 JUSTID", "*1 $3 1-0", "XACK {b}s g 1-0", ":1",
+		"XGROUP CREATE {b}s new $", "+OK", "XGROUP DELCONSUMER {b}s g other", ":0", "XDEL {b}s 1-0", ":1", "EXPIRE {b}s 1000", ":1", "XLEN {b}s", ":1",
+	)
+	for _, registration := range listRegistrations() {
+		require.True(t, slices.Contains(registrations, registration), "a reader has run again")
+	}
+
+	client.requireExchange("XGROUP SETID {b}s idle 0", "+OK")
+	readers[0].requireReplies(formatStreamRead("2-0"))
+	client.requireExchange("MULTI", "+OK", "XADD {b}s 3-0 f v", "+QUEUED", "XACK {b}s idle 2-0", "+QUEUED", "EXEC", "*2 $3 3-0 :1")
+	readers[1].requireReplies(formatStreamRead("3-0"))
 }

@@ -14,11 +14,12 @@ const errWatchMemory = command.Error("OOM the memory for watched keys and subscr
 // keyRegistrations is the set of keys for which one watcher is registered with the shard.
 type keyRegistrations struct {
 	byKey  map[string]*shard.Registration
+	kind   shard.WatchKind
 	memory membudget.Reservation
 }
 
-func (s *Server) newKeyRegistrations() keyRegistrations {
-	return keyRegistrations{byKey: map[string]*shard.Registration{}, memory: membudget.Reservation{Budget: &s.watchBudget}}
+func (s *Server) newKeyRegistrations(kind shard.WatchKind) keyRegistrations {
+	return keyRegistrations{byKey: map[string]*shard.Registration{}, kind: kind, memory: membudget.Reservation{Budget: &s.watchBudget}}
 }
 
 // add registers watcher for key unless it is registered already. It runs inside
@@ -30,7 +31,7 @@ func (r *keyRegistrations) add(b *batch, key []byte, watcher shard.Watcher) erro
 	if !r.memory.TryGrow(2*len(key) + registrationOverheadBytes) {
 		return errWatchMemory
 	}
-	r.byKey[string(key)] = b.operation.shard.Watch(&b.context, key, watcher)
+	r.byKey[string(key)] = b.operation.shard.Watch(&b.context, key, r.kind, watcher)
 	return nil
 }
 

@@ -54,7 +54,7 @@ func handleSubscribe(c *client, args [][]byte) error {
 	added := map[string]*subscription{}
 	for _, channel := range args[1:] {
 		if c.subscriptions[string(channel)] == nil {
-			added[string(channel)] = &subscription{client: c, channel: string(channel), watch: c.server.newKeyRegistrations()}
+			added[string(channel)] = &subscription{client: c, channel: string(channel), watch: c.server.newKeyRegistrations(shard.WatchModifications)}
 		}
 	}
 	status, err := watchChannels(c, id, slices.Collect(maps.Values(added))...)

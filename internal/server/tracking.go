@@ -3,6 +3,7 @@ package server
 import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/shard"
 )
 
 type trackingMode uint8
@@ -80,7 +81,7 @@ func handleClientTracking(c *client, args [][]byte) error {
 	case c.replies.protocol != resp.Protocol3:
 		return command.Error("ERR CLIENT TRACKING requires RESP3; send HELLO 3 first")
 	case c.tracking == nil:
-		c.tracking = &trackingState{client: c, mode: mode, keys: c.server.newKeyRegistrations()}
+		c.tracking = &trackingState{client: c, mode: mode, keys: c.server.newKeyRegistrations(shard.WatchModifications)}
 		c.server.counters.trackingClientCount.Add(1)
 	case c.tracking.mode != mode:
 		return command.Error("ERR You can't switch OPTIN/OPTOUT mode before disabling tracking for this client, and then re-enabling it with a different mode.")

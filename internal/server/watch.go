@@ -45,7 +45,7 @@ func handleWatch(c *client, args [][]byte) error {
 	c.awaitPendingWatch()
 	isFirst := c.watches == nil
 	if isFirst {
-		c.watches = &watchSet{keys: c.server.newKeyRegistrations(), slot: id}
+		c.watches = &watchSet{keys: c.server.newKeyRegistrations(shard.WatchModifications), slot: id}
 	}
 	watches, wasCrossSlot := c.watches, c.watches.isCrossSlot
 	watches.isCrossSlot = wasCrossSlot || watches.slot != id

@@ -158,9 +158,9 @@ func TestLostSlotRedirectsAndNotifiesWatchersOnce(t *testing.T) {
 	s.Execute(&command.Context{Reply: &resp.Writer{}}, &Request{
 		Slot: slot.HashKey([]byte("held")), Arrival: time.Now(),
 		Run: func(c *command.Context) error {
-			s.Watch(c, []byte("held"), watcher)
-			s.Watch(c, []byte("{held}2"), watcher)
-			s.Watch(c, []byte("{held}3"), watcher).Cancel()
+			s.Watch(c, []byte("held"), WatchModifications, watcher)
+			s.Watch(c, []byte("{held}2"), WatchModifications, watcher)
+			s.Watch(c, []byte("{held}3"), WatchModifications, watcher).Cancel()
 			return nil
 		},
 	})

@@ -14,10 +14,25 @@ type Watcher interface {
 	Notify(key []byte)
 }
 
+// WatchKind selects the changes of a key that notify a Watcher.
+type WatchKind uint8
+
+// The kinds of watches.
+const (
+	WatchModifications WatchKind = iota
+	// WatchReadiness omits the changes that cannot end the wait of a blocked command.
+	WatchReadiness
+)
+
+type watchKey struct {
+	key  string
+	kind WatchKind
+}
+
 // Registration is one watch of one key.
 type Registration struct {
 	table   *watchTable
-	key     string
+	key     watchKey
 	watcher Watcher
 	// previous and next link the key's registrations in a ring, oldest first; both are nil once
 	// the registration has been notified or cancelled.
@@ -30,20 +45,20 @@ type watchTable struct {
 	// keyCount lets a write skip the lock.
 	keyCount atomic.Int32
 	mutex    sync.Mutex
-	oldest   map[string]*Registration
+	oldest   map[watchKey]*Registration
 }
 
 // Watch notifies watcher when key is next modified, or its slot is flushed or handed off, or the
 // leader term ends. It must be called from Request.Run, and key must be in the request's slot. A key's
 // watchers are notified in the order of their registration.
-func (s *Shard) Watch(c *command.Context, key []byte, watcher Watcher) *Registration {
+func (s *Shard) Watch(c *command.Context, key []byte, kind WatchKind, watcher Watcher) *Registration {
 	x := c.Host.(*execution)
 	watches := &x.locks.state.watches
 	if watches.Load() == nil {
-		watches.CompareAndSwap(nil, &watchTable{oldest: map[string]*Registration{}})
+		watches.CompareAndSwap(nil, &watchTable{oldest: map[watchKey]*Registration{}})
 	}
 	table := watches.Load()
-	registration := &Registration{table: table, key: string(key), watcher: watcher}
+	registration := &Registration{table: table, key: watchKey{string(key), kind}, watcher: watcher}
 	table.add(registration)
 	if x.IsAborted() || x.leader.hasEnded() {
 		// The loss of the slot or of leadership has already notified the earlier watchers.
@@ -87,8 +102,8 @@ func (t *watchTable) remove(r *Registration) {
 	r.previous, r.next = nil, nil
 }
 
-func (t *watchTable) notifyKey(key []byte) {
-	for r := t.oldest[string(key)]; r != nil; r = t.oldest[string(key)] {
+func (t *watchTable) notifyKey(key []byte, kind WatchKind) {
+	for r := t.oldest[watchKey{string(key), kind}]; r != nil; r = t.oldest[watchKey{string(key), kind}] {
 		t.remove(r)
 		r.watcher.Notify(key)
 	}
@@ -105,7 +120,10 @@ func (t *watchTable) notifyModified(c *command.Context) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, key := range c.ModifiedKeys {
-		t.notifyKey(key)
+		t.notifyKey(key, WatchModifications)
+	}
+	for _, key := range c.ReadyKeys {
+		t.notifyKey(key, WatchReadiness)
 	}
 }
 
@@ -115,7 +133,7 @@ func (t *watchTable) notifyAll() {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for key := range t.oldest {
-		t.notifyKey([]byte(key))
+	for watched := range t.oldest {
+		t.notifyKey([]byte(watched.key), watched.kind)
 	}
 }

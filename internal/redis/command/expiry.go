@@ -94,7 +94,7 @@ func (c *Context) setExpiry(record *keyspace.Record, expireAtMillis int64) {
 		c.Delete(record)
 	} else if record.ExpireAtMillis != expireAtMillis {
 		record.ExpireAtMillis = expireAtMillis
-		c.Save(record)
+		c.SaveWithoutWakeup(record)
 	}
 }
 

@@ -41,6 +41,8 @@ type Stream struct {
 
 	storedHeader streamHeader
 	index        SortedSet
+	// wakesReaders is set by the changes that may end the wait of XREAD or XREADGROUP.
+	wakesReaders bool
 }
 
 type streamHeader struct {
@@ -68,7 +70,7 @@ func (t *Transaction) OpenStream(key []byte) (*Stream, error) {
 
 // NewStream opens a record that is a stream, does not exist, or will be rebuilt.
 func (t *Transaction) NewStream(record Record) *Stream {
-	s := &Stream{}
+	s := &Stream{wakesReaders: record.Type != TypeStream}
 	if record.Type == TypeStream {
 		r := stream.Reader{Unread: record.Payload}
 		s.Length, s.AddedCount, s.lastGroupNumber, s.externalCount = r.ReadInt(), r.ReadInt(), r.ReadInt(), r.ReadInt()
@@ -87,7 +89,7 @@ func (s *Stream) Close() { s.index.Close() }
 
 // StartRebuild empties the stream; see collection.StartRebuild.
 func (s *Stream) StartRebuild(commitPart PartialCommitFunc) {
-	s.streamHeader = streamHeader{}
+	s.streamHeader, s.wakesReaders = streamHeader{}, true
 	s.index.StartRebuild(commitPart)
 }
 
@@ -114,7 +116,9 @@ func (s *Stream) Commit() {
 	const maxHeaderBytes = 96
 	packed := index.Payload
 	index.Type, index.Payload = TypeStream, append(s.appendHeader(make([]byte, 0, maxHeaderBytes+len(packed))), packed...)
-	t.Save(&index.Record)
+	if t.SaveWithoutWakeup(&index.Record); s.wakesReaders {
+		t.markReady()
+	}
 	index.Payload, index.isRecordDirty, index.isRebuilding, s.storedHeader = packed, false, false, s.streamHeader
 }
 
@@ -187,7 +191,7 @@ func (s *Stream) AppendEntry(id stream.ID, fields stream.Fields) {
 	if s.Length == 0 {
 		s.FirstID = id
 	}
-	s.Length, s.AddedCount, s.LastID = s.Length+1, s.AddedCount+1, id
+	s.Length, s.AddedCount, s.LastID, s.wakesReaders = s.Length+1, s.AddedCount+1, id, true
 }
 
 // RemoveEntries deletes the entries of a span of indexes, in O(log n) however many they are.

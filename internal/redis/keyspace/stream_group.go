@@ -15,6 +15,7 @@ type StreamGroup struct {
 	stream       *Stream
 	number       int64
 	storedMember []byte // nil for a new group
+	storedLastID stream.ID
 }
 
 // StreamConsumer is a consumer of a StreamGroup.
@@ -70,7 +71,9 @@ func (s *Stream) FindGroup(name []byte) *StreamGroup {
 
 func (s *Stream) decodeGroup(member []byte) *StreamGroup {
 	name, r := splitName(member)
-	return &StreamGroup{Name: name, stream: s, storedMember: member, number: r.ReadInt(), Position: stream.Position{LastID: r.ReadID(), ReadCount: r.ReadInt()}}
+	group := &StreamGroup{Name: name, stream: s, storedMember: member, number: r.ReadInt(), Position: stream.Position{LastID: r.ReadID(), ReadCount: r.ReadInt()}}
+	group.storedLastID = group.LastID
+	return group
 }
 
 // CreateGroup adds a group that does not exist.
@@ -92,12 +95,16 @@ func (s *Stream) VisitGroups(visit func(*StreamGroup) bool) {
 func (g *StreamGroup) Save() {
 	member := stream.AppendInts(g.LastID.AppendKey(stream.AppendInts(encodeName(g.Name), g.number)), g.ReadCount)
 	g.stream.replaceElement(groupSection, g.storedMember, member)
-	g.storedMember = member
+	if g.LastID.IsBelow(g.storedLastID) {
+		g.stream.wakesReaders = true
+	}
+	g.storedMember, g.storedLastID = member, g.LastID
 }
 
 // Destroy removes the group with its consumers and pending entries, in O(log n) however many they are.
 func (g *StreamGroup) Destroy() {
 	s := g.stream
+	s.wakesReaders = true
 	s.removeRanks(s.getSectionSpan(g.getOwnerSection(), g.getConsumerSection()))
 	rank := s.countBelow(groupSection, g.storedMember)
 	s.removeRanks(ranktree.Span{Start: rank, End: rank + 1})

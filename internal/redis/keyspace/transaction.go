@@ -48,6 +48,8 @@ type Transaction struct {
 	// ModifiedKeys lists the user keys that were changed or expired, possibly
 	// more than once. It is valid until Reset.
 	ModifiedKeys [][]byte
+	// ReadyKeys lists those of ModifiedKeys whose change may end the wait of a blocked command.
+	ReadyKeys [][]byte
 	// IsSlotFlushed reports that every key of the slot was deleted.
 	IsSlotFlushed bool
 	// SweepAtMillis is the earliest time at which the transaction's writes need
@@ -69,11 +71,11 @@ type LookupCounts struct{ Total, Missed, Expired int32 }
 
 // Reset clears the outputs of the previous transaction.
 func (t *Transaction) Reset() {
-	t.ModifiedKeys, t.expiredKeys = t.ModifiedKeys[:0], t.expiredKeys[:0]
+	t.ModifiedKeys, t.ReadyKeys, t.expiredKeys = t.ModifiedKeys[:0], t.ReadyKeys[:0], t.expiredKeys[:0]
 	t.IsSlotFlushed, t.SweepAtMillis, t.changes, t.Lookups = false, 0, counterChanges{}, LookupCounts{}
 	t.keyArena = t.keyArena[:0]
 	if cap(t.keyArena)+cap(t.keyBuffer) > maxRetainedBufferBytes {
-		t.keyArena, t.keyBuffer, t.ModifiedKeys, t.expiredKeys = nil, nil, nil, nil
+		t.keyArena, t.keyBuffer, t.ModifiedKeys, t.ReadyKeys, t.expiredKeys = nil, nil, nil, nil, nil
 	}
 	if max(cap(t.valueBuffer), cap(t.payloadBuffer)) > maxRetainedBufferBytes {
 		t.valueBuffer, t.payloadBuffer = nil, nil
@@ -147,7 +149,7 @@ func (t *Transaction) ReplayExpirations() {
 	t.RollbackTo(Savepoint{})
 	expiredKeys := t.expiredKeys
 	t.Lookups = LookupCounts{}
-	t.ModifiedKeys, t.expiredKeys, t.IsSlotFlushed = t.ModifiedKeys[:0], t.expiredKeys[:0], false
+	t.ModifiedKeys, t.ReadyKeys, t.expiredKeys, t.IsSlotFlushed = t.ModifiedKeys[:0], t.ReadyKeys[:0], t.expiredKeys[:0], false
 	for _, key := range expiredKeys {
 		savepoint := t.Txn.CreateSavepoint()
 		if t.Expire(key); t.CheckEntrySize() != nil {
@@ -167,13 +169,19 @@ func (t *Transaction) Expire(key []byte) {
 // Save stores the record, whose Type must be set, and marks its key modified.
 // If Version differs from the stored one, the old version's members are dropped.
 func (t *Transaction) Save(record *Record) {
+	t.SaveWithoutWakeup(record)
+	t.markReady()
+}
+
+// SaveWithoutWakeup is Save for a change that cannot end the wait of any blocked command.
+func (t *Transaction) SaveWithoutWakeup(record *Record) {
 	if record.stored.valueType == TypeNone {
 		t.changes.keyCountDelta++
 	} else if record.stored.version != record.Version {
 		t.dropStoredMembers(record)
 	}
 	t.putRecord(record)
-	t.MarkModified(record.Key)
+	t.addModifiedKey(record.Key)
 }
 
 // Delete removes the record's key and members, if it is stored, and leaves a
@@ -208,6 +216,19 @@ func (r *Record) assignValue(source *Record) {
 
 // MarkModified reports a change of key that did not require Save.
 func (t *Transaction) MarkModified(key []byte) {
+	t.addModifiedKey(key)
+	t.markReady()
+}
+
+// markReady adds the last of ModifiedKeys to ReadyKeys.
+func (t *Transaction) markReady() {
+	key := t.ModifiedKeys[len(t.ModifiedKeys)-1]
+	if count := len(t.ReadyKeys); count == 0 || !bytes.Equal(t.ReadyKeys[count-1], key) {
+		t.ReadyKeys = append(t.ReadyKeys, key)
+	}
+}
+
+func (t *Transaction) addModifiedKey(key []byte) {
 	t.writeCount++
 	if count := len(t.ModifiedKeys); count > 0 && bytes.Equal(t.ModifiedKeys[count-1], key) {
 		return
