@@ -21,7 +21,7 @@ import (
 
 const (
 	// FormatVersion covers the manifest, the parts and the stored layout of the keys in them.
-	FormatVersion = 2
+	FormatVersion = 3
 	// IDName is the file that holds Manifest.ID. It is written first. A node that reads the expected ID
 	// there sees the same location as the command, and not a directory of its own with that path.
 	IDName       = "backup.id"

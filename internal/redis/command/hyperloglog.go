@@ -30,18 +30,17 @@ func (c *Context) lookupSketch(key []byte) (keyspace.Record, hyperloglog.Sketch,
 	return record, sketch, err
 }
 
-// openSketch returns a copy of the sketch at the first key, or an empty one.
-func (c *Context) openSketch() (keyspace.Record, hyperloglog.Sketch, error) {
-	record, sketch, err := c.lookupSketch(c.Args[1])
-	if sketch == nil {
-		return record, hyperloglog.New(), err
+// openSketch returns the sketch at the first key with a copy of it, or nil with an empty one.
+func (c *Context) openSketch() (record keyspace.Record, stored, sketch hyperloglog.Sketch, err error) {
+	if record, stored, err = c.lookupSketch(c.Args[1]); stored == nil {
+		return record, nil, hyperloglog.New(), err
 	}
-	return record, slices.Clone(sketch), err
+	return record, stored, slices.Clone(stored), err
 }
 
-func (c *Context) saveSketch(record *keyspace.Record, sketch hyperloglog.Sketch) {
+func (c *Context) saveSketch(record *keyspace.Record, stored, sketch hyperloglog.Sketch) {
 	sketch.InvalidateCache()
-	c.SaveString(record, sketch)
+	c.UpdateString(record, stored, sketch, c.allowsSmallChunks())
 }
 
 // countUpdateSteps covers the search for one register, which is linear in a sparse sketch.
@@ -53,7 +52,7 @@ func (c *Context) countUpdateSteps(sketch hyperloglog.Sketch, elementBytes int) 
 }
 
 func runPFAdd(c *Context) error {
-	record, sketch, err := c.openSketch()
+	record, stored, sketch, err := c.openSketch()
 	if err != nil {
 		return err
 	}
@@ -67,7 +66,7 @@ func runPFAdd(c *Context) error {
 		isChanged = isChanged || isRaised
 	}
 	if isChanged {
-		c.saveSketch(&record, sketch)
+		c.saveSketch(&record, stored, sketch)
 	}
 	c.WriteFlag(isChanged)
 	return nil
@@ -95,6 +94,9 @@ func runPFCount(c *Context) error {
 		if count, isValid := sketch.GetCachedCount(); isValid {
 			c.Reply.WriteInt(count)
 			return nil
+		} else if sketch.IsDense() {
+			c.Reply.WriteInt(sketch.EstimateDenseCount())
+			return nil
 		}
 	}
 	var registers hyperloglog.Registers
@@ -111,7 +113,7 @@ func runPFMerge(c *Context) error {
 	if err != nil {
 		return err
 	}
-	record, sketch, err := c.openSketch()
+	record, stored, sketch, err := c.openSketch()
 	if err == nil && isAnyDense {
 		err = sketch.ConvertToDense()
 	}
@@ -122,7 +124,7 @@ func runPFMerge(c *Context) error {
 		}
 	}
 	if err == nil {
-		c.saveSketch(&record, sketch)
+		c.saveSketch(&record, stored, sketch)
 		c.Reply.WriteOK()
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"math"
 	"strconv"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -341,9 +342,13 @@ func (c *Context) overwriteString(record *keyspace.Record, offset int64, data []
 	if offset > keyspace.MaxStringBytes-int64(len(data)) {
 		return errStringTooLong
 	}
-	c.WriteStringRange(record, offset, data)
+	c.WriteStringRange(record, offset, data, c.allowsSmallChunks())
 	c.Reply.WriteInt(record.Count)
 	return nil
+}
+
+func (c *Context) allowsSmallChunks() bool {
+	return c.Host.HasClusterVersion(clusterversion.Release030)
 }
 
 func runGetRange(c *Context) error {
@@ -396,7 +401,7 @@ func (c *Context) incrementString(increment int64) error {
 	if err != nil {
 		return err
 	}
-	// The payload of a large string is empty, and so not a number.
+	// The payload of a large string is empty or starts with a zero byte, and so is not a number.
 	sum, err := addToInteger(record.Payload, record.Exists(), increment)
 	if err != nil {
 		return err
@@ -415,7 +420,7 @@ func runIncrByFloat(c *Context) error {
 	if err != nil {
 		return err
 	}
-	sum, err := addToExtendedFloat(record.Payload, record.Exists(), increment)
+	sum, err := addToExtendedFloat(c.ReadStringRange(&record, 0, min(record.Count, maxExtendedFloatBytes)), record.Exists(), increment)
 	if err != nil {
 		return err
 	}

@@ -53,7 +53,7 @@ type storedState struct {
 	valueType Type
 	version   uint64
 	count     int64
-	listHead  uint64
+	metadata  uint64
 	// removedCount is the number of elements removed from the version so far.
 	removedCount int64
 	// sweepAtMillis is the time of the key's expiry index entry, or 0. It may
@@ -172,12 +172,10 @@ func (r *Record) mustDecode(encoded []byte) {
 
 func (r *Record) rememberStoredState() {
 	r.stored.valueType, r.stored.version, r.stored.count = r.Type, r.Version, r.Count
-	if r.Type == TypeList {
-		r.stored.listHead = r.getMetadata()
-	}
+	r.stored.metadata = r.getMetadata()
 }
 
-// getMetadata returns the integer that is the payload of a large list or hash, or 0.
+// getMetadata returns the integer that is the payload of a large list, hash or string, or 0.
 func (r *Record) getMetadata() uint64 {
 	if r.IsPacked() || len(r.Payload) < 8 {
 		return 0

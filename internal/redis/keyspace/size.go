@@ -15,7 +15,7 @@ func (t *Transaction) EstimateStoredBytes(record *Record, sampleCount int64) int
 		defer s.Close()
 		return recordBytes + s.estimateStoredBytes(sampleCount)
 	case TypeString:
-		memberCount = countChunks(record.Count)
+		memberCount = countChunks(record.Count, record.getChunkBytes())
 	case TypeHash, TypeSet, TypeSortedSet:
 		scanner = NewFieldScanner(record.Version, 0)
 	}

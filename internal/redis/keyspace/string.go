@@ -2,6 +2,7 @@ package keyspace
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -15,6 +16,9 @@ const (
 	maxPackedStringBytes = 16 << 10
 	// ChunkBytes is the size of the chunks of a large string.
 	ChunkBytes = 4 << 10
+	// A shorter string that is changed in part leaves its key record when a collection would. It gets
+	// chunks of smallChunkBytes, which its metadata names, so that a PFADD or SETBIT replicates little.
+	smallChunkBytes = ChunkBytes / 8
 	// MaxStringBytes bounds a string that grows by APPEND, SETRANGE or SETBIT.
 	MaxStringBytes = 512 << 20
 
@@ -25,40 +29,77 @@ const (
 
 var zeroChunk [ChunkBytes]byte
 
-func countChunks(length int64) int64 { return (length + ChunkBytes - 1) / ChunkBytes }
+func countChunks(length, chunkBytes int64) int64 { return (length + chunkBytes - 1) / chunkBytes }
+
+func (r *Record) getChunkBytes() int64 { return cmp.Or(int64(r.getMetadata()), ChunkBytes) }
 
 // SaveString replaces the record's value, of any type, and keeps its ExpireAtMillis.
 func (t *Transaction) SaveString(record *Record, value []byte) {
 	record.Type, record.Version, record.Count, record.Payload = TypeString, 0, int64(len(value)), value
 	if len(value) > maxPackedStringBytes {
 		record.Version, record.Payload = t.AllocateVersion(), nil
-		t.writeChunks(record.Version, 0, 0, value)
+		t.writeChunks(record, 0, 0, value)
 	}
 	t.Save(record)
 }
 
-// WriteStringRange overwrites a string from offset on, creating it or padding
-// it with zeros as needed, and saves the record.
-func (t *Transaction) WriteStringRange(record *Record, offset int64, data []byte) {
-	oldLength := record.Count
-	record.Type, record.Count = TypeString, max(oldLength, offset+int64(len(data)))
-	if record.IsPacked() && record.Count <= maxPackedStringBytes {
+// WriteStringRange overwrites a string from offset on, creating it or padding it with zeros as needed,
+// and saves the record. allowsSmallChunks requires clusterversion.Release030.
+func (t *Transaction) WriteStringRange(record *Record, offset int64, data []byte, allowsSmallChunks bool) {
+	oldLength, oldVersion := record.Count, record.Version
+	length := max(oldLength, offset+int64(len(data)))
+	switch {
+	case length > maxPackedStringBytes:
+		if record.IsPacked() || record.getChunkBytes() != ChunkBytes {
+			t.moveToChunks(record, nil)
+		}
+	case !record.IsPacked():
+	case allowsSmallChunks && !t.mayRewrite(len(record.Payload)):
+		t.moveToChunks(record, binary.BigEndian.AppendUint64(nil, smallChunkBytes))
+	default:
 		t.payloadBuffer = overwrite(append(t.payloadBuffer[:0], record.Payload...), int(offset), data)
-		record.Payload = t.payloadBuffer
+		record.Type, record.Count, record.Payload = TypeString, length, t.payloadBuffer
 		t.Save(record)
 		return
 	}
-	if record.IsPacked() {
-		record.Version = t.AllocateVersion()
-		t.writeChunks(record.Version, 0, 0, record.Payload)
-		record.Payload = nil
-	}
-	t.writeChunks(record.Version, oldLength, offset, data)
-	if record.Count == oldLength {
+	record.Type, record.Count = TypeString, length
+	t.writeChunks(record, oldLength, offset, data)
+	if length == oldLength && record.Version == oldVersion {
 		t.MarkModified(record.Key)
 	} else {
 		t.Save(record)
 	}
+}
+
+// UpdateString is SaveString for a value that probably differs from oldValue, the stored one, in few bytes.
+func (t *Transaction) UpdateString(record *Record, oldValue, value []byte, allowsSmallChunks bool) {
+	var changedOffsets []int
+	for offset := 0; offset < len(value) && len(value) == len(oldValue); offset += smallChunkBytes {
+		if end := min(offset+smallChunkBytes, len(value)); !bytes.Equal(value[offset:end], oldValue[offset:end]) {
+			changedOffsets = append(changedOffsets, offset)
+		}
+	}
+	isPackedAfterwards := record.IsPacked() && (!allowsSmallChunks || len(value) <= maxPackedBytes)
+	if len(value) != len(oldValue) || isPackedAfterwards {
+		t.SaveString(record, value)
+		return
+	}
+	for _, offset := range changedOffsets {
+		t.WriteStringRange(record, int64(offset), value[offset:min(offset+smallChunkBytes, len(value))], allowsSmallChunks)
+	}
+	t.MarkModified(record.Key)
+}
+
+// mayRewrite reports whether a packed string of byteCount bytes stays packed when a part of it changes.
+func (t *Transaction) mayRewrite(byteCount int) bool {
+	return byteCount <= maxAlwaysPackedBytes || byteCount <= maxPackedBytes && t.Txn.TryChargeRewrite(t.NowMillis, byteCount)
+}
+
+// moveToChunks copies a string of at most maxPackedStringBytes to a new version. The caller saves the record.
+func (t *Transaction) moveToChunks(record *Record, metadata []byte) {
+	value := t.ReadStringRange(record, 0, record.Count)
+	record.Version, record.Payload = t.AllocateVersion(), metadata
+	t.writeChunks(record, 0, 0, value)
 }
 
 func overwrite(buffer []byte, offset int, data []byte) []byte {
@@ -69,12 +110,12 @@ func overwrite(buffer []byte, offset int, data []byte) []byte {
 	return buffer
 }
 
-func (t *Transaction) writeChunks(version uint64, oldLength, offset int64, data []byte) {
-	for len(data) > 0 {
-		start := int(offset % ChunkBytes)
-		length := min(len(data), ChunkBytes-start)
-		key, chunk := t.encodeIndexedMemberKey(version, uint64(offset/ChunkBytes)), data[:length]
-		if length < ChunkBytes {
+func (t *Transaction) writeChunks(record *Record, oldLength, offset int64, data []byte) {
+	for chunkBytes := record.getChunkBytes(); len(data) > 0; {
+		start := int(offset % chunkBytes)
+		length := min(len(data), int(chunkBytes)-start)
+		key, chunk := t.encodeIndexedMemberKey(record.Version, uint64(offset/chunkBytes)), data[:length]
+		if length < int(chunkBytes) {
 			var oldChunk []byte
 			if offset-int64(start) < oldLength {
 				oldChunk, _ = t.Txn.Get(key)
@@ -134,6 +175,7 @@ func (t *Transaction) ReadStringRange(record *Record, offset, count int64) []byt
 // it holds nothing between calls, except the payload of a packed string.
 type StringReader struct {
 	version       uint64
+	chunkBytes    int64
 	payload       []byte
 	offset, limit int64
 	part          []byte
@@ -151,7 +193,7 @@ func EstimateReaderBytes(record *Record) int { return 2 * int(min(record.Count, 
 
 // NewStringReader reads count bytes from offset on, which must lie inside the string.
 func NewStringReader(record *Record, offset, count int64) StringReader {
-	reader := StringReader{version: record.Version, offset: offset, limit: offset + count, scannedIndex: -1}
+	reader := StringReader{version: record.Version, chunkBytes: record.getChunkBytes(), offset: offset, limit: offset + count, scannedIndex: -1}
 	if record.IsPacked() {
 		reader.payload = record.Payload
 	} else if count > maxPointReads*ChunkBytes {
@@ -164,7 +206,7 @@ func NewStringReader(record *Record, offset, count int64) StringReader {
 
 // GetBounds returns the range of the storage keys that are left to read.
 func (r *StringReader) GetBounds() (lower, upper []byte) {
-	return appendIndexedMemberKey(nil, r.version, uint64(r.offset/ChunkBytes)), appendIndexedMemberKey(nil, r.version, uint64(countChunks(r.limit)))
+	return appendIndexedMemberKey(nil, r.version, uint64(r.offset/r.chunkBytes)), appendIndexedMemberKey(nil, r.version, uint64(countChunks(r.limit, r.chunkBytes)))
 }
 
 // Next advances to the next part, which is never empty and never crosses a
@@ -173,9 +215,9 @@ func (r *StringReader) Next(reader storage.Reader) bool {
 	if r.offset >= r.limit {
 		return false
 	}
-	start := r.offset % ChunkBytes
-	end := min(ChunkBytes, start+r.limit-r.offset)
-	if chunk := r.findChunk(reader, r.offset/ChunkBytes); start < int64(len(chunk)) {
+	start := r.offset % r.chunkBytes
+	end := min(r.chunkBytes, start+r.limit-r.offset)
+	if chunk := r.findChunk(reader, r.offset/r.chunkBytes); start < int64(len(chunk)) {
 		r.part = chunk[start:min(end, int64(len(chunk)))]
 	} else {
 		r.part = zeroChunk[start:end]

@@ -2,6 +2,7 @@ package keyspace
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -302,9 +303,9 @@ func (t *Transaction) dropStoredMembers(record *Record) {
 	}
 	switch {
 	case stored.valueType == TypeString:
-		t.deleteIndexedMembers(stored.version, 0, uint64(countChunks(stored.count)))
+		t.deleteIndexedMembers(stored.version, 0, uint64(countChunks(stored.count, cmp.Or(int64(stored.metadata), ChunkBytes))))
 	case stored.valueType == TypeList:
-		t.deleteIndexedMembers(stored.version, stored.listHead, stored.listHead+uint64(stored.count))
+		t.deleteIndexedMembers(stored.version, stored.metadata, stored.metadata+uint64(stored.count))
 	case stored.count+stored.removedCount > maxPointDeletes || !t.deleteFewMembers(stored.version):
 		t.Txn.DeleteRange(GetMemberBounds(stored.version))
 	}
