@@ -15,6 +15,7 @@ const start = commandtest.StartMillis
 func TestObservedExpiryIsNotUndoneByASlowerClock(t *testing.T) {
 	for commandLine, expected := range map[string]string{
 		"get {t}a":         "nil",
+		"randomkey":        "nil",
 		"keys *":           "[]",
 		"rename {t}a {t}b": "ERR no such key",
 	} {
@@ -105,6 +106,9 @@ func TestManyExpiredFieldsAreDeletedInBoundedEntries(t *testing.T) {
 	members := makeMembers(0, fieldCount)
 	fill(executor, "hset", "h", append(members, "kept"))
 	executor.Do(slices.Concat([]string{"hpexpire", "h", "1", "fields", strconv.Itoa(fieldCount)}, members)...)
+	// With few other fields, the hash would be rewritten instead.
+	otherMembers := makeMembers(fieldCount, 3*fieldCount)
+	fill(executor, "hset", "h", otherMembers)
 
 	executor.Context.NowMillis = start + 2
 	require.EqualValues(t, start+2, executor.Sweep("h", 100))
@@ -112,8 +116,10 @@ func TestManyExpiredFieldsAreDeletedInBoundedEntries(t *testing.T) {
 
 	partialCommitCount := 0
 	executor.OnPartialCommit = func() error { partialCommitCount++; return nil }
-	executor.Require("hgetall h", "[kept kept]")
+	executor.Require("hlen h", strconv.Itoa(len(otherMembers)+1))
 	require.Greater(t, partialCommitCount, 1)
+	executor.Do(append([]string{"hdel", "h"}, otherMembers...)...)
+	executor.Require("hgetall h", "[kept kept]")
 	require.Zero(t, executor.CountStorageKeys("h")["m"], "the remaining field is packed again")
 }
 

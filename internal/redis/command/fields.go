@@ -26,7 +26,18 @@ func (c *Context) openMemberMap(valueType keyspace.Type) (keyspace.MemberMap, er
 func (c *Context) openNamedFields(valueType keyspace.Type, names [][]byte) (keyspace.MemberMap, error) {
 	memberMap, err := c.OpenMemberMap(c.Args[1], valueType)
 	if err == nil && memberMap.HasExpiredFields() {
-		memberMap.DeleteNamedExpiredFields(names)
+		memberMap.DeleteNamedExpiredFields(names, 1)
+	}
+	return memberMap, err
+}
+
+// openFieldsForWrite is openNamedFields for a command that may add the fields names[0], names[stride], and so on.
+func (c *Context) openFieldsForWrite(valueType keyspace.Type, names [][]byte, stride int) (keyspace.MemberMap, error) {
+	memberMap, err := c.OpenMemberMap(c.Args[1], valueType)
+	if err == nil && memberMap.HasExpiredFields() {
+		if err = memberMap.DeleteSomeExpiredFields(len(names)/stride, c.GetPartialCommitFunc()); err == nil {
+			memberMap.DeleteNamedExpiredFields(names, stride)
+		}
 	}
 	return memberMap, err
 }
@@ -213,7 +224,7 @@ func newMemberMapScanHandler(valueType keyspace.Type) func(*Context) error {
 		if err != nil {
 			return err
 		}
-		memberMap, err := c.openMemberMap(valueType)
+		memberMap, err := c.openFieldsForWrite(valueType, nil, 1)
 		if err != nil {
 			return err
 		}

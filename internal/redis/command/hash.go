@@ -61,7 +61,7 @@ func (c *Context) storeFields(commandName string) (addedCount int64, err error) 
 	if len(c.Args)%2 != 0 {
 		return 0, NewArityError(commandName)
 	}
-	hash, err := c.openMemberMap(keyspace.TypeHash)
+	hash, err := c.openFieldsForWrite(keyspace.TypeHash, c.Args[2:], 2)
 	if err != nil {
 		return 0, err
 	}
@@ -76,7 +76,7 @@ func (c *Context) storeFields(commandName string) (addedCount int64, err error) 
 }
 
 func runHSetNX(c *Context) error {
-	hash, err := c.openMemberMap(keyspace.TypeHash)
+	hash, err := c.openFieldsForWrite(keyspace.TypeHash, c.Args[2:3], 1)
 	if err != nil {
 		return err
 	}
@@ -93,7 +93,7 @@ func runHIncrBy(c *Context) error {
 	if err != nil {
 		return err
 	}
-	hash, err := c.openMemberMap(keyspace.TypeHash)
+	hash, err := c.openFieldsForWrite(keyspace.TypeHash, c.Args[2:3], 1)
 	if err != nil {
 		return err
 	}
@@ -116,7 +116,7 @@ func runHIncrByFloat(c *Context) error {
 	if increment.IsInf() {
 		return Error("ERR value is NaN or Infinity")
 	}
-	hash, err := c.openMemberMap(keyspace.TypeHash)
+	hash, err := c.openFieldsForWrite(keyspace.TypeHash, c.Args[2:3], 1)
 	if err != nil {
 		return err
 	}

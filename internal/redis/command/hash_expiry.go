@@ -179,7 +179,7 @@ func (c *Context) openFieldWrite(allowed optionFlags, argumentsPerField int, nam
 		write.fields, err = parseFieldList(fieldList, argumentsPerField)
 	}
 	if err == nil {
-		write.hash, err = c.openMemberMap(keyspace.TypeHash)
+		write.hash, err = c.openFieldsForWrite(keyspace.TypeHash, write.fields, argumentsPerField)
 	}
 	if err == nil && write.has(optionExpiry) {
 		write.expireAtMillis, err = write.unit.parseExpiry(write.expiry, 0, c.NowMillis, name)

@@ -19,7 +19,7 @@ func init() {
 			Note: "Covers the slots that this shard owns. A cursor stays valid across restarts and failovers, and no key is returned twice. " + tagNote},
 		&Command{Name: "keys", Arity: 2, Flags: ReadOnly, Scope: ScopeShard, Handler: runKeys, Complexity: "O(N) in the number of keys of the shard",
 			Note: "Covers the slots that this shard owns. Not a snapshot. The reply is limited to 64 MB. " + tagNote},
-		&Command{Name: "randomkey", Arity: 1, Flags: ReadOnly, Scope: ScopeShard, Handler: runRandomKey, Complexity: "O(N) in the number of empty slots",
+		&Command{Name: "randomkey", Arity: 1, Flags: ReadOnly, Scope: ScopeShard, Handler: runRandomKey, Complexity: "O(N) in the number of empty slots and expired keys",
 			Note: "Not uniform: takes the key that follows a random SCAN cursor."},
 	)
 	RegisterGroup("server",
@@ -126,19 +126,33 @@ func runKeys(c *Context) (err error) {
 	}
 }
 
-func runRandomKey(c *Context) (err error) {
-	var found []byte
-	exists := false
-	for _, cursor := range []uint64{rand.Uint64N(cursorLimit), 0} {
-		for isDone := false; !exists && !isDone; isDone = cursor == 0 {
-			cursor, err = c.scanKeys(cursor, &ScanOptions{Count: 1}, func(key []byte) { found, exists = key, true })
-			if err != nil {
-				return err
-			}
-		}
+// findUnexpiredKey searches from cursor to the end of the slot last.
+func (c *Context) findUnexpiredKey(cursor uint64, last slot.ID) (key []byte, isFound bool, err error) {
+	var candidate []byte
+	var hasCandidate bool
+	err = c.Host.VisitSlots(c, slot.ID(cursor>>keyspace.PositionBits), func(id slot.ID) error {
+		slotStart := uint64(id) << keyspace.PositionBits
+		candidate, hasCandidate = c.FindUnexpiredKey(max(cursor, slotStart) - slotStart)
+		return c.CheckFence(false)
+	}, func(id slot.ID) (more bool) {
+		key, isFound = candidate, hasCandidate
+		return !isFound && id < last
+	})
+	return key, isFound, err
+}
+
+func runRandomKey(c *Context) error {
+	start := rand.Uint64N(cursorLimit)
+	key, isFound, err := c.findUnexpiredKey(start, slot.Count-1)
+	if !isFound && err == nil {
+		key, isFound, err = c.findUnexpiredKey(0, slot.ID(start>>keyspace.PositionBits))
 	}
-	c.writeOptionalBulk(found, exists)
-	return nil
+	// A null reply observes the expiry of every key, so none may reappear under a slower clock.
+	for cursor, isDone := uint64(0), isFound; !isDone && err == nil; isDone = isFound || cursor == 0 {
+		cursor, err = c.scanKeys(cursor, &ScanOptions{Count: keysPageSize}, func(visited []byte) { key, isFound = visited, true })
+	}
+	c.writeOptionalBulk(key, isFound)
+	return err
 }
 
 func runDBSize(c *Context) error {

@@ -107,9 +107,10 @@ func (c *Context) lookupByPattern(pattern, element []byte) (value []byte, exists
 	}
 	if keySuffix, name, _ := bytes.Cut(suffix, []byte("->")); len(name) > 0 {
 		hash, err := c.OpenMemberMap(slices.Concat(prefix, element, keySuffix), keyspace.TypeHash)
-		if err != nil || hash.DeleteExpiredFields(nil) != nil {
+		if err != nil {
 			return nil, false
 		}
+		hash.DeleteNamedExpiredFields([][]byte{name}, 1)
 		field := hash.Find(name)
 		return field.Value, field.Exists
 	}

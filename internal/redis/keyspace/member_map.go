@@ -1,8 +1,6 @@
 package keyspace
 
 import (
-	"encoding/binary"
-
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
@@ -116,59 +114,6 @@ func (t *MemberMap) deleteFieldKey(name []byte) {
 	txn.Delete(storageKey)
 }
 
-// MayHaveExpiringFields reports whether a field may have an expiry.
-func (t *MemberMap) MayHaveExpiringFields() bool { return t.metadata != 0 }
-
-// HasExpiredFields reports whether a field may have expired.
-func (t *MemberMap) HasExpiredFields() bool { return t.transaction.isExpired(int64(t.metadata)) }
-
-// DeleteExpiredFields deletes every expired field. It may commit a part, so it must
-// precede every other effect of the transaction.
-func (t *MemberMap) DeleteExpiredFields(commitPart PartialCommitFunc) error {
-	for t.HasExpiredFields() {
-		t.deleteExpiredFields(maxScanBatchEntries)
-		if err := t.transaction.commitPartIfNeeded(commitPart); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// DeleteNamedExpiredFields deletes those of the fields in names that have expired.
-// It replaces DeleteExpiredFields for a caller that finds no other field.
-func (t *MemberMap) DeleteNamedExpiredFields(names [][]byte) {
-	oldCount := t.Count
-	for _, name := range names {
-		if field := t.Find(name); t.transaction.isExpired(field.ExpireAtMillis) {
-			t.Remove(&field)
-		}
-	}
-	if t.Count < oldCount {
-		t.Commit()
-		t.transaction.markExpired()
-	}
-}
-
-// deleteExpiredFields deletes up to maxFields expired fields, fewer if their names are long, and commits.
-func (t *MemberMap) deleteExpiredFields(maxFields int) (deletedCount int) {
-	if !t.HasExpiredFields() {
-		return 0
-	}
-	scanner := NewScanner(appendFieldExpiryKey(nil, t.Version, int64(t.metadata), nil), AppendMemberPrefix(nil, t.Version+1))
-	t.metadata, t.isRecordDirty = 0, true
-	for ; scanner.Next(t.transaction.Txn); deletedCount++ {
-		expireAtMillis := int64(binary.BigEndian.Uint64(scanner.Key()[MemberPrefixLength+1:]))
-		if deletedCount == maxFields || deletedCount > 0 && t.transaction.isCleanupLimitReached() || !t.transaction.isExpired(expireAtMillis) {
-			t.metadata = uint64(expireAtMillis)
-			break
-		}
-		t.Remove(&Field{Name: scanner.Key()[fieldExpiryKeyHeaderLength:], ExpireAtMillis: expireAtMillis, Exists: true})
-	}
-	t.Commit()
-	t.transaction.markExpired()
-	return deletedCount
-}
-
 func (t *MemberMap) reindexExpiry(field *Field, expireAtMillis int64) {
 	if field.ExpireAtMillis == expireAtMillis {
 		return
@@ -198,7 +143,7 @@ func (t *MemberMap) encodeFieldKey(name []byte) []byte {
 	return t.transaction.keyBuffer
 }
 
-// Scan is ScanFields for a member map. A packed member map is returned whole.
+// Scan is ScanFields for a member map. A packed member map is returned whole. It deletes expired fields instead of visiting them.
 func (t *MemberMap) Scan(cursor uint64, count int64, visit func(name, value []byte)) (nextCursor uint64) {
 	if t.IsPacked() {
 		for reader := t.NewReader(); reader.Next(nil); {
@@ -206,10 +151,16 @@ func (t *MemberMap) Scan(cursor uint64, count int64, visit func(name, value []by
 		}
 		return 0
 	}
-	return ScanFields(t.transaction.Txn, t.Version, cursor, count, func(name, storedValue []byte) {
-		value, _ := decodeFieldValue(storedValue)
-		visit(name, value)
+	oldCount := t.Count
+	nextCursor = ScanFields(t.transaction.Txn, t.Version, cursor, count, func(name, storedValue []byte) {
+		if value, expireAtMillis := decodeFieldValue(storedValue); t.transaction.isExpired(expireAtMillis) {
+			t.Remove(&Field{Name: name, ExpireAtMillis: expireAtMillis, Exists: true})
+		} else {
+			visit(name, value)
+		}
 	})
+	t.commitExpirations(oldCount)
+	return nextCursor
 }
 
 // MemberMapReader yields all fields of a member map. Like Scanner, it holds nothing

@@ -1,5 +1,7 @@
 package keyspace
 
+import "bytes"
+
 // maxScanPageBytes ends a page of a scan early, whatever count was requested.
 const maxScanPageBytes = 4 << 20
 
@@ -24,19 +26,41 @@ func (t *Transaction) ScanKeys(first, limit uint64, maxKeys int64, visit func(ke
 	}
 	scanner := NewScanner(appendRecordKey(nil, first, nil), appendRecordKey(nil, limit, nil))
 	scanner.ExpectEntries(min(maxKeys, maxScanBatchEntries) + 1)
+	var unlockedKeys [][]byte
 	for previousPosition, keyBytes := first, 0; scanner.Next(t.Txn); keyCount++ {
 		var record Record
 		record.position, record.Key = splitRecordKey(scanner.Key())
 		if (keyCount >= maxKeys || keyBytes > maxScanPageBytes || t.isCleanupLimitReached()) && record.position != previousPosition {
-			return record.position, keyCount
+			nextPosition = record.position
+			break
 		}
 		previousPosition, keyBytes = record.position, keyBytes+len(record.Key)
-		if record.mustDecode(scanner.Value()); t.isExpired(record.ExpireAtMillis) {
-			t.requireTag(ComputeTag(record.Key))
-			t.Delete(&record)
-		} else {
+		if record.mustDecode(scanner.Value()); !t.isExpired(record.ExpireAtMillis) {
 			visit(record.Key, record.Type)
+		} else if t.Locks == nil || t.Locks.Covers(ComputeTag(record.Key)) {
+			t.Delete(&record)
+		} else if unlockedKeys = append(unlockedKeys, bytes.Clone(record.Key)); len(unlockedKeys) > maxLockedTags {
+			break
 		}
 	}
-	return 0, keyCount
+	// One restart locks the tags of all expired keys.
+	t.RequireKeys(unlockedKeys)
+	return nextPosition, keyCount
+}
+
+// FindUnexpiredKey returns the first key from position first on that has not expired. It deletes
+// none, so its failure does not show that the slot has no key. Like ScanKeys, it needs no lock.
+func (t *Transaction) FindUnexpiredKey(first uint64) (key []byte, isFound bool) {
+	if t.CountKeys() == 0 || t.IsRestoring() {
+		return nil, false
+	}
+	scanner := NewScanner(appendRecordKey(nil, first, nil), appendRecordKey(nil, PositionLimit, nil))
+	for scanner.ExpectEntries(1); scanner.Next(t.Txn); {
+		var record Record
+		_, record.Key = splitRecordKey(scanner.Key())
+		if record.mustDecode(scanner.Value()); !t.isExpired(record.ExpireAtMillis) {
+			return record.Key, true
+		}
+	}
+	return nil, false
 }

@@ -1,0 +1,108 @@
+package command_test
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/redis/command/commandtest"
+)
+
+// newExpiredHash returns an executor whose hash {t}h has the expired fields e0, e1, ... and the unexpired
+// fields u0, u1, ..., of which the odd ones expire later.
+func newExpiredHash(t *testing.T, expiredCount, unexpiredCount int) *commandtest.Executor {
+	executor := commandtest.NewExecutor(t)
+	for index := range expiredCount {
+		executor.Do("hsetex", "{t}h", "px", "10", "fields", "1", "e"+strconv.Itoa(index), "1")
+	}
+	for index := range unexpiredCount {
+		name := "u" + strconv.Itoa(index)
+		if executor.Do("hset", "{t}h", name, "1"); index%2 == 1 {
+			executor.Do("hpexpire", "{t}h", "100", "fields", "1", name)
+		}
+	}
+	executor.Require("expire {t}h 1000", "1")
+	executor.Context.NowMillis = start + 11
+	return executor
+}
+
+// countEffectBytes returns what run commits in all its log entries.
+func countEffectBytes(executor *commandtest.Executor, run func()) (byteCount int) {
+	executor.OnPartialCommit = func() error {
+		byteCount += len(executor.LastEffects)
+		return nil
+	}
+	run()
+	return byteCount + len(executor.LastEffects)
+}
+
+func TestCommandsOnFewFieldsDeleteFewExpiredFields(t *testing.T) {
+	executor := newExpiredHash(t, 3000, 3000)
+	executor.Require("rpush {t}list h", "1")
+	for commandLine, expected := range map[string]string{
+		"hset {t}h e2900 2 u0 2": "1", "hsetnx {t}h e2901 2": "1", "hincrby {t}h e2902 5": "5", "hincrbyfloat {t}h e2903 5": "5",
+		"hsetex {t}h fxx fields 1 e2904 2": "0", "hgetex {t}h persist fields 1 e2905": "[nil]", "sort {t}list by nosort get {t}*->e2906": "[nil]",
+		"hscan {t}h 0 count 1 match e??": "",
+	} {
+		var reply string
+		require.Less(t, countEffectBytes(executor, func() { reply = executor.Do(strings.Fields(commandLine)...) }), 1000, commandLine)
+		require.True(t, strings.HasSuffix(reply, expected), "%s: %s", commandLine, reply)
+	}
+	require.True(t, strings.HasSuffix(executor.Do("hscan", "{t}h", "0", "count", "10000", "match", "e??"), " []]"))
+	executor.Context.NowMillis = start
+	executor.Require("hlen {t}h", "3004")
+}
+
+func TestMostlyExpiredHashIsRewritten(t *testing.T) {
+	for _, unexpiredCount := range []int{0, 1, 10, 500} {
+		executor := newExpiredHash(t, 10_000, unexpiredCount)
+		byteCount := countEffectBytes(executor, func() { executor.Require("hlen {t}h", strconv.Itoa(unexpiredCount)) })
+		require.Less(t, byteCount, 200+100*unexpiredCount)
+		executor.Context.NowMillis = start
+		executor.Require("hlen {t}h", strconv.Itoa(unexpiredCount))
+		executor.Require("ttl {t}h", map[bool]string{true: "1000", false: "-2"}[unexpiredCount > 0])
+		executor.Context.NowMillis = start + 101
+		for executor.Sweep("{t}", 100) == start+101 {
+		}
+		executor.Require("hlen {t}h", strconv.Itoa((unexpiredCount+1)/2))
+		executor.Do("del", "{t}h")
+		requireNoData(t, executor, "{t}")
+	}
+}
+
+func TestWriteAfterARewriteKeepsTheOtherFields(t *testing.T) {
+	for _, unexpiredCount := range []int{0, 1, 4} {
+		executor := newExpiredHash(t, 10_000, unexpiredCount)
+		executor.Require("hset {t}h e1 2 new 3", "2")
+		executor.Require("hlen {t}h", strconv.Itoa(unexpiredCount+2))
+		executor.Require("hmget {t}h e1 e2 new", "[2 nil 3]")
+		// A hash whose fields have all expired is gone, and its expiry with it.
+		executor.Require("ttl {t}h", map[bool]string{true: "1000", false: "-1"}[unexpiredCount > 0])
+	}
+}
+
+func TestRewriteOfAHashSpansLogEntries(t *testing.T) {
+	executor := newExpiredHash(t, 30_000, 12_000)
+	executor.MaxEffectBytes = 0
+	executor.Require("hlen {t}h", "12000")
+	require.Less(t, executor.MaxEffectBytes, 300<<10)
+	executor.Require("hpttl {t}h fields 3 e7 u11998 u11999", "[-2 -1 89]")
+}
+
+func TestRandomKeySkipsExpiredKeys(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	for index := range 2000 {
+		executor.Do("set", "{"+strconv.Itoa(index%10)+"}"+strconv.Itoa(index), "1", "px", "10")
+	}
+	executor.Do("set", "unexpired", "1")
+	executor.Context.NowMillis = start + 11
+	for range 20 {
+		executor.Require("randomkey", "unexpired")
+	}
+	executor.Require("dbsize", "2001")
+	executor.Do("del", "unexpired")
+	executor.Require("randomkey", "nil")
+	executor.Require("dbsize", "0")
+}
