@@ -6,42 +6,53 @@ GO_BUILD = go build -trimpath -ldflags '-X github.com/slotkv/slotkv/internal/bas
 GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 # An interpreter that has redis-py, ruff and mypy.
 export PYTHON ?= python3
-# The packages to which the build tag `extended` adds tests.
-EXTENDED_PACKAGES = $(sort $(dir $(shell grep -rlx --include='*_test.go' '//go:build extended' .)))
+# Their tests only compute, so they yield the processors to the tests that run in real time.
+SIMULATED_PACKAGES = ./internal/migration/protocol ./internal/raft/core ./spec ./test/simulation
+EXTENDED_TEST = go test -tags extended -timeout 2h
+list_other_packages = $(filter-out $(shell go list -tags extended $(SIMULATED_PACKAGES)),$(shell go list -tags extended $(1)))
+# A package for every eight cores, because each starts several clusters or writes gigabytes.
+PACKAGE_JOBS = $(shell echo $$(( ($$(nproc) + 7) / 8 )))
 
-# Most packages start clusters. A leader that other packages deprive of CPU or disk for 500 ms hands
-# over, which tests without injected faults do not expect.
-GO_TEST = go test -p 2
-
-.PHONY: build test test-race test-extended test-benchmarks lint dist clean
+.PHONY: build test check test-units test-clusters test-simulations test-race test-benchmarks lint dist clean
 
 build:
 	$(GO_BUILD) -o bin/slotkv ./cmd/slotkv
 
 test:
-	$(GO_TEST) ./...
+	go test ./...
+
+# All of CI. It needs the programs that .ci/run installs, and its targets may run in parallel.
+check: test-clusters test-simulations test-units test-race lint test-benchmarks
+
+test-units:
+	$(EXTENDED_TEST) -p $(PACKAGE_JOBS) $(call list_other_packages,./cmd/... ./internal/...)
+
+test-clusters: test/clients/node/node_modules
+	$(EXTENDED_TEST) -p $(PACKAGE_JOBS) $(call list_other_packages,./examples/... ./test/...)
+
+test-simulations:
+	nice $(EXTENDED_TEST) $(SIMULATED_PACKAGES)
 
 # The packages whose goroutines share state.
 test-race:
-	$(GO_TEST) -race -timeout 40m $(addprefix ./internal/,$(addsuffix /...,rpc storage raft shard server migration/driver controller node redis/topology tools/peerproxy))
-
-# test-extended and lint need the programs that .ci/run installs.
-test-extended:
-	$(GO_TEST) -tags extended -timeout 40m $(EXTENDED_PACKAGES)
+	go test -race -timeout 2h -p $(PACKAGE_JOBS) $(addprefix ./internal/,$(addsuffix /...,rpc storage raft/raftlog raft/replica shard server migration/driver controller node redis/topology tools/peerproxy))
 
 # One iteration of each benchmark shows that it still works. -short leaves out the largest clusters.
 test-benchmarks:
-	$(GO_TEST) -short -run '^$$' -bench . -benchtime 1x $(sort $(dir $(shell grep -rl --include='*_test.go' '^func Benchmark' .)))
+	go test -p 1 -short -run '^$$' -bench . -benchtime 1x $(sort $(dir $(shell grep -rl --include='*_test.go' '^func Benchmark' .)))
 
-lint:
+test/clients/node/node_modules: test/clients/node/package-lock.json
+	cd test/clients/node && npm ci --no-audit --no-fund
+
+lint: test/clients/node/node_modules
 	! git ls-files '*.go' | xargs gofmt -l | grep .
 	go mod tidy -diff
-	go vet ./...
-	$(GOLANGCI_LINT) run
+	nice go vet ./...
+	nice $(GOLANGCI_LINT) run
 	shellcheck .ci/run
 	cd test/clients/python && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check && $(PYTHON) -m mypy --cache-dir /dev/null .
 	php -l test/clients/php/transactions.php
-	cd test/clients/node && npm ci --no-audit --no-fund && npm run lint
+	cd test/clients/node && npm run lint
 
 dist:
 	rm -rf $(DIST)/$(RELEASE)

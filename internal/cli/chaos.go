@@ -32,7 +32,7 @@ The faults power-loss and clock-jump need a binary built with -tags failpoints.`
 	flags.IntVar(&config.ShardCount, "shards", 3, "number of shards")
 	flags.IntVar(&config.FaultCount, "min-faults", 0, "faults that must be injected")
 	flags.StringSliceVar(&config.FaultNames, "faults", nil, "any of "+strings.Join(injector.ListFaultNames(), ", ")+" (default: all)")
-	flags.BoolVar(&config.IsWorstCase, "worst-case", false, "use the worst variant of each fault, for the tests with planted bugs")
+	flags.BoolVar(&config.IsWorstCase, "worst-case", false, "use the worst variant of each fault, for the tests with mutants")
 	flags.Lookup("worst-case").Hidden = true
 	addJSONFlag(cmd)
 	cmd.AddCommand(newChaosRecordCommand(), newChaosCheckCommand())

@@ -1,2 +1,2 @@
-// Package chaos runs `slotkv chaos` against the product, and against planted bugs.
+// Package chaos runs `slotkv chaos` against the product, and against mutants.
 package chaos

@@ -14,7 +14,7 @@ import (
 )
 
 func TestNodeClients(t *testing.T) {
-	npm := exec.Command("npm", "ci", "--no-audit", "--no-fund")
+	npm := exec.Command("npm", "install", "--no-save", "--no-audit", "--no-fund")
 	npm.Dir = "node"
 	output, err := npm.CombinedOutput()
 	require.NoError(t, err, "%s", output)

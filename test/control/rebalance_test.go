@@ -13,6 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/extended"
 )
 
 func setImportLimit(t *testing.T, cluster *clustertest.Cluster, shard int, bytesPerSecond uint64) {
@@ -112,6 +113,7 @@ func TestAutomaticModeSpreadsHotSlots(t *testing.T) {
 }
 
 func TestAutomaticModeWarnsOfASlotThatItCannotSplit(t *testing.T) {
+	extended.Require(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	traffic := startTraffic(t, cluster, []slot.ID{7})

@@ -12,11 +12,13 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/extended"
 )
 
 // TestDivergence writes new keys to one slot at 1.6 times the destination's import limit. The rates
 // are low enough for two cores; docs/migration.md has the command for 80,000 writes/s.
 func TestDivergence(t *testing.T) {
+	extended.Require(t)
 	t.Parallel()
 	const hotSlot, writesPerSecond, keysLimit, initialKeyCount, batchLength = 7, 1600, 1000, 2000, 32
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})

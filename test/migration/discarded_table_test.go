@@ -15,6 +15,7 @@ import (
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/extended"
 )
 
 // One follower has deleted the tables of an import, and the other still fetches them from the leader.
@@ -72,6 +73,7 @@ func TestShardSurvivesItsLeaderWhileAFollowerFetchesTables(t *testing.T) {
 }
 
 func TestFollowerKeepsTheTablesThatAPeerFetches(t *testing.T) {
+	extended.Require(t)
 	t.Parallel()
 	const id = 5
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})

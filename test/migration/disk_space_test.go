@@ -19,6 +19,7 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/extended"
 	"github.com/slotkv/slotkv/internal/tools/chaos/faulthook"
 )
 
@@ -171,6 +172,7 @@ func (c volumeCluster) readLog(node *clustertest.Process) string {
 }
 
 func TestShardRestartsOnExhaustedDisksAndFreesAnImport(t *testing.T) {
+	extended.Require(t)
 	t.Parallel()
 	cluster := startVolumeCluster(t)
 	hash, nodes := cluster.loadHash(5), cluster.ListShardNodes(1)
@@ -198,6 +200,7 @@ func TestShardRestartsOnExhaustedDisksAndFreesAnImport(t *testing.T) {
 }
 
 func TestReplicaIsRebuiltOnADiskThatHoldsOneCopy(t *testing.T) {
+	extended.Require(t)
 	t.Parallel()
 	cluster := startVolumeCluster(t)
 	// Staged tables leave no log whose truncation would free space, and are hard links to the old state.

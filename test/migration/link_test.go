@@ -16,6 +16,7 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/localcluster"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/extended"
 )
 
 // linkFailure drops the packets between two processes in one or both directions.
@@ -123,6 +124,7 @@ func TestMigrationSurvivesFailedLink(t *testing.T) {
 }
 
 func TestStatusShowsStuckMigration(t *testing.T) {
+	extended.Require(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	point := enableFailpoint(t, cluster, cluster.FindLeader(sourceShard), driver.StepSend, protocol.KindActivate)

@@ -18,6 +18,7 @@ import (
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/extended"
 )
 
 // largeHash is a hash of incompressible fields, large enough to travel as several staged tables.
@@ -73,6 +74,7 @@ func listStagedTables(t *testing.T, cluster *clustertest.Cluster, node *clustert
 // TestStagedTables moves one large key back and forth, and interrupts each migration after its
 // first table has committed.
 func TestStagedTables(t *testing.T) {
+	extended.Require(t)
 	t.Parallel()
 	const id = 5
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
@@ -135,6 +137,7 @@ func waitUntilTablesAreDeleted(t *testing.T, cluster *clustertest.Cluster) {
 }
 
 func TestLowImportLimitMovesASlotThatIsOnDisk(t *testing.T) {
+	extended.Require(t)
 	t.Parallel()
 	const id = 5
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})

@@ -9,12 +9,14 @@ import (
 
 	"github.com/slotkv/slotkv/internal/operator/backup"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/extended"
 	"github.com/slotkv/slotkv/internal/tools/chaos/faulthook"
 )
 
 const mebibyte = 1 << 20
 
 func TestRestoreStopsAtTheDiskReserveAndCanBeRepeated(t *testing.T) {
+	extended.Require(t)
 	t.Parallel()
 	forEachTransferPath(t, runFullDiskScenario)
 }
@@ -59,6 +61,7 @@ func runFullDiskScenario(t *testing.T, path transferPath) {
 
 // The shard's own data and log put it inside its reserve, so only the space that they give back decides.
 func TestRestoreIsRefusedOnlyIfItCannotFit(t *testing.T) {
+	extended.Require(t)
 	t.Parallel()
 	const valueCount = 60
 	cluster := clustertest.Create(t, clustertest.Options{MemoryBytes: 256 * mebibyte})

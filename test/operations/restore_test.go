@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/operator/backup"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/extended"
 )
 
 func TestInterruptedRestoreFencesEverySlotAndIsReported(t *testing.T) {
@@ -117,6 +118,7 @@ func TestBackupWithMoreScriptsThanOneShardAcceptsRestores(t *testing.T) {
 }
 
 func TestLongKeyNamesMigrateVerifyAndRestore(t *testing.T) {
+	extended.Require(t)
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	id, ctx := slot.HashKey([]byte("b")), t.Context()

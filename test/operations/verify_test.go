@@ -52,7 +52,7 @@ func TestVerifyReportsDivergedAndStoppedReplicas(t *testing.T) {
 
 	store, err := storage.Open(storage.Options{Directory: filepath.Join(c.GetDataDirectory(follower), "store")})
 	require.NoError(t, err)
-	store.Apply(storage.AppendPut(nil, 7, []byte("k12345planted"), []byte("in an owned slot")))
+	store.Apply(storage.AppendPut(nil, 7, []byte("k12345foreign"), []byte("in an owned slot")))
 	store.Apply(storage.AppendPut(nil, slot.Count-1, []byte("x"), []byte("in a slot of shard 1")))
 	store.FinishEntry(store.GetAppliedIndex())
 	require.NoError(t, store.Close())

@@ -3,7 +3,6 @@ package simulation
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"flag"
 	"fmt"
 	"maps"
@@ -15,14 +14,18 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/testutil/extended"
 	"github.com/slotkv/slotkv/internal/testutil/mutationtest"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
+
+var defaultScheduleCount = extended.ChooseCount(200, 2000)
 
 var (
 	replaySeed     = flag.Uint64("seed", 0, "run only this schedule, and print its trace")
@@ -35,8 +38,10 @@ var (
 )
 
 const (
-	// hangTimeout is real time. A schedule takes under a second, unless a goroutine loops without blocking.
-	hangTimeout = 2 * time.Minute
+	// maxCPUSeconds ends a schedule that loops. The others take about one.
+	maxCPUSeconds = 60
+	// scheduleNiceness leaves the processors to tests that run in real time.
+	scheduleNiceness = 19
 	// The lines of a trace that start with these are for the parent process.
 	violationPrefix, eventsPrefix = "VIOLATION: ", "EVENTS: "
 )
@@ -44,6 +49,8 @@ const (
 // TestMain runs one schedule if this is the binary of buildSimulation.
 func TestMain(m *testing.M) {
 	if simulator.IsActive() {
+		_ = syscall.Setrlimit(syscall.RLIMIT_CPU, &syscall.Rlimit{Cur: maxCPUSeconds, Max: maxCPUSeconds}) // It fails only above a lower limit.
+		_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, scheduleNiceness)                                 // Lowering a priority needs no privilege.
 		seed, _ := strconv.ParseUint(os.Args[1], 10, 64)
 		runSchedule(seed, os.Args[2])
 		os.Exit(0)
@@ -66,9 +73,7 @@ func executeSchedule(binaryPath, profileName string, seed uint64) scheduleResult
 		return scheduleResult{seed: seed, err: err}
 	}
 	defer os.RemoveAll(directory)
-	ctx, cancel := context.WithTimeout(context.Background(), hangTimeout)
-	defer cancel()
-	process := exec.CommandContext(ctx, binaryPath, fmt.Sprint(seed), profileName)
+	process := exec.Command(binaryPath, fmt.Sprint(seed), profileName)
 	process.Dir, process.Env = directory, simulator.Environment
 	// A file, unlike a pipe, costs the parent no wakeup for each line.
 	traceFile, err := os.Create(directory + "/trace")
@@ -79,7 +84,7 @@ func executeSchedule(binaryPath, profileName string, seed uint64) scheduleResult
 	process.Stdout, process.Stderr = traceFile, traceFile
 	runErr := process.Run()
 	trace, err := os.ReadFile(traceFile.Name())
-	return scheduleResult{seed, string(bytes.ReplaceAll(trace, []byte(directory), nil)), cmp.Or(ctx.Err(), runErr, err)}
+	return scheduleResult{seed, string(bytes.ReplaceAll(trace, []byte(directory), nil)), cmp.Or(runErr, err)}
 }
 
 var directoryCount atomic.Int64

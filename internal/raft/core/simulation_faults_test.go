@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/extended"
 )
 
 var (
@@ -17,10 +19,9 @@ var (
 	isSerial      = flag.Bool("serial", false, "run the schedules one at a time")
 )
 
-const (
-	defaultScheduleCount = 2000
-	faultsPerSchedule    = 14
-)
+var defaultScheduleCount = extended.ChooseCount(400, 2000)
+
+const faultsPerSchedule = 14
 
 // faultInjector damages the disks of a minority only, which is the limit of the guarantees.
 type faultInjector struct {

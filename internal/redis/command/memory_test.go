@@ -23,6 +23,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/command/commandtest"
 	"github.com/slotkv/slotkv/internal/storage/storagetest"
+	"github.com/slotkv/slotkv/internal/testutil/extended"
 )
 
 func TestScriptsAndSortsDrawFromTheMemoryBudget(t *testing.T) {
@@ -161,6 +162,7 @@ func storeAuditedValues(executor *commandtest.Executor) (keys []string) {
 }
 
 func TestEveryCommandStaysWithinTheMemoryBudget(t *testing.T) {
+	extended.Require(t)
 	// The slack is the garbage between two samples.
 	const budgetBytes, slackBytes = 2 << 20, 16 << 20
 	executor := commandtest.NewExecutor(t)

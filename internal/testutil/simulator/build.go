@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 
 	"github.com/slotkv/slotkv/internal/testutil/mutationtest"
@@ -88,6 +89,7 @@ func patchSystemAccess(o mutationtest.Overlay, library string) error {
 		o.Prepend(library+"/net/dial.go", "return SimulationListen(address)", "Listen"),
 		o.Prepend(library+"/os/proc.go", "if SimulationExit != nil { SimulationExit(code) }", "Exit"),
 		o.Prepend(library+"/os/exec.go", "return 1", "Getpid"),
+		o.Prepend(library+"/syscall/zsyscall_linux_"+runtime.GOARCH+".go", "return nil", "Getrusage"),
 		o.Prepend(library+"/os/signal/signal.go", "return", "Notify"),
 		o.Prepend(library+"/os/file.go",
 			`if len(name) > 5 && (name[:6] == "/proc/" || name[:5] == "/sys/") { return nil, &PathError{Op: "open", Path: name, Err: ErrNotExist} }`, "OpenFile"),

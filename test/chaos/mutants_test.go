@@ -20,16 +20,16 @@ import (
 	"github.com/slotkv/slotkv/internal/tools/chaos"
 )
 
-// A round nearly always catches its bug. The further ones are for a machine too busy to make progress in one.
-var roundCount = flag.Int("rounds", 6, "runs within which each planted bug must be caught")
+// A round nearly always catches its mutant. The further ones are for a machine too busy to make progress in one.
+var roundCount = flag.Int("rounds", 6, "runs within which each mutant must be caught")
 
-// roundTimeout ends a round whose bug prevents the cluster's recovery.
+// roundTimeout ends a round whose mutant prevents the cluster's recovery.
 const roundTimeout = 30 * time.Second
 
-var plantedBugs = map[string]struct {
+var mutants = map[string]struct {
 	file         string
 	replacements []string
-	// faults are the ones that can expose the bug.
+	// faults are the ones that can expose the mutant.
 	faults string
 }{
 	"no read quorum": {"internal/raft/core/leader_term.go", []string{
@@ -51,11 +51,11 @@ var plantedBugs = map[string]struct {
 	"an old disk is trusted": {"internal/raft/raftlog/durability_marker.go", []string{"{ return l.freshness }", "{ return FreshnessProven }"}, "old-disk"},
 }
 
-func TestChaosCatchesPlantedBugs(t *testing.T) {
-	for name, bug := range plantedBugs {
+func TestChaosCatchesMutants(t *testing.T) {
+	for name, mutant := range mutants {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			overlay := mutationtest.WriteOverlay(t, filepath.Join(clustertest.GetModuleDirectory(), bug.file), bug.replacements...)
+			overlay := mutationtest.WriteOverlay(t, filepath.Join(clustertest.GetModuleDirectory(), mutant.file), mutant.replacements...)
 			binary := filepath.Join(t.TempDir(), "slotkv")
 			build := exec.Command("go", "build", "-tags", "failpoints", "-overlay", overlay, "-o", binary, "./cmd/slotkv")
 			build.Dir = clustertest.GetModuleDirectory()
@@ -63,7 +63,7 @@ func TestChaosCatchesPlantedBugs(t *testing.T) {
 			require.NoError(t, err, "%s", output)
 
 			for round := 1; round <= *roundCount; round++ {
-				violations, err := runWorstCase(t, binary, bug.faults)
+				violations, err := runWorstCase(t, binary, mutant.faults)
 				// A crash or a timeout does not count: the history must show a wrong answer.
 				if index := slices.IndexFunc(violations, func(text string) bool { return strings.Contains(text, "not linearizable") }); index >= 0 {
 					require.Error(t, err, "the exit code must show the violation")
@@ -71,12 +71,12 @@ func TestChaosCatchesPlantedBugs(t *testing.T) {
 					return
 				}
 			}
-			require.Fail(t, "the bug was not caught", "%d rounds", *roundCount)
+			require.Fail(t, "the mutant was not caught", "%d rounds", *roundCount)
 		})
 	}
 }
 
-func TestWorstCaseFaultsCauseNoViolationWithoutBug(t *testing.T) {
+func TestWorstCaseFaultsCauseNoViolationWithoutMutant(t *testing.T) {
 	clustertest.RequireSuccess(t, "chaos", "--worst-case", "--dir", t.TempDir(), "--shards", "2", "--rate", "500",
 		"--duration", "0", "--min-faults", "6", "--faults", "stale-leader,power-loss,old-disk")
 }

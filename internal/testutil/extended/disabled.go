@@ -1,0 +1,6 @@
+//go:build !extended
+
+package extended
+
+// IsEnabled reports whether the build has the tag.
+const IsEnabled = false

@@ -1,5 +1,0 @@
-//go:build !extended
-
-package simulation
-
-const defaultScheduleCount = 200
