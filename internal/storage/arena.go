@@ -20,6 +20,7 @@ const (
 	// segment holds one record of a quarter of maxSegmentBytes.
 	maxRecordCacheBytes  = 64 << 30
 	directoryBlockLength = 1024
+	maxSpareSegments     = 8
 )
 
 // segment is an append-only block of records and the unit of eviction. It
@@ -46,12 +47,11 @@ type arena struct {
 	// directory holds the segments by ID, densely, because every lookup reads it.
 	directory [1 << (addressBits - offsetBits) / directoryBlockLength]*[directoryBlockLength]segment
 
-	mutex        sync.Mutex
-	lastID       address
-	evictable    []*segment // only durable records; oldest first
-	spare        []*segment // unused, with data of segmentBytes
-	vacant       []*segment // unused, without data
-	unusedRegion []byte
+	mutex     sync.Mutex
+	lastID    address
+	evictable []*segment // only durable records; oldest first
+	spare     []*segment // unused, with data of segmentBytes
+	vacant    []*segment // unused, without data
 }
 
 func newArena(limits memoryLimits) *arena {
@@ -75,9 +75,7 @@ func (a *arena) getExcessBytes() int64 { return a.usedBytes.Load() - a.capacityB
 func (a *arena) allocateSegment(size int, allocatorID uint64) *segment {
 	a.usedBytes.Add(int64(size))
 	allocated := a.takeUnusedSegment(size)
-	if allocated.data == nil && size == a.segmentBytes {
-		allocated.data = a.mapSegment()
-	} else if allocated.data == nil {
+	if allocated.data == nil {
 		allocated.data = make([]byte, size)
 	}
 	allocated.usedBytes, allocated.allocatorID = 0, allocatorID
@@ -129,7 +127,7 @@ func (a *arena) takeEvictableSegment() *segment {
 func (a *arena) recycleSegment(target *segment) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(target.data) == a.segmentBytes {
+	if len(target.data) == a.segmentBytes && len(a.spare) < maxSpareSegments {
 		a.spare = append(a.spare, target)
 		return
 	}

@@ -85,6 +85,5 @@ func divideMemoryBudget(budgetBytes int64) memoryLimits {
 // EstimateOffHeapBytes returns the part of a Store's memory budget that the Go
 // runtime does not account for: the block cache with its fragmentation.
 func EstimateOffHeapBytes(budgetBytes int64) int64 {
-	limits := divideMemoryBudget(budgetBytes)
-	return limits.blockCacheBytes*3/2 + limits.recordCacheBytes*97/100
+	return divideMemoryBudget(budgetBytes).blockCacheBytes * 3 / 2
 }
