@@ -80,8 +80,10 @@ func (t *Txn) LoadGroupIfDue(groupHash uint64, getRange func() (lower, upper []b
 	}
 	start := time.Now()
 	lower, upper := getRange()
-	maxBytes := count * loadedBytesPerMiss
-	if store.disk.estimateBytes(appendDiskKey(nil, t.slot, lower), appendDiskUpperBound(nil, t.slot, upper)) <= int64(maxBytes) {
+	// disk.estimateBytes would also release replaced tables, which takes too long for a command.
+	storedBytes, err := store.disk.pointReader.EstimateBytes(store.disk.database, appendDiskKey(nil, t.slot, lower), appendDiskUpperBound(nil, t.slot, upper))
+	store.disk.checkTableRead("estimate size", err)
+	if maxBytes := count * loadedBytesPerMiss; storedBytes <= int64(maxBytes) {
 		// The estimate is of compressed data.
 		store.loadRange(t.slot, lower, upper, 2*maxBytes)
 	}
