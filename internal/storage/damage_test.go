@@ -79,6 +79,9 @@ func TestUnreadableTableIsCorruption(t *testing.T) {
 	require.ErrorIs(t, store.disk.scrubTables(t.Context(), 0), ErrCorruption)
 	require.Panics(t, func() { store.Get(0, makeNumberedKey(0)) })
 	require.ErrorIs(t, reported, ErrCorruption)
+	reported = nil
+	require.Panics(t, func() { store.loadRange(0, nil, nil, 1) })
+	require.ErrorIs(t, reported, ErrCorruption)
 }
 
 // It runs on the operating system's file system, which may have direct I/O.
