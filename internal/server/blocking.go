@@ -46,9 +46,8 @@ func (c *client) unblock() {
 
 func (c *client) resumeBlocked() {
 	// An element popped for a client that has gone would be lost.
-	c.socket.readAhead()
-	if c.socket.readError != nil {
-		c.replies.isClosing = true
+	if err := c.socket.checkDisconnect(); err != nil {
+		c.replies.closeOnError(err)
 		return
 	}
 	if c.blocked.retry(c.blocked.wakeTimer != nil && !time.Now().Before(c.blocked.deadline)) {

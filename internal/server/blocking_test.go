@@ -2,9 +2,12 @@ package server
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/membudget"
 )
 
 func (s *testShard) waitForBlockedClients(count int) {
@@ -121,4 +124,36 @@ func TestStalledWaiterDelaysItsSlotOnlyOnce(t *testing.T) {
 	waiters.join(&keyWaiter{operation: operation{route: route{slot: slotOfB, hasSlot: true}}, keys: []queueKey{{key: "{b}list"}}})
 	s.connect().requireExchange("SET {b}k 1", "+OK")
 	require.Zero(t, waiters.readyCount.Load())
+}
+
+// The input behind the blocked commands is several times the budget, and only a push can end their waits.
+func TestInputOfBlockedClientsStopsNoOtherClient(t *testing.T) {
+	const clientCount = 200
+	s := startTestShard(t, Config{ClientMemoryBytes: 1 << 20})
+	server, pusher := s.findLeader().server, s.connect()
+	var clients []*testClient
+	for range clientCount {
+		client := s.connect()
+		client.send("BLPOP {b}queue 0")
+		clients = append(clients, client)
+	}
+	s.waitForBlockedClients(clientCount)
+	for _, client := range clients {
+		client.send("ECHO " + strings.Repeat("v", inputBufferBytes+1000))
+	}
+	waitUntil(t, "input is read ahead", server.bufferBudget.IsUnderPressure)
+	pusher.requireExchange("PING", "+PONG")
+	pusher.requireExchange("INCR {b}k", ":1")
+	require.False(t, server.bufferBudget.IsExceeded())
+
+	// The pressure lasts, so the end of the input stays unread.
+	others := membudget.Reservation{Budget: &server.bufferBudget}
+	others.Grow(1 << 19)
+	defer others.Release()
+	for _, client := range clients[1:] {
+		require.NoError(t, client.conn.Close())
+	}
+	s.waitForBlockedClients(1)
+	pusher.requireExchange("RPUSH {b}queue element", ":1")
+	clients[0].requireReplies("*2 $8 {b}queue $7 element")
 }

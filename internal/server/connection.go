@@ -106,8 +106,7 @@ func (c *connection) advance() {
 		}
 		c.socket.collectReadiness()
 		if c.client.blocked != nil && c.socket.hasUnreadInput() {
-			c.socket.readAhead()
-			replies.closeOnError(c.socket.readError)
+			replies.closeOnError(c.socket.checkDisconnect())
 		}
 		switch {
 		case replies.isClosing:

@@ -29,6 +29,9 @@ const (
 	stallTimeout = time.Minute
 	// stalledConnectionBytes estimates the stack and the batch that a blocked write holds.
 	stalledConnectionBytes = 32 << 10
+	// probeBytes are read ahead under pressure. A blocked client keeps them for good, so those of all
+	// connections must not pause the scheduler.
+	probeBytes = 256
 )
 
 // errWouldBlock is temporary, so a tls.Conn can resume reading after it.
@@ -210,7 +213,7 @@ func (s *socket) readKernel(buffer []byte) (int, error) {
 }
 
 // readAhead moves the kernel's input to the backlog while it fits the budget. It
-// always attempts one read for an empty backlog, which reveals a disconnect.
+// always attempts one read for an empty backlog, which reveals whether there is input.
 func (s *socket) readAhead() {
 	if !s.mayReadAhead {
 		return
@@ -218,14 +221,28 @@ func (s *socket) readAhead() {
 	chunk := inputPool.Get().(*[inputBufferBytes]byte)
 	defer inputPool.Put(chunk)
 	s.isDrained = false
-	for !s.memory.Budget.IsUnderPressure() || len(s.backlog) == 0 {
-		count, err := s.readKernel(chunk[:])
+	for {
+		space := chunk[:]
+		if s.memory.Budget.IsUnderPressure() {
+			if space = space[:probeBytes]; len(s.backlog) > 0 {
+				return
+			}
+		}
+		count, err := s.readKernel(space)
 		if err != nil {
 			return
 		}
 		s.memory.Grow(count)
 		s.backlog = append(s.backlog, bytes.Clone(chunk[:count]))
 	}
+}
+
+// checkDisconnect returns an error if the client has closed the connection, even behind input that stays unread.
+func (s *socket) checkDisconnect() error {
+	if s.readAhead(); s.readError == nil && !s.isDrained && hasPeerClosed(s.descriptor) {
+		return io.EOF
+	}
+	return s.readError
 }
 
 // hasUnreadInput reports whether Read may have a result that readiness will not announce.

@@ -60,6 +60,17 @@ func sendAvailable(descriptor int, data []byte) (total int, err error) {
 	return total, nil
 }
 
+// hasPeerClosed reports an end of file or a reset, whatever input precedes it.
+func hasPeerClosed(descriptor int) bool {
+	request, timeout := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLRDHUP}, unix.Timespec{}
+	for {
+		count, _, errno := syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+		if errno != syscall.EINTR {
+			return errno == 0 && count > 0
+		}
+	}
+}
+
 // limitUnsentBytes bounds the data that the kernel queues beyond the peer's
 // window. A byteCount of 0 restores the system's default.
 func limitUnsentBytes(descriptor, byteCount int) {
