@@ -48,6 +48,8 @@ type testNode struct {
 type testShard struct {
 	t     testing.TB
 	nodes []*testNode
+	// applyMutex stops the replicas at the next marker while it is locked.
+	applyMutex sync.RWMutex
 }
 
 // fixedOwnership grants localSlots without a log entry.
@@ -97,6 +99,10 @@ func startReplicas(t testing.TB, config Config, replicaCount, tickFactor int) *t
 		node := &testNode{view: topology.NewView(identity), address: identity.ClientAddress, peerAddress: identity.PeerAddress}
 		node.shard = shard.New(shard.Config{
 			Store: storagetest.NewStore(t), Endpoint: endpoint, Logger: logger,
+			OnMarker: func(uint64, []byte) {
+				s.applyMutex.RLock()
+				defer s.applyMutex.RUnlock()
+			},
 			OnLeaderChange: func(leader string, term uint64) { node.view.ObserveLeader(localID, leader, term) },
 		})
 		config.View, config.Shard, config.Logger = node.view, func() *shard.Shard { return node.shard }, logger

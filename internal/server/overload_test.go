@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -85,6 +86,43 @@ func TestFewRequestsWaitOutACongestionAndKeylessOnesPass(t *testing.T) {
 	require.EqualValues(t, 1, server.GetStats().QueuedClients)
 	stalled.Release()
 	writer.requireReplies(":1")
+}
+
+func TestWritesWaitForABacklogBeyondTheLimitOfAHold(t *testing.T) {
+	s := startTestShard(t, Config{})
+	node, writer := s.findLeader(), s.connect()
+	leader := node.shard.GetLeader()
+	s.applyMutex.Lock()
+	resumeApply := sync.OnceFunc(s.applyMutex.Unlock)
+	defer resumeApply()
+	lastIndex := node.shard.GetReplica().GetStatus().CommitIndex
+	go func() { _, _ = leader.ProposeMarker(t.Context(), nil) }() // Only its effect on the apply matters.
+	waitUntil(t, "the marker is committed", func() bool { return node.shard.GetReplica().GetStatus().CommitIndex > lastIndex })
+	for index := range 100 {
+		s.connect().send(fmt.Sprint("SET {b}", index, " ", strings.Repeat("v", 50_000)))
+	}
+	waitUntil(t, "the effects are backlogged", leader.IsBacklogged)
+
+	writer.send("INCR {c}k")
+	time.Sleep(max(scheduler.MaxWait, shard.MaxHold))
+	waitUntil(t, "the write is queued", func() bool { return node.server.GetStats().QueuedClients > 0 })
+	resumeApply()
+	writer.requireReplies(":1")
+}
+
+func TestPipelineUnderMemoryPressureIsAnsweredInSmallBatches(t *testing.T) {
+	const limitBytes = 8 << 20
+	s, value := startTestShard(t, Config{ClientMemoryBytes: limitBytes}), strings.Repeat("m", 10_000)
+	client, node := s.connect(), s.findLeader()
+	client.requireExchange("SET {b}medium "+value, "+OK")
+	stalled := membudget.Reservation{Budget: &node.server.bufferBudget}
+	stalled.Grow(limitBytes + 1)
+	defer stalled.Release()
+	unlock := holdLocks(t, node, shard.Request{Slot: slotOfC, Key: []byte("{c}"), IsWrite: true})
+	client.send("GET {b}medium", "INCR {c}last")
+	client.requireReplies("$10000 " + value)
+	unlock()
+	client.requireReplies(":1")
 }
 
 func TestSmallRequestsPassLargeRepliesThatWaitForMemory(t *testing.T) {
