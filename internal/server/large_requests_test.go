@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -79,4 +80,19 @@ func TestConcurrentLargeTransactionsAllCommit(t *testing.T) {
 		client.requireReplies(slices.Repeat([]string{queued}, commandCount)...)
 		client.requireReplies(fmt.Sprint("*", commandCount, strings.Repeat(" +OK", commandCount)))
 	}
+}
+
+// The kernel announces the reset only once, before the node reads the input that precedes it.
+func TestResetBehindAnIncompleteRequestClosesTheConnection(t *testing.T) {
+	const limitBytes = 8 << 20
+	s := startTestShard(t, Config{ClientMemoryBytes: limitBytes})
+	client, server, claim := s.connect(), s.findLeader().server, &scheduler.Claim{}
+	require.True(t, server.memory.Request(claim, limitBytes))
+	client.sendRaw("*3\r\n$3\r\nSET\r\n$4\r\n{b}k\r\n$2000000\r\n" + strings.Repeat("v", inputBufferBytes+1000))
+	waitUntil(t, "the rest of the request waits in the socket", func() bool { return server.memory.CountWaiters() == 1 })
+	require.NoError(t, client.conn.(*net.TCPConn).SetLinger(0))
+	require.NoError(t, client.conn.Close())
+	s.connect().requireExchange("PING", "+PONG")
+	server.memory.Release(claim)
+	waitUntil(t, "the connection is closed", func() bool { return len(server.listClients()) == 1 })
 }

@@ -77,8 +77,14 @@ func (p *poller) poll() {
 			ready[index] = p.connections[event.Fd]
 		}
 		p.mutex.RUnlock()
-		for _, c := range ready[:count] {
-			if c != nil && c.socket.signal(socketReady) {
+		for index, c := range ready[:count] {
+			if c == nil {
+				continue
+			}
+			if events[index].Events&(unix.EPOLLERR|unix.EPOLLHUP) != 0 {
+				c.socket.mayBeReset.Store(true)
+			}
+			if c.socket.signal(socketReady) {
 				c.advance()
 			}
 		}

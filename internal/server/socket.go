@@ -62,6 +62,9 @@ type socket struct {
 	// will signal readiness, after which collectReadiness clears it. It saves the read that would
 	// fail with EAGAIN.
 	isDrained bool
+	// mayBeReset makes reads continue until one fails, because the kernel reports no input before a reset.
+	// The poller sets it before it signals.
+	mayBeReset atomic.Bool
 	// handshakeDeadline, if set, makes Read wait, because a TLS handshake cannot be resumed.
 	handshakeDeadline time.Time
 	readError         error
@@ -196,7 +199,7 @@ func (s *socket) readKernel(buffer []byte) (int, error) {
 		count, isDrained, err := s.receiver.receive(s.descriptor, buffer)
 		switch {
 		case err == nil && count > 0:
-			s.isDrained = isDrained
+			s.isDrained = isDrained && !s.mayBeReset.Load()
 			return count, nil
 		case err == nil:
 			s.readError = io.EOF
