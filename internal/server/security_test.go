@@ -47,8 +47,9 @@ func TestRolesLimitCommands(t *testing.T) {
 	reader.requireExchange(
 		"AUTH read-only "+passwords[auth.RoleReadOnly], "+OK",
 		"MULTI", "+OK", "SET {b}k 1", "-NOPERM User read-only has no permissions to run the 'set' command", "EXEC", execAbort,
-		"AUTH operator "+passwords[auth.RoleOperator], "+OK",
 	)
+	// The log names only the slowest command of a pipeline.
+	reader.requireExchange("AUTH operator "+passwords[auth.RoleOperator], "+OK")
 	slowLog := reader.call("SLOWLOG GET -1")
 	require.Contains(t, slowLog, "AUTH")
 	for _, password := range passwords {
