@@ -112,7 +112,7 @@ func (c *connection) advance() {
 		case replies.isClosing:
 			go c.close()
 		case c.prepareInput():
-			c.server.scheduler.Add(&c.ticket, c.classifyInput())
+			c.queueTurn(c.classifyInput())
 		case c.socket.hasEvent(socketWoken):
 			c.socket.onWake()
 		case replies.isClosing || len(c.socket.unsent) > 0 || !c.socket.tryRelease():

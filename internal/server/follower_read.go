@@ -2,9 +2,11 @@ package server
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -17,6 +19,51 @@ type followerReadState struct {
 }
 
 func (s *followerReadState) clearBarrier() { s.barrier = shard.ReadBarrier{} }
+
+// readGroups holds the connections that wait for a read barrier before their turn. They occupy no worker, and one
+// goroutine queues all that share a barrier.
+type readGroups struct {
+	mutex sync.Mutex
+	// byBarrier is indexed by the channel that the barrier closes.
+	byBarrier map[<-chan struct{}][]pendingTurn
+}
+
+type pendingTurn struct {
+	ticket *scheduler.Ticket
+	class  scheduler.Class
+}
+
+// queueTurn passes the connection to the scheduler.
+func (c *connection) queueTurn(class scheduler.Class) {
+	state, server := &c.client.followerReads, c.server
+	if state.isEnabled && class != scheduler.Keyless && state.barrier == (shard.ReadBarrier{}) {
+		if local := server.config.Shard(); local != nil && !local.IsLeader() && local.OwnsSlot(class.Slot) {
+			var done <-chan struct{}
+			state.barrier, done = local.RequestReadBarrier()
+			server.readGroups.add(server.scheduler, pendingTurn{&c.ticket, class}, done)
+			return
+		}
+	}
+	server.scheduler.Add(&c.ticket, class)
+}
+
+func (g *readGroups) add(turns *scheduler.Scheduler, turn pendingTurn, done <-chan struct{}) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.byBarrier[done] = append(g.byBarrier[done], turn); len(g.byBarrier[done]) > 1 {
+		return
+	}
+	go func() {
+		<-done
+		g.mutex.Lock()
+		group := g.byBarrier[done]
+		delete(g.byBarrier, done)
+		g.mutex.Unlock()
+		for _, turn := range group {
+			turns.Add(turn.ticket, turn.class)
+		}
+	}()
+}
 
 func newReadModeHandler(isEnabled bool) func(*client, [][]byte) error {
 	return func(c *client, _ [][]byte) error {

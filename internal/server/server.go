@@ -101,6 +101,7 @@ type Server struct {
 	bufferBudget membudget.Budget
 	watchBudget  membudget.Budget
 	replyGroups  replyGroups
+	readGroups   readGroups
 	// sharedWrites has room for every connection, each of which is in it at most once.
 	sharedWrites chan *connection
 	stopWorkers  func()
@@ -141,6 +142,7 @@ func New(config Config) (*Server, error) {
 		sharedWrites: make(chan *connection, config.MaxClients),
 		connections:  map[int64]*client{},
 		replyGroups:  replyGroups{byCommit: map[<-chan struct{}]*replyGroup{}},
+		readGroups:   readGroups{byBarrier: map[<-chan struct{}][]pendingTurn{}},
 		waiters:      waiterQueues{byKey: map[queueKey][]*keyWaiter{}, readyBySlot: map[slot.ID]map[*keyWaiter]chan struct{}{}},
 		channels:     channelRegistry{byChannel: map[string]map[*client]struct{}{}},
 	}

@@ -24,11 +24,17 @@ const (
 
 var errNeedsLeader = errors.New("only the leader can answer the request")
 
-// ReadBarrier proves that a follower has applied every commit up to some moment. It serves the reads that had arrived
-// by then, so a pipeline needs one round trip to the leader. The zero value proves nothing.
+// ReadBarrier waits until a follower has applied every commit up to some moment. It serves the reads that had arrived
+// by then, so a pipeline needs one round trip to the leader. The zero value serves none.
 type ReadBarrier struct {
 	shard *Shard
 	round *replica.ReadRound
+}
+
+// RequestReadBarrier returns a barrier for the reads that have arrived, and a channel that is closed when it needs no more waiting.
+func (s *Shard) RequestReadBarrier() (ReadBarrier, <-chan struct{}) {
+	round := s.GetReplica().JoinReadRound()
+	return ReadBarrier{s, round}, round.Done
 }
 
 // followerRead is the command.Host of a read on a follower. It takes no lock: the store aborts it if an entry
@@ -48,14 +54,14 @@ var followerReadPool = sync.Pool{New: func() any { return new(followerRead) }}
 // OwnsSlot reports whether the shard owns slot id as of this replica's applied index.
 func (s *Shard) OwnsSlot(id slot.ID) bool { return s.slots.Load().owned.Contains(id) }
 
-// ExecuteOnFollower runs a request that changes nothing, and whose reply needs no commit future. It sets barrier if that
-// is zero. With a status other than Executed, needsLeader means that the leader could answer at once, and
+// ExecuteOnFollower runs a request that changes nothing, and whose reply needs no commit future. It replaces a barrier
+// that serves no read, and must not get one that still waits. With a status other than Executed, needsLeader means that the leader could answer at once, and
 // otherwise Execute knows where the request belongs.
 func (s *Shard) ExecuteOnFollower(c *command.Context, r *Request, barrier *ReadBarrier) (result Result, needsLeader bool) {
 	if roles := s.slots.Load(); !roles.owned.Contains(r.Slot) && !roles.importing.Contains(r.Slot) {
 		return Result{Status: NotOwner}, false
 	}
-	if barrier.shard != s {
+	if barrier.shard != s || barrier.round.Outcome != replica.ReadAllowed {
 		round := s.waitForReadRound(r)
 		if round.Outcome != replica.ReadAllowed {
 			return Result{Status: NotLeader}, round.Outcome == replica.ReadRefused
@@ -91,8 +97,8 @@ func (s *Shard) waitForReadRound(r *Request) *replica.ReadRound {
 	start, deadline := time.Now(), r.Arrival.Add(maxFollowerReadHold)
 	defer func() { r.Waits.Commit += time.Since(start) }()
 	for {
-		round := s.GetReplica().WaitForReadRound()
-		if round.Outcome != replica.ReadInterrupted || s.election.Load().isIsolated || s.getStatusWithoutLeaderTerm() == Unavailable ||
+		round := s.GetReplica().JoinReadRound()
+		if <-round.Done; round.Outcome != replica.ReadInterrupted || s.election.Load().isIsolated || s.getStatusWithoutLeaderTerm() == Unavailable ||
 			!s.AwaitLeader(deadline) || s.IsLeader() || time.Now().After(deadline) {
 			return round
 		}

@@ -12,13 +12,11 @@ const (
 	ReadRefused     = core.ReadRefused
 )
 
-// WaitForReadRound waits, for at most 400 ms, until this follower has applied every commit that precedes the call.
-func (r *Replica) WaitForReadRound() *ReadRound {
+// JoinReadRound returns a round that ends, within 400 ms, once this follower has applied every commit that precedes the call.
+func (r *Replica) JoinReadRound() *ReadRound {
 	r.mutex.Lock()
-	round := r.node.JoinReadRound()
-	r.finishStep()
-	<-round.Done
-	return round
+	defer r.finishStep()
+	return r.node.JoinReadRound()
 }
 
 // IsStopped reports whether the replica has been closed or has failed. Its state machine may then be incomplete.
