@@ -43,6 +43,12 @@ var mutants = []mutant{
 	{"a command overtakes a dropped predecessor", "failover", reordering, []edit{{"server/execute.go", "future.IsResolved() && future.Wait() != shard.Confirmed", "future.IsResolved() && false"}}},
 	{"an overtaken command is redirected", "failover", reordering, []edit{{"server/outcome.go", "index < lastExecutedIndexes[reply.route.slot]", "index < 0"}}},
 	{"a replica with a missing table serves while it stops", "missing tables", wrongAnswer, []edit{{"migration/driver/table_fetch.go", "d.shard.GetReplica().Stop()", ""}}},
+	{"a follower reuses a barrier for later input", "follower reads", wrongAnswer, []edit{{"server/connection.go", "c.client.followerReads.clearBarrier()", ""}}},
+	{"a follower reads during an apply", "follower reads", wrongAnswer, []edit{{"storage/isolated_read.go", "lastIndex > t.isolation.index", "lastIndex > math.MaxInt"}}},
+	{"a follower reads a spilled transaction", "follower reads", wrongAnswer, []edit{{"shard/follower_read.go", "c.HasSpilledEffects() ||", ""}}},
+	{"a follower reads a lost slot", "follower reads", wrongAnswer, []edit{
+		{"shard/follower_read.go", " || !s.OwnsSlot(r.Slot)", ""}, {"shard/follower_read.go", "!roles.owned.Contains(r.Slot) &&", "false &&"},
+	}},
 	{"watches outlive their term", "watch", wrongAnswer, []edit{
 		{"shard/leader.go", "l.slots[id].watches.Load().notifyAll()", ""},
 		{"shard/leader.go", "\tl.runSweeper()\n", "\tl.runSweeper()\n\tfor id := range l.slots { l.slots[id].watches.Load().notifyAll() }\n"},

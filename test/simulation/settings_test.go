@@ -26,6 +26,8 @@ type settings struct {
 	// largeShare of the values exceed the thresholds of several entries.
 	largeShare, readShare float64
 	minWatchDuration      time.Duration
+	// allUseReplicas replaces the random choice of the clients that read from followers.
+	allUseReplicas bool
 	// flushes allows FLUSHALL, after which any key may be missing.
 	flushes bool
 
@@ -142,6 +144,14 @@ var profiles = map[string]func(*settings){
 		s.flushes, s.faults, s.migrates = false, nil, false
 		s.activities = []activity{(*workload).recreateAnchor, (*workload).scanKeys, (*workload).scanKeys}
 		s.pauseFocus, s.focusShare = []string{"storage"}, 0.2
+	},
+	"follower reads": func(s *settings) {
+		s.useOneSlot(simulator.Choose(movingSlots...))
+		s.groupSlots, s.clientCount, s.allUseReplicas, s.flushes = s.groupSlots[:1], 6, true, false
+		s.generators, s.largeShare = selectGenerators("MSET", "SET", simulator.Choose("HSET", "expiry")), simulator.Choose(0, 0.7)
+		s.activities = []activity{(*workload).sendOperation, (*workload).sendReads}
+		s.faults = []fault{simulator.Choose(cutoverFault, isolationFault, suspensionFault, transferFault)}
+		s.pauseFocus, s.focusShare = []string{simulator.Choose("storage.(*Txn)", "storage.(*cacheWriter)", "shard.")}, 0.2
 	},
 	"flush": func(s *settings) {
 		s.useOneSlot(dataSlots[2])

@@ -1,0 +1,43 @@
+# Linearizable reads from followers
+
+## The problem
+
+Two of a shard's three machines served no read. Followers redirected reads even after `READONLY`, so ioredis with
+`scaleReads: "slave"` failed 200 of 200 reads: after `MOVED` it tries a replica again.
+
+## Getting the read index
+
+| Option | Verdict |
+| --- | --- |
+| The Raft library's forwarded `ReadIndex` | Not built. The leader runs a round of heartbeats for it, so a read takes two round trips. |
+| A peer method outside Raft's stream | Not built. The core's simulation would not cover it, and the commit would reach an idle follower up to 200 ms later. |
+| **A request that counts as the heartbeat response** | Chosen. A follower that is still in the leader's term and that leader are a quorum of three. The answer shares a packet with the deferred announcement of the commit. |
+
+One request is in flight, and the reads that arrive meanwhile share the next. A learner, or a follower among four voters during a replacement, is no quorum
+with the leader and forwards its reads.
+
+## Reading while entries apply
+
+On a leader, tag locks and the overlay hide the apply. A follower has neither, and effects do not name their tags.
+
+| Option | Verdict |
+| --- | --- |
+| A lock for each slot, shared with the apply | Not built. One disk read would delay the whole log, and with it every other read. |
+| A sequence number for each slot | Not built. A hot slot changes every 1.5 ms, and a login takes 9 ms. |
+| Keeping old values for running reads | Not built. An apply would have to read the disk. |
+| **The index of the last write to each key prefix** | Chosen. It is the validation of the TL2 transactional memory: the apply records before it writes, and a read compares after it has read. The table has 32,768 elements. |
+
+A read that aborts four times is forwarded. So is one that would write. That includes a read of an expired key, because
+only a logged deletion keeps the key from reappearing under a leader with a slower clock.
+
+## What the checks found
+
+- **Forwarding first followed a slot to its new owner.** The history's ownership check reported answers from a shard that had lost the
+  slot. The values were current, but the client never learned the map. A follower now forwards only to its own leader.
+- **A stopped replica releases reads that wait for a missing table.** A leader's reply then fails its confirmation. A follower confirms before it reads,
+  so it checks afterwards that it still runs.
+- **node-redis with `useReplicas` hung for good after a leader was killed.** It refreshes its map after 5 s, and connects without a limit to each replica in it. A
+  dead node stayed listed for 6 s. It is now marked down after 3 s if its leader has lost it too. A refresh in those 3 s still hangs.
+- **The first tests on real processes did not notice the removal of the validation,** because reads run just after the apply that they have waited for. A
+  test now commits a write in the middle of a read, and the simulation has a mutant for it.
+- Random schedules of the Raft core did not catch a follower that answers without being a quorum. That needs five voters, and has a scenario.
