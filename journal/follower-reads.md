@@ -41,3 +41,14 @@ only a logged deletion keeps the key from reappearing under a leader with a slow
 - **The first tests on real processes did not notice the removal of the validation,** because reads run just after the apply that they have waited for. A
   test now commits a write in the middle of a read, and the simulation has a mutant for it.
 - Random schedules of the Raft core did not catch a follower that answers without being a quorum. That needs five voters, and has a scenario.
+
+## Waiting before the scheduler
+
+The first version waited for the read index inside its turn. That suspends a worker for each read, and the read counts against the 16 started requests of
+its tag. A connection now waits before it is queued, and one goroutine queues all that share a round. Three machines of 4 cores and a client of 8,
+full-size players of shape `hash`, a closed loop of 1,024 connections to each node, alternating. The first run of the old version was lost to a late start.
+
+| Traffic | In the turn: ops/s (p99 in ms) | Before the queue |
+| --- | --- | --- |
+| The standard mix, uniform; the leader limits it | 39,700 (50); 39,600 (49) | 41,300 (44); 39,200 (47); 43,100 (49) |
+| Only reads, Zipf 1 | 44,900 (169); 41,500 (285) | 57,700 (39); 56,700 (36); 60,200 (37) |
