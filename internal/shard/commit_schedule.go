@@ -2,7 +2,6 @@ package shard
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -12,15 +11,12 @@ const (
 	// minCommitInterval separates the proposals of batches that overlap or have few waiters.
 	minCommitInterval = 1500 * time.Microsecond
 
-	// Batches overlap while a commit takes at most maxRoundTripsPerCommit quorum round trips. Beyond
-	// that, CPU and disk dominate it.
-	maxRoundTripsPerCommit = 3
-	// A commit's latency is divided into two intervals, and one more for each roundTripPerInterval.
-	roundTripPerInterval = 3 * time.Millisecond
-	maxIntervalCount     = 4
-	// The round trip is the minimum of the last probeCount probes, which excludes queueing.
-	probeInterval = 100 * time.Millisecond
-	probeCount    = 16
+	// Batches overlap, in intervalCount intervals of a commit's latency. Twice as many may be in flight,
+	// which absorbs jitter and bounds what a stalled group receives.
+	intervalCount    = 3
+	maxInFlightCount = 2 * intervalCount
+	// minLatencyWeight lets the lowest latency rise slowly, for a quorum that has moved further away.
+	minLatencyWeight = 4096
 	// latencyWeight is the inverse weight of a new sample in the moving average of the latency.
 	latencyWeight = 16
 
@@ -35,19 +31,13 @@ const (
 	never time.Duration = math.MaxInt64
 )
 
-// commitSchedule decides when a batch that is not full is proposed. On a slow network it overlaps
-// commits, and on a fast one it paces them. Its times are relative to the start of the leader term.
+// commitSchedule decides when a batch that is not full is proposed. It overlaps slow commits,
+// and paces fast ones. Its times are relative to the start of the leader term.
 type commitSchedule struct {
-	meanLatency    time.Duration
-	lastProposalAt time.Duration
-	// A delayed batch shows that several clients are active. One alone needs neither probes nor pacing.
+	meanLatency, minLatency time.Duration
+	lastProposalAt          time.Duration
+	// A delayed batch shows that several clients are active. One alone needs no pacing.
 	isOpenBatchDelayed, wasLastBatchDelayed bool
-
-	lastProbeAt time.Duration
-	// roundTrips is a ring buffer of the last probes, and roundTrip its minimum.
-	roundTrips     [probeCount]time.Duration
-	roundTripCount int
-	roundTrip      time.Duration
 
 	pacingResumesAt, pacingSuspension time.Duration
 	// pacedBatchCount counts the batches since pacingResumesAt.
@@ -63,36 +53,24 @@ func (s *commitSchedule) getProposalTime(inFlightCount int, waiterCount int32) t
 		}
 		return 0
 	}
-	intervalCount := min(2+int(s.roundTrip/roundTripPerInterval), maxIntervalCount)
-	// Twice the usual number in flight absorbs jitter, and bounds what a stalled group receives.
-	if s.meanLatency >= maxRoundTripsPerCommit*s.roundTrip || inFlightCount >= 2*intervalCount {
+	if inFlightCount >= maxInFlightCount {
 		return never
 	}
-	return s.lastProposalAt + max(s.meanLatency/time.Duration(intervalCount), minCommitInterval)
+	return s.lastProposalAt + max(s.meanLatency/intervalCount, minCommitInterval)
 }
 
-// recordProposal reports whether a quorum round should measure the round trip now.
-func (s *commitSchedule) recordProposal(now time.Duration) (isProbeDue bool) {
+func (s *commitSchedule) recordProposal(now time.Duration) {
 	if s.lastProposalAt >= s.pacingResumesAt {
 		s.pacedBatchCount++
 	}
 	s.lastProposalAt, s.wasLastBatchDelayed, s.isOpenBatchDelayed = now, s.isOpenBatchDelayed, false
-	if isProbeDue = s.wasLastBatchDelayed && now-s.lastProbeAt >= probeInterval; isProbeDue {
-		s.lastProbeAt = now
-	}
-	return isProbeDue
-}
-
-func (s *commitSchedule) recordRoundTrip(roundTrip time.Duration) {
-	s.roundTrips[s.roundTripCount%probeCount] = roundTrip
-	s.roundTripCount++
-	s.roundTrip = slices.Min(s.roundTrips[:min(s.roundTripCount, probeCount)])
 }
 
 func (s *commitSchedule) recordLatency(latency time.Duration) {
 	if s.meanLatency == 0 {
-		s.meanLatency = latency
+		s.meanLatency, s.minLatency = latency, latency
 	}
+	s.minLatency = min(latency, s.minLatency+s.minLatency/minLatencyWeight)
 	// The bound keeps one stalled commit from suspending the overlap of the next dozens.
 	s.meanLatency += (min(latency, 2*s.meanLatency) - s.meanLatency) / latencyWeight
 }

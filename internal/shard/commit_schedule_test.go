@@ -31,7 +31,6 @@ type modelGroup struct {
 	requestCount    int
 	// The first confirmedCount commands precede a successful request, and the first committedCount writes are committed.
 	confirmedCount, committedCount int
-	maxEntriesInFlight             int
 }
 
 func newModelGroup() *modelGroup {
@@ -44,7 +43,7 @@ func newModelGroup() *modelGroup {
 func (g *modelGroup) ProposeWithCommitNotice(entry []byte, _ func([]byte), done func(replica.Outcome, any)) {
 	writeCount := strings.Count(string(DecodeEffects(entry)), "w")
 	g.entries = append(g.entries, quorumRequest{time.Now(), len(g.futures), writeCount, func(outcome replica.Outcome) { done(outcome, nil) }})
-	g.requestCount, g.maxEntriesInFlight = g.requestCount+1, max(g.maxEntriesInFlight, len(g.entries))
+	g.requestCount++
 }
 
 func (g *modelGroup) Confirm(done func(bool)) {
@@ -113,7 +112,7 @@ const (
 	meanArrivalInterval = time.Second / 6250
 	syncTime            = 500 * time.Microsecond
 	shortRoundTrip      = 100 * time.Microsecond
-	// The margin covers the probes, and the batches that follow a pause of the arrivals.
+	// The margin covers the batches that follow a pause of the arrivals.
 	maxRequestsPerSecond = int(time.Second/minCommitInterval) * 105 / 100
 )
 
@@ -133,7 +132,7 @@ func (g *modelGroup) runTraffic(load traffic) (meanLatency time.Duration, comman
 	var total time.Duration
 	for index := range 2 * stepsPerSecond {
 		if index == stepsPerSecond {
-			total, commandCount, g.requestCount, g.maxEntriesInFlight = 0, 0, 0, 0
+			total, commandCount, g.requestCount = 0, 0, 0
 		}
 		g.advanceTime(step)
 		for len(g.rounds) > 0 && time.Since(g.rounds[0].sentAt) >= load.roundTrip {
@@ -170,14 +169,6 @@ func TestBatchesOverlapWhileTheRoundTripDominates(t *testing.T) {
 			require.Empty(t, g.findViolation())
 		})
 	}
-}
-
-func TestBatchesDoNotOverlapWhileTheDiskDominates(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := newModelGroup()
-		g.runTraffic(traffic{roundTrip: time.Millisecond, syncTime: 5 * time.Millisecond, effectBytes: 1})
-		require.Equal(t, 1, g.maxEntriesInFlight)
-	})
 }
 
 func TestFastCommitsArePacedWhileRequestsKeepArriving(t *testing.T) {
@@ -221,9 +212,8 @@ func TestHoldExemptsItsBatchFromPacing(t *testing.T) {
 func TestStalledGroupGetsABoundedNumberOfBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newModelGroup()
-		g.committer.schedule.recordRoundTrip(time.Second)
 		g.runTraffic(traffic{roundTrip: time.Hour, effectBytes: 1})
-		require.Len(t, g.entries, 2*maxIntervalCount)
+		require.Len(t, g.entries, maxInFlightCount)
 	})
 }
 
@@ -234,15 +224,14 @@ func TestOverlappingBatchesAreLinearizable(t *testing.T) {
 		overlapCount := 0
 		for seed := range uint64(1000) {
 			g, random := newModelGroup(), rand.New(rand.NewPCG(seed, 0))
-			g.committer.schedule.recordRoundTrip(time.Second)
 			executeCommand := func() {
 				if future := g.execute([]int{0, 0, 0, 0, 1, 1, 1, maxBatchBytes}[random.IntN(7+random.IntN(9)/8)]); random.IntN(3) > 0 {
 					future.Submit()
 				}
 			}
 			for range random.IntN(100) {
-				g.advanceTime(time.Duration(random.Int64N(int64(probeInterval)) >> random.IntN(10)))
-				switch random.IntN(5) {
+				g.advanceTime(time.Duration(random.Int64N(int64(100*time.Millisecond)) >> random.IntN(10)))
+				switch random.IntN(10) {
 				case 0:
 					g.finishOldest(&g.rounds, replica.Committed)
 				case 1:

@@ -258,11 +258,8 @@ func (c *committer) proposeAndUnlock() {
 		c.inFlightCount++
 		entry := b.entry
 		b.entry, b.proposedAt = nil, c.getTime()
-		isProbeDue := c.schedule.recordProposal(b.proposedAt)
+		c.schedule.recordProposal(b.proposedAt)
 		c.mutex.Unlock()
-		if isProbeDue {
-			c.probeRoundTrip()
-		}
 		c.propose(b, entry)
 		c.mutex.Lock()
 		if cap(entry) > cap(c.spareEntry) && cap(entry) <= 2*maxBatchBytes {
@@ -270,18 +267,6 @@ func (c *committer) proposeAndUnlock() {
 		}
 	}
 	c.isProposing = false
-}
-
-// probeRoundTrip measures a quorum round, which waits for no disk. It confirms no batch.
-func (c *committer) probeRoundTrip() {
-	sentAt := c.getTime()
-	c.proposer.Confirm(func(isConfirmed bool) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if isConfirmed {
-			c.schedule.recordRoundTrip(c.getTime() - sentAt)
-		}
-	})
 }
 
 func (c *committer) propose(b *batch, entry []byte) {
@@ -378,11 +363,11 @@ func (c *committer) resolve(b *batch) {
 	close(b.resolved)
 }
 
-// getQueueingDelay returns the part of the mean latency of a commit that the distance to the quorum does not explain.
+// getQueueingDelay returns how far the mean latency of a commit is above the lowest.
 func (c *committer) getQueueingDelay() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.schedule.meanLatency - c.schedule.roundTrip
+	return c.schedule.meanLatency - c.schedule.minLatency
 }
 
 func (c *committer) getStats() CommitStats {

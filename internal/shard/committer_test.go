@@ -32,8 +32,8 @@ func newTestCommitter() (*committer, *recordingProposer) {
 	c := newCommitter(p, commitHooks{
 		isApplicable: func([]byte) bool { return true }, onApplied: func(uint64) {}, onConfirmed: func(time.Duration) {},
 	})
-	// A probe after a pause of the test would shift the indexes of rounds.
-	c.schedule.lastProbeAt = never
+	// Otherwise a pause of the test would let batches overlap.
+	c.schedule.meanLatency = time.Hour
 	return c, p
 }
 
