@@ -14,6 +14,8 @@ const (
 	maxUnrefusedCount = 256
 	// maxStartedPerTag leaves most workers to other tags.
 	maxStartedPerTag = 16
+	// maxUnsortedWait is how long requests may wait in the order of their arrival, which costs less CPU time.
+	maxUnsortedWait = 2 * time.Millisecond
 )
 
 // Class is what a request contends for.
@@ -36,10 +38,12 @@ func (c Class) hasSlot() bool { return c.Slot < slot.Count }
 type Ticket struct {
 	Task Task
 
+	class    Class
 	queuedAt time.Duration
 	// servedCount is that of the queue at queuedAt.
 	servedCount uint64
-	tag         *flow
+	// tag is nil unless the ticket has been sorted into the flows.
+	tag *flow
 	// next follows in the ticket's flow. older and newer link the tickets of all slots.
 	next, older, newer *Ticket
 }
@@ -103,6 +107,8 @@ type queue struct {
 	flows           map[flowKey]*flow
 	unusedFlows     []*flow
 	oldest, newest  *Ticket
+	// unsorted has tickets only while the flows have none. A request that starts from it joins them if it waits.
+	unsorted flow
 	// The counts of slots omit the classes without one.
 	slotQueuedCount, slotStartedCount int
 	// servedCount counts the requests that have started in their turn.
@@ -131,16 +137,50 @@ func (q *queue) getFlow(key flowKey, parent *flow) *flow {
 	return f
 }
 
+func (f *flow) pushTicket(t *Ticket) {
+	if t.next = nil; f.first == nil {
+		f.first = t
+	} else {
+		f.last.next = t
+	}
+	f.last = t
+}
+
+func (q *queue) getTagFlow(class Class) *flow {
+	return q.getFlow(flowKey{class.Tag, uint32(class.Slot), 1}, q.getFlow(flowKey{slot: uint32(class.Slot)}, &q.root))
+}
+
+func (q *queue) getQueuedCount() int { return q.unsorted.queuedCount + q.root.queuedCount }
+
+// mayHaveStartable is false if takeNext would certainly return nil.
+func (q *queue) mayHaveStartable() bool { return q.unsorted.first != nil || q.root.hasListedChildren() }
+
 // add queues t. The time now never decreases.
 func (q *queue) add(t *Ticket, class Class, now time.Duration) {
-	slotFlow := q.getFlow(flowKey{slot: uint32(class.Slot)}, &q.root)
-	tag := q.getFlow(flowKey{class.Tag, uint32(class.Slot), 1}, slotFlow)
-	if t.queuedAt, t.servedCount, t.tag, t.next = now, q.servedCount, tag, nil; tag.first == nil {
-		tag.first = t
-	} else {
-		tag.last.next = t
+	t.class, t.queuedAt, t.servedCount, t.tag = class, now, q.servedCount, nil
+	q.unsorted.pushTicket(t)
+	if q.unsorted.queuedCount++; q.root.queuedCount > 0 || q.unsorted.queuedCount > maxUnrefusedCount {
+		q.sortTickets()
 	}
-	tag.last = t
+}
+
+func (q *queue) popUnsorted() *Ticket {
+	t := q.unsorted.first
+	q.unsorted.first = t.next
+	q.unsorted.queuedCount--
+	return t
+}
+
+func (q *queue) sortTickets() {
+	for q.unsorted.first != nil {
+		q.addToFlow(q.popUnsorted())
+	}
+}
+
+func (q *queue) addToFlow(t *Ticket) {
+	class, tag := t.class, q.getTagFlow(t.class)
+	t.tag = tag
+	tag.pushTicket(t)
 	for f := tag; f != nil; f = f.parent {
 		if f.queuedCount++; f.parent != nil && !f.isListed {
 			f.parent.sparse.push(f)
@@ -175,7 +215,13 @@ func (q *queue) takeExpired(now time.Duration, isPaused bool) (t *Ticket, isRefu
 }
 
 // takeNext starts the request whose turn it is, if any may start. While isPaused, none of a slot may.
-func (q *queue) takeNext(isPaused bool) *Ticket {
+func (q *queue) takeNext(now time.Duration, isPaused bool) *Ticket {
+	// With so few started requests no flow is at its limit.
+	if first := q.unsorted.first; first != nil && !isPaused && now-first.queuedAt < maxUnsortedWait && q.root.startedCount < maxStartedPerTag {
+		q.servedCount++
+		return q.popUnsorted()
+	}
+	q.sortTickets()
 	if !isPaused && q.slotStartedCount < q.maxStartedCount {
 		t := q.takeFrom(&q.root)
 		if t != nil {
@@ -234,13 +280,11 @@ func (q *queue) startFirst(tag *flow) *Ticket {
 	tag.first = t.next
 	for f := tag; f != nil; f = f.parent {
 		f.queuedCount--
-		f.startedCount++
 	}
-	if !tag.getClass().hasSlot() {
+	if q.countStarted(tag); !t.class.hasSlot() {
 		return t
 	}
 	q.slotQueuedCount--
-	q.slotStartedCount++
 	if t.older == nil {
 		q.oldest = t.newer
 	} else {
@@ -253,6 +297,16 @@ func (q *queue) startFirst(tag *flow) *Ticket {
 	}
 	t.next, t.older, t.newer = nil, nil, nil
 	return t
+}
+
+// countStarted adds a started request to tag.
+func (q *queue) countStarted(tag *flow) {
+	for f := tag; f != nil; f = f.parent {
+		f.startedCount++
+	}
+	if tag.getClass().hasSlot() {
+		q.slotStartedCount++
+	}
 }
 
 // finish ends a started request of tag.

@@ -77,16 +77,25 @@ func (s *simulation) sendRequest(r *simulatedRequest) {
 	})
 }
 
+// getStartedFlow counts an unsorted ticket as started, as Turn.Suspend does.
+func getStartedFlow(q *queue, ticket *Ticket) *flow {
+	if ticket.tag == nil {
+		ticket.tag = q.getTagFlow(ticket.class)
+		q.countStarted(ticket.tag)
+	}
+	return ticket.tag
+}
+
 func (s *simulation) startRequests() {
 	for ; s.freeWorkerCount > 0; s.freeWorkerCount-- {
 		duration, blockedTime := refusalTime, time.Duration(0)
 		ticket, isRefused := s.queue.takeExpired(s.now, false)
 		if ticket == nil {
-			if ticket = s.queue.takeNext(false); ticket == nil {
+			if ticket = s.queue.takeNext(s.now, false); ticket == nil {
 				return
 			}
 		}
-		r, tag := ticket.Task.(*simulatedRequest), ticket.tag
+		r, tag := ticket.Task.(*simulatedRequest), getStartedFlow(s.queue, ticket)
 		if r.pool.waits = append(r.pool.waits, s.now-ticket.queuedAt); isRefused {
 			r.pool.refusedCount++
 		} else {
@@ -120,7 +129,7 @@ func simulateLoad(t *testing.T, seed uint64, pools ...*pool) {
 		next.run()
 		s.startRequests()
 	}
-	require.Zero(t, s.queue.root.queuedCount+s.queue.root.startedCount+s.queue.slotQueuedCount+s.queue.slotStartedCount)
+	require.Zero(t, s.queue.getQueuedCount()+s.queue.root.startedCount+s.queue.slotQueuedCount+s.queue.slotStartedCount)
 	require.Empty(t, s.queue.flows)
 }
 
@@ -181,12 +190,12 @@ func TestRandomOperationsKeepOrderAndLoseNoTicket(t *testing.T) {
 		random, q := rand.New(rand.NewPCG(seed, 0)), newQueue(2+int(seed%40))
 		queued, started, now := map[Class][]*Ticket{}, []*flow(nil), time.Duration(0)
 		startTicket := func(ticket *Ticket) {
-			class := ticket.tag.getClass()
+			class := ticket.class
 			require.Same(t, queued[class][0], ticket, "seed %d", seed)
-			queued[class], started = queued[class][1:], append(started, ticket.tag)
+			queued[class], started = queued[class][1:], append(started, getStartedFlow(q, ticket))
 		}
-		for step := 0; step < 3000 || q.root.queuedCount+len(started) > 0; step++ {
-			now += time.Millisecond
+		for step := 0; step < 3000 || q.getQueuedCount()+len(started) > 0; step++ {
+			now += time.Duration(random.Int64N(int64(2 * time.Millisecond)))
 			switch choice := random.IntN(10); {
 			case choice < 4 && step < 3000:
 				class, ticket := classes[random.IntN(len(classes))], &Ticket{}
@@ -194,15 +203,15 @@ func TestRandomOperationsKeepOrderAndLoseNoTicket(t *testing.T) {
 				queued[class] = append(queued[class], ticket)
 			case choice < 7:
 				isPaused := random.IntN(4) == 0
-				if ticket := q.takeNext(isPaused); ticket != nil {
-					require.False(t, isPaused && ticket.tag.getClass().hasSlot(), "seed %d", seed)
+				if ticket := q.takeNext(now, isPaused); ticket != nil {
+					require.False(t, isPaused && ticket.class.hasSlot(), "seed %d", seed)
 					startTicket(ticket)
 				} else if !isPaused && len(started) == 0 {
-					require.Zero(t, q.root.queuedCount, "seed %d: nothing runs, and no ticket may start", seed)
+					require.Zero(t, q.getQueuedCount(), "seed %d: nothing runs, and no ticket may start", seed)
 				}
 			case choice < 8:
 				if ticket, _ := q.takeExpired(now, random.IntN(4) == 0); ticket != nil {
-					require.True(t, ticket.tag.getClass().hasSlot() && now-ticket.queuedAt >= MaxWait, "seed %d", seed)
+					require.True(t, ticket.class.hasSlot() && now-ticket.queuedAt >= MaxWait, "seed %d", seed)
 					startTicket(ticket)
 				}
 			case len(started) > 0:
@@ -211,7 +220,7 @@ func TestRandomOperationsKeepOrderAndLoseNoTicket(t *testing.T) {
 				started = slices.Delete(started, index, index+1)
 			}
 		}
-		require.Nil(t, q.takeNext(false))
+		require.Nil(t, q.takeNext(now, false))
 		require.Empty(t, q.flows, "seed %d", seed)
 	}
 }

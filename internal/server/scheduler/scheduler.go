@@ -108,7 +108,7 @@ func (s *Scheduler) Resume() {
 func (s *Scheduler) GetQueuedCount() int { return int(s.queuedCount.Load()) }
 
 func (s *Scheduler) wakeIfNeeded() {
-	if !s.isWaking && s.workerCount < s.maxWorkerCount && s.queue.root.hasListedChildren() {
+	if !s.isWaking && s.workerCount < s.maxWorkerCount && s.queue.mayHaveStartable() {
 		s.wakeWorker()
 	}
 }
@@ -138,7 +138,7 @@ func (s *Scheduler) scheduleCheck() {
 func (s *Scheduler) checkQueue() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isCheckScheduled = false; s.queue.root.queuedCount > 0 {
+	if s.isCheckScheduled = false; s.queue.getQueuedCount() > 0 {
 		s.scheduleCheck()
 		if !s.isWaking {
 			s.wakeWorker()
@@ -153,7 +153,7 @@ func (s *Scheduler) runWorker() {
 		s.isWaking = false
 		s.runTurns(turn)
 		s.workerCount--
-		if s.queue.root.queuedCount > 0 {
+		if s.queue.getQueuedCount() > 0 {
 			s.scheduleCheck()
 		}
 		if s.isClosed || len(s.idle) == s.maxWorkerCount {
@@ -172,13 +172,13 @@ func (s *Scheduler) runTurns(turn *Turn) {
 		isSurplus, isPaused := s.workerCount > s.maxWorkerCount, s.config.IsPaused()
 		var ticket *Ticket
 		if ticket, turn.isExpired = s.queue.takeExpired(now, isPaused || isSurplus); ticket == nil && !isSurplus {
-			ticket = s.queue.takeNext(isPaused)
+			ticket = s.queue.takeNext(now, isPaused)
 		}
 		if ticket == nil {
 			return
 		}
 		s.queuedCount.Add(-1)
-		turn.tag, turn.class, turn.isSuspended, turn.wait = ticket.tag, ticket.tag.getClass(), false, max(now-ticket.queuedAt, 0)
+		turn.tag, turn.class, turn.wait, turn.isSuspended, turn.hasEnded = ticket.tag, ticket.class, max(now-ticket.queuedAt, 0), false, false
 		s.wakeIfNeeded()
 		s.mutex.Unlock()
 
@@ -209,11 +209,11 @@ func (s *Scheduler) runTurns(turn *Turn) {
 // Turn is one run of a Task. A nil Turn is one that has ended.
 type Turn struct {
 	scheduler *Scheduler
-	// tag is nil once the request no longer counts as started.
-	tag                    *flow
-	class                  Class
-	wait                   time.Duration
-	isExpired, isSuspended bool
+	// tag is nil unless the request counts as started.
+	tag                              *flow
+	class                            Class
+	wait                             time.Duration
+	isExpired, isSuspended, hasEnded bool
 }
 
 // GetWait returns the time that the ticket was queued.
@@ -236,7 +236,7 @@ func (t *Turn) ShouldRefuse(id slot.ID) bool {
 
 // ShouldEnd reports whether a task that has run for duration must leave its other commands to a later turn.
 func (t *Turn) ShouldEnd(duration time.Duration) bool {
-	return t.tag == nil || duration >= turnDuration && (t.scheduler.queuedCount.Load() > 0 || t.scheduler.config.IsPaused())
+	return t.hasEnded || duration >= turnDuration && (t.scheduler.queuedCount.Load() > 0 || t.scheduler.config.IsPaused())
 }
 
 // Suspend precedes a wait for another request or for a quorum, and work that is long. Another worker takes
@@ -248,6 +248,10 @@ func (t *Turn) Suspend() {
 	s := t.scheduler
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if t.tag == nil {
+		t.tag = s.queue.getTagFlow(t.class)
+		s.queue.countStarted(t.tag)
+	}
 	t.isSuspended = true
 	s.workerCount--
 	s.wakeIfNeeded()
@@ -256,6 +260,7 @@ func (t *Turn) Suspend() {
 // End precedes a wait for the client, which must delay nobody else.
 func (t *Turn) End() {
 	if t != nil {
+		t.hasEnded = true
 		t.finish(true)
 	}
 }
