@@ -22,7 +22,11 @@ const (
 	yieldInterval = 250 * time.Microsecond
 	// turnDuration is how long a pipeline may run while other requests wait.
 	turnDuration = 2 * time.Millisecond
-	// checkInterval separates the checks of a queue from which no worker could take a request.
+	// minWakingWait is the expected wait in the queue that justifies the wakeup of another worker.
+	minWakingWait = 50 * time.Microsecond
+	// turnDurationWeight is the inverse weight of a new sample in the moving average of a turn's duration.
+	turnDurationWeight = 32
+	// checkInterval separates the checks of a queue that no worker may be about to serve.
 	checkInterval = 5 * time.Millisecond
 )
 
@@ -56,7 +60,8 @@ type Scheduler struct {
 	// workerCount omits the workers that are idle or whose turn is suspended.
 	workerCount int
 	// isWaking is set until a woken worker has run. It wakes the next, if that can have work too.
-	isWaking bool
+	isWaking         bool
+	meanTurnDuration time.Duration
 	// idle holds the channels on which workers wait. Reusing a worker saves the growth of its stack.
 	idle                       []chan struct{}
 	checkTimer                 *time.Timer
@@ -108,8 +113,12 @@ func (s *Scheduler) Resume() {
 func (s *Scheduler) GetQueuedCount() int { return int(s.queuedCount.Load()) }
 
 func (s *Scheduler) wakeIfNeeded() {
-	if !s.isWaking && s.workerCount < s.maxWorkerCount && s.queue.mayHaveStartable() {
+	switch {
+	case s.isWaking || s.workerCount >= s.maxWorkerCount || !s.queue.mayHaveStartable():
+	case time.Duration(s.queue.getQueuedCount())*s.meanTurnDuration >= time.Duration(s.workerCount)*minWakingWait:
 		s.wakeWorker()
+	default:
+		s.scheduleCheck()
 	}
 }
 
@@ -182,8 +191,11 @@ func (s *Scheduler) runTurns(turn *Turn) {
 		s.wakeIfNeeded()
 		s.mutex.Unlock()
 
+		startedAt := now
 		ticket.Task.RunTurn(turn)
-		if now = time.Since(s.epoch); now-time.Duration(s.polledAt.Load()) >= pollInterval {
+		now = time.Since(s.epoch)
+		duration := now - startedAt
+		if now-time.Duration(s.polledAt.Load()) >= pollInterval || s.queuedCount.Load() == 0 {
 			// The runtime polls the network only when a processor is idle.
 			s.polledAt.Store(int64(now))
 			s.config.Poll()
@@ -202,6 +214,8 @@ func (s *Scheduler) runTurns(turn *Turn) {
 		}
 		if turn.isSuspended {
 			s.workerCount++
+		} else {
+			s.meanTurnDuration += (min(duration, turnDuration) - s.meanTurnDuration) / turnDurationWeight
 		}
 	}
 }
