@@ -22,11 +22,7 @@ const (
 	yieldInterval = 250 * time.Microsecond
 	// turnDuration is how long a pipeline may run while other requests wait.
 	turnDuration = 2 * time.Millisecond
-	// minWakingWait is the expected wait in the queue that justifies the wakeup of another worker.
-	minWakingWait = 50 * time.Microsecond
-	// turnDurationWeight is the inverse weight of a new sample in the moving average of a turn's duration.
-	turnDurationWeight = 32
-	// checkInterval separates the checks of a queue that no worker may be about to serve.
+	// checkInterval separates the checks of a queue from which no worker could take a request.
 	checkInterval = 5 * time.Millisecond
 )
 
@@ -60,8 +56,7 @@ type Scheduler struct {
 	// workerCount omits the workers that are idle or whose turn is suspended.
 	workerCount int
 	// isWaking is set until a woken worker has run. It wakes the next, if that can have work too.
-	isWaking         bool
-	meanTurnDuration time.Duration
+	isWaking bool
 	// idle holds the channels on which workers wait. Reusing a worker saves the growth of its stack.
 	idle                       []chan struct{}
 	checkTimer                 *time.Timer
@@ -113,12 +108,8 @@ func (s *Scheduler) Resume() {
 func (s *Scheduler) GetQueuedCount() int { return int(s.queuedCount.Load()) }
 
 func (s *Scheduler) wakeIfNeeded() {
-	switch {
-	case s.isWaking || s.workerCount >= s.maxWorkerCount || !s.queue.mayHaveStartable():
-	case time.Duration(s.queue.getQueuedCount())*s.meanTurnDuration >= time.Duration(s.workerCount)*minWakingWait:
+	if !s.isWaking && s.workerCount < s.maxWorkerCount && s.queue.mayHaveStartable() {
 		s.wakeWorker()
-	default:
-		s.scheduleCheck()
 	}
 }
 
@@ -191,11 +182,8 @@ func (s *Scheduler) runTurns(turn *Turn) {
 		s.wakeIfNeeded()
 		s.mutex.Unlock()
 
-		startedAt := now
 		ticket.Task.RunTurn(turn)
-		now = time.Since(s.epoch)
-		duration := now - startedAt
-		if now-time.Duration(s.polledAt.Load()) >= pollInterval || s.queuedCount.Load() == 0 {
+		if now = time.Since(s.epoch); now-time.Duration(s.polledAt.Load()) >= pollInterval {
 			// The runtime polls the network only when a processor is idle.
 			s.polledAt.Store(int64(now))
 			s.config.Poll()
@@ -214,8 +202,6 @@ func (s *Scheduler) runTurns(turn *Turn) {
 		}
 		if turn.isSuspended {
 			s.workerCount++
-		} else {
-			s.meanTurnDuration += (min(duration, turnDuration) - s.meanTurnDuration) / turnDurationWeight
 		}
 	}
 }
