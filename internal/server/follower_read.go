@@ -92,7 +92,7 @@ func (c *client) mayRunOnFollower(op *operation) bool {
 	if op.command != nil {
 		return c.isFollowerRead(op.command)
 	}
-	return !slices.ContainsFunc(c.transaction.queue.commands, func(queued queuedCommand) bool { return !c.isFollowerRead(queued.command) })
+	return !slices.ContainsFunc(c.transaction.queue.commands, func(cmd *command.Command) bool { return !c.isFollowerRead(cmd) })
 }
 
 // executeOnSlot passes the batch's request to the shard.
@@ -120,7 +120,7 @@ func (c *client) forwardRead(op *operation) bool {
 	if request.IsPlainCommand {
 		request.Commands = [][][]byte{op.args}
 	} else {
-		request.Commands, byteCount = c.transaction.queue.listArguments(), c.transaction.queue.byteCount
+		request.Commands, byteCount = c.transaction.queue.listArguments(), c.transaction.queue.parsedBytes
 	}
 	if c.batch.turn.Suspend(); c.server.config.Endpoint == nil || byteCount > maxForwardedBytes || !op.shard.HasClusterVersion(clusterversion.Release030) {
 		return false

@@ -13,8 +13,6 @@ const errExecAbort = command.Error("EXECABORT Transaction discarded because of p
 const (
 	queuedReply = "+QUEUED\r\n"
 
-	// sliceHeaderBytes is the memory of a queued argument besides its bytes.
-	sliceHeaderBytes = 24
 	// unaccountedQueueBytes lets small transactions run when client memory is exhausted.
 	unaccountedQueueBytes = 16 << 10
 )
@@ -85,7 +83,7 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 		t.mayForward = c.mishandlesRedirect()
 	}
 	t.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
-	t.mayForward = t.mayForward && c.server.isForwardable(cmd) && t.queue.byteCount+measureArguments(args) <= maxForwardedBytes
+	t.mayForward = t.mayForward && c.server.isForwardable(cmd) && t.queue.parsedBytes+measureArguments(args) <= maxForwardedBytes
 	if target := (route{slot: id, hasSlot: true}); hasKeys {
 		// Under WATCH, EXEC reports a slot that has moved as a conflict.
 		if c.watches == nil && !t.mayForward && !c.mayQueueOnFollower(cmd, target) {
@@ -129,11 +127,11 @@ func (t *transaction) admitCommand(cmd *command.Command, args [][]byte) error {
 	if cmd.Has(command.NoMulti) || cmd.Scope == command.ScopeShard {
 		return command.Errorf("ERR Command '%s' not allowed inside a transaction", cmd.FullName)
 	}
-	size := t.queue.byteCount + measureArguments(args)
+	size := t.queue.parsedBytes + measureArguments(args)
 	if size > maxCommandBytes {
 		return command.Errorf("ERR transaction size in bytes is %d, which exceeds the limit of %d", size, maxCommandBytes)
 	}
-	if size > unaccountedQueueBytes && !t.memory.TryGrow(size-t.memory.GetBytes()) {
+	if size > unaccountedQueueBytes && !t.memory.TryGrow(t.queue.measureMemory(args)-t.memory.GetBytes()) {
 		return membudget.ErrExhausted
 	}
 	return nil
@@ -185,19 +183,20 @@ func runTransaction(c *client) error {
 		return nil
 	}
 	b.output.WriteArrayHeader(len(queue.commands))
-	for index, queued := range queue.commands {
+	for index, args := range queue.iterateArguments() {
 		var err error
+		cmd := queue.commands[index]
 		b.context.IsNested = true
-		if handle := c.server.commands[queued.command.ID].handler; handle != nil {
-			err = handle(c, queue.getArguments(queued))
+		if handle := c.server.commands[cmd.ID].handler; handle != nil {
+			err = handle(c, args)
 		} else {
-			err = c.runAndTrack(queued.command, queue.getArguments(queued))
+			err = c.runAndTrack(cmd, args)
 		}
 		if err == nil {
 			err = b.context.CheckReplySize()
 		}
 		if err != nil {
-			return command.Errorf("EXECABORT Transaction rolled back because command %d (%s) failed: %s", index+1, queued.command.FullName, err)
+			return command.Errorf("EXECABORT Transaction rolled back because command %d (%s) failed: %s", index+1, cmd.FullName, err)
 		}
 	}
 	return nil

@@ -195,8 +195,8 @@ func (c *client) queueForwardedCommands(request forwardedTransaction) (op operat
 	}
 	op = t.buildOperation()
 	run := runTransaction
-	if first := t.queue.commands[0]; request.IsPlainCommand {
-		op.command, op.args, run = first.command, t.queue.getArguments(first), (*client).runCommand
+	if request.IsPlainCommand {
+		op.command, op.args, run = t.queue.commands[0], request.Commands[0], (*client).runCommand
 	}
 	op.run = func(c *client) error {
 		err := run(c)

@@ -2,12 +2,20 @@ package storage
 
 import "github.com/slotkv/slotkv/internal/base/membudget"
 
+// MinSpilledBytes is the size from which the caller commits the effects of a Txn in parts, unless one write is most of them.
+const MinSpilledBytes = 4 << 20
+
 const (
 	// effectCopyCount is how often a write is in memory until it is applied: in the Overlay, in its log
 	// entry and in the record cache.
 	effectCopyCount = 3
 	// writeOverheadBytes estimates the indexes of one write.
 	writeOverheadBytes = 48
+	// Spilled effects stay in the Txn, whose buffer doubles, and only spilledPartBytes of them are in flight.
+	spilledCopyCount = 2
+	spilledPartBytes = 512 << 10
+	// spilledWriteOverheadBytes is the write's element and hash index in the writeSet, and its modified key.
+	spilledWriteOverheadBytes = 96
 	// readCopyCount allows for the block that holds a value, and for a copy that the caller takes.
 	readCopyCount         = 3
 	maxUnchargedReadBytes = 16 << 10
@@ -16,7 +24,11 @@ const (
 )
 
 // txnMemory is what a Txn has charged to its Meter.
-type txnMemory struct{ effectBytes, largestBufferBytes int }
+type txnMemory struct {
+	effectBytes, largestBufferBytes int
+	// These determine effectBytes, and include writes that were rolled back.
+	writeCount, writtenBytes, largestWriteBytes int
+}
 
 // ChargeScratch precedes the allocation of byteCount bytes that the current command keeps until it
 // ends. It unwinds to Run if they do not fit the budget.
@@ -39,9 +51,15 @@ func (t *Txn) ChargeBuffer(byteCount int) {
 }
 
 func (t *Txn) chargeWrite(byteCount int) {
-	byteCount = effectCopyCount * (byteCount + writeOverheadBytes)
-	t.memory.effectBytes += byteCount
-	t.charge(byteCount)
+	m, chargedBytes := &t.memory, t.memory.effectBytes
+	m.writeCount, m.writtenBytes, m.largestWriteBytes = m.writeCount+1, m.writtenBytes+byteCount, max(m.largestWriteBytes, byteCount)
+	if effectBytes := len(t.writes.buffer) + byteCount; effectBytes >= MinSpilledBytes && m.largestWriteBytes <= effectBytes/2 {
+		partBytes := spilledPartBytes + m.largestWriteBytes
+		m.effectBytes = spilledCopyCount*m.writtenBytes + spilledWriteOverheadBytes*m.writeCount + effectCopyCount*partBytes
+	} else {
+		m.effectBytes = effectCopyCount * (m.writtenBytes + writeOverheadBytes*m.writeCount)
+	}
+	t.charge(m.effectBytes - chargedBytes)
 }
 
 func (t *Txn) charge(byteCount int) {

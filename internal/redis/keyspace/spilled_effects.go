@@ -17,7 +17,7 @@ import (
 
 // minSpilledBytes is the size from which an entry delays other writes for longer than it is worth to
 // replicate the effects twice.
-const minSpilledBytes = 4 << 20
+const minSpilledBytes = storage.MinSpilledBytes
 
 // The spill record holds the version of the parts, and the indexes of the next one and of the end.
 var spillKey = []byte{spillPrefix}
