@@ -11,9 +11,10 @@ const (
 	effectCopyCount = 3
 	// writeOverheadBytes estimates the indexes of one write.
 	writeOverheadBytes = 48
-	// Spilled effects stay in the Txn, whose buffer doubles, and only spilledPartBytes of them are in flight.
-	spilledCopyCount = 2
-	spilledPartBytes = 512 << 10
+	// Spilled effects stay in the Txn, and only spilledPartBytes of them are in flight. While its buffer
+	// grows by half, the old and the new one take spilledCopyPercent of its length.
+	spilledCopyPercent = 250
+	spilledPartBytes   = 512 << 10
 	// spilledWriteOverheadBytes is the write's element and hash index in the writeSet, and its modified key.
 	spilledWriteOverheadBytes = 96
 	// readCopyCount allows for the block that holds a value, and for a copy that the caller takes.
@@ -55,7 +56,7 @@ func (t *Txn) chargeWrite(byteCount int) {
 	m.writeCount, m.writtenBytes, m.largestWriteBytes = m.writeCount+1, m.writtenBytes+byteCount, max(m.largestWriteBytes, byteCount)
 	if effectBytes := len(t.writes.buffer) + byteCount; effectBytes >= MinSpilledBytes && m.largestWriteBytes <= effectBytes/2 {
 		partBytes := spilledPartBytes + m.largestWriteBytes
-		m.effectBytes = spilledCopyCount*m.writtenBytes + spilledWriteOverheadBytes*m.writeCount + effectCopyCount*partBytes
+		m.effectBytes = m.writtenBytes*spilledCopyPercent/100 + spilledWriteOverheadBytes*m.writeCount + effectCopyCount*partBytes
 	} else {
 		m.effectBytes = effectCopyCount * (m.writtenBytes + writeOverheadBytes*m.writeCount)
 	}

@@ -76,8 +76,10 @@ func (s *writeSet) reserveBytes(byteCount int) {
 	case required <= max(cap(s.buffer), minPooledBufferBytes):
 	case required <= maxPooledBufferBytes:
 		s.outgrown, s.buffer = append(s.outgrown, s.buffer), append(bytepool.Get(required), s.buffer...)
-	default:
+	case required < MinSpilledBytes:
 		s.buffer = membudget.GrowBuffer(s.buffer, max(required, 2*len(s.buffer)))
+	default:
+		s.buffer = membudget.GrowBuffer(s.buffer, max(required, len(s.buffer)*(spilledCopyPercent-100)/100))
 	}
 }
 
