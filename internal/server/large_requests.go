@@ -9,7 +9,8 @@ import (
 
 // Large requests claim their memory in order, so they do not refuse each other's. See journal/memory-budget.md.
 const (
-	// maxUnclaimedBytes of input need no claim, unless client memory is near its limit.
+	// maxUnclaimedBytes of input need no claim while less than the claims' shared pool is in use. A request
+	// keeps them while it waits for a claim, so they are lost to the holder of the lease.
 	maxUnclaimedBytes = 256 << 10
 	// sharedInputDivisor leaves room for the effects of all claims, which take several times their input.
 	sharedInputDivisor = 8
@@ -22,7 +23,8 @@ const (
 // claimInput reports whether the connection may hold byteCount bytes of input. Otherwise the rest of
 // its request waits in the socket until a wakeup.
 func (c *client) claimInput(byteCount int) bool {
-	if byteCount <= inputBufferBytes || byteCount <= maxUnclaimedBytes && !c.server.bufferBudget.IsNearLimit(0) {
+	budget := &c.server.bufferBudget
+	if byteCount <= inputBufferBytes || byteCount <= maxUnclaimedBytes && budget.GetUsedBytes() < budget.LimitBytes/sharedInputDivisor {
 		return true
 	}
 	c.hasClaim = true

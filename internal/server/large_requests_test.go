@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -72,7 +73,12 @@ func TestConcurrentLargeTransactionsAllCommit(t *testing.T) {
 		}
 		output.WriteCommand("EXEC")
 		client := s.connect()
-		go func() { _, _ = client.conn.Write(output.Bytes()) }() // A failure leaves replies missing.
+		go func() {
+			// During the pause, all transactions hold as much as they can without a claim. A failure leaves replies missing.
+			_, _ = client.conn.Write(output.Bytes()[:maxUnclaimedBytes])
+			time.Sleep(200 * time.Millisecond)
+			_, _ = client.conn.Write(output.Bytes()[maxUnclaimedBytes:])
+		}()
 		clients = append(clients, client)
 	}
 	for _, client := range clients {
