@@ -151,6 +151,17 @@ func TestSlowReadersOfSmallRepliesCountAgainstTheBudget(t *testing.T) {
 	client.requireExchange("STRLEN {b}k", ":50000")
 }
 
+// The kernel's send buffers are outside the budget, and would hold 4 MB for each client.
+func TestSlowReaderLeavesLittleInTheKernel(t *testing.T) {
+	s := startTestShard(t, Config{})
+	client, server := s.connect(), s.findLeader().server
+	require.NoError(t, client.conn.(*net.TCPConn).SetReadBuffer(64<<10))
+	client.requireExchange("SET {b}k "+strings.Repeat("v", 50_000), "+OK")
+	client.sendRaw(strings.Repeat("GET {b}k\n", 1000))
+	waitUntil(t, "the write blocks", func() bool { return server.GetStats().ClientMemoryBytes >= stalledBatchBytes })
+	require.Less(t, server.counters.outputBytes.Load(), int64(1<<20))
+}
+
 func TestCommandBeyondTheMemoryBudgetIsRefused(t *testing.T) {
 	s := startTestShard(t, Config{ClientMemoryBytes: 1 << 20})
 	client := s.connect()

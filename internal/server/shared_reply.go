@@ -60,7 +60,7 @@ func (w *replyWriter) sendDeferredReply() {
 		}
 	}
 	if reply.limitsUnsent {
-		limitUnsentBytes(w.socket.descriptor, 0)
+		limitUnsentBytes(w.socket.descriptor, maxUnsentBytes)
 	}
 	w.deferredReply = nil
 }

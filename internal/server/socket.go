@@ -32,6 +32,9 @@ const (
 	// probeBytes are read ahead under pressure. A blocked client keeps them for good, so those of all
 	// connections must not pause the scheduler.
 	probeBytes = 256
+	// maxUnsentBytes makes a write to a client that does not read block early. The kernel would otherwise
+	// queue megabytes for each such client, outside the budget.
+	maxUnsentBytes = 256 << 10
 )
 
 // errWouldBlock is temporary, so a tls.Conn can resume reading after it.
@@ -97,6 +100,7 @@ func (s *socket) open(conn *net.TCPConn, budget *membudget.Budget) error {
 		return errors.Join(controlErr, err)
 	}
 	s.receiver.configure(s.descriptor)
+	limitUnsentBytes(s.descriptor, maxUnsentBytes)
 	return nil
 }
 

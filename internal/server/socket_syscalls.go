@@ -71,8 +71,7 @@ func hasPeerClosed(descriptor int) bool {
 	}
 }
 
-// limitUnsentBytes bounds the data that the kernel queues beyond the peer's
-// window. A byteCount of 0 restores the system's default.
+// limitUnsentBytes bounds the data that the kernel queues beyond the peer's window.
 func limitUnsentBytes(descriptor, byteCount int) {
 	// Without the option the send buffer is the bound.
 	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount)
