@@ -13,11 +13,15 @@ import (
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
-func TestNodeClients(t *testing.T) {
+func installNodePackages(t *testing.T) {
 	npm := exec.Command("npm", "install", "--no-save", "--no-audit", "--no-fund")
 	npm.Dir = "node"
 	output, err := npm.CombinedOutput()
 	require.NoError(t, err, "%s", output)
+}
+
+func TestNodeClients(t *testing.T) {
+	installNodePackages(t)
 	for library, args := range map[string][]string{
 		"ioredis": {"node/counters.js", "ioredis"}, "node-redis": {"node/counters.js", "node-redis"}, "BullMQ": {"node/purchases.js"},
 		"ioredis with replicas": {"node/counters.js", "ioredis-replicas"}, "node-redis with replicas": {"node/counters.js", "node-redis-replicas"},

@@ -37,9 +37,9 @@ func startProcessDriver(t *testing.T, program string, args ...string) *processDr
 	return d
 }
 
-// exchangeLine sends an empty line, and returns the line that answers it.
-func (d *processDriver) exchangeLine() string {
-	_, writeErr := fmt.Fprintln(d.input)
+// exchangeLine sends words as one line, and returns the line that answers it.
+func (d *processDriver) exchangeLine(words ...any) string {
+	_, writeErr := fmt.Fprintln(d.input, words...)
 	line, err := d.output.ReadString('\n')
 	if writeErr != nil || err != nil {
 		d.t.Fatalf("the client has exited: %v", d.stop())

@@ -171,7 +171,7 @@ func (r *bulkRouter) handleErrorReply(id slot.ID, reply string) bool {
 		return true
 	}
 	code, _, _ := strings.Cut(reply, " ")
-	if code == "UNAVAILABLE" || code == "UNKNOWNOUTCOME" {
+	if code == "UNAVAILABLE" && !respclient.IsOverloadRefusal(reply) || code == "UNKNOWNOUTCOME" {
 		// The node may be cut off from a new leader, and then never sends MOVED.
 		r.addressBySlot[id] = r.addresses[rand.IntN(len(r.addresses))]
 	}

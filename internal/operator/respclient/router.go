@@ -73,7 +73,7 @@ func (r *Router) WithOwner(ctx context.Context, id slot.ID, use func(*Connection
 		}
 		code, _, _ := strings.Cut(string(reply), " ")
 		isNotExecuted, isUnknown := IsRetryableCode(code) || IsDialError(err), !isReply || code == "UNKNOWNOUTCOME"
-		if isNotExecuted || isUnknown {
+		if isNotExecuted && !IsOverloadRefusal(string(reply)) || isUnknown {
 			// The node may be cut off from a new leader, and then never sends MOVED.
 			r.addressBySlot.CompareAndDelete(id, address)
 		}

@@ -28,6 +28,8 @@ type fakeServer struct {
 	behavior     behavior
 	ignoresWatch bool
 	refusesPing  bool
+	// isInExec is set while the commands of a transaction run.
+	isInExec bool
 }
 
 func startFakeServer(t *testing.T) *fakeServer {
@@ -102,7 +104,8 @@ func (s *fakeServer) answerCommand(state *transaction, args []string) []byte {
 	case "MULTI":
 		state.isOpen = true
 	case "EXEC":
-		defer func() { *state = transaction{} }()
+		s.isInExec = true
+		defer func() { *state, s.isInExec = transaction{}, false }()
 		if state.watchedKey != "" && !s.ignoresWatch && state.watchedValue != string(s.execute("GET", state.watchedKey)) {
 			return []byte("*-1\r\n")
 		}

@@ -1,6 +1,7 @@
 package bench_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/tools/bench"
+	"github.com/slotkv/slotkv/internal/tools/bench/workload"
 )
 
 const overloadReply = "-UNAVAILABLE the shard is overloaded; the command was not executed\r\n"
@@ -52,6 +54,22 @@ func TestOverloadCountsRefusalsAndPoolTimeouts(t *testing.T) {
 func TestOverloadDetectsRefusedWriteThatApplied(t *testing.T) {
 	report, _ := runOverload(t, applyOccasionally("EVALSHA", executeAndReplyWith(overloadReply)))
 	require.ErrorContains(t, report.Check(), "wrong answers")
+}
+
+func TestLoadAndReadBackRepeatRefusedCommands(t *testing.T) {
+	server, random := startFakeServer(t), rand.New(rand.NewPCG(1, 1))
+	server.behavior = func(server *fakeServer, args []string) []byte {
+		if args[0] != "SCRIPT" && !server.isInExec && random.IntN(10) == 0 {
+			return []byte(overloadReply)
+		}
+		return server.execute(args...)
+	}
+	for _, config := range []bench.Config{newConfig(server, "players", nil), newFullSizeConfig(server, workload.ShapeHash, nil)} {
+		config.Scenarios, config.ToleratesFaults = nil, true
+		report := runBench(t, server, config)
+		require.NoError(t, report.Check(), report.WrongAnswers)
+		require.Equal(t, report.Load.RecordCount, report.ReadBack.RecordCount)
+	}
 }
 
 func TestOverloadReportsConnectionLimit(t *testing.T) {
