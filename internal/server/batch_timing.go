@@ -2,11 +2,15 @@ package server
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/shard"
 )
+
+// queuedSamplePeriod is the mean number of long-queued requests for each entry of SLOWLOG; see isSampled.
+const queuedSamplePeriod = 256
 
 // batchTiming records where the time of a batch goes. Its replies leave together, so its commands share one latency.
 type batchTiming struct {
@@ -65,12 +69,19 @@ func (w *replyWriter) observeReplies() {
 			w.server.getCommandCounters(run.command).observeCalls(run.callCount, latency)
 		}
 		w.profile.observeCommand(t.runs[len(t.runs)-1].command, b.firstArrival)
-		if total := latency + t.throttleWait; w.server.slowLog.isSlow(total) {
+		if total := latency + t.throttleWait; w.server.slowLog.isSlow(total) && w.isSampled(total) {
 			w.server.slowLog.record(w, total, b.describeWaits(latency))
 		}
 	}
 	*t = batchTiming{runs: t.runs[:0], longest: t.longest}
 	b.commandCount, b.request.Waits = 0, shard.Waits{}
+}
+
+// isSampled omits most requests that were slow only for their wait in a long queue. Logging them all would
+// take a twentieth of an overloaded node's CPU time, and leave no other entry in the log.
+func (w *replyWriter) isSampled(total time.Duration) bool {
+	return w.server.scheduler.GetQueuedCount() <= maxBufferedQueueLength || w.server.slowLog.isSlow(total-w.batch.timing.queueWait) ||
+		rand.Uint32()%queuedSamplePeriod == 0
 }
 
 // describeWaits divides the time that the client has waited, in microseconds.
