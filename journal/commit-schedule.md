@@ -140,3 +140,21 @@ The C program's 7.5 ms is the better yardstick, and the overlap's median is 5% a
 **The final build shows none of that 9%.** b0dd080, with all other changes of that hour, alternated with 94888bb three more times. It took 178 to 200 µs (median 193) against 132 to 141 (139), at a p50
 of 5.4 to 7.0 ms against 7.1 to 8.5. Each met the latency target in five of six samples. So a write is 17% faster, for 39% more CPU time. I did not trace whether the shorter commits, which are
 more frequent, or the new timing of each command took the saving.
+
+## Third round: no probes
+
+With full-size players and 256 connections the leader was 30 to 37% idle in a closed loop, so latency and not CPU time limited it. Restarts for each variant measured only the hosts
+(12,400 to 19,200 ops/s). So a throwaway patch switched the rule of one running leader every 240 ms, and counted each variant's requests and CPU time over 20 s.
+Separate machines; the latency is from the read of a request to its reply.
+
+| Rule while a batch is in flight | 256 connections: ops/s, two runs | At 6,250 ops/s: latency ms, leader's CPU µs, commits/s | 1,024 connections: ops/s |
+| --- | --- | --- | --- |
+| Probe the round trip, and overlap if it dominates (e6dd6b0) | 17,162; 17,802 | 3.28, 205, 590 | 25,283 |
+| Never overlap | 16,384; 17,967 | 3.70, 207, 478 | 26,927 |
+| Every 0.75 ms | 18,085; 17,961 | 2.79, 215, 1,088 | 25,779 |
+| Every 1.5 ms | 18,021; 18,610 | 3.28, 205, 593 | 24,391 |
+| Every 3 ms | 18,887; 17,998 | 3.61, 200, 489 | 25,873 |
+
+The overlap has a gain: 11% less latency at the mean load and 4 to 10% more throughput from a pool of 256, for no more of the leader's CPU time. The followers' time was not counted, and they
+commit a quarter more often. The probes have none, so they are deleted (02c3cc9; e6dd6b0 holds them). The interval is a third of the mean latency, and at least 1.5 ms.
+On loopback the five rules were within 4% of each other on one machine and 8% on another, for SET with and without pipelining, so the loss of 18% that had justified the probes did not recur with an interval.
