@@ -77,6 +77,8 @@ func TestOnlyChangesThatMayEndAWaitWakeStreamReaders(t *testing.T) {
 	readers := s.blockClients("XREADGROUP GROUP idle c BLOCK 0 STREAMS {b}s >", "XREAD BLOCK 0 STREAMS {b}s $")
 	waiters := &s.findLeader().server.waiters
 	listRegistrations := func() (registrations []*shard.Registration) {
+		// A reader registers under the lock of the tag.
+		defer holdLocks(t, s.findLeader(), shard.Request{Slot: slotOfB, Key: []byte("{b}"), IsWrite: true})()
 		waiters.mutex.Lock()
 		defer waiters.mutex.Unlock()
 		for _, queue := range waiters.byKey {
