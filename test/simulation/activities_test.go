@@ -105,9 +105,41 @@ func (w *workload) sendToBothShards(c *client, g *group) {
 	}
 }
 
+// sendBlockingPop rarely has no timeout. A lost wakeup then leaves it unanswered after the final pushes.
 func (w *workload) sendBlockingPop(c *client, g *group) {
 	if conn := c.connectToSlot(g.slot); conn != nil {
-		c.sendPipeline(conn, &operation{group: g, form: plainForm, commands: [][]string{{"BLPOP", simulator.Choose(listKeys...), "0.3"}}})
+		o := &operation{group: g, form: plainForm, commands: [][]string{{"BLPOP", simulator.Choose(listKeys...), "0.3"}}}
+		if simulator.WithProbability(0.05) {
+			o.commands[0][2], w.blockedPops[c.index] = "0", o
+		}
+		c.sendPipeline(conn, o)
+		w.blockedPops[c.index] = nil
+	}
+}
+
+// trackKey reads a key into a client-side cache, changes it, and waits for the invalidation or a disconnect.
+func (w *workload) trackKey(c *client, g *group) {
+	route := c.connectToSlot(g.slot)
+	if route == nil {
+		return
+	}
+	cache := newClient(w.cluster, c.index)
+	conn, key := cache.connectToNode(route.node), simulator.Choose(counterKeys...)
+	if conn == nil {
+		return
+	}
+	defer cache.disconnect(conn)
+	replies := cache.exchange(conn, []string{"HELLO", "3"}, []string{"CLIENT", "TRACKING", "ON"}, []string{"GET", g.getStoredKey(key)})
+	if len(replies) < 3 || replies[2].Kind != resp.KindBulk && replies[2].Kind != resp.KindNull {
+		return
+	}
+	time.Sleep(simulator.ChooseDuration(w.minWatchDuration, time.Second))
+	write := &operation{group: g, form: plainForm, commands: [][]string{{"INCRBY", key, w.makeNumber()}}}
+	if route = c.connectToSlot(g.slot); route != nil && c.sendPipeline(route, write) {
+		w.Logf("client %d waits for the invalidation of %s %s from %s", c.index, g.name, key, conn.node.Name)
+		if push, err := conn.ReadValue(); err == nil && push.Kind == resp.KindPush {
+			w.recordEvent("a cached key is invalidated")
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/testutil/extended"
 	"github.com/slotkv/slotkv/internal/testutil/mutationtest"
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
@@ -70,6 +71,9 @@ func buildSimulation(t *testing.T, overlay mutationtest.Overlay) string {
 	t.Helper()
 	_ = lowerThresholds(overlay) // TestThresholdsExist reports it.
 	binaryPath, err := simulator.Build(overlay, clustertest.GetModuleDirectory(), cmp.Or(*buildDirectory, t.TempDir()))
+	if errors.Is(err, simulator.ErrUnsupportedToolchain) && !extended.IsEnabled {
+		t.Skip(err)
+	}
 	require.NoError(t, err)
 	return binaryPath
 }

@@ -15,7 +15,10 @@ import (
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
-const maxClientCount = 10
+const (
+	maxClientCount = 10
+	lostReplyEvent = "a reply is lost"
+)
 
 // client sends operations and records them. It never resends one, and has no timeout.
 type client struct {
@@ -156,6 +159,9 @@ func (c *client) sendPipeline(conn *connection, operations ...*operation) (isExe
 		if outcomes[index] == executed || outcomes[index] == unknown && !o.isRead() {
 			o.group.history = append(o.group.history, o)
 		}
+		if o.form == scriptForm && outcomes[index] == executed && !o.isRead() && o.reply != errorReply && !o.usesDigest {
+			o.group.storedScripts = append(o.group.storedScripts, o.scriptComment)
+		}
 		if o.isUnknown && !o.isRead() {
 			o.group.unknownCount++
 		}
@@ -167,7 +173,7 @@ func (c *client) sendPipeline(conn *connection, operations ...*operation) (isExe
 func (c *client) recordLostReply(conn *connection, o *operation) outcome {
 	o.reply, o.isUnknown = "lost", true
 	delete(c.routes, o.group.slot)
-	c.recordEvent("a reply is lost")
+	c.recordEvent(lostReplyEvent)
 	if !c.isForwarded && !conn.splitsWrite || o.form != transactionForm {
 		o.returnedAt = time.Now()
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"crypto/sha1"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
@@ -18,6 +19,8 @@ type group struct {
 	slot    slot.ID
 	tags    map[byte]string
 	history []*operation
+	// storedScripts holds the comment of each script that has written to the group, and so must stay with its slot.
+	storedScripts []string
 	// unknownCount counts the writes with an unknown outcome since the last read of all keys.
 	unknownCount int
 }
@@ -98,9 +101,12 @@ func encodeOperation(o *operation) (commands [][]string) {
 	case o.form == transactionForm:
 		return slices.Concat([][]string{{"MULTI"}}, commands, [][]string{{"EXEC"}})
 	case o.form == scriptForm:
-		script := []string{"EVAL", runCommandsScript, "1", commands[0][1]}
+		script := []string{"EVAL", runCommandsScript + o.scriptComment, "1", commands[0][1]}
+		if o.usesDigest {
+			script[0], script[1] = "EVALSHA", fmt.Sprintf("%x", sha1.Sum([]byte(script[1])))
+		}
 		if o.isRead() {
-			script[0] = "EVAL_RO"
+			script[0] += "_RO"
 		}
 		for _, command := range commands {
 			script = append(append(script, strconv.Itoa(len(command))), command...)

@@ -26,6 +26,9 @@ type operation struct {
 	group    *group
 	form     requestForm
 	commands [][]string
+	// scriptComment makes a script distinct, and usesDigest runs it by EVALSHA.
+	scriptComment string
+	usesDigest    bool
 	// watchedKey makes an operation without commands a WATCH, and a transaction conditional.
 	watchedKey string
 

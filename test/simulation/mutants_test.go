@@ -1,5 +1,3 @@
-//go:build extended
-
 package simulation
 
 import (
@@ -10,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/testutil/extended"
 	"github.com/slotkv/slotkv/internal/testutil/mutationtest"
 )
 
@@ -82,8 +81,17 @@ func (m mutant) apply(t *testing.T) mutationtest.Overlay {
 	return overlay
 }
 
+func TestMutantsFitTheSource(t *testing.T) {
+	for _, m := range mutants {
+		m.apply(t)
+	}
+}
+
 // TestMutants expects a schedule to fail with each mutant.
 func TestMutants(t *testing.T) {
+	extended.Require(t)
+	// This fills the build cache, or each mutant would compile the standard library.
+	buildSimulation(t, mutationtest.Overlay{})
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()

@@ -24,7 +24,7 @@ const (
 // requiredEvents must each occur in some schedule, which shows that the workload still reaches them.
 var requiredEvents = []string{
 	"migration: success", "migration: cancelled", "reply MOVED", "reply UNKNOWNOUTCOME", "a watched transaction commits", "a scan completes", snapshotEvent,
-	"a follower answers",
+	"a follower answers", "a cached key is invalidated",
 }
 
 // schedule is one run of the cluster.
@@ -182,7 +182,17 @@ func (s *schedule) requireWrites(dead ...*member) {
 
 // checkFinalState reads all keys, checks the histories, and compares the keys and replicas of the shards.
 func (s *schedule) checkFinalState() {
-	s.waitUntilTrue("every request is answered", func() bool { return s.workload.runningCount == 0 })
+	s.waitUntilTrue("every request is answered", func() bool {
+		for _, blocked := range s.workload.blockedPops {
+			if blocked != nil {
+				s.executeOperation(blocked.group, "RPUSH", blocked.commands[0][1], s.workload.makeValue())
+			}
+		}
+		return s.workload.runningCount == 0
+	})
+	if s.events[lostReplyEvent] || s.flushes {
+		time.Sleep(3 * time.Second) // A forwarded request outlives its reply by a pause and a hold.
+	}
 	s.waitUntilTrue("the operator's last call ends", func() bool { return !s.migrator.isRunning })
 	status := s.waitUntilHealthy()
 	if s.flushes {

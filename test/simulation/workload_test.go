@@ -59,6 +59,7 @@ var activities = []struct {
 	{1, (*workload).sendSplitPipeline},
 	{3, (*workload).sendReads},
 	{1, (*workload).sendBlockingPop},
+	{1, (*workload).trackKey},
 	{1, (*workload).scanKeys},
 	{1, (*workload).recreateAnchor},
 	{1, (*workload).rewriteColdValues},
@@ -71,6 +72,9 @@ type workload struct {
 	groups   []*group
 	// coldValues never change, and make a slot larger than the cache.
 	coldValues map[slot.ID]map[string]string
+
+	// blockedPops holds the BLPOP without a timeout that each client waits for, or nil.
+	blockedPops [maxClientCount]*operation
 
 	valueCount   int
 	isStopping   bool
@@ -160,6 +164,11 @@ func (w *workload) makeOperation(g *group, form requestForm) *operation {
 		if simulator.WithProbability(0.05) {
 			o.commands = append(o.commands, []string{"INCRBY", counterKeys[0], "text"})
 		}
+	}
+	if form == scriptForm && g.storedScripts != nil && simulator.WithProbability(0.5) {
+		o.scriptComment, o.usesDigest = simulator.Choose(g.storedScripts[max(len(g.storedScripts)-3, 0):]...), true
+	} else if form == scriptForm && simulator.WithProbability(0.1) {
+		o.scriptComment = " -- " + w.makeNumber()
 	}
 	// The model does not know whether a lease that is set in the past ends before the next command of a transaction.
 	if index := slices.IndexFunc(o.commands, func(command []string) bool { return len(command) > 3 && command[3] == "PXAT" }); index >= 0 {

@@ -4,6 +4,7 @@ import (
 	"embed"
 	"errors"
 	"fmt"
+	"go/version"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,18 +17,21 @@ import (
 //go:embed testdata
 var addedFiles embed.FS
 
+const supportedGoVersion = "go1.26"
+
+// ErrUnsupportedToolchain means that Build cannot patch the installed Go.
+var ErrUnsupportedToolchain = errors.New("the simulator cannot patch this toolchain")
+
 // Environment is what a binary of Build must run with: one thread, and no collector whose timing could differ.
 var Environment = []string{"GOMAXPROCS=1", "GOGC=off", "GODEBUG=memprofilerate=0", "TZ=UTC"}
 
 // Build compiles the tests of the package in the working directory into outputDirectory, with the changes
 // of overlay and a deterministic runtime. moduleDirectory is absolute.
 func Build(overlay mutationtest.Overlay, moduleDirectory, outputDirectory string) (binaryPath string, err error) {
-	output, err := exec.Command("go", "env", "GOROOT").Output()
+	library, err := findStandardLibrary()
 	if err != nil {
 		return "", err
 	}
-	// The go command refuses to overlay a toolchain in the module cache.
-	library := filepath.Join(strings.TrimSpace(string(output)), "src")
 	for name, directory := range map[string]string{
 		"runtime.go": library + "/runtime", "net.go": library + "/net", "simulator.go": moduleDirectory + "/internal/testutil/simulator",
 	} {
@@ -51,6 +55,20 @@ func Build(overlay mutationtest.Overlay, moduleDirectory, outputDirectory string
 		return "", fmt.Errorf("build the simulation: %w\n%s", err, output)
 	}
 	return binaryPath, nil
+}
+
+// findStandardLibrary returns the source directory of the go command's toolchain.
+func findStandardLibrary() (string, error) {
+	output, err := exec.Command("go", "env", "GOVERSION", "GOROOT", "GOMODCACHE").Output()
+	if err != nil {
+		return "", err
+	}
+	values := strings.Split(string(output), "\n")
+	// The go command refuses to overlay a file in the module cache.
+	if version.Lang(values[0]) != supportedGoVersion || strings.HasPrefix(values[1], values[2]+"/") {
+		return "", fmt.Errorf("%w: %s in %s, expected %s outside the module cache", ErrUnsupportedToolchain, values[0], values[1], supportedGoVersion)
+	}
+	return filepath.Join(values[1], "src"), nil
 }
 
 // patchScheduler makes every choice of the runtime a function of the seed, and assigns goroutines to processes.
