@@ -14,15 +14,16 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
+	"github.com/slotkv/slotkv/internal/shard/warmup"
 )
 
 // hostedShard is the node's open replica. It implements controllerclient.Shard.
 type hostedShard struct {
 	*shard.Shard
-	driver      *driver.Driver
-	inspection  snapshotservice.Service
-	stopSummary transport.Registration
-	salvager    *salvage.Salvager
+	driver     *driver.Driver
+	inspection snapshotservice.Service
+	warmer     *warmup.Service
+	salvager   *salvage.Salvager
 	// damage receives the one call of storage.Options.OnDamage.
 	damage chan error
 	// stopRepair waits until repairStore has returned.
@@ -51,6 +52,10 @@ func (s *hostedShard) IsFenced(id slot.ID) bool { return keyspace.IsSlotFenced(s
 func (s *hostedShard) CountRestoreSteps() uint64 { return s.inspection.CountRestoreSteps() }
 
 func (s *hostedShard) GetOwnership() controllerclient.Ownership { return s.driver }
+
+func (s *hostedShard) PrepareFollowers(ctx context.Context, peerAddress string) {
+	s.warmer.PrepareFollowers(ctx, peerAddress)
+}
 
 func (s *hostedShard) ConfirmLeadership(ctx context.Context) error {
 	if leader := s.GetLeader(); leader == nil || leader.ConfirmAndWait(ctx) != nil {

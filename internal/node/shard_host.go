@@ -109,7 +109,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		return nil, errors.Join(err, store.Close())
 	}
 	hosted.inspection.Serve()
-	hosted.stopSummary = warmup.ServeSummary(hosted.Shard, h.endpoint)
+	hosted.warmer = warmup.Start(hosted.Shard, h.endpoint, logger)
 	h.startRepair(hosted, group, logger)
 	h.current.Store(hosted)
 	api.ForceRecovery.Handle(h.endpoint, h.forceRecovery)
@@ -143,7 +143,7 @@ func (h *shardHost) closeShard() error {
 	hosted.driver.Interrupt()
 	err := hosted.Close()
 	hosted.inspection.Close()
-	hosted.stopSummary()
+	hosted.warmer.Close()
 	hosted.driver.Close()
 	return errors.Join(err, hosted.Store().Close())
 }

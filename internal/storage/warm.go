@@ -9,36 +9,60 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/storage/pointread"
 )
 
 const (
-	// warmStepLength lookups, or a scan of warmStepBytes, run between two yields.
+	// warmStepLength lookups, or a scan of warmStepBytes, run between two checks of the pace.
 	warmStepLength = 32
 	warmStepBytes  = 64 << 10
 	// A range is scanned if it stores at most maxBytesPerSample for each key that was read once in it.
 	// The scan then reads about as many blocks as those lookups did.
 	maxBytesPerSample = 8 << 10
 	minSamplesPerScan = 4
-	warmReaderCount   = 4
-	// warmCacheShare of the record cache is the whole budget.
-	warmCacheShare = 0.5
+	// These bound one sleep of a paced reader.
+	minWarmDelay = 5 * time.Millisecond
+	maxWarmDelay = time.Second
+)
+
+// WarmPace says how much of the machine Store.Warm may use.
+type WarmPace struct {
+	readerCount int
+	// Each reader sleeps idleRatio times as long as it works.
+	idleRatio time.Duration
+	// One call loads at most cacheShare of the record cache.
+	cacheShare float64
+}
+
+// ScaleBudget returns p with factor times its share of the cache.
+func (p WarmPace) ScaleBudget(factor float64) WarmPace {
+	p.cacheShare *= factor
+	return p
+}
+
+var (
+	// WarmInBackground keeps a follower warm, with one read in flight for a fifth of the time.
+	WarmInBackground = WarmPace{readerCount: 1, idleRatio: 4, cacheShare: 0.125}
+	// WarmForHandoff prepares a replica that is about to serve.
+	WarmForHandoff = WarmPace{readerCount: 4, cacheShare: 0.5}
 )
 
 // WarmResult counts what Store.Warm has read from the disk.
 type WarmResult struct {
 	RecordCount, ByteCount int64
-	// BudgetShare is the used part of the call's budget. From 1 on, records were left out.
+	// BudgetShare is the used part of the pace's share of the cache. From 1 on, records were left out.
 	BudgetShare float64
 }
 
-// Warm loads what the requests of summary are likely to read next, until ctx ends or budgetShare
-// of the budget is used. First come the keys that were read repeatedly, the busiest first. The keys that
+// Warm loads what the requests of summary are likely to read next, until ctx ends or the pace's share
+// of the cache is used. First come the keys that were read repeatedly, the busiest first. The keys that
 // were read once are a sample of all others: the index blocks around them follow, and the whole of each
 // range in which they are dense. See journal/warm-leaders.md.
-func (s *Store) Warm(ctx context.Context, summary *AccessSummary, budgetShare float64) WarmResult {
+func (s *Store) Warm(ctx context.Context, summary *AccessSummary, pace WarmPace) WarmResult {
 	slices.SortFunc(summary.accesses, compareAccesses)
 	var repeated, sampled []access
 	for _, a := range summary.accesses {
@@ -50,7 +74,7 @@ func (s *Store) Warm(ctx context.Context, summary *AccessSummary, budgetShare fl
 	}
 	// Keys of similar frequency stay in key order, so that neighbors share a block read.
 	slices.SortStableFunc(repeated, func(a, b access) int { return cmp.Compare(bits.Len16(b.count), bits.Len16(a.count)) })
-	run := &warmRun{store: s, ctx: ctx, cacheShare: warmCacheShare * budgetShare}
+	run := &warmRun{store: s, ctx: ctx, pace: pace}
 	run.runSteps(repeated, (*warmReader).loadKeys)
 	run.runSteps(sampled, (*warmReader).loadSampledRange)
 	return WarmResult{RecordCount: run.recordCount.Load(), ByteCount: run.byteCount.Load(), BudgetShare: run.getBudgetShare()}
@@ -60,7 +84,7 @@ func (s *Store) Warm(ctx context.Context, summary *AccessSummary, budgetShare fl
 type warmRun struct {
 	store                  *Store
 	ctx                    context.Context
-	cacheShare             float64
+	pace                   WarmPace
 	recordCount, byteCount atomic.Int64
 }
 
@@ -68,9 +92,9 @@ type warmRun struct {
 func (w *warmRun) runSteps(accesses []access, load func(*warmReader, []access)) {
 	var takenCount atomic.Int64
 	var readers sync.WaitGroup
-	for range warmReaderCount {
+	for range w.pace.readerCount {
 		readers.Go(func() {
-			reader := &warmReader{warmRun: w}
+			reader := &warmReader{warmRun: w, workStart: time.Now()}
 			for reader.waitForTurn() {
 				start := int(takenCount.Add(warmStepLength)) - warmStepLength
 				if start >= len(accesses) {
@@ -84,7 +108,7 @@ func (w *warmRun) runSteps(accesses []access, load func(*warmReader, []access)) 
 }
 
 func (w *warmRun) getBudgetShare() float64 {
-	return float64(w.byteCount.Load()) / max(float64(w.store.limits.recordCacheBytes)*w.cacheShare, 1)
+	return float64(w.byteCount.Load()) / max(float64(w.store.limits.recordCacheBytes)*w.pace.cacheShare, 1)
 }
 
 func (w *warmRun) hasCacheSpace() bool { return w.getBudgetShare() < 1 }
@@ -92,14 +116,20 @@ func (w *warmRun) hasCacheSpace() bool { return w.getBudgetShare() < 1 }
 // warmReader is one goroutine of a warmRun.
 type warmReader struct {
 	*warmRun
+	workStart time.Time
 	diskKey   []byte
 	values    valueBuffer
 	lastBlock pointread.LastBlock
 }
 
-// waitForTurn lets other goroutines run, and reports whether the run continues.
+// waitForTurn keeps the pace, and reports whether the run continues.
 func (r *warmReader) waitForTurn() bool {
-	runtime.Gosched()
+	if delay := r.pace.idleRatio * time.Since(r.workStart); delay >= minWarmDelay {
+		_ = clock.Sleep(r.ctx, min(delay, maxWarmDelay)) // The result reports the end of ctx.
+		r.workStart = time.Now()
+	} else {
+		runtime.Gosched()
+	}
 	return r.ctx.Err() == nil
 }
 

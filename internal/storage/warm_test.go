@@ -74,7 +74,7 @@ func TestWarmLoadsRepeatedKeysAndSkipsSparseOnes(t *testing.T) {
 				keys = append(keys, makeKey(number), makeKey(number+50), makeKey(number))
 			}
 			requestKeys(leader, keys...)
-			result := follower.Warm(t.Context(), readSummary(t, leader, slot.NewFullSet()), 1)
+			result := follower.Warm(t.Context(), readSummary(t, leader, slot.NewFullSet()), WarmForHandoff)
 			require.EqualValues(t, keyCount/100, result.RecordCount)
 			for number := range keyCount {
 				require.Equal(t, number%100 == 0, isCached(follower, makeKey(number)), "key %d", number)
@@ -95,7 +95,7 @@ func TestWarmScansDenseRangesAndCachesOnlyCurrentValues(t *testing.T) {
 	follower.Apply(AppendDeleteRange(nil, warmTestSlot, makeNumberedKey(2), makeNumberedKey(3)))
 	follower.FinishEntry(2)
 
-	follower.Warm(t.Context(), readSummary(t, leader, slot.NewFullSet()), 1)
+	follower.Warm(t.Context(), readSummary(t, leader, slot.NewFullSet()), WarmInBackground)
 	for number := range keyCount {
 		key := makeNumberedKey(number)
 		require.Equal(t, number <= (sampleCount-1)*sampleDistance, isCached(follower, key), "key %d", number)
@@ -117,8 +117,8 @@ func TestWarmLoadsBusiestKeysWithinItsShareOfTheCache(t *testing.T) {
 		keys = append(keys, makeNumberedKey(number/2))
 	}
 	requestKeys(leader, keys...)
-	result := follower.Warm(t.Context(), readSummary(t, leader, slot.NewFullSet()), 0.25)
-	require.InDelta(t, int64(float64(follower.limits.recordCacheBytes)*warmCacheShare/4), result.ByteCount, 1.1*warmReaderCount*valueBytes)
+	result := follower.Warm(t.Context(), readSummary(t, leader, slot.NewFullSet()), WarmInBackground)
+	require.InDelta(t, int64(float64(follower.limits.recordCacheBytes)*WarmInBackground.cacheShare), result.ByteCount, 1.1*valueBytes)
 	require.True(t, isCached(follower, busiest))
 }
 

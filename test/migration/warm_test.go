@@ -11,9 +11,9 @@ import (
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
-// TestDestinationStartsWarm moves a slot that is only read, in tables that bypass the cache. Warming has
+// TestNewLeadersStartWarm moves a slot that is only read, in tables that bypass the cache. Warming has
 // time limits, so a round may end cold on a busy machine; each migration makes the replicas cold again.
-func TestDestinationStartsWarm(t *testing.T) {
+func TestNewLeadersStartWarm(t *testing.T) {
 	t.Parallel()
 	const id, keyCount, valueBytes, hotKeyCount = slot.ID(7), 6000, 1024, 200
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
@@ -38,11 +38,13 @@ func TestDestinationStartsWarm(t *testing.T) {
 	}
 	owner := 0
 	readHotKeys(owner)
-	clustertest.WaitUntil(t, "a destination is warm", func() error {
+	clustertest.WaitUntil(t, "a destination and its next leader are warm", func() error {
 		owner = 1 - owner
 		cluster.Migrate(fmt.Sprint(id), owner)
-		if missCount := readHotKeys(owner); missCount > hotKeyCount/10 {
-			return fmt.Errorf("%d keys caused %d cache misses after the cutover", hotKeyCount, missCount)
+		afterCutover := readHotKeys(owner)
+		cluster.RunCLI("shard", "transfer-leadership", strconv.Itoa(owner))
+		if afterTransfer := readHotKeys(owner); max(afterCutover, afterTransfer) > hotKeyCount/10 {
+			return fmt.Errorf("%d keys caused %d cache misses after the cutover and %d after the transfer", hotKeyCount, afterCutover, afterTransfer)
 		}
 		return nil
 	})

@@ -68,6 +68,8 @@ type Shard interface {
 	EstimateBytes(slots slot.Set) int64
 	// ConfirmLeadership succeeds if a quorum has acknowledged this leader after the call began.
 	ConfirmLeadership(ctx context.Context) error
+	// PrepareFollowers waits, for a limited time, until the follower at peerAddress or else each is warm.
+	PrepareFollowers(ctx context.Context, peerAddress string)
 	GetOwnership() Ownership
 	// IsFenced reports whether a restore has fenced the slot. It may read from the disk.
 	IsFenced(id slot.ID) bool

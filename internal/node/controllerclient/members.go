@@ -93,6 +93,7 @@ func (a *agent) yieldLeadership(ctx context.Context, request api.TransferLeaders
 		}
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
+		shard.PrepareFollowers(ctx, request.Node)
 		return shard.GetReplica().TransferLeadership(ctx, request.Node)
 	})
 }

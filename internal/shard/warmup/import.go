@@ -71,6 +71,8 @@ func (i *Import) listRecentRounds() []round {
 func (i *Import) loadSlots(ctx context.Context, slots slot.Set, budgetShare float64) (storage.WarmResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, importTimeout)
 	defer cancel()
-	summary, err := fetchSummary(ctx, i.Source, pageRequest{Shard: i.Spec.Source, Slots: slots})
-	return i.Store.Warm(ctx, summary, budgetShare), cmp.Or(err, ctx.Err())
+	summary, err := fetchSummary(ctx, pageRequest{Shard: i.Spec.Source, Slots: slots}, 0, func(ctx context.Context, request pageRequest) (summaryPage, error) {
+		return readSummaryPage.CallLeader(ctx, i.Source, request)
+	})
+	return i.Store.Warm(ctx, summary, storage.WarmForHandoff.ScaleBudget(budgetShare)), cmp.Or(err, ctx.Err())
 }
