@@ -17,9 +17,7 @@ import (
 const (
 	// maxFollowerReadAttempts bounds the runs of a read whose keys keep changing.
 	maxFollowerReadAttempts = 4
-	// maxFollowerReadHold covers the replacement of a silent leader.
-	maxFollowerReadHold = 2 * MaxHold
-	readRoundRetryDelay = 5 * time.Millisecond
+	readRoundRetryDelay     = 5 * time.Millisecond
 )
 
 var errNeedsLeader = errors.New("only the leader can answer the request")
@@ -91,10 +89,11 @@ func (s *Shard) ExecuteOnFollower(c *command.Context, r *Request, barrier *ReadB
 	return result, needsLeader
 }
 
-// waitForReadRound holds r through an election, because a redirect could name only the failed leader.
+// waitForReadRound holds r through an election, because a redirect could name only the failed leader. MaxHold
+// and the round that has failed before r arrived here cover the replacement of a silent one.
 func (s *Shard) waitForReadRound(r *Request) *replica.ReadRound {
 	r.announceWait()
-	start, deadline := time.Now(), r.Arrival.Add(maxFollowerReadHold)
+	start, deadline := time.Now(), r.Arrival.Add(MaxHold)
 	defer func() { r.Waits.Commit += time.Since(start) }()
 	for {
 		round := s.GetReplica().JoinReadRound()
