@@ -112,8 +112,43 @@ election. The runs preceded the last change of the gate.
 
 The probe is a closed loop, so one stall is one sample, and an open loop would show a p99.9 near the maximum.
 
+## With the scheduler
+
+The scheduler replaced the gate. These runs shared a machine with a load average of 35 to 200, so the latencies are upper bounds.
+
+**Clients that do not read**, at 256 MiB. Each latency is one run.
+
+| Kernel's queue for a client | 6,000 clients, GETs of 16 KB: peak MiB; slowest other write | 3,000 clients, GETs of 2 MB |
+| --- | --- | --- |
+| Send buffers of 64 KB | 180-183; 38, 24, 23 ms | 184-186; 19, 43, 32 ms |
+| The default send buffers of 4 MB | 197-200; 532 ms and a refusal, 376 ms | 198-200; 96, 96 ms |
+| The default, with `TCP_NOTSENT_LOWAT` of 256 KiB (2510635) | 186-191; 54 ms, and 293 at a load average of 170 | 185-188; 28, 51 ms |
+
+The earlier tables all used small send buffers, which hid the second row: a write blocks, and is charged, only after the kernel has taken 4 MB
+for each client. The option did not slow GETs of 300 KB or 4 MB on loopback in three alternating pairs; it was not measured over a network.
+
+**Waiters starved the lease.** Input up to 256 KiB needed no claim until three quarters of the budget were in use, and a request kept it while it
+waited for a claim. 40 transactions of 1 MB so left the holder of the lease 2 of 8 MB, and it got `OOM` in 2 of 32 runs, or in every run if the clients paused after 256 KiB.
+Such input now needs a claim from an eighth of the budget on (c1ca7f5).
+
+**Transactions of small values.** The figure is `--memory` (512 MiB) over the keys and values of the smallest refused `MULTI`, with keys of 10 bytes.
+The last column is the peak of 64 scripts or transactions of 50 MB at 1 GiB with a full cache, in six runs.
+
+| Build | 1,000 B | 100 B | 20 B | Peak MiB |
+| --- | --- | --- | --- | --- |
+| A slice header for each argument; effects count three times, and 144 bytes a write | 16 | 24 | 49 | 917-1,029 |
+| Arguments behind varints; spilled effects count twice, and 96 bytes a write (ca1adf5) | 13 | 17 | 30 | 1,023-1,199 |
+| The buffer of spilled effects grows by half, and counts 2.5 times (a724165) | 15 | 19 | 33 | 956-1,012 |
+
+The second row was my wrong guess. It covered the live heap after a collection, and passed with an empty cache, which leaves the heap room that no budget owns.
+But a buffer that doubles holds three times its length while it is copied. The queue and the charge were measured only together; by
+calculation the queue alone gives 23 and 42.
+
+A factor of 20 for values of 20 bytes would allow 150 bytes a `SET`. The queue holds 45, the effects at least 44, the write set's element and hash index
+about 70, and the list of modified keys 38. So the manual states both factors instead.
+
 ## Not solved
 
-- The arrival of thousands of requests at once still delays one request of another client by up to 430 ms at 256 MiB.
+- With a full cache, the largest transactions bring the resident size within 2% of `--memory`.
 - `RESTORE` charges twice its largest compressed string before it expands it. Not charged: the later pieces of a stream beyond their estimate (one huge hash field), and a follower's copy of a forwarded reply.
 - The test runs commands as nested ones, which needs the most memory, so it does not cover streams or writes in parts.
