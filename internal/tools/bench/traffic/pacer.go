@@ -13,6 +13,8 @@ import (
 const (
 	// ratePerPacer is well below what one goroutine can generate.
 	ratePerPacer = 150_000
+	// ratePerPoolPacer allows for a source that discards the operations on other slots.
+	ratePerPoolPacer = 25_000
 	// minTickInterval limits the wake-ups of a pacer. The resulting delay counts as latency.
 	minTickInterval = 50 * time.Microsecond
 	maxTickInterval = 10 * time.Millisecond
@@ -20,6 +22,9 @@ const (
 
 func (e *Engine) runPacers() error {
 	pacerCount := int(math.Ceil(e.config.Rate / ratePerPacer))
+	if e.config.PoolTimeout > 0 {
+		pacerCount = int(math.Ceil(e.config.Rate / ratePerPoolPacer))
+	}
 	burstInterval := float64(time.Second) * float64(e.config.PipelineDepth*pacerCount) / e.config.Rate
 	var pacers errgroup.Group
 	for range pacerCount {
