@@ -32,3 +32,5 @@ Busy machine, tmpfs, 4,096 connections at pipeline 16:
 
 Reads and `PING` wait in the same queue. A read would have waited for the same commits anyway. If commits stall, the
 queue opens after 200 ms, so that holds, redirects and status commands work as before.
+
+This queue is replaced by [the scheduler](scheduler.md); e6dd6b0 holds it.
