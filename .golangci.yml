@@ -7,7 +7,7 @@ linters:
   exclusions:
     presets: [std-error-handling]
   settings:
-    # Imports point one way, in the order of docs/architecture.md. Each rule denies one part to those before it.
+    # Imports point one way, in the order of docs/design/architecture.md. Each rule denies one part to those before it.
     depguard:
       rules:
         rpc:

@@ -42,7 +42,7 @@ The manual's other current figures have their commits in [warm-leaders.md](warm-
 
 slotkv meets its targets for linearizable reads, hot slots, load balancing and scale. Its cutover stall is about that of
 a Redis that is not durable, it migrates 1.8 times as fast, and it takes 2.5 times the durable writes of Valkey. The
-targets for those are higher, and are missed. [command-timing.md](../docs/command-timing.md) has the cost of each command, and
+targets for those are higher, and are missed. [command-timing.md](../docs/design/command-timing.md) has the cost of each command, and
 [Scale](#scale) the figures on separate machines.
 
 ### Targets
@@ -110,7 +110,7 @@ baseline only for T2 and T3; its other figures come from an earlier series on th
   The rates are those of a prototype that replicates an in-memory map with Raft on six cores. It ran on other, shared
   cores with another client, so a ratio above 1 shows only that the two are close.
 - **T1's floor.** The same traffic without any migration has a slowest operation of 9 ms in 15 s, during a garbage collection.
-- **T2 and T3** trade against each other, and [`slotkv import-limit`](../docs/migration.md) lowers the rate. The values do not
+- **T2 and T3** trade against each other, and [`slotkv import-limit`](../docs/design/migration.md) lowers the rate. The values do not
   compress. With values that compress 2:1, one run moved 314 MB/s at a p99.9 of 7.5 ms, against 4.8 before.
 - **Other peers**, one run each at 65da509: the longest write took 114 ms on Valkey and 91 ms on Kvrocks, and they
   migrated at 111 and 55 MB/s. They were not run for T5.

@@ -91,7 +91,7 @@ score and hash is linear among equal scores. It was not built.
 
 ## The big-key benchmark
 
-[docs/big-keys.md](../docs/big-keys.md#the-benchmark) describes its steps.
+[docs/design/big-keys.md](../docs/design/big-keys.md#the-benchmark) describes its steps.
 Two shards of three replicas with `--memory 512MB`. No run had a wrong answer or a failed operation.
 
 | | Target for 30 million | 2 million members, one machine | 30 million members, seven machines |

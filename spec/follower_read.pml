@@ -1,5 +1,5 @@
 /*
- * Spin model of a read on a follower, which docs/replication.md describes.
+ * Spin model of a read on a follower, which docs/design/replication.md describes.
  *
  * Scope: one follower of a slot's first owner reads two keys that every write sets to the same new value. The shard may
  * commit plain and spilled writes, replace its leader, hand the slot off and purge it, and the next owner may write.

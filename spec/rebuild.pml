@@ -1,5 +1,5 @@
 /*
- * Spin model of the recipient of a rebuild. docs/replication.md and docs/storage.md describe the mechanism.
+ * Spin model of the recipient of a rebuild. docs/design/replication.md and docs/design/storage.md describe the mechanism.
  *
  * Scope: a snapshot of one base table and one delta table, which arrive in any order on connections of
  * their own while the manifest follows on the stream. The recipient moves the delta to its directory,

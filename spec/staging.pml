@@ -1,6 +1,6 @@
 /*
  * Spin model of one staged part of a snapshot, which migration.pml abstracts as an ImportChunk. It
- * covers the destination's three replicas; docs/migration.md describes the mechanism.
+ * covers the destination's three replicas; docs/design/migration.md describes the mechanism.
  *
  * Scope: a part with a base table and a delta table above it. A sender stages both on any set of
  * replicas that it accepts and proposes the entry. Each replica applies it, fetches a table that it

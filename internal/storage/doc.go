@@ -8,7 +8,7 @@
 // holds exactly the state at the durable index, and the Raft log supplies the rest.
 //
 // I/O errors and corruption are reported to Options.OnFatal, so reads return
-// no error. See docs/storage.md for the design and the stored formats.
+// no error. See docs/design/storage.md for the design and the stored formats.
 package storage
 
 import "github.com/slotkv/slotkv/internal/base/slot"

@@ -24,7 +24,7 @@ import (
 
 var chaosHistoriesFlag = flag.String("chaos-histories", "", "glob of history.jsonl files from `slotkv chaos`")
 
-// chaosLine is a line of the format in docs/chaos.md.
+// chaosLine is a line of the format in docs/design/chaos.md.
 type chaosLine struct {
 	Operation *struct {
 		Node, Action, Value, Outcome, Error, Observed string

@@ -16,7 +16,7 @@ import (
 )
 
 // TestDivergence writes new keys to one slot at 1.6 times the destination's import limit. The rates
-// are low enough for two cores; docs/migration.md has the command for 80,000 writes/s.
+// are low enough for two cores; docs/design/migration.md has the command for 80,000 writes/s.
 func TestDivergence(t *testing.T) {
 	extended.Require(t)
 	t.Parallel()

@@ -6,5 +6,5 @@
 // no decision outside State.Apply, so any message may be lost, repeated or delayed.
 //
 // Package driver connects these types to Raft, storage and the network, and the simulation in this
-// package's tests connects them to a seeded scheduler. docs/migration.md describes the protocol.
+// package's tests connects them to a seeded scheduler. docs/design/migration.md describes the protocol.
 package protocol

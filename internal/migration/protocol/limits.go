@@ -38,7 +38,7 @@ type Limits struct {
 	MaxThrottleDuration time.Duration
 }
 
-// NewDefaultLimits returns the limits that docs/migration.md states.
+// NewDefaultLimits returns the limits that docs/design/migration.md states.
 func NewDefaultLimits() Limits {
 	return Limits{
 		HoldTimeout:            100 * time.Millisecond,
