@@ -47,3 +47,23 @@ All three replicas capped, hash shape, one run each unless stated.
 Once reads have spent it, a sync waits for the next period whatever the depth. Only a limit on the rate could reserve a share for the log; it was not
 built. So the controller that moved the depth between 4 and 64 by latency was removed (aad648a has it), and the depth is fixed at 32. The gain after a restart probably comes from the
 wider reads, which load a table's index with three requests instead of about fifteen.
+
+## The limit and the handoff are removed
+
+Variants of one running leader alternated every 0.5 s, 45 times each ([method](storage-cpu.md#method)). The standard error is 350 ops/s.
+
+| After a miss | ops/s | µs of the machine |
+| --- | --- | --- |
+| limit, yield, hand the processor off (e6dd6b0) | 15,029 | 218 |
+| no limit | 15,000 | 219 |
+| **no limit, yield, plain `pread`** | 15,788 | 212 |
+| the same without `readahead`, which only older kernels need | 15,603 | 212 |
+| plain `pread` at once | 11,790 | 229 |
+
+So the yield is the whole gain, and c1b25a7 removed the limit, `cachestat` and both uses of `go:linkname`. The scheduler's workers now bound the
+reads in flight. With the leader's disk capped at 3,000 operations a second, a closed loop completed 6,368 and 8,010 ops/s without the limit and
+7,214 and 7,725 with it, at a p99 of 107 to 136 ms. A third run of each was lost, because the script did not wait for the restart on that disk. A device
+with a latency of milliseconds and no cap was not available.
+
+A leader still idles for 15% of a closed loop, and I suspected reads that block after their one yield. With the scheduler and 1,024 connections, one yield
+gave 16,354 ops/s, up to 5 gave 16,203, up to 101 gave 16,452, and six processors on four cores 16,825 (standard error 350). None was kept.

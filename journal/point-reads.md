@@ -44,3 +44,23 @@ Misses for each operation were 1.43, 1.43 and 1.53 with it, and 1.38 without. Sm
 
 **Not running pipelined commands ahead** changed nothing measurable: 11,600 ops/s at 318 µs, one run. It is 4% of the leader's CPU now
 that a lookup is cheap. It stays for pipelines of unrelated keys, which this workload lacks and which were not measured.
+
+## Many range deletes
+
+Deleting a value of more than 128 members writes a range delete. All those of a table were held in memory, and a table whose range deletes did not fit
+was left to Pebble's `Get`. A checkpoint's table spans all keys, so 150,000 deletes at `--memory 256MiB` slowed every lookup.
+
+| Option | Verdict |
+| --- | --- |
+| Make the table's block of range deletes evictable | Not built. A lookup would reload megabytes. |
+| Point deletes for values with few stored members | Not built. It helps only sparse bitmaps. |
+| Divide the block into pages of 1 KiB at its restart points, and keep their bounds and checksums | Chosen (9b90d26). About 5 bytes stay in memory for each range delete instead of 86, and at most 512 pages' bounds for a table. |
+
+| Busy machine, one run each | Seconds for the last 10,000 deletes | GET/s before; in the next 3 s | Fallbacks |
+| --- | --- | --- | --- |
+| e6dd6b0 | 2.4 | 28,450; 8,567 | yes |
+| 9b90d26 | 0.5, 0.4 | 29,317; 12,667, and 27,533; 15,800 | none |
+| 5abf0d3 | 0.5 | 22,767; 17,617 | none |
+
+What remains is background work that ends within about 10 s. Pebble estimates the space under each new range delete, which decodes a
+properties block for each table below it: about 17 µs a delete. Turning those statistics off would also stop it from dropping deleted tables.
