@@ -52,3 +52,23 @@ full-size players of shape `hash`, a closed loop of 1,024 connections to each no
 | --- | --- | --- |
 | The standard mix, uniform; the leader limits it | 39,700 (50); 39,600 (49) | 41,300 (44); 39,200 (47); 43,100 (49) |
 | Only reads, Zipf 1 | 44,900 (169); 41,500 (285) | 57,700 (39); 56,700 (36); 60,200 (37) |
+
+## Capacity
+
+baec8bc on the same machines, `--memory 512MiB` within 1.5 GB, four slots (2.9 GB), uniform access, half of it writes, 1,024 connections to each node.
+The runs alternate, each with 3 s of warm-up and 8 s of measurement, and the first round followed a restart with a cold page cache. No answer was wrong.
+
+| Offered ops/s | p99 in ms, all to the leader | With `--replica-reads` |
+| --- | --- | --- |
+| 20,000 | 803; 231; 50 | |
+| 25,000 | 1,368; 461; 582 | |
+| 30,000 | 1,171; 729; 1,442 | 107; 42; 47 |
+| 35,000 | | 139; 75; 51 |
+| 40,000 | | 274; 209; 53 |
+| A closed loop's ops/s | 26,500; 29,400; 26,000 | 43,100; 40,300; 38,300 |
+
+Follower reads raise the throughput 1.4 to 1.6 times. **The target of 40,000 ops/s at a p99 of 50 ms is missed:** the shard carries that rate, and meets
+the p99 at about 30,000. One run of 30 s each had a p99 of 36 ms at 30,000, 51 at 35,000 and 114 at 40,000, and forwarded none of 2.6 million reads.
+
+At 30,000 the reads' p99 was 76 ms and the writes' 28. A write needs only the faster follower, and a read waits for its own follower's log and apply, so
+a stall of one follower is the likely cause. It was not traced. At 40,000 the writes have the longer tail (124 ms against 82).

@@ -126,3 +126,17 @@ The strings miss both bounds: their longest write is three times the earlier one
 On the same machines a sorted set of 30 million members, in ascending order, loaded in 303 s and moved in 21 s beside 5,000 ops/s
 on other slots (one run). The queueing seen on one machine did not occur: over the move, ZRANK's p99 was 14 ms and the longest
 ZADD 23 ms. The other slots' p99.9 rose from 17 to 28 ms, and no node exceeded 473 MB.
+
+## Whether followers still need warming
+
+The failover above had gained little, so the warming of followers was removed in 74f9b5c, which saves 150 lines. **The comparison showed a gain, and 486772f restored it.**
+Three machines of 4 cores, four slots of shape `hash`, 12,500 ops/s, page caches dropped before each run, and 20 to 25 s of traffic before the change of leader.
+Runs alternate. Each figure is the p99 / the longest request in ms, in the 5 s from the transfer or the 13 s around the kill.
+
+| Change of leader | With warming | Without |
+| --- | --- | --- |
+| Transfer, uniform | 193 / 668; 330 / 729; 99 / 283 | 782 / 1,327; 737 / 1,311; 403 / 594 |
+| Transfer, Zipf 1 | 48 / 125; 68 / 163; 47 / 87 | 424 / 635; 330 / 664; 309 / 502 |
+| Kill, Zipf 1 | 207 / 741; 123 / 391; 283 / 762 | 1,360 / 2,736; 373 / 729; 332 / 815 |
+
+A kill benefits only from the background rounds. Followers that have run for hours have a warmer page cache than these, which was not measured.
