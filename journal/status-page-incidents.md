@@ -30,3 +30,40 @@ only 13 slots. A row is now a whole run of hot slots of one shard, and only a sl
 
 A meta refresh loses the focus, and CSS cannot restore it. The page now has one script, allowed by its hash, which fetches the same
 server-rendered document and patches the differences. Escaping therefore stays in `html/template` alone.
+
+## Hot ranges
+
+With 90% of the traffic on 200 adjacent slots of a cluster of three shards, the page said "no slot is hot": each slot had 0.45% of the
+load, and the reference of 1/64 of a shard is 0.52%.
+
+| Option | Result |
+| --- | --- |
+| Lower the reference | Not built: 1,024 evenly used keys would be hot again, and one request in the window would color a slot. |
+| Fixed windows of slots | Not built: their bounds are not those that `slotkv migrate` needs. |
+| Maximum-sum segments of the rate above twice the mean | Chosen. A segment is hot if that sum reaches a tenth of the mean shard's load. |
+
+The plain maximum-sum segment would join two distant hot ranges, so a segment ends after a loss equal to 16 idle slots. A slot's
+contribution is capped at the rate at which it is hot alone. The first version let segments cross shards, and on a real cluster listed
+`5461-5462` with 0.04% of the load as hot: two noisy neighbors of the range. Segments now end with their shard. Under
+`bench --hot-event 200` the first row was exactly the 200 slots, `5261-5460`.
+
+## Since when an alert holds
+
+Times in the replicated state would survive a change of leader, but cost a log entry for each change of a warning. The leader keeps them
+in memory instead, and evaluates the warnings every second. What it finds in its first 4 s is marked "or earlier", and the events have
+the durable times. A warning whose text has changing figures has a separate key.
+
+The events are in two lists, because one plan has more migrations than a list has rows. The first version also listed the operators'
+actions. That showed requests and user names to the read-only role, which `slotkv events` refuses, so they are omitted.
+
+## Without a quorum of controllers
+
+Keeping the last good page would show a shard that fails later as healthy. The controller instead asks one running node for the direct
+status, as `slotkv status` does, and the shards' leaders for their load. Its own replica supplies the nodes' addresses and the events.
+After a SIGKILL of two controllers, an open page changed within 6 s. Spares, migrations, fenced slots and the times of the other alerts
+are unknown in this mode.
+
+## Selected text
+
+Pausing the whole page during a selection would hide an outage behind a forgotten selection. Only the panels that the selection touches
+pause, and they say so.

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/slotkv/slotkv/internal/operator/localcluster"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
@@ -116,6 +117,9 @@ func runClusterUp(cmd *cobra.Command, options clusterUpOptions) error {
 	report := describeCluster(cluster)
 	err = printReport(cmd, report, func(w io.Writer) {
 		fmt.Fprintf(w, "ready: %d shards, %d local nodes, --seed %s\n", report.Shards, len(cluster.ListNodes()), cmp.Or(report.Seed, "any node"))
+		if controllers := cluster.ListControllers(); len(controllers) > 0 && controllers[0].HTTPAddress != "" {
+			fmt.Fprintln(w, "status page:", api.FormatStatusPageURL(controllers[0].HTTPAddress, credentials.TLS != nil))
+		}
 	})
 	if err != nil || options.isDetached {
 		return err

@@ -77,8 +77,11 @@ func writeStatus(w io.Writer, status api.ClusterStatus) {
 		fmt.Fprintf(w, "%d\t%d\t%s\t%.0f\t%s\t%s\t%s\n", shard.ID, shard.SlotCount, formatSlots(shard.Slots),
 			shard.Load.OperationsPerSecond, formatBytes(shard.Load.StoredBytes), leader, strings.Join(replicas, " "))
 	}
-	var controllers, spares []string
+	var controllers, spares, pageURLs []string
 	for _, controller := range status.Controllers {
+		if controller.StatusPageURL != "" && !controller.IsDown {
+			pageURLs = append(pageURLs, controller.StatusPageURL)
+		}
 		switch {
 		case controller.IsLeader:
 			controllers = append(controllers, controller.Address+" (leader)")
@@ -94,6 +97,9 @@ func writeStatus(w io.Writer, status api.ClusterStatus) {
 		spares = append(spares, formatNode(spare))
 	}
 	fmt.Fprintf(w, "\ncontrollers:\t%s\n", strings.Join(controllers, " "))
+	if len(pageURLs) > 0 {
+		fmt.Fprintf(w, "status page:\t%s\n", strings.Join(pageURLs, " "))
+	}
 	if len(spares) > 0 {
 		fmt.Fprintf(w, "spares:\t%s\n", strings.Join(spares, " "))
 	}

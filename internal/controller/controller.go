@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -105,6 +106,16 @@ func (c *controller) getClusterID(context.Context, api.Empty) (id string, err er
 	return id, nil
 }
 
+func (c *controller) getLocalState(context.Context, api.Empty) (local api.LocalState, err error) {
+	c.machine.read(func(state *clusterstate.State) {
+		local.NodeAddresses, local.Events = slices.Sorted(maps.Keys(state.Nodes)), slices.Clone(state.Events)
+	})
+	if lostAt := c.machine.leaderLostAt.Load(); lostAt != nil {
+		local.LeaderLostAt = *lostAt
+	}
+	return local, nil
+}
+
 // checkIdentity refuses a directory whose cluster a majority of the controllers does not know.
 func (c *controller) checkIdentity(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, identityCheckTimeout)
@@ -137,6 +148,7 @@ func (c *controller) registerMethods() {
 	member := health.Member{Endpoint: c.config.Endpoint, GetStatus: c.replica.GetStatus, DescribeProcess: c.config.DescribeProcess}
 	api.GetMemberHealth.Handle(c.config.Endpoint, member.DescribeHealth)
 	api.TrustOwnDisk.Handle(c.config.Endpoint, func(context.Context, api.Empty) (bool, error) { return c.replica.TrustDisk(), nil })
+	api.GetLocalState.Handle(c.config.Endpoint, c.getLocalState)
 	handleOnLeader(c, api.CheckStop, (*leader).checkStop)
 	handleOnLeader(c, api.ListEvents, (*leader).listEvents)
 	handleOnLeader(c, api.ReportAction, (*leader).recordAction)

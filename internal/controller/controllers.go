@@ -47,7 +47,7 @@ func (l *leader) listControllers() (controllers []api.ControllerStatus) {
 			}
 		}
 		if answer := answers[address]; answer != nil {
-			status.Version = answer.Process.Version
+			status.Version, status.StatusPageURL = answer.Process.Version, answer.Process.StatusPageURL
 		}
 		controllers = append(controllers, status)
 	}

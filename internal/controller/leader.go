@@ -26,6 +26,7 @@ type leader struct {
 	startedAt  time.Time
 	heartbeats *heartbeatTable
 	drivers    *driverTable
+	onsets     onsetTable
 	// controllerHealth holds the latest answers of the controllers.
 	controllerHealth atomic.Pointer[health.Answers]
 	// imbalanceExplanation says why the automatic mode leaves an imbalance, if it does.
@@ -52,6 +53,7 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 	l.controllerHealth.Store(&health.Answers{})
 	l.periodicTasks = []periodicTask{
 		{name: "observe the controllers", interval: api.FollowerHeartbeatInterval, run: l.observeControllers},
+		{name: "observe the warnings", interval: warningCheckInterval, run: l.observeWarnings},
 		{name: "rebuild the state", interval: rebuildCheckInterval, run: l.rebuildState},
 		{name: "detect failures", interval: failureCheckInterval, run: l.detectFailures},
 		{name: "drive migrations", interval: time.Second, committed: make(chan struct{}, 1), run: l.startDrivers},

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/fsutil"
@@ -42,6 +43,8 @@ type machine struct {
 	leaderTerms       chan *replica.LeaderTerm
 	checkpointRequest chan struct{}
 	leaderAddress     atomic.Value // string
+	// leaderLostAt is nil unless leaderAddress has become empty.
+	leaderLostAt atomic.Pointer[time.Time]
 
 	mutex        sync.RWMutex
 	state        *clusterstate.State
@@ -242,7 +245,13 @@ func (m *machine) StartLeaderTerm(leaderTerm *replica.LeaderTerm) {
 }
 
 // ObserveLeader implements replica.StateMachine.
-func (m *machine) ObserveLeader(peerAddress string, _ uint64) { m.leaderAddress.Store(peerAddress) }
+func (m *machine) ObserveLeader(peerAddress string, _ uint64) {
+	if previous := m.leaderAddress.Swap(peerAddress); peerAddress != "" {
+		m.leaderLostAt.Store(nil)
+	} else if previous != "" {
+		m.leaderLostAt.Store(new(time.Now()))
+	}
+}
 
 type snapshot struct {
 	*bytes.Reader

@@ -174,12 +174,11 @@ func listNamedNodes(report api.NodeReport) (addresses []string) {
 	return addresses
 }
 
-// describeStaleness adds to status what the controllers know about their own state.
-func (l *leader) describeStaleness(state *clusterstate.State, status *api.ClusterStatus, now time.Time) {
-	warnings := (*warningList)(&status.Warnings)
+// describeStaleness adds to status and warnings what the controllers know about their own state.
+func (l *leader) describeStaleness(state *clusterstate.State, status *api.ClusterStatus, warnings *warningList, now time.Time) {
 	if evidence := l.staleness.Load(); evidence != nil {
 		status.IsReady = false
-		status.Warnings = slices.Insert(status.Warnings, 0, "the controllers are behind the cluster and are rebuilding their state from the nodes: "+evidence.reason)
+		*warnings = slices.Insert(*warnings, 0, warning{"staleness", "the controllers are behind the cluster and are rebuilding their state from the nodes: " + evidence.reason})
 	}
 	if rebuild := state.LastRebuild; rebuild != nil {
 		if now.Sub(rebuild.Time) < rebuildNoticeDuration {

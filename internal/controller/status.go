@@ -20,12 +20,14 @@ const (
 
 func (l *leader) getStatus(ctx context.Context, _ api.Empty) (api.ClusterStatus, error) {
 	l.waitForReports(ctx)
+	return queryState(ctx, l, l.newStatusQuery())
+}
+
+func (l *leader) newStatusQuery() func(*clusterstate.State) (api.ClusterStatus, error) {
 	controllers := l.listControllers()
-	return queryState(ctx, l, func(state *clusterstate.State) (api.ClusterStatus, error) {
-		status := l.describeCluster(state, controllers, time.Now())
-		l.describeStaleness(state, &status, time.Now())
-		return status, nil
-	})
+	return func(state *clusterstate.State) (api.ClusterStatus, error) {
+		return l.describeCluster(state, controllers, time.Now()), nil
+	}
 }
 
 func (l *leader) waitForReports(ctx context.Context) {
@@ -80,7 +82,9 @@ func (l *leader) describeCluster(state *clusterstate.State, controllers []api.Co
 			status.Spares = append(status.Spares, l.describeNode(node, api.RoleSpare))
 		}
 	}
-	status.Warnings = l.listWarnings(state, &status, now)
+	warnings := l.listWarnings(state, &status, now)
+	l.describeStaleness(state, &status, &warnings, now)
+	status.Warnings, status.WarningOnsets = warnings.listTexts(), l.onsets.update(warnings, l.startedAt, now)
 	return status
 }
 

@@ -23,8 +23,8 @@ func hasProgressed(previous, current api.Migration) bool {
 		previous.Progress.StagedBytes != current.Progress.StagedBytes
 }
 
-// listStuckMigrations returns a warning for each active migration without recent progress.
-func (l *leader) listStuckMigrations(state *clusterstate.State, now time.Time) (warnings []string) {
+// addStuckMigrations adds a warning for each active migration without recent progress.
+func (l *leader) addStuckMigrations(w *warningList, state *clusterstate.State, now time.Time) {
 	for _, migration := range state.ActiveMigrations {
 		d := l.drivers.get(migration.ID)
 		if d.progressAt.IsZero() || now.Sub(d.progressAt) < stuckMigrationTimeout {
@@ -41,8 +41,7 @@ func (l *leader) listStuckMigrations(state *clusterstate.State, now time.Time) (
 		case cause == "":
 			cause = "no data reaches the destination"
 		}
-		warnings = append(warnings, fmt.Sprintf("migration %d from shard %d to shard %d is stuck in state %s for %v: %s",
-			migration.ID, migration.Source, migration.Destination, phase, now.Sub(d.progressAt).Truncate(time.Second), cause))
+		w.addVarying(fmt.Sprint("migration ", migration.ID), "migration %d from shard %d to shard %d is stuck in state %s for %v: %s",
+			migration.ID, migration.Source, migration.Destination, phase, now.Sub(d.progressAt).Truncate(time.Second), cause)
 	}
-	return warnings
 }

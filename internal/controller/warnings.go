@@ -17,15 +17,29 @@ import (
 // maxNamedProcessCount bounds the addresses in a warning that many processes share.
 const maxNamedProcessCount = 3
 
-// warningList holds one sentence for each condition.
-type warningList []string
+// warning is one sentence about a condition. key identifies the condition while the figures in text change.
+type warning struct{ key, text string }
+
+type warningList []warning
 
 func (w *warningList) add(format string, arguments ...any) {
-	*w = append(*w, fmt.Sprintf(format, arguments...))
+	w.addVarying(fmt.Sprintf(format, arguments...), format, arguments...)
+}
+
+func (w *warningList) addVarying(key, format string, arguments ...any) {
+	*w = append(*w, warning{key, fmt.Sprintf(format, arguments...)})
+}
+
+func (w *warningList) listTexts() []string {
+	texts := []string{}
+	for _, warning := range *w {
+		texts = append(texts, warning.text)
+	}
+	return texts
 }
 
 // listWarnings returns the most severe warnings first.
-func (l *leader) listWarnings(state *clusterstate.State, status *api.ClusterStatus, now time.Time) []string {
+func (l *leader) listWarnings(state *clusterstate.State, status *api.ClusterStatus, now time.Time) warningList {
 	warnings := warningList{}
 	warnings.addUnformedShards(state)
 	warnings.addUnavailableSlots(status.Shards)
@@ -35,12 +49,12 @@ func (l *leader) listWarnings(state *clusterstate.State, status *api.ClusterStat
 		}
 	}
 	l.addControllerWarnings(&warnings, status.Controllers)
-	warnings = append(warnings, l.listStuckMigrations(state, now)...)
+	l.addStuckMigrations(&warnings, state, now)
 	warnings.addSpares(status)
 	l.addProcessWarnings(&warnings, state)
 	warnings.addPlacement(state)
 	if explanation := l.imbalanceExplanation.Load(); explanation != nil && *explanation != "" {
-		warnings.add("%s", *explanation)
+		warnings.addVarying("imbalance", "%s", *explanation)
 	}
 	return warnings
 }
@@ -68,14 +82,16 @@ func (w *warningList) addUnavailableSlots(shards []api.ShardStatus) {
 			}
 		}
 	}
-	*w = append(*w, api.ListMissingProofWarnings(unprovenCount)...)
+	for _, text := range api.ListMissingProofWarnings(unprovenCount) {
+		w.addVarying("missing proof", "%s", text)
+	}
 	for _, shard := range shards {
 		if fencedCount += shard.FencedSlots.Len(); !shard.IsServing {
 			w.add("%s", api.FormatNoLeaderWarning(shard.ID))
 		}
 	}
 	if fencedCount > 0 {
-		w.add("a live import or a restore has fenced %d slots, which refuse commands; unless it is still running, finish or abandon the import, or repeat 'slotkv restore'", fencedCount)
+		w.addVarying("fenced slots", "a live import or a restore has fenced %d slots, which refuse commands; unless it is still running, finish or abandon the import, or repeat 'slotkv restore'", fencedCount)
 	}
 }
 
@@ -91,9 +107,9 @@ func (w *warningList) addReplica(shard *api.ShardStatus, node api.NodeStatus, he
 	case node.IsDiskFull:
 		w.add("the disk of %s is full", subject)
 	case node.DataFault != "":
-		w.add("%s %s", subject, node.DataFault)
+		w.addVarying("data of "+subject, "%s %s", subject, node.DataFault)
 	case node.Detail != "":
-		w.add("%s has no leader: %s", subject, node.Detail)
+		w.addVarying(subject+" has no leader", "%s has no leader: %s", subject, node.Detail)
 	case node.IsUnresponsive:
 		w.add("%s does not answer its leader", subject)
 	case node.Role == api.RoleLearner:
@@ -128,7 +144,7 @@ func (w *warningList) addSpares(status *api.ClusterStatus) {
 		if spare.IsDown {
 			w.add("spare %s is down; start it, or run 'slotkv replica forget'", spare.ClientAddress)
 		} else if spare.MapVersion > 0 && spare.DiskFreeBytes < largestBytes {
-			w.add("the disk of spare %s has %s free, and the largest shard stores %s",
+			w.addVarying("disk of "+spare.ClientAddress, "the disk of spare %s has %s free, and the largest shard stores %s",
 				spare.ClientAddress, humanize.Bytes(uint64(spare.DiskFreeBytes)), humanize.Bytes(uint64(largestBytes)))
 		}
 	}
@@ -153,7 +169,7 @@ func (l *leader) addProcessWarnings(w *warningList, state *clusterstate.State) {
 		if len(names) > maxNamedProcessCount {
 			subject += fmt.Sprintf(" and %d more", len(names)-maxNamedProcessCount)
 		}
-		w.add("on %s, %s", subject, warning)
+		w.addVarying(warning, "on %s, %s", subject, warning)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/descriptors"
 	"github.com/slotkv/slotkv/internal/controller"
-	"github.com/slotkv/slotkv/internal/node/monitoring/statuspage"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 )
 
@@ -45,7 +44,7 @@ func RunController(ctx context.Context, config ControllerConfig) error {
 	group.Go(p.servePeers)
 	monitor := controllerMonitor{endpoint: p.endpoint, controllers: p.endpoint.NewGroup(config.Controllers)}
 	group.Go(func() error {
-		return p.serveMonitoring(ctx, monitor, statuspage.NewHandler(config.ClusterName, monitor.fetchSnapshot))
+		return p.serveMonitoring(ctx, monitor, monitor.newStatusPage(config.ClusterName))
 	})
 	group.Go(func() error {
 		defer p.endpoint.Close()
@@ -57,7 +56,7 @@ func RunController(ctx context.Context, config ControllerConfig) error {
 			Logger:      config.Logger,
 			OnFatal:     p.exitOnFault,
 
-			DescribeProcess: p.describeProcess,
+			DescribeProcess: p.describeController,
 		})
 	})
 	return group.Wait()

@@ -4,13 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
+	"net"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/node/monitoring"
 	"github.com/slotkv/slotkv/internal/node/monitoring/statuspage"
 	"github.com/slotkv/slotkv/internal/raft/replica"
@@ -113,29 +111,23 @@ func callLocal[Request, Response any](
 	return method.CallWith(request, func(encoded []byte) ([]byte, error) { return endpoint.CallLocal(ctx, method.Name(), encoded) })
 }
 
-// fetchSnapshot asks the leader, so every controller shows the same page.
-func (m controllerMonitor) fetchSnapshot(ctx context.Context) (snapshot statuspage.Snapshot) {
-	var statusErr, loadErr, migrationsErr error
-	var calls sync.WaitGroup
-	calls.Go(func() { snapshot.Status, statusErr = api.GetClusterStatus.CallLeader(ctx, m.controllers, api.Empty{}) })
-	calls.Go(func() {
-		snapshot.Load, loadErr = api.GetClusterLoad.CallLeader(ctx, m.controllers, api.LoadRequest{Timeout: statuspage.LoadTimeout})
-	})
-	calls.Go(func() {
-		snapshot.Migrations, migrationsErr = api.ListMigrations.CallLeader(ctx, m.controllers, api.ListMigrationsRequest{})
-	})
-	calls.Wait()
-	snapshot.ProbeUnreachableShards(func(addresses []string) health.Answers {
-		return health.AskMembers(ctx, m.endpoint, addresses, api.HealthRequest{})
-	})
-	addProblem := func(subject string, err error) {
-		if err != nil {
-			snapshot.Problems = append(snapshot.Problems, fmt.Sprintf("Cannot read %s: %v", subject, err))
+func (m controllerMonitor) newStatusPage(clusterName string) http.Handler {
+	fetcher := statuspage.Fetcher{Endpoint: m.endpoint, Controllers: m.controllers, ReadLocalState: func(ctx context.Context) (api.LocalState, error) {
+		return callLocal(ctx, m.endpoint, api.GetLocalState, api.Empty{})
+	}}
+	return statuspage.NewHandler(clusterName, fetcher.FetchSnapshot)
+}
+
+// describeController adds the URL of the status page, with the advertised host in place of a wildcard.
+func (p *process) describeController() api.ProcessReport {
+	report := p.describeProcess()
+	if p.httpListener != nil {
+		host, _, _ := net.SplitHostPort(p.config.HTTPListen) // The listener has accepted the address.
+		if host == "" || net.ParseIP(host).IsUnspecified() {
+			host = p.config.Credentials.AdvertisedHost
 		}
+		_, port, _ := net.SplitHostPort(p.httpListener.Addr().String())
+		report.StatusPageURL = api.FormatStatusPageURL(net.JoinHostPort(host, port), p.credentials.ClientTLS != nil)
 	}
-	if addProblem("the cluster's status", statusErr); statusErr == nil {
-		addProblem("the load of the slots", loadErr)
-		addProblem("the migrations", migrationsErr)
-	}
-	return snapshot
+	return report
 }

@@ -45,6 +45,42 @@ func TestStatusPageDuringMigrationsAndShardFailure(t *testing.T) {
 		return nil
 	})
 	require.Contains(t, page, ">Not ready<")
-	require.Contains(t, page, `<td class="number">unknown</td><td>none</td>`)
+	require.Contains(t, page, `unknown</td><td data-label="Leader">none</td>`)
 	require.NotContains(t, page, "Cannot read")
+}
+
+func TestStatusPageAfterLeaderCrashAndWithoutControllerQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 1})
+	controllers, client := cluster.ListControllers(), cluster.NewClient()
+	clustertest.WaitUntil(t, "the status has the page's URL", func() error {
+		if status := cluster.RunCLI("status"); !strings.Contains(status, "http://"+controllers[0].HTTPAddress+"/") {
+			return errors.New(status)
+		}
+		return nil
+	})
+	leader := cluster.FindLeader(0)
+	cluster.Kill(leader)
+	crashEvent := fmt.Sprintf("node %s of shard 0 is down", leader.ClientAddress)
+	waitForResponse(t, controllers[0], "/", http.StatusOK, crashEvent)
+	waitForResponse(t, controllers[0], "/", http.StatusOK, fmt.Sprintf(`replica %s of shard 0 is down <span class="onset">since `, leader.ClientAddress))
+
+	cluster.Kill(controllers[1:]...)
+	var page string
+	clustertest.WaitUntil(t, "the page shows the load without a controller leader", func() error {
+		if err := client.Set(t.Context(), slot.MakeKey(7, "key"), "value", 0).Err(); err != nil {
+			return err
+		}
+		page = waitForResponse(t, controllers[0], "/", http.StatusOK, ">Serving, without a controller leader<")
+		if !strings.Contains(page, "</i><code>7</code>") {
+			return errors.New("slot 7 is not among the busiest slots")
+		}
+		return nil
+	})
+	for _, text := range []string{"Shards serving</dt><dd>1 / 1", "Controllers up</dt><dd>1 / 3", "controller " + controllers[1].PeerAddress + " does not answer", crashEvent} {
+		require.Contains(t, page, text)
+	}
+
+	cluster.Kill(cluster.FindLeader(0, leader))
+	waitForResponse(t, controllers[0], "/", http.StatusOK, ">Not ready<")
 }

@@ -54,12 +54,13 @@ func (a *agent) getDirectStatus(ctx context.Context, _ api.Empty) (api.ClusterSt
 		controller := api.ControllerStatus{Address: address, IsVoter: true, IsDown: true}
 		if answer := answers[address]; answer != nil {
 			controller.IsDown, controller.IsLeader, controller.Version = false, answer.IsLeader(), answer.Process.Version
+			controller.StatusPageURL = answer.Process.StatusPageURL
 		}
 		status.Controllers = append(status.Controllers, controller)
 		describeMember("controller "+address, answers[address])
 	}
 	if !status.HasControllerLeader() {
-		status.Warnings = []string{"the controllers have no leader, so this status comes from the nodes and lacks load and migrations"}
+		status.Warnings = []string{api.DirectStatusWarning}
 	}
 	for _, id := range view.ListShardIDs() {
 		shard := a.describeShard(id, answers)

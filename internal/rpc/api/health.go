@@ -19,6 +19,8 @@ type ProcessReport struct {
 	IsStopping bool `json:"is_stopping,omitempty"`
 	// Warnings do not name the process, so that equal ones can be merged.
 	Warnings []string `json:"warnings,omitempty"`
+	// StatusPageURL is set only by a controller that serves HTTP.
+	StatusPageURL string `json:"status_page_url,omitempty"`
 }
 
 // HealthRequest states what a member of a Raft group has to show.

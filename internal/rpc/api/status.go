@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -28,7 +29,19 @@ type ClusterStatus struct {
 	Imbalance            Imbalance    `json:"imbalance"`
 	// Warnings name the conditions that need an operator's attention, one sentence each.
 	Warnings []string `json:"warnings"`
+	// WarningOnsets is keyed by the elements of Warnings. It is empty if IsDirect.
+	WarningOnsets map[string]Onset `json:"warning_onsets,omitempty"`
 }
+
+// Onset is the time at which a condition was first observed.
+type Onset struct {
+	Time time.Time `json:"time"`
+	// MayBeEarlier is true if the observer had only just started at Time.
+	MayBeEarlier bool `json:"may_be_earlier,omitempty"`
+}
+
+// DirectStatusWarning is the warning of GetDirectStatus while the controllers have no leader.
+const DirectStatusWarning = "the controllers have no leader, so this status comes from the nodes and lacks load and migrations"
 
 // ControllerStatus describes a controller replica.
 type ControllerStatus struct {
@@ -38,6 +51,16 @@ type ControllerStatus struct {
 	// IsDown is true while the controller does not answer the leader.
 	IsDown  bool   `json:"is_down"`
 	Version string `json:"version,omitempty"`
+	// StatusPageURL is empty for a controller without --http-listen.
+	StatusPageURL string `json:"status_page_url,omitempty"`
+}
+
+// FormatStatusPageURL returns the URL of the page of the controller that serves HTTP at address.
+func FormatStatusPageURL(address string, usesTLS bool) string {
+	if usesTLS {
+		return "https://" + address + "/"
+	}
+	return "http://" + address + "/"
 }
 
 // ShardStatus describes a shard.
@@ -109,6 +132,19 @@ const GetClusterStatus = transport.Method[Empty, ClusterStatus]("cluster.status"
 
 // GetDirectStatus is served by every node, which asks each process about itself.
 const GetDirectStatus = transport.Method[Empty, ClusterStatus]("cluster.direct_status")
+
+// LocalState is what one controller knows without a quorum. It may lag behind the leader's state.
+type LocalState struct {
+	// NodeAddresses are peer addresses.
+	NodeAddresses []string `json:"node_addresses"`
+	// Events are in ascending order of time.
+	Events []Event `json:"events"`
+	// LeaderLostAt is zero while the controller knows a leader, and before it has known one.
+	LeaderLostAt time.Time `json:"leader_lost_at,omitzero"`
+}
+
+// GetLocalState is served by every controller.
+const GetLocalState = transport.Method[Empty, LocalState]("controller.local_state")
 
 // HasControllerLeader reports whether a controller leads.
 func (s ClusterStatus) HasControllerLeader() bool {

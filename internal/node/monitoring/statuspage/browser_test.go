@@ -4,6 +4,8 @@ package statuspage
 
 import (
 	"flag"
+	"fmt"
+	"html"
 	"image"
 	"image/color"
 	"image/png"
@@ -17,6 +19,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 var screenshotFlag = flag.String("screenshot", "", "absolute path at which to keep the screenshot of 240 shards")
@@ -82,10 +86,13 @@ const tile = document.getElementById("tile-200"), details = document.querySelect
 const isFirstScreenComplete = document.getElementById("running-migrations").getBoundingClientRect().bottom < 600;
 details.open = true;
 tile.focus();
+const keyCell = document.querySelector("#busiest-keys td");
+getSelection().selectAllChildren(keyCell);
 const tileTop = tile.getBoundingClientRect().top;
 setTimeout(() => {
   document.title = ["firstScreen", isFirstScreenComplete, "focus", document.activeElement === tile, "open", details.isConnected && details.open,
-    "scroll", scrollY > 0 && Math.abs(tile.getBoundingClientRect().top - tileTop) < 2].join(" ");
+    "scroll", scrollY > 0 && Math.abs(tile.getBoundingClientRect().top - tileTop) < 2,
+    "selection", getSelection().toString(), "banner", document.elementFromPoint(5, 5).id].join(" ");
 }, 7000);`
 
 func TestBrowserUpdatesInPlace(t *testing.T) {
@@ -109,11 +116,35 @@ func TestBrowserUpdatesInPlace(t *testing.T) {
 		}
 	})
 	document := runChromium(t, mux, "/", "--window-size=1366,768", "--virtual-time-budget=9000", "--dump-dom")
-	require.Regexp(t, "<title>firstScreen true focus true open true scroll true</title>", document[:min(len(document), 8000)])
+	require.Regexp(t, "<title>firstScreen true focus true open true scroll true selection {event}:leaderboard banner outdated</title>", document[:min(len(document), 12000)])
 	for _, text := range []string{`<li class="degraded">&lt;img src=x`, "does not answer (HTTP status 502)", `id="running-412"`} {
 		require.Contains(t, document, text)
 	}
 	for _, text := range []string{`<img src="x"`, `id="shard-0"`, `id="running-411"`} {
 		require.NotContains(t, document, text)
+	}
+}
+
+// layoutScript writes into the title the properties of the framed page's layout.
+const layoutScript = `onload = () => {
+  const page = frames[0].document, list = (selector) => [...page.querySelectorAll(selector)];
+  document.title = ["cutOff", list("html, section").filter((element) => element.scrollWidth > element.clientWidth).length,
+    "tallRows", list("tr").filter((row) => row.offsetHeight > 200).length,
+    "leaderVisible", page.querySelector("[data-label=Leader]").getBoundingClientRect().bottom < frames[0].innerHeight].join(" ");
+};`
+
+func TestBrowserFitsLaptopAndPhone(t *testing.T) {
+	snapshot := buildEventSnapshot()
+	for index := range slot.ID(300) {
+		snapshot.Migrations[0].Slots.Add(2 * index)
+		snapshot.Status.Shards[0].Slots.Add(2 * index)
+	}
+	page := renderPage(t, newFixedHandler("example", snapshot), "/?paused")
+	for size, expected := range map[string]string{`width="1366" height="680"`: "cutOff 0 tallRows 0 leaderVisible true", `width="390" height="760"`: "cutOff 0 tallRows 0"} {
+		// A frame sets the viewport, because Chromium's window has a minimum width.
+		document := runChromium(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = fmt.Fprintf(w, `<!doctype html><script>%s</script><iframe %s srcdoc="%s"></iframe>`, layoutScript, size, html.EscapeString(page))
+		}), "/", "--dump-dom")
+		require.Contains(t, document[:min(len(document), 1000)], "<title>"+expected, size)
 	}
 }

@@ -20,7 +20,8 @@ import (
 const (
 	// maxSnapshotAge bounds the load that viewers cause: a snapshot asks every shard.
 	maxSnapshotAge = 2 * time.Second
-	fetchTimeout   = 5 * time.Second
+	// fetchTimeout covers leaderTimeout and the calls to the nodes, and is below the timeout of refreshScript.
+	fetchTimeout = 8 * time.Second
 )
 
 var (
@@ -43,6 +44,8 @@ var getPageTemplate = sync.OnceValue(func() *template.Template {
 	return template.Must(template.New("page").Funcs(template.FuncMap{
 		"styleSheet":    func() template.CSS { return template.CSS(styleSheet) },
 		"refreshScript": func() template.JS { return template.JS(refreshScript) },
+		"formatAge":     humanize.Time,
+		"formatTime":    func(instant time.Time) string { return instant.UTC().Format(time.DateTime) },
 		"formatRate":    formatRate,
 		"formatBytes":   func(byteCount int64) string { return humanize.Bytes(uint64(max(byteCount, 0))) },
 		"formatMicros":  func(micros int64) string { return fmt.Sprintf("%.1f ms", float64(micros)/1000) },

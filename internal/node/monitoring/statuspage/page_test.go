@@ -27,7 +27,7 @@ const (
 // down, one degraded, and three migrations.
 func buildEventSnapshot() Snapshot {
 	random := rand.New(rand.NewPCG(1, 1))
-	snapshot := Snapshot{Status: api.ClusterStatus{IsFormed: true, ActiveMigrationCount: 3, Spares: make([]api.NodeStatus, 6)}}
+	snapshot := Snapshot{Status: api.ClusterStatus{IsFormed: true, ActiveMigrationCount: 3, Spares: make([]api.NodeStatus, 6), Controllers: make([]api.ControllerStatus, 3)}}
 	for index := range testShardCount {
 		id := api.ShardID(index)
 		shard := api.ShardStatus{ID: id, IsServing: index != 171, Leader: fmt.Sprintf("node-%d-0.test:7000", index)}
@@ -54,6 +54,15 @@ func buildEventSnapshot() Snapshot {
 	snapshot.Load.UnreachableShards = []api.ShardID{171}
 	snapshot.Status.Warnings = []string{api.FormatNoLeaderWarning(171), "replica node-20-2.test:7000 of shard 20 is down",
 		"replica node-171-1.test:7000 of shard 171 is down", "replica node-171-2.test:7000 of shard 171 is down"}
+	failedAt := time.Now().Add(-5 * time.Minute)
+	snapshot.Status.WarningOnsets = map[string]api.Onset{}
+	for _, warning := range snapshot.Status.Warnings {
+		snapshot.Status.WarningOnsets[warning] = api.Onset{Time: failedAt}
+	}
+	for _, node := range []string{"20-2.test:7000 of shard 20", "171-1.test:7000 of shard 171", "171-2.test:7000 of shard 171"} {
+		snapshot.Events = append(snapshot.Events, api.Event{Time: failedAt, Kind: api.EventProcess, Message: "node node-" + node + " is down"})
+	}
+	snapshot.Events = append(snapshot.Events, api.Event{Time: time.Now(), Kind: api.EventMigration, Message: "migration 409 of slots 5074-5097 from shard 74 to shard 203 succeeded after 1m35s"})
 	snapshot.Load.Keys = []api.KeyLoad{{Key: "{event}:leaderboard", Slot: hottestSlot, Shard: 73, OperationsPerSecond: 8800}}
 	for index, state := range []api.MigrationState{api.MigrationSnapshotting, api.MigrationSnapshotting, api.MigrationReplicating, api.MigrationSucceeded} {
 		first := slot.ID(4870 + 68*index)
@@ -74,7 +83,7 @@ func buildEventSnapshot() Snapshot {
 func addMarkup(snapshot Snapshot) Snapshot {
 	snapshot.Load.Keys[0].Key, snapshot.Migrations[0].Message = markupText, markupText
 	snapshot.Status.Warnings[0], snapshot.Status.Shards[170].Leader = markupText, markupText
-	snapshot.Status.Shards[0].Replicas[0].ClientAddress = markupText
+	snapshot.Status.Shards[0].Replicas[0].ClientAddress, snapshot.Events[0].Message = markupText, markupText
 	return snapshot
 }
 
@@ -109,7 +118,7 @@ func TestPageEscapesText(t *testing.T) {
 
 func TestPageWithoutLeaderShowsTheProblem(t *testing.T) {
 	page := renderPage(t, newFixedHandler("test", Snapshot{Problems: []string{"no leader answered"}}), "/")
-	require.Contains(t, page, "Not ready")
+	require.Contains(t, page, "State unknown")
 	require.Contains(t, page, "no leader answered")
 }
 
@@ -117,10 +126,31 @@ func TestShardWithoutLeaderShowsNoLeaderAndNoSize(t *testing.T) {
 	snapshot := buildEventSnapshot()
 	snapshot.Status.Warnings = append([]string{"a", "b", "c", "d"}, snapshot.Status.Warnings...)
 	view := buildPageView("test", snapshot, time.Now())
-	require.Equal(t, condition{down, "shard 171 has no serving leader, so 68 slots are unavailable"}, view.Alerts[0])
+	require.Equal(t, condition{down, "shard 171 has no serving leader, so 68 slots are unavailable"}, view.Alerts[0].condition)
 	require.Len(t, view.CollapsedAlerts, 4)
 	require.Equal(t, buildFillPath(snapshot.Status.Shards[171].Slots), view.UnknownPath)
-	require.Contains(t, renderPage(t, newFixedHandler("test", snapshot), "/"), `not serving</span></td><td class="number">unknown</td><td class="number">unknown</td><td>none</td>`)
+	require.Contains(t, renderPage(t, newFixedHandler("test", snapshot), "/"),
+		`not serving</span></td><td data-label="Ops/s" class="number">unknown</td><td data-label="Stored" class="number">unknown</td><td data-label="Leader">none</td>`)
+}
+
+func TestPageShowsEventsOnsetsAndLiveSpares(t *testing.T) {
+	snapshot := buildEventSnapshot()
+	for range 2 * maxListedEvents {
+		snapshot.Events = append(snapshot.Events, api.Event{Time: time.Now(), Kind: api.EventMigration, Message: "a migration started"})
+	}
+	snapshot.Events = append(snapshot.Events, api.Event{Kind: api.EventOperator, Message: "user alice sent a request"})
+	snapshot.Status.Spares[0].IsDown = true
+	page := renderPage(t, newFixedHandler("test", snapshot), "/")
+	require.NotContains(t, page, "alice", "only operators may read the operators' actions")
+	for _, text := range []string{"node node-20-2.test:7000 of shard 20 is down", "UTC (5 minutes ago)", "Spares up</dt><dd>5 / 6"} {
+		require.Contains(t, page, text)
+	}
+}
+
+func TestOwnerColorsAreNotWarm(t *testing.T) {
+	for id := range api.ShardID(testShardCount) {
+		require.InDelta(t, 190, computeOwnerColor(id).Hue, 100)
+	}
 }
 
 func TestProbeOverridesHeartbeats(t *testing.T) {
@@ -140,7 +170,7 @@ func TestProbeOverridesHeartbeats(t *testing.T) {
 			shard.Replicas = append(shard.Replicas, api.NodeStatus{NodeIdentity: api.NodeIdentity{PeerAddress: address, ClientAddress: address}})
 		}
 		snapshot := Snapshot{Status: api.ClusterStatus{IsReady: true, Shards: []api.ShardStatus{shard}}, Load: api.LoadReport{UnreachableShards: []api.ShardID{0}}}
-		snapshot.ProbeUnreachableShards(func([]string) health.Answers { return test.answers })
+		snapshot.probeUnreachableShards(func([]string) health.Answers { return test.answers })
 		view := buildPageView("test", snapshot, time.Now())
 		require.Equal(t, test.expectedHealth, view.Health.Text, name)
 		require.Equal(t, test.expectedLeader, view.Shards[0].Leader, name)
@@ -175,8 +205,31 @@ func TestBusiestRangesHaveSharesAndOneOwner(t *testing.T) {
 	require.Greater(t, view.BusiestRanges[0].Level, view.BusiestRanges[1].Level)
 }
 
+func TestRangeIsHotByItsTotalLoad(t *testing.T) {
+	for _, shardCount := range []int{1, 3, 16} {
+		view := buildLoadView(shardCount, func(id int) float64 {
+			switch {
+			case id >= 300 && id < 500 && id%7 != 0:
+				return 30
+			case id >= 900 && id < 1000:
+				return 20
+			case id >= 2000 && id < 2200 && id%20 == 0:
+				return 130
+			}
+			return 0.1
+		})
+		require.Equal(t, "300-499", view.BusiestRanges[0].Slots.String())
+		require.Equal(t, "900-999", view.BusiestRanges[1].Slots.String(), "a range precedes the slots that are busier than each of its own")
+		require.True(t, view.BusiestRanges[0].IsHot)
+		require.False(t, view.HotSlots.Contains(2001), "a slot between hot slots is not hot")
+		require.NotEmpty(t, view.LoadLevels[hotLevel].Path)
+	}
+}
+
 func TestEvenLoadIsNotHot(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
 	for name, view := range map[string]*pageView{
+		"random keys":   buildLoadView(3, func(int) float64 { return float64(random.IntN(32)/31) * 100 }),
 		"all slots":     buildLoadView(testShardCount, func(id int) float64 { return float64(60 + id%20) }),
 		"light traffic": buildLoadView(testShardCount, func(id int) float64 { return float64(id%50/49) * 0.4 }),
 		"1,024 keys":    buildLoadView(3, func(id int) float64 { return float64(id%16/15) * 100 }),

@@ -8,7 +8,17 @@ function isSameNode(current, next) {
   return current.nodeName === next.nodeName && current.id === next.id;
 }
 
+// A panel with selected text is not updated, so that the text can be copied.
+function isFrozen(node) {
+  const selection = getSelection();
+  return node.classList?.contains("panel") && !selection.isCollapsed && selection.containsNode(node, true);
+}
+
 function patchNode(current, next) {
+  if (isFrozen(current)) {
+    current.classList.add("frozen");
+    return;
+  }
   if (current.isEqualNode(next)) return;
   if (current.nodeType !== Node.ELEMENT_NODE) {
     current.nodeValue = next.nodeValue;
@@ -52,7 +62,11 @@ async function refreshPage() {
   } catch (error) {
     const badge = document.getElementById("health");
     badge.className = "badge down";
-    badge.textContent = `Outdated: this controller does not answer (${error.message})`;
+    badge.textContent = "Outdated";
+    const banner = document.getElementById("outdated");
+    const updatedAt = document.getElementById("updated-at").textContent;
+    banner.textContent = `Outdated: this controller does not answer (${error.message}). The page shows ${updatedAt}.`;
+    banner.hidden = false;
   }
   setTimeout(refreshPage, refreshIntervalMillis);
 }

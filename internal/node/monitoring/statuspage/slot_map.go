@@ -83,8 +83,15 @@ func locateLabels(shard api.ShardStatus) (centers []point) {
 	return centers
 }
 
-// computeHue steps by the golden angle, so that shards with close IDs differ clearly.
-func computeHue(id api.ShardID) int { return int(math.Mod(float64(id)*137.508, 360)) }
+// ownerColor is a color of the owner map, in HSL.
+type ownerColor struct{ Hue, Lightness int }
+
+// computeOwnerColor stays between green and violet, because warm colors mean a fault or a hot slot.
+// It steps by the golden ratio, so that shards with close IDs differ clearly.
+func computeOwnerColor(id api.ShardID) ownerColor {
+	const minHue, hueSpan, minLightness, lightnessStep = 110, 160, 74, 10
+	return ownerColor{Hue: minHue + int(hueSpan*math.Mod(float64(id)*math.Phi, 1)), Lightness: minLightness + int(id)%2*lightnessStep}
+}
 
 type bandLabel struct{ FirstSlot, Y int }
 

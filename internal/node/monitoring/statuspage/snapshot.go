@@ -8,21 +8,37 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// LoadTimeout bounds the wait for a shard that has failed since its last heartbeat.
-const LoadTimeout = 750 * time.Millisecond
-
 // Snapshot is what the page shows.
 type Snapshot struct {
 	Status     api.ClusterStatus
 	Load       api.LoadReport
 	Migrations []api.Migration
+	// Events are in ascending order of time.
+	Events []api.Event
+	// LacksLeader means that no leader of the controllers answered, so Migrations is unknown.
+	// LeaderLostAt is zero if the time of that loss is unknown.
+	LacksLeader  bool
+	LeaderLostAt time.Time
 	// Problems say which of the other fields could not be read.
 	Problems []string
 }
 
-// ProbeUnreachableShards corrects Status for the shards that count as serving but reported no load.
+// addShardLoad adds report, which is nil if the leader of shard did not answer, to Load and to shard.
+func (s *Snapshot) addShardLoad(shard *api.ShardStatus, report *api.LoadReport) {
+	if report == nil {
+		s.Load.UnreachableShards = append(s.Load.UnreachableShards, shard.ID)
+		return
+	}
+	s.Load.Slots, s.Load.Keys = append(s.Load.Slots, report.Slots...), append(s.Load.Keys, report.Keys...)
+	for _, load := range report.Slots {
+		shard.Load.Add(load.Rates, 1)
+		shard.Load.StoredBytes += load.StoredBytes
+	}
+}
+
+// probeUnreachableShards corrects Status for the shards that count as serving but reported no load.
 // Status rests on heartbeats, which outlast a crashed leader by seconds, so askMembers queries the replicas.
-func (s *Snapshot) ProbeUnreachableShards(askMembers func(peerAddresses []string) health.Answers) {
+func (s *Snapshot) probeUnreachableShards(askMembers func(peerAddresses []string) health.Answers) {
 	var shards []*api.ShardStatus
 	var addresses []string
 	for index := range s.Status.Shards {

@@ -13,10 +13,9 @@ import (
 
 // The limits of the page's lists, which the CLI shows in full.
 const (
-	maxListedRows    = 8
-	maxEndedRows     = 5
-	maxVisibleAlerts = 4
-	maxKeyLength     = 64
+	maxListedRows = 8
+	maxEndedRows  = 5
+	maxKeyLength  = 64
 )
 
 // severity is also a CSS class. Each value but healthy has a symbol besides its color.
@@ -41,7 +40,7 @@ type shardView struct {
 	OtherReplicas []condition
 	// LoadPercent is relative to the busiest shard.
 	LoadPercent int
-	Hue         int
+	Color       ownerColor
 	Path        string
 	Labels      []point
 }
@@ -64,14 +63,18 @@ type pageView struct {
 	Total         api.ShardLoad
 	LoadImbalance float64
 	// Alerts and CollapsedAlerts are in descending order of severity.
-	Alerts, CollapsedAlerts []condition
+	Alerts, CollapsedAlerts        []alert
+	ProcessEvents, MigrationEvents eventList
+	LacksLeader                    bool
 
-	ServingCount, NodeCount, UpNodeCount int
+	ServingCount, NodeCount, UpNodeCount, UpSpareCount, UpControllerCount int
 
 	Shards, ListedShards               []shardView
 	RunningMigrations, EndedMigrations []migrationView
 	BusiestRanges                      []busyRange
 	Keys                               []api.KeyLoad
+	HotSlots                           slot.Set
+	HotPercent                         float64
 
 	Bands                                        []bandLabel
 	LoadLevels                                   []loadLevel
@@ -82,10 +85,11 @@ func buildPageView(clusterName string, snapshot Snapshot, now time.Time) *pageVi
 	loads := indexSlotLoads(snapshot.Load.Slots)
 	snapshot.Load.KeepBusiest(0)
 	view := &pageView{
-		ClusterName: clusterName, Time: now, Status: snapshot.Status,
-		Bands: listBandLabels(), LoadLevels: loads.buildLevels(), BusiestRanges: loads.listBusiestRanges(snapshot.Load.Slots, maxListedRows),
+		ClusterName: clusterName, Time: now, Status: snapshot.Status, LacksLeader: snapshot.LacksLeader, Bands: listBandLabels(),
 		AllPath: buildFillPath(slot.NewFullSet()), BorderPath: buildBorderPath(snapshot.Status.Shards),
 	}
+	view.addBusiestRanges(loads, snapshot.Load.Slots)
+	view.LoadLevels = loads.buildLevels(view.HotSlots)
 	var unknownSlots slot.Set
 	for _, shard := range snapshot.Status.Shards {
 		if slices.Contains(snapshot.Load.UnreachableShards, shard.ID) {
@@ -98,41 +102,24 @@ func buildPageView(clusterName string, snapshot Snapshot, now time.Time) *pageVi
 		view.Keys = append(view.Keys, key)
 	}
 	view.addShards(snapshot.Status.Shards)
+	view.countProcesses(snapshot.Status)
 	view.addAlerts(snapshot)
+	view.addEvents(snapshot.Events)
 	view.addMigrations(snapshot.Migrations)
 	return view
 }
 
-// addAlerts lists the shards that do not serve first. It keeps the order of the warnings, which is by severity.
-func (v *pageView) addAlerts(snapshot Snapshot) {
-	var alerts, missingLoads []condition
-	warnings, isReady := slices.Clone(snapshot.Status.Warnings), snapshot.Status.IsReady
-	for _, shard := range snapshot.Status.Shards {
-		isReady = isReady && shard.IsServing && shard.FencedSlots.IsEmpty()
-		if !shard.IsServing {
-			text := api.FormatNoLeaderWarning(shard.ID)
-			warnings = slices.DeleteFunc(warnings, func(warning string) bool { return warning == text })
-			alerts = append(alerts, condition{down, fmt.Sprintf("%s, so %d slots are unavailable", text, shard.SlotCount)})
-		} else if slices.Contains(snapshot.Load.UnreachableShards, shard.ID) {
-			missingLoads = append(missingLoads, condition{degraded, fmt.Sprintf("shard %d did not report the load of its slots within %v", shard.ID, LoadTimeout)})
+func (v *pageView) countProcesses(status api.ClusterStatus) {
+	for _, spare := range status.Spares {
+		if isAnswering(spare) {
+			v.UpSpareCount++
 		}
 	}
-	for _, text := range slices.Concat(snapshot.Problems, warnings) {
-		alerts = append(alerts, condition{degraded, text})
-	}
-	alerts = append(alerts, missingLoads...)
-	switch {
-	case !isReady:
-		if v.Health = (condition{down, "Not ready"}); len(alerts) > 0 {
-			alerts[0].Severity = down
+	for _, controller := range status.Controllers {
+		if !controller.IsDown {
+			v.UpControllerCount++
 		}
-	case len(alerts) > 0:
-		v.Health = condition{degraded, "Ready, with warnings"}
-	default:
-		v.Health = condition{healthy, "Ready"}
 	}
-	v.Alerts = takeFirst(alerts, maxVisibleAlerts)
-	v.CollapsedAlerts = alerts[len(v.Alerts):]
 }
 
 func takeFirst[Element any](elements []Element, count int) []Element {
@@ -165,7 +152,7 @@ func (v *pageView) addShards(shards []api.ShardStatus) {
 	v.LoadImbalance = rebalance.ComputeImbalance(rates)
 	for _, shard := range shards {
 		view := shardView{
-			ShardStatus: shard, Health: assessShard(shard), Hue: computeHue(shard.ID), Path: buildFillPath(shard.Slots), Labels: locateLabels(shard),
+			ShardStatus: shard, Health: assessShard(shard), Color: computeOwnerColor(shard.ID), Path: buildFillPath(shard.Slots), Labels: locateLabels(shard),
 		}
 		if shard.IsServing {
 			view.LoadPercent = int(100 * shard.Load.OperationsPerSecond / highestRate)
