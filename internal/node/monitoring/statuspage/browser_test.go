@@ -23,6 +23,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
+// screenshotFlag renders docs/images/status-page.png.
 var screenshotFlag = flag.String("screenshot", "", "absolute path at which to keep the screenshot of 240 shards")
 
 // runChromium opens target on a server with handler, and returns Chromium's standard output.
