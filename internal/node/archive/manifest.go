@@ -1,5 +1,5 @@
 // Package archive is the format of a backup, which nodes and the command line read and write.
-// docs/backup.md describes it.
+// docs/design/backup.md describes it.
 package archive
 
 import (
