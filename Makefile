@@ -59,7 +59,7 @@ dist:
 	mkdir -p $(DIST)/$(RELEASE)/completions
 	$(GO_BUILD) -o $(DIST)/$(RELEASE)/slotkv ./cmd/slotkv
 	for shell in bash zsh fish; do go run ./cmd/slotkv completion $$shell > $(DIST)/$(RELEASE)/completions/slotkv.$$shell; done
-	cp -r README.md CHANGELOG.md LICENSE docs packaging $(DIST)/$(RELEASE)
+	cp -r README.md CHANGELOG.md LICENSE docs examples journal packaging spec $(DIST)/$(RELEASE)
 	tar -C $(DIST) -czf $(DIST)/$(RELEASE).tar.gz $(RELEASE)
 	rm -r $(DIST)/$(RELEASE)
 

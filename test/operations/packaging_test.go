@@ -3,9 +3,11 @@
 package operations
 
 import (
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,6 +43,28 @@ func TestReleaseArchiveRunsTheDemoOutsideTheCheckout(t *testing.T) {
 		require.NoError(t, err)
 		require.Positive(t, info.Size(), name)
 	}
+	requireLinkedFilesExist(t, directory)
 	require.Contains(t, runProgram(t, directory, "./slotkv", "version"), "slotkv 9.8.7")
 	require.Contains(t, runProgram(t, directory, "./slotkv", "demo"), "verified:")
+}
+
+// requireLinkedFilesExist checks the target of every relative link in the Markdown files under directory.
+func requireLinkedFilesExist(t *testing.T, directory string) {
+	t.Helper()
+	relativeLink := regexp.MustCompile(`\]\(([\w./@-]+)[#)]`)
+	linkCount := 0
+	require.NoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != ".md" {
+			return err
+		}
+		page, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, match := range relativeLink.FindAllStringSubmatch(string(page), -1) {
+			_, err := os.Stat(filepath.Join(filepath.Dir(path), match[1]))
+			require.NoError(t, err, "link in %s", path)
+			linkCount++
+		}
+		return nil
+	}))
+	require.Positive(t, linkCount)
 }
