@@ -33,6 +33,32 @@ var sections = []section{
 	{"pubsub", "Pub/sub"}, {"connection", "Connections"}, {"cluster", "Cluster"}, {"server", "Server"},
 }
 
+// unknownCommands lists the commands of Valkey 9.1 that the command table lacks. A family's names are separated by commas.
+var unknownCommands = []struct{ names, alternative string }{
+	{"acl", "[users and roles](security.md#users-and-roles)"},
+	{"monitor,commandlog,latency|doctor,latency|graph,latency|history,latency|reset,memory|doctor,memory|malloc-stats,memory|stats",
+		"`slotkv top`, `SLOWLOG` and the [metrics](monitoring.md#metrics)"},
+	{"save,bgsave,bgrewriteaof,lastsave", "[`slotkv backup`](backup.md); every write is already on disk"},
+	{"sync,psync,replconf,replicaof,slaveof,client|import-source", "[`slotkv import` and `export`](import.md)"},
+	{"failover,cluster|failover", "`slotkv shard transfer-leadership`"},
+	{"cluster|addslots,cluster|addslotsrange,cluster|bumpepoch,cluster|delslots,cluster|delslotsrange,cluster|forget,cluster|meet," +
+		"cluster|replicate,cluster|reset,cluster|saveconfig,cluster|set-config-epoch,cluster|setslot,cluster|syncslots",
+		"[`slotkv migrate`](moving-slots.md), [`slotkv shard` and `replica`](rebalancing.md)"},
+	{"cluster|replicas,cluster|slaves,cluster|links,cluster|count-failure-reports", "`CLUSTER SHARDS`, `slotkv status`"},
+	{"pubsub|channels,pubsub|numpat,pubsub|numsub", "`PUBSUB SHARDCHANNELS`, `PUBSUB SHARDNUMSUB`"},
+	{"shutdown", "SIGTERM"},
+	{"client|getredir,client|pause,client|reply,client|trackinginfo,client|unblock,client|unpause,cluster|flushslot,cluster|flushslots," +
+		"command|getkeysandflags,config|resetstat,config|rewrite,debug,lolwut,memory|purge,pfdebug,pfselftest,script|debug,script|help", "none"},
+}
+
+func TestUnknownCommandsAreNotRegistered(t *testing.T) {
+	for _, family := range unknownCommands {
+		for name := range strings.SplitSeq(family.names, ",") {
+			require.Nil(t, command.FindByFullName([]byte(name)), "remove %s from unknownCommands", name)
+		}
+	}
+}
+
 func TestCommandReferenceIsCurrent(t *testing.T) {
 	page, err := os.ReadFile(pagePath)
 	require.NoError(t, err)
@@ -51,7 +77,7 @@ func formatCommandTables() string {
 	namesByReason := map[string][]string{}
 	for _, container := range command.ListCommands() {
 		if container.Has(command.Unsupported) {
-			namesByReason[container.Note] = append(namesByReason[container.Note], formatName(container))
+			namesByReason[container.Note] = append(namesByReason[container.Note], formatName(container.FullName))
 			continue
 		}
 		index := slices.IndexFunc(sections, func(s section) bool { return s.group == container.Group })
@@ -68,18 +94,22 @@ func formatCommandTables() string {
 	for index, rows := range rowsBySection {
 		fmt.Fprintf(&page, "\n## %s\n\n| Command | Access | Complexity | Limits and differences |\n| --- | --- | --- | --- |\n", sections[index].title)
 		for _, row := range rows {
-			fmt.Fprintf(&page, "| %s | %s | %s | %s |\n", formatName(row), formatAccess(row), escapeCell(row.Complexity), escapeCell(row.Note))
+			fmt.Fprintf(&page, "| %s | %s | %s | %s |\n", formatName(row.FullName), formatAccess(row), escapeCell(row.Complexity), escapeCell(row.Note))
 		}
 	}
 	page.WriteString("\n## Not supported\n\nThese commands fail with `ERR unsupported command` and the reason.\n\n| Commands | Reason |\n| --- | --- |\n")
 	for _, reason := range slices.Sorted(maps.Keys(namesByReason)) {
 		fmt.Fprintf(&page, "| %s | %s |\n", strings.Join(namesByReason[reason], ", "), reason)
 	}
+	page.WriteString("\nThese commands of Valkey 9.1 fail with `ERR unknown command` or `ERR unknown subcommand`.\n\n| Commands | Alternative |\n| --- | --- |\n")
+	for _, family := range unknownCommands {
+		fmt.Fprintf(&page, "| %s | %s |\n", strings.ReplaceAll(formatName(family.names), ",", "`, `"), family.alternative)
+	}
 	return page.String()
 }
 
-func formatName(row *command.Command) string {
-	return "`" + strings.ToUpper(strings.ReplaceAll(row.FullName, "|", " ")) + "`"
+func formatName(fullName string) string {
+	return "`" + strings.ToUpper(strings.ReplaceAll(fullName, "|", " ")) + "`"
 }
 
 func formatAccess(row *command.Command) string {
