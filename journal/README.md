@@ -1,0 +1,119 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their numbers, and what failed. Entries describe the code of their time;
+the [design pages](../docs/design/README.md) describe today's.
+
+## Requests and connections
+
+- [request-path](request-path.md): Reads and writes wait for one kind of batch, which is proposed on demand.
+- [connection-loop](connection-loop.md): How sockets are read and replies written, and what TLS costs.
+- [scheduler](scheduler.md): One queue and a few workers replace a goroutine for each connection.
+- [overload](overload.md): The earlier answer to overload: connections queue before they read.
+- [tag-locks](tag-locks.md): Commands lock hash tags instead of slots, and discover their locks as they run.
+- [commit-schedule](commit-schedule.md): Batches overlap on a slow network and are paced on a fast one.
+- [write-path](write-path.md): Pipelined writes were bound by cache misses.
+- [go-scheduler](go-scheduler.md): What the Go scheduler costs in each commit.
+- [memory-budget](memory-budget.md): Every request is charged for its memory.
+- [large-commands](large-commands.md): A command that builds a large key locks its keys, not its slot.
+- [staged-transactions](staged-transactions.md): A large transaction is replicated in parts, so small writes pass it.
+- [bounded-work](bounded-work.md): Time limits hold inside commands, and expiry keeps up with writers.
+- [long-names](long-names.md): Background work is bounded by bytes, not by counts.
+- [blocked-client-order](blocked-client-order.md): Commands yield to a blocked client that has been notified.
+- [term-and-scan-faults](term-and-scan-faults.md): Three wrong answers between the socket and the log, and their fixes.
+- [idle-node](idle-node.md): An idle node returns its garbage to the system.
+
+## Clients
+
+- [failover-of-clients](failover-of-clients.md): How stock clients are led away from a failed leader.
+- [forwarded-transactions](forwarded-transactions.md): Transactions of redis-py and phpredis are forwarded instead of redirected.
+- [follower-reads](follower-reads.md): Followers serve linearizable reads after one request to the leader.
+- [routing-storm](routing-storm.md): Data requests stay fast while 20,000 clients fetch the slot map.
+- [resp-client](resp-client.md): All tools share one RESP client.
+
+## Data types and scripts
+
+- [key-layout](key-layout.md): Members are stored under a version of their key, so `DEL` and `RENAME` are O(1).
+- [sorted-set-index](sorted-set-index.md): A large sorted set is a paged, counted B+-tree.
+- [streams](streams.md): A stream reuses the tree of the sorted sets.
+- [hyperloglog-and-geo](hyperloglog-and-geo.md): Both are views of existing types; how closely they follow Valkey.
+- [lua-sandbox](lua-sandbox.md): Scripts run on pooled gopher-lua states with limits on time and memory.
+- [lua-compiler](lua-compiler.md): slotkv compiles Lua itself, because gopher-lua miscompiles some programs.
+- [lua-math-and-length](lua-math-and-length.md): Math functions round once, and `#` follows Lua's table sizes.
+
+## Storage
+
+- [write-back-cache](write-back-cache.md): A write-back cache in front of Pebble checkpoints by ingestion.
+- [stored-layout](stored-layout.md): How players of 300 KB are laid out on disk.
+- [point-reads](point-reads.md): Lookups read tables directly, without Pebble's iterators or a cache of data blocks.
+- [device-reads](device-reads.md): How a command waits for the disk without keeping a processor.
+- [logins](logins.md): A hash tag is read as a range once enough of its keys miss the cache.
+- [storage-cpu](storage-cpu.md): Where the storage's CPU time goes, and what each change saved.
+- [warm-leaders](warm-leaders.md): A new leader loads the keys that clients have read lately.
+- [disk-space](disk-space.md): Bulk writes check the free space block by block.
+- [store-repair](store-repair.md): A replica with a damaged store keeps its log and its vote.
+
+## Replication
+
+- [raft-core](raft-core.md): The Raft decisions are a step function under seeded simulation.
+- [raft-driver](raft-driver.md): Raft is driven without an event loop, and with fewer packets.
+- [raft-log](raft-log.md): The log writes atomic batches with direct I/O.
+- [raft-recovery](raft-recovery.md): A restarted replica proves that its disk is current.
+- [clean-shutdown](clean-shutdown.md): A token left with one peer lets a replica reboot beside a dead machine.
+- [fencing](fencing.md): Controllers remember a forced recovery, which fences the old replicas.
+- [stolen-cpu-time](stolen-cpu-time.md): When a leader on a shared machine hands over.
+- [cluster-version](cluster-version.md): New formats wait for a version in the Raft membership.
+- [peer-transport](peer-transport.md): Control calls use HTTP, and data uses raw streams.
+
+## Migration
+
+- [migration-protocol](migration-protocol.md): The source decides, the destination validates, and a simulation checks both.
+- [migration-transport](migration-transport.md): Snapshots travel as tables and are paced.
+- [bulk-transfer](bulk-transfer.md): Table files are copied unchanged along a chain of replicas.
+- [transfer-paths](transfer-paths.md): Two senders use seven paths, so one slow machine does not set the rate.
+- [throttle](throttle.md): The throttle charges after a write and waits before the next read.
+- [failed-links](failed-links.md): Calls between leaders are relayed around a failed link.
+- [script-hold](script-hold.md): Scripts that are loaded near a cutover move with the slots.
+- [small-migrations](small-migrations.md): Three wrong guesses at the stall of small migrations.
+- [cutover-stall](cutover-stall.md): The traces that found its causes.
+
+## Controllers and rebalancing
+
+- [map-distribution](map-distribution.md): Nodes receive the slot map as a stream of deltas.
+- [planner](planner.md): Plans move runs of consecutive slots.
+- [automatic-rebalancing](automatic-rebalancing.md): When the automatic mode starts a plan, and why it is off by default.
+- [hot-event-plans](hot-event-plans.md): A plan by load uses small migrations, with the greatest relief first.
+- [controller-recovery](controller-recovery.md): Controllers rebuild their state from the shards, and a node needs a proof to delete data.
+
+## Operation
+
+- [backup-format](backup-format.md): Shards write their own parts, as chunks that later backups reuse.
+- [restore-fence](restore-fence.md): A restore fences its slots with a stored record.
+- [import-and-export](import-and-export.md): A marker key in each slot makes an import resumable.
+- [import-safety](import-safety.md): The importer acknowledges no write, and refuses a half-moved slot.
+- [security-defaults](security-defaults.md): Safe defaults for the peer port, scripts, descriptors and files.
+- [operator-health](operator-health.md): Warnings, events, `ok-to-stop` and reloads of credentials.
+- [slow-requests](slow-requests.md): `SLOWLOG` reports the client's whole wait, by cause.
+- [status-page-incidents](status-page-incidents.md): What the status page shows during an incident.
+
+## Testing
+
+- [cluster-simulation](cluster-simulation.md): The unmodified cluster runs deterministically on a patched Go runtime.
+- [chaos](chaos.md): Faults are injected into real processes without root privileges.
+- [fault-injector](fault-injector.md): Both fault checkers share one injector.
+- [flaky-tests](flaky-tests.md): How intermittent failures were found and fixed.
+- [promise-check](promise-check.md): An independent check of the guarantees, written from the manual.
+- [promise-check-after-redesign](promise-check-after-redesign.md): The check repeated with many tags and data larger than memory.
+- [promise-check-of-staging](promise-check-of-staging.md): The check of large and forwarded transactions.
+- [directed-fault-check](directed-fault-check.md): An independent check of the fixes for the faults of 94888bb.
+- [check-of-directed-faults](check-of-directed-faults.md): The same for the faults of e6dd6b0.
+
+## Measurements
+
+- [benchmark-client](benchmark-client.md): The load generator checks every answer in constant memory for each record.
+- [full-size-players](full-size-players.md): The workload with players of 300 KB.
+- [full-size-capacity](full-size-capacity.md): What limits a shard with those players.
+- [full-size-run](full-size-run.md): Sizing and running 240 shards on separate machines.
+- [baseline](baseline.md): The figures of the first complete version.
+- [final-comparison](final-comparison.md): The comparison of 65da509 with the baseline and the peers.
+- [figures-by-commit](figures-by-commit.md): Earlier figures, each with its commit.
+- [removed-optimizations](removed-optimizations.md): Optimizations that showed no gain, and where their code is.
