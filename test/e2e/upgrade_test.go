@@ -32,6 +32,9 @@ const (
 
 // buildRelease builds the executable of a commit of this repository.
 func buildRelease(t *testing.T, commit string) string {
+	if exec.Command("git", "-C", clustertest.GetModuleDirectory(), "cat-file", "-e", commit).Run() != nil {
+		t.Skipf("commit %s is not in this checkout; run git fetch --unshallow", commit)
+	}
 	directory := t.TempDir()
 	build := exec.Command("sh", "-ec", `git archive "$0" | tar -x -C "$1"; cd "$1"; go build -trimpath -o slotkv ./cmd/slotkv`, commit, directory)
 	build.Dir = clustertest.GetModuleDirectory()
