@@ -58,13 +58,14 @@ func CallNode[Request, Response any](
 }
 
 // sendToSeed tries the next seed only after a failed dial, when the request has
-// certainly not been executed. Any network error moves later calls to the next seed.
+// certainly not been executed. Any network error moves later calls to the next seed, and so
+// does a seed that reaches no controller, because it may be cut off.
 func (c *Client) sendToSeed(ctx context.Context, method string, body []byte) (reply []byte, err error) {
 	firstIndex := int(c.seedIndex.Load())
 	for offset := range c.seeds {
 		index := (firstIndex + offset) % len(c.seeds)
 		reply, err = c.send(ctx, c.seeds[index], "CONTROLLER", method, body)
-		if err == nil || IsRefusal(err) {
+		if err == nil || IsRefusal(err) && !strings.Contains(err.Error(), transport.NoLeaderText) {
 			break
 		}
 		c.seedIndex.Store(uint32((index + 1) % len(c.seeds)))

@@ -144,8 +144,11 @@ func (s *leaderSearch[Result]) run(ctx context.Context) (none Result, _ error) {
 			s.handleFailure(ctx, result)
 		}
 	}
-	return none, fmt.Errorf("no leader answered: %w; last error: %w", context.Cause(ctx), lastErr)
+	return none, fmt.Errorf("%s: %w; last error: %w", NoLeaderText, context.Cause(ctx), lastErr)
 }
+
+// NoLeaderText starts the error of a call that has reached no leader of its group.
+const NoLeaderText = "no leader answered"
 
 func isRetryable(err error) bool {
 	remote, isRemote := errors.AsType[*Error](err)

@@ -1,0 +1,40 @@
+package admin
+
+import (
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+)
+
+// startSeed returns the address of a node that gives reply to each request of one connection.
+func startSeed(t *testing.T, reply string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		defer conn.Close()
+		for requests := resp.NewReplyReader(conn); err == nil; {
+			if _, err = requests.ReadRaw(); err == nil {
+				_, err = conn.Write([]byte(reply))
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestClientLeavesASeedThatReachesNoController(t *testing.T) {
+	client := NewClient(startSeed(t, "-ERR "+transport.NoLeaderText+": context deadline exceeded\r\n"), startSeed(t, "$2\r\n{}\r\n"))
+	defer client.Close()
+	_, err := client.GetStatus(t.Context())
+	require.ErrorContains(t, err, transport.NoLeaderText)
+	_, err = client.GetStatus(t.Context())
+	require.NoError(t, err)
+}
