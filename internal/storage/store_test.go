@@ -159,6 +159,12 @@ func TestSpaceOfDeletedKeysIsReclaimedWithoutFurtherWrites(t *testing.T) {
 			applyEntry(store, AppendDelete(nil, 0, makeNumberedKey(number)))
 		}
 	}
+	// The second round finds the end of the deletes. Only the next few compact, so they must not precede the checkpoint.
+	store.reclaimSpace()
+	store.reclaimSpace()
+	require.Eventually(t, func() bool {
+		return store.GetStats().DiskBytes < loadedBytes/4 || store.disk.database.Metrics().Table.Garbage.PointDeletionsBytesEstimate > 0
+	}, testTimeout, pollInterval)
 	require.Eventually(t, func() bool {
 		store.reclaimSpace()
 		return store.GetStats().DiskBytes < loadedBytes/4

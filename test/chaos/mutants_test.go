@@ -46,7 +46,7 @@ var mutants = map[string]struct {
 	}, "kill"},
 	"activation without proof": {"internal/migration/driver/import_hold.go", []string{
 		"if err == nil && record != nil {",
-		"if record == nil { _, err = m.commitEntry(m.lifetime, &protocol.Entry{Kind: protocol.KindActivate, Epoch: spec.ID, Slots: &spec.Slots}) } else {",
+		"if record == nil { _, err = d.commitEntry(d.lifetime, &protocol.Entry{Kind: protocol.KindActivate, Epoch: spec.ID, Slots: &spec.Slots}) } else {",
 	}, "pause"},
 	"an old disk is trusted": {"internal/raft/raftlog/durability_marker.go", []string{"{ return l.freshness }", "{ return FreshnessProven }"}, "old-disk"},
 }
