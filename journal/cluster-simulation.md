@@ -49,20 +49,21 @@ reached points, faults that start at the Nth point after a burst of requests, an
 | Mutant | Failed schedules of its profile |
 | --- | --- |
 | A read that a write overtook is cached; a checkpoint does not outdate it | 2 of 60; 2 of 60 |
-| The end of a term aborts no command | 8 of 60; none of 100 before the profile |
+| The end of a term aborts no command | 2 to 19 of 100; none before the profile |
 | An entry applies before the previous term ends | 5 of 100 |
 | A term starts before the previous one ends | 2 of 60 |
 | An aborted transaction commits; an aborted spilled one continues | 10 of 100; 2 of 40 |
 | A partly committed command is redirected | 39 of 60 |
-| A command overtakes a dropped predecessor; an overtaken one is redirected | 32 of 100, before the check was narrowed to writes; 1 of 100 |
+| A command overtakes a dropped predecessor; an overtaken one is redirected | 18 of 60; 1 of 100 |
 | A replica with a missing table serves while it stops | 1 of 40 |
 | Watches outlive their term | 4 of 60 |
-| A scan sees the inside of a transaction; of a spilled one | 7 of 100; 38 of 100 |
-| A forwarded transaction overtakes a redirect | 13 of 100 |
-| Two transactions of a slot spill at once | 51 of 100 |
+| A scan sees the inside of a transaction; of a spilled one | 7 of 80; 25 of 100 |
+| A forwarded transaction overtakes a redirect | 26 of 60 |
+| Two transactions of a slot spill at once | 27 to 51 of 100 |
 | A replica that lacks data discards its log; never hands over | 13 of 40; 5 of 40 |
+| Watches outlive a handoff; an export releases its successor's hold | 38 of 60; 31 of 60. Before their own profiles, 1 of 297 and 1 of 405. |
 
-Seeds change their meaning with every commit, so CI allows each mutant 2,000 schedules. Each mutant also names its symptom: the
+[Ten more guards](check-of-directed-faults.md#ten-more-guards) were chosen independently. Seeds change their meaning with every commit, so CI allows each mutant 2,000 schedules. Each mutant also names its symptom: the
 mutant of the excise was once "caught" by an unrelated outage.
 
 Two guards were redundant and are deleted. The point reader need not see an excise, because an excise removes only data that is
@@ -73,7 +74,7 @@ committer of an ended term drops it.
 
 | Seen | Cause | Fix |
 | --- | --- | --- |
-| A replica lost a slot and its ownership records, silently; twice in the first 5,000 schedules | Pebble 2.1.7 ignores the error of the seek that finds the keys beside an excised range. One `EIO` during an import dropped the whole table from the manifest. | A failed table read during an excise is fatal. |
+| A replica lost a slot and its ownership records, silently; three times in 10,000 schedules | Pebble 2.1.7 ignores the error of the seek that finds the keys beside an excised range. One `EIO` during an import dropped the whole table from the manifest. | A failed table read during an excise is fatal. |
 | An old leader crashed while it decoded a string as effects | Each spilled part began a new `Txn`, which missed an earlier abort. `FLUSHALL` had let the successor reuse the version. | The check follows `Begin`. |
 | `SIGTERM` hung | The scan for restore fences waited for a missing table, and fetching ended only after that scan. | Fetching ends first. |
 | A leader crashed on a write after `Handoff` | A cancelled export's late release opened the hold of the next export. | See `shard/hold.go`. |
@@ -88,4 +89,15 @@ committer of an ended term drops it.
 - More pauses caught less. With a third of the rare points of `Leader` pausing, a schedule had 24 watched commits, and the mutant survived.
 - A smaller cache did not cause evictions: 13 KB of cold values were overwritten in place and never filled a generation.
 - A mutant that looped reached 33 GB in four minutes, because there is no collector. A schedule now ends at 3 GiB or 60 CPU seconds.
-- Two runs of a seed differed through the process ID and the free disk space, and later probably through `getrusage`. A test compares traces.
+- Two runs of a seed differed through the process ID and the free disk space. A rarer difference was blamed on `getrusage`, wrongly
+  or incompletely: the runtime locks a thread during its start, which raced with a second thread and shifted the heap's addresses,
+  and maps with pointer keys follow those. The process now never has a second thread. A test compares traces.
+- A test of the store cannot run under `synctest` twice in one process, because Pebble pools channels.
+
+## The time of the tests
+
+Plain `go test ./...` took 1,450 CPU seconds on a busy machine, and no cluster test failed with eight packages at a time, so `-p 2` is gone.
+Twelve tests that write much data or depend on the disk's speed, and four fifths of the Raft core's schedules, now run only in CI.
+They were not rewritten as schedules; only the loss of a leader with missing tables was. CI runs its stages in parallel, and
+the simulations at a lower priority. Its first such run took 12.6 minutes on 32 shared cores, with a load of up to 340: thirty mutants
+each compiled the patched standard library at once. They now share one build.

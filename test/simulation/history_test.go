@@ -53,7 +53,14 @@ func (o *operation) isRead() bool {
 
 // hasEffects reports whether o writes in every state.
 func (o *operation) hasEffects() bool {
-	return o.form == plainForm && slices.Contains([]string{"MSET", "INCRBY", "RPUSH"}, o.commands[0][0])
+	hasWrite := false
+	for _, command := range o.commands {
+		if command[0] == "RENAME" || slices.Contains(command, "text") || o.watchedKey != "" {
+			return false
+		}
+		hasWrite = hasWrite || command[1] != leaseKey && slices.Contains([]string{"SET", "MSET", "INCRBY", "RPUSH", "HSET", "ZADD"}, command[0])
+	}
+	return hasWrite
 }
 
 func (o *operation) isFlush() bool { return o.commands != nil && o.commands[0][0] == "FLUSHALL" }

@@ -50,7 +50,7 @@ func (m *migrator) runMigration(slotID slot.ID, destination api.ShardID, isCance
 	id := migrations[0].ID
 	m.Logf("migration %d of slots %v to shard %d", id, migrations[0].Slots, migrations[0].Destination)
 	if isCancelled {
-		time.Sleep(simulator.ChooseDuration(time.Millisecond, 300*time.Millisecond))
+		time.Sleep(simulator.ChooseDuration(m.minCancelDelay, m.maxCancelDelay))
 		if cancelled, err := m.admin.CancelMigration(ctx, id); err == nil {
 			if cancelled.State == api.MigrationSucceeded {
 				m.fail("the cancel of migration %d succeeded, but its state is %s", id, cancelled.State)

@@ -45,6 +45,9 @@ func (i *injector) enablePauses() {
 				return
 			}
 			if visit(); isFocus {
+				if simulator.WithProbability(i.jitterShare) {
+					time.Sleep(simulator.ChooseDuration(50*time.Microsecond, 5*time.Millisecond))
+				}
 				isRare := time.Since(visitedAt) >= i.rareInterval
 				if visitedAt = time.Now(); isRare && simulator.WithProbability(i.rareShare) {
 					i.pauseAt(point, simulator.ChooseDuration(simulator.Choose(5*time.Millisecond, 300*time.Millisecond), 1500*time.Millisecond))
@@ -86,6 +89,6 @@ func (i *injector) checkBreakpoint(point *simulator.PausePoint) {
 	if b.remainingCount--; b.remainingCount <= 0 {
 		i.startRandomFault(b.node)
 		b.node = nil
-		i.pauseAt(point, simulator.ChooseDuration(20*time.Millisecond, time.Second))
+		i.pauseAt(point, simulator.ChooseDuration(i.minBreakpointPause, i.maxBreakpointPause))
 	}
 }

@@ -36,15 +36,19 @@ type settings struct {
 	faults        []fault
 	faultInterval time.Duration
 	// leaderShare of the faults hit the node that has answered last.
-	leaderShare float64
-	migrates    bool
-	cancelShare float64
+	leaderShare                    float64
+	migrates                       bool
+	minCancelDelay, maxCancelDelay time.Duration
+	cancelShare                    float64
 
 	// Of the pause points, focusShare in the packages of pauseFocus pause repeatedly, and otherShare of the rest.
 	pauseFocus             []string
 	focusShare, otherShare float64
 	// In the packages of pauseFocus, rareShare of the visits to rare points pause, and breakpointShare of the faults start.
-	rareShare, breakpointShare float64
+	rareShare, breakpointShare             float64
+	minBreakpointPause, maxBreakpointPause time.Duration
+	// jitterShare of all visits in those packages pause briefly.
+	jitterShare float64
 	// A point is rare while no node has reached it for rareInterval.
 	rareInterval time.Duration
 }
@@ -72,9 +76,24 @@ var profiles = map[string]func(*settings){
 		s.pauseFocus, s.focusShare, s.otherShare, s.rareShare, s.breakpointShare = []string{"shard.(*Leader).sleep", "shard.(*committer).end"}, 0, 0, 0.5, 0
 		s.groupSlots, s.clientCount, s.leaderShare, s.minWatchDuration = s.groupSlots[:1], 8, 1, 500*time.Millisecond
 	},
+	"watched cutover": func(s *settings) {
+		s.groupSlots, s.clientCount, s.minWatchDuration, s.coldCounts = movingSlots[:1], 8, 200*time.Millisecond, []int{0}
+		s.faults, s.faultInterval, s.leaderShare, s.breakpointShare, s.migrates = []fault{cutoverFault}, 200*time.Millisecond, 1, 0, false
+		s.generators, s.activities = selectGenerators("INCRBY"), []activity{(*workload).sendWatchedTransaction, (*workload).sendOperation}
+	},
+	"pipeline": func(s *settings) {
+		s.useOneSlot(simulator.Choose(dataSlots...))
+		s.faults, s.faultInterval, s.migrates, s.flushes = []fault{simulator.Choose(termChangeFault, suspensionFault)}, 200*time.Millisecond, false, false
+		s.generators, s.readShare, s.activities = selectGenerators("INCRBY", "SET"), 0, []activity{(*workload).sendPipeline}
+		s.pauseFocus, s.focusShare, s.otherShare, s.rareShare, s.breakpointShare = []string{"shard.(*Shard)"}, 0, 0, 0, 1
+	},
+	"split pipeline": func(s *settings) {
+		s.useOneSlot(simulator.Choose(dataSlots[2:]...))
+		s.activities = append(s.activities, slices.Repeat([]activity{(*workload).sendSplitPipeline}, len(s.activities))...)
+	},
 	"term end": func(s *settings) {
 		s.useOneSlot(simulator.Choose(dataSlots...))
-		s.faults, s.faultInterval, s.migrates = []fault{transferFault}, 100*time.Millisecond, false
+		s.faults, s.faultInterval, s.migrates, s.flushes, s.readShare = []fault{transferFault}, 100*time.Millisecond, false, false, 0.5
 		s.generators, s.activities, s.thinkTime = selectGenerators("ZADD", "ZADD", "DEL sorted set"), []activity{(*workload).sendOperation}, 30*time.Millisecond
 		s.pauseFocus, s.focusShare, s.otherShare = []string{"storage.(*Txn)", "storage.(*slotCache)", "shard.(*committer).end"}, 0, 0
 		s.rareShare, s.breakpointShare = 0.5, 1
@@ -123,9 +142,13 @@ var profiles = map[string]func(*settings){
 		s.faults, s.faultInterval, s.migrates, s.coldCounts = []fault{cancelFault}, 100*time.Millisecond, false, []int{0}
 		s.activities, s.thinkTime, s.burstDuration = []activity{(*workload).sendOperation}, 60*time.Millisecond, 60*time.Millisecond
 		s.focusShare, s.otherShare, s.rareShare, s.breakpointShare, s.leaderShare = 0, 0, 0, 0, 1
-		if s.pauseFocus = []string{"migration/driver.(*export).HoldWrites"}; simulator.WithProbability(0.25) {
+		if simulator.WithProbability(0.5) {
 			s.pauseFocus, s.rareShare, s.rareInterval = []string{"migration/driver.(*export).runEvent"}, 0.03, 0
+			return
 		}
+		// The cancel finds the export paused, and the pause ends while the next export hands off.
+		s.networkLatency, s.minCancelDelay, s.maxCancelDelay = 100*time.Microsecond, 50*time.Millisecond, 80*time.Millisecond
+		s.pauseFocus, s.minBreakpointPause, s.maxBreakpointPause = []string{"shard.(*Leader).closeGates"}, 100*time.Millisecond, 200*time.Millisecond
 	},
 	"tables": func(s *settings) {
 		s.useOneSlot(simulator.Choose(movingSlots...))
@@ -144,6 +167,9 @@ var profiles = map[string]func(*settings){
 		s.flushes, s.faults, s.migrates = false, nil, false
 		s.activities = []activity{(*workload).recreateAnchor, (*workload).scanKeys, (*workload).scanKeys}
 		s.pauseFocus, s.focusShare = []string{"storage"}, 0.2
+		if simulator.WithProbability(0.5) {
+			s.focusShare, s.jitterShare, s.largeShare, s.burstDuration = 0, 0.2, 0, 5*time.Millisecond
+		}
 	},
 	"follower reads": func(s *settings) {
 		s.useOneSlot(simulator.Choose(movingSlots...))
@@ -189,18 +215,22 @@ func chooseSettings(profileName string) (s *settings, chosenName string) {
 		minWatchDuration: simulator.Choose(time.Millisecond, 100*time.Millisecond),
 		flushes:          simulator.WithProbability(0.1),
 
-		faults:        chooseSubset(faults, simulator.Choose(0.1, 0.3, 0.6)),
-		faultInterval: simulator.ChooseDuration(200*time.Millisecond, 2*time.Second),
-		leaderShare:   0.5,
-		migrates:      simulator.WithProbability(0.7),
-		cancelShare:   simulator.Choose(0, 0.3, 0.7),
+		faults:         chooseSubset(faults, simulator.Choose(0.1, 0.3, 0.6)),
+		faultInterval:  simulator.ChooseDuration(200*time.Millisecond, 2*time.Second),
+		leaderShare:    0.5,
+		migrates:       simulator.WithProbability(0.7),
+		minCancelDelay: time.Millisecond,
+		maxCancelDelay: 300 * time.Millisecond,
+		cancelShare:    simulator.Choose(0, 0.3, 0.7),
 
-		pauseFocus:      []string{simulator.Choose(pausedPackages...)},
-		focusShare:      simulator.Choose(0, 0.03, 0.1, 0.3),
-		otherShare:      simulator.Choose(0, 0.01, 0.03),
-		rareShare:       simulator.Choose(0, 0.01, 0.05),
-		breakpointShare: 0.5,
-		rareInterval:    200 * time.Millisecond,
+		pauseFocus:         []string{simulator.Choose(pausedPackages...)},
+		focusShare:         simulator.Choose(0, 0.03, 0.1, 0.3),
+		otherShare:         simulator.Choose(0, 0.01, 0.03),
+		rareShare:          simulator.Choose(0, 0.01, 0.05),
+		breakpointShare:    0.5,
+		minBreakpointPause: 20 * time.Millisecond,
+		maxBreakpointPause: time.Second,
+		rareInterval:       200 * time.Millisecond,
 	}
 	for id := simulator.Choose(dataSlots...); len(s.groupSlots) < groupCount; id = simulator.Choose(id, simulator.Choose(dataSlots...)) {
 		s.groupSlots = append(s.groupSlots, id)

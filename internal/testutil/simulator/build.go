@@ -83,7 +83,7 @@ func patchScheduler(o mutationtest.Overlay, library string) error {
 		o.Replace(library+"/runtime/lock_futex.go", "beforeIdle(int64, int64)", "beforeIdle(_, nextTimer int64)"),
 		o.Prepend(library+"/runtime/time_fake.go", "return write1(fd, p, n)", "write"),
 		o.Prepend(library+"/runtime/proc.go", "simulationShuffle(pp)", "runqget"),
-		o.Prepend(library+"/runtime/proc.go", "return", "LockOSThread", "UnlockOSThread"),
+		o.Prepend(library+"/runtime/proc.go", "return", "LockOSThread", "UnlockOSThread", "lockOSThread", "unlockOSThread"),
 		o.Prepend(library+"/runtime/proc.go", "gp.process = 0", "gdestroy"),
 		o.Prepend(library+"/runtime/debug.go", "if n <= 0 { return 4 }", "GOMAXPROCS"),
 		o.Replace(library+"/runtime/runtime2.go", "\tbubble  *synctestBubble", "\tbubble  *synctestBubble; process uint32"),
