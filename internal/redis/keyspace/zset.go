@@ -27,7 +27,8 @@ var treePool = sync.Pool{New: func() any { return new(ranktree.Tree) }}
 // must call Close. Members passed to its methods must not alias its own entries.
 type SortedSet struct {
 	collection
-	tree *ranktree.Tree // of a large set; opened on first use
+	tree  *ranktree.Tree // of a large set; opened on first use
+	batch insertBatch
 }
 
 // OpenSortedSet opens the sorted set at key, which is empty if the key does not exist.
@@ -57,6 +58,7 @@ func (s *SortedSet) Commit() {
 		return
 	}
 	if s.tree != nil {
+		s.finishBatch()
 		s.tree.Flush(s.transaction.Txn)
 	}
 	s.collection.Commit()
@@ -84,6 +86,11 @@ func (s *SortedSet) FindScore(member []byte) (score float64, found bool) {
 	storedScore, found := s.getMember(s.encodeMemberKey(member))
 	if !found {
 		return 0, false
+	}
+	if len(s.batch.deferred) > 0 {
+		if _, isRepeated := s.transaction.Txn.GetOwnWrite(s.encodeMemberKey(member)); isRepeated {
+			s.insertDeferred()
+		}
 	}
 	entry := ranktree.Entry{Score: ranktree.DecodeScore(storedScore), Member: member}
 	return entry.Score, s.isLive(entry)
@@ -130,7 +137,7 @@ func (s *SortedSet) Insert(entry ranktree.Entry) {
 	if s.IsPacked() && !s.fitsPacked(len(entry.Member)+maxEntryOverhead) {
 		s.switchToTree()
 	}
-	s.storeEntry(entry)
+	s.storeEntry(entry, true)
 	s.Count++
 	s.isRecordDirty = true
 }
@@ -141,7 +148,7 @@ func (s *SortedSet) ChangeScore(entry ranktree.Entry, score float64) {
 		s.switchToTree()
 	}
 	s.removeFromIndex(entry)
-	s.storeEntry(ranktree.Entry{Score: score, Member: entry.Member})
+	s.storeEntry(ranktree.Entry{Score: score, Member: entry.Member}, false)
 	s.transaction.MarkModified(s.Key)
 }
 
@@ -186,13 +193,13 @@ func (s *SortedSet) removeEach(span ranktree.Span) {
 	}
 }
 
-func (s *SortedSet) storeEntry(entry ranktree.Entry) {
+func (s *SortedSet) storeEntry(entry ranktree.Entry, isNewMember bool) {
 	if s.IsPacked() {
 		s.replacePacked(s.editPacked().Insert(entry))
 		return
 	}
 	t := s.transaction
-	if s.openTree().Insert(entry); s.hasMemberKeys() {
+	if s.insertIntoTree(entry, isNewMember); s.hasMemberKeys() {
 		t.valueBuffer = ranktree.AppendScore(t.valueBuffer[:0], entry.Score)
 		t.Txn.Put(s.encodeMemberKey(entry.Member), t.valueBuffer)
 	}
@@ -224,7 +231,7 @@ func (s *SortedSet) switchToTree() {
 	s.tree = treePool.Get().(*ranktree.Tree)
 	s.tree.Create(s.transaction.Txn, s.transaction.encodeMemberPrefix(s.Version))
 	for entry := range packed.All() {
-		s.storeEntry(entry)
+		s.storeEntry(entry, false)
 	}
 }
 
@@ -252,7 +259,7 @@ func (t *Transaction) encodeMemberPrefix(version uint64) []byte {
 }
 
 // collectSortedSetGarbage deletes about budget field keys of detached entries, except those of members
-// that have been added again, and reports whether none is left. The version may have been dropped since.
+// that have been added again, or else consolidates runs. It reports whether neither is left. The version may have been dropped since.
 func (t *Transaction) collectSortedSetGarbage(version uint64, hasMemberKeys bool, budget int) (done bool) {
 	set := t.NewSortedSet(Record{Version: version})
 	set.tree = treePool.Get().(*ranktree.Tree)
@@ -271,13 +278,16 @@ func (t *Transaction) collectSortedSetGarbage(version uint64, hasMemberKeys bool
 			t.Txn.Delete(memberKey)
 		}
 	}
+	if !set.tree.HasGarbage() && !set.tree.IsLoading(t.NowMillis) {
+		set.tree.Consolidate()
+	}
 	for budget > 0 && set.tree.HasGarbage() && !t.isCleanupLimitReached() {
 		if set.tree.CollectGarbage(1, deleteMemberKey); !hasMemberKeys {
 			budget-- // one leaf
 		}
 	}
 	set.tree.Flush(t.Txn)
-	return !set.tree.HasGarbage()
+	return !set.tree.HasGarbage() && !set.tree.HasRuns()
 }
 
 // SortedSetReader reads a sorted set by rank. Like Scanner, it holds nothing of

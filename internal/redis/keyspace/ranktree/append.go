@@ -19,7 +19,7 @@ func (t *Tree) tryAppend(entry Entry) (isAppended bool) {
 	if Compare(last, entry) >= 0 {
 		return false
 	}
-	if *page = AppendEntry(*page, entry); isLeafOverfull(len(*page), t.tail.entryCount+1) {
+	if *page = AppendEntry(*page, entry); t.mustSplitLeaf(len(*page), t.tail.entryCount+1) {
 		encoded := (*page)[end:]
 		if *page = (*page)[:end]; !t.tryAppendLeaf(buildSeparator(last, entry)) {
 			return false

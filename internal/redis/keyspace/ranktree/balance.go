@@ -11,6 +11,10 @@ func isLeafOverfull(byteCount int, entryCount int64) bool {
 		(byteCount > maxLeafBytes && entryCount > 1)
 }
 
+func (t *Tree) mustSplitLeaf(byteCount int, entryCount int64) bool {
+	return isLeafOverfull(byteCount, entryCount) && (!t.usesLargeLeaves || byteCount > maxLeafBytes || entryCount > maxLeafEntries)
+}
+
 func isLeafUnderfull(byteCount int, entryCount int64) bool {
 	return !isLeafOverfull(4*byteCount, 4*entryCount)
 }

@@ -1,22 +1,27 @@
 package ranktree
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // DetachRange removes the entries of span in O(log n) by moving whole subtrees
 // onto a stored garbage stack, which CollectGarbage later frees. span must lie
 // within the tree and leave at least one entry.
 func (t *Tree) DetachRange(span Span) {
 	t.pages.isWriting = true
+	starts, ends := t.splitRank(span.Start), t.splitRank(span.End)
+	for index, start := range slices.Backward(starts) {
+		t.detachFromRun(index, Span{Start: start, End: ends[index]})
+	}
+}
+
+// detachPart removes span, a proper part of the entries of one run.
+func (t *Tree) detachPart(span Span) {
 	t.detachFromNode(t.state.root, t.state.height, span)
 	// The nodes on both sides of the removed range may now be underfull.
 	for rank := max(span.Start-1, 0); rank <= span.Start; rank++ {
-		var neighbor Entry
-		found := false
-		t.Scan(Span{Start: rank, End: rank + 1}, false, func(entry Entry) bool {
-			neighbor, found = entry, true
-			return false
-		})
-		if found {
+		if neighbor, found := t.findByRank(rank); found {
 			t.descend(neighbor)
 			t.mergeAlongPath()
 		}
@@ -59,7 +64,12 @@ func (t *Tree) HasGarbage() bool { return t.state.garbageCount > 0 }
 // least maxEntries entries to visit. visit may query the tree, but not change it.
 func (t *Tree) CollectGarbage(maxEntries int, visit func(Entry)) {
 	t.pages.isWriting = true
-	for visitedCount := 0; t.HasGarbage() && visitedCount < maxEntries; {
+	t.collectGarbageAbove(0, maxEntries, visit)
+}
+
+// collectGarbageAbove leaves the lowest keptCount elements of the garbage stack.
+func (t *Tree) collectGarbageAbove(keptCount uint64, maxEntries int, visit func(Entry)) {
+	for visitedCount := 0; t.state.garbageCount > keptCount && visitedCount < maxEntries; {
 		number, level := t.popGarbage()
 		if level > 0 {
 			for _, current := range t.readChildren(number) {

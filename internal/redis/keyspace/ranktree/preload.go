@@ -5,13 +5,16 @@ import (
 	"slices"
 )
 
+// ShareLeaf reports whether both targets belong to one leaf of the main tree, as the ends of a batch of an ordered load do.
+func (t *Tree) ShareLeaf(first, last Entry) bool {
+	t.pages.isWriting = true
+	return t.descend(first) == t.descend(last)
+}
+
 // LoadPaths passes load the keys of the pages that inserting targets will read, one level at a time, so
-// that it can read them together. It skips targets that are probably adjacent, as those of an ordered load.
+// that it can read them together.
 func (t *Tree) LoadPaths(targets []Entry, load func(keys [][]byte)) {
 	t.pages.isWriting = true
-	if t.descend(targets[0]) == t.descend(targets[len(targets)-1]) {
-		return
-	}
 	numbers := slices.Repeat([]uint64{t.state.root}, len(targets))
 	for level := t.state.height; level > 0; level-- {
 		for index, target := range targets {

@@ -10,10 +10,7 @@
 // The key record that names a tree carries the format version of its pages.
 package ranktree
 
-import (
-	"encoding/binary"
-	"slices"
-)
+import "slices"
 
 const (
 	maxChildren = 32
@@ -25,15 +22,6 @@ const (
 	maxLeafBytes    = 4096
 )
 
-// state is the content of the state page. Leaves are at level 0, and the root
-// is a branch at level height. Every child has entries unless the tree is empty.
-type state struct {
-	root         uint64
-	height       uint64
-	nextNumber   uint64
-	garbageCount uint64
-}
-
 // step is one edge of a path from the root.
 type step struct {
 	branch uint64
@@ -43,10 +31,13 @@ type step struct {
 // Tree is a reusable handle on one stored tree, for one goroutine. Changes reach
 // the store at Flush. Entries passed to a method must not alias the tree's pages.
 type Tree struct {
-	pages       pageBuffer
-	state       state
-	storedState state
-	path        []step
+	pages            pageBuffer
+	state            state
+	storedState      state
+	runs, storedRuns []run
+	path             []step
+	// usesLargeLeaves ignores targetLeafBytes.
+	usesLargeLeaves bool
 	// tail describes the last entry while path leads to it and only appends have followed.
 	tail tail
 }
@@ -54,13 +45,9 @@ type Tree struct {
 // Open binds t to the existing tree under prefix, dropping unflushed changes.
 func (t *Tree) Open(reader Reader, prefix []byte) {
 	t.pages.open(reader, prefix)
-	t.tail.isValid = false
-	page, offset := t.pages.read(makePageID(kindState, 0)), 0
-	t.state.root, offset = decodeUvarint(page, offset)
-	t.state.height, offset = decodeUvarint(page, offset)
-	t.state.nextNumber, offset = decodeUvarint(page, offset)
-	t.state.garbageCount, _ = decodeUvarint(page, offset)
-	t.storedState = t.state
+	t.tail.isValid, t.usesLargeLeaves = false, false
+	t.decodeState(t.pages.read(makePageID(kindState, 0)))
+	t.storedState, t.storedRuns = t.state, append(t.storedRuns[:0], t.runs...)
 }
 
 // TryOpen is Open for a tree that may have been deleted.
@@ -79,20 +66,24 @@ func (t *Tree) Close() { t.pages.open(nil, nil) }
 func (t *Tree) Create(reader Reader, prefix []byte) {
 	t.pages.open(reader, prefix)
 	t.state, t.storedState = state{height: 1}, state{}
-	leaf := t.allocateNumber()
+	t.runs, t.storedRuns, t.usesLargeLeaves = t.runs[:0], t.storedRuns[:0], false
+	t.state.root = t.createEmptyRoot()
+}
+
+// createEmptyRoot returns a branch of height 1.
+func (t *Tree) createEmptyRoot() uint64 {
+	leaf, root := t.allocateNumber(), t.allocateNumber()
 	t.pages.create(makePageID(kindLeaf, leaf))
-	t.state.root = t.allocateNumber()
-	t.writeChildren(t.state.root, []child{{number: leaf}})
+	t.writeChildren(root, []child{{number: leaf}})
+	return root
 }
 
 // Flush writes the changed pages. t stays open.
 func (t *Tree) Flush(writer Writer) {
-	if t.state != t.storedState {
+	if t.state != t.storedState || !slices.Equal(t.runs, t.storedRuns) {
 		page := t.pages.create(makePageID(kindState, 0))
-		for _, field := range [...]uint64{t.state.root, t.state.height, t.state.nextNumber, t.state.garbageCount} {
-			*page = binary.AppendUvarint(*page, field)
-		}
-		t.storedState = t.state
+		*page = t.appendState(*page)
+		t.storedState, t.storedRuns = t.state, append(t.storedRuns[:0], t.runs...)
 	}
 	t.pages.flush(writer)
 }
@@ -102,6 +93,16 @@ func (t *Tree) CountBufferedPages() int { return len(t.pages.indexes) }
 
 // Search returns the number of entries below target, and whether target is present.
 func (t *Tree) Search(target Entry) (rank int64, found bool) {
+	for index := range 1 + len(t.runs) {
+		t.useRun(index, func() {
+			runRank, isInRun := t.searchRun(target)
+			rank, found = rank+runRank, found || isInRun
+		})
+	}
+	return rank, found
+}
+
+func (t *Tree) searchRun(target Entry) (rank int64, found bool) {
 	leafRank, found := t.readLeaf(t.descend(target)).Search(target)
 	for _, at := range t.path {
 		before, _ := sumCounts(t.pages.read(makePageID(kindCounts, at.branch)), at.index)
@@ -112,16 +113,32 @@ func (t *Tree) Search(target Entry) (rank int64, found bool) {
 
 // Contains reports whether target is present.
 func (t *Tree) Contains(target Entry) bool {
-	_, found := t.readLeaf(t.descend(target)).Search(target)
+	_, found := t.findRun(target)
 	return found
 }
 
 // Scan passes the entries of span to visit until it returns false. visit must
 // not change the tree. Members stay valid until the tree is changed.
 func (t *Tree) Scan(span Span, isReverse bool, visit func(Entry) bool) {
+	if t.HasRuns() && span.Len() > 0 {
+		t.scanAllRuns(span, isReverse, visit)
+	} else {
+		t.scanRun(span, isReverse, visit)
+	}
+}
+
+func (t *Tree) scanRun(span Span, isReverse bool, visit func(Entry) bool) {
 	if span.Len() > 0 {
 		t.scanNode(t.state.root, t.state.height, span, isReverse, visit)
 	}
+}
+
+func (t *Tree) findByRank(rank int64) (entry Entry, found bool) {
+	t.scanRun(Span{Start: rank, End: rank + 1}, false, func(visited Entry) bool {
+		entry, found = visited, true
+		return false
+	})
+	return entry, found
 }
 
 func (t *Tree) scanNode(number, level uint64, span Span, isReverse bool, visit func(Entry) bool) bool {
@@ -162,7 +179,7 @@ func (t *Tree) Insert(entry Entry) {
 	_, offset, _ := Leaf(*page).locate(entry)
 	isAppend := offset == len(*page) && t.isPathRightmost()
 	*page = Leaf(*page).insertAt(offset, entry)
-	if count := t.addPathCounts(1); isLeafOverfull(len(*page), count) {
+	if count := t.addPathCounts(1); t.mustSplitLeaf(len(*page), count) {
 		t.splitLeaf(page, count, isAppend)
 	} else if isAppend {
 		t.tail = tail{isValid: true, leaf: leaf, entryCount: count, lastOffset: offset}
@@ -172,12 +189,23 @@ func (t *Tree) Insert(entry Entry) {
 // Remove deletes entry, which must be present.
 func (t *Tree) Remove(entry Entry) {
 	t.pages.isWriting = true
+	index := mainRun
+	if t.HasRuns() {
+		index, _ = t.findRun(entry)
+	}
+	t.useRun(index, func() { t.removeFromRun(entry) })
+	t.dropRunIfEmpty(index)
+}
+
+func (t *Tree) removeFromRun(entry Entry) {
 	page := t.pages.edit(makePageID(kindLeaf, t.descend(entry)))
 	*page = Leaf(*page).Remove(entry)
 	if count := t.addPathCounts(-1); count == 0 {
 		t.pruneEmptyLeaf()
 	} else if isLeafUnderfull(len(*page), count) {
 		t.mergeAlongPath()
+	} else if isLeafOverfull(len(*page), count) {
+		t.splitLeaf(page, count, false) // A large leaf shrinks as it is written.
 	}
 }
 
