@@ -1,6 +1,9 @@
 package ranktree
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // tail is the tree's last leaf. Rebuilds and bulk loads insert in ascending order, and need no
 // search while it is valid. Any search or rewrite of a branch invalidates it.
@@ -9,12 +12,21 @@ type tail struct {
 	leaf       uint64
 	entryCount int64
 	lastOffset int
+	// page and countPages are the buffers of the leaf and of Tree.path. page is nil after a flush.
+	page       *[]byte
+	countPages []*[]byte
 }
 
 // tryAppend inserts entry if it is above all others and no branch must split. It writes the pages
 // that the general insert would.
 func (t *Tree) tryAppend(entry Entry) (isAppended bool) {
-	page := t.pages.edit(makePageID(kindLeaf, t.tail.leaf))
+	if t.tail.page == nil {
+		t.tail.page, t.tail.countPages = t.pages.edit(makePageID(kindLeaf, t.tail.leaf)), t.tail.countPages[:0]
+		for _, at := range t.path {
+			t.tail.countPages = append(t.tail.countPages, t.pages.edit(makePageID(kindCounts, at.branch)))
+		}
+	}
+	page := t.tail.page
 	last, end := Leaf(*page).Decode(t.tail.lastOffset)
 	if Compare(last, entry) >= 0 {
 		return false
@@ -25,11 +37,12 @@ func (t *Tree) tryAppend(entry Entry) (isAppended bool) {
 			return false
 		}
 		page = t.pages.create(makePageID(kindLeaf, t.tail.leaf))
-		*page, end = append(*page, encoded...), 0
+		// The new leaf will probably grow as its predecessor did.
+		*page, end, t.tail.page = append(slices.Grow(*page, end+len(encoded)), encoded...), 0, page
 	}
 	t.tail.entryCount, t.tail.lastOffset = t.tail.entryCount+1, end
-	for _, at := range t.path {
-		incrementLastCount(t.pages.edit(makePageID(kindCounts, at.branch)))
+	for _, counts := range t.tail.countPages {
+		incrementLastCount(counts)
 	}
 	return true
 }

@@ -151,7 +151,7 @@ func (t *Tree) moveEntries(sources []int, target int, merge mergeID) {
 	if merge == mergeDrain {
 		remainingBytes = drainStepBytes
 	}
-	var entries []Entry
+	entries := make([]Entry, 0, remainingBytes/(4*entryOverheadBytes))
 	t.scanCursors(cursors, math.MaxInt64, false, func(entry Entry) bool {
 		entries, remainingBytes = append(entries, entry), remainingBytes-len(entry.Member)-entryOverheadBytes
 		return remainingBytes > 0

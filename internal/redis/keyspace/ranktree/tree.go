@@ -60,13 +60,16 @@ func (t *Tree) TryOpen(reader Reader, prefix []byte) (exists bool) {
 }
 
 // Close drops unflushed changes and the reference to the Reader.
-func (t *Tree) Close() { t.pages.open(nil, nil) }
+func (t *Tree) Close() {
+	t.pages.open(nil, nil)
+	t.tail = tail{}
+}
 
 // Create binds t to a new, empty tree under prefix, below which no page may exist.
 func (t *Tree) Create(reader Reader, prefix []byte) {
 	t.pages.open(reader, prefix)
 	t.state, t.storedState = state{height: 1}, state{}
-	t.runs, t.storedRuns, t.usesLargeLeaves = t.runs[:0], t.storedRuns[:0], false
+	t.runs, t.storedRuns, t.usesLargeLeaves, t.tail.isValid = t.runs[:0], t.storedRuns[:0], false, false
 	t.state.root = t.createEmptyRoot()
 }
 
@@ -86,6 +89,7 @@ func (t *Tree) Flush(writer Writer) {
 		t.storedState, t.storedRuns = t.state, append(t.storedRuns[:0], t.runs...)
 	}
 	t.pages.flush(writer)
+	t.tail.page = nil
 }
 
 // CountBufferedPages returns the number of pages held in memory until Flush.
@@ -182,7 +186,7 @@ func (t *Tree) Insert(entry Entry) {
 	if count := t.addPathCounts(1); t.mustSplitLeaf(len(*page), count) {
 		t.splitLeaf(page, count, isAppend)
 	} else if isAppend {
-		t.tail = tail{isValid: true, leaf: leaf, entryCount: count, lastOffset: offset}
+		t.tail = tail{isValid: true, leaf: leaf, entryCount: count, lastOffset: offset, countPages: t.tail.countPages}
 	}
 }
 
