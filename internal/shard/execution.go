@@ -124,7 +124,7 @@ func (x *execution) runLocked(c *command.Context) Result {
 		return result
 	}
 	// The clock is read under the lock, after every wait, so time follows the order of execution.
-	c.NowMillis = clock.ToUnixMillis(time.Now())
+	c.NowMillis, c.ClusterVersion = clock.ToUnixMillis(time.Now()), x.leader.shard.GetReplica().GetClusterVersion()
 	mark := c.Reply.GetMark()
 	err := x.txn.Run(func() error { return x.runRequest(c) })
 	if err != nil && !x.isHeld(err) && !x.IsAborted() {

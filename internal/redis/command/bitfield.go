@@ -135,7 +135,7 @@ func newBitFieldHandler(allowsWrites bool) func(*Context) error {
 			return err
 		}
 		if requiredLength > record.Count {
-			c.WriteStringRange(&record, requiredLength, nil, c.allowsSmallChunks())
+			c.WriteStringRange(&record, requiredLength, nil)
 		}
 		c.Reply.WriteArrayHeader(len(operations))
 		for index := range operations {

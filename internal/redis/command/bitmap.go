@@ -101,7 +101,7 @@ func (c *Context) writeBits(record *keyspace.Record, offset int64, width int, va
 		}
 	}
 	if isChanged {
-		c.WriteStringRange(record, offset/8, window, c.allowsSmallChunks())
+		c.WriteStringRange(record, offset/8, window)
 	}
 }
 

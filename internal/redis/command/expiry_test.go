@@ -116,7 +116,7 @@ func TestManyExpiredFieldsAreDeletedInBoundedEntries(t *testing.T) {
 
 	partialCommitCount := 0
 	executor.OnPartialCommit = func() error { partialCommitCount++; return nil }
-	executor.Require("hlen h", strconv.Itoa(len(otherMembers)+1))
+	require.Len(t, fetchStrings(t, executor, "hkeys", "h"), len(otherMembers)+1)
 	require.Greater(t, partialCommitCount, 1)
 	executor.Do(append([]string{"hdel", "h"}, otherMembers...)...)
 	executor.Require("hgetall h", "[kept kept]")

@@ -37,12 +37,16 @@ func runHMGet(c *Context) error {
 }
 
 func runHLen(c *Context) error {
-	hash, err := c.openMemberMap(keyspace.TypeHash)
+	hash, err := c.OpenMemberMap(c.Args[1], keyspace.TypeHash)
 	if err != nil {
 		return err
 	}
-	c.Reply.WriteInt(hash.Count)
-	return nil
+	count := hash.Count
+	if hash.HasExpiredFields() {
+		count, err = hash.CountUnexpiredFields(c.GetPartialCommitFunc())
+	}
+	c.Reply.WriteInt(count)
+	return err
 }
 
 func runHSet(c *Context) error {

@@ -40,7 +40,7 @@ func (c *Context) openSketch() (record keyspace.Record, stored, sketch hyperlogl
 
 func (c *Context) saveSketch(record *keyspace.Record, stored, sketch hyperloglog.Sketch) {
 	sketch.InvalidateCache()
-	c.UpdateString(record, stored, sketch, c.allowsSmallChunks())
+	c.UpdateString(record, stored, sketch)
 }
 
 // countUpdateSteps covers the search for one register, which is linear in a sparse sketch.

@@ -1,12 +1,17 @@
 package command_test
 
 import (
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command/commandtest"
 )
 
@@ -58,7 +63,7 @@ func TestCommandsOnFewFieldsDeleteFewExpiredFields(t *testing.T) {
 func TestMostlyExpiredHashIsRewritten(t *testing.T) {
 	for _, unexpiredCount := range []int{0, 1, 10, 500} {
 		executor := newExpiredHash(t, 10_000, unexpiredCount)
-		byteCount := countEffectBytes(executor, func() { executor.Require("hlen {t}h", strconv.Itoa(unexpiredCount)) })
+		byteCount := countEffectBytes(executor, func() { require.Len(t, fetchStrings(t, executor, "hkeys", "{t}h"), unexpiredCount) })
 		require.Less(t, byteCount, 200+100*unexpiredCount)
 		executor.Context.NowMillis = start
 		executor.Require("hlen {t}h", strconv.Itoa(unexpiredCount))
@@ -86,7 +91,7 @@ func TestWriteAfterARewriteKeepsTheOtherFields(t *testing.T) {
 func TestRewriteOfAHashSpansLogEntries(t *testing.T) {
 	executor := newExpiredHash(t, 30_000, 12_000)
 	executor.MaxEffectBytes = 0
-	executor.Require("hlen {t}h", "12000")
+	require.Len(t, fetchStrings(t, executor, "hkeys", "{t}h"), 12_000)
 	require.Less(t, executor.MaxEffectBytes, 300<<10)
 	executor.Require("hpttl {t}h fields 3 e7 u11998 u11999", "[-2 -1 89]")
 }
@@ -105,4 +110,84 @@ func TestRandomKeySkipsExpiredKeys(t *testing.T) {
 	executor.Do("del", "unexpired")
 	executor.Require("randomkey", "nil")
 	executor.Require("dbsize", "0")
+}
+
+// A restart at the first index entry of a millisecond would pass the tombstones of all earlier batches.
+func TestDeletionOfFieldsWithOneExpiryResumesAtAName(t *testing.T) {
+	executor := newExpiredHash(t, 1000, 1000)
+	hasResumeName := func() (hasName bool) {
+		require.NoError(t, executor.RunOnSlot(slot.HashKey([]byte("t")), func() error {
+			hasName = len(executor.Context.Lookup([]byte("{t}h")).Payload) > 8
+			return nil
+		}))
+		return hasName
+	}
+	executor.ClusterVersion = clusterversion.Release020
+	executor.Sweep("{t}", 100)
+	require.False(t, hasResumeName())
+	executor.ClusterVersion = clusterversion.Latest
+	executor.Sweep("{t}", 100)
+	require.True(t, hasResumeName())
+
+	// Under a slower clock, a field can get the same expiry with a lower name.
+	executor.Context.NowMillis = start
+	executor.Require("hsetex {t}h px 10 fields 1 a 1", "1")
+	executor.Context.NowMillis = start + 11
+	for executor.Sweep("{t}", 100) <= start+11 {
+	}
+	executor.Context.NowMillis = start
+	executor.Require("hlen {t}h", "1000")
+}
+
+func TestHashLengthCountsExpiredFieldsOnceAndDeletesNone(t *testing.T) {
+	executor := newExpiredHash(t, 5000, 5000)
+	require.Less(t, countEffectBytes(executor, func() { executor.Require("hlen {t}h", "5000") }), 200)
+	require.NotZero(t, executor.ProgressReportCount)
+	executor.ProgressReportCount = 0
+	require.Zero(t, countEffectBytes(executor, func() { executor.Require("hlen {t}h", "5000") }))
+	require.Zero(t, executor.ProgressReportCount, "the second call reads the index again")
+
+	executor.Context.NowMillis = start
+	executor.Require("hget {t}h e4000", "nil")
+	executor.Require("hlen {t}h", "5000")
+	require.Len(t, fetchStrings(t, executor, "hkeys", "{t}h"), 5000)
+	executor.Require("hsetex {t}h px 5 fields 1 new 1", "1")
+	executor.Require("hget {t}h new", "1")
+}
+
+func TestHashWithAnExpiryBacklogMatchesAModel(t *testing.T) {
+	executor, random := commandtest.NewExecutor(t), rand.New(rand.NewPCG(1, 1))
+	expiries := map[string]int64{} // 0 for none
+	pickName := func() string { return "f" + strconv.Itoa(random.IntN(4000)) }
+	for round := range 4000 {
+		executor.Context.NowMillis += int64(random.IntN(2))
+		nowMillis, name := executor.Context.NowMillis, pickName()
+		maps.DeleteFunc(expiries, func(_ string, millis int64) bool { return millis != 0 && millis < nowMillis })
+		_, exists := expiries[name]
+		flag := map[bool]string{true: "1", false: "0"}
+		switch choice := random.IntN(100); {
+		case choice < 2:
+			millis := nowMillis + 1 + random.Int64N(30)
+			words := []string{"hsetex", "{t}h", "pxat", strconv.FormatInt(millis, 10), "fields", "1500"}
+			for range 1500 {
+				name = pickName()
+				words, expiries[name] = append(words, name, "1"), millis
+			}
+			executor.Do(words...)
+		case choice < 40:
+			executor.Require("hset {t}h "+name+" 1", flag[!exists])
+			expiries[name] = 0
+		case choice < 55:
+			executor.Require("hdel {t}h "+name, flag[exists])
+			delete(expiries, name)
+		case choice < 70:
+			executor.Sweep("{t}", 20)
+		case round%200 == 0:
+			require.ElementsMatch(t, slices.Collect(maps.Keys(expiries)), fetchStrings(t, executor, "hkeys", "{t}h"))
+		default:
+			executor.Require("hlen {t}h", strconv.Itoa(len(expiries)))
+		}
+	}
+	executor.Do("del", "{t}h")
+	requireNoData(t, executor, "{t}")
 }

@@ -5,7 +5,6 @@ import (
 	"math"
 	"strconv"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -342,13 +341,9 @@ func (c *Context) overwriteString(record *keyspace.Record, offset int64, data []
 	if offset > keyspace.MaxStringBytes-int64(len(data)) {
 		return errStringTooLong
 	}
-	c.WriteStringRange(record, offset, data, c.allowsSmallChunks())
+	c.WriteStringRange(record, offset, data)
 	c.Reply.WriteInt(record.Count)
 	return nil
-}
-
-func (c *Context) allowsSmallChunks() bool {
-	return c.Host.HasClusterVersion(clusterversion.Release030)
 }
 
 func runGetRange(c *Context) error {

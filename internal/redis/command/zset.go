@@ -3,7 +3,6 @@ package command
 import (
 	"math"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/keyspace/ranktree"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -124,7 +123,7 @@ func (c *Context) addEntries(options addOptions) error {
 	}
 	defer set.Close()
 	getEntry := func(index int) ranktree.Entry { return ranktree.Entry{Score: scores[index], Member: pairs[2*index+1]} }
-	set.StartBatch(len(scores), getEntry, len(scores) > 1 && c.Host.HasClusterVersion(clusterversion.Release030))
+	set.StartBatch(len(scores), getEntry)
 	set.LoadNames(pairs[1:], 2)
 	var changedCount int64
 	var outcome addOutcome

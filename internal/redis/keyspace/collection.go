@@ -15,8 +15,9 @@ type collection struct {
 
 	transaction *Transaction
 	valueType   Type
-	// metadata is stored as the payload of a large collection, unless it is 0.
+	// metadata and backlog are stored as the payload of a large collection, unless metadata is 0.
 	metadata         uint64
+	backlog          expiryBacklog
 	ownsPayload      bool
 	isRecordDirty    bool
 	isRewriteCharged bool
@@ -35,7 +36,7 @@ func (t *Transaction) newCollection(record Record, valueType Type) collection {
 // called between them, and the old ones stay readable.
 func (c *collection) StartRebuild(commitPart PartialCommitFunc) {
 	c.Reset(c.valueType)
-	c.metadata, c.ownsPayload, c.isRecordDirty = 0, false, true
+	c.metadata, c.backlog, c.ownsPayload, c.isRecordDirty = 0, expiryBacklog{}, false, true
 	c.isRebuilding, c.commitPart = true, commitPart
 }
 
@@ -63,7 +64,7 @@ func (c *collection) Commit() {
 	if !c.IsPacked() {
 		c.Payload = nil
 		if c.metadata != 0 {
-			t.payloadBuffer = binary.BigEndian.AppendUint64(t.payloadBuffer[:0], c.metadata)
+			t.payloadBuffer = c.backlog.appendEncoded(binary.BigEndian.AppendUint64(t.payloadBuffer[:0], c.metadata))
 			c.Payload = t.payloadBuffer
 		}
 		if c.isRebuilding {

@@ -1,6 +1,9 @@
 package keyspace
 
-import "encoding/binary"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 const (
 	// maxEagerExpiryCount is the size up to which every command deletes all expired fields of a hash.
@@ -11,22 +14,64 @@ const (
 	// as reading readsPerWrite times as many.
 	fieldWriteBytes = 512
 	readsPerWrite   = 8
+	// maxResumeNameBytes truncates the name at which the deletion of expired fields resumes.
+	maxResumeNameBytes = 256
 )
+
+// expiryBacklog describes the expired fields of a hash that have not been deleted yet. It follows the metadata
+// as observedMillis(8) observedCount(8) firstName, unless it is empty.
+type expiryBacklog struct {
+	// The observedCount fields that expire before observedMillis have expired, also under a slower clock.
+	observedMillis, observedCount int64
+	// firstName is a lower bound on the names of the fields that expire at the time in the metadata.
+	firstName []byte
+}
+
+func decodeExpiryBacklog(encoded []byte) expiryBacklog {
+	if len(encoded) == 0 {
+		return expiryBacklog{}
+	}
+	return expiryBacklog{int64(binary.BigEndian.Uint64(encoded)), int64(binary.BigEndian.Uint64(encoded[8:])), bytes.Clone(encoded[16:])}
+}
+
+func (b *expiryBacklog) appendEncoded(dst []byte) []byte {
+	if b.observedCount == 0 {
+		if b.observedMillis = 0; len(b.firstName) == 0 {
+			return dst
+		}
+	}
+	dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, uint64(b.observedMillis)), uint64(b.observedCount))
+	return append(dst, b.firstName...)
+}
+
+// countField returns what a field with that expiry, or 0 for none, adds to observedCount.
+func (b *expiryBacklog) countField(expireAtMillis int64) int64 {
+	if expireAtMillis != 0 && expireAtMillis < b.observedMillis {
+		return 1
+	}
+	return 0
+}
+
+// getNowMillis returns the time against which the fields expire.
+func (t *MemberMap) getNowMillis() int64 {
+	return max(t.transaction.NowMillis, t.backlog.observedMillis)
+}
+
+func (t *MemberMap) isFieldExpired(expireAtMillis int64) bool {
+	return expireAtMillis != 0 && expireAtMillis < t.getNowMillis()
+}
 
 // MayHaveExpiringFields reports whether a field may have an expiry.
 func (t *MemberMap) MayHaveExpiringFields() bool { return t.metadata != 0 }
 
 // HasExpiredFields reports whether a field may have expired.
-func (t *MemberMap) HasExpiredFields() bool { return t.transaction.isExpired(int64(t.metadata)) }
+func (t *MemberMap) HasExpiredFields() bool { return t.isFieldExpired(int64(t.metadata)) }
 
 // DeleteExpiredFields deletes every expired field. It may commit a part, so it must
 // precede every other effect of the transaction.
 func (t *MemberMap) DeleteExpiredFields(commitPart PartialCommitFunc) error {
 	if t.HasExpiredFields() && t.Count > maxEagerExpiryCount {
-		expiredCount := t.countExpiredFields()
-		fieldBytes := t.transaction.EstimateStoredBytes(&t.Record, expirySampleCount) / t.Count
-		rewriteBytes := (t.Count-expiredCount)*(fieldBytes+fieldWriteBytes) + t.Count*fieldBytes/readsPerWrite
-		if expiredCount == t.Count || rewriteBytes < expiredCount*fieldWriteBytes {
+		if expiredCount := t.countExpiredFields(); t.isRewriteCheaper(expiredCount) {
 			return t.rewriteUnexpiredFields(t.Count-expiredCount, commitPart)
 		}
 	}
@@ -37,6 +82,34 @@ func (t *MemberMap) DeleteExpiredFields(commitPart PartialCommitFunc) error {
 		}
 	}
 	return nil
+}
+
+func (t *MemberMap) isRewriteCheaper(expiredCount int64) bool {
+	if expiredCount == t.Count || expiredCount < t.Count/2 {
+		return expiredCount == t.Count
+	}
+	fieldBytes := t.transaction.EstimateStoredBytes(&t.Record, expirySampleCount) / t.Count
+	return (t.Count-expiredCount)*(fieldBytes+fieldWriteBytes)+t.Count*fieldBytes/readsPerWrite < expiredCount*fieldWriteBytes
+}
+
+// CountUnexpiredFields returns Count as it is after DeleteExpiredFields, and has the same precondition. It
+// leaves many expired fields to the Sweeper, and stores their number so that it reads each only once.
+func (t *MemberMap) CountUnexpiredFields(commitPart PartialCommitFunc) (int64, error) {
+	if t.HasExpiredFields() && t.Count > maxEagerExpiryCount && t.transaction.hasRelease030() {
+		switch expiredCount := t.countExpiredFields(); {
+		case expiredCount == t.Count:
+			return 0, t.rewriteUnexpiredFields(0, commitPart)
+		case expiredCount > maxEagerExpiryCount:
+			if expiredCount > t.backlog.observedCount {
+				t.backlog.observedMillis, t.backlog.observedCount, t.isRecordDirty = t.getNowMillis(), expiredCount, true
+				t.Commit()
+				t.transaction.markExpired()
+			}
+			return t.Count - expiredCount, nil
+		}
+	}
+	err := t.DeleteExpiredFields(commitPart)
+	return t.Count, err
 }
 
 // DeleteSomeExpiredFields replaces DeleteExpiredFields for a caller that adds up to addedCount fields, and
@@ -55,7 +128,7 @@ func (t *MemberMap) DeleteSomeExpiredFields(addedCount int, commitPart PartialCo
 func (t *MemberMap) DeleteNamedExpiredFields(names [][]byte, stride int) {
 	oldCount := t.Count
 	for index := 0; index < len(names) && t.HasExpiredFields(); index += stride {
-		if field := t.Find(names[index]); t.transaction.isExpired(field.ExpireAtMillis) {
+		if field := t.Find(names[index]); t.isFieldExpired(field.ExpireAtMillis) {
 			t.Remove(&field)
 		}
 	}
@@ -74,12 +147,16 @@ func (t *MemberMap) deleteExpiredFields(maxFields int) (deletedCount int) {
 	if !t.HasExpiredFields() {
 		return 0
 	}
-	scanner := NewScanner(appendFieldExpiryKey(nil, t.Version, int64(t.metadata), nil), AppendMemberPrefix(nil, t.Version+1))
-	t.metadata, t.isRecordDirty = 0, true
+	scanner := NewScanner(appendFieldExpiryKey(nil, t.Version, int64(t.metadata), t.backlog.firstName), AppendMemberPrefix(nil, t.Version+1))
+	t.metadata, t.backlog.firstName, t.isRecordDirty = 0, nil, true
 	for ; scanner.Next(t.transaction.Txn); deletedCount++ {
 		expireAtMillis := int64(binary.BigEndian.Uint64(scanner.Key()[MemberPrefixLength+1:]))
-		if deletedCount == maxFields || deletedCount > 0 && t.transaction.isCleanupLimitReached() || !t.transaction.isExpired(expireAtMillis) {
+		if deletedCount == maxFields || deletedCount > 0 && t.transaction.isCleanupLimitReached() || !t.isFieldExpired(expireAtMillis) {
 			t.metadata = uint64(expireAtMillis)
+			// Without the name, each batch would pass the tombstones of all earlier ones with the same expiry.
+			if name := scanner.Key()[fieldExpiryKeyHeaderLength:]; t.HasExpiredFields() && t.transaction.hasRelease030() {
+				t.backlog.firstName = bytes.Clone(name[:min(len(name), maxResumeNameBytes)])
+			}
 			break
 		}
 		t.Remove(&Field{Name: scanner.Key()[fieldExpiryKeyHeaderLength:], ExpireAtMillis: expireAtMillis, Exists: true})
@@ -90,8 +167,11 @@ func (t *MemberMap) deleteExpiredFields(maxFields int) (deletedCount int) {
 }
 
 func (t *MemberMap) countExpiredFields() (count int64) {
-	index := NewScanner(appendFieldExpiryKey(nil, t.Version, int64(t.metadata), nil), appendFieldExpiryKey(nil, t.Version, t.transaction.NowMillis, nil))
-	for index.Next(t.transaction.Txn) {
+	lower := appendFieldExpiryKey(nil, t.Version, int64(t.metadata), t.backlog.firstName)
+	if count = t.backlog.observedCount; count > 0 {
+		lower = appendFieldExpiryKey(nil, t.Version, t.backlog.observedMillis, nil)
+	}
+	for index := NewScanner(lower, appendFieldExpiryKey(nil, t.Version, t.getNowMillis(), nil)); index.Next(t.transaction.Txn); {
 		count++
 	}
 	return count
@@ -102,7 +182,7 @@ func (t *MemberMap) isSampleExpired() bool {
 	fields := MemberMapReader{scanner: NewFieldScanner(t.Version, 0)}
 	fields.scanner.ExpectEntries(1)
 	for index := 0; index < expirySampleCount && fields.Next(t.transaction.Txn); index++ {
-		if !t.transaction.isExpired(fields.ExpireAtMillis()) {
+		if !t.isFieldExpired(fields.ExpireAtMillis()) {
 			return false
 		}
 	}
@@ -111,7 +191,7 @@ func (t *MemberMap) isSampleExpired() bool {
 
 // rewriteUnexpiredFields moves the unexpiredCount fields to a new version, so that one range delete drops the others.
 func (t *MemberMap) rewriteUnexpiredFields(unexpiredCount int64, commitPart PartialCommitFunc) error {
-	fields, nowMillis := t.NewReader(), t.transaction.NowMillis
+	fields, nowMillis := t.NewReader(), t.getNowMillis()
 	t.StartRewrite(commitPart)
 	for t.Count < unexpiredCount && fields.Next(t.transaction.Txn) {
 		if expireAtMillis := fields.ExpireAtMillis(); expireAtMillis == 0 || expireAtMillis >= nowMillis {

@@ -29,7 +29,11 @@ func (t *Transaction) OpenMemberMap(key []byte, valueType Type) (MemberMap, erro
 
 // NewMemberMap opens a record that has valueType, does not exist, or will be rebuilt.
 func (t *Transaction) NewMemberMap(record Record, valueType Type) MemberMap {
-	return MemberMap{t.newCollection(record, valueType)}
+	memberMap := MemberMap{t.newCollection(record, valueType)}
+	if memberMap.metadata != 0 {
+		memberMap.backlog = decodeExpiryBacklog(record.Payload[8:])
+	}
+	return memberMap
 }
 
 // Find looks a field up.
@@ -119,6 +123,9 @@ func (t *MemberMap) reindexExpiry(field *Field, expireAtMillis int64) {
 		return
 	}
 	transaction := t.transaction
+	if delta := t.backlog.countField(expireAtMillis) - t.backlog.countField(field.ExpireAtMillis); delta != 0 {
+		t.backlog.observedCount, t.isRecordDirty = t.backlog.observedCount+delta, true
+	}
 	if field.ExpireAtMillis != 0 {
 		transaction.keyBuffer = appendFieldExpiryKey(transaction.keyBuffer[:0], t.Version, field.ExpireAtMillis, field.Name)
 		transaction.Txn.Delete(transaction.keyBuffer)
@@ -126,8 +133,8 @@ func (t *MemberMap) reindexExpiry(field *Field, expireAtMillis int64) {
 	if expireAtMillis != 0 {
 		transaction.keyBuffer = appendFieldExpiryKey(transaction.keyBuffer[:0], t.Version, expireAtMillis, field.Name)
 		transaction.Txn.Put(transaction.keyBuffer, nil)
-		if t.metadata == 0 || expireAtMillis < int64(t.metadata) {
-			t.metadata, t.isRecordDirty = uint64(expireAtMillis), true
+		if t.metadata == 0 || expireAtMillis < int64(t.metadata) || expireAtMillis == int64(t.metadata) && len(t.backlog.firstName) > 0 {
+			t.metadata, t.backlog.firstName, t.isRecordDirty = uint64(expireAtMillis), nil, true
 		}
 	}
 }
@@ -153,7 +160,7 @@ func (t *MemberMap) Scan(cursor uint64, count int64, visit func(name, value []by
 	}
 	oldCount := t.Count
 	nextCursor = ScanFields(t.transaction.Txn, t.Version, cursor, count, func(name, storedValue []byte) {
-		if value, expireAtMillis := decodeFieldValue(storedValue); t.transaction.isExpired(expireAtMillis) {
+		if value, expireAtMillis := decodeFieldValue(storedValue); t.isFieldExpired(expireAtMillis) {
 			t.Remove(&Field{Name: name, ExpireAtMillis: expireAtMillis, Exists: true})
 		} else {
 			visit(name, value)

@@ -15,7 +15,7 @@ const (
 
 // Commit stores the changes, and deletes the key if no field is left.
 func (t *MemberMap) Commit() {
-	isCompactable := t.isRecordDirty && 0 < t.Count && t.Count <= maxCompactedFields
+	isCompactable := t.isRecordDirty && 0 < t.Count && t.Count <= maxCompactedFields && t.backlog.observedCount == 0
 	if isCompactable && t.countRemovals() >= removalsPerField*t.Count+minCompactionRemovals {
 		t.compact()
 	}

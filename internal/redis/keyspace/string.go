@@ -44,8 +44,8 @@ func (t *Transaction) SaveString(record *Record, value []byte) {
 }
 
 // WriteStringRange overwrites a string from offset on, creating it or padding it with zeros as needed,
-// and saves the record. allowsSmallChunks requires clusterversion.Release030.
-func (t *Transaction) WriteStringRange(record *Record, offset int64, data []byte, allowsSmallChunks bool) {
+// and saves the record.
+func (t *Transaction) WriteStringRange(record *Record, offset int64, data []byte) {
 	oldLength, oldVersion := record.Count, record.Version
 	length := max(oldLength, offset+int64(len(data)))
 	switch {
@@ -54,7 +54,7 @@ func (t *Transaction) WriteStringRange(record *Record, offset int64, data []byte
 			t.moveToChunks(record, nil)
 		}
 	case !record.IsPacked():
-	case allowsSmallChunks && !t.mayRewrite(len(record.Payload)):
+	case t.hasRelease030() && !t.mayRewrite(len(record.Payload)):
 		t.moveToChunks(record, binary.BigEndian.AppendUint64(nil, smallChunkBytes))
 	default:
 		t.payloadBuffer = overwrite(append(t.payloadBuffer[:0], record.Payload...), int(offset), data)
@@ -72,20 +72,20 @@ func (t *Transaction) WriteStringRange(record *Record, offset int64, data []byte
 }
 
 // UpdateString is SaveString for a value that probably differs from oldValue, the stored one, in few bytes.
-func (t *Transaction) UpdateString(record *Record, oldValue, value []byte, allowsSmallChunks bool) {
+func (t *Transaction) UpdateString(record *Record, oldValue, value []byte) {
 	var changedOffsets []int
 	for offset := 0; offset < len(value) && len(value) == len(oldValue); offset += smallChunkBytes {
 		if end := min(offset+smallChunkBytes, len(value)); !bytes.Equal(value[offset:end], oldValue[offset:end]) {
 			changedOffsets = append(changedOffsets, offset)
 		}
 	}
-	isPackedAfterwards := record.IsPacked() && (!allowsSmallChunks || len(value) <= maxPackedBytes)
+	isPackedAfterwards := record.IsPacked() && (!t.hasRelease030() || len(value) <= maxPackedBytes)
 	if len(value) != len(oldValue) || isPackedAfterwards {
 		t.SaveString(record, value)
 		return
 	}
 	for _, offset := range changedOffsets {
-		t.WriteStringRange(record, int64(offset), value[offset:min(offset+smallChunkBytes, len(value))], allowsSmallChunks)
+		t.WriteStringRange(record, int64(offset), value[offset:min(offset+smallChunkBytes, len(value))])
 	}
 	t.MarkModified(record.Key)
 }

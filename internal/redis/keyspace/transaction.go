@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/storage"
 )
@@ -43,6 +44,8 @@ type Transaction struct {
 	// Locks is nil if no other transaction runs on the slot.
 	Locks     *LockSet
 	NowMillis int64
+	// ClusterVersion selects the stored formats that the transaction may create.
+	ClusterVersion clusterversion.Version
 	// Meter, if set, is charged for the memory of the request. It is also that of Txn.
 	Meter *membudget.Meter
 
@@ -275,6 +278,9 @@ func (t *Transaction) CheckEntrySize() error {
 }
 
 func (t *Transaction) isCleanupLimitReached() bool { return len(t.Txn.GetEffects()) >= maxCleanupBytes }
+
+// hasRelease030 reports whether every replica understands small chunks, runs, and an expiryBacklog.
+func (t *Transaction) hasRelease030() bool { return t.ClusterVersion >= clusterversion.Release030 }
 
 func (t *Transaction) isExpired(expireAtMillis int64) bool {
 	return expireAtMillis != 0 && expireAtMillis < t.NowMillis

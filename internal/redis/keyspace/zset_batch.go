@@ -20,12 +20,12 @@ type insertBatch struct {
 }
 
 // StartBatch speeds up the insertion of count entries, whose members must stay valid until Commit. Only
-// FindScore, Insert and ChangeScore may follow. allowsRuns requires clusterversion.Release030.
-func (s *SortedSet) StartBatch(count int, getEntry func(index int) ranktree.Entry, allowsRuns bool) {
+// FindScore, Insert and ChangeScore may follow.
+func (s *SortedSet) StartBatch(count int, getEntry func(index int) ranktree.Entry) {
 	if count < minLoadedNames || s.Count < minPreloadedSetCount || s.isVersionNew() || s.openTree().ShareLeaf(getEntry(0), getEntry(count-1)) {
 		return
 	}
-	s.batch.isMeasured = allowsRuns && count >= minRunEntries
+	s.batch.isMeasured = s.transaction.hasRelease030() && count >= minRunEntries
 	if s.batch.isDeferring = s.batch.isMeasured && s.tree.IsLoading(s.transaction.NowMillis); s.batch.isDeferring {
 		s.batch.deferred = make([]ranktree.Entry, 0, count)
 		return

@@ -113,7 +113,7 @@ func (e *Executor) Execute(args [][]byte) error {
 func (e *Executor) RunOnSlot(id slot.ID, run func() error) error {
 	e.overlay.Begin(&e.txn, id)
 	e.counters.Load(keyspace.ReadCounters(&e.txn))
-	e.Context.Txn, e.Context.Counters = &e.txn, &e.counters
+	e.Context.Txn, e.Context.Counters, e.Context.ClusterVersion = &e.txn, &e.counters, cmp.Or(e.ClusterVersion, clusterversion.Latest)
 	e.usedSlots[id] = struct{}{}
 	err := e.txn.Run(run)
 	if err != nil {
