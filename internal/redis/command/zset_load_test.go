@@ -41,7 +41,7 @@ func TestFastScatteredLoadWritesFewPages(t *testing.T) {
 	}
 	require.Greater(t, measureLoad(20, 200), 2.0)
 	require.Zero(t, executor.CountStorageKeys(boardKey)["g"], "a slow load creates no run")
-	measureLoad(20, 1)
+	measureLoad(45, 1)
 	require.Less(t, measureLoad(batchCount, 1), 1.2)
 
 	require.NotZero(t, executor.Sweep(boardKey, 1000))
@@ -62,8 +62,8 @@ func TestSortedSetBehavesAlikeWithAndWithoutRuns(t *testing.T) {
 	loadPlayers(withRuns, boardKey, 0, largeBoardCount)
 	loadPlayers(reference, boardKey, 0, largeBoardCount)
 	for round := range 300 {
-		words := buildScatteredAdd(random, 300, 0, 20*largeBoardCount)
-		if round%100 < 60 {
+		words := buildScatteredAdd(random, 400, 0, 20*largeBoardCount)
+		if round%100 < 70 {
 			run(append(words, pick(1000), words[3+2*random.IntN(300)])...) // One member is repeated.
 		} else {
 			withRuns.Context.NowMillis += 1000

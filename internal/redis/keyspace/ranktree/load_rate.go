@@ -1,8 +1,8 @@
 package ranktree
 
 // minLoadRate is the number of scattered inserts within a second from which a tree counts as being
-// loaded. Runs slow its queries, so ordinary traffic must not create them.
-const minLoadRate = 4096
+// loaded. Runs slow its queries, so they are for rates at which ordinary inserts would delay those too.
+const minLoadRate = 10_000
 
 // loadRate measures the scattered inserts of large batches. Times are Unix seconds.
 type loadRate struct {

@@ -26,6 +26,8 @@ const (
 	drainStepBytes = mergeStepBytes / 24
 	// Draining an entry costs as much as rewriting minDrainRatio.
 	minDrainRatio = 16
+	// A run is small below 1/smallRunDivisor of all entries.
+	smallRunDivisor = 64
 )
 
 // mergeID names a merge. Its values are stored.
@@ -37,6 +39,8 @@ const (
 	mergeRewrite
 	// mergeDrain inserts into the main tree, so it has no target among the runs.
 	mergeDrain
+	// mergeSmallRuns precedes mergeRewrite. It removes most of the runs, and so of a query's cost, with few steps.
+	mergeSmallRuns
 	// mergeFirstTier plus a tier is the merge of that tier.
 	mergeFirstTier
 )
@@ -92,10 +96,12 @@ func (t *Tree) isMergeRunning(merge mergeID) bool {
 // Consolidate does a bounded part of the work after which HasRuns is false.
 func (t *Tree) Consolidate() {
 	t.pages.isWriting = true
-	if t.HasRuns() && !t.isMergeRunning(mergeRewrite) && !t.isMergeRunning(mergeDrain) {
+	if t.HasRuns() && !t.isMergeRunning(mergeRewrite) && !t.isMergeRunning(mergeDrain) && !t.isMergeRunning(mergeSmallRuns) {
 		t.startConsolidation()
 	}
-	if t.isMergeRunning(mergeRewrite) {
+	if t.isMergeRunning(mergeSmallRuns) {
+		t.runMergeStep(mergeSmallRuns)
+	} else if t.isMergeRunning(mergeRewrite) {
 		t.runMergeStep(mergeRewrite)
 	} else if index := slices.IndexFunc(t.runs, func(current run) bool { return current.merge == mergeDrain }); index >= 0 {
 		t.moveEntries([]int{index + 1}, mainRun, mergeDrain)
@@ -104,13 +110,23 @@ func (t *Tree) Consolidate() {
 
 func (t *Tree) startConsolidation() {
 	counts, total := t.listRunCounts()
+	smallCount := 0
+	for index := range t.runs {
+		if t.runs[index].merge, t.runs[index].isTarget = mergeNone, false; counts[index+1] < total/smallRunDivisor {
+			t.runs[index].merge = mergeSmallRuns
+			smallCount++
+		}
+	}
+	if smallCount > 1 {
+		return
+	}
 	merge, largestCount := mergeDrain, slices.Max(counts)
 	nextMain := slices.Index(counts, largestCount)
 	if (total-largestCount)*minDrainRatio > largestCount {
 		merge, nextMain = mergeRewrite, t.createRun(mergeNone)
 	}
 	for index := range t.runs {
-		t.runs[index].merge, t.runs[index].isTarget = merge, false
+		t.runs[index].merge = merge
 	}
 	t.swapWithMain(nextMain)
 	t.dropRunIfEmpty(nextMain)
@@ -157,7 +173,7 @@ func (t *Tree) moveEntries(sources []int, target int, merge mergeID) {
 		return remainingBytes > 0
 	})
 	// The entries alias the pages of the sources, which are edited last.
-	t.insertSorted(target, merge >= mergeFirstTier, entries)
+	t.insertSorted(target, merge != mergeRewrite && merge != mergeDrain, entries)
 	t.freeDetached(func() {
 		for _, cursor := range slices.Backward(cursors) {
 			t.detachFromRun(cursor.runIndex, Span{End: cursor.visitedCount})

@@ -71,46 +71,6 @@ func (t *Tree) findRun(target Entry) (index int, found bool) {
 	return mainRun, false
 }
 
-// splitRank returns how many of the lowest rank entries are in each run.
-func (t *Tree) splitRank(rank int64) []int64 {
-	t.pages.isWriting = true // The searches read the same branches many times.
-	upper, total := t.listRunCounts()
-	lower, below := make([]int64, len(upper)), make([]int64, len(upper))
-	for index, count := range upper {
-		lower[index], upper[index] = max(rank-(total-count), 0), min(count, rank)
-	}
-	for {
-		widest := 0
-		for index := range upper {
-			if upper[index]-lower[index] > upper[widest]-lower[widest] {
-				widest = index
-			}
-		}
-		if lower[widest] == upper[widest] {
-			return lower
-		}
-		middle := (lower[widest] + upper[widest]) / 2
-		var pivot Entry
-		t.useRun(widest, func() { pivot, _ = t.findByRank(middle) })
-		belowCount := int64(0)
-		for index := range below {
-			if below[index] = lower[index]; index == widest {
-				below[index] = middle
-			} else if lower[index] < upper[index] {
-				t.useRun(index, func() { below[index], _ = t.searchRun(pivot) })
-				below[index] = min(max(below[index], lower[index]), upper[index])
-			}
-			belowCount += below[index]
-		}
-		if belowCount >= rank {
-			copy(upper, below)
-		} else {
-			copy(lower, below)
-			lower[widest]++
-		}
-	}
-}
-
 // runCursor reads a span of one run in batches.
 type runCursor struct {
 	runIndex int
@@ -121,7 +81,9 @@ type runCursor struct {
 }
 
 func (t *Tree) refillCursor(cursor *runCursor, maxEntries int64, isReverse bool) {
-	head, _ := cursor.unbuffered.Split(maxEntries, isReverse)
+	// The batches grow, because most runs contribute few entries to a short scan.
+	const minBatchEntries = 4
+	head, _ := cursor.unbuffered.Split(min(maxEntries, minBatchEntries+2*cursor.visitedCount), isReverse)
 	cursor.buffer = cursor.buffer[:0]
 	byteCount := 0
 	t.useRun(cursor.runIndex, func() {

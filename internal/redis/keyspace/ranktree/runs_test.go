@@ -124,6 +124,9 @@ func TestLoadKeepsFewRunsAndWritesFewPages(t *testing.T) {
 		tree.Flush(store)
 		require.Less(t, len(tree.runs), 3<<tierBits)
 	}
+	store.readCount = 0
+	collectEntries(&tree, Span{Start: batchCount * batchLength / 3, End: batchCount*batchLength/3 + 10}, false)
+	require.Less(t, store.readCount, 10*len(tree.runs))
 	for tree.HasRuns() {
 		tree.Consolidate()
 		tree.Flush(store)
