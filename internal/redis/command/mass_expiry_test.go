@@ -191,3 +191,9 @@ func TestHashWithAnExpiryBacklogMatchesAModel(t *testing.T) {
 	executor.Do("del", "{t}h")
 	requireNoData(t, executor, "{t}")
 }
+
+func TestPayloadOfAnotherTypeIsNotDecodedAsAnExpiryBacklog(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	executor.Do("xadd", "stream", "1-1", "f", strings.Repeat("v", 1000))
+	require.Contains(t, executor.Do("hlen", "stream"), "WRONGTYPE")
+}

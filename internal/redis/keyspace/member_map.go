@@ -30,7 +30,7 @@ func (t *Transaction) OpenMemberMap(key []byte, valueType Type) (MemberMap, erro
 // NewMemberMap opens a record that has valueType, does not exist, or will be rebuilt.
 func (t *Transaction) NewMemberMap(record Record, valueType Type) MemberMap {
 	memberMap := MemberMap{t.newCollection(record, valueType)}
-	if memberMap.metadata != 0 {
+	if record.Type == TypeHash && memberMap.metadata != 0 {
 		memberMap.backlog = decodeExpiryBacklog(record.Payload[8:])
 	}
 	return memberMap
