@@ -73,6 +73,9 @@ func TestSortedSetBehavesAlikeWithAndWithoutRuns(t *testing.T) {
 			require.NotZero(t, withRuns.CountStorageKeys(boardKey)["g"])
 			run("copy", boardKey, "{t}copy")
 			run("rename", "{t}copy", boardKey)
+			run("zrange", boardKey, "50000", "70000", "rev") // The reply is streamed.
+			run("zrangestore", "{t}copy", boardKey, "0", "-1")
+			run("zdiff", "2", boardKey, "{t}copy")
 		}
 		rank, member := random.IntN(largeBoardCount), words[3]
 		first, last := strconv.Itoa(rank), strconv.Itoa(rank+random.IntN(300))
@@ -86,8 +89,6 @@ func TestSortedSetBehavesAlikeWithAndWithoutRuns(t *testing.T) {
 		}
 		withRuns.Sweep(boardKey, 256)
 	}
-	run("zrangestore", "{t}copy", boardKey, "0", "-1")
-	run("zdiff", "2", boardKey, "{t}copy")
 	sweepUntilIdle(withRuns, boardKey)
 	sweepUntilIdle(reference, boardKey)
 	for first := 0; first < 2*largeBoardCount; first += 4000 {
