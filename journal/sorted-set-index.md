@@ -137,6 +137,8 @@ these cores (p50 0.8 ms before the steps). One connection alone, on 3 million me
 
 ## Loading in scattered order
 
+This section describes the load before [sorted runs](sorted-set-runs.md).
+
 The loads of about 300 s above were in ascending order. In scattered order each member costs about 80 µs of the leader's CPU time at 2 million members:
 a lookup that finds it absent, a descent that misses the CPU's caches and then the record cache, a rewritten leaf, and their compaction. 30 million in 100 s would
 allow 13 µs on four cores.
