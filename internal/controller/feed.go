@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -19,7 +20,11 @@ const (
 	watchTimeout = 5 * time.Second
 	// minPushInterval lets a burst of updates share one write and one wakeup of the watcher.
 	minPushInterval = 5 * time.Millisecond
-	maxRequestBytes = 1 << 10
+	// Moved slots wait slotPushDelay for each watcher of this replica, up to maxSlotPushInterval, after the previous push.
+	// That bounds the wakeups which a series of migrations causes. Its source and destination need no push.
+	slotPushDelay       = 500 * time.Microsecond
+	maxSlotPushInterval = 100 * time.Millisecond
+	maxRequestBytes     = 1 << 10
 )
 
 var keepaliveLine = encodeUpdate(api.MapUpdate{})
@@ -41,6 +46,9 @@ type feed struct {
 	// lines are the deltas that produced the last len(lines) versions.
 	lines   [][]byte
 	changed chan struct{}
+	// membersChanged is changed, but skips the updates that only move slots.
+	membersChanged chan struct{}
+	watcherCount   atomic.Int64
 
 	// completeMutex makes the watchers that need the whole map share one encoding.
 	completeMutex   sync.Mutex
@@ -49,7 +57,7 @@ type feed struct {
 }
 
 func newFeed(exportMap func() api.MapUpdate) *feed {
-	return &feed{exportMap: exportMap, changed: make(chan struct{})}
+	return &feed{exportMap: exportMap, changed: make(chan struct{}), membersChanged: make(chan struct{})}
 }
 
 // publish takes the update that follows the previous one, or a complete update.
@@ -65,6 +73,10 @@ func (f *feed) publish(update api.MapUpdate) {
 	f.version = update.Version
 	close(f.changed)
 	f.changed = make(chan struct{})
+	if !update.MovesOnlySlots() {
+		close(f.membersChanged)
+		f.membersChanged = make(chan struct{})
+	}
 }
 
 // getChanged returns a channel that is closed at the next update.
@@ -72,6 +84,12 @@ func (f *feed) getChanged() <-chan struct{} {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.changed
+}
+
+func (f *feed) getMembersChanged() <-chan struct{} {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.membersChanged
 }
 
 // readAfter returns the lines that bring a watcher from version to newVersion, and a channel that
@@ -111,13 +129,20 @@ func (f *feed) serveWatcher(ctx context.Context, connection net.Conn) {
 		_, err := buffers.WriteTo(connection)
 		return err == nil
 	}
+	f.watcherCount.Add(1)
+	defer f.watcherCount.Add(-1)
 	for version := request.Version; ; {
+		membersChanged := f.getMembersChanged()
 		lines, newVersion, changed := f.readAfter(version)
 		if version = newVersion; len(lines) > 0 {
 			if !writeLines(lines...) {
 				return
 			}
 			time.Sleep(minPushInterval)
+			select {
+			case <-membersChanged:
+			case <-time.After(min(time.Duration(f.watcherCount.Load())*slotPushDelay, maxSlotPushInterval) - minPushInterval):
+			}
 		}
 		select {
 		case <-changed:

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"net"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,4 +57,33 @@ func TestWatcherReceivesTheMapAndThenDeltas(t *testing.T) {
 		require.Equal(t, expected, update)
 		f.publish(api.MapUpdate{Version: update.Version + 1})
 	}
+}
+
+func TestMovedSlotsShareAPushAndALeaderChangeDoesNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newTestFeed(0)
+		f.watcherCount.Store(1000)
+		client, server := net.Pipe()
+		go f.serveWatcher(t.Context(), server)
+		_, err := client.Write([]byte(`{"version":0}`))
+		require.NoError(t, err)
+		decoder := json.NewDecoder(client)
+		measureDelay := func(updates ...api.MapUpdate) time.Duration {
+			synctest.Wait()
+			startedAt := time.Now()
+			for _, update := range updates {
+				f.publish(update)
+			}
+			for range updates {
+				require.NoError(t, decoder.Decode(new(api.MapUpdate)))
+			}
+			return time.Since(startedAt)
+		}
+		require.NoError(t, decoder.Decode(new(api.MapUpdate)))
+		require.Equal(t, maxSlotPushInterval, measureDelay(api.MapUpdate{Version: 2}, api.MapUpdate{Version: 3}))
+		require.Equal(t, minPushInterval, measureDelay(api.MapUpdate{Version: 4, Shards: []api.ShardRecord{{}}}))
+		time.Sleep(maxSlotPushInterval)
+		require.Zero(t, measureDelay(api.MapUpdate{Version: 5}))
+		time.Sleep(maxSlotPushInterval)
+	})
 }

@@ -29,7 +29,7 @@ func handleClientMaintNotifications(c *client, args [][]byte) error {
 // paused cannot redirect them. It runs until Close.
 func (s *Server) announceLeaderChanges() {
 	for tracker := (topology.LeaderTracker{}); ; {
-		changed := s.config.View.GetChangeSignal()
+		changed := s.config.View.GetMemberChangeSignal()
 		for _, change := range tracker.ListChanges(s.config.View) {
 			time.AfterFunc(leaderNoticeDelay, func() { s.sendLeaderNotice(change) })
 		}

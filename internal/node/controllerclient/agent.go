@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -100,7 +99,7 @@ type agent struct {
 	// acts on no older map.
 	newestVersion atomic.Uint64
 	// watch is the open map stream, or nil.
-	watch atomic.Pointer[net.Conn]
+	watch atomic.Pointer[mapWatch]
 	// isLeaderReachable is true while heartbeats reach the controller's leader.
 	isLeaderReachable atomic.Bool
 	// outageBegun wakes probeShards when watch or isLeaderReachable is cleared.

@@ -18,7 +18,10 @@ const (
 	identityFormat   = 1
 )
 
-var errReleaseUnconfirmed = errors.New("the Raft group has not confirmed the release")
+var (
+	errReleaseUnconfirmed = errors.New("the Raft group has not confirmed the release")
+	errMapOutdated        = errors.New("the map is older than one that the node knows of")
+)
 
 // identity ties a data directory to a cluster, an address and a replica. It is written before the
 // replica is created or destroyed, so a restart completes either.
@@ -66,9 +69,11 @@ func (a *agent) followAssignment(ctx context.Context) error {
 	var reportedTerm uint64
 	var loggedError string
 	for {
-		changed := a.config.View.GetChangeSignal()
+		changed, versionChanged := a.config.View.GetMemberChangeSignal(), a.config.View.GetChangeSignal()
 		var retry <-chan time.Time
 		switch err := a.updateAssignment(ctx); {
+		case errors.Is(err, errMapOutdated):
+			changed = versionChanged
 		case errors.Is(err, errReleaseUnconfirmed):
 			if retry = time.After(releaseRetryDelay); err.Error() != loggedError {
 				loggedError = err.Error()
@@ -95,7 +100,7 @@ func (a *agent) followAssignment(ctx context.Context) error {
 func (a *agent) updateAssignment(ctx context.Context) error {
 	self, shard, version := a.config.View.GetAssignment()
 	if version == 0 || version < a.identity.MapVersion || version < a.newestVersion.Load() {
-		return nil
+		return errMapOutdated
 	}
 	var assignment *api.Assignment
 	if shard != nil {

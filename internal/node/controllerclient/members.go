@@ -21,7 +21,7 @@ const (
 // unless the map shows a replacement in progress.
 func (a *agent) reconcileMembers(ctx context.Context) error {
 	for ctx.Err() == nil {
-		changed := a.config.View.GetChangeSignal()
+		changed := a.config.View.GetMemberChangeSignal()
 		_, record, _ := a.config.View.GetAssignment()
 		if record == nil || len(record.Retiring) == 0 {
 			select {

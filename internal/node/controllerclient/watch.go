@@ -7,18 +7,20 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
 const (
 	mapFileName = "map.json"
 	mapFormat   = 1
 
-	// watchTimeout is the silence after which the agent tries another controller.
-	watchTimeout      = 2 * api.KeepaliveInterval
+	// After one to two watchTimeout of silence the agent tries another controller.
+	watchTimeout      = api.KeepaliveInterval * 3 / 2
 	minReconnectDelay = 10 * time.Millisecond
 	maxReconnectDelay = 500 * time.Millisecond
 
@@ -26,6 +28,8 @@ const (
 	// size of the map, which keeps the write rate of a node independent of the size of the cluster.
 	minPersistDelay      = 500 * time.Millisecond
 	persistDelayPerShard = 100 * time.Millisecond
+	// Moved slots wait longer: their former owners redirect, and every node would write at every migration.
+	slotPersistDelay = 5 * time.Minute
 )
 
 // watchMap follows one controller replica at a time, starting with a random one.
@@ -48,20 +52,25 @@ func (a *agent) watchMap(ctx context.Context) error {
 }
 
 func (a *agent) receiveUpdates(ctx context.Context, address string) error {
-	connection, err := a.config.Endpoint.DialStream(ctx, address, api.WatchStream)
+	stream, err := a.config.Endpoint.DialMessageStream(ctx, address, api.WatchStream)
 	if err != nil {
 		return err
 	}
-	defer connection.Close()
-	defer context.AfterFunc(ctx, func() { connection.Close() })()
-	if err := json.NewEncoder(connection).Encode(api.WatchRequest{Version: a.config.View.GetVersion()}); err != nil {
+	defer stream.Close()
+	defer context.AfterFunc(ctx, stream.Close)()
+	request, err := json.Marshal(api.WatchRequest{Version: a.config.View.GetVersion()})
+	if err != nil {
 		return err
 	}
-	a.watch.Store(&connection)
-	for decoder := json.NewDecoder(connection); ; {
-		if err := connection.SetReadDeadline(time.Now().Add(watchTimeout)); err != nil {
-			return err
-		}
+	stream.Send([][]byte{append(request, '\n')})
+	if err := stream.Flush(); err != nil {
+		return err
+	}
+	watch, done := &mapWatch{stream: stream}, make(chan struct{})
+	defer close(done)
+	a.watch.Store(watch)
+	go watch.closeWhenSilent(done)
+	for decoder := json.NewDecoder(stream); ; watch.hasReceived.Store(true) {
 		var update api.MapUpdate
 		if err := decoder.Decode(&update); err != nil {
 			return err
@@ -70,26 +79,50 @@ func (a *agent) receiveUpdates(ctx context.Context, address string) error {
 	}
 }
 
+// mapWatch is an open map stream. It has no read deadline, because moving one wakes a second thread at each update.
+type mapWatch struct {
+	stream      *transport.MessageStream
+	hasReceived atomic.Bool
+}
+
+func (w *mapWatch) closeWhenSilent(done <-chan struct{}) {
+	for {
+		select {
+		case <-done:
+			return
+		case <-time.After(watchTimeout):
+		}
+		if !w.hasReceived.Swap(false) {
+			w.stream.Close()
+		}
+	}
+}
+
 // switchController makes watchMap go on to the next controller replica.
 func (a *agent) switchController() {
-	if connection := a.watch.Load(); connection != nil {
-		(*connection).Close()
+	if watch := a.watch.Load(); watch != nil {
+		watch.stream.Close()
 	}
 }
 
 func (a *agent) persistMap(ctx context.Context) error {
-	changed := a.config.View.GetChangeSignal()
-	for {
+	view := a.config.View
+	changed, membersChanged := view.GetChangeSignal(), view.GetMemberChangeSignal()
+	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
-			return nil
-		case <-changed:
+		case <-time.After(slotPersistDelay/2 + rand.N(slotPersistDelay)):
+		case <-membersChanged:
+			sleepWithJitter(ctx, max(minPersistDelay, time.Duration(len(view.ListShardIDs()))*persistDelayPerShard))
 		}
-		shardCount := len(a.config.View.ListShardIDs())
-		sleepWithJitter(ctx, max(minPersistDelay, time.Duration(shardCount)*persistDelayPerShard))
-		changed = a.config.View.GetChangeSignal()
-		a.saveMap()
+		select {
+		case <-changed:
+			changed, membersChanged = view.GetChangeSignal(), view.GetMemberChangeSignal()
+			a.saveMap()
+		default:
+		}
 	}
+	return nil
 }
 
 func (a *agent) getMapPath() string { return filepath.Join(a.config.Directory, mapFileName) }

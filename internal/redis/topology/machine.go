@@ -2,8 +2,14 @@ package topology
 
 import (
 	"cmp"
+	"maps"
 	"net"
+	"slices"
 )
+
+// maxLeadersPerMachine bounds the calls of each transfer. The leaders of a machine share its processors, disk and
+// link, so a few stand for all. Every node selects the same ones, each of which thus sees all transfers.
+const maxLeadersPerMachine = 8
 
 // ListLeadersOnMachines returns the peer addresses of the other nodes that lead a shard on the machine of
 // this node or of one of peerAddresses, except on the machine of the node exempt, which may be empty.
@@ -17,9 +23,13 @@ func (v *View) ListLeadersOnMachines(peerAddresses []string, exempt string) (lea
 	if exempt != "" {
 		delete(isAffected, v.getMachine(exempt))
 	}
-	for _, shard := range v.shards {
-		if leader := shard.record.Leader; leader != "" && leader != v.self.PeerAddress && isAffected[v.getMachine(leader)] {
-			leaders = append(leaders, leader)
+	listedCounts := map[string]int{}
+	for _, id := range slices.Sorted(maps.Keys(v.shards)) {
+		leader := v.shards[id].record.Leader
+		if machine := v.getMachine(leader); leader != "" && isAffected[machine] && listedCounts[machine] < maxLeadersPerMachine {
+			if listedCounts[machine]++; leader != v.self.PeerAddress {
+				leaders = append(leaders, leader)
+			}
 		}
 	}
 	return leaders

@@ -62,8 +62,8 @@ type View struct {
 	slots     SlotTable
 	// fallbackAddresses is the argument of ObserveIsolation.
 	fallbackAddresses []string
-	// changed is closed and replaced at every change.
-	changed chan struct{}
+	// changed is closed and replaced at every change, and membersChanged unless only slots have moved.
+	changed, membersChanged chan struct{}
 
 	replies atomic.Pointer[replyCache]
 	// isListed is set by the encoded replies and cleared by TakeIsListed.
@@ -76,7 +76,7 @@ func NewView(self api.NodeIdentity) *View {
 		self:    newNode(api.NodeRecord{NodeIdentity: self}),
 		nodes:   map[string]Node{},
 		shards:  map[api.ShardID]*shardEntry{},
-		changed: make(chan struct{}),
+		changed: make(chan struct{}), membersChanged: make(chan struct{}),
 	}
 	v.replies.Store(newReplyCache(v))
 	return v
@@ -113,7 +113,11 @@ func (v *View) Merge(update api.MapUpdate) {
 	for _, ownership := range update.Slots {
 		v.slots.Merge(ownership)
 	}
-	v.publishChange()
+	if update.MovesOnlySlots() {
+		v.publishSlotChange()
+	} else {
+		v.publishChange()
+	}
 }
 
 // ObserveOwnership records that shard has owned slots since epoch.
@@ -134,7 +138,7 @@ func (v *View) ObserveRanges(ranges []api.Ownership) {
 		isChanged = v.slots.Merge(ownership) || isChanged
 	}
 	if isChanged {
-		v.publishChange()
+		v.publishSlotChange()
 	}
 }
 
@@ -174,6 +178,12 @@ func (v *View) HasRemotePrimary(id api.ShardID) bool {
 
 // publishChange requires the write lock.
 func (v *View) publishChange() {
+	close(v.membersChanged)
+	v.membersChanged = make(chan struct{})
+	v.publishSlotChange()
+}
+
+func (v *View) publishSlotChange() {
 	v.replies.Store(newReplyCache(v))
 	close(v.changed)
 	v.changed = make(chan struct{})
@@ -184,6 +194,14 @@ func (v *View) GetChangeSignal() <-chan struct{} {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()
 	return v.changed
+}
+
+// GetMemberChangeSignal returns a channel that is closed at the next change of a node, a shard or a leader. Every
+// node sees every migration, which should wake no goroutine.
+func (v *View) GetMemberChangeSignal() <-chan struct{} {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	return v.membersChanged
 }
 
 // GetVersion returns the version of the last update merged, or 0.

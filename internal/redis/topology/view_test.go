@@ -142,3 +142,13 @@ func TestIsolatedLeaderSendsClientsToAFallback(t *testing.T) {
 	require.False(t, view.HasRemotePrimary(0))
 	require.Equal(t, newIdentity(0).ClientAddress, view.LocateShard(0))
 }
+
+func TestMovedSlotsDoNotSignalAMemberChange(t *testing.T) {
+	view := NewView(api.NodeIdentity{})
+	changed, membersChanged := view.GetChangeSignal(), view.GetMemberChangeSignal()
+	view.Merge(api.MapUpdate{Version: 1, Slots: []api.Ownership{{Shard: 1, Epoch: 2}}})
+	<-changed
+	require.Equal(t, membersChanged, view.GetMemberChangeSignal())
+	view.Merge(api.MapUpdate{Version: 2, Shards: []api.ShardRecord{{ID: 1}}})
+	<-membersChanged
+}

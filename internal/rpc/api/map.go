@@ -65,6 +65,9 @@ type MapUpdate struct {
 	Slots      []Ownership   `json:"slots,omitempty"`
 }
 
+// MovesOnlySlots reports whether the update changes no node and no shard.
+func (u MapUpdate) MovesOnlySlots() bool { return !u.IsComplete && len(u.Nodes)+len(u.Shards) == 0 }
+
 // WatchStream is served by every controller replica. The client sends one WatchRequest and then
 // receives MapUpdates, each as a line of JSON. An update without entries is a keepalive.
 const WatchStream = "map.watch"

@@ -61,7 +61,7 @@ func (e *Endpoint) DialMessageStream(ctx context.Context, address, name string) 
 }
 
 func newMessageStream(connection net.Conn) (_ *MessageStream, err error) {
-	s := &MessageStream{conn: connection, write: unix.Writev}
+	s := &MessageStream{conn: connection, write: writePlaintext}
 	if secured, isTLS := connection.(*tls.Conn); isTLS {
 		s.tls, s.carrier = secured, secured.NetConn().(*tlsCarrier)
 		s.conn = s.carrier.Conn
@@ -85,7 +85,10 @@ func (s *MessageStream) Read(buffer []byte) (int, error) {
 	if s.tls != nil {
 		return s.tls.Read(buffer)
 	}
-	return s.conn.Read(buffer)
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	return readRaw(s.raw, buffer)
 }
 
 // BufferReads makes one system call read up to byteCount bytes under TLS, which otherwise reads a record of

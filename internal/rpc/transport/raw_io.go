@@ -5,6 +5,8 @@ import (
 	"os"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // These calls on non-blocking sockets bypass the scheduler. A regular one wakes the runtime's monitor
@@ -36,6 +38,14 @@ func writeRaw(descriptor int, buffers [][]byte) (int, error) {
 		return 0, errno
 	}
 	return count, nil
+}
+
+// writePlaintext leaves a vector, which holds large entries, to a regular call.
+func writePlaintext(descriptor int, buffers [][]byte) (int, error) {
+	if len(buffers) == 1 && len(buffers[0]) <= maxEncryptedBytes {
+		return writeRaw(descriptor, buffers)
+	}
+	return unix.Writev(descriptor, buffers)
 }
 
 func callRaw(number, descriptor uintptr, buffer []byte) (int, syscall.Errno) {
