@@ -33,17 +33,25 @@ type usageSample struct {
 	diskBytes int64
 }
 
-// measureLoad covers the time since its previous call. It takes no lock, because the heartbeats follow it.
-func (m *loadMeter) measureLoad() replica.OwnLoad {
+func sampleUsage() *usageSample {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
-	current := &usageSample{time.Now(), time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), (usage.Inblock + usage.Oublock) * rusageBlockBytes}
+	return &usageSample{time.Now(), time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), (usage.Inblock + usage.Oublock) * rusageBlockBytes}
+}
+
+func (s *usageSample) usesCPUSince(previous *usageSample) bool {
+	return (s.cpuTime - previous.cpuTime).Seconds() >= minBusyCores*s.takenAt.Sub(previous.takenAt).Seconds()
+}
+
+// measureLoad covers the time since its previous call. It takes no lock, because the heartbeats follow it.
+func (m *loadMeter) measureLoad() replica.OwnLoad {
+	current := sampleUsage()
 	previous := m.previous.Swap(current)
 	if previous == nil {
 		return replica.OwnLoad{}
 	}
 	seconds := current.takenAt.Sub(previous.takenAt).Seconds()
-	usesCPU := (current.cpuTime - previous.cpuTime).Seconds() >= minBusyCores*seconds
+	usesCPU := current.usesCPUSince(previous)
 	usesDisk := float64(current.diskBytes-previous.diskBytes) >= minBusyDiskBytesPerSecond*seconds
 	return replica.OwnLoad{UsesCPU: usesCPU, IsSaturated: usesCPU && m.isRunQueueLong() || usesDisk}
 }

@@ -8,6 +8,8 @@ import (
 	"runtime/metrics"
 	"strconv"
 	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
 )
 
 // The Go runtime's monitor thread polls every 20 µs while a process alternates between idle and
@@ -17,22 +19,32 @@ import (
 const (
 	monitorTimerSlack = 500 * time.Microsecond
 	workerTimerSlack  = time.Microsecond
+	// The monitor also polls through the first 10 ms of every sync. A process that is not busy has idle
+	// processors, so it loses nothing if the blocked one is taken back later; see journal/many-nodes.md.
+	quietMonitorTimerSlack = 5 * time.Millisecond
 	// With fewer processors, a late monitor leaves all of them blocked in system calls too often.
 	minProcessorsForSlack = 4
 	threadCheckInterval   = 2 * time.Second
 )
 
-// maintainTimerSlack sets the timer slack of all threads until ctx ends. It repeats when threads
-// are added, because one that the monitor starts inherits the monitor's slack.
+// maintainTimerSlack sets the timer slack of all threads until ctx ends. It repeats when the load changes, and when
+// threads are added, because one that the monitor starts inherits the monitor's slack.
 func maintainTimerSlack(ctx context.Context, logger *slog.Logger) {
 	if runtime.GOMAXPROCS(0) < minProcessorsForSlack {
 		return
 	}
 	threadCount := []metrics.Sample{{Name: "/sched/threads/total:threads"}}
-	for tunedCount := uint64(0); ; {
-		if metrics.Read(threadCount); threadCount[0].Value.Uint64() != tunedCount {
-			tunedCount = threadCount[0].Value.Uint64()
-			if err := setTimerSlack(); err != nil {
+	var tunedCount uint64
+	var tunedSlack time.Duration
+	for previous := sampleUsage(); ; {
+		current, monitorSlack := sampleUsage(), quietMonitorTimerSlack
+		if current.usesCPUSince(previous) {
+			monitorSlack = monitorTimerSlack
+		}
+		previous = current
+		if metrics.Read(threadCount); threadCount[0].Value.Uint64() != tunedCount || monitorSlack != tunedSlack {
+			tunedCount, tunedSlack = threadCount[0].Value.Uint64(), monitorSlack
+			if err := setTimerSlack(monitorSlack); err != nil {
 				logger.Info("timer slack is unchanged; setting it needs Linux and CAP_SYS_NICE", "error", err)
 				return
 			}
@@ -40,12 +52,12 @@ func maintainTimerSlack(ctx context.Context, logger *slog.Logger) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(threadCheckInterval):
+		case <-time.After(clock.AlignPeriod(threadCheckInterval)):
 		}
 	}
 }
 
-func setTimerSlack() error {
+func setTimerSlack(monitorSlack time.Duration) error {
 	tasks, err := os.Open("/proc/self/task")
 	if err != nil {
 		return err
@@ -58,7 +70,7 @@ func setTimerSlack() error {
 	for index, threadID := range threadIDs {
 		slack := workerTimerSlack
 		if index == monitorIndex {
-			slack = monitorTimerSlack
+			slack = monitorSlack
 		}
 		err := os.WriteFile("/proc/"+threadID+"/timerslack_ns", strconv.AppendInt(nil, slack.Nanoseconds(), 10), 0)
 		if os.IsPermission(err) {

@@ -60,6 +60,9 @@ func (l *Leader) runSweeper() {
 	for delay := sweepInterval; l.sleep(delay); {
 		delay = s.sweepDueSlots()
 		l.expiryBacklog.setBehind(delay == 0)
+		if delay == sweepInterval {
+			delay = clock.AlignPeriod(delay)
+		}
 	}
 }
 

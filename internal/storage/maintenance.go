@@ -28,7 +28,7 @@ func (s *Store) runSampler() {
 		older.close()
 		newer.close()
 	}()
-	for interval, lastIndex := busySampleInterval, s.GetAppliedIndex(); clock.Sleep(s.disk.closing, interval) == nil; {
+	for interval, lastIndex := busySampleInterval, s.GetAppliedIndex(); clock.Sleep(s.disk.closing, clock.AlignPeriod(interval)) == nil; {
 		older.close()
 		older, newer = newer, s.disk.pinVersion()
 		s.disk.check("list tables", s.disk.pointReader.Refresh(s.disk.database))
@@ -49,7 +49,7 @@ func (s *Store) sampleDisk() {
 }
 
 func (s *Store) runReclaimer() {
-	for clock.Sleep(s.disk.closing, reclaimInterval) == nil {
+	for clock.Sleep(s.disk.closing, clock.AlignPeriod(reclaimInterval)) == nil {
 		s.reclaimSpace()
 	}
 }

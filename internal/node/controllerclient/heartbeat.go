@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -52,7 +53,7 @@ func (a *agent) sendHeartbeats(ctx context.Context, isRegistered bool) error {
 			isRegistered = !transport.HasCode(err, api.CodeUnknownNode)
 		}
 		cancel()
-		timer.Reset(interval - time.Since(startedAt))
+		timer.Reset(min(interval-time.Since(startedAt), clock.AlignPeriod(interval)))
 		if err != nil && wasReachable && ctx.Err() == nil {
 			a.config.Logger.Warn("cannot report to the controller", "error", err)
 		}

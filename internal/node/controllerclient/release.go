@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -100,7 +101,7 @@ func (a *agent) listRetiredShards() (ids []api.ShardID) {
 
 // discardAbandonedImports rolls back the imports whose Discard was lost with a removed shard.
 func (a *agent) discardAbandonedImports(ctx context.Context) error {
-	for sleepWithJitter(ctx, importCheckInterval) {
+	for clock.Sleep(ctx, clock.AlignPeriod(importCheckInterval)) == nil {
 		var imports []api.MigrationSpec
 		a.useShard(func(shard *openShard) {
 			if shard.IsLeader() {

@@ -3,6 +3,7 @@ package controllerclient
 import (
 	"context"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -19,7 +20,7 @@ type fenceScan struct {
 // restore is at work, and apart from the heartbeats, which must not wait for the disk.
 func (a *agent) watchRestoreFences(ctx context.Context) error {
 	var scan fenceScan
-	for sleepWithJitter(ctx, api.HeartbeatInterval) {
+	for clock.Sleep(ctx, clock.AlignPeriod(api.HeartbeatInterval)) == nil {
 		var fenced slot.Set
 		a.useShard(func(shard *openShard) {
 			if shard.IsLeader() {

@@ -60,6 +60,9 @@ func (t *tickerState) getIntervalTicks() int {
 	return 1
 }
 
+// HasPeriodicTick reports whether the host may run TimerTick a little early. A postponed tick is an election timeout.
+func (n *Node) HasPeriodicTick() bool { return !n.ticker.isPostponed }
+
 func (n *Node) hasMaintenanceWork() bool {
 	base, _ := n.log.GetBounds()
 	return n.applier.appliedIndex != n.ticker.maintainedIndex || n.ticker.discardIndex > base.Index || n.raft != nil && !n.isProven()

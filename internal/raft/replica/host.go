@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/raft/core"
 )
 
@@ -22,7 +23,9 @@ type stepTimer struct {
 
 func (h host) StartTimer(name core.Timer, delay time.Duration) {
 	if name == core.TimerTick {
-		delay *= time.Duration(h.config.TickFactor)
+		if delay *= time.Duration(h.config.TickFactor); h.node.HasPeriodicTick() {
+			delay = clock.AlignPeriod(delay)
+		}
 	}
 	t := &h.timers[name]
 	if t.deadline = time.Now().Add(delay); t.timer == nil {
