@@ -47,8 +47,8 @@ group makes at most two such transfers in that time. I cannot inject steal time,
 
 ## Removed
 
-The handover on steal time is deleted; e6dd6b0 holds it (`internal/raft/core/steal.go`). It never ran outside the simulation, and steal time
-cannot be injected, so no alternating comparison could show a gain. It had a measured cost: parsing `/proc/stat` of 32 processors took 6% of an idle
+The handover on steal time is deleted; e6dd6b0 holds it (`internal/raft/core/steal.go`). Steal time cannot be injected,
+so no alternating comparison has shown a gain. It had a measured cost: parsing `/proc/stat` of 32 processors took 6% of an idle
 node's CPU time.
 
 ## Overload is not a fault of the leader
@@ -65,3 +65,11 @@ With 10,000 connections and 150% of its capacity offered, a leader on two cores 
 
 A write or an apply of 10 s still ends the leadership, in case a fault hides behind load. The thresholds are estimates, not fitted.
 With this and the request scheduler, the same run had no election. The two gains are not separated.
+
+That was not enough for 720 nodes on one saturated disk: no single process was busy, some follower was always ahead by chance, and
+two of six runs had 142 and 504 transfers, many of which timed out and forced an election. A follower now reports a write of
+100 to 200 ms or a late tick for 3 s, and is no successor meanwhile.
+
+One observation speaks for the deleted handover. On separate virtual machines it had moved leaders three times in 30 minutes. After its removal two leaders
+stayed for 6 minutes on machines with 17% and 28% steal time, at a p50 of 14 to 23 ms instead of 6 to 11, and moves into them ran at 65 to 90 MB/s instead of 200.
+That was no alternating comparison, but it is a reason to make one.

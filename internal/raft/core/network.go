@@ -81,6 +81,8 @@ type followerCondition struct {
 	// isPunctual means that the follower gets a processor in time. Earlier versions never say so.
 	isPunctual bool
 	isLogOnly  bool
+	// isDelayed means that the follower has recently had a slow write, apply or tick itself.
+	isDelayed bool
 }
 
 // Bits of the reject hint of a heartbeat response.
@@ -88,6 +90,7 @@ const (
 	hintPunctual = 1 << iota
 	_            // Release 0.2.0 reports low steal time.
 	hintLogOnly
+	hintDelayed
 )
 
 func attachCondition(response *raftpb.Message, condition followerCondition) {
@@ -98,12 +101,15 @@ func attachCondition(response *raftpb.Message, condition followerCondition) {
 	if condition.isLogOnly {
 		hint |= hintLogOnly
 	}
+	if condition.isDelayed {
+		hint |= hintDelayed
+	}
 	response.Commit, response.Reject, response.RejectHint = &condition.appliedIndex, &condition.isDiskFull, &hint
 }
 
 func detachCondition(response *raftpb.Message) followerCondition {
 	hint := response.GetRejectHint()
-	condition := followerCondition{response.GetCommit(), response.GetReject(), hint&hintPunctual != 0, hint&hintLogOnly != 0}
+	condition := followerCondition{response.GetCommit(), response.GetReject(), hint&hintPunctual != 0, hint&hintLogOnly != 0, hint&hintDelayed != 0}
 	response.Commit, response.Reject, response.RejectHint = nil, nil, nil
 	return condition
 }
@@ -276,7 +282,7 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgHeartbeatResp:
 		attachCondition(message, followerCondition{
-			n.applier.getReportedIndex(), n.isDiskFull, n.ticker.cpu.isPunctual(), n.applier.isLogOnly,
+			n.applier.getReportedIndex(), n.isDiskFull, n.ticker.cpu.isPunctual(), n.applier.isLogOnly, n.ticker.delayedTicks > 0,
 		})
 	case raftpb.MsgTimeoutNow:
 		message.Context = []byte(n.leadership.transferCause)

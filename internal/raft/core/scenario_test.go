@@ -275,6 +275,19 @@ func TestLeaderThatItsOwnLoadDelaysStays(t *testing.T) {
 	}
 }
 
+func TestLeaderStaysWhileItsFollowersShareItsSlowDisk(t *testing.T) {
+	runScenario(t, func(_ *testing.T, s scenario) {
+		for range 5 {
+			for _, v := range s.listOthers() {
+				v.diskStalledUntil = s.now + 300*time.Millisecond
+			}
+			s.leader.diskStalledUntil = s.now + time.Second
+			s.leader.propose()
+			s.requireNoElection(1500 * time.Millisecond)
+		}
+	})
+}
+
 func TestSaturatedLeaderWithAStalledDiskHandsOver(t *testing.T) {
 	for name, saturatedDuration := range map[string]time.Duration{"load ends": time.Second, "load lasts": maxSaturatedTicks * TickInterval} {
 		t.Run(name, func(t *testing.T) {

@@ -33,6 +33,8 @@ type tickerState struct {
 	ownLoad      OwnLoad
 	// unsaturatedTicks counts the ticks since the last one with OwnLoad.IsSaturated.
 	unsaturatedTicks int
+	// delayedTicks counts down from the last slow write, apply or tick.
+	delayedTicks int
 }
 
 func (n *Node) handleTick(lateness time.Duration) {
@@ -47,6 +49,9 @@ func (n *Node) handleTick(lateness time.Duration) {
 	}
 	if n.raft != nil {
 		n.tickRaft(t.getIntervalTicks())
+	}
+	if t.delayedTicks = max(t.delayedTicks-1, 0); lateness >= TickInterval || n.appender.writeTicks >= delayedWriteTicks || n.applier.applyTicks >= delayedApplyTicks {
+		t.delayedTicks = delayMemoryTicks
 	}
 	t.isPostponed, t.isLeaderIdle = false, n.isLeader() && n.isGroupIdle()
 	n.host.StartTimer(TimerTick, time.Duration(t.getIntervalTicks())*TickInterval)
@@ -112,6 +117,7 @@ func (n *Node) adjustTick(c *Connection, last *raftpb.Message) {
 	c.stream.TakeActivity()
 	c.hasDelivered, n.election.silentTicks, n.ticker.isPostponed = false, 0, true
 	n.ticker.cpu = cpuHistory{backoffTicks: max(n.ticker.cpu.backoffTicks-idleLeaderTicks, 0)}
+	n.ticker.delayedTicks = max(n.ticker.delayedTicks-idleLeaderTicks, 0)
 	n.host.StartTimer(TimerTick, idleFollowerTicks*TickInterval)
 	n.scheduleMaintenance(idleLeaderTicks)
 }

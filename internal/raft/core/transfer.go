@@ -17,6 +17,10 @@ const (
 	stalledApplyTicks = 30
 	// While it is saturated, only one that takes maxSaturatedTicks counts as a fault.
 	maxSaturatedTicks = 100
+	// The same holds for a follower that was delayed itself within delayMemoryTicks, as on a shared disk under load.
+	delayedWriteTicks = 2
+	delayedApplyTicks = 10
+	delayMemoryTicks  = 30
 	// So does one that ran starvedTickCount of its last 32 ticks starvedLateness late without using the CPU, if the last
 	// minPunctualTicks of a follower were less than a tick late.
 	starvedTickCount = 3
@@ -77,9 +81,13 @@ func (n *Node) transferIfImpaired() {
 	case n.isStalled(n.appender.writeTicks, stalledWriteTicks):
 		// A follower that is no further than this log has an equally slow disk.
 		_, durable := n.log.GetBounds()
-		n.transferToBest(CauseSlowDisk, func(_ *Link, matchIndex uint64) bool { return matchIndex > durable.Index })
+		n.transferToBest(CauseSlowDisk, func(l *Link, matchIndex uint64) bool {
+			return matchIndex > durable.Index && (!l.condition.isDelayed || n.appender.writeTicks >= maxSaturatedTicks)
+		})
 	case n.isStalled(n.applier.applyTicks, stalledApplyTicks):
-		n.transferToBest(CauseSlowApply, func(*Link, uint64) bool { return true })
+		n.transferToBest(CauseSlowApply, func(l *Link, _ uint64) bool {
+			return !l.condition.isDelayed || n.applier.applyTicks >= maxSaturatedTicks
+		})
 	case n.isDiskFull && n.hasQuorumWithSpace():
 		n.transferToBest(CauseDiskFull, func(l *Link, _ uint64) bool { return !l.condition.isDiskFull })
 	case bits.OnesCount32(n.ticker.cpu.lateTicks) >= starvedTickCount:
