@@ -34,8 +34,10 @@ the [design pages](../docs/design/README.md) describe today's.
 
 - [key-layout](key-layout.md): Members are stored under a version of their key, so `DEL` and `RENAME` are O(1).
 - [sorted-set-index](sorted-set-index.md): A large sorted set is a paged, counted B+-tree.
+- [sorted-set-runs](sorted-set-runs.md): A scattered load writes sorted runs, which are merged afterwards.
 - [streams](streams.md): A stream reuses the tree of the sorted sets.
 - [hyperloglog-and-geo](hyperloglog-and-geo.md): Both are views of existing types; how closely they follow Valkey.
+- [event-cliffs](event-cliffs.md): Cheaper wakeups of stream readers, partial writes of strings, and commands after a mass expiry.
 - [lua-sandbox](lua-sandbox.md): Scripts run on pooled gopher-lua states with limits on time and memory.
 - [lua-compiler](lua-compiler.md): slotkv compiles Lua itself, because gopher-lua miscompiles some programs.
 - [lua-math-and-length](lua-math-and-length.md): Math functions round once, and `#` follows Lua's table sizes.
