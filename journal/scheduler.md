@@ -103,3 +103,13 @@ I had expected the fixed cost of a request to be 39% of the leader's time. On th
 The scheduler replaced the shard's admission, the execution gate with its two priorities, the semaphore of large requests and the wait for the backlog. The device-read limiter became its number of workers.
 These remain, because they act inside a request or on another resource: the time slices of long commands, the limit on large entries, the memory meter, the migration's throttle, the expiry backlog, the commit schedule and the apply throttle.
 A request that waits in one of the first five leaves its worker.
+
+## Pipelines of uncached keys
+
+A turn of 2 ms ended after nearly every device read, so a login of 300 commands queued and committed dozens of times. A wait for the disk now counts for a sixteenth. Shape `collections`, 512 connections in a
+closed loop on loopback, three alternating pairs on each of two machines; the first pair of each began with a cold cache.
+
+| | p99.9, ms | Longest operation, ms |
+| --- | --- | --- |
+| Before | 281, 131, 146; 416, 206, 303 | 471, 266, 253; 836, 346, 733 |
+| After | 143, 140, 130; 147, 189, 239 | 228, 236, 213; 311, 465, 467 |

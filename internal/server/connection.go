@@ -24,6 +24,9 @@ const (
 	maxSuspendedInputBytes = 2 << 10
 	// maxBufferedQueueLength connections may wait with a whole input buffer, which saves them a copy.
 	maxBufferedQueueLength = 256
+	// diskWaitDivisor discounts a turn's waits for the disk, during which other workers run. Otherwise a
+	// pipeline of uncached keys would queue and commit again after nearly each of them.
+	diskWaitDivisor = 16
 )
 
 var (
@@ -232,7 +235,8 @@ func (c *connection) RunTurn(turn *scheduler.Turn) {
 // redirect replaces its last QUEUED.
 func (c *connection) checkTurn() {
 	b := c.replies.batch
-	c.isTurnOver = b.isFull() || !c.client.transaction.isOpen && b.turn.ShouldEnd(b.timing.commandStart-b.timing.queueWait)
+	duration := b.timing.commandStart - b.timing.queueWait - b.request.Waits.Disk*(diskWaitDivisor-1)/diskWaitDivisor
+	c.isTurnOver = b.isFull() || !c.client.transaction.isOpen && b.turn.ShouldEnd(duration)
 }
 
 func (c *connection) isExecuting() bool {
