@@ -14,8 +14,7 @@ const (
 	maxUnclaimedBytes = 256 << 10
 	// sharedInputDivisor leaves room for the effects of all claims, which take several times their input.
 	sharedInputDivisor = 8
-	// maxExclusiveWait is how long a request that was refused memory waits for its next run.
-	maxExclusiveWait = 2 * time.Second
+	defaultMemoryLease = 2 * time.Second
 	// maxExclusiveRunCount allows for requests that were running when the lease began.
 	maxExclusiveRunCount = 2
 )
@@ -65,7 +64,7 @@ func (c *client) awaitLease(earlier shard.CommitFuture) (isGranted bool) {
 	b, start := c.batch, time.Now()
 	b.turn.Suspend()
 	c.hasClaim = true
-	isGranted = c.socket.waitUntil(start.Add(maxExclusiveWait), func() bool { return c.server.memory.Request(&c.claim, math.MaxInt) })
+	isGranted = c.socket.waitUntil(start.Add(c.server.config.MemoryLease), func() bool { return c.server.memory.Request(&c.claim, math.MaxInt) })
 	if isGranted {
 		earlier.Wait()
 	}

@@ -27,7 +27,7 @@ func TestEffectsBeyondTheBudgetRollBack(t *testing.T) {
 
 func TestRefusedRequestRunsAgainWhenMemoryIsFree(t *testing.T) {
 	const limitBytes = 8 << 20
-	s := startTestShard(t, Config{ClientMemoryBytes: limitBytes})
+	s := startTestShard(t, Config{MemoryLease: testTimeout, ClientMemoryBytes: limitBytes})
 	client, server := s.connect(), s.findLeader().server
 	client.requireExchange("SETRANGE {b}source 500000 x", ":500001")
 	// The test stands in for a large request that has the lease and all memory.
@@ -63,7 +63,7 @@ func TestOnlyEffectsStayChargedUntilTheCommit(t *testing.T) {
 // Together the transactions are five times the budget, so each must wait in its socket for the earlier ones.
 func TestConcurrentLargeTransactionsAllCommit(t *testing.T) {
 	const clientCount, commandCount = 40, 20
-	s, value := startTestShard(t, Config{ClientMemoryBytes: 8 << 20}), strings.Repeat("v", 50_000)
+	s, value := startTestShard(t, Config{MemoryLease: testTimeout, ClientMemoryBytes: 8 << 20}), strings.Repeat("v", 50_000)
 	var clients []*testClient
 	for index := range clientCount {
 		var output resp.Writer

@@ -78,6 +78,8 @@ type Config struct {
 	// ClientMemoryBytes bounds the large commands, queued transactions and unsent
 	// replies of all connections. A quarter as much again bounds watched and tracked keys.
 	ClientMemoryBytes int64
+	// MemoryLease is how long one large request may exclude others, and how long one that was refused memory waits.
+	MemoryLease time.Duration
 	// SlowThreshold is the latency from which a request enters SLOWLOG. A negative one disables the log.
 	SlowThreshold time.Duration
 	// LatencyMeter, if set, receives the latency of every command.
@@ -131,6 +133,7 @@ func New(config Config) (*Server, error) {
 	config.ForwardingTimeout = cmp.Or(config.ForwardingTimeout, defaultForwardingTimeout)
 	config.MaxClients = cmp.Or(config.MaxClients, getDefaultMaxClients(config.MemoryBudgetBytes))
 	config.ClientMemoryBytes = cmp.Or(config.ClientMemoryBytes, defaultClientMemoryBytes)
+	config.MemoryLease = cmp.Or(config.MemoryLease, defaultMemoryLease)
 	config.SlowThreshold = cmp.Or(config.SlowThreshold, DefaultSlowThreshold)
 	s := &Server{
 		config:       config,
@@ -138,7 +141,7 @@ func New(config Config) (*Server, error) {
 		runID:        topology.DeriveNodeID(rand.Text()),
 		commands:     buildCommandEntries(),
 		poller:       poller,
-		memory:       scheduler.NewMemory(int(config.ClientMemoryBytes / sharedInputDivisor)),
+		memory:       scheduler.NewMemory(int(config.ClientMemoryBytes/sharedInputDivisor), config.MemoryLease),
 		sharedWrites: make(chan *connection, config.MaxClients),
 		connections:  map[int64]*client{},
 		replyGroups:  replyGroups{byCommit: map[<-chan struct{}]*replyGroup{}},

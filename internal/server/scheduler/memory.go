@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// leaseDuration bounds the wait behind a claim whose client has stopped sending, or whose key is locked.
-const leaseDuration = 2 * time.Second
-
 // Claim is the memory of one large request, which grows as its input arrives.
 type Claim struct {
 	// Wake is called when a Request that failed has been granted. It must not block.
@@ -23,9 +20,11 @@ type Claim struct {
 // other. It has no clock and is not safe for concurrent use.
 type memoryQueue struct {
 	freeBytes int
-	lessee    *Claim
-	leasedAt  time.Duration
-	waiters   []*Claim
+	// leaseDuration bounds the wait behind a claim whose client has stopped sending, or whose key is locked.
+	leaseDuration time.Duration
+	lessee        *Claim
+	leasedAt      time.Duration
+	waiters       []*Claim
 }
 
 // request reports whether c may hold byteCount bytes. Otherwise c waits for a grant.
@@ -43,7 +42,7 @@ func (q *memoryQueue) tryGrant(c *Claim, now time.Duration) bool {
 	switch missingBytes := c.requestedBytes - c.sharedBytes; {
 	case missingBytes <= q.freeBytes:
 		q.freeBytes, c.sharedBytes = q.freeBytes-missingBytes, c.requestedBytes
-	case q.lessee == nil || now-q.leasedAt >= leaseDuration:
+	case q.lessee == nil || now-q.leasedAt >= q.leaseDuration:
 		q.lessee, q.leasedAt = c, now
 	default:
 		return false
@@ -81,8 +80,8 @@ type Memory struct {
 }
 
 // NewMemory returns a Memory whose claims share sharedBytes.
-func NewMemory(sharedBytes int) *Memory {
-	m := &Memory{epoch: time.Now(), queue: memoryQueue{freeBytes: sharedBytes}}
+func NewMemory(sharedBytes int, leaseDuration time.Duration) *Memory {
+	m := &Memory{epoch: time.Now(), queue: memoryQueue{freeBytes: sharedBytes, leaseDuration: leaseDuration}}
 	m.leaseTimer = time.AfterFunc(time.Hour, func() { m.update(func() {}) })
 	m.leaseTimer.Stop()
 	return m
@@ -109,6 +108,6 @@ func (m *Memory) update(change func()) {
 	change()
 	now := time.Since(m.epoch)
 	if m.queue.grantWaiters(now); len(m.queue.waiters) > 0 {
-		m.leaseTimer.Reset(m.queue.leasedAt + leaseDuration - now)
+		m.leaseTimer.Reset(m.queue.leasedAt + m.queue.leaseDuration - now)
 	}
 }

@@ -11,7 +11,8 @@ import (
 
 func TestClaimsShareThePoolAndThenTakeTheLeaseInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m, claims := NewMemory(100), make([]Claim, 4)
+		const leaseDuration = time.Second
+		m, claims := NewMemory(100, leaseDuration), make([]Claim, 4)
 		var wakeCounts [4]atomic.Int32
 		for index := range claims {
 			claims[index].Wake = func() { wakeCounts[index].Add(1) }
