@@ -1,0 +1,96 @@
+# Pacing by a latency objective
+
+## Problem
+
+At e6dd6b0 the same move took 18 or 61 s. Moves into a shard that served clients were the slow ones, and the two suspects
+were the pacer and the destination's compactions.
+
+## Method
+
+Six virtual machines of 4 cores with one node each, and one of 8 for the client and the controller. `--memory 2GiB` within 3.5 GB, page
+cache included. Shard 0 has 20 full-size slots of hashes (14.6 GB, 10.5 GB stored), and all of them get 6,250 ops/s, uniformly.
+"Away" moves slots to the empty shard 1, and "back" moves them into the busy shard 0. Rates are of player data, which is 1.39 times the stored bytes.
+
+**These machines are noisy.** Their network is a tunnel that takes 0.9 of a receiver's cores at 200 MB/s. For minutes at a time one or two of them lost 15 to 49%
+of their time to the host, and a move without traffic varied between 228 and 346 MB/s. Variants therefore took turns within one run, two moves each, through a throwaway patch.
+
+## Why the moves back were slow
+
+**It was the pacer.** A throwaway log line recorded each decision during four moves of eight slots.
+
+| Move | MB/s | The busy leader's threshold | Clients' p99.9, ms |
+| --- | --- | --- | --- |
+| Without traffic, away and back | 346, 346 | | |
+| Away | 328, 274 | 16, 13 ms | 15, 18 |
+| Back | **149, 96** | 22, 13 ms | 33, 31 |
+| Without any pacing, away | 322, 265 | | 91, 79 |
+| Without any pacing, back | 292, 252 | | **160, 101** |
+
+The threshold was 1.6 times the p99.5 of a healthy shard. Receiving tables raises the leader's p50 from 3 to between 4 and 9 ms, so ordinary commands crossed it. In the
+slowest move the assigned rate averaged 73 MB/s stored, while 36 of 224,034 commands took over 33 ms and none over 66. The healthier the shard, the slower the move.
+Compactions were not the cause: level 0 had at most 3 sublevels afterwards, and the same stores took the unpaced moves at 73 to 84% of the rate without traffic.
+
+The last row shows that some pacing is needed.
+
+## The rule
+
+Transfers run unlimited while 99% of the commands meet a fixed objective of 50 ms, and otherwise slow down. If a second at the lowest rate does not help, they accept
+twice and then four times the objective. The pacer went from 30 constants to 12, and has no baseline, histogram, background goroutine or urgent mode (22028e3, a310ef7).
+
+| Question | Decision |
+| --- | --- |
+| Read the server's histogram? | No. Its bucket from 33 to 66 ms holds the objective, which had already slowed the sorted set. Three counters are exact, and are written only for slow commands. |
+| "A slower transfer does not help" as a share of slow commands? | Rejected without building. A queue that the transfer has built makes all commands slow at any rate for a while, and the transfer would then return to full speed. Raising the threshold, at most to 200 ms, cannot run away. |
+| An urgent transfer | It does not ask the hot shard, or any leader on that leader's machine. So the overload cannot slow it, and the destination protects its clients as always. |
+| The controller's own backoff for a window's plan | Deleted. It was a second rule with a baseline, and was never measured. |
+| The transfer as a class of the request scheduler | Not built. The delays below arose in the network's queues, with 35 to 60% of the leader's cores idle. |
+
+**The first version started unlimited, and that was wrong** (22028e3). When the links became slower, the first second of a move filled the queues between the destination's followers and its leader,
+commits took over 200 ms, and go-redis's pool of 256 connections queued the rest. Moves back, of four slots, in turns:
+
+| Variant | MB/s | Clients' p99.9, ms |
+| --- | --- | --- |
+| Unlimited start, factor 0.75 | 201, 155, 107 | 164, 594, 58 |
+| Factor 0.85, at most every second interval | 234, 176, 136 | 442, 1,204, 196 |
+| The same with an objective of 35 ms | 180, 146, 111 | 175, 959, 99 |
+| The same with 50 ms, and without fan-out | 171, 150, 126 | 274, 1,114, 1,147 |
+| **A fixed rate** of 170 MB/s stored | 213, 217, 202 | 79, 92, **688** |
+
+I had expected the gentler factor to gain rate, and it only prolonged the queue. A fixed rate is the best variant while it happens to be just below the links' capacity, and has no way back when
+that falls. The final pacer starts at 160 MiB/s, and applies the factor once for each of the three thresholds that is missed. In the next 16 moves back the worst p99.9 was 160 ms, ten of them with a leader that lost 17% of its time to the host.
+
+## Paths
+
+With the new pacer, the destination's leader still delayed its clients while it forwarded tables. Four slots, six moves in each direction for each variant; medians and ranges:
+
+| Paths | Away, MB/s | Back, MB/s | p99.9 during the moves back, ms |
+| --- | --- | --- | --- |
+| Six chains and fan-out (e6dd6b0) | 208 (181-274) | 146 (131-191) | 133 (94-203) |
+| **The two chains that end at the leader, and fan-out** (b061606) | 248 (196-309) | 172 (127-214) | 77 (42-107) |
+
+An earlier run had two moves in each direction for each variant:
+
+| Paths | Away, MB/s | Back, MB/s |
+| --- | --- | --- |
+| Six chains and fan-out | 348, 335 | 231, 149 |
+| Six chains | 221, 134 | 193, 155 |
+| Two chains and fan-out | 296, 158 | 230, 144 |
+| Two chains | 188, 196 | 215, 174 |
+
+**Fan-out stays, and the four chains in which the leader forwards are deleted.** Away, the moves with fan-out ran at a median of 316 MB/s and those without at 192; in the run of the pacer's variants, at 214 to 338
+against 125, 192 and 142. It carries up to three quarters of the bytes when a follower of the destination sends slowly. Back, it made no difference.
+
+Not kept, since neither showed a gain:
+
+| Variant | Result for the moves back |
+| --- | --- |
+| Send buffers of 96 to 256 KiB, to bound the queues | A median p99.9 of 80 against 86 ms in 12 and 10 moves, at the same rate. It would limit a link with a long round trip. |
+| The sender feeds the leader itself, so that no table shares a link with the followers' acknowledgements | 118 against 121 MB/s and 94 against 80 ms, in 8 moves each. |
+
+One slow table kept later ones from starting, because at most three times the concurrency could wait for their commit. That limit is now five times; its gain was not measured by itself.
+
+## Progress
+
+`SIZE` was in stored bytes and `MOVED` in uncompressed ones. Counting the bytes of the tables would have missed inline chunks, and counted overwritten keys twice. The source's leader now
+estimates the stored bytes before the destination's key cursor with the estimator that gives the total, so the fraction ends at 1 for any data (48fbb4b). My first version
+showed 0 B for 3.7 s behind one slow table, so tables that have arrived count too.
