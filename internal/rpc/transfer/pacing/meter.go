@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// DefaultObjective is a latency that players do not notice, and a tenth of the bound on a cutover.
-const DefaultObjective = 50 * time.Millisecond
+// DefaultObjective keeps the clients' p99.9 near 70 ms. It is also below the mean latency at which a pool
+// of 256 connections queues 6,250 commands a second in the client, where no node sees them.
+const DefaultObjective = 35 * time.Millisecond
 
 // levelCount is the number of latency thresholds. Level i is the objective multiplied by 2^i.
 const levelCount = 3

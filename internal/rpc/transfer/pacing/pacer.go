@@ -23,6 +23,11 @@ const (
 	// settleTime lets a queue that the transfers have caused drain at MinRate. It is also the
 	// time for which commands must meet a lower level before that applies again.
 	settleTime = time.Second
+	// levelTimeout repeats the test at MinRate, because the transfers may have become the cause.
+	levelTimeout = 20 * time.Second
+	// feedbackDelay is how long commands still meet the queue that preceded a decrease. Only a miss of the
+	// next level causes another decrease meanwhile.
+	feedbackDelay = Interval * 5 / 2
 	// rateWindow is the time over which the achieved rate is averaged.
 	rateWindow = 500 * time.Millisecond
 	// initialRate applies to a node with clients. A start far above a link's rate would fill its queue
@@ -51,7 +56,8 @@ type Pacer struct {
 	// aboveMinimumAt is when the rate last exceeded MinRate, and levelNeededAt when commands last missed level-1.
 	aboveMinimumAt, levelNeededAt time.Time
 	// servedAt is the last sample with commands. One without any may also be a stall.
-	servedAt time.Time
+	servedAt                    time.Time
+	decreasedAt, levelChangedAt time.Time
 }
 
 // Request asks a node for the rate of one transfer.
@@ -107,18 +113,19 @@ func (p *Pacer) adjustRate(now time.Time, counts Counts) {
 	}
 	switch {
 	case p.level+1 < levelCount && isMissed(p.level) && now.Sub(p.aboveMinimumAt) >= settleTime:
-		p.level, p.levelNeededAt, p.rate, p.achievedRate = p.level+1, now, initialRate, initialRate
+		p.level, p.levelChangedAt, p.levelNeededAt, p.rate, p.achievedRate = p.level+1, now, now, initialRate, initialRate
+	case p.level > 0 && (now.Sub(p.levelNeededAt) >= settleTime || now.Sub(p.levelChangedAt) >= levelTimeout):
+		p.level, p.levelChangedAt, p.levelNeededAt = p.level-1, now, now
 	case p.level > 0 && isMissed(p.level-1):
 		p.levelNeededAt = now
-	case p.level > 0 && now.Sub(p.levelNeededAt) >= settleTime:
-		p.level, p.levelNeededAt = p.level-1, now
 	}
 	switch {
 	case counts.Total == previous.Total && now.Sub(p.servedAt) >= settleTime:
 		p.rate = MaxRate
+	case isMissed(p.level) && now.Sub(p.decreasedAt) < feedbackDelay && (p.level+1 == levelCount || !isMissed(p.level+1)):
 	case isMissed(p.level):
 		// A decrease starts from the achieved rate, so that it takes effect at once.
-		p.rate = min(p.rate, p.achievedRate)
+		p.rate, p.decreasedAt = min(p.rate, p.achievedRate), now
 		for level := p.level; level < levelCount && isMissed(level); level++ {
 			p.rate = max(decreaseFactor*p.rate, MinRate)
 		}

@@ -64,7 +64,7 @@ func (n *simulatedNode) run(duration time.Duration, transferCount int) (meanRate
 }
 
 func TestSuccessiveTransfersFillTheLinkWithinTheObjective(t *testing.T) {
-	for _, baseLatency := range []time.Duration{100 * time.Microsecond, 2 * time.Millisecond, 30 * time.Millisecond} {
+	for _, baseLatency := range []time.Duration{100 * time.Microsecond, 2 * time.Millisecond, DefaultObjective * 3 / 5} {
 		node := newSimulatedNode(1000e6, 300e6, baseLatency)
 		for range 10 {
 			rate, _ := node.run(10*time.Second, 1)
@@ -90,11 +90,11 @@ func TestLatencyOfAnotherCauseSlowsTransfersOnlyBriefly(t *testing.T) {
 	for _, baseLatency := range []time.Duration{DefaultObjective, 3 * DefaultObjective} {
 		node := newSimulatedNode(1000e6, 300e6, baseLatency)
 		node.run(5*time.Second, 1)
-		rate, _ := node.run(10*time.Second, 1)
-		require.InEpsilon(t, node.linkRate, rate, 0.01, baseLatency)
+		rate, _ := node.run(3*levelTimeout, 1)
+		require.Greater(t, rate, 0.8*node.linkRate, baseLatency)
 
 		node.capacity, node.baseLatency = 200e6, time.Millisecond
-		node.run(20*time.Second, 1)
+		node.run(levelCount*levelTimeout, 1)
 		_, tail := node.run(10*time.Second, 1)
 		require.Less(t, tail, DefaultObjective*3/2, "the objective applies again")
 	}
@@ -117,6 +117,16 @@ func TestShortStallCostsLittleRate(t *testing.T) {
 		totalRate += rate
 	}
 	require.Greater(t, totalRate/stallCount, 0.9*node.linkRate)
+}
+
+func TestOneQueueCausesOneDecrease(t *testing.T) {
+	node := newSimulatedNode(1000e6, 300e6, time.Millisecond)
+	node.run(5*time.Second, 1)
+	node.baseLatency = DefaultObjective
+	node.run(3*Interval, 1)
+	node.baseLatency = time.Millisecond
+	rate, _ := node.run(Interval, 1)
+	require.InEpsilon(t, decreaseFactor*node.linkRate, rate, 0.02)
 }
 
 func TestNextTransferOfAPlanStartsAtTheReducedRate(t *testing.T) {
