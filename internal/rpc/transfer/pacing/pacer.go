@@ -25,9 +25,6 @@ const (
 	settleTime = time.Second
 	// levelTimeout repeats the test at MinRate, because the transfers may have become the cause.
 	levelTimeout = 20 * time.Second
-	// feedbackDelay is how long commands still meet the queue that preceded a decrease. Only a miss of the
-	// next level causes another decrease meanwhile.
-	feedbackDelay = Interval * 5 / 2
 	// rateWindow is the time over which the achieved rate is averaged.
 	rateWindow = 500 * time.Millisecond
 	// initialRate applies to a node with clients. A start far above a link's rate would fill its queue
@@ -56,8 +53,8 @@ type Pacer struct {
 	// aboveMinimumAt is when the rate last exceeded MinRate, and levelNeededAt when commands last missed level-1.
 	aboveMinimumAt, levelNeededAt time.Time
 	// servedAt is the last sample with commands. One without any may also be a stall.
-	servedAt                    time.Time
-	decreasedAt, levelChangedAt time.Time
+	servedAt       time.Time
+	levelChangedAt time.Time
 }
 
 // Request asks a node for the rate of one transfer.
@@ -122,10 +119,9 @@ func (p *Pacer) adjustRate(now time.Time, counts Counts) {
 	switch {
 	case counts.Total == previous.Total && now.Sub(p.servedAt) >= settleTime:
 		p.rate = MaxRate
-	case isMissed(p.level) && now.Sub(p.decreasedAt) < feedbackDelay && (p.level+1 == levelCount || !isMissed(p.level+1)):
 	case isMissed(p.level):
 		// A decrease starts from the achieved rate, so that it takes effect at once.
-		p.rate, p.decreasedAt = min(p.rate, p.achievedRate), now
+		p.rate = min(p.rate, p.achievedRate)
 		for level := p.level; level < levelCount && isMissed(level); level++ {
 			p.rate = max(decreaseFactor*p.rate, MinRate)
 		}

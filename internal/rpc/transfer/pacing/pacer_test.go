@@ -119,16 +119,6 @@ func TestShortStallCostsLittleRate(t *testing.T) {
 	require.Greater(t, totalRate/stallCount, 0.9*node.linkRate)
 }
 
-func TestOneQueueCausesOneDecrease(t *testing.T) {
-	node := newSimulatedNode(1000e6, 300e6, time.Millisecond)
-	node.run(5*time.Second, 1)
-	node.baseLatency = DefaultObjective
-	node.run(3*Interval, 1)
-	node.baseLatency = time.Millisecond
-	rate, _ := node.run(Interval, 1)
-	require.InEpsilon(t, decreaseFactor*node.linkRate, rate, 0.02)
-}
-
 func TestNextTransferOfAPlanStartsAtTheReducedRate(t *testing.T) {
 	node := newSimulatedNode(50e6, 1000e6, time.Millisecond)
 	node.run(20*time.Second, 1)
