@@ -2,7 +2,10 @@ VERSION ?= $(shell git describe --tags --match 'v*' --dirty 2>/dev/null || echo 
 DIST ?= dist
 PLATFORM = $(shell go env GOOS)-$(shell go env GOARCH)
 RELEASE = slotkv-$(VERSION)-$(PLATFORM)
-GO_BUILD = go build -trimpath -ldflags '-X github.com/slotkv/slotkv/internal/base/buildinfo.Version=$(VERSION)'
+VERSION_FLAG = -X github.com/slotkv/slotkv/internal/base/buildinfo.Version=$(VERSION)
+GO_BUILD = go build -trimpath -ldflags '$(VERSION_FLAG)'
+# A release needs no shared library. It keeps cgo, which holds the block cache outside the Go heap.
+GO_BUILD_STATIC = go build -trimpath -tags netgo,osusergo -ldflags '$(VERSION_FLAG) -linkmode external -extldflags -static'
 GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 # An interpreter that has redis-py, ruff and mypy.
 export PYTHON ?= python3
@@ -57,7 +60,7 @@ lint: test/clients/node/node_modules
 dist:
 	rm -rf $(DIST)/$(RELEASE)
 	mkdir -p $(DIST)/$(RELEASE)/completions
-	$(GO_BUILD) -o $(DIST)/$(RELEASE)/slotkv ./cmd/slotkv
+	$(GO_BUILD_STATIC) -o $(DIST)/$(RELEASE)/slotkv ./cmd/slotkv
 	for shell in bash zsh fish; do go run ./cmd/slotkv completion $$shell > $(DIST)/$(RELEASE)/completions/slotkv.$$shell; done
 	cp -r README.md CHANGELOG.md LICENSE docs examples journal packaging spec $(DIST)/$(RELEASE)
 	tar -C $(DIST) -czf $(DIST)/$(RELEASE).tar.gz $(RELEASE)

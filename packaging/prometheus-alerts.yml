@@ -94,3 +94,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The busiest shard carries {{ $value | humanize }} times the mean load."
+      - alert: SlotkvClusterWarnings
+        expr: slotkv_cluster_warnings > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "slotkv status lists {{ $value }} warnings."
+      - alert: SlotkvBackupOverdue
+        expr: time() - slotkv_last_backup_timestamp_seconds > 26 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The last backup completed {{ $value | humanizeDuration }} ago."

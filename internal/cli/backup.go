@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/operator/backup"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -28,8 +30,21 @@ func newBackupCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&options.TrustsBase, "trust-base", false, "do not read the data that is reused from --base; the new backup inherits any damage in it")
 	cmd.AddCommand(newBackupCheckCommand(), newBackupPruneCommand())
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		return runBackupAction(cmd, options, "copied", func() (backup.Summary, error) { return backup.Create(cmd.Context(), client, *options) })
+		err := runBackupAction(cmd, options, "copied", func() (backup.Summary, error) { return backup.Create(cmd.Context(), client, *options) })
+		if err == nil {
+			reportBackup(cmd, client)
+		}
+		return err
 	})
+}
+
+// reportBackup only warns of a failure, because the backup is complete without the report.
+func reportBackup(cmd *cobra.Command, client *admin.Client) {
+	ctx, cancel := context.WithTimeout(cmd.Context(), controllerStatusTimeout)
+	defer cancel()
+	if _, err := admin.CallController(ctx, client, api.ReportBackup, api.Empty{}); err != nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "warning: the backup is complete, but the metric of the last backup was not updated: %v\n", err)
+	}
 }
 
 func newBackupCheckCommand() *cobra.Command {

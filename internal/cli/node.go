@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
 	"github.com/slotkv/slotkv/internal/node"
@@ -20,6 +21,7 @@ func newNodeCommand() *cobra.Command {
 			if cmd.Flags().Changed("shard") {
 				config.Shard = &shardID
 			}
+			config.MemoryLimitBytes, _ = memlimit.FromCgroup() // Without a limit or a cgroup, it returns 0 and an error.
 			return node.Run(cmd.Context(), config)
 		},
 	}

@@ -24,17 +24,26 @@ func newOKToStopCommand() *cobra.Command {
 
 Each affected shard is asked at that moment. It must keep a majority of voters that follow its leader,
 have caught up, reach each other and have disk space. The same holds for the controllers.
-The exit code is 0 only if the processes may stop together. The command stops nothing and takes no lock.`,
-		Example: "  slotkv ok-to-stop --machine db3 --seed db1:6379,db2:6379 && ssh db3 systemctl restart 'slotkv-*'",
+The exit code is 0 only if the processes may stop together. The command stops nothing.
+With --reserve, other checks count the processes as stopped, so that two scripts cannot both pass.`,
+		Example: "  slotkv ok-to-stop --machine db3 --reserve 5m --seed db1:6379,db2:6379 && ssh db3 systemctl restart 'slotkv-*'",
 		Args:    cobra.ArbitraryArgs,
 	}
 	machines := cmd.Flags().StringSlice("machine", nil, "machine label or host, which stands for all its nodes and controllers")
 	timeout := cmd.Flags().Duration("timeout", time.Hour, "how long to wait; 0 checks once")
+	reservation := cmd.Flags().Duration("reserve", 0, "reserve the stop until the processes have restarted, for at most this long; requires the operator role")
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, addresses []string) error {
 		if len(*machines)+len(addresses) == 0 {
 			return errors.New("name a --machine, or the address of a node or controller")
 		}
-		verdict, err := waitForVerdict(cmd, client, api.StopRequest{Machines: *machines, Addresses: addresses}, time.Now().Add(*timeout))
+		request := api.StopRequest{Machines: *machines, Addresses: addresses}
+		check := func() (api.StopVerdict, error) {
+			if *reservation == 0 {
+				return admin.CallController(cmd.Context(), client, api.CheckStop, request)
+			}
+			return admin.CallController(cmd.Context(), client, api.ReserveStop, api.ReserveStopRequest{StopRequest: request, Duration: *reservation})
+		}
+		verdict, err := waitForVerdict(cmd, check, time.Now().Add(*timeout))
 		if err != nil {
 			return err
 		}
@@ -52,10 +61,10 @@ The exit code is 0 only if the processes may stop together. The command stops no
 }
 
 // waitForVerdict also waits for a seed or a controller that is still restarting.
-func waitForVerdict(cmd *cobra.Command, client *admin.Client, request api.StopRequest, deadline time.Time) (api.StopVerdict, error) {
+func waitForVerdict(cmd *cobra.Command, check func() (api.StopVerdict, error), deadline time.Time) (api.StopVerdict, error) {
 	logProgress := newProgressLogger(cmd)
 	for previousReason := ""; ; {
-		verdict, err := admin.CallController(cmd.Context(), client, api.CheckStop, request)
+		verdict, err := check()
 		isFinal := admin.IsRefusal(err) || err == nil && (len(verdict.Obstacles) == 0 || verdict.IsPermanent)
 		if isFinal || time.Now().After(deadline) {
 			return verdict, err

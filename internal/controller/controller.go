@@ -150,6 +150,8 @@ func (c *controller) registerMethods() {
 	api.TrustOwnDisk.Handle(c.config.Endpoint, func(context.Context, api.Empty) (bool, error) { return c.replica.TrustDisk(), nil })
 	api.GetLocalState.Handle(c.config.Endpoint, c.getLocalState)
 	handleOnLeader(c, api.CheckStop, (*leader).checkStop)
+	handleOnLeader(c, api.ReserveStop, (*leader).reserveStop)
+	handleOnLeader(c, api.ReportBackup, (*leader).recordBackup)
 	handleOnLeader(c, api.ListEvents, (*leader).listEvents)
 	handleOnLeader(c, api.ReportAction, (*leader).recordAction)
 	handleOnLeader(c, api.RegisterNode, (*leader).registerNode)

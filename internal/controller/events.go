@@ -37,3 +37,7 @@ func (l *leader) listEvents(ctx context.Context, request api.EventsRequest) ([]a
 func (l *leader) recordAction(ctx context.Context, action api.OperatorAction) (api.Empty, error) {
 	return api.Empty{}, l.commitIdempotent(ctx, clusterstate.Observe{Action: &action})
 }
+
+func (l *leader) recordBackup(ctx context.Context, _ api.Empty) (api.Empty, error) {
+	return api.Empty{}, l.commitIdempotent(ctx, clusterstate.Observe{IsBackupCompleted: true})
+}

@@ -35,8 +35,10 @@ type leader struct {
 	transferredAt sync.Map
 	// admissionMutex makes each check of disk space count the migrations admitted before it.
 	admissionMutex sync.Mutex
-	periodicTasks  []periodicTask
-	tasks          sync.WaitGroup
+	// reservationMutex makes each reservation of a stop count the earlier ones.
+	reservationMutex sync.Mutex
+	periodicTasks    []periodicTask
+	tasks            sync.WaitGroup
 }
 
 // periodicTask is a recurring task of the leader.

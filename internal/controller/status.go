@@ -56,6 +56,7 @@ func (l *leader) describeCluster(state *clusterstate.State, controllers []api.Co
 		Shards:               []api.ShardStatus{},
 		Spares:               []api.NodeStatus{},
 		ActiveMigrationCount: len(state.ActiveMigrations),
+		LastBackupAt:         state.LastBackupAt,
 	}
 	slotsByShard := state.Slots.GroupByShard()
 	var loads, byteCounts, slotCounts []float64

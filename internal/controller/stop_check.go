@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,7 +24,7 @@ func (l *leader) checkStop(ctx context.Context, request api.StopRequest) (verdic
 	groups, err := queryState(ctx, l, func(state *clusterstate.State) ([]health.Group, error) {
 		selected, err := selectProcesses(state, l.config.Controllers, request)
 		verdict.Processes = slices.Sorted(maps.Values(selected))
-		return listAffectedGroups(state, l.config.Controllers, selected), err
+		return listAffectedGroups(state, l.config.Controllers, selected, time.Now()), err
 	})
 	if err != nil {
 		return verdict, err
@@ -96,10 +97,11 @@ func getHost(address string) string {
 	return strings.ToLower(host)
 }
 
-func listAffectedGroups(state *clusterstate.State, controllers []string, selected map[string]string) (groups []health.Group) {
+func listAffectedGroups(state *clusterstate.State, controllers []string, selected map[string]string, now time.Time) (groups []health.Group) {
 	addGroup := func(name string, size int, members []string) {
-		group := health.Group{Name: name, Size: size, Names: map[string]string{}, IsStopping: map[string]bool{}}
+		group := health.Group{Name: name, Size: size, Names: map[string]string{}, IsStopping: map[string]bool{}, IsReserved: map[string]bool{}}
 		for _, address := range members {
+			group.IsReserved[address] = state.IsStopReserved(address, now)
 			if group.Names[address] = state.NameNode(address); selected[address] != "" {
 				group.IsStopping[address] = true
 			}

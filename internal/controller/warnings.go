@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -152,25 +153,49 @@ func (w *warningList) addSpares(status *api.ClusterStatus) {
 
 // addProcessWarnings merges equal warnings, because one bad file can affect every process.
 func (l *leader) addProcessWarnings(w *warningList, state *clusterstate.State) {
-	addresses := map[string][]string{}
+	reports := map[string]api.ProcessReport{}
 	for address, answer := range *l.controllerHealth.Load() {
-		for _, warning := range answer.Process.Warnings {
-			addresses[warning] = append(addresses[warning], address)
-		}
+		reports[address] = answer.Process
 	}
 	for _, node := range state.Nodes {
-		for _, warning := range l.heartbeats.get(node.PeerAddress).Process.Warnings {
-			addresses[warning] = append(addresses[warning], node.ClientAddress)
+		report := l.heartbeats.get(node.PeerAddress).Process
+		if node.IsDown {
+			report.UsersDigest = "" // It reads the file again at its next start.
+		}
+		reports[node.ClientAddress] = report
+	}
+	addressesByWarning, addressesByDigest := map[string][]string{}, map[string][]string{}
+	for _, address := range slices.Sorted(maps.Keys(reports)) {
+		for _, warning := range reports[address].Warnings {
+			addressesByWarning[warning] = append(addressesByWarning[warning], address)
+		}
+		if digest := reports[address].UsersDigest; digest != "" {
+			addressesByDigest[digest] = append(addressesByDigest[digest], address)
 		}
 	}
-	for _, warning := range slices.Sorted(maps.Keys(addresses)) {
-		names := slices.Sorted(slices.Values(addresses[warning]))
-		subject := strings.Join(names[:min(len(names), maxNamedProcessCount)], ", ")
-		if len(names) > maxNamedProcessCount {
-			subject += fmt.Sprintf(" and %d more", len(names)-maxNamedProcessCount)
-		}
-		w.addVarying(warning, "on %s, %s", subject, warning)
+	for _, warning := range slices.Sorted(maps.Keys(addressesByWarning)) {
+		w.addVarying(warning, "on %s, %s", summarizeAddresses(addressesByWarning[warning]), warning)
 	}
+	w.addDifferentUsers(addressesByDigest)
+}
+
+// addDifferentUsers names the processes outside the largest group with equal users. Either side may be outdated.
+func (w *warningList) addDifferentUsers(addressesByDigest map[string][]string) {
+	groups := slices.SortedFunc(maps.Values(addressesByDigest), func(first, second []string) int {
+		return cmp.Or(len(second)-len(first), cmp.Compare(first[0], second[0]))
+	})
+	if len(groups) > 1 {
+		w.addVarying("different users", "the users on %s differ from those on %s, so a removed user or password may still be valid; copy the users file to every machine and send SIGHUP",
+			summarizeAddresses(slices.Concat(groups[1:]...)), summarizeAddresses(groups[0]))
+	}
+}
+
+func summarizeAddresses(addresses []string) string {
+	summary := strings.Join(addresses[:min(len(addresses), maxNamedProcessCount)], ", ")
+	if len(addresses) > maxNamedProcessCount {
+		summary += fmt.Sprintf(" and %d more", len(addresses)-maxNamedProcessCount)
+	}
+	return summary
 }
 
 func (w *warningList) addPlacement(state *clusterstate.State) {

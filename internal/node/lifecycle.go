@@ -31,7 +31,10 @@ func (p *process) logLifecycle(ctx context.Context, kind, address string) (logEx
 }
 
 func (p *process) describeProcess() api.ProcessReport {
-	return api.ProcessReport{ProcessIdentity: p.identity, IsStopping: p.shutdown.Err() != nil, Warnings: p.listCredentialWarnings()}
+	return api.ProcessReport{
+		ProcessIdentity: p.identity, IsStopping: p.shutdown.Err() != nil, UsersDigest: p.credentials.Users.GetDigest(),
+		Warnings: append(p.listCredentialWarnings(), p.startupWarnings...),
+	}
 }
 
 // actionLog writes operators' actions to the node's log at once, and to the cluster's events in the

@@ -2,9 +2,12 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/server"
@@ -36,6 +39,16 @@ const (
 
 func computeStoreBytes(budgetBytes int64) int64 {
 	return (budgetBytes - codeBytes - min(replicationBytes, budgetBytes/4)) * storePercent / 100
+}
+
+// listMemoryWarnings warns of a budget above limitBytes, unless that is 0. The node still starts, because a
+// refusal would make a replica unavailable that may never use its whole budget.
+func listMemoryWarnings(budgetBytes, limitBytes uint64) []string {
+	if limitBytes == 0 || budgetBytes <= limitBytes {
+		return nil
+	}
+	return []string{fmt.Sprintf("--memory is %s, above the cgroup's limit of %s, so the kernel may kill the node; lower --memory or raise the limit",
+		humanize.IBytes(budgetBytes), humanize.IBytes(limitBytes))}
 }
 
 // limitHeap makes the garbage collector keep the resident memory of the process within budgetBytes.

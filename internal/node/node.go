@@ -37,6 +37,8 @@ type Config struct {
 	Shard         *api.ShardID
 	Machine, Zone string
 	MemoryBytes   int64
+	// MemoryLimitBytes is the limit of the process's cgroup, or 0 for none.
+	MemoryLimitBytes uint64
 	// DiskReserveBytes is the free space below which writes are refused, or zero for the default.
 	DiskReserveBytes int64
 	// ScriptTimeLimit is the run time after which a script is rolled back, or zero for the default.
@@ -77,6 +79,10 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer p.logLifecycle(ctx, "node", config.Advertise)()
 	limitHeap(config.MemoryBytes)
+	p.startupWarnings = listMemoryWarnings(uint64(config.MemoryBytes), config.MemoryLimitBytes)
+	for _, warning := range p.startupWarnings {
+		config.Logger.Warn(warning)
+	}
 
 	host := &shardHost{
 		process:          p,

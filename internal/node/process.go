@@ -48,6 +48,8 @@ type process struct {
 	// httpListener is nil if ProcessConfig.HTTPListen is empty.
 	httpListener net.Listener
 	lock         *flock.Flock
+	// startupWarnings do not change once the process serves.
+	startupWarnings []string
 	// reloadError is the result of the last reload of credentials, if there was one.
 	reloadError         atomic.Pointer[error]
 	stopCredentialWatch func()

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/buildinfo"
+	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
@@ -83,6 +84,24 @@ func TestGateRefusesAStopThatWouldCostAQuorum(t *testing.T) {
 	cluster.Kill(followers[0])
 	requireObstacle(t, cluster, leader.PeerAddress, followers[0].PeerAddress+" does not answer")
 	waitForWarning(t, cluster, "controller "+followers[0].PeerAddress+" is down")
+}
+
+func TestReservedStopExcludesOthersUntilTheRestart(t *testing.T) {
+	t.Parallel()
+	cluster, machines := startMachines(t)
+	cluster.RunCLI("ok-to-stop", "--machine", "db0")
+	requireRefusal(t, cluster, "ok-to-stop --machine db0 --reserve 2h", "at most 1h")
+	exitCodes := concurrent.Map([]string{"db0", "db1", "db2"}, len(machines), func(machine string) int {
+		return clustertest.RunCommand(t, "ok-to-stop", "--machine", machine, "--reserve", "1h", "--timeout", "10s", "--seed", cluster.GetSeed()).ExitCode
+	})
+	require.ElementsMatch(t, []int{0, 1, 1}, exitCodes)
+	reservedIndex := slices.Index(exitCodes, 0)
+	otherMachine := fmt.Sprint("--machine=db", (reservedIndex+1)%len(machines))
+
+	cluster.Kill(findControllerLeader(t, cluster))
+	requireObstacle(t, cluster, otherMachine, machines[reservedIndex][0].ClientAddress+" is reserved for another stop")
+	cluster.Restart(machines[reservedIndex]...)
+	cluster.RunCLI("ok-to-stop", otherMachine, "--timeout", "1m")
 }
 
 // Only the gate separates the losses, so a gate that opens early loses a majority for good.

@@ -77,13 +77,19 @@ func TestEndpointsFollowTheCluster(t *testing.T) {
 	require.Equal(t, 1, leaderCount)
 	require.Contains(t, metrics, `slotkv_migrations{phase="success"} 1`)
 
-	const onlyDuringMigration = "slotkv_migration_throttle_per_second"
-	for _, name := range regexp.MustCompile(`slotkv_\w+`).FindAllString(readModuleFile(t, "packaging/prometheus-alerts.yml"), -1) {
-		require.True(t, name == onlyDuringMigration || strings.Contains(metrics, "\n"+name), "an alert uses the unknown metric %s", name)
-	}
 	documentation := readModuleFile(t, "docs/monitoring.md")
 	for _, match := range regexp.MustCompile(`# TYPE slotkv_(\w+)`).FindAllStringSubmatch(metrics, -1) {
 		require.True(t, strings.Contains(documentation, "`"+match[1]+"`"), "metric %s is not documented", match[1])
+	}
+
+	require.NotContains(t, metrics, "slotkv_last_backup_timestamp_seconds")
+	cluster.RunCLI("backup", "--dir", t.TempDir())
+	for _, controller := range cluster.ListControllers() {
+		metrics += waitForResponse(t, controller, "/metrics", http.StatusOK, "slotkv_controller_is_leader")
+	}
+	const onlyDuringMigration = "slotkv_migration_throttle_per_second"
+	for _, name := range regexp.MustCompile(`slotkv_\w+`).FindAllString(readModuleFile(t, "packaging/prometheus-alerts.yml"), -1) {
+		require.True(t, name == onlyDuringMigration || strings.Contains(metrics, "\n"+name), "an alert uses the unknown metric %s", name)
 	}
 
 	survivor := cluster.FindLeader(1)

@@ -131,3 +131,34 @@ func TestPasswordAndAuthorityAreReplacedWithoutARestart(t *testing.T) {
 	cluster.Kill(cluster.FindLeader(0, follower))
 	require.NoError(t, cluster.NewNodeClient(cluster.FindLeader(0)).Set(t.Context(), "key", "value", 0).Err())
 }
+
+func TestStatusWarnsOfAProcessThatMissedAReload(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	usersPath, passwordPath := filepath.Join(directory, "users"), filepath.Join(directory, "password")
+	for _, name := range []string{"admin", "former"} {
+		clustertest.RequireSuccess(t, "users", "set", name, "--role", "operator", "--users-file", usersPath, "--password-file", passwordPath+name)
+	}
+	operator, err := auth.ClientOptions{User: "admin", PasswordFile: passwordPath + "admin"}.Load()
+	require.NoError(t, err)
+	clustertest.RequireSuccess(t, "certs", "--dir", directory, "--hosts", loopbackHost)
+	serverArgs := []string{"--users-file", usersPath, "--tls-dir", auth.GetHostDirectory(directory, loopbackHost), "--plaintext-clients"}
+	cluster := clustertest.Start(t, clustertest.Options{NodeArgs: serverArgs, ControllerArgs: serverArgs, Credentials: operator})
+	clustertest.RequireSuccess(t, "users", "remove", "former", "--users-file", usersPath)
+	outdated := cluster.ListNodes()[0]
+	for _, process := range cluster.Processes {
+		if process != outdated {
+			require.NoError(t, syscall.Kill(cluster.GetHandle(process).PID, syscall.SIGHUP))
+		}
+	}
+	waitForWarning(t, cluster, "the users on "+outdated.ClientAddress+" differ")
+
+	require.NoError(t, syscall.Kill(cluster.GetHandle(outdated).PID, syscall.SIGHUP))
+	clustertest.WaitUntil(t, "the status has no warning", func() error {
+		status, err := cluster.Admin.GetStatus(t.Context())
+		if len(status.Warnings) > 0 {
+			return fmt.Errorf("the warnings are %q", status.Warnings)
+		}
+		return err
+	})
+}

@@ -23,9 +23,12 @@ const (
 // between replicas that applied the log with different releases.
 type History struct {
 	// Events are in the order of the log.
-	Events      []api.Event           `json:"events,omitempty"`
-	Controllers map[string]Controller `json:"controllers,omitempty"`
-	ActionIDs   []string              `json:"action_ids,omitempty"`
+	Events       []api.Event           `json:"events,omitempty"`
+	Controllers  map[string]Controller `json:"controllers,omitempty"`
+	ActionIDs    []string              `json:"action_ids,omitempty"`
+	LastBackupAt time.Time             `json:"last_backup_at,omitzero"`
+	// StopReservations is keyed by peer address.
+	StopReservations map[string]StopReservation `json:"stop_reservations,omitempty"`
 
 	// pendingEvents collects the events of the command being applied.
 	pendingEvents []api.Event

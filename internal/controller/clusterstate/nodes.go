@@ -196,12 +196,16 @@ type Observe struct {
 	UpNodes     []string     `json:"up_nodes,omitempty"`
 	DownNodes   []string     `json:"down_nodes,omitempty"`
 	// The other fields change only the History, and release 0.1.0 ignores them.
-	IsPlannedStop bool                `json:"is_planned_stop,omitempty"`
-	Controllers   []Controller        `json:"controllers,omitempty"`
-	Action        *api.OperatorAction `json:"action,omitempty"`
+	IsPlannedStop     bool                `json:"is_planned_stop,omitempty"`
+	Controllers       []Controller        `json:"controllers,omitempty"`
+	Action            *api.OperatorAction `json:"action,omitempty"`
+	IsBackupCompleted bool                `json:"is_backup_completed,omitempty"`
+	// ReservedStops are peer addresses.
+	ReservedStops []string  `json:"reserved_stops,omitempty"`
+	ReservedUntil time.Time `json:"reserved_until,omitzero"`
 }
 
-func (c Observe) apply(s *State, _ time.Time) ([]uint64, error) {
+func (c Observe) apply(s *State, now time.Time) ([]uint64, error) {
 	for _, leadership := range c.Leaderships {
 		if s.IsNewLeadership(leadership) {
 			shard := s.Shards[leadership.Shard]
@@ -221,6 +225,12 @@ func (c Observe) apply(s *State, _ time.Time) ([]uint64, error) {
 	}
 	if c.Action != nil {
 		s.recordAction(*c.Action)
+	}
+	if c.IsBackupCompleted {
+		s.LastBackupAt = now
+	}
+	for _, address := range c.ReservedStops {
+		s.reserveStop(address, c.ReservedUntil, now)
 	}
 	return nil, nil
 }

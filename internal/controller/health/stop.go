@@ -21,6 +21,8 @@ type Group struct {
 	Names map[string]string
 	// IsStopping is true for the peer addresses that would stop.
 	IsStopping map[string]bool
+	// IsReserved is true for the peer addresses whose stop an earlier request has reserved.
+	IsReserved map[string]bool
 }
 
 // AskFunc sends request to the members at addresses.
@@ -77,6 +79,8 @@ func (g Group) findFault(address string, member, leader *api.MemberHealth) strin
 		return noAnswer
 	case member.Process.IsStopping:
 		return "is stopping"
+	case g.IsReserved[address]:
+		return "is reserved for another stop"
 	case !member.CanVote || !slices.Contains(leader.Voters, address):
 		return "has no vote yet"
 	case member.Term != leader.Term || member.Leader != leader.Leader || slices.Contains(leader.InactiveMembers, address):

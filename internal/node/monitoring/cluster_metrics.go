@@ -19,6 +19,9 @@ func (s *MetricSet) AddCluster(status api.ClusterStatus) {
 	s.addGauge("cluster_epoch", "The highest migration epoch.", float64(status.Epoch))
 	s.addGauge("cluster_spares", "Nodes without a shard.", float64(len(status.Spares)))
 	s.addGauge("cluster_warnings", "Warnings in slotkv status.", float64(len(status.Warnings)))
+	if !status.LastBackupAt.IsZero() {
+		s.addGauge("last_backup_timestamp_seconds", "The Unix time at which the last backup completed.", float64(status.LastBackupAt.Unix()))
+	}
 	for name, ratio := range map[string]float64{"load": status.Imbalance.Load, "bytes": status.Imbalance.Bytes, "slots": status.Imbalance.Slots} {
 		s.addGauge("cluster_imbalance_ratio", "The largest shard's value over the mean.", ratio, "metric", name)
 	}

@@ -58,4 +58,6 @@ const (
 	// ListEvents returns the oldest event first.
 	ListEvents   = transport.Method[EventsRequest, []Event]("cluster.events")
 	ReportAction = transport.Method[OperatorAction, Empty]("cluster.report_action")
+	// ReportBackup sets ClusterStatus.LastBackupAt to the current time.
+	ReportBackup = transport.Method[Empty, Empty]("cluster.report_backup")
 )

@@ -19,6 +19,8 @@ type ProcessReport struct {
 	IsStopping bool `json:"is_stopping,omitempty"`
 	// Warnings do not name the process, so that equal ones can be merged.
 	Warnings []string `json:"warnings,omitempty"`
+	// UsersDigest is equal for processes that have loaded the same users, and empty without a users file.
+	UsersDigest string `json:"users_digest,omitempty"`
 	// StatusPageURL is set only by a controller that serves HTTP.
 	StatusPageURL string `json:"status_page_url,omitempty"`
 }
@@ -65,6 +67,15 @@ type StopRequest struct {
 	Addresses []string `json:"addresses,omitempty"`
 }
 
+// MaxStopReservation bounds the time for which a script that has failed delays other stops.
+const MaxStopReservation = time.Hour
+
+// ReserveStopRequest makes later checks count its processes as stopped, until each has restarted or Duration has passed.
+type ReserveStopRequest struct {
+	StopRequest
+	Duration time.Duration `json:"duration_nanos"`
+}
+
 // StopVerdict answers a StopRequest.
 type StopVerdict struct {
 	// Processes has the client address of each selected node, and the address of each selected controller.
@@ -80,4 +91,6 @@ const (
 	GetMemberHealth = transport.Method[HealthRequest, MemberHealth]("member.health")
 	// CheckStop is served by the controller's leader, which asks the members of each affected group.
 	CheckStop = transport.Method[StopRequest, StopVerdict]("cluster.check_stop")
+	// ReserveStop is CheckStop that reserves the stop in the same atomic step, if it finds no obstacle.
+	ReserveStop = transport.Method[ReserveStopRequest, StopVerdict]("cluster.reserve_stop")
 )

@@ -27,6 +27,8 @@ type ClusterStatus struct {
 	Spares               []NodeStatus `json:"spares"`
 	ActiveMigrationCount int          `json:"active_migration_count"`
 	Imbalance            Imbalance    `json:"imbalance"`
+	// LastBackupAt is zero until a backup has been reported as complete.
+	LastBackupAt time.Time `json:"last_backup_at,omitzero"`
 	// Warnings name the conditions that need an operator's attention, one sentence each.
 	Warnings []string `json:"warnings"`
 	// WarningOnsets is keyed by the elements of Warnings. It is empty if IsDirect.

@@ -41,6 +41,7 @@ type validity struct {
 type accountTable struct {
 	accounts   map[string]account
 	validities map[credential]validity
+	digest     string
 }
 
 // Users is the current set of accounts, and is safe for concurrent use. A nil *Users disables authentication.
@@ -76,12 +77,21 @@ func (u *Users) replaceAccounts(accounts map[string]account) {
 			next.validities[key] = v
 		}
 	}
+	next.digest = fmt.Sprintf("%.16x", sha256.Sum256(fmt.Append(nil, accounts))) // Package fmt sorts the keys of a map.
 	u.table.Store(next)
 	for key, v := range previous.validities {
 		if _, isKept := next.validities[key]; !isKept {
 			v.revoke()
 		}
 	}
+}
+
+// GetDigest returns a hash of the names, roles and passwords, or "" without authentication.
+func (u *Users) GetDigest() string {
+	if u == nil {
+		return ""
+	}
+	return u.table.Load().digest
 }
 
 // Authenticate returns the role of the named user, or RoleNone if the name or
