@@ -21,6 +21,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [blocked-client-order](blocked-client-order.md): Commands yield to a blocked client that has been notified.
 - [term-and-scan-faults](term-and-scan-faults.md): Three wrong answers between the socket and the log, and their fixes.
 - [idle-node](idle-node.md): An idle node returns its garbage to the system.
+- [many-nodes](many-nodes.md): What idle nodes and migrations cost with 720 nodes on one machine.
 
 ## Clients
 
@@ -72,6 +73,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [migration-transport](migration-transport.md): Snapshots travel as tables and are paced.
 - [bulk-transfer](bulk-transfer.md): Table files are copied unchanged along a chain of replicas.
 - [transfer-paths](transfer-paths.md): Two senders use seven paths, so one slow machine does not set the rate.
+- [pacing](pacing.md): Transfers run at the rate of the links while commands meet a latency objective.
 - [throttle](throttle.md): The throttle charges after a write and waits before the next read.
 - [failed-links](failed-links.md): Calls between leaders are relayed around a failed link.
 - [script-hold](script-hold.md): Scripts that are loaded near a cutover move with the slots.
@@ -84,6 +86,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [planner](planner.md): Plans move runs of consecutive slots.
 - [automatic-rebalancing](automatic-rebalancing.md): When the automatic mode starts a plan, and why it is off by default.
 - [hot-event-plans](hot-event-plans.md): A plan by load uses small migrations, with the greatest relief first.
+- [overload-relief](overload-relief.md): The automatic mode relieves an overloaded shard at once.
 - [controller-recovery](controller-recovery.md): Controllers rebuild their state from the shards, and a node needs a proof to delete data.
 
 ## Operation
@@ -94,6 +97,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [import-safety](import-safety.md): The importer acknowledges no write, and refuses a half-moved slot.
 - [security-defaults](security-defaults.md): Safe defaults for the peer port, scripts, descriptors and files.
 - [operator-health](operator-health.md): Warnings, events, `ok-to-stop` and reloads of credentials.
+- [operational-checks](operational-checks.md): Reserved stops, and checks of users, backups and memory limits.
 - [slow-requests](slow-requests.md): `SLOWLOG` reports the client's whole wait, by cause.
 - [status-page-incidents](status-page-incidents.md): What the status page shows during an incident.
 
