@@ -65,7 +65,7 @@ The hash took three steps.
 
 | Step | `HLEN` with no; 100,000; a million other fields |
 | --- | --- |
-| Copy the other fields to a new version if that is cheaper, and drop the old one with a range delete. Commands on named fields and `HSCAN` delete only a few. | 0.8-1.0; 0.7-0.9; **34-36 s** |
+| Copy the other fields to a new version if that is cheaper, and drop the old one with a range delete. Commands on named fields and `HSCAN` delete only a few (1609c67). | 0.8-1.0; 0.7-0.9; **34-36 s** |
 | Store the name at which the deletion resumes. I had assumed that the deletes were slow, but a profile showed that each batch passed the tombstones of all earlier ones with the same millisecond. The sweeper did so too. | not measured; not measured; 9 s, one run |
 | `HLEN` only counts, and stores the count with the time. The hash's clock never falls below that time until those fields are deleted. | the table above |
 

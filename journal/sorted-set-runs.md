@@ -31,6 +31,11 @@ I had rejected a buffer of recent inserts, because merging it touches a leaf for
 A run is another tree in the same page space, so the existing insert, scan and detach serve it. A merge step moves the lowest entries of its sources to its target, and each entry is in exactly one run
 at all times. So any command, a failover or a migration may come between two steps.
 
+| 4 million members, alternating | Before | With runs (d363ea8) |
+| --- | --- | --- |
+| Load, s | 108.6, 115.8, 111.0 | 38.1, 37.9, 36.3 |
+| `ZRANK` p50 in the 3 s that begin 2 s after it, at 1,000 operations a second on the set, ms | 4.8, 9.8, 5.5 | **377, 485, 37** |
+
 ## What runs cost
 
 A query searches every run, and there are about 35 at the end of this load. So only a set that gets over 10,000 scattered members a second in batches has any. Ordinary inserts at that rate hold its lock for a
@@ -44,7 +49,7 @@ quarter of the time or more.
 | Longest write on another key | 179 ms | 141 ms | 173 ms |
 | Largest resident memory | 468 MB | 454 MB | 454 MB |
 
-No answer was wrong. The first version found a rank by bisection, which searched each run about 20 times: a `ZRANGE` took 19 ms, and the sweeper got 7% of the leader's busy time. The final one interpolates, and merges
+No answer was wrong. The first version (68322bf) found a rank by bisection, which searched each run about 20 times: a `ZRANGE` took 19 ms, and the sweeper got 7% of the leader's busy time. The final one (d363ea8) interpolates, and merges
 the small runs first. It also keeps the pages of the tail between appends, which cut the appends from 1.9 to 1.3 µs for each loaded member in a profile; the whole load shows no gain from that.
 
 **The set was still slow after the move**, 130 s after the load. The sweeper queues for the lock behind the clients, so a saturated set merges slowly; the time until 30 million members are one tree was not measured.
