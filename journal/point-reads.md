@@ -60,7 +60,8 @@ was left to Pebble's `Get`. A checkpoint's table spans all keys, so 150,000 dele
 | --- | --- | --- | --- |
 | e6dd6b0 | 2.4 | 28,450; 8,567 | yes |
 | 9b90d26 | 0.5, 0.4 | 29,317; 12,667, and 27,533; 15,800 | none |
-| 5abf0d3 | 0.5 | 22,767; 17,617 | none |
+| 5abf0d3; c015556 twice | 0.5, 0.3, 0.3 | 22,767; 17,617, and 26,767; 19,833, and 30,900; 22,167 | none |
 
-What remains is background work that ends within about 10 s. Pebble estimates the space under each new range delete, which decodes a
+In those 3 s the leader of the last row still used 1.7, 2.4 and 3.4 times the CPU time for each GET. That is background work, and it ends within about 10 s.
+Pebble estimates the space under each new range delete, which decodes a
 properties block for each table below it: about 17 µs a delete. Turning those statistics off would also stop it from dropping deleted tables.

@@ -65,6 +65,10 @@ No operation failed and no answer was wrong. CPU time is that of the leader's pr
 - Small keys did not change, on one very busy machine: the three replicas took 14.9 to 16.1 against 13.6 to 16.5 µs for a cached SET at pipeline 16, and 43 to 44
   against 41 to 48 µs in one slot of 1.8 million keys.
 
+The large shard (14.5 GB of mixed shapes, `--memory 2GiB`, a cgroup of 3,500 MiB) ran only with the changes. It loaded at 68 MB/s. Three consecutive runs of
+22 s completed 13,986, 16,254 and 18,564 ops/s at 174, 144 and 128 µs, while the compactions of the load subsided. An operation made 0.42 device reads,
+indexes and filters took 83 MB, and the leader was resident with 1,725 MB.
+
 ## What did not work
 
 **The record cache outside the Go heap** (commit 174080b, with huge pages). Its segments hold no pointers, so marking never visited them, and the collector's
