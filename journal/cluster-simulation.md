@@ -72,9 +72,13 @@ committer of an ended term drops it.
 
 ## Findings
 
+An hour on four cores ran 15,170 schedules of d4c40e6, and six failed: four from the first two rows, and two from checks that were
+too strict. One of those read the final keys while a forwarded `FLUSHALL` could still run. The other rows came from shorter runs.
+After the fixes, 2,000 schedules of f4b3e40 passed, and all 34 mutants failed.
+
 | Seen | Cause | Fix |
 | --- | --- | --- |
-| A replica lost a slot and its ownership records, silently; three times in 10,000 schedules | Pebble 2.1.7 ignores the error of the seek that finds the keys beside an excised range. One `EIO` during an import dropped the whole table from the manifest. | A failed table read during an excise is fatal. |
+| A replica lost a slot and its ownership records, silently; three times in the hour's run | Pebble 2.1.7 ignores the error of the seek that finds the keys beside an excised range. One `EIO` during an import dropped the whole table from the manifest. | A failed table read during an excise is fatal. |
 | An old leader crashed while it decoded a string as effects | Each spilled part began a new `Txn`, which missed an earlier abort. `FLUSHALL` had let the successor reuse the version. | The check follows `Begin`. |
 | `SIGTERM` hung | The scan for restore fences waited for a missing table, and fetching ended only after that scan. | Fetching ends first. |
 | A leader crashed on a write after `Handoff` | A cancelled export's late release opened the hold of the next export. | See `shard/hold.go`. |
@@ -101,3 +105,6 @@ Twelve tests that write much data or depend on the disk's speed, and four fifths
 They were not rewritten as schedules; only the loss of a leader with missing tables was. CI runs its stages in parallel, and
 the simulations at a lower priority. Its first such run took 12.6 minutes on 32 shared cores, with a load of up to 340: thirty mutants
 each compiled the patched standard library at once. They now share one build.
+
+At f4b3e40, plain `go test ./...` passed in 327 s on four cores that other work shared, with a warm build cache. It used 1,050 CPU
+seconds, so the aim of three minutes is missed: it allows 720.
