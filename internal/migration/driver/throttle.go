@@ -15,7 +15,7 @@ type writeThrottle struct {
 	budget protocol.WriteBudget
 }
 
-func (t *writeThrottle) ChargeWrite(byteCount uint64) (paidAt time.Time) {
+func (t *writeThrottle) ChargeWrite(byteCount uint64) (resumeAt time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.budget.ChargeWrite(time.Now(), byteCount)

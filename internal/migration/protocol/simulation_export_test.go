@@ -248,7 +248,7 @@ func (x *simulatedExport) ReleaseHold() {
 
 func (x *simulatedExport) Throttle(rate WriteRate) {
 	if rate == (WriteRate{}) {
-		x.leader.throttle, x.leader.throttlePaidAt = WriteBudget{}, time.Time{}
+		x.leader.throttle, x.leader.throttleResumeAt = WriteBudget{}, time.Time{}
 	}
 	x.leader.throttle.Rate, x.leader.throttledSlots = rate, x.record.Spec.Slots
 }

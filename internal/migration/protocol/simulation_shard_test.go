@@ -37,11 +37,11 @@ type simulatedLeader struct {
 	uncommitted []func(*simulatedLeader)
 	commitTail  time.Time
 
-	exports        map[api.Epoch]*simulatedExport
-	heldSlots      slot.Set
-	throttle       WriteBudget
-	throttledSlots slot.Set
-	throttlePaidAt time.Time
+	exports          map[api.Epoch]*simulatedExport
+	heldSlots        slot.Set
+	throttle         WriteBudget
+	throttledSlots   slot.Set
+	throttleResumeAt time.Time
 }
 
 func newSimulatedShard(w *world, id api.ShardID, slots slot.Set) *simulatedShard {
@@ -119,17 +119,17 @@ func (l *simulatedLeader) applyEntry(entry *Entry) Ack {
 // executeWrite proposes effect if the leader serves its slot. Under faults it also ignores the
 // hold, as a defective producer of effects would: Handoff must be safe by itself. It returns when the
 // write's connection may be read again.
-func (l *simulatedLeader) executeWrite(effect operation) (paidAt time.Time) {
+func (l *simulatedLeader) executeWrite(effect operation) (resumeAt time.Time) {
 	w := l.shard.world
 	if !l.shard.owned.Contains(effect.Slot) || l.heldSlots.Contains(effect.Slot) && w.random.Float64() >= 10*w.faultRate {
-		return paidAt
+		return resumeAt
 	}
 	if l.throttle.Rate != (WriteRate{}) && l.throttledSlots.Contains(effect.Slot) {
-		paidAt = l.throttle.ChargeWrite(w.now, effect.getBytes())
-		l.throttlePaidAt = paidAt
+		resumeAt = l.throttle.ChargeWrite(w.now, effect.getBytes())
+		l.throttleResumeAt = resumeAt
 	}
 	l.propose(func(applier *simulatedLeader) { applier.applyWrite(effect) })
-	return paidAt
+	return resumeAt
 }
 
 func (l *simulatedLeader) applyWrite(effect operation) {

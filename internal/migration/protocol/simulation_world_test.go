@@ -163,7 +163,7 @@ func (w *world) writeKey(id slot.ID, key int) {
 // submitWrite is one client, which sends nothing while a throttle has suspended it.
 func (w *world) submitWrite(effect operation) {
 	for _, shard := range w.shards {
-		if !shard.leader.throttlePaidAt.After(w.now) {
+		if !shard.leader.throttleResumeAt.After(w.now) {
 			shard.leader.executeWrite(effect)
 		}
 	}

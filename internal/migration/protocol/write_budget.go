@@ -15,22 +15,22 @@ func (r WriteRate) scale(factor float64) WriteRate {
 }
 
 // WriteBudget is the accounting of a throttle. It charges a write after its execution, when its size
-// is known, and never forgives a debt. So if each connection waits as told before it reads again, all
+// is known, and every charge delays the next resumption. So if each connection waits as told before it reads again, all
 // of them together exceed Rate by at most one read each; see journal/throttle.md.
 type WriteBudget struct {
 	// Rate must be positive. A change applies to later charges.
-	Rate                      WriteRate
-	writesPaidAt, bytesPaidAt time.Time
+	Rate                          WriteRate
+	writesResumeAt, bytesResumeAt time.Time
 }
 
 // ChargeWrite returns the time at which Rate has covered this write and all earlier ones.
-func (b *WriteBudget) ChargeWrite(now time.Time, byteCount uint64) (paidAt time.Time) {
-	charge := func(paidAt time.Time, seconds float64) time.Time {
-		return chooseLaterTime(paidAt, now.Add(-budgetBurst)).Add(time.Duration(seconds * float64(time.Second)))
+func (b *WriteBudget) ChargeWrite(now time.Time, byteCount uint64) (resumeAt time.Time) {
+	charge := func(resumeAt time.Time, seconds float64) time.Time {
+		return chooseLaterTime(resumeAt, now.Add(-budgetBurst)).Add(time.Duration(seconds * float64(time.Second)))
 	}
-	b.writesPaidAt = charge(b.writesPaidAt, 1/b.Rate.WritesPerSecond)
-	b.bytesPaidAt = charge(b.bytesPaidAt, float64(byteCount)/b.Rate.BytesPerSecond)
-	return chooseLaterTime(b.writesPaidAt, b.bytesPaidAt)
+	b.writesResumeAt = charge(b.writesResumeAt, 1/b.Rate.WritesPerSecond)
+	b.bytesResumeAt = charge(b.bytesResumeAt, float64(byteCount)/b.Rate.BytesPerSecond)
+	return chooseLaterTime(b.writesResumeAt, b.bytesResumeAt)
 }
 
 func chooseLaterTime(first, second time.Time) time.Time {
