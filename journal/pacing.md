@@ -34,16 +34,18 @@ The last row shows that some pacing is needed.
 
 ## The rule
 
-Transfers run unlimited while 99% of the commands meet a fixed objective of 50 ms, and otherwise slow down. If a second at the lowest rate does not help, they accept
-twice and then four times the objective. The pacer went from 30 constants to 12, and has no baseline, histogram, background goroutine or urgent mode (22028e3, a310ef7).
+Transfers run unlimited while 99% of the commands meet a fixed objective, and otherwise slow down. If a second at the lowest rate does not help, they accept
+twice and then four times the objective. The pacer went from 30 constants to 16, and has no baseline, histogram, background goroutine or urgent mode (22028e3, a310ef7).
 
 | Question | Decision |
 | --- | --- |
 | Read the server's histogram? | No. Its bucket from 33 to 66 ms holds the objective, which had already slowed the sorted set. Three counters are exact, and are written only for slow commands. |
-| "A slower transfer does not help" as a share of slow commands? | Rejected without building. A queue that the transfer has built makes all commands slow at any rate for a while, and the transfer would then return to full speed. Raising the threshold, at most to 200 ms, cannot run away. |
+| "A slower transfer does not help" as a share of slow commands? | Rejected without building. A queue that the transfer has built makes all commands slow at any rate for a while, and the transfer would then return to full speed. Raising the threshold, at most to four times the objective, and testing it again after 20 s, cannot run away. |
 | An urgent transfer | It does not ask the hot shard, or any leader on that leader's machine. So the overload cannot slow it, and the destination protects its clients as always. |
 | The controller's own backoff for a window's plan | Deleted. It was a second rule with a baseline, and was never measured. |
 | The transfer as a class of the request scheduler | Not built. The delays below arose in the network's queues, with 35 to 60% of the leader's cores idle. |
+
+The objective was 50 ms until [the last step](#the-default-objective).
 
 **The first version started unlimited, and that was wrong** (22028e3). When the links became slower, the first second of a move filled the queues between the destination's followers and its leader,
 commits took over 200 ms, and go-redis's pool of 256 connections queued the rest. Moves back, of four slots, in turns:
@@ -57,7 +59,23 @@ commits took over 200 ms, and go-redis's pool of 256 connections queued the rest
 | **A fixed rate** of 170 MB/s stored | 213, 217, 202 | 79, 92, **688** |
 
 I had expected the gentler factor to gain rate, and it only prolonged the queue. A fixed rate is the best variant while it happens to be just below the links' capacity, and has no way back when
-that falls. The final pacer starts at 160 MiB/s, and applies the factor once for each of the three thresholds that is missed. In the next 16 moves back the worst p99.9 was 160 ms, ten of them with a leader that lost 17% of its time to the host.
+that falls. The final pacer starts at 160 MiB/s, and applies the factor once for each of the three thresholds that is missed. In the next 16 moves back, ten of them with a leader that lost 17% of its time to the host, the worst p99.9 was 160 ms.
+That run had other links and smaller moves, so it does not isolate either change.
+
+## The default objective
+
+The target is a p99.9 of 75 ms at the clients, at 75% of the rate without traffic. Moves back of four slots, in turns, while the moves away ran at 254 to 270 MB/s:
+
+| Objective | MB/s | Clients' p99.9, ms |
+| --- | --- | --- |
+| 50 ms | 217, 179 | 95, 99 |
+| **35 ms** (59bc234) | 165, 154, 192 | 71, 63, 50 |
+
+The run's last five moves are omitted, because the client's machine then lost half of its time to the host. **On these machines no objective meets both targets.** I chose the tail: 35 ms is also below the mean of 41 ms at which a pool of 256
+connections queues 6,250 ops/s in the client, unseen by the pacer.
+
+The log showed that one queue causes two or three decreases in a row, and the rate then needs 2 s to recover. Waiting 250 ms for the effect of a decrease (59bc234) gave 204, 131 and 209 MB/s against 183, 207 and 139, again with the slow client, and was removed
+(fdfed28). With it, the simulation kept a relaxed objective for good, which is why that now expires.
 
 ## Paths
 
