@@ -197,10 +197,10 @@ func (q *queue) addToFlow(t *Ticket) {
 	}
 }
 
-// takeExpired starts the oldest request once it has waited MaxWait. If the whole queue is short, only the
-// order of the turns has delayed it, and it runs as soon as it may. Otherwise it is refused.
+// takeExpired starts the oldest request out of turn. If the whole queue is short, only the order of the
+// turns has delayed it, and it runs after half of MaxWait. Otherwise it is refused after MaxWait.
 func (q *queue) takeExpired(now time.Duration, isPaused bool) (t *Ticket, isRefused bool) {
-	if t = q.oldest; t == nil || now-t.queuedAt < MaxWait {
+	if t = q.oldest; t == nil || now-t.queuedAt < MaxWait/2 {
 		q.isRefusing = false
 		return nil, false
 	}
@@ -208,7 +208,7 @@ func (q *queue) takeExpired(now time.Duration, isPaused bool) (t *Ticket, isRefu
 	if isShort && !isPaused {
 		return q.startFirst(t.tag), false
 	}
-	if q.isRefusing = !isShort && (q.isRefusing || q.slotQueuedCount > maxUnrefusedCount); !q.isRefusing {
+	if q.isRefusing = !isShort && now-t.queuedAt >= MaxWait && (q.isRefusing || q.slotQueuedCount > maxUnrefusedCount); !q.isRefusing {
 		return nil, false
 	}
 	return q.startFirst(t.tag), true

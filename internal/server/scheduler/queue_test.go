@@ -166,6 +166,15 @@ func TestOverloadKeepsTheGoodputAndSparesOtherSlots(t *testing.T) {
 	}
 }
 
+// A leaderboard gets one turn in a round of all players, far less than its share of the requests.
+func TestSharedKeyWaitsHalfTheLimitWhileTheQueueIsShort(t *testing.T) {
+	players := &pool{connectionCount: 1000, thinkTime: time.Millisecond, chooseClass: chooseSlots(0, 1)}
+	shared := &pool{connectionCount: 100, thinkTime: time.Millisecond, chooseClass: func(*rand.Rand) Class { return Class{0, 1 << 40} }}
+	simulateLoad(t, 1, players, shared)
+	require.Zero(t, shared.refusedCount)
+	require.Less(t, shared.getPercentile(100), MaxWait/2+10*time.Millisecond)
+}
+
 func TestBlockedRequestsLeaveRoomForOthers(t *testing.T) {
 	for name, classes := range map[string][2]func(*rand.Rand) Class{
 		"one tag":   {func(*rand.Rand) Class { return Class{0, 1 << 40} }, chooseSlots(0, 1)},
@@ -210,8 +219,8 @@ func TestRandomOperationsKeepOrderAndLoseNoTicket(t *testing.T) {
 					require.Zero(t, q.getQueuedCount(), "seed %d: nothing runs, and no ticket may start", seed)
 				}
 			case choice < 8:
-				if ticket, _ := q.takeExpired(now, random.IntN(4) == 0); ticket != nil {
-					require.True(t, ticket.class.hasSlot() && now-ticket.queuedAt >= MaxWait, "seed %d", seed)
+				if ticket, isRefused := q.takeExpired(now, random.IntN(4) == 0); ticket != nil {
+					require.True(t, ticket.class.hasSlot() && (!isRefused || now-ticket.queuedAt >= MaxWait), "seed %d", seed)
 					startTicket(ticket)
 				}
 			case len(started) > 0:
