@@ -23,6 +23,8 @@ const (
 	// settleTime lets a queue that the transfers have caused drain at MinRate. It is also the
 	// time for which commands must meet a lower level before that applies again.
 	settleTime = time.Second
+	// nearMinRate is what MinRate grows to in settleTime, so stalls that recur within it count as one.
+	nearMinRate = MinRate * 3 / 2
 	// levelTimeout repeats the test at MinRate, because the transfers may have become the cause.
 	levelTimeout = 20 * time.Second
 	// rateWindow is the time over which the achieved rate is averaged.
@@ -50,7 +52,7 @@ type Pacer struct {
 	rate, achievedRate float64
 	// level selects the threshold of Counts.Slow.
 	level int
-	// aboveMinimumAt is when the rate last exceeded MinRate, and levelNeededAt when commands last missed level-1.
+	// aboveMinimumAt is when the rate last exceeded nearMinRate, and levelNeededAt when commands last missed level-1.
 	aboveMinimumAt, levelNeededAt time.Time
 	// servedAt is the last sample with commands. One without any may also be a stall.
 	servedAt       time.Time
@@ -105,7 +107,7 @@ func (p *Pacer) adjustRate(now time.Time, counts Counts) {
 	isMissed := func(level int) bool {
 		return float64(counts.Slow[level]-previous.Slow[level]) > toleratedSlowFraction*float64(counts.Total-previous.Total)
 	}
-	if p.rate > MinRate {
+	if p.rate > nearMinRate {
 		p.aboveMinimumAt = now
 	}
 	switch {

@@ -119,6 +119,17 @@ func TestShortStallCostsLittleRate(t *testing.T) {
 	require.Greater(t, totalRate/stallCount, 0.9*node.linkRate)
 }
 
+func TestFrequentStallsOfAnotherCauseDoNotHoldTheRateAtItsMinimum(t *testing.T) {
+	node, totalRate := newSimulatedNode(1000e6, 300e6, time.Millisecond), 0.0
+	const stallCount = 120
+	for range stallCount {
+		node.meter.ObserveLatency(commandsPerSecond/50, DefaultObjective*3/2)
+		rate, _ := node.run(5*Interval, 1)
+		totalRate += rate
+	}
+	require.Greater(t, totalRate/stallCount, 0.5*node.linkRate)
+}
+
 func TestNextTransferOfAPlanStartsAtTheReducedRate(t *testing.T) {
 	node := newSimulatedNode(50e6, 1000e6, time.Millisecond)
 	node.run(20*time.Second, 1)
