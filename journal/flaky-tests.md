@@ -90,3 +90,9 @@ free, which failed two runs after the build cache had filled the disk.
 
 The old bound of the incremental backup fails every time: it has 52 bytes of data and an index of 169,440, which is 1/69 of the
 compressed full backup. The test now bounds the copied data to 1,000 bytes, and the total to 1/100 of the uncompressed records.
+
+## A transfer directly after the start
+
+`TestRedirectAfterFailoverMeansNotExecuted` failed once under `-race`: its redirect named the old leader. A new group commits the cluster version as a membership entry, and Raft
+lets no replica campaign before it has applied that. The test's transfer arrived first, was repeated after a tick of 700 ms, and so outlasted the hold of 450 ms, after which that redirect is correct.
+The server's test harness now waits for that entry on every replica. The assertions are unchanged, and 480 runs on eight overloaded cores passed.

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -131,6 +132,13 @@ func startReplicas(t testing.TB, config Config, replicaCount, tickFactor int) *t
 	}
 	for _, start := range starts {
 		start()
+	}
+	// A replica ignores a leadership transfer until it has applied the entry of the cluster version.
+	versionIndex := s.findLeader().shard.Store().GetAppliedIndex()
+	for _, node := range s.nodes {
+		waitUntil(t, "the replica has applied the cluster version", func() bool {
+			return node.shard.HasClusterVersion(clusterversion.Latest) && node.shard.Store().GetAppliedIndex() >= versionIndex
+		})
 	}
 	return s
 }
