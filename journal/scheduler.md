@@ -68,12 +68,27 @@ On a machine with a load average above 100, two loopback runs had single answers
 
 With 20,000 open files a node accepts 17,500 clients, so 19,000 were not run.
 
+### The final build
+
+b369a61 on the separate machines, three runs of each row. A closed loop of uniform access gave 23,324 ops/s before them. No run had an election or a wrong answer, and the leader's peak was 428 MiB.
+
+| Connections, offered | Goodput, ops/s | Refusals a second | Slowest answer or refusal, ms | Other slots' p99, ms | Recovery, s |
+| --- | --- | --- | --- | --- | --- |
+| 256, 40,000 | 21,392; 22,172; 21,364 | 0 | 78; 68; 136 | 29; 26; 36 | 0 |
+| 2,000, 40,000 | 25,311; 21,725; 21,386 | 0 | 655; 594; 623 | 71; 67; 56 | 0 to 0.25 |
+| 10,000, 40,000 | 17,961; 18,920; 20,745 | 11,000 to 12,700 | 856; 1,090; 889 | 84; 136; 209 | 1.0 to 1.25 |
+| 17,000, 150,000 | 15,876; 18,745; 18,794 | 22,600 to 26,200 | 4,014; 2,441; 2,441 | 442; 766; 643 | 1.75 to 2.75 |
+
+The goodput is above the capacity at a p99 of 50 ms (15,000) in every run, and at 74 to 118% of that from 256 connections. **The bounds of 500 ms, 100 ms and 1 s are missed from 10,000 connections on, and the first from 2,000.**
+With 2,000 the slowest answers are probably operations on shared keys; I did not trace them.
+
 ## What each further change gained
 
 | Change | Result |
 | --- | --- |
 | A queue younger than 2 ms stays unsorted (0d7b5ab) | Sorting had cost cached GET 13% (medians 135k against 162k for e6dd6b0). Five alternating runs: 145k before, 171k after, 158k for e6dd6b0; SET 107k, 103k, 107k. |
 | Waking a worker only for 50 µs of queued work, and polling before it parks (be0a0b4) | 0 to 4%, within the noise. Removed. |
+| A delayed request runs after 200 ms instead of 400 (b369a61) | A leaderboard gets one turn in a round of all players. With 2,000 connections, refusals fell from 400 to 700 a run to none, and the slowest answer from 872, 885 and 889 ms to 594 to 655. The runs did not alternate. |
 | Sampling the slow log while the queue is long | It took 4.8% of an overloaded leader's machine, because every request is slow then. Not timed by itself. |
 | One turn after every eight refusals, so that a wave of them does not delay other slots | In the simulation the slowest refusal rose from under 450 to 497 ms. Not kept. |
 
@@ -97,6 +112,44 @@ That includes the removal of preloading, which took 3 to 4% of the leader's CPU 
 A single connection that pipelines uncached keys now reads them one at a time.
 
 I had expected the fixed cost of a request to be 39% of the leader's time. On these machines its receive, send and scheduling were 6.4% of the machine at 13,000 ops/s, beside 10% for the tunnel, so workers could not save much.
+
+## The whole round against e6dd6b0
+
+c015556, e6dd6b0 and Redis 8.8 (three I/O threads, in memory) stayed up on the same three machines and took turns: go-redis, shape `hash`, 10 s after 6 s of warm-up. Each cell is the p99 in ms of three runs.
+
+| ops/s, connections | c015556 | e6dd6b0 | Redis |
+| --- | --- | --- | --- |
+| 12,000, 256 | 24; 25; 27 | 18; 18; 26 | |
+| 15,000, 256 | 24; 60; 22 | 30; 29; 70 | |
+| 18,000, 256 | 688; 239; 115 | 1,098; 214; 42 | 21; 15; 13 |
+| 21,000, 1,024 | 111; 103; 214 | 1,475; 1,458; 3,080 | |
+| 25,000, 1,024 | | | 31; 29; 18 |
+
+**At a p99 of 50 ms both builds hold 15,000 ops/s here, so the target of 25,000 is missed and the round gained nothing by that measure.** A pool of 256 is bound by latency: it completes 256 requests in each 11 to 14 ms, of which two
+round trips through the tunnel are half, while a fifth or more of the leader is idle. With 1,024 connections the CPU is the limit. Closed loops of 30 s gave 16,463, 20,702 and 19,508 ops/s for b369a61 against 17,443, 15,810 and 17,556, at 158 to 180 µs against 196 to 213.
+The new build's store had taken several times more writes since its load. Its saturated machine spends 17% on the tunnel, 16% on misses, 10% on client sockets and 6% on logins, and is 12% idle; [storage-cpu.md](storage-cpu.md) has the floor.
+
+Cached keys, with three replicas on four cores of one machine, five alternating runs of 1.5 s, in thousands a second. A second machine at half that speed agreed within 10%.
+
+| | b369a61 | e6dd6b0 |
+| --- | --- | --- |
+| GET; at pipeline 16 | 168 (151-184); 1,244 (1,098-1,355) | 170 (161-185); 1,276 (1,155-1,388) |
+| SET; at pipeline 16 | 92 (90-115); 463 (389-568) | 102 (92-118); 509 (418-533) |
+| Purchase | 74 (67-91) | 80 (65-96) |
+| SET on one slot at pipeline 16 | 205 (188-240) | 188 (161-201) |
+
+The medians of cached writes are 8 to 10% lower, within overlapping ranges. Other alternating checks, three runs each unless noted:
+
+| | This round | e6dd6b0 |
+| --- | --- | --- |
+| p50 at 6,250 ops/s of small keys, separate machines, four runs | 4.6, 5.2, 7.9, 9.0 ms | 4.7, 5.3, 9.5, 4.9 |
+| p99.9 while 15,000 clients refresh; the slower machine | 20, 37, 29; 59, 153, 42 ms | 34, 65, 30; 72, 41, 27 |
+| Longest write at 80,000 writes/s to a moving slot; the slower machine | 14, 16, 17; **1,851, 979**, 109 ms | 36, 21, not recorded; 20, 107, 74 |
+| A move throttled to 20,000 keys/s under 2,000 connections at pipeline 16; the slower machine | 35, 37, **53**; 25, 25, 25 s | 33, 32, 33; 25, 21, 23 |
+| 30 moves of 20 MB: mean time, longest write | 0.56 to 0.58 s, 24 to 30 ms | 0.57 to 0.61 s, 22 to 41 ms |
+| Idle resident size | 38 MiB | 37 to 41 |
+
+The two bold writes are backlogs at about three quarters of that machine's closed-loop rate, directly after the routing storm. They are not explained, and neither is the slower throttled move.
 
 ## What is still a mechanism of its own
 

@@ -36,6 +36,8 @@ at all times. So any command, a failover or a migration may come between two ste
 | Load, s | 108.6, 115.8, 111.0 | 38.1, 37.9, 36.3 |
 | `ZRANK` p50 in the 3 s that begin 2 s after it, at 1,000 operations a second on the set, ms | 4.8, 9.8, 5.5 | **377, 485, 37** |
 
+On two machines, 2 million members loaded in scattered order while leaders were killed 10 times and the slot moved 9 times in all. Every member, and 4,000 ranks, were then right on each (38b73af).
+
 ## What runs cost
 
 A query searches every run, and there are about 35 at the end of this load. So only a set that gets over 10,000 scattered members a second in batches has any. Ordinary inserts at that rate hold its lock for a
