@@ -12,7 +12,7 @@ const (
 	// maxUnrefusedCount requests may wait for any time. So few wait long only for a stalled disk or for
 	// a long command, and a refusal would relieve neither.
 	maxUnrefusedCount = 256
-	// maxStartedPerTag leaves most workers to other tags.
+	// maxStartedPerTag leaves most workers to other tags once the queue is sorted.
 	maxStartedPerTag = 16
 	// maxUnsortedWait is how long requests may wait in the order of their arrival, which costs less CPU time.
 	maxUnsortedWait = 2 * time.Millisecond
@@ -48,12 +48,12 @@ type Ticket struct {
 	next, older, newer *Ticket
 }
 
-// flow is the requests of a tag, of a slot, or of all slots. Only that of a tag has tickets, and only
-// the others have children.
+// flow is the requests of a tag, of a slot, or of all slots. That of a tag has tickets, and the others
+// have children. queue.unsorted is a flow outside that tree.
 type flow struct {
 	key    flowKey
 	parent *flow
-	// startedCount counts the requests that have been taken and not finished.
+	// startedCount counts the unfinished requests that were taken from the flow, or joined it at Turn.Suspend.
 	startedCount, queuedCount int
 	first, last               *Ticket
 
@@ -107,7 +107,7 @@ type queue struct {
 	flows           map[flowKey]*flow
 	unusedFlows     []*flow
 	oldest, newest  *Ticket
-	// unsorted has tickets only while the flows have none. A request that starts from it joins them if it waits.
+	// unsorted has tickets only while the flows have none. A request that starts from it joins them at Turn.Suspend.
 	unsorted flow
 	// The counts of slots omit the classes without one.
 	slotQueuedCount, slotStartedCount int
@@ -331,7 +331,7 @@ func (q *queue) deleteIfUnused(f *flow) {
 	}
 }
 
-// hasQueued reports whether a request of slot id waits.
+// hasQueued reports whether a sorted request of slot id waits.
 func (q *queue) hasQueued(id slot.ID) bool {
 	f := q.flows[flowKey{slot: uint32(id)}]
 	return f != nil && f.queuedCount > 0

@@ -220,7 +220,7 @@ func TestRandomOperationsKeepOrderAndLoseNoTicket(t *testing.T) {
 				}
 			case choice < 8:
 				if ticket, isRefused := q.takeExpired(now, random.IntN(4) == 0); ticket != nil {
-					require.True(t, ticket.class.hasSlot() && (!isRefused || now-ticket.queuedAt >= MaxWait), "seed %d", seed)
+					require.True(t, ticket.class.hasSlot() && now-ticket.queuedAt >= MaxWait/2 && (!isRefused || now-ticket.queuedAt >= MaxWait), "seed %d", seed)
 					startTicket(ticket)
 				}
 			case len(started) > 0:

@@ -34,7 +34,7 @@ type Task interface {
 
 // Config configures a Scheduler.
 type Config struct {
-	// MaxStartedCount bounds the requests that run, or wait for a lock or a cutover.
+	// MaxStartedCount bounds the requests that wait for a lock or a cutover, with those that run from a sorted queue.
 	MaxStartedCount int
 	// Poll adds the tasks that have input, without blocking. Several workers may call it at once.
 	Poll func()
@@ -240,7 +240,7 @@ func (t *Turn) ShouldEnd(duration time.Duration) bool {
 }
 
 // Suspend precedes a wait for another request or for a quorum, and work that is long. Another worker takes
-// over, and the request still counts as started.
+// over, and the request counts as started until it ends.
 func (t *Turn) Suspend() {
 	if t == nil || t.isSuspended {
 		return
