@@ -47,6 +47,20 @@ The next step is the third row: both followers for each concurrent move, without
 
 My first attempt used go-redis with a goroutine for each operation. Once its backlog had grown, the client used all of its 8 cores and sent 3,000 ops/s, so the server saw no queue. That run measures only the client.
 
+## Three times the mean load
+
+The large shard and one empty shard, with `--surge 3 --surge-rebalance-after 8s`. At e6dd6b0 a write took 25 s.
+
+| Commit | The hot shard's leader | Longest write, ms | p99, ms |
+| --- | --- | --- | --- |
+| 4d743ce, five successive runs of 38 s | placed on a machine that had no steal time | 87, 138, 92, 140, 185 | 21 to 31 |
+| efbf488, one run of 45 s just before | on a machine with 8 to 12% steal time | **803** | 317 |
+
+No operation failed or was refused. The five runs pass because the shard's capacity now exceeds 18,750 ops/s, not because of the plan: it had moved four to seven of its ten slots when the traffic ended, at 4 to 7 s a slot.
+In the failed run the p99 was 530 ms before the plan began, and still about 200 after seven slots had moved. That was not traced.
+
+Moving leadership away from a busy machine as a first step was **not built or compared.** With one node on each machine, the successor gets the same load. The two rows suggest that it would help against a slow machine.
+
 ## The two stalls below capacity
 
 **The 809 ms, when the migrations reported at most 241, was most likely the client's pool.** 256 connections carry 12,500 ops/s only while the mean latency is below 20 ms. Above that, operations wait in the client,
@@ -62,5 +76,5 @@ paces urgent transfers by the ordinary objective, a transfer starts below the li
 | ext4 with a journal | 9.7 | 9.1, 5.6 | 6.5 |
 | ext4 with `discard` and no journal | 3.1 | 7.3, 11.9 | 7.2 |
 
-In the seconds after more than 100 moves of the large shard, while the source's replicas deleted 1 to 4 GB, the longest write took 124 ms. That leaves the other observation of that run, that two of the three replicas were losing time to their hosts, so that no quorum
+In the seconds after more than 100 moves of the large shard, while the source's replicas deleted 1 to 4 GB, the longest write took 124 ms, and 243 with a leader that had 15% of steal time. That leaves the other observation of that run, that two of the three replicas were losing time to their hosts, so that no quorum
 was free of it. Here a leader with 17% of steal time had a p50 of 14 to 23 ms instead of 6 to 11. This is a finding by exclusion: the stall did not recur.

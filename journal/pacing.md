@@ -35,7 +35,7 @@ The last row shows that some pacing is needed.
 ## The rule
 
 Transfers run unlimited while 99% of the commands meet a fixed objective, and otherwise slow down. If a second at the lowest rate does not help, they accept
-twice and then four times the objective. The pacer went from 30 constants to 16, and has no baseline, histogram, background goroutine or urgent mode (22028e3, a310ef7).
+twice and then four times the objective. The pacer went from 30 constants to 17, and has no baseline, histogram, background goroutine or urgent mode (22028e3, a310ef7).
 
 | Question | Decision |
 | --- | --- |
