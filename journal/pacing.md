@@ -9,7 +9,7 @@ were the pacer and the destination's compactions.
 
 Six virtual machines of 4 cores with one node each, and one of 8 for the client and the controller. `--memory 2GiB` within 3.5 GB, page
 cache included. Shard 0 has 20 full-size slots of hashes (14.6 GB, 10.5 GB stored), and all of them get 6,250 ops/s, uniformly.
-"Away" moves slots to the empty shard 1, and "back" moves them into the busy shard 0. Rates are of player data, which is 1.39 times the stored bytes.
+"Away" moves slots to the empty shard 1, and "back" moves them into the busy shard 0. Rates are of player data, which is 1.3 to 1.4 times the stored bytes.
 
 **These machines are noisy.** Their network is a tunnel that takes 0.9 of a receiver's cores at 200 MB/s. For minutes at a time one or two of them lost 15 to 49%
 of their time to the host, and a move without traffic varied between 228 and 346 MB/s. Variants therefore took turns within one run, two moves each, through a throwaway patch.
@@ -106,6 +106,31 @@ Not kept, since neither showed a gain:
 | The sender feeds the leader itself, so that no table shares a link with the followers' acknowledgements | 118 against 121 MB/s and 94 against 80 ms, in 8 moves each. |
 
 One slow table kept later ones from starting, because at most three times the concurrency could wait for their commit. That limit is now five times; its gain was not measured by itself.
+
+## Ten successive moves
+
+Four slots (2.9 GB, 2.3 GB stored) move away and back five times, under go-redis with 256 connections. Leaders were placed by hand.
+
+| | Without traffic | Under traffic, MB/s | Slowest, of the rate without traffic | Worst p99.9 during or after; longest write, ms |
+| --- | --- | --- | --- | --- |
+| 4d743ce, away | 245 | 283, 259, 186, 236, 234 | 76% | 38; 71 |
+| 4d743ce, back | 198 | 158, 218, 184, 253, 230 | 80% | 41; 47 |
+| efbf488, away | 245, 263 | 270, 215, 281, 245, 242 | 85% | 154; 240 |
+| efbf488, back | 203, 222 | 235, 122, 112, 95, 105 | **45%** | 95; 243 |
+
+**The target is met in the last run and missed in the one before it.** In that one the busy leader lost 8 to 15% of its time to the host from the fourth move on, and its p99 was 30 to 59 ms even between moves. It exposed a fault: one interval
+without a slow command restarted the second at the lowest rate, so recurring stalls were never recognized as another cause. In the simulation that gave 42 of 300 MB/s, and over 150 with the fix (4d743ce). The last run had a leader that was chosen for
+its lack of steal time, so it does not show the fix's gain. Its rate without traffic is one move in each direction, and three of the moves back were faster than that.
+
+Just after it, plain TCP along the six chains carried 209 MB/s away and 318 back. The medians were 184 and 170 MB/s of tables, or 88% and 53%. The way back is not bound by the pacer alone, since it was no faster without traffic; that was not traced.
+
+| Other settings, one run each | Result |
+| --- | --- |
+| All disks capped at 3,000 operations a second; 2,000 ops/s; two slots; an objective of 50 ms | Away at 257 and 229 MB/s and back at 235 and 209, against 226 and 270 without traffic. The p99.9 was 23 ms away and **96** back. |
+| A follower of the busy shard is rebuilt while three moves run, the last under traffic (b061606) | 10.7 GB in 103 s. The move under traffic had one sender, and ran at 107 MB/s with a p99.9 of 92 ms. |
+| A follower of shard 1 has just been killed (4d743ce) | **97** MB/s into that shard and 166 out of it, with a p99.9 of 17 and 32 ms. The clients were far from the objective; what limited the first move was not traced. |
+
+Not measured with this pacer: Redis beside it, several busy nodes on one machine, backups, and the large sorted set.
 
 ## Progress
 
