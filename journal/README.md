@@ -121,5 +121,6 @@ the [design pages](../docs/design/README.md) describe today's.
 - [full-size-run](full-size-run.md): Sizing and running 240 shards on separate machines.
 - [baseline](baseline.md): The figures of the first complete version.
 - [final-comparison](final-comparison.md): The comparison of 65da509 with the baseline and the peers.
+- [figures-of-0.2.0](figures-of-0.2.0.md): The manual's figures at e6dd6b0, with their conditions.
 - [figures-by-commit](figures-by-commit.md): Earlier figures, each with its commit.
 - [removed-optimizations](removed-optimizations.md): Optimizations that showed no gain, and where their code is.

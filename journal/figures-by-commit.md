@@ -8,7 +8,7 @@ later figures with players of 300 KB.
 
 ## After the redesign: 358dab3
 
-**Full size.** The three runs beside Redis in [the manual](../docs/performance.md#data-larger-than-memory) used
+**Full size.** The three runs beside Redis in [the manual](figures-of-0.2.0.md#data-larger-than-memory) used
 `slotkv bench --workload full-size --reuse --cutovers 2 --skip-read-back`, on data that earlier builds had loaded and moved. No operation failed,
 no answer was wrong, and all 9,838 records were read back at the end. Shard 1's leader lost up to 28, 26 and 6% of its CPU time to its host
 in intervals of 10 s. In the first two runs p50 was 17 to 31 ms while it owned the players, and 6 to 7 ms otherwise. Redis's primary had the same

@@ -72,7 +72,7 @@ the assistant carried 33 to 57%. It helps only while it has no snapshot of its o
 
 ## Beside Redis
 
-19561f5 and Redis 8.8 alternated three times, with two moves each; [the manual](../docs/performance.md#data-larger-than-memory) has the latencies.
+19561f5 and Redis 8.8 alternated three times, with two moves each; [the manual](figures-of-0.2.0.md#data-larger-than-memory) has the latencies.
 slotkv moved 267, 266, 171, 114, 258 and 240 MB/s, and Redis 67, 88, 69, 89, 70 and 90. That is **3.2 times at the median, not 4**. The p99.9 during and
 after a move was at most 1.2 times that before it. The four fast moves took 11 to 12 s, of which 9.4 to 10.5 were the snapshot: about 260 MB/s of tables, where plain TCP had reached 259 and
 341. The rest is the change stream and the last warming. Four times Redis would need 9.2 s in all, and the slower direction's links need 9.8.
