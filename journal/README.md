@@ -110,6 +110,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [promise-check](promise-check.md): An independent check of the guarantees, written from the manual.
 - [promise-check-after-redesign](promise-check-after-redesign.md): The check repeated with many tags and data larger than memory.
 - [promise-check-of-staging](promise-check-of-staging.md): The check of large and forwarded transactions.
+- [promise-check-of-scheduler](promise-check-of-scheduler.md): The check under overload, follower reads and power losses on separate machines.
 - [directed-fault-check](directed-fault-check.md): An independent check of the fixes for the faults of 94888bb.
 - [check-of-directed-faults](check-of-directed-faults.md): The same for the faults of e6dd6b0.
 
