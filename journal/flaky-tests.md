@@ -96,3 +96,8 @@ compressed full backup. The test now bounds the copied data to 1,000 bytes, and 
 `TestRedirectAfterFailoverMeansNotExecuted` failed once under `-race`: its redirect named the old leader. A new group commits the cluster version as a membership entry, and Raft
 lets no replica campaign before it has applied that. The test's transfer arrived first, was repeated after a tick of 700 ms, and so outlasted the hold of 450 ms, after which that redirect is correct.
 The server's test harness now waits for that entry on every replica. The assertions are unchanged, and 480 runs on eight overloaded cores passed.
+
+## A forced recovery during a slow election
+
+`TestForceRecoveryIsRefusedDuringAnElection` failed once under `-race` on an overloaded machine. **It is not fixed, and its output was not kept.** It did not fail in 185 runs of 24 processes on eight cores.
+The likely cause is in the product: `ForceRecovery` gives an intact quorum 3 s (`electionWait`) to elect a leader, and then proceeds. So an election that takes longer does not refuse it. That rule is unchanged since e6dd6b0.
