@@ -41,7 +41,7 @@ func (fs compactionFS) Open(name string, options ...vfs.OpenOption) (vfs.File, e
 	if err != nil {
 		return nil, err
 	}
-	return fs.disk.device.WrapFile(exciseGuardedFile{file, fs.disk})
+	return fs.disk.device.WrapFile(exciseGuardedFile{file, fs.disk, name})
 }
 
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }

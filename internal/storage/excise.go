@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,11 +36,16 @@ func (d *disk) tryExcise(slots slot.Set) (isExcised bool, err error) {
 type exciseGuardedFile struct {
 	vfs.File
 	disk *disk
+	path string
 }
 
 func (f exciseGuardedFile) ReadAt(data []byte, offset int64) (int, error) {
 	count, err := f.File.ReadAt(data, offset)
-	if err != nil && !errors.Is(err, io.EOF) && f.disk.exciseCount.Load() > 0 {
+	if errors.Is(err, io.EOF) {
+		// Every read of a table lies within the size that the table was written with.
+		err = fmt.Errorf("%w: table %s ends before offset %d", ErrCorruption, f.path, offset+int64(len(data)))
+	}
+	if err != nil && f.disk.exciseCount.Load() > 0 {
 		f.disk.check("excise slots", err)
 	}
 	return count, err

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"io"
 	"io/fs"
 	"sync/atomic"
 	"syscall"
@@ -19,15 +20,16 @@ func TestExciseStopsAtABlockThatItCannotRead(t *testing.T) {
 	for number := range 3 * keyCount {
 		entries = append(entries, AppendPut(nil, slot.ID(number/keyCount), makeNumberedKey(number), makeNumberedValue(number, 100)))
 	}
-	for name, isReadError := range map[string]bool{"read error": true, "flipped bits": false} {
+	for name, readError := range map[string]error{"read error": &fs.PathError{Op: "read", Err: syscall.EIO}, "short read": io.EOF, "flipped bits": nil} {
 		t.Run(name, func(t *testing.T) {
+			isReadError := readError != nil
 			files := createReplica(t, entries)
 			path, size := findLargestFile(t, files, ".sst")
 			dataBytes := size * 3 / 4
 			var isFailing atomic.Bool
 			result := make(chan error, 1)
 			// The store stays open, like that of a process that has exited.
-			store, err := Open(Options{Directory: testDirectory, OnFatal: func(err error) { result <- err; select {} }, FS: failReads(files, path, dataBytes, &isFailing)})
+			store, err := Open(Options{Directory: testDirectory, OnFatal: func(err error) { result <- err; select {} }, FS: failReadsWith(readError, files, path, dataBytes, &isFailing)})
 			require.NoError(t, err)
 			isFailing.Store(isReadError)
 			for offset := int64(0); offset < dataBytes && !isReadError; offset += 256 {
@@ -43,9 +45,13 @@ func TestExciseStopsAtABlockThatItCannotRead(t *testing.T) {
 }
 
 func failReads(files vfs.FS, path string, endOffset int64, isFailing *atomic.Bool) vfs.FS {
+	return failReadsWith(&fs.PathError{Op: "read", Path: path, Err: syscall.EIO}, files, path, endOffset, isFailing)
+}
+
+func failReadsWith(readError error, files vfs.FS, path string, endOffset int64, isFailing *atomic.Bool) vfs.FS {
 	return errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if isFailing.Load() && operation.Kind == errorfs.OpFileReadAt && operation.Path == path && operation.Offset < endOffset {
-			return &fs.PathError{Op: "read", Path: path, Err: syscall.EIO}
+			return readError
 		}
 		return nil
 	}))
