@@ -2,7 +2,10 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -171,27 +174,65 @@ func (x *execution) StoreEvictableScript(sha string, body []byte) error {
 func (c *scriptCache) evictScripts(txn *storage.Txn, addedBytes int) {
 	// The periodic scan finds the scripts that imports have added.
 	if c.insertionCount.Load()%maxEvictableScriptCount == 0 {
-		c.evictableBytes = measureScripts(txn, encodeEvictableKey(""), nil)
+		c.scanEvictableScripts(txn)
 	}
-	for len(c.evictableBytes) > 0 {
-		totalBytes, oldestSHA, oldestUse := addedBytes, "", c.insertionCount.Load()+1
-		for sha, byteCount := range c.evictableBytes {
-			totalBytes += byteCount
-			lastUse := int64(-1)
-			if entry := c.findEntry(sha); entry != nil && !entry.isPermanent {
-				lastUse = entry.lastUse.Load()
-			}
-			if lastUse < oldestUse {
-				oldestSHA, oldestUse = sha, lastUse
-			}
+	type candidate struct {
+		sha     string
+		lastUse int64
+	}
+	candidates, totalBytes := make([]candidate, 0, len(c.evictableBytes)), addedBytes
+	for sha, byteCount := range c.evictableBytes {
+		totalBytes += byteCount
+		lastUse := int64(-1)
+		if entry := c.findEntry(sha); entry != nil && !entry.isPermanent {
+			lastUse = entry.lastUse.Load()
 		}
+		candidates = append(candidates, candidate{sha, lastUse})
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.lastUse, b.lastUse) })
+	for _, oldest := range candidates {
 		if len(c.evictableBytes) < maxEvictableScriptCount && totalBytes <= maxEvictableScriptBytes {
 			return
 		}
-		txn.Delete(encodeEvictableKey(oldestSHA))
-		delete(c.evictableBytes, oldestSHA)
-		c.entries.Delete(oldestSHA)
+		txn.Delete(encodeEvictableKey(oldest.sha))
+		totalBytes -= c.evictableBytes[oldest.sha]
+		delete(c.evictableBytes, oldest.sha)
+		c.entries.Delete(oldest.sha)
 	}
+}
+
+// scanEvictableScripts sets evictableBytes. An import adds every script that its source ran meanwhile, so
+// the scan ends at the limits, and deletes the unused scripts after that point without reading them.
+func (c *scriptCache) scanEvictableScripts(txn *storage.Txn) {
+	c.evictableBytes = map[string]int{}
+	var firstExcessSHA string
+	totalBytes := 0
+	for sha, byteCount := range measureScripts(txn, encodeEvictableKey(""), nil) {
+		if len(c.evictableBytes) == maxEvictableScriptCount || totalBytes > maxEvictableScriptBytes {
+			firstExcessSHA = sha
+			break
+		}
+		c.evictableBytes[sha], totalBytes = byteCount, totalBytes+byteCount
+	}
+	if firstExcessSHA == "" {
+		return
+	}
+	var usedSHAs []string
+	for key, value := range c.entries.Range {
+		if sha, entry := key.(string), value.(*cachedScript); !entry.isPermanent && sha >= firstExcessSHA {
+			usedSHAs = append(usedSHAs, sha)
+			c.evictableBytes[sha] = len(sha) + len(entry.body)
+		}
+	}
+	slices.Sort(usedSHAs)
+	lowerSHA := firstExcessSHA
+	for _, sha := range usedSHAs {
+		if lowerSHA < sha {
+			txn.DeleteRange(encodeEvictableKey(lowerSHA), encodeEvictableKey(sha))
+		}
+		lowerSHA = sha + "\x00"
+	}
+	txn.DeleteRange(encodeEvictableKey(lowerSHA), nil)
 }
 
 // FlushScripts implements command.Host.
@@ -222,15 +263,16 @@ func (l *Leader) RestoreScripts(puts storage.Effects) (CommitFuture, error) {
 	return l.committer.addRead(), err
 }
 
-// measureScripts maps each SHA-1 in a range of keys to its size with that of its script. A key in
+// measureScripts yields each SHA-1 in a range of keys, and its size with that of its script. A key in
 // the range is a SHA-1 after prefix.
-func measureScripts(reader storage.Reader, prefix, upper []byte) map[string]int {
-	byteCounts := map[string]int{}
-	iterator := reader.NewIterator(prefix, upper)
-	defer iterator.Close()
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		sha := string(iterator.Key()[len(prefix):])
-		byteCounts[sha] = len(sha) + len(iterator.Value())
+func measureScripts(reader storage.Reader, prefix, upper []byte) iter.Seq2[string, int] {
+	return func(yield func(string, int) bool) {
+		iterator := reader.NewIterator(prefix, upper)
+		defer iterator.Close()
+		for iterator.First(); iterator.Valid(); iterator.Next() {
+			if sha := string(iterator.Key()[len(prefix):]); !yield(sha, len(sha)+len(iterator.Value())) {
+				return
+			}
+		}
 	}
-	return byteCounts
 }
