@@ -11,7 +11,10 @@ func newControllerCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "controller",
 		Short: "Run one member of the controller group",
-		RunE:  func(cmd *cobra.Command, _ []string) error { return node.RunController(cmd.Context(), config) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			defer config.FlushLog()
+			return node.RunController(cmd.Context(), config)
+		},
 	}
 	bindProcessFlags(cmd, &config.ProcessConfig)
 	flags := cmd.Flags()

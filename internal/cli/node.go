@@ -22,6 +22,7 @@ func newNodeCommand() *cobra.Command {
 				config.Shard = &shardID
 			}
 			config.MemoryLimitBytes, _ = memlimit.FromCgroup() // Without a limit or a cgroup, it returns 0 and an error.
+			defer config.FlushLog()
 			return node.Run(cmd.Context(), config)
 		},
 	}

@@ -3,12 +3,19 @@ package cli
 import (
 	"fmt"
 	"log/slog"
+	"os/signal"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/slotkv/slotkv/internal/base/logqueue"
 	"github.com/slotkv/slotkv/internal/node"
 )
+
+// logFlushTimeout bounds the wait for the reader of the log before the process ends.
+const logFlushTimeout = time.Second
 
 // bindProcessFlags adds the flags that `node` and `controller` share, and makes all flags of cmd
 // settable from the environment and a config file.
@@ -37,10 +44,16 @@ func bindProcessFlags(cmd *cobra.Command, config *node.ProcessConfig) {
 		if err := loadConfiguration(flags); err != nil {
 			return err
 		}
-		options := &slog.HandlerOptions{Level: logLevel}
-		if config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options)); isJSONLog {
-			config.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+		// The process outlives the reader of its log, and does not wait for it.
+		signal.Ignore(syscall.SIGPIPE)
+		queue, options := logqueue.NewWriter(), &slog.HandlerOptions{Level: logLevel}
+		if config.Logger = slog.New(slog.NewTextHandler(queue, options)); isJSONLog {
+			config.Logger = slog.New(slog.NewJSONHandler(queue, options))
 		}
+		config.FlushLog = func() { queue.Flush(logFlushTimeout) }
+		go queue.Run(cmd.ErrOrStderr(), func(lineCount int64) {
+			config.Logger.Error("dropped log lines, because standard error was not read", "line_count", lineCount)
+		})
 		return nil
 	}
 }

@@ -34,6 +34,8 @@ type ProcessConfig struct {
 	Controllers []string
 	Credentials auth.ServerOptions
 	Logger      *slog.Logger
+	// FlushLog waits for the lines that Logger has queued. It is nil if Logger queues none.
+	FlushLog func()
 }
 
 // process holds the resources that nodes and controllers share.
@@ -127,8 +129,16 @@ func (p *process) servePeers() error { return p.endpoint.Serve(p.peerListener) }
 // exitOnFault ends the process at once, because state that failed to reach the disk must not be
 // served or acknowledged. The next start repairs the replica from its peers.
 func (p *process) exitOnFault(err error) {
-	p.config.Logger.Error("stopping after a storage fault", "error", err)
+	p.logFatalError("stopping after a storage fault", err)
 	os.Exit(1)
+}
+
+// logFatalError writes the last line of a process that ends without returning from its main function.
+func (p *process) logFatalError(message string, err error) {
+	p.config.Logger.Error(message, "error", err)
+	if p.config.FlushLog != nil {
+		p.config.FlushLog()
+	}
 }
 
 // restartProcess replaces the program by a new start with the same arguments. It returns only if that fails.

@@ -128,7 +128,7 @@ func (h *shardHost) markForRebuild(reason error) error {
 func (h *shardHost) restartForRebuild(reason error) {
 	err := h.markForRebuild(reason)
 	if err == nil && h.shutdown.Err() == nil {
-		h.config.Logger.Error("restarting after a storage fault", "error", reason)
+		h.logFatalError("restarting after a storage fault", reason)
 		err = restartProcess()
 	}
 	h.process.exitOnFault(errors.Join(reason, err))
