@@ -67,6 +67,7 @@ var mutations = map[string]mutation{
 	"a committed membership is not adopted":   {"recovery_plan.go", "case in.isRunning && !hasLeader &&", "case false &&", "TestVotersLearnOfARemovalFromTheRemovedMember"},
 	"a removed member is released at once":    {"reconfiguration.go", "condition.appliedIndex >= current.Index", "condition.appliedIndex >= 0", "TestReleasedMemberIsNotNeededAfterTheLeaderLosesItsDisk"},
 	"a transfer never times out":              {"transfer.go", "l.transferTicks < transferTimeoutTicks", "true", "TestFailedTransferStartsANewLeaderTerm"},
+	"an uncommitted base counts as applied":   {"stored_state.go", "base.Index > commitIndex {", "false {", "TestLogWithAnUncommittedBaseIsDiscarded"},
 	"a log-only leader serves":                {"leader_term.go", " || n.applier.isLogOnly", "", "TestSimulationWithStoreLoss"},
 	"a log-only leader sends a snapshot":      {"library.go", " || s.node.applier.isLogOnly", "", "TestSimulationWithStoreLoss"},
 	"a log-only leader stays":                 {"log_only.go", "return n.applier.lacksData() &&", "return false &&", "TestLogOnlyReplicaPassesItsLogToALaggingOne"},

@@ -145,6 +145,7 @@ func (l *simulatedLog) truncate(index uint64) {
 	if base, last := l.GetBounds(); index > base.Index && index <= last.Index {
 		count := index - base.Index
 		l.disk.base, l.disk.entries = raftlog.GetPosition(l.disk.entries[count-1]), l.disk.entries[count:]
+		l.disk.state.Commit = max(l.disk.state.Commit, index)
 	}
 }
 

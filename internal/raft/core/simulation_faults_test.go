@@ -134,17 +134,25 @@ func (f *faultInjector) replaceMember(v *server, _ time.Duration) {
 	}
 }
 
-func (f *faultInjector) damageDisk(v *server, duration time.Duration) {
+// beginDiskDamage stops v, or returns false if damage to its disk would exceed the guarantees.
+func (f *faultInjector) beginDiskDamage(v *server) bool {
 	if f.isIntact(f.damagedIndex) {
 		f.damaged, f.hasFormed, f.hasLostStore = nil, true, false
 	}
 	otherCount := len(slices.DeleteFunc(slices.Clone(f.damaged), func(other *server) bool { return other == v }))
 	if !f.hasFormed || otherCount >= len(f.peers)/2 || f.hasLostStore && !f.hasOtherStore(v) {
-		return
+		return false
 	}
 	f.noteDamage(v)
 	if v.kill(0); f.drawChance(60) {
 		v.losePower()
+	}
+	return true
+}
+
+func (f *faultInjector) damageDisk(v *server, duration time.Duration) {
+	if !f.beginDiskDamage(v) {
+		return
 	}
 	kind := f.random.IntN(6)
 	f.trace("disk loss of kind %d, keeps marker: %t", kind, v.hasMarker)

@@ -123,6 +123,10 @@ func (d *disk) loadMetadata(group string, needsSnapshot bool) (err error) {
 	}
 	d.appliedIndex, d.isLogOnly = appliedIndex, appliedIndex < base.Index && (base != genesis || needsSnapshot)
 	if d.isLogOnly {
+		// Truncation stops at the stored commit index, so only damage leaves a later base, which may be uncommitted.
+		if commitIndex := d.log.GetState().Commit; base.Index > commitIndex {
+			return fmt.Errorf("%w, commit index %d", discontinuity, commitIndex)
+		}
 		d.appliedIndex = base.Index
 	}
 	changes, err := readMembershipsAfter(d.log, d.metadata.Membership.Index)

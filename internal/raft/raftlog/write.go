@@ -74,6 +74,7 @@ type batch struct {
 
 // Append durably stores state and entries. An entry replaces all entries at and after its index,
 // which must be at most one past its predecessor's. The entries must not be modified afterwards.
+// The stored commit index never decreases.
 func (l *Log) Append(state State, entries []*raftpb.Entry) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
@@ -86,7 +87,20 @@ func (l *Log) Append(state State, entries []*raftpb.Entry) error {
 		}
 		previousIndex = entry.GetIndex()
 	}
+	state.Commit = max(state.Commit, l.GetState().Commit)
 	return l.writeBatch(batch{state: state, entries: entries})
+}
+
+// SaveCommitIndex durably raises the stored commit index to index, which must be committed, unless a Reset has discarded that entry.
+func (l *Log) SaveCommitIndex(index uint64) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	state := l.GetState()
+	if _, last := l.GetBounds(); state.Commit >= index || last.Index < index {
+		return nil
+	}
+	state.Commit = index
+	return l.writeBatch(batch{state: state})
 }
 
 // SaveMetadata durably replaces the metadata.

@@ -91,7 +91,7 @@ func (m *maintainer) maintainLog() error {
 		isIdle && byteCount >= marginBytes || appliedIndex-checkpointIndex >= maxUncheckpointedEntries {
 		m.requestCheckpoint(appliedIndex)
 	}
-	if err := m.log.Truncate(min(truncationIndex, retainedIndex), marginBytes); err != nil {
+	if err := m.truncateLog(min(truncationIndex, retainedIndex), marginBytes); err != nil {
 		return err
 	}
 	if err := m.discardRequestedEntries(appliedIndex, truncationIndex, retainedIndex); err != nil {
@@ -126,7 +126,16 @@ func (m *maintainer) discardRequestedEntries(appliedIndex, truncationIndex, reta
 	if boundary > max(truncationIndex, m.requestedIndex) {
 		m.requestCheckpoint(appliedIndex)
 	}
-	return m.log.Truncate(min(boundary, truncationIndex, retainedIndex), 0)
+	// An idle log has no next batch that would store the commit index.
+	if err := m.log.SaveCommitIndex(boundary); err != nil {
+		m.stopFatally(err)
+	}
+	return m.truncateLog(min(boundary, truncationIndex, retainedIndex), 0)
+}
+
+// truncateLog stops at the stored commit index, because core.LoadStoredState takes a later base for damage.
+func (m *maintainer) truncateLog(index uint64, minRetainedBytes int64) error {
+	return m.log.Truncate(min(index, m.log.GetState().Commit), minRetainedBytes)
 }
 
 func (m *maintainer) requestCheckpoint(appliedIndex uint64) {

@@ -221,6 +221,22 @@ func TestDiscardLogTruncatesAnIdleLog(t *testing.T) {
 	requireReplicated(t, g, values)
 }
 
+func TestDiscardedIdleLogSurvivesTheLossOfTheStateMachine(t *testing.T) {
+	t.Parallel()
+	g := replicatest.Start(t, replicatest.Options{})
+	requireReplicated(t, g, commitValues(t, g, 5, 100))
+	node := g.WaitForLeader()
+	index := node.Replica.GetStatus().LastIndex
+	node.Replica.DiscardLog(index)
+	replicatest.WaitUntil(t, "the log is truncated", func() bool { return node.Replica.GetStatus().FirstIndex > index })
+	for _, node := range g.Nodes {
+		node.Kill()
+	}
+	node.Machine = &replicatest.ListMachine{}
+	node.Open()
+	require.True(t, node.Replica.GetStatus().IsLogOnly)
+}
+
 func TestTransferLeadership(t *testing.T) {
 	t.Parallel()
 	g := replicatest.Start(t, replicatest.Options{})
