@@ -99,7 +99,7 @@ func (u *upgradeTest) addStreamEntry(name string) error {
 func (u *upgradeTest) waitUntilUpgraded() {
 	clustertest.WaitUntil(u.t, "every process has committed the new version", func() error {
 		for _, p := range u.Processes {
-			if !strings.Contains(process.ReadLogTail(u.GetLogPath(p), 1000), "cluster_version=3") {
+			if !strings.Contains(process.ReadLogTail(u.GetLogPath(p), 1000), "cluster_version=4") {
 				return fmt.Errorf("%s has not", p.Name)
 			}
 		}
@@ -114,7 +114,7 @@ func (u *upgradeTest) requireOldBinaryRefuses(p *clustertest.Process) {
 	u.Stop(p)
 	output, err := exec.CommandContext(u.t.Context(), u.oldBinary, u.GetArgs(p)...).CombinedOutput()
 	require.Error(u.t, err)
-	require.Contains(u.t, string(output), "unsupported membership version 3")
+	require.Contains(u.t, string(output), "unsupported membership version 4")
 	u.Start(p)
 	u.WaitUntilReady()
 }

@@ -13,7 +13,9 @@ const (
 	Release020 Version = 2
 	// Release030 is the first that a group commits. Earlier releases then refuse the group's data.
 	Release030 Version = 3
+	// Release040 adds the records, entries and decisions that release 0.3.0 would misread or make differently.
+	Release040 Version = 4
 
 	// Latest is the version of this binary.
-	Latest = Release030
+	Latest = Release040
 )

@@ -21,7 +21,7 @@ import (
 
 var (
 	errNoRestoreID = errors.New("restore_id is 0")
-	// A backup may hold the records of any version up to the latest.
+	// A backup may hold the records of any version up to clusterversion.Release030.
 	errUpgradeIncomplete = errors.New("a replica of the shard may run an earlier release; finish the upgrade before a restore")
 )
 
@@ -53,7 +53,7 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 		return api.RestoreResponse{Refusal: errNoRestoreID.Error()}, nil
 	} else if request.Step == api.ImportStepFence && !s.shard.HasClusterVersion(clusterversion.Release030) {
 		return api.RestoreResponse{Refusal: "a live import requires that every replica of the shard is upgraded"}, nil
-	} else if request.Step == api.RestoreStepFence && !s.shard.HasClusterVersion(clusterversion.Latest) {
+	} else if request.Step == api.RestoreStepFence && !s.shard.HasClusterVersion(clusterversion.Release030) {
 		return api.RestoreResponse{Refusal: errUpgradeIncomplete.Error()}, nil
 	}
 	var inspection api.RestoreInspection
@@ -117,7 +117,7 @@ func inspectSlot(c *command.Context, restoreID uint64, inspection *api.RestoreIn
 func (s *Service) serveRestoreTag(_ context.Context, request api.RestoreTagRequest) (api.RestoreResponse, error) {
 	if _, err := s.getLeader(request.Shard); err != nil {
 		return api.RestoreResponse{}, err
-	} else if !s.shard.HasClusterVersion(clusterversion.Latest) {
+	} else if !s.shard.HasClusterVersion(clusterversion.Release030) {
 		return api.RestoreResponse{Refusal: errUpgradeIncomplete.Error()}, nil
 	}
 	unquoted, err := strconv.Unquote(request.QuotedKey)

@@ -15,8 +15,9 @@ import (
 type versionState struct {
 	// supported holds the last report of each address, which may be that of a stopped process.
 	supported map[string]clusterversion.Version
-	// upgradedIndex is the index of a membership whose members all reported the latest version to one probe.
-	upgradedIndex uint64
+	// upgradedIndex is the index of a membership whose members all reported upgradedVersion or a later one to one probe.
+	upgradedIndex   uint64
+	upgradedVersion clusterversion.Version
 }
 
 // UnmarshalJSON infers SupportedVersion for the releases that omit it. Release 0.1.0 omits SupersededBy too.
@@ -46,7 +47,8 @@ func FindCommonVersion(peers map[string]Report) clusterversion.Version {
 // NeedsVersionProbe reports whether the host must keep passing the reports of the peers to ObserveVersions.
 func (n *Node) NeedsVersionProbe() bool { return n.metadata.Membership.Version < clusterversion.Latest }
 
-// ObserveVersions takes the result of one probe. A leader raises the version if every member has answered with the latest.
+// ObserveVersions takes the result of one probe. If every member has answered, a leader raises the version to the
+// latest that they all support.
 func (n *Node) ObserveVersions(peers map[string]Report) {
 	s, current := &n.versions, &n.metadata.Membership
 	if s.supported == nil {
@@ -55,19 +57,24 @@ func (n *Node) ObserveVersions(peers map[string]Report) {
 	for address, peer := range peers {
 		s.supported[address] = peer.SupportedVersion
 	}
-	mayBeOutdated := func(m Member) bool {
-		return m.ID != n.metadata.MemberID && (peers[m.Address].MemberID != m.ID || peers[m.Address].SupportedVersion < clusterversion.Latest)
-	}
-	if s.upgradedIndex = 0; current.isSettled() && !slices.ContainsFunc(current.Members, mayBeOutdated) {
-		s.upgradedIndex = current.Index
+	isSilent := func(m Member) bool { return m.ID != n.metadata.MemberID && peers[m.Address].MemberID != m.ID }
+	if s.upgradedIndex = 0; current.isSettled() && !slices.ContainsFunc(current.Members, isSilent) {
+		s.upgradedIndex, s.upgradedVersion = current.Index, clusterversion.Latest
+		for _, member := range current.Members {
+			s.upgradedVersion = min(s.upgradedVersion, s.supported[member.Address])
+		}
 	}
 	n.publishView()
 	n.reconcileMembership()
 }
 
 func (n *Node) isVersionRaiseDue() bool {
-	return n.NeedsVersionProbe() && n.versions.upgradedIndex == n.metadata.Membership.Index
+	s, current := &n.versions, &n.metadata.Membership
+	return s.upgradedIndex == current.Index && s.upgradedVersion > current.Version && isCommittable(s.upgradedVersion)
 }
+
+// isCommittable reports whether the release of version accepts it in a membership.
+func isCommittable(version clusterversion.Version) bool { return version >= clusterversion.Release030 }
 
 // getClusterVersion returns the committed version, or Release020 if no member is known or assumed to be older.
 func (n *Node) getClusterVersion() clusterversion.Version {

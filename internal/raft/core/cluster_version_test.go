@@ -12,9 +12,13 @@ import (
 
 // startVersionOneGroup returns a group whose members have created it with an earlier release.
 func startVersionOneGroup(t *testing.T) scenario {
+	return startGroupWithVersion(t, clusterversion.Release010)
+}
+
+func startGroupWithVersion(t *testing.T, supportedVersion clusterversion.Version) scenario {
 	s := newSimulation(t, 1, 3, 1)
 	for _, v := range s.servers {
-		v.supportedVersion = clusterversion.Release010
+		v.supportedVersion = supportedVersion
 		v.start()
 	}
 	leader := s.waitUntilIntact()
@@ -56,6 +60,32 @@ func TestVersionIsRaisedOnlyWhenEveryMemberReportsIt(t *testing.T) {
 	}
 }
 
+func TestVersionIsRaisedToTheLatestThatAllMembersSupport(t *testing.T) {
+	s := startVersionOneGroup(t)
+	s.first.supportedVersion, s.second.supportedVersion = clusterversion.Latest, clusterversion.Release030
+	s.requireVersionAfterProbe(clusterversion.Release030, clusterversion.Release030)
+	s.second.supportedVersion = clusterversion.Latest
+	s.requireVersionAfterProbe(clusterversion.Latest, clusterversion.Latest)
+}
+
+func TestNewGroupWithMembersOfRelease030HasTheirVersion(t *testing.T) {
+	s := startGroupWithVersion(t, clusterversion.Release030)
+	require.Equal(t, clusterversion.Release030, s.leader.process.node.metadata.Membership.Version)
+}
+
+func TestForcedRecoveryKeepsTheCommittedVersion(t *testing.T) {
+	s := startGroupWithVersion(t, clusterversion.Release030)
+	s.leader.kill(0)
+	s.second.kill(0)
+	s.runFor(5 * time.Second)
+	s.generations.isForcing = true
+	s.first.process.forceRecovery()
+	s.runFor(5 * time.Second)
+	recovered := s.first.process.node.metadata.Membership
+	require.EqualValues(t, 1, recovered.Generation)
+	require.Equal(t, clusterversion.Release030, recovered.Version)
+}
+
 func TestVersionWaitsForAReplacementThatHasNotJoined(t *testing.T) {
 	s := startVersionOneGroup(t)
 	spare := s.servers[3]
@@ -71,7 +101,7 @@ func TestNewGroupHasTheLatestVersionAndAdmitsNoEarlierBinary(t *testing.T) {
 	runScenario(t, func(t *testing.T, s scenario) {
 		require.Equal(t, clusterversion.Latest, s.first.process.view.ClusterVersion)
 		_, _, err := s.leader.process.node.PollJoin(&JoinRequest{MemberID: 77, Address: s.first.address})
-		require.ErrorContains(t, err, "does not support cluster version 3")
+		require.ErrorContains(t, err, "does not support cluster version 4")
 	})
 }
 

@@ -68,9 +68,10 @@ func (n *Node) MakeForcedTransition(plan ForcedRecovery, records []GenerationRec
 	if len(addresses) == 0 {
 		addresses = n.config.Peers
 	}
-	// The log or the state machine may rely on a version that no surviving membership records.
+	// The log or the state machine may rely on Release020, which no membership records.
+	version := max(clusterversion.Release030, previous.Version, n.metadata.Membership.Version)
 	updated := n.makeMetadata(only.ID, Membership{
-		Version: clusterversion.Latest, GroupID: previous.GroupID, Generation: plan.generation + 1, RecoveredGroupID: previous.GroupID,
+		Version: version, GroupID: previous.GroupID, Generation: plan.generation + 1, RecoveredGroupID: previous.GroupID,
 		Addresses: slices.Compact(sortAddresses(append(slices.Clone(addresses), only.Address))), Members: []Member{only},
 	})
 	return &Transition{
@@ -86,11 +87,19 @@ func (d *disk) becomeOnlyVoter(updated metadata, term uint64) (err error) {
 	state.Term, state.Vote = max(state.Term, term, updated.Membership.Generation*termsPerGeneration)+1, raft.None
 	if _, last := d.log.GetBounds(); last.Index != 0 {
 		updated.Membership.Index = last.Index
+		var unapplied []Membership
+		if unapplied, err = readMembershipsAfter(d.log, d.metadata.Membership.Index); err != nil {
+			return err
+		}
+		for _, membership := range unapplied {
+			updated.Membership.Version = max(updated.Membership.Version, membership.Version)
+		}
 		if err = d.log.Append(state, nil); err == nil {
 			err = d.saveMetadata(updated)
 		}
 	} else {
-		// Only the state machine is left.
+		// Only the state machine is left, and it may rely on any version.
+		updated.Membership.Version = clusterversion.Latest
 		base := genesis
 		if appliedIndex := d.machine.GetAppliedIndex(); appliedIndex > genesis.Index {
 			base = raftlog.Position{Term: state.Term, Index: appliedIndex}

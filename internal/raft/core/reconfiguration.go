@@ -23,7 +23,7 @@ func (n *Node) reconcileMembership() {
 	if current.GroupID != 0 && current.isSettled() && l.requests.isEmpty() {
 		if n.isVersionRaiseDue() {
 			next := *current
-			next.Version = clusterversion.Latest
+			next.Version = n.versions.upgradedVersion
 			n.proposeMembership(membershipChange{raftpb.ConfChangeUpdateNode, 0, next})
 		}
 		return

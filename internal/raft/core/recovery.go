@@ -223,8 +223,8 @@ func (n *Node) makeRecoveryTransition(attempt *RecoveryAttempt, write func(*disk
 func (n *Node) makeBootstrapTransition(attempt *RecoveryAttempt, peers map[string]Report) *Transition {
 	first := makeFirstMembership(n.config.Peers)
 	// The peers may choose differently. The first leader's choice is in the first membership change.
-	if FindCommonVersion(peers) == clusterversion.Latest {
-		first.Version = clusterversion.Latest
+	if common := FindCommonVersion(peers); isCommittable(common) {
+		first.Version = common
 	}
 	updated := n.makeMetadata(first.findAddress(n.config.Address).ID, first)
 	return n.makeRecoveryTransition(attempt, func(d *disk) error {
