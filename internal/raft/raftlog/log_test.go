@@ -183,6 +183,7 @@ func TestPowerLossKeepsEveryFinishedBatch(t *testing.T) {
 				return nil
 			}))
 			l := openLog(t, options)
+			require.Equal(t, FreshnessUnknown, l.GetFreshness(), "seed %d took a torn batch for damage", seed)
 			if !model.matches(t, l) {
 				require.True(t, previous.matches(t, l), "seed %d recovered neither the last nor the unfinished batch", seed)
 				model = previous

@@ -146,6 +146,14 @@ func (l *Log) recoverSegments(sequences []uint64) error {
 	if freshness := l.compareWithMarker(marked, previousEnd); hasDurabilityMarker && (!isOwnerless || freshness == FreshnessProven) {
 		l.freshness = freshness
 	}
+	if l.freshness == FreshnessUnknown {
+		if isDamaged, err := l.isTailDamaged(unusedNames); err != nil {
+			return fmt.Errorf("read the last segment in %s: %w", l.options.Directory, err)
+		} else if isDamaged {
+			l.options.Logger.Error("the Raft log is damaged; ignoring everything after an entry", "last_index", l.index.getLastIndex())
+			l.freshness = FreshnessStale
+		}
+	}
 	if len(l.segments) == 0 {
 		// Sequence numbers start again, and could match the header in a recycled file.
 		return l.files.releaseRecycledFiles(false)

@@ -1,0 +1,129 @@
+package raftlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"math/bits"
+	"slices"
+)
+
+// A power loss can tear only the last batch, which was never acknowledged. This file tells damage to an
+// acknowledged batch from that, because after a reboot no durability marker shows the loss.
+
+const checksumBytes = 4
+
+// stateFraming follows the checksum of every state record.
+var stateFraming = []byte{stateBytes, 0, 0, 0, byte(kindState)}
+
+// isTailDamaged examines the rest of the last segment, and the later files, which have no finished batch.
+func (l *Log) isTailDamaged(unusedNames []string) (bool, error) {
+	if len(l.segments) > 0 {
+		last := l.segments[len(l.segments)-1]
+		tail, err := l.readFileFrom(formatSegmentName(last.header.sequence), last.length)
+		if err != nil || hasDamagedBatch(tail, last.header.salt) {
+			return err == nil, err
+		}
+	}
+	for _, name := range unusedNames {
+		content, err := l.readFileFrom(name, 0)
+		if err != nil || hasDamagedFirstBatch(content, name) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+func (l *Log) readFileFrom(name string, offset int64) (content []byte, err error) {
+	file, err := l.options.FS.Open(l.files.getPath(name))
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err == nil {
+		content = make([]byte, info.Size()-offset)
+		_, err = io.ReadFull(io.NewSectionReader(file, offset, int64(len(content))), content)
+	}
+	return content, errors.Join(err, file.Close())
+}
+
+// hasDamagedFirstBatch accepts a prepared file, which starts with zeros or with the header of a recycled segment.
+// A header lies within one sector, so it cannot be torn.
+func hasDamagedFirstBatch(content []byte, name string) bool {
+	record := content[:min(len(content), framingBytes+headerBytes)]
+	if len(bytes.TrimLeft(record, "\x00")) == 0 {
+		return bytes.Count(content, stateFraming) > 1
+	}
+	_, payload, err := decodeRecord(record, 0)
+	if err != nil {
+		return true
+	}
+	header, err := decodeHeader(payload)
+	return err != nil || formatSegmentName(header.sequence) == name && hasDamagedBatch(content[len(record):], header.salt)
+}
+
+// hasDamagedBatch reports whether the invalid batch at the start of tail was once complete: a later batch
+// follows it, or it differs from a valid one in one bit.
+func hasDamagedBatch(tail []byte, salt uint64) bool {
+	for length := measureValidRecord(tail, salt); length > 0; length = measureValidRecord(tail, salt) {
+		tail = tail[length:]
+	}
+	stateEnd := findStateRecordEnd(tail, salt)
+	if stateEnd < 0 {
+		return hasOneFlippedBit(tail[:min(len(tail), framingBytes+stateBytes)], salt)
+	}
+	return measureValidRecord(tail[stateEnd:], salt) > 0 || findStateRecordEnd(tail[stateEnd:], salt) >= 0 || hasOneFlippedBit(tail[:stateEnd], salt)
+}
+
+// measureValidRecord returns the length of the record at the start of content, or 0 if it is invalid.
+func measureValidRecord(content []byte, salt uint64) int64 {
+	if len(content) < framingBytes || readRecordLength(content) > int64(len(content)) {
+		return 0
+	}
+	if _, _, err := decodeRecord(content[:readRecordLength(content)], salt); err != nil {
+		return 0
+	}
+	return readRecordLength(content)
+}
+
+// findStateRecordEnd returns the offset after the first valid state record, or -1.
+func findStateRecordEnd(content []byte, salt uint64) int {
+	for start := 0; start+checksumBytes < len(content); start++ {
+		distance := bytes.Index(content[start+checksumBytes:], stateFraming)
+		if distance < 0 {
+			break
+		}
+		if start += distance; measureValidRecord(content[start:], salt) > 0 {
+			return start + framingBytes + stateBytes
+		}
+	}
+	return -1
+}
+
+// hasOneFlippedBit reports whether inverting one bit makes the record at the start of content valid.
+func hasOneFlippedBit(content []byte, salt uint64) bool {
+	if len(content) < framingBytes {
+		return false
+	}
+	candidate, payloadBytes := slices.Clone(content), binary.LittleEndian.Uint32(content[checksumBytes:])
+	for bit := range 32 {
+		if binary.LittleEndian.PutUint32(candidate[checksumBytes:], payloadBytes^1<<bit); measureValidRecord(candidate, salt) > 0 {
+			return true
+		}
+	}
+	if readRecordLength(content) > int64(len(content)) {
+		return false
+	}
+	covered := content[checksumBytes:readRecordLength(content)]
+	syndrome := binary.LittleEndian.Uint32(content) ^ crc32.Update(uint32(salt), castagnoliTable, covered)
+	// A CRC is linear, so the syndrome of a flipped bit depends only on its distance from the end.
+	bitSyndrome := uint32(1)
+	for range 8 * len(covered) {
+		if bitSyndrome = bitSyndrome>>1 ^ bitSyndrome&1*crc32.Castagnoli; bitSyndrome == syndrome {
+			return true
+		}
+	}
+	return bits.OnesCount32(syndrome) == 1 // The bit is in the checksum.
+}
