@@ -74,6 +74,13 @@ func decodeMetadata(encoded []byte, group string) (decoded metadata, err error) 
 	return decoded, decoded.Membership.validate()
 }
 
+// DecodeGroupID implements raftlog.Options.DecodeGroupID.
+func DecodeGroupID(encoded []byte) uint64 {
+	var decoded metadata
+	_ = json.Unmarshal(encoded, &decoded) // LoadStoredState reports invalid metadata.
+	return decoded.Membership.GroupID
+}
+
 // StoredState is what a process finds on its disk.
 type StoredState struct {
 	// HasHistory keeps a replica that has lost its log from creating a new group. The caller sets it if

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 )
@@ -19,6 +20,9 @@ import (
 //	0 uint8 | segment salt uint64 | term uint64 | last index uint64
 //
 // Release 0.2.0 neither writes nor updates the second line, which counts only if the salts are equal.
+//
+// The file is named after the owner and the group ID, so all copies of a log share it, wherever they lie. Before
+// the group has an ID, and in releases up to 0.3.0, it is named after the owner and the path.
 const (
 	durabilityMarkerVersion = 1
 	durabilityMarkerBytes   = 3 * 8
@@ -51,6 +55,29 @@ type markerContent struct {
 func (c markerContent) encode(buffer []byte) []byte {
 	buffer = append(appendIntegers(buffer[:0], durabilityMarkerVersion, c.end.salt, c.end.length), c.logDirectory...)
 	return appendIntegers(append(buffer, 0), c.end.salt, c.term, c.lastIndex)
+}
+
+// compareWithMarkers proves the log only if each marker that may be its own does. previousEnd is that of compareWithMarker.
+func (l *Log) compareWithMarkers(previousEnd mark) Freshness {
+	pathMarker, hasPathMarker := readDurabilityMarker(getDurabilityMarkerPath(l.options.Directory, l.options.Owner))
+	ownerless, isOwnerless := readDurabilityMarker(getDurabilityMarkerPath(l.options.Directory, ""))
+	if isOwnerless = isOwnerless && l.options.Owner != ""; isOwnerless {
+		// An earlier version wrote it. It supersedes the owner's, which that version does not update after a downgrade.
+		pathMarker, hasPathMarker = ownerless, true
+	}
+	freshness, hasGroupID := FreshnessUnknown, l.getGroupID(l.metadata) != 0
+	if hasPathMarker {
+		freshness = l.compareWithMarker(pathMarker, previousEnd)
+	}
+	if freshness == FreshnessStale && (isOwnerless || hasGroupID) {
+		freshness = FreshnessUnknown // The marker may be that of another log at this path.
+	}
+	if groupMarker, hasGroupMarker := readDurabilityMarker(l.getMarkerPath(l.metadata)); hasGroupID && hasGroupMarker {
+		if result := l.compareWithMarker(groupMarker, previousEnd); result != FreshnessProven || !hasPathMarker {
+			return result
+		}
+	}
+	return freshness
 }
 
 // compareWithMarker takes the end of the log before its last batch, which a crash may have left unmarked.
@@ -87,29 +114,64 @@ func (l *Log) StartDurabilityMarker() error {
 	}
 	l.mutex.Lock()
 	content := markerContent{l.getEndMark(), resolvePath(l.options.Directory), l.state.Term, l.index.getLastIndex()}
+	metadata := l.metadata
 	l.mutex.Unlock()
-	// A durability marker that is no longer updated would vouch for an old copy.
-	if err := RemoveDurabilityMarker(l.options.Directory, ""); err != nil {
-		return err
-	}
-	created, err := createDurabilityMarker(l.options.Directory, l.options.Owner, content)
-	if err == nil {
-		l.durabilityMarker = &markerFile{File: created, logDirectory: content.logDirectory}
-		return nil
-	}
-	l.options.Logger.Warn("cannot keep a durability marker of the Raft log; a restart will need proof from the peers", "error", err)
-	return RemoveDurabilityMarker(l.options.Directory, l.options.Owner)
+	return l.switchMarker(l.getMarkerPath(metadata), content)
 }
 
-// RemoveDurabilityMarker deletes the durability marker of the log with this Options.Directory and Options.Owner, if any.
+// switchMarker makes the file at path the only durability marker. One that is no longer updated would prove an old copy.
+func (l *Log) switchMarker(path string, content markerContent) (err error) {
+	obsoletePaths := []string{getDurabilityMarkerPath(l.options.Directory, ""), getDurabilityMarkerPath(l.options.Directory, l.options.Owner)}
+	if previous := l.durabilityMarker; previous != nil {
+		obsoletePaths, l.durabilityMarker, err = append(obsoletePaths, previous.Name()), nil, previous.Close()
+	}
+	if created, createErr := createDurabilityMarker(path, content); createErr == nil {
+		l.durabilityMarker = &markerFile{File: created, logDirectory: content.logDirectory}
+		obsoletePaths = slices.DeleteFunc(obsoletePaths, func(other string) bool { return other == path })
+	} else {
+		l.options.Logger.Warn("cannot keep a durability marker of the Raft log; a restart will need proof from the peers", "error", createErr)
+		obsoletePaths = append(obsoletePaths, path)
+	}
+	return errors.Join(err, removeMarkerFiles(obsoletePaths...))
+}
+
+func removeMarkerFiles(paths ...string) (err error) {
+	for _, path := range paths {
+		if _, hasDurabilityMarker := readDurabilityMarker(path); hasDurabilityMarker {
+			if removeErr := os.Remove(path); !errors.Is(removeErr, fs.ErrNotExist) {
+				err = errors.Join(err, removeErr)
+			}
+		}
+	}
+	return err
+}
+
+// RemoveDurabilityMarker deletes the durability markers of the logs with this Options.Directory and Options.Owner, if any.
 func RemoveDurabilityMarker(logDirectory, owner string) error {
-	if _, hasDurabilityMarker := readDurabilityMarker(logDirectory, owner); !hasDurabilityMarker {
+	if hasDirectory := checkDurabilityMarkerDirectory() == nil; !hasDirectory {
 		return nil
 	}
-	if err := os.Remove(getDurabilityMarkerPath(logDirectory, owner)); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	return errors.Join(removeMarkerFiles(getDurabilityMarkerPath(logDirectory, owner)), removeMarkersBelow(logDirectory, formatOwnerPrefix(owner)))
+}
+
+func (l *Log) getGroupID(metadata []byte) uint64 {
+	if l.options.DecodeGroupID == nil {
+		return 0
 	}
-	return nil
+	return l.options.DecodeGroupID(metadata)
+}
+
+// getMarkerPath returns the path of the marker that a log with metadata keeps up to date.
+func (l *Log) getMarkerPath(metadata []byte) string {
+	if groupID := l.getGroupID(metadata); groupID != 0 {
+		return filepath.Join(getDurabilityMarkerDirectory(), fmt.Sprintf("%s%016x", formatOwnerPrefix(l.options.Owner), groupID))
+	}
+	return getDurabilityMarkerPath(l.options.Directory, l.options.Owner)
+}
+
+func formatOwnerPrefix(owner string) string {
+	digest := sha256.Sum256([]byte(owner))
+	return fmt.Sprintf("%x-", digest[:16])
 }
 
 func getDurabilityMarkerDirectory() string {
@@ -158,27 +220,28 @@ func readDurabilityMarkerFile(path string) (marked markerContent, isValid bool) 
 	}
 	logDirectory, suffix, _ := bytes.Cut(content[durabilityMarkerBytes:], []byte{0})
 	marked = markerContent{end: mark{salt: readInteger(content, 1), length: readInteger(content, 2)}, logDirectory: string(logDirectory)}
-	if len(suffix) == markerSuffixBytes && readInteger(suffix, 0) == marked.end.salt {
+	// The end of a marker with a longer path may follow.
+	if len(suffix) >= markerSuffixBytes && readInteger(suffix, 0) == marked.end.salt {
 		marked.term, marked.lastIndex = readInteger(suffix, 1), readInteger(suffix, 2)
 	}
 	return marked, true
 }
 
-func readDurabilityMarker(logDirectory, owner string) (marked markerContent, hasDurabilityMarker bool) {
+func readDurabilityMarker(path string) (marked markerContent, hasDurabilityMarker bool) {
 	if checkDurabilityMarkerDirectory() != nil {
 		return marked, false
 	}
-	return readDurabilityMarkerFile(getDurabilityMarkerPath(logDirectory, owner))
+	return readDurabilityMarkerFile(path)
 }
 
-func createDurabilityMarker(logDirectory, owner string, content markerContent) (*os.File, error) {
+func createDurabilityMarker(path string, content markerContent) (*os.File, error) {
 	if err := os.Mkdir(getDurabilityMarkerDirectory(), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
 	if err := checkDurabilityMarkerDirectory(); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(getDurabilityMarkerPath(logDirectory, owner), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -207,24 +270,35 @@ func (l *Log) writeMark(end mark, b *batch) error {
 	} else if b.resetBase != nil {
 		last = *b.resetBase
 	}
-	file.buffer = markerContent{end, file.logDirectory, b.state.Term, last.Index}.encode(file.buffer)
+	content := markerContent{end, file.logDirectory, b.state.Term, last.Index}
+	if b.metadata != nil {
+		if path := l.getMarkerPath(b.metadata); path != file.Name() {
+			return l.switchMarker(path, content)
+		}
+	}
+	file.buffer = content.encode(file.buffer)
 	_, err := file.WriteAt(file.buffer, 0)
 	return err
 }
 
 // RemoveDurabilityMarkers deletes the durability markers of all logs in or below rootDirectory, as a reboot does.
 func RemoveDurabilityMarkers(rootDirectory string) error {
+	return removeMarkersBelow(rootDirectory, "")
+}
+
+func removeMarkersBelow(rootDirectory, namePrefix string) error {
 	files, err := os.ReadDir(getDurabilityMarkerDirectory())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	prefix := strings.TrimSuffix(resolvePath(rootDirectory), "/") + "/"
 	for _, file := range files {
+		if !strings.HasPrefix(file.Name(), namePrefix) {
+			continue
+		}
 		path := filepath.Join(getDurabilityMarkerDirectory(), file.Name())
 		if marked, isValid := readDurabilityMarkerFile(path); isValid && strings.HasPrefix(marked.logDirectory+"/", prefix) {
-			if removeErr := os.Remove(path); !errors.Is(removeErr, fs.ErrNotExist) {
-				err = errors.Join(err, removeErr)
-			}
+			err = errors.Join(err, removeMarkerFiles(path))
 		}
 	}
 	return err

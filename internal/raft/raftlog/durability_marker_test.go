@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"os"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -90,4 +91,39 @@ func TestOutdatedDurabilityMarkerNeitherCondemnsNorProvesALog(t *testing.T) {
 			requireFreshness(t, test.expected, options)
 		})
 	}
+}
+
+func makeGroupOptions(t *testing.T) Options {
+	options := makeOptions(t, vfs.Default)
+	options.Owner, options.DecodeGroupID = options.Directory, func([]byte) uint64 { return 7 }
+	return options
+}
+
+// copyLog returns the options of a copy at another path.
+func copyLog(t *testing.T, options Options) Options {
+	copied := options
+	copied.Directory = makeOptions(t, vfs.Default).Directory
+	require.NoError(t, os.CopyFS(copied.Directory, os.DirFS(options.Directory)))
+	return copied
+}
+
+func TestPathMarkerOfAnEarlierReleaseProvesALogUntilACopyHasRun(t *testing.T) {
+	upgraded := makeGroupOptions(t)
+	earlier := upgraded
+	earlier.DecodeGroupID = nil
+	writeMarkedLog(t, earlier)
+	requireFreshness(t, FreshnessProven, upgraded)
+	writeMarkedLog(t, copyLog(t, upgraded))
+	requireFreshness(t, FreshnessStale, upgraded)
+}
+
+func TestMarkerThatALogHasOutgrownProvesNoOlderCopy(t *testing.T) {
+	options := makeGroupOptions(t)
+	writeMarkedLog(t, options)
+	older := copyLog(t, options)
+	l := openLog(t, options)
+	appendEntries(t, l, 1, 2)
+	require.NoError(t, l.Close())
+	requireFreshness(t, FreshnessUnknown, options)
+	requireFreshness(t, FreshnessUnknown, older)
 }

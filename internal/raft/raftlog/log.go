@@ -17,14 +17,16 @@ const MaxEntryBytes = 96 << 20
 // ErrClosed is returned by writes after Close.
 var ErrClosed = errors.New("the Raft log is closed")
 
-// Options configures a Log. Only Owner and MaxRecycledBytes may be zero.
+// Options configures a Log. Only Owner, DecodeGroupID and MaxRecycledBytes may be zero.
 type Options struct {
 	Directory string
-	// Owner separates the durability markers of processes that share /dev/shm and use the same Directory in
-	// different mount namespaces. It must be the same at each restart, and for every copy of the log.
-	Owner  string
-	FS     vfs.FS
-	Logger *slog.Logger
+	// Owner separates the durability markers of the replicas that share /dev/shm. It must be the same at each
+	// restart, and for every copy of the log.
+	Owner string
+	// DecodeGroupID returns the ID of the Raft group in metadata, or 0 if it has none.
+	DecodeGroupID func(metadata []byte) uint64
+	FS            vfs.FS
+	Logger        *slog.Logger
 	// CacheBytes limits the entries kept in memory.
 	CacheBytes int
 	// MaxSegmentBytes is the size of a segment under load, and so the granularity of truncation.

@@ -113,13 +113,6 @@ func (s *scannedSegment) scanBatch(scanner *recordScanner) error {
 }
 
 func (l *Log) recoverSegments(sequences []uint64) error {
-	marked, hasDurabilityMarker := readDurabilityMarker(l.options.Directory, l.options.Owner)
-	ownerless, isOwnerless := readDurabilityMarker(l.options.Directory, "")
-	if isOwnerless = isOwnerless && l.options.Owner != ""; isOwnerless {
-		// An earlier version wrote it. It supersedes the owner's, which that version does not update after a
-		// downgrade. It may also be another log's, so a mismatch proves nothing.
-		marked, hasDurabilityMarker = ownerless, true
-	}
 	l.writer.nextSequence = 1
 	var lastBatchStart int64
 	var previousEnd mark
@@ -143,10 +136,11 @@ func (l *Log) recoverSegments(sequences []uint64) error {
 		l.adoptSegment(file, scanned)
 		l.writer.nextSequence, lastBatchStart = sequence+1, scanned.lastBatchStart
 	}
-	if freshness := l.compareWithMarker(marked, previousEnd); hasDurabilityMarker && (!isOwnerless || freshness == FreshnessProven) {
-		l.freshness = freshness
-	}
-	if l.freshness == FreshnessUnknown {
+	if l.freshness = l.compareWithMarkers(previousEnd); l.freshness == FreshnessUnknown {
+		// The log may grow before its marker starts. An outdated marker would meanwhile prove an old copy.
+		if err := removeMarkerFiles(l.getMarkerPath(l.metadata), getDurabilityMarkerPath(l.options.Directory, l.options.Owner)); err != nil {
+			return err
+		}
 		if isDamaged, err := l.isTailDamaged(unusedNames); err != nil {
 			return fmt.Errorf("read the last segment in %s: %w", l.options.Directory, err)
 		} else if isDamaged {

@@ -1,9 +1,12 @@
 package replica_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
@@ -27,5 +30,66 @@ func TestReplicasWithTheSameDirectoryPathRestart(t *testing.T) {
 	}
 	g.Nodes[0].Open()
 	g.Nodes[1].Open()
+	requireReplicated(t, g, values)
+}
+
+// moveDirectory gives the stopped node a copy of its log at directory.
+func moveDirectory(t *testing.T, node *replicatest.Node, directory string) {
+	require.NoError(t, os.CopyFS(directory, os.DirFS(node.Directory)))
+	node.Directory = directory
+}
+
+// makeLogDirectory returns an unused path whose durability markers are removed with it.
+func makeLogDirectory(t *testing.T) string {
+	directory := filepath.Join(t.TempDir(), "log")
+	t.Cleanup(func() { require.NoError(t, replica.RemoveDurabilityMarkers(directory)) })
+	return directory
+}
+
+func TestFormerDirectoryIsNotProvenAfterARunFromACopy(t *testing.T) {
+	t.Parallel()
+	g := replicatest.Start(t, replicatest.Options{})
+	requireReplicated(t, g, commitValues(t, g, 3, 100))
+	node := g.Nodes[1]
+	formerDirectory := node.Directory
+	node.Kill()
+	moveDirectory(t, node, makeLogDirectory(t))
+	node.Open()
+	values := commitValues(t, g, 3, 100)
+	requireReplicated(t, g, values)
+	for _, node := range g.Nodes {
+		node.Kill()
+	}
+	node.Directory, node.Machine = formerDirectory, &replicatest.ListMachine{}
+	node.Open()
+	require.False(t, node.Replica.GetStatus().IsDiskProven)
+	g.Nodes[0].Open()
+	g.Nodes[2].Open()
+	requireReplicated(t, g, values)
+}
+
+func TestMarkersOfADeletedGroupDoNotAffectAnotherAtItsPaths(t *testing.T) {
+	t.Parallel()
+	g := replicatest.Start(t, replicatest.Options{})
+	requireReplicated(t, g, commitValues(t, g, 50, 100))
+	var directories []string
+	for _, node := range g.Nodes {
+		node.Kill()
+		eraseDisk(t, node)
+		directories, node.Directory = append(directories, node.Directory), makeLogDirectory(t)
+	}
+	for _, node := range g.Nodes {
+		node.Open()
+	}
+	values := commitValues(t, g, 3, 100)
+	requireReplicated(t, g, values)
+	for i, node := range g.Nodes {
+		node.Kill()
+		moveDirectory(t, node, directories[i])
+	}
+	for _, node := range g.Nodes {
+		node.Open()
+		require.True(t, node.Replica.GetStatus().IsDiskProven)
+	}
 	requireReplicated(t, g, values)
 }

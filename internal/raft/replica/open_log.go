@@ -25,6 +25,7 @@ func getDamagedDirectory(directory string) string { return filepath.Clean(direct
 func (r *Replica) openLog() (stored core.StoredState, err error) {
 	options := raftlog.Options{
 		Directory: r.config.Directory, FS: r.config.FS, Logger: r.logger, Owner: r.config.Endpoint.GetIdentity(),
+		DecodeGroupID:    core.DecodeGroupID,
 		CacheBytes:       logCacheBytes,
 		MaxSegmentBytes:  min(max(r.config.CheckpointBytes/32, 16<<10), maxSegmentBytes),
 		MaxRecycledBytes: r.config.CheckpointBytes,
