@@ -16,7 +16,7 @@ func newTrustDisksCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "trust-disks --seed HOST:PORT --no-disk-was-restored",
 		Short: "Resume every replica that cannot prove that its disk is current",
-		Long: "After a power failure a replica votes only once all its peers have answered, because its disk could be an old copy. " +
+		Long: "After a reboot or a power failure a replica votes only once all its peers have answered, because its disk could be an old copy. " +
 			"If a machine does not return, this command resumes every waiting node and controller with its log as it is. " +
 			"No write is lost unless one of those disks was restored from a copy or a snapshot. It works without the controllers.",
 	}

@@ -154,7 +154,7 @@ func (h *shardHost) yieldLeadership() {
 	if s == nil {
 		return
 	}
-	if s.GetReplica().AnnounceShutdown(); !s.IsLeader() {
+	if !s.IsLeader() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)

@@ -41,13 +41,43 @@ func (f *shardFixture) requireService() {
 	})
 }
 
-func TestCleanRebootsBesideADeadMachineNeedNoOperator(t *testing.T) {
+// trustDisks repeats the command until it has resumed expectedCount processes.
+func (f *shardFixture) trustDisks(expectedCount int) {
+	f.t.Helper()
+	isTrusted := map[string]bool{}
+	clustertest.WaitUntil(f.t, "the disks are trusted", func() error {
+		var result api.TrustedDisks
+		if err := json.Unmarshal([]byte(clustertest.RunCommand(f.t, "trust-disks", "--seed", f.GetSeed(), "--no-disk-was-restored", "--json").Stdout), &result); err != nil {
+			return err
+		}
+		for _, address := range result.Trusted {
+			isTrusted[address] = true
+		}
+		if len(isTrusted) != expectedCount {
+			return fmt.Errorf("resumed %v, expected %d processes", isTrusted, expectedCount)
+		}
+		return nil
+	})
+}
+
+func TestAnyTwoMachinesResumeAfterACleanStop(t *testing.T) {
+	f := startShard(t, clustertest.Options{})
+	f.writeKeys(50, 100)
+	for absentIndex := range 3 {
+		f.Stop(f.ListRunning()...)
+		f.Start(slices.Concat(f.listMachine((absentIndex+1)%3), f.listMachine((absentIndex+2)%3))...)
+		f.requireService()
+	}
+}
+
+func TestCleanRebootsBesideADeadMachineResumeWithTrustedDisks(t *testing.T) {
 	f := startShard(t, clustertest.Options{})
 	f.writeKeys(50, 100)
 	f.Kill(f.listMachine(0)...)
 	for _, rebooted := range [][]*clustertest.Process{f.listMachine(1), slices.Concat(f.listMachine(1), f.listMachine(2))} {
 		f.Stop(rebooted...)
 		f.startAfterReboot(rebooted...)
+		f.trustDisks(len(rebooted))
 		f.requireService()
 	}
 }
@@ -59,10 +89,10 @@ func TestCopyOfACleanShutdownDoesNotVote(t *testing.T) {
 	f.Kill(dead)
 	f.Stop(restored)
 	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(f.GetDataDirectory(restored))))
-	f.startAfterReboot(restored)
-	f.writeKeys(5, 100)
 	f.Kill(witness)
 	f.Start(dead)
+	f.startAfterReboot(restored)
+	f.trustDisks(1)
 	f.writeKeys(5, 100)
 
 	f.Kill(dead, restored)

@@ -53,7 +53,7 @@ func (s *schedule) loseLeaderWithMissingTables() {
 	for _, unblock := range unblocks[:api.ReplicaCount] {
 		unblock()
 	}
-	s.requireWrites(leader)
+	s.requireWrites()
 	leader.downCount--
 }
 

@@ -164,17 +164,14 @@ func (s *schedule) checkMajorityServes() {
 			killed = append(killed, victim)
 		}
 	}
-	s.requireWrites(killed...)
+	s.requireWrites()
 	for _, m := range killed {
 		m.downCount--
 	}
 }
 
-// requireWrites writes to each group while dead are down.
-func (s *schedule) requireWrites(dead ...*member) {
-	for _, m := range dead {
-		go s.trustDisksIfWitness(m)
-	}
+// requireWrites writes to each group.
+func (s *schedule) requireWrites() {
 	for _, g := range s.workload.groups {
 		s.executeOperation(g, "INCRBY", counterKeys[0], "1")
 	}

@@ -131,7 +131,6 @@ type Node struct {
 	leadership leadershipState
 	recovery   recoveryState
 	fencing    fencingState
-	witness    witnessState
 	reads      readState
 	versions   versionState
 	// proposals are unapplied, in the order of their entries.
@@ -146,14 +145,14 @@ func NewNode(config Config, stored StoredState) (*Node, *Transition) {
 	isMember := stored.metadata.MemberID != 0
 	n.recovery = recoveryState{hasHistory: stored.HasHistory, isStale: isMember && stored.freshness == raftlog.FreshnessStale}
 	n.fencing = fencingState{isRestarted: isMember, isFirstCheckPending: isMember}
-	n.recovery.reachesMarker = isMember && stored.freshness == raftlog.FreshnessProven
+	reachesMarker := isMember && stored.freshness == raftlog.FreshnessProven
 	return n, &Transition{
 		disk: disk{metadata: stored.metadata, appliedIndex: stored.appliedIndex, isLogOnly: stored.isLogOnly},
 		write: func(d *disk) error {
 			switch {
-			case !n.recovery.reachesMarker:
+			case !reachesMarker:
 				return nil
-			case d.metadata.SupersededBy != 0 || d.metadata.CleanShutdown != nil:
+			case d.metadata.SupersededBy != 0:
 				return d.log.StartDurabilityMarker()
 			}
 			return d.startProven()

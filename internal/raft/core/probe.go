@@ -16,13 +16,10 @@ type ProbeRequest struct {
 	// IsLeader means that the leader checks for a newer generation, which its followers then do too.
 	IsLeader bool `json:"is_leader"`
 
-	// The next fields are those of the sender's Report.
-	Address        string         `json:"address,omitempty"`
-	Incarnation    uint64         `json:"incarnation,omitempty"`
-	IsStopping     bool           `json:"is_stopping,omitempty"`
-	WitnessRecords WitnessRecords `json:"witness_records,omitempty"`
-	// ReplacedRecords asks each listed recipient to replace that record of the sender by one of Incarnation.
-	ReplacedRecords WitnessRecords `json:"replaced_records,omitempty"`
+	// Address and Incarnation are those of the sender's Report. They make a recipient of release 0.3.0
+	// invalidate the proof of a clean shutdown that it holds for the sender's disk.
+	Address     string `json:"address,omitempty"`
+	Incarnation uint64 `json:"incarnation,omitempty"`
 }
 
 // HandleProbe precedes the MakeReport that answers request, in an earlier step.
@@ -34,7 +31,6 @@ func (n *Node) HandleProbe(request ProbeRequest) {
 	if request.MemberID != 0 && (n.metadata.MemberID == 0 && n.config.MayBootstrap || n.isAtGenesis() && n.isFirstPeer()) {
 		n.noteBootstrappedPeer(request.MemberID)
 	}
-	n.noteStoppedWitness(request)
 	if request.IsLeader && !n.isLeader() {
 		n.host.RequestTask(TaskGenerationCheck)
 	}
@@ -59,7 +55,7 @@ func (n *Node) MakeReport(askingID uint64) Report {
 		IsFresh: (n.metadata.MemberID == 0 || n.isAtGenesis() && !n.recovery.isStale) && !n.recovery.hasHistory,
 		IsStale: n.recovery.isStale, Term: n.state.Term, Last: n.last, Membership: n.metadata.Membership, IsLeader: n.isLeader(),
 		SupersededBy: n.metadata.SupersededBy, IsLogOnly: n.applier.isLogOnly, SupportedVersion: clusterversion.Latest,
-		Incarnation: n.config.Incarnation, IsStopping: n.witness.isStopping, CleanShutdown: n.metadata.CleanShutdown, WitnessRecords: n.metadata.WitnessRecords,
+		Incarnation: n.config.Incarnation,
 	}
 	own.Acknowledged.Index = n.getMatchIndex(askingID)
 	// An unknown term never matches, which makes the asking replica rejoin.
@@ -100,7 +96,5 @@ type Probe struct {
 func (p *Report) MakeProbe(otherAddresses ...string) Probe {
 	addresses := slices.Compact(sortAddresses(slices.Concat(p.Peers, p.listAddresses(), otherAddresses)))
 	addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == p.Address })
-	return Probe{addresses, ProbeRequest{
-		MemberID: p.MemberID, IsLeader: p.IsLeader, Address: p.Address, Incarnation: p.Incarnation, IsStopping: p.IsStopping, WitnessRecords: p.WitnessRecords,
-	}}
+	return Probe{addresses, ProbeRequest{MemberID: p.MemberID, IsLeader: p.IsLeader, Address: p.Address, Incarnation: p.Incarnation}}
 }

@@ -29,8 +29,6 @@ type recoveryState struct {
 	isStale bool
 	// isDiverged means that the log contradicts the leader's committed entries.
 	isDiverged bool
-	// reachesMarker means that the log had reached its durability marker when the process started.
-	reachesMarker bool
 	// lacksProof means that the last attempt failed only because a voter did not answer, and no leader did.
 	lacksProof bool
 	// isTrusted means that an operator has declared the disk current, so that no silent voter is awaited.
@@ -152,8 +150,7 @@ func (n *Node) PlanRecovery(attempt *RecoveryAttempt, peers map[string]Report) (
 	}
 	plan := planRecovery(recoveryInput{
 		own: attempt.Own, peers: peers, mayBootstrap: n.config.MayBootstrap, isRunning: attempt.isRunning, isProven: attempt.isProven,
-		holdsEntry: n.holdsEntry, awaitsAnswers: n.recovery.lackingTicks < rejoinAfterTicks,
-		reachesMarker: n.recovery.reachesMarker, isTrusted: n.recovery.isTrusted,
+		holdsEntry: n.holdsEntry, awaitsAnswers: n.recovery.lackingTicks < rejoinAfterTicks, isTrusted: n.recovery.isTrusted,
 	})
 	n.recovery.lacksProof = plan.lacksProof && !plan.lacksAnswer
 	if n.recovery.lacksAnswer = plan.lacksAnswer; !plan.lacksAnswer && plan.action != actionJoin {
@@ -166,10 +163,6 @@ func (n *Node) PlanRecovery(attempt *RecoveryAttempt, peers map[string]Report) (
 		step.Transition = n.makeBootstrapTransition(attempt, peers)
 	case plan.action == actionAdoptMembership:
 		step.Transition = n.makeAdoptionTransition(plan.membership)
-	case plan.action == actionResumeProven:
-		step.Transition = n.makeRecoveryTransition(attempt, (*disk).startProven, func() {
-			n.host.Log(slog.LevelInfo, "resuming after a clean shutdown", "witness", attempt.Own.CleanShutdown.Witness.Address)
-		})
 	case plan.action == actionResume && !attempt.isRunning:
 		step.Transition = n.makeResumeTransition(attempt, plan)
 	case plan.action == actionResume:

@@ -32,10 +32,7 @@ type Report struct {
 	Acknowledged raftlog.Position `json:"acknowledged"`
 
 	// Incarnation identifies the process. It is zero for release 0.2.0.
-	Incarnation    uint64         `json:"incarnation,omitempty"`
-	IsStopping     bool           `json:"is_stopping,omitempty"`
-	CleanShutdown  *CleanShutdown `json:"clean_shutdown,omitempty"`
-	WitnessRecords WitnessRecords `json:"witness_records,omitempty"`
+	Incarnation uint64 `json:"incarnation,omitempty"`
 	// SupportedVersion is that of the replica's binary.
 	SupportedVersion clusterversion.Version `json:"supported_version"`
 }
@@ -48,8 +45,6 @@ const (
 	actionBootstrap
 	// actionResume keeps the member ID, without voting in term or below voteFloor.
 	actionResume
-	// actionResumeProven keeps the member ID after a CleanShutdown.
-	actionResumeProven
 	// actionAdoptMembership continues with membership, which a peer knows to be committed.
 	actionAdoptMembership
 	// actionJoin asks leaderAddress for a new member ID.
@@ -80,8 +75,8 @@ type recoveryInput struct {
 	mayBootstrap bool
 	isRunning    bool
 	isProven     bool
-	// reachesMarker and isTrusted are those of recoveryState.
-	reachesMarker, isTrusted bool
+	// isTrusted is that of recoveryState.
+	isTrusted bool
 	// awaitsAnswers keeps the member ID while a voter has not answered.
 	awaitsAnswers bool
 	// holdsEntry reports whether the own log has, or has compacted, an entry.
@@ -124,8 +119,6 @@ func planRecovery(in recoveryInput) recoveryPlan {
 		return recoveryPlan{action: actionAdoptMembership, membership: newest}
 	case in.isProven:
 		return planWait("waiting for an election")
-	case own.CleanShutdown != nil:
-		plan = in.planAfterShutdown(newest)
 	default:
 		plan = in.planResumption(newest)
 	}

@@ -31,10 +31,8 @@ type server struct {
 	// The durability marker lasts until a reboot.
 	hasMarker     bool
 	markedVersion uint64
-	// shutdownCopies are the disks after the clean shutdowns that left a proof.
+	// shutdownCopies are the disks after the clean shutdowns.
 	shutdownCopies []diskContent
-	// lastIncarnations holds the last process that took part in Raft under each member ID.
-	lastIncarnations map[uint64]uint64
 
 	diskDelay                                             time.Duration
 	diskStalledUntil, applyStalledUntil, readStalledUntil time.Duration
@@ -54,8 +52,6 @@ type process struct {
 	pausedUntil time.Duration
 	streams     []*simulatedStream
 	view        View
-	// storedShutdown is what the process found at its start.
-	storedShutdown *CleanShutdown
 	// knownGeneration is that of the registry at the start.
 	knownGeneration uint64
 
@@ -94,7 +90,7 @@ func (v *server) start() {
 		Group: "group", Address: v.address, Peers: peers, MayBootstrap: mayBootstrap,
 		AnnouncesCommits: s.announcesCommits, Log: p.log, Host: p, Random: s.random, Incarnation: s.startCount, ReadClock: v.readClock,
 	}, stored)
-	v.process, p.storedShutdown = p, stored.metadata.CleanShutdown
+	v.process = p
 	p.knownGeneration = s.generations.registered.Generation
 	s.require(transition.Write(p.log, &p.machine) == nil && p.node.FinishTransition(transition) == nil, "a node starts")
 	p.RequestTask(TaskRecovery)
@@ -150,7 +146,6 @@ func (p *process) finishStep() {
 	}
 	if p.node.raft != nil {
 		p.simulation.require(p.node.metadata.SupersededBy == 0, "a fenced replica takes no part in Raft")
-		p.lastIncarnations[p.node.metadata.MemberID] = p.node.config.Incarnation
 	}
 	output := p.node.FinishStep()
 	output.RunCallbacks()
@@ -210,9 +205,7 @@ func (p *process) BeginLeadership() {
 }
 
 func (p *process) Log(level slog.Level, message string, attributes ...any) {
-	if p.simulation.counts[message]++; message == proofResumedMessage {
-		p.checkShutdownProof()
-	}
+	p.simulation.counts[message]++
 	if *isTracing {
 		p.simulation.trace("%s %s %s %v", p.address, level, message, attributes)
 	}
@@ -418,28 +411,21 @@ func (p *process) probePeers(probe Probe, done func(map[string]Report)) {
 		var report Report
 		p.call(address, callTimeout, func(callee *process, reply func()) {
 			callee.node.HandleProbe(probe.Request)
-			answer := func() {
+			callee.schedule(0, func() {
 				report = callee.node.MakeReport(probe.Request.MemberID)
 				report.SupportedVersion = cmp.Or(callee.supportedVersion, report.SupportedVersion)
 				p.simulation.require(report.LoadPendingVoters(callee.log) == nil, "the pending voters load")
 				reply()
-			}
-			callee.saveWitnessChange(probe.Request.GetWitnessChange(address), func() { callee.schedule(0, answer) })
-		}, func(isAnswered bool) {
-			var change WitnessChange
-			if isAnswered {
-				change = report.GetWitnessChange()
-			}
-			p.saveWitnessChange(change, func() {
-				if isAnswered {
-					reports[address] = report
-				}
-				if pendingCount--; pendingCount == 0 {
-					finish()
-				} else if isAnswered && report.IsLeader {
-					p.schedule(100*time.Millisecond, finish)
-				}
 			})
+		}, func(isAnswered bool) {
+			if isAnswered {
+				reports[address] = report
+			}
+			if pendingCount--; pendingCount == 0 {
+				finish()
+			} else if isAnswered && report.IsLeader {
+				p.schedule(100*time.Millisecond, finish)
+			}
 		})
 	}
 	if pendingCount == 0 {

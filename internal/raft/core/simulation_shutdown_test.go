@@ -2,106 +2,28 @@ package core
 
 import (
 	"slices"
-	"sync"
 	"testing"
 	"time"
 )
 
-const (
-	shutdownTimeout     = 3 * time.Second
-	proofResumedMessage = "resuming after a clean shutdown"
-)
+// stopCleanly is the counterpart of replica.Replica.Close. It keeps a copy of the disk, as an operator might.
+func (v *server) stopCleanly() {
+	v.kill(0)
+	v.shutdownCopies = append(v.shutdownCopies, v.disk)
+}
 
-// saveWitnessChange calls done once change is durable.
-func (p *process) saveWitnessChange(change WitnessChange, done func()) {
-	if p.node.MakeWitnessUpdate(change) == nil {
-		done()
-		return
+func startAfterReboot(servers ...*server) {
+	for _, v := range servers {
+		v.hasMarker = false
+		v.start()
 	}
-	p.queueJob(func() {
-		finish := func() {
-			p.finishJob()
-			done()
-		}
-		update := p.node.MakeWitnessUpdate(change)
-		if update == nil {
-			finish()
-			return
-		}
-		p.scheduleWrite(func() error { return p.log.SaveMetadata(update.Metadata) }, func() {
-			p.node.ApplyWitnessUpdate(update)
-			finish()
-		})
-	})
-}
-
-func (p *process) saveWitnessChanges(changes []WitnessChange, done func()) {
-	if len(changes) == 0 {
-		done()
-		return
-	}
-	p.saveWitnessChange(changes[0], func() { p.saveWitnessChanges(changes[1:], done) })
-}
-
-// checkShutdownProof requires that no process has taken part in Raft since the one that left the proof.
-func (p *process) checkShutdownProof() {
-	p.simulation.require(p.lastIncarnations[p.node.metadata.MemberID] == p.storedShutdown.Incarnation, "the proof of a clean shutdown is used once")
-}
-
-// stopCleanly is the counterpart of replica.Replica.Close. done runs once the process has ended, in any way.
-func (v *server) stopCleanly(done func()) {
-	p, s := v.process, v.simulation
-	exit := sync.OnceFunc(func() {
-		if v.process == p {
-			v.kill(0)
-		}
-		if p != nil && p.node.metadata.CleanShutdown != nil {
-			v.shutdownCopies = append(v.shutdownCopies, v.disk)
-		}
-		done()
-	})
-	if p == nil {
-		exit()
-		return
-	}
-	s.schedule(nil, shutdownTimeout, exit)
-	p.node.AnnounceShutdown()
-	p.schedule(s.drawDuration(20*time.Millisecond), func() {
-		if shutdown := p.node.BeginShutdown(); shutdown != nil {
-			p.leaveShutdownProof(shutdown, exit)
-		} else {
-			exit()
-		}
-	})
-}
-
-func (p *process) leaveShutdownProof(shutdown *Shutdown, exit func()) {
-	p.probePeers(shutdown.Own.MakeProbe(), func(peers map[string]Report) {
-		changes, needsProof := shutdown.PlanShutdown(peers)
-		if !needsProof {
-			exit()
-			return
-		}
-		p.saveWitnessChanges(changes, func() {
-			p.probePeers(p.node.MakeWitnessProbe(shutdown), func(peers map[string]Report) {
-				if transition := p.node.MakeShutdownTransition(peers); transition != nil {
-					p.queueJob(func() { p.runTransition(transition, exit) })
-				} else {
-					exit()
-				}
-			})
-		})
-	})
 }
 
 // restartCleanly starts v again duration after its exit.
 func (s *simulation) restartCleanly(v *server, duration time.Duration, isRebooted bool) {
-	v.stopCleanly(func() {
-		if isRebooted && v.process == nil {
-			v.hasMarker = false
-		}
-		s.schedule(nil, duration, v.start)
-	})
+	v.stopCleanly()
+	v.hasMarker = v.hasMarker && !isRebooted
+	s.schedule(nil, duration, v.start)
 }
 
 // restoreShutdownCopy replaces the disk of v by one that it had after an earlier clean shutdown.
@@ -112,7 +34,7 @@ func (f *faultInjector) restoreShutdownCopy(v *server, duration time.Duration) {
 	}
 }
 
-// reuseShutdownProof lets v run without its witness, if the protocol allows that, and then restores its earlier disk.
+// reuseShutdownProof lets v run without the only witness of its shutdown, and then restores its earlier disk.
 func (f *faultInjector) reuseShutdownProof(v *server, duration time.Duration) {
 	others := f.listOthers(v)
 	f.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
@@ -125,6 +47,29 @@ func (f *faultInjector) reuseShutdownProof(v *server, duration time.Duration) {
 	f.runFor(2 * time.Second)
 	f.reboot(absent, time.Second+duration)
 	f.restoreShutdownCopy(v, 0)
+}
+
+// restoreCopyAfterTrust stops all servers, truthfully trusts the disks of all but one, and then restores the disk that v had at that stop.
+func (f *faultInjector) restoreCopyAfterTrust(v *server, duration time.Duration) {
+	if !slices.Contains(f.addresses, v.address) || !f.runUntil(5*time.Second, func() bool { return f.isIntact(f.damagedIndex) }) {
+		return
+	}
+	for _, stopped := range f.listOthers() {
+		stopped.stopCleanly()
+	}
+	others := f.listOthers(v)
+	f.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	startAfterReboot(f.listOthers(others[0])...)
+	f.runFor(2 * time.Second)
+	for _, trusted := range f.listOthers(others[0]) {
+		if p := trusted.process; p != nil {
+			p.node.TrustDisk()
+		}
+	}
+	f.runFor(2 * time.Second)
+	f.reboot(others[1], 2*time.Second+duration)
+	f.restoreShutdownCopy(v, 0)
+	startAfterReboot(others[0])
 }
 
 var shutdownFaults = []fault{
@@ -147,12 +92,12 @@ var shutdownFaults = []fault{
 	{"old copy of a clean shutdown", (*faultInjector).restoreShutdownCopy},
 	{"old copy of a clean shutdown", (*faultInjector).restoreShutdownCopy},
 	{"reuse of a proof", (*faultInjector).reuseShutdownProof},
+	{"old copy after trusted disks", (*faultInjector).restoreCopyAfterTrust},
 }
 
 // TestSimulationWithCleanShutdowns takes the flags of TestSimulation.
 func TestSimulationWithCleanShutdowns(t *testing.T) {
 	runSchedules(t, (*scheduleCount+1)/2, func(t testing.TB, seed uint64) *simulation {
 		return runSchedule(t, seed, slices.Repeat(shutdownFaults, 2)...)
-	},
-		proofResumedMessage, "damaged disks")
+	}, "an operator has declared that the disk is current", "damaged disks")
 }

@@ -96,7 +96,7 @@ func newSimulation(t testing.TB, seed uint64, voterCount, spareCount int) *simul
 		generations: generations{superseded: map[uint64][]committedEntry{}},
 	}
 	for i := range voterCount + spareCount {
-		s.servers = append(s.servers, &server{simulation: s, address: string(rune('a' + i)), diskDelay: time.Millisecond, lastIncarnations: map[uint64]uint64{}})
+		s.servers = append(s.servers, &server{simulation: s, address: string(rune('a' + i)), diskDelay: time.Millisecond})
 		if i < voterCount {
 			s.peers = append(s.peers, s.servers[i].address)
 		}

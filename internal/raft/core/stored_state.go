@@ -51,9 +51,6 @@ type metadata struct {
 	SupersededBy uint64 `json:"superseded_by,omitempty"`
 	// PendingSnapshot lets LoadStoredState finish a snapshot that the state machine restored before a crash.
 	PendingSnapshot *SnapshotDescriptor `json:"pending_snapshot,omitempty"`
-	// CleanShutdown is removed before the member takes part in Raft again.
-	CleanShutdown  *CleanShutdown `json:"clean_shutdown,omitempty"`
-	WitnessRecords WitnessRecords `json:"witness_records,omitempty"`
 }
 
 func (m metadata) encode() []byte { return encodeJSON(m) }

@@ -96,10 +96,10 @@ func (d *disk) startWithVoteFloor(voteFloor raftlog.Position) error {
 		d.machine.Apply(genesis.Index, nil)
 		d.appliedIndex = genesis.Index
 	}
-	d.startsRaft, d.voteFloor, d.metadata.CleanShutdown = true, voteFloor, nil
+	d.startsRaft, d.voteFloor = true, voteFloor
 	if bytes.Equal(d.log.GetMetadata(), d.metadata.encode()) {
 		return nil
 	}
-	// A CleanShutdown has ended, or the membership is from a peer or from an entry that the apply will skip and the log will discard.
+	// The membership is from a peer or from an entry that the apply will skip and the log will discard.
 	return d.saveMetadata(d.metadata)
 }

@@ -22,11 +22,8 @@ func getJoinMethod(group string) transport.Method[core.JoinRequest, core.Members
 	return transport.Method[core.JoinRequest, core.Membership](formatName(group, "join"))
 }
 
-func (r *Replica) serveProbe(ctx context.Context, request core.ProbeRequest) (core.Report, error) {
+func (r *Replica) serveProbe(_ context.Context, request core.ProbeRequest) (core.Report, error) {
 	r.runStep(func() { r.node.HandleProbe(request) })
-	if err := r.saveWitnessChange(ctx, request.GetWitnessChange(r.config.Endpoint.GetAddress())); err != nil {
-		return core.Report{}, err
-	}
 	return r.makeReport(request.MemberID)
 }
 
@@ -47,7 +44,7 @@ func (r *Replica) probePeers(ctx context.Context, probe core.Probe) map[string]c
 	for _, address := range probe.Addresses {
 		go func() {
 			peer, err := getProbeMethod(r.config.Group).Call(ctx, r.config.Endpoint, address, probe.Request)
-			if err != nil || peer.Address != address || r.saveWitnessChange(ctx, peer.GetWitnessChange()) != nil {
+			if err != nil || peer.Address != address {
 				answers <- nil
 				return
 			}

@@ -169,13 +169,11 @@ func formatName(group, operation string) string { return "raft/" + group + "/" +
 // Close hands over leadership if it can, and stops the replica. The state machine is not called
 // after it returns. It must not be called from a StateMachine method or a proposal's callback.
 func (r *Replica) Close() error {
-	r.AnnounceShutdown()
 	r.handOverLeadership()
-	r.leaveShutdownProof()
 	return r.Abort()
 }
 
-// Abort is Close without the leadership transfer and the proof of a clean shutdown. To the peers it looks like a crash.
+// Abort is Close without the leadership transfer. To the peers it looks like a crash.
 func (r *Replica) Abort() (err error) {
 	r.closeOnce.Do(func() {
 		r.stop(ErrClosed)

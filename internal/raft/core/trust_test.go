@@ -9,21 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func (s scenario) stopAll(servers ...*server) {
-	stoppedCount := 0
-	for _, v := range servers {
-		v.stopCleanly(func() { stoppedCount++ })
-	}
-	s.waitUntil(2*shutdownTimeout, "the processes stop", func() bool { return stoppedCount == len(servers) })
-}
-
-func startAfterReboot(servers ...*server) {
-	for _, v := range servers {
-		v.hasMarker = false
-		v.start()
-	}
-}
-
 func (s scenario) waitForCommit() {
 	s.t.Helper()
 	index := s.getLastCommitted().Index
@@ -32,34 +17,24 @@ func (s scenario) waitForCommit() {
 	})
 }
 
-func TestCleanRebootsBesideADeadMachineKeepTheQuorum(t *testing.T) {
+func TestAnyTwoMembersRestartAGroupThatStoppedTogether(t *testing.T) {
 	runScenario(t, func(_ *testing.T, s scenario) {
-		s.second.losePower()
-		s.isolate(s.second, forever)
-		for _, rebooted := range [][]*server{{s.first}, {s.leader}, {s.first, s.leader}} {
-			s.stopAll(rebooted...)
-			startAfterReboot(rebooted...)
+		for _, absent := range s.listOthers() {
+			for _, v := range s.listOthers() {
+				v.stopCleanly()
+			}
+			for _, v := range s.listOthers(absent) {
+				v.start()
+			}
 			s.waitForCommit()
 		}
-		s.stopAll(s.first)
-		s.stopAll(s.leader)
-		startAfterReboot(s.first, s.leader)
-		s.waitForCommit()
-	})
-}
-
-func TestFirstTwoMembersRestartAGroupThatStoppedTogether(t *testing.T) {
-	runScenario(t, func(_ *testing.T, s scenario) {
-		s.stopAll(s.servers[:3]...)
-		startAfterReboot(s.servers[:2]...)
-		s.waitForCommit()
 	})
 }
 
 func TestCleanRestartInACompleteGroupNeedsNoParticularPeer(t *testing.T) {
 	runScenario(t, func(_ *testing.T, s scenario) {
 		for _, dead := range []*server{s.leader, s.second} {
-			s.stopAll(s.first)
+			s.first.stopCleanly()
 			dead.kill(0)
 			s.first.start()
 			s.waitForCommit()
@@ -71,24 +46,19 @@ func TestCleanRestartInACompleteGroupNeedsNoParticularPeer(t *testing.T) {
 
 // The restored replica and the dead one hold the only copies of some entries, which the witness has missed.
 func TestCopyOfACleanShutdownDoesNotElectItsWitness(t *testing.T) {
-	for _, isWitnessReached := range []bool{false, true} {
-		t.Run(fmt.Sprint("reached=", isWitnessReached), func(t *testing.T) {
-			runScenario(t, func(_ *testing.T, s scenario) {
+	for _, isTrusted := range []bool{false, true} {
+		t.Run(fmt.Sprint("trusted=", isTrusted), func(t *testing.T) {
+			runScenario(t, func(t *testing.T, s scenario) {
 				restored, witness, dead := s.first, s.leader, s.second
 				dead.kill(0)
-				s.stopAll(restored)
+				restored.stopCleanly()
 				copied := restored.disk
-				if isWitnessReached {
-					startAfterReboot(restored)
-					s.waitForCommit()
-				}
 				witness.kill(0)
+				restored.hasMarker = !isTrusted
 				restored.start()
 				dead.start()
-				if !isWitnessReached {
-					s.requireNoElection(10 * time.Second)
-					return
-				}
+				s.runFor(2 * time.Second)
+				require.Equal(t, isTrusted, restored.process.node.TrustDisk())
 				s.waitForCommit()
 				dead.kill(0)
 				restored.kill(0)
@@ -99,37 +69,6 @@ func TestCopyOfACleanShutdownDoesNotElectItsWitness(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestDelayedRequestDoesNotRestoreARedeemedRecord(t *testing.T) {
-	runScenario(t, func(t *testing.T, s scenario) {
-		s.second.kill(0)
-		request := WitnessChange{s.first.address, s.first.process.node.config.Incarnation, &WitnessRecord{}}
-		require.NotNil(t, s.leader.process.node.MakeWitnessUpdate(request))
-		s.stopAll(s.first)
-		startAfterReboot(s.first)
-		s.waitForCommit()
-		require.Nil(t, s.leader.process.node.MakeWitnessUpdate(request))
-	})
-}
-
-// The witness redeems the record before it has a proof of its own, and then loses that write.
-func TestWitnessThatLostARedemptionGetsNoProof(t *testing.T) {
-	runScenario(t, func(t *testing.T, s scenario) {
-		s.second.kill(0)
-		s.stopAll(s.first, s.leader)
-		copied := s.leader.disk
-		startAfterReboot(s.leader)
-		s.leader.process.isRecovering = true // It sends no further probe.
-		s.runFor(TickInterval)
-		startAfterReboot(s.first)
-		s.waitUntil(time.Second, "one member resumes", func() bool { return s.first.process.node.isProven() })
-		s.leader.kill(0)
-		s.leader.disk = copied
-		startAfterReboot(s.leader)
-		s.requireNoElection(10 * time.Second)
-		require.True(t, s.leader.process.node.LacksProof())
-	})
 }
 
 func TestTrustedDisksResumeWithoutASilentVoter(t *testing.T) {
