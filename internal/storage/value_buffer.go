@@ -1,6 +1,9 @@
 package storage
 
-import "github.com/slotkv/slotkv/internal/base/bytepool"
+import (
+	"github.com/slotkv/slotkv/internal/base/bytepool"
+	"github.com/slotkv/slotkv/internal/base/invariants"
+)
 
 const (
 	// retainedValueBytes serves the Txns that read a few small cached values.
@@ -47,5 +50,6 @@ func (b *valueBuffer) reset() {
 		bytepool.Put(buffer)
 		b.borrowed[i] = nil
 	}
+	invariants.PoisonBuffer(b.retained[:cap(b.retained)])
 	b.free, b.borrowed = b.retained, b.borrowed[:0]
 }

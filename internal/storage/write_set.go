@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/bytepool"
+	"github.com/slotkv/slotkv/internal/base/invariants"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 )
 
@@ -250,6 +251,7 @@ func (s *writeSet) reset() {
 		*s = writeSet{}
 		return
 	}
+	invariants.PoisonBuffer(s.buffer)
 	s.buffer, s.writes = s.buffer[:0], s.writes[:0]
 	s.resetIndexes()
 }

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"sync"
 	"unsafe"
+
+	"github.com/slotkv/slotkv/internal/base/invariants"
 )
 
 // The pooled capacities are the powers of two between these.
@@ -39,6 +41,7 @@ func Get(byteCount int) []byte {
 // Put takes a buffer to which no other reference remains. It drops one of any capacity that is not pooled.
 func Put(buffer []byte) {
 	if capacity := cap(buffer); capacity <= MaxBytes && capacity == RoundCapacity(capacity) {
+		invariants.PoisonBuffer(buffer[:capacity])
 		pools[bits.Len(uint(capacity))].Put(unsafe.SliceData(buffer))
 	}
 }

@@ -148,6 +148,7 @@ func (l *List) Pop(count int64, atHead bool) {
 }
 
 func (l *List) rebuild(commitPart PartialCommitFunc, edit ListEdit) error {
+	l.Payload = bytes.Clone(l.Payload) // The reader of a packed list uses it across partial commits.
 	reader := l.NewReader(0, l.Count, false)
 	l.StartRewrite(commitPart)
 	push := func(element []byte) { l.Push(element, false) }
