@@ -58,6 +58,17 @@ var luaGrammar = map[string][]string{
 		"emit(try(struct.unpack, 'Bc0', '\\2' .. $string, $digit))", "emit(try(struct.unpack, '>Hsc2', $string))",
 		"local j = cjson.new(); emit(try(j.$jsonSetting)); emit(try(j.$jsonSetting)); emit(try(j.encode, $jsonValue)); emit(try(j.encode, {(select(2, try(j.decode, '$jsonText')))}))",
 		"emit(coroutine.wrap(function(x) $block; coroutine.yield(x + 1) end)($number))",
+		"local co = coroutine.create(function(...) emit(...); do $yield end; $block; $yield end); " +
+			"for _ = 1, 2 do emit(resume(co)); emit(resume(co, $values)); emit(coroutine.status(co), type(coroutine.running())) end",
+		"local co = coroutine.wrap(function() do $yield end; $yield end); emit(try(co)); emit(try(co, $values)); emit(try(co, $values))",
+	},
+	"values": {"$digit", "nil, $digit", "$value", "$value, $value, $value", "unpack({})", "swap($number, $number)"},
+	"yield": {
+		"emit(coroutine.yield())", "return coroutine.yield($digit)", "local v, w = coroutine.yield($values); emit(type(v), type(w))",
+		"if coroutine.yield($values) then emit(1) end", "local v, w = (function() return coroutine.yield($values) end)(); emit(v, w)",
+		"local v = coroutine.yield(); error(v)", "emit((pcall(coroutine.yield, $values)))", "string.gsub('ab', '.', coroutine.yield)",
+		"for _ in function() coroutine.yield() end do end", "emit(setmetatable({}, {__index = function() return coroutine.yield() end}).x)",
+		"emit(resume(coroutine.running()))", "return (function(...) return coroutine.yield(...) end)($values)", "return math.max($number, $number)",
 	},
 	"block": {"do $statement end", "do $statement end", "do $statement end; $block"},
 }
@@ -66,6 +77,7 @@ const luaProgramFormat = `local a, b, c, s, r, t, u, calls, output = 1, 2, 3, 'a
 local function bump() calls = calls + 1; return calls %% 100 end
 local function swap(x, y) return y, x end
 local function try(...) local results = {pcall(...)}; return unpack(results, 1, results[1] and #results or 1) end
+local function resume(...) local results = {coroutine.resume(...)}; return unpack(results, 1, results[1] and 4 or 1) end
 local function emit(...) for i = 1, select('#', ...) do output[#output + 1] = select(i, ...) or false end end
 %s
 return {a * 4, b * 4, c * 4, s, r, t, u.x * 4, calls, output}`

@@ -91,7 +91,7 @@ func (in *interpreter) callOnThread(state *lua.LState, argumentCount int) (resul
 		thread.Push(state.Get(index))
 	}
 	if err := thread.PCall(argumentCount, lua.MultRet, nil); err != nil {
-		return 0, getErrorValue(err)
+		return 0, in.getErrorValue(err)
 	}
 	state.Push(lua.LTrue)
 	for index := 1; index <= thread.GetTop(); index++ {
@@ -207,53 +207,6 @@ func convertArgumentToString(state *lua.LState) int {
 		return returnValues(state, lua.LString(text))
 	}
 	return returnValues(state, state.ToStringMeta(state.Get(1)))
-}
-
-func (in *interpreter) defineCoroutineLibrary(stock *lua.LTable) library {
-	stockCreate, stockResume := getStockFunction(stock, "create"), getStockFunction(stock, "resume")
-	create := func(state *lua.LState) int {
-		in.reserveBytes(state, threadBytes)
-		stockCreate(state)
-		state.CheckThread(-1).SetContext(&in.limiter)
-		return 1
-	}
-	resume := func(state *lua.LState) int {
-		// gopher-lua checks only the innermost coroutine, and would corrupt an outer one.
-		if thread := state.CheckThread(1); thread.Parent != nil || thread.Dead {
-			return returnValues(state, lua.LFalse, lua.LString("cannot resume "+state.Status(thread)+" coroutine"))
-		}
-		current := state.G.CurrentThread
-		resultCount := stockResume(state)
-		state.G.CurrentThread = current
-		return resultCount
-	}
-	resumeWrapped := func(state *lua.LState) int {
-		state.Insert(state.Get(lua.UpvalueIndex(1)), 1)
-		resultCount := resume(state)
-		if state.Get(-resultCount) == lua.LFalse {
-			state.Error(state.Get(-1), 0)
-		}
-		return resultCount - 1
-	}
-	return library{functions: map[string]lua.LGFunction{
-		"create":  create,
-		"resume":  resume,
-		"running": func(state *lua.LState) int { return returnValues(state, in.getRunningCoroutine()) },
-		"status":  getStockFunction(stock, "status"),
-		"yield":   getStockFunction(stock, "yield"),
-		"wrap": func(state *lua.LState) int {
-			create(state)
-			return returnValues(state, state.NewClosure(resumeWrapped, state.Get(-1)))
-		},
-	}}
-}
-
-// getRunningCoroutine never exposes a thread that outlives the run.
-func (in *interpreter) getRunningCoroutine() lua.LValue {
-	if current := in.state.G.CurrentThread; current != in.state {
-		return current
-	}
-	return lua.LNil
 }
 
 // processStart is the origin of os.clock. The CPU time of the process would count other clients' work.

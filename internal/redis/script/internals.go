@@ -16,6 +16,9 @@ var (
 	registerArrayField   = findField(registersField.Type.Elem(), "array", valuesType)
 	currentFrameField    = findField(reflect.TypeFor[lua.LState](), "currentFrame", nil)
 	resultCountField     = findField(currentFrameField.Type.Elem(), "NRet", reflect.TypeFor[int]())
+	frameFunctionField   = findField(currentFrameField.Type.Elem(), "Fn", reflect.TypeFor[*lua.LFunction]())
+	frameCounterField    = findField(currentFrameField.Type.Elem(), "Pc", reflect.TypeFor[int]())
+	frameCallerField     = findField(currentFrameField.Type.Elem(), "Parent", currentFrameField.Type)
 	tableArrayField      = findField(reflect.TypeFor[lua.LTable](), "array", valuesType)
 	tableKeysField       = findField(reflect.TypeFor[lua.LTable](), "keys", valuesType)
 	tableKeyIndexesField = findField(reflect.TypeFor[lua.LTable](), "k2i", reflect.TypeFor[map[lua.LValue]int]())
@@ -40,7 +43,38 @@ func readRegisters(thread *lua.LState) []lua.LValue {
 
 // isResultDiscarded reports whether the running Go function was called as a statement.
 func isResultDiscarded(thread *lua.LState) bool {
-	return readField[int](readField[unsafe.Pointer](unsafe.Pointer(thread), currentFrameField), resultCountField) == 0
+	return getCurrentFrame(thread).getResultCount() == 0
+}
+
+// callFrame refers to an active call of a thread.
+type callFrame struct{ address unsafe.Pointer }
+
+func getCurrentFrame(thread *lua.LState) callFrame {
+	return callFrame{readField[unsafe.Pointer](unsafe.Pointer(thread), currentFrameField)}
+}
+
+func (f callFrame) exists() bool { return f.address != nil }
+
+func (f callFrame) getCaller() callFrame {
+	return callFrame{readField[unsafe.Pointer](f.address, frameCallerField)}
+}
+
+// getResultCount returns the number of results that the caller expects, or lua.MultRet.
+func (f callFrame) getResultCount() int { return readField[int](f.address, resultCountField) }
+
+// getOpcode returns the opcode of the running instruction, or lua.OP_NOP for a Go function.
+func (f callFrame) getOpcode() int {
+	const opcodeShift = 26
+	function := readField[*lua.LFunction](f.address, frameFunctionField)
+	if function.IsG {
+		return lua.OP_NOP
+	}
+	return int(function.Proto.Code[readField[int](f.address, frameCounterField)-1] >> opcodeShift)
+}
+
+// isAtCallInstruction is false for a Go function, and for the caller of a metamethod or an iterator.
+func (f callFrame) isAtCallInstruction() bool {
+	return f.getOpcode() == lua.OP_CALL || f.getOpcode() == lua.OP_TAILCALL
 }
 
 // readTableArray returns the array part of a table with its capacity.

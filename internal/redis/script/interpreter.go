@@ -1,6 +1,7 @@
 package script
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,6 +61,9 @@ type interpreter struct {
 	// protectedThreads[i] runs the pcall at nesting depth i.
 	protectedThreads []*lua.LState
 	protectedDepth   int
+	resumeDepth      int
+	// isTainted prevents reuse after a coroutine or a Go panic, which may leave gopher-lua's threads inconsistent.
+	isTainted bool
 
 	host          Host
 	hostCallDepth int
@@ -119,7 +123,7 @@ func Run(invocation Invocation, reply *resp.Writer) error {
 		// Lua caught a Go panic in the middle of a command.
 		panic(fmt.Sprintf("script: a command panicked: %v", err))
 	}
-	if in.violation == nil && in.isSmall() {
+	if in.isReusable() {
 		in.clearRun()
 		interpreterPool.Put(in)
 	}
@@ -148,7 +152,7 @@ func (in *interpreter) run(invocation *Invocation, reply *resp.Writer) error {
 		return in.violation
 	}
 	if err != nil {
-		return in.describeError(getErrorValue(err))
+		return in.describeError(in.getErrorValue(err))
 	}
 	return nil
 }
@@ -164,10 +168,15 @@ func (in *interpreter) getMainFunction(program *Program) *lua.LFunction {
 	return in.mainFunction
 }
 
+func (in *interpreter) isReusable() bool { return in.violation == nil && !in.isTainted && in.isSmall() }
+
 // isSmall reports whether the run left the scratch memory worth keeping.
 func (in *interpreter) isSmall() bool {
 	const maxRetainedThreads = 4
 	byteCount := cap(in.commandBytes) + in.commandReply.Cap() + valueBytes*(cap(in.commandArgs)+len(readRegisters(in.state)))
+	for _, thread := range in.protectedThreads {
+		byteCount += valueBytes * len(readRegisters(thread))
+	}
 	return byteCount <= maxRetainedBytes && len(in.protectedThreads) <= maxRetainedThreads
 }
 
@@ -220,11 +229,13 @@ func (in *interpreter) recordAndPanic(state *lua.LState) {
 	panic(&lua.ApiError{Type: lua.ApiErrorRun, Object: state.Get(-1), StackTrace: "omitted"})
 }
 
-func getErrorValue(err error) lua.LValue {
-	if luaError, isLuaError := errors.AsType[*lua.ApiError](err); isLuaError && luaError.Object != nil {
-		return luaError.Object
+// getErrorValue returns the Lua value of an error of PCall.
+func (in *interpreter) getErrorValue(err error) lua.LValue {
+	luaError, _ := errors.AsType[*lua.ApiError](err)
+	if luaError.Type == lua.ApiErrorPanic {
+		in.isTainted = true
 	}
-	return lua.LString(err.Error())
+	return cmp.Or[lua.LValue](luaError.Object, lua.LNil)
 }
 
 // describeError extends Valkey's text with the failed command and the rollback.
