@@ -137,6 +137,9 @@ func (l *leader) receiveHeartbeat(ctx context.Context, heartbeat api.Heartbeat) 
 	if err != nil || !l.heartbeats.record(heartbeat, time.Now()) {
 		return reply, err
 	}
+	if report := heartbeat.Replica; report != nil && report.Leadership != nil {
+		l.reportedShards.Store(report.Shard, nil)
+	}
 	for _, command := range commands {
 		if err := l.commitIdempotent(ctx, command); err != nil {
 			return reply, err

@@ -21,6 +21,10 @@ type leader struct {
 	*controller
 	// staleness is nil unless the state is known to be behind the cluster.
 	staleness atomic.Pointer[staleness]
+	// rebuildReasons is the set of reasons of requestRebuildOnce.
+	rebuildReasons sync.Map
+	// reportedShards is the set of shards whose leader has sent a heartbeat that agrees with the state.
+	reportedShards sync.Map
 
 	leaderTerm *replica.LeaderTerm
 	startedAt  time.Time

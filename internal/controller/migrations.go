@@ -10,6 +10,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
 const (
@@ -117,6 +118,12 @@ func (l *leader) callSource(ctx context.Context, migration clusterstate.Migratio
 		method = api.AbortExport
 	}
 	report, err := callShard(ctx, l, migration.Source, method, migration.MigrationSpec)
+	if transport.HasCode(err, api.CodeRefused) {
+		// The source has seen a later migration of the slots, so only a state that was behind has admitted this one.
+		l.requestRebuildOnce(err.Error(), migration.SourcePeers[0])
+		report = api.Migration{MigrationSpec: migration.MigrationSpec, State: api.MigrationFailed, Message: err.Error()}
+		err = l.staleness.Load().newError()
+	}
 	if err == nil {
 		_, err = l.receiveMigrationReport(ctx, report)
 	}
@@ -124,6 +131,9 @@ func (l *leader) callSource(ctx context.Context, migration clusterstate.Migratio
 }
 
 func (l *leader) receiveMigrationReport(ctx context.Context, report api.Migration) (api.Empty, error) {
+	if isOtherMigration, err := l.checkReportedMigration(report); isOtherMigration {
+		return api.Empty{}, err
+	}
 	if !report.State.IsTerminal() {
 		l.drivers.recordReport(report)
 		return api.Empty{}, nil

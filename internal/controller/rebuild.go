@@ -62,11 +62,21 @@ func (l *leader) checkStaleness(ctx context.Context, heartbeat api.Heartbeat) er
 		if err != nil {
 			return err
 		}
-		if reason != "" && l.staleness.CompareAndSwap(nil, &staleness{reason: reason, reporter: heartbeat.PeerAddress}) {
-			l.config.Logger.Error("the controllers are behind the cluster", "reason", reason)
+		if reason != "" {
+			l.markStale(reason, heartbeat.PeerAddress)
 		}
 	}
+	l.checkHighestEpoch(heartbeat)
 	return l.staleness.Load().newError()
+}
+
+// markStale starts a rebuild, and reports false if one is under way.
+func (l *leader) markStale(reason, reporter string) bool {
+	isMarked := l.staleness.CompareAndSwap(nil, &staleness{reason: reason, reporter: reporter})
+	if isMarked {
+		l.config.Logger.Error("the controllers are behind the cluster", "reason", reason)
+	}
+	return isMarked
 }
 
 // checkCommand keeps a state that is behind from changing. A command that assigns an ID or releases
@@ -81,7 +91,11 @@ func (l *leader) checkCommand(ctx context.Context, command clusterstate.Command)
 	case clusterstate.Admit, clusterstate.AddShard, clusterstate.RemoveShard, clusterstate.ReplaceReplica, clusterstate.StartPlan:
 		l.waitForReports(ctx)
 	}
-	return cmp.Or(l.staleness.Load().newError(), ctx.Err())
+	var err error
+	if _, addsShard := command.(clusterstate.AddShard); addsShard {
+		err = clock.Retry(ctx, reportingPeriod, reportPollInterval, l.checkShardIDsAreKnown)
+	}
+	return cmp.Or(l.staleness.Load().newError(), ctx.Err(), err)
 }
 
 func (l *leader) adoptCluster(ctx context.Context, request api.ClusterAdoption) (api.Empty, error) {
@@ -152,6 +166,7 @@ func (l *leader) collectNodeReports(ctx context.Context, evidence *staleness) cl
 		slices.Sort(named)
 		round, named = slices.DeleteFunc(slices.Compact(named), func(address string) bool { return isAsked[address] }), nil
 	}
+	command.DropDuplicateShards()
 	l.machine.read(command.TrimHistory)
 	return command
 }

@@ -101,11 +101,7 @@ func TestShardWithSlotsSurvivesItsRemovalByRestoredControllers(t *testing.T) {
 	cluster.Kill(cluster.ListNodes()...)
 	restoreControllers()
 	callController(t, cluster, api.RemoveShard, api.ShardRequest{Shard: 1}, cluster.ListControllers()...)
-	// Registrations raise the map version above that of the nodes, so only the shards' logs show the staleness.
-	for index := range 50 {
-		identity := api.NodeIdentity{PeerAddress: cluster.ListNodes()[0].PeerAddress, ClientAddress: cluster.ListNodes()[0].ClientAddress, Zone: strings.Repeat("z", index)}
-		callController(t, cluster, api.RegisterNode, api.RegisterRequest{NodeIdentity: identity}, cluster.ListControllers()...)
-	}
+	raiseMapVersion(t, cluster)
 	cluster.Start(cluster.ListNodes()...)
 	shards := waitForRebuild(t, cluster, owner).Shards
 	require.Len(t, shards, 2, "the rebuild lost a shard")

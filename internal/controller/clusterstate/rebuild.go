@@ -34,14 +34,31 @@ func (s *State) FindStaleness(heartbeat api.Heartbeat) string {
 		return ""
 	case leadership.HighestEpoch > s.Epoch:
 		return fmt.Sprintf("shard %d had seen migration %d, and the controllers' epoch was %d", report.Shard, leadership.HighestEpoch, s.Epoch)
-	case shard != nil && isRecent && report.Term >= shard.Term && !containsAll(shard.ListPeers(), leadership.Voters):
+	case shard != nil && isRecent && s.hasNewerVoters(shard, report):
 		return fmt.Sprintf("shard %d had the voters %v, and the controllers listed %v", report.Shard, leadership.Voters, shard.ListPeers())
 	}
 	return ""
 }
 
+// hasNewerVoters reports whether the voters of a leader's report must replace the record of shard. Voters that
+// are all unknown may be another Raft group with the same shard ID, whose terms say nothing; the group with slots counts.
+func (s *State) hasNewerVoters(shard *Shard, report *api.ReplicaReport) bool {
+	peers, voters := shard.ListPeers(), report.Leadership.Voters
+	switch {
+	case containsAll(peers, voters):
+		return false
+	case containsAny(peers, voters):
+		return report.Term >= shard.Term
+	}
+	return report.Leadership.OwnsSlots || report.Term >= shard.Term && s.Slots.GroupByShard()[shard.ID] == nil
+}
+
 func containsAll(addresses, subset []string) bool {
 	return !slices.ContainsFunc(subset, func(address string) bool { return !slices.Contains(addresses, address) })
+}
+
+func containsAny(addresses, others []string) bool {
+	return slices.ContainsFunc(others, func(address string) bool { return slices.Contains(addresses, address) })
 }
 
 // AdoptCluster gives controllers that have formed no cluster the ID of an existing one.
@@ -97,14 +114,27 @@ func (c *Rebuild) AddReport(report api.NodeReport) {
 			c.Migrations = map[api.Epoch]api.Migration{}
 		}
 		for _, migration := range leadership.Migrations {
-			// Of the two shards' records, the one that has seen the end counts.
-			if known, isKnown := c.Migrations[migration.ID]; !isKnown || known.IsActive() {
+			// Of the two shards' records, the one that has seen the end counts. Of two migrations with one ID, the active one does.
+			if known, isKnown := c.Migrations[migration.ID]; !isKnown || known.IsActive() == known.IsSameMigration(&migration.MigrationSpec) {
 				c.Migrations[migration.ID] = migration
 			}
 		}
 		leadership.Migrations = nil
 	}
 	c.Nodes = append(c.Nodes, report)
+}
+
+// DropDuplicateShards ignores the leader of a Raft group without slots if a group of other nodes owns
+// slots under the same shard ID.
+func (c *Rebuild) DropDuplicateShards() {
+	for index, node := range c.Nodes {
+		if node.Leadership != nil && len(node.Leadership.Slots) == 0 && slices.ContainsFunc(c.Nodes, func(other api.NodeReport) bool {
+			return other.Leadership != nil && other.Replica.Shard == node.Replica.Shard && len(other.Leadership.Slots) > 0 &&
+				!containsAny(other.Leadership.Members, node.Leadership.Members)
+		}) {
+			c.Nodes[index].Leadership = nil
+		}
+	}
 }
 
 // TrimHistory drops the ended migrations that state would neither keep nor needs to finish.

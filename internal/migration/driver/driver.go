@@ -204,7 +204,8 @@ func (d *Driver) getExport(epoch api.Epoch) (protocol.Export, bool) {
 	return record, isRecorded
 }
 
-func encodeProposal(entry *protocol.Entry) []byte {
+func (d *Driver) encodeProposal(entry protocol.Entry) []byte {
+	entry.ClusterVersion = d.shard.GetReplica().GetClusterVersion()
 	return entry.Append(shard.AppendOwnershipHeader(nil))
 }
 
@@ -214,7 +215,7 @@ func (d *Driver) commitEntry(ctx context.Context, entry *protocol.Entry) (protoc
 	if err != nil {
 		return protocol.Ack{}, err
 	}
-	result, err := leader.ProposeAndWait(ctx, encodeProposal(entry))
+	result, err := leader.ProposeAndWait(ctx, d.encodeProposal(*entry))
 	if err != nil {
 		return protocol.Ack{}, transport.Errorf(transport.CodeUnavailable, "commit %s of epoch %d: %v", entry.Kind, entry.Epoch, err)
 	}

@@ -71,7 +71,7 @@ func (x *export) run() {
 	x.timer = time.AfterFunc(time.Until(x.exporter.NextDeadline()), func() { x.runEvent(x.lifetime, (*protocol.Exporter).HandleDeadline) })
 	x.mutex.Unlock()
 
-	<-x.lifetime.Done()
+	x.watchDestination()
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.timer.Stop()
@@ -97,7 +97,7 @@ func (x *export) GetExport() protocol.Export {
 
 func (x *export) Propose(entry *protocol.Entry) {
 	failpoint.RunHook(StepPropose, string(entry.Kind))
-	x.leader.Propose(encodeProposal(entry), func(outcome replica.Outcome, result any) {
+	x.leader.Propose(x.driver.encodeProposal(*entry), func(outcome replica.Outcome, result any) {
 		if outcome == replica.Committed {
 			go x.runEvent(x.lifetime, func(e *protocol.Exporter, now time.Time) { e.HandleApplied(now, entry.Kind, result.(protocol.Ack)) })
 		}

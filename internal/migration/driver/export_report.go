@@ -39,7 +39,6 @@ func (x *export) reportOutcome(status api.Migration) {
 		_, err := api.ReportMigration.CallLeader(x.lifetime, x.driver.config.Controllers, status)
 		if err == nil {
 			x.runEvent(x.lifetime, (*protocol.Exporter).HandleReported)
-			x.watchDestination()
 			return
 		}
 		if clock.Sleep(x.lifetime, reportTimeout) != nil {
@@ -49,7 +48,8 @@ func (x *export) reportOutcome(status api.Migration) {
 	}
 }
 
-// watchDestination ends an export whose destination is removed before it has heard of the rollback.
+// watchDestination ends an export whose destination is removed before it has acknowledged the outcome to
+// this leader. It returns when the export ends.
 func (x *export) watchDestination() {
 	for clock.Sleep(x.lifetime, reportTimeout) == nil {
 		if _, isKnown := x.driver.config.View.GetShard(x.spec.Destination); isKnown {
@@ -59,6 +59,19 @@ func (x *export) watchDestination() {
 		cluster, err := api.GetClusterStatus.CallLeader(x.lifetime, x.driver.config.Controllers, api.Empty{})
 		if err == nil && !slices.ContainsFunc(cluster.Shards, func(shard api.ShardStatus) bool { return shard.ID == x.spec.Destination }) {
 			x.runEvent(x.lifetime, (*protocol.Exporter).HandleDestinationRemoved)
+			if x.hasLaterOwners() {
+				x.runEvent(x.lifetime, (*protocol.Exporter).HandleLaterOwner)
+			}
 		}
 	}
+}
+
+// hasLaterOwners reports whether the view shows every slot with an owner that a later migration has made.
+func (x *export) hasLaterOwners() bool {
+	for id := range x.spec.Slots.All() {
+		if owner, _ := x.driver.config.View.GetOwner(id); owner.Epoch <= x.spec.ID {
+			return false
+		}
+	}
+	return true
 }

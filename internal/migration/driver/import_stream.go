@@ -108,6 +108,9 @@ func (s *importSession) handleEntry(ctx context.Context, entry *protocol.Entry, 
 	default:
 		return fmt.Errorf("an import stream does not carry %s entries", entry.Kind)
 	}
+	if entry.Kind != protocol.KindImportChunk && entry.Kind != protocol.KindImportChanges {
+		proposal = s.driver.encodeProposal(*entry)
+	}
 	committed := importResult{kind: entry.Kind, epoch: entry.Epoch, isStaged: entry.IsStaged}
 	s.leader.Propose(proposal, func(outcome replica.Outcome, result any) {
 		// Any other outcome ends the leader term, and with it the stream.
@@ -172,8 +175,12 @@ func (s *importSession) sendAcks(ctx context.Context) {
 	}
 }
 
+// describeImport answers a BeginImport entry whose import is live.
 func (d *Driver) describeImport(entry *protocol.Entry) protocol.Ack {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if record, isLive := d.state.GetImport(entry.Epoch); !isLive || !record.Spec.IsSameMigration(entry.Spec) {
+		return protocol.Ack{}
+	}
 	return d.state.DescribeImport(entry.Epoch)
 }

@@ -63,7 +63,7 @@ func (d *Driver) commitExportEntry(ctx context.Context, entry *protocol.Entry) (
 	}
 	status, isFound := d.getMigration(spec.ID)
 	if !isFound {
-		return status, fmt.Errorf("shard %d has no record of migration %d: %s", spec.Source, spec.ID, ack.Rejection)
+		return status, transport.Errorf(api.CodeRefused, "shard %d has no record of migration %d: %s", spec.Source, spec.ID, ack.Rejection)
 	}
 	return status, nil
 }

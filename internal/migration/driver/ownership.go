@@ -90,7 +90,7 @@ func (d *Driver) StartLeading(leader *shard.Leader) {
 	if !d.state.IsInitialized() && !d.config.InitialSlots.IsEmpty() {
 		// If this leader term does not commit the entry, the next one proposes it again.
 		entry := &protocol.Entry{Kind: protocol.KindInitialize, Slots: &d.config.InitialSlots}
-		leader.Propose(encodeProposal(entry), func(replica.Outcome, any) {})
+		leader.Propose(d.encodeProposal(*entry), func(replica.Outcome, any) {})
 	}
 	d.leader, d.exports = leader, map[api.Epoch]*export{}
 	for _, epoch := range d.state.ListExportEpochs() {

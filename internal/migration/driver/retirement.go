@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
@@ -36,8 +37,17 @@ func (d *Driver) ListImports() []api.MigrationSpec {
 	return d.state.ListImports()
 }
 
-// DiscardImport rolls back an import whose source has not handed off and never will.
+// DiscardImport rolls back an import that the controllers call abandoned. They may never have known it, so a
+// source that still exists must confirm that it has not handed off. It has no record of an export that has ended long ago.
 func (d *Driver) DiscardImport(ctx context.Context, spec api.MigrationSpec) error {
+	if _, hasSource := d.config.View.GetShard(spec.Source); hasSource {
+		status, err := api.AbortExport.CallLeader(ctx, d.getPeerGroup(spec.Source, spec.SourcePeers), spec)
+		if err != nil && !transport.HasCode(err, api.CodeRefused) {
+			return err
+		} else if status.IsSameMigration(&spec) && status.IsActive() {
+			return fmt.Errorf("the source of migration %d is in state %s", spec.ID, status.State)
+		}
+	}
 	outcome := protocol.Outcome{State: api.MigrationFailed, Message: "rolled back after the removal of a shard", DecidedAt: time.Now()}
 	_, err := d.commitEntry(ctx, &protocol.Entry{Kind: protocol.KindDiscard, Epoch: spec.ID, Spec: &spec, Outcome: outcome})
 	return err

@@ -53,6 +53,14 @@ func (s *State) DescribeImport(epoch api.Epoch) Ack {
 }
 
 func (s *State) applyEntry(index uint64, entry *Entry) error {
+	if entry.Spec != nil && entry.checksIdentity() {
+		if err := s.checkIDIsUnused(entry.Spec); err != nil && entry.Kind == KindDiscard {
+			s.raiseEpochs(entry) // The import has not begun, and its source may end the export.
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
 	switch entry.Kind {
 	case KindInitialize:
 		s.grantInitialSlots(*entry.Slots)
@@ -62,7 +70,7 @@ func (s *State) applyEntry(index uint64, entry *Entry) error {
 	case KindRetire:
 		return s.retireShard()
 	case KindBeginExport:
-		return s.beginExport(index, entry.Spec, Outcome{})
+		return s.beginExport(index, entry, Outcome{})
 	case KindAdvanceLog:
 		return s.advanceLog(entry)
 	case KindHandoff:
@@ -72,13 +80,13 @@ func (s *State) applyEntry(index uint64, entry *Entry) error {
 	case KindPurge:
 		return s.purgeExport(entry)
 	case KindBeginImport:
-		return s.beginImport(entry.Spec)
+		return s.beginImport(entry)
 	case KindImportChunk, KindImportChanges:
 		return s.importPayload(entry)
 	case KindActivate:
 		return s.activateImport(entry)
 	case KindDiscard:
-		s.discardImport(entry.Spec, entry.Outcome)
+		s.discardImport(entry)
 	}
 	return nil
 }
@@ -91,7 +99,8 @@ func (s *State) grantInitialSlots(slots slot.Set) {
 }
 
 // beginExport creates the export record, with outcome if Abort precedes BeginExport.
-func (s *State) beginExport(index uint64, spec *api.MigrationSpec, outcome Outcome) error {
+func (s *State) beginExport(index uint64, entry *Entry, outcome Outcome) error {
+	spec := entry.Spec
 	if s.exports[spec.ID] != nil {
 		return nil
 	}
@@ -101,7 +110,7 @@ func (s *State) beginExport(index uint64, spec *api.MigrationSpec, outcome Outco
 	if err := s.checkExportable(spec.Slots); err != nil && outcome.State == "" {
 		outcome = Outcome{State: api.MigrationFailed, Message: err.Error()}
 	}
-	s.raiseEpochs(spec)
+	s.raiseEpochs(entry)
 	export := &Export{Spec: spec, RetainedIndex: index, Outcome: outcome, Changes: Position{Index: index}}
 	s.exports[spec.ID] = export
 	s.saveExport(export)
@@ -158,7 +167,7 @@ func (s *State) abortExport(index uint64, entry *Entry) error {
 	export := s.exports[entry.Epoch]
 	switch {
 	case export == nil:
-		return s.beginExport(index, entry.Spec, outcome)
+		return s.beginExport(index, entry, outcome)
 	case export.IsHandedOff():
 		return errNoExport
 	case export.IsLive():
@@ -202,9 +211,10 @@ func (s *State) findUnpurgedSlots(epoch api.Epoch) (slots slot.Set) {
 	return slots
 }
 
-func (s *State) beginImport(spec *api.MigrationSpec) error {
+func (s *State) beginImport(entry *Entry) error {
+	spec := entry.Spec
 	if s.imports[spec.ID] != nil {
-		return nil
+		return s.checkIDIsUnused(spec)
 	}
 	if !s.highestEpochs.isBelow(spec) {
 		return errStaleEpoch
@@ -212,7 +222,7 @@ func (s *State) beginImport(spec *api.MigrationSpec) error {
 	if s.owned.Overlaps(spec.Slots) {
 		return fmt.Errorf("the destination owns slots %s", s.owned.Intersect(spec.Slots))
 	}
-	s.raiseEpochs(spec)
+	s.raiseEpochs(entry)
 	s.store.ClearSlots(spec.Slots)
 	s.imports[spec.ID] = &Import{Spec: spec}
 	s.store.PutRecord(formatRecordKey(importPrefix, spec.ID), encodeJSON(spec))
@@ -249,7 +259,7 @@ func (s *State) applyPayload(entry *Entry, spec *api.MigrationSpec, previous Dig
 }
 
 func (s *State) activateImport(entry *Entry) error {
-	record := s.imports[entry.Epoch]
+	record := s.findActivatedImport(entry)
 	if record == nil {
 		return s.checkActivated(entry)
 	}
@@ -270,8 +280,9 @@ func (s *State) activateImport(entry *Entry) error {
 // checkActivated accepts a repeated Activate only if each slot is owned or has moved on, because
 // the source deletes its copy on that answer.
 func (s *State) checkActivated(entry *Entry) error {
+	mayHaveActivated := s.mayHaveActivated(entry)
 	for id := range entry.Slots.Subtract(s.owned).All() {
-		if s.highestEpochs[id] <= entry.Epoch {
+		if !mayHaveActivated || s.highestEpochs[id] <= entry.Epoch {
 			return errNoImport
 		}
 	}
@@ -279,13 +290,17 @@ func (s *State) checkActivated(entry *Entry) error {
 }
 
 // discardImport rolls back an import, or fences one that has not begun.
-func (s *State) discardImport(spec *api.MigrationSpec, outcome Outcome) {
-	if record := s.imports[spec.ID]; record != nil {
-		s.store.ClearSlots(record.Spec.Slots)
-		s.closeImport(record, outcome)
+func (s *State) discardImport(entry *Entry) {
+	if record := s.imports[entry.Epoch]; record != nil {
+		s.rollBackImport(record, entry.Outcome)
 		return
 	}
-	s.raiseEpochs(spec)
+	s.raiseEpochs(entry)
+}
+
+func (s *State) rollBackImport(record *Import, outcome Outcome) {
+	s.store.ClearSlots(record.Spec.Slots)
+	s.closeImport(record, outcome)
 }
 
 func (s *State) closeImport(record *Import, outcome Outcome) {
@@ -295,13 +310,13 @@ func (s *State) closeImport(record *Import, outcome Outcome) {
 	s.addToHistory(record.Spec, outcome)
 }
 
-// raiseEpochs fences the earlier epochs on the slots of spec. The controller admits one migration
-// of a slot at a time and a successful one has been activated, so an earlier import that is still
-// live has a committed Abort whose Discard has not arrived.
-func (s *State) raiseEpochs(spec *api.MigrationSpec) {
+// raiseEpochs fences the earlier epochs on the slots of entry, and rolls back the aborted imports among
+// them whose Discard has not arrived.
+func (s *State) raiseEpochs(entry *Entry) {
+	spec := entry.Spec
 	for id := range spec.Slots.All() {
-		if earlier := s.imports[s.highestEpochs[id]]; earlier != nil && earlier.Spec.ID < spec.ID {
-			s.discardImport(earlier.Spec, Outcome{
+		if earlier := s.findAbortedImport(entry, id); earlier != nil && earlier.Spec.ID < spec.ID {
+			s.rollBackImport(earlier, Outcome{
 				State: api.MigrationFailed, Message: fmt.Sprintf("rolled back before migration %d began", spec.ID),
 			})
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -51,6 +52,8 @@ const (
 type Entry struct {
 	Kind  Kind      `json:"kind"`
 	Epoch api.Epoch `json:"epoch,omitzero"`
+	// ClusterVersion is that of the shard when its leader proposed the entry. ImportChunk and ImportChanges lack it.
+	ClusterVersion clusterversion.Version `json:"cluster_version,omitzero"`
 	// Spec: BeginExport, Abort, BeginImport, Discard.
 	Spec *api.MigrationSpec `json:"spec,omitzero"`
 	// Slots: Initialize, Activate.

@@ -156,11 +156,7 @@ func (e *Exporter) HandleAck(now time.Time, ack Ack) {
 	case answered.kind == KindImportChanges:
 		e.handleChangesAck(answered, ack)
 	default:
-		e.isDestinationDone = true
-		if export := e.host.GetExport(); export.IsHandedOff() {
-			e.host.Report(describeEnd(e.spec, e.completeOutcome(export.Outcome)))
-		}
-		e.purgeIfConcluded()
+		e.handleOutcomeAck()
 	}
 	e.sendMessages()
 }
@@ -194,6 +190,23 @@ func (e *Exporter) HandleDestinationRemoved(now time.Time) {
 		e.now, e.isDestinationDone = now, true
 		e.purgeIfConcluded()
 	}
+}
+
+// HandleLaterOwner reports that every slot has an owner of a later epoch. The destination, which has left
+// the cluster, has therefore committed Activate.
+func (e *Exporter) HandleLaterOwner(now time.Time) {
+	if export := e.host.GetExport(); e.phase == phaseConcluding && export.IsHandedOff() && !e.isDestinationDone {
+		e.now = now
+		e.handleOutcomeAck()
+	}
+}
+
+func (e *Exporter) handleOutcomeAck() {
+	e.isDestinationDone = true
+	if export := e.host.GetExport(); export.IsHandedOff() {
+		e.host.Report(describeEnd(e.spec, e.completeOutcome(export.Outcome)))
+	}
+	e.purgeIfConcluded()
 }
 
 // GetStatus returns the status of a live export.

@@ -29,7 +29,7 @@ var mutations = map[string]mutation{
 		"case export.IsHandedOff():\n\t\treturn errNoExport\n\tcase export.IsLive():", "default:"}},
 	"no epoch check":                      {"record.go", []string{"t[id] >= spec.ID", "t[id] >= spec.ID && false"}},
 	"epochs are not persisted":            {"apply.go", []string{"s.store.PutRecord(epochsKey, s.highestEpochs.encode())", ""}},
-	"Discard leaves no epoch":             {"apply.go", []string{"\t\treturn\n\t}\n\ts.raiseEpochs(spec)", "\t\treturn\n\t}"}},
+	"Discard leaves no epoch":             {"apply.go", []string{"\t\treturn\n\t}\n\ts.raiseEpochs(entry)", "\t\treturn\n\t}"}},
 	"Discard keeps the data":              {"apply.go", []string{"s.store.ClearSlots(record.Spec.Slots)", ""}},
 	"BeginImport keeps old data":          {"apply.go", []string{"s.store.ClearSlots(spec.Slots)", ""}},
 	"an aborted import survives the next": {"apply.go", []string{"earlier != nil && earlier.Spec.ID < spec.ID", "false"}},

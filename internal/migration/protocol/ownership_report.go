@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -18,10 +17,7 @@ func (s *State) GetHighestEpoch() api.Epoch {
 
 // BuildOwnershipReport describes the slots and migrations of the shard, whose ID is shard.
 func (s *State) BuildOwnershipReport(shard api.ShardID) api.OwnershipReport {
-	report := api.OwnershipReport{HighestEpoch: s.GetHighestEpoch(), Migrations: s.ListMigrations()}
-	if len(s.history) == maxHistoryLength {
-		report.ForgottenEpoch = slices.Min(slices.Collect(maps.Keys(s.history))) - 1
-	}
+	report := api.OwnershipReport{HighestEpoch: s.GetHighestEpoch(), Migrations: s.ListMigrations(), ForgottenEpoch: s.getForgottenEpoch()}
 	for id := range s.owned.All() {
 		epoch := max(s.highestEpochs[id], api.InitialEpoch)
 		if export := s.exports[epoch]; export != nil && export.IsLive() {

@@ -20,7 +20,7 @@ func (s *State) retireShard() error {
 	if !held.IsEmpty() {
 		return fmt.Errorf("the shard holds the data of slots %s", held)
 	}
-	s.raiseEpochs(&api.MigrationSpec{ID: retiredEpoch, Slots: slot.NewFullSet()})
+	s.raiseEpochs(&Entry{Spec: &api.MigrationSpec{ID: retiredEpoch, Slots: slot.NewFullSet()}})
 	return nil
 }
 

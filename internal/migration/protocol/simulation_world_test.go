@@ -182,17 +182,20 @@ func (w *world) admitMigration(slots slot.Set, destination api.ShardID, policy a
 	if source == destination || slices.ContainsFunc(w.migrations, isBusy) {
 		return nil
 	}
-	spec := api.MigrationSpec{
+	return w.startMigration(api.MigrationSpec{
 		ID: api.InitialEpoch + 1 + api.Epoch(len(w.migrations)), Slots: slots, Source: source, Destination: destination,
 		OnDivergence: policy, CreatedAt: w.now,
-	}
+	})
+}
+
+func (w *world) startMigration(spec api.MigrationSpec) *api.Migration {
 	migration := &api.Migration{MigrationSpec: spec, State: api.MigrationConnecting}
 	w.migrations = append(w.migrations, migration)
-	w.logEvent("controller: admit %d, slots %s from %d to %d", spec.ID, slots, source, destination)
+	w.logEvent("controller: admit %d, slots %s from %d to %d", spec.ID, spec.Slots, spec.Source, spec.Destination)
 	isBegun := false
 	w.repeatUntil(2*time.Millisecond, func() bool {
 		if !isBegun && !migration.State.IsTerminal() {
-			w.deliverEntry(source, &Entry{Kind: KindBeginExport, Epoch: spec.ID, Spec: &spec}, func(Ack) { isBegun = true })
+			w.deliverEntry(spec.Source, &Entry{Kind: KindBeginExport, Epoch: spec.ID, Spec: &spec}, func(Ack) { isBegun = true })
 		}
 		return isBegun || migration.State.IsTerminal()
 	})
@@ -212,7 +215,7 @@ func (w *world) cancelMigration(migration *api.Migration) {
 }
 
 func (w *world) recordStatus(status api.Migration) {
-	migration := w.migrations[status.ID-api.InitialEpoch-1]
+	migration := w.migrations[slices.IndexFunc(w.migrations, func(m *api.Migration) bool { return m.IsSameMigration(&status.MigrationSpec) })]
 	if migration.State.IsTerminal() {
 		if status.State.IsTerminal() {
 			require.Equal(w.t, migration.State, status.State, "migration %d has two outcomes", status.ID)

@@ -138,10 +138,19 @@ func (s *State) GetImport(epoch api.Epoch) (Import, bool) {
 
 // FindImport returns a copy of the import record that covers id.
 func (s *State) FindImport(id slot.ID) (Import, bool) {
-	if id >= slot.Count {
-		return Import{}, false
+	if record := s.findImport(id); record != nil {
+		return *record, true
 	}
-	return s.GetImport(s.highestEpochs[id])
+	return Import{}, false
+}
+
+func (s *State) findImport(id slot.ID) *Import {
+	for _, record := range s.imports {
+		if id < slot.Count && record.Spec.Slots.Contains(id) {
+			return record
+		}
+	}
+	return nil
 }
 
 // HasImportEnded reports whether no entry can add to the import of epoch, which covers slot id.

@@ -27,10 +27,11 @@ func (a *agent) requestRelease(ctx context.Context) (api.Release, error) {
 	record, isInMap := a.config.View.GetShard(assignment.Shard)
 	self := a.config.Endpoint.GetAddress()
 	peers := slices.Concat([]string{record.Leader}, record.ListPeers(), assignment.Peers)
+	request := api.ReleaseRequest{Shard: assignment.Shard, Node: self, IsShardRemoved: !isInMap}
 	isEmpty := false
 	a.useShard(func(shard *openShard) {
 		status := shard.GetReplica().GetStatus()
-		isEmpty = status.LastIndex == 0 && status.AppliedIndex == 0
+		request.GroupID, isEmpty = status.GroupID, status.LastIndex == 0 && status.AppliedIndex == 0
 		for _, member := range status.Members {
 			peers = append(peers, member.Address)
 		}
@@ -40,7 +41,6 @@ func (a *agent) requestRelease(ctx context.Context) (api.Release, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
 	defer cancel()
-	request := api.ReleaseRequest{Shard: assignment.Shard, Node: self, IsShardRemoved: !isInMap}
 	// All peers are asked at once, because any number of them may be silent.
 	slices.Sort(peers)
 	peers = slices.DeleteFunc(slices.Compact(peers), func(address string) bool { return address == "" })
@@ -76,8 +76,12 @@ func (a *agent) confirmRelease(ctx context.Context, request api.ReleaseRequest) 
 		if err := shard.ConfirmLeadership(ctx); err != nil {
 			return err
 		}
+		status := shard.GetReplica().GetStatus()
+		if request.GroupID != 0 && request.GroupID != status.GroupID {
+			return transport.Errorf(api.CodeRefused, "the replica on node %s belongs to another Raft group with the shard ID %d", request.Node, request.Shard)
+		}
 		isCaller := func(member replica.MemberStatus) bool { return member.Address == request.Node }
-		if !slices.ContainsFunc(shard.GetReplica().GetStatus().Members, isCaller) {
+		if !slices.ContainsFunc(status.Members, isCaller) {
 			return shard.GetReplica().WaitUntilMembershipApplied(ctx)
 		}
 		if !request.IsShardRemoved {

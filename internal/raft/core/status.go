@@ -48,6 +48,8 @@ type Status struct {
 	CommitIndex  uint64         `json:"commit_index"`
 	AppliedIndex uint64         `json:"applied_index"`
 	LogBytes     int64          `json:"log_bytes"`
+	// GroupID is Membership.GroupID.
+	GroupID uint64 `json:"-"`
 	// SyncCount and SyncTime total the durable writes of entries and votes since the start.
 	SyncCount uint64        `json:"sync_count"`
 	SyncTime  time.Duration `json:"sync_time"`
@@ -116,7 +118,7 @@ func (n *Node) publishView() {
 func (n *Node) GetStatus() Status {
 	base, _ := n.log.GetBounds()
 	status := Status{
-		Role: n.getRole(), Leader: n.view.LeaderAddress, Term: n.state.Term, ClusterVersion: n.view.ClusterVersion,
+		Role: n.getRole(), Leader: n.view.LeaderAddress, Term: n.state.Term, ClusterVersion: n.view.ClusterVersion, GroupID: n.metadata.Membership.GroupID,
 		FirstIndex: base.Index + 1, LastIndex: n.last.Index, CommitIndex: n.state.Commit, AppliedIndex: n.applier.appliedIndex,
 		ElectionCounts: maps.Clone(n.electionCounts), IsDiskProven: n.isProven(), IsDiskFull: n.isDiskFull, IsIncomplete: n.applier.isIncomplete,
 	}

@@ -50,6 +50,11 @@ type MigrationSpec struct {
 	IsUrgent bool `json:"is_urgent,omitempty"`
 }
 
+// IsSameMigration compares more than the ID, which controllers with an old state can assign twice.
+func (s *MigrationSpec) IsSameMigration(other *MigrationSpec) bool {
+	return s.ID == other.ID && s.Source == other.Source && s.Destination == other.Destination && s.Slots == other.Slots && s.CreatedAt.Equal(other.CreatedAt)
+}
+
 // MigrationProgress is measured by the source's leader.
 type MigrationProgress struct {
 	// EstimatedBytes, MovedBytes and BytesPerSecond count stored bytes.

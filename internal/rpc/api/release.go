@@ -7,6 +7,8 @@ type ReleaseRequest struct {
 	Shard ShardID `json:"shard"`
 	// Node is the peer address of the caller.
 	Node string `json:"node"`
+	// GroupID is that of the caller's Raft group, or 0 if it knows none. Two groups can have one shard ID.
+	GroupID uint64 `json:"group_id,omitempty"`
 	// IsShardRemoved asks the shard's leader to retire the shard, which succeeds if it holds no slots.
 	IsShardRemoved bool `json:"is_shard_removed,omitempty"`
 }

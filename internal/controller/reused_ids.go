@@ -1,0 +1,86 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// Controllers with an old state assign IDs again while the shards that know them are silent. Their counters
+// have then caught up, so only the use of an ID shows that the state is behind.
+
+// findMigrationSpec returns the active or finished migration of an ID.
+func (l *leader) findMigrationSpec(id api.Epoch) (spec api.MigrationSpec, isFound bool) {
+	l.machine.read(func(state *clusterstate.State) {
+		if active := state.FindActiveMigration(id); active != nil {
+			spec, isFound = active.MigrationSpec, true
+		} else if finished := state.FindFinishedMigration(id); finished != nil {
+			spec, isFound = finished.MigrationSpec, true
+		}
+	})
+	return spec, isFound
+}
+
+// checkReportedMigration reports whether the state has another migration with the ID of report. It then fails
+// until a rebuild has taken the slots' owners from the shards.
+func (l *leader) checkReportedMigration(report api.Migration) (isOtherMigration bool, err error) {
+	if recorded, isFound := l.findMigrationSpec(report.ID); !isFound || recorded.IsSameMigration(&report.MigrationSpec) {
+		return false, nil
+	}
+	verb := "had ended"
+	if report.IsActive() {
+		verb = "ran"
+	}
+	var reporter string
+	if len(report.SourcePeers) > 0 {
+		reporter = report.SourcePeers[0]
+	}
+	l.requestRebuildOnce(fmt.Sprintf("shard %d %s another migration with the ID %d", report.Source, verb, report.ID), reporter)
+	return true, l.staleness.Load().newError()
+}
+
+// checkHighestEpoch starts a rebuild if the newest migration of a shard has the ID of one between other shards.
+func (l *leader) checkHighestEpoch(heartbeat api.Heartbeat) {
+	report := heartbeat.Replica
+	if report == nil || report.Leadership == nil {
+		return
+	}
+	spec, isFound := l.findMigrationSpec(report.Leadership.HighestEpoch)
+	if !isFound || spec.Source == report.Shard || spec.Destination == report.Shard {
+		return
+	}
+	isRebuilt, _ := readState(l, func(state *clusterstate.State) (bool, error) {
+		return state.LastRebuild != nil && state.LastRebuild.Time.After(spec.CreatedAt), nil
+	})
+	if !isRebuilt {
+		l.requestRebuildOnce(fmt.Sprintf("shard %d had seen another migration with the ID %d", report.Shard, spec.ID), heartbeat.PeerAddress)
+	}
+}
+
+// requestRebuildOnce is for evidence that outlasts the rebuild, because the state keeps one migration for each ID.
+func (l *leader) requestRebuildOnce(reason, reporter string) {
+	if _, isHandled := l.rebuildReasons.Load(reason); !isHandled && l.markStale(reason, reporter) {
+		l.rebuildReasons.Store(reason, nil)
+	}
+}
+
+// checkShardIDsAreKnown fails unless this leader has heard from every shard that owns slots. A shard that
+// the state lacks can have received its slots only from one of them.
+func (l *leader) checkShardIDsAreKnown() error {
+	var silentShards []api.ShardID
+	l.machine.read(func(state *clusterstate.State) {
+		for id := range state.Slots.GroupByShard() {
+			_, hasReported := l.reportedShards.Load(id)
+			if state.IsFormed() && !hasReported || state.LastRebuild != nil && slices.Contains(state.LastRebuild.UnreportedShards, id) {
+				silentShards = append(silentShards, id)
+			}
+		}
+	})
+	if len(silentShards) == 0 {
+		return nil
+	}
+	slices.Sort(silentShards)
+	return clusterstate.Refusef("shards %v have no leader that has reported to the controllers, so a new shard's ID may be in use; bring them back first", silentShards)
+}
