@@ -48,6 +48,9 @@ func RunController(ctx context.Context, config ControllerConfig) error {
 	})
 	group.Go(func() error {
 		defer p.endpoint.Close()
+		if err := p.checkPeerAddress(ctx, group); err != nil {
+			return err
+		}
 		return controller.Run(ctx, controller.Config{
 			Directory:   config.Directory,
 			Endpoint:    p.endpoint,

@@ -132,6 +132,10 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return p.serveMonitoring(running, monitor, nil) })
 	group.Go(func() error {
 		defer p.endpoint.Close()
+		if err := p.checkPeerAddress(running, group); err != nil {
+			clients.Close()
+			return err
+		}
 		// The agent reads the store, so it too may be waiting for a missing table.
 		context.AfterFunc(running, host.stopFetching)
 		err := controllerclient.Run(running, controllerclient.Config{
