@@ -153,6 +153,14 @@ func (q *membershipRequests) dropSatisfied(current *Membership) {
 	})
 }
 
+// dropContradicted forgets the joins whose previous member has answered since. They came from another process.
+func (q *membershipRequests) dropContradicted(current *Membership, health memberHealth) {
+	maps.DeleteFunc(q.joins, func(address string, _ uint64) bool {
+		previous := current.findAddress(address)
+		return previous != nil && health.isActive(previous.ID)
+	})
+}
+
 // membershipChange alters at most one member, so any two consecutive quorums intersect.
 type membershipChange struct {
 	changeType raftpb.ConfChangeType
@@ -188,7 +196,7 @@ func planMembershipChange(current Membership, requests membershipRequests, healt
 		if previous := current.findAddress(address); isJoining && previous != nil {
 			// The member may resume under its ID after all, and its own acknowledgement then commit
 			// its removal. The other voters must form a quorum in that case too.
-			if keepsQuorumWithout(current, previous.ID, health.isActive) {
+			if keepsQuorumWithout(current, previous.ID, health.isActive) && (!previous.IsVoter || current.canSpareVoter()) {
 				return removeMember(previous.ID)
 			}
 		} else if isJoining {
@@ -211,6 +219,9 @@ func planMembershipChange(current Membership, requests membershipRequests, healt
 	}
 	return membershipChange{}, false
 }
+
+// canSpareVoter reports whether a quorum would still be a majority of Addresses with one voter fewer.
+func (m *Membership) canSpareVoter() bool { return (len(m.listVoters())-1)/2 >= len(m.Addresses)/2 }
 
 // keepsQuorumWithout reports whether isCounted holds for a majority of the remaining voters.
 func keepsQuorumWithout(current Membership, removedID uint64, isCounted func(id uint64) bool) bool {

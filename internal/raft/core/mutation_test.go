@@ -61,6 +61,8 @@ var mutations = map[string]mutation{
 	"a removed member is released at once":  {"reconfiguration.go", "condition.appliedIndex >= current.Index", "condition.appliedIndex >= 0", "TestReleasedMemberIsNotNeededAfterTheLeaderLosesItsDisk"},
 	"a transfer never times out":            {"transfer.go", "l.transferTicks < transferTimeoutTicks", "true", "TestFailedTransferStartsANewLeaderTerm"},
 	"an uncommitted base counts as applied": {"stored_state.go", "base.Index > commitIndex {", "false {", "TestLogWithAnUncommittedBaseIsDiscarded"},
+	"a rejoin shrinks the quorum":           {"membership.go", "!previous.IsVoter || current.canSpareVoter()", "true", "TestSecondRejoinDoesNotLeaveOneVoter"},
+	"a join request never expires":          {"reconfiguration.go", "l.requests.dropContradicted(current, health)", "", "TestJoinRequestExpiresWhenThePreviousMemberAnswers"},
 	"a log-only leader serves":              {"leader_term.go", " || n.applier.isLogOnly", "", "TestSimulationWithStoreLoss"},
 	"a log-only leader sends a snapshot":    {"library.go", " || s.node.applier.isLogOnly", "", "TestSimulationWithStoreLoss"},
 	"a log-only leader stays":               {"log_only.go", "return n.applier.lacksData() &&", "return false &&", "TestLogOnlyReplicaPassesItsLogToALaggingOne"},

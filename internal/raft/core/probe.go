@@ -98,3 +98,12 @@ func (p *Report) MakeProbe(otherAddresses ...string) Probe {
 	addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == p.Address })
 	return Probe{addresses, ProbeRequest{MemberID: p.MemberID, IsLeader: p.IsLeader, Address: p.Address, Incarnation: p.Incarnation}}
 }
+
+// RestrictToActiveMembers returns the part of probe that this leader relays.
+func (n *Node) RestrictToActiveMembers(probe Probe) Probe {
+	probe.Addresses = slices.DeleteFunc(slices.Clone(probe.Addresses), func(address string) bool {
+		member := n.metadata.Membership.findAddress(address)
+		return member == nil || !n.isMemberActive(member.ID)
+	})
+	return probe
+}

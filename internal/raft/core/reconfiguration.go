@@ -35,6 +35,7 @@ func (n *Node) reconcileMembership() {
 		},
 		isCaughtUp: func(id uint64) bool { return id == n.metadata.MemberID || matchIndexes[id] != 0 },
 	}
+	l.requests.dropContradicted(current, health)
 	change, isNeeded := planMembershipChange(*current, l.requests, health, n.metadata.MemberID, n.config.Random.Uint64()|1)
 	switch {
 	case !isNeeded:
@@ -104,6 +105,8 @@ type JoinRequest struct {
 	Address  string `json:"address"`
 	// SupportedVersion is zero for the releases before 0.3.0.
 	SupportedVersion clusterversion.Version `json:"supported_version"`
+	// Incarnation is that of the sender's Report, or zero for the releases before 0.4.0.
+	Incarnation uint64 `json:"incarnation,omitempty"`
 
 	isRequested bool
 }

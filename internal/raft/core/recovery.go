@@ -110,7 +110,7 @@ func (n *Node) NeedsRecovery() bool {
 }
 
 // RecoveryAttempt is one round of recovery. The host completes Own with LoadPendingVoters, and passes
-// the result of MakeProbe to PlanRecovery.
+// the results of MakeProbe and MakeRelayedProbe to PlanRecovery.
 type RecoveryAttempt struct {
 	Own Report
 
@@ -132,6 +132,22 @@ func (a *RecoveryAttempt) MakeProbe() Probe {
 	probe := a.Own.MakeProbe(a.learnedAddresses...)
 	probe.Request.IsRestarting = !a.isRunning
 	return probe
+}
+
+// MakeRelayedProbe returns a probe of the voters that are missing in peers, and the leader that is to send it, or "".
+// A member whose disk may be current would otherwise give up its vote because of one failed link.
+func (a *RecoveryAttempt) MakeRelayedProbe(peers map[string]Report) (leaderAddress string, probe Probe) {
+	leader, hasLeader := (&recoveryInput{own: a.Own, peers: peers}).findLeader()
+	if !hasLeader || a.isProven || a.Own.IsStale || !leader.Membership.isVoter(a.Own.MemberID) {
+		return "", probe
+	}
+	probe.Request = a.MakeProbe().Request
+	for _, voter := range leader.Membership.listVoters() {
+		if _, hasAnswered := peers[voter.Address]; !hasAnswered && voter.Address != a.Own.Address {
+			leaderAddress, probe.Addresses = leader.Address, append(probe.Addresses, voter.Address)
+		}
+	}
+	return leaderAddress, probe
 }
 
 // RecoveryStep is what follows a probe. If it is zero, the attempt ends without progress.
@@ -175,7 +191,9 @@ func (n *Node) PlanRecovery(attempt *RecoveryAttempt, peers map[string]Report) (
 			n.recovery.joinID = n.generateMemberID()
 		}
 		attempt.discardsLog = plan.discardsLog
-		step.LeaderAddress, step.Join = plan.leaderAddress, JoinRequest{MemberID: n.recovery.joinID, Address: n.config.Address, SupportedVersion: clusterversion.Latest}
+		step.LeaderAddress, step.Join = plan.leaderAddress, JoinRequest{
+			MemberID: n.recovery.joinID, Address: n.config.Address, SupportedVersion: clusterversion.Latest, Incarnation: n.config.Incarnation,
+		}
 	default:
 		n.recordWait(plan.detail)
 		n.beginFirstElectionIfDue(peers)

@@ -276,6 +276,9 @@ func (p *process) continueApply(batch *ApplyBatch, entries []*raftpb.Entry) {
 			update, err := p.node.DecodeMembership(entry)
 			s.require(err == nil, "a membership entry decodes")
 			if update != nil {
+				if next := &update.updated.Membership; len(next.listVoters()) < len(p.node.metadata.Membership.listVoters()) {
+					s.require(len(next.listVoters())/2 >= len(next.Addresses)/2, "a removal keeps the quorum at a majority of the listed replicas")
+				}
 				p.scheduleWrite(func() error { return p.log.SaveMetadata(update.Metadata) }, func() {
 					p.node.ApplyMembership(update)
 					p.schedule(0, func() { p.continueApply(batch, entries[i:]) })
@@ -433,6 +436,28 @@ func (p *process) probePeers(probe Probe, done func(map[string]Report)) {
 	}
 }
 
+func (p *process) probeForRecovery(attempt *RecoveryAttempt, done func(map[string]Report)) {
+	p.probePeers(attempt.MakeProbe(), func(peers map[string]Report) {
+		leaderAddress, probe := attempt.MakeRelayedProbe(peers)
+		if leaderAddress == "" {
+			done(peers)
+			return
+		}
+		var relayed map[string]Report
+		p.call(leaderAddress, 2*callTimeout, func(leader *process, reply func()) {
+			leader.probePeers(leader.node.RestrictToActiveMembers(probe), func(reports map[string]Report) {
+				relayed = reports
+				reply()
+			})
+		}, func(isAnswered bool) {
+			if isAnswered {
+				maps.Copy(peers, relayed)
+			}
+			done(peers)
+		})
+	})
+}
+
 func (p *process) runRecovery(interval time.Duration) {
 	p.isRequested[TaskRecovery] = false
 	if p.isRecovering || !p.node.NeedsRecovery() {
@@ -455,7 +480,7 @@ func (p *process) runRecovery(interval time.Duration) {
 	}
 	attempt := p.node.BeginRecovery()
 	p.simulation.require(attempt.Own.LoadPendingVoters(p.log) == nil, "the pending voters load")
-	p.probePeers(attempt.MakeProbe(), func(peers map[string]Report) {
+	p.probeForRecovery(attempt, func(peers map[string]Report) {
 		step, err := p.node.PlanRecovery(attempt, peers)
 		p.simulation.require(err == nil, "no replica takes the group for another one")
 		if step.LeaderAddress == "" {

@@ -90,6 +90,14 @@ type StoredState struct {
 	freshness    raftlog.Freshness
 }
 
+// CheckAddress fails if the stored member has another address. A copy that ran elsewhere would share its vote.
+func (s StoredState) CheckAddress(address string) error {
+	if own := s.metadata.Membership.findMember(s.metadata.MemberID); own != nil && own.Address != address {
+		return fmt.Errorf("the directory belongs to the replica with peer address %s, not %s", own.Address, address)
+	}
+	return nil
+}
+
 // LoadStoredState reads the state of a replica of group. Its error may be ErrLogDiscontinuous.
 // needsSnapshot means that an empty state machine must not replay the log, even if that is complete.
 func LoadStoredState(log DurableLog, machine Machine, group string, needsSnapshot bool) (StoredState, error) {
@@ -108,7 +116,8 @@ func (d *disk) loadMetadata(group string, needsSnapshot bool) (err error) {
 	}
 	appliedIndex := d.machine.GetAppliedIndex()
 	base, last := d.log.GetBounds()
-	if pending := d.metadata.PendingSnapshot; pending != nil && pending.Position.Index == appliedIndex && appliedIndex >= base.Index {
+	// Beside an empty log, the state machine may be that of an earlier generation, with other content at the same index.
+	if pending := d.metadata.PendingSnapshot; pending != nil && pending.Position.Index == appliedIndex && appliedIndex >= base.Index && last.Index != 0 {
 		// The durability marker must follow the reset, which discards the segment that it points to.
 		if d.log.GetFreshness() == raftlog.FreshnessProven {
 			err = d.log.StartDurabilityMarker()

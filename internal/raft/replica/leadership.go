@@ -37,6 +37,9 @@ func (r *Replica) WaitUntilMembershipApplied(ctx context.Context) error {
 }
 
 func (r *Replica) serveJoin(ctx context.Context, request core.JoinRequest) (admitted core.Membership, err error) {
+	if err := r.checkJoinSender(ctx, request); err != nil {
+		return admitted, err
+	}
 	err = r.waitUntil(ctx, func() (isDone bool, err error) {
 		admitted, isDone, err = r.node.PollJoin(&request)
 		return isDone, err

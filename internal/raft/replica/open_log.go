@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -42,7 +43,7 @@ func (r *Replica) openLog() (stored core.StoredState, err error) {
 		return stored, err
 	}
 	stored, err = core.LoadStoredState(r.log, r.config.StateMachine, r.config.Group, r.config.NeedsSnapshot)
-	if errors.Is(err, core.ErrLogDiscontinuous) {
+	if err = cmp.Or(stored.CheckAddress(r.config.Endpoint.GetAddress()), err); errors.Is(err, core.ErrLogDiscontinuous) {
 		r.logger.Error("the replica will be rebuilt from its peers", "error", err, "moved_to", damagedDirectory)
 		if err := errors.Join(r.log.Close(), setAside(r.config.FS, r.config.Directory)); err != nil {
 			return stored, err

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/raft/core"
@@ -18,6 +19,10 @@ func getProbeMethod(group string) transport.Method[core.ProbeRequest, core.Repor
 	return transport.Method[core.ProbeRequest, core.Report](formatName(group, "probe"))
 }
 
+func getRelayProbeMethod(group string) transport.Method[core.Probe, map[string]core.Report] {
+	return transport.Method[core.Probe, map[string]core.Report](formatName(group, "relay-probe"))
+}
+
 func getJoinMethod(group string) transport.Method[core.JoinRequest, core.Membership] {
 	return transport.Method[core.JoinRequest, core.Membership](formatName(group, "join"))
 }
@@ -25,6 +30,30 @@ func getJoinMethod(group string) transport.Method[core.JoinRequest, core.Members
 func (r *Replica) serveProbe(_ context.Context, request core.ProbeRequest) (core.Report, error) {
 	r.runStep(func() { r.node.HandleProbe(request) })
 	return r.makeReport(request.MemberID)
+}
+
+func (r *Replica) serveRelayProbe(ctx context.Context, probe core.Probe) (map[string]core.Report, error) {
+	return r.probePeers(ctx, queryNode(r, func() core.Probe { return r.node.RestrictToActiveMembers(probe) })), nil
+}
+
+// probeThrough returns no reports if the leader does not answer, or has a release before 0.4.0.
+func (r *Replica) probeThrough(leaderAddress string, probe core.Probe) map[string]core.Report {
+	ctx, cancel := context.WithTimeout(r.lifetime, 2*probeTimeout)
+	defer cancel()
+	reports, _ := getRelayProbeMethod(r.config.Group).Call(ctx, r.config.Endpoint, leaderAddress, probe)
+	return reports
+}
+
+// checkJoinSender fails unless the process that answers at request.Address has sent request.
+func (r *Replica) checkJoinSender(ctx context.Context, request core.JoinRequest) error {
+	if request.Incarnation == 0 {
+		return nil
+	}
+	peer, err := getProbeMethod(r.config.Group).Call(ctx, r.config.Endpoint, request.Address, core.ProbeRequest{})
+	if err == nil && peer.Incarnation != request.Incarnation {
+		return fmt.Errorf("another process answers at %s", request.Address)
+	}
+	return err
 }
 
 func (r *Replica) makeReport(askingID uint64) (core.Report, error) {

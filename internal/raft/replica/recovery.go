@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"maps"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -56,6 +57,9 @@ func (r *Replica) attemptRecovery(attempt *core.RecoveryAttempt) (hasProgressed 
 		return false, err
 	}
 	peers := r.probePeers(r.lifetime, attempt.MakeProbe())
+	if leaderAddress, probe := attempt.MakeRelayedProbe(peers); leaderAddress != "" {
+		maps.Copy(peers, r.probeThrough(leaderAddress, probe))
+	}
 	var step core.RecoveryStep
 	r.runStep(func() { step, err = r.node.PlanRecovery(attempt, peers) })
 	if step.LeaderAddress != "" {

@@ -2,9 +2,11 @@ package replica_test
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -304,4 +306,34 @@ func TestReplicasWithDifferentPeersDoNotBootstrap(t *testing.T) {
 	for _, node := range g.Nodes {
 		waitForDetail(t, node, "has the peers")
 	}
+}
+
+// rejoinCounter counts the log records of rejoins.
+type rejoinCounter struct{ atomic.Int64 }
+
+func (c *rejoinCounter) Write(line []byte) (int, error) {
+	c.Add(int64(strings.Count(string(line), "joined the group as a learner")))
+	return len(line), nil
+}
+
+func TestLeaderRelaysTheProbeOfARebootedReplica(t *testing.T) {
+	t.Parallel()
+	var rejoins rejoinCounter
+	g := replicatest.Start(t, replicatest.Options{UsesProxies: true, Configure: func(_ *replicatest.Node, config *replica.Config) {
+		config.Logger = slog.New(slog.NewTextHandler(&rejoins, nil))
+	}})
+	requireReplicated(t, g)
+	followers := g.ListOthers(g.WaitForLeader())
+	losePower(t, followers[0])
+	leader, _ := g.WaitForLeaderTerm()
+	g.Network.Partition([]string{followers[0].Address}, replicatest.ListAddresses(g.ListOthers(leader)...))
+	followers[0].Open()
+	replicatest.WaitUntil(t, "the disk is proven", func() bool {
+		if current := g.WaitForLeader(); current != leader {
+			_ = current.Replica.TransferLeadership(t.Context(), leader.Address) // The next poll repeats it.
+		}
+		return followers[0].Replica.GetStatus().IsDiskProven
+	})
+	followers[0].Kill()
+	require.Zero(t, rejoins.Load())
 }

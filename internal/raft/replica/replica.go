@@ -159,6 +159,7 @@ func (r *Replica) registerHandlers() transport.Registrations {
 		endpoint.HandleMessageStream(formatName(group, messageStream), r.acceptConnection),
 		endpoint.HandleStream(formatName(group, snapshotStream), r.acceptSnapshot),
 		getProbeMethod(group).Handle(endpoint, r.serveProbe),
+		getRelayProbeMethod(group).Handle(endpoint, r.serveRelayProbe),
 		getJoinMethod(group).Handle(endpoint, r.serveJoin),
 		GetForceRecoveryMethod(group).Handle(endpoint, r.serveForceRecovery),
 	}

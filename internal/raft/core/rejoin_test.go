@@ -1,0 +1,53 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// requestJoin acts as a process that asks once to replace the member at the address of v, and then exits.
+func (s scenario) requestJoin(v *server) {
+	p := s.leader.process
+	_, _, err := p.node.PollJoin(&JoinRequest{MemberID: p.node.generateMemberID(), Address: v.address, SupportedVersion: p.node.metadata.Membership.Version})
+	require.NoError(s.t, err)
+	p.finishStep()
+}
+
+func (s scenario) countVoters() int {
+	return len(s.leader.process.node.metadata.Membership.listVoters())
+}
+
+func TestSecondRejoinDoesNotLeaveOneVoter(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.second.kill(0)
+		s.requestJoin(s.second)
+		s.waitUntil(2*time.Second, "the first member is removed", func() bool { return s.countVoters() == 2 })
+		s.runFor(time.Second)
+		s.requestJoin(s.first)
+		require.False(t, s.runUntil(3*time.Second, func() bool { return s.countVoters() == 1 }))
+	})
+}
+
+func TestJoinRequestExpiresWhenThePreviousMemberAnswers(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.second.kill(0)
+		s.runFor(TickInterval)
+		s.requestJoin(s.first)
+		s.runFor(time.Second)
+		s.second.start()
+		require.False(t, s.runUntil(3*time.Second, func() bool { return s.countVoters() < 3 }))
+	})
+}
+
+func TestRebootedReplicaThatReachesOnlyTheLeaderKeepsItsVote(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		memberID := s.first.process.node.metadata.MemberID
+		s.first.losePower()
+		s.blockTraffic(s.first, s.second, forever)
+		s.first.start()
+		s.waitUntil(10*time.Second, "the replica takes part in Raft", func() bool { return s.first.process.node.raft != nil })
+		require.Equal(t, memberID, s.first.process.node.metadata.MemberID)
+	})
+}
