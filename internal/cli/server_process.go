@@ -50,6 +50,7 @@ func bindProcessFlags(cmd *cobra.Command, config *node.ProcessConfig) {
 		if config.Logger = slog.New(slog.NewTextHandler(queue, options)); isJSONLog {
 			config.Logger = slog.New(slog.NewJSONHandler(queue, options))
 		}
+		slog.SetDefault(config.Logger)
 		config.FlushLog = func() { queue.Flush(logFlushTimeout) }
 		go queue.Run(cmd.ErrOrStderr(), func(lineCount int64) {
 			config.Logger.Error("dropped log lines, because standard error was not read", "line_count", lineCount)

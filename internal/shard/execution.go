@@ -96,6 +96,9 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 			r.Waits.Disk += time.Since(start)
 			x.deferredReadCount++
 		}
+		if x.lockSet.AwaitsSpill {
+			x.lockSet.AwaitsSpill, x.blocker = false, state.findOldestSpilledCommit()
+		}
 		x.locks.unlock()
 		if result.Status != statusRestart {
 			x.request, c.Txn, c.Counters = nil, nil, nil
@@ -125,6 +128,9 @@ func (x *execution) runLocked(c *command.Context) Result {
 	}
 	// The clock is read under the lock, after every wait, so time follows the order of execution.
 	c.NowMillis, c.ClusterVersion = clock.ToUnixMillis(time.Now()), x.leader.shard.GetReplica().GetClusterVersion()
+	c.ArrivalMillis = clock.ToUnixMillis(r.Arrival)
+	// A write command that changes nothing, such as the retry of a ONCE, is answered on a full disk.
+	x.txn.IsReadOnly = r.IsWrite && !r.FreesSpace && x.leader.shard.IsDiskFull()
 	mark := c.Reply.GetMark()
 	err := x.txn.Run(func() error { return x.runRequest(c) })
 	if err != nil && !x.isHeld(err) && !x.IsAborted() {
@@ -134,6 +140,9 @@ func (x *execution) runLocked(c *command.Context) Result {
 	}
 	result := Result{Err: err}
 	switch {
+	case x.txn.HasRefusedWrite():
+		c.Reply.Truncate(mark)
+		result = Result{Err: errDiskFull, CommitFuture: x.leader.committer.addRead()}
 	case x.IsAborted(), x.blocker != nil:
 		result = Result{Status: statusRestart}
 	case x.isHeld(err):
@@ -165,8 +174,6 @@ func (x *execution) checkAdmission() Result {
 		return Result{Status: statusHeld}
 	case r.IsWrite && gate == gateHoldWrites:
 		return Result{Status: statusHeld}
-	case r.IsWrite && !r.FreesSpace && s.IsDiskFull():
-		return Result{Err: errDiskFull}
 	}
 	return Result{}
 }
@@ -188,12 +195,16 @@ func (x *execution) runRequest(c *command.Context) error {
 	if err := r.Run(c); err != nil {
 		return err
 	}
+	c.RestartTokenExpiry(func() int64 { return clock.ToUnixMillis(time.Now()) })
 	return c.CheckEntrySize()
 }
 
 func (x *execution) isHeld(err error) bool {
 	return err != nil && (x.isScriptLoadHeld || errors.Is(err, errHeld))
 }
+
+// RequireLeader implements command.Host.
+func (*execution) RequireLeader() {}
 
 // IsAborted implements command.Host.
 func (x *execution) IsAborted() bool {
@@ -242,6 +253,9 @@ func (x *execution) submitEffects(c *command.Context) (future CommitFuture, stat
 		return CommitFuture{}, statusRestart
 	}
 	c.Commit(func() { future = x.leader.submitTransaction(state, &x.txn) })
+	if c.IsSlotFlushed {
+		state.counters.Load(keyspace.StoredCounters{})
+	}
 	if c.IsSlotFlushed || x.request.AccessesWholeSlot {
 		state.loadedValidityID.Store(0)
 	}

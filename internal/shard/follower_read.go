@@ -41,7 +41,7 @@ type followerRead struct {
 	shard   *Shard
 	request *Request
 	txn     storage.Txn
-	// counters are unused unless the read has effects.
+	// counters are never loaded: only writes and commands without keys use them.
 	counters    keyspace.SlotCounters
 	cpuShare    cpuShare
 	needsLeader bool
@@ -72,7 +72,7 @@ func (s *Shard) ExecuteOnFollower(c *command.Context, r *Request, barrier *ReadB
 	defer s.followerReadLock.RUnlock()
 
 	f, leaderHost := followerReadPool.Get().(*followerRead), c.Host
-	f.shard, f.request, f.txn.Scheduler, f.txn.Meter = s, r, f, c.Meter
+	f.shard, f.request, f.txn.Scheduler, f.txn.Meter, f.txn.IsReadOnly = s, r, f, c.Meter, true
 	c.Host, c.Txn, c.Counters, c.Locks, c.ScriptTimeLimit = f, &f.txn, &f.counters, nil, s.config.ScriptTimeLimit
 	for attempt := 1; ; attempt++ {
 		if result = f.runOnce(c, barrier.round); result.Status != statusRestart {
@@ -115,7 +115,7 @@ func (f *followerRead) runOnce(c *command.Context, round *replica.ReadRound) Res
 	if index < round.Index || !s.OwnsSlot(r.Slot) {
 		return Result{Status: NotOwner}
 	}
-	c.NowMillis = clock.ToUnixMillis(time.Now()) + round.ClockOffsetMillis
+	c.NowMillis, c.ClusterVersion = clock.ToUnixMillis(time.Now())+round.ClockOffsetMillis, s.GetReplica().GetClusterVersion()
 	mark := c.Reply.GetMark()
 	err := f.txn.Run(func() error {
 		// A spilled transaction is committed before its parts apply.
@@ -124,18 +124,17 @@ func (f *followerRead) runOnce(c *command.Context, round *replica.ReadRound) Res
 		}
 		return r.Run(c)
 	})
-	if err != nil && !f.txn.IsAborted() {
+	if err != nil {
 		c.Reply.Truncate(mark)
-		_ = f.txn.Run(func() error { c.ReplayExpirations(); return nil }) // Only an abort fails it.
 	}
 	status := NotLeader
 	switch {
 	case s.GetReplica().IsStopped():
 		// Stopping releases the reads that wait for a missing table, without its records.
+	case f.needsLeader || f.txn.HasRefusedWrite():
+		f.needsLeader = true
 	case f.txn.IsAborted():
 		status = statusRestart
-	case f.needsLeader || c.HasEffects():
-		f.needsLeader = true
 	default:
 		return Result{Err: err}
 	}
@@ -153,6 +152,12 @@ func (f *followerRead) endRun() {
 func (f *followerRead) requireLeader() error {
 	f.needsLeader = true
 	return errNeedsLeader
+}
+
+// RequireLeader implements command.Host.
+func (f *followerRead) RequireLeader() {
+	f.needsLeader = true
+	f.txn.Abort()
 }
 
 // LookupScript implements command.Host.
@@ -182,6 +187,9 @@ func (f *followerRead) FlushScripts() error { return f.requireLeader() }
 
 // CommitPart implements command.Host.
 func (f *followerRead) CommitPart(*command.Context, func() [][]byte) error { return f.requireLeader() }
+
+// GetOwnedSlots implements command.Host.
+func (f *followerRead) GetOwnedSlots() slot.Set { return f.shard.GetOwnedSlots() }
 
 // VisitSlots implements command.Host.
 func (*followerRead) VisitSlots(*command.Context, slot.ID, func(slot.ID) error, func(slot.ID) bool) error {

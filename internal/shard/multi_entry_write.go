@@ -60,7 +60,8 @@ func (b *multiEntryWrite) findMatch(isMatch func(*multiEntryWrite) bool) *multiE
 // findConflictingMultiEntryWrite returns the multi-entry write of another command that the effects of c must wait for.
 func (x *execution) findConflictingMultiEntryWrite(c *command.Context) *multiEntryWrite {
 	return x.locks.state.findMultiEntryWrite(func(b *multiEntryWrite) bool {
-		return b != x.multiEntryWrite && (c.IsSlotFlushed || x.request.AccessesWholeSlot || slices.ContainsFunc(c.ModifiedKeys, b.isKeyLocked))
+		return b != x.multiEntryWrite && (c.IsSlotFlushed || x.request.AccessesWholeSlot ||
+			slices.ContainsFunc(c.ModifiedKeys, b.isKeyLocked) || slices.ContainsFunc(c.RewrittenKeys, b.isKeyLocked))
 	})
 }
 

@@ -5,6 +5,7 @@ import "github.com/slotkv/slotkv/internal/redis/command"
 // CountQuorumFollowers returns the least number of followers that hold the effects of the running
 // request, and of all earlier ones, once its commit future is confirmed. It must be called from Request.Run.
 func CountQuorumFollowers(c *command.Context) int64 {
+	c.Host.RequireLeader()
 	var voterCount int64
 	for _, member := range c.Host.(*execution).leader.shard.GetReplica().GetStatus().Members {
 		if member.IsVoter {

@@ -39,8 +39,13 @@ func startSingleReplica(t *testing.T) *Shard {
 }
 
 func startSingleReplicaWith(t *testing.T, wrapOwnership func(OwnershipMachine) OwnershipMachine) *Shard {
+	return startConfiguredReplica(t, Config{}, wrapOwnership)
+}
+
+func startConfiguredReplica(t *testing.T, config Config, wrapOwnership func(OwnershipMachine) OwnershipMachine) *Shard {
 	endpoint, directory := transporttest.StartEndpoint(t), t.TempDir()
-	s := New(Config{Store: storagetest.NewStore(t), Endpoint: endpoint})
+	config.Store, config.Endpoint = storagetest.NewStore(t), endpoint
+	s := New(config)
 	require.NoError(t, s.Open(wrapOwnership(fixedOwnership{s}), replica.Config{
 		Directory: directory, Group: "test", Endpoint: endpoint, Peers: []string{endpoint.GetAddress()}, MayBootstrap: true,
 	}))
@@ -68,7 +73,7 @@ func prepareCommand(t *testing.T, s *Shard, arrival time.Time, line string) (*co
 	require.NoError(t, err)
 	c := &command.Context{Reply: &resp.Writer{}}
 	request := &Request{
-		Slot: id, IsWrite: definition.Has(command.Write), Arrival: arrival,
+		Slot: id, IsWrite: definition.Has(command.Write), FreesSpace: definition.Has(command.FreesSpace), Arrival: arrival,
 		Run: func(c *command.Context) error { return c.Run(definition, args) },
 	}
 	execute := s.ExecuteOnShard

@@ -59,6 +59,18 @@ func (x *execution) waitForOlderSpilledCommit() {
 	}
 }
 
+// findOldestSpilledCommit returns the multi-entry write that may have the slot's spill record, or nil.
+func (state *slotState) findOldestSpilledCommit() (oldest *multiEntryWrite) {
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	for write := state.multiEntryWrites.Load(); write != nil; write = write.next {
+		if write.isSpilled {
+			oldest = write
+		}
+	}
+	return oldest
+}
+
 // commitSpilled is commit for effects that should be spilled. The returned future is that of the entry
 // that commits them. If the leader term ends after it, the next leader applies the remaining parts.
 func (x *execution) commitSpilled(c *command.Context) (CommitFuture, Status) {

@@ -14,6 +14,9 @@ const minScheduledVisitDuration = 20 * time.Microsecond
 
 var errNestedShardCommand = errors.New("ERR a command that covers all slots cannot run in a transaction or script that uses keys")
 
+// GetOwnedSlots implements command.Host.
+func (x *execution) GetOwnedSlots() slot.Set { return x.leader.shard.GetOwnedSlots() }
+
 // VisitSlots implements command.Host. A visit starts without the lock of any tag.
 func (x *execution) VisitSlots(c *command.Context, first slot.ID, visit func(slot.ID) error, accept func(slot.ID) bool) error {
 	if x.request != nil {

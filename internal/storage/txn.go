@@ -22,6 +22,8 @@ type Txn struct {
 	Scheduler Scheduler
 	// Meter, if set, is charged for reads and writes, which unwind to Run if it refuses.
 	Meter *membudget.Meter
+	// IsReadOnly aborts the Txn before its first write; see HasRefusedWrite.
+	IsReadOnly bool
 
 	slot    slot.ID
 	overlay *Overlay // nil outside Begin and End
@@ -40,6 +42,7 @@ type Txn struct {
 	hasCachedLastRead bool // the last Get has read a value from the disk into the cache
 	isUnwinding       bool
 	isAborted         bool
+	hasRefusedWrite   bool
 	deferredKey       []byte // the key whose disk read aborted the Txn, or nil
 
 	iterators        []*Iterator
@@ -132,6 +135,7 @@ func (t *Txn) DeleteRange(lower, upper []byte) {
 }
 
 func (t *Txn) addWrite(kind OperationKind, key, head, tail []byte) {
+	t.RequireWritable()
 	t.chargeWrite(len(key) + len(head) + len(tail))
 	t.revision++
 	t.writes.add(kind, key, head, tail)
@@ -243,6 +247,6 @@ func (t *Txn) End() {
 		t.overwritten.reset()
 	}
 	t.refundMemory()
-	t.isolation = isolation{}
+	t.isolation, t.hasRefusedWrite = isolation{}, false
 	t.overlay, t.stepCount, t.isAborted, t.deferredKey, t.diskWait = nil, 0, false, nil, 0
 }

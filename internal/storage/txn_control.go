@@ -51,11 +51,25 @@ func (t *Txn) Interrupt(err error) {
 	panic(interruption{err})
 }
 
+// IsUnwinding reports whether the running panic is that of Interrupt.
+func (t *Txn) IsUnwinding() bool { return t.isUnwinding }
+
 // Abort unwinds to Run.
 func (t *Txn) Abort() {
 	t.isAborted = true
 	t.Interrupt(ErrAborted)
 }
+
+// RequireWritable aborts a Txn that has IsReadOnly.
+func (t *Txn) RequireWritable() {
+	if t.IsReadOnly {
+		t.hasRefusedWrite = true
+		t.Abort()
+	}
+}
+
+// HasRefusedWrite reports whether RequireWritable has aborted t.
+func (t *Txn) HasRefusedWrite() bool { return t.hasRefusedWrite }
 
 // IsAborted reports whether Abort was called, or Overlay.Invalidate for the slot, since Begin.
 func (t *Txn) IsAborted() bool {

@@ -38,7 +38,12 @@ func FuzzArguments(f *testing.F) {
 			}
 			if row := rows[random.IntN(len(rows))]; row.Handler != nil || len(row.Subcommands) > 0 && row.Group != "scripting" {
 				executor.Context.NowMillis++
-				requireOneReply(t, executor, generateArguments(random, row))
+				args := generateArguments(random, row)
+				if row.Has(command.ReadOnly) {
+					runAsFollower(t, executor, args)
+					runAsFollower(t, executor, append([]string{"eval_ro", "return redis.pcall(unpack(ARGV))", "1", "{t}"}, args...))
+				}
+				requireOneReply(t, executor, args)
 			}
 		}
 		for _, key := range fetchStrings(t, executor, "keys", "*") {
@@ -58,6 +63,7 @@ func resetFuzzKeys(executor *commandtest.Executor) {
 		fill(executor, name, keys[0], fuzzNumbers[:5])
 		fill(executor, name, keys[1], append(makeMembers(0, 200), fuzzNumbers...))
 	}
+	executor.Do(append([]string{"hpexpire", "{t}table", "100", "fields", "190"}, makeMembers(0, 190)...)...)
 	executor.Do("zadd", "{t}zset", "1", "a", "2", "1")
 	executor.Do("zunionstore", "{t}ranking", "1", "{t}members")
 	fillStream(executor, "{t}stream", 200, getMixedValue)
@@ -75,6 +81,15 @@ func generateArguments(random *rand.Rand, row *command.Command) []string {
 		args = append(args, choices[random.IntN(len(choices))])
 	}
 	return args
+}
+
+// runAsFollower runs a read in a transaction that ends at its first write, which is the deletion of an expired field.
+func runAsFollower(t *testing.T, executor *commandtest.Executor, args []string) {
+	executor.SetReadOnly(true)
+	defer executor.SetReadOnly(false)
+	executor.LastEffects = nil
+	requireOneReply(t, executor, args)
+	require.Empty(t, executor.LastEffects, "%.40q", args)
 }
 
 func requireOneReply(t *testing.T, executor *commandtest.Executor, args []string) {

@@ -34,9 +34,15 @@ func (e *BlockedError) IsServable(c *Context) bool {
 	return e.Type == keyspace.TypeStream || slices.ContainsFunc(e.Keys, func(key []byte) bool { return c.LookupWithoutPayload(key).Type == e.Type })
 }
 
+// tryWait reports whether a blocking command that has found nothing may wait.
+func (c *Context) tryWait() bool {
+	c.hasSkippedWait = c.IsNested
+	return !c.IsNested
+}
+
 // blockOnKeys ends a blocking command that found no value of valueType in keys.
 func (c *Context) blockOnKeys(valueType keyspace.Type, keys [][]byte, timeout time.Duration) error {
-	if c.IsNested {
+	if !c.tryWait() {
 		c.Reply.WriteNullArray()
 		return nil
 	}

@@ -27,10 +27,16 @@ type Host interface {
 	// run more than once for a slot, and accept follows the run that counts. It is for ScopeShard commands.
 	VisitSlots(c *Context, first slot.ID, visit func(slot.ID) error, accept func(slot.ID) (more bool)) error
 
+	// GetOwnedSlots returns the slots that VisitSlots would visit now.
+	GetOwnedSlots() slot.Set
+
 	script.Scheduler
 
 	// HasClusterVersion reports whether every replica understands the records of version.
 	HasClusterVersion(version clusterversion.Version) bool
+
+	// RequireLeader does not return on a follower, which passes the request to the leader instead.
+	RequireLeader()
 
 	// These methods access the replicated scripts. A script of StoreScript stays until FlushScripts.
 	LookupScript(sha string) (body []byte, ok bool)
@@ -67,6 +73,8 @@ type Context struct {
 	Publisher Publisher
 	// ScriptTimeLimit replaces the default unless it is 0.
 	ScriptTimeLimit time.Duration
+	// ArrivalMillis is when the request was received, or 0.
+	ArrivalMillis int64
 	// IsNested is set inside MULTI or a script, where a command can neither
 	// block, commit a part nor stream its reply.
 	IsNested bool
@@ -75,8 +83,20 @@ type Context struct {
 
 	// onceArgs holds the arguments of ONCE while it runs the command that it wraps,
 	// whose whole reply it needs in Reply's buffer.
-	onceArgs     [][]byte
-	numberBuffer [32]byte
+	onceArgs [][]byte
+	// storedTokens lists the tokens that ONCE has stored in this transaction.
+	storedTokens []storedToken
+	// hasSkippedWait is set by a blocking command that replies with null because of IsNested.
+	hasSkippedWait bool
+	// hasFatalPanic keeps the Run of a script from containing a panic that the Run of its command has not.
+	hasFatalPanic bool
+	numberBuffer  [32]byte
+}
+
+// Reset clears the outputs of the previous transaction.
+func (c *Context) Reset() {
+	c.Transaction.Reset()
+	c.storedTokens = nil
 }
 
 // Run executes a command that Lookup resolved from args. The text of a returned
@@ -87,7 +107,7 @@ func (c *Context) Run(command *Command, args [][]byte) error {
 		return membudget.ErrExhausted
 	}
 	c.Args = args
-	err := command.Handler(c)
+	err := c.callHandler(command)
 	c.Args = outerArgs
 	if refusal := c.Meter.GetError(); refusal != nil {
 		return refusal

@@ -111,6 +111,12 @@ func newTTLHandler(unit timeUnit) func(*Context) error {
 	}
 }
 
+// getLeaderMillis returns NowMillis for a reply that is computed from it. A follower has only an upper bound.
+func (c *Context) getLeaderMillis() int64 {
+	c.Host.RequireLeader()
+	return c.NowMillis
+}
+
 func (c *Context) writeExpiry(unit timeUnit, exists bool, expireAtMillis int64) {
 	switch {
 	case !exists:
@@ -119,7 +125,7 @@ func (c *Context) writeExpiry(unit timeUnit, exists bool, expireAtMillis int64) 
 		c.Reply.WriteInt(replyNoExpiry)
 	default:
 		if !unit.isAbsolute {
-			expireAtMillis -= c.NowMillis
+			expireAtMillis -= c.getLeaderMillis()
 		}
 		c.Reply.WriteInt(int64((uint64(expireAtMillis) + uint64(unit.millisPerUnit/2)) / uint64(unit.millisPerUnit)))
 	}

@@ -67,6 +67,10 @@ func (c *Context) replyPerField(names [][]byte, reply func(hash *keyspace.Member
 	if err != nil {
 		return err
 	}
+	return c.replyPerOpenField(hash, names, reply)
+}
+
+func (c *Context) replyPerOpenField(hash keyspace.MemberMap, names [][]byte, reply func(hash *keyspace.MemberMap, field keyspace.Field)) error {
 	hash.LoadNames(names, 1)
 	c.Reply.WriteArrayHeader(len(names))
 	for _, name := range names {
@@ -106,7 +110,14 @@ func newHExpireHandler(unit timeUnit, name string) func(*Context) error {
 		if err != nil {
 			return err
 		}
-		return c.replyPerField(names, func(hash *keyspace.MemberMap, field keyspace.Field) {
+		hash, err := c.openNamedFields(keyspace.TypeHash, names)
+		if err == nil {
+			err = hash.PrepareExpiry(expireAtMillis, c.GetPartialCommitFunc())
+		}
+		if err != nil {
+			return err
+		}
+		return c.replyPerOpenField(hash, names, func(hash *keyspace.MemberMap, field keyspace.Field) {
 			switch {
 			case !field.Exists:
 				c.Reply.WriteInt(replyMissing)
@@ -183,6 +194,9 @@ func (c *Context) openFieldWrite(allowed optionFlags, argumentsPerField int, nam
 	}
 	if err == nil && write.has(optionExpiry) {
 		write.expireAtMillis, err = write.unit.parseExpiry(write.expiry, 0, c.NowMillis, name)
+	}
+	if err == nil && write.expireAtMillis != 0 {
+		err = write.hash.PrepareExpiry(write.expireAtMillis, c.GetPartialCommitFunc())
 	}
 	return write, err
 }

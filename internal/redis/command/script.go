@@ -2,6 +2,7 @@ package command
 
 import (
 	"cmp"
+	"errors"
 	"sync"
 	"time"
 
@@ -152,8 +153,8 @@ func (h *scriptHost) CallCommand(args [][]byte, reply *resp.Writer) error {
 	}
 	savepoint := c.CreateSavepoint()
 	// An interruption must not unwind through the interpreter.
-	if err = c.Txn.Run(func() error { return c.Run(command, args) }); err == nil {
-		return nil
+	if err = c.Txn.Run(func() error { return c.Run(command, args) }); err == nil || errors.Is(err, script.ErrInternal) {
+		return err
 	}
 	// The script may continue, and may have observed that keys expired. After an abort or at the
 	// deadline it ends instead.

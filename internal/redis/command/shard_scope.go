@@ -173,8 +173,17 @@ func runFlushAll(c *Context) error {
 		return ErrSyntax
 	}
 	c.Reply.WriteOK()
-	return c.Host.VisitSlots(c, 0, func(slot.ID) error {
+	initialSlots, flushedSlots := c.Host.GetOwnedSlots(), slot.Set{}
+	err := c.Host.VisitSlots(c, 0, func(slot.ID) error {
 		c.FlushSlot()
 		return nil
-	}, func(slot.ID) bool { return true })
+	}, func(id slot.ID) bool {
+		flushedSlots.Add(id)
+		return true
+	})
+	// The other shard of a migration may have missed the slot too.
+	if missedSlots := initialSlots.Union(c.Host.GetOwnedSlots()).Subtract(flushedSlots); err == nil && !missedSlots.IsEmpty() {
+		return Errorf("UNKNOWNOUTCOME slots %.128s moved during the flush and may have kept their keys; repeat it on every shard", missedSlots)
+	}
+	return err
 }

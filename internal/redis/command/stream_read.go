@@ -170,7 +170,7 @@ func runXRead(c *Context) error {
 		}
 	}
 	switch {
-	case len(results) == 0 && read.blocks && !c.IsNested:
+	case len(results) == 0 && read.blocks && c.tryWait():
 		// A value of another type does not end the wait.
 		return &BlockedError{Keys: read.keys, Type: keyspace.TypeStream, Timeout: read.timeout, IsBroadcast: true, previousIDs: previousIDs}
 	case hasWrongType:
@@ -225,7 +225,7 @@ func runXReadGroup(c *Context) error {
 		}
 	}
 	recordVisit := func(c *Context) error { return c.recordConsumerVisit(staleKeys, read.group, read.consumer) }
-	if len(results) > 0 || !read.blocks || c.IsNested {
+	if len(results) > 0 || !read.blocks || !c.tryWait() {
 		if err := recordVisit(c); err != nil {
 			return err
 		}

@@ -84,6 +84,17 @@ func (t *MemberMap) DeleteExpiredFields(commitPart PartialCommitFunc) error {
 	return nil
 }
 
+// PrepareExpiry precedes the storing of fields that expire at expireAtMillis. After the clock has stepped back,
+// the backlog would cover them too, so it is deleted first. The precondition is that of DeleteExpiredFields.
+func (t *MemberMap) PrepareExpiry(expireAtMillis int64, commitPart PartialCommitFunc) error {
+	if expireAtMillis < t.transaction.NowMillis || t.backlog.countField(expireAtMillis) == 0 {
+		return nil
+	}
+	err := t.DeleteExpiredFields(commitPart)
+	t.backlog.observedMillis = 0
+	return err
+}
+
 func (t *MemberMap) isRewriteCheaper(expiredCount int64) bool {
 	if expiredCount == t.Count || expiredCount < t.Count/2 {
 		return expiredCount == t.Count
@@ -160,6 +171,10 @@ func (t *MemberMap) deleteExpiredFields(maxFields int) (deletedCount int) {
 			break
 		}
 		t.Remove(&Field{Name: scanner.Key()[fieldExpiryKeyHeaderLength:], ExpireAtMillis: expireAtMillis, Exists: true})
+	}
+	if deletedCount == 0 {
+		t.transaction.commitUnmodified(t.Key, t.Commit)
+		return 0
 	}
 	t.Commit()
 	t.transaction.markExpired()

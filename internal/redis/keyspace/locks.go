@@ -23,6 +23,8 @@ type LockSet struct {
 	// Tags is sorted, which is the lock order.
 	Tags        []Tag
 	IsWholeSlot bool
+	// AwaitsSpill makes the host wait once, without a lock, until the slot's spilled transactions are applied.
+	AwaitsSpill bool
 }
 
 // Covers reports whether the set locks the keys of tag.

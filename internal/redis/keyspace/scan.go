@@ -24,6 +24,7 @@ func (t *Transaction) ScanKeys(first, limit uint64, maxKeys int64, visit func(ke
 	if t.CountKeys() == 0 || t.IsRestoring() {
 		return 0, 0
 	}
+	t.requireAppliedSpill()
 	scanner := NewScanner(appendRecordKey(nil, first, nil), appendRecordKey(nil, limit, nil))
 	scanner.ExpectEntries(min(maxKeys, maxScanBatchEntries) + 1)
 	var unlockedKeys [][]byte
@@ -54,6 +55,7 @@ func (t *Transaction) FindUnexpiredKey(first uint64) (key []byte, isFound bool) 
 	if t.CountKeys() == 0 || t.IsRestoring() {
 		return nil, false
 	}
+	t.requireAppliedSpill()
 	scanner := NewScanner(appendRecordKey(nil, first, nil), appendRecordKey(nil, PositionLimit, nil))
 	for scanner.ExpectEntries(1); scanner.Next(t.Txn); {
 		var record Record

@@ -58,6 +58,7 @@ func (c *SlotCounters) RequestSweep(atMillis int64) {
 
 // AllocateVersion returns a version that has no members.
 func (t *Transaction) AllocateVersion() uint64 {
+	t.Txn.RequireWritable()
 	t.changes.lastVersion = t.Counters.lastVersion.Add(1)
 	return t.changes.lastVersion
 }

@@ -71,6 +71,15 @@ func (t *Transaction) HasSpilledEffects() bool {
 	return exists
 }
 
+// requireAppliedSpill precedes a read that locks no tag. An earlier read may have observed the spilled
+// transaction, so this one must not miss its remaining parts.
+func (t *Transaction) requireAppliedSpill() {
+	if t.Locks != nil && t.HasSpilledEffects() {
+		t.Locks.AwaitsSpill = true
+		t.Txn.Abort()
+	}
+}
+
 // ApplySpilledPart replaces the next part by its operations, and reports whether there was one.
 func (t *Transaction) ApplySpilledPart() (isApplied bool) {
 	encoded, exists := t.Txn.Get(spillKey)

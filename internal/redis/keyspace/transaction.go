@@ -54,6 +54,8 @@ type Transaction struct {
 	ModifiedKeys [][]byte
 	// ReadyKeys lists those of ModifiedKeys whose change may end the wait of a blocked command.
 	ReadyKeys [][]byte
+	// RewrittenKeys lists the user keys whose stored form has changed although their value has not.
+	RewrittenKeys [][]byte
 	// IsSlotFlushed reports that every key of the slot was deleted.
 	IsSlotFlushed bool
 	// SweepAtMillis is the earliest time at which the transaction's writes need
@@ -77,7 +79,7 @@ type LookupCounts struct{ Total, Missed, Expired int32 }
 func (t *Transaction) Reset() {
 	t.ModifiedKeys, t.ReadyKeys, t.expiredKeys = t.ModifiedKeys[:0], t.ReadyKeys[:0], t.expiredKeys[:0]
 	t.IsSlotFlushed, t.SweepAtMillis, t.changes, t.Lookups = false, 0, counterChanges{}, LookupCounts{}
-	t.keyArena = t.keyArena[:0]
+	t.keyArena, t.RewrittenKeys = t.keyArena[:0], nil
 	if cap(t.keyArena)+cap(t.keyBuffer) > maxRetainedBufferBytes {
 		t.keyArena, t.keyBuffer, t.ModifiedKeys, t.ReadyKeys, t.expiredKeys = nil, nil, nil, nil, nil
 	}
@@ -155,9 +157,9 @@ func (t *Transaction) ReplayExpirations() {
 	t.Lookups = LookupCounts{}
 	t.ModifiedKeys, t.ReadyKeys, t.expiredKeys, t.IsSlotFlushed = t.ModifiedKeys[:0], t.ReadyKeys[:0], t.expiredKeys[:0], false
 	for _, key := range expiredKeys {
-		savepoint := t.Txn.CreateSavepoint()
+		savepoint := t.CreateSavepoint()
 		if t.Expire(key); t.CheckEntrySize() != nil {
-			t.Txn.RollbackTo(savepoint) // Sweep deletes the remaining keys.
+			t.RollbackTo(savepoint) // Sweep deletes the remaining keys.
 			return
 		}
 	}
@@ -249,6 +251,14 @@ func (t *Transaction) CountWrites() int { return t.writeCount }
 func (t *Transaction) markExpired() {
 	t.writeCount--
 	t.expiredKeys = append(t.expiredKeys, t.ModifiedKeys[len(t.ModifiedKeys)-1])
+}
+
+// commitUnmodified calls commit, which stores key without changing its value, so that no watcher is notified.
+func (t *Transaction) commitUnmodified(key []byte, commit func()) {
+	modifiedCount, readyCount, writeCount := len(t.ModifiedKeys), len(t.ReadyKeys), t.writeCount
+	commit()
+	t.ModifiedKeys, t.ReadyKeys, t.writeCount = t.ModifiedKeys[:modifiedCount], t.ReadyKeys[:readyCount], writeCount
+	t.RewrittenKeys = append(t.RewrittenKeys, bytes.Clone(key))
 }
 
 // FlushSlot deletes every key of the slot.

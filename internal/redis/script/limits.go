@@ -51,6 +51,9 @@ type Scheduler interface {
 // ErrTimeLimit is the error of a command that the Host has interrupted at Limits.Timeout.
 var ErrTimeLimit = errors.New("ERR the command was interrupted by the time limit of its script")
 
+// ErrInternal is the error of a command that has panicked. A script cannot catch it.
+var ErrInternal = errors.New("ERR internal error; the request was rolled back, and the log of the node has the cause")
+
 var errAborted = errors.New("ERR the script was interrupted and rolled back")
 
 var closedChannel = func() chan struct{} {

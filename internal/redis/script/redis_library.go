@@ -54,6 +54,8 @@ func (in *interpreter) callCommand(state *lua.LState, raisesErrors bool) int {
 		in.hostCallDepth--
 		if in.checkClock(); errors.Is(err, ErrTimeLimit) {
 			in.failOnTime()
+		} else if errors.Is(err, ErrInternal) {
+			in.violation, in.remainingSteps = ErrInternal, 0
 		}
 	}
 	if err == nil && isResultDiscarded(state) {

@@ -70,6 +70,9 @@ func (e *Executor) SetMemoryBudget(budget *membudget.Budget) {
 	e.Context.Meter, e.Context.Reply.Meter, e.txn.Meter = meter, meter, meter
 }
 
+// SetReadOnly makes transactions fail with storage.ErrAborted at their first write, as on a follower.
+func (e *Executor) SetReadOnly(isReadOnly bool) { e.txn.IsReadOnly = isReadOnly }
+
 // ToArguments converts strings to command arguments.
 func ToArguments(words ...string) [][]byte {
 	args := make([][]byte, len(words))
@@ -116,7 +119,7 @@ func (e *Executor) RunOnSlot(id slot.ID, run func() error) error {
 	e.Context.Txn, e.Context.Counters, e.Context.ClusterVersion = &e.txn, &e.counters, cmp.Or(e.ClusterVersion, clusterversion.Latest)
 	e.usedSlots[id] = struct{}{}
 	err := e.txn.Run(run)
-	if err != nil {
+	if err != nil && !e.txn.IsAborted() {
 		e.Context.ReplayExpirations()
 	}
 	e.commit()
@@ -205,6 +208,11 @@ func (e *Executor) CountStorageKeys(key string) map[string]int {
 	return counts
 }
 
+// GetOwnedSlots implements command.Host.
+func (e *Executor) GetOwnedSlots() slot.Set {
+	return slot.NewSet(slices.Collect(maps.Keys(e.usedSlots))...)
+}
+
 // VisitSlots implements command.Host. It skips slots that were never used.
 func (e *Executor) VisitSlots(_ *command.Context, first slot.ID, visit func(slot.ID) error, accept func(slot.ID) bool) error {
 	for _, id := range slices.Sorted(maps.Keys(e.usedSlots)) {
@@ -218,11 +226,14 @@ func (e *Executor) VisitSlots(_ *command.Context, first slot.ID, visit func(slot
 	return nil
 }
 
+// RequireLeader implements command.Host.
+func (*Executor) RequireLeader() {}
+
 // Yield implements command.Host.
 func (*Executor) Yield() {}
 
 // IsAborted implements command.Host.
-func (*Executor) IsAborted() bool { return false }
+func (e *Executor) IsAborted() bool { return e.txn.HasRefusedWrite() }
 
 // GetRunDuration implements command.Host.
 func (e *Executor) GetRunDuration() time.Duration { return time.Since(e.startTime) }

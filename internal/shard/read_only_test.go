@@ -1,0 +1,81 @@
+package shard
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/redis/command"
+)
+
+// runAsFollower runs line on a follower whose clock is ahead by clockOffset, and then calls finish in the same request.
+func runAsFollower(t *testing.T, s *Shard, clockOffset time.Duration, line string, finish func(*command.Context)) followerOutcome {
+	c, request, _ := prepareCommand(t, s, time.Now(), line)
+	run := request.Run
+	request.Run = func(c *command.Context) error {
+		defer finish(c)
+		return run(c)
+	}
+	round := replica.ReadRound{Outcome: replica.ReadAllowed, ClockOffsetMillis: clockOffset.Milliseconds()}
+	result, needsLeader := s.ExecuteOnFollower(c, request, &ReadBarrier{s, &round})
+	return followerOutcome{result.Status, needsLeader, string(c.Reply.Bytes())}
+}
+
+var forwardedOutcome = followerOutcome{status: NotLeader, needsLeader: true}
+
+func TestFollowerReadEndsBeforeItsFirstWrite(t *testing.T) {
+	s := startSingleReplica(t)
+	requireReply(t, s, "HSETEX hash EX 3600 FIELDS 2 a 1 b 2", ":1\r\n")
+	for _, line := range []string{"HGETALL hash", "HGET hash a", "EVAL_RO pcall(redis.pcall,'hlen',KEYS[1]) 1 hash"} {
+		hasEffects := false
+		outcome := runAsFollower(t, s, 2*time.Hour, line, func(c *command.Context) { hasEffects = c.HasEffects() })
+		require.Equal(t, forwardedOutcome, outcome, line)
+		require.False(t, hasEffects, line)
+	}
+}
+
+func TestFollowerLeavesTheQuorumCountToTheLeader(t *testing.T) {
+	outcome := runAsFollower(t, startSingleReplica(t), 0, "GET key", func(c *command.Context) { CountQuorumFollowers(c) })
+	require.Equal(t, forwardedOutcome, outcome)
+}
+
+func TestFollowerLeavesRepliesThatSubtractTheClockToTheLeader(t *testing.T) {
+	s := startSingleReplica(t)
+	for _, line := range []string{
+		"SET key 1 PXAT 9000000000000", "SET persistent 1", "HSETEX hash EX 3600 FIELDS 1 a 1",
+		"XADD stream 1-1 a 1", "XGROUP CREATE stream group 0", "XREADGROUP GROUP group consumer STREAMS stream >",
+	} {
+		result, _ := submitCommand(t, s, time.Now(), line)
+		require.NoError(t, result.Err, line)
+		require.Equal(t, Confirmed, result.CommitFuture.Wait())
+	}
+	for line, expected := range map[string]followerOutcome{
+		"PTTL key": forwardedOutcome, "HPTTL hash FIELDS 1 a": forwardedOutcome,
+		"XPENDING stream group - + 1": forwardedOutcome, "XINFO CONSUMERS stream group": forwardedOutcome,
+		"PTTL persistent": {reply: ":-1\r\n"}, "PEXPIRETIME key": {reply: ":9000000000000\r\n"},
+	} {
+		require.Equal(t, expected, runAsFollower(t, s, time.Second, line, func(*command.Context) {}), line)
+	}
+}
+
+func TestFullDiskAnswersTheRetryOfAnAppliedOnce(t *testing.T) {
+	var isDiskFull atomic.Bool
+	s := startConfiguredReplica(t, Config{IsDiskFull: isDiskFull.Load}, func(fixed OwnershipMachine) OwnershipMachine { return fixed })
+	requireReply(t, s, "ONCE {t}first 3600 INCR {t}count", ":1\r\n")
+	isDiskFull.Store(true)
+	requireReply(t, s, "ONCE {t}first 3600 INCR {t}count", ":1\r\n")
+	for _, line := range []string{
+		"ONCE {t}second 3600 INCR {t}count", "INCR {t}count", "EVAL pcall(redis.pcall,'incr',KEYS[1]) 1 {t}count",
+		"SET {t}count " + strings.Repeat("x", 1<<20),
+	} {
+		result, reply := submitCommand(t, s, time.Now(), line)
+		require.Equal(t, Executed, result.Status)
+		require.ErrorIs(t, result.Err, errDiskFull)
+		require.Empty(t, reply)
+	}
+	requireReply(t, s, "GETDEL {t}count", "$1\r\n1\r\n")
+}

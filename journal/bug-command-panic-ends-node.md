@@ -1,0 +1,14 @@
+# Any panic of a command ended its node, and the resent command ended the next
+
+**Found by** an independent test of the commands.
+
+**Symptom.** Each of three defects in commands and scripts stopped a whole shard.
+
+**Cause.** Nothing recovered a panic of a handler.
+
+**Fix.** `Context.callHandler` recovers a panic if no frame above it belongs to a package of slotkv outside `internal/redis`. It
+logs the stack and fails the request with `ERR internal error`, which a script cannot catch. A panic below a frame of the store,
+the shard or the server stays fatal, because those may hold shared locks. So does one in a command that visits all slots, or in
+the later parts of a streamed reply. Test builds contain no panic, so that one fails the test.
+
+**Test.** `TestPanicOfAHandlerRollsBackItsRequest` and `TestPanicBelowAFrameOfTheStoreIsFatal`.
