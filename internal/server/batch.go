@@ -71,15 +71,27 @@ type pendingReply struct {
 	start, end resp.Mark
 	future     shard.CommitFuture
 	route      route
+	// forwardable is set if the request must be forwarded instead of redirected.
+	forwardable forwardableRequest
 }
+
+// routeKind marks the commands whose redirect concerns the state of WATCH.
+type routeKind uint8
+
+const (
+	routeFirstWatch routeKind = iota + 1
+	// routeLaterWatch is answered with OK instead of a redirect, and routeWatchedExec with null.
+	routeLaterWatch
+	routeWatchedExec
+)
 
 // route says where a command executes, and so how its refusal is reported.
 type route struct {
 	slot    slot.ID
 	hasSlot bool
-	// isWatched marks an EXEC under WATCH. It is aborted instead of redirected,
-	// because a client would resend it to the new owner without the WATCH.
-	isWatched bool
+	kind    routeKind
+	// watches are those of the connection when the command was submitted, or nil.
+	watches *watchSet
 	// followsQueued marks an EXEC whose reply directly follows an unsent QUEUED.
 	followsQueued bool
 	// isLastOfPipeline marks a transaction of a client that sends nothing behind it, so none can overtake it.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -45,6 +46,9 @@ func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 	} else if result.Status == shard.NotLeader && !hasKeys {
 		c.forwardToLeader(&op)
 	} else {
+		if hasKeys && c.shouldForwardCommand(cmd, args) {
+			reply.forwardable = copyForwardableCommand(cmd, args)
+		}
 		c.recordResult(reply, result)
 	}
 }
@@ -95,6 +99,7 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 	op.shard, op.yieldDuration, op.hasYieldTimedOut = c.server.config.Shard(), 0, false
 	b.trackedSlots.addOperation(op)
 	for {
+		op.route.watches = c.watches
 		reply := pendingReply{start: b.output.GetMark(), route: op.route}
 		if op.shard == nil || c.replies.isRedirected(op.route) {
 			return reply, shard.Result{Status: shard.NotOwner}
@@ -167,14 +172,13 @@ func (c *client) recordResult(reply pendingReply, result shard.Result) {
 		b.cancelCallbacks()
 	}
 	if result.Status != shard.Executed {
-		if cmd := b.timing.command; cmd != nil {
-			c.server.getCommandCounters(cmd).rejectedCount.Add(1)
-		}
-		c.replies.writeRefusal(&b.output, reply.route, result.Status)
+		c.answerUnexecuted(reply, result.Status)
 		return
 	}
 	if c.replies.markExecuted(reply.route); result.Err != nil {
-		c.failCommand(result.Err)
+		if c.failCommand(result.Err); isRefusal(result.Err) {
+			c.watches.markConflict()
+		}
 	} else if lookups := &b.context.Lookups; reply.route.hasSlot && !b.request.IsWrite {
 		b.timing.hitCount += int(lookups.Total - lookups.Missed)
 		b.timing.missCount += int(lookups.Missed)
@@ -182,6 +186,29 @@ func (c *client) recordResult(reply pendingReply, result shard.Result) {
 	if result.CommitFuture != (shard.CommitFuture{}) {
 		reply.end, reply.future = b.output.GetMark(), result.CommitFuture
 		b.pending = append(b.pending, reply)
+		if queue := reply.forwardable.queue; queue != nil && (len(b.pending) > 1 || queue.parsedBytes > unaccountedQueueBytes) {
+			b.memory.Grow(queueChunkBytes + queue.storedBytes)
+		}
+	}
+}
+
+// isRefusal reports whether err is caused by the state of the node instead of the request or its keys.
+func isRefusal(err error) bool {
+	code, _, _ := strings.Cut(err.Error(), " ")
+	return code == "OOM" || code == "UNAVAILABLE"
+}
+
+// answerUnexecuted answers a request that the local shard has refused with status.
+func (c *client) answerUnexecuted(reply pendingReply, status shard.Status) {
+	b := c.batch
+	defer reply.forwardable.release()
+	if reply.forwardable.queue != nil || c.watches != nil {
+		// A redirect of an earlier command keeps this one from overtaking it, and may end the WATCH.
+		c.replies.resolvePendingReplies()
+		reply.route.followsQueued = reply.route.followsQueued && b.queuedEnd == b.output.GetMark()
+	}
+	if isForwarded := c.replies.forwardOrRefuse(&b.output, reply, status); !isForwarded && b.timing.command != nil {
+		c.server.getCommandCounters(b.timing.command).rejectedCount.Add(1)
 	}
 }
 

@@ -16,6 +16,7 @@ const (
 	noQuorumText       = "UNAVAILABLE the shard has no quorum or cannot accept writes; the command was not executed"
 	noOwnerText        = "UNAVAILABLE no node is known to serve the request; the command was not executed"
 	overloadedText     = "UNAVAILABLE the shard is overloaded; the command was not executed"
+	watchingText       = "UNAVAILABLE the slot is not served here, and a redirect would drop the connection's WATCH; the command was not executed"
 	overtakenText      = "UNAVAILABLE the command was not executed, but a later one on its slot may have been"
 )
 
@@ -34,6 +35,9 @@ func (w *replyWriter) resolvePendingReplies() {
 		callback.run(b.pending[callback.pendingIndex].future.Wait() == shard.Confirmed)
 	}
 	b.callbacks = nil
+	for index := range b.pending {
+		b.pending[index].forwardable.release()
+	}
 	clear(b.pending)
 	b.pending = b.pending[:0]
 }
@@ -77,9 +81,10 @@ func (w *replyWriter) replaceFailedReplies() {
 			replaced.WriteError(unknownOutcomeText)
 		case reply.route.hasSlot && index < lastExecutedIndexes[reply.route.slot]:
 			w.markRedirected(reply.route)
+			reply.route.watches.markConflict()
 			w.writeUnavailable(&replaced, overtakenText)
 		default:
-			w.writeRefusal(&replaced, reply.route, shard.NotLeader)
+			w.forwardOrRefuse(&replaced, reply, shard.NotLeader)
 		}
 	}
 	replaced.MoveFrom(&b.output, copiedEnd, b.output.GetMark())
@@ -89,14 +94,20 @@ func (w *replyWriter) replaceFailedReplies() {
 
 // writeRefusal answers a command that has certainly not been executed.
 func (w *replyWriter) writeRefusal(output *resp.Writer, target route, status shard.Status) {
+	// phpredis reports a refusal like a missing key, on which no transaction may build.
+	target.watches.markConflict()
 	switch {
 	case status == shard.Unavailable:
 		w.writeUnavailable(output, noQuorumText)
 	case status == shard.Overloaded:
 		w.server.counters.overloadCount.Add(1)
 		w.writeUnavailable(output, overloadedText)
-	case target.isWatched:
+	case target.kind == routeWatchedExec:
 		output.WriteNullArray()
+	case target.kind == routeLaterWatch:
+		output.WriteOK()
+	case target.kind != routeFirstWatch && target.watches.suppressRedirect():
+		w.writeUnavailable(output, watchingText)
 	default:
 		w.writeRedirect(output, target, status)
 	}
@@ -119,7 +130,9 @@ func (w *replyWriter) writeRedirect(output *resp.Writer, target route, status sh
 		w.writeUnavailable(output, noOwnerText)
 		return
 	}
-	w.server.counters.redirectCount.Add(1)
+	if w.server.counters.redirectCount.Add(1); target.kind == routeFirstWatch {
+		target.watches.markRedirected()
+	}
 	redirect := resp.FormatMoved(int(id), address)
 	if !target.followsQueued {
 		output.WriteError(redirect)

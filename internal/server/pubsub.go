@@ -59,7 +59,7 @@ func handleSubscribe(c *client, args [][]byte) error {
 	}
 	status, err := watchChannels(c, id, slices.Collect(maps.Values(added))...)
 	if status != shard.Executed {
-		c.replies.writeRefusal(&c.batch.output, route{slot: id, hasSlot: true}, status)
+		c.replies.writeRefusal(&c.batch.output, route{slot: id, hasSlot: true, watches: c.watches}, status)
 		return nil
 	}
 	if err != nil {

@@ -115,6 +115,8 @@ type Server struct {
 	slowLog      slowLog
 	counters     counters
 	forwarding   forwardingState
+	// crossSlotWatchMutex serializes the transactions that watch a key outside their slot.
+	crossSlotWatchMutex sync.Mutex
 
 	mutex            sync.Mutex
 	connections      map[int64]*client
@@ -147,6 +149,7 @@ func New(config Config) (*Server, error) {
 		replyGroups:  replyGroups{byCommit: map[<-chan struct{}]*replyGroup{}},
 		readGroups:   readGroups{byBarrier: map[<-chan struct{}][]pendingTurn{}},
 		waiters:      waiterQueues{byKey: map[queueKey][]*keyWaiter{}, readyBySlot: map[slot.ID]map[*keyWaiter]chan struct{}{}},
+		forwarding:   forwardingState{activeCalls: make(chan struct{}, maxForwardingCount)},
 		channels:     channelRegistry{byChannel: map[string]map[*client]struct{}{}},
 	}
 	s.bufferBudget.LimitBytes, s.watchBudget.LimitBytes = config.ClientMemoryBytes, config.ClientMemoryBytes/4

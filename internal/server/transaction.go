@@ -156,32 +156,25 @@ func handleExec(c *client, _ [][]byte) error {
 	op := t.buildOperation()
 	op.route.followsQueued = c.batch.queuedEnd != (resp.Mark{}) && c.batch.queuedEnd == c.batch.output.GetMark()
 	op.route.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
-	if w := c.watches; w != nil {
-		// A transaction locks tags of one slot, so conflicts in another could be missed.
-		t.isCrossSlot = t.isCrossSlot || w.isCrossSlot || (t.route.hasSlot && t.route.slot != w.slot)
-		op.route = route{slot: w.slot, hasSlot: true, isWatched: true}
-	}
 	switch {
 	case t.isFailed:
 		return errExecAbort
 	case t.isCrossSlot:
 		return command.ErrCrossSlot
+	case c.watches != nil:
+		c.recordResult(c.submitWatched(&op))
+		return nil
 	}
 	reply, result := c.submit(&op)
-	if t.mayForward && t.route.hasSlot && (result.Status == shard.NotOwner || result.Status == shard.NotLeader) {
-		c.forwardTransaction(reply, result.Status)
-	} else {
-		c.recordResult(reply, result)
+	if t.mayForward && t.route.hasSlot {
+		reply.forwardable.queue, t.queue = t.queue, nil
 	}
+	c.recordResult(reply, result)
 	return nil
 }
 
 func runTransaction(c *client) error {
 	b, queue := c.batch, c.transaction.queue
-	if c.watches != nil && c.watches.hasConflict(&b.context) {
-		b.output.WriteNullArray()
-		return nil
-	}
 	b.output.WriteArrayHeader(len(queue.commands))
 	for index, args := range queue.iterateArguments() {
 		var err error

@@ -7,12 +7,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -30,7 +32,7 @@ const (
 	forwardingSuspension = 10 * time.Second
 	maxForwardingHops    = 3
 
-	forwardingFailedText = "UNKNOWNOUTCOME the slot's leader did not answer; the transaction may or may not have been executed"
+	forwardingFailedText = "UNKNOWNOUTCOME the slot's leader did not answer; the request may or may not have been executed"
 )
 
 type forwardedTransaction struct {
@@ -53,7 +55,8 @@ var errReplyNotForwardable = errors.New("the reply is too large to be forwarded"
 
 // forwardingState is shared by all connections.
 type forwardingState struct {
-	activeCount atomic.Int32
+	// activeCalls is a semaphore with the capacity maxForwardingCount.
+	activeCalls chan struct{}
 	// failedAt holds the time of the last failed call for each peer address.
 	failedAt sync.Map
 }
@@ -70,37 +73,68 @@ func (s *Server) isForwardable(cmd *command.Command) bool {
 	return s.commands[cmd.ID].handler == nil && !cmd.Has(command.NoMulti) && cmd.Scope != command.ScopeShard
 }
 
-// forwardTransaction answers an EXEC that the local shard has refused with status.
-func (c *client) forwardTransaction(refused pendingReply, status shard.Status) {
-	b, queue, target := c.batch, c.transaction.queue, refused.route
-	b.output.Truncate(refused.start)
-	b.turn.Suspend()
-	// A redirect of an earlier command keeps this one from overtaking it.
-	c.replies.resolvePendingReplies()
-	if !c.replies.isRedirected(target) && !slices.Contains(c.replies.resentSlots, target.slot) {
-		request := forwardedTransaction{Commands: queue.listArguments(), Protocol: c.replies.protocol}
-		if reply, err := c.server.callLeader(c.server.config.View.LocatePeer(target.slot), maxForwardingHops, request); err != nil {
-			c.server.counters.unknownOutcomeCount.Add(1)
-			c.failCommand(command.Error(forwardingFailedText))
-			return
-		} else if len(reply) > 0 {
-			c.server.counters.forwardedCount.Add(1)
-			b.output.WriteRaw(reply)
-			return
-		}
-	}
-	target.followsQueued = target.followsQueued && b.queuedEnd == b.output.GetMark()
-	c.replies.writeRefusal(&b.output, target, status)
+// forwardableRequest keeps the commands of a request until its outcome is known. The zero value keeps none.
+type forwardableRequest struct {
+	queue          *commandQueue
+	isPlainCommand bool
 }
 
-// callLeader fails only if the outcome is unknown.
+func copyForwardableCommand(cmd *command.Command, args [][]byte) forwardableRequest {
+	queue := acquireCommandQueue()
+	queue.push(cmd, args)
+	return forwardableRequest{queue: queue, isPlainCommand: true}
+}
+
+func (r forwardableRequest) release() {
+	if r.queue != nil {
+		r.queue.release()
+	}
+}
+
+// shouldForwardCommand reports whether a command outside a transaction is forwarded instead of redirected.
+func (c *client) shouldForwardCommand(cmd *command.Command, args [][]byte) bool {
+	if c.watches == nil {
+		return false
+	}
+	local := c.server.config.Shard()
+	return c.server.config.Endpoint != nil && c.server.isForwardable(cmd) && (c.tracking == nil || !c.tracking.coversCommand()) &&
+		measureArguments(args) <= maxForwardedBytes && local != nil && local.HasClusterVersion(clusterversion.Release030)
+}
+
+// forwardOrRefuse answers a request that has certainly not been executed here.
+func (w *replyWriter) forwardOrRefuse(output *resp.Writer, refused pendingReply, status shard.Status) (isForwarded bool) {
+	target, kept := refused.route, refused.forwardable
+	if kept.queue != nil && (status == shard.NotOwner || status == shard.NotLeader) && !w.isRedirected(target) &&
+		(kept.isPlainCommand || !slices.Contains(w.resentSlots, target.slot)) {
+		w.batch.turn.Suspend()
+		request := forwardedTransaction{Commands: kept.queue.listArguments(), Protocol: w.protocol, IsPlainCommand: kept.isPlainCommand}
+		if reply, err := w.server.callLeader(w.server.config.View.LocatePeer(target.slot), maxForwardingHops, request); err != nil {
+			w.server.counters.unknownOutcomeCount.Add(1)
+			target.watches.markConflict()
+			output.WriteError(forwardingFailedText)
+			return true
+		} else if len(reply) > 0 {
+			if w.server.counters.forwardedCount.Add(1); resp.Kind(reply[0]) == resp.KindError {
+				target.watches.markConflict()
+			}
+			output.WriteRaw(reply)
+			return true
+		}
+	}
+	w.writeRefusal(output, target, status)
+	return false
+}
+
+// callLeader fails only if the outcome is unknown. Close waits for it, because a cancelled call would fail.
 func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedTransaction) (reply []byte, _ error) {
-	defer s.forwarding.activeCount.Add(-1)
-	if s.forwarding.activeCount.Add(1) > maxForwardingCount {
+	ctx, cancel := context.WithTimeout(context.Background(), s.config.ForwardingTimeout)
+	defer cancel()
+	select {
+	case s.forwarding.activeCalls <- struct{}{}:
+		defer func() { <-s.forwarding.activeCalls }()
+	case <-time.After(scheduler.MaxWait):
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(s.lifetime, s.config.ForwardingTimeout)
-	defer cancel()
 	result := forwardingResult{Leader: firstAddress}
 	for hop := 0; hop < maxHops && result.Leader != "" && ctx.Err() == nil; hop++ {
 		address := result.Leader

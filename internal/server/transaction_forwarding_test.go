@@ -116,3 +116,30 @@ func TestForwardedTransactionOvertakesNoRedirectedCommand(t *testing.T) {
 	}
 	leader.requireExchange("LLEN {b}log", ":0")
 }
+
+func TestRequestsThatAHandoverDropsAreForwarded(t *testing.T) {
+	s, client, _, _ := startForwardingShard(t)
+	client.requireExchange("CLIENT SETINFO LIB-NAME redis-py", "+OK")
+	watching := s.connect()
+	watching.requireExchange("WATCH {b}watched", "+OK")
+	s.holdWrites(slotOfC)
+	// The held commands keep their connections from proposing the requests before them.
+	client.send("MULTI", "INCR {b}k", "EXEC", "SET {c}k 1")
+	watching.send("EXISTS {b}watched", "SET {c}k 1")
+	s.waitForOperations(slotOfB, 3)
+	s.failOver()
+	client.requireReplies("+OK", queued, "*1 :1")
+	watching.requireReplies(":0")
+	s.connect().requireExchange("GET {b}k", "$1 1")
+}
+
+func TestStoppingNodeFinishesItsForwardedTransactions(t *testing.T) {
+	s, _, follower, _ := startForwardingShard(t)
+	stopping := s.findFollowers()[0]
+	forwardTransactionMethod.Handle(s.findLeader().server.config.Endpoint, func(context.Context, forwardedTransaction) (forwardingResult, error) {
+		go stopping.server.Close()
+		<-stopping.server.lifetime.Done()
+		return forwardingResult{Reply: []byte("*1\r\n:1\r\n")}, nil
+	})
+	require.Equal(t, "*1 :1", follower.runInLockstep("INCR {b}k"))
+}

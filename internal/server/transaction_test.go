@@ -75,7 +75,10 @@ func TestWatchDetectsConflicts(t *testing.T) {
 	client.requireExchange("WATCH {b}k", "+OK", "SET {b}k 2", "+OK", "UNWATCH", "+OK")
 	requireExec("*1 +OK")
 	client.requireExchange("WATCH {c}k", "+OK")
-	requireExec(crossSlot)
+	requireExec("*1 +OK")
+	client.requireExchange("WATCH {c}k", "+OK", "WATCH {b}k", "+OK")
+	other.requireExchange("SET {c}k 1", "+OK")
+	requireExec("*-1")
 
 	client.requireExchange("SET {b}k 1 PX 1", "+OK")
 	time.Sleep(5 * time.Millisecond)
@@ -138,17 +141,5 @@ func TestUnconfirmedCommandsLeaveNoConnectionState(t *testing.T) {
 		client.requireReplies("+OK")
 		require.Regexp(t, refusal, client.receive())
 		client.requireReplies(execAbort)
-	}
-}
-
-func TestWatchRefusedForMemoryKeepsOnlyEarlierWatches(t *testing.T) {
-	s := startTestShard(t, Config{ClientMemoryBytes: 64 << 10})
-	client, other := s.connect(), s.connect()
-	longKey, refusal := strings.Repeat("k", 9<<10), "-"+errWatchMemory.Error()
-	client.requireExchange("WATCH {b}k {b}"+longKey, refusal, "MULTI", "+OK", "SET {c}k 1", queued, "EXEC", "*1 +OK")
-	for modifiedKey, expected := range map[string]string{"{b}refused": "*0", "{b}k": "*-1"} {
-		client.requireExchange("WATCH {b}k", "+OK", "WATCH {b}k {b}refused {b}"+longKey, refusal)
-		other.requireExchange("SET "+modifiedKey+" 1", "+OK")
-		client.requireExchange("MULTI", "+OK", "EXEC", expected)
 	}
 }

@@ -1,40 +1,125 @@
 package server
 
 import (
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
+// abandonedWatchTimeout bounds the time for which a watch replaces redirects by errors. ioredis sends UNWATCH
+// to a random node, so a watch can outlive its use.
+const abandonedWatchTimeout = 10 * time.Second
+
 func init() {
 	watch := markLinear("the keys", newCommand("watch", -2, command.Fast|stateful, handleWatch,
-		"The keys must share the slot of the transaction. After a cutover or failover EXEC returns null."))
+		"After a cutover, a failover or a refused command, EXEC returns null."))
 	watch.Keys = command.AllKeys
 	command.RegisterGroup("transactions", watch, newCommand("unwatch", 1, command.Fast, handleUnwatch, ""))
 }
 
-// watchSet is the state of WATCH until the next EXEC, DISCARD or UNWATCH.
+// watchSet is the state of WATCH until the next EXEC, DISCARD or UNWATCH. Meanwhile the connection gets no
+// redirect for any slot: clients would read the map, and send the transaction to a node where nothing is watched.
 type watchSet struct {
-	keys        keyRegistrations
-	slot        slot.ID
-	isCrossSlot bool
-	isModified  atomic.Bool
+	client   *client
+	keys     keyRegistrations
+	firstKey string
+	// slots is sorted.
+	slots      []slot.ID
+	isModified atomic.Bool
+	// isRedirected is set if the first WATCH got MOVED, so that the client watches on another connection.
+	isRedirected bool
+	// refusedAt is when an error first replaced a redirect, or zero.
+	refusedAt time.Time
 }
 
 // Notify implements shard.Watcher.
-func (w *watchSet) Notify([]byte) { w.isModified.Store(true) }
+func (w *watchSet) Notify([]byte) { w.markConflict() }
 
-// hasConflict runs before any command of the transaction, and locks the tags of the watched keys.
-func (w *watchSet) hasConflict(context *command.Context) bool {
-	if w.isModified.Load() {
-		return true
+// markConflict accepts a nil set.
+func (w *watchSet) markConflict() {
+	if w != nil {
+		w.isModified.Store(true)
 	}
-	for key := range w.keys.byKey {
+}
+
+// isActive accepts a nil set.
+func (w *watchSet) isActive() bool { return w != nil && !w.isRedirected }
+
+// suppressRedirect reports whether an error must replace a redirect. It accepts a nil set.
+func (w *watchSet) suppressRedirect() bool {
+	if !w.isActive() {
+		return false
+	}
+	if w.refusedAt.IsZero() {
+		w.refusedAt = time.Now()
+	}
+	return time.Since(w.refusedAt) < abandonedWatchTimeout
+}
+
+// markRedirected follows MOVED for the first WATCH, after which a client sends no UNWATCH.
+func (w *watchSet) markRedirected() {
+	if w.isRedirected = true; w.client.watches == w {
+		w.client.clearWatches()
+	}
+}
+
+// expireKeys locks the tags of keys, and reports whether one of them has expired since WATCH.
+func expireKeys(context *command.Context, keys []string) (hasExpired bool) {
+	for _, key := range keys {
 		context.Expire([]byte(key))
 	}
 	return len(context.ModifiedKeys) > 0
+}
+
+// submitWatched is submit for the operation of EXEC under WATCH.
+func (c *client) submitWatched(op *operation) (pendingReply, shard.Result) {
+	w := c.watches
+	if !op.route.hasSlot {
+		op.route.slot, op.route.hasSlot = w.slots[0], true
+	}
+	op.route.followsQueued = false
+	if slices.Contains(w.slots, op.route.slot) {
+		op.route.kind = routeWatchedExec
+	}
+	keysBySlot := map[slot.ID][]string{}
+	for key := range w.keys.byKey {
+		id := slot.HashKey([]byte(key))
+		keysBySlot[id] = append(keysBySlot[id], key)
+	}
+	ownKeys := keysBySlot[op.route.slot]
+	if delete(keysBySlot, op.route.slot); len(keysBySlot) > 0 && !w.isModified.Load() {
+		for id, keys := range keysBySlot {
+			c.verifyWatchedSlot(id, keys)
+		}
+		// A transaction locks the tags of one slot. Two that watch each other's keys would both miss the conflict.
+		c.batch.turn.Suspend()
+		c.server.crossSlotWatchMutex.Lock()
+		defer c.server.crossSlotWatchMutex.Unlock()
+	}
+	op.run = func(c *client) error {
+		if expireKeys(&c.batch.context, ownKeys) || w.isModified.Load() {
+			c.batch.output.WriteNullArray()
+			return nil
+		}
+		return runTransaction(c)
+	}
+	return c.submit(op)
+}
+
+// verifyWatchedSlot marks a conflict if one of keys has expired, or cannot be read.
+func (c *client) verifyWatchedSlot(id slot.ID, keys []string) {
+	hasExpired := false
+	_, result := c.submit(&operation{route: route{slot: id, hasSlot: true}, run: func(c *client) error {
+		hasExpired = expireKeys(&c.batch.context, keys)
+		return nil
+	}})
+	if hasExpired || result.Status != shard.Executed || result.Err != nil {
+		c.watches.markConflict()
+	}
 }
 
 func handleWatch(c *client, args [][]byte) error {
@@ -43,46 +128,39 @@ func handleWatch(c *client, args [][]byte) error {
 		return err
 	}
 	c.awaitPendingWatch()
-	isFirst := c.watches == nil
-	if isFirst {
-		c.watches = &watchSet{keys: c.server.newKeyRegistrations(shard.WatchModifications), slot: id}
+	if w := c.watches; w != nil && !w.refusedAt.IsZero() && w.firstKey == string(args[1]) {
+		// The client starts again after the error, so it may learn the map now.
+		c.clearWatches()
 	}
-	watches, wasCrossSlot := c.watches, c.watches.isCrossSlot
-	watches.isCrossSlot = wasCrossSlot || watches.slot != id
-	var addedKeys []string
-	for _, key := range args[1:] {
-		if watches.keys.byKey[string(key)] == nil {
-			addedKeys = append(addedKeys, string(key))
-		}
+	target := route{slot: id, hasSlot: true, kind: routeLaterWatch}
+	if c.watches == nil {
+		target.kind = routeFirstWatch
+		c.watches = &watchSet{client: c, keys: c.server.newKeyRegistrations(shard.WatchModifications), firstKey: string(args[1])}
 	}
-	reply, result := registerWatches(c, id, args[1:])
-	// A WATCH that fails is reverted, because a client sends no UNWATCH after an error.
-	c.batch.addCallback(func(isConfirmed bool) {
-		if isConfirmed || c.watches != watches {
-			return
-		}
-		for _, key := range addedKeys {
-			watches.keys.remove(key)
-		}
-		if watches.isCrossSlot = wasCrossSlot; isFirst {
-			c.watches = nil
-		}
-	})
+	if index, isListed := slices.BinarySearch(c.watches.slots, id); !isListed {
+		c.watches.slots = slices.Insert(c.watches.slots, index, id)
+	}
+	reply, result := registerWatches(c, target, args[1:])
+	if result.Err != nil {
+		// phpredis ignores the reply to WATCH, so EXEC must report the failure.
+		c.watches.markConflict()
+		c.watches.keys.removeAll()
+	}
 	c.recordResult(reply, result)
 	return nil
 }
 
-// awaitPendingWatch precedes the commands that depend on whether the last WATCH took effect.
+// awaitPendingWatch precedes the commands that depend on whether the first WATCH is redirected.
 func (c *client) awaitPendingWatch() {
-	if c.watches != nil && len(c.batch.callbacks) > 0 {
+	if c.watches != nil && slices.ContainsFunc(c.batch.pending, func(reply pendingReply) bool { return reply.route.kind == routeFirstWatch }) {
 		c.replies.resolvePendingReplies()
 	}
 }
 
 // registerWatches adds keys to c.watches. After a failure, some may remain.
-func registerWatches(c *client, id slot.ID, keys [][]byte) (pendingReply, shard.Result) {
+func registerWatches(c *client, target route, keys [][]byte) (pendingReply, shard.Result) {
 	hasExpiredKeys := false
-	op := operation{route: route{slot: id, hasSlot: true}, key: keys[0], run: func(c *client) error {
+	op := operation{route: target, key: keys[0], run: func(c *client) error {
 		b := c.batch
 		for _, key := range keys {
 			b.context.Expire(key)

@@ -1,0 +1,12 @@
+# A redirect under WATCH made clients run EXEC unwatched
+
+**Found by** an independent test of the stock clients. A slot moved, or its leader handed over, between `WATCH` and the last read of a purchase. ioredis, redis-py and phpredis then overwrote a deposit.
+
+**Cause.** Only `EXEC` and queued commands were kept from `MOVED`. The libraries follow the redirect of a plain read silently, correct their map, and send `MULTI` to the new leader.
+
+**Fix.** A watching connection gets no `MOVED` for any slot, because ioredis reads the whole map after each, and replaces the connection after one that names the same node.
+Plain commands are forwarded, a further `WATCH` is answered with `OK` and marks a conflict, and the rest gets `UNAVAILABLE`.
+Closing the connection would not help: by their sources, ioredis and redis-py reconnect and continue without the `WATCH`.
+Cost: a copy of each command under `WATCH`, and up to 10 s of `UNAVAILABLE` for commands that cannot be forwarded on a connection with an abandoned watch.
+
+**Test.** `TestWatchingConnectionIsNotRedirected`, `TestRestartedWatchIsRedirected` and `TestAbandonedWatchStopsSuppressingRedirects` in `internal/server`.
