@@ -46,7 +46,7 @@ func (c *client) unblock() {
 
 func (c *client) resumeBlocked() {
 	// An element popped for a client that has gone would be lost.
-	if err := c.socket.checkDisconnect(); err != nil {
+	if err := c.replies.stream.checkDisconnect(); err != nil {
 		c.replies.closeOnError(err)
 		return
 	}

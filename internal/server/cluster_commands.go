@@ -13,6 +13,8 @@ import (
 const (
 	errInvalidSlot = command.Error("ERR Invalid or out of range slot")
 	errSpareNode   = command.Error("ERR this node is a spare and belongs to no shard")
+	// errNoSlotMap makes a client ask another node. It would accept an empty map, and drop its connections.
+	errNoSlotMap = command.Error("UNAVAILABLE this node has no slot map yet")
 
 	// maxListedKeyCount bounds the transaction of GETKEYSINSLOT.
 	maxListedKeyCount = 100_000
@@ -46,12 +48,18 @@ func init() {
 
 func newMapHandler(getEncoded func(view *topology.View, protocol int) []byte) handler {
 	return func(c *client, _ [][]byte) error {
+		if !c.replies.waitForView(c.server.config.View.HasSlots) {
+			return errNoSlotMap
+		}
 		c.replies.writeSharedReply(sharedReply{getBody: func() []byte { return getEncoded(c.server.config.View, c.replies.protocol) }})
 		return nil
 	}
 }
 
 func handleClusterNodes(c *client, _ [][]byte) error {
+	if !c.replies.waitForView(c.server.config.View.HasSlots) {
+		return errNoSlotMap
+	}
 	text := c.server.config.View.GetEncodedNodes()
 	c.batch.output.WriteVerbatimHeader(len(text))
 	c.replies.writeSharedReply(sharedReply{getBody: func() []byte { return text }, trailer: []byte("\r\n")})

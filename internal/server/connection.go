@@ -1,9 +1,7 @@
 package server
 
 import (
-	"crypto/tls"
 	"errors"
-	"fmt"
 	"math"
 	"net"
 	"time"
@@ -46,8 +44,8 @@ type connection struct {
 	ticket  scheduler.Ticket
 	// isInputIncomplete is set while the unparsed input holds no whole command.
 	isInputIncomplete bool
-	// hasDecryptedInput is set while TLS may hold input that the socket has delivered.
-	hasDecryptedInput bool
+	// tls is nil for a plaintext connection.
+	tls *tlsStream
 	// isTurnOver leaves the rest of the input to a later turn.
 	isTurnOver bool
 	// awaitedBackpressure wakes the connection when it ends.
@@ -79,20 +77,6 @@ func (c *connection) start() {
 	}()
 }
 
-// tlsRequiredReply is sent in plaintext to a client that starts without a handshake.
-const tlsRequiredReply = "-ERR this port requires TLS; connect to %s with the cluster's ca.pem (slotkv: --tls-ca, valkey-cli: --tls --cacert)\r\n"
-
-func (c *connection) performHandshake() error {
-	tlsConn := tls.Server(&c.socket, c.server.config.TLS)
-	c.replies.stream, c.hasDecryptedInput, c.socket.handshakeDeadline = tlsConn, true, time.Now().Add(c.server.config.AuthTimeout)
-	defer func() { c.socket.handshakeDeadline = time.Time{} }()
-	err := tlsConn.Handshake()
-	if header, isNotTLS := errors.AsType[tls.RecordHeaderError](err); isNotTLS && header.Conn != nil {
-		_, _ = fmt.Fprintf(header.Conn, tlsRequiredReply, header.Conn.LocalAddr()) // The connection closes either way.
-	}
-	return err
-}
-
 // advance passes the connection to whatever it needs next, or leaves it idle. It does not block, and the
 // caller must not use the connection afterwards.
 func (c *connection) advance() {
@@ -104,12 +88,10 @@ func (c *connection) advance() {
 			}()
 			return
 		}
-		if !c.mayHaveInput() && len(c.input.getUnparsed()) == 0 {
-			replies.redirectedSlots = nil
-		}
+		c.expireRedirects()
 		c.socket.collectReadiness()
-		if c.client.blocked != nil && c.socket.hasUnreadInput() {
-			replies.closeOnError(c.socket.checkDisconnect())
+		if c.client.blocked != nil && c.mayHaveInput() {
+			replies.closeOnError(replies.stream.checkDisconnect())
 		}
 		switch {
 		case replies.isClosing:
@@ -125,7 +107,7 @@ func (c *connection) advance() {
 	}
 }
 
-func (c *connection) mayHaveInput() bool { return c.hasDecryptedInput || c.socket.hasUnreadInput() }
+func (c *connection) mayHaveInput() bool { return c.replies.stream.hasUnreadInput() }
 
 // prepareInput reports whether a turn would have input. It reads only enough to classify that.
 func (c *connection) prepareInput() (hasInput bool) {
@@ -168,16 +150,13 @@ func (c *connection) receiveInput(maxBytes int) (hasReceived bool) {
 		return false
 	}
 	space := c.input.getFreeSpace(announcedBytes)
-	// TLS may answer a record.
-	c.socket.isNonBlocking = true
-	defer func() { c.socket.isNonBlocking = false }()
 	if space == nil {
 		c.replies.acquireBatch()
 		c.closeWithError(membudget.ErrExhausted)
 		return false
 	}
 	count, err := c.replies.stream.Read(space[:min(len(space), maxBytes)])
-	if c.hasDecryptedInput = count > 0 && c.server.config.TLS != nil; count == 0 {
+	if count == 0 {
 		c.replies.isClosing = !errors.Is(err, errWouldBlock)
 		return false
 	}
@@ -334,9 +313,11 @@ func (c *connection) handleWakeup() {
 func (c *connection) close() {
 	c.client.close()
 	c.input.release()
-	if tlsConn, isTLS := c.replies.stream.(*tls.Conn); isTLS && c.socket.readError == nil {
-		c.socket.isKilled.Store(true)
-		_ = tlsConn.CloseWrite() // The alert is a courtesy.
+	if c.tls != nil {
+		if c.tls.backlog.release(); c.socket.readError == nil {
+			c.socket.isKilled.Store(true)
+			_ = c.tls.CloseWrite() // The alert is a courtesy.
+		}
 	}
 	c.socket.discardInput()
 	c.server.poller.remove(c)

@@ -21,13 +21,18 @@ type inputBuffer struct {
 	pooled *[inputBufferBytes]byte
 	data   []byte
 	start  int
+	// consumedBytes counts from the start of the connection.
+	consumedBytes int64
 	// memory accounts for a buffer other than the pooled one.
 	memory membudget.Reservation
 }
 
 func (b *inputBuffer) getUnparsed() []byte { return b.data[b.start:] }
 
-func (b *inputBuffer) consume(byteCount int) { b.start += byteCount }
+func (b *inputBuffer) consume(byteCount int) {
+	b.start += byteCount
+	b.consumedBytes += int64(byteCount)
+}
 
 // getFreeSpace returns room for a read, or nil if the budget has none. It
 // invalidates the arguments of earlier commands.

@@ -1,7 +1,7 @@
 package server
 
 import (
-	"slices"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -119,6 +119,7 @@ func (w *replyWriter) writeRedirect(output *resp.Writer, target route, status sh
 		w.batch.turn.Suspend()
 		local.AwaitLeader(w.batch.arrival.Add(shard.MaxHold))
 	}
+	w.waitForView(view.HasSlots)
 	id, hasSlot := target.slot, target.hasSlot
 	if hasSlot {
 		w.markRedirected(target)
@@ -144,6 +145,22 @@ func (w *replyWriter) writeRedirect(output *resp.Writer, target route, status sh
 	output.WriteError(errExecAbort.Error())
 }
 
+// waitForView holds a request until the map satisfies isMet, and reports whether it does.
+func (w *replyWriter) waitForView(isMet func() bool) bool {
+	for {
+		changed := w.server.config.View.GetChangeSignal()
+		if isMet() {
+			return true
+		}
+		w.batch.turn.Suspend()
+		select {
+		case <-changed:
+		case <-time.After(time.Until(w.batch.arrival.Add(shard.MaxHold))):
+			return false
+		}
+	}
+}
+
 func (w *replyWriter) writeUnavailable(output *resp.Writer, text string) {
 	w.server.counters.unavailableCount.Add(1)
 	output.WriteError(text)
@@ -157,30 +174,4 @@ func (s *Server) findLocalSlot() (id slot.ID, isFound bool) {
 		}
 	}
 	return 0, false
-}
-
-func (w *replyWriter) markRedirected(target route) {
-	id := target.slot
-	if index, isListed := slices.BinarySearch(w.resentSlots, id); !isListed && !target.isLastOfPipeline {
-		w.resentSlots = slices.Insert(w.resentSlots, index, id)
-	}
-	if w.redirectedSlots == nil {
-		w.redirectedSlots = map[slot.ID]struct{}{}
-	}
-	if _, isMarked := w.redirectedSlots[id]; !isMarked {
-		w.redirectedSlots[id] = struct{}{}
-		w.batch.hasNewRedirect = true
-	}
-}
-
-func (w *replyWriter) isRedirected(target route) bool {
-	_, isMarked := w.redirectedSlots[target.slot]
-	return isMarked && target.hasSlot
-}
-
-// markExecuted ends the effect of earlier redirects on the forwarding of the slot's transactions.
-func (w *replyWriter) markExecuted(target route) {
-	if index, isListed := slices.BinarySearch(w.resentSlots, target.slot); isListed && target.hasSlot {
-		w.resentSlots = slices.Delete(w.resentSlots, index, index+1)
-	}
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -90,4 +91,14 @@ func TestSubscriberThatDoesNotReadIsDisconnected(t *testing.T) {
 	s.connect().requireExchange("SSUBSCRIBE {b}news", "*3 $10 ssubscribe $7 {b}news :1")
 	publisher, publish := s.connect(), "SPUBLISH {b}news "+strings.Repeat("m", 1<<20)
 	waitUntil(t, "the subscriber is disconnected", func() bool { return publisher.call(publish) == ":0" })
+}
+
+func TestTrackedKeysLeaveMemoryForWatchesAndQueues(t *testing.T) {
+	s := startTestShard(t, Config{ClientMemoryBytes: 64 << 10})
+	cache, read := s.connect().switchToRESP3(), "MGET"
+	for index := range 200 {
+		read += fmt.Sprint(" {b}", index)
+	}
+	cache.requireExchange("CLIENT TRACKING ON", "+OK", read, "*200"+strings.Repeat(" _", 200))
+	s.connect().requireExchange("WATCH {b}wallet", "+OK", "BLPOP {b}list 0.001", "*-1", "SSUBSCRIBE {b}news", "*3 $10 ssubscribe $7 {b}news :1")
 }

@@ -7,21 +7,29 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
+// clientStream is a socket or a tlsStream.
+type clientStream interface {
+	io.ReadWriter
+	hasUnreadInput() bool
+	readAhead()
+	checkDisconnect() error
+}
+
 // replyWriter sends the replies of one connection in order, each once its outcome is known.
 type replyWriter struct {
 	server *Server
 	socket *socket
 	// stream is socket, or TLS on top of it.
-	stream   io.ReadWriter
+	stream   clientStream
 	profile  *clientProfile
 	protocol int
 	// batch is nil while the connection is idle.
 	batch *batch
 	// deferredReply follows the batch, and suspends the execution of input while it is set.
 	deferredReply *sharedReply
-	// redirectedSlots are refused for the rest of the input received so far, so
+	// redirectedSlots are each refused up to an offset in the connection's input, so
 	// that no command overtakes an earlier one that the client must resend.
-	redirectedSlots map[slot.ID]struct{}
+	redirectedSlots map[slot.ID]int64
 	// resentSlots have had a command redirected, and none executed since. The client may not have read
 	// the redirect, so their transactions are not forwarded. The list is sorted.
 	resentSlots []slot.ID
@@ -61,7 +69,7 @@ func (w *replyWriter) sendOutput() {
 	if b.hasNewRedirect {
 		// Whatever has arrived by now was sent before the client saw the redirect.
 		b.hasNewRedirect = false
-		w.socket.readAhead()
+		w.stream.readAhead()
 	}
 	if keptBytes := b.output.Cap() + b.streamBytes; b.memory.GetBytes() > keptBytes {
 		b.memory.Grow(keptBytes - b.memory.GetBytes()) // The effects have committed.

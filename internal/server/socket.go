@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"net"
@@ -29,9 +28,6 @@ const (
 	stallTimeout = time.Minute
 	// stalledConnectionBytes estimates the stack and the batch that a blocked write holds.
 	stalledConnectionBytes = 32 << 10
-	// probeBytes are read ahead under pressure. A blocked client keeps them for good, so those of all
-	// connections must not pause the scheduler.
-	probeBytes = 256
 	// maxUnsentBytes makes a write to a client that does not read block early. The kernel would otherwise
 	// queue megabytes for each such client, outside the budget.
 	maxUnsentBytes = 256 << 10
@@ -71,13 +67,13 @@ type socket struct {
 	// handshakeDeadline, if set, makes Read wait, because a TLS handshake cannot be resumed.
 	handshakeDeadline time.Time
 	readError         error
-	// memory accounts for backlog and unsent.
+	// memory accounts for unsent.
 	memory membudget.Reservation
 	// stallBytes is charged while a write blocks, if it is above stalledConnectionBytes.
 	stallBytes int
 
 	// backlog is input that was read ahead; Read returns it first.
-	backlog      [][]byte
+	backlog      inputBacklog
 	mayReadAhead bool
 
 	// isNonBlocking makes Write keep in unsent what the kernel does not accept.
@@ -91,6 +87,7 @@ type socket struct {
 // open makes its caller the owner of a duplicate of conn, which the caller then closes.
 func (s *socket) open(conn *net.TCPConn, budget *membudget.Budget) error {
 	s.localAddress, s.remoteAddress, s.memory.Budget, s.signaled = conn.LocalAddr(), conn.RemoteAddr(), budget, make(chan struct{}, 1)
+	s.backlog.memory.Budget = budget
 	s.state.Store(socketOwned)
 	raw, err := conn.SyscallConn()
 	if err != nil {
@@ -181,21 +178,11 @@ func (s *socket) Read(buffer []byte) (count int, err error) {
 			return 0, os.ErrDeadlineExceeded
 		}
 		return count, err
-	case len(s.backlog) > 0:
-		return s.readBacklog(buffer), nil
+	case !s.backlog.isEmpty():
+		return s.backlog.moveTo(buffer), nil
 	default:
 		return s.readKernel(buffer)
 	}
-}
-
-func (s *socket) readBacklog(buffer []byte) int {
-	count := copy(buffer, s.backlog[0])
-	s.memory.Grow(-count)
-	if s.backlog[0] = s.backlog[0][count:]; len(s.backlog[0]) == 0 {
-		s.backlog[0] = nil
-		s.backlog = s.backlog[1:]
-	}
-	return count
 }
 
 func (s *socket) readKernel(buffer []byte) (int, error) {
@@ -219,34 +206,31 @@ func (s *socket) readKernel(buffer []byte) (int, error) {
 	return 0, errWouldBlock
 }
 
-// readAhead moves the kernel's input to the backlog while it fits the budget. It
-// always attempts one read for an empty backlog, which reveals whether there is input.
+// readAhead moves the kernel's input to the backlog while it fits the budget.
 func (s *socket) readAhead() {
-	if !s.mayReadAhead {
-		return
+	if s.mayReadAhead {
+		s.isDrained = false
+		_ = s.backlog.fillFrom(s.readKernel) // readError keeps a lasting error.
 	}
-	chunk := inputPool.Get().(*[inputBufferBytes]byte)
-	defer inputPool.Put(chunk)
-	s.isDrained = false
-	for {
-		space := chunk[:]
-		if s.memory.Budget.IsUnderPressure() {
-			if space = space[:probeBytes]; len(s.backlog) > 0 {
-				return
-			}
-		}
-		count, err := s.readKernel(space)
-		if err != nil {
-			return
-		}
-		s.memory.Grow(count)
-		s.backlog = append(s.backlog, bytes.Clone(chunk[:count]))
+}
+
+// countUnreadBytes returns at least the bytes that had arrived at the last readAhead, and that Read has not returned.
+func (s *socket) countUnreadBytes() (byteCount int) {
+	if !s.isDrained {
+		byteCount, _ = unix.IoctlGetInt(s.descriptor, unix.SIOCINQ) // It fails only for a listening socket.
 	}
+	return byteCount + s.backlog.memory.GetBytes()
 }
 
 // checkDisconnect returns an error if the client has closed the connection, even behind input that stays unread.
 func (s *socket) checkDisconnect() error {
-	if s.readAhead(); s.readError == nil && !s.isDrained && hasPeerClosed(s.descriptor) {
+	s.readAhead()
+	return s.checkClosed()
+}
+
+// checkClosed follows a read ahead.
+func (s *socket) checkClosed() error {
+	if s.readError == nil && !s.isDrained && hasPeerClosed(s.descriptor) {
 		return io.EOF
 	}
 	return s.readError
@@ -254,7 +238,7 @@ func (s *socket) checkDisconnect() error {
 
 // hasUnreadInput reports whether Read may have a result that readiness will not announce.
 func (s *socket) hasUnreadInput() bool {
-	return len(s.backlog) > 0 || s.readError != nil || !s.isDrained
+	return !s.backlog.isEmpty() || s.readError != nil || !s.isDrained
 }
 
 // Write sends all of data. It arms a timer only if the kernel's buffer is full.
@@ -271,11 +255,14 @@ func (s *socket) Write(data []byte) (int, error) {
 		s.memory.Grow(len(data) - count)
 		return len(data), nil
 	}
+	if err := s.sendUnsent(); err != nil {
+		return 0, err
+	}
 	remainingCount, err := s.writeBlocking(data[count:])
 	return count + remainingCount, err
 }
 
-// sendUnsent must precede any blocking Write.
+// sendUnsent sends what a Write that may not block has kept.
 func (s *socket) sendUnsent() error {
 	if len(s.unsent) == 0 {
 		return nil
@@ -325,7 +312,7 @@ const lingerTimeout = 250 * time.Millisecond
 // discardInput precedes Close: closing a socket with unread input resets the connection, which can
 // destroy replies still in transit.
 func (s *socket) discardInput() {
-	s.backlog = nil
+	s.backlog.release()
 	s.memory.Release()
 	if s.readError != nil || unix.Shutdown(s.descriptor, unix.SHUT_WR) != nil {
 		return

@@ -50,7 +50,8 @@ func (c *client) trackKeys(cmd *command.Command, args [][]byte) {
 	}
 	b.keys = cmd.AppendKeys(b.keys[:0], args)
 	for _, key := range b.keys {
-		if t.keys.add(b, key, t) != nil {
+		// A cache can do without a key, so it leaves half of the budget to WATCH, subscriptions and blocked commands.
+		if t.keys.byKey[string(key)] == nil && (c.server.watchBudget.IsUnderPressure() || t.keys.add(b, key, t) != nil) {
 			// A key that cannot be tracked is invalidated right after its reply.
 			t.Notify(key)
 		}

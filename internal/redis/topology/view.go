@@ -211,6 +211,13 @@ func (v *View) GetVersion() uint64 {
 	return v.version
 }
 
+// HasSlots reports whether the map names the owner of any slot.
+func (v *View) HasSlots() bool {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	return slices.ContainsFunc(v.slots[:], func(owner Owner) bool { return owner.Epoch != 0 && v.shards[owner.Shard] != nil })
+}
+
 // GetSelf returns this node.
 func (v *View) GetSelf() Node {
 	v.mutex.RLock()
