@@ -72,7 +72,9 @@ func newRestoreCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&options.ReplacesKeys, "replace", false, "delete the keys of the restored slots or tag; without it, they must have none")
 	cmd.Flags().Var((*slotSetValue)(&options.Slots), "slots", "restore only these slots, for example 0-99,200")
 	tag := cmd.Flags().String("tag", "", "restore only the keys with this hash tag, or with the tag of this key")
+	cmd.Flags().BoolVar(&options.Reloads, "reload", false, "load the backup even if its previous restore has loaded all data but not reported success; deletes the writes since")
 	cmd.MarkFlagsMutuallyExclusive("slots", "tag")
+	cmd.MarkFlagsMutuallyExclusive("reload", "tag")
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		return runBackupAction(cmd, options, "restored", func() (backup.Summary, error) {
 			if !cmd.Flags().Changed("tag") {
@@ -120,11 +122,23 @@ func runBackupAction(cmd *cobra.Command, options *backup.Options, verb string, a
 		}
 		display.showTask(progress.Phase, phase, progress.Fraction, formatBytes(progress.RecordBytes))
 	}
+	isReported := false
+	options.ReportSuccess = func(summary backup.Summary) error {
+		isReported = true
+		display.close()
+		return printBackupSummary(cmd, verb, summary)
+	}
 	summary, err := action()
-	display.close()
-	if err != nil {
+	if isReported {
+		return err
+	} else if err != nil {
+		display.close()
 		return err
 	}
+	return options.ReportSuccess(summary)
+}
+
+func printBackupSummary(cmd *cobra.Command, verb string, summary backup.Summary) error {
 	return printReport(cmd, summary, func(w io.Writer) {
 		fmt.Fprintf(w, "%s:\t%d keys, %s\n", verb, summary.KeyCount, formatBytes(summary.RecordBytes))
 		fmt.Fprintf(w, "backup:\t%s, %d parts, %s\n", summary.Directory, summary.PartCount, formatBytes(summary.FileBytes))

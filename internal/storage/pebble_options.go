@@ -22,6 +22,8 @@ const (
 	// block; see journal/migration-transport.md. Tables of both formats are readable.
 	tableFormat      = sstable.TableFormatPebblev4
 	filterBitsPerKey = 10
+	dataBlockBytes   = 4 << 10
+	indexBlockBytes  = 8 << 10
 	// baseLevelGenerations is the size of the level below level 0, in checkpoints.
 	baseLevelGenerations = 8
 	// writebackBytes bounds the dirty page cache of one table. A larger burst
@@ -82,8 +84,8 @@ func (d *disk) makePebbleOptions(limits memoryLimits) *pebble.Options {
 		options.TargetFileSizes[level] = min(2*options.TargetFileSizes[level-1], 32<<20)
 	}
 	options.Levels[0] = pebble.LevelOptions{
-		BlockSize:      4 << 10,
-		IndexBlockSize: 8 << 10,
+		BlockSize:      dataBlockBytes,
+		IndexBlockSize: indexBlockBytes,
 		FilterPolicy:   bloom.FilterPolicy(filterBitsPerKey),
 		Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 	}

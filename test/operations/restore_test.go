@@ -3,14 +3,18 @@ package operations
 import (
 	"context"
 	"fmt"
+	"net"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/operator/backup"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
@@ -137,4 +141,40 @@ func TestLongKeyNamesMigrateVerifyAndRestore(t *testing.T) {
 	for index := range keyCount {
 		require.Equal(t, fmt.Sprint(index), node.Get(ctx, fmt.Sprint(prefix, index)).Val())
 	}
+}
+
+func TestRestoreSendsNoFurtherRequestToASilentLeader(t *testing.T) {
+	extended.Require(t)
+	t.Parallel()
+	c, directory := clustertest.Start(t, clustertest.Options{}), t.TempDir()
+	loadPlayers(t, c.NewClient())
+	c.RunCLI("backup", "--dir", directory)
+	client := admin.NewClient(c.FindFollowers(0)[0].ClientAddress)
+	defer client.Close()
+	var stepCount atomic.Int32
+	silenceLeader := sync.OnceFunc(func() {
+		leader := c.FindLeader(0)
+		c.Kill(leader)
+		listener, err := net.Listen("tcp", leader.ClientAddress)
+		require.NoError(t, err)
+		t.Cleanup(func() { listener.Close() })
+		go func() {
+			for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+				// Closing the connection stands for the timeout of a request.
+				request := make([]byte, 1024)
+				if length, _ := connection.Read(request); strings.Contains(string(request[:length]), api.RunRestoreStep.Name()) {
+					stepCount.Add(1)
+				}
+				connection.Close()
+			}
+		}()
+		c.FindLeader(0, leader)
+	})
+	_, err := backup.Restore(t.Context(), client, backup.Options{Directory: directory, ReplacesKeys: true, OnProgress: func(progress backup.Progress) {
+		if progress.Phase == string(api.RestoreStepFence) {
+			silenceLeader()
+		}
+	}})
+	require.NoError(t, err)
+	require.Less(t, stepCount.Load(), int32(8), "one step alone has 8 requests")
 }

@@ -112,6 +112,7 @@ func TestBlockedClientIsServedByATagRestore(t *testing.T) {
 	for _, expectedLength := range []int64{0, 1} {
 		require.NoError(t, client.RPush(ctx, "queue", "later").Err())
 		clustertest.WaitUntil(t, "the request commits", func() error {
+			request.LeaseID = acquireLease(t, c, slot.HashKey(key))
 			response, err := admin.CallNode(ctx, c.Admin, c.FindLeader(0).ClientAddress, api.RestoreTag, request)
 			if err == nil && response.Committed.IsEmpty() {
 				err = fmt.Errorf("the response is %+v", response)
@@ -123,6 +124,7 @@ func TestBlockedClientIsServedByATagRestore(t *testing.T) {
 	request.RestoreID, request.Puts = 8, storage.AppendPut(nil, slot.HashKey(key), keyspace.AppendRecordKey(nil, key), []byte{0})
 	request.Checksum = xxh3.Hash(request.Puts)
 	clustertest.WaitUntil(t, "a malformed record is refused", func() error {
+		request.LeaseID = acquireLease(t, c, slot.HashKey(key))
 		response, err := admin.CallNode(ctx, c.Admin, c.FindLeader(0).ClientAddress, api.RestoreTag, request)
 		if err == nil && !strings.Contains(response.Refusal, "is not a record") {
 			err = fmt.Errorf("the response is %+v", response)

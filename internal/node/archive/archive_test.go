@@ -213,3 +213,21 @@ func TestEveryFlippedByteIsDetectedOrHarmless(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
 }
+
+// Equal values in one chunk compress in a backup, but a block of a table is too small for that.
+func TestCheckEstimatesTheSizeInAStore(t *testing.T) {
+	s := &testShard{t: t, store: storagetest.NewStore(t), random: rand.NewChaCha8([32]byte{}), directory: t.TempDir()}
+	const copyCount, documentBytes = 1000, 3800
+	document := make([]byte, documentBytes)
+	_, _ = s.random.Read(document)
+	for number := range copyCount {
+		storagetest.Apply(s.store, storage.AppendPut(nil, 0, []byte(formatKey(number)), document))
+		storagetest.Apply(s.store, storage.AppendPut(nil, 1, []byte(formatKey(number)), make([]byte, documentBytes)))
+	}
+	part := s.writeBackup("full", api.BackupBase{}).Parts[0]
+	require.Less(t, part.FileBytes, int64(copyCount*documentBytes*3/4))
+	totals, err := CheckPart(t.Context(), s.openBackup("full"), part, testSlots, func(int) {})
+	require.NoError(t, err)
+	require.InEpsilon(t, copyCount*documentBytes, totals[0].StoredBytes, 0.05)
+	require.Less(t, totals[1].StoredBytes, totals[0].StoredBytes/10)
+}

@@ -89,7 +89,7 @@ func (b *baseChunks) checkPacks(ctx context.Context, firstIndex int) {
 
 func (b *baseChunks) isPackIntact(ctx context.Context, packIndex int) bool {
 	// Only its contents tell a pack without a unique name from that of another backup.
-	if p := b.index.Packs[packIndex]; b.IsTrusted && uniqueNamePattern.MatchString(p.Name) {
+	if p := b.index.Packs[packIndex]; b.IsTrusted && HasUniqueName(p.Name) {
 		lastByte, err := b.store.Read(ctx, p.getPath(), p.FileBytes-1, 1)
 		return err == nil && len(lastByte) == 1
 	}

@@ -42,6 +42,9 @@ func FormatNamePrefix(id string, jobNumber int) string {
 	return fmt.Sprintf("%s%s-%06d", PartPrefix, id, jobNumber)
 }
 
+// HasUniqueName reports whether name starts with a result of FormatNamePrefix.
+func HasUniqueName(name string) bool { return uniqueNamePattern.MatchString(name) }
+
 // Manifest describes a backup. It is written last, so a location without it is incomplete.
 type Manifest struct {
 	FormatVersion int `json:"format_version"`

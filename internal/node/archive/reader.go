@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,18 +69,28 @@ func ReadPart(ctx context.Context, store objectstore.Store, part api.BackupPart,
 // CheckPart reads slots of part, and returns the totals of each.
 func CheckPart(ctx context.Context, store objectstore.Store, part api.BackupPart, slots slot.Set, onProgress func(recordBytes int)) (map[slot.ID]api.SlotTotals, error) {
 	totals := map[slot.ID]api.SlotTotals{}
-	return totals, ReadPart(ctx, store, part, Selection{Slots: slots}, func(group storage.Group) error {
+	estimator := storage.NewTableSizeEstimator()
+	err := ReadPart(ctx, store, part, Selection{Slots: slots}, func(group storage.Group) error {
 		total := totals[group.Slot]
 		total.RecordBytes += int64(len(group.Effects))
 		for put := range group.Effects.IterateOperations() {
 			if _, isKeyRecord := keyspace.ParseUserKey(put.Key); isKeyRecord && group.Slot < slot.Count {
 				total.KeyCount++
 			}
+			if err := estimator.AddRecord(group.Slot, put.Key, put.Value); err != nil {
+				return newDamageError(part.Name, err)
+			}
 		}
 		totals[group.Slot] = total
 		onProgress(len(group.Effects))
 		return nil
 	})
+	bytesBySlot, finishErr := estimator.FinishTable()
+	for id, total := range totals {
+		total.StoredBytes = bytesBySlot[id]
+		totals[id] = total
+	}
+	return totals, cmp.Or(err, finishErr)
 }
 
 // readChunks reads a part of format version 2.

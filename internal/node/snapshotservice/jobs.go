@@ -89,7 +89,7 @@ func (s *Service) serveStartJob(_ context.Context, request api.BackupJobRequest)
 		err := s.runJob(ctx, j, request)
 		j.updateStatus(func(status *api.BackupJobStatus) {
 			if status.IsDone = true; err != nil {
-				status.Error, status.IsPermanent = err.Error(), errors.Is(err, archive.ErrFenced)
+				status.Error, status.IsPermanent = err.Error(), errors.Is(err, archive.ErrFenced) || errors.Is(err, errOutdatedCommand)
 			}
 		})
 	})

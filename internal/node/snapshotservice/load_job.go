@@ -32,6 +32,8 @@ type loader struct {
 func (s *Service) loadBackup(ctx context.Context, j *job, store objectstore.Store, request api.LoadBackupRequest) error {
 	if request.RestoreID == 0 {
 		return errNoRestoreID
+	} else if request.Slots.IsEmpty() {
+		return errors.New("slots is empty")
 	}
 	l := &loader{Service: s, ctx: ctx, job: j, request: request}
 	if request.IsPaced {
@@ -101,6 +103,19 @@ func (l *loader) commitBatches(batches []slotBatch) error {
 	return nil
 }
 
+// checkFence keeps a job that starts after the end of its restore from loading scripts, which belong to no slot.
+func (l *loader) checkFence() error {
+	first, _ := l.request.Slots.FindNext(0)
+	response := l.executeOnSlots([]shard.Request{{Slot: first, AccessesWholeSlot: true, Run: func(c *command.Context) error {
+		return c.CheckRestoreFence(l.request.RestoreID)
+	}}})
+	if response.Committed.IsEmpty() {
+		l.job.updateStatus(func(status *api.BackupJobStatus) { status.Restore.Refusal = response.Refusal })
+		return errNotCommitted
+	}
+	return nil
+}
+
 // loadScripts reports the slots that the shard has owned after every commit, because any later
 // migration of those carries all the scripts.
 func (l *loader) loadScripts(store objectstore.Store) error {
@@ -108,6 +123,8 @@ func (l *loader) loadScripts(store objectstore.Store) error {
 	err := archive.ReadPart(l.ctx, store, l.request.Part, archive.Selection{}, func(group storage.Group) error {
 		leader, err := l.waitToWrite(len(group.Effects))
 		if err != nil {
+			return err
+		} else if err := l.checkFence(); err != nil {
 			return err
 		} else if future, err := leader.RestoreScripts(group.Effects); err != nil {
 			return err

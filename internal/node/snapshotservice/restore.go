@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"time"
 
@@ -20,7 +21,8 @@ import (
 )
 
 var (
-	errNoRestoreID = errors.New("restore_id is 0")
+	errNoRestoreID     = errors.New("restore_id is 0")
+	errOutdatedCommand = errors.New("the command is of an earlier release than the shard; use the slotkv binary of the nodes")
 	// A backup may hold the records of any version up to clusterversion.Release030.
 	errUpgradeIncomplete = errors.New("a replica of the shard may run an earlier release; finish the upgrade before a restore")
 )
@@ -37,6 +39,7 @@ func (s *Service) executeOnSlots(requests []shard.Request) (response api.Restore
 	for i, result := range results {
 		switch {
 		case result.Status != shard.Executed || result.CommitFuture.Wait() != shard.Confirmed:
+		case errors.Is(result.Err, errLeaseEnded):
 		case result.Err != nil:
 			response.Refusal = result.Err.Error()
 		default:
@@ -56,15 +59,23 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 	} else if request.Step == api.RestoreStepFence && !s.shard.HasClusterVersion(clusterversion.Release030) {
 		return api.RestoreResponse{Refusal: errUpgradeIncomplete.Error()}, nil
 	}
-	var inspection api.RestoreInspection
+	if request.Step == api.RestoreStepInspect {
+		return s.inspectSlots(request), nil
+	}
 	run := func(c *command.Context) error {
+		if request.Step.NeedsLease() {
+			if err := s.checkLease(c, request.LeaseID); err != nil {
+				return err
+			}
+		}
 		switch request.Step {
-		case api.RestoreStepInspect:
-			inspectSlot(c, request.RestoreID, &inspection)
 		case api.RestoreStepFence:
 			return c.FenceForRestore(request.RestoreID, request.ReplacesKeys)
 		case api.RestoreStepCancel:
+			s.leases.revokeLease(c.Txn.GetSlot()) // The cancel may have overtaken the fence.
 			c.CancelRestore(request.RestoreID)
+		case api.RestoreStepConfirm:
+			c.ConfirmRestore(request.RestoreID)
 		case api.RestoreStepClear:
 			return c.ClearForRestore(request.RestoreID)
 		case api.RestoreStepRelease:
@@ -83,16 +94,73 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 	var requests []shard.Request
 	for id := range request.Slots.All() {
 		// No step adds data, and a full disk must not keep a restore from replacing its contents.
-		requests = append(requests, shard.Request{Slot: id, IsWrite: request.Step != api.RestoreStepInspect, FreesSpace: true, AccessesWholeSlot: true, Run: run})
+		requests = append(requests, shard.Request{Slot: id, IsWrite: true, FreesSpace: true, AccessesWholeSlot: true, Run: run})
 	}
 	response := s.executeOnSlots(requests)
-	response.Inspection = inspection
 	s.restoreStepCount.Add(1)
 	return response, nil
 }
 
 // CountRestoreSteps returns the number of steps that this replica has run as the leader.
 func (s *Service) CountRestoreSteps() uint64 { return s.restoreStepCount.Load() }
+
+// makeLeaseKey runs inside a transaction.
+func (s *Service) makeLeaseKey(c *command.Context, leaseID uint64) leaseKey {
+	_, term := s.shard.GetReplica().GetLeader()
+	return leaseKey{leaseID, term, c.Txn.GetValidityID()}
+}
+
+// checkLease admits the command of release 0.3.0, which has no leases, until the shard has switched to a later version.
+func (s *Service) checkLease(c *command.Context, leaseID uint64) error {
+	if leaseID != 0 {
+		return s.leases.checkLease(c.Txn.GetSlot(), s.makeLeaseKey(c, leaseID), time.Now())
+	} else if s.shard.HasClusterVersion(clusterversion.Release040) {
+		return errOutdatedCommand
+	}
+	return nil
+}
+
+func (s *Service) inspectSlots(request api.RestoreStepRequest) api.RestoreResponse {
+	var tagKey []byte
+	if request.QuotedKey != "" {
+		unquoted, err := strconv.Unquote(request.QuotedKey)
+		if err != nil {
+			return api.RestoreResponse{Refusal: err.Error()}
+		}
+		tagKey, request.Slots = []byte(unquoted), slot.NewSet(slot.HashKey([]byte(unquoted)))
+	}
+	var leaseID uint64
+	if request.AcquiresLease {
+		leaseID = rand.Uint64() | 1
+	}
+	inspection, restoreIDs := api.RestoreInspection{SlotsByRestoreID: map[uint64]slot.Set{}}, map[slot.ID]uint64{}
+	run := func(c *command.Context) error {
+		id := c.Txn.GetSlot()
+		if tagKey != nil {
+			restoreIDs[id] = c.GetTagRestoreID(tagKey)
+		} else {
+			restoreIDs[id] = c.GetRestoreID()
+			inspectSlot(c, request.RestoreID, &inspection)
+		}
+		if request.AcquiresLease {
+			s.leases.grantLease(id, s.makeLeaseKey(c, leaseID), time.Now())
+		}
+		return nil
+	}
+	var requests []shard.Request
+	for id := range request.Slots.All() {
+		// IsWrite makes a new lease wait for a running request of the previous one.
+		requests = append(requests, shard.Request{Slot: id, Key: tagKey, IsWrite: request.AcquiresLease, FreesSpace: true, AccessesWholeSlot: tagKey == nil, Run: run})
+	}
+	response := s.executeOnSlots(requests)
+	for id, restoreID := range restoreIDs {
+		if restoreID != 0 {
+			inspection.SlotsByRestoreID[restoreID] = slot.NewSet(id).Union(inspection.SlotsByRestoreID[restoreID])
+		}
+	}
+	response.Inspection, response.LeaseID, response.ClusterVersion = inspection, leaseID, s.shard.GetReplica().GetClusterVersion()
+	return response
+}
 
 func inspectSlot(c *command.Context, restoreID uint64, inspection *api.RestoreInspection) {
 	id := c.Txn.GetSlot()
@@ -117,6 +185,8 @@ func inspectSlot(c *command.Context, restoreID uint64, inspection *api.RestoreIn
 func (s *Service) serveRestoreTag(_ context.Context, request api.RestoreTagRequest) (api.RestoreResponse, error) {
 	if _, err := s.getLeader(request.Shard); err != nil {
 		return api.RestoreResponse{}, err
+	} else if request.RestoreID == 0 {
+		return api.RestoreResponse{Refusal: errNoRestoreID.Error()}, nil
 	} else if !s.shard.HasClusterVersion(clusterversion.Release030) {
 		return api.RestoreResponse{Refusal: errUpgradeIncomplete.Error()}, nil
 	}
@@ -129,6 +199,9 @@ func (s *Service) serveRestoreTag(_ context.Context, request api.RestoreTagReque
 	}
 	key := []byte(unquoted)
 	return s.executeOnSlots([]shard.Request{{Slot: slot.HashKey(key), Key: key, IsWrite: true, Run: func(c *command.Context) error {
+		if err := s.checkLease(c, request.LeaseID); err != nil {
+			return err
+		}
 		return c.RestoreTag(key, request.RestoreID, request.Puts, request.ReplacesKeys)
 	}}}), nil
 }

@@ -24,6 +24,7 @@ type Service struct {
 
 	handlers         transport.Registrations
 	restoreStepCount atomic.Uint64
+	leases           restoreLeases
 
 	lifetime context.Context
 	stop     context.CancelFunc

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/node/archive"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -27,6 +28,11 @@ func (s *Service) writeBackup(ctx context.Context, j *job, store objectstore.Sto
 	pinErr := s.readPinned(ctx, request.SnapshotID, func(p *pinnedSnapshot) {
 		if !p.roles.Owned.ContainsAll(request.Slots) {
 			err = fmt.Errorf("shard %d does not own slots %s at log index %d", request.Shard, request.Slots, request.Index)
+			return
+		}
+		// The command writes the manifest, and only that of release 0.2.0 has no unique names.
+		if !archive.HasUniqueName(request.NamePrefix) && s.shard.HasClusterVersion(clusterversion.Release030) {
+			err = errOutdatedCommand
 			return
 		}
 		defer context.AfterFunc(p.pinning, cancel)()

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -45,9 +46,14 @@ func (r *restorer) checkPart(ctx context.Context, part Part, slots slot.Set, onP
 		if r.runJob(ctx, replica.ClientAddress, request, func(status api.BackupJobStatus) {
 			maps.Copy(totals, status.Totals)
 			onProgress(int(status.RecordBytes))
-		}) == nil {
-			return totals, nil
+		}) != nil {
+			continue
 		}
+		hasEstimate := func(total api.SlotTotals) bool { return total.StoredBytes > 0 }
+		if len(totals) > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(totals)), hasEstimate) {
+			break // The replica runs a release before 0.4.0.
+		}
+		return totals, nil
 	}
 	return r.checkLocally(ctx, part, slots, onProgress)
 }

@@ -41,6 +41,11 @@ type Options struct {
 	StallTimeout time.Duration
 	// ReplacesKeys lets Restore overwrite a cluster that has keys.
 	ReplacesKeys bool
+	// Reloads lets Restore load a backup whose previous restore has loaded all data, but has not reported its success.
+	Reloads bool
+	// ReportSuccess, if set, is called by Restore before it records its success in the cluster. Until then a
+	// repetition deletes nothing.
+	ReportSuccess func(Summary) error
 	// OnProgress is not called concurrently.
 	OnProgress func(Progress)
 }

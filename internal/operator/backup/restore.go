@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,8 +18,12 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// cancelTimeout bounds the removal of the fences after a failure that has deleted nothing.
-const cancelTimeout = 15 * time.Second
+// cancelTimeout bounds the removal of the fences after a failure that has deleted nothing. It outlasts the leases
+// of a leader that does not answer.
+const cancelTimeout = api.RestoreLeaseDuration + 5*time.Second
+
+var errAlreadyRestored = errors.New("nothing was changed, because the previous restore of this backup is complete and its slots serve commands; " +
+	"only to load it again, which deletes all writes since, use --replace --reload")
 
 // Restore replaces options.Slots of the cluster of client by the backup in options.Directory. It changes
 // nothing if the backup is damaged or incomplete, if it exceeds the disks, or if the slots have keys and
@@ -35,11 +41,12 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 	if err != nil {
 		return Summary{}, err
 	}
+	r.inspectedIDs = inspection.SlotsByRestoreID
 	// After an interrupted release, loading again would delete the writes to the released slots.
-	if inspection.Fenced.IsEmpty() || inspection.Loaded != r.Slots {
+	if inspection.Loaded != r.Slots || r.Reloads {
 		err := r.checkEmpty(inspection)
-		// Slots that are already fenced have nothing to lose, and the logs may occupy space that clearing frees.
-		if err == nil && inspection.Fenced != r.Slots {
+		// Slots that a restore has fenced have nothing to lose, and the logs may occupy space that clearing frees.
+		if err == nil && inspection.Fenced.Subtract(inspection.Importing) != r.Slots {
 			err = r.checkDiskSpace(ctx)
 		}
 		if err == nil {
@@ -48,13 +55,32 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 		if err != nil {
 			return Summary{}, err
 		}
+	} else if inspection.Fenced.IsEmpty() {
+		return Summary{}, errAlreadyRestored
+	} else if len(r.inspectedIDs) == 1 {
+		r.restoreID = slices.Collect(maps.Keys(r.inspectedIDs))[0] // This command continues that restore.
 	}
 	if _, err := r.runStep(ctx, api.RestoreStepRelease); err != nil {
-		return Summary{}, fmt.Errorf("all data is loaded, but some slots still refuse commands; repeat the restore: %w", err)
+		return Summary{}, fmt.Errorf("all data is loaded, but some slots may still refuse commands; repeat the restore, without --reload: %w", err)
 	}
 	summary := r.summarize()
 	summary.KeyCount, summary.RecordBytes = selected.KeyCount, selected.RecordBytes
-	return summary, nil
+	return summary, r.confirmRestore(ctx, summary)
+}
+
+// confirmRestore reports summary, and then lets the next restore of this backup run without Reloads.
+func (r *restorer) confirmRestore(ctx context.Context, summary Summary) error {
+	if r.ReportSuccess != nil {
+		if err := r.ReportSuccess(summary); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, cancelTimeout)
+	defer cancel()
+	first, _ := r.Slots.FindNext(0)
+	r.Slots, r.OnProgress = slot.NewSet(first), func(Progress) {}
+	_, _ = r.runStep(ctx, api.RestoreStepConfirm) // After a failure, the next restore gets errAlreadyRestored.
+	return nil
 }
 
 func newRestorer(ctx context.Context, client *admin.Client, options Options) (*restorer, error) {
@@ -93,7 +119,7 @@ func (r *restorer) checkSelection(ctx context.Context) (selected api.SlotTotals,
 		for id, total := range totals {
 			selected.KeyCount, selected.RecordBytes = selected.KeyCount+total.KeyCount, selected.RecordBytes+total.RecordBytes
 			if id < slot.Count {
-				r.slotBytes[id] = int64(float64(total.RecordBytes) * float64(part.FileBytes) / float64(max(part.RecordBytes, 1)))
+				r.slotBytes[id] = total.StoredBytes
 			}
 		}
 		return err
@@ -112,10 +138,28 @@ func (r *restorer) checkEmpty(inspection api.RestoreInspection) error {
 	return nil
 }
 
+// fenceSlots fails if another restore has taken over some slots, as it can while this process is paused.
+func (r *restorer) fenceSlots(ctx context.Context) error {
+	if _, err := r.runStep(ctx, api.RestoreStepFence); err != nil {
+		return err
+	}
+	inspection, err := r.runStep(ctx, api.RestoreStepInspect)
+	if delete(inspection.SlotsByRestoreID, r.restoreID); err == nil && (inspection.Fenced != r.Slots || len(inspection.SlotsByRestoreID) > 0) {
+		return errors.New("some slots were flushed or fenced by another restore meanwhile")
+	}
+	return err
+}
+
+// startCleanup returns the context for the requests that follow a failure or an interruption.
+func (r *restorer) startCleanup(ctx context.Context) (context.Context, context.CancelFunc) {
+	r.StallTimeout = cancelTimeout
+	return context.WithTimeout(context.WithoutCancel(ctx), cancelTimeout)
+}
+
 // loadSlots fences every slot, and only then deletes and writes data.
 func (r *restorer) loadSlots(ctx context.Context) error {
-	if _, err := r.runStep(ctx, api.RestoreStepFence); err != nil {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancelTimeout)
+	if err := r.fenceSlots(ctx); err != nil {
+		ctx, cancel := r.startCleanup(ctx)
 		defer cancel()
 		if _, cancelErr := r.runStep(ctx, api.RestoreStepCancel); cancelErr != nil {
 			return fmt.Errorf("no key was deleted, but some slots may refuse commands until a restore with --replace succeeds: %w", err)

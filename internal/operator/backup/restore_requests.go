@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
 const (
@@ -28,7 +30,11 @@ var errAtReserve = errors.New("its free space has reached the reserve")
 type restorer struct {
 	*session
 	restoreID uint64
-	// slotBytes holds the estimated compressed size of each selected slot.
+	// inspectedIDs, unless nil, is api.RestoreInspection.SlotsByRestoreID from before the first write.
+	inspectedIDs map[uint64]slot.Set
+	// checkedLeaders has the addresses that inspectSlots has found to run release 0.3.0.
+	checkedLeaders sync.Map
+	// slotBytes holds the estimated stored size of each selected slot.
 	slotBytes [slot.Count]int64
 	status    atomic.Pointer[api.ClusterStatus]
 	// shardTurns holds a semaphore for each shard ID.
@@ -64,9 +70,10 @@ func RunStep(ctx context.Context, client *admin.Client, step api.RestoreStep, id
 // runStep returns once step is committed on every selected slot.
 func (r *restorer) runStep(ctx context.Context, step api.RestoreStep) (inspection api.RestoreInspection, err error) {
 	meter := newProgressMeter(string(step), r.Options)
+	inspection.SlotsByRestoreID = map[uint64]slot.Set{}
 	err = r.sendToOwners(ctx, r.Slots, func(shard api.ShardStatus, pending slot.Set) (api.RestoreResponse, error) {
 		first, _ := pending.FindNext(0)
-		response, _, err := admin.CallShardLeader(ctx, r.client, shard, api.RunRestoreStep, api.RestoreStepRequest{
+		response, err := r.sendStep(ctx, shard, api.RestoreStepRequest{
 			Shard: shard.ID, RestoreID: r.restoreID, Step: step, ReplacesKeys: r.ReplacesKeys,
 			Slots: pending.Intersect(slot.NewRangeSet(first, min(first+maxSlotsPerStep, slot.Count)-1)),
 		})
@@ -75,6 +82,11 @@ func (r *restorer) runStep(ctx context.Context, step api.RestoreStep) (inspectio
 		inspection.Loaded = inspection.Loaded.Union(response.Inspection.Loaded.Intersect(response.Committed))
 		inspection.Importing = inspection.Importing.Union(response.Inspection.Importing.Intersect(response.Committed))
 		inspection.Matching = inspection.Matching.Union(response.Inspection.Matching.Intersect(response.Committed))
+		for id, slots := range response.Inspection.SlotsByRestoreID {
+			if slots = slots.Intersect(response.Committed); !slots.IsEmpty() {
+				inspection.SlotsByRestoreID[id] = slots.Union(inspection.SlotsByRestoreID[id])
+			}
+		}
 		meter.addProgress(float64(response.Committed.Len())/float64(r.Slots.Len()), 0)
 		return response, err
 	})
@@ -84,15 +96,46 @@ func (r *restorer) runStep(ctx context.Context, step api.RestoreStep) (inspectio
 	return inspection, err
 }
 
+func (r *restorer) sendStep(ctx context.Context, shard api.ShardStatus, request api.RestoreStepRequest) (response api.RestoreResponse, err error) {
+	if request.Step == api.RestoreStepInspect {
+		response, _, err = r.inspectSlots(ctx, shard, request)
+		return response, err
+	} else if request.Step.NeedsLease() {
+		if response, shard, err = r.acquireLease(ctx, shard, request); err != nil || response.Refusal != "" {
+			return api.RestoreResponse{Refusal: response.Refusal}, err
+		}
+		request.LeaseID, request.Slots = response.LeaseID, response.Committed
+	}
+	response, _, err = callLeader(ctx, r, shard, api.RunRestoreStep, request)
+	return response, err
+}
+
+// callLeader records the leader that answers in r.status, so that later requests do not wait for a silent one.
+func callLeader[Request, Response any](
+	ctx context.Context, r *restorer, shard api.ShardStatus, method transport.Method[Request, Response], request Request,
+) (Response, string, error) {
+	response, address, err := admin.CallShardLeader(ctx, r.client, shard, method, request)
+	if err == nil && address != shard.Leader {
+		status := *r.status.Load()
+		status.Shards = slices.Clone(status.Shards)
+		for i := range status.Shards {
+			if status.Shards[i].ID == shard.ID {
+				status.Shards[i].Leader = address
+			}
+		}
+		r.status.Store(&status)
+	}
+	return response, address, err
+}
+
 // loadPart returns once the owners of slots have committed what part holds for them.
 func (r *restorer) loadPart(ctx context.Context, part Part, slots slot.Set, onProgress func(int)) error {
 	// The turns cover all attempts, so that waiting for them never counts as a stall.
-	owner := r.findFirstOwner(slots)
-	defer r.acquireShard(owner.ID)()
-	_, release, _ := r.awaitTurn(ctx, owner.Leader) // The attempts report a leader that does not answer.
+	defer r.acquireShard(r.findFirstOwner(slots).ID)()
+	_, release, _ := r.awaitTurn(ctx, r.findFirstOwner(slots).Leader) // The attempts report a leader that does not answer.
 	defer release()
 	return r.sendToOwners(ctx, slots, func(shard api.ShardStatus, pending slot.Set) (response api.RestoreResponse, _ error) {
-		_, address, err := admin.CallShardLeader(ctx, r.client, shard, api.GetSlotRoles, shard.ID)
+		_, address, err := callLeader(ctx, r, shard, api.GetSlotRoles, shard.ID)
 		if err != nil {
 			return response, err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -33,18 +34,49 @@ func RestoreTag(ctx context.Context, client *admin.Client, tag string, options O
 	if err != nil {
 		return Summary{}, err
 	}
-	request := api.RestoreTagRequest{
-		RestoreID: rand.Uint64() | 1, QuotedKey: strconv.Quote(tag), ReplacesKeys: r.ReplacesKeys,
-		Puts: puts, Checksum: xxh3.Hash(puts),
-	}
-	err = r.sendToOwners(ctx, slots, func(shard api.ShardStatus, _ slot.Set) (api.RestoreResponse, error) {
-		request.Shard = shard.ID
-		response, _, err := admin.CallShardLeader(ctx, client, shard, api.RestoreTag, request)
-		return response, err
-	})
+	r.restoreID, r.Slots = rand.Uint64()|1, slots
 	summary := r.summarize()
 	summary.KeyCount, summary.RecordBytes = int64(keyCount), int64(len(puts))
-	return summary, err
+	return summary, r.writeTag(ctx, api.RestoreTagRequest{
+		RestoreID: r.restoreID, QuotedKey: strconv.Quote(tag), ReplacesKeys: r.ReplacesKeys, Puts: puts, Checksum: xxh3.Hash(puts),
+	})
+}
+
+// writeTag returns only when none of its requests can take effect any more.
+func (r *restorer) writeTag(ctx context.Context, request api.RestoreTagRequest) error {
+	acquireLease := func(ctx context.Context, shard api.ShardStatus) (api.RestoreResponse, api.ShardStatus, error) {
+		return r.acquireLease(ctx, shard, api.RestoreStepRequest{Shard: shard.ID, RestoreID: r.restoreID, Slots: r.Slots, QuotedKey: request.QuotedKey})
+	}
+	isOutcomeUnknown, isUnleased := false, false
+	err := r.sendToOwners(ctx, r.Slots, func(shard api.ShardStatus, _ slot.Set) (api.RestoreResponse, error) {
+		lease, leader, err := acquireLease(ctx, shard)
+		if err != nil || lease.Refusal != "" || lease.Committed.IsEmpty() {
+			return api.RestoreResponse{Refusal: lease.Refusal}, err
+		} else if r.inspectedIDs == nil && lease.LeaseID != 0 {
+			r.inspectedIDs = maps.Collect(maps.All(lease.Inspection.SlotsByRestoreID))
+		}
+		request.Shard, request.LeaseID = shard.ID, lease.LeaseID
+		response, _, err := callLeader(ctx, r, leader, api.RestoreTag, request)
+		isOutcomeUnknown, isUnleased = isOutcomeUnknown || response.Refusal == "", isUnleased || lease.LeaseID == 0
+		return response, err
+	})
+	if err == nil || !isOutcomeUnknown {
+		return err
+	}
+	// A new lease ends those of the requests that are still on their way.
+	ctx, cancel := r.startCleanup(ctx)
+	defer cancel()
+	var lease api.RestoreResponse
+	cleanupErr := r.sendToOwners(ctx, r.Slots, func(shard api.ShardStatus, _ slot.Set) (_ api.RestoreResponse, err error) {
+		lease, _, err = acquireLease(ctx, shard)
+		return lease, err
+	})
+	if cleanupErr != nil || isUnleased || lease.LeaseID == 0 {
+		return fmt.Errorf("the tag may have been restored; read its keys before you repeat the restore: %w", err)
+	} else if _, isRestored := lease.Inspection.SlotsByRestoreID[r.restoreID]; isRestored {
+		return nil
+	}
+	return fmt.Errorf("no key was changed: %w", err)
 }
 
 func (s *session) readTag(ctx context.Context, tag string, slots slot.Set) (puts storage.Effects, keyCount int, err error) {

@@ -27,6 +27,7 @@ const (
 	restoreFenced
 	// restoreFencedAgain has the contents that an earlier, incomplete restore left.
 	restoreFencedAgain
+	// restoreCanceled serves commands, and no repetition continues its restore. It also follows ConfirmRestore.
 	restoreCanceled
 	// restoreImporting is the fence of a live import.
 	restoreImporting
@@ -102,15 +103,35 @@ func (t *Transaction) RestoreBatch(batch RestoreBatch) error {
 	return nil
 }
 
-// ReleaseRestore makes a loaded slot serve commands.
+// ReleaseRestore makes a slot that restoreID has loaded serve commands.
 func (t *Transaction) ReleaseRestore(restoreID uint64) error {
-	if !t.HasLoadedBackup(restoreID) {
+	if currentID, state := t.getRestoreState(); currentID != restoreID || state < restoreLoaded {
 		return t.newInterferenceError()
 	}
-	currentID, _ := t.getRestoreState()
-	t.putRestoreState(currentID, restoreReleased)
+	t.putRestoreState(restoreID, restoreReleased)
 	t.requestSweep(t.NowMillis)
 	return nil
+}
+
+// ConfirmRestore makes HasLoadedBackup false for a slot that restoreID has loaded and that is released.
+func (t *Transaction) ConfirmRestore(restoreID uint64) {
+	if currentID, state := t.getRestoreState(); currentID == restoreID && state == restoreReleased {
+		t.putRestoreState(restoreID, restoreCanceled)
+	}
+}
+
+// CheckRestoreFence fails unless restoreID has fenced the slot.
+func (t *Transaction) CheckRestoreFence(restoreID uint64) error {
+	if t.GetRestoreID() != restoreID || !t.IsRestoring() {
+		return t.newInterferenceError()
+	}
+	return nil
+}
+
+// GetRestoreID returns the ID of the slot's last restore or live import, or 0.
+func (t *Transaction) GetRestoreID() uint64 {
+	restoreID, _ := t.getRestoreState()
+	return restoreID
 }
 
 // HasLoadedBackup reports whether the slot's last restore has written all its data, and was of the

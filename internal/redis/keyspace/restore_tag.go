@@ -12,13 +12,10 @@ import (
 // RestoreTag replaces the keys that have the hash tag of tagKey by puts, which CollectTag has returned.
 // A repetition with the same restoreID changes nothing, so it cannot delete later writes.
 func (t *Transaction) RestoreTag(tagKey []byte, restoreID uint64, puts storage.Effects, replacesKeys bool) error {
-	tag := ComputeTag(tagKey)
-	t.requireTag(tag)
-	tokenKey, token := binary.BigEndian.AppendUint64([]byte{restorePrefix}, uint64(tag)), binary.BigEndian.AppendUint64(nil, restoreID)
-	if previous, _ := t.Txn.Get(tokenKey); bytes.Equal(previous, token) {
+	if t.GetTagRestoreID(tagKey) == restoreID {
 		return nil
 	}
-	t.Txn.Put(tokenKey, token)
+	t.Txn.Put(makeTagRestoreKey(tagKey), binary.BigEndian.AppendUint64(nil, restoreID))
 	if err := t.deleteTag(tagKey, replacesKeys); err != nil {
 		return err
 	}
@@ -45,6 +42,19 @@ func (t *Transaction) RestoreTag(tagKey []byte, restoreID uint64, puts storage.E
 		t.Save(&destination)
 	}
 	return t.CheckEffectSize()
+}
+
+// GetTagRestoreID returns the restoreID of the last RestoreTag of the hash tag of tagKey, or 0.
+func (t *Transaction) GetTagRestoreID(tagKey []byte) uint64 {
+	t.requireTag(ComputeTag(tagKey))
+	if record, exists := t.Txn.Get(makeTagRestoreKey(tagKey)); exists {
+		return binary.BigEndian.Uint64(record)
+	}
+	return 0
+}
+
+func makeTagRestoreKey(tagKey []byte) []byte {
+	return binary.BigEndian.AppendUint64([]byte{restorePrefix}, uint64(ComputeTag(tagKey)))
 }
 
 func (t *Transaction) deleteTag(tagKey []byte, replacesKeys bool) error {

@@ -1,6 +1,9 @@
 package api
 
 import (
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -15,7 +18,19 @@ const (
 	RestoreStepCancel  RestoreStep = "cancel"
 	RestoreStepClear   RestoreStep = "clear"
 	RestoreStepRelease RestoreStep = "release"
+	// RestoreStepConfirm records that the command has reported its success, so that no later one is its repetition.
+	RestoreStepConfirm RestoreStep = "confirm"
 )
+
+// RestoreLeaseDuration bounds the delay of a request that could otherwise change a slot after its command has ended.
+// Such a request needs the lease that the leader has granted to the latest inspection with AcquiresLease. A lease also
+// ends with RestoreStepCancel, and when the slot changes its leader.
+const RestoreLeaseDuration = 10 * time.Second
+
+// NeedsLease is false for the steps that only affect slots which are fenced with the request's own ID.
+func (s RestoreStep) NeedsLease() bool {
+	return s == RestoreStepFence || s == ImportStepFence
+}
 
 // The steps of a live import, which fences slots as a restore does. RestoreID is then the import's ID, and
 // ReplacesKeys lets ImportStepFence accept keys. The other two affect the fenced slots of any import.
@@ -33,6 +48,11 @@ type RestoreStepRequest struct {
 	Step         RestoreStep `json:"step"`
 	Slots        slot.Set    `json:"slots"`
 	ReplacesKeys bool        `json:"replaces_keys,omitempty"`
+	LeaseID      uint64      `json:"lease_id,omitempty"`
+	// AcquiresLease and QuotedKey belong to RestoreStepInspect. With the key of a RestoreTagRequest, it reports
+	// only SlotsByRestoreID, for that tag.
+	AcquiresLease bool   `json:"acquires_lease,omitempty"`
+	QuotedKey     string `json:"key,omitempty"`
 }
 
 // RestoreInspection is the result of RestoreStepInspect. It is valid for the committed slots.
@@ -41,6 +61,8 @@ type RestoreInspection struct {
 	Fenced   slot.Set `json:"fenced"`
 	// Loaded slots have received all their data from a restore of the same backup.
 	Loaded slot.Set `json:"loaded"`
+	// SlotsByRestoreID groups the slots by their last restore or import. It lacks those that have had none.
+	SlotsByRestoreID map[uint64]slot.Set `json:"slots_by_restore_id,omitempty"`
 	// Importing slots are those of Fenced that a live import has fenced.
 	Importing slot.Set `json:"importing,omitzero"`
 	// Matching slots were last fenced with the request's RestoreID, and may have been released.
@@ -51,6 +73,7 @@ type RestoreInspection struct {
 type RestoreTagRequest struct {
 	Shard     ShardID `json:"shard"`
 	RestoreID uint64  `json:"restore_id"`
+	LeaseID   uint64  `json:"lease_id,omitempty"`
 	// QuotedKey is any key with the tag, as a Go string literal.
 	QuotedKey    string `json:"key"`
 	ReplacesKeys bool   `json:"replaces_keys,omitempty"`
@@ -66,6 +89,9 @@ type RestoreResponse struct {
 	Refusal    string            `json:"refusal,omitempty"`
 	IsDiskFull bool              `json:"is_disk_full,omitempty"`
 	Inspection RestoreInspection `json:"survey,omitzero"`
+	// LeaseID and ClusterVersion answer RestoreStepInspect. The releases before 0.4.0 omit them.
+	LeaseID        uint64                 `json:"lease_id,omitempty"`
+	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`
 }
 
 // RestoreSpaceRequest asks a replica for its space above the reserve after all but KeptSlots have been replaced

@@ -99,6 +99,8 @@ type BackupJobPoll struct {
 type SlotTotals struct {
 	KeyCount    int64 `json:"key_count"`
 	RecordBytes int64 `json:"record_bytes"`
+	// StoredBytes estimates their size in a store. The releases before 0.4.0 omit it.
+	StoredBytes int64 `json:"stored_bytes"`
 }
 
 // BackupJobStatus is what a job has done since the previous poll.
