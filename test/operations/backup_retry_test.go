@@ -3,6 +3,7 @@ package operations
 import (
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/operator/backup"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
@@ -75,4 +77,26 @@ func TestBackupAndRestoreRetryTheirFirstStatusRequest(t *testing.T) {
 	_, err = backup.Restore(t.Context(), newClient(), options)
 	require.NoError(t, err)
 	requirePlayers(t, c.NewClient(), make([]int64, playerCount))
+}
+
+func TestReplayedMarkerPinsNothing(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	follower := c.FindFollowers(0)[0]
+	describeNewMarker := func(action func()) error {
+		marker := callFirstShard(t, c, api.OpenSnapshot, api.OpenSnapshotRequest{IsOnAllReplicas: true})
+		_, err := admin.CallNode(t.Context(), c.Admin, follower.ClientAddress, api.DescribeSnapshot, marker.SnapshotID)
+		require.NoError(t, err)
+		action()
+		clustertest.WaitUntil(t, "the follower has opened its shard", func() error {
+			_, err = admin.CallNode(t.Context(), c.Admin, follower.ClientAddress, api.DescribeSnapshot, marker.SnapshotID)
+			if err != nil && strings.Contains(err.Error(), "holds no snapshot") {
+				return nil
+			}
+			return err
+		})
+		return err
+	}
+	require.ErrorContains(t, describeNewMarker(func() { c.Restart(follower); c.WaitUntilReady() }), "holds no snapshot")
+	require.NoError(t, describeNewMarker(func() {}))
 }

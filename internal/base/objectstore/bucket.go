@@ -41,7 +41,7 @@ type bucket struct {
 	client       minio.Core
 	name, prefix string
 	retryTimeout time.Duration
-	// hasAnswered tells an outage from a wrong endpoint.
+	// hasAnswered tells a malformed answer in an outage from a wrong scheme or certificate.
 	hasAnswered *atomic.Bool
 }
 
@@ -54,10 +54,15 @@ func openBucket(l Location) (Root, error) {
 	} else if l.S3.AccessKeyID == "" || l.S3.SecretAccessKey == "" {
 		return nil, fmt.Errorf("%s needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", l.Path)
 	}
+	silenceTimeout, attemptCount := defaultSilenceTimeout, minio.MaxRetry
+	if l.RetryTimeout > 0 {
+		// runWithRetries repeats the request. The library's second attempt follows a redirect to another region.
+		silenceTimeout, attemptCount = max(l.RetryTimeout/4, minSilenceTimeout), 2
+	}
 	b.client.Client, err = minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(l.S3.AccessKeyID, l.S3.SecretAccessKey, l.S3.SessionToken),
 		Secure: endpoint.Scheme == "https", Region: l.S3.Region,
-		Transport: http.DefaultTransport, // Successive Stores share its connections.
+		Transport: getTransport(silenceTimeout), MaxRetries: attemptCount,
 	})
 	return b, err
 }
@@ -73,7 +78,7 @@ func (b bucket) runWithRetries(ctx context.Context, name string, operation func(
 			b.hasAnswered.Store(true)
 		}
 		isTransient := response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests ||
-			response.StatusCode == http.StatusRequestTimeout || response.Code == "RequestTimeout" || response.StatusCode == 0 && b.hasAnswered.Load()
+			response.StatusCode == http.StatusRequestTimeout || response.Code == "RequestTimeout" || response.StatusCode == 0 && (isNetworkError(err) || b.hasAnswered.Load())
 		if err == nil || !isTransient || time.Now().After(deadline) || clock.Sleep(ctx, retryInterval) != nil {
 			return b.describeError(name, err)
 		}

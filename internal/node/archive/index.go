@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 
 	"github.com/vmihailenco/msgpack/v5"
 
@@ -101,6 +102,8 @@ func (x *index) validate(part api.BackupPart) error {
 	for _, p := range x.Packs {
 		if !IsFileName(p.Name) || p.Backup != "" && !IsFileName(p.Backup) {
 			return fmt.Errorf("pack %q of backup %q is not a file name", p.Name, p.Backup)
+		} else if p.Backup != "" && !slices.Contains(part.Dependencies, p.Backup) {
+			return fmt.Errorf("it needs backup %q, which the manifest does not list", p.Backup)
 		}
 	}
 	var lastSlot slot.ID

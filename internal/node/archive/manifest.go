@@ -3,6 +3,8 @@
 package archive
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -48,6 +50,8 @@ func HasUniqueName(name string) bool { return uniqueNamePattern.MatchString(name
 // Manifest describes a backup. It is written last, so a location without it is incomplete.
 type Manifest struct {
 	FormatVersion int `json:"format_version"`
+	// Checksum is the SHA-256 of the file with an empty string in its stead. The releases before 0.4.0 write none.
+	Checksum *string `json:"checksum"`
 	// ID is random. Format version 1 has none.
 	ID         string    `json:"id,omitempty"`
 	ClusterID  string    `json:"cluster_id"`
@@ -91,6 +95,23 @@ func (m *Manifest) ListDependencies() (names []string) {
 	return slices.Compact(names)
 }
 
+// IsLaterInLogs reports whether m was read after other in the logs of all shards that they share, and there is one.
+// Both are of one cluster.
+func (m *Manifest) IsLaterInLogs(other *Manifest) (isLater bool) {
+	lastIndexes := map[api.ShardID]uint64{}
+	for _, part := range other.Parts {
+		lastIndexes[part.Shard] = max(lastIndexes[part.Shard], part.Index)
+	}
+	for _, part := range m.Parts {
+		if lastIndex, isShared := lastIndexes[part.Shard]; isShared && part.Index <= lastIndex {
+			return false
+		} else if isShared {
+			isLater = true
+		}
+	}
+	return isLater
+}
+
 // IsFileName reports whether name stays within its directory.
 func IsFileName(name string) bool {
 	return name != "." && name == path.Base(name) && filepath.IsLocal(name)
@@ -106,7 +127,7 @@ func ReadManifest(ctx context.Context, store objectstore.Store, location string)
 	}
 	manifest := &Manifest{}
 	if err = json.Unmarshal(encoded, manifest); err == nil {
-		err = manifest.Validate()
+		err = cmp.Or(manifest.Validate(), manifest.verifyChecksum(encoded))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s/%s is invalid: %w", location, manifestName, err)
@@ -114,11 +135,27 @@ func ReadManifest(ctx context.Context, store objectstore.Store, location string)
 	return manifest, nil
 }
 
+func (m *Manifest) verifyChecksum(encoded []byte) error {
+	if m.Checksum != nil && hashFile(bytes.Replace(encoded, []byte(*m.Checksum), nil, 1)) != *m.Checksum {
+		return errors.New("it fails its checksum")
+	}
+	return nil
+}
+
+func (m Manifest) encodeWithChecksum(checksum string) ([]byte, error) {
+	m.Checksum = &checksum
+	encoded, err := json.MarshalIndent(&m, "", "  ")
+	return append(encoded, '\n'), err
+}
+
 // WriteManifest completes a backup.
 func WriteManifest(ctx context.Context, store objectstore.Store, manifest *Manifest) error {
-	encoded, err := json.MarshalIndent(manifest, "", "  ")
+	encoded, err := manifest.encodeWithChecksum("")
+	if err == nil {
+		encoded, err = manifest.encodeWithChecksum(hashFile(encoded))
+	}
 	if err != nil {
 		return err
 	}
-	return store.Put(ctx, manifestName, append(encoded, '\n'))
+	return store.Put(ctx, manifestName, encoded)
 }

@@ -28,6 +28,8 @@ type Inventory struct {
 	// Manifest is nil unless the backup is complete.
 	Manifest  *Manifest
 	IsExpired bool
+	// IsMarked is true from the first step of Expire or ExpireIncomplete on.
+	IsMarked bool
 	// BaseIDs maps the name of each backup that this one may need to its ID. Backups of 0.2.0 have none.
 	BaseIDs map[string]string
 }
@@ -59,7 +61,7 @@ func ReadInventory(ctx context.Context, store objectstore.Store, location string
 	if err := errors.Join(idErr, markerErr, baseErr, err); err != nil || id == "" && marker == nil && manifest == nil {
 		return nil, err
 	}
-	inventory := &Inventory{ID: id, Manifest: manifest, IsExpired: marker != nil && manifest == nil}
+	inventory := &Inventory{ID: id, Manifest: manifest, IsExpired: marker != nil && manifest == nil, IsMarked: marker != nil}
 	if baseIDs != nil {
 		if err := json.Unmarshal(baseIDs, &inventory.BaseIDs); err != nil {
 			return nil, fmt.Errorf("%s/%s is invalid: %w", location, baseIDsName, err)
@@ -79,10 +81,42 @@ func WriteBaseIDs(ctx context.Context, store objectstore.Store, baseIDs map[stri
 
 // Expire makes a backup unusable for a restore and as a base. Its packs stay.
 func Expire(ctx context.Context, root objectstore.Root) error {
-	if err := root.Put(ctx, expiredName, []byte("Later backups may need these files. 'slotkv backup prune' deletes them once none does.\n")); err != nil {
+	if err := markExpired(ctx, root); err != nil {
 		return err
 	}
 	return root.Delete(ctx, manifestName)
+}
+
+func markExpired(ctx context.Context, store objectstore.Store) error {
+	return store.Put(ctx, expiredName, []byte("Later backups may need these files. 'slotkv backup prune' deletes them once none does.\n"))
+}
+
+// ExpireIncomplete is Expire unless the backup has a manifest by now. It writes the marker and then reads the
+// manifest. CompleteBackup does the reverse, so one of the two notices the other.
+func ExpireIncomplete(ctx context.Context, root objectstore.Root) error {
+	if err := markExpired(ctx, root); err != nil {
+		return err
+	} else if manifest, err := readOptional(ctx, root, manifestName); err != nil || manifest == nil {
+		return err
+	}
+	return root.Delete(ctx, expiredName)
+}
+
+// CompleteBackup writes manifest, and fails if a prune has begun to delete the backup.
+func CompleteBackup(ctx context.Context, root objectstore.Root, manifest *Manifest) error {
+	if err := WriteManifest(ctx, root, manifest); err != nil {
+		return err
+	}
+	// DeleteExpired removes the ID before the marker.
+	marker, markerErr := readOptional(ctx, root, expiredName)
+	id, err := ReadID(ctx, root, "")
+	if err := errors.Join(markerErr, err); err != nil || marker == nil && id == manifest.ID {
+		return err
+	}
+	if id == "" {
+		err = Expire(ctx, root)
+	}
+	return errors.Join(errors.New("a prune has deleted this backup while it was written, or is about to"), err)
 }
 
 // DeleteExpired deletes only files of the format. The marker is the last, so an interrupted call can be repeated.

@@ -52,7 +52,8 @@ func (p *pinnedSnapshot) close() {
 // state, or empty for all replicas.
 func (s *Service) ApplyMarker(index uint64, payload []byte) {
 	var p *pinnedSnapshot
-	if len(payload) == 0 || string(payload) == s.endpoint.GetAddress() {
+	firstNewIndex := s.firstNewIndex.Load()
+	if firstNewIndex != 0 && index >= firstNewIndex && (len(payload) == 0 || string(payload) == s.endpoint.GetAddress()) {
 		p = &pinnedSnapshot{index: index, roles: s.getSlotRoles(), snapshot: s.shard.Store().TakeSnapshot(slot.NewFullSet())}
 		p.pinning, p.stopReaders = context.WithCancel(context.Background())
 	}

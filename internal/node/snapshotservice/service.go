@@ -34,6 +34,9 @@ type Service struct {
 	reclaims    singleflight.Group
 	// reclaimedIndex is the highest index before which the space of deleted data has been freed.
 	reclaimedIndex atomic.Uint64
+	// firstNewIndex follows the log that the process has started with, and is 0 before Serve. Earlier markers pin nothing:
+	// during their replay, the store may already hold the ingested tables of later entries.
+	firstNewIndex atomic.Uint64
 
 	mutex sync.Mutex
 	// pinned is ordered by index.
@@ -52,6 +55,7 @@ func (s *Service) Bind(endpoint *transport.Endpoint, hosted *shard.Shard, getSlo
 
 // Serve registers the methods, after the shard has opened.
 func (s *Service) Serve() {
+	s.firstNewIndex.Store(s.shard.GetReplica().GetStatus().LastIndex + 1)
 	s.handlers = transport.Registrations{
 		api.GetSlotRoles.Handle(s.endpoint, s.serveSlotRoles),
 		api.OpenSnapshot.Handle(s.endpoint, s.serveOpen),

@@ -7,6 +7,7 @@ import (
 	"path"
 	"path/filepath"
 
+	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/node/archive"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -26,7 +27,13 @@ func (c *creator) openBase(ctx context.Context) error {
 	} else if base.manifest.FormatVersion == 1 {
 		return fmt.Errorf("--base %s has format version 1, which has no index; take one backup without --base", c.BaseDirectory)
 	}
-	c.baseSession, c.base = base, api.BackupBase{Name: base.getPermanentName(), Parts: base.manifest.Parts}
+	baseName, err := findPermanentName(base.location)
+	if err != nil {
+		return fmt.Errorf("--base: %w", err)
+	} else if baseName == "" {
+		return fmt.Errorf("--base %s is a link to a backup that does not have the same parent directory as --dir %s", base.location.Path, c.location.Path)
+	}
+	c.baseSession, c.base = base, api.BackupBase{Name: baseName, Parts: base.manifest.Parts}
 	c.baseIDs = map[string]string{}
 	for _, name := range append(base.manifest.ListDependencies(), c.base.Name) {
 		if c.baseIDs[name], err = archive.ReadID(ctx, base.store, name); err != nil {
@@ -36,16 +43,18 @@ func (c *creator) openBase(ctx context.Context) error {
 	return nil
 }
 
-// getPermanentName follows a link to a sibling, such as "latest", which will later lead to another backup.
-func (s *session) getPermanentName() string {
-	if !s.location.IsS3() {
-		target, targetErr := filepath.EvalSymlinks(s.location.Path)
-		parent, parentErr := filepath.EvalSymlinks(filepath.Dir(s.location.Path))
-		if targetErr == nil && parentErr == nil && filepath.Dir(target) == parent {
-			return filepath.Base(target)
-		}
+// findPermanentName follows a link such as "latest", which will later lead to another backup. It returns "" if
+// the target has another parent directory.
+func findPermanentName(location objectstore.Location) (string, error) {
+	if location.IsS3() {
+		return path.Base(location.Path), nil
 	}
-	return path.Base(s.location.Path)
+	target, targetErr := filepath.EvalSymlinks(location.Path)
+	parent, parentErr := filepath.EvalSymlinks(filepath.Dir(location.Path))
+	if err := errors.Join(targetErr, parentErr); err != nil || filepath.Dir(target) != parent {
+		return "", err
+	}
+	return filepath.Base(target), nil
 }
 
 // reserveBases keeps Prune from deleting what the new backup may reuse.

@@ -72,7 +72,7 @@ func Create(ctx context.Context, client *admin.Client, options Options) (Summary
 	} else if err := c.checkIDs(ctx); err != nil {
 		return Summary{}, err
 	}
-	return s.summarize(), archive.WriteManifest(ctx, s.store, manifest)
+	return s.summarize(), archive.CompleteBackup(ctx, s.store, manifest)
 }
 
 func (c *creator) copySlots(ctx context.Context, status api.ClusterStatus) error {

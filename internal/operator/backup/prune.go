@@ -50,10 +50,18 @@ type Entry struct {
 
 	inventory *archive.Inventory
 	root      objectstore.Root
+	location  objectstore.Location
+	// permanentName is the result of findPermanentName. Nothing is deleted through a link.
+	permanentName string
 }
 
-// getIdentity is equal for a backup and a link to it.
-func (e *Entry) getIdentity() string { return cmp.Or(e.inventory.ID, "/"+e.Name) }
+// getIdentity is equal for a backup, a link to it and a copy of it.
+func (e *Entry) getIdentity() string {
+	if m := e.inventory.Manifest; m != nil {
+		return cmp.Or(m.ID, fmt.Sprint(m.ClusterID, m.StartedAt))
+	}
+	return cmp.Or(e.inventory.ID, "/"+e.Name)
+}
 
 // Prune expires the backups under options.Directory that retention does not keep, and deletes those that no other
 // needs. It returns all of them, the newest first.
@@ -71,30 +79,74 @@ func Prune(ctx context.Context, options Options, retention Retention) ([]*Entry,
 	} else if len(entries) == 0 {
 		return nil, fmt.Errorf("%s holds no backups; --dir is the parent directory of the backups", options.Directory)
 	}
-	expiring := selectExpired(entries, retention, time.Now())
+	expiring, newest := selectExpired(entries, retention, time.Now())
+	// The missing base of a kept backup may be one of the others, under a changed name.
+	if slices.ContainsFunc(entries, func(e *Entry) bool { return e.State == StateBroken && !slices.Contains(expiring, e) }) {
+		return entries, nil
+	}
+	for _, entry := range newest {
+		if _, err := Check(ctx, Options{Directory: entry.location.Path, S3: options.S3, StallTimeout: options.StallTimeout}); err != nil {
+			return nil, fmt.Errorf("nothing was deleted, because the newest backup, %s, fails its check: %w", entry.Name, err)
+		}
+	}
+	for _, entry := range expiring {
+		if err := entry.expireBackup(ctx, retention.IsDryRun); err != nil {
+			return nil, err
+		}
+	}
 	current := entries
 	if !retention.IsDryRun {
-		for _, entry := range expiring {
-			if err := archive.Expire(ctx, entry.root); err != nil {
-				return nil, err
-			}
-		}
 		if current, err = parent.listBackups(ctx); err != nil {
 			return nil, err
 		}
 	}
-	neededIdentities := findNeededIdentities(current)
-	for _, entry := range entries {
-		if entry.State != StateExpired || neededIdentities[entry.getIdentity()] {
+	return current, deleteUnneeded(ctx, entries, current, retention.IsDryRun)
+}
+
+// changeBackup fails if the name of e has been given to another backup since the listing.
+func (e *Entry) changeBackup(ctx context.Context, isDryRun bool, change func(context.Context, objectstore.Root) error) error {
+	if isDryRun || e.permanentName != e.Name {
+		return nil
+	} else if id, err := archive.ReadID(ctx, e.root, ""); err != nil {
+		return err
+	} else if id != e.inventory.ID {
+		return fmt.Errorf("backup %s was deleted or replaced during this prune; repeat it", e.Name)
+	}
+	return change(ctx, e.root)
+}
+
+func (e *Entry) expireBackup(ctx context.Context, isDryRun bool) error {
+	expire := archive.Expire
+	if e.State == StateIncomplete {
+		expire = archive.ExpireIncomplete
+	}
+	e.State, e.Missing = StateExpired, nil
+	return e.changeBackup(ctx, isDryRun, expire)
+}
+
+// deleteUnneeded deletes the backups that are expired, and needed by no other, in both listings.
+func deleteUnneeded(ctx context.Context, previous, current []*Entry, isDryRun bool) error {
+	previousByName, wasNeeded, isNeeded := indexByName(previous), findNeededIdentities(previous), findNeededIdentities(current)
+	for _, entry := range current {
+		earlier := previousByName[entry.Name]
+		if earlier == nil || earlier.State != StateExpired || entry.State != StateExpired || earlier.inventory.ID != entry.inventory.ID {
 			continue
 		}
-		if entry.State = StateDeleted; !retention.IsDryRun {
-			if err := archive.DeleteExpired(ctx, entry.root); err != nil {
-				return nil, err
-			}
+		entry.StartedAt, entry.Dependencies = earlier.StartedAt, earlier.Dependencies
+		if wasNeeded[earlier.getIdentity()] || isNeeded[entry.getIdentity()] {
+			continue
+		}
+		entry.State = StateDeleted
+		if err := entry.changeBackup(ctx, isDryRun, archive.DeleteExpired); err != nil {
+			return err
 		}
 	}
-	return entries, nil
+	sortEntries(current)
+	return nil
+}
+
+func sortEntries(entries []*Entry) {
+	slices.SortFunc(entries, func(a, b *Entry) int { return cmp.Or(b.StartedAt.Compare(a.StartedAt), cmp.Compare(a.Name, b.Name)) })
 }
 
 // listBackups fails for a backup that it cannot read, because that may need any other.
@@ -125,10 +177,13 @@ func (s *session) listBackups(ctx context.Context) (entries []*Entry, _ error) {
 		default:
 			entry.State, entry.StartedAt, entry.Dependencies = StateKept, inventory.Manifest.StartedAt, inventory.Manifest.ListDependencies()
 		}
-		entries = append(entries, entry)
+		if entry.permanentName, err = findPermanentName(location); err != nil {
+			return nil, err
+		}
+		entry.location, entries = location, append(entries, entry)
 	}
 	markBroken(entries)
-	slices.SortFunc(entries, func(a, b *Entry) int { return cmp.Or(b.StartedAt.Compare(a.StartedAt), cmp.Compare(a.Name, b.Name)) })
+	sortEntries(entries)
 	return entries, nil
 }
 
@@ -158,23 +213,35 @@ func markBroken(entries []*Entry) {
 	}
 }
 
-// selectExpired sets StateExpired, and returns the entries that did not have it. entries has the newest first.
-func selectExpired(entries []*Entry, retention Retention, now time.Time) (expiring []*Entry) {
-	keptCounts, isKept := map[string]int{}, map[string]bool{}
+// selectExpired returns the entries to expire, and the newest kept backup of each cluster that loses a complete one.
+// entries has the newest first.
+func selectExpired(entries []*Entry, retention Retention, now time.Time) (expiring []*Entry, newest map[string]*Entry) {
+	countedByCluster, isKept, newest := map[string][]*Entry{}, map[string]bool{}, map[string]*Entry{}
 	for _, entry := range entries {
-		switch identity := entry.getIdentity(); {
-		case entry.State == StateExpired, isKept[identity]:
-		case entry.State == StateIncomplete && !retention.DeletesIncomplete:
-		case entry.State != StateIncomplete &&
-			(keptCounts[entry.inventory.Manifest.ClusterID] < max(retention.Count, 1) || now.Sub(entry.StartedAt) < retention.Duration):
-			if isKept[identity] = true; entry.State == StateKept {
-				keptCounts[entry.inventory.Manifest.ClusterID]++
+		manifest := entry.inventory.Manifest
+		if entry.permanentName == "" || isKept[entry.getIdentity()] {
+			continue
+		} else if manifest == nil {
+			if entry.State == StateIncomplete && retention.DeletesIncomplete {
+				expiring = append(expiring, entry)
 			}
-		default:
-			entry.State, entry.Missing, expiring = StateExpired, nil, append(expiring, entry)
+			continue
+		}
+		// The order of the logs exposes a time that was taken from a wrong clock.
+		newer := slices.DeleteFunc(slices.Clone(countedByCluster[manifest.ClusterID]), func(counted *Entry) bool {
+			return manifest.IsLaterInLogs(counted.inventory.Manifest)
+		})
+		if len(newer) >= max(retention.Count, 1) && now.Sub(entry.StartedAt) >= retention.Duration {
+			expiring, newest[manifest.ClusterID] = append(expiring, entry), cmp.Or(newest[manifest.ClusterID], newer[0])
+			continue
+		}
+		isKept[entry.getIdentity()] = true
+		mayBeDeleted := entry.inventory.IsMarked || entry.inventory.ID != manifest.ID
+		if entry.State == StateKept && !mayBeDeleted && !entry.StartedAt.After(now) {
+			countedByCluster[manifest.ClusterID] = append(countedByCluster[manifest.ClusterID], entry)
 		}
 	}
-	return expiring
+	return expiring, newest
 }
 
 // findNeededIdentities needs no recursion, because a backup lists every backup that holds one of its chunks.
@@ -194,7 +261,7 @@ func findNeededIdentities(entries []*Entry) map[string]bool {
 func CheckChains(entries []*Entry) (err error) {
 	for _, entry := range entries {
 		if entry.State == StateBroken {
-			err = errors.Join(err, fmt.Errorf("backup %s cannot be restored: it needs %s, deleted or replaced since", entry.Name, strings.Join(entry.Missing, " and ")))
+			err = errors.Join(err, fmt.Errorf("backup %s cannot be restored: it needs %s, deleted or replaced since; no backup is pruned until you repair or remove it", entry.Name, strings.Join(entry.Missing, " and ")))
 		}
 	}
 	return err

@@ -1,0 +1,45 @@
+package objectstore
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/require"
+)
+
+func TestFirstReadOutlastsAFault(t *testing.T) {
+	for name, fault := range map[string]struct {
+		requestCount int
+		handle       http.HandlerFunc
+	}{
+		"404 of a proxy":     {3, http.NotFound},
+		"no answer":          {1, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }},
+		"closed connections": {minio.MaxRetry + 1, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var requestCount atomic.Int32
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if int(requestCount.Add(1)) <= fault.requestCount {
+					fault.handle(w, r)
+				} else {
+					http.ServeContent(w, r, "", time.Now(), strings.NewReader("content"))
+				}
+			}))
+			defer server.Close()
+			root, err := Open(Location{
+				Path: "s3://bucket/backup", RetryTimeout: 30 * time.Second,
+				S3: S3Options{Endpoint: server.URL, Region: "mock", AccessKeyID: "mock", SecretAccessKey: "mock"},
+			})
+			require.NoError(t, err)
+			content, err := root.Read(t.Context(), "object", 0, ToEnd)
+			require.NoError(t, err)
+			require.Equal(t, "content", string(content))
+		})
+	}
+}
