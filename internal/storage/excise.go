@@ -11,16 +11,23 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
+// maxExcisedRangeCount bounds the time for which excises delay a checkpoint. Each syncs the manifest.
+const maxExcisedRangeCount = 16
+
 // tryExcise removes slots from the tables that hold them, without rewriting
 // any. An excise cancels the compactions that it overlaps, so it declines while
-// they are behind: a series of migrations would otherwise starve them.
+// they are behind: a series of migrations would otherwise starve them. It also declines scattered slots.
 //
 // The point reader sees it only with the next ingestion. So the slots must be
 // deleted on disk already, or unreadable until that ingestion.
 func (d *disk) tryExcise(slots slot.Set) (isExcised bool, err error) {
+	ranges := slots.ListRanges()
+	if len(ranges) > maxExcisedRangeCount {
+		return false, nil
+	}
 	d.exciseCount.Add(1)
 	defer d.exciseCount.Add(-1)
-	for _, r := range slots.ListRanges() {
+	for _, r := range ranges {
 		if d.compactionCount.Load() > 0 && d.level0Sublevels.Load() > level0UrgentSublevels {
 			return false, nil
 		}

@@ -56,3 +56,16 @@ func failReadsWith(readError error, files vfs.FS, path string, endOffset int64, 
 		return nil
 	}))
 }
+
+func TestExciseDeclinesScatteredSlots(t *testing.T) {
+	store, err := Open(Options{Directory: testDirectory, FS: vfs.NewMem()})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, store.Close()) }()
+	var slots slot.Set
+	for index := range slot.ID(maxExcisedRangeCount + 1) {
+		slots.Add(2 * index)
+		isExcised, err := store.disk.tryExcise(slots)
+		require.NoError(t, err)
+		require.Equal(t, index < maxExcisedRangeCount, isExcised)
+	}
+}
