@@ -15,6 +15,9 @@ import (
 const (
 	// readTimeoutTicks ends a ReadRound after 300 to 400 ms.
 	readTimeoutTicks = 4
+	// maxUnansweredReadCount requests in a row make a follower dial its leader again. Heartbeats and answers
+	// arrive on the leader's connection, so nothing else shows that this one is half-open.
+	maxUnansweredReadCount = 3
 	// maxReadLagEntries makes a follower that is catching up refuse reads instead of delaying each.
 	maxReadLagEntries = 1024
 )
@@ -52,6 +55,8 @@ type readState struct {
 	// answered wait for the apply, in the order of their indexes.
 	answered []*ReadRound
 	lastID   uint64
+	// unansweredCount counts the requests that have timed out since the last answer.
+	unansweredCount int
 }
 
 func (s *readState) isEmpty() bool { return s.open == nil && s.sent == nil && len(s.answered) == 0 }
@@ -125,7 +130,7 @@ func (n *Node) answerReadRequest(request *raftpb.Message) {
 func (n *Node) receiveReadAnswer(answer *raftpb.Message) {
 	s := &n.reads
 	round := s.sent
-	if round == nil || answer.GetIndex() != round.id {
+	if s.unansweredCount = 0; round == nil || answer.GetIndex() != round.id {
 		return
 	}
 	s.sent, round.Index, round.ClockOffsetMillis = nil, answer.GetCommit(), int64(answer.GetLogTerm())-round.sentAtMillis
@@ -149,9 +154,16 @@ func (n *Node) ageReads(tickCount int) {
 		return round.Outcome != 0
 	}
 	s.answered = slices.DeleteFunc(s.answered, interruptIfOld)
-	for _, round := range []**ReadRound{&s.sent, &s.open} {
-		if *round != nil && interruptIfOld(*round) {
-			*round = nil
-		}
+	if s.open != nil && interruptIfOld(s.open) {
+		s.open = nil
+	}
+	if s.sent == nil || !interruptIfOld(s.sent) {
+		return
+	}
+	s.sent = nil
+	s.unansweredCount++
+	if l := n.findLink(n.softState.Lead); l != nil && s.unansweredCount >= maxUnansweredReadCount {
+		s.unansweredCount = 0
+		n.dropConnection(l.connection)
 	}
 }

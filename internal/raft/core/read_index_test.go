@@ -83,6 +83,19 @@ func TestIsolatedFollowerAllowsNoRead(t *testing.T) {
 	})
 }
 
+func TestFollowerReplacesAHalfOpenLinkToItsLeader(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.runFor(time.Second)
+		node := s.first.process.node
+		node.findLink(node.softState.Lead).connection.stream.(*simulatedStream).isHalfOpen = true
+		for range maxUnansweredReadCount {
+			require.Equal(t, ReadInterrupted, s.awaitRead(s.first, time.Second).Outcome)
+		}
+		s.runFor(time.Second)
+		require.Equal(t, ReadAllowed, s.awaitRead(s.first, time.Second).Outcome)
+	})
+}
+
 func TestIncompleteFollowerRefusesReads(t *testing.T) {
 	runScenario(t, func(t *testing.T, s scenario) {
 		s.first.process.node.SetIncomplete(true)

@@ -73,6 +73,8 @@ type simulatedStream struct {
 	hasEnded, isDelivering, isClosed bool
 	hasRead                          bool
 	onEnd                            func()
+	// isHalfOpen makes the stream lose all that it sends, without an error.
+	isHalfOpen bool
 }
 
 func (p *process) openStream(memberID uint64) *simulatedStream {
@@ -84,7 +86,7 @@ func (p *process) openStream(memberID uint64) *simulatedStream {
 func (c *simulatedStream) Send(message *raftpb.Message) {
 	s, peer := c.owner.simulation, c.peer
 	c.owner.checkDurability(message)
-	if s.drawChance(s.lossPercent) {
+	if c.isHalfOpen || s.drawChance(s.lossPercent) {
 		return
 	}
 	message.From, message.To, message.Entries = &c.memberID, &peer.memberID, slices.Clone(message.GetEntries())
