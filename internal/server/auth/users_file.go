@@ -8,8 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
+	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 	"github.com/pelletier/go-toml/v2"
 
@@ -36,17 +39,19 @@ type userRecord struct {
 // SetUser adds or replaces a user in the file at path, which it creates if
 // necessary, and returns the user's newly generated password.
 func SetUser(path, name string, role Role) (password string, err error) {
-	file, err := readUsersFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		file, err = usersFile{Version: usersFileVersion}, nil
-	}
-	if err != nil {
-		return "", err
-	}
 	password, hash := generatePassword()
-	file.Users = slices.DeleteFunc(file.Users, func(record userRecord) bool { return record.Name == name })
-	file.Users = append(file.Users, userRecord{Name: name, Role: role.String(), PasswordSHA256: hash})
-	return password, writeUsersFile(path, file)
+	return password, runWithFileLock(path, func() error {
+		file, err := readUsersFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			file, err = usersFile{Version: usersFileVersion}, nil
+		}
+		if err != nil {
+			return err
+		}
+		file.Users = slices.DeleteFunc(file.Users, func(record userRecord) bool { return record.Name == name })
+		file.Users = append(file.Users, userRecord{Name: name, Role: role.String(), PasswordSHA256: hash})
+		return writeUsersFile(path, file)
+	})
 }
 
 // StartRotation gives a user a second, newly generated password, and returns it.
@@ -87,18 +92,30 @@ func generatePassword() (password, hexHash string) {
 }
 
 func editUser(path, name string, edit func(file *usersFile, index int) error) error {
-	file, err := readUsersFile(path)
-	if err != nil {
-		return err
+	return runWithFileLock(path, func() error {
+		file, err := readUsersFile(path)
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(file.Users, func(record userRecord) bool { return record.Name == name })
+		if index < 0 {
+			return fmt.Errorf("users file %s has no user %q", path, name)
+		}
+		if err := edit(&file, index); err != nil {
+			return err
+		}
+		return writeUsersFile(path, file)
+	})
+}
+
+// runWithFileLock excludes other edits of the file at path. It locks the directory, because each edit replaces the file.
+func runWithFileLock(path string, edit func() error) error {
+	lock := flock.New(filepath.Dir(path), flock.SetFlag(os.O_RDONLY))
+	if err := lock.Lock(); err != nil {
+		return fmt.Errorf("lock the directory of users file %s: %w", path, err)
 	}
-	index := slices.IndexFunc(file.Users, func(record userRecord) bool { return record.Name == name })
-	if index < 0 {
-		return fmt.Errorf("users file %s has no user %q", path, name)
-	}
-	if err := edit(&file, index); err != nil {
-		return err
-	}
-	return writeUsersFile(path, file)
+	defer lock.Close()
+	return edit()
 }
 
 func writeUsersFile(path string, file usersFile) error {
