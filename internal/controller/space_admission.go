@@ -32,8 +32,16 @@ type importDemand struct {
 func (l *leader) admitWithinSpace(ctx context.Context, request api.AdmitRequest) ([]api.Migration, error) {
 	l.admissionMutex.Lock()
 	defer l.admissionMutex.Unlock()
-	var demands []importDemand
-	l.machine.read(func(state *clusterstate.State) { demands = collectImportDemands(state, request) })
+	demands, err := readState(l, func(state *clusterstate.State) ([]importDemand, error) {
+		specs, err := clusterstate.Admit(request).SplitBySource(state)
+		if _, isApplied := state.FindReceipt(request.RequestID); isApplied || err != nil {
+			return nil, nil // Admit answers a request that is invalid or already admitted.
+		}
+		return collectImportDemands(state, specs), checkMigrationCounts(state, specs)
+	})
+	if err != nil {
+		return nil, err
+	}
 	var queries []spaceQuery
 	for _, demand := range demands {
 		queries = append(append(queries, demand.destination...), slices.Concat(demand.sources...)...)
@@ -47,12 +55,7 @@ func (l *leader) admitWithinSpace(ctx context.Context, request api.AdmitRequest)
 	return l.admitMigrations(ctx, request)
 }
 
-// collectImportDemands returns nothing for a request that is invalid or already admitted.
-func collectImportDemands(state *clusterstate.State, request api.AdmitRequest) (demands []importDemand) {
-	specs, err := clusterstate.Admit(request).SplitBySource(state)
-	if _, isApplied := state.FindReceipt(request.RequestID); isApplied || err != nil {
-		return nil
-	}
+func collectImportDemands(state *clusterstate.State, specs []api.MigrationSpec) (demands []importDemand) {
 	imports := map[api.ShardID]map[api.ShardID]slot.Set{} // By destination and source.
 	for _, spec := range specs {
 		imports[spec.Destination] = map[api.ShardID]slot.Set{}

@@ -249,3 +249,21 @@ func TestReplicaIsRebuiltOnADiskThatHoldsOneCopy(t *testing.T) {
 	hash.requireFields(t, cluster.NewClient())
 	verifyCluster(t, cluster.Cluster)
 }
+
+func TestExportRollsBackBeforeItsLogFillsTheSource(t *testing.T) {
+	t.Parallel()
+	cluster := startVolumeCluster(t)
+	client := cluster.NewClient()
+	loadKeys(t, client, destinationSlot-1, 10_000, 8)
+	cluster.setCapacity(2*smallVolumeBytes, cluster.ListShardNodes(1)...)
+	cluster.RunCLI("import-limit", "--shard", "0", "--keys-per-second", "50")
+	migration := cluster.StartMigration(fmt.Sprint(destinationSlot-1), 0)
+	value := make([]byte, mebibyte/4)
+	_, _ = rand.Read(value)
+	for range 3 * smallVolumeBytes / len(value) {
+		clustertest.WaitUntil(t, "the source accepts a write to a slot that stays", func() error {
+			return client.Set(t.Context(), slot.MakeKey(destinationSlot, "overwritten"), value, 0).Err()
+		})
+	}
+	require.Contains(t, cluster.WaitForMigration(migration).Message, "bytes of retained log")
+}

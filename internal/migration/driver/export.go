@@ -71,6 +71,7 @@ func (x *export) run() {
 	x.timer = time.AfterFunc(time.Until(x.exporter.NextDeadline()), func() { x.runEvent(x.lifetime, (*protocol.Exporter).HandleDeadline) })
 	x.mutex.Unlock()
 
+	x.driver.startTask(x.watchLogSpace)
 	x.watchDestination()
 	x.mutex.Lock()
 	defer x.mutex.Unlock()

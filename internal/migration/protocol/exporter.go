@@ -177,6 +177,12 @@ func (e *Exporter) HandleSnapshotEnd(now time.Time, cause error) {
 	e.sendMessages()
 }
 
+// HandleSourceFailure rolls back a live export that would harm its source.
+func (e *Exporter) HandleSourceFailure(now time.Time, cause error) {
+	e.now = now
+	e.abortExport("%v", cause)
+}
+
 // HandleReported reports that the controller has committed the terminal status.
 func (e *Exporter) HandleReported(now time.Time) {
 	e.now, e.isReported = now, true

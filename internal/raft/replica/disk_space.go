@@ -33,6 +33,9 @@ func (r *Replica) MeasureReclaimableLogBytes(appendedBytes int64) int64 {
 	return logBytes - minCheckpointBytes - retainedSegmentCount*segmentBytes
 }
 
+// CountLogBytesAfter returns the size of the log's entries after index.
+func (r *Replica) CountLogBytesAfter(index uint64) int64 { return r.log.CountBytesAfter(index) }
+
 // RemoveDamagedLog deletes the log that setAside has moved out of directory.
 func RemoveDamagedLog(directory string) error { return os.RemoveAll(getDamagedDirectory(directory)) }
 
