@@ -69,10 +69,18 @@ func (c *Context) DescribeValue(record *keyspace.Record) (kind rdb.Kind, element
 		return rdb.OnceToken, int64(len(record.Payload))
 	case record.Type == keyspace.TypeStream:
 		return rdb.Stream, c.countStreamNodes(record)
-	case c.mayHaveExpiringFields(record):
+	case c.mayHaveExpiringFields(record) && c.hasExpiringField(record):
 		return rdb.ExpiringHash, record.Count
 	}
 	return rdbKindsByType[record.Type], record.Count
+}
+
+func (c *Context) hasExpiringField(record *keyspace.Record) (isFound bool) {
+	c.VisitValue(record, func(element rdb.Element) bool {
+		isFound = element.ExpireAtMillis != 0
+		return !isFound
+	})
+	return isFound
 }
 
 func (c *Context) mayHaveExpiringFields(record *keyspace.Record) bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/rdb"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
@@ -42,6 +43,20 @@ func isValidToken(payload []byte) bool {
 	return err == nil && len(encoded) == len(reply)
 }
 
+// readTokenPayload takes a record that exists. It also accepts the string that Valkey or Redis makes of a token.
+func (c *Context) readTokenPayload(token *keyspace.Record) ([]byte, error) {
+	if token.Type == keyspace.TypeOnceToken {
+		return token.Payload, nil
+	} else if token.Type != keyspace.TypeString || token.Count > 2*maxStoredReplyBytes {
+		return nil, ErrWrongType
+	}
+	payload, hasPrefix := rdb.CutTokenPrefix(c.ReadStringRange(token, 0, token.Count))
+	if !hasPrefix || !isValidToken(payload) {
+		return nil, ErrWrongType
+	}
+	return payload, nil
+}
+
 func lookupWrappedCommand(args [][]byte) (*Command, error) {
 	wrapped, err := Lookup(args[wrappedCommandIndex:])
 	if err == nil && (wrapped.Scope != ScopeSlot || wrapped.Handler == nil || wrapped.Has(NoMulti) || wrapped.Name == "once") {
@@ -70,13 +85,14 @@ func runOnce(c *Context) error {
 	if slices.ContainsFunc(wrapped.AppendKeys(nil, args), func(key []byte) bool { return bytes.Equal(key, tokenKey) }) {
 		return Error("ERR ONCE token-key must differ from the keys of the wrapped command")
 	}
-	token, err := c.LookupTyped(tokenKey, keyspace.TypeOnceToken)
-	if err != nil {
-		return err
-	}
+	token := c.Lookup(tokenKey)
 	fingerprint := computeFingerprint(wrapped, args)
 	if token.Exists() {
-		return c.replayToken(token.Payload, fingerprint)
+		payload, err := c.readTokenPayload(&token)
+		if err != nil {
+			return err
+		}
+		return c.replayToken(payload, fingerprint)
 	}
 
 	payload := c.newScratchWriter()

@@ -53,7 +53,7 @@ func (s *Stream) RestoreItem(item *stream.Item) (isValid bool) {
 		}
 		return isValid
 	case stream.ItemSummary:
-		isValid = !item.ID.IsBelow(s.LastID) && item.Count >= s.Length
+		isValid = !item.ID.IsBelow(s.LastID) && uint64(item.Count) >= uint64(s.Length)
 		s.LastID, s.MaxDeletedID, s.AddedCount = item.ID, item.MaxDeletedID, item.Count
 		return isValid
 	}

@@ -1,7 +1,6 @@
 package rdb
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -95,7 +94,7 @@ func (d *Decoder) VisitElements(visit func(Element) error) error {
 	in := d.input
 	switch {
 	case d.Kind == OnceToken:
-		token, hasPrefix := bytes.CutPrefix(in.readString(), []byte(tokenPrefix))
+		token, hasPrefix := CutTokenPrefix(in.readString())
 		in.require(hasPrefix)
 		d.emit(Element{Member: token})
 	case d.Kind == Stream:
@@ -192,7 +191,7 @@ func (d *Decoder) readListpack(listpack *input) {
 		case SortedSet:
 			element.Score, numberErr = strconv.ParseFloat(string(listpack.readListpackEntry()), 64)
 		}
-		d.input.require(listpack.err == nil && numberErr == nil)
+		d.input.require(listpack.err == nil && numberErr == nil && element.ExpireAtMillis >= 0)
 		d.emit(element)
 	}
 }

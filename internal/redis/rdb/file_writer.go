@@ -1,12 +1,13 @@
 package rdb
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
 )
 
-// Format is a dialect of RDB files. They differ only in hash field expiry.
+// Format is a dialect of RDB files. They differ only in hash field expiry, and in the stream entries of hasAmbiguousString.
 type Format string
 
 // The formats.
@@ -18,6 +19,10 @@ const (
 	Valkey9 Format = "valkey"
 	// Redis74 is loaded by Redis 7.4 and later.
 	Redis74 Format = "redis"
+	// Valkey91 is loaded by Valkey 9.1 and later, and can hold every stream entry.
+	Valkey91 Format = "valkey-9.1"
+	// Redis88 is loaded by Redis 8.8 and later, and can hold every stream entry.
+	Redis88 Format = "redis-8.8"
 )
 
 const maxRedisFieldExpiryMillis = 1<<46 - 1
@@ -41,18 +46,28 @@ type FileWriter struct {
 	checksum uint64
 	err      error
 	// isRedisHash is set while the value has typeRedisExpiringHash.
-	isRedisHash bool
+	isRedisHash             bool
+	acceptsAmbiguousStrings bool
 }
 
 // NewFileWriter starts a file.
 func NewFileWriter(output io.Writer, format Format) *FileWriter {
-	return &FileWriter{output: output, format: format, encoder: Encoder{payload: append([]byte(format.getHeader()), opcodeDatabase, 0)}}
+	w := &FileWriter{output: output, format: format}
+	if baseFormat, isExtension := map[Format]Format{Valkey91: Valkey9, Redis88: Redis74}[format]; isExtension {
+		w.format, w.acceptsAmbiguousStrings = baseFormat, true
+	}
+	w.encoder.payload = append([]byte(w.format.getHeader()), opcodeDatabase, 0)
+	return w
 }
 
 // AddScript adds a script between two keys. Redis 7 and later, and Valkey, ignore it.
 func (w *FileWriter) AddScript(body []byte) {
 	w.encoder.payload = append(w.encoder.payload, opcodeAuxiliary)
-	w.encoder.appendString([]byte(scriptFieldName))
+	fieldName := scriptFieldName
+	if w.format == Portable && bytes.HasPrefix(body, []byte("#!")) {
+		fieldName = shebangScriptFieldName
+	}
+	w.encoder.appendString([]byte(fieldName))
 	w.encoder.appendString(body)
 }
 
@@ -89,9 +104,9 @@ func (w *FileWriter) AddElement(element Element) (more bool) {
 		w.encoder.appendLength(uint64(element.ExpireAtMillis))
 	case element.ExpireAtMillis != 0 && w.format == Portable:
 		w.err = fmt.Errorf("hash %.200q has field expiry, which requires format %q or %q", w.key, Valkey9, Redis74)
-	case element.Item != nil && w.format == Portable && hasAmbiguousString(element.Item.Fields):
+	case element.Item != nil && !w.acceptsAmbiguousStrings && hasAmbiguousString(element.Item.Fields):
 		w.err = fmt.Errorf("entry %s of stream %.200q has a string of %d or %d bytes, which Valkey up to 9.0 and Redis 7 encode differently from Valkey 9.1 and Redis 8.8; "+
-			"format %q or %q writes it for the latter", element.Item.ID.AppendText(nil), w.key, ambiguousLength2, ambiguousLength3, Valkey9, Redis74)
+			"format %q or %q writes it for the latter", element.Item.ID.AppendText(nil), w.key, ambiguousLength2, ambiguousLength3, Valkey91, Redis88)
 	}
 	if w.encoder.Add(element); len(w.encoder.payload) >= pieceBytes {
 		w.flush()

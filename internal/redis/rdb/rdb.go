@@ -3,6 +3,7 @@
 package rdb
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 
@@ -54,6 +55,8 @@ const (
 	streamV3Version = 11
 	// redis74Version is the first with Redis's hash field expiry.
 	redis74Version = 12
+	// privateVersion makes every other server refuse a payload.
+	privateVersion = math.MaxUint16
 
 	tokenPrefix = "slotkv-once-1:"
 
@@ -67,11 +70,18 @@ const (
 	specialString = 0xc0
 )
 
+// CutTokenPrefix returns the payload of a ONCE token that another server has stored as the string text.
+func CutTokenPrefix(text []byte) (payload []byte, hasPrefix bool) {
+	return bytes.CutPrefix(text, []byte(tokenPrefix))
+}
+
 // Encoder builds one payload.
 type Encoder struct {
 	kind    Kind
 	payload []byte
 	stream  streamEncoder
+	// isAmbiguous is set once an entry satisfies hasAmbiguousString.
+	isAmbiguous bool
 }
 
 // NewEncoder starts a value of elementCount elements; for a String or OnceToken, it counts bytes, and
@@ -145,10 +155,12 @@ func (e *Encoder) Len() int { return len(e.payload) + footerLength }
 // Finish returns the payload.
 func (e *Encoder) Finish() []byte {
 	version := uint16(portableVersion)
-	switch e.kind {
-	case ExpiringHash:
+	switch {
+	case e.isAmbiguous:
+		version = privateVersion
+	case e.kind == ExpiringHash:
 		version = valkey9Version
-	case Stream:
+	case e.kind == Stream:
 		version = streamV3Version
 	}
 	e.payload = binary.LittleEndian.AppendUint16(e.payload, version)

@@ -65,7 +65,7 @@ func (d *Decoder) readStream() {
 	if summary.LastID, summary.AddedCount = lastID, summary.Length; d.typeByte >= typeStreamV2 {
 		in.readID() // the first ID
 		summary.MaxDeletedID, summary.AddedCount = in.readID(), int64(in.readLength())
-		in.require(summary.AddedCount >= summary.Length)
+		in.require(uint64(summary.AddedCount) >= uint64(summary.Length)) // The counter is unsigned.
 	}
 	d.emitItem(stream.Item{Kind: stream.ItemSummary, ID: lastID, MaxDeletedID: summary.MaxDeletedID, Count: summary.AddedCount})
 	in.repeat(func() { d.readStreamGroup(&summary) })

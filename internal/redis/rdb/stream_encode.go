@@ -51,6 +51,7 @@ func (e *Encoder) addStreamItem(item *stream.Item) {
 			e.finishStreamNode()
 		}
 		e.stream.addEntry(item.ID, item.Fields)
+		e.isAmbiguous = e.isAmbiguous || hasAmbiguousString(item.Fields)
 	case stream.ItemSummary:
 		if e.finishStreamNode(); e.stream.setsNodeCount {
 			binary.BigEndian.PutUint64(e.payload[2:], uint64(e.stream.nodes.NodeCount))

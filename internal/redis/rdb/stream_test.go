@@ -77,12 +77,12 @@ func TestPendingEntryWithoutAConsumerIsMalformed(t *testing.T) {
 
 func TestPortableFileRefusesAStringThatServersEncodeDifferently(t *testing.T) {
 	for length, isPortable := range map[int]bool{16_377: true, 16_378: false, 16_379: true, 2_097_146: false} {
-		for _, format := range []Format{Portable, Valkey9} {
+		for _, format := range []Format{Portable, Valkey9, Redis74, Valkey91, Redis88} {
 			writer := NewFileWriter(io.Discard, format)
 			writer.StartKey(Entry{Key: []byte("s")}, Stream, 1)
 			fields := stream.AppendFields(nil, [][]byte{[]byte("f"), make([]byte, length)})
 			isAccepted := writer.AddElement(Element{Item: &stream.Item{Kind: stream.ItemEntry, ID: stream.MaxID, Fields: fields}})
-			require.Equal(t, isPortable || format != Portable, isAccepted, length)
+			require.Equal(t, isPortable || format == Valkey91 || format == Redis88, isAccepted, length)
 		}
 	}
 }
