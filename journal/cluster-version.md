@@ -26,6 +26,7 @@ latest version is committed, and never afterwards.
 Treating it as 0.1.0 would refuse new streams during an upgrade from 0.2.0, where they had worked. Its probe answer has the
 field `superseded_by`, which 0.1.0 lacks. So a group at version 1 infers version 2 while no member is known or assumed to be
 0.1.0. A member that has not answered since this process started is assumed to be. Existing streams are never refused.
+That inference had two bugs, which 0.4.0 fixes: it was [too strict](bug-streams-refused-after-upgrade.md) and [too lax](bug-return-after-inferred-version.md).
 
 ## What is gated
 
@@ -35,14 +36,14 @@ field `superseded_by`, which 0.1.0 lacks. So a group at version 1 infers version
 | Spilling a transaction above 4 MiB | 2 | one large entry, as in 0.1.0 |
 | Tables in a rebuild or an import | 2 | chunks |
 | Retiring a shard; rebuilding the controllers' state | 2 | refused and retried |
-| A restore, whose backup may hold any record | the latest | refused |
+| A restore, whose backup may hold any record | 3 | refused |
 | A migration's data | the source's version at the destination | the export waits, and fails after 30 s |
 
 The source may raise its version in the middle of a migration. A check of each message is not enough then: `Activate` carries
 the last changes and follows the commit point, so refusing it would leave the slots unserved. The last check is therefore made
 when the hold has drained, and `Activate` is never checked.
 
-A forced recovery takes the latest version, because the survivor's data may rely on one that no surviving membership records.
+A forced recovery without a log takes the latest version, because the survivor's data may rely on one that no surviving membership records.
 
 ## Checks
 

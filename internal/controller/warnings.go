@@ -10,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/rebalance"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -151,16 +152,27 @@ func (w *warningList) addSpares(status *api.ClusterStatus) {
 	}
 }
 
+// addReleaseWarning covers a process that cannot know of the upgrade, such as a spare or a shard without a new replica.
+func addReleaseWarning(report api.ProcessReport) api.ProcessReport {
+	if report.SupportedVersion < clusterversion.Latest {
+		report.Warnings = append(slices.Clone(report.Warnings), "an earlier release is running, so the upgrade is incomplete")
+	}
+	return report
+}
+
 // addProcessWarnings merges equal warnings, because one bad file can affect every process.
 func (l *leader) addProcessWarnings(w *warningList, state *clusterstate.State) {
 	reports := map[string]api.ProcessReport{}
 	for address, answer := range *l.controllerHealth.Load() {
-		reports[address] = answer.Process
+		reports[address] = addReleaseWarning(answer.Process)
 	}
 	for _, node := range state.Nodes {
-		report := l.heartbeats.get(node.PeerAddress).Process
+		heartbeat := l.heartbeats.get(node.PeerAddress)
+		report := heartbeat.Process
 		if node.IsDown {
 			report.UsersDigest = "" // It reads the file again at its next start.
+		} else if heartbeat.PeerAddress != "" {
+			report = addReleaseWarning(report)
 		}
 		reports[node.ClientAddress] = report
 	}

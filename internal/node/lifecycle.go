@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -32,7 +33,8 @@ func (p *process) logLifecycle(ctx context.Context, kind, address string) (logEx
 
 func (p *process) describeProcess() api.ProcessReport {
 	return api.ProcessReport{
-		ProcessIdentity: p.identity, IsStopping: p.shutdown.Err() != nil, UsersDigest: p.credentials.Users.GetDigest(),
+		SupportedVersion: clusterversion.Latest,
+		ProcessIdentity:  p.identity, IsStopping: p.shutdown.Err() != nil, UsersDigest: p.credentials.Users.GetDigest(),
 		Warnings: append(p.listCredentialWarnings(), p.startupWarnings...),
 	}
 }

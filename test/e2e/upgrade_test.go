@@ -24,6 +24,7 @@ import (
 const (
 	release010Commit = "94888bb"
 	release020Commit = "e6dd6b0"
+	release030Commit = "6f8b9cf"
 
 	// largeWriteScript writes 10 MB to the tag of its key, and largeReadScript lists the generations in them.
 	largeWriteScript = `for i = 1, 100 do redis.call('SET', KEYS[1] .. i, ARGV[1] .. string.rep('x', 100000)) end return 1`
@@ -32,9 +33,8 @@ const (
 
 // buildRelease builds the executable of a commit of this repository.
 func buildRelease(t *testing.T, commit string) string {
-	if exec.Command("git", "-C", clustertest.GetModuleDirectory(), "cat-file", "-e", commit).Run() != nil {
-		t.Skipf("commit %s is not in this checkout; run git fetch --unshallow", commit)
-	}
+	require.NoError(t, exec.Command("git", "-C", clustertest.GetModuleDirectory(), "cat-file", "-e", commit).Run(),
+		"commit %s is not in this checkout; run git fetch --unshallow", commit)
 	directory := t.TempDir()
 	build := exec.Command("sh", "-ec", `git archive "$0" | tar -x -C "$1"; cd "$1"; go build -trimpath -o slotkv ./cmd/slotkv`, commit, directory)
 	build.Dir = clustertest.GetModuleDirectory()
@@ -114,7 +114,7 @@ func (u *upgradeTest) requireOldBinaryRefuses(p *clustertest.Process) {
 	u.Stop(p)
 	output, err := exec.CommandContext(u.t.Context(), u.oldBinary, u.GetArgs(p)...).CombinedOutput()
 	require.Error(u.t, err)
-	require.Contains(u.t, string(output), "unsupported membership version 4")
+	require.Regexp(u.t, "unsupported membership version 4|the group has cluster version 4", string(output))
 	u.Start(p)
 	u.WaitUntilReady()
 }
@@ -158,6 +158,40 @@ func TestRollingUpgrade(t *testing.T) {
 			u.RunCLI("verify")
 		})
 	}
+}
+
+func TestRollingUpgradeFromRelease030UnderMigrations(t *testing.T) {
+	t.Parallel()
+	u := startOldCluster(t, release030Commit)
+	var migrationCount int64
+	runPlayersDuring(t, u.Cluster, func(waitForWrites func()) {
+		moveSlots := func() {
+			migrationCount++
+			u.writeLargeTransaction()
+			require.NoError(t, u.addStreamEntry("events"))
+			u.Migrate("0-1999", int(migrationCount%2))
+			waitForWrites()
+		}
+		first, second := u.ListShardNodes(0), u.ListShardNodes(1)
+		for index := range 2 {
+			u.upgrade(first[index], second[index], u.ListControllers()[index])
+			// Each release is once the source and once the destination.
+			u.makeLeader(first[index])
+			u.makeLeader(second[2])
+			moveSlots()
+			moveSlots()
+		}
+		require.Contains(t, u.RunCLI("status"), "upgrade is incomplete")
+		u.RunCLI("verify")
+		u.upgrade(first[2], second[2], u.ListControllers()[2])
+		u.waitUntilUpgraded()
+		moveSlots()
+		u.requireOldBinaryRefuses(first[0])
+		u.requireOldBinaryRefuses(u.ListControllers()[0])
+	})
+	u.writeLargeTransaction()
+	require.Equal(t, migrationCount, u.client.XLen(t.Context(), upgradeKey+"events").Val())
+	u.RunCLI("verify")
 }
 
 // A replica of 0.1.0 can apply neither the tables of a migration nor those of a rebuild.

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
@@ -23,6 +24,11 @@ type stateStore struct {
 }
 
 func formatRecordKey(key string) []byte { return []byte(recordPrefix + key) }
+
+// MakeRecordComparable is protocol.MakeRecordComparable for any record of storage.MetadataSlot.
+func MakeRecordComparable(storageKey, value []byte) []byte {
+	return protocol.MakeRecordComparable(strings.TrimPrefix(string(storageKey), recordPrefix), value)
+}
 
 func (s *stateStore) PutRecord(key string, value []byte) {
 	s.effects = storage.AppendPut(s.effects[:0], storage.MetadataSlot, formatRecordKey(key), value)

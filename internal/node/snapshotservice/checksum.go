@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/migration/driver"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -47,6 +48,9 @@ func computeChecksumPage(snapshot *storage.Snapshot, start storage.Cursor, maxBy
 func addRecord(sum *api.SlotChecksum, storageKey, value []byte) {
 	sum.Checksum += xxh3.HashSeed(value, xxh3.Hash(storageKey))
 	sum.ByteCount += int64(len(storageKey) + len(value))
+	if sum.Slot == storage.MetadataSlot {
+		sum.OwnershipChecksum += xxh3.HashSeed(driver.MakeRecordComparable(storageKey, value), xxh3.Hash(storageKey))
+	}
 	if keyspace.IsRestoreFence(storageKey, value) {
 		sum.RestoreFenceCount++
 	}

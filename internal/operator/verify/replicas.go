@@ -78,6 +78,7 @@ func (v *verifier) readReplica(ctx context.Context, id api.SnapshotID, state *re
 
 func addChecksums(sum, part api.SlotChecksum) api.SlotChecksum {
 	sum.Checksum += part.Checksum
+	sum.OwnershipChecksum += part.OwnershipChecksum
 	sum.ByteCount += part.ByteCount
 	sum.KeyCount += part.KeyCount
 	sum.ForeignKeyCount += part.ForeignKeyCount
@@ -117,6 +118,9 @@ func (r *ShardReport) addContents(state *replicaState) {
 	var stored, withForeignKeys, restoring slot.Set
 	r.KeyCount = 0
 	for id, sum := range state.slots {
+		if sum.OwnershipChecksum != 0 {
+			sum.Checksum = sum.OwnershipChecksum
+		}
 		sum.Checksum *= 2*uint64(id) + 1 // Equal records in another slot give another total.
 		total = addChecksums(total, sum)
 		if id >= slot.Count {
@@ -145,6 +149,14 @@ func (r *ShardReport) addContents(state *replicaState) {
 	}
 }
 
+// hasDifferentOwnership is false between release 0.4.0 and an earlier one, whose encodings may differ.
+func hasDifferentOwnership(a, b api.SlotChecksum) bool {
+	if a.OwnershipChecksum == 0 && b.OwnershipChecksum == 0 {
+		return a != b
+	}
+	return a.OwnershipChecksum != 0 && b.OwnershipChecksum != 0 && a.OwnershipChecksum != b.OwnershipChecksum
+}
+
 func (r *ShardReport) compareReplicas(reference, state *replicaState) {
 	var differing slot.Set
 	for id := range slot.ID(slot.Count) {
@@ -161,7 +173,7 @@ func (r *ShardReport) compareReplicas(reference, state *replicaState) {
 	if state.slots[storage.ScriptSlot] != reference.slots[storage.ScriptSlot] {
 		reportDifference("its scripts")
 	}
-	if state.slots[storage.MetadataSlot] != reference.slots[storage.MetadataSlot] || state.roles != reference.roles {
+	if hasDifferentOwnership(state.slots[storage.MetadataSlot], reference.slots[storage.MetadataSlot]) || state.roles != reference.roles {
 		reportDifference("its ownership records")
 	}
 }

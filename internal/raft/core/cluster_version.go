@@ -15,6 +15,8 @@ import (
 type versionState struct {
 	// supported holds the last report of each address, which may be that of a stopped process.
 	supported map[string]clusterversion.Version
+	// hasRunRelease020 is set by AssumeRelease020, and hasSeenRelease020 once a peer has reported that release.
+	hasRunRelease020, hasSeenRelease020 bool
 	// upgradedIndex is the index of a membership whose members all reported upgradedVersion or a later one to one probe.
 	upgradedIndex   uint64
 	upgradedVersion clusterversion.Version
@@ -56,6 +58,7 @@ func (n *Node) ObserveVersions(peers map[string]Report) {
 	}
 	for address, peer := range peers {
 		s.supported[address] = peer.SupportedVersion
+		s.hasSeenRelease020 = s.hasSeenRelease020 || peer.SupportedVersion == clusterversion.Release020
 	}
 	isSilent := func(m Member) bool { return m.ID != n.metadata.MemberID && peers[m.Address].MemberID != m.ID }
 	if s.upgradedIndex = 0; current.isSettled() && !slices.ContainsFunc(current.Members, isSilent) {
@@ -76,11 +79,21 @@ func (n *Node) isVersionRaiseDue() bool {
 // isCommittable reports whether the release of version accepts it in a membership.
 func isCommittable(version clusterversion.Version) bool { return version >= clusterversion.Release030 }
 
-// getClusterVersion returns the committed version, or Release020 if no member is known or assumed to be older.
+// AssumeRelease020 states that this replica has run that release, which used its formats beside any silent member.
+func (n *Node) AssumeRelease020() {
+	n.versions.hasRunRelease020 = true
+	n.publishView()
+}
+
+// getClusterVersion returns the committed version, or Release020 if a member has run that release and none is known or
+// assumed to be older. A report of a later release is no evidence, because that member may still return to 0.1.0.
 func (n *Node) getClusterVersion() clusterversion.Version {
-	current := &n.metadata.Membership
-	mayBeFirstRelease := func(m Member) bool { return n.versions.supported[m.Address] < clusterversion.Release020 }
-	if current.Version == clusterversion.Release010 && !slices.ContainsFunc(current.Members, mayBeFirstRelease) {
+	s, current := &n.versions, &n.metadata.Membership
+	mayBeFirstRelease := func(m Member) bool {
+		supported, hasAnswered := s.supported[m.Address]
+		return supported < clusterversion.Release020 && (hasAnswered || !s.hasRunRelease020)
+	}
+	if current.Version == clusterversion.Release010 && (s.hasRunRelease020 || s.hasSeenRelease020) && !slices.ContainsFunc(current.Members, mayBeFirstRelease) {
 		return clusterversion.Release020
 	}
 	return current.Version

@@ -94,7 +94,26 @@ func TestVersionWaitsForAReplacementThatHasNotJoined(t *testing.T) {
 	s.addresses = sortAddresses([]string{s.leader.address, s.first.address, spare.address})
 	s.leader.process.requestMembers()
 	s.runFor(time.Second)
+	s.requireVersionAfterProbe(clusterversion.Release010, clusterversion.Release010)
+}
+
+func TestStoppedMemberMayReturnToTheFirstRelease(t *testing.T) {
+	s := startVersionOneGroup(t)
+	s.first.supportedVersion = clusterversion.Latest
+	s.requireVersionAfterProbe(clusterversion.Release010, clusterversion.Release010)
+	s.first.kill(0)
+	s.second.supportedVersion = clusterversion.Latest
+	s.requireVersionAfterProbe(clusterversion.Release010, clusterversion.Release010)
+}
+
+func TestMemberThatHasRunRelease020KeepsItsVersionBesideASilentOne(t *testing.T) {
+	s := startVersionOneGroup(t)
+	s.first.kill(0)
+	s.second.supportedVersion = clusterversion.Latest
+	s.leader.process.node.AssumeRelease020()
 	s.requireVersionAfterProbe(clusterversion.Release010, clusterversion.Release020)
+	s.first.start()
+	s.requireVersionAfterProbe(clusterversion.Release010, clusterversion.Release010)
 }
 
 func TestNewGroupHasTheLatestVersionAndAdmitsNoEarlierBinary(t *testing.T) {

@@ -16,6 +16,9 @@ func (r *Replica) GetClusterVersion() clusterversion.Version { return r.view.Loa
 
 // runVersionProbe also runs on followers, so that a new leader knows the version of a member that has stopped.
 func (r *Replica) runVersionProbe() {
+	if r.config.HasRunRelease020 {
+		r.runStep(r.node.AssumeRelease020)
+	}
 	for queryNode(r, r.node.NeedsVersionProbe) {
 		if own, err := r.makeReport(0); err == nil && own.MemberID != 0 {
 			probe := own.MakeProbe()

@@ -3,6 +3,7 @@ package api
 import (
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
@@ -15,6 +16,8 @@ type ProcessIdentity struct {
 // ProcessReport is what a node or controller says about its process. It is empty for release 0.1.0.
 type ProcessReport struct {
 	ProcessIdentity
+	// SupportedVersion is the cluster version of the binary. The releases before 0.4.0 omit it.
+	SupportedVersion clusterversion.Version `json:"supported_version,omitempty"`
 	// IsStopping is true once the process has received SIGTERM.
 	IsStopping bool `json:"is_stopping,omitempty"`
 	// Warnings do not name the process, so that equal ones can be merged.

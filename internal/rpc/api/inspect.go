@@ -65,6 +65,9 @@ type SlotChecksum struct {
 	ForeignKeyCount int64 `json:"foreign_key_count,omitempty"`
 	// RestoreFenceCount is 1 while a restore or a live import of the slot is incomplete.
 	RestoreFenceCount int64 `json:"restore_fence_count,omitempty"`
+	// OwnershipChecksum is set only for the ownership records, from release 0.4.0 on. Unlike Checksum and ByteCount, it
+	// does not depend on the release that has stored them.
+	OwnershipChecksum uint64 `json:"ownership_checksum,omitempty"`
 }
 
 // The methods of a node that inspect its shard. The first two need the leader.
