@@ -79,10 +79,13 @@ func openDisk(options Options, limits memoryLimits) (*disk, error) {
 	d := &disk{options: options, startupBallast: openBallast(options, startupBallastName), checkpointBallast: openBallast(options, checkpointBallastName)}
 	d.closing, d.startClosing = context.WithCancel(context.Background())
 	d.pebbleOptions = d.makePebbleOptions(limits)
+	d.pebbleOptions.AddEventListener(pebble.EventListener{BackgroundError: d.delayRetryDuringOpen})
 	d.pointReader = pointread.NewReader(pointread.Options{
 		FS: d.pebbleOptions.FS, Directory: options.Directory, ReaderOptions: d.pebbleOptions.MakeReaderOptions(),
 		CacheBytes: limits.metadataCacheBytes, MaxOpenFiles: getPointReaderFileQuota(),
 	})
+	scheduler := &gatedScheduler{CompactionScheduler: d.pebbleOptions.Experimental.CompactionScheduler}
+	d.pebbleOptions.Experimental.CompactionScheduler = scheduler
 	var err error
 	if d.database, err = pebble.Open(options.Directory, d.pebbleOptions); err != nil {
 		if isMissingOrMalformed(err) {
@@ -90,6 +93,8 @@ func openDisk(options Options, limits memoryLimits) (*disk, error) {
 		}
 		return nil, d.describeError("open", err)
 	}
+	scheduler.isEnabled.Store(true)
+	d.grantCompactions()
 	d.references.Store(1)
 	if err := d.resetScratchDirectory(); err != nil {
 		return nil, errors.Join(err, d.release())

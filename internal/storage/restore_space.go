@@ -40,6 +40,8 @@ func (s *Store) guardRestoreSpace(receive func() error) error {
 	}
 	err := receive()
 	if errors.Is(err, ErrNoSpace) {
+		// Another writer may have taken the space during the transfer, and its release must allow a retry.
+		spareBytes = min(spareBytes, s.MeasureSpareBytes(BulkRepair))
 		s.restoreRefusal.Store(&restoreRefusal{minBytes: spareBytes + s.limits.tableBytes, refusedAt: time.Now()})
 		s.disk.options.OnRestoreRefused()
 	} else if err == nil {

@@ -38,3 +38,16 @@ func TestRestoreStopsBeforeTheDiskIsExhausted(t *testing.T) {
 	// The other cause of IsDiskFull is a periodic sample, which may predate the new capacity.
 	require.Eventually(t, func() bool { return !store.IsDiskFull() }, restoreRetryInterval/2, time.Millisecond)
 }
+
+func TestRestoreIsRetriedOnceAnotherWriterHasFreedItsSpace(t *testing.T) {
+	const capacityBytes = 1 << 30
+	fs := newLimitedFS(capacityBytes)
+	store := openTestStore(t, fs, 2<<20)
+	require.ErrorIs(t, store.guardRestoreSpace(func() error {
+		fs.capacityBytes.Store(1 << 20)
+		return store.CheckBulkWrite(BulkRepair, 2<<20)
+	}), ErrNoSpace)
+	require.ErrorIs(t, store.guardRestoreSpace(func() error { return nil }), ErrNoSpace)
+	fs.capacityBytes.Store(capacityBytes)
+	require.NoError(t, store.guardRestoreSpace(func() error { return nil }))
+}
