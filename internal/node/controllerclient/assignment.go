@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/fsutil"
@@ -155,10 +156,17 @@ func (a *agent) applyIdentity() error {
 		a.setShard(nil)
 		return a.config.Host.DestroyShard()
 	}
+	// The stored map may name this node as the leader, and nothing corrects it before the replica is open.
+	// Clients would be redirected to this node in a loop.
+	self := a.config.Endpoint.GetAddress()
+	a.config.View.ObserveIsolation(slices.DeleteFunc(slices.Clone(assignment.Peers), func(address string) bool { return address == self }))
+	defer a.config.View.ObserveIsolation(nil)
+	startedAt := time.Now()
 	shard, err := a.config.Host.OpenShard(fmt.Sprintf("%s/shard-%d", a.identity.ClusterID, assignment.Shard), *assignment)
 	if err != nil {
 		return fmt.Errorf("open the replica of shard %d: %w", assignment.Shard, err)
 	}
+	a.config.Logger.Info("opened the replica", "shard", assignment.Shard, "duration", time.Since(startedAt))
 	a.setShard(&openShard{Shard: shard, assignment: *assignment})
 	a.requestReport()
 	return nil
