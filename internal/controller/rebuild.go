@@ -168,6 +168,9 @@ func (l *leader) collectNodeReports(ctx context.Context, evidence *staleness) cl
 	}
 	command.DropDuplicateShards()
 	l.machine.read(command.TrimHistory)
+	if command.Map != nil && l.replica.GetClusterVersion() < clusterversion.Release040 {
+		command.Map.RemovedShards = nil // A controller of an earlier release would ignore them, and diverge.
+	}
 	return command
 }
 

@@ -216,6 +216,9 @@ func (c Rebuild) mergeShardRecords(s *State, leaders map[api.ShardID]*api.Owners
 		for _, record := range c.Map.Shards {
 			records[record.ID], isRemoved[record.ID] = record, false
 		}
+		for _, id := range c.Map.RemovedShards {
+			isRemoved[id] = true
+		}
 	}
 	for _, node := range c.Nodes {
 		for _, id := range node.RetiredShards {

@@ -192,6 +192,7 @@ func (m *clusterModel) requireAgreement(rebuilt *State) {
 	t := m.t
 	require.Greater(t, rebuilt.Version, m.state.Version)
 	require.ElementsMatch(t, slices.Collect(maps.Keys(m.state.Shards)), slices.Collect(maps.Keys(rebuilt.Shards)))
+	require.Subset(t, rebuilt.RemovedShards, m.state.RemovedShards, "a shard ID would be assigned twice")
 	for id, shard := range m.state.Shards {
 		require.Subset(t, rebuilt.Shards[id].ListPeers(), shard.Replicas, "shard %d", id)
 		for _, address := range shard.Replicas {
@@ -240,10 +241,31 @@ func TestRebuildAgreesWithTheShardsAfterRandomHistories(t *testing.T) {
 			require.NoError(t, applyCommand(t, rebuilt, m.collectReports(nil, []int{1, 5, 100}[m.random.IntN(3)]), m.now).Err)
 			require.Empty(t, rebuilt.LastRebuild.UnreportedShards)
 			m.requireAgreement(rebuilt)
-			require.Subset(t, rebuilt.RemovedShards, m.state.RemovedShards)
 			m.requireMigrationsContinue(rebuilt)
 		})
 	}
+}
+
+func TestRemovedShardIDIsNotReusedWhileItsReplicasAreSilent(t *testing.T) {
+	m := newClusterModel(t, 1)
+	removedID := api.ShardID(modelShardCount)
+	require.True(t, m.run(AddShard{}))
+	formerReplicas := m.state.Shards[removedID].Replicas
+	require.True(t, m.run(RemoveShard{Shard: removedID}))
+
+	command := Rebuild{Reason: rebuildTestReason}
+	for _, report := range m.collectReports(nil, 1).Nodes {
+		if view := topology.NewView(report.NodeIdentity); !slices.Contains(formerReplicas, report.PeerAddress) {
+			view.Merge(m.state.ExportMap())
+			report.Map = new(view.Export())
+			command.AddReport(report)
+		}
+	}
+	rebuilt := New()
+	applyCommand(t, rebuilt, AdoptCluster{ClusterID: m.state.ClusterID}, m.now)
+	require.NoError(t, applyCommand(t, rebuilt, command, m.now).Err)
+	require.ErrorContains(t, applyCommand(t, rebuilt, newRegistration(99, 99, &removedID), m.now).Err, "shard IDs are not reused")
+	require.Equal(t, []uint64{uint64(removedID) + 1}, applyCommand(t, rebuilt, AddShard{}, m.now).CreatedIDs)
 }
 
 func TestRebuildOfACurrentStateLosesOnlyTheActivePlan(t *testing.T) {

@@ -99,7 +99,7 @@ func (s *State) FindShard(id api.ShardID) (*Shard, error) {
 
 // ExportMap returns the complete map.
 func (s *State) ExportMap() api.MapUpdate {
-	update := api.MapUpdate{ClusterID: s.ClusterID, Version: s.Version, IsComplete: true, Slots: s.Slots.ListRanges(nil)}
+	update := api.MapUpdate{ClusterID: s.ClusterID, Version: s.Version, IsComplete: true, Slots: s.Slots.ListRanges(nil), RemovedShards: slices.Clone(s.RemovedShards)}
 	for _, node := range s.ListNodes() {
 		update.Nodes = append(update.Nodes, node.NodeRecord)
 	}

@@ -60,6 +60,8 @@ type View struct {
 	nodes     map[string]Node // by peer address
 	shards    map[api.ShardID]*shardEntry
 	slots     SlotTable
+	// removedShards is only kept for Export.
+	removedShards []api.ShardID
 	// fallbackAddresses is the argument of ObserveIsolation.
 	fallbackAddresses []string
 	// changed is closed and replaced at every change, and membersChanged unless only slots have moved.
@@ -94,7 +96,7 @@ func (v *View) Merge(update api.MapUpdate) {
 	if update.IsComplete {
 		v.nodes = make(map[string]Node, len(update.Nodes))
 		v.shards = make(map[api.ShardID]*shardEntry, len(update.Shards))
-		v.self.Shard, v.self.AssignedVersion = nil, 0
+		v.self.Shard, v.self.AssignedVersion, v.removedShards = nil, 0, update.RemovedShards
 	}
 	for _, record := range update.Nodes {
 		if record.PeerAddress == v.self.PeerAddress {
@@ -370,7 +372,7 @@ func (v *View) ListOwnershipWith(shard api.ShardID, otherSlots slot.Set) []api.O
 func (v *View) Export() api.MapUpdate {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()
-	update := api.MapUpdate{ClusterID: v.clusterID, Version: v.version, IsComplete: true, Slots: v.slots.ListRanges(nil)}
+	update := api.MapUpdate{ClusterID: v.clusterID, Version: v.version, IsComplete: true, Slots: v.slots.ListRanges(nil), RemovedShards: v.removedShards}
 	for _, node := range v.nodes {
 		update.Nodes = append(update.Nodes, node.NodeRecord)
 	}

@@ -63,6 +63,8 @@ type MapUpdate struct {
 	Nodes      []NodeRecord  `json:"nodes,omitempty"`
 	Shards     []ShardRecord `json:"shards,omitempty"`
 	Slots      []Ownership   `json:"slots,omitempty"`
+	// RemovedShards is set if IsComplete. It lets every node keep rebuilt controllers from reusing an ID.
+	RemovedShards []ShardID `json:"removed_shards,omitempty"`
 }
 
 // MovesOnlySlots reports whether the update changes no node and no shard.
