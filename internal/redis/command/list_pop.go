@@ -112,7 +112,7 @@ func (c *Context) moveElement(fromHead, toHead bool, timeoutArgs [][]byte) error
 		return err
 	}
 	if !list.Exists() {
-		if len(timeoutArgs) > 0 && !c.IsNested {
+		if len(timeoutArgs) > 0 && c.tryWait() {
 			return c.blockOnKeys(keyspace.TypeList, c.Args[1:2], timeout)
 		}
 		c.Reply.WriteNull()

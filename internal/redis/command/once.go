@@ -85,7 +85,7 @@ func runOnce(c *Context) error {
 	if slices.ContainsFunc(wrapped.AppendKeys(nil, args), func(key []byte) bool { return bytes.Equal(key, tokenKey) }) {
 		return Error("ERR ONCE token-key must differ from the keys of the wrapped command")
 	}
-	token := c.Lookup(tokenKey)
+	token := c.lookupToken(tokenKey)
 	fingerprint := computeFingerprint(wrapped, args)
 	if token.Exists() {
 		payload, err := c.readTokenPayload(&token)
@@ -98,6 +98,7 @@ func runOnce(c *Context) error {
 	payload := c.newScratchWriter()
 	payload.WriteRaw(append(fingerprint[:], byte(c.Reply.Protocol)))
 	writeCount := c.CountWrites()
+	c.hasSkippedWait = false
 	if err := c.runCaptured(wrapped, args, &payload); err != nil {
 		// A retry on another connection may store the token while this one waits.
 		if blocked, isBlocked := errors.AsType[*BlockedError](err); isBlocked {
@@ -114,10 +115,14 @@ func runOnce(c *Context) error {
 	if resp.Kind(reply[0]) == resp.KindError && c.CountWrites() == writeCount {
 		return nil
 	}
+	if c.hasSkippedWait && wrapped.Has(Blocking) {
+		return nil
+	}
 	token = c.Lookup(tokenKey) // a script may have written the key without declaring it
 	token.Reset(keyspace.TypeOnceToken)
 	token.ExpireAtMillis, token.Payload = expireAtMillis, payload.Bytes()
 	c.Save(&token)
+	c.storedTokens = append(c.storedTokens, storedToken{tokenKey, expireAtMillis})
 	return nil
 }
 

@@ -109,3 +109,21 @@ func TestOnceStoresAReturnedErrorOnlyAfterAWrite(t *testing.T) {
 		once {t}token 10 eval redis.call('incr',KEYS[1]);return{err='PARTIAL'} 1 {t}a -> PARTIAL
 		get {t}a -> 1`)
 }
+
+func TestOnceStoresNoTokenForABlockingCommandThatCannotWait(t *testing.T) {
+	executor := commandtest.NewExecutor(t)
+	executor.Context.IsNested = true
+	runScript(executor, `
+		xgroup create {t}stream group 0 mkstream -> OK
+		once {t}token 10 blpop {t}queue 0 -> nil
+		once {t}token 10 blmove {t}queue {t}other left left 0 -> nil
+		once {t}token 10 xread block 0 streams {t}stream 0 -> nil
+		once {t}token 10 xreadgroup group group consumer block 0 streams {t}stream > -> nil
+		exists {t}token -> 0
+		once {t}script 10 eval redis.call('blpop',KEYS[1],0) 1 {t}queue -> nil
+		once {t}plain 10 xreadgroup group group consumer streams {t}stream > -> nil
+		exists {t}script {t}plain -> 2
+		rpush {t}queue a b -> 2
+		once {t}token 10 blpop {t}queue 0 -> [{t}queue a]
+		once {t}token 10 blpop {t}queue 0 -> [{t}queue a]`)
+}
