@@ -39,7 +39,7 @@ type Request struct {
 	Waits Waits
 
 	runsDuringRestore bool
-	// isSweep holds the request while the slot has a multi-entry write, whose data the sweeper must not touch.
+	// isSweep holds the request where another would wait for a multi-entry write.
 	isSweep bool
 }
 
@@ -200,7 +200,7 @@ func (s *Shard) tryExecute(c *command.Context, r *Request) Result {
 	if result.Status == Executed {
 		s.load.recordOperation(r, sampleStart)
 		if c.SweepAtMillis != 0 {
-			leader.expiryBacklog.addKeys(r, len(c.ModifiedKeys))
+			leader.findExpiryBacklog(r.Slot).addKeys(r, len(c.ModifiedKeys))
 		}
 	}
 	return result

@@ -100,6 +100,9 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 			x.lockSet.AwaitsSpill, x.blocker = false, state.findOldestSpilledCommit()
 		}
 		x.locks.unlock()
+		if r.isSweep && result.Status == statusRestart && (x.blocker != nil || x.isSweepHeld(state)) {
+			x.blocker, result.Status = nil, statusHeld
+		}
 		if result.Status != statusRestart {
 			x.request, c.Txn, c.Counters = nil, nil, nil
 			return result
@@ -114,8 +117,8 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 }
 
 func (x *execution) runLocked(c *command.Context) Result {
-	r, state := x.request, x.locks.state
-	if r.isSweep && state.multiEntryWrites.Load() != nil {
+	r := x.request
+	if x.isSweepHeld(x.locks.state) {
 		return Result{Status: statusHeld}
 	}
 	if r.IsWrite {
@@ -128,9 +131,9 @@ func (x *execution) runLocked(c *command.Context) Result {
 	}
 	// The clock is read under the lock, after every wait, so time follows the order of execution.
 	c.NowMillis, c.ClusterVersion = clock.ToUnixMillis(time.Now()), x.leader.shard.GetReplica().GetClusterVersion()
-	c.ArrivalMillis = clock.ToUnixMillis(r.Arrival)
+	c.ArrivalMillis, c.IsDiskFull = clock.ToUnixMillis(r.Arrival), x.leader.shard.IsDiskFull()
 	// A write command that changes nothing, such as the retry of a ONCE, is answered on a full disk.
-	x.txn.IsReadOnly = r.IsWrite && !r.FreesSpace && x.leader.shard.IsDiskFull()
+	x.txn.IsReadOnly = r.IsWrite && !r.FreesSpace && c.IsDiskFull
 	mark := c.Reply.GetMark()
 	err := x.txn.Run(func() error { return x.runRequest(c) })
 	if err != nil && !x.isHeld(err) && !x.IsAborted() {

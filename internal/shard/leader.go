@@ -26,7 +26,10 @@ type Leader struct {
 	committer     *committer
 	largeEntries  largeEntryLimiter
 	expiryBacklog expiryBacklog
-	scripts       scriptCache
+	// busySlotBacklogs maps each slot.ID that has a sweeper of its own to its *expiryBacklog.
+	busySlotBacklogs sync.Map
+	busySlotSweepers sync.WaitGroup
+	scripts          scriptCache
 	// heldSlotCount counts the slots whose gate holds writes.
 	heldSlotCount atomic.Int32
 	ending        sync.Once

@@ -60,7 +60,7 @@ func (b *multiEntryWrite) findMatch(isMatch func(*multiEntryWrite) bool) *multiE
 // findConflictingMultiEntryWrite returns the multi-entry write of another command that the effects of c must wait for.
 func (x *execution) findConflictingMultiEntryWrite(c *command.Context) *multiEntryWrite {
 	return x.locks.state.findMultiEntryWrite(func(b *multiEntryWrite) bool {
-		return b != x.multiEntryWrite && (c.IsSlotFlushed || x.request.AccessesWholeSlot ||
+		return b != x.multiEntryWrite && (c.IsSlotFlushed || x.request.AccessesWholeSlot || c.IsCleanup && b.lockSet.Overlaps(&x.lockSet) ||
 			slices.ContainsFunc(c.ModifiedKeys, b.isKeyLocked) || slices.ContainsFunc(c.RewrittenKeys, b.isKeyLocked))
 	})
 }
@@ -68,6 +68,9 @@ func (x *execution) findConflictingMultiEntryWrite(c *command.Context) *multiEnt
 // CommitPart implements command.Host. It waits for the previous part, so a multi-entry write has at most two parts
 // in flight and other commands commit between them.
 func (x *execution) CommitPart(c *command.Context, listKeys func() [][]byte) error {
+	if !c.IsDiskFull && x.leader.shard.IsDiskFull() {
+		x.txn.Abort() // The next run is refused, or deletes in place.
+	}
 	if x.multiEntryWrite == nil {
 		if err := x.startMultiEntryWrite(newMultiEntryWrite(x.lockSet, listKeys())); err != nil {
 			return err

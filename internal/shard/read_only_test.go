@@ -79,3 +79,17 @@ func TestFullDiskAnswersTheRetryOfAnAppliedOnce(t *testing.T) {
 	}
 	requireReply(t, s, "GETDEL {t}count", "$1\r\n1\r\n")
 }
+
+func TestMultiEntryWriteEndsWhenTheDiskBecomesFull(t *testing.T) {
+	var isDiskFull atomic.Bool
+	s := startConfiguredReplica(t, Config{IsDiskFull: isDiskFull.Load}, func(fixed OwnershipMachine) OwnershipMachine { return fixed })
+	requireReply(t, s, "SET {t}source "+strings.Repeat("x", 1<<20), "+OK\r\n")
+	c, request, execute := prepareCommand(t, s, time.Now(), "COPY {t}source {t}copy")
+	run := request.Run
+	request.Run = func(c *command.Context) error {
+		isDiskFull.Store(true)
+		return run(c)
+	}
+	require.ErrorIs(t, execute(c, request).Err, errDiskFull)
+	requireReply(t, s, "EXISTS {t}copy", ":0\r\n")
+}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -112,12 +113,19 @@ func (x *execution) finishSpilledCommit(c *command.Context) error {
 
 // applyParts stops early only if the transactions of the slot are aborted, so none reads a part of the effects.
 func (s *spilledCommit) applyParts() {
-	_ = s.txn.Run(func() (err error) {
+	err := s.txn.Run(func() (err error) {
 		for err == nil && s.ApplySpilledPart() {
 			err = s.commitPart()
 		}
 		return err
 	})
+	if leader := s.execution.leader; errors.Is(err, keyspace.ErrMissingPart) {
+		// Stopping releases the reads that wait for a missing table, without its records.
+		if !leader.shard.GetReplica().IsStopped() {
+			panic(err) // Another replica may have the part.
+		}
+		leader.overlay.Invalidate(s.txn.GetSlot())
+	}
 }
 
 // commitPart submits the effects of s, waits for the previous entry, and begins the next part. No hold succeeds
@@ -132,6 +140,9 @@ func (s *spilledCommit) commitPart() error {
 	x.leader.shard.load.slots[x.request.Slot].writeBytes.Add(uint64(len(s.txn.GetEffects())))
 	s.lastPart.Submit()
 	x.waitForPart(previousPart)
+	// Any later part may hold the index entry, which a concurrent Sweep would otherwise pass.
+	sweepAtMillis := s.SweepAtMillis
 	s.Reset()
+	s.SweepAtMillis = sweepAtMillis
 	return s.beginPart()
 }

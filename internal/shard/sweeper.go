@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -21,6 +22,10 @@ const (
 	// behind. Each further write waits for it, for at most maxExpiryDelay.
 	maxExpiryBacklog = 20_000
 	maxExpiryDelay   = 100 * time.Millisecond
+	// A slot whose locks delay one sweep by maxSweepLockWait gets a sweeper of its own, until that has
+	// had neither such a delay nor a backlog for busySlotTimeout.
+	maxSweepLockWait = 50 * time.Millisecond
+	busySlotTimeout  = 10 * time.Second
 )
 
 // expiryBacklog keeps expired keys from accumulating, whatever the write rate and the cost of a deletion.
@@ -56,14 +61,36 @@ func (b *expiryBacklog) setBehind(isBehind bool) {
 
 // runSweeper deletes expired keys and the data of deleted collections until the leader term ends.
 func (l *Leader) runSweeper() {
-	s := newSweeper(l)
+	defer l.busySlotSweepers.Wait()
+	s := newSweeper(l, &l.expiryBacklog)
 	for delay := sweepInterval; l.sleep(delay); {
-		delay = s.sweepDueSlots()
-		l.expiryBacklog.setBehind(delay == 0)
-		if delay == sweepInterval {
+		if delay = s.sweepDueSlots(l.shard.GetOwnedSlots()); delay == sweepInterval {
 			delay = clock.AlignPeriod(delay)
 		}
 	}
+}
+
+// startBusySlotSweeper keeps the locks of slot id from delaying the expiry, and so the writers, of other slots.
+func (l *Leader) startBusySlotSweeper(id slot.ID) {
+	s := newSweeper(l, &expiryBacklog{})
+	l.busySlotBacklogs.Store(id, s.backlog)
+	l.busySlotSweepers.Go(func() {
+		defer l.busySlotBacklogs.Delete(id)
+		for delay, busyAt := sweepPause, time.Now(); time.Since(busyAt) < busySlotTimeout && l.sleep(delay); {
+			s.request.Waits = Waits{}
+			if delay = s.sweepDueSlots(slot.NewSet(id)); delay == 0 || s.request.Waits.Lock >= maxSweepLockWait {
+				busyAt = time.Now()
+			}
+		}
+	})
+}
+
+// findExpiryBacklog returns the backlog of the sweeper of slot id.
+func (l *Leader) findExpiryBacklog(id slot.ID) *expiryBacklog {
+	if backlog, isBusy := l.busySlotBacklogs.Load(id); isBusy {
+		return backlog.(*expiryBacklog)
+	}
+	return &l.expiryBacklog
 }
 
 // sleep reports whether the leader term lasted for duration.
@@ -80,6 +107,7 @@ func (l *Leader) sleep(duration time.Duration) bool {
 type sweeper struct {
 	*keyspace.Sweeper
 	leader         *Leader
+	backlog        *expiryBacklog
 	context        command.Context
 	request        Request
 	step           func()
@@ -88,8 +116,8 @@ type sweeper struct {
 	hasWritten     bool
 }
 
-func newSweeper(l *Leader) *sweeper {
-	s := &sweeper{leader: l, context: command.Context{Reply: &resp.Writer{}}}
+func newSweeper(l *Leader, backlog *expiryBacklog) *sweeper {
+	s := &sweeper{leader: l, backlog: backlog, context: command.Context{Reply: &resp.Writer{}}}
 	s.Sweeper = keyspace.NewSweeper(&s.context.Transaction, s.runStep)
 	s.request = Request{IsWrite: true, FreesSpace: true, runsDuringRestore: true, isSweep: true, Run: func(*command.Context) error {
 		s.step()
@@ -98,7 +126,15 @@ func newSweeper(l *Leader) *sweeper {
 	return s
 }
 
+// isDelayedByBusySlot reports whether the sweeper of all slots has waited too long for the current one.
+func (s *sweeper) isDelayedByBusySlot() bool {
+	return s.backlog == &s.leader.expiryBacklog && s.request.Waits.Lock >= maxSweepLockWait
+}
+
 func (s *sweeper) runStep(key []byte, step func()) (isCommitted bool) {
+	if s.isDelayedByBusySlot() {
+		return false
+	}
 	x := beginExecution(&s.context, s.leader)
 	defer x.end()
 	s.request.Key, s.step = key, step
@@ -112,31 +148,34 @@ func (s *sweeper) runStep(key []byte, step func()) (isCommitted bool) {
 
 // sweepDueSlots sweeps each due slot once, and returns the delay of the next pass: 0 if due keys are
 // left, or the pass has taken longer than sweepInterval.
-func (s *sweeper) sweepDueSlots() time.Duration {
+func (s *sweeper) sweepDueSlots(slots slot.Set) time.Duration {
 	l, sliceStart, delay := s.leader, time.Now(), sweepInterval
 	nowMillis := clock.ToUnixMillis(sliceStart)
-	for id := range l.shard.slots.Load().owned.All() {
+	for id := range slots.All() {
 		counters := &l.slots[id].counters
 		// An unused slot stays due, and its state in the leader and the store stays out of memory.
-		if !counters.IsSweepDue(nowMillis) || l.shard.store.IsSlotUnused(id) {
+		if !counters.IsSweepDue(nowMillis) || l.shard.store.IsSlotUnused(id) || l.findExpiryBacklog(id) != s.backlog {
 			continue
 		}
-		s.request.Slot, s.hasWritten = id, false
+		s.request.Slot, s.request.Waits, s.hasWritten = id, Waits{}, false
 		s.Sweep(counters, maxKeysPerSweep)
-		l.expiryBacklog.removeKeys(s.ExpiredCount)
-		if s.ExpiredCount > 0 && (counters.IsSweepDue(nowMillis) || s.context.NowMillis-nowMillis > sweepInterval.Milliseconds()) {
+		s.backlog.removeKeys(s.ExpiredCount)
+		if s.isDelayedByBusySlot() {
+			l.startBusySlotSweeper(id)
+		} else if s.ExpiredCount > 0 && (counters.IsSweepDue(nowMillis) || s.context.NowMillis-nowMillis > sweepInterval.Milliseconds()) {
 			delay = 0
 		} else if s.hasWritten && counters.IsSweepDue(s.context.NowMillis) {
 			delay = min(delay, sweepPause)
 		}
 		if time.Since(sliceStart) > sweepSlice {
-			if s.commitSlice(); l.hasEnded() || delay > 0 && !l.expiryBacklog.isBehind.Load() && !l.sleep(sweepPause) {
+			if s.commitSlice(); l.hasEnded() || delay > 0 && !s.backlog.isBehind.Load() && !l.sleep(sweepPause) {
 				break
 			}
 			sliceStart = time.Now()
 		}
 	}
 	s.commitSlice()
+	s.backlog.setBehind(delay == 0)
 	return delay
 }
 
@@ -147,4 +186,10 @@ func (s *sweeper) commitSlice() {
 	}
 	s.submittedWrite.Wait()
 	s.submittedWrite = s.lastWrite
+}
+
+// isSweepHeld reports whether the sweeper needs the whole slot during a multi-entry write, whose
+// cleanup record it must not run.
+func (x *execution) isSweepHeld(state *slotState) bool {
+	return x.request.isSweep && x.lockSet.IsWholeSlot && state.multiEntryWrites.Load() != nil
 }

@@ -111,7 +111,7 @@ func runSPop(c *Context) error {
 	case count >= set.Count:
 		err = c.writeMemberMap(&set, asSet)
 		c.Delete(&set.Record)
-	case count > keyspace.MaxPickedFields && !c.IsNested:
+	case count > keyspace.MaxPickedFields && !c.IsNested && !c.IsDiskFull:
 		err = c.popByRebuilding(&set, count)
 	default:
 		err = c.popMembers(&set, count)

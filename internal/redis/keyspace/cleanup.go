@@ -48,13 +48,15 @@ func (t *Transaction) listCleanups(maxCount int) (versions []uint64) {
 	return versions
 }
 
-// runCleanup deletes up to about budget storage keys. No multi-entry write of version may be running.
+// runCleanup deletes up to about budget storage keys.
 func (t *Transaction) runCleanup(version uint64, budget int) (isDone bool) {
 	value, exists := t.Txn.Get(t.encodeCleanupKey(version))
-	switch {
+	switch t.IsCleanup = true; {
 	case !exists:
 		return true
 	case bytes.Equal(value, cleanupDropsVersion):
+		// The lock keeps a multi-entry write from starting. After a flush, it could get this version.
+		t.requireWholeSlot()
 		t.Txn.DeleteRange(GetMemberBounds(version))
 	default:
 		if tag := value[1:]; len(tag) > 0 {

@@ -20,6 +20,7 @@ func (t *Transaction) sweepKey(indexKey []byte, maxFields int) (deletedFieldCoun
 	if record.Exists() && !t.isCleanupLimitReached() {
 		t.setSweepTime(&record, 0)
 		t.putRecord(&record)
+		t.RewrittenKeys = append(t.RewrittenKeys, record.Key)
 	}
 	return deletedFieldCount
 }

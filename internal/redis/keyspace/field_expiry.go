@@ -96,7 +96,7 @@ func (t *MemberMap) PrepareExpiry(expireAtMillis int64, commitPart PartialCommit
 }
 
 func (t *MemberMap) isRewriteCheaper(expiredCount int64) bool {
-	if expiredCount == t.Count || expiredCount < t.Count/2 {
+	if expiredCount == t.Count || expiredCount < t.Count/2 || t.transaction.IsDiskFull {
 		return expiredCount == t.Count
 	}
 	fieldBytes := t.transaction.EstimateStoredBytes(&t.Record, expirySampleCount) / t.Count

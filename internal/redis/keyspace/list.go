@@ -107,7 +107,7 @@ func (l *List) Edit(first, last int64, commitPart PartialCommitFunc, edit ListEd
 	reader := l.NewReader(regionFirst, regionCount, false)
 	for index := regionFirst; reader.Next(l.transaction.Txn); index++ {
 		editRange(index, reader.GetElement(), collect)
-		if commitPart != nil && regionBytes > partialCommitBytes && len(region) > maxPointReads {
+		if commitPart != nil && (regionBytes > partialCommitBytes && len(region) > maxPointReads || regionBytes > MaxEffectBytes/2) {
 			return l.rebuild(commitPart, editRange)
 		}
 		if regionBytes > MaxEffectBytes {

@@ -10,7 +10,7 @@ type PartialCommitFunc func() error
 
 // MultiEntryWrite writes the members of a large value under a version that no key record
 // names yet, in log entries of bounded size. A cleanup record lets Sweep drop
-// the members if the multi-entry write never ends; the host runs no Sweep during a multi-entry write.
+// the members if the multi-entry write never ends; the host does not run that cleanup during one.
 //
 // The transaction must have no visible effects before the last CommitPartIfNeeded.
 type MultiEntryWrite struct {

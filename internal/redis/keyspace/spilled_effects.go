@@ -2,6 +2,8 @@ package keyspace
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"math"
 
 	"github.com/slotkv/slotkv/internal/storage"
@@ -18,6 +20,9 @@ import (
 // minSpilledBytes is the size from which an entry delays other writes for longer than it is worth to
 // replicate the effects twice.
 const minSpilledBytes = storage.MinSpilledBytes
+
+// ErrMissingPart interrupts ApplySpilledPart on a damaged store.
+var ErrMissingPart = errors.New("a part of a committed transaction is missing")
 
 // The spill record holds the version of the parts, and the indexes of the next one and of the end.
 var spillKey = []byte{spillPrefix}
@@ -92,7 +97,10 @@ func (t *Transaction) ApplySpilledPart() (isApplied bool) {
 	}
 	partKey := t.encodeIndexedMemberKey(record.Version, record.NextIndex)
 	// The limit keeps the part out of the record cache.
-	part, _ := t.Txn.GetPrefix(partKey, math.MaxInt32)
+	part, exists := t.Txn.GetPrefix(partKey, math.MaxInt32)
+	if !exists {
+		t.Txn.Interrupt(fmt.Errorf("%w: index %d of %d in slot %d", ErrMissingPart, record.NextIndex, record.EndIndex, t.Txn.GetSlot()))
+	}
 	for operation := range storage.Effects(part).IterateOperations() {
 		switch operation.Kind {
 		case storage.OperationPut:

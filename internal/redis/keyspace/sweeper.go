@@ -28,8 +28,8 @@ type Sweeper struct {
 }
 
 // StepFunc runs step as one transaction on the swept slot, after locking the tag of key unless that
-// is nil, and reports whether it took effect. It must fail while the slot has a multi-entry write.
-// It may run step more than once.
+// is nil, and reports whether it took effect. It may run step more than once. It must fail if step
+// conflicts with a running multi-entry write, which every step that locks the whole slot does.
 type StepFunc func(key []byte, step func()) (isCommitted bool)
 
 // NewSweeper returns a sweeper whose steps use t.
@@ -97,28 +97,36 @@ func (s *Sweeper) findWork() {
 }
 
 func (s *Sweeper) runCleanups() (isDone bool) {
-	budget := s.maxKeys
+	budget, isDone := s.maxKeys, len(s.cleanups) < s.maxKeys
 	for _, version := range s.cleanups {
-		if !s.runStep(nil, func() { isDone = s.transaction.runCleanup(version, budget) }) || !isDone {
+		isVersionDone := false
+		if !s.runStep(nil, func() { isVersionDone = s.transaction.runCleanup(version, budget) }) {
+			isDone = false
+			continue
+		} else if !isVersionDone {
 			return false
 		}
 		budget /= 2
 	}
-	return len(s.cleanups) < s.maxKeys
+	return isDone
 }
 
 // deleteDueEntries lowers s.nextMillis to the first entry that remains.
 func (s *Sweeper) deleteDueEntries() {
 	for entries := s.dueEntries; len(entries) > 0; {
 		var removedCount, expiredCount int
-		isCommitted := s.ExpiredCount < s.maxKeys && s.runStep(entries[0][expiryKeyHeaderLength:], func() {
-			removedCount, expiredCount = s.transaction.sweepEntriesOfTag(entries, s.maxKeys-s.ExpiredCount)
-		})
-		if isCommitted {
-			s.ExpiredCount += expiredCount
+		runEntries := func(entries [][]byte) (isCommitted bool) {
+			return s.runStep(entries[0][expiryKeyHeaderLength:], func() {
+				removedCount, expiredCount = s.transaction.sweepEntriesOfTag(entries, s.maxKeys-s.ExpiredCount)
+			})
 		}
-		if !isCommitted || removedCount == 0 {
-			s.nextMillis = getSweepTime(entries[0])
+		// A key that a multi-entry write has locked must not keep the others.
+		if s.ExpiredCount < s.maxKeys && !runEntries(entries) && !runEntries(entries[:1]) {
+			s.nextMillis, entries = chooseEarlier(s.nextMillis, getSweepTime(entries[0])), entries[1:]
+			continue
+		}
+		if s.ExpiredCount += expiredCount; removedCount == 0 {
+			s.nextMillis = chooseEarlier(s.nextMillis, getSweepTime(entries[0]))
 			return
 		}
 		entries = entries[removedCount:]

@@ -46,6 +46,8 @@ type Transaction struct {
 	NowMillis int64
 	// ClusterVersion selects the stored formats that the transaction may create.
 	ClusterVersion clusterversion.Version
+	// IsDiskFull makes a deletion work in place, where a rewrite of the remaining elements would be faster.
+	IsDiskFull bool
 	// Meter, if set, is charged for the memory of the request. It is also that of Txn.
 	Meter *membudget.Meter
 
@@ -56,6 +58,8 @@ type Transaction struct {
 	ReadyKeys [][]byte
 	// RewrittenKeys lists the user keys whose stored form has changed although their value has not.
 	RewrittenKeys [][]byte
+	// IsCleanup reports a change of members whose key is unknown, and may be any of the locked tags.
+	IsCleanup bool
 	// IsSlotFlushed reports that every key of the slot was deleted.
 	IsSlotFlushed bool
 	// SweepAtMillis is the earliest time at which the transaction's writes need
@@ -79,7 +83,7 @@ type LookupCounts struct{ Total, Missed, Expired int32 }
 func (t *Transaction) Reset() {
 	t.ModifiedKeys, t.ReadyKeys, t.expiredKeys = t.ModifiedKeys[:0], t.ReadyKeys[:0], t.expiredKeys[:0]
 	t.IsSlotFlushed, t.SweepAtMillis, t.changes, t.Lookups = false, 0, counterChanges{}, LookupCounts{}
-	t.keyArena, t.RewrittenKeys = t.keyArena[:0], nil
+	t.keyArena, t.RewrittenKeys, t.IsCleanup = t.keyArena[:0], nil, false
 	if cap(t.keyArena)+cap(t.keyBuffer) > maxRetainedBufferBytes {
 		t.keyArena, t.keyBuffer, t.ModifiedKeys, t.ReadyKeys, t.expiredKeys = nil, nil, nil, nil, nil
 	}

@@ -171,7 +171,7 @@ func (s *SortedSet) RemoveRange(span ranktree.Span) {
 	case span.Len() == s.Count:
 	case s.IsPacked():
 		s.replacePacked(s.editPacked().RemoveRange(span))
-	case span.Len() > maxEagerRemovals:
+	case span.Len() > maxEagerRemovals || s.hasLargeMembers(span):
 		s.openTree().DetachRange(span)
 		s.transaction.scheduleGarbageCollection(s.Key, s.Version, s.valueType)
 	default:
@@ -180,6 +180,19 @@ func (s *SortedSet) RemoveRange(span ranktree.Span) {
 	}
 	s.Count -= span.Len()
 	s.isRecordDirty = true
+}
+
+// hasLargeMembers reports whether the names in span might not fit one log entry beside the changed pages.
+func (s *SortedSet) hasLargeMembers(span ranktree.Span) bool {
+	const maxEagerBytes = MaxEffectBytes / 8
+	byteCount := 0
+	if span.Len() > 1 {
+		s.Scan(span, false, func(entry ranktree.Entry) bool {
+			byteCount += len(entry.Member)
+			return byteCount <= maxEagerBytes
+		})
+	}
+	return byteCount > maxEagerBytes
 }
 
 func (s *SortedSet) removeEach(span ranktree.Span) {
