@@ -7,6 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/slotkv/slotkv/internal/base/fsutil"
 )
 
 const groupAndOtherPermissions = 0o077
@@ -19,7 +23,7 @@ var formerlyReadableNames = []string{storeDirectory, damagedStoreDirectory, stag
 // its user only. An existing directory keeps its mode, because it may be a shared one or a mount point.
 func createPrivateDirectory(directory string) error {
 	syscall.Umask(groupAndOtherPermissions)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := fsutil.CreateDirectory(vfs.Default, directory, 0o700); err != nil {
 		return err
 	}
 	for _, name := range formerlyReadableNames {
