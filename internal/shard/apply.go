@@ -53,6 +53,7 @@ func (m stateMachine) applyEffects(index uint64, effects storage.Effects) error 
 		return fmt.Errorf("entry at index %d: %w", index, err)
 	}
 	m.store.Apply(effects)
+	m.scriptUses.observeEffects(effects)
 	m.ownership.ObserveEffects(index, effects)
 	return nil
 }

@@ -96,7 +96,7 @@ func (x *execution) Yield() {
 
 // GetRunDuration implements command.Host. The disk counts, because the tag is locked meanwhile.
 func (x *execution) GetRunDuration() time.Duration {
-	return x.cpuShare.clock.read() + x.txn.GetDiskWait()
+	return x.cpuShare.clock.read() + x.txn.GetCappedDiskWait()
 }
 
 // releaseProcessor precedes every wait for a lock or a commit.

@@ -167,7 +167,7 @@ func (f *followerRead) LookupScript(sha string) ([]byte, bool) {
 	}
 	body, isFound := f.shard.store.Get(storage.ScriptSlot, encodeEvictableKey(sha))
 	// The script may be between its two keys, in an entry that is being applied.
-	f.needsLeader = f.needsLeader || !isFound
+	f.needsLeader = f.needsLeader || !isFound || f.shard.scriptUses.shouldReport(sha)
 	return body, isFound
 }
 
@@ -206,7 +206,7 @@ func (f *followerRead) IsAborted() bool { return f.txn.IsAborted() || f.shard.Ge
 
 // GetRunDuration implements command.Host.
 func (f *followerRead) GetRunDuration() time.Duration {
-	return f.cpuShare.clock.read() + f.txn.GetDiskWait()
+	return f.cpuShare.clock.read() + f.txn.GetCappedDiskWait()
 }
 
 // Yield implements command.Host.

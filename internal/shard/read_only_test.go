@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/script"
 )
 
 // runAsFollower runs line on a follower whose clock is ahead by clockOffset, and then calls finish in the same request.
@@ -92,4 +94,23 @@ func TestMultiEntryWriteEndsWhenTheDiskBecomesFull(t *testing.T) {
 	}
 	require.ErrorIs(t, execute(c, request).Err, errDiskFull)
 	requireReply(t, s, "EXISTS {t}copy", ":0\r\n")
+}
+
+func TestScriptInUseOnAFollowerIsNotEvicted(t *testing.T) {
+	s := startSingleReplica(t)
+	requireReply(t, s, "EVAL return'busy' 1 key", "$4\r\nbusy\r\n")
+	line := fmt.Sprintf("EVALSHA_RO %s 1 key", script.ComputeDigest([]byte("return'busy'")))
+	const batchCount, batchLength = 60, 10
+	forwardedCount := 0
+	for batch := range batchCount {
+		for index := range batchLength {
+			submitCommand(t, s, time.Now(), fmt.Sprintf("EVAL return{%d,%d} 1 key", batch, index))
+		}
+		requireReply(t, s, "EXISTS key", ":0\r\n")
+		if runAsFollower(t, s, 0, line, func(*command.Context) {}).needsLeader {
+			requireReply(t, s, line, "$4\r\nbusy\r\n")
+			forwardedCount++
+		}
+	}
+	require.Less(t, forwardedCount, batchCount/2)
 }

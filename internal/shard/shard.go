@@ -75,6 +75,7 @@ type Shard struct {
 
 	// followerReadLock is shared by the reads that run on a follower. Close takes it for good.
 	followerReadLock sync.RWMutex
+	scriptUses       scriptUseTracker
 
 	requestLatencies RequestLatencies
 	stopForwarding   transport.Registration

@@ -87,7 +87,7 @@ func (t *Txn) LoadGroupIfDue(groupHash uint64, getRange func() (lower, upper []b
 		// The estimate is of compressed data.
 		store.loadRange(t.slot, lower, upper, 2*maxBytes)
 	}
-	t.diskWait += time.Since(start)
+	t.addDiskWait(time.Since(start))
 }
 
 // rangeLoad is the result of loadRange.

@@ -39,6 +39,7 @@ type Txn struct {
 	stepCount         int
 	memory            txnMemory
 	diskWait          time.Duration
+	cappedDiskWait    time.Duration
 	hasCachedLastRead bool // the last Get has read a value from the disk into the cache
 	isUnwinding       bool
 	isAborted         bool
@@ -75,7 +76,7 @@ func (t *Txn) GetPrefix(key []byte, byteCount int) ([]byte, bool) {
 			t.admitDiskRead(key)
 			start := time.Now()
 			value, result = t.applied.readDisk(key, hash, byteCount == math.MaxInt, revision)
-			t.diskWait += time.Since(start)
+			t.addDiskWait(time.Since(start))
 			t.hasCachedLastRead = result == keyPresent && byteCount == math.MaxInt
 		}
 	}
@@ -247,6 +248,6 @@ func (t *Txn) End() {
 		t.overwritten.reset()
 	}
 	t.refundMemory()
-	t.isolation, t.hasRefusedWrite = isolation{}, false
+	t.isolation, t.hasRefusedWrite, t.cappedDiskWait = isolation{}, false, 0
 	t.overlay, t.stepCount, t.isAborted, t.deferredKey, t.diskWait = nil, 0, false, nil, 0
 }

@@ -9,6 +9,9 @@ import (
 // stepsPerProgressReport reads or writes of cached keys take 100 to 300 µs.
 const stepsPerProgressReport = 1024
 
+// maxCountedDiskWait is the longest read of a working disk. The excess is a stall of the process or the machine.
+const maxCountedDiskWait = 50 * time.Millisecond
+
 // ErrAborted is returned by Txn.Run for a Txn that must start again.
 var ErrAborted = errors.New("the transaction was aborted")
 
@@ -81,6 +84,14 @@ func (t *Txn) GetValidityID() uint32 { return t.invalidationCount + 1 }
 
 // GetDiskWait returns the time that the lookups of t have spent below the record cache.
 func (t *Txn) GetDiskWait() time.Duration { return t.diskWait }
+
+// GetCappedDiskWait is GetDiskWait with at most maxCountedDiskWait for each read.
+func (t *Txn) GetCappedDiskWait() time.Duration { return t.cappedDiskWait }
+
+func (t *Txn) addDiskWait(wait time.Duration) {
+	t.diskWait += wait
+	t.cappedDiskWait += min(wait, maxCountedDiskWait)
+}
 
 // GetDeferredKey returns the key whose disk read aborted t, or nil. The caller may keep it.
 func (t *Txn) GetDeferredKey() []byte { return t.deferredKey }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -46,4 +47,12 @@ func TestRunDoesNotHideAnotherPanic(t *testing.T) {
 	overlay.Begin(&txn, 0)
 	overlay.Invalidate(0)
 	require.PanicsWithValue(t, "defect", func() { _ = txn.Run(func() error { panic("defect") }) })
+}
+
+func TestStallDuringADiskReadIsCapped(t *testing.T) {
+	var txn Txn
+	txn.addDiskWait(time.Millisecond)
+	txn.addDiskWait(time.Minute)
+	require.Equal(t, time.Minute+time.Millisecond, txn.GetDiskWait())
+	require.Equal(t, maxCountedDiskWait+time.Millisecond, txn.GetCappedDiskWait())
 }

@@ -24,7 +24,9 @@ func (in *interpreter) defineBaseLibrary(stock *lua.LTable) library {
 			compiler.PowerFunctionName:  makeArithmeticMetamethod("__pow"),
 			compiler.LengthFunctionName: measureLength,
 			"collectgarbage":            func(state *lua.LState) int { return returnValues(state, lua.LNumber(0)) },
-			"error":                     raiseScriptError,
+			"error":                     in.raiseScriptError,
+			"assert":                    in.assertArgument,
+			"select":                    selectArguments,
 			"loadstring":                in.loadString,
 			"pairs":                     func(state *lua.LState) int { return returnValues(state, next, state.CheckTable(1), lua.LNil) },
 			"unpack":                    unpackSequence,
@@ -38,21 +40,52 @@ func (in *interpreter) defineBaseLibrary(stock *lua.LTable) library {
 		},
 		constants: map[string]lua.LValue{"next": next},
 	}
-	for _, name := range []string{"_VERSION", "assert", "getmetatable", "ipairs", "rawequal", "select", "type"} {
+	for _, name := range []string{"_VERSION", "getmetatable", "ipairs", "rawequal", "type"} {
 		base.constants[name] = stock.RawGetString(name)
 	}
 	return base
 }
 
-func raiseScriptError(state *lua.LState) int {
-	value, level := state.Get(1), checkOptionalInteger(state, 2, 1)
+func (in *interpreter) raiseScriptError(state *lua.LState) int {
+	in.raiseAtLevel(state, state.Get(1), checkOptionalInteger(state, 2, 1))
+	return 0
+}
+
+// raiseAtLevel prefixes a string or number with the position of the caller at level, unless that is 0.
+func (in *interpreter) raiseAtLevel(state *lua.LState, value lua.LValue, level int) {
 	if message, isText := convertToString(value); isText && level > 0 {
 		if position := state.Where(level); position != "" && !strings.HasPrefix(position, "[G]") {
-			value = lua.LString(position + " " + message)
+			in.reserveBytes(state, len(message))
+			message = position + " " + message
 		}
+		value = lua.LString(message)
 	}
 	state.Error(value, 0)
-	return 0
+}
+
+func (in *interpreter) assertArgument(state *lua.LState) int {
+	if lua.LVIsFalse(state.CheckAny(1)) {
+		message := "assertion failed!"
+		if state.Get(2) != lua.LNil {
+			message = checkString(state, 2)
+		}
+		in.raiseAtLevel(state, lua.LString(message), 1)
+	}
+	return state.GetTop()
+}
+
+func selectArguments(state *lua.LState) int {
+	if text, isString := state.Get(1).(lua.LString); isString && strings.HasPrefix(string(text), "#") {
+		return returnValues(state, lua.LNumber(state.GetTop()-1))
+	}
+	index := checkInteger(state, 1)
+	if index < 0 {
+		index += state.GetTop()
+	}
+	if index < 1 {
+		state.ArgError(1, "index out of range")
+	}
+	return max(state.GetTop()-index, 0)
 }
 
 func (in *interpreter) loadString(state *lua.LState) int {
@@ -120,7 +153,13 @@ func (in *interpreter) callWithHandler(state *lua.LState) int {
 	if failure == nil {
 		return resultCount
 	}
-	return returnValues(state, lua.LFalse, callFunction(state, handler, failure))
+	state.SetTop(0)
+	returnValues(state, handler, failure)
+	if _, failure = in.callOnThread(state, 1); failure != nil {
+		return returnValues(state, lua.LFalse, lua.LString("error in error handling"))
+	}
+	const firstResultIndex = 4 // after the handler, its argument and true
+	return returnValues(state, lua.LFalse, state.Get(firstResultIndex))
 }
 
 func (in *interpreter) getRawField(state *lua.LState) int {
@@ -129,6 +168,9 @@ func (in *interpreter) getRawField(state *lua.LState) int {
 
 func (in *interpreter) findNextPair(state *lua.LState) int {
 	table, key := in.checkReadableTable(state, 1), state.Get(2)
+	if key != lua.LNil && !mayHaveHeldKey(table, key) {
+		state.RaiseError("invalid key to 'next'")
+	}
 	// LTable.Next skips a key of the hash part if table.remove has shortened the array below key.
 	arrayLength := len(readTableArray(table))
 	if index, isNumber := key.(lua.LNumber); isNumber && index > lua.LNumber(arrayLength) && index <= maxSequenceLength && index == lua.LNumber(int(index)) {
@@ -141,6 +183,15 @@ func (in *interpreter) findNextPair(state *lua.LState) int {
 		return returnValues(state, lua.LNil)
 	}
 	return returnValues(state, key, value)
+}
+
+// mayHaveHeldKey is also true for a key that has been removed during a traversal.
+func mayHaveHeldKey(table *lua.LTable, key lua.LValue) bool {
+	if index, isNumber := key.(lua.LNumber); isNumber && index >= 1 && index <= lua.LNumber(cap(readTableArray(table))) && index == lua.LNumber(int(index)) {
+		return true
+	}
+	_, isIndexed := readTableKeyIndexes(table)[key]
+	return isIndexed
 }
 
 func unpackSequence(state *lua.LState) int {

@@ -83,7 +83,7 @@ var interpreterPool = sync.Pool{New: func() any { return newInterpreter() }}
 
 func newInterpreter() *interpreter {
 	in := &interpreter{readOnly: map[*lua.LTable]*lua.LTable{}}
-	in.limiter = limiter{Context: context.Background(), measureHeap: in.measureHeap}
+	in.limiter = limiter{Context: context.Background(), measureHeap: in.measureHeap, requestCheck: func() { in.isCheckDue.Store(true) }}
 	in.state = lua.NewState(lua.Options{
 		CallStackSize: maxCallDepth, RegistrySize: 128, RegistryGrowStep: 2048, RegistryMaxSize: maxRegisterCount, SkipOpenLibs: true,
 	})

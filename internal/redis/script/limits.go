@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	lua "github.com/yuin/gopher-lua"
@@ -28,6 +30,8 @@ const (
 	// stepsPerCheck is the number of VM instructions, or steps of a library loop,
 	// between two readings of the clock.
 	stepsPerCheck = 256
+	// maxCheckInterval also forces a check, because one instruction on a long string can take milliseconds.
+	maxCheckInterval = 5 * time.Millisecond
 	// checksPerYield is about 250 µs of instructions.
 	checksPerYield = 32
 	// maxBytesPerStep overestimates what a step allocates without reserveBytes.
@@ -87,6 +91,12 @@ type limiter struct {
 	// unmeasuredBytes have been reserved since the last measurement, and chargedBytes is the highest charge.
 	unmeasuredBytes, chargedBytes int
 	violation                     error
+
+	// checkTimer runs requestCheck, which sets isCheckDue, after maxCheckInterval.
+	checkTimer     *time.Timer
+	requestCheck   func()
+	isCheckDue     atomic.Bool
+	isThreadLocked bool
 }
 
 func (l *limiter) start(limits Limits, meter *membudget.Meter, scheduler Scheduler) {
@@ -97,18 +107,33 @@ func (l *limiter) start(limits Limits, meter *membudget.Meter, scheduler Schedul
 	}
 	l.limits, l.meter, l.outerPendingBytes = limits, meter, 0
 	l.remainingSteps, l.reservedBytes, l.allocationMark, l.violation = stepsPerCheck, 0, 0, nil
+	l.checkTimer = time.AfterFunc(maxCheckInterval, l.requestCheck)
+}
+
+// handleCheckTimer makes the current check sample the allocations and yield.
+func (l *limiter) handleCheckTimer() {
+	l.isCheckDue.Store(false)
+	l.checkTimer.Reset(maxCheckInterval)
+	l.reservedBytes, l.checkCount = l.limits.MemoryBytes, checksPerYield
+	if !l.isThreadLocked {
+		// The Scheduler measures the CPU time of a thread, and Go moves a long-running goroutine between threads.
+		runtime.LockOSThread()
+		l.isThreadLocked = true
+	}
 }
 
 // Done returns a closed channel once a limit is violated, and nil until then.
 func (l *limiter) Done() <-chan struct{} {
-	if l.remainingSteps--; l.remainingSteps > 0 {
+	if l.remainingSteps--; l.isCheckDue.Load() {
+		l.handleCheckTimer()
+	} else if l.remainingSteps > 0 {
 		return nil
 	}
 	l.checkCount += 1 - l.remainingSteps/stepsPerCheck
 	l.remainingSteps = stepsPerCheck
 	if l.checkCount >= checksPerYield && l.scheduler != nil {
 		l.checkCount = 0
-		l.scheduler.Yield()
+		l.yieldProcessor()
 	}
 	if l.checkClock(); l.violation == nil {
 		l.accountBytes(stepsPerCheck*maxBytesPerStep, 0)
@@ -118,6 +143,15 @@ func (l *limiter) Done() <-chan struct{} {
 	}
 	l.remainingSteps = 0
 	return closedChannel
+}
+
+// yieldProcessor unlocks the thread meanwhile, because thousands of scripts may wait.
+func (l *limiter) yieldProcessor() {
+	if l.isThreadLocked {
+		runtime.UnlockOSThread()
+		defer runtime.LockOSThread()
+	}
+	l.scheduler.Yield()
 }
 
 // Err returns the violated limit, if any.
@@ -184,10 +218,10 @@ func (l *limiter) accountBytes(estimatedBytes, pendingBytes int) {
 	}
 	l.reservedBytes = 0
 	l.checkClock()
-	sample := [1]metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	sample := [...]metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(sample[:])
-	allocatedBytes := sample[0].Value.Uint64()
-	if l.allocationMark == 0 {
+	allocatedBytes := sample[0].Value.Uint64() + sample[1].Value.Uint64()
+	if l.allocationMark == 0 || l.allocationMark > allocatedBytes {
 		l.allocationMark = allocatedBytes
 	}
 	if int(allocatedBytes-l.allocationMark)+pendingBytes < l.computeUnmeasuredBytes() {
@@ -219,5 +253,9 @@ func (l *limiter) chargeMemory(additionalBytes int) {
 }
 
 func (l *limiter) finish() {
+	if l.checkTimer.Stop(); l.isThreadLocked {
+		runtime.UnlockOSThread()
+		l.isThreadLocked = false
+	}
 	l.heapBytes, l.unmeasuredBytes, l.chargedBytes, l.scheduler, l.meter = 0, 0, 0, nil, nil
 }

@@ -93,19 +93,35 @@ func (in *interpreter) reserveIndex(state *lua.LState, table *lua.LTable, key lu
 	number, isNumber := key.(lua.LNumber)
 	if isNumber && table != nil && number >= 1 && number <= maxSequenceLength && number == lua.LNumber(int(number)) {
 		in.recordStore(table, int(number))
+		in.checkLastGap(state, table, int(number))
 	}
 	if !isNumber || !(number > maxUnguardedIndex && number <= maxSequenceLength+1) {
 		return
 	}
-	if table != nil && number == maxSequenceLength && table.RawGet(number+1) != lua.LNil {
-		// The length operator does not continue into the hash part.
-		checkSequenceLength(state, maxSequenceLength+1)
-	}
 	if table != nil && table.RawGetInt(int(number)-1) != lua.LNil {
-		checkSequenceLength(state, int(number))
+		if number > maxSequenceLength {
+			checkSequenceLength(state, getLength(table)+1)
+		}
 	} else if number <= maxSequenceLength {
 		in.reserveBytes(state, int(number)*valueBytes)
 	}
+}
+
+// checkLastGap refuses a store at index that would join the array part to the hash part, into which
+// the length operator does not continue.
+func (in *interpreter) checkLastGap(state *lua.LState, table *lua.LTable, index int) {
+	if max(len(readTableArray(table)), index) < maxSequenceLength || table.RawGet(lua.LNumber(maxSequenceLength+1)) == lua.LNil {
+		return
+	}
+	for distance := 1; distance < max(index, maxSequenceLength+1-index); distance++ {
+		in.addSteps(1)
+		for _, neighbor := range [...]int{index - distance, index + distance} {
+			if neighbor >= 1 && neighbor <= maxSequenceLength && table.RawGetInt(neighbor) == lua.LNil {
+				return
+			}
+		}
+	}
+	checkSequenceLength(state, maxSequenceLength+1)
 }
 
 func checkSequenceLength(state *lua.LState, length int) {

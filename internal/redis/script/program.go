@@ -115,7 +115,7 @@ func compileChunk(source []byte, name string) (compiler.Chunk, error) {
 	if len(source) > MaxBodyBytes {
 		return compiler.Chunk{}, fmt.Errorf("source of %d bytes exceeds the limit of %d", len(source), MaxBodyBytes)
 	}
-	statements, err := parse.Parse(bytes.NewReader(source), name)
+	statements, err := parse.Parse(bytes.NewReader(disambiguateComments(source)), name)
 	if err != nil {
 		return compiler.Chunk{}, errors.New(strings.Join(strings.Fields(fmt.Sprintf("%.512s", err)), " "))
 	}

@@ -26,8 +26,8 @@ func (in *interpreter) defineRedisLibrary() library {
 		functions: map[string]lua.LGFunction{
 			"call":         func(state *lua.LState) int { return in.callCommand(state, true) },
 			"pcall":        func(state *lua.LState) int { return in.callCommand(state, false) },
-			"error_reply":  buildErrorReply,
-			"status_reply": buildStatusReply,
+			"error_reply":  in.buildErrorReply,
+			"status_reply": in.buildStatusReply,
 			"sha1hex":      in.computeSHA1,
 			"setresp":      in.selectProtocol,
 			// Effects are always replicated, and a script must not write to the node's log.
@@ -99,9 +99,10 @@ func (in *interpreter) collectCommandArgs(state *lua.LState) error {
 	return nil
 }
 
-func buildErrorReply(state *lua.LState) int {
+func (in *interpreter) buildErrorReply(state *lua.LState) int {
 	message := "ERR wrong number or type of arguments"
 	if text, isString := state.Get(1).(lua.LString); isString && state.GetTop() == 1 {
+		in.reserveBytes(state, len(text))
 		// The first word of a longer message is its error code.
 		if message = strings.TrimPrefix(string(text), "-"); !strings.Contains(message, " ") {
 			message = "ERR " + message
@@ -110,10 +111,10 @@ func buildErrorReply(state *lua.LState) int {
 	return returnValues(state, newSingleFieldTable(state, errorField, lua.LString(strings.Trim(message, "\r\n"))))
 }
 
-func buildStatusReply(state *lua.LState) int {
+func (in *interpreter) buildStatusReply(state *lua.LState) int {
 	if state.Get(1).Type() != lua.LTString || state.GetTop() != 1 {
 		state.SetTop(0)
-		return buildErrorReply(state)
+		return in.buildErrorReply(state)
 	}
 	return returnValues(state, newSingleFieldTable(state, "ok", state.Get(1)))
 }

@@ -43,7 +43,7 @@ func (in *interpreter) installSandbox() {
 	state.G.Global, state.Env = environment, environment
 
 	stringMetatable := newSingleFieldTable(state, "__index", in.readOnly[in.globals.RawGetString("string").(*lua.LTable)])
-	stringMetatable.RawSetString("__metatable", lua.LFalse)
+	stringMetatable.RawSetString("__metatable", in.makeReadOnly(newSingleFieldTable(state, "__index", in.globals.RawGetString("string"))))
 	for event := range stringArithmetic {
 		stringMetatable.RawSetString(event, state.NewFunction(makeArithmeticMetamethod(event)))
 	}

@@ -294,9 +294,9 @@ func (d formatDirective) appendArgument(dst []byte, state *lua.LState, index int
 	case 'd', 'i':
 		return d.appendNumeric(dst, 'd', truncateToInteger(checkNumber(state, index)))
 	case 'u':
-		return d.appendNumeric(dst, 'd', uint64(truncateToInteger(checkNumber(state, index))))
+		return d.appendNumeric(dst, 'd', truncateToUnsigned(checkNumber(state, index)))
 	case 'o', 'x', 'X':
-		return d.appendNumeric(dst, d.verb, uint64(truncateToInteger(checkNumber(state, index))))
+		return d.appendNumeric(dst, d.verb, truncateToUnsigned(checkNumber(state, index)))
 	case 'e', 'E', 'f', 'g', 'G':
 		number := checkNumber(state, index)
 		if math.IsNaN(number) || math.IsInf(number, 0) {

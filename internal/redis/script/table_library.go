@@ -1,9 +1,6 @@
 package script
 
 import (
-	"sort"
-	"strings"
-
 	lua "github.com/yuin/gopher-lua"
 )
 
@@ -86,31 +83,4 @@ func (in *interpreter) findMaxIndex(state *lua.LState) int {
 		}
 	})
 	return returnValues(state, largest)
-}
-
-func (in *interpreter) sortTable(state *lua.LState) int {
-	table, comparator := in.checkWritableTable(state, 1), state.OptFunction(2, nil)
-	// The comparator may change the table, so a copy is sorted.
-	in.reserveBytes(state, valueBytes*getLength(table))
-	elements := make([]lua.LValue, getLength(table))
-	for index := range elements {
-		elements[index] = table.RawGetInt(index + 1)
-	}
-	isLess := func(left, right lua.LValue) bool {
-		in.countStep(state)
-		if comparator != nil {
-			return lua.LVAsBool(callFunction(state, comparator, left, right))
-		}
-		leftText, isLeftString := left.(lua.LString)
-		if rightText, isRightString := right.(lua.LString); isLeftString && isRightString {
-			return strings.Compare(string(leftText), string(rightText)) < 0
-		}
-		return state.LessThan(left, right)
-	}
-
-	sort.Slice(elements, func(left, right int) bool { return isLess(elements[left], elements[right]) })
-	for index, element := range elements {
-		table.RawSetInt(index+1, element)
-	}
-	return 0
 }
