@@ -102,7 +102,7 @@ func newImportAbandonCommand() *cobra.Command {
 		Long:  "Delete the keys of every slot that a live import has fenced, and make those slots serve commands. Other slots are not changed.",
 	}
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		slots, err := importer.Abandon(cmd.Context(), client, importer.Options{})
+		slots, err := importer.Abandon(cmd.Context(), client)
 		if err != nil {
 			return err
 		}

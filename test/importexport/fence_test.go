@@ -3,6 +3,7 @@ package importexport
 import (
 	"context"
 	"fmt"
+	"math"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -124,7 +125,7 @@ func TestImportIsAbandonedOrReleasedWithoutItsDirectory(t *testing.T) {
 	live := startImport(t, cluster, source.address)
 	live.waitForKey("session")
 	live.kill()
-	require.NoError(t, live.runImportSlot("begin", slot.MakeKey(7, "slotkv-import:9"), 1, "shared").Err())
+	require.NoError(t, live.loadFenced("begin", slot.MakeKey(7, "slotkv-import:9"), 1, "shared"))
 	cluster.RunCLI("import", "release", "--accept-data-loss")
 	require.Contains(t, live.finish().Stderr, "have been released")
 	require.EqualValues(t, expireAtMillis, live.destination.PExpireTime(ctx, "session").Val().Milliseconds())
@@ -141,7 +142,15 @@ func TestImportWithoutFencesResumes(t *testing.T) {
 	live.waitForKey("session")
 	live.kill()
 	// Version 0.2.0 leaves the same keys without fences, and a plan without their fields.
-	_, err := backup.RunStep(t.Context(), cluster.Admin, api.ImportStepRelease, 1, backup.Options{})
+	marker, err := live.readFenced("get", slot.MakeKey(0, "slotkv-import")).Text()
+	require.NoError(t, err)
+	_, err = backup.RunStep(t.Context(), cluster.Admin, api.ImportStepRelease, uint64(live.readImportID("session"))|math.MaxUint32, backup.Options{})
+	require.NoError(t, err)
+	pipeline := live.destination.Pipeline()
+	for id := range slot.ID(slot.Count) {
+		pipeline.Set(t.Context(), slot.MakeKey(id, "slotkv-import"), marker, 0)
+	}
+	_, err = pipeline.Exec(t.Context())
 	require.NoError(t, err)
 	planPath := filepath.Join(live.getDirectory(), "import.json")
 	var plan map[string]any

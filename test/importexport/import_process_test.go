@@ -88,6 +88,18 @@ func (l *liveImport) runImportSlot(args ...any) *redis.Cmd {
 	return command
 }
 
+// readImportID returns the ID of the fence of key's slot.
+func (l *liveImport) readImportID(key string) int64 {
+	fence, err := l.runImportSlot("fence", key).Slice()
+	require.NoError(l.t, err)
+	return fence[0].(int64)
+}
+
+// loadFenced runs a subcommand of IMPORTSLOT on a marker, as the importer does.
+func (l *liveImport) loadFenced(subcommand, marker string, args ...any) error {
+	return l.runImportSlot(append([]any{"load", marker, l.readImportID(marker), "importslot", subcommand, marker}, args...)...).Err()
+}
+
 func (l *liveImport) readFenced(name string, args ...any) *redis.Cmd {
 	return l.runImportSlot(append([]any{"read", args[0], name}, args...)...)
 }

@@ -38,13 +38,13 @@ func (l *liveImport) waitForWrites(source redis.UniversalClient) {
 	}
 }
 
-// writeFenced changes the destination without the importer's knowledge, as an import of files would.
+// writeFenced changes the destination without the importer's knowledge.
 func (l *liveImport) writeFenced(line string) {
 	args := toArguments(line)
 	marker := slot.MakeKey(slot.HashKey([]byte(strings.Fields(line)[1])), "test-marker")
-	require.NoError(l.t, l.runImportSlot("begin", marker, 1, "shared").Err())
-	require.NoError(l.t, l.runImportSlot(append([]any{"apply", marker, 1, 0, 1, len(args)}, args...)...).Err(), line)
-	require.NoError(l.t, l.runImportSlot("write", marker, "del", marker).Err())
+	require.NoError(l.t, l.loadFenced("begin", marker, 1, "shared"))
+	require.NoError(l.t, l.loadFenced("apply", marker, append([]any{1, 0, 1, len(args)}, args...)...), line)
+	require.NoError(l.t, l.runImportSlot("write", marker, l.readImportID(marker), "del", marker).Err())
 }
 
 // trafficLines are commands whose repetition or loss changes the result. # is the number of a player.
@@ -183,6 +183,8 @@ func TestWritesThatTheSourceLostAreRemoved(t *testing.T) {
 	replica.run(t, "set", "beyond-the-lost-offsets", strings.Repeat("x", 10_000))
 	primary.kill()
 	live.waitForWrites(replica.Client)
+	require.Contains(t, live.finish().Stderr, "remove it from --source")
+	live.args[slices.Index(live.args, "--source")+1] = replica.address
 	live.requireFinish()
 	requireSameContents(t, readContents(t, replica.Client), live.destination)
 }

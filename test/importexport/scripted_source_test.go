@@ -80,11 +80,14 @@ func (s *scriptedSource) runLocked(access func()) {
 
 func (s *scriptedSource) stop() {
 	_ = s.listener.Close()
-	s.runLocked(func() {
-		for _, connection := range s.connections {
-			_ = connection.Close()
-		}
-	})
+	s.runLocked(s.closeConnections)
+}
+
+// closeConnections needs the mutex.
+func (s *scriptedSource) closeConnections() {
+	for _, connection := range s.connections {
+		_ = connection.Close()
+	}
 }
 
 // setKey stores and replicates a string. An expireAtMillis of 0 means no expiry.

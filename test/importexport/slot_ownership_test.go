@@ -57,3 +57,19 @@ func TestImportFailsWhileKeysMayBeOnAnUnfollowedPrimary(t *testing.T) {
 	clustertest.RequireSuccess(t, args...)
 	require.Equal(t, "paid", cluster.NewClient().Get(t.Context(), "{b}order").Val())
 }
+
+func TestImportWaitsForTheSourceNodesToAgree(t *testing.T) {
+	source, checkCount := startScriptedSource(t), 0
+	source.runLocked(func() {
+		source.clusterNodes = "owner " + source.address + "@1 myself,master - 0 0 1 connected"
+		source.onCommand = func(args []string) {
+			if args[len(args)-1] != "NODES" {
+				return
+			} else if checkCount++; checkCount == 2 {
+				source.clusterNodes += " 0-16383"
+			}
+		}
+	})
+	source.setKey("balance", "100", 0)
+	startImport(t, clustertest.Start(t, clustertest.Options{}), source.address).waitForKey("balance")
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -54,7 +55,7 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 		return api.RestoreResponse{}, err
 	} else if request.RestoreID == 0 {
 		return api.RestoreResponse{Refusal: errNoRestoreID.Error()}, nil
-	} else if request.Step == api.ImportStepFence && !s.shard.HasClusterVersion(clusterversion.Release030) {
+	} else if request.Step == api.ImportStepFence && !s.shard.HasClusterVersion(clusterversion.Release040) {
 		return api.RestoreResponse{Refusal: "a live import requires that every replica of the shard is upgraded"}, nil
 	} else if request.Step == api.RestoreStepFence && !s.shard.HasClusterVersion(clusterversion.Release030) {
 		return api.RestoreResponse{Refusal: errUpgradeIncomplete.Error()}, nil
@@ -81,11 +82,13 @@ func (s *Service) serveRestoreStep(_ context.Context, request api.RestoreStepReq
 		case api.RestoreStepRelease:
 			return c.ReleaseRestore(request.RestoreID)
 		case api.ImportStepFence:
-			return c.FenceForImport(request.RestoreID, request.ReplacesKeys)
+			return c.FenceForImport(keyspace.ImportID(request.RestoreID), request.ReplacesKeys)
 		case api.ImportStepRelease:
-			c.ReleaseImport()
+			s.leases.revokeLease(c.Txn.GetSlot()) // FLUSHALL may delete the record that stops a delayed fence.
+			return c.ReleaseImport(keyspace.ImportID(request.RestoreID))
 		case api.ImportStepAbandon:
-			c.AbandonImport()
+			s.leases.revokeLease(c.Txn.GetSlot())
+			return c.AbandonImport(keyspace.ImportID(request.RestoreID))
 		default:
 			return fmt.Errorf("unknown restore step %q", request.Step)
 		}
@@ -172,9 +175,6 @@ func inspectSlot(c *command.Context, restoreID uint64, inspection *api.RestoreIn
 	}
 	if c.IsImporting() {
 		inspection.Importing.Add(id)
-	}
-	if c.WasFencedBy(restoreID) {
-		inspection.Matching.Add(id)
 	}
 	if c.HasLoadedBackup(restoreID) {
 		inspection.Loaded.Add(id)

@@ -81,7 +81,6 @@ func (r *restorer) runStep(ctx context.Context, step api.RestoreStep) (inspectio
 		inspection.Fenced = inspection.Fenced.Union(response.Inspection.Fenced.Intersect(response.Committed))
 		inspection.Loaded = inspection.Loaded.Union(response.Inspection.Loaded.Intersect(response.Committed))
 		inspection.Importing = inspection.Importing.Union(response.Inspection.Importing.Intersect(response.Committed))
-		inspection.Matching = inspection.Matching.Union(response.Inspection.Matching.Intersect(response.Committed))
 		for id, slots := range response.Inspection.SlotsByRestoreID {
 			if slots = slots.Intersect(response.Committed); !slots.IsEmpty() {
 				inspection.SlotsByRestoreID[id] = slots.Union(inspection.SlotsByRestoreID[id])

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -145,16 +144,15 @@ func (e *exporter) exportPage(ctx context.Context, overlay *storage.Overlay, id 
 	defer txn.End()
 	var counters keyspace.SlotCounters
 	counters.Load(keyspace.ReadCounters(&txn))
-	// At time 0 nothing has expired, so the transaction has no effects.
+	// At time 0 nothing has expired, so the transaction has no effects. The clock of the server that loads the file decides what has expired.
 	c := command.Context{Transaction: keyspace.Transaction{Txn: &txn, Counters: &counters}}
 	var keys [][]byte
 	nextPosition, _ = c.ScanKeys(position, keyspace.PositionLimit, scanPageKeyCount, func(key []byte, _ keyspace.Type) {
 		keys = append(keys, bytes.Clone(key))
 	})
-	nowMillis := time.Now().UnixMilli()
 	for _, key := range keys {
 		record := c.Lookup(key)
-		if record.ExpireAtMillis != 0 && record.ExpireAtMillis < nowMillis {
+		if !record.Exists() || keyspace.IsTemporaryImportKey(id, key) {
 			continue
 		}
 		kind, elementCount := c.DescribeValue(&record)

@@ -1,12 +1,16 @@
 package exporter
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command/commandtest"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/rdb"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/storage/storagetest"
 )
@@ -34,4 +38,31 @@ func TestSpilledTransactionIsAppliedBeforeTheExport(t *testing.T) {
 	for index := range keyCount {
 		require.EqualValues(t, 10_000, source.Lookup(fmt.Append(nil, index)).Count)
 	}
+}
+
+// exportEntries returns the keys that an export has in the slot of key.
+func exportEntries(t *testing.T, store *storage.Store, key string) (entries []rdb.Entry) {
+	var file bytes.Buffer
+	e := &exporter{writer: rdb.NewFileWriter(&file, rdb.Portable)}
+	require.Zero(t, e.exportPage(t.Context(), store.NewOverlay(), slot.HashKey([]byte(key)), 0))
+	require.NoError(t, e.writer.Finish())
+	require.NoError(t, rdb.ReadFile(&file, rdb.FileVisitor{VisitKey: func(entry rdb.Entry, value *rdb.Decoder) error {
+		entries = append(entries, entry)
+		return value.VisitElements(func(rdb.Element) error { return nil })
+	}}))
+	return entries
+}
+
+func TestExportIgnoresTheLocalClock(t *testing.T) {
+	executor := commandtest.NewExecutor(t) // Its clock is years behind the local one.
+	executor.Require("set session token px 1000", "OK")
+	require.Equal(t, []rdb.Entry{{Key: []byte("session"), ExpireAtMillis: commandtest.StartMillis + 1000}}, exportEntries(t, executor.Store, "session"))
+}
+
+func TestExportOmitsTheTemporaryKeysOfAnImport(t *testing.T) {
+	executor, userKey := commandtest.NewExecutor(t), slot.MakeKey(0, "slotkv-imported")
+	for _, key := range []string{userKey, slot.MakeKey(0, "slotkv-import:1:ab:0"), slot.MakeKey(0, "slotkv-import:1:ab:0:staging")} {
+		executor.Require("set "+key+" 1", "OK")
+	}
+	require.Equal(t, []rdb.Entry{{Key: []byte(userKey)}}, exportEntries(t, executor.Store, userKey))
 }

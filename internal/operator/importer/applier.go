@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,11 +48,15 @@ type applier struct {
 	router *bulkRouter
 	// markerName is the name of each slot's marker key without its hash tag.
 	markerName string
-	generation int64
+	// generation is that of all markers, unless openSlots has set generationsBySlot.
+	generation        int64
+	generationsBySlot map[slot.ID]int64
 	// position is that of the last unit. The caller may advance it.
 	position int64
 	// onSkipped, if set, makes the applier continue after a unit that the destination rejects.
 	onSkipped func(key []byte, rejection error)
+	// beforeRound, if set, runs when all units but those of the next round are applied.
+	beforeRound func(context.Context) error
 
 	lastPositions [slot.Count]int64
 	openBatches   map[slot.ID]*batch
@@ -67,11 +72,38 @@ func newApplier(router *bulkRouter, markerName string, generation int64) *applie
 	return &applier{router: router, markerName: markerName, generation: generation, openBatches: map[slot.ID]*batch{}, open: new(round), previous: new(round)}
 }
 
-// beginSlots creates the markers. mode is SHARED or FENCED.
+// openSlots creates the markers of an import of files, or finds those of an earlier run. It reports whether any has applied a unit.
+func (a *applier) openSlots(ctx context.Context, slots slot.Set) (hasProgress bool, err error) {
+	var requests []request
+	for id := range slots.All() {
+		requests = append(requests, newRequest(id, "IMPORTSLOT", "OPEN", slot.MakeKey(id, a.markerName)))
+	}
+	replies, err := a.router.doAll(ctx, requests)
+	if err != nil {
+		return false, explainUnknownSubcommand(err)
+	}
+	a.generationsBySlot = make(map[slot.ID]int64, len(replies))
+	for index, reply := range replies {
+		a.generationsBySlot[requests[index].slot], hasProgress = reply.Elements[0].Integer, hasProgress || reply.Elements[1].Integer > 0
+	}
+	return hasProgress, nil
+}
+
+// closeSlots deletes the markers that openSlots has found.
+func (a *applier) closeSlots(ctx context.Context) error {
+	var requests []request
+	for id, generation := range a.generationsBySlot {
+		requests = append(requests, newRequest(id, "IMPORTSLOT", "CLOSE", slot.MakeKey(id, a.markerName), formatInt(generation)))
+	}
+	_, err := a.router.doAll(ctx, requests)
+	return err
+}
+
+// beginSlots creates the markers of a live import. mode is SHARED or FENCED.
 func (a *applier) beginSlots(ctx context.Context, slots slot.Set, mode string) error {
 	var requests []request
 	for id := range slots.All() {
-		requests = append(requests, newRequest(id, "IMPORTSLOT", "BEGIN", slot.MakeKey(id, a.markerName), formatInt(a.generation), mode))
+		requests = append(requests, newKeyRequest("IMPORTSLOT BEGIN", []byte(slot.MakeKey(id, a.markerName)), formatInt(a.generation), mode))
 	}
 	for len(requests) > 0 {
 		replies, err := a.router.doAll(ctx, requests)
@@ -145,6 +177,11 @@ func (a *applier) startRound(ctx context.Context) error {
 	if err := a.waitForRound(); err != nil {
 		return err
 	}
+	if a.beforeRound != nil {
+		if err := a.beforeRound(ctx); err != nil {
+			return err
+		}
+	}
 	sent, result := a.open, make(chan error, 1)
 	a.open, a.previous, a.roundResult = a.previous, sent, result
 	a.open.batches = nil
@@ -202,10 +239,11 @@ func (b *batch) splitIntoUnits() (singles []*batch) {
 }
 
 func (a *applier) encodeBatch(r *round, batch *batch) request {
-	header := []string{"IMPORTSLOT", "APPLY", slot.MakeKey(batch.slot, a.markerName), formatInt(a.generation), formatInt(batch.previousPosition)}
+	marker := slot.MakeKey(batch.slot, a.markerName)
+	header := []string{"IMPORTSLOT", "APPLY", marker, formatInt(cmp.Or(a.generationsBySlot[batch.slot], a.generation)), formatInt(batch.previousPosition)}
 	if batch.rejection != nil {
 		absentKey := slot.MakeKey(batch.slot, a.markerName+":skipped")
-		return newRequest(batch.slot, append(header, formatInt(batch.units[0].position), "2", "DEL", absentKey)...)
+		return newKeyRequest("IMPORTSLOT APPLY", []byte(marker), append(header[3:], formatInt(batch.units[0].position), "2", "DEL", absentKey)...)
 	}
 	argumentCount := len(header)
 	for _, unit := range batch.units {
@@ -219,5 +257,5 @@ func (a *applier) encodeBatch(r *round, batch *batch) request {
 	for _, unit := range batch.units {
 		w.WriteRaw(r.units.Bytes()[unit.start:unit.end])
 	}
-	return request{slot: batch.slot, encoded: w.Bytes()[start:]}
+	return request{slot: batch.slot, encoded: w.Bytes()[start:], wrapper: "LOAD", key: []byte(marker)}
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -32,6 +31,8 @@ const (
 type comparer struct {
 	source, destination *bulkRouter
 	reporter            *reporter
+	// releasedSlots are not compared, because clients may have written to them.
+	releasedSlots slot.Set
 
 	mutex           sync.Mutex
 	differenceCount int
@@ -64,14 +65,8 @@ func (c *comparer) askBothSides(ctx context.Context, requests []request) (pair r
 	if err = errors.Join(err, group.Wait()); err != nil {
 		return pair, err
 	}
-	replies, err := c.source.doAll(ctx, []request{newRequest(requests[0].slot, "TIME")})
-	if err != nil || len(replies[0].Elements) != 2 {
-		return pair, errors.Join(errors.New("TIME failed on the source"), err)
-	}
-	seconds, secondsErr := strconv.ParseInt(string(replies[0].Elements[0].Bytes), 10, 64)
-	micros, microsErr := strconv.ParseInt(string(replies[0].Elements[1].Bytes), 10, 64)
-	pair.nowMillis = seconds*1000 + micros/1000
-	return pair, errors.Join(secondsErr, microsErr)
+	pair.nowMillis, err = c.source.readLatestTime(ctx, requests[0].slot)
+	return pair, err
 }
 
 func (c *comparer) compareShard(ctx context.Context, primary string, slots slot.Set, onProgress func(fraction float64)) error {
@@ -79,13 +74,14 @@ func (c *comparer) compareShard(ctx context.Context, primary string, slots slot.
 	group.SetLimit(concurrentPageCount)
 	scanErr := c.scanSource(groupContext, primary, func(keys [][]byte, fraction float64) {
 		onProgress(fraction)
+		keys = slices.DeleteFunc(keys, func(key []byte) bool { return c.releasedSlots.Contains(slot.HashKey(key)) })
 		c.reporter.addKeys(int64(len(keys)))
 		group.Go(func() error { return c.compareKeys(groupContext, keys) })
 	})
 	if err := errors.Join(group.Wait(), scanErr); err != nil {
 		return err
 	}
-	return visitDestinationKeys(ctx, c.destination, slots, func(keys []destinationKey) error {
+	return visitDestinationKeys(ctx, c.destination, slots.Subtract(c.releasedSlots), func(keys []destinationKey) error {
 		requests := make([]request, len(keys))
 		for index, key := range keys {
 			requests[index] = newKeyRequest("EXISTS", key.name)

@@ -1,20 +1,24 @@
 package importer
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/rdb"
 )
 
 const (
 	// formatVersion covers the state files of a live import, and the positions that any input yields.
 	formatVersion = 1
 	// markerPrefix starts the names of all temporary keys, after their hash tag.
-	markerPrefix       = "slotkv-import"
+	markerPrefix       = keyspace.ImportMarkerName
 	maxConcurrentFiles = 16
 )
 
@@ -36,45 +40,140 @@ func ImportFiles(ctx context.Context, client *admin.Client, paths []string, repl
 		defer file.Close()
 		files = append(files, file)
 	}
-	for _, step := range []func(context.Context, *snapshotFile) error{
-		func(ctx context.Context, file *snapshotFile) error { return file.check(ctx, false) },
-		func(ctx context.Context, file *snapshotFile) error {
-			return loadFileOnce(ctx, router, file, replacesKeys)
-		},
-		func(ctx context.Context, file *snapshotFile) error {
-			reporter.addKeys(file.keyCount)
-			return file.deleteMarkers(ctx, router, getFileMarkerName(file))
-		},
-	} {
-		if err := runConcurrently(ctx, files, maxConcurrentFiles, step); err != nil {
-			return Summary{}, err
-		} else if err := reporter.checkSkipped(); err != nil {
-			return Summary{}, err
-		}
+	err = runConcurrently(ctx, files, maxConcurrentFiles, func(ctx context.Context, file *snapshotFile) error { return file.check(ctx, false) })
+	if err != nil {
+		return Summary{}, err
+	} else if err := reporter.checkSkipped(); err != nil {
+		return Summary{}, err
+	} else if err := loadFilesOnce(ctx, router, files, replacesKeys); err != nil {
+		return Summary{}, err
 	}
-	deletion := []string{"DEL"}
 	for _, file := range files {
-		deletion = append(deletion, getLoadedKey(file))
+		reporter.addKeys(file.keyCount)
 	}
-	_, err = router.doAll(ctx, []request{newRequest(0, deletion...)})
-	return reporter.getSummary(), err
+	return reporter.getSummary(), nil
 }
 
-func getFileMarkerName(file *snapshotFile) string {
-	return fmt.Sprintf("%s:%d:%016x", markerPrefix, formatVersion, file.digest)
+func getFileMarkerName(digest uint64) string {
+	return fmt.Sprintf("%s:%d:%016x", markerPrefix, formatVersion, digest)
 }
 
-// getLoadedKey names the key that shows a file to be loaded while its markers are being deleted. One command deletes those of all files.
-func getLoadedKey(file *snapshotFile) string { return slot.MakeKey(0, getFileMarkerName(file)) }
-
-func loadFileOnce(ctx context.Context, router *bulkRouter, file *snapshotFile, replacesKeys bool) error {
-	if replies, err := router.doAll(ctx, []request{newRequest(0, "EXISTS", getLoadedKey(file))}); err != nil || replies[0].Integer != 0 {
-		return err
-	} else if err := file.load(ctx, router, getFileMarkerName(file), 1, valueLoader{replacesKeys: replacesKeys}); err != nil {
+// loadFilesOnce keeps a completion marker in slot 0 while it deletes the markers of the sections. A run that finds it
+// loads nothing, because a slot without its marker would apply every unit again.
+func loadFilesOnce(ctx context.Context, router *bulkRouter, files []*snapshotFile, replacesKeys bool) error {
+	var digestSum uint64
+	for _, file := range files {
+		digestSum += file.digest
+	}
+	completion := newApplier(router, getFileMarkerName(digestSum), 0)
+	wasLoaded, err := completion.openSlots(ctx, slot.NewRangeSet(0, 0))
+	if err == nil && !wasLoaded {
+		err = loadFiles(ctx, completion, files, replacesKeys)
+	}
+	if err != nil {
 		return err
 	}
-	_, err := router.doAll(ctx, []request{newRequest(0, "SET", getLoadedKey(file), "loaded")})
-	return err
+	var missingKeyCount atomic.Int64
+	err = runConcurrently(ctx, files, maxConcurrentFiles, func(ctx context.Context, file *snapshotFile) error {
+		if err := file.closeSections(ctx, router); err != nil || !wasLoaded {
+			return err
+		}
+		return file.reportMissingKeys(ctx, router, &missingKeyCount)
+	})
+	if err != nil {
+		return err
+	} else if err := completion.closeSlots(ctx); err != nil {
+		return fmt.Errorf("the files were loaded, and repeating the command may load them again; delete the key %s instead: %w", slot.MakeKey(0, completion.markerName), err)
+	} else if count := missingKeyCount.Load(); count > 0 {
+		return fmt.Errorf("an earlier run loaded the files, but %d of their keys have been deleted since; that import has ended, and another run loads all keys again", count)
+	}
+	return nil
+}
+
+// loadFiles advances the marker of completion once every file is loaded.
+func loadFiles(ctx context.Context, completion *applier, files []*snapshotFile, replacesKeys bool) error {
+	err := runConcurrently(ctx, files, maxConcurrentFiles, func(ctx context.Context, file *snapshotFile) error {
+		return file.load(ctx, completion.router, valueLoader{replacesKeys: replacesKeys}, func(ctx context.Context, s *section) (*applier, error) {
+			return file.openSection(ctx, completion.router, s)
+		})
+	})
+	if err == nil {
+		_, err = completion.openSlots(ctx, slot.NewRangeSet(0, 0)) // The unused marker may have expired.
+	}
+	absentKey := []byte(slot.MakeKey(0, completion.markerName+":absent"))
+	if err != nil {
+		return err
+	} else if err := completion.addUnit(ctx, absentKey, makeCommand("DEL", absentKey)); err != nil {
+		return err
+	}
+	return completion.flush(ctx)
+}
+
+func (f *snapshotFile) openSection(ctx context.Context, router *bulkRouter, s *section) (*applier, error) {
+	applier := newApplier(router, s.getMarkerName(getFileMarkerName(f.digest)), 0)
+	_, err := applier.openSlots(ctx, s.slots)
+	return applier, err
+}
+
+func (f *snapshotFile) closeSections(ctx context.Context, router *bulkRouter) error {
+	return runConcurrently(ctx, f.sections, connectionsPerNode, func(ctx context.Context, s *section) error {
+		if err := router.loadPermits.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer router.loadPermits.Release(1)
+		applier, err := f.openSection(ctx, router, s)
+		if err != nil {
+			return err
+		}
+		return applier.closeSlots(ctx)
+	})
+}
+
+// reportMissingKeys reports and counts the file's keys that the destination lacks, unless they have expired by its clock.
+func (f *snapshotFile) reportMissingKeys(ctx context.Context, router *bulkRouter, missingKeyCount *atomic.Int64) error {
+	var page []rdb.Entry
+	checkPage := func() error {
+		requests := make([]request, len(page))
+		for index, entry := range page {
+			requests[index] = newKeyRequest("EXISTS", entry.Key)
+		}
+		replies, err := router.doAll(ctx, requests)
+		if err != nil {
+			return err
+		}
+		nowMillis, err := router.readLatestTime(ctx, router.shardSlots...)
+		if err != nil {
+			return err
+		}
+		for index, entry := range page {
+			if replies[index].Integer == 0 && (entry.ExpireAtMillis == 0 || entry.ExpireAtMillis > nowMillis) {
+				missingKeyCount.Add(1)
+				f.reporter.reportFinding(Finding{Key: string(entry.Key), Reason: "deleted after its import"})
+			}
+		}
+		page = page[:0]
+		return nil
+	}
+	loader := valueLoader{reporter: f.reporter}
+	err := f.read(ctx, "verifying", f.newReader(), new(atomic.Int64), rdb.FileVisitor{
+		VisitKey: func(entry rdb.Entry, value *rdb.Decoder) error {
+			// A hash is also absent if all of its fields have expired.
+			if isLoaded, err := loader.loadValue(entry, value); err != nil || !isLoaded || value.Kind == rdb.ExpiringHash {
+				return err
+			}
+			entry.Key = bytes.Clone(entry.Key)
+			if page = append(page, entry); len(page) < pageKeyCount {
+				return nil
+			}
+			return checkPage()
+		},
+		VisitScript:      func([]byte) error { return nil },
+		VisitUnsupported: func([]byte, string) error { return nil },
+	})
+	if err != nil {
+		return err
+	}
+	return checkPage()
 }
 
 func runConcurrently[Item any](ctx context.Context, items []Item, limit int, process func(context.Context, Item) error) error {

@@ -17,17 +17,51 @@ import (
 // slotsPerRound bounds the pages of keys that are held at once.
 const slotsPerRound = 64
 
-// compareAtZeroLag fails if the sides differ, or if the source has accepted a write meanwhile.
-func (l *liveImport) compareAtZeroLag(ctx context.Context) error {
+var errPartlyReleased = errors.New("an interrupted command has opened some slots to clients; " +
+	"'slotkv import release' without --dir opens the others as they are, and a complete copy needs FLUSHALL on every shard and a new import")
+
+// prepareRelease compares both sides and restores the expiry times. It fails if the source accepts a write before its end.
+func (l *liveImport) prepareRelease(ctx context.Context, scripts *scriptCollector) error {
+	// The deletions of the backlog need no check.
+	if _, err := l.waitForZeroLag(ctx); err != nil {
+		return err
+	}
+	for _, f := range l.followers {
+		f.runLocked(func() { f.checksDeletions = true })
+	}
 	writeCount, err := l.waitForZeroLag(ctx)
 	if err != nil {
 		return err
+	} else if err := l.compareAtZeroLag(ctx, writeCount); err != nil {
+		return err
+	} else if err := scripts.reportGaps(ctx, l.followers); err != nil {
+		return err
+	} else if err := l.prepareSlots(ctx, slot.NewFullSet().Subtract(l.releasedSlots), false); err != nil {
+		return err
 	}
+	return l.requireNoWrites(ctx, writeCount)
+}
+
+// openSlots saves the checkpoints and the change to the plan that a later run needs if only some slots are released.
+func (l *liveImport) openSlots(ctx context.Context, change func(*plan)) error {
+	for _, f := range l.followers {
+		if err := f.saveState(func(*followerState) {}); err != nil {
+			return err
+		}
+	}
+	if err := l.plan.saveChange(change); err != nil {
+		return err
+	}
+	return l.releaseSlots(ctx, l.plan.ImportID, slot.NewFullSet().Subtract(l.releasedSlots))
+}
+
+// compareAtZeroLag fails if the sides differ, or if the source has accepted a write since waitForZeroLag returned writeCount.
+func (l *liveImport) compareAtZeroLag(ctx context.Context, writeCount int64) error {
 	shards, err := l.checkSourceShards(ctx)
 	if err != nil {
 		return err
 	}
-	c := &comparer{source: newBulkRouter(&l.source.Pool, shards, l.reporter.StallTimeout), destination: l.router, reporter: l.reporter}
+	c := &comparer{source: newBulkRouter(&l.source.Pool, shards, l.reporter.StallTimeout), destination: l.router, reporter: l.reporter, releasedSlots: l.releasedSlots}
 	compareErr := runConcurrently(ctx, l.followers, len(l.followers), func(ctx context.Context, f *follower) error {
 		f.setPhase("comparing", 0)
 		return c.compareShard(ctx, f.getPrimary(), f.slots, func(fraction float64) { f.setPhase("comparing", fraction) })
@@ -36,16 +70,13 @@ func (l *liveImport) compareAtZeroLag(ctx context.Context) error {
 		return cmp.Or(err, compareErr)
 	}
 	if l.Repairs && c.differenceCount > 0 && c.differenceCount <= maxRepairedKeyCount {
-		if err := c.repairKeys(ctx); err != nil {
+		if err := c.repairKeys(ctx, &l.plan); err != nil {
 			return err
 		} else if err := l.requireNoWrites(ctx, writeCount); err != nil {
 			return err
 		}
 	}
-	// MIGRATE is replicated as DEL, so both sides still match after it has moved a key to a node that is not followed.
-	if _, err := l.checkSourceShards(ctx); err != nil {
-		return err
-	} else if c.differenceCount > 0 {
+	if c.differenceCount > 0 {
 		return fmt.Errorf("the comparison found %d differences; --repair copies up to %d such keys from the source, and --restart takes new snapshots",
 			c.differenceCount, maxRepairedKeyCount)
 	}
@@ -54,20 +85,21 @@ func (l *liveImport) compareAtZeroLag(ctx context.Context) error {
 
 // checkSourceShards returns the source's shards if they are those of the plan, and hold all of its keys.
 func (l *liveImport) checkSourceShards(ctx context.Context) ([]*admin.Shard, error) {
-	shards, err := l.source.listShards(ctx)
+	shards, err := l.source.listVerifiedShards(ctx)
 	if err != nil {
 		return nil, err
-	} else if err := l.setPrimaries(shards); err != nil {
-		return nil, err
 	}
-	return shards, l.source.checkSlotOwnership(ctx, shards)
+	return shards, l.setPrimaries(shards)
 }
 
-// requireNoWrites fails if waitForZeroLag no longer returns writeCount.
+// requireNoWrites fails if waitForZeroLag no longer returns writeCount, or if a node that is not followed may have keys.
 func (l *liveImport) requireNoWrites(ctx context.Context, writeCount int64) error {
+	if _, err := l.checkSourceShards(ctx); err != nil {
+		return err
+	}
 	laterWriteCount, err := l.waitForZeroLag(ctx)
 	if err == nil && laterWriteCount != writeCount {
-		return errors.New("the source accepted writes during the comparison; pause its writes and repeat the command")
+		return errors.New("the source accepted writes during the comparison or after it; pause its writes and repeat the command")
 	}
 	return err
 }

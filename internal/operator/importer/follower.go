@@ -41,6 +41,11 @@ type follower struct {
 	router   *bulkRouter
 	reporter *reporter
 	slots    slot.Set
+	plan     *planFile
+	// releasedSlots are those of slots that an interrupted --finish has opened.
+	releasedSlots slot.Set
+	// onForeignSlot, if set, makes the follower skip a write to a slot of another shard.
+	onForeignSlot func(slot.ID)
 	// pathPrefix starts the names of the state file, the snapshot and the spool.
 	pathPrefix string
 	// link belongs to the receiver, and is nil between connections.
@@ -63,6 +68,8 @@ type follower struct {
 	linkConflict error
 	// writeCount grows with each generation, and with each write that the expiry of a key cannot explain.
 	writeCount int64
+	// checksDeletions makes writeCount include deletions, at the cost of a read of the destination for each.
+	checksDeletions bool
 }
 
 func (f *follower) getStatePath() string    { return f.pathPrefix + ".json" }
@@ -114,6 +121,8 @@ func (f *follower) run(ctx context.Context) error {
 		err := f.runGeneration(ctx)
 		if !errors.Is(err, errSnapshotNeeded) {
 			return err
+		} else if !f.releasedSlots.IsEmpty() {
+			return fmt.Errorf("slots %s: %w, but %w", f.slots, err, errPartlyReleased)
 		}
 		f.reporter.reportFinding(Finding{Reason: fmt.Sprintf("slots %s: %v", f.slots, err)})
 		if err := f.saveState(func(state *followerState) { *state = followerState{Generation: state.Generation} }); err != nil {
@@ -161,7 +170,7 @@ func (f *follower) ensureSnapshotLoaded(ctx context.Context, applier *applier) e
 }
 
 // loadSnapshot replaces keys, because a run that has already deleted a section's marker loads that slot again.
-func (f *follower) loadSnapshot(ctx context.Context, applier *applier) error {
+func (f *follower) loadSnapshot(ctx context.Context, streamApplier *applier) error {
 	file, err := openSnapshot(f.getSnapshotPath(), f.reporter, f.setPhase)
 	if err != nil {
 		return err
@@ -173,13 +182,24 @@ func (f *follower) loadSnapshot(ctx context.Context, applier *applier) error {
 		return fmt.Errorf("the shard of slots %s has keys of slots %s: %w", f.slots, foreign, errResharded)
 	} else if err := f.reporter.checkSkipped(); err != nil {
 		return err
-	} else if err := applier.beginSlots(ctx, f.slots, "FENCED"); err != nil {
+	} else if err := f.plan.advanceEpoch(); err != nil {
 		return err
-	} else if err := file.load(ctx, f.router, markerPrefix, applier.generation, valueLoader{replacesKeys: true, defersExpiry: true}); err != nil {
+	} else if err := streamApplier.beginSlots(ctx, f.slots, "FENCED"); err != nil {
 		return err
 	}
-	return file.deleteMarkers(ctx, f.router, markerPrefix)
+	err = file.load(ctx, f.router, valueLoader{replacesKeys: true, defersExpiry: true}, func(ctx context.Context, s *section) (*applier, error) {
+		sectionApplier := newApplier(f.router, s.getMarkerName(markerPrefix), streamApplier.generation)
+		return sectionApplier, sectionApplier.beginSlots(ctx, s.slots, "SHARED")
+	})
+	if err != nil {
+		return err
+	} else if err := f.plan.advanceEpoch(); err != nil {
+		return err
+	}
+	return runConcurrently(ctx, file.sections, connectionsPerNode, func(ctx context.Context, s *section) error {
+		return deleteMarkers(ctx, f.router, s.getMarkerName(markerPrefix), s.slots)
+	})
 }
 
-// makeGeneration exceeds previous, and the generations of earlier runs whose state was discarded.
+// makeGeneration differs from previous, and from the generations of earlier runs whose state was discarded.
 func makeGeneration(previous int64) int64 { return max(previous+1, time.Now().UnixMicro()) }

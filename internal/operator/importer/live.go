@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,25 +43,14 @@ type LiveOptions struct {
 	Restarts bool
 }
 
-// plan is the durable state of a live import as a whole.
-type plan struct {
-	DestinationID string     `json:"destination_id"`
-	ShardSlots    []slot.Set `json:"shard_slots"`
-	// ImportID names the fences, and IsFenced is set once every slot has one.
-	ImportID uint64 `json:"import_id"`
-	IsFenced bool   `json:"is_fenced"`
-	// IsCompared is set once both sides have matched or the comparison is waived, after which the source is not used again.
-	IsCompared         bool `json:"is_compared"`
-	IsComparisonWaived bool `json:"is_comparison_waived"`
-	IsFinished         bool `json:"is_finished"`
-}
-
 type liveImport struct {
 	LiveOptions
 	destination
-	plan      plan
-	source    *source
-	followers []*follower
+	plan planFile
+	// releasedSlots are those that an interrupted run has opened to clients.
+	releasedSlots slot.Set
+	source        *source
+	followers     []*follower
 }
 
 // ImportLive replicates a source into an empty cluster. It returns without an error only if live.Finishes is set.
@@ -69,15 +59,15 @@ func ImportLive(ctx context.Context, client *admin.Client, live LiveOptions, opt
 		return Summary{}, err
 	}
 	return runLiveImport(ctx, client, live, options, func(l *liveImport) error {
-		l.source = &source{Client: admin.NewClient(live.Sources[0], live.Sources[1:]...)}
+		l.source = &source{Client: admin.NewClient(live.Sources[0], live.Sources[1:]...), requiresAllSeeds: live.Finishes}
 		l.source.Credentials = live.Credentials
 		defer l.source.Close()
 		return l.replicate(ctx)
 	})
 }
 
-// runLiveImport calls loadData unless an earlier call has succeeded, and then releases the slots.
-func runLiveImport(ctx context.Context, client *admin.Client, live LiveOptions, options Options, loadData func(*liveImport) error) (Summary, error) {
+// runLiveImport locks the directory and calls complete, which returns nil once it has released every slot.
+func runLiveImport(ctx context.Context, client *admin.Client, live LiveOptions, options Options, complete func(*liveImport) error) (Summary, error) {
 	lock := flock.New(filepath.Join(live.Directory, "lock"))
 	if isLocked, err := lock.TryLock(); err != nil {
 		return Summary{}, err
@@ -89,15 +79,15 @@ func runLiveImport(ctx context.Context, client *admin.Client, live LiveOptions, 
 	if err != nil {
 		return Summary{}, err
 	}
-	l := &liveImport{LiveOptions: live, destination: d}
-	if err = l.loadPlan(ctx); err == nil && !l.plan.IsCompared {
-		if err = loadData(l); err == nil {
-			l.plan.IsCompared = true
-			err = l.savePlan()
-		}
+	l := &liveImport{LiveOptions: live, destination: d, plan: planFile{path: filepath.Join(live.Directory, planName), router: d.router}}
+	if err = l.loadPlan(ctx); err == nil {
+		err = complete(l)
 	}
-	if err == nil && !l.plan.IsFinished {
-		err = l.finish(ctx)
+	if err == nil {
+		err = l.plan.saveChange(func(p *plan) { p.IsFinished = true })
+	}
+	if err == nil {
+		err = os.RemoveAll(filepath.Join(l.Directory, shardDirectoryName))
 	}
 	if err != nil && ctx.Err() != nil {
 		err = errors.New("the import was interrupted and is not finished; repeating the command resumes it")
@@ -105,26 +95,12 @@ func runLiveImport(ctx context.Context, client *admin.Client, live LiveOptions, 
 	return l.reporter.getSummary(), err
 }
 
-func (l *liveImport) finish(ctx context.Context) error {
-	if err := l.ensureFenced(ctx); err != nil {
-		return err
-	} else if err := l.releaseSlots(ctx, slot.NewFullSet(), l.plan.IsComparisonWaived); err != nil {
-		return err
-	}
-	l.plan.IsFinished = true
-	return errors.Join(l.savePlan(), os.RemoveAll(filepath.Join(l.Directory, shardDirectoryName)))
-}
-
-func (l *liveImport) savePlan() error {
-	return fsutil.WriteStateFile(filepath.Join(l.Directory, planName), formatVersion, l.plan)
-}
-
 func (l *liveImport) loadPlan(ctx context.Context) error {
 	status, err := l.client.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
-	err = fsutil.ReadStateFile(filepath.Join(l.Directory, planName), formatVersion, &l.plan)
+	err = fsutil.ReadStateFile(l.plan.path, formatVersion, &l.plan.plan)
 	if l.plan.ImportID == 0 {
 		l.plan.ImportID = makeImportID()
 	}
@@ -135,8 +111,8 @@ func (l *liveImport) loadPlan(ctx context.Context) error {
 		return err
 	case l.plan.DestinationID != status.ClusterID:
 		return fmt.Errorf("%s belongs to an import into cluster %s, not %s", l.Directory, l.plan.DestinationID, status.ClusterID)
-	case l.plan.IsCompared && (!l.Finishes || l.Restarts):
-		return fmt.Errorf("the import in %s has passed its comparison and cannot follow the source again; only --finish is allowed", l.Directory)
+	case l.plan.IsFinished:
+		return fmt.Errorf("the import in %s has passed its comparison or was released, and has ended; another import needs an empty --dir", l.Directory)
 	}
 	return nil
 }
@@ -145,16 +121,14 @@ func (l *liveImport) createFollowers(ctx context.Context) error {
 	var shards []*admin.Shard
 	err := l.source.inspect(ctx)
 	if err == nil {
-		shards, err = l.source.listShards(ctx)
+		shards, err = l.source.listVerifiedShards(ctx)
 	}
 	if err != nil && l.plan.IsFenced {
 		return fmt.Errorf("%w; if the source is lost, 'slotkv import release' keeps the imported keys, and 'slotkv import abandon' deletes them", err)
 	} else if err != nil {
 		return err
 	}
-	if err := l.source.checkSlotOwnership(ctx, shards); err != nil {
-		return err
-	} else if err := l.ensureFenced(ctx); err != nil {
+	if err := l.ensureFenced(ctx); err != nil {
 		return err
 	} else if l.source.isCluster {
 		l.source.AddSeeds(shards)
@@ -164,12 +138,9 @@ func (l *liveImport) createFollowers(ctx context.Context) error {
 		if err := errors.Join(os.RemoveAll(shardDirectory), os.Mkdir(shardDirectory, 0o700), fsutil.SyncDirectory(l.Directory)); err != nil {
 			return err
 		}
-		l.plan.ShardSlots = listSlotSets(shards)
-		if err := l.savePlan(); err != nil {
+		if err := l.plan.saveChange(func(p *plan) { p.ShardSlots, p.MovedSlots = listSlotSets(shards), slot.Set{} }); err != nil {
 			return err
 		}
-	} else if !slices.Equal(l.plan.ShardSlots, listSlotSets(shards)) {
-		return errResharded
 	}
 	if err := l.loadFollowers(); err != nil {
 		return err
@@ -181,6 +152,7 @@ func (l *liveImport) loadFollowers() error {
 	for index, slots := range l.plan.ShardSlots {
 		f := &follower{
 			source: l.source, router: l.router, reporter: l.reporter, slots: slots, phase: "connecting", isSourcePaused: l.Finishes,
+			plan: &l.plan, releasedSlots: slots.Intersect(l.releasedSlots), checksDeletions: !l.releasedSlots.IsEmpty() && l.source != nil,
 			pathPrefix: filepath.Join(l.Directory, shardDirectoryName, strconv.Itoa(index)), hasReceived: make(chan struct{}, 1),
 		}
 		if err := fsutil.ReadStateFile(f.getStatePath(), formatVersion, &f.state); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -191,7 +163,7 @@ func (l *liveImport) loadFollowers() error {
 	return nil
 }
 
-// replicate returns nil once both sides have matched.
+// replicate returns nil once it has released every slot.
 func (l *liveImport) replicate(ctx context.Context) error {
 	if err := l.createFollowers(ctx); err != nil {
 		return err
@@ -200,11 +172,22 @@ func (l *liveImport) replicate(ctx context.Context) error {
 	if err := scripts.loadStatuses(); err != nil {
 		return err
 	}
+	if err := l.followUntilCompared(ctx, scripts); errors.Is(err, errResharded) {
+		return errors.Join(err, runConcurrently(ctx, l.followers, len(l.followers), func(ctx context.Context, f *follower) error { return f.recordMovedSlots(ctx) }))
+	} else if err != nil {
+		return err
+	}
+	return l.openSlots(ctx, func(p *plan) { p.IsCompared = true })
+}
+
+// followUntilCompared returns nil once the destination equals the source, its expiry times included.
+func (l *liveImport) followUntilCompared(ctx context.Context, scripts *scriptCollector) error {
 	errCompared := errors.New("both sides match")
 	group, ctx := errgroup.WithContext(ctx)
 	for _, f := range l.followers {
 		group.Go(func() error { return f.run(ctx) })
 		group.Go(func() error { return scripts.collect(ctx, f) })
+		group.Go(func() error { return repeatPeriodically(ctx, func() error { return f.recordMovedSlots(ctx) }) })
 		group.Go(func() error { return repeatPeriodically(ctx, func() error { f.reportProgress(ctx); return nil }) })
 		group.Go(func() error {
 			return repeatPeriodically(ctx, func() error { _ = f.refreshLinkConflict(ctx); return nil })
@@ -213,12 +196,7 @@ func (l *liveImport) replicate(ctx context.Context) error {
 	group.Go(func() error { return repeatPeriodically(ctx, func() error { return l.refreshPrimaries(ctx) }) })
 	if l.Finishes {
 		group.Go(func() error {
-			if err := l.compareAtZeroLag(ctx); err != nil {
-				return err
-			} else if err := scripts.reportGaps(ctx, l.followers); err != nil {
-				return err
-			}
-			return errCompared
+			return cmp.Or(l.prepareRelease(ctx, scripts), errCompared)
 		})
 	}
 	if err := group.Wait(); !errors.Is(err, errCompared) {

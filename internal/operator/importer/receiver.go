@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,10 +88,19 @@ func (f *follower) receiveStream(ctx, linkContext context.Context, spool *os.Fil
 	} else if f.link.hasSnapshot {
 		return fmt.Errorf("%s cannot continue from offset %d, so %w", f.link.address, f.getState().ReceivedOffset, errSnapshotNeeded)
 	}
-	l, buffer := f.link, make([]byte, linkBufferBytes)
 	var saved followerState
+	err := f.copyStream(ctx, spool, &saved)
+	if _, isLinkError := errors.AsType[linkError](err); !isLinkError && !errors.Is(err, ctx.Err()) {
+		return err // A sync that is repeated after a failure proves nothing.
+	}
+	// The source may be lost, and then cannot send the last bytes again.
+	return cmp.Or(f.syncSpool(spool, &saved), err)
+}
+
+func (f *follower) copyStream(ctx context.Context, spool *os.File, saved *followerState) error {
+	l, buffer := f.link, make([]byte, linkBufferBytes)
 	for receivedAt := time.Now(); ctx.Err() == nil; {
-		if err := f.syncSpool(spool, &saved); err != nil {
+		if err := f.syncSpool(spool, saved); err != nil {
 			return err
 		} else if err := l.sendHeartbeat(); err != nil {
 			return err

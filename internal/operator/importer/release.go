@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -22,22 +22,26 @@ func Release(ctx context.Context, client *admin.Client, directory string, option
 			return Summary{}, fmt.Errorf("%s is not the directory of a live import: %w", directory, err)
 		}
 		return runLiveImport(ctx, client, LiveOptions{Directory: directory, Finishes: true}, options, func(l *liveImport) error {
-			return l.applyReceivedData(ctx)
+			return l.releaseReceivedData(ctx)
 		})
 	}
 	d, err := openDestination(ctx, client, options)
 	if err != nil {
 		return Summary{}, err
 	}
-	slots, err := d.findImportingSlots(ctx)
-	if err != nil {
-		return Summary{}, err
-	}
-	d.reporter.reportFinding(Finding{Reason: "without --dir, it is unknown whether the snapshots were loaded completely"})
-	return d.reporter.getSummary(), d.releaseSlots(ctx, slots, true)
+	_, err = d.endImports(ctx, func(importID keyspace.ImportID, slots slot.Set) error {
+		d.reporter.reportFinding(Finding{Reason: "without --dir, it is unknown whether the snapshots were loaded completely"})
+		if err := d.runStep(ctx, api.ImportStepFence, importID, slots, false); err != nil {
+			return err
+		} else if err := d.prepareSlots(ctx, slots, true); err != nil {
+			return err
+		}
+		return d.releaseSlots(ctx, importID, slots)
+	})
+	return d.reporter.getSummary(), err
 }
 
-func (l *liveImport) applyReceivedData(ctx context.Context) error {
+func (l *liveImport) releaseReceivedData(ctx context.Context) error {
 	if l.plan.ShardSlots == nil {
 		return fmt.Errorf("the import in %s has received nothing; 'slotkv import abandon' removes its fences", l.Directory)
 	} else if err := l.ensureFenced(ctx); err != nil {
@@ -45,8 +49,21 @@ func (l *liveImport) applyReceivedData(ctx context.Context) error {
 	} else if err := l.loadFollowers(); err != nil {
 		return err
 	}
-	l.plan.IsComparisonWaived = true
-	return runConcurrently(ctx, l.followers, len(l.followers), func(ctx context.Context, f *follower) error { return f.applyReceivedData(ctx) })
+	err := runConcurrently(ctx, l.followers, len(l.followers), func(ctx context.Context, f *follower) error {
+		var foreignSlots slot.Set
+		f.onForeignSlot = func(id slot.ID) { foreignSlots.Add(id) }
+		err := f.applyReceivedData(ctx)
+		return errors.Join(err, l.plan.addMovedSlots(foreignSlots))
+	})
+	if err != nil {
+		return err
+	} else if moved := l.plan.MovedSlots; !moved.IsEmpty() {
+		l.reporter.reportFinding(Finding{Reason: fmt.Sprintf("slots %s were moved between the source's shards, so their keys are missing or out of date", moved)})
+	}
+	if err := l.prepareSlots(ctx, slot.NewFullSet().Subtract(l.releasedSlots), true); err != nil {
+		return err
+	}
+	return l.openSlots(ctx, func(p *plan) { p.IsComparisonWaived = true })
 }
 
 // applyReceivedData is runGeneration without a link.
@@ -71,9 +88,9 @@ func (f *follower) applyReceivedData(ctx context.Context) error {
 	return applier.flush(ctx)
 }
 
-// releaseSlots deletes the markers, restores the expiry times, and only then removes any fence. It can be repeated.
+// prepareSlots restores the expiry times. It can be repeated.
 // deletesTemporaryKeys is for an import that may have stopped in the middle of a snapshot or a value.
-func (d *destination) releaseSlots(ctx context.Context, slots slot.Set, deletesTemporaryKeys bool) error {
+func (d *destination) prepareSlots(ctx context.Context, slots slot.Set, deletesTemporaryKeys bool) error {
 	const partCount = 16
 	var parts []slot.Set
 	for first := 0; first < slot.Count; first += slot.Count / partCount {
@@ -81,10 +98,8 @@ func (d *destination) releaseSlots(ctx context.Context, slots slot.Set, deletesT
 	}
 	var doneCount atomic.Int64
 	d.reporter.reportProgress(Progress{Source: "destination", Phase: "restoring expiry times", LagBytes: -1})
-	err := runConcurrently(ctx, parts, partCount, func(ctx context.Context, slots slot.Set) error {
-		// Without its marker, a slot rejects any batch that is still in the network.
-		err := deleteMarkers(ctx, d.router, markerPrefix, slots)
-		if err == nil && deletesTemporaryKeys {
+	return runConcurrently(ctx, parts, partCount, func(ctx context.Context, slots slot.Set) (err error) {
+		if deletesTemporaryKeys {
 			err = visitDestinationKeys(ctx, d.router, slots, func(keys []destinationKey) error { return d.deleteTemporaryKeys(ctx, keys) })
 		}
 		if err == nil {
@@ -93,10 +108,10 @@ func (d *destination) releaseSlots(ctx context.Context, slots slot.Set, deletesT
 		d.reporter.reportProgress(Progress{Source: "destination", Phase: "restoring expiry times", Fraction: float64(doneCount.Add(1)) / partCount, LagBytes: -1})
 		return err
 	})
-	if err == nil {
-		err = d.runStep(ctx, api.ImportStepRelease, makeImportID(), slots, false)
-	}
-	if err != nil {
+}
+
+func (d *destination) releaseSlots(ctx context.Context, importID keyspace.ImportID, slots slot.Set) error {
+	if err := d.runStep(ctx, api.ImportStepRelease, importID, slots, false); err != nil {
 		return fmt.Errorf("%w; slots refuse commands until repeating the command succeeds", err)
 	}
 	return nil
@@ -105,7 +120,7 @@ func (d *destination) releaseSlots(ctx context.Context, slots slot.Set, deletesT
 func (d *destination) deleteTemporaryKeys(ctx context.Context, keys []destinationKey) error {
 	var deletions []request
 	for _, key := range keys {
-		if bytes.HasPrefix(key.name, []byte(slot.MakeKey(slot.HashKey(key.name), markerPrefix+":"))) {
+		if keyspace.IsTemporaryImportKey(slot.HashKey(key.name), key.name) {
 			deletions = append(deletions, newKeyRequest("DEL", key.name))
 		}
 	}

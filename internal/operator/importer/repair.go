@@ -22,7 +22,7 @@ const (
 var errValueSkipped = errors.New("the value cannot be represented")
 
 // repairKeys copies the keys that differ from the source, whose writes are paused, and compares them again.
-func (c *comparer) repairKeys(ctx context.Context) error {
+func (c *comparer) repairKeys(ctx context.Context, plan *planFile) error {
 	keys := c.differingKeys
 	slices.SortFunc(keys, func(a, b []byte) int { return int(slot.HashKey(a)) - int(slot.HashKey(b)) })
 	var slots slot.Set
@@ -44,6 +44,8 @@ func (c *comparer) repairKeys(ctx context.Context) error {
 		}
 	}
 	if err := applier.flush(ctx); err != nil {
+		return err
+	} else if err := plan.advanceEpoch(); err != nil {
 		return err
 	} else if err := deleteMarkers(ctx, c.destination, applier.markerName, slots); err != nil {
 		return err

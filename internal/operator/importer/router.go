@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -33,35 +34,35 @@ const (
 type request struct {
 	slot    slot.ID
 	encoded []byte
-	// name and key are set by newKeyRequest.
-	name string
-	key  []byte
+	// wrapper, unless empty, is the subcommand of IMPORTSLOT that runs the request on the fenced slot of key.
+	wrapper string
+	key     []byte
 }
 
 // newKeyRequest returns the command "name key args...".
 func newKeyRequest(name string, key []byte, args ...string) request {
 	r := newRequest(slot.HashKey(key), append(append(strings.Fields(name), string(key)), args...)...)
-	r.name, r.key = name, key
+	if r.wrapper, r.key = "READ", key; name == "DEL" || name == "PEXPIREAT" || name == "HPEXPIREAT" {
+		r.wrapper = "WRITE"
+	} else if strings.HasPrefix(name, "IMPORTSLOT ") {
+		r.wrapper = "LOAD"
+	}
 	return r
 }
 
-// encodeForFencedSlot wraps a request of newKeyRequest in IMPORTSLOT READ or WRITE.
-func (r *request) encodeForFencedSlot() []byte {
-	if r.name == "" {
-		return r.encoded
+// appendWrapped appends the parts of the request's encoding within its wrapper.
+func (r *request) appendWrapped(parts [][]byte, importID uint64) [][]byte {
+	prefix := []string{"IMPORTSLOT", r.wrapper, string(r.key)}
+	if r.wrapper != "READ" {
+		prefix = append(prefix, formatInt(int64(importID)))
 	}
-	subcommand := "READ"
-	if r.name == "DEL" || r.name == "PEXPIREAT" || r.name == "HPEXPIREAT" {
-		subcommand = "WRITE"
-	}
-	header, headerBytes, _ := resp.ParseToken(r.encoded) // newRequest has encoded it.
+	header, headerBytes, _ := resp.ParseToken(r.encoded) // A resp.Writer has encoded it.
 	var w resp.Writer
-	w.WriteArrayHeader(3 + header.CountChildren())
-	w.WriteBulkString("IMPORTSLOT")
-	w.WriteBulkString(subcommand)
-	w.WriteBulk(r.key)
-	w.WriteRaw(r.encoded[headerBytes:])
-	return w.Bytes()
+	w.WriteArrayHeader(len(prefix) + header.CountChildren())
+	for _, argument := range prefix {
+		w.WriteBulkString(argument)
+	}
+	return append(parts, w.Bytes(), r.encoded[headerBytes:])
 }
 
 func newRequest(id slot.ID, args ...string) request {
@@ -80,6 +81,14 @@ type rejectionError struct {
 
 func (e *rejectionError) Error() string { return e.reply }
 
+// explainUnknownSubcommand adds the remedy to the reply of a node of an earlier release.
+func explainUnknownSubcommand(err error) error {
+	if rejection, isRejected := errors.AsType[*rejectionError](err); isRejected && strings.HasPrefix(rejection.reply, "ERR unknown subcommand") {
+		return fmt.Errorf("%w; an import requires that every node of the destination is upgraded", err)
+	}
+	return err
+}
+
 // bulkRouter pipelines many requests to the owners of their slots at once. It is safe for concurrent use.
 type bulkRouter struct {
 	pool         *respclient.Pool
@@ -87,6 +96,8 @@ type bulkRouter struct {
 	addresses    []string
 	// bypassesFence is set for the destination of a live import.
 	bypassesFence bool
+	// importID is the keyspace.ImportID that each write then carries. A retry has the latest epoch.
+	importID atomic.Uint64
 	// shardSlots has one slot of each shard.
 	shardSlots []slot.ID
 	// loadPermits admits the sections that load at once, and so bounds their memory.
@@ -139,6 +150,27 @@ func (r *bulkRouter) doAll(ctx context.Context, requests []request) ([]resp.Valu
 		pending = remaining
 	}
 	return replies, nil
+}
+
+// readLatestTime returns the latest clock among the owners of ids.
+func (r *bulkRouter) readLatestTime(ctx context.Context, ids ...slot.ID) (nowMillis int64, err error) {
+	var requests []request
+	for _, id := range ids {
+		requests = append(requests, newRequest(id, "TIME"))
+	}
+	replies, err := r.doAll(ctx, requests)
+	if err != nil {
+		return 0, fmt.Errorf("TIME: %w", err)
+	}
+	for _, reply := range replies {
+		if len(reply.Elements) != 2 {
+			return 0, fmt.Errorf("the reply to TIME has %d elements, expected 2", len(reply.Elements))
+		}
+		seconds, secondsErr := strconv.ParseInt(string(reply.Elements[0].Bytes), 10, 64)
+		micros, microsErr := strconv.ParseInt(string(reply.Elements[1].Bytes), 10, 64)
+		nowMillis, err = max(nowMillis, seconds*1000+micros/1000), errors.Join(err, secondsErr, microsErr)
+	}
+	return nowMillis, err
 }
 
 // loadScript stores a script on the leader of every shard.
@@ -213,10 +245,12 @@ func (r *bulkRouter) sendRound(ctx context.Context, requests []request, pending 
 }
 
 func (r *bulkRouter) sendPipeline(ctx context.Context, address string, requests []request, indexes []int, replies []resp.Value) error {
-	parts := make([][]byte, len(indexes))
-	for partIndex, index := range indexes {
-		if parts[partIndex] = requests[index].encoded; r.bypassesFence {
-			parts[partIndex] = requests[index].encodeForFencedSlot()
+	parts := make([][]byte, 0, len(indexes))
+	for _, index := range indexes {
+		if r.bypassesFence && requests[index].wrapper != "" {
+			parts = requests[index].appendWrapped(parts, r.importID.Load())
+		} else {
+			parts = append(parts, requests[index].encoded)
 		}
 	}
 	// A paused node is abandoned early enough to try the others.

@@ -7,7 +7,9 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 )
@@ -15,6 +17,8 @@ import (
 const concurrentNodeCheckCount = 16
 
 var errOpenSlot = errors.New("complete or revert the slot migration at the source, for example with 'valkey-cli --cluster fix', and repeat the command")
+
+var errNodesDisagree = errors.New("repeat the command when the source's nodes agree")
 
 // clusterNode is a line of CLUSTER NODES.
 type clusterNode struct {
@@ -76,10 +80,28 @@ func (s *source) readClusterNodes(ctx context.Context, address string) (self clu
 	return self, slices.Delete(peers, index, index+1), nil
 }
 
+// listVerifiedShards is listShards with checkSlotOwnership. It waits for the nodes to learn of a failover.
+func (s *source) listVerifiedShards(ctx context.Context) ([]*admin.Shard, error) {
+	const agreementTimeout = 10 * time.Second
+	for deadline := time.Now().Add(agreementTimeout); ; {
+		shards, err := s.listShards(ctx)
+		if err == nil {
+			err = s.checkSlotOwnership(ctx, shards)
+		}
+		if !errors.Is(err, errNodesDisagree) || time.Now().After(deadline) {
+			return shards, err
+		} else if err := clock.Sleep(ctx, retryInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
 // checkSlotOwnership fails unless the primaries of shards hold every key of the source. CLUSTER SLOTS does not
 // prove that: it shows no migration in progress, omits a primary without slots, and may be out of date.
 func (s *source) checkSlotOwnership(ctx context.Context, shards []*admin.Shard) error {
-	if !s.isCluster {
+	if !s.isCluster && s.requiresAllSeeds {
+		return s.requireSinglePrimary(ctx, shards[0].Primary)
+	} else if !s.isCluster {
 		return nil
 	}
 	addressesByShard := make([][]string, len(shards))
@@ -88,7 +110,7 @@ func (s *source) checkSlotOwnership(ctx context.Context, shards []*admin.Shard) 
 		if err != nil {
 			return err
 		} else if self.slots != shard.Slots {
-			return fmt.Errorf("source %s claims slots %q, but CLUSTER SLOTS gives it %q; repeat the command when the source's nodes agree", shard.Primary, self.slots, shard.Slots)
+			return fmt.Errorf("source %s claims slots %q, but CLUSTER SLOTS gives it %q; %w", shard.Primary, self.slots, shard.Slots, errNodesDisagree)
 		}
 		addressesByShard[slices.Index(shards, shard)] = listUnfollowedPrimaries(peers, shards)
 		return nil
@@ -123,7 +145,7 @@ func (s *source) requireNoKeys(ctx context.Context, address string) error {
 	if err != nil || !self.hasAnyFlag("master") {
 		return err
 	} else if !self.slots.IsEmpty() {
-		return fmt.Errorf("source %s claims slots %q, but CLUSTER SLOTS gives it none; repeat the command when the source's nodes agree", address, self.slots)
+		return fmt.Errorf("source %s claims slots %q, but CLUSTER SLOTS gives it none; %w", address, self.slots, errNodesDisagree)
 	}
 	reply, err := s.call(ctx, address, "DBSIZE")
 	if err != nil {
@@ -132,4 +154,23 @@ func (s *source) requireNoKeys(ctx context.Context, address string) error {
 		return fmt.Errorf("source %s is a primary with %d keys and no slot; %w", address, reply.Integer, errOpenSlot)
 	}
 	return nil
+}
+
+// recordMovedSlots saves the slots that the primary is migrating or has lost, for Release. The stream shows only a DEL for each moved key.
+func (f *follower) recordMovedSlots(ctx context.Context) error {
+	if !f.source.isCluster {
+		return nil
+	}
+	self, _, _ := f.source.readClusterNodes(ctx, f.getPrimary()) // self is empty if the primary does not answer.
+	if !self.hasAnyFlag("master") {
+		return nil
+	}
+	moved := f.slots.Subtract(self.slots)
+	for _, openSlot := range self.openSlots {
+		var id slot.ID
+		if _, err := fmt.Sscanf(openSlot, "[%d-", &id); err == nil && id < slot.Count {
+			moved.Add(id)
+		}
+	}
+	return f.plan.addMovedSlots(moved)
 }

@@ -103,15 +103,19 @@ func (f *snapshotFile) listSlots() (slots slot.Set) {
 }
 
 // load takes the sections in random order, so that those in progress belong to different shards.
-func (f *snapshotFile) load(ctx context.Context, router *bulkRouter, markerName string, generation int64, loader valueLoader) error {
+// startSection returns an applier whose markers exist.
+func (f *snapshotFile) load(ctx context.Context, router *bulkRouter, loader valueLoader, startSection func(context.Context, *section) (*applier, error)) error {
 	var readBytes atomic.Int64
 	err := runConcurrently(ctx, rand.Perm(len(f.sections)), maxSectionCount, func(ctx context.Context, index int) error {
 		if err := router.loadPermits.Acquire(ctx, 1); err != nil {
 			return err
 		}
 		defer router.loadPermits.Release(1)
-		s := f.sections[index]
-		return f.loadSection(ctx, s, newApplier(router, s.getMarkerName(markerName), generation), loader, &readBytes)
+		applier, err := startSection(ctx, f.sections[index])
+		if err != nil {
+			return err
+		}
+		return f.loadSection(ctx, f.sections[index], applier, loader, &readBytes)
 	})
 	if info, statErr := f.Stat(); statErr == nil && (info.Size() != f.info.Size() || !info.ModTime().Equal(f.info.ModTime())) {
 		return fmt.Errorf("%s was modified after its check, so the imported keys may be wrong", f.Name())
@@ -120,9 +124,6 @@ func (f *snapshotFile) load(ctx context.Context, router *bulkRouter, markerName 
 }
 
 func (f *snapshotFile) loadSection(ctx context.Context, s *section, applier *applier, loader valueLoader, readBytes *atomic.Int64) error {
-	if err := applier.beginSlots(ctx, s.slots, "SHARED"); err != nil {
-		return err
-	}
 	loader.reporter, loader.markerName = f.reporter, applier.markerName
 	loader.addUnit = func(key []byte, commands ...[][]byte) error { return applier.addUnit(ctx, key, commands...) }
 	err := f.read(ctx, "loading", rdb.OpenSection(f.newReader(), s.start, s.end), readBytes, rdb.FileVisitor{
@@ -137,12 +138,6 @@ func (f *snapshotFile) loadSection(ctx context.Context, s *section, applier *app
 		return err
 	}
 	return applier.flush(ctx)
-}
-
-func (f *snapshotFile) deleteMarkers(ctx context.Context, router *bulkRouter, markerName string) error {
-	return runConcurrently(ctx, f.sections, connectionsPerNode, func(ctx context.Context, s *section) error {
-		return deleteMarkers(ctx, router, s.getMarkerName(markerName), s.slots)
-	})
 }
 
 // read adds the bytes of source to readBytes, which counts toward the progress of phase.

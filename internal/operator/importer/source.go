@@ -22,6 +22,8 @@ var errResharded = errors.New("the source has moved slots between shards; repeat
 type source struct {
 	*admin.Client
 	isCluster bool
+	// requiresAllSeeds is set for --finish. A standalone node that does not answer may have been promoted.
+	requiresAllSeeds bool
 }
 
 func (s *source) call(ctx context.Context, address string, args ...any) (resp.Value, error) {
@@ -86,6 +88,16 @@ func (s *source) findStandalonePrimary(ctx context.Context) ([]*admin.Shard, err
 		return nil, errors.Join(fmt.Errorf("%d of the standalone sources %v are primaries, expected 1", len(primaries), s.ListSeeds()), failure)
 	}
 	return []*admin.Shard{{Primary: primaries[0], Slots: slot.NewFullSet()}}, nil
+}
+
+// requireSinglePrimary fails unless every standalone source but primary answers as a replica.
+func (s *source) requireSinglePrimary(ctx context.Context, primary string) error {
+	for _, address := range s.ListSeeds() {
+		if info, err := s.readInfo(ctx, address, "replication"); address != primary && info["role"] != "slave" {
+			return errors.Join(fmt.Errorf("source %s does not answer as a replica, and may have replaced the primary %s; if it has not, remove it from --source", address, primary), err)
+		}
+	}
+	return nil
 }
 
 func listSlotSets(shards []*admin.Shard) (sets []slot.Set) {

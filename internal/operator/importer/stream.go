@@ -27,8 +27,14 @@ const maxCheckpointBytes = 4 << 20
 // applySpool applies the stream from the last checkpoint on, until an error, or until its end if f.hasReceived is closed.
 func (f *follower) applySpool(ctx context.Context, applier *applier, spool *os.File) error {
 	state := f.getState()
-	t := &translator{slots: f.slots, reporter: f.reporter, database: state.Database}
-	t.addUnit = func(key []byte, commands ...[][]byte) error { return applier.addUnit(ctx, key, commands...) }
+	t := &translator{slots: f.slots, reporter: f.reporter, database: state.Database, onForeignSlot: f.onForeignSlot}
+	t.addUnit = func(key []byte, commands ...[][]byte) error {
+		if f.releasedSlots.Contains(slot.HashKey(key)) {
+			return nil // countWrites fails unless the unit is an expiry, which the slot does by itself.
+		}
+		return applier.addUnit(ctx, key, commands...)
+	}
+	applier.beforeRound = func(ctx context.Context) error { return f.countWrites(ctx, t) }
 	if f.reporter.SkipsUnsupported {
 		// After a skipped command the sides differ, so the destination may reject any later one. --repair copies such keys.
 		applier.onSkipped = func(key []byte, rejection error) {
@@ -73,13 +79,13 @@ func (f *follower) applySpool(ctx context.Context, applier *applier, spool *os.F
 				state.AppliedOffset, state.Database = parsedOffset, t.database
 			}
 		}
-		if err := applier.flush(ctx); err != nil {
+		if err := applier.flush(ctx); errors.Is(err, errPartlyReleased) {
+			return err
+		} else if err != nil {
 			return fmt.Errorf("%w; if repeating the command fails too, --skip-unsupported continues after a rejected command, and --restart takes a new snapshot", err)
 		}
 		// The receiver saves the checkpoint. An older one only repeats units that the slots then ignore.
-		f.runLocked(func() {
-			f.state.AppliedOffset, f.state.Database, f.writeCount, t.writeCount = state.AppliedOffset, state.Database, f.writeCount+t.writeCount, 0
-		})
+		f.runLocked(func() { f.state.AppliedOffset, f.state.Database = state.AppliedOffset, state.Database })
 	}
 }
 
@@ -88,9 +94,13 @@ type translator struct {
 	slots    slot.Set
 	reporter *reporter
 	addUnit  func(key []byte, commands ...[][]byte) error
+	// onForeignSlot, if set, receives the slot of each write outside slots, which is then skipped.
+	onForeignSlot func(slot.ID)
 
-	database        int64
+	database int64
+	// writeCount excludes deletions, which may be expirations. The caller resets both.
 	writeCount      int64
+	deletions       []deletion
 	isInTransaction bool
 	// pending holds the commands of the open transaction or current command, by slot in the order of first use.
 	pending       []slotCommands
@@ -141,7 +151,10 @@ func (t *translator) addPendingUnits() error {
 
 func (t *translator) queueCommands(key []byte, commands ...[][]byte) error {
 	id := slot.HashKey(key)
-	if !t.slots.Contains(id) {
+	if !t.slots.Contains(id) && t.onForeignSlot != nil {
+		t.onForeignSlot(id)
+		return nil
+	} else if !t.slots.Contains(id) {
 		return fmt.Errorf("the shard of slots %s has written key %.200q of slot %d: %w", t.slots, key, id, errResharded)
 	}
 	index, isKnown := t.indexesBySlot[id]
@@ -169,7 +182,14 @@ func (t *translator) skipCommand(reason string, keys ...[]byte) error {
 }
 
 func (t *translator) translateWrite(name string, args [][]byte) error {
-	if name != "del" && name != "unlink" && name != "hdel" {
+	switch {
+	case name == "del" || name == "unlink":
+		for _, key := range args[1:] {
+			t.addDeletion(deletion{key: key})
+		}
+	case name == "hdel" && len(args) > 2:
+		t.addDeletion(deletion{key: args[1], fields: args[2:]})
+	default:
 		t.writeCount++
 	}
 	firstKey := args[min(1, len(args)-1)]

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
 
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -16,22 +19,31 @@ func init() {
 	markerKey := KeySpec{First: 2, Last: 2, Step: 1}
 	batchKeys := markerKey
 	batchKeys.AppendExtra = appendImportedKeys
-	wrappedKeys := markerKey
-	wrappedKeys.AppendExtra = appendFencedKeys
-	const flags = NoScript | NoMulti | Importer
+	readKeys, writeKeys := markerKey, markerKey
+	readKeys.AppendExtra = func(dst, args [][]byte) [][]byte { return appendFencedKeys(dst, args[importReadIndex:]) }
+	writeKeys.AppendExtra = func(dst, args [][]byte) [][]byte { return appendFencedKeys(dst, args[importWriteIndex:]) }
+	const flags = NoScript | NoMulti
 	RegisterGroup("generic", &Command{Name: "importslot", Arity: -2, Subcommands: []*Command{
+		{Name: "open", Arity: 3, Flags: Write | flags, Keys: markerKey, Handler: runImportOpen, Complexity: "O(1)",
+			Note: "Only for `slotkv import`: returns the progress of an import of files in a slot, and starts to record it."},
+		{Name: "close", Arity: 4, Flags: Write | FreesSpace | flags, Keys: markerKey, Handler: runImportClose, Complexity: "O(1)",
+			Note: "Only for `slotkv import`: deletes the record of that progress."},
 		{Name: "begin", Arity: 5, Flags: Write | flags, Keys: markerKey, Handler: runImportBegin, Complexity: "O(1)",
-			Note: "Only for `slotkv import`: starts to record the progress of an import in a slot."},
+			Note: "Only for `slotkv import`: starts to record the progress of a live import in a slot."},
 		{Name: "apply", Arity: -8, Flags: Write | flags, Keys: batchKeys, Handler: runImportApply, Complexity: "That of the wrapped commands",
 			Note: "Only for `slotkv import`: runs those of a batch of commands that the slot has not applied yet."},
 		{Name: "stream", Arity: -4, Flags: Write, Keys: secondKey, Handler: runImportStream, Complexity: "O(log N) per item",
 			Note: "Only for `slotkv import`: adds a piece to a stream, with its groups and pending entries."},
-		{Name: "keys", Arity: 4, Flags: ReadOnly | flags, Keys: markerKey, Handler: runImportKeys, Complexity: "O(1)",
+		{Name: "keys", Arity: 4, Flags: ReadOnly | Importer | flags, Keys: markerKey, Handler: runImportKeys, Complexity: "O(1)",
 			Note: "Only for `slotkv import`: lists a page of a slot's keys with their expiry."},
-		{Name: "read", Arity: -5, Flags: ReadOnly | Admin | flags, Keys: wrappedKeys, Handler: runImportRead, Complexity: "That of the wrapped command",
+		{Name: "fence", Arity: 3, Flags: ReadOnly | Admin | Importer | flags, Keys: markerKey, Handler: runImportFence, Complexity: "O(1)",
+			Note: "Only for `slotkv import`: returns the ID of the import that has last fenced a slot."},
+		{Name: "read", Arity: -5, Flags: ReadOnly | Admin | Importer | flags, Keys: readKeys, Handler: runImportRead, Complexity: "That of the wrapped command",
 			Note: "Only for `slotkv import`: runs a read command on a slot that an import has fenced."},
-		{Name: "write", Arity: -5, Flags: Write | Admin | FreesSpace | flags, Keys: wrappedKeys, Handler: runImportWrite, Complexity: "That of the wrapped command",
-			Note: "Only for `slotkv import`: deletes keys or sets expiry times on a slot that an import has fenced."},
+		{Name: "load", Arity: -6, Flags: Write | Admin | Importer | flags, Keys: writeKeys, Handler: runImportLoad, Complexity: "That of the wrapped command",
+			Note: "Only for `slotkv import`: runs BEGIN or APPLY if the given import has fenced the slot."},
+		{Name: "write", Arity: -6, Flags: Write | Admin | FreesSpace | Importer | flags, Keys: writeKeys, Handler: runImportWrite, Complexity: "That of the wrapped command",
+			Note: "Only for `slotkv import`: deletes keys or sets expiry times if the given import has fenced the slot."},
 	}})
 }
 
@@ -40,8 +52,11 @@ const (
 	importMarkerPrefix    = "v1 generation "
 	importMarkerSeparator = " position "
 	importBatchIndex      = 5
-	importWrappedIndex    = 3
+	importReadIndex       = 3
+	importWriteIndex      = 4
 	importPageKeyCount    = 256
+	// unusedMarkerTTLMillis removes a marker that a delayed OPEN has created after the end of its import.
+	unusedMarkerTTLMillis = 24 * 3600 * 1000
 )
 
 type importMarker struct{ generation, position int64 }
@@ -60,18 +75,47 @@ func (c *Context) readImportMarker() (marker importMarker, err error) {
 	return marker, nil
 }
 
-func (c *Context) saveImportMarker(marker importMarker) {
+func (c *Context) saveImportMarker(marker importMarker, expireAtMillis int64) {
 	record := c.Lookup(c.Args[2])
-	c.storeString(&record, fmt.Appendf(nil, importMarkerPrefix+"%d"+importMarkerSeparator+"%d", marker.generation, marker.position), 0)
+	c.storeString(&record, fmt.Appendf(nil, importMarkerPrefix+"%d"+importMarkerSeparator+"%d", marker.generation, marker.position), expireAtMillis)
 }
 
-// runImportBegin handles BEGIN marker generation SHARED|EXCLUSIVE|FENCED. An exclusive import requires an empty
-// slot, or one that an earlier generation has marked. It deletes the keys of that one and replies 0,
-// and the caller repeats the command until the reply is 1. FENCED is EXCLUSIVE, and requires the fence of an import.
+// runImportOpen handles OPEN marker, and replies with the marker's generation and position. A new marker has a random
+// generation, so no request that was sent for an earlier marker of the same name applies to it.
+func runImportOpen(c *Context) error {
+	marker, err := c.readImportMarker()
+	if err != nil {
+		return err
+	} else if marker.generation == 0 {
+		marker.generation = 1 + rand.Int64N(math.MaxInt64)
+		c.saveImportMarker(marker, c.NowMillis+unusedMarkerTTLMillis)
+	}
+	c.Reply.WriteArrayHeader(2)
+	c.Reply.WriteInt(marker.generation)
+	c.Reply.WriteInt(marker.position)
+	return nil
+}
+
+// runImportClose handles CLOSE marker generation, which deletes the marker if it has that generation.
+func runImportClose(c *Context) error {
+	generation, err := ParseInt(c.Args[3])
+	if err != nil {
+		return err
+	} else if marker, err := c.readImportMarker(); err != nil {
+		return err
+	} else if marker.generation == generation {
+		record := c.Lookup(c.Args[2])
+		c.Delete(&record)
+	}
+	c.Reply.WriteOK()
+	return nil
+}
+
+// runImportBegin handles BEGIN marker generation SHARED|FENCED within LOAD. It resets a marker of another generation.
+// FENCED first deletes the slot's keys in that case and replies 0, and the caller repeats the command until the reply is 1.
 func runImportBegin(c *Context) error {
 	generation, err := ParseInt(c.Args[3])
-	requiresFence := IsKeyword(c.Args[4], "fenced")
-	isExclusive := requiresFence || IsKeyword(c.Args[4], "exclusive")
+	isExclusive := IsKeyword(c.Args[4], "fenced")
 	if err != nil || generation < 1 || !isExclusive && !IsKeyword(c.Args[4], "shared") {
 		return ErrSyntax
 	}
@@ -79,19 +123,16 @@ func runImportBegin(c *Context) error {
 	switch {
 	case err != nil:
 		return err
-	case requiresFence && !c.IsImporting():
-		return Errorf("ERR slot %d is not fenced: its import was abandoned or released", c.Txn.GetSlot())
-	case marker.generation > generation:
-		return Errorf("ERR the slot belongs to import generation %d, which is later than %d", marker.generation, generation)
-	case isExclusive && marker.generation == 0 && c.CountKeys() > 0:
-		return Errorf("ERR slot %d has keys, and a live import requires an empty cluster", c.Txn.GetSlot())
-	case isExclusive && marker.generation < generation && c.CountKeys() > 1:
+	case !c.IsImporting():
+		return Errorf("ERR slot %d is not fenced by an import; use the 'slotkv import' of this node's release", c.Txn.GetSlot())
+	case marker.generation == generation:
+	case isExclusive && c.CountKeys() > 0:
 		// No key may be written after a flush in its transaction.
 		c.FlushImportedKeys()
 		c.Reply.WriteInt(0)
 		return nil
-	case marker.generation < generation:
-		c.saveImportMarker(importMarker{generation: generation})
+	default:
+		c.saveImportMarker(importMarker{generation: generation}, 0)
 	}
 	c.Reply.WriteInt(1)
 	return nil
@@ -168,36 +209,55 @@ func runImportApply(c *Context) error {
 		return err
 	}
 	if marker.position != appliedPosition {
-		c.saveImportMarker(marker)
+		c.saveImportMarker(marker, 0)
 	}
 	c.Reply.WriteOK()
 	return nil
 }
 
-func appendFencedKeys(dst, args [][]byte) [][]byte {
-	command, err := Lookup(args[importWrappedIndex:])
+func appendFencedKeys(dst, wrappedArgs [][]byte) [][]byte {
+	command, err := Lookup(wrappedArgs)
 	if err != nil || command.Has(Importer) { // The handler reports it.
 		return dst
 	}
-	return command.AppendKeys(dst, args[importWrappedIndex:])
+	return command.AppendKeys(dst, wrappedArgs)
+}
+
+// runImportFence handles FENCE key. The reply has the results of GetLastFence.
+func runImportFence(c *Context) error {
+	importID, isReleased := c.GetLastFence()
+	c.Reply.WriteArrayHeader(2)
+	c.Reply.WriteInt(int64(importID))
+	c.Reply.WriteBool(isReleased)
+	return nil
 }
 
 // runImportRead handles READ key command [argument ...].
 func runImportRead(c *Context) error {
-	return c.runWrapped(func(command *Command) bool {
+	return c.runWrapped(c.Args[importReadIndex:], func(command *Command) bool {
 		return command.Scope == ScopeSlot && command.Handler != nil && command.Has(ReadOnly) && !command.Has(NoScript|Blocking) && command.Group != "scripting"
 	})
 }
 
-// runImportWrite handles WRITE key command [argument ...]. It accepts only idempotent commands, because it has no position.
-func runImportWrite(c *Context) error {
-	return c.runWrapped(func(command *Command) bool {
-		return command.FullName == "del" || command.FullName == "pexpireat" || command.FullName == "hpexpireat"
-	})
+// runImportLoad handles LOAD key import-id IMPORTSLOT BEGIN|APPLY argument...
+func runImportLoad(c *Context) error {
+	return c.runUnderImportFence("importslot|begin", "importslot|apply")
 }
 
-func (c *Context) runWrapped(isAllowed func(*Command) bool) error {
-	args := c.Args[importWrappedIndex:]
+// runImportWrite handles WRITE key import-id command [argument ...]. It accepts only idempotent commands, because it has no position.
+func runImportWrite(c *Context) error { return c.runUnderImportFence("del", "pexpireat", "hpexpireat") }
+
+func (c *Context) runUnderImportFence(allowedNames ...string) error {
+	importID, err := ParseInt(c.Args[3])
+	if err != nil {
+		return err
+	} else if err := c.RequireImportFence(keyspace.ImportID(importID)); err != nil {
+		return err
+	}
+	return c.runWrapped(c.Args[importWriteIndex:], func(command *Command) bool { return slices.Contains(allowedNames, command.FullName) })
+}
+
+func (c *Context) runWrapped(args [][]byte, isAllowed func(*Command) bool) error {
 	command, err := Lookup(args)
 	if err != nil {
 		return err

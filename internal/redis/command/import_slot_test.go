@@ -5,16 +5,27 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command/commandtest"
 	"github.com/slotkv/slotkv/internal/redis/rdb"
 )
 
-func TestImportedUnitsApplyOnceAndInOrder(t *testing.T) {
+// firstImportID is epoch 1 of import 1, and 4294967297 in commands.
+const firstImportID = 1<<32 + 1
+
+// newFencedExecutor returns an executor whose slot of the tag {a} has the fence of firstImportID.
+func newFencedExecutor(t *testing.T) *commandtest.Executor {
 	executor := commandtest.NewExecutor(t)
-	executor.Require("importslot begin {a}marker 5 exclusive", "1")
+	require.NoError(t, executor.RunOnSlot(slot.HashKey([]byte("a")), func() error { return executor.Context.FenceForImport(firstImportID, false) }))
+	return executor
+}
+
+func TestImportedUnitsApplyOnceAndInOrder(t *testing.T) {
+	executor := newFencedExecutor(t)
+	executor.Require("importslot begin {a}marker 5 fenced", "1")
 	executor.Require("importslot apply {a}marker 5 20 30 2 incr {a}n", "TRYAGAIN the slot has applied position 0, expected 20")
 	executor.Require("importslot apply {a}marker 5 0 10 2 incr {a}n 10 2 incr {a}n", "OK")
-	executor.Require("importslot begin {a}marker 5 exclusive", "1")
+	executor.Require("importslot begin {a}marker 5 fenced", "1")
 	executor.Require("importslot apply {a}marker 5 0 10 2 incr {a}n 10 2 incr {a}n 20 2 incr {a}n", "OK")
 	executor.Require("get {a}n", "3")
 
@@ -25,24 +36,25 @@ func TestImportedUnitsApplyOnceAndInOrder(t *testing.T) {
 }
 
 func TestImportGenerationsFenceEachOther(t *testing.T) {
-	executor := commandtest.NewExecutor(t)
-	executor.Require("importslot begin {a}marker 5 exclusive", "1")
+	executor := newFencedExecutor(t)
+	executor.Require("importslot begin {a}marker 5 fenced", "1")
 	executor.Require("importslot apply {a}marker 5 0 1 2 incr {a}n", "OK")
-	executor.Require("importslot begin {a}marker 6 exclusive", "0")
-	executor.Require("importslot begin {a}marker 6 exclusive", "1")
+	executor.Require("importslot load {a}marker 4294967298 importslot begin {a}marker 6 fenced", "0")
+	executor.Require("importslot begin {a}marker 6 fenced", "1")
 	executor.Require("exists {a}n", "0")
-	executor.Require("importslot begin {a}marker 5 exclusive", "ERR the slot belongs to import generation 6, which is later than 5")
+	executor.Require("importslot load {a}marker 4294967297 importslot begin {a}marker 5 fenced", "TRYAGAIN slot 15495 has import epoch 2, which is later than 1")
 	require.Contains(t, executor.Do("importslot", "apply", "{a}marker", "5", "0", "2", "2", "incr", "{a}n"), "generation 6, expected 5")
 
 	// A request that arrives after the end of the import deletes nothing.
 	executor.Require("importslot apply {a}marker 6 0 1 2 incr {a}n", "OK")
 	executor.Require("del {a}marker", "1")
-	executor.Require("importslot begin {a}marker 7 exclusive", "ERR slot 15495 has keys, and a live import requires an empty cluster")
+	require.NoError(t, executor.RunOnSlot(15495, func() error { return executor.Context.ReleaseImport(firstImportID + 1) }))
+	executor.Require("importslot begin {a}marker 7 fenced", "ERR slot 15495 is not fenced by an import; use the 'slotkv import' of this node's release")
 	executor.Require("get {a}n", "1")
 }
 
 func TestMalformedImportBatchesAreRefused(t *testing.T) {
-	executor := commandtest.NewExecutor(t)
+	executor := newFencedExecutor(t)
 	executor.Require("importslot begin {a}marker 1 shared", "1")
 	for batch, expected := range map[string]string{
 		"1 9 incr {a}n":         "ERR syntax error",
@@ -53,7 +65,7 @@ func TestMalformedImportBatchesAreRefused(t *testing.T) {
 	} {
 		executor.Require("importslot apply {a}marker 1 0 "+batch, expected)
 	}
-	require.Contains(t, executor.Do("once", "{a}token", "9", "importslot", "begin", "{a}marker", "2", "exclusive"), "ONCE cannot wrap")
+	require.Contains(t, executor.Do("once", "{a}token", "9", "importslot", "begin", "{a}marker", "2", "fenced"), "ONCE cannot wrap")
 	executor.Require("exists {a}n", "0")
 }
 
@@ -68,14 +80,22 @@ func TestRestoreRefusesATokenWithoutExactlyOneReply(t *testing.T) {
 }
 
 func TestImportWrappersRunOnlyTheirCommands(t *testing.T) {
-	executor := commandtest.NewExecutor(t)
+	executor := newFencedExecutor(t)
 	executor.Require("set {a}n 1", "OK")
 	executor.Require("importslot read {a}n get {a}n", "1")
 	executor.Require("importslot read {a}n del {a}n", "ERR IMPORTSLOT READ cannot run command 'del'")
 	executor.Require("importslot read {a}n dbsize x", "ERR wrong number of arguments for 'dbsize' command")
 	executor.Require("importslot read {a}n keys *", "ERR IMPORTSLOT READ cannot run command 'keys'")
 	executor.Require("importslot read {a}n importslot read {a}n get {a}n", "ERR IMPORTSLOT READ cannot run command 'importslot|read'")
-	executor.Require("importslot write {a}n incr {a}n", "ERR IMPORTSLOT WRITE cannot run command 'incr'")
-	executor.Require("importslot write {a}n del {a}n", "1")
-	executor.Require("importslot begin {a}marker 1 fenced", "ERR slot 15495 is not fenced: its import was abandoned or released")
+	executor.Require("importslot write {a}n 4294967297 incr {a}n", "ERR IMPORTSLOT WRITE cannot run command 'incr'")
+	executor.Require("importslot write {a}n 4294967297 del {a}n", "1")
+	executor.Require("importslot load {a}n 4294967297 set {a}n 1", "ERR IMPORTSLOT LOAD cannot run command 'set'")
+	executor.Require("importslot load {b}marker 4294967297 importslot begin {b}marker 1 fenced", "ERR slot 3300 is not fenced by this import: it was flushed, abandoned or released")
+}
+
+func TestLaterImportEpochMayHaveALowerGeneration(t *testing.T) {
+	executor := newFencedExecutor(t)
+	executor.Require("importslot load {a}marker 4294967297 importslot begin {a}marker 9 fenced", "1")
+	executor.Require("importslot load {a}marker 4294967298 importslot begin {a}marker 8 fenced", "0")
+	executor.Require("importslot load {a}marker 4294967298 importslot begin {a}marker 8 fenced", "1")
 }

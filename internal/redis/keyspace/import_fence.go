@@ -1,9 +1,32 @@
 package keyspace
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"math"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
+
+// ImportMarkerName is the name of a live import's marker key in each slot, after its hash tag.
+const ImportMarkerName = "slotkv-import"
+
+// IsTemporaryImportKey reports whether key, of slot id, is a partly loaded value or the marker of a file, section or repair.
+func IsTemporaryImportKey(id slot.ID, key []byte) bool {
+	name, hasTag := bytes.CutPrefix(key, slot.AppendTag(nil, id))
+	return hasTag && bytes.HasPrefix(name, []byte(ImportMarkerName+":"))
+}
+
+// ImportID is the fencing token of a live import. Its high 32 bits identify the import, and the others are an epoch.
+// A slot that has seen an epoch rejects the requests of all earlier ones.
+type ImportID uint64
+
+// IsSameImport reports whether the IDs differ at most in their epoch.
+func (id ImportID) IsSameImport(other ImportID) bool { return id>>32 == other>>32 }
+
+// GetLastEpoch returns the ID that supersedes every other of its import.
+func (id ImportID) GetLastEpoch() ImportID { return id | math.MaxUint32 }
 
 // ErrImporting is the RESP error reply for a slot that a live import has fenced.
 var ErrImporting = errors.New("UNAVAILABLE the slot belongs to an unfinished 'slotkv import live'; the command was not executed")
@@ -26,34 +49,68 @@ func (t *Transaction) CheckFence(isImporter bool) error {
 	return ErrRestoring
 }
 
-// FenceForImport makes the slot refuse all commands but the importer's. It does nothing if importID
-// has fenced the slot before, so a delayed request cannot fence a released slot.
-func (t *Transaction) FenceForImport(importID uint64, acceptsKeys bool) error {
+// GetLastFence returns the ID of the slot's last restore or import, or 0, and whether that has released the slot.
+func (t *Transaction) GetLastFence() (importID ImportID, isReleased bool) {
+	currentID, state := t.getRestoreState()
+	return ImportID(currentID), currentID != 0 && state == restoreReleased
+}
+
+// RequireImportFence fails unless the slot has the fence of importID's import, and no later epoch. It records the epoch.
+func (t *Transaction) RequireImportFence(importID ImportID) error {
 	switch currentID, state := t.getRestoreState(); {
-	case currentID == importID:
+	case state != restoreImporting || !importID.IsSameImport(ImportID(currentID)):
+		return fmt.Errorf("ERR slot %d is not fenced by this import: it was flushed, abandoned or released", t.Txn.GetSlot())
+	case uint64(importID) < currentID:
+		return fmt.Errorf("TRYAGAIN slot %d has import epoch %d, which is later than %d", t.Txn.GetSlot(), uint32(currentID), uint32(importID))
+	case uint64(importID) > currentID:
+		t.requireWholeSlot()
+		t.putRestoreState(uint64(importID), state)
+	}
+	return nil
+}
+
+// FenceForImport makes the slot refuse all commands but the importer's. On a slot that has this import's
+// fence, it records the epoch. It does nothing on one that the import has released.
+func (t *Transaction) FenceForImport(importID ImportID, acceptsKeys bool) error {
+	currentID, state := t.getRestoreState()
+	switch isSameImport := importID.IsSameImport(ImportID(currentID)); {
+	case isSameImport && state == restoreReleased:
 		return nil
+	case isSameImport && (state == restoreImporting || uint64(importID) <= currentID):
+		return t.RequireImportFence(importID)
 	case isFencedState(state):
 		return fmt.Errorf("slot %d is fenced by a restore or by another import", t.Txn.GetSlot())
 	case !acceptsKeys && t.CountKeys() > 0:
 		return fmt.Errorf("slot %d has keys, and a live import requires an empty cluster", t.Txn.GetSlot())
 	}
-	t.putRestoreState(importID, restoreImporting)
+	t.putRestoreState(uint64(importID), restoreImporting)
 	t.IsSlotFlushed = true
 	return nil
 }
 
-// ReleaseImport makes a slot that an import has fenced serve commands.
-func (t *Transaction) ReleaseImport() {
-	if importID, state := t.getRestoreState(); state == restoreImporting {
-		t.putRestoreState(importID, restoreReleased)
-	}
+// ReleaseImport deletes the marker of a slot that importID has fenced, and makes the slot serve commands.
+func (t *Transaction) ReleaseImport(importID ImportID) error {
+	return t.endImport(importID, restoreReleased, func() {
+		marker := t.Lookup([]byte(slot.MakeKey(t.Txn.GetSlot(), ImportMarkerName)))
+		t.Delete(&marker)
+	})
 }
 
-// AbandonImport deletes the contents of a slot that an import has fenced, and so the fence.
-func (t *Transaction) AbandonImport() {
-	if t.IsImporting() {
-		t.FlushSlot()
+// AbandonImport deletes the contents of a slot that importID has fenced, and makes the slot serve commands.
+func (t *Transaction) AbandonImport(importID ImportID) error {
+	return t.endImport(importID, restoreCanceled, t.FlushSlot)
+}
+
+// endImport keeps importID in the record, so that a delayed request cannot fence the slot again.
+func (t *Transaction) endImport(importID ImportID, finalState uint64, deleteKeys func()) error {
+	if currentID, state := t.getRestoreState(); state == finalState && importID.IsSameImport(ImportID(currentID)) {
+		return nil
+	} else if err := t.RequireImportFence(importID); err != nil {
+		return err
 	}
+	deleteKeys()
+	t.putRestoreState(uint64(importID), finalState)
+	return nil
 }
 
 // FlushImportedKeys is FlushSlot, but keeps the fence of an import.
@@ -62,10 +119,4 @@ func (t *Transaction) FlushImportedKeys() {
 	if t.FlushSlot(); state == restoreImporting {
 		t.putRestoreState(importID, state)
 	}
-}
-
-// WasFencedBy reports whether the slot's last restore or import has the given ID.
-func (t *Transaction) WasFencedBy(id uint64) bool {
-	currentID, _ := t.getRestoreState()
-	return currentID == id
 }

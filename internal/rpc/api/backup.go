@@ -33,7 +33,7 @@ func (s RestoreStep) NeedsLease() bool {
 }
 
 // The steps of a live import, which fences slots as a restore does. RestoreID is then the import's ID, and
-// ReplacesKeys lets ImportStepFence accept keys. The other two affect the fenced slots of any import.
+// ReplacesKeys lets ImportStepFence accept keys. The other two fail on a slot without the fence of that import.
 const (
 	ImportStepFence   RestoreStep = "import-fence"
 	ImportStepRelease RestoreStep = "import-release"
@@ -65,8 +65,6 @@ type RestoreInspection struct {
 	SlotsByRestoreID map[uint64]slot.Set `json:"slots_by_restore_id,omitempty"`
 	// Importing slots are those of Fenced that a live import has fenced.
 	Importing slot.Set `json:"importing,omitzero"`
-	// Matching slots were last fenced with the request's RestoreID, and may have been released.
-	Matching slot.Set `json:"matching,omitzero"`
 }
 
 // RestoreTagRequest replaces the keys of one hash tag. A repetition with the same RestoreID changes nothing.

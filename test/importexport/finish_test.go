@@ -1,0 +1,85 @@
+package importexport
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+func TestFinishNoticesWritesAfterTheComparison(t *testing.T) {
+	source, proxy := startScriptedSource(t), startRecordingProxy(t)
+	args := proxy.makeFinishArguments(source)
+	source.setKey("voucher", "valid", 0)
+	source.setKey("lock", "held", time.Now().Add(time.Hour).UnixMilli())
+	for _, write := range [][]string{{"SET", "purchase", "paid"}, {"DEL", "voucher"}, {"UNLINK", "lock"}} {
+		source.setKey(sessionKey, "token", time.Now().Add(time.Hour).UnixMilli())
+		runWrite := sync.OnceFunc(func() {
+			if delete(source.values, write[1]); write[0] == "SET" {
+				source.values[write[1]] = scriptedValue{text: write[2]}
+			}
+			source.replicateCommand(write...)
+		})
+		proxy.setFilter(func(args []string) bool {
+			if slices.Contains(args, "PEXPIREAT") {
+				source.runLocked(runWrite)
+			}
+			return false
+		})
+		clustertest.RequireFailure(t, "the source accepted writes", args...)
+	}
+
+	// The deletion of an expired key is no write.
+	source.setKey("expired", "token", 1)
+	source.runLocked(func() {
+		source.onCommand = func(args []string) {
+			if args[0] == "SCAN" {
+				delete(source.values, "expired")
+				source.replicateCommand("DEL", "expired")
+			}
+		}
+	})
+	clustertest.RequireSuccess(t, args...)
+	requireKeyCount(t, proxy.cluster.NewClient(), 2)
+	require.NoError(t, proxy.connectLeader().FlushAll(t.Context()).Err())
+	clustertest.RequireFailure(t, "has ended", args...)
+}
+
+func TestFinishChecksTheSourceAfterAPartialRelease(t *testing.T) {
+	for name, hasLaterWrite := range map[string]bool{"paused source": false, "later write": true} {
+		t.Run(name, func(t *testing.T) {
+			source, proxy := startScriptedSource(t), startRecordingProxy(t)
+			args, client := proxy.makeFinishArguments(source), proxy.cluster.NewClient()
+			source.setKey(sessionKey, "source", 0)
+			proxy.setFilter(func(args []string) bool {
+				return isImportStep(args, "release") && client.Set(t.Context(), sessionKey, "client", 0).Err() == nil
+			})
+			clustertest.RequireFailure(t, "REJECTED", args...)
+			proxy.setFilter(nil)
+			if hasLaterWrite {
+				source.setKey(sessionKey, "later", 0)
+				clustertest.RequireFailure(t, "the source has accepted writes that the destination lacks", args...)
+				proxy.cluster.RunCLI("import", "release", "--accept-data-loss")
+			} else {
+				clustertest.RequireSuccess(t, append(args, "--repair")...)
+			}
+			require.Equal(t, "client", client.Get(t.Context(), sessionKey).Val())
+			requireKeyCount(t, client, 1)
+		})
+	}
+}
+
+func TestFinishRefusesASourceThatDoesNotAnswer(t *testing.T) {
+	source, promoted, cluster := startScriptedSource(t), startScriptedSource(t), clustertest.Start(t, clustertest.Options{})
+	promoted.runLocked(func() {
+		promoted.onCommand = func([]string) { promoted.closeConnections() }
+	})
+	source.setKey("balance", "100", 0)
+	live := startImport(t, cluster, source.address, promoted.address)
+	live.waitForKey("balance")
+	require.Contains(t, live.finish().Stderr, promoted.address+" does not answer as a replica")
+}
