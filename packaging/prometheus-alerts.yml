@@ -105,3 +105,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The last backup completed {{ $value | humanizeDuration }} ago."
+      - alert: SlotkvNoBackup
+        expr: absent_over_time(slotkv_last_backup_timestamp_seconds[1h])
+        for: 26h
+        labels: {severity: warning}
+        annotations:
+          summary: "No completed backup is known."

@@ -83,6 +83,7 @@ func TestEndpointsFollowTheCluster(t *testing.T) {
 	}
 
 	require.NotContains(t, metrics, "slotkv_last_backup_timestamp_seconds")
+	require.Contains(t, readModuleFile(t, "packaging/prometheus-alerts.yml"), "absent_over_time(slotkv_last_backup_timestamp_seconds", "an alert covers the missing metric")
 	cluster.RunCLI("backup", "--dir", t.TempDir())
 	for _, controller := range cluster.ListControllers() {
 		metrics += waitForResponse(t, controller, "/metrics", http.StatusOK, "slotkv_controller_is_leader")

@@ -189,6 +189,7 @@ func TestRepeatedRestoreLoadsAgainOnlyAfterAReportedSuccess(t *testing.T) {
 	}
 	for _, flags := range [][]string{{"--reload"}, nil} {
 		clustertest.RequireSuccess(t, append(restore, flags...)...)
-		require.Equal(t, "saved", client.GetSet(ctx, key, "later").Val())
+		require.Equal(t, "saved", client.Get(ctx, key).Val())
+		require.NoError(t, client.Set(ctx, key, "later", 0).Err())
 	}
 }

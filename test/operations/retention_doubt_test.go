@@ -36,6 +36,7 @@ func TestPruneAndACompletingBackupNoticeEachOther(t *testing.T) {
 	c := startBackupChain(t, t.TempDir())
 	c.takeBackup("first", "")
 	require.NoError(t, archive.ExpireIncomplete(t.Context(), c.openBackup("first")))
+	require.ErrorContains(t, archive.DeleteExpired(t.Context(), c.openBackup("first")), "has completed")
 	c.requireRestorable("first")
 
 	_, err := backup.Create(t.Context(), c.cluster.Admin, backup.Options{Directory: c.parent + "/second", OnProgress: runOnce("copying", func() {

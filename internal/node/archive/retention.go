@@ -121,7 +121,11 @@ func CompleteBackup(ctx context.Context, root objectstore.Root, manifest *Manife
 
 // DeleteExpired deletes only files of the format. The marker is the last, so an interrupted call can be repeated.
 func DeleteExpired(ctx context.Context, root objectstore.Root) error {
-	if err := root.Delete(ctx, IDName); err != nil {
+	if manifest, err := readOptional(ctx, root, manifestName); err != nil {
+		return err
+	} else if manifest != nil {
+		return errors.New("a backup has completed during this prune; repeat it")
+	} else if err := root.Delete(ctx, IDName); err != nil {
 		return err
 	}
 	names, err := root.List(ctx)
