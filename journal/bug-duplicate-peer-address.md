@@ -10,4 +10,6 @@ stopped.
 **Fix.** Before it registers or opens its replica, a process calls its own advertised address, and exits if another process answers. If
 nothing answers, it repeats the call in the background. A start takes 1 s longer where packets to the own address are dropped.
 
-**Test.** `TestProcessWithThePeerAddressOfARunningOneExits`.
+The controllers also make a node register again if its heartbeat comes from another process than the registered one.
+
+**Test.** `TestProcessWithThePeerAddressOfARunningOneExits` and `TestHeartbeatOfAnUnregisteredProcessAsksForARegistration`.

@@ -153,6 +153,10 @@ func interpretHeartbeat(state *clusterstate.State, heartbeat api.Heartbeat) (com
 	if node == nil {
 		return nil, transport.Errorf(api.CodeUnknownNode, "node %s is not registered", heartbeat.PeerAddress)
 	}
+	if startedAt := heartbeat.Process.StartedAt; !startedAt.IsZero() && !node.Process.StartedAt.IsZero() && !startedAt.Equal(node.Process.StartedAt) {
+		// The sender registers again, which restores its client address.
+		return nil, transport.Errorf(api.CodeUnknownNode, "another process has registered as node %s", heartbeat.PeerAddress)
+	}
 	if heartbeat.IsFinal {
 		return []clusterstate.Command{clusterstate.Observe{DownNodes: []string{node.PeerAddress}, IsPlannedStop: true}}, nil
 	}
