@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/controller"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/shard"
 )
+
+const controllerStatusTimeout = 2 * time.Second
 
 // forceRecovery also relays to controllers, because the CLI reaches only client ports.
 func (h *shardHost) forceRecovery(ctx context.Context, request api.ForceRecoveryRequest) (api.ForceRecoveryResponse, error) {
@@ -24,6 +28,23 @@ func (h *shardHost) forceRecovery(ctx context.Context, request api.ForceRecovery
 	if s == nil {
 		return api.ForceRecoveryResponse{}, errors.New("the node holds no replica")
 	}
+	h.refreshPeers(ctx, s)
 	err := s.GetReplica().ForceRecovery(ctx)
 	return api.ForceRecoveryResponse{Replica: h.endpoint.GetAddress(), LastIndex: s.GetReplica().GetStatus().LastIndex}, err
+}
+
+// refreshPeers asks the controllers, if they answer, because a node that has just started from an old disk has an old map.
+func (h *shardHost) refreshPeers(ctx context.Context, s *shard.Shard) {
+	ctx, cancel := context.WithTimeout(ctx, controllerStatusTimeout)
+	defer cancel()
+	status, _ := api.GetClusterStatus.CallLeader(ctx, h.controllers, api.Empty{}) // A failed call lists no shard.
+	for _, listed := range status.Shards {
+		if listed.ID == s.ID() && listed.Term > 0 && status.MapVersion >= h.view.GetVersion() {
+			var peers []string
+			for _, node := range listed.Replicas {
+				peers = append(peers, node.PeerAddress)
+			}
+			s.GetReplica().SetPeers(peers)
+		}
+	}
 }

@@ -94,6 +94,7 @@ func Run(ctx context.Context, config Config) error {
 			PeerAddress: p.endpoint.GetAddress(), ClientAddress: config.Advertise, Machine: config.Machine, Zone: config.Zone,
 		}),
 	}
+	api.ForceRecovery.Handle(p.endpoint, host.forceRecovery)
 	actions := newActionLog(config.Advertise, host.controllers, config.Logger)
 	latencyMeter := &pacing.Meter{Objective: cmp.Or(config.LatencyObjective, pacing.DefaultObjective)}
 	clients, err := server.New(server.Config{

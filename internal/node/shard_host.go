@@ -114,7 +114,6 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 	hosted.warmer = warmup.Start(hosted.Shard, h.endpoint, logger)
 	h.startRepair(hosted, group, logger)
 	h.current.Store(hosted)
-	api.ForceRecovery.Handle(h.endpoint, h.forceRecovery)
 	return hosted, nil
 }
 

@@ -42,8 +42,8 @@ func (s *Server) announceLeaderChanges() {
 }
 
 func (s *Server) sendLeaderNotice(change topology.LeaderChange) {
-	// Clients drop a repeated sequence number, so every announcer derives the same one.
-	sequence := int64(change.Term)<<16 + int64(change.Shard)
+	// Clients drop a repeated sequence number, so every announcer derives the same one. It must fit a JavaScript number.
+	sequence := int64(change.Term%(1<<37))<<16 + int64(change.Shard)
 	notice := push{"SMIGRATED", sequence, []any{[]any{change.PreviousAddress, change.NewAddress, change.Slots.String()}}}
 	for _, c := range s.listClients() {
 		if c.receivesLeaderNotices.Load() {

@@ -85,9 +85,10 @@ func (d *Driver) ObserveEffects(index uint64, effects storage.Effects) {
 
 // StartLeading implements shard.OwnershipMachine.
 func (d *Driver) StartLeading(leader *shard.Leader) {
+	isRecovered := d.shard.GetReplica().GetStatus().IsRecovered // RepairOwnership then grants the current slots.
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if !d.state.IsInitialized() && !d.config.InitialSlots.IsEmpty() {
+	if !d.state.IsInitialized() && !d.config.InitialSlots.IsEmpty() && !isRecovered {
 		// If this leader term does not commit the entry, the next one proposes it again.
 		entry := &protocol.Entry{Kind: protocol.KindInitialize, Slots: &d.config.InitialSlots}
 		leader.Propose(d.encodeProposal(*entry), func(replica.Outcome, any) {})

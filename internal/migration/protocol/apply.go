@@ -67,6 +67,8 @@ func (s *State) applyEntry(index uint64, entry *Entry) error {
 	case KindSetImportLimit:
 		s.importLimit = entry.Limit
 		s.store.PutRecord(importLimitKey, encodeJSON(entry.Limit))
+	case KindRepairOwnership:
+		s.repairOwnership(entry.Owners, entry.Shard)
 	case KindRetire:
 		return s.retireShard()
 	case KindBeginExport:

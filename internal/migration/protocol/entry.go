@@ -28,6 +28,8 @@ const (
 	KindInitialize     Kind = "initialize"
 	KindSetImportLimit Kind = "set_import_limit"
 	KindRetire         Kind = "retire"
+	// KindRepairOwnership needs clusterversion.Release040.
+	KindRepairOwnership Kind = "repair_ownership"
 )
 
 // Entries of the source's log.
@@ -79,6 +81,10 @@ type Entry struct {
 	Digest Digest `json:"digest,omitzero"`
 	// Outcome: Handoff, Abort, Purge, Activate, Discard.
 	Outcome Outcome `json:"outcome,omitzero"`
+	// Shard: RepairOwnership. It is the shard whose log holds the entry.
+	Shard api.ShardID `json:"shard,omitzero"`
+	// Owners: RepairOwnership.
+	Owners []api.Ownership `json:"owners,omitzero"`
 	// Limit: SetImportLimit.
 	Limit api.ImportLimit `json:"limit,omitzero"`
 	// Payload: ImportChunk, ImportChanges, Handoff, Activate. Only the Store interprets it.
@@ -124,7 +130,7 @@ func DecodeEntry(data []byte) (*Entry, error) {
 		if entry.Slots == nil {
 			return nil, fmt.Errorf("%s entry has no slots", entry.Kind)
 		}
-	case KindSetImportLimit, KindRetire, KindAdvanceLog, KindHandoff, KindPurge, KindImportChunk, KindImportChanges:
+	case KindSetImportLimit, KindRetire, KindRepairOwnership, KindAdvanceLog, KindHandoff, KindPurge, KindImportChunk, KindImportChanges:
 	default:
 		return nil, fmt.Errorf("unknown ownership entry kind %q", entry.Kind)
 	}

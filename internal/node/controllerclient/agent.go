@@ -82,6 +82,8 @@ type Ownership interface {
 	BuildOwnershipReport() api.OwnershipReport
 	IsRetired() bool
 	RetireShard(ctx context.Context) error
+	FindLostChanges(owners []api.Ownership) (imported, exported slot.Set)
+	RepairOwnership(ctx context.Context, owners []api.Ownership) error
 	ListImports() []api.MigrationSpec
 	DiscardImport(ctx context.Context, spec api.MigrationSpec) error
 }
@@ -142,7 +144,7 @@ func Run(ctx context.Context, config Config) error {
 		api.RecoverControllers.Handle(config.Endpoint, a.recoverControllers)
 		group, groupContext := errgroup.WithContext(ctx)
 		for _, task := range []func(context.Context) error{
-			a.watchMap, a.persistMap, a.probeShards, a.followAssignment, a.reconcileMembers, a.discardAbandonedImports, a.watchRestoreFences,
+			a.watchMap, a.persistMap, a.probeShards, a.followAssignment, a.reconcileMembers, a.discardAbandonedImports, a.watchRestoreFences, a.repairOwnership,
 			func(ctx context.Context) error { return a.sendHeartbeats(ctx, isRegistered) },
 		} {
 			group.Go(func() error { return task(groupContext) })

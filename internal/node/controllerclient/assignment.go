@@ -132,6 +132,10 @@ func (a *agent) updateAssignment(ctx context.Context) error {
 	isNew := a.identity.Assignment == nil
 	a.identity.Assignment, a.identity.AssignedVersion, a.identity.MapVersion = assignment, self.AssignedVersion, version
 	if !isNew {
+		if !assignment.MayBootstrap {
+			// After the restore of an old disk, the replica may know none of its current peers.
+			a.useShard(func(shard *openShard) { shard.GetReplica().SetPeers(assignment.Peers) })
+		}
 		// An open replica does not depend on the update, so a full disk must not stop the node.
 		if err := a.saveIdentity(); err != nil {
 			a.config.Logger.Error("cannot save the node's assignment", "error", err)

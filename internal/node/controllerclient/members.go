@@ -18,12 +18,12 @@ const (
 )
 
 // reconcileMembers makes a leader change its Raft membership to the replicas in the map. It idles
-// unless the map shows a replacement in progress.
+// unless the map shows a replacement in progress, or lacksListedMembers.
 func (a *agent) reconcileMembers(ctx context.Context) error {
 	for ctx.Err() == nil {
 		changed := a.config.View.GetMemberChangeSignal()
 		_, record, _ := a.config.View.GetAssignment()
-		if record == nil || len(record.Retiring) == 0 {
+		if record == nil || len(record.Retiring) == 0 && !lacksListedMembers(a.getReplicaStatus(), *record) {
 			select {
 			case <-ctx.Done():
 			case <-changed:
@@ -37,6 +37,11 @@ func (a *agent) reconcileMembers(ctx context.Context) error {
 		sleepWithJitter(ctx, api.HeartbeatInterval/4)
 	}
 	return nil
+}
+
+// lacksListedMembers reports whether the leader of a forced recovery, whose log may lack replacements, awaits a replica in record.
+func lacksListedMembers(status replica.Status, record api.ShardRecord) bool {
+	return status.IsRecovered && status.Role == replica.RoleLeader && len(status.Members) < len(record.Replicas)
 }
 
 func (a *agent) changeMembers(ctx context.Context, shard *openShard, record api.ShardRecord) {

@@ -82,7 +82,7 @@ func TestForcedRecoveryKeepsTheCommittedVersion(t *testing.T) {
 	s.first.process.forceRecovery()
 	s.runFor(5 * time.Second)
 	recovered := s.first.process.node.metadata.Membership
-	require.EqualValues(t, 1, recovered.Generation)
+	require.Positive(t, recovered.Generation)
 	require.Equal(t, clusterversion.Release030, recovered.Version)
 }
 

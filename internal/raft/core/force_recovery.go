@@ -1,9 +1,11 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -16,46 +18,106 @@ import (
 // routing, which compares terms, never prefers a superseded leader.
 const termsPerGeneration = 1_000_000
 
+// Survivors that know nothing of each other must choose different generations, and the later one should win. So a
+// generation is at least generationsPerSecond for each second since generationEpochSeconds, and its remainder
+// modulo generationsPerSecond is the survivor's index among the replicas.
+const (
+	generationEpochSeconds = 1_767_225_600 // The Unix time of 2026-01-01.
+	generationsPerSecond   = 4
+)
+
 // ForcedRecovery is what a survivor has learned from its peers.
 type ForcedRecovery struct {
-	// HasIntactQuorum means that the peers may yet elect a leader.
-	HasIntactQuorum bool
-
 	membership       Membership
 	term, generation uint64
 }
 
-// PlanForcedRecovery refuses while any peer is a leader or has a later log.
+// PlanForcedRecovery refuses if a leader, a quorum of intact voters or newer data is within reach, or if own lacks data.
 func PlanForcedRecovery(own Report, peers map[string]Report) (ForcedRecovery, error) {
 	plan := ForcedRecovery{membership: own.Membership, term: own.Term, generation: own.GetNewestGeneration().Generation}
-	if own.IsLogOnly {
-		return plan, errors.New("this replica has lost its store; force the recovery on one that has its data")
-	}
-	intactCount := 0
-	if own.isIntactVoter(own.Membership) {
-		intactCount++
-	}
-	for address, peer := range peers {
-		if peer.IsLeader {
-			return plan, fmt.Errorf("the group needs no recovery: %s is its leader", address)
-		}
-		if own.Last.IsBefore(peer.Last) && !peer.IsLogOnly {
-			return plan, fmt.Errorf("%s has a later log, up to index %d; force the recovery there", address, peer.Last.Index)
-		}
+	reports := []Report{own}
+	for _, address := range slices.Sorted(maps.Keys(peers)) {
+		peer := peers[address]
+		reports = append(reports, peer)
 		if isNewerMembership(peer.Membership, plan.membership) && !isOtherGroup(plan.membership, peer.Membership) {
 			plan.membership = peer.Membership
 		}
 		plan.term, plan.generation = max(plan.term, peer.Term), max(plan.generation, peer.GetNewestGeneration().Generation)
-		if peer.isIntactVoter(own.Membership) {
-			intactCount++
+	}
+	return plan, cmp.Or(checkQuorumIsLost(reports), checkSurvivorData(own, reports))
+}
+
+// checkQuorumIsLost counts the voters of each reported membership, because the own one, in reports[0], may be outdated.
+func checkQuorumIsLost(reports []Report) error {
+	if i := slices.IndexFunc(reports, func(report Report) bool { return report.IsLeader }); i >= 0 {
+		return fmt.Errorf("the group needs no recovery: %s is its leader", reports[i].Address)
+	}
+	for _, candidate := range reports {
+		var addresses []string
+		for _, report := range reports {
+			if report.isIntactVoter(candidate.Membership) {
+				addresses = append(addresses, report.Address)
+			}
+		}
+		// A recovery takes nothing from a quorum of only the own replica.
+		if len(addresses) > len(candidate.Membership.listVoters())/2 && !slices.Equal(addresses, []string{reports[0].Address}) {
+			return fmt.Errorf("the group needs no recovery: %v are a quorum of intact voters; wait for their election, "+
+				"or run 'slotkv trust-disks' if they wait for a lost voter", sortAddresses(addresses))
 		}
 	}
-	plan.HasIntactQuorum = intactCount > len(own.Membership.listVoters())/2
-	return plan, nil
+	return nil
 }
 
 func (p *Report) isIntactVoter(m Membership) bool {
-	return m.isVoter(p.MemberID) && !p.IsStale && p.SupersededBy == 0
+	return m.isVoter(p.MemberID) && !p.IsStale && p.SupersededBy == 0 && !isOtherGroup(m, p.Membership)
+}
+
+// checkSurvivorData accepts an empty survivor only if every replica is known to be empty.
+func checkSurvivorData(own Report, reports []Report) error {
+	const advice = "force the recovery on a replica that has its data, or else empty all directories of the group first and restore a backup afterwards"
+	switch {
+	case own.IsLogOnly:
+		return errors.New("this replica has lost its store; " + advice)
+	case own.IsIncomplete:
+		return errors.New("this replica lacks imported tables; " + advice)
+	}
+	for _, peer := range reports {
+		switch {
+		case peer.isEmpty():
+		case peer.IsLogOnly || peer.IsIncomplete:
+			if own.isEmpty() {
+				return fmt.Errorf("this replica has no data, and %s has some; %s", peer.Address, advice)
+			}
+		case own.isBehind(peer) && peer.Last.Index == 0:
+			return fmt.Errorf("%s has a later store, up to index %d; force the recovery there", peer.Address, peer.StoreIndex)
+		case own.isBehind(peer):
+			return fmt.Errorf("%s has a later log, up to index %d; force the recovery there", peer.Address, peer.Last.Index)
+		}
+	}
+	for _, address := range own.Peers {
+		if own.isEmpty() && !slices.ContainsFunc(reports, func(report Report) bool { return report.Address == address }) {
+			return fmt.Errorf("this replica has no data, and %s does not answer; start that replica, with an empty directory if its data is lost", address)
+		}
+	}
+	return nil
+}
+
+func (p *Report) getDataIndex() uint64 { return cmp.Or(p.Last.Index, p.StoreIndex) }
+
+func (p *Report) isEmpty() bool { return p.getDataIndex() <= genesis.Index }
+
+// isBehind compares only indexes if a log is missing, because a store records no term.
+func (p *Report) isBehind(other Report) bool {
+	if p.Last.Index == 0 || other.Last.Index == 0 {
+		return p.getDataIndex() < other.getDataIndex()
+	}
+	return p.Last.IsBefore(other.Last)
+}
+
+// chooseGeneration returns a generation above knownGeneration for the survivor at replicaIndex.
+func chooseGeneration(knownGeneration uint64, replicaIndex int, unixMilliseconds int64) uint64 {
+	seconds := uint64(max(unixMilliseconds/1000-generationEpochSeconds, 0))
+	return max(seconds, knownGeneration/generationsPerSecond+1)*generationsPerSecond + uint64(replicaIndex%generationsPerSecond)
 }
 
 // MakeForcedTransition makes this node the only voter of a generation above those of plan and records.
@@ -68,11 +130,13 @@ func (n *Node) MakeForcedTransition(plan ForcedRecovery, records []GenerationRec
 	if len(addresses) == 0 {
 		addresses = n.config.Peers
 	}
+	addresses = slices.Compact(sortAddresses(append(slices.Clone(addresses), only.Address)))
+	generation := chooseGeneration(plan.generation, slices.Index(addresses, only.Address), n.config.ReadClock())
 	// The log or the state machine may rely on Release020, which no membership records.
 	version := max(clusterversion.Release030, previous.Version, n.metadata.Membership.Version)
 	updated := n.makeMetadata(only.ID, Membership{
-		Version: version, GroupID: previous.GroupID, Generation: plan.generation + 1, RecoveredGroupID: previous.GroupID,
-		Addresses: slices.Compact(sortAddresses(append(slices.Clone(addresses), only.Address))), Members: []Member{only},
+		Version: version, GroupID: previous.GroupID, Generation: generation, RecoveredGroupID: previous.GroupID,
+		Addresses: addresses, Members: []Member{only},
 	})
 	return &Transition{
 		write: func(d *disk) error { return d.becomeOnlyVoter(updated, plan.term) },

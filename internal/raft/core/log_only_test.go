@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/raft/raftlog"
 )
 
 func restartLogOnly(servers ...*server) {
@@ -108,7 +110,7 @@ func TestIncompleteLeaderHandsOver(t *testing.T) {
 }
 
 func TestForcedRecoveryNeedsAReplicaWithData(t *testing.T) {
-	logOnly, intact := Report{IsLogOnly: true, Last: genesis}, Report{}
+	logOnly, intact := Report{IsLogOnly: true, Last: raftlog.Position{Term: 2, Index: 9}}, Report{Last: raftlog.Position{Term: 2, Index: 5}}
 	_, err := PlanForcedRecovery(logOnly, map[string]Report{"intact": intact})
 	require.ErrorContains(t, err, "has lost its store")
 	_, err = PlanForcedRecovery(intact, map[string]Report{"log-only": logOnly})

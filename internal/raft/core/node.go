@@ -99,7 +99,7 @@ type Config struct {
 	Log    Log
 	Host   Host
 	Random *rand.Rand
-	// ReadClock returns Unix milliseconds, which only pass through to a ReadRound.
+	// ReadClock returns Unix milliseconds, which pass through to a ReadRound and order forced recoveries.
 	ReadClock func() int64
 }
 

@@ -36,6 +36,11 @@ func (n *Node) HandleProbe(request ProbeRequest) {
 	}
 }
 
+// SetPeers replaces Config.Peers for a group that has had a leader, so it also ends Config.MayBootstrap.
+func (n *Node) SetPeers(peers []string) {
+	n.config.Peers, n.config.MayBootstrap = slices.Clone(peers), false
+}
+
 func (n *Node) isFirstPeer() bool {
 	return len(n.config.Peers) > 0 && n.config.Peers[0] == n.config.Address
 }
@@ -55,7 +60,11 @@ func (n *Node) MakeReport(askingID uint64) Report {
 		IsFresh: (n.metadata.MemberID == 0 || n.isAtGenesis() && !n.recovery.isStale) && !n.recovery.hasHistory,
 		IsStale: n.recovery.isStale, Term: n.state.Term, Last: n.last, Membership: n.metadata.Membership, IsLeader: n.isLeader(),
 		SupersededBy: n.metadata.SupersededBy, IsLogOnly: n.applier.isLogOnly, SupportedVersion: clusterversion.Latest,
-		Incarnation: n.config.Incarnation,
+		Incarnation: n.config.Incarnation, IsIncomplete: n.applier.isIncomplete,
+	}
+	// A replica that has joined a later generation has a superseded store until its snapshot arrives.
+	if n.last.Index == 0 && n.metadata.Membership.Generation == 0 {
+		own.StoreIndex = n.recovery.storeIndex
 	}
 	own.Acknowledged.Index = n.getMatchIndex(askingID)
 	// An unknown term never matches, which makes the asking replica rejoin.
@@ -88,8 +97,8 @@ func (p *Report) listAddresses() []string {
 
 // Probe is a request to several peers. Its result holds the reports of those that answer, by address.
 type Probe struct {
-	Addresses []string
-	Request   ProbeRequest
+	Addresses []string     `json:"addresses"`
+	Request   ProbeRequest `json:"request"`
 }
 
 // MakeProbe addresses the peers that the own report p names, and otherAddresses.

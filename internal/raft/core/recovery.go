@@ -33,6 +33,8 @@ type recoveryState struct {
 	lacksProof bool
 	// isTrusted means that an operator has declared the disk current, so that no silent voter is awaited.
 	isTrusted bool
+	// storeIndex is the applied index of the state machine after the last transition.
+	storeIndex uint64
 	// hasHistory is StoredState.HasHistory.
 	hasHistory  bool
 	isRestoring bool

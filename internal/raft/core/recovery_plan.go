@@ -23,6 +23,10 @@ type Report struct {
 	Term       uint64           `json:"term"`
 	Last       raftlog.Position `json:"last"`
 	Membership Membership       `json:"membership"`
+	// IsIncomplete is Status.IsIncomplete.
+	IsIncomplete bool `json:"is_incomplete,omitzero"`
+	// StoreIndex is the applied index of a state machine whose log is lost, or zero.
+	StoreIndex uint64 `json:"store_index,omitzero"`
 	// SupersededBy is metadata.SupersededBy.
 	SupersededBy uint64 `json:"superseded_by"`
 	// PendingVoters are the voters of the memberships in the log that follow Membership.

@@ -98,7 +98,7 @@ func (p *process) forceRecovery() {
 	s, own := p.simulation, p.node.MakeReport(0)
 	p.probePeers(own.MakeProbe(), func(peers map[string]Report) {
 		plan, err := PlanForcedRecovery(own, peers)
-		if err != nil || plan.HasIntactQuorum || p.node.hasLeader() || !s.generations.isForcing {
+		if err != nil || p.node.hasLeader() || !s.generations.isForcing {
 			s.counts["refused recoveries"]++
 			return
 		}

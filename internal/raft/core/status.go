@@ -66,6 +66,8 @@ type Status struct {
 	ClusterVersion clusterversion.Version `json:"cluster_version"`
 	// IsLogOnly is true while the state machine is lost and waits for a snapshot. AppliedIndex is then zero.
 	IsLogOnly bool `json:"is_log_only,omitzero"`
+	// IsRecovered is true if the group has had a forced recovery.
+	IsRecovered bool `json:"is_recovered,omitzero"`
 	// IsDamaged is true if the state machine works, but knows of data that it cannot read. The host sets it.
 	IsDamaged bool `json:"is_damaged,omitzero"`
 }
@@ -125,6 +127,7 @@ func (n *Node) GetStatus() Status {
 	if status.IsLogOnly = n.applier.isLogOnly; status.IsLogOnly {
 		status.AppliedIndex = 0
 	}
+	status.IsRecovered = n.metadata.Membership.Generation > 0
 	if status.Leader == "" {
 		status.Detail, status.LacksProof = n.recovery.detail, n.LacksProof()
 	}

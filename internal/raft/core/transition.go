@@ -20,6 +20,8 @@ type Transition struct {
 	// finish, if set, runs in the step of FinishTransition.
 	finish func()
 	disk   disk
+	// storeIndex is the applied index of the state machine after Write.
+	storeIndex uint64
 }
 
 // disk is the durable state during a transition, and afterwards its result.
@@ -51,7 +53,9 @@ func (n *Node) BeginTransition(t *Transition) bool {
 // Write makes the transition durable. After an error the node must be closed.
 func (t *Transition) Write(log DurableLog, machine Machine) error {
 	t.disk.log, t.disk.machine = log, machine
-	return t.write(&t.disk)
+	err := t.write(&t.disk)
+	t.storeIndex = machine.GetAppliedIndex()
+	return err
 }
 
 // FinishTransition adopts the written state, and joins Raft if t allows it.
@@ -60,7 +64,7 @@ func (n *Node) FinishTransition(t *Transition) error {
 		return nil
 	}
 	d := &t.disk
-	n.metadata, n.state = d.metadata, n.log.GetState()
+	n.metadata, n.state, n.recovery.storeIndex = d.metadata, n.log.GetState(), t.storeIndex
 	_, n.last = n.log.GetBounds()
 	n.applier.appliedIndex, n.applier.applyingIndex, n.applier.isLogOnly = d.appliedIndex, d.appliedIndex, d.isLogOnly
 	if t.finish != nil {

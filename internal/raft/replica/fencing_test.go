@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -181,4 +182,27 @@ func TestFencedReplicaCanBeForcedAfterTheSurvivorIsLost(t *testing.T) {
 	f.forceRecovery()
 	f.openOldNodes()
 	f.requireRejoined()
+}
+
+func TestLaterOfTwoIsolatedSurvivorsFencesTheEarlier(t *testing.T) {
+	t.Parallel()
+	g := replicatest.Start(t, replicatest.Options{})
+	values := commitValues(t, g, 3, 100)
+	requireReplicated(t, g, values)
+	for _, node := range g.Nodes {
+		node.Kill()
+	}
+	var latestValues []string
+	for _, survivor := range g.Nodes[:2] {
+		time.Sleep(time.Second) // Generations have a resolution of one second.
+		survivor.Open()
+		require.NoError(t, survivor.Replica.ForceRecovery(t.Context()))
+		latestValues = commitValues(t, g, 3, 100)
+		survivor.Kill()
+	}
+	for _, node := range g.Nodes {
+		node.Open()
+	}
+	g.WaitForVoters()
+	requireReplicated(t, g, values, latestValues)
 }

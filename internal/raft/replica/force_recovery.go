@@ -1,16 +1,24 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"sync"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
-// electionWait is how long ForceRecovery lets a reachable quorum elect a leader.
-const electionWait = 3 * time.Second
+const (
+	// forcedProbeTimeout exceeds probeTimeout, because ForceRecovery discards the data of a peer that is only slow.
+	forcedProbeTimeout = 3 * time.Second
+	// A silent peer may be starting, so it gets a second probe forcedProbeInterval after the first.
+	forcedProbeInterval = 2 * time.Second
+)
 
 // GetForceRecoveryMethod returns the peer method that runs ForceRecovery on a replica of group.
 func GetForceRecoveryMethod(group string) transport.Method[struct{}, Status] {
@@ -24,23 +32,22 @@ func (r *Replica) serveForceRecovery(ctx context.Context, _ struct{}) (Status, e
 
 // ForceRecovery is the operator's override for a group that has lost its quorum for good. It makes
 // this replica the only voter; the other replicas discard their state and rejoin. Acknowledged
-// writes that this replica lacks are lost. It refuses while any peer has a leader or a later log.
+// writes that this replica lacks are lost. See core.PlanForcedRecovery for the refusals.
 func (r *Replica) ForceRecovery(ctx context.Context) error {
 	own, err := r.makeReport(0)
-	if err != nil {
+	if err = cmp.Or(err, r.requireNoLeader()); err != nil {
 		return err
 	}
-	if err := r.requireNoLeader(ctx, 0); err != nil {
-		return err
-	}
-	plan, err := core.PlanForcedRecovery(own, r.probePeers(ctx, own.MakeProbe()))
-	if err == nil && plan.HasIntactQuorum {
-		err = r.requireNoLeader(ctx, electionWait)
-	}
-	if err != nil {
-		return err
-	}
+	secondProbeAt := time.Now().Add(forcedProbeInterval)
 	records := r.exchangeWithRegistries(ctx, own)
+	plan, hasSilentPeer, err := r.planForcedRecovery(ctx)
+	if err == nil && hasSilentPeer {
+		_ = clock.Sleep(ctx, time.Until(secondProbeAt)) // planForcedRecovery reports the end of ctx.
+		plan, _, err = r.planForcedRecovery(ctx)
+	}
+	if err != nil {
+		return err
+	}
 	var transition *core.Transition
 	r.runStep(func() { transition = r.node.MakeForcedTransition(plan, records) })
 	if err = r.runTransition(ctx, transition); err == nil {
@@ -50,15 +57,33 @@ func (r *Replica) ForceRecovery(ctx context.Context) error {
 	return err
 }
 
-// requireNoLeader fails if the replica knows a leader within duration.
-func (r *Replica) requireNoLeader(ctx context.Context, duration time.Duration) (refusal error) {
-	ctx, cancel := context.WithTimeout(ctx, duration)
+// planForcedRecovery also probes through the registries, which may reach a peer that this replica is cut off from.
+func (r *Replica) planForcedRecovery(ctx context.Context) (_ core.ForcedRecovery, hasSilentPeer bool, _ error) {
+	own, err := r.makeReport(0)
+	if err != nil {
+		return core.ForcedRecovery{}, false, err
+	}
+	probeContext, cancel := context.WithTimeout(ctx, forcedProbeTimeout)
 	defer cancel()
-	_ = r.waitUntil(ctx, func() (bool, error) { // The timeout is the expected result.
-		if address, _ := r.GetLeader(); address != "" {
-			refusal = fmt.Errorf("the group needs no recovery: %s is its leader", address)
-		}
-		return false, refusal
-	})
-	return refusal
+	probe := groupProbe{r.config.Group, own.MakeProbe()}
+	relayed := make([]map[string]core.Report, len(r.config.Registries))
+	var calls sync.WaitGroup
+	for i, address := range r.config.Registries {
+		calls.Go(func() { relayed[i], _ = probeFromRegistry.Call(probeContext, r.config.Endpoint, address, probe) })
+	}
+	peers := probe.send(ctx, r.config.Endpoint, forcedProbeTimeout)
+	calls.Wait()
+	for _, reports := range relayed {
+		maps.Copy(peers, reports)
+	}
+	plan, err := core.PlanForcedRecovery(own, peers)
+	// The peers seem silent to a cancelled probe.
+	return plan, len(peers) < len(probe.Addresses), cmp.Or(ctx.Err(), r.requireNoLeader(), err)
+}
+
+func (r *Replica) requireNoLeader() error {
+	if address, _ := r.GetLeader(); address != "" {
+		return fmt.Errorf("the group needs no recovery: %s is its leader", address)
+	}
+	return nil
 }

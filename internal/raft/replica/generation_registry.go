@@ -18,6 +18,9 @@ const generationRegistryFormat = 1
 // exchangeGeneration stores a record if it is the group's newest, and returns the newest.
 const exchangeGeneration = transport.Method[core.GenerationRecord, core.GenerationRecord]("raft/exchange-generation")
 
+// probeFromRegistry returns the reports of the replicas that answer the registry, by address.
+const probeFromRegistry = transport.Method[groupProbe, map[string]core.Report]("raft/probe-group")
+
 // generationRegistry needs no consensus: a generation only grows, and one record is proof of it.
 type generationRegistry struct {
 	path    string
@@ -35,6 +38,9 @@ func ServeGenerationRegistry(endpoint *transport.Endpoint, path string, logger *
 		return err
 	}
 	exchangeGeneration.Handle(endpoint, registry.exchangeRecord)
+	probeFromRegistry.Handle(endpoint, func(ctx context.Context, probe groupProbe) (map[string]core.Report, error) {
+		return probe.send(ctx, endpoint, probeTimeout), nil
+	})
 	return nil
 }
 

@@ -67,12 +67,22 @@ func (r *Replica) makeReport(askingID uint64) (core.Report, error) {
 
 // probePeers returns the reports of the peers that answer, by address.
 func (r *Replica) probePeers(ctx context.Context, probe core.Probe) map[string]core.Report {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	return groupProbe{r.config.Group, probe}.send(ctx, r.config.Endpoint, probeTimeout)
+}
+
+// groupProbe is a probe that a process outside of the group can send.
+type groupProbe struct {
+	Group string `json:"group"`
+	core.Probe
+}
+
+func (probe groupProbe) send(ctx context.Context, endpoint *transport.Endpoint, timeout time.Duration) map[string]core.Report {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answers := make(chan *core.Report, len(probe.Addresses))
 	for _, address := range probe.Addresses {
 		go func() {
-			peer, err := getProbeMethod(r.config.Group).Call(ctx, r.config.Endpoint, address, probe.Request)
+			peer, err := getProbeMethod(probe.Group).Call(ctx, endpoint, address, probe.Request)
 			if err != nil || peer.Address != address {
 				answers <- nil
 				return

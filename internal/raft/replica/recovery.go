@@ -46,6 +46,9 @@ func (r *Replica) runRecovery() {
 	}
 }
 
+// SetPeers is core.Node.SetPeers.
+func (r *Replica) SetPeers(peers []string) { r.runStep(func() { r.node.SetPeers(peers) }) }
+
 // TrustDisk is core.Node.TrustDisk.
 func (r *Replica) TrustDisk() bool { return queryNode(r, r.node.TrustDisk) }
 

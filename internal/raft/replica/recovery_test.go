@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
@@ -244,6 +245,42 @@ func TestForceRecoveryIsRefusedDuringAnElection(t *testing.T) {
 	g.Nodes[1].Open()
 	g.Nodes[2].Open()
 	require.ErrorContains(t, g.Nodes[2].Replica.ForceRecovery(t.Context()), "needs no recovery")
+	requireReplicated(t, g, values)
+}
+
+func TestForceRecoveryIsRefusedWhileAStalledDiskDelaysTheElection(t *testing.T) {
+	t.Parallel()
+	g, disks := startWithFaultyDisks(t)
+	values := commitValues(t, g, 3, 100)
+	leader := g.WaitForLeader()
+	followers := g.ListOthers(leader)
+	requireReplicated(t, g, values)
+	stall := &disks[followers[1].Index].stall
+	stall.Lock() // No vote becomes durable.
+	leader.Kill()
+	replicatest.WaitUntil(t, "the follower has no leader", func() bool { return followers[0].Replica.GetStatus().Leader == "" })
+	err := followers[0].Replica.ForceRecovery(t.Context())
+	stall.Unlock()
+	require.ErrorContains(t, err, "are a quorum of intact voters")
+	requireReplicated(t, g, values)
+}
+
+func TestCancelledForceRecoveryChangesNothing(t *testing.T) {
+	t.Parallel()
+	g := replicatest.Start(t, replicatest.Options{})
+	values := commitValues(t, g, 3, 100)
+	g.WaitForVoters()
+	for _, node := range g.Nodes {
+		node.Kill()
+	}
+	g.Nodes[0].Open()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 20 { // A select may prefer another ready case to the cancellation.
+		require.ErrorIs(t, g.Nodes[0].Replica.ForceRecovery(ctx), context.Canceled)
+	}
+	require.Len(t, g.Nodes[0].Replica.GetStatus().Members, len(g.Nodes))
+	g.Nodes[1].Open()
 	requireReplicated(t, g, values)
 }
 

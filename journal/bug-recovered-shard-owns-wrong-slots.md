@@ -1,0 +1,17 @@
+# A forced recovery gave slots two owners or none
+
+**Found by** an independent test of recoveries on real processes. The case of a lagging survivor was found while fixing it.
+
+**Symptom.** A shard that had exported and imported slots lost all three directories. The documented restore failed, because no group
+formed. After `force-recovery`, the shard served the slots of the cluster's first map, beside their real owner, and nobody served the
+imported ones.
+
+**Cause.** An empty store was granted the initial slots. Nothing replaced the ownership entries that a forced recovery loses, so a survivor
+that had missed a migration kept its old slots too.
+
+**Fix.** A recovered shard gets no initial slots. Its leader commits a new entry, `repair_ownership` (cluster version 4), for each slot
+whose epoch in the map is at least the shard's own. It gives up a slot on the evidence of any map. It takes one, empty, only with a current
+map and once every other shard's leader has denied owning or moving it. The manual has the procedure. A survivor whose own map is outdated
+too keeps serving an exported slot until it hears of the new owner, and slots of unfinished migrations are skipped until those end.
+
+**Test.** `TestEmptiedShardIsRecoveredWithItsCurrentSlots` and `TestSurvivorThatMissedMigrationsAdoptsTheCurrentSlots`.

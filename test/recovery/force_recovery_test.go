@@ -1,0 +1,135 @@
+package recovery
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/localcluster"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+// These keys are in slots that shard 0 keeps, exports and imports in exchangeSlots.
+var keptKey, exportedKey, importedKey = slot.MakeKey(2000, "kept"), slot.MakeKey(0, "exported"), slot.MakeKey(16000, "imported")
+
+func (f *shardFixture) retryCommand(args ...string) {
+	f.t.Helper()
+	clustertest.WaitUntil(f.t, args[0]+" succeeds", func() error {
+		if result := clustertest.RunCommand(f.t, args...); result.ExitCode != 0 {
+			return errors.New(result.Stdout + result.Stderr)
+		}
+		return nil
+	})
+}
+
+func (f *shardFixture) setKeys(value string, keys ...string) {
+	client := f.NewClient()
+	for _, key := range keys {
+		clustertest.WaitUntil(f.t, "a key is written", func() error { return client.Set(f.t.Context(), key, value, 0).Err() })
+	}
+}
+
+// exchangeSlots returns the slots that shard 0 owns afterwards.
+func (f *shardFixture) exchangeSlots() string {
+	f.Migrate("0-999", 1)
+	f.Migrate("15000-16383", 0)
+	return "1000-8191,15000-16383"
+}
+
+func TestEmptiedShardIsRecoveredWithItsCurrentSlots(t *testing.T) {
+	f := startShard(t, clustertest.Options{ShardCount: 2})
+	f.setKeys("original", keptKey, exportedKey, importedKey)
+	slots, backupDirectory, nodes := f.exchangeSlots(), filepath.Join(t.TempDir(), "backup"), f.ListShardNodes(0)
+	f.RunCLI("backup", "--dir", backupDirectory)
+	f.Kill(nodes...)
+	for _, node := range nodes {
+		f.eraseDisk(node)
+	}
+	f.Start(nodes...)
+	f.retryCommand("force-recovery", "--seed", nodes[0].ClientAddress, "--accept-data-loss")
+	f.retryCommand("verify", "--seed", f.GetSeed())
+	f.RunCLI("restore", "--dir", backupDirectory, "--replace", "--slots", slots)
+	f.Migrate("15000-16383", 1)
+	for _, key := range []string{keptKey, exportedKey, importedKey} {
+		require.Equal(t, "original", f.NewClient().Get(t.Context(), key).Val(), key)
+	}
+}
+
+func TestSurvivorThatMissedMigrationsAdoptsTheCurrentSlots(t *testing.T) {
+	f := startShard(t, clustertest.Options{ShardCount: 2})
+	f.setKeys("original", keptKey, exportedKey)
+	f.retryCommand("verify", "--seed", f.GetSeed())
+	survivor := f.FindFollowers(0)[0]
+	f.Kill(survivor)
+	f.exchangeSlots()
+	f.setKeys("new", exportedKey)
+	lostNodes := localcluster.ExcludeProcesses(f.ListShardNodes(0), survivor)
+	f.Kill(lostNodes...)
+	f.Start(survivor)
+	f.retryCommand("force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss")
+	f.Start(lostNodes...)
+	f.retryCommand("verify", "--seed", f.GetSeed())
+	require.ErrorContains(t, f.ConnectNode(survivor.ClientAddress).Get(t.Context(), exportedKey).Err(), "MOVED")
+	require.Equal(t, "new", f.NewClient().Get(t.Context(), exportedKey).Val())
+	require.Equal(t, "original", f.NewClient().Get(t.Context(), keptKey).Val())
+	f.setKeys("new", importedKey)
+}
+
+// restoreDiskFromBeforeReplacements returns a stopped node whose disk names neither of its current peers.
+func (f *shardFixture) restoreDiskFromBeforeReplacements() (node *clustertest.Process, peers []*clustertest.Process) {
+	f.writeKeys(5, 100)
+	f.retryCommand("verify", "--seed", f.GetSeed())
+	nodes, copyDirectory := f.ListShardNodes(0), filepath.Join(f.t.TempDir(), "copy")
+	node, peers = nodes[0], localcluster.ExcludeProcesses(f.ListNodes(), nodes...)
+	f.Stop(node)
+	require.NoError(f.t, os.CopyFS(copyDirectory, os.DirFS(f.GetDataDirectory(node))))
+	f.Start(node)
+	for i, spare := range peers {
+		f.retryCommand("replica", "replace", nodes[i+1].ClientAddress, "--with", spare.ClientAddress, "--seed", f.GetSeed())
+	}
+	f.Kill(nodes...)
+	f.eraseDisk(node)
+	require.NoError(f.t, os.CopyFS(f.GetDataDirectory(node), os.DirFS(copyDirectory)))
+	return node, peers
+}
+
+func TestOldDiskFindsItsNewPeers(t *testing.T) {
+	f := startShard(t, clustertest.Options{SpareCount: 2})
+	node, _ := f.restoreDiskFromBeforeReplacements()
+	f.Start(node)
+	f.retryCommand("verify", "--seed", node.ClientAddress)
+}
+
+func TestNewPeersJoinAnOldDiskThatWasForced(t *testing.T) {
+	f := startShard(t, clustertest.Options{SpareCount: 2})
+	node, peers := f.restoreDiskFromBeforeReplacements()
+	f.Kill(peers...)
+	f.Start(node)
+	f.retryCommand("force-recovery", "--seed", node.ClientAddress, "--accept-data-loss")
+	f.Start(peers...)
+	f.retryCommand("verify", "--seed", node.ClientAddress)
+}
+
+func TestForceRecoveryIsRefusedWhileTheControllersReachALeader(t *testing.T) {
+	f := startShard(t, clustertest.Options{UsesProxies: true, SpareCount: 1})
+	f.writeKeys(5, 100)
+	f.retryCommand("verify", "--seed", f.GetSeed())
+	node := f.FindFollowers(0)[0]
+	f.Network.Partition([]string{node.PeerAddress}, localcluster.ListPeerAddresses(localcluster.ExcludeProcesses(f.ListShardNodes(0), node)...))
+	clustertest.WaitUntil(t, "the node has lost its leader", func() error {
+		info, err := f.ConnectNode(node.ClientAddress).Info(t.Context()).Result()
+		if err == nil && !strings.Contains(info, "raft_leader:\r\n") {
+			return errors.New(info)
+		}
+		return err
+	})
+	clustertest.RequireFailure(t, "needs no recovery", "force-recovery", "--seed", node.ClientAddress, "--accept-data-loss")
+
+	spare := localcluster.ExcludeProcesses(f.ListNodes(), f.ListShardNodes(0)...)[0]
+	clustertest.RequireFailure(t, "needs no recovery", "force-recovery", "--seed", spare.ClientAddress, "--accept-data-loss", "--controller", f.ListControllers()[0].PeerAddress)
+}
