@@ -86,7 +86,8 @@ func (d *disk) scrubTable(file *scrubbedFile, path string) (err error) {
 		// The page cache would hide damage on the device, and would lose the blocks that clients read.
 		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT) // Some file systems have no direct I/O.
 	}
-	return checkTable(file, d.pebbleOptions.MakeReaderOptions(), true)
+	options := d.pebbleOptions.MakeReaderOptions()
+	return checkTable(withBlockChecks(file, options), options, true)
 }
 
 // scrubbedFile turns reads into aligned ones of len(buffer), readInterval apart.

@@ -127,7 +127,7 @@ func (r tableReader) copyTo(writer io.Writer) error {
 		buffer = slices.Grow(buffer[:0], int(end-offset))[:end-offset]
 		r.check(file.ReadAt(context.Background(), buffer, int64(offset)))
 		for _, handle := range blocks[:count] {
-			r.check(block.ValidateChecksum(r.BlockReader().ChecksumType(), buffer[handle.Offset-offset:], handle))
+			r.check(checkBlockChecksum(buffer[handle.Offset-offset:], handle))
 		}
 		if _, err := writer.Write(buffer); err != nil {
 			return err

@@ -28,14 +28,17 @@ func (fs footerCheckingFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs footerCheckingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(path, options...)
-	if _, isChecked := fs.checkedPaths.Load(path); err != nil || isChecked || !isTable(path) {
+	if err != nil || !isTable(path) {
 		return file, err
 	}
-	if err := checkTable(file, fs.disk.pebbleOptions.MakeReaderOptions(), false); err != nil {
-		return nil, errors.Join(fmt.Errorf("table %s: %w", path, err), file.Close())
+	readerOptions := fs.disk.pebbleOptions.MakeReaderOptions()
+	if _, isChecked := fs.checkedPaths.Load(path); !isChecked {
+		if err := checkTable(file, readerOptions, false); err != nil {
+			return nil, errors.Join(fmt.Errorf("table %s: %w", path, err), file.Close())
+		}
+		fs.checkedPaths.Store(path, nil)
 	}
-	fs.checkedPaths.Store(path, nil)
-	return file, nil
+	return withBlockChecks(file, readerOptions), nil
 }
 
 func (fs footerCheckingFS) Remove(path string) error {
@@ -64,11 +67,7 @@ func checkTable(file readableFile, options sstable.ReaderOptions, checksAllBlock
 			err = fmt.Errorf("%w: %w", ErrCorruption, err)
 		}
 	}()
-	readable, err := sstable.NewSimpleReadable(borrowedFile{file})
-	if err != nil {
-		return err
-	}
-	reader, err := sstable.NewReader(context.Background(), readable, options)
+	reader, err := openBorrowedTable(file, options)
 	if err != nil {
 		return err
 	}
