@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -83,7 +84,7 @@ func FindLeader[Result any](ctx context.Context, group *Group, attempt func(cont
 	s := &leaderSearch[Result]{
 		group: group, attempt: attempt, timeout: firstAttemptTimeout, candidates: group.listCandidates(),
 		results: make(chan attemptResult[Result]), failedPings: make(chan string),
-		isTried: map[string]bool{}, isPending: map[string]bool{}, isUnreachable: map[string]bool{},
+		isTried: map[string]bool{}, isPending: map[string]bool{}, isUnreachable: map[string]bool{}, isForeign: map[string]bool{},
 	}
 	defer s.goroutines.Wait()
 	defer cancel()
@@ -113,6 +114,8 @@ type leaderSearch[Result any] struct {
 	// isPending and isUnreachable describe the latest direct attempt on each address.
 	isPending, isUnreachable map[string]bool
 	isRelayPending           bool
+	// isForeign holds the addresses at which another cluster has answered.
+	isForeign map[string]bool
 }
 
 func (s *leaderSearch[Result]) run(ctx context.Context) (none Result, _ error) {
@@ -134,7 +137,7 @@ func (s *leaderSearch[Result]) run(ctx context.Context) (none Result, _ error) {
 			s.isUnreachable[address] = true
 			s.stopAwaiting(address)
 		case result := <-s.results:
-			if !isRetryable(result.err) {
+			if !isRetryable(result.err) && !s.isForeignMinority(result) {
 				if !result.route.IsRelayed {
 					s.group.setLeader(result.route.Address)
 				}
@@ -153,6 +156,18 @@ const NoLeaderText = "no leader answered"
 func isRetryable(err error) bool {
 	remote, isRemote := errors.AsType[*Error](err)
 	return err != nil && (!isRemote || remote.Code == CodeNotLeader || remote.Code == CodeUnavailable)
+}
+
+// isForeignMinority reports whether result is the refusal of another cluster that has at most half of the
+// group's addresses, as after it has taken over that of a stopped replica.
+func (s *leaderSearch[Result]) isForeignMinority(result attemptResult[Result]) bool {
+	if !HasCode(result.err, CodeWrongCluster) {
+		return false
+	}
+	s.isForeign[result.route.Address] = true
+	addresses := s.group.listCandidates()[1:]
+	slices.Sort(addresses)
+	return 2*len(s.isForeign) <= len(slices.Compact(addresses))
 }
 
 func (s *leaderSearch[Result]) startNextCandidate(ctx context.Context) {

@@ -60,3 +60,19 @@ func TestStreamDeliversBytesSentWithTheHandshake(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, client.GetAddress(), string(received))
 }
+
+func TestCallLeaderIgnoresAMinorityOfAnotherCluster(t *testing.T) {
+	caller, leader := transporttest.StartEndpoint(t), transporttest.StartEndpoint(t)
+	first, second := transporttest.StartEndpoint(t), transporttest.StartEndpoint(t)
+	caller.SetClusterID("own")
+	first.SetClusterID("other")
+	second.SetClusterID("other")
+	method := transport.Method[int, int]("test.double")
+	method.Handle(leader, doubleNumber)
+
+	result, err := method.CallLeader(t.Context(), caller.NewGroup([]string{first.GetAddress(), leader.GetAddress()}), 2)
+	require.NoError(t, err)
+	require.Equal(t, 4, result)
+	_, err = method.CallLeader(t.Context(), caller.NewGroup([]string{first.GetAddress(), second.GetAddress(), leader.GetAddress()}), 2)
+	require.True(t, transport.HasCode(err, transport.CodeWrongCluster), err)
+}
