@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -154,9 +155,19 @@ func loadAuthorityPool(path string) (*x509.CertPool, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read certificate authority: %w", err)
 	}
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(encoded) {
+	// AppendCertsFromPEM would skip a damaged certificate without an error.
+	pool, parsedCount := x509.NewCertPool(), 0
+	for block, rest := pem.Decode(encoded); block != nil; block, rest = pem.Decode(rest) {
+		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil {
+			pool.AddCert(certificate)
+			parsedCount++
+		}
+	}
+	if parsedCount == 0 {
 		return nil, fmt.Errorf("certificate authority file %s holds no PEM certificate", path)
+	}
+	if count := bytes.Count(encoded, []byte("-----BEGIN CERTIFICATE-----")); count > parsedCount {
+		return nil, fmt.Errorf("certificate authority file %s has %d certificates, of which %d are complete", path, count, parsedCount)
 	}
 	return pool, nil
 }

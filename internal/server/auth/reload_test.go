@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"crypto/x509"
 	"os"
 	"path/filepath"
 	"testing"
@@ -102,5 +103,32 @@ func TestCredentialFilesMayHaveByteOrderMarks(t *testing.T) {
 		client, err := ClientOptions{PasswordFile: passwordPath, AuthorityFile: filepath.Join(hostDirectory, AuthorityFileName)}.Load()
 		require.NoError(t, err)
 		require.Equal(t, "ab", client.Password)
+	}
+}
+
+func TestReloadRefusesFilesThatPeersWouldNotAccept(t *testing.T) {
+	for expected, damage := range map[string]func(t *testing.T, directory, hostDirectory string){
+		"incompatible key usage": func(t *testing.T, directory, hostDirectory string) {
+			authority, err := openAuthority(directory)
+			require.NoError(t, err)
+			template := newTemplate("db1", time.Hour)
+			template.DNSNames, template.ExtKeyUsage = []string{"db1"}, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+			require.NoError(t, writeKeyPair(filepath.Join(hostDirectory, certificateFileName), filepath.Join(hostDirectory, keyFileName), template, &authority))
+		},
+		"2 certificates, of which 1 are complete": func(t *testing.T, _, hostDirectory string) {
+			path := filepath.Join(hostDirectory, AuthorityFileName)
+			encoded, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(path, append(encoded, encoded[:len(encoded)/2]...), 0o600))
+		},
+	} {
+		t.Run(expected, func(t *testing.T) {
+			directory := t.TempDir()
+			require.NoError(t, IssueCertificates(directory, []string{"db1"}, time.Hour))
+			credentials, err := ServerOptions{TLSDirectory: GetHostDirectory(directory, "db1"), AdvertisedHost: "db1"}.Load()
+			require.NoError(t, err)
+			damage(t, directory, GetHostDirectory(directory, "db1"))
+			require.ErrorContains(t, credentials.Reload(), expected)
+		})
 	}
 }

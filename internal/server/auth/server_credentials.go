@@ -135,11 +135,15 @@ func loadHostCertificate(directory string, roots *x509.CertPool) (certificate tl
 		}
 		intermediates.AddCert(intermediate)
 	}
-	chains, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates})
-	if err != nil {
-		return certificate, nil, err
+	// Verify accepts any one of its usages, and a host both accepts and dials its peers.
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		chains, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}})
+		if err != nil {
+			return certificate, nil, fmt.Errorf("verify for %v: %w", usage, err)
+		}
+		chain = chains[0]
 	}
-	return certificate, chains[0], nil
+	return certificate, chain, nil
 }
 
 // ListenForClients opens a client or HTTP port. Off loopback it requires users.
