@@ -59,7 +59,10 @@ var mutants = []mutant{
 	{"a leader that lacks data never hands over", "missing tables", outage, []edit{{"raft/core/log_only.go", "return n.applier.lacksData() &&", "return false &&"}}},
 	{"a forwarded transaction overtakes a redirected command", "split pipeline", reordering, []edit{{"server/transaction_forwarding.go", "w.resentSlots, target.slot", "w.resentSlots[:0], target.slot"}}},
 	{"two transactions of a slot spill at once", "large writes", wrongAnswer, []edit{{"shard/spilled_commit.go", "\tx.waitForOlderSpilledCommit()\n", ""}}},
-	{"a scan sees the inside of a spilled transaction", "scan", wrongScan, []edit{{"redis/keyspace/spilled_effects.go", "IterateFinalOperations()", "GetEffects().IterateOperations()"}}},
+	{"a scan sees the inside of a spilled transaction", "scan", wrongScan, []edit{
+		{"redis/keyspace/spilled_effects.go", "IterateFinalOperations()", "GetEffects().IterateOperations()"},
+		{"redis/keyspace/spilled_effects.go", "t.Locks != nil && t.HasSpilledEffects()", "false"},
+	}},
 	{"a range delete hides no record on the disk", "", wrongAnswer, []edit{{"storage/cache.go", "findCovering(key); isCovered {", "findCovering(key); isCovered && false {"}}},
 	{"a write overwrites a record of a checkpoint", "", "verification failed", []edit{{"storage/cache.go", "w.mutableSequence = w.sequence", "w.mutableSequence = w.sequence - 1"}}},
 	{"a read barrier serves later input", "", wrongAnswer, []edit{{"server/connection.go", "c.client.followerReads.clearBarrier()", ""}}},
