@@ -56,3 +56,14 @@ func TestStallDuringADiskReadIsCapped(t *testing.T) {
 	require.Equal(t, time.Minute+time.Millisecond, txn.GetDiskWait())
 	require.Equal(t, maxCountedDiskWait+time.Millisecond, txn.GetCappedDiskWait())
 }
+
+func TestRollbacksRetainABoundedNumberOfBuffers(t *testing.T) {
+	var txn Txn
+	txn.Put([]byte("large"), make([]byte, 100_000))
+	for range 100 {
+		savepoint := txn.CreateSavepoint()
+		txn.Put([]byte("small"), nil)
+		txn.RollbackTo(savepoint)
+	}
+	require.LessOrEqual(t, len(txn.writes.outgrown), maxOutgrownCount)
+}

@@ -18,6 +18,8 @@ const (
 	maxUnindexedWrites = 16
 	// maxRetainedBufferBytes bounds the capacity that a reused buffer keeps.
 	maxRetainedBufferBytes = 64 << 10
+	// maxOutgrownCount leaves further buffers to the collector, because each write after a rollback outgrows one.
+	maxOutgrownCount = 16
 	// A buffer between these sizes comes from package bytepool.
 	minPooledBufferBytes    = maxResidentBytes
 	maxPooledBufferBytes    = 1 << 20
@@ -76,7 +78,10 @@ func (s *writeSet) reserveBytes(byteCount int) {
 	switch required := len(s.buffer) + byteCount; {
 	case required <= max(cap(s.buffer), minPooledBufferBytes):
 	case required <= maxPooledBufferBytes:
-		s.outgrown, s.buffer = append(s.outgrown, s.buffer), append(bytepool.Get(required), s.buffer...)
+		if len(s.outgrown) < maxOutgrownCount {
+			s.outgrown = append(s.outgrown, s.buffer)
+		}
+		s.buffer = append(bytepool.Get(required), s.buffer...)
 	case required < MinSpilledBytes:
 		s.buffer = membudget.GrowBuffer(s.buffer, max(required, 2*len(s.buffer)))
 	default:

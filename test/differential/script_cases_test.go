@@ -41,3 +41,12 @@ func TestLuaEdgeCasesMatchValkey(t *testing.T) {
 		assert.Equal(t, string(valkey.execute("eval", source, "0")), string(executor.DoRaw("eval", source, "0")), body)
 	}
 }
+
+func TestPositionsOfExtremeScoresMatchValkey(t *testing.T) {
+	valkey, executor := startValkey(t, resp.Protocol2), commandtest.NewExecutor(t)
+	for _, score := range []string{"inf", "-inf", "1e30", "-1e30", "1.5e19", "9.3e18", "-5"} {
+		for _, args := range [][]string{{"zadd", "key", score, "member"}, {"geopos", "key", "member"}} {
+			assert.Equal(t, string(valkey.execute(args...)), string(executor.DoRaw(args...)), score)
+		}
+	}
+}

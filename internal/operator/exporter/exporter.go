@@ -117,7 +117,9 @@ func (e *exporter) exportPart(ctx context.Context, read func(func(storage.Group)
 	}
 	overlay := store.NewOverlay()
 	for id := range loadedSlots.All() {
-		applySpilledEffects(store, overlay, id)
+		if err := applySpilledEffects(store, overlay, id); err != nil {
+			return err
+		}
 		for position, isFirst := uint64(0), true; isFirst || position != 0; isFirst = false {
 			position = e.exportPage(ctx, overlay, id, position)
 			if err := errors.Join(ctx.Err(), e.writer.GetError()); err != nil {
@@ -129,13 +131,16 @@ func (e *exporter) exportPart(ctx context.Context, read func(func(storage.Group)
 }
 
 // applySpilledEffects completes a large transaction that the backup has caught between its entries.
-func applySpilledEffects(store *storage.Store, overlay *storage.Overlay, id slot.ID) {
+func applySpilledEffects(store *storage.Store, overlay *storage.Overlay, id slot.ID) error {
 	t := keyspace.Transaction{Txn: &storage.Txn{}}
 	defer t.Txn.End()
-	for overlay.Begin(t.Txn, id); t.ApplySpilledPart(); overlay.Begin(t.Txn, id) {
-		store.Apply(t.Txn.GetEffects())
-		store.FinishEntry(store.GetAppliedIndex() + 1)
-	}
+	return t.Txn.Run(func() error {
+		for overlay.Begin(t.Txn, id); t.ApplySpilledPart(); overlay.Begin(t.Txn, id) {
+			store.Apply(t.Txn.GetEffects())
+			store.FinishEntry(store.GetAppliedIndex() + 1)
+		}
+		return nil
+	})
 }
 
 func (e *exporter) exportPage(ctx context.Context, overlay *storage.Overlay, id slot.ID, position uint64) (nextPosition uint64) {

@@ -32,7 +32,7 @@ func TestSpilledTransactionIsAppliedBeforeTheExport(t *testing.T) {
 	store.FinishEntry(1)
 	spiller.Txn.End()
 
-	applySpilledEffects(store, overlay, 0)
+	require.NoError(t, applySpilledEffects(store, overlay, 0))
 	overlay.Begin(source.Txn, 0)
 	require.False(t, source.HasSpilledEffects())
 	for index := range keyCount {

@@ -197,3 +197,26 @@ func TestPayloadOfAnotherTypeIsNotDecodedAsAnExpiryBacklog(t *testing.T) {
 	executor.Do("xadd", "stream", "1-1", "f", strings.Repeat("v", 1000))
 	require.Contains(t, executor.Do("hlen", "stream"), "WRONGTYPE")
 }
+
+func TestSweepOfKeysWithOneExpiryResumesAtAKey(t *testing.T) {
+	const keyCount = 20_000
+	executor := commandtest.NewExecutor(t)
+	for index := range keyCount {
+		executor.Do("set", "{t}"+strconv.Itoa(index), "1", "px", "10")
+	}
+	executor.Do("set", "{t}later", "1", "px", "11")
+	sweep, reportCount := executor.NewSweeper(slot.HashKey([]byte("t"))), 0
+	for sweepCount, nextMillis := 0, int64(1); nextMillis != 0; sweepCount++ {
+		require.Less(t, sweepCount, keyCount/50)
+		if sweepCount == 10 {
+			// Under a slower clock, a key can get the same expiry with a lower name.
+			executor.Context.NowMillis = start
+			executor.Require("set {t} 1 px 10", "OK")
+		}
+		executor.Context.NowMillis, executor.ProgressReportCount = start+20, 0
+		nextMillis = sweep(100)
+		reportCount += executor.ProgressReportCount
+	}
+	executor.Require("dbsize", "0")
+	require.Less(t, reportCount, 100, "the sweeps pass the tombstones of earlier ones")
+}

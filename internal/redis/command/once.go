@@ -33,6 +33,8 @@ const (
 	maxStoredReplyBytes = 8 << 20
 )
 
+const errOnceReplyTooLarge = Error("ERR ONCE cannot store a reply above 8 MB; the command was rolled back")
+
 // isValidToken reports whether payload holds exactly one reply, which replayToken sends without parsing it.
 func isValidToken(payload []byte) bool {
 	if len(payload) <= tokenHeaderLength || len(payload) > maxStoredReplyBytes {
@@ -107,7 +109,7 @@ func runOnce(c *Context) error {
 		return err
 	}
 	if payload.Len() > maxStoredReplyBytes {
-		return Error("ERR ONCE cannot store a reply above 8 MB; the command was rolled back")
+		return errOnceReplyTooLarge
 	}
 	reply := payload.Bytes()[tokenHeaderLength:]
 	c.Reply.WriteRaw(reply)

@@ -127,3 +127,9 @@ func TestOnceStoresNoTokenForABlockingCommandThatCannotWait(t *testing.T) {
 		once {t}token 10 blpop {t}queue 0 -> [{t}queue a]
 		once {t}token 10 blpop {t}queue 0 -> [{t}queue a]`)
 }
+
+func TestOnceEndsAnEndlessReplyAtItsOwnLimit(t *testing.T) {
+	runScript(commandtest.NewExecutor(t), `
+		sadd {t}set `+strings.Repeat("m", 500)+` -> 1
+		once {t}token 10 srandmember {t}set -1000000000000 -> ERR ONCE cannot store a reply above 8 MB; the command was rolled back`)
+}

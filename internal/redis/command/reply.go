@@ -62,6 +62,8 @@ func (c *Context) newScratchWriter() resp.Writer {
 func (c *Context) CheckReplySize() error {
 	if c.Reply.Len() > maxBufferedReplyBytes {
 		return ErrReplyTooLarge
+	} else if c.onceArgs != nil && !c.IsNested && c.Reply.Len() > maxStoredReplyBytes {
+		return errOnceReplyTooLarge
 	}
 	return c.Meter.GetError()
 }

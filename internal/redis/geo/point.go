@@ -4,7 +4,11 @@
 // A score interleaves the point's column and row in a grid of 2^26 by 2^26 cells, with the row in the lowest bit.
 package geo
 
-import "math"
+import (
+	"math"
+
+	"github.com/slotkv/slotkv/internal/redis/script/libm"
+)
 
 const (
 	maxLongitude = 180
@@ -65,7 +69,7 @@ func (p Point) EncodeScore() int64 {
 
 // DecodeScore returns the center of the cell of score. Every score yields a valid point.
 func DecodeScore(score float64) Point {
-	bits := uint64(int64(score))
+	bits := libm.TruncateToUnsigned(score)
 	return Point{findCellCenter(gatherBits(bits>>1), maxLongitude), findCellCenter(gatherBits(bits), maxLatitude)}
 }
 

@@ -25,6 +25,13 @@ type Sweeper struct {
 	// dueEntries are keys of the expiry index, and nextMillis is the time of the entry after them.
 	dueEntries [][]byte
 	nextMillis int64
+	// firstLeftEntry is the first due entry that the last Sweep has left, or nil.
+	firstLeftEntry []byte
+	// resumeEntries holds, for each slot that is behind, the entry at which its next listing may start. Starting at
+	// the horizon would pass the tombstones of all earlier sweeps of that millisecond.
+	resumeEntries map[*SlotCounters][]byte
+	// resumedAt is the element of resumeEntries at which the last listing has started, or nil.
+	resumedAt []byte
 }
 
 // StepFunc runs step as one transaction on the swept slot, after locking the tag of key unless that
@@ -34,7 +41,7 @@ type StepFunc func(key []byte, step func()) (isCommitted bool)
 
 // NewSweeper returns a sweeper whose steps use t.
 func NewSweeper(t *Transaction, runStep StepFunc) *Sweeper {
-	s := &Sweeper{transaction: t, runStep: runStep}
+	s := &Sweeper{transaction: t, runStep: runStep, resumeEntries: map[*SlotCounters][]byte{}}
 	s.listWork = s.findWork
 	return s
 }
@@ -56,22 +63,39 @@ func (s *Sweeper) Sweep(counters *SlotCounters, maxKeys int) (nextMillis int64) 
 	if s.nextMillis != 0 {
 		counters.RequestSweep(s.nextMillis)
 	}
-	if len(s.dueEntries) > 0 {
+	if s.updateResumeEntry(counters); len(s.dueEntries) > 0 || s.resumedAt != nil {
 		s.runStep(nil, func() { s.transaction.changes.horizonMillis = s.transaction.NowMillis })
 	}
 	if !isCleanupDone {
 		counters.RequestSweep(s.transaction.NowMillis)
 	}
-	s.cleanups, s.dueEntries = nil, nil
+	s.cleanups, s.dueEntries, s.firstLeftEntry = nil, nil, nil
 	if nextMillis = counters.sweepAtMillis.Load(); nextMillis == math.MaxInt64 {
 		return 0
 	}
 	return nextMillis
 }
 
+// updateResumeEntry keeps the horizon at the millisecond of a resumed listing until one listing has started at
+// the beginning of that millisecond, because a writer may have added an entry before s.resumedAt.
+func (s *Sweeper) updateResumeEntry(counters *SlotCounters) {
+	resumeEntry := s.firstLeftEntry
+	if len(s.resumedAt) > expiryKeyHeaderLength {
+		resumedMillis := getSweepTime(s.resumedAt)
+		if counters.RequestSweep(resumedMillis); resumeEntry == nil || getSweepTime(resumeEntry) != resumedMillis {
+			resumeEntry = s.resumedAt[:expiryKeyHeaderLength]
+		}
+	}
+	if resumeEntry == nil {
+		delete(s.resumeEntries, counters)
+	} else {
+		s.resumeEntries[counters] = bytes.Clone(resumeEntry[:min(len(resumeEntry), expiryKeyHeaderLength+maxResumeNameBytes)])
+	}
+}
+
 func (s *Sweeper) findWork() {
 	t := s.transaction
-	s.cleanups, s.dueEntries, s.nextMillis = nil, nil, 0
+	s.cleanups, s.dueEntries, s.nextMillis, s.firstLeftEntry, s.resumedAt = nil, nil, 0, nil, nil
 	if t.IsRestoring() {
 		return
 	}
@@ -85,11 +109,17 @@ func (s *Sweeper) findWork() {
 		return
 	}
 	// Starting at the horizon skips the tombstones of earlier sweeps.
+	lower := appendExpiryKey(nil, horizonMillis, nil)
+	if resumeEntry := s.resumeEntries[t.Counters]; bytes.HasPrefix(resumeEntry, lower) {
+		lower, s.resumedAt = resumeEntry, resumeEntry
+	}
 	_, upper := getPrefixBounds(expiryPrefix)
-	index := NewScanner(appendExpiryKey(nil, horizonMillis, nil), upper)
+	index := NewScanner(lower, upper)
 	for byteCount := 0; index.Next(t.Txn); byteCount += len(index.Key()) {
 		if sweepAtMillis := getSweepTime(index.Key()); sweepAtMillis > t.NowMillis || len(s.dueEntries) == s.maxKeys || byteCount >= maxCleanupBytes {
-			s.nextMillis = sweepAtMillis
+			if s.nextMillis = sweepAtMillis; sweepAtMillis <= t.NowMillis {
+				s.firstLeftEntry = bytes.Clone(index.Key())
+			}
 			return
 		}
 		s.dueEntries = append(s.dueEntries, bytes.Clone(index.Key()))
@@ -122,14 +152,21 @@ func (s *Sweeper) deleteDueEntries() {
 		}
 		// A key that a multi-entry write has locked must not keep the others.
 		if s.ExpiredCount < s.maxKeys && !runEntries(entries) && !runEntries(entries[:1]) {
-			s.nextMillis, entries = chooseEarlier(s.nextMillis, getSweepTime(entries[0])), entries[1:]
+			s.recordLeftEntry(entries[0])
+			entries = entries[1:]
 			continue
 		}
 		if s.ExpiredCount += expiredCount; removedCount == 0 {
-			s.nextMillis = chooseEarlier(s.nextMillis, getSweepTime(entries[0]))
+			s.recordLeftEntry(entries[0])
 			return
 		}
 		entries = entries[removedCount:]
+	}
+}
+
+func (s *Sweeper) recordLeftEntry(entry []byte) {
+	if s.firstLeftEntry == nil || bytes.Compare(entry, s.firstLeftEntry) < 0 {
+		s.nextMillis, s.firstLeftEntry = getSweepTime(entry), entry
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
+
+	"github.com/slotkv/slotkv/internal/redis/script/libm"
 )
 
 // defineStringLibrary replaces gopher-lua's, which ignores the limits, treats
@@ -294,9 +296,9 @@ func (d formatDirective) appendArgument(dst []byte, state *lua.LState, index int
 	case 'd', 'i':
 		return d.appendNumeric(dst, 'd', truncateToInteger(checkNumber(state, index)))
 	case 'u':
-		return d.appendNumeric(dst, 'd', truncateToUnsigned(checkNumber(state, index)))
+		return d.appendNumeric(dst, 'd', libm.TruncateToUnsigned(checkNumber(state, index)))
 	case 'o', 'x', 'X':
-		return d.appendNumeric(dst, d.verb, truncateToUnsigned(checkNumber(state, index)))
+		return d.appendNumeric(dst, d.verb, libm.TruncateToUnsigned(checkNumber(state, index)))
 	case 'e', 'E', 'f', 'g', 'G':
 		number := checkNumber(state, index)
 		if math.IsNaN(number) || math.IsInf(number, 0) {

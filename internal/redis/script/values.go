@@ -96,15 +96,6 @@ func truncateToInteger(number float64) int64 {
 	return int64(number)
 }
 
-// truncateToUnsigned is truncateToInteger for an unsigned result.
-func truncateToUnsigned(number float64) uint64 {
-	const signBit = 1 << 63
-	if number >= signBit {
-		return uint64(truncateToInteger(number-signBit)) ^ signBit
-	}
-	return uint64(truncateToInteger(number))
-}
-
 // The check functions return argument index with Lua 5.1's coercions, or raise an error.
 
 func checkNumber(state *lua.LState, index int) float64 {
