@@ -29,7 +29,7 @@ func TestExciseStopsAtABlockThatItCannotRead(t *testing.T) {
 			var isFailing atomic.Bool
 			result := make(chan error, 1)
 			// The store stays open, like that of a process that has exited.
-			store, err := Open(Options{Directory: testDirectory, OnFatal: func(err error) { result <- err; select {} }, FS: failReadsWith(readError, files, path, dataBytes, &isFailing)})
+			store, err := Open(Options{Directory: testDirectory, OnFatal: func(err error) { result <- err; select {} }, FS: failReads(readError, files, path, dataBytes, &isFailing)})
 			require.NoError(t, err)
 			isFailing.Store(isReadError)
 			for offset := int64(0); offset < dataBytes && !isReadError; offset += 256 {
@@ -44,11 +44,7 @@ func TestExciseStopsAtABlockThatItCannotRead(t *testing.T) {
 	}
 }
 
-func failReads(files vfs.FS, path string, endOffset int64, isFailing *atomic.Bool) vfs.FS {
-	return failReadsWith(&fs.PathError{Op: "read", Path: path, Err: syscall.EIO}, files, path, endOffset, isFailing)
-}
-
-func failReadsWith(readError error, files vfs.FS, path string, endOffset int64, isFailing *atomic.Bool) vfs.FS {
+func failReads(readError error, files vfs.FS, path string, endOffset int64, isFailing *atomic.Bool) vfs.FS {
 	return errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if isFailing.Load() && operation.Kind == errorfs.OpFileReadAt && operation.Path == path && operation.Offset < endOffset {
 			return readError
