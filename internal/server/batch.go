@@ -52,6 +52,8 @@ type batch struct {
 	streamBytes int
 	pending     []pendingReply
 	callbacks   []outcomeCallback
+	// publications are those of the running operation.
+	publications []*channelMessage
 	// queuedEnd is the end of the last QUEUED reply, or zero.
 	queuedEnd resp.Mark
 	// hasNewRedirect is set when a slot joins redirectedSlots.
@@ -109,6 +111,7 @@ var batchPool = sync.Pool{New: func() any {
 	b.resetContext()
 	b.request.Run = func(context *command.Context) error { return b.client.runOperation(context) }
 	b.request.BeforeWait = func() { b.turn.Suspend() }
+	b.request.OnExecuted = b.enqueuePublications
 	return b
 }}
 
@@ -132,7 +135,7 @@ func (b *batch) isFull() bool {
 }
 
 func (b *batch) resetContext() {
-	b.context = command.Context{Reply: &b.output, Publisher: b}
+	b.context = command.Context{Reply: &b.output, Publisher: b, OnRead: b.trackKeys}
 	b.context.Meter, b.output.Meter = &b.meter, &b.meter
 }
 
@@ -150,6 +153,7 @@ func (b *batch) addCallback(run func(isConfirmed bool)) {
 
 // cancelCallbacks reports a failure to the callbacks of the current operation.
 func (b *batch) cancelCallbacks() {
+	b.publications = nil
 	for last := len(b.callbacks) - 1; last >= 0 && b.callbacks[last].pendingIndex == len(b.pending); last-- {
 		b.callbacks[last].run(false)
 		b.callbacks = slices.Delete(b.callbacks, last, last+1)

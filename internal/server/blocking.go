@@ -3,10 +3,13 @@ package server
 import (
 	"bytes"
 	"errors"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -44,6 +47,20 @@ func (c *client) unblock() {
 	c.server.counters.blockedClientCount.Add(-1)
 }
 
+// getWaiter returns nil unless the connection's command waits for keys.
+func (c *client) getWaiter() *keyWaiter {
+	if c.blocked == nil {
+		return nil
+	}
+	return c.blocked.waiter
+}
+
+// isWaiterReady reports whether other commands yield to the connection's blocked command.
+func (c *client) isWaiterReady() bool {
+	waiter := c.getWaiter()
+	return waiter != nil && waiter.isReady.Load()
+}
+
 func (c *client) resumeBlocked() {
 	// An element popped for a client that has gone would be lost.
 	if err := c.replies.stream.checkDisconnect(); err != nil {
@@ -52,6 +69,7 @@ func (c *client) resumeBlocked() {
 	}
 	if c.blocked.retry(c.blocked.wakeTimer != nil && !time.Now().Before(c.blocked.deadline)) {
 		c.unblock()
+		c.deliverMail()
 	}
 }
 
@@ -66,8 +84,13 @@ type keyWaiter struct {
 	keys          []queueKey
 	registrations keyRegistrations
 	isRefused     bool
-	// followsRefusal is guarded by the mutex of waiterQueues.
+	// tags are those of the keys, sorted.
+	tags []keyspace.Tag
+	// The mutex of waiterQueues guards the rest, but not the loads of isReady.
+	isReady        atomic.Bool
 	followsRefusal bool
+	// isOverdue is set once a command has yielded to the ready waiter for maxYield.
+	isOverdue bool
 }
 
 // Notify implements shard.Watcher.
@@ -92,11 +115,13 @@ func (c *client) blockOnKeys(op *operation, blockedError *command.BlockedError) 
 	if blockedError.IsBroadcast {
 		queue.owner = w
 	}
-	for _, key := range blockedError.Keys {
+	for _, key := range slices.CompactFunc(slices.SortedFunc(slices.Values(blockedError.Keys), bytes.Compare), bytes.Equal) {
+		w.tags = append(w.tags, keyspace.ComputeTag(key))
 		w.condition.Keys = append(w.condition.Keys, bytes.Clone(key))
 		queue.key = string(key)
 		w.keys = append(w.keys, queue)
 	}
+	slices.Sort(w.tags)
 	if prepare := blockedError.Prepare; prepare != nil {
 		op.run = func(c *client) error { return prepare(&c.batch.context) }
 		// The command's next run meets the same refusal and reports it.
@@ -149,8 +174,7 @@ func (w *keyWaiter) runCommand(c *client) error {
 		return err
 	}
 	w.registrations.removeAll()
-	c.server.waiters.clearReady(w)
-	for _, key := range w.condition.Keys {
+	for _, key := range c.server.waiters.finishRun(w) {
 		if err := w.registrations.add(c.batch, key, w); err != nil {
 			return err
 		}

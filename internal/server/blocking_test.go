@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 )
 
 func (s *testShard) waitForBlockedClients(count int) {
@@ -119,11 +120,16 @@ func TestNoCommandOvertakesABlockedClient(t *testing.T) {
 
 func TestStalledWaiterDelaysItsSlotOnlyOnce(t *testing.T) {
 	s := startTestShard(t, Config{})
-	waiters := &s.findLeader().server.waiters
+	waiters, target := &s.findLeader().server.waiters, route{slot: slotOfB, hasSlot: true}
 	// No connection runs this waiter.
-	waiters.join(&keyWaiter{operation: operation{route: route{slot: slotOfB, hasSlot: true}}, keys: []queueKey{{key: "{b}list"}}})
-	s.connect().requireExchange("SET {b}k 1", "+OK")
-	require.Zero(t, waiters.readyCount.Load())
+	stalled := &keyWaiter{operation: operation{route: target}, keys: []queueKey{{key: "{b}list"}}, tags: []keyspace.Tag{keyspace.ComputeTag([]byte("{b}"))}}
+	waiters.join(stalled)
+	otherKey := findOtherTag(slotOfB, "b")
+	s.connect().requireExchange("SET "+otherKey+" 1", "+OK")
+	predecessor, _ := waiters.findPredecessor(&client{}, &operation{route: target, key: []byte(otherKey)})
+	require.Nil(t, predecessor)
+	predecessor, _ = waiters.findPredecessor(&client{}, &operation{route: target, key: []byte("{b}k"), hasYieldTimedOut: true})
+	require.Same(t, stalled, predecessor)
 }
 
 // The input behind the blocked commands is several times the budget, and only a push can end their waits.

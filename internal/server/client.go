@@ -108,10 +108,13 @@ func (c *client) dispatchCommand(cmd *command.Command, args [][]byte) {
 	default:
 		c.executeCommand(cmd, args)
 	}
-	if c.tracking != nil {
-		c.tracking.finishCommand(c.transaction.isOpen)
+	if b.finishCommand(cmd, args); c.tracking == nil {
+		return
 	}
-	b.finishCommand(cmd, args)
+	if c.tracking.finishCommand(c.transaction.isOpen); !c.transaction.isOpen && c.blocked == nil && c.replies.deferredReply == nil {
+		// The invalidation of a client's own write leaves with the reply, or its cache would answer the next read.
+		c.deliverMail()
+	}
 }
 
 // failCommand answers the running command with err.

@@ -81,6 +81,14 @@ func (c *connection) start() {
 // caller must not use the connection afterwards.
 func (c *connection) advance() {
 	for replies := &c.replies; ; {
+		// Other commands wait for a ready waiter, so it must not wait for its client.
+		if replies.isClosing {
+			c.client.unblock()
+		} else if replies.batch == nil && c.client.isWaiterReady() {
+			c.socket.signal(socketWoken)
+			c.socket.onWake()
+			return
+		}
 		if replies.batch != nil || replies.deferredReply != nil || len(c.socket.unsent) > 0 {
 			go func() {
 				c.sendRepliesAndWait()
@@ -196,6 +204,8 @@ func (c *connection) RunTurn(turn *scheduler.Turn) {
 
 	isDelayed := c.client.backpressure != nil && b.commandCount > 0 && c.client.backpressure.ShouldDelayReply(b.firstArrival)
 	switch {
+	case c.client.getWaiter() != nil && b.commandCount == 0:
+		c.sendReadyReplies()
 	case isDelayed || b.output.HasStreams() || b.output.Len() >= maxBatchOutputBytes || c.client.hasClaim && b.commandCount > 0:
 		if turn.End(); isDelayed {
 			c.client.backpressure.Wait(shard.MaxHold)
@@ -245,7 +255,7 @@ func (c *connection) sendRepliesAndWait() {
 	if w.deferredReply == nil {
 		c.socket.stallBytes = stalledBatchBytes
 	}
-	w.closeOnError(c.socket.sendUnsent())
+	w.closeOnError(c.socket.sendUnsent(c.client.isWaiterReady))
 	if c.socket.stallBytes = 0; w.batch != nil {
 		w.batch.reserveOutputMemory()
 		if w.resolvePendingReplies(); !c.client.transaction.isOpen {

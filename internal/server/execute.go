@@ -74,18 +74,7 @@ func (c *client) forwardToLeader(op *operation) {
 }
 
 func (c *client) runCommand() error {
-	return c.runAndTrack(c.batch.operation.command, c.batch.operation.args)
-}
-
-func (c *client) runAndTrack(cmd *command.Command, args [][]byte) error {
-	b := c.batch
-	if err := b.context.Run(cmd, args); err != nil {
-		return err
-	}
-	if c.tracking != nil && cmd.Has(command.ReadOnly) {
-		c.trackKeys(cmd, args)
-	}
-	return nil
+	return c.batch.context.Run(c.batch.operation.command, c.batch.operation.args)
 }
 
 // executeOperation submits op and answers it, without waiting for its outcome.
@@ -149,7 +138,7 @@ func (c *client) runOperation(context *command.Context) error {
 			return errEarlierFailure
 		}
 	}
-	if predecessor, _ := c.server.waiters.findPredecessor(c, b.operation.route); predecessor != nil && !b.operation.hasYieldTimedOut {
+	if predecessor, _ := c.server.waiters.findPredecessor(c, &b.operation); predecessor != nil {
 		return errWaiterReady
 	}
 	context.IsNested = false

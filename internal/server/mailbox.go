@@ -17,8 +17,8 @@ type mail struct {
 	message *channelMessage
 	// invalidation is a tracked key that has changed.
 	invalidation *invalidation
-	// unverified is a subscription whose slot may have left this node.
-	unverified *subscription
+	// ended is a subscription whose slot has left this node.
+	ended *subscription
 	// leaderNotice is shared by all mailboxes, and read-only.
 	leaderNotice push
 }
@@ -29,6 +29,8 @@ type channelMessage struct {
 	payload        []byte
 	memory         membudget.Reservation
 	referenceCount atomic.Int32
+	// isQueued is guarded by the mutex of publicationQueue.
+	isQueued bool
 }
 
 func (m *channelMessage) release() {
@@ -78,6 +80,18 @@ func (m *mailbox) takeItems() []mail {
 	return items
 }
 
+// restoreItems undoes takeItems for the last items that it returned.
+func (m *mailbox) restoreItems(items []mail) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, item := range items {
+		if item.message != nil {
+			m.messageBytes += item.message.memory.GetBytes()
+		}
+	}
+	m.items = append(items, m.items...)
+}
+
 func (m *mailbox) close() {
 	m.mutex.Lock()
 	m.isClosed = true
@@ -91,7 +105,15 @@ func (m *mailbox) close() {
 
 // deliverMail runs between commands, so a push never splits a reply.
 func (c *client) deliverMail() {
-	for _, item := range c.mailbox.takeItems() {
+	items := c.mailbox.takeItems()
+	for index, item := range items {
+		// A waiter must stay able to run, so its connection makes no write that blocks.
+		if c.getWaiter() != nil && (c.batch.isFull() || len(c.socket.unsent) > 0) {
+			c.mailbox.restoreItems(items[index:])
+			c.socket.wake()
+			return
+		}
+		items[index] = mail{}
 		switch {
 		case item.message != nil:
 			if c.subscriptions[item.message.channel] != nil {
@@ -105,9 +127,9 @@ func (c *client) deliverMail() {
 				writeValue(&c.batch.output, item.leaderNotice)
 			}
 		default:
-			c.verifySubscription(item.unverified)
+			c.endSubscription(item.ended)
 		}
-		if c.batch.isFull() {
+		if c.batch.isFull() && c.getWaiter() == nil {
 			c.replies.flush()
 		}
 	}

@@ -31,8 +31,7 @@ func init() {
 	}
 }
 
-// subscription watches the key named like its channel, only to learn when the
-// slot leaves this node.
+// subscription lasts until the slot of its channel leaves this node.
 type subscription struct {
 	client  *client
 	channel string
@@ -40,7 +39,7 @@ type subscription struct {
 }
 
 // Notify implements shard.Watcher.
-func (s *subscription) Notify([]byte) { s.client.enqueueMail(mail{unverified: s}) }
+func (s *subscription) Notify([]byte) { s.client.enqueueMail(mail{ended: s}) }
 
 func (c *client) isInSubscriberMode() bool {
 	return len(c.subscriptions) > 0 && !c.batch.output.IsRESP3()
@@ -51,13 +50,7 @@ func handleSubscribe(c *client, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	added := map[string]*subscription{}
-	for _, channel := range args[1:] {
-		if c.subscriptions[string(channel)] == nil {
-			added[string(channel)] = &subscription{client: c, channel: string(channel), watch: c.server.newKeyRegistrations(shard.WatchModifications)}
-		}
-	}
-	status, err := watchChannels(c, id, slices.Collect(maps.Values(added))...)
+	added, status, err := watchChannels(c, id, args[1:])
 	if status != shard.Executed {
 		c.replies.writeRefusal(&c.batch.output, route{slot: id, hasSlot: true, watches: c.watches}, status)
 		return nil
@@ -78,30 +71,39 @@ func handleSubscribe(c *client, args [][]byte) error {
 	return nil
 }
 
-// watchChannels registers all subscriptions, with a quorum's confirmation, or none.
-func watchChannels(c *client, id slot.ID, subscriptions ...*subscription) (status shard.Status, err error) {
-	status, err = c.submitAndWait(&operation{route: route{slot: id, hasSlot: true}, run: func(c *client) error {
-		for _, s := range subscriptions {
+// watchChannels registers a subscription for each new channel, with a quorum's confirmation, or none.
+func watchChannels(c *client, id slot.ID, channels [][]byte) (added map[string]*subscription, status shard.Status, err error) {
+	added = map[string]*subscription{}
+	removeAdded := func() {
+		for _, s := range added {
 			s.watch.removeAll()
-			if err := s.watch.add(c.batch, []byte(s.channel), s); err != nil {
+		}
+		clear(added)
+	}
+	status, err = c.submitAndWait(&operation{route: route{slot: id, hasSlot: true}, run: func(c *client) error {
+		// Those of an earlier run may have been notified.
+		removeAdded()
+		for _, channel := range channels {
+			if c.subscriptions[string(channel)] != nil || added[string(channel)] != nil {
+				continue
+			}
+			s := &subscription{client: c, channel: string(channel), watch: c.server.newKeyRegistrations(shard.WatchOwnership)}
+			added[s.channel] = s
+			if err := s.watch.add(c.batch, channel, s); err != nil {
 				return err
 			}
 		}
 		return nil
 	}})
 	if status != shard.Executed || err != nil {
-		for _, s := range subscriptions {
-			s.watch.removeAll()
-		}
+		removeAdded()
 	}
-	return status, err
+	return added, status, err
 }
 
-func (c *client) verifySubscription(s *subscription) {
-	if c.subscriptions[s.channel] != s {
-		return
-	}
-	if status, err := watchChannels(c, slot.HashKey([]byte(s.channel)), s); status != shard.Executed || err != nil {
+// endSubscription also runs if the slot has returned, because messages may have been published elsewhere.
+func (c *client) endSubscription(s *subscription) {
+	if c.subscriptions[s.channel] == s {
 		c.removeSubscription(s.channel)
 		writeSubscriptionChange(c, "sunsubscribe", s.channel)
 	}
@@ -169,10 +171,9 @@ func (b *batch) PreparePublication(channel, payload []byte) (subscriberCount int
 		}
 		message.channel, message.payload = string(channel), bytes.Clone(payload)
 		message.referenceCount.Store(1)
-		b.addCallback(func(isConfirmed bool) {
-			if isConfirmed {
-				server.channels.broadcast(message)
-			}
+		b.publications = append(b.publications, message)
+		b.addCallback(func(bool) {
+			server.publications.broadcastResolved(message, &server.channels)
 			message.release()
 		})
 	}

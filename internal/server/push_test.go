@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/shard"
 )
 
 const invalidateB = ">2 $10 invalidate *1 $4 {b}k"
@@ -101,4 +103,60 @@ func TestTrackedKeysLeaveMemoryForWatchesAndQueues(t *testing.T) {
 	}
 	cache.requireExchange("CLIENT TRACKING ON", "+OK", read, "*200"+strings.Repeat(" _", 200))
 	s.connect().requireExchange("WATCH {b}wallet", "+OK", "BLPOP {b}list 0.001", "*-1", "SSUBSCRIBE {b}news", "*3 $10 ssubscribe $7 {b}news :1")
+}
+
+func TestKeysThatAScriptReadsAreTracked(t *testing.T) {
+	s := startTestShard(t, Config{})
+	client := s.connect().switchToRESP3()
+	client.requireExchange("CLIENT TRACKING ON", "+OK", "SET {b}k 1", "+OK")
+	for _, text := range []string{"EVAL return(redis.call('get',KEYS[1])) 1 {b}k", "EVAL_RO return(redis.call('get','{b}k')) 1 {b}other"} {
+		client.requireExchange(text, "$1 1")
+		s.connect().requireExchange("SET {b}k 1", "+OK")
+		client.send("PING", "PING")
+		require.ElementsMatch(t, []string{invalidateB, "+PONG"}, []string{client.receive(), client.receive()})
+		client.requireReplies("+PONG")
+	}
+}
+
+func TestInvalidationOfAnOwnWriteFollowsItsReply(t *testing.T) {
+	client := startTestShard(t, Config{}).connect().switchToRESP3()
+	client.requireExchange("CLIENT TRACKING ON", "+OK", "GET {b}k", "_")
+	client.send("SET {b}k 1", "PING")
+	client.requireReplies("+OK", invalidateB, "+PONG")
+}
+
+func TestMessagesArriveInTheOrderOfExecution(t *testing.T) {
+	s := startTestShard(t, Config{})
+	subscriber, first := s.connect(), s.connect()
+	subscriber.requireExchange("SSUBSCRIBE {b}news", "*3 $10 ssubscribe $7 {b}news :1")
+	// The first publisher learns its outcome only after the second.
+	holdLocks(t, s.findLeader(), shard.Request{Slot: slotOfC, Key: []byte("{c}"), IsWrite: true})
+	first.send("SPUBLISH {b}news 1", "GET {c}k")
+	s.waitForOperations(slotOfB, 2)
+	s.connect().requireExchange("SPUBLISH {b}news 2", ":1")
+	subscriber.requireReplies("*3 $8 smessage $7 {b}news $1 1", "*3 $8 smessage $7 {b}news $1 2")
+}
+
+func TestStalledSubscriberLearnsThatItsSlotWasAway(t *testing.T) {
+	s := startTestShard(t, Config{})
+	subscriber, publisher, original := s.connect(), s.connect(), s.findLeader()
+	subscriber.requireExchange("SSUBSCRIBE {b}news", "*3 $10 ssubscribe $7 {b}news :1")
+	publisher.requireExchange("SPUBLISH {b}news "+strings.Repeat("m", 24<<20), ":1")
+	for s.failOver(); s.findLeader() != original; {
+		s.failOver()
+	}
+	require.Equal(t, "*3 $8 smessage", subscriber.receive()[:14])
+	require.Equal(t, "*3 $12 sunsubscribe $7 {b}news :0", subscriber.call("PING"))
+}
+
+func TestWritesToAKeyDoNotConcernTheChannelOfItsName(t *testing.T) {
+	s := startTestShard(t, Config{})
+	subscriber, writer, leader := s.connect(), s.connect(), s.findLeader().shard
+	subscriber.requireExchange("SSUBSCRIBE {b}news", "*3 $10 ssubscribe $7 {b}news :1")
+	initialCount := leader.GetSlotCounters(slotOfB).Operations
+	writer.requireExchange("SET {b}news 1", "+OK", "SPUBLISH {b}news 1", ":1")
+	subscriber.requireReplies("*3 $8 smessage $7 {b}news $1 1")
+	require.Equal(t, initialCount+2, leader.GetSlotCounters(slotOfB).Operations)
+	writer.requireExchange("FLUSHALL", "+OK", "SPUBLISH {b}news 2", ":1")
+	subscriber.requireReplies("*3 $8 smessage $7 {b}news $1 2")
 }

@@ -112,6 +112,7 @@ type Server struct {
 	memory       *scheduler.Memory
 	waiters      waiterQueues
 	channels     channelRegistry
+	publications publicationQueue
 	slowLog      slowLog
 	counters     counters
 	forwarding   forwardingState

@@ -255,27 +255,33 @@ func (s *socket) Write(data []byte) (int, error) {
 		s.memory.Grow(len(data) - count)
 		return len(data), nil
 	}
-	if err := s.sendUnsent(); err != nil {
+	if err := s.sendUnsent(nil); err != nil {
 		return 0, err
 	}
-	remainingCount, err := s.writeBlocking(data[count:])
+	remainingCount, err := s.writeBlocking(data[count:], nil)
 	return count + remainingCount, err
 }
 
-// sendUnsent sends what a Write that may not block has kept.
-func (s *socket) sendUnsent() error {
+// sendUnsent sends what a Write that may not block has kept. If shouldStop is set and returns true after a signal,
+// it keeps the rest.
+func (s *socket) sendUnsent(shouldStop func() bool) error {
 	if len(s.unsent) == 0 {
 		return nil
 	}
-	_, err := s.writeBlocking(s.unsent)
-	s.memory.Grow(-len(s.unsent))
-	s.unsent = nil
+	count, err := s.writeBlocking(s.unsent, shouldStop)
+	if err != nil {
+		count = len(s.unsent)
+	}
+	s.memory.Grow(-count)
+	if s.unsent = s.unsent[count:]; len(s.unsent) == 0 {
+		s.unsent = nil
+	}
 	return err
 }
 
 // writeBlocking reads ahead while it waits: many clients send a whole pipeline
 // before they read, and would otherwise deadlock with the server.
-func (s *socket) writeBlocking(data []byte) (total int, err error) {
+func (s *socket) writeBlocking(data []byte, shouldStop func() bool) (total int, err error) {
 	stallBytes := max(s.stallBytes, stalledConnectionBytes)
 	s.memory.Grow(stallBytes)
 	defer s.memory.Grow(-stallBytes)
@@ -291,7 +297,7 @@ func (s *socket) writeBlocking(data []byte) (total int, err error) {
 		if count, err = sendAvailable(s.descriptor, data[total:]); count > 0 {
 			total, lastProgress = total+count, time.Now()
 		}
-		if isDone = total == len(data) || err != nil; !isDone {
+		if isDone = total == len(data) || err != nil || shouldStop != nil && shouldStop(); !isDone {
 			s.readAhead()
 		}
 		return isDone

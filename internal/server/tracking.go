@@ -43,9 +43,9 @@ func (t *trackingState) finishCommand(isInTransaction bool) {
 // coversCommand reports whether the keys that the current command reads are tracked.
 func (t *trackingState) coversCommand() bool { return (t.mode == trackOptIn) == (t.overrideCount > 0) }
 
-func (c *client) trackKeys(cmd *command.Command, args [][]byte) {
-	t, b := c.tracking, c.batch
-	if !t.coversCommand() {
+func (b *batch) trackKeys(cmd *command.Command, args [][]byte) {
+	c, t := b.client, b.client.tracking
+	if t == nil || !t.coversCommand() {
 		return
 	}
 	b.keys = cmd.AppendKeys(b.keys[:0], args)

@@ -183,7 +183,7 @@ func runTransaction(c *client) error {
 		if handle := c.server.commands[cmd.ID].handler; handle != nil {
 			err = handle(c, args)
 		} else {
-			err = c.runAndTrack(cmd, args)
+			err = b.context.Run(cmd, args)
 		}
 		if err == nil {
 			err = b.context.CheckReplySize()

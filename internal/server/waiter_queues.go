@@ -12,7 +12,7 @@ import (
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
-// maxYield bounds the wait of a command for ready waiters, whose connections may be stalled in a write.
+// maxYield bounds the wait of a command for the ready waiters of other tags, which may wait for a lock.
 const maxYield = shard.MaxHold / 2
 
 // errWaiterReady stops an operation that would overtake a ready waiter.
@@ -103,21 +103,37 @@ func (q *waiterQueues) markReadyLocked(waiter *keyWaiter) {
 	}
 	if q.readyBySlot[id][waiter] == nil {
 		q.readyBySlot[id][waiter] = make(chan struct{})
+		waiter.isReady.Store(true)
 		q.readyCount.Add(1)
 		q.slotReadyCounts[id].Add(1)
 	}
 }
 
-func (q *waiterQueues) clearReady(waiter *keyWaiter) {
+// finishRun follows a run that has left waiter blocked. It returns the keys whose queues waiter heads.
+func (q *waiterQueues) finishRun(waiter *keyWaiter) (headedKeys [][]byte) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.clearReadyLocked(waiter)
+	for index, key := range waiter.keys {
+		if q.byKey[key][0] == waiter {
+			headedKeys = append(headedKeys, waiter.condition.Keys[index])
+		}
+	}
+	return headedKeys
+}
+
+func (q *waiterQueues) markOverdue(waiter *keyWaiter) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	waiter.isOverdue = waiter.isReady.Load()
 }
 
 func (q *waiterQueues) clearReadyLocked(waiter *keyWaiter) {
 	id := waiter.operation.route.slot
 	if hasRun := q.readyBySlot[id][waiter]; hasRun != nil {
 		delete(q.readyBySlot[id], waiter)
+		waiter.isReady.Store(false)
+		waiter.isOverdue = false
 		q.readyCount.Add(-1)
 		if q.slotReadyCounts[id].Add(-1) == 0 {
 			delete(q.readyBySlot, id)
@@ -126,44 +142,57 @@ func (q *waiterQueues) clearReadyLocked(waiter *keyWaiter) {
 	}
 }
 
-// findPredecessor returns a ready waiter that must run before a command of c, or nil.
-func (q *waiterQueues) findPredecessor(c *client, target route) (predecessor *keyWaiter, hasRun <-chan struct{}) {
-	if q.readyCount.Load() == 0 || !target.hasSlot || q.slotReadyCounts[target.slot].Load() == 0 {
+// findPredecessor returns a ready waiter that must run before op of c, or nil.
+func (q *waiterQueues) findPredecessor(c *client, op *operation) (predecessor *keyWaiter, hasRun <-chan struct{}) {
+	if q.readyCount.Load() == 0 || !op.route.hasSlot || q.slotReadyCounts[op.route.slot].Load() == 0 {
 		return nil, nil
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	ready := q.readyBySlot[target.slot]
-	if c.blocked == nil || c.blocked.waiter == nil {
+	ready, own := q.readyBySlot[op.route.slot], c.getWaiter()
+	if own == nil {
 		for waiter, hasRun := range ready {
-			return waiter, hasRun
+			if !waiter.isOverdue && !op.hasYieldTimedOut || waiter.hasTagOf(op.key) {
+				return waiter, hasRun
+			}
 		}
 		return nil, nil
 	}
 	// A waiter yields only to waiters that joined before it, so there is no cycle.
-	for _, key := range c.blocked.waiter.keys {
-		if head := q.byKey[key][0]; head != c.blocked.waiter && ready[head] != nil {
+	for _, key := range own.keys {
+		if head := q.byKey[key][0]; head != own && ready[head] != nil {
 			return head, ready[head]
 		}
 	}
 	return nil, nil
 }
 
-// yieldToWaiters waits until op has no predecessor, or for maxYield in all its calls.
+func (w *keyWaiter) hasTagOf(key []byte) bool {
+	_, isFound := slices.BinarySearch(w.tags, keyspace.ComputeTag(key))
+	return isFound && key != nil
+}
+
+// yieldToWaiters waits until op has no predecessor.
 func (c *client) yieldToWaiters(op *operation) {
-	for q := &c.server.waiters; !op.hasYieldTimedOut; {
-		predecessor, hasRun := q.findPredecessor(c, op.route)
+	for q := &c.server.waiters; ; {
+		predecessor, hasRun := q.findPredecessor(c, op)
 		if predecessor == nil {
 			return
 		}
-		c.batch.turn.Suspend()
+		if c.batch.turn.Suspend(); c.getWaiter() != nil {
+			// The predecessor needs a turn of the same class.
+			c.batch.turn.End()
+		}
+		if op.hasYieldTimedOut {
+			<-hasRun
+			continue
+		}
 		start := time.Now()
 		select {
 		case <-hasRun:
 			op.yieldDuration += time.Since(start)
 		case <-time.After(maxYield - op.yieldDuration):
-			// A stalled waiter delays its slot only once.
-			q.clearReady(predecessor)
+			q.markOverdue(predecessor)
 			op.hasYieldTimedOut = true
 		}
 	}

@@ -35,6 +35,10 @@ type Request struct {
 	Run func(*command.Context) error
 	// BeforeWait, if set, is called before the request waits for anything but the disk, or runs long.
 	BeforeWait func()
+	// OnExecuted, if set, is called under the locks of a request of a slot that has succeeded. It must not block.
+	OnExecuted func(CommitFuture)
+	// BeforeKeyWait, if set, precedes the wait for a multi-entry write, which delays no other key of the tag.
+	BeforeKeyWait func()
 	// Waits grows with each execution of the request.
 	Waits Waits
 

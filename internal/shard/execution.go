@@ -108,7 +108,9 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 			return result
 		}
 		if x.blocker != nil {
-			r.announceWait()
+			if r.announceWait(); r.BeforeKeyWait != nil {
+				r.BeforeKeyWait()
+			}
 			start := time.Now()
 			<-x.blocker.done
 			x.blocker, r.Waits.Lock = nil, r.Waits.Lock+time.Since(start)
@@ -160,6 +162,8 @@ func (x *execution) runLocked(c *command.Context) Result {
 	if result.Status != Executed {
 		c.Reply.Truncate(mark)
 		result.Err = nil
+	} else if result.Err == nil && r.OnExecuted != nil {
+		r.OnExecuted(result.CommitFuture)
 	}
 	return result
 }

@@ -22,6 +22,8 @@ const (
 	WatchModifications WatchKind = iota
 	// WatchReadiness omits the changes that cannot end the wait of a blocked command.
 	WatchReadiness
+	// WatchOwnership omits all changes, so only a handoff or the end of the leader term notifies.
+	WatchOwnership
 )
 
 type watchKey struct {
@@ -62,7 +64,12 @@ func (s *Shard) Watch(c *command.Context, key []byte, kind WatchKind, watcher Wa
 	table.add(registration)
 	if x.IsAborted() || x.leader.hasEnded() {
 		// The loss of the slot or of leadership has already notified the earlier watchers.
-		table.notifyAll()
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		if registration.next != nil {
+			table.remove(registration)
+			watcher.Notify(key)
+		}
 	}
 	return registration
 }
@@ -113,12 +120,15 @@ func (t *watchTable) notifyModified(c *command.Context) {
 	if t == nil || t.keyCount.Load() == 0 {
 		return
 	}
-	if c.IsSlotFlushed {
-		t.notifyAll()
-		return
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if c.IsSlotFlushed {
+		for watched := range t.oldest {
+			if watched.kind != WatchOwnership {
+				t.notifyKey([]byte(watched.key), watched.kind)
+			}
+		}
+	}
 	for _, key := range c.ModifiedKeys {
 		t.notifyKey(key, WatchModifications)
 	}

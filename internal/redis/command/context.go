@@ -71,6 +71,8 @@ type Context struct {
 	Host  Host
 	// Publisher is nil in a preload, whose effects are discarded.
 	Publisher Publisher
+	// OnRead, if set, follows each read-only command that succeeds, also inside a script.
+	OnRead func(command *Command, args [][]byte)
 	// ScriptTimeLimit replaces the default unless it is 0.
 	ScriptTimeLimit time.Duration
 	// ArrivalMillis is when the request was received, or 0.
@@ -115,6 +117,9 @@ func (c *Context) Run(command *Command, args [][]byte) error {
 	// A streamed reply keeps the command's cursors, and so their charge.
 	if c.IsNested {
 		c.Meter.RefundScratch(outerScratchBytes)
+	}
+	if err == nil && c.OnRead != nil && command.Has(ReadOnly) {
+		c.OnRead(command, args)
 	}
 	if err == nil && command.Has(Write) && command.Scope == ScopeSlot && c.Txn != nil {
 		return c.CheckEffectSize()

@@ -1,0 +1,44 @@
+package server
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestBlockedClientWithUnreadMessagesIsNotOvertaken(t *testing.T) {
+	const messageCount = 24
+	s := startTestShard(t, Config{})
+	waiter, other := s.connect().switchToRESP3(), s.connect()
+	waiter.requireExchange("SSUBSCRIBE {b}news", ">3 $10 ssubscribe $7 {b}news :1")
+	waiter.send("BLPOP {b}list 0")
+	s.waitForBlockedClients(1)
+	for index := range messageCount {
+		other.requireExchange(fmt.Sprint("SPUBLISH {b}news ", strings.Repeat("m", 1<<20), index), ":1")
+	}
+	other.requireExchange("RPUSH {b}list job", ":1", "LPOP {b}list", "$-1")
+	messageIndex := 0
+	for range messageCount + 1 {
+		if reply := waiter.receive(); reply != "*2 $7 {b}list $3 job" {
+			require.True(t, strings.HasSuffix(reply, fmt.Sprint("m", messageIndex)), "message %d", messageIndex)
+			messageIndex++
+		}
+	}
+}
+
+func TestPushRunsOnlyTheFirstWaitersUnderOnce(t *testing.T) {
+	const waiterCount = 50
+	s := startTestShard(t, Config{})
+	var commands []string
+	for index := range waiterCount {
+		commands = append(commands, fmt.Sprintf("ONCE {b}token%d 60 BLPOP {b}list 0", index))
+	}
+	clients, pusher, leader := s.blockClients(commands...), s.connect(), s.findLeader().shard
+	pusher.requireExchange("LLEN {b}list", ":0")
+	initialCount := leader.GetSlotCounters(slotOfB).Operations
+	pusher.requireExchange("RPUSH {b}list job", ":1", "LLEN {b}list", ":0")
+	clients[0].requireReplies("*2 $7 {b}list $3 job")
+	require.Less(t, leader.GetSlotCounters(slotOfB).Operations-initialCount, uint64(waiterCount/2))
+}
