@@ -115,7 +115,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	host.clientMemory = clients.GetClientMemory()
+	host.clientMemory, host.closeStreams = clients.GetClientMemory(), clients.CloseStreams
 	host.regulator.Endpoint, host.regulator.ListLeaders = p.endpoint, host.view.ListLeadersOnMachines
 	host.regulator.ReadCounts = func() pacing.Counts { return latencyMeter.GetCounts(clients.GetStats().Commands) }
 

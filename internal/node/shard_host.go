@@ -30,6 +30,7 @@ const (
 // shardHost implements controllerclient.Host: it opens and destroys the node's replica.
 type shardHost struct {
 	*process
+	closeStreams     func()
 	clientMemory     *membudget.Budget
 	memoryBytes      int64
 	diskReserveBytes int64
@@ -143,6 +144,7 @@ func (h *shardHost) closeShard() error {
 	hosted.stopRepair()
 	hosted.driver.Interrupt()
 	err := hosted.Close()
+	h.closeStreams()
 	hosted.inspection.Close()
 	hosted.warmer.Close()
 	hosted.driver.Close()

@@ -41,7 +41,25 @@ func handleControllerCall(c *client, args [][]byte) error {
 	if c.role < auth.RoleOperator && !slices.Contains(reportMethods, string(args[2])) {
 		return c.newPermissionError("slotkv|controller")
 	}
-	return relayCall(c, c.server.config.Admin.CallController, controllerCallTimeout, args)
+	return relayCall(c, c.server.callController, controllerCallTimeout, args)
+}
+
+// callController is Admin.CallController within the limits of relayed calls.
+func (s *Server) callController(ctx context.Context, method string, request []byte) ([]byte, error) {
+	calls := s.relays.controllerCalls
+	if slices.Contains(reportMethods, method) {
+		calls = s.relays.reports
+	}
+	if !calls.acquire(ctx) {
+		return nil, errRelayLimit
+	}
+	response, err := s.config.Admin.CallController(ctx, method, request)
+	if ctx.Err() == nil {
+		calls.release()
+	} else {
+		time.AfterFunc(abandonedDialDuration, calls.release)
+	}
+	return response, err
 }
 
 func handleNodeCall(c *client, args [][]byte) error {

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // failingAdmin fails each call with the request as the text of its error.
@@ -28,4 +31,12 @@ func TestErrorOfAMethodHasOneCode(t *testing.T) {
 			call+"unknown", "-ERR unknown cause",
 		)
 	}
+}
+
+func TestSlowLogOmitsTheRequestOfAMethod(t *testing.T) {
+	client := startTestShard(t, Config{Admin: failingAdmin{}, SlowThreshold: time.Nanosecond}).connect()
+	client.requireExchange("SLOTKV NODE backup.probe secret", "-ERR secret cause")
+	entries := client.call("SLOWLOG GET")
+	require.Contains(t, entries, "backup.probe")
+	require.NotContains(t, entries, "secret")
 }

@@ -54,8 +54,9 @@ type batch struct {
 	callbacks   []outcomeCallback
 	// publications are those of the running operation.
 	publications []*channelMessage
-	// queuedEnd is the end of the last QUEUED reply, or zero.
-	queuedEnd resp.Mark
+	// queuedEnd is the end of the last queuedCount consecutive QUEUED replies, or zero.
+	queuedEnd   resp.Mark
+	queuedCount int
 	// hasNewRedirect is set when a slot joins redirectedSlots.
 	hasNewRedirect bool
 
@@ -94,8 +95,8 @@ type route struct {
 	kind    routeKind
 	// watches are those of the connection when the command was submitted, or nil.
 	watches *watchSet
-	// followsQueued marks an EXEC whose reply directly follows an unsent QUEUED.
-	followsQueued bool
+	// queuedCount is the number of QUEUED replies directly before that of an EXEC, which its redirect replaces.
+	queuedCount int
 	// isLastOfPipeline marks a transaction of a client that sends nothing behind it, so none can overtake it.
 	isLastOfPipeline bool
 }
@@ -110,7 +111,8 @@ var batchPool = sync.Pool{New: func() any {
 	b := new(batch)
 	b.resetContext()
 	b.request.Run = func(context *command.Context) error { return b.client.runOperation(context) }
-	b.request.BeforeWait = func() { b.turn.Suspend() }
+	b.request.BeforeWait = b.suspendTurn
+	b.request.BeforeKeyWait = func() { b.turn.SuspendOutsideClass() }
 	b.request.OnExecuted = b.enqueuePublications
 	return b
 }}
@@ -144,6 +146,14 @@ func (b *batch) reserveOutputMemory() {
 	if missingBytes := b.output.Cap() - b.memory.GetBytes(); b.output.Len() > maxUnchargedOutputBytes && missingBytes > 0 {
 		b.memory.Grow(missingBytes)
 	}
+}
+
+// countTrailingQueued returns the number of QUEUED replies at the end of the output.
+func (b *batch) countTrailingQueued() int {
+	if b.queuedEnd == (resp.Mark{}) || b.queuedEnd != b.output.GetMark() {
+		return 0
+	}
+	return b.queuedCount
 }
 
 // addCallback registers run for the outcome of the current operation.

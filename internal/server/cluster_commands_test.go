@@ -24,7 +24,13 @@ func TestStartingNodeServesNoEmptyMap(t *testing.T) {
 	for _, text := range commands {
 		client.requireExchange(text, "-UNAVAILABLE this node has no slot map yet")
 	}
-	view.Merge(startTestShard(t, Config{}).findLeader().view.Export())
+	self, foreign := view.GetSelf().NodeRecord, api.NodeRecord{NodeIdentity: api.NodeIdentity{PeerAddress: foreignAddress, ClientAddress: foreignAddress}}
+	view.Merge(api.MapUpdate{
+		Version: 1, Nodes: []api.NodeRecord{self, foreign}, Slots: []api.Ownership{{Range: localSlots, Epoch: 1}},
+		Shards: []api.ShardRecord{{Replicas: []string{self.PeerAddress, foreignAddress}, Leader: self.PeerAddress}},
+	})
+	// The saved map still names this node as the leader.
+	client.requireExchange("GET {b}k", formatMoved(slotOfB, foreignAddress))
 	for _, text := range commands {
 		require.Contains(t, client.call(text), topology.DeriveNodeID(foreignAddress))
 	}

@@ -30,6 +30,9 @@ func (s *Server) listParameters() []field {
 }
 
 func handleConfigGet(c *client, args [][]byte) error {
+	if err := command.CheckNamePatternSize(len(bytes.Join(args[2:], []byte(" ")))); err != nil {
+		return err
+	}
 	var matches []field
 	for _, parameter := range c.server.listParameters() {
 		isMatch := func(pattern []byte) bool { return command.MatchGlob(bytes.ToLower(pattern), []byte(parameter.name)) }

@@ -128,6 +128,9 @@ func (c *connection) prepareInput() (hasInput bool) {
 	if !hasInput || maxBytes < inputBufferBytes {
 		c.input.shrink()
 	}
+	if !hasInput && c.client.hasClaim {
+		c.server.memory.MarkIdle(&c.client.claim)
+	}
 	return hasInput
 }
 
@@ -221,7 +224,7 @@ func (c *connection) RunTurn(turn *scheduler.Turn) {
 }
 
 // checkTurn follows each command and each read. A transaction stays in one batch if it can, because a
-// redirect replaces its last QUEUED.
+// redirect replaces its QUEUED replies.
 func (c *connection) checkTurn() {
 	b := c.replies.batch
 	duration := b.timing.commandStart - b.timing.queueWait - b.request.Waits.Disk*(diskWaitDivisor-1)/diskWaitDivisor

@@ -66,6 +66,11 @@ func (b *batch) findFirstKey(cmd *command.Command, args [][]byte) []byte {
 func (c *client) forwardToLeader(op *operation) {
 	c.batch.turn.Suspend()
 	c.replies.resolvePendingReplies()
+	if !c.server.relays.keylessCommands.acquireWithin(relayQueueTimeout) {
+		c.failCommand(errRelayLimit)
+		return
+	}
+	defer c.server.relays.keylessCommands.release()
 	if reply, err := op.shard.Forward(op.args, c.replies.protocol); err != nil {
 		c.batch.output.WriteError(err.Error())
 	} else {
@@ -149,6 +154,8 @@ func (c *client) runOperation(context *command.Context) error {
 	}
 	if b.output.HasStreams() {
 		b.meter.ChargeScratch(stalledStreamBytes)
+		c.replies.isStreaming = true
+		c.server.streams.add(c.socket)
 	}
 	return b.meter.GetError()
 }
@@ -194,7 +201,7 @@ func (c *client) answerUnexecuted(reply pendingReply, status shard.Status) {
 	if reply.forwardable.queue != nil || c.watches != nil {
 		// A redirect of an earlier command keeps this one from overtaking it, and may end the WATCH.
 		c.replies.resolvePendingReplies()
-		reply.route.followsQueued = reply.route.followsQueued && b.queuedEnd == b.output.GetMark()
+		reply.route.queuedCount = min(reply.route.queuedCount, b.countTrailingQueued())
 	}
 	if isForwarded := c.replies.forwardOrRefuse(&b.output, reply, status); !isForwarded && b.timing.command != nil {
 		c.server.getCommandCounters(b.timing.command).rejectedCount.Add(1)

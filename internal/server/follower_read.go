@@ -36,7 +36,7 @@ type pendingTurn struct {
 // queueTurn passes the connection to the scheduler.
 func (c *connection) queueTurn(class scheduler.Class) {
 	state, server := &c.client.followerReads, c.server
-	if state.isEnabled && class != scheduler.Keyless && state.barrier == (shard.ReadBarrier{}) {
+	if state.isEnabled && class != scheduler.Keyless && class != scheduler.ShardWide && state.barrier == (shard.ReadBarrier{}) {
 		if local := server.config.Shard(); local != nil && !local.IsLeader() && local.OwnsSlot(class.Slot) {
 			var done <-chan struct{}
 			state.barrier, done = local.RequestReadBarrier()

@@ -33,7 +33,7 @@ func handleMigrateSlots(c *client, args [][]byte, source api.ShardID) error {
 			return command.Errorf("ERR I am already migrating slot %d.", ranges[0].First)
 		}
 	}
-	if _, err := callMethod(c, c.server.config.Admin.CallController, controllerCallTimeout, api.AdmitMigrations, request); err != nil {
+	if _, err := callMethod(c, c.server.callController, controllerCallTimeout, api.AdmitMigrations, request); err != nil {
 		return err
 	}
 	return replyOK(c, nil)
@@ -80,7 +80,7 @@ func (s *Server) parseMove(args [][]byte, source api.ShardID, requested *slot.Se
 }
 
 func listActiveExports(c *client, source api.ShardID) ([]api.Migration, error) {
-	migrations, err := callMethod(c, c.server.config.Admin.CallController, controllerCallTimeout, api.ListMigrations, api.ListMigrationsRequest{Shard: &source})
+	migrations, err := callMethod(c, c.server.callController, controllerCallTimeout, api.ListMigrations, api.ListMigrationsRequest{Shard: &source})
 	return slices.DeleteFunc(migrations, func(migration api.Migration) bool {
 		return migration.Source != source || migration.State.IsTerminal()
 	}), err
@@ -96,7 +96,7 @@ func handleCancelSlotMigrations(c *client, _ [][]byte, source api.ShardID) error
 	}
 	var firstError error
 	for _, migration := range active {
-		_, err := callMethod(c, c.server.config.Admin.CallController, controllerCallTimeout, api.CancelMigration, api.CancelRequest{ID: migration.ID})
+		_, err := callMethod(c, c.server.callController, controllerCallTimeout, api.CancelMigration, api.CancelRequest{ID: migration.ID})
 		firstError = cmp.Or(firstError, err)
 	}
 	if firstError != nil {
@@ -108,10 +108,9 @@ func handleCancelSlotMigrations(c *client, _ [][]byte, source api.ShardID) error
 // handleGetSlotMigrations prefers the controller, which knows a migration from its
 // admission on. Without the controller the shard's own records serve.
 func handleGetSlotMigrations(c *client, _ [][]byte, id api.ShardID) error {
-	admin := c.server.config.Admin
-	migrations, err := callMethod(c, admin.CallController, statusCallTimeout, api.ListMigrations, api.ListMigrationsRequest{Shard: &id})
+	migrations, err := callMethod(c, c.server.callController, statusCallTimeout, api.ListMigrations, api.ListMigrationsRequest{Shard: &id})
 	if err != nil {
-		if migrations, err = callMethod(c, admin.CallNode, statusCallTimeout, api.ListShardMigrations, api.Empty{}); err != nil {
+		if migrations, err = callMethod(c, c.server.config.Admin.CallNode, statusCallTimeout, api.ListShardMigrations, api.Empty{}); err != nil {
 			return err
 		}
 	}

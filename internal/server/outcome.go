@@ -92,10 +92,10 @@ func (w *replyWriter) replaceFailedReplies() {
 	b.output, b.queuedEnd = replaced, resp.Mark{}
 }
 
-// writeRefusal answers a command that has certainly not been executed.
-func (w *replyWriter) writeRefusal(output *resp.Writer, target route, status shard.Status) {
+// writeRefusal answers a command that has certainly not been executed. It returns the MOVED error, if that is the reply.
+func (w *replyWriter) writeRefusal(output *resp.Writer, target route, status shard.Status) (redirect string) {
 	// phpredis reports a refusal like a missing key, on which no transaction may build.
-	target.watches.markConflict()
+	target.watches.abort()
 	switch {
 	case status == shard.Unavailable:
 		w.writeUnavailable(output, noQuorumText)
@@ -104,45 +104,63 @@ func (w *replyWriter) writeRefusal(output *resp.Writer, target route, status sha
 		w.writeUnavailable(output, overloadedText)
 	case target.kind == routeWatchedExec:
 		output.WriteNullArray()
+	case status == shard.NotLeader && !w.waitForLeader():
+		w.writeUnavailable(output, noQuorumText)
 	case target.kind == routeLaterWatch:
 		output.WriteOK()
 	case target.kind != routeFirstWatch && target.watches.suppressRedirect():
 		w.writeUnavailable(output, watchingText)
 	default:
-		w.writeRedirect(output, target, status)
+		return w.writeRedirect(output, target)
 	}
+	return ""
 }
 
-func (w *replyWriter) writeRedirect(output *resp.Writer, target route, status shard.Status) {
+// waitForLeader holds a request until a redirect can name a leader. It returns false if this node is a leader
+// without a quorum, whose redirect would name itself.
+func (w *replyWriter) waitForLeader() (mayRedirect bool) {
+	local := w.server.config.Shard()
+	w.batch.turn.Suspend()
+	if local == nil || local.AwaitLeader(w.batch.arrival.Add(shard.MaxHold)) {
+		return true
+	}
+	return !local.GetReplica().GetStatus().IsSuspended && len(local.GetReplica().GetFallbackAddresses()) == 0
+}
+
+func (w *replyWriter) writeRedirect(output *resp.Writer, target route) (redirect string) {
 	local, view := w.server.config.Shard(), w.server.config.View
-	if status == shard.NotLeader && local != nil {
-		w.batch.turn.Suspend()
-		local.AwaitLeader(w.batch.arrival.Add(shard.MaxHold))
+	if target.hasSlot {
+		w.markRedirected(target)
 	}
 	w.waitForView(view.HasSlots)
 	id, hasSlot := target.slot, target.hasSlot
-	if hasSlot {
-		w.markRedirected(target)
-	} else {
+	if !hasSlot {
 		id, hasSlot = w.server.findLocalSlot()
 	}
 	address := view.LocateSlot(id)
+	if local == nil && address == view.GetSelf().ClientAddress {
+		// A former leader is still opening its replica. The hold covers the election of its successor.
+		w.waitForView(func() bool { return view.LocateSlot(id) != address })
+		address = view.LocateOtherReplica(id)
+	}
 	if !hasSlot || address == "" {
 		w.writeUnavailable(output, noOwnerText)
-		return
+		return ""
 	}
 	if w.server.counters.redirectCount.Add(1); target.kind == routeFirstWatch {
 		target.watches.markRedirected()
 	}
-	redirect := resp.FormatMoved(int(id), address)
-	if !target.followsQueued {
+	redirect = resp.FormatMoved(int(id), address)
+	if target.queuedCount == 0 {
 		output.WriteError(redirect)
-		return
+		return redirect
 	}
-	// valkey-go resends a transaction only if a queued command is redirected.
-	output.DropSuffix(len(queuedReply))
-	output.WriteError(redirect)
+	output.DropSuffix(target.queuedCount * len(queuedReply))
+	for range target.queuedCount {
+		output.WriteError(redirect)
+	}
 	output.WriteError(errExecAbort.Error())
+	return redirect
 }
 
 // waitForView holds a request until the map satisfies isMet, and reports whether it does.

@@ -83,7 +83,9 @@ func TestLeaderWithoutQuorumConfirmsNothing(t *testing.T) {
 	require.Regexp(t, "^-(UNKNOWNOUTCOME|MOVED|UNAVAILABLE) ", writer.receive())
 	writer.requireReplies("+PONG")
 	for range 3 {
-		require.Regexp(t, "^-(MOVED|UNAVAILABLE) ", reader.receive())
+		reply := reader.receive()
+		require.Regexp(t, "^-(MOVED|UNAVAILABLE) ", reply)
+		require.NotContains(t, reply, reader.conn.RemoteAddr().String())
 	}
 	waitUntil(t, "requests fail without a hold", func() bool { return strings.HasPrefix(writer.call("SET {b}k 3"), "-UNAVAILABLE ") })
 }

@@ -2,8 +2,10 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -13,6 +15,11 @@ import (
 
 // messageOverheadBytes estimates the memory of a queued message besides its text.
 const messageOverheadBytes = 128
+
+const (
+	channelMatchTimeout    = 2 * time.Second
+	errChannelMatchTimeout = command.Error("ERR matching the channels with the pattern exceeded the time limit of 2 s")
+)
 
 func init() {
 	subscribe := markLinear("the channels", newCommand("ssubscribe", -2, command.PubSub|stateful, handleSubscribe,
@@ -184,9 +191,24 @@ func handleShardChannels(c *client, args [][]byte) error {
 	if len(args) > 3 {
 		return command.NewArityError("pubsub|shardchannels")
 	}
-	return c.reply(slices.DeleteFunc(c.server.channels.listChannels(), func(channel string) bool {
-		return len(args) == 3 && !command.MatchGlob(args[2], []byte(channel))
-	}))
+	if len(args) == 2 {
+		return c.reply(c.server.channels.listChannels())
+	}
+	// Matching can take quadratic time, so it gets one processor and no worker.
+	c.batch.turn.SuspendOutsideClass()
+	ctx, cancel := context.WithTimeout(c.server.lifetime, channelMatchTimeout)
+	defer cancel()
+	if !c.server.channelMatching.acquire(ctx) {
+		return errChannelMatchTimeout
+	}
+	defer c.server.channelMatching.release()
+	channels := slices.DeleteFunc(c.server.channels.listChannels(), func(channel string) bool {
+		return ctx.Err() != nil || !command.MatchGlobWhile(args[2], []byte(channel), func(int) bool { return ctx.Err() == nil })
+	})
+	if ctx.Err() != nil {
+		return errChannelMatchTimeout
+	}
+	return c.reply(channels)
 }
 
 func handleShardNumSub(c *client, args [][]byte) error {

@@ -160,3 +160,12 @@ func TestWritesToAKeyDoNotConcernTheChannelOfItsName(t *testing.T) {
 	writer.requireExchange("FLUSHALL", "+OK", "SPUBLISH {b}news 2", ":1")
 	subscriber.requireReplies("*3 $8 smessage $7 {b}news $1 2")
 }
+
+func TestCostlyPatternsAreRefused(t *testing.T) {
+	s := startTestShard(t, Config{})
+	require.Contains(t, s.connect().call("SSUBSCRIBE {b}"+strings.Repeat("a", 2<<20)), "ssubscribe")
+	client, pattern := s.connect(), "*"+strings.Repeat("?", 1<<20)+"c"
+	require.Contains(t, client.call("PUBSUB SHARDCHANNELS "+pattern), "exceeded the time limit")
+	require.Contains(t, client.call("CONFIG GET "+pattern), "exceeds the limit")
+	require.Contains(t, client.call("COMMAND LIST FILTERBY PATTERN "+pattern), "exceeds the limit")
+}

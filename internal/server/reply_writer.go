@@ -33,6 +33,8 @@ type replyWriter struct {
 	// resentSlots have had a command redirected, and none executed since. The client may not have read
 	// the redirect, so their transactions are not forwarded. The list is sorted.
 	resentSlots []slot.ID
+	// isStreaming is set while the socket is in Server.streams.
+	isStreaming bool
 	// isClosing ends the connection after the replies written so far.
 	isClosing bool
 }
@@ -76,6 +78,10 @@ func (w *replyWriter) sendOutput() {
 	}
 	w.socket.stallBytes = stalledBatchBytes - b.memory.GetBytes()
 	w.closeOnError(b.output.Drain(w.sendBytes))
+	if w.isStreaming {
+		w.isStreaming = false
+		w.server.streams.remove(w.socket)
+	}
 	w.socket.stallBytes, b.streamBytes = 0, 0
 	b.output.Shrink(maxPooledOutputBytes)
 	b.memory.Release()

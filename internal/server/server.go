@@ -113,9 +113,14 @@ type Server struct {
 	waiters      waiterQueues
 	channels     channelRegistry
 	publications publicationQueue
-	slowLog      slowLog
-	counters     counters
-	forwarding   forwardingState
+	handshakes   *handshakeLimiter
+	relays       relayLimits
+	streams      streamRegistry
+	// channelMatching admits one search of the channels by a pattern.
+	channelMatching limiter
+	slowLog         slowLog
+	counters        counters
+	forwarding      forwardingState
 	// crossSlotWatchMutex serializes the transactions that watch a key outside their slot.
 	crossSlotWatchMutex sync.Mutex
 
@@ -139,19 +144,22 @@ func New(config Config) (*Server, error) {
 	config.MemoryLease = cmp.Or(config.MemoryLease, defaultMemoryLease)
 	config.SlowThreshold = cmp.Or(config.SlowThreshold, DefaultSlowThreshold)
 	s := &Server{
-		config:       config,
-		startTime:    time.Now(),
-		runID:        topology.DeriveNodeID(rand.Text()),
-		commands:     buildCommandEntries(),
-		poller:       poller,
-		memory:       scheduler.NewMemory(int(config.ClientMemoryBytes/sharedInputDivisor), config.MemoryLease),
-		sharedWrites: make(chan *connection, config.MaxClients),
-		connections:  map[int64]*client{},
-		replyGroups:  replyGroups{byCommit: map[<-chan struct{}]*replyGroup{}},
-		readGroups:   readGroups{byBarrier: map[<-chan struct{}][]pendingTurn{}},
-		waiters:      waiterQueues{byKey: map[queueKey][]*keyWaiter{}, readyBySlot: map[slot.ID]map[*keyWaiter]chan struct{}{}},
-		forwarding:   forwardingState{activeCalls: make(chan struct{}, maxForwardingCount)},
-		channels:     channelRegistry{byChannel: map[string]map[*client]struct{}{}},
+		config:          config,
+		startTime:       time.Now(),
+		runID:           topology.DeriveNodeID(rand.Text()),
+		commands:        buildCommandEntries(),
+		poller:          poller,
+		memory:          scheduler.NewMemory(int(config.ClientMemoryBytes/sharedInputDivisor), config.MemoryLease),
+		sharedWrites:    make(chan *connection, config.MaxClients),
+		connections:     map[int64]*client{},
+		replyGroups:     replyGroups{byCommit: map[<-chan struct{}]*replyGroup{}},
+		readGroups:      readGroups{byBarrier: map[<-chan struct{}][]pendingTurn{}},
+		waiters:         waiterQueues{byKey: map[queueKey][]*keyWaiter{}, readyBySlot: map[slot.ID]map[*keyWaiter]chan struct{}{}},
+		handshakes:      newHandshakeLimiter(config.ClientMemoryBytes),
+		relays:          newRelayLimits(),
+		streams:         streamRegistry{sent: map[*socket]chan struct{}{}},
+		channelMatching: make(limiter, 1),
+		channels:        channelRegistry{byChannel: map[string]map[*client]struct{}{}},
 	}
 	s.bufferBudget.LimitBytes, s.watchBudget.LimitBytes = config.ClientMemoryBytes, config.ClientMemoryBytes/4
 	s.scheduler = scheduler.New(scheduler.Config{

@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,6 +67,9 @@ func (a *abbreviatedCommand) copyFrom(cmd *command.Command, args [][]byte) {
 	// The commands that are allowed before authentication are those that can carry a password.
 	if cmd.Has(command.NoAuth) {
 		args = args[:1]
+	} else if strings.HasPrefix(cmd.FullName, "slotkv|") {
+		// The request of a method can hold credentials.
+		args = args[:min(len(args), 3)]
 	}
 	kept := args[:min(len(args), maxLoggedArgumentCount)]
 	a.prefixes, a.lengths, a.omittedCount = a.prefixes[:0], a.lengths[:0], len(args)-len(kept)

@@ -64,9 +64,7 @@ type socket struct {
 	// mayBeReset makes reads continue until one fails, because the kernel reports no input before a reset.
 	// The poller sets it before it signals.
 	mayBeReset atomic.Bool
-	// handshakeDeadline, if set, makes Read wait, because a TLS handshake cannot be resumed.
-	handshakeDeadline time.Time
-	readError         error
+	readError  error
 	// memory accounts for unsent.
 	memory membudget.Reservation
 	// stallBytes is charged while a write blocks, if it is above stalledConnectionBytes.
@@ -169,20 +167,10 @@ func (s *socket) kill() {
 
 // Read returns errWouldBlock if no input is available.
 func (s *socket) Read(buffer []byte) (count int, err error) {
-	switch {
-	case !s.handshakeDeadline.IsZero():
-		if !s.waitUntil(s.handshakeDeadline, func() bool {
-			count, err = s.readKernel(buffer)
-			return !errors.Is(err, errWouldBlock)
-		}) {
-			return 0, os.ErrDeadlineExceeded
-		}
-		return count, err
-	case !s.backlog.isEmpty():
+	if !s.backlog.isEmpty() {
 		return s.backlog.moveTo(buffer), nil
-	default:
-		return s.readKernel(buffer)
 	}
+	return s.readKernel(buffer)
 }
 
 func (s *socket) readKernel(buffer []byte) (int, error) {

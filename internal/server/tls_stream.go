@@ -4,39 +4,21 @@ import (
 	"cmp"
 	"crypto/tls"
 	"errors"
-	"fmt"
-	"time"
 )
 
-const (
-	// tlsRequiredReply is sent in plaintext to a client that starts without a handshake.
-	tlsRequiredReply = "-ERR this port requires TLS; connect to %s with the cluster's ca.pem (slotkv: --tls-ca, valkey-cli: --tls --cacert)\r\n"
-	// maxTLSBufferBytes bounds the input buffer of a tls.Conn, which doubles until it holds a record.
-	maxTLSBufferBytes = 4 * tlsRecordBytes
-)
+// maxTLSBufferBytes bounds the input buffer of a tls.Conn, which doubles until it holds a record.
+const maxTLSBufferBytes = 4 * tlsRecordBytes
 
 // tlsStream is TLS on top of a socket.
 type tlsStream struct {
 	*tls.Conn
-	socket *socket
+	socket *tlsSocket
 	// mayBufferInput is set while Conn may hold input that the socket has delivered.
 	mayBufferInput bool
 	// backlog is decrypted input that was read ahead; Read returns it first.
 	backlog inputBacklog
 	// readError follows the backlog.
 	readError error
-}
-
-func (c *connection) performHandshake() error {
-	c.tls = &tlsStream{Conn: tls.Server(&c.socket, c.server.config.TLS), socket: &c.socket, mayBufferInput: true}
-	c.tls.backlog.memory.Budget, c.replies.stream = &c.server.bufferBudget, c.tls
-	c.socket.handshakeDeadline = time.Now().Add(c.server.config.AuthTimeout)
-	defer func() { c.socket.handshakeDeadline = time.Time{} }()
-	err := c.tls.Handshake()
-	if header, isNotTLS := errors.AsType[tls.RecordHeaderError](err); isNotTLS && header.Conn != nil {
-		_, _ = fmt.Fprintf(header.Conn, tlsRequiredReply, header.Conn.LocalAddr()) // The connection closes either way.
-	}
-	return err
 }
 
 // Read returns errWouldBlock if no input is available.
@@ -51,7 +33,9 @@ func (t *tlsStream) decryptInput(buffer []byte) (count int, err error) {
 	// TLS may answer a record.
 	wasNonBlocking := t.socket.isNonBlocking
 	t.socket.isNonBlocking = true
-	count, err = t.Conn.Read(buffer)
+	if count, err = t.Conn.Read(buffer); count > 0 {
+		t.socket.undecryptedBytes = 0
+	}
 	t.socket.isNonBlocking, t.mayBufferInput = wasNonBlocking, !errors.Is(err, errWouldBlock)
 	return count, err
 }

@@ -2,7 +2,9 @@ package server
 
 import (
 	"crypto/tls"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -28,4 +30,43 @@ func TestCloseNotifyEndsABlockedPop(t *testing.T) {
 	s.waitForBlockedClients(1)
 	s.connectWithTLS(clientTLS).requireExchange("RPUSH {b}list x y", ":2", "LLEN {b}list", ":1")
 	staying.requireReplies("*2 $7 {b}list $1 x", "$5 later")
+}
+
+func TestOversizedHandshakeIsRefused(t *testing.T) {
+	serverTLS, _ := createCertificates(t)
+	client := startTestShard(t, Config{TLS: serverTLS, AuthTimeout: time.Hour}).connect()
+	// Each record has 16 KiB, and the first starts a ClientHello of 65,000 bytes.
+	record := "\x16\x03\x01\x40\x00" + "\x01\x00\xfd\xe8" + strings.Repeat("\x00", 16<<10-4)
+	client.sendRaw(strings.Repeat(record, 3))
+	client.requireClosed()
+}
+
+func TestStalledHandshakesAreBoundedAndExcludeNoClient(t *testing.T) {
+	serverTLS, clientTLS := createCertificates(t)
+	s := startTestShard(t, Config{TLS: serverTLS, AuthTimeout: time.Hour, ClientMemoryBytes: 128 << 10})
+	stalled := s.connect()
+	stalled.sendRaw("\x16\x03\x01\x40\x00")
+	stalled.requireClosed()
+	waitUntil(t, "a handshake completes", func() bool {
+		conn, err := tls.Dial("tcp", s.findLeader().address, clientTLS)
+		return err == nil && conn.Close() == nil
+	})
+}
+
+func TestHandshakeWaitsForAProcessor(t *testing.T) {
+	serverTLS, clientTLS := createCertificates(t)
+	s := startTestShard(t, Config{TLS: serverTLS, AuthTimeout: time.Hour})
+	established, limiter := s.connectWithTLS(clientTLS), s.findLeader().server.handshakes
+	established.requireExchange("PING", "+PONG")
+	for range cap(limiter.computing) {
+		limiter.acquireProcessor()
+	}
+	clientTLS.ServerName = "127.0.0.1"
+	conn, result := tls.Client(s.connect().conn, clientTLS), make(chan error, 1)
+	go func() { result <- conn.Handshake() }()
+	waitUntil(t, "the handshake has started", func() bool { return len(limiter.started) == 1 })
+	established.requireExchange("SET {b}k 1", "+OK")
+	require.Empty(t, result)
+	limiter.releaseProcessor()
+	require.NoError(t, <-result)
 }

@@ -1,9 +1,10 @@
 package server
 
 import (
+	"slices"
+
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
-	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -16,6 +17,9 @@ const (
 	// unaccountedQueueBytes lets small transactions run when client memory is exhausted.
 	unaccountedQueueBytes = 16 << 10
 )
+
+// valkeyGoNames are the values of LIB-NAME of valkey-go and of rueidis, which shares its code.
+var valkeyGoNames = []string{"valkey", "rueidis"}
 
 func init() {
 	command.RegisterGroup("transactions",
@@ -32,9 +36,11 @@ type transaction struct {
 	// isFailed is set by a command that could not be queued.
 	isFailed    bool
 	isCrossSlot bool
-	route       route
-	firstKey    []byte
-	flags       command.Flags
+	// redirect is the MOVED error of the first command with a key, which all later ones repeat.
+	redirect string
+	route    route
+	firstKey []byte
+	flags    command.Flags
 	// keepsSpace is set by a write that may not run on a full disk.
 	keepsSpace bool
 	// isLastOfPipeline is set while all commands so far are those of a client that mishandles redirects.
@@ -79,6 +85,10 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 		c.rejectCommand(err)
 		return
 	}
+	if t.redirect != "" {
+		c.batch.output.WriteError(t.redirect)
+		return
+	}
 	if len(t.queue.commands) == 0 {
 		t.mayForward = c.mishandlesRedirect()
 	}
@@ -86,11 +96,11 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 	t.mayForward = t.mayForward && c.server.isForwardable(cmd) && t.queue.parsedBytes+measureArguments(args) <= maxForwardedBytes
 	if target := (route{slot: id, hasSlot: true}); hasKeys {
 		// Under WATCH, EXEC reports a slot that has moved as a conflict.
-		if c.watches == nil && !t.mayForward && !c.mayQueueOnFollower(cmd, target) {
+		// EXEC also decides after a QUEUED, because go-redis before 9.22 resends only the redirected commands.
+		if c.watches == nil && !t.route.hasSlot && !t.isFailed && !t.mayForward && !c.mayQueueOnFollower(cmd, target) {
 			if status := c.checkServed(target); status != shard.Executed {
 				target.isLastOfPipeline = t.isLastOfPipeline
-				c.replies.writeRefusal(&c.batch.output, target, status)
-				t.isFailed = true
+				t.redirect, t.isFailed = c.replies.writeRefusal(&c.batch.output, target, status), true
 				return
 			}
 		}
@@ -98,6 +108,7 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 		t.route = target
 	}
 	c.pushCommand(cmd, args, hasKeys)
+	c.batch.queuedCount = c.batch.countTrailingQueued() + 1
 	c.batch.output.WriteRaw([]byte(queuedReply))
 	c.batch.queuedEnd = c.batch.output.GetMark()
 }
@@ -154,7 +165,10 @@ func handleExec(c *client, _ [][]byte) error {
 	}
 	defer c.discardTransaction()
 	op := t.buildOperation()
-	op.route.followsQueued = c.batch.queuedEnd != (resp.Mark{}) && c.batch.queuedEnd == c.batch.output.GetMark()
+	// valkey-go resends the whole transaction, but only if a queued command is redirected.
+	if count := c.batch.countTrailingQueued(); count == len(t.queue.commands) || slices.Contains(valkeyGoNames, c.profile.libraryName.get()) {
+		op.route.queuedCount = count
+	}
 	op.route.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
 	switch {
 	case t.isFailed:

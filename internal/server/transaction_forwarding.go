@@ -55,8 +55,6 @@ var errReplyNotForwardable = errors.New("the reply is too large to be forwarded"
 
 // forwardingState is shared by all connections.
 type forwardingState struct {
-	// activeCalls is a semaphore with the capacity maxForwardingCount.
-	activeCalls chan struct{}
 	// failedAt holds the time of the last failed call for each peer address.
 	failedAt sync.Map
 }
@@ -129,12 +127,10 @@ func (w *replyWriter) forwardOrRefuse(output *resp.Writer, refused pendingReply,
 func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedTransaction) (reply []byte, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), s.config.ForwardingTimeout)
 	defer cancel()
-	select {
-	case s.forwarding.activeCalls <- struct{}{}:
-		defer func() { <-s.forwarding.activeCalls }()
-	case <-time.After(scheduler.MaxWait):
+	if !s.relays.transactions.acquireWithin(scheduler.MaxWait) {
 		return nil, nil
 	}
+	defer s.relays.transactions.release()
 	result := forwardingResult{Leader: firstAddress}
 	for hop := 0; hop < maxHops && result.Leader != "" && ctx.Err() == nil; hop++ {
 		address := result.Leader

@@ -51,12 +51,26 @@ func TestTransactionAcrossCutover(t *testing.T) {
 	late.requireExchange("MULTI", "+OK", "SET {b}k 1", moved, "EXEC", execAbort)
 }
 
+func TestAllOrNoQueuedCommandsAreRedirected(t *testing.T) {
+	s := startTestShard(t, Config{})
+	s.holdWrites(slotOfC)
+	moved := formatMoved(slotOfC, s.findLeader().address)
+	s.connect().requireExchange("MULTI", "+OK", "INCR {c}k", moved, "INCR {c}k", moved, "EXEC", execAbort, "PING", "+PONG")
+
+	split := s.connect()
+	split.requireExchange("MULTI", "+OK", "INCR {b}k", queued)
+	s.handOff(slotOfB)
+	moved = formatMoved(slotOfB, foreignAddress)
+	split.requireExchange("INCR {b}k", queued, "EXEC", moved)
+	s.connect().requireExchange("MULTI", "+OK", "INCR {b}k", moved, "PING", moved, "EXEC", execAbort)
+}
+
 func TestPipelinedTransactionIsRedirectedAtItsLastQueuedCommand(t *testing.T) {
 	s := startTestShard(t, Config{})
+	client := s.connect()
+	client.requireExchange("CLIENT SETINFO LIB-NAME valkey", "+OK", "MULTI", "+OK", "INCR {b}k", queued)
 	s.holdWrites(slotOfB)
-	s.connect().requireExchange(
-		"MULTI", "+OK", "INCR {b}k", queued, "INCR {b}k", formatMoved(slotOfB, s.findLeader().address), "EXEC", execAbort, "PING", "+PONG",
-	)
+	client.requireExchange("INCR {b}k", formatMoved(slotOfB, s.findLeader().address), "EXEC", execAbort, "PING", "+PONG")
 }
 
 func TestWatchDetectsConflicts(t *testing.T) {
@@ -135,7 +149,9 @@ func TestUnconfirmedCommandsLeaveNoConnectionState(t *testing.T) {
 	require.Regexp(t, `^(\*-1|-UNAVAILABLE )`, executing.receive())
 	require.Zero(t, leader.server.watchBudget.GetUsedBytes())
 
-	// Under a stale WATCH, the command would be queued and EXEC would answer CROSSSLOT.
+	// A refused WATCH ends with the next EXEC. Under a stale one, the command would be queued.
+	watching.send("MULTI", "SET {c}k 1", "EXEC")
+	require.Regexp(t, `^\+OK.*(\*-1|-UNAVAILABLE [^+]*|-EXECABORT .*)$`, watching.receive()+watching.receive()+watching.receive())
 	for _, client := range []*testClient{watching, subscribing, executing} {
 		client.send("MULTI", "SET {c}k 1", "EXEC")
 		client.requireReplies("+OK")

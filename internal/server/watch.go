@@ -46,6 +46,14 @@ func (w *watchSet) markConflict() {
 	}
 }
 
+// abort is markConflict that also releases the keys.
+func (w *watchSet) abort() {
+	if w != nil {
+		w.markConflict()
+		w.keys.removeAll()
+	}
+}
+
 // isActive accepts a nil set.
 func (w *watchSet) isActive() bool { return w != nil && !w.isRedirected }
 
@@ -81,7 +89,7 @@ func (c *client) submitWatched(op *operation) (pendingReply, shard.Result) {
 	if !op.route.hasSlot {
 		op.route.slot, op.route.hasSlot = w.slots[0], true
 	}
-	op.route.followsQueued = false
+	op.route.queuedCount = 0
 	if slices.Contains(w.slots, op.route.slot) {
 		op.route.kind = routeWatchedExec
 	}
@@ -143,8 +151,7 @@ func handleWatch(c *client, args [][]byte) error {
 	reply, result := registerWatches(c, target, args[1:])
 	if result.Err != nil {
 		// phpredis ignores the reply to WATCH, so EXEC must report the failure.
-		c.watches.markConflict()
-		c.watches.keys.removeAll()
+		c.watches.abort()
 	}
 	c.recordResult(reply, result)
 	return nil

@@ -60,6 +60,8 @@ type Status struct {
 	// LacksProof is true while only a silent voter, or an operator, can prove that.
 	LacksProof bool `json:"lacks_proof,omitzero"`
 	IsDiskFull bool `json:"is_disk_full"`
+	// IsSuspended is true on a leader that no quorum has answered recently.
+	IsSuspended bool `json:"-"`
 	// IsIncomplete is true while the state machine fetches data of applied entries.
 	IsIncomplete bool `json:"is_incomplete,omitzero"`
 	// ClusterVersion is zero until the replica has joined.
@@ -123,6 +125,7 @@ func (n *Node) GetStatus() Status {
 		Role: n.getRole(), Leader: n.view.LeaderAddress, Term: n.state.Term, ClusterVersion: n.view.ClusterVersion, GroupID: n.metadata.Membership.GroupID,
 		FirstIndex: base.Index + 1, LastIndex: n.last.Index, CommitIndex: n.state.Commit, AppliedIndex: n.applier.appliedIndex,
 		ElectionCounts: maps.Clone(n.electionCounts), IsDiskProven: n.isProven(), IsDiskFull: n.isDiskFull, IsIncomplete: n.applier.isIncomplete,
+		IsSuspended: n.leadership.isSuspended,
 	}
 	if status.IsLogOnly = n.applier.isLogOnly; status.IsLogOnly {
 		status.AppliedIndex = 0

@@ -113,7 +113,7 @@ func parseCommandFilter(args [][]byte) (accepts func(*Command) bool, err error) 
 	case IsKeyword(args[1], "aclcat"):
 		return func(command *Command) bool { return slices.Contains(command.ListCategories(), "@"+value) }, nil
 	case IsKeyword(args[1], "pattern"):
-		return func(command *Command) bool { return MatchGlob([]byte(value), []byte(command.FullName)) }, nil
+		return func(command *Command) bool { return MatchGlob([]byte(value), []byte(command.FullName)) }, CheckNamePatternSize(len(value))
 	}
 	return nil, ErrSyntax
 }

@@ -24,14 +24,35 @@ const patternBytesPerStep = 64
 // *, ?, [set], [^set], [a-z] and backslash escapes.
 func MatchGlob(pattern, text []byte) bool { return matchGlob(pattern, text, func(int) {}) }
 
-// matchGlob backtracks only to the last star, and searches for the literal text after it. So it takes
-// O(len(pattern) * len(text)) only if that text occurs often and the rest fails late.
+// MaxNamePatternBytes bounds the patterns of a command that matches them with each of the server's own names.
+const MaxNamePatternBytes = 4 << 10
+
+// CheckNamePatternSize applies MaxNamePatternBytes.
+func CheckNamePatternSize(byteCount int) error {
+	if byteCount > MaxNamePatternBytes {
+		return Errorf("ERR pattern size in bytes is %d, which exceeds the limit of %d", byteCount, MaxNamePatternBytes)
+	}
+	return nil
+}
+
 func matchGlob(pattern, text []byte, countSteps func(int)) bool {
+	return MatchGlobWhile(pattern, text, func(stepCount int) bool {
+		countSteps(stepCount)
+		return true
+	})
+}
+
+// MatchGlobWhile is MatchGlob that reports its work, and returns false as soon as shouldContinue does.
+// It backtracks only to the last star, and searches for the literal text after it. So it takes
+// O(len(pattern) * len(text)) only if that text occurs often and the rest fails late.
+func MatchGlobWhile(pattern, text []byte, shouldContinue func(stepCount int) bool) bool {
 	var patternAfterStar, literal, textAtStar []byte
 	hasStar, workBytes := false, 0
 	for len(text) > 0 {
 		if workBytes >= 16*patternBytesPerStep {
-			countSteps(workBytes / patternBytesPerStep)
+			if !shouldContinue(workBytes / patternBytesPerStep) {
+				return false
+			}
 			workBytes = 0
 		}
 		if len(pattern) > 0 && pattern[0] == '*' {

@@ -1,6 +1,11 @@
 package command
 
-import "github.com/slotkv/slotkv/internal/base/slot"
+import (
+	"bytes"
+	"slices"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+)
 
 // KeySpec locates the keys among a command's arguments. The zero value means no keys.
 type KeySpec struct {
@@ -85,21 +90,37 @@ func (s *KeySpec) appendPositional(dst, args [][]byte) [][]byte {
 
 func (s *KeySpec) isMovable() bool { return s.CountIndex != 0 || s.AppendExtra != nil }
 
-// GuessFirstKey returns the first key of a command of which args is a prefix, or nil. It validates nothing.
-func GuessFirstKey(args [][]byte) []byte {
-	if len(args) < 2 {
+// guessCommand returns the command of which args is a prefix, or nil.
+func guessCommand(args [][]byte) *Command {
+	if len(args) == 0 {
 		return nil
 	}
 	command := findCommand(args[0])
-	if command != nil && len(command.Subcommands) > 0 {
-		command = command.findSubcommand(args[1])
+	if command != nil && len(command.Subcommands) > 0 && len(args) > 1 {
+		return command.findSubcommand(args[1])
 	}
+	return command
+}
+
+// GuessRunsOnShard reports whether args is a prefix of a command that needs more than its connection.
+func GuessRunsOnShard(args [][]byte) bool {
+	command := guessCommand(args)
+	return command != nil && command.Scope != ScopeConnection
+}
+
+// GuessFirstKey returns the first key of a command of which args is a prefix, or nil. It validates nothing.
+func GuessFirstKey(args [][]byte) []byte {
+	command := guessCommand(args)
 	if command == nil {
 		return nil
 	}
 	index := command.Keys.First
 	if countIndex := command.Keys.CountIndex; index == 0 && countIndex != 0 && countIndex < len(args) && string(args[countIndex]) != "0" {
 		index = countIndex + 1
+	} else if keyword := command.Keys.Keyword; index == 0 && keyword != "" {
+		index = 1 + slices.IndexFunc(args, func(argument []byte) bool { return bytes.EqualFold(argument, []byte(keyword)) })
+	} else if command.Name == "msetex" {
+		index = 2
 	}
 	if index == 0 || index >= len(args) {
 		return nil

@@ -253,6 +253,18 @@ func (v *View) LocateSlot(id slot.ID) string {
 	return ""
 }
 
+// LocateOtherReplica is LocateSlot for a node that cannot serve. Instead of itself it names a follower, or "".
+func (v *View) LocateOtherReplica(id slot.ID) string {
+	owner, _ := v.GetOwner(id)
+	shard, _ := v.GetShard(owner.Shard)
+	for _, node := range shard.listNodes() {
+		if node.ID != v.GetSelf().ID && !node.IsDown {
+			return node.ClientAddress
+		}
+	}
+	return ""
+}
+
 // LocatePeer is LocateSlot for the peer address.
 func (v *View) LocatePeer(id slot.ID) string {
 	owner, isKnown := v.GetOwner(id)

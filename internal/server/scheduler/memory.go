@@ -12,7 +12,7 @@ type Claim struct {
 	Wake func()
 
 	sharedBytes, requestedBytes int
-	isWaiting                   bool
+	isWaiting, hasLostLease     bool
 }
 
 // memoryQueue admits large requests in order. They share a small pool. When that is full, the oldest
@@ -20,16 +20,44 @@ type Claim struct {
 // other. It has no clock and is not safe for concurrent use.
 type memoryQueue struct {
 	freeBytes int
-	// leaseDuration bounds the wait behind a claim whose client has stopped sending, or whose key is locked.
+	// leaseDuration bounds the wait behind a claim whose client is slow, or whose key is locked.
 	leaseDuration time.Duration
 	lessee        *Claim
 	leasedAt      time.Duration
 	waiters       []*Claim
+	// idleSince is valid while isIdle, which means that the lessee waits for its client.
+	isIdle    bool
+	idleSince time.Duration
+	// idleCount counts the consecutive lessees that have lost the lease while idle.
+	idleCount int
+}
+
+// getLeaseEnd halves the idle timeout for each consecutive idle lessee, so that any number of them take leaseDuration together.
+func (q *memoryQueue) getLeaseEnd() time.Duration {
+	if q.isIdle {
+		return min(q.leasedAt+q.leaseDuration, q.idleSince+q.leaseDuration>>(q.idleCount+1))
+	}
+	return q.leasedAt + q.leaseDuration
+}
+
+func (q *memoryQueue) markIdle(c *Claim, now time.Duration) {
+	if q.lessee == c && !q.isIdle {
+		q.isIdle, q.idleSince = true, now
+	}
+}
+
+func (q *memoryQueue) markActive(c *Claim) {
+	if q.lessee == c {
+		q.isIdle = false
+	} else if c.hasLostLease {
+		// The idle timeout was too short for a client that is still sending.
+		c.hasLostLease, q.idleCount = false, 0
+	}
 }
 
 // request reports whether c may hold byteCount bytes. Otherwise c waits for a grant.
 func (q *memoryQueue) request(c *Claim, byteCount int, now time.Duration) (isGranted bool) {
-	if q.lessee == c || byteCount <= c.sharedBytes && !c.isWaiting {
+	if q.markActive(c); q.lessee == c || byteCount <= c.sharedBytes && !c.isWaiting {
 		return true
 	}
 	if c.requestedBytes = byteCount; !c.isWaiting && (len(q.waiters) > 0 || !q.tryGrant(c, now)) {
@@ -42,8 +70,14 @@ func (q *memoryQueue) tryGrant(c *Claim, now time.Duration) bool {
 	switch missingBytes := c.requestedBytes - c.sharedBytes; {
 	case missingBytes <= q.freeBytes:
 		q.freeBytes, c.sharedBytes = q.freeBytes-missingBytes, c.requestedBytes
-	case q.lessee == nil || now-q.leasedAt >= q.leaseDuration:
-		q.lessee, q.leasedAt = c, now
+	case q.lessee == nil || now >= q.getLeaseEnd():
+		if q.lessee != nil && q.isIdle {
+			q.lessee.hasLostLease = true
+			q.idleCount++
+		} else {
+			q.idleCount = 0
+		}
+		q.lessee, q.leasedAt, q.isIdle = c, now, false
 	default:
 		return false
 	}
@@ -58,7 +92,7 @@ func (q *memoryQueue) release(c *Claim) {
 	if q.lessee == c {
 		q.lessee = nil
 	}
-	q.freeBytes, c.sharedBytes, c.isWaiting = q.freeBytes+c.sharedBytes, 0, false
+	q.freeBytes, c.sharedBytes, c.isWaiting, c.hasLostLease = q.freeBytes+c.sharedBytes, 0, false, false
 }
 
 // grantWaiters wakes the claims that may continue at now.
@@ -93,6 +127,9 @@ func (m *Memory) Request(c *Claim, byteCount int) (isGranted bool) {
 	return isGranted
 }
 
+// MarkIdle records that c waits for its client, until its next Request.
+func (m *Memory) MarkIdle(c *Claim) { m.update(func() { m.queue.markIdle(c, time.Since(m.epoch)) }) }
+
 // Release returns the memory of c, and ends its wait.
 func (m *Memory) Release(c *Claim) { m.update(func() { m.queue.release(c) }) }
 
@@ -108,6 +145,6 @@ func (m *Memory) update(change func()) {
 	change()
 	now := time.Since(m.epoch)
 	if m.queue.grantWaiters(now); len(m.queue.waiters) > 0 {
-		m.leaseTimer.Reset(m.queue.leasedAt + m.queue.leaseDuration - now)
+		m.leaseTimer.Reset(m.queue.getLeaseEnd() - now)
 	}
 }

@@ -43,3 +43,20 @@ func TestClaimsShareThePoolAndThenTakeTheLeaseInOrder(t *testing.T) {
 		require.Zero(t, m.CountWaiters())
 	})
 }
+
+func TestIdleLesseesTakeOneLeaseTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const leaseDuration = 2 * time.Second
+		m, stalled, granted := NewMemory(100, leaseDuration), make([]Claim, 100), make(chan struct{})
+		for index := range stalled {
+			claim := &stalled[index]
+			if claim.Wake = func() { go m.MarkIdle(claim) }; m.Request(claim, 1000) {
+				m.MarkIdle(claim)
+			}
+		}
+		start := time.Now()
+		require.False(t, m.Request(&Claim{Wake: func() { close(granted) }}, 1000))
+		<-granted
+		require.LessOrEqual(t, time.Since(start), leaseDuration)
+	})
+}

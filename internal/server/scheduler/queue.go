@@ -26,10 +26,14 @@ type Class struct {
 
 // These classes have no data of their own. They are never paused or refused, and no slot can fill their limit.
 var (
-	// Keyless is the class of commands without a key.
+	// Keyless is the class of the commands of a connection, such as PING.
 	Keyless = Class{Slot: slot.Count}
 	// Wakeup is the class of pushes and of blocked commands that run again.
 	Wakeup = Class{Slot: slot.Count + 1}
+	// ShardWide is the class of commands without a key that run on the shard, and so can take long.
+	ShardWide = Class{Slot: slot.Count + 2}
+	// detached counts the requests of Turn.SuspendOutsideClass. It has no tickets.
+	detached = Class{Slot: slot.Count + 3}
 )
 
 func (c Class) hasSlot() bool { return c.Slot < slot.Count }
@@ -229,7 +233,7 @@ func (q *queue) takeNext(now time.Duration, isPaused bool) *Ticket {
 		}
 		return t
 	}
-	for _, class := range [...]Class{Wakeup, Keyless} {
+	for _, class := range [...]Class{Wakeup, Keyless, ShardWide} {
 		if f := q.flows[flowKey{slot: uint32(class.Slot)}]; f != nil && q.mayStart(f) {
 			if t := q.takeFrom(f); t != nil {
 				return t

@@ -257,6 +257,23 @@ func (t *Turn) Suspend() {
 	s.wakeIfNeeded()
 }
 
+// SuspendOutsideClass is Suspend for a wait that the other requests of the turn's class do not share. The request
+// then leaves the limit of that class, unless MaxStartedCount others have left theirs.
+func (t *Turn) SuspendOutsideClass() {
+	if t.Suspend(); t == nil || t.tag == nil || t.hasEnded {
+		return
+	}
+	s := t.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if others := s.queue.getTagFlow(detached); others.startedCount < s.queue.maxStartedCount && others != t.tag {
+		s.queue.finish(t.tag)
+		t.tag = others
+		s.queue.countStarted(others)
+		s.wakeIfNeeded()
+	}
+}
+
 // End precedes a wait for the client, which must delay nobody else.
 func (t *Turn) End() {
 	if t != nil {

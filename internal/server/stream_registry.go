@@ -1,0 +1,42 @@
+package server
+
+import (
+	"maps"
+	"sync"
+)
+
+// streamRegistry lists the connections whose output has a streamed reply, which reads the store while it is sent.
+type streamRegistry struct {
+	mutex sync.Mutex
+	// sent holds a channel that is closed when the connection's streams are.
+	sent map[*socket]chan struct{}
+}
+
+func (r *streamRegistry) add(s *socket) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.sent[s] == nil {
+		r.sent[s] = make(chan struct{})
+	}
+}
+
+func (r *streamRegistry) remove(s *socket) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	close(r.sent[s])
+	delete(r.sent, s)
+}
+
+// CloseStreams disconnects the clients of streamed replies, and waits until none reads the store.
+// Call it between closing the shard and closing its store.
+func (s *Server) CloseStreams() {
+	s.streams.mutex.Lock()
+	open := maps.Clone(s.streams.sent)
+	s.streams.mutex.Unlock()
+	for streaming := range open {
+		streaming.kill()
+	}
+	for _, sent := range open {
+		<-sent
+	}
+}

@@ -1,0 +1,128 @@
+package server
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// tlsRequiredReply is sent in plaintext to a client that starts without a handshake.
+	tlsRequiredReply = "-ERR this port requires TLS; connect to %s with the cluster's ca.pem (slotkv: --tls-ca, valkey-cli: --tls --cacert)\r\n"
+	// maxUndecryptedBytes admits the largest record. Package tls would buffer a handshake message of 64 KiB.
+	maxUndecryptedBytes = 20 << 10
+	// handshakeBytes estimates the buffers and the stack of a handshake.
+	handshakeBytes = 128 << 10
+	// handshakeStallTimeout ends the wait for a client while all handshakes are in use and none completes.
+	handshakeStallTimeout = 2 * time.Second
+)
+
+var errTLSMessageSize = fmt.Errorf("a TLS handshake or message exceeds the limit of %d bytes", maxUndecryptedBytes)
+
+// handshakeLimiter bounds the memory and the CPU time of TLS handshakes, which run outside the scheduler.
+type handshakeLimiter struct {
+	// started and computing are semaphores.
+	started, computing chan struct{}
+	completedCount     atomic.Int64
+}
+
+func newHandshakeLimiter(memoryBytes int64) *handshakeLimiter {
+	return &handshakeLimiter{
+		started:   make(chan struct{}, max(memoryBytes/handshakeBytes, 1)),
+		computing: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+	}
+}
+
+func (l *handshakeLimiter) acquireProcessor() {
+	l.computing <- struct{}{}
+	// A goroutine that a channel has woken would run before all others.
+	runtime.Gosched()
+}
+
+func (l *handshakeLimiter) releaseProcessor() { <-l.computing }
+
+// tlsSocket is the net.Conn of a tls.Conn.
+type tlsSocket struct {
+	*socket
+	// undecryptedBytes have been read since TLS last returned text.
+	undecryptedBytes int
+	// limiter is set during the handshake. It makes Read wait until deadline, because a handshake cannot be resumed.
+	limiter  *handshakeLimiter
+	deadline time.Time
+}
+
+func (c *connection) performHandshake() error {
+	limiter := c.server.handshakes
+	s := &tlsSocket{socket: &c.socket, limiter: limiter, deadline: time.Now().Add(c.server.config.AuthTimeout)}
+	if !s.waitUntil(s.deadline, s.hasInputOrClosed) {
+		return os.ErrDeadlineExceeded
+	}
+	limiter.started <- struct{}{}
+	limiter.acquireProcessor()
+	defer func() {
+		s.limiter = nil
+		limiter.releaseProcessor()
+		<-limiter.started
+	}()
+	if s.isKilled.Load() || time.Now().After(s.deadline) || hasPeerClosed(s.descriptor) {
+		return os.ErrDeadlineExceeded
+	}
+	c.tls = &tlsStream{Conn: tls.Server(s, c.server.config.TLS), socket: s, mayBufferInput: true}
+	c.tls.backlog.memory.Budget, c.replies.stream = &c.server.bufferBudget, c.tls
+	err := c.tls.Handshake()
+	if header, isNotTLS := errors.AsType[tls.RecordHeaderError](err); isNotTLS && header.Conn != nil {
+		_, _ = fmt.Fprintf(header.Conn, tlsRequiredReply, header.Conn.LocalAddr()) // The connection closes either way.
+	} else if err == nil {
+		limiter.completedCount.Add(1)
+	}
+	return err
+}
+
+func (s *tlsSocket) hasInputOrClosed() bool {
+	return s.countUnreadBytes() > 0 || hasPeerClosed(s.descriptor)
+}
+
+// Read implements net.Conn.
+func (s *tlsSocket) Read(buffer []byte) (int, error) {
+	if s.undecryptedBytes > maxUndecryptedBytes {
+		return 0, errTLSMessageSize
+	}
+	for {
+		count, err := s.socket.Read(buffer)
+		if s.undecryptedBytes += count; s.limiter == nil || !errors.Is(err, errWouldBlock) {
+			return count, err
+		}
+		if !s.waitForHandshakeInput() {
+			return 0, os.ErrDeadlineExceeded
+		}
+	}
+}
+
+// Write implements net.Conn. A handshake holds a processor, so it must not wait for the client here.
+func (s *tlsSocket) Write(data []byte) (int, error) {
+	if s.limiter != nil {
+		s.isNonBlocking = true
+		defer func() { s.isNonBlocking = false }()
+	}
+	return s.socket.Write(data)
+}
+
+func (s *tlsSocket) waitForHandshakeInput() (shouldContinue bool) {
+	l := s.limiter
+	l.releaseProcessor()
+	defer l.acquireProcessor()
+	completedCount := l.completedCount.Load()
+	stallDeadline := time.Now().Add(min(handshakeStallTimeout, time.Until(s.deadline)))
+	if s.sendUnsent(func() bool { return time.Now().After(stallDeadline) }) != nil {
+		return false
+	}
+	if s.waitUntil(stallDeadline, s.hasUnreadInput) {
+		return time.Now().Before(s.deadline)
+	}
+	excludesOthers := len(l.started) == cap(l.started) && l.completedCount.Load() == completedCount
+	return !excludesOthers && !s.isKilled.Load() && time.Now().Before(s.deadline)
+}

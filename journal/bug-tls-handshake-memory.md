@@ -1,0 +1,9 @@
+# Unauthenticated TLS handshakes took four times --memory
+
+**Found by** an independent test of the limits. 8,000 connections each sent 64 KB of an incomplete ClientHello.
+
+**Cause.** All handshakes ran at once, and `crypto/tls` buffers a message of 64 KiB.
+
+**Fix.** A handshake, or a later message without text, may take 20 KiB. One handshake runs for each 128 KiB of client memory. While all are in use and none completes, one that is silent for 2 s is closed.
+
+**Test.** `TestOversizedHandshakeIsRefused` and `TestStalledHandshakesAreBoundedAndExcludeNoClient` in `internal/server`.
