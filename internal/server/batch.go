@@ -97,6 +97,8 @@ type route struct {
 	watches *watchSet
 	// queuedCount is the number of QUEUED replies directly before that of an EXEC, which its redirect replaces.
 	queuedCount int
+	// needsClusterDown marks a read of phpredis, which reports any other error like a missing key.
+	needsClusterDown bool
 	// isLastOfPipeline marks a transaction of a client that sends nothing behind it, so none can overtake it.
 	isLastOfPipeline bool
 }

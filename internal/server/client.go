@@ -34,6 +34,8 @@ type client struct {
 	tracking      *trackingState
 	followerReads followerReadState
 	subscriptions map[string]*subscription
+	// unsubscribeRepeatedAt is when the repetition of a sunsubscribe push was last scheduled.
+	unsubscribeRepeatedAt time.Time
 
 	// backpressure suspends the reading of input while it is set.
 	backpressure *shard.Backpressure
@@ -42,7 +44,8 @@ type client struct {
 	claim    scheduler.Claim
 	hasClaim bool
 
-	receivesLeaderNotices atomic.Bool
+	receivesLeaderNotices      atomic.Bool
+	hasSentHello, hasPipelined bool
 
 	mailbox mailbox
 	profile clientProfile

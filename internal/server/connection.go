@@ -301,6 +301,7 @@ func (c *connection) executeParsed(args [][]byte) {
 	case len(c.input.getUnparsed()) == 0:
 		c.client.dispatchCommand(cmd, args)
 	default:
+		c.client.hasPipelined = true
 		c.executePipeline(parsedCommand{command: cmd, args: args})
 	}
 }

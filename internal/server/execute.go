@@ -38,7 +38,7 @@ func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 	}
 	op := operation{route: route{slot: id, hasSlot: hasKeys}, flags: cmd.Flags, run: (*client).runCommand, command: cmd, args: args}
 	if hasKeys {
-		op.key = c.batch.findFirstKey(cmd, args)
+		op.key, op.route.needsClusterDown = c.batch.findFirstKey(cmd, args), cmd.Has(command.ReadOnly) && c.mayBePHPRedis()
 	}
 	reply, result := c.submit(&op)
 	if blockedError := findBlockedError(result.Err); blockedError != nil {
@@ -46,7 +46,7 @@ func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 	} else if result.Status == shard.NotLeader && !hasKeys {
 		c.forwardToLeader(&op)
 	} else {
-		if hasKeys && c.shouldForwardCommand(cmd, args) {
+		if hasKeys && c.shouldForwardCommand(cmd, args, id) {
 			reply.forwardable = copyForwardableCommand(cmd, args)
 		}
 		c.recordResult(reply, result)
@@ -172,9 +172,11 @@ func (c *client) recordResult(reply pendingReply, result shard.Result) {
 		return
 	}
 	if c.replies.markExecuted(reply.route); result.Err != nil {
-		if c.failCommand(result.Err); isRefusal(result.Err) {
+		if isRefusal(result.Err) {
 			c.watches.markConflict()
+			result.Err = command.Error(reply.route.formatRefusal(result.Err.Error()))
 		}
+		c.failCommand(result.Err)
 	} else if lookups := &b.context.Lookups; reply.route.hasSlot && !b.request.IsWrite {
 		b.timing.hitCount += int(lookups.Total - lookups.Missed)
 		b.timing.missCount += int(lookups.Missed)

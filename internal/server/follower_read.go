@@ -14,6 +14,8 @@ import (
 type followerReadState struct {
 	// isEnabled is set by READONLY.
 	isEnabled bool
+	// isRunning is set while a read runs on the follower.
+	isRunning bool
 	// barrier must be cleared whenever input arrives.
 	barrier shard.ReadBarrier
 }
@@ -72,10 +74,11 @@ func newReadModeHandler(isEnabled bool) func(*client, [][]byte) error {
 	}
 }
 
-// isFollowerRead reports whether the connection lets a follower run cmd. Only a leader can notify of changes.
+// isFollowerRead reports whether the connection lets a follower run cmd. Only a leader can notify of changes,
+// but node-redis would take a redirected tracked read to the next follower.
 func (c *client) isFollowerRead(cmd *command.Command) bool {
 	return c.followerReads.isEnabled && cmd.Has(command.ReadOnly) && c.server.isForwardable(cmd) &&
-		c.blocked == nil && c.watches == nil && (c.tracking == nil || !c.tracking.coversCommand())
+		c.blocked == nil && c.watches == nil && (!c.isTrackingCommand() || c.isLibrary("node-redis"))
 }
 
 // mayQueueOnFollower reports whether a transaction may still run here after it has queued cmd.
@@ -99,17 +102,24 @@ func (c *client) mayRunOnFollower(op *operation) bool {
 func (c *client) executeOnSlot(op *operation) shard.Result {
 	b := c.batch
 	if c.mayRunOnFollower(op) {
+		c.followerReads.isRunning = true
 		result, needsLeader := op.shard.ExecuteOnFollower(&b.context, &b.request, &c.followerReads.barrier)
+		c.followerReads.isRunning = false
 		if result.Status == shard.Executed && findBlockedError(result.Err) == nil {
 			c.server.counters.followerReadCount.Add(1)
 			return result
-		} else if needsLeader && c.forwardRead(op) {
+		} else if needsLeader && !c.isTrackingCommand() && c.forwardRead(op) {
 			return shard.Result{}
 		}
 	}
 	// The barrier may precede what this operation sees or writes elsewhere.
 	c.followerReads.clearBarrier()
-	return op.shard.Execute(&b.context, &b.request)
+	result := op.shard.Execute(&b.context, &b.request)
+	// This follower may be the only replica that has lost the leader. valkey-go would follow a loop of redirects without end.
+	if result.Status == shard.Unavailable && c.mayRunOnFollower(op) && !c.isValkeyGo() && c.server.config.View.HasRemotePrimary(op.shard.ID()) {
+		result.Status = shard.NotOwner
+	}
+	return result
 }
 
 // forwardRead reports whether it has written the leader's reply. A redirect would make a client that reads only

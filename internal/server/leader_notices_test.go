@@ -6,11 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
 func TestOnlySubscribedClientsHearOfAnotherShardsNewLeader(t *testing.T) {
-	s := startTestShard(t, Config{})
+	s := startTestShard(t, Config{Endpoint: &transport.Endpoint{}})
 	subscribed, unsubscribed, reset := s.connect(), s.connect().switchToRESP3(), s.connect().switchToRESP3()
 	subscribed.requireExchange("CLIENT MAINT_NOTIFICATIONS ON", "-ERR CLIENT MAINT_NOTIFICATIONS requires RESP3; send HELLO 3 first")
 	subscribed.switchToRESP3().requireExchange(
@@ -24,15 +26,27 @@ func TestOnlySubscribedClientsHearOfAnotherShardsNewLeader(t *testing.T) {
 	waitUntil(t, "a notice arrives", func() bool {
 		term++
 		address := fmt.Sprint("host:", 1000+term)
+		// Nothing listens on port 1.
+		peer := fmt.Sprintf("127.1.%d.%d:1", term/256, term%256)
 		view.Merge(api.MapUpdate{
 			Version: view.GetVersion() + 1,
-			Nodes:   []api.NodeRecord{{NodeIdentity: api.NodeIdentity{PeerAddress: address, ClientAddress: address}}},
-			Shards:  []api.ShardRecord{{ID: 1, Replicas: []string{address}, Leader: address, Term: term}},
+			Nodes:   []api.NodeRecord{{NodeIdentity: api.NodeIdentity{PeerAddress: peer, ClientAddress: address}}},
+			Shards:  []api.ShardRecord{{ID: 1, Replicas: []string{peer}, Leader: peer, Term: term}},
 		})
 		reply = subscribed.call("PING")
 		return reply != "+PONG"
 	})
-	require.Regexp(t, fmt.Sprintf(`^>3 \$9 SMIGRATED :\d+ \*1 \*3 \$\d+ host:\d+ \$\d+ host:\d+ \$\d+ %d-16383$`, localSlots.Last+1), reply)
+	require.Regexp(t, fmt.Sprintf(`^>3 \$9 SMIGRATED :\d+ \*1 \*3 \$\d+ host:\d+ \$\d+ %s \$\d+ %d-16383$`, s.findLeader().address, localSlots.Last+1), reply)
 	unsubscribed.requireExchange("PING", "+PONG")
 	reset.requireExchange("PING", "+PONG")
+}
+
+func TestSilentFormerLeaderLeavesTheMapBeforeItsNotice(t *testing.T) {
+	s := startTestShard(t, Config{Endpoint: &transport.Endpoint{}})
+	client, former := s.connect(), s.findFollowers()[0]
+	require.Contains(t, client.call("CLUSTER SLOTS"), topology.DeriveNodeID(former.peerAddress))
+	former.stop()
+	former.server.config.Endpoint.Close()
+	s.findLeader().server.sendLeaderNotice(topology.LeaderChange{PreviousAddress: former.address, PreviousPeerAddress: former.peerAddress})
+	require.NotContains(t, client.call("CLUSTER SLOTS"), topology.DeriveNodeID(former.peerAddress))
 }

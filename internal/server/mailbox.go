@@ -19,6 +19,8 @@ type mail struct {
 	invalidation *invalidation
 	// ended is a subscription whose slot has left this node.
 	ended *subscription
+	// repeated is an ended subscription whose push is sent again.
+	repeated *subscription
 	// leaderNotice is shared by all mailboxes, and read-only.
 	leaderNotice push
 }
@@ -126,6 +128,8 @@ func (c *client) deliverMail() {
 			if c.replies.protocol == resp.Protocol3 {
 				writeValue(&c.batch.output, item.leaderNotice)
 			}
+		case item.repeated != nil:
+			c.repeatUnsubscribe(item.repeated)
 		default:
 			c.endSubscription(item.ended)
 		}

@@ -4,12 +4,13 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/raft/core"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
 // Stock clients resend a command after MOVED and after none of these errors.
-// TRYAGAIN and CLUSTERDOWN are never sent: some clients answer them by replaying
+// TRYAGAIN and CLUSTERDOWN are never sent to a pipeline: some clients answer them by replaying
 // a whole pipeline, including the writes that succeeded.
 const (
 	unknownOutcomeText = "UNKNOWNOUTCOME the leader lost its quorum; the command may or may not have been executed"
@@ -19,6 +20,14 @@ const (
 	watchingText       = "UNAVAILABLE the slot is not served here, and a redirect would drop the connection's WATCH; the command was not executed"
 	overtakenText      = "UNAVAILABLE the command was not executed, but a later one on its slot may have been"
 )
+
+// formatRefusal returns the error for a command that the state of the node keeps from running.
+func (r route) formatRefusal(text string) string {
+	if r.needsClusterDown {
+		return "CLUSTERDOWN " + text
+	}
+	return text
+}
 
 // resolvePendingReplies waits for the commit futures of all pending replies and replaces those
 // that are not confirmed. It invalidates marks of the output.
@@ -98,18 +107,18 @@ func (w *replyWriter) writeRefusal(output *resp.Writer, target route, status sha
 	target.watches.abort()
 	switch {
 	case status == shard.Unavailable:
-		w.writeUnavailable(output, noQuorumText)
+		w.writeUnavailable(output, target.formatRefusal(noQuorumText))
 	case status == shard.Overloaded:
 		w.server.counters.overloadCount.Add(1)
-		w.writeUnavailable(output, overloadedText)
+		w.writeUnavailable(output, target.formatRefusal(overloadedText))
 	case target.kind == routeWatchedExec:
 		output.WriteNullArray()
 	case status == shard.NotLeader && !w.waitForLeader():
-		w.writeUnavailable(output, noQuorumText)
+		w.writeUnavailable(output, target.formatRefusal(noQuorumText))
 	case target.kind == routeLaterWatch:
 		output.WriteOK()
 	case target.kind != routeFirstWatch && target.watches.suppressRedirect():
-		w.writeUnavailable(output, watchingText)
+		w.writeUnavailable(output, target.formatRefusal(watchingText))
 	default:
 		return w.writeRedirect(output, target)
 	}
@@ -124,7 +133,14 @@ func (w *replyWriter) waitForLeader() (mayRedirect bool) {
 	if local == nil || local.AwaitLeader(w.batch.arrival.Add(shard.MaxHold)) {
 		return true
 	}
-	return !local.GetReplica().GetStatus().IsSuspended && len(local.GetReplica().GetFallbackAddresses()) == 0
+	view := w.server.config.View
+	listed, _ := view.GetShard(local.ID())
+	if listed.Primary.ID != view.GetSelf().ID {
+		return true
+	}
+	// A slow handover leaves the node a leader, and then raises the term.
+	status := local.GetReplica().GetStatus()
+	return status.Role == core.RoleLeader && !status.IsSuspended || status.Term > listed.Term
 }
 
 func (w *replyWriter) writeRedirect(output *resp.Writer, target route) (redirect string) {
@@ -144,7 +160,7 @@ func (w *replyWriter) writeRedirect(output *resp.Writer, target route) (redirect
 		address = view.LocateOtherReplica(id)
 	}
 	if !hasSlot || address == "" {
-		w.writeUnavailable(output, noOwnerText)
+		w.writeUnavailable(output, target.formatRefusal(noOwnerText))
 		return ""
 	}
 	if w.server.counters.redirectCount.Add(1); target.kind == routeFirstWatch {

@@ -21,6 +21,8 @@ const (
 	errChannelMatchTimeout = command.Error("ERR matching the channels with the pattern exceeded the time limit of 2 s")
 )
 
+var unsubscribeRepeatDelays = []time.Duration{100 * time.Millisecond, time.Second, 5 * time.Second}
+
 func init() {
 	subscribe := markLinear("the channels", newCommand("ssubscribe", -2, command.PubSub|stateful, handleSubscribe,
 		"Served by the slot's leader, which pushes sunsubscribe after a cutover or failover."))
@@ -110,8 +112,22 @@ func watchChannels(c *client, id slot.ID, channels [][]byte) (added map[string]*
 
 // endSubscription also runs if the slot has returned, because messages may have been published elsewhere.
 func (c *client) endSubscription(s *subscription) {
-	if c.subscriptions[s.channel] == s {
-		c.removeSubscription(s.channel)
+	if c.subscriptions[s.channel] != s {
+		return
+	}
+	c.removeSubscription(s.channel)
+	writeSubscriptionChange(c, "sunsubscribe", s.channel)
+	// ioredis reads the map once for each such push, from a node that may not know the new owner yet.
+	if c.isLibrary("ioredis") && time.Since(c.unsubscribeRepeatedAt) > unsubscribeRepeatDelays[0]/2 {
+		c.unsubscribeRepeatedAt = time.Now()
+		for _, delay := range unsubscribeRepeatDelays {
+			time.AfterFunc(delay, func() { c.enqueueMail(mail{repeated: s}) })
+		}
+	}
+}
+
+func (c *client) repeatUnsubscribe(s *subscription) {
+	if c.subscriptions[s.channel] == nil && (c.batch.output.IsRESP3() || c.isInSubscriberMode()) {
 		writeSubscriptionChange(c, "sunsubscribe", s.channel)
 	}
 }

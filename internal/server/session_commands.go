@@ -144,6 +144,7 @@ func handleHello(c *client, args [][]byte) error {
 	if request.name != nil {
 		c.profile.name.set(string(request.name))
 	}
+	c.hasSentHello = true
 	switchProtocol(c, request.protocol)
 	role := "replica"
 	if c.server.getLeader() != nil {

@@ -40,18 +40,21 @@ func (t *trackingState) finishCommand(isInTransaction bool) {
 	}
 }
 
-// coversCommand reports whether the keys that the current command reads are tracked.
-func (t *trackingState) coversCommand() bool { return (t.mode == trackOptIn) == (t.overrideCount > 0) }
+// isTrackingCommand reports whether the keys that the current command reads are tracked.
+func (c *client) isTrackingCommand() bool {
+	t := c.tracking
+	return t != nil && (t.mode == trackOptIn) == (t.overrideCount > 0)
+}
 
 func (b *batch) trackKeys(cmd *command.Command, args [][]byte) {
 	c, t := b.client, b.client.tracking
-	if t == nil || !t.coversCommand() {
+	if !c.isTrackingCommand() {
 		return
 	}
 	b.keys = cmd.AppendKeys(b.keys[:0], args)
 	for _, key := range b.keys {
 		// A cache can do without a key, so it leaves half of the budget to WATCH, subscriptions and blocked commands.
-		if t.keys.byKey[string(key)] == nil && (c.server.watchBudget.IsUnderPressure() || t.keys.add(b, key, t) != nil) {
+		if c.followerReads.isRunning || t.keys.byKey[string(key)] == nil && (c.server.watchBudget.IsUnderPressure() || t.keys.add(b, key, t) != nil) {
 			// A key that cannot be tracked is invalidated right after its reply.
 			t.Notify(key)
 		}

@@ -1,8 +1,6 @@
 package server
 
 import (
-	"slices"
-
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -17,9 +15,6 @@ const (
 	// unaccountedQueueBytes lets small transactions run when client memory is exhausted.
 	unaccountedQueueBytes = 16 << 10
 )
-
-// valkeyGoNames are the values of LIB-NAME of valkey-go and of rueidis, which shares its code.
-var valkeyGoNames = []string{"valkey", "rueidis"}
 
 func init() {
 	command.RegisterGroup("transactions",
@@ -166,7 +161,7 @@ func handleExec(c *client, _ [][]byte) error {
 	defer c.discardTransaction()
 	op := t.buildOperation()
 	// valkey-go resends the whole transaction, but only if a queued command is redirected.
-	if count := c.batch.countTrailingQueued(); count == len(t.queue.commands) || slices.Contains(valkeyGoNames, c.profile.libraryName.get()) {
+	if count := c.batch.countTrailingQueued(); count == len(t.queue.commands) || c.isValkeyGo() {
 		op.route.queuedCount = count
 	}
 	op.route.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
@@ -203,8 +198,20 @@ func runTransaction(c *client) error {
 			err = b.context.CheckReplySize()
 		}
 		if err != nil {
+			c.loadQueuedScripts(index + 1)
 			return command.Errorf("EXECABORT Transaction rolled back because command %d (%s) failed: %s", index+1, cmd.FullName, err)
 		}
 	}
 	return nil
+}
+
+// loadQueuedScripts loads the scripts of the commands that a rollback skips. ioredis sends a script only once
+// on each connection, and does not notice NOSCRIPT inside a transaction.
+func (c *client) loadQueuedScripts(firstIndex int) {
+	queue, context := c.transaction.queue, &c.batch.context
+	for index, args := range queue.iterateArguments() {
+		if index >= firstIndex && !context.Host.IsAborted() {
+			context.LoadScriptOf(queue.commands[index], args)
+		}
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -90,13 +91,18 @@ func (r forwardableRequest) release() {
 }
 
 // shouldForwardCommand reports whether a command outside a transaction is forwarded instead of redirected.
-func (c *client) shouldForwardCommand(cmd *command.Command, args [][]byte) bool {
-	if c.watches == nil {
+func (c *client) shouldForwardCommand(cmd *command.Command, args [][]byte, id slot.ID) bool {
+	// ioredis sends a pipeline that starts with a read to a follower. After MOVED it would resend a write to the
+	// leader and a later read to a follower at the same time.
+	if c.watches == nil && (!c.followerReads.isEnabled || !cmd.Has(command.Write) || !c.isLibrary("ioredis")) {
 		return false
 	}
 	local := c.server.config.Shard()
-	return c.server.config.Endpoint != nil && c.server.isForwardable(cmd) && (c.tracking == nil || !c.tracking.coversCommand()) &&
-		measureArguments(args) <= maxForwardedBytes && local != nil && local.HasClusterVersion(clusterversion.Release030)
+	if local == nil || c.watches == nil && !local.OwnsSlot(id) {
+		return false
+	}
+	return c.server.config.Endpoint != nil && c.server.isForwardable(cmd) && !c.isTrackingCommand() &&
+		measureArguments(args) <= maxForwardedBytes && local.HasClusterVersion(clusterversion.Release030)
 }
 
 // forwardOrRefuse answers a request that has certainly not been executed here.

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"crypto/sha1"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -158,4 +160,11 @@ func TestUnconfirmedCommandsLeaveNoConnectionState(t *testing.T) {
 		require.Regexp(t, refusal, client.receive())
 		client.requireReplies(execAbort)
 	}
+}
+
+func TestRollbackLoadsTheScriptsOfSkippedCommands(t *testing.T) {
+	client := startTestShard(t, Config{}).connect()
+	client.requireExchange("SET {b}k text", "+OK", "MULTI", "+OK", "INCR {b}k", queued, "EVAL return(7) 1 {b}k", queued)
+	require.Contains(t, client.call("EXEC"), "rolled back because command 1")
+	client.requireExchange(fmt.Sprintf("EVALSHA %x 1 {b}k", sha1.Sum([]byte("return(7)"))), ":7")
 }

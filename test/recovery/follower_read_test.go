@@ -31,7 +31,7 @@ func connectReadOnly(t *testing.T, node *clustertest.Process) followerConnection
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
 	c := followerConnection{respclient.NewConnection(socket), t}
-	require.Equal(t, "OK", c.runPipeline("READONLY"))
+	require.Equal(t, "OK|OK", c.runPipeline("CLIENT SETINFO LIB-NAME test", "READONLY"))
 	return c
 }
 

@@ -27,7 +27,7 @@ func IsRetryableCode(code string) bool {
 
 // IsOverloadRefusal reports whether the text of an error reply is the refusal of an overloaded leader, which is still the right node to ask.
 func IsOverloadRefusal(text string) bool {
-	return strings.HasPrefix(text, "UNAVAILABLE the shard is overloaded")
+	return strings.HasPrefix(strings.TrimPrefix(text, "CLUSTERDOWN "), "UNAVAILABLE the shard is overloaded")
 }
 
 // Router sends commands to the owners of their slots, which it learns from redirects. It is safe for concurrent use.

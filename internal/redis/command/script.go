@@ -47,6 +47,13 @@ func Precompile(command *Command, args [][]byte) {
 	}
 }
 
+// LoadScriptOf loads the script of an EVAL command without running it. It ignores other commands.
+func (c *Context) LoadScriptOf(command *Command, args [][]byte) {
+	if command.Name == "eval" || command.Name == "eval_ro" {
+		_, _ = findProgramByBody(c, args[1]) // A later EVALSHA reports the failure as NOSCRIPT.
+	}
+}
+
 // findProgramByBody compiles a script and loads it until its eviction.
 func findProgramByBody(c *Context, body []byte) (*script.Program, error) {
 	program, err := compiledScripts.Compile(body)

@@ -12,17 +12,17 @@ import (
 // every connection of the cluster.
 const announcerCount = 2
 
-// LeaderChange says that the clients of Slots must go from one client address to another.
+// LeaderChange says that the clients of Slots must leave the node with the previous addresses.
 type LeaderChange struct {
-	Shard                       api.ShardID
-	Term                        uint64
-	PreviousAddress, NewAddress string
-	Slots                       slot.Set
+	Shard                                api.ShardID
+	Term                                 uint64
+	PreviousAddress, PreviousPeerAddress string
+	Slots                                slot.Set
 }
 
 // LeaderTracker finds the leader changes that a node announces to its clients. Its zero value is ready for use.
 type LeaderTracker struct {
-	clientAddresses map[api.ShardID]string
+	leaders map[api.ShardID]Node
 }
 
 // ListChanges returns the changes since the previous call in the announcerCount shards that precede the
@@ -30,12 +30,12 @@ type LeaderTracker struct {
 func (t *LeaderTracker) ListChanges(v *View) (changes []LeaderChange) {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()
-	previousAddresses := t.clientAddresses
-	t.clientAddresses = make(map[api.ShardID]string, len(v.shards))
+	previousLeaders := t.leaders
+	t.leaders = make(map[api.ShardID]Node, len(v.shards))
 	for id, entry := range v.shards {
-		previous, current := previousAddresses[id], v.nodes[entry.record.Leader].ClientAddress
-		if t.clientAddresses[id] = current; previous != "" && current != "" && current != previous {
-			changes = append(changes, LeaderChange{Shard: id, Term: entry.record.Term, PreviousAddress: previous, NewAddress: current})
+		previous, current := previousLeaders[id], v.nodes[entry.record.Leader]
+		if t.leaders[id] = current; previous.ClientAddress != "" && current.ClientAddress != "" && current.ClientAddress != previous.ClientAddress {
+			changes = append(changes, LeaderChange{Shard: id, Term: entry.record.Term, PreviousAddress: previous.ClientAddress, PreviousPeerAddress: previous.PeerAddress})
 		}
 	}
 	if len(changes) == 0 || v.self.Shard == nil {
@@ -52,4 +52,18 @@ func (t *LeaderTracker) ListChanges(v *View) (changes []LeaderChange) {
 		changes[i].Slots = *slotsByShard[changes[i].Shard]
 	}
 	return changes
+}
+
+// HideFollower lists the node at peerAddress as down while it is a follower, until restore is called.
+func (v *View) HideFollower(peerAddress string) (restore func()) {
+	update := func(change int) {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		if v.hiddenCounts[peerAddress] += change; v.hiddenCounts[peerAddress] == 0 {
+			delete(v.hiddenCounts, peerAddress)
+		}
+		v.publishSlotChange()
+	}
+	update(1)
+	return func() { update(-1) }
 }

@@ -226,13 +226,20 @@ func (s *leaderSearch[Result]) startAttempt(ctx context.Context, route Route) {
 	})
 }
 
+// Ping reports whether the process at address answers before ctx ends.
+func (e *Endpoint) Ping(ctx context.Context, address string) (isAnswered bool) {
+	_, err := e.CallRaw(ctx, address, pingMethod, nil)
+	_, isAnswered = errors.AsType[*Error](err)
+	return isAnswered
+}
+
 // pingUntilFailure reports address on failedPings if it stops answering before ctx ends.
 func (s *leaderSearch[Result]) pingUntilFailure(ctx context.Context, address string) {
 	for delay := pingDelay; clock.Sleep(ctx, delay) == nil; delay = min(2*delay, maxRetryDelay) {
 		pingContext, cancel := context.WithTimeout(ctx, pingTimeout)
-		_, err := s.group.endpoint.CallRaw(pingContext, address, pingMethod, nil)
+		isAnswered := s.group.endpoint.Ping(pingContext, address)
 		cancel()
-		if _, isRemote := errors.AsType[*Error](err); !isRemote && ctx.Err() == nil {
+		if !isAnswered && ctx.Err() == nil {
 			select {
 			case s.failedPings <- address:
 			case <-ctx.Done():

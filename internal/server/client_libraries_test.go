@@ -1,0 +1,69 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+func TestOnlySingleReadsOfUnnamedClientsGetClusterDown(t *testing.T) {
+	s := startShardWithDefaultTimeouts(t)
+	unnamed, named, greeting, pipelining := s.connect(), s.connect(), s.connect().switchToRESP3(), s.connect()
+	named.requireExchange("CLIENT SETINFO LIB-NAME redis-py", "+OK")
+	for _, follower := range s.findFollowers() {
+		follower.stop()
+	}
+	const refusal = "-" + noQuorumText
+	unnamed.requireExchange("GET {b}k", "-CLUSTERDOWN "+noQuorumText)
+	unnamed.requireExchange("INCR {b}k", refusal)
+	named.requireExchange("GET {b}k", refusal)
+	greeting.requireExchange("GET {b}k", refusal)
+	pipelining.requireExchange("GET {b}k", refusal, "GET {c}k", refusal)
+}
+
+func TestFollowerForwardsTheWritesInAPipelineOfIoredis(t *testing.T) {
+	_, _, follower, moved := startForwardingShard(t)
+	follower.requireExchange("READONLY", "+OK", "INCR {b}k", moved)
+	follower.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK")
+	follower.requireExchange("GET {b}k", "$-1", "INCR {b}k", ":1", "GET {b}k", "$1 1", "INCR {a}k", formatMoved(15495, foreignAddress))
+}
+
+func TestFollowerAnswersAndInvalidatesTrackedReadsOfNodeRedis(t *testing.T) {
+	_, _, follower, _ := startForwardingShard(t)
+	follower.switchToRESP3().requireExchange("CLIENT SETINFO LIB-NAME node-redis", "+OK", "READONLY", "+OK", "CLIENT TRACKING ON", "+OK")
+	waitUntil(t, "the follower answers", func() bool { return follower.call("GET {b}k") == "_" })
+	follower.requireReplies(invalidateB)
+}
+
+func TestFollowerWithoutALeaderRedirectsReadsToTheLiveOneOfItsMap(t *testing.T) {
+	s := startShardWithDefaultTimeouts(t)
+	leader, followers := s.findLeader(), s.findFollowers()
+	view, client := followers[0].view, dialTestClient(t, followers[0].address)
+	followers[1].stop()
+	leader.stop()
+	waitUntil(t, "the follower has lost the leader", func() bool {
+		request := shard.Request{Slot: slotOfB, Run: func(*command.Context) error { return nil }}
+		return followers[0].shard.Execute(&command.Context{Reply: &resp.Writer{}}, &request).Status == shard.Unavailable
+	})
+	view.ObserveLeader(0, leader.peerAddress, 1000)
+	client.requireExchange("READONLY", "+OK", "GET {b}k", formatMoved(slotOfB, leader.address))
+	record, _ := view.GetNode(leader.peerAddress)
+	record.IsDown = true
+	view.Merge(api.MapUpdate{Version: 2, Nodes: []api.NodeRecord{record.NodeRecord}})
+	client.requireExchange("GET {c}k", "-"+noQuorumText)
+}
+
+func TestSunsubscribeIsRepeatedForIoredis(t *testing.T) {
+	s := startTestShard(t, Config{})
+	client := s.connect().switchToRESP3()
+	client.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK", "SSUBSCRIBE {b}news", ">3 $10 ssubscribe $7 {b}news :1")
+	s.handOff(slotOfB)
+	for range 2 {
+		require.Equal(t, ">3 $12 sunsubscribe $7 {b}news :0", client.receive())
+	}
+}

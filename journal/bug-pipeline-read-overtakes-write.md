@@ -1,0 +1,9 @@
+# With ioredis's scaleReads, a pipeline's read overtook its write
+
+**Found by** an independent test of the stock clients. In 87 of 200 pipelines of `GET`, `INCR` and `GET`, the last read missed the write.
+
+**Cause.** ioredis sends such a pipeline to a follower, and resends each redirected command on its own: the write to the leader, and the read to a follower.
+
+**Fix.** A follower forwards the writes of ioredis to its leader. The reordering remains for a write that is redirected all the same, at a cutover or above 256 KiB; the manual says so.
+
+**Test.** `TestFollowerForwardsTheWritesInAPipelineOfIoredis` in `internal/server`.
