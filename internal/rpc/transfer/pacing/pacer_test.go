@@ -65,10 +65,12 @@ func (n *simulatedNode) run(duration time.Duration, transferCount int) (meanRate
 
 func TestSuccessiveTransfersFillTheLinkWithinTheObjective(t *testing.T) {
 	for _, baseLatency := range []time.Duration{100 * time.Microsecond, 2 * time.Millisecond, DefaultObjective * 3 / 5} {
-		node := newSimulatedNode(1000e6, 300e6, baseLatency)
+		node := newSimulatedNode(1000e6, 800e6, baseLatency)
 		for range 10 {
-			rate, _ := node.run(10*time.Second, 1)
-			require.Greater(t, rate, 0.95*node.linkRate, baseLatency)
+			// From initialRate, 40 increases reach the link's rate.
+			node.run(40*Interval, 1)
+			rate, _ := node.run(3*time.Second, 1)
+			require.InEpsilon(t, node.linkRate, rate, 0.01, baseLatency)
 			node.run(2*time.Second, 0)
 		}
 	}
@@ -90,7 +92,10 @@ func TestLatencyOfAnotherCauseSlowsTransfersOnlyBriefly(t *testing.T) {
 	for _, baseLatency := range []time.Duration{DefaultObjective, 3 * DefaultObjective} {
 		node := newSimulatedNode(1000e6, 300e6, baseLatency)
 		node.run(5*time.Second, 1)
-		rate, _ := node.run(3*levelTimeout, 1)
+		rate, _ := node.run(10*time.Second, 1)
+		require.InEpsilon(t, node.linkRate, rate, 0.01, baseLatency)
+		// After each levelTimeout, the test at MinRate and the recovery from it take under 4 s.
+		rate, _ = node.run(3*levelTimeout, 1)
 		require.Greater(t, rate, 0.8*node.linkRate, baseLatency)
 
 		node.capacity, node.baseLatency = 200e6, time.Millisecond
