@@ -47,16 +47,14 @@ func addExportFlags(cmd *cobra.Command) (options *exporter.Options, runExport fu
 	options = &exporter.Options{}
 	cmd.Flags().StringVar(&options.OutputPath, "output", "", "RDB file to create")
 	format := cmd.Flags().String("format", string(rdb.Portable), "portable, or for hashes with field expiry valkey (9 and later) or redis (7.4 and later); valkey-9.1 and redis-8.8 also hold every stream entry")
-	slots := cmd.Flags().String("slots", slot.NewFullSet().String(), "slots to export, such as those of one shard of the target cluster")
+	cmd.Flags().Var((*slotSetValue)(&options.Slots), "slots", "slots to export, such as those of one shard of the target cluster (default: all)")
 	requireFlags(cmd, "output")
 	return options, func(client *admin.Client) (err error) {
 		if options.Format = rdb.Format(*format); !slices.Contains([]rdb.Format{rdb.Portable, rdb.Valkey9, rdb.Redis74, rdb.Valkey91, rdb.Redis88}, options.Format) {
 			return fmt.Errorf("--format is %q, expected portable, valkey, redis, valkey-9.1 or redis-8.8", *format)
 		}
-		if options.Slots, err = slot.ParseSet(*slots); err != nil {
-			return fmt.Errorf("--slots: %w", err)
-		} else if options.Slots.IsEmpty() {
-			return fmt.Errorf("--slots is empty")
+		if options.Slots.IsEmpty() {
+			options.Slots = slot.NewFullSet()
 		}
 		display := newProgressDisplay(cmd.ErrOrStderr())
 		options.Backup.OnProgress = func(progress backup.Progress) {

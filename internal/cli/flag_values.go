@@ -27,7 +27,7 @@ func (s *byteSize) Set(text string) error {
 	return err
 }
 
-// slotSetValue is a flag value such as 0-99,200.
+// slotSetValue is a flag value such as 0-99,200. A repeated flag adds its slots, so the default must be empty.
 type slotSetValue slot.Set
 
 func (s *slotSetValue) Type() string { return "slots" }
@@ -39,6 +39,6 @@ func (s *slotSetValue) Set(text string) error {
 	if err == nil && set.IsEmpty() {
 		err = errors.New("expected at least one slot")
 	}
-	*s = slotSetValue(set)
+	*s = slotSetValue(set.Union(slot.Set(*s)))
 	return err
 }

@@ -21,7 +21,8 @@ func newMigrateCommand() *cobra.Command {
 The exit code is non-zero unless all succeed. Interrupting this command leaves them running; see 'slotkv cancel'.`,
 	}
 	flags := cmd.Flags()
-	slotRanges := flags.String("slots", "", "slots to move, for example 0-99,200")
+	var slots slot.Set
+	flags.Var((*slotSetValue)(&slots), "slots", "slots to move, for example 0-99,200")
 	destination := flags.Uint32("to", 0, "destination shard, as numbered by 'slotkv status'")
 	policy := flags.String("on-divergence", string(api.PolicyThrottle),
 		"if writes outpace the destination: throttle (slow the writers of these slots) or refuse (roll back)")
@@ -30,10 +31,6 @@ The exit code is non-zero unless all succeed. Interrupting this command leaves t
 		fmt.Sprintf("time to wait after the cutover for the slowest request; 'slotkv migrations' covers %v", api.SlowestRequestWindow))
 	requireFlags(cmd, "slots", "to")
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		slots, err := slot.ParseSet(*slotRanges)
-		if err != nil {
-			return fmt.Errorf("--slots: %w", err)
-		}
 		onDivergence, err := parseDivergencePolicy(*policy)
 		if err != nil {
 			return err
