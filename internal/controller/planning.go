@@ -41,6 +41,10 @@ func (l *leader) startPlan(ctx context.Context, request api.PlanRequest) (api.Pl
 		if err != nil || request.IsDryRun || len(plan.Moves) == 0 && len(request.Drain) == 0 {
 			return plan, err
 		}
+		l.machine.read(func(state *clusterstate.State) { err = state.CheckDrainCoverage(&plan, request.Drain) })
+		if err != nil {
+			return api.Plan{}, err
+		}
 		if startedIDs, err = l.commit(ctx, request.RequestID, clusterstate.StartPlan{Plan: plan, Drain: request.Drain}); err != nil {
 			return api.Plan{}, err
 		}

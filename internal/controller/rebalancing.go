@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/rebalance"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -43,6 +44,7 @@ func (l *leader) startMoves(ctx context.Context) error {
 	if len(command.Indexes) == 0 {
 		return nil
 	}
+	command.RequiresDestination = l.replica.GetClusterVersion() >= clusterversion.Release040
 	return l.commitIdempotent(ctx, command)
 }
 
@@ -105,6 +107,7 @@ func (r *autoRebalancer) observeCluster(now time.Time) rebalance.Observation {
 				}
 			}
 		}
+		observation.PlanProgressAt = r.findLastProgress(state.GetActivePlan())
 		if plan, conditions := state.GetActivePlan(), r.getLiveConditions(state, now); plan != nil && plan.IsUrgent {
 			observation.IsPlanBlocked = !slices.ContainsFunc(plan.Moves, func(move api.PlannedMove) bool {
 				return move.State == api.PlanRunning || move.State == api.PlanPending && !conditions.IsOverloaded(move.Destination)
@@ -112,4 +115,19 @@ func (r *autoRebalancer) observeCluster(now time.Time) rebalance.Observation {
 		}
 	})
 	return observation
+}
+
+// findLastProgress returns the last progress of a running migration of plan, which may be nil.
+func (l *leader) findLastProgress(plan *api.Plan) (last time.Time) {
+	if plan == nil {
+		return last
+	}
+	for index := range plan.Moves {
+		if move := &plan.Moves[index]; move.State == api.PlanRunning {
+			if progressAt := l.drivers.get(move.Migration).progressAt; progressAt.After(last) {
+				last = progressAt
+			}
+		}
+	}
+	return last
 }

@@ -1,6 +1,7 @@
 package clusterstate
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -62,6 +63,26 @@ func (s *State) CheckPlanStart(drain []api.ShardID) error {
 	}
 	if !slices.ContainsFunc(s.ListShards(), func(shard *Shard) bool { return !shard.IsDraining && !slices.Contains(drain, shard.ID) }) {
 		return Refusef("no shard would remain to receive the slots")
+	}
+	return nil
+}
+
+// CheckDrainCoverage refuses a plan that would leave slots on a shard in drain.
+func (s *State) CheckDrainCoverage(plan *api.Plan, drain []api.ShardID) error {
+	var movingSlots slot.Set
+	for index := range plan.Moves {
+		movingSlots = movingSlots.Union(plan.Moves[index].Slots)
+	}
+	for _, shard := range drain {
+		remainingCount := 0
+		for id, owner := range s.Slots {
+			if owner.Shard == shard && !movingSlots.Contains(slot.ID(id)) {
+				remainingCount++
+			}
+		}
+		if remainingCount > 0 {
+			return Refusef("shard %d cannot be drained: %d of its slots have no destination: %s", shard, remainingCount, cmp.Or(plan.Message, "no other shard can take them"))
+		}
 	}
 	return nil
 }
@@ -130,6 +151,9 @@ func (c SetPlanState) apply(s *State, now time.Time) ([]uint64, error) {
 type StartMoves struct {
 	PlanID  uint64 `json:"plan_id"`
 	Indexes []int  `json:"indexes"`
+	// RequiresDestination fails a move whose destination was removed, instead of skipping it. It needs
+	// clusterversion.Release040.
+	RequiresDestination bool `json:"requires_destination,omitempty"`
 }
 
 func (c StartMoves) apply(s *State, now time.Time) ([]uint64, error) {
@@ -150,7 +174,9 @@ func (c StartMoves) apply(s *State, now time.Time) ([]uint64, error) {
 			}
 		}
 		if destination := s.Shards[move.Destination]; destination == nil || destination.IsDraining || slots.IsEmpty() {
-			move.State = api.PlanSkipped
+			if move.State = api.PlanSkipped; c.RequiresDestination && !slots.IsEmpty() {
+				move.State, plan.Message = api.PlanFailed, fmt.Sprintf("slots %s cannot move: shard %d no longer accepts slots", slots, move.Destination)
+			}
 			continue
 		}
 		move.Migration = s.createMigration(api.MigrationSpec{Slots: slots, Source: move.Source, Destination: move.Destination, IsUrgent: plan.IsUrgent}, now)

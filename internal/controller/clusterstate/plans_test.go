@@ -155,3 +155,14 @@ func TestInvalidSettingsAreRefused(t *testing.T) {
 		f.requireRefusal(UpdateSettings(settings), expectedMessage)
 	}
 }
+
+func TestPlanFailsAfterItsDestinationWasRemoved(t *testing.T) {
+	for requiresDestination, expected := range map[bool]api.PlanState{true: api.PlanFailed, false: api.PlanCompleted} {
+		f := newFormedFixture(t, 2)
+		f.finish(f.commit(newAdmit(slot.Count/2, slot.Count-1, 0))[0], api.MigrationSucceeded)
+		plan := f.startPlan(1)
+		f.commit(RemoveShard{Shard: 1})
+		f.commit(StartMoves{PlanID: plan.ID, Indexes: []int{0}, RequiresDestination: requiresDestination})
+		require.Equal(t, expected, plan.State)
+	}
+}

@@ -55,6 +55,8 @@ type Observation struct {
 	OverloadedLoad float64
 	// IsPlanBlocked means that the active plan has only moves left whose destinations are overloaded.
 	IsPlanBlocked bool
+	// PlanProgressAt is the last progress of a running migration of the active plan, or zero.
+	PlanProgressAt time.Time
 	// Plans are the recent plans, oldest first.
 	Plans []*api.Plan
 }
@@ -82,7 +84,8 @@ func (t *Trigger) Decide(o Observation) Action {
 	if len(o.Plans) > 0 {
 		last := o.Plans[len(o.Plans)-1]
 		if last.State.IsActive() {
-			isObsolete := !o.Settings.IsAutomatic || last.Origin == api.OriginWindow && !isOpen || o.Now.Sub(last.UpdatedAt) > stallTimeout || o.IsPlanBlocked
+			isStalled := min(o.measureAge(last.UpdatedAt), o.measureAge(o.PlanProgressAt)) > stallTimeout
+			isObsolete := !o.Settings.IsAutomatic || last.Origin == api.OriginWindow && !isOpen || isStalled || o.IsPlanBlocked
 			if last.Origin != api.OriginOperator && last.State == api.PlanRunning && isObsolete {
 				return ActionCancel
 			}
@@ -91,7 +94,7 @@ func (t *Trigger) Decide(o Observation) Action {
 			}
 			return ActionNone
 		}
-		if o.Now.Before(last.UpdatedAt.Add(computeCooldown(o))) {
+		if o.measureAge(last.UpdatedAt) < computeCooldown(o) {
 			return ActionNone
 		}
 	}
@@ -100,7 +103,7 @@ func (t *Trigger) Decide(o Observation) Action {
 		return ActionNone
 	case isEvent:
 		return ActionPlanEvent
-	case isOpen && !t.plannedOpening.Equal(openedAt) && !hasWindowPlan(o.Plans, openedAt):
+	case isOpen && !t.plannedOpening.Equal(openedAt) && !hasWindowPlan(o.Plans, openedAt, o.Now):
 		return ActionPlanWindow
 	}
 	return ActionNone
@@ -125,6 +128,9 @@ func (t *Trigger) hasEventLasted(o Observation) bool {
 	return o.isHotShardOverloaded() || o.Now.Sub(t.imbalancedSince) >= eventDelay
 }
 
+// measureAge returns the distance to at, which a leader with a fast clock may have recorded in the future.
+func (o Observation) measureAge(at time.Time) time.Duration { return o.Now.Sub(at).Abs() }
+
 func (o Observation) isHotShardOverloaded() bool {
 	return o.OverloadedLoad*float64(len(o.Loads)) > o.Settings.EventThreshold*sum(o.Loads)
 }
@@ -139,7 +145,7 @@ func (o Observation) scaleDelay(delay time.Duration) time.Duration {
 func computeCooldown(o Observation) time.Duration {
 	cooldown := firstCooldown
 	for _, plan := range o.Plans {
-		if plan.Origin == api.OriginEvent && o.Now.Sub(plan.UpdatedAt) < historyPeriod {
+		if plan.Origin == api.OriginEvent && o.measureAge(plan.UpdatedAt) < historyPeriod {
 			cooldown = min(2*cooldown, maxCooldown)
 		}
 	}
@@ -147,10 +153,10 @@ func computeCooldown(o Observation) time.Duration {
 }
 
 // hasWindowPlan ignores a plan that an event plan replaced, so that its work is planned again.
-func hasWindowPlan(plans []*api.Plan, openedAt time.Time) bool {
+func hasWindowPlan(plans []*api.Plan, openedAt, now time.Time) bool {
 	for index, plan := range plans {
 		isReplaced := plan.State == api.PlanCancelled && index+1 < len(plans) && plans[index+1].Origin == api.OriginEvent
-		if plan.Origin == api.OriginWindow && !plan.CreatedAt.Before(openedAt) && !isReplaced {
+		if plan.Origin == api.OriginWindow && !plan.CreatedAt.Before(openedAt) && plan.CreatedAt.Sub(now) < historyPeriod && !isReplaced {
 			return true
 		}
 	}
@@ -211,7 +217,7 @@ func FindOscillatingSlots(plans []*api.Plan, migrations []api.Migration, now tim
 	moveCounts := make([]int, slot.Count)
 	for index := range migrations {
 		migration := &migrations[index]
-		if isEventMove[migration.ID] && migration.State == api.MigrationSucceeded && now.Sub(migration.UpdatedAt) < historyPeriod {
+		if isEventMove[migration.ID] && migration.State == api.MigrationSucceeded && now.Sub(migration.UpdatedAt).Abs() < historyPeriod {
 			for id := range migration.Slots.All() {
 				if moveCounts[id]++; moveCounts[id] >= maxRecentMoveCount {
 					slots.Add(id)

@@ -208,3 +208,18 @@ func TestPlanNamesItsOwnObstacle(t *testing.T) {
 		require.Equal(t, expected, strings.TrimPrefix(message, "shard 0 stays overloaded because "))
 	}
 }
+
+func TestPlanIsNotStalledWhileAMigrationCopies(t *testing.T) {
+	o := newObservation(skewedLoads)
+	o.Plans = []*api.Plan{{Origin: api.OriginEvent, State: api.PlanRunning, UpdatedAt: o.Now.Add(-2 * stallTimeout)}}
+	o.PlanProgressAt = o.Now
+	requireAction(t, &Trigger{}, &o, ActionCancel, stallTimeout+time.Second)
+}
+
+func TestPlanFromAFastClockDoesNotSuspendTheAutomaticMode(t *testing.T) {
+	o, future := newObservation(skewedLoads), noon.AddDate(1, 0, 0)
+	o.Plans = []*api.Plan{{Origin: api.OriginWindow, State: api.PlanCompleted, CreatedAt: future, UpdatedAt: future}}
+	requireAction(t, &Trigger{}, &o, ActionPlanEvent, eventDelay)
+	o.Loads, o.Settings.Window = balancedLoads, "11:00-13:00"
+	requireAction(t, &Trigger{}, &o, ActionPlanWindow, 0)
+}

@@ -193,10 +193,25 @@ func (a *agent) getLoad(_ context.Context, request api.LoadRequest) (report api.
 		report.Keys = a.load.listKeys(shard.assignment.Shard)
 		a.load.mutex.Unlock()
 		report.KeepBusiest(request.Limit)
-		for index := range report.Slots {
-			report.Slots[index].StoredBytes = shard.EstimateBytes(slot.NewSet(report.Slots[index].Slot))
-		}
+		estimateStoredBytes(report.Slots, shard.EstimateBytes)
 		return nil
 	})
 	return report, err
+}
+
+// estimateStoredBytes sets sizes that add up to those of their ranges. The estimate of a slot alone includes
+// a whole block of every table that overlaps it, so a block that it shares with its predecessor is subtracted.
+func estimateStoredBytes(loads []api.SlotLoad, estimateBytes func(slot.Set) int64) {
+	separateBytes := map[slot.ID]int64{}
+	for _, load := range loads {
+		separateBytes[load.Slot] = estimateBytes(slot.NewSet(load.Slot))
+	}
+	for index := range loads {
+		load := &loads[index]
+		load.StoredBytes = separateBytes[load.Slot]
+		if predecessorBytes := separateBytes[load.Slot-1]; predecessorBytes > 0 && load.StoredBytes > 0 {
+			// A flush or compaction between the estimates can change them.
+			load.StoredBytes = min(max(estimateBytes(slot.NewSet(load.Slot-1, load.Slot))-predecessorBytes, 0), load.StoredBytes)
+		}
+	}
 }
