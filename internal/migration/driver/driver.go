@@ -93,6 +93,10 @@ type Driver struct {
 	stopFetching context.CancelFunc
 	// resentAt is when a peer last fetched a table, or nil.
 	resentAt atomic.Pointer[time.Time]
+	// silentPeer is the last peer that stopped answering during a fetch, or nil.
+	silentPeer atomic.Pointer[string]
+	// unverifiedTables holds the paths of the tables that were staged before New, until their entries apply.
+	unverifiedTables sync.Map
 
 	mutex sync.Mutex
 	state *protocol.State
@@ -124,6 +128,7 @@ func New(config Config) *Driver {
 	d.space.polls.Interval = spacePollInterval
 	d.fetching, d.stopFetching = context.WithCancel(d.lifetime)
 	d.requestWatches.latencies, d.requestWatches.watches = d.shard.GetRequestLatencies(), map[api.Epoch]*requestWatch{}
+	d.findUnverifiedTables()
 	d.tables = transfer.NewService(config.Endpoint, "import", d.acceptTable)
 	d.handlers = d.handleMethods()
 	d.startTask(d.runStagingSweeps)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,6 +27,8 @@ const (
 	maxStagedDuration = 30 * time.Second
 	// maxRetainedDuration is how long they wait for a peer that fetches them from another replica.
 	maxRetainedDuration = 10 * time.Minute
+	// maxUnsharedBytes bounds the space that ended imports take for a follower that is down.
+	maxUnsharedBytes = 1 << 30
 )
 
 // endedImport is an import whose tables are still staged.
@@ -48,6 +51,7 @@ func (d *Driver) runStagingSweeps() {
 		for _, directory := range directories {
 			d.sweepImportDirectory(directory.Name(), endedImports, appliedIndex == previousIndex)
 		}
+		d.limitRetainedTables(endedImports)
 		previousIndex = appliedIndex
 		if len(directories) == 0 {
 			select {
@@ -86,6 +90,35 @@ func (d *Driver) sweepImportDirectory(name string, endedImports map[string]ended
 	} else if time.Since(ended.foundAt) >= maxStagedDuration {
 		log.DiscardLog(store.GetAppliedIndex()) // One checkpoint serves the younger imports too.
 	}
+}
+
+// limitRetainedTables stops retaining the log for inactive followers once the tables that only the staging
+// directory holds exceed maxUnsharedBytes, or the size of the snapshot that would replace them.
+func (d *Driver) limitRetainedTables(endedImports map[string]endedImport) {
+	var unsharedBytes int64
+	var lastIndex uint64
+	for name, ended := range endedImports {
+		if time.Since(ended.foundAt) >= maxStagedDuration || d.isSpaceLow() {
+			unsharedBytes += measureUnsharedBytes(filepath.Join(d.config.Directory, name))
+			lastIndex = max(lastIndex, ended.lastIndex)
+		}
+	}
+	if unsharedBytes > 0 && (d.isSpaceLow() || unsharedBytes > min(maxUnsharedBytes, d.shard.Store().EstimateBytes(slot.NewFullSet()))) {
+		d.shard.GetReplica().StopRetainingForInactiveFollowers(lastIndex)
+	}
+}
+
+// measureUnsharedBytes returns the size of the files in directory that have no other hard link.
+func measureUnsharedBytes(directory string) (byteCount int64) {
+	files, _ := os.ReadDir(directory) // The next sweep measures again.
+	for _, file := range files {
+		if info, err := file.Info(); err == nil {
+			if status, hasStatus := info.Sys().(*syscall.Stat_t); hasStatus && status.Nlink == 1 {
+				byteCount += info.Size()
+			}
+		}
+	}
+	return byteCount
 }
 
 // mayPeerFetchTables reports whether a running peer may still need tables of ended. It fetches them from the

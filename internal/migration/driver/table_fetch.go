@@ -25,6 +25,8 @@ const (
 	maxFetchTimeout    = 5 * time.Minute
 	fetchRetryDelay    = 200 * time.Millisecond
 	maxParallelFetches = 4
+	// An attempt also ends if its peer answers no health check for 1/silenceDivisor of the timeout.
+	silenceDivisor = 20
 )
 
 // ErrTableLost means that the peers have discarded a staged table, with its entry, that this
@@ -45,7 +47,7 @@ type resendRequest struct {
 // startFetchIfMissing returns nil if the table of a committed entry is staged here, and otherwise a
 // channel that is closed once it is. A majority held it when the entry was proposed.
 func (d *Driver) startFetchIfMissing(id importID, table stagedTable) <-chan struct{} {
-	if d.checkTableIsStaged(id, table) == nil {
+	if d.removeDamagedTable(id, table); d.checkTableIsStaged(id, table) == nil {
 		return nil
 	}
 	staged := make(chan struct{})
@@ -101,9 +103,15 @@ func (d *Driver) fetchTableFromAnyPeer(table tableHeader, timeout time.Duration)
 	if index := slices.Index(peers, leader); index > 0 {
 		peers[0], peers[index] = peers[index], peers[0]
 	}
+	if silent := d.silentPeer.Load(); silent != nil {
+		if index := slices.Index(peers, *silent); index >= 0 {
+			peers = append(slices.Delete(peers, index, index+1), *silent)
+		}
+	}
 	failure, discardedBy := errors.New("no peer is known"), []string(nil)
 	for _, peer := range peers {
 		ctx, cancel := context.WithTimeout(d.fetching, timeout)
+		go d.cancelIfSilent(ctx, cancel, peer, timeout/silenceDivisor)
 		_, failure = resendTable.Call(ctx, d.config.Endpoint, peer, resendRequest{table, d.config.Endpoint.GetAddress()})
 		cancel()
 		if failure == nil {
@@ -116,6 +124,20 @@ func (d *Driver) fetchTableFromAnyPeer(table tableHeader, timeout time.Duration)
 		return ErrTableLost
 	}
 	return failure
+}
+
+// cancelIfSilent checks peer in each interval until ctx ends. A shard whose other replicas both lack a
+// table has no serving leader while they wait for a paused one.
+func (d *Driver) cancelIfSilent(ctx context.Context, cancel context.CancelFunc, peer string, interval time.Duration) {
+	for clock.Sleep(ctx, interval) == nil {
+		check, endCheck := context.WithTimeout(ctx, interval)
+		_, err := api.GetMemberHealth.Call(check, d.config.Endpoint, peer, api.HealthRequest{})
+		if err != nil && check.Err() != nil && ctx.Err() == nil {
+			d.silentPeer.Store(&peer)
+			cancel()
+		}
+		endCheck()
+	}
 }
 
 func (d *Driver) listPeers() (addresses []string) {

@@ -33,8 +33,14 @@ type applierState struct {
 }
 
 // SetIncomplete says whether the state machine still fetches data of applied entries. Meanwhile the
-// leader does not count this replica as caught up, so it hands it no leadership, and as the leader it hands over.
-func (n *Node) SetIncomplete(isIncomplete bool) { n.applier.isIncomplete = isIncomplete }
+// leader does not count this replica as caught up, so it hands it no leadership, and as the leader it serves nothing and hands over.
+func (n *Node) SetIncomplete(isIncomplete bool) {
+	if n.applier.isIncomplete = isIncomplete; isIncomplete {
+		n.endLeaderTerm()
+	} else {
+		n.host.RequestTask(TaskApply) // A leader term may be due.
+	}
+}
 
 // getReportedIndex returns the applied index for the leader.
 func (a *applierState) getReportedIndex() uint64 {

@@ -167,10 +167,10 @@ func runConfirmations(callbacks []func(bool), isConfirmed bool) {
 	}
 }
 
-// beginLeaderTermIfDue returns a new leader term once the leader has applied everything proposed before.
+// beginLeaderTermIfDue returns a new leader term once the leader has applied, and can read, everything proposed before.
 func (n *Node) beginLeaderTermIfDue() *LeaderTerm {
 	l := &n.leadership
-	if l.leaderTerm != nil || n.applier.isLogOnly || !n.isLeaderReady() {
+	if l.leaderTerm != nil || n.applier.isLogOnly || n.applier.isIncomplete || !n.isLeaderReady() {
 		return nil
 	}
 	n.host.StopTimer(TimerOutcome)

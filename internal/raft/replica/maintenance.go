@@ -107,6 +107,9 @@ func (m *maintainer) maintainLog() error {
 // short: that entry keeps a large file alive. It does not block.
 func (r *Replica) DiscardLog(index uint64) { r.runStep(func() { r.node.DiscardLog(index) }) }
 
+// StopRetainingForInactiveFollowers lets the log be truncated although an inactive follower lacks the entry at index.
+func (r *Replica) StopRetainingForInactiveFollowers(index uint64) { r.unretainedIndex.Store(index) }
+
 // discardRequestedEntries takes the next step of DiscardLog.
 func (m *maintainer) discardRequestedEntries(appliedIndex, truncationIndex, retainedIndex uint64) error {
 	if base, _ := m.log.GetBounds(); m.discardingIndex <= base.Index {
@@ -151,6 +154,8 @@ func (m *maintainer) findRetainedIndex(checkpointBytes int64) uint64 {
 		maxBytes := checkpointBytes
 		if isCatchingUp {
 			maxBytes = max(maxBytes, min(catchUpFactor*checkpointBytes, m.spareBytes))
+		} else if index < m.unretainedIndex.Load() {
+			return false
 		}
 		return m.log.CountBytesAfter(index) <= maxBytes
 	})

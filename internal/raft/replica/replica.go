@@ -50,6 +50,9 @@ type Replica struct {
 	// firstCheckDone is closed when the node accepts connections.
 	firstCheckDone chan struct{}
 
+	// unretainedIndex is the argument of StopRetainingForInactiveFollowers.
+	unretainedIndex atomic.Uint64
+
 	isOwnDiskFull atomic.Bool
 	isDamaged     atomic.Bool
 	view          atomic.Pointer[core.View]

@@ -1,0 +1,50 @@
+package driver
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/slotkv/slotkv/internal/rpc/transfer"
+)
+
+// findUnverifiedTables records the tables of earlier processes. A table's receipt verifies the others.
+func (d *Driver) findUnverifiedTables() {
+	directories, _ := os.ReadDir(d.config.Directory) // runStagingSweeps reports the error.
+	for _, directory := range directories {
+		files, _ := os.ReadDir(filepath.Join(d.config.Directory, directory.Name()))
+		for _, file := range files {
+			d.unverifiedTables.Store(filepath.Join(d.config.Directory, directory.Name(), file.Name()), nil)
+		}
+	}
+}
+
+// removeDamagedTable deletes an unverified table that differs from its digest, so that it is fetched again.
+func (d *Driver) removeDamagedTable(id importID, table stagedTable) {
+	path := d.getTablePath(id, table.Name)
+	if _, isUnverified := d.unverifiedTables.LoadAndDelete(path); !isUnverified {
+		return
+	}
+	if err := verifyFileDigest(path, table.Digest); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		d.config.Logger.Warn("deleting a damaged staged table", "path", path, "error", errors.Join(err, os.Remove(path)))
+	}
+}
+
+func verifyFileDigest(path string, expected transfer.Digest) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	hasher := xxh3.New()
+	byteCount, err := io.Copy(hasher, file)
+	if actual := (transfer.Digest{FileBytes: byteCount, Checksum: hasher.Sum64()}); err == nil && actual != expected {
+		return fmt.Errorf("the file has digest %+v, expected %+v", actual, expected)
+	}
+	return err
+}
