@@ -68,10 +68,6 @@ func (s *Server) sendLeaderNotice(change topology.LeaderChange) {
 		return
 	}
 	time.AfterFunc(formerLeaderHidingDuration, s.config.View.HideFollower(change.PreviousPeerAddress))
-	// node-redis accepts only a leader as the destination.
-	if s.getLeader() == nil {
-		return
-	}
 	// Clients drop a repeated sequence number, so every announcer derives the same one. It must fit a JavaScript number.
 	sequence := int64(change.Term%(1<<37))<<16 + int64(change.Shard)
 	// The destination is this node, whose MOVED makes the client read the map. node-redis sends the former leader's

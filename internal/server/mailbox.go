@@ -125,7 +125,8 @@ func (c *client) deliverMail() {
 		case item.invalidation != nil:
 			c.writeInvalidation(item.invalidation)
 		case item.leaderNotice != nil:
-			if c.replies.protocol == resp.Protocol3 {
+			// node-redis rejects a notice whose destination it regards as a replica.
+			if c.replies.protocol == resp.Protocol3 && (!c.followerReads.isEnabled || c.server.getLeader() != nil) {
 				writeValue(&c.batch.output, item.leaderNotice)
 			}
 		case item.repeated != nil:

@@ -185,7 +185,7 @@ func registerWatches(c *client, target route, keys [][]byte) (pendingReply, shar
 		return nil
 	}}
 	for {
-		if reply, result := c.submit(&op); result.Status != shard.Executed || !hasExpiredKeys {
+		if reply, result := c.submit(&op); result.Status != shard.Executed || result.Err != nil || !hasExpiredKeys {
 			return reply, result
 		}
 	}

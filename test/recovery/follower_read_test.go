@@ -87,7 +87,7 @@ func TestFollowerAnswersOnlyReads(t *testing.T) {
 		{"nil|MOVED", "XREAD STREAMS stream 0", "XREAD BLOCK 0 STREAMS stream 0"},
 		// No read overtakes a redirected write.
 		{"199|MOVED|MOVED|nil", "GET key", "INCR key", "GET key", "GET missing"},
-		{"PONG|OK|QUEUED|MOVED|EXECABORT", "PING", "MULTI", "GET key", "INCR key", "EXEC"},
+		{"PONG|OK|MOVED|MOVED|EXECABORT", "PING", "MULTI", "GET key", "INCR key", "EXEC"},
 		{"MOVED", "WATCH key"},
 		{"OK|MOVED", "READWRITE", "GET key"},
 		{"OK|RESET|MOVED", "READONLY", "RESET", "GET key"},

@@ -34,6 +34,9 @@ func (t *LeaderTracker) ListChanges(v *View) (changes []LeaderChange) {
 	t.leaders = make(map[api.ShardID]Node, len(v.shards))
 	for id, entry := range v.shards {
 		previous, current := previousLeaders[id], v.nodes[entry.record.Leader]
+		if entry.record.Leader == "" {
+			current = v.selectPrimary(&entry.record)
+		}
 		if t.leaders[id] = current; previous.ClientAddress != "" && current.ClientAddress != "" && current.ClientAddress != previous.ClientAddress {
 			changes = append(changes, LeaderChange{Shard: id, Term: entry.record.Term, PreviousAddress: previous.ClientAddress, PreviousPeerAddress: previous.PeerAddress})
 		}
