@@ -64,7 +64,10 @@ func TestUnfinishedImportIsFencedAndReported(t *testing.T) {
 	cluster.Restart(cluster.FindLeader(1))
 	cluster.WaitUntilReady()
 	node := cluster.NewNodeClient(cluster.FindLeader(1))
-	for _, args := range [][]any{{"ttl", key}, {"set", key, 1}, {"eval", "return 1", 1, key}, {"watch", key}, {"blpop", key, 1}, {"dbsize"}, {"scan", 0}} {
+	for _, args := range [][]any{
+		{"ttl", key}, {"set", key, 1}, {"eval", "return 1", 1, key}, {"watch", key}, {"blpop", key, 1}, {"dbsize"}, {"scan", 0},
+		{"importslot", "begin", key + "marker", 1, "fenced"}, {"importslot", "apply", key + "marker", 1, 0, 1, 2, "del", key},
+	} {
 		require.ErrorContains(t, node.Do(ctx, args...).Err(), unfinishedImportMessage, args[0])
 	}
 	for _, args := range [][]string{

@@ -51,6 +51,8 @@ type scriptedSource struct {
 	extraInfo string
 	// failsSnapshots closes the connection after FULLRESYNC, as a primary does that cannot save.
 	failsSnapshots bool
+	// psyncReply, unless empty, is all that answers PSYNC.
+	psyncReply string
 	// onCommand runs under the mutex before each command.
 	onCommand func(args []string)
 }
@@ -202,7 +204,10 @@ func (s *scriptedSource) readKey(args []string, w *resp.Writer) {
 
 func (s *scriptedSource) startReplication(connection net.Conn, args []string, w *resp.Writer) {
 	s.replicas = append(s.replicas, connection)
-	if offset, _ := strconv.Atoi(args[2]); args[1] == scriptedReplicationID {
+	if s.psyncReply != "" {
+		w.WriteRaw([]byte(s.psyncReply))
+		return
+	} else if offset, _ := strconv.Atoi(args[2]); args[1] == scriptedReplicationID {
 		w.WriteSimple("CONTINUE " + scriptedReplicationID)
 		w.WriteRaw(s.stream[offset-1:])
 		return

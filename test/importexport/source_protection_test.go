@@ -2,6 +2,8 @@ package importexport
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -90,4 +92,29 @@ func TestFailedSnapshotsAreRetriedWithBackoff(t *testing.T) {
 	source.runLocked(func() { require.GreaterOrEqual(t, requestTimes[2].Sub(requestTimes[1]), 2*time.Second) })
 	live.waitForLog("2 snapshots in a row")
 	live.requireFinish()
+}
+
+func TestFailedForkIsRetriedAndShutdownEndsASnapshot(t *testing.T) {
+	source := startScriptedSource(t)
+	source.setKey("balance", "100", 0)
+	source.runLocked(func() { source.psyncReply = "-ERR BGSAVE failed, replication can't continue\r\n" })
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source.address)
+	live.waitForLog("2 snapshots in a row")
+
+	live.kill()
+	source.runLocked(func() { source.psyncReply = "+FULLRESYNC " + scriptedReplicationID + " 0\r\n" })
+	live.start()
+	clustertest.WaitUntil(t, "the importer awaits the snapshot", func() error {
+		_, err := os.Stat(filepath.Join(live.getDirectory(), "shards", "0.rdb"))
+		return err
+	})
+	source.runLocked(func() { source.extraInfo = "shutdown_in_milliseconds:9000\r\n" })
+	source.waitForState(t, "the importer disconnects", func() bool {
+		for _, replica := range source.replicas {
+			_, _ = replica.Write([]byte("\n")) // It prevents the link's timeout.
+		}
+		return len(source.replicas) == 0
+	})
+	source.runLocked(func() { source.extraInfo, source.psyncReply = "", "" })
+	live.waitForKey("balance")
 }

@@ -69,3 +69,15 @@ func TestSourceMigratesASlotDuringTheImport(t *testing.T) {
 	owner.run(t, "migrate", "127.0.0.1", target.port, "{b}order", 0, clustertest.WaitTimeout.Milliseconds())
 	require.Contains(t, live.finish().Stderr, "open slots [3300->-")
 }
+
+func TestSourceWithNullEndpointsIsImported(t *testing.T) {
+	// Only 127.0.0.2 reaches the nodes, so an empty host, which means the local machine, does not.
+	primaries, source := startSourceCluster(t, 2)
+	require.NoError(t, source.Set(t.Context(), "a", 1, 0).Err())
+	require.NoError(t, source.Set(t.Context(), "b", 1, 0).Err())
+	for _, primary := range primaries {
+		primary.run(t, "config", "set", "cluster-node-timeout", 3_600_000, "cluster-preferred-endpoint-type", "unknown-endpoint", "bind", "127.0.0.2")
+	}
+	address := fmt.Sprint("127.0.0.2:", primaries[0].port)
+	require.Contains(t, clustertest.Start(t, clustertest.Options{}).RunCLI("import", "live", "--source", address, "--dir", t.TempDir(), "--finish"), "2 keys")
+}

@@ -49,3 +49,18 @@ func TestLargeDeliveryIsImported(t *testing.T) {
 	live.requireFinish()
 	require.EqualValues(t, entryCount, live.destination.XPending(t.Context(), "s", "g").Val().Count)
 }
+
+func TestFinishCopiesTheReadCounterOfAGroup(t *testing.T) {
+	source := startServer(t, t.TempDir())
+	for _, line := range []string{"xadd orders 1-1 a 1", "xadd orders 2-1 a 2", "xgroup create orders billing 0", "xreadgroup group billing first count 1 streams orders >"} {
+		source.run(t, toArguments(line)...)
+	}
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source.address)
+	live.waitForWrites(source.Client)
+	// Redis 7.2 leaves the counter behind the position in this way.
+	require.NoError(t, live.runImportSlot("write", "orders", live.readImportID("orders"), "xgroup", "setid", "orders", "billing", "1-1", "entriesread", 0).Err())
+	live.requireFinish()
+	groups, err := live.destination.XInfoGroups(t.Context(), "orders").Result()
+	require.NoError(t, err)
+	require.EqualValues(t, 1, groups[0].Lag)
+}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -38,7 +39,7 @@ func (c *Client) ReadShards(ctx context.Context, address string) ([]*Shard, erro
 			slices.ContainsFunc(fields[2:], func(node resp.Value) bool { return len(node.Elements) < 2 }) {
 			return nil, fmt.Errorf("CLUSTER SLOTS on %s has an invalid entry at index %d", address, index)
 		}
-		primary := formatAddress(fields[2])
+		primary := formatAddress(fields[2], address)
 		shard := shardByPrimary[primary]
 		if shard == nil {
 			shard = &Shard{Primary: primary}
@@ -46,7 +47,7 @@ func (c *Client) ReadShards(ctx context.Context, address string) ([]*Shard, erro
 				shard.PrimaryID = string(fields[2].Elements[2].Bytes)
 			}
 			for _, replica := range fields[3:] {
-				shard.Replicas = append(shard.Replicas, formatAddress(replica))
+				shard.Replicas = append(shard.Replicas, formatAddress(replica, address))
 			}
 			shardByPrimary[primary], shards = shard, append(shards, shard)
 		}
@@ -55,8 +56,10 @@ func (c *Client) ReadShards(ctx context.Context, address string) ([]*Shard, erro
 	return shards, nil
 }
 
-func formatAddress(node resp.Value) string {
-	return net.JoinHostPort(string(node.Elements[0].Bytes), strconv.FormatInt(node.Elements[1].Integer, 10))
+// formatAddress resolves a null or empty host to that of queriedAddress.
+func formatAddress(node resp.Value, queriedAddress string) string {
+	queriedHost, _, _ := net.SplitHostPort(queriedAddress) // It has been dialed.
+	return net.JoinHostPort(cmp.Or(string(node.Elements[0].Bytes), queriedHost), strconv.FormatInt(node.Elements[1].Integer, 10))
 }
 
 // ReadAllShards is ReadShards, but fails unless the map lists every slot.

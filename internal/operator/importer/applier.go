@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -14,6 +15,8 @@ const (
 	maxBatchBytes     = 256 << 10
 	maxBatchUnitCount = 256
 	maxRoundBytes     = 1 << 20
+	// A unit of minLargeUnitBytes is sent alone.
+	minLargeUnitBytes = 2 << 20
 )
 
 // unit is a sequence of commands of one slot that apply atomically and once.
@@ -132,6 +135,31 @@ func deleteMarkers(ctx context.Context, router *bulkRouter, markerName string, s
 
 // addUnit copies commands, whose keys are in the slot of key. It may send a round.
 func (a *applier) addUnit(ctx context.Context, key []byte, commands ...[][]byte) error {
+	argumentBytes := 0
+	for _, args := range commands {
+		for _, argument := range args {
+			argumentBytes += len(argument)
+		}
+	}
+	if argumentBytes < minLargeUnitBytes {
+		return a.appendUnit(ctx, key, commands)
+	} else if err := a.flush(ctx); err != nil {
+		return err
+	}
+	// The copy of one large unit exists at a time, and is collected before the next.
+	a.router.largeUnitMutex.Lock()
+	defer a.router.largeUnitMutex.Unlock()
+	debug.FreeOSMemory()
+	a.open.units = resp.NewWriter(argumentBytes + maxBatchBytes)
+	if err := cmp.Or(a.appendUnit(ctx, key, commands), a.waitForRound()); err != nil {
+		return err
+	}
+	a.previous = new(round)
+	debug.FreeOSMemory()
+	return nil
+}
+
+func (a *applier) appendUnit(ctx context.Context, key []byte, commands [][][]byte) error {
 	a.position++
 	w := &a.open.units
 	added := unit{position: a.position, keyStart: w.Len(), start: w.Len() + len(key)}
@@ -254,8 +282,13 @@ func (a *applier) encodeBatch(r *round, batch *batch) request {
 	for _, argument := range header {
 		w.WriteBulkString(argument)
 	}
+	var largeUnit []byte
 	for _, unit := range batch.units {
-		w.WriteRaw(r.units.Bytes()[unit.start:unit.end])
+		if encoded := r.units.Bytes()[unit.start:unit.end]; len(encoded) >= minLargeUnitBytes && len(r.batches) == 1 {
+			largeUnit = encoded // It exceeds maxBatchBytes, so the batch has no other.
+		} else {
+			w.WriteRaw(encoded)
+		}
 	}
-	return request{slot: batch.slot, encoded: w.Bytes()[start:], wrapper: "LOAD", key: []byte(marker)}
+	return request{slot: batch.slot, encoded: w.Bytes()[start:], largeUnit: largeUnit, wrapper: "LOAD", key: []byte(marker)}
 }

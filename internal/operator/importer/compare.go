@@ -20,6 +20,7 @@ import (
 const (
 	pageKeyCount     = 512
 	pageElementCount = 1024
+	maxPageBytes     = 1 << 20
 	// maxDumpedBytes is the memory usage above which a value is compared in pages.
 	maxDumpedBytes = 64 << 10
 	// concurrentPageCount pages of keys of each source shard are compared at once.
@@ -38,6 +39,8 @@ type comparer struct {
 	differenceCount int
 	// differingKeys has the first maxRepairedKeyCount keys that differ.
 	differingKeys [][]byte
+	// counterUpdates copy the source's entries-read to the consumer groups that differ in nothing else.
+	counterUpdates []request
 }
 
 // replyPair holds the replies of both sides to the same requests, and the source's time after them.
@@ -158,7 +161,7 @@ func (c *comparer) compareKeys(ctx context.Context, keys [][]byte) error {
 			}
 		}
 		if err != nil {
-			return err
+			return fmt.Errorf("compare key %.200q: %w", key, err)
 		}
 	}
 	if pair, err = c.askBothSides(ctx, dumps); err != nil {

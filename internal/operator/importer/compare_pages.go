@@ -9,10 +9,16 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
 var errDifferentValue = errors.New("different value")
+
+func isReplyTooLarge(err error) bool {
+	rejection, isRejected := errors.AsType[*rejectionError](err)
+	return isRejected && rejection.reply == command.ErrReplyTooLarge.Error()
+}
 
 // rangeCommandsByType has the command that reads a page of each type that can be imported.
 var rangeCommandsByType = map[string]string{"string": "GETRANGE", "list": "LRANGE", "zset": "ZRANGE", "set": "SSCAN", "hash": "HSCAN", "stream": "XRANGE"}
@@ -103,7 +109,9 @@ func (c *comparer) compareFields(ctx context.Context, key []byte, names []string
 		return err
 	}
 	pair, err := c.askBothSides(ctx, []request{newKeyRequest("HMGET", key, names...)})
-	if err != nil {
+	if isReplyTooLarge(err) {
+		return errDifferentValue // scanNames has bounded the values of the other side.
+	} else if err != nil {
 		return err
 	} else if len(sourceTimes[0].Elements) != len(names) || len(pair.source[0].Elements) != len(names) {
 		return errDifferentValue

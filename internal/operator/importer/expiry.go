@@ -37,7 +37,7 @@ func restoreExpiry(expireAtMillis int64) int64 {
 }
 
 // deferCommandExpiry replaces the expiry time among args, which have passed command.Lookup. Redis 7 and
-// Valkey replicate every expiry as an absolute time in milliseconds.
+// Valkey replicate every expiry as an absolute time.
 func deferCommandExpiry(name string, args [][]byte) error {
 	optionIndex := 2
 	switch name {
@@ -61,7 +61,10 @@ func deferCommandExpiry(name string, args [][]byte) error {
 		switch option := strings.ToLower(string(args[optionIndex])); {
 		case option == "pxat":
 			return deferArgument(&args[optionIndex+1])
-		case slices.Contains([]string{"ex", "px", "exat"}, option):
+		case option == "exat": // Redis 8.8 replicates it in MSETEX.
+			args[optionIndex], args[optionIndex+1] = []byte("PXAT"), slices.Concat(args[optionIndex+1], []byte("000"))
+			return deferArgument(&args[optionIndex+1])
+		case option == "ex" || option == "px":
 			return errRelativeExpiry
 		case strings.HasPrefix(option, "if"): // IFEQ and its relatives have an operand.
 			optionIndex++

@@ -68,6 +68,8 @@ func (l *liveImport) compareAtZeroLag(ctx context.Context, writeCount int64) err
 	})
 	if err := l.requireNoWrites(ctx, writeCount); err != nil || compareErr != nil {
 		return cmp.Or(err, compareErr)
+	} else if _, err := l.router.doAll(ctx, c.counterUpdates); err != nil {
+		return err
 	}
 	if l.Repairs && c.differenceCount > 0 && c.differenceCount <= maxRepairedKeyCount {
 		if err := c.repairKeys(ctx, &l.plan); err != nil {
@@ -173,6 +175,7 @@ func newFieldExpiryRequest(key []byte, names []string) request {
 }
 
 // scanNames passes the fields of HSCAN or the members of SSCAN to visit, in pages that are not empty.
+// The elements of a page, values included, exceed maxPageBytes only if it has one name.
 func scanNames(ctx context.Context, router *bulkRouter, commandName string, key []byte, visit func(names []string) error) error {
 	stride := 1
 	if commandName == "HSCAN" {
@@ -188,8 +191,19 @@ func scanNames(ctx context.Context, router *bulkRouter, commandName string, key 
 			return err
 		}
 		var names []string
+		pageBytes := 0
 		for group := range slices.Chunk(elements, stride) {
-			names = append(names, string(group[0].Bytes))
+			groupBytes := 0
+			for _, element := range group {
+				groupBytes += len(element.Bytes)
+			}
+			if len(names) > 0 && pageBytes+groupBytes > maxPageBytes {
+				if err := visit(names); err != nil {
+					return err
+				}
+				names, pageBytes = nil, 0
+			}
+			names, pageBytes = append(names, string(group[0].Bytes)), pageBytes+groupBytes
 		}
 		if len(names) > 0 {
 			err = visit(names)

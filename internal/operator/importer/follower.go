@@ -48,6 +48,8 @@ type follower struct {
 	onForeignSlot func(slot.ID)
 	// pathPrefix starts the names of the state file, the snapshot and the spool.
 	pathPrefix string
+	// reservedBytes of the directory's file system stay free for the state files.
+	reservedBytes int64
 	// link belongs to the receiver, and is nil between connections.
 	link *link
 	// failedSnapshotCount belongs to the receiver. It counts the consecutive links that cost the primary a fork and then failed.
@@ -66,6 +68,8 @@ type follower struct {
 	linkFailure error
 	// linkConflict is the latest result of findLinkConflict.
 	linkConflict error
+	// snapshotLink is link while it carries a snapshot.
+	snapshotLink *link
 	// writeCount grows with each generation, and with each write that the expiry of a key cannot explain.
 	writeCount int64
 	// checksDeletions makes writeCount include deletions, at the cost of a read of the destination for each.

@@ -24,6 +24,8 @@ const (
 	declaredVersion = "9.1.0"
 )
 
+var errForkFailed = errors.New("the source could not start a snapshot")
+
 // linkError is a failure of the connection to a primary, after which the importer connects again.
 type linkError struct{ error }
 
@@ -136,6 +138,8 @@ func (l *link) requestStream() (err error) {
 		return err
 	case words[0] == "-LOADING" || words[0] == "-NOMASTERLINK" || words[0] == "-BUSY":
 		return linkError{refusal}
+	case strings.HasPrefix(reply, "-ERR BGSAVE failed"):
+		return linkError{fmt.Errorf("%w: %w", errForkFailed, refusal)}
 	}
 	return refusal
 }

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,6 +17,21 @@ import (
 
 // spoolSyncInterval spaces the syncs of the spool, and so adds to the lag.
 const spoolSyncInterval = 50 * time.Millisecond
+
+// reservedBytesPerShard exceeds what a follower writes between two calls of checkFreeSpace.
+const reservedBytesPerShard = 4 * linkBufferBytes
+
+// checkFreeSpace fails at the reserve. The applied part of a spool is freed only after a state file has been written.
+func (f *follower) checkFreeSpace() error {
+	var stats unix.Statfs_t
+	directory := filepath.Dir(f.pathPrefix)
+	if err := unix.Statfs(directory, &stats); err != nil {
+		return fmt.Errorf("statfs %s: %w", directory, err)
+	} else if freeBytes := int64(stats.Bavail) * stats.Bsize; freeBytes < f.reservedBytes {
+		return fmt.Errorf("%s is full: it has %d free bytes, expected at least %d", directory, freeBytes, f.reservedBytes)
+	}
+	return nil
+}
 
 func (f *follower) closeLink() {
 	if f.link != nil {
@@ -30,7 +47,7 @@ func (f *follower) retryLink(ctx context.Context, receive func() error) error {
 		if _, isLinkError := errors.AsType[linkError](err); !isLinkError {
 			return err
 		}
-		delay := max(f.recordLinkFailure(), retryInterval)
+		delay := max(f.recordLinkFailure(err), retryInterval)
 		f.closeLink()
 		if delay > retryInterval && ctx.Err() == nil {
 			f.reporter.reportFinding(Finding{Reason: fmt.Sprintf(
@@ -66,9 +83,14 @@ func (f *follower) receiveSnapshot(ctx context.Context) error {
 		return err
 	}
 	defer file.Close()
-	if err := f.link.copySnapshot(file, func(fraction float64) { f.setPhase("receiving", fraction) }); err != nil {
+	f.runLocked(func() { f.snapshotLink = f.link })
+	defer f.runLocked(func() { f.snapshotLink = nil })
+	output := io.MultiWriter(writerFunc(func([]byte) error { return f.checkFreeSpace() }), file)
+	if err := os.WriteFile(f.getSpoolPath(), nil, 0o600); err != nil {
 		return err
-	} else if err := errors.Join(file.Sync(), os.WriteFile(f.getSpoolPath(), nil, 0o600)); err != nil {
+	} else if err := f.link.copySnapshot(output, func(fraction float64) { f.setPhase("receiving", fraction) }); err != nil {
+		return err
+	} else if err := file.Sync(); err != nil {
 		return err
 	}
 	f.link.hasSnapshot, f.link.streamStartedAt = false, time.Now()
@@ -83,7 +105,10 @@ func (f *follower) receiveSnapshot(ctx context.Context) error {
 
 // receiveStream appends the stream to the spool until an error. The link may outlive ctx, but not linkContext.
 func (f *follower) receiveStream(ctx, linkContext context.Context, spool *os.File) error {
-	if err := f.ensureLink(linkContext); err != nil {
+	if spaceErr := f.checkFreeSpace(); spaceErr != nil {
+		// The source's backlog holds the stream while the destination catches up.
+		return cmp.Or[error](f.saveCheckpoint(spool, func(*followerState) {}), linkError{spaceErr})
+	} else if err := f.ensureLink(linkContext); err != nil {
 		return err
 	} else if f.link.hasSnapshot {
 		return fmt.Errorf("%s cannot continue from offset %d, so %w", f.link.address, f.getState().ReceivedOffset, errSnapshotNeeded)
@@ -119,6 +144,7 @@ func (f *follower) copyStream(ctx context.Context, spool *os.File, saved *follow
 					return err
 				}
 				l.offset, receivedAt = l.offset+int64(count), time.Now()
+				readErr = cmp.Or(f.checkFreeSpace(), readErr)
 			}
 		}
 		if !errors.Is(readErr, os.ErrDeadlineExceeded) {
@@ -135,7 +161,7 @@ func (f *follower) syncSpool(spool *os.File, saved *followerState) error {
 	} else if err := spool.Sync(); err != nil {
 		return err
 	}
-	err := f.saveState(func(state *followerState) {
+	err := f.saveCheckpoint(spool, func(state *followerState) {
 		state.ReplicationID, state.ReceivedOffset = f.link.replicationID, f.link.offset
 		*saved = *state
 	})
@@ -146,9 +172,19 @@ func (f *follower) syncSpool(spool *os.File, saved *followerState) error {
 	case f.hasReceived <- struct{}{}:
 	default:
 	}
-	if appliedBytes := saved.AppliedOffset - saved.SnapshotOffset; appliedBytes > 0 {
+	return nil
+}
+
+// saveCheckpoint is saveState, and frees the part of the spool that precedes the saved checkpoint.
+func (f *follower) saveCheckpoint(spool *os.File, change func(*followerState)) error {
+	var appliedBytes int64
+	err := f.saveState(func(state *followerState) {
+		change(state)
+		appliedBytes = state.AppliedOffset - state.SnapshotOffset
+	})
+	if err == nil && appliedBytes > 0 {
 		// A file system without holes keeps the space until the import ends.
 		_ = unix.Fallocate(int(spool.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, appliedBytes)
 	}
-	return nil
+	return err
 }

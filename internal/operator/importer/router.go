@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"runtime"
 	"slices"
 	"strconv"
@@ -34,6 +35,8 @@ const (
 type request struct {
 	slot    slot.ID
 	encoded []byte
+	// largeUnit, if set, continues encoded.
+	largeUnit []byte
 	// wrapper, unless empty, is the subcommand of IMPORTSLOT that runs the request on the fenced slot of key.
 	wrapper string
 	key     []byte
@@ -42,7 +45,7 @@ type request struct {
 // newKeyRequest returns the command "name key args...".
 func newKeyRequest(name string, key []byte, args ...string) request {
 	r := newRequest(slot.HashKey(key), append(append(strings.Fields(name), string(key)), args...)...)
-	if r.wrapper, r.key = "READ", key; name == "DEL" || name == "PEXPIREAT" || name == "HPEXPIREAT" {
+	if r.wrapper, r.key = "READ", key; slices.Contains([]string{"DEL", "PEXPIREAT", "HPEXPIREAT", "XGROUP SETID"}, name) {
 		r.wrapper = "WRITE"
 	} else if strings.HasPrefix(name, "IMPORTSLOT ") {
 		r.wrapper = "LOAD"
@@ -101,7 +104,8 @@ type bulkRouter struct {
 	// shardSlots has one slot of each shard.
 	shardSlots []slot.ID
 	// loadPermits admits the sections that load at once, and so bounds their memory.
-	loadPermits *semaphore.Weighted
+	loadPermits    *semaphore.Weighted
+	largeUnitMutex sync.Mutex
 
 	mutex         sync.Mutex
 	addressBySlot [slot.Count]string
@@ -199,6 +203,10 @@ func (r *bulkRouter) handleErrorReply(id slot.ID, reply string) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if address, isMoved := resp.ParseMoved(reply); isMoved {
+		if port, lacksHost := strings.CutPrefix(address, ":"); lacksHost {
+			host, _, _ := net.SplitHostPort(r.addressBySlot[id]) // It has been dialed.
+			address = net.JoinHostPort(host, port)
+		}
 		r.addressBySlot[id] = address
 		return true
 	}
@@ -231,7 +239,8 @@ func (r *bulkRouter) sendRound(ctx context.Context, requests []request, pending 
 				r.mutex.Lock()
 				defer r.mutex.Unlock()
 				failure = fmt.Errorf("node %s: %w", target.address, err)
-				replacement := r.addresses[rand.IntN(len(r.addresses))]
+				// A paused node costs a quarter of stallTimeout, so the next attempt avoids it.
+				replacement := r.addresses[(slices.Index(r.addresses, target.address)+1)%len(r.addresses)]
 				for id, address := range &r.addressBySlot {
 					if address == target.address {
 						r.addressBySlot[id] = replacement
@@ -245,19 +254,29 @@ func (r *bulkRouter) sendRound(ctx context.Context, requests []request, pending 
 }
 
 func (r *bulkRouter) sendPipeline(ctx context.Context, address string, requests []request, indexes []int, replies []resp.Value) error {
-	parts := make([][]byte, 0, len(indexes))
+	parts := make([][]byte, 0, 3*len(indexes))
 	for _, index := range indexes {
 		if r.bypassesFence && requests[index].wrapper != "" {
 			parts = requests[index].appendWrapped(parts, r.importID.Load())
 		} else {
 			parts = append(parts, requests[index].encoded)
 		}
+		parts = append(parts, requests[index].largeUnit)
 	}
 	// A paused node is abandoned early enough to try the others.
 	replyTimeout := r.stallTimeout / 4
 	return r.pool.WithConnection(ctx, address, func(c *respclient.Connection) error {
 		defer context.AfterFunc(ctx, func() { _ = c.Close() })()
-		return c.Exchange(time.Now().Add(replyTimeout), slices.Concat(parts...), len(indexes), func(encoded []byte) {
+		encoded, largeUnit := slices.Concat(parts[:len(parts)-1]...), parts[len(parts)-1]
+		if largeUnit != nil {
+			// Its request is sent alone, so no reply is due yet, and the unit needs no copy.
+			deadlineErr := c.SetDeadline(time.Now().Add(replyTimeout))
+			if _, err := c.Write(encoded); err != nil || deadlineErr != nil {
+				return errors.Join(err, deadlineErr)
+			}
+			encoded = largeUnit
+		}
+		return c.Exchange(time.Now().Add(replyTimeout), encoded, len(indexes), func(encoded []byte) {
 			replies[indexes[0]], _, _ = resp.ParseValue(bytes.Clone(encoded)) // Exchange has parsed it.
 			indexes = indexes[1:]
 			_ = c.SetDeadline(time.Now().Add(replyTimeout)) // It fails only on a closed connection.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"runtime/debug"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -143,6 +144,9 @@ func (f *snapshotFile) loadSection(ctx context.Context, s *section, applier *app
 // read adds the bytes of source to readBytes, which counts toward the progress of phase.
 func (f *snapshotFile) read(ctx context.Context, phase string, source io.Reader, readBytes *atomic.Int64, visitor rdb.FileVisitor) error {
 	err := rdb.ReadFile(io.TeeReader(source, writerFunc(func(data []byte) error {
+		if len(data) >= minLargeUnitBytes {
+			debug.FreeOSMemory() // The collector's pace would keep the buffers of several large elements.
+		}
 		f.onProgress(phase, min(float64(readBytes.Add(int64(len(data))))/float64(f.info.Size()), 1))
 		return ctx.Err()
 	})), visitor)

@@ -66,9 +66,6 @@ func (s *source) listShards(ctx context.Context) ([]*admin.Shard, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(shards) == 1 && strings.HasPrefix(shards[0].Primary, ":") { // A node without peers does not know its host.
-		shards[0].Primary = s.ListSeeds()[0]
-	}
 	slices.SortFunc(shards, func(a, b *admin.Shard) int {
 		return int(a.Slots.ListRanges()[0].First) - int(b.Slots.ListRanges()[0].First)
 	})

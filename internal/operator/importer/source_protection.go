@@ -22,6 +22,8 @@ const (
 	ineligibleVersion = "7.2.0"
 )
 
+var errShuttingDown = errors.New("it is shutting down, and would wait for the importer")
+
 // sendHeartbeat keeps the link open without acknowledging any write. WAIT counts a replica whose offset
 // is at least that of the write, and FAILOVER elects the first one whose offset equals the primary's.
 func (l *link) sendHeartbeat() error {
@@ -36,12 +38,11 @@ func (l *link) sendHeartbeat() error {
 }
 
 // recordLinkFailure returns the delay before the next link: 0, 2, 6, 14 s and so on after consecutive snapshots that failed.
-func (f *follower) recordLinkFailure() time.Duration {
+func (f *follower) recordLinkFailure(err error) time.Duration {
 	switch l := f.link; {
-	case l == nil:
-	case !l.hasSnapshot && time.Since(l.streamStartedAt) >= stableLinkDuration:
+	case l != nil && !l.hasSnapshot && time.Since(l.streamStartedAt) >= stableLinkDuration:
 		f.failedSnapshotCount = 0
-	case l.isFullSync:
+	case l != nil && l.isFullSync, errors.Is(err, errForkFailed):
 		f.failedSnapshotCount++
 		return min(time.Second<<min(f.failedSnapshotCount, 10)-2*time.Second, maxSnapshotDelay)
 	}
@@ -57,8 +58,8 @@ func (f *follower) findLinkConflict(ctx context.Context, address string) error {
 	}
 	info := admin.ParseInfo(string(reply.Bytes))
 	offset, _ := strconv.ParseInt(info["master_repl_offset"], 10, 64)
-	if info["shutdown_in_milliseconds"] != "" && f.getState().ReceivedOffset >= offset {
-		return errors.New("it is shutting down, and would wait for the importer")
+	if state := f.getState(); info["shutdown_in_milliseconds"] != "" && (state.ReplicationID == "" || state.ReceivedOffset >= offset) {
+		return errShuttingDown
 	} else if info["min_slaves_good_slaves"] == "" || f.isSourcePaused {
 		return nil
 	}
@@ -97,7 +98,11 @@ func countGoodReplicas(info map[string]string, maxLagSeconds int) (count int) {
 // refreshLinkConflict makes the receiver close its link while there is a conflict.
 func (f *follower) refreshLinkConflict(ctx context.Context) error {
 	conflict := f.findLinkConflict(ctx, f.getPrimary())
-	f.runLocked(func() { f.linkConflict = conflict })
+	f.runLocked(func() {
+		if f.linkConflict = conflict; errors.Is(conflict, errShuttingDown) && f.snapshotLink != nil {
+			_ = f.snapshotLink.Close()
+		}
+	})
 	return conflict
 }
 

@@ -151,20 +151,42 @@ func (c *comparer) compareStreams(ctx context.Context, key []byte) error {
 	if !hasSameGroups || !haveSameFields(pair.source[0], pair.destination[0], "length", "last-generated-id", "max-deleted-entry-id", "entries-added") {
 		return errDifferentValue
 	}
-	count := formatInt(pageElementCount)
-	err = c.compareIDPages(ctx, func(start string) request { return newKeyRequest("XRANGE", key, start, "+", "COUNT", count) })
+	err = c.compareIDPages(ctx, func(start, count string) request { return newKeyRequest("XRANGE", key, start, "+", "COUNT", count) })
 	for index := 0; index < len(groups) && err == nil; index++ {
 		name := string(findField(groups[index], "name").Bytes)
-		err = c.compareIDPages(ctx, func(start string) request { return newKeyRequest("XPENDING", key, name, start, "+", count) })
+		err = c.compareIDPages(ctx, func(start, count string) request { return newKeyRequest("XPENDING", key, name, start, "+", count) })
+	}
+	if err == nil {
+		c.queueCounterUpdates(key, groups, pair.destination[1].Elements)
 	}
 	return err
 }
 
+// queueCounterUpdates is for Redis 7.0 and 7.2, which replicate a group's position without its entries-read.
+func (c *comparer) queueCounterUpdates(key []byte, sourceGroups, destinationGroups []resp.Value) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, group := range sourceGroups {
+		if haveSameFields(group, destinationGroups[index], "entries-read") {
+			continue
+		}
+		readCount := findField(group, "entries-read")
+		if readCount.Kind == resp.KindNull {
+			readCount.Integer = stream.Unknown
+		}
+		c.counterUpdates = append(c.counterUpdates, newKeyRequest("XGROUP SETID", key,
+			string(findField(group, "name").Bytes), string(findField(group, "last-delivered-id").Bytes), "ENTRIESREAD", formatInt(readCount.Integer)))
+	}
+}
+
 // compareIDPages compares lists of arrays by their first two elements, of which the first is an ID.
-func (c *comparer) compareIDPages(ctx context.Context, newPageRequest func(start string) request) error {
-	for start := "-"; ; {
-		pair, err := c.askBothSides(ctx, []request{newPageRequest(start)})
-		if err != nil {
+func (c *comparer) compareIDPages(ctx context.Context, newPageRequest func(start, count string) request) error {
+	for start, pageLength := "-", pageElementCount; ; {
+		pair, err := c.askBothSides(ctx, []request{newPageRequest(start, formatInt(pageLength))})
+		if isReplyTooLarge(err) && pageLength > 1 {
+			pageLength /= 2
+			continue
+		} else if err != nil {
 			return err
 		}
 		page := pair.source[0].Elements
@@ -172,7 +194,7 @@ func (c *comparer) compareIDPages(ctx context.Context, newPageRequest func(start
 			return len(a.Elements) >= 2 && len(b.Elements) >= 2 && slices.EqualFunc(a.Elements[:2], b.Elements[:2], isSameReply)
 		}) {
 			return errDifferentValue
-		} else if len(page) < pageElementCount {
+		} else if len(page) < pageLength {
 			return nil
 		}
 		lastID, _ := stream.ParseID(page[len(page)-1].Elements[0].Bytes, 0)

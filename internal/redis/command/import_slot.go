@@ -43,7 +43,7 @@ func init() {
 		{Name: "load", Arity: -6, Flags: Write | Admin | Importer | flags, Keys: writeKeys, Handler: runImportLoad, Complexity: "That of the wrapped command",
 			Note: "Only for `slotkv import`: runs BEGIN or APPLY if the given import has fenced the slot."},
 		{Name: "write", Arity: -6, Flags: Write | Admin | FreesSpace | Importer | flags, Keys: writeKeys, Handler: runImportWrite, Complexity: "That of the wrapped command",
-			Note: "Only for `slotkv import`: deletes keys or sets expiry times if the given import has fenced the slot."},
+			Note: "Only for `slotkv import`: deletes keys, or sets expiry times or the counters of consumer groups, if the given import has fenced the slot."},
 	}})
 }
 
@@ -245,7 +245,9 @@ func runImportLoad(c *Context) error {
 }
 
 // runImportWrite handles WRITE key import-id command [argument ...]. It accepts only idempotent commands, because it has no position.
-func runImportWrite(c *Context) error { return c.runUnderImportFence("del", "pexpireat", "hpexpireat") }
+func runImportWrite(c *Context) error {
+	return c.runUnderImportFence("del", "pexpireat", "hpexpireat", "xgroup|setid")
+}
 
 func (c *Context) runUnderImportFence(allowedNames ...string) error {
 	importID, err := ParseInt(c.Args[3])

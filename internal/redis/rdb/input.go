@@ -59,8 +59,11 @@ func (in *input) fill(count uint64) bool {
 		in.foldConsumedBytes()
 		buffer := slices.Clip(in.unread)
 		for uint64(len(buffer)) < count {
-			// The buffer grows with the data, so a corrupt count allocates no more than the file's size.
-			buffer = slices.Grow(buffer, pieceBytes)
+			// The buffer grows with the data, so a corrupt count allocates no more than a multiple of the file's size.
+			const growthFactor = 16
+			if length := len(buffer); length == cap(buffer) {
+				buffer = append(make([]byte, 0, min(growthFactor*length, int(count))+pieceBytes), buffer...)
+			}
 			readCount, err := io.ReadAtLeast(in.source, buffer[len(buffer):cap(buffer)], 1)
 			if buffer = buffer[:len(buffer)+readCount]; err != nil {
 				if !errors.Is(err, io.EOF) {

@@ -49,6 +49,9 @@ type Writer struct {
 	streams []positionedStream
 }
 
+// NewWriter returns a Writer without a Meter that holds capacity bytes before it allocates again.
+func NewWriter(capacity int) Writer { return Writer{buffer: make([]byte, 0, capacity)} }
+
 // IsRESP3 reports whether w encodes version 3 of the protocol.
 func (w *Writer) IsRESP3() bool { return w.Protocol == Protocol3 }
 
