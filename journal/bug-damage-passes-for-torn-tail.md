@@ -16,6 +16,8 @@ Damage of several bits that leaves no later batch remains indistinguishable from
 The cost is one more read of up to two segments at a start after a reboot, and a needless rejoin if a torn record happens to be one bit from
 a valid one.
 
+A file that does not end at a sector boundary counts as damaged too (`TestTruncatedSegmentIsDetectedWithoutAMarker`).
+
 **Test.** `TestFlippedBitInTheLastSegmentIsDetectedWithoutAMarker` flips a bit in every byte, and
 `TestErasedSectorBeforeLaterBatchesIsDetectedWithoutAMarker` erases sectors; both failed before. `TestTornBatchIsNotDamage` loses every
 subset of a batch's sectors.

@@ -333,6 +333,7 @@ func TestDurabilityMarkerDetectsEveryLoss(t *testing.T) {
 	require.NoError(t, os.Truncate(path, length-1))
 	checkFreshness(FreshnessStale)
 
+	copyDirectory(oldCopy, options.Directory)
 	require.NoError(t, RemoveDurabilityMarkers(options.Directory+"x"))
 	checkFreshness(FreshnessStale)
 	require.NoError(t, RemoveDurabilityMarkers(filepath.Dir(options.Directory)))

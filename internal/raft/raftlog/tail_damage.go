@@ -13,7 +13,11 @@ import (
 // A power loss can tear only the last batch, which was never acknowledged. This file tells damage to an
 // acknowledged batch from that, because after a reboot no durability marker shows the loss.
 
-const checksumBytes = 4
+const (
+	checksumBytes = 4
+	// Only whole sectors are written, so a file of another length has been truncated.
+	sectorBytes = 512
+)
 
 // stateFraming follows the checksum of every state record.
 var stateFraming = []byte{stateBytes, 0, 0, 0, byte(kindState)}
@@ -23,13 +27,13 @@ func (l *Log) isTailDamaged(unusedNames []string) (bool, error) {
 	if len(l.segments) > 0 {
 		last := l.segments[len(l.segments)-1]
 		tail, err := l.readFileFrom(formatSegmentName(last.header.sequence), last.length)
-		if err != nil || hasDamagedBatch(tail, last.header.salt) {
+		if err != nil || (last.length+int64(len(tail)))%sectorBytes != 0 || hasDamagedBatch(tail, last.header.salt) {
 			return err == nil, err
 		}
 	}
 	for _, name := range unusedNames {
 		content, err := l.readFileFrom(name, 0)
-		if err != nil || hasDamagedFirstBatch(content, name) {
+		if err != nil || len(content)%sectorBytes != 0 || hasDamagedFirstBatch(content, name) {
 			return err == nil, err
 		}
 	}

@@ -10,8 +10,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-const sectorBytes = 512
-
 // tailFixture is a closed log without a durability marker, whose second segment has three batches.
 type tailFixture struct {
 	options   Options
@@ -79,5 +77,13 @@ func TestTornBatchIsNotDamage(t *testing.T) {
 			}), "batch at offset %d, lost sectors %b", start, lostSectors)
 		}
 		start = end
+	}
+}
+
+func TestTruncatedSegmentIsDetectedWithoutAMarker(t *testing.T) {
+	f := makeTailFixture(t)
+	for _, length := range []int{f.batchEnds[2] - 1, f.batchEnds[1], f.batchEnds[0] - 1} {
+		f.content = f.content[:length]
+		require.Equal(t, FreshnessStale, f.getFreshnessAfter(t, func([]byte) {}), "length %d", length)
 	}
 }
