@@ -1,6 +1,6 @@
 # A forced recovery gave slots two owners or none
 
-**Found by** an independent test of recoveries on real processes. The case of a lagging survivor was found while fixing it.
+**Found by** an independent test of recoveries on real processes. The cases of a lagging survivor were found while fixing it.
 
 **Symptom.** A shard that had exported and imported slots lost all three directories. The documented restore failed, because no group
 formed. After `force-recovery`, the shard served the slots of the cluster's first map, beside their real owner, and nobody served the
@@ -10,8 +10,12 @@ imported ones.
 that had missed a migration kept its old slots too.
 
 **Fix.** A recovered shard gets no initial slots. Its leader commits a new entry, `repair_ownership` (cluster version 4), for each slot
-whose epoch in the map is at least the shard's own. It gives up a slot on the evidence of any map. It takes one, empty, only with a current
-map and once every other shard's leader has denied owning or moving it. The manual has the procedure. A survivor whose own map is outdated
-too keeps serving an exported slot until it hears of the new owner, and slots of unfinished migrations are skipped until those end.
+whose epoch in the map is at least the shard's own. It deletes a slot once another shard's leader confirms owning it. It takes one, empty,
+only with a current map and once every other shard's leader has denied owning or moving it. The first version skipped the slots of
+unfinished migrations, but a survivor that has missed only the end of one never finishes it, so the entry ends those too.
 
-**Test.** `TestEmptiedShardIsRecoveredWithItsCurrentSlots` and `TestSurvivorThatMissedMigrationsAdoptsTheCurrentSlots`.
+A survivor serves an exported slot until it has heard from the new owner. A majority that is lost between a handoff and its activation is
+not repaired.
+
+**Test.** `TestEmptiedShardIsRecoveredWithItsCurrentSlots`, `TestSurvivorThatMissedMigrationsAdoptsTheCurrentSlots` and
+`TestSurvivorThatMissedTheEndOfAMigrationAdoptsItsOutcome`.

@@ -1,16 +1,22 @@
 package recovery
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/operator/localcluster"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
@@ -71,13 +77,61 @@ func TestSurvivorThatMissedMigrationsAdoptsTheCurrentSlots(t *testing.T) {
 	lostNodes := localcluster.ExcludeProcesses(f.ListShardNodes(0), survivor)
 	f.Kill(lostNodes...)
 	f.Start(survivor)
+	writing, stopWriting := context.WithCancel(t.Context())
+	defer stopWriting()
+	client := f.NewNodeClient(survivor)
+	for range 8 {
+		go func() {
+			for clock.Sleep(writing, time.Millisecond) == nil {
+				client.Set(writing, exportedKey+"2", "discarded", 0) // The survivor must survive the loss of a slot under writes.
+			}
+		}()
+	}
 	f.retryCommand("force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss")
 	f.Start(lostNodes...)
 	f.retryCommand("verify", "--seed", f.GetSeed())
+	stopWriting()
 	require.ErrorContains(t, f.ConnectNode(survivor.ClientAddress).Get(t.Context(), exportedKey).Err(), "MOVED")
 	require.Equal(t, "new", f.NewClient().Get(t.Context(), exportedKey).Val())
 	require.Equal(t, "original", f.NewClient().Get(t.Context(), keptKey).Val())
 	f.setKeys("new", importedKey)
+}
+
+func TestSurvivorThatMissedTheEndOfAMigrationAdoptsItsOutcome(t *testing.T) {
+	t.Parallel()
+	for shard, name := range []string{"source", "destination"} {
+		t.Run(name, func(t *testing.T) {
+			f := startShard(t, clustertest.Options{ShardCount: 2})
+			keys := []string{exportedKey}
+			for i := range 1000 {
+				keys = append(keys, slot.MakeKey(0, fmt.Sprint(i)))
+			}
+			f.setKeys("original", keys...)
+			f.RunCLI("import-limit", "--shard", "1", "--keys-per-second", "1")
+			migration := f.StartMigration("0-999", 1)
+			survivor := f.FindFollowers(shard)[0]
+			clustertest.WaitUntil(t, "the import has begun", func() error {
+				migrations, err := admin.CallNode(t.Context(), f.Admin, f.FindLeader(1).ClientAddress, api.ListShardMigrations, api.Empty{})
+				if err == nil && len(migrations) == 0 {
+					return errors.New("the destination has no migration")
+				}
+				return err
+			})
+			f.retryCommand("ok-to-stop", "--seed", f.GetSeed(), localcluster.ExcludeProcesses(f.ListShardNodes(shard), survivor)[0].ClientAddress)
+			f.Kill(survivor)
+			f.retryCommand("import-limit", "--seed", f.GetSeed(), "--shard", "1", "--keys-per-second", "0")
+			require.Equal(t, api.MigrationSucceeded, f.WaitForMigration(migration).State)
+			lostNodes := localcluster.ExcludeProcesses(f.ListShardNodes(shard), survivor)
+			f.Kill(lostNodes...)
+			f.Start(survivor)
+			f.retryCommand("force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss")
+			f.Start(lostNodes...)
+			f.retryCommand("verify", "--seed", f.GetSeed())
+			f.setKeys("new", exportedKey)
+			require.Equal(t, api.MigrationSucceeded, f.Migrate("0-999", 0).State)
+			require.Equal(t, "new", f.NewClient().Get(t.Context(), exportedKey).Val())
+		})
+	}
 }
 
 // restoreDiskFromBeforeReplacements returns a stopped node whose disk names neither of its current peers.

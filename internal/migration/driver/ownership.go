@@ -53,6 +53,10 @@ func (d *Driver) ApplyOwnershipEntry(index uint64, payload []byte) any {
 		return ack
 	case protocol.KindInitialize:
 		d.config.View.ObserveOwnership(*entry.Slots, d.shard.ID(), api.InitialEpoch)
+	case protocol.KindRepairOwnership:
+		for _, epoch := range d.state.ListExportEpochs() {
+			d.notifyExport(epoch)
+		}
 	case protocol.KindHandoff, protocol.KindActivate:
 		status, _ := d.state.GetMigration(entry.Epoch)
 		d.publishOwner(&status)

@@ -17,11 +17,21 @@ func (d *Driver) FindLostChanges(owners []api.Ownership) (imported, exported slo
 	return d.state.FindLostChanges(owners, d.shard.ID())
 }
 
-// RepairOwnership commits the changes that FindLostChanges finds. No other shard may hold an imported slot.
+// RepairOwnership commits the changes that FindLostChanges finds. The other shards must have confirmed them.
 func (d *Driver) RepairOwnership(ctx context.Context, owners []api.Ownership) error {
 	if !d.shard.HasClusterVersion(clusterversion.Release040) {
 		return fmt.Errorf("a replica of shard %d may run a release before 0.4.0; upgrade it", d.shard.ID())
 	}
-	_, err := d.commitEntry(ctx, &protocol.Entry{Kind: protocol.KindRepairOwnership, Shard: d.shard.ID(), Owners: owners})
+	leader, err := d.getLeader()
+	if err != nil {
+		return err
+	}
+	// As before a handoff, no write to these slots may follow the entry.
+	_, exported := d.FindLostChanges(owners)
+	defer leader.Release(exported)
+	if err := leader.HoldWrites(ctx, exported); err != nil {
+		return err
+	}
+	_, err = leader.ProposeAndWait(leader.Context(), d.encodeProposal(protocol.Entry{Kind: protocol.KindRepairOwnership, Shard: d.shard.ID(), Owners: owners}))
 	return err
 }

@@ -1,6 +1,9 @@
 package protocol
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -9,19 +12,16 @@ import (
 // handoff, so one that is at least as new as the shard's own history of a slot replaces those entries.
 
 // FindLostChanges returns the slots that shard, the owner of s, has imported or exported according to owners but not
-// according to s. It skips the slots of unfinished migrations.
+// according to s. The caller must confirm them with the other shards, because an Activate may still be pending.
 func (s *State) FindLostChanges(owners []api.Ownership, shard api.ShardID) (imported, exported slot.Set) {
-	moving := s.GetImportingSlots()
-	for _, export := range s.exports {
-		moving = moving.Union(export.Spec.Slots)
-	}
+	importing := s.GetImportingSlots()
 	for _, owner := range owners {
-		for id := range slot.NewRangeSet(owner.First, owner.Last).Subtract(moving).All() {
+		for id := range slot.NewRangeSet(owner.First, owner.Last).All() {
 			switch isOwned := s.owned.Contains(id); {
 			case owner.Epoch < s.highestEpochs[id]:
 			case owner.Shard == shard && !isOwned:
 				imported.Add(id)
-			case owner.Shard != shard && isOwned && owner.Epoch > api.InitialEpoch:
+			case owner.Shard != shard && (isOwned && owner.Epoch > api.InitialEpoch || importing.Contains(id) && owner.Epoch > s.highestEpochs[id]):
 				exported.Add(id)
 			}
 		}
@@ -29,10 +29,22 @@ func (s *State) FindLostChanges(owners []api.Ownership, shard api.ShardID) (impo
 	return imported, exported
 }
 
-// repairOwnership leaves the imported slots empty.
+// repairOwnership leaves the imported slots empty, and ends the migrations of the changed slots.
 func (s *State) repairOwnership(owners []api.Ownership, shard api.ShardID) {
 	imported, exported := s.FindLostChanges(owners, shard)
 	changed := imported.Union(exported)
+	outcome := Outcome{State: api.MigrationFailed, Message: "a forced recovery has lost the outcome of the migration"}
+	for _, epoch := range s.ListExportEpochs() {
+		if export := s.exports[epoch]; export.IsLive() && export.Spec.Slots.Overlaps(changed) {
+			export.Outcome = outcome
+			s.saveExport(export)
+		}
+	}
+	for _, epoch := range slices.Sorted(maps.Keys(s.imports)) {
+		if record := s.imports[epoch]; record.Spec.Slots.Overlaps(changed) {
+			s.rollBackImport(record, outcome)
+		}
+	}
 	for _, owner := range owners {
 		for id := range slot.NewRangeSet(owner.First, owner.Last).Intersect(changed).All() {
 			s.highestEpochs[id] = owner.Epoch

@@ -2,26 +2,29 @@ package controllerclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica"
+	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-const ownershipRepairRetryDelay = 100 * time.Millisecond
+const minRepairRetryDelay, maxRepairRetryDelay = 10 * time.Millisecond, time.Second
 
 // repairOwnership makes the leader of a shard that has had a forced recovery own the slots that the map assigns to it.
 func (a *agent) repairOwnership(ctx context.Context) error {
 	var loggedError string
-	for ctx.Err() == nil {
+	for delay := minRepairRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRepairRetryDelay) {
 		changed := a.config.View.GetChangeSignal()
 		var retry <-chan time.Time
 		if status := a.getReplicaStatus(); status.IsRecovered && status.Role == replica.RoleLeader {
 			if err := a.useLeader(func(shard *openShard) error { return a.commitLostChanges(ctx, shard) }); err != nil {
-				if retry = time.After(ownershipRepairRetryDelay); err.Error() != loggedError {
+				if retry = time.After(delay); err.Error() != loggedError {
 					loggedError = err.Error()
 					a.config.Logger.Info("cannot yet check the slots of the recovered shard", "error", err)
 				}
@@ -30,43 +33,40 @@ func (a *agent) repairOwnership(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 		case <-changed:
+			delay = minRepairRetryDelay
 		case <-retry:
 		}
 	}
 	return nil
 }
 
-// commitLostChanges gives up slots on the evidence of any map. It takes slots only if the map is current and the other
-// shards agree, because the lost log may hold a handoff that the controllers have not heard of.
+// commitLostChanges gives up the slots that another shard's leader owns. It takes slots only if the map is current and all
+// other shards agree, because the lost log may hold a handoff that the controllers have not heard of.
 func (a *agent) commitLostChanges(ctx context.Context, shard *openShard) error {
 	isMapCurrent := a.newestVersion.Load() > 0 && a.isMapCurrent()
 	owners := a.config.View.Export().Slots
-	commit := func(slots slot.Set, message string) error {
-		if slots.IsEmpty() {
-			return nil
-		}
-		err := shard.GetOwnership().RepairOwnership(ctx, restrictOwners(owners, slots))
-		if err == nil {
-			a.config.Logger.Warn(message, "slots", slots.String())
-			a.requestReport()
-		}
-		return err
-	}
 	imported, exported := shard.GetOwnership().FindLostChanges(owners)
-	if err := commit(exported, "gave up slots whose export a forced recovery has lost"); err != nil || imported.IsEmpty() {
-		return err
+	if imported.IsEmpty() && exported.IsEmpty() {
+		return nil
 	}
-	if !isMapCurrent {
-		return errMapOutdated
+	claims, surveyErr := a.collectClaims(ctx, shard.assignment.Shard, owners)
+	released, adopted := exported.Intersect(claims.confirmed), imported.Subtract(claims.claimed)
+	if surveyErr != nil || !isMapCurrent {
+		adopted = slot.Set{}
 	}
-	claimed, err := a.findClaimedSlots(ctx, shard.assignment.Shard, owners)
-	if err == nil {
-		err = commit(imported.Subtract(claimed), "took over slots whose data a forced recovery has lost; restore them from a backup")
+	confirmed := released.Union(adopted)
+	if !confirmed.IsEmpty() {
+		if err := shard.GetOwnership().RepairOwnership(ctx, restrictOwners(owners, confirmed)); err != nil {
+			return err
+		}
+		a.config.Logger.Warn("repeated changes of ownership that a forced recovery has lost; restore the empty slots from a backup",
+			"empty_slots", adopted.String(), "released_slots", released.String())
+		a.requestReport()
 	}
-	if err == nil && claimed.Overlaps(imported) {
-		err = fmt.Errorf("other shards hold or move slots %s", claimed.Intersect(imported))
+	if unconfirmed := imported.Union(exported).Subtract(confirmed); !unconfirmed.IsEmpty() {
+		return errors.Join(fmt.Errorf("the controllers or other shards have not confirmed the owners of slots %s", unconfirmed), surveyErr)
 	}
-	return err
+	return nil
 }
 
 // restrictOwners returns the parts of owners within slots.
@@ -79,26 +79,51 @@ func restrictOwners(owners []api.Ownership, slots slot.Set) (restricted []api.Ow
 	return restricted
 }
 
-// findClaimedSlots returns the slots that shards other than ownShard own, are moving, or have moved after their epoch in owners.
-func (a *agent) findClaimedSlots(ctx context.Context, ownShard api.ShardID, owners []api.Ownership) (claimed slot.Set, _ error) {
-	for _, id := range slices.DeleteFunc(a.config.View.ListShardIDs(), func(id api.ShardID) bool { return id == ownShard }) {
-		report, err := a.fetchOwnershipReport(ctx, id)
-		if err != nil {
-			return claimed, err
-		}
-		a.config.View.ObserveRanges(report.Slots)
-		for _, owner := range report.Slots {
-			claimed.AddRange(owner.Range)
-		}
-		for _, migration := range report.Migrations {
-			for _, owner := range owners {
-				if migration.IsActive() || migration.State == api.MigrationSucceeded && migration.ID > owner.Epoch {
-					claimed = claimed.Union(migration.Slots.Intersect(slot.NewRangeSet(owner.First, owner.Last)))
-				}
+// slotClaims is what the leaders of the other shards report.
+type slotClaims struct {
+	// confirmed slots are owned at their epoch in the map or a later one.
+	confirmed slot.Set
+	// claimed slots are owned, moving, or have moved after their epoch in the map.
+	claimed slot.Set
+}
+
+func (c *slotClaims) addReport(report *api.OwnershipReport, owners *topology.SlotTable) {
+	for _, owned := range report.Slots {
+		for id := range slot.NewRangeSet(owned.First, owned.Last).All() {
+			if c.claimed.Add(id); owned.Epoch >= owners[id].Epoch {
+				c.confirmed.Add(id)
 			}
 		}
 	}
-	return claimed, nil
+	for _, migration := range report.Migrations {
+		for id := range migration.Slots.All() {
+			if migration.IsActive() || migration.State == api.MigrationSucceeded && migration.ID > owners[id].Epoch {
+				c.claimed.Add(id)
+			}
+		}
+	}
+}
+
+// collectClaims returns the claims of the shards other than ownShard that answer, and an error if one does not.
+func (a *agent) collectClaims(ctx context.Context, ownShard api.ShardID, owners []api.Ownership) (claims slotClaims, _ error) {
+	ids := slices.DeleteFunc(a.config.View.ListShardIDs(), func(id api.ShardID) bool { return id == ownShard })
+	reports, errs := make([]*api.OwnershipReport, len(ids)), make([]error, len(ids))
+	var calls sync.WaitGroup
+	for i, id := range ids {
+		calls.Go(func() { reports[i], errs[i] = a.fetchOwnershipReport(ctx, id) })
+	}
+	calls.Wait()
+	table := new(topology.SlotTable)
+	for _, owner := range owners {
+		table.Merge(owner)
+	}
+	for _, report := range reports {
+		if report != nil {
+			a.config.View.ObserveRanges(report.Slots)
+			claims.addReport(report, table)
+		}
+	}
+	return claims, errors.Join(errs...)
 }
 
 func (a *agent) fetchOwnershipReport(ctx context.Context, id api.ShardID) (*api.OwnershipReport, error) {
