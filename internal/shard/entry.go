@@ -47,3 +47,9 @@ func DecodeEffects(entry []byte) storage.Effects {
 	}
 	return nil
 }
+
+// IsOwnershipEntry reports whether a log entry starts with AppendOwnershipHeader.
+func IsOwnershipEntry(entry []byte) bool {
+	kind, _, _ := decodeEntry(entry)
+	return kind == kindOwnership
+}

@@ -180,7 +180,7 @@ func TestSalvagedStateIsExactAfterTheReplay(t *testing.T) {
 	ownFS := createReplica(t, entries[:ownIndex])
 	flipBitAtFraction(5)(ownFS)
 	var stream bytes.Buffer
-	require.NoError(t, openDamagedStore(t, ownFS).WriteSalvaged(&stream, readPeer, peerIndex))
+	require.NoError(t, openDamagedStore(t, ownFS).WriteSalvaged(&stream, readPeer, peerIndex, ownIndex))
 	fs := vfs.NewMem()
 	store, err := Open(Options{Directory: testDirectory, FS: fs})
 	require.NoError(t, err)
@@ -199,5 +199,24 @@ func TestSalvagedStateIsExactAfterTheReplay(t *testing.T) {
 	ownFS = createReplica(t, entries[:ownIndex])
 	path, _ := findLargestFile(t, ownFS, ".sst")
 	require.NoError(t, ownFS.Remove(path))
-	require.ErrorIs(t, openDamagedStore(t, ownFS).WriteSalvaged(io.Discard, readPeer, peerIndex), ErrCorruption)
+	require.ErrorIs(t, openDamagedStore(t, ownFS).WriteSalvaged(io.Discard, readPeer, peerIndex, ownIndex), ErrCorruption)
+}
+
+func TestSalvageTakesDamagedMetadataFromALaterStore(t *testing.T) {
+	var entries []Effects
+	for number := range 300 {
+		entries = append(entries, AppendPut(nil, MetadataSlot, makeNumberedKey(number), makeNumberedValue(number, 1000)))
+	}
+	ownFS, ownIndex := createReplica(t, entries), uint64(len(entries))
+	path, size := findLargestFile(t, ownFS, ".sst")
+	flipBit(t, ownFS, path, size/5)
+	own, peer := openDamagedStore(t, ownFS), openDamagedStore(t, createReplica(t, append(entries, AppendPut(nil, 0, []byte("key"), nil))))
+	readPeer := func(start, end Cursor, _, maxIndex uint64) (Chunk, error) {
+		if peer.GetIndex() > maxIndex {
+			return Chunk{}, io.EOF
+		}
+		return peer.ReadChunk(start, end)
+	}
+	require.ErrorIs(t, own.WriteSalvaged(io.Discard, readPeer, ownIndex+1, ownIndex), ErrCorruption)
+	require.NoError(t, own.WriteSalvaged(io.Discard, readPeer, ownIndex+1, ownIndex+1))
 }

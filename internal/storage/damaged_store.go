@@ -96,13 +96,13 @@ type ChunkSource func(start, end Cursor, minIndex, maxIndex uint64) (Chunk, erro
 
 // WriteSalvaged writes a stream for Store.Restore at GetIndex. It takes what it cannot read from source, at an
 // index up to maxIndex. Effects are blind writes, so a replay of the log through that index makes the state exact.
-func (s *DamagedStore) WriteSalvaged(writer io.Writer, source ChunkSource, maxIndex uint64) error {
+// The replay reads MetadataSlot, so maxMetadataIndex must precede the next change of ownership.
+func (s *DamagedStore) WriteSalvaged(writer io.Writer, source ChunkSource, maxIndex, maxMetadataIndex uint64) error {
 	stream := NewChunkWriter(writer)
-	// The replay reads MetadataSlot, so that must be exact from the start.
 	ranges := []struct {
 		end      Cursor
 		maxIndex uint64
-	}{{Cursor{Slot: MetadataSlot}, maxIndex}, {Cursor{Slot: SlotLimit}, s.index}}
+	}{{Cursor{Slot: MetadataSlot}, maxIndex}, {Cursor{Slot: SlotLimit}, maxMetadataIndex}}
 	position, exactIndex := Cursor{}, s.index
 	for _, r := range ranges {
 		for !position.Equal(r.end) {

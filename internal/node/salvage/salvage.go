@@ -12,13 +12,16 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/raft/raftlog"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
+	"github.com/slotkv/slotkv/internal/shard"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
 const (
+	logReadBytes = 1 << 20
 	pollInterval = 250 * time.Millisecond
 	// firstAttemptDelay lets a log-only leader hand over. It doubles with each attempt.
 	firstAttemptDelay, maxAttemptDelay = 2 * time.Second, time.Minute
@@ -126,6 +129,10 @@ func (s *Salvager) salvageStore(ctx context.Context) error {
 	}
 	return s.useStore(func(store *storage.DamagedStore) error {
 		s.StoreOptions.Logger.Warn("no replica has an intact store; salvaging the one that was set aside", "index", store.GetIndex())
+		maxMetadataIndex, err := findOwnershipEnd(s.Replica.ReadEntries, store.GetIndex(), maxIndex)
+		if err != nil {
+			return err
+		}
 		ctx, cancel := context.WithCancel(ctx)
 		reader, writer := io.Pipe()
 		var tasks sync.WaitGroup
@@ -134,7 +141,7 @@ func (s *Salvager) salvageStore(ctx context.Context) error {
 		tasks.Go(func() {
 			writer.CloseWithError(store.WriteSalvaged(writer, func(start, end storage.Cursor, minIndex, maxIndex uint64) (storage.Chunk, error) {
 				return s.fetchChunk(ctx, chunkRequest{Group: s.Group, Start: start, End: end, MinIndex: minIndex, MaxIndex: maxIndex})
-			}, maxIndex))
+			}, maxIndex, maxMetadataIndex))
 		})
 		// A salvage occupies the apply goroutine, which a leader's snapshot needs.
 		tasks.Go(func() {
@@ -144,6 +151,26 @@ func (s *Salvager) salvageStore(ctx context.Context) error {
 		})
 		return s.Replica.RestoreSalvaged(ctx, store.GetIndex(), reader)
 	})
+}
+
+// entryReader is replica.Replica.ReadEntries.
+type entryReader func(buffer *raftlog.ReadBuffer, first, last uint64, maxBytes int) ([]replica.Entry, error)
+
+// findOwnershipEnd returns the last index, up to maxIndex, at which the ownership is the same as at index.
+func findOwnershipEnd(readEntries entryReader, index, maxIndex uint64) (uint64, error) {
+	var buffer raftlog.ReadBuffer
+	for {
+		entries, err := readEntries(&buffer, index+1, maxIndex, logReadBytes)
+		if len(entries) == 0 {
+			return index, err
+		}
+		for _, entry := range entries {
+			if shard.IsOwnershipEntry(entry.Data) {
+				return index, nil
+			}
+			index = entry.Index
+		}
+	}
 }
 
 func (s *Salvager) fetchChunk(ctx context.Context, request chunkRequest) (storage.Chunk, error) {
