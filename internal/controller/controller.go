@@ -32,6 +32,9 @@ const (
 	identityCheckTimeout = 500 * time.Millisecond
 )
 
+// LogDirectory is the subdirectory of Config.Directory that holds the Raft log.
+const LogDirectory = "raft"
+
 // Config configures a controller replica.
 type Config struct {
 	// Directory is locked by the caller.
@@ -77,7 +80,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	c.replica, err = replica.Open(replica.Config{
-		Directory:        filepath.Join(config.Directory, "raft"),
+		Directory:        filepath.Join(config.Directory, LogDirectory),
 		Group:            GroupName,
 		Endpoint:         config.Endpoint,
 		Peers:            config.Controllers,

@@ -33,7 +33,7 @@ func RunController(ctx context.Context, config ControllerConfig) error {
 	if !slices.Contains(config.Controllers, p.endpoint.GetAddress()) {
 		return fmt.Errorf("the advertised address %s is not among the controllers %v", p.endpoint.GetAddress(), config.Controllers)
 	}
-	if err := p.lockDirectory(); err != nil {
+	if err := p.lockDirectory("node", logDirectory); err != nil {
 		return err
 	}
 	defer p.logLifecycle(ctx, "controller", p.endpoint.GetAddress())()

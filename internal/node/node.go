@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/base/descriptors"
+	"github.com/slotkv/slotkv/internal/controller"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -74,7 +75,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := checkAdvertised("the advertised client address", config.Advertise); err != nil {
 		return err
 	}
-	if err := p.lockDirectory(); err != nil {
+	if err := p.lockDirectory("controller", controller.LogDirectory); err != nil {
 		return err
 	}
 	defer p.logLifecycle(ctx, "node", config.Advertise)()

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"os"
@@ -49,7 +50,7 @@ type process struct {
 	peerListener net.Listener
 	// httpListener is nil if ProcessConfig.HTTPListen is empty.
 	httpListener net.Listener
-	lock         *flock.Flock
+	locks        []*flock.Flock
 	// startupWarnings do not change once the process serves.
 	startupWarnings []string
 	// reloadError is the result of the last reload of credentials, if there was one.
@@ -111,17 +112,25 @@ func checkAdvertised(setting, address string) error {
 	return nil
 }
 
-// lockDirectory creates the data directory and excludes other processes from it.
-func (p *process) lockDirectory() error {
+// lockDirectory creates the data directory and excludes other processes from it. It refuses the directory of
+// a process of otherKind, which has otherLogDirectory.
+func (p *process) lockDirectory(otherKind, otherLogDirectory string) error {
+	if segments, _ := fs.Glob(os.DirFS(p.config.Directory), otherLogDirectory+"/*.segment"); len(segments) > 0 { // The pattern is valid.
+		return fmt.Errorf("data directory %s belongs to a %s", p.config.Directory, otherKind)
+	}
 	if err := createPrivateDirectory(p.config.Directory); err != nil {
 		return err
 	}
-	p.lock = flock.New(filepath.Join(p.config.Directory, "LOCK"))
-	isLocked, err := p.lock.TryLock()
-	if err == nil && !isLocked {
-		err = fmt.Errorf("data directory %s is locked by another process", p.config.Directory)
+	// The lock of the directory outlasts a deletion of the file, which releases up to 0.3.0 lock.
+	p.locks = []*flock.Flock{flock.New(p.config.Directory, flock.SetFlag(os.O_RDONLY)), flock.New(filepath.Join(p.config.Directory, "LOCK"))}
+	for _, lock := range p.locks {
+		if isLocked, err := lock.TryLock(); err != nil {
+			return err
+		} else if !isLocked {
+			return fmt.Errorf("data directory %s is locked by another process", p.config.Directory)
+		}
 	}
-	return err
+	return nil
 }
 
 func (p *process) servePeers() error { return p.endpoint.Serve(p.peerListener) }
@@ -157,7 +166,7 @@ func (p *process) close() {
 	if p.httpListener != nil {
 		p.httpListener.Close()
 	}
-	if p.lock != nil {
-		p.lock.Close()
+	for _, lock := range p.locks {
+		lock.Close()
 	}
 }

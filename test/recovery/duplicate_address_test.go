@@ -2,6 +2,9 @@ package recovery
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -27,4 +30,19 @@ func TestProcessWithThePeerAddressOfARunningOneExits(t *testing.T) {
 			append(args, "--listen", listen, "--dir", t.TempDir(), "--cluster-name", f.ClusterName, "--controllers", strings.Join(controllers, ","))...)
 	}
 	f.requireAllKeys()
+}
+
+func TestProcessRefusesADirectoryThatIsNotItsOwn(t *testing.T) {
+	f := startShard(t, clustertest.Options{})
+	node, controllers := f.ListNodes()[0], f.ListControllers()
+	f.Kill(node, controllers[0])
+	requireRefusal := func(p, directoryOwner *clustertest.Process, expectedMessage string) {
+		args := f.GetArgs(p)
+		args[slices.Index(args, "--dir")+1] = f.GetDataDirectory(directoryOwner)
+		clustertest.RequireFailure(t, expectedMessage, args...)
+	}
+	requireRefusal(node, controllers[0], "belongs to a controller")
+	requireRefusal(controllers[0], node, "belongs to a node")
+	require.NoError(t, os.Remove(filepath.Join(f.GetDataDirectory(controllers[1]), "LOCK")))
+	requireRefusal(controllers[0], controllers[1], "is locked by another process")
 }
