@@ -50,7 +50,7 @@ type process struct {
 	peerListener net.Listener
 	// httpListener is nil if ProcessConfig.HTTPListen is empty.
 	httpListener net.Listener
-	locks        []*flock.Flock
+	lock         *flock.Flock
 	// startupWarnings do not change once the process serves.
 	startupWarnings []string
 	// reloadError is the result of the last reload of credentials, if there was one.
@@ -121,16 +121,12 @@ func (p *process) lockDirectory(otherKind, otherLogDirectory string) error {
 	if err := createPrivateDirectory(p.config.Directory); err != nil {
 		return err
 	}
-	// The lock of the directory outlasts a deletion of the file, which releases up to 0.3.0 lock.
-	p.locks = []*flock.Flock{flock.New(p.config.Directory, flock.SetFlag(os.O_RDONLY)), flock.New(filepath.Join(p.config.Directory, "LOCK"))}
-	for _, lock := range p.locks {
-		if isLocked, err := lock.TryLock(); err != nil {
-			return err
-		} else if !isLocked {
-			return fmt.Errorf("data directory %s is locked by another process", p.config.Directory)
-		}
+	p.lock = flock.New(filepath.Join(p.config.Directory, "LOCK"))
+	isLocked, err := p.lock.TryLock()
+	if err == nil && !isLocked {
+		err = fmt.Errorf("data directory %s is locked by another process", p.config.Directory)
 	}
-	return nil
+	return err
 }
 
 func (p *process) servePeers() error { return p.endpoint.Serve(p.peerListener) }
@@ -166,7 +162,7 @@ func (p *process) close() {
 	if p.httpListener != nil {
 		p.httpListener.Close()
 	}
-	for _, lock := range p.locks {
-		lock.Close()
+	if p.lock != nil {
+		p.lock.Close()
 	}
 }

@@ -44,5 +44,5 @@ func TestProcessRefusesADirectoryThatIsNotItsOwn(t *testing.T) {
 	requireRefusal(node, controllers[0], "belongs to a controller")
 	requireRefusal(controllers[0], node, "belongs to a node")
 	require.NoError(t, os.Remove(filepath.Join(f.GetDataDirectory(controllers[1]), "LOCK")))
-	requireRefusal(controllers[0], controllers[1], "is locked by another process")
+	requireRefusal(controllers[0], controllers[1], "belongs to the replica with peer address")
 }

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -40,8 +39,6 @@ type Membership struct {
 }
 
 func sortAddresses(addresses []string) []string { return slices.Sorted(slices.Values(addresses)) }
-
-func compareAddresses(a, b Member) int { return cmp.Compare(a.Address, b.Address) }
 
 // ValidateAddresses checks a list of peer addresses.
 func ValidateAddresses(addresses []string) error {
