@@ -36,10 +36,16 @@ func (l *leader) observeControllers(ctx context.Context) error {
 	return l.commitIdempotent(ctx, clusterstate.Observe{Controllers: observed})
 }
 
-// listControllers includes a controller that the Raft group has removed while it rejoins.
+// listControllers includes a controller that the Raft group has removed while it rejoins, and a member that the configuration omits.
 func (l *leader) listControllers() (controllers []api.ControllerStatus) {
 	members, answers := l.replica.GetStatus().Members, *l.controllerHealth.Load()
-	for _, address := range l.config.Controllers {
+	addresses := slices.Clone(l.config.Controllers)
+	for _, member := range members {
+		if !slices.Contains(addresses, member.Address) {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	for _, address := range addresses {
 		status := api.ControllerStatus{Address: address, IsLeader: address == l.config.Endpoint.GetAddress(), IsDown: true}
 		for _, member := range members {
 			if member.Address == address {

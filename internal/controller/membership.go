@@ -1,11 +1,13 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -19,7 +21,7 @@ func (l *leader) addShard(ctx context.Context, request api.AddShardRequest) (api
 }
 
 func (l *leader) replaceReplica(ctx context.Context, request api.ReplaceReplicaRequest) (api.ShardRecord, error) {
-	return l.commitShardChange(ctx, request.RequestID, clusterstate.ReplaceReplica{Node: request.Node, Spare: request.Spare})
+	return l.commitShardChange(ctx, request.RequestID, l.newReplacement(request.Node, request.Spare))
 }
 
 // awaitSpareLiveness returns once each spare has shown that it runs, or is marked down. One that has just
@@ -90,21 +92,35 @@ func (l *leader) forgetNode(ctx context.Context, request api.ForgetNodeRequest) 
 
 // repairReplicas replaces a replica that has been silent for the repair delay. It repairs only
 // shards that are serving, so a controller that is itself cut off changes nothing.
-func (l *leader) repairReplicas(ctx context.Context) error {
+func (l *leader) repairReplicas(ctx context.Context) (failure error) {
+	isTried := map[string]bool{}
 	for {
 		var deadNode string
-		l.machine.read(func(state *clusterstate.State) { deadNode = l.findRepair(state, time.Now()) })
+		l.machine.read(func(state *clusterstate.State) { deadNode = l.findRepair(state, isTried, time.Now()) })
 		if deadNode == "" {
-			return nil
+			return failure
 		}
-		if err := l.commitIdempotent(ctx, clusterstate.ReplaceReplica{Node: deadNode}); err != nil {
-			return err
-		}
+		isTried[deadNode] = true
+		failure = cmp.Or(failure, l.commitIdempotent(ctx, l.newReplacement(deadNode, "")))
 	}
 }
 
+func (l *leader) newReplacement(address, spare string) clusterstate.ReplaceReplica {
+	command := clusterstate.ReplaceReplica{Node: address, Spare: spare}
+	if l.replica.GetClusterVersion() < clusterversion.Release040 {
+		return command
+	}
+	l.machine.read(func(state *clusterstate.State) {
+		if node, err := state.FindNode(address); err == nil && node.Shard != nil {
+			report := l.heartbeats.getLeaderReport(state.Shards[*node.Shard], time.Now())
+			command.HasOneVoter = report != nil && len(report.Voters) == 1
+		}
+	})
+	return command
+}
+
 // findRepair returns the peer address of the next replica to replace, or "".
-func (l *leader) findRepair(state *clusterstate.State, now time.Time) string {
+func (l *leader) findRepair(state *clusterstate.State, isTried map[string]bool, now time.Time) string {
 	hasSpare, repairCount := false, 0
 	for _, node := range state.Nodes {
 		hasSpare = hasSpare || node.IsSpare() && !node.IsDown
@@ -120,7 +136,7 @@ func (l *leader) findRepair(state *clusterstate.State, now time.Time) string {
 			continue
 		}
 		for _, address := range shard.Replicas {
-			if state.Nodes[address].IsDown && l.heartbeats.measureSilence(address, now) > state.Settings.RepairDelay {
+			if !isTried[address] && state.Nodes[address].IsDown && l.heartbeats.measureSilence(address, now) > state.Settings.RepairDelay {
 				return address
 			}
 		}

@@ -51,7 +51,7 @@ func (l *leader) describeCluster(state *clusterstate.State, controllers []api.Co
 		MapVersion:           state.Version,
 		Epoch:                state.Epoch,
 		IsFormed:             state.IsFormed(),
-		IsReady:              state.IsFormed(),
+		IsReady:              state.IsFormed() && !l.hasStuckHandoff(state, now),
 		Controllers:          controllers,
 		Shards:               []api.ShardStatus{},
 		Spares:               []api.NodeStatus{},

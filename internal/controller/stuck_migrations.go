@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
@@ -11,6 +12,9 @@ import (
 // stuckMigrationTimeout is the time without progress after which the status warns of a migration.
 // It exceeds a failover of either shard and the replacement of a snapshot transfer.
 const stuckMigrationTimeout = 5 * time.Second
+
+// stuckHandoffTimeout replaces it after Handoff, from which no shard serves the slots.
+const stuckHandoffTimeout = time.Second
 
 // hasProgressed reports whether a migration has advanced between two reports. Cutover attempts
 // alternate between two states, so those count as one.
@@ -23,11 +27,27 @@ func hasProgressed(previous, current api.Migration) bool {
 		previous.Progress.StagedBytes != current.Progress.StagedBytes
 }
 
+// hasStuckHandoff reports whether a source has given up slots that its destination is not known to serve.
+func (l *leader) hasStuckHandoff(state *clusterstate.State, now time.Time) bool {
+	return slices.ContainsFunc(state.ActiveMigrations, func(migration *clusterstate.Migration) bool {
+		d := l.drivers.get(migration.ID)
+		return d.report.State == api.MigrationHandedOff && d.isStuck(now)
+	})
+}
+
+func (d *driver) isStuck(now time.Time) bool {
+	timeout := stuckMigrationTimeout
+	if d.report.State == api.MigrationHandedOff {
+		timeout = stuckHandoffTimeout
+	}
+	return !d.progressAt.IsZero() && now.Sub(d.progressAt) >= timeout
+}
+
 // addStuckMigrations adds a warning for each active migration without recent progress.
 func (l *leader) addStuckMigrations(w *warningList, state *clusterstate.State, now time.Time) {
 	for _, migration := range state.ActiveMigrations {
 		d := l.drivers.get(migration.ID)
-		if d.progressAt.IsZero() || now.Sub(d.progressAt) < stuckMigrationTimeout {
+		if !d.isStuck(now) {
 			continue
 		}
 		phase, cause := d.report.State, d.report.Message

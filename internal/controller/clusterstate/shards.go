@@ -126,6 +126,8 @@ func (c UndrainShard) apply(s *State, _ time.Time) ([]uint64, error) {
 type ReplaceReplica struct {
 	Node  string `json:"node"`
 	Spare string `json:"spare,omitempty"`
+	// HasOneVoter is set after a forced recovery, whose survivor is a majority by itself. It needs cluster version 4.
+	HasOneVoter bool `json:"has_one_voter,omitempty"`
 }
 
 func (c ReplaceReplica) apply(s *State, _ time.Time) ([]uint64, error) {
@@ -144,7 +146,7 @@ func (c ReplaceReplica) apply(s *State, _ time.Time) ([]uint64, error) {
 		return nil, Refusef("node %s is already being replaced", c.Node)
 	case shard.Leader == "":
 		return nil, Refusef("shard %d has not elected its first leader", shard.ID)
-	case len(runningPeers) <= api.ReplicaCount/2:
+	case len(runningPeers) <= api.ReplicaCount/2 && !c.HasOneVoter:
 		return nil, Refusef("shard %d has %d running replicas, and a membership change needs a majority", shard.ID, len(runningPeers))
 	case len(shard.Retiring) > 0 && !node.IsDown:
 		return nil, Refusef("shard %d is still replacing %v", shard.ID, shard.Retiring)
