@@ -97,9 +97,9 @@ func (m stateMachine) StartLeaderTerm(leaderTerm *replica.LeaderTerm) {
 		previousStopped = previous.isStopped
 		previous.end()
 	}
+	m.ownership.StartLeading(leader) // It may hold slots, so it precedes the first command.
 	m.leader.Store(leader)
 	go leader.run(previousStopped)
-	m.ownership.StartLeading(leader)
 	m.stateChanged.broadcast()
 }
 

@@ -70,7 +70,9 @@ func (l *Leader) setGate(state *slotState, gate int32) {
 // closeGates holds writes to slots, and returns the commit future of the newest effects on slots or on the
 // scripts. It waits for no command: one that is running finds the gate closed when it commits.
 func (l *Leader) closeGates(slots slot.Set) (lastWrite CommitFuture, err error) {
-	l.setGates(slots, gateHoldWrites)
+	for id := range slots.All() {
+		l.setGate(&l.slots[id], max(l.slots[id].gate.Load(), gateHoldWrites))
+	}
 	drainSlot := func(state *slotState) error {
 		state.mutex.Lock()
 		defer state.mutex.Unlock()

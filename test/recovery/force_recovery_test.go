@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,11 +48,8 @@ func (f *shardFixture) exchangeSlots() string {
 	return "1000-8191,15000-16383"
 }
 
-func TestEmptiedShardIsRecoveredWithItsCurrentSlots(t *testing.T) {
-	f := startShard(t, clustertest.Options{ShardCount: 2})
-	f.setKeys("original", keptKey, exportedKey, importedKey)
-	slots, backupDirectory, nodes := f.exchangeSlots(), filepath.Join(t.TempDir(), "backup"), f.ListShardNodes(0)
-	f.RunCLI("backup", "--dir", backupDirectory)
+func (f *shardFixture) recoverEmptiedShard(shard int) {
+	nodes := f.ListShardNodes(shard)
 	f.Kill(nodes...)
 	for _, node := range nodes {
 		f.eraseDisk(node)
@@ -59,6 +57,14 @@ func TestEmptiedShardIsRecoveredWithItsCurrentSlots(t *testing.T) {
 	f.Start(nodes...)
 	f.retryCommand("force-recovery", "--seed", nodes[0].ClientAddress, "--accept-data-loss")
 	f.retryCommand("verify", "--seed", f.GetSeed())
+}
+
+func TestEmptiedShardIsRecoveredWithItsCurrentSlots(t *testing.T) {
+	f := startShard(t, clustertest.Options{ShardCount: 2})
+	f.setKeys("original", keptKey, exportedKey, importedKey)
+	slots, backupDirectory := f.exchangeSlots(), filepath.Join(t.TempDir(), "backup")
+	f.RunCLI("backup", "--dir", backupDirectory)
+	f.recoverEmptiedShard(0)
 	f.RunCLI("restore", "--dir", backupDirectory, "--replace", "--slots", slots)
 	f.Migrate("15000-16383", 1)
 	for _, key := range []string{keptKey, exportedKey, importedKey} {
@@ -80,10 +86,13 @@ func TestSurvivorThatMissedMigrationsAdoptsTheCurrentSlots(t *testing.T) {
 	writing, stopWriting := context.WithCancel(t.Context())
 	defer stopWriting()
 	client := f.NewNodeClient(survivor)
+	var hasAcknowledged atomic.Bool
 	for range 8 {
 		go func() {
 			for clock.Sleep(writing, time.Millisecond) == nil {
-				client.Set(writing, exportedKey+"2", "discarded", 0) // The survivor must survive the loss of a slot under writes.
+				if client.Set(writing, exportedKey, "discarded", 0).Err() == nil {
+					hasAcknowledged.Store(true)
+				}
 			}
 		}()
 	}
@@ -91,10 +100,43 @@ func TestSurvivorThatMissedMigrationsAdoptsTheCurrentSlots(t *testing.T) {
 	f.Start(lostNodes...)
 	f.retryCommand("verify", "--seed", f.GetSeed())
 	stopWriting()
+	require.False(t, hasAcknowledged.Load(), "the survivor acknowledged a write to an exported slot")
 	require.ErrorContains(t, f.ConnectNode(survivor.ClientAddress).Get(t.Context(), exportedKey).Err(), "MOVED")
 	require.Equal(t, "new", f.NewClient().Get(t.Context(), exportedKey).Val())
 	require.Equal(t, "original", f.NewClient().Get(t.Context(), keptKey).Val())
 	f.setKeys("new", importedKey)
+}
+
+// startSlowMigration returns once shard 1 imports the slot of exportedKey, under a limit that lasts until it is removed.
+func (f *shardFixture) startSlowMigration() api.Migration {
+	keys := []string{exportedKey}
+	for i := range 1000 {
+		keys = append(keys, slot.MakeKey(0, fmt.Sprint(i)))
+	}
+	f.setKeys("original", keys...)
+	f.RunCLI("import-limit", "--shard", "1", "--keys-per-second", "1")
+	migration := f.StartMigration("0-999", 1)
+	clustertest.WaitUntil(f.t, "the import has begun", func() error {
+		migrations, err := admin.CallNode(f.t.Context(), f.Admin, f.FindLeader(1).ClientAddress, api.ListShardMigrations, api.Empty{})
+		if err == nil && len(migrations) == 0 {
+			return errors.New("the destination has no migration")
+		}
+		return err
+	})
+	return migration
+}
+
+func TestShardThatIsEmptiedDuringAMigrationLeavesNoSlotUnserved(t *testing.T) {
+	t.Parallel()
+	for shard, name := range []string{"source", "destination"} {
+		t.Run(name, func(t *testing.T) {
+			f := startShard(t, clustertest.Options{ShardCount: 2})
+			migration := f.startSlowMigration()
+			f.recoverEmptiedShard(shard)
+			f.WaitForMigration(migration)
+			f.setKeys("new", exportedKey)
+		})
+	}
 }
 
 func TestSurvivorThatMissedTheEndOfAMigrationAdoptsItsOutcome(t *testing.T) {
@@ -102,21 +144,8 @@ func TestSurvivorThatMissedTheEndOfAMigrationAdoptsItsOutcome(t *testing.T) {
 	for shard, name := range []string{"source", "destination"} {
 		t.Run(name, func(t *testing.T) {
 			f := startShard(t, clustertest.Options{ShardCount: 2})
-			keys := []string{exportedKey}
-			for i := range 1000 {
-				keys = append(keys, slot.MakeKey(0, fmt.Sprint(i)))
-			}
-			f.setKeys("original", keys...)
-			f.RunCLI("import-limit", "--shard", "1", "--keys-per-second", "1")
-			migration := f.StartMigration("0-999", 1)
+			migration := f.startSlowMigration()
 			survivor := f.FindFollowers(shard)[0]
-			clustertest.WaitUntil(t, "the import has begun", func() error {
-				migrations, err := admin.CallNode(t.Context(), f.Admin, f.FindLeader(1).ClientAddress, api.ListShardMigrations, api.Empty{})
-				if err == nil && len(migrations) == 0 {
-					return errors.New("the destination has no migration")
-				}
-				return err
-			})
 			f.retryCommand("ok-to-stop", "--seed", f.GetSeed(), localcluster.ExcludeProcesses(f.ListShardNodes(shard), survivor)[0].ClientAddress)
 			f.Kill(survivor)
 			f.retryCommand("import-limit", "--seed", f.GetSeed(), "--shard", "1", "--keys-per-second", "0")

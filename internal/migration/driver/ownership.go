@@ -98,6 +98,9 @@ func (d *Driver) StartLeading(leader *shard.Leader) {
 		leader.Propose(d.encodeProposal(*entry), func(replica.Outcome, any) {})
 	}
 	d.leader, d.exports = leader, map[api.Epoch]*export{}
+	if isRecovered {
+		d.holdLostExports(d.config.View.Export().Slots)
+	}
 	for _, epoch := range d.state.ListExportEpochs() {
 		d.notifyExport(epoch)
 	}

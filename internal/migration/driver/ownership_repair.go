@@ -10,11 +10,20 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// FindLostChanges is protocol.State.FindLostChanges for the applied state.
+// FindLostChanges is protocol.State.FindLostChanges for the applied state. The leader stops serving the exported slots.
 func (d *Driver) FindLostChanges(owners []api.Ownership) (imported, exported slot.Set) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.state.FindLostChanges(owners, d.shard.ID())
+	return d.holdLostExports(owners)
+}
+
+// holdLostExports requires d.mutex. The hold ends with the loss of the slots, or with the leader term.
+func (d *Driver) holdLostExports(owners []api.Ownership) (imported, exported slot.Set) {
+	imported, exported = d.state.FindLostChanges(owners, d.shard.ID())
+	if d.leader != nil && d.leader.Context().Err() == nil {
+		d.leader.HoldReads(exported.Intersect(d.state.GetOwnedSlots()))
+	}
+	return imported, exported
 }
 
 // RepairOwnership commits the changes that FindLostChanges finds. The other shards must have confirmed them.
@@ -28,8 +37,9 @@ func (d *Driver) RepairOwnership(ctx context.Context, owners []api.Ownership) er
 	}
 	// As before a handoff, no write to these slots may follow the entry.
 	_, exported := d.FindLostChanges(owners)
-	defer leader.Release(exported)
-	if err := leader.HoldWrites(ctx, exported); err != nil {
+	exported = exported.Intersect(d.shard.GetOwnedSlots())
+	err = leader.HoldWrites(ctx, exported)
+	if leader.HoldReads(exported); err != nil {
 		return err
 	}
 	_, err = leader.ProposeAndWait(leader.Context(), d.encodeProposal(protocol.Entry{Kind: protocol.KindRepairOwnership, Shard: d.shard.ID(), Owners: owners}))

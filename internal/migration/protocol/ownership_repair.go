@@ -9,7 +9,7 @@ import (
 )
 
 // A forced recovery may lose entries that changed the ownership. Each range of the cluster map stems from a committed
-// handoff, so one that is at least as new as the shard's own history of a slot replaces those entries.
+// handoff, so the map can replace those entries.
 
 // FindLostChanges returns the slots that shard, the owner of s, has imported or exported according to owners but not
 // according to s. The caller must confirm them with the other shards, because an Activate may still be pending.
@@ -18,9 +18,9 @@ func (s *State) FindLostChanges(owners []api.Ownership, shard api.ShardID) (impo
 	for _, owner := range owners {
 		for id := range slot.NewRangeSet(owner.First, owner.Last).All() {
 			switch isOwned := s.owned.Contains(id); {
-			case owner.Epoch < s.highestEpochs[id]:
 			case owner.Shard == shard && !isOwned:
-				imported.Add(id)
+				imported.Add(id) // An export that failed for lack of the slot may have raised its epoch.
+			case owner.Epoch < s.highestEpochs[id]:
 			case owner.Shard != shard && (isOwned && owner.Epoch > api.InitialEpoch || importing.Contains(id) && owner.Epoch > s.highestEpochs[id]):
 				exported.Add(id)
 			}
@@ -47,7 +47,7 @@ func (s *State) repairOwnership(owners []api.Ownership, shard api.ShardID) {
 	}
 	for _, owner := range owners {
 		for id := range slot.NewRangeSet(owner.First, owner.Last).Intersect(changed).All() {
-			s.highestEpochs[id] = owner.Epoch
+			s.highestEpochs[id] = max(s.highestEpochs[id], owner.Epoch)
 		}
 	}
 	s.store.PutRecord(epochsKey, s.highestEpochs.encode())
