@@ -32,7 +32,9 @@ type Leader struct {
 	scripts          scriptCache
 	// heldSlotCount counts the slots whose gate holds writes.
 	heldSlotCount atomic.Int32
-	ending        sync.Once
+	// watchNotifications are those of lost slots that may still run. Only SetSlots uses them.
+	watchNotifications []watchNotification
+	ending             sync.Once
 	// isStopped is closed when no command of this or an earlier leader term uses the store any more.
 	isStopped chan struct{}
 }

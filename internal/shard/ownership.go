@@ -36,11 +36,15 @@ type slotRoles struct{ owned, importing slot.Set }
 // the new owner of a lost slot, because requests held for it are redirected at once. A lost slot's
 // hold and throttle end here.
 func (s *Shard) SetSlots(owned, importing slot.Set) {
-	previous := s.slots.Swap(&slotRoles{owned, importing})
 	if leader := s.leader.Load(); leader != nil {
-		for id := range previous.owned.Subtract(owned).All() {
+		leader.waitForWatchNotifications(owned)
+	}
+	previous := s.slots.Swap(&slotRoles{owned, importing})
+	if leader, lost := s.leader.Load(), previous.owned.Subtract(owned); leader != nil && !lost.IsEmpty() {
+		for id := range lost.All() {
 			leader.resetSlot(id)
 		}
+		leader.startWatchNotification(lost)
 	}
 	s.stateChanged.broadcast()
 }

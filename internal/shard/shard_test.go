@@ -172,6 +172,7 @@ func TestLostSlotRedirectsAndNotifiesWatchersOnce(t *testing.T) {
 	requireReply(t, s, "SET held 1", "+OK\r\n")
 	requireReply(t, s, "SET held 2", "+OK\r\n")
 	s.SetSlots(slot.NewFullSet().Subtract(heldSlots), slot.Set{})
+	s.GetLeader().waitForWatchNotifications(heldSlots)
 	require.Equal(t, []string{"held", "{held}2"}, watcher.keys)
 	requireRefused(t, s, "GET held", NotOwner)
 

@@ -50,14 +50,13 @@ func (state *slotState) load(c *command.Context) {
 	}
 }
 
-// resetSlot ends the transactions, hold, throttle and watches of a slot that the shard has lost.
+// resetSlot ends the transactions, hold and throttle of a slot that the shard has lost.
 func (l *Leader) resetSlot(id slot.ID) {
 	state := &l.slots[id]
 	l.overlay.Invalidate(id)
 	l.setGate(state, gateOpen)
 	state.throttle.Store(nil)
 	state.counters.RequestSweep(0)
-	state.watches.Load().notifyAll()
 }
 
 // waitForTransactions returns once no transaction of an ended leader term uses the slot.

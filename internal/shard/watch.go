@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 )
 
@@ -63,7 +65,7 @@ func (s *Shard) Watch(c *command.Context, key []byte, kind WatchKind, watcher Wa
 	registration := &Registration{table: table, key: watchKey{string(key), kind}, watcher: watcher}
 	table.add(registration)
 	if x.IsAborted() || x.leader.hasEnded() {
-		// The loss of the slot or of leadership has already notified the earlier watchers.
+		// The loss of the slot or of leadership may already have notified the earlier watchers.
 		table.mutex.Lock()
 		defer table.mutex.Unlock()
 		if registration.next != nil {
@@ -145,5 +147,42 @@ func (t *watchTable) notifyAll() {
 	defer t.mutex.Unlock()
 	for watched := range t.oldest {
 		t.notifyKey([]byte(watched.key), watched.kind)
+		// Cancel runs on the workers that serve all slots.
+		t.mutex.Unlock()
+		t.mutex.Lock()
 	}
+}
+
+// watchNotification notifies the watchers of lost slots, and then closes done.
+type watchNotification struct {
+	slots slot.Set
+	done  chan struct{}
+}
+
+// startWatchNotification uses another goroutine, because the work grows with the number of tracked keys,
+// and the cutover and all writes wait for apply.
+func (l *Leader) startWatchNotification(lost slot.Set) {
+	done := make(chan struct{})
+	l.watchNotifications = append(l.watchNotifications, watchNotification{lost, done})
+	go func() {
+		defer close(done)
+		for id := range lost.All() {
+			l.slots[id].watches.Load().notifyAll()
+		}
+	}()
+}
+
+// waitForWatchNotifications keeps a slot from returning while a watch from before its loss is still valid.
+func (l *Leader) waitForWatchNotifications(owned slot.Set) {
+	l.watchNotifications = slices.DeleteFunc(l.watchNotifications, func(notification watchNotification) bool {
+		if notification.slots.Overlaps(owned) {
+			<-notification.done
+		}
+		select {
+		case <-notification.done:
+			return true
+		default:
+			return false
+		}
+	})
 }

@@ -68,7 +68,7 @@ var mutants = []mutant{
 	{"a read barrier serves later input", "", wrongAnswer, []edit{{"server/connection.go", "c.client.followerReads.clearBarrier()", ""}}},
 	{"a pipeline continues after a redirect", "", reordering, []edit{{"server/execute.go", " || c.replies.isRedirected(op.route)", ""}}},
 	{"a transaction locks no watched key", "write skew", wrongAnswer, []edit{{"server/watch.go", "context.Expire([]byte(key))", "_ = key"}}},
-	{"watches outlive a handoff", "watched cutover", wrongAnswer, []edit{{"shard/slot_state.go", "state.watches.Load().notifyAll()", ""}}},
+	{"watches outlive a handoff", "watched cutover", wrongAnswer, []edit{{"shard/ownership.go", "leader.startWatchNotification(lost)", ""}}},
 	{"a read of a lost write is confirmed", "lost entries", wrongAnswer, []edit{{"shard/committer.go", "c.hasFailed && b.effectBytes == 0", "false"}}},
 	{"a running write passes a hold", "cutover", crash, []edit{{"shard/execution.go", "state.gate.Load() >= gateHoldWrites && x.multiEntryWrite == nil", "false"}}},
 	{"a handoff holds no read", "handoff", wrongAnswer, []edit{{"shard/execution.go", "gate == gateHoldAll, ", ""}}},
