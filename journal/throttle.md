@@ -1,5 +1,7 @@
 # A throttle that converges: charge after the write, wait before the read
 
+The waits described here were [replaced by refusals](bug-throttle-stalls-writes.md).
+
 ## Problem
 
 The throttle delayed each command, by at most 225 ms, because a request must not be held for more than 500 ms. So N

@@ -25,7 +25,7 @@ The exit code is non-zero unless all succeed. Interrupting this command leaves t
 	flags.Var((*slotSetValue)(&slots), "slots", "slots to move, for example 0-99,200")
 	destination := flags.Uint32("to", 0, "destination shard, as numbered by 'slotkv status'")
 	policy := flags.String("on-divergence", string(api.PolicyThrottle),
-		"if writes outpace the destination: throttle (slow the writers of these slots) or refuse (roll back)")
+		"if writes outpace the destination: throttle (answer the excess with UNAVAILABLE) or refuse (roll back)")
 	isDetached := flags.Bool("detach", false, "return once the migrations are admitted")
 	observeDuration := flags.Duration("observe", time.Second,
 		fmt.Sprintf("time to wait after the cutover for the slowest request; 'slotkv migrations' covers %v", api.SlowestRequestWindow))

@@ -22,8 +22,8 @@ type batchTiming struct {
 	dispatchTime time.Duration
 	// memoryWait is that of requests that were refused memory, within dispatchTime.
 	memoryWait time.Duration
-	// queueWait, in the scheduler, precedes the first command. throttleWait precedes the read of the input.
-	queueWait, throttleWait time.Duration
+	// queueWait, in the scheduler, precedes the first command.
+	queueWait time.Duration
 
 	hitCount, missCount int
 	// runs counts the consecutive calls of each command, so that a pipeline updates shared counters once.
@@ -69,8 +69,8 @@ func (w *replyWriter) observeReplies() {
 			w.server.getCommandCounters(run.command).observeCalls(run.callCount, latency)
 		}
 		w.profile.observeCommand(t.runs[len(t.runs)-1].command, b.firstArrival)
-		if total := latency + t.throttleWait; w.server.slowLog.isSlow(total) && w.isSampled(total) {
-			w.server.slowLog.record(w, total, b.describeWaits(latency))
+		if w.server.slowLog.isSlow(latency) && w.isSampled(latency) {
+			w.server.slowLog.record(w, latency, b.describeWaits(latency))
 		}
 	}
 	*t = batchTiming{runs: t.runs[:0], longest: t.longest}
@@ -88,7 +88,7 @@ func (w *replyWriter) isSampled(total time.Duration) bool {
 func (b *batch) describeWaits(latency time.Duration) string {
 	t, waits := &b.timing, &b.request.Waits
 	execution := t.dispatchTime - t.memoryWait - waits.GetTotal()
-	return fmt.Sprintf("(commands=%d queue=%d throttle=%d hold=%d lock=%d device=%d execution=%d quorum=%d)", b.commandCount,
-		(t.queueWait + t.memoryWait).Microseconds(), t.throttleWait.Microseconds(), waits.Hold.Microseconds(), waits.Lock.Microseconds(),
+	return fmt.Sprintf("(commands=%d queue=%d hold=%d lock=%d device=%d execution=%d quorum=%d)", b.commandCount,
+		(t.queueWait + t.memoryWait).Microseconds(), waits.Hold.Microseconds(), waits.Lock.Microseconds(),
 		waits.Disk.Microseconds(), max(execution, 0).Microseconds(), (latency - t.queueWait - t.dispatchTime + waits.Commit).Microseconds())
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/auth"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
-	"github.com/slotkv/slotkv/internal/shard"
 )
 
 // client is the state that commands read and change. It belongs to the owner of its socket.
@@ -36,9 +35,6 @@ type client struct {
 	subscriptions map[string]*subscription
 	// unsubscribeRepeatedAt is when the repetition of a sunsubscribe push was last scheduled.
 	unsubscribeRepeatedAt time.Time
-
-	// backpressure suspends the reading of input while it is set.
-	backpressure *shard.Backpressure
 
 	// claim is the memory of a large request. hasClaim is set from its request to its release.
 	claim    scheduler.Claim

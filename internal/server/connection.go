@@ -4,21 +4,18 @@ import (
 	"errors"
 	"math"
 	"net"
-	"time"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
-	"github.com/slotkv/slotkv/internal/shard"
 )
 
 // maxCommandBytes bounds one command, and all commands of one transaction.
 const maxCommandBytes = command.MaxEffectBytes + 16<<20
 
 const (
-	// maxSuspendedInputBytes bounds the input that a connection reads before it waits in a long queue, and
-	// keeps while it is throttled. A throttled one finishes a longer command first, in reads of this size.
+	// maxSuspendedInputBytes bounds the input that a connection reads before it waits in a long queue.
 	maxSuspendedInputBytes = 2 << 10
 	// maxBufferedQueueLength connections may wait with a whole input buffer, which saves them a copy.
 	maxBufferedQueueLength = 256
@@ -48,10 +45,6 @@ type connection struct {
 	tls *tlsStream
 	// isTurnOver leaves the rest of the input to a later turn.
 	isTurnOver bool
-	// awaitedBackpressure wakes the connection when it ends.
-	awaitedBackpressure *shard.Backpressure
-	// throttledSince is when backpressure first left input unread, or zero.
-	throttledSince time.Time
 }
 
 func newConnection(server *Server, conn *net.TCPConn) (*connection, error) {
@@ -61,6 +54,7 @@ func newConnection(server *Server, conn *net.TCPConn) (*connection, error) {
 	c.client.transaction.memory.Budget, c.client.claim.Wake = &server.bufferBudget, c.socket.wake
 	c.client.profile.initialize()
 	c.replies = replyWriter{server: server, socket: &c.socket, stream: &c.socket, profile: &c.client.profile, protocol: resp.Protocol2}
+	c.replies.measureArrivedInput = c.measureArrivedInput
 	c.ticket.Task, c.socket.onWake = c, func() { server.scheduler.Add(&c.ticket, scheduler.Wakeup) }
 	return c, c.socket.open(conn, &server.bufferBudget)
 }
@@ -97,6 +91,7 @@ func (c *connection) advance() {
 			return
 		}
 		c.expireRedirects()
+		c.expireThrottleRefusals()
 		c.socket.collectReadiness()
 		if c.client.blocked != nil && c.mayHaveInput() {
 			replies.closeOnError(replies.stream.checkDisconnect())
@@ -124,7 +119,7 @@ func (c *connection) prepareInput() (hasInput bool) {
 		maxBytes = maxSuspendedInputBytes
 	}
 	hasCommand := len(c.input.getUnparsed()) > 0 && !c.isInputIncomplete
-	hasInput = c.client.blocked == nil && (hasCommand || !c.isThrottled() && c.receiveInput(maxBytes))
+	hasInput = c.client.blocked == nil && (hasCommand || c.receiveInput(maxBytes))
 	if !hasInput || maxBytes < inputBufferBytes {
 		c.input.shrink()
 	}
@@ -134,28 +129,8 @@ func (c *connection) prepareInput() (hasInput bool) {
 	return hasInput
 }
 
-// isThrottled reports whether the connection must wait for a wakeup before it reads again.
-func (c *connection) isThrottled() bool {
-	backpressure := c.client.backpressure
-	if backpressure == nil || !backpressure.IsActive() {
-		c.client.backpressure, c.awaitedBackpressure = nil, nil
-		return false
-	}
-	if c.throttledSince.IsZero() && c.mayHaveInput() {
-		c.throttledSince = time.Now()
-	}
-	if c.awaitedBackpressure != backpressure {
-		c.awaitedBackpressure = backpressure
-		backpressure.NotifyEnd(c.socket.wake)
-	}
-	return len(c.input.getUnparsed()) <= maxSuspendedInputBytes
-}
-
 // receiveInput does not block.
 func (c *connection) receiveInput(maxBytes int) (hasReceived bool) {
-	if c.client.backpressure != nil {
-		maxBytes = maxSuspendedInputBytes
-	}
 	announcedBytes := c.parser.GetAnnouncedBytes()
 	if !c.mayHaveInput() || c.socket.readError == nil && !c.client.claimInput(c.client.transaction.memory.GetBytes()+max(announcedBytes, len(c.input.getUnparsed()))) {
 		return false
@@ -184,14 +159,11 @@ func (c *connection) RunTurn(turn *scheduler.Turn) {
 	b := c.replies.acquireBatch()
 	b.client, b.turn, c.client.batch, c.isTurnOver = &c.client, turn, b, false
 	b.markQueued(turn.GetWait())
-	if !c.throttledSince.IsZero() && c.client.backpressure == nil {
-		b.timing.throttleWait, c.throttledSince = b.firstArrival.Sub(c.throttledSince), time.Time{}
-	}
 	if c.handleWakeup(); turn.GetClass() != scheduler.Wakeup {
 		if hosted := c.server.config.Shard(); hosted != nil {
 			hosted.RecordQueueWait(turn.GetWait())
 		}
-		for c.executeInput(); c.isExecuting() && !c.isThrottled() && c.receiveInput(math.MaxInt); c.executeInput() {
+		for c.executeInput(); c.isExecuting() && c.receiveInput(math.MaxInt); c.executeInput() {
 			c.handleWakeup()
 			b.markArrival()
 			c.checkTurn()
@@ -205,14 +177,11 @@ func (c *connection) RunTurn(turn *scheduler.Turn) {
 	}
 	c.input.releaseIfEmpty()
 
-	isDelayed := c.client.backpressure != nil && b.commandCount > 0 && c.client.backpressure.ShouldDelayReply(b.firstArrival)
 	switch {
 	case c.client.getWaiter() != nil && b.commandCount == 0:
 		c.sendReadyReplies()
-	case isDelayed || b.output.HasStreams() || b.output.Len() >= maxBatchOutputBytes || c.client.hasClaim && b.commandCount > 0:
-		if turn.End(); isDelayed {
-			c.client.backpressure.Wait(shard.MaxHold)
-		}
+	case b.output.HasStreams() || b.output.Len() >= maxBatchOutputBytes || c.client.hasClaim && b.commandCount > 0:
+		turn.End()
 		c.sendRepliesAndWait()
 		c.advance()
 	case len(b.pending) > 0:

@@ -95,12 +95,20 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 	for {
 		op.route.watches = c.watches
 		reply := pendingReply{start: b.output.GetMark(), route: op.route}
+		if c.replies.followsThrottledCommand(op) {
+			return reply, shard.Result{Status: shard.Throttled}
+		}
 		if op.shard == nil || c.replies.isRedirected(op.route) {
 			return reply, shard.Result{Status: shard.NotOwner}
 		}
 		if op.route.hasSlot && b.turn.ShouldRefuse(op.route.slot) && (op.shard.IsOpen(op.route.slot) || c.mayRunOnFollower(op)) {
 			op.shard.RecordRefusal(op.route.slot)
 			return reply, shard.Result{Status: shard.Overloaded}
+		}
+		if op.route.hasSlot && op.flags&command.Write != 0 && op.shard.IsThrottled(op.route.slot) {
+			op.shard.RecordRefusal(op.route.slot)
+			c.replies.markThrottled(op.route.slot, time.Now().Add(throttleRefusalDuration))
+			return reply, shard.Result{Status: shard.Throttled}
 		}
 		c.yieldToWaiters(op)
 		b.operation = *op
@@ -117,9 +125,6 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 		}
 		if result.Status != shard.Executed || result.Err != nil {
 			b.cancelCallbacks()
-		}
-		if result.Backpressure != nil && result.Backpressure.Outlasts(c.backpressure) {
-			c.backpressure = result.Backpressure
 		}
 		switch {
 		case result.Err == nil:

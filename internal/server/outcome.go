@@ -17,6 +17,7 @@ const (
 	noQuorumText       = "UNAVAILABLE the shard has no quorum or cannot accept writes; the command was not executed"
 	noOwnerText        = "UNAVAILABLE no node is known to serve the request; the command was not executed"
 	overloadedText     = "UNAVAILABLE the shard is overloaded; the command was not executed"
+	throttledText      = "UNAVAILABLE the shard is overloaded by writes to a moving slot; the command was not executed"
 	watchingText       = "UNAVAILABLE the slot is not served here, and a redirect would drop the connection's WATCH; the command was not executed"
 	overtakenText      = "UNAVAILABLE the command was not executed, but a later one on its slot may have been"
 )
@@ -111,6 +112,9 @@ func (w *replyWriter) writeRefusal(output *resp.Writer, target route, status sha
 	case status == shard.Overloaded:
 		w.server.counters.overloadCount.Add(1)
 		w.writeUnavailable(output, target.formatRefusal(overloadedText))
+	// A watched EXEC gets null, because a client that repeats it after an error would run it unwatched.
+	case status == shard.Throttled && target.kind != routeWatchedExec:
+		w.writeUnavailable(output, target.formatRefusal(throttledText))
 	case target.kind == routeWatchedExec:
 		output.WriteNullArray()
 	case status == shard.NotLeader && !w.waitForLeader():

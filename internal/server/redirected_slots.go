@@ -41,11 +41,7 @@ func (c *connection) expireRedirects() {
 	if w.redirectedSlots == nil {
 		return
 	}
-	arrivedEnd := c.input.consumedBytes + int64(len(c.input.getUnparsed())+c.socket.countUnreadBytes())
-	if c.tls != nil {
-		// Encrypted input is longer than its text, so this is an upper bound.
-		arrivedEnd += int64(c.tls.estimateBufferedBytes())
-	}
+	arrivedEnd := c.measureArrivedInput()
 	for id, end := range w.redirectedSlots {
 		if end == unknownInputOffset || end > arrivedEnd {
 			end = arrivedEnd
@@ -57,4 +53,14 @@ func (c *connection) expireRedirects() {
 	if len(w.redirectedSlots) == 0 {
 		w.redirectedSlots = nil
 	}
+}
+
+// measureArrivedInput returns the offset in the connection's input up to which it has arrived.
+func (c *connection) measureArrivedInput() int64 {
+	arrivedEnd := c.input.consumedBytes + int64(len(c.input.getUnparsed())+c.socket.countUnreadBytes())
+	if c.tls != nil {
+		// Encrypted input is longer than its text, so this is an upper bound.
+		arrivedEnd += int64(c.tls.estimateBufferedBytes())
+	}
+	return arrivedEnd
 }

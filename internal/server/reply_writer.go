@@ -29,7 +29,9 @@ type replyWriter struct {
 	deferredReply *sharedReply
 	// redirectedSlots are each refused up to an offset in the connection's input, so
 	// that no command overtakes an earlier one that the client must resend.
-	redirectedSlots map[slot.ID]int64
+	redirectedSlots     map[slot.ID]int64
+	throttleRefusals    map[slot.ID]throttleRefusal
+	measureArrivedInput func() int64
 	// resentSlots have had a command redirected, and none executed since. The client may not have read
 	// the redirect, so their transactions are not forwarded. The list is sorted.
 	resentSlots []slot.ID
@@ -73,6 +75,7 @@ func (w *replyWriter) sendOutput() {
 		b.hasNewRedirect = false
 		w.stream.readAhead()
 	}
+	w.boundThrottleRefusals()
 	if keptBytes := b.output.Cap() + b.streamBytes; b.memory.GetBytes() > keptBytes {
 		b.memory.Grow(keptBytes - b.memory.GetBytes()) // The effects have committed.
 	}

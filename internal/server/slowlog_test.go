@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -73,13 +72,13 @@ func TestSlowLogSaysWhereTheTimeWent(t *testing.T) {
 	client.requireExchange("SET {b}plain 1", "+OK")
 	s.requireWait("{b}plain", "quorum")
 	_, waits := s.findWaits("{b}plain")
-	require.Zero(t, waits["hold"]+waits["throttle"])
+	require.Zero(t, waits["hold"])
 
 	s.holdWrites(slotOfC)
 	require.Contains(t, client.call("SET {c}held 1"), "-MOVED")
 	s.requireWait("{c}held", "hold")
 
-	// The request may not have arrived when the lock or the throttle ends, so these repeat until it has.
+	// The request may not have arrived when the lock ends, so this repeats until it has.
 	waitUntil(t, "a request waits for the lock", func() bool {
 		leader.Execute(&command.Context{Reply: &resp.Writer{}}, &shard.Request{Slot: slotOfB, Key: []byte("{b}"), IsWrite: true, Run: func(*command.Context) error {
 			client.send("GET {b}locked")
@@ -91,16 +90,4 @@ func TestSlowLogSaysWhereTheTimeWent(t *testing.T) {
 		return waits["lock"] > 0
 	})
 	s.requireWait("{b}locked", "lock")
-
-	waitUntil(t, "a request waits for the throttle", func() bool {
-		stopThrottle := leader.GetLeader().StartThrottle(slot.NewSet(slotOfB), &exhaustedThrottle{})
-		client.requireExchange("SET {b}first 1", "+OK")
-		client.send("SET {b}throttled 1")
-		time.Sleep(10 * time.Millisecond)
-		stopThrottle()
-		client.requireReplies("+OK")
-		_, waits := s.findWaits("{b}throttled")
-		return waits["throttle"] > 0
-	})
-	s.requireWait("{b}throttled", "throttle")
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,55 +9,65 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
-// exhaustedThrottle makes every writer wait for an hour.
-type exhaustedThrottle struct{ writeCount, byteCount atomic.Uint64 }
+// scriptedThrottle is exhausted for its next refusalCount checks.
+type scriptedThrottle struct{ refusalCount, writeCount atomic.Int64 }
 
-func (t *exhaustedThrottle) ChargeWrite(byteCount uint64) time.Time {
-	t.writeCount.Add(1)
-	t.byteCount.Add(byteCount)
-	return time.Now().Add(time.Hour)
+func (t *scriptedThrottle) ChargeWrite(uint64) { t.writeCount.Add(1) }
+
+func (t *scriptedThrottle) GetExhaustionEnd() time.Time {
+	if t.refusalCount.Add(-1) >= 0 {
+		return time.Now().Add(time.Hour)
+	}
+	return time.Time{}
 }
 
-func TestThrottledConnectionIsAnsweredAndThenNotRead(t *testing.T) {
-	s := startTestShard(t, Config{})
-	leader, throttle := s.findLeader(), &exhaustedThrottle{}
-	stopThrottle := leader.shard.GetLeader().StartThrottle(slot.NewSet(slotOfB), throttle)
-	writer, other := s.connect(), s.connect()
-	writer.requireExchange("SET {b} 1", "+OK")
-	writer.send("SET {b} 2")
-	// Reads, writes without effects and other slots are not charged.
+func startThrottledShard(t *testing.T, refusalCount int64) (*testShard, *scriptedThrottle) {
+	s, throttle := startTestShard(t, Config{}), &scriptedThrottle{}
+	throttle.refusalCount.Store(refusalCount)
+	t.Cleanup(s.findLeader().shard.GetLeader().StartThrottle(slot.NewSet(slotOfB), throttle))
+	return s, throttle
+}
+
+func TestThrottleRefusesOnlyWritesToItsSlots(t *testing.T) {
+	s, throttle := startThrottledShard(t, 1000)
+	client := s.connect()
 	for range 10 {
-		other.requireExchange("GET {b}", "$1 1", "SETNX {b} 3", ":0", "SET {c} 1", "+OK")
+		client.requireExchange("INCR {b}", "-"+throttledText)
+		client.requireExchange("EXISTS {b}", ":0", "SET {c} 1", "+OK")
 	}
+	throttle.refusalCount.Store(0)
+	waitUntil(t, "a retry executes", func() bool { return client.call("INCR {b}") == ":1" })
 	require.EqualValues(t, 1, throttle.writeCount.Load())
-	stopThrottle()
-	writer.requireReplies("+OK")
-	writer.requireExchange("GET {b}", "$1 2")
 }
 
-func TestThrottledConnectionKeepsLittleOfALongPipeline(t *testing.T) {
-	const commandCount = 20
-	for _, valueBytes := range []int{3000, 100_000} {
-		s := startTestShard(t, Config{})
-		leader, throttle := s.findLeader(), &exhaustedThrottle{}
-		stopThrottle := leader.shard.GetLeader().StartThrottle(slot.NewSet(slotOfB), throttle)
-		writer, value := s.connect(), strings.Repeat("v", valueBytes)
-		var output resp.Writer
-		for range commandCount {
-			output.WriteCommand("APPEND", "{b}", value)
-		}
-		go func() { _, _ = writer.conn.Write(output.Bytes()) }() // A failure leaves replies missing.
-		writer.requireReplies(fmt.Sprint(":", valueBytes))
-		waitUntil(t, "the connection has released its buffer", func() bool { return leader.server.bufferBudget.GetUsedBytes() <= maxSuspendedInputBytes })
-		require.Less(t, throttle.writeCount.Load(), uint64(commandCount/2))
-		require.Greater(t, throttle.byteCount.Load(), uint64(valueBytes))
-		stopThrottle()
-		for count := 2; count <= commandCount; count++ {
-			writer.requireReplies(fmt.Sprint(":", count*valueBytes))
-		}
-		waitUntil(t, "the budget is unused", func() bool { return leader.server.bufferBudget.GetUsedBytes() == 0 })
-	}
+func TestPipelineDoesNotOvertakeAThrottledWrite(t *testing.T) {
+	s, _ := startThrottledShard(t, 1)
+	client, refusal := s.connect(), "-"+throttledText
+	client.send("SET {b} 1", "GET {b}", "SET {c} 1", "SET {b} 2", "MULTI", "SET {b} 3", "EXEC")
+	client.requireReplies(refusal, refusal, "+OK", refusal, "+OK", "+QUEUED", refusal)
+	client.requireExchange("EXISTS {b}", ":0")
+}
+
+func TestLatePartOfAPipelineDoesNotOvertakeAThrottledWrite(t *testing.T) {
+	s, _ := startThrottledShard(t, 1)
+	client, start := s.connect(), time.Now()
+	waitUntil(t, "a retry executes", func() bool { return client.call("SET {b} 1") == "+OK" })
+	require.GreaterOrEqual(t, time.Since(start), throttleRefusalDuration)
+}
+
+func TestThrottledWatchedTransactionIsAborted(t *testing.T) {
+	s, _ := startThrottledShard(t, 1)
+	client := s.connect()
+	client.requireExchange("WATCH {b}", "+OK", "MULTI", "+OK", "SET {b} 1", "+QUEUED", "EXEC", "*-1")
+	client.requireExchange("EXISTS {b}", ":0")
+}
+
+func TestExpiryIsNotChargedToTheThrottle(t *testing.T) {
+	s, throttle := startThrottledShard(t, 0)
+	client := s.connect()
+	client.requireExchange("SET {b} 1 PX 50", "+OK")
+	waitUntil(t, "the sweeper deletes the key", func() bool { return strings.Contains(client.call("INFO stats"), "expired_keys:1") })
+	require.EqualValues(t, 1, throttle.writeCount.Load())
 }

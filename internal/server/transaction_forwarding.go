@@ -199,10 +199,6 @@ func (s *Server) serveForwardedTransaction(_ context.Context, request forwardedT
 		b.output.Reset()
 		b.output.WriteError(executed.Err.Error())
 	}
-	// A throttled client has no socket here to wait in.
-	if c.backpressure != nil {
-		c.backpressure.Wait(shard.MaxHold)
-	}
 	return forwardingResult{Reply: slices.Clone(b.output.Bytes())}, nil
 }
 

@@ -82,6 +82,8 @@ const (
 	Unavailable
 	// Overloaded means that the request has waited too long for its turn. Only the caller decides that.
 	Overloaded
+	// Throttled means that Shard.IsThrottled held for the request or a predecessor. Only the caller decides that.
+	Throttled
 
 	// The remaining values never leave the package.
 	statusHeld
@@ -95,8 +97,6 @@ type Result struct {
 	// Err is the error of Request.Run. Like any reply, it may be sent only after the commit future.
 	Err          error
 	CommitFuture CommitFuture
-	// Backpressure is set for a write to a throttled slot.
-	Backpressure *Backpressure
 }
 
 // Execute runs r under the locks of its tags and adds its effects to the open batch. It does not wait for
@@ -106,11 +106,7 @@ func (s *Shard) Execute(c *command.Context, r *Request) Result {
 	if leader != nil {
 		leader.prefetchSlot(r.Slot)
 	}
-	result := s.executeOrHold(c, r, (*Shard).tryExecute)
-	if leader != nil && r.IsWrite && result.CommitFuture.hasEffects {
-		result.Backpressure = leader.throttleWrite(r)
-	}
-	return result
+	return s.executeOrHold(c, r, (*Shard).tryExecute)
 }
 
 // ExecuteOnShard runs a request that has no slot. It reaches data only through command.Host.

@@ -266,10 +266,9 @@ func (x *execution) submitEffects(c *command.Context) (future CommitFuture, stat
 	if c.IsSlotFlushed || x.request.AccessesWholeSlot {
 		state.loadedValidityID.Store(0)
 	}
-	load := &x.leader.shard.load
-	load.slots[x.request.Slot].writeBytes.Add(uint64(len(x.txn.GetEffects())))
+	x.chargeEffects(len(x.txn.GetEffects()))
 	if c.Lookups.Expired > 0 {
-		load.expiredKeyCount.Add(int64(c.Lookups.Expired))
+		x.leader.shard.load.expiredKeyCount.Add(int64(c.Lookups.Expired))
 		c.Lookups.Expired = 0
 	}
 	return future, Executed

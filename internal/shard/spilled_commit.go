@@ -137,7 +137,7 @@ func (s *spilledCommit) commitPart() error {
 	s.Commit(func() { s.lastPart = x.leader.submitTransaction(state, &s.txn) })
 	state.mutex.Unlock()
 	x.leader.largeEntries.releaseAfter(s.lastPart, share)
-	x.leader.shard.load.slots[x.request.Slot].writeBytes.Add(uint64(len(s.txn.GetEffects())))
+	x.chargeEffects(len(s.txn.GetEffects()))
 	s.lastPart.Submit()
 	x.waitForPart(previousPart)
 	// Any later part may hold the index entry, which a concurrent Sweep would otherwise pass.

@@ -2,91 +2,53 @@ package shard
 
 import (
 	"context"
-	"sync"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
-// maxThrottleDelay leaves half of MaxHold for a cutover that the rest of a pipeline may meet.
-const maxThrottleDelay = MaxHold / 2
-
 // Throttle accounts for the writes to a set of slots.
 type Throttle interface {
-	// ChargeWrite records an executed transaction, and returns when its client may continue.
-	ChargeWrite(byteCount uint64) (resumeAt time.Time)
+	// ChargeWrite records executed effects.
+	ChargeWrite(byteCount uint64)
+	// GetExhaustionEnd returns the time until which new writes must be refused.
+	GetExhaustionEnd() time.Time
 }
 
 // slotThrottle attaches a Throttle to one slot.
 type slotThrottle struct {
 	Throttle
 	lifetime context.Context
-
-	mutex sync.Mutex
-	// chargedBytes follows the slot's count of written bytes, which includes the parts of multi-entry
-	// writes and the sweeper's effects.
-	chargedBytes uint64
 }
 
-// Backpressure tells the caller of Execute to send its replies, and to read no further request of the
-// client while it is active. The excess load then waits in the sockets; see journal/throttle.md.
-type Backpressure struct {
-	throttleLifetime context.Context
-	until            time.Time
-}
-
-// IsActive reports whether the client must still wait.
-func (b *Backpressure) IsActive() bool {
-	return b.throttleLifetime.Err() == nil && time.Now().Before(b.until)
-}
-
-// ShouldDelayReply reports whether the wait is short enough to fall on the writer whose request came at
-// arrival, and not on the next user of a pooled connection.
-func (b *Backpressure) ShouldDelayReply(arrival time.Time) bool {
-	return b.until.Sub(arrival) <= maxThrottleDelay && b.IsActive()
-}
-
-// Wait returns once b is no longer active, or after timeout.
-func (b *Backpressure) Wait(timeout time.Duration) {
-	_ = clock.Sleep(b.throttleLifetime, min(time.Until(b.until), timeout)) // The end of the throttle is no failure.
-}
-
-// Outlasts reports whether b ends after other, which may be nil.
-func (b *Backpressure) Outlasts(other *Backpressure) bool {
-	return other == nil || !other.IsActive() || b.until.After(other.until)
-}
-
-// NotifyEnd calls notify on another goroutine once b is no longer active.
-func (b *Backpressure) NotifyEnd(notify func()) {
-	active, cancel := context.WithDeadline(b.throttleLifetime, b.until)
-	context.AfterFunc(active, func() {
-		cancel()
-		notify()
-	})
-}
-
-// StartThrottle paces client writes to slots with throttle until stop is called or the leader term ends.
+// StartThrottle charges client writes to slots to throttle until stop is called or the leader term ends.
 func (l *Leader) StartThrottle(slots slot.Set, throttle Throttle) (stop func()) {
 	lifetime, stop := context.WithCancel(l.Context())
+	attached := &slotThrottle{throttle, lifetime}
 	for id := range slots.All() {
-		l.slots[id].throttle.Store(&slotThrottle{Throttle: throttle, lifetime: lifetime, chargedBytes: l.shard.load.slots[id].writeBytes.Load()})
+		l.slots[id].throttle.Store(attached)
 	}
 	return stop
 }
 
-// throttleWrite charges r, which has executed.
-func (l *Leader) throttleWrite(r *Request) *Backpressure {
-	t := l.slots[r.Slot].throttle.Load()
-	if t == nil || t.lifetime.Err() != nil {
-		return nil
+// IsThrottled reports whether the caller must refuse a client's write to slot id.
+func (s *Shard) IsThrottled(id slot.ID) bool {
+	leader := s.leader.Load()
+	if leader == nil {
+		return false
 	}
-	t.mutex.Lock()
-	byteCount := l.shard.load.slots[r.Slot].writeBytes.Load() - t.chargedBytes
-	t.chargedBytes += byteCount
-	t.mutex.Unlock()
-	if resumeAt := t.ChargeWrite(byteCount); time.Now().Before(resumeAt) {
-		return &Backpressure{t.lifetime, resumeAt}
+	t := leader.slots[id].throttle.Load()
+	return t.isActive() && time.Now().Before(t.GetExhaustionEnd())
+}
+
+// isActive accepts a nil throttle.
+func (t *slotThrottle) isActive() bool { return t != nil && t.lifetime.Err() == nil }
+
+// chargeEffects accounts for submitted effects. Maintenance is exempt from the throttle, because it cannot be
+// refused and would exhaust the budget of the clients.
+func (x *execution) chargeEffects(byteCount int) {
+	x.leader.shard.load.slots[x.request.Slot].writeBytes.Add(uint64(byteCount))
+	if t := x.locks.state.throttle.Load(); t.isActive() && !x.request.isMaintenance() {
+		t.ChargeWrite(uint64(byteCount))
 	}
-	return nil
 }

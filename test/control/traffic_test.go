@@ -45,7 +45,13 @@ func startTraffic(t *testing.T, cluster *clustertest.Cluster, slots []slot.ID) *
 			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
 				key := slot.MakeKey(slots[rand.N(len(slots))], fmt.Sprint("counter-", writer))
 				counters[key]++
-				if value, err := tr.client.Incr(context.Background(), key).Result(); err != nil || value != counters[key] {
+				value, err := tr.client.Incr(context.Background(), key).Result()
+				// Under a low import limit, a migration may throttle the slot.
+				for redis.HasErrorPrefix(err, "UNAVAILABLE the shard is overloaded by writes to a moving slot") {
+					time.Sleep(100 * time.Millisecond)
+					value, err = tr.client.Incr(context.Background(), key).Result()
+				}
+				if err != nil || value != counters[key] {
 					t.Errorf("INCR %s returned %d and error %v, expected %d", key, value, err, counters[key])
 					return
 				}

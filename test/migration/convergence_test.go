@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
@@ -56,13 +55,7 @@ func TestDivergence(t *testing.T) {
 				// Longer pipelines hold the rate while commits are slow. Below the limit, nothing diverges.
 				dueCount := min(max(int(limiter.Tokens()), batchLength), 4*batchLength)
 				require.NoError(t, limiter.WaitN(t.Context(), dueCount))
-				_, err := client.Pipelined(t.Context(), func(pipeline redis.Pipeliner) error {
-					for index := keyCount; index < keyCount+dueCount; index++ {
-						pipeline.Set(t.Context(), slot.MakeKey(id, fmt.Sprint("key", index)), formatValue(index, 8), 0)
-					}
-					return nil
-				})
-				require.NoError(t, err)
+				require.NoError(t, writeKeysWithRetries(t.Context(), client, id, keyCount, keyCount+dueCount, 8))
 				keyCount += dueCount
 			}
 			final := (<-ended)[0]

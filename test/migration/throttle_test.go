@@ -13,9 +13,35 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/respclient"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
+
+// writeKeysWithRetries creates the keys from first up to end in one pipeline, and repeats the writes that a
+// throttle refuses. It fails if a refused write has taken effect.
+func writeKeysWithRetries(ctx context.Context, client *redis.ClusterClient, id slot.ID, first, end, valueBytes int) error {
+	results := map[int]*redis.BoolCmd{}
+	for {
+		pipeline := client.Pipeline()
+		for index := first; index < end; index++ {
+			switch result := results[index]; {
+			case result == nil, result.Err() != nil && respclient.IsOverloadRefusal(result.Err().Error()):
+				results[index] = pipeline.SetNX(ctx, slot.MakeKey(id, fmt.Sprint("key", index)), formatValue(index, valueBytes), 0)
+			case result.Err() != nil:
+				return result.Err()
+			case !result.Val():
+				return fmt.Errorf("key %d existed before its write was acknowledged", index)
+			}
+		}
+		if pipeline.Len() == 0 {
+			return nil
+		}
+		if _, err := pipeline.Exec(ctx); err != nil {
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+}
 
 // TestThrottleConvergesThroughBackpressure offers twice the import limit. Each connection sends a
 // pipeline only every 800 ms, so no delay that fits into a hold would slow it down.
@@ -55,11 +81,7 @@ func TestThrottleConvergesThroughBackpressure(t *testing.T) {
 				writers.Go(func() (err error) {
 					for err == nil && limiter.Wait(migrating) == nil {
 						end := int(keyCount.Add(int64(load.pipelineDepth)))
-						pipeline := client.Pipeline()
-						for index := end - load.pipelineDepth; index < end; index++ {
-							pipeline.Set(t.Context(), slot.MakeKey(id, fmt.Sprint("key", index)), formatValue(index, load.valueBytes), 0)
-						}
-						_, err = pipeline.Exec(t.Context())
+						err = writeKeysWithRetries(t.Context(), client, id, end-load.pipelineDepth, end, load.valueBytes)
 					}
 					return err
 				})

@@ -15,17 +15,25 @@ type writeThrottle struct {
 	budget protocol.WriteBudget
 }
 
-func (t *writeThrottle) ChargeWrite(byteCount uint64) (resumeAt time.Time) {
+func (t *writeThrottle) ChargeWrite(byteCount uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.budget.ChargeWrite(time.Now(), byteCount)
+	t.budget.ChargeWrite(time.Now(), byteCount)
+}
+
+func (t *writeThrottle) GetExhaustionEnd() time.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.budget.GetExhaustionEnd()
 }
 
 func (t *writeThrottle) setRate(rate protocol.WriteRate) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.budget.Rate = rate
+	t.budget.SetRate(time.Now(), rate)
 }
+
+func (x *export) GetThrottleExhaustionEnd() time.Time { return x.throttle.GetExhaustionEnd() }
 
 func (x *export) Throttle(rate protocol.WriteRate) {
 	switch {
@@ -36,7 +44,8 @@ func (x *export) Throttle(rate protocol.WriteRate) {
 		x.throttle.setRate(rate)
 	default:
 		x.logger.Warn("throttling writes to the moving slots", "writes_per_second", int64(rate.WritesPerSecond), "bytes_per_second", int64(rate.BytesPerSecond))
-		x.throttle = &writeThrottle{budget: protocol.WriteBudget{Rate: rate}}
+		x.throttle = &writeThrottle{}
+		x.throttle.setRate(rate)
 		x.throttle.stop = x.leader.StartThrottle(x.spec.Slots, x.throttle)
 	}
 }

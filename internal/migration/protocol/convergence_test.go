@@ -54,9 +54,9 @@ func TestThrottlePolicyCompletesAboveItsFloor(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w, migration := startHotMigration(t, api.PolicyThrottle, initialKeyCount, 1<<20)
 			source := w.shards[0].leader
-			require.True(t, w.runUntil(3*time.Second, func() bool { return source.throttle.Rate.WritesPerSecond > 0 }))
+			require.True(t, w.runUntil(3*time.Second, func() bool { return source.throttle.rate.WritesPerSecond > 0 }))
 			require.True(t, w.runUntil(time.Minute, func() bool {
-				throttle := source.throttle.Rate.WritesPerSecond
+				throttle := source.throttle.rate.WritesPerSecond
 				require.False(t, throttle > 0 && throttle < 0.9*minThrottleRatio*importKeysLimit, "throttle %v", throttle)
 				return migration.State.IsTerminal()
 			}))
@@ -68,7 +68,7 @@ func TestThrottlePolicyCompletesAboveItsFloor(t *testing.T) {
 
 func TestIneffectiveThrottleRollsBack(t *testing.T) {
 	w, migration := startHotMigration(t, api.PolicyThrottle, 100, 1<<20)
-	// These writers ignore the throttle, as clients with a new connection for each request do.
+	// These writers ignore the throttle, as the expiry of keys does.
 	source := w.shards[0].leader
 	w.repeatUntil(time.Second/hotWritesPerSecond, func() bool {
 		w.lastValue++

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -48,6 +50,8 @@ type ExportHost interface {
 	ReleaseHold()
 	// Throttle limits the transactions on the moving slots with a WriteBudget. The zero rate ends that.
 	Throttle(rate WriteRate)
+	// GetThrottleExhaustionEnd returns WriteBudget.GetExhaustionEnd of the current throttle.
+	GetThrottleExhaustionEnd() time.Time
 
 	// Report sends status to the controller. A terminal status is repeated until the controller has
 	// committed it, and HandleReported follows.

@@ -45,6 +45,8 @@ type request struct {
 	// digest is what the destination must have computed after an ImportChanges.
 	digest      Digest
 	isTruncated bool
+	// importDelay is how long the import limit delays the acknowledgement.
+	importDelay time.Duration
 }
 
 // Exporter drives one export on the source's leader, for one leader term. Its methods must not be called
@@ -115,6 +117,7 @@ func (e *Exporter) HandleDeadline(now time.Time) {
 	if !now.Before(e.tickAt) {
 		e.tickAt = now.Add(tickInterval)
 		e.checkAckTimeout()
+		e.checkMultiEntryWriteDelay()
 		if e.phase < phaseDeciding {
 			e.superviseExport()
 		}
@@ -293,7 +296,7 @@ func (e *Exporter) recordProgress(ack Ack) {
 }
 
 func (e *Exporter) checkAckTimeout() {
-	if len(e.inFlight) > 0 && min(e.now.Sub(e.inFlight[0].sentAt), e.now.Sub(e.lastAckAt)) >= e.ackTimeout {
+	if len(e.inFlight) > 0 && min(e.now.Sub(e.inFlight[0].sentAt), e.now.Sub(e.lastAckAt)) >= e.ackTimeout+e.inFlight[0].importDelay {
 		cause := fmt.Sprintf("no acknowledgement within %v", e.ackTimeout)
 		e.ackTimeout = min(2*e.ackTimeout, e.limits.StallTimeout/4)
 		e.resetConnection(cause)

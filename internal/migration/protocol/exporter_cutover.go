@@ -11,12 +11,18 @@ const (
 	// Client writes at the destination queue behind a batch, so batches start at initialBatchBytes
 	// and double with each tick in which the stream has not caught up.
 	initialBatchBytes = 32 << 10
+	// A hold that meets a multi-entry write delays new ones for about maxMultiEntryWriteDelay, which leaves room for
+	// the cutover within a request's limit of 450 ms. They may then start for multiEntryWriteInterval.
+	maxMultiEntryWriteDelay = 200 * time.Millisecond
+	multiEntryWriteInterval = 400 * time.Millisecond
 )
 
 // cutover is the state of the attempts to hold writes and hand off.
 type cutover struct {
-	// caughtUpAt is the end of the first round since the last attempt.
+	// caughtUpAt is when the round limit began to grow.
 	caughtUpAt time.Time
+	// holdRound is the duration of the round before the last hold.
+	holdRound time.Duration
 	// attemptCount counts the abandoned holds.
 	attemptCount int
 	// heldAt is zero unless writes are held.
@@ -24,6 +30,10 @@ type cutover struct {
 	deadline time.Time
 	// multiEntryWritesDelayedAt is zero unless the last hold met a multi-entry write and left new ones delayed.
 	multiEntryWritesDelayedAt time.Time
+	// blockedAt is when a hold first met a multi-entry write, or zero.
+	blockedAt time.Time
+	// nextHoldAt is the earliest start of the next hold.
+	nextHoldAt time.Time
 }
 
 // streamChanges pipelines batches while the stream lags, and sends one round at a time otherwise.
@@ -53,6 +63,7 @@ func (e *Exporter) sendChanges(changes Changes) {
 	entry := e.sent.addChanges(changes)
 	entry.IsLast = e.phase == phaseDraining
 	e.sendEntry(entry, changes.IsTruncated)
+	e.inFlight[len(e.inFlight)-1].importDelay = time.Duration(computeImportSeconds(e.importLimit, changes.Payload) * float64(time.Second))
 }
 
 func (e *Exporter) handleChangesAck(answered request, ack Ack) {
@@ -72,7 +83,8 @@ func (e *Exporter) handleChangesAck(answered request, ack Ack) {
 	if e.cutover.caughtUpAt.IsZero() {
 		e.cutover.caughtUpAt = e.now
 	}
-	if e.now.Sub(answered.sentAt) <= initialRoundLimit+e.now.Sub(e.cutover.caughtUpAt)/roundLimitDivisor {
+	if !e.now.Before(e.cutover.nextHoldAt) && e.now.Sub(answered.sentAt) <= initialRoundLimit+e.now.Sub(e.cutover.caughtUpAt)/roundLimitDivisor {
+		e.cutover.holdRound = e.now.Sub(answered.sentAt)
 		e.beginHold()
 	}
 }
@@ -80,7 +92,7 @@ func (e *Exporter) handleChangesAck(answered request, ack Ack) {
 func (e *Exporter) beginHold() {
 	timeout := e.limits.HoldTimeout + e.limits.HoldTimeout*time.Duration(e.cutover.attemptCount)/4
 	e.phase = phaseHolding
-	e.cutover.caughtUpAt, e.cutover.heldAt, e.cutover.deadline = time.Time{}, e.now, e.now.Add(timeout)
+	e.cutover.heldAt, e.cutover.deadline = e.now, e.now.Add(timeout)
 	e.host.HoldWrites()
 }
 
@@ -100,12 +112,23 @@ func (e *Exporter) HandleMultiEntryWriteInProgress(now time.Time) {
 	if e.phase != phaseHolding {
 		return
 	}
-	e.phase, e.sendAt, e.cutover.heldAt = phaseStreaming, now.Add(tickInterval), time.Time{}
+	e.phase, e.sendAt, e.cutover.heldAt = phaseStreaming, now.Add(maxMultiEntryWriteDelay/4), time.Time{}
 	if e.cutover.multiEntryWritesDelayedAt.IsZero() {
 		e.cutover.multiEntryWritesDelayedAt = now
 	}
-	if now.Sub(e.cutover.multiEntryWritesDelayedAt) >= e.limits.MultiEntryWriteTimeout {
+	if e.cutover.blockedAt.IsZero() {
+		e.cutover.blockedAt = now
+	}
+	if now.Sub(e.cutover.blockedAt) >= e.limits.MultiEntryWriteTimeout {
 		e.abortExport("a command has been building a large key in the moving slots for %v", e.limits.MultiEntryWriteTimeout)
+	}
+}
+
+// checkMultiEntryWriteDelay lets the delayed multi-entry writes start if the running ones outlast the delay.
+func (e *Exporter) checkMultiEntryWriteDelay() {
+	if delayedAt := e.cutover.multiEntryWritesDelayedAt; e.phase <= phaseStreaming && !delayedAt.IsZero() && e.now.Sub(delayedAt) >= maxMultiEntryWriteDelay {
+		e.releaseHold()
+		e.cutover.caughtUpAt, e.cutover.nextHoldAt = time.Time{}, e.now.Add(multiEntryWriteInterval)
 	}
 }
 
@@ -155,6 +178,8 @@ func (e *Exporter) abandonHold(cause string) {
 	e.releaseHold()
 	// The released requests run before the next attempt, so that no request meets two holds.
 	e.phase, e.sendAt = phaseStreaming, e.now.Add(tickInterval)
+	// A full restart of the round limit would cost a distant destination roundLimitDivisor rounds for each attempt.
+	e.cutover.caughtUpAt, e.cutover.blockedAt = e.now.Add(-e.cutover.holdRound*roundLimitDivisor*3/4).Add(tickInterval), time.Time{}
 	e.cutover.attemptCount++
 	if e.cutover.attemptCount >= e.limits.MaxHoldAttempts {
 		e.abortExport("%d cutover attempts failed; in the last, %s", e.cutover.attemptCount, cause)

@@ -7,13 +7,16 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
+// maxSampledBatchCount bounds the log that one tick reads to predict the cost of its writes.
+const maxSampledBatchCount = 4
+
 // convergenceControl is the state of divergence detection and throttling.
 type convergenceControl struct {
 	meter rateMeter
 	// hasCaughtUp records a complete round since the last sample.
 	hasCaughtUp bool
-	// sampledUpTo is where the next sample of the log starts during the snapshot.
-	sampledUpTo Position
+	// latest is the last sample, which outlives a reset of meter.
+	latest sample
 	// peakSnapshotRate is the most bytes per second that the snapshot has moved since limitedAt, when it last had an import limit.
 	peakSnapshotRate uint64
 	limitedAt        time.Time
@@ -21,16 +24,20 @@ type convergenceControl struct {
 	// divergence describes the measurement that started the throttle.
 	divergence  string
 	throttledAt time.Time
-	// checkedLagBytes is the highest lag in the first half of the interval from checkedAt, in which it must shrink.
+	// throttledDuration sums all throttles of the export.
+	throttledDuration time.Duration
+	// checkedLagBytes is the highest lag in the first half of the interval from checkStart, in which it must shrink.
 	checkedLagBytes int64
-	checkedAt       time.Time
+	checkStart      sample
 }
 
 // superviseExport measures a live export once a tick, and ends or throttles one that is not
 // converging.
 func (e *Exporter) superviseExport() {
 	export := e.host.GetExport()
-	isBacklogged := e.phase == phaseStreaming && !e.isSnapshotRunning && !e.control.hasCaughtUp
+	// A destination that answers no probe has an outage, which says nothing about its capacity.
+	isReachable := e.phase == phaseStreaming || e.phase == phaseSynchronizing && e.now.Sub(e.lastAckAt) < e.limits.StallTimeout/3
+	isBacklogged := isReachable && e.acknowledged.IsSnapshotComplete && !e.control.hasCaughtUp
 	measured := e.measureRates(export)
 	if logBytes := e.host.GetLogBytes(); logBytes > e.limits.MaxLogBytes {
 		e.abortExport("the retained log has %d bytes, above the limit of %d; %s", logBytes, e.limits.MaxLogBytes, e.describeRates())
@@ -38,14 +45,14 @@ func (e *Exporter) superviseExport() {
 	if e.now.Sub(e.progressAt) >= e.limits.StallTimeout {
 		e.abortExport("the destination made no progress for %v; last failure: %s", e.limits.StallTimeout, e.lastFailure)
 	}
-	if e.status.ThrottlePerSecond > 0 && e.now.Sub(e.control.throttledAt) >= e.limits.MaxThrottleDuration {
+	if e.isThrottled() && e.control.throttledDuration >= e.limits.MaxThrottleDuration {
 		e.abortExport("the lag remains after a throttle of %v; %s", e.limits.MaxThrottleDuration, e.describeRates())
 	}
-	e.requireShrinkingLag(isBacklogged && e.status.ThrottlePerSecond > 0)
+	e.requireShrinkingLag(isBacklogged)
 	if e.phase > phaseStreaming {
 		return
 	}
-	e.controlConvergence(export, measured)
+	e.controlConvergence(measured)
 	if !e.now.Before(e.advanceLogAt) && e.acknowledged.IsSnapshotComplete && e.acknowledged.Stream.Index > export.RetainedIndex {
 		e.advanceLogAt = e.now.Add(advanceLogInterval)
 		e.host.Propose(&Entry{Kind: KindAdvanceLog, Epoch: e.spec.ID, Index: e.acknowledged.Stream.Index})
@@ -57,19 +64,30 @@ func (e *Exporter) superviseExport() {
 	}
 }
 
-// requireShrinkingLag ends an export whose throttle has no effect. The lag first grows by one read
-// of each connection, and clients that open a new connection for each request escape the throttle.
+// requireShrinkingLag catches a divergence that the measurement window is too short for, and ends an export
+// whose throttle has no effect.
 func (e *Exporter) requireShrinkingLag(isExpectedToShrink bool) {
-	if elapsed := e.now.Sub(e.control.checkedAt); isExpectedToShrink && elapsed < e.limits.StallTimeout {
+	c := &e.control
+	elapsed := e.now.Sub(c.checkStart.time)
+	if isExpectedToShrink && elapsed < e.limits.StallTimeout {
 		if elapsed < e.limits.StallTimeout/2 {
-			e.control.checkedLagBytes = max(e.control.checkedLagBytes, e.status.LagBytes)
+			c.checkedLagBytes = max(c.checkedLagBytes, e.status.LagBytes)
 		}
 		return
 	}
-	if isExpectedToShrink && !e.control.checkedAt.IsZero() && e.status.LagBytes >= e.control.checkedLagBytes {
+	switch capacity := computeWriteRate(c.checkStart.streamed, c.latest.streamed, elapsed.Seconds()); {
+	case !isExpectedToShrink || c.checkStart.time.IsZero() || e.status.LagBytes < max(1, c.checkedLagBytes):
+	case e.isThrottled():
 		e.abortExport("the throttle did not reduce the lag in %v; %s", e.limits.StallTimeout, e.describeRates())
+	case capacity.BytesPerSecond > 0:
+		e.status.WritesPerSecond = computeWriteRate(c.checkStart.written, c.latest.written, elapsed.Seconds()).WritesPerSecond
+		e.handleDivergence(capacity)
 	}
-	e.control.checkedLagBytes, e.control.checkedAt = e.status.LagBytes, e.now
+	e.restartLagCheck()
+}
+
+func (e *Exporter) restartLagCheck() {
+	e.control.checkedLagBytes, e.control.checkStart = e.status.LagBytes, e.control.latest
 }
 
 func (e *Exporter) measureRates(export Export) rates {
@@ -77,13 +95,20 @@ func (e *Exporter) measureRates(export Export) rates {
 	if isStreamLagging {
 		e.batchBytes = min(2*e.batchBytes, e.limits.MaxBatchBytes)
 	}
-	measured := e.control.meter.addSample(sample{
-		time:            e.now,
-		written:         export.Changes,
-		streamed:        e.acknowledged.Stream,
-		importedBytes:   e.acknowledged.Digest.ByteCount,
-		isStreamLagging: isStreamLagging,
-	})
+	latest := &e.control.latest
+	if latest.time.IsZero() {
+		latest.written = export.Changes
+	}
+	if e.isThrottled() {
+		e.control.throttledDuration += e.now.Sub(latest.time)
+	}
+	if e.importLimit != (api.ImportLimit{}) && (e.isSnapshotRunning || isStreamLagging) ||
+		e.isSnapshotRunning && e.status.LagBytes > e.limits.MaxSnapshotLagBytes/2 {
+		e.sampleImportCost(latest.written, export.Changes)
+	}
+	latest.time, latest.written, latest.streamed = e.now, export.Changes, e.acknowledged.Stream
+	latest.importedBytes, latest.isStreamLagging = e.acknowledged.Digest.ByteCount, isStreamLagging
+	measured := e.control.meter.addSample(*latest)
 	e.control.hasCaughtUp = false
 	e.status.WritesPerSecond, e.status.AppliesPerSecond = measured.written.WritesPerSecond, measured.streamed.WritesPerSecond
 	e.status.LagBytes = int64(export.Changes.ByteCount - min(export.Changes.ByteCount, e.acknowledged.Stream.ByteCount))
@@ -91,34 +116,44 @@ func (e *Exporter) measureRates(export Export) rates {
 	return measured
 }
 
-func (e *Exporter) controlConvergence(export Export, measured rates) {
-	capacity, lagWrites := measured.streamed, export.Changes.WriteCount-e.acknowledged.Stream.WriteCount
-	sampleStart, isThrottled := e.control.sampledUpTo, e.status.ThrottlePerSecond > 0
-	e.control.sampledUpTo = export.Changes
+func (e *Exporter) controlConvergence(measured rates) {
+	c := &e.control
+	limit := e.estimateStreamLimit(measured)
+	var capacity WriteRate
+	var hasDiverged bool
 	switch {
-	case e.isSnapshotRunning && measured.isWindowFull:
-		// No lag can drain yet, so the throttle only keeps it from growing faster than it will drain.
-		limit := e.estimateStreamLimit(measured)
-		if limit == (api.ImportLimit{}) {
-			e.setThrottle(WriteRate{})
-			return
-		}
-		capacity, lagWrites = e.predictStreamCapacity(limit, sampleStart, export.Changes), 0
-	case !measured.isSaturated:
-		return
+	case e.isSnapshotRunning && limit == (api.ImportLimit{}), e.phase == phaseStreaming && measured.isCaughtUp:
+		e.setThrottle(WriteRate{})
+	case measured.isSaturated:
+		capacity, hasDiverged = measured.streamed, measured.isStreamDiverging()
+	case e.isSnapshotRunning && measured.isWindowFull, measured.isLagging:
+		capacity, hasDiverged = measured.predictCapacity(limit)
 	}
-	if capacity.WritesPerSecond == 0 || !isThrottled && !isDiverging(measured.written.WritesPerSecond, capacity.WritesPerSecond) {
-		return
+	if e.isThrottled() && !hasDiverged && e.now.Sub(chooseLaterTime(c.throttledAt, e.host.GetThrottleExhaustionEnd())) >= measurementWindow {
+		e.setThrottle(WriteRate{})
 	}
+	if capacity.BytesPerSecond > 0 && (hasDiverged || e.isThrottled()) {
+		e.handleDivergence(capacity)
+	}
+}
+
+// handleDivergence applies the migration's policy. capacity must be positive.
+func (e *Exporter) handleDivergence(capacity WriteRate) {
 	e.status.AppliesPerSecond = capacity.WritesPerSecond
 	if e.spec.OnDivergence == api.PolicyRefuse {
 		e.abortExport("the migration does not converge: %s", e.describeRates())
 		return
 	}
-	if !isThrottled {
+	if !e.isThrottled() {
 		e.control.divergence, e.control.throttledAt = e.describeRates(), e.now
+		e.restartLagCheck()
 	}
-	e.setThrottle(chooseThrottle(capacity, lagWrites))
+	lagBytes := e.status.LagBytes
+	if e.isSnapshotRunning {
+		// No lag can drain yet, so the throttle only keeps it from growing faster than it will drain.
+		lagBytes = 0
+	}
+	e.setThrottle(chooseThrottle(capacity, lagBytes))
 }
 
 // estimateStreamLimit returns what will bound the change stream, or zero if no bound is in sight. Without
@@ -130,29 +165,43 @@ func (e *Exporter) estimateStreamLimit(measured rates) api.ImportLimit {
 		c.limitedAt, c.peakSnapshotRate = e.now, 0
 		return e.importLimit
 	}
+	if e.acknowledged.IsSnapshotComplete {
+		return api.ImportLimit{}
+	}
 	if measured.isImportSteady && e.now.Sub(c.limitedAt) >= measurementWindow {
 		c.peakSnapshotRate = max(c.peakSnapshotRate, uint64(measured.bytesPerSecond))
 	}
 	// Coalescing only lowers the written bytes, so a lower rate needs no sample of the log.
 	mayDiverge := e.status.LagBytes > e.limits.MaxSnapshotLagBytes && isDiverging(measured.written.BytesPerSecond, float64(c.peakSnapshotRate))
-	if !mayDiverge && e.status.ThrottlePerSecond == 0 {
+	if !mayDiverge && !e.isThrottled() {
 		return api.ImportLimit{}
 	}
 	return api.ImportLimit{BytesPerSecond: c.peakSnapshotRate}
 }
 
-// predictStreamCapacity applies limit to the writes from start to end, coalesced as the stream would
-// send them. It is zero if they allow no prediction.
-func (e *Exporter) predictStreamCapacity(limit api.ImportLimit, start, end Position) WriteRate {
-	if start == end {
-		return WriteRate{}
+// sampleImportCost adds the writes from start to end to the latest sample, coalesced as the stream would send
+// them. It extrapolates from the first batches, by the unit that gives the lower cost.
+func (e *Exporter) sampleImportCost(start, end Position) {
+	position, cost := start, Payload{}
+	for count := 0; count < maxSampledBatchCount && position.WriteCount < end.WriteCount; count++ {
+		changes, err := e.host.ReadChanges(position, ChooseEntryBytes(e.importLimit, e.limits.MaxBatchBytes))
+		if err != nil {
+			break // The stream aborts the export if it needs these entries.
+		}
+		position, cost.OperationCount, cost.ByteCount = changes.End, cost.OperationCount+changes.OperationCount, cost.ByteCount+changes.ByteCount
 	}
-	changes, err := e.host.ReadChanges(start, ChooseEntryBytes(e.importLimit, e.limits.MaxBatchBytes))
-	if err != nil {
-		return WriteRate{} // The stream aborts the export if it needs these entries.
+	if position.ByteCount == start.ByteCount {
+		return
 	}
-	return predictCapacity(limit, start, changes)
+	latest, writeCount, byteCount := &e.control.latest, end.WriteCount-start.WriteCount, end.ByteCount-start.ByteCount
+	factor := min(float64(writeCount)/float64(position.WriteCount-start.WriteCount), float64(byteCount)/float64(position.ByteCount-start.ByteCount))
+	latest.sampled.WriteCount += writeCount
+	latest.sampled.ByteCount += byteCount
+	latest.sampledCost.OperationCount += uint64(factor * float64(cost.OperationCount))
+	latest.sampledCost.ByteCount += uint64(factor * float64(cost.ByteCount))
 }
+
+func (e *Exporter) isThrottled() bool { return e.control.throttle != WriteRate{} }
 
 func (e *Exporter) setThrottle(rate WriteRate) {
 	if rate != e.control.throttle {

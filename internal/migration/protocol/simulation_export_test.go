@@ -230,7 +230,8 @@ func (x *simulatedExport) HoldWrites() {
 			}
 		})
 	}
-	if x.world.drawFault() {
+	if x.world.drawFault() || x.world.now.Before(x.leader.multiEntryWriteEnd) {
+		x.leader.areMultiEntryWritesDelayed = true
 		postIfCurrent(x.exporter.HandleMultiEntryWriteInProgress)
 		return
 	}
@@ -242,15 +243,21 @@ func (x *simulatedExport) HoldWrites() {
 func (x *simulatedExport) HoldReads() {}
 
 func (x *simulatedExport) ReleaseHold() {
+	x.leader.areMultiEntryWritesDelayed = false
 	x.holdID++
 	x.leader.heldSlots = x.leader.heldSlots.Subtract(x.record.Spec.Slots)
 }
 
 func (x *simulatedExport) Throttle(rate WriteRate) {
 	if rate == (WriteRate{}) {
-		x.leader.throttle, x.leader.throttleResumeAt = WriteBudget{}, time.Time{}
+		x.leader.throttle = WriteBudget{}
 	}
-	x.leader.throttle.Rate, x.leader.throttledSlots = rate, x.record.Spec.Slots
+	x.leader.throttle.SetRate(x.world.now, rate)
+	x.leader.throttledSlots = x.record.Spec.Slots
+}
+
+func (x *simulatedExport) GetThrottleExhaustionEnd() time.Time {
+	return x.leader.throttle.GetExhaustionEnd()
 }
 
 func (x *simulatedExport) Report(status api.Migration) {

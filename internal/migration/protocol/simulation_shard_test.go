@@ -38,11 +38,13 @@ type simulatedLeader struct {
 	uncommitted []func(*simulatedLeader)
 	commitTail  time.Time
 
-	exports          map[api.Epoch]*simulatedExport
-	heldSlots        slot.Set
-	throttle         WriteBudget
-	throttledSlots   slot.Set
-	throttleResumeAt time.Time
+	exports        map[api.Epoch]*simulatedExport
+	heldSlots      slot.Set
+	throttle       WriteBudget
+	throttledSlots slot.Set
+	// multiEntryWriteEnd is the time until which every hold meets a multi-entry write.
+	multiEntryWriteEnd         time.Time
+	areMultiEntryWritesDelayed bool
 }
 
 func newSimulatedShard(w *world, id api.ShardID, slots slot.Set) *simulatedShard {
@@ -119,19 +121,16 @@ func (l *simulatedLeader) applyEntry(entry *Entry) Ack {
 }
 
 // executeWrite proposes effect if the leader serves its slot. Under faults it also ignores the
-// hold, as a defective producer of effects would: Handoff must be safe by itself. It returns when the
-// write's connection may be read again.
-func (l *simulatedLeader) executeWrite(effect operation) (resumeAt time.Time) {
+// hold, as a defective producer of effects would: Handoff must be safe by itself.
+func (l *simulatedLeader) executeWrite(effect operation) {
 	w := l.shard.world
 	if !l.shard.owned.Contains(effect.Slot) || l.heldSlots.Contains(effect.Slot) && w.random.Float64() >= 10*w.faultRate {
-		return resumeAt
+		return
 	}
-	if l.throttle.Rate != (WriteRate{}) && l.throttledSlots.Contains(effect.Slot) {
-		resumeAt = l.throttle.ChargeWrite(w.now, effect.getBytes())
-		l.throttleResumeAt = resumeAt
+	if l.throttle.rate != (WriteRate{}) && l.throttledSlots.Contains(effect.Slot) {
+		l.throttle.ChargeWrite(w.now, effect.getBytes())
 	}
 	l.propose(func(applier *simulatedLeader) { applier.applyWrite(effect) })
-	return resumeAt
 }
 
 func (l *simulatedLeader) applyWrite(effect operation) {

@@ -160,10 +160,10 @@ func (w *world) writeKey(id slot.ID, key int) {
 	w.submitWrite(operation{id, key, w.lastValue})
 }
 
-// submitWrite is one client, which sends nothing while a throttle has suspended it.
+// submitWrite is a client that drops a write if the throttle refuses it.
 func (w *world) submitWrite(effect operation) {
 	for _, shard := range w.shards {
-		if !shard.leader.throttleResumeAt.After(w.now) {
+		if !shard.leader.throttle.GetExhaustionEnd().After(w.now) {
 			shard.leader.executeWrite(effect)
 		}
 	}

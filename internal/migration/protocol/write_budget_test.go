@@ -34,16 +34,15 @@ type connectionLoad struct {
 
 func chooseNewKey(w *world) int { return w.lastValue }
 
-// start executes each pipeline at once, and suspends its connection as the server does.
+// start executes each pipeline at once.
 func (load connectionLoad) start(w *world, migration *api.Migration) {
-	source := w.shards[0].leader
 	meanInterval := time.Duration(load.connectionCount*load.pipelineDepth) * time.Second / hotWritesPerSecond
 	var sendPipeline func()
 	sendPipeline = func() {
 		resumeAt := w.now.Add(w.drawDuration(2 * meanInterval))
 		for range load.pipelineDepth {
 			w.lastValue++
-			resumeAt = chooseLaterTime(resumeAt, source.executeWrite(operation{0, load.chooseKey(w), w.lastValue}))
+			w.submitWrite(operation{0, load.chooseKey(w), w.lastValue})
 		}
 		if !migration.State.IsTerminal() {
 			w.scheduleAt(resumeAt, sendPipeline)
@@ -62,7 +61,7 @@ func TestThrottleConvergesForAnyConnections(t *testing.T) {
 		"a few deep pipelines":  {4, 200, chooseNewKey},
 		"values of mixed sizes": {100, 4, func(w *world) int { return w.lastValue + w.random.IntN(20)/19*20*sizeClass }},
 		"values grow under the throttle": {20, 1, func(w *world) int {
-			if w.shards[0].leader.throttle.Rate == (WriteRate{}) {
+			if w.shards[0].leader.throttle.rate == (WriteRate{}) {
 				return w.lastValue
 			}
 			return w.lastValue + 20*sizeClass

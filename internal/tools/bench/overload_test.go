@@ -97,3 +97,19 @@ func TestSurgeBeyondCapacityDoesNotRecover(t *testing.T) {
 	require.False(t, result.Recovery.IsRecovered)
 	require.GreaterOrEqual(t, result.Recovery.Seconds, 0.5)
 }
+
+func TestOpenLoopReportsThrottledWrites(t *testing.T) {
+	const throttleReply = "-UNAVAILABLE the shard is overloaded by writes to a moving slot; the command was not executed\r\n"
+	for isApplied, refuse := range map[bool]behavior{
+		false: func(*fakeServer, []string) []byte { return []byte(throttleReply) }, true: executeAndReplyWith(throttleReply),
+	} {
+		server := startFakeServer(t)
+		server.behavior = applyOccasionally("EVALSHA", refuse)
+		config := newConfig(server, "purchase", nil)
+		config.Rate = 5000
+		report := runBench(t, server, config)
+		require.Positive(t, report.ThrottledCount)
+		require.Positive(t, report.MaxThrottledMillis)
+		require.Equal(t, isApplied, report.WrongAnswerCount > 0)
+	}
+}

@@ -49,6 +49,9 @@ func (r *Report) WriteText(w io.Writer) {
 		fmt.Fprintf(w, "%s:\t%s\n", scenario.Name, strings.ReplaceAll(strings.TrimSpace(scenario.Summary), "\n", "\n\t"))
 	}
 	fmt.Fprintf(w, "longest write stall:\t%.1f ms\n", r.LongestWriteStallMillis)
+	if r.ThrottledCount > 0 {
+		fmt.Fprintf(w, "throttled:\t%d operations refused and dropped, the slowest after %.1f ms\n", r.ThrottledCount, r.MaxThrottledMillis)
+	}
 	if len(r.Retries) > 0 {
 		fmt.Fprintf(w, "retries:\t%s; at most %d redirects for one operation\n", FormatCounts(r.Retries), r.MaxRedirectCount)
 	}

@@ -37,6 +37,10 @@ type Problems struct {
 	Retries       map[string]int64 `json:"retries,omitempty"`
 	// MaxRedirectCount is the most MOVED replies that one operation received.
 	MaxRedirectCount int `json:"max_redirects"`
+	// ThrottledCount counts the operations that an open loop dropped after the refusal of a migration's throttle.
+	ThrottledCount int64 `json:"throttled_operations,omitzero"`
+	// MaxThrottledMillis is the longest time from the intended start of one until its refusal.
+	MaxThrottledMillis float64 `json:"max_throttled_ms,omitzero"`
 }
 
 // AddProblems adds the counts and examples of other.
@@ -45,6 +49,8 @@ func (p *Problems) AddProblems(other Problems) {
 	p.FailedCount += other.FailedCount
 	p.UnknownCount += other.UnknownCount
 	p.ConflictCount += other.ConflictCount
+	p.ThrottledCount += other.ThrottledCount
+	p.MaxThrottledMillis = max(p.MaxThrottledMillis, other.MaxThrottledMillis)
 	p.MaxRedirectCount = max(p.MaxRedirectCount, other.MaxRedirectCount)
 	p.WrongAnswers = appendExamples(p.WrongAnswers, other.WrongAnswers...)
 	p.Failures = appendExamples(p.Failures, other.Failures...)

@@ -28,6 +28,9 @@ const (
 
 	reasonConnection = "connection"
 
+	// throttleRefusalText distinguishes the refusal of a migration's throttle from other overload.
+	throttleRefusalText = "by writes to a moving slot"
+
 	// maxImmediateRedirects is the number of MOVED replies after which an operation backs off.
 	maxImmediateRedirects = 3
 	readBytesPerOperation = 2 << 10
@@ -294,6 +297,10 @@ func (w *worker) resolveError(x *exchange) {
 		w.redirectRequest(r, address)
 	case respclient.IsOverloadRefusal(x.firstError) && w.engine.config.PoolTimeout > 0:
 		w.engine.recorder.recordRoundTrip(w.engine.getTime()-w.sentAt, true)
+		w.dropRequest(r)
+	case w.engine.config.Rate > 0 && strings.Contains(x.firstError, throttleRefusalText):
+		// The rate exceeds what the throttle admits, so retries would queue in this client without a bound.
+		w.engine.recorder.RecordProblems(Problems{ThrottledCount: 1, MaxThrottledMillis: (w.engine.getTime() - r.intendedAt).Seconds() * 1000})
 		w.dropRequest(r)
 	case respclient.IsOverloadRefusal(x.firstError):
 		w.retryRequest(r, ReasonOverload, x.firstError)

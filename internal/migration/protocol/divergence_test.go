@@ -1,0 +1,87 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+// startByteLimitedMigration is startSlowDiskMigration with an import limit that states the disk's rate.
+func startByteLimitedMigration(t *testing.T, policy api.DivergencePolicy, snapshotSeconds int) (*world, *api.Migration) {
+	w, migration := startSlowDiskMigration(t, policy, snapshotSeconds)
+	w.deliverEntry(1, &Entry{Kind: KindSetImportLimit, Limit: api.ImportLimit{BytesPerSecond: diskBytesPerSecond}}, func(Ack) {})
+	return w, migration
+}
+
+// repeatWrite writes a new key of sizeFactor times operationBytes in each interval.
+func (w *world) repeatWrite(migration *api.Migration, interval time.Duration, sizeFactor int) {
+	if w.writeKey(0, w.lastValue+(sizeFactor-1)*sizeClass); !migration.State.IsTerminal() {
+		w.scheduleAfter(interval, func() { w.repeatWrite(migration, interval, sizeFactor) })
+	}
+}
+
+func (w *world) requireOutcome(migration *api.Migration, expected api.MigrationState) {
+	require.True(w.t, w.runUntil(10*time.Minute, func() bool { return migration.State.IsTerminal() }))
+	require.Equal(w.t, expected, migration.State, migration.Message)
+}
+
+func TestOccasionalLargeWriteDoesNotDiverge(t *testing.T) {
+	w, migration := startByteLimitedMigration(t, api.PolicyRefuse, 20)
+	w.repeatWrite(migration, 30*time.Millisecond, 1)
+	w.repeatWrite(migration, 2010*time.Millisecond, importKeysLimit/2)
+	w.requireOutcome(migration, api.MigrationSucceeded)
+}
+
+func TestDivergenceOfLargeWritesIsDetected(t *testing.T) {
+	for name, start := range map[string]func(*testing.T, api.DivergencePolicy, int) (*world, *api.Migration){
+		"import limit": startByteLimitedMigration, "slow disk": startSlowDiskMigration,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, migration := start(t, api.PolicyRefuse, 1)
+			w.repeatWrite(migration, time.Second/3, importKeysLimit*6/5)
+			require.True(t, w.runUntil(time.Minute, func() bool { return migration.State.IsTerminal() }))
+			require.Contains(t, migration.Message, "does not converge")
+		})
+	}
+}
+
+func TestThrottleOfLargeWritesConverges(t *testing.T) {
+	w, migration := startByteLimitedMigration(t, api.PolicyThrottle, 1)
+	w.repeatWrite(migration, time.Second/3, importKeysLimit*6/5)
+	w.requireOutcome(migration, api.MigrationSucceeded)
+}
+
+func TestThrottleEndsAfterABurst(t *testing.T) {
+	w, migration := startByteLimitedMigration(t, api.PolicyThrottle, 30)
+	w.limits.MaxThrottleDuration = 10 * time.Second
+	w.repeatUntil(time.Second/hotWritesPerSecond, func() bool {
+		w.writeKey(0, w.lastValue)
+		return migration.Progress.ThrottlePerSecond > 0
+	})
+	require.True(t, w.runUntil(3*time.Second, func() bool { return migration.Progress.ThrottlePerSecond > 0 }))
+	require.True(t, w.runUntil(3*time.Second, func() bool { return migration.Progress.ThrottlePerSecond == 0 }))
+	w.requireOutcome(migration, api.MigrationSucceeded)
+}
+
+func TestInterruptedSnapshotIsNoSampleOfCapacity(t *testing.T) {
+	var meter rateMeter
+	for tick := range 30 {
+		latest := sample{time: time.Unix(0, 0).Add(time.Duration(tick) * tickInterval), importedBytes: 1000 + uint64(tick/28)}
+		require.False(t, meter.addSample(latest).isImportSteady)
+	}
+}
+
+func TestHigherRateShortensTheDebt(t *testing.T) {
+	var budget WriteBudget
+	now := time.Unix(1000, 0)
+	budget.SetRate(now, WriteRate{1, 1000})
+	budget.ChargeWrite(now, 100)
+	require.True(t, budget.GetExhaustionEnd().IsZero())
+	budget.ChargeWrite(now, 10_150)
+	require.Equal(t, 10*time.Second, budget.GetExhaustionEnd().Sub(now))
+	budget.SetRate(now, WriteRate{1, 100_000})
+	require.Equal(t, 100*time.Millisecond, budget.GetExhaustionEnd().Sub(now))
+}
