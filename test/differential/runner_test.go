@@ -108,7 +108,13 @@ func (r *runner) checkReply(compare comparison, expectedBytes []byte, args []str
 	if isComparable && compare(expected, actual) {
 		return actual
 	}
-	r.t.Errorf("seed %d, command %d: %.50q\nValkey: %.300q\nslotkv: %.300q", *seedFlag, r.commandCount, args[:min(len(args), 16)], expectedBytes, actualBytes)
+	offset := 0
+	for offset < min(len(expectedBytes), len(actualBytes)) && expectedBytes[offset] == actualBytes[offset] {
+		offset++
+	}
+	offset = max(offset-100, 0)
+	r.t.Errorf("seed %d, command %d: %.50q from byte %d\nValkey: %.300q\nslotkv: %.300q",
+		*seedFlag, r.commandCount, args[:min(len(args), 16)], offset, expectedBytes[offset:], actualBytes[offset:])
 	if !*keepGoingFlag {
 		r.t.FailNow()
 	}
