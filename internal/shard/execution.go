@@ -32,7 +32,9 @@ type execution struct {
 	// multiEntryWrite is set from the first CommitPart to the end of the transaction.
 	multiEntryWrite *multiEntryWrite
 	// blocker is the multi-entry write of another command, after which the transaction must run again.
-	blocker               *multiEntryWrite
+	blocker *multiEntryWrite
+	// waiter represents the request in the writeQueue, from its first wait for a blocker on.
+	waiter                *multiEntryWrite
 	hasVisitedWithEffects bool
 	// isScriptLoadHeld holds the request even if a transaction has replaced errHeld by its own error.
 	isScriptLoadHeld bool
@@ -104,16 +106,15 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 			x.blocker, result.Status = nil, statusHeld
 		}
 		if result.Status != statusRestart {
+			if x.waiter != nil {
+				x.leader.writeQueue.removeWaiter(r.Slot, x.waiter)
+				x.waiter = nil
+			}
 			x.request, c.Txn, c.Counters = nil, nil, nil
 			return result
 		}
 		if x.blocker != nil {
-			if r.announceWait(); r.BeforeKeyWait != nil {
-				r.BeforeKeyWait()
-			}
-			start := time.Now()
-			<-x.blocker.done
-			x.blocker, r.Waits.Lock = nil, r.Waits.Lock+time.Since(start)
+			x.waitForBlocker()
 		}
 	}
 }

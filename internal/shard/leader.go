@@ -29,6 +29,7 @@ type Leader struct {
 	// busySlotBacklogs maps each slot.ID that has a sweeper of its own to its *expiryBacklog.
 	busySlotBacklogs sync.Map
 	busySlotSweepers sync.WaitGroup
+	writeQueue       writeQueue
 	scripts          scriptCache
 	// heldSlotCount counts the slots whose gate holds writes.
 	heldSlotCount atomic.Int32

@@ -3,6 +3,7 @@ package shard
 import (
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
@@ -65,6 +66,21 @@ func (x *execution) findConflictingMultiEntryWrite(c *command.Context) *multiEnt
 	})
 }
 
+// waitForBlocker is called without a lock.
+func (x *execution) waitForBlocker() {
+	r := x.request
+	if x.waiter == nil {
+		x.waiter = newMultiEntryWrite(x.lockSet, nil)
+		x.leader.writeQueue.addWaiter(r.Slot, x.waiter)
+	}
+	if r.announceWait(); r.BeforeKeyWait != nil {
+		r.BeforeKeyWait()
+	}
+	start := time.Now()
+	<-x.blocker.done
+	x.blocker, r.Waits.Lock = nil, r.Waits.Lock+time.Since(start)
+}
+
 // CommitPart implements command.Host. It waits for the previous part, so a multi-entry write has at most two parts
 // in flight and other commands commit between them.
 func (x *execution) CommitPart(c *command.Context, listKeys func() [][]byte) error {
@@ -107,6 +123,9 @@ func (x *execution) startMultiEntryWrite(b *multiEntryWrite) error {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	x.blocker = state.findMultiEntryWrite(func(other *multiEntryWrite) bool { return other.lockSet.Overlaps(&b.lockSet) })
+	if x.blocker == nil {
+		x.blocker = x.leader.writeQueue.findPredecessor(x.request.Slot, x.waiter, b)
+	}
 	// A hold sets the gate before it takes the mutex, so it either sees the multi-entry write or is seen by it.
 	if x.blocker != nil || state.gate.Load() != gateOpen || x.txn.IsAborted() {
 		return errHeld
