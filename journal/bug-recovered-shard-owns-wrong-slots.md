@@ -14,8 +14,7 @@ slot on which the map contradicts it. It deletes a slot once another shard's lea
 only with a current map and once every other shard's leader has denied owning or moving it. The first version skipped the slots of
 unfinished migrations, but a survivor that has missed only the end of one never finishes it, so the entry ends those too.
 
-A survivor whose map is outdated too serves an exported slot until it gets a newer one. A majority that is lost between a handoff and its activation is
-not repaired.
+A survivor whose map is outdated too serves an exported slot until it gets a newer one. A majority that is lost between a handoff and its activation was not tested.
 
 **Test.** `TestEmptiedShardIsRecoveredWithItsCurrentSlots`, `TestSurvivorThatMissedMigrationsAdoptsTheCurrentSlots` and
 `TestSurvivorThatMissedTheEndOfAMigrationAdoptsItsOutcome`.

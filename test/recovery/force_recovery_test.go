@@ -107,6 +107,27 @@ func TestSurvivorThatMissedMigrationsAdoptsTheCurrentSlots(t *testing.T) {
 	f.setKeys("new", importedKey)
 }
 
+func TestSourceKeepsItsKeysIfBothSurvivorsMissedTheMigration(t *testing.T) {
+	f := startShard(t, clustertest.Options{ShardCount: 2})
+	f.setKeys("original", exportedKey, importedKey)
+	f.retryCommand("verify", "--seed", f.GetSeed())
+	survivors := []*clustertest.Process{f.FindFollowers(0)[0], f.FindFollowers(1)[0]}
+	f.Kill(survivors...)
+	f.exchangeSlots()
+	lostNodes := localcluster.ExcludeProcesses(f.ListNodes(), survivors...)
+	f.Kill(lostNodes...)
+	f.Start(survivors...)
+	for _, survivor := range survivors {
+		f.retryCommand("force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss")
+	}
+	f.Start(lostNodes...)
+	f.retryCommand("verify", "--seed", f.GetSeed())
+	require.Equal(t, api.MigrationSucceeded, f.Migrate("0-999", 1).State)
+	for _, key := range []string{exportedKey, importedKey} {
+		require.Equal(t, "original", f.NewClient().Get(t.Context(), key).Val(), key)
+	}
+}
+
 // startSlowMigration returns once shard 1 imports the slot of exportedKey, under a limit that lasts until it is removed.
 func (f *shardFixture) startSlowMigration() api.Migration {
 	keys := []string{exportedKey}

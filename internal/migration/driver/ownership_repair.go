@@ -45,3 +45,20 @@ func (d *Driver) RepairOwnership(ctx context.Context, owners []api.Ownership) er
 	_, err = leader.ProposeAndWait(leader.Context(), d.encodeProposal(protocol.Entry{Kind: protocol.KindRepairOwnership, Shard: d.shard.ID(), Owners: owners}))
 	return err
 }
+
+// ReclaimSlots keeps the exported slots of FindLostChanges, which no other shard holds, at an epoch above that of the map.
+func (d *Driver) ReclaimSlots(ctx context.Context, slots slot.Set, epoch api.Epoch) error {
+	var owners []api.Ownership
+	for _, slotRange := range slots.ListRanges() {
+		owners = append(owners, api.Ownership{Range: slotRange, Shard: d.shard.ID(), Epoch: epoch})
+	}
+	leader, err := d.getLeader()
+	if err == nil {
+		err = d.RepairOwnership(ctx, owners)
+	}
+	if err == nil {
+		d.config.View.ObserveRanges(owners)
+		leader.Release(slots)
+	}
+	return err
+}

@@ -29,7 +29,8 @@ func (s *State) FindLostChanges(owners []api.Ownership, shard api.ShardID) (impo
 	return imported, exported
 }
 
-// repairOwnership leaves the imported slots empty, and ends the migrations of the changed slots.
+// repairOwnership leaves the imported slots empty, and ends the migrations of the changed slots. A slot
+// that shard already owns only gets the epoch in owners.
 func (s *State) repairOwnership(owners []api.Ownership, shard api.ShardID) {
 	imported, exported := s.FindLostChanges(owners, shard)
 	changed := imported.Union(exported)
@@ -46,8 +47,10 @@ func (s *State) repairOwnership(owners []api.Ownership, shard api.ShardID) {
 		}
 	}
 	for _, owner := range owners {
-		for id := range slot.NewRangeSet(owner.First, owner.Last).Intersect(changed).All() {
-			s.highestEpochs[id] = max(s.highestEpochs[id], owner.Epoch)
+		for id := range slot.NewRangeSet(owner.First, owner.Last).All() {
+			if changed.Contains(id) || owner.Shard == shard {
+				s.highestEpochs[id] = max(s.highestEpochs[id], owner.Epoch)
+			}
 		}
 	}
 	s.store.PutRecord(epochsKey, s.highestEpochs.encode())

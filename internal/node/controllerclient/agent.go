@@ -84,6 +84,7 @@ type Ownership interface {
 	RetireShard(ctx context.Context) error
 	FindLostChanges(owners []api.Ownership) (imported, exported slot.Set)
 	RepairOwnership(ctx context.Context, owners []api.Ownership) error
+	ReclaimSlots(ctx context.Context, slots slot.Set, epoch api.Epoch) error
 	ListImports() []api.MigrationSpec
 	DiscardImport(ctx context.Context, spec api.MigrationSpec) error
 }

@@ -50,9 +50,16 @@ func (a *agent) commitLostChanges(ctx context.Context, shard *openShard) error {
 		return nil
 	}
 	claims, surveyErr := a.collectClaims(ctx, shard.assignment.Shard, owners)
-	released, adopted := exported.Intersect(claims.confirmed), imported.Subtract(claims.claimed)
+	released, adopted := exported.Intersect(claims.confirmed), imported.Subtract(claims.claimed).Subtract(claims.awaitingHandoff)
+	// Their owner in the map has lost the import too, so this shard has the only copy.
+	orphaned := exported.Intersect(shard.GetOwnedSlots()).Subtract(claims.claimed)
+	for _, migration := range shard.GetOwnership().BuildOwnershipReport().Migrations {
+		if migration.IsActive() {
+			orphaned = orphaned.Subtract(migration.Slots)
+		}
+	}
 	if surveyErr != nil || !isMapCurrent {
-		adopted = slot.Set{}
+		adopted, orphaned = slot.Set{}, slot.Set{}
 	}
 	confirmed := released.Union(adopted)
 	if !confirmed.IsEmpty() {
@@ -63,10 +70,32 @@ func (a *agent) commitLostChanges(ctx context.Context, shard *openShard) error {
 			"empty_slots", adopted.String(), "released_slots", released.String())
 		a.requestReport()
 	}
-	if unconfirmed := imported.Union(exported).Subtract(confirmed); !unconfirmed.IsEmpty() {
+	if err := a.reclaimSlots(ctx, shard, orphaned); err != nil {
+		return err
+	}
+	if unconfirmed := imported.Union(exported).Subtract(confirmed).Subtract(orphaned); !unconfirmed.IsEmpty() {
 		return errors.Join(fmt.Errorf("the controllers or other shards have not confirmed the owners of slots %s", unconfirmed), surveyErr)
 	}
 	return nil
+}
+
+// reclaimSlots uses an epoch that the controllers have not assigned, which makes them rebuild the map from the shards.
+func (a *agent) reclaimSlots(ctx context.Context, shard *openShard, slots slot.Set) error {
+	const epochMargin = 1_000_000 // It exceeds the migrations that they can admit before the next heartbeat.
+	if slots.IsEmpty() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	status, err := api.GetClusterStatus.CallLeader(ctx, a.controllers, api.Empty{})
+	if err == nil {
+		err = shard.GetOwnership().ReclaimSlots(ctx, slots, status.Epoch+epochMargin)
+	}
+	if err == nil {
+		a.config.Logger.Warn("kept slots whose migration both shards have lost", "slots", slots.String())
+		a.requestReport()
+	}
+	return err
 }
 
 // restrictOwners returns the parts of owners within slots.
@@ -83,11 +112,13 @@ func restrictOwners(owners []api.Ownership, slots slot.Set) (restricted []api.Ow
 type slotClaims struct {
 	// confirmed slots are owned at their epoch in the map or a later one.
 	confirmed slot.Set
-	// claimed slots are owned, moving, or have moved after their epoch in the map.
+	// claimed slots are owned, are leaving another shard, or have moved after their epoch in the map.
 	claimed slot.Set
+	// awaitingHandoff slots are being imported from the own shard.
+	awaitingHandoff slot.Set
 }
 
-func (c *slotClaims) addReport(report *api.OwnershipReport, owners *topology.SlotTable) {
+func (c *slotClaims) addReport(report *api.OwnershipReport, owners *topology.SlotTable, ownShard api.ShardID) {
 	for _, owned := range report.Slots {
 		for id := range slot.NewRangeSet(owned.First, owned.Last).All() {
 			if c.claimed.Add(id); owned.Epoch >= owners[id].Epoch {
@@ -97,7 +128,9 @@ func (c *slotClaims) addReport(report *api.OwnershipReport, owners *topology.Slo
 	}
 	for _, migration := range report.Migrations {
 		for id := range migration.Slots.All() {
-			if migration.IsActive() || migration.State == api.MigrationSucceeded && migration.ID > owners[id].Epoch {
+			if migration.IsActive() && migration.Source == ownShard {
+				c.awaitingHandoff.Add(id)
+			} else if migration.IsActive() || migration.State == api.MigrationSucceeded && migration.ID > owners[id].Epoch {
 				c.claimed.Add(id)
 			}
 		}
@@ -120,7 +153,7 @@ func (a *agent) collectClaims(ctx context.Context, ownShard api.ShardID, owners 
 	for _, report := range reports {
 		if report != nil {
 			a.config.View.ObserveRanges(report.Slots)
-			claims.addReport(report, table)
+			claims.addReport(report, table, ownShard)
 		}
 	}
 	return claims, errors.Join(errs...)
