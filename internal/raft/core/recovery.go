@@ -272,7 +272,8 @@ func (n *Node) makeResumeTransition(attempt *RecoveryAttempt, plan recoveryPlan)
 func (n *Node) makeAdoptionTransition(committed Membership) *Transition {
 	return &Transition{
 		isValid: func() bool {
-			return n.raft != nil && !n.recovery.isStale && !n.hasLeader() && committed.isSuccessorOf(n.metadata.Membership)
+			return n.raft != nil && !n.recovery.isStale && committed.isSuccessorOf(n.metadata.Membership) &&
+				(!n.hasLeader() || committed.Index <= n.applier.appliedIndex)
 		},
 		write: func(d *disk) error {
 			d.metadata.Membership = committed
@@ -282,6 +283,16 @@ func (n *Node) makeAdoptionTransition(committed Membership) *Transition {
 			n.host.Log(slog.LevelInfo, "adopted a committed membership from a peer", "index", committed.Index, "members", committed.Members)
 		},
 	}
+}
+
+// MakeMembershipRepair returns a transition if a peer reports a membership that this node has applied and
+// forgotten, as release 0.1.0 could at a restart. Otherwise it returns nil.
+func (n *Node) MakeMembershipRepair(peers map[string]Report) *Transition {
+	newest := (&recoveryInput{own: n.MakeReport(0), peers: peers}).findNewestMembership()
+	if !newest.isSuccessorOf(n.metadata.Membership) || newest.Index > n.applier.appliedIndex {
+		return nil
+	}
+	return n.makeAdoptionTransition(newest)
 }
 
 // FinishJoin takes the result of step.Join, and returns the transition to a learner under the new ID,

@@ -51,3 +51,25 @@ func TestRebootedReplicaThatReachesOnlyTheLeaderKeepsItsVote(t *testing.T) {
 		require.Equal(t, memberID, s.first.process.node.metadata.MemberID)
 	})
 }
+
+func TestForgottenMembershipIsRepairedUnderALeader(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		outdatedMetadata := s.first.disk.metadata
+		s.addresses = sortAddresses([]string{s.leader.address, s.first.address, "d"})
+		s.waitUntilIntact()
+		peers := map[string]Report{s.leader.address: s.leader.process.node.MakeReport(0)}
+		expected := peers[s.leader.address].Membership
+		require.Nil(t, s.first.process.node.MakeMembershipRepair(peers))
+		s.waitUntil(time.Minute, "the log is truncated", func() bool { return s.first.disk.base.Index > expected.Index })
+		s.first.kill(0)
+		s.first.disk.metadata = outdatedMetadata
+		s.first.start()
+		s.runFor(time.Second)
+		p := s.first.process
+		repair := p.node.MakeMembershipRepair(peers)
+		require.NotNil(t, repair)
+		p.queueJob(func() { p.runTransition(repair, func() {}) })
+		s.runFor(time.Second)
+		require.Equal(t, expected, p.node.metadata.Membership)
+	})
+}

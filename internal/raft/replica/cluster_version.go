@@ -5,6 +5,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/raft/core"
 )
 
 const versionProbeInterval = 250 * time.Millisecond
@@ -24,6 +25,9 @@ func (r *Replica) runVersionProbe() {
 			probe := own.MakeProbe()
 			probe.Request.MemberID, probe.Request.IsLeader = 0, false
 			peers := r.probePeers(r.lifetime, probe)
+			if repair := queryNode(r, func() *core.Transition { return r.node.MakeMembershipRepair(peers) }); repair != nil {
+				_ = r.runTransition(r.lifetime, repair) // An error stops the replica.
+			}
 			r.runStep(func() { r.node.ObserveVersions(peers) })
 		}
 		if clock.Sleep(r.lifetime, versionProbeInterval) != nil {
