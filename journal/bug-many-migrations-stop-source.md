@@ -6,6 +6,6 @@
 
 **Cause.** The only limit was 1,024 migrations in the cluster, and each export reads the log and runs timers under the replica's mutex.
 
-**Fix.** The controllers' leader refuses a request that would give a shard more than 32 exports, or more imports than 32 and one for each shard. The check precedes the log, so no apply changes. **Cost:** a caller with more migrations must combine their ranges or wait.
+**Fix.** The controllers' leader refuses a request that would give a shard more than 32 exports, or more imports than 32 and one for each shard. Plans keep the same limit whatever `--moves-per-shard` is, which an independent test found missing. The check precedes the log, so no apply changes. **Cost:** a caller with more migrations must combine their ranges or wait.
 
-**Test.** `TestMigrationsOfOneShardAreLimited`.
+**Test.** `TestMigrationsOfOneShardAreLimited` and `TestPlanKeepsTheMigrationLimitOfAShardWhateverTheSettings`.

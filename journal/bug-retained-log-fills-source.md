@@ -6,6 +6,6 @@
 
 **Cause.** The only limit of the retained log was a fixed 8 GiB.
 
-**Fix.** Once an export retains 8 MiB, its leader polls the spare space of all replicas, and rolls back when the retained log has used up that of one. A replica that would lack space without this log does not count, or a full shard could never be drained.
+**Fix.** Once an export retains 8 MiB, its leader polls the spare space of all replicas, and rolls back when the retained log has used up that of one. A replica that would have less space without this log than the export frees does not count. The first version exempted only one without any space, and an independent test could then not drain a nearly full shard under 4 MB/s of writes. Disks of the documented size are never exempt.
 
-**Test.** `TestExportRollsBackBeforeItsLogFillsTheSource`.
+**Test.** `TestExportRollsBackBeforeItsLogFillsTheSource` and `TestExportThatRelievesANearlyFullSourceOutlastsItsLog`.

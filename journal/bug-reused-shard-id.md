@@ -6,6 +6,6 @@
 
 **Cause.** The controllers chose an ID without having heard from any shard. The rebuild then listed the new, empty group, and its leader released the old replicas, because the request named only the shard's number.
 
-**Fix.** `shard add` is refused until every shard with slots has reported to the controllers' leader; an unknown shard can have got slots only from one of them. Nodes with an explicit `--shard` can still form a second group, so a release now needs the same Raft group ID, and a rebuild prefers the group that owns slots. **Cost:** no shard can be added while another has been without a leader since before the controllers' last election. The release request has a new field, which earlier releases ignore.
+**Fix.** `shard add` is refused until every shard with slots has reported to the controllers' leader; an unknown shard can have got slots only from one of them. Nodes with a new `--shard` wait for the same; the first version omitted them, and an independent test then made two groups own slots. The ID of a shard without slots can still be reused, so a release now needs the same Raft group ID, and a rebuild prefers the group that owns slots. **Cost:** no shard can be added while another has been without a leader since before the controllers' last election. The release request has a new field, which earlier releases ignore.
 
-**Test.** `TestShardIsNotAddedWhileItsIDMayBeInUse` and `TestAnotherRaftGroupWithTheShardIDReleasesNoReplica`.
+**Test.** `TestShardIsNotAddedWhileItsIDMayBeInUse`, `TestNodesFormNoShardWhileItsIDMayBeInUse` and `TestAnotherRaftGroupWithTheShardIDReleasesNoReplica`.

@@ -112,6 +112,9 @@ func (l *leader) registerNode(ctx context.Context, request api.RegisterRequest) 
 	if err := l.checkStaleness(ctx, api.Heartbeat{PeerAddress: request.PeerAddress, MapVersion: request.MapVersion}); err != nil {
 		return api.Registration{}, err
 	}
+	if err := l.checkRequestedShard(request); err != nil {
+		return api.Registration{}, err
+	}
 	request.MapVersion = 0
 	if err := l.commitIdempotent(ctx, clusterstate.Register(request)); err != nil {
 		return api.Registration{}, err

@@ -5,10 +5,6 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// maxShardMigrationCount bounds the exports of a shard, each of which reads its log and runs its own timers.
-// A shard may import as many, and one from every other shard.
-const maxShardMigrationCount = 32
-
 func checkMigrationCounts(state *clusterstate.State, specs []api.MigrationSpec) error {
 	exportCounts, importCounts := map[api.ShardID]int{}, map[api.ShardID]int{}
 	for _, active := range state.ActiveMigrations {
@@ -17,11 +13,11 @@ func checkMigrationCounts(state *clusterstate.State, specs []api.MigrationSpec) 
 	}
 	const advice = "move several ranges in one migration, or wait for the running ones"
 	for _, spec := range specs {
-		if exportCounts[spec.Source]++; exportCounts[spec.Source] > maxShardMigrationCount {
-			return clusterstate.Refusef("shard %d would be the source of more than %d migrations; %s", spec.Source, maxShardMigrationCount, advice)
+		if exportCounts[spec.Source]++; exportCounts[spec.Source] > clusterstate.MaxShardMigrationCount {
+			return clusterstate.Refusef("shard %d would be the source of more than %d migrations; %s", spec.Source, clusterstate.MaxShardMigrationCount, advice)
 		}
-		if importCounts[spec.Destination]++; importCounts[spec.Destination] > maxShardMigrationCount+len(state.Shards) {
-			return clusterstate.Refusef("shard %d would be the destination of more than %d migrations; %s", spec.Destination, maxShardMigrationCount+len(state.Shards), advice)
+		if importCounts[spec.Destination]++; importCounts[spec.Destination] > clusterstate.MaxShardMigrationCount+len(state.Shards) {
+			return clusterstate.Refusef("shard %d would be the destination of more than %d migrations; %s", spec.Destination, clusterstate.MaxShardMigrationCount+len(state.Shards), advice)
 		}
 	}
 	return nil

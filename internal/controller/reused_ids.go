@@ -6,6 +6,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
 // Controllers with an old state assign IDs again while the shards that know them are silent. Their counters
@@ -47,6 +48,9 @@ func (l *leader) checkHighestEpoch(heartbeat api.Heartbeat) {
 	if report == nil || report.Leadership == nil {
 		return
 	}
+	if _, hasReported := l.reportedShards.Load(report.Shard); hasReported {
+		return // Later IDs are new. A forced recovery also copies those of other shards from the map.
+	}
 	spec, isFound := l.findMigrationSpec(report.Leadership.HighestEpoch)
 	if !isFound || spec.Source == report.Shard || spec.Destination == report.Shard {
 		return
@@ -64,6 +68,20 @@ func (l *leader) requestRebuildOnce(reason, reporter string) {
 	if _, isHandled := l.rebuildReasons.Load(reason); !isHandled && l.markStale(reason, reporter) {
 		l.rebuildReasons.Store(reason, nil)
 	}
+}
+
+// checkRequestedShard makes a new node wait while the shard that it would form may exist.
+func (l *leader) checkRequestedShard(request api.RegisterRequest) error {
+	formsShard, _ := readState(l, func(state *clusterstate.State) (bool, error) {
+		return request.Shard != nil && state.Shards[*request.Shard] == nil && state.Nodes[request.PeerAddress] == nil, nil
+	})
+	if !formsShard {
+		return nil
+	}
+	if err := l.checkShardIDsAreKnown(); err != nil {
+		return transport.Errorf(transport.CodeUnavailable, "%v", err)
+	}
+	return nil
 }
 
 // checkShardIDsAreKnown fails unless this leader has heard from every shard that owns slots. A shard that

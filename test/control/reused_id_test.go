@@ -1,7 +1,7 @@
 package control
 
 import (
-	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -81,43 +81,72 @@ func TestShardIsNotAddedWhileItsIDMayBeInUse(t *testing.T) {
 	require.Len(t, runJSON[api.ClusterStatus](t, cluster, "status").Shards, 3)
 }
 
-func TestAnotherRaftGroupWithTheShardIDReleasesNoReplica(t *testing.T) {
+func TestNodesFormNoShardWhileItsIDMayBeInUse(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Create(t, clustertest.Options{SpareCount: 6})
+	cluster := clustertest.Create(t, clustertest.Options{SpareCount: 4})
 	nodes := cluster.ListNodes()
-	originals, duplicates := nodes[3:6], nodes[6:]
 	cluster.Start(append(cluster.ListControllers(), nodes[:6]...)...)
 	cluster.WaitUntilReady()
 	restoreControllers := saveControllers(t, cluster)
-	cluster.RunCLI("shard", "add", "--nodes", strings.Join(localcluster.ListPeerAddresses(originals...), ","))
-	key := slot.MakeKey(0, "key")
-	require.NoError(t, cluster.NewClient().Set(t.Context(), key, "value", 0).Err())
+	cluster.RunCLI("shard", "add", "--nodes", strings.Join(localcluster.ListPeerAddresses(nodes[3:6]...), ","))
 	cluster.Migrate("0", 1)
 	cluster.Kill(nodes...)
 	restoreControllers()
-	for _, node := range duplicates {
-		node.Shard = 1
-	}
-	cluster.Start(duplicates...)
-	cluster.FindLeader(1)
 
 	endpoint := transport.NewEndpoint(transport.Config{ClusterName: cluster.ClusterName})
 	defer endpoint.Close()
-	request := api.ReleaseRequest{Shard: 1, Node: originals[0].PeerAddress, GroupID: 1}
-	_, err := api.ConfirmRelease.CallLeader(t.Context(), endpoint.NewGroup(localcluster.ListPeerAddresses(duplicates...)), request)
-	require.ErrorContains(t, err, "another Raft group")
+	request := api.RegisterRequest{NodeIdentity: api.NodeIdentity{PeerAddress: nodes[6].PeerAddress, ClientAddress: nodes[6].ClientAddress}, Shard: new(api.ShardID(1))}
+	waitForRefusal := func(expected string) {
+		clustertest.WaitUntil(t, "the registration is refused", func() error {
+			for _, controller := range cluster.ListControllers() {
+				_, err := api.RegisterNode.Call(t.Context(), endpoint, controller.PeerAddress, request)
+				if require.Error(t, err); strings.Contains(err.Error(), expected) {
+					return nil
+				}
+			}
+			return expectf(false, "no controller answers %q", expected)
+		})
+	}
+	waitForRefusal("a new shard's ID may be in use")
+	cluster.Start(nodes[:6]...)
+	waitForRefusal("shard 1 already has 3 replicas")
+}
 
-	cluster.Start(nodes[:3]...)
-	waitForStatus(t, cluster, "the controllers have rebuilt their state", func(status api.ClusterStatus) bool { return status.Epoch > api.InitialEpoch })
+// A shard without slots leaves no trace on the others, so its ID can still be assigned again.
+func TestAnotherRaftGroupWithTheShardIDReleasesNoReplica(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{SpareCount: 6})
+	restoreControllers := saveControllers(t, cluster)
+	nodes := cluster.ListNodes()
+	originals, duplicates := nodes[3:6], nodes[6:]
+	cluster.RunCLI("shard", "add", "--nodes", strings.Join(localcluster.ListPeerAddresses(originals...), ","))
+	cluster.Kill(nodes...)
+	restoreControllers()
+	raiseMapVersion(t, cluster)
+	cluster.Start(slices.Concat(nodes[:3], duplicates)...)
+	waitForStatus(t, cluster, "shard 0 serves, and the spares have registered", func(status api.ClusterStatus) bool {
+		return status.IsReady && len(slices.DeleteFunc(status.Spares, func(spare api.NodeStatus) bool { return spare.MapVersion == 0 || spare.IsDown })) == len(duplicates)
+	})
+	cluster.RunCLI("shard", "add", "--nodes", strings.Join(localcluster.ListPeerAddresses(duplicates...), ","))
+	key := slot.MakeKey(0, "key")
+	require.NoError(t, cluster.NewNodeClient(cluster.FindLeader(0)).Set(t.Context(), key, "value", 0).Err())
+	cluster.Migrate("0", 1)
 	cluster.Start(originals...)
+
+	endpoint := transport.NewEndpoint(transport.Config{ClusterName: cluster.ClusterName})
+	defer endpoint.Close()
+	request := api.ReleaseRequest{Shard: 1, Node: duplicates[0].PeerAddress, GroupID: 1}
+	clustertest.WaitUntil(t, "the first group refuses the release", func() error {
+		_, err := api.ConfirmRelease.CallLeader(t.Context(), endpoint.NewGroup(localcluster.ListPeerAddresses(originals...)), request)
+		require.Error(t, err)
+		return expectf(strings.Contains(err.Error(), "another Raft group"), "%v", err)
+	})
+
+	eraseControllers(t, cluster)
+	cluster.Start(cluster.ListControllers()...)
+	cluster.RunCLI("recover-controllers")
 	waitForStatus(t, cluster, "the map lists the group that owns the slot", func(status api.ClusterStatus) bool {
-		for _, node := range originals {
-			require.DirExists(t, filepath.Join(cluster.GetDataDirectory(node), "store"), "%s deleted its store", node.Name)
-		}
-		return status.IsReady && describeLayout(status)[1][originals[0].ClientAddress]
+		return status.IsReady && describeLayout(status)[1][duplicates[0].ClientAddress]
 	})
-	clustertest.WaitUntil(t, "the key is served", func() error {
-		value, err := cluster.NewNodeClient(cluster.FindOwner(0)).Get(t.Context(), key).Result()
-		return expectf(value == "value", "GET returned %q and %v", value, err)
-	})
+	require.Equal(t, "value", cluster.NewNodeClient(cluster.FindOwner(0)).Get(t.Context(), key).Val())
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -266,4 +267,35 @@ func TestExportRollsBackBeforeItsLogFillsTheSource(t *testing.T) {
 		})
 	}
 	require.Contains(t, cluster.WaitForMigration(migration).Message, "bytes of retained log")
+}
+
+func TestExportThatRelievesANearlyFullSourceOutlastsItsLog(t *testing.T) {
+	t.Parallel()
+	cluster := startVolumeCluster(t)
+	hash := cluster.loadHash(destinationSlot - 1)
+	cluster.RunCLI("verify")
+	// A restart writes the hash to tables, so that the export knows its size.
+	cluster.Stop(cluster.ListShardNodes(1)...)
+	cluster.StartAll()
+	follower := cluster.FindFollowers(1)[0]
+	cluster.setCapacity(4*smallVolumeBytes, follower)
+	var points []*enabledFailpoint
+	for _, node := range cluster.ListShardNodes(0) {
+		points = append(points, enableFailpoint(t, cluster.Cluster, node, driver.StepReceive, protocol.KindBeginImport))
+	}
+	migration := cluster.StartMigration(fmt.Sprint(destinationSlot-1), 0)
+	client, value := cluster.NewClient(), make([]byte, mebibyte/4)
+	for range 16 * mebibyte / len(value) {
+		require.NoError(t, client.Set(t.Context(), slot.MakeKey(destinationSlot, "overwritten"), value, 0).Err())
+	}
+	report, err := admin.CallNode(t.Context(), cluster.Admin, follower.ClientAddress, api.MeasureSpace, api.SpaceRequest{Shard: 1})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(cluster.GetDataDirectory(follower), "filler"), make([]byte, report.SpareBytes+4*mebibyte), 0o600))
+	time.Sleep(time.Second) // The export measures the space many times meanwhile.
+	for _, point := range points {
+		point.disable()
+	}
+	final := cluster.WaitForMigration(migration)
+	require.Equal(t, api.MigrationSucceeded, final.State, final.Message)
+	hash.requireFields(t, cluster.NewClient())
 }

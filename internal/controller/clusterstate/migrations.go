@@ -14,6 +14,9 @@ const (
 	// maxActiveMigrationCount bounds the goroutines and connections of the controller's leader.
 	// Admission fails at the limit.
 	maxActiveMigrationCount = 1024
+	// MaxShardMigrationCount bounds the exports of a shard, each of which reads its log and runs its own timers.
+	// A shard may import as many, and one from every other shard. The leader checks it before it proposes.
+	MaxShardMigrationCount = 32
 	// maxFinishedMigrationCount bounds the history, which drops its oldest entries.
 	maxFinishedMigrationCount = 2048
 )

@@ -217,7 +217,8 @@ func (s *State) SelectMoves(now time.Time, conditions LiveConditions) (command S
 		reserve(migration.Source, migration.Destination)
 	}
 	isShardBusy := func(id api.ShardID, shareCount int) bool {
-		return (shareCounts[id]+shareCount-1)/fanOut >= s.Settings.MovesPerShard || s.Shards[id] != nil && !conditions.HasLeader(id)
+		return (shareCounts[id]+shareCount-1)/fanOut >= s.Settings.MovesPerShard || shareCounts[id] >= MaxShardMigrationCount ||
+			s.Shards[id] != nil && !conditions.HasLeader(id)
 	}
 	isMachineBusy := func(machine string) bool { return machineCounts[machine] >= s.Settings.MovesPerMachine }
 	// A move that needs the whole link takes shares in the same way, of which a shard has fanOut.

@@ -1,6 +1,7 @@
 package clusterstate
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -63,6 +64,13 @@ func TestPlanRunsWithinItsLimits(t *testing.T) {
 	}
 	require.Equal(t, api.PlanCompleted, plan.State)
 	f.requireRefusal(SetPlanState{State: api.PlanPaused}, "already ended as completed")
+}
+
+func TestPlanKeepsTheMigrationLimitOfAShardWhateverTheSettings(t *testing.T) {
+	f := newFormedFixture(t, 3)
+	f.Settings.MovesPerShard, f.Settings.MovesPerMachine = 500, 500
+	f.startPlan(slices.Repeat([]api.ShardID{1, 2}, MaxShardMigrationCount)...)
+	require.Len(t, f.startMoves(), MaxShardMigrationCount)
 }
 
 func TestUrgentPlanFillsSeveralDestinationsAtOnce(t *testing.T) {

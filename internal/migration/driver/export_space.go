@@ -18,7 +18,7 @@ const (
 )
 
 // watchLogSpace rolls the export back before the log that it retains fills a disk of the source. A disk that
-// is short of space without that log does not count, because the export is how it regains space.
+// would have less space without that log than the export frees does not count, because the export is its remedy.
 func (x *export) watchLogSpace() {
 	d := x.driver
 	for clock.Sleep(x.lifetime, logSpaceInterval) == nil {
@@ -31,7 +31,7 @@ func (x *export) watchLogSpace() {
 			continue
 		}
 		for address, report := range d.measureReplicaSpace(x.lifetime) {
-			if report.SpareBytes < 0 && report.SpareBytes+retainedBytes > 0 {
+			if report.SpareBytes < 0 && report.SpareBytes+retainedBytes > x.estimatedBytes {
 				cause := fmt.Errorf("replica %s of the source has no disk space for more than %d bytes of retained log", address, retainedBytes)
 				x.runEvent(x.lifetime, func(e *protocol.Exporter, now time.Time) { e.HandleSourceFailure(now, cause) })
 			}

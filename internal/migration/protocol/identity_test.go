@@ -16,7 +16,7 @@ import (
 func runBesideOtherMigration(t *testing.T, makeOther func(first api.MigrationSpec) api.MigrationSpec) {
 	for seed := range uint64(300) {
 		w := newWorld(t, seed)
-		w.limits.MaxBatchBytes = 2 * operationBytes
+		w.limits.MaxBatchBytes, w.clusterVersion = 2*operationBytes, clusterversion.Latest
 		for key := range 8 {
 			w.writeKey(0, key)
 			w.writeKey(1, key)
@@ -68,4 +68,13 @@ func TestActivateOfADiscardedImportIsRejected(t *testing.T) {
 	apply(Entry{Kind: KindDiscard, Epoch: 3, Spec: &api.MigrationSpec{ID: 3, Slots: slots}})
 	require.Empty(t, state.ListImports())
 	require.Contains(t, apply(Entry{Kind: KindActivate, Epoch: 2, Slots: &slots}).Rejection, errNoImport.Error())
+}
+
+func TestOwnerIsReportedBelowItsLiveExportAfterALaterOneFailed(t *testing.T) {
+	state, slots := NewState(newMemoryStore()), slot.NewSet(1)
+	state.Apply(1, &Entry{Kind: KindInitialize, Slots: &slots})
+	for _, epoch := range []api.Epoch{5, 9} {
+		state.Apply(uint64(epoch), &Entry{Kind: KindBeginExport, Epoch: epoch, Spec: &api.MigrationSpec{ID: epoch, Slots: slots}})
+	}
+	require.EqualValues(t, 4, state.BuildOwnershipReport(0).Slots[0].Epoch)
 }

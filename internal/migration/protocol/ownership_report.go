@@ -20,8 +20,10 @@ func (s *State) BuildOwnershipReport(shard api.ShardID) api.OwnershipReport {
 	report := api.OwnershipReport{HighestEpoch: s.GetHighestEpoch(), Migrations: s.ListMigrations(), ForgottenEpoch: s.getForgottenEpoch()}
 	for id := range s.owned.All() {
 		epoch := max(s.highestEpochs[id], api.InitialEpoch)
-		if export := s.exports[epoch]; export != nil && export.IsLive() {
-			epoch-- // The destination may still gain the slot at the export's epoch.
+		for _, export := range s.exports {
+			if export.IsLive() && export.Spec.Slots.Contains(id) {
+				epoch = export.Spec.ID - 1 // The destination may still gain the slot at the export's epoch.
+			}
 		}
 		if last := len(report.Slots) - 1; last >= 0 && report.Slots[last].Last == id-1 && report.Slots[last].Epoch == epoch {
 			report.Slots[last].Last = id

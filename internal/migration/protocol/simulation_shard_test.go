@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -92,7 +91,7 @@ func (l *simulatedLeader) propose(apply func(*simulatedLeader)) {
 func (l *simulatedLeader) proposeEntry(entry *Entry, done func(Ack)) {
 	decoded, err := DecodeEntry(entry.Append(nil))
 	require.NoError(l.shard.world.t, err)
-	decoded.ClusterVersion = clusterversion.Latest
+	decoded.ClusterVersion = l.shard.world.clusterVersion
 	l.propose(func(applier *simulatedLeader) {
 		if ack := applier.applyEntry(decoded); applier == l {
 			l.notifyExports()

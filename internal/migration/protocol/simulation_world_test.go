@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -35,6 +36,8 @@ type world struct {
 	events []event
 	trace  []string
 	limits Limits
+	// clusterVersion is that of every proposal.
+	clusterVersion clusterversion.Version
 	// faultRate is the probability of a fault at each opportunity.
 	faultRate float64
 	// estimatedBytes is the size that a SnapshotRoute assumes.
@@ -59,6 +62,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	}
 	// A third of the schedules drain the whole stream before Handoff, and a third do so for many changes.
 	w.limits.MaxFinalChangeBytes = []int{0, 128, w.limits.MaxFinalChangeBytes}[seed%3]
+	w.clusterVersion = []clusterversion.Version{clusterversion.Latest, clusterversion.Release030}[seed/4%2]
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("last events:\n%s", strings.Join(w.trace[max(0, len(w.trace)-*traceLength):], "\n"))

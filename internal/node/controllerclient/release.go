@@ -64,7 +64,7 @@ func (a *agent) requestRelease(ctx context.Context) (api.Release, error) {
 }
 
 func (a *agent) confirmRelease(ctx context.Context, request api.ReleaseRequest) (release api.Release, err error) {
-	if slices.Contains(a.listRetiredShards(), request.Shard) {
+	if request.IsShardRemoved && slices.Contains(a.listRetiredShards(), request.Shard) {
 		return api.Release{IsShardRetired: true}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
