@@ -2,8 +2,9 @@
 
 **Found by** an independent test of the stock clients. The client never left a paused leader, and after a handover a third of its reads failed.
 
-**Cause.** It accepts only a known leader as the notice's destination, and it closes its connection to the source, which may be a live follower.
+**Cause.** It rejects a destination that it knows as a replica, and it closes its connection to the source, which may be a live follower.
 
-**Fix.** Only leaders send the notice, with their own address, and only once the former leader answers no ping. Their maps then omit that node for 10 s. Cost: a paused leader is announced 250 ms later.
+**Fix.** A notice is sent only once the former leader answers no ping, and the announcers' maps then omit that node for 10 s. A connection with `READONLY` gets a notice that names the announcer's own leader, whose `MOVED` makes the client read the map.
+Cost: a killed leader is announced 100 ms later, and a paused one 350 ms. By its source, a client with `useReplicas` that has an unwritten command for the paused leader at that instant [still waits for it](bug-leader-notice-drops-watch.md).
 
 **Test.** `TestNodeClients` in `test/clients`, and `TestSilentFormerLeaderLeavesTheMapBeforeItsNotice` in `internal/server`.

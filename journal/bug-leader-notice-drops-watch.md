@@ -2,8 +2,9 @@
 
 **Found by** an independent test of the stock clients. With a paused leader, a purchase overwrote a deposit.
 
-**Cause.** node-redis takes `SMIGRATED` for a migration, and sends the old node's queued commands to the destination that it names, `MULTI` and `EXEC` included.
+**Cause.** node-redis takes `SMIGRATED` for a migration, and sends the commands that are queued on the old node's own client to the last destination that it names, `MULTI` and `EXEC` included.
 
-**Fix.** The notice names its sender as the destination. That answers `MOVED`, which fails such a transaction and makes the client read the map. Without any notice, node-redis would never leave a paused leader. Cost: one more redirect, and node-redis may emit an `error` event.
+**Fix.** The notice names its sender as a last destination, for a slot that it owns anyway. The sender answers such a transaction with `MOVED`, which fails it.
+Naming only the sender failed: in 2 of 48 runs the client hung. A trace of another such run showed a relocated command, after whose `MOVED` node-redis asks the paused node for the map. An independent check also found that its `SCAN` then omitted the shard. Without any notice it would never leave a paused leader.
 
 **Test.** `TestLeaderNoticeKeepsTheWatchOfNodeRedis` in `test/clients`.

@@ -2,8 +2,11 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/redis/topology"
@@ -13,8 +16,11 @@ const (
 	// leaderNoticeDelay lets the clients of a leader that is still running follow its redirects first.
 	leaderNoticeDelay = 50 * time.Millisecond
 	// A former leader is pinged formerLeaderPingCount times, because one that hands over may stop next.
-	formerLeaderPingCount   = 20
-	formerLeaderPingTimeout = 250 * time.Millisecond
+	formerLeaderPingCount    = 100
+	formerLeaderPingInterval = 50 * time.Millisecond
+	formerLeaderPingTimeout  = 250 * time.Millisecond
+	// replicaNoticeLead lets a client with replica connections get their notice first, so that it ignores the other.
+	replicaNoticeLead = 100 * time.Millisecond
 	// formerLeaderHidingDuration covers the time in which the controllers mark a silent node as down.
 	formerLeaderHidingDuration = 10 * time.Second
 )
@@ -52,10 +58,8 @@ func (s *Server) announceLeaderChanges() {
 func (s *Server) waitForSilence(peerAddress string) (isSilent bool) {
 	for range formerLeaderPingCount {
 		ctx, cancel := context.WithTimeout(s.lifetime, formerLeaderPingTimeout)
-		if isSilent = !s.config.Endpoint.Ping(ctx, peerAddress); !isSilent {
-			<-ctx.Done()
-		}
-		if cancel(); isSilent {
+		isSilent = !s.config.Endpoint.Ping(ctx, peerAddress)
+		if cancel(); isSilent || clock.Sleep(s.lifetime, formerLeaderPingInterval) != nil {
 			return s.lifetime.Err() == nil
 		}
 	}
@@ -64,18 +68,34 @@ func (s *Server) waitForSilence(peerAddress string) (isSilent bool) {
 
 // sendLeaderNotice sends nothing while the former leader can redirect, because node-redis closes its connection to it.
 func (s *Server) sendLeaderNotice(change topology.LeaderChange) {
+	view := s.config.View
 	if s.config.Endpoint == nil || !s.waitForSilence(change.PreviousPeerAddress) {
 		return
 	}
-	time.AfterFunc(formerLeaderHidingDuration, s.config.View.HideFollower(change.PreviousPeerAddress))
-	// Clients drop a repeated sequence number, so every announcer derives the same one. It must fit a JavaScript number.
-	sequence := int64(change.Term%(1<<37))<<16 + int64(change.Shard)
-	// The destination is this node, whose MOVED makes the client read the map. node-redis sends the former leader's
-	// queued commands to the destination, so the new leader would run a transaction without its WATCH.
-	notice := push{"SMIGRATED", sequence, []any{[]any{change.PreviousAddress, s.config.View.GetSelf().ClientAddress, change.Slots.String()}}}
+	localSlot, hasSlot := s.findLocalSlot()
+	if !hasSlot {
+		return
+	}
+	time.AfterFunc(formerLeaderHidingDuration, view.HideFollower(change.PreviousPeerAddress))
+	// Clients drop a repeated sequence number, so every announcer derives the same two. They must fit a JavaScript number.
+	sequence := int64(change.Term%(1<<36))<<17 + int64(change.Shard)<<1
+	newMove := func(destination, slots string) any { return []any{change.PreviousAddress, destination, slots} }
+	// node-redis rejects a destination that it knows as a replica. The MOVED of this shard's leader makes it read the map.
+	// One slot stays with the former leader, or the client's SCAN would omit the shard until then.
+	ranges := change.Slots.ListRanges()
+	if slots := change.Slots.Subtract(slot.NewSet(ranges[len(ranges)-1].Last)); !slots.IsEmpty() {
+		s.broadcastNotice(mail{isForReplica: true, leaderNotice: push{"SMIGRATED", sequence + 1, []any{newMove(view.LocateSlot(localSlot), slots.String())}}})
+	}
+	time.Sleep(replicaNoticeLead)
+	// node-redis sends a transaction that has lost its WATCH to the last destination, which must not execute it.
+	moves := []any{newMove(change.NewAddress, change.Slots.String()), newMove(view.GetSelf().ClientAddress, fmt.Sprint(localSlot))}
+	s.broadcastNotice(mail{leaderNotice: push{"SMIGRATED", sequence, moves}})
+}
+
+func (s *Server) broadcastNotice(item mail) {
 	for _, c := range s.listClients() {
 		if c.receivesLeaderNotices.Load() {
-			c.enqueueMail(mail{leaderNotice: notice})
+			c.enqueueMail(item)
 		}
 	}
 }

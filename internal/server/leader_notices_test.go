@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -36,7 +37,8 @@ func TestOnlySubscribedClientsHearOfAnotherShardsNewLeader(t *testing.T) {
 		reply = subscribed.call("PING")
 		return reply != "+PONG"
 	})
-	require.Regexp(t, fmt.Sprintf(`^>3 \$9 SMIGRATED :\d+ \*1 \*3 \$\d+ host:\d+ \$\d+ %s \$\d+ %d-16383$`, s.findLeader().address, localSlots.Last+1), reply)
+	require.Regexp(t, fmt.Sprintf(`^>3 \$9 SMIGRATED :\d+ \*2 \*3 \$\d+ (host|127.0.0.1):\d+ \$\d+ host:\d+ \$\d+ %d-16383 \*3 \$\d+ \S+ \$\d+ %s \$1 0$`,
+		localSlots.Last+1, s.findLeader().address), reply)
 	unsubscribed.requireExchange("PING", "+PONG")
 	reset.requireExchange("PING", "+PONG")
 }
@@ -45,8 +47,10 @@ func TestSilentFormerLeaderLeavesTheMapBeforeItsNotice(t *testing.T) {
 	s := startTestShard(t, Config{Endpoint: &transport.Endpoint{}})
 	client, former := s.connect(), s.findFollowers()[0]
 	require.Contains(t, client.call("CLUSTER SLOTS"), topology.DeriveNodeID(former.peerAddress))
+	client.switchToRESP3().requireExchange("READONLY", "+OK", "CLIENT MAINT_NOTIFICATIONS ON", "+OK")
 	former.stop()
 	former.server.config.Endpoint.Close()
-	s.findLeader().server.sendLeaderNotice(topology.LeaderChange{PreviousAddress: former.address, PreviousPeerAddress: former.peerAddress})
+	s.findLeader().server.sendLeaderNotice(topology.LeaderChange{PreviousAddress: former.address, PreviousPeerAddress: former.peerAddress, Slots: slot.NewRangeSet(1, 3)})
+	require.Regexp(t, fmt.Sprintf(`SMIGRATED :1 \*1 \*3 \$\d+ %s \$\d+ %s \$3 1-2$`, former.address, s.findLeader().address), client.receive())
 	require.NotContains(t, client.call("CLUSTER SLOTS"), topology.DeriveNodeID(former.peerAddress))
 }

@@ -23,6 +23,8 @@ type mail struct {
 	repeated *subscription
 	// leaderNotice is shared by all mailboxes, and read-only.
 	leaderNotice push
+	// isForReplica qualifies leaderNotice, which is for the connections with or without READONLY.
+	isForReplica bool
 }
 
 // channelMessage is shared by the mailboxes of all its subscribers.
@@ -125,8 +127,7 @@ func (c *client) deliverMail() {
 		case item.invalidation != nil:
 			c.writeInvalidation(item.invalidation)
 		case item.leaderNotice != nil:
-			// node-redis rejects a notice whose destination it regards as a replica.
-			if c.replies.protocol == resp.Protocol3 && (!c.followerReads.isEnabled || c.server.getLeader() != nil) {
+			if c.replies.protocol == resp.Protocol3 && c.followerReads.isEnabled == item.isForReplica {
 				writeValue(&c.batch.output, item.leaderNotice)
 			}
 		case item.repeated != nil:

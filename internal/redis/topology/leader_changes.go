@@ -12,12 +12,13 @@ import (
 // every connection of the cluster.
 const announcerCount = 2
 
-// LeaderChange says that the clients of Slots must leave the node with the previous addresses.
+// LeaderChange says that the clients of Slots must go from one client address to another.
 type LeaderChange struct {
-	Shard                                api.ShardID
-	Term                                 uint64
-	PreviousAddress, PreviousPeerAddress string
-	Slots                                slot.Set
+	Shard                       api.ShardID
+	Term                        uint64
+	PreviousAddress, NewAddress string
+	PreviousPeerAddress         string
+	Slots                       slot.Set
 }
 
 // LeaderTracker finds the leader changes that a node announces to its clients. Its zero value is ready for use.
@@ -38,7 +39,7 @@ func (t *LeaderTracker) ListChanges(v *View) (changes []LeaderChange) {
 			current = v.selectPrimary(&entry.record)
 		}
 		if t.leaders[id] = current; previous.ClientAddress != "" && current.ClientAddress != "" && current.ClientAddress != previous.ClientAddress {
-			changes = append(changes, LeaderChange{Shard: id, Term: entry.record.Term, PreviousAddress: previous.ClientAddress, PreviousPeerAddress: previous.PeerAddress})
+			changes = append(changes, LeaderChange{Shard: id, Term: entry.record.Term, PreviousAddress: previous.ClientAddress, NewAddress: current.ClientAddress, PreviousPeerAddress: previous.PeerAddress})
 		}
 	}
 	if len(changes) == 0 || v.self.Shard == nil {

@@ -16,8 +16,8 @@ func TestNodeAnnouncesLeaderChangesOfTheTwoPrecedingShardsWithSlots(t *testing.T
 	}
 	slotsByShard := view.slots.GroupByShard()
 	require.ElementsMatch(t, []LeaderChange{
-		{Shard: 2, Term: 2, PreviousAddress: "127.0.0.1:1006", PreviousPeerAddress: newIdentity(6).PeerAddress, Slots: *slotsByShard[2]},
-		{Shard: 3, Term: 2, PreviousAddress: "127.0.0.1:1009", PreviousPeerAddress: newIdentity(9).PeerAddress, Slots: *slotsByShard[3]},
+		{Shard: 2, Term: 2, PreviousAddress: "127.0.0.1:1006", NewAddress: "127.0.0.1:1007", PreviousPeerAddress: newIdentity(6).PeerAddress, Slots: *slotsByShard[2]},
+		{Shard: 3, Term: 2, PreviousAddress: "127.0.0.1:1009", NewAddress: "127.0.0.1:1010", PreviousPeerAddress: newIdentity(9).PeerAddress, Slots: *slotsByShard[3]},
 	}, tracker.ListChanges(view))
 
 	view.ObserveLeader(3, newIdentity(10).PeerAddress, 3)

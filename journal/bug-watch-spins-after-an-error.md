@@ -1,0 +1,9 @@
+# WATCH could run again without end after an error
+
+**Found by** reading the code. It was not observed.
+
+**Cause.** `registerWatches` repeats while it finds expired keys, and kept that finding if the next run failed before it began, as on a fenced slot.
+
+**Fix.** An error ends the loop.
+
+**Test.** None: the fence would have to arrive between two consecutive runs.
