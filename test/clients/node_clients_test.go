@@ -30,13 +30,15 @@ func TestNodeClients(t *testing.T) {
 			runScenario(t, func(seed string) driver { return startNodeDriver(t, args, seed) })
 		})
 	}
-	t.Run("node-redis leaves a paused leader", testNodeRedisLeavesAPausedLeader)
+	for _, library := range []string{"node-redis", "node-redis-replicas"} {
+		t.Run(library+" leaves a paused leader", func(t *testing.T) { testNodeRedisLeavesAPausedLeader(t, library) })
+	}
 }
 
 // node-redis has no timeout for a reply, so only the other shard's notice ends its wait.
-func testNodeRedisLeavesAPausedLeader(t *testing.T) {
+func testNodeRedisLeavesAPausedLeader(t *testing.T, library string) {
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
-	d := startNodeDriver(t, []string{"node/counters.js", "node-redis"}, cluster.GetSeed())
+	d := startNodeDriver(t, []string{"node/counters.js", library}, cluster.GetSeed())
 	defer func() { require.NoError(t, d.stop()) }()
 	d.tolerateFaults()
 	waitForProgress(t, cluster.NewClient())

@@ -40,8 +40,8 @@ var requestKinds = map[string]struct {
 // incrementFunc increments keys in one request of the given kind, and returns the reply or the error for each.
 type incrementFunc func(kind string, keys []string) []string
 
-// startOverload keeps overloadedTag locked by more scripts than the leader can run.
-func startOverload(t *testing.T, cluster *clustertest.Cluster) (stop func()) {
+// startOverload keeps the tag of key locked by more scripts than the leader can run.
+func startOverload(t *testing.T, cluster *clustertest.Cluster, key string) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	pool, address := &respclient.Pool{}, cluster.FindLeader(0).ClientAddress
 	var connections sync.WaitGroup
@@ -50,7 +50,7 @@ func startOverload(t *testing.T, cluster *clustertest.Cluster) (stop func()) {
 			// Only stop should end the loop. Otherwise the scenario times out for lack of refusals.
 			_ = pool.WithConnection(ctx, address, func(connection *respclient.Connection) (err error) {
 				for err == nil && ctx.Err() == nil {
-					_, err = connection.DoPipeline(ctx, []string{"EVAL", busyScript, "1", overloadedTag, strconv.Itoa(1000 + rand.IntN(2000))})
+					_, err = connection.DoPipeline(ctx, []string{"EVAL", busyScript, "1", key, strconv.Itoa(1000 + rand.IntN(2000))})
 					// Without a random delay, the same positions in the queue would be served in every round.
 					time.Sleep(rand.N(100 * time.Millisecond))
 				}
@@ -69,7 +69,7 @@ func startOverload(t *testing.T, cluster *clustertest.Cluster) (stop func()) {
 // Then each key must hold 1 if the client reported that, and must not exist otherwise.
 func runOverloadScenario(t *testing.T, libraries map[string]func(t *testing.T, seed string) incrementFunc) {
 	cluster := clustertest.Start(t, clustertest.Options{})
-	stopOverload := startOverload(t, cluster)
+	stopOverload := startOverload(t, cluster, overloadedTag)
 	defer stopOverload()
 	var replyByKey sync.Map
 	var subtests sync.WaitGroup

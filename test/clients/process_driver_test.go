@@ -39,6 +39,7 @@ func startProcessDriver(t *testing.T, program string, args ...string) *processDr
 
 // exchangeLine sends words as one line, and returns the line that answers it.
 func (d *processDriver) exchangeLine(words ...any) string {
+	defer time.AfterFunc(clustertest.WaitTimeout, func() { _ = d.process.Process.Kill() }).Stop()
 	_, writeErr := fmt.Fprintln(d.input, words...)
 	line, err := d.output.ReadString('\n')
 	if writeErr != nil || err != nil {

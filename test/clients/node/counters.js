@@ -5,7 +5,7 @@
 
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Cluster } from "ioredis";
+import { Cluster, Command } from "ioredis";
 import { createCluster } from "redis";
 
 const INCREMENT_SCRIPT = "return redis.call('INCR', KEYS[1])";
@@ -45,7 +45,12 @@ async function connectIoredis(seed, usesReplicas) {
       async (key) => unwrapResults(await client.pipeline().incr(key).exec()),
       async (key) => [await client.eval(INCREMENT_SCRIPT, 1, key)],
     ],
-    incrementOnce: (key, token) => client.call("ONCE", token, 600, "INCR", key),
+    incrementOnce: (key, token) => {
+      const command = new Command("once", [token, 600, "INCR", key]);
+      command.getKeys = () => [token];
+      assert.equal(command.getSlot(), new Command("incr", [key]).getSlot());
+      return /** @type {Promise<unknown>} */ (client.sendCommand(command));
+    },
     readValue: (key) => client.get(key),
   };
 }
