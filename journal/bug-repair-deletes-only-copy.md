@@ -11,4 +11,7 @@ moved keys, and the destination took the slots empty.
 holding the slot, the source now keeps it at an epoch 1,000,000 above the controllers', which makes them rebuild the map and cancels an
 active plan.
 
+One of ten runs of the test then failed, because both shards chose the same epoch and only one rebuild followed. A shard now repeats the
+step until the controllers list its slots.
+
 **Test.** `TestSourceKeepsItsKeysIfBothSurvivorsMissedTheMigration`.

@@ -160,6 +160,30 @@ func TestShardThatIsEmptiedDuringAMigrationLeavesNoSlotUnserved(t *testing.T) {
 	}
 }
 
+// The cursor of the destination is an index of the lost log, where the new log has other entries.
+func TestExportDoesNotResumeAfterAForcedRecovery(t *testing.T) {
+	t.Parallel()
+	for _, hasMissedBegin := range []bool{false, true} {
+		t.Run(fmt.Sprint("missed begin=", hasMissedBegin), func(t *testing.T) {
+			f := startShard(t, clustertest.Options{ShardCount: 2})
+			f.setKeys("original", exportedKey)
+			f.retryCommand("verify", "--seed", f.GetSeed())
+			survivor := f.FindLeader(0)
+			if hasMissedBegin {
+				f.Kill(survivor)
+			}
+			migration := f.startSlowMigration()
+			f.Kill(f.ListShardNodes(0)...)
+			f.Start(survivor)
+			f.retryCommand("force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss")
+			f.retryCommand("import-limit", "--seed", f.GetSeed(), "--shard", "1", "--keys-per-second", "0")
+			require.Contains(t, f.WaitForMigration(migration).Message, "forced recovery")
+			require.Equal(t, api.MigrationSucceeded, f.Migrate("0-999", 1).State)
+			require.Equal(t, "original", f.ConnectNode(f.FindLeader(1).ClientAddress).Get(t.Context(), exportedKey).Val())
+		})
+	}
+}
+
 func TestSurvivorThatMissedTheEndOfAMigrationAdoptsItsOutcome(t *testing.T) {
 	t.Parallel()
 	for shard, name := range []string{"source", "destination"} {

@@ -39,6 +39,11 @@ func (d *Driver) checkShard(id api.ShardID) error {
 }
 
 func (d *Driver) serveBeginExport(ctx context.Context, spec api.MigrationSpec) (api.Migration, error) {
+	if isLost, err := d.hasLostExport(ctx, &spec); err != nil {
+		return api.Migration{}, err
+	} else if isLost {
+		return d.commitExportEntry(ctx, makeRecoveryAbort(&spec))
+	}
 	return d.commitExportEntry(ctx, &protocol.Entry{Kind: protocol.KindBeginExport, Epoch: spec.ID, Spec: &spec})
 }
 

@@ -89,17 +89,18 @@ func (d *Driver) ObserveEffects(index uint64, effects storage.Effects) {
 
 // StartLeading implements shard.OwnershipMachine.
 func (d *Driver) StartLeading(leader *shard.Leader) {
-	isRecovered := d.shard.GetReplica().GetStatus().IsRecovered // RepairOwnership then grants the current slots.
+	status := d.shard.GetReplica().GetStatus()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if !d.state.IsInitialized() && !d.config.InitialSlots.IsEmpty() && !isRecovered {
+	// After a forced recovery, RepairOwnership grants the current slots instead.
+	if !d.state.IsInitialized() && !d.config.InitialSlots.IsEmpty() && !status.IsRecovered {
 		// If this leader term does not commit the entry, the next one proposes it again.
 		entry := &protocol.Entry{Kind: protocol.KindInitialize, Slots: &d.config.InitialSlots}
 		leader.Propose(d.encodeProposal(*entry), func(replica.Outcome, any) {})
 	}
 	d.leader, d.exports = leader, map[api.Epoch]*export{}
-	if isRecovered {
-		d.holdLostExports(d.config.View.Export().Slots)
+	if status.IsRecovered {
+		d.prepareRecoveredLeader(status)
 	}
 	for _, epoch := range d.state.ListExportEpochs() {
 		d.notifyExport(epoch)

@@ -14,15 +14,27 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-const minRepairRetryDelay, maxRepairRetryDelay = 10 * time.Millisecond, time.Second
+const (
+	minRepairRetryDelay, maxRepairRetryDelay = 10 * time.Millisecond, time.Second
+	reclaimPollInterval, reclaimTimeout      = 100 * time.Millisecond, time.Minute
+)
 
 // repairOwnership makes the leader of a shard that has had a forced recovery own the slots that the map assigns to it.
 func (a *agent) repairOwnership(ctx context.Context) error {
 	var loggedError string
+	var surveyedTerm uint64
 	for delay := minRepairRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRepairRetryDelay) {
 		changed := a.config.View.GetChangeSignal()
 		var retry <-chan time.Time
 		if status := a.getReplicaStatus(); status.IsRecovered && status.Role == replica.RoleLeader {
+			// The survey adds to the map any handoff that only its destination still knows of.
+			if self := a.config.View.GetSelf(); self.Shard != nil && surveyedTerm != status.Term {
+				if _, err := a.collectClaims(ctx, *self.Shard, nil); err == nil {
+					surveyedTerm = status.Term
+				} else {
+					retry = time.After(delay)
+				}
+			}
 			if err := a.useLeader(func(shard *openShard) error { return a.commitLostChanges(ctx, shard) }); err != nil {
 				if retry = time.After(delay); err.Error() != loggedError {
 					loggedError = err.Error()
@@ -80,22 +92,32 @@ func (a *agent) commitLostChanges(ctx context.Context, shard *openShard) error {
 }
 
 // reclaimSlots uses an epoch that the controllers have not assigned, which makes them rebuild the map from the shards.
+// It repeats that if a rebuild for another shard has reached the epoch first.
 func (a *agent) reclaimSlots(ctx context.Context, shard *openShard, slots slot.Set) error {
 	const epochMargin = 1_000_000 // It exceeds the migrations that they can admit before the next heartbeat.
-	if slots.IsEmpty() {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, reclaimTimeout)
 	defer cancel()
-	status, err := api.GetClusterStatus.CallLeader(ctx, a.controllers, api.Empty{})
-	if err == nil {
-		err = shard.GetOwnership().ReclaimSlots(ctx, slots, status.Epoch+epochMargin)
+	for epoch := api.Epoch(0); !slots.IsEmpty(); {
+		status, err := api.GetClusterStatus.CallLeader(ctx, a.controllers, api.Empty{})
+		if err != nil {
+			return err
+		}
+		for _, listed := range status.Shards {
+			if listed.ID == shard.assignment.Shard && epoch != 0 {
+				slots = slots.Intersect(shard.GetOwnedSlots()).Subtract(listed.Slots)
+			}
+		}
+		if status.Epoch >= epoch && !slots.IsEmpty() {
+			epoch = status.Epoch + epochMargin
+			if err := shard.GetOwnership().ReclaimSlots(ctx, slots, epoch); err != nil {
+				return err
+			}
+			a.config.Logger.Warn("kept slots whose migration both shards have lost", "slots", slots.String(), "epoch", epoch)
+			a.requestReport()
+		}
+		sleepWithJitter(ctx, reclaimPollInterval)
 	}
-	if err == nil {
-		a.config.Logger.Warn("kept slots whose migration both shards have lost", "slots", slots.String())
-		a.requestReport()
-	}
-	return err
+	return nil
 }
 
 // restrictOwners returns the parts of owners within slots.
