@@ -7,6 +7,8 @@
 **Fix.** A watching connection gets no `MOVED` for any slot, because ioredis reads the whole map after each, and replaces the connection after one that names the same node.
 Plain commands are forwarded, a further `WATCH` is answered with `OK` and marks a conflict, and the rest gets `UNAVAILABLE`.
 Closing the connection would not help: by their sources, ioredis and redis-py reconnect and continue without the `WATCH`.
+An independent check found three faults in the first version. An abandoned watch kept a busy client forwarded for good, so the number of forwarded commands is bounded.
+A large read of another slot never learned the map, so it is redirected while the watched slots stay. A repeated `WATCH` forgot its conflict.
 Cost: a copy of each command under `WATCH`, and up to 10 s of `UNAVAILABLE` for commands that cannot be forwarded on a connection with an abandoned watch.
 
-**Test.** `TestWatchingConnectionIsNotRedirected`, `TestRestartedWatchIsRedirected` and `TestAbandonedWatchStopsSuppressingRedirects` in `internal/server`.
+**Test.** `TestWatchingConnectionIsNotRedirected`, `TestRestartedWatchIsRedirected`, `TestRepeatedWatchKeepsItsConflict`, `TestAnotherSlotIsRedirectedWhileTheWatchedOnesStay`, `TestForwardingUnderAnAbandonedWatchEnds` and `TestAbandonedWatchStopsSuppressingRedirects` in `internal/server`.

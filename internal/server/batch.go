@@ -86,6 +86,8 @@ const (
 	// routeLaterWatch is answered with OK instead of a redirect, and routeWatchedExec with null.
 	routeLaterWatch
 	routeWatchedExec
+	// routeCrossSlotExec is an EXEC that watches no key of its own slot. It gets an error instead of a redirect.
+	routeCrossSlotExec
 )
 
 // route says where a command executes, and so how its refusal is reported.

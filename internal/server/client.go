@@ -18,6 +18,7 @@ type client struct {
 	id          int64
 	socket      *socket
 	replies     *replyWriter
+	input       *inputBuffer
 	inputLimits *resp.Limits
 	// batch is nil unless commands are executing.
 	batch *batch

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,6 +32,7 @@ func TestFollowerForwardsTheWritesInAPipelineOfIoredis(t *testing.T) {
 	follower.requireExchange("READONLY", "+OK", "INCR {b}k", moved)
 	follower.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK")
 	follower.requireExchange("GET {b}k", "$-1", "INCR {b}k", ":1", "GET {b}k", "$1 1", "INCR {a}k", formatMoved(15495, foreignAddress))
+	follower.requireExchange(slices.Repeat([]string{"INCR {b}k", moved}, 200)...)
 }
 
 func TestFollowerAnswersAndInvalidatesTrackedReadsOfNodeRedis(t *testing.T) {

@@ -50,7 +50,7 @@ type connection struct {
 func newConnection(server *Server, conn *net.TCPConn) (*connection, error) {
 	c := &connection{server: server}
 	c.input.memory.Budget = &server.bufferBudget
-	c.client = client{server: server, socket: &c.socket, replies: &c.replies, inputLimits: &c.parser.Limits}
+	c.client = client{server: server, socket: &c.socket, replies: &c.replies, input: &c.input, inputLimits: &c.parser.Limits}
 	c.client.transaction.memory.Budget, c.client.claim.Wake = &server.bufferBudget, c.socket.wake
 	c.client.profile.initialize()
 	c.replies = replyWriter{server: server, socket: &c.socket, stream: &c.socket, profile: &c.client.profile, protocol: resp.Protocol2}

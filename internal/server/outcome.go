@@ -121,6 +121,10 @@ func (w *replyWriter) writeRefusal(output *resp.Writer, target route, status sha
 		w.writeUnavailable(output, target.formatRefusal(noQuorumText))
 	case target.kind == routeLaterWatch:
 		output.WriteOK()
+	case target.kind == routeCrossSlotExec:
+		w.writeUnavailable(output, watchingText)
+	case status == shard.NotOwner && target.watches.isServedHere(w.server.config.Shard()) && w.server.config.View.LocateSlot(target.slot) != w.server.config.View.GetSelf().ClientAddress:
+		return w.writeRedirect(output, target)
 	case target.kind != routeFirstWatch && target.watches.suppressRedirect():
 		w.writeUnavailable(output, target.formatRefusal(watchingText))
 	default:

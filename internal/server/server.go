@@ -121,8 +121,8 @@ type Server struct {
 	slowLog         slowLog
 	counters        counters
 	forwarding      forwardingState
-	// crossSlotWatchMutex serializes the transactions that watch a key outside their slot.
-	crossSlotWatchMutex sync.Mutex
+	// crossSlotWatchMutexes serialize, by slot, the transactions that watch a key outside their own.
+	crossSlotWatchMutexes [slot.Count]sync.Mutex
 
 	mutex            sync.Mutex
 	connections      map[int64]*client

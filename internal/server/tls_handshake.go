@@ -2,12 +2,15 @@ package server
 
 import (
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -19,6 +22,10 @@ const (
 	handshakeBytes = 128 << 10
 	// handshakeStallTimeout ends the wait for a client while all handshakes are in use and none completes.
 	handshakeStallTimeout = 2 * time.Second
+	// repeatedStallTimeout replaces it from then on, until one completes.
+	repeatedStallTimeout   = 100 * time.Millisecond
+	tlsHeaderBytes         = 5
+	tlsHandshakeRecordType = 22
 )
 
 var errTLSMessageSize = fmt.Errorf("a TLS handshake or message exceeds the limit of %d bytes", maxUndecryptedBytes)
@@ -28,6 +35,7 @@ type handshakeLimiter struct {
 	// started and computing are semaphores.
 	started, computing chan struct{}
 	completedCount     atomic.Int64
+	isStalled          atomic.Bool
 }
 
 func newHandshakeLimiter(memoryBytes int64) *handshakeLimiter {
@@ -58,7 +66,7 @@ type tlsSocket struct {
 func (c *connection) performHandshake() error {
 	limiter := c.server.handshakes
 	s := &tlsSocket{socket: &c.socket, limiter: limiter, deadline: time.Now().Add(c.server.config.AuthTimeout)}
-	if !s.waitUntil(s.deadline, s.hasInputOrClosed) {
+	if !s.waitUntil(s.deadline, s.hasRecordOrClosed) {
 		return os.ErrDeadlineExceeded
 	}
 	limiter.started <- struct{}{}
@@ -78,12 +86,20 @@ func (c *connection) performHandshake() error {
 		_, _ = fmt.Fprintf(header.Conn, tlsRequiredReply, header.Conn.LocalAddr()) // The connection closes either way.
 	} else if err == nil {
 		limiter.completedCount.Add(1)
+		limiter.isStalled.Store(false)
 	}
 	return err
 }
 
-func (s *tlsSocket) hasInputOrClosed() bool {
-	return s.countUnreadBytes() > 0 || hasPeerClosed(s.descriptor)
+// hasRecordOrClosed also accepts input that cannot be a handshake, whose error follows at once.
+func (s *tlsSocket) hasRecordOrClosed() bool {
+	var header [tlsHeaderBytes]byte
+	count, _, err := unix.Recvfrom(s.descriptor, header[:], unix.MSG_PEEK)
+	if err != nil || count < len(header) {
+		return hasPeerClosed(s.descriptor)
+	}
+	length := int(binary.BigEndian.Uint16(header[3:]))
+	return header[0] != tlsHandshakeRecordType || length > tlsRecordBytes || s.countUnreadBytes() >= len(header)+length || hasPeerClosed(s.descriptor)
 }
 
 // Read implements net.Conn.
@@ -116,7 +132,11 @@ func (s *tlsSocket) waitForHandshakeInput() (shouldContinue bool) {
 	l.releaseProcessor()
 	defer l.acquireProcessor()
 	completedCount := l.completedCount.Load()
-	stallDeadline := time.Now().Add(min(handshakeStallTimeout, time.Until(s.deadline)))
+	timeout := handshakeStallTimeout
+	if l.isStalled.Load() {
+		timeout = repeatedStallTimeout
+	}
+	stallDeadline := time.Now().Add(min(timeout, time.Until(s.deadline)))
 	if s.sendUnsent(func() bool { return time.Now().After(stallDeadline) }) != nil {
 		return false
 	}
@@ -124,5 +144,8 @@ func (s *tlsSocket) waitForHandshakeInput() (shouldContinue bool) {
 		return time.Now().Before(s.deadline)
 	}
 	excludesOthers := len(l.started) == cap(l.started) && l.completedCount.Load() == completedCount
+	if excludesOthers {
+		l.isStalled.Store(true)
+	}
 	return !excludesOthers && !s.isKilled.Load() && time.Now().Before(s.deadline)
 }

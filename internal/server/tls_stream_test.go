@@ -45,7 +45,7 @@ func TestStalledHandshakesAreBoundedAndExcludeNoClient(t *testing.T) {
 	serverTLS, clientTLS := createCertificates(t)
 	s := startTestShard(t, Config{TLS: serverTLS, AuthTimeout: time.Hour, ClientMemoryBytes: 128 << 10})
 	stalled := s.connect()
-	stalled.sendRaw("\x16\x03\x01\x40\x00")
+	stalled.sendRaw("\x16\x03\x01\x00\x01\x01")
 	stalled.requireClosed()
 	waitUntil(t, "a handshake completes", func() bool {
 		conn, err := tls.Dial("tcp", s.findLeader().address, clientTLS)
@@ -61,12 +61,15 @@ func TestHandshakeWaitsForAProcessor(t *testing.T) {
 	for range cap(limiter.computing) {
 		limiter.acquireProcessor()
 	}
+	// A record that is incomplete starts no handshake.
+	s.connect().sendRaw("\x16")
 	clientTLS.ServerName = "127.0.0.1"
 	conn, result := tls.Client(s.connect().conn, clientTLS), make(chan error, 1)
 	go func() { result <- conn.Handshake() }()
-	waitUntil(t, "the handshake has started", func() bool { return len(limiter.started) == 1 })
+	waitUntil(t, "the handshake has started", func() bool { return len(limiter.started) > 0 })
 	established.requireExchange("SET {b}k 1", "+OK")
 	require.Empty(t, result)
+	require.Len(t, limiter.started, 1)
 	limiter.releaseProcessor()
 	require.NoError(t, <-result)
 }

@@ -25,6 +25,8 @@ import (
 const (
 	// maxForwardedBytes bounds the commands and the reply, which no budget covers between the nodes.
 	maxForwardedBytes = 256 << 10
+	// maxInputBehindForwardedWrite leaves long pipelines to redirects, because each forwarded write waits for its commit.
+	maxInputBehindForwardedWrite = 2 << 10
 	// maxForwardingCount bounds the transactions that wait for a leader that does not answer.
 	maxForwardingCount = 64
 	// defaultForwardingTimeout is below the shortest default reply timeout of a stock client.
@@ -98,7 +100,7 @@ func (c *client) shouldForwardCommand(cmd *command.Command, args [][]byte, id sl
 		return false
 	}
 	local := c.server.config.Shard()
-	if local == nil || c.watches == nil && !local.OwnsSlot(id) {
+	if local == nil || c.watches == nil && (!local.OwnsSlot(id) || len(c.input.getUnparsed())+c.socket.countUnreadBytes() > maxInputBehindForwardedWrite) {
 		return false
 	}
 	return c.server.config.Endpoint != nil && c.server.isForwardable(cmd) && !c.isTrackingCommand() &&
@@ -109,7 +111,8 @@ func (c *client) shouldForwardCommand(cmd *command.Command, args [][]byte, id sl
 func (w *replyWriter) forwardOrRefuse(output *resp.Writer, refused pendingReply, status shard.Status) (isForwarded bool) {
 	target, kept := refused.route, refused.forwardable
 	if kept.queue != nil && (status == shard.NotOwner || status == shard.NotLeader) && !w.isRedirected(target) &&
-		(kept.isPlainCommand || !slices.Contains(w.resentSlots, target.slot)) {
+		(kept.isPlainCommand || !slices.Contains(w.resentSlots, target.slot)) &&
+		(!target.watches.isActive() || target.watches.admitForwarding(kept.queue.commands[0], target.slot)) {
 		w.batch.turn.Suspend()
 		request := forwardedTransaction{Commands: kept.queue.listArguments(), Protocol: w.protocol, IsPlainCommand: kept.isPlainCommand}
 		if reply, err := w.server.callLeader(w.server.config.View.LocatePeer(target.slot), maxForwardingHops, request); err != nil {

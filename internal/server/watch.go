@@ -1,6 +1,7 @@
 package server
 
 import (
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,9 +11,15 @@ import (
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
-// abandonedWatchTimeout bounds the time for which a watch replaces redirects by errors. ioredis sends UNWATCH
-// to a random node, so a watch can outlive its use.
-const abandonedWatchTimeout = 10 * time.Second
+// ioredis sends UNWATCH to a random node, so a watch can outlive its use. These limits end its effect on redirects.
+const (
+	// abandonedWatchTimeout bounds the time for which errors replace redirects.
+	abandonedWatchTimeout = 10 * time.Second
+	// maxWatchForwardingCost bounds the commands that are forwarded, which happens one at a time. A read of a watched
+	// slot costs 1, and any other command, which a check-and-set rarely has, unusualForwardingCost.
+	maxWatchForwardingCost = 1024
+	unusualForwardingCost  = 32
+)
 
 func init() {
 	watch := markLinear("the keys", newCommand("watch", -2, command.Fast|stateful, handleWatch,
@@ -33,7 +40,8 @@ type watchSet struct {
 	// isRedirected is set if the first WATCH got MOVED, so that the client watches on another connection.
 	isRedirected bool
 	// refusedAt is when an error first replaced a redirect, or zero.
-	refusedAt time.Time
+	refusedAt      time.Time
+	forwardingCost int
 }
 
 // Notify implements shard.Watcher.
@@ -57,9 +65,24 @@ func (w *watchSet) abort() {
 // isActive accepts a nil set.
 func (w *watchSet) isActive() bool { return w != nil && !w.isRedirected }
 
+// admitForwarding reports whether cmd on slot id may be forwarded.
+func (w *watchSet) admitForwarding(cmd *command.Command, id slot.ID) bool {
+	if cmd.Has(command.ReadOnly) && slices.Contains(w.slots, id) {
+		w.forwardingCost++
+	} else {
+		w.forwardingCost += unusualForwardingCost
+	}
+	return w.forwardingCost <= maxWatchForwardingCost
+}
+
+// isServedHere reports whether a client that reads the map still sends EXEC to this node. It accepts a nil set.
+func (w *watchSet) isServedHere(local *shard.Shard) bool {
+	return w != nil && local != nil && !slices.ContainsFunc(w.slots, func(id slot.ID) bool { return !local.IsOpen(id) })
+}
+
 // suppressRedirect reports whether an error must replace a redirect. It accepts a nil set.
 func (w *watchSet) suppressRedirect() bool {
-	if !w.isActive() {
+	if !w.isActive() || w.forwardingCost > maxWatchForwardingCost {
 		return false
 	}
 	if w.refusedAt.IsZero() {
@@ -90,7 +113,7 @@ func (c *client) submitWatched(op *operation) (pendingReply, shard.Result) {
 		op.route.slot, op.route.hasSlot = w.slots[0], true
 	}
 	op.route.queuedCount = 0
-	if slices.Contains(w.slots, op.route.slot) {
+	if op.route.kind = routeCrossSlotExec; slices.Contains(w.slots, op.route.slot) {
 		op.route.kind = routeWatchedExec
 	}
 	keysBySlot := map[slot.ID][]string{}
@@ -105,8 +128,11 @@ func (c *client) submitWatched(op *operation) (pendingReply, shard.Result) {
 		}
 		// A transaction locks the tags of one slot. Two that watch each other's keys would both miss the conflict.
 		c.batch.turn.Suspend()
-		c.server.crossSlotWatchMutex.Lock()
-		defer c.server.crossSlotWatchMutex.Unlock()
+		keysBySlot[op.route.slot] = nil
+		for _, id := range slices.Sorted(maps.Keys(keysBySlot)) {
+			c.server.crossSlotWatchMutexes[id].Lock()
+			defer c.server.crossSlotWatchMutexes[id].Unlock()
+		}
 	}
 	op.run = func(c *client) error {
 		if expireKeys(&c.batch.context, ownKeys) || w.isModified.Load() {
@@ -136,11 +162,11 @@ func handleWatch(c *client, args [][]byte) error {
 		return err
 	}
 	c.awaitPendingWatch()
+	target := route{slot: id, hasSlot: true, kind: routeLaterWatch}
 	if w := c.watches; w != nil && !w.refusedAt.IsZero() && w.firstKey == string(args[1]) {
 		// The client starts again after the error, so it may learn the map now.
-		c.clearWatches()
+		target.kind = routeFirstWatch
 	}
-	target := route{slot: id, hasSlot: true, kind: routeLaterWatch}
 	if c.watches == nil {
 		target.kind = routeFirstWatch
 		c.watches = &watchSet{client: c, keys: c.server.newKeyRegistrations(shard.WatchModifications), firstKey: string(args[1])}

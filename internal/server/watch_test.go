@@ -61,3 +61,27 @@ func TestTransactionsThatWatchEachOthersSlotDoNotBothCommit(t *testing.T) {
 		require.ElementsMatch(t, []string{"*-1", "*2 "}, replies, fmt.Sprint("round ", round))
 	}
 }
+
+func TestRepeatedWatchKeepsItsConflict(t *testing.T) {
+	s := startTestShard(t, Config{})
+	client := s.connect()
+	s.holdWrites(slotOfC)
+	client.requireExchange("WATCH {b}k", "+OK", "SET {c}k 1", "-"+watchingText)
+	client.requireExchange("WATCH {b}k", "+OK", "MULTI", "+OK", "SET {b}k 1", queued, "EXEC", "*-1")
+}
+
+func TestAnotherSlotIsRedirectedWhileTheWatchedOnesStay(t *testing.T) {
+	client := startTestShard(t, Config{}).connect()
+	client.requireExchange("WATCH {b}k", "+OK", "GET {a}k", formatMoved(15495, foreignAddress))
+	client.requireExchange("MULTI", "+OK", "SET {a}k 1", queued, "EXEC", "-"+watchingText)
+}
+
+func TestForwardingUnderAnAbandonedWatchEnds(t *testing.T) {
+	s, client, _, _ := startForwardingShard(t)
+	client.requireExchange("WATCH {b}k", "+OK")
+	moved := formatMoved(slotOfB, s.failOver().address)
+	for count := range maxWatchForwardingCost / unusualForwardingCost {
+		client.requireExchange("INCR {b}k", fmt.Sprint(":", count+1))
+	}
+	client.requireExchange("INCR {b}k", moved)
+}
