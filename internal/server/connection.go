@@ -180,7 +180,7 @@ func (c *connection) RunTurn(turn *scheduler.Turn) {
 	switch {
 	case c.client.getWaiter() != nil && b.commandCount == 0:
 		c.sendReadyReplies()
-	case b.output.HasStreams() || b.output.Len() >= maxBatchOutputBytes || c.client.hasClaim && b.commandCount > 0:
+	case b.output.HasStreams() || b.output.Len() >= maxBatchOutputBytes || c.client.hasClaim && (b.commandCount > 0 || c.input.isEmpty()):
 		turn.End()
 		c.sendRepliesAndWait()
 		c.advance()

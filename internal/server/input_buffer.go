@@ -29,6 +29,8 @@ type inputBuffer struct {
 
 func (b *inputBuffer) getUnparsed() []byte { return b.data[b.start:] }
 
+func (b *inputBuffer) isEmpty() bool { return b.start == len(b.data) }
+
 func (b *inputBuffer) consume(byteCount int) {
 	b.start += byteCount
 	b.consumedBytes += int64(byteCount)
@@ -63,7 +65,7 @@ func (b *inputBuffer) getFreeSpace(announcedBytes int) []byte {
 func (b *inputBuffer) extend(byteCount int) { b.data = b.data[:len(b.data)+byteCount] }
 
 func (b *inputBuffer) releaseIfEmpty() {
-	if b.start == len(b.data) {
+	if b.isEmpty() {
 		b.release()
 	}
 }

@@ -102,3 +102,10 @@ func TestResetBehindAnIncompleteRequestClosesTheConnection(t *testing.T) {
 	server.memory.Release(claim)
 	waitUntil(t, "the connection is closed", func() bool { return len(server.listClients()) == 1 })
 }
+
+func TestRejectedLargeCommandReleasesItsClaim(t *testing.T) {
+	s := startTestShard(t, Config{MemoryLease: time.Hour, ClientMemoryBytes: 16 << 20})
+	value := strings.Repeat("v", 3<<20)
+	require.Contains(t, s.connect().call("GET {b}k "+value), "wrong number of arguments")
+	s.connect().requireExchange("EXISTS {b}"+value[:10]+" {b}k", ":0", "LPOS {b}k "+value, "$-1")
+}
