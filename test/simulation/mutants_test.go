@@ -37,11 +37,15 @@ var mutants = []mutant{
 	{"a term starts before the previous one ends", "watch", wrongAnswer, []edit{{"shard/apply.go", "previous.end()", ""}}},
 	{"an aborted transaction commits", "cutover", crash, []edit{{"shard/execution.go", "x.blocker != nil || x.txn.IsAborted()", "x.blocker != nil"}}},
 	{"an aborted spilled transaction continues", "spill end", crash, []edit{{"shard/spilled_commit.go", "x.request.Slot); x.txn.IsAborted()", "x.request.Slot); false"}}},
-	{"a node waits for a missing table before it stops", "missing tables", outage, []edit{{"node/node.go", "context.AfterFunc(running, host.stopFetching)", ""}}},
+	{"a node waits for a missing table before it stops", "missing tables", outage, []edit{
+		{"node/node.go", "context.AfterFunc(running, host.stopFetching)", ""}, {"raft/core/leader_term.go", " || n.applier.isIncomplete", ""},
+	}},
 	{"a partly committed command is redirected", "flush", wrongAnswer, []edit{{"shard/commit_future.go", "outcome != Confirmed && t.hasEarlierEffects", "false"}}},
 	{"a command overtakes a dropped predecessor", "pipeline", reordering, []edit{{"server/execute.go", "future.IsResolved() && future.Wait() != shard.Confirmed", "future.IsResolved() && false"}}},
 	{"an overtaken command is redirected", "failover", reordering, []edit{{"server/outcome.go", "index < lastExecutedIndexes[reply.route.slot]", "index < 0"}}},
-	{"a replica with a missing table serves while it stops", "missing tables", wrongAnswer, []edit{{"migration/driver/table_fetch.go", "d.shard.GetReplica().Stop()", ""}}},
+	{"a replica with a missing table serves while it stops", "missing tables", wrongAnswer, []edit{
+		{"migration/driver/table_fetch.go", "d.shard.GetReplica().Stop()", ""}, {"raft/core/leader_term.go", " || n.applier.isIncomplete", ""},
+	}},
 	{"a follower reuses a barrier for later input", "follower reads", wrongAnswer, []edit{{"server/connection.go", "c.client.followerReads.clearBarrier()", ""}}},
 	{"a follower reads during an apply", "follower reads", wrongAnswer, []edit{{"storage/isolated_read.go", "lastIndex > t.isolation.index", "lastIndex > math.MaxInt"}}},
 	{"a follower reads a spilled transaction", "follower reads", wrongAnswer, []edit{{"shard/follower_read.go", "c.HasSpilledEffects() ||", ""}}},

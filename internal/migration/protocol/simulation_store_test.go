@@ -75,7 +75,11 @@ func coalesceOperations(effects []operation) (coalesced []operation) {
 
 func encodePayload(effects []operation) Payload {
 	data := encodeJSON(effects)
-	return Payload{Data: data, OperationCount: uint64(len(effects)), ByteCount: uint64(len(data))}
+	byteCount := uint64(len(data))
+	for _, effect := range effects {
+		byteCount += effect.getBytes() - operationBytes // data omits the rest of a large value.
+	}
+	return Payload{Data: data, OperationCount: uint64(len(effects)), ByteCount: byteCount}
 }
 
 func decodePayload(data []byte) (effects []operation, err error) {
