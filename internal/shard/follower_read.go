@@ -116,6 +116,8 @@ func (f *followerRead) runOnce(c *command.Context, round *replica.ReadRound) Res
 		return Result{Status: NotOwner}
 	}
 	c.NowMillis, c.ClusterVersion = clock.ToUnixMillis(time.Now())+round.ClockOffsetMillis, s.GetReplica().GetClusterVersion()
+	c.ClockErrorMillis = round.RoundTripMillis
+	defer func() { c.ClockErrorMillis = 0 }()
 	mark := c.Reply.GetMark()
 	err := f.txn.Run(func() error {
 		// A spilled transaction is committed before its parts apply.

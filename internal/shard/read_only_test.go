@@ -14,7 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/script"
 )
 
-// runAsFollower runs line on a follower whose clock is ahead by clockOffset, and then calls finish in the same request.
+// runAsFollower runs line on a follower whose request to the leader was delayed by clockOffset, and then calls finish in the same request.
 func runAsFollower(t *testing.T, s *Shard, clockOffset time.Duration, line string, finish func(*command.Context)) followerOutcome {
 	c, request, _ := prepareCommand(t, s, time.Now(), line)
 	run := request.Run
@@ -22,7 +22,7 @@ func runAsFollower(t *testing.T, s *Shard, clockOffset time.Duration, line strin
 		defer finish(c)
 		return run(c)
 	}
-	round := replica.ReadRound{Outcome: replica.ReadAllowed, ClockOffsetMillis: clockOffset.Milliseconds()}
+	round := replica.ReadRound{Outcome: replica.ReadAllowed, ClockOffsetMillis: clockOffset.Milliseconds(), RoundTripMillis: clockOffset.Milliseconds()}
 	result, needsLeader := s.ExecuteOnFollower(c, request, &ReadBarrier{s, &round})
 	return followerOutcome{result.Status, needsLeader, string(c.Reply.Bytes())}
 }
@@ -61,6 +61,7 @@ func TestFollowerLeavesRepliesThatSubtractTheClockToTheLeader(t *testing.T) {
 		"PTTL persistent": {reply: ":-1\r\n"}, "PEXPIRETIME key": {reply: ":9000000000000\r\n"},
 	} {
 		require.Equal(t, expected, runAsFollower(t, s, time.Second, line, func(*command.Context) {}), line)
+		require.Equal(t, Executed, runAsFollower(t, s, time.Millisecond, line, func(*command.Context) {}).status, "%s after a short round trip", line)
 	}
 }
 

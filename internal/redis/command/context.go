@@ -73,6 +73,8 @@ type Context struct {
 	Publisher Publisher
 	// OnRead, if set, follows each read-only command that succeeds, also inside a script.
 	OnRead func(command *Command, args [][]byte)
+	// ClockErrorMillis is how far NowMillis may be ahead of the leader's clock. It is 0 on the leader.
+	ClockErrorMillis int64
 	// ScriptTimeLimit replaces the default unless it is 0.
 	ScriptTimeLimit time.Duration
 	// ArrivalMillis is when the request was received, or 0.

@@ -111,10 +111,15 @@ func newTTLHandler(unit timeUnit) func(*Context) error {
 	}
 }
 
-// getLeaderMillis returns NowMillis for a reply that is computed from it. A follower has only an upper bound.
+// maxClockErrorMillis bounds how far a follower's reply may date before a concurrent write that it shows.
+const maxClockErrorMillis = 50
+
+// getLeaderMillis returns a time that the leader's clock has shown since the request arrived.
 func (c *Context) getLeaderMillis() int64 {
-	c.Host.RequireLeader()
-	return c.NowMillis
+	if c.ClockErrorMillis > maxClockErrorMillis {
+		c.Host.RequireLeader()
+	}
+	return c.NowMillis - c.ClockErrorMillis
 }
 
 func (c *Context) writeExpiry(unit timeUnit, exists bool, expireAtMillis int64) {

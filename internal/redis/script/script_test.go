@@ -170,6 +170,7 @@ func TestTimeLimitEndsEveryLoop(t *testing.T) {
 		"return xpcall(function() while true do end end, function() return 1 end)",
 		"return ('a'):rep(100):find(('a*'):rep(50) .. 'b')",
 		"while true do redis.pcall('fail') end",
+		"local s, t = ('0'):rep(2^18), {} for i = 1, 3000 do t[i] = s end t[3001] = {} return math.max(unpack(t))",
 		"local format = (' '):rep(2e7) while true do struct.size(format) end",
 		"local s = {} s[100000] = 1 local e, r = {set = s}, {} for i = 1, 100000 do r[i] = e end return r",
 		"return ('a'):rep(100000):find('[' .. ('b'):rep(2000000) .. ']')",

@@ -99,6 +99,10 @@ func truncateToInteger(number float64) int64 {
 // The check functions return argument index with Lua 5.1's coercions, or raise an error.
 
 func checkNumber(state *lua.LState, index int) float64 {
+	// One call can convert thousands of long strings.
+	if state.Get(index).Type() == lua.LTString && state.Context().Done() != nil {
+		state.RaiseError("%s", state.Context().Err())
+	}
 	number, ok := convertToNumber(state.Get(index))
 	if !ok {
 		state.TypeError(index, lua.LTNumber)
