@@ -12,6 +12,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/operator/backup"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
@@ -56,12 +57,14 @@ func TestBackupAndRestoreRetryTheirFirstStatusRequest(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
 	loadPlayers(t, c.NewClient())
-	// This seed resets each connection, as a node does that is killed during the request.
+	// This seed answers the probe and then resets each connection, as a node does that is killed during the request.
 	dyingSeed, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer dyingSeed.Close()
 	go func() {
 		for connection, err := dyingSeed.Accept(); err == nil; connection, err = dyingSeed.Accept() {
+			_, _ = resp.NewReplyReader(connection).ReadRaw()
+			_, _ = connection.Write([]byte("+PONG\r\n"))
 			_, _ = connection.Read(make([]byte, 1))
 			connection.Close()
 		}

@@ -18,6 +18,8 @@ import (
 const (
 	// defaultCallTimeout applies to a call whose context has no deadline.
 	defaultCallTimeout = 30 * time.Second
+	// seedProbeTimeout bounds the wait for a seed that has an alternative.
+	seedProbeTimeout = 2 * time.Second
 	// maxArgumentBytes is a node's limit for one argument. A longer request is sent in several.
 	maxArgumentBytes = 32 << 20
 )
@@ -31,7 +33,7 @@ type Client struct {
 }
 
 // NewClient returns a client that reaches the controller through the first
-// seed that accepts a connection. It connects on first use.
+// seed that answers. It connects on first use.
 func NewClient(seed string, moreSeeds ...string) *Client {
 	return &Client{seeds: append([]string{seed}, moreSeeds...)}
 }
@@ -57,23 +59,45 @@ func CallNode[Request, Response any](
 	})
 }
 
-// sendToSeed tries the next seed only after a failed dial, when the request has
+// sendToSeed tries the next seed only after a failed probe or dial, when the request has
 // certainly not been executed. Any network error moves later calls to the next seed, and so
 // does a seed that reaches no controller, because it may be cut off.
 func (c *Client) sendToSeed(ctx context.Context, method string, body []byte) (reply []byte, err error) {
 	firstIndex := int(c.seedIndex.Load())
 	for offset := range c.seeds {
 		index := (firstIndex + offset) % len(c.seeds)
+		if offset < len(c.seeds)-1 {
+			if err = c.probeSeed(ctx, c.seeds[index]); err != nil {
+				if c.seedIndex.Store(uint32((index + 1) % len(c.seeds))); ctx.Err() != nil {
+					break
+				}
+				continue
+			}
+		}
 		reply, err = c.send(ctx, c.seeds[index], "CONTROLLER", method, body)
 		if err == nil || IsRefusal(err) && !strings.Contains(err.Error(), transport.NoLeaderText) {
 			break
 		}
 		c.seedIndex.Store(uint32((index + 1) % len(c.seeds)))
-		if !respclient.IsDialError(err) {
+		if IsRefusal(err) {
 			break
+		}
+		if !respclient.IsDialError(err) {
+			return nil, fmt.Errorf("%w; the outcome of the request is unknown", err)
 		}
 	}
 	return reply, err
+}
+
+// probeSeed fails unless the seed replies. The kernel accepts connections and requests for a paused process.
+func (c *Client) probeSeed(ctx context.Context, address string) error {
+	ctx, cancel := context.WithTimeout(ctx, seedProbeTimeout)
+	defer cancel()
+	_, err := c.Do(ctx, address, "PING")
+	if _, isReply := errors.AsType[respclient.ReplyError](err); err != nil && !isReply {
+		return fmt.Errorf("node %s: %w", address, err)
+	}
+	return nil
 }
 
 func (c *Client) send(ctx context.Context, address, target, method string, body []byte) ([]byte, error) {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"io"
 	"net"
 	"testing"
 
@@ -37,4 +38,20 @@ func TestClientLeavesASeedThatReachesNoController(t *testing.T) {
 	require.ErrorContains(t, err, transport.NoLeaderText)
 	_, err = client.GetStatus(t.Context())
 	require.NoError(t, err)
+}
+
+func TestClientSendsNoRequestToAPausedSeed(t *testing.T) {
+	pausedSeed, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer pausedSeed.Close()
+	client := NewClient(pausedSeed.Addr().String(), startSeed(t, "$2\r\n{}\r\n"))
+	defer client.Close()
+	_, err = client.GetStatus(t.Context())
+	require.NoError(t, err)
+	connection, err := pausedSeed.Accept()
+	require.NoError(t, err)
+	defer connection.Close()
+	received, err := io.ReadAll(connection)
+	require.NoError(t, err)
+	require.NotContains(t, string(received), "SLOTKV")
 }
