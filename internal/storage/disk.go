@@ -66,6 +66,8 @@ type disk struct {
 	reserveBytes                      atomic.Int64
 	startupBallast, checkpointBallast *ballast
 	isFull                            atomic.Bool
+	// blockedWriteCount counts the writes that wait in retryWhileDiskFull.
+	blockedWriteCount atomic.Int32
 	// exciseCount counts the running excises.
 	exciseCount atomic.Int32
 	// isOpen is false while Open can still return an error instead of calling OnFatal.

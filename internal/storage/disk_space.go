@@ -44,8 +44,10 @@ func isOutOfSpace(err error) bool {
 // IsDiskFull reports whether free space is below the reserve that checkpoints,
 // compactions and the Raft log need in order to process deletes and exports.
 // The caller then refuses writes that add data. A disk on which a snapshot did
-// not fit is full too. It does not block.
-func (s *Store) IsDiskFull() bool { return s.disk.isFull.Load() || s.getRecentRestoreRefusal() != nil }
+// not fit is full too, as is one that lacks the inodes or the quota for a checkpoint. It does not block.
+func (s *Store) IsDiskFull() bool {
+	return s.disk.isFull.Load() || s.disk.blockedWriteCount.Load() > 0 || s.getRecentRestoreRefusal() != nil
+}
 
 // MeasureSpareBytes returns how much bulk writes of class may still add. It is
 // negative if the free space is already below their limit.
@@ -61,7 +63,7 @@ func (s *Store) MeasureSpareBytes(class BulkClass) int64 {
 // were storedBytes and the caller had freed freedBytes. The reserve grows with that size.
 func (s *Store) MeasureSpareBytesAt(storedBytes, freedBytes int64) int64 {
 	d := s.disk
-	usage, err := d.options.FS.GetDiskUsage(d.options.Directory)
+	usage, err := fsutil.GetDiskUsage(d.options.FS, d.options.Directory)
 	if err != nil {
 		return unlimitedBytes
 	}
@@ -90,7 +92,7 @@ func checkSpareBytes(byteCount, spareBytes int64) error {
 func (s *Store) getDirtyBytes() int64 { return s.activeBytes.Load() + s.unwrittenBytes.Load() }
 
 func (d *disk) measureSpareBytes(class BulkClass) int64 {
-	usage, err := d.options.FS.GetDiskUsage(d.options.Directory)
+	usage, err := fsutil.GetDiskUsage(d.options.FS, d.options.Directory)
 	if err != nil {
 		return unlimitedBytes
 	}
@@ -114,7 +116,7 @@ func computeReserveBytes(limits memoryLimits, storedBytes, totalBytes int64) int
 
 // measureFreeSpace updates isFull and the ballast for a store of storedBytes.
 func (d *disk) measureFreeSpace(limits memoryLimits, storedBytes, dirtyBytes int64) {
-	usage, err := d.options.FS.GetDiskUsage(d.options.Directory)
+	usage, err := fsutil.GetDiskUsage(d.options.FS, d.options.Directory)
 	if err != nil {
 		return // The file system has no limit that it reports.
 	}
@@ -139,6 +141,10 @@ func (s *Store) retryWhileDiskFull(operation string, write func() error) error {
 		}
 		if attempt == 0 {
 			s.disk.options.Logger.Warn("waiting for disk space", "error", err)
+		}
+		if attempt == 1 { // Releasing the ballast has not helped.
+			s.disk.blockedWriteCount.Add(1)
+			defer s.disk.blockedWriteCount.Add(-1)
 		}
 		s.disk.checkpointBallast.release()
 		select {

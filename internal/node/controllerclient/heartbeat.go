@@ -108,7 +108,7 @@ func selectInterval(heartbeat api.Heartbeat) time.Duration {
 func (a *agent) buildHeartbeat() api.Heartbeat {
 	heartbeat := api.Heartbeat{PeerAddress: a.config.Endpoint.GetAddress(), MapVersion: a.config.View.GetVersion(), Process: a.config.DescribeProcess()}
 	var fileSystem unix.Statfs_t
-	if unix.Statfs(a.config.Directory, &fileSystem) == nil {
+	if unix.Statfs(a.config.Directory, &fileSystem) == nil && fileSystem.Blocks > 0 {
 		heartbeat.DiskFreeBytes = new(int64(fileSystem.Bavail * uint64(fileSystem.Bsize)))
 	}
 	a.useShard(func(shard *openShard) {

@@ -27,7 +27,7 @@ func (f *follower) checkFreeSpace() error {
 	directory := filepath.Dir(f.pathPrefix)
 	if err := unix.Statfs(directory, &stats); err != nil {
 		return fmt.Errorf("statfs %s: %w", directory, err)
-	} else if freeBytes := int64(stats.Bavail) * stats.Bsize; freeBytes < f.reservedBytes {
+	} else if freeBytes := int64(stats.Bavail) * stats.Bsize; stats.Blocks > 0 && freeBytes < f.reservedBytes {
 		return fmt.Errorf("%s is full: it has %d free bytes, expected at least %d", directory, freeBytes, f.reservedBytes)
 	}
 	return nil

@@ -20,7 +20,7 @@ func (c Config) ComputeDiskReserve(totalBytes int64) int64 {
 // appendedBytes more. It is negative if the log would be larger then than it is now.
 func (r *Replica) MeasureReclaimableLogBytes(appendedBytes int64) int64 {
 	const retainedSegmentCount = 3 // The previous, the current and the prepared one.
-	usage, err := r.config.FS.GetDiskUsage(r.config.Directory)
+	usage, err := fsutil.GetDiskUsage(r.config.FS, r.config.Directory)
 	if err != nil {
 		return 0
 	}
@@ -40,7 +40,7 @@ func (r *Replica) CountLogBytesAfter(index uint64) int64 { return r.log.CountByt
 func RemoveDamagedLog(directory string) error { return os.RemoveAll(getDamagedDirectory(directory)) }
 
 func (m *maintainer) measureDisk() {
-	usage, err := m.config.FS.GetDiskUsage(m.config.Directory)
+	usage, err := fsutil.GetDiskUsage(m.config.FS, m.config.Directory)
 	if err != nil {
 		return
 	}
