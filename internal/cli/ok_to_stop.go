@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -37,11 +38,12 @@ With --reserve, other checks count the processes as stopped, so that two scripts
 			return errors.New("name a --machine, or the address of a node or controller")
 		}
 		request := api.StopRequest{Machines: *machines, Addresses: addresses}
+		reserveRequest := api.ReserveStopRequest{StopRequest: request, Duration: *reservation, HolderID: rand.Text()}
 		check := func() (api.StopVerdict, error) {
 			if *reservation == 0 {
 				return admin.CallController(cmd.Context(), client, api.CheckStop, request)
 			}
-			return admin.CallController(cmd.Context(), client, api.ReserveStop, api.ReserveStopRequest{StopRequest: request, Duration: *reservation})
+			return admin.CallController(cmd.Context(), client, api.ReserveStop, reserveRequest)
 		}
 		verdict, err := waitForVerdict(cmd, check, time.Now().Add(*timeout))
 		if err != nil {

@@ -44,14 +44,19 @@ func newStatusCommand() *cobra.Command {
 	})
 }
 
-// fetchStatus asks the nodes themselves if the controllers have no leader.
+// fetchStatus asks the nodes themselves if the controllers have no leader, or belong to another cluster.
 func fetchStatus(ctx context.Context, client *admin.Client) (api.ClusterStatus, error) {
 	firstContext, cancel := context.WithTimeout(ctx, controllerStatusTimeout)
 	defer cancel()
-	if status, err := client.GetStatus(firstContext); err == nil || admin.IsRefusal(err) {
-		return status, err
+	status, firstErr := client.GetStatus(firstContext)
+	isOtherCluster := admin.IsRefusal(firstErr) && strings.Contains(firstErr.Error(), "belongs to another cluster")
+	if firstErr == nil || admin.IsRefusal(firstErr) && !isOtherCluster {
+		return status, firstErr
 	}
 	if status, err := admin.CallController(ctx, client, api.GetDirectStatus, api.Empty{}); err == nil && !status.HasControllerLeader() {
+		if isOtherCluster {
+			status.Warnings = slices.Insert(status.Warnings, 0, firstErr.Error()+"; if the controllers have lost their directories, run 'slotkv recover-controllers'")
+		}
 		return status, nil
 	}
 	return client.GetStatus(ctx)

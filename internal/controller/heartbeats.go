@@ -112,10 +112,15 @@ func (l *leader) registerNode(ctx context.Context, request api.RegisterRequest) 
 	if err := l.checkStaleness(ctx, api.Heartbeat{PeerAddress: request.PeerAddress, MapVersion: request.MapVersion}); err != nil {
 		return api.Registration{}, err
 	}
+	l.machine.read(func(state *clusterstate.State) {
+		if request.IsSpareIfFormed && state.IsFormed() {
+			request.Shard = nil
+		}
+	})
 	if err := l.checkRequestedShard(request); err != nil {
 		return api.Registration{}, err
 	}
-	request.MapVersion = 0
+	request.MapVersion, request.IsSpareIfFormed = 0, false
 	if err := l.commitIdempotent(ctx, clusterstate.Register(request)); err != nil {
 		return api.Registration{}, err
 	}
@@ -135,6 +140,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, heartbeat api.Heartbeat) 
 	}
 	commands, err := readState(l, func(state *clusterstate.State) ([]clusterstate.Command, error) {
 		reply.MapVersion = state.Version
+		l.recordLag(state, heartbeat)
 		return interpretHeartbeat(state, heartbeat)
 	})
 	if err != nil || !l.heartbeats.record(heartbeat, time.Now()) {

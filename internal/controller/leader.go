@@ -25,6 +25,8 @@ type leader struct {
 	rebuildReasons sync.Map
 	// reportedShards is the set of shards whose leader has sent a heartbeat that agrees with the state.
 	reportedShards sync.Map
+	// laggingReplicas is the set of peer addresses that recordLag maintains.
+	laggingReplicas sync.Map
 
 	leaderTerm *replica.LeaderTerm
 	startedAt  time.Time
@@ -41,8 +43,10 @@ type leader struct {
 	admissionMutex sync.Mutex
 	// reservationMutex makes each reservation of a stop count the earlier ones.
 	reservationMutex sync.Mutex
-	periodicTasks    []periodicTask
-	tasks            sync.WaitGroup
+	// stopGrantedAt maps a peer address to its last reservation in this term. reservationMutex guards it.
+	stopGrantedAt map[string]time.Time
+	periodicTasks []periodicTask
+	tasks         sync.WaitGroup
 }
 
 // periodicTask is a recurring task of the leader.
@@ -56,6 +60,7 @@ type periodicTask struct {
 
 func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 	l := &leader{controller: c, leaderTerm: leaderTerm, startedAt: time.Now(), heartbeats: newHeartbeatTable(time.Now()), drivers: &driverTable{drivers: map[api.Epoch]*driver{}}}
+	l.stopGrantedAt = map[string]time.Time{}
 	l.controllerHealth.Store(&health.Answers{})
 	l.periodicTasks = []periodicTask{
 		{name: "observe the controllers", interval: api.FollowerHeartbeatInterval, run: l.observeControllers},
@@ -66,6 +71,7 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 		{name: "start moves", interval: reactionInterval, committed: make(chan struct{}, 1), run: l.startMoves},
 		{name: "rebalance automatically", interval: reactionInterval, run: (&autoRebalancer{leader: l}).runOnce},
 		{name: "repair replicas", interval: time.Second, run: l.repairReplicas},
+		{name: "expire stop reservations", interval: time.Second, run: l.expireStopReservations},
 		{name: "spread leaders", interval: spreadInterval, run: l.spreadLeaders},
 	}
 	return l

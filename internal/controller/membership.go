@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/health"
+	"github.com/slotkv/slotkv/internal/controller/rebalance"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -94,6 +96,7 @@ func (l *leader) forgetNode(ctx context.Context, request api.ForgetNodeRequest) 
 // shards that are serving, so a controller that is itself cut off changes nothing.
 func (l *leader) repairReplicas(ctx context.Context) (failure error) {
 	isTried := map[string]bool{}
+	askSpares := sync.OnceValue(func() health.Answers { return l.askSpares(ctx) })
 	for {
 		var deadNode string
 		l.machine.read(func(state *clusterstate.State) { deadNode = l.findRepair(state, isTried, time.Now()) })
@@ -101,8 +104,57 @@ func (l *leader) repairReplicas(ctx context.Context) (failure error) {
 			return failure
 		}
 		isTried[deadNode] = true
-		failure = cmp.Or(failure, l.commitIdempotent(ctx, l.newReplacement(deadNode, "")))
+		spare, answers := "", askSpares()
+		l.machine.read(func(state *clusterstate.State) { spare = chooseRepairSpare(state, deadNode, answers) })
+		if spare != "" {
+			command := l.newReplacement(deadNode, spare)
+			command.IsBestReachableSpare = l.replica.GetClusterVersion() >= clusterversion.Release040
+			failure = cmp.Or(failure, l.commitIdempotent(ctx, command))
+		}
 	}
+}
+
+// askSpares calls the running spares, because a heartbeat does not prove that a node accepts connections.
+func (l *leader) askSpares(ctx context.Context) health.Answers {
+	var addresses []string
+	l.machine.read(func(state *clusterstate.State) {
+		for _, node := range state.ListNodes() {
+			if node.IsSpare() && !node.IsDown {
+				addresses = append(addresses, node.PeerAddress)
+			}
+		}
+	})
+	return health.AskMembers(ctx, l.config.Endpoint, addresses, api.HealthRequest{})
+}
+
+// chooseRepairSpare returns the peer address of the best spare in answers to replace deadNode, or "". It never
+// puts more replicas on one machine, because nothing would separate them when deadNode returns.
+func chooseRepairSpare(state *clusterstate.State, deadNode string, answers health.Answers) string {
+	dead := state.Nodes[deadNode]
+	if dead == nil || dead.Shard == nil || !dead.IsDown {
+		return ""
+	}
+	var kept, spares []api.NodeIdentity
+	for _, address := range state.Shards[*dead.Shard].Replicas {
+		if address != deadNode {
+			kept = append(kept, state.Nodes[address].NodeIdentity)
+		}
+	}
+	countMachinePairs := func(node *clusterstate.Node) int {
+		return rebalance.CountSharing(append(kept, node.NodeIdentity)).MachinePairs
+	}
+	replicaCounts := map[string]int{}
+	for _, node := range state.ListNodes() {
+		if node.Shard != nil {
+			replicaCounts[node.Machine]++
+		} else if answers[node.PeerAddress] != nil && countMachinePairs(node) <= countMachinePairs(dead) {
+			spares = append(spares, node.NodeIdentity)
+		}
+	}
+	if len(spares) == 0 {
+		return ""
+	}
+	return rebalance.PlaceReplicas(kept, spares, replicaCounts, 1)[0].PeerAddress
 }
 
 func (l *leader) newReplacement(address, spare string) clusterstate.ReplaceReplica {

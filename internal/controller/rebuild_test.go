@@ -14,13 +14,15 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/rpc/transport/transporttest"
 )
 
 // pausableMachine applies no entry while pause is locked.
 type pausableMachine struct {
 	*machine
-	pause sync.Mutex
+	pause    sync.Mutex
+	endpoint *transport.Endpoint
 }
 
 func (m *pausableMachine) Apply(index uint64, data []byte) any {
@@ -42,7 +44,7 @@ func startControllers(t *testing.T) (*leader, []*pausableMachine) {
 		var err error
 		c.machine, err = openMachine(c.config)
 		require.NoError(t, err)
-		machines = append(machines, &pausableMachine{machine: c.machine})
+		machines = append(machines, &pausableMachine{machine: c.machine, endpoint: c.config.Endpoint})
 		c.replica, err = replica.Open(replica.Config{
 			Directory: filepath.Join(c.config.Directory, "raft"), Group: GroupName, Endpoint: c.config.Endpoint, Peers: addresses, MayBootstrap: true,
 			StateMachine: machines[len(machines)-1], AnnouncesCommits: true, Logger: c.config.Logger, TickFactor: 100,

@@ -16,15 +16,19 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// checkStop uses no heartbeat, because the newest one may be seconds old.
-func (l *leader) checkStop(ctx context.Context, request api.StopRequest) (verdict api.StopVerdict, err error) {
+func (l *leader) checkStop(ctx context.Context, request api.StopRequest) (api.StopVerdict, error) {
+	return l.findStopObstacles(ctx, api.ReserveStopRequest{StopRequest: request})
+}
+
+// findStopObstacles uses no heartbeat, because the newest one may be seconds old. request.Duration is 0 for a query.
+func (l *leader) findStopObstacles(ctx context.Context, request api.ReserveStopRequest) (verdict api.StopVerdict, err error) {
 	if err := l.staleness.Load().newError(); err != nil {
 		return verdict, err
 	}
 	groups, err := queryState(ctx, l, func(state *clusterstate.State) ([]health.Group, error) {
-		selected, err := selectProcesses(state, l.config.Controllers, request)
+		selected, err := selectProcesses(state, l.config.Controllers, request.StopRequest)
 		verdict.Processes = slices.Sorted(maps.Values(selected))
-		return listAffectedGroups(state, l.config.Controllers, selected, time.Now()), err
+		return listAffectedGroups(state, l.config.Controllers, selected, request, time.Now()), err
 	})
 	if err != nil {
 		return verdict, err
@@ -72,8 +76,9 @@ func selectProcesses(state *clusterstate.State, controllers []string, request ap
 	return selected, nil
 }
 
-// listMachineProcesses resolves a machine label or host. Controllers have no label, so a controller
-// belongs to the machine that has all the nodes on its host.
+// listMachineProcesses resolves a machine label or host. A process without a label, such as a controller,
+// belongs to every machine that has a node on its host. The exception is a host that simulates several
+// machines: it has several controllers, and nodes outside the machine.
 func listMachineProcesses(state *clusterstate.State, controllers []string, machine string) map[string]string {
 	processes := map[string]string{}
 	ownHosts, otherHosts := map[string]bool{}, map[string]bool{}
@@ -84,8 +89,18 @@ func listMachineProcesses(state *clusterstate.State, controllers []string, machi
 		}
 		hosts[nodeHosts[0]], hosts[nodeHosts[1]] = true, true
 	}
+	controllerCounts := map[string]int{}
 	for _, address := range controllers {
-		if host := getHost(address); strings.EqualFold(host, machine) || ownHosts[host] && !otherHosts[host] {
+		controllerCounts[getHost(address)]++
+	}
+	isMachineHost := func(host string) bool { return ownHosts[host] && (!otherHosts[host] || controllerCounts[host] <= 1) }
+	for _, node := range state.Nodes {
+		if node.Machine == "" && isMachineHost(getHost(node.PeerAddress)) {
+			processes[node.PeerAddress] = node.ClientAddress
+		}
+	}
+	for _, address := range controllers {
+		if host := getHost(address); strings.EqualFold(host, machine) || isMachineHost(host) {
 			processes[address] = address
 		}
 	}
@@ -97,11 +112,12 @@ func getHost(address string) string {
 	return strings.ToLower(host)
 }
 
-func listAffectedGroups(state *clusterstate.State, controllers []string, selected map[string]string, now time.Time) (groups []health.Group) {
+func listAffectedGroups(state *clusterstate.State, controllers []string, selected map[string]string, request api.ReserveStopRequest, now time.Time) (groups []health.Group) {
 	addGroup := func(name string, size int, members []string) {
 		group := health.Group{Name: name, Size: size, Names: map[string]string{}, IsStopping: map[string]bool{}, IsReserved: map[string]bool{}}
+		group.IsReserving = request.Duration > 0
 		for _, address := range members {
-			group.IsReserved[address] = state.IsStopReserved(address, now)
+			group.IsReserved[address] = state.IsStopReserved(address, now) && !state.IsStopHolder(address, request.HolderID)
 			if group.Names[address] = state.NameNode(address); selected[address] != "" {
 				group.IsStopping[address] = true
 			}

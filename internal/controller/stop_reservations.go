@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -22,7 +24,7 @@ func (l *leader) reserveStop(ctx context.Context, request api.ReserveStopRequest
 	}
 	l.reservationMutex.Lock()
 	defer l.reservationMutex.Unlock()
-	verdict, err := l.checkStop(ctx, request.StopRequest)
+	verdict, err := l.findStopObstacles(ctx, request)
 	if err != nil || len(verdict.Obstacles) > 0 {
 		return verdict, err
 	}
@@ -32,5 +34,36 @@ func (l *leader) reserveStop(ctx context.Context, request api.ReserveStopRequest
 	if err != nil {
 		return verdict, err
 	}
-	return verdict, l.commitIdempotent(ctx, clusterstate.Observe{ReservedStops: slices.Sorted(maps.Keys(selected)), ReservedUntil: time.Now().Add(request.Duration)})
+	addresses := slices.Sorted(maps.Keys(selected))
+	if l.replica.GetClusterVersion() < clusterversion.Release040 {
+		return verdict, l.commitIdempotent(ctx, clusterstate.Observe{ReservedStops: addresses, ReservedUntil: time.Now().Add(request.Duration)})
+	}
+	answers := health.AskMembers(ctx, l.config.Endpoint, addresses, api.HealthRequest{})
+	grants, now := map[string]clusterstate.StopGrant{}, time.Now()
+	for _, address := range addresses {
+		grant := clusterstate.StopGrant{HolderID: request.HolderID, Duration: request.Duration, GrantedAt: now}
+		if answer := answers[address]; answer != nil {
+			grant.RunningProcess = answer.Process.ProcessIdentity
+		}
+		grants[address], l.stopGrantedAt[address] = grant, now
+	}
+	return verdict, l.commitIdempotent(ctx, clusterstate.Observe{GrantedStops: grants})
+}
+
+// expireStopReservations uses only this leader's monotonic clock, so an inherited reservation starts its duration again.
+func (l *leader) expireStopReservations(ctx context.Context) error {
+	l.reservationMutex.Lock()
+	defer l.reservationMutex.Unlock()
+	var expired []string
+	l.machine.read(func(state *clusterstate.State) {
+		for address, reservation := range state.StopReservations {
+			if grant := reservation.Grant; grant != nil && time.Since(cmp.Or(l.stopGrantedAt[address], l.startedAt)) >= grant.Duration {
+				expired = append(expired, address)
+			}
+		}
+	})
+	if len(expired) == 0 {
+		return nil
+	}
+	return l.commitIdempotent(ctx, clusterstate.Observe{ExpiredStops: expired})
 }

@@ -47,12 +47,12 @@ func (l *leader) listWarnings(state *clusterstate.State, status *api.ClusterStat
 	warnings.addUnavailableSlots(status.Shards)
 	for _, shard := range status.Shards {
 		for _, node := range shard.Replicas {
-			warnings.addReplica(&shard, node, l.heartbeats.get(node.PeerAddress).Heartbeat)
+			l.addReplicaWarning(&warnings, &shard, node)
 		}
 	}
 	l.addControllerWarnings(&warnings, status.Controllers)
 	l.addStuckMigrations(&warnings, state, now)
-	warnings.addSpares(status)
+	warnings.addSpares(status, l.heartbeats)
 	l.addProcessWarnings(&warnings, state)
 	warnings.addPlacement(state)
 	if explanation := l.imbalanceExplanation.Load(); explanation != nil && *explanation != "" {
@@ -137,7 +137,7 @@ func (l *leader) addControllerWarnings(w *warningList, controllers []api.Control
 	}
 }
 
-func (w *warningList) addSpares(status *api.ClusterStatus) {
+func (w *warningList) addSpares(status *api.ClusterStatus, heartbeats *heartbeatTable) {
 	var largestBytes int64
 	for _, shard := range status.Shards {
 		largestBytes = max(largestBytes, shard.Load.StoredBytes)
@@ -145,7 +145,7 @@ func (w *warningList) addSpares(status *api.ClusterStatus) {
 	for _, spare := range status.Spares {
 		if spare.IsDown {
 			w.add("spare %s is down; start it, or run 'slotkv replica forget'", spare.ClientAddress)
-		} else if spare.MapVersion > 0 && spare.DiskFreeBytes < largestBytes {
+		} else if heartbeats.get(spare.PeerAddress).DiskFreeBytes != nil && spare.MapVersion > 0 && spare.DiskFreeBytes < largestBytes {
 			w.addVarying("disk of "+spare.ClientAddress, "the disk of spare %s has %s free, and the largest shard stores %s",
 				spare.ClientAddress, humanize.Bytes(uint64(spare.DiskFreeBytes)), humanize.Bytes(uint64(largestBytes)))
 		}

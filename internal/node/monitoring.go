@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/node/monitoring"
 	"github.com/slotkv/slotkv/internal/node/monitoring/statuspage"
 	"github.com/slotkv/slotkv/internal/raft/replica"
@@ -17,11 +18,7 @@ import (
 	"github.com/slotkv/slotkv/internal/server"
 )
 
-const (
-	readinessTimeout = time.Second
-	// maxReadyLagEntries is how far a ready replica's apply may trail its commit index.
-	maxReadyLagEntries = 10_000
-)
+const readinessTimeout = time.Second
 
 // serveMonitoring serves the HTTP endpoints, if the process has any, until ctx ends.
 func (p *process) serveMonitoring(ctx context.Context, source monitoring.Source, statusPage http.Handler) error {
@@ -44,7 +41,7 @@ type nodeMonitor struct {
 
 // CheckReady passes on a spare, and on a voter that has caught up with a leader.
 // Its errors are public, so they name no address.
-func (m *nodeMonitor) CheckReady(context.Context) error {
+func (m *nodeMonitor) CheckReady(ctx context.Context) error {
 	hosted := m.host.getShard()
 	self, _, mapVersion := m.host.view.GetAssignment()
 	switch {
@@ -62,10 +59,22 @@ func (m *nodeMonitor) CheckReady(context.Context) error {
 	switch {
 	case status.Leader == "":
 		return errors.New("the replica knows no leader")
-	case !isVoter || status.IsIncomplete || status.IsLogOnly || status.AppliedIndex+maxReadyLagEntries < status.CommitIndex:
+	case !isVoter || status.IsIncomplete || status.IsLogOnly || isLagging(ctx, m.host.endpoint, hosted.GetReplica().GetStatus):
 		return errors.New("the replica is catching up")
 	}
 	return nil
+}
+
+// isLagging asks the leader, because a follower's own commit index stops with its disk.
+func isLagging(ctx context.Context, endpoint *transport.Endpoint, getStatus func() replica.Status) bool {
+	status := getStatus()
+	commitIndex := status.CommitIndex
+	if status.Role != replica.RoleLeader {
+		if leader, err := health.AskMember(ctx, endpoint, status.Leader, api.HealthRequest{}); err == nil {
+			commitIndex = max(commitIndex, leader.CommitIndex)
+		}
+	}
+	return getStatus().AppliedIndex+api.MaxReadyLagEntries < commitIndex
 }
 
 func (m *nodeMonitor) CollectMetrics(_ context.Context, set *monitoring.MetricSet) {

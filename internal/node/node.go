@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/base/descriptors"
+	"github.com/slotkv/slotkv/internal/base/fsutil"
 	"github.com/slotkv/slotkv/internal/controller"
 	"github.com/slotkv/slotkv/internal/node/controllerclient"
 	"github.com/slotkv/slotkv/internal/redis/topology"
@@ -35,9 +37,11 @@ type Config struct {
 	// Advertise defaults to Listen.
 	Listen, Advertise string
 	// Shard is the shard that a new node asks to join, or nil for a spare.
-	Shard         *api.ShardID
-	Machine, Zone string
-	MemoryBytes   int64
+	Shard *api.ShardID
+	// IsSpareIfFormed is that of api.RegisterRequest.
+	IsSpareIfFormed bool
+	Machine, Zone   string
+	MemoryBytes     int64
 	// MemoryLimitBytes is the limit of the process's cgroup, or 0 for none.
 	MemoryLimitBytes uint64
 	// DiskReserveBytes is the free space below which writes are refused, or zero for the default.
@@ -76,6 +80,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	if err := p.lockDirectory("controller", controller.LogDirectory); err != nil {
+		return err
+	}
+	if err := fsutil.CheckHardLinks(vfs.Default, config.Directory); err != nil {
 		return err
 	}
 	defer p.logLifecycle(ctx, "node", config.Advertise)()
@@ -141,14 +148,15 @@ func Run(ctx context.Context, config Config) error {
 		// The agent reads the store, so it too may be waiting for a missing table.
 		context.AfterFunc(running, host.stopFetching)
 		err := controllerclient.Run(running, controllerclient.Config{
-			Directory:   config.Directory,
-			Endpoint:    p.endpoint,
-			Controllers: config.Controllers,
-			ClusterName: config.ClusterName,
-			Shard:       config.Shard,
-			View:        host.view,
-			Host:        host,
-			Logger:      config.Logger,
+			Directory:       config.Directory,
+			Endpoint:        p.endpoint,
+			Controllers:     config.Controllers,
+			ClusterName:     config.ClusterName,
+			Shard:           config.Shard,
+			IsSpareIfFormed: config.IsSpareIfFormed,
+			View:            host.view,
+			Host:            host,
+			Logger:          config.Logger,
 
 			DescribeProcess: p.describeProcess,
 		})

@@ -172,3 +172,25 @@ func TestWarningsAndEventsExplainAnIncident(t *testing.T) {
 		require.Contains(t, string(log), fmt.Sprintf(`"the node %s" address=%s`, expected, leader.ClientAddress))
 	}
 }
+
+func TestStatusWithoutControllersNamesAFullDiskAndTheRemedy(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	node := cluster.FindFollowers(0)[0]
+	waitForOutput := func(expected string) {
+		clustertest.WaitUntil(t, "the status has "+expected, func() error {
+			result := clustertest.RunCommand(t, "status", "--seed", node.ClientAddress)
+			return expectf(strings.Contains(result.Stdout, expected), "the output is %s%s", result.Stdout, result.Stderr)
+		})
+	}
+	cluster.NodeArgs = append(cluster.NodeArgs, "--disk-reserve", "900TiB")
+	cluster.Restart(node)
+	waitForOutput(node.ClientAddress + " of shard 0 is full")
+	cluster.Kill(cluster.ListControllers()...)
+	waitForOutput(node.ClientAddress + " of shard 0 is full")
+	for _, controller := range cluster.ListControllers() {
+		require.NoError(t, os.RemoveAll(cluster.GetDataDirectory(controller)))
+	}
+	cluster.Start(cluster.ListControllers()...)
+	waitForOutput("run 'slotkv recover-controllers'")
+}

@@ -92,8 +92,8 @@ func TestClusterUpCreatesNothingOnBadInput(t *testing.T) {
 
 func TestTopologyStartsEachMachinesShare(t *testing.T) {
 	basePort, path := reserveBasePort(t), filepath.Join(t.TempDir(), "topology.toml")
-	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil,
-		"shards = 2\nbase_port = %d\n[[machines]]\nhosts = ['127.0.0.{1..3}']\nnodes = 2\ncontroller = true\n", basePort), 0o600))
+	topology := fmt.Appendf(nil, "shards = 2\nbase_port = %d\n[[machines]]\nhosts = ['127.0.0.{1..3}']\nnodes = 2\ncontroller = true\n", basePort)
+	require.NoError(t, os.WriteFile(path, topology, 0o600))
 	var machines errgroup.Group
 	for _, host := range []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"} {
 		command := exec.Command(clustertest.GetBinary(t),
@@ -116,4 +116,15 @@ func TestTopologyStartsEachMachinesShare(t *testing.T) {
 		}
 		require.ElementsMatch(t, []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}, labels)
 	}
+
+	// The grown topology assigns the new machine to shards that are complete.
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "%s[[machines]]\nhosts = ['127.0.0.4']\nnodes = 2\n", topology), 0o600))
+	clustertest.RequireSuccess(t, "cluster", "up", "--topology", path, "--machine", "127.0.0.4", "--dir", newClusterDirectory(t), "--detach")
+	clustertest.WaitUntil(t, "the new nodes are spares", func() error {
+		result := clustertest.RunCommand(t, "status", "--json", "--seed", fmt.Sprint("127.0.0.3:", basePort))
+		if result.ExitCode != 0 || len(decodeJSON[api.ClusterStatus](t, result.Stdout).Spares) != 2 {
+			return fmt.Errorf("the status is %s%s", result.Stdout, result.Stderr)
+		}
+		return nil
+	})
 }

@@ -203,6 +203,9 @@ type Observe struct {
 	// ReservedStops are peer addresses.
 	ReservedStops []string  `json:"reserved_stops,omitempty"`
 	ReservedUntil time.Time `json:"reserved_until,omitzero"`
+	// GrantedStops, by peer address, and ExpiredStops replace ReservedStops from cluster version 4 on.
+	GrantedStops map[string]StopGrant `json:"granted_stops,omitempty"`
+	ExpiredStops []string             `json:"expired_stops,omitempty"`
 }
 
 func (c Observe) apply(s *State, now time.Time) ([]uint64, error) {
@@ -231,6 +234,12 @@ func (c Observe) apply(s *State, now time.Time) ([]uint64, error) {
 	}
 	for _, address := range c.ReservedStops {
 		s.reserveStop(address, c.ReservedUntil, now)
+	}
+	for address, grant := range c.GrantedStops {
+		s.grantStop(address, grant)
+	}
+	for _, address := range c.ExpiredStops {
+		delete(s.StopReservations, address)
 	}
 	return nil, nil
 }

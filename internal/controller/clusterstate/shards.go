@@ -128,6 +128,8 @@ type ReplaceReplica struct {
 	Spare string `json:"spare,omitempty"`
 	// HasOneVoter is set after a forced recovery, whose survivor is a majority by itself. It needs cluster version 4.
 	HasOneVoter bool `json:"has_one_voter,omitempty"`
+	// IsBestReachableSpare accepts Spare, a peer address, although unreachable spares are better placed. It needs cluster version 4.
+	IsBestReachableSpare bool `json:"is_best_reachable_spare,omitempty"`
 }
 
 func (c ReplaceReplica) apply(s *State, _ time.Time) ([]uint64, error) {
@@ -161,7 +163,9 @@ func (c ReplaceReplica) apply(s *State, _ time.Time) ([]uint64, error) {
 		requested = []string{c.Spare}
 	}
 	added, err := s.placeReplicas(kept, requested, 1)
-	if err != nil {
+	if spare := s.Nodes[c.Spare]; c.IsBestReachableSpare && spare != nil && spare.IsSpare() && !spare.IsDown {
+		added = requested
+	} else if err != nil {
 		return nil, err
 	}
 	shard.Replicas, shard.Retiring = slices.Concat(kept, added), slices.Concat(shard.Retiring, []string{node.PeerAddress})

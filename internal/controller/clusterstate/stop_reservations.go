@@ -7,11 +7,30 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-// StopReservation counts a process as stopping until it has restarted, or until ExpiresAt.
+// StopReservation counts a process as stopping until it has restarted, or until the reservation expires.
 type StopReservation struct {
 	// Process is the run that was known when the stop was reserved.
-	Process   api.ProcessIdentity `json:"process"`
-	ExpiresAt time.Time           `json:"expires_at"`
+	Process api.ProcessIdentity `json:"process"`
+	// ExpiresAt applies only without a Grant, before cluster version 4.
+	ExpiresAt time.Time  `json:"expires_at"`
+	Grant     *StopGrant `json:"grant,omitempty"`
+}
+
+// StopGrant describes a reservation that expires only by Observe.ExpiredStops, so that no leader reads another's clock.
+type StopGrant struct {
+	HolderID  string        `json:"holder_id,omitempty"`
+	Duration  time.Duration `json:"duration_nanos"`
+	GrantedAt time.Time     `json:"granted_at"`
+	// RunningProcess is the run that answered at GrantedAt, if any. The state may learn of it later.
+	RunningProcess api.ProcessIdentity `json:"running_process,omitzero"`
+}
+
+// isLaterProcess reports whether process started after the grant.
+func (g *StopGrant) isLaterProcess(process api.ProcessIdentity) bool {
+	if g.RunningProcess.StartedAt.IsZero() {
+		return process.StartedAt.After(g.GrantedAt)
+	}
+	return isNewProcess(g.RunningProcess, process)
 }
 
 func (s *State) getProcess(peerAddress string) api.ProcessIdentity {
@@ -23,8 +42,24 @@ func (s *State) getProcess(peerAddress string) api.ProcessIdentity {
 
 // IsStopReserved reports whether the process at peerAddress has a reservation that holds at now.
 func (s *State) IsStopReserved(peerAddress string, now time.Time) bool {
-	reservation := s.StopReservations[peerAddress]
-	return now.Before(reservation.ExpiresAt) && !isNewProcess(reservation.Process, s.getProcess(peerAddress))
+	reservation, process := s.StopReservations[peerAddress], s.getProcess(peerAddress)
+	if reservation.Grant != nil {
+		return !isNewProcess(reservation.Process, process) || !reservation.Grant.isLaterProcess(process)
+	}
+	return now.Before(reservation.ExpiresAt) && !isNewProcess(reservation.Process, process)
+}
+
+// IsStopHolder reports whether holderID has made the reservation of the process at peerAddress.
+func (s *State) IsStopHolder(peerAddress, holderID string) bool {
+	grant := s.StopReservations[peerAddress].Grant
+	return grant != nil && holderID != "" && grant.HolderID == holderID
+}
+
+func (s *State) grantStop(peerAddress string, grant StopGrant) {
+	if s.StopReservations == nil {
+		s.StopReservations = map[string]StopReservation{}
+	}
+	s.StopReservations[peerAddress] = StopReservation{Process: s.getProcess(peerAddress), Grant: &grant}
 }
 
 // reserveStop never shortens a reservation that holds.

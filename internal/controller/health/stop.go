@@ -9,7 +9,10 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-const noAnswer = "does not answer"
+const (
+	noAnswer      = "does not answer"
+	reservedFault = "is reserved for another stop"
+)
 
 // Group is a Raft group of which some members would stop.
 type Group struct {
@@ -21,8 +24,10 @@ type Group struct {
 	Names map[string]string
 	// IsStopping is true for the peer addresses that would stop.
 	IsStopping map[string]bool
-	// IsReserved is true for the peer addresses whose stop an earlier request has reserved.
+	// IsReserved is true for the peer addresses whose stop another caller has reserved.
 	IsReserved map[string]bool
+	// IsReserving is true if the request would reserve the stop.
+	IsReserving bool
 }
 
 // AskFunc sends request to the members at addresses.
@@ -38,6 +43,12 @@ func (g Group) FindObstacle(ask AskFunc) (obstacle string, isPermanent bool) {
 	remaining := slices.DeleteFunc(slices.Clone(members), func(address string) bool { return g.IsStopping[address] })
 	if len(remaining) <= g.Size/2 {
 		return fmt.Sprintf("%s would keep only %d of its %d members", g.Name, len(remaining), len(members)), true
+	}
+	// The holder proceeds to other members after its restart, perhaps while this caller stops the same one again.
+	for _, address := range members {
+		if g.IsReserving && g.IsStopping[address] && g.IsReserved[address] {
+			return g.Names[address] + " " + reservedFault, false
+		}
 	}
 	answers := ask(members, api.HealthRequest{})
 	var leader *api.MemberHealth
@@ -80,7 +91,7 @@ func (g Group) findFault(address string, member, leader *api.MemberHealth) strin
 	case member.Process.IsStopping:
 		return "is stopping"
 	case g.IsReserved[address]:
-		return "is reserved for another stop"
+		return reservedFault
 	case !member.CanVote || !slices.Contains(leader.Voters, address):
 		return "has no vote yet"
 	case member.Term != leader.Term || member.Leader != leader.Leader || slices.Contains(leader.InactiveMembers, address):

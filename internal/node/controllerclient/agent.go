@@ -40,10 +40,12 @@ type Config struct {
 	Controllers []string
 	ClusterName string
 	// Shard is the shard that a new node asks to join, or nil for a spare.
-	Shard  *api.ShardID
-	View   *topology.View
-	Host   Host
-	Logger *slog.Logger
+	Shard *api.ShardID
+	// IsSpareIfFormed is that of api.RegisterRequest.
+	IsSpareIfFormed bool
+	View            *topology.View
+	Host            Host
+	Logger          *slog.Logger
 	// DescribeProcess is safe for concurrent use.
 	DescribeProcess func() api.ProcessReport
 }
@@ -202,7 +204,7 @@ func (a *agent) checkClusterID(ctx context.Context) error {
 
 func (a *agent) register(ctx context.Context) (clusterID string, err error) {
 	request := api.RegisterRequest{NodeIdentity: a.config.View.GetSelf().NodeIdentity, Shard: a.config.Shard, MapVersion: a.config.View.GetVersion()}
-	request.Process = a.config.DescribeProcess().ProcessIdentity
+	request.Process, request.IsSpareIfFormed = a.config.DescribeProcess().ProcessIdentity, a.config.IsSpareIfFormed
 	registration, err := api.RegisterNode.CallLeader(ctx, a.controllers, request)
 	if transport.HasCode(err, transport.CodeWrongCluster) && a.mayControllersAdopt(ctx) {
 		return "", fmt.Errorf("the controllers do not know cluster %s; if they have lost their directories, run 'slotkv recover-controllers'", a.clusterID)

@@ -43,7 +43,12 @@ func (a *agent) getDirectStatus(ctx context.Context, _ api.Empty) (api.ClusterSt
 		switch {
 		case answer == nil:
 			memberWarnings = append(memberWarnings, subject+" does not answer")
-		case answer.Detail != "":
+		case answer.IsDiskFull:
+			memberWarnings = append(memberWarnings, "the disk of "+subject+" is full")
+		case answer.DataFault != "":
+			memberWarnings = append(memberWarnings, subject+" "+answer.DataFault)
+		}
+		if answer != nil && answer.Detail != "" {
 			memberWarnings = append(memberWarnings, subject+" has no leader: "+answer.Detail)
 		}
 		if answer != nil && answer.LacksProof {
@@ -88,6 +93,7 @@ func (a *agent) describeShard(id api.ShardID, answers health.Answers) api.ShardS
 		replica := api.NodeStatus{ID: node.ID, NodeIdentity: node.NodeIdentity, Role: api.RoleFollower, IsDown: true}
 		if answer := answers[address]; answer != nil {
 			replica.IsDown, replica.AppliedIndex, replica.IsDiskFull = false, answer.AppliedIndex, answer.IsDiskFull
+			replica.DataFault = answer.DataFault
 			replica.Version, replica.Detail, replica.LacksProof = answer.Process.Version, answer.Detail, answer.LacksProof
 			if answer.IsLeader() && answer.Term > status.Term {
 				replica.Role, status.Leader, status.Term, status.IsServing = api.RoleLeader, node.ClientAddress, answer.Term, true

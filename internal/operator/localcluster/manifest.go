@@ -50,6 +50,8 @@ type Process struct {
 	ListenHost string `json:"listen_host"`
 	Machine    string `json:"machine,omitempty"`
 	Zone       string `json:"zone,omitempty"`
+	// IsSpareIfFormed limits Shard to the formation of the cluster.
+	IsSpareIfFormed bool `json:"is_spare_if_formed,omitempty"`
 
 	// Environment holds further NAME=value pairs for the next start of this process.
 	Environment []string `json:"-"`
@@ -159,6 +161,9 @@ func (m *Manifest) buildArgs(p *Process, dataDirectory string) []string {
 		"--peer-listen", p.GetListenAddress(p.PeerAddress), "--peer-advertise", p.PeerAddress)
 	if p.Shard != NoShard {
 		args = append(args, "--shard", strconv.Itoa(p.Shard))
+	}
+	if p.IsSpareIfFormed {
+		args = append(args, "--spare-if-formed")
 	}
 	if p.Machine != "" {
 		args = append(args, "--machine", p.Machine)

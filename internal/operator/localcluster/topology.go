@@ -133,7 +133,7 @@ func (t *Topology) listMachines() (machines []*machine, err error) {
 		if group.NodeCount < 0 || group.NodeCount > maxNodesPerMachine {
 			return nil, fmt.Errorf("hosts %q have %d nodes each, expected 0 to %d", group.Hosts, group.NodeCount, maxNodesPerMachine)
 		}
-		group.Zone = strings.TrimSpace(group.Zone)
+		group.Zone = strings.ToLower(strings.TrimSpace(group.Zone))
 		for _, pattern := range group.Hosts {
 			hosts, err := expandHosts(strings.ToLower(strings.TrimSpace(pattern)))
 			if err != nil {
@@ -150,12 +150,24 @@ func (t *Topology) listMachines() (machines []*machine, err error) {
 	return machines, nil
 }
 
+// zonePolicy selects how placeReplicas uses zones.
+type zonePolicy int
+
+const (
+	// largestZoneFirst takes the unused zone with the most free nodes, which gives every shard three zones if any placement does.
+	largestZoneFirst zonePolicy = iota
+	anyUnusedZone
+	ignoreZones
+)
+
 // placeReplicas gives each shard three machines, in different zones where there
 // is a choice. Taking the machines with the most free nodes first never strands
 // capacity on fewer than three. Nodes that are left over become spares.
-func placeReplicas(machines []*machine, shardCount int, prefersZones bool) bool {
+func placeReplicas(machines []*machine, shardCount int, policy zonePolicy) bool {
+	freeNodesByZone := map[string]int{}
 	for _, m := range machines {
 		m.shards = nil
+		freeNodesByZone[m.Zone] += m.NodeCount
 	}
 	for shard := range shardCount {
 		var chosen []*machine
@@ -167,8 +179,10 @@ func placeReplicas(machines []*machine, shardCount int, prefersZones bool) bool 
 				if score == 0 || slices.Contains(chosen, m) {
 					continue
 				}
-				if prefersZones && slices.ContainsFunc(chosen, func(other *machine) bool { return strings.EqualFold(other.Zone, m.Zone) }) {
+				if policy != ignoreZones && slices.ContainsFunc(chosen, func(other *machine) bool { return other.Zone == m.Zone }) {
 					score -= maxNodesPerMachine
+				} else if policy == largestZoneFirst {
+					score += freeNodesByZone[m.Zone] * maxNodesPerMachine
 				}
 				if score > bestScore {
 					best, bestScore = m, score
@@ -177,6 +191,7 @@ func placeReplicas(machines []*machine, shardCount int, prefersZones bool) bool 
 			if best == nil {
 				return false
 			}
+			freeNodesByZone[best.Zone]--
 			best.shards, chosen = append(best.shards, shard), append(chosen, best)
 		}
 	}
@@ -199,7 +214,8 @@ func (t *Topology) BuildManifest(host string) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !placeReplicas(machines, t.ShardCount, true) && !placeReplicas(machines, t.ShardCount, false) {
+	tryPolicy := func(policy zonePolicy) bool { return placeReplicas(machines, t.ShardCount, policy) }
+	if !tryPolicy(largestZoneFirst) && !tryPolicy(anyUnusedZone) && !tryPolicy(ignoreZones) {
 		return nil, fmt.Errorf("the machines have too few nodes to give each of %d shards three different machines", t.ShardCount)
 	}
 	host = strings.ToLower(host)
@@ -246,9 +262,9 @@ func (m *machine) listProcesses(ports machinePorts) (processes []*Process) {
 	for index := range m.NodeCount {
 		node := ports.describeNode(index, NoShard)
 		if index < len(m.shards) {
-			node.Shard = m.shards[index]
+			node.Shard, node.IsSpareIfFormed = m.shards[index], true
 		}
-		node.Machine, node.Zone = m.host, strings.ToLower(m.Zone)
+		node.Machine, node.Zone = m.host, m.Zone
 		processes = append(processes, node)
 	}
 	return processes

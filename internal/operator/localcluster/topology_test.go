@@ -119,3 +119,19 @@ func TestLayoutKeepsEveryPortDistinctAndWithinItsSpan(t *testing.T) {
 		require.Equal(t, joinHostPort(loopbackHost, basePort+index), seed)
 	}
 }
+
+func TestTopologyOfFourZonesGivesEachShardThree(t *testing.T) {
+	topology := Topology{ShardCount: 4, BasePort: defaultBasePort}
+	for index := range 12 {
+		topology.Machines = append(topology.Machines,
+			MachineGroup{Hosts: []string{fmt.Sprint("db", index)}, Zone: fmt.Sprint("zone", index/3), NodeCount: 1, HasController: index < 3})
+	}
+	zonesByShard := map[int][]string{}
+	for _, group := range topology.Machines {
+		manifest, err := topology.BuildManifest(group.Hosts[0])
+		require.NoError(t, err)
+		node := manifest.ListNodes()[0]
+		require.NotContains(t, zonesByShard[node.Shard], node.Zone, "shard %d", node.Shard)
+		zonesByShard[node.Shard] = append(zonesByShard[node.Shard], node.Zone)
+	}
+}

@@ -59,6 +59,9 @@ type MemberHealth struct {
 	UnreachablePeers []string `json:"unreachable_peers,omitempty"`
 }
 
+// MaxReadyLagEntries is how far a ready replica's apply may trail its leader.
+const MaxReadyLagEntries = 10_000
+
 // IsLeader reports whether the member leads its group.
 func (h *MemberHealth) IsLeader() bool { return len(h.Voters) > 0 }
 
@@ -77,6 +80,8 @@ const MaxStopReservation = time.Hour
 type ReserveStopRequest struct {
 	StopRequest
 	Duration time.Duration `json:"duration_nanos"`
+	// HolderID keeps a repeated request from waiting for its own reservation. Release 0.3.0 omits it.
+	HolderID string `json:"holder_id,omitempty"`
 }
 
 // StopVerdict answers a StopRequest.

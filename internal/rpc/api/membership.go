@@ -27,6 +27,8 @@ type RegisterRequest struct {
 	NodeIdentity
 	// Shard asks for membership of a shard that does not exist yet. It is ignored for a known node.
 	Shard *ShardID `json:"shard,omitempty"`
+	// IsSpareIfFormed cancels Shard if the cluster has formed. It is not stored, and releases before 0.4.0 ignore it.
+	IsSpareIfFormed bool `json:"is_spare_if_formed,omitempty"`
 	// MapVersion is that of the node's map. It shows the controller whether it is behind, and is not stored.
 	MapVersion uint64          `json:"map_version,omitempty"`
 	Process    ProcessIdentity `json:"process,omitzero"`

@@ -1,0 +1,27 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
+
+func TestLaggingReplicaRaisesAWarning(t *testing.T) {
+	state, l := clusterstate.New(), &leader{heartbeats: newHeartbeatTable(time.Now())}
+	state.Shards[0] = &clusterstate.Shard{ShardRecord: api.ShardRecord{Leader: "a"}}
+	reportIndex := func(address string, appliedIndex uint64) (warnings warningList) {
+		heartbeat := api.Heartbeat{PeerAddress: address, Replica: &api.ReplicaReport{Leader: "a", AppliedIndex: appliedIndex}}
+		l.recordLag(state, heartbeat)
+		l.heartbeats.record(heartbeat, time.Now())
+		l.addReplicaWarning(&warnings, &api.ShardStatus{}, api.NodeStatus{NodeIdentity: api.NodeIdentity{PeerAddress: "b"}})
+		return warnings
+	}
+	require.Empty(t, reportIndex("b", 1))
+	require.Empty(t, reportIndex("a", 15_000), "an old heartbeat is no evidence")
+	require.Len(t, reportIndex("b", 1), 1)
+	require.Empty(t, reportIndex("b", 5000))
+}

@@ -1,0 +1,10 @@
+# A restart before a reservation ended that reservation
+
+**Found by** an independent test of the operator's tools on real processes. Two of three controllers were reserved when the first had restarted less than 2 s earlier.
+
+**Cause.** The reservation named the run that the state knew. The late observation of the current run counted as the reserved restart.
+
+**Fix.** From cluster version 4 on, the leader asks each process for its run, and that run never ends the reservation.
+For a process that does not answer, only a run with a later start time does; that one comparison still uses two clocks.
+
+**Test.** `TestLateObservationOfARestartEndsNoReservation`.
