@@ -9,12 +9,12 @@ import (
 
 func TestPortableFileHidesShebangScriptsFromRedis6(t *testing.T) {
 	var file bytes.Buffer
-	writer, expected := NewFileWriter(&file, Portable), []string{"return 1", "#!lua flags=no-writes\nreturn 1"}
+	writer, expected := NewFileWriter(&file, Portable), []string{"local name = ...", "#!lua flags=no-writes\nreturn 1"}
 	for _, body := range expected {
 		writer.AddScript([]byte(body))
 	}
 	require.NoError(t, writer.Finish())
-	require.Equal(t, 1, bytes.Count(file.Bytes(), []byte("\xfa\x03lua")))
+	require.NotContains(t, file.String(), "\xfa\x03lua")
 	var bodies []string
 	require.NoError(t, ReadFile(&file, FileVisitor{VisitScript: func(body []byte) error {
 		bodies = append(bodies, string(body))

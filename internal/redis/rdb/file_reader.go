@@ -26,8 +26,8 @@ const (
 
 	headerBytes     = 9
 	scriptFieldName = "lua"
-	// shebangScriptFieldName hides a script from Redis 5 and 6, which exit if they cannot compile one.
-	shebangScriptFieldName = "slotkv-lua"
+	// portableScriptFieldName hides a script from Redis 5 and 6, which exit if they cannot compile one.
+	portableScriptFieldName = "slotkv-lua"
 )
 
 // Entry is a key of a file.
@@ -135,7 +135,7 @@ func (r *fileReader) readRecord(opcode byte) error {
 	case opcodeExpirySeconds:
 		r.expireAtMillis = max(r.readSigned(4)*1000, 1)
 	case opcodeAuxiliary:
-		if name, value := r.readString(), r.readString(); (string(name) == scriptFieldName || string(name) == shebangScriptFieldName) && r.err == nil {
+		if name, value := r.readString(), r.readString(); (string(name) == scriptFieldName || string(name) == portableScriptFieldName) && r.err == nil {
 			return r.VisitScript(value)
 		}
 	case opcodeFunction:

@@ -1,7 +1,6 @@
 package rdb
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -64,8 +63,8 @@ func NewFileWriter(output io.Writer, format Format) *FileWriter {
 func (w *FileWriter) AddScript(body []byte) {
 	w.encoder.payload = append(w.encoder.payload, opcodeAuxiliary)
 	fieldName := scriptFieldName
-	if w.format == Portable && bytes.HasPrefix(body, []byte("#!")) {
-		fieldName = shebangScriptFieldName
+	if w.format == Portable {
+		fieldName = portableScriptFieldName
 	}
 	w.encoder.appendString([]byte(fieldName))
 	w.encoder.appendString(body)
