@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,4 +47,36 @@ func TestReleaseNamesASlotThatTheSourceWasMoving(t *testing.T) {
 	})
 	live.kill()
 	require.Contains(t, cluster.RunCLI("import", "release", "--dir", live.getDirectory(), "--accept-data-loss"), "slots 3300 were moved")
+}
+
+func TestKeyThatExpiresAfterAFailedFinishIsReloadedOrReported(t *testing.T) {
+	for name, followsAgain := range map[string]bool{"reloaded": true, "reported": false} {
+		t.Run(name, func(t *testing.T) {
+			source, proxy := startScriptedSource(t), startRecordingProxy(t)
+			source.setKey(sessionKey, "token", time.Now().Add(time.Hour).UnixMilli())
+			live := startImport(t, proxy.cluster, source.address)
+			live.waitForKey(sessionKey)
+			live.kill()
+			proxy.setFilter(func(args []string) bool { return isImportStep(args, "release") })
+			clustertest.RequireFailure(t, "REJECTED", "import", "live", "--finish", "--seed", proxy.seed, "--source", source.address, "--dir", live.getDirectory())
+
+			// The key expires at the destination before the importer receives its PERSIST.
+			require.NoError(t, live.runImportSlot("write", sessionKey, live.readImportID(sessionKey), "pexpireat", sessionKey, 1).Err())
+			source.runLocked(func() {
+				source.values[sessionKey] = scriptedValue{text: "token"}
+				source.replicateCommand("PERSIST", sessionKey)
+			})
+			source.setKey(balanceKey, "100", 0)
+			if followsAgain {
+				live.start()
+				live.waitForKey(balanceKey)
+				live.kill()
+			} else {
+				require.Contains(t, live.finish().Stderr, "found 1 differences")
+			}
+			output := proxy.cluster.RunCLI("import", "release", "--dir", live.getDirectory(), "--accept-data-loss")
+			require.Equal(t, !followsAgain, strings.Contains(output, "may be missing"), output)
+			require.Equal(t, followsAgain, live.destination.Get(t.Context(), sessionKey).Val() == "token")
+		})
+	}
 }

@@ -54,6 +54,12 @@ func (p *replyPair) hasExpired(expireAtMillis int64) bool {
 	return expireAtMillis > 0 && restoreExpiry(expireAtMillis) <= p.nowMillis
 }
 
+// isPresent accepts a reply to PEXPIRETIME, or an element of one to HPEXPIRETIME.
+func (p *replyPair) isPresent(expiry resp.Value) bool {
+	const replyMissing = -2
+	return expiry.Integer != replyMissing && !p.hasExpired(expiry.Integer)
+}
+
 // askBothSides needs requests that all belong to one source shard.
 func (c *comparer) askBothSides(ctx context.Context, requests []request) (pair replyPair, err error) {
 	if len(requests) == 0 {
@@ -186,14 +192,8 @@ func (c *comparer) compareKeys(ctx context.Context, keys [][]byte) error {
 
 // reportDifference ignores a key that has expired on both sides, possibly during its comparison.
 func (c *comparer) reportDifference(ctx context.Context, key []byte, reason string) error {
-	pair, err := c.askBothSides(ctx, []request{newKeyRequest("PEXPIRETIME", key)})
-	if err != nil {
+	if isAbsent, err := c.isAbsentOnBothSides(ctx, key); err != nil || isAbsent {
 		return err
-	}
-	const replyMissing = -2
-	isAbsent := func(reply resp.Value) bool { return reply.Integer == replyMissing || pair.hasExpired(reply.Integer) }
-	if isAbsent(pair.source[0]) && isAbsent(pair.destination[0]) {
-		return nil
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -202,6 +202,34 @@ func (c *comparer) reportDifference(ctx context.Context, key []byte, reason stri
 	}
 	c.reporter.reportFinding(Finding{Key: string(key), Reason: reason})
 	return nil
+}
+
+// isAbsentOnBothSides includes a hash whose fields have all expired, which one side may delete long before the other.
+func (c *comparer) isAbsentOnBothSides(ctx context.Context, key []byte) (bool, error) {
+	pair, err := c.askBothSides(ctx, []request{newKeyRequest("TYPE", key), newKeyRequest("PEXPIRETIME", key)})
+	if err != nil {
+		return false, err
+	}
+	isSourceAbsent, isDestinationAbsent := !pair.isPresent(pair.source[1]), !pair.isPresent(pair.destination[1])
+	router, valueType := c.source, pair.source[0]
+	if isSourceAbsent {
+		router, valueType = c.destination, pair.destination[0]
+	}
+	if isSourceAbsent == isDestinationAbsent || string(valueType.Bytes) != "hash" {
+		return isSourceAbsent && isDestinationAbsent, nil
+	}
+	err = scanNames(ctx, router, "HSCAN", key, func(names []string) error {
+		replies, err := router.doAll(ctx, []request{newFieldExpiryRequest(key, names)})
+		// A version without HPEXPIRETIME has no field expiry.
+		if isRejectedWith(err, "ERR unknown command") || err == nil && slices.ContainsFunc(replies[0].Elements, pair.isPresent) {
+			return errDifferentValue
+		}
+		return err
+	})
+	if errors.Is(err, errDifferentValue) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // listElements returns the unexpired elements of a DUMP reply in a canonical order.

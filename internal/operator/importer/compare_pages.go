@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"strings"
 	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -102,7 +101,7 @@ func (c *comparer) compareFields(ctx context.Context, key []byte, names []string
 		return err
 	}
 	sourceTimes, err := c.source.doAll(ctx, expiryRequests)
-	if rejection, isRejected := errors.AsType[*rejectionError](err); isRejected && strings.HasPrefix(rejection.reply, "ERR unknown command") {
+	if isRejectedWith(err, "ERR unknown command") {
 		sourceTimes, err = destinationTimes, nil // This version has no field expiry.
 	}
 	if err != nil {

@@ -36,7 +36,7 @@ func (l *liveImport) prepareRelease(ctx context.Context, scripts *scriptCollecto
 		return err
 	} else if err := scripts.reportGaps(ctx, l.followers); err != nil {
 		return err
-	} else if err := l.prepareSlots(ctx, slot.NewFullSet().Subtract(l.releasedSlots), false); err != nil {
+	} else if err := l.prepareFencedSlots(ctx, false); err != nil {
 		return err
 	}
 	return l.requireNoWrites(ctx, writeCount)
@@ -68,7 +68,7 @@ func (l *liveImport) compareAtZeroLag(ctx context.Context, writeCount int64) err
 	})
 	if err := l.requireNoWrites(ctx, writeCount); err != nil || compareErr != nil {
 		return cmp.Or(err, compareErr)
-	} else if _, err := l.router.doAll(ctx, c.counterUpdates); err != nil {
+	} else if err := c.sendCounterUpdates(ctx); err != nil {
 		return err
 	}
 	if l.Repairs && c.differenceCount > 0 && c.differenceCount <= maxRepairedKeyCount {

@@ -134,11 +134,18 @@ func (l *liveImport) createFollowers(ctx context.Context) error {
 		l.source.AddSeeds(shards)
 	}
 	shardDirectory := filepath.Join(l.Directory, shardDirectoryName)
-	if l.plan.ShardSlots == nil || l.Restarts {
+	// The comparison of --finish finds each key that has expired too early.
+	needsSnapshots := l.plan.MayHaveExpiredKeys && !l.Finishes
+	if needsSnapshots {
+		l.reporter.reportFinding(Finding{Reason: reasonRestoredExpiry + ", so new snapshots are needed"})
+	}
+	if l.plan.ShardSlots == nil || l.Restarts || needsSnapshots {
 		if err := errors.Join(os.RemoveAll(shardDirectory), os.Mkdir(shardDirectory, 0o700), fsutil.SyncDirectory(l.Directory)); err != nil {
 			return err
 		}
-		if err := l.plan.saveChange(func(p *plan) { p.ShardSlots, p.MovedSlots = listSlotSets(shards), slot.Set{} }); err != nil {
+		if err := l.plan.saveChange(func(p *plan) {
+			p.ShardSlots, p.MovedSlots, p.MayHaveExpiredKeys = listSlotSets(shards), slot.Set{}, false
+		}); err != nil {
 			return err
 		}
 	}

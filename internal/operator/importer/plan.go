@@ -19,6 +19,9 @@ type plan struct {
 	// ImportID names the fences and has the latest epoch. IsFenced is set once every slot has a fence.
 	ImportID keyspace.ImportID `json:"import_id"`
 	IsFenced bool              `json:"is_fenced"`
+	// MayHaveExpiredKeys is set before the first expiry time is restored, until the snapshots are discarded.
+	// The destination may then delete a key or field before a later write of the source extends it.
+	MayHaveExpiredKeys bool `json:"may_have_expired_keys,omitzero"`
 	// IsCompared or IsComparisonWaived is set before the first slot is released, and explains released slots to
 	// a later run. Neither replaces the comparison of a slot that is still fenced.
 	IsCompared         bool `json:"is_compared"`

@@ -14,6 +14,8 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
+const reasonRestoredExpiry = "an unfinished --finish or release has let keys expire at the destination"
+
 // Release finishes a live import without its source, and so without a comparison. Unless directory is
 // empty, it first applies the snapshots and writes that were received there.
 func Release(ctx context.Context, client *admin.Client, directory string, options Options) (Summary, error) {
@@ -60,7 +62,10 @@ func (l *liveImport) releaseReceivedData(ctx context.Context) error {
 	} else if moved := l.plan.MovedSlots; !moved.IsEmpty() {
 		l.reporter.reportFinding(Finding{Reason: fmt.Sprintf("slots %s were moved between the source's shards, so their keys are missing or out of date", moved)})
 	}
-	if err := l.prepareSlots(ctx, slot.NewFullSet().Subtract(l.releasedSlots), true); err != nil {
+	if l.plan.MayHaveExpiredKeys {
+		l.reporter.reportFinding(Finding{Reason: reasonRestoredExpiry + ", so a key with an expiry time that the source has written since may be missing or wrong"})
+	}
+	if err := l.prepareFencedSlots(ctx, true); err != nil {
 		return err
 	}
 	return l.openSlots(ctx, func(p *plan) { p.IsComparisonWaived = true })
@@ -86,6 +91,14 @@ func (f *follower) applyReceivedData(ctx context.Context) error {
 	}
 	f.reporter.reportFinding(Finding{Reason: fmt.Sprintf("slots %s lack the writes from a flush or a slot migration of the source on", f.slots)})
 	return applier.flush(ctx)
+}
+
+// prepareFencedSlots is prepareSlots for the slots that are not released, and records it in the plan first.
+func (l *liveImport) prepareFencedSlots(ctx context.Context, deletesTemporaryKeys bool) error {
+	if err := l.plan.saveChange(func(p *plan) { p.MayHaveExpiredKeys = true }); err != nil {
+		return err
+	}
+	return l.prepareSlots(ctx, slot.NewFullSet().Subtract(l.releasedSlots), deletesTemporaryKeys)
 }
 
 // prepareSlots restores the expiry times. It can be repeated.

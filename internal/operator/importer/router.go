@@ -84,9 +84,14 @@ type rejectionError struct {
 
 func (e *rejectionError) Error() string { return e.reply }
 
+func isRejectedWith(err error, replyPrefix string) bool {
+	rejection, isRejected := errors.AsType[*rejectionError](err)
+	return isRejected && strings.HasPrefix(rejection.reply, replyPrefix)
+}
+
 // explainUnknownSubcommand adds the remedy to the reply of a node of an earlier release.
 func explainUnknownSubcommand(err error) error {
-	if rejection, isRejected := errors.AsType[*rejectionError](err); isRejected && strings.HasPrefix(rejection.reply, "ERR unknown subcommand") {
+	if isRejectedWith(err, "ERR unknown subcommand") {
 		return fmt.Errorf("%w; an import requires that every node of the destination is upgraded", err)
 	}
 	return err

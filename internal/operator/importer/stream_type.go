@@ -179,6 +179,24 @@ func (c *comparer) queueCounterUpdates(key []byte, sourceGroups, destinationGrou
 	}
 }
 
+// sendCounterUpdates skips the streams that have expired since their comparison.
+func (c *comparer) sendCounterUpdates(ctx context.Context) error {
+	const missingKeyPrefix = "ERR The XGROUP subcommand requires the key to exist"
+	for updates := c.counterUpdates; ; {
+		replies, err := c.destination.doAll(ctx, updates)
+		if !isRejectedWith(err, missingKeyPrefix) {
+			return err
+		}
+		var remaining []request
+		for index, reply := range replies {
+			if text := string(reply.Bytes); text != "OK" && !strings.HasPrefix(text, missingKeyPrefix) {
+				remaining = append(remaining, updates[index])
+			}
+		}
+		updates = remaining
+	}
+}
+
 // compareIDPages compares lists of arrays by their first two elements, of which the first is an ID.
 func (c *comparer) compareIDPages(ctx context.Context, newPageRequest func(start, count string) request) error {
 	for start, pageLength := "-", pageElementCount; ; {
@@ -186,6 +204,8 @@ func (c *comparer) compareIDPages(ctx context.Context, newPageRequest func(start
 		if isReplyTooLarge(err) && pageLength > 1 {
 			pageLength /= 2
 			continue
+		} else if isRejectedWith(err, "NOGROUP") {
+			return errDifferentValue // The key may have expired.
 		} else if err != nil {
 			return err
 		}
