@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [extended, failpoints]
+  build-tags: [extended, failpoints, knownbugs]
 linters:
   default: standard
   enable: [depguard, errorlint, misspell, nolintlint, unconvert]

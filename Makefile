@@ -16,7 +16,7 @@ list_other_packages = $(filter-out $(shell go list -tags extended $(SIMULATED_PA
 # A package for every eight cores, because each starts several clusters or writes gigabytes.
 PACKAGE_JOBS = $(shell echo $$(( ($$(nproc) + 7) / 8 )))
 
-.PHONY: build test check test-units test-clusters test-simulations test-race test-benchmarks lint dist clean
+.PHONY: build test check test-units test-clusters test-simulations test-race test-benchmarks test-known-bugs lint dist clean
 
 build:
 	$(GO_BUILD) -o bin/slotkv ./cmd/slotkv
@@ -26,6 +26,7 @@ test:
 
 # All of CI. It needs the programs that .ci/run installs, and its targets may run in parallel.
 check: test-clusters test-simulations test-units test-race lint test-benchmarks
+	$(MAKE) test-known-bugs
 
 test-units:
 	$(EXTENDED_TEST) -p $(PACKAGE_JOBS) $(call list_other_packages,./cmd/... ./internal/...)
@@ -44,6 +45,10 @@ test-race:
 test-benchmarks:
 	go test -p 1 -short -run '^$$' -bench . -benchtime 1x $(sort $(dir $(shell grep -rl --include='*_test.go' '^func Benchmark' .)))
 
+# Expected failures. They overload nodes, so check starts them after its other targets have ended.
+test-known-bugs: test/clients/node/node_modules
+	go test -tags knownbugs -timeout 1h -count 1 -v -parallel $$((($$(nproc) + 1) / 2)) ./test/knownbugs
+
 test/clients/node/node_modules: test/clients/node/package-lock.json
 	cd test/clients/node && npm ci --no-audit --no-fund
 
@@ -54,7 +59,9 @@ lint: test/clients/node/node_modules
 	nice $(GOLANGCI_LINT) run
 	shellcheck .ci/run
 	cd test/clients/python && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check && $(PYTHON) -m mypy --cache-dir /dev/null .
-	php -l test/clients/php/transactions.php
+	cd test/knownbugs/testdata && $(PYTHON) -m ruff check --no-cache && $(PYTHON) -m ruff format --no-cache --check
+	git ls-files '*.php' | xargs -n 1 php -l
+	git ls-files '*.cjs' | xargs -n 1 node --check
 	cd test/clients/node && npm run lint
 
 dist:

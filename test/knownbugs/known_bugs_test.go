@@ -1,0 +1,113 @@
+//go:build knownbugs
+
+package knownbugs
+
+import (
+	"context"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+const (
+	maxAttemptCount = 3
+	scriptTimeout   = 5 * time.Minute
+)
+
+var isControl = flag.Bool("control", false, "run each script without its trigger, and expect it to pass")
+
+type scriptResult int
+
+const (
+	resultSetupFailed scriptResult = iota
+	resultPassed
+	resultBug
+)
+
+// classifyResult needs the last line too, because Python and unshare also exit with 1 on their own errors.
+func classifyResult(exitCode int, output string) scriptResult {
+	switch lastLine := getLastLine(output); {
+	case exitCode == 0 && lastLine == "PASSED":
+		return resultPassed
+	case exitCode == 1 && strings.HasPrefix(lastLine, "BUG: "):
+		return resultBug
+	}
+	return resultSetupFailed
+}
+
+func getLastLine(output string) string {
+	output = strings.TrimSpace(output)
+	return output[strings.LastIndexByte(output, '\n')+1:]
+}
+
+// newIsolatedCommand gives a program its own ports, mounts, /dev/shm and process table. Its children end with it.
+func newIsolatedCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	return exec.CommandContext(ctx, "unshare", append([]string{
+		"--net", "--mount", "--pid", "--mount-proc", "--kill-child",
+		"sh", "-c", `ip link set lo up && mount -t tmpfs tmpfs /dev/shm && "$@"; exit $?`, "sh",
+	}, arguments...)...)
+}
+
+func runScript(t *testing.T, binaryDirectory, name string) (result scriptResult, output string) {
+	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+	defer cancel()
+	workDirectory, err := os.MkdirTemp("", "slotkv-") // The path of t.TempDir is too long for a Unix socket.
+	require.NoError(t, err)
+	defer os.RemoveAll(workDirectory)
+	script := newIsolatedCommand(ctx, os.Getenv("PYTHON"), "-B", filepath.Join("testdata", name+".py"), binaryDirectory, workDirectory)
+	if *isControl {
+		script.Args = append(script.Args, "--control")
+	}
+	script.Env = append(os.Environ(), "NODE_PATH="+filepath.Join(clustertest.GetModuleDirectory(), "test", "clients", "node", "node_modules"))
+	combined, err := script.CombinedOutput()
+	require.NotNil(t, script.ProcessState, "start %s: %v", name, err)
+	return classifyResult(script.ProcessState.ExitCode(), string(combined)), string(combined)
+}
+
+func TestOnlyAReportedBugIsAnExpectedFailure(t *testing.T) {
+	require.Equal(t, resultBug, classifyResult(1, "progress\nBUG: a key is missing\n"))
+	require.Equal(t, resultPassed, classifyResult(0, "PASSED\n"))
+	require.Equal(t, resultSetupFailed, classifyResult(1, "Traceback (most recent call last):\nImportError: harness\n"))
+	require.Equal(t, resultSetupFailed, classifyResult(2, "SET-UP FAILED\n"))
+	require.Equal(t, resultSetupFailed, classifyResult(0, ""))
+}
+
+func TestKnownBugsFailAsExpected(t *testing.T) {
+	if output, err := newIsolatedCommand(t.Context(), "true").CombinedOutput(); err != nil {
+		t.Skipf("the scripts need iproute2 and the privilege to create namespaces: %v: %s", err, output)
+	}
+	require.NotEmpty(t, os.Getenv("PYTHON"), "PYTHON must name an interpreter that has redis-py")
+	binaryDirectory := t.TempDir()
+	output, err := exec.Command("go", "build", "-o", binaryDirectory, "../../cmd/slotkv", "./goredisclient").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	for _, bug := range knownBugs {
+		t.Run(bug.script, func(t *testing.T) {
+			t.Parallel()
+			var result scriptResult
+			for attempt := range maxAttemptCount {
+				var output string
+				result, output = runScript(t, binaryDirectory, bug.script)
+				switch {
+				case result == resultBug:
+					require.False(t, *isControl, "the script fails without its trigger\n%s", output)
+					t.Logf("expected failure: %.300s", getLastLine(output))
+					return
+				case result == resultPassed && (bug.dependsOnTiming || *isControl):
+					t.Logf("the bug did not show in this run\n%s", output)
+					return
+				}
+				t.Logf("attempt %d:\n%s", attempt+1, output)
+			}
+			require.NotEqual(t, resultPassed, result, "the bug no longer shows; replace its script by a regression test, and update the README")
+			t.Fatal("the set-up failed")
+		})
+	}
+}

@@ -1,0 +1,41 @@
+//go:build knownbugs
+
+package knownbugs
+
+var knownBugs = []struct {
+	// script is the name of a file in testdata, without ".py".
+	script string
+	// dependsOnTiming allows runs in which the bug does not show: it is a race, or its script measures time or memory.
+	dependsOnTiming bool
+}{
+	// Lost writes.
+	{script: "former_directory_counts_after_other_user", dependsOnTiming: true},
+	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
+	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
+	{script: "trust_disks_resumes_damaged_block", dependsOnTiming: true},
+	{script: "importer_counts_as_replica", dependsOnTiming: true},
+
+	// Wrong answers.
+	{script: "flushall_misses_moved_slot", dependsOnTiming: true},
+	{script: "replies_differ_from_valkey"},
+	{script: "tag_scan_on_former_owner_is_empty", dependsOnTiming: true},
+	{script: "go_redis_subscriber_gets_nothing", dependsOnTiming: true},
+
+	// Outages.
+	{script: "reboot_beside_dead_machine_stops_shard"},
+	{script: "damaged_manifest_is_not_salvaged", dependsOnTiming: true},
+	{script: "foreign_writer_takes_ballast", dependsOnTiming: true},
+	{script: "node_redis_stays_on_failed_node", dependsOnTiming: true},
+	{script: "redis_py_asks_dead_node_for_keys"},
+	{script: "overwritten_data_fills_disk", dependsOnTiming: true},
+
+	// Exceeded limits.
+	{script: "expired_fields_block_tag", dependsOnTiming: true},
+	{script: "overload_delays_replies", dependsOnTiming: true},
+	{script: "tag_restore_exceeds_memory", dependsOnTiming: true},
+	{script: "idle_tls_connection_memory", dependsOnTiming: true},
+	{script: "sort_holds_whole_sorted_set", dependsOnTiming: true},
+	{script: "sorted_set_queue_garbage_grows", dependsOnTiming: true},
+	{script: "unmetered_server_commands", dependsOnTiming: true},
+	{script: "watch_table_leak", dependsOnTiming: true},
+}
