@@ -83,3 +83,20 @@ func TestFinishRefusesASourceThatDoesNotAnswer(t *testing.T) {
 	live.waitForKey("balance")
 	require.Contains(t, live.finish().Stderr, promoted.address+" does not answer as a replica")
 }
+
+func TestFinishSurvivesTheLossOfItsSeed(t *testing.T) {
+	source, cluster := startScriptedSource(t), clustertest.Start(t, clustertest.Options{})
+	seed := cluster.FindLeader(0)
+	source.setKey("balance", "100", 0)
+	killSeed := sync.OnceFunc(func() { cluster.Kill(seed) })
+	source.runLocked(func() {
+		source.onCommand = func(args []string) {
+			if args[0] == "SCAN" {
+				killSeed()
+			}
+		}
+	})
+	clustertest.RequireSuccess(t, "import", "live", "--finish", "--seed", seed.ClientAddress, "--source", source.address, "--dir", t.TempDir())
+	require.False(t, cluster.IsRunning(seed))
+	require.Equal(t, "100", cluster.NewNodeClient(cluster.FindLeader(0, seed)).Get(t.Context(), "balance").Val())
+}

@@ -118,3 +118,31 @@ func TestFailedForkIsRetriedAndShutdownEndsASnapshot(t *testing.T) {
 	source.runLocked(func() { source.extraInfo, source.psyncReply = "", "" })
 	live.waitForKey("balance")
 }
+
+func TestShutdownEndsTheWaitForTheReplyToPsync(t *testing.T) {
+	source := startScriptedSource(t)
+	source.setKey("balance", "100", 0)
+	source.runLocked(func() { source.psyncReply = "\n" })
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source.address)
+	requireDisconnection := func(backlogInfo string) {
+		source.waitForState(t, "the importer sends PSYNC", func() bool { return len(source.replicas) == 1 })
+		source.runLocked(func() { source.extraInfo = "shutdown_in_milliseconds:9000\r\n" + backlogInfo })
+		source.waitForState(t, "the importer disconnects", func() bool {
+			for _, replica := range source.replicas {
+				_, _ = replica.Write([]byte("\n")) // It prevents the link's timeout.
+			}
+			return len(source.replicas) == 0
+		})
+	}
+	requireDisconnection("")
+	source.runLocked(func() { source.extraInfo, source.psyncReply = "", "" })
+	live.waitForKey("balance")
+
+	// The backlog no longer has the offset of the next run.
+	live.kill()
+	source.waitForState(t, "the link closes", func() bool { return len(source.replicas) == 0 })
+	source.setKey("log", strings.Repeat("x", 2000), 0)
+	source.runLocked(func() { source.psyncReply = "\n" })
+	live.start()
+	requireDisconnection("repl_backlog_first_byte_offset:1000\r\n")
+}

@@ -27,6 +27,7 @@ func openDestination(ctx context.Context, client *admin.Client, options Options)
 	if err != nil {
 		return destination{}, err
 	}
+	client.AddSeeds(shards)
 	router := newBulkRouter(&client.Pool, shards, options.StallTimeout)
 	router.bypassesFence = true
 	return destination{client: client, router: router, reporter: newReporter(options)}, nil

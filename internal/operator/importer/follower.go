@@ -68,7 +68,7 @@ type follower struct {
 	linkFailure error
 	// linkConflict is the latest result of findLinkConflict.
 	linkConflict error
-	// snapshotLink is link while it carries a snapshot.
+	// snapshotLink is the link while it awaits the reply to PSYNC or carries a snapshot.
 	snapshotLink *link
 	// writeCount grows with each generation, and with each write that the expiry of a key cannot explain.
 	writeCount int64

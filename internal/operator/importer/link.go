@@ -50,13 +50,15 @@ type link struct {
 }
 
 // openLink asks to continue after offset, or for a snapshot if replicationID is empty. The end of ctx closes the link.
-func openLink(ctx context.Context, pool *respclient.Pool, address, replicationID string, offset int64) (*link, error) {
+// onConnect gets the link before PSYNC, which a primary answers only when it starts the snapshot.
+func openLink(ctx context.Context, pool *respclient.Pool, address, replicationID string, offset int64, onConnect func(*link)) (*link, error) {
 	connection, err := pool.DialNode(ctx, address)
 	if err != nil {
 		return nil, linkError{err}
 	}
 	l := &link{Conn: connection.Conn, reader: bufio.NewReader(connection.Conn), address: address, replicationID: replicationID, offset: offset}
 	l.stopClose = context.AfterFunc(ctx, func() { _ = connection.Close() })
+	onConnect(l)
 	if err = requirePrimary(ctx, connection); err == nil {
 		err = l.requestStream()
 	}

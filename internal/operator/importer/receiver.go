@@ -66,11 +66,13 @@ func (f *follower) ensureLink(ctx context.Context) (err error) {
 		if err := f.refreshLinkConflict(ctx); err != nil {
 			return linkError{err}
 		}
-		f.link, err = openLink(ctx, &f.source.Pool, f.getPrimary(), state.ReplicationID, state.ReceivedOffset)
-		f.runLocked(func() { f.linkFailure = err })
+		f.link, err = openLink(ctx, &f.source.Pool, f.getPrimary(), state.ReplicationID, state.ReceivedOffset, f.setSnapshotLink)
+		f.runLocked(func() { f.linkFailure, f.snapshotLink = err, nil })
 	}
 	return err
 }
+
+func (f *follower) setSnapshotLink(l *link) { f.runLocked(func() { f.snapshotLink = l }) }
 
 // receiveSnapshot starts a generation.
 func (f *follower) receiveSnapshot(ctx context.Context) error {
@@ -83,8 +85,8 @@ func (f *follower) receiveSnapshot(ctx context.Context) error {
 		return err
 	}
 	defer file.Close()
-	f.runLocked(func() { f.snapshotLink = f.link })
-	defer f.runLocked(func() { f.snapshotLink = nil })
+	f.setSnapshotLink(f.link)
+	defer f.setSnapshotLink(nil)
 	output := io.MultiWriter(writerFunc(func([]byte) error { return f.checkFreeSpace() }), file)
 	if err := os.WriteFile(f.getSpoolPath(), nil, 0o600); err != nil {
 		return err

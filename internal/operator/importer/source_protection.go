@@ -57,8 +57,9 @@ func (f *follower) findLinkConflict(ctx context.Context, address string) error {
 		return nil
 	}
 	info := admin.ParseInfo(string(reply.Bytes))
-	offset, _ := strconv.ParseInt(info["master_repl_offset"], 10, 64)
-	if state := f.getState(); info["shutdown_in_milliseconds"] != "" && (state.ReplicationID == "" || state.ReceivedOffset >= offset) {
+	var isStreaming bool
+	f.runLocked(func() { isStreaming = f.snapshotLink == nil && f.linkFailure == nil })
+	if info["shutdown_in_milliseconds"] != "" && !hasReceivableWrites(info, f.getState(), isStreaming) {
 		return errShuttingDown
 	} else if info["min_slaves_good_slaves"] == "" || f.isSourcePaused {
 		return nil
@@ -68,6 +69,15 @@ func (f *follower) findLinkConflict(ctx context.Context, address string) error {
 		return fmt.Errorf("it has %d good replicas, and the importer would count toward min-replicas-to-write %d", count, minCount)
 	}
 	return nil
+}
+
+// hasReceivableWrites reports whether the primary has writes after state.ReceivedOffset, and can send them without a snapshot.
+// A link that is streaming does not depend on the backlog.
+func hasReceivableWrites(info map[string]string, state followerState, isStreaming bool) bool {
+	firstOffset, _ := strconv.ParseInt(info["repl_backlog_first_byte_offset"], 10, 64)
+	lastOffset, _ := strconv.ParseInt(info["master_repl_offset"], 10, 64)
+	hasHistory := state.ReplicationID != "" && (state.ReplicationID == info["master_replid"] || state.ReplicationID == info["master_replid2"])
+	return hasHistory && state.ReceivedOffset < lastOffset && (isStreaming || state.ReceivedOffset+1 >= firstOffset)
 }
 
 // readConfig returns defaultValue if the source refuses CONFIG GET.
