@@ -59,7 +59,7 @@ func (r *restorer) checkPart(ctx context.Context, part Part, slots slot.Set, onP
 }
 
 // visitParts runs process concurrently on each part that slots need, with those of them that need it.
-// The scripts of a shard are needed by all of its slots.
+// The scripts of a shard are needed by all of its slots. They finish before any slot starts, because only slots record that they are loaded.
 func (s *session) visitParts(ctx context.Context, phase string, slots slot.Set, process func(context.Context, Part, slot.Set, func(recordBytes int)) error) error {
 	slotsByShard := map[api.ShardID]slot.Set{}
 	var totalBytes float64
@@ -70,20 +70,22 @@ func (s *session) visitParts(ctx context.Context, phase string, slots slot.Set, 
 	meter := newProgressMeter(phase, s.Options)
 	// The total is an estimate, and a failure repeats some bytes.
 	onProgress := func(recordBytes int) { meter.addProgress(float64(recordBytes)/max(totalBytes, 1), int64(recordBytes)) }
-	group, ctx := errgroup.WithContext(ctx)
-	s.limitConcurrency(group)
-	for _, part := range s.manifest.Parts {
-		selected, isScripts := part.Slots.Intersect(slots), part.Slots.IsEmpty()
-		if isScripts {
-			selected = slotsByShard[part.Shard].Intersect(slots)
+	for _, isScripts := range []bool{true, false} {
+		group, ctx := errgroup.WithContext(ctx)
+		s.limitConcurrency(group)
+		for _, part := range s.manifest.Parts {
+			selected := part.Slots.Intersect(slots)
+			if isScripts {
+				selected = slotsByShard[part.Shard].Intersect(slots)
+			}
+			if part.Slots.IsEmpty() == isScripts && (!selected.IsEmpty() || slots == slot.NewFullSet()) {
+				group.Go(func() error { return process(ctx, part, selected, onProgress) })
+			}
 		}
-		if !selected.IsEmpty() || slots == slot.NewFullSet() {
-			group.Go(func() error { return process(ctx, part, selected, onProgress) })
+		if err := group.Wait(); err != nil {
+			return err
 		}
 	}
-	err := group.Wait()
-	if err == nil {
-		meter.finish()
-	}
-	return err
+	meter.finish()
+	return nil
 }
