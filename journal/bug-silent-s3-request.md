@@ -7,5 +7,6 @@
 **Cause.** The only timeout was five minutes for the whole operation.
 
 **Fix.** A request fails and is retried once its connection has been silent for a quarter of `--stall-timeout` (at least 2 s), or for 30 s on a node.
+That [failed with slow gateways](bug-slow-s3-gateway.md), so only the first such request is now aborted early.
 
 **Test.** `TestFirstReadOutlastsAFault`.

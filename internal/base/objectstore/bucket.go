@@ -54,15 +54,16 @@ func openBucket(l Location) (Root, error) {
 	} else if l.S3.AccessKeyID == "" || l.S3.SecretAccessKey == "" {
 		return nil, fmt.Errorf("%s needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", l.Path)
 	}
-	silenceTimeout, attemptCount := defaultSilenceTimeout, minio.MaxRetry
+	// A node needs no shorter silence timeout, because the command cancels a job without progress.
+	timeouts, attemptCount := transportTimeouts{defaultResponseTimeout, requestTimeout}, minio.MaxRetry
 	if l.RetryTimeout > 0 {
 		// runWithRetries repeats the request. The library's second attempt follows a redirect to another region.
-		silenceTimeout, attemptCount = max(l.RetryTimeout/4, minSilenceTimeout), 2
+		timeouts, attemptCount = transportTimeouts{max(l.RetryTimeout/4, minResponseTimeout), max(l.RetryTimeout, minResponseTimeout)}, 2
 	}
 	b.client.Client, err = minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(l.S3.AccessKeyID, l.S3.SecretAccessKey, l.S3.SessionToken),
 		Secure: endpoint.Scheme == "https", Region: l.S3.Region,
-		Transport: getTransport(silenceTimeout), MaxRetries: attemptCount,
+		Transport: newEscalatingTransport(timeouts), MaxRetries: attemptCount,
 	})
 	return b, err
 }

@@ -1,6 +1,8 @@
 package objectstore
 
 import (
+	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -10,6 +12,9 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/testutil/extended"
 )
 
 func TestFirstReadOutlastsAFault(t *testing.T) {
@@ -40,6 +45,35 @@ func TestFirstReadOutlastsAFault(t *testing.T) {
 			content, err := root.Read(t.Context(), "object", 0, ToEnd)
 			require.NoError(t, err)
 			require.Equal(t, "content", string(content))
+		})
+	}
+}
+
+func TestPutOutlastsASlowServer(t *testing.T) {
+	t.Parallel()
+	// Each delay exceeds the initial response timeout.
+	for name, test := range map[string]struct{ retryTimeout, delay time.Duration }{
+		"command": {24 * time.Second, 7 * time.Second},
+		"node":    {0, 32 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if test.retryTimeout == 0 {
+				extended.Require(t)
+			}
+			t.Parallel()
+			server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				_, _ = io.Copy(io.Discard, r.Body)
+				_ = clock.Sleep(r.Context(), test.delay)
+			}))
+			defer server.Close()
+			root, err := Open(Location{
+				Path: "s3://bucket/backup", RetryTimeout: test.retryTimeout,
+				S3: S3Options{Endpoint: server.URL, Region: "mock", AccessKeyID: "mock", SecretAccessKey: "mock"},
+			})
+			require.NoError(t, err)
+			ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+			defer cancel()
+			require.NoError(t, root.Put(ctx, "object", []byte("content")))
 		})
 	}
 }

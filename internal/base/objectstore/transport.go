@@ -10,30 +10,55 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
-	defaultSilenceTimeout = 30 * time.Second
-	minSilenceTimeout     = 2 * time.Second
-	maxErrorBytes         = 64 << 10
+	defaultResponseTimeout = 5 * time.Second
+	minResponseTimeout     = 2 * time.Second
+	maxErrorBytes          = 64 << 10
 )
 
-// transports holds an s3Transport for each timeout, so that successive Stores share their connections.
+// transportTimeouts bounds the wait for a connection or the headers of a response, and the time without any byte sent or received.
+type transportTimeouts struct{ response, silence time.Duration }
+
+// transports holds an s3Transport for each transportTimeouts, so that successive Stores share their connections.
 var transports sync.Map
 
-// getTransport returns a transport that fails a request once no byte has been sent or received for silenceTimeout.
-func getTransport(silenceTimeout time.Duration) http.RoundTripper {
+// escalatingTransport cannot tell a lost request from a slow server. It aborts requests early, for a retry,
+// only until the first has timed out.
+type escalatingTransport struct {
+	initial, escalated http.RoundTripper
+	hasTimedOut        atomic.Bool
+}
+
+func newEscalatingTransport(timeouts transportTimeouts) *escalatingTransport {
+	return &escalatingTransport{initial: getTransport(timeouts), escalated: getTransport(transportTimeouts{timeouts.silence, timeouts.silence})}
+}
+
+func (t *escalatingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if t.hasTimedOut.Load() {
+		return t.escalated.RoundTrip(request)
+	}
+	response, err := t.initial.RoundTrip(request)
+	if cause, hasCause := errors.AsType[net.Error](err); hasCause && cause.Timeout() {
+		t.hasTimedOut.Store(true)
+	}
+	return response, err
+}
+
+func getTransport(timeouts transportTimeouts) http.RoundTripper {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.IdleConnTimeout = silenceTimeout / 2
+	transport.IdleConnTimeout, transport.ResponseHeaderTimeout = min(timeouts.silence/2, transport.IdleConnTimeout), timeouts.response
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := (&net.Dialer{Timeout: silenceTimeout}).DialContext(ctx, network, address)
+		connection, err := (&net.Dialer{Timeout: timeouts.response}).DialContext(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		return timeoutConnection{connection, silenceTimeout}, nil
+		return timeoutConnection{connection, timeouts.silence}, nil
 	}
-	shared, _ := transports.LoadOrStore(silenceTimeout, s3Transport{transport})
+	shared, _ := transports.LoadOrStore(timeouts, s3Transport{transport})
 	return shared.(s3Transport)
 }
 
