@@ -6,6 +6,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
@@ -143,11 +144,22 @@ func TestDelayedFenceIsIgnored(t *testing.T) {
 		"two migrations": func() { c.Migrate("0", 1); c.Migrate("0", 0) },
 		"a restart":      func() { c.Restart(c.FindLeader(0)); c.WaitUntilReady() },
 	} {
-		request.LeaseID = acquireLease(t, c, 0)
-		overtake()
-		require.Zero(t, callFirstShard(t, c, api.RunRestoreStep, request).Committed.Len(), "after %s", name)
-		require.Zero(t, inspectSlot(t, c, request).Inspection.Fenced.Len(), "after %s", name)
+		// An attempt that outlasts its lease proves nothing, because the expiry alone rejects the fence.
+		for attempt, mayHaveExpired := 0, true; mayHaveExpired; attempt++ {
+			require.Less(t, attempt, 20, "the lease always expired during %s", name)
+			requestedAt := time.Now()
+			request.LeaseID = acquireLease(t, c, 0)
+			overtake()
+			require.Zero(t, callFirstShard(t, c, api.RunRestoreStep, request).Committed.Len(), "after %s", name)
+			mayHaveExpired = time.Since(requestedAt) >= api.RestoreLeaseDuration
+			require.Zero(t, inspectSlot(t, c, request).Inspection.Fenced.Len(), "after %s", name)
+		}
 	}
+	waitUntilCommitted(t, func() api.RestoreResponse {
+		request.LeaseID = acquireLease(t, c, 0)
+		return callFirstShard(t, c, api.RunRestoreStep, request)
+	})
+	require.Equal(t, 1, inspectSlot(t, c, request).Inspection.Fenced.Len(), "with a valid lease")
 }
 
 func TestPausedRestoreKeepsTheWritesAfterALaterOne(t *testing.T) {
