@@ -95,3 +95,32 @@ func TestRestoreIsRefusedOnlyIfItCannotFit(t *testing.T) {
 	}
 	cluster.RunCLI("verify")
 }
+
+func TestRestoreSumsTheReplicasOfOneDisk(t *testing.T) {
+	extended.Require(t)
+	t.Parallel()
+	const valueCount = 100
+	source := clustertest.Start(t, clustertest.Options{})
+	client, value, directory := source.NewClient(), makeRandomText(valueCount*mebibyte), t.TempDir()
+	for index := range valueCount {
+		require.NoError(t, client.Set(t.Context(), fmt.Sprint(index), value[index*mebibyte:][:mebibyte], 0).Err())
+	}
+	source.RunCLI("backup", "--dir", directory)
+	source.Kill(source.ListNodes()...)
+
+	target := clustertest.Create(t, clustertest.Options{ShardCount: 2, MemoryBytes: 256 * mebibyte})
+	for _, node := range target.ListNodes() {
+		node.Environment = []string{faulthook.VolumeVariable + "=" + target.Directory}
+	}
+	target.StartAll()
+	client = target.NewClient()
+	require.NoError(t, client.Set(t.Context(), "earlier", "kept", 0).Err())
+	// Each of the six replicas needs 50 MiB, and 260 MiB are above the reserve.
+	require.NoError(t, faulthook.SetVolumeCapacity(target.Directory, 390*mebibyte))
+	clustertest.RequireFailure(t, "the backup needs about", "restore", "--seed", target.GetSeed(), "--dir", directory, "--replace")
+	require.Equal(t, "kept", client.Get(t.Context(), "earlier").Val())
+
+	require.NoError(t, faulthook.SetVolumeCapacity(target.Directory, 2048*mebibyte))
+	target.RunCLI("restore", "--dir", directory, "--replace")
+	require.Contains(t, target.RunCLI("verify"), fmt.Sprintf("OK: %d keys", valueCount))
+}

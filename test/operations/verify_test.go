@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/operator/verify"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/storage"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
@@ -63,4 +65,44 @@ func TestVerifyReportsDivergedAndStoppedReplicas(t *testing.T) {
 	require.Contains(t, result.Stdout, "in slots 7,16383")
 	require.Contains(t, result.Stdout, "keeps keys of slots 16383, which it neither owns nor moves")
 	require.Contains(t, result.Stdout, "stores keys under slots 7 that hash to other slots")
+}
+
+func TestNewMarkersKeepSnapshotsInUse(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	address := c.FindLeader(0).ClientAddress
+	var ids []api.SnapshotID
+	for range 10 {
+		ids = append(ids, callFirstShard(t, c, api.OpenSnapshot, api.OpenSnapshotRequest{IsOnAllReplicas: true}).SnapshotID)
+		for _, id := range ids {
+			_, err := admin.CallNode(t.Context(), c.Admin, address, api.DescribeSnapshot, id)
+			require.NoError(t, err, "with %d snapshots", len(ids))
+		}
+	}
+}
+
+func TestVerifyPassesAfterReplicasDiscardALongerLog(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	c.RunCLI("verify")
+	leader, followers := c.FindLeader(0), c.FindFollowers(0)
+	c.Kill(followers[0])
+	// Each write is one log entry. The markers of verify's retries must not make up for them.
+	client := c.NewClient()
+	for index := range 1500 {
+		clustertest.WaitUntil(t, "the write succeeds", func() error { return client.Set(t.Context(), "key", index, 0).Err() })
+	}
+	c.Kill(leader, followers[1])
+	c.Start(followers[0])
+	retryCommand := func(arguments ...string) {
+		clustertest.WaitUntil(t, arguments[0]+" succeeds", func() error {
+			if result := clustertest.RunCommand(t, arguments...); result.ExitCode != 0 {
+				return fmt.Errorf("the result is %+v", result)
+			}
+			return nil
+		})
+	}
+	retryCommand("force-recovery", "--seed", followers[0].ClientAddress, "--accept-data-loss")
+	c.Start(leader, followers[1])
+	retryCommand("verify", "--seed", c.GetSeed())
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
@@ -15,18 +16,19 @@ import (
 )
 
 const (
-	// maxPinnedSnapshots bounds the disk space that compaction cannot free. A further snapshot
-	// replaces the oldest.
-	maxPinnedSnapshots = 4
+	// maxUnreadSnapshots bounds the snapshots of abandoned markers. A further one replaces the oldest.
+	// A snapshot that has had a reader stays until it is closed or idle.
+	maxUnreadSnapshots = 4
 	idleTimeout        = time.Minute
 	markerPollInterval = 5 * time.Millisecond
 )
 
 // pinnedSnapshot is the state of the replica at a marker entry.
 type pinnedSnapshot struct {
-	roles     api.SlotRoles
-	index     uint64
-	idleTimer *time.Timer
+	roles        api.SlotRoles
+	index        uint64
+	idleTimer    *time.Timer
+	hasHadReader atomic.Bool
 	// pinning ends before close waits for the readers.
 	pinning     context.Context
 	stopReaders context.CancelFunc
@@ -52,8 +54,8 @@ func (p *pinnedSnapshot) close() {
 // state, or empty for all replicas.
 func (s *Service) ApplyMarker(index uint64, payload []byte) {
 	var p *pinnedSnapshot
-	firstNewIndex := s.firstNewIndex.Load()
-	if firstNewIndex != 0 && index >= firstNewIndex && (len(payload) == 0 || string(payload) == s.endpoint.GetAddress()) {
+	initialLogEnd := s.initialLogEnd.Load()
+	if initialLogEnd != nil && s.shard.GetReplica().IsAppendedAfter(index, *initialLogEnd) && (len(payload) == 0 || string(payload) == s.endpoint.GetAddress()) {
 		p = &pinnedSnapshot{index: index, roles: s.getSlotRoles(), snapshot: s.shard.Store().TakeSnapshot(slot.NewFullSet())}
 		p.pinning, p.stopReaders = context.WithCancel(context.Background())
 	}
@@ -66,9 +68,11 @@ func (s *Service) ApplyMarker(index uint64, payload []byte) {
 	p.mutex.Lock()
 	p.idleTimer = time.AfterFunc(idleTimeout, func() { s.unpin(p) })
 	p.mutex.Unlock()
-	if s.pinned = append(s.pinned, p); len(s.pinned) > maxPinnedSnapshots {
+	s.pinned = append(s.pinned, p)
+	unread := slices.DeleteFunc(slices.Clone(s.pinned), func(other *pinnedSnapshot) bool { return other.hasHadReader.Load() })
+	if len(unread) > maxUnreadSnapshots {
 		// Closing waits for readers, which the apply goroutine must not.
-		go s.unpin(s.pinned[len(s.pinned)-1-maxPinnedSnapshots])
+		go s.unpin(unread[len(unread)-1-maxUnreadSnapshots])
 	}
 }
 
@@ -104,6 +108,7 @@ func (s *Service) readPinned(ctx context.Context, id api.SnapshotID, read func(*
 		}
 	}
 	if p != nil {
+		p.hasHadReader.Store(true)
 		p.mutex.RLock()
 		defer p.mutex.RUnlock()
 		if p.snapshot != nil {

@@ -25,11 +25,22 @@ func (s *Service) useStore(id api.ShardID, use func(*storage.Store)) error {
 	return nil
 }
 
-func (s *Service) serveRestoreSpace(_ context.Context, request api.RestoreSpaceRequest) (spareBytes int64, err error) {
+func (s *Service) serveRestoreSpace(ctx context.Context, request api.RestoreSpaceRequest) (int64, error) {
+	disk, err := s.serveRestoreDisk(ctx, request)
+	return disk.SpareBytes, err
+}
+
+func (s *Service) serveRestoreDisk(_ context.Context, request api.RestoreSpaceRequest) (disk api.RestoreDisk, err error) {
 	err = s.useStore(request.Shard, func(store *storage.Store) {
-		spareBytes = store.MeasureSpareBytesAt(request.RestoredBytes+store.EstimateBytes(request.KeptSlots), s.shard.GetReplica().MeasureReclaimableLogBytes(request.RestoredBytes))
+		storedBytes := request.RestoredBytes + store.EstimateBytes(request.KeptSlots)
+		freedBytes := s.shard.GetReplica().MeasureReclaimableLogBytes(request.RestoredBytes)
+		disk = api.RestoreDisk{
+			SpareBytes:   store.MeasureSpareBytesAt(storedBytes, freedBytes),
+			GrowthBytes:  storedBytes - store.MeasureFileBytes() - freedBytes,
+			FileSystemID: store.GetFileSystemID(),
+		}
 	})
-	return spareBytes, err
+	return disk, err
 }
 
 // serveReclaimSpace compacts the cleared slots while that writes nothing. Once new data lies above

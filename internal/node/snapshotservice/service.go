@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/slotkv/slotkv/internal/raft/raftlog"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transfer"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -34,9 +35,9 @@ type Service struct {
 	reclaims    singleflight.Group
 	// reclaimedIndex is the highest index before which the space of deleted data has been freed.
 	reclaimedIndex atomic.Uint64
-	// firstNewIndex follows the log that the process has started with, and is 0 before Serve. Earlier markers pin nothing:
+	// initialLogEnd ends the log that the process has started with, and is nil before Serve. The markers of that log pin nothing:
 	// during their replay, the store may already hold the ingested tables of later entries.
-	firstNewIndex atomic.Uint64
+	initialLogEnd atomic.Pointer[raftlog.Position]
 
 	mutex sync.Mutex
 	// pinned is ordered by index.
@@ -55,7 +56,7 @@ func (s *Service) Bind(endpoint *transport.Endpoint, hosted *shard.Shard, getSlo
 
 // Serve registers the methods, after the shard has opened.
 func (s *Service) Serve() {
-	s.firstNewIndex.Store(s.shard.GetReplica().GetStatus().LastIndex + 1)
+	s.initialLogEnd.Store(new(s.shard.GetReplica().GetLogEnd()))
 	s.handlers = transport.Registrations{
 		api.GetSlotRoles.Handle(s.endpoint, s.serveSlotRoles),
 		api.OpenSnapshot.Handle(s.endpoint, s.serveOpen),
@@ -63,6 +64,7 @@ func (s *Service) Serve() {
 		api.ChecksumSnapshot.Handle(s.endpoint, s.serveChecksum),
 		api.CloseSnapshot.Handle(s.endpoint, s.serveClose),
 		api.MeasureRestoreSpace.Handle(s.endpoint, s.serveRestoreSpace),
+		api.MeasureRestoreDisk.Handle(s.endpoint, s.serveRestoreDisk),
 		api.ReclaimRestoreSpace.Handle(s.endpoint, s.serveReclaimSpace),
 		api.RunRestoreStep.Handle(s.endpoint, s.serveRestoreStep),
 		api.RestoreTag.Handle(s.endpoint, s.serveRestoreTag),

@@ -14,7 +14,7 @@ func (r *restorer) acquireLease(ctx context.Context, shard api.ShardStatus, requ
 	request.Step, request.AcquiresLease = api.RestoreStepInspect, true
 	response, address, err := r.inspectSlots(ctx, shard, request)
 	for id, slots := range response.Inspection.SlotsByRestoreID {
-		changed := slots.Intersect(response.Committed).Subtract(r.inspectedIDs[id])
+		changed := slots.Intersect(response.Committed).Subtract(r.inspectedIDs[id]).Subtract(r.slotsWithUnknownID)
 		if r.inspectedIDs != nil && id != r.restoreID && !changed.IsEmpty() {
 			response.Refusal = fmt.Sprintf("another restore or import has written to slots %s since this one began", changed)
 		}

@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -22,60 +24,112 @@ func (r *restorer) listRestoredShards() []api.ShardStatus {
 }
 
 func (r *restorer) buildSpaceRequest(shard api.ShardStatus) api.RestoreSpaceRequest {
-	request := api.RestoreSpaceRequest{Shard: shard.ID, KeptSlots: shard.Slots.Subtract(r.Slots)}
-	for id := range shard.Slots.All() {
-		request.RestoredBytes += r.slotBytes[id]
-	}
-	return request
+	return api.RestoreSpaceRequest{Shard: shard.ID, KeptSlots: shard.Slots.Subtract(r.Slots), RestoredBytes: r.sumSlotBytes(shard.Slots)}
 }
 
-// checkDiskSpace refuses a backup that exceeds a replica's disk even after the shard's data is deleted.
+func (r *restorer) sumSlotBytes(slotSets ...slot.Set) (byteCount int64) {
+	for _, slots := range slotSets {
+		for id := range slots.All() {
+			byteCount += r.slotBytes[id]
+		}
+	}
+	return byteCount
+}
+
+// checkDiskSpace refuses a backup that exceeds a disk even after the replaced data of all its replicas is deleted.
 func (r *restorer) checkDiskSpace(ctx context.Context) error {
-	var group errgroup.Group
-	for _, shard := range r.listRestoredShards() {
-		group.Go(func() (refusal error) {
-			err := clock.Retry(ctx, r.StallTimeout, retryInterval, func() error {
-				var answerCount int
-				// A majority with enough space completes the restore.
-				if answerCount, refusal = r.measureReplicas(ctx, shard); refusal == nil && answerCount <= len(shard.Replicas)/2 {
-					return fmt.Errorf("only %d of the %d replicas of shard %d report their free disk space", answerCount, len(shard.Replicas), shard.ID)
+	shards := r.listRestoredShards()
+	if err := r.measureDisks(ctx, shards); err != nil {
+		return err
+	}
+	for _, shard := range shards {
+		for _, replica := range shard.Replicas {
+			disk, hasAnswered := r.disksByAddress[replica.ClientAddress]
+			restoredSlots, growthBytes := r.sumDiskUsers(shards, replica)
+			if missingBytes := growthBytes - disk.GrowthBytes - disk.SpareBytes; hasAnswered && missingBytes > 0 {
+				err := fmt.Errorf("the backup needs about %d MiB on the disk of node %s of shard %d, counting all replicas on that disk, which lacks %d MiB above its reserve",
+					r.sumSlotBytes(restoredSlots...)>>20, replica.ClientAddress, shard.ID, missingBytes>>20+1)
+				if disk.FileSystemID == "" && disk.SpareBytes >= 0 {
+					err = fmt.Errorf("%w; this is an upper bound until the machine's nodes are upgraded", err)
 				}
-				return nil
-			})
-			return cmp.Or(refusal, err)
-		})
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// sumDiskUsers returns the slots of each replica that may share the file system of node, including node, and their total growth.
+// A replica whose file system is unknown may share that of any node on its machine.
+func (r *restorer) sumDiskUsers(shards []api.ShardStatus, node api.NodeStatus) (slotSets []slot.Set, growthBytes int64) {
+	fileSystemID := r.disksByAddress[node.ClientAddress].FileSystemID
+	for i := range shards {
+		for _, replica := range shards[i].Replicas {
+			disk := r.disksByAddress[replica.ClientAddress]
+			isShared := disk.FileSystemID == fileSystemID
+			if disk.FileSystemID == "" || fileSystemID == "" {
+				isShared = getMachine(replica) == getMachine(node)
+			}
+			if isShared {
+				slotSets, growthBytes = append(slotSets, shards[i].Slots), growthBytes+disk.GrowthBytes
+			}
+		}
+	}
+	return slotSets, growthBytes
+}
+
+func getMachine(node api.NodeStatus) string {
+	host, _, _ := net.SplitHostPort(node.PeerAddress)
+	return cmp.Or(node.Machine, host)
+}
+
+// measureDisks sets disksByAddress. It requires a majority of each shard, which suffices to complete the restore.
+func (r *restorer) measureDisks(ctx context.Context, shards []api.ShardStatus) error {
+	var group errgroup.Group
+	var mutex sync.Mutex
+	r.disksByAddress = map[string]api.RestoreDisk{}
+	for _, shard := range shards {
+		request := r.buildSpaceRequest(shard)
+		measureReplicas := func() error {
+			var calls sync.WaitGroup
+			answerCount := 0
+			for _, replica := range shard.Replicas {
+				calls.Go(func() {
+					if disk, err := r.measureDisk(ctx, replica.ClientAddress, request); err == nil {
+						mutex.Lock()
+						defer mutex.Unlock()
+						r.disksByAddress[replica.ClientAddress] = disk
+						answerCount++
+					}
+				})
+			}
+			if calls.Wait(); answerCount <= len(shard.Replicas)/2 {
+				return fmt.Errorf("only %d of the %d replicas of shard %d report their free disk space", answerCount, len(shard.Replicas), shard.ID)
+			}
+			return nil
+		}
+		group.Go(func() error { return clock.Retry(ctx, r.StallTimeout, retryInterval, measureReplicas) })
 	}
 	return group.Wait()
 }
 
-func (r *restorer) measureReplicas(ctx context.Context, shard api.ShardStatus) (answerCount int, refusal error) {
+func (r *restorer) measureDisk(ctx context.Context, address string, request api.RestoreSpaceRequest) (api.RestoreDisk, error) {
 	ctx, cancel := context.WithTimeout(ctx, measureTimeout)
 	defer cancel()
-	var group errgroup.Group
-	var answers atomic.Int32
-	request := r.buildSpaceRequest(shard)
-	for _, replica := range shard.Replicas {
-		group.Go(func() error {
-			spareBytes, err := admin.CallNode(ctx, r.client, replica.ClientAddress, api.MeasureRestoreSpace, request)
-			if err == nil {
-				answers.Add(1)
-			}
-			if err != nil || spareBytes >= 0 {
-				return nil
-			}
-			return fmt.Errorf("the backup needs about %d MiB on shard %d, but the disk of node %s would have only %d MiB above its reserve",
-				request.RestoredBytes>>20, shard.ID, replica.ClientAddress, max(request.RestoredBytes+spareBytes, 0)>>20)
-		})
+	disk, err := admin.CallNode(ctx, r.client, address, api.MeasureRestoreDisk, request)
+	if admin.IsRefusal(err) { // Release 0.3.0 lacks that method.
+		disk.GrowthBytes = request.RestoredBytes
+		disk.SpareBytes, err = admin.CallNode(ctx, r.client, address, api.MeasureRestoreSpace, request)
 	}
-	refusal = group.Wait()
-	return int(answers.Load()), refusal
+	return disk, err
 }
 
 // reclaimDiskSpace returns once every replica that answers has room for its share of the backup, or
 // has freed the space of its cleared slots.
 func (r *restorer) reclaimDiskSpace(ctx context.Context) error {
 	var group errgroup.Group
-	for _, shard := range r.listRestoredShards() {
+	shards := r.listRestoredShards()
+	for _, shard := range shards {
 		group.Go(func() error {
 			// The marker of a snapshot follows the entries that cleared the slots.
 			marker, address, err := callLeader(ctx, r, shard, api.OpenSnapshot, api.OpenSnapshotRequest{Shard: shard.ID})
@@ -83,8 +137,10 @@ func (r *restorer) reclaimDiskSpace(ctx context.Context) error {
 				return ctx.Err()
 			}
 			r.client.CloseSnapshot(ctx, address, marker.SnapshotID)
-			request := api.ReclaimSpaceRequest{RestoreSpaceRequest: r.buildSpaceRequest(shard), Index: marker.Index}
 			for _, replica := range shard.Replicas {
+				request := api.ReclaimSpaceRequest{RestoreSpaceRequest: r.buildSpaceRequest(shard), Index: marker.Index}
+				restoredSlots, _ := r.sumDiskUsers(shards, replica)
+				request.RestoredBytes = r.sumSlotBytes(restoredSlots...)
 				group.Go(func() error {
 					for isDone, err := false, error(nil); !isDone && err == nil; {
 						isDone, err = callNode(ctx, r.client, replica.ClientAddress, api.ReclaimRestoreSpace, request)

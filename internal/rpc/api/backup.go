@@ -100,6 +100,16 @@ type RestoreSpaceRequest struct {
 	KeptSlots     slot.Set `json:"kept_slots,omitzero"`
 }
 
+// RestoreDisk answers a RestoreSpaceRequest with the values that the replicas of one file system must combine.
+type RestoreDisk struct {
+	// SpareBytes is the answer of MeasureRestoreSpace, which assumes that no other replica grows.
+	SpareBytes int64 `json:"spare_bytes"`
+	// GrowthBytes is the change of the replica's size on disk, and may be negative.
+	GrowthBytes int64 `json:"growth_bytes"`
+	// FileSystemID is unique across machines, or empty if it is unknown.
+	FileSystemID string `json:"file_system_id"`
+}
+
 // ReclaimSpaceRequest asks a replica to free the space of the data that was deleted before Index, unless
 // RestoredBytes fit beside it. It is repeated until the answer is true.
 type ReclaimSpaceRequest struct {
@@ -110,6 +120,7 @@ type ReclaimSpaceRequest struct {
 // The methods of a node for restores. Those that write need the leader.
 const (
 	MeasureRestoreSpace = transport.Method[RestoreSpaceRequest, int64]("shard.restore_space")
+	MeasureRestoreDisk  = transport.Method[RestoreSpaceRequest, RestoreDisk]("shard.restore_disk")
 	ReclaimRestoreSpace = transport.Method[ReclaimSpaceRequest, bool]("shard.restore_reclaim")
 	RunRestoreStep      = transport.Method[RestoreStepRequest, RestoreResponse]("shard.restore_step")
 	RestoreTag          = transport.Method[RestoreTagRequest, RestoreResponse]("shard.restore_tag")

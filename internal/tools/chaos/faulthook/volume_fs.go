@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/zeebo/xxh3"
 )
 
 // volumeFS reports the capacity of SetVolumeCapacity, and fails writes while it is exhausted.
@@ -29,6 +30,15 @@ func (v *volumeFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	}
 	usedBytes := min(MeasureVolumeBytes(v.directory), capacityBytes)
 	return vfs.DiskUsage{TotalBytes: uint64(capacityBytes), UsedBytes: uint64(usedBytes), AvailBytes: uint64(capacityBytes - usedBytes)}, nil
+}
+
+// Stat reports a device number of the volume's own for directories.
+func (v *volumeFS) Stat(path string) (vfs.FileInfo, error) {
+	info, err := v.FS.Stat(path)
+	if err == nil && info.IsDir() {
+		info.Sys().(*syscall.Stat_t).Dev = xxh3.HashString(v.directory)
+	}
+	return info, err
 }
 
 func (v *volumeFS) failWriteIfExhausted(op errorfs.Op) error {
