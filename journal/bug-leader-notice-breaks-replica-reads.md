@@ -5,6 +5,8 @@
 **Cause.** It rejects a destination that it knows as a replica, and it closes its connection to the source, which may be a live follower.
 
 **Fix.** A notice is sent only once the former leader answers no ping, and the announcers' maps then omit that node for 10 s. A connection with `READONLY` gets a notice that names the announcer's own leader, whose `MOVED` makes the client read the map.
-Cost: a killed leader is announced 100 ms later, and a paused one 350 ms. By its source, a client with `useReplicas` that has an unwritten command for the paused leader at that instant [still waits for it](bug-leader-notice-drops-watch.md).
+That one is sent only if the pings time out. For a killed leader it hung the client in one of two runs of `TestNodeClients`, and in six of six when it was delayed until the controllers had marked the node as down.
+It remains open that such a client's requests can keep failing after a planned stop and restart of a leader, for which clients without replicas need the notice.
+Cost: a paused leader is announced 250 ms later. By its source, a client with `useReplicas` that has an unwritten command for the paused leader at that instant [still waits for it](bug-leader-notice-drops-watch.md).
 
 **Test.** `TestNodeClients` in `test/clients`, and `TestSilentFormerLeaderLeavesTheMapBeforeItsNotice` in `internal/server`.

@@ -6,4 +6,4 @@
 
 **Fix.** A wait for another tag or for a multi-entry write moves to a class of its own. That has the same bound as the node's started requests, beyond which a wait counts as before.
 
-**Test.** `TestWaitingPipelinesDoNotBlockTheTagOfTheirFirstCommand` and `TestWaitersOfALockedTagDelayNoPush` in `internal/server`.
+**Test.** `TestWaitingPipelinesDoNotBlockTheTagOfTheirFirstCommand`, `TestWritersBehindAMultiEntryWriteDoNotBlockItsTag` and `TestWaitersOfALockedTagDelayNoPush` in `internal/server`.

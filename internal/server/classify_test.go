@@ -55,3 +55,25 @@ func TestWaitersOfALockedTagDelayNoPush(t *testing.T) {
 	s.connect().requireExchange("SPUBLISH {b}news 1", ":1")
 	subscriber.requireReplies("*3 $8 smessage $7 {b}news $1 1")
 }
+
+func TestWritersBehindAMultiEntryWriteDoNotBlockItsTag(t *testing.T) {
+	const writerCount = 40
+	s := startTestShard(t, Config{})
+	local := s.findLeader().shard
+	// No part of the write is applied, so it stays between two parts.
+	s.applyMutex.Lock()
+	defer s.applyMutex.Unlock()
+	waitForProposal := func(propose func()) {
+		lastIndex := local.GetReplica().GetStatus().LastIndex
+		propose()
+		waitUntil(t, "an entry is proposed", func() bool { return local.GetReplica().GetStatus().LastIndex > lastIndex })
+	}
+	waitForProposal(func() {
+		go func() { _, _ = local.GetLeader().ProposeMarker(t.Context(), nil) }() // Only its effect on the apply matters.
+	})
+	waitForProposal(func() { s.connect().send("SET {b}large " + strings.Repeat("v", 8<<20)) })
+	for index := range writerCount {
+		s.connect().send("GET {b}small", "SET {b}large 1")
+		s.waitForOperations(slotOfB, uint64(index+1))
+	}
+}

@@ -19,8 +19,8 @@ const (
 	formerLeaderPingCount    = 100
 	formerLeaderPingInterval = 50 * time.Millisecond
 	formerLeaderPingTimeout  = 250 * time.Millisecond
-	// replicaNoticeLead lets a client with replica connections get their notice first, so that it ignores the other.
-	replicaNoticeLead = 100 * time.Millisecond
+	// replicaNoticeTimeoutCount further pings rule out a stall of this node, and let its leader omit the former one first.
+	replicaNoticeTimeoutCount = 4
 	// formerLeaderHidingDuration covers the time in which the controllers mark a silent node as down.
 	formerLeaderHidingDuration = 10 * time.Second
 )
@@ -54,22 +54,26 @@ func (s *Server) announceLeaderChanges() {
 	}
 }
 
-// waitForSilence reports whether the node at peerAddress stops answering.
-func (s *Server) waitForSilence(peerAddress string) (isSilent bool) {
+// waitForSilence reports whether the node at peerAddress stops answering, and whether by a timeout instead of an error.
+func (s *Server) waitForSilence(peerAddress string) (isSilent, hasTimedOut bool) {
 	for range formerLeaderPingCount {
 		ctx, cancel := context.WithTimeout(s.lifetime, formerLeaderPingTimeout)
 		isSilent = !s.config.Endpoint.Ping(ctx, peerAddress)
+		hasTimedOut = ctx.Err() != nil
 		if cancel(); isSilent || clock.Sleep(s.lifetime, formerLeaderPingInterval) != nil {
-			return s.lifetime.Err() == nil
+			return s.lifetime.Err() == nil, hasTimedOut
 		}
 	}
-	return false
+	return false, false
 }
 
 // sendLeaderNotice sends nothing while the former leader can redirect, because node-redis closes its connection to it.
 func (s *Server) sendLeaderNotice(change topology.LeaderChange) {
 	view := s.config.View
-	if s.config.Endpoint == nil || !s.waitForSilence(change.PreviousPeerAddress) {
+	if s.config.Endpoint == nil {
+		return
+	}
+	if isSilent, _ := s.waitForSilence(change.PreviousPeerAddress); !isSilent {
 		return
 	}
 	localSlot, hasSlot := s.findLocalSlot()
@@ -80,16 +84,22 @@ func (s *Server) sendLeaderNotice(change topology.LeaderChange) {
 	// Clients drop a repeated sequence number, so every announcer derives the same two. They must fit a JavaScript number.
 	sequence := int64(change.Term%(1<<36))<<17 + int64(change.Shard)<<1
 	newMove := func(destination, slots string) any { return []any{change.PreviousAddress, destination, slots} }
-	// node-redis rejects a destination that it knows as a replica. The MOVED of this shard's leader makes it read the map.
-	// One slot stays with the former leader, or the client's SCAN would omit the shard until then.
+	// node-redis sends a transaction that has lost its WATCH to the last destination, which must not execute it.
+	moves := []any{newMove(change.NewAddress, change.Slots.String()), newMove(view.GetSelf().ClientAddress, fmt.Sprint(localSlot))}
+	s.broadcastNotice(mail{leaderNotice: push{"SMIGRATED", sequence, moves}})
+
+	// It rejects a destination that it knows as a replica, so the MOVED of this shard's leader must make it read the map.
+	// It leaves a node that refuses connections by itself, and after this notice would ask that node for the map.
+	for range replicaNoticeTimeoutCount {
+		if _, hasTimedOut := s.waitForSilence(change.PreviousPeerAddress); !hasTimedOut {
+			return
+		}
+	}
+	// One slot stays with the former leader, or the client's SCAN would omit the shard until it has read the map.
 	ranges := change.Slots.ListRanges()
 	if slots := change.Slots.Subtract(slot.NewSet(ranges[len(ranges)-1].Last)); !slots.IsEmpty() {
 		s.broadcastNotice(mail{isForReplica: true, leaderNotice: push{"SMIGRATED", sequence + 1, []any{newMove(view.LocateSlot(localSlot), slots.String())}}})
 	}
-	time.Sleep(replicaNoticeLead)
-	// node-redis sends a transaction that has lost its WATCH to the last destination, which must not execute it.
-	moves := []any{newMove(change.NewAddress, change.Slots.String()), newMove(view.GetSelf().ClientAddress, fmt.Sprint(localSlot))}
-	s.broadcastNotice(mail{leaderNotice: push{"SMIGRATED", sequence, moves}})
 }
 
 func (s *Server) broadcastNotice(item mail) {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,7 +51,12 @@ func TestSilentFormerLeaderLeavesTheMapBeforeItsNotice(t *testing.T) {
 	client.switchToRESP3().requireExchange("READONLY", "+OK", "CLIENT MAINT_NOTIFICATIONS ON", "+OK")
 	former.stop()
 	former.server.config.Endpoint.Close()
-	s.findLeader().server.sendLeaderNotice(topology.LeaderChange{PreviousAddress: former.address, PreviousPeerAddress: former.peerAddress, Slots: slot.NewRangeSet(1, 3)})
+	// Only a node that accepts connections without an answer is announced on a connection with READONLY.
+	s.findLeader().server.sendLeaderNotice(topology.LeaderChange{PreviousPeerAddress: former.peerAddress, Slots: slot.NewRangeSet(7, 9)})
+	paused, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer paused.Close()
+	s.findLeader().server.sendLeaderNotice(topology.LeaderChange{PreviousAddress: former.address, PreviousPeerAddress: paused.Addr().String(), Slots: slot.NewRangeSet(1, 3)})
 	require.Regexp(t, fmt.Sprintf(`SMIGRATED :1 \*1 \*3 \$\d+ %s \$\d+ %s \$3 1-2$`, former.address, s.findLeader().address), client.receive())
 	require.NotContains(t, client.call("CLUSTER SLOTS"), topology.DeriveNodeID(former.peerAddress))
 }
