@@ -6,5 +6,6 @@
 
 **Fix.** A seed that has an alternative must answer `PING` within 2 s before it gets a request, which costs one round trip for each call.
 A seed can still pause after that, so the error of a request that may have been sent says that its outcome is unknown.
+If all other seeds are down, a slow one gets the request after all; an independent test found that the first version failed then.
 
-**Test.** `TestClientSendsNoRequestToAPausedSeed`. The failing seed of `TestBackupAndRestoreRetryTheirFirstStatusRequest` now answers the probe, so that it still fails the request itself.
+**Test.** `TestClientSendsNoRequestToAPausedSeed` and `TestClientReturnsToASlowSeedIfTheOthersAreDown`. The failing seed of `TestBackupAndRestoreRetryTheirFirstStatusRequest` now answers the probe, so that it still fails the request itself.

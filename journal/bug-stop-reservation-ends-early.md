@@ -5,6 +5,7 @@
 **Cause.** The reservation named the run that the state knew. The late observation of the current run counted as the reserved restart.
 
 **Fix.** From cluster version 4 on, the leader asks each process for its run, and that run never ends the reservation.
-For a process that does not answer, only a run with a later start time does; that one comparison still uses two clocks.
+A process that does not answer twice stays reserved for the whole duration, which can delay a rolling restart by that time. Comparing its start time
+with that of the grant failed an independent test: a process that is still starting records a later one.
 
-**Test.** `TestLateObservationOfARestartEndsNoReservation`.
+**Test.** `TestLateObservationOfARestartEndsNoReservation` and `TestFirstAnswerOfAStartingProcessEndsNoReservation`.

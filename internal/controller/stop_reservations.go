@@ -7,11 +7,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/health"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
+
+// processStartDelay is the time that a silent process gets to finish its start, so that its next restart can end a reservation.
+const processStartDelay = 500 * time.Millisecond
 
 // reserveStop is checkStop that also commits a reservation if there is no obstacle. The reservation is
 // replicated, because the process that stops may be this leader.
@@ -39,9 +43,15 @@ func (l *leader) reserveStop(ctx context.Context, request api.ReserveStopRequest
 		return verdict, l.commitIdempotent(ctx, clusterstate.Observe{ReservedStops: addresses, ReservedUntil: time.Now().Add(request.Duration)})
 	}
 	answers := health.AskMembers(ctx, l.config.Endpoint, addresses, api.HealthRequest{})
+	if len(answers) < len(addresses) && clock.Sleep(ctx, processStartDelay) == nil {
+		answers = health.AskMembers(ctx, l.config.Endpoint, addresses, api.HealthRequest{})
+		if verdict, err = l.findStopObstacles(ctx, request); err != nil || len(verdict.Obstacles) > 0 {
+			return verdict, err
+		}
+	}
 	grants, now := map[string]clusterstate.StopGrant{}, time.Now()
 	for _, address := range addresses {
-		grant := clusterstate.StopGrant{HolderID: request.HolderID, Duration: request.Duration, GrantedAt: now}
+		grant := clusterstate.StopGrant{HolderID: request.HolderID, Duration: request.Duration}
 		if answer := answers[address]; answer != nil {
 			grant.RunningProcess = answer.Process.ProcessIdentity
 		}

@@ -18,19 +18,15 @@ type StopReservation struct {
 
 // StopGrant describes a reservation that expires only by Observe.ExpiredStops, so that no leader reads another's clock.
 type StopGrant struct {
-	HolderID  string        `json:"holder_id,omitempty"`
-	Duration  time.Duration `json:"duration_nanos"`
-	GrantedAt time.Time     `json:"granted_at"`
-	// RunningProcess is the run that answered at GrantedAt, if any. The state may learn of it later.
+	HolderID string        `json:"holder_id,omitempty"`
+	Duration time.Duration `json:"duration_nanos"`
+	// RunningProcess is the run that answered at the grant, if any. The state may learn of it later.
 	RunningProcess api.ProcessIdentity `json:"running_process,omitzero"`
 }
 
-// isLaterProcess reports whether process started after the grant.
+// isLaterProcess reports whether process is known to have started after the grant. One that did not answer may have been starting.
 func (g *StopGrant) isLaterProcess(process api.ProcessIdentity) bool {
-	if g.RunningProcess.StartedAt.IsZero() {
-		return process.StartedAt.After(g.GrantedAt)
-	}
-	return isNewProcess(g.RunningProcess, process)
+	return !g.RunningProcess.StartedAt.IsZero() && isNewProcess(g.RunningProcess, process)
 }
 
 func (s *State) getProcess(peerAddress string) api.ProcessIdentity {

@@ -64,7 +64,8 @@ func CallNode[Request, Response any](
 // does a seed that reaches no controller, because it may be cut off.
 func (c *Client) sendToSeed(ctx context.Context, method string, body []byte) (reply []byte, err error) {
 	firstIndex := int(c.seedIndex.Load())
-	for offset := range c.seeds {
+	// The second round has no probes, so a slow seed is used if all others are down.
+	for offset := range 2*len(c.seeds) - 1 {
 		index := (firstIndex + offset) % len(c.seeds)
 		if offset < len(c.seeds)-1 {
 			if err = c.probeSeed(ctx, c.seeds[index]); err != nil {

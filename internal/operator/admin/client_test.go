@@ -16,19 +16,21 @@ func startSeed(t *testing.T, reply string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
-	go func() {
-		conn, err := listener.Accept()
-		if err != nil {
-			return
-		}
-		defer conn.Close()
-		for requests := resp.NewReplyReader(conn); err == nil; {
-			if _, err = requests.ReadRaw(); err == nil {
-				_, err = conn.Write([]byte(reply))
-			}
-		}
-	}()
+	go answerConnection(listener, reply)
 	return listener.Addr().String()
+}
+
+func answerConnection(listener net.Listener, reply string) {
+	conn, err := listener.Accept()
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	for requests := resp.NewReplyReader(conn); err == nil; {
+		if _, err = requests.ReadRaw(); err == nil {
+			_, err = conn.Write([]byte(reply))
+		}
+	}
 }
 
 func TestClientLeavesASeedThatReachesNoController(t *testing.T) {
@@ -54,4 +56,23 @@ func TestClientSendsNoRequestToAPausedSeed(t *testing.T) {
 	received, err := io.ReadAll(connection)
 	require.NoError(t, err)
 	require.NotContains(t, string(received), "SLOTKV")
+}
+
+func TestClientReturnsToASlowSeedIfTheOthersAreDown(t *testing.T) {
+	slowSeed, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer slowSeed.Close()
+	go func() {
+		if probe, err := slowSeed.Accept(); err == nil {
+			defer probe.Close()
+			answerConnection(slowSeed, "$2\r\n{}\r\n")
+		}
+	}()
+	stoppedSeed, err := net.Listen("tcp", "127.0.0.2:0")
+	require.NoError(t, err)
+	require.NoError(t, stoppedSeed.Close())
+	client := NewClient(slowSeed.Addr().String(), stoppedSeed.Addr().String())
+	defer client.Close()
+	_, err = client.GetStatus(t.Context())
+	require.NoError(t, err)
 }
