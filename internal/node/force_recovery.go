@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/controller"
@@ -13,7 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
-const controllerStatusTimeout = 2 * time.Second
+const controllerStatusTimeout, routeTimeout = 2 * time.Second, 2 * time.Second
 
 // forceRecovery also relays to controllers, because the CLI reaches only client ports.
 func (h *shardHost) forceRecovery(ctx context.Context, request api.ForceRecoveryRequest) (api.ForceRecoveryResponse, error) {
@@ -28,9 +29,29 @@ func (h *shardHost) forceRecovery(ctx context.Context, request api.ForceRecovery
 	if s == nil {
 		return api.ForceRecoveryResponse{}, errors.New("the node holds no replica")
 	}
-	h.refreshPeers(ctx, s)
+	var refreshes sync.WaitGroup
+	refreshes.Go(func() { h.refreshPeers(ctx, s) })
+	refreshes.Go(func() { h.refreshSlotOwners(ctx, s) })
+	refreshes.Wait()
 	err := s.GetReplica().ForceRecovery(ctx)
 	return api.ForceRecoveryResponse{Replica: h.endpoint.GetAddress(), LastIndex: s.GetReplica().GetStatus().LastIndex}, err
+}
+
+// refreshSlotOwners merges the maps of all nodes that answer, so that the recovered leader holds the slots
+// that have left s from its first command on, even without controllers.
+func (h *shardHost) refreshSlotOwners(ctx context.Context, s *shard.Shard) {
+	ctx, cancel := context.WithTimeout(ctx, routeTimeout)
+	defer cancel()
+	request := api.RouteRequest{Slots: s.GetOwnedSlots()}
+	var calls sync.WaitGroup
+	for _, node := range h.view.Export().Nodes {
+		calls.Go(func() {
+			if route, err := api.GetRoute.Call(ctx, h.endpoint, node.PeerAddress, request); err == nil {
+				h.view.ObserveRanges(route.Slots)
+			}
+		})
+	}
+	calls.Wait()
 }
 
 // refreshPeers asks the controllers, if they answer, because a node that has just started from an old disk has an old map.

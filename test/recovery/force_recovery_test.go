@@ -128,6 +128,62 @@ func TestSourceKeepsItsKeysIfBothSurvivorsMissedTheMigration(t *testing.T) {
 	}
 }
 
+func TestSurvivorWithoutControllersServesNoExportedSlot(t *testing.T) {
+	f := startShard(t, clustertest.Options{ShardCount: 2})
+	f.setKeys("original", keptKey, exportedKey)
+	f.retryCommand("verify", "--seed", f.GetSeed())
+	survivor, formerLeader := f.FindFollowers(0)[0], f.FindLeader(1)
+	f.Stop(survivor)
+	f.Migrate("0-999", 1)
+	f.setKeys("new", exportedKey)
+	f.Kill(f.ListControllers()...)
+	f.Kill(localcluster.ExcludeProcesses(f.ListShardNodes(0), survivor)...)
+	f.Kill(formerLeader)
+	f.Start(survivor)
+	f.retryCommand("force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss")
+	client := f.NewNodeClient(survivor)
+	clustertest.WaitUntil(t, "the survivor leads and redirects the exported key", func() error {
+		keptErr := client.Set(t.Context(), keptKey, "new", 0).Err()
+		exportedErr := client.Set(t.Context(), exportedKey, "discarded", 0).Err()
+		require.Error(t, exportedErr, "the survivor acknowledged a write to an exported slot")
+		if !strings.HasPrefix(exportedErr.Error(), "MOVED") {
+			return exportedErr
+		}
+		return keptErr
+	})
+}
+
+func TestNewerOfTwoSurvivingCopiesOfASlotIsKept(t *testing.T) {
+	f := startShard(t, clustertest.Options{ShardCount: 3})
+	var survivors []*clustertest.Process
+	for shard := range 3 {
+		survivors = append(survivors, f.FindFollowers(shard)[0])
+	}
+	f.setKeys("original", exportedKey)
+	f.retryCommand("verify", "--seed", f.GetSeed())
+	copyDirectory := filepath.Join(t.TempDir(), "copy")
+	f.Stop(survivors[0])
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(f.GetDataDirectory(survivors[0]))))
+	f.Start(survivors[0]) // verify needs all replicas.
+	f.Migrate("0-999", 1)
+	f.setKeys("new", exportedKey)
+	f.retryCommand("verify", "--seed", f.GetSeed())
+	f.Stop(survivors...)
+	f.eraseDisk(survivors[0])
+	require.NoError(t, os.CopyFS(f.GetDataDirectory(survivors[0]), os.DirFS(copyDirectory)))
+	f.Migrate("0-999", 2)
+	lostNodes := localcluster.ExcludeProcesses(f.ListNodes(), survivors...)
+	f.Kill(lostNodes...)
+	f.Start(survivors...)
+	for _, survivor := range survivors {
+		f.retryCommand("force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss")
+	}
+	f.Start(lostNodes...)
+	f.retryCommand("verify", "--seed", f.GetSeed())
+	require.Equal(t, api.MigrationSucceeded, f.Migrate("0-999", 0).State)
+	require.Equal(t, "new", f.NewClient().Get(t.Context(), exportedKey).Val())
+}
+
 // startSlowMigration returns once shard 1 imports the slot of exportedKey, under a limit that lasts until it is removed.
 func (f *shardFixture) startSlowMigration() api.Migration {
 	keys := []string{exportedKey}

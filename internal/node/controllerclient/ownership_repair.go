@@ -29,7 +29,7 @@ func (a *agent) repairOwnership(ctx context.Context) error {
 		if status := a.getReplicaStatus(); status.IsRecovered && status.Role == replica.RoleLeader {
 			// The survey adds to the map any handoff that only its destination still knows of.
 			if self := a.config.View.GetSelf(); self.Shard != nil && surveyedTerm != status.Term {
-				if _, err := a.collectClaims(ctx, *self.Shard, nil); err == nil {
+				if _, err := a.collectClaims(ctx, *self.Shard, nil, nil); err == nil {
 					surveyedTerm = status.Term
 				} else {
 					retry = time.After(delay)
@@ -61,10 +61,11 @@ func (a *agent) commitLostChanges(ctx context.Context, shard *openShard) error {
 	if imported.IsEmpty() && exported.IsEmpty() {
 		return nil
 	}
-	claims, surveyErr := a.collectClaims(ctx, shard.assignment.Shard, owners)
+	ownReport := shard.GetOwnership().BuildOwnershipReport()
+	claims, surveyErr := a.collectClaims(ctx, shard.assignment.Shard, owners, ownReport.Slots)
 	released, adopted := exported.Intersect(claims.confirmed), imported.Subtract(claims.claimed).Subtract(claims.awaitingHandoff)
 	// Their owner in the map has lost the import too, so this shard has the only copy.
-	orphaned := exported.Intersect(shard.GetOwnedSlots()).Subtract(claims.claimed)
+	orphaned := exported.Intersect(shard.GetOwnedSlots()).Subtract(claims.claimed).Subtract(released)
 	for _, migration := range shard.GetOwnership().BuildOwnershipReport().Migrations {
 		if migration.IsActive() {
 			orphaned = orphaned.Subtract(migration.Slots)
@@ -134,16 +135,20 @@ func restrictOwners(owners []api.Ownership, slots slot.Set) (restricted []api.Ow
 type slotClaims struct {
 	// confirmed slots are owned at their epoch in the map or a later one.
 	confirmed slot.Set
-	// claimed slots are owned, are leaving another shard, or have moved after their epoch in the map.
+	// claimed slots are owned, are leaving another shard, or have moved after their epoch in the map. A copy that is
+	// older than that of the own shard counts only if the map names its shard, which then serves it.
 	claimed slot.Set
 	// awaitingHandoff slots are being imported from the own shard.
 	awaitingHandoff slot.Set
 }
 
-func (c *slotClaims) addReport(report *api.OwnershipReport, owners *topology.SlotTable, ownShard api.ShardID) {
+func (c *slotClaims) addReport(report *api.OwnershipReport, owners, ownSlots *topology.SlotTable, ownShard api.ShardID) {
 	for _, owned := range report.Slots {
 		for id := range slot.NewRangeSet(owned.First, owned.Last).All() {
-			if c.claimed.Add(id); owned.Epoch >= owners[id].Epoch {
+			if owned.Epoch >= ownSlots[id].Epoch || owned.Shard == owners[id].Shard {
+				c.claimed.Add(id)
+			}
+			if owned.Epoch >= owners[id].Epoch {
 				c.confirmed.Add(id)
 			}
 		}
@@ -160,7 +165,7 @@ func (c *slotClaims) addReport(report *api.OwnershipReport, owners *topology.Slo
 }
 
 // collectClaims returns the claims of the shards other than ownShard that answer, and an error if one does not.
-func (a *agent) collectClaims(ctx context.Context, ownShard api.ShardID, owners []api.Ownership) (claims slotClaims, _ error) {
+func (a *agent) collectClaims(ctx context.Context, ownShard api.ShardID, owners, ownSlots []api.Ownership) (claims slotClaims, _ error) {
 	ids := slices.DeleteFunc(a.config.View.ListShardIDs(), func(id api.ShardID) bool { return id == ownShard })
 	reports, errs := make([]*api.OwnershipReport, len(ids)), make([]error, len(ids))
 	var calls sync.WaitGroup
@@ -168,26 +173,46 @@ func (a *agent) collectClaims(ctx context.Context, ownShard api.ShardID, owners 
 		calls.Go(func() { reports[i], errs[i] = a.fetchOwnershipReport(ctx, id) })
 	}
 	calls.Wait()
-	table := new(topology.SlotTable)
+	table, ownTable := new(topology.SlotTable), new(topology.SlotTable)
 	for _, owner := range owners {
 		table.Merge(owner)
+		// Another node may have named a shard that is newer than the map, and that the survey has therefore omitted.
+		if owner.Shard != ownShard && !slices.Contains(ids, owner.Shard) {
+			claims.claimed.AddRange(owner.Range)
+		}
+	}
+	for _, owned := range ownSlots {
+		ownTable.Merge(owned)
 	}
 	for _, report := range reports {
 		if report != nil {
 			a.config.View.ObserveRanges(report.Slots)
-			claims.addReport(report, table, ownShard)
+			claims.addReport(report, table, ownTable, ownShard)
 		}
 	}
 	return claims, errors.Join(errs...)
 }
 
+// fetchOwnershipReport asks all replicas, because the leader in the map may be outdated.
 func (a *agent) fetchOwnershipReport(ctx context.Context, id api.ShardID) (*api.OwnershipReport, error) {
 	shard, _ := a.config.View.GetShard(id)
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	report, err := api.GetNodeReport.Call(ctx, a.config.Endpoint, shard.Leader, api.NodeReportRequest{MapVersion: a.config.View.GetVersion()})
-	if err != nil || report.Leadership == nil || report.Replica.Shard != id {
-		return nil, fmt.Errorf("the leader of shard %d does not answer", id)
+	reports := make(chan *api.OwnershipReport, len(shard.Replicas))
+	for _, address := range shard.Replicas {
+		go func() {
+			report, err := api.GetNodeReport.Call(ctx, a.config.Endpoint, address, api.NodeReportRequest{MapVersion: a.config.View.GetVersion()})
+			if err != nil || report.Leadership == nil || report.Replica.Shard != id {
+				reports <- nil
+				return
+			}
+			reports <- report.Leadership
+		}()
 	}
-	return report.Leadership, nil
+	for range shard.Replicas {
+		if report := <-reports; report != nil {
+			return report, nil
+		}
+	}
+	return nil, fmt.Errorf("the leader of shard %d does not answer", id)
 }

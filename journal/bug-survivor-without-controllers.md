@@ -1,0 +1,16 @@
+# A shard that was forced before the controllers served slots that had left it
+
+**Found by** an independent check of the recovery fixes; release 0.3.0 has it too.
+
+**Symptom.** The survivor had missed a migration and a leader change of the intact destination. Both shards acknowledged writes to one slot
+until the controllers were forced: 50 of 50 reads were stale, and 50 writes were then deleted.
+
+**Cause.** The recovered leader served by its stored map, and asked only the leaders in that map for their slots.
+
+**Fix.** Before it forces the replica, the node merges the slot owners of every node that answers, so its first leader already holds the
+exported slots. The later survey asks all replicas of a shard. A slot of a shard that the map does not list yet is never reclaimed. A silent
+node delays the command by up to 2 s.
+
+A survivor that reaches nobody who knows of the migration still serves the slot until it does, so the manual puts the controllers first.
+
+**Test.** `TestSurvivorWithoutControllersServesNoExportedSlot`.
