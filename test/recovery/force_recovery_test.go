@@ -264,6 +264,23 @@ func TestSurvivorThatMissedTheEndOfAMigrationAdoptsItsOutcome(t *testing.T) {
 	}
 }
 
+func TestSurvivorThatMissedACancellationDiscardsItsImport(t *testing.T) {
+	f := startShard(t, clustertest.Options{ShardCount: 2})
+	migration := f.startSlowMigration()
+	survivor := f.FindLeader(1)
+	f.Stop(survivor)
+	f.retryCommand("cancel", fmt.Sprint(migration.ID), "--seed", f.GetSeed())
+	require.Equal(t, api.MigrationCancelled, f.WaitForMigration(migration).State)
+	lostNodes := localcluster.ExcludeProcesses(f.ListShardNodes(1), survivor)
+	f.Migrate("1000", 1) // The destination has then had a leader, to which the source sends its Discard.
+	f.Kill(lostNodes...)
+	f.Start(survivor)
+	f.retryCommand("force-recovery", "--seed", survivor.ClientAddress, "--accept-data-loss")
+	f.Start(lostNodes...)
+	f.retryCommand("verify", "--seed", f.GetSeed())
+	require.Equal(t, "original", f.NewClient().Get(t.Context(), exportedKey).Val())
+}
+
 // restoreDiskFromBeforeReplacements returns a stopped node whose disk names neither of its current peers.
 func (f *shardFixture) restoreDiskFromBeforeReplacements() (node *clustertest.Process, peers []*clustertest.Process) {
 	f.writeKeys(5, 100)

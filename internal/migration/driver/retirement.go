@@ -37,7 +37,7 @@ func (d *Driver) ListImports() []api.MigrationSpec {
 	return d.state.ListImports()
 }
 
-// DiscardImport rolls back an import that the controllers call abandoned. They may never have known it, so a
+// DiscardImport rolls back an import that is abandoned. The controllers may never have known it, so a
 // source that still exists must confirm that it has not handed off. It has no record of an export that has ended long ago.
 func (d *Driver) DiscardImport(ctx context.Context, spec api.MigrationSpec) error {
 	if _, hasSource := d.config.View.GetShard(spec.Source); hasSource {
@@ -48,7 +48,7 @@ func (d *Driver) DiscardImport(ctx context.Context, spec api.MigrationSpec) erro
 			return fmt.Errorf("the source of migration %d is in state %s", spec.ID, status.State)
 		}
 	}
-	outcome := protocol.Outcome{State: api.MigrationFailed, Message: "rolled back after the removal of a shard", DecidedAt: time.Now()}
+	outcome := protocol.Outcome{State: api.MigrationFailed, Message: "rolled back after the removal or forced recovery of a shard", DecidedAt: time.Now()}
 	_, err := d.commitEntry(ctx, &protocol.Entry{Kind: protocol.KindDiscard, Epoch: spec.ID, Spec: &spec, Outcome: outcome})
 	return err
 }

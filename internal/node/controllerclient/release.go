@@ -103,7 +103,7 @@ func (a *agent) listRetiredShards() (ids []api.ShardID) {
 	return append(ids, *a.retiredShards.Load()...)
 }
 
-// discardAbandonedImports rolls back the imports whose Discard was lost with a removed shard.
+// discardAbandonedImports rolls back the imports whose Discard was lost with a removed shard or in a forced recovery.
 func (a *agent) discardAbandonedImports(ctx context.Context) error {
 	for clock.Sleep(ctx, clock.AlignPeriod(importCheckInterval)) == nil {
 		var imports []api.MigrationSpec
@@ -114,7 +114,7 @@ func (a *agent) discardAbandonedImports(ctx context.Context) error {
 		})
 		for _, spec := range imports {
 			if err := a.discardIfAbandoned(ctx, spec); err != nil && ctx.Err() == nil {
-				a.config.Logger.Warn("cannot check an import with a shard that is not in the map", "migration", spec.ID, "error", err)
+				a.config.Logger.Warn("cannot check whether an import is abandoned", "migration", spec.ID, "error", err)
 			}
 		}
 	}
@@ -125,13 +125,36 @@ func (a *agent) discardIfAbandoned(ctx context.Context, spec api.MigrationSpec) 
 	_, hasSource := a.config.View.GetShard(spec.Source)
 	_, hasDestination := a.config.View.GetShard(spec.Destination)
 	if hasSource && hasDestination {
-		return nil
+		return a.repeatLostDiscard(ctx, spec)
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if isAbandoned, err := api.IsImportAbandoned.CallLeader(ctx, a.controllers, spec); err != nil || !isAbandoned {
 		return err
 	}
+	return a.discardImport(ctx, spec)
+}
+
+// repeatLostDiscard rolls back an import of a recovered shard if the source's leader has committed its abort.
+func (a *agent) repeatLostDiscard(ctx context.Context, spec api.MigrationSpec) error {
+	if !a.getReplicaStatus().IsRecovered {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	report, err := a.fetchOwnershipReport(ctx, spec.Source)
+	if err != nil {
+		return err
+	}
+	for _, migration := range report.Migrations {
+		if migration.IsSameMigration(&spec) && (migration.State == api.MigrationCancelled || migration.State == api.MigrationFailed) {
+			return a.discardImport(ctx, spec)
+		}
+	}
+	return nil
+}
+
+func (a *agent) discardImport(ctx context.Context, spec api.MigrationSpec) error {
 	return a.useLeader(func(shard *openShard) error {
 		if shard.assignment.Shard != spec.Destination {
 			return nil
