@@ -9,6 +9,7 @@ Cause: crypto/tls keeps its input buffer at the largest size that it has had, an
 --control sends 60 bytes.
 """
 
+import concurrent.futures
 import os
 import resource
 import ssl
@@ -50,8 +51,11 @@ def reproduce(cluster):
         return connection
 
     connections, deadline = [], time.monotonic() + MAX_SECONDS
-    while len(connections) < CONNECTION_COUNT and time.monotonic() < deadline:
-        connections.append(require_setup(wait_until(open_connection, 60), "the node accepts no connection"))
+    with concurrent.futures.ThreadPoolExecutor(8) as executor:
+        while len(connections) < CONNECTION_COUNT and time.monotonic() < deadline:
+            connections += executor.map(
+                lambda _: require_setup(wait_until(open_connection, 60), "the node accepts no connection"), range(200)
+            )
     time.sleep(5)
     print(len(connections), "idle connections")
     return node.check_memory("VmRSS", 1.1)

@@ -41,7 +41,7 @@ def reproduce(cluster):
         ]
         connection.run_pipeline(commands)
     print("members:", require_setup(connection.run_command("ZCARD", "set"), "the set is empty"))
-    connection.run_command("SORT_RO", "set", "ALPHA", "LIMIT", 0, 1)
+    print(f"SORT_RO: {connection.run_command('SORT_RO', 'set', 'ALPHA', 'LIMIT', 0, 1)!r:.60}")
     return leader.check_memory("VmHWM", 1.25)
 
 
