@@ -125,3 +125,241 @@ the [design pages](../docs/design/README.md) describe today's.
 - [figures-of-0.2.0](figures-of-0.2.0.md): The manual's figures at e6dd6b0, with their conditions.
 - [figures-by-commit](figures-by-commit.md): Earlier figures, each with its commit.
 - [removed-optimizations](removed-optimizations.md): Optimizations that showed no gain, and where their code is.
+
+## Bugs
+
+One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3.0](promises-of-0.3.0.md) lists what was promised.
+
+- [The application role could write through the fence of an import](bug-application-role-passes-import-fence.md)
+- [An incremental backup broke when the link that named its base moved](bug-base-through-foreign-link.md)
+- [A later command took the element of a blocked client after 225 ms](bug-blocked-client-is-overtaken.md)
+- [An unreadable table caused a busy loop while the store opened](bug-busy-loop-on-unreadable-table.md)
+- [Long scripts on one hash tag throttled the expiring writes of the whole shard](bug-busy-tag-throttles-expiring-writes.md)
+- [node-redis's cached reads from followers reloaded the map without end](bug-cached-follower-reads-loop.md)
+- [A client-side cache missed its client's own write](bug-cached-read-misses-own-write.md)
+- [Writes to a key with a channel's name delayed messages by seconds](bug-channel-named-like-key.md)
+- [A read-only user could hang a leader with a channel pattern](bug-channel-pattern-hangs-leader.md)
+- [After a flush, a cleanup could drop the parts of a running multi-entry write](bug-cleanup-may-drop-running-write.md)
+- [The manual promised that WATCH protects the transactions of ioredis and redis-py](bug-clients-drop-watch-by-themselves.md)
+- [A node died of SIGPIPE after the reader of its log had exited](bug-closed-log-pipe.md)
+- [A blocked pop took elements for a TLS client that had closed](bug-closed-tls-client-still-pops.md)
+- [Any panic of a command ended its node, and the resent command ended the next](bug-command-panic-ends-node.md)
+- [Concurrent `slotkv users` commands lost a revocation](bug-concurrent-users-edits.md)
+- [Copies of the controllers' directories at new addresses disrupted the originals](bug-copied-controllers.md)
+- [The automatic mode cancelled a plan that was copying data](bug-copying-plan-cancelled.md)
+- [A script that raised the missing result of a yield crashed the node](bug-coroutine-error-crashes-node.md)
+- [A membership that release 0.1.0 had forgotten was never repaired](bug-damage-from-older-releases.md)
+- [`trust-disks` resumed a log that a flipped bit had shortened](bug-damage-passes-for-torn-tail.md)
+- [One flipped bit in a large field hung its hash tag for minutes](bug-damaged-large-block-hangs.md)
+- [A replay ingested a damaged staged table again](bug-damaged-staged-table-replayed.md)
+- [A new data directory was not synced in its parent](bug-data-directory-entry-not-synced.md)
+- [A delayed request of `import files` made the next import load nothing](bug-delayed-requests-of-file-import.md)
+- [A delayed request of a failed restore reverted later writes, or fenced slots again](bug-delayed-restore-request.md)
+- [Without the controllers, `status` omitted a full disk](bug-direct-status-omits-full-disk.md)
+- [A node accepted a controller's directory, and the reverse](bug-directory-of-other-kind.md)
+- [A migration looped if each write took the destination over a second](bug-divergence-of-large-writes.md)
+- [Two callers could reserve the stop of the same machine](bug-double-stop-reservation.md)
+- [A drain reported success although the shard kept its slots](bug-drain-without-destination.md)
+- [A transaction that a handover dropped was redirected instead of forwarded](bug-dropped-transaction-not-forwarded.md)
+- [Redis refused the `DUMP` of a hash that once had a field expiry](bug-dump-of-hash-without-remaining-expiry.md)
+- [A dumped or exported stream with a string of 16,378 bytes crashed Redis 7](bug-dumped-stream-crashes-other-servers.md)
+- [A second process with a node's peer address made its shard unreachable](bug-duplicate-peer-address.md)
+- [A shard that was emptied while it exported slots never served them again](bug-emptied-source-never-regains-slots.md)
+- [An export during `import files` wrote a corrupt file](bug-export-includes-staged-stream.md)
+- [An export whose destination had been removed was never purged](bug-export-never-purged.md)
+- [An export that resumed after a forced recovery skipped new writes](bug-export-resumes-after-forced-recovery.md)
+- [An export dropped live keys by the clock of the operator's machine](bug-export-uses-local-clock.md)
+- [A failed command that had seen many expired keys corrupted the key count of its slot](bug-failed-command-corrupts-key-count.md)
+- [A failed fork at the source ended the importer](bug-failed-fork-ends-importer.md)
+- [A repeated migration left every map with the former owner](bug-failed-migration-hides-next-owner.md)
+- [A plan that ended under a fast clock suspended the automatic mode](bug-fast-clock-suspends-automatic-mode.md)
+- [`import files` held many copies of a large element](bug-file-import-memory-with-large-elements.md)
+- [A repeated `import files` skipped a file whose keys had been flushed](bug-file-import-skips-flushed-file.md)
+- [A file system that reports no size counted as full](bug-file-system-without-size.md)
+- [`--finish` succeeded against a source whose clients kept deleting keys](bug-finish-ignores-deletions.md)
+- [`--finish` ignored writes that the source accepted while expiry times were restored](bug-finish-misses-writes-after-comparison.md)
+- [A repeated `--finish` succeeded without the source's later writes](bug-finish-trusts-saved-comparison.md)
+- [`--finish` succeeded against a standalone primary that had been replaced](bug-finish-with-superseded-primary.md)
+- [`FLUSHALL` succeeded on every shard although a slot that moved meanwhile kept its keys](bug-flushall-skips-moving-slot.md)
+- [A read of a hash with expired fields crashed a follower](bug-follower-read-runs-write-path.md)
+- [`PTTL` on a follower was too low after a stall of the leader](bug-follower-ttl-too-low.md)
+- [`force-recovery` overwrote the newer store of a replica whose log was damaged](bug-forced-recovery-discards-newer-store.md)
+- [`force-recovery` accepted a replica with an empty directory](bug-forced-recovery-of-empty-replica.md)
+- [`force-recovery` discarded an intact majority](bug-forced-recovery-overrides-majority.md)
+- [A forced recovery made healthy controllers rebuild their state](bug-forced-recovery-rebuilds-controllers.md)
+- [`force-recovery --controller` failed if the seed was a spare](bug-forced-recovery-through-spare.md)
+- [`force-recovery` accepted a survivor that lacked imported tables](bug-forced-recovery-without-imported-tables.md)
+- [One controller of another cluster hid the two healthy ones](bug-foreign-controller-hides-majority.md)
+- [A node's former directory still counted as current after the node had run from a copy](bug-former-directory-keeps-proof.md)
+- [`GEOPOS` of a score from 2^63 on differed from Valkey's](bug-geopos-of-huge-score.md)
+- [A cutover made go-redis before 9.22 apply a part of a transaction](bug-go-redis-resends-part-of-transaction.md)
+- [A consumer group's lag was wrong after an import from Redis 7.2](bug-group-lag-after-import.md)
+- [A half-open link to the leader stopped a follower's reads](bug-half-open-link-stops-follower-reads.md)
+- [After the leader's clock had been ahead, `HSETEX` acknowledged fields that could not be read](bug-hash-fields-lost-after-clock-step.md)
+- [A repeated `--finish` reported hashes whose fields had all expired as differences](bug-import-compares-expired-hash.md)
+- [`--finish` failed in its last step if its only `--seed` had died](bug-import-finish-needs-its-seed.md)
+- [`--finish` failed if a stream with a consumer group expired during it](bug-import-finish-with-expiring-stream.md)
+- [An import that resumed after a failed `--finish` lost keys that the source had extended](bug-import-follows-with-restored-expiry.md)
+- [`--restart` failed if the importer's clock had gone back](bug-import-generation-depends-on-clock.md)
+- [A live import could not resume after its directory was full](bug-import-with-full-directory.md)
+- [The first new script after a migration hung the destination](bug-imported-scripts-hang-destination.md)
+- [A paused destination leader could end the importer](bug-importer-retries-paused-leader.md)
+- [An importer that started during a failover of its source exited](bug-importer-starts-during-source-failover.md)
+- [Delayed requests of a live import overwrote or expired clients' writes](bug-importer-writes-after-its-end.md)
+- [A replica that still fetched tables could lead, and its requests hung](bug-incomplete-leader-hangs.md)
+- [`INFO keyspace` counted the keys that `FLUSHALL` had deleted](bug-info-counts-flushed-keys.md)
+- [A file system without free inodes made a shard hang](bug-inode-exhaustion.md)
+- [A rebooted replica with an intact disk gave up its vote because of one failed link](bug-intact-replica-gives-up-vote.md)
+- [ioredis sent ONCE to a random shard](bug-ioredis-sends-once-to-random-shard.md)
+- [ioredis subscribers received nothing after a migration](bug-ioredis-subscriber-reads-stale-map.md)
+- [A follower that was cut off refused reads without end](bug-isolated-follower-refuses-reads.md)
+- [KEYS and stream reads stalled PING for seconds](bug-keyless-class-stalls-ping.md)
+- [`KEYS` listed a part of a transaction above 4 MiB](bug-keys-lists-part-of-large-transaction.md)
+- [One hash with large values made `--finish` fail every time](bug-large-elements-block-finish.md)
+- [Large writes got `MOVED` to the same node while a cutover waited for a long command](bug-large-writes-redirected-to-self.md)
+- [Large writes stopped the expiry of all keys of their slot](bug-large-writes-stop-expiry.md)
+- [Repeating a handed-off migration deleted its keys on both shards](bug-later-migration-discards-handoff.md)
+- [The notice of a new leader broke node-redis with useReplicas](bug-leader-notice-breaks-replica-reads.md)
+- [The notice of a new leader made node-redis commit without its WATCH](bug-leader-notice-drops-watch.md)
+- [A leader without a quorum answered MOVED to itself](bug-leader-without-quorum-redirects-to-itself.md)
+- [`LINSERT` of a large element replaced the later elements of a packed list with other bytes](bug-linsert-reads-released-buffer.md)
+- [`LINSERT` and `LREM` met the limit of 64 MB outside `MULTI`](bug-list-edit-meets-write-limit.md)
+- [Several Lua library functions differed from Lua 5.1 in edge cases](bug-lua-base-functions-differ.md)
+- [A Lua line comment that starts with `--[=` was a syntax error](bug-lua-comment-refused.md)
+- [A Lua table could not hold the keys 1048576 and 1048577](bug-lua-consecutive-ids-refused.md)
+- [`table.sort` ordered equal elements differently from Valkey](bug-lua-sort-orders-ties-differently.md)
+- [After a clean stop of a group, two intact replicas waited forever for the third](bug-majority-waits-after-clean-stop.md)
+- [One flipped bit in a manifest passed `backup check`, and prune then deleted needed data](bug-manifest-without-checksum.md)
+- [1,000 admitted migrations took their source down](bug-many-migrations-stop-source.md)
+- [A deleted cluster's durability markers stopped another cluster at its paths](bug-marker-of-deleted-cluster.md)
+- [A channel's messages arrived out of order](bug-messages-out-of-order.md)
+- [A missing part of a large transaction was applied as an empty one](bug-missing-spilled-part-is-skipped.md)
+- [A replicated `MSETEX ... EXAT` stopped a live import](bug-msetex-exat-stops-import.md)
+- [A large `COPY` used up the disk reserve, so that reads and deletes hung](bug-multi-entry-write-exhausts-disk-reserve.md)
+- [A negative field expiry in Redis's compact hash encoding was accepted](bug-negative-field-expiry-in-listpack.md)
+- [No example alert fired for a cluster whose backups had never succeeded](bug-no-alert-before-first-backup.md)
+- [Without hard links, all nodes exited at their first checkpoint](bug-no-hard-links.md)
+- [After a forced recovery, spares replaced no dead replica](bug-no-repair-after-forced-recovery.md)
+- [One library call escaped a script's time limit](bug-number-conversion-escapes-time-limit.md)
+- [The `backup` command of 0.2.0 labelled later records as format 2](bug-old-command-mislabels-backup.md)
+- [A replica with an old disk never found its peers after both had been replaced](bug-old-disk-never-finds-new-peers.md)
+- [A paused `--finish` of an abandoned import opened the slots of the next import](bug-old-importer-releases-next-import.md)
+- [An old majority that is cut off serves after `force-recovery`, which no protocol can avoid](bug-old-majority-after-forced-recovery.md)
+- [`ONCE` built 64 MB of a reply that it could not store](bug-once-builds-oversized-reply.md)
+- [`ONCE` of a blocking command inside `MULTI` stored a null reply](bug-once-in-multi-stores-null.md)
+- [The retry of an applied `ONCE` got `OOM` on a full disk](bug-once-retry-refused-on-full-disk.md)
+- [`ONCE` applied a command twice if the command outlasted the token's TTL](bug-once-token-expires-before-commit.md)
+- [A `ONCE` token that had passed through another server gave `WRONGTYPE`](bug-once-token-through-another-server.md)
+- [Every push ran all waiters under ONCE](bug-once-waiters-all-wake.md)
+- [After one MOVED, a slot's owner redirected a busy connection to itself without end](bug-owner-redirects-busy-connection.md)
+- [A pause of the node during a disk read failed a short script](bug-pause-counts-against-script-time-limit.md)
+- [A paused first seed failed an operator's command, which could run later](bug-paused-seed.md)
+- [phpredis read UNAVAILABLE as a missing key](bug-phpredis-reads-refusal-as-missing-key.md)
+- [With ioredis's scaleReads, a pipeline's read overtook its write](bug-pipeline-read-overtakes-write.md)
+- [Plans by bytes missed their tolerance, and moved data to the largest shard](bug-plan-by-bytes-diverges.md)
+- [A plan completed although the destination of a move had been removed](bug-plan-with-removed-destination.md)
+- [Redis 6 exited while it loaded a portable export with a `#!lua` script](bug-portable-export-with-shebang-script.md)
+- [Redis 6 exited while it loaded a portable export with a script that uses `...`](bug-portable-export-with-vararg-script.md)
+- [A proxy's own 404 made `backup prune` delete the base of the only backup](bug-proxy-404-taken-for-missing-object.md)
+- [`backup prune` kept a link and deleted the only backup, which the link named](bug-prune-counts-link.md)
+- [`backup prune --delete-incomplete` deleted a backup that had just succeeded](bug-prune-deletes-completed-backup.md)
+- [After one backup under a fast clock, `backup prune` deleted every newer backup](bug-prune-trusts-backup-time.md)
+- [`ZREMRANGEBYRANK` met the limit of 64 MB](bug-range-removal-meets-write-limit.md)
+- [A reboot beside a dead machine stops the group until `trust-disks`, which no protocol can avoid](bug-reboot-beside-dead-machine.md)
+- [The recommended client timeouts lost the elements of blocking pops](bug-recommended-timeouts-lose-elements.md)
+- [A forced recovery gave slots two owners or none](bug-recovered-shard-owns-wrong-slots.md)
+- [A redirect under WATCH made clients run EXEC unwatched](bug-redirect-drops-watch.md)
+- [A refused WATCH left the next EXEC valid](bug-refused-watch-leaves-exec-valid.md)
+- [A rejected large command kept its memory claim](bug-rejected-command-keeps-claim.md)
+- [Two rejoins could leave one voter, which acknowledged writes alone](bug-rejoins-leave-one-voter.md)
+- [Relayed calls used up the open files of a node or the peer port of its leader](bug-relayed-calls-have-no-bound.md)
+- [`import release` omitted the last writes that the importer had received](bug-release-drops-received-writes.md)
+- [`import release` opened a moved slot empty without naming it](bug-release-omits-moved-slot.md)
+- [A reload accepted a certificate with which the node could not rejoin](bug-reload-accepts-server-only-certificate.md)
+- [A removed destination discarded an import that had been handed off](bug-removed-destination-discards-handoff.md)
+- [Rebuilt controllers reused the ID of a removed shard](bug-removed-shard-id-reused.md)
+- [An automatic repair chose a spare that accepted no connection](bug-repair-chooses-unreachable-spare.md)
+- [After forced recoveries of both shards of a migration, the repair deleted the only copy of the keys](bug-repair-deletes-only-copy.md)
+- [An automatic repair put two replicas of a shard on one machine](bug-repair-shares-machine.md)
+- [Repeating a restore, as its error advised, deleted acknowledged writes](bug-repeated-restore-deletes-writes.md)
+- [A repeated restore reported success without the scripts of `SCRIPT LOAD`](bug-repeated-restore-omits-scripts.md)
+- [`migrate --slots A --slots B` moved only B](bug-repeated-slots-flag.md)
+- [A backup held half of each `RENAME` after its follower had restarted](bug-replayed-backup-marker.md)
+- [During a rolling upgrade, a restore blamed another restore that did not exist](bug-restore-blames-another-after-upgrade.md)
+- [An interrupted restore left slots fenced although it reported their release](bug-restore-cancel-overtakes-fence.md)
+- [A restore deleted all keys and then filled a disk that several nodes shared](bug-restore-ignores-shared-disk.md)
+- [A backup of format 3 was loaded into nodes of 0.2.0, which then returned wrong values](bug-restore-into-old-release.md)
+- [`RESTORE` refused slotkv's own `DUMP` of a stream with 2^63 added entries](bug-restore-refuses-wrapped-stream-counter.md)
+- [A restore passed its space check, deleted all keys, and stopped at a full disk](bug-restore-space-estimate.md)
+- [A silent leader kept a restore's slots fenced for minutes](bug-restore-waits-for-silent-leader.md)
+- [The log that a migration retained filled the source's disks](bug-retained-log-fills-source.md)
+- [A replica panicked on its return to 0.1.0, although its shard had not switched](bug-return-after-inferred-version.md)
+- [A migration that reused an ID made the first one hand off without its keys](bug-reused-migration-id.md)
+- [A shard that reused an ID made the first one delete its stores](bug-reused-shard-id.md)
+- [After `trust-disks`, a copy of a disk could reuse the proof of a clean shutdown](bug-reused-shutdown-proof.md)
+- [One rollback caused lasting NOSCRIPT errors with ioredis](bug-rollback-breaks-ioredis-scripts.md)
+- [Failing writes under `pcall` kept unmetered copies of a script's effects](bug-rollbacks-retain-buffers.md)
+- [A backup failed at once if the S3 server was restarting at its start](bug-s3-outage-at-start.md)
+- [A salvage retried forever if the ownership records, the checkpoint record or the MANIFEST were damaged (partly fixed)](bug-salvage-of-damaged-records.md)
+- [Importing scattered slots stopped all writes of the destination](bug-scattered-slots-stall-destination.md)
+- [A read-only script could change the results of later scripts, and write through them](bug-script-corrupts-pooled-interpreter.md)
+- [A script could hold a gigabyte of error messages](bug-script-exceeds-memory-limit.md)
+- [A script with slow instructions ran for a multiple of its time limit](bug-script-exceeds-time-limit.md)
+- [A script that only followers ran was evicted as the least recently used](bug-script-in-use-on-follower-is-evicted.md)
+- [A second process with a member's address kept evicting that member](bug-second-process-evicts-member.md)
+- [`shard remove` during an upgrade from 0.1.0 left an unusable spare](bug-shard-remove-during-upgrade.md)
+- [A short read of a table during an import deleted other slots' keys](bug-short-table-read-in-excise.md)
+- [One unanswered S3 request blocked a backup far beyond `--stall-timeout`](bug-silent-s3-request.md)
+- [A backup through a slow, buffering S3 gateway always failed](bug-slow-s3-gateway.md)
+- [SLOWLOG kept S3 credentials](bug-slowlog-keeps-s3-credentials.md)
+- [A replica whose disk had been full waited a minute for its snapshot](bug-snapshot-waits-after-full-disk.md)
+- [The source's `SHUTDOWN` waited for an importer whose snapshot had not started](bug-source-shutdown-waits-before-snapshot.md)
+- [The source's `SHUTDOWN` waited for the importer's snapshot](bug-source-shutdown-waits-for-snapshot.md)
+- [A live import could not reach a source with null endpoints](bug-source-with-null-endpoints.md)
+- [A large `SPOP` used up the disk reserve](bug-spop-exhausts-disk-reserve.md)
+- [A follower whose disk hung stayed ready and raised no warning](bug-stalled-follower-looks-healthy.md)
+- [A full log pipe hung migrations without a rollback](bug-stalled-log-pipe.md)
+- [A slow subscriber missed messages without a sunsubscribe](bug-stalled-subscriber-misses-messages.md)
+- [Each stalled upload delayed all large requests by 2 s](bug-stalled-uploads-delay-large-requests.md)
+- [A node took up to 22 s to start, and logged nothing](bug-start-waits-for-compactions.md)
+- [A former leader redirected its clients to itself while it started](bug-starting-leader-redirects-to-itself.md)
+- [A starting node served an empty slot map](bug-starting-node-serves-empty-map.md)
+- [`status` did not warn of a whole shard on the old release](bug-status-omits-old-shard.md)
+- [`status` omitted voters that `--controllers` no longer listed](bug-status-omits-unlisted-controllers.md)
+- [`status` succeeded while handed-off slots had no owner](bug-status-passes-with-unserved-slots.md)
+- [`status` printed no report after the controllers had lost their directories](bug-status-with-emptied-controllers.md)
+- [`ok-to-stop --machine` omitted the machine's controller](bug-stop-check-omits-controller.md)
+- [A planned stop answered forwarded transactions with UNKNOWNOUTCOME](bug-stop-fails-forwarded-transactions.md)
+- [A leader whose clock was ahead ended a reservation of a stop](bug-stop-reservation-clock-skew.md)
+- [A restart before a reservation ended that reservation](bug-stop-reservation-ends-early.md)
+- [A streamed reply outlived its replica](bug-stream-outlives-replica.md)
+- [After an upgrade from 0.2.0 beside a dead replica, the shard refused new streams](bug-streams-refused-after-upgrade.md)
+- [A replica that was killed in its rebuild after `force-recovery` kept its old store and voted](bug-superseded-store-passes-for-snapshot.md)
+- [A forced survivor kept the partial copy of a cancelled migration](bug-survivor-keeps-cancelled-import.md)
+- [A forced survivor served exported slots until their repair, which then made it panic](bug-survivor-serves-exported-slots.md)
+- [A shard that was forced before the controllers served slots that had left it](bug-survivor-without-controllers.md)
+- [Keys that expired in the same millisecond took quadratic time to delete](bug-sweep-of-one-millisecond-is-quadratic.md)
+- [The leader kept every imported table while a follower was down](bug-tables-kept-for-dead-follower.md)
+- [An occasional large write started a throttle of a few writes per second](bug-throttle-from-one-sample.md)
+- [A throttle outlived its cause](bug-throttle-never-ends.md)
+- [The default throttle stalled the writes to a hot slot for 10 s](bug-throttle-stalls-writes.md)
+- [Unauthenticated TLS handshakes took four times --memory](bug-tls-handshake-memory.md)
+- [The TLS handshakes of redirected clients stalled the destination](bug-tls-handshakes-stall-destination.md)
+- [`cluster up` could not start a forgotten or added machine](bug-topology-machine-cannot-join.md)
+- [A topology of four equal zones put a whole shard in one zone](bug-topology-shard-in-one-zone.md)
+- [Tracked keys prolonged a cutover and stopped the writes of all slots](bug-tracked-keys-prolong-cutover.md)
+- [Idle client-side caches made WATCH and blocking commands fail with OOM](bug-tracked-keys-take-watch-memory.md)
+- [CLIENT TRACKING missed the keys that a script read](bug-tracking-misses-script-reads.md)
+- [A reload accepted a `ca.pem` whose second certificate was truncated](bug-truncated-authority-accepted.md)
+- [Two forced survivors both acknowledged writes for good](bug-two-forced-survivors.md)
+- [Slots that two forced survivors both stored were never served again](bug-two-survivors-hold-one-slot.md)
+- [One flipped bit in a former leader's log made it acknowledge entries that it had never stored](bug-uncommitted-log-base.md)
+- [`verify` kept failing on a healthy shard after a forced recovery](bug-verify-after-forced-recovery.md)
+- [One migration during a rolling upgrade made `verify` fail for good](bug-verify-after-upgrade.md)
+- [Concurrent `verify` runs reported unreadable replicas on a healthy shard](bug-verify-evicts-snapshots-in-use.md)
+- [`WAIT` in a script crashed a follower](bug-wait-in-script-crashes-follower.md)
+- [Requests that waited filled a class of the scheduler, and stalled unrelated ones](bug-waits-fill-a-scheduler-class.md)
+- [`EXEC` returned null when the former expiry of a watched hash's field passed](bug-watch-aborts-at-former-field-expiry.md)
+- [A watch in another slot failed the transaction with CROSSSLOT](bug-watch-in-another-slot.md)
+- [WATCH could run again without end after an error](bug-watch-spins-after-an-error.md)
+- [Requests that waited for a multi-entry write could starve](bug-writers-starve-behind-large-writes.md)

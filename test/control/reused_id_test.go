@@ -1,6 +1,7 @@
 package control
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -146,6 +147,9 @@ func TestAnotherRaftGroupWithTheShardIDReleasesNoReplica(t *testing.T) {
 	cluster.Start(cluster.ListControllers()...)
 	cluster.RunCLI("recover-controllers")
 	waitForStatus(t, cluster, "the map lists the group that owns the slot", func(status api.ClusterStatus) bool {
+		for _, node := range duplicates {
+			require.DirExists(t, filepath.Join(cluster.GetDataDirectory(node), "store"), "%s deleted its store", node.Name)
+		}
 		return status.IsReady && describeLayout(status)[1][duplicates[0].ClientAddress]
 	})
 	require.Equal(t, "value", cluster.NewNodeClient(cluster.FindOwner(0)).Get(t.Context(), key).Val())
