@@ -14,9 +14,9 @@ import (
 // scriptedThrottle is exhausted for its next refusalCount checks.
 type scriptedThrottle struct{ refusalCount, writeCount atomic.Int64 }
 
-func (t *scriptedThrottle) ChargeWrite(uint64) { t.writeCount.Add(1) }
+func (t *scriptedThrottle) ChargeWrite(slot.ID, uint64) { t.writeCount.Add(1) }
 
-func (t *scriptedThrottle) GetExhaustionEnd() time.Time {
+func (t *scriptedThrottle) GetExhaustionEnd(slot.ID) time.Time {
 	if t.refusalCount.Add(-1) >= 0 {
 		return time.Now().Add(time.Hour)
 	}

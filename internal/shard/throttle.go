@@ -10,9 +10,9 @@ import (
 // Throttle accounts for the writes to a set of slots.
 type Throttle interface {
 	// ChargeWrite records executed effects.
-	ChargeWrite(byteCount uint64)
-	// GetExhaustionEnd returns the time until which new writes must be refused.
-	GetExhaustionEnd() time.Time
+	ChargeWrite(id slot.ID, byteCount uint64)
+	// GetExhaustionEnd returns the time until which new writes to slot id must be refused.
+	GetExhaustionEnd(id slot.ID) time.Time
 }
 
 // slotThrottle attaches a Throttle to one slot.
@@ -38,7 +38,7 @@ func (s *Shard) IsThrottled(id slot.ID) bool {
 		return false
 	}
 	t := leader.slots[id].throttle.Load()
-	return t.isActive() && time.Now().Before(t.GetExhaustionEnd())
+	return t.isActive() && time.Now().Before(t.GetExhaustionEnd(id))
 }
 
 // isActive accepts a nil throttle.
@@ -49,6 +49,6 @@ func (t *slotThrottle) isActive() bool { return t != nil && t.lifetime.Err() == 
 func (x *execution) chargeEffects(byteCount int) {
 	x.leader.shard.load.slots[x.request.Slot].writeBytes.Add(uint64(byteCount))
 	if t := x.locks.state.throttle.Load(); t.isActive() && !x.request.isMaintenance() {
-		t.ChargeWrite(uint64(byteCount))
+		t.ChargeWrite(x.request.Slot, uint64(byteCount))
 	}
 }

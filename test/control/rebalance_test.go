@@ -51,6 +51,7 @@ func TestPlanIsCancelledPausedAndResumedAcrossControllerFailover(t *testing.T) {
 		setImportLimit(t, cluster, 1, bytesPerSecond)
 		setImportLimit(t, cluster, 2, bytesPerSecond)
 	}
+	traffic.retriesThrottledWrites.Store(true)
 	setImportLimits(20_000)
 
 	runJSON[api.Plan](t, cluster, "shard drain 0 --by slots --detach")

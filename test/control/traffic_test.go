@@ -25,6 +25,9 @@ const writerCount = 4
 // traffic increments counters through a stock client. Each writer has its own counters, so every
 // reply has exactly one right value.
 type traffic struct {
+	// retriesThrottledWrites is for a test that sets a low import limit.
+	retriesThrottledWrites atomic.Bool
+
 	t              *testing.T
 	client         *redis.ClusterClient
 	cancel         context.CancelFunc
@@ -46,8 +49,7 @@ func startTraffic(t *testing.T, cluster *clustertest.Cluster, slots []slot.ID) *
 				key := slot.MakeKey(slots[rand.N(len(slots))], fmt.Sprint("counter-", writer))
 				counters[key]++
 				value, err := tr.client.Incr(context.Background(), key).Result()
-				// Under a low import limit, a migration may throttle the slot.
-				for redis.HasErrorPrefix(err, "UNAVAILABLE the shard is overloaded by writes to a moving slot") {
+				for tr.retriesThrottledWrites.Load() && redis.HasErrorPrefix(err, "UNAVAILABLE the shard is overloaded by writes to a moving slot") {
 					time.Sleep(100 * time.Millisecond)
 					value, err = tr.client.Incr(context.Background(), key).Result()
 				}

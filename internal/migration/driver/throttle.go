@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 )
 
@@ -12,19 +13,19 @@ type writeThrottle struct {
 	stop func()
 
 	mutex  sync.Mutex
-	budget protocol.WriteBudget
+	budget protocol.SlotBudgets
 }
 
-func (t *writeThrottle) ChargeWrite(byteCount uint64) {
+func (t *writeThrottle) ChargeWrite(id slot.ID, byteCount uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.budget.ChargeWrite(time.Now(), byteCount)
+	t.budget.ChargeWrite(time.Now(), id, byteCount)
 }
 
-func (t *writeThrottle) GetExhaustionEnd() time.Time {
+func (t *writeThrottle) GetExhaustionEnd(id slot.ID) time.Time {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.budget.GetExhaustionEnd()
+	return t.budget.GetSlotExhaustionEnd(id)
 }
 
 func (t *writeThrottle) setRate(rate protocol.WriteRate) {
@@ -33,7 +34,11 @@ func (t *writeThrottle) setRate(rate protocol.WriteRate) {
 	t.budget.SetRate(time.Now(), rate)
 }
 
-func (x *export) GetThrottleExhaustionEnd() time.Time { return x.throttle.GetExhaustionEnd() }
+func (x *export) GetThrottleExhaustionEnd() time.Time {
+	x.throttle.mutex.Lock()
+	defer x.throttle.mutex.Unlock()
+	return x.throttle.budget.GetExhaustionEnd()
+}
 
 func (x *export) Throttle(rate protocol.WriteRate) {
 	switch {

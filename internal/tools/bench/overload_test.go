@@ -104,8 +104,7 @@ func TestOpenLoopReportsThrottledWrites(t *testing.T) {
 		false: func(*fakeServer, []string) []byte { return []byte(throttleReply) }, true: executeAndReplyWith(throttleReply),
 	} {
 		server := startFakeServer(t)
-		server.behavior = applyOccasionally("EVALSHA", refuse)
-		config := newConfig(server, "purchase", nil)
+		config := newConfig(server, "purchase", applyOccasionally("EVALSHA", refuse))
 		config.Rate = 5000
 		report := runBench(t, server, config)
 		require.Positive(t, report.ThrottledCount)
