@@ -49,7 +49,8 @@ func startTraffic(t *testing.T, cluster *clustertest.Cluster, slots []slot.ID) *
 				key := slot.MakeKey(slots[rand.N(len(slots))], fmt.Sprint("counter-", writer))
 				counters[key]++
 				value, err := tr.client.Incr(context.Background(), key).Result()
-				for tr.retriesThrottledWrites.Load() && redis.HasErrorPrefix(err, "UNAVAILABLE the shard is overloaded by writes to a moving slot") {
+				for start := time.Now(); tr.retriesThrottledWrites.Load() && time.Since(start) < clustertest.WaitTimeout &&
+					redis.HasErrorPrefix(err, "UNAVAILABLE the shard is overloaded by writes to a moving slot"); {
 					time.Sleep(100 * time.Millisecond)
 					value, err = tr.client.Incr(context.Background(), key).Result()
 				}
