@@ -20,8 +20,12 @@ var knownBugs = []struct {
 	{script: "replies_differ_from_valkey"},
 	{script: "tag_scan_on_former_owner_is_empty", dependsOnTiming: true},
 	{script: "go_redis_subscriber_gets_nothing", dependsOnTiming: true},
+	{script: "follower_ttl_exceeds_written_ttl", dependsOnTiming: true},
 
 	// Outages.
+	{script: "destination_lost_after_handoff", dependsOnTiming: true},
+	{script: "one_build_refuses_all_writes", dependsOnTiming: true},
+	{script: "leader_stop_breaks_replica_client", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},
 	{script: "damaged_manifest_is_not_salvaged", dependsOnTiming: true},
 	{script: "foreign_writer_takes_ballast", dependsOnTiming: true},
@@ -31,6 +35,9 @@ var knownBugs = []struct {
 	{script: "inode_exhaustion_hangs_shard", dependsOnTiming: true},
 	{script: "replacement_chooses_unreachable_spare", dependsOnTiming: true},
 	{script: "unreserved_stop_checks_both_pass", dependsOnTiming: true},
+	{script: "full_spare_blocks_repair", dependsOnTiming: true},
+	{script: "stopping_seed_ends_ok_to_stop", dependsOnTiming: true},
+	{script: "ok_to_stop_refuses_every_machine", dependsOnTiming: true},
 
 	// Exceeded limits.
 	{script: "expired_fields_block_tag", dependsOnTiming: true},

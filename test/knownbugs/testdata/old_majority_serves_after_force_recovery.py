@@ -11,7 +11,7 @@ internal/raft/core/fencing.go).
 import signal
 import time
 
-from harness import IS_CONTROL, require_setup, run_reproduction, wait_until
+from harness import IS_CONTROL, run_reproduction
 
 
 def reproduce(cluster):
@@ -22,10 +22,7 @@ def reproduce(cluster):
     cluster.require_tool("verify")
     for node in old_nodes:
         node.stop_process()
-    arguments = ("force-recovery", "--accept-data-loss")
-    require_setup(
-        wait_until(lambda: cluster.run_tool(*arguments, seed=survivor.address)[0] == 0, 60), "force-recovery failed"
-    )
+    cluster.force_recovery(survivor)
     cluster.write_key("stock", 0)
     paused_processes = [survivor] + ([] if IS_CONTROL else cluster.controllers)
     for process in paused_processes:
