@@ -32,7 +32,6 @@ var knownBugs = []struct {
 	{script: "node_redis_stays_on_failed_node", dependsOnTiming: true},
 	{script: "redis_py_asks_dead_node_for_keys"},
 	{script: "overwritten_data_fills_disk", dependsOnTiming: true},
-	{script: "inode_exhaustion_hangs_shard", dependsOnTiming: true},
 	{script: "replacement_chooses_unreachable_spare", dependsOnTiming: true},
 	{script: "unreserved_stop_checks_both_pass", dependsOnTiming: true},
 	{script: "full_spare_blocks_repair", dependsOnTiming: true},
