@@ -24,7 +24,7 @@ var knownBugs = []struct {
 
 	// Outages.
 	{script: "destination_lost_after_handoff", dependsOnTiming: true},
-	{script: "one_build_refuses_all_writes", dependsOnTiming: true},
+	{script: "orphaned_import_blocks_reclaim", dependsOnTiming: true},
 	{script: "leader_stop_breaks_replica_client", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},
 	{script: "damaged_manifest_is_not_salvaged", dependsOnTiming: true},

@@ -35,6 +35,7 @@ def reproduce(cluster):
         wait_until(lambda: moved_node.run_command("PING") == "PONG" and cluster.is_healthy(), 60),
         "the copy did not join",
     )
+    cluster.require_tool("ok-to-stop", lagging_node.address, "--timeout", "60s")
     lagging_node.stop_process()
     cluster.write_key("key", "new")
     leader.stop_process()
