@@ -9,6 +9,7 @@ var knownBugs = []struct {
 	dependsOnTiming bool
 }{
 	// Lost writes.
+	{script: "survivors_release_slots_to_each_other", dependsOnTiming: true},
 	{script: "former_directory_counts_after_other_user", dependsOnTiming: true},
 	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
