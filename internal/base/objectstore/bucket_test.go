@@ -77,3 +77,26 @@ func TestPutOutlastsASlowServer(t *testing.T) {
 		})
 	}
 }
+
+func TestReadRetriesAResponseThatStallsInItsBody(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		w.Header().Set("Content-Length", "7")
+		_, _ = io.WriteString(w, "con")
+		if w.(http.Flusher).Flush(); requestCount.Add(1) == 1 {
+			<-r.Context().Done()
+		}
+		_, _ = io.WriteString(w, "tent")
+	}))
+	defer server.Close()
+	root, err := Open(Location{
+		Path: "s3://bucket/backup", RetryTimeout: 24 * time.Second,
+		S3: S3Options{Endpoint: server.URL, Region: "mock", AccessKeyID: "mock", SecretAccessKey: "mock"},
+	})
+	require.NoError(t, err)
+	data, err := root.Read(t.Context(), "object", 0, ToEnd)
+	require.NoError(t, err)
+	require.Equal(t, "content", string(data))
+}

@@ -34,7 +34,8 @@ type escalatingTransport struct {
 }
 
 func newEscalatingTransport(timeouts transportTimeouts) *escalatingTransport {
-	return &escalatingTransport{initial: getTransport(timeouts), escalated: getTransport(transportTimeouts{timeouts.silence, timeouts.silence})}
+	initial := transportTimeouts{timeouts.response, max(timeouts.response, timeouts.silence/10)}
+	return &escalatingTransport{initial: getTransport(initial), escalated: getTransport(transportTimeouts{timeouts.silence, timeouts.silence})}
 }
 
 func (t *escalatingTransport) RoundTrip(request *http.Request) (*http.Response, error) {

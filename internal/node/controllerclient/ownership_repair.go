@@ -144,11 +144,15 @@ type slotClaims struct {
 
 func (c *slotClaims) addReport(report *api.OwnershipReport, owners, ownSlots *topology.SlotTable, ownShard api.ShardID) {
 	for _, owned := range report.Slots {
+		// A failed migration gives both shards' copies its epoch, so an equal one proves no handoff by itself.
+		wasImported := owned.Epoch <= report.ForgottenEpoch || slices.ContainsFunc(report.Migrations, func(migration api.Migration) bool {
+			return migration.ID == owned.Epoch && migration.State == api.MigrationSucceeded
+		})
 		for id := range slot.NewRangeSet(owned.First, owned.Last).All() {
 			if owned.Epoch >= ownSlots[id].Epoch || owned.Shard == owners[id].Shard {
 				c.claimed.Add(id)
 			}
-			if owned.Epoch >= owners[id].Epoch {
+			if owned.Epoch >= owners[id].Epoch && (wasImported || owned.Epoch != ownSlots[id].Epoch) {
 				c.confirmed.Add(id)
 			}
 		}

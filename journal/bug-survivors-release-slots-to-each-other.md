@@ -1,0 +1,11 @@
+# Two forced survivors deleted both copies of their slots
+
+**Found by** an independent test of the repair of ownership, which had caused it.
+
+**How it showed.** Slots were moving back to a shard whose survivor had missed their departure, when three shards lost their majority. Both shards released the slots to each other, and all 3,051 keys were deleted.
+
+**Cause.** The aborted migration gave both copies its epoch, and each shard took the other's equal epoch for a handoff.
+
+**Fix.** An equal epoch confirms another owner only if that shard has completed the import of that epoch.
+
+**Test.** `TestEqualEpochConfirmsAnOwnerOnlyWithItsCompletedImport`.

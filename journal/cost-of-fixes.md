@@ -1,0 +1,19 @@
+# What the fixes of 0.4.0 cost
+
+6f8b9cf and 0018baa ran alternately, three times each, on an otherwise idle machine of 32 cores (AMD EPYC), with two shards on loopback:
+
+```sh
+slotkv bench --seed $S --duration 6s --cutovers 3
+slotkv import-limit --seed $S --shard 0 --keys-per-second 50000   # and the same for shard 1
+slotkv bench --seed $S --workload hot-slot --rate 80000 --pipeline 16 --cutovers 1 --duration 3s
+```
+
+| Figure | 6f8b9cf | 0018baa |
+| --- | --- | --- |
+| Players: operations in the steady 6 s | 351,091; 375,075; 350,001 | 381,831; 375,036; 375,231 |
+| Players: longest write of three cutovers | 7.8; 7.8; 10.2 ms | 9.7; 7.9; 7.4 ms |
+| Hot slot: longest write during the migration | 10.1 s in each run; 864,000 to 918,000 operations failed | 8.6; 12.4; 9.3 ms |
+| Hot slot: duration of the migration | 39.1; 37.9; 37.9 s | 38.2; 38.1; 37.8 s |
+
+The request path shows no cost. The throttle now refuses the writes that the destination cannot take, and the load generator drops those instead of
+retrying them, so the hot slot's figure describes answered writes, not a higher capacity. The moved data was too small to compare the migration rate.
