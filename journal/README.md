@@ -217,6 +217,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [KEYS and stream reads stalled PING for seconds](bug-keyless-class-stalls-ping.md)
 - [`KEYS` listed a part of a transaction above 4 MiB](bug-keys-lists-part-of-large-transaction.md)
 - [One hash with large values made `--finish` fail every time](bug-large-elements-block-finish.md)
+- [One large command made a throttle refuse the writes to all moving slots](bug-large-write-throttles-all-slots.md)
 - [Large writes got `MOVED` to the same node while a cutover waited for a long command](bug-large-writes-redirected-to-self.md)
 - [Large writes stopped the expiry of all keys of their slot](bug-large-writes-stop-expiry.md)
 - [Repeating a handed-off migration deleted its keys on both shards](bug-later-migration-discards-handoff.md)
@@ -320,6 +321,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A large `SPOP` used up the disk reserve](bug-spop-exhausts-disk-reserve.md)
 - [A follower whose disk hung stayed ready and raised no warning](bug-stalled-follower-looks-healthy.md)
 - [A full log pipe hung migrations without a rollback](bug-stalled-log-pipe.md)
+- [An S3 response that stalled in its body was not retried](bug-stalled-s3-response.md)
 - [A slow subscriber missed messages without a sunsubscribe](bug-stalled-subscriber-misses-messages.md)
 - [Each stalled upload delayed all large requests by 2 s](bug-stalled-uploads-delay-large-requests.md)
 - [A node took up to 22 s to start, and logged nothing](bug-start-waits-for-compactions.md)
@@ -339,6 +341,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A forced survivor kept the partial copy of a cancelled migration](bug-survivor-keeps-cancelled-import.md)
 - [A forced survivor served exported slots until their repair, which then made it panic](bug-survivor-serves-exported-slots.md)
 - [A shard that was forced before the controllers served slots that had left it](bug-survivor-without-controllers.md)
+- [Two forced survivors deleted both copies of their slots](bug-survivors-release-slots-to-each-other.md)
 - [Keys that expired in the same millisecond took quadratic time to delete](bug-sweep-of-one-millisecond-is-quadratic.md)
 - [The leader kept every imported table while a follower was down](bug-tables-kept-for-dead-follower.md)
 - [An occasional large write started a throttle of a few writes per second](bug-throttle-from-one-sample.md)
