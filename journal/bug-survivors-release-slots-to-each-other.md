@@ -6,6 +6,6 @@
 
 **Cause.** The aborted migration gave both copies its epoch, and each shard took the other's equal epoch for a handoff.
 
-**Fix.** An equal epoch confirms another owner only if that shard has completed the import of that epoch.
+**Fix.** An equal epoch confirms another owner only if that shard has completed the import of that epoch. That kept both copies, but neither was served. So a `Discard` also leaves the epoch of an owned slot unchanged, and the newer copy wins.
 
-**Test.** `TestEqualEpochConfirmsAnOwnerOnlyWithItsCompletedImport`.
+**Test.** `TestEqualEpochConfirmsAnOwnerOnlyWithItsCompletedImport` and `TestDiscardDoesNotMakeAnOwnedCopyNewer`.

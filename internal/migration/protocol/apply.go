@@ -317,6 +317,9 @@ func (s *State) closeImport(record *Import, outcome Outcome) {
 func (s *State) raiseEpochs(entry *Entry) {
 	spec := entry.Spec
 	for id := range spec.Slots.All() {
+		if entry.Kind == KindDiscard && entry.checksIdentity() && s.owned.Contains(id) {
+			continue // The ownership bars the import, and a later epoch would make an outdated copy pass for current.
+		}
 		if earlier := s.findAbortedImport(entry, id); earlier != nil && earlier.Spec.ID < spec.ID {
 			s.rollBackImport(earlier, Outcome{
 				State: api.MigrationFailed, Message: fmt.Sprintf("rolled back before migration %d began", spec.ID),

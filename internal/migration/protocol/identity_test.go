@@ -78,3 +78,10 @@ func TestOwnerIsReportedBelowItsLiveExportAfterALaterOneFailed(t *testing.T) {
 	}
 	require.EqualValues(t, 4, state.BuildOwnershipReport(0).Slots[0].Epoch)
 }
+
+func TestDiscardDoesNotMakeAnOwnedCopyNewer(t *testing.T) {
+	state, slots := NewState(newMemoryStore()), slot.NewSet(1)
+	state.Apply(1, &Entry{Kind: KindInitialize, Slots: &slots})
+	state.Apply(2, &Entry{Kind: KindDiscard, Epoch: 3, ClusterVersion: clusterversion.Latest, Spec: &api.MigrationSpec{ID: 3, Slots: slots}})
+	require.Equal(t, api.InitialEpoch, state.BuildOwnershipReport(0).Slots[0].Epoch)
+}
