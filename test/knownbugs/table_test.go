@@ -12,9 +12,12 @@ var knownBugs = []struct {
 	{script: "survivors_release_slots_to_each_other", dependsOnTiming: true},
 	{script: "former_directory_counts_after_other_user", dependsOnTiming: true},
 	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
+	{script: "active_watch_counts_as_abandoned", dependsOnTiming: true},
+	{script: "announcer_forwards_unwatched_transaction", dependsOnTiming: true},
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
 	{script: "trust_disks_resumes_damaged_block", dependsOnTiming: true},
 	{script: "importer_counts_as_replica", dependsOnTiming: true},
+	{script: "restore_space_check_omits_ballast", dependsOnTiming: true},
 
 	// Wrong answers.
 	{script: "flushall_misses_moved_slot", dependsOnTiming: true},
@@ -26,6 +29,7 @@ var knownBugs = []struct {
 	// Outages.
 	{script: "destination_lost_after_handoff", dependsOnTiming: true},
 	{script: "orphaned_import_blocks_reclaim", dependsOnTiming: true},
+	{script: "two_survivors_hold_slots_forever", dependsOnTiming: true},
 	{script: "leader_stop_breaks_replica_client", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},
 	{script: "damaged_manifest_is_not_salvaged", dependsOnTiming: true},
@@ -38,6 +42,7 @@ var knownBugs = []struct {
 	{script: "full_spare_blocks_repair", dependsOnTiming: true},
 	{script: "stopping_seed_ends_ok_to_stop", dependsOnTiming: true},
 	{script: "ok_to_stop_refuses_every_machine", dependsOnTiming: true},
+	{script: "repair_stops_at_write_to_expired_key", dependsOnTiming: true},
 
 	// Exceeded limits.
 	{script: "expired_fields_block_tag", dependsOnTiming: true},
