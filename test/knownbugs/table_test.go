@@ -9,7 +9,6 @@ var knownBugs = []struct {
 	dependsOnTiming bool
 }{
 	// Lost writes.
-	{script: "survivors_release_slots_to_each_other", dependsOnTiming: true},
 	{script: "former_directory_counts_after_other_user", dependsOnTiming: true},
 	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
 	{script: "active_watch_counts_as_abandoned", dependsOnTiming: true},
