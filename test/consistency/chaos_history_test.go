@@ -20,9 +20,10 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/localcluster"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
-var chaosHistoriesFlag = flag.String("chaos-histories", "", "glob of history.jsonl files from `slotkv chaos`")
+var chaosHistoriesFlag = flag.String("chaos-histories", "", "glob of history.jsonl files from `slotkv chaos`; by default the test records one")
 
 // chaosLine is a line of the format in docs/design/chaos.md.
 type chaosLine struct {
@@ -212,10 +213,13 @@ func TestUniqueValueCheckDetectsViolations(t *testing.T) {
 }
 
 func TestChaosHistoriesKeepPromises(t *testing.T) {
-	if *chaosHistoriesFlag == "" {
-		t.Skip("needs -chaos-histories")
+	pattern := *chaosHistoriesFlag
+	if pattern == "" {
+		directory := t.TempDir()
+		clustertest.RequireSuccess(t, "chaos", "--dir", directory, "--shards", "2", "--rate", "500", "--duration", "0", "--min-faults", "4")
+		pattern = filepath.Join(directory, "history.jsonl")
 	}
-	paths, err := filepath.Glob(*chaosHistoriesFlag)
+	paths, err := filepath.Glob(pattern)
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {

@@ -22,7 +22,7 @@ import (
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
-var memberCountFlag = flag.Int("members", 0, "members of 250 bytes in the sorted set of TestLargeClusterImport; 0 skips it")
+var memberCountFlag = flag.Int("members", 200_000, "members of 250 bytes in the sorted set of TestLargeClusterImport")
 
 const (
 	largeKey     = "leaderboard"
@@ -59,9 +59,6 @@ func (l *liveImport) waitForMembers(memberCount int) {
 }
 
 func TestLargeClusterImport(t *testing.T) {
-	if *memberCountFlag == 0 {
-		t.Skip("needs -members")
-	}
 	primaries, source := startSourceCluster(t, 3)
 	loadEveryType(t, source)
 	loadLargeSet(t, source)

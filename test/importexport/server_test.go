@@ -39,11 +39,15 @@ type server struct {
 
 // startServer loads dump.rdb if directory has one.
 func startServer(t *testing.T, directory string, args ...string) *server {
+	return startServerExecutable(t, *serverPath, directory, args...)
+}
+
+func startServerExecutable(t *testing.T, executablePath, directory string, args ...string) *server {
 	ports, err := localcluster.ReserveBasePort(2)
 	require.NoError(t, err)
 	t.Cleanup(ports.Release)
 	s := &server{address: fmt.Sprint("127.0.0.1:", ports.BasePort), directory: directory, port: ports.BasePort}
-	s.process = exec.Command(*serverPath, append([]string{
+	s.process = exec.Command(executablePath, append([]string{
 		"--bind", "127.0.0.1", "--port", strconv.Itoa(s.port), "--cluster-port", strconv.Itoa(s.port + 1), "--dir", directory, "--save", "",
 		"--repl-diskless-sync-delay", "0", "--repl-backlog-size", "256mb", "--enable-debug-command", "yes",
 	}, args...)...)

@@ -3,6 +3,7 @@
 package importexport
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,10 +12,8 @@ import (
 )
 
 func TestStreamFeaturesOfRedisAreTranslatedOrReported(t *testing.T) {
-	source := startServer(t, t.TempDir())
-	if info, err := source.Do(t.Context(), "command", "info", "xnack").Slice(); err != nil || info[0] == nil {
-		t.Skip("it needs -server with Redis 8.8")
-	}
+	require.NotEmpty(t, os.Getenv("REDIS_SERVER"), "REDIS_SERVER must name the redis-server of Redis 8.8")
+	source := startServerExecutable(t, os.Getenv("REDIS_SERVER"), t.TempDir())
 	runLines := func(lines ...string) {
 		for _, line := range lines {
 			source.run(t, toArguments(line)...)

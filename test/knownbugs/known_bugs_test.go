@@ -82,7 +82,7 @@ func TestOnlyAReportedBugIsAnExpectedFailure(t *testing.T) {
 
 func TestKnownBugsFailAsExpected(t *testing.T) {
 	if output, err := newIsolatedCommand(t.Context(), "true").CombinedOutput(); err != nil {
-		t.Skipf("the scripts need iproute2 and the privilege to create namespaces: %v: %s", err, output)
+		t.Fatalf("the scripts need iproute2 and the privilege to create namespaces: %v: %s", err, output)
 	}
 	require.NotEmpty(t, os.Getenv("PYTHON"), "PYTHON must name an interpreter that has redis-py")
 	binaryDirectory := t.TempDir()

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"archive/zip"
+	"cmp"
 	"flag"
 	"fmt"
 	"os"
@@ -142,9 +143,6 @@ func requireTagKeys(t *testing.T, client *redis.ClusterClient, tag string) {
 }
 
 func TestWriteFixture(t *testing.T) {
-	if *newFixturePath == "" {
-		t.Skip("-write-fixture is not set")
-	}
 	directory := prepareFixtureDirectory(t)
 	client := startFixtureCluster(t, directory)
 	require.NoError(t, client.ScriptLoad(t.Context(), fixtureScript).Err())
@@ -163,7 +161,7 @@ func TestWriteFixture(t *testing.T) {
 			require.NoError(t, os.Remove(path))
 		}
 	}
-	file, err := os.OpenFile(*newFixturePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	file, err := os.OpenFile(cmp.Or(*newFixturePath, filepath.Join(t.TempDir(), "fixture.zip")), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	require.NoError(t, err)
 	archive := zip.NewWriter(file)
 	require.NoError(t, archive.AddFS(os.DirFS(directory)))

@@ -77,7 +77,7 @@ func (o *operation) getDeadline() int64 {
 }
 
 // maxSearchStates bounds the memory of a search. Only many concurrent writes with an unknown outcome reach it.
-const maxSearchStates = 300_000
+const maxSearchStates = 10_000
 
 var errSearchTooLarge = errors.New("the search for a linearization is too large")
 

@@ -17,7 +17,6 @@ import (
 
 const (
 	faultPhaseDuration = 6 * time.Second
-	inconclusiveEvent  = "a history is too large to check"
 	groupCount         = 3
 )
 
@@ -198,9 +197,7 @@ func (s *schedule) checkFinalState() {
 	expectedKeys := s.checkColdValues()
 	for _, g := range s.workload.groups {
 		expectedKeys = append(expectedKeys, s.readGroup(g)...)
-		if err := checkHistory(g.history); errors.Is(err, errSearchTooLarge) {
-			s.recordEvent(inconclusiveEvent)
-		} else if err != nil {
+		if err := checkHistory(g.history); err != nil {
 			s.fail("group %s in slot %d: %v", g.name, g.slot, err)
 		}
 	}

@@ -158,7 +158,6 @@ func TestSimulation(t *testing.T) {
 			count = 1 << 30
 		}
 		eventCounts := checkSchedules(t, binaryPath, *profileFlag, count)
-		require.LessOrEqual(t, eventCounts[inconclusiveEvent], 1+eventCounts["schedule"]/1000, inconclusiveEvent)
 		if eventCounts["schedule"] >= defaultScheduleCount && *profileFlag == "" {
 			for _, event := range requiredEvents {
 				require.NotZero(t, eventCounts[event], "no schedule had the event %q", event)
