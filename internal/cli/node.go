@@ -37,7 +37,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.Machine, "machine", "", "machine label; a shard's replicas avoid sharing one")
 	flags.StringVar(&config.Zone, "zone", "", "zone label; a shard's replicas avoid sharing one")
 	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "memory budget of the process")
-	flags.Var((*byteSize)(&config.DiskReserveBytes), "disk-reserve", "free space below which writes are refused; 0 means a tenth of the disk, at most 2GiB")
+	flags.Var((*byteSize)(&config.DiskReserveBytes), "disk-reserve", "free space below which writes are refused, if that exceeds the store's own reserve; 0 means a tenth of the disk, at most 2GiB")
 	flags.DurationVar(&config.ScriptTimeLimit, "script-time-limit", script.DefaultLimits.Timeout, "run time after which a script is rolled back")
 	flags.DurationVar(&config.SlowThreshold, "slowlog-threshold", server.DefaultSlowThreshold, "latency from which a request enters SLOWLOG; negative disables it")
 	flags.DurationVar(&config.LatencyObjective, "latency-objective", pacing.DefaultObjective, "migrations, rebuilds and backups slow down while over 1% of the commands take longer")

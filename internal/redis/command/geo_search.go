@@ -14,7 +14,7 @@ import (
 func init() {
 	const (
 		complexity = "O(log N + M) for M members near the shape, plus the sorting of the result"
-		note       = "Without ASC, DESC or COUNT, the order is that of the scores. A reply is limited to 64 MB; a stored result has no limit outside MULTI and scripts."
+		note       = "Without ASC, DESC or COUNT, the order is that of the scores, and ANY can select other members. It also finds the members near a pole and on the map's edges that Valkey misses. A reply is limited to 64 MB; a stored result has no limit outside MULTI and scripts."
 	)
 	for _, row := range []struct {
 		name  string

@@ -14,12 +14,14 @@ func init() {
 	}
 	create := newSubcommand("create", -5, 0, "O(log N)", runXGroupCreate)
 	create.Note = "The name of a group or consumer is limited to 4 KB."
+	deleteConsumer := newSubcommand("delconsumer", 5, FreesSpace, "O(log N) per pending entry of the consumer", runXGroupDelConsumer)
+	deleteConsumer.Note = "It fails if rewriting the group's pending list takes more than 64 MB. Claim or acknowledge some entries first."
 	RegisterGroup(streamGroup, &Command{Name: "xgroup", Arity: -2, Scope: ScopeConnection, Subcommands: []*Command{
 		create,
 		newSubcommand("setid", -5, 0, "O(log N)", runXGroupSetID),
 		newSubcommand("destroy", 4, FreesSpace, "O(log N); the space of a long pending list is reclaimed in the background", runXGroupDestroy),
 		newSubcommand("createconsumer", 5, 0, "O(log N)", runXGroupCreateConsumer),
-		newSubcommand("delconsumer", 5, FreesSpace, "O(log N) per pending entry of the consumer", runXGroupDelConsumer),
+		deleteConsumer,
 		NewHelpCommand("xgroup"),
 	}})
 }
