@@ -8,7 +8,6 @@
 
 **Fix.** Each replica also reports its growth and its file system, as boot ID and device number, through a new method. The command adds up the replicas of one
 file system, both in the check and when it decides whether cleared data must be compacted first. Costs: the check is too strict for nodes under separate
-directory quotas of one file system, and for nodes of 0.3.0, which count as sharing with their whole machine. Limit: ZFS datasets and Btrfs subvolumes of one
-pool have different device numbers, and are not added up. Neither those nor quotas were tested.
+directory quotas of one file system, and for nodes of 0.3.0, which count as sharing with their whole machine. Quotas were not tested.
 
 **Test.** `TestRestoreSumsTheReplicasOfOneDisk`.

@@ -68,14 +68,19 @@ func (b *ballast) growTo(targetBytes, availableBytes int64) {
 	b.size.Store(targetBytes)
 }
 
+func computeBallastLimits(reserveBytes int64) (maxStartupBytes, maxCheckpointBytes int64) {
+	return min(startupBallastBytes, reserveBytes/8), reserveBytes / 3
+}
+
 // adjustBallast allocates only above half of the reserve, so it never takes back the space that a
 // recovery is using.
 func (d *disk) adjustBallast(freeBytes, reserveBytes, dirtyBytes int64) {
 	if freeBytes < exhaustedFreeBytes {
 		d.checkpointBallast.release()
 	}
-	d.startupBallast.growTo(min(startupBallastBytes, reserveBytes/8), freeBytes-reserveBytes/2)
-	d.checkpointBallast.growTo(min(dirtyBytes/ballastStepBytes*ballastStepBytes+ballastStepBytes, reserveBytes/3), freeBytes-reserveBytes/2)
+	maxStartupBytes, maxCheckpointBytes := computeBallastLimits(reserveBytes)
+	d.startupBallast.growTo(maxStartupBytes, freeBytes-reserveBytes/2)
+	d.checkpointBallast.growTo(min(dirtyBytes/ballastStepBytes*ballastStepBytes+ballastStepBytes, maxCheckpointBytes), freeBytes-reserveBytes/2)
 }
 
 // HasBallast reports whether a release from 0.2.0 on has opened the store in directory.

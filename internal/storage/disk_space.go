@@ -59,20 +59,24 @@ func (s *Store) MeasureSpareBytes(class BulkClass) int64 {
 	return spareBytes
 }
 
-// MeasureSpareBytesAt returns what MeasureSpareBytes(BulkRestore) would return if the Store's size
-// were storedBytes and the caller had freed freedBytes. The reserve grows with that size.
-func (s *Store) MeasureSpareBytesAt(storedBytes, freedBytes int64) int64 {
+// MeasureSpareBytesAt returns what MeasureSpareBytes(BulkRestore) would return if the Store's size were storedBytes
+// and the caller had freed freedBytes, and by how much the free space would shrink. The reserve and the ballast grow with that size.
+func (s *Store) MeasureSpareBytesAt(storedBytes, freedBytes int64) (spareBytes, growthBytes int64) {
 	d := s.disk
 	usage, err := fsutil.GetDiskUsage(d.options.FS, d.options.Directory)
 	if err != nil {
-		return unlimitedBytes
+		return unlimitedBytes, 0
 	}
 	totalBytes := int64(usage.TotalBytes)
+	reserveBytes := computeReserveBytes(s.limits, storedBytes, totalBytes)
+	maxStartupBytes, maxCheckpointBytes := computeBallastLimits(reserveBytes)
+	checkpointBytes := d.checkpointBallast.getSize()
+	ballastGrowthBytes := max(maxStartupBytes-d.startupBallast.getSize(), 0) + max(maxCheckpointBytes-checkpointBytes, 0)
 	// Pebble's own count omits the tables of a running checkpoint. The ballast files have length 0.
 	fileBytes, _ := fsutil.MeasureFiles(d.options.FS, d.options.Directory)
-	freeBytes := int64(usage.AvailBytes) + freedBytes + fileBytes - storedBytes
-	reserveBytes := computeReserveBytes(s.limits, storedBytes, totalBytes)
-	return freeBytes - max(reserveBytes-d.checkpointBallast.getSize(), d.options.ComputeReserveBytes(totalBytes))
+	growthBytes = storedBytes - fileBytes - freedBytes + ballastGrowthBytes
+	minFreeBytes := max(reserveBytes-max(checkpointBytes, maxCheckpointBytes), d.options.ComputeReserveBytes(totalBytes))
+	return int64(usage.AvailBytes) - growthBytes - minFreeBytes, growthBytes
 }
 
 // CheckBulkWrite precedes each block of every bulk write to the Store's file

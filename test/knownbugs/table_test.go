@@ -16,7 +16,6 @@ var knownBugs = []struct {
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
 	{script: "trust_disks_resumes_damaged_block", dependsOnTiming: true},
 	{script: "importer_counts_as_replica", dependsOnTiming: true},
-	{script: "restore_space_check_omits_ballast", dependsOnTiming: true},
 
 	// Wrong answers.
 	{script: "flushall_misses_moved_slot", dependsOnTiming: true},

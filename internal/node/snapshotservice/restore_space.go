@@ -34,11 +34,8 @@ func (s *Service) serveRestoreDisk(_ context.Context, request api.RestoreSpaceRe
 	err = s.useStore(request.Shard, func(store *storage.Store) {
 		storedBytes := request.RestoredBytes + store.EstimateBytes(request.KeptSlots)
 		freedBytes := s.shard.GetReplica().MeasureReclaimableLogBytes(request.RestoredBytes)
-		disk = api.RestoreDisk{
-			SpareBytes:   store.MeasureSpareBytesAt(storedBytes, freedBytes),
-			GrowthBytes:  storedBytes - store.MeasureFileBytes() - freedBytes,
-			FileSystemID: store.GetFileSystemID(),
-		}
+		disk.SpareBytes, disk.GrowthBytes = store.MeasureSpareBytesAt(storedBytes, freedBytes)
+		disk.FileSystemID = store.GetFileSystemID()
 	})
 	return disk, err
 }
@@ -48,7 +45,8 @@ func (s *Service) serveRestoreDisk(_ context.Context, request api.RestoreSpaceRe
 func (s *Service) serveReclaimSpace(ctx context.Context, request api.ReclaimSpaceRequest) (isDone bool, err error) {
 	err = s.useStore(request.Shard, func(store *storage.Store) {
 		// The log holds a second copy of the new data.
-		isDone = store.MeasureSpareBytesAt(store.GetStats().DiskBytes+2*request.RestoredBytes, 0) >= 0
+		spareBytes, _ := store.MeasureSpareBytesAt(store.GetStats().DiskBytes+2*request.RestoredBytes, 0)
+		isDone = spareBytes >= 0
 	})
 	if err != nil || isDone || s.reclaimedIndex.Load() == request.Index {
 		return true, err
