@@ -76,8 +76,8 @@ func (o *operation) getDeadline() int64 {
 	return o.returnedAt.UnixNano()
 }
 
-// maxSearchStates bounds the memory of a search. Only many concurrent writes with an unknown outcome reach it.
-const maxSearchStates = 10_000
+// maxSearchStates bounds the memory of a search. A schedule that reaches it fails, because its history is unchecked.
+const maxSearchStates = 3_000_000
 
 var errSearchTooLarge = errors.New("the search for a linearization is too large")
 

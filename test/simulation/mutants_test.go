@@ -105,7 +105,8 @@ func TestMutants(t *testing.T) {
 			var failures []scheduleResult
 			runCount := 0
 			runSchedules(buildSimulation(t, m.apply(t)), m.profile, *scheduleCount, min(runtime.GOMAXPROCS(0), 2), func(result scheduleResult) bool {
-				if runCount++; result.err != nil && strings.Contains(result.describeFailure(), m.symptom) {
+				isUnchecked := strings.Contains(result.trace, errSearchTooLarge.Error())
+				if runCount++; result.err != nil && !isUnchecked && strings.Contains(result.describeFailure(), m.symptom) {
 					failures = append(failures, result)
 				}
 				return failures == nil || *measuresMutants

@@ -25,7 +25,7 @@ import (
 	"github.com/slotkv/slotkv/internal/testutil/simulator"
 )
 
-var defaultScheduleCount = extended.ChooseCount(200, 2000)
+var defaultScheduleCount = extended.ChooseCount(200, 3000)
 
 var (
 	replaySeed     = flag.Uint64("seed", 0, "run only this schedule, and print its trace")
