@@ -5,6 +5,6 @@
 **Cause.** The check ignored reservations of the processes that would stop.
 
 **Fix.** A reservation waits for an earlier one of the same process. A random holder ID, stored from cluster version 4 on, keeps a repeated call from waiting for itself.
-The cost is that a loop that is run again after a failure waits for its earlier reservation. Without `--reserve` the command remains a query, which two callers can both pass.
+The cost is that a loop that is run again after a failure waits for its earlier reservation.
 
 **Test.** `TestReservationHasOneHolder`.

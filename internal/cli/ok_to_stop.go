@@ -15,7 +15,10 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
-const stopCheckInterval = 500 * time.Millisecond
+const (
+	stopCheckInterval      = 500 * time.Millisecond
+	defaultStopReservation = 5 * time.Minute
+)
 
 func newOKToStopCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -26,13 +29,13 @@ func newOKToStopCommand() *cobra.Command {
 Each affected shard is asked at that moment. It must keep a majority of voters that follow its leader,
 have caught up, reach each other and have disk space. The same holds for the controllers.
 The exit code is 0 only if the processes may stop together. The command stops nothing.
-With --reserve, other checks count the processes as stopped, so that two scripts cannot both pass.`,
-		Example: "  slotkv ok-to-stop --machine db3 --reserve 5m --seed db1:6379,db2:6379 && ssh db3 systemctl restart 'slotkv-*'",
+Other checks then count the processes as stopped until they have restarted, so that two scripts cannot both pass.`,
+		Example: "  slotkv ok-to-stop --machine db3 --seed db1:6379,db2:6379 && ssh db3 systemctl restart 'slotkv-*'",
 		Args:    cobra.ArbitraryArgs,
 	}
 	machines := cmd.Flags().StringSlice("machine", nil, "machine label or host, which stands for all its nodes and controllers")
 	timeout := cmd.Flags().Duration("timeout", time.Hour, "how long to wait; 0 checks once")
-	reservation := cmd.Flags().Duration("reserve", 0, "reserve the stop until the processes have restarted, for at most this long; requires the operator role")
+	reservation := cmd.Flags().Duration("reserve", defaultStopReservation, "reserve the stop until the processes have restarted, for at most this long; 0 only checks, and needs no operator role")
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, addresses []string) error {
 		if len(*machines)+len(addresses) == 0 {
 			return errors.New("name a --machine, or the address of a node or controller")
@@ -43,7 +46,11 @@ With --reserve, other checks count the processes as stopped, so that two scripts
 			if *reservation == 0 {
 				return admin.CallController(cmd.Context(), client, api.CheckStop, request)
 			}
-			return admin.CallController(cmd.Context(), client, api.ReserveStop, reserveRequest)
+			verdict, err := admin.CallController(cmd.Context(), client, api.ReserveStop, reserveRequest)
+			if admin.IsRefusal(err) && strings.HasPrefix(err.Error(), "NOPERM") {
+				err = fmt.Errorf("%w; a reservation requires the operator role, and --reserve 0 only checks", err)
+			}
+			return verdict, err
 		}
 		verdict, err := waitForVerdict(cmd, check, time.Now().Add(*timeout))
 		if err != nil {
@@ -67,7 +74,7 @@ func waitForVerdict(cmd *cobra.Command, check func() (api.StopVerdict, error), d
 	logProgress := newProgressLogger(cmd)
 	for previousReason := ""; ; {
 		verdict, err := check()
-		isFinal := admin.IsRefusal(err) || err == nil && (len(verdict.Obstacles) == 0 || verdict.IsPermanent)
+		isFinal := admin.IsRefusal(err) && !admin.IsControllerUnreachable(err) || err == nil && (len(verdict.Obstacles) == 0 || verdict.IsPermanent)
 		if isFinal || time.Now().After(deadline) {
 			return verdict, err
 		}

@@ -78,14 +78,16 @@ func selectProcesses(state *clusterstate.State, controllers []string, request ap
 
 // listMachineProcesses resolves a machine label or host. A process without a label, such as a controller,
 // belongs to every machine that has a node on its host. The exception is a host that simulates several
-// machines: it has several controllers, and nodes outside the machine.
+// machines: it has nodes outside the machine and several controllers, or another label and the only controller.
 func listMachineProcesses(state *clusterstate.State, controllers []string, machine string) map[string]string {
 	processes := map[string]string{}
-	ownHosts, otherHosts := map[string]bool{}, map[string]bool{}
+	ownHosts, otherHosts, otherLabelHosts := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, node := range state.Nodes {
 		hosts, nodeHosts := otherHosts, []string{getHost(node.PeerAddress), getHost(node.ClientAddress)}
 		if node.Machine != "" && strings.EqualFold(node.Machine, machine) || slices.Contains(nodeHosts, strings.ToLower(machine)) {
 			hosts, processes[node.PeerAddress] = ownHosts, node.ClientAddress
+		} else if node.Machine != "" {
+			otherLabelHosts[nodeHosts[0]] = true
 		}
 		hosts[nodeHosts[0]], hosts[nodeHosts[1]] = true, true
 	}
@@ -93,7 +95,10 @@ func listMachineProcesses(state *clusterstate.State, controllers []string, machi
 	for _, address := range controllers {
 		controllerCounts[getHost(address)]++
 	}
-	isMachineHost := func(host string) bool { return ownHosts[host] && (!otherHosts[host] || controllerCounts[host] <= 1) }
+	isMachineHost := func(host string) bool {
+		isSimulated := otherHosts[host] && controllerCounts[host] > 1 || otherLabelHosts[host] && controllerCounts[host] == len(controllers)
+		return ownHosts[host] && !isSimulated
+	}
 	for _, node := range state.Nodes {
 		if node.Machine == "" && isMachineHost(getHost(node.PeerAddress)) {
 			processes[node.PeerAddress] = node.ClientAddress

@@ -83,3 +83,14 @@ func TestMachineIncludesTheUnlabelledProcessesOfItsHost(t *testing.T) {
 	}
 	require.Equal(t, map[string]string{"a:1": "a:1", "a:2": "a:2", "a:9": "a:9"}, listMachineProcesses(state, []string{"a:9", "b:9", "c:9"}, "db1"))
 }
+
+func TestOnlyControllerBelongsToNoneOfTheMachinesOfItsHost(t *testing.T) {
+	state := clusterstate.New()
+	for address, label := range map[string]string{"a:1": "db1", "a:2": "db2", "b:1": "db3", "b:2": ""} {
+		state.Nodes[address] = &clusterstate.Node{}
+		state.Nodes[address].NodeIdentity = api.NodeIdentity{PeerAddress: address, ClientAddress: address, Machine: label}
+	}
+	require.NotContains(t, listMachineProcesses(state, []string{"a:9"}, "db1"), "a:9")
+	require.Contains(t, listMachineProcesses(state, []string{"a:9"}, "a"), "a:9")
+	require.Contains(t, listMachineProcesses(state, []string{"b:9"}, "db3"), "b:9")
+}

@@ -24,7 +24,7 @@ func (l *leader) reserveStop(ctx context.Context, request api.ReserveStopRequest
 		return api.StopVerdict{}, clusterstate.Refusef("the duration of the reservation is %v, expected above 0 and at most %v", request.Duration, api.MaxStopReservation)
 	}
 	if l.replica.GetClusterVersion() < clusterversion.Release030 {
-		return api.StopVerdict{}, clusterstate.Refusef("a stop cannot be reserved until every controller runs release 0.3.0")
+		return api.StopVerdict{}, clusterstate.Refusef("a stop cannot be reserved until every controller runs release 0.3.0; --reserve 0 only checks")
 	}
 	l.reservationMutex.Lock()
 	defer l.reservationMutex.Unlock()

@@ -67,7 +67,7 @@ func requireObstacle(t *testing.T, cluster *clustertest.Cluster, target, expecte
 func TestGateRefusesAStopThatWouldCostAQuorum(t *testing.T) {
 	t.Parallel()
 	cluster, machines := startMachines(t)
-	require.Contains(t, cluster.RunCLI("ok-to-stop", "--machine", "db2"), machines[2][0].ClientAddress+", "+machines[2][1].ClientAddress+"\n")
+	require.Contains(t, cluster.RunCLI("ok-to-stop", "--reserve", "0", "--machine", "db2"), machines[2][0].ClientAddress+", "+machines[2][1].ClientAddress+"\n")
 	// These do not wait, although the timeout is an hour.
 	requireRefusal(t, cluster, "ok-to-stop --machine db1,db2", "shard 0 would keep only 1 of its 3 members")
 	requireRefusal(t, cluster, "ok-to-stop --machine 127.0.0.1", "the group of controllers would keep only 0")
@@ -75,12 +75,12 @@ func TestGateRefusesAStopThatWouldCostAQuorum(t *testing.T) {
 
 	cluster.Kill(machines[2][1])
 	requireObstacle(t, cluster, "--machine=db1", machines[2][1].ClientAddress+" does not answer")
-	cluster.RunCLI("ok-to-stop", machines[1][0].ClientAddress)
-	cluster.RunCLI("ok-to-stop", "--machine", "db2")
+	cluster.RunCLI("ok-to-stop", "--reserve", "0", machines[1][0].ClientAddress)
+	cluster.RunCLI("ok-to-stop", "--reserve", "0", "--machine", "db2")
 
 	leader := findControllerLeader(t, cluster)
 	followers := slices.DeleteFunc(cluster.ListControllers(), func(p *clustertest.Process) bool { return p == leader })
-	cluster.RunCLI("ok-to-stop", leader.PeerAddress)
+	cluster.RunCLI("ok-to-stop", "--reserve", "0", leader.PeerAddress)
 	cluster.Kill(followers[0])
 	requireObstacle(t, cluster, leader.PeerAddress, followers[0].PeerAddress+" does not answer")
 	waitForWarning(t, cluster, "controller "+followers[0].PeerAddress+" is down")
@@ -89,7 +89,7 @@ func TestGateRefusesAStopThatWouldCostAQuorum(t *testing.T) {
 func TestReservedStopExcludesOthersUntilTheRestart(t *testing.T) {
 	t.Parallel()
 	cluster, machines := startMachines(t)
-	cluster.RunCLI("ok-to-stop", "--machine", "db0")
+	cluster.RunCLI("ok-to-stop", "--reserve", "0", "--machine", "db0")
 	requireRefusal(t, cluster, "ok-to-stop --machine db0 --reserve 2h", "at most 1h")
 	exitCodes := concurrent.Map([]string{"db0", "db1", "db2"}, len(machines), func(machine string) int {
 		return clustertest.RunCommand(t, "ok-to-stop", "--machine", machine, "--reserve", "1h", "--timeout", "10s", "--seed", cluster.GetSeed()).ExitCode
@@ -102,6 +102,14 @@ func TestReservedStopExcludesOthersUntilTheRestart(t *testing.T) {
 	requireObstacle(t, cluster, otherMachine, machines[reservedIndex][0].ClientAddress+" is reserved for another stop")
 	cluster.Restart(machines[reservedIndex]...)
 	cluster.RunCLI("ok-to-stop", otherMachine, "--timeout", "1m")
+}
+
+func TestStopIsReservedByDefault(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	nodes := cluster.ListShardNodes(0)
+	cluster.RunCLI("ok-to-stop", nodes[0].ClientAddress)
+	requireObstacle(t, cluster, nodes[1].ClientAddress, nodes[0].ClientAddress+" is reserved for another stop")
 }
 
 // Only the gate separates the losses, so a gate that opens early loses a majority for good.

@@ -65,7 +65,7 @@ func TestShardSurvivesItsLeaderWhileAFollowerFetchesTables(t *testing.T) {
 			hash.requireFields(t, cluster.NewClient())
 			cluster.StartAll()
 			clustertest.WaitUntil(t, "the follower is repaired", func() error {
-				return checkOutput(clustertest.RunCommand(t, "ok-to-stop", complete.ClientAddress, "--timeout", "0", "--seed", leader.ClientAddress), "ok to stop "+complete.ClientAddress)
+				return checkOutput(clustertest.RunCommand(t, "ok-to-stop", complete.ClientAddress, "--timeout", "0", "--reserve", "0", "--seed", leader.ClientAddress), "ok to stop "+complete.ClientAddress)
 			})
 			verifyCluster(t, cluster)
 		})

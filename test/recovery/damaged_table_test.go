@@ -39,7 +39,7 @@ func (f *shardFixture) waitUntilHealthy() {
 		f.Start(f.ListStopped()...)
 		commands := [][]string{{"verify", "--settle-timeout", "2s"}}
 		for _, node := range f.ListShardNodes(0) {
-			commands = append(commands, []string{"ok-to-stop", node.ClientAddress, "--timeout", "0"})
+			commands = append(commands, []string{"ok-to-stop", node.ClientAddress, "--timeout", "0", "--reserve", "0"})
 		}
 		for _, command := range commands {
 			if result := clustertest.RunCommand(f.t, append(command, "--seed", f.GetSeed())...); result.ExitCode != 0 {

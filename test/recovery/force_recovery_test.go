@@ -247,7 +247,7 @@ func TestSurvivorThatMissedTheEndOfAMigrationAdoptsItsOutcome(t *testing.T) {
 			f := startShard(t, clustertest.Options{ShardCount: 2})
 			migration := f.startSlowMigration()
 			survivor := f.FindFollowers(shard)[0]
-			f.retryCommand("ok-to-stop", "--seed", f.GetSeed(), localcluster.ExcludeProcesses(f.ListShardNodes(shard), survivor)[0].ClientAddress)
+			f.retryCommand("ok-to-stop", "--reserve", "0", "--seed", f.GetSeed(), localcluster.ExcludeProcesses(f.ListShardNodes(shard), survivor)[0].ClientAddress)
 			f.Kill(survivor)
 			f.retryCommand("import-limit", "--seed", f.GetSeed(), "--shard", "1", "--keys-per-second", "0")
 			require.Equal(t, api.MigrationSucceeded, f.WaitForMigration(migration).State)

@@ -3,9 +3,11 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -46,7 +48,16 @@ func CallController[Request, Response any](
 	ctx context.Context, c *Client, method transport.Method[Request, Response], request Request,
 ) (Response, error) {
 	return method.CallWith(request, func(body []byte) ([]byte, error) {
-		return c.sendToSeed(ctx, method.Name(), body)
+		return c.sendToSeed(ctx, "CONTROLLER", method.Name(), body)
+	})
+}
+
+// CallSeed runs method on the first seed that answers.
+func CallSeed[Request, Response any](
+	ctx context.Context, c *Client, method transport.Method[Request, Response], request Request,
+) (Response, error) {
+	return method.CallWith(request, func(body []byte) ([]byte, error) {
+		return c.sendToSeed(ctx, "NODE", method.Name(), body)
 	})
 }
 
@@ -59,11 +70,12 @@ func CallNode[Request, Response any](
 	})
 }
 
-// sendToSeed tries the next seed only after a failed probe or dial, when the request has
-// certainly not been executed. Any network error moves later calls to the next seed, and so
+// sendToSeed tries the next seed after a failed probe, a failed dial or a closed connection. Every method can be repeated,
+// as the seed itself does across controllers. A timeout moves only later calls to the next seed, and so
 // does a seed that reaches no controller, because it may be cut off.
-func (c *Client) sendToSeed(ctx context.Context, method string, body []byte) (reply []byte, err error) {
+func (c *Client) sendToSeed(ctx context.Context, target, method string, body []byte) (reply []byte, err error) {
 	firstIndex := int(c.seedIndex.Load())
+	var unknownOutcome error
 	// The second round has no probes, so a slow seed is used if all others are down.
 	for offset := range 2*len(c.seeds) - 1 {
 		index := (firstIndex + offset) % len(c.seeds)
@@ -75,19 +87,22 @@ func (c *Client) sendToSeed(ctx context.Context, method string, body []byte) (re
 				continue
 			}
 		}
-		reply, err = c.send(ctx, c.seeds[index], "CONTROLLER", method, body)
-		if err == nil || IsRefusal(err) && !strings.Contains(err.Error(), transport.NoLeaderText) {
-			break
+		reply, err = c.send(ctx, c.seeds[index], target, method, body)
+		if err == nil || IsRefusal(err) && !IsControllerUnreachable(err) {
+			return reply, err
 		}
 		c.seedIndex.Store(uint32((index + 1) % len(c.seeds)))
 		if IsRefusal(err) {
 			break
 		}
 		if !respclient.IsDialError(err) {
-			return nil, fmt.Errorf("%w; the outcome of the request is unknown", err)
+			unknownOutcome = fmt.Errorf("%w; the outcome of the request is unknown", err)
+			if networkError, ok := errors.AsType[net.Error](err); ok && networkError.Timeout() || ctx.Err() != nil {
+				break
+			}
 		}
 	}
-	return reply, err
+	return nil, cmp.Or(unknownOutcome, err)
 }
 
 // probeSeed fails unless the seed replies. The kernel accepts connections and requests for a paused process.
@@ -129,6 +144,11 @@ func (e *refusalError) Error() string { return e.message }
 func IsRefusal(err error) bool {
 	_, ok := errors.AsType[*refusalError](err)
 	return ok
+}
+
+// IsControllerUnreachable reports whether err is the refusal of a seed that has reached no leader of the controllers.
+func IsControllerUnreachable(err error) bool {
+	return IsRefusal(err) && strings.Contains(err.Error(), transport.NoLeaderText)
 }
 
 // GetStatus returns the cluster as the controller's leader sees it.

@@ -76,3 +76,22 @@ func TestClientReturnsToASlowSeedIfTheOthersAreDown(t *testing.T) {
 	_, err = client.GetStatus(t.Context())
 	require.NoError(t, err)
 }
+
+func TestClientRepeatsARequestWhoseSeedHasClosedTheConnection(t *testing.T) {
+	dyingSeed, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer dyingSeed.Close()
+	go func() {
+		if connection, err := dyingSeed.Accept(); err == nil {
+			defer connection.Close()
+			requests := resp.NewReplyReader(connection)
+			_, _ = requests.ReadRaw()
+			_, _ = connection.Write([]byte("+PONG\r\n"))
+			_, _ = requests.ReadRaw()
+		}
+	}()
+	client := NewClient(dyingSeed.Addr().String(), startSeed(t, "$2\r\n{}\r\n"))
+	defer client.Close()
+	_, err = client.GetStatus(t.Context())
+	require.NoError(t, err)
+}
