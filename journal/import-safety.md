@@ -26,7 +26,7 @@ Read in Valkey's `replication.c`, and in Redis's for the first four rows:
 | --- | --- | --- | --- |
 | `WAIT` | replicas with an offset at or above the write's | satisfied alone; the importer then deleted the write after a failover | offset 0 |
 | `FAILOVER` | the first replica whose offset equals the primary's | the primary became a replica of port 0 | offset 0, or 1 while the primary's is 0 |
-| `min-replicas-to-write` | the time of the last `ACK`, whatever its offset | the importer counted | it disconnects while it would matter |
+| `min-replicas-to-write` | the time of the last `ACK`, whatever its offset | the importer counted | it [follows a replica](bug-importer-counts-as-replica.md) |
 | `SHUTDOWN` | all replicas' offsets | offset 0 would pause writes for `shutdown-timeout` | it disconnects when `INFO` shows the shutdown |
 | `CLUSTER SETSLOT` (Valkey) | acknowledgments of all replicas of version 8 or later | the command failed, at e6dd6b0 too | it declares 7.2 after the snapshot |
 | A failed snapshot | | a fork every 200 ms | pauses of 0, 2, 6, 14 s, up to 5 minutes |
@@ -38,12 +38,12 @@ Rejected by reasoning:
 - Acknowledging one byte less than was received. `FAILOVER` is fixed, but `WAIT` is not: its `GETACK` follows the write in the stream.
 - Acknowledging what the slowest real replica has. `WAIT 2` then counts one copy twice, and `FAILOVER` still elects the importer.
 - `SYNC`, which needs no `ACK`. It gives no offset, so every reconnection would cost a snapshot.
-- Following a replica of the source. Not every shard has one, and its own resynchronization would restart the import.
+- Always following a replica of the source. Not every shard has one, and its own resynchronization would restart the import.
 
 The version must be 9 for the snapshot, which otherwise cannot hold field expiry. A reply on a replica's link closes it,
 so the lower version is sent as `REPLCONF version 7.2.0 ACK 0`, where the last option suppresses the reply.
 
-What remains: the importer counts for `min-replicas-to-write` until its next poll, at most half a second. A client that has
+What remains: if `min-replicas-to-write` is enabled during an import, the importer counts until its next poll, at most half a second. A client that has
 never advanced the primary's offset gets it counted by `WAIT`. `FAILOVER` without any real replica waits instead of being refused.
 
 ## An unfinished import

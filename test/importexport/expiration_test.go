@@ -34,6 +34,22 @@ func TestFinishIgnoresASourceHashWhoseFieldsHaveAllExpired(t *testing.T) {
 	require.Contains(t, output, "found 1 differences")
 }
 
+func TestRepairCopiesAKeyThatWasWrittenAfterItExpiredAtTheDestination(t *testing.T) {
+	source, proxy := startServer(t, t.TempDir()), startRecordingProxy(t)
+	source.run(t, "rpush", "cart", "sword")
+	source.run(t, "expire", "cart", 3600)
+	live := startImport(t, proxy.cluster, source.address)
+	live.waitForWrites(source.Client)
+	live.kill()
+	proxy.setFilter(func(args []string) bool { return slices.Contains(args, "PEXPIREAT") })
+	clustertest.RequireFailure(t, "REJECTED", "import", "live", "--finish", "--seed", proxy.seed, "--source", source.address, "--dir", live.getDirectory())
+	require.NoError(t, live.runImportSlot("write", "cart", live.readImportID("cart"), "del", "cart").Err())
+	source.run(t, "lset", "cart", 0, "shield")
+	require.Contains(t, live.finish().Stderr, "found 1 differences")
+	live.requireFinish("--repair")
+	require.Equal(t, []string{"shield"}, live.destination.LRange(t.Context(), "cart", 0, -1).Val())
+}
+
 func TestFinishIgnoresAStreamThatExpiresDuringIt(t *testing.T) {
 	for _, commandName := range []string{"XPENDING", "SETID"} {
 		t.Run(commandName, func(t *testing.T) {

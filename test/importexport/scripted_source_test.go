@@ -142,8 +142,6 @@ func (s *scriptedSource) executeCommand(connection net.Conn, args []string, w *r
 	case "INFO":
 		w.WriteBulkString(fmt.Sprintf("redis_version:7.2.4\r\ncluster_enabled:%d\r\nrole:master\r\nmaster_replid:%s\r\nmaster_repl_offset:%d\r\n%s",
 			min(len(s.clusterNodes), 1), scriptedReplicationID, len(s.stream), s.extraInfo))
-	case "CONFIG":
-		w.WriteCommand(args[2], map[string]string{"min-replicas-to-write": "2", "min-replicas-max-lag": "5"}[args[2]])
 	case "REPLCONF":
 		if !slices.Contains(args, "ACK") {
 			w.WriteOK()

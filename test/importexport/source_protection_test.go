@@ -59,13 +59,14 @@ func TestImporterAcknowledgesNoWrite(t *testing.T) {
 func TestImporterDisconnectsWhileTheSourceWouldCountOrAwaitIt(t *testing.T) {
 	source := startScriptedSource(t)
 	live := startImport(t, clustertest.Start(t, clustertest.Options{}), source.address)
-	const replicaInfo = "min_slaves_good_slaves:2\r\nslave0:port=0,state=online,lag=0\r\nslave1:port=1,state=online,lag=0\r\n"
+	unrelated := startScriptedSource(t)
+	replicaInfo := fmt.Sprintf("min_slaves_good_slaves:2\r\nslave0:port=0,state=online,lag=0\r\nslave1:ip=127.0.0.1,port=%d,state=online,lag=0\r\n", unrelated.port)
 	for expectedReason, conflictingInfo := range map[string]string{
-		"it has 1 good replicas": replicaInfo,
-		"it has 0 good replicas": "min_slaves_good_slaves:0\r\nslave0:port=2,state=online,lag=6\r\nslave1:port=3,state=wait_bgsave,lag=0\r\n",
-		"it is shutting down":    "shutdown_in_milliseconds:9000\r\n",
+		"none of its replicas: " + unrelated.address + ": it does not replicate this primary": replicaInfo,
+		"none is online":      "min_slaves_good_slaves:1\r\nslave0:port=0,state=online,lag=0\r\nslave1:port=3,state=wait_bgsave,lag=0\r\n",
+		"it is shutting down": "shutdown_in_milliseconds:9000\r\n",
 	} {
-		source.runLocked(func() { source.extraInfo = replicaInfo + "slave2:port=2,state=online,lag=5\r\n" })
+		source.runLocked(func() { source.extraInfo = "" })
 		source.waitForState(t, "the importer connects", func() bool { return len(source.replicas) == 1 })
 		source.runLocked(func() { source.extraInfo = conflictingInfo })
 		live.waitForLog(expectedReason)

@@ -49,6 +49,44 @@ func TestStandaloneSourceDoesNotRelyOnTheImporter(t *testing.T) {
 	require.NotContains(t, live.readLog(), "new snapshot")
 }
 
+func TestImporterFollowsAReplicaOfAPrimaryWithMinReplicas(t *testing.T) {
+	ctx, primary := t.Context(), startServer(t, t.TempDir(), "--min-replicas-to-write", "1", "--min-replicas-max-lag", "3600")
+	startReplica := func() *server {
+		replica := startServer(t, t.TempDir(), "--replicaof", "127.0.0.1", fmt.Sprint(primary.port), "--min-replicas-to-write", "1")
+		primary.waitForText(t, fmt.Sprintf("port=%d,state=online", replica.port), "info", "replication")
+		return replica
+	}
+	replica, otherDatabase := startReplica(), primary.Conn()
+	// The stream after the replica's snapshot continues in database 1, without a SELECT.
+	require.NoError(t, otherDatabase.Select(ctx, 1).Err())
+	primary.run(t, "set", "balance", 100)
+	require.NoError(t, otherDatabase.Set(ctx, "cached", 1, 0).Err())
+	replica.waitForText(t, "db1:", "info", "keyspace")
+	require.NoError(t, otherDatabase.FlushDB(ctx).Err())
+	replica.waitForText(t, "cmdstat_flushdb", "info", "commandstats")
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), primary.address)
+	live.waitForKey("balance")
+	require.NoError(t, otherDatabase.Set(ctx, "balance", 0, 0).Err())
+	live.waitForLog("key of database 1")
+	live.kill()
+	live.args = append(live.args, "--skip-unsupported")
+	live.start()
+	live.waitForWrites(primary.Client)
+	require.NotContains(t, live.readLog(), "new snapshot")
+	require.Contains(t, primary.run(t, "info", "replication"), "connected_slaves:1\r")
+
+	replica.kill()
+	live.waitForLog("none is online")
+	require.ErrorContains(t, primary.Set(ctx, "refused", 1, 0).Err(), "NOREPLICAS")
+	replica = startReplica()
+	live.waitForWrites(primary.Client)
+
+	replica.run(t, "replicaof", "no", "one")
+	require.ErrorContains(t, replica.Set(ctx, "refused", 1, 0).Err(), "NOREPLICAS")
+	live.requireFinish()
+	require.Equal(t, "100", live.destination.Get(ctx, "balance").Val())
+}
+
 func TestSourceMigratesASlotDuringTheImport(t *testing.T) {
 	primaries, source := startSourceCluster(t, 1)
 	owner, replica, target := primaries[0], startClusterNode(t), startClusterNode(t)

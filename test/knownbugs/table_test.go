@@ -9,6 +9,7 @@ var knownBugs = []struct {
 	dependsOnTiming bool
 }{
 	// Lost writes.
+	{script: "importer_counts_after_config_set"},
 	{script: "former_directory_counts_after_other_user", dependsOnTiming: true},
 	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
 	{script: "active_watch_counts_as_abandoned", dependsOnTiming: true},

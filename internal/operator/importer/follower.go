@@ -56,17 +56,22 @@ type follower struct {
 	failedSnapshotCount int
 	// isSourcePaused is set for --finish.
 	isSourcePaused bool
+	// skipsRejectedWrites is set if a write's key may have expired only at the destination, and a comparison follows.
+	skipsRejectedWrites bool
 	// hasReceived wakes the goroutine that applies the spool.
 	hasReceived chan struct{}
 
 	mutex   sync.Mutex
 	state   followerState
 	primary string
+	// replicas are the addresses at which clients may find the primary's replicas.
+	replicas []string
 	// phase and fraction are for Progress. linkFailure is the reason why there is no link.
 	phase       string
 	fraction    float64
 	linkFailure error
-	// linkConflict is the latest result of findLinkConflict.
+	// linkTarget is that of the latest link, and linkConflict the latest result of findLinkConflict for it.
+	linkTarget   *linkTarget
 	linkConflict error
 	// snapshotLink is the link while it awaits the reply to PSYNC or carries a snapshot.
 	snapshotLink *link
@@ -163,8 +168,6 @@ func (f *follower) ensureSnapshotLoaded(ctx context.Context, applier *applier) e
 	if !f.getState().IsSnapshotLoaded {
 		if err := f.loadSnapshot(ctx, applier); err != nil {
 			return err
-		} else if err := f.saveState(func(state *followerState) { state.IsSnapshotLoaded = true }); err != nil {
-			return err
 		}
 	}
 	if err := os.Remove(f.getSnapshotPath()); !errors.Is(err, fs.ErrNotExist) {
@@ -200,9 +203,13 @@ func (f *follower) loadSnapshot(ctx context.Context, streamApplier *applier) err
 	} else if err := f.plan.advanceEpoch(); err != nil {
 		return err
 	}
-	return runConcurrently(ctx, file.sections, connectionsPerNode, func(ctx context.Context, s *section) error {
+	err = runConcurrently(ctx, file.sections, connectionsPerNode, func(ctx context.Context, s *section) error {
 		return deleteMarkers(ctx, f.router, s.getMarkerName(markerPrefix), s.slots)
 	})
+	if err != nil {
+		return err
+	}
+	return f.saveState(func(state *followerState) { state.IsSnapshotLoaded, state.Database = true, file.streamDatabase })
 }
 
 // makeGeneration differs from previous, and from the generations of earlier runs whose state was discarded.

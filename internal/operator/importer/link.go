@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/operator/respclient"
 )
 
@@ -31,11 +30,11 @@ type linkError struct{ error }
 
 func (e linkError) Unwrap() error { return e.error }
 
-// link is a replica's connection to a primary.
+// link is a replica's connection to a primary, or to one of its replicas.
 type link struct {
 	net.Conn
-	reader  *bufio.Reader
-	address string
+	linkTarget
+	reader *bufio.Reader
 	// replicationID names the primary's history, and offset counts the bytes of it that precede the stream.
 	replicationID string
 	offset        int64
@@ -51,36 +50,22 @@ type link struct {
 
 // openLink asks to continue after offset, or for a snapshot if replicationID is empty. The end of ctx closes the link.
 // onConnect gets the link before PSYNC, which a primary answers only when it starts the snapshot.
-func openLink(ctx context.Context, pool *respclient.Pool, address, replicationID string, offset int64, onConnect func(*link)) (*link, error) {
-	connection, err := pool.DialNode(ctx, address)
+func openLink(ctx context.Context, pool *respclient.Pool, target linkTarget, replicationID string, offset int64, onConnect func(*link)) (*link, error) {
+	connection, err := pool.DialNode(ctx, target.address)
 	if err != nil {
 		return nil, linkError{err}
 	}
-	l := &link{Conn: connection.Conn, reader: bufio.NewReader(connection.Conn), address: address, replicationID: replicationID, offset: offset}
+	l := &link{Conn: connection.Conn, reader: bufio.NewReader(connection.Conn), linkTarget: target, replicationID: replicationID, offset: offset}
 	l.stopClose = context.AfterFunc(ctx, func() { _ = connection.Close() })
 	onConnect(l)
-	if err = requirePrimary(ctx, connection); err == nil {
-		err = l.requestStream()
+	if err = l.requestStream(); err == nil && target.primaryReplicationID != "" && l.replicationID != target.primaryReplicationID {
+		err = linkError{fmt.Errorf("%s is no longer a replica of %s", target.address, target.primary)}
 	}
 	if err != nil {
 		l.close()
 		return nil, err
 	}
 	return l, nil
-}
-
-// requirePrimary rejects a node that has been demoted. It may have discarded its backlog, which its successor still has.
-func requirePrimary(ctx context.Context, connection *respclient.Connection) error {
-	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
-	defer cancel()
-	reply, err := connection.Do(ctx, "INFO", "replication")
-	if err == nil && admin.ParseInfo(string(reply.Bytes))["role"] != "master" {
-		err = errors.New("the node is no longer a primary")
-	}
-	if err != nil {
-		return linkError{err}
-	}
-	return nil
 }
 
 func (l *link) close() {

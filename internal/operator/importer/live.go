@@ -160,8 +160,9 @@ func (l *liveImport) loadFollowers() error {
 		f := &follower{
 			source: l.source, router: l.router, reporter: l.reporter, slots: slots, phase: "connecting", isSourcePaused: l.Finishes,
 			plan: &l.plan, releasedSlots: slots.Intersect(l.releasedSlots), checksDeletions: !l.releasedSlots.IsEmpty() && l.source != nil,
-			reservedBytes: int64(1+len(l.plan.ShardSlots)) * reservedBytesPerShard,
-			pathPrefix:    filepath.Join(l.Directory, shardDirectoryName, strconv.Itoa(index)), hasReceived: make(chan struct{}, 1),
+			skipsRejectedWrites: l.plan.MayHaveExpiredKeys && l.source != nil,
+			reservedBytes:       int64(1+len(l.plan.ShardSlots)) * reservedBytesPerShard,
+			pathPrefix:          filepath.Join(l.Directory, shardDirectoryName, strconv.Itoa(index)), hasReceived: make(chan struct{}, 1),
 		}
 		if err := fsutil.ReadStateFile(f.getStatePath(), formatVersion, &f.state); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -198,7 +199,7 @@ func (l *liveImport) followUntilCompared(ctx context.Context, scripts *scriptCol
 		group.Go(func() error { return repeatPeriodically(ctx, func() error { return f.recordMovedSlots(ctx) }) })
 		group.Go(func() error { return repeatPeriodically(ctx, func() error { f.reportProgress(ctx); return nil }) })
 		group.Go(func() error {
-			return repeatPeriodically(ctx, func() error { _ = f.refreshLinkConflict(ctx); return nil })
+			return repeatPeriodically(ctx, func() error { f.refreshLinkConflict(ctx); return nil })
 		})
 	}
 	group.Go(func() error { return repeatPeriodically(ctx, func() error { return l.refreshPrimaries(ctx) }) })
@@ -236,7 +237,7 @@ func (l *liveImport) setPrimaries(shards []*admin.Shard) error {
 		return errResharded
 	}
 	for index, f := range l.followers {
-		f.runLocked(func() { f.primary = shards[index].Primary })
+		f.runLocked(func() { f.primary, f.replicas = shards[index].Primary, shards[index].Replicas })
 	}
 	return nil
 }

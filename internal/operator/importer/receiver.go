@@ -63,10 +63,12 @@ func (f *follower) retryLink(ctx context.Context, receive func() error) error {
 
 func (f *follower) ensureLink(ctx context.Context) (err error) {
 	if state := f.getState(); f.link == nil {
-		if err := f.refreshLinkConflict(ctx); err != nil {
+		var target *linkTarget
+		if target, err = f.selectLinkTarget(ctx); err != nil {
 			return linkError{err}
 		}
-		f.link, err = openLink(ctx, &f.source.Pool, f.getPrimary(), state.ReplicationID, state.ReceivedOffset, f.setSnapshotLink)
+		f.runLocked(func() { f.linkTarget, f.linkConflict = target, nil })
+		f.link, err = openLink(ctx, &f.source.Pool, *target, state.ReplicationID, state.ReceivedOffset, f.setSnapshotLink)
 		f.runLocked(func() { f.linkFailure, f.snapshotLink = err, nil })
 	}
 	return err
@@ -133,8 +135,8 @@ func (f *follower) copyStream(ctx context.Context, spool *os.File, saved *follow
 			return err
 		} else if err := f.getLinkConflict(); err != nil {
 			return linkError{err}
-		} else if primary := f.getPrimary(); primary != l.address {
-			return linkError{fmt.Errorf("the primary has changed from %s to %s", l.address, primary)}
+		} else if primary := f.getPrimary(); primary != l.primary {
+			return linkError{fmt.Errorf("the primary has changed from %s to %s", l.primary, primary)}
 		} else if time.Since(receivedAt) > linkTimeout {
 			return linkError{fmt.Errorf("source %s has sent nothing for %s", l.address, linkTimeout)}
 		}

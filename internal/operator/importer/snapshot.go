@@ -35,6 +35,8 @@ type snapshotFile struct {
 	digest   uint64
 	sections []*section
 	keyCount int64
+	// streamDatabase is selected at the start of the stream after the snapshot. A replica sends no SELECT there.
+	streamDatabase int64
 }
 
 // section is a range of whole keys. Each has markers of its own, so the sections load concurrently. That uses
@@ -86,7 +88,8 @@ func (f *snapshotFile) check(ctx context.Context, defersExpiry bool) error {
 			}
 			return err
 		},
-		VisitScript: func([]byte) error { return nil },
+		VisitScript:         func([]byte) error { return nil },
+		VisitStreamDatabase: func(database int64) { f.streamDatabase = database },
 		VisitUnsupported: func(name []byte, reason string) error {
 			f.reporter.reportSkipped(name, reason)
 			return nil

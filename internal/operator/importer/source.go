@@ -73,18 +73,20 @@ func (s *source) listShards(ctx context.Context) ([]*admin.Shard, error) {
 }
 
 func (s *source) findStandalonePrimary(ctx context.Context) ([]*admin.Shard, error) {
-	var primaries []string
+	var primaries, replicas []string
 	var failure error
 	for _, address := range s.ListSeeds() {
 		info, err := s.readInfo(ctx, address, "replication")
 		if failure = errors.Join(failure, err); info["role"] == "master" {
 			primaries = append(primaries, address)
+		} else if info["role"] == "slave" {
+			replicas = append(replicas, address)
 		}
 	}
 	if len(primaries) != 1 {
 		return nil, errors.Join(fmt.Errorf("%d of the standalone sources %v are primaries, expected 1", len(primaries), s.ListSeeds()), failure)
 	}
-	return []*admin.Shard{{Primary: primaries[0], Slots: slot.NewFullSet()}}, nil
+	return []*admin.Shard{{Primary: primaries[0], Replicas: replicas, Slots: slot.NewFullSet()}}, nil
 }
 
 // requireSinglePrimary fails unless every standalone source but primary answers as a replica.

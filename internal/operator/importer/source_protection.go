@@ -3,9 +3,7 @@ package importer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/operator/admin"
@@ -22,7 +20,11 @@ const (
 	ineligibleVersion = "7.2.0"
 )
 
-var errShuttingDown = errors.New("it is shutting down, and would wait for the importer")
+var (
+	errShuttingDown    = errors.New("it is shutting down, and would wait for the importer")
+	errCountsAsReplica = errors.New("it would count the importer toward min-replicas-to-write")
+	errReplicaOffline  = errors.New("the replica has no link to its primary")
+)
 
 // sendHeartbeat keeps the link open without acknowledging any write. WAIT counts a replica whose offset
 // is at least that of the write, and FAILOVER elects the first one whose offset equals the primary's.
@@ -49,71 +51,57 @@ func (f *follower) recordLinkFailure(err error) time.Duration {
 	return 0
 }
 
-// findLinkConflict returns the reason why a link would now harm the primary at address, if any.
-// A primary that does not answer has none.
-func (f *follower) findLinkConflict(ctx context.Context, address string) error {
-	reply, err := f.source.call(ctx, address, "INFO", "server", "replication")
-	if err != nil {
-		return nil
-	}
-	info := admin.ParseInfo(string(reply.Bytes))
+func (s *source) readLinkInfo(ctx context.Context, address string) (map[string]string, error) {
+	reply, err := s.call(ctx, address, "INFO", "server", "replication")
+	return admin.ParseInfo(string(reply.Bytes)), err
+}
+
+// findLinkConflict returns the reason why the node of info must have no link now, if any.
+func (f *follower) findLinkConflict(info map[string]string) error {
 	var isStreaming bool
 	f.runLocked(func() { isStreaming = f.snapshotLink == nil && f.linkFailure == nil })
-	if info["shutdown_in_milliseconds"] != "" && !hasReceivableWrites(info, f.getState(), isStreaming) {
+	state := f.getState()
+	hasReceivableWrites := canContinueStream(info, state, isStreaming) && state.ReceivedOffset < parseOffset(info["master_repl_offset"])
+	switch {
+	case info["role"] == "master" && info["min_slaves_good_slaves"] != "" && !f.isSourcePaused:
+		return errCountsAsReplica
+	case info["shutdown_in_milliseconds"] != "" && !hasReceivableWrites:
 		return errShuttingDown
-	} else if info["min_slaves_good_slaves"] == "" || f.isSourcePaused {
-		return nil
-	}
-	minCount, maxLagSeconds := f.source.readConfig(ctx, address, "min-replicas-to-write", 1), f.source.readConfig(ctx, address, "min-replicas-max-lag", 10)
-	if count := countGoodReplicas(info, maxLagSeconds); count < minCount {
-		return fmt.Errorf("it has %d good replicas, and the importer would count toward min-replicas-to-write %d", count, minCount)
+	case info["master_link_status"] == "down" && !hasReceivableWrites:
+		return errReplicaOffline
 	}
 	return nil
 }
 
-// hasReceivableWrites reports whether the primary has writes after state.ReceivedOffset, and can send them without a snapshot.
+// parseOffset returns 0 for an absent field.
+func parseOffset(field string) int64 {
+	offset, _ := strconv.ParseInt(field, 10, 64)
+	return offset
+}
+
+// canContinueStream reports whether the node of info can send the writes after state.ReceivedOffset without a snapshot.
 // A link that is streaming does not depend on the backlog.
-func hasReceivableWrites(info map[string]string, state followerState, isStreaming bool) bool {
-	firstOffset, _ := strconv.ParseInt(info["repl_backlog_first_byte_offset"], 10, 64)
-	lastOffset, _ := strconv.ParseInt(info["master_repl_offset"], 10, 64)
+func canContinueStream(info map[string]string, state followerState, isStreaming bool) bool {
 	hasHistory := state.ReplicationID != "" && (state.ReplicationID == info["master_replid"] || state.ReplicationID == info["master_replid2"])
-	return hasHistory && state.ReceivedOffset < lastOffset && (isStreaming || state.ReceivedOffset+1 >= firstOffset)
+	return hasHistory && (isStreaming || state.ReceivedOffset+1 >= parseOffset(info["repl_backlog_first_byte_offset"]))
 }
 
-// readConfig returns defaultValue if the source refuses CONFIG GET.
-func (s *source) readConfig(ctx context.Context, address, name string, defaultValue int) int {
-	if reply, err := s.call(ctx, address, "CONFIG", "GET", name); err == nil && len(reply.Elements) == 2 {
-		if value, err := strconv.Atoi(string(reply.Elements[1].Bytes)); err == nil {
-			return value
-		}
+// refreshLinkConflict makes the receiver close its link while there is a conflict. A node that does not answer has none.
+func (f *follower) refreshLinkConflict(ctx context.Context) {
+	var target *linkTarget
+	if f.runLocked(func() { target = f.linkTarget }); target == nil {
+		return
 	}
-	return defaultValue
-}
-
-// countGoodReplicas reads the fields "slaveN:ip=...,port=...,state=...,offset=...,lag=...". An importer has port 0.
-func countGoodReplicas(info map[string]string, maxLagSeconds int) (count int) {
-	for index := 0; info["slave"+strconv.Itoa(index)] != ""; index++ {
-		fields := map[string]string{}
-		for field := range strings.SplitSeq(info["slave"+strconv.Itoa(index)], ",") {
-			name, value, _ := strings.Cut(field, "=")
-			fields[name] = value
-		}
-		if lagSeconds, _ := strconv.Atoi(fields["lag"]); fields["port"] != "0" && fields["state"] == "online" && lagSeconds <= maxLagSeconds {
-			count++
-		}
-	}
-	return count
-}
-
-// refreshLinkConflict makes the receiver close its link while there is a conflict.
-func (f *follower) refreshLinkConflict(ctx context.Context) error {
-	conflict := f.findLinkConflict(ctx, f.getPrimary())
+	info, _ := f.source.readLinkInfo(ctx, target.address)
+	conflict := f.findLinkConflict(info)
 	f.runLocked(func() {
-		if f.linkConflict = conflict; errors.Is(conflict, errShuttingDown) && f.snapshotLink != nil {
+		if f.linkTarget != target {
+			return
+		}
+		if f.linkConflict = conflict; conflict != nil && !errors.Is(conflict, errReplicaOffline) && f.snapshotLink != nil {
 			_ = f.snapshotLink.Close()
 		}
 	})
-	return conflict
 }
 
 func (f *follower) getLinkConflict() (conflict error) {

@@ -40,6 +40,10 @@ func (f *follower) applySpool(ctx context.Context, applier *applier, spool *os.F
 		applier.onSkipped = func(key []byte, rejection error) {
 			f.reporter.reportSkipped(key, fmt.Sprintf("command that slotkv rejects with %.200q", rejection))
 		}
+	} else if f.skipsRejectedWrites {
+		applier.onSkipped = func(key []byte, rejection error) {
+			f.reporter.reportFinding(Finding{Key: string(key), Reason: fmt.Sprintf("command that slotkv rejects with %.200q, possibly after the key has expired there", rejection)})
+		}
 	}
 	parser := resp.Parser{Limits: resp.Limits{MaxArgumentCount: math.MaxInt, MaxArgumentBytes: math.MaxInt, MaxCommandBytes: math.MaxInt}}
 	// unparsed starts at parsedOffset. Its parsed prefix is never overwritten, because an open transaction refers to it.

@@ -44,6 +44,8 @@ type FileVisitor struct {
 	VisitScript func(body []byte) error
 	// VisitUnsupported receives what was skipped: a key, or the first line of a function library.
 	VisitUnsupported func(name []byte, reason string) error
+	// VisitStreamDatabase, if set, receives the database that the replication stream has selected at the time of the file.
+	VisitStreamDatabase func(database int64)
 }
 
 // ReadFile reads an RDB file with memory for one element or listpack. The checksum is verified after the last visit.
@@ -137,6 +139,10 @@ func (r *fileReader) readRecord(opcode byte) error {
 	case opcodeAuxiliary:
 		if name, value := r.readString(), r.readString(); (string(name) == scriptFieldName || string(name) == portableScriptFieldName) && r.err == nil {
 			return r.VisitScript(value)
+		} else if string(name) == "repl-stream-db" && r.VisitStreamDatabase != nil {
+			database, err := strconv.ParseInt(string(value), 10, 64)
+			r.require(err == nil)
+			r.VisitStreamDatabase(database)
 		}
 	case opcodeFunction:
 		firstLine, _, _ := bytes.Cut(r.readString(), []byte("\n"))

@@ -1,0 +1,94 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// linkTarget is the node that sends a shard's snapshot and stream.
+type linkTarget struct {
+	address, primary string
+	// primaryReplicationID is set if the node is a replica. Its promotion or a new primary changes its ID.
+	primaryReplicationID string
+}
+
+// selectLinkTarget returns the primary, unless it has min-replicas-to-write. A primary counts every link of its own as a
+// replica, whatever that acknowledges. Its replicas forward the same stream with the same offsets.
+func (f *follower) selectLinkTarget(ctx context.Context) (*linkTarget, error) {
+	primary := f.getPrimary()
+	info, err := f.source.readLinkInfo(ctx, primary)
+	if err != nil {
+		return nil, err
+	} else if info["role"] != "master" {
+		// It may have discarded its backlog, which its successor still has.
+		return nil, errors.New("the node is no longer a primary")
+	} else if err := f.findLinkConflict(info); !errors.Is(err, errCountsAsReplica) {
+		return &linkTarget{address: primary, primary: primary}, err
+	}
+	address, err := f.selectReplica(ctx, primary, info)
+	if err != nil {
+		return nil, fmt.Errorf("%w, and the importer can follow none of its replicas: %w", errCountsAsReplica, err)
+	}
+	return &linkTarget{address: address, primary: primary, primaryReplicationID: info["master_replid"]}, nil
+}
+
+// selectReplica prefers a replica that needs no new snapshot.
+func (f *follower) selectReplica(ctx context.Context, primary string, primaryInfo map[string]string) (snapshotAddress string, _ error) {
+	addresses := listOnlineReplicas(primaryInfo)
+	if len(addresses) == 0 {
+		return "", errors.New("none is online")
+	}
+	// Clients may reach a replica at another address than its primary does.
+	f.runLocked(func() { addresses = slices.Concat(f.replicas, addresses) })
+	state := f.getState()
+	var failures []string
+	for index, address := range addresses {
+		if address == primary || slices.Index(addresses, address) < index {
+			continue
+		}
+		info, err := f.source.readLinkInfo(ctx, address)
+		switch {
+		case err != nil:
+		case info["role"] != "slave" || info["master_replid"] != primaryInfo["master_replid"]:
+			err = errors.New("it does not replicate this primary")
+		case info["master_replid"] == state.ReplicationID && parseOffset(info["master_repl_offset"]) < state.ReceivedOffset:
+			err = errors.New("it has fewer writes than the importer")
+		case info["master_link_status"] != "up":
+			err = errReplicaOffline
+		default:
+			err = f.findLinkConflict(info)
+		}
+		if err != nil {
+			failures = append(failures, fmt.Sprintf("%s: %v", address, err))
+		} else if state.ReplicationID == "" || canContinueStream(info, state, false) {
+			return address, nil
+		} else {
+			snapshotAddress = cmp.Or(snapshotAddress, address)
+		}
+	}
+	if snapshotAddress == "" {
+		return "", errors.New(strings.Join(failures, "; "))
+	}
+	return snapshotAddress, nil
+}
+
+// listOnlineReplicas reads the fields "slaveN:ip=...,port=...,state=...,offset=...,lag=...". An importer has port 0.
+func listOnlineReplicas(info map[string]string) (addresses []string) {
+	for index := 0; info["slave"+strconv.Itoa(index)] != ""; index++ {
+		fields := map[string]string{}
+		for field := range strings.SplitSeq(info["slave"+strconv.Itoa(index)], ",") {
+			name, value, _ := strings.Cut(field, "=")
+			fields[name] = value
+		}
+		if fields["port"] != "0" && fields["state"] == "online" {
+			addresses = append(addresses, net.JoinHostPort(fields["ip"], fields["port"]))
+		}
+	}
+	return addresses
+}
