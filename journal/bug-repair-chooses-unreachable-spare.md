@@ -5,6 +5,6 @@
 **Cause.** Heartbeats, which use outgoing connections, counted as proof that a spare was usable.
 
 **Fix.** The repair chooses among the spares that answer a call of the controller, which excludes those of release 0.1.0. From cluster version 4 on, the command accepts that choice even if an unreachable spare is better placed.
-Not covered: a spare that only the shard cannot reach, and the choice of `replica replace` or `shard add` without named spares.
+[A later fix](bug-replacement-chooses-unreachable-spare.md) covers the commands, and a spare that only the shard cannot reach.
 
 **Test.** `TestRepairWaitsForAReachableSpareOnAnotherMachine`.

@@ -29,7 +29,7 @@ func newReplicaReplaceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printSettledShard(cmd, client, shard.ID)
+		return printSettledShard(cmd, client.WaitForShard, shard.ID)
 	})
 }
 

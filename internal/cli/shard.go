@@ -35,7 +35,7 @@ func newShardAddCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printSettledShard(cmd, client, shard.ID)
+		return printSettledShard(cmd, client.WaitForShard, shard.ID)
 	})
 }
 
@@ -108,7 +108,7 @@ func newShardTransferCommand() *cobra.Command {
 		if _, err := admin.CallController(cmd.Context(), client, api.TransferLeadership, request); err != nil {
 			return err
 		}
-		return printSettledShard(cmd, client, ids[0])
+		return printSettledShard(cmd, client.WaitForShardLeader, ids[0])
 	})
 }
 
@@ -128,8 +128,8 @@ func bindShardAction(cmd *cobra.Command, action func(*admin.Client, []api.ShardI
 }
 
 // printSettledShard waits until the shard serves with its final replicas, and prints them.
-func printSettledShard(cmd *cobra.Command, client *admin.Client, id api.ShardID) error {
-	shard, err := client.WaitForShard(cmd.Context(), id)
+func printSettledShard(cmd *cobra.Command, waitForShard func(context.Context, api.ShardID) (api.ShardStatus, error), id api.ShardID) error {
+	shard, err := waitForShard(cmd.Context(), id)
 	if err != nil {
 		return fmt.Errorf("stopped waiting, and the change of shard %d continues (see 'slotkv status'): %w", id, err)
 	}

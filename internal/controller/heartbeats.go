@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -112,6 +113,9 @@ func (l *leader) registerNode(ctx context.Context, request api.RegisterRequest) 
 	if err := l.checkStaleness(ctx, api.Heartbeat{PeerAddress: request.PeerAddress, MapVersion: request.MapVersion}); err != nil {
 		return api.Registration{}, err
 	}
+	if err := l.forgetOutdatedRequest(ctx, request); err != nil {
+		return api.Registration{}, err
+	}
 	l.machine.read(func(state *clusterstate.State) {
 		if request.IsSpareIfFormed && state.IsFormed() {
 			request.Shard = nil
@@ -128,6 +132,23 @@ func (l *leader) registerNode(ctx context.Context, request api.RegisterRequest) 
 	return readState(l, func(state *clusterstate.State) (api.Registration, error) {
 		return api.Registration{ClusterID: state.ClusterID, MapVersion: state.Version}, nil
 	})
+}
+
+// forgetOutdatedRequest removes a node that has never had a replica and has restarted with another --shard, so that it registers as a new one.
+func (l *leader) forgetOutdatedRequest(ctx context.Context, request api.RegisterRequest) error {
+	isOutdated, _ := readState(l, func(state *clusterstate.State) (bool, error) {
+		node := state.Nodes[request.PeerAddress]
+		isWaiting := node != nil && node.Shard == nil && (node.RequestedShard != nil || !state.IsFormed())
+		return isWaiting && !reflect.DeepEqual(node.RequestedShard, request.Shard), nil
+	})
+	if !isOutdated {
+		return nil
+	} else if err := l.commitIdempotent(ctx, clusterstate.Observe{DownNodes: []string{request.PeerAddress}, IsPlannedStop: true}); err != nil {
+		return err
+	} else if err := l.commitIdempotent(ctx, clusterstate.ForgetNode{Node: request.PeerAddress}); !transport.HasCode(err, api.CodeRefused) {
+		return err
+	}
+	return nil // Its shard has formed meanwhile.
 }
 
 // receiveHeartbeat writes to the log only when a heartbeat changes the map.

@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/controller/clusterstate"
 	"github.com/slotkv/slotkv/internal/controller/health"
-	"github.com/slotkv/slotkv/internal/controller/rebalance"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
@@ -19,11 +17,27 @@ import (
 const maxConcurrentRepairs = 16
 
 func (l *leader) addShard(ctx context.Context, request api.AddShardRequest) (api.ShardRecord, error) {
-	return l.commitShardChange(ctx, request.RequestID, clusterstate.AddShard{Nodes: request.Nodes})
+	if err := l.awaitSpareLiveness(ctx); err != nil {
+		return api.ShardRecord{}, err
+	}
+	faults := l.confirmSpareFaults(ctx, "")
+	command := clusterstate.AddShard{Nodes: request.Nodes}
+	if l.replica.GetClusterVersion() >= clusterversion.Release040 {
+		command.UnusableSpares = faults.listUnusable()
+	}
+	return l.commitShardChange(ctx, request.RequestID, command, faults)
 }
 
 func (l *leader) replaceReplica(ctx context.Context, request api.ReplaceReplicaRequest) (api.ShardRecord, error) {
-	return l.commitShardChange(ctx, request.RequestID, l.newReplacement(request.Node, request.Spare))
+	if err := l.awaitSpareLiveness(ctx); err != nil {
+		return api.ShardRecord{}, err
+	}
+	shardLeader, storedBytes := l.findShardLeader(request.Node)
+	faults := l.confirmSpareFaults(ctx, shardLeader)
+	if request.Spare == "" { // storedBytes includes overwritten data, so a named spare may suffice.
+		l.addDiskFaults(faults, storedBytes)
+	}
+	return l.commitShardChange(ctx, request.RequestID, l.newReplacement(request.Node, request.Spare, faults), faults)
 }
 
 // awaitSpareLiveness returns once each spare has shown that it runs, or is marked down. One that has just
@@ -51,13 +65,10 @@ func (l *leader) awaitSpareLiveness(ctx context.Context) error {
 	return nil
 }
 
-func (l *leader) commitShardChange(ctx context.Context, requestID string, command clusterstate.Command) (api.ShardRecord, error) {
-	if err := l.awaitSpareLiveness(ctx); err != nil {
-		return api.ShardRecord{}, err
-	}
+func (l *leader) commitShardChange(ctx context.Context, requestID string, command clusterstate.Command, faults spareFaults) (api.ShardRecord, error) {
 	ids, err := l.commit(ctx, requestID, command)
 	if err != nil {
-		return api.ShardRecord{}, err
+		return api.ShardRecord{}, l.explainRefusal(err, faults)
 	}
 	return l.getShardRecord(api.ShardID(ids[0]))
 }
@@ -96,7 +107,6 @@ func (l *leader) forgetNode(ctx context.Context, request api.ForgetNodeRequest) 
 // shards that are serving, so a controller that is itself cut off changes nothing.
 func (l *leader) repairReplicas(ctx context.Context) (failure error) {
 	isTried := map[string]bool{}
-	askSpares := sync.OnceValue(func() health.Answers { return l.askSpares(ctx) })
 	for {
 		var deadNode string
 		l.machine.read(func(state *clusterstate.State) { deadNode = l.findRepair(state, isTried, time.Now()) })
@@ -104,68 +114,32 @@ func (l *leader) repairReplicas(ctx context.Context) (failure error) {
 			return failure
 		}
 		isTried[deadNode] = true
-		spare, answers := "", askSpares()
-		l.machine.read(func(state *clusterstate.State) { spare = chooseRepairSpare(state, deadNode, answers) })
-		if spare != "" {
-			command := l.newReplacement(deadNode, spare)
-			command.IsBestReachableSpare = l.replica.GetClusterVersion() >= clusterversion.Release040
-			failure = cmp.Or(failure, l.commitIdempotent(ctx, command))
-		}
-	}
-}
-
-// askSpares calls the running spares, because a heartbeat does not prove that a node accepts connections.
-func (l *leader) askSpares(ctx context.Context) health.Answers {
-	var addresses []string
-	l.machine.read(func(state *clusterstate.State) {
-		for _, node := range state.ListNodes() {
-			if node.IsSpare() && !node.IsDown {
-				addresses = append(addresses, node.PeerAddress)
+		shardLeader, storedBytes := l.findShardLeader(deadNode)
+		spare, faults := "", l.probeSpares(ctx, l.listRunningSpares(), shardLeader)
+		for address := range faults {
+			if l.heartbeats.get(address).MapVersion == 0 {
+				faults[address] = "has not reported its disk space yet"
 			}
 		}
-	})
-	return health.AskMembers(ctx, l.config.Endpoint, addresses, api.HealthRequest{})
-}
-
-// chooseRepairSpare returns the peer address of the best spare in answers to replace deadNode, or "". It never
-// puts more replicas on one machine, because nothing would separate them when deadNode returns.
-func chooseRepairSpare(state *clusterstate.State, deadNode string, answers health.Answers) string {
-	dead := state.Nodes[deadNode]
-	if dead == nil || dead.Shard == nil || !dead.IsDown {
-		return ""
-	}
-	var kept, spares []api.NodeIdentity
-	for _, address := range state.Shards[*dead.Shard].Replicas {
-		if address != deadNode {
-			kept = append(kept, state.Nodes[address].NodeIdentity)
+		l.addDiskFaults(faults, storedBytes)
+		l.machine.read(func(state *clusterstate.State) { spare = chooseRepairSpare(state, deadNode, faults) })
+		if spare != "" {
+			failure = cmp.Or(failure, l.commitIdempotent(ctx, l.newReplacement(deadNode, spare, faults)))
 		}
 	}
-	countMachinePairs := func(node *clusterstate.Node) int {
-		return rebalance.CountSharing(append(kept, node.NodeIdentity)).MachinePairs
-	}
-	replicaCounts := map[string]int{}
-	for _, node := range state.ListNodes() {
-		if node.Shard != nil {
-			replicaCounts[node.Machine]++
-		} else if answers[node.PeerAddress] != nil && countMachinePairs(node) <= countMachinePairs(dead) {
-			spares = append(spares, node.NodeIdentity)
-		}
-	}
-	if len(spares) == 0 {
-		return ""
-	}
-	return rebalance.PlaceReplicas(kept, spares, replicaCounts, 1)[0].PeerAddress
 }
 
-func (l *leader) newReplacement(address, spare string) clusterstate.ReplaceReplica {
+func (l *leader) newReplacement(address, spare string, faults spareFaults) clusterstate.ReplaceReplica {
 	command := clusterstate.ReplaceReplica{Node: address, Spare: spare}
 	if l.replica.GetClusterVersion() < clusterversion.Release040 {
 		return command
 	}
+	command.UnusableSpares = faults.listUnusable()
 	l.machine.read(func(state *clusterstate.State) {
 		if node, err := state.FindNode(address); err == nil && node.Shard != nil {
 			report := l.heartbeats.getLeaderReport(state.Shards[*node.Shard], time.Now())
 			command.HasOneVoter = report != nil && len(report.Voters) == 1
+			command.IsNonVoter = report != nil && !slices.Contains(report.Voters, node.PeerAddress)
 		}
 	})
 	return command

@@ -24,6 +24,7 @@ func TestRepairWaitsForAReachableSpareOnAnotherMachine(t *testing.T) {
 		}
 		identity := api.NodeIdentity{PeerAddress: endpoint.GetAddress(), ClientAddress: endpoint.GetAddress(), Machine: machine, Zone: zone}
 		require.NoError(t, l.commitIdempotent(t.Context(), clusterstate.Register{NodeIdentity: identity, Shard: shard}))
+		l.heartbeats.record(api.Heartbeat{PeerAddress: identity.PeerAddress, MapVersion: 1}, time.Now())
 		return identity.PeerAddress
 	}
 	var replicas []string

@@ -176,8 +176,10 @@ func (l *leader) listMigrations(ctx context.Context, selector api.ListMigrations
 
 // selectMigrations returns a query for the selected migrations, newest first.
 func (l *leader) selectMigrations(selector api.ListMigrationsRequest) func(*clusterstate.State) ([]api.Migration, error) {
+	ids := slices.Sorted(slices.Values(selector.IDs))
 	isSelected := func(spec *api.MigrationSpec) bool {
-		return (len(selector.IDs) == 0 || slices.Contains(selector.IDs, spec.ID)) &&
+		_, isListed := slices.BinarySearch(ids, spec.ID)
+		return (len(ids) == 0 || isListed) &&
 			(selector.Shard == nil || *selector.Shard == spec.Source || *selector.Shard == spec.Destination)
 	}
 	return func(state *clusterstate.State) ([]api.Migration, error) {

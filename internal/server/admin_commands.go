@@ -19,6 +19,8 @@ const (
 	statusCallTimeout = time.Second
 	// nodeCallTimeout allows for methods that read a whole shard.
 	nodeCallTimeout = time.Hour
+	// maxReportRequestBytes bounds the memory in which a controller decodes a request of reportMethods.
+	maxReportRequestBytes = 256 << 10
 )
 
 // reportMethods change nothing and reveal no keys, so every user may call them.
@@ -40,6 +42,8 @@ type adminCall func(ctx context.Context, method string, request []byte) ([]byte,
 func handleControllerCall(c *client, args [][]byte) error {
 	if c.role < auth.RoleOperator && !slices.Contains(reportMethods, string(args[2])) {
 		return c.newPermissionError("slotkv|controller")
+	} else if len(args[3]) > maxReportRequestBytes && slices.Contains(reportMethods, string(args[2])) {
+		return command.Errorf("ERR the request has %d bytes, expected at most %d", len(args[3]), maxReportRequestBytes)
 	}
 	return relayCall(c, c.server.callController, controllerCallTimeout, args)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -66,6 +67,7 @@ func TestMigrationCommands(t *testing.T) {
 		migrate+"10 12 NODE "+target, "-ERR I am already migrating slot 10.",
 		"CLUSTER CANCELSLOTMIGRATIONS", "+OK",
 		"SLOTKV NODE nope {}", `-ERR method "nope" is unknown`,
+		"SLOTKV CONTROLLER migration.list "+strings.Repeat("1", 300_000), "-ERR the request has 300000 bytes, expected at most 262144",
 	)
 	status := client.call("CLUSTER GETSLOTMIGRATIONS")
 	require.Contains(t, status, "operation $6 EXPORT $11 slot_ranges $10 0-10 20-20 $11 target_node $40 "+target+" $11 source_node $40 "+self)

@@ -1,13 +1,18 @@
 package control
 
 import (
+	"crypto/rand"
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/operator/localcluster"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+	"github.com/slotkv/slotkv/internal/tools/chaos/faulthook"
 )
 
 func TestSparesRepairAShardAfterAForcedRecovery(t *testing.T) {
@@ -28,4 +33,52 @@ func TestSparesRepairAShardAfterAForcedRecovery(t *testing.T) {
 	})
 	cluster.Kill(nodes[0])
 	require.Equal(t, "value", cluster.NewNodeClient(cluster.FindOwner(0)).Get(t.Context(), "key").Val())
+}
+
+func TestReplacementAvoidsASpareThatItsShardCannotReach(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{SpareCount: 2, UsesProxies: true})
+	waitForNoWarning(t, cluster)
+	nodes, spares := cluster.ListShardNodes(0), cluster.ListShardNodes(localcluster.NoShard)
+	shardAddresses, _ := cluster.SplitPeerAddresses(nodes...)
+	cluster.Network.Partition(shardAddresses, []string{spares[0].PeerAddress})
+	replaced := cluster.FindFollowers(0)[0].ClientAddress
+	requireRefusal(t, cluster, "replica replace "+replaced+" --with "+spares[0].ClientAddress, spares[0].ClientAddress+" does not answer the shard's leader")
+	require.Contains(t, cluster.RunCLI("replica", "replace", replaced), spares[1].ClientAddress)
+}
+
+func TestStuckReplacementBlocksNeitherATransferNorAnotherSpare(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Create(t, clustertest.Options{SpareCount: 2})
+	spares := cluster.ListShardNodes(localcluster.NoShard)
+	spares[0].Environment = []string{faulthook.VolumeVariable + "=" + cluster.GetDataDirectory(spares[0])}
+	cluster.StartAll()
+	waitForNoWarning(t, cluster)
+	client, value := cluster.NewClient(), make([]byte, 1<<20)
+	for index := range 20 {
+		_, _ = rand.Read(value)
+		clustertest.WaitUntil(t, "the write succeeds", func() error { return client.Set(t.Context(), fmt.Sprint(index), value, 0).Err() })
+	}
+	require.NoError(t, faulthook.SetVolumeCapacity(cluster.GetDataDirectory(spares[0]), 8<<20))
+	request := api.ReplaceReplicaRequest{RequestID: "stuck", Node: cluster.FindFollowers(0)[0].ClientAddress, Spare: spares[0].ClientAddress}
+	clustertest.WaitUntil(t, "the replacement starts", func() error {
+		_, err := admin.CallController(t.Context(), cluster.Admin, api.ReplaceReplica, request)
+		return err
+	})
+	waitForWarning(t, cluster, spares[0].ClientAddress+" of shard 0 is full")
+	for _, args := range [][]string{{"shard", "transfer-leadership", "0"}, {"replica", "replace", spares[0].ClientAddress}} {
+		clustertest.WaitUntil(t, args[1]+" succeeds", func() error {
+			result := clustertest.RunCommand(t, append(args, "--seed", cluster.GetSeed())...)
+			return expectf(result.ExitCode == 0, "%s", result.Stderr)
+		})
+	}
+	require.Contains(t, cluster.RunCLI("verify"), "OK: 20 keys")
+}
+
+func TestRecoverControllersUsesTheFirstSeedThatAnswers(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	nodes := cluster.ListShardNodes(0)
+	cluster.Kill(nodes[0])
+	clustertest.RequireSuccess(t, "recover-controllers", "--seed", nodes[0].ClientAddress+","+nodes[1].ClientAddress)
 }

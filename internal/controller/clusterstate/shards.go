@@ -11,6 +11,8 @@ import (
 // AddShard builds a shard without slots from spares.
 type AddShard struct {
 	Nodes []string `json:"nodes,omitempty"`
+	// UnusableSpares are peer addresses that count as down. They need cluster version 4.
+	UnusableSpares []string `json:"unusable_spares,omitempty"`
 }
 
 func (c AddShard) apply(s *State, _ time.Time) ([]uint64, error) {
@@ -20,7 +22,7 @@ func (c AddShard) apply(s *State, _ time.Time) ([]uint64, error) {
 	if len(c.Nodes) != 0 && len(c.Nodes) != api.ReplicaCount {
 		return nil, Refusef("a shard needs %d nodes, got %d", api.ReplicaCount, len(c.Nodes))
 	}
-	replicas, err := s.placeReplicas(nil, c.Nodes, api.ReplicaCount)
+	replicas, err := s.placeReplicas(nil, c.Nodes, c.UnusableSpares, api.ReplicaCount)
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +36,7 @@ func (c AddShard) apply(s *State, _ time.Time) ([]uint64, error) {
 
 // placeReplicas returns the peer addresses of count spares that join the replicas in kept. It
 // accepts requested spares only if no others would share fewer machines or zones.
-func (s *State) placeReplicas(kept, requested []string, count int) (addresses []string, err error) {
+func (s *State) placeReplicas(kept, requested, unusable []string, count int) (addresses []string, err error) {
 	var keptNodes, spares, chosen []api.NodeIdentity
 	replicaCounts := map[string]int{}
 	for _, node := range s.ListNodes() {
@@ -43,7 +45,7 @@ func (s *State) placeReplicas(kept, requested []string, count int) (addresses []
 		}
 		if slices.Contains(kept, node.PeerAddress) {
 			keptNodes = append(keptNodes, node.NodeIdentity)
-		} else if node.IsSpare() && !node.IsDown {
+		} else if node.IsSpare() && !node.IsDown && !slices.Contains(unusable, node.PeerAddress) {
 			spares = append(spares, node.NodeIdentity)
 		}
 	}
@@ -52,6 +54,8 @@ func (s *State) placeReplicas(kept, requested []string, count int) (addresses []
 		switch {
 		case err != nil:
 			return nil, err
+		case slices.Contains(unusable, node.PeerAddress):
+			return nil, Refusef("node %s is not a usable spare", address)
 		case !slices.Contains(spares, node.NodeIdentity):
 			return nil, Refusef("node %s is not a running spare", address)
 		case slices.Contains(chosen, node.NodeIdentity):
@@ -128,8 +132,10 @@ type ReplaceReplica struct {
 	Spare string `json:"spare,omitempty"`
 	// HasOneVoter is set after a forced recovery, whose survivor is a majority by itself. It needs cluster version 4.
 	HasOneVoter bool `json:"has_one_voter,omitempty"`
-	// IsBestReachableSpare accepts Spare, a peer address, although unreachable spares are better placed. It needs cluster version 4.
-	IsBestReachableSpare bool `json:"is_best_reachable_spare,omitempty"`
+	// IsNonVoter lets a spare that cannot complete a replacement be replaced like a node that is down. It needs cluster version 4.
+	IsNonVoter bool `json:"is_non_voter,omitempty"`
+	// UnusableSpares is that of AddShard.
+	UnusableSpares []string `json:"unusable_spares,omitempty"`
 }
 
 func (c ReplaceReplica) apply(s *State, _ time.Time) ([]uint64, error) {
@@ -143,6 +149,7 @@ func (c ReplaceReplica) apply(s *State, _ time.Time) ([]uint64, error) {
 	shard := s.Shards[*node.Shard]
 	kept := slices.DeleteFunc(slices.Clone(shard.Replicas), func(address string) bool { return address == node.PeerAddress })
 	runningPeers := slices.DeleteFunc(shard.ListPeers(), func(address string) bool { return s.Nodes[address].IsDown })
+	isExpendable := node.IsDown || c.IsNonVoter && len(shard.Retiring) > 0
 	switch {
 	case len(kept) == len(shard.Replicas):
 		return nil, Refusef("node %s is already being replaced", c.Node)
@@ -150,11 +157,11 @@ func (c ReplaceReplica) apply(s *State, _ time.Time) ([]uint64, error) {
 		return nil, Refusef("shard %d has not elected its first leader", shard.ID)
 	case len(runningPeers) <= api.ReplicaCount/2 && !c.HasOneVoter:
 		return nil, Refusef("shard %d has %d running replicas, and a membership change needs a majority", shard.ID, len(runningPeers))
-	case len(shard.Retiring) > 0 && !node.IsDown:
+	case len(shard.Retiring) > 0 && !isExpendable:
 		return nil, Refusef("shard %d is still replacing %v", shard.ID, shard.Retiring)
 	}
 	for _, address := range kept {
-		if s.Nodes[address].IsDown && !node.IsDown {
+		if s.Nodes[address].IsDown && !isExpendable {
 			return nil, Refusef("replica %s of shard %d is down; replace it before a running one", s.Nodes[address].ClientAddress, shard.ID)
 		}
 	}
@@ -162,10 +169,8 @@ func (c ReplaceReplica) apply(s *State, _ time.Time) ([]uint64, error) {
 	if c.Spare != "" {
 		requested = []string{c.Spare}
 	}
-	added, err := s.placeReplicas(kept, requested, 1)
-	if spare := s.Nodes[c.Spare]; c.IsBestReachableSpare && spare != nil && spare.IsSpare() && !spare.IsDown {
-		added = requested
-	} else if err != nil {
+	added, err := s.placeReplicas(kept, requested, c.UnusableSpares, 1)
+	if err != nil {
 		return nil, err
 	}
 	shard.Replicas, shard.Retiring = slices.Concat(kept, added), slices.Concat(shard.Retiring, []string{node.PeerAddress})

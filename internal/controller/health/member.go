@@ -43,7 +43,7 @@ func (m Member) DescribeHealth(ctx context.Context, request api.HealthRequest) (
 	health.Process.Warnings = append(health.Process.Warnings, status.ListVersionWarnings()...)
 	health.CommitIndex, health.AppliedIndex, health.IsDiskFull = status.CommitIndex, status.AppliedIndex, status.IsDiskFull
 	health.Detail, health.LacksProof = status.Detail, status.LacksProof
-	health.DataFault = status.DescribeDataFault()
+	health.DataFault, health.ClusterVersion = status.DescribeDataFault(), status.ClusterVersion
 	health.CanVote = status.IsDiskProven && (status.Role == replica.RoleLeader || status.Role == replica.RoleFollower)
 	if status.Role == replica.RoleLeader {
 		for _, member := range status.Members {
@@ -71,7 +71,7 @@ func AskMembers(ctx context.Context, endpoint *transport.Endpoint, addresses []s
 // AskMember calls the member at address, with a timeout.
 func AskMember(ctx context.Context, endpoint *transport.Endpoint, address string, request api.HealthRequest) (api.MemberHealth, error) {
 	timeout := answerTimeout
-	if request.MinAppliedIndex > 0 {
+	if request.MinAppliedIndex > 0 || len(request.Peers) > 0 {
 		timeout = 3 * answerTimeout // The member may wait for its peers and for its apply.
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)

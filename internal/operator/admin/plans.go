@@ -20,10 +20,17 @@ func (c *Client) WaitForPlan(ctx context.Context, id uint64, observe func(api.Pl
 
 // WaitForShard polls until the shard is serving and has finished any replacement, and returns it.
 func (c *Client) WaitForShard(ctx context.Context, id api.ShardID) (api.ShardStatus, error) {
+	return c.pollShard(ctx, id, func(shard api.ShardStatus) bool { return shard.IsServing && len(shard.Replicas) == api.ReplicaCount })
+}
+
+// WaitForShardLeader polls until the shard is serving, and returns it.
+func (c *Client) WaitForShardLeader(ctx context.Context, id api.ShardID) (api.ShardStatus, error) {
+	return c.pollShard(ctx, id, func(shard api.ShardStatus) bool { return shard.IsServing })
+}
+
+func (c *Client) pollShard(ctx context.Context, id api.ShardID, isDone func(api.ShardStatus) bool) (api.ShardStatus, error) {
 	read := func() (api.ShardStatus, error) { return c.GetShard(ctx, id) }
-	return pollController(ctx, controllerPollInterval, api.ShardStatus{}, read, nil, func(shard api.ShardStatus) bool {
-		return shard.IsServing && len(shard.Replicas) == api.ReplicaCount
-	})
+	return pollController(ctx, controllerPollInterval, api.ShardStatus{}, read, nil, isDone)
 }
 
 // pollController tolerates failed reads for maxStatusOutage, which covers a controller failover.

@@ -44,6 +44,8 @@ type MemberHealth struct {
 	Term         uint64 `json:"term"`
 	CommitIndex  uint64 `json:"commit_index"`
 	AppliedIndex uint64 `json:"applied_index"`
+	// ClusterVersion is that of the member's Raft group. The releases before 0.4.0 omit it.
+	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`
 	// CanVote is false for a learner, and for a replica whose disk is not proven to be current.
 	CanVote    bool `json:"can_vote"`
 	IsDiskFull bool `json:"is_disk_full,omitempty"`

@@ -1,0 +1,80 @@
+package controller
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/controller/clusterstate"
+	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport/transporttest"
+)
+
+func TestRepairAndReplacementSkipUnusableSpares(t *testing.T) {
+	const storedBytes = 1 << 30
+	for _, isAutomatic := range []bool{true, false} {
+		l, _ := startControllers(t)
+		replicatest.WaitUntil(t, "the cluster version is current", func() bool { return l.replica.GetClusterVersion() >= clusterversion.Release040 })
+		l.heartbeats = newHeartbeatTable(time.Now().Add(-time.Hour))
+		// These heartbeats stay recent for the whole test.
+		receivedAt := time.Now().Add(time.Hour)
+		registerNode := func(zone string, shard *api.ShardID, health api.MemberHealth, freeBytes int64) string {
+			endpoint := transporttest.StartEndpoint(t)
+			api.GetMemberHealth.Handle(endpoint, func(context.Context, api.HealthRequest) (api.MemberHealth, error) { return health, nil })
+			identity := api.NodeIdentity{PeerAddress: endpoint.GetAddress(), ClientAddress: endpoint.GetAddress(), Zone: zone}
+			require.NoError(t, l.commitIdempotent(t.Context(), clusterstate.Register{NodeIdentity: identity, Shard: shard}))
+			if shard == nil {
+				l.heartbeats.record(api.Heartbeat{PeerAddress: identity.PeerAddress, MapVersion: 1, DiskFreeBytes: &freeBytes}, receivedAt)
+			}
+			return identity.PeerAddress
+		}
+		var replicas []string
+		for _, zone := range []string{"a", "b", "c"} {
+			replicas = append(replicas, registerNode(zone, new(api.ShardID(0)), api.MemberHealth{ClusterVersion: clusterversion.Latest}, 0))
+		}
+		observation := clusterstate.Observe{Leaderships: []clusterstate.Leadership{{Leader: replicas[0], Term: 1}}, DownNodes: replicas[2:]}
+		require.NoError(t, l.commitIdempotent(t.Context(), observation))
+		leadership := api.LeaderReport{Voters: replicas, Load: api.ShardLoad{StoredBytes: storedBytes}}
+		l.heartbeats.record(api.Heartbeat{PeerAddress: replicas[0], Replica: &api.ReplicaReport{Leader: replicas[0], Term: 1, Leadership: &leadership}}, receivedAt)
+
+		// Each unusable spare is better placed than the usable one.
+		current := api.ProcessReport{SupportedVersion: clusterversion.Latest}
+		registerNode("c", nil, api.MemberHealth{}, 2*storedBytes)
+		registerNode("c", nil, api.MemberHealth{Process: current}, storedBytes)
+		registerNode("c", nil, api.MemberHealth{Process: current, UnreachablePeers: replicas[:1]}, 2*storedBytes)
+		usable := registerNode("a", nil, api.MemberHealth{Process: current}, 2*storedBytes)
+		var shard api.ShardRecord
+		replicatest.WaitUntil(t, "a spare is chosen", func() bool {
+			if isAutomatic {
+				_ = l.repairReplicas(t.Context())
+			} else {
+				_, _ = l.replaceReplica(t.Context(), api.ReplaceReplicaRequest{Node: replicas[2]})
+			}
+			shard, _ = l.getShardRecord(0)
+			return len(shard.Retiring) > 0
+		})
+		require.Contains(t, shard.Replicas, usable, "isAutomatic is %v", isAutomatic)
+	}
+}
+
+func TestWaitingNodeFollowsItsCorrectedShard(t *testing.T) {
+	l, _ := startControllers(t)
+	registerNode := func(address string, shard *api.ShardID) {
+		_, err := l.registerNode(t.Context(), api.RegisterRequest{NodeIdentity: api.NodeIdentity{PeerAddress: address, ClientAddress: address}, Shard: shard})
+		require.NoError(t, err)
+	}
+	addresses := []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}
+	registerNode(addresses[0], new(api.ShardID(10)))
+	registerNode(addresses[1], nil)
+	for _, address := range addresses {
+		registerNode(address, new(api.ShardID(0)))
+	}
+	registerNode(addresses[0], new(api.ShardID(10)))
+	shard, err := l.getShardRecord(0)
+	require.NoError(t, err)
+	require.ElementsMatch(t, addresses, shard.Replicas)
+}
