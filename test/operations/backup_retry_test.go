@@ -1,19 +1,24 @@
 package operations
 
 import (
+	"io"
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/operator/backup"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
@@ -80,6 +85,47 @@ func TestBackupAndRestoreRetryTheirFirstStatusRequest(t *testing.T) {
 	_, err = backup.Restore(t.Context(), newClient(), options)
 	require.NoError(t, err)
 	requirePlayers(t, c.NewClient(), make([]int64, playerCount))
+}
+
+// startFailingSeed answers its first request with reply, or closes that connection if reply is empty. It forwards all later requests to target.
+func startFailingSeed(t *testing.T, target, reply string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	var hasFailed atomic.Bool
+	serveConnection := func(client net.Conn) {
+		defer client.Close()
+		if !hasFailed.Swap(true) {
+			_, _ = resp.NewReplyReader(client).ReadRaw()
+			if _, _ = io.WriteString(client, reply); reply == "" {
+				return
+			}
+		}
+		if node, err := net.Dial("tcp", target); err == nil {
+			defer node.Close()
+			go func() { _, _ = io.Copy(client, node) }()
+			_, _ = io.Copy(node, client)
+		}
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go serveConnection(client)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestCommandsOutlastAFailureOfTheirOnlySeed(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	for _, reply := range []string{"", "-ERR " + transport.NoLeaderText + ": context canceled\r\n"} {
+		client := admin.NewClient(startFailingSeed(t, c.GetSeed(), reply))
+		t.Cleanup(client.Close)
+		_, err := backup.RunStep(t.Context(), client, api.RestoreStepInspect, 1, backup.Options{Slots: slot.NewSet(0)})
+		assert.NoError(t, err)
+		clustertest.RequireSuccess(t, "ok-to-stop", c.GetSeed(), "--reserve", "0", "--seed", startFailingSeed(t, c.GetSeed(), reply))
+		clustertest.RequireSuccess(t, "backup", "--dir", t.TempDir(), "--seed", startFailingSeed(t, c.GetSeed(), reply))
+	}
 }
 
 func TestReplayedMarkerPinsNothing(t *testing.T) {

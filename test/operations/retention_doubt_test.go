@@ -66,6 +66,24 @@ func TestPruneTakesNoLinkForABackup(t *testing.T) {
 	c.requirePruned(map[string]backup.State{"latest": "kept", "monday": "kept", "link": "kept", "new": "kept"}, "--keep", "1")
 }
 
+func TestPruneContinuesBesideALinkToAnIncrementalBackupElsewhere(t *testing.T) {
+	t.Parallel()
+	c := startBackupChain(t, t.TempDir())
+	elsewhere := backupChain{t: t, cluster: c.cluster, parent: t.TempDir()}
+	elsewhere.takeBackup("full", "")
+	elsewhere.takeBackup("incremental", "full")
+	require.NoError(t, os.Symlink(elsewhere.parent+"/incremental", c.parent+"/link"))
+	c.takeBackup("old", "")
+	c.takeBackup("new", "")
+	c.requirePruned(map[string]backup.State{"link": "kept", "old": "deleted", "new": "kept"}, "--keep", "1")
+
+	require.NoError(t, os.Rename(elsewhere.parent+"/full", c.parent+"/moved"))
+	clustertest.RequireFailure(t, "it needs full", "backup", "prune", "--dir", c.parent, "--keep", "1")
+	require.NoError(t, os.Symlink(c.parent+"/moved", elsewhere.parent+"/full"))
+	c.requirePruned(map[string]backup.State{"link": "kept", "moved": "expired", "new": "kept"}, "--keep", "1")
+	clustertest.RequireSuccess(t, "backup", "check", "--dir", elsewhere.parent+"/incremental")
+}
+
 func TestPruneDeletesNothingBesideADamagedBackup(t *testing.T) {
 	t.Parallel()
 	c := startBackupChain(t, t.TempDir())

@@ -81,6 +81,20 @@ func TestNewMarkersKeepSnapshotsInUse(t *testing.T) {
 	}
 }
 
+func TestNewMarkersKeepSnapshotsWhoseReadersHaveNotArrived(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	address := c.FindFollowers(0)[0].ClientAddress
+	var ids []api.SnapshotID
+	for range 16 {
+		ids = append(ids, callFirstShard(t, c, api.OpenSnapshot, api.OpenSnapshotRequest{IsOnAllReplicas: true}).SnapshotID)
+	}
+	for _, id := range ids {
+		_, err := admin.CallNode(t.Context(), c.Admin, address, api.DescribeSnapshot, id)
+		require.NoError(t, err)
+	}
+}
+
 func TestVerifyPassesAfterReplicasDiscardALongerLog(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})

@@ -17,8 +17,9 @@ import (
 
 const (
 	// maxUnreadSnapshots bounds the snapshots of abandoned markers. A further one replaces the oldest.
-	// A snapshot that has had a reader stays until it is closed or idle.
-	maxUnreadSnapshots = 4
+	// A snapshot that has had a reader stays until it is closed or idle. Each concurrent command has an
+	// unread snapshot on the followers until its first request arrives.
+	maxUnreadSnapshots = 1024
 	idleTimeout        = time.Minute
 	markerPollInterval = 5 * time.Millisecond
 )

@@ -57,6 +57,28 @@ func findPermanentName(location objectstore.Location) (string, error) {
 	return filepath.Base(target), nil
 }
 
+// findLinkedChain returns the target of location if that is a link into another directory, which has all of dependencies. Otherwise it returns "".
+func findLinkedChain(ctx context.Context, location objectstore.Location, dependencies []string) string {
+	if name, _ := findPermanentName(location); name != "" || len(dependencies) == 0 {
+		return ""
+	}
+	target, err := filepath.EvalSymlinks(location.Path)
+	if err != nil {
+		return ""
+	}
+	root, err := objectstore.Open(objectstore.Location{Path: target})
+	if err != nil {
+		return ""
+	}
+	inventory, _ := archive.ReadInventory(ctx, root, target)
+	for _, name := range dependencies {
+		if id, _ := archive.ReadID(ctx, root, name); inventory == nil || id == "" || id != inventory.BaseIDs[name] {
+			return ""
+		}
+	}
+	return target
+}
+
 // reserveBases keeps Prune from deleting what the new backup may reuse.
 func (c *creator) reserveBases(ctx context.Context) error {
 	if c.baseSession == nil {

@@ -183,6 +183,11 @@ func (s *session) listBackups(ctx context.Context) (entries []*Entry, _ error) {
 		entry.location, entries = location, append(entries, entry)
 	}
 	markBroken(entries)
+	for _, entry := range entries {
+		if entry.State == StateBroken && findLinkedChain(ctx, entry.location, entry.Dependencies) != "" {
+			entry.State, entry.Missing = StateKept, nil
+		}
+	}
 	sortEntries(entries)
 	return entries, nil
 }
@@ -251,6 +256,10 @@ func findNeededIdentities(entries []*Entry) map[string]bool {
 		for _, name := range entry.Dependencies {
 			if base := entriesByName[name]; base != nil && entry.State != StateExpired {
 				isNeeded[base.getIdentity()] = true
+			}
+			// Beside the target of a link, the name may be a link to any backup of this directory.
+			if entry.permanentName == "" && entry.State == StateKept {
+				isNeeded[entry.inventory.BaseIDs[name]] = true
 			}
 		}
 	}

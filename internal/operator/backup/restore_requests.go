@@ -62,11 +62,11 @@ func (r *restorer) acquireShard(id api.ShardID) (release func()) {
 
 // RunStep runs one step with the given ID on options.Slots, for a caller that has no backup.
 func RunStep(ctx context.Context, client *admin.Client, step api.RestoreStep, id uint64, options Options) (api.RestoreInspection, error) {
-	status, err := client.GetStatus(ctx)
+	r := &restorer{session: &session{Options: options.applyDefaults(), client: client}, restoreID: id}
+	status, err := r.awaitStatus(ctx)
 	if err != nil {
 		return api.RestoreInspection{}, err
 	}
-	r := &restorer{session: &session{Options: options.applyDefaults(), client: client}, restoreID: id}
 	r.status.Store(&status)
 	return r.runStep(ctx, step)
 }

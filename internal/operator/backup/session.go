@@ -67,15 +67,20 @@ func openSession(ctx context.Context, client *admin.Client, options Options) (*s
 	if err != nil {
 		return nil, err
 	}
-	s.manifest, err = archive.ReadManifest(ctx, s.store, options.Directory)
+	if s.manifest, err = archive.ReadManifest(ctx, s.store, options.Directory); err != nil {
+		return nil, err
+	} else if target := findLinkedChain(ctx, s.location, s.manifest.ListDependencies()); target != "" {
+		s.location.Path = target
+		s.store, err = objectstore.Open(s.location)
+	}
 	return s, err
 }
 
-// awaitStatus retries a seed that is down or restarting, and then the other seeds. A refusal is final.
+// awaitStatus retries a seed that is down, restarting or without a controller, and then the other seeds. Any other refusal is final.
 func (s *session) awaitStatus(ctx context.Context) (status api.ClusterStatus, err error) {
 	stallErr := clock.Retry(ctx, s.StallTimeout, retryInterval, func() error {
 		status, err = s.client.GetStatus(ctx)
-		if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || admin.IsControllerUnreachable(err) {
 			return err
 		}
 		return nil

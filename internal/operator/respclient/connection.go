@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"syscall"
 	"time"
@@ -25,10 +26,25 @@ type ReplyError string
 
 func (e ReplyError) Error() string { return string(e) }
 
-// IsDialError reports whether err is a failure to connect, so that no command was sent.
+// dialError is a failure of the network before the first command.
+type dialError struct{ error }
+
+func (e dialError) Unwrap() error { return e.error }
+
+// markDialError leaves the rejection of a certificate or a password unmarked, because a retry would not change it.
+func markDialError(err error) error {
+	operationError, isOperationError := errors.AsType[*net.OpError](err)
+	isTLSAlert := isOperationError && operationError.Op == "remote error"
+	if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError && !isTLSAlert || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return dialError{err}
+	}
+	return err
+}
+
+// IsDialError reports whether err is a failure to connect, the TLS handshake and AUTH included, so that no command was sent.
 func IsDialError(err error) bool {
-	networkError, ok := errors.AsType[*net.OpError](err)
-	return ok && networkError.Op == "dial"
+	_, isDialError := errors.AsType[dialError](err)
+	return isDialError
 }
 
 // Connection is a socket and its unread replies. It never resends a command, and is not safe for concurrent use.
@@ -52,13 +68,13 @@ func Dial(ctx context.Context, address string, credentials auth.ClientCredential
 	}
 	socket, err := dial(ctx, "tcp", address)
 	if err != nil {
-		return nil, err
+		return nil, markDialError(err)
 	}
 	c := NewConnection(socket)
 	if credentials.Password != "" {
 		if _, err := c.Do(ctx, "AUTH", cmp.Or(credentials.User, "default"), credentials.Password); err != nil {
 			_ = c.Close()
-			return nil, fmt.Errorf("AUTH on %s: %w", address, err)
+			return nil, fmt.Errorf("AUTH on %s: %w", address, markDialError(err))
 		}
 	}
 	return c, c.SetDeadline(time.Time{})

@@ -2,6 +2,7 @@ package respclient
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/server/auth"
 )
 
 // startServer answers each command with getReply's result, and closes the connection if that is empty.
@@ -82,4 +84,16 @@ func TestCancellationInterruptsCommand(t *testing.T) {
 	})
 	_, err := new(Pool).Do(ctx, address, "PING")
 	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestTimeoutBeforeTheFirstCommandIsADialError(t *testing.T) {
+	pausedNode, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer pausedNode.Close()
+	for _, credentials := range []auth.ClientCredentials{{TLS: &tls.Config{}}, {Password: "secret"}} {
+		_, err := Dial(t.Context(), pausedNode.Addr().String(), credentials)
+		require.True(t, IsDialError(err), err)
+	}
+	require.False(t, IsDialError(markDialError(ReplyError("WRONGPASS"))))
+	require.False(t, IsDialError(markDialError(&tls.CertificateVerificationError{})))
 }
