@@ -214,6 +214,9 @@ func (x *execution) isHeld(err error) bool {
 // RequireLeader implements command.Host.
 func (*execution) RequireLeader() {}
 
+// GetLeaderMillis implements command.Host.
+func (*execution) GetLeaderMillis(c *command.Context) int64 { return c.NowMillis }
+
 // IsAborted implements command.Host.
 func (x *execution) IsAborted() bool {
 	if x.request == nil {

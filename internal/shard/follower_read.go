@@ -45,6 +45,9 @@ type followerRead struct {
 	counters    keyspace.SlotCounters
 	cpuShare    cpuShare
 	needsLeader bool
+	round       *replica.ReadRound
+	// usesLeaderTime makes the read see the state at round.Index, the only one whose time the leader has reported.
+	usesLeaderTime bool
 }
 
 var followerReadPool = sync.Pool{New: func() any { return new(followerRead) }}
@@ -74,8 +77,9 @@ func (s *Shard) ExecuteOnFollower(c *command.Context, r *Request, barrier *ReadB
 	f, leaderHost := followerReadPool.Get().(*followerRead), c.Host
 	f.shard, f.request, f.txn.Scheduler, f.txn.Meter, f.txn.IsReadOnly = s, r, f, c.Meter, true
 	c.Host, c.Txn, c.Counters, c.Locks, c.ScriptTimeLimit = f, &f.txn, &f.counters, nil, s.config.ScriptTimeLimit
+	f.round, f.usesLeaderTime = barrier.round, false
 	for attempt := 1; ; attempt++ {
-		if result = f.runOnce(c, barrier.round); result.Status != statusRestart {
+		if result = f.runOnce(c); result.Status != statusRestart {
 			break
 		} else if attempt == maxFollowerReadAttempts {
 			result.Status, f.needsLeader = NotLeader, true
@@ -105,8 +109,8 @@ func (s *Shard) waitForReadRound(r *Request) *replica.ReadRound {
 	}
 }
 
-func (f *followerRead) runOnce(c *command.Context, round *replica.ReadRound) Result {
-	s, r := f.shard, f.request
+func (f *followerRead) runOnce(c *command.Context) Result {
+	s, r, round := f.shard, f.request, f.round
 	f.cpuShare, f.needsLeader = cpuShare{}, false
 	c.Reset()
 	// The index precedes the check of ownership, which therefore covers each Handoff up to it.
@@ -116,8 +120,9 @@ func (f *followerRead) runOnce(c *command.Context, round *replica.ReadRound) Res
 		return Result{Status: NotOwner}
 	}
 	c.NowMillis, c.ClusterVersion = clock.ToUnixMillis(time.Now())+round.ClockOffsetMillis, s.GetReplica().GetClusterVersion()
-	c.ClockErrorMillis = round.RoundTripMillis
-	defer func() { c.ClockErrorMillis = 0 }()
+	if f.usesLeaderTime {
+		f.txn.RequireUnchangedSince(round.Index)
+	}
 	mark := c.Reply.GetMark()
 	err := f.txn.Run(func() error {
 		// A spilled transaction is committed before its parts apply.
@@ -134,6 +139,8 @@ func (f *followerRead) runOnce(c *command.Context, round *replica.ReadRound) Res
 	case s.GetReplica().IsStopped():
 		// Stopping releases the reads that wait for a missing table, without its records.
 	case f.needsLeader || f.txn.HasRefusedWrite():
+		f.needsLeader = true
+	case f.txn.IsAborted() && f.usesLeaderTime && f.txn.GetIsolatedIndex() == round.Index:
 		f.needsLeader = true
 	case f.txn.IsAborted():
 		status = statusRestart
@@ -160,6 +167,14 @@ func (f *followerRead) requireLeader() error {
 func (f *followerRead) RequireLeader() {
 	f.needsLeader = true
 	f.txn.Abort()
+}
+
+// GetLeaderMillis implements command.Host.
+func (f *followerRead) GetLeaderMillis(*command.Context) int64 {
+	if f.usesLeaderTime = true; f.txn.GetIsolatedIndex() != f.round.Index {
+		f.txn.Abort()
+	}
+	return f.round.LeaderMillis
 }
 
 // LookupScript implements command.Host.

@@ -22,7 +22,7 @@ func runAsFollower(t *testing.T, s *Shard, clockOffset time.Duration, line strin
 		defer finish(c)
 		return run(c)
 	}
-	round := replica.ReadRound{Outcome: replica.ReadAllowed, ClockOffsetMillis: clockOffset.Milliseconds(), RoundTripMillis: clockOffset.Milliseconds()}
+	round := replica.ReadRound{Outcome: replica.ReadAllowed, ClockOffsetMillis: clockOffset.Milliseconds()}
 	result, needsLeader := s.ExecuteOnFollower(c, request, &ReadBarrier{s, &round})
 	return followerOutcome{result.Status, needsLeader, string(c.Reply.Bytes())}
 }
@@ -61,7 +61,42 @@ func TestFollowerLeavesRepliesThatSubtractTheClockToTheLeader(t *testing.T) {
 		"PTTL persistent": {reply: ":-1\r\n"}, "PEXPIRETIME key": {reply: ":9000000000000\r\n"},
 	} {
 		require.Equal(t, expected, runAsFollower(t, s, time.Second, line, func(*command.Context) {}), line)
-		require.Equal(t, Executed, runAsFollower(t, s, time.Millisecond, line, func(*command.Context) {}).status, "%s after a short round trip", line)
+		require.Equal(t, expected, runAsFollower(t, s, 0, line, func(*command.Context) {}), "%s after a short round trip", line)
+	}
+}
+
+func TestFollowerSubtractsTheLeaderTimeOnlyFromTheStateOfThatTime(t *testing.T) {
+	const expireAtMillis = 9_000_000_000_000
+	s := startSingleReplica(t)
+	write := func(line string) (appliedIndex uint64) {
+		previousIndex := s.store.GetAppliedIndex()
+		requireReply(t, s, line, "+OK\r\n")
+		require.Eventually(t, func() bool { return s.store.GetAppliedIndex() > previousIndex }, time.Minute, time.Millisecond)
+		return s.store.GetAppliedIndex()
+	}
+	round := replica.ReadRound{Outcome: replica.ReadAllowed, LeaderMillis: expireAtMillis - 1234}
+	write(fmt.Sprint("SET {t}unchanged 1 PXAT ", expireAtMillis))
+	round.Index = write(fmt.Sprint("SET {t}changed 1 PXAT ", expireAtMillis))
+	read := func(line string) followerOutcome {
+		c, request, _ := prepareCommand(t, s, time.Now(), line)
+		result, needsLeader := s.ExecuteOnFollower(c, request, &ReadBarrier{shard: s, round: &round})
+		return followerOutcome{result.Status, needsLeader, string(c.Reply.Bytes())}
+	}
+	require.Equal(t, followerOutcome{reply: ":1234\r\n"}, read("PTTL {t}changed"))
+
+	write(fmt.Sprint("SET {t}changed 2 PXAT ", expireAtMillis+10))
+	for line, expected := range map[string]followerOutcome{
+		"PTTL {t}unchanged": {reply: ":1234\r\n"},
+		"GET {t}changed":    {reply: "$1\r\n2\r\n"},
+		"PTTL {t}changed":   forwardedOutcome,
+		"EVAL_RO return{redis.call('get',KEYS[1]),redis.pcall('pttl',KEYS[2])} 2 {t}changed {t}unchanged":   forwardedOutcome,
+		"EVAL_RO return{redis.call('get',KEYS[1]),redis.pcall('pttl',KEYS[2])} 2 {t}unchanged {t}unchanged": {reply: "*2\r\n$1\r\n1\r\n:1234\r\n"},
+	} {
+		if fields := strings.Fields(line); fields[0] == "EVAL_RO" {
+			requireReply(t, s, "SCRIPT LOAD "+fields[1], fmt.Sprintf("$40\r\n%s\r\n", script.ComputeDigest([]byte(fields[1]))))
+			write("SET other 1")
+		}
+		require.Equal(t, expected, read(line), line)
 	}
 }
 

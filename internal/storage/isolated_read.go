@@ -49,10 +49,11 @@ func (s *Store) SuspendIsolatedReads() (resume func()) {
 	w := &s.writeIndexes
 	w.replacementCount.Add(1)
 	return func() {
-		// The applied index may have fallen.
+		// Every key may have changed, and the applied index may have fallen.
+		appliedIndex := s.GetAppliedIndex()
 		for _, indexes := range [][]atomic.Uint64{w.byPrefix[:], w.bySlot[:], w.byWideDelete[:]} {
 			for i := range indexes {
-				indexes[i].Store(0)
+				indexes[i].Store(appliedIndex)
 			}
 		}
 		w.replacementCount.Add(1)
@@ -76,6 +77,12 @@ func (s *Store) BeginIsolated(txn *Txn, id slot.ID) (index uint64) {
 	txn.isolation = isolation{w, s.GetAppliedIndex(), replacementCount}
 	return txn.isolation.index
 }
+
+// RequireUnchangedSince makes each later read of an isolated Txn abort it if the key may have changed after index.
+func (t *Txn) RequireUnchangedSince(index uint64) { t.isolation.index = min(t.isolation.index, index) }
+
+// GetIsolatedIndex returns the index of the state that an isolated Txn reads.
+func (t *Txn) GetIsolatedIndex() uint64 { return t.isolation.index }
 
 // WaitForOpenEntry returns once the entry that is being applied, if any, has finished.
 func (s *Store) WaitForOpenEntry() {

@@ -43,8 +43,8 @@ type ReadRound struct {
 	Index uint64
 	// ClockOffsetMillis turns Config.ReadClock into the leader's, or a later one by the delay of the request.
 	ClockOffsetMillis int64
-	// RoundTripMillis bounds that delay.
-	RoundTripMillis int64
+	// LeaderMillis is the leader's clock at the moment when Index was its commit index.
+	LeaderMillis int64
 
 	id, term     uint64
 	sentAtMillis int64
@@ -136,7 +136,7 @@ func (n *Node) receiveReadAnswer(answer *raftpb.Message) {
 		return
 	}
 	s.sent, round.Index, round.ClockOffsetMillis = nil, answer.GetCommit(), int64(answer.GetLogTerm())-round.sentAtMillis
-	round.RoundTripMillis = max(n.config.ReadClock()-round.sentAtMillis, 0)
+	round.LeaderMillis = int64(answer.GetLogTerm())
 	switch {
 	case answer.GetReject():
 		round.finish(ReadInterrupted)

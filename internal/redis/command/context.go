@@ -38,6 +38,10 @@ type Host interface {
 	// RequireLeader does not return on a follower, which passes the request to the leader instead.
 	RequireLeader()
 
+	// GetLeaderMillis returns a time since the request's arrival at which the leader had all that the transaction
+	// reads. On a follower c.NowMillis is only an upper bound, and the call may restart the transaction.
+	GetLeaderMillis(c *Context) int64
+
 	// These methods access the replicated scripts. A script of StoreScript stays until FlushScripts.
 	LookupScript(sha string) (body []byte, ok bool)
 	StoreScript(sha string, body []byte) error
@@ -73,8 +77,6 @@ type Context struct {
 	Publisher Publisher
 	// OnRead, if set, follows each read-only command that succeeds, also inside a script.
 	OnRead func(command *Command, args [][]byte)
-	// ClockErrorMillis is how far NowMillis may be ahead of the leader's clock. It is 0 on the leader.
-	ClockErrorMillis int64
 	// ScriptTimeLimit replaces the default unless it is 0.
 	ScriptTimeLimit time.Duration
 	// ArrivalMillis is when the request was received, or 0.

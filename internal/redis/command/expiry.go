@@ -111,17 +111,6 @@ func newTTLHandler(unit timeUnit) func(*Context) error {
 	}
 }
 
-// maxClockErrorMillis bounds how far a follower's reply may date before a concurrent write that it shows.
-const maxClockErrorMillis = 50
-
-// getLeaderMillis returns a time that the leader's clock has shown since the request arrived.
-func (c *Context) getLeaderMillis() int64 {
-	if c.ClockErrorMillis > maxClockErrorMillis {
-		c.Host.RequireLeader()
-	}
-	return c.NowMillis - c.ClockErrorMillis
-}
-
 func (c *Context) writeExpiry(unit timeUnit, exists bool, expireAtMillis int64) {
 	switch {
 	case !exists:
@@ -130,7 +119,7 @@ func (c *Context) writeExpiry(unit timeUnit, exists bool, expireAtMillis int64) 
 		c.Reply.WriteInt(replyNoExpiry)
 	default:
 		if !unit.isAbsolute {
-			expireAtMillis -= c.getLeaderMillis()
+			expireAtMillis -= c.Host.GetLeaderMillis(c)
 		}
 		c.Reply.WriteInt(int64((uint64(expireAtMillis) + uint64(unit.millisPerUnit/2)) / uint64(unit.millisPerUnit)))
 	}

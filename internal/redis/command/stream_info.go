@@ -75,11 +75,11 @@ func runXInfoConsumers(c *Context) error {
 		group.VisitConsumers(func(consumer keyspace.StreamConsumer) bool {
 			inactiveMillis := int64(stream.Unknown)
 			if consumer.ActiveMillis != stream.Unknown {
-				inactiveMillis = max(c.getLeaderMillis()-consumer.ActiveMillis, 0)
+				inactiveMillis = max(c.Host.GetLeaderMillis(c)-consumer.ActiveMillis, 0)
 			}
 			c.startNamedMap(4, consumer.Name)
 			c.writeIntField("pending", group.SelectPendingOf(consumer.Name).CountEntries())
-			c.writeIntField("idle", max(c.getLeaderMillis()-consumer.SeenMillis, 0))
+			c.writeIntField("idle", max(c.Host.GetLeaderMillis(c)-consumer.SeenMillis, 0))
 			c.writeIntField("inactive", inactiveMillis)
 			return c.CheckReplySize() == nil
 		})

@@ -237,7 +237,7 @@ func runXPending(c *Context) error {
 			list = group.SelectPendingOf(query.consumers[0])
 		}
 		list.Visit(query.first, query.last, func(pending *keyspace.PendingEntry) bool {
-			if idleMillis := c.getLeaderMillis() - pending.DeliveryMillis; query.count > 0 && (query.minIdleMillis == 0 || idleMillis >= query.minIdleMillis) {
+			if idleMillis := c.Host.GetLeaderMillis(c) - pending.DeliveryMillis; query.count > 0 && (query.minIdleMillis == 0 || idleMillis >= query.minIdleMillis) {
 				w := page.startArray(4)
 				writeStreamID(w, pending.ID)
 				w.WriteBulk(pending.Consumer)

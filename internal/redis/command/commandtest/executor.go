@@ -229,6 +229,9 @@ func (e *Executor) VisitSlots(_ *command.Context, first slot.ID, visit func(slot
 // RequireLeader implements command.Host.
 func (*Executor) RequireLeader() {}
 
+// GetLeaderMillis implements command.Host.
+func (*Executor) GetLeaderMillis(c *command.Context) int64 { return c.NowMillis }
+
 // Yield implements command.Host.
 func (*Executor) Yield() {}
 
