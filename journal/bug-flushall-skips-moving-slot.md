@@ -7,7 +7,6 @@
 **Cause.** The source skipped the slot because it had lost it, and the destination because it did not own it yet.
 
 **Fix.** `FLUSHALL` fails with `UNKNOWNOUTCOME`, and names the slots, unless it has flushed every slot that the shard owned at its
-start or owns at its end. A cutover that falls entirely between the destination's call and the source's is invisible to both,
-because the command covers one shard.
+start or owns at its end. A cutover that falls entirely between the destination's call and the source's has [its own fix](bug-flushall-misses-slot-between-calls.md).
 
 **Test.** `TestFlushFailsIfASlotMovesMeanwhile`.

@@ -74,6 +74,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 
 		ScriptTimeLimit: h.scriptTimeLimit,
 
+		LocateOwner:      h.view.LocatePeer,
 		OnIsolation:      h.view.ObserveIsolation,
 		HasRemotePrimary: func() bool { return h.view.HasRemotePrimary(assignment.Shard) },
 

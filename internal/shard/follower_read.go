@@ -208,6 +208,9 @@ func (f *followerRead) CommitPart(*command.Context, func() [][]byte) error { ret
 // GetOwnedSlots implements command.Host.
 func (f *followerRead) GetOwnedSlots() slot.Set { return f.shard.GetOwnedSlots() }
 
+// RecordFlush implements command.Host. No flush reaches it, because VisitSlots fails.
+func (*followerRead) RecordFlush(slot.Set) slot.Set { return slot.Set{} }
+
 // VisitSlots implements command.Host.
 func (*followerRead) VisitSlots(*command.Context, slot.ID, func(slot.ID) error, func(slot.ID) bool) error {
 	return errNestedShardCommand

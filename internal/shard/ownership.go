@@ -39,6 +39,7 @@ func (s *Shard) SetSlots(owned, importing slot.Set) {
 	if leader := s.leader.Load(); leader != nil {
 		leader.waitForWatchNotifications(owned)
 	}
+	s.history.recordLoss(s.GetOwnedSlots().Subtract(owned))
 	previous := s.slots.Swap(&slotRoles{owned, importing})
 	if leader, lost := s.leader.Load(), previous.owned.Subtract(owned); leader != nil && !lost.IsEmpty() {
 		for id := range lost.All() {

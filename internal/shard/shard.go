@@ -40,6 +40,8 @@ type Config struct {
 	OnIsolation func(fallbackAddresses []string)
 	// HasRemotePrimary, which OnIsolation requires, reports whether a redirect names another replica that may be running.
 	HasRemotePrimary func() bool
+	// LocateOwner, if set, returns the peer address of the leader of a slot's shard, or "".
+	LocateOwner func(slot.ID) string
 	// OnMarker runs on the apply goroutine for each entry of Leader.ProposeMarker, while the store
 	// is exactly at index. It also runs when a restart replays the entry.
 	OnMarker func(index uint64, payload []byte)
@@ -72,6 +74,7 @@ type Shard struct {
 	stateChanged signal
 	cpuScheduler cpuScheduler
 	load         loadTracker
+	history      slotHistory
 
 	// followerReadLock is shared by the reads that run on a follower. Close takes it for good.
 	followerReadLock sync.RWMutex
@@ -79,6 +82,7 @@ type Shard struct {
 
 	requestLatencies RequestLatencies
 	stopForwarding   transport.Registration
+	stopFlushReports transport.Registration
 }
 
 type election struct {
@@ -94,6 +98,7 @@ type election struct {
 func New(config Config) *Shard {
 	s := &Shard{config: config, store: config.Store, isOpen: make(chan struct{})}
 	s.slots.Store(&slotRoles{})
+	s.history.lostAt = map[slot.ID]time.Time{}
 	s.load.keyCounts = map[string]uint64{}
 	s.election.Store(&election{since: time.Now()})
 	return s
@@ -111,12 +116,14 @@ func (s *Shard) Open(ownership OwnershipMachine, replicaConfig replica.Config) (
 	}
 	close(s.isOpen)
 	s.stopForwarding = forwardMethod.Handle(s.config.Endpoint, s.serveForwarded)
+	s.stopFlushReports = lastFlushMethod.Handle(s.config.Endpoint, s.history.reportLastFlush)
 	return nil
 }
 
 // Close stops the replica and waits for its leader's work to end. The caller closes the store.
 func (s *Shard) Close() error {
 	s.stopForwarding()
+	s.stopFlushReports()
 	err := s.replica.Close()
 	s.followerReadLock.Lock()
 	if leader := s.leader.Load(); leader != nil {

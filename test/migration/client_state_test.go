@@ -136,6 +136,9 @@ func TestFlushAllCoversExactlyTheOwnedSlotsInEveryPhase(t *testing.T) {
 				}
 				require.Equal(t, expected, client.Get(t.Context(), key).Err(), "key %s after FLUSHALL on shard %d at %v", key, flushedShard, phase)
 			}
+			if flushedShard == destinationShard && phase.owner != destinationShard && cluster.FindOwner(movingSlot).Shard == destinationShard {
+				require.ErrorContains(t, cluster.NewNodeClient(cluster.FindLeader(sourceShard)).FlushAll(t.Context()).Err(), "UNKNOWNOUTCOME")
+			}
 		}
 	}
 	waitUntilPurged(t, cluster)

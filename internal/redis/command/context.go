@@ -30,6 +30,10 @@ type Host interface {
 	// GetOwnedSlots returns the slots that VisitSlots would visit now.
 	GetOwnedSlots() slot.Set
 
+	// RecordFlush follows a flush of the shard. It returns the slots that have moved from it to a shard that was flushed
+	// shortly before they arrived, or that cannot be asked.
+	RecordFlush(flushed slot.Set) (missed slot.Set)
+
 	script.Scheduler
 
 	// HasClusterVersion reports whether every replica understands the records of version.

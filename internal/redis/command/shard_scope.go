@@ -110,6 +110,20 @@ func runScan(c *Context) error {
 	return err
 }
 
+// FindTagScanSlot returns the slot of a SCAN whose pattern fixes the hash tag, and whether its cursor is inside that slot.
+func FindTagScanSlot(command *Command, args [][]byte) (id slot.ID, isStarted, isTagScan bool) {
+	if command.Name != "scan" {
+		return 0, false, false
+	}
+	cursor, cursorErr := ParseCursor(args[1])
+	options, err := ParseScanOptions(args[2:], keyspace.TypeNone)
+	if cursorErr != nil || err != nil || !options.hasPattern || !hasFixedTag(options.pattern) {
+		return 0, false, false
+	}
+	id = slot.HashKey(options.pattern)
+	return id, cursor != 0 && cursor>>keyspace.PositionBits == uint64(id), true
+}
+
 func runKeys(c *Context) (err error) {
 	options := ScanOptions{Count: keysPageSize}
 	page := ScanPage{elements: c.newScratchWriter()}
@@ -181,9 +195,13 @@ func runFlushAll(c *Context) error {
 		flushedSlots.Add(id)
 		return true
 	})
+	if err != nil {
+		return err
+	}
 	// The other shard of a migration may have missed the slot too.
-	if missedSlots := initialSlots.Union(c.Host.GetOwnedSlots()).Subtract(flushedSlots); err == nil && !missedSlots.IsEmpty() {
+	missedSlots := initialSlots.Union(c.Host.GetOwnedSlots()).Subtract(flushedSlots).Union(c.Host.RecordFlush(flushedSlots))
+	if !missedSlots.IsEmpty() {
 		return Errorf("UNKNOWNOUTCOME slots %.128s moved during the flush and may have kept their keys; repeat it on every shard", missedSlots)
 	}
-	return err
+	return nil
 }

@@ -226,6 +226,9 @@ func (e *Executor) VisitSlots(_ *command.Context, first slot.ID, visit func(slot
 	return nil
 }
 
+// RecordFlush implements command.Host.
+func (*Executor) RecordFlush(slot.Set) slot.Set { return slot.Set{} }
+
 // RequireLeader implements command.Host.
 func (*Executor) RequireLeader() {}
 
