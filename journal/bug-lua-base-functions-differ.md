@@ -7,7 +7,6 @@ message, an error in the handler of `xpcall` escaped, `getmetatable("")` was fal
 
 **Cause.** These functions were gopher-lua's, or had been written without those cases.
 
-**Fix.** Each now answers as Valkey does. One difference remains: gopher-lua's virtual machine stores -0 as 0 after `+`, `-`, `*`
-and `/`, and avoiding that would make each of them a function call.
+**Fix.** Each now answers as Valkey does.
 
 **Test.** `TestLuaEdgeCasesMatchValkey`.

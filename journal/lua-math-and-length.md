@@ -24,6 +24,9 @@ Results that differ from Valkey 9.1 on glibc 2.36, of 20,000 arguments each (`Te
 The first version left angles above 2^45 to package `math`; `cos(4.2e14)` was then 3 ULP off, so those are reduced with
 `math/big`. The stock library also differed in `deg`, `rad`, `mod` (floored, not `fmod`) and `modf` of infinity.
 
+Valkey has no single answer to match. One binary on one machine, with glibc's use of FMA and AVX turned off by `GLIBC_TUNABLES`, changed 60 to 69 of 100,000
+results each of `exp`, `^`, `sin`, `sinh` and `cosh`, and 2 of `log10`.
+
 ## Length
 
 After `t[1001] = 'a'`, `#t` was 1001 and `table.insert` used 1002. gopher-lua stores every index below 2^20 in its array and
@@ -35,7 +38,6 @@ returns the last used one. That is a legal border, but Lua 5.1 keeps sparse keys
 | recompute Lua's array size at each `#` | linear, so `t[#t + 1] = v` becomes quadratic |
 | record Lua's array size and free nodes from the first store beyond a gap | dense tables pay one comparison. Chosen. |
 
-Stores with a computed key already pass through a function, which now simulates Lua's rehash. 20,000 random programs on a sequence
-beside sparse IDs all agree with Valkey. Of 5,000 programs that fill indexes 1 to 12 in random order, starting also from constructors
-with `nil`, 20 return another border; with deletions, 65. Exact agreement would need Lua's hash function and collision chains.
+A first version counted free nodes only, and differed from Valkey in 65 of 5,000 programs with deletions. It now
+[follows Lua's hash function and collision chains](bug-lua-length-with-gaps.md).
 `#` and `^` are now calls, as `%` is.

@@ -59,6 +59,7 @@ func TestLuaMathMatchesValkey(t *testing.T) {
 		"math.sinh(x)": 2, "math.cosh(x)": 2, "math.tanh(x)": 2,
 		"math.sqrt(x)": 0, "math.deg(x)": 0, "math.rad(x)": 0, "math.abs(x)": 0, "math.floor(x)": 0, "math.ceil(x)": 0,
 		"math.fmod(x, y)": 0, "math.mod(x, y)": 0, "math.max(x, y)": 0, "math.min(x, y)": 0, "math.ldexp(x, #ARGV[2] * 97 - 1000)": 0,
+		"x + y": 0, "x - y": 0, "x * y": 0, "x / y": 0, "x % y": 0, "-x": 0, "ARGV[1] * y": 0,
 		"math.modf(x)": 0, "select(2, math.modf(x))": 0, "math.frexp(x)": 0, "select(2, math.frexp(x))": 0,
 		"math.randomseed(x) or math.random() + math.random(1000) + math.random(-5, 5)": 0,
 	} {
@@ -85,7 +86,7 @@ func TestLuaMathMatchesValkey(t *testing.T) {
 	}
 }
 
-// The keys are sparse identifiers beside a sequence. Deleting from the middle of a sequence is left out; see docs/scripting.md.
+// The keys are sparse identifiers beside a sequence.
 func TestLuaLengthMatchesValkey(t *testing.T) {
 	r := newScriptRunner(t)
 	for range *commandCountFlag / 20 {
@@ -99,5 +100,32 @@ func TestLuaLengthMatchesValkey(t *testing.T) {
 		source := strings.Join(append(statements, "return table.concat(out, ' ')"), "\n")
 		expected, actual := r.evaluateOnBoth(source)
 		require.Equal(t, expected, actual, source)
+	}
+}
+
+func TestLuaLengthOfTablesWithGapsMatchesValkey(t *testing.T) {
+	r := newScriptRunner(t)
+	for range *commandCountFlag / 10 {
+		statements := []string{"local out, t = {}, " + pickOne(r.random, []string{
+			"{}", "{1, 2, 3}", "{1, nil, 3, nil}", "{a = 1, b = 2, c = 3}", "{[1] = 1, [2] = 2, [4] = 4}", "{1, 2, x = 1}", "ARGV",
+			"{unpack({1, nil, 3, 4, nil}, 1, 5)}", "{x = 1, 1, unpack(ARGV)}", "{" + strings.Repeat("1, ", 17) + "}",
+			"cjson.decode('[1,2,3,4,5]')", "cmsgpack.unpack(cmsgpack.pack({1, 2, 3, 4, 5}))", "setmetatable({}, {})",
+		})}
+		maxIndex := pickOne(r.random, []int{6, 12, 40})
+		for range r.random.IntN(60) {
+			statement := pickOne(r.random, []string{
+				"t[I] = 1", "t[I] = 1", "t[I] = nil", "t[I] = nil", "rawset(t, I, 1)", "t[I], t[J] = 1, 2", "t[#t + 1] = 1", "t[-I] = t[J]", "t[I + 0.5] = t[J]",
+				"table.insert(t, 1)", "table.insert(t, I, 1)", "table.remove(t)", "table.remove(t, I)", "t.kI = t[J]", "t[true] = t[J]",
+				"setmetatable({}, {__newindex = t})[I] = 1",
+			})
+			if len(statements) == 1 {
+				statement = "t[I] = nil" // The keys that precede the first index leave no history.
+			}
+			indexes := strings.NewReplacer("I", strconv.Itoa(1+r.random.IntN(maxIndex)), "J", strconv.Itoa(1+r.random.IntN(maxIndex)))
+			statements = append(statements, indexes.Replace(statement), "out[#out + 1] = #t")
+		}
+		source := strings.Join(append(statements, "return table.concat(out, ' ')"), "; ")
+		expected, actual := r.evaluateOnBoth(source, "a", "b", "c", "d", "e")
+		require.Equal(t, expected, actual, strings.ReplaceAll(source, " out[#out + 1] = #t;", ""))
 	}
 }

@@ -22,6 +22,7 @@ func (in *interpreter) defineBaseLibrary(stock *lua.LTable) library {
 			compiler.BoundFunctionName:  convertBound,
 			compiler.ModuloFunctionName: makeArithmeticMetamethod("__mod"),
 			compiler.PowerFunctionName:  makeArithmeticMetamethod("__pow"),
+			compiler.SizeFunctionName:   sizeTable,
 			compiler.LengthFunctionName: measureLength,
 			"collectgarbage":            func(state *lua.LState) int { return returnValues(state, lua.LNumber(0)) },
 			"error":                     in.raiseScriptError,
@@ -206,6 +207,7 @@ func unpackSequence(state *lua.LState) int {
 func (in *interpreter) setRawField(state *lua.LState) int {
 	table, key, value := in.checkWritableTable(state, 1), state.CheckAny(2), state.CheckAny(3)
 	in.reserveIndex(state, table, key)
+	recordStore(state, table, key)
 	state.RawSet(table, key, value)
 	return returnValues(state, table)
 }

@@ -86,6 +86,9 @@ func (m *heapMeter) addContents(object lua.LValue) {
 		for _, key := range keys {
 			m.addValue(typed.RawGetH(key))
 		}
+		if layout := findLayout(typed); layout != nil {
+			m.byteCount += layoutNodeBytes * len(layout.nodes)
+		}
 		if len(readTableKeyIndexes(typed)) > 0 {
 			m.byteCount += hashPartBytes + hashEntryBytes*len(keys)
 		}

@@ -18,6 +18,7 @@ var (
 	resultCountField     = findField(currentFrameField.Type.Elem(), "NRet", reflect.TypeFor[int]())
 	frameFunctionField   = findField(currentFrameField.Type.Elem(), "Fn", reflect.TypeFor[*lua.LFunction]())
 	frameCounterField    = findField(currentFrameField.Type.Elem(), "Pc", reflect.TypeFor[int]())
+	frameBaseField       = findField(currentFrameField.Type.Elem(), "LocalBase", reflect.TypeFor[int]())
 	frameCallerField     = findField(currentFrameField.Type.Elem(), "Parent", currentFrameField.Type)
 	tableArrayField      = findField(reflect.TypeFor[lua.LTable](), "array", valuesType)
 	tableKeysField       = findField(reflect.TypeFor[lua.LTable](), "keys", valuesType)
@@ -39,6 +40,16 @@ func readField[Value any](owner unsafe.Pointer, field *reflect.StructField) Valu
 // readRegisters returns a thread's whole stack, variable arguments included.
 func readRegisters(thread *lua.LState) []lua.LValue {
 	return readField[[]lua.LValue](readField[unsafe.Pointer](unsafe.Pointer(thread), registersField), registerArrayField)
+}
+
+// findOperand returns the register or constant of the running Lua function that operand names.
+func findOperand(thread *lua.LState, operand int) *lua.LValue {
+	const constantFlag = 1 << 8
+	frame := getCurrentFrame(thread).address
+	if operand >= constantFlag {
+		return &readField[*lua.LFunction](frame, frameFunctionField).Proto.Constants[operand-constantFlag]
+	}
+	return &readRegisters(thread)[readField[int](frame, frameBaseField)+operand]
 }
 
 // isResultDiscarded reports whether the running Go function was called as a statement.
@@ -80,6 +91,13 @@ func (f callFrame) isAtCallInstruction() bool {
 // readTableArray returns the array part of a table with its capacity.
 func readTableArray(table *lua.LTable) []lua.LValue {
 	return readField[[]lua.LValue](unsafe.Pointer(table), tableArrayField)
+}
+
+// setArrayCapacity requires a capacity of at least the array's length.
+func setArrayCapacity(table *lua.LTable, capacity int) {
+	if array := (*[]lua.LValue)(unsafe.Add(unsafe.Pointer(table), tableArrayField.Offset)); cap(*array) != capacity {
+		*array = append(make([]lua.LValue, 0, capacity), *array...)
+	}
 }
 
 // readTableKeys returns the keys of a table's hash part, which retains removed ones.

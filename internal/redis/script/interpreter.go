@@ -209,6 +209,7 @@ func fillSequence(table *lua.LTable, elements [][]byte) {
 		length += len(element)
 	}
 	joined.Grow(length)
+	setArrayCapacity(table, len(elements))
 	for index, element := range elements {
 		start := joined.Len()
 		joined.Write(element)

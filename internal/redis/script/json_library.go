@@ -231,9 +231,10 @@ func (d *jsonDecoder) readArray(depth int) lua.LValue {
 	const initialCapacity = 4
 	d.offset++
 	d.decodedBytes += tableBytes + initialCapacity*valueBytes
-	table := d.state.CreateTable(initialCapacity, 0)
+	table := d.state.CreateTable(0, 0)
 	for length := 1; length > 1 || !d.skipByte(']'); length++ {
 		checkSequenceLength(d.state, length)
+		recordStore(d.state, table, lua.LNumber(length))
 		table.RawSetInt(length, d.readValue(depth+1))
 		if d.skipByte(']') {
 			break

@@ -178,8 +178,8 @@ func (u *unpacker) unpackValue(depth int) lua.LValue {
 
 func (u *unpacker) unpackArray(length, depth int) lua.LValue {
 	checkSequenceLength(u.state, length)
-	u.decodedBytes += tableBytes + valueBytes*length
-	table := u.state.CreateTable(length, 0)
+	u.decodedBytes += tableBytes + valueBytes*roundUpToPowerOfTwo(length)
+	table := u.state.CreateTable(roundUpToPowerOfTwo(length), 0)
 	for index := range length {
 		table.RawSetInt(index+1, u.unpackValue(depth+1))
 	}
@@ -197,6 +197,7 @@ func (u *unpacker) unpackMap(pairCount, depth int) lua.LValue {
 			u.decodedBytes += valueBytes * (int(number) - largestIndex)
 			largestIndex = int(number)
 		}
+		recordStore(u.state, table, key)
 		u.state.RawSet(table, key, u.unpackValue(depth+1))
 	}
 	return table

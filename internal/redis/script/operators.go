@@ -92,7 +92,6 @@ func (in *interpreter) reserveIndex(state *lua.LState, table *lua.LTable, key lu
 	const maxUnguardedIndex = 64
 	number, isNumber := key.(lua.LNumber)
 	if isNumber && table != nil && number >= 1 && number <= maxSequenceLength && number == lua.LNumber(int(number)) {
-		in.recordStore(table, int(number))
 		in.checkLastGap(state, table, int(number))
 	}
 	if !isNumber || !(number > maxUnguardedIndex && number <= maxSequenceLength+1) {

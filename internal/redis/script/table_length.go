@@ -1,105 +1,91 @@
 package script
 
 import (
-	"math/bits"
+	"math"
+	"slices"
 
 	lua "github.com/yuin/gopher-lua"
 )
 
 // The length of a table with gaps may be any index that is followed by nil. Which one Lua 5.1 returns
-// depends on the size of its array part, which leaves out sparse keys. gopher-lua's array holds them all,
-// so a table records Lua's sizes from the first store beyond a gap. See journal/lua-math-and-length.md.
+// depends on the size of its array part, which leaves out sparse keys. gopher-lua's array holds them all. Its
+// capacity is that size while a table uses only one of Lua's two parts, and any other table has a tableLayout.
+// See journal/lua-math-and-length.md.
 
-// tableLayout is how Lua 5.1 would hold a table.
-type tableLayout struct {
-	arraySize int
-	// freeNodeCount is the number of integer keys that the hash part takes before a rehash, plus the
-	// number of the table's other keys.
-	freeNodeCount int
-}
+// A table lists its layout like a key that has been removed. In its index of keys, where no script can reach it,
+// layoutIndexKey maps to that position.
+var layoutIndexKey lua.LValue = new(lua.LUserData)
 
-// These keys hold a tableLayout in a table's index of keys, where no script can reach them.
-var arraySizeKey, freeNodeCountKey lua.LValue = new(lua.LUserData), new(lua.LUserData)
-
-func findLayout(table *lua.LTable) (layout tableLayout, isSparse bool) {
-	indexes := readTableKeyIndexes(table)
-	if len(indexes) == len(readTableKeys(table)) {
-		return layout, false
+// findLayout returns nil for a table without a layout.
+func findLayout(table *lua.LTable) *tableLayout {
+	keys, indexes := readTableKeys(table), readTableKeyIndexes(table)
+	if len(indexes) == len(keys) {
+		return nil
 	}
-	return tableLayout{indexes[arraySizeKey], indexes[freeNodeCountKey]}, true
+	return keys[indexes[layoutIndexKey]].(*lua.LUserData).Value.(*tableLayout)
 }
 
-func saveLayout(table *lua.LTable, layout tableLayout) {
-	table.RawSetH(arraySizeKey, lua.LNil) // This only allocates the index.
-	indexes := readTableKeyIndexes(table)
-	indexes[arraySizeKey], indexes[freeNodeCountKey] = layout.arraySize, layout.freeNodeCount
-}
-
-func roundUpToPowerOfTwo(count int) int {
-	if count == 0 {
-		return 0
+// createLayout assumes that a constructor has stored the keys of the table's hash part.
+func createLayout(table *lua.LTable) *tableLayout {
+	layout, keys := &tableLayout{table: table}, readTableKeys(table)
+	layout.resize(cap(readTableArray(table)), len(keys))
+	for _, key := range keys {
+		layout.addKey(key)
 	}
-	return 1 << bits.Len(uint(count-1))
+	holder := &lua.LUserData{Value: layout}
+	table.RawSetH(holder, lua.LTrue)
+	table.RawSetH(holder, lua.LNil)
+	readTableKeyIndexes(table)[layoutIndexKey] = len(keys)
+	return layout
 }
 
-// inferArraySize is for a table without a layout. A constructor allocates exactly, and appends double.
-func inferArraySize(array []lua.LValue) int {
-	if len(array) == cap(array) {
-		return len(array)
-	}
-	return roundUpToPowerOfTwo(len(array))
-}
-
-// recordStore precedes a store at index.
-func (in *interpreter) recordStore(table *lua.LTable, index int) {
-	array := readTableArray(table)
-	layout, isSparse := findLayout(table)
-	if !isSparse {
-		if index <= len(array)+1 {
+// recordStore precedes a store at key, also of nil.
+func recordStore(state *lua.LState, table *lua.LTable, key lua.LValue) {
+	layout := findLayout(table)
+	if array, index := readTableArray(table), findArrayIndex(key); layout == nil {
+		switch isInArray := index != 0 && index <= maxSequenceLength; {
+		case isInArray && index <= cap(array), !isInArray && cap(array) == 0:
+			return
+		case isInArray && index == len(array)+1 && len(readTableKeys(table)) == 0 && !slices.Contains(array, lua.LNil):
+			setArrayCapacity(table, roundUpToPowerOfTwo(index))
 			return
 		}
-		layout = tableLayout{inferArraySize(array), roundUpToPowerOfTwo(len(readTableKeys(table)))}
+		layout = createLayout(table)
 	}
-	if index > layout.arraySize && table.RawGetInt(index) == lua.LNil {
-		if layout.freeNodeCount--; layout.freeNodeCount < len(readTableKeys(table)) {
-			in.addSteps(len(array) / valueBytes)
-			layout = computeLayout(array, index, len(readTableKeys(table)))
-		}
+	if number, _ := key.(lua.LNumber); key != lua.LNil && !math.IsNaN(float64(number)) && table.RawGet(key) == lua.LNil {
+		layout.addKey(key)
+		state.Context().(interface{ addSteps(int) }).addSteps(layout.stepCount)
+		layout.stepCount = 0
 	}
-	saveLayout(table, layout)
 }
 
-// computeLayout returns the result of a rehash: the array part is the largest power of two that is more than half full.
-func computeLayout(array []lua.LValue, newIndex, otherKeyCount int) (layout tableLayout) {
-	var countsByExponent [bits.UintSize]int
-	countsByExponent[bits.Len(uint(newIndex-1))]++
-	for index, value := range array {
-		if value != lua.LNil {
-			countsByExponent[bits.Len(uint(index))]++
-		}
+func getArraySize(table *lua.LTable) int {
+	if layout := findLayout(table); layout != nil {
+		return layout.arraySize
 	}
-	integerCount, arrayCount := 0, 0
-	for exponent, count := range countsByExponent {
-		if integerCount += count; count > 0 && integerCount > 1<<exponent/2 {
-			layout.arraySize, arrayCount = 1<<exponent, integerCount
+	return cap(readTableArray(table))
+}
+
+// sizeTable receives an empty table, and the numbers of its constructor's elements and keyed fields.
+func sizeTable(state *lua.LState) int {
+	// Lua's instruction keeps four significant bits of each number.
+	roundUp := func(count int) int {
+		exponent := 0
+		for ; count >= 16; exponent++ {
+			count = (count + 1) / 2
 		}
+		return count << exponent
 	}
-	hashedCount := integerCount - arrayCount
-	layout.freeNodeCount = roundUpToPowerOfTwo(hashedCount+otherKeyCount) - hashedCount
-	return layout
+	table, arraySize, keyedCount := state.CheckTable(1), roundUp(state.CheckInt(2)), roundUp(state.CheckInt(3))
+	if setArrayCapacity(table, arraySize); keyedCount > 0 {
+		createLayout(table).resize(arraySize, keyedCount)
+	}
+	return 0
 }
 
 // getLength returns 0 or the index of a value, such that the next index holds nil.
 func getLength(table *lua.LTable) int {
-	array := readTableArray(table)
-	layout, isSparse := findLayout(table)
-	if !isSparse {
-		if len(array) == 0 || array[len(array)-1] != lua.LNil {
-			return len(array)
-		}
-		layout.arraySize = inferArraySize(array)
-	}
-	presentIndex, absentIndex := 0, layout.arraySize
+	presentIndex, absentIndex := 0, getArraySize(table)
 	if absentIndex == 0 || table.RawGetInt(absentIndex) != lua.LNil {
 		for presentIndex, absentIndex = absentIndex, absentIndex+1; table.RawGetInt(absentIndex) != lua.LNil; {
 			presentIndex, absentIndex = absentIndex, 2*absentIndex

@@ -43,18 +43,30 @@ func (in *interpreter) insertElement(state *lua.LState) int {
 	if position < end {
 		first := max(position, 1)
 		in.reserveBytes(state, valueBytes*(end-first))
-		in.recordStore(table, end)
-		table.RawSetInt(end, lua.LNil)
-		array := readTableArray(table)
-		copy(array[first:end], array[first-1:])
+		index := end
+		// Each store outside the array part may change its size.
+		for ; index > first && (index == end || index > getArraySize(table)); index-- {
+			in.copyElement(state, table, index-1, index)
+		}
+		if array := readTableArray(table); index > first {
+			copy(array[first:index], array[first-1:])
+		}
 		for index := first; index > position; index-- {
-			in.countStep(state)
-			table.RawSetInt(index, table.RawGet(lua.LNumber(index-1)))
+			in.copyElement(state, table, index-1, index)
 		}
 	}
 	in.reserveIndex(state, table, lua.LNumber(position))
+	recordStore(state, table, lua.LNumber(position))
 	table.RawSetInt(position, state.Get(-1))
 	return 0
+}
+
+func (in *interpreter) copyElement(state *lua.LState, table *lua.LTable, sourceIndex, targetIndex int) {
+	if table.RawGetInt(targetIndex) == lua.LNil {
+		in.countStep(state)
+		recordStore(state, table, lua.LNumber(targetIndex))
+	}
+	table.RawSetInt(targetIndex, table.RawGet(lua.LNumber(sourceIndex)))
 }
 
 func (in *interpreter) removeElement(state *lua.LState) int {
@@ -67,7 +79,11 @@ func (in *interpreter) removeElement(state *lua.LState) int {
 	in.reserveBytes(state, valueBytes*(length-position))
 	array := readTableArray(table)
 	removed := array[position-1]
-	copy(array[position-1:], array[position:length])
+	firstHashed := min(max(getArraySize(table)+1, position), length)
+	copy(array[position-1:], array[position:firstHashed])
+	for index := firstHashed; index < length; index++ {
+		in.copyElement(state, table, index+1, index)
+	}
 	if array[length-1] = lua.LNil; length == len(array) {
 		table.Remove(length)
 	}

@@ -277,6 +277,7 @@ func (f *function) compileOperatorCall(name string, operands ...ast.Expr) {
 func (f *function) compileTable(node *ast.TableExpr) {
 	table := f.reserveRegister()
 	address := f.emit(lua.OP_NEWTABLE, table, 0, 0)
+	f.compileTableSizes(node.Fields, table)
 	elementCount, batchNumber := 0, 0
 	storeBatch := func(operand int) {
 		if batchNumber++; batchNumber <= maxOperand {
@@ -308,6 +309,32 @@ func (f *function) compileTable(node *ast.TableExpr) {
 	}
 	// B and C are the initial capacities of the array and of the hash part.
 	f.prototype.Code[address] |= uint32(min(len(node.Fields)-elementCount, maxOperand)<<cShift | min(elementCount, maxOperand))
+}
+
+// compileTableSizes calls SizeFunctionName, unless the constructor has only names or only a few elements.
+func (f *function) compileTableSizes(fields []*ast.Field, table int) {
+	const maxExactElementCount = 16
+	elementCount, keyedCount, namedCount := 0, 0, 0
+	for index, field := range fields {
+		if _, isNamed := field.Key.(*ast.StringExpr); isNamed {
+			namedCount++
+		}
+		if field.Key != nil {
+			keyedCount++
+		} else if index < len(fields)-1 || !hasMultipleValues(field.Value) {
+			elementCount++
+		}
+	}
+	if namedCount == len(fields) || keyedCount == 0 && elementCount <= maxExactElementCount {
+		return
+	}
+	base := f.pushRuntimeFunction(SizeFunctionName)
+	f.emit(lua.OP_MOVE, f.reserveRegister(), table, 0)
+	for _, count := range []int{elementCount, keyedCount} {
+		f.emitWide(lua.OP_LOADK, f.reserveRegister(), f.addConstant(lua.LNumber(count)))
+	}
+	f.finishRuntimeCall(base)
+	f.freeRegister = base
 }
 
 // fieldDestination holds the operands of a store into a table.

@@ -28,6 +28,8 @@ const (
 	PowerFunctionName = "(power)"
 	// LengthFunctionName implements "#".
 	LengthFunctionName = "(length)"
+	// SizeFunctionName receives a new table, and the numbers of its constructor's elements and keyed fields.
+	SizeFunctionName = "(size)"
 )
 
 // An instruction has an opcode of 6 bits, A of 8, and either C and B of 9 each or Bx of 18.

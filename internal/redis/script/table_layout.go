@@ -1,0 +1,175 @@
+package script
+
+import (
+	"math"
+	"math/bits"
+	"reflect"
+	"slices"
+
+	"github.com/twmb/murmur3"
+	lua "github.com/yuin/gopher-lua"
+)
+
+// layoutNodeBytes is the size of a layoutNode.
+const layoutNodeBytes = 24
+
+// tableLayout is where Lua 5.1 would hold the keys of a table. It has no values, and decides only the table's length.
+type tableLayout struct {
+	table     *lua.LTable
+	arraySize int
+	// nodes is the hash part. A node keeps a removed key until another key takes it.
+	nodes []layoutNode
+	// freeLimit is above the index of every node that has never held a key.
+	freeLimit int
+	// stepCount is the work that the limiter has not counted yet.
+	stepCount int
+}
+
+type layoutNode struct {
+	key  lua.LValue
+	hash uint32
+	// next is one more than the index of the following node in the collision chain, or 0.
+	next int32
+}
+
+func newLayoutNode(key lua.LValue) layoutNode {
+	node := layoutNode{key: key}
+	switch typed := key.(type) {
+	case lua.LNumber:
+		if word := math.Float64bits(float64(typed)); typed != 0 {
+			node.hash = uint32(word) + uint32(word>>32)
+		}
+	case lua.LString:
+		node.hash = murmur3.SeedStringSum32(uint32(len(typed)), string(typed))
+	case lua.LBool:
+		if typed {
+			node.hash = 1
+		}
+	default:
+		node.hash = uint32(reflect.ValueOf(key).Pointer())
+	}
+	return node
+}
+
+// findArrayIndex returns the index that key would have in a large enough array part, or 0.
+func findArrayIndex(key lua.LValue) int {
+	const maxArraySize = 1 << 26
+	if number, _ := key.(lua.LNumber); number >= 1 && number <= maxArraySize && number == lua.LNumber(int(number)) {
+		return int(number)
+	}
+	return 0
+}
+
+func roundUpToPowerOfTwo(count int) int {
+	if count == 0 {
+		return 0
+	}
+	return 1 << bits.Len(uint(count-1))
+}
+
+func (l *tableLayout) findMainIndex(node layoutNode) int {
+	mask := uint32(len(l.nodes) - 1)
+	if kind := node.key.Type(); kind == lua.LTString || kind == lua.LTBool {
+		return int(node.hash & mask)
+	}
+	return int(node.hash % (mask | 1))
+}
+
+func (l *tableLayout) hasValue(node layoutNode) bool {
+	if text, isString := node.key.(lua.LString); isString {
+		l.stepCount += len(text) / maxBytesPerStep
+	}
+	return node.key != nil && l.table.RawGet(node.key) != lua.LNil
+}
+
+// addKey gives key a position unless it has one.
+func (l *tableLayout) addKey(key lua.LValue) {
+	if node := newLayoutNode(key); !l.tryInsert(node) {
+		l.rehash(key)
+		l.tryInsert(node)
+	}
+}
+
+// tryInsert fails if node needs a free node and there is none.
+func (l *tableLayout) tryInsert(node layoutNode) bool {
+	if index := findArrayIndex(node.key); index != 0 && index <= l.arraySize {
+		return true
+	} else if len(l.nodes) == 0 {
+		return false
+	}
+	mainIndex := l.findMainIndex(node)
+	for index := mainIndex; index >= 0; index = int(l.nodes[index].next) - 1 {
+		if l.stepCount++; l.nodes[index].key == node.key {
+			return true
+		}
+	}
+	occupant := &l.nodes[mainIndex]
+	if node.next = occupant.next; !l.hasValue(*occupant) {
+		*occupant = node
+		return true
+	}
+	for l.freeLimit > 0 && l.nodes[l.freeLimit-1].key != nil {
+		l.freeLimit--
+	}
+	if l.freeLimit == 0 {
+		return false
+	}
+	previousIndex := l.findMainIndex(*occupant)
+	if previousIndex == mainIndex {
+		l.nodes[l.freeLimit-1], occupant.next = node, int32(l.freeLimit)
+		return true
+	}
+	// The occupant belongs to another chain, so it moves.
+	for ; int(l.nodes[previousIndex].next)-1 != mainIndex; l.stepCount++ {
+		previousIndex = int(l.nodes[previousIndex].next) - 1
+	}
+	l.nodes[previousIndex].next, node.next = int32(l.freeLimit), 0
+	l.nodes[l.freeLimit-1], *occupant = *occupant, node
+	return true
+}
+
+// rehash makes the array part the largest power of two that is more than half full with newKey.
+func (l *tableLayout) rehash(newKey lua.LValue) {
+	// An index of 0 is counted in the last element.
+	var countsByExponent [bits.UintSize + 1]int
+	keyCount := 0
+	countKey := func(arrayIndex int) {
+		keyCount++
+		countsByExponent[bits.Len(uint(arrayIndex-1))]++
+	}
+	countKey(findArrayIndex(newKey))
+	for index := 1; index <= l.arraySize; index++ {
+		if l.table.RawGetInt(index) != lua.LNil {
+			countKey(index)
+		}
+	}
+	for _, node := range l.nodes {
+		if l.hasValue(node) {
+			countKey(findArrayIndex(node.key))
+		}
+	}
+	l.stepCount += l.arraySize/valueBytes + len(l.nodes)
+	integerCount, arraySize, arrayCount := 0, 0, 0
+	for exponent, count := range countsByExponent[:bits.UintSize] {
+		if integerCount += count; count > 0 && integerCount > 1<<exponent/2 {
+			arraySize, arrayCount = 1<<exponent, integerCount
+		}
+	}
+	l.resize(arraySize, keyCount-arrayCount)
+}
+
+func (l *tableLayout) resize(arraySize, hashedCount int) {
+	oldArraySize, oldNodes := l.arraySize, l.nodes
+	l.freeLimit = roundUpToPowerOfTwo(hashedCount)
+	l.arraySize, l.nodes = arraySize, make([]layoutNode, l.freeLimit)
+	for index := arraySize + 1; index <= oldArraySize; index++ {
+		if l.table.RawGetInt(index) != lua.LNil {
+			l.tryInsert(newLayoutNode(lua.LNumber(index)))
+		}
+	}
+	for _, node := range slices.Backward(oldNodes) {
+		if l.hasValue(node) {
+			l.tryInsert(node)
+		}
+	}
+}
