@@ -31,7 +31,7 @@ func init() {
 		if row.query.kind == byMember {
 			command.Note = lexNote
 		} else if row.query.kind == byScore || row.query.acceptsKeywords {
-			command.Note = "With a negative LIMIT offset the reply can differ from Valkey's, which depends on the set's encoding."
+			command.Note = "As in Valkey, a negative LIMIT offset counts from the end only in a set with over 128 members, or one of over 64 bytes."
 		}
 		RegisterGroup(sortedSetGroup, command)
 	}
@@ -157,11 +157,17 @@ func (q *rangeQuery) resolve(set *keyspace.SortedSet) ranktree.Span {
 		}
 		return ranktree.Span{Start: first, End: first + count}
 	}
-	if q.offset < 0 || set.Count == 0 {
+	if set.Count == 0 || q.offset < 0 && set.FitsListpack() {
 		return ranktree.Span{}
 	}
 	span := ranktree.Span{Start: q.findRank(set, q.lower, q.lower.isExclusive), End: q.findRank(set, q.upper, !q.upper.isExclusive)}
-	if _, span = span.Split(q.offset, q.isReverse); q.limit >= 0 {
+	offset := q.offset
+	if offset < 0 {
+		if offset += span.Len(); offset < 0 {
+			return ranktree.Span{}
+		}
+	}
+	if _, span = span.Split(offset, q.isReverse); q.limit >= 0 {
 		span, _ = span.Split(q.limit, q.isReverse)
 	}
 	return span

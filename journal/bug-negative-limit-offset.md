@@ -1,0 +1,12 @@
+# A negative `LIMIT` offset gave an empty range of a large sorted set
+
+**Found by** a differential test against Valkey.
+
+**Symptom.** `ZRANGEBYSCORE key -inf +inf LIMIT -1 2` was empty for 200 members. Valkey returns the last one.
+
+**Cause.** Valkey counts such an offset from the end in the encoding `skiplist`, and returns nothing in `listpack`. slotkv always did the latter.
+
+**Fix.** The offset counts from the end if the set has over 128 members or one of over 64 bytes. A Valkey set that has shrunk below those limits keeps its encoding until it is
+loaded again; slotkv answers as after that load.
+
+**Test.** `TestSortedSetsOfBothEncodingsMatchValkey`.
