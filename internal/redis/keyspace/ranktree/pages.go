@@ -104,6 +104,9 @@ func (b *pageBuffer) fetch(id pageID) []byte {
 // read returns the current content of a page, valid until that page is edited.
 func (b *pageBuffer) read(id pageID) []byte {
 	if !b.isWriting {
+		if index, isBuffered := b.indexes[id]; isBuffered {
+			return b.pages[index].stored
+		}
 		return b.fetch(id)
 	}
 	page := b.load(id)

@@ -134,3 +134,21 @@ func TestLoadKeepsFewRunsAndWritesFewPages(t *testing.T) {
 	require.Less(t, store.writeCount, batchCount*batchLength/2)
 	require.EqualValues(t, batchCount*batchLength, checkRuns(t, &tree, store, nil))
 }
+
+func TestScanOfRunsBuffersFewPages(t *testing.T) {
+	const batchCount, batchLength = 3, 10_000
+	store := newMapStore()
+	var tree Tree
+	tree.Create(store, testPrefix)
+	for batchIndex := range batchCount {
+		batch := make([]Entry, batchLength)
+		for index := range batch {
+			batch[index] = Entry{float64(index), fmt.Append(nil, batchIndex, ":", index)}
+		}
+		tree.AddRun(batch, store)
+	}
+	tree.Flush(store)
+	require.True(t, tree.HasRuns())
+	require.Len(t, collectEntries(&tree, Span{End: batchCount * batchLength}, false), batchCount*batchLength)
+	require.Less(t, tree.CountBufferedPages(), len(store.values)/10)
+}

@@ -19,7 +19,11 @@ func (t *Tree) splitRank(rank int64) []int64 {
 	if !t.HasRuns() {
 		return []int64{rank}
 	}
-	t.pages.isWriting = true // The searches read the same branches many times.
+	if !t.pages.isWriting {
+		// The searches read the same branches many times. The scan that follows must not buffer its pages.
+		t.pages.isWriting = true
+		defer func() { t.pages.isWriting = false }()
+	}
 	counts, total := t.listRunCounts()
 	lower, upper := rankBounds{counts: make([]int64, len(counts))}, rankBounds{counts, total}
 	for round := 0; min(rank-lower.rank, upper.rank-rank) > maxScannedGap; round++ {
