@@ -1,6 +1,7 @@
 package command_test
 
 import (
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -219,4 +220,19 @@ func TestSweepOfKeysWithOneExpiryResumesAtAKey(t *testing.T) {
 	}
 	executor.Require("dbsize", "0")
 	require.Less(t, reportCount, 100, "the sweeps pass the tombstones of earlier ones")
+}
+
+func TestPassingManyExpiredFieldsReleasesTheLocks(t *testing.T) {
+	// HKEYS passes them twice: to count them, and to copy the others.
+	for name, minReleaseCount := range map[string]int{"hlen": 4, "hkeys": 8} {
+		executor, releaseCount := newExpiredHash(t, 10_000, 100), 0
+		executor.OnPartialCommit = func() error {
+			if releaseCount++; releaseCount == minReleaseCount {
+				return errors.New("ERR interrupted")
+			}
+			return nil
+		}
+		require.Contains(t, executor.Do(name, "{t}h"), "interrupted", name)
+		require.Len(t, fetchStrings(t, executor, "hkeys", "{t}h"), 100)
+	}
 }

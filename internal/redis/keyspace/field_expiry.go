@@ -71,7 +71,9 @@ func (t *MemberMap) HasExpiredFields() bool { return t.isFieldExpired(int64(t.me
 // precede every other effect of the transaction.
 func (t *MemberMap) DeleteExpiredFields(commitPart PartialCommitFunc) error {
 	if t.HasExpiredFields() && t.Count > maxEagerExpiryCount {
-		if expiredCount := t.countExpiredFields(); t.isRewriteCheaper(expiredCount) {
+		if expiredCount, err := t.countExpiredFields(commitPart); err != nil {
+			return err
+		} else if t.isRewriteCheaper(expiredCount) {
 			return t.rewriteUnexpiredFields(t.Count-expiredCount, commitPart)
 		}
 	}
@@ -107,7 +109,9 @@ func (t *MemberMap) isRewriteCheaper(expiredCount int64) bool {
 // leaves many expired fields to the Sweeper, and stores their number so that it reads each only once.
 func (t *MemberMap) CountUnexpiredFields(commitPart PartialCommitFunc) (int64, error) {
 	if t.HasExpiredFields() && t.Count > maxEagerExpiryCount && t.transaction.hasRelease030() {
-		switch expiredCount := t.countExpiredFields(); {
+		switch expiredCount, err := t.countExpiredFields(commitPart); {
+		case err != nil:
+			return 0, err
 		case expiredCount == t.Count:
 			return 0, t.rewriteUnexpiredFields(0, commitPart)
 		case expiredCount > maxEagerExpiryCount:
@@ -181,15 +185,16 @@ func (t *MemberMap) deleteExpiredFields(maxFields int) (deletedCount int) {
 	return deletedCount
 }
 
-func (t *MemberMap) countExpiredFields() (count int64) {
+func (t *MemberMap) countExpiredFields(commitPart PartialCommitFunc) (count int64, _ error) {
 	lower := appendFieldExpiryKey(nil, t.Version, int64(t.metadata), t.backlog.firstName)
 	if count = t.backlog.observedCount; count > 0 {
 		lower = appendFieldExpiryKey(nil, t.Version, t.backlog.observedMillis, nil)
 	}
-	for index := NewScanner(lower, appendFieldExpiryKey(nil, t.Version, t.getNowMillis(), nil)); index.Next(t.transaction.Txn); {
+	steps := yielder{commitPart: commitPart}
+	for index := NewScanner(lower, appendFieldExpiryKey(nil, t.Version, t.getNowMillis(), nil)); steps.countStep() && index.Next(t.transaction.Txn); {
 		count++
 	}
-	return count
+	return count, steps.err
 }
 
 // isSampleExpired reads the first fields, which are a random sample because a hash orders them.
@@ -208,13 +213,17 @@ func (t *MemberMap) isSampleExpired() bool {
 func (t *MemberMap) rewriteUnexpiredFields(unexpiredCount int64, commitPart PartialCommitFunc) error {
 	fields, nowMillis := t.NewReader(), t.getNowMillis()
 	t.StartRewrite(commitPart)
-	for t.Count < unexpiredCount && fields.Next(t.transaction.Txn) {
+	steps := yielder{commitPart: commitPart}
+	for t.Count < unexpiredCount && steps.countStep() && fields.Next(t.transaction.Txn) {
 		if expireAtMillis := fields.ExpireAtMillis(); expireAtMillis == 0 || expireAtMillis >= nowMillis {
 			t.Store(&Field{Name: fields.Name()}, fields.Value(), expireAtMillis)
 			if err := t.CommitPartIfNeeded(); err != nil {
 				return err
 			}
 		}
+	}
+	if steps.err != nil {
+		return steps.err
 	}
 	t.collection.Commit()
 	t.transaction.markExpired()

@@ -1,0 +1,11 @@
+# A read after a mass expiry of hash fields blocked its hash tag
+
+**Found by** a measurement of [mass expiry](event-cliffs.md).
+
+**Symptom.** An `INCR` of another key took 1.4 s during `HGETALL` of a hash whose many fields had just expired.
+
+**Cause.** The command counted the expired fields, and passed them again to copy the others. Neither loop writes, so neither released the tag's lock.
+
+**Fix.** Both release it every 2,048 fields, as set operations do. The command then counts as a multi-entry write, for which a cutover waits. Inside `MULTI` or a script it keeps the lock.
+
+**Test.** `TestPassingManyExpiredFieldsReleasesTheLocks`.
