@@ -128,6 +128,7 @@ func (c *client) blockOnKeys(op *operation, blockedError *command.BlockedError) 
 		_, _ = c.submitAndWait(op)
 	}
 	// A client that is slow to read its earlier replies must not head a queue meanwhile.
+	c.markClaimIdle()
 	c.replies.flush()
 	c.server.waiters.join(w)
 	c.block(blockedError.Timeout, &blockedCommand{retry: w.retry, release: w.release, waiter: w})

@@ -1,11 +1,13 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/server/auth"
+	"github.com/slotkv/slotkv/internal/shard"
 )
 
 // handler executes a ScopeConnection command. It writes its reply to the batch's
@@ -29,6 +31,10 @@ var (
 	applicationCommands = []string{"spublish", "script|load"}
 	neverQueuedCommands = []string{"exec", "discard", "quit", "reset"}
 	subscriberCommands  = []string{"ssubscribe", "sunsubscribe", "ping", "quit", "reset"}
+	// meteredCommands change nothing, and have replies that grow with their arguments or with the node's state.
+	meteredCommands = []string{
+		"command", "command|info", "command|docs", "command|getkeys", "echo", "latency|histogram", "pubsub|shardchannels", "pubsub|shardnumsub",
+	}
 )
 
 // stateful is the flag set of a command that changes its connection or may wait.
@@ -66,12 +72,35 @@ func findHandler(row *command.Command) handler {
 	return func(c *client, args [][]byte) error { return c.batch.context.Run(row, args) }
 }
 
+// addMetering charges the reply to client memory, as runOperation does for a transaction.
+func addMetering(row *command.Command, handle handler) handler {
+	if !slices.Contains(meteredCommands, row.FullName) {
+		return handle
+	}
+	return func(c *client, args [][]byte) error {
+		if c.transaction.isOpen {
+			return handle(c, args)
+		}
+		b := c.batch
+		return c.retryAfterMemoryRefusal(func() shard.Result {
+			start := b.output.GetMark()
+			b.meter.Start()
+			defer b.meter.Stop()
+			err := cmp.Or(handle(c, args), b.meter.GetError())
+			if err != nil {
+				b.output.Truncate(start)
+			}
+			return shard.Result{Err: err}
+		}).Err
+	}
+}
+
 func buildCommandEntries() []commandEntry {
 	entries := make([]commandEntry, command.GetIDLimit())
 	for _, container := range command.ListCommands() {
 		for _, row := range append([]*command.Command{container}, container.Subcommands...) {
 			entries[row.ID] = commandEntry{
-				handler:                  addActionRecording(row, findHandler(row)),
+				handler:                  addActionRecording(row, addMetering(row, findHandler(row))),
 				requiredRole:             getRequiredRole(row),
 				isNeverQueued:            slices.Contains(neverQueuedCommands, row.FullName),
 				isAllowedWhileSubscribed: slices.Contains(subscriberCommands, row.FullName),

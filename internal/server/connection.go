@@ -123,8 +123,8 @@ func (c *connection) prepareInput() (hasInput bool) {
 	if !hasInput || maxBytes < inputBufferBytes {
 		c.input.shrink()
 	}
-	if !hasInput && c.client.hasClaim {
-		c.server.memory.MarkIdle(&c.client.claim)
+	if !hasInput {
+		c.client.markClaimIdle()
 	}
 	return hasInput
 }
@@ -227,6 +227,9 @@ func (c *connection) sendRepliesAndWait() {
 	if w.deferredReply == nil {
 		c.socket.stallBytes = stalledBatchBytes
 	}
+	if len(c.socket.unsent) > 0 || w.batch == nil {
+		c.client.markClaimIdle()
+	}
 	w.closeOnError(c.socket.sendUnsent(c.client.isWaiterReady))
 	if c.socket.stallBytes = 0; w.batch != nil {
 		w.batch.reserveOutputMemory()
@@ -234,6 +237,7 @@ func (c *connection) sendRepliesAndWait() {
 			c.input.shrink()
 			c.client.releaseClaim()
 		}
+		c.client.markClaimIdle()
 		w.finishBatch()
 	}
 	if w.deferredReply != nil {

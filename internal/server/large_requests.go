@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -30,6 +31,13 @@ func (c *client) claimInput(byteCount int) bool {
 	return c.server.memory.Request(&c.claim, byteCount)
 }
 
+// markClaimIdle precedes a wait for the client or for a key.
+func (c *client) markClaimIdle() {
+	if c.hasClaim {
+		c.server.memory.MarkIdle(&c.claim)
+	}
+}
+
 func (c *client) releaseClaim() {
 	if c.hasClaim {
 		c.hasClaim = false
@@ -39,18 +47,26 @@ func (c *client) releaseClaim() {
 
 // submit hands op to the shard. On success its reply is at the end of the output.
 func (c *client) submit(op *operation) (reply pendingReply, result shard.Result) {
-	b := c.batch
-	reply, result = c.submitOnce(op)
+	c.retryAfterMemoryRefusal(func() shard.Result {
+		reply, result = c.submitOnce(op)
+		return result
+	})
+	return reply, result
+}
+
+// retryAfterMemoryRefusal calls run, which uses the batch's meter, again with the lease if it was refused memory.
+func (c *client) retryAfterMemoryRefusal(run func() shard.Result) shard.Result {
+	b, result := c.batch, run()
 	for runCount := 0; result.Err != nil && runCount < maxExclusiveRunCount && c.canRetryExclusively(); runCount++ {
 		if b.releaseRefusedMemory(); !c.awaitLease(result.CommitFuture) {
 			break
 		}
-		reply, result = c.submitOnce(op)
+		result = run()
 	}
 	if b.meter.GetBytes() > 0 || b.meter.GetRefusedBytes() > 0 {
 		b.keepMemory(result)
 	}
-	return reply, result
+	return result
 }
 
 // canRetryExclusively reports whether the last request was refused memory that other requests hold.
@@ -61,12 +77,14 @@ func (c *client) canRetryExclusively() bool {
 
 // awaitLease waits until no other large request grows, and earlier ones have committed.
 func (c *client) awaitLease(earlier shard.CommitFuture) (isGranted bool) {
-	b, start := c.batch, time.Now()
+	b, start, lease := c.batch, time.Now(), c.server.config.MemoryLease
 	b.turn.Suspend()
 	c.hasClaim = true
-	isGranted = c.socket.waitUntil(start.Add(c.server.config.MemoryLease), func() bool { return c.server.memory.Request(&c.claim, math.MaxInt) })
+	isGranted = c.socket.waitUntil(start.Add(scheduler.MaxLeaseFactor*lease), func() bool { return c.server.memory.Request(&c.claim, math.MaxInt) })
 	if isGranted {
 		earlier.Wait()
+		// A client that has timed out may have sent the request again.
+		isGranted = time.Since(start) < lease || c.replies.stream.checkDisconnect() == nil
 	}
 	// The wait does not count against the deadline of holds.
 	b.arrival = time.Now()

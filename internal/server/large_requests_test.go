@@ -27,7 +27,7 @@ func TestEffectsBeyondTheBudgetRollBack(t *testing.T) {
 
 func TestRefusedRequestRunsAgainWhenMemoryIsFree(t *testing.T) {
 	const limitBytes = 8 << 20
-	s := startTestShard(t, Config{MemoryLease: testTimeout, ClientMemoryBytes: limitBytes})
+	s := startTestShard(t, Config{ClientMemoryBytes: limitBytes})
 	client, server := s.connect(), s.findLeader().server
 	client.requireExchange("SETRANGE {b}source 500000 x", ":500001")
 	// The test stands in for a large request that has the lease and all memory.
@@ -63,7 +63,7 @@ func TestOnlyEffectsStayChargedUntilTheCommit(t *testing.T) {
 // Together the transactions are five times the budget, so each must wait in its socket for the earlier ones.
 func TestConcurrentLargeTransactionsAllCommit(t *testing.T) {
 	const clientCount, commandCount = 40, 20
-	s, value := startTestShard(t, Config{MemoryLease: testTimeout, ClientMemoryBytes: 8 << 20}), strings.Repeat("v", 50_000)
+	s, value := startTestShard(t, Config{ClientMemoryBytes: 8 << 20}), strings.Repeat("v", 50_000)
 	var clients []*testClient
 	for index := range clientCount {
 		var output resp.Writer
@@ -108,4 +108,14 @@ func TestRejectedLargeCommandReleasesItsClaim(t *testing.T) {
 	value := strings.Repeat("v", 3<<20)
 	require.Contains(t, s.connect().call("GET {b}k "+value), "wrong number of arguments")
 	s.connect().requireExchange("EXISTS {b}"+value[:10]+" {b}k", ":0", "LPOS {b}k "+value, "$-1")
+}
+
+func TestRepliesOfServerCommandsAreChargedToClientMemory(t *testing.T) {
+	client := startTestShard(t, Config{ClientMemoryBytes: 512 << 10}).connect()
+	for _, line := range []string{
+		"COMMAND DOCS" + strings.Repeat(" cluster", 500), "COMMAND INFO" + strings.Repeat(" cluster", 500), "CLUSTER SLOT-STATS ORDERBY key-count",
+	} {
+		require.True(t, strings.Contains(client.call(line), membudget.ErrExhausted.Error()), "%.20s", line)
+		client.requireExchange("ECHO text", "$4 text")
+	}
 }

@@ -127,7 +127,7 @@ func TestPipelineUnderMemoryPressureIsAnsweredInSmallBatches(t *testing.T) {
 
 func TestSmallRequestsPassLargeRepliesThatWaitForMemory(t *testing.T) {
 	const limitBytes, pipelineDepth = 8 << 20, 20
-	s := startTestShard(t, Config{MemoryLease: testTimeout, ClientMemoryBytes: limitBytes})
+	s := startTestShard(t, Config{ClientMemoryBytes: limitBytes})
 	small, large, pipelined, server := s.connect(), s.connect(), s.connect(), s.findLeader().server
 	largeValue, mediumValue := strings.Repeat("l", 200_000), strings.Repeat("m", 10_000)
 	small.requireExchange("MSET {b}large "+largeValue+" {b}medium "+mediumValue, "+OK")

@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 )
 
-const defaultSlotStatsLimit = 16
+const (
+	defaultSlotStatsLimit = 16
+	slotMetricsBytes      = 8 * (1 + len(slotMetricNames))
+)
 
 var slotMetricNames = [...]string{"key-count", "cpu-usec", "operations", "write-bytes"}
 
@@ -65,20 +69,28 @@ func handleSlotStats(c *client, args [][]byte) error {
 			return err
 		}
 		query.sortRows(rows)
-		var replies []any
-		for _, row := range rows[:min(int64(len(rows)), query.limit)] {
-			var fields []field
+		rows, output := rows[:min(int64(len(rows)), query.limit)], &c.batch.output
+		output.WriteArrayHeader(len(rows))
+		for _, row := range rows {
+			output.WriteArrayHeader(2)
+			output.WriteInt(int64(row.id))
+			output.WriteMapHeader(len(row.values))
 			for index, value := range row.values {
-				fields = append(fields, field{slotMetricNames[index], value})
+				output.WriteBulkString(slotMetricNames[index])
+				output.WriteInt(value)
 			}
-			replies = append(replies, []any{row.id, fields})
 		}
-		return c.reply(replies)
+		return nil
 	}})
 	return nil
 }
 
 func (b *batch) collectSlotMetrics(slots slot.Range) (rows []slotMetrics, err error) {
+	slotCount := int(slots.Last-slots.First) + 1
+	if !b.meter.ChargeScratch(slotCount * slotMetricsBytes) {
+		return nil, membudget.ErrExhausted
+	}
+	rows = make([]slotMetrics, 0, slotCount)
 	var keyCount int64
 	err = b.context.Host.VisitSlots(&b.context, slots.First, func(slot.ID) error {
 		keyCount = b.context.CountKeys()

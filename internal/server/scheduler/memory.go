@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// MaxLeaseFactor times the lease duration bounds a lease whose request keeps the node busy.
+const MaxLeaseFactor = 10
+
 // Claim is the memory of one large request, which grows as its input arrives.
 type Claim struct {
 	// Wake is called when a Request that failed has been granted. It must not block.
@@ -20,24 +23,27 @@ type Claim struct {
 // other. It has no clock and is not safe for concurrent use.
 type memoryQueue struct {
 	freeBytes int
-	// leaseDuration bounds the wait behind a claim whose client is slow, or whose key is locked.
+	// leaseDuration bounds the total time for which a lessee is idle.
 	leaseDuration time.Duration
 	lessee        *Claim
 	leasedAt      time.Duration
 	waiters       []*Claim
-	// idleSince is valid while isIdle, which means that the lessee waits for its client.
+	// idleSince is valid while isIdle, which means that the lessee waits for its client or for a key.
 	isIdle    bool
 	idleSince time.Duration
+	// idleDuration is the sum of the lessee's earlier idle periods.
+	idleDuration time.Duration
 	// idleCount counts the consecutive lessees that have lost the lease while idle.
 	idleCount int
 }
 
 // getLeaseEnd halves the idle timeout for each consecutive idle lessee, so that any number of them take leaseDuration together.
 func (q *memoryQueue) getLeaseEnd() time.Duration {
+	end := q.leasedAt + MaxLeaseFactor*q.leaseDuration
 	if q.isIdle {
-		return min(q.leasedAt+q.leaseDuration, q.idleSince+q.leaseDuration>>(q.idleCount+1))
+		return min(end, q.idleSince+min(q.leaseDuration-q.idleDuration, q.leaseDuration>>(q.idleCount+1)))
 	}
-	return q.leasedAt + q.leaseDuration
+	return end
 }
 
 func (q *memoryQueue) markIdle(c *Claim, now time.Duration) {
@@ -46,8 +52,11 @@ func (q *memoryQueue) markIdle(c *Claim, now time.Duration) {
 	}
 }
 
-func (q *memoryQueue) markActive(c *Claim) {
+func (q *memoryQueue) markActive(c *Claim, now time.Duration) {
 	if q.lessee == c {
+		if q.isIdle {
+			q.idleDuration += now - q.idleSince
+		}
 		q.isIdle = false
 	} else if c.hasLostLease {
 		// The idle timeout was too short for a client that is still sending.
@@ -57,7 +66,7 @@ func (q *memoryQueue) markActive(c *Claim) {
 
 // request reports whether c may hold byteCount bytes. Otherwise c waits for a grant.
 func (q *memoryQueue) request(c *Claim, byteCount int, now time.Duration) (isGranted bool) {
-	if q.markActive(c); q.lessee == c || byteCount <= c.sharedBytes && !c.isWaiting {
+	if q.markActive(c, now); q.lessee == c || byteCount <= c.sharedBytes && !c.isWaiting {
 		return true
 	}
 	if c.requestedBytes = byteCount; !c.isWaiting && (len(q.waiters) > 0 || !q.tryGrant(c, now)) {
@@ -77,7 +86,7 @@ func (q *memoryQueue) tryGrant(c *Claim, now time.Duration) bool {
 		} else {
 			q.idleCount = 0
 		}
-		q.lessee, q.leasedAt, q.isIdle = c, now, false
+		q.lessee, q.leasedAt, q.isIdle, q.idleDuration = c, now, false, 0
 	default:
 		return false
 	}
@@ -127,7 +136,7 @@ func (m *Memory) Request(c *Claim, byteCount int) (isGranted bool) {
 	return isGranted
 }
 
-// MarkIdle records that c waits for its client, until its next Request.
+// MarkIdle records that c waits for its client or for a key, until its next Request.
 func (m *Memory) MarkIdle(c *Claim) { m.update(func() { m.queue.markIdle(c, time.Since(m.epoch)) }) }
 
 // Release returns the memory of c, and ends its wait.

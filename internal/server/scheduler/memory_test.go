@@ -29,6 +29,7 @@ func TestClaimsShareThePoolAndThenTakeTheLeaseInOrder(t *testing.T) {
 		require.False(t, m.Request(&claims[3], 1000))
 
 		// The lessee has stopped sending.
+		m.MarkIdle(&claims[1])
 		time.Sleep(leaseDuration)
 		synctest.Wait()
 		require.True(t, m.Request(&claims[3], 1000))
@@ -59,4 +60,22 @@ func TestIdleLesseesTakeOneLeaseTogether(t *testing.T) {
 		<-granted
 		require.LessOrEqual(t, time.Since(start), leaseDuration)
 	})
+}
+
+func TestLeaseCountsOnlyIdleTimeUpToItsLimit(t *testing.T) {
+	const leaseDuration, interval = 2 * time.Second, 100 * time.Millisecond
+	for isSlowClient, expected := range map[bool]time.Duration{true: leaseDuration, false: MaxLeaseFactor * leaseDuration} {
+		synctest.Test(t, func(t *testing.T) {
+			m, lessee, start := NewMemory(100, leaseDuration), &Claim{Wake: func() {}}, time.Now()
+			require.True(t, m.Request(lessee, 1000))
+			require.False(t, m.Request(&Claim{Wake: func() {}}, 1000))
+			for ; m.Request(lessee, 1000); time.Sleep(interval) {
+				if isSlowClient {
+					m.MarkIdle(lessee)
+				}
+			}
+			require.InDelta(t, expected, time.Since(start), float64(interval), "isSlowClient is %t", isSlowClient)
+			m.Release(lessee)
+		})
+	}
 }
