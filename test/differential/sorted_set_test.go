@@ -12,7 +12,9 @@ import (
 func TestSortedSetsOfBothEncodingsMatchValkey(t *testing.T) {
 	r := newScriptRunner(t)
 	r.valkey.execute("config", "set", "zset-max-listpack-entries", "128", "zset-max-listpack-value", "64")
-	check := func(format string, arguments ...any) { r.check(nil, strings.Fields(fmt.Sprintf(format, arguments...))...) }
+	check := func(format string, arguments ...any) {
+		r.check(nil, strings.Fields(fmt.Sprintf(format, arguments...))...)
+	}
 	for _, size := range []struct{ memberCount, memberBytes int }{{10, 3}, {128, 3}, {129, 3}, {128, 64}, {10, 65}, {1000, 3}} {
 		check("del {t}scores {t}names")
 		for index := range size.memberCount {
