@@ -4,6 +4,6 @@
 
 **Cause.** It answered `UNAVAILABLE`, after which no client tries another node.
 
-**Fix.** It redirects such reads to the leader in its map, unless that is down. valkey-go still gets the error, because it has no limit on redirects. The follower stays in the map.
+**Fix.** It redirects such reads to the leader in its map, unless that is down. valkey-go [needed another reply](bug-isolated-follower-refuses-valkey-go.md). The follower stays in the map.
 
 **Test.** `TestFollowerWithoutALeaderRedirectsReadsToTheLiveOneOfItsMap` in `internal/server`.

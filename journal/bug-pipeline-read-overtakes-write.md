@@ -4,6 +4,6 @@
 
 **Cause.** ioredis sends such a pipeline to a follower, and resends each redirected command on its own: the write to the leader, and the read to a follower.
 
-**Fix.** A follower forwards the writes of ioredis to its leader. Forwarding all of them, one commit at a time, made a pipeline of 2,000 writes time out in an independent check. So the reordering remains for a write with over 2 KiB of input behind it, and at a cutover or above 256 KiB; the manual says so.
+**Fix.** A follower forwards the writes of ioredis to its leader. Forwarding all of them, one commit at a time, made a pipeline of 2,000 writes time out in an independent check. [Long pipelines](bug-read-overtakes-write-in-long-pipeline.md) needed another fix.
 
 **Test.** `TestFollowerForwardsTheWritesInAPipelineOfIoredis` in `internal/server`.

@@ -6,4 +6,4 @@
 
 **Fix.** An error ends the loop.
 
-**Test.** None: the fence would have to arrive between two consecutive runs.
+**Test.** `TestWatchEndsIfItsRunAfterAnExpiryFails` in `internal/server`.

@@ -29,6 +29,8 @@ const (
 	transferTimeout = 2 * time.Second
 	// drainDuration keeps a node that no longer leads redirecting clients to its successor.
 	drainDuration = 300 * time.Millisecond
+	// watchDrainTimeout bounds a stopping node's wait for the transactions of watching clients.
+	watchDrainTimeout = 2 * time.Second
 )
 
 // Config configures a node process.
@@ -167,6 +169,9 @@ func Run(ctx context.Context, config Config) error {
 	select {
 	case <-ctx.Done():
 		host.yieldLeadership()
+		draining, cancel := context.WithTimeout(running, watchDrainTimeout)
+		clients.DrainWatches(draining)
+		cancel()
 		stop()
 	case <-running.Done():
 	}

@@ -95,11 +95,15 @@ type route struct {
 	slot    slot.ID
 	hasSlot bool
 	kind    routeKind
+	// isWriteOnReplica is the result of client.isWriteOnReplica.
+	isWriteOnReplica, isPlainRead bool
+	// prefersAsk makes a redirect ASK.
+	prefersAsk bool
 	// watches are those of the connection when the command was submitted, or nil.
 	watches *watchSet
 	// queuedCount is the number of QUEUED replies directly before that of an EXEC, which its redirect replaces.
 	queuedCount int
-	// needsClusterDown marks a read of phpredis, which reports any other error like a missing key.
+	// needsClusterDown marks a command of phpredis, which reports any other error like a missing key.
 	needsClusterDown bool
 	// isLastOfPipeline marks a transaction of a client that sends nothing behind it, so none can overtake it.
 	isLastOfPipeline bool

@@ -43,6 +43,8 @@ type client struct {
 
 	receivesLeaderNotices      atomic.Bool
 	hasSentHello, hasPipelined bool
+	// askingCount counts down the commands that ASKING covers: itself and the next.
+	askingCount int
 
 	mailbox mailbox
 	profile clientProfile
@@ -108,6 +110,7 @@ func (c *client) dispatchCommand(cmd *command.Command, args [][]byte) {
 	default:
 		c.executeCommand(cmd, args)
 	}
+	c.askingCount = max(c.askingCount-1, 0)
 	if b.finishCommand(cmd, args); c.tracking == nil {
 		return
 	}

@@ -1,18 +1,50 @@
 package server
 
-import "strings"
+import (
+	"slices"
+	"strings"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
+)
 
 // Some replies depend on the client's library, because each mishandles others. See docs/design/clients.md.
 
 // isLibrary compares LIB-NAME without the suffix in parentheses that frameworks add.
-func (c *client) isLibrary(name string) bool {
-	actual, _, _ := strings.Cut(c.profile.libraryName.get(), "(")
+func (p *clientProfile) isLibrary(name string) bool {
+	actual, _, _ := strings.Cut(p.libraryName.get(), "(")
 	return actual == name
 }
+
+func (c *client) isLibrary(name string) bool { return c.profile.isLibrary(name) }
+
+func (c *client) isRedisPy() bool { return strings.HasPrefix(c.profile.libraryName.get(), "redis-py") }
 
 func (c *client) isValkeyGo() bool { return c.isLibrary("valkey") || c.isLibrary("rueidis") }
 
 // mayBePHPRedis relies on phpredis sending neither HELLO nor its name, and no pipeline to a cluster.
 func (c *client) mayBePHPRedis() bool {
 	return !c.hasSentHello && !c.hasPipelined && c.profile.libraryName.get() == ""
+}
+
+// hasFalseResultInPHPRedis reports whether false, which phpredis returns for an error, can also be the command's result.
+func hasFalseResultInPHPRedis(cmd *command.Command, args [][]byte) bool {
+	switch cmd.FullName {
+	case "getset", "getdel", "getex", "lpop", "rpop", "spop", "lmpop", "zmpop", "rpoplpush", "lmove", "brpoplpush", "blmove", "blmpop", "bzmpop",
+		"setnx", "hsetnx", "msetnx", "renamenx", "smove", "copy", "expire", "pexpire", "expireat", "pexpireat", "persist", "pfadd":
+		return true
+	case "set":
+		return slices.ContainsFunc(args[3:], func(option []byte) bool { return isAnyKeyword(option, "nx", "xx", "get") })
+	}
+	return cmd.Has(command.ReadOnly)
+}
+
+// isWriteOnReplica reports whether cmd is a write in a pipeline that ioredis has sent to a follower, because it starts
+// with a read. After MOVED it would resend the write to the leader and a later read to a follower at the same time.
+func (c *client) isWriteOnReplica(cmd *command.Command, id slot.ID) bool {
+	if !c.followerReads.isEnabled || !cmd.Has(command.Write) || !c.isLibrary("ioredis") {
+		return false
+	}
+	local := c.server.config.Shard()
+	return local != nil && local.OwnsSlot(id)
 }

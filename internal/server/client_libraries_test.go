@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,6 +23,11 @@ func TestOnlySingleReadsOfUnnamedClientsGetClusterDown(t *testing.T) {
 	const refusal = "-" + noQuorumText
 	unnamed.requireExchange("GET {b}k", "-CLUSTERDOWN "+noQuorumText)
 	unnamed.requireExchange("INCR {b}k", refusal)
+	unnamed.requireExchange("SET {b}k nx", refusal)
+	for _, text := range []string{"LPOP {b}k", "SET {b}k 1 EX 10 NX", "HSETNX {b}k field 1", "EXPIRE {b}k 10"} {
+		unnamed.requireExchange(text, "-CLUSTERDOWN "+noQuorumText)
+		named.requireExchange(text, refusal)
+	}
 	named.requireExchange("GET {b}k", refusal)
 	greeting.requireExchange("GET {b}k", refusal)
 	pipelining.requireExchange("GET {b}k", refusal, "GET {c}k", refusal)
@@ -33,6 +39,23 @@ func TestFollowerForwardsTheWritesInAPipelineOfIoredis(t *testing.T) {
 	follower.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK")
 	follower.requireExchange("GET {b}k", "$-1", "INCR {b}k", ":1", "GET {b}k", "$1 1", "INCR {a}k", formatMoved(15495, foreignAddress))
 	follower.requireExchange(slices.Repeat([]string{"INCR {b}k", moved}, 200)...)
+}
+
+func TestReadInALongPipelineOfIoredisOvertakesNoWrite(t *testing.T) {
+	_, _, follower, moved := startForwardingShard(t)
+	follower.requireExchange("READONLY", "+OK", "CLIENT SETINFO LIB-NAME ioredis", "+OK")
+	follower.requireExchange(append(slices.Repeat([]string{"SET {b}k 1", "+OK"}, 100), "GET {b}k", "$1 1")...)
+
+	// The read arrives after the redirect of a write that is too large to be forwarded.
+	var output resp.Writer
+	output.WriteCommand("SET", "{b}k", strings.Repeat("v", maxForwardedBytes))
+	follower.sendRaw(string(output.Bytes()) + "*1\r\n$4\r\nPI")
+	follower.requireReplies(moved)
+	follower.sendRaw("NG\r\n*2\r\n$3\r\nGET")
+	follower.requireReplies("+PONG")
+	follower.sendRaw("\r\n$4\r\n{b}k\r\n")
+	follower.requireReplies("-" + overtakingText)
+	waitUntil(t, "a later read executes", func() bool { return follower.call("GET {b}k") == "$1 1" })
 }
 
 func TestFollowerAnswersAndInvalidatesTrackedReadsOfNodeRedis(t *testing.T) {
@@ -54,6 +77,9 @@ func TestFollowerWithoutALeaderRedirectsReadsToTheLiveOneOfItsMap(t *testing.T) 
 	})
 	view.ObserveLeader(0, leader.peerAddress, 1000)
 	client.requireExchange("READONLY", "+OK", "GET {b}k", formatMoved(slotOfB, leader.address))
+	valkeyGo := dialTestClient(t, followers[0].address)
+	valkeyGo.requireExchange("CLIENT SETINFO LIB-NAME valkey", "+OK", "READONLY", "+OK", "GET {b}k", convertToAsk(formatMoved(slotOfB, leader.address)))
+	valkeyGo.requireExchange("ASKING", "+OK", "GET {c}k", "-"+noQuorumText)
 	record, _ := view.GetNode(leader.peerAddress)
 	record.IsDown = true
 	view.Merge(api.MapUpdate{Version: 2, Nodes: []api.NodeRecord{record.NodeRecord}})

@@ -38,7 +38,9 @@ func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 	}
 	op := operation{route: route{slot: id, hasSlot: hasKeys}, flags: cmd.Flags, run: (*client).runCommand, command: cmd, args: args}
 	if hasKeys {
-		op.key, op.route.needsClusterDown = c.batch.findFirstKey(cmd, args), cmd.Has(command.ReadOnly) && c.mayBePHPRedis()
+		op.key = c.batch.findFirstKey(cmd, args)
+		op.route.isPlainRead, op.route.isWriteOnReplica = cmd.Has(command.ReadOnly), c.isWriteOnReplica(cmd, id)
+		op.route.needsClusterDown = c.mayBePHPRedis() && hasFalseResultInPHPRedis(cmd, args)
 	}
 	reply, result := c.submit(&op)
 	if blockedError := findBlockedError(result.Err); blockedError != nil {
@@ -46,7 +48,7 @@ func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 	} else if result.Status == shard.NotLeader && !hasKeys {
 		c.forwardToLeader(&op)
 	} else {
-		if hasKeys && c.shouldForwardCommand(cmd, args, id) {
+		if hasKeys && c.shouldForwardCommand(cmd, args, op.route) {
 			reply.forwardable = copyForwardableCommand(cmd, args)
 		}
 		c.recordResult(reply, result)
@@ -93,7 +95,7 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 	op.shard, op.yieldDuration, op.hasYieldTimedOut = c.server.config.Shard(), 0, false
 	b.trackedSlots.addOperation(op)
 	for {
-		op.route.watches = c.watches
+		op.route.watches, op.route.prefersAsk = c.watches, op.route.prefersAsk || c.askingCount > 0
 		reply := pendingReply{start: b.output.GetMark(), route: op.route}
 		if c.replies.followsThrottledCommand(op) {
 			return reply, shard.Result{Status: shard.Throttled}
@@ -118,6 +120,7 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 		var result shard.Result
 		if op.route.hasSlot {
 			result = c.executeOnSlot(op)
+			reply.route.prefersAsk = op.route.prefersAsk
 		} else {
 			b.turn.Suspend()
 			c.followerReads.clearBarrier()

@@ -115,9 +115,10 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 	// The barrier may precede what this operation sees or writes elsewhere.
 	c.followerReads.clearBarrier()
 	result := op.shard.Execute(&b.context, &b.request)
-	// This follower may be the only replica that has lost the leader. valkey-go would follow a loop of redirects without end.
-	if result.Status == shard.Unavailable && c.mayRunOnFollower(op) && !c.isValkeyGo() && c.server.config.View.HasRemotePrimary(op.shard.ID()) {
-		result.Status = shard.NotOwner
+	// This follower may be the only replica that has lost the leader. valkey-go would follow a loop of MOVED without end,
+	// so it gets ASK, and the next node without a leader refuses the read.
+	if result.Status == shard.Unavailable && c.mayRunOnFollower(op) && c.askingCount == 0 && c.server.config.View.HasRemotePrimary(op.shard.ID()) {
+		result.Status, op.route.prefersAsk = shard.NotOwner, c.isValkeyGo()
 	}
 	return result
 }

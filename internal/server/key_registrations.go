@@ -13,9 +13,10 @@ const errWatchMemory = command.Error("OOM the memory for watched keys and subscr
 
 // keyRegistrations is the set of keys for which one watcher is registered with the shard.
 type keyRegistrations struct {
-	byKey  map[string]*shard.Registration
-	kind   shard.WatchKind
-	memory membudget.Reservation
+	byKey    map[string]*shard.Registration
+	shrinker membudget.MapShrinker
+	kind     shard.WatchKind
+	memory   membudget.Reservation
 }
 
 func (s *Server) newKeyRegistrations(kind shard.WatchKind) keyRegistrations {
@@ -38,7 +39,7 @@ func (r *keyRegistrations) add(b *batch, key []byte, watcher shard.Watcher) erro
 func (r *keyRegistrations) remove(key string) {
 	if registration, isRegistered := r.byKey[key]; isRegistered {
 		registration.Cancel()
-		delete(r.byKey, key)
+		r.byKey = membudget.DeleteAndShrink(&r.shrinker, r.byKey, key)
 		r.memory.Grow(-2*len(key) - registrationOverheadBytes)
 	}
 }

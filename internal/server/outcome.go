@@ -9,7 +9,7 @@ import (
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
-// Stock clients resend a command after MOVED and after none of these errors.
+// Stock clients resend a command after a redirect and after none of these errors.
 // TRYAGAIN and CLUSTERDOWN are never sent to a pipeline: some clients answer them by replaying
 // a whole pipeline, including the writes that succeeded.
 const (
@@ -19,6 +19,7 @@ const (
 	overloadedText     = "UNAVAILABLE the shard is overloaded; the command was not executed"
 	throttledText      = "UNAVAILABLE the shard is overloaded by writes to a moving slot; the command was not executed"
 	watchingText       = "UNAVAILABLE the slot is not served here, and a redirect would drop the connection's WATCH; the command was not executed"
+	overtakingText     = "UNAVAILABLE the read would overtake a redirected write on its slot; the command was not executed"
 	overtakenText      = "UNAVAILABLE the command was not executed, but a later one on its slot may have been"
 )
 
@@ -102,10 +103,14 @@ func (w *replyWriter) replaceFailedReplies() {
 	b.output, b.queuedEnd = replaced, resp.Mark{}
 }
 
-// writeRefusal answers a command that has certainly not been executed. It returns the MOVED error, if that is the reply.
+// writeRefusal answers a command that has certainly not been executed. It returns the redirect, if that is the reply.
 func (w *replyWriter) writeRefusal(output *resp.Writer, target route, status shard.Status) (redirect string) {
-	// phpredis reports a refusal like a missing key, on which no transaction may build.
-	target.watches.abort()
+	// phpredis reports a refusal like a missing key, on which no transaction may build. A redirected command still runs.
+	defer func() {
+		if redirect == "" {
+			target.watches.abort()
+		}
+	}()
 	switch {
 	case status == shard.Unavailable:
 		w.writeUnavailable(output, target.formatRefusal(noQuorumText))
@@ -119,13 +124,13 @@ func (w *replyWriter) writeRefusal(output *resp.Writer, target route, status sha
 		output.WriteNullArray()
 	case status == shard.NotLeader && !w.waitForLeader():
 		w.writeUnavailable(output, target.formatRefusal(noQuorumText))
+	case w.isReadBehindRedirect(target):
+		w.writeUnavailable(output, overtakingText)
 	case target.kind == routeLaterWatch:
 		output.WriteOK()
 	case target.kind == routeCrossSlotExec:
 		w.writeUnavailable(output, watchingText)
-	case status == shard.NotOwner && target.watches.isServedHere(w.server.config.Shard()) && w.server.config.View.LocateSlot(target.slot) != w.server.config.View.GetSelf().ClientAddress:
-		return w.writeRedirect(output, target)
-	case target.kind != routeFirstWatch && target.watches.suppressRedirect():
+	case target.kind != routeFirstWatch && target.watches.suppressRedirect(target.slot, w.server.config.Shard()):
 		w.writeUnavailable(output, target.formatRefusal(watchingText))
 	default:
 		return w.writeRedirect(output, target)
@@ -174,7 +179,7 @@ func (w *replyWriter) writeRedirect(output *resp.Writer, target route) (redirect
 	if w.server.counters.redirectCount.Add(1); target.kind == routeFirstWatch {
 		target.watches.markRedirected()
 	}
-	redirect = resp.FormatMoved(int(id), address)
+	redirect = w.formatRedirect(target, id, address)
 	if target.queuedCount == 0 {
 		output.WriteError(redirect)
 		return redirect

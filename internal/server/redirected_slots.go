@@ -1,26 +1,93 @@
 package server
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
-// unknownInputOffset marks a redirect whose reply has not been sent.
-const unknownInputOffset = -1
+const (
+	// unknownInputOffset marks a redirect whose reply has not been sent.
+	unknownInputOffset = -1
+	// resendTimeout is the time within which a client has sent the rest of a redirected pipeline.
+	resendTimeout = 10 * time.Second
+)
+
+// processStartTime is the origin of resentSlot.expirySeconds.
+var processStartTime = time.Now()
+
+// slotRedirect refuses a slot up to an offset in the connection's input.
+type slotRedirect struct {
+	inputEnd int64
+	// address and isAsk are those of the first redirect. Later ones repeat them, so that the client resends in order.
+	address string
+	isAsk   bool
+	// refusesReads follows the redirect of a route.isWriteOnReplica. It lasts until no input is left.
+	refusesReads bool
+}
+
+// resentSlot is small, because a connection can have one for each slot.
+type resentSlot struct {
+	slot          slot.ID
+	expirySeconds uint32
+}
+
+func findResentSlot(sorted []resentSlot, id slot.ID) (index int, isListed bool) {
+	return slices.BinarySearchFunc(sorted, id, func(entry resentSlot, id slot.ID) int { return cmp.Compare(entry.slot, id) })
+}
+
+func isResent(sorted []resentSlot, id slot.ID) bool {
+	index, isListed := findResentSlot(sorted, id)
+	return isListed && uint32(time.Since(processStartTime).Seconds()) < sorted[index].expirySeconds
+}
 
 func (w *replyWriter) markRedirected(target route) {
 	id := target.slot
-	if index, isListed := slices.BinarySearch(w.resentSlots, id); !isListed && !target.isLastOfPipeline {
-		w.resentSlots = slices.Insert(w.resentSlots, index, id)
+	if !target.isLastOfPipeline {
+		index, isListed := findResentSlot(w.resentSlots, id)
+		if !isListed {
+			w.resentSlots = slices.Insert(w.resentSlots, index, resentSlot{slot: id})
+		}
+		w.resentSlots[index].expirySeconds = uint32((time.Since(processStartTime) + resendTimeout).Seconds())
 	}
 	if w.redirectedSlots == nil {
-		w.redirectedSlots = map[slot.ID]int64{}
+		w.redirectedSlots = map[slot.ID]*slotRedirect{}
 	}
-	if _, isMarked := w.redirectedSlots[id]; !isMarked {
-		w.redirectedSlots[id] = unknownInputOffset
+	if w.redirectedSlots[id] == nil {
+		w.redirectedSlots[id] = &slotRedirect{inputEnd: unknownInputOffset}
 		w.batch.hasNewRedirect = true
 	}
+	if target.isWriteOnReplica {
+		w.redirectedSlots[id].refusesReads = true
+	}
+}
+
+// isReadBehindRedirect reports whether target is a read that the client would resend ahead of a redirected write.
+func (w *replyWriter) isReadBehindRedirect(target route) bool {
+	return w.isRedirected(target) && w.redirectedSlots[target.slot].refusesReads && target.isPlainRead
+}
+
+// formatRedirect returns ASK instead of MOVED if the client must keep its slot map, or if the route prefers it.
+func (w *replyWriter) formatRedirect(target route, id slot.ID, address string) string {
+	isAsk := target.prefersAsk || target.watches.isActive() && !target.watches.client.isRedisPy()
+	if first := w.redirectedSlots[id]; target.hasSlot {
+		if first.address == "" {
+			first.address, first.isAsk = address, isAsk
+		}
+		address, isAsk = first.address, isAsk || first.isAsk
+	}
+	if isAsk && target.kind != routeFirstWatch {
+		return resp.FormatAsk(int(id), address)
+	}
+	return resp.FormatMoved(int(id), address)
+}
+
+func handleAsking(c *client, _ [][]byte) error {
+	c.askingCount = 2
+	return replyOK(c, nil)
 }
 
 func (w *replyWriter) isRedirected(target route) bool {
@@ -30,7 +97,7 @@ func (w *replyWriter) isRedirected(target route) bool {
 
 // markExecuted ends the effect of earlier redirects on the forwarding of the slot's transactions.
 func (w *replyWriter) markExecuted(target route) {
-	if index, isListed := slices.BinarySearch(w.resentSlots, target.slot); isListed && target.hasSlot {
+	if index, isListed := findResentSlot(w.resentSlots, target.slot); isListed && target.hasSlot {
 		w.resentSlots = slices.Delete(w.resentSlots, index, index+1)
 	}
 }
@@ -42,11 +109,11 @@ func (c *connection) expireRedirects() {
 		return
 	}
 	arrivedEnd := c.measureArrivedInput()
-	for id, end := range w.redirectedSlots {
-		if end == unknownInputOffset || end > arrivedEnd {
-			end = arrivedEnd
+	for id, redirect := range w.redirectedSlots {
+		if redirect.inputEnd == unknownInputOffset || redirect.inputEnd > arrivedEnd || redirect.refusesReads {
+			redirect.inputEnd = arrivedEnd
 		}
-		if w.redirectedSlots[id] = end; end <= c.input.consumedBytes {
+		if redirect.inputEnd <= c.input.consumedBytes {
 			delete(w.redirectedSlots, id)
 		}
 	}

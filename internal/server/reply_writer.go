@@ -29,12 +29,12 @@ type replyWriter struct {
 	deferredReply *sharedReply
 	// redirectedSlots are each refused up to an offset in the connection's input, so
 	// that no command overtakes an earlier one that the client must resend.
-	redirectedSlots     map[slot.ID]int64
+	redirectedSlots     map[slot.ID]*slotRedirect
 	throttleRefusals    map[slot.ID]throttleRefusal
 	measureArrivedInput func() int64
 	// resentSlots have had a command redirected, and none executed since. The client may not have read
-	// the redirect, so their transactions are not forwarded. The list is sorted.
-	resentSlots []slot.ID
+	// the redirect, so for resendTimeout their transactions are not forwarded. The list is sorted.
+	resentSlots []resentSlot
 	// isStreaming is set while the socket is in Server.streams.
 	isStreaming bool
 	// isClosing ends the connection after the replies written so far.

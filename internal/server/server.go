@@ -15,6 +15,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/descriptors"
@@ -123,6 +124,8 @@ type Server struct {
 	forwarding      forwardingState
 	// crossSlotWatchMutexes serialize, by slot, the transactions that watch a key outside their own.
 	crossSlotWatchMutexes [slot.Count]sync.Mutex
+	// watchingCount is the number of connections that have a watchSet.
+	watchingCount atomic.Int64
 
 	mutex            sync.Mutex
 	connections      map[int64]*client

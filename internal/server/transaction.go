@@ -88,7 +88,7 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 		t.mayForward = c.mishandlesRedirect()
 	}
 	t.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
-	t.mayForward = t.mayForward && c.server.isForwardable(cmd) && t.queue.parsedBytes+measureArguments(args) <= maxForwardedBytes
+	t.mayForward = t.mayForward && c.server.isForwardableInTransaction(cmd) && t.queue.parsedBytes+measureArguments(args) <= maxForwardedBytes
 	if target := (route{slot: id, hasSlot: true}); hasKeys {
 		// Under WATCH, EXEC reports a slot that has moved as a conflict.
 		// EXEC also decides after a QUEUED, because go-redis before 9.22 resends only the redirected commands.

@@ -5,12 +5,10 @@ import (
 	"errors"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
-	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -63,15 +61,25 @@ type forwardingState struct {
 }
 
 // mishandlesRedirect reports whether the current command of a transaction can be one of redis-py or phpredis.
-// The latter does not name itself, but waits for each reply before it sends the next command.
+// The latter does not name itself, but waits for each reply before it sends the next command. A divided pipeline looks the
+// same, so the clients are excluded whose transaction may have lost its WATCH and must be redirected.
 func (c *client) mishandlesRedirect() bool {
 	return c.server.config.Endpoint != nil && c.watches == nil && c.tracking == nil &&
-		(c.batch.commandCount == 0 || strings.HasPrefix(c.profile.libraryName.get(), "redis-py"))
+		(c.isRedisPy() || c.batch.commandCount == 0 && !c.receivesLeaderNotices.Load() && !c.isLibrary("node-redis"))
 }
 
 // isForwardable reports whether cmd needs no state of its connection.
 func (s *Server) isForwardable(cmd *command.Command) bool {
 	return s.commands[cmd.ID].handler == nil && !cmd.Has(command.NoMulti) && cmd.Scope != command.ScopeShard
+}
+
+// isForwardableInTransaction also accepts SPUBLISH, which a leader of an earlier release would refuse.
+func (s *Server) isForwardableInTransaction(cmd *command.Command) bool {
+	if cmd.FullName != "spublish" {
+		return s.isForwardable(cmd)
+	}
+	local := s.config.Shard()
+	return local != nil && local.HasClusterVersion(clusterversion.Release040)
 }
 
 // forwardableRequest keeps the commands of a request until its outcome is known. The zero value keeps none.
@@ -93,25 +101,46 @@ func (r forwardableRequest) release() {
 }
 
 // shouldForwardCommand reports whether a command outside a transaction is forwarded instead of redirected.
-func (c *client) shouldForwardCommand(cmd *command.Command, args [][]byte, id slot.ID) bool {
-	// ioredis sends a pipeline that starts with a read to a follower. After MOVED it would resend a write to the
-	// leader and a later read to a follower at the same time.
-	if c.watches == nil && (!c.followerReads.isEnabled || !cmd.Has(command.Write) || !c.isLibrary("ioredis")) {
+func (c *client) shouldForwardCommand(cmd *command.Command, args [][]byte, target route) bool {
+	if c.watches == nil && (!target.isWriteOnReplica || c.replies.isRedirected(target) || c.isFollowedByManyWrites()) {
 		return false
 	}
 	local := c.server.config.Shard()
-	if local == nil || c.watches == nil && (!local.OwnsSlot(id) || len(c.input.getUnparsed())+c.socket.countUnreadBytes() > maxInputBehindForwardedWrite) {
+	return local != nil && c.server.config.Endpoint != nil && c.server.isForwardable(cmd) && !c.isTrackingCommand() &&
+		measureArguments(args) <= maxForwardedBytes && local.HasClusterVersion(clusterversion.Release030)
+}
+
+// isFollowedByManyWrites reports whether the rest of the input is long, and has no read in its buffered part.
+func (c *client) isFollowedByManyWrites() bool {
+	input := c.input.getUnparsed()
+	if len(input)+c.socket.countUnreadBytes() <= maxInputBehindForwardedWrite {
 		return false
 	}
-	return c.server.config.Endpoint != nil && c.server.isForwardable(cmd) && !c.isTrackingCommand() &&
-		measureArguments(args) <= maxForwardedBytes && local.HasClusterVersion(clusterversion.Release030)
+	parser := resp.Parser{Limits: *c.inputLimits}
+	for input = input[:min(len(input), maxLookaheadBytes)]; ; {
+		var buffer [maxClassifiedArguments][]byte
+		args, consumed, err := parser.Parse(buffer[:0], input)
+		if err != nil || len(args) == 0 {
+			return true
+		}
+		if cmd, err := command.Lookup(args); err == nil && cmd.Has(command.ReadOnly) {
+			return false
+		}
+		input = input[consumed:]
+	}
+}
+
+// isSuspended reports whether a call to peerAddress has failed within forwardingSuspension.
+func (f *forwardingState) isSuspended(peerAddress string) bool {
+	failedAt, hasFailed := f.failedAt.Load(peerAddress)
+	return hasFailed && time.Since(failedAt.(time.Time)) < forwardingSuspension
 }
 
 // forwardOrRefuse answers a request that has certainly not been executed here.
 func (w *replyWriter) forwardOrRefuse(output *resp.Writer, refused pendingReply, status shard.Status) (isForwarded bool) {
 	target, kept := refused.route, refused.forwardable
 	if kept.queue != nil && (status == shard.NotOwner || status == shard.NotLeader) && !w.isRedirected(target) &&
-		(kept.isPlainCommand || !slices.Contains(w.resentSlots, target.slot)) &&
+		(target.isWriteOnReplica || !isResent(w.resentSlots, target.slot)) &&
 		(!target.watches.isActive() || target.watches.admitForwarding(kept.queue.commands[0], target.slot)) {
 		w.batch.turn.Suspend()
 		request := forwardedTransaction{Commands: kept.queue.listArguments(), Protocol: w.protocol, IsPlainCommand: kept.isPlainCommand}
@@ -143,7 +172,7 @@ func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedT
 	result := forwardingResult{Leader: firstAddress}
 	for hop := 0; hop < maxHops && result.Leader != "" && ctx.Err() == nil; hop++ {
 		address := result.Leader
-		if failedAt, hasFailed := s.forwarding.failedAt.Load(address); hasFailed && time.Since(failedAt.(time.Time)) < forwardingSuspension {
+		if s.forwarding.isSuspended(address) {
 			break
 		}
 		var err error
@@ -207,7 +236,7 @@ func (s *Server) serveForwardedTransaction(_ context.Context, request forwardedT
 
 func (c *client) queueForwardedCommands(request forwardedTransaction) (op operation, _ error) {
 	t := &c.transaction
-	t.queue, t.memory.Budget = acquireCommandQueue(), &c.server.bufferBudget
+	t.isOpen, t.queue, t.memory.Budget = true, acquireCommandQueue(), &c.server.bufferBudget
 	for _, args := range request.Commands {
 		if len(args) == 0 {
 			return op, errors.New("a forwarded command is empty")
@@ -217,7 +246,7 @@ func (c *client) queueForwardedCommands(request forwardedTransaction) (op operat
 			return op, err
 		}
 		id, hasKeys, err := cmd.FindSlot(args)
-		if err != nil || !c.server.isForwardable(cmd) || hasKeys && t.route.hasSlot && t.route.slot != id {
+		if err != nil || !c.server.isForwardable(cmd) && cmd.FullName != "spublish" || hasKeys && t.route.hasSlot && t.route.slot != id {
 			return op, command.Errorf("command '%s' cannot be part of a forwarded transaction", cmd.FullName)
 		} else if hasKeys {
 			t.route = route{slot: id, hasSlot: true}

@@ -143,3 +143,31 @@ func TestStoppingNodeFinishesItsForwardedTransactions(t *testing.T) {
 	})
 	require.Equal(t, "*1 :1", follower.runInLockstep("INCR {b}k"))
 }
+
+// Such a transaction may have lost its WATCH, and a large command divides its pipeline like that of phpredis.
+func TestTransactionOfAClientWithLeaderNoticesIsNotForwarded(t *testing.T) {
+	s, _, _, moved := startForwardingShard(t)
+	for _, text := range []string{"CLIENT MAINT_NOTIFICATIONS ON", "CLIENT SETINFO LIB-NAME node-redis"} {
+		follower := dialTestClient(t, s.findFollowers()[0].address).switchToRESP3()
+		follower.requireExchange(text, "+OK", "MULTI", "+OK")
+		follower.requireExchange("SET {b}k 1", moved, "EXEC", execAbort)
+	}
+}
+
+func TestForwardedTransactionPublishes(t *testing.T) {
+	_, subscriber, follower, _ := startForwardingShard(t)
+	subscriber.requireExchange("SSUBSCRIBE {b}news", "*3 $10 ssubscribe $7 {b}news :1")
+	require.Equal(t, "*2 :1 :1", follower.runInLockstep("INCR {b}k", "SPUBLISH {b}news text"))
+	subscriber.requireReplies("*3 $8 smessage $7 {b}news $4 text")
+}
+
+func TestRedirectsOfAPipelineNameOneNodeAndExpire(t *testing.T) {
+	w, target := replyWriter{batch: &batch{}}, route{slot: 1, hasSlot: true}
+	for _, address := range []string{"first:1", "second:1"} {
+		w.markRedirected(target)
+		require.Equal(t, "MOVED 1 first:1", w.formatRedirect(target, target.slot, address))
+	}
+	require.True(t, isResent(w.resentSlots, target.slot))
+	w.resentSlots[0].expirySeconds -= uint32(resendTimeout.Seconds())
+	require.False(t, isResent(w.resentSlots, target.slot))
+}

@@ -1,17 +1,19 @@
 package server
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
-// ioredis sends UNWATCH to a random node, so a watch can outlive its use. These limits end its effect on redirects.
+// ioredis sends UNWATCH to a random node, so a watch can outlive its use. Beyond these limits its connection gets ASK.
 const (
 	// abandonedWatchTimeout bounds the time for which errors replace redirects.
 	abandonedWatchTimeout = 10 * time.Second
@@ -21,6 +23,8 @@ const (
 	unusualForwardingCost  = 32
 )
 
+const watchDrainInterval = 5 * time.Millisecond
+
 func init() {
 	watch := markLinear("the keys", newCommand("watch", -2, command.Fast|stateful, handleWatch,
 		"After a cutover, a failover or a refused command, EXEC returns null."))
@@ -29,11 +33,10 @@ func init() {
 }
 
 // watchSet is the state of WATCH until the next EXEC, DISCARD or UNWATCH. Meanwhile the connection gets no
-// redirect for any slot: clients would read the map, and send the transaction to a node where nothing is watched.
+// MOVED for any slot: clients would read the map, and send the transaction to a node where nothing is watched.
 type watchSet struct {
-	client   *client
-	keys     keyRegistrations
-	firstKey string
+	client *client
+	keys   keyRegistrations
 	// slots is sorted.
 	slots      []slot.ID
 	isModified atomic.Bool
@@ -67,22 +70,39 @@ func (w *watchSet) isActive() bool { return w != nil && !w.isRedirected }
 
 // admitForwarding reports whether cmd on slot id may be forwarded.
 func (w *watchSet) admitForwarding(cmd *command.Command, id slot.ID) bool {
+	// ASK is the last resort for ioredis, whose ASKING is an unhandled rejection if the named node fails.
+	if w.client.isLibrary("ioredis") && len(w.client.input.getUnparsed()) == 0 {
+		return true
+	}
 	if cmd.Has(command.ReadOnly) && slices.Contains(w.slots, id) {
 		w.forwardingCost++
 	} else {
 		w.forwardingCost += unusualForwardingCost
 	}
-	return w.forwardingCost <= maxWatchForwardingCost
+	return w.forwardingCost <= maxWatchForwardingCost || w.isDroppedByRedirect(id)
 }
 
-// isServedHere reports whether a client that reads the map still sends EXEC to this node. It accepts a nil set.
+// isDroppedByRedirect reports whether the client would continue without its watch even after ASK for slot id.
+// redis-py does, and it sends no command of another slot while it watches.
+func (w *watchSet) isDroppedByRedirect(id slot.ID) bool {
+	return w.client.isRedisPy() && slices.Contains(w.slots, id)
+}
+
+// isServedHere reports whether all watched slots are open on this node. It accepts a nil set.
 func (w *watchSet) isServedHere(local *shard.Shard) bool {
 	return w != nil && local != nil && !slices.ContainsFunc(w.slots, func(id slot.ID) bool { return !local.IsOpen(id) })
 }
 
-// suppressRedirect reports whether an error must replace a redirect. It accepts a nil set.
-func (w *watchSet) suppressRedirect() bool {
-	if !w.isActive() || w.forwardingCost > maxWatchForwardingCost {
+// suppressRedirect reports whether an error must replace the redirect of slot id. It accepts a nil set.
+func (w *watchSet) suppressRedirect(id slot.ID, local *shard.Shard) bool {
+	switch {
+	case !w.isActive():
+		return false
+	case w.isDroppedByRedirect(id):
+		return true
+	case w.client.isLibrary("ioredis") && w.client.server.forwarding.isSuspended(w.client.server.config.View.LocatePeer(id)):
+		return true
+	case w.forwardingCost > maxWatchForwardingCost, w.isServedHere(local) && !local.OwnsSlot(id):
 		return false
 	}
 	if w.refusedAt.IsZero() {
@@ -163,13 +183,10 @@ func handleWatch(c *client, args [][]byte) error {
 	}
 	c.awaitPendingWatch()
 	target := route{slot: id, hasSlot: true, kind: routeLaterWatch}
-	if w := c.watches; w != nil && !w.refusedAt.IsZero() && w.firstKey == string(args[1]) {
-		// The client starts again after the error, so it may learn the map now.
-		target.kind = routeFirstWatch
-	}
 	if c.watches == nil {
 		target.kind = routeFirstWatch
-		c.watches = &watchSet{client: c, keys: c.server.newKeyRegistrations(shard.WatchModifications), firstKey: string(args[1])}
+		c.watches = &watchSet{client: c, keys: c.server.newKeyRegistrations(shard.WatchModifications)}
+		c.server.watchingCount.Add(1)
 	}
 	if index, isListed := slices.BinarySearch(c.watches.slots, id); !isListed {
 		c.watches.slots = slices.Insert(c.watches.slots, index, id)
@@ -229,5 +246,16 @@ func (c *client) clearWatches() {
 	if c.watches != nil {
 		c.watches.keys.removeAll()
 		c.watches = nil
+		c.server.watchingCount.Add(-1)
+	}
+}
+
+// DrainWatches waits until no connection watches a key, or ctx ends. It precedes Close, because ioredis and redis-py
+// send the transaction of a closed connection to another node, without its WATCH.
+func (s *Server) DrainWatches(ctx context.Context) {
+	for s.watchingCount.Load() > 0 {
+		if clock.Sleep(ctx, watchDrainInterval) != nil {
+			return
+		}
 	}
 }

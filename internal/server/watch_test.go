@@ -1,12 +1,19 @@
 package server
 
 import (
+	"context"
 	"fmt"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/shard"
 )
 
 func TestWatchingConnectionIsNotRedirected(t *testing.T) {
@@ -21,20 +28,23 @@ func TestWatchingConnectionIsNotRedirected(t *testing.T) {
 	client.requireExchange("MULTI", "+OK", "SET {b}k stale", queued, "EXEC", "*-1", "GET {b}k", moved)
 }
 
-func TestRestartedWatchIsRedirected(t *testing.T) {
+func convertToAsk(moved string) string { return strings.Replace(moved, "MOVED", "ASK", 1) }
+
+func TestRepeatedWatchAfterAnErrorIsNotRedirected(t *testing.T) {
 	s := startTestShard(t, Config{})
 	client, moved := s.connect(), formatMoved(slotOfB, foreignAddress)
 	client.requireExchange("WATCH {b}k", "+OK")
 	s.handOff(slotOfB)
 	client.requireExchange("WATCH {b}k", "+OK", "GET {b}k", "-"+watchingText, "WATCH {b}other", "+OK")
+	client.requireExchange("WATCH {b}k", "+OK", "MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*-1")
 	client.requireExchange("WATCH {b}k", moved, "GET {b}k", moved, "MULTI", "+OK", "INCR {c}k", queued, "EXEC", "*1 :1")
 }
 
 func TestAbandonedWatchStopsSuppressingRedirects(t *testing.T) {
-	watches := &watchSet{}
-	require.True(t, watches.suppressRedirect())
+	watches := &watchSet{client: &client{}}
+	require.True(t, watches.suppressRedirect(slotOfB, nil))
 	watches.refusedAt = time.Now().Add(-abandonedWatchTimeout)
-	require.False(t, watches.suppressRedirect())
+	require.False(t, watches.suppressRedirect(slotOfB, nil))
 }
 
 func TestRefusedWatchAbortsTheNextTransaction(t *testing.T) {
@@ -72,7 +82,8 @@ func TestRepeatedWatchKeepsItsConflict(t *testing.T) {
 
 func TestAnotherSlotIsRedirectedWhileTheWatchedOnesStay(t *testing.T) {
 	client := startTestShard(t, Config{}).connect()
-	client.requireExchange("WATCH {b}k", "+OK", "GET {a}k", formatMoved(15495, foreignAddress))
+	client.requireExchange("WATCH {b}k", "+OK", "GET {a}k", convertToAsk(formatMoved(15495, foreignAddress)))
+	client.requireExchange("MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*1 :1", "WATCH {b}k", "+OK")
 	client.requireExchange("MULTI", "+OK", "SET {a}k 1", queued, "EXEC", "-"+watchingText)
 }
 
@@ -83,5 +94,96 @@ func TestForwardingUnderAnAbandonedWatchEnds(t *testing.T) {
 	for count := range maxWatchForwardingCost / unusualForwardingCost {
 		client.requireExchange("INCR {b}k", fmt.Sprint(":", count+1))
 	}
-	client.requireExchange("INCR {b}k", moved)
+	client.requireExchange("INCR {b}k", convertToAsk(moved))
+	client.requireExchange("MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*-1", "WATCH {b}k", moved)
+}
+
+func TestCommandAfterAskingGetsNoMoved(t *testing.T) {
+	client, moved := startTestShard(t, Config{}).connect(), formatMoved(15495, foreignAddress)
+	client.requireExchange("ASKING", "+OK", "GET {a}k", convertToAsk(moved))
+	waitUntil(t, "a later command gets MOVED", func() bool { return client.call("GET {a}k") == moved })
+}
+
+func TestWatchedSlotOfRedisPyIsNeverRedirected(t *testing.T) {
+	s, client, _, _ := startForwardingShard(t)
+	client.requireExchange("CLIENT SETINFO LIB-NAME redis-py", "+OK", "WATCH {b}k", "+OK")
+	s.failOver()
+	for count := range 2 * maxWatchForwardingCost / unusualForwardingCost {
+		client.requireExchange("INCR {b}k", fmt.Sprint(":", count+1))
+	}
+	client.requireExchange("BLPOP {b}list 0", "-"+watchingText, "GET {a}k", formatMoved(15495, foreignAddress))
+}
+
+func TestDrainWatchesWaitsForTheLastWatch(t *testing.T) {
+	s := startTestShard(t, Config{})
+	committing, closing, server := s.connect(), s.connect(), s.findLeader().server
+	drainWatches := func(timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		server.DrainWatches(ctx)
+		return ctx.Err()
+	}
+	committing.requireExchange("WATCH {b}k", "+OK")
+	closing.requireExchange("WATCH {b}k", "+OK")
+	s.connect().requireExchange("WATCH {a}k", formatMoved(15495, foreignAddress))
+	committing.requireExchange("MULTI", "+OK", "EXEC", "*0")
+	require.Error(t, drainWatches(50*time.Millisecond))
+	require.NoError(t, closing.conn.Close())
+	require.NoError(t, drainWatches(testTimeout))
+}
+
+func TestWatchEndsIfItsRunAfterAnExpiryFails(t *testing.T) {
+	server := startTestShard(t, Config{}).findLeader().server
+	c := &client{server: server, replies: &replyWriter{server: server}}
+	c.watches = &watchSet{client: c, keys: server.newKeyRegistrations(shard.WatchModifications)}
+	defer c.watches.keys.removeAll()
+	b := c.replies.acquireBatch()
+	c.batch, b.client = b, c
+	b.markArrival()
+	const errFenced, maxRunCount = command.Error("UNAVAILABLE the slot is fenced"), 100
+	key, runOperation, runCount := []byte("{b}k"), b.request.Run, 0
+	b.request.Run = func(context *command.Context) error {
+		if runCount++; runCount == 1 {
+			context.ModifiedKeys = append(context.ModifiedKeys, key) // As after the deletion of an expired key.
+		} else if runCount < maxRunCount {
+			return errFenced
+		}
+		return runOperation(context)
+	}
+	_, result := registerWatches(c, route{slot: slotOfB, hasSlot: true}, [][]byte{key})
+	require.ErrorIs(t, result.Err, errFenced)
+}
+
+func TestFormerRegistrationsKeepNoMemory(t *testing.T) {
+	const slotCount, keyCount = 8, 50_000
+	s := startTestShard(t, Config{})
+	measureHeapBytes := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // The first one only demotes the contents of pools.
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	initialBytes := measureHeapBytes()
+	for id := range slot.ID(slotCount) {
+		words := []string{"WATCH"}
+		for index := range keyCount {
+			words = append(words, slot.MakeKey(id, fmt.Sprint(index)))
+		}
+		// The WATCH of a foreign slot releases the keys, and leaves the connection's map.
+		s.connect().requireExchange(strings.Join(words, " "), "+OK", "WATCH {a}k", "+OK")
+	}
+	// Each of the two maps would keep at least 24 bytes per key.
+	waitUntil(t, "the memory is returned", func() bool { return measureHeapBytes()-initialBytes < slotCount*keyCount*16 })
+}
+
+func TestOnlyPipelinedCommandsOfIoredisEndTheForwarding(t *testing.T) {
+	const maxCount = maxWatchForwardingCost / unusualForwardingCost
+	s, client, _, _ := startForwardingShard(t)
+	client.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK", "WATCH {b}k", "+OK")
+	ask := convertToAsk(formatMoved(slotOfB, s.failOver().address))
+	for range 2 * maxCount {
+		client.requireExchange("SET {b}k 1", "+OK")
+	}
+	client.requireExchange(append(slices.Repeat([]string{"SET {b}k 1", "+OK"}, maxCount), "SET {b}k 2", ask, "GET {b}k", ask)...)
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 )
@@ -50,6 +51,7 @@ type watchTable struct {
 	keyCount atomic.Int32
 	mutex    sync.Mutex
 	oldest   map[watchKey]*Registration
+	shrinker membudget.MapShrinker
 }
 
 // Watch notifies watcher when key is next modified, or its slot is flushed or handed off, or the
@@ -102,7 +104,7 @@ func (t *watchTable) remove(r *Registration) {
 	case r.next == nil:
 		return
 	case r.next == r:
-		delete(t.oldest, r.key)
+		t.oldest = membudget.DeleteAndShrink(&t.shrinker, t.oldest, r.key)
 		t.keyCount.Add(-1)
 	case t.oldest[r.key] == r:
 		t.oldest[r.key] = r.next

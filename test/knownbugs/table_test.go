@@ -12,8 +12,6 @@ var knownBugs = []struct {
 	{script: "importer_counts_after_config_set"},
 	{script: "former_directory_counts_after_other_user", dependsOnTiming: true},
 	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
-	{script: "active_watch_counts_as_abandoned", dependsOnTiming: true},
-	{script: "announcer_forwards_unwatched_transaction", dependsOnTiming: true},
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
 	{script: "trust_disks_resumes_damaged_block", dependsOnTiming: true},
 	{script: "importer_counts_as_replica", dependsOnTiming: true},
@@ -51,5 +49,4 @@ var knownBugs = []struct {
 	{script: "sort_holds_whole_sorted_set", dependsOnTiming: true},
 	{script: "sorted_set_queue_garbage_grows", dependsOnTiming: true},
 	{script: "unmetered_server_commands", dependsOnTiming: true},
-	{script: "watch_table_leak", dependsOnTiming: true},
 }

@@ -1,0 +1,9 @@
+# One redirect stopped the forwarding of a slot's transactions for good
+
+**Found by** reading the code. A client whose slot returned and left again got `MOVED` inside a transaction.
+
+**Cause.** A transaction must not overtake a redirected command, and only an executed command ended that state.
+
+**Fix.** It also ends after 10 s. Cost: a transaction can overtake a redirected command if their pipeline pauses for longer.
+
+**Test.** `TestRedirectsOfAPipelineNameOneNodeAndExpire` in `internal/server`.

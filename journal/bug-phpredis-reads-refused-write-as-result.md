@@ -1,0 +1,11 @@
+# phpredis read a refused pop as an empty list, and a refused SETNX as an existing key
+
+**Found by** the developer who fixed [the same for reads](bug-phpredis-reads-refusal-as-missing-key.md).
+
+**Cause.** It returns false for an error, which is also a result of these writes.
+
+**Fix.** The refusal of a write that can return false gets the prefix `CLUSTERDOWN` too, for which phpredis throws.
+Other writes keep their codes: false means only failure there, and a node cannot tell phpredis from a plain client that compares codes.
+`UNKNOWNOUTCOME` gets no prefix, because other clients would resend a write that may have run.
+
+**Test.** `TestOnlySingleReadsOfUnnamedClientsGetClusterDown` in `internal/server`.
