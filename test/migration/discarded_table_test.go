@@ -42,7 +42,7 @@ func TestShardSurvivesItsLeaderWhileAFollowerFetchesTables(t *testing.T) {
 			cluster.Start(fetching)
 			resend.waitUntilReached()
 			clustertest.WaitUntil(t, "ok-to-stop names the fetching follower", func() error {
-				return checkOutput(clustertest.RunCommand(t, "ok-to-stop", leader.ClientAddress, "--timeout", "0", "--seed", leader.ClientAddress), "is fetching imported tables")
+				return checkOutput(clustertest.RunCommand(t, "ok-to-stop", leader.ClientAddress, "--timeout", "0", "--reserve", "0", "--seed", leader.ClientAddress), "is fetching imported tables")
 			})
 
 			lastKey := slot.MakeKey(slot.Count-1, "last")
