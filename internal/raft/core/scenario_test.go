@@ -348,3 +348,10 @@ func TestRetiringLeaderLearnsTheOutcomeOfItsProposals(t *testing.T) {
 		s.requestInterval = TickInterval
 	})
 }
+
+func TestFirstPeerWinsTheFirstElection(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		require.Equal(t, s.peers[0], s.leader.address)
+		require.Equal(t, genesis.Term+1, s.leader.process.node.state.Term)
+	})
+}
