@@ -12,7 +12,7 @@ no durability marker shows the loss.
 if one flipped bit explains the invalid record (the CRC gives that away), or if a header is neither valid nor zero. Such a replica rejoins
 under a new member ID and cannot be trusted.
 
-Damage of several bits that leaves no later batch remains indistinguishable from a torn write, and matters only together with `trust-disks`.
+Damage of several bits that leaves no later batch remains indistinguishable from a torn write; see `bug-overwritten-last-block-is-trusted.md`.
 The cost is one more read of up to two segments at a start after a reboot, and a needless rejoin if a torn record happens to be one bit from
 a valid one.
 

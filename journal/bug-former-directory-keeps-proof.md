@@ -12,8 +12,7 @@ log.
 deleted at the start. A marker of an earlier release still proves the first start after an upgrade, unless the new one contradicts it. An
 earlier release finds no marker, so a downgrade counts as a reboot.
 
-A run on another host or under another user ID cannot update this marker. The returning directory and a lagging peer are then in the same
-state as if that run had never happened, so no rule on either can tell. The manual says to delete the former directory.
+A run on another host or under another user ID cannot update this marker. See `bug-former-directory-on-another-host.md`.
 
 **Test.** `TestFormerDirectoryIsNotProvenAfterARunFromACopy` failed before. `TestPathMarkerOfAnEarlierReleaseProvesALogUntilACopyHasRun` and
 `TestMarkerThatALogHasOutgrownProvesNoOlderCopy` cover the other markers.

@@ -10,10 +10,8 @@ var knownBugs = []struct {
 }{
 	// Lost writes.
 	{script: "importer_counts_after_config_set"},
-	{script: "former_directory_counts_after_other_user", dependsOnTiming: true},
 	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
-	{script: "trust_disks_resumes_damaged_block", dependsOnTiming: true},
 	{script: "importer_counts_as_replica", dependsOnTiming: true},
 
 	// Wrong answers.

@@ -69,7 +69,7 @@ func checkQuorumIsLost(reports []Report) error {
 }
 
 func (p *Report) isIntactVoter(m Membership) bool {
-	return m.isVoter(p.MemberID) && !p.IsStale && p.SupersededBy == 0 && !isOtherGroup(m, p.Membership)
+	return m.isVoter(p.MemberID) && !p.IsStale && !p.HasTornTail && p.SupersededBy == 0 && !isOtherGroup(m, p.Membership)
 }
 
 // checkSurvivorData accepts an empty survivor only if every replica is known to be empty.

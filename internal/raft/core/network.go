@@ -203,9 +203,10 @@ func (n *Node) ConnectLink(l *Link, stream Stream) *Connection {
 	return l.connection
 }
 
-// AcceptConnection adopts a stream that sender has dialed, or returns nil to refuse it.
-func (n *Node) AcceptConnection(sender Member, recipientID uint64, stream Stream) *Connection {
-	if n.raft == nil || recipientID != n.metadata.MemberID || n.fencing.isFirstCheckPending {
+// AcceptConnection adopts a stream that sender has dialed, or returns nil to refuse it. counts is the
+// sender's result of GetResumptionCounts.
+func (n *Node) AcceptConnection(sender Member, recipientID uint64, counts ResumptionCounts, stream Stream) *Connection {
+	if n.raft == nil || recipientID != n.metadata.MemberID || n.fencing.isFirstCheckPending || n.involvesFormerCopy(sender.ID, counts) {
 		return nil
 	}
 	n.dropConnection(n.findAccepted(sender.ID))

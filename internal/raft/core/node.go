@@ -101,6 +101,8 @@ type Config struct {
 	Random *rand.Rand
 	// ReadClock returns Unix milliseconds, which pass through to a ReadRound and order forced recoveries.
 	ReadClock func() int64
+	// GetResumptionCount returns the highest resumption count of another member that the host has stored, or 0.
+	GetResumptionCount func(memberID uint64) uint64
 }
 
 // Node is one member of a Raft group. It is not safe for concurrent use.
@@ -144,6 +146,7 @@ func NewNode(config Config, stored StoredState) (*Node, *Transition) {
 	n.applier = applierState{appliedIndex: stored.appliedIndex, applyingIndex: stored.appliedIndex, isLogOnly: stored.isLogOnly}
 	isMember := stored.metadata.MemberID != 0
 	n.recovery = recoveryState{hasHistory: stored.HasHistory, isStale: isMember && stored.freshness == raftlog.FreshnessStale}
+	n.recovery.hasTornTail = isMember && stored.hasTornTail
 	n.fencing = fencingState{isRestarted: isMember, isFirstCheckPending: isMember}
 	reachesMarker := isMember && stored.freshness == raftlog.FreshnessProven
 	return n, &Transition{

@@ -15,6 +15,8 @@ type ProbeRequest struct {
 	IsRestarting bool `json:"is_restarting"`
 	// IsLeader means that the leader checks for a newer generation, which its followers then do too.
 	IsLeader bool `json:"is_leader"`
+	// ResumptionCount, unless it is 0, must be stored durably for MemberID before HandleProbe.
+	ResumptionCount uint64 `json:"resumption_count,omitempty"`
 
 	// Address and Incarnation are those of the sender's Report. They make a recipient of release 0.3.0
 	// invalidate the proof of a clean shutdown that it holds for the sender's disk.
@@ -61,6 +63,7 @@ func (n *Node) MakeReport(askingID uint64) Report {
 		IsStale: n.recovery.isStale, Term: n.state.Term, Last: n.last, Membership: n.metadata.Membership, IsLeader: n.isLeader(),
 		SupersededBy: n.metadata.SupersededBy, IsLogOnly: n.applier.isLogOnly, SupportedVersion: clusterversion.Latest,
 		Incarnation: n.config.Incarnation, IsIncomplete: n.applier.isIncomplete,
+		HasTornTail: n.recovery.hasTornTail && !n.isProven(), KnownResumptionCount: n.config.GetResumptionCount(askingID),
 	}
 	// A replica that has joined a later generation has a superseded store until its snapshot arrives.
 	if n.last.Index == 0 && n.metadata.Membership.Generation == 0 {

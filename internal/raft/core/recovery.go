@@ -33,6 +33,14 @@ type recoveryState struct {
 	lacksProof bool
 	// isTrusted means that an operator has declared the disk current, so that no silent voter is awaited.
 	isTrusted bool
+	// hasTornTail means that the log may have lost acknowledged batches, which an operator cannot know.
+	hasTornTail bool
+	// announcedCount, unless it is 0, is the resumption count with which the node is about to resume.
+	announcedCount uint64
+	// hasStartedRaft ends the announcements.
+	hasStartedRaft bool
+	// leaderReport is the leader's answer to the last attempt.
+	leaderReport Report
 	// storeIndex is the applied index of the state machine after the last transition.
 	storeIndex uint64
 	// hasHistory is StoredState.HasHistory.
@@ -119,20 +127,21 @@ type RecoveryAttempt struct {
 	isRunning, isProven bool
 	learnedAddresses    []string
 	discardsLog         bool
+	announcedCount      uint64
 }
 
 // BeginRecovery starts an attempt. The previous one must have ended.
 func (n *Node) BeginRecovery() *RecoveryAttempt {
 	return &RecoveryAttempt{
 		Own: n.MakeReport(0), isRunning: n.raft != nil && !n.recovery.isStale, isProven: n.isProven(),
-		learnedAddresses: n.recovery.learnedAddresses,
+		learnedAddresses: n.recovery.learnedAddresses, announcedCount: n.recovery.announcedCount,
 	}
 }
 
 // MakeProbe returns the probe of the attempt.
 func (a *RecoveryAttempt) MakeProbe() Probe {
 	probe := a.Own.MakeProbe(a.learnedAddresses...)
-	probe.Request.IsRestarting = !a.isRunning
+	probe.Request.IsRestarting, probe.Request.ResumptionCount = !a.isRunning, a.announcedCount
 	return probe
 }
 
@@ -158,6 +167,8 @@ type RecoveryStep struct {
 	// LeaderAddress, if set, is to receive Join. Its answer goes to FinishJoin.
 	LeaderAddress string
 	Join          JoinRequest
+	// RepeatsAtOnce asks for the next attempt without a delay.
+	RepeatsAtOnce bool
 }
 
 // PlanRecovery decides on the reports of the peers. After an error the node must be closed.
@@ -166,11 +177,18 @@ func (n *Node) PlanRecovery(attempt *RecoveryAttempt, peers map[string]Report) (
 	for _, peer := range peers {
 		n.recovery.learnedAddresses = append(n.recovery.learnedAddresses, peer.listAddresses()...)
 	}
+	if n.detectFormerCopy(attempt, peers) {
+		return RecoveryStep{RepeatsAtOnce: true}, nil
+	}
+	n.completeAcknowledged(peers)
 	plan := planRecovery(recoveryInput{
 		own: attempt.Own, peers: peers, mayBootstrap: n.config.MayBootstrap, isRunning: attempt.isRunning, isProven: attempt.isProven,
 		holdsEntry: n.holdsEntry, awaitsAnswers: n.recovery.lackingTicks < rejoinAfterTicks, isTrusted: n.recovery.isTrusted,
 	})
-	n.recovery.lacksProof = plan.lacksProof && !plan.lacksAnswer
+	if n.recovery.lacksProof = plan.lacksProof && !plan.lacksAnswer; n.recovery.lacksProof && attempt.Own.HasTornTail {
+		n.recovery.lacksProof = false
+		plan.detail += "; the end of the log is torn or damaged, so if that voter is lost, the group needs 'slotkv force-recovery'"
+	}
 	if n.recovery.lacksAnswer = plan.lacksAnswer; !plan.lacksAnswer && plan.action != actionJoin {
 		n.recovery.lackingTicks = 0
 	}
@@ -182,7 +200,9 @@ func (n *Node) PlanRecovery(attempt *RecoveryAttempt, peers map[string]Report) (
 	case plan.action == actionAdoptMembership:
 		step.Transition = n.makeAdoptionTransition(plan.membership)
 	case plan.action == actionResume && !attempt.isRunning:
-		step.Transition = n.makeResumeTransition(attempt, plan)
+		if step.RepeatsAtOnce = n.chooseResumptionCount(attempt, peers); !step.RepeatsAtOnce {
+			step.Transition = n.makeResumeTransition(attempt, plan)
+		}
 	case plan.action == actionResume:
 		// This keeps the floor reachable when the only holder of an uncommitted entry loses it.
 		if n.recovery.voteFloor != (raftlog.Position{}) {
@@ -201,6 +221,23 @@ func (n *Node) PlanRecovery(attempt *RecoveryAttempt, peers map[string]Report) (
 		n.beginFirstElectionIfDue(peers)
 	}
 	return step, err
+}
+
+// completeAcknowledged restores the term of an acknowledged entry that the leader has compacted since the last attempt.
+func (n *Node) completeAcknowledged(peers map[string]Report) {
+	previous := n.recovery.leaderReport
+	for address, peer := range peers {
+		if !peer.IsLeader {
+			continue
+		}
+		if peer.Term == previous.Term && peer.Acknowledged == (raftlog.Position{Index: previous.Acknowledged.Index}) {
+			peer.Acknowledged = previous.Acknowledged
+			peers[address] = peer
+		}
+		if peer.Term >= n.recovery.leaderReport.Term {
+			n.recovery.leaderReport = peer
+		}
+	}
 }
 
 func (n *Node) holdsEntry(position raftlog.Position) bool {
@@ -254,6 +291,13 @@ func (n *Node) makeResumeTransition(attempt *RecoveryAttempt, plan recoveryPlan)
 			// A vote for itself keeps the member from voting a second time in this term.
 			state.Term, state.Vote = plan.term, d.metadata.MemberID
 			if err := d.log.Append(state, nil); err != nil {
+				return err
+			}
+		}
+		if attempt.announcedCount > d.metadata.ResumptionCount {
+			// This precedes the durability marker, with which a lower count would mean a former copy.
+			d.metadata.ResumptionCount = attempt.announcedCount
+			if err := d.saveMetadata(d.metadata); err != nil {
 				return err
 			}
 		}

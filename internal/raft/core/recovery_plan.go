@@ -18,6 +18,8 @@ type Report struct {
 	IsFresh bool `json:"is_fresh"`
 	// IsStale means that the replica knows that it has lost acknowledged state.
 	IsStale bool `json:"is_stale"`
+	// HasTornTail means that the replica may have lost acknowledged state, and has no proof to the contrary yet.
+	HasTornTail bool `json:"has_torn_tail,omitzero"`
 	// IsLogOnly is Status.IsLogOnly.
 	IsLogOnly  bool             `json:"is_log_only,omitzero"`
 	Term       uint64           `json:"term"`
@@ -34,6 +36,8 @@ type Report struct {
 	IsLeader      bool     `json:"is_leader"`
 	// Acknowledged is the last entry that the leader counts as stored by the asking member.
 	Acknowledged raftlog.Position `json:"acknowledged"`
+	// KnownResumptionCount is Config.GetResumptionCount of the asking member.
+	KnownResumptionCount uint64 `json:"known_resumption_count,omitzero"`
 
 	// Incarnation identifies the process. It is zero for release 0.2.0.
 	Incarnation uint64 `json:"incarnation,omitempty"`

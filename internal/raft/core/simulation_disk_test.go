@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -23,6 +24,20 @@ type diskContent struct {
 	metadata []byte
 	// checkpointIndex is the durable state of the state machine.
 	checkpointIndex uint64
+	// hasTornTail lasts until the next write.
+	hasTornTail bool
+	// resumptionCounts is replaced, never modified.
+	resumptionCounts map[uint64]uint64
+}
+
+func (v *server) getResumptionCount(memberID uint64) uint64 { return v.disk.resumptionCounts[memberID] }
+
+func (v *server) storeResumptionCount(memberID, count uint64) {
+	if count > v.getResumptionCount(memberID) {
+		updated := map[uint64]uint64{}
+		maps.Copy(updated, v.disk.resumptionCounts)
+		updated[memberID], v.disk.resumptionCounts = count, updated
+	}
 }
 
 // simulatedLog implements DurableLog for one process.
@@ -43,6 +58,7 @@ func (v *server) openLog() *simulatedLog {
 }
 
 func (l *simulatedLog) GetFreshness() raftlog.Freshness { return l.freshness }
+func (l *simulatedLog) HasTornTail() bool               { return l.disk.hasTornTail }
 func (l *simulatedLog) GetState() raftlog.State         { return l.disk.state }
 func (l *simulatedLog) GetMetadata() []byte             { return l.disk.metadata }
 func (l *simulatedLog) FirstIndex() (uint64, error)     { return l.disk.base.Index + 1, nil }
@@ -111,7 +127,7 @@ func (l *simulatedLog) write(updated diskContent) (err error) {
 		}
 	}
 	l.simulation.eventCount++
-	l.disk, l.disk.version = updated, l.simulation.eventCount
+	l.disk, l.disk.version, l.disk.hasTornTail = updated, l.simulation.eventCount, false
 	if l.updatesMarker {
 		l.markedVersion = l.disk.version
 	}
@@ -138,7 +154,7 @@ func (l *simulatedLog) SaveMetadata(metadata []byte) error {
 }
 
 func (l *simulatedLog) Reset(base raftlog.Position, state raftlog.State, metadata []byte) error {
-	return l.write(diskContent{base: base, state: state, metadata: metadata, checkpointIndex: l.disk.checkpointIndex})
+	return l.write(diskContent{base: base, state: state, metadata: metadata, checkpointIndex: l.disk.checkpointIndex, resumptionCounts: l.disk.resumptionCounts})
 }
 
 func (l *simulatedLog) truncate(index uint64) {

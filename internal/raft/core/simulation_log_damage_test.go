@@ -36,6 +36,57 @@ func TestSimulationWithLogDamage(t *testing.T) {
 	}, "logs with an uncommitted base")
 }
 
+// destroyLogTail overwrites the last batches of v in a power failure. An operator then trusts the disks of a quorum that lacks them.
+func (f *faultInjector) destroyLogTail(v *server, duration time.Duration) {
+	if !f.waitForIntactMember(v) {
+		return
+	}
+	intactPrefix := v.disk
+	lagging, current := f.commitWithBareQuorum(v)
+	f.noteDamage(v)
+	v.disk, v.disk.hasTornTail = intactPrefix, true
+	startAfterReboot(v)
+	for _, other := range lagging {
+		other.start()
+	}
+	f.runFor(2 * time.Second)
+	if p := v.process; p != nil && v.disk.hasTornTail {
+		f.counts["requests to trust a torn log"]++
+		p.node.TrustDisk()
+	}
+	for _, other := range current {
+		f.schedule(nil, 2*time.Second+duration, other.start)
+	}
+}
+
+// TestSimulationWithDestroyedLogTails takes the flags of TestSimulation.
+func TestSimulationWithDestroyedLogTails(t *testing.T) {
+	runSchedules(t, (*scheduleCount+7)/8, func(t testing.TB, seed uint64) *simulation {
+		return runSchedule(t, seed, slices.Repeat([]fault{{"destroyed log tail", (*faultInjector).destroyLogTail}}, 3)...)
+	}, "requests to trust a torn log")
+}
+
+func TestTornLogBesideALostVoterAllowsAForcedRecovery(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		for _, v := range s.listOthers() {
+			v.losePower()
+		}
+		s.first.disk.hasTornTail = true
+		startAfterReboot(s.first, s.second)
+		s.runFor(2 * time.Second)
+		require.False(t, s.first.process.node.TrustDisk())
+		require.Contains(t, s.first.process.node.GetStatus().Detail, "force-recovery")
+		require.True(t, s.second.process.node.TrustDisk())
+		s.requireNoElection(5 * time.Second)
+		survivor, other := s.first.process.node.MakeReport(0), s.second.process.node.MakeReport(0)
+		if survivor.isBehind(other) {
+			survivor, other = other, survivor
+		}
+		_, err := PlanForcedRecovery(survivor, map[string]Report{other.Address: other})
+		require.NoError(t, err)
+	})
+}
+
 func TestLogWithAnUncommittedBaseIsDiscarded(t *testing.T) {
 	runScenario(t, func(t *testing.T, s scenario) {
 		s.isolate(s.leader, forever)

@@ -183,10 +183,12 @@ func (d *simulatedDialer) dial() {
 	}
 	p, own := d.owner, d.owner.openStream(d.link.OwnID)
 	d.isBusy, d.stream, own.onEnd = true, own, d.scheduleDial
+	counts := p.node.GetResumptionCounts(d.link)
 	p.call(d.link.Peer.Address, callTimeout, func(callee *process, reply func()) {
+		callee.storeResumptionCount(d.link.OwnID, counts.Sender)
 		accepted := callee.openStream(d.link.Peer.ID)
 		accepted.peer, accepted.hasEnded = own, own.isClosed || !p.isRunning()
-		if accepted.connection = callee.node.AcceptConnection(Member{ID: d.link.OwnID, Address: p.address}, d.link.Peer.ID, accepted); accepted.connection != nil {
+		if accepted.connection = callee.node.AcceptConnection(Member{ID: d.link.OwnID, Address: p.address}, d.link.Peer.ID, counts, accepted); accepted.connection != nil {
 			own.peer = accepted
 			accepted.startDelivery()
 		} else {

@@ -31,6 +31,8 @@ type server struct {
 	// The durability marker lasts until a reboot.
 	hasMarker     bool
 	markedVersion uint64
+	// formerCopyID is the member ID in the directory that returnToFormerHost has last started.
+	formerCopyID uint64
 	// shutdownCopies are the disks after the clean shutdowns.
 	shutdownCopies []diskContent
 
@@ -89,6 +91,7 @@ func (v *server) start() {
 	p.node, transition = NewNode(Config{
 		Group: "group", Address: v.address, Peers: peers, MayBootstrap: mayBootstrap,
 		AnnouncesCommits: s.announcesCommits, Log: p.log, Host: p, Random: s.random, Incarnation: s.startCount, ReadClock: v.readClock,
+		GetResumptionCount: v.getResumptionCount,
 	}, stored)
 	v.process = p
 	p.knownGeneration = s.generations.registered.Generation
@@ -206,6 +209,7 @@ func (p *process) BeginLeadership() {
 
 func (p *process) Log(level slog.Level, message string, attributes ...any) {
 	p.simulation.counts[message]++
+	p.simulation.require(message != formerCopyMessage || p.node.metadata.MemberID == p.formerCopyID, "only a former directory is taken for one")
 	if *isTracing {
 		p.simulation.trace("%s %s %s %v", p.address, level, message, attributes)
 	}
@@ -413,6 +417,7 @@ func (p *process) probePeers(probe Probe, done func(map[string]Report)) {
 	for _, address := range probe.Addresses {
 		var report Report
 		p.call(address, callTimeout, func(callee *process, reply func()) {
+			callee.storeResumptionCount(probe.Request.MemberID, probe.Request.ResumptionCount)
 			callee.node.HandleProbe(probe.Request)
 			callee.schedule(0, func() {
 				report = callee.node.MakeReport(probe.Request.MemberID)
@@ -483,6 +488,9 @@ func (p *process) runRecovery(interval time.Duration) {
 	p.probeForRecovery(attempt, func(peers map[string]Report) {
 		step, err := p.node.PlanRecovery(attempt, peers)
 		p.simulation.require(err == nil, "no replica takes the group for another one")
+		if step.RepeatsAtOnce {
+			interval = 5 * time.Millisecond
+		}
 		if step.LeaderAddress == "" {
 			finish(step.Transition)
 			return

@@ -26,6 +26,7 @@ type DurableLog interface {
 	Log
 	GetMetadata() []byte
 	GetFreshness() raftlog.Freshness
+	HasTornTail() bool
 	ListConfigurationEntries(index uint64) []*raftpb.Entry
 	Load(entries []*raftpb.Entry) ([]*raftpb.Entry, error)
 	Append(state raftlog.State, entries []*raftpb.Entry) error
@@ -49,6 +50,8 @@ type metadata struct {
 	Membership Membership `json:"membership"`
 	// SupersededBy, if not zero, is a later generation. The member ID must never be used again.
 	SupersededBy uint64 `json:"superseded_by,omitempty"`
+	// ResumptionCount grows whenever MemberID resumes without a durability marker.
+	ResumptionCount uint64 `json:"resumption_count,omitempty"`
 	// PendingSnapshot lets LoadStoredState finish a snapshot that the state machine restored before a crash.
 	PendingSnapshot *SnapshotDescriptor `json:"pending_snapshot,omitempty"`
 }
@@ -88,6 +91,7 @@ type StoredState struct {
 	appliedIndex uint64
 	isLogOnly    bool
 	freshness    raftlog.Freshness
+	hasTornTail  bool
 }
 
 // CheckAddress fails if the stored member has another address. A copy that ran elsewhere would share its vote.
@@ -103,7 +107,7 @@ func (s StoredState) CheckAddress(address string) error {
 func LoadStoredState(log DurableLog, machine Machine, group string, needsSnapshot bool) (StoredState, error) {
 	d := &disk{log: log, machine: machine}
 	err := d.loadMetadata(group, needsSnapshot)
-	return StoredState{machine.GetAppliedIndex() > genesis.Index, d.metadata, d.appliedIndex, d.isLogOnly, log.GetFreshness()}, err
+	return StoredState{machine.GetAppliedIndex() > genesis.Index, d.metadata, d.appliedIndex, d.isLogOnly, log.GetFreshness(), log.HasTornTail()}, err
 }
 
 func (d *disk) loadMetadata(group string, needsSnapshot bool) (err error) {

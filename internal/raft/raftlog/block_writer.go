@@ -36,7 +36,7 @@ func (w *blockWriter) restart(writeBlocks func(blocks []byte, offset int64) erro
 
 func (w *blockWriter) getLength() int64 { return w.offset + int64(len(w.buffer)) }
 
-// writeBytes leaves reporting errors to flush.
+// writeBytes leaves reporting errors to finishBatch.
 func (w *blockWriter) writeBytes(data []byte) {
 	for len(data) > 0 && w.err == nil {
 		switch size := cap(w.buffer); {
@@ -46,22 +46,30 @@ func (w *blockWriter) writeBytes(data []byte) {
 		case size < maxBufferBytes:
 			w.buffer = append(allocateAligned(max(2*size, minBufferBytes)), w.buffer...)
 		default:
-			_ = w.flush()
+			w.flush(size - blockBytes) // The last block may hold the start of terminator.
+			w.discardBlocks(size - blockBytes)
 		}
 	}
 }
 
-// flush writes the buffer, padded with zeros.
-func (w *blockWriter) flush() error {
-	if w.err != nil {
-		return w.err
+// finishBatch writes the buffer and terminator, padded with zeros. The next writeBytes overwrites terminator.
+func (w *blockWriter) finishBatch() error {
+	if w.writeBytes([]byte(terminator)); w.err == nil {
+		w.flush(len(w.buffer))
+		w.buffer = w.buffer[:len(w.buffer)-len(terminator)]
+		w.discardBlocks(len(w.buffer) / blockBytes * blockBytes)
 	}
-	length := len(w.buffer)
+	return w.err
+}
+
+// flush writes the first length bytes of the buffer, padded with zeros.
+func (w *blockWriter) flush(length int) {
 	padded := w.buffer[:roundUpToBlock(int64(length))]
 	clear(padded[length:])
 	w.err = w.writeBlocks(padded, w.offset)
-	completeBytes := length / blockBytes * blockBytes
-	w.offset += int64(completeBytes)
-	w.buffer = append(w.buffer[:0], w.buffer[completeBytes:]...)
-	return w.err
+}
+
+func (w *blockWriter) discardBlocks(byteCount int) {
+	w.offset += int64(byteCount)
+	w.buffer = append(w.buffer[:0], w.buffer[byteCount:]...)
 }

@@ -38,10 +38,11 @@ type Options struct {
 // Log is safe for concurrent use. Only Append, SaveMetadata, Reset, StartDurabilityMarker, Load, Truncate,
 // ReleaseRecycledFiles and Close wait for I/O.
 type Log struct {
-	options   Options
-	files     *filePool
-	freshness Freshness
-	closing   chan struct{}
+	options     Options
+	files       *filePool
+	freshness   Freshness
+	hasTornTail bool
+	closing     chan struct{}
 
 	// writeMutex serializes batches. It is taken before the other locks.
 	writeMutex       sync.Mutex
@@ -74,7 +75,7 @@ type segment struct {
 func (s *segment) getEndAddress() int64 { return s.address + s.length }
 
 // Open recovers the longest intact suffix of the log in options.Directory, which it creates if
-// needed. Damage is not an error here: it shows as a later base, or as FreshnessStale.
+// needed. Damage is not an error here: it shows as a later base, or as FreshnessStale. See also ErrMixedSegments.
 func Open(options Options) (*Log, error) {
 	files, sequences, err := openFilePool(options)
 	if err != nil {

@@ -17,7 +17,11 @@ import (
 // the segment's random salt, so the old records of a recycled file are invalid. Records form
 // batches, each ended by a state record; an unfinished batch is ignored. The first batch of a
 // segment starts with the header and the metadata, so every segment is a valid start of the log.
+//
+// If the salt is even, terminator follows the last batch, and the next batch overwrites it. Releases up to 0.3.0
+// choose odd salts, and read terminator as an invalid record.
 const (
+	terminator    = "END.\xff\xff\xff\xff"
 	formatMagic   = "slotkvRL"
 	formatVersion = 1
 

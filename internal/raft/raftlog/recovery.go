@@ -12,6 +12,9 @@ import (
 
 const scanBufferBytes = 256 << 10
 
+// ErrMixedSegments reports a log that was copied into a directory that still had segments of an older one.
+var ErrMixedSegments = errors.New("the directory holds segments of two Raft logs")
+
 // recordScanner reads the records of one file in order.
 type recordScanner struct {
 	reader *bufio.Reader
@@ -112,11 +115,30 @@ func (s *scannedSegment) scanBatch(scanner *recordScanner) error {
 	}
 }
 
+// abandonedSegment has the latest state of the segments whose successor in the directory was not written after them.
+// Those are obsolete files whose deletion a crash has undone, or else the successor is from another copy of the log.
+type abandonedSegment struct {
+	sequence uint64
+	state    State
+}
+
+func (a *abandonedSegment) observeSuccessor(header segmentHeader, state State, successor segmentHeader) {
+	isReset := successor.previous == mark{} && successor.sequence == header.sequence+1
+	if successor.previous.salt != header.salt && !isReset && a.state.isBefore(state) {
+		*a = abandonedSegment{header.sequence, state}
+	}
+}
+
+func (s State) isBefore(other State) bool {
+	return s.Term < other.Term || s.Term == other.Term && s.Commit < other.Commit
+}
+
 func (l *Log) recoverSegments(sequences []uint64) error {
 	l.writer.nextSequence = 1
 	var lastBatchStart int64
 	var previousEnd mark
 	var unusedNames []string
+	var abandoned abandonedSegment
 	for _, sequence := range sequences {
 		name := formatSegmentName(sequence)
 		file, scanned, err := l.openSegment(sequence)
@@ -133,17 +155,27 @@ func (l *Log) recoverSegments(sequences []uint64) error {
 		}
 		// Unused files at the end are prepared segments, which the writer replaces.
 		l.obsoleteNames, unusedNames = append(l.obsoleteNames, unusedNames...), nil
+		if len(l.segments) > 0 {
+			abandoned.observeSuccessor(l.segments[len(l.segments)-1].header, l.state, scanned.header)
+		}
 		l.adoptSegment(file, scanned)
 		l.writer.nextSequence, lastBatchStart = sequence+1, scanned.lastBatchStart
+	}
+	// A Reset to an empty log is the only write that lowers the state.
+	if l.state.isBefore(abandoned.state) && l.index.getLastIndex() > 0 {
+		return fmt.Errorf("%w: the segments after %s are older than it; copy the data directory into an empty directory",
+			ErrMixedSegments, l.files.getPath(formatSegmentName(abandoned.sequence)))
 	}
 	if l.freshness = l.compareWithMarkers(previousEnd); l.freshness == FreshnessUnknown {
 		// The log may grow before its marker starts. An outdated marker would meanwhile prove an old copy.
 		if err := removeMarkerFiles(l.getMarkerPath(l.metadata), getDurabilityMarkerPath(l.options.Directory, l.options.Owner)); err != nil {
 			return err
 		}
-		if isDamaged, err := l.isTailDamaged(unusedNames); err != nil {
+		condition, err := l.examineTail(unusedNames)
+		if err != nil {
 			return fmt.Errorf("read the last segment in %s: %w", l.options.Directory, err)
-		} else if isDamaged {
+		}
+		if l.hasTornTail = condition == tailTorn; condition == tailDamaged {
 			l.options.Logger.Error("the Raft log is damaged; ignoring everything after an entry", "last_index", l.index.getLastIndex())
 			l.freshness = FreshnessStale
 		}

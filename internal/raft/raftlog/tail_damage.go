@@ -22,23 +22,50 @@ const (
 // stateFraming follows the checksum of every state record.
 var stateFraming = []byte{stateBytes, 0, 0, 0, byte(kindState)}
 
-// isTailDamaged examines the rest of the last segment, and the later files, which have no finished batch.
-func (l *Log) isTailDamaged(unusedNames []string) (bool, error) {
+// tailCondition describes what follows the last valid batch. The values are in ascending order of severity.
+type tailCondition int
+
+const (
+	tailIntact tailCondition = iota
+	// tailTorn is an interrupted write, or damage to acknowledged batches that looks the same.
+	tailTorn
+	tailDamaged
+)
+
+// HasTornTail reports whether a log with FreshnessUnknown ended in an invalid batch when it was opened. That
+// batch and later ones may have been acknowledged, if the disk has destroyed their blocks.
+func (l *Log) HasTornTail() bool { return l.hasTornTail }
+
+// examineTail reads the rest of the last segment, and the later files, which have no finished batch.
+func (l *Log) examineTail(unusedNames []string) (condition tailCondition, _ error) {
 	if len(l.segments) > 0 {
 		last := l.segments[len(l.segments)-1]
 		tail, err := l.readFileFrom(formatSegmentName(last.header.sequence), last.length)
 		if err != nil || (last.length+int64(len(tail)))%sectorBytes != 0 || hasDamagedBatch(tail, last.header.salt) {
-			return err == nil, err
+			return tailDamaged, err
+		}
+		if !last.isTerminatedBy(tail) {
+			condition = tailTorn
 		}
 	}
 	for _, name := range unusedNames {
 		content, err := l.readFileFrom(name, 0)
-		if err != nil || len(content)%sectorBytes != 0 || hasDamagedFirstBatch(content, name) {
-			return err == nil, err
+		if err != nil || len(content)%sectorBytes != 0 {
+			return tailDamaged, err
 		}
+		condition = max(condition, examineFirstBatch(content, name))
 	}
-	return false, nil
+	return condition, nil
 }
+
+func (s *segment) isTerminatedBy(tail []byte) bool {
+	if s.header.salt%2 == 0 {
+		return bytes.HasPrefix(tail, []byte(terminator))
+	}
+	return isAllZero(tail[:min(int64(len(tail)), roundUpToBlock(s.length)-s.length)])
+}
+
+func isAllZero(content []byte) bool { return len(bytes.TrimLeft(content, "\x00")) == 0 }
 
 func (l *Log) readFileFrom(name string, offset int64) (content []byte, err error) {
 	file, err := l.options.FS.Open(l.files.getPath(name))
@@ -53,19 +80,26 @@ func (l *Log) readFileFrom(name string, offset int64) (content []byte, err error
 	return content, errors.Join(err, file.Close())
 }
 
-// hasDamagedFirstBatch accepts a prepared file, which starts with zeros or with the header of a recycled segment.
+// examineFirstBatch accepts a prepared file, which holds zeros or starts with the header of a recycled segment.
 // A header lies within one sector, so it cannot be torn.
-func hasDamagedFirstBatch(content []byte, name string) bool {
+func examineFirstBatch(content []byte, name string) tailCondition {
 	record := content[:min(len(content), framingBytes+headerBytes)]
-	if len(bytes.TrimLeft(record, "\x00")) == 0 {
-		return bytes.Count(content, stateFraming) > 1
+	if isAllZero(content) {
+		return tailIntact
+	} else if isAllZero(record) && bytes.Count(content, stateFraming) <= 1 {
+		return tailTorn
 	}
 	_, payload, err := decodeRecord(record, 0)
 	if err != nil {
-		return true
+		return tailDamaged
 	}
-	header, err := decodeHeader(payload)
-	return err != nil || formatSegmentName(header.sequence) == name && hasDamagedBatch(content[len(record):], header.salt)
+	switch header, err := decodeHeader(payload); {
+	case err == nil && formatSegmentName(header.sequence) != name:
+		return tailIntact
+	case err != nil || hasDamagedBatch(content[len(record):], header.salt):
+		return tailDamaged
+	}
+	return tailTorn
 }
 
 // hasDamagedBatch reports whether the invalid batch at the start of tail was once complete: a later batch

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"testing"
@@ -37,6 +38,11 @@ func makeTailFixture(t *testing.T) (f tailFixture) {
 
 // getFreshnessAfter opens the log after modify has changed the content of its last segment.
 func (f tailFixture) getFreshnessAfter(t *testing.T, modify func(content []byte)) Freshness {
+	return f.reopenAfter(t, modify).GetFreshness()
+}
+
+// reopenAfter returns a log that is closed again.
+func (f tailFixture) reopenAfter(t *testing.T, modify func(content []byte)) *Log {
 	content := slices.Clone(f.content)
 	modify(content)
 	file, err := f.options.FS.Create(f.path, writeCategory)
@@ -45,7 +51,7 @@ func (f tailFixture) getFreshnessAfter(t *testing.T, modify func(content []byte)
 	require.NoError(t, errors.Join(err, file.Close()))
 	l := openLog(t, f.options)
 	require.NoError(t, l.Close())
-	return l.GetFreshness()
+	return l
 }
 
 func TestFlippedBitInTheLastSegmentIsDetectedWithoutAMarker(t *testing.T) {
@@ -85,5 +91,50 @@ func TestTruncatedSegmentIsDetectedWithoutAMarker(t *testing.T) {
 	for _, length := range []int{f.batchEnds[2] - 1, f.batchEnds[1], f.batchEnds[0] - 1} {
 		f.content = f.content[:length]
 		require.Equal(t, FreshnessStale, f.getFreshnessAfter(t, func([]byte) {}), "length %d", length)
+	}
+}
+
+func TestOverwrittenEndOfTheLogIsNeverIntact(t *testing.T) {
+	f := makeTailFixture(t)
+	require.False(t, f.reopenAfter(t, func([]byte) {}).HasTornTail())
+	for _, filler := range []byte{0, 0xA5} {
+		offsets := []int{f.batchEnds[0], f.batchEnds[1], f.batchEnds[2] - 1}
+		for offset := sectorBytes / 4; offset < f.batchEnds[2]; offset += sectorBytes / 4 {
+			offsets = append(offsets, offset)
+		}
+		for _, offset := range offsets {
+			l := f.reopenAfter(t, func(content []byte) { copy(content[offset:], bytes.Repeat([]byte{filler}, len(content))) })
+			require.True(t, l.HasTornTail() || l.GetFreshness() == FreshnessStale, "byte %#x from offset %d on", filler, offset)
+		}
+	}
+}
+
+func TestUninterruptedWritesLeaveNoTornTail(t *testing.T) {
+	options := makeOptions(t, vfs.NewMem())
+	for _, boundary := range []int{blockBytes, minBufferBytes, maxBufferBytes} {
+		for end := boundary - len(terminator) - 1; end <= boundary+1; end++ {
+			l := openLog(t, options)
+			require.False(t, l.HasTornTail(), "before the batch that ends at offset %d", end)
+			require.Equal(t, FreshnessUnknown, l.GetFreshness())
+			_, last := l.GetBounds()
+			require.NoError(t, l.Truncate(last.Index, 0)) // The next segment is a recycled file.
+			data := bytes.Repeat([]byte{0xA5}, end-3*framingBytes-headerBytes-entryPrefixBytes-stateBytes)
+			require.NoError(t, l.Append(State{Term: 1}, []*raftpb.Entry{NewEntry(Position{1, last.Index + 1}, raftpb.EntryNormal, data)}))
+			require.EqualValues(t, end, l.getEndMark().length)
+			require.NoError(t, l.Close())
+		}
+	}
+}
+
+func TestSegmentOfAnEarlierReleaseNeedsNoTerminator(t *testing.T) {
+	const oddSalt = 7
+	f := makeTailFixture(t)
+	segment := slices.Concat(encodeHeader(nil, segmentHeader{sequence: 2, salt: oddSalt}), encodeState(nil, State{Term: 1}, oddSalt))
+	for _, nextByte := range []byte{0, 0xA5} {
+		l := f.reopenAfter(t, func(content []byte) {
+			clear(content)
+			content[copy(content, segment)] = nextByte
+		})
+		require.Equal(t, nextByte != 0, l.HasTornTail())
 	}
 }

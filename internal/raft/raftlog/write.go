@@ -170,7 +170,7 @@ func (l *Log) syncBatch(b batch) error {
 		w.blocks.writeBytes(entry.GetData())
 	}
 	w.blocks.writeBytes(encodeState(w.scratch[:], b.state, salt))
-	if err := w.blocks.flush(); err != nil {
+	if err := w.blocks.finishBatch(); err != nil {
 		return err
 	}
 	if err := w.file.SyncData(); err != nil {
@@ -298,7 +298,7 @@ func (l *Log) switchSegment(spare preparedFile, b *batch) error {
 		return err
 	}
 	enableDirectIO(reader)
-	next := &segment{file: reader, header: segmentHeader{sequence: w.nextSequence, salt: rand.Uint64() | 1}}
+	next := &segment{file: reader, header: segmentHeader{sequence: w.nextSequence, salt: rand.Uint64()<<2 | 2}}
 	l.mutex.Lock()
 	next.address, next.header.base, next.header.previous = l.getEndAddress(), l.index.getLastPosition(), l.getEndMark()
 	if b.resetBase != nil {

@@ -1,6 +1,8 @@
 package replica_test
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -65,6 +67,48 @@ func TestFormerDirectoryIsNotProvenAfterARunFromACopy(t *testing.T) {
 	require.False(t, node.Replica.GetStatus().IsDiskProven)
 	g.Nodes[0].Open()
 	g.Nodes[2].Open()
+	requireReplicated(t, g, values)
+}
+
+// hideDurabilityMarker removes the marker of the log in directory, as on another host, until restore is called.
+func hideDurabilityMarker(t *testing.T, directory string) (restore func()) {
+	paths, err := filepath.Glob(fmt.Sprintf("/dev/shm/slotkv-witness-%d/*", os.Getuid()))
+	require.NoError(t, err)
+	directory, err = filepath.EvalSymlinks(directory)
+	require.NoError(t, err)
+	for _, path := range paths {
+		if content, _ := os.ReadFile(path); bytes.Contains(content, []byte(directory+"\x00")) { // Other tests delete theirs.
+			require.NoError(t, os.Remove(path))
+			return func() { require.NoError(t, os.WriteFile(path, content, 0o600)) }
+		}
+	}
+	require.FailNow(t, "no durability marker names "+directory)
+	return nil
+}
+
+func TestFormerDirectoryDoesNotVoteAfterARunOnAnotherHost(t *testing.T) {
+	t.Parallel()
+	g := replicatest.Start(t, replicatest.Options{})
+	requireReplicated(t, g, commitValues(t, g, 3, 100))
+	current, moved, lagging := g.Nodes[0], g.Nodes[1], g.Nodes[2]
+	formerDirectory := moved.Directory
+	moved.Kill()
+	restoreMarker := hideDurabilityMarker(t, formerDirectory)
+	moveDirectory(t, moved, makeLogDirectory(t))
+	moved.Open()
+	requireReplicated(t, g, commitValues(t, g, 3, 100))
+	lagging.Kill()
+	values := commitValues(t, g, 3, 100)
+	current.Kill()
+	moved.Kill()
+
+	restoreMarker()
+	moved.Directory, moved.Machine = formerDirectory, &replicatest.ListMachine{}
+	moved.Open()
+	require.True(t, moved.Replica.GetStatus().IsDiskProven)
+	lagging.Open()
+	replicatest.WaitUntil(t, "the former directory loses its proof", func() bool { return !moved.Replica.GetStatus().IsDiskProven })
+	current.Open()
 	requireReplicated(t, g, values)
 }
 

@@ -46,11 +46,15 @@ type handshake struct {
 	Version, SenderID, RecipientID uint64
 }
 
+// hasCountsFlag in handshake.Version means that core.ResumptionCounts follow. Releases before 0.4.0 refuse it.
+const hasCountsFlag = 1 << 32
+
 func (r *Replica) runDialer(ctx context.Context, link *core.Link, redialSignal signal) {
 	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
 		if stream, err := r.config.Endpoint.DialMessageStream(ctx, link.Peer.Address, formatName(r.config.Group, messageStream)); err == nil {
 			stopClosing := context.AfterFunc(ctx, stream.Close)
-			if sendHandshake(stream, handshake{wireVersion, link.OwnID, link.Peer.ID}) == nil {
+			counts := queryNode(r, func() core.ResumptionCounts { return r.node.GetResumptionCounts(link) })
+			if sendHandshake(stream, handshake{wireVersion, link.OwnID, link.Peer.ID}, counts) == nil {
 				delay = minRedialDelay
 				r.serveLink(link, &connection{replica: r, stream: stream})
 			}
@@ -66,9 +70,15 @@ func (r *Replica) runDialer(ctx context.Context, link *core.Link, redialSignal s
 	}
 }
 
-func sendHandshake(stream *transport.MessageStream, opening handshake) error {
+func sendHandshake(stream *transport.MessageStream, opening handshake, counts core.ResumptionCounts) error {
 	defer time.AfterFunc(handshakeTimeout, stream.Close).Stop()
+	if counts != (core.ResumptionCounts{}) {
+		opening.Version |= hasCountsFlag
+	}
 	encoded, err := binary.Append(nil, binary.LittleEndian, opening)
+	if err == nil && opening.Version&hasCountsFlag != 0 {
+		encoded, err = binary.Append(encoded, binary.LittleEndian, counts)
+	}
 	if err != nil {
 		return err
 	}
@@ -80,10 +90,13 @@ func sendHandshake(stream *transport.MessageStream, opening handshake) error {
 	return err
 }
 
-func receiveHandshake(stream *transport.MessageStream) (opening handshake, isValid bool) {
+func receiveHandshake(stream *transport.MessageStream) (opening handshake, counts core.ResumptionCounts, isValid bool) {
 	defer time.AfterFunc(handshakeTimeout, stream.Close).Stop()
 	err := binary.Read(stream, binary.LittleEndian, &opening)
-	return opening, err == nil && opening.Version == wireVersion && opening.SenderID != 0 && opening.SenderID != opening.RecipientID
+	if err == nil && opening.Version&hasCountsFlag != 0 {
+		err = binary.Read(stream, binary.LittleEndian, &counts)
+	}
+	return opening, counts, err == nil && opening.Version&^hasCountsFlag == wireVersion && opening.SenderID != 0 && opening.SenderID != opening.RecipientID
 }
 
 func (r *Replica) serveLink(link *core.Link, c *connection) {
@@ -95,7 +108,7 @@ func (r *Replica) serveLink(link *core.Link, c *connection) {
 }
 
 func (r *Replica) acceptConnection(stream *transport.MessageStream, senderAddress string) {
-	opening, isValid := receiveHandshake(stream)
+	opening, counts, isValid := receiveHandshake(stream)
 	if !isValid {
 		return
 	}
@@ -104,11 +117,14 @@ func (r *Replica) acceptConnection(stream *transport.MessageStream, senderAddres
 	case <-r.lifetime.Done():
 		return
 	}
+	if err := r.storeResumptionCount(opening.SenderID, counts.Sender); err != nil {
+		r.logger.Warn("cannot store the resumption count of a peer", "peer", senderAddress, "error", err)
+	}
 	// The answer to the handshake precedes all messages.
 	c := &connection{replica: r, stream: stream, isWriting: true}
 	sender := core.Member{ID: opening.SenderID, Address: senderAddress}
 	var adopted *core.Connection
-	r.runStep(func() { adopted = r.node.AcceptConnection(sender, opening.RecipientID, c) })
+	r.runStep(func() { adopted = r.node.AcceptConnection(sender, opening.RecipientID, counts, c) })
 	if adopted == nil {
 		return
 	}

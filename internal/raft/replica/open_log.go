@@ -33,7 +33,7 @@ func (r *Replica) openLog() (stored core.StoredState, err error) {
 	}
 	damagedDirectory := getDamagedDirectory(r.config.Directory)
 	// A read error may be temporary, and may hit all replicas. So the log stays while the group could need it.
-	if r.log, err = raftlog.Open(options); fsutil.IsUnreadable(err) && r.hasOtherLeader() {
+	if r.log, err = raftlog.Open(options); (fsutil.IsUnreadable(err) || errors.Is(err, raftlog.ErrMixedSegments)) && r.hasOtherLeader() {
 		r.logger.Error("the Raft log is unreadable; the replica will be rebuilt from its peers", "error", err, "moved_to", damagedDirectory)
 		if err = setAside(r.config.FS, r.config.Directory); err == nil {
 			r.log, err = raftlog.Open(options)

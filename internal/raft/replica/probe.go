@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	// Once a leader has answered, a silent peer delays the probe by only leaderProbeTimeout.
 	leaderProbeTimeout = 100 * time.Millisecond
 )
+
+var errOtherProcess = errors.New("another process answers")
 
 func getProbeMethod(group string) transport.Method[core.ProbeRequest, core.Report] {
 	return transport.Method[core.ProbeRequest, core.Report](formatName(group, "probe"))
@@ -28,6 +31,9 @@ func getJoinMethod(group string) transport.Method[core.JoinRequest, core.Members
 }
 
 func (r *Replica) serveProbe(_ context.Context, request core.ProbeRequest) (core.Report, error) {
+	if err := r.storeResumptionCount(request.MemberID, request.ResumptionCount); err != nil {
+		return core.Report{}, err
+	}
 	r.runStep(func() { r.node.HandleProbe(request) })
 	return r.makeReport(request.MemberID)
 }
@@ -51,9 +57,16 @@ func (r *Replica) checkJoinSender(ctx context.Context, request core.JoinRequest)
 	}
 	peer, err := getProbeMethod(r.config.Group).Call(ctx, r.config.Endpoint, request.Address, core.ProbeRequest{})
 	if err == nil && peer.Incarnation != request.Incarnation {
-		return fmt.Errorf("another process answers at %s", request.Address)
+		return fmt.Errorf("%w at %s", errOtherProcess, request.Address)
 	}
 	return err
+}
+
+// isDuplicate reports whether another process answers at the address in own.
+func (r *Replica) isDuplicate(own *core.Report) bool {
+	ctx, cancel := context.WithTimeout(r.lifetime, probeTimeout)
+	defer cancel()
+	return errors.Is(r.checkJoinSender(ctx, core.JoinRequest{Address: own.Address, Incarnation: own.Incarnation}), errOtherProcess)
 }
 
 func (r *Replica) makeReport(askingID uint64) (core.Report, error) {

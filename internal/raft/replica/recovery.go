@@ -59,7 +59,11 @@ func (r *Replica) attemptRecovery(attempt *core.RecoveryAttempt) (hasProgressed 
 	} else if err != nil {
 		return false, err
 	}
-	peers := r.probePeers(r.lifetime, attempt.MakeProbe())
+	directProbe := attempt.MakeProbe()
+	if directProbe.Request.ResumptionCount != 0 && r.isDuplicate(&attempt.Own) {
+		return false, nil // The announcement would evict the running member.
+	}
+	peers := r.probePeers(r.lifetime, directProbe)
 	if leaderAddress, probe := attempt.MakeRelayedProbe(peers); leaderAddress != "" {
 		maps.Copy(peers, r.probeThrough(leaderAddress, probe))
 	}
@@ -72,7 +76,7 @@ func (r *Replica) attemptRecovery(attempt *core.RecoveryAttempt) (hasProgressed 
 		r.runStep(func() { step.Transition = r.node.FinishJoin(attempt, step, admitted, joinErr) })
 	}
 	if step.Transition == nil {
-		return false, err
+		return step.RepeatsAtOnce, err
 	}
 	return true, r.runTransition(r.lifetime, step.Transition)
 }

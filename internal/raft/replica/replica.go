@@ -53,11 +53,12 @@ type Replica struct {
 	// unretainedIndex is the argument of StopRetainingForInactiveFollowers.
 	unretainedIndex atomic.Uint64
 
-	isOwnDiskFull atomic.Bool
-	isDamaged     atomic.Bool
-	view          atomic.Pointer[core.View]
-	observerMutex sync.Mutex
-	observedView  core.View
+	isOwnDiskFull    atomic.Bool
+	isDamaged        atomic.Bool
+	view             atomic.Pointer[core.View]
+	observerMutex    sync.Mutex
+	observedView     core.View
+	resumptionCounts resumptionCountTable
 
 	// mutex guards the fields below, and is never held during I/O. After stepping node, release it
 	// with finishStep.
@@ -108,6 +109,7 @@ func Open(config Config) (*Replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the Raft log of group %s: %w", config.Group, err)
 	}
+	r.loadResumptionCounts()
 	r.lifetime, r.cancel = context.WithCancelCause(context.Background())
 	var start *core.Transition
 	r.node, start = core.NewNode(core.Config{
@@ -115,6 +117,8 @@ func Open(config Config) (*Replica, error) {
 		AnnouncesCommits: config.AnnouncesCommits, Log: r.log, Host: host{r}, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Incarnation: rand.Uint64() | 1,
 		ReadClock:   func() int64 { return time.Now().UnixMilli() },
+
+		GetResumptionCount: r.resumptionCounts.getCount,
 	}, stored)
 	if err := r.finishTransition(start); err != nil {
 		r.stop(err)
@@ -182,7 +186,9 @@ func (r *Replica) Abort() (err error) {
 	r.closeOnce.Do(func() {
 		r.stop(ErrClosed)
 		r.handlers.Remove()
+		r.resumptionCounts.writeMutex.Lock() // A handler may still be writing to the directory.
 		err = r.log.Close()
+		r.resumptionCounts.writeMutex.Unlock()
 		r.goroutines.Wait()
 	})
 	return err
