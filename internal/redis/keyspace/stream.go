@@ -107,9 +107,7 @@ func (s *Stream) Commit() {
 	if !index.isRecordDirty && s.streamHeader == s.storedHeader {
 		return
 	}
-	if index.tree != nil {
-		index.tree.Flush(t.Txn)
-	}
+	index.commitTree()
 	if index.isRebuilding && !index.IsPacked() {
 		index.multiEntryWrite.Finish()
 	}

@@ -19,6 +19,8 @@ const (
 	maxEagerRemovals = 128
 	// maxBufferedPages bounds the tree pages that one command holds in memory.
 	maxBufferedPages = 4096
+	// insertsPerCollection is the growth of a set for which one command collects garbage.
+	insertsPerCollection = 32
 )
 
 var treePool = sync.Pool{New: func() any { return new(ranktree.Tree) }}
@@ -29,6 +31,8 @@ type SortedSet struct {
 	collection
 	tree  *ranktree.Tree // of a large set; opened on first use
 	batch insertBatch
+	// IsLastWrite lets Commit spend the rest of MaxEffectBytes on garbage.
+	IsLastWrite bool
 }
 
 // OpenSortedSet opens the sorted set at key, which is empty if the key does not exist.
@@ -57,11 +61,17 @@ func (s *SortedSet) Commit() {
 		s.transaction.Delete(&s.Record)
 		return
 	}
+	s.commitTree()
+	s.collection.Commit()
+}
+
+func (s *SortedSet) commitTree() {
 	if s.tree != nil {
+		insertCount := int64(s.batch.insertCount)
 		s.finishBatch()
+		s.collectGarbageForInserts(insertCount)
 		s.tree.Flush(s.transaction.Txn)
 	}
-	s.collection.Commit()
 }
 
 // CommitPartIfNeeded bounds the memory of a command that changes many members. It
@@ -271,6 +281,34 @@ func (t *Transaction) encodeMemberPrefix(version uint64) []byte {
 	return t.keyBuffer
 }
 
+// deleteDetachedMemberKey keeps the field key of a member that has been added again.
+func (s *SortedSet) deleteDetachedMemberKey(detached ranktree.Entry) {
+	txn, memberKey := s.transaction.Txn, s.encodeMemberKey(detached.Member)
+	storedScore, found := txn.Get(memberKey)
+	if found && ranktree.DecodeScore(storedScore) == detached.Score && !s.tree.Contains(detached) {
+		txn.Delete(memberKey)
+	}
+}
+
+// collectGarbageForInserts frees two detached entries for each inserted one, so that writers cannot
+// outrun the Sweeper: a set that has garbage does not grow on disk.
+func (s *SortedSet) collectGarbageForInserts(insertCount int64) {
+	const deletionOverheadBytes = 32
+	budget := 2 * insertsPerCollection * (s.Count/insertsPerCollection - (s.Count-insertCount)/insertsPerCollection)
+	t, maxBytes := s.transaction, maxCollectedBytes
+	if effectBytes := len(t.Txn.GetEffects()); s.IsLastWrite {
+		maxBytes = max(maxBytes, min(2*effectBytes, MaxEffectBytes/2-effectBytes))
+	}
+	for budget > 0 && s.tree.HasGarbage() && t.collectedBytes < maxBytes {
+		s.tree.CollectGarbage(1, func(detached ranktree.Entry) {
+			t.collectedBytes += len(detached.Member) + deletionOverheadBytes
+			if budget--; s.hasMemberKeys() {
+				s.deleteDetachedMemberKey(detached)
+			}
+		})
+	}
+}
+
 // collectSortedSetGarbage deletes about budget field keys of detached entries, except those of members
 // that have been added again, or else consolidates runs. It reports whether neither is left. The version may have been dropped since.
 func (t *Transaction) collectSortedSetGarbage(version uint64, hasMemberKeys bool, budget int) (done bool) {
@@ -281,14 +319,9 @@ func (t *Transaction) collectSortedSetGarbage(version uint64, hasMemberKeys bool
 		return true
 	}
 	deleteMemberKey := func(detached ranktree.Entry) {
-		if !hasMemberKeys {
-			return
-		}
-		budget--
-		memberKey := set.encodeMemberKey(detached.Member)
-		storedScore, found := t.Txn.Get(memberKey)
-		if found && ranktree.DecodeScore(storedScore) == detached.Score && !set.tree.Contains(detached) {
-			t.Txn.Delete(memberKey)
+		if hasMemberKeys {
+			budget--
+			set.deleteDetachedMemberKey(detached)
 		}
 	}
 	if !set.tree.HasGarbage() && !set.tree.IsLoading(t.NowMillis) {
