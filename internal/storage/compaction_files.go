@@ -18,6 +18,9 @@ const (
 	// minCompactionBytesPerSecond is the rate of a compaction that is not behind.
 	// It doubles with each sublevel above level0CompactionSublevels.
 	minCompactionBytesPerSecond = 32 << 20
+	// It also doubles with each garbagePressureStep above maxPacedGarbagePressure.
+	maxPacedGarbagePressure = compactionGarbagePressure - 2*garbagePressureStep
+	garbagePressureStep     = 5
 	// compactionFailureDelay spaces the attempts of a compaction that does not
 	// fit on the disk, which Pebble would otherwise repeat at once.
 	compactionFailureDelay = time.Second
@@ -47,7 +50,7 @@ func (fs compactionFS) Open(name string, options ...vfs.OpenOption) (vfs.File, e
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
 func (fs compactionFS) Remove(name string) error {
-	if fs.disk.isFull.Load() || !isTable(name) {
+	if fs.disk.isFull.Load() || fs.disk.isRemovalUrgent.Load() || !isTable(name) {
 		return fs.FS.Remove(name)
 	}
 	return fsutil.RemoveGradually(fs.disk.closing, fs.FS, name)
@@ -79,7 +82,7 @@ func (f *compactionFile) Write(data []byte) (int, error) {
 		if err := checkSpareBytes(f.stepBytes, f.disk.measureSpareBytes(BulkRepair)); err != nil {
 			return 0, fmt.Errorf("compact tables: %w", err)
 		}
-		excess := min(max(f.disk.level0Sublevels.Load()-level0CompactionSublevels, 0), 8)
+		excess := min(max(int64(f.disk.level0Sublevels.Load()-level0CompactionSublevels), (f.disk.garbagePressure.Load()-maxPacedGarbagePressure)/garbagePressureStep, 0), 8)
 		duration := time.Duration(f.stepBytes) * time.Second / (minCompactionBytesPerSecond << excess)
 		if delay := duration - time.Since(f.stepStart); delay >= minPacingDelay && !f.disk.isFull.Load() {
 			_ = clock.Sleep(f.disk.closing, delay) // Closing ends the pacing.

@@ -66,6 +66,9 @@ type disk struct {
 	reserveBytes                      atomic.Int64
 	startupBallast, checkpointBallast *ballast
 	isFull                            atomic.Bool
+	garbagePressure                   atomic.Int64
+	// isRemovalUrgent is set while the gradual removal of replaced tables is behind.
+	isRemovalUrgent atomic.Bool
 	// blockedWriteCount counts the writes that wait in retryWhileDiskFull.
 	blockedWriteCount atomic.Int32
 	// exciseCount counts the running excises.

@@ -2,7 +2,10 @@ package storage
 
 import (
 	"context"
+	"iter"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -46,6 +49,7 @@ func (s *Store) sampleDisk() {
 	metrics := s.disk.database.Metrics()
 	s.disk.level0Sublevels.Store(metrics.Levels[0].Sublevels)
 	s.disk.measureFreeSpace(s.limits, int64(metrics.DiskSpaceUsage()), s.getDirtyBytes())
+	s.measureGarbage(metrics)
 }
 
 func (s *Store) runReclaimer() {
@@ -82,7 +86,7 @@ func (s *Store) reclaimSpace() {
 		rangeBytes = max(rangeBytes, s.estimateEmptySlotBytes())
 	}
 	if int64(garbage.PointDeletionsBytesEstimate)+rangeBytes >= minCompactionBytes {
-		s.compactAll(s.disk.closing, s.computeCompactionPartBytes(storedBytes))
+		s.compactAll(s.disk.closing, storedBytes)
 	}
 }
 
@@ -138,23 +142,33 @@ func (s *Store) estimateEmptySlotBytes() int64 {
 // CompactDeletedData frees the space of all keys that were deleted before the call.
 func (s *Store) CompactDeletedData(ctx context.Context) {
 	if s.Flush(ctx) == nil {
-		s.compactAll(ctx, s.computeCompactionPartBytes(s.GetStats().DiskBytes))
+		s.compactAll(ctx, s.GetStats().DiskBytes)
 	}
 }
 
-func (s *Store) computeCompactionPartBytes(storedBytes int64) int64 {
-	return max(storedBytes/reclaimPartCount, 4*s.limits.tableBytes)
+// splitForCompaction yields the key ranges in which a store of storedBytes is compacted, until it closes.
+func (s *Store) splitForCompaction(storedBytes int64) iter.Seq[pebble.KeyRange] {
+	bytesPerPart := max(storedBytes/reclaimPartCount, 4*s.limits.tableBytes)
+	return func(yield func(pebble.KeyRange) bool) {
+		lower := appendDiskKey(nil, 0, nil)
+		for _, end := range append(s.disk.splitSlots(slot.NewFullSet(), Cursor{}, bytesPerPart), Cursor{Slot: SlotLimit}) {
+			upper := appendDiskKey(nil, end.Slot, end.Key)
+			if s.disk.closing.Err() != nil || !yield(pebble.KeyRange{Start: lower, End: upper}) {
+				return
+			}
+			lower = upper
+		}
+	}
 }
 
-func (s *Store) compactAll(ctx context.Context, bytesPerPart int64) {
-	lower := appendDiskKey(nil, 0, nil)
-	for _, end := range append(s.disk.splitSlots(slot.NewFullSet(), Cursor{}, bytesPerPart), Cursor{Slot: SlotLimit}) {
-		upper := appendDiskKey(nil, end.Slot, end.Key)
-		// The event listener reports a failure, and a later round repeats the work. The other parts
-		// may free the space that this one lacks.
-		if s.disk.database.Compact(ctx, lower, upper, true) != nil && s.disk.closing.Err() != nil {
-			return
-		}
-		lower = upper
+func (s *Store) compactPart(ctx context.Context, part pebble.KeyRange) {
+	// The event listener reports a failure, and a later round repeats the work. The other parts
+	// may free the space that this one lacks.
+	_ = s.disk.database.Compact(ctx, part.Start, part.End, true)
+}
+
+func (s *Store) compactAll(ctx context.Context, storedBytes int64) {
+	for part := range s.splitForCompaction(storedBytes) {
+		s.compactPart(ctx, part)
 	}
 }

@@ -48,6 +48,9 @@ func (p *checkpointPacer) addProgress(bytes int64) {
 	if excess := p.store.disk.level0Sublevels.Load() - level0SlowdownSublevels; excess > 0 && !p.store.IsDiskFull() {
 		time.Sleep(min(time.Duration(excess*excess)*minPacingDelay/4, maxPacingDelay))
 	}
+	if delay := p.store.disk.computeGarbageDelay(); delay > 0 && !p.store.IsDiskFull() && !p.generation.isAwaited.Load() {
+		time.Sleep(delay)
+	}
 	for p.isAheadOfSchedule() {
 		time.Sleep(minPacingDelay)
 	}

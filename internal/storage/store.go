@@ -43,6 +43,9 @@ type Store struct {
 	frozen  []*generation  // oldest first
 	imports []*tableImport // oldest first
 
+	// snapshotOpenTimes maps each open *Snapshot to the time.Time of its creation.
+	snapshotOpenTimes sync.Map
+
 	// ingestMutex serializes the changes of Pebble with those of slotsOnDisk and durableIndex.
 	ingestMutex sync.Mutex
 
@@ -60,6 +63,7 @@ type Store struct {
 	hasEmptiedSlots       atomic.Bool // on disk, since the last reclaimSpace
 	isCheckpointRequested atomic.Bool
 	checkpointSignal      chan struct{}
+	garbageSignal         chan struct{}
 	goroutines            sync.WaitGroup
 
 	// abandoned ends when the store gives up its pending tables and checkpoints.
@@ -93,7 +97,7 @@ func Open(options Options) (*Store, error) {
 	d.isOpen.Store(true)
 	s := &Store{
 		disk: d, cache: &cache{arena: newArena(limits)}, limits: limits,
-		checkpointSignal: make(chan struct{}, 1), exactIndex: exactIndex,
+		checkpointSignal: make(chan struct{}, 1), garbageSignal: make(chan struct{}, 1), exactIndex: exactIndex,
 	}
 	s.writer.cache, s.accesses = s.cache, newAccessTracker(options.MemoryBudgetBytes)
 	s.abandoned, s.abandon = context.WithCancel(context.Background())
@@ -105,6 +109,7 @@ func Open(options Options) (*Store, error) {
 	s.sampleDisk()
 	s.goroutines.Go(s.runSampler)
 	s.goroutines.Go(s.runReclaimer)
+	s.goroutines.Go(s.runGarbageCompactions)
 	s.goroutines.Go(s.runScrubber)
 	return s, nil
 }

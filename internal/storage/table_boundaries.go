@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/storage/pointread"
 )
 
 // Consecutive checkpoints end their tables at the same keys, and so do compactions. Tables that
@@ -56,8 +57,34 @@ func (s *Store) alignTables(writer *tableWriter, dirtyBytes int64) (updateBounda
 // one compaction rewrite all of it, and their space would never be freed.
 func (s *Store) limitTableOverlap(writer *tableWriter) {
 	overlapBytes := max(s.disk.reserveBytes.Load(), s.disk.measureSpareBytes(BulkImport)) / 8
-	writer.boundaries = append(s.disk.splitSlots(slot.NewFullSet(), Cursor{}, overlapBytes), writer.boundaries...)
+	boundaries := s.disk.splitSlots(slot.NewFullSet(), Cursor{}, overlapBytes)
+	// The split differs from that of earlier checkpoints. Tables that crossed the bounds of theirs
+	// would join all of level 0 into one compaction.
+	for _, span := range s.disk.listLevel0Spans() {
+		if slices.ContainsFunc(boundaries, func(boundary Cursor) bool {
+			key := boundary.encodeDiskKey()
+			return bytes.Compare(span.Start, key) < 0 && bytes.Compare(key, span.End) < 0
+		}) {
+			boundaries = append(boundaries, decodeDiskCursor(span.Start), decodeDiskCursor(span.End))
+		}
+	}
+	writer.boundaries = slices.Concat(boundaries, writer.boundaries)
 	slices.SortFunc(writer.boundaries, Cursor.compare)
+}
+
+// listLevel0Spans returns the ascending key ranges of the groups of overlapping tables in level 0.
+func (d *disk) listLevel0Spans() (spans []pebble.KeyRange) {
+	levels, err := d.database.SSTables()
+	d.check("list tables", err)
+	slices.SortFunc(levels[0], func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
+	for _, table := range levels[0] {
+		if last := len(spans) - 1; last >= 0 && bytes.Compare(table.Smallest.UserKey, spans[last].End) < 0 {
+			spans[last].End = maxKey(spans[last].End, pointread.GetTableEnd(&table))
+		} else {
+			spans = append(spans, pebble.KeyRange{Start: table.Smallest.UserKey, End: pointread.GetTableEnd(&table)})
+		}
+	}
+	return spans
 }
 
 // findCompactionBoundary is a pebble.SpanPolicyFunc. It returns the first boundary above diskKey, or nil.

@@ -1,0 +1,90 @@
+package storage
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Pebble compacts by the shape of its levels, which follows the memory budget, and has no estimate of
+// overwritten values. Each table above the last level may hide its own size of them. The garbage pressure is
+// the size of those tables, as a percentage of the space that they may take.
+const (
+	// From compactionGarbagePressure on, all tables are merged into the last level.
+	compactionGarbagePressure = 25
+	// Above slowdownGarbagePressure, checkpoints wait for that compaction.
+	slowdownGarbagePressure = 50
+	// toleratedGenerationCount is the size of level 0 and the base level while compaction keeps up.
+	toleratedGenerationCount = level0CompactionSublevels/2 + baseLevelGenerations
+	// maxRewriteFactor bounds the size of the store over that of the tables whose compaction rewrites it.
+	maxRewriteFactor = 50
+	// fullDiskPauseFactor is the pause after a compaction of a full disk that had no pressure, over its duration.
+	fullDiskPauseFactor = 10
+	// A Snapshot that is older than maxTransientSnapshotAge is expected to outlast a compaction.
+	maxTransientSnapshotAge = time.Second
+)
+
+// measureGarbage updates the garbage pressure, and wakes runGarbageCompactions if it may have work.
+func (s *Store) measureGarbage(metrics *pebble.Metrics) {
+	var upperBytes, pressure int64
+	for _, level := range metrics.Levels[:len(metrics.Levels)-1] {
+		upperBytes += level.TablesSize
+	}
+	lastLevelBytes, obsoleteBytes := metrics.Levels[len(metrics.Levels)-1].TablesSize, int64(metrics.Table.ObsoleteSize)
+	spareBytes := max(s.disk.measureSpareBytes(BulkRestore), 0)
+	toleratedBytes := max(lastLevelBytes, toleratedGenerationCount*s.limits.generationBytes)
+	if upperBytes > lastLevelBytes/maxRewriteFactor && !s.isCompactionBlockedBySnapshot(upperBytes+lastLevelBytes) {
+		pressure = max(100*upperBytes/(upperBytes+spareBytes), compactionGarbagePressure*upperBytes/toleratedBytes)
+	}
+	s.disk.garbagePressure.Store(pressure)
+	s.disk.isRemovalUrgent.Store(obsoleteBytes > min(spareBytes/4, toleratedBytes))
+	if pressure >= compactionGarbagePressure || spareBytes == 0 && upperBytes > 0 {
+		select {
+		case s.garbageSignal <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// isCompactionBlockedBySnapshot reports whether a Snapshot would keep the inputs of a compaction of
+// storedBytes, on a disk that has no room for both copies.
+func (s *Store) isCompactionBlockedBySnapshot(storedBytes int64) bool {
+	for _, openedAt := range s.snapshotOpenTimes.Range {
+		if time.Since(openedAt.(time.Time)) > maxTransientSnapshotAge {
+			return s.disk.measureSpareBytes(BulkImport) < 2*storedBytes
+		}
+	}
+	return false
+}
+
+// runGarbageCompactions frees the space of overwritten values. A full disk is compacted also without
+// pressure, because a small value may hide a large one.
+func (s *Store) runGarbageCompactions() {
+	var pauseEnd time.Time
+	for {
+		select {
+		case <-s.disk.closing.Done():
+			return
+		case <-s.garbageSignal:
+		}
+		start := time.Now()
+		if s.disk.garbagePressure.Load() < compactionGarbagePressure && (start.Before(pauseEnd) || s.disk.measureSpareBytes(BulkRestore) > 0) {
+			continue
+		}
+		storedBytes := int64(s.disk.database.Metrics().Table.Local.LiveSize)
+		for part := range s.splitForCompaction(storedBytes) {
+			if s.isCompactionBlockedBySnapshot(storedBytes) {
+				break
+			}
+			s.compactPart(s.disk.closing, part)
+		}
+		pauseEnd = time.Now().Add(max(fullDiskPauseFactor*time.Since(start), reclaimInterval))
+	}
+}
+
+// computeGarbageDelay returns the delay of one step of a checkpoint, so that writes slow down before their garbage fills the disk.
+func (d *disk) computeGarbageDelay() time.Duration {
+	const maxExcess = 100 - slowdownGarbagePressure
+	excess := time.Duration(min(max(d.garbagePressure.Load()-slowdownGarbagePressure, 0), maxExcess))
+	return maxPacingDelay * excess * excess / (maxExcess * maxExcess)
+}
