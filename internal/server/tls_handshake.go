@@ -18,8 +18,13 @@ const (
 	tlsRequiredReply = "-ERR this port requires TLS; connect to %s with the cluster's ca.pem (slotkv: --tls-ca, valkey-cli: --tls --cacert)\r\n"
 	// maxUndecryptedBytes admits the largest record. Package tls would buffer a handshake message of 64 KiB.
 	maxUndecryptedBytes = 20 << 10
-	// handshakeBytes estimates the buffers and the stack of a handshake.
-	handshakeBytes = 128 << 10
+	// handshakeBytes estimates the buffers and the stack of a handshake. One whose input and input
+	// buffer exceed maxSmallHandshakeInputBytes takes largeHandshakeBytes more.
+	handshakeBytes              = 32 << 10
+	largeHandshakeBytes         = 96 << 10
+	maxSmallHandshakeInputBytes = 8 << 10
+	// handshakesPerLargeHandshake divides the memory between the two.
+	handshakesPerLargeHandshake = 16
 	// handshakeStallTimeout ends the wait for a client while all handshakes are in use and none completes.
 	handshakeStallTimeout = 2 * time.Second
 	// repeatedStallTimeout replaces it from then on, until one completes.
@@ -32,15 +37,17 @@ var errTLSMessageSize = fmt.Errorf("a TLS handshake or message exceeds the limit
 
 // handshakeLimiter bounds the memory and the CPU time of TLS handshakes, which run outside the scheduler.
 type handshakeLimiter struct {
-	// started and computing are semaphores.
-	started, computing chan struct{}
-	completedCount     atomic.Int64
-	isStalled          atomic.Bool
+	// started, large and computing are semaphores.
+	started, large, computing chan struct{}
+	completedCount            atomic.Int64
+	isStalled                 atomic.Bool
 }
 
 func newHandshakeLimiter(memoryBytes int64) *handshakeLimiter {
+	count := memoryBytes / (handshakeBytes + largeHandshakeBytes/handshakesPerLargeHandshake)
 	return &handshakeLimiter{
-		started:   make(chan struct{}, max(memoryBytes/handshakeBytes, 1)),
+		started:   make(chan struct{}, max(count, 1)),
+		large:     make(chan struct{}, max(count/handshakesPerLargeHandshake, 1)),
 		computing: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
 	}
 }
@@ -61,6 +68,8 @@ type tlsSocket struct {
 	// limiter is set during the handshake. It makes Read wait until deadline, because a handshake cannot be resumed.
 	limiter  *handshakeLimiter
 	deadline time.Time
+	// isLarge is set once the handshake holds limiter.large.
+	isLarge bool
 }
 
 func (c *connection) performHandshake() error {
@@ -74,7 +83,9 @@ func (c *connection) performHandshake() error {
 	defer func() {
 		s.limiter = nil
 		limiter.releaseProcessor()
-		<-limiter.started
+		if <-limiter.started; s.isLarge {
+			<-limiter.large
+		}
 	}()
 	if s.isKilled.Load() || time.Now().After(s.deadline) || hasPeerClosed(s.descriptor) {
 		return os.ErrDeadlineExceeded
@@ -107,6 +118,9 @@ func (s *tlsSocket) Read(buffer []byte) (int, error) {
 	if s.undecryptedBytes > maxUndecryptedBytes {
 		return 0, errTLSMessageSize
 	}
+	if s.limiter != nil && !s.isLarge && s.undecryptedBytes+len(buffer) > maxSmallHandshakeInputBytes && !s.acquireLargeHandshake() {
+		return 0, os.ErrDeadlineExceeded
+	}
 	for {
 		count, err := s.socket.Read(buffer)
 		if s.undecryptedBytes += count; s.limiter == nil || !errors.Is(err, errWouldBlock) {
@@ -116,6 +130,17 @@ func (s *tlsSocket) Read(buffer []byte) (int, error) {
 			return 0, os.ErrDeadlineExceeded
 		}
 	}
+}
+
+func (s *tlsSocket) acquireLargeHandshake() (isAcquired bool) {
+	s.limiter.releaseProcessor()
+	defer s.limiter.acquireProcessor()
+	select {
+	case s.limiter.large <- struct{}{}:
+		s.isLarge = true
+	case <-time.After(min(handshakeStallTimeout, time.Until(s.deadline))):
+	}
+	return s.isLarge
 }
 
 // Write implements net.Conn. A handshake holds a processor, so it must not wait for the client here.

@@ -37,6 +37,9 @@ func (t *tlsStream) decryptInput(buffer []byte) (count int, err error) {
 		t.socket.undecryptedBytes = 0
 	}
 	t.socket.isNonBlocking, t.mayBufferInput = wasNonBlocking, !errors.Is(err, errWouldBlock)
+	if !t.mayBufferInput {
+		shrinkTLSBuffers(t.Conn)
+	}
 	return count, err
 }
 

@@ -2,7 +2,9 @@ package server
 
 import (
 	"crypto/tls"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -43,7 +45,7 @@ func TestOversizedHandshakeIsRefused(t *testing.T) {
 
 func TestStalledHandshakesAreBoundedAndExcludeNoClient(t *testing.T) {
 	serverTLS, clientTLS := createCertificates(t)
-	s := startTestShard(t, Config{TLS: serverTLS, AuthTimeout: time.Hour, ClientMemoryBytes: 128 << 10})
+	s := startTestShard(t, Config{TLS: serverTLS, AuthTimeout: time.Hour, ClientMemoryBytes: 64 << 10})
 	stalled := s.connect()
 	stalled.sendRaw("\x16\x03\x01\x00\x01\x01")
 	stalled.requireClosed()
@@ -51,6 +53,46 @@ func TestStalledHandshakesAreBoundedAndExcludeNoClient(t *testing.T) {
 		conn, err := tls.Dial("tcp", s.findLeader().address, clientTLS)
 		return err == nil && conn.Close() == nil
 	})
+}
+
+func TestHandshakesOfDistantClientsOverlap(t *testing.T) {
+	const clientCount = 100
+	serverTLS, clientTLS := createCertificates(t)
+	s := startTestShard(t, Config{TLS: serverTLS, AuthTimeout: time.Hour, ClientMemoryBytes: clientCount * 48 << 10})
+	// No client sends its second flight before all have received the server's.
+	var answered sync.WaitGroup
+	answered.Add(clientCount)
+	clientTLS.ServerName, clientTLS.VerifyConnection = "127.0.0.1", func(tls.ConnectionState) error {
+		answered.Done()
+		answered.Wait()
+		return nil
+	}
+	var clients []*testClient
+	results := make(chan error, clientCount)
+	for range clientCount {
+		conn := tls.Client(s.connect().conn, clientTLS)
+		clients = append(clients, newTestClient(t, conn))
+		go func() { results <- conn.Handshake() }()
+	}
+	for range clients {
+		require.NoError(t, <-results)
+	}
+	for _, client := range clients {
+		client.requireExchange("PING", "+PONG")
+	}
+}
+
+func TestLargeHandshakesAreCountedSeparately(t *testing.T) {
+	serverTLS, clientTLS := createCertificates(t)
+	s := startTestShard(t, Config{TLS: serverTLS, AuthTimeout: time.Hour})
+	limiter := s.findLeader().server.handshakes
+	clientTLS.NextProtos = slices.Repeat([]string{strings.Repeat("x", 250)}, 40)
+	clientTLS.VerifyConnection = func(tls.ConnectionState) error {
+		require.Len(t, limiter.large, 1)
+		return nil
+	}
+	s.connectWithTLS(clientTLS).requireExchange("PING", "+PONG")
+	require.Empty(t, limiter.large)
 }
 
 func TestHandshakeWaitsForAProcessor(t *testing.T) {
