@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -25,6 +26,8 @@ type importDemand struct {
 	// destination has a query for each live replica, and sources has those of each source.
 	destination []spaceQuery
 	sources     [][]spaceQuery
+	// isRequested is false if all the imports are running already.
+	isRequested bool
 }
 
 // admitWithinSpace admits request unless its data cannot fit on a replica of a destination. A
@@ -47,29 +50,37 @@ func (l *leader) admitWithinSpace(ctx context.Context, request api.AdmitRequest)
 		queries = append(append(queries, demand.destination...), slices.Concat(demand.sources...)...)
 	}
 	reports := l.measureSpace(ctx, queries)
-	for _, demand := range demands {
-		if err := demand.checkSpace(reports); err != nil {
-			return nil, err
-		}
+	if err := checkSpace(demands, reports); err != nil {
+		return nil, err
 	}
 	return l.admitMigrations(ctx, request)
 }
 
 func collectImportDemands(state *clusterstate.State, specs []api.MigrationSpec) (demands []importDemand) {
 	imports := map[api.ShardID]map[api.ShardID]slot.Set{} // By destination and source.
+	isRequested, isReceivingMachine := map[api.ShardID]bool{}, map[string]bool{}
 	for _, spec := range specs {
-		imports[spec.Destination] = map[api.ShardID]slot.Set{}
-	}
-	for _, active := range state.ActiveMigrations {
-		specs = append(specs, active.MigrationSpec)
-	}
-	for _, spec := range specs {
-		if bySource := imports[spec.Destination]; bySource != nil {
-			bySource[spec.Source] = bySource[spec.Source].Union(spec.Slots)
+		isRequested[spec.Destination] = true
+		for _, address := range state.Shards[spec.Destination].Replicas {
+			isReceivingMachine[state.Nodes[address].Machine] = true
 		}
 	}
+	for _, active := range state.ActiveMigrations {
+		// The import of another shard may share a disk with a requested one.
+		destination := state.Shards[active.Destination]
+		if destination != nil && state.Shards[active.Source] != nil &&
+			slices.ContainsFunc(destination.Replicas, func(address string) bool { return isReceivingMachine[state.Nodes[address].Machine] }) {
+			specs = append(specs, active.MigrationSpec)
+		}
+	}
+	for _, spec := range specs {
+		if imports[spec.Destination] == nil {
+			imports[spec.Destination] = map[api.ShardID]slot.Set{}
+		}
+		imports[spec.Destination][spec.Source] = imports[spec.Destination][spec.Source].Union(spec.Slots)
+	}
 	for _, destination := range slices.Sorted(maps.Keys(imports)) {
-		var demand importDemand
+		demand := importDemand{isRequested: isRequested[destination]}
 		var allSlots slot.Set
 		for source, slots := range imports[destination] {
 			demand.sources, allSlots = append(demand.sources, listSpaceQueries(state, source, slots)), allSlots.Union(slots)
@@ -114,8 +125,7 @@ func (l *leader) measureSpareBytes(ctx context.Context) map[string]int64 {
 	return spareBytes
 }
 
-func (d importDemand) checkSpace(reports map[spaceQuery]*api.SpaceReport) error {
-	var totalBytes int64
+func (d importDemand) sumSourceBytes(reports map[spaceQuery]*api.SpaceReport) (totalBytes int64) {
 	for _, queries := range d.sources {
 		var largestBytes int64 // A replica that lags reports too little.
 		for _, query := range queries {
@@ -125,11 +135,26 @@ func (d importDemand) checkSpace(reports map[spaceQuery]*api.SpaceReport) error 
 		}
 		totalBytes += largestBytes
 	}
-	for _, query := range d.destination {
-		if report := reports[query]; report != nil {
-			if requiredBytes := max(totalBytes-report.StoredBytes, 0); requiredBytes > report.SpareBytes {
-				return clusterstate.Refusef("not enough disk space on replica %s of shard %d: the requested and the running imports need %d bytes, and %d are free above the disk reserve",
-					query.address, query.Shard, requiredBytes, max(report.SpareBytes, 0))
+	return totalBytes
+}
+
+// checkSpace adds up the imports of all replicas that share a file system.
+func checkSpace(demands []importDemand, reports map[spaceQuery]*api.SpaceReport) error {
+	requiredBytesByDisk := map[string]int64{}
+	for _, demand := range demands {
+		for _, query := range demand.destination {
+			if report := reports[query]; report != nil {
+				requiredBytesByDisk[cmp.Or(report.FileSystemID, query.address)] += max(demand.sumSourceBytes(reports)-report.StoredBytes, 0)
+			}
+		}
+	}
+	for _, demand := range demands {
+		for _, query := range demand.destination {
+			if report := reports[query]; report != nil && demand.isRequested {
+				if requiredBytes := requiredBytesByDisk[cmp.Or(report.FileSystemID, query.address)]; requiredBytes > report.SpareBytes {
+					return clusterstate.Refusef("not enough disk space on replica %s of shard %d: the requested and the running imports need %d bytes, and %d are free above the disk reserve",
+						query.address, query.Shard, requiredBytes, max(report.SpareBytes, 0))
+				}
 			}
 		}
 	}

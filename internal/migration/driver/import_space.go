@@ -115,6 +115,9 @@ func (d *Driver) serveMeasureSpace(ctx context.Context, request api.SpaceRequest
 	if err := d.runTask(ctx, func(context.Context) error {
 		store := d.shard.Store()
 		report = api.SpaceReport{StoredBytes: store.EstimateBytes(request.Slots), SpareBytes: store.MeasureSpareBytes(storage.BulkImport)}
+		if !request.Slots.IsEmpty() { // Only admission needs it, and the other callers poll.
+			report.FileSystemID = store.GetFileSystemID()
+		}
 		return nil
 	}); err != nil {
 		return api.SpaceReport{}, err

@@ -20,4 +20,6 @@ type SpaceReport struct {
 	StoredBytes int64 `json:"stored_bytes"`
 	// SpareBytes is how much imports may add. It is negative inside the reserve.
 	SpareBytes int64 `json:"spare_bytes"`
+	// FileSystemID is equal for replicas that share their free space. It is empty if that is unknown.
+	FileSystemID string `json:"file_system_id,omitempty"`
 }
