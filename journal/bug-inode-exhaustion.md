@@ -4,7 +4,8 @@
 
 **Cause.** Only free bytes decided whether a disk was full, so writes were admitted while a checkpoint waited, until the apply stopped.
 
-**Fix.** The disk counts as full once a write of the store has failed twice for lack of space, until it succeeds. No inodes are reserved, so
-writes that arrive before that can still stop the apply until inodes are freed.
+**Fix.** The disk counts as full once a write of the store has failed twice for lack of space, until it succeeds. Writes that arrived before that
+could still stop the apply, so it is also full below 512 free inodes, or a tenth of all. A start takes its inodes from
+[spare files](bug-foreign-writer-takes-ballast.md).
 
-**Test.** `TestDiskIsFullWhileAWriteWaitsDespiteFreeBytes`.
+**Test.** `TestDiskIsFullWhileAWriteWaitsDespiteFreeBytes` and `TestDiskIsFullBeforeItsInodesAreExhausted`.

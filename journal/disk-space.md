@@ -83,8 +83,3 @@ reverted alone on 0757133.
 | The check of each snapshot block | `TestReplicaIsRebuiltOnADiskThatHoldsOneCopy` | **It passed**, because its snapshot of 41 MB nearly fitted anyway. It now has 83 MB for 50 MiB and requires the rebuild, and fails with `no space left on device`. |
 | The restore's check before each request | `TestRestoreStopsAtTheDiskReserveAndCanBeRepeated` | The volumes reach `ENOSPC`, and the shard has no leader. |
 | The new space check | `TestRestoreIsRefusedOnlyIfItCannotFit` | The backup that fits is refused. |
-
-## Limits
-
-A program that keeps filling the disk also takes the released ballast. Admission treats each replica's disk as its
-own, so replicas that share a file system are caught only by the rollback.

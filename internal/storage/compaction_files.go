@@ -57,6 +57,9 @@ func (fs compactionFS) Remove(name string) error {
 }
 
 func (fs compactionFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if !isTable(name) {
+		return fs.disk.spareFiles.createMetadataFile(name, category)
+	}
 	if category != compactionWriteCategory {
 		return fs.FS.Create(name, category)
 	}

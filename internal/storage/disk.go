@@ -67,6 +67,8 @@ type disk struct {
 	startupBallast, checkpointBallast *ballast
 	isFull                            atomic.Bool
 	garbagePressure                   atomic.Int64
+	spareFiles                        *spareFiles
+	lacksInodes                       atomic.Bool
 	// isRemovalUrgent is set while the gradual removal of replaced tables is behind.
 	isRemovalUrgent atomic.Bool
 	// blockedWriteCount counts the writes that wait in retryWhileDiskFull.
@@ -81,7 +83,8 @@ type disk struct {
 }
 
 func openDisk(options Options, limits memoryLimits) (*disk, error) {
-	d := &disk{options: options, startupBallast: openBallast(options, startupBallastName), checkpointBallast: openBallast(options, checkpointBallastName)}
+	d := &disk{options: options, spareFiles: openSpareFiles(options)}
+	d.startupBallast, d.checkpointBallast = openBallast(options, startupBallastName), openBallast(options, checkpointBallastName)
 	d.closing, d.startClosing = context.WithCancel(context.Background())
 	d.pebbleOptions = d.makePebbleOptions(limits)
 	d.pebbleOptions.AddEventListener(pebble.EventListener{BackgroundError: d.delayRetryDuringOpen})
@@ -110,10 +113,15 @@ func openDisk(options Options, limits memoryLimits) (*disk, error) {
 // resetScratchDirectory removes the tables that a crash left uningested.
 func (d *disk) resetScratchDirectory() error {
 	path := d.options.FS.PathJoin(d.options.Directory, scratchDirectory)
-	if err := d.options.FS.RemoveAll(path); err != nil {
+	if err := d.options.FS.MkdirAll(path, 0o755); err != nil {
 		return err
 	}
-	return d.options.FS.MkdirAll(path, 0o755)
+	// The directory stays, because an exhausted disk could not create it again.
+	names, err := d.options.FS.List(path)
+	for _, name := range names {
+		err = errors.Join(err, d.options.FS.RemoveAll(d.options.FS.PathJoin(path, name)))
+	}
+	return err
 }
 
 func (d *disk) makeScratchPath() string {

@@ -46,7 +46,7 @@ func isOutOfSpace(err error) bool {
 // The caller then refuses writes that add data. A disk on which a snapshot did
 // not fit is full too, as is one that lacks the inodes or the quota for a checkpoint. It does not block.
 func (s *Store) IsDiskFull() bool {
-	return s.disk.isFull.Load() || s.disk.blockedWriteCount.Load() > 0 || s.getRecentRestoreRefusal() != nil
+	return s.disk.isFull.Load() || s.disk.lacksInodes.Load() || s.disk.blockedWriteCount.Load() > 0 || s.getRecentRestoreRefusal() != nil
 }
 
 // MeasureSpareBytes returns how much bulk writes of class may still add. It is

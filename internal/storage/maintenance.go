@@ -49,6 +49,8 @@ func (s *Store) sampleDisk() {
 	metrics := s.disk.database.Metrics()
 	s.disk.level0Sublevels.Store(metrics.Levels[0].Sublevels)
 	s.disk.measureFreeSpace(s.limits, int64(metrics.DiskSpaceUsage()), s.getDirtyBytes())
+	s.disk.measureInodes()
+	s.disk.spareFiles.allocateFiles(int64(metrics.Table.Local.LiveSize))
 	s.measureGarbage(metrics)
 }
 
@@ -149,6 +151,7 @@ func (s *Store) CompactDeletedData(ctx context.Context) {
 // splitForCompaction yields the key ranges in which a store of storedBytes is compacted, until it closes.
 func (s *Store) splitForCompaction(storedBytes int64) iter.Seq[pebble.KeyRange] {
 	bytesPerPart := max(storedBytes/reclaimPartCount, 4*s.limits.tableBytes)
+	bytesPerPart = min(bytesPerPart, s.disk.measureMaxCompactionBytes())
 	return func(yield func(pebble.KeyRange) bool) {
 		lower := appendDiskKey(nil, 0, nil)
 		for _, end := range append(s.disk.splitSlots(slot.NewFullSet(), Cursor{}, bytesPerPart), Cursor{Slot: SlotLimit}) {
@@ -161,10 +164,25 @@ func (s *Store) splitForCompaction(storedBytes int64) iter.Seq[pebble.KeyRange] 
 	}
 }
 
+// compactPart waits for the compaction of part, or for the end of ctx.
+//
+// Pebble 2.1 panics if it grants a manual compaction that has been withdrawn, which happens when the context
+// ends or a parallel part fails. So there are no parallel parts, and the context outlasts all grants.
 func (s *Store) compactPart(ctx context.Context, part pebble.KeyRange) {
-	// The event listener reports a failure, and a later round repeats the work. The other parts
-	// may free the space that this one lacks.
-	_ = s.disk.database.Compact(ctx, part.Start, part.End, true)
+	if ctx.Err() != nil {
+		return
+	}
+	done := make(chan struct{})
+	s.goroutines.Go(func() {
+		defer close(done)
+		// The event listener reports a failure, and a later round repeats the work. The other parts
+		// may free the space that this one lacks.
+		_ = s.disk.database.Compact(s.disk.closing, part.Start, part.End, false)
+	})
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
 }
 
 func (s *Store) compactAll(ctx context.Context, storedBytes int64) {

@@ -119,6 +119,7 @@ func Open(options Options) (*Store, error) {
 // Snapshots keep the files open until they are closed.
 func (s *Store) Close() error {
 	s.startFlush()
+	s.disk.pebbleOptions.Experimental.CompactionScheduler.Unregister() // See compactPart.
 	s.disk.startClosing()
 	s.goroutines.Wait()
 	return s.disk.release()

@@ -56,8 +56,7 @@ func (s *Store) alignTables(writer *tableWriter, dirtyBytes int64) (updateBounda
 // if the disk fills afterwards. A small table of deletes that spans the store would otherwise make
 // one compaction rewrite all of it, and their space would never be freed.
 func (s *Store) limitTableOverlap(writer *tableWriter) {
-	overlapBytes := max(s.disk.reserveBytes.Load(), s.disk.measureSpareBytes(BulkImport)) / 8
-	boundaries := s.disk.splitSlots(slot.NewFullSet(), Cursor{}, overlapBytes)
+	boundaries := s.disk.splitSlots(slot.NewFullSet(), Cursor{}, s.disk.measureMaxCompactionBytes())
 	// The split differs from that of earlier checkpoints. Tables that crossed the bounds of theirs
 	// would join all of level 0 into one compaction.
 	for _, span := range s.disk.listLevel0Spans() {
@@ -70,6 +69,11 @@ func (s *Store) limitTableOverlap(writer *tableWriter) {
 	}
 	writer.boundaries = slices.Concat(boundaries, writer.boundaries)
 	slices.SortFunc(writer.boundaries, Cursor.compare)
+}
+
+// measureMaxCompactionBytes returns a size of which several compactions fit on the disk, also if it is full.
+func (d *disk) measureMaxCompactionBytes() int64 {
+	return max(d.reserveBytes.Load(), d.measureSpareBytes(BulkImport)) / 8
 }
 
 // listLevel0Spans returns the ascending key ranges of the groups of overlapping tables in level 0.
