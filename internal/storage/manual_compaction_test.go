@@ -3,12 +3,15 @@ package storage
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 func TestCancelledManualCompactionDoesNotPanic(t *testing.T) {
@@ -21,19 +24,32 @@ func TestCancelledManualCompactionDoesNotPanic(t *testing.T) {
 		}
 		<-isCancelled
 		return errors.New("injected")
-	}}, 64<<20)
-	writeAllKeys(t, store, garbageValueBytes)
-	writeAllKeys(t, store, garbageValueBytes)
+	}}, 16<<20)
+	// Each slot gets two tables of its own.
+	const valueBytes = 100 << 10
+	slots := []slot.ID{0, 2, 4}
+	for _, id := range slices.Repeat(slots, 2) {
+		applyEntry(store, AppendPut(nil, id, makeNumberedKey(0), makeNumberedValue(0, valueBytes)))
+		require.NoError(t, store.Flush(t.Context()))
+	}
 
+	failCompactions := sync.OnceFunc(func() { close(isCancelled) })
+	defer failCompactions()
 	ctx, cancel := context.WithCancel(t.Context())
-	var caller sync.WaitGroup
-	caller.Go(func() { store.CompactDeletedData(ctx) })
-	require.Eventually(t, func() bool { return startedCount.Load() > 0 }, testTimeout, pollInterval)
+	var callers sync.WaitGroup
+	// Two compactions run, and the third waits for a grant.
+	for _, id := range slots {
+		callers.Go(func() { store.compactPart(ctx, getDiskSpan(slot.Range{First: id, Last: id})) })
+	}
+	require.Eventually(t, func() bool {
+		isWaiting, _ := store.disk.database.GetWaitingCompaction()
+		return isWaiting && startedCount.Load() == 2
+	}, testTimeout, pollInterval)
 	cancel()
-	caller.Wait()
-	close(isCancelled)
+	callers.Wait()
+	failCompactions()
 	require.Eventually(t, func() bool {
 		store.CompactDeletedData(t.Context())
-		return store.GetStats().DiskBytes < 9<<20
+		return store.GetStats().DiskBytes < 4*valueBytes
 	}, 3*testTimeout, 10*pollInterval)
 }
