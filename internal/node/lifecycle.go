@@ -1,8 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
 	"log/slog"
 	"os"
 	"time"
@@ -16,6 +19,8 @@ const (
 	actionReportTimeout = 5 * time.Second
 	// maxPendingActionCount bounds the actions that wait for a controller. Further ones are only logged.
 	maxPendingActionCount = 256
+	// repeatedActionInterval is the period in which equal failures, or the requests of one operation, make one event.
+	repeatedActionInterval = time.Minute
 )
 
 // logLifecycle logs the start of the process and, when ctx ends, its stop. address is the one that
@@ -55,6 +60,12 @@ func newActionLog(address string, controllers *transport.Group, logger *slog.Log
 func (l *actionLog) recordAction(action api.OperatorAction) {
 	action.ID, action.Node = rand.Text(), l.address
 	l.logger.Info("operator action", "user", action.User, "client", action.ClientAddress, "request", action.Request, "error", action.Error)
+	if action.Operation != "" || action.Error != "" {
+		// The controllers list one event for each ID.
+		action.Request = cmp.Or(action.Operation, action.Request)
+		period := time.Now().Truncate(repeatedActionInterval).Unix()
+		action.ID = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q %q %d", action.User, action.Request, action.Error, period)))
+	}
 	select {
 	case l.pending <- action:
 	default:

@@ -33,7 +33,7 @@ func addActionRecording(row *command.Command, handle handler) handler {
 		return handle
 	}
 	return func(c *client, args [][]byte) error {
-		c.recordAction(fmt.Sprintf("%.*q", maxActionBytes, bytes.Join(args, []byte(" "))), nil)
+		c.recordAction(fmt.Sprintf("%.*q", maxActionBytes, bytes.Join(args, []byte(" "))), "", nil)
 		if handle != nil {
 			return handle(c, args)
 		}
@@ -50,16 +50,29 @@ func (c *client) recordMethodAction(method string, request []byte, err error) {
 	}
 	isQuery := string(fields["is_dry_run"]) == "true" || string(fields["step"]) == `"`+string(api.RestoreStepInspect)+`"` ||
 		method == api.UpdateImportLimit.Name() && len(fields) == 1
-	if !isQuery {
-		delete(fields, "request_id")
-		delete(fields, "puts")               // They are users' data.
-		arguments, _ := json.Marshal(fields) // The values have just been parsed.
-		c.recordAction(method+" "+string(arguments), err)
+	if isQuery {
+		return
 	}
+	describeWithout := func(names ...string) string {
+		for _, name := range names {
+			delete(fields, name)
+		}
+		arguments, _ := json.Marshal(fields) // The values have just been parsed.
+		return method + " " + string(arguments)
+	}
+	description, operation := describeWithout("request_id", "puts"), "" // The puts are users' data.
+	// ok-to-stop repeats its request while it waits.
+	if method == api.RunRestoreStep.Name() || method == api.ReserveStop.Name() {
+		operation = describeWithout("shard", "slots", "lease_id")
+	}
+	c.recordAction(description, operation, err)
 }
 
-func (c *client) recordAction(request string, err error) {
-	action := api.OperatorAction{User: c.profile.user.get(), ClientAddress: c.socket.RemoteAddr().String(), Request: fmt.Sprintf("%.*s", maxActionBytes, request)}
+func (c *client) recordAction(request, operation string, err error) {
+	action := api.OperatorAction{
+		User: c.profile.user.get(), ClientAddress: c.socket.RemoteAddr().String(),
+		Request: fmt.Sprintf("%.*s", maxActionBytes, request), Operation: fmt.Sprintf("%.*s", maxActionBytes, operation),
+	}
 	if err != nil {
 		action.Error = err.Error()
 	}

@@ -6,11 +6,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/buildinfo"
 	"github.com/slotkv/slotkv/internal/base/concurrent"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
@@ -201,4 +204,26 @@ func TestStatusWithoutControllersNamesAFullDiskAndTheRemedy(t *testing.T) {
 	}
 	cluster.Start(cluster.ListControllers()...)
 	waitForOutput("run 'slotkv recover-controllers'")
+}
+
+func TestRepeatedRequestsShareAnEvent(t *testing.T) {
+	t.Parallel()
+	const requestCount = 30
+	cluster, startedAt := clustertest.Start(t, clustertest.Options{}), time.Now()
+	address := cluster.FindLeader(0).ClientAddress
+	client := admin.NewClient(address)
+	defer client.Close()
+	for id := range slot.ID(requestCount) {
+		_, _ = admin.CallNode(t.Context(), client, address, api.RunRestoreStep, api.RestoreStepRequest{RestoreID: 1, Step: api.RestoreStepCancel, Slots: slot.NewSet(id)})
+		_, _ = admin.CallController(t.Context(), client, api.RemoveShard, api.ShardRequest{Shard: 9})
+		_, _ = admin.CallController(t.Context(), client, api.ReserveStop, api.ReserveStopRequest{StopRequest: api.StopRequest{Machines: []string{"127.0.0.1"}}, Duration: time.Minute})
+	}
+	// A node reports its actions in order.
+	clustertest.RequireSuccess(t, "settings", "--repair-delay", "7m", "--seed", address)
+	methods := []string{api.RunRestoreStep.Name(), api.RemoveShard.Name(), api.ReserveStop.Name(), api.UpdateSettings.Name()}
+	messages := strings.Join(waitForEvents(t, cluster, "", methods...), "\n")
+	for _, method := range methods {
+		// Each minute starts a new event, and so does each different error during an election.
+		require.Less(t, strings.Count(messages, method), requestCount/2+int(time.Since(startedAt).Minutes()), messages)
+	}
 }

@@ -52,6 +52,8 @@ func (m Member) DescribeHealth(ctx context.Context, request api.HealthRequest) (
 			}
 			if !member.IsActive {
 				health.InactiveMembers = append(health.InactiveMembers, member.Address)
+			} else if !member.IsVoter {
+				health.ActiveLearners = append(health.ActiveLearners, member.Address)
 			}
 		}
 	}

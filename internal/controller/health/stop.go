@@ -86,6 +86,8 @@ func (g Group) FindObstacle(ask AskFunc) (obstacle string, isPermanent bool) {
 
 func (g Group) findFault(address string, member, leader *api.MemberHealth) string {
 	switch {
+	case member == nil && slices.Contains(leader.ActiveLearners, address):
+		return "is catching up, and has no vote yet" // A snapshot can delay its own answer beyond answerTimeout.
 	case member == nil:
 		return noAnswer
 	case member.Process.IsStopping:

@@ -33,6 +33,13 @@ func TestGroupKeepsAMajorityOfHealthyVoters(t *testing.T) {
 		"target lacks data":  {[]string{"b"}, func(a Answers) { a["b"].DataFault = "has a damaged table" }, ""},
 		"failed link":        {[]string{"a"}, func(a Answers) { a["c"].UnreachablePeers = []string{"b"} }, prefix + "C cannot reach B"},
 		"sole voter":         {[]string{"b"}, func(a Answers) { a["a"].Voters = []string{"a"} }, prefix + "C has no vote yet"},
+		"slow learner": {
+			[]string{"b"}, func(a Answers) {
+				a["a"].Voters, a["a"].ActiveLearners = []string{"a", "b"}, []string{"c"}
+				delete(a, "c")
+			},
+			prefix + "C is catching up, and has no vote yet",
+		},
 		"fourth voter": {
 			[]string{"b"}, func(a Answers) { a["a"].Voters = []string{"a", "b", "c", "d"} },
 			"shard 0 would keep 2 of the 3 healthy voters that it needs: its membership is changing",

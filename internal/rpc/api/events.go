@@ -49,6 +49,8 @@ type OperatorAction struct {
 	// Node is the client address of the node that received the request.
 	Node    string `json:"node"`
 	Request string `json:"request"`
+	// Operation, if set, is the part of Request that many requests of one command share. The node reports it as their Request.
+	Operation string `json:"-"`
 	// Error is empty unless the request is known to have failed.
 	Error string `json:"error,omitempty"`
 }

@@ -54,9 +54,10 @@ type MemberHealth struct {
 	LacksProof bool   `json:"lacks_proof,omitempty"`
 	// DataFault says why the replica could not serve all data.
 	DataFault string `json:"data_fault,omitempty"`
-	// Voters and InactiveMembers are peer addresses, and are set only by a leader.
+	// Voters, InactiveMembers and ActiveLearners are peer addresses, and are set only by a leader.
 	Voters          []string `json:"voters,omitempty"`
 	InactiveMembers []string `json:"inactive_members,omitempty"`
+	ActiveLearners  []string `json:"active_learners,omitempty"`
 	// UnreachablePeers are those of HealthRequest.Peers that did not answer.
 	UnreachablePeers []string `json:"unreachable_peers,omitempty"`
 }
