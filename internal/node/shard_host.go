@@ -91,6 +91,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 		Logger:       logger,
 		OnFatal:      h.restartForRebuild,
 	})
+	hosted.inspection.MemoryBudgetBytes = h.memoryBytes
 	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.driver.GetSlotRoles, h.regulator.NewRateSource)
 	err = hosted.Open(hosted.driver, replica.Config{
 		Directory:    h.getPath(logDirectory),

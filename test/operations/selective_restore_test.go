@@ -183,3 +183,19 @@ func runSlotRestoreScenario(t *testing.T, path transferPath) {
 	require.Zero(t, client.Exists(ctx, slot.MakeKey(7, "new")).Val())
 	c.RunCLI("verify")
 }
+
+func TestTagRestoreIsRefusedBeyondTheMemoryOfATransaction(t *testing.T) {
+	t.Parallel()
+	c, directory := clustertest.Start(t, clustertest.Options{MemoryBytes: 256 * mebibyte}), t.TempDir()
+	client, value := c.NewClient(), makeRandomText(mebibyte)
+	for tag, keyCount := range map[string]int{"fitting": 12, "large": 13} {
+		for index := range keyCount {
+			clustertest.WaitUntil(t, "the write succeeds", func() error { return client.Set(t.Context(), fmt.Sprintf("{%s}%d", tag, index), value, 0).Err() })
+		}
+	}
+	c.RunCLI("backup", "--dir", directory)
+	require.NoError(t, client.Set(t.Context(), "large", "later", 0).Err())
+	clustertest.RequireFailure(t, "needs a --memory of 262 MiB", "restore", "--seed", c.GetSeed(), "--dir", directory, "--tag", "large", "--replace")
+	require.Equal(t, "later", client.Get(t.Context(), "large").Val())
+	c.RunCLI("restore", "--dir", directory, "--tag", "fitting", "--replace")
+}

@@ -127,7 +127,7 @@ func (s *Service) inspectSlots(request api.RestoreStepRequest) api.RestoreRespon
 	var tagKey []byte
 	if request.QuotedKey != "" {
 		unquoted, err := strconv.Unquote(request.QuotedKey)
-		if err != nil {
+		if err = cmp.Or(err, s.checkTagSize(unquoted, request.TagBytes)); err != nil {
 			return api.RestoreResponse{Refusal: err.Error()}
 		}
 		tagKey, request.Slots = []byte(unquoted), slot.NewSet(slot.HashKey([]byte(unquoted)))
@@ -181,6 +181,16 @@ func inspectSlot(c *command.Context, restoreID uint64, inspection *api.RestoreIn
 	}
 }
 
+// checkTagSize applies the memory limit of a client's transaction.
+func (s *Service) checkTagSize(key string, tagBytes int) error {
+	const memoryBytesPerTagByte = 20
+	if requiredBytes := memoryBytesPerTagByte * int64(tagBytes); requiredBytes > s.MemoryBudgetBytes {
+		return fmt.Errorf("a hash tag of %d bytes needs a --memory of %d MiB, and the shard's leader has %d MiB; raise it, or restore the whole slot with --slots %d",
+			tagBytes, requiredBytes>>20+1, s.MemoryBudgetBytes>>20, slot.HashKey([]byte(key)))
+	}
+	return nil
+}
+
 // serveRestoreTag writes as a client's transaction does, so it locks only its tag and notifies watchers.
 func (s *Service) serveRestoreTag(_ context.Context, request api.RestoreTagRequest) (api.RestoreResponse, error) {
 	if _, err := s.getLeader(request.Shard); err != nil {
@@ -194,7 +204,7 @@ func (s *Service) serveRestoreTag(_ context.Context, request api.RestoreTagReque
 	if checksum := xxh3.Hash(request.Puts); checksum != request.Checksum {
 		err = fmt.Errorf("the checksum of the records is %x, expected %x", checksum, request.Checksum)
 	}
-	if err = cmp.Or(err, storage.Effects(request.Puts).Validate()); err != nil {
+	if err = cmp.Or(err, s.checkTagSize(unquoted, len(request.Puts)), storage.Effects(request.Puts).Validate()); err != nil {
 		return api.RestoreResponse{Refusal: err.Error()}, nil
 	}
 	key := []byte(unquoted)

@@ -16,8 +16,11 @@ import (
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
-// Service serves the inspection methods of one replica. The zero value is ready for Bind.
+// Service serves the inspection methods of one replica. With MemoryBudgetBytes, it is ready for Bind.
 type Service struct {
+	// MemoryBudgetBytes is the budget of the whole node.
+	MemoryBudgetBytes int64
+
 	endpoint      *transport.Endpoint
 	shard         *shard.Shard
 	getSlotRoles  func() api.SlotRoles

@@ -45,7 +45,7 @@ func RestoreTag(ctx context.Context, client *admin.Client, tag string, options O
 // writeTag returns only when none of its requests can take effect any more.
 func (r *restorer) writeTag(ctx context.Context, request api.RestoreTagRequest) error {
 	acquireLease := func(ctx context.Context, shard api.ShardStatus) (api.RestoreResponse, api.ShardStatus, error) {
-		return r.acquireLease(ctx, shard, api.RestoreStepRequest{Shard: shard.ID, RestoreID: r.restoreID, Slots: r.Slots, QuotedKey: request.QuotedKey})
+		return r.acquireLease(ctx, shard, api.RestoreStepRequest{Shard: shard.ID, RestoreID: r.restoreID, Slots: r.Slots, QuotedKey: request.QuotedKey, TagBytes: len(request.Puts)})
 	}
 	isOutcomeUnknown, isUnleased := false, false
 	err := r.sendToOwners(ctx, r.Slots, func(shard api.ShardStatus, _ slot.Set) (api.RestoreResponse, error) {
