@@ -12,7 +12,6 @@ var knownBugs = []struct {
 	{script: "importer_counts_after_config_set"},
 	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
-	{script: "importer_counts_as_replica", dependsOnTiming: true},
 
 	// Wrong answers.
 	{script: "flushall_misses_moved_slot", dependsOnTiming: true},
@@ -32,17 +31,10 @@ var knownBugs = []struct {
 	{script: "node_redis_stays_on_failed_node", dependsOnTiming: true},
 	{script: "redis_py_asks_dead_node_for_keys"},
 	{script: "overwritten_data_fills_disk", dependsOnTiming: true},
-	{script: "replacement_chooses_unreachable_spare", dependsOnTiming: true},
-	{script: "unreserved_stop_checks_both_pass", dependsOnTiming: true},
-	{script: "full_spare_blocks_repair", dependsOnTiming: true},
-	{script: "stopping_seed_ends_ok_to_stop", dependsOnTiming: true},
-	{script: "ok_to_stop_refuses_every_machine", dependsOnTiming: true},
-	{script: "repair_stops_at_write_to_expired_key", dependsOnTiming: true},
 
 	// Exceeded limits.
 	{script: "expired_fields_block_tag", dependsOnTiming: true},
 	{script: "overload_delays_replies", dependsOnTiming: true},
-	{script: "tag_restore_exceeds_memory", dependsOnTiming: true},
 	{script: "idle_tls_connection_memory", dependsOnTiming: true},
 	{script: "sort_holds_whole_sorted_set", dependsOnTiming: true},
 	{script: "sorted_set_queue_garbage_grows", dependsOnTiming: true},
