@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -18,7 +19,6 @@ func TestCancelledManualCompactionDoesNotPanic(t *testing.T) {
 	var startedCount atomic.Int32
 	isCancelled := make(chan struct{})
 	store := openTestStore(t, &compactionHookFS{vfs.NewMem(), func() error {
-		// A compaction that fails leaves Pebble's choice of the next one in place.
 		if startedCount.Add(1) > 2 {
 			return nil
 		}
@@ -47,6 +47,8 @@ func TestCancelledManualCompactionDoesNotPanic(t *testing.T) {
 	}, testTimeout, pollInterval)
 	cancel()
 	callers.Wait()
+	grant := store.disk.pebbleOptions.Experimental.CompactionScheduler.(*gatedScheduler).CompactionScheduler.(pebble.CompactionGrantHandle)
+	require.True(t, store.disk.database.Schedule(grant))
 	failCompactions()
 	require.Eventually(t, func() bool {
 		store.CompactDeletedData(t.Context())
