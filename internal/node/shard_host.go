@@ -95,6 +95,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 	hosted.inspection.Bind(h.endpoint, hosted.Shard, hosted.driver.GetSlotRoles, h.regulator.NewRateSource)
 	err = hosted.Open(hosted.driver, replica.Config{
 		Directory:    h.getPath(logDirectory),
+		FS:           store.NewLogFS(),
 		Group:        group,
 		Endpoint:     h.endpoint,
 		Peers:        assignment.Peers,
