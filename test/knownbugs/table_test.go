@@ -27,16 +27,12 @@ var knownBugs = []struct {
 	{script: "leader_stop_breaks_replica_client", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},
 	{script: "damaged_manifest_is_not_salvaged", dependsOnTiming: true},
-	{script: "foreign_writer_takes_ballast", dependsOnTiming: true},
 	{script: "node_redis_stays_on_failed_node", dependsOnTiming: true},
 	{script: "redis_py_asks_dead_node_for_keys"},
-	{script: "overwritten_data_fills_disk", dependsOnTiming: true},
 
 	// Exceeded limits.
 	{script: "expired_fields_block_tag", dependsOnTiming: true},
 	{script: "overload_delays_replies", dependsOnTiming: true},
-	{script: "idle_tls_connection_memory", dependsOnTiming: true},
 	{script: "sort_holds_whole_sorted_set", dependsOnTiming: true},
-	{script: "sorted_set_queue_garbage_grows", dependsOnTiming: true},
 	{script: "unmetered_server_commands", dependsOnTiming: true},
 }
