@@ -6,7 +6,7 @@
 
 **Fix.** A notice is sent only once the former leader answers no ping, and the announcers' maps then omit that node for 10 s. A connection with `READONLY` gets a notice that names the announcer's own leader, whose `MOVED` makes the client read the map.
 That one is sent only if the pings time out. For a killed leader it hung the client in one of two runs of `TestNodeClients`, and in six of six when it was delayed until the controllers had marked the node as down.
-It remains open that such a client's requests can keep failing after a planned stop and restart of a leader, for which clients without replicas need the notice.
+A planned stop [needed another fix](bug-leader-stop-breaks-replica-client.md).
 Cost: a paused leader is announced 250 ms later. By its source, a client with `useReplicas` that has an unwritten command for the paused leader at that instant [still waits for it](bug-leader-notice-drops-watch.md).
 
 **Test.** `TestNodeClients` in `test/clients`, and `TestSilentFormerLeaderLeavesTheMapBeforeItsNotice` in `internal/server`.

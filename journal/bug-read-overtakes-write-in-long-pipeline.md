@@ -9,4 +9,4 @@
 So the reordering remains at a cutover, and for a pipeline that reaches a former leader, which cannot see that the client reads from followers.
 Cost: each forwarded write waits for its own commit.
 
-**Test.** `TestReadInALongPipelineOfIoredisOvertakesNoWrite` in `internal/server`.
+**Test.** `TestReadInALongPipelineOfIoredisOvertakesNoWrite` in `internal/server`. `read_overtakes_write_after_cutover` in `test/knownbugs` shows the remainder. Valkey Cluster 9.1 reorders that pipeline too, even without a cutover.

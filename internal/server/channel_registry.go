@@ -10,6 +10,33 @@ import (
 type channelRegistry struct {
 	mutex     sync.RWMutex
 	byChannel map[string]map[*client]struct{}
+	// feeds receive the messages of all channels.
+	feeds []*relayFeed
+}
+
+func (r *channelRegistry) addFeed(feed *relayFeed) (removeFeed func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.feeds = append(r.feeds, feed)
+	return func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.feeds = slices.DeleteFunc(r.feeds, func(other *relayFeed) bool { return other == feed })
+	}
+}
+
+func (r *channelRegistry) countFeeds() int {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return len(r.feeds)
+}
+
+func (r *channelRegistry) relayMessage(message *channelMessage) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for _, feed := range r.feeds {
+		feed.enqueueMessage(message)
+	}
 }
 
 func (r *channelRegistry) add(channel string, subscriber *client) {

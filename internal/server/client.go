@@ -41,6 +41,7 @@ type client struct {
 	claim    scheduler.Claim
 	hasClaim bool
 
+	relocationGuard            *relocationGuard
 	receivesLeaderNotices      atomic.Bool
 	hasSentHello, hasPipelined bool
 	// askingCount counts down the commands that ASKING covers: itself and the next.

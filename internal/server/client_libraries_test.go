@@ -17,6 +17,9 @@ func TestOnlySingleReadsOfUnnamedClientsGetClusterDown(t *testing.T) {
 	s := startShardWithDefaultTimeouts(t)
 	unnamed, named, greeting, pipelining := s.connect(), s.connect(), s.connect().switchToRESP3(), s.connect()
 	named.requireExchange("CLIENT SETINFO LIB-NAME redis-py", "+OK")
+	unnamed.send("AUTH default password", "ECHO check")
+	unnamed.receive()
+	unnamed.requireReplies("$5 check")
 	for _, follower := range s.findFollowers() {
 		follower.stop()
 	}
@@ -94,4 +97,15 @@ func TestSunsubscribeIsRepeatedForIoredis(t *testing.T) {
 	for range 2 {
 		require.Equal(t, ">3 $12 sunsubscribe $7 {b}news :0", client.receive())
 	}
+}
+
+func TestRefusedSubscriptionOfIoredisGetsClusterDown(t *testing.T) {
+	s := startShardWithDefaultTimeouts(t)
+	client := s.connect()
+	client.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK")
+	for _, follower := range s.findFollowers() {
+		follower.stop()
+	}
+	client.requireExchange("GET {b}k", "-"+noQuorumText)
+	client.requireExchange("SSUBSCRIBE {b}news", "-CLUSTERDOWN "+noQuorumText)
 }

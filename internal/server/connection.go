@@ -274,7 +274,8 @@ func (c *connection) executeParsed(args [][]byte) {
 	case len(c.input.getUnparsed()) == 0:
 		c.client.dispatchCommand(cmd, args)
 	default:
-		c.client.hasPipelined = true
+		// phpredis checks a pooled connection with AUTH and ECHO in one write.
+		c.client.hasPipelined = c.client.hasPipelined || cmd.FullName != "auth"
 		c.executePipeline(parsedCommand{command: cmd, args: args})
 	}
 }

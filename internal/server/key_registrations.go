@@ -29,10 +29,17 @@ func (r *keyRegistrations) add(b *batch, key []byte, watcher shard.Watcher) erro
 	if _, isRegistered := r.byKey[string(key)]; isRegistered {
 		return nil
 	}
+	if err := r.reserveMemory(key); err != nil {
+		return err
+	}
+	r.byKey[string(key)] = b.operation.shard.Watch(&b.context, key, r.kind, watcher)
+	return nil
+}
+
+func (r *keyRegistrations) reserveMemory(key []byte) error {
 	if !r.memory.TryGrow(2*len(key) + registrationOverheadBytes) {
 		return errWatchMemory
 	}
-	r.byKey[string(key)] = b.operation.shard.Watch(&b.context, key, r.kind, watcher)
 	return nil
 }
 

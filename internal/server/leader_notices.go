@@ -10,6 +10,7 @@ import (
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/redis/topology"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	replicaNoticeTimeoutCount = 4
 	// formerLeaderHidingDuration covers the time in which the controllers mark a silent node as down.
 	formerLeaderHidingDuration = 10 * time.Second
+	// relocationTimeout covers the 5 s for which node-redis waits before it relocates the commands of a former leader.
+	relocationTimeout = 30 * time.Second
 )
 
 func handleClientMaintNotifications(c *client, args [][]byte) error {
@@ -41,8 +44,10 @@ func handleClientMaintNotifications(c *client, args [][]byte) error {
 // announceLeaderChanges tells clients of other shards' new leaders, because a leader that is dead or
 // paused cannot redirect them. It runs until Close.
 func (s *Server) announceLeaderChanges() {
+	var ownSequence int64
 	for tracker := (topology.LeaderTracker{}); ; {
 		changed := s.config.View.GetMemberChangeSignal()
+		ownSequence = s.preemptLeaderNotice(ownSequence)
 		for _, change := range tracker.ListChanges(s.config.View) {
 			time.AfterFunc(leaderNoticeDelay, func() { s.sendLeaderNotice(change) })
 		}
@@ -52,6 +57,28 @@ func (s *Server) announceLeaderChanges() {
 			return
 		}
 	}
+}
+
+// deriveNoticeSequence returns the first of a term's two sequence numbers. Clients drop a repeated one, so every
+// announcer derives the same. They must fit a JavaScript number.
+func deriveNoticeSequence(id api.ShardID, term uint64) int64 {
+	return int64(term%(1<<36))<<17 + int64(id)<<1
+}
+
+// preemptLeaderNotice sends an empty notice for a new term of this node's shard, so that node-redis with useReplicas drops
+// that of the announcers. It would destroy its connection to the former leader, and keep sending reads to it.
+func (s *Server) preemptLeaderNotice(previousSequence int64) (sequence int64) {
+	if id := s.config.View.GetSelf().Shard; id != nil {
+		own, _ := s.config.View.GetShard(*id)
+		if sequence = deriveNoticeSequence(*id, own.Term); sequence != previousSequence {
+			for _, c := range s.listClients() {
+				if c.receivesLeaderNotices.Load() && c.isLibrary("node-redis") {
+					c.enqueueMail(mail{isForReplica: true, leaderNotice: push{"SMIGRATED", sequence, []any{}}})
+				}
+			}
+		}
+	}
+	return sequence
 }
 
 // waitForSilence reports whether the node at peerAddress stops answering, and whether by a timeout instead of an error.
@@ -81,12 +108,15 @@ func (s *Server) sendLeaderNotice(change topology.LeaderChange) {
 		return
 	}
 	time.AfterFunc(formerLeaderHidingDuration, view.HideFollower(change.PreviousPeerAddress))
-	// Clients drop a repeated sequence number, so every announcer derives the same two. They must fit a JavaScript number.
-	sequence := int64(change.Term%(1<<36))<<17 + int64(change.Shard)<<1
+	sequence := deriveNoticeSequence(change.Shard, change.Term)
 	newMove := func(destination, slots string) any { return []any{change.PreviousAddress, destination, slots} }
 	// node-redis sends a transaction that has lost its WATCH to the last destination, which must not execute it.
 	moves := []any{newMove(change.NewAddress, change.Slots.String()), newMove(view.GetSelf().ClientAddress, fmt.Sprint(localSlot))}
-	s.broadcastNotice(mail{leaderNotice: push{"SMIGRATED", sequence, moves}})
+	notice := mail{leaderNotice: push{"SMIGRATED", sequence, moves}}
+	if local := s.config.Shard(); local != nil {
+		notice.gainedSlots = new(local.GetGainedSlots())
+	}
+	s.broadcastNotice(notice)
 
 	// It rejects a destination that it knows as a replica, so the MOVED of this shard's leader must make it read the map.
 	// It leaves a node that refuses connections by itself, and after this notice would ask that node for the map.
@@ -108,4 +138,29 @@ func (s *Server) broadcastNotice(item mail) {
 			c.enqueueMail(item)
 		}
 	}
+}
+
+// relocationGuard holds the slots on which a transaction may arrive that was watched on a former leader, and that
+// this node would execute because the slot has moved here.
+type relocationGuard struct {
+	slots    slot.Set
+	deadline time.Time
+}
+
+func (c *client) guardRelocation(gainedSlots *slot.Set) {
+	if gainedSlots != nil && !gainedSlots.IsEmpty() && c.isLibrary("node-redis") {
+		c.relocationGuard = &relocationGuard{slots: *gainedSlots, deadline: time.Now().Add(relocationTimeout)}
+	}
+}
+
+// takeGuardedSlot reports whether a transaction on slot id needs a redirect to this node. A relocated one then
+// fails. Any other makes the client read the map, which discards those that wait for relocation, and is sent again.
+func (c *client) takeGuardedSlot(id slot.ID) bool {
+	if guard := c.relocationGuard; guard == nil || time.Now().After(guard.deadline) {
+		c.relocationGuard = nil
+	} else if guard.slots.Contains(id) {
+		guard.slots = guard.slots.Subtract(slot.NewSet(id))
+		return true
+	}
+	return false
 }

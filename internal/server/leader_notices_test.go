@@ -60,3 +60,30 @@ func TestSilentFormerLeaderLeavesTheMapBeforeItsNotice(t *testing.T) {
 	require.Regexp(t, fmt.Sprintf(`SMIGRATED :1 \*1 \*3 \$\d+ %s \$\d+ %s \$3 1-2$`, former.address, s.findLeader().address), client.receive())
 	require.NotContains(t, client.call("CLUSTER SLOTS"), topology.DeriveNodeID(former.peerAddress))
 }
+
+func TestReplicaClientGetsAnEmptyNoticeForItsOwnShard(t *testing.T) {
+	s, _, follower, _ := startForwardingShard(t)
+	follower.switchToRESP3().requireExchange("CLIENT SETINFO LIB-NAME node-redis", "+OK", "READONLY", "+OK", "CLIENT MAINT_NOTIFICATIONS ON", "+OK")
+	_, term := s.failOver().shard.GetReplica().GetLeader()
+	expected := fmt.Sprintf(">3 $9 SMIGRATED :%d *0", deriveNoticeSequence(0, term))
+	// That of the first term may precede it.
+	if follower.receive() != expected {
+		follower.requireReplies(expected)
+	}
+}
+
+func TestFirstTransactionOnAGainedSlotIsRedirectedAfterANotice(t *testing.T) {
+	s := startTestShard(t, Config{Endpoint: &transport.Endpoint{}})
+	client, leader := s.connect().switchToRESP3(), s.findLeader()
+	client.requireExchange("CLIENT SETINFO LIB-NAME node-redis", "+OK", "CLIENT MAINT_NOTIFICATIONS ON", "+OK")
+	owned, imported := leader.shard.GetOwnedSlots(), slot.NewSet(slotOfB)
+	leader.shard.SetSlots(owned.Subtract(imported), imported)
+	leader.shard.SetSlots(owned, slot.Set{})
+	waitUntil(t, "the map names the leader", func() bool { return leader.view.LocateSlot(slotOfB) == leader.address })
+	leader.server.sendLeaderNotice(topology.LeaderChange{PreviousPeerAddress: foreignAddress, Slots: slot.NewSet(slot.Count - 1)})
+	require.Contains(t, client.receive(), "SMIGRATED")
+	client.requireExchange("MULTI", "+OK", "INCR {c}k", queued, "EXEC", "*1 :1")
+	client.requireExchange("MULTI", "+OK", "INCR {b}k", formatMoved(slotOfB, leader.address), "EXEC", execAbort)
+	waitUntil(t, "the redirect has ended", func() bool { return client.call("EXISTS {b}k") == ":0" })
+	client.requireExchange("MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*1 :1")
+}

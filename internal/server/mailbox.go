@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
@@ -25,6 +26,8 @@ type mail struct {
 	leaderNotice push
 	// isForReplica qualifies leaderNotice, which is for the connections with or without READONLY.
 	isForReplica bool
+	// gainedSlots, if set, accompanies leaderNotice; see relocationGuard.
+	gainedSlots *slot.Set
 }
 
 // channelMessage is shared by the mailboxes of all its subscribers.
@@ -129,6 +132,7 @@ func (c *client) deliverMail() {
 		case item.leaderNotice != nil:
 			if c.replies.protocol == resp.Protocol3 && c.followerReads.isEnabled == item.isForReplica {
 				writeValue(&c.batch.output, item.leaderNotice)
+				c.guardRelocation(item.gainedSlots)
 			}
 		case item.repeated != nil:
 			c.repeatUnsubscribe(item.repeated)

@@ -53,6 +53,7 @@ func (q *publicationQueue) broadcastResolved(message *channelMessage, channels *
 		}
 		if entry.message.isQueued = false; entry.future.Wait() == shard.Confirmed {
 			channels.broadcast(entry.message)
+			channels.relayMessage(entry.message)
 		}
 		entry.message.release()
 	}

@@ -25,7 +25,7 @@ var unsubscribeRepeatDelays = []time.Duration{100 * time.Millisecond, time.Secon
 
 func init() {
 	subscribe := markLinear("the channels", newCommand("ssubscribe", -2, command.PubSub|stateful, handleSubscribe,
-		"Served by the slot's leader, which pushes sunsubscribe after a cutover or failover."))
+		"Served by the slot's leader, and after READONLY by its followers. They push sunsubscribe after a cutover or failover."))
 	unsubscribe := markLinear("the channels", newCommand("sunsubscribe", -1, command.PubSub|stateful, handleUnsubscribe, ""))
 	publish := markLinear("the subscribers", newCommand("spublish", 3, command.PubSub|command.Fast, handlePublish,
 		"Messages are not stored, and are delivered at most once."))
@@ -45,6 +45,8 @@ type subscription struct {
 	client  *client
 	channel string
 	watch   keyRegistrations
+	// relay is set if another node leads the slot.
+	relay *messageRelay
 }
 
 // Notify implements shard.Watcher.
@@ -60,8 +62,15 @@ func handleSubscribe(c *client, args [][]byte) error {
 		return err
 	}
 	added, status, err := watchChannels(c, id, args[1:])
+	// go-redis ignores MOVED here, and keeps its map for up to a minute.
+	isRelayed := status == shard.NotLeader && c.followerReads.isEnabled || (status == shard.NotLeader || status == shard.NotOwner) && c.isLibrary("go-redis")
+	if isRelayed && c.server.config.Endpoint != nil {
+		added, status, err = relayChannels(c, id, status, args[1:])
+	}
 	if status != shard.Executed {
-		c.replies.writeRefusal(&c.batch.output, route{slot: id, hasSlot: true, watches: c.watches}, status)
+		c.disconnectIdleSubscriber()
+		// ioredis repeats a refused subscription after CLUSTERDOWN, but not after UNAVAILABLE.
+		c.replies.writeRefusal(&c.batch.output, route{slot: id, hasSlot: true, watches: c.watches, needsClusterDown: c.isLibrary("ioredis")}, status)
 		return nil
 	}
 	if err != nil {
@@ -96,7 +105,7 @@ func watchChannels(c *client, id slot.ID, channels [][]byte) (added map[string]*
 			if c.subscriptions[string(channel)] != nil || added[string(channel)] != nil {
 				continue
 			}
-			s := &subscription{client: c, channel: string(channel), watch: c.server.newKeyRegistrations(shard.WatchOwnership)}
+			s := c.newSubscription(channel)
 			added[s.channel] = s
 			if err := s.watch.add(c.batch, channel, s); err != nil {
 				return err
@@ -110,6 +119,37 @@ func watchChannels(c *client, id slot.ID, channels [][]byte) (added map[string]*
 	return added, status, err
 }
 
+// relayChannels is watchChannels for a slot that another node leads. It returns localStatus if that fails.
+func relayChannels(c *client, id slot.ID, localStatus shard.Status, channels [][]byte) (added map[string]*subscription, status shard.Status, err error) {
+	added = map[string]*subscription{}
+	for _, channel := range channels {
+		if err == nil && c.subscriptions[string(channel)] == nil && added[string(channel)] == nil {
+			s := c.newSubscription(channel)
+			added[s.channel], err = s, s.watch.reserveMemory(channel)
+		}
+	}
+	if err == nil && !c.server.subscribeThroughLeader(id, added) {
+		status = localStatus
+	}
+	if status != shard.Executed || err != nil {
+		for _, s := range added {
+			s.watch.memory.Release()
+		}
+	}
+	return added, status, err
+}
+
+func (c *client) newSubscription(channel []byte) *subscription {
+	return &subscription{client: c, channel: string(channel), watch: c.server.newKeyRegistrations(shard.WatchOwnership)}
+}
+
+// disconnectIdleSubscriber follows the end or refusal of a subscription. go-redis subscribes again only on a new connection.
+func (c *client) disconnectIdleSubscriber() {
+	if len(c.subscriptions) == 0 && c.isLibrary("go-redis") {
+		c.replies.isClosing = true
+	}
+}
+
 // endSubscription also runs if the slot has returned, because messages may have been published elsewhere.
 func (c *client) endSubscription(s *subscription) {
 	if c.subscriptions[s.channel] != s {
@@ -117,6 +157,7 @@ func (c *client) endSubscription(s *subscription) {
 	}
 	c.removeSubscription(s.channel)
 	writeSubscriptionChange(c, "sunsubscribe", s.channel)
+	c.disconnectIdleSubscriber()
 	// ioredis reads the map once for each such push, from a node that may not know the new owner yet.
 	if c.isLibrary("ioredis") && time.Since(c.unsubscribeRepeatedAt) > unsubscribeRepeatDelays[0]/2 {
 		c.unsubscribeRepeatedAt = time.Now()
@@ -153,6 +194,10 @@ func handleUnsubscribe(c *client, args [][]byte) error {
 func (c *client) removeSubscription(channel string) {
 	if s := c.subscriptions[channel]; s != nil {
 		s.watch.removeAll()
+		if s.relay != nil {
+			s.relay.removeSubscription(s)
+			s.watch.memory.Release()
+		}
 		c.server.channels.remove(channel, c)
 		delete(c.subscriptions, channel)
 	}
@@ -187,13 +232,11 @@ func runPublish(c *command.Context) (err error) {
 func (b *batch) PreparePublication(channel, payload []byte) (subscriberCount int, _ error) {
 	server := b.client.server
 	subscriberCount = server.channels.countSubscribers(channel)
-	if subscriberCount > 0 {
-		message := &channelMessage{memory: membudget.Reservation{Budget: &server.bufferBudget}}
-		if !message.memory.TryGrow(len(channel) + len(payload) + messageOverheadBytes) {
-			return 0, membudget.ErrExhausted
+	if subscriberCount > 0 || server.channels.countFeeds() > 0 {
+		message, err := server.newChannelMessage(channel, payload)
+		if err != nil {
+			return 0, err
 		}
-		message.channel, message.payload = string(channel), bytes.Clone(payload)
-		message.referenceCount.Store(1)
 		b.publications = append(b.publications, message)
 		b.addCallback(func(bool) {
 			server.publications.broadcastResolved(message, &server.channels)
@@ -201,6 +244,17 @@ func (b *batch) PreparePublication(channel, payload []byte) (subscriberCount int
 		})
 	}
 	return subscriberCount, nil
+}
+
+// newChannelMessage copies its arguments. The caller holds one reference.
+func (s *Server) newChannelMessage(channel, payload []byte) (*channelMessage, error) {
+	message := &channelMessage{memory: membudget.Reservation{Budget: &s.bufferBudget}}
+	if !message.memory.TryGrow(len(channel) + len(payload) + messageOverheadBytes) {
+		return nil, membudget.ErrExhausted
+	}
+	message.channel, message.payload = string(channel), bytes.Clone(payload)
+	message.referenceCount.Store(1)
+	return message, nil
 }
 
 func handleShardChannels(c *client, args [][]byte) error {

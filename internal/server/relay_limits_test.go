@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -46,5 +47,7 @@ func TestRelayedCommandsWithoutKeysAreBounded(t *testing.T) {
 	}
 	client.requireExchange("DBSIZE", "-"+errRelayLimit.Error())
 	calls.release()
-	client.requireExchange("DBSIZE", ":0", "DBSIZE", ":0")
+	// DBSIZE reads every slot, which can exceed the timeout of the call under the race detector.
+	exists := "SCRIPT EXISTS " + strings.Repeat("0", 40)
+	client.requireExchange(exists, "*1 :0", exists, "*1 :0")
 }

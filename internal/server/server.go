@@ -114,9 +114,11 @@ type Server struct {
 	waiters      waiterQueues
 	channels     channelRegistry
 	publications publicationQueue
-	handshakes   *handshakeLimiter
-	relays       relayLimits
-	streams      streamRegistry
+	// messageRelays maps an api.ShardID to its *messageRelay.
+	messageRelays sync.Map
+	handshakes    *handshakeLimiter
+	relays        relayLimits
+	streams       streamRegistry
 	// channelMatching admits one search of the channels by a pattern.
 	channelMatching limiter
 	slowLog         slowLog
@@ -181,6 +183,7 @@ func New(config Config) (*Server, error) {
 	go s.announceLeaderChanges()
 	if config.Endpoint != nil {
 		forwardTransactionMethod.Handle(config.Endpoint, s.serveForwardedTransaction)
+		config.Endpoint.HandleStream(messageRelayStream, s.serveMessageRelay)
 	}
 	return s, nil
 }
@@ -270,6 +273,16 @@ func (s *Server) addConnection(c *connection) (isAdded bool) {
 	s.connections[c.client.id] = &c.client
 	s.running.Add(1)
 	return true
+}
+
+// admitPeerRequest makes Close wait for running.Done, because the shard closes next. It fails after Close.
+func (s *Server) admitPeerRequest() (isAdmitted bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isAdmitted = s.lifetime.Err() == nil; isAdmitted {
+		s.running.Add(1)
+	}
+	return isAdmitted
 }
 
 func (s *Server) removeConnection(c *connection) {

@@ -173,6 +173,9 @@ func handleExec(c *client, _ [][]byte) error {
 	case c.watches != nil:
 		c.recordResult(c.submitWatched(&op))
 		return nil
+	case op.route.hasSlot && c.takeGuardedSlot(op.route.slot):
+		c.answerUnexecuted(pendingReply{route: op.route}, shard.NotOwner)
+		return nil
 	}
 	reply, result := c.submit(&op)
 	if t.mayForward && t.route.hasSlot {

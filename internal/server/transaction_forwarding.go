@@ -189,16 +189,10 @@ func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedT
 
 // serveForwardedTransaction runs EXEC for a client without a socket. The caller has checked the permissions.
 func (s *Server) serveForwardedTransaction(_ context.Context, request forwardedTransaction) (result forwardingResult, _ error) {
-	// Close waits for it, because the shard closes next.
-	s.mutex.Lock()
-	isClosed := s.lifetime.Err() != nil
-	if !isClosed {
-		s.running.Add(1)
-		defer s.running.Done()
-	}
-	if s.mutex.Unlock(); isClosed {
+	if !s.admitPeerRequest() {
 		return result, nil
 	}
+	defer s.running.Done()
 	c := &client{server: s, role: auth.RoleApplication, replies: &replyWriter{server: s, protocol: request.Protocol}}
 	b := c.replies.acquireBatch()
 	c.batch, b.client = b, c

@@ -30,7 +30,23 @@ type OwnershipMachine interface {
 	AwaitImport(id slot.ID, deadline time.Time)
 }
 
-type slotRoles struct{ owned, importing slot.Set }
+// gainedSlotRetention bounds the age of a WATCH that a client may still hold on the former owner of a slot.
+const gainedSlotRetention = 10 * time.Minute
+
+type slotRoles struct {
+	owned, importing slot.Set
+	// gained holds imported slots, the last of which became owned at gainedAt.
+	gained   slot.Set
+	gainedAt time.Time
+}
+
+// GetGainedSlots returns at least the slots whose import this replica has completed within gainedSlotRetention.
+func (s *Shard) GetGainedSlots() slot.Set {
+	if roles := s.slots.Load(); time.Since(roles.gainedAt) < gainedSlotRetention {
+		return roles.gained
+	}
+	return slot.Set{}
+}
 
 // SetSlots publishes the slots that the shard owns and imports. The routing view must already name
 // the new owner of a lost slot, because requests held for it are redirected at once. A lost slot's
@@ -40,7 +56,11 @@ func (s *Shard) SetSlots(owned, importing slot.Set) {
 		leader.waitForWatchNotifications(owned)
 	}
 	s.history.recordLoss(s.GetOwnedSlots().Subtract(owned))
-	previous := s.slots.Swap(&slotRoles{owned, importing})
+	roles := &slotRoles{owned, importing, s.GetGainedSlots(), s.slots.Load().gainedAt}
+	if gained := owned.Intersect(s.GetImportingSlots()); !gained.IsEmpty() {
+		roles.gained, roles.gainedAt = roles.gained.Union(gained), time.Now()
+	}
+	previous := s.slots.Swap(roles)
 	if leader, lost := s.leader.Load(), previous.owned.Subtract(owned); leader != nil && !lost.IsEmpty() {
 		for id := range lost.All() {
 			leader.resetSlot(id)

@@ -11,20 +11,25 @@ var knownBugs = []struct {
 	// Lost writes.
 	{script: "importer_counts_after_config_set"},
 	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
+	{script: "watch_lost_after_follower_redirect", dependsOnTiming: true},
+	{script: "abandoned_pop_takes_element"},
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
 
 	// Wrong answers.
 	{script: "flushall_misses_moved_slot", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},
 	{script: "tag_scan_on_former_owner_is_empty", dependsOnTiming: true},
-	{script: "go_redis_subscriber_gets_nothing", dependsOnTiming: true},
+	{script: "read_overtakes_write_after_cutover", dependsOnTiming: true},
+	{script: "paused_pipeline_overtakes_throttled_write", dependsOnTiming: true},
+	{script: "phpredis_reads_unknown_outcome_as_result", dependsOnTiming: true},
 	{script: "follower_ttl_exceeds_written_ttl", dependsOnTiming: true},
 
 	// Outages.
 	{script: "destination_lost_after_handoff", dependsOnTiming: true},
 	{script: "orphaned_import_blocks_reclaim", dependsOnTiming: true},
 	{script: "two_survivors_hold_slots_forever", dependsOnTiming: true},
-	{script: "leader_stop_breaks_replica_client", dependsOnTiming: true},
+	{script: "once_waits_for_another_shard", dependsOnTiming: true},
+	{script: "redis_py_watch_stalls_after_cutover", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},
 	{script: "damaged_manifest_is_not_salvaged", dependsOnTiming: true},
 	{script: "node_redis_stays_on_failed_node", dependsOnTiming: true},

@@ -1,5 +1,5 @@
 // Answers each input line with the number of ten reads that node-redis has completed within 1 s.
-// The mode "replicas" sets useReplicas, and "writes" adds continuous traffic.
+// The mode "replicas" sets useReplicas.
 const { createInterface } = require("node:readline");
 const { setTimeout } = require("node:timers/promises");
 const { createCluster } = require("redis");
@@ -10,11 +10,6 @@ async function main() {
   client.on("error", () => {});
   const connection = client.connect();
   const readKey = () => connection.then(() => client.get("key")).then(() => true, () => false);
-  if (modes.includes("writes")) {
-    connection.then(async () => {
-      for (;; await setTimeout(2)) await client.incr("key").then(readKey, readKey);
-    });
-  }
   createInterface({ input: process.stdin }).on("line", async () => {
     const results = await Promise.all(Array.from({ length: 10 }, () => Promise.race([readKey(), setTimeout(1000, false)])));
     console.log(String(results.filter(Boolean).length));

@@ -1,7 +1,7 @@
 """redis-py and ioredis commit a transaction without its WATCH after a leader stops, and overwrite a deposit.
 
 Trigger: the client runs WATCH and GET. Another client's deposit is acknowledged, and the leader stops with SIGTERM
-before EXEC.
+before EXEC, which comes after the 2 s for which a stopping node waits.
 
 Cause: after a closed connection these clients send the transaction on a new one, without its WATCH.
 

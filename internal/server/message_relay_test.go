@@ -1,0 +1,41 @@
+package server
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFollowerRelaysMessagesUntilACutoverOrFailover(t *testing.T) {
+	s, publisher, subscriber, moved := startForwardingShard(t)
+	follower := s.findFollowers()[0].server
+	dialTestClient(t, s.findFollowers()[0].address).requireExchange("SSUBSCRIBE {b}news", moved)
+	subscriber.switchToRESP3().requireExchange("READONLY", "+OK",
+		"SSUBSCRIBE {b}news", ">3 $10 ssubscribe $7 {b}news :1",
+		"SSUBSCRIBE {c}news", ">3 $10 ssubscribe $7 {c}news :2",
+		"SSUBSCRIBE {a}news", formatMoved(15495, foreignAddress),
+	)
+	for index := range 10 {
+		publisher.requireExchange("SPUBLISH {b}other ignored", ":0", fmt.Sprint("SPUBLISH {b}news ", index), ":0")
+	}
+	for index := range 10 {
+		subscriber.requireReplies(fmt.Sprint(">3 $8 smessage $7 {b}news $1 ", index))
+	}
+	s.handOff(slotOfB)
+	subscriber.requireReplies(">3 $12 sunsubscribe $7 {b}news :1")
+	s.failOver()
+	subscriber.requireReplies(">3 $12 sunsubscribe $7 {c}news :0")
+	require.Zero(t, follower.watchBudget.GetUsedBytes())
+}
+
+func TestRelayEndsWithItsLastSubscription(t *testing.T) {
+	s, publisher, subscriber, _ := startForwardingShard(t)
+	for range 2 {
+		subscriber.requireExchange("READONLY", "+OK", "SSUBSCRIBE {b}news", "*3 $10 ssubscribe $7 {b}news :1")
+		publisher.requireExchange("SPUBLISH {b}news text", ":0")
+		subscriber.requireReplies("*3 $8 smessage $7 {b}news $4 text")
+		subscriber.requireExchange("SUNSUBSCRIBE", "*3 $12 sunsubscribe $7 {b}news :0")
+		waitUntil(t, "the stream has ended", func() bool { return s.findLeader().server.channels.countFeeds() == 0 })
+	}
+}
