@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/shard"
 )
 
 func formatMoved(id slot.ID, address string) string { return fmt.Sprintf("-MOVED %d %s", id, address) }
@@ -55,6 +57,7 @@ func TestRedirectAfterFailoverMeansNotExecuted(t *testing.T) {
 	client := s.connect()
 	s.holdWrites(slotOfC)
 	// The held command keeps the connection from proposing the writes before it.
+	start, movedToSelf := time.Now(), formatMoved(slotOfB, s.findLeader().address)
 	client.send("INCR {b}k", "ECHO between", "INCR {b}k", "SET {c}k 1")
 	s.waitForOperations(slotOfB, 2)
 	moved := formatMoved(slotOfB, s.failOver().address)
@@ -65,6 +68,9 @@ func TestRedirectAfterFailoverMeansNotExecuted(t *testing.T) {
 		require.Equal(t, []string{":1", "$7 between", ":2"}, replies)
 		s.connect().requireExchange("GET {b}k", "$1 2")
 	} else {
+		if replies[0] == movedToSelf && time.Since(start) >= shard.MaxHold {
+			moved = movedToSelf // The hold expired during the transfer.
+		}
 		require.Equal(t, []string{moved, "$7 between", moved}, replies)
 		s.connect().requireExchange("GET {b}k", "$-1")
 	}
