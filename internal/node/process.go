@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -148,9 +149,14 @@ func (p *process) logFatalError(message string, err error) {
 
 // restartProcess replaces the program by a new start with the same arguments. It returns only if that fails.
 func restartProcess() error {
-	executable, err := os.Executable()
+	const runningImage = "/proc/self/exe"
+	executable, err := os.Readlink(runningImage)
 	if err != nil {
 		return err
+	}
+	// Another release may have been installed at the path. Otherwise the path is better, because it names the process.
+	if strings.HasSuffix(executable, " (deleted)") {
+		executable = runningImage
 	}
 	return syscall.Exec(executable, os.Args, os.Environ())
 }

@@ -170,9 +170,10 @@ func (h *shardHost) repairStore(ctx context.Context, hosted *hostedShard) {
 	}
 }
 
-// canGroupSpareStore reports whether the other voters are a quorum, and one of them has all its data.
+// canGroupSpareStore reports whether the other voters are a quorum, and one of them has all its data. If all
+// of them have a damaged table too, no wait helps: the snapshots then fail on that damage, which leads to a salvage.
 func (h *shardHost) canGroupSpareStore(ctx context.Context, status replica.Status) bool {
-	var voterCount, runningCount, intactCount int
+	var voterCount, runningCount, intactCount, damagedCount int
 	var peers []string
 	for _, member := range status.Members {
 		if member.IsVoter {
@@ -185,8 +186,10 @@ func (h *shardHost) canGroupSpareStore(ctx context.Context, status replica.Statu
 		if peer.CanVote && !peer.Process.IsStopping && peer.Leader != "" {
 			if runningCount++; peer.DataFault == "" && peer.AppliedIndex >= status.CommitIndex {
 				intactCount++
+			} else if peer.DataFault == (replica.Status{IsDamaged: true}).DescribeDataFault() {
+				damagedCount++
 			}
 		}
 	}
-	return runningCount > voterCount/2 && intactCount > 0 && ctx.Err() == nil
+	return runningCount > voterCount/2 && (intactCount > 0 || damagedCount == len(peers)) && ctx.Err() == nil
 }

@@ -21,7 +21,7 @@ func OpenDamaged(options Options) (*DamagedStore, error) {
 	options = options.applyDefaults()
 	d := &disk{options: options}
 	d.pebbleOptions = d.makePebbleOptions(divideMemoryBudget(options.MemoryBudgetBytes))
-	d.pebbleOptions.FS = d.withFooterChecks(options.FS)
+	d.pebbleOptions.FS = d.withFooterChecks(withCorrectedManifest(options))
 	d.pebbleOptions.ReadOnly, d.pebbleOptions.DisableTableStats = true, true
 	// A missing or short table is damage like any other.
 	d.pebbleOptions.DisableConsistencyCheck, d.pebbleOptions.Logger = true, tolerantLogger{pebbleLogger{d}}

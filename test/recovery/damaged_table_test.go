@@ -16,7 +16,10 @@ import (
 // startShardWithTruncatedLogs returns a shard whose keys are only in tables, so that no replay can repair a replica.
 // Each of values is in another block.
 func startShardWithTruncatedLogs(t *testing.T) (f *shardFixture, nodes []*clustertest.Process, values []string) {
-	f = startShard(t, clustertest.Options{MemoryBytes: 64 << 20})
+	return truncateLogs(startShard(t, clustertest.Options{MemoryBytes: 64 << 20}))
+}
+
+func truncateLogs(f *shardFixture) (_ *shardFixture, nodes []*clustertest.Process, values []string) {
 	for range 3 {
 		values = append(values, f.writeKeys(10, 20<<10))
 	}

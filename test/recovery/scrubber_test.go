@@ -40,3 +40,32 @@ func TestUnreadDamageIsRepairedOnceTheGroupCanSpareTheReplica(t *testing.T) {
 	})
 	f.requireRejoined(nodes[0])
 }
+
+func TestUnreadDamageOnAllReplicasIsRepaired(t *testing.T) {
+	f, nodes, values := truncateLogs(startShard(t, clustertest.Options{MemoryBytes: 64 << 20, UsesProxies: true}))
+	f.Stop(nodes...)
+	// Without the partition, the first to find its damage would still take the others for intact.
+	for i, node := range nodes {
+		f.damageValue(node, values[i])
+		f.Network.Partition([]string{node.PeerAddress}, []string{nodes[(i+1)%len(nodes)].PeerAddress})
+	}
+	f.Start(nodes...)
+	for _, node := range nodes {
+		clustertest.WaitUntil(t, "the scrubber has found the damage", func() error {
+			_, err := os.Stat(filepath.Join(f.GetDataDirectory(node), "REBUILD"))
+			if err != nil {
+				_, err = os.Stat(filepath.Join(f.GetDataDirectory(node), "store.damaged")) // A compaction was faster.
+			}
+			return err
+		})
+	}
+	f.Network.Heal()
+	for _, node := range nodes {
+		clustertest.WaitUntil(t, "the store is set aside", func() error {
+			_, err := os.Stat(filepath.Join(f.GetDataDirectory(node), "store.damaged"))
+			return err
+		})
+	}
+	f.waitUntilHealthy()
+	f.requireRejoined(nodes[0])
+}

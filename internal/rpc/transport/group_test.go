@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -54,6 +55,42 @@ func TestCallLeaderIsRelayedAroundFailedLink(t *testing.T) {
 			require.EqualError(t, err, "number is negative")
 		})
 	}
+}
+
+// distantListener delays each write of its connections by more than the timeout of a ping.
+type distantListener struct{ net.Listener }
+
+type distantConnection struct{ net.Conn }
+
+func (l distantListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return distantConnection{connection}, err
+}
+
+func (c distantConnection) Write(data []byte) (int, error) {
+	time.Sleep(150 * time.Millisecond)
+	return c.Conn.Write(data)
+}
+
+func TestCallLeaderReachesReplicasThatMissEveryPing(t *testing.T) {
+	var addresses []string
+	for index := range 3 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		addresses = append([]string{listener.Addr().String()}, addresses...)
+		endpoint, leaderAddress := transport.NewEndpoint(transport.Config{Address: addresses[0]}), addresses[index]
+		doubleMethod.Handle(endpoint, func(ctx context.Context, number int) (int, error) {
+			if index > 0 {
+				return 0, transport.NewNotLeaderError(leaderAddress)
+			}
+			return doubleNumber(ctx, number)
+		})
+		go func() { _ = endpoint.Serve(distantListener{listener}) }()
+		t.Cleanup(func() { endpoint.Close() })
+	}
+	doubled, err := doubleMethod.CallLeader(t.Context(), transporttest.StartEndpoint(t).NewGroup(addresses), 21)
+	require.NoError(t, err)
+	require.Equal(t, 42, doubled)
 }
 
 func TestDirectCallIsNotRelayed(t *testing.T) {

@@ -1,6 +1,6 @@
 """A shard whose stores each have a damaged MANIFEST stays down, although all its tables are intact.
 
-Cause: a salvage must open the damaged store, which needs its MANIFEST.
+Cause: a salvage must open the damaged store, which needs its MANIFEST. It corrects only one bit per record.
 
 --control leaves one store intact.
 """
@@ -21,12 +21,12 @@ def reproduce(cluster):
     for node in cluster.nodes[1:] if IS_CONTROL else cluster.nodes:
         for path in require_setup(list((node.directory / "store").glob("MANIFEST-*")), "the store has no MANIFEST"):
             contents = bytearray(path.read_bytes())
-            contents[20] ^= 1
+            contents[20:28] = b"damaged!"
             path.write_bytes(contents)
     for node in cluster.nodes:
         node.start_process()
     return (
-        [] if cluster.find_leader("key:0") else ["no node serves the shard 30 s after one bit of each MANIFEST flipped"]
+        [] if cluster.find_leader("key:0") else ["no node serves the shard 30 s after 8 bytes of each MANIFEST changed"]
     )
 
 
