@@ -10,7 +10,6 @@ waited for each other.
 
 **Fix.** A copy with a lower epoch no longer prevents the reclaim. The newer copy becomes the owner, and only then is the older one deleted.
 
-One case remains open. If the slots moved from shard 0 to 1 and back, shard 0 serves its old copy, and shard 1 keeps the newer one without
-serving it, so `verify` fails. Each may hold the only copy of acknowledged writes, so neither is deleted.
+Slots that moved from shard 0 to 1 and back are the subject of `bug-returned-slot-served-from-old-copy.md`.
 
 **Test.** `TestNewerOfTwoSurvivingCopiesOfASlotIsKept`.

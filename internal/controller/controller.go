@@ -178,6 +178,7 @@ func (c *controller) registerMethods() {
 	handleOnLeader(c, api.UndrainShard, (*leader).undrainShard)
 	handleOnLeader(c, api.ReplaceReplica, (*leader).replaceReplica)
 	handleOnLeader(c, api.IsImportAbandoned, (*leader).isImportAbandoned)
+	handleOnLeader(c, api.RequestRebuild, (*leader).serveRebuildRequest)
 	handleOnLeader(c, api.AdoptCluster, (*leader).adoptCluster)
 	handleOnLeader(c, api.ForgetNode, (*leader).forgetNode)
 	handleOnLeader(c, api.TransferLeadership, (*leader).transferLeadership)

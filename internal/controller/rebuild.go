@@ -110,6 +110,11 @@ func (l *leader) adoptCluster(ctx context.Context, request api.ClusterAdoption) 
 	return api.Empty{}, evidence.newError() // The caller retries until the rebuild has committed.
 }
 
+func (l *leader) serveRebuildRequest(_ context.Context, request api.RebuildRequest) (api.Empty, error) {
+	l.requestRebuildOnce(request.Reason, request.Node)
+	return api.Empty{}, nil
+}
+
 // rebuildState collects the reports of the nodes if the state is behind, and commits what they hold.
 func (l *leader) rebuildState(ctx context.Context) error {
 	evidence := l.staleness.Load()
@@ -168,6 +173,7 @@ func (l *leader) collectNodeReports(ctx context.Context, evidence *staleness) cl
 	}
 	command.DropDuplicateShards()
 	l.machine.read(command.TrimHistory)
+	l.machine.read(command.CompleteRecoveredShards)
 	if command.Map != nil && l.replica.GetClusterVersion() < clusterversion.Release040 {
 		command.Map.RemovedShards = nil // A controller of an earlier release would ignore them, and diverge.
 	}

@@ -25,9 +25,6 @@ var knownBugs = []struct {
 	{script: "follower_ttl_exceeds_written_ttl", dependsOnTiming: true},
 
 	// Outages.
-	{script: "destination_lost_after_handoff", dependsOnTiming: true},
-	{script: "orphaned_import_blocks_reclaim", dependsOnTiming: true},
-	{script: "two_survivors_hold_slots_forever", dependsOnTiming: true},
 	{script: "once_waits_for_another_shard", dependsOnTiming: true},
 	{script: "redis_py_watch_stalls_after_cutover", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},

@@ -137,6 +137,23 @@ func (c *Rebuild) DropDuplicateShards() {
 	}
 }
 
+// CompleteRecoveredShards adds listed replicas to the members of a forced survivor that state does not list.
+// The shard would otherwise keep fewer than api.ReplicaCount replicas.
+func (c *Rebuild) CompleteRecoveredShards(state *State) {
+	for _, node := range c.Nodes {
+		leadership := node.Leadership
+		// With a newer map, the replicas in state are outdated.
+		if leadership == nil || !leadership.IsRecovered || c.Map != nil && c.Map.Version > state.Version || state.Shards[node.Replica.Shard] == nil {
+			continue
+		}
+		for _, address := range state.Shards[node.Replica.Shard].Replicas {
+			if len(leadership.Members) < api.ReplicaCount && !slices.Contains(leadership.Members, address) {
+				leadership.Members = append(leadership.Members, address)
+			}
+		}
+	}
+}
+
 // TrimHistory drops the ended migrations that state would neither keep nor needs to finish.
 func (c *Rebuild) TrimHistory(state *State) {
 	ids := slices.Sorted(maps.Keys(c.Migrations))

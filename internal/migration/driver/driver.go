@@ -106,6 +106,10 @@ type Driver struct {
 	// leader is the latest leader term, which may have ended, and exports holds its drivers.
 	leader  *shard.Leader
 	exports map[api.Epoch]*export
+	// isRecovered is that of the replica's status at the start of leader.
+	isRecovered bool
+	// migratingSlots is the argument of SetMigratingSlots.
+	migratingSlots slot.Set
 	// importEnded holds, for each live import that a request has waited for, a channel that is
 	// closed at its end.
 	importEnded map[api.Epoch]chan struct{}

@@ -30,6 +30,8 @@ type export struct {
 
 	lastStatus  atomic.Pointer[api.Migration]
 	isReporting atomic.Bool
+	// isImportLost is protocol.Exporter.IsImportLost.
+	isImportLost atomic.Bool
 	// slotWriteCounts decays with each FindBusiestSlot. Driver.mutex guards it.
 	slotWriteCounts [slot.Count]uint32
 	// gatesReleased is set while only this export may change the gates of its slots. Driver.mutex guards it.
@@ -172,6 +174,7 @@ func (x *export) receiveAcks(connection context.Context, stream *stream) {
 		x.runEvent(connection, func(e *protocol.Exporter, now time.Time) {
 			x.versions.observeAck(&ack)
 			e.HandleAck(now, ack.Ack)
+			x.isImportLost.Store(e.IsImportLost())
 		})
 	}
 }

@@ -54,12 +54,15 @@ func (d *Driver) ApplyOwnershipEntry(index uint64, payload []byte) any {
 	case protocol.KindInitialize:
 		d.config.View.ObserveOwnership(*entry.Slots, d.shard.ID(), api.InitialEpoch)
 	case protocol.KindRepairOwnership:
+		defer d.releaseRepairedSlots(entry)
 		for _, epoch := range d.state.ListExportEpochs() {
 			d.notifyExport(epoch)
 		}
 	case protocol.KindHandoff, protocol.KindActivate:
 		status, _ := d.state.GetMigration(entry.Epoch)
-		d.publishOwner(&status)
+		if d.publishOwner(&status); d.isRecovered && entry.Kind == protocol.KindActivate && ack.Rejection == "" {
+			d.holdOutdatedSlots(d.config.View.Export().Slots)
+		}
 	}
 	d.notifyExport(entry.Epoch)
 	d.publishState()
@@ -99,7 +102,7 @@ func (d *Driver) StartLeading(leader *shard.Leader) {
 		leader.Propose(d.encodeProposal(*entry), func(replica.Outcome, any) {})
 	}
 	d.leader, d.exports = leader, map[api.Epoch]*export{}
-	if status.IsRecovered {
+	if d.isRecovered = status.IsRecovered; d.isRecovered {
 		d.prepareRecoveredLeader(status)
 	}
 	for _, epoch := range d.state.ListExportEpochs() {

@@ -14,57 +14,78 @@ import (
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
 
-// FindLostChanges is protocol.State.FindLostChanges for the applied state. The leader stops serving the exported slots.
-func (d *Driver) FindLostChanges(owners []api.Ownership) (imported, exported slot.Set) {
+// destinationQueryTimeout is shorter than the controller's call of BeginExport.
+const destinationQueryTimeout = 3 * time.Second
+
+// NeedsRepair is protocol.State.NeedsRepair for the applied state. The leader stops serving the outdated slots.
+func (d *Driver) NeedsRepair(owners []api.Ownership) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.holdLostExports(owners)
+	d.holdOutdatedSlots(owners)
+	return d.state.NeedsRepair(owners, d.shard.ID())
 }
 
-// holdLostExports requires d.mutex. The hold ends with the loss of the slots, or with the leader term.
-func (d *Driver) holdLostExports(owners []api.Ownership) (imported, exported slot.Set) {
-	imported, exported = d.state.FindLostChanges(owners, d.shard.ID())
+// holdOutdatedSlots requires d.mutex. The hold ends with the repair or suspension of the slots, or with the leader term.
+func (d *Driver) holdOutdatedSlots(owners []api.Ownership) {
 	if d.leader != nil && d.leader.Context().Err() == nil {
-		d.leader.HoldReads(exported.Intersect(d.state.GetOwnedSlots()))
+		d.leader.HoldReads(d.state.FindOutdatedSlots(owners, d.shard.ID()).Intersect(d.state.GetOwnedSlots()))
 	}
-	return imported, exported
 }
 
-// RepairOwnership commits the changes that FindLostChanges finds. The other shards must have confirmed them.
-func (d *Driver) RepairOwnership(ctx context.Context, owners []api.Ownership) error {
-	if !d.shard.HasClusterVersion(clusterversion.Release040) {
-		return fmt.Errorf("a replica of shard %d may run a release before 0.4.0; upgrade it", d.shard.ID())
+// ListLostHandoffs returns protocol.RepairInput.LostHandoffs.
+func (d *Driver) ListLostHandoffs() (epochs []api.Epoch) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for epoch, driver := range d.exports {
+		if record, _ := d.state.GetExport(epoch); record.IsHandedOff() && driver.isImportLost.Load() && driver.lifetime.Err() == nil {
+			epochs = append(epochs, epoch)
+		}
 	}
+	return epochs
+}
+
+// RepairOwnership commits the entry of protocol.State.PlanRepair, if there is one.
+func (d *Driver) RepairOwnership(ctx context.Context, in protocol.RepairInput) (plan protocol.RepairPlan, _ error) {
 	leader, err := d.getLeader()
 	if err != nil {
-		return err
+		return plan, err
+	}
+	d.mutex.Lock()
+	plan = d.state.PlanRepair(in)
+	stopped := plan.Released.Union(plan.Suspended).Intersect(d.state.GetOwnedSlots())
+	leader.HoldReads(stopped)
+	d.mutex.Unlock()
+	if plan.Entry == nil {
+		return plan, nil
+	}
+	if !d.shard.HasClusterVersion(clusterversion.Release040) {
+		return plan, fmt.Errorf("a replica of shard %d may run a release before 0.4.0; upgrade it", d.shard.ID())
 	}
 	// As before a handoff, no write to these slots may follow the entry.
-	_, exported := d.FindLostChanges(owners)
-	exported = exported.Intersect(d.shard.GetOwnedSlots())
-	err = leader.HoldWrites(ctx, exported)
-	if leader.HoldReads(exported); err != nil {
-		return err
+	err = leader.HoldWrites(ctx, stopped)
+	if leader.HoldReads(stopped); err != nil {
+		return plan, err
 	}
-	_, err = leader.ProposeAndWait(leader.Context(), d.encodeProposal(protocol.Entry{Kind: protocol.KindRepairOwnership, Shard: d.shard.ID(), Owners: owners}))
-	return err
+	if _, err = leader.ProposeAndWait(leader.Context(), d.encodeProposal(*plan.Entry)); err == nil {
+		d.config.View.ObserveRanges(plan.Entry.Owners)
+	}
+	return plan, err
 }
 
-// ReclaimSlots keeps the exported slots of FindLostChanges, which no other shard holds, at an epoch above that of the map.
-func (d *Driver) ReclaimSlots(ctx context.Context, slots slot.Set, epoch api.Epoch) error {
-	var owners []api.Ownership
-	for _, slotRange := range slots.ListRanges() {
-		owners = append(owners, api.Ownership{Range: slotRange, Shard: d.shard.ID(), Epoch: epoch})
+// releaseRepairedSlots follows the apply of entry and publishState, and so precedes the hold of any later export. d.mutex is held.
+func (d *Driver) releaseRepairedSlots(entry *protocol.Entry) {
+	if d.leader == nil || d.leader.Context().Err() != nil {
+		return
 	}
-	leader, err := d.getLeader()
-	if err == nil {
-		err = d.RepairOwnership(ctx, owners)
+	var repaired slot.Set
+	for _, owner := range entry.Owners {
+		repaired.AddRange(owner.Range)
 	}
-	if err == nil {
-		d.config.View.ObserveRanges(owners)
-		leader.Release(slots)
+	if entry.Slots != nil {
+		repaired = repaired.Union(*entry.Slots)
 	}
-	return err
+	owners := d.config.View.Export().Slots
+	d.leader.Release(repaired.Subtract(d.state.FindOutdatedSlots(owners, entry.Shard).Intersect(d.state.GetOwnedSlots())))
 }
 
 // makeRecoveryAbort ends an export that began before a forced recovery. The cursor of its destination is an index
@@ -74,12 +95,24 @@ func makeRecoveryAbort(spec *api.MigrationSpec) *protocol.Entry {
 	return &protocol.Entry{Kind: protocol.KindAbort, Epoch: spec.ID, Spec: spec, Outcome: outcome}
 }
 
+// SetMigratingSlots precedes a forced recovery. slots is the argument of protocol.State.NewSuspension.
+func (d *Driver) SetMigratingSlots(slots slot.Set) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.migratingSlots = slots
+}
+
 // prepareRecoveredLeader precedes the commands and exports of d.leader. d.mutex is held.
 func (d *Driver) prepareRecoveredLeader(status replica.Status) {
-	d.holdLostExports(d.config.View.Export().Slots)
+	d.holdOutdatedSlots(d.config.View.Export().Slots)
 	// The first leader of a generation is its only voter, and commits these entries before any promotion.
 	if slices.ContainsFunc(status.Members, func(m replica.MemberStatus) bool { return m.IsVoter && m.Address != d.config.Endpoint.GetAddress() }) {
 		return
+	}
+	suspension := d.state.NewSuspension(d.config.View.Export().Slots, d.shard.ID(), d.migratingSlots)
+	if d.migratingSlots = (slot.Set{}); !suspension.Slots.IsEmpty() && d.shard.HasClusterVersion(clusterversion.Release040) {
+		d.leader.HoldReads(*suspension.Slots)
+		d.leader.Propose(d.encodeProposal(*suspension), func(replica.Outcome, any) {})
 	}
 	for _, epoch := range d.state.ListExportEpochs() {
 		if export, _ := d.state.GetExport(epoch); export.IsLive() {
@@ -88,13 +121,25 @@ func (d *Driver) prepareRecoveredLeader(status replica.Status) {
 	}
 }
 
-// hasLostExport reports whether the destination knows a migration whose BeginExport a forced recovery has lost.
+// hasLostExport reports whether the destination knows a migration whose BeginExport a forced recovery has lost. It
+// assumes so of a destination that stays silent, so that the migration rolls back as any other would.
 func (d *Driver) hasLostExport(ctx context.Context, spec *api.MigrationSpec) (bool, error) {
 	if _, isRecorded := d.getMigration(spec.ID); isRecorded || !d.shard.IsLeader() || !d.shard.GetReplica().GetStatus().IsRecovered {
 		return false, nil
 	}
+	owners := d.config.View.Export().Slots
+	d.mutex.Lock()
+	outdated := d.state.FindUnexportableSlots(owners, d.shard.ID()).Intersect(spec.Slots)
+	d.mutex.Unlock()
+	if !outdated.IsEmpty() {
+		return false, transport.Errorf(transport.CodeUnavailable, "another shard may have a newer copy of slots %s after the forced recovery", outdated)
+	}
+	ctx, cancel := context.WithTimeout(ctx, destinationQueryTimeout)
+	defer cancel()
 	migrations, err := api.ListShardMigrations.CallLeader(ctx, d.getPeerGroup(spec.Destination, spec.DestinationPeers), api.Empty{})
-	if err != nil {
+	if err != nil && time.Since(spec.CreatedAt) > protocol.NewDefaultLimits().StallTimeout {
+		return true, nil
+	} else if err != nil {
 		return false, transport.Errorf(transport.CodeUnavailable, "list the migrations of shard %d: %v", spec.Destination, err)
 	}
 	return slices.ContainsFunc(migrations, func(migration api.Migration) bool { return migration.IsSameMigration(spec) }), nil

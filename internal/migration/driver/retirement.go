@@ -48,6 +48,14 @@ func (d *Driver) DiscardImport(ctx context.Context, spec api.MigrationSpec) erro
 			return fmt.Errorf("the source of migration %d is in state %s", spec.ID, status.State)
 		}
 	}
+	return d.DiscardOrphanedImport(ctx, spec)
+}
+
+// DiscardOrphanedImport rolls back an import whose source is known not to hand off.
+func (d *Driver) DiscardOrphanedImport(ctx context.Context, spec api.MigrationSpec) error {
+	if err := d.checkShard(spec.Destination); err != nil {
+		return err
+	}
 	outcome := protocol.Outcome{State: api.MigrationFailed, Message: "rolled back after the removal or forced recovery of a shard", DecidedAt: time.Now()}
 	_, err := d.commitEntry(ctx, &protocol.Entry{Kind: protocol.KindDiscard, Epoch: spec.ID, Spec: &spec, Outcome: outcome})
 	return err

@@ -14,6 +14,8 @@ import (
 type Ack struct {
 	// Rejection says why the entry changed nothing. It is empty if the entry applied, now or before.
 	Rejection string `json:"rejection,omitzero"`
+	// IsImportLost accompanies the rejection of an Activate that can never apply.
+	IsImportLost bool `json:"is_import_lost,omitzero"`
 	// IsImporting reports whether the entry's import is live; the remaining fields describe it.
 	IsImporting bool     `json:"is_importing,omitzero"`
 	Progress    Progress `json:"progress,omitzero"`
@@ -30,6 +32,7 @@ var (
 	errStaleEpoch  = errors.New("the shard has already seen this epoch or a later one on these slots")
 	errNoExport    = errors.New("the export is not live")
 	errNoImport    = errors.New("the import is not live")
+	errImportLost  = errors.New("the destination has lost the import")
 	errWrongCursor = errors.New("the entry does not start at the stored cursor")
 )
 
@@ -39,6 +42,7 @@ func (s *State) Apply(index uint64, entry *Entry) Ack {
 	ack := s.DescribeImport(entry.Epoch)
 	if err != nil {
 		ack.Rejection = fmt.Sprintf("%s of epoch %d rejected: %v", entry.Kind, entry.Epoch, err)
+		ack.IsImportLost = errors.Is(err, errImportLost)
 	}
 	return ack
 }
@@ -68,7 +72,7 @@ func (s *State) applyEntry(index uint64, entry *Entry) error {
 		s.importLimit = entry.Limit
 		s.store.PutRecord(importLimitKey, encodeJSON(entry.Limit))
 	case KindRepairOwnership:
-		s.repairOwnership(entry.Owners, entry.Shard)
+		s.repairOwnership(entry)
 	case KindRetire:
 		return s.retireShard()
 	case KindBeginExport:
@@ -263,10 +267,10 @@ func (s *State) applyPayload(entry *Entry, spec *api.MigrationSpec, previous Dig
 func (s *State) activateImport(entry *Entry) error {
 	record := s.findActivatedImport(entry)
 	if record == nil {
-		return s.checkActivated(entry)
+		return s.fenceLostImport(entry, s.checkActivated(entry))
 	}
 	if required := cmp.Or(entry.FinalChangesStart, entry.Index); !record.Progress.IsSnapshotComplete || record.Progress.Stream.Index < required {
-		return fmt.Errorf("the import has not reached index %d", required)
+		return s.fenceLostImport(entry, fmt.Errorf("the import has not reached index %d", required))
 	}
 	// A deposed leader may have sent some of the final changes. Effects are blind, so they can repeat.
 	if record.Progress.Stream.Index < entry.Index {
@@ -276,6 +280,7 @@ func (s *State) activateImport(entry *Entry) error {
 	}
 	s.closeImport(record, entry.Outcome)
 	s.setOwnedSlots(s.owned.Union(record.Spec.Slots))
+	s.resetActivatedEpochs(entry)
 	return nil
 }
 
@@ -286,6 +291,11 @@ func (s *State) checkActivated(entry *Entry) error {
 	for id := range entry.Slots.Subtract(s.owned).All() {
 		if !mayHaveActivated || s.highestEpochs[id] <= entry.Epoch {
 			return errNoImport
+		}
+	}
+	for id := range entry.Slots.Intersect(s.owned).All() {
+		if entry.checksIdentity() && s.highestEpochs[id] < entry.Epoch {
+			return fmt.Errorf("its copy of slot %d precedes the migration", id)
 		}
 	}
 	return nil

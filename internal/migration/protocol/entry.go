@@ -58,7 +58,7 @@ type Entry struct {
 	ClusterVersion clusterversion.Version `json:"cluster_version,omitzero"`
 	// Spec: BeginExport, Abort, BeginImport, Discard.
 	Spec *api.MigrationSpec `json:"spec,omitzero"`
-	// Slots: Initialize, Activate.
+	// Slots: Initialize, Activate. RepairOwnership suspends them until another one lists them in Owners.
 	Slots *slot.Set `json:"slots,omitzero"`
 	// Index is a source log index. Handoff and Activate: the final index. ImportChanges: the
 	// expected stream cursor. AdvanceLog: the last index that is no longer needed.
@@ -85,6 +85,8 @@ type Entry struct {
 	Shard api.ShardID `json:"shard,omitzero"`
 	// Owners: RepairOwnership.
 	Owners []api.Ownership `json:"owners,omitzero"`
+	// RevokedHandoffs: RepairOwnership. They are the IDs of exports whose destination has lost the import.
+	RevokedHandoffs []api.Epoch `json:"revoked_handoffs,omitzero"`
 	// Limit: SetImportLimit.
 	Limit api.ImportLimit `json:"limit,omitzero"`
 	// Payload: ImportChunk, ImportChanges, Handoff, Activate. Only the Store interprets it.

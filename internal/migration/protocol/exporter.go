@@ -82,6 +82,8 @@ type Exporter struct {
 
 	tickAt, reportAt, advanceLogAt time.Time
 	isDestinationDone, isReported  bool
+	// isHandoffSent is the outcome of phaseConcluding, which a revocation changes.
+	isHandoffSent, isImportLost bool
 }
 
 // StartExporter resumes the export that host.GetExport returns. estimatedBytes is only reported.
@@ -128,7 +130,7 @@ func (e *Exporter) HandleDeadline(now time.Time) {
 // HandleRecordChange notices an outcome, also one that another proposer has committed.
 func (e *Exporter) HandleRecordChange(now time.Time) {
 	e.now = now
-	if export := e.host.GetExport(); !export.IsLive() && e.phase < phaseConcluding {
+	if export := e.host.GetExport(); !export.IsLive() && (e.phase < phaseConcluding || e.isHandoffSent && !export.IsHandedOff()) {
 		e.beginConclusion(export)
 	}
 	e.sendMessages()
@@ -148,6 +150,7 @@ func (e *Exporter) HandleApplied(now time.Time, kind Kind, ack Ack) {
 func (e *Exporter) HandleAck(now time.Time, ack Ack) {
 	answered := e.inFlight[0]
 	e.now, e.lastAckAt, e.inFlight = now, now, e.inFlight[1:]
+	e.isImportLost = ack.IsImportLost
 	switch {
 	case ack.Rejection != "" && answered.kind == KindBeginImport:
 		e.abortExport("the destination refused the import: %s", ack.Rejection)
@@ -217,6 +220,9 @@ func (e *Exporter) handleOutcomeAck() {
 	}
 	e.purgeIfConcluded()
 }
+
+// IsImportLost reports whether the destination can never activate the handoff, which only State.PlanRepair then ends.
+func (e *Exporter) IsImportLost() bool { return e.isImportLost }
 
 // GetStatus returns the status of a live export.
 func (e *Exporter) GetStatus() api.Migration {
@@ -336,7 +342,7 @@ func (e *Exporter) abortExport(format string, arguments ...any) {
 }
 
 func (e *Exporter) beginConclusion(export Export) {
-	e.phase, e.sendAt = phaseConcluding, e.now
+	e.phase, e.sendAt, e.isHandoffSent = phaseConcluding, e.now, export.IsHandedOff()
 	if len(e.inFlight) > 0 {
 		e.host.Disconnect()
 		e.inFlight = nil

@@ -54,17 +54,37 @@ var mutations = map[string]mutation{
 		`e.abortExport("the source cannot read its log after index %d: %v", e.sent.Stream.Index, err)`, `e.resetConnection(err.Error()); e.progressAt = e.now`}},
 }
 
+var recoveryMutations = map[string]mutation{
+	"a slot that has returned is served from its old copy": {"ownership_repair.go", []string{"owner.Epoch > max(s.highestEpochs[id], api.InitialEpoch)", "false"}},
+	"a handoff is never revoked":                           {"apply.go", []string{"errors.Is(err, errImportLost)", "false"}},
+	"an import without an export stays": {"ownership_repair.go", []string{
+		"return !slices.ContainsFunc(source", "return slices.ContainsFunc(source", "m.IsSameMigration(spec) && m.IsActive()", "m.IsSameMigration(spec) && !m.IsActive()"}},
+	"an old copy acknowledges an Activate": {"apply.go", []string{"s.highestEpochs[id] < entry.Epoch", "false"}},
+	"a revocation deletes the data":        {"ownership_repair.go", []string{".Subtract(imported.Intersect(revoked))", ""}},
+	"a silent shard has no copy":           {"repair_plan.go", []string{"shard != in.Shard && in.Reports[shard] == nil", "false"}},
+	"any copy is kept":                     {"repair_plan.go", []string{"case f.own.rank > f.other.rank:", "case f.own.rank > 0:"}},
+	"the controllers keep a wrong owner":   {"repair_plan.go", []string{"plan.Misassigned.Overlaps(in.Misassigned)", "false"}},
+}
+
+func TestRecoverySimulationCatchesRemovedGuards(t *testing.T) {
+	requireMutationsAreCaught(t, "TestSimulationWithForcedRecoveries", recoveryMutations)
+}
+
 // TestSimulationCatchesRemovedGuards builds the simulation against each mutation and expects a
 // schedule to fail.
 func TestSimulationCatchesRemovedGuards(t *testing.T) {
+	requireMutationsAreCaught(t, "TestSimulation", mutations)
+}
+
+func requireMutationsAreCaught(t *testing.T, testName string, mutations map[string]mutation) {
 	for name, mutation := range mutations {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			overlayPath := mutationtest.WriteOverlay(t, mutation.file, mutation.replacements...)
-			output, err := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath, "-failfast", "-run", "^TestSimulation$", ".",
+			output, err := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath, "-failfast", "-run", "^"+testName+"$", ".",
 				"-args", "-schedules=5000", "-serial").CombinedOutput()
 			require.Error(t, err, "no schedule failed")
-			_, failure, isFound := strings.Cut(string(output), "--- FAIL: TestSimulation/")
+			_, failure, isFound := strings.Cut(string(output), "--- FAIL: "+testName+"/")
 			require.True(t, isFound, "%s", output)
 			t.Log("caught by", strings.Fields(failure)[0])
 		})

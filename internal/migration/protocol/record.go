@@ -19,6 +19,7 @@ const (
 	// keyPrefix carries FormatVersion.
 	keyPrefix      = "v1/"
 	ownedKey       = keyPrefix + "owned"
+	suspendedKey   = keyPrefix + "suspended"
 	epochsKey      = keyPrefix + "epochs"
 	importLimitKey = keyPrefix + "import_limit"
 	exportPrefix   = keyPrefix + "export"
@@ -54,6 +55,8 @@ func (s *State) loadRecord(key string, value []byte) error {
 	switch {
 	case name == ownedKey:
 		return s.decodeOwnedSlots(value)
+	case name == suspendedKey:
+		return json.Unmarshal(value, &s.suspended)
 	case name == epochsKey:
 		return s.highestEpochs.decode(value)
 	case name == importLimitKey:
@@ -103,6 +106,7 @@ func (s *State) saveChanges(export *Export) {
 // keeps the cost of a cutover independent of fragmentation.
 func (s *State) setOwnedSlots(owned slot.Set) {
 	s.owned = owned
+	s.setSuspendedSlots(s.suspended)
 	value := make([]byte, slot.Count/8+1)
 	for id := range owned.All() {
 		value[id/8] |= 1 << (id % 8)
@@ -111,6 +115,18 @@ func (s *State) setOwnedSlots(owned slot.Set) {
 		value[slot.Count/8] = 1
 	}
 	s.store.PutRecord(ownedKey, value)
+}
+
+// setSuspendedSlots stores no record for an empty set, because releases before 0.4.0 could not load it.
+func (s *State) setSuspendedSlots(slots slot.Set) {
+	if slots = slots.Intersect(s.owned); slots == s.suspended {
+		return
+	}
+	if s.suspended = slots; slots.IsEmpty() {
+		s.store.DeleteRecord(suspendedKey)
+	} else {
+		s.store.PutRecord(suspendedKey, encodeJSON(&s.suspended))
+	}
 }
 
 func (s *State) decodeOwnedSlots(value []byte) error {

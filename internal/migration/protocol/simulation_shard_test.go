@@ -23,6 +23,7 @@ type simulatedShard struct {
 	importFreeAt time.Time
 	// diskBytesPerSecond, unless 0, bounds imports like an import limit that the source cannot see.
 	diskBytesPerSecond uint64
+	recoveryState
 }
 
 // simulatedLeader is one leader term. Once deposed it commits nothing, but it keeps running on a frozen
@@ -44,6 +45,9 @@ type simulatedLeader struct {
 	// multiEntryWriteEnd is the time until which every hold meets a multi-entry write.
 	multiEntryWriteEnd         time.Time
 	areMultiEntryWritesDelayed bool
+	// hasFinalPlan is RepairPlan.IsFinal of the last plan.
+	hasFinalPlan bool
+	misassigned  slot.Set
 }
 
 func newSimulatedShard(w *world, id api.ShardID, slots slot.Set) *simulatedShard {
@@ -91,6 +95,9 @@ func (l *simulatedLeader) propose(apply func(*simulatedLeader)) {
 func (l *simulatedLeader) proposeEntry(entry *Entry, done func(Ack)) {
 	decoded, err := DecodeEntry(entry.Append(nil))
 	require.NoError(l.shard.world.t, err)
+	if decoded = l.admitAfterRecovery(decoded); decoded == nil {
+		return
+	}
 	decoded.ClusterVersion = l.shard.world.clusterVersion
 	l.propose(func(applier *simulatedLeader) {
 		if ack := applier.applyEntry(decoded); applier == l {
@@ -116,6 +123,9 @@ func (l *simulatedLeader) applyEntry(entry *Entry) Ack {
 	if entry.Kind != KindImportChunk && entry.Kind != KindImportChanges {
 		s.world.checkOwners()
 	}
+	if s.world.hasForcedRecoveries {
+		l.recordApply()
+	}
 	return ack
 }
 
@@ -124,6 +134,9 @@ func (l *simulatedLeader) applyEntry(entry *Entry) Ack {
 func (l *simulatedLeader) executeWrite(effect operation) {
 	w := l.shard.world
 	if !l.shard.owned.Contains(effect.Slot) || l.heldSlots.Contains(effect.Slot) && w.random.Float64() >= 10*w.faultRate {
+		return
+	}
+	if w.hasForcedRecoveries && (l.isDeposed || l.findOutdatedSlots().Overlaps(slot.NewSet(effect.Slot))) {
 		return
 	}
 	if l.throttle.rate != (WriteRate{}) && l.throttledSlots.Contains(effect.Slot) {
@@ -136,6 +149,9 @@ func (l *simulatedLeader) applyWrite(effect operation) {
 	if !l.shard.owned.Contains(effect.Slot) {
 		l.appendToLog(nil)
 		return
+	}
+	if l.shard.world.hasForcedRecoveries {
+		l.checkServedSlot(effect.Slot)
 	}
 	l.appendToLog(&effect)
 	l.store.data.applyOperation(effect)

@@ -53,6 +53,11 @@ type world struct {
 	migrations []*api.Migration
 	// cancelled holds the migrations whose cancel was answered OK.
 	cancelled map[api.Epoch]bool
+	// epoch is the highest one that the controller knows, and slotEpochs are those of slotOwners above api.InitialEpoch.
+	epoch      api.Epoch
+	slotEpochs [slotCount]api.Epoch
+	// hasForcedRecoveries allows outdated copies of a slot, and migrations whose two shards disagree on the outcome.
+	hasForcedRecoveries bool
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
@@ -187,14 +192,14 @@ func (w *world) admitMigration(slots slot.Set, destination api.ShardID, policy a
 		return nil
 	}
 	return w.startMigration(api.MigrationSpec{
-		ID: api.InitialEpoch + 1 + api.Epoch(len(w.migrations)), Slots: slots, Source: source, Destination: destination,
+		ID: max(w.epoch, api.InitialEpoch+api.Epoch(len(w.migrations))) + 1, Slots: slots, Source: source, Destination: destination,
 		OnDivergence: policy, CreatedAt: w.now,
 	})
 }
 
 func (w *world) startMigration(spec api.MigrationSpec) *api.Migration {
 	migration := &api.Migration{MigrationSpec: spec, State: api.MigrationConnecting}
-	w.migrations = append(w.migrations, migration)
+	w.migrations, w.epoch = append(w.migrations, migration), max(w.epoch, spec.ID)
 	w.logEvent("controller: admit %d, slots %s from %d to %d", spec.ID, spec.Slots, spec.Source, spec.Destination)
 	isBegun := false
 	w.repeatUntil(2*time.Millisecond, func() bool {
@@ -221,22 +226,27 @@ func (w *world) cancelMigration(migration *api.Migration) {
 func (w *world) recordStatus(status api.Migration) {
 	migration := w.migrations[slices.IndexFunc(w.migrations, func(m *api.Migration) bool { return m.IsSameMigration(&status.MigrationSpec) })]
 	if migration.State.IsTerminal() {
-		if status.State.IsTerminal() {
+		if status.State.IsTerminal() && !w.hasForcedRecoveries {
 			require.Equal(w.t, migration.State, status.State, "migration %d has two outcomes", status.ID)
 		}
 		return
 	}
 	*migration = status
 	if status.State == api.MigrationSucceeded {
-		require.True(w.t, w.shards[status.Destination].owned.ContainsAll(status.Slots), "migration %d published before Activate", status.ID)
+		require.True(w.t, w.hasForcedRecoveries || w.shards[status.Destination].owned.ContainsAll(status.Slots), "migration %d published before Activate", status.ID)
 		for id := range status.Slots.All() {
-			w.slotOwners[id] = status.Destination
+			if status.ID >= w.slotEpochs[id] {
+				w.slotOwners[id], w.slotEpochs[id] = status.Destination, status.ID
+			}
 		}
 	}
 }
 
 // checkOwners asserts that a slot has at most one owner, which has exactly the acknowledged data.
 func (w *world) checkOwners() {
+	if w.hasForcedRecoveries {
+		return // checkServedSlot replaces it until the repairs have ended.
+	}
 	var owned slot.Set
 	for _, shard := range w.shards {
 		require.False(w.t, owned.Overlaps(shard.owned), "a slot has two owners")

@@ -89,6 +89,8 @@ type State struct {
 	store         Store
 	isInitialized bool
 	owned         slot.Set
+	// suspended are the owned slots of which another shard may have a newer copy, after a forced recovery.
+	suspended slot.Set
 	// highestEpochs holds, for each slot, the highest epoch of any migration that this shard has
 	// begun or aborted. It fences late messages after their records are gone.
 	highestEpochs epochTable
@@ -112,7 +114,7 @@ func NewState(store Store) *State {
 func (s *State) IsInitialized() bool { return s.isInitialized }
 
 // GetOwnedSlots returns the slots that the shard may serve.
-func (s *State) GetOwnedSlots() slot.Set { return s.owned }
+func (s *State) GetOwnedSlots() slot.Set { return s.owned.Subtract(s.suspended) }
 
 // ImportLimit returns the limit that all imports of the shard share.
 func (s *State) ImportLimit() api.ImportLimit { return s.importLimit }

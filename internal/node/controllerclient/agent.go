@@ -19,6 +19,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/controller/health"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
@@ -84,10 +85,11 @@ type Ownership interface {
 	BuildOwnershipReport() api.OwnershipReport
 	IsRetired() bool
 	RetireShard(ctx context.Context) error
-	FindLostChanges(owners []api.Ownership) (imported, exported slot.Set)
-	RepairOwnership(ctx context.Context, owners []api.Ownership) error
-	ReclaimSlots(ctx context.Context, slots slot.Set, epoch api.Epoch) error
+	NeedsRepair(owners []api.Ownership) bool
+	ListLostHandoffs() []api.Epoch
+	RepairOwnership(ctx context.Context, in protocol.RepairInput) (protocol.RepairPlan, error)
 	ListImports() []api.MigrationSpec
+	DiscardOrphanedImport(ctx context.Context, spec api.MigrationSpec) error
 	DiscardImport(ctx context.Context, spec api.MigrationSpec) error
 }
 
@@ -111,6 +113,8 @@ type agent struct {
 	outageBegun chan struct{}
 	// reportDue asks for a heartbeat ahead of its schedule.
 	reportDue chan struct{}
+	// repairDue wakes repairOwnership.
+	repairDue chan struct{}
 	load      loadTracker
 	// fencedSlots is empty unless the replica leads.
 	fencedSlots atomic.Pointer[slot.Set]
@@ -131,6 +135,7 @@ func Run(ctx context.Context, config Config) error {
 		return errors.New("the list of controllers is empty")
 	}
 	a := &agent{config: config, controllers: config.Endpoint.NewGroup(config.Controllers), reportDue: make(chan struct{}, 1), outageBegun: make(chan struct{}, 1)}
+	a.repairDue = make(chan struct{}, 1)
 	a.fencedSlots.Store(new(slot.Set))
 	isRegistered, err := a.join(ctx)
 	if err == nil {
@@ -147,7 +152,7 @@ func Run(ctx context.Context, config Config) error {
 		api.RecoverControllers.Handle(config.Endpoint, a.recoverControllers)
 		group, groupContext := errgroup.WithContext(ctx)
 		for _, task := range []func(context.Context) error{
-			a.watchMap, a.persistMap, a.probeShards, a.followAssignment, a.reconcileMembers, a.discardAbandonedImports, a.watchRestoreFences, a.repairOwnership,
+			a.watchMap, a.persistMap, a.probeShards, a.followAssignment, a.reconcileMembers, a.discardAbandonedImports, a.watchRestoreFences, a.repairOwnership, a.holdOutdatedSlots,
 			func(ctx context.Context) error { return a.sendHeartbeats(ctx, isRegistered) },
 		} {
 			group.Go(func() error { return task(groupContext) })

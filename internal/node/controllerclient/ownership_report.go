@@ -20,7 +20,7 @@ func (a *agent) buildNodeReport(ctx context.Context, request api.NodeReportReque
 		}
 		status := shard.GetReplica().GetStatus()
 		report.Leadership = new(shard.GetOwnership().BuildOwnershipReport())
-		report.Leadership.Term = status.Term
+		report.Leadership.Term, report.Leadership.IsRecovered = status.Term, status.IsRecovered
 		for _, member := range status.Members {
 			report.Leadership.Members = append(report.Leadership.Members, member.Address)
 		}

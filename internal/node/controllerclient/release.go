@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/concurrent"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -110,6 +112,10 @@ func (a *agent) discardAbandonedImports(ctx context.Context) error {
 		a.useShard(func(shard *openShard) {
 			if shard.IsLeader() {
 				imports = shard.GetOwnership().ListImports()
+				// Neither a lost handoff nor a suspension changes the map.
+				if len(shard.GetOwnership().ListLostHandoffs()) > 0 || shard.GetOwnership().NeedsRepair(nil) {
+					concurrent.Signal(a.repairDue)
+				}
 			}
 		})
 		for _, spec := range imports {
@@ -135,23 +141,17 @@ func (a *agent) discardIfAbandoned(ctx context.Context, spec api.MigrationSpec) 
 	return a.discardImport(ctx, spec)
 }
 
-// repeatLostDiscard rolls back an import of a recovered shard if the source's leader has committed its abort.
+// repeatLostDiscard rolls back an import that its source will never end, after a forced recovery of either shard.
 func (a *agent) repeatLostDiscard(ctx context.Context, spec api.MigrationSpec) error {
-	if !a.getReplicaStatus().IsRecovered {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	report, err := a.fetchOwnershipReport(ctx, spec.Source)
-	if err != nil {
+	if isRecovered := a.getReplicaStatus().IsRecovered || err == nil && report.IsRecovered; !isRecovered {
+		return nil
+	} else if err != nil || !protocol.IsImportOrphaned(&spec, report) {
 		return err
 	}
-	for _, migration := range report.Migrations {
-		if migration.IsSameMigration(&spec) && (migration.State == api.MigrationCancelled || migration.State == api.MigrationFailed) {
-			return a.discardImport(ctx, spec)
-		}
-	}
-	return nil
+	return a.useLeader(func(shard *openShard) error { return shard.GetOwnership().DiscardOrphanedImport(ctx, spec) })
 }
 
 func (a *agent) discardImport(ctx context.Context, spec api.MigrationSpec) error {

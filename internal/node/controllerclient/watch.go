@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/fsutil"
+	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -127,9 +128,16 @@ func (a *agent) persistMap(ctx context.Context) error {
 
 func (a *agent) getMapPath() string { return filepath.Join(a.config.Directory, mapFileName) }
 
+// SaveMap stores view for the next start of the node in directory. Concurrent calls leave the newest map.
+func SaveMap(directory string, view *topology.View) error {
+	view.SaveMutex.Lock()
+	defer view.SaveMutex.Unlock()
+	return fsutil.WriteStateFile(filepath.Join(directory, mapFileName), mapFormat, view.Export())
+}
+
 // saveMap and loadMap only log errors, because the controller can send the map again.
 func (a *agent) saveMap() {
-	if err := fsutil.WriteStateFile(a.getMapPath(), mapFormat, a.config.View.Export()); err != nil {
+	if err := SaveMap(a.config.Directory, a.config.View); err != nil {
 		a.config.Logger.Error("cannot save the routing map", "error", err)
 	}
 }

@@ -53,6 +53,9 @@ type shardEntry struct {
 // View merges the controller's map with a node's own observations, by highest epoch per slot and
 // highest term per shard. It is safe for concurrent use, and no method waits for I/O.
 type View struct {
+	// SaveMutex is for the callers that store the result of Export. The View does not use it.
+	SaveMutex sync.Mutex
+
 	mutex     sync.RWMutex
 	self      Node
 	clusterID string

@@ -24,6 +24,8 @@ type OwnershipReport struct {
 	Term uint64 `json:"term"`
 	// Members are the peer addresses of the Raft group.
 	Members []string `json:"members"`
+	// IsRecovered means that the shard has had a forced recovery.
+	IsRecovered bool `json:"is_recovered,omitempty"`
 	// Slots are the owned slots. Each epoch is at least that of the slot's arrival, and below that
 	// of its next departure.
 	Slots        []Ownership `json:"slots,omitempty"`
@@ -31,6 +33,13 @@ type OwnershipReport struct {
 	Migrations   []Migration `json:"migrations,omitempty"`
 	// ForgottenEpoch is the highest ID of the ended migrations that Migrations may lack.
 	ForgottenEpoch Epoch `json:"forgotten_epoch,omitempty"`
+}
+
+// RebuildRequest is evidence that the cluster map is wrong.
+type RebuildRequest struct {
+	Reason string `json:"reason"`
+	// Node is the peer address of the sender.
+	Node string `json:"node"`
 }
 
 // ClusterAdoption names the cluster that controllers with empty directories take over.
@@ -45,6 +54,8 @@ const (
 	GetNodeReport = transport.Method[NodeReportRequest, NodeReport]("node.survey")
 	// RecoverControllers is served by every node, which calls AdoptCluster with its own cluster ID.
 	RecoverControllers = transport.Method[Empty, Empty]("node.recover_controllers")
+	// RequestRebuild is served by the controller's leader, which then takes the slots' owners from the shards.
+	RequestRebuild = transport.Method[RebuildRequest, Empty]("cluster.request_rebuild")
 	// AdoptCluster is served by the controller's leader, and refused if it has formed another cluster.
 	AdoptCluster = transport.Method[ClusterAdoption, Empty]("cluster.adopt")
 )
