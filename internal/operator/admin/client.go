@@ -22,6 +22,8 @@ const (
 	defaultCallTimeout = 30 * time.Second
 	// seedProbeTimeout bounds the wait for a seed that has an alternative.
 	seedProbeTimeout = 2 * time.Second
+	// maxIsolatedSeedCount bounds the wait while the controllers have no leader, which each seed reports after 25 s.
+	maxIsolatedSeedCount = 3
 	// maxArgumentBytes is a node's limit for one argument. A longer request is sent in several.
 	maxArgumentBytes = 32 << 20
 )
@@ -70,12 +72,12 @@ func CallNode[Request, Response any](
 	})
 }
 
-// sendToSeed tries the next seed after a failed probe, a failed dial or a closed connection. Every method can be repeated,
-// as the seed itself does across controllers. A timeout moves only later calls to the next seed, and so
-// does a seed that reaches no controller, because it may be cut off.
+// sendToSeed tries the next seed after a failed probe, a failed dial, a closed connection, or a seed that reaches no controller.
+// Every method can be repeated, as the seed itself does across controllers. A timeout moves only later calls to the next seed.
 func (c *Client) sendToSeed(ctx context.Context, target, method string, body []byte) (reply []byte, err error) {
 	firstIndex := int(c.seedIndex.Load())
 	var unknownOutcome error
+	isolatedSeedCount := 0
 	// The second round has no probes, so a slow seed is used if all others are down.
 	for offset := range 2*len(c.seeds) - 1 {
 		index := (firstIndex + offset) % len(c.seeds)
@@ -93,9 +95,10 @@ func (c *Client) sendToSeed(ctx context.Context, target, method string, body []b
 		}
 		c.seedIndex.Store(uint32((index + 1) % len(c.seeds)))
 		if IsRefusal(err) {
-			break
-		}
-		if !respclient.IsDialError(err) {
+			if unknownOutcome, isolatedSeedCount = err, isolatedSeedCount+1; isolatedSeedCount == maxIsolatedSeedCount || offset >= len(c.seeds)-1 {
+				break
+			}
+		} else if !respclient.IsDialError(err) {
 			unknownOutcome = fmt.Errorf("%w; the outcome of the request is unknown", err)
 			if networkError, ok := errors.AsType[net.Error](err); ok && networkError.Timeout() || ctx.Err() != nil {
 				break

@@ -37,9 +37,12 @@ func TestClientLeavesASeedThatReachesNoController(t *testing.T) {
 	client := NewClient(startSeed(t, "-ERR "+transport.NoLeaderText+": context deadline exceeded\r\n"), startSeed(t, "$2\r\n{}\r\n"))
 	defer client.Close()
 	_, err := client.GetStatus(t.Context())
-	require.ErrorContains(t, err, transport.NoLeaderText)
-	_, err = client.GetStatus(t.Context())
 	require.NoError(t, err)
+
+	client = NewClient(startSeed(t, "-ERR "+transport.NoLeaderText+": context deadline exceeded\r\n"))
+	defer client.Close()
+	_, err = client.GetStatus(t.Context())
+	require.True(t, IsControllerUnreachable(err), err)
 }
 
 func TestClientSendsNoRequestToAPausedSeed(t *testing.T) {
