@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -126,6 +127,30 @@ func TestCommandsOutlastAFailureOfTheirOnlySeed(t *testing.T) {
 		clustertest.RequireSuccess(t, "ok-to-stop", c.GetSeed(), "--reserve", "0", "--seed", startFailingSeed(t, c.GetSeed(), reply))
 		clustertest.RequireSuccess(t, "backup", "--dir", t.TempDir(), "--seed", startFailingSeed(t, c.GetSeed(), reply))
 	}
+}
+
+func TestRestoreRelaysAPartThatANodeFailsToRead(t *testing.T) {
+	t.Parallel()
+	c, bucket := clustertest.Start(t, clustertest.Options{}), startMockS3(t)
+	loadPlayers(t, c.NewClient())
+	options := backup.Options{Directory: "s3://bucket/backup", S3: bucket.options, ReplacesKeys: true}
+	_, err := backup.Create(t.Context(), c.Admin, options)
+	require.NoError(t, err)
+	denyNextRead := sync.OnceFunc(func() {
+		bucket.interceptRequests(t, ".pack", 1, func(w http.ResponseWriter) bool {
+			writeS3Error(w, http.StatusForbidden, "AccessDenied")
+			return true
+		})
+	})
+	options.OnProgress = func(progress backup.Progress) {
+		if progress.Phase == "clear" {
+			denyNextRead()
+		}
+	}
+	summary, err := backup.Restore(t.Context(), c.Admin, options)
+	require.NoError(t, err)
+	require.Contains(t, summary.RelayReason, "failed to load the backup itself")
+	requirePlayers(t, c.NewClient(), make([]int64, playerCount))
 }
 
 func TestReplayedMarkerPinsNothing(t *testing.T) {

@@ -90,6 +90,7 @@ func (s *Service) serveStartJob(_ context.Context, request api.BackupJobRequest)
 		j.updateStatus(func(status *api.BackupJobStatus) {
 			if status.IsDone = true; err != nil {
 				status.Error, status.IsPermanent = err.Error(), errors.Is(err, archive.ErrFenced) || errors.Is(err, errOutdatedCommand)
+				status.IsShardFailure = errors.Is(err, errNotCommitted) || transport.HasCode(err, transport.CodeNotLeader) || ctx.Err() != nil
 			}
 		})
 	})

@@ -30,6 +30,11 @@ func (c *Client) ReadShards(ctx context.Context, address string) ([]*Shard, erro
 	if err != nil {
 		return nil, fmt.Errorf("CLUSTER SLOTS on %s: %w", address, err)
 	}
+	return ParseShards(reply, address)
+}
+
+// ParseShards is ReadShards for a reply that the node at address has sent.
+func ParseShards(reply resp.Value, address string) ([]*Shard, error) {
 	var shards []*Shard
 	shardByPrimary := map[string]*Shard{}
 	for index, entry := range reply.Elements {

@@ -138,8 +138,11 @@ func callLeader[Request, Response any](
 func (r *restorer) loadPart(ctx context.Context, part Part, slots slot.Set, onProgress func(int)) error {
 	// The turns cover all attempts, so that waiting for them never counts as a stall.
 	defer r.acquireShard(r.findFirstOwner(slots).ID)()
-	_, release, _ := r.awaitTurn(ctx, r.findFirstOwner(slots).Leader) // The attempts report a leader that does not answer.
-	defer release()
+	firstLocation, release, probeErr := r.awaitTurn(ctx, r.findFirstOwner(slots).Leader) // The attempts report a leader that does not answer.
+	defer func() { release() }()
+	hasTurn := firstLocation == nil && probeErr == nil
+	// A node that passes the probe may still be unable to read some files, such as those of a base.
+	failuresByAddress := map[string]string{}
 	return r.sendToOwners(ctx, slots, func(shard api.ShardStatus, pending slot.Set) (response api.RestoreResponse, _ error) {
 		_, address, err := callLeader(ctx, r, shard, api.GetSlotRoles, shard.ID)
 		if err != nil {
@@ -149,6 +152,12 @@ func (r *restorer) loadPart(ctx context.Context, part Part, slots slot.Set, onPr
 		if err != nil {
 			return response, err
 		}
+		if failure := failuresByAddress[address]; failure != "" && location != nil {
+			if location = nil; !hasTurn {
+				hasTurn, release = true, r.localTurns.acquire()
+			}
+			r.relayOnce.Do(func() { r.relayReason = fmt.Sprintf("node %s failed to load the backup itself: %s", address, failure) })
+		}
 		request := api.LoadBackupRequest{
 			ReadBackupRequest: api.ReadBackupRequest{Part: part, Slots: pending},
 			Shard:             shard.ID, RestoreID: r.restoreID, IsPaced: r.Slots != slot.NewFullSet(),
@@ -156,6 +165,9 @@ func (r *restorer) loadPart(ctx context.Context, part Part, slots slot.Set, onPr
 		err = r.runJob(ctx, address, api.BackupJobRequest{Location: location, Load: &request}, func(status api.BackupJobStatus) {
 			response.Committed, response.Refusal = response.Committed.Union(status.Restore.Committed), cmp.Or(response.Refusal, status.Restore.Refusal)
 			response.IsDiskFull = status.Restore.IsDiskFull || response.IsDiskFull && status.RecordBytes == 0
+			if status.Error != "" && !status.IsShardFailure {
+				failuresByAddress[address] = status.Error
+			}
 			onProgress(int(status.RecordBytes))
 		})
 		return response, err

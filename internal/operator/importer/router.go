@@ -182,27 +182,6 @@ func (r *bulkRouter) readLatestTime(ctx context.Context, ids ...slot.ID) (nowMil
 	return nowMillis, err
 }
 
-// loadScript stores a script on the leader of every shard.
-func (r *bulkRouter) loadScript(ctx context.Context, body []byte) error {
-	router := respclient.Router{Pool: r.pool, Seeds: r.addresses, ResendsCommands: true}
-	ctx, cancel := context.WithTimeout(ctx, r.stallTimeout)
-	defer cancel()
-	for _, id := range r.shardSlots {
-		err := router.WithOwner(ctx, id, func(c *respclient.Connection) error {
-			// SCRIPT LOAD has no key, so a read first checks that the node serves the slot.
-			_, err := c.Do(ctx, "IMPORTSLOT", "KEYS", slot.MakeKey(id, markerPrefix), 0)
-			if err == nil {
-				_, err = c.Do(ctx, "SCRIPT", "LOAD", body)
-			}
-			return err
-		})
-		if err != nil {
-			return fmt.Errorf("load script %.80q: %w", body, err)
-		}
-	}
-	return nil
-}
-
 // handleErrorReply updates the slot's address, and reports whether to retry.
 func (r *bulkRouter) handleErrorReply(id slot.ID, reply string) bool {
 	r.mutex.Lock()

@@ -178,11 +178,7 @@ func (c *scriptCollector) reportGaps(ctx context.Context, followers []*follower)
 		if status == scriptSentWhole {
 			continue
 		}
-		var requests []request
-		for _, id := range c.router.shardSlots {
-			requests = append(requests, newRequest(id, "SCRIPT", "EXISTS", digest))
-		}
-		replies, err := c.router.doAll(ctx, requests)
+		replies, err := c.router.doOnEachShard(ctx, "SCRIPT", "EXISTS", digest)
 		if err != nil {
 			return err
 		}

@@ -118,6 +118,8 @@ type BackupJobStatus struct {
 	Error  string `json:"error,omitempty"`
 	// IsPermanent marks an Error that another replica would report too.
 	IsPermanent bool `json:"is_permanent,omitempty"`
+	// IsShardFailure means that Error concerns the leadership or the slots of the shard, and not the backup.
+	IsShardFailure bool `json:"is_shard_failure,omitempty"`
 }
 
 // GetAttachment implements transport.AttachmentHolder.
