@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -18,6 +19,9 @@ type followerReadState struct {
 	isRunning bool
 	// barrier must be cleared whenever input arrives.
 	barrier shard.ReadBarrier
+	// timedOutInputEnd is the offset up to which input had arrived when the wait for a barrier last timed out.
+	// Its reads are redirected without another such wait.
+	timedOutInputEnd int64
 }
 
 func (s *followerReadState) clearBarrier() { s.barrier = shard.ReadBarrier{} }
@@ -38,7 +42,8 @@ type pendingTurn struct {
 // queueTurn passes the connection to the scheduler.
 func (c *connection) queueTurn(class scheduler.Class) {
 	state, server := &c.client.followerReads, c.server
-	if state.isEnabled && class != scheduler.Keyless && class != scheduler.ShardWide && state.barrier == (shard.ReadBarrier{}) {
+	if state.isEnabled && class != scheduler.Keyless && class != scheduler.ShardWide && state.barrier == (shard.ReadBarrier{}) &&
+		c.input.consumedBytes >= state.timedOutInputEnd {
 		if local := server.config.Shard(); local != nil && !local.IsLeader() && local.OwnsSlot(class.Slot) {
 			var done <-chan struct{}
 			state.barrier, done = local.RequestReadBarrier()
@@ -101,7 +106,7 @@ func (c *client) mayRunOnFollower(op *operation) bool {
 // executeOnSlot passes the batch's request to the shard.
 func (c *client) executeOnSlot(op *operation) shard.Result {
 	b := c.batch
-	if c.mayRunOnFollower(op) {
+	if c.mayRunOnFollower(op) && c.input.consumedBytes > c.followerReads.timedOutInputEnd {
 		c.followerReads.isRunning = true
 		result, needsLeader := op.shard.ExecuteOnFollower(&b.context, &b.request, &c.followerReads.barrier)
 		c.followerReads.isRunning = false
@@ -110,6 +115,8 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 			return result
 		} else if needsLeader && !c.isTrackingCommand() && c.forwardRead(op) {
 			return shard.Result{}
+		} else if !needsLeader && result.Status == shard.NotLeader && time.Since(b.arrival) >= shard.MaxHold {
+			c.followerReads.timedOutInputEnd = c.replies.measureArrivedInput()
 		}
 	}
 	// The barrier may precede what this operation sees or writes elsewhere.
