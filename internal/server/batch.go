@@ -120,7 +120,10 @@ var batchPool = sync.Pool{New: func() any {
 	b.resetContext()
 	b.request.Run = func(context *command.Context) error { return b.client.runOperation(context) }
 	b.request.BeforeWait = b.suspendTurn
-	b.request.BeforeKeyWait = func() { b.turn.SuspendOutsideClass() }
+	b.request.BeforeKeyWait = func() {
+		b.turn.SuspendOutsideClass()
+		b.client.markClaimIdle()
+	}
 	b.request.OnExecuted = b.enqueuePublications
 	return b
 }}

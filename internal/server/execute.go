@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -45,8 +46,9 @@ func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 	reply, result := c.submit(&op)
 	if blockedError := findBlockedError(result.Err); blockedError != nil {
 		c.blockOnKeys(&op, blockedError)
-	} else if result.Status == shard.NotLeader && !hasKeys {
-		c.forwardToLeader(&op)
+	} else if movedSlot := c.findMovedScanSlot(&op); movedSlot != nil || result.Status == shard.NotLeader && !hasKeys {
+		c.batch.output.Truncate(reply.start)
+		c.forwardToLeader(&op, movedSlot)
 	} else {
 		if hasKeys && c.shouldForwardCommand(cmd, args, op.route) {
 			reply.forwardable = copyForwardableCommand(cmd, args)
@@ -65,7 +67,7 @@ func (b *batch) findFirstKey(cmd *command.Command, args [][]byte) []byte {
 
 // forwardToLeader serves the commands without keys, such as SCRIPT LOAD, which
 // clients send to followers and never redirect.
-func (c *client) forwardToLeader(op *operation) {
+func (c *client) forwardToLeader(op *operation, movedSlot *slot.ID) {
 	c.batch.turn.Suspend()
 	c.replies.resolvePendingReplies()
 	if !c.server.relays.keylessCommands.acquireWithin(relayQueueTimeout) {
@@ -73,7 +75,7 @@ func (c *client) forwardToLeader(op *operation) {
 		return
 	}
 	defer c.server.relays.keylessCommands.release()
-	if reply, err := op.shard.Forward(op.args, c.replies.protocol); err != nil {
+	if reply, err := op.shard.Forward(op.args, c.replies.protocol, movedSlot); err != nil {
 		c.batch.output.WriteError(err.Error())
 	} else {
 		c.batch.output.WriteRaw(reply)
@@ -142,6 +144,7 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 
 func (c *client) runOperation(context *command.Context) error {
 	b := c.batch
+	b.request.ExemptWatcher = nil
 	// An earlier run of the operation may have prepared publications.
 	b.cancelCallbacks()
 	// The commit futures of a leadership resolve before the next one executes anything,
@@ -159,6 +162,9 @@ func (c *client) runOperation(context *command.Context) error {
 	defer b.meter.Stop()
 	if err := b.operation.run(c); err != nil {
 		return err
+	}
+	if c.watches != nil && b.operation.command != nil && command.HasChangedOnlyStreamMetadata(context, b.operation.command) {
+		b.request.ExemptWatcher = c.watches
 	}
 	if b.output.HasStreams() {
 		b.meter.ChargeScratch(stalledStreamBytes)

@@ -39,6 +39,8 @@ type Request struct {
 	OnExecuted func(CommitFuture)
 	// BeforeKeyWait, if set, precedes the wait for a multi-entry write, which delays no other key of the tag.
 	BeforeKeyWait func()
+	// ExemptWatcher, which Run may set, stays registered and is not notified of the request's changes.
+	ExemptWatcher Watcher
 	// Waits grows with each execution of the request.
 	Waits Waits
 

@@ -247,7 +247,7 @@ func (x *execution) commit(c *command.Context) (CommitFuture, Status) {
 	future, status := x.submitEffects(c)
 	x.leader.largeEntries.releaseAfter(future, share)
 	if status == Executed {
-		x.locks.state.watches.Load().notifyModified(c)
+		x.locks.state.watches.Load().notifyModified(c, x.request.ExemptWatcher)
 	}
 	return future, status
 }

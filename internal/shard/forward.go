@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -20,21 +21,27 @@ var errNoLeader = errors.New("UNAVAILABLE the shard has no leader; the command w
 type forwardRequest struct {
 	Arguments [][]byte `json:"arguments"`
 	Protocol  int      `json:"protocol"`
+	// Slot, if set, is a slot that the shard must own while the command runs.
+	Slot *slot.ID `json:"slot,omitempty"`
 }
 
 const forwardMethod = transport.Method[forwardRequest, []byte]("shard.forward")
 
 // Forward runs a command without keys on the shard's leader, because no redirect can name it, and
-// returns the confirmed, encoded reply. The text of an error is a RESP error.
-func (s *Shard) Forward(arguments [][]byte, protocol int) ([]byte, error) {
+// returns the confirmed, encoded reply. The text of an error is a RESP error. If movedSlot is set,
+// the command runs on the shard that owns it.
+func (s *Shard) Forward(arguments [][]byte, protocol int, movedSlot *slot.ID) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), forwardTimeout)
 	defer cancel()
 	for deadline := time.Now().Add(2 * MaxHold); s.AwaitLeader(deadline) && time.Now().Before(deadline); time.Sleep(forwardRetryDelay) {
 		leader, _ := s.GetReplica().GetLeader()
+		if movedSlot != nil && s.config.LocateOwner != nil {
+			leader = s.config.LocateOwner(*movedSlot)
+		}
 		if leader == "" {
 			continue
 		}
-		reply, err := forwardMethod.Call(ctx, s.config.Endpoint, leader, forwardRequest{arguments, protocol})
+		reply, err := forwardMethod.Call(ctx, s.config.Endpoint, leader, forwardRequest{arguments, protocol, movedSlot})
 		switch {
 		case err == nil, transport.HasCode(err, transport.CodeFailed):
 			return reply, err
@@ -70,12 +77,16 @@ func (s *Shard) serveForwarded(_ context.Context, request forwardRequest) ([]byt
 	}
 	c := s.newMeteredContext(request.Protocol)
 	defer c.Meter.Release()
+	// The empty request is held through a cutover.
+	if request.Slot != nil && s.Execute(c, &Request{Slot: *request.Slot, Arrival: time.Now(), Run: func(*command.Context) error { return nil }}).Status != Executed {
+		return nil, transport.NewNotLeaderError("")
+	}
 	result := s.ExecuteOnShard(c, &Request{
 		Arrival: time.Now(),
 		Run:     func(c *command.Context) error { return runMetered(c, definition, request.Arguments) },
 	})
 	switch outcome := result.CommitFuture.Wait(); {
-	case result.Status != Executed, outcome == NotExecuted:
+	case result.Status != Executed, outcome == NotExecuted, request.Slot != nil && !s.OwnsSlot(*request.Slot):
 		return nil, transport.NewNotLeaderError("")
 	case outcome == Unknown:
 		return nil, errors.New("UNKNOWNOUTCOME the shard's leader changed while the command ran")

@@ -13,10 +13,10 @@ import (
 func TestForwardRefusesCommandsWithKeys(t *testing.T) {
 	s := startSingleReplica(t)
 	for _, line := range []string{"GET k", "MSET a 1 b 2", "EVAL return 1 k", "ONCE token 1 DBSIZE"} {
-		_, err := s.Forward(bytes.Fields([]byte(line)), resp.Protocol2)
+		_, err := s.Forward(bytes.Fields([]byte(line)), resp.Protocol2, nil)
 		require.ErrorContains(t, err, "has keys and cannot be forwarded", line)
 	}
-	reply, err := s.Forward([][]byte{[]byte("DBSIZE")}, resp.Protocol2)
+	reply, err := s.Forward([][]byte{[]byte("DBSIZE")}, resp.Protocol2, nil)
 	require.NoError(t, err)
 	require.Equal(t, ":0\r\n", string(reply))
 }

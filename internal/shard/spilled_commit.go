@@ -87,7 +87,7 @@ func (x *execution) commitSpilled(c *command.Context) (CommitFuture, Status) {
 	}
 	err := s.commitPart()
 	future := s.lastPart
-	if x.locks.state.watches.Load().notifyModified(c); err == nil {
+	if x.locks.state.watches.Load().notifyModified(c, x.request.ExemptWatcher); err == nil {
 		s.applyParts()
 	}
 	return future, Executed

@@ -114,13 +114,23 @@ func (t *watchTable) remove(r *Registration) {
 }
 
 func (t *watchTable) notifyKey(key []byte, kind WatchKind) {
+	t.notifyKeyExcept(key, kind, nil)
+}
+
+func (t *watchTable) notifyKeyExcept(key []byte, kind WatchKind, exempt Watcher) {
 	for r := t.oldest[watchKey{string(key), kind}]; r != nil; r = t.oldest[watchKey{string(key), kind}] {
+		if r.watcher == exempt {
+			if r.next == r {
+				return
+			}
+			r = r.next
+		}
 		t.remove(r)
 		r.watcher.Notify(key)
 	}
 }
 
-func (t *watchTable) notifyModified(c *command.Context) {
+func (t *watchTable) notifyModified(c *command.Context, exempt Watcher) {
 	if t == nil || t.keyCount.Load() == 0 {
 		return
 	}
@@ -134,7 +144,7 @@ func (t *watchTable) notifyModified(c *command.Context) {
 		}
 	}
 	for _, key := range c.ModifiedKeys {
-		t.notifyKey(key, WatchModifications)
+		t.notifyKeyExcept(key, WatchModifications, exempt)
 	}
 	for _, key := range c.ReadyKeys {
 		t.notifyKey(key, WatchReadiness)

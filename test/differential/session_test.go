@@ -23,6 +23,9 @@ var sessionScenarios = []struct{ blockingCommands, pipeline string }{
 	{"", "multi;set {s}a 1;exec now;exec;get {s}a"},
 	{"", "multi;discard now;exec"},
 	{"", "watch {s}a;exec;set {s}a 1;multi;exec"},
+	{"", "xadd {s}a 1 f v;watch {s}a;xgroup create {s}a g 0;xreadgroup group g c streams {s}a >;xclaim {s}a g d 0 1;" +
+		"xautoclaim {s}a g c 0 0;xack {s}a g 1;xsetid {s}a 5;xgroup destroy {s}a g;multi;xlen {s}a;exec"},
+	{"", "xadd {s}a 1 f v;watch {s}a;xgroup create {s}a g 0;xadd {s}a 2 f v;multi;xlen {s}a;exec"},
 	{"blpop {s}a 0", "set {s}a x;del {s}a;lpush {s}a 1;llen {s}a"},
 	{"blpop {s}a 0", "lpush {s}a 1;blpop {s}a 0.01"},
 	{"blpop {s}a 0", "multi;lpush {s}a 1;lpop {s}a;exec;lpush {s}a 2;del {s}a"},

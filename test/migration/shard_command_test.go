@@ -27,3 +27,29 @@ func TestFlushAllReportsASlotThatMovedBetweenTheCallsToTwoShards(t *testing.T) {
 	require.NoError(t, flushShard(destinationShard))
 	require.Equal(t, redis.Nil, client.Get(ctx, key).Err())
 }
+
+func TestScanOfOneTagFollowsItsSlot(t *testing.T) {
+	const keyCount = 50
+	cluster, ctx := clustertest.Start(t, clustertest.Options{ShardCount: 2}), t.Context()
+	client, pattern := cluster.NewClient(), slot.MakeKey(7, "*")
+	scanToEnd := func(scanner redis.Cmdable, cursor uint64) (keys []string) {
+		iterator := scanner.Scan(ctx, cursor, pattern, 10).Iterator()
+		for iterator.Next(ctx) {
+			keys = append(keys, iterator.Val())
+		}
+		require.NoError(t, iterator.Err())
+		return keys
+	}
+	loadKeys(t, client, 7, keyCount, 8)
+	expected := scanToEnd(client, 0)
+	require.Len(t, expected, keyCount)
+	unnamedClient := redis.NewClient(&redis.Options{Addr: cluster.FindLeader(sourceShard).ClientAddress, DisableIdentity: true})
+	defer unnamedClient.Close()
+	firstPage, cursor, err := unnamedClient.Scan(ctx, 0, pattern, 10).Result()
+	require.NoError(t, err)
+
+	cluster.Migrate("7", destinationShard)
+	require.Equal(t, expected, scanToEnd(client, 0), "go-redis routes by its outdated map")
+	require.Equal(t, expected, append(firstPage, scanToEnd(unnamedClient, cursor)...), "the scan began before the cutover")
+	require.Empty(t, scanToEnd(unnamedClient, 0), "another client scans every shard")
+}

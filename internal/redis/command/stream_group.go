@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"cmp"
+	"strings"
 
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/stream"
@@ -182,4 +183,14 @@ func runXGroupDelConsumer(c *Context) error {
 		}
 		return nil
 	})
+}
+
+// HasChangedOnlyStreamMetadata reports whether command, which has succeeded in c, is one that Valkey's WATCH ignores.
+func HasChangedOnlyStreamMetadata(c *Context, command *Command) bool {
+	switch name, _, _ := strings.Cut(command.FullName, "|"); name {
+	case "xack", "xautoclaim", "xclaim", "xgroup", "xreadgroup", "xsetid":
+		// A missing key may have been expired or created.
+		return c.Lookups.Missed == 0
+	}
+	return false
 }
