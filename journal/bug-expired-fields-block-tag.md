@@ -7,5 +7,7 @@
 **Cause.** The command counted the expired fields, and passed them again to copy the others. Neither loop writes, so neither released the tag's lock.
 
 **Fix.** Both release it every 2,048 fields, as set operations do. The command then counts as a multi-entry write, for which a cutover waits. Inside `MULTI` or a script it keeps the lock.
+The longest `INCR` then took 0.4 and 1.0 s, and 0.5 and 0.9 s without `HGETALL`. By a reading of the code, that is the first ordered read, also the sweeper's, which sorts the
+hash's unflushed records under the lock. That stall remains.
 
 **Test.** `TestPassingManyExpiredFieldsReleasesTheLocks`.

@@ -4,9 +4,11 @@ package differential
 
 import (
 	"bytes"
+	"encoding/binary"
 	"flag"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/redis/rdb"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
@@ -27,6 +30,11 @@ var (
 // roundLength is the number of commands between two comparisons of all data.
 // A round draws mostly from one family, so that its collections grow.
 const roundLength = 250
+
+// sortedSetCommandPattern also matches a name inside a script.
+var sortedSetCommandPattern = regexp.MustCompile(`(?i)\bb?z[a-z]{3,}\b($|')`)
+
+var zeroNormalizer = strings.NewReplacer("$2\r\n-0\r\n", "$1\r\n0\r\n", ",-0\r\n", ",0\r\n")
 
 // runner sends each command to both servers, and fails at the first difference.
 type runner struct {
@@ -103,6 +111,10 @@ func (r *runner) checkReply(compare comparison, expectedBytes []byte, args []str
 	if bytes.Equal(expectedBytes, actualBytes) {
 		return actual
 	}
+	// The sign of a stored zero depends on the history of the set's encoding in Valkey. See TestSortedSetsOfBothEncodingsMatchValkey.
+	if slices.ContainsFunc(args, sortedSetCommandPattern.MatchString) && zeroNormalizer.Replace(string(expectedBytes)) == zeroNormalizer.Replace(string(actualBytes)) {
+		return actual
+	}
 	expected := r.parse(expectedBytes)
 	isComparable := compare != nil && expected.Kind == actual.Kind && actual.Kind != resp.KindError && actual.Kind != resp.KindNull
 	if isComparable && compare(expected, actual) {
@@ -130,9 +142,16 @@ func (r *runner) exchangeDumps(key string) {
 	if fromValkey.Kind == resp.KindNull {
 		return
 	}
+	require.Equal(r.t, resp.KindBulk, fromSlotkv.Kind, "DUMP %s: %.100q; that of Valkey has %d bytes", key, fromSlotkv.Bytes, len(fromValkey.Bytes))
 	destination := pickOne(r.random, listKeys())
+	// A stream that would crash Valkey is dumped with a version that Valkey refuses.
+	const footerBytes = 10
+	getVersion := func(dump []byte) uint16 { return binary.LittleEndian.Uint16(dump[len(dump)-footerBytes:]) }
+	if fromSlotkv.Bytes[0] == byte(rdb.Stream) && getVersion(fromSlotkv.Bytes) > getVersion(fromValkey.Bytes) {
+		fromSlotkv = fromValkey
+	}
 	expected := r.valkey.execute("restore", destination, "100000000", string(fromSlotkv.Bytes), "replace")
-	require.Equal(r.t, "+OK\r\n", string(expected))
+	require.Equal(r.t, "+OK\r\n", string(expected), "DUMP %s has %d bytes, and that of Valkey %d: %.200q", key, len(fromSlotkv.Bytes), len(fromValkey.Bytes), fromSlotkv.Bytes)
 	r.checkReply(nil, expected, []string{"restore", destination, "100000000", string(fromValkey.Bytes), "replace"})
 }
 
@@ -183,7 +202,7 @@ func (r *runner) scanAll(target server, prefix, options []string) (all resp.Valu
 			score := &page.Elements[1].Elements[index]
 			value, err := strconv.ParseFloat(string(score.Bytes), 64)
 			require.NoError(r.t, err)
-			score.Bytes = resp.AppendFloat(nil, value)
+			score.Bytes = resp.AppendFloat(nil, value+0)
 		}
 		all.Elements = append(all.Elements, page.Elements[1].Elements...)
 		if cursor = string(page.Elements[0].Bytes); cursor == "0" {

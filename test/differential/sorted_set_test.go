@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // Valkey's replies depend on the encoding, so this test uses its default thresholds, and sets that never shrink.
@@ -28,6 +30,14 @@ func TestSortedSetsOfBothEncodingsMatchValkey(t *testing.T) {
 			check("zrangebylex {t}names - + limit %s", limit)
 			check("zrevrangebylex {t}names + - limit %s", limit)
 			check("zrangestore {t}copy {t}scores 3 8 byscore limit %s", limit)
+		}
+		check("zadd {t}scores -0 %0*d 0 %0*d", size.memberBytes, 5, size.memberBytes, 6)
+		check("geosearch {t}scores fromlonlat -180 -85.05112878 byradius 1 m")
+		check("zunionstore {t}copy 1 {t}names weights -1")
+		r.exchangeDumps("{t}copy")
+		for _, key := range append(listKeys(), "{t}scores", "{t}copy") {
+			args := []string{"zrange", key, "0", "-1", "withscores"}
+			require.Equal(t, string(r.valkey.execute(args...)), string(r.slotkv.execute(args...)), "%s at %+v", key, size)
 		}
 	}
 }

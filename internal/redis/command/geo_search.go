@@ -105,7 +105,8 @@ func (q *geoQuery) findMatches(c *Context, set *keyspace.SortedSet, matches *key
 		if q.direction != 0 {
 			sortKey = q.direction * q.measureDistance(entry)
 		}
-		encoded = append(binary.BigEndian.AppendUint64(encoded[:0], math.Float64bits(entry.Score)), entry.Member...)
+		// Adding zero turns -0 into 0, so that equal scores have equal bytes.
+		encoded = append(binary.BigEndian.AppendUint64(encoded[:0], math.Float64bits(entry.Score+0)), entry.Member...)
 		if err := matches.Add(ranktree.Entry{Score: sortKey, Member: encoded}); err != nil || !q.acceptsAny || matches.Count < q.count {
 			return err
 		}

@@ -14,7 +14,7 @@ func init() {
 	const perMember = "O(log N) per member given"
 	RegisterGroup(sortedSetGroup,
 		&Command{Name: "zadd", Arity: -4, Flags: Write | Fast, Keys: FirstKey, Handler: func(c *Context) error { return c.addEntries(addOptions{}) }, Complexity: perMember,
-			Note: "A score of -0 is stored as 0."},
+			Note: "As in Valkey, a score of -0 is stored as 0 in a set of at most 128 members of at most 64 bytes."},
 		&Command{Name: "zincrby", Arity: 4, Flags: Write | Fast, Keys: FirstKey, Handler: func(c *Context) error { return c.addEntries(addOptions{increments: true}) }, Complexity: "O(log N)"},
 		&Command{Name: "zrem", Arity: -3, Flags: Write | Fast | FreesSpace, Keys: FirstKey, Handler: runZRem, Complexity: perMember},
 		&Command{Name: "zcard", Arity: 2, Flags: ReadOnly | Fast, Keys: FirstKey, Handler: newLengthHandler(keyspace.TypeSortedSet), Complexity: "O(1)"},

@@ -31,6 +31,8 @@ type SortedSet struct {
 	collection
 	tree  *ranktree.Tree // of a large set; opened on first use
 	batch insertBatch
+	// hasStoredNegativeZero is set from the storing of that score until Commit.
+	hasStoredNegativeZero bool
 	// IsLastWrite lets Commit spend the rest of MaxEffectBytes on garbage.
 	IsLastWrite bool
 }
@@ -60,6 +62,9 @@ func (s *SortedSet) Commit() {
 	if s.Count == 0 {
 		s.transaction.Delete(&s.Record)
 		return
+	}
+	if s.hasStoredNegativeZero {
+		s.normalizeZerosOfListpack()
 	}
 	s.commitTree()
 	s.collection.Commit()
@@ -217,6 +222,7 @@ func (s *SortedSet) removeEach(span ranktree.Span) {
 }
 
 func (s *SortedSet) storeEntry(entry ranktree.Entry, isNewMember bool) {
+	s.hasStoredNegativeZero = s.hasStoredNegativeZero || isNegativeZero(entry.Score)
 	if s.IsPacked() {
 		s.replacePacked(s.editPacked().Insert(entry))
 		return

@@ -1,8 +1,9 @@
-"""HGETALL of a hash whose many fields have just expired blocks the other keys of its hash tag.
+"""The expiry of very many recently written fields of a hash blocks the other keys of its hash tag once.
 
-Cause: the command deletes all expired fields while it holds the tag's lock.
+Likely cause: the first ordered read of the hash sorts its unflushed records (updateOrder in
+internal/storage/layer_order.go) while it holds the tag's lock.
 
---control sends no HGETALL.
+With --control the fields expire an hour later.
 """
 
 import concurrent.futures
@@ -10,7 +11,7 @@ import time
 
 from harness import IS_CONTROL, require_setup, run_reproduction
 
-FIELD_COUNT, BATCH_LENGTH, LOAD_SECONDS, MAX_WRITE_SECONDS = 1_000_000, 1000, 40, 1
+FIELD_COUNT, BATCH_LENGTH, LOAD_SECONDS, MAX_WRITE_SECONDS = 1_000_000, 1000, 40, 0.25
 
 
 def reproduce(cluster):
@@ -21,7 +22,8 @@ def reproduce(cluster):
         if time.time() > expiry_time - 2:
             break
         fields = [argument for index in range(start, start + BATCH_LENGTH) for argument in (f"{index:07}", 1)]
-        leader.run_command("HSETEX", "{player}:hash", "EXAT", expiry_time, "FIELDS", BATCH_LENGTH, *fields)
+        expires_at = expiry_time + (3600 if IS_CONTROL else 0)
+        leader.run_command("HSETEX", "{player}:hash", "EXAT", expires_at, "FIELDS", BATCH_LENGTH, *fields)
     print("fields:", leader.run_command("HLEN", "{player}:hash"))
     time.sleep(max(0, expiry_time + 0.05 - time.time()))
     longest_seconds = 0

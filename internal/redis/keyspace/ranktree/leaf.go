@@ -34,9 +34,6 @@ func Compare(left, right Entry) int {
 // AppendScore appends the stored form of score. Reversing the bytes moves the
 // zero bits of the mantissa to the top, so integers below 2^20 take 1 to 5 bytes.
 func AppendScore(dst []byte, score float64) []byte {
-	if score == 0 {
-		score = 0 // Negative zero is stored as zero.
-	}
 	return binary.AppendUvarint(dst, bits.ReverseBytes64(math.Float64bits(score)))
 }
 
