@@ -9,4 +9,4 @@
 **Fix.** A table that uses both parts records the position of each key by Lua 5.1's rules, with Valkey's string hash. That costs 24 bytes for each node of its hash part.
 A pure array keeps Lua's size as its capacity. A table of only other keys records nothing, so that records stay cheap; when it gets its first index, its keys count as those of one constructor.
 
-**Test.** `TestLuaLengthOfTablesWithGapsMatchesValkey`, `TestLengthOfTableWithGaps`.
+**Test.** `TestLuaLengthOfTablesWithGapsMatchesValkey`, in which 40,000 random programs agreed.

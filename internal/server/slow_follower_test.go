@@ -19,14 +19,13 @@ func TestPipelineWaitsOnceForASlowFollower(t *testing.T) {
 	go func() { _, _ = leader.shard.GetLeader().ProposeMarker(t.Context(), nil) }()
 	waitUntil(t, "the marker is committed", func() bool { return leader.shard.GetReplica().GetStatus().CommitIndex > commitIndex })
 
+	// One timeout for each read would take over ten minutes.
 	var reads, redirects []string
-	for id := localSlots.First; id < localSlots.First+10; id++ {
+	for id := localSlots.First; id < localSlots.First+200; id++ {
 		reads, redirects = append(reads, "GET "+slot.MakeKey(id, "k")), append(redirects, formatMoved(id, leader.address))
 	}
 	client.send(reads...)
-	client.requireReplies(redirects[0])
-	// A read that still waited would now be answered.
+	client.requireReplies(redirects...)
 	resumeApply()
-	client.requireReplies(redirects[1:]...)
 	client.requireExchange(reads[0], "$-1")
 }

@@ -16,13 +16,10 @@ var knownBugs = []struct {
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
 
 	// Wrong answers.
-	{script: "flushall_misses_moved_slot", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},
-	{script: "tag_scan_on_former_owner_is_empty", dependsOnTiming: true},
 	{script: "read_overtakes_write_after_cutover", dependsOnTiming: true},
 	{script: "paused_pipeline_overtakes_throttled_write", dependsOnTiming: true},
 	{script: "phpredis_reads_unknown_outcome_as_result", dependsOnTiming: true},
-	{script: "follower_ttl_exceeds_written_ttl", dependsOnTiming: true},
 
 	// Outages.
 	{script: "once_waits_for_another_shard", dependsOnTiming: true},
@@ -35,6 +32,4 @@ var knownBugs = []struct {
 	// Exceeded limits.
 	{script: "expired_fields_block_tag", dependsOnTiming: true},
 	{script: "overload_delays_replies", dependsOnTiming: true},
-	{script: "sort_holds_whole_sorted_set", dependsOnTiming: true},
-	{script: "unmetered_server_commands", dependsOnTiming: true},
 }

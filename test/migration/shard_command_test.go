@@ -34,8 +34,8 @@ func TestScanOfOneTagFollowsItsSlot(t *testing.T) {
 	client, pattern := cluster.NewClient(), slot.MakeKey(7, "*")
 	scanToEnd := func(scanner redis.Cmdable, cursor uint64) (keys []string) {
 		iterator := scanner.Scan(ctx, cursor, pattern, 10).Iterator()
-		for iterator.Next(ctx) {
-			keys = append(keys, iterator.Val())
+		for key := range iterator.Vals(ctx) {
+			keys = append(keys, key)
 		}
 		require.NoError(t, iterator.Err())
 		return keys

@@ -38,6 +38,7 @@ func TestLengthOfTableWithGaps(t *testing.T) {
 		"local t = {} t[1], t[2] = 1, 2 t[4] = 4 return #t .. #{1, nil, 3} .. #{nil, nil, 3}":                               "433",
 		"local t = {} table.insert(t, 5, 'a') table.insert(t, 0, 'b') return #t .. t[5] .. t[0]":                            "0ab",
 		"local t = {[1] = 1, [2] = 2, [4] = 4} local u = {1, 2, 3} u[2] = nil u[4], u[5] = 4, 5 u[4] = nil return #t .. #u": "41",
+		"local t = {unpack({1, 2, 3, 4, 5})} t[4] = nil return #t .. ''":                                                    "5",
 		"ARGV[9] = 1 return #ARGV .. #setmetatable({1}, {__len = function() return 5 end}) .. #'abcde'":                     "215",
 	} {
 		require.Equal(t, "+"+expected+"|", runSource("return {ok = (function() "+source+" end)()}", generousLimits, resp.Protocol2), source)
