@@ -12,6 +12,9 @@ Pebble's estimate of deleted bytes, which omits overwritten values. Refused writ
 reserve, the store is compacted, faster as that share grows. Above half, checkpoints and so writes slow down. A full disk is
 compacted whatever the share, because a small value can hide a large one. Replaced tables are deleted at once when they pile up.
 
+On a busy machine the one connection of the large reproduction was too slow to show the bug, so a copy with twelve was run. On disks of
+the documented size, the stores of 1.1 GB peaked at 4,108 MiB with 223 refused writes before the fix, and at 2,793 MiB with none after it.
+
 **Cost.** A disk with little spare space compacts more often, also for new data, which cannot be told from overwrites. While a backup or
 a migration holds a snapshot on such a disk, the compaction waits, because it would free nothing.
 

@@ -5,10 +5,11 @@
 **Cause.** A removal of over 128 elements only detaches them, as do `XTRIM` and `XGROUP DESTROY`. The sweeper freed 256 for each turn at
 the tag's lock, and nothing tied the writers to it.
 
-**Fix.** An insert into a tree that has garbage frees two detached entries, in steps of 32 inserts. A removal still takes O(log n).
-A `MULTI` or a script frees at most 2 MiB, which do not count towards its limit of 64 MB. So transactions that each add more than that to
-a queue still rely on the sweeper for the rest.
+**Fix.** A transaction that has inserted into a tree with garbage ends by freeing two detached entries for each insert, in steps of 32
+inserts. A removal still takes O(log n). The first version freed them in each command. Inside `MULTI` it had to stop at 2 MiB, to leave
+room for later commands, and transactions of 8 MB still left 550,000 of 720,000 members behind.
 
-**Cost.** Until the garbage is gone, every 32nd insert also deletes about 64 entries.
+**Cost.** Until the garbage is gone, every 32nd insert also deletes about 64 entries, and a large transaction writes and holds up to
+three quarters more. One that is close to the limit of 64 MB frees less than it adds, and leaves the rest to the sweeper.
 
-**Test.** `TestQueueDoesNotGrowWithoutTheSweeper` and `TestStreamDoesNotGrowWithoutTheSweeper`.
+**Test.** `TestQueueDoesNotGrowWithoutTheSweeper`, `TestStreamDoesNotGrowWithoutTheSweeper` and `TestScriptCollectsTheGarbageOfItsQueue`.

@@ -203,6 +203,7 @@ func (x *execution) runRequest(c *command.Context) error {
 	if err := r.Run(c); err != nil {
 		return err
 	}
+	c.CollectGarbageForInserts()
 	c.RestartTokenExpiry(func() int64 { return clock.ToUnixMillis(time.Now()) })
 	return c.CheckEntrySize()
 }

@@ -123,7 +123,6 @@ func (c *Context) addEntries(options addOptions) error {
 	}
 	defer set.Close()
 	getEntry := func(index int) ranktree.Entry { return ranktree.Entry{Score: scores[index], Member: pairs[2*index+1]} }
-	set.IsLastWrite = !c.IsNested
 	set.StartBatch(len(scores), getEntry)
 	set.LoadNames(pairs[1:], 2)
 	var changedCount int64

@@ -21,8 +21,6 @@ const (
 	// entry and a frame of a migration.
 	maxCleanupBytes     = 1 << 20
 	maxEntryEffectBytes = MaxEffectBytes + 4*maxCleanupBytes
-	// maxCollectedBytes bounds the garbage that the inserts of a transaction delete beyond MaxEffectBytes.
-	maxCollectedBytes = 2 * maxCleanupBytes
 
 	// maxRetainedBufferBytes bounds each scratch buffer between transactions.
 	maxRetainedBufferBytes = 32 << 10
@@ -69,14 +67,14 @@ type Transaction struct {
 	SweepAtMillis int64
 	Lookups       LookupCounts
 
-	changes        counterChanges
-	writeCount     int
-	collectedBytes int // by collectGarbageForInserts
-	expiredKeys    [][]byte
-	keyArena       []byte // backs ModifiedKeys and expiredKeys
-	keyBuffer      []byte
-	valueBuffer    []byte
-	payloadBuffer  []byte
+	changes       counterChanges
+	writeCount    int
+	garbageQuotas []garbageQuota
+	expiredKeys   [][]byte
+	keyArena      []byte // backs ModifiedKeys and expiredKeys
+	keyBuffer     []byte
+	valueBuffer   []byte
+	payloadBuffer []byte
 }
 
 // LookupCounts counts the lookups of keys. Missed includes Expired.
@@ -86,7 +84,7 @@ type LookupCounts struct{ Total, Missed, Expired int32 }
 func (t *Transaction) Reset() {
 	t.ModifiedKeys, t.ReadyKeys, t.expiredKeys = t.ModifiedKeys[:0], t.ReadyKeys[:0], t.expiredKeys[:0]
 	t.IsSlotFlushed, t.SweepAtMillis, t.changes, t.Lookups = false, 0, counterChanges{}, LookupCounts{}
-	t.keyArena, t.RewrittenKeys, t.IsCleanup, t.collectedBytes = t.keyArena[:0], nil, false, 0
+	t.keyArena, t.RewrittenKeys, t.IsCleanup, t.garbageQuotas = t.keyArena[:0], nil, false, nil
 	if cap(t.keyArena)+cap(t.keyBuffer) > maxRetainedBufferBytes {
 		t.keyArena, t.keyBuffer, t.ModifiedKeys, t.ReadyKeys, t.expiredKeys = nil, nil, nil, nil, nil
 	}
@@ -279,7 +277,7 @@ func (t *Transaction) FlushSlot() {
 
 // CheckEffectSize fails with ErrEffectsTooLarge above MaxEffectBytes.
 func (t *Transaction) CheckEffectSize() error {
-	if len(t.Txn.GetEffects()) > MaxEffectBytes+min(t.collectedBytes, maxCollectedBytes) {
+	if len(t.Txn.GetEffects()) > MaxEffectBytes {
 		return ErrEffectsTooLarge
 	}
 	return nil

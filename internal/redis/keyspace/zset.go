@@ -19,8 +19,6 @@ const (
 	maxEagerRemovals = 128
 	// maxBufferedPages bounds the tree pages that one command holds in memory.
 	maxBufferedPages = 4096
-	// insertsPerCollection is the growth of a set for which one command collects garbage.
-	insertsPerCollection = 32
 )
 
 var treePool = sync.Pool{New: func() any { return new(ranktree.Tree) }}
@@ -33,8 +31,6 @@ type SortedSet struct {
 	batch insertBatch
 	// hasStoredNegativeZero is set from the storing of that score until Commit.
 	hasStoredNegativeZero bool
-	// IsLastWrite lets Commit spend the rest of MaxEffectBytes on garbage.
-	IsLastWrite bool
 }
 
 // OpenSortedSet opens the sorted set at key, which is empty if the key does not exist.
@@ -74,7 +70,7 @@ func (s *SortedSet) commitTree() {
 	if s.tree != nil {
 		insertCount := int64(s.batch.insertCount)
 		s.finishBatch()
-		s.collectGarbageForInserts(insertCount)
+		s.recordGarbageQuota(insertCount)
 		s.tree.Flush(s.transaction.Txn)
 	}
 }
@@ -293,25 +289,6 @@ func (s *SortedSet) deleteDetachedMemberKey(detached ranktree.Entry) {
 	storedScore, found := txn.Get(memberKey)
 	if found && ranktree.DecodeScore(storedScore) == detached.Score && !s.tree.Contains(detached) {
 		txn.Delete(memberKey)
-	}
-}
-
-// collectGarbageForInserts frees two detached entries for each inserted one, so that writers cannot
-// outrun the Sweeper: a set that has garbage does not grow on disk.
-func (s *SortedSet) collectGarbageForInserts(insertCount int64) {
-	const deletionOverheadBytes = 32
-	budget := 2 * insertsPerCollection * (s.Count/insertsPerCollection - (s.Count-insertCount)/insertsPerCollection)
-	t, maxBytes := s.transaction, maxCollectedBytes
-	if effectBytes := len(t.Txn.GetEffects()); s.IsLastWrite {
-		maxBytes = max(maxBytes, min(2*effectBytes, MaxEffectBytes/2-effectBytes))
-	}
-	for budget > 0 && s.tree.HasGarbage() && t.collectedBytes < maxBytes {
-		s.tree.CollectGarbage(1, func(detached ranktree.Entry) {
-			t.collectedBytes += len(detached.Member) + deletionOverheadBytes
-			if budget--; s.hasMemberKeys() {
-				s.deleteDetachedMemberKey(detached)
-			}
-		})
 	}
 }
 

@@ -118,7 +118,12 @@ func (e *Executor) RunOnSlot(id slot.ID, run func() error) error {
 	e.counters.Load(keyspace.ReadCounters(&e.txn))
 	e.Context.Txn, e.Context.Counters, e.Context.ClusterVersion = &e.txn, &e.counters, cmp.Or(e.ClusterVersion, clusterversion.Latest)
 	e.usedSlots[id] = struct{}{}
-	err := e.txn.Run(run)
+	err := e.txn.Run(func() (err error) {
+		if err = run(); err == nil {
+			e.Context.CollectGarbageForInserts()
+		}
+		return err
+	})
 	if err != nil && !e.txn.IsAborted() {
 		e.Context.ReplayExpirations()
 	}

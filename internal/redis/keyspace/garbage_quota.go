@@ -1,0 +1,63 @@
+package keyspace
+
+import "github.com/slotkv/slotkv/internal/redis/keyspace/ranktree"
+
+// A transaction frees two detached entries for each one that it has inserted into the same tree, so that
+// writers cannot outrun the Sweeper.
+const (
+	// insertsPerCollection is the growth of a set for which one transaction collects garbage.
+	insertsPerCollection = 32
+	// deletionOverheadBytes estimates the effects of freeing an entry, without its member.
+	deletionOverheadBytes = 24
+)
+
+// garbageQuota is the number of detached entries of a version that a transaction has to free.
+type garbageQuota struct {
+	version    uint64
+	entryCount int64
+}
+
+func (s *SortedSet) recordGarbageQuota(insertCount int64) {
+	stepCount := s.Count/insertsPerCollection - (s.Count-insertCount)/insertsPerCollection
+	if t := s.transaction; stepCount > 0 && s.tree.HasGarbage() {
+		t.garbageQuotas = append(t.garbageQuotas, garbageQuota{s.Version, 2 * insertsPerCollection * stepCount})
+	}
+}
+
+// CollectGarbageForInserts follows the last command of the transaction, whose limit it must not use up.
+func (t *Transaction) CollectGarbageForInserts() {
+	if len(t.garbageQuotas) == 0 {
+		return
+	}
+	// A member is written twice and deleted once.
+	effectBytes := len(t.Txn.GetEffects())
+	remainingBytes := min(max(effectBytes*3/4, maxCleanupBytes), (MaxEffectBytes-effectBytes)/2)
+	for _, quota := range t.garbageQuotas {
+		if remainingBytes > 0 {
+			remainingBytes -= t.collectGarbageQuota(quota, remainingBytes)
+		}
+	}
+	t.garbageQuotas = nil
+}
+
+func (t *Transaction) collectGarbageQuota(quota garbageQuota, maxBytes int) (collectedBytes int) {
+	// A later command may have dropped the version.
+	cleanup, exists := t.Txn.Get(t.encodeCleanupKey(quota.version))
+	hasMemberKeys := exists && cleanup[0] == cleanupCollectsGarbage
+	set := t.NewSortedSet(Record{Version: quota.version})
+	set.tree = treePool.Get().(*ranktree.Tree)
+	defer set.Close()
+	if !set.tree.TryOpen(t.Txn, t.encodeMemberPrefix(quota.version)) || !exists {
+		return 0
+	}
+	for quota.entryCount > 0 && set.tree.HasGarbage() && collectedBytes < maxBytes {
+		set.tree.CollectGarbage(1, func(detached ranktree.Entry) {
+			collectedBytes += len(detached.Member) + deletionOverheadBytes
+			if quota.entryCount--; hasMemberKeys {
+				set.deleteDetachedMemberKey(detached)
+			}
+		})
+	}
+	set.tree.Flush(t.Txn)
+	return collectedBytes
+}
