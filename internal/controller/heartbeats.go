@@ -225,7 +225,7 @@ func (l *leader) listSilentNodes(now time.Time) (silentNodes []string) {
 	}
 	l.machine.read(func(state *clusterstate.State) {
 		for address, node := range state.Nodes {
-			if !node.IsDown && l.heartbeats.measureSilence(address, now) > l.chooseNodeTimeout(state, node, now) {
+			if !node.IsDown && l.heartbeats.measureSilence(address, now) > l.chooseNodeTimeout(state, node, now) && !l.isStillFollowed(state, node, now) {
 				silentNodes = append(silentNodes, address)
 			}
 		}
@@ -242,4 +242,19 @@ func (l *leader) chooseNodeTimeout(state *clusterstate.State, node *clusterstate
 		}
 	}
 	return nodeTimeout
+}
+
+// isStillFollowed reports whether another replica currently names node as its leader. Clients would close their
+// connections to a leader that is marked down only because it cannot reach the controllers.
+func (l *leader) isStillFollowed(state *clusterstate.State, node *clusterstate.Node, now time.Time) bool {
+	if node.Shard == nil || state.Shards[*node.Shard] == nil {
+		return false
+	}
+	shard := state.Shards[*node.Shard]
+	return shard.Leader == node.PeerAddress && slices.ContainsFunc(shard.ListPeers(), func(address string) bool {
+		heartbeat := l.heartbeats.get(address)
+		report := heartbeat.Replica
+		return report != nil && report.Leader == node.PeerAddress && report.Term == shard.Term &&
+			now.Sub(heartbeat.receivedAt) <= api.FollowerHeartbeatInterval+heartbeatMargin
+	})
 }

@@ -84,3 +84,22 @@ func TestReplicaThatItsLeaderHasLostIsMarkedDownEarly(t *testing.T) {
 	}
 	require.Equal(t, []string{"lost"}, l.listSilentNodes(now.Add(failureCheckInterval)))
 }
+
+func TestSilentLeaderStaysUpWhileItIsFollowed(t *testing.T) {
+	now := time.Unix(1000, 0)
+	state, shard := clusterstate.New(), &clusterstate.Shard{}
+	shard.Leader, shard.Replicas, state.Shards[0] = "leader", []string{"leader", "follower"}, shard
+	for _, address := range shard.Replicas {
+		state.Nodes[address] = &clusterstate.Node{}
+		state.Nodes[address].PeerAddress, state.Nodes[address].Shard = address, &shard.ID
+	}
+	l := &leader{controller: &controller{machine: &machine{state: state}}, heartbeats: newHeartbeatTable(now)}
+	for range 2 * nodeTimeout / failureCheckInterval {
+		now = now.Add(failureCheckInterval)
+		l.heartbeats.record(api.Heartbeat{PeerAddress: "follower", Replica: &api.ReplicaReport{Leader: "leader"}}, now)
+		require.Empty(t, l.listSilentNodes(now))
+	}
+	require.True(t, l.describeShard(state, shard, now).Replicas[0].IsUnresponsive)
+	l.heartbeats.record(api.Heartbeat{PeerAddress: "follower", Replica: &api.ReplicaReport{}}, now)
+	require.Equal(t, []string{"leader"}, l.listSilentNodes(now))
+}
