@@ -14,6 +14,8 @@ const (
 	unknownInputOffset = -1
 	// resendTimeout is the time within which a client has sent the rest of a redirected pipeline.
 	resendTimeout = 10 * time.Second
+	// maxRedirectExtension ends the refused reads of a connection that always has unread input.
+	maxRedirectExtension = time.Second
 )
 
 // processStartTime is the origin of resentSlot.expirySeconds.
@@ -25,8 +27,10 @@ type slotRedirect struct {
 	// address and isAsk are those of the first redirect. Later ones repeat them, so that the client resends in order.
 	address string
 	isAsk   bool
-	// refusesReads follows the redirect of a route.isWriteOnReplica. It lasts until no input is left.
-	refusesReads bool
+	// refusesReads follows the redirect of a route.isWriteOnReplica. It lasts until no input is left, or from
+	// extendedUntil on until the input ends with a whole command.
+	refusesReads  bool
+	extendedUntil time.Time
 }
 
 // resentSlot is small, because a connection can have one for each slot.
@@ -60,8 +64,8 @@ func (w *replyWriter) markRedirected(target route) {
 		w.redirectedSlots[id] = &slotRedirect{inputEnd: unknownInputOffset}
 		w.batch.hasNewRedirect = true
 	}
-	if target.isWriteOnReplica {
-		w.redirectedSlots[id].refusesReads = true
+	if redirect := w.redirectedSlots[id]; target.isWriteOnReplica && !redirect.refusesReads {
+		redirect.refusesReads, redirect.extendedUntil = true, time.Now().Add(maxRedirectExtension)
 	}
 }
 
@@ -110,7 +114,8 @@ func (c *connection) expireRedirects() {
 	}
 	arrivedEnd := c.measureArrivedInput()
 	for id, redirect := range w.redirectedSlots {
-		if redirect.inputEnd == unknownInputOffset || redirect.inputEnd > arrivedEnd || redirect.refusesReads {
+		isExtended := redirect.refusesReads && (c.isInputIncomplete || time.Now().Before(redirect.extendedUntil))
+		if redirect.inputEnd == unknownInputOffset || redirect.inputEnd > arrivedEnd || isExtended {
 			redirect.inputEnd = arrivedEnd
 		}
 		if redirect.inputEnd <= c.input.consumedBytes {
