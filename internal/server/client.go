@@ -44,6 +44,8 @@ type client struct {
 	relocationGuard            *relocationGuard
 	receivesLeaderNotices      atomic.Bool
 	hasSentHello, hasPipelined bool
+	// unloadedScripts is nil while there are none.
+	unloadedScripts *unloadedScripts
 	// askingCount counts down the commands that ASKING covers: itself and the next.
 	askingCount int
 
@@ -66,6 +68,7 @@ func (c *client) close() {
 func (c *client) resetSession() {
 	c.discardTransaction()
 	c.stopTracking()
+	c.releaseUnloadedScripts()
 	c.followerReads = followerReadState{}
 	c.receivesLeaderNotices.Store(false)
 	for channel := range c.subscriptions {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/redis/script"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -108,4 +110,15 @@ func TestRefusedSubscriptionOfIoredisGetsClusterDown(t *testing.T) {
 	}
 	client.requireExchange("GET {b}k", "-"+noQuorumText)
 	client.requireExchange("SSUBSCRIBE {b}news", "-CLUSTERDOWN "+noQuorumText)
+}
+
+func TestScriptOfAnUnexecutedTransactionOfIoredisStaysUsable(t *testing.T) {
+	s := startTestShard(t, Config{})
+	client, byDigest := s.connect(), fmt.Sprintf("EVALSHA %s 1 {b}k", script.ComputeDigest([]byte("return(7)")))
+	client.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK", "WATCH {b}k", "+OK", "INCR {b}k", ":1")
+	client.requireExchange("MULTI", "+OK", "EVAL return(7) 1 {b}k", queued, "EXEC", "*-1")
+	for range 2 {
+		client.requireExchange("MULTI", "+OK", byDigest, queued, "EXEC", "*1 :7")
+	}
+	require.Zero(t, s.findLeader().server.watchBudget.GetUsedBytes())
 }

@@ -111,17 +111,19 @@ func (w *replyWriter) writeRefusal(output *resp.Writer, target route, status sha
 			target.watches.abort()
 		}
 	}()
+	if status == shard.Overloaded {
+		w.server.counters.overloadCount.Add(1)
+	}
 	switch {
+	// A watched EXEC gets null, because a client that repeats it after an error would run it unwatched.
+	case target.kind == routeWatchedExec:
+		output.WriteNullArray()
 	case status == shard.Unavailable:
 		w.writeUnavailable(output, target.formatRefusal(noQuorumText))
 	case status == shard.Overloaded:
-		w.server.counters.overloadCount.Add(1)
 		w.writeUnavailable(output, target.formatRefusal(overloadedText))
-	// A watched EXEC gets null, because a client that repeats it after an error would run it unwatched.
-	case status == shard.Throttled && target.kind != routeWatchedExec:
+	case status == shard.Throttled:
 		w.writeUnavailable(output, target.formatRefusal(throttledText))
-	case target.kind == routeWatchedExec:
-		output.WriteNullArray()
 	case status == shard.NotLeader && !w.waitForLeader():
 		w.writeUnavailable(output, target.formatRefusal(noQuorumText))
 	case w.isReadBehindRedirect(target):

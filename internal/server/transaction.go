@@ -31,6 +31,7 @@ type transaction struct {
 	// isFailed is set by a command that could not be queued.
 	isFailed    bool
 	isCrossSlot bool
+	hasRun      bool
 	// redirect is the MOVED error of the first command with a key, which all later ones repeat.
 	redirect string
 	route    route
@@ -72,6 +73,7 @@ func (c *client) discardTransaction() {
 
 func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 	t := &c.transaction
+	cmd, args = c.unloadedScripts.restoreBody(cmd, args)
 	id, hasKeys, err := cmd.FindSlot(args)
 	if err == nil {
 		err = t.admitCommand(cmd, args)
@@ -159,6 +161,7 @@ func handleExec(c *client, _ [][]byte) error {
 		return command.Error("ERR EXEC without MULTI")
 	}
 	defer c.discardTransaction()
+	defer c.updateUnloadedScripts()
 	op := t.buildOperation()
 	// valkey-go resends the whole transaction, but only if a queued command is redirected.
 	if count := c.batch.countTrailingQueued(); count == len(t.queue.commands) || c.isValkeyGo() {
@@ -187,6 +190,7 @@ func handleExec(c *client, _ [][]byte) error {
 
 func runTransaction(c *client) error {
 	b, queue := c.batch, c.transaction.queue
+	c.transaction.hasRun = true
 	b.output.WriteArrayHeader(len(queue.commands))
 	for index, args := range queue.iterateArguments() {
 		var err error

@@ -13,6 +13,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -186,4 +187,13 @@ func TestOnlyPipelinedCommandsOfIoredisEndTheForwarding(t *testing.T) {
 		client.requireExchange("SET {b}k 1", "+OK")
 	}
 	client.requireExchange(append(slices.Repeat([]string{"SET {b}k 1", "+OK"}, maxCount), "SET {b}k 2", ask, "GET {b}k", ask)...)
+}
+
+func TestEveryRefusalOfAWatchedExecIsNull(t *testing.T) {
+	w := replyWriter{server: &Server{}}
+	for _, status := range []shard.Status{shard.Unavailable, shard.Overloaded, shard.Throttled, shard.NotLeader, shard.NotOwner} {
+		output := resp.Writer{Protocol: resp.Protocol2}
+		w.writeRefusal(&output, route{hasSlot: true, kind: routeWatchedExec}, status)
+		require.Equal(t, "*-1\r\n", string(output.Bytes()), "status %v", status)
+	}
 }
