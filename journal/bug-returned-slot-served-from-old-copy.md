@@ -12,8 +12,8 @@
 only then are the others deleted. A slot whose epoch in the map is above the own one is neither served nor exported until that decision.
 
 The simulation resets random shards to an earlier or empty state, twice in each schedule, and checks every write against the newest
-surviving copy. The old repair could not run in it, so mutants that remove each rule stand for the old behavior. It found four faults of the
-first version of this work: a revoked handoff was never reported, two kinds of wrong owner stayed in the controllers' map, and an export
+surviving copy. The old repair could not run in it, so mutants that remove each rule stand for the old behavior. It found five faults of the
+first version of this work: a revoked handoff was never reported, two copies of one epoch waited for each other, two kinds of wrong owner stayed in the controllers' map, and an export
 that raced with a repeated `Activate` made an old copy the newest.
 
 **Cost.** Such a slot is unavailable until the controllers and the leaders of all shards have answered.

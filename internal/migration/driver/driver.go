@@ -106,7 +106,7 @@ type Driver struct {
 	// leader is the latest leader term, which may have ended, and exports holds its drivers.
 	leader  *shard.Leader
 	exports map[api.Epoch]*export
-	// isRecovered is that of the replica's status at the start of leader.
+	// isRecovered is replica.Status.RepairsOwnership at the start of leader.
 	isRecovered bool
 	// migratingSlots is the argument of SetMigratingSlots.
 	migratingSlots slot.Set

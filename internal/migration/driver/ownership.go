@@ -102,7 +102,7 @@ func (d *Driver) StartLeading(leader *shard.Leader) {
 		leader.Propose(d.encodeProposal(*entry), func(replica.Outcome, any) {})
 	}
 	d.leader, d.exports = leader, map[api.Epoch]*export{}
-	if d.isRecovered = status.IsRecovered; d.isRecovered {
+	if d.isRecovered = status.RepairsOwnership; d.isRecovered {
 		d.prepareRecoveredLeader(status)
 	}
 	for _, epoch := range d.state.ListExportEpochs() {

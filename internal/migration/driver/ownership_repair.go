@@ -124,7 +124,7 @@ func (d *Driver) prepareRecoveredLeader(status replica.Status) {
 // hasLostExport reports whether the destination knows a migration whose BeginExport a forced recovery has lost. It
 // assumes so of a destination that stays silent, so that the migration rolls back as any other would.
 func (d *Driver) hasLostExport(ctx context.Context, spec *api.MigrationSpec) (bool, error) {
-	if _, isRecorded := d.getMigration(spec.ID); isRecorded || !d.shard.IsLeader() || !d.shard.GetReplica().GetStatus().IsRecovered {
+	if _, isRecorded := d.getMigration(spec.ID); isRecorded || !d.shard.IsLeader() || !d.shard.GetReplica().GetStatus().RepairsOwnership {
 		return false, nil
 	}
 	owners := d.config.View.Export().Slots

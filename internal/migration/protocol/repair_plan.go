@@ -75,7 +75,9 @@ func (in *RepairInput) lacksReport(shard api.ShardID) bool {
 func (in *RepairInput) addCopy(facts []slotFacts, id slot.ID, added slotCopy) {
 	if added.rank = 4 * uint64(added.epoch); added.isImported {
 		added.rank += 2
-	} else if added.isOwned && in.isListed(added.shard, id) {
+	} else if !added.isOwned {
+		added.rank--
+	} else if in.isListed(added.shard, id) {
 		added.rank++
 	}
 	newest := &facts[id].other

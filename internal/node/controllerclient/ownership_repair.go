@@ -26,8 +26,8 @@ func (a *agent) repairOwnership(ctx context.Context) error {
 		changed := a.config.View.GetChangeSignal()
 		var retry <-chan time.Time
 		if status := a.getReplicaStatus(); status.Role == replica.RoleLeader {
-			in, needsRepair := a.beginRepair(status.IsRecovered)
-			if needsRepair || unsettledTerm == status.Term || status.IsRecovered && settledTerm != status.Term {
+			in, needsRepair := a.beginRepair(status.RepairsOwnership)
+			if needsRepair || unsettledTerm == status.Term || status.RepairsOwnership && settledTerm != status.Term {
 				var err error
 				in.Misassigned = plan.Misassigned
 				plan, err = a.attemptRepair(ctx, in, status)
@@ -55,7 +55,7 @@ func (a *agent) repairOwnership(ctx context.Context) error {
 func (a *agent) holdOutdatedSlots(ctx context.Context) error {
 	for ctx.Err() == nil {
 		changed := a.config.View.GetChangeSignal()
-		if a.getReplicaStatus().IsRecovered {
+		if a.getReplicaStatus().RepairsOwnership {
 			// Until the repair has committed, only the map keeps a restarted leader from serving those slots.
 			if _, needsRepair := a.beginRepair(true); needsRepair {
 				a.saveMap()

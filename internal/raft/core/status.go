@@ -70,6 +70,9 @@ type Status struct {
 	IsLogOnly bool `json:"is_log_only,omitzero"`
 	// IsRecovered is true if the group has had a forced recovery.
 	IsRecovered bool `json:"is_recovered,omitzero"`
+	// RepairsOwnership is true if release 0.4.0 or later has forced it. After a recovery by an earlier release, two shards
+	// may have acknowledged writes to a slot, so neither copy may be deleted.
+	RepairsOwnership bool `json:"-"`
 	// IsDamaged is true if the state machine works, but knows of data that it cannot read. The host sets it.
 	IsDamaged bool `json:"is_damaged,omitzero"`
 }
@@ -131,6 +134,7 @@ func (n *Node) GetStatus() Status {
 		status.AppliedIndex = 0
 	}
 	status.IsRecovered = n.metadata.Membership.Generation > 0
+	status.RepairsOwnership = n.metadata.Membership.Generation >= generationsPerSecond // Earlier releases count from 1.
 	if status.Leader == "" {
 		status.Detail, status.LacksProof = n.recovery.detail, n.LacksProof()
 	}
