@@ -42,6 +42,8 @@ var mutations = map[string]mutation{
 	"a torn log is trusted":                 {"node.go", "isMember && stored.hasTornTail", "false", "TestSimulationWithDestroyedLogTails"},
 	"a resumption is not announced":         {"resumption_count.go", "newest.Version < clusterversion.Release040", "newest.Version <= clusterversion.Latest", "TestSimulationWithFormerDirectories"},
 	"a former directory connects":           {"network.go", " || n.involvesFormerCopy(sender.ID, counts)", "", "TestSimulationWithFormerDirectories"},
+	"an incomplete leader serves":           {"leader_term.go", " || n.applier.isIncomplete", "", "TestSimulationWithPeerFaults"},
+	"a half-open connection stays":          {"network.go", "l.unansweredTicks >= redialTicks", "false", "TestSimulationWithPeerFaults"},
 	"a stale disk is trusted":               {"node.go", "stored.freshness == raftlog.FreshnessProven", "stored.freshness != raftlog.FreshnessUnknown", ""},
 	"a vote ignores the vote floor":         {"election.go", "if candidate.IsBefore(n.recovery.voteFloor) {", "if false {", ""},
 	"the vote floor is never removed":       {"recovery.go", "{ n.recovery.voteFloor = raftlog.Position{} }", "{}", ""},

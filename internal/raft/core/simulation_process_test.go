@@ -299,6 +299,7 @@ func (p *process) continueApply(batch *ApplyBatch, entries []*raftpb.Entry) {
 	p.schedule(s.drawDuration(100*time.Microsecond), func() {
 		if leaderTerm := p.node.FinishApply(batch); leaderTerm != nil {
 			s.require(s.committed[p.machine.index].term == leaderTerm.Term && !p.node.HasOpenProposals(), "a leader term starts from all earlier entries")
+			s.require(!p.node.applier.isIncomplete, "a replica that lacks tables begins no leader term")
 			p.leaderTerm = leaderTerm
 			p.schedule(0, func() { p.sendRequests(leaderTerm) })
 		}
