@@ -24,6 +24,8 @@ type operation struct {
 	args    [][]byte
 	// key, if set, names the first tag to lock, and is sampled to find hot keys.
 	key []byte
+	// isSubscription exempts the operation from overload and the throttle, after which node-redis would not repeat it.
+	isSubscription bool
 	// shard is set by submit.
 	shard *shard.Shard
 	// yieldDuration is the time that submit has waited for blocked clients.
@@ -99,13 +101,13 @@ func (c *client) submitOnce(op *operation) (pendingReply, shard.Result) {
 	for {
 		op.route.watches, op.route.prefersAsk = c.watches, op.route.prefersAsk || c.askingCount > 0
 		reply := pendingReply{start: b.output.GetMark(), route: op.route}
-		if c.replies.followsThrottledCommand(op) {
+		if !op.isSubscription && c.replies.followsThrottledCommand(op) {
 			return reply, shard.Result{Status: shard.Throttled}
 		}
 		if op.shard == nil || c.replies.isRedirected(op.route) {
 			return reply, shard.Result{Status: shard.NotOwner}
 		}
-		if op.route.hasSlot && b.turn.ShouldRefuse(op.route.slot) && (op.shard.IsOpen(op.route.slot) || c.mayRunOnFollower(op)) {
+		if op.route.hasSlot && !op.isSubscription && b.turn.ShouldRefuse(op.route.slot) && (op.shard.IsOpen(op.route.slot) || c.mayRunOnFollower(op)) {
 			op.shard.RecordRefusal(op.route.slot)
 			return reply, shard.Result{Status: shard.Overloaded}
 		}

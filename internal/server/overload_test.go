@@ -158,3 +158,22 @@ func findOtherTag(id slot.ID, tag string) string {
 		}
 	}
 }
+
+func TestOverloadRefusesNoSubscription(t *testing.T) {
+	s := startTestShard(t, Config{ClientMemoryBytes: 8 << 20})
+	node := s.findLeader()
+	var clients []*testClient
+	for range 400 {
+		clients = append(clients, s.connect())
+	}
+	unlock := holdLocks(t, node, shard.Request{Slot: slotOfB, Key: []byte("{b}"), IsWrite: true})
+	for _, client := range clients {
+		client.send("INCR {b}count", "SSUBSCRIBE {b}news")
+	}
+	waitUntil(t, "requests are refused", func() bool { return node.server.GetStats().OverloadRefusals > 0 })
+	unlock()
+	for _, client := range clients {
+		client.receive()
+		client.requireReplies("*3 $10 ssubscribe $7 {b}news :1")
+	}
+}

@@ -98,7 +98,7 @@ func watchChannels(c *client, id slot.ID, channels [][]byte) (added map[string]*
 		}
 		clear(added)
 	}
-	status, err = c.submitAndWait(&operation{route: route{slot: id, hasSlot: true}, run: func(c *client) error {
+	status, err = c.submitAndWait(&operation{route: route{slot: id, hasSlot: true}, isSubscription: true, run: func(c *client) error {
 		// Those of an earlier run may have been notified.
 		removeAdded()
 		for _, channel := range channels {

@@ -71,3 +71,8 @@ func TestExpiryIsNotChargedToTheThrottle(t *testing.T) {
 	waitUntil(t, "the sweeper deletes the key", func() bool { return strings.Contains(client.call("INFO stats"), "expired_keys:1") })
 	require.EqualValues(t, 1, throttle.writeCount.Load())
 }
+
+func TestSubscriptionBehindARefusedWriteIsAccepted(t *testing.T) {
+	s, _ := startThrottledShard(t, 1)
+	s.connect().requireExchange("SET {b} 1", "-"+throttledText, "SSUBSCRIBE {b}news", "*3 $10 ssubscribe $7 {b}news :1")
+}
