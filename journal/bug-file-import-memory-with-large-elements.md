@@ -6,8 +6,8 @@
 
 **Cause:** Both rounds, the request and the pipeline each had a copy, and every buffer grew in small steps.
 
-**Fix:** A unit above 2 MiB is sent alone, from buffers of its size, which are freed before the next. The same import takes 88 MB. Such units are
-no longer pipelined. The documented 30 MB for each core still do not cover an element of up to 32 MB, which is read whole, so the manual states that
-addition.
+**Fix:** Sending a large unit alone, from buffers of its size, still left two copies. The reader now returns a reference for each string of 512 KiB or more,
+and decodes a large listpack in pieces. The string goes from the file to the socket, again at each retry. Costs: it is read once more, and its unit is not
+pipelined. A stream entry of many smaller fields is still held whole.
 
-**Test:** `TestFileImportHoldsFewCopiesOfALargeElement`.
+**Test:** `TestFileImportHoldsFewCopiesOfALargeElement` and `TestReferencesResolveToTheStringsOfIntactAndDamagedFiles`.

@@ -3,9 +3,11 @@
 package importexport
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
+	"reflect"
 	"regexp"
 	"strconv"
 	"strings"
@@ -31,12 +33,24 @@ func TestCollectionsWithLargeElementsAreCompared(t *testing.T) {
 }
 
 func TestFileImportHoldsFewCopiesOfALargeElement(t *testing.T) {
-	const elementBytes, elementCount = 20 << 20, 5
-	source, cluster := startServer(t, t.TempDir(), "--rdbcompression", "no"), clustertest.Start(t, clustertest.Options{MemoryBytes: 1 << 30})
-	for range elementCount {
-		source.run(t, "rpush", "replays", strings.Repeat("x", elementBytes))
-	}
+	const elementBytes, coreCount, maxBytesPerCore, executableBytes = 30 << 20, 2, 30 << 20, 45 << 20
+	source, cluster := startServer(t, t.TempDir()), clustertest.Start(t, clustertest.Options{MemoryBytes: 1 << 30})
+	randomBytes := make([]byte, elementBytes)
+	_, _ = rand.Read(randomBytes)
+	// The file has several sections, and both compressed and plain strings.
+	plain, compressed := string(randomBytes), strings.Repeat(string(randomBytes[:1024]), elementBytes>>10)
+	source.run(t, "rpush", "replays", "first", plain, compressed, "last")
+	source.run(t, "hset", "hash", "plain", plain, compressed[:1<<20], compressed[:2<<20])
+	source.run(t, "sadd", "set", plain[:1<<20], compressed[:1<<20], "small")
+	source.run(t, "zadd", "zset", 1, plain[:1<<20], 2, compressed[:1<<20])
+	source.run(t, "xadd", "stream", "1-1", "small", 1)
+	source.run(t, "xadd", "stream", "2-1", "a", plain[:elementBytes/2], "b", 2, "c", plain[elementBytes/2:])
+	source.run(t, "xadd", "stream", "3-1", compressed[:1<<20], compressed[:2<<20])
 	process := exec.Command(clustertest.GetBinary(t), "import", "files", "--seed", cluster.GetSeed(), source.saveFile(t))
+	// The soft limit keeps garbage, whose amount depends on the load of the machine, out of the peak.
+	process.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", coreCount), "GOMEMLIMIT=24MiB")
+	var output strings.Builder
+	process.Stderr = &output
 	require.NoError(t, process.Start())
 	// The rusage of a child includes its parent's peak. The status of a process that has exited has no VmHWM.
 	peakKilobytes, peakPattern := 0, regexp.MustCompile(`VmHWM:\s+(\d+)`)
@@ -49,9 +63,19 @@ func TestFileImportHoldsFewCopiesOfALargeElement(t *testing.T) {
 		}
 		peakKilobytes, _ = strconv.Atoi(string(match[1]))
 	}
-	require.NoError(t, process.Wait())
+	require.NoError(t, process.Wait(), &output)
 	t.Log("peak kB:", peakKilobytes)
-	require.Greater(t, peakKilobytes<<10, elementBytes)
-	require.Less(t, peakKilobytes<<10, 8*elementBytes)
-	require.EqualValues(t, elementCount, cluster.NewClient().LLen(t.Context(), "replays").Val())
+	require.Positive(t, peakKilobytes)
+	require.Less(t, peakKilobytes<<10, executableBytes+coreCount*maxBytesPerCore)
+	for _, args := range [][]any{
+		{"lrange", "replays", 0, 1}, {"lrange", "replays", 2, -1}, {"hmget", "hash", "plain", compressed[:1<<20]},
+		{"smismember", "set", plain[:1<<20], compressed[:1<<20], "small"}, {"zrange", "zset", 0, -1}, {"xrange", "stream", "-", "+"},
+	} {
+		var actual any
+		clustertest.WaitUntil(t, "the read succeeds", func() (err error) {
+			actual, err = cluster.NewNodeClient(cluster.FindLeader(0)).WithTimeout(clustertest.WaitTimeout).Do(t.Context(), args...).Result()
+			return err
+		})
+		require.True(t, reflect.DeepEqual(source.run(t, args...), actual), "the reply to %s differs", args[0])
+	}
 }

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"runtime/debug"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/rdb"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
@@ -15,7 +17,7 @@ const (
 	maxBatchBytes     = 256 << 10
 	maxBatchUnitCount = 256
 	maxRoundBytes     = 1 << 20
-	// A unit of minLargeUnitBytes is sent alone.
+	// A unit of minLargeUnitBytes, or with references, is sent alone.
 	minLargeUnitBytes = 2 << 20
 )
 
@@ -43,6 +45,8 @@ type batch struct {
 type round struct {
 	batches []*batch
 	units   resp.Writer
+	// isLarge is set if the round has one large unit.
+	isLarge bool
 }
 
 // applier writes the commands of one source to the destination. The same input must yield the same
@@ -54,6 +58,8 @@ type applier struct {
 	// generation is that of all markers, unless openSlots has set generationsBySlot.
 	generation        int64
 	generationsBySlot map[slot.ID]int64
+	// file resolves the references in units, if they can have any.
+	file *io.SectionReader
 	// position is that of the last unit. The caller may advance it.
 	position int64
 	// onSkipped, if set, makes the applier continue after a unit that the destination rejects.
@@ -135,13 +141,13 @@ func deleteMarkers(ctx context.Context, router *bulkRouter, markerName string, s
 
 // addUnit copies commands, whose keys are in the slot of key. It may send a round.
 func (a *applier) addUnit(ctx context.Context, key []byte, commands ...[][]byte) error {
-	argumentBytes := 0
+	argumentBytes, resolvedBytes := 0, 0
 	for _, args := range commands {
 		for _, argument := range args {
-			argumentBytes += len(argument)
+			argumentBytes, resolvedBytes = argumentBytes+len(argument), resolvedBytes+rdb.MeasureResolved(argument)
 		}
 	}
-	if argumentBytes < minLargeUnitBytes {
+	if argumentBytes < minLargeUnitBytes && resolvedBytes == argumentBytes {
 		return a.appendUnit(ctx, key, commands)
 	} else if err := a.flush(ctx); err != nil {
 		return err
@@ -149,13 +155,15 @@ func (a *applier) addUnit(ctx context.Context, key []byte, commands ...[][]byte)
 	// The copy of one large unit exists at a time, and is collected before the next.
 	a.router.largeUnitMutex.Lock()
 	defer a.router.largeUnitMutex.Unlock()
-	debug.FreeOSMemory()
-	a.open.units = resp.NewWriter(argumentBytes + maxBatchBytes)
+	if argumentBytes >= minLargeUnitBytes {
+		debug.FreeOSMemory()
+		defer debug.FreeOSMemory()
+	}
+	a.open.units, a.open.isLarge = resp.NewWriter(argumentBytes+maxBatchBytes), true
 	if err := cmp.Or(a.appendUnit(ctx, key, commands), a.waitForRound()); err != nil {
 		return err
 	}
 	a.previous = new(round)
-	debug.FreeOSMemory()
 	return nil
 }
 
@@ -168,7 +176,13 @@ func (a *applier) appendUnit(ctx context.Context, key []byte, commands [][][]byt
 		w.WriteBulkInt(a.position)
 		w.WriteBulkInt(int64(len(args)))
 		for _, argument := range args {
-			w.WriteBulk(argument)
+			if !a.open.isLarge {
+				w.WriteBulk(argument)
+				continue
+			}
+			w.WriteRaw(fmt.Appendf(nil, "$%d\r\n", rdb.MeasureResolved(argument)))
+			w.WriteRaw(argument)
+			w.WriteRaw([]byte("\r\n"))
 		}
 		added.argumentCount += 2 + len(args)
 	}
@@ -180,7 +194,7 @@ func (a *applier) appendUnit(ctx context.Context, key []byte, commands [][][]byt
 		a.openBatches[id], a.open.batches = open, append(a.open.batches, open)
 	}
 	open.units, open.byteCount, a.lastPositions[id] = append(open.units, added), open.byteCount+byteCount, a.position
-	if w.Len() >= maxRoundBytes {
+	if w.Len() >= maxRoundBytes || a.open.isLarge {
 		return a.startRound(ctx)
 	}
 	return nil
@@ -284,11 +298,11 @@ func (a *applier) encodeBatch(r *round, batch *batch) request {
 	}
 	var largeUnit []byte
 	for _, unit := range batch.units {
-		if encoded := r.units.Bytes()[unit.start:unit.end]; len(encoded) >= minLargeUnitBytes && len(r.batches) == 1 {
-			largeUnit = encoded // It exceeds maxBatchBytes, so the batch has no other.
+		if encoded := r.units.Bytes()[unit.start:unit.end]; r.isLarge {
+			largeUnit = encoded
 		} else {
 			w.WriteRaw(encoded)
 		}
 	}
-	return request{slot: batch.slot, encoded: w.Bytes()[start:], largeUnit: largeUnit, wrapper: "LOAD", key: []byte(marker)}
+	return request{slot: batch.slot, encoded: w.Bytes()[start:], largeUnit: largeUnit, file: a.file, wrapper: "LOAD", key: []byte(marker)}
 }

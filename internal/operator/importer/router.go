@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"runtime"
@@ -21,6 +22,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/operator/respclient"
+	"github.com/slotkv/slotkv/internal/redis/rdb"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
@@ -35,8 +37,9 @@ const (
 type request struct {
 	slot    slot.ID
 	encoded []byte
-	// largeUnit, if set, continues encoded.
+	// largeUnit, if set, continues encoded. file resolves its references.
 	largeUnit []byte
+	file      *io.SectionReader
 	// wrapper, unless empty, is the subcommand of IMPORTSLOT that runs the request on the fenced slot of key.
 	wrapper string
 	key     []byte
@@ -254,11 +257,17 @@ func (r *bulkRouter) sendPipeline(ctx context.Context, address string, requests 
 		encoded, largeUnit := slices.Concat(parts[:len(parts)-1]...), parts[len(parts)-1]
 		if largeUnit != nil {
 			// Its request is sent alone, so no reply is due yet, and the unit needs no copy.
-			deadlineErr := c.SetDeadline(time.Now().Add(replyTimeout))
-			if _, err := c.Write(encoded); err != nil || deadlineErr != nil {
+			output := writerFunc(func(data []byte) error {
+				deadlineErr := c.SetDeadline(time.Now().Add(replyTimeout))
+				_, err := c.Write(data)
 				return errors.Join(err, deadlineErr)
+			})
+			if err := output(encoded); err != nil {
+				return err
+			} else if err := rdb.WriteResolved(output, largeUnit, requests[indexes[0]].file); err != nil {
+				return err
 			}
-			encoded = largeUnit
+			encoded = nil
 		}
 		return c.Exchange(time.Now().Add(replyTimeout), encoded, len(indexes), func(encoded []byte) {
 			replies[indexes[0]], _, _ = resp.ParseValue(bytes.Clone(encoded)) // Exchange has parsed it.

@@ -128,9 +128,10 @@ func (f *snapshotFile) load(ctx context.Context, router *bulkRouter, loader valu
 }
 
 func (f *snapshotFile) loadSection(ctx context.Context, s *section, applier *applier, loader valueLoader, readBytes *atomic.Int64) error {
-	loader.reporter, loader.markerName = f.reporter, applier.markerName
+	loader.reporter, loader.markerName, applier.file = f.reporter, applier.markerName, f.newReader()
 	loader.addUnit = func(key []byte, commands ...[][]byte) error { return applier.addUnit(ctx, key, commands...) }
 	err := f.read(ctx, "loading", rdb.OpenSection(f.newReader(), s.start, s.end), readBytes, rdb.FileVisitor{
+		SectionStart: s.start,
 		VisitKey: func(entry rdb.Entry, value *rdb.Decoder) error {
 			_, err := loader.loadValue(entry, value)
 			return err
@@ -146,6 +147,7 @@ func (f *snapshotFile) loadSection(ctx context.Context, s *section, applier *app
 
 // read adds the bytes of source to readBytes, which counts toward the progress of phase.
 func (f *snapshotFile) read(ctx context.Context, phase string, source io.Reader, readBytes *atomic.Int64, visitor rdb.FileVisitor) error {
+	visitor.UsesReferences = true
 	err := rdb.ReadFile(io.TeeReader(source, writerFunc(func(data []byte) error {
 		if len(data) >= minLargeUnitBytes {
 			debug.FreeOSMemory() // The collector's pace would keep the buffers of several large elements.

@@ -33,8 +33,9 @@ func (l *valueLoader) loadStreamValue(entry rdb.Entry, value *rdb.Decoder, skipR
 		return err
 	}
 	err = value.VisitElements(func(element rdb.Element) (err error) {
-		encoded := element.Item.AppendEncoded(nil)
-		if len(encoded) > command.MaxArgumentBytes {
+		encoded := element.Item.AppendMeasured(nil, rdb.MeasureResolved)
+		itemBytes := rdb.MeasureResolved(encoded)
+		if itemBytes > command.MaxArgumentBytes {
 			skipReason = "stream entry above 32 MB"
 		} else if isLongStreamName(element.Item.Group) || isLongStreamName(element.Item.Consumer) {
 			skipReason = errLongStreamName.Error()
@@ -42,10 +43,10 @@ func (l *valueLoader) loadStreamValue(entry rdb.Entry, value *rdb.Decoder, skipR
 		if skipReason != "" || l.addUnit == nil {
 			return nil
 		}
-		if len(items) == maxPieceElementCount || len(items) > 0 && pieceBytes+len(encoded) > maxPieceBytes {
+		if len(items) == maxPieceElementCount || len(items) > 0 && pieceBytes+itemBytes > maxPieceBytes {
 			err = addPiece()
 		}
-		items, pieceBytes = append(items, encoded), pieceBytes+len(encoded)
+		items, pieceBytes = append(items, encoded), pieceBytes+itemBytes
 		return err
 	})
 	switch {

@@ -60,13 +60,14 @@ func (l *valueLoader) loadValue(entry rdb.Entry, value *rdb.Decoder) (isLoaded b
 	elementCount := 0
 	err = value.VisitElements(func(element rdb.Element) (err error) {
 		elementCount++
-		if convertExpiry(&element.ExpireAtMillis); value.Kind != rdb.String && max(len(element.Member), len(element.Value)) > command.MaxArgumentBytes {
+		memberBytes, valueBytes := rdb.MeasureResolved(element.Member), rdb.MeasureResolved(element.Value)
+		if convertExpiry(&element.ExpireAtMillis); value.Kind != rdb.String && max(memberBytes, valueBytes) > command.MaxArgumentBytes {
 			skipReason = "element above 32 MB"
 		}
 		if skipReason != "" || l.addUnit == nil {
 			return nil
 		}
-		piece, pieceBytes = append(piece, element), pieceBytes+len(element.Member)+len(element.Value)
+		piece, pieceBytes = append(piece, element), pieceBytes+memberBytes+valueBytes
 		if value.Kind != rdb.OnceToken && (pieceBytes >= maxPieceBytes || len(piece) == maxPieceElementCount) {
 			stagingKey, err = l.stagePiece(entry.Key, stagingKey, value.Kind, piece)
 			clear(piece)

@@ -119,7 +119,7 @@ func (d *Decoder) readCollection() {
 		in.readSigned(8) // the earliest expiry
 		fallthrough
 	case typeHashListpack, typeSortedSetListpack, typeSetListpack:
-		d.readListpack(&input{unread: in.readString()})
+		in.visitListpack(d.readListpack)
 	case typeQuicklist:
 		in.repeat(d.readQuicklistNode)
 	case typeRedisExpiringHash:
@@ -129,7 +129,7 @@ func (d *Decoder) readCollection() {
 			if distance := in.readLength(); distance != 0 {
 				element.ExpireAtMillis = max(earliestMillis+int64(distance)-1, 1)
 			}
-			element.Member, element.Value = in.readString(), in.readString()
+			element.Member, element.Value = in.readElementString(), in.readElementString()
 			d.emit(element)
 		})
 	default:
@@ -144,12 +144,12 @@ func (d *Decoder) emit(element Element) {
 }
 
 func (d *Decoder) readPlainElement() {
-	element := Element{Member: d.input.readString()}
+	element := Element{Member: d.input.readElementString()}
 	switch d.Kind {
 	case Hash:
-		element.Value = d.input.readString()
+		element.Value = d.input.readElementString()
 	case ExpiringHash:
-		element.Value = d.input.readString()
+		element.Value = d.input.readElementString()
 		if expireAtMillis := d.input.readSigned(8); expireAtMillis != noExpiry {
 			element.ExpireAtMillis = max(expireAtMillis, 1)
 		}
@@ -160,13 +160,13 @@ func (d *Decoder) readPlainElement() {
 }
 
 func (d *Decoder) readQuicklistNode() {
-	container, node := d.input.readLength(), d.input.readString()
+	container := d.input.readLength()
 	if container == quicklistPackedNode {
-		d.readListpack(&input{unread: node})
+		d.input.visitListpack(d.readListpack)
 		return
 	}
 	d.input.require(container == quicklistPlainNode)
-	d.emit(Element{Member: node})
+	d.emit(Element{Member: d.input.readElementString()})
 }
 
 func (d *Decoder) readIntset(intset *input) {
@@ -179,7 +179,7 @@ func (d *Decoder) readIntset(intset *input) {
 
 func (d *Decoder) readListpack(listpack *input) {
 	listpack.readBytes(listpackHeaderBytes)
-	for string(listpack.unread) != listpackTerminator && d.input.err == nil {
+	for !listpack.isAtListpackEnd() && d.input.err == nil {
 		element := Element{Member: listpack.readListpackEntry()}
 		var numberErr error
 		switch d.Kind {

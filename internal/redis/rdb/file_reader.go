@@ -46,12 +46,20 @@ type FileVisitor struct {
 	VisitUnsupported func(name []byte, reason string) error
 	// VisitStreamDatabase, if set, receives the database that the replication stream has selected at the time of the file.
 	VisitStreamDatabase func(database int64)
+	// UsesReferences replaces each large string of a collection by a reference for MeasureResolved and WriteResolved.
+	UsesReferences bool
+	// SectionStart is the start that OpenSection got, if it has returned the source.
+	SectionStart int64
 }
 
 // ReadFile reads an RDB file with memory for one element or listpack. The checksum is verified after the last visit.
 func ReadFile(source io.Reader, visitor FileVisitor) error {
-	reader := fileReader{FileVisitor: visitor, input: &input{source: source, expansionBudget: maxStringBytes, checksum: make(chan uint64, 1)}}
-	reader.checksum <- 0
+	reader := fileReader{FileVisitor: visitor, input: newSourceInput(source)}
+	if visitor.UsesReferences {
+		reader.makeReference = func(offset, length int64) reference {
+			return reference{stringOffset: offset + max(visitor.SectionStart-headerBytes, 0), length: length}
+		}
+	}
 	err := reader.readAll()
 	if reader.foldConsumedBytes(); errors.Is(err, ErrMalformed) {
 		return fmt.Errorf("the file is corrupt before byte %d: %w", reader.offset, err)
@@ -63,7 +71,7 @@ func ReadFile(source io.Reader, visitor FileVisitor) error {
 
 // GetFileOffset returns the offset in a file up to which the value has been read.
 func (d *Decoder) GetFileOffset() int64 {
-	return d.input.offset + int64(len(d.input.buffer)-len(d.input.unread))
+	return d.input.getOffset()
 }
 
 // OpenSection returns a file without a checksum that has the records from start up to end of a valid one. start is 0 or

@@ -27,7 +27,18 @@ type input struct {
 	buffer   []byte
 	checksum chan uint64
 	offset   int64
+	// makeReference, if set, returns the reference to a large string at an offset of source.
+	makeReference func(offset, length int64) reference
 }
+
+func newSourceInput(source io.Reader) *input {
+	in := &input{source: source, expansionBudget: maxStringBytes, checksum: make(chan uint64, 1)}
+	in.checksum <- 0
+	return in
+}
+
+// getOffset returns the offset in source of the first unread byte.
+func (in *input) getOffset() int64 { return in.offset + int64(len(in.buffer)-len(in.unread)) }
 
 // Accountant is told of the memory and the work of a decompression. Its methods may panic to end it.
 type Accountant interface {
@@ -43,6 +54,8 @@ const (
 	pieceBytes = 256 << 10
 	// maxStringBytes is the protocol's bound on a string.
 	maxStringBytes = 512 << 20
+	// compressedForm is the specialString that LZF has compressed.
+	compressedForm = 3
 )
 
 // foldConsumedBytes moves the consumed part of buffer into checksum and offset.
@@ -158,7 +171,6 @@ func (in *input) isAtToken() bool {
 
 // visitString passes a string to visit in one or more pieces of at most maxPieceBytes.
 func (in *input) visitString(maxPieceBytes int, visit func(piece []byte)) {
-	const compressedForm = 3
 	if !in.fill(1) || in.unread[0] < specialString {
 		length := in.readLength()
 		for ; length > uint64(maxPieceBytes) && in.err == nil; length -= uint64(maxPieceBytes) {
@@ -223,7 +235,7 @@ func (in *input) expandLZF(compressedLength, length uint64, maxPieceBytes int, v
 
 // readListpackEntry returns an entry as a string.
 func (in *input) readListpackEntry() (entry []byte) {
-	unreadLength := len(in.unread)
+	startOffset := in.getOffset()
 	switch first := in.readByte(); {
 	case first < 0x80:
 		entry = formatInt(int64(first))
@@ -234,7 +246,7 @@ func (in *input) readListpackEntry() (entry []byte) {
 	case first < 0xf0:
 		entry = in.readBytes(uint64(first&0x0f)<<8 | in.readBigEndian(1))
 	case first == 0xf0:
-		entry = in.readBytes(uint64(uint32(in.readSigned(4))))
+		entry = in.readEntryBytes(uint64(uint32(in.readSigned(4))))
 	case first <= 0xf4:
 		entry = formatInt(in.readSigned([]int{2, 3, 4, 8}[first-0xf1]))
 	default:
@@ -242,7 +254,7 @@ func (in *input) readListpackEntry() (entry []byte) {
 	}
 	// Each entry ends with its own length, in 7 bits per byte. Writers have
 	// differed on the size at a limit, so the decoded value decides.
-	entryLength := uint64(unreadLength - len(in.unread))
+	entryLength := uint64(in.getOffset() - startOffset)
 	for backLength := uint64(0); backLength != entryLength && in.err == nil; {
 		backLength = backLength<<7 | uint64(in.readByte()&0x7f)
 		in.require(backLength <= entryLength)

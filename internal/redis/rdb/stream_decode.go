@@ -59,7 +59,10 @@ func (in *input) readListpackStrings(texts [][]byte, count int64) [][]byte {
 func (d *Decoder) readStream() {
 	in := d.input
 	var summary stream.Summary
-	in.repeat(func() { d.readStreamNode(&summary) })
+	in.repeat(func() {
+		rawID := in.readString()
+		in.visitListpack(func(node *input) { d.readStreamNode(&summary, rawID, node) })
+	})
 	length, lastID := in.readLength(), in.readID()
 	in.require(length == uint64(summary.Length) && !lastID.IsBelow(summary.LastID))
 	if summary.LastID, summary.AddedCount = lastID, summary.Length; d.typeByte >= typeStreamV2 {
@@ -80,8 +83,7 @@ func (d *Decoder) readStream() {
 	}
 }
 
-func (d *Decoder) readStreamNode(summary *stream.Summary) {
-	rawID, node := d.input.readString(), &input{unread: d.input.readString()}
+func (d *Decoder) readStreamNode(summary *stream.Summary, rawID []byte, node *input) {
 	if d.input.require(len(rawID) == rawIDBytes); d.input.err != nil {
 		return
 	}
@@ -91,7 +93,7 @@ func (d *Decoder) readStreamNode(summary *stream.Summary) {
 	names := node.readListpackStrings(nil, node.readListpackInt())
 	node.readListpackEntry()
 	var texts [][]byte
-	for string(node.unread) != listpackTerminator && node.err == nil && d.input.err == nil {
+	for !node.isAtListpackEnd() && node.err == nil && d.input.err == nil {
 		flags := node.readListpackInt()
 		id := stream.ID{Millis: baseID.Millis + uint64(node.readListpackInt()), Sequence: baseID.Sequence + uint64(node.readListpackInt())}
 		if texts = texts[:0]; flags&entryHasNodeNames == 0 {
@@ -109,7 +111,7 @@ func (d *Decoder) readStreamNode(summary *stream.Summary) {
 			summary.FirstID = id
 		}
 		summary.LastID = id
-		d.emitItem(stream.Item{Kind: stream.ItemEntry, ID: id, Fields: stream.AppendFields(make([]byte, 0, measureFields(texts)), texts)})
+		d.emitItem(stream.Item{Kind: stream.ItemEntry, ID: id, Fields: stream.AppendMeasuredFields(make([]byte, 0, measureFields(texts)), texts, MeasureResolved)})
 	}
 	d.input.require(node.err == nil)
 }

@@ -68,9 +68,16 @@ type Fields []byte
 
 // AppendFields encodes names and values.
 func AppendFields(dst []byte, texts [][]byte) Fields {
+	return AppendMeasuredFields(dst, texts, measureText)
+}
+
+func measureText(text []byte) int { return len(text) }
+
+// AppendMeasuredFields is AppendFields for texts with placeholders. measure returns a text's length after their replacement.
+func AppendMeasuredFields(dst []byte, texts [][]byte, measure func([]byte) int) Fields {
 	dst = binary.AppendUvarint(dst, uint64(len(texts)))
 	for _, text := range texts {
-		dst = AppendBytes(dst, text)
+		dst = append(binary.AppendUvarint(dst, uint64(measure(text))), text...)
 	}
 	return dst
 }

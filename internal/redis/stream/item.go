@@ -1,5 +1,7 @@
 package stream
 
+import "encoding/binary"
+
 // ItemKind says which fields of an Item are set. Its values are part of the encoding.
 type ItemKind uint8
 
@@ -37,10 +39,14 @@ type Item struct {
 const itemFormatVersion = 1
 
 // AppendEncoded appends the form in which an import sends the item.
-func (i *Item) AppendEncoded(dst []byte) []byte {
+func (i *Item) AppendEncoded(dst []byte) []byte { return i.AppendMeasured(dst, measureText) }
+
+// AppendMeasured is AppendEncoded for the Fields of AppendMeasuredFields.
+func (i *Item) AppendMeasured(dst []byte, measure func([]byte) int) []byte {
 	dst = AppendInts(dst, itemFormatVersion, int64(i.Kind), i.Count, i.TimeMillis, i.ActiveMillis)
 	dst = i.MaxDeletedID.AppendKey(i.ID.AppendKey(dst))
-	return AppendBytes(AppendBytes(AppendBytes(dst, i.Group), i.Consumer), i.Fields)
+	dst = AppendBytes(AppendBytes(dst, i.Group), i.Consumer)
+	return append(binary.AppendUvarint(dst, uint64(measure(i.Fields))), i.Fields...)
 }
 
 // DecodeItem is the inverse of AppendEncoded. The item aliases encoded.

@@ -1,0 +1,73 @@
+package rdb
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/redis/stream"
+)
+
+// readTexts returns the resolved strings of all elements of content, and the size of the largest unresolved one.
+func readTexts(content []byte, usesReferences bool) (_ []byte, maxHeldBytes int, err error) {
+	var texts bytes.Buffer
+	file := io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))
+	err = ReadFile(OpenSection(file, 0, file.Size()), FileVisitor{
+		UsesReferences:   usesReferences,
+		VisitScript:      func([]byte) error { return nil },
+		VisitUnsupported: func([]byte, string) error { return nil },
+		VisitKey: func(_ Entry, value *Decoder) error {
+			return value.VisitElements(func(element Element) error {
+				text := append(bytes.Clone(element.Member), element.Value...)
+				if element.Item != nil {
+					text = element.Item.AppendMeasured(nil, MeasureResolved)
+				}
+				maxHeldBytes = max(maxHeldBytes, len(text))
+				return WriteResolved(&texts, text, file)
+			})
+		},
+	})
+	return texts.Bytes(), maxHeldBytes, err
+}
+
+func TestReferencesResolveToTheStringsOfIntactAndDamagedFiles(t *testing.T) {
+	large := make([]byte, minReferencedBytes+1)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(large)
+	id := stream.ID{Millis: 1}
+	for kind, elements := range map[Kind][]Element{
+		Hash: {{Member: []byte("field"), Value: large}},
+		Stream: {
+			{Item: &stream.Item{Kind: stream.ItemEntry, ID: id, Fields: stream.AppendFields(nil, [][]byte{[]byte("field"), large})}},
+			{Item: &stream.Item{Kind: stream.ItemSummary, ID: id, Count: 1}},
+			{Item: &stream.Item{Kind: stream.ItemLength}},
+		},
+	} {
+		var content bytes.Buffer
+		writer := NewFileWriter(&content, Valkey9)
+		writer.StartKey(Entry{Key: []byte("key")}, kind, 1)
+		for _, element := range elements {
+			writer.AddElement(element)
+		}
+		require.NoError(t, writer.Finish())
+		texts, maxHeldBytes, err := readTexts(content.Bytes(), true)
+		require.NoError(t, err)
+		require.True(t, bytes.Contains(texts, large))
+		require.Less(t, maxHeldBytes, 200)
+
+		start := bytes.Index(content.Bytes(), large)
+		for index := range content.Len() {
+			if index > start && index < start+len(large) {
+				continue
+			}
+			damaged := bytes.Clone(content.Bytes())
+			damaged[index] ^= 1
+			expected, _, expectedErr := readTexts(damaged, false)
+			actual, _, err := readTexts(damaged, true)
+			require.Equal(t, expectedErr == nil, err == nil, "byte %d: %v, expected %v", index, err, expectedErr)
+			require.True(t, err != nil || bytes.Equal(expected, actual), "byte %d", index)
+		}
+	}
+}
