@@ -141,7 +141,8 @@ type pieceReader struct {
 }
 
 func (r *pieceReader) Read(buffer []byte) (int, error) {
-	for hasPiece := true; len(r.unread) == 0; {
+	for len(r.unread) == 0 {
+		var hasPiece bool
 		if r.unread, hasPiece = r.nextPiece(); !hasPiece {
 			return 0, io.EOF
 		}
