@@ -149,11 +149,8 @@ func (r *ShardReport) addContents(state *replicaState) {
 	}
 }
 
-// hasDifferentOwnership is false between release 0.4.0 and an earlier one, whose encodings may differ.
+// hasDifferentOwnership is false beside a release before 0.4.0. That reports only its stored encoding, which depends on the binaries that it has run.
 func hasDifferentOwnership(a, b api.SlotChecksum) bool {
-	if a.OwnershipChecksum == 0 && b.OwnershipChecksum == 0 {
-		return a != b
-	}
 	return a.OwnershipChecksum != 0 && b.OwnershipChecksum != 0 && a.OwnershipChecksum != b.OwnershipChecksum
 }
 
