@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
 	"github.com/slotkv/slotkv/internal/base/fsutil"
@@ -25,6 +26,7 @@ import (
 const (
 	storeMemoryBytes = 256 << 20
 	scanPageKeyCount = 1024
+	spaceCheckBytes  = 1 << 20
 )
 
 // Options configures Export.
@@ -90,22 +92,32 @@ type exporter struct {
 	slots          slot.Set
 	storeDirectory string
 	keyCount       int64
+	// fileSystem holds the store, and is nil for that of the operating system.
+	fileSystem vfs.FS
 }
 
 // exportPart loads a part into a temporary store, because the members of a large value are stored apart from its key.
 func (e *exporter) exportPart(ctx context.Context, read func(func(storage.Group) error) error) (err error) {
-	store, err := storage.Open(storage.Options{Directory: e.storeDirectory, MemoryBudgetBytes: storeMemoryBytes, Logger: slog.New(slog.DiscardHandler)})
+	store, err := storage.Open(storage.Options{FS: e.fileSystem, Directory: e.storeDirectory, MemoryBudgetBytes: storeMemoryBytes, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, store.Close(), os.RemoveAll(e.storeDirectory)) }()
 	var loadedSlots slot.Set
+	var uncheckedBytes int
 	err = read(func(group storage.Group) error {
 		if group.Slot == storage.ScriptSlot {
 			for put := range group.Effects.IterateOperations() {
 				e.writer.AddScript(put.Value)
 			}
 		} else if e.slots.Contains(group.Slot) {
+			// On a full disk, the store would wait for space.
+			if uncheckedBytes += len(group.Effects); uncheckedBytes >= spaceCheckBytes {
+				if err := store.CheckBulkWrite(storage.BulkRepair, store.GetStats().DirtyBytes+spaceCheckBytes); err != nil {
+					return fmt.Errorf("the temporary store %s: %w", e.storeDirectory, err)
+				}
+				uncheckedBytes = 0
+			}
 			loadedSlots.Add(group.Slot)
 			store.Apply(group.Effects)
 			store.FinishEntry(store.GetAppliedIndex() + 1)

@@ -2,9 +2,11 @@ package exporter
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -65,4 +67,23 @@ func TestExportOmitsTheTemporaryKeysOfAnImport(t *testing.T) {
 		executor.Require("set "+key+" 1", "OK")
 	}
 	require.Equal(t, []rdb.Entry{{Key: []byte(userKey)}}, exportEntries(t, executor.Store, userKey))
+}
+
+// smallFS reports 20 MiB of free space.
+type smallFS struct{ vfs.FS }
+
+func (smallFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 20 << 20, AvailBytes: 20 << 20}, nil
+}
+
+func TestExportFailsBeforeItsStoreWaitsForDiskSpace(t *testing.T) {
+	e := &exporter{slots: slot.NewFullSet(), storeDirectory: t.TempDir(), fileSystem: smallFS{vfs.NewMem()}}
+	require.ErrorIs(t, e.exportPart(t.Context(), func(visit func(storage.Group) error) error {
+		for index := range 30 {
+			if err := visit(storage.Group{Effects: storage.AppendPut(nil, 0, fmt.Append(nil, index), make([]byte, 1<<20))}); err != nil {
+				return err
+			}
+		}
+		return errors.New("the store has accepted more than its disk holds")
+	}), storage.ErrNoSpace)
 }
