@@ -1,6 +1,8 @@
 package operations
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -151,6 +153,26 @@ func TestRestoreRelaysAPartThatANodeFailsToRead(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, summary.RelayReason, "failed to load the backup itself")
 	requirePlayers(t, c.NewClient(), make([]int64, playerCount))
+}
+
+func TestNewLeaderReportsItsFencesFromTheStart(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	_, err := backup.RunStep(t.Context(), c.Admin, api.RestoreStepFence, 1, backup.Options{Slots: slot.NewSet(0)})
+	require.NoError(t, err)
+	var term uint64
+	for range 3 {
+		clustertest.WaitUntil(t, "a new leader reports the fence", func() error {
+			shard, err := c.Admin.GetShard(t.Context(), 0)
+			require.False(t, term != 0 && shard.IsServing && shard.FencedSlots.IsEmpty(), "the status is %+v", shard)
+			if err != nil || shard.Term <= term || shard.FencedSlots.IsEmpty() {
+				return errors.Join(err, fmt.Errorf("the status is %+v", shard))
+			}
+			term = shard.Term
+			return nil
+		})
+		c.Restart(c.ListShardNodes(0)...)
+	}
 }
 
 func TestReplayedMarkerPinsNothing(t *testing.T) {

@@ -116,8 +116,9 @@ type agent struct {
 	// repairDue wakes repairOwnership.
 	repairDue chan struct{}
 	load      loadTracker
-	// fencedSlots is empty unless the replica leads.
-	fencedSlots atomic.Pointer[slot.Set]
+	// fences is the result of the last scan, and fenceScanDue asks for one ahead of its schedule.
+	fences       atomic.Pointer[fenceReport]
+	fenceScanDue chan struct{}
 
 	// shardMutex is held for reading while the replica is in use, so that it is not destroyed.
 	shardMutex sync.RWMutex
@@ -136,7 +137,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	a := &agent{config: config, controllers: config.Endpoint.NewGroup(config.Controllers), reportDue: make(chan struct{}, 1), outageBegun: make(chan struct{}, 1)}
 	a.repairDue = make(chan struct{}, 1)
-	a.fencedSlots.Store(new(slot.Set))
+	a.fenceScanDue = make(chan struct{}, 1)
+	a.fences.Store(new(fenceReport))
 	isRegistered, err := a.join(ctx)
 	if err == nil {
 		member := health.Member{Endpoint: config.Endpoint, GetStatus: a.getReplicaStatus, DescribeProcess: config.DescribeProcess}

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/concurrent"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -126,9 +127,14 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 		if shard.GetOwnedSlots().IsEmpty() && a.isAwaitingInitialSlots(shard) {
 			return
 		}
+		fences := a.fences.Load()
+		if fences.term != status.Term {
+			concurrent.Signal(a.fenceScanDue) // Until then, it is unknown whether the slots serve commands.
+			return
+		}
 		report.Leadership = describeMembers(status)
 		report.Leadership.HighestEpoch, report.Leadership.OwnsSlots = shard.GetOwnership().GetHighestEpoch(), !shard.GetOwnedSlots().IsEmpty()
-		report.Leadership.FencedSlots = a.fencedSlots.Load().Intersect(shard.GetOwnedSlots())
+		report.Leadership.FencedSlots = fences.slots.Intersect(shard.GetOwnedSlots())
 		report.Leadership.Load = a.load.update(shard, time.Now())
 	})
 	return heartbeat

@@ -2,6 +2,7 @@ package controllerclient
 
 import (
 	"context"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -16,22 +17,34 @@ type fenceScan struct {
 	unfenced slot.Set
 }
 
-// watchRestoreFences keeps a.fencedSlots current. It reads each slot once in a leader term unless a
+// fenceReport holds the fenced slots that the leader of term has found. It is zero unless the replica leads.
+type fenceReport struct {
+	term  uint64
+	slots slot.Set
+}
+
+// watchRestoreFences keeps a.fences current. It reads each slot once in a leader term unless a
 // restore is at work, and apart from the heartbeats, which must not wait for the disk.
 func (a *agent) watchRestoreFences(ctx context.Context) error {
 	var scan fenceScan
-	for clock.Sleep(ctx, clock.AlignPeriod(api.HeartbeatInterval)) == nil {
-		var fenced slot.Set
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-a.fenceScanDue:
+		case <-time.After(clock.AlignPeriod(api.HeartbeatInterval)):
+		}
+		var report fenceReport
 		a.useShard(func(shard *openShard) {
 			if shard.IsLeader() {
-				fenced = scan.findFencedSlots(ctx, shard)
+				report.slots = scan.findFencedSlots(ctx, shard)
+				report.term = scan.term
 			}
 		})
-		if previous := a.fencedSlots.Swap(&fenced); *previous != fenced {
+		if ctx.Err() == nil && *a.fences.Swap(&report) != report {
 			a.requestReport()
 		}
 	}
-	return nil
 }
 
 func (s *fenceScan) findFencedSlots(ctx context.Context, shard Shard) (fenced slot.Set) {
