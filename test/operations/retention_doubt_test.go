@@ -3,6 +3,7 @@ package operations
 import (
 	"archive/zip"
 	"bytes"
+	"context"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -45,6 +46,25 @@ func TestPruneAndACompletingBackupNoticeEachOther(t *testing.T) {
 	require.ErrorContains(t, err, "a prune has deleted this backup")
 	// The marked backup does not count, because the other prune may be about to delete it.
 	c.requirePruned(map[string]backup.State{"first": "kept", "second": "kept"}, "--keep", "1")
+}
+
+func TestPruneKeepsABackupUntilItsRestoreHasSucceeded(t *testing.T) {
+	t.Parallel()
+	c := startBackupChain(t, t.TempDir())
+	c.takeBackup("base", "")
+	c.takeBackup("good", "base")
+	c.takeBackup("present", "")
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	_, err := backup.Restore(ctx, c.cluster.Admin, backup.Options{Directory: c.parent + "/good", ReplacesKeys: true, OnProgress: func(progress backup.Progress) {
+		if progress.Phase == "clear" {
+			interrupt()
+		}
+	}})
+	require.ErrorContains(t, err, "partly restored")
+	require.Regexp(t, `good\s.*restoring`, clustertest.RequireSuccess(t, "backup", "prune", "--dir", c.parent, "--keep", "1"))
+	c.cluster.RunCLI("restore", "--dir", c.parent+"/good", "--replace")
+	c.requirePruned(map[string]backup.State{"base": "deleted", "good": "deleted", "present": "kept"}, "--keep", "1")
 }
 
 func TestPruneTakesNoLinkForABackup(t *testing.T) {

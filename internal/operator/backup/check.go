@@ -34,9 +34,10 @@ func (s *session) checkLocally(ctx context.Context, part Part, slots slot.Set, o
 func (r *restorer) checkPart(ctx context.Context, part Part, slots slot.Set, onProgress func(int)) (map[slot.ID]api.SlotTotals, error) {
 	owner := r.findFirstOwner(slots)
 	defer r.acquireShard(owner.ID)()
-	for _, replica := range listCopyingReplicas(owner) {
+	for _, replica := range r.listCheckingReplicas(owner) {
 		location, err := r.probeNode(ctx, replica.ClientAddress)
 		if err != nil {
+			r.failedReplicas.Store(replica.ClientAddress, true)
 			continue
 		} else if location == nil {
 			break
@@ -47,6 +48,7 @@ func (r *restorer) checkPart(ctx context.Context, part Part, slots slot.Set, onP
 			maps.Copy(totals, status.Totals)
 			onProgress(int(status.RecordBytes))
 		}) != nil {
+			r.failedReplicas.Store(replica.ClientAddress, true)
 			continue
 		}
 		hasEstimate := func(total api.SlotTotals) bool { return total.StoredBytes > 0 }
@@ -56,6 +58,19 @@ func (r *restorer) checkPart(ctx context.Context, part Part, slots slot.Set, onP
 		return totals, nil
 	}
 	return r.checkLocally(ctx, part, slots, onProgress)
+}
+
+// listCheckingReplicas puts the replicas that have failed last, because a silent one costs a timeout for each part.
+func (r *restorer) listCheckingReplicas(shard api.ShardStatus) []api.NodeStatus {
+	var others, failed []api.NodeStatus
+	for _, replica := range listCopyingReplicas(shard) {
+		if _, hasFailed := r.failedReplicas.Load(replica.ClientAddress); hasFailed {
+			failed = append(failed, replica)
+		} else {
+			others = append(others, replica)
+		}
+	}
+	return append(others, failed...)
 }
 
 // visitParts runs process concurrently on each part that slots need, with those of them that need it.

@@ -32,6 +32,8 @@ const (
 	StateKept State = "kept"
 	// StateBroken is a kept backup that needs a missing one.
 	StateBroken State = "broken"
+	// StateRestoring is a backup that stays only because a running or failed restore needs it.
+	StateRestoring State = "restoring"
 	// StateIncomplete is a backup that is running or has failed.
 	StateIncomplete State = "incomplete"
 	// StateExpired cannot be restored, and holds data of the backups that need it.
@@ -52,7 +54,8 @@ type Entry struct {
 	root      objectstore.Root
 	location  objectstore.Location
 	// permanentName is the result of findPermanentName. Nothing is deleted through a link.
-	permanentName string
+	permanentName    string
+	hasRestoreMarker bool
 }
 
 // getIdentity is equal for a backup, a link to it and a copy of it.
@@ -90,7 +93,9 @@ func Prune(ctx context.Context, options Options, retention Retention) ([]*Entry,
 		}
 	}
 	for _, entry := range expiring {
-		if err := entry.expireBackup(ctx, retention.IsDryRun); err != nil {
+		if entry.hasRestoreMarker {
+			continue
+		} else if err := entry.expireBackup(ctx, retention.IsDryRun); err != nil {
 			return nil, err
 		}
 	}
@@ -98,6 +103,12 @@ func Prune(ctx context.Context, options Options, retention Retention) ([]*Entry,
 	if !retention.IsDryRun {
 		if current, err = parent.listBackups(ctx); err != nil {
 			return nil, err
+		}
+	}
+	expiringByName := indexByName(expiring)
+	for _, entry := range current {
+		if entry.hasRestoreMarker && entry.State == StateKept && expiringByName[entry.Name] != nil {
+			entry.State = StateRestoring
 		}
 	}
 	return current, deleteUnneeded(ctx, entries, current, retention.IsDryRun)
@@ -179,6 +190,8 @@ func (s *session) listBackups(ctx context.Context) (entries []*Entry, _ error) {
 		}
 		if entry.permanentName, err = findPermanentName(location); err != nil {
 			return nil, err
+		} else if entry.hasRestoreMarker, err = archive.HasRestoreMarker(ctx, entry.root); err != nil {
+			return nil, err
 		}
 		entry.location, entries = location, append(entries, entry)
 	}
@@ -253,6 +266,13 @@ func selectExpired(entries []*Entry, retention Retention, now time.Time) (expiri
 func findNeededIdentities(entries []*Entry) map[string]bool {
 	entriesByName, isNeeded := indexByName(entries), map[string]bool{}
 	for _, entry := range entries {
+		if entry.hasRestoreMarker {
+			// Its restore may have begun just before the manifest was removed.
+			isNeeded[entry.getIdentity()] = true
+			for _, id := range entry.inventory.BaseIDs {
+				isNeeded[id] = true
+			}
+		}
 		for _, name := range entry.Dependencies {
 			if base := entriesByName[name]; base != nil && entry.State != StateExpired {
 				isNeeded[base.getIdentity()] = true

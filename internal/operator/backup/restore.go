@@ -56,6 +56,7 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 			return Summary{}, err
 		}
 	} else if inspection.Fenced.IsEmpty() {
+		r.releaseBackup(ctx)
 		return Summary{}, errAlreadyRestored
 	} else if len(r.inspectedIDs) == 1 {
 		r.restoreID = slices.Collect(maps.Keys(r.inspectedIDs))[0] // This command continues that restore.
@@ -63,6 +64,7 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 	if _, err := r.runStep(ctx, api.RestoreStepRelease); err != nil {
 		return Summary{}, fmt.Errorf("all data is loaded, but some slots may still refuse commands; repeat the restore, without --reload: %w", err)
 	}
+	r.releaseBackup(ctx)
 	summary := r.summarize()
 	summary.KeyCount, summary.RecordBytes = selected.KeyCount, selected.RecordBytes
 	return summary, r.confirmRestore(ctx, summary)
@@ -150,6 +152,28 @@ func (r *restorer) fenceSlots(ctx context.Context) error {
 	return err
 }
 
+// getMarkerName is equal for a restore and its repetitions.
+func (r *restorer) getMarkerName() string {
+	return fmt.Sprintf("%s%s-%08x", archive.RestoreMarkerPrefix, r.status.Load().ClusterID, r.restoreID>>32)
+}
+
+// reserveBackup keeps Prune from deleting the backup. It writes a marker and then reads the manifest, and Prune does the reverse.
+func (r *restorer) reserveBackup(ctx context.Context) error {
+	// A location that is read-only or full must remain restorable.
+	_ = r.store.Put(ctx, r.getMarkerName(), []byte("A restore needs this backup. If it was abandoned, delete this file.\n"))
+	_, err := archive.ReadManifest(ctx, r.store, r.Directory)
+	if err != nil {
+		r.releaseBackup(ctx)
+	}
+	return err
+}
+
+func (r *restorer) releaseBackup(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), measureTimeout)
+	defer cancel()
+	_ = r.store.Delete(ctx, r.getMarkerName()) // Prune lists a backup whose marker remains.
+}
+
 // startCleanup returns the context for the requests that follow a failure or an interruption.
 func (r *restorer) startCleanup(ctx context.Context) (context.Context, context.CancelFunc) {
 	r.StallTimeout = cancelTimeout
@@ -158,7 +182,11 @@ func (r *restorer) startCleanup(ctx context.Context) (context.Context, context.C
 
 // loadSlots fences every slot, and only then deletes and writes data.
 func (r *restorer) loadSlots(ctx context.Context) error {
-	if err := r.fenceSlots(ctx); err != nil {
+	err := r.fenceSlots(ctx)
+	if err == nil {
+		err = r.reserveBackup(ctx)
+	}
+	if err != nil {
 		ctx, cancel := r.startCleanup(ctx)
 		defer cancel()
 		if _, cancelErr := r.runStep(ctx, api.RestoreStepCancel); cancelErr != nil {
@@ -166,7 +194,7 @@ func (r *restorer) loadSlots(ctx context.Context) error {
 		}
 		return fmt.Errorf("no key was deleted: %w", err)
 	}
-	_, err := r.runStep(ctx, api.RestoreStepClear)
+	_, err = r.runStep(ctx, api.RestoreStepClear)
 	if err == nil {
 		err = r.reclaimDiskSpace(ctx)
 	}

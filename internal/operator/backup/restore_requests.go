@@ -38,6 +38,8 @@ type restorer struct {
 	disksByAddress map[string]api.RestoreDisk
 	// checkedLeaders has the addresses that inspectSlots has found to run release 0.3.0.
 	checkedLeaders sync.Map
+	// failedReplicas has the addresses at which a check has failed.
+	failedReplicas sync.Map
 	// slotBytes holds the estimated stored size of each selected slot.
 	slotBytes [slot.Count]int64
 	status    atomic.Pointer[api.ClusterStatus]

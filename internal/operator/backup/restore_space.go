@@ -138,6 +138,10 @@ func (r *restorer) reclaimDiskSpace(ctx context.Context) error {
 			}
 			r.client.CloseSnapshot(ctx, address, marker.SnapshotID)
 			for _, replica := range shard.Replicas {
+				_, hasFailed := r.failedReplicas.Load(replica.ClientAddress)
+				if _, hasAnswered := r.disksByAddress[replica.ClientAddress]; hasFailed && !hasAnswered && r.disksByAddress != nil {
+					continue // Its timeout would prolong the fence.
+				}
 				request := api.ReclaimSpaceRequest{RestoreSpaceRequest: r.buildSpaceRequest(shard), Index: marker.Index}
 				restoredSlots, _ := r.sumDiskUsers(shards, replica)
 				request.RestoredBytes = r.sumSlotBytes(restoredSlots...)
