@@ -31,6 +31,7 @@ var knownBugs = []struct {
 	{script: "redis_py_asks_dead_node_for_keys"},
 
 	// Exceeded limits.
+	{script: "file_import_holds_stream_entry", dependsOnTiming: true},
 	{script: "expired_fields_block_tag", dependsOnTiming: true},
 	{script: "overload_delays_replies", dependsOnTiming: true},
 }
