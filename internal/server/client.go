@@ -141,6 +141,8 @@ func (c *client) checkPermitted(cmd *command.Command) error {
 	switch {
 	case c.role < entry.requiredRole:
 		return c.newPermissionError(cmd.FullName)
+	case c.relocationGuard.refusesCommand(cmd):
+		return errRelocated
 	case c.isInSubscriberMode() && !entry.isAllowedWhileSubscribed:
 		return command.Errorf("ERR Can't execute '%s': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context", cmd.FullName)
 	default:

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
@@ -26,6 +27,10 @@ const (
 	formerLeaderHidingDuration = 10 * time.Second
 	// relocationTimeout covers the 5 s for which node-redis waits before it relocates the commands of a former leader.
 	relocationTimeout = 30 * time.Second
+	// readRelocationTimeout has a smaller margin, because it fails the client's other reads of the whole shard too.
+	readRelocationTimeout = 7 * time.Second
+
+	errRelocated = command.Error("UNAVAILABLE the client may have queued the command for the failed leader of another shard; it was not executed")
 )
 
 func handleClientMaintNotifications(c *client, args [][]byte) error {
@@ -140,23 +145,32 @@ func (s *Server) broadcastNotice(item mail) {
 	}
 }
 
-// relocationGuard holds the slots on which a transaction may arrive that was watched on a former leader, and that
-// this node would execute because the slot has moved here.
+// relocationGuard refuses the commands that node-redis may have queued for a former leader and relocated to this node.
 type relocationGuard struct {
-	slots    slot.Set
-	deadline time.Time
+	// slots have moved here, so this node would execute a transaction that was watched on the former leader.
+	slots     slot.Set
+	noticedAt time.Time
 }
 
 func (c *client) guardRelocation(gainedSlots *slot.Set) {
-	if gainedSlots != nil && !gainedSlots.IsEmpty() && c.isLibrary("node-redis") {
-		c.relocationGuard = &relocationGuard{slots: *gainedSlots, deadline: time.Now().Add(relocationTimeout)}
+	if gainedSlots != nil && c.isLibrary("node-redis") {
+		c.relocationGuard = &relocationGuard{slots: *gainedSlots, noticedAt: time.Now()}
 	}
+}
+
+// refusesCommand reports whether cmd may be meant for the keys of another shard. It accepts a nil guard.
+func (g *relocationGuard) refusesCommand(cmd *command.Command) bool {
+	if g == nil || cmd.Scope != command.ScopeShard || strings.HasPrefix(cmd.FullName, "script|") {
+		return false
+	}
+	age := time.Since(g.noticedAt)
+	return age < readRelocationTimeout || age < relocationTimeout && cmd.Has(command.Write)
 }
 
 // takeGuardedSlot reports whether a transaction on slot id needs a redirect to this node. A relocated one then
 // fails. Any other makes the client read the map, which discards those that wait for relocation, and is sent again.
 func (c *client) takeGuardedSlot(id slot.ID) bool {
-	if guard := c.relocationGuard; guard == nil || time.Now().After(guard.deadline) {
+	if guard := c.relocationGuard; guard == nil || time.Since(guard.noticedAt) > relocationTimeout {
 		c.relocationGuard = nil
 	} else if guard.slots.Contains(id) {
 		guard.slots = guard.slots.Subtract(slot.NewSet(id))

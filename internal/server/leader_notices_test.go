@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/topology"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -86,4 +88,19 @@ func TestFirstTransactionOnAGainedSlotIsRedirectedAfterANotice(t *testing.T) {
 	client.requireExchange("MULTI", "+OK", "INCR {b}k", formatMoved(slotOfB, leader.address), "EXEC", execAbort)
 	waitUntil(t, "the redirect has ended", func() bool { return client.call("EXISTS {b}k") == ":0" })
 	client.requireExchange("MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*1 :1")
+}
+
+func TestShardWideCommandsOfNodeRedisAreRefusedAfterANotice(t *testing.T) {
+	s := startTestShard(t, Config{Endpoint: &transport.Endpoint{}})
+	client := s.connect().switchToRESP3()
+	client.requireExchange("CLIENT SETINFO LIB-NAME node-redis", "+OK", "CLIENT MAINT_NOTIFICATIONS ON", "+OK", "SET {b}k 1", "+OK")
+	s.findLeader().server.sendLeaderNotice(topology.LeaderChange{PreviousPeerAddress: foreignAddress, Slots: slot.NewSet(slot.Count - 1)})
+	require.Contains(t, client.receive(), "SMIGRATED")
+	client.requireExchange("FLUSHALL", "-"+errRelocated.Error(), "EXISTS {b}k", ":1")
+
+	for _, name := range []string{"scan", "keys", "dbsize", "randomkey", "flushdb"} {
+		cmd := command.FindByFullName([]byte(name))
+		require.True(t, (&relocationGuard{noticedAt: time.Now().Add(testTimeout)}).refusesCommand(cmd), name)
+		require.False(t, (&relocationGuard{noticedAt: time.Now().Add(-relocationTimeout)}).refusesCommand(cmd), name)
+	}
 }
