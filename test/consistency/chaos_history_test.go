@@ -97,6 +97,10 @@ func readChaosHistory(t *testing.T, path string) *history {
 	nodes := slices.Sorted(maps.Keys(groupOperations(h.Operations, func(o operation) string { return o.Node })))
 	for i, o := range h.Operations {
 		h.Operations[i].Shard = slices.Index(nodes, o.Node) / localcluster.ReplicasPerShard
+		// A slot that no migration names belongs to the first shard that serves it, for the whole run.
+		if _, hasOwner := h.InitialOwners[o.Slot]; !hasOwner && o.Outcome == okOutcome {
+			h.InitialOwners[o.Slot] = h.Operations[i].Shard
+		}
 	}
 	return h
 }
