@@ -13,4 +13,4 @@ Costs: the replica forks, it must be reachable, and its replacement can need a n
 Still open: a setting that is enabled during an import binds only after the next poll, 0.5 s later. `CONFIG SET` is neither replicated nor announced, and a primary
 without replicas offers no other stream, so only refusing every such source would avoid it.
 
-**Test.** `TestImporterFollowsAReplicaOfAPrimaryWithMinReplicas`. The known-bug script `importer_counts_after_config_set` shows the rest.
+**Test.** `TestImporterFollowsAReplicaOfAPrimaryWithMinReplicas` and `TestImporterChangesItsReplicaAtAFailoverOfAClusterWithMinReplicas`. The original script passes, adapted to await the link at either node. The known-bug script `importer_counts_after_config_set` shows the rest.

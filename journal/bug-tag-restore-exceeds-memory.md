@@ -8,4 +8,4 @@
 
 **Fix.** The leader refuses a tag above a twentieth of its `--memory`, the documented need of a transaction, before the records are sent. Cost: below 640 MiB, some tags under 32 MiB need more memory or `--slots`.
 
-**Test.** `TestTagRestoreIsRefusedBeyondTheMemoryOfATransaction`.
+**Test.** `TestTagRestoreIsRefusedBeyondTheMemoryOfATransaction`. The original script, adapted to accept the refusal and to restore the largest permitted tag, peaks at 234 MiB.

@@ -87,6 +87,24 @@ func TestImporterFollowsAReplicaOfAPrimaryWithMinReplicas(t *testing.T) {
 	require.Equal(t, "100", live.destination.Get(ctx, "balance").Val())
 }
 
+func TestImporterChangesItsReplicaAtAFailoverOfAClusterWithMinReplicas(t *testing.T) {
+	primaries, _ := startSourceCluster(t, 1)
+	primary, replica := primaries[0], startClusterNode(t)
+	replica.meet(t, primary)
+	replica.run(t, "cluster", "replicate", primary.run(t, "cluster", "myid"))
+	replica.waitForText(t, "master_link_status:up", "info", "replication")
+	for _, node := range []*server{primary, replica} {
+		node.run(t, "config", "set", "min-replicas-to-write", 1)
+	}
+	live := startImport(t, clustertest.Start(t, clustertest.Options{}), primary.address)
+	live.waitForWrites(primary.Client)
+	require.NotContains(t, primary.run(t, "info", "replication"), "port=0")
+	promoteReplica(t, primary, replica)
+	live.waitForWrites(replica.Client)
+	require.NotContains(t, replica.run(t, "info", "replication"), "port=0")
+	live.requireFinish()
+}
+
 func TestSourceMigratesASlotDuringTheImport(t *testing.T) {
 	primaries, source := startSourceCluster(t, 1)
 	owner, replica, target := primaries[0], startClusterNode(t), startClusterNode(t)
