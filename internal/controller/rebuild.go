@@ -172,6 +172,7 @@ func (l *leader) collectNodeReports(ctx context.Context, evidence *staleness) cl
 		round, named = slices.DeleteFunc(slices.Compact(named), func(address string) bool { return isAsked[address] }), nil
 	}
 	command.DropDuplicateShards()
+	command.AssignUnownedSlots()
 	l.machine.read(command.TrimHistory)
 	l.machine.read(command.CompleteRecoveredShards)
 	if command.Map != nil && l.replica.GetClusterVersion() < clusterversion.Release040 {

@@ -4,6 +4,9 @@ package recovery
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -13,6 +16,7 @@ import (
 	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/operator/localcluster"
+	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/failpoint"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
@@ -183,4 +187,30 @@ func TestRecoveredSourceRollsBackAMigrationToAStoppedDestination(t *testing.T) {
 	f.Kill(f.ListShardNodes(1)...)
 	migration := f.StartMigration("0-999", 1)
 	require.Equal(t, api.MigrationFailed, f.WaitForMigration(migration).State)
+}
+
+func TestOldControllersAssignTheSlotsThatAForcedDestinationHasLost(t *testing.T) {
+	f := startShard(t, clustertest.Options{ShardCount: 2})
+	survivors, copyDirectory := f.stopFollowers(1), t.TempDir()
+	lostNodes := localcluster.ExcludeProcesses(f.ListShardNodes(1), survivors...)
+	f.Stop(f.ListControllers()...)
+	for _, controller := range f.ListControllers() {
+		require.NoError(t, os.CopyFS(filepath.Join(copyDirectory, controller.Name), os.DirFS(f.GetDataDirectory(controller))))
+	}
+	f.Start(f.ListControllers()...)
+	f.retryCommand("migrate", "--slots", "0-999", "--to", "1", "--seed", f.GetSeed())
+	f.Kill(localcluster.ExcludeProcesses(f.Processes, survivors...)...)
+	for _, controller := range f.ListControllers() {
+		f.eraseDisk(controller)
+		require.NoError(t, os.CopyFS(f.GetDataDirectory(controller), os.DirFS(filepath.Join(copyDirectory, controller.Name))))
+		require.NoError(t, replica.RemoveDurabilityMarkers(f.GetDataDirectory(controller)))
+	}
+	for _, node := range localcluster.ExcludeProcesses(f.ListNodes(), survivors...) {
+		require.NoError(t, os.RemoveAll(filepath.Join(f.GetDataDirectory(node), "map.json"))) // It may be newer than the copies.
+	}
+	f.Start(localcluster.ExcludeProcesses(f.Processes, slices.Concat(lostNodes, survivors)...)...)
+	f.forceSurvivors(lostNodes, survivors...)
+	clustertest.WaitUntil(t, "the destination serves the slot", func() error {
+		return f.ConnectNode(survivors[0].ClientAddress).Set(t.Context(), exportedKey, "new", 0).Err()
+	})
 }

@@ -137,6 +137,36 @@ func (c *Rebuild) DropDuplicateShards() {
 	}
 }
 
+// AssignUnownedSlots gives each slot that no leader owns to the destination of its last successful migration, if that
+// shard has lost the import in a forced recovery. The shard takes the slot once the map lists it.
+func (c *Rebuild) AssignUnownedSlots() {
+	var assigned slot.Set
+	recovered := map[api.ShardID]*api.OwnershipReport{}
+	for _, node := range c.Nodes {
+		if node.Leadership == nil {
+			continue
+		}
+		for _, owned := range node.Leadership.Slots {
+			assigned.AddRange(owned.Range)
+		}
+		if known := recovered[node.Replica.Shard]; node.Leadership.IsRecovered && (known == nil || known.Term < node.Leadership.Term) {
+			recovered[node.Replica.Shard] = node.Leadership
+		}
+	}
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(c.Migrations))) {
+		migration := c.Migrations[id]
+		if migration.State != api.MigrationSucceeded {
+			continue
+		}
+		if destination := recovered[migration.Destination]; destination != nil {
+			for _, slotRange := range migration.Slots.Subtract(assigned).ListRanges() {
+				destination.Slots = append(destination.Slots, api.Ownership{Range: slotRange, Shard: migration.Destination, Epoch: id})
+			}
+		}
+		assigned = assigned.Union(migration.Slots)
+	}
+}
+
 // CompleteRecoveredShards adds listed replicas to the members of a forced survivor that state does not list.
 // The shard would otherwise keep fewer than api.ReplicaCount replicas.
 func (c *Rebuild) CompleteRecoveredShards(state *State) {
