@@ -84,8 +84,18 @@ func TestUnreadableLogIsSetAsideOnlyWhileTheGroupHasALeader(t *testing.T) {
 	g.Nodes[1].Open()
 	g.Nodes[2].Open()
 	g.WaitForLeader()
-	damaged.Open()
+	// As under a supervisor, the start is repeated if the leader has not answered its probe in time.
+	replicatest.WaitUntil(t, "the replica opens", func() bool {
+		opened, err := replica.Open(damaged.MakeConfig())
+		if err != nil {
+			require.ErrorIs(t, err, syscall.EIO)
+			return false
+		}
+		require.NoError(t, opened.Abort())
+		return true
+	})
 	disks[0].isReadFailing.Store(false)
+	damaged.Open()
 	require.DirExists(t, damaged.Directory+".damaged")
 	g.WaitForVoters()
 	requireReplicated(t, g, values)

@@ -21,6 +21,9 @@ func useSmallLog(_ *replicatest.Node, config *replica.Config) {
 	config.CheckpointBytes = smallCheckpointBytes
 }
 
+// useSlowTicks keeps a stall of the machine from changing the leader of a test that needs one leader term.
+func useSlowTicks(_ *replicatest.Node, config *replica.Config) { config.TickFactor = 10 }
+
 func makeValue(byteCount int) string {
 	return fmt.Sprintf("%d:%s", valueCounter.Add(1), strings.Repeat("v", byteCount))
 }

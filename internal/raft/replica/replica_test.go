@@ -43,7 +43,7 @@ func TestSingleReplicaCommitsAndRestarts(t *testing.T) {
 
 func TestPipelinedProposalsCommitInOrderWithResults(t *testing.T) {
 	t.Parallel()
-	g := replicatest.Start(t, replicatest.Options{})
+	g := replicatest.Start(t, replicatest.Options{Configure: useSlowTicks})
 	_, leaderTerm := g.WaitForLeaderTerm()
 	var pending sync.WaitGroup
 	var values []string
@@ -245,7 +245,7 @@ func TestDiscardedIdleLogSurvivesTheLossOfTheStateMachine(t *testing.T) {
 
 func TestTransferLeadership(t *testing.T) {
 	t.Parallel()
-	g := replicatest.Start(t, replicatest.Options{})
+	g := replicatest.Start(t, replicatest.Options{Configure: useSlowTicks})
 	// A follower cannot campaign while it applies the membership change that ends the bootstrap.
 	requireReplicated(t, g)
 	leader, leaderTerm := g.WaitForLeaderTerm()
