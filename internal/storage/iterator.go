@@ -59,7 +59,6 @@ type Iterator struct {
 	txn         *Txn   // nil unless the first input reads the writes of a Txn
 	txnRevision uint64 // Txn.revision when the first input was positioned
 	disk        diskCursor
-	onRead      func(byteCount int) // View.OnRead
 
 	// Inline storage keeps the common iterator to one allocation.
 	inputStorage    [5]iteratorInput
@@ -220,8 +219,6 @@ func (it *Iterator) finishRead() {
 			it.txn.Abort()
 		}
 		it.txn.finishRead(len(it.key) + len(it.value))
-	} else if it.onRead != nil {
-		it.onRead(len(it.key) + len(it.value))
 	}
 }
 

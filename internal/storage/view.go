@@ -9,9 +9,6 @@ import (
 // View is an immutable Reader of a key range of one slot. It outlives the Txn
 // and its locks. One goroutine at a time may use it.
 type View struct {
-	// OnRead, if set, receives the size of each entry before the caller can copy it. It may block.
-	OnRead func(byteCount int)
-
 	slot         slot.ID
 	lower, upper []byte
 	memory       *sortedRun
@@ -79,15 +76,11 @@ func (v *View) NewIterator(lower, upper []byte) *Iterator {
 	if len(upper) == 0 || !isBelowUpper(upper, v.upper) {
 		upper = v.upper
 	}
-	var it *Iterator
 	if v.snapshot == nil {
-		it = v.disk.newIterator(v.slot, lower, upper, v.memory)
-	} else {
-		<-v.snapshot.ready
-		it = v.snapshot.disk.newIterator(v.slot, lower, upper, v.memory, v.snapshot.memory[v.slot])
+		return v.disk.newIterator(v.slot, lower, upper, v.memory)
 	}
-	it.onRead = v.OnRead
-	return it
+	<-v.snapshot.ready
+	return v.snapshot.disk.newIterator(v.slot, lower, upper, v.memory, v.snapshot.memory[v.slot])
 }
 
 // Close releases the view. It is idempotent.

@@ -3,7 +3,6 @@ package membudget
 
 import (
 	"errors"
-	"sync"
 	"sync/atomic"
 )
 
@@ -14,9 +13,6 @@ var ErrExhausted = errors.New("OOM the memory for client buffers is exhausted; t
 type Budget struct {
 	LimitBytes int64
 	usedBytes  atomic.Int64
-	// admissionCount counts the Admissions that hold bytes, and admissionMutex queues those that wait.
-	admissionCount atomic.Int32
-	admissionMutex sync.Mutex
 }
 
 // GetUsedBytes returns the sum of the reservations.

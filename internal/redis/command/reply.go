@@ -1,7 +1,6 @@
 package command
 
 import (
-	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -42,11 +41,7 @@ func (c *Context) writeElementsWithin(writeNext ElementWriter, getBounds func() 
 	}
 	for !writePart(writeAndCount, c.Txn, c.Reply, partBytes) {
 		if c.canStream() {
-			stream := &elementStream{view: c.Txn.Freeze(getBounds()), writeNext: writeNext}
-			if c.Meter != nil {
-				stream.memory, stream.view.OnRead = membudget.NewAdmission(c.Meter.Budget), stream.admitEntry
-			}
-			c.Reply.WriteStream(stream)
+			c.Reply.WriteStream(&elementStream{view: c.Txn.Freeze(getBounds()), writeNext: writeNext})
 			return nil
 		}
 		if err := c.CheckReplySize(); err != nil {
@@ -96,25 +91,13 @@ func writePart(writeNext ElementWriter, reader storage.Reader, w *resp.Writer, p
 type elementStream struct {
 	view      *storage.View
 	writeNext ElementWriter
-	memory    membudget.Admission
-}
-
-// admitEntry charges the copies of an entry that exceeds the estimate of a part. The buffers last until Close.
-func (s *elementStream) admitEntry(byteCount int) {
-	const copyCount = 3 // the block, the scanner's batch and the part
-	if byteCount > replyPartBytes {
-		s.memory.GrowTo(copyCount * byteCount)
-	}
 }
 
 func (s *elementStream) WriteNext(w *resp.Writer) (done bool) {
 	return writePart(s.writeNext, s.view, w, replyPartBytes)
 }
 
-func (s *elementStream) Close() {
-	s.view.Close()
-	s.memory.Release()
-}
+func (s *elementStream) Close() { s.view.Close() }
 
 // WriteFlag replies with the integer 1 or 0.
 func (c *Context) WriteFlag(isSet bool) {
