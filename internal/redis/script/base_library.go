@@ -207,7 +207,7 @@ func unpackSequence(state *lua.LState) int {
 func (in *interpreter) setRawField(state *lua.LState) int {
 	table, key, value := in.checkWritableTable(state, 1), state.CheckAny(2), state.CheckAny(3)
 	in.reserveIndex(state, table, key)
-	recordStore(state, table, key)
+	recordStore(state, table, key, value == lua.LNil)
 	state.RawSet(table, key, value)
 	return returnValues(state, table)
 }

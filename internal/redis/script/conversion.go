@@ -75,7 +75,7 @@ func (d *replyDecoder) readPairs(pairCount int, readValue func() lua.LValue) lua
 	table := d.state.CreateTable(0, pairCount)
 	for range pairCount {
 		key := d.readValue()
-		recordStore(d.state, table, key)
+		recordStore(d.state, table, key, false)
 		table.RawSet(key, readValue())
 	}
 	return table

@@ -86,11 +86,12 @@ func (m *heapMeter) addContents(object lua.LValue) {
 		for _, key := range keys {
 			m.addValue(typed.RawGetH(key))
 		}
-		if layout := findLayout(typed); layout != nil {
-			m.byteCount += layoutNodeBytes * len(layout.nodes)
+		keyCount := len(keys)
+		if layout := findLayout(typed); layout != nil && layout.isBudgeted {
+			keyCount--
 		}
-		if len(readTableKeyIndexes(typed)) > 0 {
-			m.byteCount += hashPartBytes + hashEntryBytes*len(keys)
+		if keyCount > 0 {
+			m.byteCount += hashPartBytes + hashEntryBytes*keyCount
 		}
 	case *lua.LFunction:
 		m.byteCount += functionBytes * (1 + len(typed.Upvalues))

@@ -57,7 +57,7 @@ func wrapStore(stock instructionHandler) instructionHandler {
 			table, _ = handler.(*lua.LTable)
 		}
 		if table != nil {
-			recordStore(thread, table, key)
+			recordStore(thread, table, key, *findOperand(thread, word.getC()) == lua.LNil)
 		}
 		return stock(thread, word, baseFrame)
 	}

@@ -234,7 +234,7 @@ func (d *jsonDecoder) readArray(depth int) lua.LValue {
 	table := d.state.CreateTable(0, 0)
 	for length := 1; length > 1 || !d.skipByte(']'); length++ {
 		checkSequenceLength(d.state, length)
-		recordStore(d.state, table, lua.LNumber(length))
+		recordStore(d.state, table, lua.LNumber(length), false)
 		table.RawSetInt(length, d.readValue(depth+1))
 		if d.skipByte(']') {
 			break

@@ -75,6 +75,7 @@ var closedChannel = func() chan struct{} {
 type limiter struct {
 	context.Context
 
+	layoutBudget  layoutBudget
 	limits        Limits
 	measureHeap   func() int
 	scheduler     Scheduler // or nil
@@ -100,6 +101,7 @@ type limiter struct {
 }
 
 func (l *limiter) start(limits Limits, meter *membudget.Meter, scheduler Scheduler) {
+	l.layoutBudget = layoutBudget{}
 	if l.scheduler, l.checkCount = scheduler, 0; scheduler != nil {
 		l.startDuration = scheduler.GetRunDuration()
 	} else {
@@ -167,6 +169,8 @@ func (l *limiter) countStep(state *lua.LState) {
 // addSteps brings the next check forward, for work that cannot be interrupted.
 func (l *limiter) addSteps(stepCount int) { l.remainingSteps -= stepCount }
 
+func (l *limiter) getLayoutBudget() *layoutBudget { return &l.layoutBudget }
+
 // reserveBytes is called before allocating, or working through, byteCount bytes.
 func (l *limiter) reserveBytes(state *lua.LState, byteCount int) {
 	l.unmeasuredBytes += byteCount
@@ -218,17 +222,22 @@ func (l *limiter) accountBytes(estimatedBytes, pendingBytes int) {
 	}
 	l.reservedBytes = 0
 	l.checkClock()
-	sample := [...]metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
-	metrics.Read(sample[:])
-	allocatedBytes := sample[0].Value.Uint64() + sample[1].Value.Uint64()
+	allocatedBytes := readAllocatedBytes()
 	if l.allocationMark == 0 || l.allocationMark > allocatedBytes {
 		l.allocationMark = allocatedBytes
 	}
 	if int(allocatedBytes-l.allocationMark)+pendingBytes < l.computeUnmeasuredBytes() {
 		return
 	}
-	l.allocationMark = allocatedBytes
 	l.recordHeapBytes(l.measureHeap() + pendingBytes + l.outerPendingBytes)
+	// The allocations of a measurement must not trigger the next one.
+	l.allocationMark = readAllocatedBytes()
+}
+
+func readAllocatedBytes() uint64 {
+	sample := [...]metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(sample[:])
+	return sample[0].Value.Uint64() + sample[1].Value.Uint64()
 }
 
 // computeUnmeasuredBytes returns how far the heap may grow until its next measurement.

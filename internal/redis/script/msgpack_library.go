@@ -197,8 +197,9 @@ func (u *unpacker) unpackMap(pairCount, depth int) lua.LValue {
 			u.decodedBytes += valueBytes * (int(number) - largestIndex)
 			largestIndex = int(number)
 		}
-		recordStore(u.state, table, key)
-		u.state.RawSet(table, key, u.unpackValue(depth+1))
+		value := u.unpackValue(depth + 1)
+		recordStore(u.state, table, key, value == lua.LNil)
+		u.state.RawSet(table, key, value)
 	}
 	return table
 }

@@ -10,8 +10,38 @@ import (
 	lua "github.com/yuin/gopher-lua"
 )
 
-// layoutNodeBytes is the size of a layoutNode.
-const layoutNodeBytes = 24
+const (
+	// layoutNodeBytes is the size of a layoutNode.
+	layoutNodeBytes = 24
+	// maxLayoutBytes bounds what one run allocates and scans for layouts. It is not part of the script's memory limit.
+	maxLayoutBytes = 4 << 20
+	// smallLayoutKeyCount is the size up to which a layout is maintained beyond maxLayoutBytes.
+	smallLayoutKeyCount = 16
+	// maxUnchargedKeyBytes is the length above which hashing a key counts against maxLayoutBytes.
+	maxUnchargedKeyBytes = 256
+)
+
+// layoutBudget counts the bytes that a run has used of maxLayoutBytes.
+type layoutBudget struct{ usedBytes int }
+
+func (b *layoutBudget) tryCharge(byteCount int) bool {
+	if b.usedBytes+byteCount > maxLayoutBytes {
+		return false
+	}
+	b.usedBytes += byteCount
+	return true
+}
+
+func (b *layoutBudget) admitRehash(keyCount int) bool {
+	return keyCount <= smallLayoutKeyCount || b.tryCharge(keyCount*layoutNodeBytes)
+}
+
+// absentKey replaces a key at which only nil was stored, so that the node does not retain it. The node's hash identifies it.
+type absentKey lua.LValueType
+
+func (absentKey) String() string { return "absent key" }
+
+func (k absentKey) Type() lua.LValueType { return lua.LValueType(k) }
 
 // tableLayout is where Lua 5.1 would hold the keys of a table. It has no values, and decides only the table's length.
 type tableLayout struct {
@@ -23,6 +53,10 @@ type tableLayout struct {
 	freeLimit int
 	// stepCount is the work that the limiter has not counted yet.
 	stepCount int
+	// isFrozen is set once a rehash has exceeded the budget. The length is then a valid border, but not always Lua's.
+	isFrozen bool
+	// isBudgeted is set if layoutBudget, instead of the script's memory limit, covers the layout.
+	isBudgeted bool
 }
 
 type layoutNode struct {
@@ -82,12 +116,21 @@ func (l *tableLayout) hasValue(node layoutNode) bool {
 	return node.key != nil && l.table.RawGet(node.key) != lua.LNil
 }
 
-// addKey gives key a position unless it has one.
-func (l *tableLayout) addKey(key lua.LValue) {
-	if node := newLayoutNode(key); !l.tryInsert(node) {
-		l.rehash(key)
+// addNode gives the key of node a position unless it has one.
+func (l *tableLayout) addNode(node layoutNode, budget *layoutBudget) {
+	switch {
+	case l.tryInsert(node):
+	case budget.admitRehash(l.arraySize + len(l.nodes)):
+		l.rehash(node.key)
 		l.tryInsert(node)
+	default:
+		l.nodes, l.isFrozen = nil, true
 	}
+}
+
+func (n layoutNode) hasSameKey(other layoutNode) bool {
+	absent := lua.LValue(absentKey(other.key.Type()))
+	return n.key != nil && n.hash == other.hash && n.key.Type() == other.key.Type() && (n.key == absent || other.key == absent || n.key == other.key)
 }
 
 // tryInsert fails if node needs a free node and there is none.
@@ -99,7 +142,10 @@ func (l *tableLayout) tryInsert(node layoutNode) bool {
 	}
 	mainIndex := l.findMainIndex(node)
 	for index := mainIndex; index >= 0; index = int(l.nodes[index].next) - 1 {
-		if l.stepCount++; l.nodes[index].key == node.key {
+		if l.stepCount++; l.nodes[index].hasSameKey(node) {
+			if _, isAbsent := node.key.(absentKey); !isAbsent {
+				l.nodes[index].key = node.key
+			}
 			return true
 		}
 	}

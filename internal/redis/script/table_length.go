@@ -9,7 +9,7 @@ import (
 
 // The length of a table with gaps may be any index that is followed by nil. Which one Lua 5.1 returns
 // depends on the size of its array part, which leaves out sparse keys. gopher-lua's array holds them all. Its
-// capacity is that size while a table uses only one of Lua's two parts, and any other table has a tableLayout.
+// capacity is that size until a store adds a key to Lua's hash part. The table then gets a tableLayout, within maxLayoutBytes.
 // See journal/lua-math-and-length.md.
 
 // A table lists its layout like a key that has been removed. In its index of keys, where no script can reach it,
@@ -26,11 +26,14 @@ func findLayout(table *lua.LTable) *tableLayout {
 }
 
 // createLayout assumes that a constructor has stored the keys of the table's hash part.
-func createLayout(table *lua.LTable) *tableLayout {
-	layout, keys := &tableLayout{table: table}, readTableKeys(table)
-	layout.resize(cap(readTableArray(table)), len(keys))
-	for _, key := range keys {
-		layout.addKey(key)
+func createLayout(table *lua.LTable, budget *layoutBudget, isBudgeted bool) *tableLayout {
+	keys := readTableKeys(table)
+	layout := &tableLayout{table: table, arraySize: cap(readTableArray(table)), isFrozen: !budget.admitRehash(len(keys)), isBudgeted: isBudgeted}
+	if !layout.isFrozen {
+		layout.resize(layout.arraySize, len(keys))
+		for _, key := range keys {
+			layout.tryInsert(newLayoutNode(key))
+		}
 	}
 	holder := &lua.LUserData{Value: layout}
 	table.RawSetH(holder, lua.LTrue)
@@ -39,24 +42,62 @@ func createLayout(table *lua.LTable) *tableLayout {
 	return layout
 }
 
-// recordStore precedes a store at key, also of nil.
-func recordStore(state *lua.LState, table *lua.LTable, key lua.LValue) {
-	layout := findLayout(table)
+// recordStore precedes a store at key. isRemoval is set if the value is nil.
+func recordStore(state *lua.LState, table *lua.LTable, key lua.LValue, isRemoval bool) {
+	if number, _ := key.(lua.LNumber); key == lua.LNil || math.IsNaN(float64(number)) {
+		return
+	}
+	if text, isString := key.(lua.LString); isString && len(text) <= maxUnchargedKeyBytes && table.RawGetString(string(text)) != lua.LNil {
+		return
+	}
+	layout, run := findLayout(table), state.Context().(layoutLimiter)
 	if array, index := readTableArray(table), findArrayIndex(key); layout == nil {
-		switch isInArray := index != 0 && index <= maxSequenceLength; {
-		case isInArray && index <= cap(array), !isInArray && cap(array) == 0:
+		isInArray := index != 0 && index <= maxSequenceLength
+		switch {
+		case isInArray && index <= cap(array):
 			return
 		case isInArray && index == len(array)+1 && len(readTableKeys(table)) == 0 && !slices.Contains(array, lua.LNil):
 			setArrayCapacity(table, roundUpToPowerOfTwo(index))
 			return
+		case table.RawGet(key) != lua.LNil:
+			return
 		}
-		layout = createLayout(table)
+		// Without a layout, an index beyond a gap would count as part of the array.
+		isBudgeted := run.getLayoutBudget().tryCharge(hashPartBytes)
+		if !isBudgeted && (!isInArray || index == len(array)+1) {
+			return
+		}
+		layout = createLayout(table, run.getLayoutBudget(), isBudgeted)
 	}
-	if number, _ := key.(lua.LNumber); key != lua.LNil && !math.IsNaN(float64(number)) && table.RawGet(key) == lua.LNil {
-		layout.addKey(key)
-		state.Context().(interface{ addSteps(int) }).addSteps(layout.stepCount)
-		layout.stepCount = 0
+	if layout.isFrozen || table.RawGet(key) != lua.LNil {
+		return
 	}
+	if text, _ := key.(lua.LString); len(text) > maxUnchargedKeyBytes && !run.getLayoutBudget().tryCharge(len(text)) {
+		layout.nodes, layout.isFrozen = nil, true
+		return
+	}
+	node := newLayoutNode(key)
+	if isRemoval && key.Type() != lua.LTNumber {
+		node.key = absentKey(key.Type())
+	}
+	layout.addNode(node, run.getLayoutBudget())
+	run.addSteps(layout.stepCount)
+	layout.stepCount = 0
+}
+
+// layoutLimiter is implemented by the context of each thread.
+type layoutLimiter interface {
+	addSteps(stepCount int)
+	getLayoutBudget() *layoutBudget
+}
+
+// findShiftLimit returns the index up to which moving the elements from first to last cannot change the layout.
+func findShiftLimit(table *lua.LTable, first, last int) int {
+	arraySize, array := getArraySize(table), readTableArray(table)
+	if arraySize < last && last <= len(array) && !slices.ContainsFunc(array[first-1:last], func(value lua.LValue) bool { return value == lua.LNil }) {
+		return last
+	}
+	return arraySize
 }
 
 func getArraySize(table *lua.LTable) int {
@@ -77,8 +118,9 @@ func sizeTable(state *lua.LState) int {
 		return count << exponent
 	}
 	table, arraySize, keyedCount := state.CheckTable(1), roundUp(state.CheckInt(2)), roundUp(state.CheckInt(3))
-	if setArrayCapacity(table, arraySize); keyedCount > 0 {
-		createLayout(table).resize(arraySize, keyedCount)
+	budget := state.Context().(layoutLimiter).getLayoutBudget()
+	if setArrayCapacity(table, arraySize); keyedCount > 0 && budget.tryCharge(hashPartBytes+keyedCount*layoutNodeBytes) {
+		createLayout(table, budget, true).resize(arraySize, keyedCount)
 	}
 	return 0
 }

@@ -44,8 +44,12 @@ func (in *interpreter) insertElement(state *lua.LState) int {
 		first := max(position, 1)
 		in.reserveBytes(state, valueBytes*(end-first))
 		index := end
+		if index > first {
+			in.copyElement(state, table, index-1, index)
+			index--
+		}
 		// Each store outside the array part may change its size.
-		for ; index > first && (index == end || index > getArraySize(table)); index-- {
+		for isShiftable := findShiftLimit(table, first, index) >= index; !isShiftable && index > max(first, getArraySize(table)); index-- {
 			in.copyElement(state, table, index-1, index)
 		}
 		if array := readTableArray(table); index > first {
@@ -56,7 +60,7 @@ func (in *interpreter) insertElement(state *lua.LState) int {
 		}
 	}
 	in.reserveIndex(state, table, lua.LNumber(position))
-	recordStore(state, table, lua.LNumber(position))
+	recordStore(state, table, lua.LNumber(position), state.Get(-1) == lua.LNil)
 	table.RawSetInt(position, state.Get(-1))
 	return 0
 }
@@ -64,7 +68,7 @@ func (in *interpreter) insertElement(state *lua.LState) int {
 func (in *interpreter) copyElement(state *lua.LState, table *lua.LTable, sourceIndex, targetIndex int) {
 	if table.RawGetInt(targetIndex) == lua.LNil {
 		in.countStep(state)
-		recordStore(state, table, lua.LNumber(targetIndex))
+		recordStore(state, table, lua.LNumber(targetIndex), false)
 	}
 	table.RawSetInt(targetIndex, table.RawGet(lua.LNumber(sourceIndex)))
 }
@@ -79,7 +83,7 @@ func (in *interpreter) removeElement(state *lua.LState) int {
 	in.reserveBytes(state, valueBytes*(length-position))
 	array := readTableArray(table)
 	removed := array[position-1]
-	firstHashed := min(max(getArraySize(table)+1, position), length)
+	firstHashed := min(max(findShiftLimit(table, position, length)+1, position), length)
 	copy(array[position-1:], array[position:firstHashed])
 	for index := firstHashed; index < length; index++ {
 		in.copyElement(state, table, index+1, index)
