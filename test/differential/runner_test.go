@@ -8,7 +8,6 @@ import (
 	"flag"
 	"maps"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,11 +29,6 @@ var (
 // roundLength is the number of commands between two comparisons of all data.
 // A round draws mostly from one family, so that its collections grow.
 const roundLength = 250
-
-// sortedSetCommandPattern also matches a name inside a script.
-var sortedSetCommandPattern = regexp.MustCompile(`(?i)\bb?z[a-z]{3,}\b($|')`)
-
-var zeroNormalizer = strings.NewReplacer("$2\r\n-0\r\n", "$1\r\n0\r\n", ",-0\r\n", ",0\r\n")
 
 // runner sends each command to both servers, and fails at the first difference.
 type runner struct {
@@ -111,11 +105,10 @@ func (r *runner) checkReply(compare comparison, expectedBytes []byte, args []str
 	if bytes.Equal(expectedBytes, actualBytes) {
 		return actual
 	}
-	// The sign of a stored zero depends on the history of the set's encoding in Valkey. See TestSortedSetsOfBothEncodingsMatchValkey.
-	if slices.ContainsFunc(args, sortedSetCommandPattern.MatchString) && zeroNormalizer.Replace(string(expectedBytes)) == zeroNormalizer.Replace(string(actualBytes)) {
+	expected := r.parse(expectedBytes)
+	if differsOnlyInSignOfZeroScores(args, expected, actual) {
 		return actual
 	}
-	expected := r.parse(expectedBytes)
 	isComparable := compare != nil && expected.Kind == actual.Kind && actual.Kind != resp.KindError && actual.Kind != resp.KindNull
 	if isComparable && compare(expected, actual) {
 		return actual
@@ -148,11 +141,18 @@ func (r *runner) exchangeDumps(key string) {
 	const footerBytes = 10
 	getVersion := func(dump []byte) uint16 { return binary.LittleEndian.Uint16(dump[len(dump)-footerBytes:]) }
 	if fromSlotkv.Bytes[0] == byte(rdb.Stream) && getVersion(fromSlotkv.Bytes) > getVersion(fromValkey.Bytes) {
+		entries := r.valkey.execute("xrange", key, "-", "+")
+		require.True(r.t, hasAmbiguousString(r.parse(entries)), "DUMP %s has a private version without a string that needs it", key)
 		fromSlotkv = fromValkey
 	}
 	expected := r.valkey.execute("restore", destination, "100000000", string(fromSlotkv.Bytes), "replace")
 	require.Equal(r.t, "+OK\r\n", string(expected), "DUMP %s has %d bytes, and that of Valkey %d: %.200q", key, len(fromSlotkv.Bytes), len(fromValkey.Bytes), fromSlotkv.Bytes)
 	r.checkReply(nil, expected, []string{"restore", destination, "100000000", string(fromValkey.Bytes), "replace"})
+}
+
+// hasAmbiguousString reports whether value has a string whose listpack entry differs between versions of Valkey.
+func hasAmbiguousString(value resp.Value) bool {
+	return len(value.Bytes) == 16_378 || len(value.Bytes) == 2_097_146 || slices.ContainsFunc(value.Elements, hasAmbiguousString)
 }
 
 func (r *runner) compareAllData() {

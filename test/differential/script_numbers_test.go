@@ -118,14 +118,20 @@ func TestLuaLengthOfTablesWithGapsMatchesValkey(t *testing.T) {
 				"table.insert(t, 1)", "table.insert(t, I, 1)", "table.remove(t)", "table.remove(t, I)", "t.kI = t[J]", "t[true] = t[J]",
 				"setmetatable({}, {__newindex = t})[I] = 1",
 			})
-			if len(statements) == 1 {
-				statement = "t[I] = nil" // The keys that precede the first index leave no history.
-			}
 			indexes := strings.NewReplacer("I", strconv.Itoa(1+r.random.IntN(maxIndex)), "J", strconv.Itoa(1+r.random.IntN(maxIndex)))
 			statements = append(statements, indexes.Replace(statement), "out[#out + 1] = #t")
 		}
 		source := strings.Join(append(statements, "return table.concat(out, ' ')"), "; ")
 		expected, actual := r.evaluateOnBoth(source, "a", "b", "c", "d", "e")
 		require.Equal(t, expected, actual, strings.ReplaceAll(source, " out[#out + 1] = #t;", ""))
+	}
+}
+
+func TestDigitsOfScoresMatchValkey(t *testing.T) {
+	r := newScriptRunner(t)
+	for range *commandCountFlag {
+		value := math.Ldexp(r.random.Float64()-0.5, pickOne(r.random, []int{r.random.IntN(2098) - 1074, r.random.IntN(120) - 30}))
+		score := strconv.FormatFloat(value+0, 'g', pickOne(r.random, []int{-1, 1 + r.random.IntN(16)}), 64)
+		r.check(nil, "eval", "redis.call('zadd', KEYS[1], ARGV[1], 'm') return redis.call('zscore', KEYS[1], 'm')", "1", "{t}scores", score)
 	}
 }

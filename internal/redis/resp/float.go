@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"bytes"
 	"math"
 	"strconv"
 )
@@ -9,7 +8,7 @@ import (
 // maxIntegerFloat bounds the doubles that Valkey prints as plain integers.
 const maxIntegerFloat = math.MaxInt64 / 2
 
-// AppendFloat appends value as Valkey formats a double: the shortest digits
+// AppendFloat appends value as Valkey formats a double: digits
 // that parse back to value, with an exponent only for extreme magnitudes.
 func AppendFloat(dst []byte, value float64) []byte {
 	switch {
@@ -25,15 +24,31 @@ func AppendFloat(dst []byte, value float64) []byte {
 		return strconv.AppendInt(dst, int64(value), 10)
 	}
 
-	var scratch [32]byte
-	scientific := strconv.AppendFloat(scratch[:0], value, 'e', -1, 64)
-	separator := bytes.IndexByte(scientific, 'e')
-	digitCount := len(bytes.TrimPrefix(scientific[:separator], []byte("-"))) - bytes.Count(scientific, []byte("."))
-	signedExponent, _ := strconv.Atoi(string(scientific[separator+1:])) // AppendFloat has written it.
-	// lastDigitExponent is the power of ten of the least significant digit.
-	exponent, lastDigitExponent := max(signedExponent, -signedExponent), signedExponent-(digitCount-1)
-	if (lastDigitExponent >= 0 && exponent < digitCount+7) || (lastDigitExponent < 0 && (lastDigitExponent > -7 || exponent < 4)) {
-		return strconv.AppendFloat(dst, value, 'f', -1, 64)
+	if value < 0 {
+		dst = append(dst, '-')
 	}
-	return strconv.AppendInt(append(dst, scientific[:separator+2]...), int64(exponent), 10)
+	var scratch [20]byte
+	significand, lastDigitExponent := computeDecimal(math.Abs(value))
+	digits := strconv.AppendUint(scratch[:0], significand, 10)
+	pointIndex := len(digits) + lastDigitExponent
+	const zeros = "0000000"
+	switch exponent := max(pointIndex-1, 1-pointIndex); {
+	case lastDigitExponent >= 0 && lastDigitExponent <= len(zeros):
+		return append(append(dst, digits...), zeros[:lastDigitExponent]...)
+	case lastDigitExponent >= 0, lastDigitExponent <= -7 && exponent >= 4:
+		return appendScientific(dst, digits, pointIndex-1)
+	case pointIndex <= 0:
+		return append(append(append(dst, "0."...), zeros[:-pointIndex]...), digits...)
+	}
+	return append(append(append(dst, digits[:pointIndex]...), '.'), digits[pointIndex:]...)
+}
+
+func appendScientific(dst, digits []byte, exponent int) []byte {
+	if dst = append(dst, digits[0]); len(digits) > 1 {
+		dst = append(append(dst, '.'), digits[1:]...)
+	}
+	if dst = append(dst, 'e'); exponent >= 0 {
+		dst = append(dst, '+')
+	}
+	return strconv.AppendInt(dst, int64(exponent), 10)
 }
