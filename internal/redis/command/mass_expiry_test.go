@@ -236,3 +236,16 @@ func TestPassingManyExpiredFieldsReleasesTheLocks(t *testing.T) {
 		require.Len(t, fetchStrings(t, executor, "hkeys", "{t}h"), 100)
 	}
 }
+
+func TestFirstPartOfARewriteSchedulesItsCleanup(t *testing.T) {
+	executor := newExpiredHash(t, 10_000, 500)
+	executor.MaxEffectBytes = 0
+	executor.OnPartialCommit = func() error {
+		if executor.MaxEffectBytes == 0 {
+			return nil
+		}
+		require.Equal(t, executor.Context.NowMillis, executor.Context.SweepAtMillis)
+		return errors.New("ERR interrupted")
+	}
+	require.Contains(t, executor.Do("hkeys", "{t}h"), "interrupted")
+}

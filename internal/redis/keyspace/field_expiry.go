@@ -190,7 +190,7 @@ func (t *MemberMap) countExpiredFields(commitPart PartialCommitFunc) (count int6
 	if count = t.backlog.observedCount; count > 0 {
 		lower = appendFieldExpiryKey(nil, t.Version, t.backlog.observedMillis, nil)
 	}
-	steps := yielder{commitPart: commitPart}
+	steps := yielder{transaction: t.transaction, commitPart: commitPart}
 	for index := NewScanner(lower, appendFieldExpiryKey(nil, t.Version, t.getNowMillis(), nil)); steps.countStep() && index.Next(t.transaction.Txn); {
 		count++
 	}
@@ -213,7 +213,7 @@ func (t *MemberMap) isSampleExpired() bool {
 func (t *MemberMap) rewriteUnexpiredFields(unexpiredCount int64, commitPart PartialCommitFunc) error {
 	fields, nowMillis := t.NewReader(), t.getNowMillis()
 	t.StartRewrite(commitPart)
-	steps := yielder{commitPart: commitPart}
+	steps := yielder{transaction: t.transaction, commitPart: commitPart}
 	for t.Count < unexpiredCount && steps.countStep() && fields.Next(t.transaction.Txn) {
 		if expireAtMillis := fields.ExpireAtMillis(); expireAtMillis == 0 || expireAtMillis >= nowMillis {
 			t.Store(&Field{Name: fields.Name()}, fields.Value(), expireAtMillis)

@@ -63,14 +63,19 @@ const stepsPerYield = 2048
 // yielder commits parts during long reads, which may produce no effects, so that other
 // commands get the locks. Its zero value never commits parts.
 type yielder struct {
-	commitPart PartialCommitFunc
-	stepCount  int
-	err        error
+	transaction *Transaction
+	commitPart  PartialCommitFunc
+	stepCount   int
+	err         error
 }
 
 // countStep reports whether the caller may continue. It invalidates what CommitPartIfNeeded does.
 func (y *yielder) countStep() bool {
 	if y.stepCount++; y.commitPart != nil && y.stepCount%stepsPerYield == 0 {
+		// The part may start a multi-entry write, whose members the Sweeper drops if the command is interrupted.
+		if t := y.transaction; len(t.Txn.GetEffects()) > 0 {
+			t.requestSweep(t.NowMillis)
+		}
 		y.err = y.commitPart()
 	}
 	return y.err == nil

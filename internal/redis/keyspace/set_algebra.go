@@ -76,7 +76,7 @@ type SetCombiner struct {
 // NewSetCombiner combines one or more inputs. During long reads, Next calls commitPart unless it is
 // nil; the caller then checks GetError.
 func (t *Transaction) NewSetCombiner(operation SetOperation, inputs []WeightedSet, commitPart PartialCommitFunc) *SetCombiner {
-	combiner := &SetCombiner{operation: operation, cursors: make([]*setCursor, len(inputs)), yielder: yielder{commitPart: commitPart}}
+	combiner := &SetCombiner{operation: operation, cursors: make([]*setCursor, len(inputs)), yielder: yielder{transaction: t, commitPart: commitPart}}
 	for index, input := range inputs {
 		combiner.cursors[index] = t.newSetCursor(input)
 		combiner.cursors[index].scanner.shareReadAhead(len(inputs))
