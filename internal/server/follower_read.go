@@ -11,6 +11,9 @@ import (
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
+// maxBarriersPerRead bounds the attempts at a read that cannot be forwarded.
+const maxBarriersPerRead = 16
+
 // followerReadState is a connection's use of reads on a follower.
 type followerReadState struct {
 	// isEnabled is set by READONLY.
@@ -106,17 +109,28 @@ func (c *client) mayRunOnFollower(op *operation) bool {
 // executeOnSlot passes the batch's request to the shard.
 func (c *client) executeOnSlot(op *operation) shard.Result {
 	b := c.batch
-	if c.mayRunOnFollower(op) && c.input.consumedBytes > c.followerReads.timedOutInputEnd {
+	var retryDeadline time.Time
+	for attempt := 1; c.mayRunOnFollower(op) && c.input.consumedBytes > c.followerReads.timedOutInputEnd; attempt++ {
 		c.followerReads.isRunning = true
 		result, needsLeader := op.shard.ExecuteOnFollower(&b.context, &b.request, &c.followerReads.barrier)
 		c.followerReads.isRunning = false
 		if result.Status == shard.Executed && findBlockedError(result.Err) == nil {
 			c.server.counters.followerReadCount.Add(1)
 			return result
-		} else if needsLeader && !c.isTrackingCommand() && c.forwardRead(op) {
-			return shard.Result{}
 		} else if !needsLeader && result.Status == shard.NotLeader && time.Since(b.arrival) >= shard.MaxHold {
 			c.followerReads.timedOutInputEnd = c.replies.measureArrivedInput()
+		}
+		if !needsLeader || c.isTrackingCommand() {
+			break
+		}
+		// A reply that is too large to forward can still be computed here after a newer barrier.
+		if attempt == 1 {
+			if retryDeadline = time.Now().Add(shard.MaxHold); c.forwardRead(op) {
+				return shard.Result{}
+			}
+		}
+		if c.followerReads.clearBarrier(); attempt == maxBarriersPerRead || attempt > 1 && time.Now().After(retryDeadline) {
+			break
 		}
 	}
 	// The barrier may precede what this operation sees or writes elsewhere.

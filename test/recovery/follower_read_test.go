@@ -197,3 +197,20 @@ func TestGoRedisReadsItsWritesFromReplicasThroughCutoversAndFailovers(t *testing
 	cancel()
 	require.NoError(t, clients.Wait())
 }
+
+func TestFollowerTakesANewBarrierForAReplyThatIsTooLargeToForward(t *testing.T) {
+	t.Parallel()
+	cluster, value := clustertest.Start(t, clustertest.Options{}), strings.Repeat("x", 300_000)
+	client, c := cluster.NewClient(), connectReadOnly(t, cluster.FindFollowers(0)[0])
+	const delayScript = "local\tstart=os.clock()repeat\tuntil(os.clock()>start+0.2)"
+	require.NoError(t, client.ScriptLoad(t.Context(), delayScript).Err())
+	require.NoError(t, client.Set(t.Context(), "key", value, time.Hour).Err())
+	for range 5 {
+		// The write falls between the pipeline's barrier and its transaction.
+		writeResult := make(chan error, 1)
+		time.AfterFunc(50*time.Millisecond, func() { writeResult <- client.Expire(t.Context(), "key", time.Hour).Err() })
+		replies := c.runPipeline("EVAL_RO "+delayScript+" 1 key", "MULTI", "GET key", "TTL key", "EXEC")
+		require.Regexp(t, `^nil\|OK\|QUEUED\|QUEUED\|value,3\d{3}$`, strings.Replace(replies, value, "value", 1))
+		require.NoError(t, <-writeResult)
+	}
+}
