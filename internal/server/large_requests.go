@@ -80,7 +80,11 @@ func (c *client) awaitLease(earlier shard.CommitFuture) (isGranted bool) {
 	b, start, lease := c.batch, time.Now(), c.server.config.MemoryLease
 	b.turn.Suspend()
 	c.hasClaim = true
-	isGranted = c.socket.waitUntil(start.Add(scheduler.MaxLeaseFactor*lease), func() bool { return c.server.memory.Request(&c.claim, math.MaxInt) })
+	timeout := scheduler.MaxLeaseFactor * lease
+	if c.getWaiter() != nil {
+		timeout = lease // The other commands of its hash tag wait for a woken blocking command.
+	}
+	isGranted = c.socket.waitUntil(start.Add(timeout), func() bool { return c.server.memory.Request(&c.claim, math.MaxInt) })
 	if isGranted {
 		earlier.Wait()
 		// A client that has timed out may have sent the request again.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -118,4 +119,38 @@ func TestRepliesOfServerCommandsAreChargedToClientMemory(t *testing.T) {
 		require.True(t, strings.Contains(client.call(line), membudget.ErrExhausted.Error()), "%.20s", line)
 		client.requireExchange("ECHO text", "$4 text")
 	}
+}
+
+func TestWaitForTheLeaseDelaysNoOtherRequestAndNoCutover(t *testing.T) {
+	const limitBytes = 8 << 20
+	s := startTestShard(t, Config{ClientMemoryBytes: limitBytes, MemoryLease: time.Hour})
+	client, neighbor, server := s.connect(), s.connect(), s.findLeader().server
+	neighbor.requireExchange("SETRANGE {b}source 500000 x", ":500001")
+	other, claim := membudget.Reservation{Budget: &server.bufferBudget}, &scheduler.Claim{}
+	other.Grow(limitBytes)
+	require.True(t, server.memory.Request(claim, limitBytes))
+	defer server.memory.Release(claim)
+	client.send("INCR {b}count", "MULTI", "INCR {b}count", "BITOP NOT {b}inverse {b}source", "EXEC")
+	waitUntil(t, "the transaction waits for the lease", func() bool { return server.memory.CountWaiters() == 1 })
+	other.Release()
+	neighbor.requireExchange("INCR {b}count", ":2")
+	s.handOff(slot.HashKey([]byte("b")))
+	require.Equal(t, 1, server.memory.CountWaiters())
+}
+
+func TestWokenBlockingCommandDoesNotOutwaitABusyLessee(t *testing.T) {
+	const limitBytes = 8 << 20
+	s := startTestShard(t, Config{ClientMemoryBytes: limitBytes})
+	client, neighbor, server := s.connect(), s.connect(), s.findLeader().server
+	neighbor.requireExchange("RPUSH {b}source "+strings.Repeat("v", 500_000), ":1", "PING", "+PONG")
+	client.send("BLMOVE {b}list {b}target LEFT LEFT 0")
+	waitUntil(t, "the client is blocked", func() bool { return strings.Contains(neighbor.call("INFO clients"), "blocked_clients:1") })
+	other, claim := membudget.Reservation{Budget: &server.bufferBudget}, &scheduler.Claim{}
+	other.Grow(limitBytes)
+	require.True(t, server.memory.Request(claim, limitBytes))
+	defer server.memory.Release(claim)
+	defer other.Release()
+	neighbor.requireExchange("RENAME {b}source {b}list", "+OK", "LLEN {b}list", ":1")
+	require.Contains(t, client.receive(), membudget.ErrExhausted.Error())
+	require.False(t, server.memory.Request(&scheduler.Claim{Wake: func() {}}, limitBytes), "the first lessee still has the lease")
 }
