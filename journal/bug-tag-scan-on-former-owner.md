@@ -6,9 +6,8 @@
 
 **Cause.** go-redis routes such a scan by the tag and reloads its map only after `MOVED` or 60 s. `SCAN` is never redirected.
 
-**Fix.** The former owner forwards the page to the slot's owner if the cursor is inside the slot. It also forwards a first page of go-redis, if the slot left later than 65 s
-before the connection's previous command. `MOVED` was rejected, because go-redis's `ForEachMaster` sends the same bytes on the same connections and would fail. It now
-gets those keys from both shards during that time, which Valkey's contract of `SCAN` allows. A client that has been idle since before the move, and opens a new connection
-over 65 s after it, cannot be told from one that scans every shard; its first scan is empty, as with Valkey.
+**Partial fix.** The former owner forwards the page to the slot's owner if the cursor is inside the slot. A scan that begins on the former owner is still empty, as with Valkey.
+go-redis's `ForEachMaster` sends the same bytes on the same connections, so `MOVED` would make it fail. Forwarding the first page of go-redis was tried: an independent test
+of the commands then got 100 keys for 50 from `ForEachMaster`, even 80 s after the move. That broke programs that worked with 0.3.0, and was reverted.
 
-**Test.** `TestScanOfOneTagFollowsItsSlot`.
+**Test.** `TestScanOfOneTagFollowsItsSlot`, and the known-bug script `tag_scan_on_former_owner_is_empty` for the rest.

@@ -48,7 +48,7 @@ func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 	reply, result := c.submit(&op)
 	if blockedError := findBlockedError(result.Err); blockedError != nil {
 		c.blockOnKeys(&op, blockedError)
-	} else if movedSlot := c.findMovedScanSlot(&op); movedSlot != nil || result.Status == shard.NotLeader && !hasKeys {
+	} else if movedSlot := findMovedScanSlot(&op); movedSlot != nil || result.Status == shard.NotLeader && !hasKeys {
 		c.batch.output.Truncate(reply.start)
 		c.forwardToLeader(&op, movedSlot)
 	} else {

@@ -64,14 +64,14 @@ func (h *slotHistory) reportLastFlush(context.Context, api.Empty) (flushReport, 
 	return flushReport{time.Since(h.flushedAt), h.flushedSlots}, nil
 }
 
-// HasLostSlotSince reports whether slot id has moved to another shard after since, and has not returned.
-func (s *Shard) HasLostSlotSince(id slot.ID, since time.Time) bool {
+// HasLostSlot reports whether slot id has moved to another shard, and has not returned.
+func (s *Shard) HasLostSlot(id slot.ID) bool {
 	if s.OwnsSlot(id) {
 		return false
 	}
 	s.history.mutex.Lock()
 	defer s.history.mutex.Unlock()
-	return s.history.lostAt[id].After(since)
+	return !s.history.lostAt[id].IsZero()
 }
 
 // RecordFlush implements command.Host.

@@ -17,6 +17,8 @@ var knownBugs = []struct {
 
 	// Wrong answers.
 	{script: "replies_differ_from_valkey"},
+	{script: "tag_scan_on_former_owner_is_empty"},
+	{script: "flushall_misses_slot_after_failover"},
 	{script: "read_overtakes_write_after_cutover", dependsOnTiming: true},
 	{script: "paused_pipeline_overtakes_throttled_write", dependsOnTiming: true},
 	{script: "phpredis_reads_unknown_outcome_as_result", dependsOnTiming: true},
@@ -32,6 +34,7 @@ var knownBugs = []struct {
 
 	// Exceeded limits.
 	{script: "file_import_holds_stream_entry", dependsOnTiming: true},
+	{script: "streamed_elements_exceed_memory", dependsOnTiming: true},
 	{script: "expired_fields_block_tag", dependsOnTiming: true},
 	{script: "overload_delays_replies", dependsOnTiming: true},
 }

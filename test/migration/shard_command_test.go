@@ -1,6 +1,8 @@
 package migration
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -49,7 +51,13 @@ func TestScanOfOneTagFollowsItsSlot(t *testing.T) {
 	require.NoError(t, err)
 
 	cluster.Migrate("7", destinationShard)
-	require.Equal(t, expected, scanToEnd(client, 0), "go-redis routes by its outdated map")
 	require.Equal(t, expected, append(firstPage, scanToEnd(unnamedClient, cursor)...), "the scan began before the cutover")
 	require.Empty(t, scanToEnd(unnamedClient, 0), "another client scans every shard")
+	var scannedCount atomic.Int64
+	require.NoError(t, client.ForEachMaster(ctx, func(ctx context.Context, leader *redis.Client) error {
+		keys, _, err := leader.Scan(ctx, 0, pattern, 10*keyCount).Result()
+		scannedCount.Add(int64(len(keys)))
+		return err
+	}))
+	require.EqualValues(t, keyCount, scannedCount.Load(), "go-redis scans every shard")
 }

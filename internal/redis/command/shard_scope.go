@@ -16,7 +16,7 @@ func init() {
 	)
 	RegisterGroup("generic",
 		&Command{Name: "scan", Arity: -2, Flags: ReadOnly, Scope: ScopeShard, Handler: runScan, Complexity: "O(N) in COUNT",
-			Note: "Covers the slots that this shard owns. A cursor stays valid across restarts and failovers, and no key is returned twice. " + tagNote},
+			Note: "Covers the slots that this shard owns. A cursor stays valid across restarts and failovers. One iteration returns no key twice, but those of two shards can both return, or both miss, a slot that moves meanwhile. " + tagNote},
 		&Command{Name: "keys", Arity: 2, Flags: ReadOnly, Scope: ScopeShard, Handler: runKeys, Complexity: "O(N) in the number of keys of the shard",
 			Note: "Covers the slots that this shard owns. Not a snapshot. The reply is limited to 64 MB. " + tagNote},
 		&Command{Name: "randomkey", Arity: 1, Flags: ReadOnly, Scope: ScopeShard, Handler: runRandomKey, Complexity: "O(N) in the number of empty slots and expired keys",
@@ -111,17 +111,17 @@ func runScan(c *Context) error {
 }
 
 // FindTagScanSlot returns the slot of a SCAN whose pattern fixes the hash tag, and whether its cursor is inside that slot.
-func FindTagScanSlot(command *Command, args [][]byte) (id slot.ID, isStarted, isTagScan bool) {
+func FindTagScanSlot(command *Command, args [][]byte) (id slot.ID, isStarted bool) {
 	if command.Name != "scan" {
-		return 0, false, false
+		return 0, false
 	}
 	cursor, cursorErr := ParseCursor(args[1])
 	options, err := ParseScanOptions(args[2:], keyspace.TypeNone)
 	if cursorErr != nil || err != nil || !options.hasPattern || !hasFixedTag(options.pattern) {
-		return 0, false, false
+		return 0, false
 	}
 	id = slot.HashKey(options.pattern)
-	return id, cursor != 0 && cursor>>keyspace.PositionBits == uint64(id), true
+	return id, cursor != 0 && cursor>>keyspace.PositionBits == uint64(id)
 }
 
 func runKeys(c *Context) (err error) {

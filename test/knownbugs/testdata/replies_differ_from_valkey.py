@@ -14,7 +14,12 @@ MATH_SOURCE = f"""
 local results = {{}}
 for index = 1, 500 do results[index] = string.format('%.17g', math.{"sqrt" if IS_CONTROL else "sinh"}(index / 100)) end
 return results"""
+LENGTH_SOURCE = f"""
+local sparse
+for _ = 1, {1 if IS_CONTROL else 5000} do sparse = {{[1] = 1, [3] = 3, [4] = 4}} end
+return #sparse"""
 CASES = {
+    "the length of a table with gaps, after thousands of tables": create_lua_case(LENGTH_SOURCE),
     "the last bits of Lua's math functions": create_lua_case(MATH_SOURCE),
     "a negative LIMIT offset in a set that has shrunk": [("ZADD", "set", index, index) for index in range(129)]
     + [("ZREM", "set", 0), ("ZRANGEBYSCORE", "set", "-inf", "+inf", "LIMIT", 1 if IS_CONTROL else -1, 2)],
