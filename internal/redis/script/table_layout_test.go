@@ -54,7 +54,7 @@ func TestHeapMeasurementDoesNotTriggerTheNext(t *testing.T) {
 		allocations = append(allocations, make([]byte, 2*limitBytes/smallHeapDivisor))
 		return 0
 	}}
-	run.accountBytes(limitBytes, limitBytes/2)
+	run.accountBytes(limitBytes, limitBytes/smallHeapDivisor)
 	run.accountBytes(limitBytes, 0)
 	measurementCount := len(allocations)
 	require.Equal(t, 1, measurementCount)
