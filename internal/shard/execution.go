@@ -38,6 +38,8 @@ type execution struct {
 	hasVisitedWithEffects bool
 	// isScriptLoadHeld holds the request even if a transaction has replaced errHeld by its own error.
 	isScriptLoadHeld bool
+	// deferredSort is set if the run was aborted to sort records without the locks of its tags.
+	deferredSort func()
 }
 
 func beginExecution(c *command.Context, leader *Leader) *execution {
@@ -84,6 +86,12 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 		c.Reset()
 		x.locks.lock(state, &x.lockSet, x.needsExclusiveLocks, r)
 		result := x.runLocked(c)
+		if x.deferredSort != nil {
+			x.locks.unlockTags()
+			r.announceWait()
+			x.deferredSort()
+			x.deferredSort = nil
+		}
 		deferredKey := x.txn.GetDeferredKey()
 		r.Waits.Disk += x.txn.GetDiskWait()
 		x.txn.End()
@@ -229,7 +237,21 @@ func (x *execution) IsAborted() bool {
 // ShouldDeferDiskRead implements storage.Scheduler. The commands of a busy tag, such as a large
 // leaderboard, would otherwise read the disk one at a time.
 func (x *execution) ShouldDeferDiskRead() bool {
-	return x.deferredReadCount < maxDeferredReads && x.cpuShare.reportCount == 0 && x.multiEntryWrite == nil && x.locks.isContended()
+	return x.isRestartCheap() && x.locks.isContended()
+}
+
+// DeferSort implements storage.SortScheduler.
+func (x *execution) DeferSort(sortRecords func()) bool {
+	if !x.isRestartCheap() || len(x.locks.tags) == 0 {
+		return false
+	}
+	x.deferredSort = sortRecords
+	x.deferredReadCount++
+	return true
+}
+
+func (x *execution) isRestartCheap() bool {
+	return x.deferredReadCount < maxDeferredReads && x.cpuShare.reportCount == 0 && x.multiEntryWrite == nil
 }
 
 // commit adds the effects to the open batch, or says why the transaction must run again. The gate is

@@ -37,7 +37,9 @@ type layer struct {
 	index int
 
 	orderMutex sync.Mutex // readers only, so sorting never blocks apply
-	orders     []*layerOrder
+	// longSortCount counts the deferred sorts that hold or await orderMutex.
+	longSortCount atomic.Int32
+	orders        []*layerOrder
 	// narrowScanCount is the work, in records filtered, that wider orders would have saved.
 	narrowScanCount int
 }

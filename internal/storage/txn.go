@@ -146,6 +146,7 @@ func (t *Txn) addWrite(kind OperationKind, key, head, tail []byte) {
 // NewIterator returns an iterator over [lower, upper). End closes it if the
 // caller has not.
 func (t *Txn) NewIterator(lower, upper []byte) *Iterator {
+	t.admitSort(lower, upper)
 	it := t.newMemoryIterator(lower, upper)
 	t.applied.addDisk(it)
 	for count := len(t.iterators); count > 0 && t.iterators[count-1].txn == nil; count-- {

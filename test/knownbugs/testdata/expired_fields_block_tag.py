@@ -1,7 +1,7 @@
-"""The expiry of very many recently written fields of a hash blocks the other keys of its hash tag once.
+"""The expiry of very many recently written fields of a hash blocks the ordered reads of its slot once.
 
-Likely cause: the first ordered read of the hash sorts its unflushed records (updateOrder in
-internal/storage/layer_order.go) while it holds the tag's lock.
+Cause: the first ordered read of the hash sorts its unflushed records (updateOrder in
+internal/storage/layer_order.go) under a mutex that all large values of the slot share.
 
 With --control the fields expire an hour later.
 """
@@ -18,6 +18,7 @@ def reproduce(cluster):
     cluster.start_cluster()
     leader, expiry_time = cluster.require_leader(), int(time.time()) + LOAD_SECONDS
     require_setup(leader.run_command("HSET", "{player}:hash", "permanent", 1) == 1, "HSET failed")
+    require_setup(leader.run_command("HSET", "{player}:items", "large", "x" * 10_000) == 1, "HSET failed")
     for start in range(0, FIELD_COUNT, BATCH_LENGTH):
         if time.time() > expiry_time - 2:
             break
@@ -35,9 +36,9 @@ def reproduce(cluster):
         )
         while not read.done():
             started_at = time.monotonic()
-            leader.run_command("INCR", "{player}:wallet")
+            leader.run_command("HKEYS", "{player}:items")
             longest_seconds = max(longest_seconds, time.monotonic() - started_at)
-    print(summary := f"an INCR of another key took {longest_seconds:.1f} s")
+    print(summary := f"an HKEYS of another key took {longest_seconds:.1f} s")
     return [summary] if longest_seconds > MAX_WRITE_SECONDS else []
 
 

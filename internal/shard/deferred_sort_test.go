@@ -1,0 +1,44 @@
+package shard
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/redis/command"
+)
+
+func TestFirstOrderedReadSortsWithoutTheLockOfItsTag(t *testing.T) {
+	s := startSingleReplica(t)
+	for batch := range 80 {
+		var line strings.Builder
+		for index := range 1000 {
+			fmt.Fprintf(&line, " %d:%d 1", batch, index)
+		}
+		requireReply(t, s, "HSET {t}hash"+line.String(), ":1000\r\n")
+	}
+	require.Eventually(t, func() bool { return s.store.GetAppliedIndex() >= s.GetReplica().GetStatus().CommitIndex }, time.Minute, time.Millisecond)
+	c, request, _ := prepareCommand(t, s, time.Now(), "HSCAN {t}hash 0")
+	run, sortCount := request.Run, 0
+	request.Run = func(c *command.Context) error {
+		x := c.Host.(*execution)
+		defer func() {
+			if sortRecords := x.deferredSort; sortRecords != nil {
+				x.deferredSort = func() {
+					sortCount++
+					requireReply(t, s, "INCR {t}wallet", ":1\r\n")
+					sortRecords()
+				}
+			}
+		}()
+		return run(c)
+	}
+	result := s.Execute(c, request)
+	require.Equal(t, Executed, result.Status)
+	require.NoError(t, result.Err)
+	require.Equal(t, 1, sortCount)
+	requireReply(t, s, "HSCAN {t}hash 0", string(c.Reply.Bytes()))
+}
