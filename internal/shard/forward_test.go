@@ -2,21 +2,33 @@ package shard
 
 import (
 	"bytes"
+	"errors"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
+// forwardUntilAnswered repeats Forward after its timeouts, which a pause of the process causes too.
+func forwardUntilAnswered(t *testing.T, s *Shard, line string) (reply []byte, err error) {
+	replicatest.WaitUntil(t, "the leader answers "+line, func() bool {
+		reply, err = s.Forward(bytes.Fields([]byte(line)), resp.Protocol2, nil)
+		return err == nil || !errors.Is(err, errNoLeader) && !strings.Contains(err.Error(), "leader did not answer")
+	})
+	return reply, err
+}
+
 func TestForwardRefusesCommandsWithKeys(t *testing.T) {
 	s := startSingleReplica(t)
 	for _, line := range []string{"GET k", "MSET a 1 b 2", "EVAL return 1 k", "ONCE token 1 DBSIZE"} {
-		_, err := s.Forward(bytes.Fields([]byte(line)), resp.Protocol2, nil)
+		_, err := forwardUntilAnswered(t, s, line)
 		require.ErrorContains(t, err, "has keys and cannot be forwarded", line)
 	}
-	reply, err := s.Forward([][]byte{[]byte("DBSIZE")}, resp.Protocol2, nil)
+	reply, err := forwardUntilAnswered(t, s, "DBSIZE")
 	require.NoError(t, err)
 	require.Equal(t, ":0\r\n", string(reply))
 }
