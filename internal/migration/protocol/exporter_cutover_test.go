@@ -30,3 +30,27 @@ func TestLongMultiEntryWriteDelaysOthersBriefly(t *testing.T) {
 		require.Less(t, longestDelay, 350*time.Millisecond)
 	}
 }
+
+func TestCutoverIsRetriedSoonOnSlowLinks(t *testing.T) {
+	w := newWorld(t, 1)
+	// A round is two messages and a commit. Every hold misses its deadline.
+	w.extraDelay, w.limits.HoldTimeout = 50*time.Millisecond, time.Millisecond
+	roundDuration := 3 * w.extraDelay
+	migration := w.admitMigration(slot.NewSet(0), 1, api.PolicyThrottle)
+	waitForAttempt := func(attemptCount int) time.Duration {
+		start := w.now
+		require.True(t, w.runUntil(time.Minute, func() bool {
+			export := w.shards[0].leader.exports[migration.ID]
+			return export != nil && export.exporter.cutover.attemptCount == attemptCount
+		}))
+		return w.now.Sub(start)
+	}
+	require.Greater(t, waitForAttempt(1), 24*roundDuration)
+	for attemptCount := 2; attemptCount < w.limits.MaxHoldAttempts; attemptCount++ {
+		interval := waitForAttempt(attemptCount)
+		require.Greater(t, interval, tickInterval+roundDuration)
+		require.Less(t, interval, 9*roundDuration)
+	}
+	w.extraDelay = 0
+	w.requireOutcome(migration, api.MigrationSucceeded)
+}

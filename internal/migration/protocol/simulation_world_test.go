@@ -40,6 +40,8 @@ type world struct {
 	clusterVersion clusterversion.Version
 	// faultRate is the probability of a fault at each opportunity.
 	faultRate float64
+	// extraDelay is added to every message and commit that has no fault.
+	extraDelay time.Duration
 	// estimatedBytes is the size that a SnapshotRoute assumes.
 	estimatedBytes int64
 	// While isStagingStuck, no chunk is proposed. The destinations report stagedBytes.
@@ -125,7 +127,7 @@ func (w *world) drawDelay() time.Duration {
 	if w.drawFault() {
 		return w.drawDuration([]time.Duration{10, 300, 1500}[w.random.IntN(3)] * time.Millisecond)
 	}
-	return 100*time.Microsecond + w.drawDuration(600*time.Microsecond)
+	return w.extraDelay + 100*time.Microsecond + w.drawDuration(600*time.Microsecond)
 }
 
 // runUntil runs events until isDone, and reports whether that happened within timeout.
