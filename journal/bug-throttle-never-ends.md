@@ -5,6 +5,6 @@
 **Cause.** Under an import limit, and once the stream had caught up, nothing ended or raised a throttle. So a rate that was measured across an outage stayed too.
 
 **Fix.** It ends after a window in which it was not overdrawn, or in which the stream kept up. The 10 minutes count all throttles of an export. A window counts toward the snapshot's
-peak rate only with progress in each half. Rates of 3 and 33 writes/s had been seen after outages; those runs were not repeated.
+peak rate only with progress in each half. Rates of 3 and 33 writes/s had been seen after outages; [a second cause](bug-throttle-from-outage-rate.md) remained.
 
 **Test.** `TestThrottleEndsAfterABurst`, `TestInterruptedSnapshotIsNoSampleOfCapacity`.

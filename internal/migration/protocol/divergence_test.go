@@ -74,6 +74,36 @@ func TestInterruptedSnapshotIsNoSampleOfCapacity(t *testing.T) {
 	}
 }
 
+// A new leader inherits the lag, but not the rate that the snapshot had before the outage.
+func TestOutageAfterALeaderChangeIsNoSampleOfCapacity(t *testing.T) {
+	for _, policy := range []api.DivergencePolicy{api.PolicyRefuse, api.PolicyThrottle} {
+		t.Run(string(policy), func(t *testing.T) {
+			w, migration := startSlowDiskMigration(t, policy, 20)
+			w.repeatWrite(migration, 2*time.Second/importKeysLimit, 1)
+			require.True(t, w.runUntil(time.Minute, func() bool { return migration.Progress.LagBytes > 2*w.limits.MaxSnapshotLagBytes }))
+			w.shards[0].replaceLeader(false)
+			w.shards[1].diskBytesPerSecond = diskBytesPerSecond / 10
+			w.scheduleAfter(2*time.Second, func() { w.isStagingStuck = true })
+			w.scheduleAfter(6*time.Second, func() { w.isStagingStuck, w.shards[1].diskBytesPerSecond = false, diskBytesPerSecond })
+			w.runUntil(time.Minute, func() bool {
+				require.Zero(t, w.shards[0].leader.throttle.rate)
+				return migration.State.IsTerminal()
+			})
+			w.requireOutcome(migration, api.MigrationSucceeded)
+		})
+	}
+}
+
+func TestNewLeaderDetectsDivergenceDuringTheSnapshot(t *testing.T) {
+	w, migration := startSlowDiskMigration(t, api.PolicyThrottle, 20)
+	connectionLoad{10, 1, chooseNewKey}.start(w, migration)
+	w.runFor(5 * time.Second)
+	w.shards[0].replaceLeader(false)
+	throttle := &w.shards[0].leader.throttle
+	require.True(t, w.runUntil(3*time.Second, func() bool { return throttle.rate.WritesPerSecond > 0 }))
+	require.Greater(t, throttle.rate.WritesPerSecond, minThrottleRatio*importKeysLimit)
+}
+
 func TestHigherRateShortensTheDebt(t *testing.T) {
 	var budget WriteBudget
 	now := time.Unix(1000, 0)

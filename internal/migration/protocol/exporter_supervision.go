@@ -20,7 +20,10 @@ type convergenceControl struct {
 	// peakSnapshotRate is the most bytes per second that the snapshot has moved since limitedAt, when it last had an import limit.
 	peakSnapshotRate uint64
 	limitedAt        time.Time
-	throttle         WriteRate
+	// measuredWriteBytes were written in the windows that count toward peakSnapshotRate, the last of which ended at measuredEnd.
+	measuredWriteBytes int64
+	measuredEnd        Position
+	throttle           WriteRate
 	// divergence describes the measurement that started the throttle.
 	divergence  string
 	throttledAt time.Time
@@ -157,12 +160,12 @@ func (e *Exporter) handleDivergence(capacity WriteRate) {
 }
 
 // estimateStreamLimit returns what will bound the change stream, or zero if no bound is in sight. Without
-// an import limit that is the snapshot's peak rate. Pacing may have lowered it, so it counts only once the
-// lag is large.
+// an import limit that is the snapshot's peak rate. Pacing or an outage may have lowered it, so it counts
+// only once a large lag has built up while it was measured.
 func (e *Exporter) estimateStreamLimit(measured rates) api.ImportLimit {
 	c := &e.control
 	if e.importLimit != (api.ImportLimit{}) {
-		c.limitedAt, c.peakSnapshotRate = e.now, 0
+		c.limitedAt, c.peakSnapshotRate, c.measuredWriteBytes = e.now, 0, 0
 		return e.importLimit
 	}
 	if e.acknowledged.IsSnapshotComplete {
@@ -170,9 +173,11 @@ func (e *Exporter) estimateStreamLimit(measured rates) api.ImportLimit {
 	}
 	if measured.isImportSteady && e.now.Sub(c.limitedAt) >= measurementWindow {
 		c.peakSnapshotRate = max(c.peakSnapshotRate, uint64(measured.bytesPerSecond))
+		c.measuredWriteBytes += int64(measured.latest.written.ByteCount - max(measured.oldest.written.ByteCount, c.measuredEnd.ByteCount))
+		c.measuredEnd = measured.latest.written
 	}
 	// Coalescing only lowers the written bytes, so a lower rate needs no sample of the log.
-	mayDiverge := e.status.LagBytes > e.limits.MaxSnapshotLagBytes && isDiverging(measured.written.BytesPerSecond, float64(c.peakSnapshotRate))
+	mayDiverge := min(e.status.LagBytes, c.measuredWriteBytes) > e.limits.MaxSnapshotLagBytes && isDiverging(measured.written.BytesPerSecond, float64(c.peakSnapshotRate))
 	if !mayDiverge && !e.isThrottled() {
 		return api.ImportLimit{}
 	}
