@@ -16,6 +16,10 @@ const (
 	maxStartedPerTag = 16
 	// maxUnsortedWait is how long requests may wait in the order of their arrival, which costs less CPU time.
 	maxUnsortedWait = 2 * time.Millisecond
+	// While refusals are due, one turn follows refusalsPerTurn of them. It goes to a class without a slot, or to
+	// a slot whose queue is shorter by shortQueueDivisor than that of the slot being refused.
+	refusalsPerTurn   = 8
+	shortQueueDivisor = 4
 )
 
 // Class is what a request contends for.
@@ -35,6 +39,8 @@ var (
 	// detached counts the requests of Turn.SuspendOutsideClass. It has no tickets.
 	detached = Class{Slot: slot.Count + 3}
 )
+
+var classesWithoutSlot = [...]Class{Wakeup, Keyless, ShardWide}
 
 func (c Class) hasSlot() bool { return c.Slot < slot.Count }
 
@@ -119,6 +125,10 @@ type queue struct {
 	servedCount uint64
 	// isRefusing is set from a refusal until the oldest ticket is younger than MaxWait.
 	isRefusing bool
+	// refusalCount counts the refusals since the last turn of takeBetweenRefusals.
+	refusalCount int
+	// wasDelayedLast is set if the last ticket came from takeDelayedWithoutSlot.
+	wasDelayedLast bool
 }
 
 func newQueue(maxStartedCount int) *queue {
@@ -201,6 +211,65 @@ func (q *queue) addToFlow(t *Ticket) {
 	}
 }
 
+// takeTicket returns the request that a worker must run or refuse next, or nil. A surplus worker only refuses.
+func (q *queue) takeTicket(now time.Duration, isPaused, isSurplus bool) (t *Ticket, isRefused bool) {
+	if !isSurplus && !q.wasDelayedLast {
+		t = q.takeDelayedWithoutSlot(now)
+	}
+	if q.wasDelayedLast = t != nil; t == nil && !isSurplus && !isPaused {
+		t = q.takeBetweenRefusals()
+	}
+	if t != nil {
+		return t, false
+	}
+	if t, isRefused = q.takeExpired(now, isPaused || isSurplus); isRefused {
+		q.refusalCount++
+	} else if t == nil && !isSurplus {
+		t = q.takeNext(now, isPaused)
+	}
+	return t, isRefused
+}
+
+// takeDelayedWithoutSlot starts the oldest request without a slot that has waited half of MaxWait. Such requests
+// are never refused, and one turn in each round of thousands of slots would not bound their wait.
+func (q *queue) takeDelayedWithoutSlot(now time.Duration) *Ticket {
+	if q.root.queuedCount == q.slotQueuedCount {
+		return nil
+	}
+	var oldest *flow
+	maxQueuedAt := now - MaxWait/2
+	for _, class := range classesWithoutSlot {
+		if tag := q.flows[flowKey{class.Tag, uint32(class.Slot), 1}]; tag != nil && tag.first != nil && tag.first.queuedAt <= maxQueuedAt && q.mayStart(tag) {
+			oldest, maxQueuedAt = tag, tag.first.queuedAt
+		}
+	}
+	if oldest == nil {
+		return nil
+	}
+	return q.startFirst(oldest)
+}
+
+// takeBetweenRefusals offers a turn to the next class, because enough connections keep refusals due forever.
+// A slot that shares the overload loses that turn, which would only delay the refusals.
+func (q *queue) takeBetweenRefusals() *Ticket {
+	if !q.isRefusing || q.refusalCount < refusalsPerTurn || q.oldest == nil || q.slotStartedCount >= q.maxStartedCount {
+		return nil
+	}
+	child := q.root.popChild()
+	if child == nil {
+		return nil
+	}
+	if child.getClass().hasSlot() && child.queuedCount > q.oldest.tag.parent.queuedCount/shortQueueDivisor {
+		q.root.backlogged.push(child)
+		return nil
+	}
+	t := q.takeFromChild(child)
+	if t != nil {
+		q.refusalCount = 0
+	}
+	return t
+}
+
 // takeExpired starts the oldest request out of turn. If the whole queue is short, only the order of the
 // turns has delayed it, and it runs after half of MaxWait. Otherwise it is refused after MaxWait.
 func (q *queue) takeExpired(now time.Duration, isPaused bool) (t *Ticket, isRefused bool) {
@@ -233,7 +302,7 @@ func (q *queue) takeNext(now time.Duration, isPaused bool) *Ticket {
 		}
 		return t
 	}
-	for _, class := range [...]Class{Wakeup, Keyless, ShardWide} {
+	for _, class := range classesWithoutSlot {
 		if f := q.flows[flowKey{slot: uint32(class.Slot)}]; f != nil && q.mayStart(f) {
 			if t := q.takeFrom(f); t != nil {
 				return t
@@ -256,27 +325,31 @@ func (q *queue) mayStart(f *flow) bool {
 	}
 }
 
-// takeFrom leaves a child that is at its limit unlisted, until one of its requests finishes or arrives.
 func (q *queue) takeFrom(parent *flow) *Ticket {
 	for child := parent.popChild(); child != nil; child = parent.popChild() {
-		var t *Ticket
-		switch {
-		case !q.mayStart(child):
-		case child.first != nil:
-			t = q.startFirst(child)
-		default:
-			t = q.takeFrom(child)
+		if t := q.takeFromChild(child); t != nil {
+			return t
 		}
-		if t == nil {
-			q.deleteIfUnused(child)
-			continue
-		}
-		if child.queuedCount > 0 {
-			parent.backlogged.push(child)
-		}
-		return t
 	}
 	return nil
+}
+
+// takeFromChild follows popChild. It leaves a child that is at its limit unlisted, until one of its requests
+// finishes or arrives.
+func (q *queue) takeFromChild(child *flow) (t *Ticket) {
+	switch {
+	case !q.mayStart(child):
+	case child.first != nil:
+		t = q.startFirst(child)
+	default:
+		t = q.takeFrom(child)
+	}
+	if t == nil {
+		q.deleteIfUnused(child)
+	} else if child.queuedCount > 0 {
+		child.parent.backlogged.push(child)
+	}
+	return t
 }
 
 func (q *queue) startFirst(tag *flow) *Ticket {

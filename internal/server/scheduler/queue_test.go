@@ -44,6 +44,8 @@ type pool struct {
 	chooseClass     func(*rand.Rand) Class
 	// blockedTime is how long a request waits for a lock, without a worker.
 	blockedTime time.Duration
+	// extraRefusalTime is added to refusalTime.
+	extraRefusalTime time.Duration
 
 	waits        []time.Duration
 	refusedCount int
@@ -88,14 +90,12 @@ func getStartedFlow(q *queue, ticket *Ticket) *flow {
 
 func (s *simulation) startRequests() {
 	for ; s.freeWorkerCount > 0; s.freeWorkerCount-- {
-		duration, blockedTime := refusalTime, time.Duration(0)
-		ticket, isRefused := s.queue.takeExpired(s.now, false)
+		ticket, isRefused := s.queue.takeTicket(s.now, false, false)
 		if ticket == nil {
-			if ticket = s.queue.takeNext(s.now, false); ticket == nil {
-				return
-			}
+			return
 		}
 		r, tag := ticket.Task.(*simulatedRequest), getStartedFlow(s.queue, ticket)
+		duration, blockedTime := refusalTime+r.pool.extraRefusalTime, time.Duration(0)
 		if r.pool.waits = append(r.pool.waits, s.now-ticket.queuedAt); isRefused {
 			r.pool.refusedCount++
 		} else {
@@ -166,6 +166,41 @@ func TestOverloadKeepsTheGoodputAndSparesOtherSlots(t *testing.T) {
 	}
 }
 
+// Refusing each connection once takes longer than MaxWait, so a refusal is always due.
+func TestContinuousRefusalsSpareOtherSlotsAndKeylessRequests(t *testing.T) {
+	for _, hotSlotCount := range []int{1, 7, 1600} {
+		t.Run(fmt.Sprint(hotSlotCount, " slots"), func(t *testing.T) {
+			hot := &pool{connectionCount: 19_000, thinkTime: time.Millisecond, chooseClass: chooseSlots(0, hotSlotCount), extraRefusalTime: 80 * time.Microsecond}
+			other, keyless := newLightPool(chooseSlots(hotSlotCount, 9*hotSlotCount)), newLightPool(func(*rand.Rand) Class { return Keyless })
+			simulateLoad(t, 1, hot, other, keyless)
+			require.Zero(t, other.refusedCount)
+			require.Less(t, other.getPercentile(90), 5*time.Millisecond)
+			require.Less(t, keyless.getPercentile(100), MaxWait/2+10*time.Millisecond)
+		})
+	}
+}
+
+func TestRequestsWithoutASlotWaitHalfTheLimitAmongManySlots(t *testing.T) {
+	for _, slotCount := range []int{1600, slot.Count} {
+		pools := []*pool{{connectionCount: 6000, thinkTime: time.Millisecond, chooseClass: chooseSlots(0, slotCount)}}
+		for _, class := range classesWithoutSlot {
+			pools = append(pools, newLightPool(func(*rand.Rand) Class { return class }))
+		}
+		simulateLoad(t, 1, pools...)
+		for _, p := range pools[1:] {
+			require.Less(t, p.getPercentile(100), MaxWait/2+10*time.Millisecond)
+		}
+	}
+}
+
+func TestKeylessOverloadSparesTheSlots(t *testing.T) {
+	keyless := &pool{connectionCount: 7000, thinkTime: time.Millisecond, chooseClass: func(*rand.Rand) Class { return Keyless }}
+	other := newLightPool(chooseSlots(0, 60))
+	simulateLoad(t, 1, keyless, other)
+	require.Greater(t, keyless.getPercentile(50), MaxWait/2)
+	require.Less(t, other.getPercentile(100), 5*time.Millisecond)
+}
+
 // A leaderboard gets one turn in a round of all players, far less than its share of the requests.
 func TestSharedKeyWaitsHalfTheLimitWhileTheQueueIsShort(t *testing.T) {
 	players := &pool{connectionCount: 1000, thinkTime: time.Millisecond, chooseClass: chooseSlots(0, 1)}
@@ -195,7 +230,7 @@ func TestBlockedRequestsLeaveRoomForOthers(t *testing.T) {
 // The model knows only which tickets are queued, and in which order for each class.
 func TestRandomOperationsKeepOrderAndLoseNoTicket(t *testing.T) {
 	classes := []Class{Keyless, Wakeup, {0, 0}, {0, 1}, {0, 2}, {1, 0}, {1, 1}, {2, 0}}
-	for seed := range uint64(200) {
+	for seed := range uint64(400) {
 		random, q := rand.New(rand.NewPCG(seed, 0)), newQueue(2+int(seed%40))
 		queued, started, now := map[Class][]*Ticket{}, []*flow(nil), time.Duration(0)
 		startTicket := func(ticket *Ticket) {
@@ -217,6 +252,12 @@ func TestRandomOperationsKeepOrderAndLoseNoTicket(t *testing.T) {
 					startTicket(ticket)
 				} else if !isPaused && len(started) == 0 {
 					require.Zero(t, q.getQueuedCount(), "seed %d: nothing runs, and no ticket may start", seed)
+				}
+			case choice < 8 && seed >= 200:
+				isPaused := random.IntN(4) == 0
+				if ticket, isRefused := q.takeTicket(now, isPaused, false); ticket != nil {
+					require.True(t, isRefused == ticket.class.hasSlot() || !isRefused && !isPaused, "seed %d", seed)
+					startTicket(ticket)
 				}
 			case choice < 8:
 				if ticket, isRefused := q.takeExpired(now, random.IntN(4) == 0); ticket != nil {

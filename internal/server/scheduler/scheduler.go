@@ -55,6 +55,8 @@ type Scheduler struct {
 	queue *queue
 	// workerCount omits the workers that are idle or whose turn is suspended.
 	workerCount int
+	// lastTurn belongs to the worker that last took a ticket or was woken.
+	lastTurn *Turn
 	// isWaking is set until a woken worker has run. It wakes the next, if that can have work too.
 	isWaking bool
 	// idle holds the channels on which workers wait. Reusing a worker saves the growth of its stack.
@@ -150,7 +152,7 @@ func (s *Scheduler) runWorker() {
 	turn, wake := &Turn{scheduler: s}, make(chan struct{}, 1)
 	for isWoken := true; isWoken; _, isWoken = <-wake {
 		s.mutex.Lock()
-		s.isWaking = false
+		s.isWaking, s.lastTurn = false, turn
 		s.runTurns(turn)
 		s.workerCount--
 		if s.queue.getQueuedCount() > 0 {
@@ -169,14 +171,16 @@ func (s *Scheduler) runWorker() {
 func (s *Scheduler) runTurns(turn *Turn) {
 	now := time.Since(s.epoch)
 	for yieldedAt := now; ; {
-		isSurplus, isPaused := s.workerCount > s.maxWorkerCount, s.config.IsPaused()
-		var ticket *Ticket
-		if ticket, turn.isExpired = s.queue.takeExpired(now, isPaused || isSurplus); ticket == nil && !isSurplus {
-			ticket = s.queue.takeNext(now, isPaused)
-		}
-		if ticket == nil {
+		// No request starts while there are too many workers, so only one of them may stay to refuse.
+		isSurplus := s.workerCount > s.maxWorkerCount
+		if isSurplus && s.lastTurn != turn {
 			return
 		}
+		var ticket *Ticket
+		if ticket, turn.isExpired = s.queue.takeTicket(now, s.config.IsPaused(), isSurplus); ticket == nil {
+			return
+		}
+		s.lastTurn = turn
 		s.queuedCount.Add(-1)
 		turn.tag, turn.class, turn.wait, turn.isSuspended, turn.hasEnded = ticket.tag, ticket.class, max(now-ticket.queuedAt, 0), false, false
 		s.wakeIfNeeded()

@@ -1,0 +1,13 @@
+# With thousands of connections and too little CPU time, refusals come later than 500 ms
+
+**Open.** It was **found** by the [scheduler's measurements](scheduler.md#the-final-build). Three unbounded waits were behind it and are fixed:
+[refusals before all turns](bug-refusals-starve-other-requests.md), [workers that only refuse](bug-surplus-workers-only-refuse.md) and [requests without a key](bug-overload-stalls-keyless-requests.md).
+
+**What remains.** A refusal costs a receive and a send. A leader with `GOMAXPROCS=1` that got 63% of a core refused 21,500 requests a second. With 14,000 connections that
+resend at once, a round therefore takes 650 ms: the refusals had a median of 626 ms and a maximum of 1,123, and the overloaded slots completed only 1,988 requests in 10 s.
+With 8,000 connections the maximum was 560 ms. Both ran once, at a load average of 200 on 32 cores.
+
+No order of the queue shortens that round. Turns for the overloaded slots lengthen it, and not reading a refused connection moves the wait into its socket.
+Clients that [wait before they retry](../docs/clients.md#overload) lower the rate of refusals.
+
+**Test.** `overload_delays_replies` among the known bugs.
