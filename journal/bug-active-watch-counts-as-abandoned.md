@@ -6,7 +6,7 @@
 
 **Fix.** Those redirects are `ASK`, which leaves the client's map unchanged, and a command after `ASKING` gets no `MOVED` from the next node. A repeated `WATCH` is not redirected.
 redis-py drops its watch after `ASK` too, so its watched slot is forwarded without limit. It sends no other slot while it watches, so those still get `MOVED`.
-ioredis leaves the rejection of its `ASKING` unhandled if the named node fails, which ends a Node.js process. So only its pipelined commands count toward the limit, and it gets no `ASK` for a node that has just failed a call.
+Only phpredis still gets `ASK`, because [it ended the process of ioredis](bug-ask-ends-ioredis-process.md).
 Cost: the promise that `ASK` is never sent has changed. A connection with an abandoned watch pays a second hop until its next `EXEC`, or until something else corrects the client's map.
 
 **Test.** `TestClusterClientsKeepWatchUnderContinuousFaults` in `test/clients`, which failed three of three runs without the fix. In `internal/server`: `TestForwardingUnderAnAbandonedWatchEnds`, `TestCommandAfterAskingGetsNoMoved`, `TestWatchedSlotOfRedisPyIsNeverRedirected`, `TestOnlyPipelinedCommandsOfIoredisEndTheForwarding` and `TestRepeatedWatchAfterAnErrorIsNotRedirected`.

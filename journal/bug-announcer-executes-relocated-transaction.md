@@ -8,3 +8,6 @@
 This does not cover an older watch, or another transaction of the same client on that slot just before the relocation. By the client's source, no notice removes a node without relocating its commands.
 
 **Test.** `TestFirstTransactionOnAGainedSlotIsRedirectedAfterANotice` in `internal/server`.
+
+**Still open.** `relocated_transaction_passes_guard` in `test/knownbugs` shows the second case. The guard cannot last until the client has read the map,
+because node-redis reads it on a new connection. Redirecting every such transaction until the relocation would fail the client's other transactions on those slots for about 7 s; that was not tried.

@@ -10,3 +10,5 @@ So the reordering remains at a cutover, and for a pipeline that reaches a former
 Cost: each forwarded write waits for its own commit.
 
 **Test.** `TestReadInALongPipelineOfIoredisOvertakesNoWrite` in `internal/server`. `read_overtakes_write_after_cutover` in `test/knownbugs` shows the remainder. Valkey Cluster 9.1 reorders that pipeline too, even without a cutover.
+
+Both rules were [later limited](bug-mixed-pipeline-times-out-on-follower.md) to reads of a written key.

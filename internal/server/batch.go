@@ -96,7 +96,7 @@ type route struct {
 	hasSlot bool
 	kind    routeKind
 	// isWriteOnReplica is the result of client.isWriteOnReplica.
-	isWriteOnReplica, isPlainRead bool
+	isWriteOnReplica bool
 	// prefersAsk makes a redirect ASK.
 	prefersAsk bool
 	// watches are those of the connection when the command was submitted, or nil.

@@ -41,9 +41,9 @@ type client struct {
 	claim    scheduler.Claim
 	hasClaim bool
 
-	relocationGuard            *relocationGuard
-	receivesLeaderNotices      atomic.Bool
-	hasSentHello, hasPipelined bool
+	relocationGuard                         *relocationGuard
+	receivesLeaderNotices                   atomic.Bool
+	hasSentHello, hasSentInfo, hasPipelined bool
 	// unloadedScripts is nil while there are none.
 	unloadedScripts *unloadedScripts
 	// askingCount counts down the commands that ASKING covers: itself and the next.
@@ -112,7 +112,7 @@ func (c *client) dispatchCommand(cmd *command.Command, args [][]byte) {
 			c.failCommand(err)
 		}
 	default:
-		c.executeCommand(cmd, args)
+		c.executeInOrder(cmd, args)
 	}
 	c.askingCount = max(c.askingCount-1, 0)
 	if b.finishCommand(cmd, args); c.tracking == nil {

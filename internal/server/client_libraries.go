@@ -3,12 +3,16 @@ package server
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 )
 
 // Some replies depend on the client's library, because each mishandles others. See docs/design/clients.md.
+
+// goRedisRetryDuration covers the last backoff of a call of go-redis that began while this node was down.
+const goRedisRetryDuration = 2 * time.Second
 
 // isLibrary compares LIB-NAME without the suffix in parentheses that frameworks add.
 func (p *clientProfile) isLibrary(name string) bool {
@@ -26,6 +30,10 @@ func (c *client) isValkeyGo() bool { return c.isLibrary("valkey") || c.isLibrary
 func (c *client) mayBePHPRedis() bool {
 	return !c.hasSentHello && !c.hasPipelined && c.profile.libraryName.get() == ""
 }
+
+// acceptsAsk reports whether a redirect under WATCH is ASK. That excludes an unnamed ioredis, which starts with INFO:
+// it does not handle the rejection of its ASKING, so the failure of the named node would end its process.
+func (c *client) acceptsAsk() bool { return c.mayBePHPRedis() && !c.hasSentInfo }
 
 // hasFalseResultInPHPRedis reports whether false, which phpredis returns for an error, can also be the command's result.
 func hasFalseResultInPHPRedis(cmd *command.Command, args [][]byte) bool {
@@ -47,4 +55,10 @@ func (c *client) isWriteOnReplica(cmd *command.Command, id slot.ID) bool {
 	}
 	local := c.server.config.Shard()
 	return local != nil && local.OwnsSlot(id)
+}
+
+// mayBeLastAttemptOfGoRedis reports whether the earlier attempts of this command may have failed to connect.
+// If the last one gets a redirect or READONLY, ClusterClient.Watch returns nil without running its callback.
+func (c *client) mayBeLastAttemptOfGoRedis() bool {
+	return c.isLibrary("go-redis") && c.replies.batch.arrival.Sub(c.server.startTime) < goRedisRetryDuration
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -61,6 +62,12 @@ func TestReadInALongPipelineOfIoredisOvertakesNoWrite(t *testing.T) {
 	follower.sendRaw("\r\n$4\r\n{b}k\r\n")
 	follower.requireReplies("-" + overtakingText)
 	waitUntil(t, "a later read executes", func() bool { return follower.call("GET {b}k") == "$1 1" })
+}
+
+func TestLongPipelineOfIoredisOnDistinctKeysIsRedirected(t *testing.T) {
+	_, _, follower, moved := startForwardingShard(t)
+	follower.requireExchange("READONLY", "+OK", "CLIENT SETINFO LIB-NAME ioredis", "+OK")
+	follower.requireExchange(slices.Repeat([]string{"INCR {b}written", moved, "GET {b}read", moved}, 100)...)
 }
 
 func TestFollowerAnswersAndInvalidatesTrackedReadsOfNodeRedis(t *testing.T) {
@@ -121,4 +128,31 @@ func TestScriptOfAnUnexecutedTransactionOfIoredisStaysUsable(t *testing.T) {
 		client.requireExchange("MULTI", "+OK", byDigest, queued, "EXEC", "*1 :7")
 	}
 	require.Zero(t, s.findLeader().server.watchBudget.GetUsedBytes())
+}
+
+func TestSubscriptionOfNodeRedisIsRedirectedDuringALostQuorum(t *testing.T) {
+	s := startShardWithDefaultTimeouts(t)
+	leader := s.findLeader()
+	client := dialTestClient(t, leader.address)
+	client.requireExchange("CLIENT SETINFO LIB-NAME node-redis", "+OK")
+	for _, follower := range s.findFollowers() {
+		follower.stop()
+	}
+	client.requireExchange("GET {b}k", "-"+noQuorumText)
+	sentAt := time.Now()
+	client.requireExchange("SSUBSCRIBE {b}news", formatMoved(slotOfB, leader.address))
+	require.Greater(t, time.Since(sentAt), resubscriptionDelay/2)
+}
+
+func TestWatchOfGoRedisIsNotRedirectedByANodeThatHasJustStarted(t *testing.T) {
+	server := startTestShard(t, Config{}).findLeader().server
+	for uptime, expected := range map[time.Duration]string{0: "-" + restartedText, goRedisRetryDuration: formatMoved(15495, foreignAddress)} {
+		c := &client{server: server, replies: &replyWriter{server: server}}
+		c.profile.libraryName.set("go-redis(,go1.26)")
+		b := c.replies.acquireBatch()
+		c.batch, b.client, b.arrival = b, c, server.startTime.Add(uptime)
+		require.NoError(t, handleWatch(c, [][]byte{[]byte("watch"), []byte("{a}k")}))
+		require.Equal(t, expected+"\r\n", string(b.output.Bytes()))
+		require.Nil(t, c.watches)
+	}
 }

@@ -42,7 +42,7 @@ func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 	op := operation{route: route{slot: id, hasSlot: hasKeys}, flags: cmd.Flags, run: (*client).runCommand, command: cmd, args: args}
 	if hasKeys {
 		op.key = c.batch.findFirstKey(cmd, args)
-		op.route.isPlainRead, op.route.isWriteOnReplica = cmd.Has(command.ReadOnly), c.isWriteOnReplica(cmd, id)
+		op.route.isWriteOnReplica = c.isWriteOnReplica(cmd, id)
 		op.route.needsClusterDown = c.mayBePHPRedis() && hasFalseResultInPHPRedis(cmd, args)
 	}
 	reply, result := c.submit(&op)

@@ -47,6 +47,7 @@ var infoSections = []struct {
 var nonDefaultSections = []string{"Commandstats", "Latencystats"}
 
 func handleInfo(c *client, args [][]byte) error {
+	c.hasSentInfo = true
 	var sections []string
 	for _, section := range infoSections {
 		isDefault := !slices.Contains(nonDefaultSections, section.title)

@@ -169,6 +169,10 @@ func (s *Server) subscribeThroughLeader(id slot.ID, added map[string]*subscripti
 		return isAdded
 	}
 	source, _ := s.config.View.GetShard(owner.Shard)
+	// This node may have been elected meanwhile. A stream to itself would deliver each message twice.
+	if source.Primary.PeerAddress == s.config.View.GetSelf().PeerAddress {
+		return false
+	}
 	conn, err := s.config.Endpoint.DialStream(ctx, source.Primary.PeerAddress, messageRelayStream)
 	if err != nil {
 		return false

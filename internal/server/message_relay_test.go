@@ -39,3 +39,14 @@ func TestRelayEndsWithItsLastSubscription(t *testing.T) {
 		waitUntil(t, "the stream has ended", func() bool { return s.findLeader().server.channels.countFeeds() == 0 })
 	}
 }
+
+func TestLeaderOpensNoRelayToItself(t *testing.T) {
+	s, _, _, _ := startForwardingShard(t)
+	leader := s.findLeader().server
+	added := (&client{server: leader}).newSubscription([]byte("{b}news"))
+	isAdded := leader.subscribeThroughLeader(slotOfB, map[string]*subscription{added.channel: added})
+	if isAdded {
+		added.relay.removeSubscription(added)
+	}
+	require.False(t, isAdded)
+}

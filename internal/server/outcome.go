@@ -19,7 +19,8 @@ const (
 	overloadedText     = "UNAVAILABLE the shard is overloaded; the command was not executed"
 	throttledText      = "UNAVAILABLE the shard is overloaded by writes to a moving slot; the command was not executed"
 	watchingText       = "UNAVAILABLE the slot is not served here, and a redirect would drop the connection's WATCH; the command was not executed"
-	overtakingText     = "UNAVAILABLE the read would overtake a redirected write on its slot; the command was not executed"
+	overtakingText     = "UNAVAILABLE the read would overtake a redirected write of its key; the command was not executed"
+	restartedText      = "UNAVAILABLE the node has just started and does not lead the slot; the command was not executed"
 	overtakenText      = "UNAVAILABLE the command was not executed, but a later one on its slot may have been"
 )
 
@@ -126,8 +127,9 @@ func (w *replyWriter) writeRefusal(output *resp.Writer, target route, status sha
 		w.writeUnavailable(output, target.formatRefusal(throttledText))
 	case status == shard.NotLeader && !w.waitForLeader():
 		w.writeUnavailable(output, target.formatRefusal(noQuorumText))
-	case w.isReadBehindRedirect(target):
-		w.writeUnavailable(output, overtakingText)
+	case target.kind == routeFirstWatch && target.watches.client.mayBeLastAttemptOfGoRedis():
+		target.watches.markRedirected()
+		output.WriteError(restartedText)
 	case target.kind == routeLaterWatch:
 		output.WriteOK()
 	case target.kind == routeCrossSlotExec:

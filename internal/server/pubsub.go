@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
@@ -20,6 +21,9 @@ const (
 	channelMatchTimeout    = 2 * time.Second
 	errChannelMatchTimeout = command.Error("ERR matching the channels with the pattern exceeded the time limit of 2 s")
 )
+
+// resubscriptionDelay paces node-redis during a lost quorum. It repeats a subscription only after MOVED, at once and 16 times.
+const resubscriptionDelay = 2 * time.Second
 
 var unsubscribeRepeatDelays = []time.Duration{100 * time.Millisecond, time.Second, 5 * time.Second}
 
@@ -66,6 +70,12 @@ func handleSubscribe(c *client, args [][]byte) error {
 	isRelayed := status == shard.NotLeader && c.followerReads.isEnabled || (status == shard.NotLeader || status == shard.NotOwner) && c.isLibrary("go-redis")
 	if isRelayed && c.server.config.Endpoint != nil {
 		added, status, err = relayChannels(c, id, status, args[1:])
+	}
+	if c.isLibrary("node-redis") && (status == shard.Unavailable || status == shard.NotLeader && !c.replies.waitForLeader()) {
+		c.batch.turn.Suspend()
+		_ = clock.Sleep(c.server.lifetime, time.Until(c.batch.arrival.Add(resubscriptionDelay)))
+		c.replies.writeRedirect(&c.batch.output, route{slot: id, hasSlot: true})
+		return nil
 	}
 	if status != shard.Executed {
 		c.disconnectIdleSubscriber()

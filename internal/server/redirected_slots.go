@@ -66,17 +66,15 @@ func (w *replyWriter) markRedirected(target route) {
 	}
 	if redirect := w.redirectedSlots[id]; target.isWriteOnReplica && !redirect.refusesReads {
 		redirect.refusesReads, redirect.extendedUntil = true, time.Now().Add(maxRedirectExtension)
+		if w.redirectedKeys == nil {
+			w.redirectedKeys = writtenKeys{}
+		}
 	}
-}
-
-// isReadBehindRedirect reports whether target is a read that the client would resend ahead of a redirected write.
-func (w *replyWriter) isReadBehindRedirect(target route) bool {
-	return w.isRedirected(target) && w.redirectedSlots[target.slot].refusesReads && target.isPlainRead
 }
 
 // formatRedirect returns ASK instead of MOVED if the client must keep its slot map, or if the route prefers it.
 func (w *replyWriter) formatRedirect(target route, id slot.ID, address string) string {
-	isAsk := target.prefersAsk || target.watches.isActive() && !target.watches.client.isRedisPy()
+	isAsk := target.prefersAsk || target.watches.isActive() && target.watches.client.acceptsAsk()
 	if first := w.redirectedSlots[id]; target.hasSlot {
 		if first.address == "" {
 			first.address, first.isAsk = address, isAsk
@@ -112,7 +110,7 @@ func (c *connection) expireRedirects() {
 	if w.redirectedSlots == nil {
 		return
 	}
-	arrivedEnd := c.measureArrivedInput()
+	arrivedEnd, refusesReads := c.measureArrivedInput(), false
 	for id, redirect := range w.redirectedSlots {
 		isExtended := redirect.refusesReads && (c.isInputIncomplete || time.Now().Before(redirect.extendedUntil))
 		if redirect.inputEnd == unknownInputOffset || redirect.inputEnd > arrivedEnd || isExtended {
@@ -120,7 +118,12 @@ func (c *connection) expireRedirects() {
 		}
 		if redirect.inputEnd <= c.input.consumedBytes {
 			delete(w.redirectedSlots, id)
+		} else if redirect.refusesReads {
+			refusesReads = true
 		}
+	}
+	if !refusesReads {
+		w.redirectedKeys = nil
 	}
 	if len(w.redirectedSlots) == 0 {
 		w.redirectedSlots = nil

@@ -102,32 +102,12 @@ func (r forwardableRequest) release() {
 
 // shouldForwardCommand reports whether a command outside a transaction is forwarded instead of redirected.
 func (c *client) shouldForwardCommand(cmd *command.Command, args [][]byte, target route) bool {
-	if c.watches == nil && (!target.isWriteOnReplica || c.replies.isRedirected(target) || c.isFollowedByManyWrites()) {
+	if c.watches == nil && (!target.isWriteOnReplica || c.replies.isRedirected(target) || !c.shouldForwardWrite(cmd, args)) {
 		return false
 	}
 	local := c.server.config.Shard()
 	return local != nil && c.server.config.Endpoint != nil && c.server.isForwardable(cmd) && !c.isTrackingCommand() &&
 		measureArguments(args) <= maxForwardedBytes && local.HasClusterVersion(clusterversion.Release030)
-}
-
-// isFollowedByManyWrites reports whether the rest of the input is long, and has no read in its buffered part.
-func (c *client) isFollowedByManyWrites() bool {
-	input := c.input.getUnparsed()
-	if len(input)+c.socket.countUnreadBytes() <= maxInputBehindForwardedWrite {
-		return false
-	}
-	parser := resp.Parser{Limits: *c.inputLimits}
-	for input = input[:min(len(input), maxLookaheadBytes)]; ; {
-		var buffer [maxClassifiedArguments][]byte
-		args, consumed, err := parser.Parse(buffer[:0], input)
-		if err != nil || len(args) == 0 {
-			return true
-		}
-		if cmd, err := command.Lookup(args); err == nil && cmd.Has(command.ReadOnly) {
-			return false
-		}
-		input = input[consumed:]
-	}
 }
 
 // isSuspended reports whether a call to peerAddress has failed within forwardingSuspension.
@@ -141,7 +121,7 @@ func (w *replyWriter) forwardOrRefuse(output *resp.Writer, refused pendingReply,
 	target, kept := refused.route, refused.forwardable
 	if kept.queue != nil && (status == shard.NotOwner || status == shard.NotLeader) && !w.isRedirected(target) &&
 		(target.isWriteOnReplica || !isResent(w.resentSlots, target.slot)) &&
-		(!target.watches.isActive() || target.watches.admitForwarding(kept.queue.commands[0], target.slot)) {
+		(!target.watches.isActive() || target.watches.admitForwarding(kept.queue.commands[0], target.slot, w.server.config.Shard())) {
 		w.batch.turn.Suspend()
 		request := forwardedTransaction{Commands: kept.queue.listArguments(), Protocol: w.protocol, IsPlainCommand: kept.isPlainCommand}
 		if reply, err := w.server.callLeader(w.server.config.View.LocatePeer(target.slot), maxForwardingHops, request); err != nil {

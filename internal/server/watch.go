@@ -13,8 +13,12 @@ import (
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
-// ioredis sends UNWATCH to a random node, so a watch can outlive its use. Beyond these limits its connection gets ASK.
+// ioredis sends UNWATCH to a random node, so a watch can outlive its use. These limits end its effect on redirects.
 const (
+	// minAbandonedWatchAge is the time after WATCH in which no other limit applies.
+	minAbandonedWatchAge = 2 * time.Second
+	// maxActiveWatchAge is the time after WATCH in which an error precedes any MOVED that would drop it.
+	maxActiveWatchAge = time.Minute
 	// abandonedWatchTimeout bounds the time for which errors replace redirects.
 	abandonedWatchTimeout = 10 * time.Second
 	// maxWatchForwardingCost bounds the commands that are forwarded, which happens one at a time. A read of a watched
@@ -42,8 +46,11 @@ type watchSet struct {
 	isModified atomic.Bool
 	// isRedirected is set if the first WATCH got MOVED, so that the client watches on another connection.
 	isRedirected bool
-	// refusedAt is when an error first replaced a redirect, or zero.
-	refusedAt      time.Time
+	// hasRefused is set if an error has replaced a redirect since watchedAt, the time of the last WATCH.
+	hasRefused bool
+	watchedAt  time.Time
+	// unservedAt is when a command first named a slot that is not served here, or zero.
+	unservedAt     time.Time
 	forwardingCost int
 }
 
@@ -68,18 +75,30 @@ func (w *watchSet) abort() {
 // isActive accepts a nil set.
 func (w *watchSet) isActive() bool { return w != nil && !w.isRedirected }
 
+// measureUnservedDuration sets unservedAt on its first call.
+func (w *watchSet) measureUnservedDuration() time.Duration {
+	if w.unservedAt.IsZero() {
+		w.unservedAt = time.Now()
+	}
+	return time.Since(w.unservedAt)
+}
+
 // admitForwarding reports whether cmd on slot id may be forwarded.
-func (w *watchSet) admitForwarding(cmd *command.Command, id slot.ID) bool {
-	// ASK is the last resort for ioredis, whose ASKING is an unhandled rejection if the named node fails.
-	if w.client.isLibrary("ioredis") && len(w.client.input.getUnparsed()) == 0 {
+func (w *watchSet) admitForwarding(cmd *command.Command, id slot.ID, local *shard.Shard) bool {
+	age, hasTimedOut := time.Since(w.watchedAt), w.measureUnservedDuration() >= abandonedWatchTimeout
+	isRedirectSafe := w.client.acceptsAsk() || w.isServedHere(local)
+	if w.isDroppedByRedirect(id) {
 		return true
+	}
+	if !isRedirectSafe && len(w.client.input.getUnparsed()) == 0 {
+		return age < maxActiveWatchAge || !hasTimedOut
 	}
 	if cmd.Has(command.ReadOnly) && slices.Contains(w.slots, id) {
 		w.forwardingCost++
 	} else {
 		w.forwardingCost += unusualForwardingCost
 	}
-	return w.forwardingCost <= maxWatchForwardingCost || w.isDroppedByRedirect(id)
+	return w.forwardingCost <= maxWatchForwardingCost || !isRedirectSafe && age < minAbandonedWatchAge
 }
 
 // isDroppedByRedirect reports whether the client would continue without its watch even after ASK for slot id.
@@ -98,17 +117,35 @@ func (w *watchSet) suppressRedirect(id slot.ID, local *shard.Shard) bool {
 	switch {
 	case !w.isActive():
 		return false
-	case w.isDroppedByRedirect(id):
-		return true
-	case w.client.isLibrary("ioredis") && w.client.server.forwarding.isSuspended(w.client.server.config.View.LocatePeer(id)):
-		return true
-	case w.forwardingCost > maxWatchForwardingCost, w.isServedHere(local) && !local.OwnsSlot(id):
+	case w.client.isRedisPy():
+		return w.isDroppedByRedirect(id)
+	case w.forwardingCost > maxWatchForwardingCost && w.client.acceptsAsk(), w.isServedHere(local) && !local.OwnsSlot(id):
 		return false
 	}
-	if w.refusedAt.IsZero() {
-		w.refusedAt = time.Now()
+	age := time.Since(w.watchedAt)
+	isWithinLimits := w.measureUnservedDuration() < abandonedWatchTimeout && w.forwardingCost <= maxWatchForwardingCost
+	isSuppressed := isWithinLimits || age < minAbandonedWatchAge || age < maxActiveWatchAge && !w.hasRefused
+	w.hasRefused = w.hasRefused || isSuppressed
+	return isSuppressed
+}
+
+// recordWatch precedes each WATCH, and returns the kind of its route. Once the earlier ones count as abandoned it
+// may get MOVED, or a client that watches often and never commits would keep its slot map.
+func (w *watchSet) recordWatch(local *shard.Shard) routeKind {
+	timeout := maxActiveWatchAge
+	if w.hasRefused || w.forwardingCost > maxWatchForwardingCost {
+		timeout = abandonedWatchTimeout
 	}
-	return time.Since(w.refusedAt) < abandonedWatchTimeout
+	isAbandoned := !w.unservedAt.IsZero() && time.Since(w.unservedAt) >= timeout && !w.client.acceptsAsk() && !w.client.isRedisPy()
+	if isAbandoned && !w.isServedHere(local) {
+		w.abort()
+		w.slots = nil
+	}
+	if w.watchedAt, w.hasRefused = time.Now(), false; len(w.slots) > 0 && !isAbandoned {
+		return routeLaterWatch
+	}
+	w.unservedAt, w.forwardingCost = time.Time{}, 0
+	return routeFirstWatch
 }
 
 // markRedirected follows MOVED for the first WATCH, after which a client sends no UNWATCH.
@@ -182,12 +219,11 @@ func handleWatch(c *client, args [][]byte) error {
 		return err
 	}
 	c.awaitPendingWatch()
-	target := route{slot: id, hasSlot: true, kind: routeLaterWatch}
 	if c.watches == nil {
-		target.kind = routeFirstWatch
 		c.watches = &watchSet{client: c, keys: c.server.newKeyRegistrations(shard.WatchModifications)}
 		c.server.watchingCount.Add(1)
 	}
+	target := route{slot: id, hasSlot: true, kind: c.watches.recordWatch(c.server.config.Shard())}
 	if index, isListed := slices.BinarySearch(c.watches.slots, id); !isListed {
 		c.watches.slots = slices.Insert(c.watches.slots, index, id)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -44,7 +43,7 @@ func TestRepeatedWatchAfterAnErrorIsNotRedirected(t *testing.T) {
 func TestAbandonedWatchStopsSuppressingRedirects(t *testing.T) {
 	watches := &watchSet{client: &client{}}
 	require.True(t, watches.suppressRedirect(slotOfB, nil))
-	watches.refusedAt = time.Now().Add(-abandonedWatchTimeout)
+	watches.unservedAt = time.Now().Add(-abandonedWatchTimeout)
 	require.False(t, watches.suppressRedirect(slotOfB, nil))
 }
 
@@ -83,7 +82,8 @@ func TestRepeatedWatchKeepsItsConflict(t *testing.T) {
 
 func TestAnotherSlotIsRedirectedWhileTheWatchedOnesStay(t *testing.T) {
 	client := startTestShard(t, Config{}).connect()
-	client.requireExchange("WATCH {b}k", "+OK", "GET {a}k", convertToAsk(formatMoved(15495, foreignAddress)))
+	client.requireExchange("WATCH {b}k", "+OK")
+	client.requireExchange("GET {a}k", convertToAsk(formatMoved(15495, foreignAddress)))
 	client.requireExchange("MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*1 :1", "WATCH {b}k", "+OK")
 	client.requireExchange("MULTI", "+OK", "SET {a}k 1", queued, "EXEC", "-"+watchingText)
 }
@@ -178,15 +178,53 @@ func TestFormerRegistrationsKeepNoMemory(t *testing.T) {
 	waitUntil(t, "the memory is returned", func() bool { return measureHeapBytes()-initialBytes < slotCount*keyCount*16 })
 }
 
+func TestIoredisGetsNoAsk(t *testing.T) {
+	s := startTestShard(t, Config{})
+	for _, greeting := range []string{"CLIENT SETINFO LIB-NAME ioredis", "INFO"} {
+		client := s.connect()
+		client.call(greeting)
+		client.requireExchange("WATCH {b}k", "+OK")
+		client.requireExchange("GET {a}k", formatMoved(15495, foreignAddress))
+	}
+}
+
+// newUnservedWatch returns a watch whose slot is not served by a nil shard, on a connection that gets no ASK.
+func newUnservedWatch(age time.Duration, unparsedInput string) *watchSet {
+	c := &client{hasSentInfo: true, input: &inputBuffer{data: []byte(unparsedInput)}}
+	return &watchSet{client: c, slots: []slot.ID{slotOfB}, watchedAt: time.Now().Add(-age)}
+}
+
 func TestOnlyPipelinedCommandsOfIoredisEndTheForwarding(t *testing.T) {
 	const maxCount = maxWatchForwardingCost / unusualForwardingCost
-	s, client, _, _ := startForwardingShard(t)
-	client.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK", "WATCH {b}k", "+OK")
-	ask := convertToAsk(formatMoved(slotOfB, s.failOver().address))
-	for range 2 * maxCount {
-		client.requireExchange("SET {b}k 1", "+OK")
+	countForwarded := func(w *watchSet) (count int) {
+		for count < 2*maxCount && w.admitForwarding(command.FindByFullName([]byte("set")), slotOfB, nil) {
+			count++
+		}
+		return count
 	}
-	client.requireExchange(append(slices.Repeat([]string{"SET {b}k 1", "+OK"}, maxCount), "SET {b}k 2", ask, "GET {b}k", ask)...)
+	require.Equal(t, 2*maxCount, countForwarded(newUnservedWatch(minAbandonedWatchAge, "")))
+	require.Equal(t, 2*maxCount, countForwarded(newUnservedWatch(-time.Hour, "PING")), "below minAbandonedWatchAge")
+	pipelined := newUnservedWatch(minAbandonedWatchAge, "PING")
+	require.Equal(t, maxCount, countForwarded(pipelined))
+	require.True(t, pipelined.suppressRedirect(slotOfB, nil), "an error precedes MOVED")
+	require.False(t, pipelined.suppressRedirect(slotOfB, nil))
+}
+
+func TestOldWatchEndsWithoutAnError(t *testing.T) {
+	w, get := newUnservedWatch(maxActiveWatchAge, ""), command.FindByFullName([]byte("get"))
+	require.True(t, w.admitForwarding(get, slotOfB, nil))
+	w.unservedAt = time.Now().Add(-abandonedWatchTimeout)
+	require.False(t, w.admitForwarding(get, slotOfB, nil))
+	require.False(t, w.suppressRedirect(slotOfB, nil))
+}
+
+func TestRepeatedWatchesWithoutExecGetARedirect(t *testing.T) {
+	w := newUnservedWatch(0, "")
+	w.unservedAt = time.Now().Add(-abandonedWatchTimeout)
+	require.Equal(t, routeLaterWatch, w.recordWatch(nil))
+	w.unservedAt = time.Now().Add(-maxActiveWatchAge)
+	require.Equal(t, routeFirstWatch, w.recordWatch(nil))
+	require.True(t, w.isModified.Load())
 }
 
 func TestEveryRefusalOfAWatchedExecIsNull(t *testing.T) {

@@ -12,6 +12,9 @@ var knownBugs = []struct {
 	{script: "importer_counts_after_config_set"},
 	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
 	{script: "watch_lost_after_follower_redirect", dependsOnTiming: true},
+	{script: "old_watch_counts_as_abandoned", dependsOnTiming: true},
+	{script: "relocated_transaction_passes_guard", dependsOnTiming: true},
+	{script: "go_redis_watch_skips_callback"},
 	{script: "abandoned_pop_takes_element"},
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
 
