@@ -172,5 +172,7 @@ func (s *tlsSocket) waitForHandshakeInput() (shouldContinue bool) {
 	if excludesOthers {
 		l.isStalled.Store(true)
 	}
+	// Small handshakes complete meanwhile, so completedCount says nothing about the large ones.
+	excludesOthers = excludesOthers || s.isLarge && len(l.large) == cap(l.large)
 	return !excludesOthers && !s.isKilled.Load() && time.Now().Before(s.deadline)
 }

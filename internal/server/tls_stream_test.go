@@ -95,6 +95,23 @@ func TestLargeHandshakesAreCountedSeparately(t *testing.T) {
 	require.Empty(t, limiter.large)
 }
 
+func TestStalledLargeHandshakeExcludesNoLargeHandshake(t *testing.T) {
+	serverTLS, clientTLS := createCertificates(t)
+	s := startTestShard(t, Config{TLS: serverTLS, AuthTimeout: time.Hour, ClientMemoryBytes: 1 << 20})
+	limiter := s.findLeader().server.handshakes
+	require.Equal(t, 1, cap(limiter.large))
+	require.Greater(t, cap(limiter.started), 1)
+	// The record holds 12 KiB of a ClientHello of 16 KiB.
+	stalled := s.connect()
+	stalled.sendRaw("\x16\x03\x01\x30\x00\x01\x00\x40\x00" + strings.Repeat("x", 12<<10-4))
+	stalled.requireClosed()
+	clientTLS.NextProtos = slices.Repeat([]string{strings.Repeat("x", 250)}, 40)
+	waitUntil(t, "a large handshake completes", func() bool {
+		conn, err := tls.Dial("tcp", s.findLeader().address, clientTLS)
+		return err == nil && conn.Close() == nil
+	})
+}
+
 func TestHandshakeWaitsForAProcessor(t *testing.T) {
 	serverTLS, clientTLS := createCertificates(t)
 	s := startTestShard(t, Config{TLS: serverTLS, AuthTimeout: time.Hour})
