@@ -9,12 +9,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
 // scriptedThrottle is exhausted for its next refusalCount checks.
-type scriptedThrottle struct{ refusalCount, writeCount atomic.Int64 }
+type scriptedThrottle struct{ refusalCount, writeCount, byteCount atomic.Int64 }
 
-func (t *scriptedThrottle) ChargeWrite(slot.ID, uint64) { t.writeCount.Add(1) }
+func (t *scriptedThrottle) ChargeWrite(_ slot.ID, byteCount uint64) {
+	t.writeCount.Add(1)
+	t.byteCount.Add(int64(byteCount))
+}
 
 func (t *scriptedThrottle) GetExhaustionEnd(slot.ID) time.Time {
 	if t.refusalCount.Add(-1) >= 0 {
@@ -40,6 +44,26 @@ func TestThrottleRefusesOnlyWritesToItsSlots(t *testing.T) {
 	throttle.refusalCount.Store(0)
 	waitUntil(t, "a retry executes", func() bool { return client.call("INCR {b}") == ":1" })
 	require.EqualValues(t, 1, throttle.writeCount.Load())
+}
+
+func TestThrottleIsChargedTheBytesOfEffects(t *testing.T) {
+	s, throttle := startThrottledShard(t, 0)
+	client := s.connect()
+	for _, valueBytes := range []int{3000, 100_000} {
+		client.requireExchange("SET {b} 1", "+OK")
+		require.EqualValues(t, 1, throttle.writeCount.Swap(0))
+		require.Positive(t, throttle.byteCount.Swap(0))
+		// Reads, writes without effects and other slots are not charged.
+		client.requireExchange("GET {b}", "$1 1", "SETNX {b} 3", ":0", "DEL {b}absent", ":0", "SET {c} 1", "+OK")
+		require.Zero(t, throttle.writeCount.Load())
+		require.Zero(t, throttle.byteCount.Load())
+		var output resp.Writer
+		output.WriteCommand("SET", "{b}", strings.Repeat("v", valueBytes))
+		client.sendRaw(string(output.Bytes()))
+		client.requireReplies("+OK")
+		require.EqualValues(t, 1, throttle.writeCount.Swap(0))
+		require.Greater(t, throttle.byteCount.Swap(0), int64(valueBytes))
+	}
 }
 
 func TestPipelineDoesNotOvertakeAThrottledWrite(t *testing.T) {

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/migration/driver"
 	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 	"github.com/slotkv/slotkv/internal/testutil/extended"
@@ -153,6 +155,42 @@ func TestLowImportLimitMovesASlotThatIsOnDisk(t *testing.T) {
 
 func TestReplicaStopsCleanlyWhileItFetchesATable(t *testing.T) {
 	t.Parallel()
+	runWithFetchingFollower(t, func(cluster *clustertest.Cluster, follower *clustertest.Process) { cluster.Stop(follower) })
+}
+
+// The agent may be waiting for the table, so the fetch must end first. Here, paused controllers delay the agent.
+func TestFetchEndsBeforeTheAgentOfAStoppingNode(t *testing.T) {
+	t.Parallel()
+	const maxAttemptCount = 5
+	runWithFetchingFollower(t, func(cluster *clustertest.Cluster, follower *clustertest.Process) {
+		// The agent's delay is 1 s, which a busy machine can exceed.
+		for attemptCount := 1; ; attemptCount++ {
+			previousLog, err := os.ReadFile(cluster.GetLogPath(follower))
+			require.NoError(t, err)
+			cluster.Pause(cluster.ListControllers()...)
+			cluster.Stop(follower)
+			cluster.Resume(cluster.ListControllers()...)
+			log, err := os.ReadFile(cluster.GetLogPath(follower))
+			require.NoError(t, err)
+			earlierLines, _, hasAgentWaited := strings.Cut(string(log[len(previousLog):]), "stopping without notice to the controller")
+			if hasAgentWaited && strings.Contains(earlierLines, "waiting for a staged table") {
+				return
+			}
+			require.Less(t, attemptCount, maxAttemptCount, "the fetch outlasted the agent:\n%s", log)
+			cluster.Start(follower)
+			clustertest.WaitUntil(t, "the follower fetches a table", func() error {
+				health, err := admin.CallNode(t.Context(), cluster.Admin, follower.ClientAddress, api.GetMemberHealth, api.HealthRequest{})
+				if err == nil && health.DataFault == "" {
+					return errors.New("it lacks no data")
+				}
+				return err
+			})
+		}
+	})
+}
+
+// runWithFetchingFollower calls stopFollower during a fetch that cannot complete, and then completes the migration.
+func runWithFetchingFollower(t *testing.T, stopFollower func(*clustertest.Cluster, *clustertest.Process)) {
 	const id = 5
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	hash := largeHash{key: slot.MakeKey(id, "large"), fieldCount: 10_000, valueBytes: 4096}
@@ -172,7 +210,7 @@ func TestReplicaStopsCleanlyWhileItFetchesATable(t *testing.T) {
 	cluster.Start(follower)
 	waitUntilAnyIsReached(t, resends)
 
-	cluster.Stop(follower)
+	stopFollower(cluster, follower)
 	log, err := os.ReadFile(cluster.GetLogPath(follower))
 	require.NoError(t, err)
 	require.Contains(t, string(log), "the node has stopped")
