@@ -78,12 +78,24 @@ type compactionFile struct {
 	disk      *disk
 	stepStart time.Time
 	stepBytes int64
+	hasFailed bool
+}
+
+func (f *compactionFile) Close() error {
+	if err := f.File.Close(); err != nil || f.hasFailed {
+		return err
+	}
+	return f.disk.checkCompactionGuards(true)
 }
 
 func (f *compactionFile) Write(data []byte) (int, error) {
 	if f.stepBytes += int64(len(data)); f.stepBytes >= pacingStepBytes {
 		if err := checkSpareBytes(f.stepBytes, f.disk.measureSpareBytes(BulkRepair)); err != nil {
 			return 0, fmt.Errorf("compact tables: %w", err)
+		}
+		if err := f.disk.checkCompactionGuards(false); err != nil {
+			f.hasFailed = true
+			return 0, err
 		}
 		excess := min(max(int64(f.disk.level0Sublevels.Load()-level0CompactionSublevels), (f.disk.garbagePressure.Load()-maxPacedGarbagePressure)/garbagePressureStep, 0), 8)
 		duration := time.Duration(f.stepBytes) * time.Second / (minCompactionBytesPerSecond << excess)

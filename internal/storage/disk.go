@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -73,6 +74,10 @@ type disk struct {
 	isRemovalUrgent atomic.Bool
 	// blockedWriteCount counts the writes that wait in retryWhileDiskFull.
 	blockedWriteCount atomic.Int32
+	// pinTimes maps the *diskVersion of each reader to the time.Time of its creation.
+	pinTimes sync.Map
+	// compactionGuards has a *compactionGuard as a key for each running compaction of garbage.
+	compactionGuards sync.Map
 	// exciseCount counts the running excises.
 	exciseCount atomic.Int32
 	// isOpen is false while Open can still return an error instead of calling OnFatal.

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -24,7 +25,16 @@ func (d *disk) pinVersion() *diskVersion { return d.newVersion(d.newIterator()) 
 
 func (d *disk) newVersion(base *pebble.Iterator) *diskVersion {
 	d.references.Add(1)
-	return &diskVersion{disk: d, base: base}
+	version := &diskVersion{disk: d, base: base}
+	d.pinTimes.Store(version, time.Now())
+	return version
+}
+
+// pinTransientVersion is pinVersion for a caller that closes the version within inputReleaseTimeout.
+func (d *disk) pinTransientVersion() *diskVersion {
+	version := d.pinVersion()
+	d.pinTimes.Delete(version)
+	return version
 }
 
 // newIterator merges runs, which are newest first and may be nil, with slot id of v.
@@ -68,6 +78,7 @@ func (v *diskVersion) close() {
 	v.closeIterator(v.idle)
 	v.closeIterator(v.base)
 	v.idle, v.base = nil, nil
+	v.disk.pinTimes.Delete(v)
 }
 
 func (v *diskVersion) closeIterator(iterator *pebble.Iterator) {

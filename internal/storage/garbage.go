@@ -20,8 +20,8 @@ const (
 	maxRewriteFactor = 50
 	// fullDiskPauseFactor is the pause after a compaction of a full disk that had no pressure, over its duration.
 	fullDiskPauseFactor = 10
-	// A Snapshot that is older than maxTransientSnapshotAge is expected to outlast a compaction.
-	maxTransientSnapshotAge = time.Second
+	// maxMergeRetryDelay bounds the delay that doubles with each incomplete compaction.
+	maxMergeRetryDelay = time.Minute
 )
 
 // measureGarbage updates the garbage pressure, and wakes runGarbageCompactions if it may have work.
@@ -32,8 +32,16 @@ func (s *Store) measureGarbage(metrics *pebble.Metrics) {
 	}
 	lastLevelBytes, obsoleteBytes := metrics.Levels[len(metrics.Levels)-1].TablesSize, int64(metrics.Table.ObsoleteSize)
 	spareBytes := max(s.disk.measureSpareBytes(BulkRestore), 0)
+	if spareBytes > 0 {
+		s.fullSince.Store(nil)
+	} else {
+		s.fullSince.CompareAndSwap(nil, new(time.Now()))
+	}
 	toleratedBytes := max(lastLevelBytes, toleratedGenerationCount*s.limits.generationBytes)
-	if upperBytes > lastLevelBytes/maxRewriteFactor && !s.isCompactionBlockedBySnapshot(upperBytes+lastLevelBytes) {
+	pauseEnd := s.mergePauseEnd.Load()
+	isPaused := spareBytes > 0 && pauseEnd != nil && time.Now().Before(*pauseEnd)
+	// Imported tables hide nothing, and their import may need all of the spare space, however large that is.
+	if upperBytes > lastLevelBytes/maxRewriteFactor && !isPaused && !s.isImporting.Load() && !s.isCompactionPostponed(upperBytes+lastLevelBytes) {
 		pressure = max(100*upperBytes/(upperBytes+spareBytes), compactionGarbagePressure*upperBytes/toleratedBytes)
 	}
 	s.disk.garbagePressure.Store(pressure)
@@ -46,21 +54,11 @@ func (s *Store) measureGarbage(metrics *pebble.Metrics) {
 	}
 }
 
-// isCompactionBlockedBySnapshot reports whether a Snapshot would keep the inputs of a compaction of
-// storedBytes, on a disk that has no room for both copies.
-func (s *Store) isCompactionBlockedBySnapshot(storedBytes int64) bool {
-	for _, openedAt := range s.snapshotOpenTimes.Range {
-		if time.Since(openedAt.(time.Time)) > maxTransientSnapshotAge {
-			return s.disk.measureSpareBytes(BulkImport) < 2*storedBytes
-		}
-	}
-	return false
-}
-
 // runGarbageCompactions frees the space of overwritten values. A full disk is compacted also without
 // pressure, because a small value may hide a large one.
 func (s *Store) runGarbageCompactions() {
 	var pauseEnd time.Time
+	retryDelay := reclaimInterval
 	for {
 		select {
 		case <-s.disk.closing.Done():
@@ -71,12 +69,12 @@ func (s *Store) runGarbageCompactions() {
 		if s.disk.garbagePressure.Load() < compactionGarbagePressure && (start.Before(pauseEnd) || s.disk.measureSpareBytes(BulkRestore) > 0) {
 			continue
 		}
-		storedBytes := int64(s.disk.database.Metrics().Table.Local.LiveSize)
-		for part := range s.splitForCompaction(storedBytes) {
-			if s.isCompactionBlockedBySnapshot(storedBytes) {
-				break
-			}
-			s.compactPart(s.disk.closing, part)
+		if !s.compactGarbage(int64(s.disk.database.Metrics().Table.Local.LiveSize), true) {
+			s.mergePauseEnd.Store(new(time.Now().Add(retryDelay)))
+			s.disk.garbagePressure.Store(0)
+			retryDelay = min(2*retryDelay, maxMergeRetryDelay)
+		} else {
+			retryDelay = reclaimInterval
 		}
 		pauseEnd = time.Now().Add(max(fullDiskPauseFactor*time.Since(start), reclaimInterval))
 	}

@@ -26,19 +26,19 @@ const (
 // It also pins Pebble's recent versions. Whoever releases a version last evicts its replaced tables
 // from the block cache, which takes up to 50 ms and must not fall to a command.
 func (s *Store) runSampler() {
-	older, newer := s.disk.pinVersion(), s.disk.pinVersion()
+	older, newer := s.disk.pinTransientVersion(), s.disk.pinTransientVersion()
 	defer func() {
 		older.close()
 		newer.close()
 	}()
 	for interval, lastIndex := busySampleInterval, s.GetAppliedIndex(); clock.Sleep(s.disk.closing, clock.AlignPeriod(interval)) == nil; {
 		older.close()
-		older, newer = newer, s.disk.pinVersion()
+		older, newer = newer, s.disk.pinTransientVersion()
 		s.disk.check("list tables", s.disk.pointReader.Refresh(s.disk.database))
 		s.sampleDisk()
 		s.disk.grantCompactions()
 		index := s.GetAppliedIndex()
-		if interval = idleSampleInterval; index != lastIndex || s.disk.compactionCount.Load() > 0 {
+		if interval = idleSampleInterval; index != lastIndex || s.disk.compactionCount.Load() > 0 || s.releaseWaiterCount.Load() > 0 {
 			interval, lastIndex = busySampleInterval, index
 		}
 		s.accesses.advance(interval, s.disk.pointReader.GetStats().BlockReads)
@@ -56,6 +56,9 @@ func (s *Store) sampleDisk() {
 
 func (s *Store) runReclaimer() {
 	for clock.Sleep(s.disk.closing, clock.AlignPeriod(reclaimInterval)) == nil {
+		if s.linkedBytes.Load() > 0 {
+			s.measureLinkedTables()
+		}
 		s.reclaimSpace()
 	}
 }
@@ -83,12 +86,15 @@ func (s *Store) reclaimSpace() {
 	}
 	garbage := metrics.Table.Garbage
 	rangeBytes := int64(garbage.RangeDeletionsBytesEstimate)
-	if s.hasEmptiedSlots.Swap(false) {
+	hasEmptiedSlots := s.hasEmptiedSlots.Swap(false)
+	if hasEmptiedSlots {
 		// Pebble's own estimate can miss most of it.
 		rangeBytes = max(rangeBytes, s.estimateEmptySlotBytes())
 	}
 	if int64(garbage.PointDeletionsBytesEstimate)+rangeBytes >= minCompactionBytes {
-		s.compactAll(s.disk.closing, storedBytes)
+		if isComplete := s.compactGarbage(storedBytes, false); !isComplete && hasEmptiedSlots {
+			s.hasEmptiedSlots.Store(true)
+		}
 	}
 }
 

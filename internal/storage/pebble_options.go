@@ -117,7 +117,7 @@ func (d *disk) handleBackgroundError(err error) {
 	if d.isOpen.Load() && (errors.Is(err, ErrCorruption) || pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO) || fsutil.IsUnreadable(err)) {
 		d.check("access table", err)
 	}
-	if !errors.Is(err, pebble.ErrCancelledCompaction) {
+	if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, errCompactionPostponed) {
 		d.hasCompactionFailed.Store(true)
 		d.options.Logger.Warn("background work of the store failed and will be repeated", "error", err)
 	}

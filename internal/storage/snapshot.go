@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
@@ -39,7 +38,6 @@ func (s *Store) TakeSnapshot(slots slot.Set) *Snapshot {
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
 	snapshot := &Snapshot{store: s, index: s.GetAppliedIndex(), slots: slots, ready: make(chan struct{})}
-	s.snapshotOpenTimes.Store(snapshot, time.Now())
 	s.mutex.Lock()
 	isCopied := snapshot.startCopy(append(slices.Clone(s.frozen), s.writer.active), s.limits.snapshotCopyBytes-s.snapshotBytes.Load())
 	s.mutex.Unlock()
@@ -160,7 +158,6 @@ func (s *Snapshot) Close() {
 		return
 	}
 	s.isClosed, s.memory = true, nil
-	s.store.snapshotOpenTimes.Delete(s)
 	s.store.reserveSnapshotBytes(-s.copiedBytes.Load())
 	if s.disk != nil {
 		s.disk.close()

@@ -43,8 +43,15 @@ type Store struct {
 	frozen  []*generation  // oldest first
 	imports []*tableImport // oldest first
 
-	// snapshotOpenTimes maps each open *Snapshot to the time.Time of its creation.
-	snapshotOpenTimes sync.Map
+	// linkedBytes is the size of the tables that have another hard link, as staged ones do.
+	linkedBytes atomic.Int64
+	isImporting atomic.Bool
+	// fullSince is the first of the latest samples without spare space, or nil.
+	fullSince atomic.Pointer[time.Time]
+	// mergePauseEnd follows a merge of the levels that lacked space, or is nil. A full disk ignores it.
+	mergePauseEnd atomic.Pointer[time.Time]
+	// releaseWaiterCount counts the calls of waitForInputRelease, for which runSampler releases its versions sooner.
+	releaseWaiterCount atomic.Int32
 
 	// ingestMutex serializes the changes of Pebble with those of slotsOnDisk and durableIndex.
 	ingestMutex sync.Mutex

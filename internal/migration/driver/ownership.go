@@ -141,7 +141,9 @@ func (d *Driver) publishOwner(status *api.Migration) {
 func (d *Driver) publishState() {
 	d.retainedIndex.Store(d.state.GetRetainedIndex())
 	d.importLimiter.setLimit(d.state.ImportLimit())
-	d.shard.SetSlots(d.state.GetOwnedSlots(), d.state.GetImportingSlots())
+	importing := d.state.GetImportingSlots()
+	d.shard.SetSlots(d.state.GetOwnedSlots(), importing)
+	d.shard.Store().SetImporting(!importing.IsEmpty())
 	d.watchRequests()
 	for epoch, ended := range d.importEnded {
 		if _, isLive := d.state.GetImport(epoch); !isLive {

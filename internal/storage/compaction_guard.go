@@ -1,0 +1,57 @@
+package storage
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+)
+
+const (
+	// guardMarginDivisor sets the share of the reserve that a compaction of garbage leaves free on top of it.
+	guardMarginDivisor = 16
+	// maxGuardFailureCount lets Pebble's own compactions complete. Their outputs cannot be told from those of the guarded one.
+	maxGuardFailureCount = 3
+)
+
+var errCompactionPostponed = errors.New("the compaction of garbage is postponed")
+
+// compactionGuard fails a running compaction of garbage, which deletes its outputs. Pebble cannot cancel one.
+type compactionGuard struct {
+	store       *Store
+	storedBytes int64
+	// keepsReserve fails the compaction before it makes the disk full.
+	keepsReserve bool
+	failureCount atomic.Int32
+}
+
+func (g *compactionGuard) isSpaceNeeded() bool {
+	d := g.store.disk
+	return g.keepsReserve && d.measureSpareBytes(BulkRestore) < d.reserveBytes.Load()/guardMarginDivisor ||
+		g.store.isCompactionPostponed(g.storedBytes)
+}
+
+// waitForTransientReaders waits until each open reader has closed, or is old enough to postpone the compaction.
+func (g *compactionGuard) waitForTransientReaders() {
+	d, start := g.store.disk, time.Now()
+	for d.hasReaderOpenedBefore(start) && time.Since(start) <= maxTransientSnapshotAge && !g.store.hasSpaceForRewrite(g.storedBytes) {
+		if clock.Sleep(d.closing, inputReleasePollInterval) != nil {
+			return
+		}
+	}
+}
+
+// checkCompactionGuards precedes each step of a compaction, and follows each of its tables.
+func (d *disk) checkCompactionGuards(isTableComplete bool) error {
+	for key := range d.compactionGuards.Range {
+		guard := key.(*compactionGuard)
+		if isTableComplete {
+			guard.waitForTransientReaders()
+		}
+		if guard.isSpaceNeeded() && guard.failureCount.Add(1) <= maxGuardFailureCount {
+			return errCompactionPostponed
+		}
+	}
+	return nil
+}

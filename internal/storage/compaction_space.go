@@ -1,0 +1,120 @@
+package storage
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+)
+
+// A compaction frees its inputs only once no version and no other hard link refers to them. Until then
+// it takes space, so the store compacts for garbage only while that space is not needed.
+const (
+	// A reader that is older than maxTransientSnapshotAge is expected to outlast a compaction.
+	maxTransientSnapshotAge = time.Second
+	// Within maxTransientFullDuration, a checkpoint and the truncation of the log may free a full disk.
+	maxTransientFullDuration = 2 * reclaimInterval
+	// retainedInputDivisor sets the share of the spare space that replaced tables may take.
+	retainedInputDivisor = 4
+	// inputReleaseTimeout exceeds the time for which runSampler pins a version.
+	inputReleaseTimeout      = 3 * idleSampleInterval
+	inputReleasePollInterval = 20 * time.Millisecond
+)
+
+// SetImporting tells the Store whether an admitted import needs the spare space.
+func (s *Store) SetImporting(isImporting bool) { s.isImporting.Store(isImporting) }
+
+// isCompactionPostponed reports whether a rewrite of storedBytes could take the space of clients or of an
+// import. On a disk that stays full they have none.
+func (s *Store) isCompactionPostponed(storedBytes int64) bool {
+	spareBytes := max(s.disk.measureSpareBytes(BulkRestore), 0)
+	if s.isPersistentlyFull() || s.hasSpaceForRewrite(storedBytes) {
+		return false
+	}
+	return s.isImporting.Load() || s.linkedBytes.Load() > spareBytes/retainedInputDivisor ||
+		s.disk.hasReaderOpenedBefore(time.Now().Add(-maxTransientSnapshotAge))
+}
+
+func (s *Store) isPersistentlyFull() bool {
+	since := s.fullSince.Load()
+	return since != nil && time.Since(*since) > maxTransientFullDuration
+}
+
+func (s *Store) hasSpaceForRewrite(storedBytes int64) bool {
+	return s.disk.measureSpareBytes(BulkImport) >= 2*storedBytes
+}
+
+func (d *disk) hasReaderOpenedBefore(limit time.Time) bool {
+	for _, openedAt := range d.pinTimes.Range {
+		if openedAt.(time.Time).Before(limit) {
+			return true
+		}
+	}
+	return false
+}
+
+// measureLinkedTables updates linkedBytes. A file that cannot be examined has been deleted.
+func (s *Store) measureLinkedTables() {
+	var linkedBytes int64
+	fs, directory := s.disk.options.FS, s.disk.options.Directory
+	names, _ := fs.List(directory)
+	for _, name := range names {
+		if info, err := fs.Stat(fs.PathJoin(directory, name)); err == nil && isTable(name) {
+			if status, hasStatus := info.Sys().(*syscall.Stat_t); hasStatus && status.Nlink > 1 {
+				linkedBytes += info.Size()
+			}
+		}
+	}
+	s.linkedBytes.Store(linkedBytes)
+}
+
+// waitForInputRelease reports whether the replaced tables have fallen below their share of the spare space
+// within inputReleaseTimeout.
+func (s *Store) waitForInputRelease() bool {
+	d := s.disk
+	s.releaseWaiterCount.Add(1)
+	defer s.releaseWaiterCount.Add(-1)
+	for deadline := time.Now().Add(inputReleaseTimeout); ; {
+		tables := d.database.Metrics().Table
+		spareBytes := d.measureSpareBytes(BulkRestore)
+		if spareBytes <= 0 {
+			spareBytes = max(d.measureSpareBytes(BulkRepair), 0)
+		}
+		if int64(tables.ZombieSize+tables.ObsoleteSize) <= spareBytes/retainedInputDivisor {
+			return true
+		}
+		if time.Now().After(deadline) || clock.Sleep(d.closing, inputReleasePollInterval) != nil {
+			return false
+		}
+	}
+}
+
+// compactGarbage compacts a store of storedBytes part by part, until the replaced tables would stay on the disk.
+// isSpeculative means that it may free nothing. It then yields to every import, and leaves the reserve of a disk that is not full.
+func (s *Store) compactGarbage(storedBytes int64, isSpeculative bool) (isComplete bool) {
+	// A compaction that ended with the first spare byte would leave the disk almost full.
+	wasFull := s.isPersistentlyFull()
+	isComplete, keepsReserve := true, isSpeculative
+	for part := range s.splitForCompaction(storedBytes) {
+		if !s.waitForInputRelease() {
+			return false
+		}
+		if s.isImporting.Load() {
+			wasFull = s.isPersistentlyFull()
+		}
+		if wasFull {
+			s.compactPart(s.disk.closing, part)
+			continue
+		}
+		if s.measureLinkedTables(); isSpeculative && s.isImporting.Load() || s.isCompactionPostponed(storedBytes) {
+			return false
+		}
+		keepsReserve = keepsReserve && s.disk.measureSpareBytes(BulkRestore) > 0
+		guard := &compactionGuard{store: s, storedBytes: storedBytes, keepsReserve: keepsReserve}
+		s.disk.compactionGuards.Store(guard, nil)
+		s.compactPart(s.disk.closing, part)
+		s.disk.compactionGuards.Delete(guard)
+		isComplete = isComplete && guard.failureCount.Load() == 0
+	}
+	return isComplete
+}
