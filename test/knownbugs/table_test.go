@@ -36,6 +36,8 @@ var knownBugs = []struct {
 	{script: "redis_py_asks_dead_node_for_keys"},
 
 	// Exceeded limits.
+	{script: "overwrites_fill_disk_beside_slow_reader", dependsOnTiming: true},
+	{script: "overwrites_roll_back_import", dependsOnTiming: true},
 	{script: "file_import_holds_stream_entry", dependsOnTiming: true},
 	{script: "streamed_elements_exceed_memory", dependsOnTiming: true},
 	{script: "expired_fields_block_tag", dependsOnTiming: true},

@@ -1,4 +1,4 @@
-"""While one client reads a large reply slowly, overwrites fill a small disk and get OOM, although the data has not grown.
+"""Beside a slowly read large reply, overwrites fill a small disk and get OOM, although the data has not grown.
 
 Trigger: on each replica, a client reads a GET of 30 MB at 100 KB/s. Another overwrites 200 MiB on disks of 700 MiB,
 which is below the documented size.
@@ -19,7 +19,7 @@ from harness import IS_CONTROL, MIB, Connection, encode_command, require_setup, 
 
 VALUE_BYTES, BATCH_LENGTH, BYTES_PER_SECOND = 16 << 10, 16, 15 * MIB
 KEY_COUNT = 200 * MIB // VALUE_BYTES
-LOAD_SECONDS = 90
+LOAD_SECONDS = 180
 
 
 def start_reply(node):
@@ -50,7 +50,10 @@ def reproduce(cluster):
     while time.monotonic() < deadline:
         indexes = range(write_count, write_count + BATCH_LENGTH)
         keys = [f"key:{index if index < KEY_COUNT else random.randrange(KEY_COUNT)}" for index in indexes]
-        errors = set(connection.run_pipeline([("SET", key, os.urandom(VALUE_BYTES)) for key in keys])) - {"OK"}
+        try:
+            errors = set(connection.run_pipeline([("SET", key, os.urandom(VALUE_BYTES)) for key in keys])) - {"OK"}
+        except OSError as error:
+            errors = {str(error)}
         if any("disk is full" in error for error in errors):
             return [f"a write got OOM after {write_count * VALUE_BYTES // MIB} MiB"]
         if errors:

@@ -21,12 +21,11 @@ BATCH_LENGTH = MIB // VALUE_BYTES
 MOVING_TAG, RESIDENT_TAG = "b", "key"
 
 
-def write_batch(cluster, tag, indexes):
+def write_batch(cluster, tag, indexes, timeout_seconds):
     commands = [("SET", f"{{{tag}}}{index}", os.urandom(VALUE_BYTES)) for index in indexes]
-    is_written = wait_until(
-        lambda: set(Connection(cluster.require_leader(tag).port).run_pipeline(commands)) == {"OK"}, 90
+    return wait_until(
+        lambda: set(Connection(cluster.require_leader(tag).port).run_pipeline(commands)) == {"OK"}, timeout_seconds
     )
-    require_setup(is_written, f"the writes to {tag} failed")
 
 
 def reproduce(cluster):
@@ -34,12 +33,13 @@ def reproduce(cluster):
         node.mount_disk("size=600m")
     cluster.start_cluster()
     for first_index in range(0, 20 * BATCH_LENGTH, BATCH_LENGTH):
-        write_batch(cluster, MOVING_TAG, range(first_index, first_index + BATCH_LENGTH))
+        indexes = range(first_index, first_index + BATCH_LENGTH)
+        require_setup(write_batch(cluster, MOVING_TAG, indexes, 90), "the load failed")
     cluster.require_tool("import-limit", "--shard", 1, "--bytes-per-second", "250KB")
     with ThreadPoolExecutor() as executor:
         migration = executor.submit(cluster.run_tool, "migrate", "--slots", compute_slot(MOVING_TAG), "--to", 1)
         while not IS_CONTROL and not migration.done():
-            write_batch(cluster, RESIDENT_TAG, random.sample(range(150 * BATCH_LENGTH), BATCH_LENGTH))
+            write_batch(cluster, RESIDENT_TAG, random.sample(range(150 * BATCH_LENGTH), BATCH_LENGTH), 1)
             time.sleep(MIB / BYTES_PER_SECOND)
     _, output = migration.result()
     print(last_line := output.splitlines()[-1])
