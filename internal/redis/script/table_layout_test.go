@@ -27,6 +27,14 @@ func TestLayoutRetainsNoKeyAtWhichOnlyNilWasStored(t *testing.T) {
 	}
 }
 
+func TestStoreBeyondAGapAllocatesTheArrayOnce(t *testing.T) {
+	state, _ := newLayoutState(t)
+	table := state.CreateTable(0, 0)
+	recordStore(state, table, lua.LNumber(maxSequenceLength), false)
+	require.Equal(t, maxSequenceLength, cap(readTableArray(table)))
+	require.Zero(t, getArraySize(table))
+}
+
 // Lua rehashes a queue whose length is a power of two at every store.
 func TestLayoutOfAQueueTakesBoundedWork(t *testing.T) {
 	const queueLength, storeCount = 1024, 100_000

@@ -69,6 +69,10 @@ func recordStore(state *lua.LState, table *lua.LTable, key lua.LValue, isRemoval
 		}
 		layout = createLayout(table, run.getLayoutBudget(), isBudgeted)
 	}
+	// gopher-lua fills a gap by appending, which would allocate five times the array.
+	if index := findArrayIndex(key); index > 2*cap(readTableArray(table)) && index <= maxSequenceLength {
+		setArrayCapacity(table, index)
+	}
 	if layout.isFrozen || table.RawGet(key) != lua.LNil {
 		return
 	}
