@@ -4,7 +4,8 @@
 
 **Cause.** `ClusterClient.Watch` of go-redis 9.24.1 overwrites the error of a redirected attempt. Three attempts failed to connect, and the restarted node answered the last with `MOVED`.
 
-**Fix.** For 2 s after its start, a node answers such a `WATCH` of go-redis with `UNAVAILABLE`. `READONLY` was tried first, but the client overwrites that error too.
+**Fix.** For 2 s after its start, a follower answers such a `WATCH` of go-redis with `UNAVAILABLE`. `READONLY` was tried first, but the client overwrites that error too.
+On leaders too, the refusal failed `TestTagRestoreIsAtomicAndLeavesOtherTags`, which migrates a slot in a new cluster.
 Cost: a client with a stale map gets errors from `Watch` for 2 s longer.
 It remains for any other `MOVED` on the last attempt, such as every one with `MaxRedirects: -1`. A node cannot see that option, and the default needs `MOVED` to find the leader.
 

@@ -60,5 +60,5 @@ func (c *client) isWriteOnReplica(cmd *command.Command, id slot.ID) bool {
 // mayBeLastAttemptOfGoRedis reports whether the earlier attempts of this command may have failed to connect.
 // If the last one gets a redirect or READONLY, ClusterClient.Watch returns nil without running its callback.
 func (c *client) mayBeLastAttemptOfGoRedis() bool {
-	return c.isLibrary("go-redis") && c.replies.batch.arrival.Sub(c.server.startTime) < goRedisRetryDuration
+	return c.isLibrary("go-redis") && c.server.getLeader() == nil && c.replies.batch.arrival.Sub(c.server.startTime) < goRedisRetryDuration
 }

@@ -145,8 +145,8 @@ func TestSubscriptionOfNodeRedisIsRedirectedDuringALostQuorum(t *testing.T) {
 }
 
 func TestWatchOfGoRedisIsNotRedirectedByANodeThatHasJustStarted(t *testing.T) {
-	server := startTestShard(t, Config{}).findLeader().server
-	for uptime, expected := range map[time.Duration]string{0: "-" + restartedText, goRedisRetryDuration: formatMoved(15495, foreignAddress)} {
+	s := startTestShard(t, Config{})
+	requireReply := func(server *Server, uptime time.Duration, expected string) {
 		c := &client{server: server, replies: &replyWriter{server: server}}
 		c.profile.libraryName.set("go-redis(,go1.26)")
 		b := c.replies.acquireBatch()
@@ -155,4 +155,8 @@ func TestWatchOfGoRedisIsNotRedirectedByANodeThatHasJustStarted(t *testing.T) {
 		require.Equal(t, expected+"\r\n", string(b.output.Bytes()))
 		require.Nil(t, c.watches)
 	}
+	follower, moved := s.findFollowers()[0].server, formatMoved(15495, foreignAddress)
+	requireReply(follower, 0, "-"+restartedText)
+	requireReply(follower, goRedisRetryDuration, moved)
+	requireReply(s.findLeader().server, 0, moved)
 }
