@@ -6,6 +6,6 @@
 
 **Cause.** Go prints the shortest digits. Valkey uses Grisu2, whose 64-bit approximation sometimes gives more digits or another last one.
 
-**Fix.** slotkv uses Grisu2 with the same powers of ten. That also concerns numbers that a script passes to a command.
+**Fix.** slotkv uses Grisu2 with the same powers of ten. Numbers that a script passes to a command [keep the shortest digits](bug-upgrade-changes-numeric-members.md).
 
 **Test.** `TestDigitsOfScoresMatchValkey`, `TestFloatsHaveTheDigitsOfValkeyAndParseBack`.

@@ -3,6 +3,7 @@ package resp
 import (
 	"math"
 	"strconv"
+	"strings"
 )
 
 // maxIntegerFloat bounds the doubles that Valkey prints as plain integers.
@@ -10,7 +11,22 @@ const maxIntegerFloat = math.MaxInt64 / 2
 
 // AppendFloat appends value as Valkey formats a double: digits
 // that parse back to value, with an exponent only for extreme magnitudes.
-func AppendFloat(dst []byte, value float64) []byte {
+func AppendFloat(dst []byte, value float64) []byte { return appendDecimal(dst, value, computeDecimal) }
+
+// AppendShortestFloat is AppendFloat with the fewest digits that parse back to value.
+func AppendShortestFloat(dst []byte, value float64) []byte {
+	return appendDecimal(dst, value, computeShortestDecimal)
+}
+
+func computeShortestDecimal(value float64) (significand uint64, lastDigitExponent int) {
+	digits, exponent, _ := strings.Cut(strings.Replace(strconv.FormatFloat(value, 'e', -1, 64), ".", "", 1), "e")
+	// FormatFloat has written both numbers.
+	significand, _ = strconv.ParseUint(digits, 10, 64)
+	firstDigitExponent, _ := strconv.Atoi(exponent)
+	return significand, firstDigitExponent - (len(digits) - 1)
+}
+
+func appendDecimal(dst []byte, value float64, convert func(float64) (significand uint64, lastDigitExponent int)) []byte {
 	switch {
 	case math.IsNaN(value):
 		return append(dst, "nan"...)
@@ -28,7 +44,7 @@ func AppendFloat(dst []byte, value float64) []byte {
 		dst = append(dst, '-')
 	}
 	var scratch [20]byte
-	significand, lastDigitExponent := computeDecimal(math.Abs(value))
+	significand, lastDigitExponent := convert(math.Abs(value))
 	digits := strconv.AppendUint(scratch[:0], significand, 10)
 	pointIndex := len(digits) + lastDigitExponent
 	const zeros = "0000000"

@@ -89,8 +89,8 @@ func (in *interpreter) collectCommandArgs(state *lua.LState) error {
 			in.checkPendingBytes(state, start+len(value))
 			in.commandBytes = append(in.commandBytes, value...)
 		case lua.LNumber:
-			// Adding zero turns negative zero into zero.
-			in.commandBytes = resp.AppendFloat(in.commandBytes, float64(value)+0)
+			// Adding zero turns negative zero into zero. The text may be a stored member or field, so its digits must never change.
+			in.commandBytes = resp.AppendShortestFloat(in.commandBytes, float64(value)+0)
 		default:
 			return replyError("ERR Command arguments must be strings or integers")
 		}

@@ -45,6 +45,12 @@ func runSource(source string, limits Limits, protocol int) string {
 	return strings.ReplaceAll(string(reply.Bytes()), "\r\n", "|")
 }
 
+func TestNumericArgumentsHaveTheShortestDigits(t *testing.T) {
+	for _, number := range []string{"7.898895", "-2416523473655951000000", "0.5", "1e-7", "1.5e+300"} {
+		require.Equal(t, ":1|", runSource("return redis.call('echo', "+number+") == '"+number+"'", generousLimits, resp.Protocol2), number)
+	}
+}
+
 func TestResultConversion(t *testing.T) {
 	for _, test := range []struct{ source, resp2, resp3 string }{
 		{"return", "$-1|", "_|"},

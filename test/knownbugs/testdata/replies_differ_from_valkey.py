@@ -1,4 +1,4 @@
-"""Some replies differ from Valkey's in ways that depend on its C library or on the history of a value.
+"""Some replies differ from Valkey's in ways that depend on its libraries or on the history of a value.
 
 --control compares similar requests that have none of these differences.
 """
@@ -21,6 +21,9 @@ return #sparse"""
 CASES = {
     "the length of a table with gaps, after thousands of tables": create_lua_case(LENGTH_SOURCE),
     "the last bits of Lua's math functions": create_lua_case(MATH_SOURCE),
+    "the digits of a number that a script passes to a command": create_lua_case(
+        f"return redis.call('ECHO', {7.5 if IS_CONTROL else 7.898895})"
+    ),
     "a negative LIMIT offset in a set that has shrunk": [("ZADD", "set", index, index) for index in range(129)]
     + [("ZREM", "set", 0), ("ZRANGEBYSCORE", "set", "-inf", "+inf", "LIMIT", 1 if IS_CONTROL else -1, 2)],
 }
