@@ -11,7 +11,6 @@ If that shard was flushed in the same interval without the slot, or does not ans
 keys that no client has asked to delete.
 
 The protocol does not say which calls belong together. So calls count as one flush for 5 minutes, and the error also occurs, once, if a complete
-flush that ended at the destination is followed by a move and another flush. The record is in memory, so a change of the destination's leader between the calls still hides the move, as the known-bug script `flushall_misses_slot_after_failover` shows.
-A fix needs a replicated record. Treating every new leader as just flushed would fail correct flushes after each election.
+flush that ended at the destination is followed by a move and another flush. The record was at first only in memory, which [a change of leader lost](bug-flushall-forgotten-after-failover.md).
 
 **Test.** `TestFlushAllReportsASlotThatMovedBetweenTheCallsToTwoShards`. `TestFlushAllCoversExactlyTheOwnedSlotsInEveryPhase` contained this sequence, and now expects the error.

@@ -126,7 +126,12 @@ func inspectSlot(c *client, slotArgument []byte, emptyReply string, run func(*cl
 		return err
 	}
 	target := route{slot: id, hasSlot: true}
-	if reply, result := c.submit(&operation{route: target, run: run}); result.Status != shard.NotOwner || c.replies.isRedirected(target) {
+	reply, result := c.submit(&operation{route: target, run: run})
+	// A replica that is not open yet, or that lags, returns NotOwner for the slots of its own shard too.
+	owner, isKnown := c.server.config.View.GetOwner(id)
+	localID := c.server.config.View.GetSelf().Shard
+	isForeign := isKnown && (localID == nil || *localID != owner.Shard)
+	if result.Status != shard.NotOwner || !isForeign || c.replies.isRedirected(target) {
 		c.recordResult(reply, result)
 	} else {
 		c.batch.output.WriteRaw([]byte(emptyReply))

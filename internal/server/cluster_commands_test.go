@@ -35,3 +35,17 @@ func TestStartingNodeServesNoEmptyMap(t *testing.T) {
 		require.Contains(t, client.call(text), topology.DeriveNodeID(foreignAddress))
 	}
 }
+
+func TestStartingNodeReportsNoSlotOfItsShardAsEmpty(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server, err := New(Config{View: startTestShard(t, Config{}).findLeader().view, Shard: func() *shard.Shard { return nil }})
+	require.NoError(t, err)
+	defer server.Close()
+	go func() { _ = server.Serve(listener) }()
+
+	client := dialTestClient(t, listener.Addr().String())
+	client.requireExchange("CLUSTER COUNTKEYSINSLOT 16383", ":0")
+	require.Contains(t, client.call("CLUSTER COUNTKEYSINSLOT 3300"), "-MOVED")
+	require.Contains(t, client.call("CLUSTER GETKEYSINSLOT 3301 1"), "-MOVED")
+}

@@ -90,6 +90,9 @@ func (b *batch) collectSlotMetrics(slots slot.Range) (rows []slotMetrics, err er
 	if !b.meter.ChargeScratch(slotCount * slotMetricsBytes) {
 		return nil, membudget.ErrExhausted
 	}
+	if err := b.context.RequireKnownOwnership(slot.NewRangeSet(slots.First, slots.Last)); err != nil {
+		return nil, err
+	}
 	rows = make([]slotMetrics, 0, slotCount)
 	var keyCount int64
 	err = b.context.Host.VisitSlots(&b.context, slots.First, func(slot.ID) error {

@@ -155,6 +155,7 @@ func (s *Shard) tryExecuteOnShard(c *command.Context, r *Request) Result {
 	}
 	x := beginExecution(c, leader)
 	defer x.end()
+	x.shardRequest = r
 	mark := c.Reply.GetMark()
 	err := r.Run(c)
 	if err != nil || x.isScriptLoadHeld {

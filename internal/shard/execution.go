@@ -22,8 +22,10 @@ type execution struct {
 	leader *Leader
 	// request is what runs on a slot, or nil.
 	request *Request
-	txn     storage.Txn
-	lockSet keyspace.LockSet
+	// shardRequest is what runs without a slot, or nil.
+	shardRequest *Request
+	txn          storage.Txn
+	lockSet      keyspace.LockSet
 	// needsExclusiveLocks is set for a write, and for a read that has found an expired key.
 	needsExclusiveLocks bool
 	locks               heldLocks
@@ -58,7 +60,7 @@ func beginExecution(c *command.Context, leader *Leader) *execution {
 // end keeps an idle connection from retaining the leader term.
 func (x *execution) end() {
 	x.releaseProcessor()
-	x.leader = nil
+	x.leader, x.shardRequest = nil, nil
 }
 
 // waitForPart waits for the commit of an earlier entry of the running request.

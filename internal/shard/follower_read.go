@@ -209,7 +209,10 @@ func (f *followerRead) CommitPart(*command.Context, func() [][]byte) error { ret
 func (f *followerRead) GetOwnedSlots() slot.Set { return f.shard.GetOwnedSlots() }
 
 // RecordFlush implements command.Host. No flush reaches it, because VisitSlots fails.
-func (*followerRead) RecordFlush(slot.Set) slot.Set { return slot.Set{} }
+func (*followerRead) RecordFlush(slot.Set) (slot.Set, error) { return slot.Set{}, nil }
+
+// ResolveOwnership implements command.Host. It does nothing, because VisitSlots fails.
+func (*followerRead) ResolveOwnership(slot.Set) slot.Set { return slot.Set{} }
 
 // VisitSlots implements command.Host.
 func (*followerRead) VisitSlots(*command.Context, slot.ID, func(slot.ID) error, func(slot.ID) bool) error {

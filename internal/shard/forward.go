@@ -91,5 +91,9 @@ func (s *Shard) serveForwarded(_ context.Context, request forwardRequest) ([]byt
 	case outcome == Unknown:
 		return nil, errors.New("UNKNOWNOUTCOME the shard's leader changed while the command ran")
 	}
+	// The follower that forwarded a scan may not have applied the handoff of its slot.
+	if movedSlot := s.FindMovedScanSlot(definition, request.Arguments); movedSlot != nil && request.Slot == nil {
+		return s.Forward(request.Arguments, request.Protocol, movedSlot)
+	}
 	return c.Reply.Bytes(), result.Err
 }

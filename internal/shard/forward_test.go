@@ -3,13 +3,16 @@ package shard
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
 
@@ -44,4 +47,16 @@ func TestNoForwardedCommandPanics(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestForwardedTagScanFollowsASlotThatTheLeaderHasLost(t *testing.T) {
+	destination := startSingleReplica(t)
+	source := startConfiguredReplica(t, Config{LocateOwner: func(slot.ID) string { return destination.config.Endpoint.GetAddress() }},
+		func(fixed OwnershipMachine) OwnershipMachine { return fixed })
+	requireReply(t, destination, "SET {held}key 1", "+OK\r\n")
+	source.SetSlots(slot.NewFullSet().Subtract(heldSlots), slot.Set{})
+	line := fmt.Appendf(nil, "SCAN %d MATCH {held}*", uint64(heldSlot)<<keyspace.PositionBits)
+	reply, err := source.Forward(bytes.Fields(line), resp.Protocol2, nil)
+	require.NoError(t, err)
+	require.Contains(t, string(reply), "{held}key")
 }

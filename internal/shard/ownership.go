@@ -28,6 +28,10 @@ type OwnershipMachine interface {
 	// AwaitImport holds a request that reached the leader for a slot that it imports. It returns
 	// once the import has ended, the source has said that it still owns the slot, or at deadline.
 	AwaitImport(id slot.ID, deadline time.Time)
+	// ResolveOwnership implements the method of command.Host on the leader. It returns within MaxHold.
+	ResolveOwnership(slots slot.Set) (unresolved slot.Set)
+	// FindExportedSlots returns the slots of the stored handoffs that were decided after since.
+	FindExportedSlots(since time.Time) slot.Set
 }
 
 // gainedSlotRetention bounds the age of a WATCH that a client may still hold on the former owner of a slot.

@@ -76,7 +76,7 @@ type Shard struct {
 	load         loadTracker
 	history      slotHistory
 
-	// followerReadLock is shared by the reads that run on a follower. Close takes it for good.
+	// followerReadLock is shared by the reads that run on a follower, and by readFlushRecord. Close takes it for good.
 	followerReadLock sync.RWMutex
 	scriptUses       scriptUseTracker
 
@@ -116,7 +116,7 @@ func (s *Shard) Open(ownership OwnershipMachine, replicaConfig replica.Config) (
 	}
 	close(s.isOpen)
 	s.stopForwarding = forwardMethod.Handle(s.config.Endpoint, s.serveForwarded)
-	s.stopFlushReports = lastFlushMethod.Handle(s.config.Endpoint, s.history.reportLastFlush)
+	s.stopFlushReports = lastFlushMethod.Handle(s.config.Endpoint, s.reportLastFlush)
 	return nil
 }
 

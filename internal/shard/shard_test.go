@@ -33,6 +33,8 @@ func (fixedOwnership) ObserveEffects(uint64, storage.Effects) {}
 func (fixedOwnership) StartLeading(*Leader)                   {}
 func (fixedOwnership) GetRetainedIndex() uint64               { return math.MaxUint64 }
 func (fixedOwnership) AwaitImport(slot.ID, time.Time)         {}
+func (fixedOwnership) ResolveOwnership(slot.Set) slot.Set     { return slot.Set{} }
+func (fixedOwnership) FindExportedSlots(time.Time) slot.Set   { return slot.Set{} }
 
 func startSingleReplica(t *testing.T) *Shard {
 	return startSingleReplicaWith(t, func(fixed OwnershipMachine) OwnershipMachine { return fixed })

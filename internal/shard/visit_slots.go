@@ -17,6 +17,26 @@ var errNestedShardCommand = errors.New("ERR a command that covers all slots cann
 // GetOwnedSlots implements command.Host.
 func (x *execution) GetOwnedSlots() slot.Set { return x.leader.shard.GetOwnedSlots() }
 
+// ResolveOwnership implements command.Host.
+func (x *execution) ResolveOwnership(slots slot.Set) (unresolved slot.Set) {
+	if x.request != nil {
+		return unresolved // VisitSlots fails.
+	}
+	s := x.leader.shard
+	if slots.Overlaps(s.GetImportingSlots()) {
+		x.prepareNetworkWait()
+	} else if s.GetOwnedSlots().ContainsAll(slots) {
+		return unresolved
+	}
+	return s.ownership.ResolveOwnership(slots)
+}
+
+// prepareNetworkWait lets other requests run while a request without a slot waits for a peer.
+func (x *execution) prepareNetworkWait() {
+	x.releaseProcessor()
+	x.shardRequest.announceWait()
+}
+
 // VisitSlots implements command.Host. A visit starts without the lock of any tag.
 func (x *execution) VisitSlots(c *command.Context, first slot.ID, visit func(slot.ID) error, accept func(slot.ID) bool) error {
 	if x.request != nil {

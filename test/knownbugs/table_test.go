@@ -21,7 +21,6 @@ var knownBugs = []struct {
 	// Wrong answers.
 	{script: "replies_differ_from_valkey"},
 	{script: "tag_scan_on_former_owner_is_empty"},
-	{script: "flushall_misses_slot_after_failover"},
 	{script: "read_overtakes_write_after_cutover", dependsOnTiming: true},
 	{script: "paused_pipeline_overtakes_throttled_write", dependsOnTiming: true},
 	{script: "phpredis_reads_unknown_outcome_as_result", dependsOnTiming: true},
@@ -36,6 +35,7 @@ var knownBugs = []struct {
 	{script: "redis_py_asks_dead_node_for_keys"},
 
 	// Exceeded limits.
+	{script: "long_key_names_exceed_memory", dependsOnTiming: true},
 	{script: "overwrites_fill_disk_beside_slow_reader", dependsOnTiming: true},
 	{script: "overwrites_roll_back_import", dependsOnTiming: true},
 	{script: "file_import_holds_stream_entry", dependsOnTiming: true},

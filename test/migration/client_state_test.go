@@ -96,7 +96,6 @@ func TestConnectionStateAcrossValkeyMigrationCommand(t *testing.T) {
 }
 
 func TestFlushAllCoversExactlyTheOwnedSlotsInEveryPhase(t *testing.T) {
-	const noShard = -1
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	client, movingSlot := cluster.NewClient(), slot.ID(0)
 	for _, phase := range []struct {
@@ -109,7 +108,7 @@ func TestFlushAllCoversExactlyTheOwnedSlotsInEveryPhase(t *testing.T) {
 		{destinationShard, driver.StepReceive, protocol.KindImportChunk, sourceShard},
 		{destinationShard, driver.StepAcknowledge, protocol.KindImportChunk, sourceShard},
 		{sourceShard, driver.StepHold, protocol.KindHandoff, sourceShard},
-		{sourceShard, driver.StepSend, protocol.KindActivate, noShard},
+		{sourceShard, driver.StepSend, protocol.KindActivate, destinationShard},
 		{sourceShard, driver.StepPropose, protocol.KindPurge, destinationShard},
 	} {
 		for flushedShard := range 2 {
@@ -138,6 +137,8 @@ func TestFlushAllCoversExactlyTheOwnedSlotsInEveryPhase(t *testing.T) {
 			}
 			if flushedShard == destinationShard && phase.owner != destinationShard && cluster.FindOwner(movingSlot).Shard == destinationShard {
 				require.ErrorContains(t, cluster.NewNodeClient(cluster.FindLeader(sourceShard)).FlushAll(t.Context()).Err(), "UNKNOWNOUTCOME")
+			} else if flushedShard == destinationShard {
+				require.NoError(t, cluster.NewNodeClient(cluster.FindLeader(sourceShard)).FlushAll(t.Context()).Err())
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 
@@ -9,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/migration/driver"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
@@ -60,4 +64,61 @@ func TestScanOfOneTagFollowsItsSlot(t *testing.T) {
 		return err
 	}))
 	require.EqualValues(t, keyCount, scannedCount.Load(), "go-redis scans every shard")
+}
+
+func TestFlushAllReportsAMovedSlotAfterBothShardsRestart(t *testing.T) {
+	cluster, ctx := clustertest.Start(t, clustertest.Options{ShardCount: 2}), t.Context()
+	flushShard := func(shard int) error { return cluster.NewNodeClient(cluster.FindLeader(shard)).FlushAll(ctx).Err() }
+	restartShard := func(shard int) {
+		nodes := append(cluster.FindFollowers(shard), cluster.FindLeader(shard))
+		cluster.Stop(nodes...)
+		cluster.Start(nodes...)
+		cluster.WaitUntilReady()
+	}
+	require.NoError(t, flushShard(destinationShard))
+	restartShard(destinationShard)
+	cluster.Migrate("7", destinationShard)
+	restartShard(sourceShard)
+	require.ErrorContains(t, flushShard(sourceShard), "UNKNOWNOUTCOME slots 7 moved")
+	require.NoError(t, flushShard(destinationShard))
+	require.NoError(t, flushShard(sourceShard))
+}
+
+func TestShardCommandsCoverASlotBetweenHandoffAndActivate(t *testing.T) {
+	cluster, ctx := clustertest.Start(t, clustertest.Options{ShardCount: 2}), t.Context()
+	client := cluster.NewClient()
+	for id, testCase := range []struct {
+		arguments []any
+		expected  any
+	}{
+		{[]any{"SCAN", 0, "MATCH", slot.MakeKey(0, "*")}, []any{"0", []any{slot.MakeKey(0, "key")}}},
+		{[]any{"KEYS", "*"}, []any{slot.MakeKey(1, "key")}},
+		{[]any{"RANDOMKEY"}, slot.MakeKey(2, "key")},
+		{[]any{"DBSIZE"}, int64(1)},
+	} {
+		key := slot.MakeKey(slot.ID(id), "key")
+		require.NoError(t, client.Set(ctx, key, 1, 0).Err())
+		point := enableFailpoint(t, cluster, cluster.FindLeader(sourceShard), driver.StepSend, protocol.KindActivate)
+		started := cluster.StartMigration(fmt.Sprint(id), destinationShard)
+		point.waitUntilReached()
+		reply, err := cluster.NewNodeClient(cluster.FindLeader(destinationShard)).Do(ctx, testCase.arguments...).Result()
+		point.disable()
+		require.NoError(t, err, testCase.arguments)
+		require.Equal(t, testCase.expected, reply, testCase.arguments)
+		require.Equal(t, api.MigrationSucceeded, cluster.WaitForMigration(started).State)
+		require.NoError(t, client.Del(ctx, key).Err())
+	}
+}
+
+func TestShardCommandsFailIfTheSourceOfACopiedSlotIsDown(t *testing.T) {
+	cluster, ctx := clustertest.Start(t, clustertest.Options{ShardCount: 2}), t.Context()
+	source := cluster.FindLeader(sourceShard)
+	point := enableFailpoint(t, cluster, source, driver.StepSend, protocol.KindActivate)
+	cluster.StartMigration("7", destinationShard)
+	point.waitUntilReached()
+	cluster.Kill(append(cluster.FindFollowers(sourceShard), source)...)
+	destination := cluster.NewNodeClient(cluster.FindLeader(destinationShard))
+	require.ErrorContains(t, destination.DBSize(ctx).Err(), "UNAVAILABLE the owner of slots 7 is unknown")
+	require.ErrorContains(t, destination.FlushAll(ctx).Err(), "UNKNOWNOUTCOME slots 7 ")
+	require.NoError(t, destination.Keys(ctx, slot.MakeKey(16000, "*")).Err(), "the pattern excludes slot 7")
 }

@@ -144,6 +144,7 @@ func TestForcedSourceSuspendsTheSlotsOfAnUnreportedMigration(t *testing.T) {
 	clustertest.WaitUntil(t, "a script is loaded", func() error {
 		return f.ConnectNode(f.FindLeader(0).ClientAddress).Eval(t.Context(), "return 1", []string{keptKey}).Err()
 	})
+	require.ErrorContains(t, f.NewNodeClient(f.FindLeader(0)).DBSize(t.Context()).Err(), "UNAVAILABLE the owner of slots")
 	f.requireRepairedSlot("new", 0)
 }
 

@@ -82,7 +82,7 @@ type Driver struct {
 	requestWatches requestWatches
 	sharedStagers  sharedStagers
 	tables         *transfer.Service[tableHeader]
-	// stagedBytes maps the epoch of each import directory to an *atomic.Uint64.
+	// stagedBytes maps the epoch of each import to an *atomic.Uint64.
 	stagedBytes sync.Map
 	// missingTableCount counts the tables that are being fetched, or wait for one of fetchTokens.
 	missingTableCount  atomic.Int32

@@ -26,8 +26,8 @@ const getExportOutcome = transport.Method[exportRequest, *protocol.Export]("expo
 
 // AwaitImport implements shard.OwnershipMachine.
 func (d *Driver) AwaitImport(id slot.ID, deadline time.Time) {
-	spec, ended := d.findActivatableImport(id)
-	if spec == nil {
+	spec, ended := d.findImport(id)
+	if ended == nil {
 		return
 	}
 	timer := time.NewTimer(min(inquiryDelay, time.Until(deadline)))
@@ -48,14 +48,49 @@ func (d *Driver) AwaitImport(id slot.ID, deadline time.Time) {
 	}
 }
 
-// findActivatableImport returns the import of slot id and a channel that is closed at its end,
-// unless its snapshot is incomplete: the source then still owns the slot.
-func (d *Driver) findActivatableImport(id slot.ID) (*api.MigrationSpec, <-chan struct{}) {
+// ResolveOwnership implements shard.OwnershipMachine.
+func (d *Driver) ResolveOwnership(slots slot.Set) (unresolved slot.Set) {
+	type inquiry struct {
+		spec   *api.MigrationSpec
+		ended  <-chan struct{}
+		result chan error
+	}
+	var inquiries []inquiry
+	remaining := slots.Intersect(d.shard.GetImportingSlots())
+	for id, isFound := remaining.FindNext(0); isFound; id, isFound = remaining.FindNext(id + 1) {
+		spec, ended := d.findImport(id)
+		if spec != nil {
+			remaining = remaining.Subtract(spec.Slots)
+		}
+		if ended != nil {
+			result := make(chan error, 1)
+			// A call that is shared through d.inquiries may have been answered before the handoff.
+			go func() { result <- d.fetchOutcome(spec) }()
+			inquiries = append(inquiries, inquiry{spec, ended, result})
+		}
+	}
+	for _, pending := range inquiries {
+		select {
+		case <-pending.ended:
+		case err := <-pending.result:
+			if err != nil {
+				unresolved = unresolved.Union(pending.spec.Slots)
+			}
+		}
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return unresolved.Intersect(d.state.GetImportingSlots()).Union(d.state.GetSuspendedSlots()).Intersect(slots)
+}
+
+// findImport returns the import of slot id, if any, and a channel that is closed at its end.
+// The channel is nil while the snapshot is incomplete: the source then still owns the slot.
+func (d *Driver) findImport(id slot.ID) (*api.MigrationSpec, <-chan struct{}) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	record, isImporting := d.state.FindImport(id)
 	if !isImporting || !record.Progress.IsSnapshotComplete {
-		return nil, nil
+		return record.Spec, nil
 	}
 	if d.importEnded[record.Spec.ID] == nil {
 		d.importEnded[record.Spec.ID] = make(chan struct{})

@@ -100,6 +100,7 @@ func (s *importSession) handleEntry(ctx context.Context, entry *protocol.Entry, 
 			s.results <- importResult{kind: entry.Kind, ack: ack, epoch: entry.Epoch}
 			return nil
 		}
+		s.driver.pruneStagedByteCounters()
 	case protocol.KindImportChunk, protocol.KindImportChanges:
 		if err := s.admitPayload(ctx, entry); err != nil {
 			return err
@@ -132,7 +133,7 @@ func (s *importSession) admitPayload(ctx context.Context, entry *protocol.Entry)
 		if err != nil {
 			return err
 		}
-		return s.driver.importLimiter.waitForPayload(ctx, protocol.Payload{OperationCount: part.KeyCount, ByteCount: part.ByteCount})
+		return s.driver.importLimiter.waitForPayload(ctx, protocol.Payload{OperationCount: part.KeyCount, ByteCount: part.ByteCount}, nil)
 	}
 	payload, err := measurePayload(entry)
 	switch {
@@ -147,7 +148,11 @@ func (s *importSession) admitPayload(ctx context.Context, entry *protocol.Entry)
 	if err != nil {
 		return err
 	}
-	return s.driver.importLimiter.waitForPayload(ctx, payload)
+	if entry.Kind == protocol.KindImportChunk {
+		// The wait for one large record can outlast the source's timeouts, so it must count as progress.
+		return s.driver.importLimiter.waitForPayload(ctx, payload, s.driver.getStagedByteCounter(entry.Epoch))
+	}
+	return s.driver.importLimiter.waitForPayload(ctx, payload, nil)
 }
 
 func (s *importSession) sendAcks(ctx context.Context) {

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -39,12 +40,17 @@ func (l *importLimiter) setLimit(limit api.ImportLimit) {
 }
 
 // waitForPayload waits until both limits admit payload, a burst at a time, so that a change of the
-// limit takes effect at once.
-func (l *importLimiter) waitForPayload(ctx context.Context, payload protocol.Payload) error {
+// limit takes effect at once. It adds the bytes of each delayed burst to delayedBytes, unless that is nil.
+func (l *importLimiter) waitForPayload(ctx context.Context, payload protocol.Payload, delayedBytes *atomic.Uint64) error {
 	keyCount, byteCount := int(payload.OperationCount), int(payload.ByteCount)
 	for keyCount > 0 || byteCount > 0 {
-		if err := clock.Sleep(ctx, max(reserveBurst(l.keys, &keyCount), reserveBurst(l.bytes, &byteCount))); err != nil {
+		previousByteCount := byteCount
+		delay := max(reserveBurst(l.keys, &keyCount), reserveBurst(l.bytes, &byteCount))
+		if err := clock.Sleep(ctx, delay); err != nil {
 			return err
+		}
+		if delay > 0 && delayedBytes != nil {
+			delayedBytes.Add(uint64(previousByteCount - byteCount))
 		}
 	}
 	return nil

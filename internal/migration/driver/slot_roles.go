@@ -1,6 +1,11 @@
 package driver
 
-import "github.com/slotkv/slotkv/internal/rpc/api"
+import (
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+)
 
 // GetSlotRoles returns the slots whose keys the shard may store, as of its applied index.
 func (d *Driver) GetSlotRoles() api.SlotRoles {
@@ -13,4 +18,17 @@ func (d *Driver) GetSlotRoles() api.SlotRoles {
 		}
 	}
 	return roles
+}
+
+// FindExportedSlots implements shard.OwnershipMachine.
+func (d *Driver) FindExportedSlots(since time.Time) (exported slot.Set) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, status := range d.state.ListMigrations() {
+		isHandedOff := status.State == api.MigrationHandedOff || status.State == api.MigrationSucceeded
+		if isHandedOff && status.Source == d.shard.ID() && status.UpdatedAt.After(since) {
+			exported = exported.Union(status.Slots)
+		}
+	}
+	return exported
 }

@@ -117,17 +117,33 @@ func (d *Driver) acceptTable(header tableHeader) (transfer.Target, error) {
 	if header.Committed != (transfer.Digest{}) {
 		class = storage.BulkRepair
 	}
-	stagedBytes, _ := d.stagedBytes.LoadOrStore(header.Epoch, new(atomic.Uint64))
+	stagedBytes := d.getStagedByteCounter(header.Epoch)
 	return transfer.Target{
 		Path: d.getTablePath(header.importID, header.Name), IsCached: header.IsCacheable && d.shard.IsLeader(), Expected: header.Committed,
 		CheckWrite: func(byteCount int) error {
-			stagedBytes.(*atomic.Uint64).Add(uint64(byteCount))
+			stagedBytes.Add(uint64(byteCount))
 			return d.checkBulkWrite(class, byteCount)
 		},
 	}, nil
 }
 
-// getStagedBytes returns what this process has received of the tables of an import.
+func (d *Driver) getStagedByteCounter(epoch api.Epoch) *atomic.Uint64 {
+	counter, _ := d.stagedBytes.LoadOrStore(epoch, new(atomic.Uint64))
+	return counter.(*atomic.Uint64)
+}
+
+// pruneStagedByteCounters deletes the counters of the imports that have ended.
+func (d *Driver) pruneStagedByteCounters() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for epoch := range d.stagedBytes.Range {
+		if _, isLive := d.state.GetImport(epoch.(api.Epoch)); !isLive {
+			d.stagedBytes.Delete(epoch)
+		}
+	}
+}
+
+// getStagedBytes returns what this process has received of the tables of an import, and admitted of its delayed chunks.
 func (d *Driver) getStagedBytes(epoch api.Epoch) uint64 {
 	if stagedBytes, isFound := d.stagedBytes.Load(epoch); isFound {
 		return stagedBytes.(*atomic.Uint64).Load()

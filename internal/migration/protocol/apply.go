@@ -21,7 +21,8 @@ type Ack struct {
 	Progress    Progress `json:"progress,omitzero"`
 	// Limit is this import's share of the destination's import limit.
 	Limit api.ImportLimit `json:"limit,omitzero"`
-	// StagedBytes is what the destination's leader has received of tables, committed or not. Apply never sets it.
+	// StagedBytes is what the destination's leader has received of tables, or admitted of chunks that the import
+	// limit delays, committed or not. Apply never sets it.
 	StagedBytes uint64 `json:"staged_bytes,omitzero"`
 	// IsWarming postpones the hold. Apply never sets it; the destination's leader does, for a bounded
 	// time, while it loads its cache.

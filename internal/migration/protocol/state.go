@@ -116,6 +116,9 @@ func (s *State) IsInitialized() bool { return s.isInitialized }
 // GetOwnedSlots returns the slots that the shard may serve.
 func (s *State) GetOwnedSlots() slot.Set { return s.owned.Subtract(s.suspended) }
 
+// GetSuspendedSlots returns the slots that the shard stores, but may not serve until a repair finds their owner.
+func (s *State) GetSuspendedSlots() slot.Set { return s.suspended }
+
 // ImportLimit returns the limit that all imports of the shard share.
 func (s *State) ImportLimit() api.ImportLimit { return s.importLimit }
 

@@ -30,9 +30,13 @@ type Host interface {
 	// GetOwnedSlots returns the slots that VisitSlots would visit now.
 	GetOwnedSlots() slot.Set
 
+	// ResolveOwnership precedes VisitSlots. It completes the imports of slots that their source has handed off, and
+	// returns those of slots whose owner is unknown.
+	ResolveOwnership(slots slot.Set) (unresolved slot.Set)
+
 	// RecordFlush follows a flush of the shard. It returns the slots that have moved from it to a shard that was flushed
 	// shortly before they arrived, or that cannot be asked.
-	RecordFlush(flushed slot.Set) (missed slot.Set)
+	RecordFlush(flushed slot.Set) (missed slot.Set, err error)
 
 	script.Scheduler
 

@@ -39,6 +39,14 @@ const (
 	sliceHeaderBytes = 24
 )
 
+// RequireKnownOwnership fails if VisitSlots could omit one of slots that no other shard serves.
+func (c *Context) RequireKnownOwnership(slots slot.Set) error {
+	if unresolved := c.Host.ResolveOwnership(slots); !unresolved.IsEmpty() {
+		return Errorf("UNAVAILABLE the owner of slots %.128s is unknown until another shard answers; the command was not executed", unresolved)
+	}
+	return nil
+}
+
 // scanKeys visits about options.Count keys from cursor on, those that options
 // accept, and returns the next cursor, or 0.
 func (c *Context) scanKeys(cursor uint64, options *ScanOptions, visit func(key []byte)) (nextCursor uint64, err error) {
@@ -51,6 +59,9 @@ func (c *Context) scanKeys(cursor uint64, options *ScanOptions, visit func(key [
 	}
 	if cursor >= limit {
 		return 0, nil
+	}
+	if err := c.RequireKnownOwnership(slot.NewRangeSet(slot.ID(cursor>>keyspace.PositionBits), slot.ID((limit-1)>>keyspace.PositionBits))); err != nil {
+		return 0, err
 	}
 	var accepted [][]byte
 	var position uint64
@@ -170,6 +181,9 @@ func runRandomKey(c *Context) error {
 }
 
 func runDBSize(c *Context) error {
+	if err := c.RequireKnownOwnership(slot.NewFullSet()); err != nil {
+		return err
+	}
 	var keyCount, slotKeyCount int64
 	err := c.Host.VisitSlots(c, 0, func(slot.ID) error {
 		slotKeyCount = c.CountKeys()
@@ -187,6 +201,7 @@ func runFlushAll(c *Context) error {
 		return ErrSyntax
 	}
 	c.Reply.WriteOK()
+	c.Host.ResolveOwnership(slot.NewFullSet()) // The second call reports the slots that remain unresolved.
 	initialSlots, flushedSlots := c.Host.GetOwnedSlots(), slot.Set{}
 	err := c.Host.VisitSlots(c, 0, func(slot.ID) error {
 		c.FlushSlot()
@@ -198,8 +213,14 @@ func runFlushAll(c *Context) error {
 	if err != nil {
 		return err
 	}
-	// The other shard of a migration may have missed the slot too.
-	missedSlots := initialSlots.Union(c.Host.GetOwnedSlots()).Subtract(flushedSlots).Union(c.Host.RecordFlush(flushedSlots))
+	missedSlots, err := c.Host.RecordFlush(flushedSlots)
+	if err != nil {
+		return err
+	}
+	// The other shard of a migration may have missed the slot too. A source that has not seen the record of
+	// this flush has handed off before it, so the order of these calls matters.
+	missedSlots = missedSlots.Union(c.Host.ResolveOwnership(slot.NewFullSet()))
+	missedSlots = missedSlots.Union(initialSlots.Union(c.Host.GetOwnedSlots()).Subtract(flushedSlots))
 	if !missedSlots.IsEmpty() {
 		return Errorf("UNKNOWNOUTCOME slots %.128s moved during the flush and may have kept their keys; repeat it on every shard", missedSlots)
 	}

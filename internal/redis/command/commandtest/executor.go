@@ -232,7 +232,10 @@ func (e *Executor) VisitSlots(_ *command.Context, first slot.ID, visit func(slot
 }
 
 // RecordFlush implements command.Host.
-func (*Executor) RecordFlush(slot.Set) slot.Set { return slot.Set{} }
+func (*Executor) RecordFlush(slot.Set) (slot.Set, error) { return slot.Set{}, nil }
+
+// ResolveOwnership implements command.Host.
+func (*Executor) ResolveOwnership(slot.Set) slot.Set { return slot.Set{} }
 
 // RequireLeader implements command.Host.
 func (*Executor) RequireLeader() {}

@@ -1,0 +1,106 @@
+package shard
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/rpc/api"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
+	"github.com/slotkv/slotkv/internal/storage"
+)
+
+// maxFlushInterval is the longest time between the flushes of two shards that count as one flush of the cluster.
+const maxFlushInterval = 5 * time.Minute
+
+// flushRecordKey is the key of the flushRecord in storage.MetadataSlot.
+const flushRecordKey = "last_flush"
+
+// flushRecord is the replicated description of the shard's last flush.
+type flushRecord struct {
+	FlushedAt time.Time `json:"flushed_at"`
+	Slots     slot.Set  `json:"slots"`
+}
+
+// flushReport describes the last flush of a shard. Age is negative if there was none.
+type flushReport struct {
+	Age   time.Duration `json:"age"`
+	Slots slot.Set      `json:"slots"`
+}
+
+const lastFlushMethod = transport.Method[api.Empty, flushReport]("shard.last_flush")
+
+// readFlushRecord returns the zero record if there was no flush. It fails on a follower, which may lag.
+func (s *Shard) readFlushRecord() (record flushRecord, err error) {
+	if !s.IsLeader() || !s.followerReadLock.TryRLock() {
+		return record, errLeaderTermEnded
+	}
+	defer s.followerReadLock.RUnlock()
+	if value, isFound := s.store.Get(storage.MetadataSlot, []byte(flushRecordKey)); isFound {
+		err = json.Unmarshal(value, &record)
+	}
+	return record, err
+}
+
+// replaceFlushRecord commits record, and returns the previous one.
+func (l *Leader) replaceFlushRecord(record flushRecord) (previous flushRecord, err error) {
+	if previous, err = l.shard.readFlushRecord(); err != nil {
+		return previous, err
+	}
+	value, err := json.Marshal(record)
+	if err != nil {
+		return previous, err
+	}
+	effects := storage.AppendPut(nil, storage.MetadataSlot, []byte(flushRecordKey), value)
+	_, err = l.ProposeAndWait(l.Context(), append(appendEntryHeader(nil, kindEffects), effects...))
+	return previous, err
+}
+
+func (s *Shard) reportLastFlush(context.Context, api.Empty) (flushReport, error) {
+	record, err := s.readFlushRecord()
+	if err != nil || record.FlushedAt.IsZero() {
+		return flushReport{Age: -1}, err
+	}
+	// The clock of an earlier leader may have been ahead.
+	return flushReport{max(0, time.Since(record.FlushedAt)), record.Slots}, nil
+}
+
+// RecordFlush implements command.Host.
+func (x *execution) RecordFlush(flushed slot.Set) (missed slot.Set, err error) {
+	s := x.leader.shard
+	if s.config.LocateOwner == nil || !s.HasClusterVersion(clusterversion.Release040) {
+		return missed, nil
+	}
+	x.prepareNetworkWait()
+	previous, err := x.leader.replaceFlushRecord(flushRecord{time.Now(), flushed})
+	if err != nil {
+		return missed, fmt.Errorf("UNKNOWNOUTCOME the flush was not recorded: %w", err)
+	}
+	// since starts the interval that no earlier flush covers.
+	since := time.Now().Add(-maxFlushInterval)
+	if previous.FlushedAt.After(since) && !previous.FlushedAt.After(time.Now()) {
+		since = previous.FlushedAt
+	}
+	lost := s.history.findLostSlots(since).Union(s.ownership.FindExportedSlots(since))
+	ctx, cancel := context.WithTimeout(context.Background(), 2*MaxHold)
+	defer cancel()
+	// unflushedByPeer holds the slots that a peer's flush in the interval has not covered.
+	unflushedByPeer := map[string]*slot.Set{}
+	for id := range lost.Subtract(flushed).All() {
+		peer := s.config.LocateOwner(id)
+		if unflushedByPeer[peer] == nil {
+			unflushedByPeer[peer] = new(slot.Set)
+			report, err := lastFlushMethod.Call(ctx, s.config.Endpoint, peer, api.Empty{})
+			if err != nil || report.Age >= 0 && report.Age < time.Since(since) {
+				*unflushedByPeer[peer] = slot.NewFullSet().Subtract(report.Slots)
+			}
+		}
+		if unflushedByPeer[peer].Contains(id) {
+			missed.Add(id)
+		}
+	}
+	return missed, nil
+}
