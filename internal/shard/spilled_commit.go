@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -89,8 +90,32 @@ func (x *execution) commitSpilled(c *command.Context) (CommitFuture, Status) {
 	future := s.lastPart
 	if x.locks.state.watches.Load().notifyModified(c, x.request.ExemptWatcher); err == nil {
 		s.applyParts()
+		s.extendTokens(c)
 	}
 	return future, Executed
+}
+
+// extendTokens follows applyParts, because the commit may have taken longer than the TTL of a ONCE token.
+func (s *spilledCommit) extendTokens(c *command.Context) {
+	if s.execution.txn.IsAborted() {
+		return
+	}
+	s.ClusterVersion = c.ClusterVersion
+	// Only the end of the leader term fails it, and the tokens then keep their committed expiry.
+	_ = s.txn.Run(func() error {
+		for effectBytes := range c.ExtendTokens(&s.Transaction, func() int64 { return clock.ToUnixMillis(time.Now()) }) {
+			if effectBytes < minLargeEntryBytes {
+				continue
+			}
+			if err := s.commitPart(); err != nil {
+				return err
+			}
+		}
+		if len(s.txn.GetEffects()) == 0 {
+			return nil
+		}
+		return s.commitPart()
+	})
 }
 
 // finishSpilledCommit applies the parts that an earlier leader or owner of the slot has left. It never

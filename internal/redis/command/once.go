@@ -124,7 +124,7 @@ func runOnce(c *Context) error {
 	token.Reset(keyspace.TypeOnceToken)
 	token.ExpireAtMillis, token.Payload = expireAtMillis, payload.Bytes()
 	c.Save(&token)
-	c.storedTokens = append(c.storedTokens, storedToken{tokenKey, expireAtMillis})
+	c.storedTokens = append(c.storedTokens, storedToken{tokenKey, expireAtMillis, c.NowMillis})
 	return nil
 }
 

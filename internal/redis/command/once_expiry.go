@@ -1,6 +1,7 @@
 package command
 
 import (
+	"iter"
 	"math"
 
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
@@ -19,21 +20,37 @@ func (c *Context) lookupToken(key []byte) keyspace.Record {
 type storedToken struct {
 	key            []byte
 	expireAtMillis int64
+	// startMillis is the time from which the TTL counts.
+	startMillis int64
 }
 
 // RestartTokenExpiry follows the last command of a transaction. It makes the TTL of each token that the
 // transaction has stored count from now, so that a long transaction commits no expired token.
 func (c *Context) RestartTokenExpiry(readClock func() (nowMillis int64)) {
+	for range c.ExtendTokens(&c.Transaction, readClock) {
+		continue
+	}
+}
+
+// ExtendTokens is RestartTokenExpiry in target, which sees the effects of c under the same locks. It yields
+// the size of the effects of target after each write.
+func (c *Context) ExtendTokens(target *keyspace.Transaction, readClock func() (nowMillis int64)) iter.Seq[int] {
 	// minElapsedMillis spares short transactions a second write. It is 1% of the shortest TTL.
 	const minElapsedMillis = 10
-	for _, stored := range c.storedTokens {
-		elapsedMillis := readClock() - c.NowMillis
-		if elapsedMillis < minElapsedMillis {
-			return
-		}
-		if token := c.Lookup(stored.key); token.Type == keyspace.TypeOnceToken && token.ExpireAtMillis == stored.expireAtMillis {
-			token.ExpireAtMillis += min(elapsedMillis, math.MaxInt64-token.ExpireAtMillis)
-			c.Save(&token)
+	return func(yield func(effectBytes int) bool) {
+		for index := range c.storedTokens {
+			stored := &c.storedTokens[index]
+			elapsedMillis := readClock() - stored.startMillis
+			if elapsedMillis < minElapsedMillis {
+				continue
+			}
+			if token := target.Lookup(stored.key); token.Type == keyspace.TypeOnceToken && token.ExpireAtMillis == stored.expireAtMillis {
+				token.ExpireAtMillis += min(elapsedMillis, math.MaxInt64-token.ExpireAtMillis)
+				stored.expireAtMillis, stored.startMillis = token.ExpireAtMillis, stored.startMillis+elapsedMillis
+				if target.Save(&token); !yield(len(target.Txn.GetEffects())) {
+					return
+				}
+			}
 		}
 	}
 }
