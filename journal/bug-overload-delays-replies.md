@@ -7,7 +7,10 @@
 resend at once, a round therefore takes 650 ms: the refusals had a median of 626 ms and a maximum of 1,123, and the overloaded slots completed only 1,988 requests in 10 s.
 With 8,000 connections the maximum was 560 ms. Both ran once, at a load average of 200 on 32 cores.
 
+An open loop of 10,000 connections at 150% of the measured capacity, with two cores for the leader, kept 60% of that capacity before the fixes and 120% after them. Its slowest answers
+took 586 and 672 ms. The machine's other load varied so much that two further runs reached no overload, so these figures do not compare the builds.
+
 No order of the queue shortens that round. Turns for the overloaded slots lengthen it, and not reading a refused connection moves the wait into its socket.
 Clients that [wait before they retry](../docs/clients.md#overload) lower the rate of refusals.
 
-**Test.** `overload_delays_replies` among the known bugs.
+**Test.** `overload_delays_replies` among the known bugs. In three runs before the fixes and three after, its slowest reply took 0.6 s, which is below the 0.8 s at which it fails.

@@ -1,6 +1,6 @@
 # Refusals of overloaded slots kept all other requests from running
 
-**Found** by a load test with 10,000 connections, in which a second pool of clients was refused too. It showed clearly on three nodes with `GOMAXPROCS=1`, with 14,000 connections that
+**Found** by reading the queue after a load test with 10,000 connections. It showed on three nodes with `GOMAXPROCS=1`, with 14,000 connections that
 each repeat a script on 64 hash tags for 10 s, and 32 connections on other tags. Of their 640 requests, 433 were refused.
 
 **Cause.** A refusal that was due went before every turn. Once refusing each connection takes 400 ms, one is always due. Requests of other slots then waited until they were refused too.

@@ -10,5 +10,5 @@ A new leader inherits the lag but not the peak, so it acted on its first window.
 **Fix.** 64 MiB must also have been written during the windows in which this leader measured the snapshot. Each change of leader can therefore add that much lag.
 A snapshot that progresses slowly for that long still starts a throttle, which rises with the snapshot's rate. Above 45 MB/s of writes, one window is that long.
 
-**Test.** `TestOutageAfterALeaderChangeIsNoSampleOfCapacity`, `TestNewLeaderDetectsDivergenceDuringTheSnapshot`. On real processes, a complete cut of 15 s with a change of leader
-and 270 MB of lag started no throttle even before this fix.
+**Test.** `TestOutageAfterALeaderChangeIsNoSampleOfCapacity`, `TestNewLeaderDetectsDivergenceDuringTheSnapshot`. On real processes, a complete cut of about 15 s with a change of leader
+and 270 MB of lag started no throttle in two runs, even before this fix.
