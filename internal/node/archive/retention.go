@@ -79,9 +79,15 @@ func WriteBaseIDs(ctx context.Context, store objectstore.Store, baseIDs map[stri
 	return store.Put(ctx, baseIDsName, encoded)
 }
 
-// Expire makes a backup unusable for a restore and as a base. Its packs stay.
+// Expire makes a backup unusable for a restore and as a base, or returns ErrRestoring. Its packs stay.
+// It writes its marker and then looks for that of a restore. A restore does the reverse, so one of the two notices the other.
+// The marker is never withdrawn, because a concurrent Expire may rely on it.
 func Expire(ctx context.Context, root objectstore.Root) error {
-	if err := markExpired(ctx, root); err != nil {
+	if err := checkNoRestoreMarker(ctx, root); err != nil {
+		return err
+	} else if err := markExpired(ctx, root); err != nil {
+		return err
+	} else if err := checkNoRestoreMarker(ctx, root); err != nil {
 		return err
 	}
 	return root.Delete(ctx, manifestName)
@@ -136,7 +142,7 @@ func DeleteExpired(ctx context.Context, root objectstore.Root) error {
 	deletes.SetLimit(maxConcurrentDeletes)
 	for _, name := range names {
 		// An interrupted Put leaves a file whose name starts with a dot.
-		if isPart := strings.HasPrefix(strings.TrimPrefix(name, "."), PartPrefix) && !strings.HasSuffix(name, "/"); isPart || name == baseIDsName || name == manifestName {
+		if isPart := strings.HasPrefix(strings.TrimPrefix(name, "."), PartPrefix) && !strings.HasSuffix(name, "/"); isPart || name == baseIDsName || name == manifestName || strings.HasPrefix(name, RestoreMarkerPrefix) {
 			deletes.Go(func() error { return root.Delete(ctx, name) })
 		}
 	}

@@ -57,6 +57,23 @@ func findPermanentName(location objectstore.Location) (string, error) {
 	return filepath.Base(target), nil
 }
 
+// resolveLink makes s independent of a link that may be repointed, unless only the link has the dependencies as siblings.
+// It keeps the links among the parent directories of a sibling, because the nodes may know only that path.
+func (s *session) resolveLink() error {
+	name, err := findPermanentName(s.location)
+	if err != nil || s.location.IsS3() {
+		return err
+	} else if name != "" {
+		s.location.Path = filepath.Join(filepath.Dir(s.location.Path), name)
+	} else if len(s.manifest.ListDependencies()) == 0 {
+		if s.location.Path, err = filepath.EvalSymlinks(s.location.Path); err != nil {
+			return err
+		}
+	}
+	s.store, err = objectstore.Open(s.location)
+	return err
+}
+
 // findLinkedChain returns the target of location if that is a link into another directory, which has all of dependencies. Otherwise it returns "".
 func findLinkedChain(ctx context.Context, location objectstore.Location, dependencies []string) string {
 	if name, _ := findPermanentName(location); name != "" || len(dependencies) == 0 {

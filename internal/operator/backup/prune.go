@@ -131,8 +131,12 @@ func (e *Entry) expireBackup(ctx context.Context, isDryRun bool) error {
 	if e.State == StateIncomplete {
 		expire = archive.ExpireIncomplete
 	}
+	err := e.changeBackup(ctx, isDryRun, expire)
+	if errors.Is(err, archive.ErrRestoring) {
+		return nil
+	}
 	e.State, e.Missing = StateExpired, nil
-	return e.changeBackup(ctx, isDryRun, expire)
+	return err
 }
 
 // deleteUnneeded deletes the backups that are expired, and needed by no other, in both listings.
@@ -266,13 +270,6 @@ func selectExpired(entries []*Entry, retention Retention, now time.Time) (expiri
 func findNeededIdentities(entries []*Entry) map[string]bool {
 	entriesByName, isNeeded := indexByName(entries), map[string]bool{}
 	for _, entry := range entries {
-		if entry.hasRestoreMarker {
-			// Its restore may have begun just before the manifest was removed.
-			isNeeded[entry.getIdentity()] = true
-			for _, id := range entry.inventory.BaseIDs {
-				isNeeded[id] = true
-			}
-		}
 		for _, name := range entry.Dependencies {
 			if base := entriesByName[name]; base != nil && entry.State != StateExpired {
 				isNeeded[base.getIdentity()] = true

@@ -22,6 +22,9 @@ import (
 // of a leader that does not answer.
 const cancelTimeout = api.RestoreLeaseDuration + 5*time.Second
 
+// markerTimeout bounds the retries of writing the restore marker, which a full bucket refuses with a transient error.
+const markerTimeout = 15 * time.Second
+
 var errAlreadyRestored = errors.New("nothing was changed, because the previous restore of this backup is complete and its slots serve commands; " +
 	"only to load it again, which deletes all writes since, use --replace --reload")
 
@@ -88,6 +91,8 @@ func (r *restorer) confirmRestore(ctx context.Context, summary Summary) error {
 func newRestorer(ctx context.Context, client *admin.Client, options Options) (*restorer, error) {
 	s, err := openSession(ctx, client, options)
 	if err != nil {
+		return nil, err
+	} else if err := s.resolveLink(); err != nil {
 		return nil, err
 	}
 	status, err := s.awaitStatus(ctx)
@@ -157,15 +162,14 @@ func (r *restorer) getMarkerName() string {
 	return fmt.Sprintf("%s%s-%08x", archive.RestoreMarkerPrefix, r.status.Load().ClusterID, r.restoreID>>32)
 }
 
-// reserveBackup keeps Prune from deleting the backup. It writes a marker and then reads the manifest, and Prune does the reverse.
+// reserveBackup keeps Prune from deleting the backup. No failure removes the marker, because an earlier or a
+// concurrent attempt, which shares it, may have deleted keys.
 func (r *restorer) reserveBackup(ctx context.Context) error {
+	putContext, cancel := context.WithTimeout(ctx, markerTimeout)
+	defer cancel()
 	// A location that is read-only or full must remain restorable.
-	_ = r.store.Put(ctx, r.getMarkerName(), []byte("A restore needs this backup. If it was abandoned, delete this file.\n"))
-	_, err := archive.ReadManifest(ctx, r.store, r.Directory)
-	if err != nil {
-		r.releaseBackup(ctx)
-	}
-	return err
+	_ = r.store.Put(putContext, r.getMarkerName(), []byte("A restore needs this backup. If it was abandoned, delete this file.\n"))
+	return archive.CheckNotExpiring(ctx, r.store, r.Directory, r.manifest.ID)
 }
 
 func (r *restorer) releaseBackup(ctx context.Context) {
@@ -182,10 +186,10 @@ func (r *restorer) startCleanup(ctx context.Context) (context.Context, context.C
 
 // loadSlots fences every slot, and only then deletes and writes data.
 func (r *restorer) loadSlots(ctx context.Context) error {
-	err := r.fenceSlots(ctx)
-	if err == nil {
-		err = r.reserveBackup(ctx)
+	if err := r.reserveBackup(ctx); err != nil {
+		return fmt.Errorf("no key was deleted: %w", err)
 	}
+	err := r.fenceSlots(ctx)
 	if err != nil {
 		ctx, cancel := r.startCleanup(ctx)
 		defer cancel()

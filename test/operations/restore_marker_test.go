@@ -1,0 +1,108 @@
+package operations
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/base/objectstore"
+	"github.com/slotkv/slotkv/internal/node/archive"
+	"github.com/slotkv/slotkv/internal/operator/backup"
+	"github.com/slotkv/slotkv/internal/testutil/clustertest"
+)
+
+// interceptedRoot calls beforePut before each write.
+type interceptedRoot struct {
+	objectstore.Root
+	beforePut func()
+}
+
+func (r interceptedRoot) Put(ctx context.Context, name string, data []byte) error {
+	r.beforePut()
+	return r.Root.Put(ctx, name, data)
+}
+
+// runAtPhaseStart is runOnce for a phase that may transfer no records.
+func runAtPhaseStart(phase string, action func()) func(backup.Progress) {
+	once := sync.OnceFunc(action)
+	return func(progress backup.Progress) {
+		if progress.Phase == phase {
+			once()
+		}
+	}
+}
+
+func (c backupChain) interruptRestore(name string) {
+	ctx, interrupt := context.WithCancel(c.t.Context())
+	defer interrupt()
+	_, err := backup.Restore(ctx, c.cluster.Admin, backup.Options{Directory: c.parent + "/" + name, ReplacesKeys: true, OnProgress: runAtPhaseStart("clear", interrupt)})
+	require.ErrorContains(c.t, err, "partly restored")
+}
+
+func (c backupChain) hasRestoreMarker(name string) bool {
+	hasMarker, err := archive.HasRestoreMarker(c.t.Context(), c.openBackup(name))
+	assert.NoError(c.t, err)
+	return hasMarker
+}
+
+func TestRunningPruneAndARestoreNoticeEachOther(t *testing.T) {
+	t.Parallel()
+	c := startBackupChain(t, t.TempDir())
+	c.takeBackup("good", "")
+	err := archive.Expire(t.Context(), interceptedRoot{c.openBackup("good"), func() { c.interruptRestore("good") }})
+	require.ErrorContains(t, err, "a restore needs the backup")
+
+	clustertest.RequireFailure(t, "a prune has begun to delete", "restore", "--seed", c.cluster.GetSeed(), "--dir", c.parent+"/good", "--replace")
+	require.NoError(t, os.Remove(c.parent+"/good/expired"))
+	// A prune that finds the restore's marker in time writes nothing.
+	require.ErrorContains(t, archive.Expire(t.Context(), c.openBackup("good")), "a restore needs the backup")
+	c.cluster.RunCLI("restore", "--dir", c.parent+"/good", "--replace")
+}
+
+func TestFailedRepetitionKeepsTheRestoreMarker(t *testing.T) {
+	t.Parallel()
+	c := startBackupChain(t, t.TempDir())
+	c.takeBackup("good", "")
+	c.interruptRestore("good")
+	_, err := backup.Restore(t.Context(), c.cluster.Admin, backup.Options{Directory: c.parent + "/good", ReplacesKeys: true, OnProgress: runAtPhaseStart("checking", func() {
+		assert.NoError(t, os.Truncate(c.parent+"/good/manifest.json", 1))
+	})})
+	require.ErrorContains(t, err, "manifest.json is invalid")
+	require.True(t, c.hasRestoreMarker("good"))
+}
+
+func TestRestoreWritesItsMarkerBeforeItFences(t *testing.T) {
+	t.Parallel()
+	c := startBackupChain(t, t.TempDir())
+	c.takeBackup("good", "")
+	hadMarker := false
+	_, err := backup.Restore(t.Context(), c.cluster.Admin, backup.Options{Directory: c.parent + "/good", ReplacesKeys: true, OnProgress: runAtPhaseStart("fence", func() {
+		hadMarker = c.hasRestoreMarker("good")
+	})})
+	require.NoError(t, err)
+	require.True(t, hadMarker)
+}
+
+func TestRestoreIgnoresARepointedLink(t *testing.T) {
+	t.Parallel()
+	c := startBackupChain(t, t.TempDir())
+	c.setValue("a", 1)
+	c.takeBackup("first", "")
+	c.setValue("a", 2)
+	c.takeBackup("second", "")
+	for _, parent := range []string{c.parent, t.TempDir()} {
+		link := filepath.Join(parent, "latest")
+		require.NoError(t, os.Symlink(c.parent+"/first", link))
+		_, err := backup.Restore(t.Context(), c.cluster.Admin, backup.Options{Directory: link, ReplacesKeys: true, Reloads: true, OnProgress: runAtPhaseStart("fence", func() {
+			assert.NoError(t, os.Remove(link))
+			assert.NoError(t, os.Symlink(c.parent+"/second", link))
+		})})
+		require.NoError(t, err)
+		require.False(t, c.hasRestoreMarker("first"))
+	}
+}
