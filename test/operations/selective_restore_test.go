@@ -199,3 +199,26 @@ func TestTagRestoreIsRefusedBeyondTheMemoryOfATransaction(t *testing.T) {
 	require.Equal(t, "later", client.Get(t.Context(), "large").Val())
 	c.RunCLI("restore", "--dir", directory, "--tag", "fitting", "--replace")
 }
+
+func TestTagRestoreCountsTheMemoryOfWrittenAndDeletedKeys(t *testing.T) {
+	t.Parallel()
+	c, parent := clustertest.Start(t, clustertest.Options{MemoryBytes: 256 * mebibyte}), t.TempDir()
+	client, value := c.NewClient(), makeRandomText(mebibyte)
+	// These values leave 16 MiB of the budget, which is less than 33,000 records need and more than their bytes need.
+	for index := range 12 {
+		clustertest.WaitUntil(t, "the write succeeds", func() error { return client.Set(t.Context(), fmt.Sprint("{t}large", index), value, 0).Err() })
+	}
+	c.RunCLI("backup", "--dir", parent+"/few")
+	for batch := range 33 {
+		var pairs []any
+		for index := range 1000 {
+			pairs = append(pairs, fmt.Sprintf("{t}%x", batch*1000+index), "")
+		}
+		clustertest.WaitUntil(t, "the write succeeds", func() error { return client.MSet(t.Context(), pairs...).Err() })
+	}
+	c.RunCLI("backup", "--dir", parent+"/many")
+	clustertest.WaitUntil(t, "the write succeeds", func() error { return client.Set(t.Context(), "t", "later", 0).Err() })
+	clustertest.RequireFailure(t, "needs a --memory of", "restore", "--seed", c.GetSeed(), "--dir", parent+"/many", "--tag", "t", "--replace")
+	clustertest.RequireFailure(t, "delete them first", "restore", "--seed", c.GetSeed(), "--dir", parent+"/few", "--tag", "t", "--replace")
+	require.Equal(t, "later", client.Get(t.Context(), "t").Val())
+}

@@ -21,6 +21,14 @@ import (
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
+const (
+	// A tag restore needs memoryBytesPerTagByte for each byte that it writes, and memoryBytesPerRecord for each record that it writes or deletes.
+	memoryBytesPerTagByte = 20
+	memoryBytesPerRecord  = 512
+	// maxDeletedTagKeys bounds the time for which a tag restore locks its tag.
+	maxDeletedTagKeys = 250_000
+)
+
 var (
 	errNoRestoreID     = errors.New("restore_id is 0")
 	errOutdatedCommand = errors.New("the command is of an earlier release than the shard; use the slotkv binary of the nodes")
@@ -127,7 +135,7 @@ func (s *Service) inspectSlots(request api.RestoreStepRequest) api.RestoreRespon
 	var tagKey []byte
 	if request.QuotedKey != "" {
 		unquoted, err := strconv.Unquote(request.QuotedKey)
-		if err = cmp.Or(err, s.checkTagSize(unquoted, request.TagBytes)); err != nil {
+		if err = cmp.Or(err, s.checkTagSize(unquoted, request.TagBytes, 0)); err != nil {
 			return api.RestoreResponse{Refusal: err.Error()}
 		}
 		tagKey, request.Slots = []byte(unquoted), slot.NewSet(slot.HashKey([]byte(unquoted)))
@@ -181,10 +189,13 @@ func inspectSlot(c *command.Context, restoreID uint64, inspection *api.RestoreIn
 	}
 }
 
+func estimateTagMemory(tagBytes, recordCount int) int64 {
+	return memoryBytesPerTagByte*int64(tagBytes) + memoryBytesPerRecord*int64(recordCount)
+}
+
 // checkTagSize applies the memory limit of a client's transaction.
-func (s *Service) checkTagSize(key string, tagBytes int) error {
-	const memoryBytesPerTagByte = 20
-	if requiredBytes := memoryBytesPerTagByte * int64(tagBytes); requiredBytes > s.MemoryBudgetBytes {
+func (s *Service) checkTagSize(key string, tagBytes, recordCount int) error {
+	if requiredBytes := estimateTagMemory(tagBytes, recordCount); requiredBytes > s.MemoryBudgetBytes {
 		return fmt.Errorf("a hash tag of %d bytes needs a --memory of %d MiB, and the shard's leader has %d MiB; raise it, or restore the whole slot with --slots %d",
 			tagBytes, requiredBytes>>20+1, s.MemoryBudgetBytes>>20, slot.HashKey([]byte(key)))
 	}
@@ -204,15 +215,23 @@ func (s *Service) serveRestoreTag(_ context.Context, request api.RestoreTagReque
 	if checksum := xxh3.Hash(request.Puts); checksum != request.Checksum {
 		err = fmt.Errorf("the checksum of the records is %x, expected %x", checksum, request.Checksum)
 	}
-	if err = cmp.Or(err, s.checkTagSize(unquoted, len(request.Puts)), storage.Effects(request.Puts).Validate()); err != nil {
+	if err = cmp.Or(err, storage.Effects(request.Puts).Validate()); err != nil {
 		return api.RestoreResponse{Refusal: err.Error()}, nil
 	}
+	recordCount := 0
+	for range storage.Effects(request.Puts).IterateOperations() {
+		recordCount++
+	}
+	if err := s.checkTagSize(unquoted, len(request.Puts), recordCount); err != nil {
+		return api.RestoreResponse{Refusal: err.Error()}, nil
+	}
+	maxDeletedKeys := min(maxDeletedTagKeys, (s.MemoryBudgetBytes-estimateTagMemory(len(request.Puts), recordCount))/memoryBytesPerRecord)
 	key := []byte(unquoted)
 	return s.executeOnSlots([]shard.Request{{Slot: slot.HashKey(key), Key: key, IsWrite: true, Run: func(c *command.Context) error {
 		if err := s.checkLease(c, request.LeaseID); err != nil {
 			return err
 		}
-		return c.RestoreTag(key, request.RestoreID, request.Puts, request.ReplacesKeys)
+		return c.RestoreTag(key, request.RestoreID, request.Puts, request.ReplacesKeys, int(maxDeletedKeys))
 	}}}), nil
 }
 

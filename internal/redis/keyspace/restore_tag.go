@@ -11,12 +11,13 @@ import (
 
 // RestoreTag replaces the keys that have the hash tag of tagKey by puts, which CollectTag has returned.
 // A repetition with the same restoreID changes nothing, so it cannot delete later writes.
-func (t *Transaction) RestoreTag(tagKey []byte, restoreID uint64, puts storage.Effects, replacesKeys bool) error {
+// It fails if the tag has more than maxDeletedKeys keys.
+func (t *Transaction) RestoreTag(tagKey []byte, restoreID uint64, puts storage.Effects, replacesKeys bool, maxDeletedKeys int) error {
 	if t.GetTagRestoreID(tagKey) == restoreID {
 		return nil
 	}
 	t.Txn.Put(makeTagRestoreKey(tagKey), binary.BigEndian.AppendUint64(nil, restoreID))
-	if err := t.deleteTag(tagKey, replacesKeys); err != nil {
+	if err := t.deleteTag(tagKey, replacesKeys, maxDeletedKeys); err != nil {
 		return err
 	}
 	// The slot may have given the backup's versions to other keys since.
@@ -57,13 +58,17 @@ func makeTagRestoreKey(tagKey []byte) []byte {
 	return binary.BigEndian.AppendUint64([]byte{restorePrefix}, uint64(ComputeTag(tagKey)))
 }
 
-func (t *Transaction) deleteTag(tagKey []byte, replacesKeys bool) error {
+func (t *Transaction) deleteTag(tagKey []byte, replacesKeys bool, maxDeletedKeys int) error {
 	var keys [][]byte
 	bounds := getTagRange(tagKey)
 	for scanner := NewScanner(bounds.Lower, bounds.Upper); scanner.Next(t.Txn); {
 		// Other tags can share the positions.
 		if _, key := splitRecordKey(scanner.Key()); hasSameTag(key, tagKey) {
 			keys = append(keys, bytes.Clone(key))
+		}
+		if len(keys) > maxDeletedKeys {
+			return fmt.Errorf("the hash tag has more than the %d keys that this restore can delete in one transaction; delete them first, or restore the whole slot with --slots %d",
+				maxDeletedKeys, t.Txn.GetSlot())
 		}
 	}
 	for _, key := range keys {
