@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -23,7 +24,9 @@ type replicaState struct {
 // checkShard compares the replicas at a new log index. It starts again if a replica cannot be read,
 // unless the others already show a problem.
 func (v *verifier) checkShard(ctx context.Context, shard api.ShardStatus) (report ShardReport) {
+	hasMembershipChanged := false
 	v.retryUntilSettled(ctx, func() bool {
+		hasMembershipChanged = false
 		report = ShardReport{ID: shard.ID, Problems: []string{}}
 		request := api.OpenSnapshotRequest{Shard: shard.ID, IsOnAllReplicas: true}
 		info, _, err := admin.CallShardLeader(ctx, v.client, shard, api.OpenSnapshot, request)
@@ -33,11 +36,24 @@ func (v *verifier) checkShard(ctx context.Context, shard api.ShardStatus) (repor
 			return true
 		}
 		if current, err := v.client.GetShard(ctx, shard.ID); err == nil {
+			hasMembershipChanged = !slices.Equal(listAddresses(shard), listAddresses(current))
 			shard = current // The leader or the replicas may have changed.
 		}
 		return false
 	})
+	if hasMembershipChanged {
+		// A removed replica never applies the marker, so waiting for it has used up SettleTimeout.
+		return v.checkShard(ctx, shard)
+	}
 	return report
+}
+
+func listAddresses(shard api.ShardStatus) (addresses []string) {
+	for _, replica := range shard.Replicas {
+		addresses = append(addresses, replica.ClientAddress)
+	}
+	slices.Sort(addresses)
+	return addresses
 }
 
 func (v *verifier) readReplicas(ctx context.Context, shard api.ShardStatus, id api.SnapshotID) []replicaState {
