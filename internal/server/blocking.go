@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"errors"
+	"hash/crc32"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -86,6 +87,8 @@ type keyWaiter struct {
 	isRefused     bool
 	// tags are those of the keys, sorted.
 	tags []keyspace.Tag
+	// keyChecksums are those of all keys of the command, such as the destination of BLMOVE, sorted.
+	keyChecksums []uint32
 	// The mutex of waiterQueues guards the rest, but not the loads of isReady.
 	isReady        atomic.Bool
 	followsRefusal bool
@@ -122,6 +125,10 @@ func (c *client) blockOnKeys(op *operation, blockedError *command.BlockedError) 
 		w.keys = append(w.keys, queue)
 	}
 	slices.Sort(w.tags)
+	for _, key := range op.command.AppendKeys(nil, op.args) {
+		w.keyChecksums = append(w.keyChecksums, crc32.ChecksumIEEE(key))
+	}
+	slices.Sort(w.keyChecksums)
 	if prepare := blockedError.Prepare; prepare != nil {
 		op.run = func(c *client) error { return prepare(&c.batch.context) }
 		// The command's next run meets the same refusal and reports it.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"hash/crc32"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,7 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
-// maxYield bounds the wait of a command for the ready waiters of other tags, which may wait for a lock.
+// maxYield bounds the wait of a command for the ready waiters of other keys, which may wait for a lock or for memory.
 const maxYield = shard.MaxHold / 2
 
 // errWaiterReady stops an operation that would overtake a ready waiter.
@@ -152,7 +153,7 @@ func (q *waiterQueues) findPredecessor(c *client, op *operation) (predecessor *k
 	ready, own := q.readyBySlot[op.route.slot], c.getWaiter()
 	if own == nil {
 		for waiter, hasRun := range ready {
-			if !waiter.isOverdue && !op.hasYieldTimedOut || waiter.hasTagOf(op.key) {
+			if !waiter.isOverdue && !op.hasYieldTimedOut || waiter.hasTagOf(op.key) && !waiter.isIndependentOf(op) {
 				return waiter, hasRun
 			}
 		}
@@ -170,6 +171,17 @@ func (q *waiterQueues) findPredecessor(c *client, op *operation) (predecessor *k
 func (w *keyWaiter) hasTagOf(key []byte) bool {
 	_, isFound := slices.BinarySearch(w.tags, keyspace.ComputeTag(key))
 	return isFound && key != nil
+}
+
+// isIndependentOf reports whether op uses only one key, which the command of w does not name.
+func (w *keyWaiter) isIndependentOf(op *operation) bool {
+	// The patterns of SORT_RO read keys that it does not declare.
+	if op.command == nil || op.command.Name == "sort_ro" {
+		return false
+	}
+	keys := op.command.Keys
+	_, isShared := slices.BinarySearch(w.keyChecksums, crc32.ChecksumIEEE(op.key))
+	return !isShared && keys.First == 1 && keys.Last == 1 && keys.CountIndex == 0 && keys.AppendExtra == nil
 }
 
 // yieldToWaiters waits until op has no predecessor.

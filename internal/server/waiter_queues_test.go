@@ -1,11 +1,14 @@
 package server
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/redis/command"
 )
 
 func TestBlockedClientWithUnreadMessagesIsNotOvertaken(t *testing.T) {
@@ -25,6 +28,29 @@ func TestBlockedClientWithUnreadMessagesIsNotOvertaken(t *testing.T) {
 			require.True(t, strings.HasSuffix(reply, fmt.Sprint("m", messageIndex)), "message %d", messageIndex)
 			messageIndex++
 		}
+	}
+}
+
+func TestOnlyCommandsThatMayShareAKeyOutwaitAStalledWaiter(t *testing.T) {
+	s := startTestShard(t, Config{})
+	s.connect().send("BLMOVE {b}jobs {b}active LEFT RIGHT 0")
+	s.waitForBlockedClients(1)
+	s.connect().requireExchange("LLEN {b}jobs", ":0")
+	waiters := &s.findLeader().server.waiters
+	waiters.mutex.Lock()
+	for _, queue := range waiters.byKey {
+		waiters.markReadyLocked(queue[0]) // Its connection is not woken.
+	}
+	waiters.mutex.Unlock()
+	for line, isExpectedToWait := range map[string]bool{
+		"INCR {b}wallet": false, "LLEN {b}jobs": true, "LLEN {b}active": true, "DEL {b}wallet {b}jobs": true,
+		"SORT_RO {b}ids GET {b}*": true, "EVAL return 1 {b}wallet": true, "ONCE {b}token 9 LPOP {b}jobs": true,
+	} {
+		args := bytes.Fields([]byte(line))
+		op := operation{route: route{slot: slotOfB, hasSlot: true}, command: command.FindByFullName(args[0]), hasYieldTimedOut: true}
+		op.key = op.command.AppendKeys(nil, args)[0]
+		predecessor, _ := waiters.findPredecessor(&client{}, &op)
+		require.Equal(t, isExpectedToWait, predecessor != nil, line)
 	}
 }
 
