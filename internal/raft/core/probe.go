@@ -15,7 +15,7 @@ type ProbeRequest struct {
 	IsRestarting bool `json:"is_restarting"`
 	// IsLeader means that the leader checks for a newer generation, which its followers then do too.
 	IsLeader bool `json:"is_leader"`
-	// ResumptionCount, unless it is 0, must be stored durably for MemberID before HandleProbe.
+	// ResumptionCount, unless it is 0, must be stored for MemberID before HandleProbe.
 	ResumptionCount uint64 `json:"resumption_count,omitempty"`
 
 	// Address and Incarnation are those of the sender's Report. They make a recipient of release 0.3.0

@@ -137,3 +137,26 @@ func TestMarkersOfADeletedGroupDoNotAffectAnotherAtItsPaths(t *testing.T) {
 	}
 	requireReplicated(t, g, values)
 }
+
+func TestRebootedReplicasResumeBesideAPeerThatCannotStoreTheirCounts(t *testing.T) {
+	t.Parallel()
+	g := replicatest.Start(t, replicatest.Options{})
+	values := commitValues(t, g, 3, 100)
+	requireReplicated(t, g, values)
+	countsPath := filepath.Join(g.Nodes[2].Directory, "resumptions.json")
+	require.NoError(t, os.Mkdir(countsPath, 0o700)) // This fails every write of the file.
+	for _, node := range g.Nodes[:2] {
+		node.Kill()
+		require.NoError(t, replica.RemoveDurabilityMarkers(node.Directory))
+	}
+	for _, node := range g.Nodes[:2] {
+		node.Open()
+	}
+	requireReplicated(t, g, commitValues(t, g, 3, 100))
+
+	require.NoError(t, os.Remove(countsPath))
+	replicatest.WaitUntil(t, "the counts are stored", func() bool {
+		_, err := os.Stat(countsPath)
+		return err == nil
+	})
+}

@@ -117,9 +117,7 @@ func (r *Replica) acceptConnection(stream *transport.MessageStream, senderAddres
 	case <-r.lifetime.Done():
 		return
 	}
-	if err := r.storeResumptionCount(opening.SenderID, counts.Sender); err != nil {
-		r.logger.Warn("cannot store the resumption count of a peer", "peer", senderAddress, "error", err)
-	}
+	r.storeResumptionCount(opening.SenderID, counts.Sender)
 	// The answer to the handshake precedes all messages.
 	c := &connection{replica: r, stream: stream, isWriting: true}
 	sender := core.Member{ID: opening.SenderID, Address: senderAddress}

@@ -31,9 +31,7 @@ func getJoinMethod(group string) transport.Method[core.JoinRequest, core.Members
 }
 
 func (r *Replica) serveProbe(_ context.Context, request core.ProbeRequest) (core.Report, error) {
-	if err := r.storeResumptionCount(request.MemberID, request.ResumptionCount); err != nil {
-		return core.Report{}, err
-	}
+	r.storeResumptionCount(request.MemberID, request.ResumptionCount)
 	r.runStep(func() { r.node.HandleProbe(request) })
 	return r.makeReport(request.MemberID)
 }
