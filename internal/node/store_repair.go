@@ -31,6 +31,8 @@ const (
 	damagedStoreDirectory = storeDirectory + ".damaged"
 
 	sparePollInterval = 2 * time.Second
+	// storeCheckCallTimeout limits each call of checkLeaderStore.
+	storeCheckCallTimeout = 30 * time.Second
 )
 
 // openStore sets a damaged store aside and opens an empty one. The log stays, so the replica keeps its vote.
@@ -96,8 +98,17 @@ func (h *shardHost) needsSnapshot() bool {
 
 // removeDamagedReplica makes room for a leader's snapshot, which supersedes the copy that was set aside.
 func (h *shardHost) removeDamagedReplica() {
-	if hosted := h.current.Load(); hosted == nil || hosted.salvager.IsSalvaging() {
+	hosted := h.current.Load()
+	if hosted == nil || hosted.salvager.IsSalvaging() {
 		return
+	}
+	if h.hasFile(repairMarker) && h.hasFile(damagedStoreDirectory) {
+		// If the leader has damage too, a salvage needs this copy.
+		if err := h.checkLeaderStore(hosted); err != nil {
+			h.config.Logger.Warn("keeping the store that was set aside although the snapshot needs its space, because the leader has not read all its data",
+				"path", h.getPath(damagedStoreDirectory), "error", err)
+			return
+		}
 	}
 	if h.hasFile(damagedStoreDirectory) {
 		h.config.Logger.Warn("deleting the store that was set aside, because the snapshot needs its space", "path", h.getPath(damagedStoreDirectory))
@@ -110,6 +121,32 @@ func (h *shardHost) removeDamagedReplica() {
 	if err != nil {
 		h.config.Logger.Warn("cannot delete the replica that was set aside", "error", err)
 	}
+}
+
+// checkLeaderStore makes the leader read all its records, as a verification does.
+func (h *shardHost) checkLeaderStore(hosted *hostedShard) error {
+	address, _ := hosted.GetReplica().GetLeader()
+	if address == "" {
+		return errors.New("the shard has no leader")
+	}
+	ctx, cancel := context.WithCancel(h.shutdown)
+	defer cancel()
+	timer := time.AfterFunc(storeCheckCallTimeout, cancel)
+	defer timer.Stop()
+	info, err := api.OpenSnapshot.Call(ctx, h.endpoint, address, api.OpenSnapshotRequest{Shard: hosted.ID()})
+	if err != nil {
+		return err
+	}
+	defer func() { _, _ = api.CloseSnapshot.Call(ctx, h.endpoint, address, info.SnapshotID) }() // An unused snapshot expires.
+	for next := new(api.SnapshotCursor); next != nil; {
+		timer.Reset(storeCheckCallTimeout)
+		page, err := api.ChecksumSnapshot.Call(ctx, h.endpoint, address, api.SnapshotPageRequest{SnapshotID: info.SnapshotID, Start: *next})
+		if err != nil {
+			return err
+		}
+		next = page.Next
+	}
+	return nil
 }
 
 // exitOnFault records the faults that need a rebuild, which opening the store again would not find.

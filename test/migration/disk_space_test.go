@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -298,4 +299,51 @@ func TestExportThatRelievesANearlyFullSourceOutlastsItsLog(t *testing.T) {
 	final := cluster.WaitForMigration(migration)
 	require.Equal(t, api.MigrationSucceeded, final.State, final.Message)
 	hash.requireFields(t, cluster.NewClient())
+}
+
+// The leader's damage lies behind the part of its snapshot that fits, so only a full read finds it.
+func TestDamagedStoreIsKeptForALeaderThatCannotReadItsOwn(t *testing.T) {
+	extended.Require(t)
+	t.Parallel()
+	cluster := startVolumeCluster(t)
+	for id := range slot.ID(3) {
+		cluster.loadHash(5 + id)
+	}
+	key, value := slot.MakeKey(8, "last"), make([]byte, mebibyte)
+	_, _ = rand.Read(value) // Read never fails.
+	require.NoError(t, cluster.NewClient().Set(t.Context(), key, value, 0).Err())
+	cluster.Migrate("5-8", 1)
+	nodes := cluster.ListShardNodes(1)
+	cluster.setCapacity(400*mebibyte, nodes...)
+	verifyCluster(t, cluster.Cluster)
+	cluster.Stop(nodes...)
+
+	recipient, sender := nodes[0], nodes[1]
+	tables, err := filepath.Glob(filepath.Join(cluster.GetDataDirectory(sender), "store", "*.sst"))
+	require.NoError(t, err)
+	for _, path := range tables {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if offset := bytes.Index(content, value[500_000:500_040]); offset >= 0 {
+			content[offset] ^= 1
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+		}
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(cluster.GetDataDirectory(recipient), "REBUILD"), []byte("injected damage"), 0o600))
+	cluster.fillVolume(recipient, 50*mebibyte)
+	cluster.Start(recipient, sender)
+	clustertest.WaitUntil(t, "the sender finds its damage", func() error {
+		_, err := os.Stat(filepath.Join(cluster.GetDataDirectory(sender), "store.damaged"))
+		return err
+	})
+	require.DirExists(t, filepath.Join(cluster.GetDataDirectory(recipient), "store.damaged"))
+	for _, node := range nodes {
+		require.NoError(t, faulthook.SetVolumeCapacity(cluster.GetDataDirectory(node), 2000*mebibyte))
+	}
+	var salvaged []byte
+	clustertest.WaitUntil(t, "the shard serves the salvaged key", func() (err error) {
+		salvaged, err = cluster.ConnectNode(cluster.FindLeader(1).ClientAddress).Get(t.Context(), key).Bytes()
+		return err
+	})
+	require.Equal(t, value, salvaged)
 }
