@@ -137,12 +137,15 @@ func (p *filePool) prepareFile(sequence uint64, size int64, waitForStep func()) 
 	return preparedFile{file: file, capacity: size}
 }
 
+// fillWithZeros starts file with the header of the unused sequence number 0, which tells it from a segment that the disk has zeroed.
 func fillWithZeros(file vfs.File, size int64, waitForStep func()) error {
 	zeros := allocateAligned(fillStepBytes)[:fillStepBytes]
+	headerLength := copy(zeros, encodeHeader(nil, segmentHeader{}))
 	for offset := int64(0); offset < size; offset += fillStepBytes {
 		if _, err := file.WriteAt(zeros[:roundUpToBlock(min(fillStepBytes, size-offset))], offset); err != nil {
 			return err
 		}
+		clear(zeros[:headerLength])
 		waitForStep()
 	}
 	return file.Sync()

@@ -38,8 +38,10 @@ func (l *Log) HasTornTail() bool { return l.hasTornTail }
 
 // examineTail reads the rest of the last segment, and the later files, which have no finished batch.
 func (l *Log) examineTail(unusedNames []string) (condition tailCondition, _ error) {
+	var expectsHeaders bool // Releases before 0.4.0 prepare files without one.
 	if len(l.segments) > 0 {
 		last := l.segments[len(l.segments)-1]
+		expectsHeaders = last.hasTerminator()
 		tail, err := l.readFileFrom(formatSegmentName(last.header.sequence), last.length)
 		if err != nil || (last.length+int64(len(tail)))%sectorBytes != 0 || hasDamagedBatch(tail, last.header.salt) {
 			return tailDamaged, err
@@ -53,13 +55,19 @@ func (l *Log) examineTail(unusedNames []string) (condition tailCondition, _ erro
 		if err != nil || len(content)%sectorBytes != 0 {
 			return tailDamaged, err
 		}
+		if expectsHeaders && len(content) > 0 && isAllZero(content) {
+			condition = max(condition, tailTorn)
+		}
 		condition = max(condition, examineFirstBatch(content, name))
 	}
 	return condition, nil
 }
 
+// hasTerminator reports whether release 0.4.0 or later has written s.
+func (s *segment) hasTerminator() bool { return s.header.salt%2 == 0 }
+
 func (s *segment) isTerminatedBy(tail []byte) bool {
-	if s.header.salt%2 == 0 {
+	if s.hasTerminator() {
 		return bytes.HasPrefix(tail, []byte(terminator))
 	}
 	return isAllZero(tail[:min(int64(len(tail)), roundUpToBlock(s.length)-s.length)])

@@ -138,3 +138,17 @@ func TestSegmentOfAnEarlierReleaseNeedsNoTerminator(t *testing.T) {
 		require.Equal(t, nextByte != 0, l.HasTornTail())
 	}
 }
+
+func TestZeroedLastSegmentDiffersFromAPreparedFile(t *testing.T) {
+	f := makeTailFixture(t)
+	l := f.reopenAfter(t, func(content []byte) { clear(content) })
+	require.True(t, l.HasTornTail())
+
+	prepared := l.files.prepareFile(2, 2*fillStepBytes, func() {})
+	require.NoError(t, prepared.err)
+	require.NoError(t, prepared.file.Close())
+	l = openLog(t, f.options)
+	require.False(t, l.HasTornTail())
+	require.Equal(t, FreshnessUnknown, l.GetFreshness())
+	require.NoError(t, l.Close())
+}
