@@ -16,7 +16,8 @@ The second round of probes made an intact replica rejoin in one simulated schedu
 meanwhile. The replica now remembers that entry's term from the first round.
 
 **Cost.** A start after a reboot takes one more round trip and one synced file on each peer. The handshake is longer from cluster version 4 on.
-If the other run began with `trust-disks` and never reached the lagging replica, neither of the two can know of it.
+If the other run began with `trust-disks` and never reached the lagging replica, neither of the two can know of it
+(`bug-former-directory-after-trust-disks.md`).
 
 **Test.** `TestFormerDirectoryDoesNotVoteAfterARunOnAnotherHost`, and `TestSimulationWithFormerDirectories`, which fails for two mutants
 without the fix.

@@ -16,6 +16,7 @@ var knownBugs = []struct {
 	{script: "relocated_transaction_passes_guard", dependsOnTiming: true},
 	{script: "go_redis_watch_skips_callback"},
 	{script: "abandoned_pop_takes_element"},
+	{script: "former_directory_counts_after_trust_disks"},
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
 
 	// Wrong answers.
