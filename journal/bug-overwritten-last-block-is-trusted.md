@@ -14,8 +14,8 @@ salt marks such segments, and earlier releases read them as before. A log with a
 Two ways to tell damage from a torn write were rejected by reasoning. A second block with the acknowledged length doubles small writes, and
 misses damage of two blocks. Zeroing recycled files doubles all writes, and misses a zeroed block.
 
-**Cost.** If a power failure really tears a write and another machine of the group stays dead, the group needs `force-recovery` instead of
-`trust-disks`, and so a rebuild of one replica. A last segment that is wholly zeroed or deleted equals an earlier state of the disk, and
+**Cost.** If a power failure really tears a write and another machine of the group stays dead, the group needs
+`trust-disks --accept-torn-logs` (`bug-torn-log-forces-a-loss.md`). A last segment that is deleted equals an earlier state of the disk, and
 stays undetectable without a marker.
 
 **Test.** `TestOverwrittenEndOfTheLogIsNeverIntact`, `TestUninterruptedWritesLeaveNoTornTail`,

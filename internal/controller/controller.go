@@ -150,7 +150,9 @@ func (c *controller) runLeaderTerms(ctx context.Context) error {
 func (c *controller) registerMethods() {
 	member := health.Member{Endpoint: c.config.Endpoint, GetStatus: c.replica.GetStatus, DescribeProcess: c.config.DescribeProcess}
 	api.GetMemberHealth.Handle(c.config.Endpoint, member.DescribeHealth)
-	api.TrustOwnDisk.Handle(c.config.Endpoint, func(context.Context, api.Empty) (bool, error) { return c.replica.TrustDisk(), nil })
+	api.TrustOwnDisk.Handle(c.config.Endpoint, func(_ context.Context, request api.TrustRequest) (bool, error) {
+		return c.replica.TrustDisk(request.AcceptsTornLogs), nil
+	})
 	api.GetLocalState.Handle(c.config.Endpoint, c.getLocalState)
 	handleOnLeader(c, api.CheckStop, (*leader).checkStop)
 	handleOnLeader(c, api.ReserveStop, (*leader).reserveStop)

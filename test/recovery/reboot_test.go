@@ -134,3 +134,26 @@ func TestStatusNamesAMissingProofAndOneCommandResumesTheCluster(t *testing.T) {
 	f.startAfterReboot(f.listMachine(0)...)
 	f.requireRejoined(f.listMachine(0)[0])
 }
+
+func TestZeroedLastSegmentResumesOnlyIfTornLogsAreAccepted(t *testing.T) {
+	f := startShard(t, clustertest.Options{})
+	nodes := f.ListShardNodes(0)
+	torn, current := nodes[0], nodes[1]
+	f.waitUntilHealthy()
+	f.Kill(torn)
+	f.writeKeys(50, 100)
+	f.Kill(nodes[1:]...)
+	zeroedPath := filepath.Join(f.GetDataDirectory(torn), "log", "0000000000000100.segment")
+	require.NoError(t, os.WriteFile(zeroedPath, make([]byte, 256<<10), 0o600))
+	f.startAfterReboot(torn, current)
+
+	f.trustDisks(1)
+	clustertest.WaitUntil(t, "trust-disks names the torn log", func() error {
+		if output := f.RunCLI("trust-disks", "--no-disk-was-restored"); !strings.Contains(output, "--accept-torn-logs") {
+			return fmt.Errorf("the output is %q", output)
+		}
+		return nil
+	})
+	require.Regexp(t, "resumed:.*"+torn.ClientAddress, f.RunCLI("trust-disks", "--no-disk-was-restored", "--accept-torn-logs"))
+	f.requireAllKeys()
+}

@@ -27,15 +27,19 @@ func (a *agent) listProcesses() []string {
 	return addresses
 }
 
+func (a *agent) askProcesses(ctx context.Context, addresses []string) health.Answers {
+	return concurrent.Collect(addresses, maxConcurrentCalls, func(address string) (api.MemberHealth, error) {
+		return health.AskMember(ctx, a.config.Endpoint, address, api.HealthRequest{})
+	})
+}
+
 // getDirectStatus asks every process about itself, and takes the layout from this node's map.
 func (a *agent) getDirectStatus(ctx context.Context, _ api.Empty) (api.ClusterStatus, error) {
 	view := a.config.View
 	if view.GetVersion() == 0 {
 		return api.ClusterStatus{}, fmt.Errorf("node %s has no cluster map yet", a.config.Endpoint.GetAddress())
 	}
-	answers := health.Answers(concurrent.Collect(a.listProcesses(), maxConcurrentCalls, func(address string) (api.MemberHealth, error) {
-		return health.AskMember(ctx, a.config.Endpoint, address, api.HealthRequest{})
-	}))
+	answers := a.askProcesses(ctx, a.listProcesses())
 	status := api.ClusterStatus{ClusterID: a.clusterID, MapVersion: view.GetVersion(), IsFormed: true, IsReady: true, IsDirect: true, Spares: []api.NodeStatus{}}
 	var memberWarnings []string
 	unprovenCount := 0
@@ -105,13 +109,15 @@ func (a *agent) describeShard(id api.ShardID, answers health.Answers) api.ShardS
 }
 
 // trustDisks relays an operator's word to every process, because the CLI reaches only client ports.
-func (a *agent) trustDisks(ctx context.Context, _ api.Empty) (api.TrustedDisks, error) {
-	addresses, result := a.listProcesses(), api.TrustedDisks{Trusted: []string{}, Unreachable: []string{}}
+func (a *agent) trustDisks(ctx context.Context, request api.TrustRequest) (api.TrustedDisks, error) {
+	addresses, result := a.listProcesses(), api.TrustedDisks{Trusted: []string{}, Unreachable: []string{}, WaitReasons: map[string]string{}}
 	answers := concurrent.Collect(addresses, maxConcurrentCalls, func(address string) (bool, error) {
 		ctx, cancel := context.WithTimeout(ctx, trustTimeout)
 		defer cancel()
-		return api.TrustOwnDisk.Call(ctx, a.config.Endpoint, address, api.Empty{})
+		return api.TrustOwnDisk.Call(ctx, a.config.Endpoint, address, request)
 	})
+	declinedAddresses := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return answers[address] == nil || *answers[address] })
+	declined := a.askProcesses(ctx, declinedAddresses)
 	for _, address := range addresses {
 		name := address
 		if node, isNode := a.config.View.GetNode(address); isNode {
@@ -121,12 +127,14 @@ func (a *agent) trustDisks(ctx context.Context, _ api.Empty) (api.TrustedDisks, 
 			result.Unreachable = append(result.Unreachable, name)
 		} else if *isTrusted {
 			result.Trusted = append(result.Trusted, name)
+		} else if member := declined[address]; member != nil && !member.CanVote && member.Detail != "" {
+			result.WaitReasons[name] = member.Detail
 		}
 	}
 	return result, nil
 }
 
-func (a *agent) trustOwnDisk(context.Context, api.Empty) (isTrusted bool, err error) {
-	a.useShard(func(shard *openShard) { isTrusted = shard.GetReplica().TrustDisk() })
+func (a *agent) trustOwnDisk(_ context.Context, request api.TrustRequest) (isTrusted bool, err error) {
+	a.useShard(func(shard *openShard) { isTrusted = shard.GetReplica().TrustDisk(request.AcceptsTornLogs) })
 	return isTrusted, nil
 }

@@ -73,7 +73,8 @@ func TestNewGroupWithMembersOfRelease030HasTheirVersion(t *testing.T) {
 	require.Equal(t, clusterversion.Release030, s.leader.process.node.metadata.Membership.Version)
 }
 
-func TestForcedRecoveryKeepsTheCommittedVersion(t *testing.T) {
+// Below Release040, the first leader term could not suspend the slots that were migrating.
+func TestForcedRecoveryStartsAtTheLatestVersion(t *testing.T) {
 	s := startGroupWithVersion(t, clusterversion.Release030)
 	s.leader.kill(0)
 	s.second.kill(0)
@@ -83,7 +84,7 @@ func TestForcedRecoveryKeepsTheCommittedVersion(t *testing.T) {
 	s.runFor(5 * time.Second)
 	recovered := s.first.process.node.metadata.Membership
 	require.Positive(t, recovered.Generation)
-	require.Equal(t, clusterversion.Release030, recovered.Version)
+	require.Equal(t, clusterversion.Latest, recovered.Version)
 }
 
 func TestVersionWaitsForAReplacementThatHasNotJoined(t *testing.T) {

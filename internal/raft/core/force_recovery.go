@@ -52,24 +52,29 @@ func checkQuorumIsLost(reports []Report) error {
 	if i := slices.IndexFunc(reports, func(report Report) bool { return report.IsLeader }); i >= 0 {
 		return fmt.Errorf("the group needs no recovery: %s is its leader", reports[i].Address)
 	}
+	// A replica without its data cannot be the survivor, so only an election, even with torn logs, preserves its later entries.
+	countsTornLogs := slices.ContainsFunc(reports, func(peer Report) bool { return (peer.IsLogOnly || peer.IsIncomplete) && reports[0].isBehind(peer) })
 	for _, candidate := range reports {
 		var addresses []string
+		command := "slotkv trust-disks"
 		for _, report := range reports {
-			if report.isIntactVoter(candidate.Membership) {
-				addresses = append(addresses, report.Address)
+			if report.isIntactVoter(candidate.Membership) && (!report.HasTornTail || countsTornLogs) {
+				if addresses = append(addresses, report.Address); report.HasTornTail {
+					command = acceptTornLogsCommand
+				}
 			}
 		}
 		// A recovery takes nothing from a quorum of only the own replica.
 		if len(addresses) > len(candidate.Membership.listVoters())/2 && !slices.Equal(addresses, []string{reports[0].Address}) {
 			return fmt.Errorf("the group needs no recovery: %v are a quorum of intact voters; wait for their election, "+
-				"or run 'slotkv trust-disks' if they wait for a lost voter", sortAddresses(addresses))
+				"or run '%s' if they wait for a lost voter", sortAddresses(addresses), command)
 		}
 	}
 	return nil
 }
 
 func (p *Report) isIntactVoter(m Membership) bool {
-	return m.isVoter(p.MemberID) && !p.IsStale && !p.HasTornTail && p.SupersededBy == 0 && !isOtherGroup(m, p.Membership)
+	return m.isVoter(p.MemberID) && !p.IsStale && p.SupersededBy == 0 && !isOtherGroup(m, p.Membership)
 }
 
 // checkSurvivorData accepts an empty survivor only if every replica is known to be empty.
@@ -132,10 +137,9 @@ func (n *Node) MakeForcedTransition(plan ForcedRecovery, records []GenerationRec
 	}
 	addresses = slices.Compact(sortAddresses(append(slices.Clone(addresses), only.Address)))
 	generation := chooseGeneration(plan.generation, slices.Index(addresses, only.Address), n.config.ReadClock())
-	// The log or the state machine may rely on Release020, which no membership records.
-	version := max(clusterversion.Release030, previous.Version, n.metadata.Membership.Version)
+	// The only member runs this binary, and its first leader term needs the latest version to suspend migrating slots.
 	updated := n.makeMetadata(only.ID, Membership{
-		Version: version, GroupID: previous.GroupID, Generation: generation, RecoveredGroupID: previous.GroupID,
+		Version: clusterversion.Latest, GroupID: previous.GroupID, Generation: generation, RecoveredGroupID: previous.GroupID,
 		Addresses: addresses, Members: []Member{only},
 	})
 	return &Transition{
@@ -151,19 +155,11 @@ func (d *disk) becomeOnlyVoter(updated metadata, term uint64) (err error) {
 	state.Term, state.Vote = max(state.Term, term, updated.Membership.Generation*termsPerGeneration)+1, raft.None
 	if _, last := d.log.GetBounds(); last.Index != 0 {
 		updated.Membership.Index = last.Index
-		var unapplied []Membership
-		if unapplied, err = readMembershipsAfter(d.log, d.metadata.Membership.Index); err != nil {
-			return err
-		}
-		for _, membership := range unapplied {
-			updated.Membership.Version = max(updated.Membership.Version, membership.Version)
-		}
 		if err = d.log.Append(state, nil); err == nil {
 			err = d.saveMetadata(updated)
 		}
 	} else {
-		// Only the state machine is left, and it may rely on any version.
-		updated.Membership.Version = clusterversion.Latest
+		// Only the state machine is left.
 		base := genesis
 		if appliedIndex := d.machine.GetAppliedIndex(); appliedIndex > genesis.Index {
 			base = raftlog.Position{Term: state.Term, Index: appliedIndex}

@@ -19,6 +19,8 @@ const (
 	// While a member is being replaced, one lost disk stops a group of three. So a member whose disk may
 	// be intact gives up its ID only after rejoinAfterTicks in which a leader answered and a voter did not.
 	rejoinAfterTicks = 30
+
+	acceptTornLogsCommand = "slotkv trust-disks --accept-torn-logs"
 )
 
 type recoveryState struct {
@@ -99,13 +101,20 @@ func (n *Node) IsProofDue() bool {
 // FinishProof removes the vote floor.
 func (n *Node) FinishProof() { n.recovery.voteFloor = raftlog.Position{} }
 
-// LacksProof reports whether the node waits for a silent voter to prove that its disk is current.
-func (n *Node) LacksProof() bool { return n.recovery.lacksProof && !n.hasLeader() && !n.isProven() }
+func (n *Node) awaitsSilentVoter() bool {
+	return n.recovery.lacksProof && !n.hasLeader() && !n.isProven()
+}
+
+// LacksProof reports whether the node has no torn tail, and waits for a silent voter to prove that its disk is current.
+func (n *Node) LacksProof() bool { return n.awaitsSilentVoter() && !n.recovery.hasTornTail }
 
 // TrustDisk ends that wait on an operator's word, and reports whether there was one. The node keeps its log and its
 // member ID, and still respects the positions of the voters that answer.
-func (n *Node) TrustDisk() bool {
-	if !n.LacksProof() {
+func (n *Node) TrustDisk() bool { return n.LacksProof() && n.TrustTornLog() }
+
+// TrustTornLog is TrustDisk for an operator who also accepts the loss of what a torn tail may have held.
+func (n *Node) TrustTornLog() bool {
+	if !n.awaitsSilentVoter() {
 		return false
 	}
 	n.recovery.isTrusted = true
@@ -186,8 +195,7 @@ func (n *Node) PlanRecovery(attempt *RecoveryAttempt, peers map[string]Report) (
 		holdsEntry: n.holdsEntry, awaitsAnswers: n.recovery.lackingTicks < rejoinAfterTicks, isTrusted: n.recovery.isTrusted,
 	})
 	if n.recovery.lacksProof = plan.lacksProof && !plan.lacksAnswer; n.recovery.lacksProof && attempt.Own.HasTornTail {
-		n.recovery.lacksProof = false
-		plan.detail += "; the end of the log is torn or damaged, so if that voter is lost, the group needs 'slotkv force-recovery'"
+		plan.detail += "; the end of the log is torn or damaged, so if that voter is lost, the group needs '" + acceptTornLogsCommand + "' or 'slotkv force-recovery'"
 	}
 	if n.recovery.lacksAnswer = plan.lacksAnswer; !plan.lacksAnswer && plan.action != actionJoin {
 		n.recovery.lackingTicks = 0
@@ -293,6 +301,9 @@ func (n *Node) makeResumeTransition(attempt *RecoveryAttempt, plan recoveryPlan)
 			if err := d.log.Append(state, nil); err != nil {
 				return err
 			}
+		}
+		if attempt.Own.HasTornTail {
+			d.metadata.TornTailBound = plan.voteFloor
 		}
 		if attempt.announcedCount > d.metadata.ResumptionCount {
 			// This precedes the durability marker, with which a lower count would mean a former copy.

@@ -50,7 +50,7 @@ func (f *faultInjector) destroyLogTail(v *server, duration time.Duration) {
 		other.start()
 	}
 	f.runFor(2 * time.Second)
-	if p := v.process; p != nil && v.disk.hasTornTail {
+	if p := v.process; p != nil && !p.node.isProven() {
 		f.counts["requests to trust a torn log"]++
 		p.node.TrustDisk()
 	}

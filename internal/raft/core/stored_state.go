@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -19,6 +20,9 @@ var ErrLogDiscontinuous = errors.New("the Raft log does not continue the state m
 // genesis is the base of a new group's log. No replica stores that entry, so one with an empty
 // log always starts from a snapshot, which also replaces whatever its state machine holds.
 var genesis = raftlog.Position{Term: 1, Index: 1}
+
+// unknownTornTailBound is metadata.TornTailBound until the other voters have reported their positions.
+var unknownTornTailBound = raftlog.Position{Term: math.MaxUint64, Index: math.MaxUint64}
 
 // DurableLog adds the methods of raftlog.Log that wait for I/O. Only functions that run outside of
 // any step receive one.
@@ -52,6 +56,8 @@ type metadata struct {
 	SupersededBy uint64 `json:"superseded_by,omitempty"`
 	// ResumptionCount grows whenever MemberID resumes without a durability marker.
 	ResumptionCount uint64 `json:"resumption_count,omitempty"`
+	// TornTailBound is the last position that a torn tail may have held. The log counts as torn until it has reached it.
+	TornTailBound raftlog.Position `json:"torn_tail_bound,omitzero"`
 	// PendingSnapshot lets LoadStoredState finish a snapshot that the state machine restored before a crash.
 	PendingSnapshot *SnapshotDescriptor `json:"pending_snapshot,omitempty"`
 }
@@ -107,7 +113,18 @@ func (s StoredState) CheckAddress(address string) error {
 func LoadStoredState(log DurableLog, machine Machine, group string, needsSnapshot bool) (StoredState, error) {
 	d := &disk{log: log, machine: machine}
 	err := d.loadMetadata(group, needsSnapshot)
-	return StoredState{machine.GetAppliedIndex() > genesis.Index, d.metadata, d.appliedIndex, d.isLogOnly, log.GetFreshness(), log.HasTornTail()}, err
+	_, last := log.GetBounds()
+	hasTornTail := last.IsBefore(d.metadata.TornTailBound)
+	return StoredState{machine.GetAppliedIndex() > genesis.Index, d.metadata, d.appliedIndex, d.isLogOnly, log.GetFreshness(), hasTornTail}, err
+}
+
+// recordTornTail precedes all other writes, because any write gives the log an intact end.
+func (d *disk) recordTornTail() error {
+	if !d.log.HasTornTail() {
+		return nil
+	}
+	d.metadata.TornTailBound = unknownTornTailBound
+	return d.saveMetadata(d.metadata)
 }
 
 func (d *disk) loadMetadata(group string, needsSnapshot bool) (err error) {
@@ -116,6 +133,9 @@ func (d *disk) loadMetadata(group string, needsSnapshot bool) (err error) {
 		return nil
 	}
 	if d.metadata, err = decodeMetadata(encoded, group); err != nil {
+		return err
+	}
+	if err := d.recordTornTail(); err != nil {
 		return err
 	}
 	appliedIndex := d.machine.GetAppliedIndex()

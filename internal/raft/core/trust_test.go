@@ -119,3 +119,53 @@ func TestOnlyVoterDoesNotResumeAloneAfterAReboot(t *testing.T) {
 	in.isTrusted, in.peers["c"] = false, Report{}
 	require.Equal(t, actionResume, planRecovery(in).action)
 }
+
+// The log of s.first lacks entries that only the leader has, and the power fails again before it has fetched them.
+func TestTornTailIsRememberedUntilTheLogHasCaughtUp(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		cutPower := func() {
+			for _, v := range s.listOthers() {
+				v.losePower()
+			}
+		}
+		s.second.kill(0)
+		intactPrefix := s.first.disk
+		s.runFor(time.Second)
+		cutPower()
+		s.first.disk, s.first.disk.hasTornTail = intactPrefix, true
+		startAfterReboot(s.leader, s.first, s.second)
+		s.waitUntil(5*time.Second, "the torn log resumes", func() bool { return s.first.process.node.raft != nil })
+		require.False(t, s.first.process.node.isProven())
+		cutPower()
+		startAfterReboot(s.first, s.second)
+		s.runFor(2 * time.Second)
+		require.False(t, s.first.process.node.TrustDisk())
+
+		startAfterReboot(s.leader)
+		s.waitUntilIntact()
+		cutPower()
+		startAfterReboot(s.first, s.second)
+		s.runFor(2 * time.Second)
+		require.True(t, s.first.process.node.TrustDisk())
+	})
+}
+
+func TestAcceptedTornLogKeepsTheEntriesOfALogOnlyReplica(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.first.losePower()
+		s.runFor(time.Second)
+		s.leader.losePower()
+		s.second.losePower()
+		s.first.disk.hasTornTail = true
+		startAfterReboot(s.first, s.second)
+		s.runFor(2 * time.Second)
+		torn, current := s.first.process.node, s.second.process.node
+		logOnly := current.MakeReport(0)
+		logOnly.IsLogOnly = true
+		_, err := PlanForcedRecovery(torn.MakeReport(0), map[string]Report{logOnly.Address: logOnly})
+		require.ErrorContains(t, err, "--accept-torn-logs")
+		require.True(t, torn.TrustTornLog())
+		require.True(t, current.TrustTornLog())
+		s.waitForCommit()
+	})
+}

@@ -49,8 +49,13 @@ func (r *Replica) runRecovery() {
 // SetPeers is core.Node.SetPeers.
 func (r *Replica) SetPeers(peers []string) { r.runStep(func() { r.node.SetPeers(peers) }) }
 
-// TrustDisk is core.Node.TrustDisk.
-func (r *Replica) TrustDisk() bool { return queryNode(r, r.node.TrustDisk) }
+// TrustDisk is core.Node.TrustDisk, or core.Node.TrustTornLog if acceptsTornLog is set.
+func (r *Replica) TrustDisk(acceptsTornLog bool) bool {
+	if acceptsTornLog {
+		return queryNode(r, r.node.TrustTornLog)
+	}
+	return queryNode(r, r.node.TrustDisk)
+}
 
 // attemptRecovery returns only errors that stop the replica.
 func (r *Replica) attemptRecovery(attempt *core.RecoveryAttempt) (hasProgressed bool, err error) {

@@ -22,18 +22,26 @@ type ForceRecoveryResponse struct {
 // ForceRecovery is served by every node. It overrides the wait for a quorum.
 const ForceRecovery = transport.Method[ForceRecoveryRequest, ForceRecoveryResponse]("replica.force_recovery")
 
+// TrustRequest is the argument of TrustDisks and TrustOwnDisk.
+type TrustRequest struct {
+	// AcceptsTornLogs also resumes a log whose end may have lost acknowledged writes.
+	AcceptsTornLogs bool `json:"accepts_torn_logs,omitempty"`
+}
+
 // TrustedDisks has the client address of each node, and the address of each controller.
 type TrustedDisks struct {
 	// Trusted were waiting for a proof that their disks are current.
 	Trusted     []string `json:"trusted"`
 	Unreachable []string `json:"unreachable"`
+	// WaitReasons has the status detail of each other replica that cannot vote.
+	WaitReasons map[string]string `json:"wait_reasons,omitempty"`
 }
 
 const (
 	// TrustDisks is served by every node, which calls TrustOwnDisk on each node and controller.
-	TrustDisks = transport.Method[Empty, TrustedDisks]("cluster.trust_disks")
+	TrustDisks = transport.Method[TrustRequest, TrustedDisks]("cluster.trust_disks")
 	// TrustOwnDisk returns whether the replica was waiting for a proof.
-	TrustOwnDisk = transport.Method[Empty, bool]("replica.trust_disk")
+	TrustOwnDisk = transport.Method[TrustRequest, bool]("replica.trust_disk")
 )
 
 // ListMissingProofWarnings returns one warning if replicaCount replicas wait for a proof, and none for zero.
