@@ -7,6 +7,6 @@
 **Cause.** The choice ignored the free space in heartbeats, and only a node that was down could be replaced during a replacement.
 
 **Fix.** A spare needs the shard's size, an eighth more and 16 MiB, unless the operator names it. From cluster version 4 on, `replica replace` accepts a spare that has no vote yet.
-A disk that fills during the copy still needs that command.
+[A later fix](bug-spare-fills-during-repair.md) covers a disk that fills during the copy.
 
 **Test.** `TestRepairAndReplacementSkipUnusableSpares` and `TestStuckReplacementBlocksNeitherATransferNorAnotherSpare`.

@@ -162,10 +162,19 @@ func (l *leader) findRepair(state *clusterstate.State, isTried map[string]bool, 
 			continue
 		}
 		for _, address := range shard.Replicas {
-			if !isTried[address] && state.Nodes[address].IsDown && l.heartbeats.measureSilence(address, now) > state.Settings.RepairDelay {
+			isDead := state.Nodes[address].IsDown && l.heartbeats.measureSilence(address, now) > state.Settings.RepairDelay
+			if !isTried[address] && (isDead || l.isBlockingRepair(state, shard, address, now)) {
 				return address
 			}
 		}
 	}
 	return ""
+}
+
+// isBlockingRepair reports whether the node at address should take over from a replica that is down, and has a full disk before it has a vote.
+func (l *leader) isBlockingRepair(state *clusterstate.State, shard *clusterstate.Shard, address string, now time.Time) bool {
+	report, leadership := l.heartbeats.get(address).Replica, l.heartbeats.getLeaderReport(shard, now)
+	return l.replica.GetClusterVersion() >= clusterversion.Release040 &&
+		report != nil && report.IsDiskFull && leadership != nil && !slices.Contains(leadership.Voters, address) &&
+		slices.ContainsFunc(shard.Retiring, func(retiring string) bool { return state.Nodes[retiring].IsDown })
 }

@@ -119,9 +119,10 @@ func (l *leader) explainRefusal(err error, faults spareFaults) error {
 
 // chooseRepairSpare returns the peer address of the best usable spare to replace deadNode, or "". It never
 // puts more replicas on one machine, because nothing would separate them when deadNode returns.
+// During a replacement, deadNode may be a running spare with a full disk.
 func chooseRepairSpare(state *clusterstate.State, deadNode string, faults spareFaults) string {
 	dead := state.Nodes[deadNode]
-	if dead == nil || dead.Shard == nil || !dead.IsDown {
+	if dead == nil || dead.Shard == nil || !dead.IsDown && len(state.Shards[*dead.Shard].Retiring) == 0 {
 		return ""
 	}
 	var kept, spares []api.NodeIdentity

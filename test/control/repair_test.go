@@ -47,8 +47,8 @@ func TestReplacementAvoidsASpareThatItsShardCannotReach(t *testing.T) {
 	require.Contains(t, cluster.RunCLI("replica", "replace", replaced), spares[1].ClientAddress)
 }
 
-func TestStuckReplacementBlocksNeitherATransferNorAnotherSpare(t *testing.T) {
-	t.Parallel()
+// startStuckReplacement replaces a follower by a spare whose disk is too small, beside a usable spare.
+func startStuckReplacement(t *testing.T) (_ *clustertest.Cluster, spareAddress string, killReplaced func()) {
 	cluster := clustertest.Create(t, clustertest.Options{SpareCount: 2})
 	spares := cluster.ListShardNodes(localcluster.NoShard)
 	spares[0].Environment = []string{faulthook.VolumeVariable + "=" + cluster.GetDataDirectory(spares[0])}
@@ -60,13 +60,36 @@ func TestStuckReplacementBlocksNeitherATransferNorAnotherSpare(t *testing.T) {
 		clustertest.WaitUntil(t, "the write succeeds", func() error { return client.Set(t.Context(), fmt.Sprint(index), value, 0).Err() })
 	}
 	require.NoError(t, faulthook.SetVolumeCapacity(cluster.GetDataDirectory(spares[0]), 8<<20))
-	request := api.ReplaceReplicaRequest{RequestID: "stuck", Node: cluster.FindFollowers(0)[0].ClientAddress, Spare: spares[0].ClientAddress}
+	replaced := cluster.FindFollowers(0)[0]
+	request := api.ReplaceReplicaRequest{RequestID: "stuck", Node: replaced.ClientAddress, Spare: spares[0].ClientAddress}
 	clustertest.WaitUntil(t, "the replacement starts", func() error {
 		_, err := admin.CallController(t.Context(), cluster.Admin, api.ReplaceReplica, request)
 		return err
 	})
 	waitForWarning(t, cluster, spares[0].ClientAddress+" of shard 0 is full")
-	for _, args := range [][]string{{"shard", "transfer-leadership", "0"}, {"replica", "replace", spares[0].ClientAddress}} {
+	return cluster, spares[0].ClientAddress, func() { cluster.Kill(replaced) }
+}
+
+func TestRepairLeavesASpareWhoseDiskIsFull(t *testing.T) {
+	t.Parallel()
+	cluster, spareAddress, killReplaced := startStuckReplacement(t)
+	killReplaced()
+	clustertest.WaitUntil(t, "the full spare has left the shard", func() error {
+		shard, err := cluster.Admin.GetShard(t.Context(), 0)
+		for _, replica := range shard.Replicas {
+			if replica.ClientAddress == spareAddress {
+				return fmt.Errorf("%s is still a replica", spareAddress)
+			}
+		}
+		return err
+	})
+	require.Contains(t, cluster.RunCLI("verify"), "OK: 20 keys")
+}
+
+func TestStuckReplacementBlocksNeitherATransferNorAnotherSpare(t *testing.T) {
+	t.Parallel()
+	cluster, spareAddress, _ := startStuckReplacement(t)
+	for _, args := range [][]string{{"shard", "transfer-leadership", "0"}, {"replica", "replace", spareAddress}} {
 		clustertest.WaitUntil(t, args[1]+" succeeds", func() error {
 			result := clustertest.RunCommand(t, append(args, "--seed", cluster.GetSeed())...)
 			return expectf(result.ExitCode == 0, "%s", result.Stderr)
