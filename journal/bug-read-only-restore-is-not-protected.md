@@ -1,0 +1,11 @@
+# `backup prune` deletes the backup of a restore that has no write access to it
+
+**Found by** a developer, by reading the code.
+
+**How it showed.** A restore from a read-only mount was killed after its deletions. A prune on the writable path deleted the backup, and the repetition failed.
+
+**Cause.** The marker in the backup is all that a prune can learn of a restore.
+
+**Fix.** None. Refusing such a restore would make a read-only or full location useless in a disaster, and a prune has no connection to the restoring cluster.
+
+**Test.** The expected failure `prune_deletes_backup_of_read_only_restore`.
