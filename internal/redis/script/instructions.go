@@ -57,7 +57,12 @@ func wrapStore(stock instructionHandler) instructionHandler {
 			table, _ = handler.(*lua.LTable)
 		}
 		if table != nil {
-			recordStore(thread, table, key, *findOperand(thread, word.getC()) == lua.LNil)
+			isRemoval := *findOperand(thread, word.getC()) == lua.LNil
+			recordStore(thread, table, key, isRemoval)
+			// gopher-lua would allocate a hash part, which heapMeter does not count while it has no key.
+			if name, isString := key.(lua.LString); isRemoval && isString && table.RawGetString(string(name)) == lua.LNil && thread.GetMetaField(table, "__newindex") == lua.LNil {
+				return 0
+			}
 		}
 		return stock(thread, word, baseFrame)
 	}

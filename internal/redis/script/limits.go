@@ -249,7 +249,7 @@ func (l *limiter) recordHeapBytes(heapBytes int) {
 	if l.heapBytes, l.unmeasuredBytes = heapBytes, 0; heapBytes > l.limits.MemoryBytes {
 		l.failOnMemory()
 	}
-	l.chargeMemory(heapBytes / 2)
+	l.chargeMemory(heapBytes/2 + l.layoutBudget.usedBytes)
 }
 
 // chargeMemory covers the measured heap and additionalBytes.

@@ -1,6 +1,8 @@
 package script
 
 import (
+	"math"
+	"reflect"
 	"testing"
 	"time"
 
@@ -33,6 +35,15 @@ func TestStoreBeyondAGapAllocatesTheArrayOnce(t *testing.T) {
 	recordStore(state, table, lua.LNumber(maxSequenceLength), false)
 	require.Equal(t, maxSequenceLength, cap(readTableArray(table)))
 	require.Zero(t, getArraySize(table))
+}
+
+func TestStoreOfNilAllocatesNoHashPartAndItsLayoutIsCharged(t *testing.T) {
+	state, run := newLayoutState(t)
+	run.remainingSteps, run.limits = math.MaxInt32, generousLimits
+	require.NoError(t, state.DoString("local row = {1} row.note = nil return row"))
+	require.True(t, reflect.ValueOf(state.Get(-1)).Elem().FieldByName("strdict").IsNil())
+	run.recordHeapBytes(0)
+	require.GreaterOrEqual(t, run.chargedBytes, hashPartBytes)
 }
 
 // Lua rehashes a queue whose length is a power of two at every store.
