@@ -34,19 +34,9 @@ func (h *slotHistory) findLostSlots(since time.Time) (lost slot.Set) {
 	return lost
 }
 
-// HasLostSlot reports whether slot id has moved to another shard, and has not returned.
-func (s *Shard) HasLostSlot(id slot.ID) bool {
-	if s.OwnsSlot(id) {
-		return false
-	}
-	s.history.mutex.Lock()
-	defer s.history.mutex.Unlock()
-	return !s.history.lostAt[id].IsZero()
-}
-
 // FindMovedScanSlot returns the slot of a SCAN of one hash tag that began before the slot left this shard, or nil.
 func (s *Shard) FindMovedScanSlot(definition *command.Command, arguments [][]byte) *slot.ID {
-	if id, isStarted := command.FindTagScanSlot(definition, arguments); isStarted && s.HasLostSlot(id) {
+	if id, isStarted := command.FindTagScanSlot(definition, arguments); isStarted && !s.OwnsSlot(id) {
 		return new(id)
 	}
 	return nil

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/transport/transporttest"
 	"github.com/slotkv/slotkv/internal/storage"
@@ -158,6 +160,16 @@ func TestReadThatExpiresAKeyIsHeldLikeAWrite(t *testing.T) {
 type recordingWatcher struct{ keys []string }
 
 func (w *recordingWatcher) Notify(key []byte) { w.keys = append(w.keys, string(key)) }
+
+func TestStartedTagScanFollowsItsSlotWithoutTheHistory(t *testing.T) {
+	s, id := startSingleReplica(t), slot.HashKey([]byte("held"))
+	s.SetSlots(slot.NewFullSet().Subtract(heldSlots), slot.Set{})
+	clear(s.history.lostAt) // A restart does that.
+	for cursor, expected := range map[uint64]*slot.ID{0: nil, uint64(id)<<keyspace.PositionBits | 1: &id} {
+		arguments := bytes.Fields(fmt.Appendf(nil, "SCAN %d MATCH {held}*", cursor))
+		require.Equal(t, expected, s.FindMovedScanSlot(command.FindByFullName(arguments[0]), arguments))
+	}
+}
 
 func TestLostSlotRedirectsAndNotifiesWatchersOnce(t *testing.T) {
 	s := startSingleReplica(t)
