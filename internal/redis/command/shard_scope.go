@@ -139,8 +139,13 @@ func runKeys(c *Context) (err error) {
 	options := ScanOptions{Count: keysPageSize}
 	page := ScanPage{elements: c.newScratchWriter()}
 	options.setPattern(c.Args[1])
+	id := slot.HashKey(c.Args[1])
+	isOwnedTag := hasFixedTag(c.Args[1]) && c.Host.GetOwnedSlots().ContainsAll(slot.NewSet(id))
 	for cursor := uint64(0); ; {
 		cursor, err = c.scanKeys(cursor, &options, page.Add)
+		if isOwnedTag && !c.Host.GetOwnedSlots().ContainsAll(slot.NewSet(id)) {
+			return Errorf("UNAVAILABLE slot %d moved to another shard during KEYS", id)
+		}
 		if page.elements.Len() > maxBufferedReplyBytes {
 			return ErrReplyTooLarge
 		}
