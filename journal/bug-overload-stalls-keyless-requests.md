@@ -5,6 +5,6 @@
 
 **Cause.** Each of the three classes without a slot got one turn in a round of all slots. Their requests are never refused, and the rule that runs a delayed request omitted them.
 
-**Fix.** Those that have waited 200 ms get every second turn. In the same run the slowest `PING` took 221 ms. A flood of such requests can take half of the turns from overloaded slots.
+**Fix.** Those that have waited 200 ms get every second turn. In the same run the slowest `PING` took 221 ms. That share [was too large](bug-keyless-burst-refuses-writes.md), and is now one turn in 16.
 
 **Test.** `TestRequestsWithoutASlotWaitHalfTheLimitAmongManySlots`, `TestKeylessOverloadSparesTheSlots`.

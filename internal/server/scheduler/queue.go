@@ -20,6 +20,10 @@ const (
 	// a slot whose queue is shorter by shortQueueDivisor than that of the slot being refused.
 	refusalsPerTurn   = 8
 	shortQueueDivisor = 4
+	// takeDelayedWithoutSlot gets one turn in turnsPerDelayedTurn, in bursts of up to maxDelayedBurst, because its
+	// requests may cost far more than the others.
+	turnsPerDelayedTurn = 16
+	maxDelayedBurst     = 64
 )
 
 // Class is what a request contends for.
@@ -127,8 +131,8 @@ type queue struct {
 	isRefusing bool
 	// refusalCount counts the refusals since the last turn of takeBetweenRefusals.
 	refusalCount int
-	// wasDelayedLast is set if the last ticket came from takeDelayedWithoutSlot.
-	wasDelayedLast bool
+	// delayedDebt grows by turnsPerDelayedTurn for each ticket of takeDelayedWithoutSlot, and falls by one in each turn.
+	delayedDebt int
 }
 
 func newQueue(maxStartedCount int) *queue {
@@ -213,10 +217,12 @@ func (q *queue) addToFlow(t *Ticket) {
 
 // takeTicket returns the request that a worker must run or refuse next, or nil. A surplus worker only refuses.
 func (q *queue) takeTicket(now time.Duration, isPaused, isSurplus bool) (t *Ticket, isRefused bool) {
-	if !isSurplus && !q.wasDelayedLast {
-		t = q.takeDelayedWithoutSlot(now)
+	if q.delayedDebt = max(q.delayedDebt-1, 0); !isSurplus && q.delayedDebt < maxDelayedBurst*turnsPerDelayedTurn {
+		if t = q.takeDelayedWithoutSlot(now); t != nil {
+			q.delayedDebt += turnsPerDelayedTurn
+		}
 	}
-	if q.wasDelayedLast = t != nil; t == nil && !isSurplus && !isPaused {
+	if t == nil && !isSurplus && !isPaused {
 		t = q.takeBetweenRefusals()
 	}
 	if t != nil {

@@ -201,6 +201,13 @@ func TestKeylessOverloadSparesTheSlots(t *testing.T) {
 	require.Less(t, other.getPercentile(100), 5*time.Millisecond)
 }
 
+func TestKeylessOverloadLeavesMostTurnsToTheSlots(t *testing.T) {
+	keyless := &pool{connectionCount: 7000, thinkTime: time.Millisecond, chooseClass: func(*rand.Rand) Class { return Keyless }}
+	players := &pool{connectionCount: capacity * 8, thinkTime: 10 * time.Second, chooseClass: chooseSlots(0, 1600)}
+	simulateLoad(t, 1, keyless, players)
+	require.Zero(t, players.refusedCount)
+}
+
 // A leaderboard gets one turn in a round of all players, far less than its share of the requests.
 func TestSharedKeyWaitsHalfTheLimitWhileTheQueueIsShort(t *testing.T) {
 	players := &pool{connectionCount: 1000, thinkTime: time.Millisecond, chooseClass: chooseSlots(0, 1)}
