@@ -5,6 +5,6 @@
 **Cause.** The follower forwarded every write that any read followed, and waited for each commit.
 
 **Fix.** In a long pipeline it forwards writes only up to the last one whose key is read afterwards, and refuses only reads of a key whose write it has redirected. That pipeline took 0.2 s.
-Cost: a pipeline that reads the keys of hundreds of its writes still waits for each commit.
+Cost: a pipeline that reads the keys of hundreds of its writes still waited for each commit, until [a later fix](bug-forwarding-waits-for-each-commit.md).
 
 **Test.** `TestLongPipelineOfIoredisOnDistinctKeysIsRedirected` in `internal/server`.

@@ -49,6 +49,8 @@ type client struct {
 	// askingCount counts down the commands that ASKING covers: itself and the next.
 	askingCount int
 
+	forwardedPipeline forwardedPipeline
+
 	mailbox mailbox
 	profile clientProfile
 }
@@ -60,6 +62,7 @@ func (c *client) close() {
 	}
 	c.unblock()
 	c.releaseClaim()
+	c.forwardedPipeline.memory.Release()
 	c.resetSession()
 	c.mailbox.close()
 }

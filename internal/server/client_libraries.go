@@ -11,7 +11,7 @@ import (
 
 // Some replies depend on the client's library, because each mishandles others. See docs/design/clients.md.
 
-// goRedisRetryDuration covers the last backoff of a call of go-redis that began while this node was down.
+// goRedisRetryDuration covers the last backoff of a call of go-redis that began while this node was down or paused.
 const goRedisRetryDuration = 2 * time.Second
 
 // isLibrary compares LIB-NAME without the suffix in parentheses that frameworks add.
@@ -57,8 +57,12 @@ func (c *client) isWriteOnReplica(cmd *command.Command, id slot.ID) bool {
 	return local != nil && local.OwnsSlot(id)
 }
 
-// mayBeLastAttemptOfGoRedis reports whether the earlier attempts of this command may have failed to connect.
+// mayBeLastAttemptOfGoRedis reports whether the earlier attempts of this command may have failed to connect, or timed out.
 // If the last one gets a redirect or READONLY, ClusterClient.Watch returns nil without running its callback.
 func (c *client) mayBeLastAttemptOfGoRedis() bool {
-	return c.isLibrary("go-redis") && c.server.getLeader() == nil && c.replies.batch.arrival.Sub(c.server.startTime) < goRedisRetryDuration
+	if !c.isLibrary("go-redis") || c.server.getLeader() != nil {
+		return false
+	}
+	arrival := c.replies.batch.arrival
+	return min(arrival.Sub(c.server.startTime), arrival.Sub(c.server.pauses.recordSample(time.Now()))) < goRedisRetryDuration
 }

@@ -221,7 +221,9 @@ func (c *client) answerUnexecuted(reply pendingReply, status shard.Status) {
 		c.replies.resolvePendingReplies()
 		reply.route.queuedCount = min(reply.route.queuedCount, b.countTrailingQueued())
 	}
-	if isForwarded := c.replies.forwardOrRefuse(&b.output, reply, status); !isForwarded && b.timing.command != nil {
+	if isForwarded := c.replies.forwardOrRefuse(&b.output, reply, status, c); isForwarded && reply.route.isWriteOnReplica {
+		c.forwardedPipeline.arrivedInputEnd = c.replies.measureArrivedInput()
+	} else if !isForwarded && b.timing.command != nil {
 		c.server.getCommandCounters(b.timing.command).rejectedCount.Add(1)
 	}
 }

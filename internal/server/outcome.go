@@ -19,8 +19,9 @@ const (
 	overloadedText     = "UNAVAILABLE the shard is overloaded; the command was not executed"
 	throttledText      = "UNAVAILABLE the shard is overloaded by writes to a moving slot; the command was not executed"
 	watchingText       = "UNAVAILABLE the slot is not served here, and a redirect would drop the connection's WATCH; the command was not executed"
-	overtakingText     = "UNAVAILABLE the read would overtake a redirected write of its key; the command was not executed"
-	restartedText      = "UNAVAILABLE the node has just started and does not lead the slot; the command was not executed"
+	overtakingText     = "UNAVAILABLE the command could overtake a redirected one on its key; it was not executed"
+	staleWatchText     = "UNAVAILABLE the slot is not served here; restart the transaction from its first WATCH"
+	restartedText      = "UNAVAILABLE the node has just started or resumed, and does not lead the slot; the command was not executed"
 	overtakenText      = "UNAVAILABLE the command was not executed, but a later one on its slot may have been"
 )
 
@@ -96,7 +97,7 @@ func (w *replyWriter) replaceFailedReplies() {
 			reply.route.watches.markConflict()
 			w.writeUnavailable(&replaced, overtakenText)
 		default:
-			w.forwardOrRefuse(&replaced, reply, shard.NotLeader)
+			w.forwardOrRefuse(&replaced, reply, shard.NotLeader, nil)
 		}
 	}
 	replaced.MoveFrom(&b.output, copiedEnd, b.output.GetMark())

@@ -67,7 +67,7 @@ func (w *replyWriter) markRedirected(target route) {
 	if redirect := w.redirectedSlots[id]; target.isWriteOnReplica && !redirect.refusesReads {
 		redirect.refusesReads, redirect.extendedUntil = true, time.Now().Add(maxRedirectExtension)
 		if w.redirectedKeys == nil {
-			w.redirectedKeys = writtenKeys{}
+			w.redirectedKeys = newAccessedKeys()
 		}
 	}
 }

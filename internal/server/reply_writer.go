@@ -32,8 +32,8 @@ type replyWriter struct {
 	redirectedSlots     map[slot.ID]*slotRedirect
 	throttleRefusals    map[slot.ID]throttleRefusal
 	measureArrivedInput func() int64
-	// redirectedKeys are those of the redirected writes. It is nil unless a redirect refuses reads.
-	redirectedKeys writtenKeys
+	// redirectedKeys are those of the redirected commands. It is nil unless a redirect refuses reads.
+	redirectedKeys *accessedKeys
 	// resentSlots have had a command redirected, and none executed since. The client may not have read
 	// the redirect, so for resendTimeout their transactions are not forwarded. The list is sorted.
 	resentSlots []resentSlot

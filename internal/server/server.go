@@ -93,6 +93,7 @@ type Config struct {
 type Server struct {
 	config    Config
 	startTime time.Time
+	pauses    pauseDetector
 	// runID distinguishes this process from earlier ones at its address.
 	runID    string
 	commands []commandEntry // by command.Command.ID
@@ -181,6 +182,7 @@ func New(config Config) (*Server, error) {
 	go sendSharedReplies(s.sharedWrites)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	go s.announceLeaderChanges()
+	go s.pauses.runSampling(s.lifetime)
 	if config.Endpoint != nil {
 		forwardTransactionMethod.Handle(config.Endpoint, s.serveForwardedTransaction)
 		config.Endpoint.HandleStream(messageRelayStream, s.serveMessageRelay)

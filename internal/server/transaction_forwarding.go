@@ -23,7 +23,7 @@ import (
 const (
 	// maxForwardedBytes bounds the commands and the reply, which no budget covers between the nodes.
 	maxForwardedBytes = 256 << 10
-	// maxInputBehindForwardedWrite leaves long pipelines to redirects, because each forwarded write waits for its commit.
+	// maxInputBehindForwardedWrite leaves long pipelines to redirects, which are faster than forwarding.
 	maxInputBehindForwardedWrite = 2 << 10
 	// maxForwardingCount bounds the transactions that wait for a leader that does not answer.
 	maxForwardingCount = 64
@@ -116,13 +116,16 @@ func (f *forwardingState) isSuspended(peerAddress string) bool {
 	return hasFailed && time.Since(failedAt.(time.Time)) < forwardingSuspension
 }
 
-// forwardOrRefuse answers a request that has certainly not been executed here.
-func (w *replyWriter) forwardOrRefuse(output *resp.Writer, refused pendingReply, status shard.Status) (isForwarded bool) {
+// forwardOrRefuse answers a request that has certainly not been executed here. current is nil unless the request is
+// the one that this client has consumed last.
+func (w *replyWriter) forwardOrRefuse(output *resp.Writer, refused pendingReply, status shard.Status, current *client) (isForwarded bool) {
 	target, kept := refused.route, refused.forwardable
 	if kept.queue != nil && (status == shard.NotOwner || status == shard.NotLeader) && !w.isRedirected(target) &&
 		(target.isWriteOnReplica || !isResent(w.resentSlots, target.slot)) &&
 		(!target.watches.isActive() || target.watches.admitForwarding(kept.queue.commands[0], target.slot, w.server.config.Shard())) {
-		w.batch.turn.Suspend()
+		if w.batch.turn.Suspend(); current != nil && current.forwardPipeline(refused) {
+			return true
+		}
 		request := forwardedTransaction{Commands: kept.queue.listArguments(), Protocol: w.protocol, IsPlainCommand: kept.isPlainCommand}
 		if reply, err := w.server.callLeader(w.server.config.View.LocatePeer(target.slot), maxForwardingHops, request); err != nil {
 			w.server.counters.unknownOutcomeCount.Add(1)
@@ -130,15 +133,19 @@ func (w *replyWriter) forwardOrRefuse(output *resp.Writer, refused pendingReply,
 			output.WriteError(forwardingFailedText)
 			return true
 		} else if len(reply) > 0 {
-			if w.server.counters.forwardedCount.Add(1); resp.Kind(reply[0]) == resp.KindError {
-				target.watches.markConflict()
-			}
-			output.WriteRaw(reply)
+			w.writeForwardedReply(output, target.watches, reply)
 			return true
 		}
 	}
 	w.writeRefusal(output, target, status)
 	return false
+}
+
+func (w *replyWriter) writeForwardedReply(output *resp.Writer, watches *watchSet, reply []byte) {
+	if w.server.counters.forwardedCount.Add(1); resp.Kind(reply[0]) == resp.KindError {
+		watches.markConflict()
+	}
+	output.WriteRaw(reply)
 }
 
 // callLeader fails only if the outcome is unknown. Close waits for it, because a cancelled call would fail.

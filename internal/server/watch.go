@@ -21,7 +21,7 @@ const (
 	maxActiveWatchAge = time.Minute
 	// abandonedWatchTimeout bounds the time for which errors replace redirects.
 	abandonedWatchTimeout = 10 * time.Second
-	// maxWatchForwardingCost bounds the commands that are forwarded, which happens one at a time. A read of a watched
+	// maxWatchForwardingCost bounds the sequential calls that forward commands. A read of a watched
 	// slot costs 1, and any other command, which a check-and-set rarely has, unusualForwardingCost.
 	maxWatchForwardingCost = 1024
 	unusualForwardingCost  = 32
@@ -49,6 +49,8 @@ type watchSet struct {
 	// hasRefused is set if an error has replaced a redirect since watchedAt, the time of the last WATCH.
 	hasRefused bool
 	watchedAt  time.Time
+	// hasRefusedWatch is set if the last WATCH got staleWatchText.
+	hasRefusedWatch bool
 	// unservedAt is when a command first named a slot that is not served here, or zero.
 	unservedAt     time.Time
 	forwardingCost int
@@ -90,8 +92,8 @@ func (w *watchSet) admitForwarding(cmd *command.Command, id slot.ID, local *shar
 	if w.isDroppedByRedirect(id) {
 		return true
 	}
-	if !isRedirectSafe && len(w.client.input.getUnparsed()) == 0 {
-		return age < maxActiveWatchAge || !hasTimedOut
+	if isExpired := age >= maxActiveWatchAge && hasTimedOut; !isRedirectSafe && (isExpired || len(w.client.input.getUnparsed()) == 0) {
+		return !isExpired
 	}
 	if cmd.Has(command.ReadOnly) && slices.Contains(w.slots, id) {
 		w.forwardingCost++
@@ -129,14 +131,30 @@ func (w *watchSet) suppressRedirect(id slot.ID, local *shard.Shard) bool {
 	return isSuppressed
 }
 
+// isAbandoned reports whether the next WATCH counts as the first.
+func (w *watchSet) isAbandoned() bool {
+	timeout := maxActiveWatchAge
+	if w.hasRefused || w.hasRefusedWatch || w.forwardingCost > maxWatchForwardingCost {
+		timeout = abandonedWatchTimeout
+	}
+	return !w.unservedAt.IsZero() && time.Since(w.unservedAt) >= timeout && !w.client.acceptsAsk() && !w.client.isRedisPy()
+}
+
+// refuseWatch reports whether an error must precede the MOVED for a WATCH of slot id, which may be the second of its transaction.
+func (w *watchSet) refuseWatch(id slot.ID, local *shard.Shard) bool {
+	if w.hasRefusedWatch || !w.isAbandoned() || time.Since(w.watchedAt) >= maxActiveWatchAge || local != nil && local.IsOpen(id) {
+		return false
+	}
+	w.abort()
+	w.hasRefusedWatch = true
+	return true
+}
+
 // recordWatch precedes each WATCH, and returns the kind of its route. Once the earlier ones count as abandoned it
 // may get MOVED, or a client that watches often and never commits would keep its slot map.
 func (w *watchSet) recordWatch(local *shard.Shard) routeKind {
-	timeout := maxActiveWatchAge
-	if w.hasRefused || w.forwardingCost > maxWatchForwardingCost {
-		timeout = abandonedWatchTimeout
-	}
-	isAbandoned := !w.unservedAt.IsZero() && time.Since(w.unservedAt) >= timeout && !w.client.acceptsAsk() && !w.client.isRedisPy()
+	isAbandoned := w.isAbandoned()
+	w.hasRefusedWatch = false
 	if isAbandoned && !w.isServedHere(local) {
 		w.abort()
 		w.slots = nil
@@ -222,6 +240,10 @@ func handleWatch(c *client, args [][]byte) error {
 	if c.watches == nil {
 		c.watches = &watchSet{client: c, keys: c.server.newKeyRegistrations(shard.WatchModifications)}
 		c.server.watchingCount.Add(1)
+	}
+	if c.watches.refuseWatch(id, c.server.config.Shard()) {
+		c.replies.writeUnavailable(&c.batch.output, staleWatchText)
+		return nil
 	}
 	target := route{slot: id, hasSlot: true, kind: c.watches.recordWatch(c.server.config.Shard())}
 	if index, isListed := slices.BinarySearch(c.watches.slots, id); !isListed {

@@ -1,5 +1,6 @@
-// Watches the wallet. After an input line, it reads 2,000 prices at once and spends 30 coins.
+// Watches the wallet. After an input line, it reads two prices 11 s apart and spends 30 coins.
 const { once } = require("node:events");
+const { setTimeout: sleep } = require("node:timers/promises");
 const { Cluster } = require("ioredis");
 
 async function main() {
@@ -10,7 +11,9 @@ async function main() {
   console.log(balance);
   await once(process.stdin, "data");
   try {
-    await Promise.all(Array.from({ length: 2000 }, (_, index) => client.get(`{player}:price:${index}`)));
+    await client.get("{player}:price:0");
+    await sleep(11000);
+    await client.get("{player}:price:1");
     console.log((await client.multi().set("{player}:wallet", balance - 30).exec()) ? "committed" : "aborted");
   } catch (error) {
     console.log(`failed: ${error}`);

@@ -1,0 +1,156 @@
+package server
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+)
+
+// A forwarded command waits for its commit. So the buffered commands behind it are forwarded with it, as one
+// transaction for each slot. If that is not executed, or is rolled back, its commands run one at a time.
+const (
+	maxForwardedCommandCount = 256
+	maxForwardedSlotCount    = 16
+)
+
+// forwardedPipeline identifies a command by the offset of its end in the connection's input.
+type forwardedPipeline struct {
+	// replies are those of the commands that were forwarded before their turn.
+	replies map[int64][]byte
+	memory  membudget.Reservation
+	// groupedInputEnd is the last command that has been in a slotGroup.
+	groupedInputEnd int64
+	// arrivedInputEnd is the offset up to which input had arrived when a route.isWriteOnReplica was last forwarded.
+	arrivedInputEnd int64
+}
+
+// slotGroup holds consecutive commands of one slot, and the input offsets of their ends.
+type slotGroup struct {
+	commands  [][][]byte
+	inputEnds []int64
+	replies   [][]byte
+}
+
+// forwardPipeline reports whether it has answered the current command, which refused holds.
+func (c *client) forwardPipeline(refused pendingReply) bool {
+	groups, state := c.groupBufferedCommands(refused), &c.forwardedPipeline
+	var calls sync.WaitGroup
+	for id, group := range groups {
+		calls.Go(func() { group.replies = c.server.forwardCommands(id, group.commands, c.replies.protocol) })
+	}
+	calls.Wait()
+	for _, group := range groups {
+		for index, reply := range group.replies {
+			if state.replies == nil {
+				state.replies = map[int64][]byte{}
+			}
+			state.replies[group.inputEnds[index]] = reply
+			state.memory.Budget = &c.server.bufferBudget
+			state.memory.Grow(len(reply))
+		}
+	}
+	return c.writeStoredReply()
+}
+
+// groupBufferedCommands returns nil if no other command can be forwarded with the current one.
+func (c *client) groupBufferedCommands(refused pendingReply) map[slot.ID]*slotGroup {
+	state, queue, start := &c.forwardedPipeline, refused.forwardable.queue, c.input.consumedBytes
+	if !refused.forwardable.isPlainCommand || start <= state.groupedInputEnd || c.tracking != nil || !c.isGroupable(queue.commands[0]) {
+		return nil
+	}
+	groups := map[slot.ID]*slotGroup{refused.route.slot: {commands: queue.listArguments(), inputEnds: []int64{start}}}
+	skippedSlots, commandCount, isComplete := map[slot.ID]bool{}, 1, c.input.isEmpty()
+	for next, byteCount := range c.iterateBufferedCommands() {
+		id, hasKeys, err := next.command.FindSlot(next.args)
+		if commandCount++; err != nil || !hasKeys || !c.isGroupable(next.command) || commandCount > maxForwardedCommandCount {
+			break
+		}
+		skippedSlots[id] = groups[id] == nil && (skippedSlots[id] || !c.mayForwardSlot(id))
+		if groups[id] == nil && !skippedSlots[id] && len(groups) == maxForwardedSlotCount {
+			break
+		}
+		if isComplete = byteCount == len(c.input.getUnparsed()); skippedSlots[id] {
+			continue
+		}
+		if groups[id] == nil {
+			groups[id] = &slotGroup{}
+		}
+		state.groupedInputEnd = start + int64(byteCount)
+		groups[id].commands, groups[id].inputEnds = append(groups[id].commands, next.args), append(groups[id].inputEnds, state.groupedInputEnd)
+	}
+	// Forwarding that leaves no backlog needs no redirect, which would drop the watch.
+	if isComplete && c.watches != nil && !c.acceptsAsk() && !c.watches.isServedHere(c.server.config.Shard()) {
+		c.watches.forwardingCost = 0
+	}
+	if state.groupedInputEnd < start {
+		return nil
+	}
+	return groups
+}
+
+func (c *client) isGroupable(cmd *command.Command) bool {
+	return c.server.isForwardable(cmd) && !cmd.Has(command.Blocking) && !cmd.Has(command.Importer) && c.checkPermitted(cmd) == nil
+}
+
+// mayForwardSlot reports whether the commands of slot id may accompany a forwarded command of another slot.
+func (c *client) mayForwardSlot(id slot.ID) bool {
+	if c.replies.isRedirected(route{slot: id, hasSlot: true}) {
+		return false
+	}
+	local := c.server.config.Shard()
+	if c.watches == nil {
+		return local.OwnsSlot(id) && !local.IsLeader()
+	}
+	return !isResent(c.replies.resentSlots, id) && (!local.OwnsSlot(id) || !local.IsLeader())
+}
+
+// forwardCommands returns one reply for each of commands, or nil if none has taken effect.
+func (s *Server) forwardCommands(id slot.ID, commands [][][]byte, protocol int) [][]byte {
+	reply, err := s.callLeader(s.config.View.LocatePeer(id), maxForwardingHops, forwardedTransaction{Commands: commands, Protocol: protocol})
+	if err == nil && !bytes.HasPrefix(reply, []byte("-UNKNOWNOUTCOME")) {
+		if len(reply) == 0 || resp.Kind(reply[0]) == resp.KindError {
+			return nil
+		}
+		if elements := splitArrayReply(reply); len(elements) == len(commands) {
+			return elements
+		}
+	}
+	s.counters.unknownOutcomeCount.Add(int64(len(commands)))
+	return slices.Repeat([][]byte{[]byte("-" + forwardingFailedText + "\r\n")}, len(commands))
+}
+
+// splitArrayReply returns the encoded elements of reply, up to the first invalid one.
+func splitArrayReply(reply []byte) (elements [][]byte) {
+	_, offset, err := resp.ParseToken(reply)
+	for err == nil && offset < len(reply) {
+		var byteCount int
+		if _, byteCount, err = resp.ParseValue(reply[offset:]); err == nil {
+			elements, offset = append(elements, reply[offset:offset+byteCount]), offset+byteCount
+		}
+	}
+	return elements
+}
+
+// writeStoredReply reports whether forwardPipeline has obtained the reply of the current command.
+func (c *client) writeStoredReply() bool {
+	state := &c.forwardedPipeline
+	if state.replies == nil || state.replies[c.input.consumedBytes] == nil {
+		return false
+	}
+	c.replies.writeForwardedReply(&c.batch.output, c.watches, state.replies[c.input.consumedBytes])
+	if delete(state.replies, c.input.consumedBytes); len(state.replies) == 0 {
+		state.replies = nil
+		state.memory.Release()
+	}
+	return true
+}
+
+// followsForwardedWrite reports whether the current command had arrived when a route.isWriteOnReplica was forwarded.
+func (c *client) followsForwardedWrite() bool {
+	return c.forwardedPipeline.arrivedInputEnd > 0 && c.input.consumedBytes <= c.forwardedPipeline.arrivedInputEnd
+}

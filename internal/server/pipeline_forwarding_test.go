@@ -1,0 +1,92 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/shard"
+)
+
+func startIoredisFollower(t *testing.T) (leader, follower *testClient, moved string) {
+	_, leader, follower, moved = startForwardingShard(t)
+	follower.requireExchange("READONLY", "+OK", "CLIENT SETINFO LIB-NAME ioredis", "+OK")
+	return leader, follower, moved
+}
+
+func TestPipelineUnderWatchIsForwardedInFewCalls(t *testing.T) {
+	s, client, _, _ := startForwardingShard(t)
+	client.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK", "WATCH {b}k", "+OK")
+	s.failOver()
+	time.Sleep(minAbandonedWatchAge)
+	var exchange []string
+	for count := 1; count <= 4*maxWatchForwardingCost/unusualForwardingCost; count++ {
+		exchange = append(exchange, "INCR {b}k", fmt.Sprint(":", count), "DECR {c}k", fmt.Sprint(":", -count))
+	}
+	client.requireExchange(exchange...)
+	client.requireExchange("MULTI", "+OK", "SET {b}k stale", queued, "EXEC", "*-1")
+}
+
+func TestFailedCommandOfAForwardedPipelineAffectsNoOther(t *testing.T) {
+	leader, follower, _ := startIoredisFollower(t)
+	follower.requireExchange("INCR {b}k", ":1", "INCR {c}k", ":1", "SET {b}text x", "+OK",
+		"INCR {b}text", "-ERR value is not an integer or out of range", "INCR {c}k", ":2", "INCR {b}k", ":2", "PING", "+PONG", "INCR {b}k", ":3")
+	leader.requireExchange("GET {b}k", "$1 3", "GET {c}k", "$1 2")
+}
+
+func TestWriteInALongPipelineOfIoredisOvertakesNoRead(t *testing.T) {
+	leader, follower, moved := startIoredisFollower(t)
+	var writes, exchange []string
+	for index := range 100 {
+		key := fmt.Sprint("{b}", index)
+		writes, exchange = append(writes, "SET "+key+" v", "+OK"), append(exchange, "GET "+key, "$1 v", "DEL "+key, ":1")
+	}
+	leader.requireExchange(writes...)
+	follower.requireExchange(slices.Concat([]string{"DEL {b}k", ":0"}, exchange)...)
+
+	// The pair arrives after the redirect of a write that is too large to be forwarded.
+	var output resp.Writer
+	output.WriteCommand("SET", "{b}large", strings.Repeat("v", maxForwardedBytes))
+	follower.sendRaw(string(output.Bytes()) + "*2\r\n$3\r\nGET")
+	follower.requireReplies(moved)
+	follower.sendRaw("\r\n$4\r\n{b}k\r\n*2\r\n$3\r\nDEL\r\n$4\r\n{b}k\r\n")
+	follower.requireReplies(moved, "-"+overtakingText)
+}
+
+func TestWriteBeforeATransactionOfIoredisIsRedirected(t *testing.T) {
+	_, follower, moved := startIoredisFollower(t)
+	follower.requireExchange("INCR {b}k", moved, "MULTI", "+OK", "INCR {b}other", moved, "EXEC", "-"+errExecAbort.Error())
+}
+
+func TestErrorPrecedesTheRedirectOfARepeatedWatch(t *testing.T) {
+	server := startTestShard(t, Config{}).findLeader().server
+	c := &client{server: server, replies: &replyWriter{server: server}, hasSentInfo: true}
+	b := c.replies.acquireBatch()
+	c.batch, b.client = b, c
+	b.markArrival()
+	w := newUnservedWatch(0, "")
+	w.client, w.keys, w.unservedAt, c.watches = c, server.newKeyRegistrations(shard.WatchModifications), time.Now().Add(-maxActiveWatchAge), w
+	server.watchingCount.Add(1)
+	for _, expected := range []string{"-" + staleWatchText, formatMoved(15495, foreignAddress)} {
+		b.output.Reset()
+		require.NoError(t, handleWatch(c, [][]byte{[]byte("watch"), []byte("{a}k")}))
+		require.Equal(t, expected+"\r\n", string(b.output.Bytes()))
+		require.True(t, w.isModified.Load())
+	}
+}
+
+func TestWatchOfGoRedisIsNotRedirectedAfterAPause(t *testing.T) {
+	server := startTestShard(t, Config{}).findFollowers()[0].server
+	c := &client{server: &Server{config: server.config}, replies: &replyWriter{batch: &batch{arrival: time.Now()}}}
+	c.profile.libraryName.set("go-redis(,go1.26)")
+	require.False(t, c.mayBeLastAttemptOfGoRedis())
+	c.server.pauses.sampledAt = time.Now().Add(-minPauseDuration)
+	require.True(t, c.mayBeLastAttemptOfGoRedis())
+	c.replies.batch.arrival = time.Now().Add(time.Hour)
+	require.False(t, c.mayBeLastAttemptOfGoRedis())
+}

@@ -1,0 +1,10 @@
+# With ioredis's scaleReads, a transaction behind a write in a pipeline failed (partly fixed)
+
+**Found by** an independent check of the clients. The pipeline `GET`, `INCR`, `MULTI`, `INCR`, `EXEC` always ended with `MOVED` and `EXECABORT`. It works in 0.3.0.
+
+**Cause.** The follower forwarded the write and redirected the transaction. ioredis resends a transaction only if no write of its pipeline has succeeded.
+
+**Fix.** The follower redirects a write that `MULTI` follows. Forwarding the transaction also passed the check, but was dropped: it would bypass a `WATCH` on the leader.
+The transaction still fails, unexecuted, if the commands outside it read and write one key, because a redirect could reorder those.
+
+**Test.** `TestWriteBeforeATransactionOfIoredisIsRedirected` in `internal/server`. `transaction_in_mixed_pipeline_fails` in `test/knownbugs` shows the remainder.
