@@ -1,4 +1,4 @@
-"""The cluster object of ioredis commits without a WATCH that is 3 s old, if its connection has a backlog after a cutover.
+"""ioredis commits without a WATCH that is 3 s old, if its connection has a backlog after a cutover.
 
 Trigger: 2,000 unrelated commands that fail, so that the former leader forwards them one at a time.
 

@@ -1,4 +1,4 @@
-"""The cluster object of ioredis commits without a WATCH that is over a minute old, after a cutover and 10 s of forwarding.
+"""ioredis commits without a WATCH that is over a minute old, after a cutover and 10 s of forwarding.
 
 Cause: ioredis sends UNWATCH to a random node, so the node counts that watch as abandoned, and answers MOVED.
 
