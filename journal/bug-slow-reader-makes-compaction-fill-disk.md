@@ -16,7 +16,7 @@ borrow the reserve for one step, or an almost full disk could never free them. R
 Checks between the steps alone failed the reproduction in three runs of three. One step rewrote up to 207 MiB, and a reader that
 began during it kept all of its inputs.
 
-**Cost.** Unless twice the store is spare, deleted keys too stay on disk while a reader is open. A failed step is wasted work, and can
+**Cost.** Unless twice the store is spare, deleted keys too stay on disk while a reader is open ([later only one of over 10 s](bug-short-readers-keep-deleted-keys.md)). A failed step is wasted work, and can
 fail up to three of Pebble's own compactions, which are repeated.
 
 **Test.** `TestCompactionOfGarbageLeavesSpaceThatOthersNeed`, `TestCompactionStopsOnceItsInputsStayOnTheDisk`,

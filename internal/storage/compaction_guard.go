@@ -23,22 +23,32 @@ type compactionGuard struct {
 	storedBytes int64
 	// keepsReserve fails the compaction before it makes the disk full.
 	keepsReserve bool
+	maxReaderAge time.Duration
 	failureCount atomic.Int32
+	// readerWaitNanoseconds is the time spent in waitForTransientReaders, including the earlier steps.
+	readerWaitNanoseconds atomic.Int64
 }
 
 func (g *compactionGuard) isSpaceNeeded() bool {
 	d := g.store.disk
-	return g.keepsReserve && d.measureSpareBytes(BulkRestore) < d.reserveBytes.Load()/guardMarginDivisor ||
-		g.store.isCompactionPostponed(g.storedBytes)
+	// A reader would delay the return of a borrowed reserve.
+	keepsReserve := g.keepsReserve || d.hasReaderOpenedBefore(time.Now().Add(-maxTransientSnapshotAge))
+	return keepsReserve && d.measureSpareBytes(BulkRestore) < d.reserveBytes.Load()/guardMarginDivisor ||
+		g.store.isCompactionPostponed(g.storedBytes, g.maxReaderAge)
 }
 
-// waitForTransientReaders waits until each open reader has closed, or is old enough to postpone the compaction.
+// waitForTransientReaders waits until each open reader has closed, or is older than maxTransientSnapshotAge. It returns
+// at once after that much waiting in total, or overlapping readers would delay every table.
 func (g *compactionGuard) waitForTransientReaders() {
+	if time.Duration(g.readerWaitNanoseconds.Load()) >= maxTransientSnapshotAge {
+		return
+	}
 	d, start := g.store.disk, time.Now()
 	for d.hasReaderOpenedBefore(start) && time.Since(start) <= maxTransientSnapshotAge && !g.store.hasSpaceForRewrite(g.storedBytes) {
 		if clock.Sleep(d.closing, inputReleasePollInterval) != nil {
 			return
 		}
+		g.readerWaitNanoseconds.Add(int64(inputReleasePollInterval))
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 const (
 	// A reader that is older than maxTransientSnapshotAge is expected to outlast a compaction.
 	maxTransientSnapshotAge = time.Second
+	// maxReclaimReaderAge replaces it for deleted keys, whose compaction is certain to free space once the reader ends.
+	maxReclaimReaderAge = 10 * time.Second
 	// Within maxTransientFullDuration, a checkpoint and the truncation of the log may free a full disk.
 	maxTransientFullDuration = 2 * reclaimInterval
 	// retainedInputDivisor sets the share of the spare space that replaced tables may take.
@@ -26,13 +28,13 @@ func (s *Store) SetImporting(isImporting bool) { s.isImporting.Store(isImporting
 
 // isCompactionPostponed reports whether a rewrite of storedBytes could take the space of clients or of an
 // import. On a disk that stays full they have none.
-func (s *Store) isCompactionPostponed(storedBytes int64) bool {
+func (s *Store) isCompactionPostponed(storedBytes int64, maxReaderAge time.Duration) bool {
 	spareBytes := max(s.disk.measureSpareBytes(BulkRestore), 0)
 	if s.isPersistentlyFull() || s.hasSpaceForRewrite(storedBytes) {
 		return false
 	}
 	return s.isImporting.Load() || s.linkedBytes.Load() > spareBytes/retainedInputDivisor ||
-		s.disk.hasReaderOpenedBefore(time.Now().Add(-maxTransientSnapshotAge))
+		s.disk.hasReaderOpenedBefore(time.Now().Add(-maxReaderAge))
 }
 
 func (s *Store) isPersistentlyFull() bool {
@@ -95,6 +97,10 @@ func (s *Store) compactGarbage(storedBytes int64, isSpeculative bool) (isComplet
 	// A compaction that ended with the first spare byte would leave the disk almost full.
 	wasFull := s.isPersistentlyFull()
 	isComplete, keepsReserve := true, isSpeculative
+	maxReaderAge, readerWaitNanoseconds := maxReclaimReaderAge, int64(0)
+	if isSpeculative {
+		maxReaderAge = maxTransientSnapshotAge
+	}
 	for part := range s.splitForCompaction(storedBytes) {
 		if !s.waitForInputRelease() {
 			return false
@@ -106,14 +112,16 @@ func (s *Store) compactGarbage(storedBytes int64, isSpeculative bool) (isComplet
 			s.compactPart(s.disk.closing, part)
 			continue
 		}
-		if s.measureLinkedTables(); isSpeculative && s.isImporting.Load() || s.isCompactionPostponed(storedBytes) {
+		if s.measureLinkedTables(); isSpeculative && s.isImporting.Load() || s.isCompactionPostponed(storedBytes, maxReaderAge) {
 			return false
 		}
 		keepsReserve = keepsReserve && s.disk.measureSpareBytes(BulkRestore) > 0
-		guard := &compactionGuard{store: s, storedBytes: storedBytes, keepsReserve: keepsReserve}
+		guard := &compactionGuard{store: s, storedBytes: storedBytes, keepsReserve: keepsReserve, maxReaderAge: maxReaderAge}
+		guard.readerWaitNanoseconds.Store(readerWaitNanoseconds)
 		s.disk.compactionGuards.Store(guard, nil)
 		s.compactPart(s.disk.closing, part)
 		s.disk.compactionGuards.Delete(guard)
+		readerWaitNanoseconds = guard.readerWaitNanoseconds.Load()
 		isComplete = isComplete && guard.failureCount.Load() == 0
 	}
 	return isComplete

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
@@ -16,7 +17,7 @@ func TestCompactionOfGarbageLeavesSpaceThatOthersNeed(t *testing.T) {
 	for name, start := range map[string]func(*Store) (stop func()){
 		"the version of a streamed reply": func(store *Store) func() {
 			version := store.disk.pinVersion()
-			time.Sleep(maxTransientSnapshotAge)
+			store.disk.pinTimes.Store(version, time.Now().Add(-maxReclaimReaderAge))
 			return version.close
 		},
 		"an import": func(store *Store) func() {
@@ -76,13 +77,53 @@ func TestCompactionOfGarbageUsesTheReserveOnlyOnAFullDisk(t *testing.T) {
 func TestReaderFailsARunningCompactionOfGarbage(t *testing.T) {
 	t.Parallel()
 	store := openTestStore(t, newLimitedFS(1<<30), 16<<20)
-	store.disk.compactionGuards.Store(&compactionGuard{store: store, storedBytes: 1 << 30, keepsReserve: true}, nil)
+	store.disk.compactionGuards.Store(&compactionGuard{store: store, storedBytes: 1 << 30, keepsReserve: true, maxReaderAge: maxTransientSnapshotAge}, nil)
 	require.NoError(t, writeCompactionOutput(t, store))
 	defer store.disk.pinVersion().close()
 	for range maxGuardFailureCount {
 		require.ErrorIs(t, writeCompactionOutput(t, store), errCompactionPostponed)
 	}
 	require.NoError(t, writeCompactionOutput(t, store))
+}
+
+// simulateOverlappingReaders keeps the age of the oldest reader at readerAge until the test ends.
+func simulateOverlappingReaders(t *testing.T, store *Store, readerAge time.Duration) {
+	store.disk.pinTimes.Store(t, time.Now().Add(-readerAge))
+	go func() {
+		for clock.Sleep(t.Context(), pollInterval) == nil {
+			store.disk.pinTimes.Store(t, time.Now().Add(-readerAge))
+		}
+	}()
+}
+
+func TestShortReadersDoNotPostponeTheCompactionOfDeletedKeys(t *testing.T) {
+	t.Parallel()
+	store := openCompactedStore(t, newLimitedFS(1<<30))
+	simulateOverlappingReaders(t, store, 3*time.Second)
+	require.False(t, store.compactGarbage(1<<30, true))
+	require.True(t, store.compactGarbage(1<<30, false))
+}
+
+func TestCompactionOfDeletedKeysLeavesTheReserveBesideAReader(t *testing.T) {
+	store, err := Open(Options{Directory: testDirectory, FS: newLimitedFS(1 << 30), ComputeReserveBytes: func(totalBytes int64) int64 { return totalBytes }})
+	require.NoError(t, err)
+	defer store.Close()
+	simulateOverlappingReaders(t, store, 3*time.Second)
+	store.disk.compactionGuards.Store(&compactionGuard{store: store, maxReaderAge: maxReclaimReaderAge}, nil)
+	require.ErrorIs(t, writeCompactionOutput(t, store), errCompactionPostponed)
+}
+
+func TestCompactionDoesNotWaitForReadersAfterEveryTable(t *testing.T) {
+	t.Parallel()
+	store := openTestStore(t, newLimitedFS(1<<30), 16<<20)
+	defer store.disk.pinVersion().close()
+	guard := &compactionGuard{store: store, storedBytes: 1 << 30, maxReaderAge: time.Hour}
+	store.disk.compactionGuards.Store(guard, nil)
+	for range 10 {
+		require.NoError(t, writeCompactionOutput(t, store))
+	}
+	require.Positive(t, guard.readerWaitNanoseconds.Load())
+	require.Less(t, time.Duration(guard.readerWaitNanoseconds.Load()), 3*maxTransientSnapshotAge)
 }
 
 func TestFailedCompactionsKeepAllValues(t *testing.T) {
@@ -119,7 +160,7 @@ func TestReaderPostponesTheCompactionOfAFullDiskOnlyBriefly(t *testing.T) {
 	fs.capacityBytes.Store(storedBytes + 1<<20)
 	require.Eventually(t, func() bool {
 		store.disk.checkpointBallast.release() // The simulated ballast takes no space.
-		return !store.isCompactionPostponed(storedBytes)
+		return !store.isCompactionPostponed(storedBytes, maxTransientSnapshotAge)
 	}, maxTransientFullDuration+3*testTimeout, pollInterval)
 	require.Greater(t, time.Since(start), maxTransientFullDuration)
 }
@@ -137,7 +178,7 @@ func TestHardLinkedTablesPostponeCompaction(t *testing.T) {
 	require.NoError(t, os.Truncate(tablePath, storedBytes))
 	require.NoError(t, os.Link(tablePath, linkPath))
 	store.measureLinkedTables()
-	require.True(t, store.isCompactionPostponed(unlimitedBytes/2))
+	require.True(t, store.isCompactionPostponed(unlimitedBytes/2, maxReclaimReaderAge))
 	require.NoError(t, os.Remove(linkPath))
-	require.Eventually(t, func() bool { return !store.isCompactionPostponed(unlimitedBytes / 2) }, 3*testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return !store.isCompactionPostponed(unlimitedBytes/2, maxReclaimReaderAge) }, 3*testTimeout, pollInterval)
 }

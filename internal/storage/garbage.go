@@ -41,7 +41,7 @@ func (s *Store) measureGarbage(metrics *pebble.Metrics) {
 	pauseEnd := s.mergePauseEnd.Load()
 	isPaused := spareBytes > 0 && pauseEnd != nil && time.Now().Before(*pauseEnd)
 	// Imported tables hide nothing, and their import may need all of the spare space, however large that is.
-	if upperBytes > lastLevelBytes/maxRewriteFactor && !isPaused && !s.isImporting.Load() && !s.isCompactionPostponed(upperBytes+lastLevelBytes) {
+	if upperBytes > lastLevelBytes/maxRewriteFactor && !isPaused && !s.isImporting.Load() && !s.isCompactionPostponed(upperBytes+lastLevelBytes, maxTransientSnapshotAge) {
 		pressure = max(100*upperBytes/(upperBytes+spareBytes), compactionGarbagePressure*upperBytes/toleratedBytes)
 	}
 	s.disk.garbagePressure.Store(pressure)
