@@ -29,6 +29,14 @@ func TestLayoutRetainsNoKeyAtWhichOnlyNilWasStored(t *testing.T) {
 	}
 }
 
+func TestFrozenLayoutIsShiftedWithoutASearchForGaps(t *testing.T) {
+	state, run := newLayoutState(t)
+	table := state.CreateTable(0, 0)
+	createLayout(table, run.getLayoutBudget(), false).isFrozen = true
+	table.RawSetInt(100, lua.LTrue)
+	require.Equal(t, 100, findShiftLimit(table, 1, 100))
+}
+
 func TestStoreBeyondAGapAllocatesTheArrayOnce(t *testing.T) {
 	state, _ := newLayoutState(t)
 	table := state.CreateTable(0, 0)

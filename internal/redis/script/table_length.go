@@ -98,6 +98,9 @@ type layoutLimiter interface {
 // findShiftLimit returns the index up to which moving the elements from first to last cannot change the layout.
 func findShiftLimit(table *lua.LTable, first, last int) int {
 	arraySize, array := getArraySize(table), readTableArray(table)
+	if layout := findLayout(table); layout != nil && layout.isFrozen && last <= len(array) {
+		return last
+	}
 	if arraySize < last && last <= len(array) && !slices.ContainsFunc(array[first-1:last], func(value lua.LValue) bool { return value == lua.LNil }) {
 		return last
 	}
