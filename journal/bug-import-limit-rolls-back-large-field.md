@@ -7,6 +7,6 @@
 **Cause.** A chunk holds at least one record, and the destination waits for its whole cost before it commits it. The source counted that wait as a stall.
 
 **Fix.** The destination reports the bytes that the limiter has admitted of a delayed chunk as staged bytes, which the source and the controllers already count as progress.
-This covers the snapshot. The timeouts of the stream of changes are as before.
+This covers the snapshot. The stream of changes has [its own fix](bug-import-limit-rolls-back-large-change.md).
 
 **Test.** `TestImportLimitMayDelayOneFieldBeyondTheStallTimeout`.

@@ -35,6 +35,17 @@ func TestOccasionalLargeWriteDoesNotDiverge(t *testing.T) {
 	w.requireOutcome(migration, api.MigrationSucceeded)
 }
 
+func TestImportLimitMayDelayOneChangeBeyondTheStallTimeout(t *testing.T) {
+	for _, policy := range []api.DivergencePolicy{api.PolicyRefuse, api.PolicyThrottle} {
+		t.Run(string(policy), func(t *testing.T) {
+			w, migration := startByteLimitedMigration(t, policy, 8)
+			// The limit admits the write in 42 s.
+			w.scheduleAfter(3*time.Second, func() { w.repeatWrite(migration, time.Hour, 42*importKeysLimit) })
+			w.requireOutcome(migration, api.MigrationSucceeded)
+		})
+	}
+}
+
 func TestDivergenceOfLargeWritesIsDetected(t *testing.T) {
 	for name, start := range map[string]func(*testing.T, api.DivergencePolicy, int) (*world, *api.Migration){
 		"import limit": startByteLimitedMigration, "slow disk": startSlowDiskMigration,
