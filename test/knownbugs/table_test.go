@@ -21,6 +21,9 @@ var knownBugs = []struct {
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
 
 	// Wrong answers.
+	{script: "once_token_expires_in_large_entry", dependsOnTiming: true},
+	{script: "resent_flush_hides_moved_slot"},
+	{script: "starting_node_reports_imported_slot_empty", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},
 	{script: "tag_scan_on_former_owner_is_empty"},
 	{script: "read_overtakes_write_after_cutover", dependsOnTiming: true},
@@ -43,5 +46,6 @@ var knownBugs = []struct {
 	{script: "file_import_holds_stream_entry", dependsOnTiming: true},
 	{script: "streamed_elements_exceed_memory", dependsOnTiming: true},
 	{script: "expired_fields_block_tag", dependsOnTiming: true},
+	{script: "script_sorts_under_tag_lock", dependsOnTiming: true},
 	{script: "overload_delays_replies", dependsOnTiming: true},
 }

@@ -16,7 +16,9 @@ KEY_COUNT, NAME_BYTES = 60, 4_000_000
 def write_random_key(cluster):
     text = os.urandom(NAME_BYTES)
     command = ["HSET", text[:16], "field", text] if IS_CONTROL else ["SET", text, 1]
-    require_setup(wait_until(lambda: cluster.require_leader().run_command(*command) in ("OK", 0, 1), 60), "a write failed")
+    require_setup(
+        wait_until(lambda: cluster.require_leader().run_command(*command) in ("OK", 0, 1), 60), "a write failed"
+    )
 
 
 def reproduce(cluster):
