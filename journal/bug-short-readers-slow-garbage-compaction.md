@@ -11,4 +11,5 @@
 **Cost.** A slow reader that begins in the last second of a later step keeps the inputs of that step. Replies of over 1 s still
 [postpone the compaction](bug-overwrites-outlast-postponed-compaction.md).
 
-**Test.** `TestCompactionDoesNotWaitForReadersAfterEveryTable`.
+**Test.** `TestCompactionDoesNotWaitForReadersAfterEveryTable`, which fails without the fix. The reproduction failed in all three runs of the check. On an overloaded
+machine it later passed three runs each with and without the fix, so those runs do not confirm the fix.
