@@ -14,6 +14,7 @@ var knownBugs = []struct {
 	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
 	{script: "watch_lost_after_follower_redirect", dependsOnTiming: true},
 	{script: "old_watch_counts_as_abandoned", dependsOnTiming: true},
+	{script: "backlog_drops_watch"},
 	{script: "relocated_transaction_passes_guard", dependsOnTiming: true},
 	{script: "go_redis_watch_skips_callback"},
 	{script: "abandoned_pop_takes_element"},
@@ -39,6 +40,8 @@ var knownBugs = []struct {
 	{script: "damaged_manifest_is_not_salvaged", dependsOnTiming: true},
 	{script: "node_redis_stays_on_failed_node", dependsOnTiming: true},
 	{script: "redis_py_asks_dead_node_for_keys"},
+	{script: "transaction_in_mixed_pipeline_fails", dependsOnTiming: true},
+	{script: "two_redirects_crash_phpredis", dependsOnTiming: true},
 
 	// Exceeded limits.
 	{script: "long_key_names_exceed_memory", dependsOnTiming: true},
