@@ -52,4 +52,5 @@ var knownBugs = []struct {
 	{script: "expired_fields_block_tag", dependsOnTiming: true},
 	{script: "script_sorts_under_tag_lock", dependsOnTiming: true},
 	{script: "overload_delays_replies", dependsOnTiming: true},
+	{script: "short_scripts_wait_for_seconds", dependsOnTiming: true},
 }
