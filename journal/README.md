@@ -137,6 +137,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [After a leader notice, a large transaction of node-redis was forwarded without its WATCH](bug-announcer-forwards-unwatched-transaction.md)
 - [The application role could write through the fence of an import](bug-application-role-passes-import-fence.md)
 - [After an abandoned watch, ASK kept the map of ioredis stale and ended its process](bug-ask-ends-ioredis-process.md)
+- [A backlog of unrelated commands makes ioredis drop a WATCH after a cutover (open)](bug-backlog-drops-watch.md)
 - [An incremental backup broke when the link that named its base moved](bug-base-through-foreign-link.md)
 - [A later command took the element of a blocked client after 225 ms](bug-blocked-client-is-overtaken.md)
 - [An unreadable table caused a busy loop while the store opened](bug-busy-loop-on-unreadable-table.md)
@@ -199,6 +200,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [`FLUSHALL` missed a moved slot without an error if a leader changed between the calls](bug-flushall-forgotten-after-failover.md)
 - [`FLUSHALL` succeeded on both shards between `Handoff` and `Activate`, and the slot kept its keys](bug-flushall-misses-slot-before-activate.md)
 - [`FLUSHALL` succeeded on every shard although a slot had moved between two of the calls](bug-flushall-misses-slot-between-calls.md)
+- [`FLUSHALL` misses a moved slot if its source restarts after 128 further migrations (open)](bug-flushall-misses-slot-beyond-history.md)
 - [`FLUSHALL` succeeded on every shard although a slot that moved meanwhile kept its keys](bug-flushall-skips-moving-slot.md)
 - [A read of a hash with expired fields crashed a follower](bug-follower-read-runs-write-path.md)
 - [A follower redirected a large transaction that read the TTL of a key being written](bug-follower-redirects-large-read-with-ttl.md)
@@ -217,6 +219,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A replica that was down during a move with `trust-disks` accepts the former directory](bug-former-directory-after-trust-disks.md)
 - [A node's former directory still counted as current after the node had run from a copy](bug-former-directory-keeps-proof.md)
 - [A former directory voted after the node had run on another host or under another user](bug-former-directory-on-another-host.md)
+- [Forwarding one command at a time stalled a busy ioredis client and dropped its WATCH](bug-forwarding-waits-for-each-commit.md)
 - [A restore from a full bucket fenced its slots for a minute before it loaded them](bug-full-bucket-prolongs-restore-fence.md)
 - [Rebooted replicas did not resume while the disk of the third was full](bug-full-peer-blocks-rebooted-replicas.md)
 - [A repair chose a spare whose disk was too small, and could not leave it](bug-full-spare-blocks-repair.md)
@@ -224,6 +227,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A cutover made go-redis before 9.22 apply a part of a transaction](bug-go-redis-resends-part-of-transaction.md)
 - [go-redis with ReadOnly received no sharded messages](bug-go-redis-subscriber-on-follower.md)
 - [A subscriber of go-redis received nothing after a cutover or handover](bug-go-redis-subscriber-silent-after-cutover.md)
+- [After a leader's pause, go-redis's Watch returned nil without running its callback](bug-go-redis-watch-skipped-after-pause.md)
 - [After a leader's restart, go-redis's Watch returned nil without running its callback](bug-go-redis-watch-skips-callback.md)
 - [A consumer group's lag was wrong after an import from Redis 7.2](bug-group-lag-after-import.md)
 - [A half-open link to the leader stopped a follower's reads](bug-half-open-link-stops-follower-reads.md)
@@ -236,6 +240,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [`--finish` failed if a stream with a consumer group expired during it](bug-import-finish-with-expiring-stream.md)
 - [An import that resumed after a failed `--finish` lost keys that the source had extended](bug-import-follows-with-restored-expiry.md)
 - [`--restart` failed if the importer's clock had gone back](bug-import-generation-depends-on-clock.md)
+- [A large write during a migration rolled it back under an import limit](bug-import-limit-rolls-back-large-change.md)
 - [An idle slot with one large field always rolled back under an import limit](bug-import-limit-rolls-back-large-field.md)
 - [An import failed if one status request failed](bug-import-step-needs-first-status.md)
 - [A live import could not resume after its directory was full](bug-import-with-full-directory.md)
@@ -248,7 +253,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [`INFO keyspace` counted the keys that `FLUSHALL` had deleted](bug-info-counts-flushed-keys.md)
 - [A file system without free inodes made a shard hang](bug-inode-exhaustion.md)
 - [A rebooted replica with an intact disk gave up its vote because of one failed link](bug-intact-replica-gives-up-vote.md)
-- [An interrupted rewrite of a hash did not schedule its cleanup](bug-interrupted-rewrite-is-not-swept.md)
+- [The first part of a hash's rewrite requested no sweep, without a known effect on a node](bug-interrupted-rewrite-is-not-swept.md)
 - [An ioredis subscriber received nothing after its shard had lost the quorum](bug-ioredis-drops-refused-subscription.md)
 - [ioredis sent ONCE to a random shard](bug-ioredis-sends-once-to-random-shard.md)
 - [ioredis subscribers received nothing after a migration](bug-ioredis-subscriber-reads-stale-map.md)
@@ -288,6 +293,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [Lua's `#` of a table with gaps differed from Valkey's](bug-lua-length-with-gaps.md)
 - [Lua's arithmetic returned 0 instead of -0](bug-lua-negative-zero.md)
 - [Scripts that stored nil in new fields exceeded `--memory`](bug-lua-nil-fields-exceed-memory.md)
+- [A script that drained a list with a named field exceeded its time limit](bug-lua-queue-with-named-field-times-out.md)
 - [`table.sort` ordered equal elements differently from Valkey](bug-lua-sort-orders-ties-differently.md)
 - [After a clean stop of a group, two intact replicas waited forever for the third](bug-majority-waits-after-clean-stop.md)
 - [One flipped bit in a manifest passed `backup check`, and prune then deleted needed data](bug-manifest-without-checksum.md)
@@ -318,6 +324,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [The retry of an applied `ONCE` got `OOM` on a full disk](bug-once-retry-refused-on-full-disk.md)
 - [`ONCE` applied a command twice if the command outlasted the token's TTL](bug-once-token-expires-before-commit.md)
 - [A `ONCE` token expired while its large transaction committed](bug-once-token-expires-during-spilled-commit.md)
+- [A `ONCE` token expires while its log entry commits (open)](bug-once-token-expires-in-large-entry.md)
 - [A `ONCE` token that had passed through another server gave `WRONGTYPE`](bug-once-token-through-another-server.md)
 - [Every push ran all waiters under ONCE](bug-once-waiters-all-wake.md)
 - [An import without an export kept the only copy of its slots unserved](bug-orphaned-import-blocks-reclaim.md)
@@ -386,6 +393,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A backup held half of each `RENAME` after its follower had restarted](bug-replayed-backup-marker.md)
 - [Four tests of a replica failed when a stall changed the leader (partly fixed)](bug-replica-tests-need-a-stable-leader.md)
 - [A restore or a retried command flooded the list of events](bug-requests-flood-events.md)
+- [A resent `FLUSHALL` succeeds although a moved slot keeps its keys (open)](bug-resent-flushall-hides-moved-slot.md)
 - [A restart for a rebuild ran whatever binary was now at its path](bug-restart-runs-another-binary.md)
 - [During a rolling upgrade, a restore blamed another restore that did not exist](bug-restore-blames-another-after-upgrade.md)
 - [An interrupted restore left slots fenced although it reported their release](bug-restore-cancel-overtakes-fence.md)
@@ -417,10 +425,15 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A script could hold a gigabyte of error messages](bug-script-exceeds-memory-limit.md)
 - [A script with slow instructions ran for a multiple of its time limit](bug-script-exceeds-time-limit.md)
 - [A script that only followers ran was evicted as the least recently used](bug-script-in-use-on-follower-is-evicted.md)
+- [An ordered read in a script blocks its hash tag while it sorts (open)](bug-script-sorts-under-tag-lock.md)
 - [Damage that the scrubber found on all three replicas was never repaired](bug-scrubbed-damage-on-all-replicas.md)
 - [A second power failure made a replica forget that its log was torn](bug-second-power-failure-forgets-torn-tail.md)
 - [A second process with a member's address kept evicting that member](bug-second-process-evicts-member.md)
+- [The second WATCH of a transaction got MOVED, and ioredis dropped the first](bug-second-watch-drops-first.md)
 - [`shard remove` during an upgrade from 0.1.0 left an unusable spare](bug-shard-remove-during-upgrade.md)
+- [Overlapping replies of a few seconds kept the space of deleted keys](bug-short-readers-keep-deleted-keys.md)
+- [Overlapping replies of under 1 s slowed the compaction of overwritten values](bug-short-readers-slow-garbage-compaction.md)
+- [On a slot that short scripts overload, accepted requests take seconds (open)](bug-short-scripts-wait-for-seconds.md)
 - [A short read of a table during an import deleted other slots' keys](bug-short-table-read-in-excise.md)
 - [A silent follower delayed each part of a restore](bug-silent-follower-delays-restore.md)
 - [One unanswered S3 request blocked a backup far beyond `--stall-timeout`](bug-silent-s3-request.md)
@@ -448,6 +461,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A scan of one tag ended early if its slot moved and the source restarted](bug-started-tag-scan-ends-after-restart.md)
 - [A former leader redirected its clients to itself while it started](bug-starting-leader-redirects-to-itself.md)
 - [A starting node reported the slots of its own shard as empty](bug-starting-node-reports-empty-slot.md)
+- [A starting node reports a slot as empty that moved to its shard while it was stopped (open)](bug-starting-node-reports-imported-slot-empty.md)
 - [A starting node served an empty slot map](bug-starting-node-serves-empty-map.md)
 - [`status` did not warn of a whole shard on the old release](bug-status-omits-old-shard.md)
 - [`status` omitted voters that `--controllers` no longer listed](bug-status-omits-unlisted-controllers.md)
@@ -489,10 +503,12 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [Tracked keys prolonged a cutover and stopped the writes of all slots](bug-tracked-keys-prolong-cutover.md)
 - [Idle client-side caches made WATCH and blocking commands fail with OOM](bug-tracked-keys-take-watch-memory.md)
 - [CLIENT TRACKING missed the keys that a script read](bug-tracking-misses-script-reads.md)
+- [With ioredis's scaleReads, a transaction behind a write in a pipeline failed (partly fixed)](bug-transaction-after-forwarded-write-fails.md)
 - [A transaction with SPUBLISH was not forwarded](bug-transaction-with-spublish-not-forwarded.md)
 - [`shard transfer-leadership` waited for a replacement](bug-transfer-waits-for-replacement.md)
 - [A reload accepted a `ca.pem` whose second certificate was truncated](bug-truncated-authority-accepted.md)
 - [Two forced survivors both acknowledged writes for good](bug-two-forced-survivors.md)
+- [phpredis 5.3.7 crashes at its second redirect to a new leader (open)](bug-two-redirects-crash-phpredis.md)
 - [Slots that two forced survivors both stored were never served again](bug-two-survivors-hold-one-slot.md)
 - [One flipped bit in a former leader's log made it acknowledge entries that it had never stored](bug-uncommitted-log-base.md)
 - [Replies of server commands were not charged to client memory](bug-unmetered-server-commands.md)
@@ -514,5 +530,6 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A failed or cancelled compaction of deleted data crashed the node](bug-withdrawn-manual-compaction-panics.md)
 - [A woken blocking command that waited for memory stalled its hash tag for 20 s](bug-woken-command-waits-for-memory-lease.md)
 - [Woken blocking commands stalled the other keys of their hash tag](bug-woken-commands-stall-other-keys.md)
+- [With ioredis's scaleReads, DEL overtook the GET before it](bug-write-overtakes-read-in-pipeline.md)
 - [Requests that waited for a multi-entry write could starve](bug-writers-starve-behind-large-writes.md)
 - [`trust-disks` resumed a log whose whole last segment was zeroed](bug-zeroed-last-segment-is-trusted.md)
