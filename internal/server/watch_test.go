@@ -210,6 +210,16 @@ func TestOnlyPipelinedCommandsOfIoredisEndTheForwarding(t *testing.T) {
 	require.False(t, pipelined.suppressRedirect(slotOfB, nil))
 }
 
+func TestSequentialCommandsOfIoredisAreForwardedAfterAFailover(t *testing.T) {
+	s, client, _, _ := startForwardingShard(t)
+	client.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK", "WATCH {b}k", "+OK")
+	s.failOver()
+	time.Sleep(minAbandonedWatchAge)
+	for range 2 * maxWatchForwardingCost / unusualForwardingCost {
+		client.requireExchange("SET {b}k 1", "+OK")
+	}
+}
+
 func TestOldWatchEndsWithoutAnError(t *testing.T) {
 	w, get := newUnservedWatch(maxActiveWatchAge, ""), command.FindByFullName([]byte("get"))
 	require.True(t, w.admitForwarding(get, slotOfB, nil))
