@@ -219,6 +219,8 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A replica that was down during a move with `trust-disks` accepts the former directory](bug-former-directory-after-trust-disks.md)
 - [A node's former directory still counted as current after the node had run from a copy](bug-former-directory-keeps-proof.md)
 - [A former directory voted after the node had run on another host or under another user](bug-former-directory-on-another-host.md)
+- [A forwarded pipeline took the element of a blocked client](bug-forwarded-pipeline-overtakes-blocked-client.md)
+- [A forwarded pipeline of scripts got `UNKNOWNOUTCOME`](bug-forwarded-scripts-exceed-timeout.md)
 - [Forwarding one command at a time stalled a busy ioredis client and dropped its WATCH](bug-forwarding-waits-for-each-commit.md)
 - [A restore from a full bucket fenced its slots for a minute before it loaded them](bug-full-bucket-prolongs-restore-fence.md)
 - [Rebooted replicas did not resume while the disk of the third was full](bug-full-peer-blocks-rebooted-replicas.md)
@@ -384,6 +386,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [After forced recoveries of both shards of a migration, the repair deleted the only copy of the keys](bug-repair-deletes-only-copy.md)
 - [An automatic repair put two replicas of a shard on one machine](bug-repair-shares-machine.md)
 - [`--finish --repair` stopped at a write to a key that had expired at the destination](bug-repair-stops-at-write-to-expired-key.md)
+- [A repair waits for a commit that needs the replica under repair](bug-repair-waits-for-its-own-quorum.md)
 - [Repeating a restore, as its error advised, deleted acknowledged writes](bug-repeated-restore-deletes-writes.md)
 - [A repeated restore reported success without the scripts of `SCRIPT LOAD`](bug-repeated-restore-omits-scripts.md)
 - [An interrupted repetition of a restore removed the marker of the first attempt](bug-repeated-restore-removes-marker.md)
@@ -430,6 +433,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A second power failure made a replica forget that its log was torn](bug-second-power-failure-forgets-torn-tail.md)
 - [A second process with a member's address kept evicting that member](bug-second-process-evicts-member.md)
 - [The second WATCH of a transaction got MOVED, and ioredis dropped the first](bug-second-watch-drops-first.md)
+- [Removing a shard crashed a node that forwarded a pipeline](bug-shard-removal-crashes-forwarding-node.md)
 - [`shard remove` during an upgrade from 0.1.0 left an unusable spare](bug-shard-remove-during-upgrade.md)
 - [Overlapping replies of a few seconds kept the space of deleted keys](bug-short-readers-keep-deleted-keys.md)
 - [Overlapping replies of under 1 s slowed the compaction of overwritten values](bug-short-readers-slow-garbage-compaction.md)

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
@@ -67,7 +68,7 @@ func (c *client) groupBufferedCommands(refused pendingReply) map[slot.ID]*slotGr
 	skippedSlots, commandCount, isComplete := map[slot.ID]bool{}, 1, c.input.isEmpty()
 	for next, byteCount := range c.iterateBufferedCommands() {
 		id, hasKeys, err := next.command.FindSlot(next.args)
-		if commandCount++; err != nil || !hasKeys || !c.isGroupable(next.command) || commandCount > maxForwardedCommandCount {
+		if commandCount += getForwardingWeight(next.command); err != nil || !hasKeys || !c.isGroupable(next.command) || commandCount > maxForwardedCommandCount {
 			break
 		}
 		skippedSlots[id] = groups[id] == nil && (skippedSlots[id] || !c.mayForwardSlot(id))
@@ -93,16 +94,25 @@ func (c *client) groupBufferedCommands(refused pendingReply) map[slot.ID]*slotGr
 	return groups
 }
 
+// getForwardingWeight limits the scripts of a group, which share one Config.ForwardingTimeout.
+func getForwardingWeight(cmd *command.Command) (commandCount int) {
+	const maxForwardedScriptCount = 8
+	if strings.HasPrefix(cmd.Name, "eval") || cmd.Name == "once" {
+		return maxForwardedCommandCount / maxForwardedScriptCount
+	}
+	return 1
+}
+
 func (c *client) isGroupable(cmd *command.Command) bool {
 	return c.server.isForwardable(cmd) && !cmd.Has(command.Blocking) && !cmd.Has(command.Importer) && c.checkPermitted(cmd) == nil
 }
 
 // mayForwardSlot reports whether the commands of slot id may accompany a forwarded command of another slot.
 func (c *client) mayForwardSlot(id slot.ID) bool {
-	if c.replies.isRedirected(route{slot: id, hasSlot: true}) {
+	local := c.server.config.Shard()
+	if local == nil || c.replies.isRedirected(route{slot: id, hasSlot: true}) {
 		return false
 	}
-	local := c.server.config.Shard()
 	if c.watches == nil {
 		return local.OwnsSlot(id) && !local.IsLeader()
 	}
@@ -111,7 +121,7 @@ func (c *client) mayForwardSlot(id slot.ID) bool {
 
 // forwardCommands returns one reply for each of commands, or nil if none has taken effect.
 func (s *Server) forwardCommands(id slot.ID, commands [][][]byte, protocol int) [][]byte {
-	reply, err := s.callLeader(s.config.View.LocatePeer(id), maxForwardingHops, forwardedTransaction{Commands: commands, Protocol: protocol})
+	reply, err := s.callLeader(s.config.View.LocatePeer(id), maxForwardingHops, forwardedTransaction{Commands: commands, Protocol: protocol, IsPipeline: true})
 	if err == nil && !bytes.HasPrefix(reply, []byte("-UNKNOWNOUTCOME")) {
 		if len(reply) == 0 || resp.Kind(reply[0]) == resp.KindError {
 			return nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -37,6 +38,26 @@ func TestFailedCommandOfAForwardedPipelineAffectsNoOther(t *testing.T) {
 	follower.requireExchange("INCR {b}k", ":1", "INCR {c}k", ":1", "SET {b}text x", "+OK",
 		"INCR {b}text", "-ERR value is not an integer or out of range", "INCR {c}k", ":2", "INCR {b}k", ":2", "PING", "+PONG", "INCR {b}k", ":3")
 	leader.requireExchange("GET {b}k", "$1 3", "GET {c}k", "$1 2")
+}
+
+func TestNodeWithoutAShardForwardsNoFurtherSlot(t *testing.T) {
+	c := &client{server: &Server{config: Config{Shard: func() *shard.Shard { return nil }}}, replies: &replyWriter{}}
+	require.False(t, c.mayForwardSlot(slotOfB))
+}
+
+func TestForwardedPipelineOvertakesNoBlockedClient(t *testing.T) {
+	s, waiter, follower, _ := startForwardingShard(t)
+	follower.requireExchange("READONLY", "+OK", "CLIENT SETINFO LIB-NAME ioredis", "+OK")
+	waiter.send("BLPOP {b}list 0")
+	s.waitForBlockedClients(1)
+	follower.requireExchange("LLEN {b}list", ":0", "RPUSH {b}list a", ":1", "LPOP {b}list", "$-1", "LLEN {b}list", ":0")
+	waiter.requireReplies("*2 $7 {b}list $1 a")
+}
+
+func TestScriptsCountAsManyForwardedCommands(t *testing.T) {
+	for name, expected := range map[string]int{"incr": 1, "eval": 32, "evalsha_ro": 32, "once": 32} {
+		require.Equal(t, expected, getForwardingWeight(command.FindByFullName([]byte(name))), name)
+	}
 }
 
 func TestWriteInALongPipelineOfIoredisOvertakesNoRead(t *testing.T) {

@@ -41,6 +41,8 @@ type forwardedTransaction struct {
 	Protocol int        `json:"protocol"`
 	// IsPlainCommand runs the one command without MULTI. It needs clusterversion.Release030.
 	IsPlainCommand bool `json:"is_plain_command,omitempty"`
+	// IsPipeline means that blocked clients must be served between the commands. Releases before 0.4.0 ignore it.
+	IsPipeline bool `json:"is_pipeline,omitempty"`
 }
 
 type forwardingResult struct {
@@ -193,6 +195,11 @@ func (s *Server) serveForwardedTransaction(_ context.Context, request forwardedT
 	defer c.discardTransaction()
 	if err != nil {
 		return result, err
+	}
+	for index, cmd := range c.transaction.queue.commands {
+		if request.IsPipeline && s.waiters.hasBlockedPop(cmd.AppendKeys(nil, request.Commands[index])) {
+			return result, nil
+		}
 	}
 	_, executed := c.submit(&op)
 	outcome := executed.CommitFuture.Wait()

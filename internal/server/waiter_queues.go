@@ -54,6 +54,15 @@ func (q *waiterQueues) join(waiter *keyWaiter) {
 	}
 }
 
+// hasBlockedPop reports whether a client waits for an element of a list or sorted set at one of keys.
+func (q *waiterQueues) hasBlockedPop(keys [][]byte) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.ContainsFunc(keys, func(key []byte) bool {
+		return q.byKey[queueKey{key: string(key), valueType: keyspace.TypeList}] != nil || q.byKey[queueKey{key: string(key), valueType: keyspace.TypeSortedSet}] != nil
+	})
+}
+
 // mayRetry reports whether waiter heads a queue, or follows a waiter that was redirected.
 func (q *waiterQueues) mayRetry(waiter *keyWaiter) bool {
 	q.mutex.Lock()
