@@ -7,6 +7,6 @@
 **Cause.** The TTL restarted before the commit. A spilled commit waits for the slot's older ones and replicates its effects twice, which took longer than the TTL.
 
 **Fix.** After its last part, a spilled commit restarts the TTL again, under the same locks. That costs another write of each token. If the leader changes first, the token keeps the earlier expiry.
-A slow commit of a single entry [can still outlast the token](bug-once-token-expires-in-large-entry.md).
+A slow commit of a single entry [had the same result](bug-once-token-expires-in-large-entry.md).
 
 **Test.** `TestOnceTokenExpiryStartsAfterASpilledCommit`.

@@ -1,4 +1,4 @@
-# A `ONCE` token expires while its log entry commits (open)
+# A `ONCE` token expires while its log entry commits
 
 **Found by** an independent check of [the fix for spilled commits](bug-once-token-expires-during-spilled-commit.md).
 
@@ -7,6 +7,9 @@
 **Cause.** The expiry is fixed at the end of the execution, and only a spilled commit extends it. A transaction does not spill if one record has over half
 of its effects. Any other commit that is slower than the TTL has the same result.
 
-**Tried.** No fix was attempted. The manual now says that the TTL can include the commit.
+**Fix.** The leader remembers the commit of each token. When it finds a token beyond its stored expiry, it keeps it while that commit is pending, and for the TTL after it.
+The sweeper then stores the later expiry. Holding the locks through the commit, as a spilled commit does, would have limited a hash tag to one `ONCE` for each round trip.
 
-**Test.** The known bug `once_token_expires_in_large_entry`.
+**Limits.** Until the stored expiry, `TTL` reports that one. After a failover or a migration, the TTL counts from the end of the execution, as it must for a commit whose outcome is unknown.
+
+**Test.** `TestOnceTokenOutlastsACommitThatIsSlowerThanItsTTL` and `TestTokenCommitsKeepOnlyTheTokensOfSlowCommits`.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/cpu"
 
+	"github.com/slotkv/slotkv/internal/base/clock"
 	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/storage"
 )
@@ -32,6 +33,8 @@ type batch struct {
 	waiterCount atomic.Int32
 	outcome     atomic.Int32
 	resolved    chan struct{}
+	// resolvedAtMillis is the Unix time at which a proposed batch got its outcome. It is set before the outcome.
+	resolvedAtMillis int64
 	// finished is closed when Raft has reported the entry's outcome, after setting isApplied.
 	finished  chan struct{}
 	isApplied bool
@@ -359,6 +362,7 @@ func (c *committer) resolve(b *batch) {
 		c.hasFailed = true
 	}
 	c.backlogBytes.Add(-int64(b.effectBytes))
+	b.resolvedAtMillis = clock.ToUnixMillis(time.Now())
 	b.outcome.Store(int32(outcome))
 	close(b.resolved)
 }

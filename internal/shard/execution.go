@@ -81,7 +81,7 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 	if r.Key != nil && !r.AccessesWholeSlot {
 		x.lockSet.Tags = append(x.lockSet.Tags, keyspace.ComputeTag(r.Key))
 	}
-	c.Txn, c.Counters = &x.txn, &state.counters
+	c.Txn, c.Counters, c.TokenExtender = &x.txn, &state.counters, &x.leader.tokenCommits
 	x.txn.BeginRequest(x.leader.shard.store, r.Key != nil && !r.isSweep)
 	x.releaseProcessor()
 	for {
@@ -120,7 +120,7 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 				x.leader.writeQueue.removeWaiter(r.Slot, x.waiter)
 				x.waiter = nil
 			}
-			x.request, c.Txn, c.Counters = nil, nil, nil
+			x.request, c.Txn, c.Counters, c.TokenExtender = nil, nil, nil, nil
 			return result
 		}
 		if x.blocker != nil {
@@ -173,8 +173,13 @@ func (x *execution) runLocked(c *command.Context) Result {
 	if result.Status != Executed {
 		c.Reply.Truncate(mark)
 		result.Err = nil
-	} else if result.Err == nil && r.OnExecuted != nil {
-		r.OnExecuted(result.CommitFuture)
+	} else if result.Err == nil {
+		c.VisitStoredTokens(func(key []byte, startMillis, expireAtMillis int64) {
+			x.leader.tokenCommits.addToken(key, tokenCommit{result.CommitFuture, startMillis, expireAtMillis - startMillis})
+		})
+		if r.OnExecuted != nil {
+			r.OnExecuted(result.CommitFuture)
+		}
 	}
 	return result
 }

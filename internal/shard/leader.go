@@ -31,6 +31,7 @@ type Leader struct {
 	busySlotSweepers sync.WaitGroup
 	writeQueue       writeQueue
 	scripts          scriptCache
+	tokenCommits     tokenCommits
 	// heldSlotCount counts the slots whose gate holds writes.
 	heldSlotCount atomic.Int32
 	// watchNotifications are those of lost slots that may still run. Only SetSlots uses them.

@@ -22,7 +22,6 @@ var knownBugs = []struct {
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
 
 	// Wrong answers.
-	{script: "once_token_expires_in_large_entry", dependsOnTiming: true},
 	{script: "resent_flush_hides_moved_slot"},
 	{script: "flush_misses_slot_beyond_history", dependsOnTiming: true},
 	{script: "starting_node_reports_imported_slot_empty", dependsOnTiming: true},

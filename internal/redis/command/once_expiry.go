@@ -24,6 +24,13 @@ type storedToken struct {
 	startMillis int64
 }
 
+// VisitStoredTokens visits the tokens that the transaction has stored. The TTL of each counts from startMillis.
+func (c *Context) VisitStoredTokens(visit func(key []byte, startMillis, expireAtMillis int64)) {
+	for _, stored := range c.storedTokens {
+		visit(stored.key, stored.startMillis, stored.expireAtMillis)
+	}
+}
+
 // RestartTokenExpiry follows the last command of a transaction. It makes the TTL of each token that the
 // transaction has stored count from now, so that a long transaction commits no expired token.
 func (c *Context) RestartTokenExpiry(readClock func() (nowMillis int64)) {

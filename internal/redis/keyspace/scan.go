@@ -36,7 +36,7 @@ func (t *Transaction) ScanKeys(first, limit uint64, maxKeys int64, visit func(ke
 			break
 		}
 		previousPosition, keyBytes = record.position, keyBytes+len(record.Key)
-		if record.mustDecode(scanner.Value()); !t.isExpired(record.ExpireAtMillis) {
+		if record.mustDecode(scanner.Value()); !t.resolveExpiry(&record) {
 			visit(record.Key, record.Type)
 		} else if t.Locks == nil || t.Locks.Covers(ComputeTag(record.Key)) {
 			t.Delete(&record)
@@ -60,7 +60,7 @@ func (t *Transaction) FindUnexpiredKey(first uint64) (key []byte, isFound bool) 
 	for scanner.ExpectEntries(1); scanner.Next(t.Txn); {
 		var record Record
 		_, record.Key = splitRecordKey(scanner.Key())
-		if record.mustDecode(scanner.Value()); !t.isExpired(record.ExpireAtMillis) {
+		if record.mustDecode(scanner.Value()); !t.resolveExpiry(&record) {
 			return record.Key, true
 		}
 	}

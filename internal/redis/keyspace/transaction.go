@@ -50,6 +50,8 @@ type Transaction struct {
 	IsDiskFull bool
 	// Meter, if set, is charged for the memory of the request. It is also that of Txn.
 	Meter *membudget.Meter
+	// TokenExtender, if set, may keep a ONCE token beyond its stored expiry.
+	TokenExtender TokenExtender
 
 	// ModifiedKeys lists the user keys that were changed or expired, possibly
 	// more than once. It is valid until Reset.
@@ -75,6 +77,12 @@ type Transaction struct {
 	keyBuffer     []byte
 	valueBuffer   []byte
 	payloadBuffer []byte
+}
+
+// TokenExtender knows how long the commits of ONCE tokens have taken.
+type TokenExtender interface {
+	// ExtendExpiry returns the expiry of the token at key, which is not before storedMillis.
+	ExtendExpiry(key []byte, storedMillis, nowMillis int64) (expireAtMillis int64)
 }
 
 // LookupCounts counts the lookups of keys. Missed includes Expired.
@@ -118,7 +126,7 @@ func (t *Transaction) lookupPrefix(key []byte, byteCount int) Record {
 		return tagRange.Lower, tagRange.Upper
 	})
 	record.mustDecode(encoded)
-	if t.isExpired(record.ExpireAtMillis) {
+	if t.resolveExpiry(&record) {
 		t.Lookups.Missed++
 		t.Lookups.Expired++
 		t.Delete(&record)
@@ -299,6 +307,14 @@ func (t *Transaction) hasRelease030() bool { return t.ClusterVersion >= clusterv
 
 func (t *Transaction) isExpired(expireAtMillis int64) bool {
 	return expireAtMillis != 0 && expireAtMillis < t.NowMillis
+}
+
+// resolveExpiry reports whether record has expired. It first extends the expiry of a token whose commit was slow.
+func (t *Transaction) resolveExpiry(record *Record) (isExpired bool) {
+	if record.Type == TypeOnceToken && t.TokenExtender != nil && t.isExpired(record.ExpireAtMillis) {
+		record.ExpireAtMillis = t.TokenExtender.ExtendExpiry(record.Key, record.ExpireAtMillis, t.NowMillis)
+	}
+	return t.isExpired(record.ExpireAtMillis)
 }
 
 func (t *Transaction) encodeRecordKey(record *Record) []byte {
