@@ -7,6 +7,6 @@
 **Cause.** The commands took every slot that the local replica did not serve for a slot of another shard.
 
 **Fix.** The reply is empty only if the slot map names another shard. Otherwise the command is redirected or refused like a read.
-A slot that moved while the node was stopped [is still reported as empty](bug-starting-node-reports-imported-slot-empty.md).
+A slot that moved while the node was stopped [was still reported as empty](bug-starting-node-reports-imported-slot-empty.md).
 
 **Test.** `TestStartingNodeReportsNoSlotOfItsShardAsEmpty`.

@@ -1,4 +1,4 @@
-# A starting node reports a slot as empty that moved to its shard while it was stopped (open)
+# A starting node reports a slot as empty that moved to its shard while it was stopped
 
 **Found by** an independent check of [the fix for a shard's older slots](bug-starting-node-reports-empty-slot.md).
 
@@ -6,6 +6,9 @@
 
 **Cause.** The reply is empty if the slot map names another shard, and the node's stored map predates the migration.
 
-**Tried.** No fix was attempted.
+**Fix.** A replica sends the empty reply only after a quorum has confirmed that its state is current. Otherwise it answers `UNAVAILABLE`.
+That also covers a paused or partitioned replica, and a leader whose import is unresolved.
 
-**Test.** The known bug `starting_node_reports_imported_slot_empty`.
+**Cost.** One round trip for a slot of another shard. Below cluster version 3, only a leader can confirm.
+
+**Test.** `TestStartingNodeReportsNoSlotOfItsShardAsEmpty`, which expected the unconfirmed 0, and `TestOnlyAReplicaWithAQuorumReportsAForeignSlotAsEmpty`.

@@ -127,14 +127,22 @@ func inspectSlot(c *client, slotArgument []byte, emptyReply string, run func(*cl
 	}
 	target := route{slot: id, hasSlot: true}
 	reply, result := c.submit(&operation{route: target, run: run})
-	// A replica that is not open yet, or that lags, returns NotOwner for the slots of its own shard too.
-	owner, isKnown := c.server.config.View.GetOwner(id)
-	localID := c.server.config.View.GetSelf().Shard
-	isForeign := isKnown && (localID == nil || *localID != owner.Shard)
-	if result.Status != shard.NotOwner || !isForeign || c.replies.isRedirected(target) {
-		c.recordResult(reply, result)
-	} else {
-		c.batch.output.WriteRaw([]byte(emptyReply))
+	view, local := c.server.config.View, c.server.config.Shard()
+	isListedAsForeign := func() bool {
+		owner, isKnown := view.GetOwner(id)
+		localID := view.GetSelf().Shard
+		return isKnown && (localID == nil || *localID != owner.Shard)
 	}
+	// A replica that is not open yet, or that lags, returns NotOwner for the slots of its own shard too,
+	// and its map may be as old.
+	switch {
+	case result.Status != shard.NotOwner || !isListedAsForeign() || c.replies.isRedirected(target):
+	case view.GetSelf().Shard == nil || local != nil && local.ConfirmForeignSlot(&shard.Request{Slot: id, Arrival: c.batch.arrival, BeforeWait: c.batch.suspendTurn}):
+		c.batch.output.WriteRaw([]byte(emptyReply))
+		return nil
+	case isListedAsForeign():
+		return command.Errorf("UNAVAILABLE this node cannot confirm that slot %d belongs to another shard", id)
+	}
+	c.recordResult(reply, result)
 	return nil
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
+const unconfirmedSlotReply = "-UNAVAILABLE this node cannot confirm that slot 16383 belongs to another shard"
+
 func TestStartingNodeServesNoEmptyMap(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -45,7 +47,26 @@ func TestStartingNodeReportsNoSlotOfItsShardAsEmpty(t *testing.T) {
 	go func() { _ = server.Serve(listener) }()
 
 	client := dialTestClient(t, listener.Addr().String())
-	client.requireExchange("CLUSTER COUNTKEYSINSLOT 16383", ":0")
+	// The slot may have moved to this shard since the map was saved.
+	client.requireExchange("CLUSTER COUNTKEYSINSLOT 16383", unconfirmedSlotReply)
 	require.Contains(t, client.call("CLUSTER COUNTKEYSINSLOT 3300"), "-MOVED")
 	require.Contains(t, client.call("CLUSTER GETKEYSINSLOT 3301 1"), "-MOVED")
+}
+
+func TestOnlyAReplicaWithAQuorumReportsAForeignSlotAsEmpty(t *testing.T) {
+	for _, isLeader := range []bool{true, false} {
+		s := startTestShard(t, Config{})
+		survivor := s.findFollowers()[0]
+		if isLeader {
+			survivor = s.findLeader()
+		}
+		client := dialTestClient(t, survivor.address)
+		client.requireExchange("CLUSTER COUNTKEYSINSLOT 16383", ":0", "CLUSTER GETKEYSINSLOT 16383 1", "*0")
+		for _, node := range s.nodes {
+			if node != survivor {
+				node.stop()
+			}
+		}
+		client.requireExchange("CLUSTER COUNTKEYSINSLOT 16383", unconfirmedSlotReply)
+	}
 }

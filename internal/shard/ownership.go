@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/raft/replica"
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
@@ -50,6 +51,17 @@ func (s *Shard) GetGainedSlots() slot.Set {
 		return roles.gained
 	}
 	return slot.Set{}
+}
+
+// ConfirmForeignSlot reports whether the shard certainly did not own r.Slot at some moment since the arrival of r.
+func (s *Shard) ConfirmForeignSlot(r *Request) bool {
+	r.announceWait()
+	if s.GetLeader() == nil && s.waitForReadRound(r).Outcome == replica.ReadAllowed {
+		return !s.OwnsSlot(r.Slot)
+	}
+	leader := s.GetLeader()
+	return leader != nil && s.ownership.ResolveOwnership(slot.NewSet(r.Slot)).IsEmpty() && !s.OwnsSlot(r.Slot) &&
+		leader.committer.addRead().Wait() == Confirmed
 }
 
 // SetSlots publishes the slots that the shard owns and imports. The routing view must already name

@@ -24,7 +24,6 @@ var knownBugs = []struct {
 	// Wrong answers.
 	{script: "resent_flush_hides_moved_slot"},
 	{script: "flush_misses_slot_beyond_history", dependsOnTiming: true},
-	{script: "starting_node_reports_imported_slot_empty", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},
 	{script: "tag_scan_on_former_owner_is_empty"},
 	{script: "read_overtakes_write_after_cutover", dependsOnTiming: true},
