@@ -15,8 +15,8 @@ Two ways to tell damage from a torn write were rejected by reasoning. A second b
 misses damage of two blocks. Zeroing recycled files doubles all writes, and misses a zeroed block.
 
 **Cost.** If a power failure really tears a write and another machine of the group stays dead, the group needs
-`trust-disks --accept-torn-logs` (`bug-torn-log-forces-a-loss.md`). A last segment that is deleted equals an earlier state of the disk, and
-stays undetectable without a marker.
+`trust-disks --accept-torn-logs` (`bug-torn-log-forces-a-loss.md`). For a deleted last segment, see
+`bug-deleted-last-segment-is-trusted.md`.
 
 **Test.** `TestOverwrittenEndOfTheLogIsNeverIntact`, `TestUninterruptedWritesLeaveNoTornTail`,
 `TestTornLogBesideALostVoterAllowsAForcedRecovery`, and `TestSimulationWithDestroyedLogTails`, which fails for a mutant without the fix.

@@ -7,6 +7,6 @@
 **Cause.** A file that is prepared for the next segment held only zeros too.
 
 **Fix.** A prepared file starts with a header of sequence number 0, in the write that fills it, and earlier releases take it for a recycled file. A file of
-zeros after a segment of 0.4.0 makes the log torn. Not detected: the first segment after the upgrade, and one that is deleted or has length 0.
+zeros after a segment of 0.4.0 makes the log torn. For a segment that is deleted or has length 0, see `bug-deleted-last-segment-is-trusted.md`.
 
 **Test.** `TestZeroedLastSegmentDiffersFromAPreparedFile` and `TestZeroedLastSegmentResumesOnlyIfTornLogsAreAccepted`.

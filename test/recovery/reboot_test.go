@@ -157,3 +157,36 @@ func TestZeroedLastSegmentResumesOnlyIfTornLogsAreAccepted(t *testing.T) {
 	require.Regexp(t, "resumed:.*"+torn.ClientAddress, f.RunCLI("trust-disks", "--no-disk-was-restored", "--accept-torn-logs"))
 	f.requireAllKeys()
 }
+
+func TestLogWithoutItsLastSegmentIsNotTrusted(t *testing.T) {
+	t.Parallel()
+	for name, destroySegment := range map[string]func(path string) error{
+		"deleted": os.Remove,
+		"emptied": func(path string) error { return os.Truncate(path, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startShard(t, clustertest.Options{})
+			nodes := f.ListShardNodes(0)
+			damaged, current, lagging := nodes[0], nodes[1], nodes[2]
+			f.waitUntilHealthy()
+			f.Kill(damaged, lagging)
+			f.Start(damaged) // A process starts a new segment.
+			value := f.writeKeys(5, 100)
+			f.Kill(damaged, current)
+			paths, err := filepath.Glob(filepath.Join(f.GetDataDirectory(damaged), "log", "*.segment"))
+			require.NoError(t, err)
+			content, err := os.ReadFile(slices.Max(paths))
+			require.NoError(t, err)
+			require.True(t, strings.Contains(string(content), value), "the last segment lacks the value")
+			require.NoError(t, destroySegment(slices.Max(paths)))
+			f.startAfterReboot(damaged, lagging)
+
+			f.trustDisks(1)
+			f.requireNoAnswer(damaged, lagging)
+			clustertest.RunCommand(t, "trust-disks", "--seed", f.GetSeed(), "--no-disk-was-restored", "--accept-torn-logs")
+			f.requireNoAnswer(damaged, lagging)
+			f.Start(current)
+			f.requireRejoined(damaged)
+		})
+	}
+}

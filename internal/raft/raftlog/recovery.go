@@ -133,7 +133,10 @@ func (s State) isBefore(other State) bool {
 	return s.Term < other.Term || s.Term == other.Term && s.Commit < other.Commit
 }
 
-func (l *Log) recoverSegments(sequences []uint64) error {
+func (l *Log) recoverSegments(sequences []uint64) (err error) {
+	if l.writer.storedSequence, err = l.readLastSequence(); err != nil {
+		return fmt.Errorf("read %s: %w", l.files.getPath(lastSequenceName), err)
+	}
 	l.writer.nextSequence = 1
 	var lastBatchStart int64
 	var previousEnd mark
@@ -184,7 +187,10 @@ func (l *Log) recoverSegments(sequences []uint64) error {
 		// Sequence numbers start again, and could match the header in a recycled file.
 		return l.files.releaseRecycledFiles(false)
 	}
-	return l.rewriteLastBatch(lastBatchStart)
+	if err := l.rewriteLastBatch(lastBatchStart); err != nil {
+		return err
+	}
+	return l.repairLastSequence()
 }
 
 func (l *Log) openSegment(sequence uint64) (vfs.File, scannedSegment, error) {

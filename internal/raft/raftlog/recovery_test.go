@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,6 +22,7 @@ func TestLogThatWasCopiedOverAnOlderOneIsRefused(t *testing.T) {
 	appendEntries(t, l, 2, 1)
 	require.NoError(t, l.Close())
 
+	require.NoError(t, os.Remove(filepath.Join(older.Directory, lastSequenceName))) // os.CopyFS overwrites no file.
 	require.NoError(t, os.CopyFS(older.Directory, os.DirFS(current.Directory)))
 	_, err := Open(older)
 	require.ErrorIs(t, err, ErrMixedSegments)

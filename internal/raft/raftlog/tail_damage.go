@@ -41,6 +41,9 @@ func (l *Log) examineTail(unusedNames []string) (condition tailCondition, _ erro
 	var expectsHeaders bool // Releases before 0.4.0 prepare files without one.
 	if len(l.segments) > 0 {
 		last := l.segments[len(l.segments)-1]
+		if last.header.sequence < l.writer.storedSequence {
+			return tailDamaged, nil
+		}
 		expectsHeaders = last.hasTerminator()
 		tail, err := l.readFileFrom(formatSegmentName(last.header.sequence), last.length)
 		if err != nil || (last.length+int64(len(tail)))%sectorBytes != 0 || hasDamagedBatch(tail, last.header.salt) {

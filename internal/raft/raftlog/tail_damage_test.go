@@ -41,7 +41,7 @@ func (f tailFixture) getFreshnessAfter(t *testing.T, modify func(content []byte)
 	return f.reopenAfter(t, modify).GetFreshness()
 }
 
-// reopenAfter returns a log that is closed again.
+// reopenAfter returns a log that is closed again. Its only evidence of damage is the content of the segment.
 func (f tailFixture) reopenAfter(t *testing.T, modify func(content []byte)) *Log {
 	content := slices.Clone(f.content)
 	modify(content)
@@ -49,6 +49,7 @@ func (f tailFixture) reopenAfter(t *testing.T, modify func(content []byte)) *Log
 	require.NoError(t, err)
 	_, err = file.Write(content)
 	require.NoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, f.options.FS.Remove(f.options.FS.PathJoin(f.options.Directory, lastSequenceName)))
 	l := openLog(t, f.options)
 	require.NoError(t, l.Close())
 	return l
@@ -151,4 +152,25 @@ func TestZeroedLastSegmentDiffersFromAPreparedFile(t *testing.T) {
 	require.False(t, l.HasTornTail())
 	require.Equal(t, FreshnessUnknown, l.GetFreshness())
 	require.NoError(t, l.Close())
+}
+
+func TestLostLastSegmentIsDetectedWithoutAMarker(t *testing.T) {
+	for _, isUpgraded := range []bool{false, true} {
+		f := makeTailFixture(t)
+		if isUpgraded {
+			require.Equal(t, FreshnessUnknown, f.getFreshnessAfter(t, func([]byte) {}))
+		}
+		require.NoError(t, f.options.FS.Remove(f.path))
+		l := openLog(t, f.options)
+		require.Equal(t, FreshnessStale, l.GetFreshness())
+		prepared := l.files.prepareFile(2, fillStepBytes, func() {})
+		require.NoError(t, errors.Join(prepared.err, prepared.file.Close(), l.Close()))
+
+		l = openLog(t, f.options)
+		require.Equal(t, FreshnessStale, l.GetFreshness(), "a prepared file does not replace the segment")
+		require.NoError(t, errors.Join(l.SaveMetadata([]byte("rejoined")), l.Close()))
+		l = openLog(t, f.options)
+		require.Equal(t, FreshnessUnknown, l.GetFreshness())
+		require.NoError(t, l.Close())
+	}
 }

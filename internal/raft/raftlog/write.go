@@ -40,6 +40,8 @@ type segmentWriter struct {
 	scratch       [framingBytes + headerBytes]byte
 	locations     []location
 	nextSequence  uint64
+	// storedSequence is the content of the file lastSequenceName.
+	storedSequence uint64
 	// spare delivers the next segment's file. It is nil while none is being prepared.
 	spare chan preparedFile
 	// expediteSpare ends the pacing of that preparation.
@@ -176,6 +178,11 @@ func (l *Log) syncBatch(b batch) error {
 	if err := w.file.SyncData(); err != nil {
 		return err
 	}
+	if w.segment.length == 0 {
+		if err := l.retryWhileDiskIsFull(func() error { return l.writeLastSequence(w.segment.header.sequence) }); err != nil {
+			return err
+		}
+	}
 	if err := l.writeMark(mark{salt: salt, length: uint64(w.blocks.getLength())}, &b); err != nil {
 		return err
 	}
@@ -190,11 +197,15 @@ func (l *Log) writeBlocks(blocks []byte, offset int64) error {
 	})
 }
 
+func isDiskFullError(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
 // retryWhileDiskIsFull turns a full disk into a stalled one, which costs time and no data.
 func (l *Log) retryWhileDiskIsFull(operation func() error) error {
 	for attempt := 0; ; attempt++ {
 		err := operation()
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		if !isDiskFullError(err) {
 			return err
 		}
 		if attempt == 0 {
