@@ -101,7 +101,7 @@ type Config struct {
 	Random *rand.Rand
 	// ReadClock returns Unix milliseconds, which pass through to a ReadRound and order forced recoveries.
 	ReadClock func() int64
-	// GetResumptionCount returns the highest resumption count of another member that the host has stored, or 0.
+	// GetResumptionCount returns the highest resumption count of a member that the host has stored, or 0.
 	GetResumptionCount func(memberID uint64) uint64
 }
 

@@ -62,7 +62,7 @@ func (n *Node) MakeReport(askingID uint64) Report {
 		IsFresh: (n.metadata.MemberID == 0 || n.isAtGenesis() && !n.recovery.isStale) && !n.recovery.hasHistory,
 		IsStale: n.recovery.isStale, Term: n.state.Term, Last: n.last, Membership: n.metadata.Membership, IsLeader: n.isLeader(),
 		SupersededBy: n.metadata.SupersededBy, IsLogOnly: n.applier.isLogOnly, SupportedVersion: clusterversion.Latest,
-		Incarnation: n.config.Incarnation, IsIncomplete: n.applier.isIncomplete,
+		Incarnation: n.config.Incarnation, IsIncomplete: n.applier.isIncomplete, ResumptionCounts: n.listResumptionCounts(),
 		HasTornTail: n.recovery.hasTornTail && !n.isProven(), KnownResumptionCount: n.config.GetResumptionCount(askingID),
 	}
 	// A replica that has joined a later generation has a superseded store until its snapshot arrives.

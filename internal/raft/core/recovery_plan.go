@@ -38,6 +38,8 @@ type Report struct {
 	Acknowledged raftlog.Position `json:"acknowledged"`
 	// KnownResumptionCount is Config.GetResumptionCount of the asking member.
 	KnownResumptionCount uint64 `json:"known_resumption_count,omitzero"`
+	// ResumptionCounts holds the highest known count, unless it is 0, of each member ID in Membership.
+	ResumptionCounts map[uint64]uint64 `json:"resumption_counts,omitempty"`
 
 	// Incarnation identifies the process. It is zero for release 0.2.0.
 	Incarnation uint64 `json:"incarnation,omitempty"`

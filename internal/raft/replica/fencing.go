@@ -23,39 +23,51 @@ func (r *Replica) runFencing() {
 	}
 }
 
-// checkGeneration fences the replica if a peer or a registry knows a newer generation.
+// checkGeneration fences the replica if a peer or a registry knows a newer generation or a higher resumption count.
 func (r *Replica) checkGeneration(ctx context.Context) {
 	own, _ := r.makeReport(0) // An error leaves only PendingVoters incomplete.
 	var queries sync.WaitGroup
 	queries.Go(func() {
 		for _, peer := range r.probePeers(ctx, own.MakeProbe()) {
 			r.fenceIfSuperseded(ctx, peer.GetNewestGeneration())
+			if groupID := own.Membership.GroupID; groupID != 0 && groupID == peer.Membership.GroupID {
+				r.adoptResumptionCounts(peer.ResumptionCounts)
+			}
 		}
 	})
 	for _, record := range r.exchangeWithRegistries(ctx, own) {
 		r.fenceIfSuperseded(ctx, record)
 	}
 	queries.Wait()
+	r.runFence(ctx, r.node.MakeFormerCopyFence)
 }
 
-// exchangeWithRegistries publishes the generation in own. A registry that does not answer within
-// probeTimeout yields a zero record.
+// exchangeWithRegistries publishes the generation and the resumption counts in own, and adopts higher counts.
+// A registry that does not answer within probeTimeout yields a zero record.
 func (r *Replica) exchangeWithRegistries(ctx context.Context, own core.Report) []core.GenerationRecord {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	published := own.GetNewestGeneration()
+	published := registryMessage{own.GetNewestGeneration(), own.Membership.GroupID, own.ResumptionCounts}
 	published.Group = r.config.Group
 	records := make([]core.GenerationRecord, len(r.config.Registries))
 	var calls sync.WaitGroup
 	for i, address := range r.config.Registries {
-		calls.Go(func() { records[i], _ = exchangeGeneration.Call(ctx, r.config.Endpoint, address, published) })
+		calls.Go(func() {
+			answer, _ := exchangeGeneration.Call(ctx, r.config.Endpoint, address, published)
+			records[i] = answer.GenerationRecord
+			r.adoptResumptionCounts(answer.ResumptionCounts)
+		})
 	}
 	calls.Wait()
 	return records
 }
 
 func (r *Replica) fenceIfSuperseded(ctx context.Context, newest core.GenerationRecord) {
-	if fence := queryNode(r, func() *core.Transition { return r.node.MakeFence(newest) }); fence != nil {
+	r.runFence(ctx, func() *core.Transition { return r.node.MakeFence(newest) })
+}
+
+func (r *Replica) runFence(ctx context.Context, makeFence func() *core.Transition) {
+	if fence := queryNode(r, makeFence); fence != nil {
 		_ = r.runTransition(ctx, fence) // After the end of ctx, the next check repeats this one.
 	}
 }

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -205,4 +206,53 @@ func TestLaterOfTwoIsolatedSurvivorsFencesTheEarlier(t *testing.T) {
 	}
 	g.WaitForVoters()
 	requireReplicated(t, g, values, latestValues)
+}
+
+func TestFormerDirectoryDoesNotVoteAfterATrustedRunOnAnotherHost(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name string
+		// The source of the resumption count is the registry or else the current replica. It reaches only one of the others.
+		isRegistrySource, reachesFormerDirectory bool
+	}{
+		{"the former directory asks a registry", true, true},
+		{"the lagging replica asks a registry", true, false},
+		{"the former directory asks the current replica", false, true},
+		{"the lagging replica asks the current replica", false, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f := startRecoveryFixture(t)
+			current, moved, lagging := f.survivor, f.oldNodes[0], f.oldNodes[1]
+			formerDirectory := moved.Directory
+			f.killOldNodes()
+			restoreMarker := hideDurabilityMarker(t, formerDirectory)
+			moveDirectory(t, moved, makeLogDirectory(t))
+			moved.Open()
+			replicatest.WaitUntil(t, "the copy is trusted", func() bool { return moved.Replica.TrustDisk(false) })
+			f.values = append(f.values, commitValues(t, f.Group, 3, 100)...)
+			moved.Kill()
+
+			restoreMarker()
+			moved.Directory, moved.Machine = formerDirectory, &replicatest.ListMachine{}
+			f.restartRegistry()
+			source, unreachable, uninformed := current, f.registry, moved
+			if test.isRegistrySource {
+				source, unreachable = unreachable, source
+			}
+			if test.reachesFormerDirectory {
+				uninformed = lagging
+			}
+			unblockUnreachable := f.partitionOldNodes(unreachable)
+			unblockSource := f.Network.Partition([]string{uninformed.Address}, []string{source.Address})
+			f.leaderTermCounts[moved.Index].Store(0)
+			f.openOldNodes()
+			require.Never(t, func() bool {
+				return f.leaderTermCounts[moved.Index].Load() > 0 ||
+					f.leaderTermCounts[lagging.Index].Load() > 0 && !slices.Contains(lagging.Machine.GetValues(), f.values[len(f.values)-1])
+			}, 6*time.Second, 10*time.Millisecond, "a leader lacks acknowledged values")
+			unblockUnreachable()
+			unblockSource()
+			requireReplicated(t, f.Group, f.values)
+		})
+	}
 }

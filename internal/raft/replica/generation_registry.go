@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"sync"
 
 	"github.com/slotkv/slotkv/internal/base/fsutil"
@@ -15,8 +16,15 @@ import (
 
 const generationRegistryFormat = 1
 
-// exchangeGeneration stores a record if it is the group's newest, and returns the newest.
-const exchangeGeneration = transport.Method[core.GenerationRecord, core.GenerationRecord]("raft/exchange-generation")
+// exchangeGeneration stores a record if it is the group's newest, and returns the newest. It does the same for each resumption count.
+const exchangeGeneration = transport.Method[registryMessage, registryMessage]("raft/exchange-generation")
+
+type registryMessage struct {
+	core.GenerationRecord
+	// GroupID and ResumptionCounts are from a core.Report. Releases before 0.4.0 ignore them.
+	GroupID          uint64            `json:"group_id,omitzero"`
+	ResumptionCounts map[uint64]uint64 `json:"resumption_counts,omitempty"`
+}
 
 // probeFromRegistry returns the reports of the replicas that answer the registry, by address.
 const probeFromRegistry = transport.Method[groupProbe, map[string]core.Report]("raft/probe-group")
@@ -29,7 +37,7 @@ type generationRegistry struct {
 }
 
 // ServeGenerationRegistry makes endpoint one of the Config.Registries. It keeps the newest
-// generation of each group that has had a forced recovery in the file at path.
+// generation of each group that has had a forced recovery in the file at path, and the resumption counts beside it.
 func ServeGenerationRegistry(endpoint *transport.Endpoint, path string, logger *slog.Logger) error {
 	registry := &generationRegistry{path: path, records: map[string]core.GenerationRecord{}}
 	if err := fsutil.ReadStateFile(path, generationRegistryFormat, &registry.records); errors.Is(err, fsutil.ErrCorruptStateFile) {
@@ -37,7 +45,12 @@ func ServeGenerationRegistry(endpoint *transport.Endpoint, path string, logger *
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	exchangeGeneration.Handle(endpoint, registry.exchangeRecord)
+	counts := openResumptionRegistry(filepath.Join(filepath.Dir(path), resumptionCountsFile), logger)
+	exchangeGeneration.Handle(endpoint, func(ctx context.Context, request registryMessage) (answer registryMessage, err error) {
+		answer.ResumptionCounts = counts.exchangeCounts(request.GroupID, request.ResumptionCounts)
+		answer.GenerationRecord, err = registry.exchangeRecord(ctx, request.GenerationRecord)
+		return answer, err
+	})
 	probeFromRegistry.Handle(endpoint, func(ctx context.Context, probe groupProbe) (map[string]core.Report, error) {
 		return probe.send(ctx, endpoint, probeTimeout), nil
 	})

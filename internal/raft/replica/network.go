@@ -56,7 +56,7 @@ func (r *Replica) runDialer(ctx context.Context, link *core.Link, redialSignal s
 			counts := queryNode(r, func() core.ResumptionCounts { return r.node.GetResumptionCounts(link) })
 			if sendHandshake(stream, handshake{wireVersion, link.OwnID, link.Peer.ID}, counts) == nil {
 				delay = minRedialDelay
-				r.serveLink(link, &connection{replica: r, stream: stream})
+				r.serveLink(link, counts, &connection{replica: r, stream: stream})
 			}
 			stopClosing()
 			stream.Close()
@@ -99,9 +99,14 @@ func receiveHandshake(stream *transport.MessageStream) (opening handshake, count
 	return opening, counts, err == nil && opening.Version&^hasCountsFlag == wireVersion && opening.SenderID != 0 && opening.SenderID != opening.RecipientID
 }
 
-func (r *Replica) serveLink(link *core.Link, c *connection) {
+// serveLink refuses c if the counts have changed since the handshake sent handshakeCounts.
+func (r *Replica) serveLink(link *core.Link, handshakeCounts core.ResumptionCounts, c *connection) {
 	var adopted *core.Connection
-	r.runStep(func() { adopted = r.node.ConnectLink(link, c) })
+	r.runStep(func() {
+		if r.node.GetResumptionCounts(link) == handshakeCounts {
+			adopted = r.node.ConnectLink(link, c)
+		}
+	})
 	if adopted != nil {
 		r.readMessages(c, adopted, link.Peer, link.OwnID, core.IsResponse)
 	}

@@ -65,8 +65,12 @@ func (r *Replica) attemptRecovery(attempt *core.RecoveryAttempt) (hasProgressed 
 		return false, err
 	}
 	directProbe := attempt.MakeProbe()
-	if directProbe.Request.ResumptionCount != 0 && r.isDuplicate(&attempt.Own) {
-		return false, nil // The announcement would evict the running member.
+	if count := directProbe.Request.ResumptionCount; count != 0 {
+		if r.isDuplicate(&attempt.Own) {
+			return false, nil // The announcement would evict the running member.
+		}
+		attempt.Own.ResumptionCounts[attempt.Own.MemberID] = count
+		r.exchangeWithRegistries(r.lifetime, attempt.Own)
 	}
 	peers := r.probePeers(r.lifetime, directProbe)
 	if leaderAddress, probe := attempt.MakeRelayedProbe(peers); leaderAddress != "" {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +19,7 @@ const resumptionCountsFile, resumptionCountsFormat = "resumptions.json", 1
 
 const countWriteTimeout, countRetryInterval = 2 * time.Second, 100 * time.Millisecond
 
-// resumptionCountTable holds the highest resumption count of each other member, by member ID.
+// resumptionCountTable holds the highest resumption count of each member, by member ID.
 type resumptionCountTable struct {
 	writeMutex sync.Mutex
 	// mutex guards waitEnded and the replacement of counts, and is never held during I/O.
@@ -58,6 +59,16 @@ func (r *Replica) storeResumptionCount(memberID, count uint64) {
 	table.mutex.Unlock()
 	if count != 0 && waitEnded != nil {
 		<-waitEnded
+	}
+}
+
+// adoptResumptionCounts stores the counts that a peer or a registry has reported.
+func (r *Replica) adoptResumptionCounts(counts map[uint64]uint64) {
+	for _, memberID := range slices.Sorted(maps.Keys(counts)) {
+		if counts[memberID] > r.resumptionCounts.getCount(memberID) {
+			r.storeResumptionCount(memberID, counts[memberID])
+			r.runStep(func() { r.node.DisconnectMember(memberID) })
+		}
 	}
 }
 

@@ -1,12 +1,13 @@
-"""After a move with trust-disks, a replica that was down throughout accepts the former directory, and a write is lost.
+"""Without any controller, a replica that has missed a move with trust-disks accepts the former directory.
 
 Trigger: C is down. B runs from a copy of its directory with its own /dev/shm, as on another host, and needs
-trust-disks. A and B acknowledge a write and stop. B then starts from its former directory, together with C.
+trust-disks. A and B acknowledge a write and stop, and so do all controllers. B then starts from its former directory,
+together with C. The write is lost.
 
-Cause: only A has stored the resumption count of the copy (internal/raft/core/resumption_count.go). C and the former
-directory, with its durability marker, are in the same state as if the copy had never run.
+Cause: only A and the controllers have stored the resumption count of the copy (internal/raft/core/resumption_count.go).
+C and the former directory, with its durability marker, are in the same state as if the copy had never run.
 
---control runs the copy with the same /dev/shm.
+--control keeps one controller running.
 """
 
 import shutil
@@ -20,7 +21,7 @@ def start_copy(node):
     original_command = node.command
     copy_directory = shutil.copytree(node.directory, WORK_DIRECTORY / "copy")
     arguments = [copy_directory if argument == str(node.directory) else argument for argument in original_command]
-    node.command = arguments if IS_CONTROL else OTHER_HOST_PREFIX + arguments
+    node.command = OTHER_HOST_PREFIX + arguments
     node.start_process()
     node.command = original_command
 
@@ -38,10 +39,10 @@ def reproduce(cluster):
         cluster.run_tool("trust-disks", "--no-disk-was-restored")
         return "an operator has declared that the disk is current" in node_b.read_log()
 
-    require_setup(IS_CONTROL or wait_until(trust_copy, 60), "trust-disks did not resume the copy")
+    require_setup(wait_until(trust_copy, 60), "trust-disks did not resume the copy")
     cluster.write_key("key", "new")
-    node_a.stop_process()
-    node_b.stop_process()
+    for process in [node_a, node_b, *(cluster.controllers[1:] if IS_CONTROL else cluster.controllers)]:
+        process.stop_process()
     node_b.start_process()
     node_c.start_process()
     if wait_until(lambda: any(node.run_command("GET", "key") == b"old" for node in (node_b, node_c)), 45):
