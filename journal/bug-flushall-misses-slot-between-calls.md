@@ -10,7 +10,7 @@
 If that shard was flushed in the same interval without the slot, or does not answer, the reply is `UNKNOWNOUTCOME` and names the slots. Flushing the slot at its new owner instead could delete
 keys that no client has asked to delete.
 
-The protocol does not say which calls belong together. So calls count as one flush for 5 minutes, and the error also occurs, once, if a complete
+The protocol does not say which calls belong together. So calls count as one flush for 5 minutes, and the error also occurs if a complete
 flush that ended at the destination is followed by a move and another flush. The record was at first only in memory, which [a change of leader lost](bug-flushall-forgotten-after-failover.md).
 
 **Test.** `TestFlushAllReportsASlotThatMovedBetweenTheCallsToTwoShards`. `TestFlushAllCoversExactlyTheOwnedSlotsInEveryPhase` contained this sequence, and now expects the error.

@@ -1,4 +1,4 @@
-# `FLUSHALL` misses a moved slot if its source restarts after 128 further migrations (open)
+# `FLUSHALL` misses a moved slot if its source restarts after 128 further migrations
 
 **Found by** an independent check of [the stored record of flushes](bug-flushall-forgotten-after-failover.md).
 
@@ -6,6 +6,7 @@
 
 **Cause.** After a restart, the source knows the slots that have left it only from its history, which holds 128 migrations.
 
-**Tried.** No fix was attempted.
+**Fix.** From cluster version 4 on, the ownership state has one more record: the slots of all successful migrations that the history has dropped, and the time of the last.
+While that time is in the interval, a flush asks the owners of all those slots.
 
-**Test.** The known bug `flush_misses_slot_beyond_history`.
+**Test.** `TestFlushAllReportsAMovedSlotThatTheHistoryHasDropped`.

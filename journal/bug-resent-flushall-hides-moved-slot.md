@@ -1,4 +1,4 @@
-# A resent `FLUSHALL` succeeds although a moved slot keeps its keys (open)
+# A resent `FLUSHALL` succeeds although a moved slot keeps its keys
 
 **Found by** an independent check of [the report of missed slots](bug-flushall-misses-slot-between-calls.md).
 
@@ -7,6 +7,11 @@ and the keys remained. A second client that flushes at the same time has the sam
 
 **Cause.** The source looks for slots that it has lost since its previous flush, even if that flush has missed slots. So only one call reports them.
 
-**Tried.** No fix was attempted. The manual says to repeat the command on every shard after a lost reply.
+**Fix.** Only a flush that has missed no slot ends the interval. The source thus reports a slot until its owner has flushed it, for at most 5 minutes.
+That time is kept in memory, so a new leader checks the whole 5 minutes.
 
-**Test.** The known bug `resent_flush_hides_moved_slot`.
+**Cost.** A client that always starts with the source and stops at the first error fails for those minutes, instead of once. Its repeated call cannot be told from a resent one.
+The error names the order that succeeds.
+
+**Test.** `TestFlushAllReportsASlotThatMovedBetweenTheCallsToTwoShards`, which expected `OK` for the second call.
+`TestFlushAllCoversExactlyTheOwnedSlotsInEveryPhase` now flushes both shards after each expected error.

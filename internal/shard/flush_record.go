@@ -45,18 +45,14 @@ func (s *Shard) readFlushRecord() (record flushRecord, err error) {
 	return record, err
 }
 
-// replaceFlushRecord commits record, and returns the previous one.
-func (l *Leader) replaceFlushRecord(record flushRecord) (previous flushRecord, err error) {
-	if previous, err = l.shard.readFlushRecord(); err != nil {
-		return previous, err
-	}
+func (l *Leader) commitFlushRecord(record flushRecord) error {
 	value, err := json.Marshal(record)
 	if err != nil {
-		return previous, err
+		return err
 	}
 	effects := storage.AppendPut(nil, storage.MetadataSlot, []byte(flushRecordKey), value)
 	_, err = l.ProposeAndWait(l.Context(), append(appendEntryHeader(nil, kindEffects), effects...))
-	return previous, err
+	return err
 }
 
 func (s *Shard) reportLastFlush(context.Context, api.Empty) (flushReport, error) {
@@ -75,14 +71,15 @@ func (x *execution) RecordFlush(flushed slot.Set) (missed slot.Set, err error) {
 		return missed, nil
 	}
 	x.prepareNetworkWait()
-	previous, err := x.leader.replaceFlushRecord(flushRecord{time.Now(), flushed})
-	if err != nil {
+	now := time.Now()
+	hasFlushedOwnedSlots := flushed.ContainsAll(s.GetOwnedSlots())
+	if err := x.leader.commitFlushRecord(flushRecord{now, flushed}); err != nil {
 		return missed, fmt.Errorf("UNKNOWNOUTCOME the flush was not recorded: %w", err)
 	}
-	// since starts the interval that no earlier flush covers.
-	since := time.Now().Add(-maxFlushInterval)
-	if previous.FlushedAt.After(since) && !previous.FlushedAt.After(time.Now()) {
-		since = previous.FlushedAt
+	// A flush that has missed slots does not end the interval, because its reply may have been lost.
+	since := now.Add(-maxFlushInterval)
+	if previous := s.history.completeFlushAt.Load(); previous != nil && previous.After(since) {
+		since = *previous
 	}
 	lost := s.history.findLostSlots(since).Union(s.ownership.FindExportedSlots(since))
 	ctx, cancel := context.WithTimeout(context.Background(), 2*MaxHold)
@@ -101,6 +98,9 @@ func (x *execution) RecordFlush(flushed slot.Set) (missed slot.Set, err error) {
 		if unflushedByPeer[peer].Contains(id) {
 			missed.Add(id)
 		}
+	}
+	if missed.IsEmpty() && hasFlushedOwnedSlots {
+		s.history.completeFlushAt.Store(&now)
 	}
 	return missed, nil
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -12,6 +13,8 @@ import (
 type slotHistory struct {
 	mutex  sync.Mutex
 	lostAt map[slot.ID]time.Time
+	// completeFlushAt is the time of this replica's last flush that has missed no slot, or nil.
+	completeFlushAt atomic.Pointer[time.Time]
 }
 
 func (h *slotHistory) recordLoss(lost slot.Set) {

@@ -31,7 +31,7 @@ type OwnershipMachine interface {
 	AwaitImport(id slot.ID, deadline time.Time)
 	// ResolveOwnership implements the method of command.Host on the leader. It returns within MaxHold.
 	ResolveOwnership(slots slot.Set) (unresolved slot.Set)
-	// FindExportedSlots returns the slots of the stored handoffs that were decided after since.
+	// FindExportedSlots returns at least the slots of the stored handoffs that were decided after since.
 	FindExportedSlots(since time.Time) slot.Set
 }
 

@@ -22,8 +22,6 @@ var knownBugs = []struct {
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
 
 	// Wrong answers.
-	{script: "resent_flush_hides_moved_slot"},
-	{script: "flush_misses_slot_beyond_history", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},
 	{script: "tag_scan_on_former_owner_is_empty"},
 	{script: "read_overtakes_write_after_cutover", dependsOnTiming: true},

@@ -137,7 +137,9 @@ func TestFlushAllCoversExactlyTheOwnedSlotsInEveryPhase(t *testing.T) {
 			}
 			if flushedShard == destinationShard && phase.owner != destinationShard && cluster.FindOwner(movingSlot).Shard == destinationShard {
 				require.ErrorContains(t, cluster.NewNodeClient(cluster.FindLeader(sourceShard)).FlushAll(t.Context()).Err(), "UNKNOWNOUTCOME")
-			} else if flushedShard == destinationShard {
+				require.NoError(t, cluster.NewNodeClient(cluster.FindLeader(destinationShard)).FlushAll(t.Context()).Err())
+			}
+			if flushedShard == destinationShard {
 				require.NoError(t, cluster.NewNodeClient(cluster.FindLeader(sourceShard)).FlushAll(t.Context()).Err())
 			}
 		}

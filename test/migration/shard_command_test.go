@@ -28,9 +28,10 @@ func TestFlushAllReportsASlotThatMovedBetweenTheCallsToTwoShards(t *testing.T) {
 	require.NoError(t, flushShard(destinationShard))
 	cluster.Migrate("7", destinationShard)
 	require.ErrorContains(t, flushShard(sourceShard), "UNKNOWNOUTCOME slots 7 moved")
+	require.ErrorContains(t, flushShard(sourceShard), "UNKNOWNOUTCOME slots 7 moved", "the first reply may have been lost")
 
-	require.NoError(t, flushShard(sourceShard))
 	require.NoError(t, flushShard(destinationShard))
+	require.NoError(t, flushShard(sourceShard))
 	require.Equal(t, redis.Nil, client.Get(ctx, key).Err())
 }
 
@@ -82,6 +83,22 @@ func TestFlushAllReportsAMovedSlotAfterBothShardsRestart(t *testing.T) {
 	require.ErrorContains(t, flushShard(sourceShard), "UNKNOWNOUTCOME slots 7 moved")
 	require.NoError(t, flushShard(destinationShard))
 	require.NoError(t, flushShard(sourceShard))
+}
+
+func TestFlushAllReportsAMovedSlotThatTheHistoryHasDropped(t *testing.T) {
+	const historyLength = 128
+	cluster, ctx := clustertest.Start(t, clustertest.Options{ShardCount: 3}), t.Context()
+	flushShard := func(shard int) error { return cluster.NewNodeClient(cluster.FindLeader(shard)).FlushAll(ctx).Err() }
+	require.NoError(t, flushShard(destinationShard))
+	cluster.Migrate("7", destinationShard)
+	for index := range historyLength + 2 {
+		cluster.Migrate(fmt.Sprint(100+index), 2)
+	}
+	nodes := append(cluster.FindFollowers(sourceShard), cluster.FindLeader(sourceShard))
+	cluster.Stop(nodes...)
+	cluster.Start(nodes...)
+	cluster.WaitUntilReady()
+	require.ErrorContains(t, flushShard(sourceShard), "UNKNOWNOUTCOME slots 7")
 }
 
 func TestShardCommandsCoverASlotBetweenHandoffAndActivate(t *testing.T) {

@@ -24,6 +24,9 @@ func (d *Driver) GetSlotRoles() api.SlotRoles {
 func (d *Driver) FindExportedSlots(since time.Time) (exported slot.Set) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if forgotten := d.state.GetForgottenMoves(); forgotten.LastDecidedAt.After(since) {
+		exported = forgotten.Slots.Subtract(d.state.GetOwnedSlots())
+	}
 	for _, status := range d.state.ListMigrations() {
 		isHandedOff := status.State == api.MigrationHandedOff || status.State == api.MigrationSucceeded
 		if isHandedOff && status.Source == d.shard.ID() && status.UpdatedAt.After(since) {

@@ -40,6 +40,7 @@ var (
 // Apply applies the committed entry at index. Its effect depends on the replicated state only.
 func (s *State) Apply(index uint64, entry *Entry) Ack {
 	err := s.applyEntry(index, entry)
+	s.trimHistory(entry.ClusterVersion)
 	ack := s.DescribeImport(entry.Epoch)
 	if err != nil {
 		ack.Rejection = fmt.Sprintf("%s of epoch %d rejected: %v", entry.Kind, entry.Epoch, err)

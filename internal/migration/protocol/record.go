@@ -27,6 +27,7 @@ const (
 	importPrefix   = keyPrefix + "import"
 	progressPrefix = keyPrefix + "import_progress"
 	historyPrefix  = keyPrefix + "history"
+	forgottenKey   = keyPrefix + "forgotten_moves"
 	epochSeparator = "#"
 )
 
@@ -72,6 +73,8 @@ func (s *State) loadRecord(key string, value []byte) error {
 		return json.Unmarshal(value, &s.imports[epoch].Spec)
 	case name == progressPrefix && s.imports[epoch] != nil:
 		return json.Unmarshal(value, &s.imports[epoch].Progress)
+	case name == forgottenKey:
+		return json.Unmarshal(value, &s.forgottenMoves)
 	case name == historyPrefix:
 		s.history[epoch] = &api.Migration{}
 		return json.Unmarshal(value, s.history[epoch])

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 )
@@ -93,11 +94,12 @@ type State struct {
 	suspended slot.Set
 	// highestEpochs holds, for each slot, the highest epoch of any migration that this shard has
 	// begun or aborted. It fences late messages after their records are gone.
-	highestEpochs epochTable
-	exports       map[api.Epoch]*Export
-	imports       map[api.Epoch]*Import
-	history       map[api.Epoch]*api.Migration
-	importLimit   api.ImportLimit
+	highestEpochs  epochTable
+	exports        map[api.Epoch]*Export
+	imports        map[api.Epoch]*Import
+	history        map[api.Epoch]*api.Migration
+	importLimit    api.ImportLimit
+	forgottenMoves ForgottenMoves
 }
 
 // NewState returns the state of a shard with an empty log.
@@ -257,8 +259,26 @@ func (s *State) addToHistory(spec *api.MigrationSpec, outcome Outcome) {
 	status := describeEnd(spec, outcome)
 	s.history[spec.ID] = &status
 	s.store.PutRecord(formatRecordKey(historyPrefix, spec.ID), encodeJSON(&status))
-	if len(s.history) > maxHistoryLength {
+}
+
+// ForgottenMoves summarizes the successful migrations that the history has dropped.
+type ForgottenMoves struct {
+	Slots         slot.Set  `json:"slots"`
+	LastDecidedAt time.Time `json:"last_decided_at"`
+}
+
+// GetForgottenMoves omits the migrations that were dropped below clusterversion.Release040.
+func (s *State) GetForgottenMoves() ForgottenMoves { return s.forgottenMoves }
+
+func (s *State) trimHistory(version clusterversion.Version) {
+	for len(s.history) > maxHistoryLength {
 		oldest := slices.Min(slices.Collect(maps.Keys(s.history)))
+		if status, moves := s.history[oldest], &s.forgottenMoves; status.State == api.MigrationSucceeded && version >= clusterversion.Release040 {
+			if moves.Slots = moves.Slots.Union(status.Slots); status.UpdatedAt.After(moves.LastDecidedAt) {
+				moves.LastDecidedAt = status.UpdatedAt.UTC()
+			}
+			s.store.PutRecord(forgottenKey, encodeJSON(moves))
+		}
 		delete(s.history, oldest)
 		s.store.DeleteRecord(formatRecordKey(historyPrefix, oldest))
 	}

@@ -227,7 +227,7 @@ func runFlushAll(c *Context) error {
 	missedSlots = missedSlots.Union(c.Host.ResolveOwnership(slot.NewFullSet()))
 	missedSlots = missedSlots.Union(initialSlots.Union(c.Host.GetOwnedSlots()).Subtract(flushedSlots))
 	if !missedSlots.IsEmpty() {
-		return Errorf("UNKNOWNOUTCOME slots %.128s moved during the flush and may have kept their keys; repeat it on every shard", missedSlots)
+		return Errorf("UNKNOWNOUTCOME slots %.128s moved during the flush and may have kept their keys; repeat it on every shard, starting with their owners", missedSlots)
 	}
 	return nil
 }
