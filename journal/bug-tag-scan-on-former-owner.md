@@ -10,4 +10,7 @@
 go-redis's `ForEachMaster` sends the same bytes on the same connections, so `MOVED` would make it fail. Forwarding the first page of go-redis was tried: an independent test
 of the commands then got 100 keys for 50 from `ForEachMaster`, even 80 s after the move. That broke programs that worked with 0.3.0, and was reverted.
 
+**No other reply reloads the map.** An empty page with a cursor and an `SMIGRATED` push would send only the routed scan to the new owner. But in the source of go-redis 9.24, `NewClusterClient`
+reloads on that push only if the application has set `MaintNotificationsConfig`, so this was not built. With defaults, only an error does, and `ForEachMaster` returns every error.
+
 **Test.** `TestScanOfOneTagFollowsItsSlot`, and the known-bug script `tag_scan_on_former_owner_is_empty` for the rest.

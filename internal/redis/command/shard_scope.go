@@ -37,14 +37,19 @@ const (
 	keysPageSize = 1024
 
 	sliceHeaderBytes = 24
+
+	// maxOwnershipAttempts outlast the replacement of a source's silent leader, but not the timeout of a forwarded command.
+	maxOwnershipAttempts = 3
 )
 
 // RequireKnownOwnership fails if VisitSlots could omit one of slots that no other shard serves.
 func (c *Context) RequireKnownOwnership(slots slot.Set) error {
-	if unresolved := c.Host.ResolveOwnership(slots); !unresolved.IsEmpty() {
-		return Errorf("UNAVAILABLE the owner of slots %.128s is unknown until another shard answers; the command was not executed", unresolved)
+	for range maxOwnershipAttempts {
+		if slots = c.Host.ResolveOwnership(slots); slots.IsEmpty() {
+			return nil
+		}
 	}
-	return nil
+	return Errorf("UNAVAILABLE the owner of slots %.128s is unknown until another shard answers; the command was not executed", slots)
 }
 
 // scanKeys visits about options.Count keys from cursor on, those that options
