@@ -113,3 +113,10 @@ CI refused work after 0.3.0 because `TestAnnouncementReplacesTheStreamToAnEarlie
 In three traces the publisher replaced its stream correctly, but its queue was already empty: the messages had gone to the earlier process. By the code, a publisher starts sending once
 one controller knows it, so a new subscriber can hear from a majority that does not, and report its subscription before it has announced itself.
 That registry is not in the product, so the cause does not apply. [The half-open link of a follower](bug-half-open-link-stops-follower-reads.md) had another.
+
+## A fourth rejection: a full disk
+
+CI refused a5c1d32 with 14 failed tests. The only failure whose output was kept was an import that the destination refused, because the machine's disk had reached the reserve.
+A build cache of 36 GB had left about 21 GB free before the run. The other 13 tests also import tables or rebuild replicas, so the same cause is likely, but not shown.
+With 80 GB free, the same commit passed under a load average of up to 310. Its temporary directories took up to 13.7 GB, sampled every 5 s, and the build cache grows beside them.
+The testing page now states the space that a run needs.
