@@ -18,13 +18,7 @@ func (t *Txn) admitSort(lower, upper []byte) {
 	t.applied.captureLayers()
 	for i := range t.applied.layers {
 		captured, filter := &t.applied.layers[i], chooseKeyFilter(lower, upper)
-		if captured.needsLongSort(filter) && scheduler.DeferSort(func() {
-			captured.layer.longSortCount.Add(1)
-			defer captured.layer.longSortCount.Add(-1)
-			captured.layer.orderMutex.Lock()
-			defer captured.layer.orderMutex.Unlock()
-			captured.updateOrder(t.applied.store.cache.arena, filter)
-		}) {
+		if captured.needsLongSort(filter) && scheduler.DeferSort(func() { captured.updateOrder(t.applied.store.cache.arena, filter) }) {
 			t.Abort()
 		}
 	}
@@ -34,11 +28,7 @@ func (t *Txn) admitSort(lower, upper []byte) {
 func (c *capturedLayer) needsLongSort(filter keyFilter) bool {
 	if c.countRecords() < minDeferredSortCount {
 		return false
-	} else if c.layer.longSortCount.Load() > 0 {
-		return true
 	}
-	c.layer.orderMutex.Lock()
-	addedCount := c.countRecords() - c.layer.getOrderedCount(c.chooseOrder(filter))
-	c.layer.orderMutex.Unlock()
-	return addedCount >= minDeferredSortCount && c.countUnorderedRecords(filter) >= minDeferredSortCount
+	_, start := c.findSortStart(filter)
+	return c.countRecords()-start >= minDeferredSortCount && c.countUnorderedRecords(filter) >= minDeferredSortCount
 }

@@ -36,10 +36,9 @@ type layer struct {
 	// index is its position in generation.layers.
 	index int
 
-	orderMutex sync.Mutex // readers only, so sorting never blocks apply
-	// longSortCount counts the deferred sorts that hold or await orderMutex.
-	longSortCount atomic.Int32
-	orders        []*layerOrder
+	// orderMutex guards the fields below. Only readers take it, and none sorts under it.
+	orderMutex sync.Mutex
+	orders     []*layerOrder
 	// narrowScanCount is the work, in records filtered, that wider orders would have saved.
 	narrowScanCount int
 }

@@ -12,7 +12,7 @@ type layerCursor struct {
 	captured  *capturedLayer
 	filter    keyFilter
 
-	index   *orderedIndex // nil before the first seek
+	order   *layerOrder // nil before the first seek
 	current record
 	value   []byte
 
@@ -32,15 +32,15 @@ const (
 
 func (c *layerCursor) seek(target []byte, mode seekMode) ([]byte, bool) {
 	c.readAhead, c.readAheadIndex = c.readAhead[:0], 0
-	if c.index == nil && c.captured.isEmptyFor(c.filter) {
-		return nil, false
+	if c.order == nil {
+		if c.captured.isEmptyFor(c.filter) {
+			return nil, false
+		}
+		c.order = c.captured.updateOrder(c.arena, c.filter)
 	}
-	c.captured.layer.orderMutex.Lock()
-	if c.index == nil {
-		c.index = c.captured.updateOrder(c.arena, c.filter)
-	}
-	handle, isFound := c.index.seek(target, mode)
-	c.captured.layer.orderMutex.Unlock()
+	c.order.mutex.Lock()
+	handle, isFound := c.order.index.seek(target, mode)
+	c.order.mutex.Unlock()
 	if !isFound {
 		return nil, false
 	}
@@ -51,9 +51,9 @@ func (c *layerCursor) seek(target []byte, mode seekMode) ([]byte, bool) {
 func (c *layerCursor) step(isForward bool) ([]byte, bool) {
 	if c.readAheadIndex == len(c.readAhead) || c.isReadingForward != isForward {
 		count := min(max(4*len(c.readAhead), minReadAhead), maxReadAhead)
-		c.captured.layer.orderMutex.Lock()
-		c.readAhead = c.index.appendAdjacent(slices.Grow(c.readAhead[:0], count), c.current.getKey(), isForward, count)
-		c.captured.layer.orderMutex.Unlock()
+		c.order.mutex.Lock()
+		c.readAhead = c.order.index.appendAdjacent(slices.Grow(c.readAhead[:0], count), c.current.getKey(), isForward, count)
+		c.order.mutex.Unlock()
 		if c.readAheadIndex, c.isReadingForward = 0, isForward; len(c.readAhead) == 0 {
 			return nil, false
 		}

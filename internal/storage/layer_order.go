@@ -1,6 +1,9 @@
 package storage
 
-import "slices"
+import (
+	"slices"
+	"sync"
+)
 
 const (
 	// scansPerSort is about how many records can be filtered by tag in the time that one is sorted.
@@ -11,9 +14,12 @@ const (
 // layerOrder is the ordered index of the keys of a layer that filter accepts. An iterator builds
 // it, and later iterators extend it, so a slot that is never iterated pays nothing.
 type layerOrder struct {
-	filter      keyFilter
-	index       *orderedIndex
-	recordCount int // the records of the layer that index reflects
+	filter keyFilter
+	// mutex guards index, so a sort delays only the readers of this order. It precedes layer.orderMutex.
+	mutex sync.Mutex
+	index *orderedIndex
+	// recordCount is the number of the layer's records that index reflects. A change requires both mutexes.
+	recordCount int
 }
 
 func (l *layer) findOrder(filter keyFilter) *layerOrder {
@@ -35,24 +41,33 @@ func (l *layer) getOrderedCount(filter keyFilter) int {
 
 // chooseOrder widens a narrow filter once narrow orders have cost as much as catching up the order
 // of its first byte would. So reading one large value does not sort the other values of its slot,
-// and reading many does not filter the layer for each. The caller holds orderMutex.
-func (c *capturedLayer) chooseOrder(filter keyFilter) keyFilter {
+// and reading many does not filter the layer for each. If catching up would be a long sort, the filter
+// stays narrow and shouldExtendWide is true. The caller holds orderMutex.
+func (c *capturedLayer) chooseOrder(filter keyFilter) (_ keyFilter, shouldExtendWide bool) {
 	if !filter.isNarrow() {
-		return filter
+		return filter, false
 	}
 	scanCount := c.layer.narrowScanCount + c.countRecords() - c.layer.getOrderedCount(filter)
-	if backlog := c.countRecords() - c.layer.getOrderedCount(filter.widen()); backlog*scansPerSort <= max(scanCount, 0) {
-		return filter.widen()
+	backlog := c.countRecords() - c.layer.getOrderedCount(filter.widen())
+	isWideCheaper := backlog*scansPerSort <= max(scanCount, 0)
+	if isWideCheaper && backlog < minDeferredSortCount {
+		return filter.widen(), false
 	}
-	return filter
+	return filter, isWideCheaper
+}
+
+// findSortStart returns the filter of the order that updateOrder would extend, and its first missing ordinal.
+func (c *capturedLayer) findSortStart(filter keyFilter) (_ keyFilter, start int) {
+	c.layer.orderMutex.Lock()
+	defer c.layer.orderMutex.Unlock()
+	filter, _ = c.chooseOrder(filter)
+	return filter, c.layer.getOrderedCount(filter)
 }
 
 // countUnorderedRecords returns the number of records that updateOrder would sort.
 func (c *capturedLayer) countUnorderedRecords(filter keyFilter) (count int64) {
-	c.layer.orderMutex.Lock()
-	defer c.layer.orderMutex.Unlock()
-	filter = c.chooseOrder(filter)
-	for range c.selectRecords(c.layer.getOrderedCount(filter), filter) {
+	filter, start := c.findSortStart(filter)
+	for range c.selectRecords(start, filter) {
 		count++
 	}
 	return count
@@ -70,36 +85,60 @@ func (c *capturedLayer) isEmptyFor(filter keyFilter) bool {
 	return true
 }
 
-// updateOrder returns an index that covers the captured records that filter accepts. The caller
-// holds orderMutex.
-func (c *capturedLayer) updateOrder(a *arena, filter keyFilter) *orderedIndex {
-	filter = c.chooseOrder(filter)
-	order := c.layer.findOrder(filter)
-	if order == nil {
-		order = c.layer.addOrder(a, filter)
+// updateOrder returns an order that covers the captured records that filter accepts.
+func (c *capturedLayer) updateOrder(a *arena, filter keyFilter) *layerOrder {
+	var wide *layerOrder
+	c.layer.orderMutex.Lock()
+	filter, shouldExtendWide := c.chooseOrder(filter)
+	order := c.layer.findOrAddOrder(a, filter)
+	if shouldExtendWide {
+		wide = c.layer.findOrAddOrder(a, filter.widen())
 	}
-	addedCount := c.countRecords() - order.recordCount
-	if addedCount <= 0 {
-		return order.index
+	c.layer.orderMutex.Unlock()
+
+	order.mutex.Lock()
+	c.extendOrder(a, order, &c.layerContents)
+	order.mutex.Unlock()
+	if wide != nil && wide.mutex.TryLock() {
+		// Each reader sorts one block, so none waits for the whole backlog of other values.
+		if blockCount := wide.recordCount/listBlockLength + 1; blockCount <= len(c.fullBlocks) {
+			c.extendOrder(a, wide, &layerContents{fullBlocks: c.fullBlocks[:blockCount]})
+		}
+		wide.mutex.Unlock()
 	}
-	var buffer [16]sortedRecord
-	for _, newest := range c.sortRecords(a, buffer[:], order.recordCount, filter) {
-		order.index.insert(uint64(newest.address))
-	}
-	order.recordCount = c.countRecords()
-	if filter.isNarrow() {
-		c.layer.narrowScanCount += addedCount
-	} else {
-		c.layer.narrowScanCount = max(c.layer.narrowScanCount-addedCount*scansPerSort, 0)
-		c.layer.orders = slices.DeleteFunc(c.layer.orders, func(other *layerOrder) bool {
-			return other.filter.isNarrow() && other.filter.widen() == filter
-		})
-	}
-	return order.index
+	return order
 }
 
-// addOrder adds an empty order, and drops the oldest narrow one beyond maxNarrowOrders.
-func (l *layer) addOrder(a *arena, filter keyFilter) *layerOrder {
+// extendOrder makes order reflect prefix, which is the start of the captured records. The caller holds order.mutex.
+func (c *capturedLayer) extendOrder(a *arena, order *layerOrder, prefix *layerContents) {
+	addedCount := prefix.countRecords() - order.recordCount
+	if addedCount <= 0 {
+		return
+	}
+	var buffer [16]sortedRecord
+	for _, newest := range prefix.sortRecords(a, buffer[:], order.recordCount, order.filter) {
+		order.index.insert(uint64(newest.address))
+	}
+	c.layer.orderMutex.Lock()
+	defer c.layer.orderMutex.Unlock()
+	if order.recordCount += addedCount; order.filter.isNarrow() {
+		c.layer.narrowScanCount += addedCount
+		return
+	}
+	c.layer.narrowScanCount = max(c.layer.narrowScanCount-addedCount*scansPerSort, 0)
+	if order.recordCount == c.countRecords() {
+		c.layer.orders = slices.DeleteFunc(c.layer.orders, func(other *layerOrder) bool {
+			return other.filter.isNarrow() && other.filter.widen() == order.filter
+		})
+	}
+}
+
+// findOrAddOrder drops the oldest narrow orders beyond maxNarrowOrders when it adds one. It keeps those
+// that are in use, or that only a long sort could rebuild. The caller holds orderMutex.
+func (l *layer) findOrAddOrder(a *arena, filter keyFilter) *layerOrder {
+	if order := l.findOrder(filter); order != nil {
+		return order
+	}
 	order := &layerOrder{filter: filter, index: newOrderedIndex(func(handle uint64) []byte { return a.getRecord(address(handle)).getKey() })}
 	l.orders = append(l.orders, order)
 	narrowCount := 0
@@ -107,10 +146,12 @@ func (l *layer) addOrder(a *arena, filter keyFilter) *layerOrder {
 		if !candidate.filter.isNarrow() {
 			continue
 		}
-		if narrowCount++; narrowCount > maxNarrowOrders {
-			l.narrowScanCount += candidate.index.tree.Len() * scansPerSort
-			l.orders = slices.Delete(l.orders, i, i+1)
-			break
+		if narrowCount++; narrowCount > maxNarrowOrders && candidate.mutex.TryLock() {
+			if keyCount := candidate.index.tree.Len(); keyCount < minDeferredSortCount {
+				l.narrowScanCount += keyCount * scansPerSort
+				l.orders = slices.Delete(l.orders, i, i+1)
+			}
+			candidate.mutex.Unlock()
 		}
 	}
 	return order

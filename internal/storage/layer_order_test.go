@@ -3,7 +3,9 @@ package storage
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -54,4 +56,77 @@ func TestIteratorsOfOneValueSortOnlyItsRecords(t *testing.T) {
 	}
 	require.Less(t, txn.applied.countUnorderedRecords(firstByte), int64(largeCount), "many values share one order")
 	requireMembers(0)
+}
+
+func TestLongSortOfOneValueDelaysNoReaderOfAnother(t *testing.T) {
+	const smallValueCount, largeCount = 4 * maxNarrowOrders, 3 * minDeferredSortCount
+	store, err := Open(Options{Directory: testDirectory, FS: vfs.NewMem(), MemoryBudgetBytes: 1 << 30})
+	require.NoError(t, err)
+	defer store.Close()
+	for member := range uint32(largeCount) {
+		store.Apply(AppendPut(nil, 1, binary.BigEndian.AppendUint32(makeMemberPrefix(0), member), nil))
+	}
+	for value := range uint64(smallValueCount) {
+		store.Apply(AppendPut(nil, 1, append(makeMemberPrefix(1+value), 'f'), nil))
+	}
+	store.FinishEntry(1)
+	overlay := store.NewOverlay()
+	var txn Txn
+	overlay.Begin(&txn, 1)
+	defer txn.End()
+	countMembers := func(value uint64) (count int) {
+		iterator := txn.NewIterator(makeMemberPrefix(value), makeMemberPrefix(value+1))
+		defer iterator.Close()
+		for iterator.First(); iterator.Valid(); iterator.Next() {
+			count++
+		}
+		return count
+	}
+	txn.applied.captureLayers()
+	captured, largeFilter := &txn.applied.layers[0], chooseKeyFilter(makeMemberPrefix(0), makeMemberPrefix(1))
+
+	// The sort of the large value pauses at its first comparison in the index.
+	isSorting, isResumed, isSorted := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	hasTimedOut := false
+	pauseSort := sync.OnceFunc(func() {
+		close(isSorting)
+		select {
+		case <-isResumed:
+		case <-time.After(time.Minute):
+			hasTimedOut = true
+		}
+	})
+	captured.layer.orders = []*layerOrder{{filter: largeFilter, index: newOrderedIndex(func(handle uint64) []byte {
+		pauseSort()
+		return store.cache.arena.getRecord(address(handle)).getKey()
+	})}}
+	go func() {
+		defer close(isSorted)
+		cursor := layerCursor{arena: store.cache.arena, captured: captured, filter: largeFilter}
+		cursor.seek(makeMemberPrefix(0), seekAtOrAfter)
+	}()
+	select {
+	case <-isSorting:
+	case <-isSorted:
+		require.FailNow(t, "the sort did not use the prepared index")
+	}
+	memberCount := 0
+	for value := range uint64(smallValueCount) {
+		memberCount += countMembers(1 + value)
+	}
+	close(isResumed)
+	<-isSorted
+	require.False(t, hasTimedOut, "a reader of another value waited for the sort")
+	require.Equal(t, smallValueCount, memberCount)
+
+	backlog := txn.applied.countUnorderedRecords(largeFilter.widen())
+	for index := uint64(0); backlog > 0; index++ {
+		require.Less(t, index, uint64(4*scansPerSort), "the values never share one order")
+		require.False(t, captured.needsLongSort(largeFilter), "the large value needs a second long sort")
+		require.Equal(t, 1, countMembers(1+index%smallValueCount))
+		previousBacklog := backlog
+		backlog = txn.applied.countUnorderedRecords(largeFilter.widen())
+		require.Less(t, previousBacklog-backlog, int64(minDeferredSortCount), "the reader of a small value ran a long sort")
+	}
+	require.Equal(t, largeCount, countMembers(0))
 }
