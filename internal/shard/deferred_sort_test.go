@@ -12,6 +12,17 @@ import (
 )
 
 func TestFirstOrderedReadSortsWithoutTheLockOfItsTag(t *testing.T) {
+	for name, line := range map[string]string{
+		"command":        "HSCAN {t}hash 0",
+		"script":         "EVAL return(redis.call('HSCAN',KEYS[1],0)) 1 {t}hash",
+		"protected call": "EVAL return(redis.pcall('HSCAN',KEYS[1],0)) 1 {t}hash",
+		"after a write":  "EVAL return{redis.call('INCR','{t}n'),redis.pcall('HSCAN',KEYS[1],0),redis.pcall('DECR','{t}n')} 1 {t}hash",
+	} {
+		t.Run(name, func(t *testing.T) { requireDeferredSort(t, line) })
+	}
+}
+
+func requireDeferredSort(t *testing.T, readLine string) {
 	s := startSingleReplica(t)
 	for batch := range 80 {
 		var line strings.Builder
@@ -21,7 +32,7 @@ func TestFirstOrderedReadSortsWithoutTheLockOfItsTag(t *testing.T) {
 		requireReply(t, s, "HSET {t}hash"+line.String(), ":1000\r\n")
 	}
 	require.Eventually(t, func() bool { return s.store.GetAppliedIndex() >= s.GetReplica().GetStatus().CommitIndex }, time.Minute, time.Millisecond)
-	c, request, _ := prepareCommand(t, s, time.Now(), "HSCAN {t}hash 0")
+	c, request, _ := prepareCommand(t, s, time.Now(), readLine)
 	run, sortCount := request.Run, 0
 	request.Run = func(c *command.Context) error {
 		x := c.Host.(*execution)
@@ -40,5 +51,5 @@ func TestFirstOrderedReadSortsWithoutTheLockOfItsTag(t *testing.T) {
 	require.Equal(t, Executed, result.Status)
 	require.NoError(t, result.Err)
 	require.Equal(t, 1, sortCount)
-	requireReply(t, s, "HSCAN {t}hash 0", string(c.Reply.Bytes()))
+	requireReply(t, s, readLine, string(c.Reply.Bytes()))
 }

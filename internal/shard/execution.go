@@ -244,12 +244,12 @@ func (x *execution) IsAborted() bool {
 // ShouldDeferDiskRead implements storage.Scheduler. The commands of a busy tag, such as a large
 // leaderboard, would otherwise read the disk one at a time.
 func (x *execution) ShouldDeferDiskRead() bool {
-	return x.isRestartCheap() && x.locks.isContended()
+	return x.isRestartCheap(1) && x.locks.isContended()
 }
 
 // DeferSort implements storage.SortScheduler.
 func (x *execution) DeferSort(sortRecords func()) bool {
-	if !x.isRestartCheap() || len(x.locks.tags) == 0 {
+	if !x.isRestartCheap(longWorkReports) || len(x.locks.tags) == 0 {
 		return false
 	}
 	x.deferredSort = sortRecords
@@ -257,8 +257,9 @@ func (x *execution) DeferSort(sortRecords func()) bool {
 	return true
 }
 
-func (x *execution) isRestartCheap() bool {
-	return x.deferredReadCount < maxDeferredReads && x.cpuShare.reportCount == 0 && x.multiEntryWrite == nil
+// isRestartCheap reports whether a restart would repeat the work of fewer than reportLimit reports of progress.
+func (x *execution) isRestartCheap(reportLimit int) bool {
+	return x.deferredReadCount < maxDeferredReads && x.cpuShare.reportCount < reportLimit && x.multiEntryWrite == nil
 }
 
 // commit adds the effects to the open batch, or says why the transaction must run again. The gate is

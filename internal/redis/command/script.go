@@ -145,6 +145,12 @@ func (h *scriptHost) ReportProgress() {
 	}
 }
 
+// DeferSort implements storage.SortScheduler.
+func (h *scriptHost) DeferSort(sortRecords func()) bool {
+	scheduler, canDefer := h.Scheduler.(storage.SortScheduler)
+	return canDefer && scheduler.DeferSort(sortRecords)
+}
+
 // CallCommand implements script.Host.
 func (h *scriptHost) CallCommand(args [][]byte, reply *resp.Writer) error {
 	command, err := h.admitCommand(args)
