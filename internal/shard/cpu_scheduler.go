@@ -27,9 +27,11 @@ type cpuScheduler struct {
 	waiterCount atomic.Int32
 }
 
+func countSharedProcessors() int { return max(runtime.GOMAXPROCS(0)-1, 1) }
+
 func (s *cpuScheduler) acquire(isLongWork bool) {
 	s.mutex.Lock()
-	if s.usedCount < max(runtime.GOMAXPROCS(0)-1, 1) {
+	if s.usedCount < countSharedProcessors() {
 		s.usedCount++
 		s.mutex.Unlock()
 		return
@@ -84,7 +86,9 @@ func (x *execution) Yield() {
 		return
 	}
 	share.clock.endInterval()
-	x.request.announceWait()
+	if x.request.announceWait(); x.request != nil {
+		x.request.scriptAdmission.countRun()
+	}
 	if share.turn == nil && len(x.locks.tags) > 0 {
 		share.turn = &x.locks.tags[0].turn
 		share.turn.Lock()
