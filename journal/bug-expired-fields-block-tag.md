@@ -9,6 +9,6 @@
 **Fix.** Both release it every 2,048 fields, as set operations do. The command then counts as a multi-entry write, for which a cutover waits. Inside `MULTI` or a script it keeps the lock.
 The longest `INCR` then took 0.4 and 1.0 s, and 0.5 and 0.9 s without `HGETALL`. The first ordered read sorted the hash's unflushed records under the lock.
 A command that has done little work now releases its tag's lock for a sort of 65,536 records or more, and runs again. The longest `INCR` then took 0.2 s on a busy machine.
-Ordered reads of the slot's other large values still wait for that sort, as the known-bug script `expired_fields_block_tag` shows.
+Ordered reads of the slot's other large values [waited for that sort too](bug-sort-blocks-ordered-reads-of-slot.md).
 
 **Test.** `TestPassingManyExpiredFieldsReleasesTheLocks`, `TestFirstOrderedReadSortsWithoutTheLockOfItsTag`.

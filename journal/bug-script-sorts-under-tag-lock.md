@@ -1,11 +1,12 @@
-# An ordered read in a script blocks its hash tag while it sorts (open)
+# An ordered read in a script blocked its hash tag while it sorted
 
 **Found by** an independent check of [the same fix for commands](bug-expired-fields-block-tag.md).
 
-**Symptom.** A script read one page of `HSCAN` from 1.5 million new fields. An `INCR` of another key of the tag took 1.3 s, and 0.1 s without the script around the `HSCAN`.
+**Symptom.** A script read one page of `HSCAN` from 1.5 million new fields. An `INCR` of another key of the tag took 1.3 and 2.3 s, and 0.1 s without the script around the `HSCAN`.
 
-**Cause.** The first ordered read sorts the value's unflushed records. A command releases its lock for that and runs again, but a script's scheduler cannot defer the sort.
+**Cause.** The first ordered read sorts the value's unflushed records. A command releases its lock for that and runs again, but a script's scheduler could not defer the sort.
 
-**Tried.** No fix was attempted.
+**Fix.** The script passes the deferral on. A request now defers a sort after up to 10 ms of work instead of 250 µs, which covers the earlier commands of a script
+or transaction. One that has worked longer still sorts under its locks. The `INCR` took at most 0.1 s in two runs.
 
-**Test.** The known bug `script_sorts_under_tag_lock`.
+**Test.** `TestFirstOrderedReadSortsWithoutTheLockOfItsTag`.
