@@ -46,8 +46,5 @@ var knownBugs = []struct {
 	{script: "overwrites_roll_back_import", dependsOnTiming: true},
 	{script: "file_import_holds_stream_entry", dependsOnTiming: true},
 	{script: "streamed_elements_exceed_memory", dependsOnTiming: true},
-	{script: "expired_fields_block_tag", dependsOnTiming: true},
-	{script: "script_sorts_under_tag_lock", dependsOnTiming: true},
 	{script: "overload_delays_replies", dependsOnTiming: true},
-	{script: "short_scripts_wait_for_seconds", dependsOnTiming: true},
 }
