@@ -1,10 +1,12 @@
 package control
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -116,11 +118,33 @@ func TestNodesFormNoShardWhileItsIDMayBeInUse(t *testing.T) {
 // A shard without slots leaves no trace on the others, so its ID can still be assigned again.
 func TestAnotherRaftGroupWithTheShardIDReleasesNoReplica(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, clustertest.Options{SpareCount: 6})
+	checkReusedShardID(t, false, func(cluster *clustertest.Cluster, addresses []string) {
+		cluster.RunCLI("shard", "add", "--nodes", strings.Join(addresses, ","))
+	})
+}
+
+// The followers are usually killed before they know that the entry with the group ID is committed.
+func TestAnotherRaftGroupReleasesNoReplicaOfANewShard(t *testing.T) {
+	t.Parallel()
+	checkReusedShardID(t, true, func(cluster *clustertest.Cluster, addresses []string) {
+		cluster.Network.SetDelay(addresses, 50*time.Millisecond)
+		defer cluster.Network.SetDelay(addresses, 0)
+		callController(t, cluster, api.AddShard, api.AddShardRequest{RequestID: "first", Nodes: addresses}, cluster.ListControllers()...)
+		clustertest.WaitUntil(t, "shard 1 serves", func() error {
+			shard, err := cluster.Admin.GetShard(t.Context(), 1)
+			return expectf(shard.IsServing, "shard 1 does not serve: %v", err)
+		})
+		cluster.Kill(cluster.ListNodes()[3:6]...)
+	})
+}
+
+// checkReusedShardID kills the nodes after addFirstShard, and lets restored controllers assign its ID again.
+func checkReusedShardID(t *testing.T, usesProxies bool, addFirstShard func(cluster *clustertest.Cluster, addresses []string)) {
+	cluster := clustertest.Start(t, clustertest.Options{SpareCount: 6, UsesProxies: usesProxies})
 	restoreControllers := saveControllers(t, cluster)
 	nodes := cluster.ListNodes()
 	originals, duplicates := nodes[3:6], nodes[6:]
-	cluster.RunCLI("shard", "add", "--nodes", strings.Join(localcluster.ListPeerAddresses(originals...), ","))
+	addFirstShard(cluster, localcluster.ListPeerAddresses(originals...))
 	cluster.Kill(nodes...)
 	restoreControllers()
 	raiseMapVersion(t, cluster)
@@ -138,7 +162,9 @@ func TestAnotherRaftGroupWithTheShardIDReleasesNoReplica(t *testing.T) {
 	defer endpoint.Close()
 	request := api.ReleaseRequest{Shard: 1, Node: duplicates[0].PeerAddress, GroupID: 1}
 	clustertest.WaitUntil(t, "the first group refuses the release", func() error {
-		_, err := api.ConfirmRelease.CallLeader(t.Context(), endpoint.NewGroup(localcluster.ListPeerAddresses(originals...)), request)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := api.ConfirmRelease.CallLeader(ctx, endpoint.NewGroup(localcluster.ListPeerAddresses(originals...)), request)
 		require.Error(t, err)
 		return expectf(strings.Contains(err.Error(), "another Raft group"), "%v", err)
 	})

@@ -124,7 +124,8 @@ func (a *agent) buildHeartbeat() api.Heartbeat {
 			a.load.reset()
 			return
 		}
-		if shard.GetOwnedSlots().IsEmpty() && a.isAwaitingInitialSlots(shard) {
+		// Until a majority has stored the group ID, another group with this shard ID could release that majority.
+		if status.GroupID == 0 || shard.GetOwnedSlots().IsEmpty() && a.isAwaitingInitialSlots(shard) {
 			return
 		}
 		fences := a.fences.Load()

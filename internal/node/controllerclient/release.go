@@ -31,15 +31,17 @@ func (a *agent) requestRelease(ctx context.Context) (api.Release, error) {
 	peers := slices.Concat([]string{record.Leader}, record.ListPeers(), assignment.Peers)
 	request := api.ReleaseRequest{Shard: assignment.Shard, Node: self, IsShardRemoved: !isInMap}
 	isEmpty := false
+	var logErr error
 	a.useShard(func(shard *openShard) {
 		status := shard.GetReplica().GetStatus()
-		request.GroupID, isEmpty = status.GroupID, status.LastIndex == 0 && status.AppliedIndex == 0
+		isEmpty = status.LastIndex == 0 && status.AppliedIndex == 0
+		request.GroupID, logErr = shard.GetReplica().FindGroupID()
 		for _, member := range status.Members {
 			peers = append(peers, member.Address)
 		}
 	})
-	if isEmpty {
-		return api.Release{}, nil
+	if isEmpty || logErr != nil {
+		return api.Release{}, logErr
 	}
 	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
 	defer cancel()

@@ -113,7 +113,7 @@ func (v *View) Merge(update api.MapUpdate) {
 		v.nodes[record.PeerAddress] = newNode(record)
 	}
 	for _, record := range update.Shards {
-		if previous := previousShards[record.ID]; previous != nil && previous.record.Term > record.Term {
+		if previous := previousShards[record.ID]; previous != nil && previous.record.Term > record.Term && haveCommonPeer(previous.record, record) {
 			record.Leader, record.Term = previous.record.Leader, previous.record.Term
 		}
 		v.shards[record.ID] = &shardEntry{record: record}
@@ -126,6 +126,11 @@ func (v *View) Merge(update api.MapUpdate) {
 	} else {
 		v.publishChange()
 	}
+}
+
+// haveCommonPeer is false for two Raft groups to which restored controllers have given one shard ID. Their terms are unrelated.
+func haveCommonPeer(first, second api.ShardRecord) bool {
+	return slices.ContainsFunc(first.ListPeers(), func(address string) bool { return slices.Contains(second.ListPeers(), address) })
 }
 
 // ObserveOwnership records that shard has owned slots since epoch.

@@ -152,3 +152,11 @@ func TestMovedSlotsDoNotSignalAMemberChange(t *testing.T) {
 	view.Merge(api.MapUpdate{Version: 2, Shards: []api.ShardRecord{{ID: 1}}})
 	<-membersChanged
 }
+
+func TestNewGroupDoesNotInheritTheLeaderOfItsShardID(t *testing.T) {
+	view := NewView(api.NodeIdentity{PeerAddress: "d"})
+	view.Merge(api.MapUpdate{Version: 1, Shards: []api.ShardRecord{{Replicas: []string{"a", "b", "c"}, Leader: "a", Term: 2}}})
+	view.Merge(api.MapUpdate{Version: 2, Shards: []api.ShardRecord{{Replicas: []string{"d", "e", "f"}}}})
+	shard, _ := view.GetShard(0)
+	require.True(t, api.NewAssignment(shard.ShardRecord).MayBootstrap)
+}

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 )
@@ -33,6 +34,8 @@ type Network struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	// delays maps a direction to its time.Duration.
+	delays sync.Map
 
 	mutex  sync.Mutex
 	blocks []block
@@ -100,6 +103,15 @@ func (n *Network) Partition(side, otherSide []string) (unblock func()) {
 	return func() {
 		unblockOutbound()
 		unblockInbound()
+	}
+}
+
+// SetDelay delays each read of what addresses send to each other, which also limits the throughput.
+func (n *Network) SetDelay(addresses []string, delay time.Duration) {
+	for _, from := range addresses {
+		for _, to := range addresses {
+			n.delays.Store(direction{from, to}, delay)
+		}
 	}
 }
 
@@ -183,6 +195,9 @@ func (n *Network) copyStream(destination net.Conn, source io.Reader, key directi
 	buffer := make([]byte, copyBufferBytes)
 	for {
 		byteCount, readErr := source.Read(buffer)
+		if delay, hasDelay := n.delays.Load(key); hasDelay {
+			time.Sleep(delay.(time.Duration))
+		}
 		n.waitUntilOpen(key)
 		if _, err := destination.Write(buffer[:byteCount]); err != nil {
 			// Leave the connection to the opposite copy, so that a blocked direction also delays this reset.
