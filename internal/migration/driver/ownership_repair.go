@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -131,11 +132,14 @@ func (d *Driver) hasLostExport(ctx context.Context, spec *api.MigrationSpec) (bo
 	d.mutex.Lock()
 	outdated := d.state.FindUnexportableSlots(owners, d.shard.ID()).Intersect(spec.Slots)
 	d.mutex.Unlock()
-	if !outdated.IsEmpty() {
-		return false, transport.Errorf(transport.CodeUnavailable, "another shard may have a newer copy of slots %s after the forced recovery", outdated)
-	}
 	ctx, cancel := context.WithTimeout(ctx, destinationQueryTimeout)
 	defer cancel()
+	if !outdated.IsEmpty() {
+		if err := d.discardLostExport(ctx, spec); err != nil {
+			d.config.Logger.Debug("cannot check for an import without an export", "migration", spec.ID, "error", err)
+		}
+		return false, transport.Errorf(transport.CodeUnavailable, "another shard may have a newer copy of slots %s after the forced recovery", outdated)
+	}
 	migrations, err := api.ListShardMigrations.CallLeader(ctx, d.getPeerGroup(spec.Destination, spec.DestinationPeers), api.Empty{})
 	if err != nil && time.Since(spec.CreatedAt) > protocol.NewDefaultLimits().StallTimeout {
 		return true, nil
@@ -143,4 +147,33 @@ func (d *Driver) hasLostExport(ctx context.Context, spec *api.MigrationSpec) (bo
 		return false, transport.Errorf(transport.CodeUnavailable, "list the migrations of shard %d: %v", spec.Destination, err)
 	}
 	return slices.ContainsFunc(migrations, func(migration api.Migration) bool { return migration.IsSameMigration(spec) }), nil
+}
+
+// discardLostExport rolls back the import of spec if this shard has no record of its export. The slots stay suspended
+// until then, and a destination before release 0.4.0 never calls DiscardOrphanedImport.
+func (d *Driver) discardLostExport(ctx context.Context, spec *api.MigrationSpec) error {
+	leader, err := d.getLeader()
+	if err = cmp.Or(err, d.checkShard(spec.Source)); err != nil {
+		return err
+	}
+	migrations, err := api.ListShardMigrations.CallLeader(ctx, d.getPeerGroup(spec.Destination, spec.DestinationPeers), api.Empty{})
+	if !slices.ContainsFunc(migrations, func(migration api.Migration) bool { return migration.IsSameMigration(spec) && migration.IsActive() }) {
+		return err
+	}
+	// An export is committed before its import begins, so a leader that is confirmed now has any record of it.
+	if err := leader.ConfirmAndWait(ctx); err != nil {
+		return err
+	} else if _, isRecorded := d.getMigration(spec.ID); isRecorded {
+		return nil
+	}
+	destination, err := d.dialImportStream(ctx, spec)
+	if err != nil {
+		return err
+	}
+	discard := makeRecoveryAbort(spec)
+	discard.Kind = protocol.KindDiscard
+	if err = destination.writeEntry(discard); err == nil {
+		_, err = destination.readAck()
+	}
+	return err
 }
