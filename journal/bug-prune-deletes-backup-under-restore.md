@@ -7,6 +7,6 @@
 **Cause.** A restore recorded nothing that `prune` reads.
 
 **Fix.** Before its first deletion, a restore writes a marker into the backup and reads the manifest again. It removes the marker when it has succeeded.
-Costs: `prune` lists each backup's files, and an abandoned restore keeps its backup until the marker is deleted. A restore without write access is not protected.
+Costs: `prune` lists each backup's files, and an abandoned restore keeps its backup until the marker is deleted. A restore without write access [deletes no key](bug-prune-deletes-backup-of-read-only-restore.md).
 
 **Test.** `TestPruneKeepsABackupUntilItsRestoreHasSucceeded`.

@@ -6,6 +6,7 @@
 
 **Cause.** Each read resolved the link again.
 
-**Fix.** A restore resolves it once, and compares the ID of the manifest before it fences. Still followed are links among the parent directories, and a link to an incremental backup whose bases are only beside the link.
+**Fix.** A restore resolves it once, and compares the ID of the manifest before it fences. That includes links among the parent directories, and a link to an incremental backup whose bases are only beside the link.
+The nodes get the path with those two kinds of link, because they may know no other. If they fail to read a part there, the command relays it.
 
-**Test.** `TestRestoreIgnoresARepointedLink`.
+**Test.** `TestRestoreIgnoresARepointedLink` and `TestRestoreIgnoresRepointedLinksToAnIncrementalBackup`.

@@ -73,6 +73,7 @@ func newRestoreCommand() *cobra.Command {
 	cmd.Flags().Var((*slotSetValue)(&options.Slots), "slots", "restore only these slots, for example 0-99,200")
 	tag := cmd.Flags().String("tag", "", "restore only the keys with this hash tag, or with the tag of this key")
 	cmd.Flags().BoolVar(&options.Reloads, "reload", false, "load the backup even if its previous restore has loaded all data but not reported success; deletes the writes since")
+	cmd.Flags().BoolVar(&options.IsMarkerOptional, "without-marker", false, "delete keys even if --dir is read-only or full, so that 'backup prune' cannot see the restore")
 	cmd.MarkFlagsMutuallyExclusive("slots", "tag")
 	cmd.MarkFlagsMutuallyExclusive("reload", "tag")
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {

@@ -106,3 +106,56 @@ func TestRestoreIgnoresARepointedLink(t *testing.T) {
 		require.False(t, c.hasRestoreMarker("first"))
 	}
 }
+
+func TestRestoreIgnoresRepointedLinksToAnIncrementalBackup(t *testing.T) {
+	t.Parallel()
+	c := startBackupChain(t, t.TempDir())
+	c.takeBackup("base", "")
+	c.setValue("a", 1)
+	c.takeBackup("good", "base")
+	client := c.cluster.NewClient()
+	expected := client.Get(t.Context(), "a").Val()
+	restoreThroughLink := func(link, target, directory string) {
+		c.setValue("a", 2)
+		require.NoError(t, os.Symlink(target, link))
+		options := backup.Options{Directory: directory, ReplacesKeys: true, OnProgress: runAtPhaseStart("fence", func() {
+			assert.NoError(t, os.Remove(link))
+			assert.NoError(t, os.Symlink(t.TempDir(), link))
+		})}
+		_, err := backup.Restore(t.Context(), c.cluster.Admin, options)
+		require.NoError(t, err)
+		require.Equal(t, expected, client.Get(t.Context(), "a").Val())
+	}
+	parentLink := filepath.Join(t.TempDir(), "current")
+	restoreThroughLink(parentLink, c.parent, parentLink+"/good")
+	require.False(t, c.hasRestoreMarker("good"))
+
+	// The base is now only beside the link.
+	moved := filepath.Join(t.TempDir(), "good")
+	require.NoError(t, os.Rename(c.parent+"/good", moved))
+	restoreThroughLink(c.parent+"/good", moved, c.parent+"/good")
+}
+
+func TestRestoreWithoutItsMarkerDeletesNoKey(t *testing.T) {
+	t.Parallel()
+	c := startBackupChain(t, t.TempDir())
+	c.takeBackup("good", "")
+	c.interruptRestore("good")
+	markers, err := filepath.Glob(c.parent + "/good/" + archive.RestoreMarkerPrefix + "*")
+	require.NoError(t, err)
+	require.Len(t, markers, 1)
+	arguments := []string{"restore", "--seed", c.cluster.GetSeed(), "--dir", c.parent + "/good", "--replace"}
+	clustertest.RequireSuccess(t, arguments...)
+	// Unlike permissions, a directory with the marker's name also fails a write by root.
+	require.NoError(t, os.MkdirAll(markers[0]+"/child", 0o700))
+
+	client := c.cluster.NewClient()
+	c.setValue("later", 0)
+	clustertest.RequireFailure(t, "--without-marker", arguments...)
+	require.EqualValues(t, 3, client.DBSize(t.Context()).Val())
+	clustertest.RequireSuccess(t, append(arguments, "--without-marker")...)
+	require.EqualValues(t, 2, client.DBSize(t.Context()).Val())
+	require.NoError(t, client.FlushAll(t.Context()).Err())
+	clustertest.RequireSuccess(t, arguments...)
+	require.EqualValues(t, 2, client.DBSize(t.Context()).Val())
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"path/filepath"
+	"strings"
 
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/node/archive"
@@ -49,29 +50,50 @@ func findPermanentName(location objectstore.Location) (string, error) {
 	if location.IsS3() {
 		return path.Base(location.Path), nil
 	}
-	target, targetErr := filepath.EvalSymlinks(location.Path)
-	parent, parentErr := filepath.EvalSymlinks(filepath.Dir(location.Path))
-	if err := errors.Join(targetErr, parentErr); err != nil || filepath.Dir(target) != parent {
+	target, parent, err := resolveTargetAndParent(location.Path)
+	if err != nil || filepath.Dir(target) != parent {
 		return "", err
 	}
 	return filepath.Base(target), nil
 }
 
-// resolveLink makes s independent of a link that may be repointed, unless only the link has the dependencies as siblings.
-// It keeps the links among the parent directories of a sibling, because the nodes may know only that path.
+// resolveLink makes s.store independent of links that may be repointed. s.location keeps those among the parent directories
+// of a sibling, because the nodes may know only that path. A node that fails to read a part there gets it from s.store.
 func (s *session) resolveLink() error {
-	name, err := findPermanentName(s.location)
-	if err != nil || s.location.IsS3() {
-		return err
-	} else if name != "" {
-		s.location.Path = filepath.Join(filepath.Dir(s.location.Path), name)
-	} else if len(s.manifest.ListDependencies()) == 0 {
-		if s.location.Path, err = filepath.EvalSymlinks(s.location.Path); err != nil {
-			return err
-		}
+	if s.location.IsS3() {
+		return nil
 	}
-	s.store, err = objectstore.Open(s.location)
-	return err
+	target, parent, err := resolveTargetAndParent(s.location.Path)
+	if err != nil {
+		return err
+	} else if filepath.Dir(target) == parent {
+		s.location.Path = filepath.Join(filepath.Dir(s.location.Path), filepath.Base(target))
+	} else if len(s.manifest.ListDependencies()) == 0 {
+		s.location.Path = target
+	}
+	root, rootErr := objectstore.Open(objectstore.Location{Path: target})
+	siblings, siblingsErr := objectstore.Open(objectstore.Location{Path: parent})
+	s.store = resolvedRoot{root, siblings}
+	return errors.Join(rootErr, siblingsErr)
+}
+
+func resolveTargetAndParent(link string) (target, parent string, _ error) {
+	target, targetErr := filepath.EvalSymlinks(link)
+	parent, parentErr := filepath.EvalSymlinks(filepath.Dir(link))
+	return target, parent, errors.Join(targetErr, parentErr)
+}
+
+// resolvedRoot is the target of a link. It reads the names of archive.GetSiblingPath from the link's parent directory.
+type resolvedRoot struct {
+	objectstore.Root
+	parent objectstore.Store
+}
+
+func (r resolvedRoot) Read(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if siblingName, isSibling := strings.CutPrefix(name, "../"); isSibling {
+		return r.parent.Read(ctx, siblingName, offset, length)
+	}
+	return r.Root.Read(ctx, name, offset, length)
 }
 
 // findLinkedChain returns the target of location if that is a link into another directory, which has all of dependencies. Otherwise it returns "".

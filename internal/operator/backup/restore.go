@@ -53,7 +53,7 @@ func Restore(ctx context.Context, client *admin.Client, options Options) (Summar
 			err = r.checkDiskSpace(ctx)
 		}
 		if err == nil {
-			err = r.loadSlots(ctx)
+			err = r.loadSlots(ctx, inspection)
 		}
 		if err != nil {
 			return Summary{}, err
@@ -164,11 +164,16 @@ func (r *restorer) getMarkerName() string {
 
 // reserveBackup keeps Prune from deleting the backup. No failure removes the marker, because an earlier or a
 // concurrent attempt, which shares it, may have deleted keys.
-func (r *restorer) reserveBackup(ctx context.Context) error {
+func (r *restorer) reserveBackup(ctx context.Context, inspection api.RestoreInspection) error {
 	putContext, cancel := context.WithTimeout(ctx, markerTimeout)
 	defer cancel()
-	// A location that is read-only or full must remain restorable.
-	_ = r.store.Put(putContext, r.getMarkerName(), []byte("A restore needs this backup. If it was abandoned, delete this file.\n"))
+	err := r.store.Put(putContext, r.getMarkerName(), []byte("A restore needs this backup. If it was abandoned, delete this file.\n"))
+	// A location that is read-only or full remains restorable into slots that are empty, or whose keys an earlier restore has given up.
+	hasKeysToLose := !inspection.Fenced.Subtract(inspection.Importing).ContainsAll(inspection.WithKeys)
+	if err != nil && hasKeysToLose && !r.IsMarkerOptional {
+		return fmt.Errorf("cannot write the file that keeps 'slotkv backup prune' from deleting %s during the restore: %w; "+
+			"allow the write, or suspend pruning until the restore has succeeded and use --without-marker", r.Directory, err)
+	}
 	return archive.CheckNotExpiring(ctx, r.store, r.Directory, r.manifest.ID)
 }
 
@@ -185,8 +190,8 @@ func (r *restorer) startCleanup(ctx context.Context) (context.Context, context.C
 }
 
 // loadSlots fences every slot, and only then deletes and writes data.
-func (r *restorer) loadSlots(ctx context.Context) error {
-	if err := r.reserveBackup(ctx); err != nil {
+func (r *restorer) loadSlots(ctx context.Context, inspection api.RestoreInspection) error {
+	if err := r.reserveBackup(ctx, inspection); err != nil {
 		return fmt.Errorf("no key was deleted: %w", err)
 	}
 	err := r.fenceSlots(ctx)
