@@ -5,6 +5,6 @@
 **Cause.** The controllers marked it as down, so other nodes listed a follower as the primary. Each read of such a map closed the client's connection to the leader.
 
 **Fix.** A leader is not marked as down while another replica's current heartbeat names it. The status says that it has missed its heartbeat.
-Cost: it is not replaced automatically until it loses its leadership.
+The controllers then [transfer its leadership](bug-silent-leader-blocks-migration.md).
 
 **Test.** `TestSilentLeaderStaysUpWhileItIsFollowed` in `internal/controller`.

@@ -11,6 +11,14 @@ from the snapshot's `repl-stream-db`, because a replica sends no `SELECT`. Withh
 Costs: the replica forks, it must be reachable, and its replacement can need a new snapshot.
 
 Still open: a setting that is enabled during an import binds only after the next poll, 0.5 s later. `CONFIG SET` is neither replicated nor announced, and a primary
-without replicas offers no other stream, so only refusing every such source would avoid it.
+without replicas offers no other stream, so only refusing every such source would avoid it. These links were tried against Valkey, with the setting and a write in one pipeline:
+
+| Link | Counted | Receives writes |
+| --- | --- | --- |
+| `PSYNC` without any `ACK` | for 10 s after each connection | until the primary closes it after 60 s |
+| `SYNC` | for 10 s after the snapshot | yes, but without offsets, so each reconnection needs a snapshot |
+| `REPLCONF rdb-only 1` | no | no |
+
+None both streams and never counts.
 
 **Test.** `TestImporterFollowsAReplicaOfAPrimaryWithMinReplicas` and `TestImporterChangesItsReplicaAtAFailoverOfAClusterWithMinReplicas`. The original script passes, adapted to await the link at either node. The known-bug script `importer_counts_after_config_set` shows the rest.

@@ -10,3 +10,5 @@
 Cost: the copy starts again even if the disk was full only briefly.
 
 **Test.** `TestRepairLeavesASpareWhoseDiskIsFull`.
+
+Two spares that are both too small do not alternate: a replaced one stays in the shard as retiring until the replacement ends. In a run of 60 s, each was chosen once.

@@ -30,12 +30,13 @@ type receivedHeartbeat struct {
 type heartbeatTable struct {
 	mutex  sync.Mutex
 	latest map[string]receivedHeartbeat
+	runs   map[string]runHistory
 	// lastCheckAt and listeningSince detect a pause of this process, which is not the nodes' silence.
 	lastCheckAt, listeningSince time.Time
 }
 
 func newHeartbeatTable(now time.Time) *heartbeatTable {
-	return &heartbeatTable{latest: map[string]receivedHeartbeat{}, lastCheckAt: now, listeningSince: now}
+	return &heartbeatTable{latest: map[string]receivedHeartbeat{}, runs: map[string]runHistory{}, lastCheckAt: now, listeningSince: now}
 }
 
 // record ignores a heartbeat that its process's final one has overtaken.
@@ -128,6 +129,7 @@ func (l *leader) registerNode(ctx context.Context, request api.RegisterRequest) 
 	if err := l.commitIdempotent(ctx, clusterstate.Register(request)); err != nil {
 		return api.Registration{}, err
 	}
+	l.heartbeats.recordRun(request.PeerAddress, request.Process.StartedAt, time.Now())
 	l.heartbeats.record(api.Heartbeat{PeerAddress: request.PeerAddress}, time.Now())
 	return readState(l, func(state *clusterstate.State) (api.Registration, error) {
 		return api.Registration{ClusterID: state.ClusterID, MapVersion: state.Version}, nil
@@ -161,7 +163,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, heartbeat api.Heartbeat) 
 	}
 	commands, err := readState(l, func(state *clusterstate.State) ([]clusterstate.Command, error) {
 		reply.MapVersion = state.Version
-		l.recordLag(state, heartbeat)
+		l.recordLag(state, heartbeat, time.Now())
 		return interpretHeartbeat(state, heartbeat)
 	})
 	if err != nil || !l.heartbeats.record(heartbeat, time.Now()) {
@@ -251,10 +253,13 @@ func (l *leader) isStillFollowed(state *clusterstate.State, node *clusterstate.N
 		return false
 	}
 	shard := state.Shards[*node.Shard]
-	return shard.Leader == node.PeerAddress && slices.ContainsFunc(shard.ListPeers(), func(address string) bool {
-		heartbeat := l.heartbeats.get(address)
-		report := heartbeat.Replica
-		return report != nil && report.Leader == node.PeerAddress && report.Term == shard.Term &&
-			now.Sub(heartbeat.receivedAt) <= api.FollowerHeartbeatInterval+heartbeatMargin
-	})
+	return shard.Leader == node.PeerAddress && slices.ContainsFunc(shard.ListPeers(), func(address string) bool { return l.heartbeats.isFollowing(shard, address, now) })
+}
+
+// isFollowing reports whether a current heartbeat of the node at peerAddress names the leader of shard.
+func (t *heartbeatTable) isFollowing(shard *clusterstate.Shard, peerAddress string, now time.Time) bool {
+	heartbeat := t.get(peerAddress)
+	report := heartbeat.Replica
+	return report != nil && report.Leader == shard.Leader && report.Term == shard.Term &&
+		now.Sub(heartbeat.receivedAt) <= api.FollowerHeartbeatInterval+heartbeatMargin
 }

@@ -25,7 +25,7 @@ type leader struct {
 	rebuildReasons sync.Map
 	// reportedShards is the set of shards whose leader has sent a heartbeat that agrees with the state.
 	reportedShards sync.Map
-	// laggingReplicas is the set of peer addresses that recordLag maintains.
+	// laggingReplicas maps the peer address of a replica that is behind its leader to its replicaLag.
 	laggingReplicas sync.Map
 
 	leaderTerm *replica.LeaderTerm
@@ -73,6 +73,7 @@ func newLeader(c *controller, leaderTerm *replica.LeaderTerm) *leader {
 		{name: "repair replicas", interval: time.Second, run: l.repairReplicas},
 		{name: "expire stop reservations", interval: time.Second, run: l.expireStopReservations},
 		{name: "spread leaders", interval: spreadInterval, run: l.spreadLeaders},
+		{name: "replace silent leaders", interval: time.Second, run: l.replaceSilentLeaders},
 	}
 	return l
 }

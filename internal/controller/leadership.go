@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -90,6 +91,32 @@ func (l *leader) spreadLeaders(ctx context.Context) error {
 	return errors.Join(concurrent.Map(transfers[:min(len(transfers), maxTransferCount)], maxTransferCount, func(transfer rebalance.Transfer) error {
 		l.config.Logger.Info("spreading leaders", "shard", transfer.Shard, "new_leader", transfer.To.ClientAddress)
 		_, err := l.transferLeadership(ctx, api.TransferLeadershipRequest{Shard: transfer.Shard, Node: transfer.To.PeerAddress})
+		return err
+	})...)
+}
+
+// replaceSilentLeaders moves the leadership away from nodes that reach their followers but no controller. The status,
+// migrations and repairs of a shard need the reports of its leader. A follower relays the request.
+func (l *leader) replaceSilentLeaders(ctx context.Context) error {
+	var requests []api.TransferLeadershipRequest
+	l.machine.read(func(state *clusterstate.State) {
+		now := time.Now()
+		for _, shard := range state.Shards {
+			if l.heartbeats.measureSilence(shard.Leader, now) <= nodeTimeout {
+				continue
+			}
+			candidates := slices.DeleteFunc(slices.Clone(shard.Replicas), func(address string) bool {
+				return !l.heartbeats.isFollowing(shard, address, now) || !l.canLead(state.Nodes[address])
+			})
+			if shard.Leader != "" && len(candidates) > 0 {
+				// Only the leader knows which ones have caught up, and it refuses the others.
+				requests = append(requests, api.TransferLeadershipRequest{Shard: shard.ID, Node: candidates[rand.N(len(candidates))], Term: shard.Term})
+			}
+		}
+	})
+	return errors.Join(concurrent.Map(requests, maxTransferCount, func(request api.TransferLeadershipRequest) error {
+		l.config.Logger.Info("replacing a leader that sends no heartbeats", "shard", request.Shard, "new_leader", request.Node)
+		_, err := l.transferLeadership(ctx, request)
 		return err
 	})...)
 }

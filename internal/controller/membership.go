@@ -103,7 +103,7 @@ func (l *leader) forgetNode(ctx context.Context, request api.ForgetNodeRequest) 
 	return api.Empty{}, err
 }
 
-// repairReplicas replaces a replica that has been silent for the repair delay. It repairs only
+// repairReplicas replaces a replica that has been silent or in a crash loop for the repair delay. It repairs only
 // shards that are serving, so a controller that is itself cut off changes nothing.
 func (l *leader) repairReplicas(ctx context.Context) (failure error) {
 	isTried := map[string]bool{}
@@ -119,10 +119,16 @@ func (l *leader) repairReplicas(ctx context.Context) (failure error) {
 		for address := range faults {
 			if l.heartbeats.get(address).MapVersion == 0 {
 				faults[address] = "has not reported its disk space yet"
+			} else if l.heartbeats.measureCrashLoop(address) > 0 {
+				faults[address] = "is in a crash loop"
 			}
 		}
 		l.addDiskFaults(faults, storedBytes)
-		l.machine.read(func(state *clusterstate.State) { spare = chooseRepairSpare(state, deadNode, faults) })
+		l.machine.read(func(state *clusterstate.State) {
+			if l.needsRepair(state, deadNode, time.Now()) { // The node may have returned during the probes.
+				spare = chooseRepairSpare(state, deadNode, faults)
+			}
+		})
 		if spare != "" {
 			failure = cmp.Or(failure, l.commitIdempotent(ctx, l.newReplacement(deadNode, spare, faults)))
 		}
@@ -162,13 +168,21 @@ func (l *leader) findRepair(state *clusterstate.State, isTried map[string]bool, 
 			continue
 		}
 		for _, address := range shard.Replicas {
-			isDead := state.Nodes[address].IsDown && l.heartbeats.measureSilence(address, now) > state.Settings.RepairDelay
-			if !isTried[address] && (isDead || l.isBlockingRepair(state, shard, address, now)) {
+			if !isTried[address] && l.needsRepair(state, address, now) {
 				return address
 			}
 		}
 	}
 	return ""
+}
+
+func (l *leader) needsRepair(state *clusterstate.State, address string, now time.Time) bool {
+	node, delay := state.Nodes[address], state.Settings.RepairDelay
+	if node == nil || node.Shard == nil {
+		return false
+	}
+	return node.IsDown && l.heartbeats.measureSilence(address, now) > delay || l.heartbeats.measureCrashLoop(address) > delay ||
+		l.isBlockingRepair(state, state.Shards[*node.Shard], address, now)
 }
 
 // isBlockingRepair reports whether the node at address should take over from a replica that is down, and has a full disk before it has a vote.

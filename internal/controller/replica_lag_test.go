@@ -13,9 +13,10 @@ import (
 func TestLaggingReplicaRaisesAWarning(t *testing.T) {
 	state, l := clusterstate.New(), &leader{heartbeats: newHeartbeatTable(time.Now())}
 	state.Shards[0] = &clusterstate.Shard{ShardRecord: api.ShardRecord{Leader: "a"}}
+	now := time.Now()
 	reportIndex := func(address string, appliedIndex uint64) (warnings warningList) {
 		heartbeat := api.Heartbeat{PeerAddress: address, Replica: &api.ReplicaReport{Leader: "a", AppliedIndex: appliedIndex}}
-		l.recordLag(state, heartbeat)
+		l.recordLag(state, heartbeat, now)
 		l.heartbeats.record(heartbeat, time.Now())
 		l.addReplicaWarning(&warnings, &api.ShardStatus{}, api.NodeStatus{NodeIdentity: api.NodeIdentity{PeerAddress: "b"}})
 		return warnings
@@ -24,4 +25,12 @@ func TestLaggingReplicaRaisesAWarning(t *testing.T) {
 	require.Empty(t, reportIndex("a", 15_000), "an old heartbeat is no evidence")
 	require.Len(t, reportIndex("b", 1), 1)
 	require.Empty(t, reportIndex("b", 5000))
+	now = now.Add(2 * nodeTimeout)
+	require.Empty(t, reportIndex("b", 14_999), "the replica makes progress")
+	now = now.Add(2 * nodeTimeout)
+	require.Len(t, reportIndex("b", 14_999), 1, "the replica has stalled")
+	require.Empty(t, reportIndex("b", 15_000))
+	now = now.Add(2 * nodeTimeout)
+	require.Empty(t, reportIndex("a", 15_001))
+	require.Empty(t, reportIndex("b", 15_000), "the shard was idle")
 }

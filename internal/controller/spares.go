@@ -67,7 +67,10 @@ func (l *leader) probeSpares(ctx context.Context, spares []string, shardLeader s
 	reached := slices.DeleteFunc(slices.Clone(spares), func(address string) bool { return slices.Contains(shard.UnreachablePeers, address) })
 	faults, answers := spareFaults{}, health.AskMembers(ctx, l.config.Endpoint, reached, request)
 	for _, address := range spares {
+		isReserved, _ := readState(l, func(state *clusterstate.State) (bool, error) { return state.IsStopReserved(address, time.Now()), nil })
 		switch spare := answers[address]; {
+		case isReserved: // The check of that stop has not counted it as a member of any shard.
+			faults[address] = "is reserved for a stop"
 		case slices.Contains(shard.UnreachablePeers, address):
 			faults[address] = "does not answer the shard's leader"
 		case spare == nil:
@@ -119,12 +122,9 @@ func (l *leader) explainRefusal(err error, faults spareFaults) error {
 
 // chooseRepairSpare returns the peer address of the best usable spare to replace deadNode, or "". It never
 // puts more replicas on one machine, because nothing would separate them when deadNode returns.
-// During a replacement, deadNode may be a running spare with a full disk.
+// needsRepair must hold for deadNode.
 func chooseRepairSpare(state *clusterstate.State, deadNode string, faults spareFaults) string {
 	dead := state.Nodes[deadNode]
-	if dead == nil || dead.Shard == nil || !dead.IsDown && len(state.Shards[*dead.Shard].Retiring) == 0 {
-		return ""
-	}
 	var kept, spares []api.NodeIdentity
 	for _, address := range state.Shards[*dead.Shard].Replicas {
 		if address != deadNode {

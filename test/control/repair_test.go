@@ -1,10 +1,12 @@
 package control
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -104,4 +106,33 @@ func TestRecoverControllersUsesTheFirstSeedThatAnswers(t *testing.T) {
 	nodes := cluster.ListShardNodes(0)
 	cluster.Kill(nodes[0])
 	clustertest.RequireSuccess(t, "recover-controllers", "--seed", nodes[0].ClientAddress+","+nodes[1].ClientAddress)
+}
+
+func TestCrashLoopingReplicaIsReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{SpareCount: 1})
+	waitForNoWarning(t, cluster)
+	cluster.RunCLI("settings", "--repair-delay", "10s")
+	crashing := cluster.FindFollowers(0)[0]
+	clustertest.WaitUntil(t, "the spare has replaced the crashing replica", func() error {
+		cluster.Restart(crashing)
+		time.Sleep(time.Second)
+		shard, err := cluster.Admin.GetShard(t.Context(), 0)
+		return cmp.Or(err, expectf(!slices.Contains(listClientAddresses(shard), crashing.ClientAddress), "%s is still a replica", crashing.Name))
+	})
+}
+
+func TestReservedSpareJoinsNoShardUntilItsRestart(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{SpareCount: 3})
+	waitForNoWarning(t, cluster)
+	spare, replaced := cluster.ListShardNodes(localcluster.NoShard)[0], cluster.FindFollowers(0)[0]
+	cluster.RunCLI("ok-to-stop", spare.ClientAddress, "--reserve", "1m")
+	requireRefusal(t, cluster, "shard add", spare.ClientAddress+" is reserved for a stop")
+	requireRefusal(t, cluster, "replica replace "+replaced.ClientAddress+" --with "+spare.ClientAddress, "is reserved for a stop")
+	cluster.Restart(spare)
+	clustertest.WaitUntil(t, "the shard is added", func() error {
+		result := clustertest.RunCommand(t, "shard", "add", "--seed", cluster.GetSeed())
+		return expectf(result.ExitCode == 0, "%s", result.Stderr)
+	})
 }
