@@ -164,6 +164,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, heartbeat api.Heartbeat) 
 	commands, err := readState(l, func(state *clusterstate.State) ([]clusterstate.Command, error) {
 		reply.MapVersion = state.Version
 		l.recordLag(state, heartbeat, time.Now())
+		l.recordUnreleasedReplica(state, heartbeat, time.Now())
 		return interpretHeartbeat(state, heartbeat)
 	})
 	if err != nil || !l.heartbeats.record(heartbeat, time.Now()) {

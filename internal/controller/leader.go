@@ -27,6 +27,8 @@ type leader struct {
 	reportedShards sync.Map
 	// laggingReplicas maps the peer address of a replica that is behind its leader to its replicaLag.
 	laggingReplicas sync.Map
+	// unreleasedSince maps a peer address to the first of its consecutive heartbeats for which keepsUnlistedReplica holds.
+	unreleasedSince sync.Map
 
 	leaderTerm *replica.LeaderTerm
 	startedAt  time.Time

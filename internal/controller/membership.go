@@ -185,10 +185,11 @@ func (l *leader) needsRepair(state *clusterstate.State, address string, now time
 		l.isBlockingRepair(state, state.Shards[*node.Shard], address, now)
 }
 
-// isBlockingRepair reports whether the node at address should take over from a replica that is down, and has a full disk before it has a vote.
+// isBlockingRepair reports whether the node at address should take over from a replica that is down, has no vote yet,
+// and has a full disk or an unreleased replica.
 func (l *leader) isBlockingRepair(state *clusterstate.State, shard *clusterstate.Shard, address string, now time.Time) bool {
 	report, leadership := l.heartbeats.get(address).Replica, l.heartbeats.getLeaderReport(shard, now)
 	return l.replica.GetClusterVersion() >= clusterversion.Release040 &&
-		report != nil && report.IsDiskFull && leadership != nil && !slices.Contains(leadership.Voters, address) &&
+		(report != nil && report.IsDiskFull || l.isReleaseOverdue(address)) && leadership != nil && !slices.Contains(leadership.Voters, address) &&
 		slices.ContainsFunc(shard.Retiring, func(retiring string) bool { return state.Nodes[retiring].IsDown })
 }

@@ -217,8 +217,8 @@ func (l *leader) describeStaleness(state *clusterstate.State, status *api.Cluste
 	}
 	for _, node := range state.ListNodes() {
 		heartbeat := l.heartbeats.get(node.PeerAddress)
-		if report := heartbeat.Replica; report != nil && !node.IsDown && heartbeat.MapVersion >= node.AssignedVersion && (node.Shard == nil || *node.Shard != report.Shard) {
-			warnings.add("node %s keeps its replica of shard %d until that shard confirms its release", node.ClientAddress, report.Shard)
+		if !node.IsDown && keepsUnlistedReplica(node, heartbeat.Heartbeat) {
+			warnings.add("node %s keeps its replica of shard %d until that shard confirms its release", node.ClientAddress, heartbeat.Replica.Shard)
 		}
 	}
 }

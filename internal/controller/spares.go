@@ -53,6 +53,26 @@ func (l *leader) findShardLeader(address string) (shardLeader string, storedByte
 	return shardLeader, storedBytes
 }
 
+func keepsUnlistedReplica(node *clusterstate.Node, heartbeat api.Heartbeat) bool {
+	report := heartbeat.Replica
+	return report != nil && heartbeat.MapVersion >= node.AssignedVersion && (node.Shard == nil || *node.Shard != report.Shard)
+}
+
+func (l *leader) recordUnreleasedReplica(state *clusterstate.State, heartbeat api.Heartbeat, now time.Time) {
+	if node := state.Nodes[heartbeat.PeerAddress]; node != nil && keepsUnlistedReplica(node, heartbeat) {
+		l.unreleasedSince.LoadOrStore(heartbeat.PeerAddress, now)
+	} else {
+		l.unreleasedSince.Delete(heartbeat.PeerAddress)
+	}
+}
+
+// isReleaseOverdue reports whether the node at address has waited for more than nodeTimeout to delete its former replica.
+// It can open no other until then.
+func (l *leader) isReleaseOverdue(address string) bool {
+	since, isWaiting := l.unreleasedSince.Load(address)
+	return isWaiting && l.heartbeats.get(address).receivedAt.Sub(since.(time.Time)) > nodeTimeout
+}
+
 // probeSpares calls spares, because a heartbeat does not prove that a node accepts connections. If shardLeader
 // answers, it and each spare also call each other.
 func (l *leader) probeSpares(ctx context.Context, spares []string, shardLeader string) spareFaults {
@@ -71,6 +91,8 @@ func (l *leader) probeSpares(ctx context.Context, spares []string, shardLeader s
 		switch spare := answers[address]; {
 		case isReserved: // The check of that stop has not counted it as a member of any shard.
 			faults[address] = "is reserved for a stop"
+		case l.isReleaseOverdue(address):
+			faults[address] = "keeps a replica that its former shard has not released"
 		case slices.Contains(shard.UnreachablePeers, address):
 			faults[address] = "does not answer the shard's leader"
 		case spare == nil:

@@ -46,6 +46,11 @@ func TestRepairAndReplacementSkipUnusableSpares(t *testing.T) {
 		registerNode("c", nil, api.MemberHealth{}, 2*storedBytes)
 		registerNode("c", nil, api.MemberHealth{Process: current}, storedBytes)
 		registerNode("c", nil, api.MemberHealth{Process: current, UnreachablePeers: replicas[:1]}, 2*storedBytes)
+		unreleased := l.heartbeats.get(registerNode("c", nil, api.MemberHealth{Process: current}, 2*storedBytes)).Heartbeat
+		unreleased.Replica = &api.ReplicaReport{}
+		_, err := l.receiveHeartbeat(t.Context(), unreleased)
+		require.NoError(t, err)
+		l.heartbeats.record(unreleased, receivedAt)
 		usable := registerNode("a", nil, api.MemberHealth{Process: current}, 2*storedBytes)
 		var shard api.ShardRecord
 		replicatest.WaitUntil(t, "a spare is chosen", func() bool {

@@ -118,10 +118,11 @@ func getHost(address string) string {
 }
 
 func listAffectedGroups(state *clusterstate.State, controllers []string, selected map[string]string, request api.ReserveStopRequest, now time.Time) (groups []health.Group) {
-	addGroup := func(name string, size int, members []string) {
+	addGroup := func(name string, size int, members, retiring []string) {
 		group := health.Group{Name: name, Size: size, Names: map[string]string{}, IsStopping: map[string]bool{}, IsReserved: map[string]bool{}}
-		group.IsReserving = request.Duration > 0
+		group.IsReserving, group.IsRetiring = request.Duration > 0, map[string]bool{}
 		for _, address := range members {
+			group.IsRetiring[address] = slices.Contains(retiring, address)
 			group.IsReserved[address] = state.IsStopReserved(address, now) && !state.IsStopHolder(address, request.HolderID)
 			if group.Names[address] = state.NameNode(address); selected[address] != "" {
 				group.IsStopping[address] = true
@@ -131,9 +132,9 @@ func listAffectedGroups(state *clusterstate.State, controllers []string, selecte
 			groups = append(groups, group)
 		}
 	}
-	addGroup("the group of controllers", len(controllers), controllers)
+	addGroup("the group of controllers", len(controllers), controllers, nil)
 	for _, shard := range state.ListShards() {
-		addGroup(fmt.Sprint("shard ", shard.ID), api.ReplicaCount, shard.ListPeers())
+		addGroup(fmt.Sprint("shard ", shard.ID), api.ReplicaCount, shard.ListPeers(), shard.Retiring)
 	}
 	return groups
 }

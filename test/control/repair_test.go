@@ -136,3 +136,13 @@ func TestReservedSpareJoinsNoShardUntilItsRestart(t *testing.T) {
 		return expectf(result.ExitCode == 0, "%s", result.Stderr)
 	})
 }
+
+func TestStopsDuringAReplacementKeepTheNextMajority(t *testing.T) {
+	t.Parallel()
+	cluster, spareAddress, _ := startStuckReplacement(t)
+	shard, err := cluster.Admin.GetShard(t.Context(), 0)
+	require.NoError(t, err)
+	keptAddress := shard.Replicas[0].ClientAddress // The retiring replica is last.
+	cluster.RunCLI("ok-to-stop", keptAddress, "--timeout", "1m")
+	requireObstacle(t, cluster, spareAddress, "after its replacement has ended")
+}

@@ -26,6 +26,8 @@ type Group struct {
 	IsStopping map[string]bool
 	// IsReserved is true for the peer addresses whose stop another caller has reserved.
 	IsReserved map[string]bool
+	// IsRetiring is true for the peer addresses that a replacement will remove.
+	IsRetiring map[string]bool
 	// IsReserving is true if the request would reserve the stop.
 	IsReserving bool
 }
@@ -76,12 +78,28 @@ func (g Group) FindObstacle(ask AskFunc) (obstacle string, isPermanent bool) {
 	}
 	healthyCount, requiredCount := len(remaining)-len(faults), max(len(leader.Voters), g.Size)/2+1
 	if healthyCount >= requiredCount {
-		return "", false
+		return g.findReplacementObstacle(remaining, answers, leader), false
 	}
 	if len(faults) == 0 {
 		faults = []string{"its membership is changing"}
 	}
 	return fmt.Sprintf("%s would keep %d of the %d healthy voters that it needs: %s", g.Name, healthyCount, requiredCount, strings.Join(faults, ", ")), false
+}
+
+// findReplacementObstacle checks the membership after a replacement, which may end before the stop. A learner whose stop
+// is not reserved counts, because the member that it replaces stays until it has caught up.
+func (g Group) findReplacementObstacle(remaining []string, answers Answers, leader *api.MemberHealth) string {
+	keptCount := 0
+	for _, address := range remaining {
+		isLearner := !slices.Contains(leader.Voters, address) && !g.IsReserved[address]
+		if !g.IsRetiring[address] && (isLearner || g.findFault(address, answers[address], leader) == "") {
+			keptCount++
+		}
+	}
+	if keptCount > g.Size/2 {
+		return ""
+	}
+	return fmt.Sprintf("%s would keep %d of the %d healthy voters that it needs after its replacement has ended", g.Name, keptCount, g.Size/2+1)
 }
 
 func (g Group) findFault(address string, member, leader *api.MemberHealth) string {
