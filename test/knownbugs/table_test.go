@@ -9,7 +9,6 @@ var knownBugs = []struct {
 	dependsOnTiming bool
 }{
 	// Lost writes.
-	{script: "prune_deletes_backup_of_read_only_restore", dependsOnTiming: true},
 	{script: "importer_counts_after_config_set"},
 	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
 	{script: "watch_lost_after_follower_redirect", dependsOnTiming: true},
