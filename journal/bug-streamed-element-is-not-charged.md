@@ -6,8 +6,13 @@
 
 **Cause.** A stream is charged a fixed estimate for its parts, and a part holds at least one element.
 
-**Not fixed.** The reply has begun, so it cannot be refused. An attempt made such a stream wait, for at most 10 s, until three times the element's size fitted half of client memory.
-The same run then reached 305 MiB. But an independent test showed that one slow reader delayed another client's `LRANGE` of 2 MB by 34 s, and that a write of 10 MB got `OOM`.
-That is worse than a brief excess of memory, so the attempt was reverted. A fix must read an element in pieces, and the storage engine returns it whole.
+**Tried.** The reply has begun, so it cannot be refused. A first attempt made such a stream wait for client memory. One slow reader then delayed another client's
+`LRANGE` of 2 MB by 34 s, and a write of 10 MB got `OOM`, so it was reverted.
 
-**Test.** The known-bug script `streamed_elements_exceed_memory`.
+**Fix.** No stream waits for another's client. A few streams read the store at a time, and entries above 128 KiB need a share of a pool, which is held only while
+the part is encoded. A stream that waits for it holds no block. Readers then drop their copy of the entry. The encoded part is charged to client memory,
+or, beyond a quarter of that, moves to an unlinked file. Without disk space it is charged regardless, and the limits for clients that do not read apply.
+
+**Cost.** Two streamed replies are encoded at a time at `--memory 256MiB`, and four at 1 GiB. Under memory pressure, large elements are written to the page cache.
+
+**Test.** `TestStalledStreamsOfLargeElementsStayWithinTheBudget` and `TestIteratorKeepsItsPositionWhileItWaitsForALargeEntry`. The reproduction peaks at 230 MiB.

@@ -150,5 +150,5 @@ about 70, and the list of modified keys 38. So the manual states both factors in
 ## Not solved
 
 - With a full cache, the largest transactions bring the resident size within 2% of `--memory`.
-- `RESTORE` charges twice its largest compressed string before it expands it. Not charged: a [large element late in a stream](bug-streamed-element-is-not-charged.md), and a follower's copy of a forwarded reply.
+- `RESTORE` charges twice its largest compressed string before it expands it. Not charged: a follower's copy of a forwarded reply.
 - The test runs commands as nested ones, which needs the most memory, so it does not cover streams or writes in parts.

@@ -72,6 +72,14 @@ func (v *diskVersion) releaseIterator(iterator *pebble.Iterator) {
 	v.closeIterator(iterator)
 }
 
+// closeIdleIterator frees the blocks that the last released iterator has read.
+func (v *diskVersion) closeIdleIterator() {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.closeIterator(v.idle)
+	v.idle = nil
+}
+
 func (v *diskVersion) close() {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

@@ -59,6 +59,7 @@ type Iterator struct {
 	txn         *Txn   // nil unless the first input reads the writes of a Txn
 	txnRevision uint64 // Txn.revision when the first input was positioned
 	disk        diskCursor
+	part        *viewPart // nil outside View.ReadPart
 
 	// Inline storage keeps the common iterator to one allocation.
 	inputStorage    [5]iteratorInput
@@ -204,6 +205,9 @@ func (it *Iterator) findVisibleKey() bool {
 		input := &it.inputs[nearest]
 		it.key = append(it.key[:0], input.key...)
 		it.value, it.isLive = input.cursor.loadValue()
+		if it.part != nil && it.part.admitEntry(it) {
+			return it.seekCurrentKey()
+		}
 		it.finishRead()
 		if it.isLive || it.includesDeletions {
 			it.isValid = true

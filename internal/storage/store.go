@@ -22,6 +22,7 @@ type Store struct {
 	cache         *cache
 	limits        memoryLimits
 	accesses      *accessTracker
+	views         viewLimiter
 	slotsOnDisk   atomicSlotBitmap
 	writeIndexes  writeIndexes
 	groupCounters groupCounters
@@ -103,7 +104,7 @@ func Open(options Options) (*Store, error) {
 	}
 	d.isOpen.Store(true)
 	s := &Store{
-		disk: d, cache: &cache{arena: newArena(limits)}, limits: limits,
+		disk: d, cache: &cache{arena: newArena(limits)}, limits: limits, views: newViewLimiter(options.MemoryBudgetBytes),
 		checkpointSignal: make(chan struct{}, 1), garbageSignal: make(chan struct{}, 1), exactIndex: exactIndex,
 	}
 	s.writer.cache, s.accesses = s.cache, newAccessTracker(options.MemoryBudgetBytes)

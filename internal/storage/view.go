@@ -9,12 +9,15 @@ import (
 // View is an immutable Reader of a key range of one slot. It outlives the Txn
 // and its locks. One goroutine at a time may use it.
 type View struct {
+	store        *Store
 	slot         slot.ID
 	lower, upper []byte
 	memory       *sortedRun
 	// The state below memory is disk or, if that is nil, snapshot.
 	disk     *diskVersion
 	snapshot *Snapshot
+	// part is nil outside ReadPart.
+	part *viewPart
 }
 
 // The size of the record cache, divided by these, gives the number of dirty records that Freeze
@@ -38,7 +41,7 @@ func (t *Txn) Freeze(lower, upper []byte) *View {
 
 func (t *Txn) newView(lower, upper []byte) *View {
 	store := t.overlay.store
-	view := &View{slot: t.slot, lower: bytes.Clone(lower), upper: bytes.Clone(upper)}
+	view := &View{store: store, slot: t.slot, lower: bytes.Clone(lower), upper: bytes.Clone(upper)}
 	if cacheBytes := store.limits.recordCacheBytes; t.applied.countUnorderedRecords(chooseKeyFilter(lower, upper)) <= cacheBytes/viewSortDivisor {
 		if view.memory = copyInputsUpTo(t.newMemoryIterator(lower, upper), cacheBytes/viewCopyDivisor); view.memory != nil {
 			view.disk = store.disk.pinVersion()
@@ -76,11 +79,23 @@ func (v *View) NewIterator(lower, upper []byte) *Iterator {
 	if len(upper) == 0 || !isBelowUpper(upper, v.upper) {
 		upper = v.upper
 	}
+	disk, runs := v.waitForDiskVersion(), []*sortedRun{v.memory, nil}
+	if v.snapshot != nil {
+		runs[1] = v.snapshot.memory[v.slot]
+	}
+	it := disk.newIterator(v.slot, lower, upper, runs...)
+	if it.part = v.part; v.part != nil {
+		v.part.countIterator()
+	}
+	return it
+}
+
+func (v *View) waitForDiskVersion() *diskVersion {
 	if v.snapshot == nil {
-		return v.disk.newIterator(v.slot, lower, upper, v.memory)
+		return v.disk
 	}
 	<-v.snapshot.ready
-	return v.snapshot.disk.newIterator(v.slot, lower, upper, v.memory, v.snapshot.memory[v.slot])
+	return v.snapshot.disk
 }
 
 // Close releases the view. It is idempotent.

@@ -82,6 +82,7 @@ type fieldSource interface {
 	Next(storage.Reader) bool
 	Name() []byte
 	Value() []byte
+	ReleaseEntry()
 }
 
 func (c *Context) writeFields(source fieldSource, fieldCount int64, format fieldFormat, version uint64) error {
@@ -90,7 +91,9 @@ func (c *Context) writeFields(source fieldSource, fieldCount int64, format field
 		if !source.Next(reader) {
 			return false
 		}
-		format.writeField(w, source.Name(), source.Value())
+		if format.writeField(w, source.Name(), source.Value()); storage.HasReadLargeEntry(reader) {
+			source.ReleaseEntry()
+		}
 		return true
 	}, version)
 }

@@ -131,7 +131,9 @@ func (c *Context) writeListRange(list *keyspace.List, first, count int64, isReve
 		if !elements.Next(reader) {
 			return false
 		}
-		w.WriteBulk(elements.GetElement())
+		if w.WriteBulk(elements.GetElement()); storage.HasReadLargeEntry(reader) {
+			elements.ReleaseEntry()
+		}
 		return true
 	}, elements.GetBounds)
 }

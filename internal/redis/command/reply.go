@@ -41,7 +41,7 @@ func (c *Context) writeElementsWithin(writeNext ElementWriter, getBounds func() 
 	}
 	for !writePart(writeAndCount, c.Txn, c.Reply, partBytes) {
 		if c.canStream() {
-			c.Reply.WriteStream(&elementStream{view: c.Txn.Freeze(getBounds()), writeNext: writeNext})
+			c.Reply.WriteStream(c.newElementStream(c.Txn.Freeze(getBounds()), writeNext))
 			return nil
 		}
 		if err := c.CheckReplySize(); err != nil {
@@ -87,17 +87,6 @@ func writePart(writeNext ElementWriter, reader storage.Reader, w *resp.Writer, p
 	}
 	return false
 }
-
-type elementStream struct {
-	view      *storage.View
-	writeNext ElementWriter
-}
-
-func (s *elementStream) WriteNext(w *resp.Writer) (done bool) {
-	return writePart(s.writeNext, s.view, w, replyPartBytes)
-}
-
-func (s *elementStream) Close() { s.view.Close() }
 
 // WriteFlag replies with the integer 1 or 0.
 func (c *Context) WriteFlag(isSet bool) {

@@ -260,3 +260,9 @@ func (r *ListReader) Next(reader storage.Reader) bool {
 
 // GetElement returns the current element, which is valid until Next.
 func (r *ListReader) GetElement() []byte { return r.element }
+
+// ReleaseEntry invalidates the current element and frees its memory.
+func (r *ListReader) ReleaseEntry() {
+	r.element = nil
+	r.scanner.releaseEntry()
+}

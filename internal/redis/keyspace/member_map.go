@@ -217,5 +217,11 @@ func (r *MemberMapReader) Name() []byte { return r.name }
 // Value returns the current field's value, which is valid until Next.
 func (r *MemberMapReader) Value() []byte { return r.value }
 
+// ReleaseEntry invalidates the current field and frees its memory.
+func (r *MemberMapReader) ReleaseEntry() {
+	r.name, r.value = nil, nil
+	r.scanner.releaseEntry()
+}
+
 // ExpireAtMillis returns the current field's expiry, or 0.
 func (r *MemberMapReader) ExpireAtMillis() int64 { return r.expireAtMillis }

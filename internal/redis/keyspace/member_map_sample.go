@@ -87,6 +87,12 @@ func (s *Sampler) Name() []byte { return s.name }
 // Value returns the current field's value, which is valid until Next.
 func (s *Sampler) Value() []byte { return s.value }
 
+// ReleaseEntry invalidates the current field and frees its memory.
+func (s *Sampler) ReleaseEntry() {
+	s.name, s.value = nil, nil
+	s.reader.ReleaseEntry()
+}
+
 // recordPick reports whether the current field is acceptable.
 func (s *Sampler) recordPick() bool {
 	if s.pickedNames == nil {

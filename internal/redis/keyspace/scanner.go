@@ -103,6 +103,13 @@ func (s *Scanner) Key() []byte { return s.key }
 // Value returns the current value, which is valid until Next.
 func (s *Scanner) Value() []byte { return s.value }
 
+// releaseEntry frees the batch if the current entry is its last, as a large one is.
+func (s *Scanner) releaseEntry() {
+	if len(s.unread) == 0 {
+		s.batch, s.unread, s.key, s.value = nil, nil, nil, nil
+	}
+}
+
 func (s *Scanner) readBatch(reader storage.Reader) {
 	iterator := reader.NewIterator(s.lower, s.upper)
 	defer iterator.Close()

@@ -345,5 +345,7 @@ func (r *SortedSetReader) Scan(reader storage.Reader, span ranktree.Span, isReve
 		return
 	}
 	r.tree.Open(reader, r.prefix)
-	r.tree.Scan(span, isReverse, visit)
+	if r.tree.Scan(span, isReverse, visit); storage.HasReadLargeEntry(reader) {
+		r.tree = ranktree.Tree{}
+	}
 }
