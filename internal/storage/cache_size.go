@@ -1,5 +1,7 @@
 package storage
 
+import "sync"
+
 const (
 	// generationsPerCache is the size of the record cache over the dirty bytes that start a checkpoint.
 	generationsPerCache = 3
@@ -7,11 +9,41 @@ const (
 	maxShrinkDivisor = 2
 )
 
+// cacheReduction is the memory that others have taken from the record cache.
+type cacheReduction struct {
+	mutex                      sync.Mutex
+	shrunkBytes, borrowedBytes int64
+}
+
 // ShrinkCache makes the record cache byteCount bytes smaller than configured, by at most half, until
 // the next call. It returns the effective reduction. The calling goroutine evicts the durable
 // records in excess, which takes under 1 ms for each MiB; checkpoints free the dirty ones.
 func (s *Store) ShrinkCache(byteCount int64) (reductionBytes int64) {
-	reductionBytes = min(max(byteCount, 0), s.limits.recordCacheBytes/maxShrinkDivisor)
+	s.reduction.mutex.Lock()
+	defer s.reduction.mutex.Unlock()
+	s.reduction.shrunkBytes = max(byteCount, 0)
+	return s.resizeCache()
+}
+
+// BorrowCache makes the record cache up to maxBytes smaller, within the limit of ShrinkCache, until the call of release.
+func (s *Store) BorrowCache(maxBytes int64) (borrowedBytes int64, release func()) {
+	r := &s.reduction
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	borrowedBytes = min(maxBytes, max(s.limits.recordCacheBytes/maxShrinkDivisor-r.shrunkBytes-r.borrowedBytes, 0))
+	r.borrowedBytes += borrowedBytes
+	s.resizeCache()
+	return borrowedBytes, func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.borrowedBytes -= borrowedBytes
+		s.resizeCache()
+	}
+}
+
+// resizeCache requires s.reduction.mutex.
+func (s *Store) resizeCache() (reductionBytes int64) {
+	reductionBytes = min(s.reduction.shrunkBytes+s.reduction.borrowedBytes, s.limits.recordCacheBytes/maxShrinkDivisor)
 	previousBytes := s.cache.arena.capacityBytes.Swap(s.limits.recordCacheBytes - reductionBytes)
 	s.cache.evict(int(previousBytes - s.limits.recordCacheBytes + reductionBytes))
 	return reductionBytes

@@ -21,6 +21,7 @@ type Store struct {
 	disk          *disk
 	cache         *cache
 	limits        memoryLimits
+	reduction     cacheReduction
 	accesses      *accessTracker
 	views         viewLimiter
 	slotsOnDisk   atomicSlotBitmap
@@ -65,6 +66,9 @@ type Store struct {
 	snapshotBytes              atomic.Int64 // copied by open Snapshots
 	checkpointCount            atomic.Uint64
 	throttledNanoseconds       atomic.Int64
+
+	// These are the two parts of EstimateLongKeyBytes.
+	storedLongKeyBytes, dirtyLongKeyBytes atomic.Int64
 
 	deletions             deletionDetector
 	hasRangeDeletes       atomic.Bool // since the last reclaimSpace
@@ -146,6 +150,7 @@ func (s *Store) Apply(effects Effects) {
 			deleteCount++
 		}
 		s.recordWrite(&operation)
+		s.countDirtyKey(operation.Key)
 		group[count] = operation
 		if count++; count == len(group) {
 			s.writer.applyOperations(group[:])

@@ -136,7 +136,9 @@ func (t *Txn) DeleteRange(lower, upper []byte) {
 }
 
 func (t *Txn) addWrite(kind OperationKind, key, head, tail []byte) {
-	t.RequireWritable()
+	if t.RequireWritable(); kind == OperationPut {
+		t.admitKey(key)
+	}
 	t.chargeWrite(len(key) + len(head) + len(tail))
 	t.revision++
 	t.writes.add(kind, key, head, tail)

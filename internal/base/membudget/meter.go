@@ -14,6 +14,8 @@ const stepBytes = 64 << 10
 type Meter struct {
 	// Reservation covers the highest charge so far.
 	Reservation
+	// CreditBytes of each run are provided from outside the Budget.
+	CreditBytes int
 
 	isRunning bool
 	// chargedBytes below admittedBytes need no further reservation.
@@ -27,11 +29,14 @@ type Meter struct {
 // Start begins one run of a request. It keeps the reservation of an earlier run.
 func (m *Meter) Start() {
 	m.isRunning, m.admittedBytes = true, m.GetBytes()+stepBytes
-	m.chargedBytes, m.scratchBytes, m.refusedBytes = 0, 0, 0
+	m.chargedBytes, m.scratchBytes, m.refusedBytes = -m.CreditBytes, 0, 0
 }
 
 // Stop ends the run. Later charges are admitted and ignored.
 func (m *Meter) Stop() { m.isRunning = false }
+
+// IsRunning reports whether the current request can be refused.
+func (m *Meter) IsRunning() bool { return m != nil && m.isRunning }
 
 // Release returns the reservation and forgets a refusal.
 func (m *Meter) Release() {
