@@ -53,6 +53,9 @@ func (b *inputBuffer) getFreeSpace(announcedBytes int) []byte {
 		if missingBytes := announcedBytes - cap(b.data); missingBytes > doublingLimit {
 			growth = min(missingBytes+inputBufferBytes, (maxGrowthFactor-1)*cap(b.data))
 		}
+		if cap(b.data) <= maxCommandBytes {
+			growth = min(growth, maxCommandBytes+inputBufferBytes-cap(b.data))
+		}
 		if !b.memory.TryGrow(growth) {
 			return nil
 		}

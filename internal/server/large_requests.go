@@ -57,11 +57,16 @@ func (c *client) submit(op *operation) (reply pendingReply, result shard.Result)
 // retryAfterMemoryRefusal calls run, which uses the batch's meter, again with the lease if it was refused memory.
 func (c *client) retryAfterMemoryRefusal(run func() shard.Result) shard.Result {
 	b, result := c.batch, run()
-	for runCount := 0; result.Err != nil && runCount < maxExclusiveRunCount && c.canRetryExclusively(); runCount++ {
+	for runCount := 0; result.Err != nil && runCount < maxExclusiveRunCount && (c.canRetryExclusively() || runCount == 0 && c.needsCacheMemory()); runCount++ {
+		needsCacheMemory := c.needsCacheMemory()
 		if b.releaseRefusedMemory(); !c.awaitLease(result.CommitFuture) {
 			break
 		}
-		result = run()
+		if needsCacheMemory {
+			result = c.runWithCacheMemory(run)
+		} else {
+			result = run()
+		}
 	}
 	if b.meter.GetBytes() > 0 || b.meter.GetRefusedBytes() > 0 {
 		b.keepMemory(result)
@@ -73,6 +78,24 @@ func (c *client) retryAfterMemoryRefusal(run func() shard.Result) shard.Result {
 func (c *client) canRetryExclusively() bool {
 	refusedBytes := c.batch.meter.GetRefusedBytes()
 	return refusedBytes > 0 && int64(refusedBytes) < c.server.bufferBudget.LimitBytes*3/4 && c.socket != nil
+}
+
+// needsCacheMemory reports whether the last request is a write that was refused with most of client memory.
+func (c *client) needsCacheMemory() bool {
+	b := c.batch
+	heldBytes := b.meter.GetRefusedBytes() + c.transaction.memory.GetBytes()
+	return b.meter.GetRefusedBytes() > 0 && b.request.IsWrite && b.operation.shard != nil && c.socket != nil &&
+		int64(heldBytes+c.input.memory.GetBytes()) >= c.server.bufferBudget.LimitBytes*3/4
+}
+
+// runWithCacheMemory lets the largest transactions of small values fit the default memory budget.
+func (c *client) runWithCacheMemory(run func() shard.Result) shard.Result {
+	b := c.batch
+	borrowedBytes, release := b.operation.shard.Store().BorrowCache(c.server.bufferBudget.LimitBytes * 3 / 4)
+	defer release()
+	b.meter.CreditBytes = int(borrowedBytes)
+	defer func() { b.meter.CreditBytes = 0 }()
+	return run()
 }
 
 // awaitLease waits until no other large request grows, and earlier ones have committed.

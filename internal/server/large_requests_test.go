@@ -42,6 +42,14 @@ func TestRefusedRequestRunsAgainWhenMemoryIsFree(t *testing.T) {
 	client.requireReplies("+OK", queued, "*1 :500001")
 }
 
+func TestWriteBeyondClientMemoryBorrowsFromTheRecordCache(t *testing.T) {
+	s, command := startTestShard(t, Config{ClientMemoryBytes: 8 << 20}), []byte("MSET")
+	for index := range 13_000 {
+		command = fmt.Appendf(command, " {b}%07d %0100d", index, index)
+	}
+	s.connect().requireExchange(string(command), "+OK", "DBSIZE", ":13000")
+}
+
 func TestLargeStringIsWrittenInParts(t *testing.T) {
 	// The input fits the budget, but not together with the effects of one entry.
 	s := startTestShard(t, Config{ClientMemoryBytes: 12 << 20})

@@ -15,6 +15,9 @@ const (
 	// grows by half, the old and the new one take spilledCopyPercent of its length.
 	spilledCopyPercent = 250
 	spilledPartBytes   = 512 << 10
+	// The last step ends at lastBufferBytes, which hold the largest effects that may commit.
+	lastBufferBytes       = 66 << 20
+	secondLastBufferBytes = lastBufferBytes * 100 / (spilledCopyPercent - 100)
 	// spilledWriteOverheadBytes is the write's element and hash index in the writeSet, and its modified key.
 	spilledWriteOverheadBytes = 96
 	// readCopyCount allows for the block that holds a value, and for a copy that the caller takes.
@@ -55,8 +58,13 @@ func (t *Txn) chargeWrite(byteCount int) {
 	m, chargedBytes := &t.memory, t.memory.effectBytes
 	m.writeCount, m.writtenBytes, m.largestWriteBytes = m.writeCount+1, m.writtenBytes+byteCount, max(m.largestWriteBytes, byteCount)
 	if effectBytes := len(t.writes.buffer) + byteCount; effectBytes >= MinSpilledBytes && m.largestWriteBytes <= effectBytes/2 {
-		partBytes := spilledPartBytes + m.largestWriteBytes
-		m.effectBytes = m.writtenBytes*spilledCopyPercent/100 + spilledWriteOverheadBytes*m.writeCount + effectCopyCount*partBytes
+		oldBufferBytes := m.writtenBytes
+		if max(m.writtenBytes, effectBytes+maxOperationHeaderBytes) <= lastBufferBytes {
+			oldBufferBytes = min(oldBufferBytes, secondLastBufferBytes)
+		}
+		// The old buffer is garbage by the time that the largest write is in flight.
+		m.effectBytes = oldBufferBytes*(spilledCopyPercent-100)/100 + max(oldBufferBytes, effectCopyCount*m.largestWriteBytes) +
+			spilledWriteOverheadBytes*m.writeCount + effectCopyCount*spilledPartBytes
 	} else {
 		m.effectBytes = effectCopyCount * (m.writtenBytes + writeOverheadBytes*m.writeCount)
 	}

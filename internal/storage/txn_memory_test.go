@@ -30,3 +30,14 @@ func TestChargeOfSpilledWritesCoversTheirHeap(t *testing.T) {
 		}
 	}
 }
+
+func TestLargestEffectsAreChargedTheirLastTwoBuffers(t *testing.T) {
+	var txn Txn
+	for value := make([]byte, 100_000); len(txn.writes.buffer) < 64<<20; {
+		oldCapacity := cap(txn.writes.buffer)
+		if txn.Put(makeNumberedKey(len(txn.writes.writes)), value); oldCapacity > MinSpilledBytes && cap(txn.writes.buffer) > oldCapacity {
+			require.LessOrEqual(t, oldCapacity+cap(txn.writes.buffer), txn.memory.effectBytes)
+		}
+	}
+	require.Less(t, txn.memory.effectBytes, 112<<20)
+}

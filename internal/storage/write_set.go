@@ -75,7 +75,7 @@ func (s *writeSet) add(kind OperationKind, key, head, tail []byte) {
 
 // reserveBytes grows a large buffer, because append would leave five times its final size as garbage.
 func (s *writeSet) reserveBytes(byteCount int) {
-	switch required := len(s.buffer) + byteCount; {
+	switch required, grownBytes := len(s.buffer)+byteCount, len(s.buffer)*(spilledCopyPercent-100)/100; {
 	case required <= max(cap(s.buffer), minPooledBufferBytes):
 	case required <= maxPooledBufferBytes:
 		if len(s.outgrown) < maxOutgrownCount {
@@ -84,8 +84,12 @@ func (s *writeSet) reserveBytes(byteCount int) {
 		s.buffer = append(bytepool.Get(required), s.buffer...)
 	case required < MinSpilledBytes:
 		s.buffer = membudget.GrowBuffer(s.buffer, max(required, 2*len(s.buffer)))
+	case required <= secondLastBufferBytes:
+		s.buffer = membudget.GrowBuffer(s.buffer, min(max(required, grownBytes), secondLastBufferBytes))
+	case required <= lastBufferBytes:
+		s.buffer = membudget.GrowBuffer(s.buffer, lastBufferBytes)
 	default:
-		s.buffer = membudget.GrowBuffer(s.buffer, max(required, len(s.buffer)*(spilledCopyPercent-100)/100))
+		s.buffer = membudget.GrowBuffer(s.buffer, max(required, grownBytes))
 	}
 }
 
