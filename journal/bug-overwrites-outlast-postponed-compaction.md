@@ -1,4 +1,4 @@
-# Overwrites fill a small disk while a slow reader or an import postpones compaction (open)
+# Overwrites fill a small disk while a slow reader or an import postpones compaction
 
 **Found by** a review of the limits of the compaction of overwritten values.
 
@@ -9,7 +9,13 @@ destination of a slow migration made it roll back for lack of space. Both disks 
 would copy the staged tables, and the store does not know how much of the spare space the import still needs.
 
 **Tried.** Compacting regardless [fills the disk sooner](bug-slow-reader-makes-compaction-fill-disk.md), and
-[fails imports without any overwrite](bug-compaction-fails-admitted-import.md). Disconnecting readers when space is low, and compacting only
-outside the importing slots, were not tried.
+[fails imports without any overwrite](bug-compaction-fails-admitted-import.md).
 
-**Test.** The known bugs `overwrites_fill_disk_beside_slow_reader` and `overwrites_roll_back_import`.
+**Fix.** Once the replaced tables that readers keep, with those that wait for a compaction, exceed half of the spare space, the node disconnects streamed replies
+that are over 10 s old. With all of the spare space as the threshold, one run of three still got `OOM`.
+An import postpones compaction only until other writes have taken a third of its spare space, and more than twice its staged tables, which a compaction copies.
+
+**Cost.** A slow reader on an almost full disk loses its connection. Backups and migrations still keep the data that they read, and staged tables above a quarter
+of the spare space still postpone compaction. The documented disk size allows for both.
+
+**Test.** `TestOverwritesBesideAnImportAreCompacted`, `TestViewsAreLimitedOnlyWhileTheyKeepNeededSpace` and `TestCloseStreamsOlderThanKeepsYoungerStreams`.

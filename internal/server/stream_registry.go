@@ -3,6 +3,7 @@ package server
 import (
 	"maps"
 	"sync"
+	"time"
 )
 
 // streamRegistry lists the connections whose output has a streamed reply, which reads the store while it is sent.
@@ -10,6 +11,8 @@ type streamRegistry struct {
 	mutex sync.Mutex
 	// sent holds a channel that is closed when the connection's streams are.
 	sent map[*socket]chan struct{}
+	// startTimes maps each key of sent to the time.Time of its addition.
+	startTimes sync.Map
 }
 
 func (r *streamRegistry) add(s *socket) {
@@ -17,6 +20,7 @@ func (r *streamRegistry) add(s *socket) {
 	defer r.mutex.Unlock()
 	if r.sent[s] == nil {
 		r.sent[s] = make(chan struct{})
+		r.startTimes.Store(s, time.Now())
 	}
 }
 
@@ -25,6 +29,7 @@ func (r *streamRegistry) remove(s *socket) {
 	defer r.mutex.Unlock()
 	close(r.sent[s])
 	delete(r.sent, s)
+	r.startTimes.Delete(s)
 }
 
 // CloseStreams disconnects the clients of streamed replies, and waits until none reads the store.
@@ -39,4 +44,15 @@ func (s *Server) CloseStreams() {
 	for _, sent := range open {
 		<-sent
 	}
+}
+
+// CloseStreamsOlderThan disconnects the clients of the streamed replies that began over maxAge ago, and returns their number.
+func (s *Server) CloseStreamsOlderThan(maxAge time.Duration) (clientCount int) {
+	for streaming, startTime := range s.streams.startTimes.Range {
+		if time.Since(startTime.(time.Time)) > maxAge {
+			streaming.(*socket).kill()
+			clientCount++
+		}
+	}
+	return clientCount
 }

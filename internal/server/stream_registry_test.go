@@ -3,11 +3,23 @@ package server
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
 func TestCloseStreamsDisconnectsOnlyStreamingClients(t *testing.T) {
+	requireOnlyStreamsClosed(t, (*Server).CloseStreams)
+}
+
+func TestCloseStreamsOlderThanKeepsYoungerStreams(t *testing.T) {
+	requireOnlyStreamsClosed(t, func(server *Server) {
+		require.Zero(t, server.CloseStreamsOlderThan(time.Hour))
+		require.Equal(t, 1, server.CloseStreamsOlderThan(0))
+	})
+}
+
+func requireOnlyStreamsClosed(t *testing.T, closeStreams func(*Server)) {
 	s := startTestShard(t, Config{})
 	server, stalled, other := s.findLeader().server, s.connect(), s.connect()
 	for range 32 {
@@ -21,7 +33,7 @@ func TestCloseStreamsDisconnectsOnlyStreamingClients(t *testing.T) {
 		defer server.streams.mutex.Unlock()
 		return len(server.streams.sent) == 1
 	})
-	server.CloseStreams()
+	closeStreams(server)
 	stalled.requireClosed()
 	other.requireExchange("PING", "+PONG")
 }

@@ -21,10 +21,58 @@ const (
 	// inputReleaseTimeout exceeds the time for which runSampler pins a version.
 	inputReleaseTimeout      = 3 * idleSampleInterval
 	inputReleasePollInterval = 20 * time.Millisecond
+	unmeasuredBytes          = -1
 )
 
 // SetImporting tells the Store whether an admitted import needs the spare space.
-func (s *Store) SetImporting(isImporting bool) { s.isImporting.Store(isImporting) }
+func (s *Store) SetImporting(isImporting bool) {
+	if isImporting && !s.isImporting.Load() {
+		s.hasWritesBesideImport.Store(false)
+		s.upperBytesBeforeImport.Store(unmeasuredBytes)
+	}
+	s.isImporting.Store(isImporting)
+}
+
+// isSpaceKeptForImport reports whether an import postpones compactions, because they would free less than they take.
+func (s *Store) isSpaceKeptForImport() bool {
+	return s.isImporting.Load() && !s.hasWritesBesideImport.Load()
+}
+
+// measureWritesBesideImport sets hasWritesBesideImport, for the rest of an import, once the tables written since
+// its start have reached compactionGarbagePressure of its spare space.
+func (s *Store) measureWritesBesideImport(upperBytes int64) {
+	s.upperBytesBeforeImport.CompareAndSwap(unmeasuredBytes, upperBytes)
+	growthBytes := upperBytes - s.upperBytesBeforeImport.Load()
+	if s.hasWritesBesideImport.Load() || s.computeImportPressure(growthBytes) < compactionGarbagePressure {
+		return
+	}
+	s.measureLinkedTables()
+	// The imported tables are part of the growth, and a compaction copies them.
+	growthBytes -= 2 * s.linkedBytes.Load()
+	s.hasWritesBesideImport.Store(growthBytes > s.limits.generationBytes/2 && s.computeImportPressure(growthBytes) >= compactionGarbagePressure)
+}
+
+func (s *Store) computeImportPressure(garbageBytes int64) int64 {
+	if garbageBytes <= 0 {
+		return 0
+	}
+	return 100 * garbageBytes / (garbageBytes + max(s.MeasureSpareBytes(BulkImport), 0))
+}
+
+// GetMaxViewAge reports whether the garbage that readers keep exceeds half of the spare space. The caller then closes
+// the Views that are older than maxAge, or writes would soon be refused.
+func (s *Store) GetMaxViewAge() (maxAge time.Duration, isLimited bool) {
+	return maxReclaimReaderAge, s.isViewAgeLimited.Load()
+}
+
+// measureRetainedGarbage updates the result of GetMaxViewAge. pinnedBytes are the replaced tables that readers keep.
+func (s *Store) measureRetainedGarbage(pinnedBytes, upperBytes, lastLevelBytes int64) {
+	if !s.isPersistentlyFull() { // Otherwise readers postpone no compaction.
+		pinnedBytes += upperBytes
+	}
+	spareBytes := s.disk.measureSpareBytes(BulkRestore)
+	s.isViewAgeLimited.Store(pinnedBytes > max(spareBytes/2, -spareBytes, lastLevelBytes/maxRewriteFactor))
+}
 
 // isCompactionPostponed reports whether a rewrite of storedBytes could take the space of clients or of an
 // import. On a disk that stays full they have none.
@@ -33,7 +81,7 @@ func (s *Store) isCompactionPostponed(storedBytes int64, maxReaderAge time.Durat
 	if s.isPersistentlyFull() || s.hasSpaceForRewrite(storedBytes) {
 		return false
 	}
-	return s.isImporting.Load() || s.linkedBytes.Load() > spareBytes/retainedInputDivisor ||
+	return s.isSpaceKeptForImport() || s.linkedBytes.Load() > spareBytes/retainedInputDivisor ||
 		s.disk.hasReaderOpenedBefore(time.Now().Add(-maxReaderAge))
 }
 
@@ -92,7 +140,7 @@ func (s *Store) waitForInputRelease() bool {
 }
 
 // compactGarbage compacts a store of storedBytes part by part, until the replaced tables would stay on the disk.
-// isSpeculative means that it may free nothing. It then yields to every import, and leaves the reserve of a disk that is not full.
+// isSpeculative means that it may free nothing. It then yields to an import, and leaves the reserve of a disk that is not full.
 func (s *Store) compactGarbage(storedBytes int64, isSpeculative bool) (isComplete bool) {
 	// A compaction that ended with the first spare byte would leave the disk almost full.
 	wasFull := s.isPersistentlyFull()
@@ -112,7 +160,7 @@ func (s *Store) compactGarbage(storedBytes int64, isSpeculative bool) (isComplet
 			s.compactPart(s.disk.closing, part)
 			continue
 		}
-		if s.measureLinkedTables(); isSpeculative && s.isImporting.Load() || s.isCompactionPostponed(storedBytes, maxReaderAge) {
+		if s.measureLinkedTables(); isSpeculative && s.isSpaceKeptForImport() || s.isCompactionPostponed(storedBytes, maxReaderAge) {
 			return false
 		}
 		keepsReserve = keepsReserve && s.disk.measureSpareBytes(BulkRestore) > 0

@@ -25,7 +25,8 @@ const (
 )
 
 // measureGarbage updates the garbage pressure, and wakes runGarbageCompactions if it may have work.
-func (s *Store) measureGarbage(metrics *pebble.Metrics) {
+// wasImporting is the state from before metrics was read.
+func (s *Store) measureGarbage(metrics *pebble.Metrics, wasImporting bool) {
 	var upperBytes, pressure int64
 	for _, level := range metrics.Levels[:len(metrics.Levels)-1] {
 		upperBytes += level.TablesSize
@@ -37,12 +38,19 @@ func (s *Store) measureGarbage(metrics *pebble.Metrics) {
 	} else {
 		s.fullSince.CompareAndSwap(nil, new(time.Now()))
 	}
+	if wasImporting {
+		s.measureWritesBesideImport(upperBytes)
+	}
+	s.measureRetainedGarbage(int64(metrics.Table.ZombieSize), upperBytes, lastLevelBytes)
 	toleratedBytes := max(lastLevelBytes, toleratedGenerationCount*s.limits.generationBytes)
 	pauseEnd := s.mergePauseEnd.Load()
 	isPaused := spareBytes > 0 && pauseEnd != nil && time.Now().Before(*pauseEnd)
 	// Imported tables hide nothing, and their import may need all of the spare space, however large that is.
-	if upperBytes > lastLevelBytes/maxRewriteFactor && !isPaused && !s.isImporting.Load() && !s.isCompactionPostponed(upperBytes+lastLevelBytes, maxTransientSnapshotAge) {
+	if upperBytes > lastLevelBytes/maxRewriteFactor && !isPaused && !s.isSpaceKeptForImport() && !s.isCompactionPostponed(upperBytes+lastLevelBytes, maxTransientSnapshotAge) {
 		pressure = max(100*upperBytes/(upperBytes+spareBytes), compactionGarbagePressure*upperBytes/toleratedBytes)
+		if s.isImporting.Load() { // An import has less spare space, but never slows writes.
+			pressure = max(pressure, min(s.computeImportPressure(upperBytes), slowdownGarbagePressure))
+		}
 	}
 	s.disk.garbagePressure.Store(pressure)
 	s.disk.isRemovalUrgent.Store(obsoleteBytes > min(spareBytes/4, toleratedBytes))

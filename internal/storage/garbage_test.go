@@ -91,3 +91,32 @@ func TestGarbagePressureDelaysCheckpointsGradually(t *testing.T) {
 		require.Equal(t, expected, d.computeGarbageDelay(), "pressure %d", pressure)
 	}
 }
+
+func TestOverwritesBesideAnImportAreCompacted(t *testing.T) {
+	t.Parallel()
+	store := openCompactedStore(t, newLimitedFS(40<<20))
+	store.SetImporting(true)
+	store.sampleDisk()
+	writeAllKeys(t, store, garbageValueBytes)
+	waitForDiskBytesBelow(t, store, 14<<20)
+}
+
+func TestViewsAreLimitedOnlyWhileTheyKeepNeededSpace(t *testing.T) {
+	t.Parallel()
+	fs := newLimitedFS(1 << 30)
+	store := openCompactedStore(t, fs)
+	isLimited := func() bool {
+		_, isLimited := store.GetMaxViewAge()
+		return isLimited
+	}
+	version := store.disk.pinVersion()
+	defer version.close()
+	writeAllKeys(t, store, garbageValueBytes)
+	store.sampleDisk()
+	require.False(t, isLimited())
+	store.disk.pinTimes.Store(version, time.Now().Add(-maxReclaimReaderAge))
+	fs.capacityBytes.Store(32 << 20)
+	require.Eventually(t, isLimited, 3*testTimeout, pollInterval)
+	version.close()
+	require.Eventually(t, func() bool { return !isLimited() }, 3*testTimeout, pollInterval)
+}

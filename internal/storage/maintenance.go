@@ -47,12 +47,13 @@ func (s *Store) runSampler() {
 }
 
 func (s *Store) sampleDisk() {
+	wasImporting := s.isImporting.Load()
 	metrics := s.disk.database.Metrics()
 	s.disk.level0Sublevels.Store(metrics.Levels[0].Sublevels)
 	s.disk.measureFreeSpace(s.limits, int64(metrics.DiskSpaceUsage()), s.getDirtyBytes())
 	s.disk.measureInodes()
 	s.disk.spareFiles.allocateFiles(int64(metrics.Table.Local.LiveSize))
-	s.measureGarbage(metrics)
+	s.measureGarbage(metrics, wasImporting)
 }
 
 func (s *Store) runReclaimer() {

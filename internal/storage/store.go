@@ -48,6 +48,9 @@ type Store struct {
 	// linkedBytes is the size of the tables that have another hard link, as staged ones do.
 	linkedBytes atomic.Int64
 	isImporting atomic.Bool
+	// These belong to measureWritesBesideImport and measureRetainedGarbage.
+	upperBytesBeforeImport                  atomic.Int64
+	hasWritesBesideImport, isViewAgeLimited atomic.Bool
 	// fullSince is the first of the latest samples without spare space, or nil.
 	fullSince atomic.Pointer[time.Time]
 	// mergePauseEnd follows a merge of the levels that lacked space, or is nil. A full disk ignores it.
