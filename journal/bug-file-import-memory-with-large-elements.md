@@ -8,6 +8,6 @@
 
 **Fix:** Sending a large unit alone, from buffers of its size, still left two copies. The reader now returns a reference for each string of 512 KiB or more,
 and decodes a large listpack in pieces. The string goes from the file to the socket, again at each retry. Costs: it is read once more, and its unit is not
-pipelined. A stream entry of many smaller fields is still held whole.
+pipelined. A stream entry of many smaller fields was [still held whole](bug-file-import-holds-stream-entry.md).
 
 **Test:** `TestFileImportHoldsFewCopiesOfALargeElement` and `TestReferencesResolveToTheStringsOfIntactAndDamagedFiles`.

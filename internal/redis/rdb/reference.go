@@ -9,21 +9,22 @@ import (
 )
 
 // With FileVisitor.UsesReferences, a large string of a collection stays in the file, and a reference stands for it
-// in the text of an Element. A reference is referenceMarker and three big-endian numbers: the file offset of an encoded
-// string, and the start and the length of a range of its decoded bytes.
+// in the text of an Element. A reference is referenceMarker and five big-endian numbers: the file offset of an encoded
+// string, the start and the length of a range of its decoded bytes, and two zeros. For the fields of a stream entry, length
+// is that of their encoding, and the last two are their textCount and the start of the names that they share, or 0.
 const (
 	minReferencedBytes   = 512 << 10
-	referenceNumberBytes = 3 * 8
+	referenceNumberBytes = 5 * 8
 )
 
 // referenceMarker has 128 random bits and never leaves the process, so no data contains it.
 var referenceMarker = []byte(rand.Text())
 
-type reference struct{ stringOffset, start, length int64 }
+type reference struct{ stringOffset, start, length, textCount, namesStart int64 }
 
 func (r reference) encode() []byte {
 	encoded := bytes.Clone(referenceMarker)
-	for _, number := range []int64{r.stringOffset, r.start, r.length} {
+	for _, number := range []int64{r.stringOffset, r.start, r.length, r.textCount, r.namesStart} {
 		encoded = binary.BigEndian.AppendUint64(encoded, uint64(number))
 	}
 	return encoded
@@ -36,7 +37,7 @@ func cutReference(text []byte) (before []byte, r reference, after []byte) {
 		return before, r, nil
 	}
 	readNumber := func(index int) int64 { return int64(binary.BigEndian.Uint64(after[8*index:])) }
-	return before, reference{readNumber(0), readNumber(1), readNumber(2)}, after[referenceNumberBytes:]
+	return before, reference{readNumber(0), readNumber(1), readNumber(2), readNumber(3), readNumber(4)}, after[referenceNumberBytes:]
 }
 
 // MeasureResolved returns the length that text has once its references are resolved.
@@ -52,7 +53,9 @@ func MeasureResolved(text []byte) (byteCount int) {
 func WriteResolved(w io.Writer, text []byte, file *io.SectionReader) (err error) {
 	for len(text) > 0 && err == nil {
 		before, r, after := cutReference(text)
-		if _, err = w.Write(before); err == nil && r.length > 0 {
+		if _, err = w.Write(before); err == nil && r.textCount > 0 {
+			err = r.copyFields(w, file)
+		} else if err == nil && r.length > 0 {
 			err = r.copyRange(w, file)
 		}
 		text = after
@@ -107,10 +110,14 @@ func (in *input) readEntryBytes(count uint64) []byte {
 		return in.readBytes(count)
 	}
 	r := in.makeReference(in.getOffset(), int64(count))
+	in.skipBytes(count)
+	return r.encode()
+}
+
+func (in *input) skipBytes(count uint64) {
 	for ; count > 0 && in.err == nil; count -= min(count, pieceBytes) {
 		in.readBytes(min(count, pieceBytes))
 	}
-	return r.encode()
 }
 
 // visitListpack passes the contents of the next string to read, which must consume all of them or set in.err.
@@ -126,7 +133,7 @@ func (in *input) visitListpack(read func(listpack *input)) {
 	})
 	defer stop()
 	listpack := newSourceInput(&pieceReader{nextPiece: nextPiece})
-	listpack.makeReference = func(offset, length int64) reference { return reference{stringOffset, offset, length} }
+	listpack.makeReference = func(offset, length int64) reference { return reference{stringOffset: stringOffset, start: offset, length: length} }
 	read(listpack)
 }
 

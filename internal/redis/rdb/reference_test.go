@@ -2,6 +2,7 @@ package rdb
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"testing"
@@ -69,5 +70,32 @@ func TestReferencesResolveToTheStringsOfIntactAndDamagedFiles(t *testing.T) {
 			require.Equal(t, expectedErr == nil, err == nil, "byte %d: %v, expected %v", index, err, expectedErr)
 			require.True(t, err != nil || bytes.Equal(expected, actual), "byte %d", index)
 		}
+	}
+}
+
+func TestLargeStreamEntryOfSmallFieldsStaysInTheFile(t *testing.T) {
+	var texts [][]byte
+	for index := range 200_000 {
+		texts = append(texts, fmt.Append(nil, index), fmt.Append(nil, "value", index))
+	}
+	texts[3] = bytes.Repeat([]byte("v"), minReferencedBytes)
+	large, small := stream.AppendFields(nil, texts), stream.AppendFields(nil, texts[:2])
+	// The first entry of a node shares its names.
+	for _, entries := range [][]stream.Fields{{large, small}, {small, large}} {
+		var content bytes.Buffer
+		writer := NewFileWriter(&content, Valkey9)
+		writer.StartKey(Entry{Key: []byte("key")}, Stream, 2)
+		for index, fields := range entries {
+			writer.AddElement(Element{Item: &stream.Item{Kind: stream.ItemEntry, ID: stream.ID{Millis: uint64(index + 1)}, Fields: fields}})
+		}
+		writer.AddElement(Element{Item: &stream.Item{Kind: stream.ItemSummary, ID: stream.ID{Millis: 2}, Count: 2}})
+		writer.AddElement(Element{Item: &stream.Item{Kind: stream.ItemLength}})
+		require.NoError(t, writer.Finish())
+		expected, _, err := readTexts(content.Bytes(), false)
+		require.NoError(t, err)
+		actual, maxHeldBytes, err := readTexts(content.Bytes(), true)
+		require.NoError(t, err)
+		require.True(t, bytes.Contains(actual, large) && bytes.Equal(expected, actual))
+		require.Less(t, maxHeldBytes, 200)
 	}
 }

@@ -46,15 +46,6 @@ func (in *input) readListpackInt() int64 {
 	return value
 }
 
-// readListpackStrings appends count strings to texts.
-func (in *input) readListpackStrings(texts [][]byte, count int64) [][]byte {
-	const maxCount = 1 << 21 // It bounds the memory of texts, which can be 12 times that of the input.
-	for in.require(count <= maxCount); count > 0 && in.err == nil; count-- {
-		texts = append(texts, in.readListpackEntry())
-	}
-	return texts
-}
-
 // readStream emits the items of a stream, except those of kind ItemLength.
 func (d *Decoder) readStream() {
 	in := d.input
@@ -89,29 +80,27 @@ func (d *Decoder) readStreamNode(summary *stream.Summary, rawID []byte, node *in
 	}
 	baseID := stream.ID{Millis: binary.BigEndian.Uint64(rawID), Sequence: binary.BigEndian.Uint64(rawID[8:])}
 	node.readBytes(listpackHeaderBytes)
-	node.readListpackStrings(nil, 2)
-	names := node.readListpackStrings(nil, node.readListpackInt())
+	var names, values listpackRun
+	node.readRun(&values, 2)
+	node.readRun(&names, node.readListpackInt())
 	node.readListpackEntry()
-	var texts [][]byte
 	for !node.isAtListpackEnd() && node.err == nil && d.input.err == nil {
 		flags := node.readListpackInt()
 		id := stream.ID{Millis: baseID.Millis + uint64(node.readListpackInt()), Sequence: baseID.Sequence + uint64(node.readListpackInt())}
-		if texts = texts[:0]; flags&entryHasNodeNames == 0 {
-			texts = node.readListpackStrings(texts, 2*node.readListpackInt())
-		} else {
-			for _, name := range names {
-				texts = append(texts, name, node.readListpackEntry())
-			}
+		sharedNames, valueCount := &names, names.count
+		if flags&entryHasNodeNames == 0 {
+			sharedNames, valueCount = nil, 2*node.readListpackInt()
 		}
+		node.readRun(&values, valueCount)
 		node.readListpackEntry()
-		if node.require(len(texts) > 0 && (flags&entryIsDeleted != 0 || summary.LastID.IsBelow(id))); node.err != nil || flags&entryIsDeleted != 0 {
+		if node.require(valueCount > 0 && (flags&entryIsDeleted != 0 || summary.LastID.IsBelow(id))); node.err != nil || flags&entryIsDeleted != 0 {
 			continue
 		}
 		if summary.Length++; summary.Length == 1 {
 			summary.FirstID = id
 		}
 		summary.LastID = id
-		d.emitItem(stream.Item{Kind: stream.ItemEntry, ID: id, Fields: stream.AppendMeasuredFields(make([]byte, 0, measureFields(texts)), texts, MeasureResolved)})
+		d.emitItem(stream.Item{Kind: stream.ItemEntry, ID: id, Fields: node.encodeFields(sharedNames, &values)})
 	}
 	d.input.require(node.err == nil)
 }
