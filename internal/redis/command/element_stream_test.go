@@ -41,16 +41,17 @@ func TestStalledStreamsOfLargeElementsStayWithinTheBudget(t *testing.T) {
 			require.NoError(t, executor.Store.Flush(t.Context()))
 			expectedChecksum, budget := crc32.ChecksumIEEE(executor.DoRaw(words...)), &membudget.Budget{LimitBytes: 1 << 30}
 			executor.SetMemoryBudget(budget)
-			replies := make([]resp.Writer, streamCount)
+			replies, initialBytes := make([]resp.Writer, streamCount), measureReachableBytes()
 			for index := range replies {
 				executor.Context.Reply = &replies[index]
 				require.NoError(t, executor.Execute(commandtest.ToArguments(words...)))
+				initialBytes += int64(replies[index].Cap()) // The server charges the first part.
 			}
 			budget.LimitBytes = budgetBytes
 
 			// Every client stalls inside the last element, so none can have waited for another.
 			var stalled, finished sync.WaitGroup
-			initialBytes, resumed := measureReachableBytes(), make(chan struct{})
+			resumed := make(chan struct{})
 			stalled.Add(streamCount)
 			for index := range replies {
 				finished.Go(func() {
