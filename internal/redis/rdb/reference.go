@@ -133,7 +133,9 @@ func (in *input) visitListpack(read func(listpack *input)) {
 	})
 	defer stop()
 	listpack := newSourceInput(&pieceReader{nextPiece: nextPiece})
-	listpack.makeReference = func(offset, length int64) reference { return reference{stringOffset: stringOffset, start: offset, length: length} }
+	listpack.makeReference = func(offset, length int64) reference {
+		return reference{stringOffset: stringOffset, start: offset, length: length}
+	}
 	read(listpack)
 }
 
