@@ -40,10 +40,5 @@ var knownBugs = []struct {
 	{script: "two_redirects_crash_phpredis", dependsOnTiming: true},
 
 	// Exceeded limits.
-	{script: "long_key_names_exceed_memory", dependsOnTiming: true},
-	{script: "overwrites_fill_disk_beside_slow_reader", dependsOnTiming: true},
-	{script: "overwrites_roll_back_import", dependsOnTiming: true},
-	{script: "file_import_holds_stream_entry", dependsOnTiming: true},
-	{script: "streamed_elements_exceed_memory", dependsOnTiming: true},
 	{script: "overload_delays_replies", dependsOnTiming: true},
 }
