@@ -7,6 +7,6 @@
 **Cause.** A replica made room for a snapshot as soon as it did not fit, before its sender had reached its own damage.
 
 **Fix.** The replica first makes the leader read all its records, through the calls of `verify`, which earlier releases serve too. That costs one more read
-of the leader's store. It also needs a commit, so a replica whose log is too old for one, beside a third that is down, waits for that replica or for space.
+of the leader's store. At first it also needed a commit (`bug-repair-waits-for-its-own-quorum.md`).
 
 **Test.** `TestDamagedStoreIsKeptForALeaderThatCannotReadItsOwn`. `TestReplicaIsRebuiltOnADiskThatHoldsOneCopy` covers an intact leader.

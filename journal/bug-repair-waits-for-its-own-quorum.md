@@ -1,4 +1,4 @@
-# A repair waits for a commit that needs the replica under repair
+# A repair waited for a commit that needed the replica under repair
 
 **Found by** an independent test of the repair of damaged stores.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The damaged copy is deleted only after the leader has read all its data, and opening that snapshot needs a commit.
 
-**Fix.** None. Deleting the copy after 30 s ended the outage in a trial, but can again delete the last readable copy of a key.
+**Fix.** The check needs a readable store and no agreed index. So the leader now pins its applied state without a marker, once it has applied all
+committed entries. It refuses if it is log-only, has found damage or lacks imported tables. A leader of an earlier release ignores the new field of
+the request, and still needs the commit. Deleting the copy after 30 s also ended the outage in a trial, but can delete the last readable copy of a key.
 
-**Test.** `repair_waits_for_its_own_quorum`, an expected failure.
+**Test.** `TestDamagedReplicaIsRebuiltWhileItsLeaderCannotCommit` failed before. `TestDamagedStoreIsKeptForALeaderThatCannotReadItsOwn` still passes.

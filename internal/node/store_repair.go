@@ -123,7 +123,8 @@ func (h *shardHost) removeDamagedReplica() {
 	}
 }
 
-// checkLeaderStore makes the leader read all its records, as a verification does.
+// checkLeaderStore makes the leader read all its records, as a verification does. The leader may
+// be unable to commit without this replica.
 func (h *shardHost) checkLeaderStore(hosted *hostedShard) error {
 	address, _ := hosted.GetReplica().GetLeader()
 	if address == "" {
@@ -133,7 +134,7 @@ func (h *shardHost) checkLeaderStore(hosted *hostedShard) error {
 	defer cancel()
 	timer := time.AfterFunc(storeCheckCallTimeout, cancel)
 	defer timer.Stop()
-	info, err := api.OpenSnapshot.Call(ctx, h.endpoint, address, api.OpenSnapshotRequest{Shard: hosted.ID()})
+	info, err := api.OpenSnapshot.Call(ctx, h.endpoint, address, api.OpenSnapshotRequest{Shard: hosted.ID(), SkipsMarker: true})
 	if err != nil {
 		return err
 	}

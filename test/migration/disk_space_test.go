@@ -201,7 +201,8 @@ func TestShardRestartsOnExhaustedDisksAndFreesAnImport(t *testing.T) {
 	verifyCluster(t, cluster.Cluster)
 }
 
-func TestReplicaIsRebuiltOnADiskThatHoldsOneCopy(t *testing.T) {
+// startClusterWithOutdatedFollower returns a stopped follower of shard 1 that needs a snapshot, and has room for only one copy.
+func startClusterWithOutdatedFollower(t *testing.T) (volumeCluster, largeHash, *clustertest.Process) {
 	extended.Require(t)
 	t.Parallel()
 	cluster := startVolumeCluster(t)
@@ -234,6 +235,22 @@ func TestReplicaIsRebuiltOnADiskThatHoldsOneCopy(t *testing.T) {
 		})
 	}
 	cluster.fillVolume(follower, 50*mebibyte) // The snapshot has 83 MB.
+	return cluster, hash, follower
+}
+
+func TestDamagedReplicaIsRebuiltWhileItsLeaderCannotCommit(t *testing.T) {
+	cluster, hash, damaged := startClusterWithOutdatedFollower(t)
+	require.NoError(t, os.WriteFile(filepath.Join(cluster.GetDataDirectory(damaged), "REBUILD"), []byte("injected damage"), 0o600))
+	leader := cluster.FindLeader(1)
+	cluster.Kill(slices.DeleteFunc(cluster.ListShardNodes(1), func(node *clustertest.Process) bool { return node == leader || node == damaged })...)
+	cluster.Start(damaged)
+	cluster.waitUntilDestinationAcceptsWrites()
+	require.Contains(t, cluster.readLog(damaged), "deleting the store that was set aside")
+	hash.requireFields(t, cluster.NewClient())
+}
+
+func TestReplicaIsRebuiltOnADiskThatHoldsOneCopy(t *testing.T) {
+	cluster, hash, follower := startClusterWithOutdatedFollower(t)
 	clustertest.WaitUntil(t, follower.Name+" installs a snapshot", func() error {
 		// As a supervisor would, restart the node after it has exited for the rebuild.
 		if !cluster.IsRunning(follower) {

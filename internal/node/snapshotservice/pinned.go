@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ const (
 	maxUnreadSnapshots = 1024
 	idleTimeout        = time.Minute
 	markerPollInterval = 5 * time.Millisecond
+	// unmarkedIndexFlag separates the IDs of snapshots without a marker from all log indexes.
+	unmarkedIndexFlag = 1 << 63
 )
 
 // pinnedSnapshot is the state of the replica at a marker entry.
@@ -58,14 +61,18 @@ func (s *Service) ApplyMarker(index uint64, payload []byte) {
 	initialLogEnd := s.initialLogEnd.Load()
 	if initialLogEnd != nil && s.shard.GetReplica().IsAppendedAfter(index, *initialLogEnd) && (len(payload) == 0 || string(payload) == s.endpoint.GetAddress()) {
 		p = &pinnedSnapshot{index: index, roles: s.getSlotRoles(), snapshot: s.shard.Store().TakeSnapshot(slot.NewFullSet())}
-		p.pinning, p.stopReaders = context.WithCancel(context.Background())
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.markerIndex = index
-	if p == nil {
-		return
+	if p != nil {
+		s.addPinned(p)
 	}
+}
+
+// addPinned requires s.mutex.
+func (s *Service) addPinned(p *pinnedSnapshot) {
+	p.pinning, p.stopReaders = context.WithCancel(context.Background())
 	p.mutex.Lock()
 	p.idleTimer = time.AfterFunc(idleTimeout, func() { s.unpin(p) })
 	p.mutex.Unlock()
@@ -124,7 +131,31 @@ func (s *Service) readPinned(ctx context.Context, id api.SnapshotID, read func(*
 	return fmt.Errorf("%s holds no snapshot at log index %d", s.endpoint.GetAddress(), id.Index)
 }
 
+// pinAppliedState waits until the store reflects the entries that are committed at the call. It fails if the replica lacks data.
+func (s *Service) pinAppliedState(ctx context.Context, shardID api.ShardID) (api.SnapshotInfo, error) {
+	status := s.shard.GetReplica().GetStatus()
+	for !status.IsLogOnly && s.shard.Store().GetAppliedIndex() < status.CommitIndex {
+		if err := clock.Sleep(ctx, markerPollInterval); err != nil {
+			return api.SnapshotInfo{}, fmt.Errorf("wait for log index %d: %w", status.CommitIndex, err)
+		}
+	}
+	if fault := s.shard.GetReplica().GetStatus().DescribeDataFault(); fault != "" {
+		return api.SnapshotInfo{}, fmt.Errorf("%s %s", s.endpoint.GetAddress(), fault)
+	}
+	id := api.SnapshotID{Shard: shardID, Index: rand.Uint64() | unmarkedIndexFlag}
+	err := s.useStore(shardID, func(store *storage.Store) {
+		p := &pinnedSnapshot{index: id.Index, snapshot: store.TakeSnapshot(slot.NewFullSet())}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.addPinned(p)
+	})
+	return api.SnapshotInfo{SnapshotID: id}, err
+}
+
 func (s *Service) serveOpen(ctx context.Context, request api.OpenSnapshotRequest) (api.SnapshotInfo, error) {
+	if request.SkipsMarker {
+		return s.pinAppliedState(ctx, request.Shard)
+	}
 	leader, err := s.getLeader(request.Shard)
 	if err != nil {
 		return api.SnapshotInfo{}, err

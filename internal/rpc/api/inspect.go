@@ -20,6 +20,9 @@ type OpenSnapshotRequest struct {
 	IsOnAllReplicas bool `json:"is_on_all_replicas"`
 	// Replica is the peer address of the one replica that pins it instead of the leader. The response then has only the ID.
 	Replica string `json:"replica,omitempty"`
+	// SkipsMarker pins the leader's applied state, which needs no quorum. The response then has only the ID, whose
+	// Index is no log index. Releases before 0.4.0 ignore it.
+	SkipsMarker bool `json:"skips_marker,omitzero"`
 }
 
 // SnapshotID names a pinned state. A replica drops it when it is unused for a minute.
