@@ -77,7 +77,7 @@ func (m stateMachine) RequestCheckpoint() { m.store.RequestCheckpoint() }
 func (m stateMachine) TakeSnapshot() (replica.Snapshot, error) {
 	return rebuild.Snapshot{
 		Snapshot: m.store.TakeSnapshot(slot.NewFullSet()), Endpoint: m.config.Endpoint, NewRateSource: m.config.NewRateSource,
-		AvoidsTables: !m.HasClusterVersion(clusterversion.Release020),
+		AvoidsTables: !m.HasClusterVersion(clusterversion.Release020), MeasureRetainedLog: m.GetReplica().MeasureRetainedLog,
 	}, nil
 }
 

@@ -146,14 +146,21 @@ func (m *maintainer) requestCheckpoint(appliedIndex uint64) {
 	m.config.StateMachine.RequestCheckpoint()
 }
 
+// MeasureRetainedLog returns the size of the entries after index, and the size up to which a leader retains
+// them for the recipient of a snapshot at index.
+func (r *Replica) MeasureRetainedLog(index uint64) (usedBytes, maxBytes int64) {
+	return r.log.CountBytesAfter(index), r.catchUpBytes.Load()
+}
+
 // findRetainedIndex returns the index after which followers still need the leader's entries.
 func (m *maintainer) findRetainedIndex(checkpointBytes int64) uint64 {
+	m.catchUpBytes.Store(max(checkpointBytes, min(catchUpFactor*checkpointBytes, m.spareBytes)))
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.node.FindRetainedIndex(func(index uint64, isCatchingUp bool) bool {
 		maxBytes := checkpointBytes
 		if isCatchingUp {
-			maxBytes = max(maxBytes, min(catchUpFactor*checkpointBytes, m.spareBytes))
+			maxBytes = m.catchUpBytes.Load()
 		} else if index < m.unretainedIndex.Load() {
 			return false
 		}

@@ -52,6 +52,8 @@ type Replica struct {
 
 	// unretainedIndex is the argument of StopRetainingForInactiveFollowers.
 	unretainedIndex atomic.Uint64
+	// catchUpBytes limits the log that is retained for a follower that catches up.
+	catchUpBytes atomic.Int64
 
 	isOwnDiskFull    atomic.Bool
 	isDamaged        atomic.Bool

@@ -61,6 +61,8 @@ type Snapshot struct {
 	Endpoint *transport.Endpoint
 	// NewRateSource, if set, paces a transfer from this process to recipients.
 	NewRateSource func(recipients ...string) transfer.RateSource
+	// MeasureRetainedLog is replica.Replica.MeasureRetainedLog. NewRateSource requires it.
+	MeasureRetainedLog func(index uint64) (usedBytes, maxBytes int64)
 	// AvoidsTables selects the chunk stream, which release 0.1.0 can read, for any size.
 	AvoidsTables bool
 }
@@ -122,7 +124,7 @@ func runWithKeepalives(ctx context.Context, stream io.Writer, task func(context.
 func (s Snapshot) sendTables(ctx context.Context, recipient, name string) (tables []sentTable, _ error) {
 	var sources []transfer.RateSource
 	if s.NewRateSource != nil {
-		sources = append(sources, s.NewRateSource(recipient))
+		sources = append(sources, s.enforceMinRate(s.NewRateSource(recipient)))
 	}
 	sender := tableSender{transfer.NewSender[tableID](s.Endpoint, name, linkTimeout), transfer.StartFlow(ctx, pacing.MaxRate, sources...), recipient}
 	defer sender.Close()
