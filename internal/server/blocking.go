@@ -92,12 +92,15 @@ type keyWaiter struct {
 	// The mutex of waiterQueues guards the rest, but not the loads of isReady.
 	isReady        atomic.Bool
 	followsRefusal bool
+	// wakeups are sorted by rank.
+	wakeups []wakeup
 	// isOverdue is set once a command has yielded to the ready waiter for maxYield.
 	isOverdue bool
 }
 
 // Notify implements shard.Watcher.
-func (w *keyWaiter) Notify([]byte) {
+func (w *keyWaiter) Notify(key []byte) {
+	w.client.server.waiters.recordWakeup(key, w.condition.Type)
 	w.client.server.waiters.markReady(w)
 	w.client.socket.wake()
 }
@@ -170,6 +173,9 @@ func (w *keyWaiter) retry(hasTimedOut bool) (isDone bool) {
 // runCommand registers under the lock that found the keys empty, so no push is missed.
 func (w *keyWaiter) runCommand(c *client) error {
 	context := &c.batch.context
+	if c.server.waiters.dropStaleWakeup(w, &context.Transaction) {
+		return errWaiterReady
+	}
 	context.Resumed = &w.condition
 	defer func() { context.Resumed = nil }()
 	isServable := w.condition.IsServable(context)
@@ -177,6 +183,12 @@ func (w *keyWaiter) runCommand(c *client) error {
 	if !isServable && errors.Is(err, command.ErrWrongType) {
 		// A value of another type does not end the wait.
 		err = &w.condition
+	}
+	if err == nil {
+		// The head of the queue of a BLMOVE's destination may not have registered yet.
+		for _, key := range context.ReadyKeys {
+			c.server.waiters.recordWakeup(key, w.condition.Type)
+		}
 	}
 	if findBlockedError(err) == nil {
 		return err

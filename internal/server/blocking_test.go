@@ -2,12 +2,15 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 )
 
@@ -116,6 +119,64 @@ func TestNoCommandOvertakesABlockedClient(t *testing.T) {
 		s.waitForBlockedClients(0)
 	}
 	require.Zero(t, s.findLeader().server.waiters.readyCount.Load())
+}
+
+// The expected replies are those of Valkey 9.1.
+func TestBlockedClientsAreServedInTheOrderOfThePushedKeys(t *testing.T) {
+	s := startTestShard(t, Config{})
+	pusher := s.connect()
+	for _, testCase := range []struct{ blocked, pushes, expected []string }{
+		{
+			[]string{"BLPOP {b}a 0", "BLPOP {b}a {b}c 0", "BLPOP {b}c 0"},
+			[]string{"RPUSH {b}c 1", "RPUSH {b}a 2 3"},
+			[]string{"*2 $4 {b}a $1 3", "*2 $4 {b}a $1 2", "*2 $4 {b}c $1 1"},
+		},
+		{
+			[]string{"BLPOP {b}a 0", "BLMOVE {b}a {b}c LEFT RIGHT 0", "BLPOP {b}c {b}b 0"},
+			[]string{"RPUSH {b}a 1 2", "RPUSH {b}b 3"},
+			[]string{"*2 $4 {b}a $1 1", "$1 2", "*2 $4 {b}c $1 2"},
+		},
+	} {
+		// The order holds only if no client has yielded for maxYield.
+		for checkedCount, deadline := 0, time.Now().Add(testTimeout); checkedCount < 10; {
+			require.True(t, time.Now().Before(deadline), "only %d runs took less than maxYield", checkedCount)
+			pusher.call("DEL {b}a {b}b {b}c")
+			clients, start := s.blockClients(testCase.blocked...), time.Now()
+			for _, text := range slices.Concat([]string{"MULTI"}, testCase.pushes, []string{"EXEC"}) {
+				pusher.call(text)
+			}
+			var replies []string
+			for _, client := range clients {
+				replies = append(replies, client.receive())
+			}
+			if time.Since(start) < maxYield {
+				require.Equal(t, testCase.expected, replies)
+				checkedCount++
+			}
+			s.waitForBlockedClients(0)
+		}
+	}
+}
+
+func TestChangeOfARankRestartsTheYieldsOfWaiters(t *testing.T) {
+	queues := waiterQueues{byKey: map[queueKey][]*keyWaiter{}, readyBySlot: map[slot.ID]map[*keyWaiter]chan struct{}{}}
+	op := operation{route: route{slot: slotOfB, hasSlot: true}}
+	shared, other := queueKey{key: "{b}shared", valueType: keyspace.TypeList}, queueKey{key: "{b}other", valueType: keyspace.TypeList}
+	first, second := &keyWaiter{operation: op, keys: []queueKey{shared}}, &keyWaiter{operation: op, keys: []queueKey{other, shared}}
+	queues.join(first)
+	queues.join(second)
+	secondClient := &client{blocked: &blockedCommand{waiter: second}}
+	predecessor, hasRun := queues.findPredecessor(secondClient, &op)
+	require.Same(t, first, predecessor)
+
+	queues.recordWakeup([]byte(other.key), keyspace.TypeList)
+	select {
+	case <-hasRun:
+	default:
+		t.Fatal("the second waiter still yields to the first")
+	}
+	predecessor, _ = queues.findPredecessor(secondClient, &op)
+	require.Nil(t, predecessor)
 }
 
 func TestStalledWaiterDelaysItsSlotOnlyOnce(t *testing.T) {

@@ -37,8 +37,10 @@ type queueKey struct {
 type waiterQueues struct {
 	mutex sync.Mutex
 	byKey map[queueKey][]*keyWaiter
-	// readyBySlot holds, for each ready waiter, a channel that is closed when it has run.
+	// readyBySlot holds, for each ready waiter, a channel that is closed when it has run or the order has changed.
 	readyBySlot map[slot.ID]map[*keyWaiter]chan struct{}
+	// lastRank is that of the newest wakeup.
+	lastRank uint64
 	// The counts of ready waiters let other commands skip the mutex.
 	readyCount      atomic.Int32
 	slotReadyCounts [slot.Count]atomic.Int32
@@ -96,6 +98,7 @@ func (q *waiterQueues) leave(waiter *keyWaiter) {
 			}
 		}
 	}
+	q.passWakeupsLocked(waiter)
 	// The successors are ready by now, so no command runs between them and waiter.
 	q.clearReadyLocked(waiter)
 }
@@ -168,9 +171,16 @@ func (q *waiterQueues) findPredecessor(c *client, op *operation) (predecessor *k
 		}
 		return nil, nil
 	}
-	// A waiter yields only to waiters that joined before it, so there is no cycle.
+	rank := own.getRank()
+	isRanked := rank != 0 && !op.hasYieldTimedOut && len(ready) <= maxOrderedWakeups
+	if isRanked {
+		if earlier := findEarlierWakeup(ready, op.key, rank); earlier != nil {
+			return earlier, ready[earlier]
+		}
+	}
+	// Beyond maxYield, a waiter yields only to waiters that joined before it, so no cycle lasts.
 	for _, key := range own.keys {
-		if head := q.byKey[key][0]; head != own && ready[head] != nil {
+		if head := q.byKey[key][0]; head != own && ready[head] != nil && (!isRanked || head.getRank() != 0 && head.getRank() < rank) {
 			return head, ready[head]
 		}
 	}
