@@ -15,6 +15,8 @@ const (
 	reportsPerSlice = 4
 	// longWorkReports is the work after which a transaction yields to those that have done less.
 	longWorkReports = 40
+	// maxOvertakingGrants is the number of consecutive slices that short work gets while long work waits.
+	maxOvertakingGrants = 3
 )
 
 // cpuScheduler shares all processors but one among the transactions that run long. Go's scheduler
@@ -25,6 +27,8 @@ type cpuScheduler struct {
 	// queues holds the waiters below longWorkReports, and then the others.
 	queues      [2][]chan struct{}
 	waiterCount atomic.Int32
+	// overtakingCount counts towards maxOvertakingGrants.
+	overtakingCount int
 }
 
 func countSharedProcessors() int { return max(runtime.GOMAXPROCS(0)-1, 1) }
@@ -49,15 +53,20 @@ func (s *cpuScheduler) acquire(isLongWork bool) {
 func (s *cpuScheduler) release() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for i, queue := range s.queues {
-		if len(queue) > 0 {
-			close(queue[0])
-			s.queues[i] = slices.Delete(queue, 0, 1)
-			s.waiterCount.Add(-1)
-			return
-		}
+	queue, longQueue := &s.queues[0], &s.queues[1]
+	switch {
+	case len(*queue)+len(*longQueue) == 0:
+		s.usedCount--
+		return
+	case len(*longQueue) == 0:
+	case len(*queue) == 0 || s.overtakingCount == maxOvertakingGrants:
+		queue, s.overtakingCount = longQueue, 0
+	default:
+		s.overtakingCount++
 	}
-	s.usedCount--
+	close((*queue)[0])
+	*queue = slices.Delete(*queue, 0, 1)
+	s.waiterCount.Add(-1)
 }
 
 // cpuShare is the use of a cpuScheduler by one transaction.
