@@ -12,6 +12,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -199,11 +200,18 @@ func TestExcessRunsOfALongScriptAreRefusedUnexecuted(t *testing.T) {
 			clients = append(clients, client)
 		}
 		for hasRefusal := false; !hasRefusal; {
+			sentBytes := node.server.GetStats().InputBytes
 			for index, client := range clients {
 				if index%groupLength == 0 { // The queue stays too short to refuse a request itself.
-					waitUntil(t, "the requests have started", func() bool { return node.server.GetStats().QueuedClients == 0 })
+					waitUntil(t, "the requests have started", func() bool {
+						stats := node.server.GetStats()
+						return stats.InputBytes == sentBytes && stats.QueuedClients == 0
+					})
 				}
-				client.send(fmt.Sprintf(format, source, keys[index]))
+				var request resp.Writer
+				request.WriteCommand(strings.Split(fmt.Sprintf(format, source, keys[index]), " ")...)
+				client.sendRaw(string(request.Bytes()))
+				sentBytes += int64(request.Len())
 			}
 			for index, client := range clients {
 				if reply := client.receive(); reply == overloaded {
