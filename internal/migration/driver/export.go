@@ -49,6 +49,7 @@ type export struct {
 	snapshotCount int
 	// Cancelling one of these activities suppresses its events.
 	outbox       chan *protocol.Entry
+	limitProbes  chan struct{}
 	disconnect   context.CancelFunc
 	stopSnapshot context.CancelFunc
 	stopHolding  func()
@@ -136,7 +137,8 @@ func (x *export) Send(entry *protocol.Entry) {
 		connection, x.disconnect = context.WithCancel(x.lifetime)
 		// The Exporter keeps fewer entries in flight than this capacity.
 		x.outbox = make(chan *protocol.Entry, maxUnacknowledgedEntries)
-		go x.runConnection(connection, x.outbox)
+		x.limitProbes = make(chan struct{}, 1)
+		go x.runConnection(connection, x.outbox, x.limitProbes)
 	}
 	x.outbox <- entry
 }
@@ -148,10 +150,11 @@ func (x *export) Disconnect() {
 	}
 }
 
-func (x *export) runConnection(connection context.Context, outbox <-chan *protocol.Entry) {
+func (x *export) runConnection(connection context.Context, outbox <-chan *protocol.Entry, limitProbes <-chan struct{}) {
 	stream, err := x.driver.dialImportStream(connection, x.spec)
 	if err == nil {
 		go x.receiveAcks(connection, stream)
+		go x.sendLimitProbes(connection, stream.peerTerm, limitProbes)
 	}
 	for err == nil {
 		select {

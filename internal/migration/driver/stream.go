@@ -54,7 +54,8 @@ type stream struct {
 	reader      *bufio.Reader
 	readBuffer  []byte
 	writeBuffer []byte
-	// versionGuard is used only by the source.
+	// These are used only by the source. peerTerm is that of the handshake.
+	peerTerm uint64
 	versionGuard
 }
 
@@ -91,6 +92,7 @@ func (d *Driver) dialImportStream(ctx context.Context, spec *api.MigrationSpec) 
 			return nil, context.Cause(attempt)
 		}
 		context.AfterFunc(ctx, func() { connection.Close() })
+		connected.peerTerm = hello.Term
 		return connected, nil
 	})
 }

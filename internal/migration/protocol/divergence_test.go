@@ -46,6 +46,44 @@ func TestImportLimitMayDelayOneChangeBeyondTheStallTimeout(t *testing.T) {
 	}
 }
 
+// startDelayedChange returns while one change waits for the import limit, which admits it in delaySeconds.
+func startDelayedChange(t *testing.T, delaySeconds int) (*world, *api.Migration) {
+	w, migration := startByteLimitedMigration(t, api.PolicyRefuse, 8)
+	w.scheduleAfter(3*time.Second, func() { w.repeatWrite(migration, time.Hour, delaySeconds*importKeysLimit) })
+	w.runFor(15 * time.Second)
+	require.Equal(t, api.MigrationReplicating, migration.State)
+	return w, migration
+}
+
+func TestDelayedChangeDoesNotHideASilentLeader(t *testing.T) {
+	w, migration := startDelayedChange(t, 400)
+	w.shards[0].leader.exports[migration.ID].stream.isBroken = true
+	destination := w.shards[1]
+	destination.replaceLeader(false)
+	destination.diskBytesPerSecond = 0
+	w.deliverEntry(1, &Entry{Kind: KindSetImportLimit}, func(Ack) {})
+	w.runFor(w.limits.StallTimeout)
+	require.Equal(t, api.MigrationSucceeded, migration.State, migration.Message)
+}
+
+func TestLoweredImportLimitProlongsTheDelayOfAChange(t *testing.T) {
+	w, migration := startDelayedChange(t, 30)
+	export, destination := w.shards[0].leader.exports[migration.ID], w.shards[1].leader
+	destination.proposeEntry(&Entry{Kind: KindSetImportLimit, Limit: api.ImportLimit{BytesPerSecond: diskBytesPerSecond / 10}}, func(Ack) {})
+	// The simulated limiter keeps its schedule, so the acknowledgement is delayed instead.
+	export.stream.replyTail = w.now.Add(3 * time.Minute)
+	stream := export.stream
+	w.runFor(2 * time.Minute)
+	require.Same(t, stream, export.stream, "the source has sent the change again")
+	w.requireOutcome(migration, api.MigrationSucceeded)
+}
+
+func TestDelayedChangeThatNeverCommitsRollsBack(t *testing.T) {
+	w, migration := startDelayedChange(t, 40)
+	w.shards[1].leader.isDeposed = true
+	w.requireOutcome(migration, api.MigrationFailed)
+}
+
 func TestDivergenceOfLargeWritesIsDetected(t *testing.T) {
 	for name, start := range map[string]func(*testing.T, api.DivergencePolicy, int) (*world, *api.Migration){
 		"import limit": startByteLimitedMigration, "slow disk": startSlowDiskMigration,

@@ -33,6 +33,9 @@ type ExportHost interface {
 	// Send sends entry to the destination's leader, connecting if needed. HandleAck follows for
 	// each entry, in order, or else HandleDisconnect.
 	Send(entry *Entry)
+	// ProbeImportLimit asks the connection's peer for its import limit, beside the entries that wait there.
+	// HandleImportLimit follows as an event of the connection, if the peer answers in the same leader term.
+	ProbeImportLimit()
 	// Disconnect closes the connection. None of its events follows.
 	Disconnect()
 

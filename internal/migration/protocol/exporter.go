@@ -45,8 +45,9 @@ type request struct {
 	// digest is what the destination must have computed after an ImportChanges.
 	digest      Digest
 	isTruncated bool
-	// importDelay is how long the import limit delays the acknowledgement.
-	importDelay time.Duration
+	// cost has the counts of an ImportChanges, of which the import limit has admitted about admittedFraction.
+	cost             Payload
+	admittedFraction float64
 }
 
 // Exporter drives one export on the source's leader, for one leader term. Its methods must not be called
@@ -72,6 +73,8 @@ type Exporter struct {
 	snapshotTimeout   time.Duration
 	// stagedBytes is the last Ack.StagedBytes.
 	stagedBytes uint64
+	// uncommittedDelayCount sums request.admittedFraction since the destination's last commit.
+	uncommittedDelayCount float64
 
 	cutover     cutover
 	control     convergenceControl
@@ -289,7 +292,7 @@ func (e *Exporter) handleProbeAck(ack Ack) {
 
 func (e *Exporter) recordProgress(ack Ack) {
 	if ack.Progress.Digest != e.acknowledged.Digest {
-		e.progressAt, e.ackTimeout, e.status.StagedBytes = e.now, e.limits.AckTimeout, 0
+		e.progressAt, e.ackTimeout, e.status.StagedBytes, e.uncommittedDelayCount = e.now, e.limits.AckTimeout, 0, 0
 	} else if ack.StagedBytes > e.stagedBytes && e.status.StagedBytes < maxUncommittedBytes {
 		// At a low rate, one table takes longer than the timeouts.
 		e.progressAt, e.status.StagedBytes = e.now, e.status.StagedBytes+int64(ack.StagedBytes-e.stagedBytes)
@@ -302,10 +305,17 @@ func (e *Exporter) recordProgress(ack Ack) {
 }
 
 func (e *Exporter) checkAckTimeout() {
-	if len(e.inFlight) > 0 && min(e.now.Sub(e.inFlight[0].sentAt), e.now.Sub(e.lastAckAt)) >= e.ackTimeout+e.inFlight[0].importDelay {
+	if len(e.inFlight) == 0 {
+		return
+	}
+	// A new connection repeats the delay, so a delayed change gets a longer timeout.
+	silence, importDelay := e.measureSilence(), e.computeImportDelay(&e.inFlight[0])
+	if silence >= e.ackTimeout+min(importDelay, e.limits.StallTimeout/4) {
 		cause := fmt.Sprintf("no acknowledgement within %v", e.ackTimeout)
 		e.ackTimeout = min(2*e.ackTimeout, e.limits.StallTimeout/4)
 		e.resetConnection(cause)
+	} else if importDelay > 0 && e.now.Sub(e.inFlight[0].sentAt) >= e.limits.AckTimeout/2 {
+		e.host.ProbeImportLimit()
 	}
 }
 

@@ -63,7 +63,7 @@ func (e *Exporter) sendChanges(changes Changes) {
 	entry := e.sent.addChanges(changes)
 	entry.IsLast = e.phase == phaseDraining
 	e.sendEntry(entry, changes.IsTruncated)
-	e.inFlight[len(e.inFlight)-1].importDelay = time.Duration(computeImportSeconds(e.importLimit, changes.Payload) * float64(time.Second))
+	e.inFlight[len(e.inFlight)-1].cost = Payload{OperationCount: changes.OperationCount, ByteCount: changes.ByteCount}
 }
 
 func (e *Exporter) handleChangesAck(answered request, ack Ack) {

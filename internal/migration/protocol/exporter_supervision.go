@@ -45,11 +45,7 @@ func (e *Exporter) superviseExport() {
 	if logBytes := e.host.GetLogBytes(); logBytes > e.limits.MaxLogBytes {
 		e.abortExport("the retained log has %d bytes, above the limit of %d; %s", logBytes, e.limits.MaxLogBytes, e.describeRates())
 	}
-	stallTimeout := e.limits.StallTimeout
-	if len(e.inFlight) > 0 {
-		stallTimeout += e.inFlight[0].importDelay
-	}
-	if e.now.Sub(e.progressAt) >= stallTimeout {
+	if e.now.Sub(e.progressAt) >= e.limits.StallTimeout {
 		e.abortExport("the destination made no progress for %v; last failure: %s", e.limits.StallTimeout, e.lastFailure)
 	}
 	if e.isThrottled() && e.control.throttledDuration >= e.limits.MaxThrottleDuration {

@@ -158,6 +158,15 @@ func (x *simulatedExport) Send(entry *Entry) {
 		func() { runIfCurrent(func(now time.Time) { x.exporter.HandleDisconnect(now, errInjected) }) })
 }
 
+func (x *simulatedExport) ProbeImportLimit() {
+	stream := x.stream
+	x.postEvent(func(now time.Time) {
+		if x.stream == stream && !stream.peer.isStopped {
+			x.exporter.HandleImportLimit(now, stream.peer.state.DescribeImport(x.epoch).Limit)
+		}
+	})
+}
+
 func (x *simulatedExport) Disconnect() { x.stream = nil }
 
 type simulatedSnapshot struct {
