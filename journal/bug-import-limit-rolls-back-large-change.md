@@ -8,6 +8,6 @@
 
 **Fix.** It adds the delay of the oldest change in flight to both.
 
-**Cost.** If the destination hangs during such a change, the rollback comes later by up to that delay.
+That [hid a failover](bug-import-delay-hides-failover.md), so probes have replaced it.
 
 **Test.** `TestImportLimitMayDelayOneChangeBeyondTheStallTimeout`.
