@@ -157,6 +157,7 @@ func (c *comparer) compareKeys(ctx context.Context, keys [][]byte) error {
 			c.reporter.reportSkipped(key, "key of type "+sourceType)
 		case !isComparable:
 			err = c.reportDifference(ctx, key, fmt.Sprintf("type %s at the source and %s at the destination", sourceType, destinationType))
+		case destinationType == "none": // A paused source reports the memory usage of an expired key.
 		case sourceType != "none" && source[1].Integer != restoreExpiry(destination[1].Integer):
 			err = c.reportDifference(ctx, key, "different expiry time")
 		case sourceType != "stream" && max(source[2].Integer, destination[2].Integer) <= maxDumpedBytes:
