@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"regexp"
 	"slices"
@@ -27,10 +28,31 @@ func correctFlagSyntax(cmd *cobra.Command) {
 				flag.DefValue = ""
 			}
 		}
+		if slices.Contains(targetFlagNames, flag.Name) {
+			flag.Value = singleValue{flag.Value, flag}
+		}
 	})
 	for _, subcommand := range cmd.Commands() {
 		correctFlagSyntax(subcommand)
 	}
+}
+
+// targetFlagNames select what a command acts on, so a second value must not silently replace the first.
+var targetFlagNames = []string{"plan", "shard", "tag", "to", "with"}
+
+// singleValue refuses a second value that differs from the first.
+type singleValue struct {
+	pflag.Value
+	flag *pflag.Flag
+}
+
+func (v singleValue) Set(text string) error {
+	previous := v.String()
+	err := v.Value.Set(text)
+	if err == nil && v.flag.Changed && v.String() != previous {
+		return fmt.Errorf("it takes one value, and is already %q", previous)
+	}
+	return err
 }
 
 // decimalValue is an integer whose leading zeros do not select base 8.
