@@ -50,7 +50,9 @@ func TestRolesLimitCommands(t *testing.T) {
 	)
 	// The log names only the slowest command of a pipeline.
 	reader.requireExchange("AUTH operator "+passwords[auth.RoleOperator], "+OK")
+	require.Contains(t, reader.call("CONFIG SET requirepass "+passwords[auth.RoleOperator]), "-ERR")
 	slowLog := reader.call("SLOWLOG GET -1")
+	require.Contains(t, slowLog, "requirepass")
 	require.Contains(t, slowLog, "AUTH")
 	for _, password := range passwords {
 		require.NotContains(t, slowLog, password)

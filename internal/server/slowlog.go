@@ -67,8 +67,8 @@ func (a *abbreviatedCommand) copyFrom(cmd *command.Command, args [][]byte) {
 	// The commands that are allowed before authentication are those that can carry a password.
 	if cmd.Has(command.NoAuth) {
 		args = args[:1]
-	} else if strings.HasPrefix(cmd.FullName, "slotkv|") {
-		// The request of a method can hold credentials.
+	} else if strings.HasPrefix(cmd.FullName, "slotkv|") || cmd.FullName == "config|set" {
+		// The request of a method and the value of a parameter can hold credentials.
 		args = args[:min(len(args), 3)]
 	}
 	kept := args[:min(len(args), maxLoggedArgumentCount)]
