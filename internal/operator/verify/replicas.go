@@ -35,10 +35,17 @@ func (v *verifier) checkShard(ctx context.Context, shard api.ShardStatus) (repor
 		} else if report.addReplicas(info, v.readReplicas(ctx, shard, info.SnapshotID)) {
 			return true
 		}
-		if current, err := v.client.GetShard(ctx, shard.ID); err == nil {
-			hasMembershipChanged = !slices.Equal(listAddresses(shard), listAddresses(current))
-			shard = current // The leader or the replicas may have changed.
+		status, err := v.client.GetStatus(ctx)
+		if err != nil {
+			return false
 		}
+		current, err := status.FindShard(shard.ID)
+		if err != nil { // The shard was removed, which requires that it owns no slot.
+			report = ShardReport{ID: shard.ID, Problems: []string{}}
+			return true
+		}
+		hasMembershipChanged = !slices.Equal(listAddresses(shard), listAddresses(current))
+		shard = current // The leader or the replicas may have changed.
 		return false
 	})
 	if hasMembershipChanged {

@@ -50,3 +50,16 @@ func TestShardIsCheckedAgainAfterATimeoutOnARemovedReplica(t *testing.T) {
 	require.Empty(t, report.Problems)
 	require.Len(t, report.Replicas, 1)
 }
+
+func TestShardThatIsRemovedDuringItsCheckIsNoProblem(t *testing.T) {
+	seed := mockseed.StartServer(t, func(_, request string) string {
+		if strings.Contains(request, api.GetClusterStatus.Name()) {
+			return mockseed.EncodeReply(t, api.ClusterStatus{Shards: []api.ShardStatus{{ID: 0}}})
+		}
+		return "-ERR this node is a spare\r\n"
+	})
+	v := &verifier{client: admin.NewClient(seed), Options: Options{SettleTimeout: time.Millisecond}}
+	defer v.client.Close()
+	require.Empty(t, v.checkShard(t.Context(), api.ShardStatus{ID: 1, Leader: seed}).Problems)
+	require.NotEmpty(t, v.checkShard(t.Context(), api.ShardStatus{ID: 0, Leader: seed}).Problems)
+}
