@@ -97,6 +97,6 @@ func enableAutomaticRebalancing(ctx context.Context, client *admin.Client) error
 		return err
 	}
 	settings.IsAutomatic, settings.EventMinOperations = true, demoRate/2
-	_, err = admin.CallController(ctx, client, api.UpdateSettings, settings)
+	_, err = admin.CallController(ctx, client, api.UpdateSettings, api.UpdateSettingsRequest{Settings: settings})
 	return err
 }

@@ -71,7 +71,7 @@ func editSettings(cmd *cobra.Command, client *admin.Client, edit func(*api.Setti
 	}
 	settings := current
 	if edit(&settings); settings != current {
-		if _, err := admin.CallController(cmd.Context(), client, api.UpdateSettings, settings); err != nil {
+		if _, err := admin.CallController(cmd.Context(), client, api.UpdateSettings, api.UpdateSettingsRequest{Settings: settings, Previous: &current}); err != nil {
 			return err
 		}
 	}

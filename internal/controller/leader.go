@@ -43,6 +43,8 @@ type leader struct {
 	transferredAt sync.Map
 	// admissionMutex makes each check of disk space count the migrations admitted before it.
 	admissionMutex sync.Mutex
+	// settingsMutex makes the comparison and the update of the settings atomic.
+	settingsMutex sync.Mutex
 	// reservationMutex makes each reservation of a stop count the earlier ones.
 	reservationMutex sync.Mutex
 	// stopGrantedAt maps a peer address to its last reservation in this term. reservationMutex guards it.

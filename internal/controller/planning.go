@@ -155,6 +155,16 @@ func (l *leader) getSettings(ctx context.Context, _ api.Empty) (api.Settings, er
 	return queryState(ctx, l, func(state *clusterstate.State) (api.Settings, error) { return state.Settings, nil })
 }
 
-func (l *leader) updateSettings(ctx context.Context, settings api.Settings) (api.Settings, error) {
-	return settings, l.commitIdempotent(ctx, clusterstate.UpdateSettings(settings))
+func (l *leader) updateSettings(ctx context.Context, request api.UpdateSettingsRequest) (api.Settings, error) {
+	l.settingsMutex.Lock()
+	defer l.settingsMutex.Unlock()
+	current, err := l.getSettings(ctx, api.Empty{})
+	if err != nil {
+		return current, err
+	}
+	// A resent request finds its own result.
+	if request.Previous != nil && current != *request.Previous && current != request.Settings {
+		return current, clusterstate.Refusef("another command has changed the settings meanwhile; repeat this one")
+	}
+	return request.Settings, l.commitIdempotent(ctx, clusterstate.UpdateSettings(request.Settings))
 }

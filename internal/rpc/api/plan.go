@@ -138,6 +138,13 @@ type Settings struct {
 	IsSpreadingLeaders bool `json:"is_spreading_leaders"`
 }
 
+// UpdateSettingsRequest replaces all settings.
+type UpdateSettingsRequest struct {
+	Settings
+	// Previous, if set, must equal the stored settings. A controller before 0.4.0 ignores it.
+	Previous *Settings `json:"previous,omitempty"`
+}
+
 // Methods of the controller's leader. Pausing lets running migrations finish; cancelling rolls
 // them back.
 const (
@@ -148,5 +155,5 @@ const (
 	CancelPlan     = transport.Method[PlanSelector, Plan]("plan.cancel")
 	UndrainShard   = transport.Method[ShardRequest, Empty]("shard.undrain")
 	GetSettings    = transport.Method[Empty, Settings]("settings.get")
-	UpdateSettings = transport.Method[Settings, Settings]("settings.update")
+	UpdateSettings = transport.Method[UpdateSettingsRequest, Settings]("settings.update")
 )
