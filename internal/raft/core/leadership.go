@@ -34,7 +34,7 @@ type leadershipState struct {
 	// isDraining defers the transfer until the leader has applied its whole log.
 	isDraining bool
 	// recentCommits holds the commit index at each of the last ticks, newest first. A member is
-	// caught up if it has stored the newest and applied the oldest.
+	// caught up if it has stored a recent one and applied the oldest.
 	recentCommits [10]uint64
 
 	pendingChangeIndex uint64
@@ -128,11 +128,13 @@ func (n *Node) stepDown() {
 	n.abandonProposals()
 }
 
-// listCaughtUpMembers returns the match indexes of the other members that replicate without lag.
-func (n *Node) listCaughtUpMembers() map[uint64]uint64 {
+// listCaughtUpMembers returns the match indexes of the other members that have stored what was committed lagTicks ticks ago.
+func (n *Node) listCaughtUpMembers(lagTicks int) map[uint64]uint64 {
 	matchIndexes, commits := map[uint64]uint64{}, &n.leadership.recentCommits
+	// The older elements of commits are 0 during the first ticks of a leadership.
+	minMatchIndex := min(commits[0], max(commits[lagTicks-1], n.leadership.lastChangeIndex))
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if n.isMemberActive(id) && progress.State == tracker.StateReplicate && progress.Match >= commits[0] &&
+		if n.isMemberActive(id) && progress.State == tracker.StateReplicate && progress.Match >= minMatchIndex &&
 			n.findLink(id).condition.appliedIndex >= commits[len(commits)-1] {
 			matchIndexes[id] = progress.Match
 		}

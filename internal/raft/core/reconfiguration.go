@@ -10,6 +10,9 @@ import (
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 )
 
+// maxVoterLagTicks covers the round trip and the sync of a distant member, without which the others commit.
+const maxVoterLagTicks = 5
+
 // reconcileMembership proposes the next membership change, if one is needed and none is pending.
 func (n *Node) reconcileMembership() {
 	l, current := &n.leadership, &n.metadata.Membership
@@ -28,7 +31,7 @@ func (n *Node) reconcileMembership() {
 		}
 		return
 	}
-	matchIndexes := n.listCaughtUpMembers()
+	matchIndexes := n.listCaughtUpMembers(maxVoterLagTicks)
 	health := memberHealth{
 		isActive: func(id uint64) bool {
 			return id == n.metadata.MemberID || n.isMemberActive(id) && !n.findLink(id).isUnverified

@@ -43,6 +43,8 @@ type server struct {
 	// writesUntilFailure, if positive, counts down to a write that fails.
 	writesUntilFailure int
 	blockedUntil       [8]time.Duration
+	// inboundDelay is added to the delay of every message to this server.
+	inboundDelay time.Duration
 }
 
 // process is the simulation's counterpart of replica.Replica. Each of its events is one step.

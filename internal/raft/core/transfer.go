@@ -128,7 +128,7 @@ func (n *Node) transferToBest(cause Cause, isEligible func(l *Link, matchIndex u
 // space, and then the longest log.
 func (n *Node) beginTransfer(cause Cause, isEligible func(l *Link, matchIndex uint64) bool) (hasBegun bool) {
 	var best *Link
-	matchIndexes := n.listCaughtUpMembers()
+	matchIndexes := n.listCaughtUpMembers(1)
 	for _, l := range n.network.links {
 		matchIndex := matchIndexes[l.Peer.ID]
 		if matchIndex == 0 || !n.metadata.Membership.isVoter(l.Peer.ID) || l.condition.isLogOnly || !isEligible(l, matchIndex) {
