@@ -31,7 +31,6 @@ var knownBugs = []struct {
 	{script: "once_waits_for_another_shard", dependsOnTiming: true},
 	{script: "redis_py_watch_stalls_after_cutover", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},
-	{script: "repair_waits_for_its_own_quorum", dependsOnTiming: true},
 	{script: "damaged_import_is_not_salvaged", dependsOnTiming: true},
 	{script: "damaged_manifest_is_not_salvaged", dependsOnTiming: true},
 	{script: "node_redis_stays_on_failed_node", dependsOnTiming: true},
