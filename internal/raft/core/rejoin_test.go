@@ -78,11 +78,11 @@ func TestLearnerWithAConstantLagIsPromotedUnderSteadyWrites(t *testing.T) {
 	runScenario(t, func(t *testing.T, s scenario) {
 		s.requestInterval = 10 * time.Millisecond
 		s.second.kill(0)
-		s.second.disk, s.second.inboundDelay = diskContent{}, 200*time.Millisecond
+		s.second.disk, s.second.minDiskDelay = diskContent{}, 150*time.Millisecond
 		s.second.start()
 		s.waitUntil(10*time.Second, "the member is removed", func() bool { return s.countVoters() == 2 })
 		s.waitUntil(20*time.Second, "the learner is promoted", func() bool { return s.countVoters() == 3 })
 		require.True(t, s.leader.isServing())
-		s.requestInterval, s.second.inboundDelay = TickInterval, 0
+		s.requestInterval, s.second.minDiskDelay = TickInterval, 0
 	})
 }

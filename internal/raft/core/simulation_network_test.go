@@ -41,7 +41,7 @@ func (s *simulation) transmit(sender *server, recipient *process, deliver func()
 			deliver()
 		}
 	}
-	recipient.schedule(s.drawNetworkDelay()+recipient.inboundDelay, attempt)
+	recipient.schedule(s.drawNetworkDelay(), attempt)
 }
 
 // call runs handle in the process at address, possibly after the timeout. done runs once, in p.

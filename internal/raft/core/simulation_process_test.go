@@ -43,8 +43,8 @@ type server struct {
 	// writesUntilFailure, if positive, counts down to a write that fails.
 	writesUntilFailure int
 	blockedUntil       [8]time.Duration
-	// inboundDelay is added to the delay of every message to this server.
-	inboundDelay time.Duration
+	// minDiskDelay is added to the random delay of each write.
+	minDiskDelay time.Duration
 }
 
 // process is the simulation's counterpart of replica.Replica. Each of its events is one step.
@@ -132,7 +132,7 @@ func (p *process) schedule(delay time.Duration, run func()) { p.simulation.sched
 // scheduleWrite runs write when the disk has done it, and then finish. A failed write restarts the process.
 func (p *process) scheduleWrite(write func() error, finish func()) {
 	s := p.simulation
-	p.schedule(s.drawDuration(p.diskDelay), func() {
+	p.schedule(s.drawDuration(p.diskDelay)+p.minDiskDelay, func() {
 		if s.now < p.diskStalledUntil {
 			p.schedule(min(p.diskStalledUntil-s.now, TickInterval), func() { p.scheduleWrite(write, finish) })
 		} else if err := write(); err != nil {
