@@ -26,3 +26,7 @@ and they completed 67,700 a second. With 64 connections nothing is refused, so t
 **A dead machine resets no connection,** so only the client's timeout ends a request that was sent to it.
 
 **Not explained:** in one of two runs that cut all nodes of a destination off for 15 s during a snapshot, the snapshot resumed 11 s after the links did, at a load average above 230.
+Six later runs dropped the packets of the destination's external connections for 15 s. Each snapshot resumed within about 1 s.
+
+**The overloaded slot that moves (J16)** ran three more times at 561510da, for 12 s, with all nodes on four cores of an otherwise idle machine. From the send, the slowest refusals took 688, 420 and 516 ms
+and the slowest answers 705, 643 and 557 ms, with 430, 67 and 89 ms of delay in the client itself. The first run had steal time. The other slots' longest writes took 268, 137 and 116 ms.
