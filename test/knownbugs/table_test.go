@@ -40,4 +40,5 @@ var knownBugs = []struct {
 
 	// Exceeded limits.
 	{script: "overload_delays_replies", dependsOnTiming: true},
+	{script: "move_without_spare_cpu_delays_writes", dependsOnTiming: true},
 }
