@@ -181,6 +181,10 @@ func (n *Node) admitPreVote(senderID uint64, candidate raftlog.Position) bool {
 	isCampaigning := n.softState.RaftState == raft.StatePreCandidate && !e.hasYielded
 	switch {
 	case candidate.IsBefore(n.last):
+		if n.recovery.isRestoring && n.metadata.Membership.isVoter(n.metadata.MemberID) {
+			// This node may be the only electable one, and cannot campaign while it waits for the lost leader's snapshot.
+			n.host.CancelRestore()
+		}
 		if !isCampaigning {
 			n.scheduleCampaign(0)
 		}

@@ -54,6 +54,21 @@ func TestLogOnlyReplicaPassesItsLogToALaggingOne(t *testing.T) {
 	})
 }
 
+func TestSilentLeaderIsReplacedDuringARepair(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		request := s.runWithoutFollower()
+		s.first.snapshotStalledUntil = forever
+		restartLogOnly(s.first)
+		s.waitUntil(5*time.Second, "the repair begins", func() bool { return s.first.process.node.recovery.isRestoring })
+		s.isolate(s.leader, forever)
+		s.second.start()
+		s.waitUntil(3*time.Second, "the intact replica serves", s.second.isServing)
+		require.Greater(t, s.second.process.machine.index, request.position.Index)
+		s.first.snapshotStalledUntil = 0
+		s.waitForRepair(s.first)
+	})
+}
+
 func TestTwoLogOnlyReplicasAreRepairedFromTheThird(t *testing.T) {
 	runScenario(t, func(t *testing.T, s scenario) {
 		s.runWithoutFollower()

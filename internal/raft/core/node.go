@@ -70,6 +70,9 @@ type Host interface {
 	// StartDialer calls ConnectLink whenever it has connected to the peer of link.
 	StartDialer(link *Link) Dialer
 
+	// CancelRestore closes the stream of the snapshot that BeginRestore has accepted, if any. EndRestore still follows.
+	CancelRestore()
+
 	// BeginLeadership and EndLeadership bound the work that the next two methods start.
 	BeginLeadership()
 	EndLeadership()

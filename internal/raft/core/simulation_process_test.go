@@ -40,6 +40,8 @@ type server struct {
 	diskStalledUntil, applyStalledUntil, readStalledUntil time.Duration
 	isDiskFull                                            bool
 	ownLoad                                               OwnLoad
+	// snapshotStalledUntil delays the data of an accepted snapshot.
+	snapshotStalledUntil time.Duration
 	// writesUntilFailure, if positive, counts down to a write that fails.
 	writesUntilFailure int
 	blockedUntil       [8]time.Duration
@@ -64,6 +66,8 @@ type process struct {
 	// applierJobs run one at a time. Each ends with finishJob.
 	applierJobs  []func()
 	isRecovering bool
+	// isRestoreCanceled makes the running restore fail.
+	isRestoreCanceled bool
 	// leadershipCount changes when a leadership begins or ends.
 	leadershipCount int
 	// leaderTerm is the latest one, which may have ended.
@@ -583,6 +587,22 @@ func (p *process) installSnapshot(recipientID uint64, descriptor SnapshotDescrip
 	p.restoreMachine(descriptor.Position.Index, metadata, err, done)
 }
 
+func (p *process) CancelRestore() { p.isRestoreCanceled = true }
+
+// receiveSnapshotData calls done when the data has arrived or the restore is canceled.
+func (p *process) receiveSnapshotData(done func()) {
+	s := p.simulation
+	p.schedule(s.drawDuration(50*time.Millisecond), func() {
+		if p.isRestoreCanceled {
+			s.counts["canceled restores"]++
+		} else if s.now < p.snapshotStalledUntil {
+			p.receiveSnapshotData(done)
+			return
+		}
+		done()
+	})
+}
+
 // restoreMachine takes the results of BeginRestore or BeginSalvage, and ends the running job.
 func (p *process) restoreMachine(index uint64, metadata []byte, err error, done func(isInstalled bool)) {
 	s := p.simulation
@@ -591,9 +611,10 @@ func (p *process) restoreMachine(index uint64, metadata []byte, err error, done 
 		done(err == nil)
 		return
 	}
+	p.isRestoreCanceled = false
 	p.scheduleWrite(func() error { return p.log.SaveMetadata(metadata) }, func() {
-		p.schedule(s.drawDuration(50*time.Millisecond), func() {
-			if s.drawChance(s.lossPercent) {
+		p.receiveSnapshotData(func() {
+			if s.drawChance(s.lossPercent) || p.isRestoreCanceled {
 				p.node.EndRestore()
 				p.finishJob()
 				done(false)

@@ -77,6 +77,8 @@ type Replica struct {
 
 	leadership, leaderTermContext      context.Context
 	cancelLeadership, cancelLeaderTerm context.CancelFunc
+	// cancelRestore closes the stream of the last accepted snapshot. It is nil before the first.
+	cancelRestore context.CancelFunc
 }
 
 // signal wakes one goroutine; raising it twice is the same as once.

@@ -168,8 +168,16 @@ func (f *frameReader) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
+func (h host) CancelRestore() {
+	if h.cancelRestore != nil {
+		h.cancelRestore()
+	}
+}
+
 func (r *Replica) acceptSnapshot(socket net.Conn, senderAddress string) {
-	defer context.AfterFunc(r.lifetime, func() { _ = socket.Close() })()
+	ctx, cancel := context.WithCancel(r.lifetime)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	frames := &frameReader{socket: socket, reader: bufio.NewReader(socket)}
 	var offer snapshotOffer
 	body, err := frames.receiveFrame()
@@ -177,7 +185,7 @@ func (r *Replica) acceptSnapshot(socket net.Conn, senderAddress string) {
 		err = json.Unmarshal(body, &offer)
 	}
 	if err == nil {
-		err = r.runOnApplier(r.lifetime, func() error { return r.installSnapshot(offer, frames) })
+		err = r.runOnApplier(r.lifetime, func() error { return r.installSnapshot(offer, frames, cancel) })
 	}
 	if err == nil {
 		// Closing with unread data would reset the connection, and lose the answer.
@@ -191,13 +199,16 @@ func (r *Replica) acceptSnapshot(socket net.Conn, senderAddress string) {
 }
 
 // installSnapshot runs on the apply goroutine.
-func (r *Replica) installSnapshot(offer snapshotOffer, frames *frameReader) (err error) {
+func (r *Replica) installSnapshot(offer snapshotOffer, frames *frameReader, cancel context.CancelFunc) (err error) {
 	if offer.Version != wireVersion {
 		return fmt.Errorf("unsupported snapshot version %d, expected %d", offer.Version, wireVersion)
 	}
 	descriptor := offer.Descriptor
 	var metadata []byte
-	r.runStep(func() { metadata, err = r.node.BeginRestore(offer.RecipientID, descriptor) })
+	r.runStep(func() {
+		r.cancelRestore = cancel
+		metadata, err = r.node.BeginRestore(offer.RecipientID, descriptor)
+	})
 	if metadata == nil {
 		return err
 	}
