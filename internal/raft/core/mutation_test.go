@@ -79,6 +79,8 @@ var mutations = map[string]mutation{
 	"a new leader answers a read request":   {"read_index.go", " && n.leadership.leaderTerm != nil", "", ""},
 	"any answer ends a read round":          {"read_index.go", " || answer.GetIndex() != round.id", "", ""},
 	"a rejected read is allowed":            {"read_index.go", "case answer.GetReject():", "case false:", ""},
+	"a restore blocks an election":          {"election.go", "n.host.CancelRestore()", "", "TestSilentLeaderIsReplacedDuringARepair"},
+	"only a leader relays probes":           {"probe.go", "n.isLeader() && !n.isMemberActive", "!n.isLeader() || !n.isMemberActive", "TestGroupResumesAfterAPowerFailureWithOneFailedLink"},
 }
 
 // TestSimulationCatchesRemovedGuards builds the simulation against each mutation and expects a failure.

@@ -111,11 +111,12 @@ func (p *Report) MakeProbe(otherAddresses ...string) Probe {
 	return Probe{addresses, ProbeRequest{MemberID: p.MemberID, IsLeader: p.IsLeader, Address: p.Address, Incarnation: p.Incarnation}}
 }
 
-// RestrictToActiveMembers returns the part of probe that this leader relays.
+// RestrictToActiveMembers returns the part of probe that this node relays. Only a leader knows which members
+// are inactive, so any other node probes all members.
 func (n *Node) RestrictToActiveMembers(probe Probe) Probe {
 	probe.Addresses = slices.DeleteFunc(slices.Clone(probe.Addresses), func(address string) bool {
 		member := n.metadata.Membership.findAddress(address)
-		return member == nil || !n.isMemberActive(member.ID)
+		return member == nil || n.isLeader() && !n.isMemberActive(member.ID)
 	})
 	return probe
 }

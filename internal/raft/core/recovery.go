@@ -154,20 +154,35 @@ func (a *RecoveryAttempt) MakeProbe() Probe {
 	return probe
 }
 
-// MakeRelayedProbe returns a probe of the voters that are missing in peers, and the leader that is to send it, or "".
-// A member whose disk may be current would otherwise give up its vote because of one failed link.
-func (a *RecoveryAttempt) MakeRelayedProbe(peers map[string]Report) (leaderAddress string, probe Probe) {
-	leader, hasLeader := (&recoveryInput{own: a.Own, peers: peers}).findLeader()
-	if !hasLeader || a.isProven || a.Own.IsStale || !leader.Membership.isVoter(a.Own.MemberID) {
+// MakeRelayedProbe returns a probe of the voters that are missing in peers, and the peer that is to send it, or "".
+// A member whose disk may be current would otherwise give up its vote, or wait, because of one failed link.
+func (a *RecoveryAttempt) MakeRelayedProbe(peers map[string]Report) (relayAddress string, probe Probe) {
+	relay, hasRelay := (&recoveryInput{own: a.Own, peers: peers}).findRelay()
+	if !hasRelay || a.isProven || a.Own.IsStale || !relay.Membership.isVoter(a.Own.MemberID) {
 		return "", probe
 	}
 	probe.Request = a.MakeProbe().Request
-	for _, voter := range leader.Membership.listVoters() {
+	for _, voter := range relay.Membership.listVoters() {
 		if _, hasAnswered := peers[voter.Address]; !hasAnswered && voter.Address != a.Own.Address {
-			leaderAddress, probe.Addresses = leader.Address, append(probe.Addresses, voter.Address)
+			relayAddress, probe.Addresses = relay.Address, append(probe.Addresses, voter.Address)
 		}
 	}
-	return leaderAddress, probe
+	return relayAddress, probe
+}
+
+// findRelay returns the leader, or else the first voter that has answered and whose release relays probes.
+func (in *recoveryInput) findRelay() (relay Report, hasRelay bool) {
+	if leader, hasLeader := in.findLeader(); hasLeader {
+		return leader, true
+	}
+	newest := in.findNewestMembership()
+	for _, voter := range newest.listVoters() {
+		peer := in.peers[voter.Address]
+		if peer.MemberID == voter.ID && peer.SupportedVersion >= clusterversion.Release040 && !isOtherGroup(newest, peer.Membership) {
+			return peer, true
+		}
+	}
+	return Report{}, false
 }
 
 // RecoveryStep is what follows a probe. If it is zero, the attempt ends without progress.

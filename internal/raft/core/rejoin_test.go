@@ -52,6 +52,18 @@ func TestRebootedReplicaThatReachesOnlyTheLeaderKeepsItsVote(t *testing.T) {
 	})
 }
 
+func TestGroupResumesAfterAPowerFailureWithOneFailedLink(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.blockTraffic(s.leader, s.first, forever)
+		for _, v := range s.listOthers() {
+			v.losePower()
+			v.start()
+		}
+		s.waitUntil(10*time.Second, "a replica serves", func() bool { return s.leader.isServing() || s.first.isServing() || s.second.isServing() })
+		require.Zero(t, s.counts["joined the group as a learner"])
+	})
+}
+
 func TestForgottenMembershipIsRepairedUnderALeader(t *testing.T) {
 	runScenario(t, func(t *testing.T, s scenario) {
 		outdatedMetadata := s.first.disk.metadata

@@ -450,14 +450,14 @@ func (p *process) probePeers(probe Probe, done func(map[string]Report)) {
 
 func (p *process) probeForRecovery(attempt *RecoveryAttempt, done func(map[string]Report)) {
 	p.probePeers(attempt.MakeProbe(), func(peers map[string]Report) {
-		leaderAddress, probe := attempt.MakeRelayedProbe(peers)
-		if leaderAddress == "" {
+		relayAddress, probe := attempt.MakeRelayedProbe(peers)
+		if relayAddress == "" {
 			done(peers)
 			return
 		}
 		var relayed map[string]Report
-		p.call(leaderAddress, 2*callTimeout, func(leader *process, reply func()) {
-			leader.probePeers(leader.node.RestrictToActiveMembers(probe), func(reports map[string]Report) {
+		p.call(relayAddress, 2*callTimeout, func(relay *process, reply func()) {
+			relay.probePeers(relay.node.RestrictToActiveMembers(probe), func(reports map[string]Report) {
 				relayed = reports
 				reply()
 			})

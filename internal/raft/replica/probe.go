@@ -40,11 +40,11 @@ func (r *Replica) serveRelayProbe(ctx context.Context, probe core.Probe) (map[st
 	return r.probePeers(ctx, queryNode(r, func() core.Probe { return r.node.RestrictToActiveMembers(probe) })), nil
 }
 
-// probeThrough returns no reports if the leader does not answer, or has a release before 0.4.0.
-func (r *Replica) probeThrough(leaderAddress string, probe core.Probe) map[string]core.Report {
+// probeThrough returns no reports if the relay does not answer, or has a release before 0.4.0.
+func (r *Replica) probeThrough(relayAddress string, probe core.Probe) map[string]core.Report {
 	ctx, cancel := context.WithTimeout(r.lifetime, 2*probeTimeout)
 	defer cancel()
-	reports, _ := getRelayProbeMethod(r.config.Group).Call(ctx, r.config.Endpoint, leaderAddress, probe)
+	reports, _ := getRelayProbeMethod(r.config.Group).Call(ctx, r.config.Endpoint, relayAddress, probe)
 	return reports
 }
 

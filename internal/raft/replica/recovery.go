@@ -73,8 +73,8 @@ func (r *Replica) attemptRecovery(attempt *core.RecoveryAttempt) (hasProgressed 
 		r.exchangeWithRegistries(r.lifetime, attempt.Own)
 	}
 	peers := r.probePeers(r.lifetime, directProbe)
-	if leaderAddress, probe := attempt.MakeRelayedProbe(peers); leaderAddress != "" {
-		maps.Copy(peers, r.probeThrough(leaderAddress, probe))
+	if relayAddress, probe := attempt.MakeRelayedProbe(peers); relayAddress != "" {
+		maps.Copy(peers, r.probeThrough(relayAddress, probe))
 	}
 	var step core.RecoveryStep
 	r.runStep(func() { step, err = r.node.PlanRecovery(attempt, peers) })

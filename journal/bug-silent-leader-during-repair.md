@@ -1,0 +1,13 @@
+# A leader that became silent during a repair was not replaced for 10 s
+
+**Found by** an independent test with recorded histories. The leader was paused while it sent a snapshot to a log-only replica, and the intact
+follower lacked the last entry. No node served for 10 s.
+
+**Cause:** only the log-only replica could win the election. A replica does not campaign during a restore, which ended only at its read timeout.
+
+**Fix:** a voter without a leader cancels its restore when it receives a pre-vote with a shorter log. Suspecting the leader alone does not cancel it,
+because a lossy link could then keep a large snapshot from ever finishing. So the read timeout still applies if no other voter can campaign.
+
+**Cost:** the canceled snapshot is sent again.
+
+**Test:** `TestSilentLeaderIsReplacedDuringARepair`, and `TestSimulationWithRestartFaults` for safety.
