@@ -1,4 +1,4 @@
-# Keys with names of megabytes take a node beyond `--memory`
+# Keys with names of megabytes take a node beyond `--memory` (open)
 
 **Found by** an independent test of migrations.
 
@@ -6,10 +6,10 @@
 
 **Cause.** The name is part of the storage key, and Pebble and the point reader keep the smallest and largest key of each table. They were 329 of 471 MB in a heap profile.
 
-**Fix.** The store measures those bounds, and estimates the ones that its next checkpoints will add. The record cache shrinks by that much, up to half.
-Beyond it, a client's write that adds a storage key above 16 KiB gets `OOM`. Reads, overwrites and `DEL` continue, and stored data opens as before.
-A fixed limit on names would have refused programs that stay within the budget, and storing names under their hash needs a conversion of existing keys.
+**Tried and reverted** (6f97edac). The store measured those bounds, and refused a client's further long names with `OOM`. The peak fell to 219 MiB. But an independent check found refusals
+on a shard that held one long member at a time, and an import that failed midway. The default memory also refused three names of 26 MB, which `TestLongKeyNamesMigrateVerifyAndRestore` stores.
 
-**Cost.** At 256 MiB a shard takes 5 names of 4 MB, or 210 of 500 KB. A migration is not refused, so it can bring a shard above the limit.
+A limit on names would break programs that follow the manual of 0.3.0, which allows 32 MB for any argument.
+Storing a long name under its hash would change the stored format, and needs a conversion of existing keys.
 
-**Test.** `TestClientsAddLongKeysOnlyWithinTheirMemory`. The reproduction peaks at 219 MiB.
+**Test.** The known-bug script `long_key_names_exceed_memory`.

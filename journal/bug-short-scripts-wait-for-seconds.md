@@ -1,4 +1,4 @@
-# On a slot that short scripts overload, accepted requests took seconds
+# On a slot that short scripts overload, accepted requests take seconds (open)
 
 **Found by** an independent check of the scheduler. Release 0.3.0 has it too.
 
@@ -11,7 +11,7 @@ of `mayStart` follows `--memory`. They shared one processor while they held thei
 **Tried.** A limit of 64 started requests gave, in one run, a median of 0.8 s, a maximum of 2.5 s and about 18% fewer completions. It was not kept:
 it also limits a slot's held requests at a cutover, and its reads on followers.
 
-**Fix.** At most eight runs of one script share each processor, on leaders and followers. A further run releases its locks before the script starts, and waits until
+**Tried and reverted** (14e966db). At most eight runs of one script share each processor, on leaders and followers. A further run releases its locks before the script starts, and waits until
 400 ms after its arrival; those of the least busy slots go first. It is then refused if over 256 requests are queued or started, and otherwise runs. The limit is for each script, so that
 no other script or command waits for it.
 
@@ -30,6 +30,8 @@ One run of 6 s for each cell, with `GOMAXPROCS=2` on a shared machine:
 
 With 256 requests or fewer nothing is refused, which also applies to the end of each run. Runs of many different scripts, and other long commands, have no such limit.
 
-**Cost.** Such an overload now gives errors instead of late answers. A cheap run of a script can wait 400 ms behind expensive runs of the same script.
+An independent check found that it refused requests that cause no overload: over 90% of the runs on idle tags of a hot slot, and 90% of a script's cheap runs beside 12 long ones.
+Without the limit all of those were served. A refused transaction also left ioredis with a lasting `NOSCRIPT`. A further attempt must rank waiters by tag, postpone a run only once it needs
+a processor, and keep the scripts of a refused transaction.
 
-**Test.** `TestExcessRunsOfALongScriptAreRefusedUnexecuted`, `TestExcessRunOfAScriptIsRefusedOnlyUnderOverload` and `TestExcessRunOfAScriptDelaysNoOtherRequest`.
+**Test.** The known-bug script `short_scripts_wait_for_seconds`.

@@ -69,11 +69,11 @@ func releaseIdleMemory(ctx context.Context) {
 	}
 }
 
-// shrinkCacheForConnections takes the memory of the connections, and of long keys, from the record cache until ctx ends.
+// shrinkCacheForConnections takes the memory of the connections from the record cache until ctx ends.
 func shrinkCacheForConnections(ctx context.Context, clients *server.Server, getShard func() *shard.Shard) {
 	for clock.Sleep(ctx, connectionCheckInterval) == nil {
 		if hosted := getShard(); hosted != nil {
-			hosted.Store().ShrinkCache(clients.EstimateConnectionBytes() + hosted.Store().EstimateLongKeyBytes())
+			hosted.Store().ShrinkCache(clients.EstimateConnectionBytes())
 		}
 	}
 }

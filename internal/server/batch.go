@@ -124,7 +124,6 @@ var batchPool = sync.Pool{New: func() any {
 		b.turn.SuspendOutsideClass()
 		b.client.markClaimIdle()
 	}
-	b.request.MaxWait, b.request.IsOverloaded = scheduler.MaxWait, func() bool { return b.turn.IsOverloaded() }
 	b.request.OnExecuted = b.enqueuePublications
 	return b
 }}

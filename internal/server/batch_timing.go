@@ -89,6 +89,6 @@ func (b *batch) describeWaits(latency time.Duration) string {
 	t, waits := &b.timing, &b.request.Waits
 	execution := t.dispatchTime - t.memoryWait - waits.GetTotal()
 	return fmt.Sprintf("(commands=%d queue=%d hold=%d lock=%d device=%d execution=%d quorum=%d)", b.commandCount,
-		(t.queueWait + t.memoryWait + waits.Queue).Microseconds(), waits.Hold.Microseconds(), waits.Lock.Microseconds(),
+		(t.queueWait + t.memoryWait).Microseconds(), waits.Hold.Microseconds(), waits.Lock.Microseconds(),
 		waits.Disk.Microseconds(), max(execution, 0).Microseconds(), (latency - t.queueWait - t.dispatchTime + waits.Commit).Microseconds())
 }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"fmt"
-	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/base/slot"
-	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/server/scheduler"
 	"github.com/slotkv/slotkv/internal/shard"
 )
@@ -177,56 +175,5 @@ func TestOverloadRefusesNoSubscription(t *testing.T) {
 	for _, client := range clients {
 		client.receive()
 		client.requireReplies("*3 $10 ssubscribe $7 {b}news :1")
-	}
-}
-
-func TestExcessRunsOfALongScriptAreRefusedUnexecuted(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	const source, clientCount, groupLength = "for\tindex=1,400000\tdo\tend\treturn\tredis.call(ARGV[1],KEYS[1])", 600, 200
-	s := startTestShard(t, Config{ClientMemoryBytes: 4 << 30})
-	require.NotContains(t, s.connect().call("SCRIPT LOAD "+source), "ERR")
-	var keys []string
-	for index := 0; len(keys) < clientCount; index++ {
-		if key := fmt.Sprint(index); slot.HashKey([]byte(key)) <= localSlots.Last {
-			keys = append(keys, key)
-		}
-	}
-	runUntilRefusal := func(node *testNode, format string) (runCounts [clientCount]int) {
-		var clients []*testClient
-		for range keys {
-			client := dialTestClient(t, node.address)
-			require.NoError(t, client.conn.SetDeadline(time.Now().Add(3*testTimeout)))
-			client.requireExchange("CLIENT SETINFO LIB-NAME test", "+OK", "READONLY", "+OK")
-			clients = append(clients, client)
-		}
-		for hasRefusal := false; !hasRefusal; {
-			sentBytes := node.server.GetStats().InputBytes
-			for index, client := range clients {
-				if index%groupLength == 0 { // The queue stays too short to refuse a request itself.
-					waitUntil(t, "the requests have started", func() bool {
-						stats := node.server.GetStats()
-						return stats.InputBytes == sentBytes && stats.QueuedClients == 0
-					})
-				}
-				var request resp.Writer
-				request.WriteCommand(strings.Split(fmt.Sprintf(format, source, keys[index]), " ")...)
-				client.sendRaw(string(request.Bytes()))
-				sentBytes += int64(request.Len())
-			}
-			for index, client := range clients {
-				if reply := client.receive(); reply == overloaded {
-					hasRefusal = true
-				} else if !strings.Contains(reply, "time limit") {
-					require.Regexp(t, `^:\d+$`, reply)
-					runCounts[index]++
-				}
-			}
-		}
-		return runCounts
-	}
-	runUntilRefusal(s.findFollowers()[0], "EVAL_RO %s 1 %s EXISTS")
-	runCounts, reader := runUntilRefusal(s.findLeader(), "EVAL %s 1 %s INCR"), s.connect()
-	for index, key := range keys {
-		reader.requireExchange("INCRBY "+key+" 0", fmt.Sprint(":", runCounts[index]))
 	}
 }

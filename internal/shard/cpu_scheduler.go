@@ -31,11 +31,9 @@ type cpuScheduler struct {
 	overtakingCount int
 }
 
-func countSharedProcessors() int { return max(runtime.GOMAXPROCS(0)-1, 1) }
-
 func (s *cpuScheduler) acquire(isLongWork bool) {
 	s.mutex.Lock()
-	if s.usedCount < countSharedProcessors() {
+	if s.usedCount < max(runtime.GOMAXPROCS(0)-1, 1) {
 		s.usedCount++
 		s.mutex.Unlock()
 		return
@@ -95,9 +93,7 @@ func (x *execution) Yield() {
 		return
 	}
 	share.clock.endInterval()
-	if x.request.announceWait(); x.request != nil {
-		x.request.scriptAdmission.countRun()
-	}
+	x.request.announceWait()
 	if share.turn == nil && len(x.locks.tags) > 0 {
 		share.turn = &x.locks.tags[0].turn
 		share.turn.Lock()

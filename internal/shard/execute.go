@@ -30,10 +30,6 @@ type Request struct {
 	IsImporter bool
 	// Arrival is when the request was received. It starts MaxHold.
 	Arrival time.Time
-	// IsOverloaded, if set, lets a script wait for other runs of it until MaxWait after Arrival. If it
-	// then returns true, the result is Overloaded.
-	IsOverloaded func() bool
-	MaxWait      time.Duration
 	// Run executes the request. It may run several times, with all but the last reply and effects discarded.
 	// If it returns an error, its reply and effects are discarded too.
 	Run func(*command.Context) error
@@ -50,8 +46,7 @@ type Request struct {
 
 	runsDuringRestore bool
 	// isSweep holds the request where another would wait for a multi-entry write.
-	isSweep         bool
-	scriptAdmission scriptAdmission
+	isSweep bool
 }
 
 func (r *Request) isMaintenance() bool { return r.AccessesWholeSlot || r.isSweep }
@@ -65,8 +60,6 @@ func (r *Request) announceWait() {
 // Waits holds the times for which requests have waited, by cause.
 type Waits struct {
 	Lock, Disk time.Duration
-	// Queue is for other runs of the request's script.
-	Queue time.Duration
 	// Hold is for a cutover or an election.
 	Hold time.Duration
 	// Commit is for the earlier parts of a write that takes several entries.
@@ -74,7 +67,7 @@ type Waits struct {
 }
 
 // GetTotal returns the sum of the waits.
-func (w *Waits) GetTotal() time.Duration { return w.Lock + w.Disk + w.Queue + w.Hold + w.Commit }
+func (w *Waits) GetTotal() time.Duration { return w.Lock + w.Disk + w.Hold + w.Commit }
 
 // Status says whether a request ran. With any value but Executed it certainly had no effect.
 type Status uint8
@@ -89,7 +82,7 @@ const (
 	NotLeader
 	// Unavailable means that the shard has had no leader for seconds.
 	Unavailable
-	// Overloaded means that the request has waited too long for its turn.
+	// Overloaded means that the request has waited too long for its turn. Only the caller decides that.
 	Overloaded
 	// Throttled means that Shard.IsThrottled held for the request or a predecessor. Only the caller decides that.
 	Throttled

@@ -84,7 +84,6 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 	c.Txn, c.Counters, c.TokenExtender = &x.txn, &state.counters, &x.leader.tokenCommits
 	x.txn.BeginRequest(x.leader.shard.store, r.Key != nil && !r.isSweep)
 	x.releaseProcessor()
-	r.scriptAdmission = scriptAdmission{limiter: &x.leader.shard.scriptLimiter}
 	for {
 		c.Reset()
 		x.locks.lock(state, &x.lockSet, x.needsExclusiveLocks, r)
@@ -113,10 +112,6 @@ func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 			x.lockSet.AwaitsSpill, x.blocker = false, state.findOldestSpilledCommit()
 		}
 		x.locks.unlock()
-		if r.awaitScriptAdmission(result.Status == statusRestart && x.blocker == nil) {
-			x.leader.shard.RecordRefusal(r.Slot)
-			result.Status = Overloaded
-		}
 		if r.isSweep && result.Status == statusRestart && (x.blocker != nil || x.isSweepHeld(state)) {
 			x.blocker, result.Status = nil, statusHeld
 		}

@@ -78,14 +78,8 @@ func (s *Shard) ExecuteOnFollower(c *command.Context, r *Request, barrier *ReadB
 	f.shard, f.request, f.txn.Scheduler, f.txn.Meter, f.txn.IsReadOnly = s, r, f, c.Meter, true
 	c.Host, c.Txn, c.Counters, c.Locks, c.ScriptTimeLimit = f, &f.txn, &f.counters, nil, s.config.ScriptTimeLimit
 	f.round, f.usesLeaderTime = barrier.round, false
-	r.scriptAdmission = scriptAdmission{limiter: &s.scriptLimiter}
-	defer r.scriptAdmission.releaseRun()
 	for attempt := 1; ; attempt++ {
-		if result = f.runOnce(c); r.awaitScriptAdmission(result.Status == statusRestart) {
-			s.RecordRefusal(r.Slot)
-			result.Status = Overloaded
-		}
-		if result.Status != statusRestart {
+		if result = f.runOnce(c); result.Status != statusRestart {
 			break
 		} else if attempt == maxFollowerReadAttempts {
 			result.Status, f.needsLeader = NotLeader, true
@@ -245,7 +239,6 @@ func (f *followerRead) Yield() {
 		return
 	}
 	f.request.announceWait()
-	f.request.scriptAdmission.countRun()
 	if share.clock.endInterval(); share.hasProcessor {
 		scheduler.release()
 	}

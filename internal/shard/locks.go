@@ -79,7 +79,6 @@ func (r *Request) acquireMutex(mutex *sync.RWMutex, isExclusive bool) {
 		return
 	}
 	r.announceWait()
-	r.scriptAdmission.releaseRun()
 	start := time.Now()
 	if isExclusive {
 		mutex.Lock()

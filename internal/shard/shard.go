@@ -71,11 +71,10 @@ type Shard struct {
 	// election is the last leadership that this replica observed.
 	election atomic.Pointer[election]
 	// stateChanged wakes held requests after any change of leader, ownership or hold.
-	stateChanged  signal
-	cpuScheduler  cpuScheduler
-	scriptLimiter scriptLimiter
-	load          loadTracker
-	history       slotHistory
+	stateChanged signal
+	cpuScheduler cpuScheduler
+	load         loadTracker
+	history      slotHistory
 
 	// followerReadLock is shared by the reads that run on a follower, and by readFlushRecord. Close takes it for good.
 	followerReadLock sync.RWMutex

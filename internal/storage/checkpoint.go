@@ -135,7 +135,6 @@ func (s *Store) runCheckpoint(g *generation) error {
 		return err
 	}
 	pacer.finish()
-	s.retireDirtyLongKeys(g)
 
 	for _, durable := range layers {
 		s.cache.detachLayer(durable)

@@ -17,8 +17,6 @@ type generation struct {
 	overheadBytes, chargedBytes int64
 	// dirtyBytes is getSize at the last entry boundary.
 	dirtyBytes atomic.Int64
-	// longKeyBytes is its part of Store.dirtyLongKeyBytes.
-	longKeyBytes int64
 
 	hasEntries bool
 	lastIndex  uint64

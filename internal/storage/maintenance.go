@@ -36,7 +36,6 @@ func (s *Store) runSampler() {
 		older, newer = newer, s.disk.pinTransientVersion()
 		s.disk.check("list tables", s.disk.pointReader.Refresh(s.disk.database))
 		s.sampleDisk()
-		s.measureStoredLongKeys()
 		s.disk.grantCompactions()
 		index := s.GetAppliedIndex()
 		if interval = idleSampleInterval; index != lastIndex || s.disk.compactionCount.Load() > 0 || s.releaseWaiterCount.Load() > 0 {

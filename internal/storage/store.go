@@ -70,9 +70,6 @@ type Store struct {
 	checkpointCount            atomic.Uint64
 	throttledNanoseconds       atomic.Int64
 
-	// These are the two parts of EstimateLongKeyBytes.
-	storedLongKeyBytes, dirtyLongKeyBytes atomic.Int64
-
 	deletions             deletionDetector
 	hasRangeDeletes       atomic.Bool // since the last reclaimSpace
 	hasEmptiedSlots       atomic.Bool // on disk, since the last reclaimSpace
@@ -153,7 +150,6 @@ func (s *Store) Apply(effects Effects) {
 			deleteCount++
 		}
 		s.recordWrite(&operation)
-		s.countDirtyKey(operation.Key)
 		group[count] = operation
 		if count++; count == len(group) {
 			s.writer.applyOperations(group[:])

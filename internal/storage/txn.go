@@ -136,9 +136,7 @@ func (t *Txn) DeleteRange(lower, upper []byte) {
 }
 
 func (t *Txn) addWrite(kind OperationKind, key, head, tail []byte) {
-	if t.RequireWritable(); kind == OperationPut {
-		t.admitKey(key)
-	}
+	t.RequireWritable()
 	t.chargeWrite(len(key) + len(head) + len(tail))
 	t.revision++
 	t.writes.add(kind, key, head, tail)

@@ -35,9 +35,6 @@ func (m *Meter) Start() {
 // Stop ends the run. Later charges are admitted and ignored.
 func (m *Meter) Stop() { m.isRunning = false }
 
-// IsRunning reports whether the current request can be refused.
-func (m *Meter) IsRunning() bool { return m != nil && m.isRunning }
-
 // Release returns the reservation and forgets a refusal.
 func (m *Meter) Release() {
 	m.refusedBytes = 0

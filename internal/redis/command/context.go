@@ -40,9 +40,6 @@ type Host interface {
 
 	script.Scheduler
 
-	// AdmitScript precedes a run of the script sha in c.Txn. It may restart the transaction.
-	AdmitScript(sha string)
-
 	// HasClusterVersion reports whether every replica understands the records of version.
 	HasClusterVersion(version clusterversion.Version) bool
 

@@ -103,9 +103,6 @@ func newEvalHandler(findProgram func(*Context, []byte) (*script.Program, error),
 		} else if isReadOnly && program.HasShebang && !program.HasNoWritesFlag {
 			return Error("ERR Can not execute a script with write flag using *_ro command.")
 		}
-		if c.Txn != nil {
-			c.Host.AdmitScript(program.SHA)
-		}
 		host := scriptHostPool.Get().(*scriptHost)
 		*host = scriptHost{context: c, hasKeys: keyCount > 0, isReadOnly: isReadOnly || program.HasNoWritesFlag}
 		limits := script.DefaultLimits

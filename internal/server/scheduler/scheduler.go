@@ -238,17 +238,6 @@ func (t *Turn) ShouldRefuse(id slot.ID) bool {
 	return id == t.class.Slot || s.queue.hasQueued(id) || s.config.IsPaused()
 }
 
-// IsOverloaded reports whether so many requests are queued or started that one that has waited MaxWait must be refused.
-func (t *Turn) IsOverloaded() bool {
-	if t == nil {
-		return false
-	}
-	s := t.scheduler
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.queue.slotQueuedCount+s.queue.slotStartedCount > maxUnrefusedCount
-}
-
 // ShouldEnd reports whether a task that has run for duration must leave its other commands to a later turn.
 func (t *Turn) ShouldEnd(duration time.Duration) bool {
 	return t.hasEnded || duration >= turnDuration && (t.scheduler.queuedCount.Load() > 0 || t.scheduler.config.IsPaused())

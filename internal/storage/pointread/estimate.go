@@ -31,25 +31,6 @@ func (r *Reader) EstimateBytes(database *pebble.DB, lower, upper []byte) (total 
 	return total, nil
 }
 
-// MeasureBounds returns the total length of those first and last keys of the tables that have at least minKeyBytes.
-func (r *Reader) MeasureBounds(database *pebble.DB, minKeyBytes int) (total int64, err error) {
-	v, err := r.acquireVersion(database)
-	if err != nil {
-		return 0, err
-	}
-	defer v.userCount.Add(-1)
-	for _, run := range v.runs {
-		for _, t := range run {
-			for _, keyBytes := range [...]int{len(t.smallest), len(t.limit)} {
-				if keyBytes >= minKeyBytes {
-					total += int64(keyBytes)
-				}
-			}
-		}
-	}
-	return total, nil
-}
-
 func (t *table) estimateBytes(lower, upper []byte) (int64, error) {
 	coversStart, coversEnd := bytes.Compare(lower, t.smallest) <= 0, bytes.Compare(bytes.TrimSuffix(t.limit, []byte{0}), upper) <= 0
 	if coversStart && coversEnd {

@@ -237,9 +237,6 @@ func (*Executor) RecordFlush(slot.Set) (slot.Set, error) { return slot.Set{}, ni
 // ResolveOwnership implements command.Host.
 func (*Executor) ResolveOwnership(slot.Set) slot.Set { return slot.Set{} }
 
-// AdmitScript implements command.Host.
-func (*Executor) AdmitScript(string) {}
-
 // RequireLeader implements command.Host.
 func (*Executor) RequireLeader() {}
 
