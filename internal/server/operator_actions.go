@@ -60,7 +60,7 @@ func (c *client) recordMethodAction(method string, request []byte, err error) {
 		arguments, _ := json.Marshal(fields) // The values have just been parsed.
 		return method + " " + string(arguments)
 	}
-	description, operation := describeWithout("request_id", "puts"), "" // The puts are users' data.
+	description, operation := describeWithout("request_id", "previous", "puts"), "" // The puts are users' data.
 	// ok-to-stop repeats its request while it waits.
 	if method == api.RunRestoreStep.Name() || method == api.ReserveStop.Name() {
 		operation = describeWithout("shard", "slots", "lease_id")
