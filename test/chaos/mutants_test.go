@@ -37,7 +37,7 @@ var mutants = map[string]struct {
 	}, "stale-leader"},
 	"acknowledgement before fsync": {"internal/raft/raftlog/write.go", []string{
 		// Each batch is synced only before the next one.
-		"w.file.SyncData(); err != nil {\n\t\treturn err\n\t}\n\tif err := l.writeMark", "l.writeMark",
+		"w.file.SyncData(); err != nil {\n\t\treturn err\n\t}\n\tif w.segment.length", "error(nil); err != nil {\n\t\treturn err\n\t}\n\tif w.segment.length",
 		"err := l.switchSegmentIfDue(&b)", "if w.file != nil { _ = w.file.SyncData() }; err := l.switchSegmentIfDue(&b)",
 	}, "power-loss"},
 	"the previous epoch's owner keeps serving": {"internal/migration/protocol/apply.go", []string{
