@@ -34,7 +34,9 @@ test-units:
 test-clusters: test/clients/node/node_modules
 	$(EXTENDED_TEST) -p $(PACKAGE_JOBS) $(call list_other_packages,./examples/... ./test/...)
 
+# The default run has fewer schedules, which must cover the same events.
 test-simulations:
+	nice go test ./internal/migration/protocol ./internal/raft/core
 	nice $(EXTENDED_TEST) $(SIMULATED_PACKAGES)
 
 # The packages whose goroutines share state.
