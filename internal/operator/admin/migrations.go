@@ -47,7 +47,9 @@ func (c *Client) WaitForMigrations(
 	if !slices.ContainsFunc(migrations, api.Migration.IsActive) {
 		return migrations, nil
 	}
-	read := func() ([]api.Migration, error) { return c.RefreshMigrations(ctx, migrations, maxPollInterval) }
+	read := func(ctx context.Context) ([]api.Migration, error) {
+		return c.RefreshMigrations(ctx, migrations, maxPollInterval)
+	}
 	return pollController(ctx, minPollInterval, migrations, read, observe, func(current []api.Migration) bool {
 		return !slices.ContainsFunc(current, api.Migration.IsActive)
 	})

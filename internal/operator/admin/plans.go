@@ -14,7 +14,9 @@ const controllerPollInterval = 250 * time.Millisecond
 // WaitForPlan polls until the plan is paused or has ended, and returns it. observe, if not nil,
 // receives each status that was read.
 func (c *Client) WaitForPlan(ctx context.Context, id uint64, observe func(api.Plan)) (api.Plan, error) {
-	read := func() (api.Plan, error) { return CallController(ctx, c, api.GetPlan, api.PlanSelector{ID: id}) }
+	read := func(ctx context.Context) (api.Plan, error) {
+		return CallController(ctx, c, api.GetPlan, api.PlanSelector{ID: id})
+	}
 	return pollController(ctx, controllerPollInterval, api.Plan{}, read, observe, func(plan api.Plan) bool { return plan.State != api.PlanRunning })
 }
 
@@ -29,14 +31,18 @@ func (c *Client) WaitForShardLeader(ctx context.Context, id api.ShardID) (api.Sh
 }
 
 func (c *Client) pollShard(ctx context.Context, id api.ShardID, isDone func(api.ShardStatus) bool) (api.ShardStatus, error) {
-	read := func() (api.ShardStatus, error) { return c.GetShard(ctx, id) }
+	read := func(ctx context.Context) (api.ShardStatus, error) { return c.GetShard(ctx, id) }
 	return pollController(ctx, controllerPollInterval, api.ShardStatus{}, read, nil, isDone)
 }
 
 // pollController tolerates failed reads for maxStatusOutage, which covers a controller failover.
-func pollController[T any](ctx context.Context, interval time.Duration, last T, read func() (T, error), observe func(T), isDone func(T) bool) (T, error) {
+func pollController[T any](ctx context.Context, interval time.Duration, last T, read func(context.Context) (T, error), observe func(T), isDone func(T) bool) (T, error) {
 	for lastReadAt := time.Now(); ; {
-		if current, err := read(); err == nil {
+		// The deadline of ctx bounds the whole wait, which one paused seed must not use up.
+		readContext, cancel := context.WithTimeout(ctx, defaultCallTimeout)
+		current, err := read(readContext)
+		cancel()
+		if err == nil {
 			if last, lastReadAt = current, time.Now(); observe != nil {
 				observe(last)
 			}
