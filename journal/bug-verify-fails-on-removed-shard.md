@@ -4,6 +4,6 @@
 
 **Cause.** The check retried a shard that the status no longer listed.
 
-**Fix.** Such a shard has no problem, because only a shard without slots can be removed.
+**Fix.** Such a shard has no problem if it had no slots when it was last listed. One that had slots still fails, because outdated controllers may have lost it.
 
 **Test.** `TestShardThatIsRemovedDuringItsCheckIsNoProblem` in `internal/operator/verify`.

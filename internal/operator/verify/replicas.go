@@ -40,8 +40,10 @@ func (v *verifier) checkShard(ctx context.Context, shard api.ShardStatus) (repor
 			return false
 		}
 		current, err := status.FindShard(shard.ID)
-		if err != nil { // The shard was removed, which requires that it owns no slot.
-			report = ShardReport{ID: shard.ID, Problems: []string{}}
+		if err != nil {
+			if shard.Slots.IsEmpty() { // Only such a shard can be removed. Outdated controllers can lack any.
+				report = ShardReport{ID: shard.ID, Problems: []string{}}
+			}
 			return true
 		}
 		hasMembershipChanged = !slices.Equal(listAddresses(shard), listAddresses(current))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/mockseed"
@@ -61,5 +62,6 @@ func TestShardThatIsRemovedDuringItsCheckIsNoProblem(t *testing.T) {
 	v := &verifier{client: admin.NewClient(seed), Options: Options{SettleTimeout: time.Millisecond}}
 	defer v.client.Close()
 	require.Empty(t, v.checkShard(t.Context(), api.ShardStatus{ID: 1, Leader: seed}).Problems)
+	require.NotEmpty(t, v.checkShard(t.Context(), api.ShardStatus{ID: 1, Leader: seed, Slots: slot.NewFullSet()}).Problems)
 	require.NotEmpty(t, v.checkShard(t.Context(), api.ShardStatus{ID: 0, Leader: seed}).Problems)
 }
