@@ -120,3 +120,8 @@ CI refused a5c1d32 with 14 failed tests. The only failure whose output was kept 
 A build cache of 36 GB had left about 21 GB free before the run. The other 13 tests also import tables or rebuild replicas, so the same cause is likely, but not shown.
 With 80 GB free, the same commit passed under a load average of up to 310. Its temporary directories took up to 13.7 GB, sampled every 5 s, and the build cache grows beside them.
 The testing page now states the space that a run needs.
+
+## A port that is the prefix of another
+
+`TestFinishChecksTheSourceAfterAPartialRelease` once got a malformed reply from its proxy on port 45505. The proxy replaced the nodes' addresses as plain text, twice.
+For a node on port 4550, the second pass matches the proxy's own address and lengthens a bulk string. The proxy now matches whole ports.

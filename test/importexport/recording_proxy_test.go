@@ -2,8 +2,10 @@ package importexport
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"net"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -20,13 +22,16 @@ import (
 // recordedSlotCount limits the recorded IMPORTSLOT requests to the first slots.
 const recordedSlotCount = 4
 
+// addressPattern matches a whole port, because one port can be a prefix of another.
+var addressPattern = regexp.MustCompile(`127\.0\.0\.1(\r\n)?:\d+`)
+
 // recordingProxy is in front of every node of a cluster with one shard, and records the writes of an import.
 type recordingProxy struct {
 	t       *testing.T
 	cluster *clustertest.Cluster
 	seed    string
-	// addressReplacer makes the replies name the proxy's ports.
-	addressReplacer *strings.Replacer
+	// proxyAddresses maps each match of addressPattern that names a node to the same form with the proxy's port.
+	proxyAddresses map[string]string
 
 	mutex    sync.Mutex
 	requests [][]string
@@ -35,8 +40,7 @@ type recordingProxy struct {
 }
 
 func startRecordingProxy(t *testing.T) *recordingProxy {
-	p := &recordingProxy{t: t, cluster: clustertest.Start(t, clustertest.Options{})}
-	var replacements []string
+	p := &recordingProxy{t: t, cluster: clustertest.Start(t, clustertest.Options{}), proxyAddresses: map[string]string{}}
 	listenersByNode := map[string]net.Listener{}
 	for _, node := range p.cluster.Processes {
 		if node.ClientAddress == "" {
@@ -47,9 +51,9 @@ func startRecordingProxy(t *testing.T) *recordingProxy {
 		t.Cleanup(func() { _ = listener.Close() })
 		p.seed, listenersByNode[node.ClientAddress] = listener.Addr().String(), listener
 		_, port, _ := strings.Cut(node.ClientAddress, ":")
-		replacements = append(replacements, node.ClientAddress, p.seed, "127.0.0.1\r\n:"+port, fmt.Sprint("127.0.0.1\r\n:", listener.Addr().(*net.TCPAddr).Port))
+		p.proxyAddresses[node.ClientAddress] = p.seed
+		p.proxyAddresses["127.0.0.1\r\n:"+port] = fmt.Sprint("127.0.0.1\r\n:", listener.Addr().(*net.TCPAddr).Port)
 	}
-	p.addressReplacer = strings.NewReplacer(replacements...)
 	for nodeAddress, listener := range listenersByNode {
 		go func() {
 			for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
@@ -93,13 +97,17 @@ func (p *recordingProxy) replaceAddresses(reply []byte) []byte {
 	for len(reply) > 0 {
 		token, length, _ := resp.ParseToken(reply) // ReadRaw has parsed it.
 		if token.Kind == resp.KindBulk {
-			w.WriteBulkString(p.addressReplacer.Replace(string(token.Bytes)))
+			w.WriteBulkString(p.replaceAddressText(string(token.Bytes)))
 		} else {
 			w.WriteRaw(reply[:length])
 		}
 		reply = reply[length:]
 	}
-	return []byte(p.addressReplacer.Replace(string(w.Bytes())))
+	return []byte(p.replaceAddressText(string(w.Bytes())))
+}
+
+func (p *recordingProxy) replaceAddressText(text string) string {
+	return addressPattern.ReplaceAllStringFunc(text, func(address string) string { return cmp.Or(p.proxyAddresses[address], address) })
 }
 
 // recordRequest returns the request to forward, which is an unknown command or step instead of a rejected one.
