@@ -140,6 +140,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A backlog of unrelated commands makes ioredis drop a WATCH after a cutover (open)](bug-backlog-drops-watch.md)
 - [An incremental backup broke when the link that named its base moved](bug-base-through-foreign-link.md)
 - [A later command took the element of a blocked client after 225 ms](bug-blocked-client-is-overtaken.md)
+- [Blocked clients got other elements than in Valkey if one request filled several keys](bug-blocked-clients-ignore-push-order.md)
 - [An unreadable table caused a busy loop while the store opened](bug-busy-loop-on-unreadable-table.md)
 - [Long scripts on one hash tag throttled the expiring writes of the whole shard](bug-busy-tag-throttles-expiring-writes.md)
 - [node-redis's cached reads from followers reloaded the map without end](bug-cached-follower-reads-loop.md)
@@ -153,10 +154,12 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A blocked pop took elements for a TLS client that had closed](bug-closed-tls-client-still-pops.md)
 - [Any panic of a command ended its node, and the resent command ended the next](bug-command-panic-ends-node.md)
 - [The compaction of garbage rolled back a migration that fitted](bug-compaction-fails-admitted-import.md)
+- [Concurrent `settings` and `rebalance auto` commands undid each other](bug-concurrent-settings-overwrite-each-other.md)
 - [Concurrent `slotkv users` commands lost a revocation](bug-concurrent-users-edits.md)
 - [Copies of the controllers' directories at new addresses disrupted the originals](bug-copied-controllers.md)
 - [The automatic mode cancelled a plan that was copying data](bug-copying-plan-cancelled.md)
 - [A script that raised the missing result of a yield crashed the node](bug-coroutine-error-crashes-node.md)
+- [A replica in a crash loop was never replaced](bug-crash-loop-is-never-repaired.md)
 - [A membership that release 0.1.0 had forgotten was never repaired](bug-damage-from-older-releases.md)
 - [`trust-disks` resumed a log that a flipped bit had shortened](bug-damage-passes-for-torn-tail.md)
 - [An imported table that is damaged on every replica stops its shard (open)](bug-damaged-import-is-not-salvaged.md)
@@ -166,9 +169,11 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A new data directory was not synced in its parent](bug-data-directory-entry-not-synced.md)
 - [A delayed request of `import files` made the next import load nothing](bug-delayed-requests-of-file-import.md)
 - [A delayed request of a failed restore reverted later writes, or fenced slots again](bug-delayed-restore-request.md)
+- [`trust-disks` resumed a log whose last segment was deleted or emptied](bug-deleted-last-segment-is-trusted.md)
 - [Slots stayed unserved if their destination lost its majority in a cutover](bug-destination-lost-after-handoff.md)
 - [Without the controllers, `status` omitted a full disk](bug-direct-status-omits-full-disk.md)
 - [A node accepted a controller's directory, and the reverse](bug-directory-of-other-kind.md)
+- [Under steady writes, a learner over 100 ms from its leader was never promoted](bug-distant-learner-is-never-promoted.md)
 - [Thousands of TLS handshakes at a round trip of 150 ms delayed new connections by 2 to 3 s](bug-distant-tls-handshakes-queue.md)
 - [A migration looped if each write took the destination over a second](bug-divergence-of-large-writes.md)
 - [Two callers could reserve the stop of the same machine](bug-double-stop-reservation.md)
@@ -188,10 +193,12 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A failed fork at the source ended the importer](bug-failed-fork-ends-importer.md)
 - [A repeated migration left every map with the former owner](bug-failed-migration-hides-next-owner.md)
 - [A plan that ended under a fast clock suspended the automatic mode](bug-fast-clock-suspends-automatic-mode.md)
+- [`import files` held several copies of a stream entry with many fields](bug-file-import-holds-stream-entry.md)
 - [`import files` held many copies of a large element](bug-file-import-memory-with-large-elements.md)
 - [`import files` omitted the scripts of a shard whose lowest slot had moved](bug-file-import-omits-scripts.md)
 - [A repeated `import files` skipped a file whose keys had been flushed](bug-file-import-skips-flushed-file.md)
 - [A file system that reports no size counted as full](bug-file-system-without-size.md)
+- [A repeated `import live --finish` failed while values above 64 KiB expired](bug-finish-fails-on-large-expired-key.md)
 - [`--finish` succeeded against a source whose clients kept deleting keys](bug-finish-ignores-deletions.md)
 - [`--finish` ignored writes that the source accepted while expiry times were restored](bug-finish-misses-writes-after-comparison.md)
 - [A repeated `--finish` succeeded without the source's later writes](bug-finish-trusts-saved-comparison.md)
@@ -200,7 +207,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [`FLUSHALL` missed a moved slot without an error if a leader changed between the calls](bug-flushall-forgotten-after-failover.md)
 - [`FLUSHALL` succeeded on both shards between `Handoff` and `Activate`, and the slot kept its keys](bug-flushall-misses-slot-before-activate.md)
 - [`FLUSHALL` succeeded on every shard although a slot had moved between two of the calls](bug-flushall-misses-slot-between-calls.md)
-- [`FLUSHALL` misses a moved slot if its source restarts after 128 further migrations (open)](bug-flushall-misses-slot-beyond-history.md)
+- [`FLUSHALL` misses a moved slot if its source restarts after 128 further migrations](bug-flushall-misses-slot-beyond-history.md)
 - [`FLUSHALL` succeeded on every shard although a slot that moved meanwhile kept its keys](bug-flushall-skips-moving-slot.md)
 - [A read of a hash with expired fields crashed a follower](bug-follower-read-runs-write-path.md)
 - [A follower redirected a large transaction that read the TTL of a key being written](bug-follower-redirects-large-read-with-ttl.md)
@@ -214,9 +221,10 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [`force-recovery --controller` failed if the seed was a spare](bug-forced-recovery-through-spare.md)
 - [`force-recovery` accepted a survivor that lacked imported tables](bug-forced-recovery-without-imported-tables.md)
 - [A forced source rolled back a migration that had completed](bug-forced-source-fails-completed-migration.md)
+- [A forced source never served slots that were moving to a shard of release 0.3.0](bug-forced-source-waits-for-old-destination.md)
 - [One controller of another cluster hid the two healthy ones](bug-foreign-controller-hides-majority.md)
 - [A shard could not restart while another program kept its disks full](bug-foreign-writer-takes-ballast.md)
-- [A replica that was down during a move with `trust-disks` accepts the former directory](bug-former-directory-after-trust-disks.md)
+- [A replica that was down during a move with `trust-disks` accepted the former directory (fixed unless all controllers are out of reach)](bug-former-directory-after-trust-disks.md)
 - [A node's former directory still counted as current after the node had run from a copy](bug-former-directory-keeps-proof.md)
 - [A former directory voted after the node had run on another host or under another user](bug-former-directory-on-another-host.md)
 - [A forwarded pipeline took the element of a blocked client](bug-forwarded-pipeline-overtakes-blocked-client.md)
@@ -238,6 +246,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A leader that could not reach the controllers left the other shards' maps](bug-healthy-leader-is-hidden.md)
 - [Idle TLS connections took twice `--memory`](bug-idle-tls-connection-memory.md)
 - [A repeated `--finish` reported hashes whose fields had all expired as differences](bug-import-compares-expired-hash.md)
+- [One large change under an import limit hid a failover of the destination](bug-import-delay-hides-failover.md)
 - [`--finish` failed in its last step if its only `--seed` had died](bug-import-finish-needs-its-seed.md)
 - [`--finish` failed if a stream with a consumer group expired during it](bug-import-finish-with-expiring-stream.md)
 - [An import that resumed after a failed `--finish` lost keys that the source had extended](bug-import-follows-with-restored-expiry.md)
@@ -271,6 +280,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [One large command made a throttle refuse the writes to all moving slots](bug-large-write-throttles-all-slots.md)
 - [Large writes got `MOVED` to the same node while a cutover waited for a long command](bug-large-writes-redirected-to-self.md)
 - [Large writes stopped the expiry of all keys of their slot](bug-large-writes-stop-expiry.md)
+- [A transaction within the limit of 64 MB got `OOM` at the default memory](bug-largest-transaction-exceeds-default-memory.md)
 - [Repeating a handed-off migration deleted its keys on both shards](bug-later-migration-discards-handoff.md)
 - [The notice of a new leader broke node-redis with useReplicas](bug-leader-notice-breaks-replica-reads.md)
 - [The notice of a new leader made node-redis commit without its WATCH](bug-leader-notice-drops-watch.md)
@@ -283,7 +293,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A link to an incremental backup in another directory stopped pruning](bug-link-to-incremental-backup.md)
 - [`LINSERT` of a large element replaced the later elements of a packed list with other bytes](bug-linsert-reads-released-buffer.md)
 - [`LINSERT` and `LREM` met the limit of 64 MB outside `MULTI`](bug-list-edit-meets-write-limit.md)
-- [Keys with names of megabytes take a node beyond `--memory`](bug-long-key-names-exceed-memory.md)
+- [Keys with names of megabytes take a node beyond `--memory` (open)](bug-long-key-names-exceed-memory.md)
 - [After a lost quorum, a subscriber of node-redis received nothing more](bug-lost-quorum-drops-node-redis-subscription.md)
 - [Several Lua library functions differed from Lua 5.1 in edge cases](bug-lua-base-functions-differ.md)
 - [A Lua line comment that starts with `--[=` was a syntax error](bug-lua-comment-refused.md)
@@ -302,14 +312,18 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [1,000 admitted migrations took their source down](bug-many-migrations-stop-source.md)
 - [A deleted cluster's durability markers stopped another cluster at its paths](bug-marker-of-deleted-cluster.md)
 - [A channel's messages arrived out of order](bug-messages-out-of-order.md)
+- [A long transaction never commits while its slot moves back and forth (open)](bug-migrations-starve-long-transaction.md)
 - [A missing part of a large transaction was applied as an empty one](bug-missing-spilled-part-is-skipped.md)
 - [A mistyped `--shard` survived its correction](bug-mistyped-shard-survives-correction.md)
 - [With ioredis's scaleReads, a long pipeline of reads and writes timed out](bug-mixed-pipeline-times-out-on-follower.md)
+- [Writes queue in their client while shards without spare CPU time move a slot (open)](bug-move-without-spare-cpu-delays-writes.md)
 - [A replicated `MSETEX ... EXAT` stopped a live import](bug-msetex-exat-stops-import.md)
 - [A large `COPY` used up the disk reserve, so that reads and deletes hung](bug-multi-entry-write-exhausts-disk-reserve.md)
 - [A negative field expiry in Redis's compact hash encoding was accepted](bug-negative-field-expiry-in-listpack.md)
 - [A negative `LIMIT` offset gave an empty range of a large sorted set](bug-negative-limit-offset.md)
 - [A large sorted set stored a score of -0 as 0](bug-negative-zero-score.md)
+- [`shard add` hung after restored controllers had reused a shard ID](bug-new-group-inherits-leader.md)
+- [Another group with the same shard ID released the replicas of a new shard](bug-new-replica-released-by-another-group.md)
 - [No example alert fired for a cluster whose backups had never succeeded](bug-no-alert-before-first-backup.md)
 - [Without hard links, all nodes exited at their first checkpoint](bug-no-hard-links.md)
 - [After a forced recovery, spares replaced no dead replica](bug-no-repair-after-forced-recovery.md)
@@ -326,14 +340,14 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [The retry of an applied `ONCE` got `OOM` on a full disk](bug-once-retry-refused-on-full-disk.md)
 - [`ONCE` applied a command twice if the command outlasted the token's TTL](bug-once-token-expires-before-commit.md)
 - [A `ONCE` token expired while its large transaction committed](bug-once-token-expires-during-spilled-commit.md)
-- [A `ONCE` token expires while its log entry commits (open)](bug-once-token-expires-in-large-entry.md)
+- [A `ONCE` token expires while its log entry commits](bug-once-token-expires-in-large-entry.md)
 - [A `ONCE` token that had passed through another server gave `WRONGTYPE`](bug-once-token-through-another-server.md)
 - [Every push ran all waiters under ONCE](bug-once-waiters-all-wake.md)
 - [An import without an export kept the only copy of its slots unserved](bug-orphaned-import-blocks-reclaim.md)
 - [With thousands of connections and too little CPU time, refusals come later than 500 ms](bug-overload-delays-replies.md)
 - [node-redis lost its subscriptions when an overloaded slot moved](bug-overload-drops-subscription.md)
 - [Requests without a key waited for as long as an overload of many slots lasted](bug-overload-stalls-keyless-requests.md)
-- [Overwrites fill a small disk while a slow reader or an import postpones compaction (open)](bug-overwrites-outlast-postponed-compaction.md)
+- [Overwrites fill a small disk while a slow reader or an import postpones compaction](bug-overwrites-outlast-postponed-compaction.md)
 - [`trust-disks` resumed a log whose last block was overwritten](bug-overwritten-last-block-is-trusted.md)
 - [Overwritten values filled the disk, and every write then got `OOM`](bug-overwritten-values-fill-disk.md)
 - [A client's own `XACK` aborted its `WATCH` of the stream](bug-own-xack-aborts-watch.md)
@@ -352,8 +366,10 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A planned stop closed watching connections, whose clients then committed unwatched](bug-planned-stop-closes-watching-connections.md)
 - [Redis 6 exited while it loaded a portable export with a `#!lua` script](bug-portable-export-with-shebang-script.md)
 - [Redis 6 exited while it loaded a portable export with a script that uses `...`](bug-portable-export-with-vararg-script.md)
+- [After a power failure, one failed link kept a shard down](bug-power-failure-with-cut-link.md)
 - [A proxy's own 404 made `backup prune` delete the base of the only backup](bug-proxy-404-taken-for-missing-object.md)
 - [`backup prune` kept a link and deleted the only backup, which the link named](bug-prune-counts-link.md)
+- [`backup prune` deleted the backup of a restore without write access](bug-prune-deletes-backup-of-read-only-restore.md)
 - [`backup prune` deleted the backup that a restore was loading](bug-prune-deletes-backup-under-restore.md)
 - [`backup prune --delete-incomplete` deleted a backup that had just succeeded](bug-prune-deletes-completed-backup.md)
 - [After one backup under a fast clock, `backup prune` deleted every newer backup](bug-prune-trusts-backup-time.md)
@@ -362,6 +378,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [`backup prune` deletes the backup of a restore that has no write access to it](bug-read-only-restore-is-not-protected.md)
 - [With ioredis's scaleReads, a read overtook a write in a long pipeline](bug-read-overtakes-write-in-long-pipeline.md)
 - [A reboot beside a dead machine stops the group until `trust-disks`, which no protocol can avoid](bug-reboot-beside-dead-machine.md)
+- [A paced rebuild outlasted the leader's retained log, and never ended](bug-rebuild-outlasts-retained-log.md)
 - [The recommended client timeouts lost the elements of blocking pops](bug-recommended-timeouts-lose-elements.md)
 - [`recover-controllers` used only its first seed](bug-recover-controllers-needs-first-seed.md)
 - [The followers of a recovered shard read a slot that had left it](bug-recovered-followers-read-exported-slot.md)
@@ -382,21 +399,24 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [Rebuilt controllers reused the ID of a removed shard](bug-removed-shard-id-reused.md)
 - [A spare of release 0.3.0 was chosen for a shard that it cannot join](bug-repair-chooses-old-spare.md)
 - [An automatic repair chose a spare that accepted no connection](bug-repair-chooses-unreachable-spare.md)
+- [A repair chose a spare that still held the replica of a removed shard](bug-repair-chooses-unreleased-spare.md)
 - [A repair on disks over half full deleted the last readable copies of a key](bug-repair-deletes-last-readable-copies.md)
 - [After forced recoveries of both shards of a migration, the repair deleted the only copy of the keys](bug-repair-deletes-only-copy.md)
 - [An automatic repair put two replicas of a shard on one machine](bug-repair-shares-machine.md)
 - [`--finish --repair` stopped at a write to a key that had expired at the destination](bug-repair-stops-at-write-to-expired-key.md)
-- [A repair waits for a commit that needs the replica under repair](bug-repair-waits-for-its-own-quorum.md)
+- [A repair waited for a commit that needed the replica under repair](bug-repair-waits-for-its-own-quorum.md)
 - [Repeating a restore, as its error advised, deleted acknowledged writes](bug-repeated-restore-deletes-writes.md)
 - [A repeated restore reported success without the scripts of `SCRIPT LOAD`](bug-repeated-restore-omits-scripts.md)
 - [An interrupted repetition of a restore removed the marker of the first attempt](bug-repeated-restore-removes-marker.md)
 - [`migrate --slots A --slots B` moved only B](bug-repeated-slots-flag.md)
+- [`restore --tag A --tag B` restored only B and succeeded](bug-repeated-target-flag.md)
 - [A shard kept one replica after a forced recovery on a replaced node](bug-replaced-survivor-stays-alone.md)
 - [`replica replace` chose a spare that the shard could not reach](bug-replacement-chooses-unreachable-spare.md)
 - [A backup held half of each `RENAME` after its follower had restarted](bug-replayed-backup-marker.md)
 - [Four tests of a replica failed when a stall changed the leader (partly fixed)](bug-replica-tests-need-a-stable-leader.md)
 - [A restore or a retried command flooded the list of events](bug-requests-flood-events.md)
-- [A resent `FLUSHALL` succeeds although a moved slot keeps its keys (open)](bug-resent-flushall-hides-moved-slot.md)
+- [A resent `FLUSHALL` succeeds although a moved slot keeps its keys](bug-resent-flushall-hides-moved-slot.md)
+- [A spare whose stop was reserved could join a shard](bug-reserved-spare-joins-shard.md)
 - [A restart for a rebuild ran whatever binary was now at its path](bug-restart-runs-another-binary.md)
 - [During a rolling upgrade, a restore blamed another restore that did not exist](bug-restore-blames-another-after-upgrade.md)
 - [An interrupted restore left slots fenced although it reported their release](bug-restore-cancel-overtakes-fence.md)
@@ -428,7 +448,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A script could hold a gigabyte of error messages](bug-script-exceeds-memory-limit.md)
 - [A script with slow instructions ran for a multiple of its time limit](bug-script-exceeds-time-limit.md)
 - [A script that only followers ran was evicted as the least recently used](bug-script-in-use-on-follower-is-evicted.md)
-- [An ordered read in a script blocks its hash tag while it sorts (open)](bug-script-sorts-under-tag-lock.md)
+- [An ordered read in a script blocked its hash tag while it sorted](bug-script-sorts-under-tag-lock.md)
 - [Damage that the scrubber found on all three replicas was never repaired](bug-scrubbed-damage-on-all-replicas.md)
 - [A second power failure made a replica forget that its log was torn](bug-second-power-failure-forgets-torn-tail.md)
 - [A second process with a member's address kept evicting that member](bug-second-process-evicts-member.md)
@@ -439,17 +459,23 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [Overlapping replies of under 1 s slowed the compaction of overwritten values](bug-short-readers-slow-garbage-compaction.md)
 - [On a slot that short scripts overload, accepted requests take seconds (open)](bug-short-scripts-wait-for-seconds.md)
 - [A short read of a table during an import deleted other slots' keys](bug-short-table-read-in-excise.md)
+- [Commands of over 10 ms starved beside 1,000 concurrent `SCAN`s](bug-short-work-starves-long-work.md)
 - [A silent follower delayed each part of a restore](bug-silent-follower-delays-restore.md)
+- [`slotkv migrate` hung while a leader could not reach the controllers](bug-silent-leader-blocks-migration.md)
+- [A leader that became silent during a repair was not replaced for 10 s](bug-silent-leader-during-repair.md)
 - [One unanswered S3 request blocked a backup far beyond `--stall-timeout`](bug-silent-s3-request.md)
 - [The simulation passed histories that it had not checked](bug-simulation-passes-unchecked-histories.md)
 - [A slow follower held each read of a pipeline in turn](bug-slow-follower-holds-each-read.md)
 - [A slowly read reply made the compaction of garbage fill the disk](bug-slow-reader-makes-compaction-fill-disk.md)
 - [A backup through a slow, buffering S3 gateway always failed](bug-slow-s3-gateway.md)
 - [Large transactions refused each other if one took over 2 s](bug-slow-transaction-loses-lease.md)
+- [`SLOWLOG` kept the password of a refused `CONFIG SET requirepass`](bug-slowlog-keeps-config-password.md)
 - [SLOWLOG kept S3 credentials](bug-slowlog-keeps-s3-credentials.md)
 - [A few small checkpoints made one compaction rewrite the whole store](bug-small-checkpoints-join-level-0.md)
 - [A replica whose disk had been full waited a minute for its snapshot](bug-snapshot-waits-after-full-disk.md)
+- [The sort of one large value blocked the ordered reads of its slot](bug-sort-blocks-ordered-reads-of-slot.md)
 - [`SORT` with `LIMIT` held a whole sorted set in memory](bug-sort-holds-sorted-set.md)
+- [`DBSIZE` and `SCAN` failed on a migration's destination while the source elected a leader](bug-source-election-fails-scan.md)
 - [The source's `SHUTDOWN` waited for an importer whose snapshot had not started](bug-source-shutdown-waits-before-snapshot.md)
 - [The source's `SHUTDOWN` waited for the importer's snapshot](bug-source-shutdown-waits-for-snapshot.md)
 - [A live import could not reach a source with null endpoints](bug-source-with-null-endpoints.md)
@@ -458,6 +484,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A follower whose disk hung stayed ready and raised no warning](bug-stalled-follower-looks-healthy.md)
 - [Stalled large TLS handshakes excluded other large ones until the authentication timeout](bug-stalled-large-tls-handshakes.md)
 - [A full log pipe hung migrations without a rollback](bug-stalled-log-pipe.md)
+- [`status` had no warning for a replica whose link dropped large packets](bug-stalled-replica-looks-healthy.md)
 - [An S3 response that stalled in its body was not retried](bug-stalled-s3-response.md)
 - [A slow subscriber missed messages without a sunsubscribe](bug-stalled-subscriber-misses-messages.md)
 - [Each stalled upload delayed all large requests by 2 s](bug-stalled-uploads-delay-large-requests.md)
@@ -465,7 +492,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A scan of one tag ended early if its slot moved and the source restarted](bug-started-tag-scan-ends-after-restart.md)
 - [A former leader redirected its clients to itself while it started](bug-starting-leader-redirects-to-itself.md)
 - [A starting node reported the slots of its own shard as empty](bug-starting-node-reports-empty-slot.md)
-- [A starting node reports a slot as empty that moved to its shard while it was stopped (open)](bug-starting-node-reports-imported-slot-empty.md)
+- [A starting node reports a slot as empty that moved to its shard while it was stopped](bug-starting-node-reports-imported-slot-empty.md)
 - [A starting node served an empty slot map](bug-starting-node-serves-empty-map.md)
 - [`status` did not warn of a whole shard on the old release](bug-status-omits-old-shard.md)
 - [`status` omitted voters that `--controllers` no longer listed](bug-status-omits-unlisted-controllers.md)
@@ -513,6 +540,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A reload accepted a `ca.pem` whose second certificate was truncated](bug-truncated-authority-accepted.md)
 - [Two forced survivors both acknowledged writes for good](bug-two-forced-survivors.md)
 - [phpredis 5.3.7 crashes at its second redirect to a new leader (open)](bug-two-redirects-crash-phpredis.md)
+- [Two stops were permitted during a replacement, and cost the shard its quorum](bug-two-stops-during-replacement.md)
 - [Slots that two forced survivors both stored were never served again](bug-two-survivors-hold-one-slot.md)
 - [One flipped bit in a former leader's log made it acknowledge entries that it had never stored](bug-uncommitted-log-base.md)
 - [Replies of server commands were not charged to client memory](bug-unmetered-server-commands.md)
@@ -524,8 +552,10 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [One migration during a rolling upgrade made `verify` fail for good](bug-verify-after-upgrade.md)
 - [Concurrent `verify` runs reported unreadable replicas on a healthy shard](bug-verify-evicts-snapshots-in-use.md)
 - [Many concurrent runs of `verify` failed each other](bug-verify-evicts-unread-snapshots.md)
+- [`verify` failed a healthy cluster during `shard remove`](bug-verify-fails-on-removed-shard.md)
 - [`verify` failed on a replica that had just been removed](bug-verify-waits-for-removed-replica.md)
 - [`WAIT` in a script crashed a follower](bug-wait-in-script-crashes-follower.md)
+- [A wait with a deadline stayed on a paused seed](bug-wait-stays-on-paused-seed.md)
 - [Requests that waited filled a class of the scheduler, and stalled unrelated ones](bug-waits-fill-a-scheduler-class.md)
 - [`EXEC` returned null when the former expiry of a watched hash's field passed](bug-watch-aborts-at-former-field-expiry.md)
 - [A watch in another slot failed the transaction with CROSSSLOT](bug-watch-in-another-slot.md)
