@@ -16,6 +16,10 @@ import (
 // maxFlushInterval is the longest time between the flushes of two shards that count as one flush of the cluster.
 const maxFlushInterval = 5 * time.Minute
 
+// maxMissedSlotReports is the number of consecutive flushes that report the same missed slots. A reply may be lost,
+// but a client that stops at the first error never reaches the new owner while the reports continue.
+const maxMissedSlotReports = 3
+
 // flushRecordKey is the key of the flushRecord in storage.MetadataSlot.
 const flushRecordKey = "last_flush"
 
@@ -76,7 +80,6 @@ func (x *execution) RecordFlush(flushed slot.Set) (missed slot.Set, err error) {
 	if err := x.leader.commitFlushRecord(flushRecord{now, flushed}); err != nil {
 		return missed, fmt.Errorf("UNKNOWNOUTCOME the flush was not recorded: %w", err)
 	}
-	// A flush that has missed slots does not end the interval, because its reply may have been lost.
 	since := now.Add(-maxFlushInterval)
 	if previous := s.history.completeFlushAt.Load(); previous != nil && previous.After(since) {
 		since = *previous
@@ -99,7 +102,7 @@ func (x *execution) RecordFlush(flushed slot.Set) (missed slot.Set, err error) {
 			missed.Add(id)
 		}
 	}
-	if missed.IsEmpty() && hasFlushedOwnedSlots {
+	if reportCount := s.history.recordMissedSlots(missed); hasFlushedOwnedSlots && (missed.IsEmpty() || reportCount == maxMissedSlotReports) {
 		s.history.completeFlushAt.Store(&now)
 	}
 	return missed, nil

@@ -13,8 +13,24 @@ import (
 type slotHistory struct {
 	mutex  sync.Mutex
 	lostAt map[slot.ID]time.Time
-	// completeFlushAt is the time of this replica's last flush that has missed no slot, or nil.
+	// completeFlushAt is the time of this replica's last flush that has left no missed slot to report, or nil.
 	completeFlushAt atomic.Pointer[time.Time]
+	// The last reportCount flushes have missed reportedSlots.
+	reportedSlots slot.Set
+	reportCount   int
+}
+
+// recordMissedSlots returns the number of consecutive flushes that have missed all of missed.
+// The count restarts after maxMissedSlotReports.
+func (h *slotHistory) recordMissedSlots(missed slot.Set) (reportCount int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.reportCount == maxMissedSlotReports || !h.reportedSlots.ContainsAll(missed) {
+		h.reportCount = 0
+	}
+	h.reportedSlots = missed
+	h.reportCount++
+	return h.reportCount
 }
 
 func (h *slotHistory) recordLoss(lost slot.Set) {

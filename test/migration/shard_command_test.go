@@ -35,6 +35,25 @@ func TestFlushAllReportsASlotThatMovedBetweenTheCallsToTwoShards(t *testing.T) {
 	require.Equal(t, redis.Nil, client.Get(ctx, key).Err())
 }
 
+func TestFlushAllSucceedsForAClientThatStopsAtTheFirstError(t *testing.T) {
+	const reportCount = 3
+	cluster, ctx := clustertest.Start(t, clustertest.Options{ShardCount: 2}), t.Context()
+	flushShard := func(shard int) error { return cluster.NewNodeClient(cluster.FindLeader(shard)).FlushAll(ctx).Err() }
+	for _, slots := range []string{"7", "8"} {
+		require.NoError(t, flushShard(destinationShard))
+		cluster.Migrate(slots, destinationShard)
+		for range reportCount {
+			require.ErrorContains(t, flushShard(sourceShard), slots+" moved")
+		}
+		// A new leader restarts the count.
+		err := flushShard(sourceShard)
+		for attempt := 0; err != nil && attempt < 2*reportCount; attempt++ {
+			err = flushShard(sourceShard)
+		}
+		require.NoError(t, err)
+	}
+}
+
 func TestScanOfOneTagFollowsItsSlot(t *testing.T) {
 	const keyCount = 50
 	cluster, ctx := clustertest.Start(t, clustertest.Options{ShardCount: 2}), t.Context()
