@@ -57,7 +57,9 @@ func (s *Shard) GetGainedSlots() slot.Set {
 func (s *Shard) ConfirmForeignSlot(r *Request) bool {
 	r.announceWait()
 	if s.GetLeader() == nil && s.waitForReadRound(r).Outcome == replica.ReadAllowed {
-		return !s.OwnsSlot(r.Slot)
+		// Only the leader can ask whether the source of an import has handed off.
+		roles := s.slots.Load()
+		return !roles.owned.Contains(r.Slot) && !roles.importing.Contains(r.Slot)
 	}
 	leader := s.GetLeader()
 	return leader != nil && s.ownership.ResolveOwnership(slot.NewSet(r.Slot)).IsEmpty() && !s.OwnsSlot(r.Slot) &&
