@@ -67,8 +67,12 @@ func (s *Store) GetMaxViewAge() (maxAge time.Duration, isLimited bool) {
 
 // measureRetainedGarbage updates the result of GetMaxViewAge. pinnedBytes are the replaced tables that readers keep.
 func (s *Store) measureRetainedGarbage(pinnedBytes, upperBytes, lastLevelBytes int64) {
+	// Readers are not the cause of tables that predate them, or whose compaction an import postpones.
+	if upperBytes < s.upperBytesBeforeReaders.Load() || s.isSpaceKeptForImport() || !s.disk.hasReaderOpenedBefore(time.Now()) {
+		s.upperBytesBeforeReaders.Store(upperBytes)
+	}
 	if !s.isPersistentlyFull() { // Otherwise readers postpone no compaction.
-		pinnedBytes += upperBytes
+		pinnedBytes += upperBytes - s.upperBytesBeforeReaders.Load()
 	}
 	spareBytes := s.disk.measureSpareBytes(BulkRestore)
 	s.isViewAgeLimited.Store(pinnedBytes > max(spareBytes/2, -spareBytes, lastLevelBytes/maxRewriteFactor))

@@ -120,3 +120,17 @@ func TestViewsAreLimitedOnlyWhileTheyKeepNeededSpace(t *testing.T) {
 	version.close()
 	require.Eventually(t, func() bool { return !isLimited() }, 3*testTimeout, pollInterval)
 }
+
+func TestViewsAreNotLimitedByTablesThatPredateThem(t *testing.T) {
+	t.Parallel()
+	fs := newLimitedFS(1 << 30)
+	store := openCompactedStore(t, fs)
+	writeAllKeys(t, store, garbageValueBytes)
+	require.Eventually(t, func() bool { return !store.disk.hasReaderOpenedBefore(time.Now()) }, testTimeout, pollInterval)
+	store.sampleDisk()
+	store.disk.pinTimes.Store(t, time.Now().Add(-maxReclaimReaderAge))
+	fs.capacityBytes.Store(32 << 20)
+	store.sampleDisk()
+	_, isLimited := store.GetMaxViewAge()
+	require.False(t, isLimited)
+}

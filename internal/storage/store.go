@@ -49,8 +49,8 @@ type Store struct {
 	linkedBytes atomic.Int64
 	isImporting atomic.Bool
 	// These belong to measureWritesBesideImport and measureRetainedGarbage.
-	upperBytesBeforeImport                  atomic.Int64
-	hasWritesBesideImport, isViewAgeLimited atomic.Bool
+	upperBytesBeforeImport, upperBytesBeforeReaders atomic.Int64
+	hasWritesBesideImport, isViewAgeLimited         atomic.Bool
 	// fullSince is the first of the latest samples without spare space, or nil.
 	fullSince atomic.Pointer[time.Time]
 	// mergePauseEnd follows a merge of the levels that lacked space, or is nil. A full disk ignores it.
