@@ -77,7 +77,9 @@ func (c *client) forwardToLeader(op *operation, movedSlot *slot.ID) {
 		return
 	}
 	defer c.server.relays.keylessCommands.release()
-	if reply, err := op.shard.Forward(op.args, c.replies.protocol, movedSlot); err != nil {
+	if op.flags&command.ReadOnly == 0 && c.replies.hasClientDisconnected() {
+		c.failCommand(errClientDisconnected)
+	} else if reply, err := op.shard.Forward(op.args, c.replies.protocol, movedSlot); err != nil {
 		c.batch.output.WriteError(err.Error())
 	} else {
 		c.batch.output.WriteRaw(reply)

@@ -34,6 +34,8 @@ const (
 	maxForwardingHops    = 3
 
 	forwardingFailedText = "UNKNOWNOUTCOME the slot's leader did not answer; the request may or may not have been executed"
+
+	errClientDisconnected = command.Error("UNAVAILABLE a node forwards no command of a closed connection; the command was not executed")
 )
 
 type forwardedTransaction struct {
@@ -118,12 +120,16 @@ func (f *forwardingState) isSuspended(peerAddress string) bool {
 	return hasFailed && time.Since(failedAt.(time.Time)) < forwardingSuspension
 }
 
+// hasClientDisconnected precedes the forwarding of a write. A client that has timed out, for example while this
+// node was paused, may since have sent later writes to the leader, which the request would overwrite.
+func (w *replyWriter) hasClientDisconnected() bool { return w.stream.checkDisconnect() != nil }
+
 // forwardOrRefuse answers a request that has certainly not been executed here. current is nil unless the request is
 // the one that this client has consumed last.
 func (w *replyWriter) forwardOrRefuse(output *resp.Writer, refused pendingReply, status shard.Status, current *client) (isForwarded bool) {
 	target, kept := refused.route, refused.forwardable
 	if kept.queue != nil && (status == shard.NotOwner || status == shard.NotLeader) && !w.isRedirected(target) &&
-		(target.isWriteOnReplica || !isResent(w.resentSlots, target.slot)) &&
+		(target.isWriteOnReplica || !isResent(w.resentSlots, target.slot)) && !w.hasClientDisconnected() &&
 		(!target.watches.isActive() || target.watches.admitForwarding(kept.queue.commands[0], target.slot, w.server.config.Shard())) {
 		if w.batch.turn.Suspend(); current != nil && current.forwardPipeline(refused) {
 			return true

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -170,4 +171,33 @@ func TestRedirectsOfAPipelineNameOneNodeAndExpire(t *testing.T) {
 	require.True(t, isResent(w.resentSlots, target.slot))
 	w.resentSlots[0].expirySeconds -= uint32(resendTimeout.Seconds())
 	require.False(t, isResent(w.resentSlots, target.slot))
+}
+
+// sendAndDisconnect gives node a connection that already holds commands and the end of file, as after a pause.
+func sendAndDisconnect(t *testing.T, node *testNode, commands ...string) *testClient {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	client := dialTestClient(t, listener.Addr().String())
+	accepted, err := listener.AcceptTCP()
+	require.NoError(t, err)
+	client.send(commands...)
+	require.NoError(t, client.conn.(*net.TCPConn).CloseWrite())
+	raw, err := accepted.SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, raw.Control(func(descriptor uintptr) {
+		waitUntil(t, "the end of file has arrived", func() bool { return hasPeerClosed(int(descriptor)) })
+	}))
+	node.server.admitConnection(accepted)
+	return client
+}
+
+func TestWriteOfAClosedConnectionIsNotForwarded(t *testing.T) {
+	s, leader, _, moved := startForwardingShard(t)
+	follower := s.findFollowers()[0]
+	leader.requireExchange("SET {b}k new", "+OK")
+	sendAndDisconnect(t, follower, "CLIENT SETINFO LIB-NAME redis-py", "MULTI", "SET {b}k old", "EXEC").requireReplies("+OK", "+OK", moved, execAbort)
+	sendAndDisconnect(t, follower, "CLIENT SETINFO LIB-NAME ioredis", "READONLY", "SET {b}k old").requireReplies("+OK", "+OK", moved)
+	sendAndDisconnect(t, follower, "FLUSHALL", "DBSIZE").requireReplies("-"+errClientDisconnected.Error(), ":1")
+	leader.requireExchange("GET {b}k", "$3 new")
 }
