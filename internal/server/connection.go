@@ -45,6 +45,8 @@ type connection struct {
 	tls *tlsStream
 	// isTurnOver leaves the rest of the input to a later turn.
 	isTurnOver bool
+	// isKillDeferred closes the connection after the replies of the commands that were forwarded before their turn.
+	isKillDeferred bool
 }
 
 func newConnection(server *Server, conn *net.TCPConn) (*connection, error) {
@@ -198,6 +200,9 @@ func (c *connection) checkTurn() {
 	b := c.replies.batch
 	duration := b.timing.commandStart - b.timing.queueWait - b.request.Waits.Disk*(diskWaitDivisor-1)/diskWaitDivisor
 	c.isTurnOver = b.isFull() || !c.client.transaction.isOpen && b.turn.ShouldEnd(duration)
+	if c.isKillDeferred && !c.client.hasStoredReplies() {
+		c.replies.isClosing = true
+	}
 }
 
 func (c *connection) isExecuting() bool {
@@ -288,6 +293,8 @@ func (c *connection) closeWithError(err error) {
 func (c *connection) handleWakeup() {
 	switch {
 	case !c.socket.takeEvent(socketWoken):
+	case c.socket.isKilled.Load() && c.client.hasStoredReplies():
+		c.isKillDeferred = true
 	case c.socket.isKilled.Load():
 		c.replies.isClosing = true
 	default:

@@ -146,6 +146,11 @@ func splitArrayReply(reply []byte) (elements [][]byte) {
 	return elements
 }
 
+// hasStoredReplies reports whether a command in the unparsed input has already been executed.
+func (c *client) hasStoredReplies() bool {
+	return c.forwardedPipeline.replies != nil && c.input.consumedBytes < c.forwardedPipeline.groupedInputEnd
+}
+
 // writeStoredReply reports whether forwardPipeline has obtained the reply of the current command.
 func (c *client) writeStoredReply() bool {
 	state := &c.forwardedPipeline

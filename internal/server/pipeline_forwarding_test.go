@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -110,4 +111,18 @@ func TestWatchOfGoRedisIsNotRedirectedAfterAPause(t *testing.T) {
 	require.True(t, c.mayBeLastAttemptOfGoRedis())
 	c.replies.batch.arrival = time.Now().Add(time.Hour)
 	require.False(t, c.mayBeLastAttemptOfGoRedis())
+}
+
+func TestKilledConnectionGetsTheRepliesOfItsForwardedPipeline(t *testing.T) {
+	s, _, follower, _ := startForwardingShard(t)
+	follower.requireExchange("READONLY", "+OK", "CLIENT SETINFO LIB-NAME ioredis", "+OK")
+	// The first reply fills the batch, which ends the turn.
+	killed, value := s.findFollowers()[0].server.listClients()[0], strings.Repeat("v", maxBatchOutputBytes)
+	forwardTransactionMethod.Handle(s.findLeader().server.config.Endpoint, func(context.Context, forwardedTransaction) (forwardingResult, error) {
+		killed.socket.kill()
+		return forwardingResult{Reply: fmt.Appendf(nil, "*3\r\n$%d\r\n%s\r\n:1\r\n:2\r\n", len(value), value)}, nil
+	})
+	follower.send("GETDEL {b}large", "INCR {b}k", "INCR {b}k", "PING")
+	follower.requireReplies(fmt.Sprintf("$%d %s", len(value), value), ":1", ":2")
+	follower.requireClosed()
 }
