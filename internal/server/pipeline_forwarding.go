@@ -61,14 +61,14 @@ func (c *client) forwardPipeline(refused pendingReply) bool {
 // groupBufferedCommands returns nil if no other command can be forwarded with the current one.
 func (c *client) groupBufferedCommands(refused pendingReply) map[slot.ID]*slotGroup {
 	state, queue, start := &c.forwardedPipeline, refused.forwardable.queue, c.input.consumedBytes
-	if !refused.forwardable.isPlainCommand || start <= state.groupedInputEnd || c.tracking != nil || !c.isGroupable(queue.commands[0]) {
+	if !refused.forwardable.isPlainCommand || start <= state.groupedInputEnd || c.tracking != nil || !c.isGroupable(queue.commands[0], queue.args) {
 		return nil
 	}
 	groups := map[slot.ID]*slotGroup{refused.route.slot: {commands: queue.listArguments(), inputEnds: []int64{start}}}
 	skippedSlots, commandCount, isComplete := map[slot.ID]bool{}, 1, c.input.isEmpty()
 	for next, byteCount := range c.iterateBufferedCommands() {
 		id, hasKeys, err := next.command.FindSlot(next.args)
-		if commandCount += getForwardingWeight(next.command); err != nil || !hasKeys || !c.isGroupable(next.command) || commandCount > maxForwardedCommandCount {
+		if commandCount += getForwardingWeight(next.command); err != nil || !hasKeys || !c.isGroupable(next.command, next.args) || commandCount > maxForwardedCommandCount {
 			break
 		}
 		skippedSlots[id] = groups[id] == nil && (skippedSlots[id] || !c.mayForwardSlot(id))
@@ -103,8 +103,8 @@ func getForwardingWeight(cmd *command.Command) (commandCount int) {
 	return 1
 }
 
-func (c *client) isGroupable(cmd *command.Command) bool {
-	return c.server.isForwardable(cmd) && !cmd.Has(command.Blocking) && !cmd.Has(command.Importer) && c.checkPermitted(cmd) == nil
+func (c *client) isGroupable(cmd *command.Command, args [][]byte) bool {
+	return c.server.isForwardable(cmd) && !cmd.MayBlock(args) && !cmd.Has(command.Importer) && c.checkPermitted(cmd) == nil
 }
 
 // mayForwardSlot reports whether the commands of slot id may accompany a forwarded command of another slot.

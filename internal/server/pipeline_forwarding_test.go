@@ -126,3 +126,22 @@ func TestKilledConnectionGetsTheRepliesOfItsForwardedPipeline(t *testing.T) {
 	follower.requireReplies(fmt.Sprintf("$%d %s", len(value), value), ":1", ":2")
 	follower.requireClosed()
 }
+
+func TestForwardedPipelineOvertakesNoStreamReader(t *testing.T) {
+	s, waiter, follower, _ := startForwardingShard(t)
+	follower.requireExchange("READONLY", "+OK", "CLIENT SETINFO LIB-NAME ioredis", "+OK")
+	waiter.requireExchange("XGROUP CREATE {b}s group $ MKSTREAM", "+OK")
+	for index, read := range []string{"XREAD BLOCK 0 STREAMS {b}s $", "XREADGROUP GROUP group consumer BLOCK 0 STREAMS {b}s >"} {
+		s.waitForBlockedClients(0)
+		waiter.send(read)
+		s.waitForBlockedClients(1)
+		id := fmt.Sprint("1-", index)
+		follower.requireExchange("XADD {b}s "+id+" field value", "$3 "+id, "XDEL {b}s "+id, ":1")
+		require.Contains(t, waiter.receive(), id)
+	}
+}
+
+func TestBlockingCommandUnderOnceIsNotGrouped(t *testing.T) {
+	_, follower, moved := startIoredisFollower(t)
+	follower.requireExchange("INCR {b}k", ":1", "ONCE {b}token 60 BLPOP {b}list 0", moved)
+}

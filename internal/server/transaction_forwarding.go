@@ -56,7 +56,10 @@ type forwardingResult struct {
 
 const forwardTransactionMethod = transport.Method[forwardedTransaction, forwardingResult]("server.forward_transaction")
 
-var errReplyNotForwardable = errors.New("the reply is too large to be forwarded")
+var (
+	errReplyNotForwardable = errors.New("the reply is too large to be forwarded")
+	errNotGroupable        = errors.New("the commands of the forwarded pipeline must run one at a time")
+)
 
 // forwardingState is shared by all connections.
 type forwardingState struct {
@@ -202,11 +205,6 @@ func (s *Server) serveForwardedTransaction(_ context.Context, request forwardedT
 	if err != nil {
 		return result, err
 	}
-	for index, cmd := range c.transaction.queue.commands {
-		if request.IsPipeline && s.waiters.hasBlockedPop(cmd.AppendKeys(nil, request.Commands[index])) {
-			return result, nil
-		}
-	}
 	_, executed := c.submit(&op)
 	outcome := executed.CommitFuture.Wait()
 	for _, callback := range b.callbacks {
@@ -219,7 +217,7 @@ func (s *Server) serveForwardedTransaction(_ context.Context, request forwardedT
 		b.output.WriteError(unknownOutcomeText)
 	case executed.Status != shard.Executed, outcome == shard.NotExecuted:
 		return forwardingResult{Leader: s.config.View.LocatePeer(op.route.slot)}, nil
-	case errors.Is(executed.Err, errReplyNotForwardable), findBlockedError(executed.Err) != nil:
+	case errors.Is(executed.Err, errReplyNotForwardable), errors.Is(executed.Err, errNotGroupable), findBlockedError(executed.Err) != nil:
 		return result, nil
 	case executed.Err != nil:
 		b.output.Reset()
@@ -260,6 +258,9 @@ func (c *client) queueForwardedCommands(request forwardedTransaction) (op operat
 		err := run(c)
 		if output := &c.batch.output; err == nil && (output.HasStreams() || output.Len() > maxForwardedBytes) {
 			return errReplyNotForwardable
+		}
+		if err == nil && request.IsPipeline && c.server.waiters.hasWaiter(c.batch.context.ModifiedKeys) {
+			return errNotGroupable
 		}
 		return err
 	}

@@ -37,6 +37,8 @@ type queueKey struct {
 type waiterQueues struct {
 	mutex sync.Mutex
 	byKey map[queueKey][]*keyWaiter
+	// queueCounts holds the number of queues in byKey for each queueKey.key.
+	queueCounts map[string]int
 	// readyBySlot holds, for each ready waiter, a channel that is closed when it has run or the order has changed.
 	readyBySlot map[slot.ID]map[*keyWaiter]chan struct{}
 	// lastRank is that of the newest wakeup.
@@ -51,18 +53,20 @@ func (q *waiterQueues) join(waiter *keyWaiter) {
 	defer q.mutex.Unlock()
 	for _, key := range waiter.keys {
 		if q.byKey[key] = append(q.byKey[key], waiter); len(q.byKey[key]) == 1 {
+			if q.queueCounts == nil {
+				q.queueCounts = map[string]int{}
+			}
+			q.queueCounts[key.key]++
 			q.markReadyLocked(waiter)
 		}
 	}
 }
 
-// hasBlockedPop reports whether a client waits for an element of a list or sorted set at one of keys.
-func (q *waiterQueues) hasBlockedPop(keys [][]byte) bool {
+// hasWaiter reports whether a client is blocked on one of keys.
+func (q *waiterQueues) hasWaiter(keys [][]byte) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return slices.ContainsFunc(keys, func(key []byte) bool {
-		return q.byKey[queueKey{key: string(key), valueType: keyspace.TypeList}] != nil || q.byKey[queueKey{key: string(key), valueType: keyspace.TypeSortedSet}] != nil
-	})
+	return slices.ContainsFunc(keys, func(key []byte) bool { return q.queueCounts[string(key)] > 0 })
 }
 
 // mayRetry reports whether waiter heads a queue, or follows a waiter that was redirected.
@@ -83,6 +87,9 @@ func (q *waiterQueues) leave(waiter *keyWaiter) {
 		queue = slices.Delete(queue, index, index+1)
 		if len(queue) == 0 {
 			delete(q.byKey, key)
+			if q.queueCounts[key.key]--; q.queueCounts[key.key] == 0 {
+				delete(q.queueCounts, key.key)
+			}
 			continue
 		}
 		q.byKey[key] = queue

@@ -67,6 +67,15 @@ func lookupWrappedCommand(args [][]byte) (*Command, error) {
 	return wrapped, err
 }
 
+// MayBlock reports whether the command, or the one that ONCE wraps in args, has the flag Blocking.
+func (c *Command) MayBlock(args [][]byte) bool {
+	if c.Name != "once" {
+		return c.Has(Blocking)
+	}
+	wrapped, err := lookupWrappedCommand(args)
+	return err == nil && wrapped.Has(Blocking)
+}
+
 func appendWrappedKeys(dst, args [][]byte) [][]byte {
 	if wrapped, err := lookupWrappedCommand(args); err == nil {
 		return wrapped.AppendKeys(dst, args[wrappedCommandIndex:])
