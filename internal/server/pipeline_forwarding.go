@@ -17,6 +17,8 @@ import (
 const (
 	maxForwardedCommandCount = 256
 	maxForwardedSlotCount    = 16
+	// groupTimeoutDivisor gives the part of Config.ForwardingTimeout after which the leader rolls a group back.
+	groupTimeoutDivisor = 8
 )
 
 // forwardedPipeline identifies a command by the offset of its end in the connection's input.

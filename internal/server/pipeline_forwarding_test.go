@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -144,4 +145,16 @@ func TestForwardedPipelineOvertakesNoStreamReader(t *testing.T) {
 func TestBlockingCommandUnderOnceIsNotGrouped(t *testing.T) {
 	_, follower, moved := startIoredisFollower(t)
 	follower.requireExchange("INCR {b}k", ":1", "ONCE {b}token 60 BLPOP {b}list 0", moved)
+}
+
+func TestSlowForwardedGroupIsRolledBack(t *testing.T) {
+	s := startTestShard(t, Config{ForwardingTimeout: time.Nanosecond})
+	increment := bytes.Fields([]byte("INCR {b}k"))
+	for isPipeline, expected := range map[bool]string{true: "", false: "*2\r\n:1\r\n:2\r\n"} {
+		request := forwardedTransaction{Commands: [][][]byte{increment, increment}, Protocol: resp.Protocol2, IsPipeline: isPipeline}
+		result, err := s.findLeader().server.serveForwardedTransaction(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(result.Reply))
+	}
+	s.connect().requireExchange("GET {b}k", "$1 2")
 }

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"time"
+
 	"github.com/slotkv/slotkv/internal/base/membudget"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -27,6 +29,9 @@ func init() {
 
 // transaction is the state between MULTI and EXEC.
 type transaction struct {
+	// groupDeadline is zero, except in a forwarded pipeline. That fails if a further command would start after it.
+	groupDeadline time.Time
+
 	isOpen bool
 	// isFailed is set by a command that could not be queued.
 	isFailed    bool
@@ -193,6 +198,9 @@ func runTransaction(c *client) error {
 	c.transaction.hasRun = true
 	b.output.WriteArrayHeader(len(queue.commands))
 	for index, args := range queue.iterateArguments() {
+		if deadline := c.transaction.groupDeadline; index > 0 && !deadline.IsZero() && time.Now().After(deadline) {
+			return errNotGroupable
+		}
 		var err error
 		cmd := queue.commands[index]
 		b.context.IsNested = true

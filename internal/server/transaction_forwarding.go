@@ -32,6 +32,8 @@ const (
 	// forwardingSuspension redirects clients after a failed call, because they may reach what this node cannot.
 	forwardingSuspension = 10 * time.Second
 	maxForwardingHops    = 3
+	// leaderPingTimeout follows defaultForwardingTimeout, and the sum is below the same reply timeout.
+	leaderPingTimeout = 100 * time.Millisecond
 
 	forwardingFailedText = "UNKNOWNOUTCOME the slot's leader did not answer; the request may or may not have been executed"
 
@@ -175,7 +177,9 @@ func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedT
 		}
 		var err error
 		if result, err = forwardTransactionMethod.Call(ctx, s.config.Endpoint, address, request); err != nil {
-			s.forwarding.failedAt.Store(address, time.Now())
+			if ctx.Err() == nil || !s.isPeerResponsive(address) {
+				s.forwarding.failedAt.Store(address, time.Now())
+			}
 			if networkError, ok := errors.AsType[*net.OpError](err); ok && networkError.Op == "dial" || transport.HasCode(err, transport.CodeUnavailable) {
 				break
 			}
@@ -183,6 +187,13 @@ func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedT
 		}
 	}
 	return result.Reply, nil
+}
+
+// isPeerResponsive distinguishes a slow request from a failed leader.
+func (s *Server) isPeerResponsive(peerAddress string) bool {
+	ctx, cancel := context.WithTimeout(s.lifetime, leaderPingTimeout)
+	defer cancel()
+	return s.config.Endpoint.Ping(ctx, peerAddress)
 }
 
 // serveForwardedTransaction runs EXEC for a client without a socket. The caller has checked the permissions.
@@ -255,6 +266,9 @@ func (c *client) queueForwardedCommands(request forwardedTransaction) (op operat
 		op.command, op.args, run = t.queue.commands[0], request.Commands[0], (*client).runCommand
 	}
 	op.run = func(c *client) error {
+		if request.IsPipeline {
+			t.groupDeadline = time.Now().Add(c.server.config.ForwardingTimeout / groupTimeoutDivisor)
+		}
 		err := run(c)
 		if output := &c.batch.output; err == nil && (output.HasStreams() || output.Len() > maxForwardedBytes) {
 			return errReplyNotForwardable

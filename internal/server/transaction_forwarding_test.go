@@ -201,3 +201,18 @@ func TestWriteOfAClosedConnectionIsNotForwarded(t *testing.T) {
 	sendAndDisconnect(t, follower, "FLUSHALL", "DBSIZE").requireReplies("-"+errClientDisconnected.Error(), ":1")
 	leader.requireExchange("GET {b}k", "$3 new")
 }
+
+func TestTimeoutOfAResponsiveLeaderSuspendsNoForwarding(t *testing.T) {
+	s := startTestShard(t, Config{Endpoint: &transport.Endpoint{}, ForwardingTimeout: 50 * time.Millisecond})
+	leader, follower := s.findLeader(), s.findFollowers()[0].server
+	forwardTransactionMethod.Handle(leader.server.config.Endpoint, func(context.Context, forwardedTransaction) (forwardingResult, error) {
+		<-t.Context().Done()
+		return forwardingResult{}, nil
+	})
+	// A stall of the test can also fail the ping.
+	waitUntil(t, "a call times out without a suspension", func() bool {
+		follower.forwarding.failedAt.Clear()
+		_, err := follower.callLeader(leader.peerAddress, 1, forwardedTransaction{})
+		return err != nil && !follower.forwarding.isSuspended(leader.peerAddress)
+	})
+}
