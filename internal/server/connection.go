@@ -94,6 +94,8 @@ func (c *connection) advance() {
 		}
 		c.expireRedirects()
 		c.expireThrottleRefusals()
+		c.lowerInputOffset(&c.client.followerReads.timedOutInputEnd)
+		c.lowerInputOffset(&c.client.forwardedPipeline.arrivedInputEnd)
 		c.socket.collectReadiness()
 		if c.client.blocked != nil && c.mayHaveInput() {
 			replies.closeOnError(replies.stream.checkDisconnect())

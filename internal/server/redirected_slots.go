@@ -130,6 +130,13 @@ func (c *connection) expireRedirects() {
 	}
 }
 
+// lowerInputOffset corrects an earlier result of measureArrivedInput, which is an upper bound with TLS.
+func (c *connection) lowerInputOffset(offset *int64) {
+	if *offset > c.input.consumedBytes {
+		*offset = min(*offset, c.measureArrivedInput())
+	}
+}
+
 // measureArrivedInput returns the offset in the connection's input up to which it has arrived.
 func (c *connection) measureArrivedInput() int64 {
 	arrivedEnd := c.input.consumedBytes + int64(len(c.input.getUnparsed())+c.socket.countUnreadBytes())

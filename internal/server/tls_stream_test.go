@@ -132,3 +132,28 @@ func TestHandshakeWaitsForAProcessor(t *testing.T) {
 	limiter.releaseProcessor()
 	require.NoError(t, <-result)
 }
+
+func TestFollowerServesReadsWithTLSAfterOneHasTimedOut(t *testing.T) {
+	serverTLS, clientTLS := createCertificates(t)
+	s := startTestShard(t, Config{TLS: serverTLS})
+	s.connectWithTLS(clientTLS).requireExchange("SET {b}k v", "+OK")
+	conn, err := tls.Dial("tcp", s.findFollowers()[0].address, clientTLS)
+	require.NoError(t, err)
+	follower := newTestClient(t, conn)
+	follower.requireExchange("READONLY", "+OK")
+	s.applyMutex.Lock()
+	resumeApply := sync.OnceFunc(s.applyMutex.Unlock)
+	defer resumeApply()
+	leader := s.findLeader().shard
+	commitIndex := leader.GetReplica().GetStatus().LastIndex
+	go func() { _, _ = leader.GetLeader().ProposeMarker(t.Context(), nil) }() // Only its effect on the apply matters.
+	waitUntil(t, "the marker is committed", func() bool { return leader.GetReplica().GetStatus().CommitIndex > commitIndex })
+	waitUntil(t, "a read times out", func() bool { return strings.HasPrefix(follower.call("GET {b}k"), "-MOVED") })
+	resumeApply()
+	s.connectWithTLS(clientTLS).requireExchange("SET {b}k v", "+OK")
+	// A stall of the test can make further reads time out, but the estimate of buffered input covers thousands.
+	for refusedCount := 0; follower.call("GET {b}k") != "$1 v"; refusedCount++ {
+		require.Less(t, refusedCount, 100)
+		time.Sleep(10 * time.Millisecond)
+	}
+}
