@@ -164,6 +164,7 @@ func (w *replyWriter) waitForLeader() (mayRedirect bool) {
 func (w *replyWriter) writeRedirect(output *resp.Writer, target route) (redirect string) {
 	local, view := w.server.config.Shard(), w.server.config.View
 	if target.hasSlot {
+		w.waitForLiveLeader(target.slot)
 		w.markRedirected(target)
 	}
 	w.waitForView(view.HasSlots)

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
@@ -32,8 +34,6 @@ const (
 	// forwardingSuspension redirects clients after a failed call, because they may reach what this node cannot.
 	forwardingSuspension = 10 * time.Second
 	maxForwardingHops    = 3
-	// leaderPingTimeout follows defaultForwardingTimeout, and the sum is below the same reply timeout.
-	leaderPingTimeout = 100 * time.Millisecond
 
 	forwardingFailedText = "UNKNOWNOUTCOME the slot's leader did not answer; the request may or may not have been executed"
 
@@ -67,6 +67,8 @@ var (
 type forwardingState struct {
 	// failedAt holds the time of the last failed call for each peer address.
 	failedAt sync.Map
+	// pings is keyed by the peer address.
+	pings singleflight.Group
 }
 
 // mishandlesRedirect reports whether the current command of a transaction can be one of redis-py or phpredis.
@@ -177,7 +179,7 @@ func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedT
 		}
 		var err error
 		if result, err = forwardTransactionMethod.Call(ctx, s.config.Endpoint, address, request); err != nil {
-			if ctx.Err() == nil || !s.isPeerResponsive(address) {
+			if ctx.Err() == nil || s.pingLeader(address) != pingAnswered {
 				s.forwarding.failedAt.Store(address, time.Now())
 			}
 			if networkError, ok := errors.AsType[*net.OpError](err); ok && networkError.Op == "dial" || transport.HasCode(err, transport.CodeUnavailable) {
@@ -187,13 +189,6 @@ func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedT
 		}
 	}
 	return result.Reply, nil
-}
-
-// isPeerResponsive distinguishes a slow request from a failed leader.
-func (s *Server) isPeerResponsive(peerAddress string) bool {
-	ctx, cancel := context.WithTimeout(s.lifetime, leaderPingTimeout)
-	defer cancel()
-	return s.config.Endpoint.Ping(ctx, peerAddress)
 }
 
 // serveForwardedTransaction runs EXEC for a client without a socket. The caller has checked the permissions.
