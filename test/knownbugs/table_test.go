@@ -21,6 +21,7 @@ var knownBugs = []struct {
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
 
 	// Wrong answers.
+	{script: "ioredis_reorders_pipeline_after_kill", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},
 	{script: "tag_scan_on_former_owner_is_empty"},
 	{script: "read_overtakes_write_after_cutover", dependsOnTiming: true},
@@ -35,6 +36,7 @@ var knownBugs = []struct {
 	{script: "damaged_manifest_is_not_salvaged", dependsOnTiming: true},
 	{script: "node_redis_stays_on_failed_node", dependsOnTiming: true},
 	{script: "redis_py_asks_dead_node_for_keys"},
+	{script: "redis_py_transactions_stay_on_paused_leader"},
 	{script: "transaction_in_mixed_pipeline_fails", dependsOnTiming: true},
 	{script: "two_redirects_crash_phpredis", dependsOnTiming: true},
 
