@@ -150,6 +150,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [After a flush, a cleanup could drop the parts of a running multi-entry write](bug-cleanup-may-drop-running-write.md)
 - [The manual promised that WATCH protects the transactions of ioredis and redis-py](bug-clients-drop-watch-by-themselves.md)
 - [node-redis and redis-py stay on a failed node, and redis-py's WATCH stalls](bug-clients-stay-on-a-failed-node.md)
+- [A resumed node forwarded the transactions of closed connections](bug-closed-connection-is-forwarded.md)
 - [A node died of SIGPIPE after the reader of its log had exited](bug-closed-log-pipe.md)
 - [A blocked pop took elements for a TLS client that had closed](bug-closed-tls-client-still-pops.md)
 - [Any panic of a command ended its node, and the resent command ended the next](bug-command-panic-ends-node.md)
@@ -209,6 +210,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [`FLUSHALL` succeeded on every shard although a slot had moved between two of the calls](bug-flushall-misses-slot-between-calls.md)
 - [`FLUSHALL` misses a moved slot if its source restarts after 128 further migrations](bug-flushall-misses-slot-beyond-history.md)
 - [`FLUSHALL` succeeded on every shard although a slot that moved meanwhile kept its keys](bug-flushall-skips-moving-slot.md)
+- [A destination's follower counts no keys in a slot at its cutover](bug-follower-counts-no-keys-at-cutover.md)
 - [A read of a hash with expired fields crashed a follower](bug-follower-read-runs-write-path.md)
 - [A follower redirected a large transaction that read the TTL of a key being written](bug-follower-redirects-large-read-with-ttl.md)
 - [A `SCAN` of one hash tag on a follower ended early at a cutover](bug-follower-tag-scan-ends-at-cutover.md)
@@ -227,7 +229,9 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A replica that was down during a move with `trust-disks` accepted the former directory (fixed unless all controllers are out of reach)](bug-former-directory-after-trust-disks.md)
 - [A node's former directory still counted as current after the node had run from a copy](bug-former-directory-keeps-proof.md)
 - [A former directory voted after the node had run on another host or under another user](bug-former-directory-on-another-host.md)
+- [`ONCE` with `BLPOP` did not block in a forwarded pipeline](bug-forwarded-once-does-not-block.md)
 - [A forwarded pipeline took the element of a blocked client](bug-forwarded-pipeline-overtakes-blocked-client.md)
+- [A forwarded pipeline overtook a blocked stream reader](bug-forwarded-pipeline-overtakes-stream-reader.md)
 - [A forwarded pipeline of scripts got `UNKNOWNOUTCOME`](bug-forwarded-scripts-exceed-timeout.md)
 - [Forwarding one command at a time stalled a busy ioredis client and dropped its WATCH](bug-forwarding-waits-for-each-commit.md)
 - [A restore from a full bucket fenced its slots for a minute before it loaded them](bug-full-bucket-prolongs-restore-fence.md)
@@ -266,6 +270,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A rebooted replica with an intact disk gave up its vote because of one failed link](bug-intact-replica-gives-up-vote.md)
 - [The first part of a hash's rewrite requested no sweep, without a known effect on a node](bug-interrupted-rewrite-is-not-swept.md)
 - [An ioredis subscriber received nothing after its shard had lost the quorum](bug-ioredis-drops-refused-subscription.md)
+- [ioredis reordered a pipeline after a leader was killed (partly open)](bug-ioredis-reorders-pipeline-after-kill.md)
 - [ioredis sent ONCE to a random shard](bug-ioredis-sends-once-to-random-shard.md)
 - [ioredis subscribers received nothing after a migration](bug-ioredis-subscriber-reads-stale-map.md)
 - [A follower that was cut off refused reads without end](bug-isolated-follower-refuses-reads.md)
@@ -357,6 +362,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A pipeline that pauses can continue after a write that the throttle has refused](bug-paused-pipeline-overtakes-throttled-write.md)
 - [A paused first seed failed an operator's command, which could run later](bug-paused-seed.md)
 - [With persistent connections and a password, phpredis read a refusal as a missing key](bug-persistent-phpredis-reads-refusal-as-missing.md)
+- [Every `ONCE` of phpredis failed after a cutover](bug-phpredis-once-fails-after-cutover.md)
 - [phpredis read UNAVAILABLE as a missing key](bug-phpredis-reads-refusal-as-missing-key.md)
 - [phpredis read a refused pop as an empty list, and a refused SETNX as an existing key](bug-phpredis-reads-refused-write-as-result.md)
 - [With ioredis's scaleReads, a pipeline's read overtook its write](bug-pipeline-read-overtakes-write.md)
@@ -377,6 +383,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [`ZREMRANGEBYRANK` met the limit of 64 MB](bug-range-removal-meets-write-limit.md)
 - [`backup prune` deletes the backup of a restore that has no write access to it](bug-read-only-restore-is-not-protected.md)
 - [With ioredis's scaleReads, a read overtook a write in a long pipeline](bug-read-overtakes-write-in-long-pipeline.md)
+- [A steady reader is disconnected although nothing was overwritten](bug-reader-disconnected-without-overwrites.md)
 - [A reboot beside a dead machine stops the group until `trust-disks`, which no protocol can avoid](bug-reboot-beside-dead-machine.md)
 - [A paced rebuild outlasted the leader's retained log, and never ended](bug-rebuild-outlasts-retained-log.md)
 - [The recommended client timeouts lost the elements of blocking pops](bug-recommended-timeouts-lose-elements.md)
@@ -386,6 +393,8 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A shard that had ever been forced never rolled back a migration to a stopped destination](bug-recovered-source-never-rolls-back.md)
 - [A recovery that was forced during an upgrade served an old copy, and then deleted its writes](bug-recovery-during-upgrade-deletes-writes.md)
 - [A redirect under WATCH made clients run EXEC unwatched](bug-redirect-drops-watch.md)
+- [redis-py's `flushall()` keeps failing after a migration](bug-redis-py-flushall-keeps-failing.md)
+- [The transactions of redis-py stay on a paused leader (open)](bug-redis-py-transactions-stay-on-paused-leader.md)
 - [After one refused transaction, ioredis got NOSCRIPT for good](bug-refusal-breaks-ioredis-scripts.md)
 - [Refusals of overloaded slots kept all other requests from running](bug-refusals-starve-other-requests.md)
 - [A refused WATCH left the next EXEC valid](bug-refused-watch-leaves-exec-valid.md)
@@ -415,7 +424,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A backup held half of each `RENAME` after its follower had restarted](bug-replayed-backup-marker.md)
 - [Four tests of a replica failed when a stall changed the leader (partly fixed)](bug-replica-tests-need-a-stable-leader.md)
 - [A restore or a retried command flooded the list of events](bug-requests-flood-events.md)
-- [A resent `FLUSHALL` succeeds although a moved slot keeps its keys](bug-resent-flushall-hides-moved-slot.md)
+- [A resent `FLUSHALL` succeeds although a moved slot keeps its keys (open)](bug-resent-flushall-hides-moved-slot.md)
 - [A spare whose stop was reserved could join a shard](bug-reserved-spare-joins-shard.md)
 - [A restart for a rebuild ran whatever binary was now at its path](bug-restart-runs-another-binary.md)
 - [During a rolling upgrade, a restore blamed another restore that did not exist](bug-restore-blames-another-after-upgrade.md)
@@ -466,7 +475,9 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [One unanswered S3 request blocked a backup far beyond `--stall-timeout`](bug-silent-s3-request.md)
 - [The simulation passed histories that it had not checked](bug-simulation-passes-unchecked-histories.md)
 - [A slow follower held each read of a pipeline in turn](bug-slow-follower-holds-each-read.md)
+- [A forwarded pipeline of slow commands timed out and locked its hash tag](bug-slow-forwarded-group.md)
 - [A slowly read reply made the compaction of garbage fill the disk](bug-slow-reader-makes-compaction-fill-disk.md)
+- [One slow request suspended the forwarding of all clients](bug-slow-request-suspends-forwarding.md)
 - [A backup through a slow, buffering S3 gateway always failed](bug-slow-s3-gateway.md)
 - [Large transactions refused each other if one took over 2 s](bug-slow-transaction-loses-lease.md)
 - [`SLOWLOG` kept the password of a refused `CONFIG SET requirepass`](bug-slowlog-keeps-config-password.md)
@@ -501,6 +512,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [`status` printed no report after the controllers had lost their directories](bug-status-with-emptied-controllers.md)
 - [`ok-to-stop --machine` omitted the machine's controller](bug-stop-check-omits-controller.md)
 - [`ok-to-stop --machine` refused every machine beside a single controller](bug-stop-check-refuses-every-machine.md)
+- [A planned stop discarded the replies of forwarded commands](bug-stop-drops-forwarded-replies.md)
 - [A planned stop answered forwarded transactions with UNKNOWNOUTCOME](bug-stop-fails-forwarded-transactions.md)
 - [A leader whose clock was ahead ended a reservation of a stop](bug-stop-reservation-clock-skew.md)
 - [A restart before a reservation ended that reservation](bug-stop-reservation-ends-early.md)
@@ -526,6 +538,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A new leader took the snapshot's rate during an outage for the destination's capacity](bug-throttle-from-outage-rate.md)
 - [A throttle outlived its cause](bug-throttle-never-ends.md)
 - [The default throttle stalled the writes to a hot slot for 10 s](bug-throttle-stalls-writes.md)
+- [With TLS, a follower redirected 64 KiB of reads after one had timed out](bug-tls-follower-keeps-redirecting.md)
 - [Unauthenticated TLS handshakes took four times --memory](bug-tls-handshake-memory.md)
 - [The TLS handshakes of redirected clients stalled the destination](bug-tls-handshakes-stall-destination.md)
 - [`cluster up` could not start a forgotten or added machine](bug-topology-machine-cannot-join.md)
