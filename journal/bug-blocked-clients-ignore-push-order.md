@@ -12,4 +12,4 @@ Blocked `XREAD`s whose keys were deleted or changed their type agreed both befor
 **Limits.** A client yields for at most 225 ms, because a woken command can wait for memory, and not at all if over 128 are woken in its slot, because the search is quadratic.
 As in Valkey, a client that an earlier key wakes can take the element of a later key for which another client has waited longer.
 
-**Test.** `TestBlockedClientsAreServedInTheOrderOfThePushedKeys` and `TestChangeOfARankRestartsTheYieldsOfWaiters`.
+**Test.** `TestBlockedClientsAreServedInTheOrderOfThePushedKeys` and `TestChangeOfARankRestartsTheYieldsOfWaiters`. The known bug `many_woken_clients_ignore_push_order` shows the order of over 128 clients.

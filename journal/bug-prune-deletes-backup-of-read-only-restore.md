@@ -9,4 +9,4 @@
 **Fix.** Such a restore fails before it fences, unless its slots are empty or already fenced by a restore. A lock would end with the killed process, and buckets have none.
 Cost: replacing keys from a read-only or full location needs `--without-marker`, and pruning must then be suspended.
 
-**Test.** `TestRestoreWithoutItsMarkerDeletesNoKey`.
+**Test.** `TestRestoreWithoutItsMarkerDeletesNoKey`. The known bug `prune_deletes_backup_without_marker` shows a prune that was not suspended.

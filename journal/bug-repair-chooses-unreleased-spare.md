@@ -11,4 +11,4 @@
 The node still keeps that replica until its directory is emptied, and `status` says so. Asking nodes that it never knew was rejected: a retirement
 names only a shard ID, which restored controllers can give to two groups, so it could delete the wrong group's data.
 
-**Test.** `TestRepairAndReplacementSkipUnusableSpares`.
+**Test.** `TestRepairAndReplacementSkipUnusableSpares`. The known bug `removed_shard_replica_is_not_released` shows the replica that stays.

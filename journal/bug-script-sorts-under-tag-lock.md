@@ -9,4 +9,4 @@
 **Fix.** The script passes the deferral on. A request now defers a sort after up to 10 ms of work instead of 250 µs, which covers the earlier commands of a script
 or transaction. One that has worked longer still sorts under its locks. The `INCR` took at most 0.1 s in two runs.
 
-**Test.** `TestFirstOrderedReadSortsWithoutTheLockOfItsTag`.
+**Test.** `TestFirstOrderedReadSortsWithoutTheLockOfItsTag`. The known bug `long_script_sorts_under_tag_lock` shows the sort after 10 ms of work.
