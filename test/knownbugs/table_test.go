@@ -21,6 +21,7 @@ var knownBugs = []struct {
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
 
 	// Wrong answers.
+	{script: "resent_flush_hides_moved_slot"},
 	{script: "ioredis_reorders_pipeline_after_kill", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},
 	{script: "tag_scan_on_former_owner_is_empty"},
