@@ -133,6 +133,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 
 - [A watch with many forwarded commands got MOVED, and its transaction ran unwatched](bug-active-watch-counts-as-abandoned.md)
 - [Migrations were admitted although their destinations' shared disk could not hold them all](bug-admission-ignores-shared-disk.md)
+- [An admitted migration to an idle shard rolls back for lack of disk space (open)](bug-admitted-migration-rolls-back.md)
 - [After a migration, a leader notice made node-redis commit without its WATCH](bug-announcer-executes-relocated-transaction.md)
 - [After a leader notice, a large transaction of node-redis was forwarded without its WATCH](bug-announcer-forwards-unwatched-transaction.md)
 - [The application role could write through the fence of an import](bug-application-role-passes-import-fence.md)
@@ -309,6 +310,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [Tracking the layout of Lua tables made valid scripts exceed their limits](bug-lua-layouts-exceed-limits.md)
 - [Lua's `#` of a table with gaps differed from Valkey's](bug-lua-length-with-gaps.md)
 - [Lua's arithmetic returned 0 instead of -0](bug-lua-negative-zero.md)
+- [Lua's `next` rejects a key that was only assigned nil (open)](bug-lua-next-rejects-nil-key.md)
 - [Scripts that stored nil in new fields exceeded `--memory`](bug-lua-nil-fields-exceed-memory.md)
 - [A script that drained a list with a named field exceeded its time limit](bug-lua-queue-with-named-field-times-out.md)
 - [`table.sort` ordered equal elements differently from Valkey](bug-lua-sort-orders-ties-differently.md)
@@ -362,7 +364,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A pipeline that pauses can continue after a write that the throttle has refused](bug-paused-pipeline-overtakes-throttled-write.md)
 - [A paused first seed failed an operator's command, which could run later](bug-paused-seed.md)
 - [With persistent connections and a password, phpredis read a refusal as a missing key](bug-persistent-phpredis-reads-refusal-as-missing.md)
-- [Every `ONCE` of phpredis failed after a cutover](bug-phpredis-once-fails-after-cutover.md)
+- [Every `ONCE` of phpredis fails after a cutover (open)](bug-phpredis-once-fails-after-cutover.md)
 - [phpredis read UNAVAILABLE as a missing key](bug-phpredis-reads-refusal-as-missing-key.md)
 - [phpredis read a refused pop as an empty list, and a refused SETNX as an existing key](bug-phpredis-reads-refused-write-as-result.md)
 - [With ioredis's scaleReads, a pipeline's read overtook its write](bug-pipeline-read-overtakes-write.md)
@@ -381,6 +383,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [After one backup under a fast clock, `backup prune` deleted every newer backup](bug-prune-trusts-backup-time.md)
 - [A queue of constant size in a sorted set or a stream grew on disk without a limit](bug-queue-garbage-grows.md)
 - [`ZREMRANGEBYRANK` met the limit of 64 MB](bug-range-removal-meets-write-limit.md)
+- [A restore without its marker deletes the keys that an interrupted restore has only fenced (open)](bug-read-only-restore-deletes-fenced-keys.md)
 - [`backup prune` deletes the backup of a restore that has no write access to it](bug-read-only-restore-is-not-protected.md)
 - [With ioredis's scaleReads, a read overtook a write in a long pipeline](bug-read-overtakes-write-in-long-pipeline.md)
 - [A steady reader is disconnected although nothing was overwritten](bug-reader-disconnected-without-overwrites.md)
@@ -516,6 +519,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A planned stop answered forwarded transactions with UNKNOWNOUTCOME](bug-stop-fails-forwarded-transactions.md)
 - [A leader whose clock was ahead ended a reservation of a stop](bug-stop-reservation-clock-skew.md)
 - [A restart before a reservation ended that reservation](bug-stop-reservation-ends-early.md)
+- [`ok-to-stop` and `shard add` can both succeed for the same spares (open)](bug-stop-reservation-races-shard-add.md)
 - [`ok-to-stop` exited early when its seed stopped](bug-stopping-seed-ends-stop-check.md)
 - [A streamed reply outlived its replica](bug-stream-outlives-replica.md)
 - [A large element late in a streamed reply is not charged to client memory](bug-streamed-element-is-not-charged.md)

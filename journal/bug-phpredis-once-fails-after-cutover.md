@@ -1,11 +1,10 @@
-# Every `ONCE` of phpredis failed after a cutover
+# Every `ONCE` of phpredis fails after a cutover (open)
 
-**Found by** an independent test of the stock clients.
+**Found by** an independent test of the stock clients. 100 of 100 purchases threw, until the program created a new `RedisCluster`.
 
-**How it showed.** After the slot had moved, 100 of 100 purchases on one `RedisCluster` threw.
+**Cause.** phpredis sends `ONCE` with `rawCommand`, which neither follows `MOVED` nor corrects its map.
 
-**Cause.** phpredis sends `ONCE` only with `rawCommand`, which neither follows `MOVED` nor corrects the map.
+**Tried and reverted** (a5c56aee). Nodes forwarded `ONCE` for connections without `HELLO`, a library name or a pipeline. That ended the failures, but phpredis cannot be told from other plain clients.
+Those were then served by a former owner, which `TestChaosHistoriesKeepPromises` reports as a misrouted request.
 
-**Fix.** A node forwards `ONCE` for a connection that has sent no `HELLO`, library name or pipeline. That costs such clients one hop until another command corrects their map.
-
-**Test.** `TestOnceOfPHPRedisIsForwarded`.
+**Test.** The known-bug script `phpredis_once_fails_after_cutover`.

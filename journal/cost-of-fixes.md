@@ -17,3 +17,15 @@ slotkv bench --seed $S --workload hot-slot --rate 80000 --pipeline 16 --cutovers
 
 The request path shows no cost. The throttle now refuses the writes that the destination cannot take, and the load generator drops those instead of
 retrying them, so the hot slot's figure describes answered writes, not a higher capacity. The moved data was too small to compare the migration rate.
+
+## With 500 MB in the moving slots
+
+6f8b9cf and 9a1e17e ran in the same way, with `slotkv bench --seed $S --duration 6s --bulk 500MB --cutovers 3 --skip-read-back`.
+
+| Figure | 6f8b9cf | 9a1e17e |
+| --- | --- | --- |
+| Operations a second in the steady phase | 53,367; 59,999; 56,608 | 59,721; 58,049; 56,898 |
+| Migration rate, median of three moves | 210; 214; 237 MB/s | 212; 226; 265 MB/s |
+| Longest write during three moves | 60; 72; 71 ms | 75; 68; 89 ms |
+
+The ranges overlap. The longest write was worse in two of the three pairs.

@@ -35,12 +35,6 @@ func (c *client) mayBePHPRedis() bool {
 // it does not handle the rejection of its ASKING, so the failure of the named node would end its process.
 func (c *client) acceptsAsk() bool { return c.mayBePHPRedis() && !c.hasSentInfo }
 
-// mayBeRawCommandOfPHPRedis reports whether cmd is ONCE, which phpredis sends only with rawCommand. That neither follows
-// MOVED nor corrects the slot map.
-func (c *client) mayBeRawCommandOfPHPRedis(cmd *command.Command) bool {
-	return cmd.FullName == "once" && c.mayBePHPRedis()
-}
-
 // hasFalseResultInPHPRedis reports whether false, which phpredis returns for an error, can also be the command's result.
 func hasFalseResultInPHPRedis(cmd *command.Command, args [][]byte) bool {
 	switch cmd.FullName {

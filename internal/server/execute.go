@@ -43,7 +43,6 @@ func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 	if hasKeys {
 		op.key = c.batch.findFirstKey(cmd, args)
 		op.route.isWriteOnReplica = c.isWriteOnReplica(cmd, id)
-		op.route.isLastOfPipeline = c.mayBeRawCommandOfPHPRedis(cmd)
 		op.route.needsClusterDown = c.mayBePHPRedis() && hasFalseResultInPHPRedis(cmd, args)
 	}
 	reply, result := c.submit(&op)

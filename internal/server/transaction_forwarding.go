@@ -113,7 +113,7 @@ func (r forwardableRequest) release() {
 
 // shouldForwardCommand reports whether a command outside a transaction is forwarded instead of redirected.
 func (c *client) shouldForwardCommand(cmd *command.Command, args [][]byte, target route) bool {
-	if c.watches == nil && !c.mayBeRawCommandOfPHPRedis(cmd) && (!target.isWriteOnReplica || c.replies.isRedirected(target) || !c.shouldForwardWrite(cmd, args)) {
+	if c.watches == nil && (!target.isWriteOnReplica || c.replies.isRedirected(target) || !c.shouldForwardWrite(cmd, args)) {
 		return false
 	}
 	local := c.server.config.Shard()

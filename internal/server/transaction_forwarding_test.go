@@ -216,16 +216,3 @@ func TestTimeoutOfAResponsiveLeaderSuspendsNoForwarding(t *testing.T) {
 		return err != nil && !follower.forwarding.isSuspended(leader.peerAddress)
 	})
 }
-
-func TestOnceOfPHPRedisIsForwarded(t *testing.T) {
-	_, leader, follower, moved := startForwardingShard(t)
-	require.Equal(t, ":1", follower.call("ONCE {b}first 60 INCR {b}k"))
-	require.Equal(t, ":1", follower.call("ONCE {b}first 60 INCR {b}k"))
-	// phpredis keeps its map after this redirect too.
-	require.Equal(t, moved, follower.call("ONCE {b}pop 60 BLPOP {b}list 0"))
-	require.Equal(t, "+PONG", follower.call("PING"))
-	require.Equal(t, ":2", follower.call("ONCE {b}second 60 INCR {b}k"))
-	require.Equal(t, "+OK", follower.call("CLIENT SETINFO LIB-NAME go-redis"))
-	require.Equal(t, moved, follower.call("ONCE {b}third 60 INCR {b}k"))
-	leader.requireExchange("GET {b}k", "$1 2")
-}

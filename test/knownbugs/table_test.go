@@ -9,6 +9,8 @@ var knownBugs = []struct {
 	dependsOnTiming bool
 }{
 	// Lost writes.
+	{script: "prune_deletes_backup_without_marker", dependsOnTiming: true},
+	{script: "read_only_restore_deletes_fenced_keys", dependsOnTiming: true},
 	{script: "importer_counts_after_config_set"},
 	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
 	{script: "watch_lost_after_follower_redirect", dependsOnTiming: true},
@@ -21,6 +23,7 @@ var knownBugs = []struct {
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
 
 	// Wrong answers.
+	{script: "many_woken_clients_ignore_push_order", dependsOnTiming: true},
 	{script: "resent_flush_hides_moved_slot"},
 	{script: "ioredis_reorders_pipeline_after_kill", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},
@@ -30,6 +33,9 @@ var knownBugs = []struct {
 	{script: "phpredis_reads_unknown_outcome_as_result", dependsOnTiming: true},
 
 	// Outages.
+	{script: "removed_shard_replica_is_not_released", dependsOnTiming: true},
+	{script: "phpredis_once_fails_after_cutover", dependsOnTiming: true},
+	{script: "stop_reservation_races_shard_add", dependsOnTiming: true},
 	{script: "once_waits_for_another_shard", dependsOnTiming: true},
 	{script: "redis_py_watch_stalls_after_cutover", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},
@@ -42,6 +48,8 @@ var knownBugs = []struct {
 	{script: "two_redirects_crash_phpredis", dependsOnTiming: true},
 
 	// Exceeded limits.
+	{script: "admitted_migration_rolls_back", dependsOnTiming: true},
+	{script: "long_script_sorts_under_tag_lock", dependsOnTiming: true},
 	{script: "long_key_names_exceed_memory", dependsOnTiming: true},
 	{script: "short_scripts_wait_for_seconds", dependsOnTiming: true},
 	{script: "migrations_starve_long_transaction", dependsOnTiming: true},
