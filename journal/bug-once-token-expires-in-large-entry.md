@@ -12,4 +12,4 @@ The sweeper then stores the later expiry. Holding the locks through the commit, 
 
 **Limits.** Until the stored expiry, `TTL` reports that one. After a failover or a migration, the TTL counts from the end of the execution, as it must for a commit whose outcome is unknown.
 
-**Test.** `TestOnceTokenOutlastsACommitThatIsSlowerThanItsTTL` and `TestTokenCommitsKeepOnlyTheTokensOfSlowCommits`.
+**Test.** `TestOnceTokenOutlastsACommitThatIsSlowerThanItsTTL` and `TestTokenCommitsKeepOnlyTheTokensOfSlowCommits`. The known bug `once_token_expires_at_leader_transfer` shows the retry after a leader transfer.

@@ -6,8 +6,18 @@ A prune then deletes its backup. --control leaves out the killed restore.
 import fcntl
 import os
 import subprocess
+import time
 
-from harness import *
+from harness import (
+    BINARY_DIRECTORY,
+    IS_CONTROL,
+    WORK_DIRECTORY,
+    ErrorReply,
+    compute_slot,
+    require_setup,
+    run_reproduction,
+    wait_until,
+)
 
 # The first fence request covers this slot.
 KEY = next(key for index in range(999) if compute_slot(key := f"{{{index}}}") < 1000)
@@ -45,7 +55,7 @@ def reproduce(cluster):
     mount_point.mkdir()
     subprocess.run(["mount", "-o", "bind,ro", parent, mount_point], check=True)
     if not IS_CONTROL:
-        # This pipe holds 6 more writes, so the restore blocks on its progress output between the fence and the deletions.
+        # This pipe holds 6 more writes, so the progress output blocks between the fence and the deletions.
         _, pipe = os.pipe2(os.O_DIRECT)
         fcntl.fcntl(pipe, fcntl.F_SETPIPE_SZ, 8 * 4096)
         os.write(pipe, bytes(2 * 4096))

@@ -1,9 +1,11 @@
 """Concurrent `ok-to-stop` of two spares and `shard add` both succeed. --control runs them in sequence."""
 
 import random
+import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import *
+from harness import IS_CONTROL, compute_slot, require_setup, run_reproduction, wait_until
 
 
 def reproduce(cluster):
@@ -39,7 +41,7 @@ def reproduce(cluster):
             for node in spares[:2]:
                 node.stop_process(signal.SIGTERM)
             return [
-                f"both passed in attempt {attempt}; key is served: {bool(cluster.find_leader('key', timeout_seconds=8))}"
+                f"both passed in run {attempt}; key is served: {bool(cluster.find_leader('key', timeout_seconds=8))}"
             ]
         if addition.result()[0] == 0:
             cluster.require_tool("shard", "remove", cluster.get_status()["shards"][-1]["id"])
