@@ -13,6 +13,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/objectstore"
 	"github.com/slotkv/slotkv/internal/node/archive"
 	"github.com/slotkv/slotkv/internal/operator/backup"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
@@ -158,4 +159,28 @@ func TestRestoreWithoutItsMarkerDeletesNoKey(t *testing.T) {
 	require.NoError(t, client.FlushAll(t.Context()).Err())
 	clustertest.RequireSuccess(t, arguments...)
 	require.EqualValues(t, 2, client.DBSize(t.Context()).Val())
+}
+
+func TestRestoreWithoutItsMarkerKeepsKeysFencedForAnotherBackup(t *testing.T) {
+	t.Parallel()
+	c := startBackupChain(t, t.TempDir())
+	c.takeBackup("good", "")
+	c.interruptRestore("good")
+	markers, err := filepath.Glob(c.parent + "/good/" + archive.RestoreMarkerPrefix + "*")
+	require.NoError(t, err)
+	require.Len(t, markers, 1)
+	require.NoError(t, os.Remove(markers[0]))
+	require.NoError(t, os.MkdirAll(markers[0]+"/child", 0o700))
+	arguments := []string{"restore", "--seed", c.cluster.GetSeed(), "--dir", c.parent + "/good", "--replace"}
+	// The repetition of an interrupted restore needs no marker.
+	clustertest.RequireSuccess(t, arguments...)
+
+	c.setValue("later", 0)
+	const otherRestoreID = 1
+	_, err = backup.RunStep(t.Context(), c.cluster.Admin, api.RestoreStepFence, otherRestoreID, backup.Options{ReplacesKeys: true})
+	require.NoError(t, err)
+	clustertest.RequireFailure(t, "--without-marker", arguments...)
+	_, err = backup.RunStep(t.Context(), c.cluster.Admin, api.RestoreStepCancel, otherRestoreID, backup.Options{})
+	require.NoError(t, err)
+	require.EqualValues(t, 3, c.cluster.NewClient().DBSize(t.Context()).Val())
 }

@@ -162,14 +162,25 @@ func (r *restorer) getMarkerName() string {
 	return fmt.Sprintf("%s%s-%08x", archive.RestoreMarkerPrefix, r.status.Load().ClusterID, r.restoreID>>32)
 }
 
+// findInterruptedSlots returns the slots that are fenced by an earlier attempt with the same marker name. A slot that
+// is fenced for another backup may still have its previous keys.
+func (r *restorer) findInterruptedSlots(inspection api.RestoreInspection) (interrupted slot.Set) {
+	for id, slots := range inspection.SlotsByRestoreID {
+		if id>>32 == r.restoreID>>32 {
+			interrupted = interrupted.Union(slots)
+		}
+	}
+	return interrupted.Intersect(inspection.Fenced).Subtract(inspection.Importing)
+}
+
 // reserveBackup keeps Prune from deleting the backup. No failure removes the marker, because an earlier or a
 // concurrent attempt, which shares it, may have deleted keys.
 func (r *restorer) reserveBackup(ctx context.Context, inspection api.RestoreInspection) error {
 	putContext, cancel := context.WithTimeout(ctx, markerTimeout)
 	defer cancel()
 	err := r.store.Put(putContext, r.getMarkerName(), []byte("A restore needs this backup. If it was abandoned, delete this file.\n"))
-	// A location that is read-only or full remains restorable into slots that are empty, or whose keys an earlier restore has given up.
-	hasKeysToLose := !inspection.Fenced.Subtract(inspection.Importing).ContainsAll(inspection.WithKeys)
+	// A location that is read-only or full remains restorable into empty slots, and such a restore can be repeated.
+	hasKeysToLose := !r.findInterruptedSlots(inspection).ContainsAll(inspection.WithKeys)
 	if err != nil && hasKeysToLose && !r.IsMarkerOptional {
 		return fmt.Errorf("cannot write the file that keeps 'slotkv backup prune' from deleting %s during the restore: %w; "+
 			"allow the write, or suspend pruning until the restore has succeeded and use --without-marker", r.Directory, err)
