@@ -45,7 +45,7 @@ type leader struct {
 	admissionMutex sync.Mutex
 	// settingsMutex makes the comparison and the update of the settings atomic.
 	settingsMutex sync.Mutex
-	// reservationMutex makes each reservation of a stop count the earlier ones.
+	// reservationMutex makes each reservation of a stop count the earlier ones, and orders it with each choice of spares.
 	reservationMutex sync.Mutex
 	// stopGrantedAt maps a peer address to its last reservation in this term. reservationMutex guards it.
 	stopGrantedAt map[string]time.Time

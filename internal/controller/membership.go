@@ -21,6 +21,7 @@ func (l *leader) addShard(ctx context.Context, request api.AddShardRequest) (api
 		return api.ShardRecord{}, err
 	}
 	faults := l.confirmSpareFaults(ctx, "")
+	defer l.lockReservations(faults)()
 	command := clusterstate.AddShard{Nodes: request.Nodes}
 	if l.replica.GetClusterVersion() >= clusterversion.Release040 {
 		command.UnusableSpares = faults.listUnusable()
@@ -37,6 +38,7 @@ func (l *leader) replaceReplica(ctx context.Context, request api.ReplaceReplicaR
 	if request.Spare == "" { // storedBytes includes overwritten data, so a named spare may suffice.
 		l.addDiskFaults(faults, storedBytes)
 	}
+	defer l.lockReservations(faults)()
 	return l.commitShardChange(ctx, request.RequestID, l.newReplacement(request.Node, request.Spare, faults), faults)
 }
 
@@ -124,6 +126,7 @@ func (l *leader) repairReplicas(ctx context.Context) (failure error) {
 			}
 		}
 		l.addDiskFaults(faults, storedBytes)
+		unlock := l.lockReservations(faults)
 		l.machine.read(func(state *clusterstate.State) {
 			if l.needsRepair(state, deadNode, time.Now()) { // The node may have returned during the probes.
 				spare = chooseRepairSpare(state, deadNode, faults)
@@ -132,6 +135,7 @@ func (l *leader) repairReplicas(ctx context.Context) (failure error) {
 		if spare != "" {
 			failure = cmp.Or(failure, l.commitIdempotent(ctx, l.newReplacement(deadNode, spare, faults)))
 		}
+		unlock()
 	}
 }
 

@@ -87,10 +87,7 @@ func (l *leader) probeSpares(ctx context.Context, spares []string, shardLeader s
 	reached := slices.DeleteFunc(slices.Clone(spares), func(address string) bool { return slices.Contains(shard.UnreachablePeers, address) })
 	faults, answers := spareFaults{}, health.AskMembers(ctx, l.config.Endpoint, reached, request)
 	for _, address := range spares {
-		isReserved, _ := readState(l, func(state *clusterstate.State) (bool, error) { return state.IsStopReserved(address, time.Now()), nil })
 		switch spare := answers[address]; {
-		case isReserved: // The check of that stop has not counted it as a member of any shard.
-			faults[address] = "is reserved for a stop"
 		case l.isReleaseOverdue(address):
 			faults[address] = "keeps a replica that its former shard has not released"
 		case slices.Contains(shard.UnreachablePeers, address):
@@ -106,6 +103,20 @@ func (l *leader) probeSpares(ctx context.Context, spares []string, shardLeader s
 		}
 	}
 	return faults
+}
+
+// lockReservations marks the spares whose stop is reserved, because the check of that stop has not counted them as
+// members of any shard. No stop is reserved until unlock, which must follow the commit of the chosen spares.
+func (l *leader) lockReservations(faults spareFaults) (unlock func()) {
+	l.reservationMutex.Lock()
+	l.machine.read(func(state *clusterstate.State) {
+		for address := range state.StopReservations {
+			if node := state.Nodes[address]; node != nil && node.IsSpare() && state.IsStopReserved(address, time.Now()) {
+				faults[address] = "is reserved for a stop"
+			}
+		}
+	})
+	return l.reservationMutex.Unlock
 }
 
 // addDiskFaults marks the spares whose free space is below storedBytes and the part of the reserve that a copy leaves free.

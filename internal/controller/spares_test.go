@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -82,4 +83,66 @@ func TestWaitingNodeFollowsItsCorrectedShard(t *testing.T) {
 	shard, err := l.getShardRecord(0)
 	require.NoError(t, err)
 	require.ElementsMatch(t, addresses, shard.Replicas)
+}
+
+func TestSpareJoinsNoShardBetweenTheCheckAndTheGrantOfItsStop(t *testing.T) {
+	// choiceTimeout ends the wait for a choice of spares that correctly waits for the grant.
+	const choiceTimeout = 300 * time.Millisecond
+	for name, chooseSpares := range map[string]func(ctx context.Context, l *leader, deadNode string){
+		"shard add": func(ctx context.Context, l *leader, _ string) { _, _ = l.addShard(ctx, api.AddShardRequest{}) },
+		"replacement": func(ctx context.Context, l *leader, deadNode string) {
+			_, _ = l.replaceReplica(ctx, api.ReplaceReplicaRequest{Node: deadNode})
+		},
+		"repair": func(ctx context.Context, l *leader, _ string) { _ = l.repairReplicas(ctx) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, _ := startControllers(t)
+			replicatest.WaitUntil(t, "the cluster version is current", func() bool { return l.replica.GetClusterVersion() >= clusterversion.Release040 })
+			l.startedAt = time.Now().Add(-time.Hour)
+			l.heartbeats = newHeartbeatTable(l.startedAt)
+			receivedAt := time.Now().Add(time.Hour)
+			var replicas, spares []string
+			var hasStartedChoice atomic.Bool
+			choiceDone := make(chan struct{})
+			registerNode := func(shard *api.ShardID) string {
+				endpoint := transporttest.StartEndpoint(t)
+				// The first request comes from reserveStop, after its check.
+				api.GetMemberHealth.Handle(endpoint, func(context.Context, api.HealthRequest) (api.MemberHealth, error) {
+					if hasStartedChoice.CompareAndSwap(false, true) {
+						go func() {
+							defer close(choiceDone)
+							chooseSpares(t.Context(), l, replicas[2])
+						}()
+						select {
+						case <-choiceDone:
+						case <-time.After(choiceTimeout):
+						}
+					}
+					return api.MemberHealth{}, nil
+				})
+				identity := api.NodeIdentity{PeerAddress: endpoint.GetAddress(), ClientAddress: endpoint.GetAddress()}
+				require.NoError(t, l.commitIdempotent(t.Context(), clusterstate.Register{NodeIdentity: identity, Shard: shard}))
+				return identity.PeerAddress
+			}
+			for index := range api.ReplicaCount {
+				replicas, spares = append(replicas, registerNode(new(api.ShardID(0)))), append(spares, registerNode(nil))
+				l.heartbeats.record(api.Heartbeat{PeerAddress: spares[index], MapVersion: 1}, receivedAt)
+			}
+			observation := clusterstate.Observe{Leaderships: []clusterstate.Leadership{{Leader: replicas[0], Term: 1}}, DownNodes: replicas[2:]}
+			require.NoError(t, l.commitIdempotent(t.Context(), observation))
+			report := &api.ReplicaReport{Leader: replicas[0], Term: 1, Leadership: &api.LeaderReport{Voters: replicas}}
+			l.heartbeats.record(api.Heartbeat{PeerAddress: replicas[0], Replica: report}, receivedAt)
+			l.reportedShards.Store(api.ShardID(0), true)
+
+			verdict, err := l.reserveStop(t.Context(), api.ReserveStopRequest{StopRequest: api.StopRequest{Addresses: spares}, Duration: time.Minute})
+			require.NoError(t, err)
+			require.Empty(t, verdict.Obstacles)
+			select {
+			case <-choiceDone:
+			case <-time.After(time.Minute):
+				require.FailNow(t, "the choice of spares has not ended")
+			}
+			require.ElementsMatch(t, spares, l.listRunningSpares())
+		})
+	}
 }

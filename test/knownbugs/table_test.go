@@ -10,7 +10,6 @@ var knownBugs = []struct {
 }{
 	// Lost writes.
 	{script: "prune_deletes_backup_without_marker", dependsOnTiming: true},
-	{script: "read_only_restore_deletes_fenced_keys", dependsOnTiming: true},
 	{script: "importer_counts_after_config_set"},
 	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
 	{script: "watch_lost_after_follower_redirect", dependsOnTiming: true},
@@ -36,7 +35,6 @@ var knownBugs = []struct {
 	// Outages.
 	{script: "removed_shard_replica_is_not_released", dependsOnTiming: true},
 	{script: "phpredis_once_fails_after_cutover", dependsOnTiming: true},
-	{script: "stop_reservation_races_shard_add", dependsOnTiming: true},
 	{script: "once_waits_for_another_shard", dependsOnTiming: true},
 	{script: "redis_py_watch_stalls_after_cutover", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},
