@@ -10,6 +10,6 @@ of its effects. Any other commit that is slower than the TTL has the same result
 **Fix.** The leader remembers the commit of each token. When it finds a token beyond its stored expiry, it keeps it while that commit is pending, and for the TTL after it.
 The sweeper then stores the later expiry. Holding the locks through the commit, as a spilled commit does, would have limited a hash tag to one `ONCE` for each round trip.
 
-**Limits.** Until the stored expiry, `TTL` reports that one. After a failover or a migration, the TTL counts from the end of the execution, as it must for a commit whose outcome is unknown.
+**Limits.** Until the stored expiry, `TTL` reports that one. A failover or a migration [needed another fix](bug-once-token-expires-at-takeover.md).
 
-**Test.** `TestOnceTokenOutlastsACommitThatIsSlowerThanItsTTL` and `TestTokenCommitsKeepOnlyTheTokensOfSlowCommits`. The known bug `once_token_expires_at_leader_transfer` shows the retry after a leader transfer.
+**Test.** `TestOnceTokenOutlastsACommitThatIsSlowerThanItsTTL` and `TestTokenCommitsKeepOnlyTheTokensOfSlowCommits`.

@@ -72,6 +72,7 @@ func (s *Shard) ConfirmForeignSlot(r *Request) bool {
 func (s *Shard) SetSlots(owned, importing slot.Set) {
 	if leader := s.leader.Load(); leader != nil {
 		leader.waitForWatchNotifications(owned)
+		leader.tokenCommits.recordTakeover(owned.Subtract(s.GetOwnedSlots()))
 	}
 	s.history.recordLoss(s.GetOwnedSlots().Subtract(owned))
 	roles := &slotRoles{owned, importing, s.GetGainedSlots(), s.slots.Load().gainedAt}

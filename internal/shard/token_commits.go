@@ -2,8 +2,13 @@ package shard
 
 import (
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/slot"
 )
 
 const (
@@ -37,6 +42,21 @@ type tokenCommits struct {
 	byKeyHash map[xxh3.Uint128]tokenCommit
 	// pruneAtCount is the size of byKeyHash at which its obsolete elements are dropped.
 	pruneAtCount int
+	// takeoverMillis holds, for each slot, the Unix time at which the leader term began or last gained the slot.
+	takeoverMillis [slot.Count]atomic.Int64
+}
+
+// recordTakeover precedes the first command on slots. The commits of their earlier leaders have ended by now.
+func (t *tokenCommits) recordTakeover(slots slot.Set) {
+	nowMillis := clock.ToUnixMillis(time.Now())
+	for id := range slots.All() {
+		t.takeoverMillis[id].Store(nowMillis)
+	}
+}
+
+// GetTakeoverMillis implements keyspace.TokenExtender.
+func (t *tokenCommits) GetTakeoverMillis(key []byte) int64 {
+	return t.takeoverMillis[slot.HashKey(key)].Load()
 }
 
 func (t *tokenCommits) addToken(key []byte, commit tokenCommit) {

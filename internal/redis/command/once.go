@@ -131,7 +131,8 @@ func runOnce(c *Context) error {
 	}
 	token = c.Lookup(tokenKey) // a script may have written the key without declaring it
 	token.Reset(keyspace.TypeOnceToken)
-	token.ExpireAtMillis, token.Payload = expireAtMillis, payload.Bytes()
+	token.Payload = payload.Bytes()
+	c.SetTokenExpiry(&token, c.NowMillis, expireAtMillis)
 	c.Save(&token)
 	c.storedTokens = append(c.storedTokens, storedToken{tokenKey, expireAtMillis, c.NowMillis})
 	return nil

@@ -52,8 +52,9 @@ func (c *Context) ExtendTokens(target *keyspace.Transaction, readClock func() (n
 				continue
 			}
 			if token := target.Lookup(stored.key); token.Type == keyspace.TypeOnceToken && token.ExpireAtMillis == stored.expireAtMillis {
-				token.ExpireAtMillis += min(elapsedMillis, math.MaxInt64-token.ExpireAtMillis)
-				stored.expireAtMillis, stored.startMillis = token.ExpireAtMillis, stored.startMillis+elapsedMillis
+				stored.expireAtMillis += min(elapsedMillis, math.MaxInt64-stored.expireAtMillis)
+				stored.startMillis += elapsedMillis
+				target.SetTokenExpiry(&token, stored.startMillis, stored.expireAtMillis)
 				if target.Save(&token); !yield(len(target.Txn.GetEffects())) {
 					return
 				}

@@ -44,6 +44,7 @@ type Record struct {
 	// It aliases storage memory: replace it, never modify it in place.
 	Payload []byte
 
+	lifetime tokenLifetime
 	position uint64
 	stored   storedState
 }
@@ -70,13 +71,15 @@ func (r *Record) IsPacked() bool { return r.Version == 0 }
 // Reset makes the record an empty packed value of valueType without expiry.
 // Save then drops the members of the previous value.
 func (r *Record) Reset(valueType Type) {
-	r.Type, r.ExpireAtMillis, r.Version, r.Count, r.Payload = valueType, 0, 0, 0, nil
+	r.Type, r.ExpireAtMillis, r.Version, r.Count, r.Payload, r.lifetime = valueType, 0, 0, 0, nil, 0
 }
 
 // An encoded record is a header byte, the fields that it announces, and the
 // payload:
 //
 //	header(1) [expireAt(8)] [sweepAt(8)] [version(uvarint) removedCount(uvarint)] count(uvarint) payload
+//
+// A ONCE token stores its tokenLifetime in place of the count.
 const (
 	headerTypeMask   = 0b0000_0111
 	headerHasVersion = 0b0000_1000
@@ -106,6 +109,9 @@ func (r *Record) appendMetadata(dst []byte) []byte {
 	if r.Version != 0 {
 		dst[headerIndex] |= headerHasVersion
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, r.Version), uint64(r.stored.removedCount))
+	}
+	if r.Type == TypeOnceToken {
+		return binary.AppendUvarint(dst, uint64(r.lifetime))
 	}
 	return binary.AppendUvarint(dst, uint64(r.Count))
 }
@@ -142,6 +148,9 @@ func (r *Record) decode(encoded []byte) error {
 	count, rest, hasCount := splitUvarint(rest)
 	if !isValid || !hasCount {
 		return errTruncatedRecord
+	}
+	if r.Type == TypeOnceToken {
+		r.lifetime, count = tokenLifetime(count), 0
 	}
 	r.Count, r.Payload, r.stored.removedCount = int64(count), rest[:len(rest):len(rest)], int64(removedCount)
 	r.rememberStoredState()

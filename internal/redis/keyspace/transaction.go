@@ -79,12 +79,6 @@ type Transaction struct {
 	payloadBuffer []byte
 }
 
-// TokenExtender knows how long the commits of ONCE tokens have taken.
-type TokenExtender interface {
-	// ExtendExpiry returns the expiry of the token at key, which is not before storedMillis.
-	ExtendExpiry(key []byte, storedMillis, nowMillis int64) (expireAtMillis int64)
-}
-
 // LookupCounts counts the lookups of keys. Missed includes Expired.
 type LookupCounts struct{ Total, Missed, Expired int32 }
 
@@ -229,7 +223,7 @@ func (t *Transaction) Rename(source, destination *Record) {
 }
 
 func (r *Record) assignValue(source *Record) {
-	r.Type, r.ExpireAtMillis = source.Type, source.ExpireAtMillis
+	r.Type, r.ExpireAtMillis, r.lifetime = source.Type, source.ExpireAtMillis, source.lifetime
 	r.Version, r.Count, r.Payload = source.Version, source.Count, source.Payload
 }
 
@@ -307,14 +301,6 @@ func (t *Transaction) hasRelease030() bool { return t.ClusterVersion >= clusterv
 
 func (t *Transaction) isExpired(expireAtMillis int64) bool {
 	return expireAtMillis != 0 && expireAtMillis < t.NowMillis
-}
-
-// resolveExpiry reports whether record has expired. It first extends the expiry of a token whose commit was slow.
-func (t *Transaction) resolveExpiry(record *Record) (isExpired bool) {
-	if record.Type == TypeOnceToken && t.TokenExtender != nil && t.isExpired(record.ExpireAtMillis) {
-		record.ExpireAtMillis = t.TokenExtender.ExtendExpiry(record.Key, record.ExpireAtMillis, t.NowMillis)
-	}
-	return t.isExpired(record.ExpireAtMillis)
 }
 
 func (t *Transaction) encodeRecordKey(record *Record) []byte {
