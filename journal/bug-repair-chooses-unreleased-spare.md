@@ -8,7 +8,6 @@
 
 **Fix.** A spare whose release has been pending for 6 s is unusable. A repair that has chosen it earlier takes another.
 
-The node still keeps that replica until its directory is emptied, and `status` says so. Asking nodes that it never knew was rejected: a retirement
-names only a shard ID, which restored controllers can give to two groups, so it could delete the wrong group's data.
+That the node kept its replica for good was [another bug](bug-removed-shard-replica-is-not-released.md).
 
-**Test.** `TestRepairAndReplacementSkipUnusableSpares`. The known bug `removed_shard_replica_is_not_released` shows the replica that stays.
+**Test.** `TestRepairAndReplacementSkipUnusableSpares`.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/operator/admin"
+	"github.com/slotkv/slotkv/internal/operator/localcluster"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
@@ -77,4 +78,23 @@ func TestRemovedDestinationDeletesItsCancelledImport(t *testing.T) {
 	cluster.Start(destination...)
 	waitForDeletedStores(t, cluster, destination...)
 	cluster.RunCLI("verify")
+}
+
+func TestReplicaOfARemovedShardIsReleasedByNodesThatItNeverKnew(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, SpareCount: 3})
+	waitForNoWarning(t, cluster)
+	cluster.Migrate("8192-16383", 0)
+	originals, spares := cluster.ListShardNodes(1), cluster.ListShardNodes(localcluster.NoShard)
+	cluster.Kill(originals[0])
+	for index, node := range originals {
+		cluster.RunCLI("replica", "replace", node.ClientAddress, "--with", spares[index].ClientAddress)
+	}
+	waitForDeletedStores(t, cluster, originals[1:]...)
+	cluster.RunCLI("shard", "remove", "1")
+	waitForDeletedStores(t, cluster, spares...)
+	cluster.Restart(spares...)
+	cluster.Start(originals[0])
+	waitForDeletedStores(t, cluster, originals[0])
+	waitForNoWarning(t, cluster)
 }

@@ -32,7 +32,6 @@ var knownBugs = []struct {
 	{script: "phpredis_reads_unknown_outcome_as_result", dependsOnTiming: true},
 
 	// Outages.
-	{script: "removed_shard_replica_is_not_released", dependsOnTiming: true},
 	{script: "phpredis_once_fails_after_cutover", dependsOnTiming: true},
 	{script: "once_waits_for_another_shard", dependsOnTiming: true},
 	{script: "redis_py_watch_stalls_after_cutover", dependsOnTiming: true},

@@ -102,6 +102,8 @@ type agent struct {
 	identity identity
 	// retiredShards is identity.RetiredShards for the other goroutines.
 	retiredShards atomic.Pointer[[]api.ShardID]
+	// retiredGroupIDs is identity.RetiredGroupIDs for the other goroutines.
+	retiredGroupIDs atomic.Pointer[[]uint64]
 	// newestVersion is the highest map version that the controller's leader has named. The agent
 	// acts on no older map.
 	newestVersion atomic.Uint64
@@ -150,6 +152,7 @@ func Run(ctx context.Context, config Config) error {
 		api.GetShardLoad.Handle(config.Endpoint, a.getLoad)
 		api.YieldLeadership.Handle(config.Endpoint, a.yieldLeadership)
 		api.ConfirmRelease.Handle(config.Endpoint, a.confirmRelease)
+		api.IsGroupRetired.Handle(config.Endpoint, a.isGroupRetired)
 		api.GetNodeReport.Handle(config.Endpoint, a.buildNodeReport)
 		api.RecoverControllers.Handle(config.Endpoint, a.recoverControllers)
 		group, groupContext := errgroup.WithContext(ctx)
@@ -176,7 +179,7 @@ func (a *agent) join(ctx context.Context) (isRegistered bool, err error) {
 	if err := a.loadIdentity(); err != nil {
 		return false, err
 	}
-	a.retiredShards.Store(new(a.identity.RetiredShards))
+	a.publishRetirements()
 	if a.identity.ClusterID == "" {
 		a.config.Logger.Info("registering with the controller", "controllers", a.config.Controllers)
 		if a.identity.ClusterID, err = a.register(ctx); err != nil {

@@ -37,6 +37,8 @@ type identity struct {
 	Assignment *api.Assignment `json:"assignment,omitempty"`
 	// RetiredShards lets this node confirm a release after the Raft group of its shard has dissolved.
 	RetiredShards []api.ShardID `json:"retired_shards,omitempty"`
+	// RetiredGroupIDs does the same for a node that has never known this one as a peer. Releases before 0.4.0 ignore it.
+	RetiredGroupIDs []uint64 `json:"retired_group_ids,omitempty"`
 }
 
 func (a *agent) getIdentityPath() string { return filepath.Join(a.config.Directory, identityFileName) }
@@ -109,13 +111,16 @@ func (a *agent) updateAssignment(ctx context.Context) error {
 	}
 	// A replica that has left and rejoined the same shard stays open; its leader gives it a new member ID.
 	if held := a.identity.Assignment; held != nil && (assignment == nil || assignment.Shard != held.Shard) {
-		release, err := a.requestRelease(ctx)
+		release, groupID, err := a.requestRelease(ctx)
 		if err != nil {
 			return fmt.Errorf("%w: %w", errReleaseUnconfirmed, err)
 		}
 		if release.IsShardRetired {
 			a.identity.RetiredShards = append(a.identity.RetiredShards, held.Shard)
-			a.retiredShards.Store(new(a.identity.RetiredShards))
+			if groupID != 0 {
+				a.identity.RetiredGroupIDs = append(a.identity.RetiredGroupIDs, groupID)
+			}
+			a.publishRetirements()
 		}
 		a.config.Logger.Info("the node was released from its shard", "shard", a.identity.Assignment.Shard)
 		a.identity.Assignment, a.identity.AssignedVersion, a.identity.MapVersion = nil, self.AssignedVersion, version

@@ -3,6 +3,7 @@ package controllerclient
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,13 +19,15 @@ const (
 	// releaseTimeout bounds one request for a release, after which the agent reads the map again.
 	releaseTimeout    = 2 * time.Second
 	releaseRetryDelay = 200 * time.Millisecond
+	// retirementSampleSize bounds the nodes that one request for a release asks besides the peers.
+	retirementSampleSize = 16
 	// importCheckInterval is the period at which a leader looks for abandoned imports.
 	importCheckInterval = 2 * time.Second
 )
 
 // requestRelease obtains the proof that the open replica may be deleted. The map is no such proof,
 // because the controller may have been restored to a state that predates the replica.
-func (a *agent) requestRelease(ctx context.Context) (api.Release, error) {
+func (a *agent) requestRelease(ctx context.Context) (_ api.Release, groupID uint64, _ error) {
 	assignment := a.identity.Assignment
 	record, isInMap := a.config.View.GetShard(assignment.Shard)
 	self := a.config.Endpoint.GetAddress()
@@ -41,8 +44,16 @@ func (a *agent) requestRelease(ctx context.Context) (api.Release, error) {
 		}
 	})
 	if isEmpty || logErr != nil {
-		return api.Release{}, logErr
+		return api.Release{}, 0, logErr
 	}
+	release, err := a.askPeersForRelease(ctx, peers, request)
+	if err != nil && request.IsShardRemoved && request.GroupID != 0 && a.findGroupRetirement(ctx, request.GroupID) {
+		release, err = api.Release{IsShardRetired: true}, nil
+	}
+	return release, request.GroupID, err
+}
+
+func (a *agent) askPeersForRelease(ctx context.Context, peers []string, request api.ReleaseRequest) (api.Release, error) {
 	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
 	defer cancel()
 	// All peers are asked at once, because any number of them may be silent.
@@ -64,7 +75,30 @@ func (a *agent) requestRelease(ctx context.Context) (api.Release, error) {
 			return received.release, received.err
 		}
 	}
-	return api.Release{}, fmt.Errorf("no leader of shard %d answered among %v", assignment.Shard, peers)
+	return api.Release{}, fmt.Errorf("no leader of shard %d answered among %v", request.Shard, peers)
+}
+
+// findGroupRetirement asks a random sample of the running nodes, because all peers that the replica knows may have been
+// replaced before the retirement.
+func (a *agent) findGroupRetirement(ctx context.Context, groupID uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+	defer cancel()
+	nodes := slices.DeleteFunc(a.config.View.Export().Nodes, func(node api.NodeRecord) bool { return node.IsDown })
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	answers := concurrent.Map(nodes[:min(len(nodes), retirementSampleSize)], retirementSampleSize, func(node api.NodeRecord) bool {
+		isRetired, err := api.IsGroupRetired.Call(ctx, a.config.Endpoint, node.PeerAddress, groupID)
+		return err == nil && isRetired
+	})
+	return slices.Contains(answers, true)
+}
+
+func (a *agent) isGroupRetired(_ context.Context, groupID uint64) (bool, error) {
+	return slices.Contains(*a.retiredGroupIDs.Load(), groupID), nil
+}
+
+func (a *agent) publishRetirements() {
+	a.retiredShards.Store(new(a.identity.RetiredShards))
+	a.retiredGroupIDs.Store(new(a.identity.RetiredGroupIDs))
 }
 
 func (a *agent) confirmRelease(ctx context.Context, request api.ReleaseRequest) (release api.Release, err error) {

@@ -23,6 +23,10 @@ type Release struct {
 // It fails with CodeRefused while the Raft group needs the replica.
 const ConfirmRelease = transport.Method[ReleaseRequest, Release]("node.confirm_release")
 
+// IsGroupRetired is served by every node since release 0.4.0. It returns true if the node has deleted a replica of the
+// Raft group with that ID after its retirement. Unlike a shard's ID, a group's is never reused, so any node may be asked.
+const IsGroupRetired = transport.Method[uint64, bool]("node.is_group_retired")
+
 // IsImportAbandoned is served by the controller's leader. It returns true for a migration that has
 // ended and whose source or destination has been removed, so that no source will send its Discard.
 const IsImportAbandoned = transport.Method[MigrationSpec, bool]("migration.is_abandoned")
