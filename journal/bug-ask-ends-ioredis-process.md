@@ -8,5 +8,5 @@
 and an error precedes the `MOVED` for a long pipeline. An older one is forwarded for up to 10 s, and then gets `MOVED`.
 Cost: a busy connection whose watch was abandoned in the minute before a cutover can get one `UNAVAILABLE`. The cluster object of ioredis loses a watch if it ignores that error, or if the watch is older. [A later fix](bug-forwarding-waits-for-each-commit.md) made that error rarer.
 
-**Test.** `TestIoredisGetsNoAsk`, `TestOnlyPipelinedCommandsOfIoredisEndTheForwarding`, `TestOldWatchEndsWithoutAnError` and `TestRepeatedWatchesWithoutExecGetARedirect` in `internal/server`.
-`old_watch_counts_as_abandoned` in `test/knownbugs` shows the remainder.
+**Test.** `TestIoredisGetsNoAsk` and `TestRepeatedWatchesWithoutExecGetARedirect` in `internal/server`.
+Later fixes replaced the limits on [age](bug-old-watch-counts-as-abandoned.md) and [backlog](bug-backlog-drops-watch.md).

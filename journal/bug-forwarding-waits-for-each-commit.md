@@ -10,4 +10,4 @@ Only a lasting backlog counts toward the limit of forwarding. All three cases th
 With random slots on a saturated machine, 288 commands still exceeded a timeout of 1 s in four changes of leader, where 5,554 had failed before.
 Cost: a failed call leaves the outcome of all its commands unknown.
 
-**Test.** `TestPipelineUnderWatchIsForwardedInFewCalls` and `TestFailedCommandOfAForwardedPipelineAffectsNoOther` in `internal/server`. [A longer backlog](bug-backlog-drops-watch.md) still drops a watch.
+**Test.** `TestPipelineUnderWatchIsForwardedInFewCalls` and `TestFailedCommandOfAForwardedPipelineAffectsNoOther` in `internal/server`. [A longer backlog](bug-backlog-drops-watch.md) needed a further fix.

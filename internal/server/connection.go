@@ -96,6 +96,9 @@ func (c *connection) advance() {
 		c.expireThrottleRefusals()
 		c.lowerInputOffset(&c.client.followerReads.timedOutInputEnd)
 		c.lowerInputOffset(&c.client.forwardedPipeline.arrivedInputEnd)
+		if watches := c.client.watches; watches != nil {
+			c.lowerInputOffset(&watches.forwarding.backlogEnd)
+		}
 		c.socket.collectReadiness()
 		if c.client.blocked != nil && c.mayHaveInput() {
 			replies.closeOnError(replies.stream.checkDisconnect())

@@ -67,7 +67,7 @@ func (c *client) groupBufferedCommands(refused pendingReply) map[slot.ID]*slotGr
 		return nil
 	}
 	groups := map[slot.ID]*slotGroup{refused.route.slot: {commands: queue.listArguments(), inputEnds: []int64{start}}}
-	skippedSlots, commandCount, isComplete := map[slot.ID]bool{}, 1, c.input.isEmpty()
+	skippedSlots, commandCount := map[slot.ID]bool{}, 1
 	for next, byteCount := range c.iterateBufferedCommands() {
 		id, hasKeys, err := next.command.FindSlot(next.args)
 		if commandCount += getForwardingWeight(next.command); err != nil || !hasKeys || !c.isGroupable(next.command, next.args) || commandCount > maxForwardedCommandCount {
@@ -77,7 +77,7 @@ func (c *client) groupBufferedCommands(refused pendingReply) map[slot.ID]*slotGr
 		if groups[id] == nil && !skippedSlots[id] && len(groups) == maxForwardedSlotCount {
 			break
 		}
-		if isComplete = byteCount == len(c.input.getUnparsed()); skippedSlots[id] {
+		if skippedSlots[id] {
 			continue
 		}
 		if groups[id] == nil {
@@ -85,10 +85,6 @@ func (c *client) groupBufferedCommands(refused pendingReply) map[slot.ID]*slotGr
 		}
 		state.groupedInputEnd = start + int64(byteCount)
 		groups[id].commands, groups[id].inputEnds = append(groups[id].commands, next.args), append(groups[id].inputEnds, state.groupedInputEnd)
-	}
-	// Forwarding that leaves no backlog needs no redirect, which would drop the watch.
-	if isComplete && c.watches != nil && !c.acceptsAsk() && !c.watches.isServedHere(c.server.config.Shard()) {
-		c.watches.forwardingCost = 0
 	}
 	if state.groupedInputEnd < start {
 		return nil
@@ -112,13 +108,13 @@ func (c *client) isGroupable(cmd *command.Command, args [][]byte) bool {
 // mayForwardSlot reports whether the commands of slot id may accompany a forwarded command of another slot.
 func (c *client) mayForwardSlot(id slot.ID) bool {
 	local := c.server.config.Shard()
-	if local == nil || c.replies.isRedirected(route{slot: id, hasSlot: true}) {
+	if c.replies.isRedirected(route{slot: id, hasSlot: true}) {
 		return false
 	}
 	if c.watches == nil {
-		return local.OwnsSlot(id) && !local.IsLeader()
+		return local != nil && local.OwnsSlot(id) && !local.IsLeader()
 	}
-	return !isResent(c.replies.resentSlots, id) && (!local.OwnsSlot(id) || !local.IsLeader())
+	return !isResent(c.replies.resentSlots, id) && (local == nil || !local.OwnsSlot(id) || !local.IsLeader())
 }
 
 // forwardCommands returns one reply for each of commands, or nil if none has taken effect.

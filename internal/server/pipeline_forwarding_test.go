@@ -26,7 +26,6 @@ func TestPipelineUnderWatchIsForwardedInFewCalls(t *testing.T) {
 	s, client, _, _ := startForwardingShard(t)
 	client.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK", "WATCH {b}k", "+OK")
 	s.failOver()
-	time.Sleep(minAbandonedWatchAge)
 	var exchange []string
 	for count := 1; count <= 4*maxWatchForwardingCost/unusualForwardingCost; count++ {
 		exchange = append(exchange, "INCR {b}k", fmt.Sprint(":", count), "DECR {c}k", fmt.Sprint(":", -count))
@@ -92,8 +91,8 @@ func TestErrorPrecedesTheRedirectOfARepeatedWatch(t *testing.T) {
 	b := c.replies.acquireBatch()
 	c.batch, b.client = b, c
 	b.markArrival()
-	w := newUnservedWatch(0, "")
-	w.client, w.keys, w.unservedAt, c.watches = c, server.newKeyRegistrations(shard.WatchModifications), time.Now().Add(-maxActiveWatchAge), w
+	w := newUnservedWatch(0)
+	w.client, w.keys, w.forwarding.unservedAt, c.watches = c, server.newKeyRegistrations(shard.WatchModifications), time.Now().Add(-maxActiveWatchAge), w
 	server.watchingCount.Add(1)
 	for _, expected := range []string{"-" + staleWatchText, formatMoved(15495, foreignAddress)} {
 		b.output.Reset()

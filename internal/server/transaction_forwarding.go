@@ -117,8 +117,9 @@ func (c *client) shouldForwardCommand(cmd *command.Command, args [][]byte, targe
 		return false
 	}
 	local := c.server.config.Shard()
-	return local != nil && c.server.config.Endpoint != nil && c.server.isForwardable(cmd) && !c.isTrackingCommand() &&
-		measureArguments(args) <= maxForwardedBytes && local.HasClusterVersion(clusterversion.Release030)
+	isSupported := c.watches != nil && c.watches.allowsPlainForwarding || local != nil && local.HasClusterVersion(clusterversion.Release030)
+	return isSupported && c.server.config.Endpoint != nil && c.server.isForwardable(cmd) && !c.isTrackingCommand() &&
+		measureArguments(args) <= maxForwardedBytes
 }
 
 // isSuspended reports whether a call to peerAddress has failed within forwardingSuspension.

@@ -8,21 +8,22 @@ import (
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
+	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
-// ioredis sends UNWATCH to a random node, so a watch can outlive its use. These limits end its effect on redirects.
+// ioredis sends UNWATCH to a random node, so a watch can outlive its use. A redirect may drop a watch only if it is
+// older than maxActiveWatchAge, and the node has refused commands or cannot forward them fast enough.
 const (
-	// minAbandonedWatchAge is the time after WATCH in which no other limit applies.
-	minAbandonedWatchAge = 2 * time.Second
-	// maxActiveWatchAge is the time after WATCH in which an error precedes any MOVED that would drop it.
 	maxActiveWatchAge = time.Minute
-	// abandonedWatchTimeout bounds the time for which errors replace redirects.
+	// abandonedWatchTimeout is the least time for which errors replace redirects.
 	abandonedWatchTimeout = 10 * time.Second
-	// maxWatchForwardingCost bounds the sequential calls that forward commands. A read of a watched
-	// slot costs 1, and any other command, which a check-and-set rarely has, unusualForwardingCost.
+	// maxBacklogDelay bounds the time that a command waits behind forwarded ones.
+	maxBacklogDelay = 5 * time.Second
+	// maxWatchForwardingCost bounds the sequential calls that forward commands while a redirect keeps the watch. A read
+	// of a watched slot costs 1, and any other command, which a check-and-set rarely has, unusualForwardingCost.
 	maxWatchForwardingCost = 1024
 	unusualForwardingCost  = 32
 )
@@ -46,14 +47,27 @@ type watchSet struct {
 	isModified atomic.Bool
 	// isRedirected is set if the first WATCH got MOVED, so that the client watches on another connection.
 	isRedirected bool
-	// hasRefused is set if an error has replaced a redirect since watchedAt, the time of the last WATCH.
-	hasRefused bool
-	watchedAt  time.Time
+	// watchedAt is the time of the last WATCH.
+	watchedAt time.Time
+	// allowsPlainForwarding records clusterversion.Release030 for the time after this node has left its shard.
+	allowsPlainForwarding bool
+	forwarding            watchForwardingState
+}
+
+// watchForwardingState describes the commands on slots that are not served here, since the first WATCH.
+type watchForwardingState struct {
+	// unservedAt is the time of the first such command, and refusedAt that of the first error instead of a redirect.
+	unservedAt, refusedAt time.Time
+	cost                  int
+	// backlogEnd is the offset up to which input had arrived at backlogSampledAt.
+	backlogEnd       int64
+	backlogSampledAt time.Time
+	// hasExceededBacklogDelay is set once a command has waited for maxBacklogDelay.
+	hasExceededBacklogDelay bool
 	// hasRefusedWatch is set if the last WATCH got staleWatchText.
 	hasRefusedWatch bool
-	// unservedAt is when a command first named a slot that is not served here, or zero.
-	unservedAt     time.Time
-	forwardingCost int
+	// hasExpired ends the effect of the watch on redirects.
+	hasExpired bool
 }
 
 // Notify implements shard.Watcher.
@@ -77,30 +91,48 @@ func (w *watchSet) abort() {
 // isActive accepts a nil set.
 func (w *watchSet) isActive() bool { return w != nil && !w.isRedirected }
 
-// measureUnservedDuration sets unservedAt on its first call.
-func (w *watchSet) measureUnservedDuration() time.Duration {
-	if w.unservedAt.IsZero() {
-		w.unservedAt = time.Now()
+// measureSinceFirstCall sets startedAt if it is zero.
+func measureSinceFirstCall(startedAt *time.Time) time.Duration {
+	if startedAt.IsZero() {
+		*startedAt = time.Now()
 	}
-	return time.Since(w.unservedAt)
+	return time.Since(*startedAt)
+}
+
+// measureBacklogDelay returns a lower bound of the time since the current command arrived.
+func (w *watchSet) measureBacklogDelay() time.Duration {
+	state := &w.forwarding
+	if w.client.input.consumedBytes > state.backlogEnd {
+		state.backlogEnd, state.backlogSampledAt = w.client.replies.measureArrivedInput(), time.Time{}
+	}
+	return measureSinceFirstCall(&state.backlogSampledAt)
+}
+
+func (w *watchSet) expireIfOld() {
+	if time.Since(w.watchedAt) >= maxActiveWatchAge {
+		w.forwarding.hasExpired = true
+	}
 }
 
 // admitForwarding reports whether cmd on slot id may be forwarded.
 func (w *watchSet) admitForwarding(cmd *command.Command, id slot.ID, local *shard.Shard) bool {
-	age, hasTimedOut := time.Since(w.watchedAt), w.measureUnservedDuration() >= abandonedWatchTimeout
-	isRedirectSafe := w.client.acceptsAsk() || w.isServedHere(local)
-	if w.isDroppedByRedirect(id) {
+	state := &w.forwarding
+	measureSinceFirstCall(&state.unservedAt)
+	switch isRedirectSafe := w.client.acceptsAsk() || w.client.isRedisPy() || w.isServedHere(local); {
+	case w.isDroppedByRedirect(id):
 		return true
+	case !isRedirectSafe:
+		if w.measureBacklogDelay() >= maxBacklogDelay {
+			state.hasExceededBacklogDelay = true
+			w.expireIfOld()
+		}
+		return !state.hasExpired
+	case cmd.Has(command.ReadOnly) && slices.Contains(w.slots, id):
+		state.cost++
+	default:
+		state.cost += unusualForwardingCost
 	}
-	if isExpired := age >= maxActiveWatchAge && hasTimedOut; !isRedirectSafe && (isExpired || len(w.client.input.getUnparsed()) == 0) {
-		return !isExpired
-	}
-	if cmd.Has(command.ReadOnly) && slices.Contains(w.slots, id) {
-		w.forwardingCost++
-	} else {
-		w.forwardingCost += unusualForwardingCost
-	}
-	return w.forwardingCost <= maxWatchForwardingCost || !isRedirectSafe && age < minAbandonedWatchAge
+	return state.cost <= maxWatchForwardingCost
 }
 
 // isDroppedByRedirect reports whether the client would continue without its watch even after ASK for slot id.
@@ -121,48 +153,54 @@ func (w *watchSet) suppressRedirect(id slot.ID, local *shard.Shard) bool {
 		return false
 	case w.client.isRedisPy():
 		return w.isDroppedByRedirect(id)
-	case w.forwardingCost > maxWatchForwardingCost && w.client.acceptsAsk(), w.isServedHere(local) && !local.OwnsSlot(id):
+	case w.forwarding.cost > maxWatchForwardingCost && w.client.acceptsAsk(), w.isServedHere(local) && !local.OwnsSlot(id):
 		return false
 	}
-	age := time.Since(w.watchedAt)
-	isWithinLimits := w.measureUnservedDuration() < abandonedWatchTimeout && w.forwardingCost <= maxWatchForwardingCost
-	isSuppressed := isWithinLimits || age < minAbandonedWatchAge || age < maxActiveWatchAge && !w.hasRefused
-	w.hasRefused = w.hasRefused || isSuppressed
-	return isSuppressed
+	measureSinceFirstCall(&w.forwarding.unservedAt)
+	hasTimedOut := measureSinceFirstCall(&w.forwarding.refusedAt) >= abandonedWatchTimeout
+	if w.client.acceptsAsk() {
+		return !hasTimedOut
+	} else if hasTimedOut {
+		w.expireIfOld()
+	}
+	return !w.forwarding.hasExpired
 }
 
-// isAbandoned reports whether the next WATCH counts as the first.
+// isAbandoned reports whether a client keeps watching without an EXEC, which would end the forwarding.
 func (w *watchSet) isAbandoned() bool {
-	timeout := maxActiveWatchAge
-	if w.hasRefused || w.hasRefusedWatch || w.forwardingCost > maxWatchForwardingCost {
-		timeout = abandonedWatchTimeout
+	state := &w.forwarding
+	if state.unservedAt.IsZero() || w.client.acceptsAsk() || w.client.isRedisPy() {
+		return false
 	}
-	return !w.unservedAt.IsZero() && time.Since(w.unservedAt) >= timeout && !w.client.acceptsAsk() && !w.client.isRedisPy()
+	if !state.refusedAt.IsZero() || state.hasExceededBacklogDelay {
+		return time.Since(state.unservedAt) >= abandonedWatchTimeout
+	}
+	return time.Since(state.unservedAt) >= maxActiveWatchAge && time.Since(w.watchedAt) < maxActiveWatchAge
 }
 
 // refuseWatch reports whether an error must precede the MOVED for a WATCH of slot id, which may be the second of its transaction.
 func (w *watchSet) refuseWatch(id slot.ID, local *shard.Shard) bool {
-	if w.hasRefusedWatch || !w.isAbandoned() || time.Since(w.watchedAt) >= maxActiveWatchAge || local != nil && local.IsOpen(id) {
+	if w.forwarding.hasRefusedWatch || w.forwarding.hasExpired || !w.isAbandoned() || w.isServedHere(local) && local.IsOpen(id) {
 		return false
 	}
 	w.abort()
-	w.hasRefusedWatch = true
+	w.forwarding.hasRefusedWatch = true
 	return true
 }
 
-// recordWatch precedes each WATCH, and returns the kind of its route. Once the earlier ones count as abandoned it
-// may get MOVED, or a client that watches often and never commits would keep its slot map.
+// recordWatch precedes each WATCH, and returns the kind of its route. After refuseWatch it may get MOVED,
+// or a client that watches often and never commits would keep its slot map.
 func (w *watchSet) recordWatch(local *shard.Shard) routeKind {
-	isAbandoned := w.isAbandoned()
-	w.hasRefusedWatch = false
-	if isAbandoned && !w.isServedHere(local) {
+	if w.forwarding.hasRefusedWatch || w.forwarding.hasExpired {
 		w.abort()
-		w.slots = nil
+		w.slots, w.forwarding = nil, watchForwardingState{}
 	}
-	if w.watchedAt, w.hasRefused = time.Now(), false; len(w.slots) > 0 && !isAbandoned {
+	if local != nil {
+		w.allowsPlainForwarding = local.HasClusterVersion(clusterversion.Release030)
+	}
+	if w.watchedAt = time.Now(); len(w.slots) > 0 {
 		return routeLaterWatch
 	}
-	w.unservedAt, w.forwardingCost = time.Time{}, 0
 	return routeFirstWatch
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -41,10 +43,13 @@ func TestRepeatedWatchAfterAnErrorIsNotRedirected(t *testing.T) {
 }
 
 func TestAbandonedWatchStopsSuppressingRedirects(t *testing.T) {
-	watches := &watchSet{client: &client{}}
-	require.True(t, watches.suppressRedirect(slotOfB, nil))
-	watches.unservedAt = time.Now().Add(-abandonedWatchTimeout)
-	require.False(t, watches.suppressRedirect(slotOfB, nil))
+	phpredis := &watchSet{client: &client{}}
+	for _, watches := range []*watchSet{phpredis, newUnservedWatch(maxActiveWatchAge)} {
+		watches.forwarding.unservedAt = time.Now().Add(-time.Hour)
+		require.True(t, watches.suppressRedirect(slotOfB, nil))
+		watches.forwarding.refusedAt = time.Now().Add(-abandonedWatchTimeout)
+		require.False(t, watches.suppressRedirect(slotOfB, nil))
+	}
 }
 
 func TestRefusedWatchAbortsTheNextTransaction(t *testing.T) {
@@ -189,50 +194,85 @@ func TestIoredisGetsNoAsk(t *testing.T) {
 }
 
 // newUnservedWatch returns a watch whose slot is not served by a nil shard, on a connection that gets no ASK.
-func newUnservedWatch(age time.Duration, unparsedInput string) *watchSet {
-	c := &client{hasSentInfo: true, input: &inputBuffer{data: []byte(unparsedInput)}}
+func newUnservedWatch(age time.Duration) *watchSet {
+	c := &client{hasSentInfo: true, input: &inputBuffer{consumedBytes: 1}, replies: &replyWriter{}}
+	c.replies.measureArrivedInput = func() int64 { return c.input.consumedBytes + 100 }
 	return &watchSet{client: c, slots: []slot.ID{slotOfB}, watchedAt: time.Now().Add(-age)}
 }
 
-func TestOnlyPipelinedCommandsOfIoredisEndTheForwarding(t *testing.T) {
-	const maxCount = maxWatchForwardingCost / unusualForwardingCost
-	countForwarded := func(w *watchSet) (count int) {
-		for count < 2*maxCount && w.admitForwarding(command.FindByFullName([]byte("set")), slotOfB, nil) {
-			count++
-		}
-		return count
-	}
-	require.Equal(t, 2*maxCount, countForwarded(newUnservedWatch(minAbandonedWatchAge, "")))
-	require.Equal(t, 2*maxCount, countForwarded(newUnservedWatch(-time.Hour, "PING")), "below minAbandonedWatchAge")
-	pipelined := newUnservedWatch(minAbandonedWatchAge, "PING")
-	require.Equal(t, maxCount, countForwarded(pipelined))
-	require.True(t, pipelined.suppressRedirect(slotOfB, nil), "an error precedes MOVED")
-	require.False(t, pipelined.suppressRedirect(slotOfB, nil))
-}
-
-func TestSequentialCommandsOfIoredisAreForwardedAfterAFailover(t *testing.T) {
-	s, client, _, _ := startForwardingShard(t)
-	client.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK", "WATCH {b}k", "+OK")
-	s.failOver()
-	time.Sleep(minAbandonedWatchAge)
-	for range 2 * maxWatchForwardingCost / unusualForwardingCost {
-		client.requireExchange("SET {b}k 1", "+OK")
+func TestRecentWatchOutlastsRefusalsAndBacklog(t *testing.T) {
+	w, set, startedAt := newUnservedWatch(0), command.FindByFullName([]byte("set")), time.Now().Add(-time.Hour)
+	w.forwarding = watchForwardingState{unservedAt: startedAt, refusedAt: startedAt, backlogSampledAt: startedAt, backlogEnd: 100}
+	for range maxWatchForwardingCost {
+		require.True(t, w.admitForwarding(set, slotOfB, nil))
+		require.True(t, w.suppressRedirect(slotOfB, nil))
 	}
 }
 
-func TestOldWatchEndsWithoutAnError(t *testing.T) {
-	w, get := newUnservedWatch(maxActiveWatchAge, ""), command.FindByFullName([]byte("get"))
-	require.True(t, w.admitForwarding(get, slotOfB, nil))
-	w.unservedAt = time.Now().Add(-abandonedWatchTimeout)
-	require.False(t, w.admitForwarding(get, slotOfB, nil))
+func TestOnlyADelayedBacklogEndsTheForwardingUnderAnOldWatch(t *testing.T) {
+	w, set := newUnservedWatch(time.Hour), command.FindByFullName([]byte("set"))
+	w.forwarding.unservedAt = time.Now().Add(-time.Hour)
+	for range maxWatchForwardingCost {
+		require.True(t, w.admitForwarding(set, slotOfB, nil))
+		w.forwarding.backlogSampledAt = time.Now().Add(-maxBacklogDelay)
+		w.client.input.consumedBytes = w.forwarding.backlogEnd + 1
+	}
+	w.client.input.consumedBytes = w.forwarding.backlogEnd
+	require.False(t, w.admitForwarding(set, slotOfB, nil))
 	require.False(t, w.suppressRedirect(slotOfB, nil))
 }
 
+// modifyIdleClients calls modify for each connection of node, as the owner of its socket.
+func modifyIdleClients(t *testing.T, node *testNode, modify func(*client)) {
+	for _, c := range node.server.listClients() {
+		waitUntil(t, "the connection is idle", func() bool { return c.socket.state.CompareAndSwap(0, socketOwned) })
+		modify(c)
+		c.socket.onWake()
+	}
+}
+
+func TestOldWatchOfIoredisIsNotDropped(t *testing.T) {
+	s, ioredis, _, _ := startForwardingShard(t)
+	former := s.findLeader()
+	ioredis.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK", "WATCH {b}k", "+OK")
+	s.failOver()
+	modifyIdleClients(t, former, func(c *client) {
+		c.watches.watchedAt, c.watches.forwarding.unservedAt = time.Now().Add(-time.Hour), time.Now().Add(-time.Hour)
+	})
+	ioredis.requireExchange("SET {b}text x", "+OK")
+	ioredis.requireExchange("WATCH {b}other", "+OK", "MULTI", "+OK", "SET {b}k stale", queued, "EXEC", "*-1")
+}
+
+func TestBacklogDropsNoWatchOfIoredis(t *testing.T) {
+	s, ioredis, _, _ := startForwardingShard(t)
+	former := s.findLeader()
+	ioredis.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK", "SET {b}text x", "+OK", "WATCH {b}k", "+OK")
+	s.failOver()
+	modifyIdleClients(t, former, func(c *client) { c.watches.watchedAt = time.Now().Add(-3 * time.Second) })
+	// A failing command rolls its group back, so each needs its own call.
+	ioredis.requireExchange(slices.Repeat([]string{"INCR {b}text", "-ERR value is not an integer or out of range"}, 100)...)
+	ioredis.requireExchange("MULTI", "+OK", "SET {b}k stale", queued, "EXEC", "*-1")
+}
+
+func TestWatchIsForwardedByANodeThatHasLeftItsShard(t *testing.T) {
+	former := startTestShard(t, Config{Endpoint: &transport.Endpoint{}}).findLeader()
+	config := former.server.config
+	config.Shard = func() *shard.Shard { return nil }
+	w := newUnservedWatch(0)
+	c := w.client
+	c.server, c.watches = &Server{config: config, commands: former.server.commands}, w
+	w.recordWatch(former.shard)
+	require.True(t, c.shouldForwardCommand(command.FindByFullName([]byte("get")), nil, route{}))
+	require.True(t, c.mayForwardSlot(slotOfC))
+}
+
 func TestRepeatedWatchesWithoutExecGetARedirect(t *testing.T) {
-	w := newUnservedWatch(0, "")
-	w.unservedAt = time.Now().Add(-abandonedWatchTimeout)
+	w := newUnservedWatch(0)
+	w.forwarding.unservedAt = time.Now().Add(-abandonedWatchTimeout)
+	require.False(t, w.refuseWatch(slotOfB, nil))
 	require.Equal(t, routeLaterWatch, w.recordWatch(nil))
-	w.unservedAt = time.Now().Add(-maxActiveWatchAge)
+	require.True(t, w.suppressRedirect(slotOfB, nil))
+	require.True(t, w.refuseWatch(slotOfB, nil))
 	require.Equal(t, routeFirstWatch, w.recordWatch(nil))
 	require.True(t, w.isModified.Load())
 }
