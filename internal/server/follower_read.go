@@ -159,7 +159,8 @@ func (c *client) forwardRead(op *operation) bool {
 	}
 	// One hop leaves a slot that has moved to a redirect, from which the client learns the map.
 	leader, _ := op.shard.GetReplica().GetLeader()
-	reply, _ := c.server.callLeader(leader, 1, request) // A read with an unknown outcome may be repeated.
+	// A read overwrites nothing, and may be repeated if its outcome is unknown.
+	reply, _ := c.server.callLeader(leader, 1, request, func() bool { return false })
 	if len(reply) > 0 {
 		c.server.counters.forwardedReadCount.Add(1)
 		c.batch.context.Reset()

@@ -43,8 +43,14 @@ type slotGroup struct {
 func (c *client) forwardPipeline(refused pendingReply) bool {
 	groups, state := c.groupBufferedCommands(refused), &c.forwardedPipeline
 	var calls sync.WaitGroup
+	var streamMutex sync.Mutex
+	hasClientDisconnected := func() bool {
+		streamMutex.Lock()
+		defer streamMutex.Unlock()
+		return c.replies.hasClientDisconnected()
+	}
 	for id, group := range groups {
-		calls.Go(func() { group.replies = c.server.forwardCommands(id, group.commands, c.replies.protocol) })
+		calls.Go(func() { group.replies = c.server.forwardCommands(id, group.commands, c.replies.protocol, hasClientDisconnected) })
 	}
 	calls.Wait()
 	for _, group := range groups {
@@ -118,8 +124,9 @@ func (c *client) mayForwardSlot(id slot.ID) bool {
 }
 
 // forwardCommands returns one reply for each of commands, or nil if none has taken effect.
-func (s *Server) forwardCommands(id slot.ID, commands [][][]byte, protocol int) [][]byte {
-	reply, err := s.callLeader(s.config.View.LocatePeer(id), maxForwardingHops, forwardedTransaction{Commands: commands, Protocol: protocol, IsPipeline: true})
+func (s *Server) forwardCommands(id slot.ID, commands [][][]byte, protocol int, isCancelled func() bool) [][]byte {
+	request := forwardedTransaction{Commands: commands, Protocol: protocol, IsPipeline: true}
+	reply, err := s.callLeader(s.config.View.LocatePeer(id), maxForwardingHops, request, isCancelled)
 	if err == nil && !bytes.HasPrefix(reply, []byte("-UNKNOWNOUTCOME")) {
 		if len(reply) == 0 || resp.Kind(reply[0]) == resp.KindError {
 			return nil

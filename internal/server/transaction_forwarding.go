@@ -137,13 +137,13 @@ func (w *replyWriter) hasClientDisconnected() bool { return w.stream.checkDiscon
 func (w *replyWriter) forwardOrRefuse(output *resp.Writer, refused pendingReply, status shard.Status, current *client) (isForwarded bool) {
 	target, kept := refused.route, refused.forwardable
 	if kept.queue != nil && (status == shard.NotOwner || status == shard.NotLeader) && !w.isRedirected(target) &&
-		(target.isWriteOnReplica || !isResent(w.resentSlots, target.slot)) && !w.hasClientDisconnected() &&
+		(target.isWriteOnReplica || !isResent(w.resentSlots, target.slot)) &&
 		(!target.watches.isActive() || target.watches.admitForwarding(kept.queue.commands[0], target.slot, w.server.config.Shard())) {
 		if w.batch.turn.Suspend(); current != nil && current.forwardPipeline(refused) {
 			return true
 		}
 		request := forwardedTransaction{Commands: kept.queue.listArguments(), Protocol: w.protocol, IsPlainCommand: kept.isPlainCommand}
-		if reply, err := w.server.callLeader(w.server.config.View.LocatePeer(target.slot), maxForwardingHops, request); err != nil {
+		if reply, err := w.server.callLeader(w.server.config.View.LocatePeer(target.slot), maxForwardingHops, request, w.hasClientDisconnected); err != nil {
 			w.server.counters.unknownOutcomeCount.Add(1)
 			target.watches.markConflict()
 			output.WriteError(forwardingFailedText)
@@ -165,7 +165,8 @@ func (w *replyWriter) writeForwardedReply(output *resp.Writer, watches *watchSet
 }
 
 // callLeader fails only if the outcome is unknown. Close waits for it, because a cancelled call would fail.
-func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedTransaction) (reply []byte, _ error) {
+// isCancelled precedes each call, because the wait for its turn and each earlier call can take 400 ms.
+func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedTransaction, isCancelled func() bool) (reply []byte, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), s.config.ForwardingTimeout)
 	defer cancel()
 	if !s.relays.transactions.acquireWithin(scheduler.MaxWait) {
@@ -175,7 +176,7 @@ func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedT
 	result := forwardingResult{Leader: firstAddress}
 	for hop := 0; hop < maxHops && result.Leader != "" && ctx.Err() == nil; hop++ {
 		address := result.Leader
-		if s.forwarding.isSuspended(address) {
+		if s.forwarding.isSuspended(address) || isCancelled() {
 			break
 		}
 		var err error

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"strings"
 	"testing"
@@ -202,6 +203,38 @@ func TestWriteOfAClosedConnectionIsNotForwarded(t *testing.T) {
 	leader.requireExchange("GET {b}k", "$3 new")
 }
 
+func TestDisconnectEndsTheForwardingBeforeTheNextCall(t *testing.T) {
+	for _, commands := range [][]string{
+		{"CLIENT SETINFO LIB-NAME redis-py", "MULTI", "SET {b}k old", "EXEC"},
+		{"CLIENT SETINFO LIB-NAME ioredis", "READONLY", "SET {b}k old", "SET {c}k old"},
+	} {
+		s, leader, client, _ := startForwardingShard(t)
+		client.requireExchange("PING", "+PONG")
+		follower, other := s.findFollowers()[0].server, s.findFollowers()[1]
+		descriptor, leaderAddress := follower.listClients()[0].socket.descriptor, s.findLeader().peerAddress
+		// The first call goes to a node that names the leader once the client has closed the connection.
+		isCalled, isClosed := make(chan struct{}, len(commands)), make(chan struct{})
+		forwardTransactionMethod.Handle(other.server.config.Endpoint, func(context.Context, forwardedTransaction) (forwardingResult, error) {
+			isCalled <- struct{}{}
+			select {
+			case <-isClosed:
+			case <-t.Context().Done():
+			}
+			return forwardingResult{Leader: leaderAddress}, nil
+		})
+		follower.config.View.ObserveLeader(0, other.peerAddress, math.MaxUint32)
+		client.send(commands...)
+		waitUntil(t, "the first call has arrived", func() bool { return len(isCalled) > 0 })
+		require.NoError(t, client.conn.(*net.TCPConn).CloseWrite())
+		waitUntil(t, "the end of file has arrived", func() bool { return hasPeerClosed(descriptor) })
+		close(isClosed)
+		for range commands {
+			client.receive()
+		}
+		leader.requireExchange("EXISTS {b}k", ":0", "EXISTS {c}k", ":0")
+	}
+}
+
 func TestTimeoutOfAResponsiveLeaderSuspendsNoForwarding(t *testing.T) {
 	s := startTestShard(t, Config{Endpoint: &transport.Endpoint{}, ForwardingTimeout: 50 * time.Millisecond})
 	leader, follower := s.findLeader(), s.findFollowers()[0].server
@@ -212,7 +245,7 @@ func TestTimeoutOfAResponsiveLeaderSuspendsNoForwarding(t *testing.T) {
 	// A stall of the test can also fail the ping.
 	waitUntil(t, "a call times out without a suspension", func() bool {
 		follower.forwarding.failedAt.Clear()
-		_, err := follower.callLeader(leader.peerAddress, 1, forwardedTransaction{})
+		_, err := follower.callLeader(leader.peerAddress, 1, forwardedTransaction{}, func() bool { return false })
 		return err != nil && !follower.forwarding.isSuspended(leader.peerAddress)
 	})
 }
