@@ -9,5 +9,4 @@ This does not cover an older watch, or another transaction of the same client on
 
 **Test.** `TestFirstTransactionOnAGainedSlotIsRedirectedAfterANotice` in `internal/server`.
 
-**Still open.** `relocated_transaction_passes_guard` in `test/knownbugs` shows the second case. The guard cannot last until the client has read the map,
-because node-redis reads it on a new connection. Redirecting every such transaction until the relocation would fail the client's other transactions on those slots for about 7 s; that was not tried.
+[A later fix](bug-relocated-transaction-passes-guard.md) covers the second case.

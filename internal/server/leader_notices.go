@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"hash/maphash"
 	"strings"
 	"time"
 
@@ -29,6 +30,9 @@ const (
 	relocationTimeout = 30 * time.Second
 	// readRelocationTimeout has a smaller margin, because it fails the client's other reads of the whole shard too.
 	readRelocationTimeout = 7 * time.Second
+
+	// maxRedirectedHashCount bounds relocationGuard.redirectedHashes, which no budget covers.
+	maxRedirectedHashCount = 4096
 
 	errRelocated = command.Error("UNAVAILABLE the client may have queued the command for the failed leader of another shard; it was not executed")
 )
@@ -150,11 +154,13 @@ type relocationGuard struct {
 	// slots have moved here, so this node would execute a transaction that was watched on the former leader.
 	slots     slot.Set
 	noticedAt time.Time
+	// redirectedHashes are those of the transactions that have been redirected since the notice.
+	redirectedHashes map[uint64]bool
 }
 
 func (c *client) guardRelocation(gainedSlots *slot.Set) {
 	if gainedSlots != nil && c.isLibrary("node-redis") {
-		c.relocationGuard = &relocationGuard{slots: *gainedSlots, noticedAt: time.Now()}
+		c.relocationGuard = &relocationGuard{slots: *gainedSlots, noticedAt: time.Now(), redirectedHashes: map[uint64]bool{}}
 	}
 }
 
@@ -167,14 +173,37 @@ func (g *relocationGuard) refusesCommand(cmd *command.Command) bool {
 	return age < readRelocationTimeout || age < relocationTimeout && cmd.Has(command.Write)
 }
 
-// takeGuardedSlot reports whether a transaction on slot id needs a redirect to this node. A relocated one then
-// fails. Any other makes the client read the map, which discards those that wait for relocation, and is sent again.
+// addCommandToHash identifies a transaction of a connection that has a relocationGuard.
+func (t *transaction) addCommandToHash(args [][]byte) {
+	for _, argument := range args {
+		t.commandHash = maphash.Comparable(keyHashSeed, [2]uint64{t.commandHash, maphash.Bytes(keyHashSeed, argument)})
+	}
+}
+
+// recordRedirect lets the transaction with commandHash pass when it is sent again. It accepts a nil guard.
+func (g *relocationGuard) recordRedirect(commandHash uint64) {
+	if g == nil {
+		return
+	}
+	if len(g.redirectedHashes) == maxRedirectedHashCount {
+		clear(g.redirectedHashes)
+	}
+	g.redirectedHashes[commandHash] = true
+}
+
+// takeGuardedSlot reports whether the transaction on slot id needs a redirect to this node. A relocated one then fails.
+// The cluster object reads the map, which discards those that wait for relocation, and sends its transaction again.
+// An application can repeat one without that, so the slot stays guarded for readRelocationTimeout.
 func (c *client) takeGuardedSlot(id slot.ID) bool {
-	if guard := c.relocationGuard; guard == nil || time.Since(guard.noticedAt) > relocationTimeout {
+	switch guard := c.relocationGuard; {
+	case guard == nil || time.Since(guard.noticedAt) > relocationTimeout:
 		c.relocationGuard = nil
-	} else if guard.slots.Contains(id) {
-		guard.slots = guard.slots.Subtract(slot.NewSet(id))
+	case !guard.slots.Contains(id):
+	case !guard.redirectedHashes[c.transaction.commandHash]:
+		guard.recordRedirect(c.transaction.commandHash)
 		return true
+	case time.Since(guard.noticedAt) > readRelocationTimeout:
+		guard.slots = guard.slots.Subtract(slot.NewSet(id))
 	}
 	return false
 }

@@ -76,18 +76,34 @@ func TestReplicaClientGetsAnEmptyNoticeForItsOwnShard(t *testing.T) {
 
 func TestFirstTransactionOnAGainedSlotIsRedirectedAfterANotice(t *testing.T) {
 	s := startTestShard(t, Config{Endpoint: &transport.Endpoint{}})
-	client, leader := s.connect().switchToRESP3(), s.findLeader()
-	client.requireExchange("CLIENT SETINFO LIB-NAME node-redis", "+OK", "CLIENT MAINT_NOTIFICATIONS ON", "+OK")
+	nodeRedis, leader := s.connect().switchToRESP3(), s.findLeader()
+	nodeRedis.requireExchange("CLIENT SETINFO LIB-NAME node-redis", "+OK", "CLIENT MAINT_NOTIFICATIONS ON", "+OK")
 	owned, imported := leader.shard.GetOwnedSlots(), slot.NewSet(slotOfB)
 	leader.shard.SetSlots(owned.Subtract(imported), imported)
 	leader.shard.SetSlots(owned, slot.Set{})
 	waitUntil(t, "the map names the leader", func() bool { return leader.view.LocateSlot(slotOfB) == leader.address })
 	leader.server.sendLeaderNotice(topology.LeaderChange{PreviousPeerAddress: foreignAddress, Slots: slot.NewSet(slot.Count - 1)})
-	require.Contains(t, client.receive(), "SMIGRATED")
-	client.requireExchange("MULTI", "+OK", "INCR {c}k", queued, "EXEC", "*1 :1")
-	client.requireExchange("MULTI", "+OK", "INCR {b}k", formatMoved(slotOfB, leader.address), "EXEC", execAbort)
-	waitUntil(t, "the redirect has ended", func() bool { return client.call("EXISTS {b}k") == ":0" })
-	client.requireExchange("MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*1 :1")
+	require.Contains(t, nodeRedis.receive(), "SMIGRATED")
+	nodeRedis.requireExchange("MULTI", "+OK", "INCR {c}k", queued, "EXEC", "*1 :1")
+	moved := formatMoved(slotOfB, leader.address)
+	for _, texts := range [][2]string{{"INCR {b}k", "INCR {b}other"}, {"INCR {b}wallet", "INCR {b}visits"}} {
+		// Each round stays within readRelocationTimeout, however long the test stalls.
+		modifyIdleClients(t, leader, func(c *client) { c.relocationGuard.noticedAt = time.Now().Add(testTimeout) })
+		nodeRedis.requireExchange("MULTI", "+OK", texts[0], moved, "EXEC", execAbort, "MULTI", "+OK", texts[1], moved, "EXEC", execAbort)
+		waitUntil(t, "the redirect has ended", func() bool { return nodeRedis.call("EXISTS {b}missing") == ":0" })
+		nodeRedis.requireExchange("MULTI", "+OK", texts[0], queued, "EXEC", "*1 :1", "MULTI", "+OK", texts[1], queued, "EXEC", "*1 :1")
+	}
+}
+
+func TestResentTransactionEndsTheGuardOfItsSlotAfterTheRelocation(t *testing.T) {
+	c := &client{relocationGuard: &relocationGuard{
+		slots: slot.NewSet(slotOfB), noticedAt: time.Now().Add(-readRelocationTimeout), redirectedHashes: map[uint64]bool{},
+	}}
+	var results []bool
+	for _, c.transaction.commandHash = range []uint64{1, 2, 1, 3} {
+		results = append(results, c.takeGuardedSlot(slotOfB))
+	}
+	require.Equal(t, []bool{true, true, false, false}, results)
 }
 
 func TestShardWideCommandsOfNodeRedisAreRefusedAfterANotice(t *testing.T) {

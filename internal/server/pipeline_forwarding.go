@@ -50,7 +50,9 @@ func (c *client) forwardPipeline(refused pendingReply) bool {
 		return c.replies.hasClientDisconnected()
 	}
 	for id, group := range groups {
-		calls.Go(func() { group.replies = c.server.forwardCommands(id, group.commands, c.replies.protocol, hasClientDisconnected) })
+		calls.Go(func() {
+			group.replies = c.server.forwardCommands(id, group.commands, c.replies.protocol, hasClientDisconnected)
+		})
 	}
 	calls.Wait()
 	for _, group := range groups {

@@ -48,8 +48,10 @@ type transaction struct {
 	isLastOfPipeline bool
 	// mayForward replaces a redirect by the forwarding of the transaction.
 	mayForward bool
-	queue      *commandQueue
-	memory     membudget.Reservation
+	// commandHash covers the commands that arrived while the connection had a relocationGuard.
+	commandHash uint64
+	queue       *commandQueue
+	memory      membudget.Reservation
 }
 
 func handleMulti(c *client, _ [][]byte) error {
@@ -86,6 +88,9 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 	if err != nil {
 		c.rejectCommand(err)
 		return
+	}
+	if c.relocationGuard != nil {
+		t.addCommandToHash(args)
 	}
 	if t.redirect != "" {
 		c.batch.output.WriteError(t.redirect)
@@ -175,6 +180,7 @@ func handleExec(c *client, _ [][]byte) error {
 	op.route.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
 	switch {
 	case t.isFailed:
+		c.relocationGuard.recordRedirect(t.commandHash)
 		return errExecAbort
 	case t.isCrossSlot:
 		return command.ErrCrossSlot

@@ -1,4 +1,4 @@
-// Watches the wallet. After an input line, it reads two prices 11 s apart and spends 30 coins.
+// Watches the wallet. After an input line, it reads the prices twice, 11 s apart, ignores errors, and spends 30 coins.
 const { once } = require("node:events");
 const { setTimeout: sleep } = require("node:timers/promises");
 const { Cluster } = require("ioredis");
@@ -11,9 +11,9 @@ async function main() {
   console.log(balance);
   await once(process.stdin, "data");
   try {
-    await client.get("{player}:price:0");
+    await client.get("{player}:prices").catch(() => {});
     await sleep(11000);
-    await client.get("{player}:price:1");
+    await client.get("{player}:prices").catch(() => {});
     console.log((await client.multi().set("{player}:wallet", balance - 30).exec()) ? "committed" : "aborted");
   } catch (error) {
     console.log(`failed: ${error}`);

@@ -1,10 +1,10 @@
-"""ioredis commits without a WATCH that is 3 s old, if its connection has a backlog after a cutover.
+"""ioredis commits without a WATCH that is over a minute old, after a cutover and 10 s of UNAVAILABLE that it ignores.
 
-Trigger: 2,000 unrelated commands that fail, so that the former leader forwards them one at a time.
+Trigger: the client repeats a read whose reply is too large to be forwarded.
 
-Cause: the backlog exceeds maxWatchForwardingCost. One unrelated command gets UNAVAILABLE, and the next one MOVED.
+Cause: ioredis sends UNWATCH to a random node, so the node counts that watch as abandoned, and answers MOVED.
 
---control sends 10 such commands.
+--control waits 3 s, so the watch is under a minute old.
 """
 
 import time
@@ -18,12 +18,12 @@ KEY = "{player}:wallet"
 def reproduce(cluster):
     cluster.start_cluster()
     cluster.write_key(KEY, 100)
-    count = 10 if IS_CONTROL else 2000
-    client = start_client("node", Path(__file__).with_name("backlog_purchase.cjs"), cluster.nodes[0].port, count)
+    cluster.write_key("{player}:prices", "x" * 300_000)
+    client = start_client("node", Path(__file__).with_name("cart_purchase.cjs"), cluster.nodes[0].port)
     require_setup(client.stdout.readline() == "100\n", "ioredis did not read the balance")
     cluster.require_tool("migrate", "--slots", compute_slot(KEY), "--to", 1, "--observe", "0s")
     cluster.write_key(KEY, 1100)
-    time.sleep(3)
+    time.sleep(3 if IS_CONTROL else 50)
     outcome = exchange_line(client)
     if cluster.require_leader(KEY).run_command("GET", KEY) == b"70":
         return [f"ioredis {outcome}, and the wallet has 70 after a deposit of 1000"]

@@ -1,0 +1,13 @@
+# Another transaction used up the guard against a relocated one of node-redis
+
+**Found by** the developer of [the guard](bug-announcer-executes-relocated-transaction.md). A watched slot moved, its former leader was paused, the client sent another transaction on that slot, and the purchase overwrote a deposit.
+
+**Cause.** The announcer redirected only the connection's first unwatched transaction on each imported slot.
+
+**Fix.** It redirects each one that it has not redirected before, which it knows by a hash of the commands. The cluster object sends its transaction again after it has read the map, and a relocated one fails.
+From 7 s after the notice, when the client has relocated its commands, a repeated transaction also ends the guard of its slot.
+Leaving one slot with the former leader would prevent the relocation. It was not tried: by the client's source, that slot and `SCAN` would then wait for the paused node.
+Cost: for 7 s after a notice, each such transaction makes the client read the map. With 20, 500 and 3,000 transactions per second on one slot, none failed, and the slowest took 36, 117 and 394 ms.
+The guard does not cover a watch that has lasted for 10 minutes since the import, or across a restart of the announcer, nor a watched transaction that equals a redirected one byte for byte.
+
+**Test.** `TestFirstTransactionOnAGainedSlotIsRedirectedAfterANotice` and `TestResentTransactionEndsTheGuardOfItsSlotAfterTheRelocation` in `internal/server`.
