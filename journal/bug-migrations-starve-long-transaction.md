@@ -1,4 +1,4 @@
-# A long transaction never commits while its slot moves back and forth (open)
+# A long transaction never committed while its slot moved back and forth
 
 **Found by** an independent test of migrations.
 
@@ -6,6 +6,9 @@
 
 **Cause.** A cutover aborts the running transactions of its slots, so that none can delay it.
 
-**Tried.** No fix was attempted. A cutover would have to wait for long writes, as it does for those of several entries.
+**Fix.** The hold waits for the requests that arrived before the stream caught up and have run for about 1 ms. No gate is closed meanwhile. Later arrivals
+are still aborted, so they cannot starve the migration, and their retry is an earlier arrival for the next one. The reproduction then committed at its first attempt.
 
-**Test.** The known bug `migrations_starve_long_transaction`.
+**Cost.** A migration lasts longer by such a transaction, at most by 60 s. After that the cutover aborts it as before.
+
+**Test.** `TestCutoverWaitsOnlyForTheRunningTransaction` failed without the wait. `TestLongTransactionIsReportedWhileItRuns` covers the shard's part.

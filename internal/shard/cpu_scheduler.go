@@ -82,7 +82,9 @@ func (x *execution) ReportProgress() { x.Yield() }
 // Yield implements command.Host.
 func (x *execution) Yield() {
 	share, scheduler := &x.cpuShare, &x.leader.shard.cpuScheduler
-	share.reportCount++
+	if share.reportCount++; share.reportCount == reportsPerSlice {
+		x.registerLongTransaction()
+	}
 	isSliceOver, hasWaiters := share.reportCount%reportsPerSlice == 0, scheduler.waiterCount.Load() > 0
 	if share.hasProcessor {
 		if !isSliceOver || !hasWaiters {

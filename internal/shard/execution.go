@@ -40,6 +40,8 @@ type execution struct {
 	hasVisitedWithEffects bool
 	// isScriptLoadHeld holds the request even if a transaction has replaced errHeld by its own error.
 	isScriptLoadHeld bool
+	// isLongTransaction is set while Leader.longTransactions lists the request.
+	isLongTransaction bool
 	// deferredSort is set if the run was aborted to sort records without the locks of its tags.
 	deferredSort func()
 }
@@ -60,6 +62,7 @@ func beginExecution(c *command.Context, leader *Leader) *execution {
 // end keeps an idle connection from retaining the leader term.
 func (x *execution) end() {
 	x.releaseProcessor()
+	x.unregisterLongTransaction()
 	x.leader, x.shardRequest = nil, nil
 }
 

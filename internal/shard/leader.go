@@ -32,6 +32,8 @@ type Leader struct {
 	writeQueue       writeQueue
 	scripts          scriptCache
 	tokenCommits     tokenCommits
+	// longTransactions maps an *execution to its longTransaction.
+	longTransactions sync.Map
 	// heldSlotCount counts the slots whose gate holds writes.
 	heldSlotCount atomic.Int32
 	// watchNotifications are those of lost slots that may still run. Only SetSlots uses them.

@@ -43,11 +43,9 @@ var knownBugs = []struct {
 	{script: "two_redirects_crash_phpredis", dependsOnTiming: true},
 
 	// Exceeded limits.
-	{script: "admitted_migration_rolls_back", dependsOnTiming: true},
 	{script: "long_script_sorts_under_tag_lock", dependsOnTiming: true},
 	{script: "long_key_names_exceed_memory", dependsOnTiming: true},
 	{script: "short_scripts_wait_for_seconds", dependsOnTiming: true},
-	{script: "migrations_starve_long_transaction", dependsOnTiming: true},
 	{script: "overload_delays_replies", dependsOnTiming: true},
 	{script: "move_without_spare_cpu_delays_writes", dependsOnTiming: true},
 }

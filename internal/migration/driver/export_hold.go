@@ -11,6 +11,10 @@ import (
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
+func (x *export) HasLongTransaction(arrivalLimit time.Time) bool {
+	return x.leader.HasLongTransaction(x.spec.Slots, arrivalLimit)
+}
+
 func (x *export) HoldWrites() {
 	hold, cancel := context.WithCancel(x.lifetime)
 	returned := make(chan struct{})

@@ -45,6 +45,8 @@ type ExportHost interface {
 	// StopSnapshot cancels the transfer. HandleSnapshotEnd does not follow.
 	StopSnapshot()
 
+	// HasLongTransaction reports whether a request on the moving slots that arrived before arrivalLimit is running long.
+	HasLongTransaction(arrivalLimit time.Time) bool
 	// HoldWrites stops all new effects on the moving slots. HandleDrained follows once the earlier
 	// ones have applied, or else HandleMultiEntryWriteInProgress, unless ReleaseHold comes first.
 	HoldWrites()

@@ -15,10 +15,15 @@ const (
 	// the cutover within a request's limit of 450 ms. They may then start for multiEntryWriteInterval.
 	maxMultiEntryWriteDelay = 200 * time.Millisecond
 	multiEntryWriteInterval = 400 * time.Millisecond
+	// The first hold waits for up to maxTransactionWait for the long transactions that arrived before the stream caught up.
+	maxTransactionWait      = time.Minute
+	transactionPollInterval = 10 * time.Millisecond
 )
 
 // cutover is the state of the attempts to hold writes and hand off.
 type cutover struct {
+	// firstCaughtUpAt is when only long transactions could first have postponed the hold.
+	firstCaughtUpAt time.Time
 	// caughtUpAt is when the round limit began to grow.
 	caughtUpAt time.Time
 	// holdRound is the duration of the round before the last hold.
@@ -80,6 +85,13 @@ func (e *Exporter) handleChangesAck(answered request, ack Ack) {
 	if ack.IsWarming {
 		return
 	}
+	if e.cutover.firstCaughtUpAt.IsZero() {
+		e.cutover.firstCaughtUpAt = e.now
+	}
+	if e.isAwaitingTransaction() {
+		e.cutover.caughtUpAt, e.sendAt = time.Time{}, e.now.Add(transactionPollInterval)
+		return
+	}
 	if e.cutover.caughtUpAt.IsZero() {
 		e.cutover.caughtUpAt = e.now
 	}
@@ -87,6 +99,12 @@ func (e *Exporter) handleChangesAck(answered request, ack Ack) {
 		e.cutover.holdRound = e.now.Sub(answered.sentAt)
 		e.beginHold()
 	}
+}
+
+// isAwaitingTransaction reports whether the hold is postponed for a transaction that it would abort. Successive migrations
+// could otherwise abort each of its retries. Later arrivals do not count, so they cannot starve the migration.
+func (e *Exporter) isAwaitingTransaction() bool {
+	return e.now.Sub(e.cutover.firstCaughtUpAt) < maxTransactionWait && e.host.HasLongTransaction(e.cutover.firstCaughtUpAt)
 }
 
 func (e *Exporter) beginHold() {

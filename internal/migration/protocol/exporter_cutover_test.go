@@ -54,3 +54,18 @@ func TestCutoverIsRetriedSoonOnSlowLinks(t *testing.T) {
 	w.extraDelay = 0
 	w.requireOutcome(migration, api.MigrationSucceeded)
 }
+
+func TestCutoverWaitsOnlyForTheRunningTransaction(t *testing.T) {
+	for duration, expectedWait := range map[time.Duration]time.Duration{10 * time.Second: 10 * time.Second, time.Hour: maxTransactionWait} {
+		w := newWorld(t, 1)
+		source, start := w.shards[0].leader, w.now
+		// Each transaction arrives when its predecessor ends.
+		source.hasLongTransaction = func(arrivalLimit time.Time) bool {
+			return start.Add(w.now.Sub(start).Truncate(duration)).Before(arrivalLimit)
+		}
+		migration := w.admitMigration(slot.NewSet(0), 1, api.PolicyThrottle)
+		require.True(t, w.runUntil(2*maxTransactionWait, func() bool { return !source.heldSlots.IsEmpty() }))
+		require.WithinRange(t, w.now, start.Add(expectedWait), start.Add(expectedWait+time.Second))
+		w.requireOutcome(migration, api.MigrationSucceeded)
+	}
+}

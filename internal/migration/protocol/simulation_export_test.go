@@ -228,6 +228,10 @@ func (x *simulatedExport) StartSnapshot() {
 
 func (x *simulatedExport) StopSnapshot() { x.snapshotID++ }
 
+func (x *simulatedExport) HasLongTransaction(arrivalLimit time.Time) bool {
+	return x.leader.hasLongTransaction != nil && x.leader.hasLongTransaction(arrivalLimit)
+}
+
 func (x *simulatedExport) HoldWrites() {
 	x.holdID++
 	id := x.holdID

@@ -42,6 +42,8 @@ type simulatedLeader struct {
 	heldSlots      slot.Set
 	throttle       WriteBudget
 	throttledSlots slot.Set
+	// hasLongTransaction, if set, implements ExportHost.HasLongTransaction.
+	hasLongTransaction func(arrivalLimit time.Time) bool
 	// multiEntryWriteEnd is the time until which every hold meets a multi-entry write.
 	multiEntryWriteEnd         time.Time
 	areMultiEntryWritesDelayed bool
