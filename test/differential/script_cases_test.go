@@ -20,6 +20,9 @@ var luaEdgeCases = []string{
 	"return select('2', 'a', 'b'), select('#x', 1), select('-1', 'c'), (pcall(select, 0)), (pcall(select, 'x'))",
 	"return string.format('%x %X %o %u %x %x %x', 2^64 - 2048, 2^63, 2^63, 2^63 + 2048, -1, 2^64, 1 / 0)",
 	"return (pcall(next, {a = 1}, 'b')), (pcall(next, {1}, 5)), (pcall(next, {}, 1.5))",
+	"local t = {} t.a = nil return (pcall(next, t, 'b')), next(t, 'a')",
+	"local all = {} for _, key in ipairs{'x', 'y', 'z', 'w', true, 0.5, -1} do local t = {} t.a, t.b, t.c, t.d, t.e = 1, 2, 3, 4, 5 " +
+		"t[key] = nil all[#all + 1] = format(next(t, key)) end return unpack(all)",
 	"local t = {a = 1, b = 2, 3} for k in pairs(t) do t[k] = nil end return next(t)",
 	"return type(select(2, pcall(error, 5))), type(select(2, pcall(error, 5, 0)))",
 	"return (xpcall(error, function() error('again') end)), (xpcall(error, nil))",

@@ -170,7 +170,7 @@ func (in *interpreter) getRawField(state *lua.LState) int {
 func (in *interpreter) findNextPair(state *lua.LState) int {
 	table, key := in.checkReadableTable(state, 1), state.Get(2)
 	if key != lua.LNil && !mayHaveHeldKey(table, key) {
-		state.RaiseError("invalid key to 'next'")
+		return findPairAfterAbsentKey(state, table, key)
 	}
 	// LTable.Next skips a key of the hash part if table.remove has shortened the array below key.
 	arrayLength := len(readTableArray(table))
@@ -184,6 +184,27 @@ func (in *interpreter) findNextPair(state *lua.LState) int {
 		return returnValues(state, lua.LNil)
 	}
 	return returnValues(state, key, value)
+}
+
+// findPairAfterAbsentKey accepts a key at which only nil was stored, because Lua gives that key a node.
+func findPairAfterAbsentKey(state *lua.LState, table *lua.LTable, key lua.LValue) int {
+	layout, index := findLayout(table), -1
+	if layout != nil {
+		if text, isString := key.(lua.LString); isString {
+			state.Context().(layoutLimiter).addSteps(len(text) / maxBytesPerStep)
+		}
+		index = layout.findNodeIndex(newLayoutNode(key))
+	}
+	if index < 0 {
+		state.RaiseError("invalid key to 'next'")
+	}
+	defer layout.reportSteps(state.Context().(layoutLimiter))
+	for _, node := range layout.nodes[index+1:] {
+		if layout.stepCount++; layout.hasValue(node) {
+			return returnValues(state, node.key, table.RawGet(node.key))
+		}
+	}
+	return returnValues(state, lua.LNil)
 }
 
 // mayHaveHeldKey is also true for a key that has been removed during a traversal.

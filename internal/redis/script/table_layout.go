@@ -133,6 +133,25 @@ func (n layoutNode) hasSameKey(other layoutNode) bool {
 	return n.key != nil && n.hash == other.hash && n.key.Type() == other.key.Type() && (n.key == absent || other.key == absent || n.key == other.key)
 }
 
+// findNodeIndex returns the index of the node with the key of node, or -1.
+func (l *tableLayout) findNodeIndex(node layoutNode) int {
+	if len(l.nodes) == 0 {
+		return -1
+	}
+	index := l.findMainIndex(node)
+	for ; index >= 0; index = int(l.nodes[index].next) - 1 {
+		if l.stepCount++; l.nodes[index].hasSameKey(node) {
+			break
+		}
+	}
+	return index
+}
+
+func (l *tableLayout) reportSteps(run layoutLimiter) {
+	run.addSteps(l.stepCount)
+	l.stepCount = 0
+}
+
 // tryInsert fails if node needs a free node and there is none.
 func (l *tableLayout) tryInsert(node layoutNode) bool {
 	if index := findArrayIndex(node.key); index != 0 && index <= l.arraySize {
@@ -140,15 +159,13 @@ func (l *tableLayout) tryInsert(node layoutNode) bool {
 	} else if len(l.nodes) == 0 {
 		return false
 	}
-	mainIndex := l.findMainIndex(node)
-	for index := mainIndex; index >= 0; index = int(l.nodes[index].next) - 1 {
-		if l.stepCount++; l.nodes[index].hasSameKey(node) {
-			if _, isAbsent := node.key.(absentKey); !isAbsent {
-				l.nodes[index].key = node.key
-			}
-			return true
+	if index := l.findNodeIndex(node); index >= 0 {
+		if _, isAbsent := node.key.(absentKey); !isAbsent {
+			l.nodes[index].key = node.key
 		}
+		return true
 	}
+	mainIndex := l.findMainIndex(node)
 	occupant := &l.nodes[mainIndex]
 	if node.next = occupant.next; !l.hasValue(*occupant) {
 		*occupant = node

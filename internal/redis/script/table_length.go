@@ -85,8 +85,7 @@ func recordStore(state *lua.LState, table *lua.LTable, key lua.LValue, isRemoval
 		node.key = absentKey(key.Type())
 	}
 	layout.addNode(node, run.getLayoutBudget())
-	run.addSteps(layout.stepCount)
-	layout.stepCount = 0
+	layout.reportSteps(run)
 }
 
 // layoutLimiter is implemented by the context of each thread.

@@ -24,9 +24,6 @@ CASES = {
     "the digits of a number that a script passes to a command": create_lua_case(
         f"return redis.call('ECHO', {7.5 if IS_CONTROL else 7.898895})"
     ),
-    "next with a key that was only assigned nil": create_lua_case(
-        f"local t = {{}} t.a = {1 if IS_CONTROL else 'nil'} return next(t, 'a')"
-    ),
     "a negative LIMIT offset in a set that has shrunk": [("ZADD", "set", index, index) for index in range(129)]
     + [("ZREM", "set", 0), ("ZRANGEBYSCORE", "set", "-inf", "+inf", "LIMIT", 1 if IS_CONTROL else -1, 2)],
 }
