@@ -85,6 +85,8 @@ type keyWaiter struct {
 	keys          []queueKey
 	registrations keyRegistrations
 	isRefused     bool
+	// peakReadyCount is the most ready waiters that this one has seen in its slot since its last run.
+	peakReadyCount int32
 	// tags are those of the keys, sorted.
 	tags []keyspace.Tag
 	// keyChecksums are those of all keys of the command, such as the destination of BLMOVE, sorted.
@@ -94,6 +96,12 @@ type keyWaiter struct {
 	followsRefusal bool
 	// wakeups are sorted by rank.
 	wakeups []wakeup
+	// wakeupKeys holds the keys of wakeups.
+	wakeupKeys map[string]bool
+	// indexedRank is the waiter's rank in waiterQueues.rankIndex, or 0.
+	indexedRank uint64
+	// predecessor is the waiter to which this one has last yielded, or nil.
+	predecessor *keyWaiter
 	// isOverdue is set once a command has yielded to the ready waiter for maxYield.
 	isOverdue bool
 }
@@ -128,6 +136,7 @@ func (c *client) blockOnKeys(op *operation, blockedError *command.BlockedError) 
 		w.keys = append(w.keys, queue)
 	}
 	slices.Sort(w.tags)
+	w.tags = slices.Compact(w.tags)
 	for _, key := range op.command.AppendKeys(nil, op.args) {
 		w.keyChecksums = append(w.keyChecksums, crc32.ChecksumIEEE(key))
 	}

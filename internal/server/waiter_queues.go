@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidwall/btree"
+
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/shard"
@@ -15,6 +17,9 @@ import (
 
 // maxYield bounds the wait of a command for the ready waiters of other keys, which may wait for a lock or for memory.
 const maxYield = shard.MaxHold / 2
+
+// yieldPerReadyWaiter extends the maxYield of a waiter, because the ready waiters of a tag run one at a time.
+const yieldPerReadyWaiter = 250 * time.Microsecond
 
 // errWaiterReady stops an operation that would overtake a ready waiter.
 var errWaiterReady = errors.New("a blocked client of the slot must be served first")
@@ -41,6 +46,8 @@ type waiterQueues struct {
 	queueCounts map[string]int
 	// readyBySlot holds, for each ready waiter, a channel that is closed when it has run or the order has changed.
 	readyBySlot map[slot.ID]map[*keyWaiter]chan struct{}
+	// rankIndex is nil until a ready waiter has had a wakeup.
+	rankIndex *btree.BTreeG[rankedWaiter]
 	// lastRank is that of the newest wakeup.
 	lastRank uint64
 	// The counts of ready waiters let other commands skip the mutex.
@@ -105,9 +112,10 @@ func (q *waiterQueues) leave(waiter *keyWaiter) {
 			}
 		}
 	}
-	q.passWakeupsLocked(waiter)
 	// The successors are ready by now, so no command runs between them and waiter.
 	q.clearReadyLocked(waiter)
+	// waiter has left rankIndex, where its rank must be unique.
+	q.passWakeupsLocked(waiter)
 }
 
 func (q *waiterQueues) markReady(waiter *keyWaiter) {
@@ -124,6 +132,7 @@ func (q *waiterQueues) markReadyLocked(waiter *keyWaiter) {
 	if q.readyBySlot[id][waiter] == nil {
 		q.readyBySlot[id][waiter] = make(chan struct{})
 		waiter.isReady.Store(true)
+		q.updateRankIndexLocked(waiter)
 		q.readyCount.Add(1)
 		q.slotReadyCounts[id].Add(1)
 	}
@@ -153,7 +162,8 @@ func (q *waiterQueues) clearReadyLocked(waiter *keyWaiter) {
 	if hasRun := q.readyBySlot[id][waiter]; hasRun != nil {
 		delete(q.readyBySlot[id], waiter)
 		waiter.isReady.Store(false)
-		waiter.isOverdue = false
+		waiter.isOverdue, waiter.predecessor, waiter.peakReadyCount = false, nil, 0
+		q.updateRankIndexLocked(waiter)
 		q.readyCount.Add(-1)
 		if q.slotReadyCounts[id].Add(-1) == 0 {
 			delete(q.readyBySlot, id)
@@ -178,20 +188,26 @@ func (q *waiterQueues) findPredecessor(c *client, op *operation) (predecessor *k
 		}
 		return nil, nil
 	}
+	own.predecessor = q.findWaiterPredecessorLocked(own, op)
+	return own.predecessor, ready[own.predecessor]
+}
+
+// findWaiterPredecessorLocked is findPredecessor for the operation of the waiter own.
+func (q *waiterQueues) findWaiterPredecessorLocked(own *keyWaiter, op *operation) *keyWaiter {
 	rank := own.getRank()
-	isRanked := rank != 0 && !op.hasYieldTimedOut && len(ready) <= maxOrderedWakeups
+	isRanked := rank != 0 && !op.hasYieldTimedOut
 	if isRanked {
-		if earlier := findEarlierWakeup(ready, op.key, rank); earlier != nil {
-			return earlier, ready[earlier]
+		if earlier := q.findEarlierWakeupLocked(op, rank); earlier != nil {
+			return earlier
 		}
 	}
-	// Beyond maxYield, a waiter yields only to waiters that joined before it, so no cycle lasts.
+	// Beyond its yield limit, a waiter yields only to waiters that joined before it, so no cycle lasts.
 	for _, key := range own.keys {
-		if head := q.byKey[key][0]; head != own && ready[head] != nil && (!isRanked || head.getRank() != 0 && head.getRank() < rank) {
-			return head, ready[head]
+		if head := q.byKey[key][0]; head != own && head.isReady.Load() && (!isRanked || head.getRank() != 0 && head.getRank() < rank) {
+			return head
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 func (w *keyWaiter) hasTagOf(key []byte) bool {
@@ -208,6 +224,15 @@ func (w *keyWaiter) isIndependentOf(op *operation) bool {
 	keys := op.command.Keys
 	_, isShared := slices.BinarySearch(w.keyChecksums, crc32.ChecksumIEEE(op.key))
 	return !isShared && keys.First == 1 && keys.Last == 1 && keys.CountIndex == 0 && keys.AppendExtra == nil
+}
+
+// updateYieldLimit returns how long the operation of own may yield. own is nil for a client that is not blocked.
+func (q *waiterQueues) updateYieldLimit(own *keyWaiter) time.Duration {
+	if own == nil {
+		return maxYield
+	}
+	own.peakReadyCount = max(own.peakReadyCount, q.slotReadyCounts[own.operation.route.slot].Load())
+	return maxYield + time.Duration(own.peakReadyCount)*yieldPerReadyWaiter
 }
 
 // yieldToWaiters waits until op has no predecessor.
@@ -229,9 +254,12 @@ func (c *client) yieldToWaiters(op *operation) {
 		select {
 		case <-hasRun:
 			op.yieldDuration += time.Since(start)
-		case <-time.After(maxYield - op.yieldDuration):
-			q.markOverdue(predecessor)
-			op.hasYieldTimedOut = true
+		case <-time.After(q.updateYieldLimit(c.getWaiter()) - op.yieldDuration):
+			// The request that has woken the client may have woken more meanwhile.
+			if op.yieldDuration += time.Since(start); op.yieldDuration >= q.updateYieldLimit(c.getWaiter()) {
+				q.markOverdue(predecessor)
+				op.hasYieldTimedOut = true
+			}
 		}
 	}
 }

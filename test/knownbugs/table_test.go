@@ -20,7 +20,6 @@ var knownBugs = []struct {
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
 
 	// Wrong answers.
-	{script: "many_woken_clients_ignore_push_order", dependsOnTiming: true},
 	{script: "resent_flush_hides_moved_slot"},
 	{script: "ioredis_reorders_pipeline_after_kill", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},
