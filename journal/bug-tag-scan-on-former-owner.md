@@ -13,4 +13,6 @@ of the commands then got 100 keys for 50 from `ForEachMaster`, even 80 s after t
 **No other reply reloads the map.** An empty page with a cursor and an `SMIGRATED` push would send only the routed scan to the new owner. But in the source of go-redis 9.24, `NewClusterClient`
 reloads on that push only if the application has set `MaintNotificationsConfig`, so this was not built. With defaults, only an error does, and `ForEachMaster` returns every error.
 
+Closing the connection fails `ForEachMaster` too, because its clients do not retry. The one difference is that it has just read the slot map from a random node, and no field of a request ties that connection to the scan's.
+
 **Test.** `TestScanOfOneTagFollowsItsSlot`, and the known-bug script `tag_scan_on_former_owner_is_empty` for the rest.

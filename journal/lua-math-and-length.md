@@ -25,7 +25,7 @@ The first version left angles above 2^45 to package `math`; `cos(4.2e14)` was th
 `math/big`. The stock library also differed in `deg`, `rad`, `mod` (floored, not `fmod`) and `modf` of infinity.
 
 Valkey has no single answer to match. One binary on one machine, with glibc's use of FMA and AVX turned off by `GLIBC_TUNABLES`, changed 60 to 69 of 100,000
-results each of `exp`, `^`, `sin`, `sinh` and `cosh`, and 2 of `log10`.
+results each of `exp`, `^`, `sin`, `sinh` and `cosh`, and 2 of `log10`. Imitating one build of glibc would also change results that scripts on 0.3.0 have stored, [as other digits did](bug-upgrade-changes-numeric-members.md).
 
 ## Length
 

@@ -20,6 +20,7 @@ var knownBugs = []struct {
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
 
 	// Wrong answers.
+	{script: "starved_leader_ignores_push_order", dependsOnTiming: true},
 	{script: "resent_flush_hides_moved_slot"},
 	{script: "ioredis_reorders_pipeline_after_kill", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},
