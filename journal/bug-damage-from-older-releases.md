@@ -10,8 +10,6 @@ leader.
 **Fix.** The probe of the peers' versions, which runs until an upgrade is committed, adopts a newer membership whose entry the replica has
 already applied. This was not run on a directory of 0.1.0.
 
-The other damage from an older release is now detected (`bug-damaged-manifest-passes-for-its-end.md`), except in one form: a store that 0.2.0 restored, and whose MANIFEST was truncated before the first start of a
-later release (`store-repair.md`). That release left no record of the restore outside the MANIFEST, so only a comparison of the replicas by
-`slotkv verify` can show it.
+The other damage from an older release is now detected (`bug-damaged-manifest-passes-for-its-end.md` and `bug-truncated-manifest-undoes-unmarked-restore.md`).
 
 **Test.** `TestForgottenMembershipIsRepairedUnderALeader`.

@@ -11,7 +11,7 @@ marker, so there the same damage could bring back old values.
 one of its sectors is zero. A salvage corrects one flipped bit in each record, in memory, by its checksum.
 
 Worse damage to the MANIFEST, and a damaged checkpoint record, still make a store useless to a salvage, for the reasons in
-`bug-salvage-of-damaged-records.md`. A truncated MANIFEST of a store that 0.2.0 restored still looks like a crash. This was not run on a
+`bug-salvage-of-damaged-records.md`. A truncated MANIFEST is [another bug](bug-truncated-manifest-undoes-unmarked-restore.md). This was not run on a
 directory of 0.2.0.
 
 **Test.** `TestFlippedBitInTheManifestIsReportedAndSalvaged`, `TestOverwrittenEndOfTheManifestIsReportedAndATornOneIsNot` and

@@ -16,9 +16,8 @@ type DamagedStore struct {
 	index    uint64
 }
 
-// OpenDamaged opens the store in options.Directory at its last checkpoint.
-func OpenDamaged(options Options) (*DamagedStore, error) {
-	options = options.applyDefaults()
+// openReadOnly returns a disk of which only the options and the database are set.
+func openReadOnly(options Options) (*disk, error) {
 	d := &disk{options: options}
 	d.pebbleOptions = d.makePebbleOptions(divideMemoryBudget(options.MemoryBudgetBytes))
 	d.pebbleOptions.FS = d.withFooterChecks(withCorrectedManifest(options))
@@ -30,9 +29,20 @@ func OpenDamaged(options Options) (*DamagedStore, error) {
 	if d.database, err = pebble.Open(options.Directory, d.pebbleOptions); err != nil {
 		return nil, d.describeError("open", err)
 	}
+	return d, nil
+}
+
+// OpenDamaged opens the store in options.Directory at its last checkpoint.
+func OpenDamaged(options Options) (*DamagedStore, error) {
+	d, err := openReadOnly(options.applyDefaults())
+	if err != nil {
+		return nil, err
+	}
 	record, err := d.readCheckpointRecord()
-	if _, statErr := options.FS.Stat(d.getDeltaDirectory(record.index)); statErr == nil {
+	if d.hasPendingDeltas(record.index) {
 		err = errors.Join(err, fmt.Errorf("the restore at index %d is incomplete", record.index))
+	} else if err == nil && mayHaveUnmarkedRestore(d.options) {
+		err = d.checkUnmarkedRestore()
 	}
 	exactIndex, readErr := d.readExactIndex()
 	if exactIndex != 0 {

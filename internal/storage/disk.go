@@ -90,6 +90,8 @@ type disk struct {
 func openDisk(options Options, limits memoryLimits) (*disk, error) {
 	if err := checkManifest(options); err != nil {
 		return nil, err
+	} else if err := checkUnmarkedRestoreReadOnly(options); err != nil {
+		return nil, err
 	}
 	d := &disk{options: options, spareFiles: openSpareFiles(options)}
 	d.startupBallast, d.checkpointBallast = openBallast(options, startupBallastName), openBallast(options, checkpointBallastName)

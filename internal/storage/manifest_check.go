@@ -80,14 +80,23 @@ func readManifest(options Options) (path string, content []byte) {
 	if err != nil || !description.Exists {
 		return "", nil
 	}
-	file, err := options.FS.Open(description.ManifestFilename)
-	if err != nil {
-		return "", nil
-	}
-	if content, err = io.ReadAll(file); errors.Join(err, file.Close()) != nil {
+	if content = readFileOrNil(options.FS, description.ManifestFilename); content == nil {
 		return "", nil
 	}
 	return description.ManifestFilename, content
+}
+
+// readFileOrNil returns nil after any error.
+func readFileOrNil(fs vfs.FS, path string) []byte {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil
+	}
+	content, err := io.ReadAll(file)
+	if errors.Join(err, file.Close()) != nil {
+		return nil
+	}
+	return content
 }
 
 // checkManifest precedes a pebble.Open that may write, so that the files stay as a salvage needs them.

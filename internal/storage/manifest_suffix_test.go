@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strings"
 	"testing"
 
 	pebblerecord "github.com/cockroachdb/pebble/v2/record"
@@ -124,4 +125,63 @@ func TestReplayRepairsALostManifestSuffixAfterAnImport(t *testing.T) {
 		prefixCount++
 	}
 	require.Greater(t, prefixCount, len(entries))
+}
+
+// convertToRelease020 removes the restore marker, and gives the OPTIONS file the block size of that release.
+func convertToRelease020(t *testing.T, fs vfs.FS) {
+	names, err := fs.List(testDirectory)
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "marker."+restoreMarkerName) {
+			require.NoError(t, fs.Remove(fs.PathJoin(testDirectory, name)))
+		}
+	}
+	require.False(t, mayHaveUnmarkedRestore(Options{Directory: testDirectory, FS: fs}))
+	path, _ := findLargestFile(t, fs, "OPTIONS-")
+	writeTestFile(t, fs, path, bytes.ReplaceAll(readFileOrNil(fs, path), fmt.Append(nil, " block_size=", dataBlockBytes), []byte(" block_size=8192")))
+}
+
+func TestLostManifestSuffixNeverUndoesARestoreOfRelease020(t *testing.T) {
+	snapshot, restored := takeLayeredSnapshot(t)
+	fs := tableRetainingFS{vfs.NewMem()}
+	store, err := Open(Options{Directory: testDirectory, FS: fs})
+	require.NoError(t, err)
+	require.NoError(t, store.RestoreTables(snapshot.GetIndex(), receiveParts(t, snapshot, fs)))
+	applyEntry(store, nil)
+	require.NoError(t, store.Close())
+	convertToRelease020(t, fs)
+
+	var detectedCount, harmlessCount int
+	for damagedFS := range iterateManifestPrefixes(t, fs) {
+		options := Options{Directory: testDirectory, FS: damagedFS}
+		recovered, err := Open(options)
+		if err != nil {
+			require.ErrorIs(t, err, ErrCorruption)
+			_, err = OpenDamaged(options)
+			require.ErrorIs(t, err, ErrCorruption)
+			detectedCount++
+			continue
+		}
+		// The replica notices an empty store, because the log begins after the snapshot.
+		if recovered.GetDurableIndex() != 0 {
+			requireStore(t, recovered, restored)
+			harmlessCount++
+		}
+		require.NoError(t, recovered.Close())
+	}
+	require.Positive(t, detectedCount)
+	require.Positive(t, harmlessCount)
+}
+
+func TestIntactStoreOfRelease020WithOneIngestionOpens(t *testing.T) {
+	fs := vfs.NewMem()
+	store, err := Open(Options{Directory: testDirectory, FS: fs})
+	require.NoError(t, err)
+	applyEntry(store, AppendPut(nil, 255, []byte("key"), []byte("value")))
+	require.NoError(t, store.Close())
+	convertToRelease020(t, fs)
+	store, err = Open(Options{Directory: testDirectory, FS: fs})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, store.GetDurableIndex())
+	require.NoError(t, store.Close())
 }

@@ -34,6 +34,11 @@ func (d *disk) getDeltaDirectory(index uint64) string {
 	return d.options.FS.PathJoin(d.options.Directory, fmt.Sprint(deltaDirectoryPrefix, index))
 }
 
+func (d *disk) hasPendingDeltas(index uint64) bool {
+	_, err := d.options.FS.Stat(d.getDeltaDirectory(index))
+	return err == nil
+}
+
 func (d *disk) syncDirectory(path string) error {
 	directory, err := d.options.FS.OpenDir(path)
 	if err != nil {
