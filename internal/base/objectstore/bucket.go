@@ -12,7 +12,6 @@ import (
 	"net/url"
 	"path"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -41,12 +40,11 @@ type bucket struct {
 	client       minio.Core
 	name, prefix string
 	retryTimeout time.Duration
-	// hasAnswered tells a malformed answer in an outage from a wrong scheme or certificate.
-	hasAnswered *atomic.Bool
+	transport    *escalatingTransport
 }
 
 func openBucket(l Location) (Root, error) {
-	b := bucket{retryTimeout: l.RetryTimeout, hasAnswered: new(atomic.Bool)}
+	b := bucket{retryTimeout: l.RetryTimeout}
 	b.name, b.prefix, _ = strings.Cut(l.Path[len(s3Scheme):], "/")
 	endpoint, err := url.Parse(l.S3.Endpoint)
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || endpoint.User != nil || len(endpoint.Path) > 1 {
@@ -60,10 +58,11 @@ func openBucket(l Location) (Root, error) {
 		// runWithRetries repeats the request. The library's second attempt follows a redirect to another region.
 		timeouts, attemptCount = transportTimeouts{max(l.RetryTimeout/4, minResponseTimeout), max(l.RetryTimeout, minResponseTimeout)}, 2
 	}
+	b.transport = newEscalatingTransport(timeouts)
 	b.client.Client, err = minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(l.S3.AccessKeyID, l.S3.SecretAccessKey, l.S3.SessionToken),
 		Secure: endpoint.Scheme == "https", Region: l.S3.Region,
-		Transport: newEscalatingTransport(timeouts), MaxRetries: attemptCount,
+		Transport: b.transport, MaxRetries: attemptCount,
 	})
 	return b, err
 }
@@ -75,11 +74,8 @@ func (b bucket) runWithRetries(ctx context.Context, name string, operation func(
 		err := operation(attemptContext)
 		cancel()
 		response := minio.ToErrorResponse(err)
-		if err == nil || response.StatusCode != 0 {
-			b.hasAnswered.Store(true)
-		}
 		isTransient := response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests ||
-			response.StatusCode == http.StatusRequestTimeout || response.Code == "RequestTimeout" || response.StatusCode == 0 && (isNetworkError(err) || b.hasAnswered.Load())
+			response.StatusCode == http.StatusRequestTimeout || response.Code == "RequestTimeout" || response.StatusCode == 0 && (isNetworkError(err) || b.transport.hasAnswered.Load())
 		if err == nil || !isTransient || time.Now().After(deadline) || clock.Sleep(ctx, retryInterval) != nil {
 			return b.describeError(name, err)
 		}
@@ -150,7 +146,6 @@ func (b bucket) readOnce(ctx context.Context, name string, offset, length int64)
 		return nil, err
 	}
 	defer body.Close()
-	b.hasAnswered.Store(true)
 	data := bytes.NewBuffer(make([]byte, 0, min(max(info.Size, 0), 16<<20)+bytes.MinRead))
 	_, err = io.Copy(data, body)
 	return data.Bytes(), err

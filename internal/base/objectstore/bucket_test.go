@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -99,4 +100,26 @@ func TestReadRetriesAResponseThatStallsInItsBody(t *testing.T) {
 	data, err := root.Read(t.Context(), "object", 0, ToEnd)
 	require.NoError(t, err)
 	require.Equal(t, "content", string(data))
+}
+
+func TestRegionLookupIsRetriedAfterATruncatedResponse(t *testing.T) {
+	var lookupCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		const region = "<LocationConstraint>mock</LocationConstraint>"
+		if !r.URL.Query().Has("location") {
+			http.ServeContent(w, r, "", time.Now(), strings.NewReader("content"))
+		} else if w.Header().Set("Content-Length", strconv.Itoa(len(region))); lookupCount.Add(1) == 1 {
+			_, _ = io.WriteString(w, region[:len(region)/2])
+		} else {
+			_, _ = io.WriteString(w, region)
+		}
+	}))
+	defer server.Close()
+	root, err := Open(Location{
+		Path: "s3://bucket/backup", RetryTimeout: 30 * time.Second, S3: S3Options{Endpoint: server.URL, AccessKeyID: "mock", SecretAccessKey: "mock"},
+	})
+	require.NoError(t, err)
+	content, err := root.Read(t.Context(), "object", 0, ToEnd)
+	require.NoError(t, err)
+	require.Equal(t, "content", string(content))
 }

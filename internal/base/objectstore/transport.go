@@ -31,6 +31,8 @@ var transports sync.Map
 type escalatingTransport struct {
 	initial, escalated http.RoundTripper
 	hasTimedOut        atomic.Bool
+	// hasAnswered tells a malformed or truncated answer in an outage from a wrong scheme or certificate.
+	hasAnswered atomic.Bool
 }
 
 func newEscalatingTransport(timeouts transportTimeouts) *escalatingTransport {
@@ -39,11 +41,14 @@ func newEscalatingTransport(timeouts transportTimeouts) *escalatingTransport {
 }
 
 func (t *escalatingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	transport := t.initial
 	if t.hasTimedOut.Load() {
-		return t.escalated.RoundTrip(request)
+		transport = t.escalated
 	}
-	response, err := t.initial.RoundTrip(request)
-	if cause, hasCause := errors.AsType[net.Error](err); hasCause && cause.Timeout() {
+	response, err := transport.RoundTrip(request)
+	if err == nil {
+		t.hasAnswered.Store(true)
+	} else if cause, hasCause := errors.AsType[net.Error](err); hasCause && cause.Timeout() {
 		t.hasTimedOut.Store(true)
 	}
 	return response, err
