@@ -8,8 +8,14 @@ import (
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
-// leaderPingTimeout can follow defaultForwardingTimeout, and the sum is below the same reply timeout.
-const leaderPingTimeout = 100 * time.Millisecond
+const (
+	// leaderPingTimeout can follow defaultForwardingTimeout, and the sum is below the same reply timeout.
+	leaderPingTimeout = 100 * time.Millisecond
+	// outagePingInterval separates the pings of a leader during a lasting outage.
+	outagePingInterval = time.Second
+	// outageExpiry ends a pingSeries without a further ping, because the node may have restarted.
+	outageExpiry = 3 * outagePingInterval
+)
 
 type pingResult uint8
 
@@ -35,8 +41,36 @@ func (s *Server) pingLeader(peerAddress string) pingResult {
 	return result.(pingResult)
 }
 
+// pingSeries is a sequence of pings of one address with the same result.
+type pingSeries struct {
+	result          pingResult
+	firstAt, lastAt time.Time
+}
+
+// isLastingOutage reports whether the pings have failed for longer than a failover takes.
+func (p pingSeries) isLastingOutage() bool {
+	return p.result != pingAnswered && p.lastAt.Sub(p.firstAt) >= shard.MaxHold
+}
+
+// hasLeaderJustEnded reports whether peerAddress refuses pings, and has done so for less than shard.MaxHold.
+func (s *Server) hasLeaderJustEnded(peerAddress string) bool {
+	stored, _ := s.leaderPings.Load(peerAddress)
+	series, _ := stored.(pingSeries)
+	if series.isLastingOutage() && time.Since(series.lastAt) < outagePingInterval {
+		return false
+	}
+	result, now := s.pingLeader(peerAddress), time.Now()
+	if result != series.result || now.Sub(series.lastAt) > outageExpiry {
+		series = pingSeries{result: result, firstAt: now}
+	}
+	series.lastAt = now
+	s.leaderPings.Store(peerAddress, series)
+	return result == pingRefused && !series.isLastingOutage()
+}
+
 // waitForLiveLeader holds a redirect of ioredis while it would name a dead leader of slot id. ioredis would retry each
 // command of a pipeline on another random node, which reorders them. Only the first redirect of a batch needs a ping.
+// A shard that stays down gets no hold, because that also delays the connection's commands for this node.
 func (w *replyWriter) waitForLiveLeader(id slot.ID) {
 	config := &w.server.config
 	if config.Endpoint == nil || w.batch.hasNewRedirect || w.redirectedSlots[id] != nil || !w.profile.isLibrary("ioredis") ||
@@ -44,7 +78,7 @@ func (w *replyWriter) waitForLiveLeader(id slot.ID) {
 		return
 	}
 	address := config.View.LocatePeer(id)
-	if w.batch.turn.Suspend(); address != "" && w.server.pingLeader(address) == pingRefused {
+	if w.batch.turn.Suspend(); address != "" && w.server.hasLeaderJustEnded(address) {
 		w.waitForView(func() bool { return config.View.LocatePeer(id) != address })
 	}
 }
