@@ -77,7 +77,7 @@ func TestUnfinishedImportIsFencedAndReported(t *testing.T) {
 		require.NotZero(t, result.ExitCode, args[0])
 		require.Contains(t, result.Stdout+result.Stderr, "live import", args[0])
 	}
-	clustertest.RequireFailure(t, "another --dir", append(live.args, "--dir", t.TempDir())...)
+	clustertest.RequireFailure(t, "another --dir", live.makeArgsWithNewDirectory()...)
 
 	live.requireFinish()
 	waitForStatusExitCode(t, cluster, 0)

@@ -39,6 +39,12 @@ func startImport(t *testing.T, cluster *clustertest.Cluster, addresses ...string
 	return l
 }
 
+func (l *liveImport) makeArgsWithNewDirectory() []string {
+	args := slices.Clone(l.args)
+	args[slices.Index(args, "--dir")+1] = l.t.TempDir()
+	return args
+}
+
 func (l *liveImport) start() {
 	log, err := os.OpenFile(l.logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	require.NoError(l.t, err)

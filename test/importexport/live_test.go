@@ -215,7 +215,7 @@ func TestComparisonFindsEachDifference(t *testing.T) {
 	require.Regexp(t, `database 3.*"events"`, live.requireFinish("--restart", "--skip-unsupported"))
 	requireSameContents(t, readContents(t, source.Client), live.destination)
 	clustertest.RequireFailure(t, "has passed its comparison", live.args...)
-	clustertest.RequireFailure(t, "requires an empty cluster", append(live.args, "--dir", t.TempDir())...)
+	clustertest.RequireFailure(t, "requires an empty cluster", live.makeArgsWithNewDirectory()...)
 }
 
 func TestReshardingStopsTheImport(t *testing.T) {
