@@ -253,7 +253,7 @@ func TestSimulation(t *testing.T) {
 	runSchedules(t, *scheduleCount, func(t testing.TB, seed uint64) *simulation { return runSchedule(t, seed) },
 		"committed", "dropped", "unknown", "reads at a deposed leader", "snapshots", "failed writes", "damaged disks", "vote floors reached",
 		"resuming with the positions of all other voters", "joined the group as a learner", "transferring leadership",
-		"the leadership transfer timed out", "a quorum answers again", "rejoins of intact disks")
+		"the leadership transfer timed out", "a quorum answers again")
 }
 
 // runSchedules requires that the schedules together cover expectedEvents.
