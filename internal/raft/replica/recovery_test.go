@@ -3,6 +3,7 @@ package replica_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -356,10 +357,14 @@ func (c *rejoinCounter) Write(line []byte) (int, error) {
 func TestLeaderRelaysTheProbeOfARebootedReplica(t *testing.T) {
 	t.Parallel()
 	var rejoins rejoinCounter
-	g := replicatest.Start(t, replicatest.Options{UsesProxies: true, Configure: func(_ *replicatest.Node, config *replica.Config) {
-		config.Logger = slog.New(slog.NewTextHandler(&rejoins, nil))
+	g := replicatest.Start(t, replicatest.Options{UsesProxies: true, Configure: func(node *replicatest.Node, config *replica.Config) {
+		useSlowTicks(node, config)
+		config.Logger = slog.New(slog.NewTextHandler(io.MultiWriter(&rejoins, t.Output()), nil)).With("node", node.Index)
 	}})
+	// A replica that misses the bootstrap joins as a learner too.
+	g.WaitForVoters()
 	requireReplicated(t, g)
+	rejoins.Store(0)
 	followers := g.ListOthers(g.WaitForLeader())
 	losePower(t, followers[0])
 	leader, _ := g.WaitForLeaderTerm()
