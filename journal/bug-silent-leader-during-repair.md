@@ -10,4 +10,4 @@ because a lossy link could then keep a large snapshot from ever finishing. So th
 
 **Cost:** the canceled snapshot is sent again.
 
-**Test:** `TestSilentLeaderIsReplacedDuringARepair`, and `TestSimulationWithRestartFaults` for safety.
+**Test:** `TestSilentLeaderIsReplacedDuringARepair`, and `TestSimulationWithRestartFaults` for safety. `TestCanceledRestoreClosesItsSocketAndIsRepeated` uses sockets.

@@ -8,4 +8,4 @@
 
 **Fix.** Both are lowered to the arrived input between turns, like those of redirects and throttled writes.
 
-**Test.** `TestFollowerServesReadsWithTLSAfterOneHasTimedOut`.
+**Test.** `TestFollowerServesReadsWithTLSAfterOneHasTimedOut`, and `TestFollowerRedirectsALongPipelineWithTLSAfterAForwardedWrite` for the second offset, which is an estimate only while client memory is under pressure.
