@@ -36,6 +36,8 @@ type channelMessage struct {
 	payload        []byte
 	memory         membudget.Reservation
 	referenceCount atomic.Int32
+	// relay is the source of the message, or nil if this node has executed it.
+	relay *messageRelay
 	// isQueued is guarded by the mutex of publicationQueue.
 	isQueued bool
 }
@@ -123,7 +125,8 @@ func (c *client) deliverMail() {
 		items[index] = mail{}
 		switch {
 		case item.message != nil:
-			if c.subscriptions[item.message.channel] != nil {
+			// A message of another source could overtake those of the subscription's own, or hide their loss.
+			if s := c.subscriptions[item.message.channel]; s != nil && s.relay == item.message.relay {
 				writeValue(&c.batch.output, push{"smessage", item.message.channel, item.message.payload})
 			}
 			item.message.release()

@@ -211,6 +211,7 @@ func (s *Server) broadcastRelayedMessages(r *messageRelay, readFrame func() (rel
 		if err != nil {
 			break
 		}
+		message.relay = r
 		s.channels.broadcast(message)
 		message.release()
 	}

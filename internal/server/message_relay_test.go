@@ -50,3 +50,31 @@ func TestLeaderOpensNoRelayToItself(t *testing.T) {
 	}
 	require.False(t, isAdded)
 }
+
+func TestSubscriptionReceivesOnlyTheMessagesOfItsOwnSource(t *testing.T) {
+	s, publisher, relayedSubscriber, _ := startForwardingShard(t)
+	localSubscriber := s.connect()
+	subscribers := []*testClient{relayedSubscriber, localSubscriber}
+	for _, subscriber := range subscribers {
+		subscriber.requireExchange("READONLY", "+OK", "SSUBSCRIBE {b}news", "*3 $10 ssubscribe $7 {b}news :1")
+	}
+	// Each node reads a late message from the stream of the slot's former owner.
+	follower := s.findFollowers()[0].server
+	for _, server := range []*Server{follower, s.findLeader().server} {
+		isRead := false
+		server.broadcastRelayedMessages(&messageRelay{}, func() (relayFrame, bool) {
+			defer func() { isRead = true }()
+			return relayFrame{IsMessage: true, Channel: "{b}news", Payload: []byte("late")}, !isRead
+		})
+	}
+	// The follower executes a message as the next owner or leader, before its stream has ended.
+	message, err := follower.newChannelMessage([]byte("{b}news"), []byte("early"))
+	require.NoError(t, err)
+	follower.channels.broadcast(message)
+	message.release()
+
+	publisher.requireExchange("SPUBLISH {b}news text", ":1")
+	for _, subscriber := range subscribers {
+		subscriber.requireReplies("*3 $8 smessage $7 {b}news $4 text")
+	}
+}
