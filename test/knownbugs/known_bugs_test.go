@@ -86,7 +86,7 @@ func TestKnownBugsFailAsExpected(t *testing.T) {
 	}
 	require.NotEmpty(t, os.Getenv("PYTHON"), "PYTHON must name an interpreter that has redis-py")
 	binaryDirectory := t.TempDir()
-	output, err := exec.Command("go", "build", "-o", binaryDirectory, "../../cmd/slotkv", "./testdata/watchcall").CombinedOutput()
+	output, err := exec.Command("go", "build", "-o", binaryDirectory, "../../cmd/slotkv", "./testdata/watchcall", "./testdata/replicapipeline").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	for _, bug := range knownBugs {
 		t.Run(bug.script, func(t *testing.T) {

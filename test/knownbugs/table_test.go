@@ -26,6 +26,9 @@ var knownBugs = []struct {
 	{script: "replies_differ_from_valkey"},
 	{script: "tag_scan_on_former_owner_is_empty"},
 	{script: "read_overtakes_write_after_cutover", dependsOnTiming: true},
+	{script: "read_overtakes_write_at_leader_stop", dependsOnTiming: true},
+	{script: "replica_reads_reorder_pipeline", dependsOnTiming: true},
+	{script: "phpredis_returns_false_for_refused_write"},
 	{script: "paused_pipeline_overtakes_throttled_write", dependsOnTiming: true},
 	{script: "phpredis_reads_unknown_outcome_as_result", dependsOnTiming: true},
 
@@ -37,6 +40,7 @@ var knownBugs = []struct {
 	{script: "damaged_import_is_not_salvaged", dependsOnTiming: true},
 	{script: "damaged_manifest_is_not_salvaged", dependsOnTiming: true},
 	{script: "node_redis_stays_on_failed_node", dependsOnTiming: true},
+	{script: "node_redis_fails_commands_at_handover", dependsOnTiming: true},
 	{script: "redis_py_asks_dead_node_for_keys"},
 	{script: "redis_py_transactions_stay_on_paused_leader"},
 	{script: "transaction_in_mixed_pipeline_fails", dependsOnTiming: true},

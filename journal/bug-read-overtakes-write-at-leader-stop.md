@@ -1,0 +1,13 @@
+# With ioredis's scaleReads, a pipeline is reordered when its leader stops (open)
+
+**Found by** an independent test of the stock clients. 9 pipelines were reordered during 23 restarts with SIGTERM. Valkey Cluster 9.1 with two replicas does the same at `CLUSTER FAILOVER`.
+
+**Cause.** [As at a cutover](bug-read-overtakes-write-in-long-pipeline.md), the former leader redirects the pipeline, and ioredis resends each write to the new leader and each read to a follower.
+
+**No fix.** Its connection to a leader has no `READONLY`, so any other reply would apply to all users of ioredis. These were ruled out from its source, and not built:
+
+- Forwarding leaves its map unchanged, so it stays on the stopping node until the connection breaks, and then resends writes with an unknown outcome.
+- After `CLUSTERDOWN` it repeats a pipeline whole, but fails one whose first writes have run, and sends concurrent single commands to random nodes.
+- Refusing the reads would fail pipelines that now work without `scaleReads`.
+
+**Test.** The known-bug script `read_overtakes_write_at_leader_stop`. It also checks that a transaction keeps the order.
