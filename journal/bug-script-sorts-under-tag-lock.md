@@ -7,6 +7,6 @@
 **Cause.** The first ordered read sorts the value's unflushed records. A command releases its lock for that and runs again, but a script's scheduler could not defer the sort.
 
 **Fix.** The script passes the deferral on. A request now defers a sort after up to 10 ms of work instead of 250 µs, which covers the earlier commands of a script
-or transaction. One that has worked longer still sorts under its locks. The `INCR` took at most 0.1 s in two runs.
+or transaction. One that had worked longer [still sorted under its locks](bug-long-script-sorts-under-tag-lock.md). The `INCR` took at most 0.1 s in two runs.
 
-**Test.** `TestFirstOrderedReadSortsWithoutTheLockOfItsTag`. The known bug `long_script_sorts_under_tag_lock` shows the sort after 10 ms of work.
+**Test.** `TestFirstOrderedReadSortsWithoutTheLockOfItsTag`.

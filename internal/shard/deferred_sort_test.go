@@ -18,11 +18,18 @@ func TestFirstOrderedReadSortsWithoutTheLockOfItsTag(t *testing.T) {
 		"protected call": "EVAL return(redis.pcall('HSCAN',KEYS[1],0)) 1 {t}hash",
 		"after a write":  "EVAL return{redis.call('INCR','{t}n'),redis.pcall('HSCAN',KEYS[1],0),redis.pcall('DECR','{t}n')} 1 {t}hash",
 	} {
-		t.Run(name, func(t *testing.T) { requireDeferredSort(t, line) })
+		t.Run(name, func(t *testing.T) { requireSortCount(t, line, 0, 1) })
 	}
 }
 
-func requireDeferredSort(t *testing.T, readLine string) {
+func TestRequestSortsUnderItsLocksOnlyAfterFarMoreWorkThanTheSort(t *testing.T) {
+	const line = "EVAL return(redis.call('HSCAN',KEYS[1],0)) 1 {t}hash"
+	requireSortCount(t, line, 5*longWorkReports, 1)
+	requireSortCount(t, line, 100*longWorkReports, 0)
+}
+
+// requireSortCount counts the deferred sorts of readLine, each run of which follows reportCount reports of progress.
+func requireSortCount(t *testing.T, readLine string, reportCount, expectedCount int) {
 	s := startSingleReplica(t)
 	for batch := range 80 {
 		var line strings.Builder
@@ -36,6 +43,7 @@ func requireDeferredSort(t *testing.T, readLine string) {
 	run, sortCount := request.Run, 0
 	request.Run = func(c *command.Context) error {
 		x := c.Host.(*execution)
+		x.cpuShare.reportCount += reportCount
 		defer func() {
 			if sortRecords := x.deferredSort; sortRecords != nil {
 				x.deferredSort = func() {
@@ -50,6 +58,6 @@ func requireDeferredSort(t *testing.T, readLine string) {
 	result := s.Execute(c, request)
 	require.Equal(t, Executed, result.Status)
 	require.NoError(t, result.Err)
-	require.Equal(t, 1, sortCount)
+	require.Equal(t, expectedCount, sortCount)
 	requireReply(t, s, readLine, string(c.Reply.Bytes()))
 }

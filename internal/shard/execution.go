@@ -13,8 +13,15 @@ import (
 	"github.com/slotkv/slotkv/internal/storage"
 )
 
-// maxDeferredReads bounds the restarts of a transaction whose disk reads depend on each other.
-const maxDeferredReads = 8
+const (
+	// maxDeferredReads bounds the restarts of a transaction whose disk reads depend on each other.
+	maxDeferredReads = 8
+	// maxDeferredSorts bounds the restarts of a transaction whose values are written as fast as they are sorted.
+	maxDeferredSorts = 8
+	// About 400 records are sorted in the time of one report of progress. So a transaction sorts under its locks only
+	// if it has already worked four times as long as the sort takes.
+	sortedRecordsPerRepeatedReport = 100
+)
 
 // execution is the command.Host of one request. It stays attached to its command.Context, so that
 // requests reuse its buffers.
@@ -31,6 +38,7 @@ type execution struct {
 	locks               heldLocks
 	cpuShare            cpuShare
 	deferredReadCount   int
+	deferredSortCount   int
 	// multiEntryWrite is set from the first CommitPart to the end of the transaction.
 	multiEntryWrite *multiEntryWrite
 	// blocker is the multi-entry write of another command, after which the transaction must run again.
@@ -79,7 +87,7 @@ func (x *execution) waitForPart(part CommitFuture) Outcome {
 // each time that the transaction turns out to need more.
 func (x *execution) runOnSlot(c *command.Context, r *Request) Result {
 	state := &x.leader.slots[r.Slot]
-	x.request, x.needsExclusiveLocks, x.deferredReadCount = r, r.IsWrite, 0
+	x.request, x.needsExclusiveLocks, x.deferredReadCount, x.deferredSortCount = r, r.IsWrite, 0, 0
 	x.lockSet = keyspace.LockSet{Tags: x.lockSet.Tags[:0], IsWholeSlot: r.AccessesWholeSlot}
 	if r.Key != nil && !r.AccessesWholeSlot {
 		x.lockSet.Tags = append(x.lockSet.Tags, keyspace.ComputeTag(r.Key))
@@ -247,22 +255,22 @@ func (x *execution) IsAborted() bool {
 // ShouldDeferDiskRead implements storage.Scheduler. The commands of a busy tag, such as a large
 // leaderboard, would otherwise read the disk one at a time.
 func (x *execution) ShouldDeferDiskRead() bool {
-	return x.isRestartCheap(1) && x.locks.isContended()
+	return x.deferredReadCount < maxDeferredReads && x.isRestartCheap(1) && x.locks.isContended()
 }
 
 // DeferSort implements storage.SortScheduler.
-func (x *execution) DeferSort(sortRecords func()) bool {
-	if !x.isRestartCheap(longWorkReports) || len(x.locks.tags) == 0 {
+func (x *execution) DeferSort(recordCount int64, sortRecords func()) bool {
+	if x.deferredSortCount == maxDeferredSorts || !x.isRestartCheap(int(recordCount/sortedRecordsPerRepeatedReport)) || len(x.locks.tags) == 0 {
 		return false
 	}
 	x.deferredSort = sortRecords
-	x.deferredReadCount++
+	x.deferredSortCount++
 	return true
 }
 
 // isRestartCheap reports whether a restart would repeat the work of fewer than reportLimit reports of progress.
 func (x *execution) isRestartCheap(reportLimit int) bool {
-	return x.deferredReadCount < maxDeferredReads && x.cpuShare.reportCount < reportLimit && x.multiEntryWrite == nil
+	return x.cpuShare.reportCount < reportLimit && x.multiEntryWrite == nil
 }
 
 // commit adds the effects to the open batch, or says why the transaction must run again. The gate is

@@ -6,7 +6,7 @@ const minDeferredSortCount = 1 << 16
 // SortScheduler is a Scheduler whose caller can release its locks while many records are sorted.
 type SortScheduler interface {
 	// DeferSort reports whether the Txn aborts. The caller then runs sortRecords before Txn.End.
-	DeferSort(sortRecords func()) bool
+	DeferSort(recordCount int64, sortRecords func()) bool
 }
 
 // admitSort precedes the creation of an iterator over [lower, upper).
@@ -18,17 +18,23 @@ func (t *Txn) admitSort(lower, upper []byte) {
 	t.applied.captureLayers()
 	for i := range t.applied.layers {
 		captured, filter := &t.applied.layers[i], chooseKeyFilter(lower, upper)
-		if captured.needsLongSort(filter) && scheduler.DeferSort(func() { captured.updateOrder(t.applied.store.cache.arena, filter) }) {
+		recordCount := captured.measureLongSort(filter)
+		if recordCount > 0 && scheduler.DeferSort(recordCount, func() { captured.updateOrder(t.applied.store.cache.arena, filter) }) {
 			t.Abort()
 		}
 	}
 }
 
-// needsLongSort reports whether an iterator with filter would run, or wait for, a sort of many records.
-func (c *capturedLayer) needsLongSort(filter keyFilter) bool {
+// measureLongSort returns the records of the sort that an iterator with filter would run or wait for, or 0 if they are few.
+func (c *capturedLayer) measureLongSort(filter keyFilter) (recordCount int64) {
 	if c.countRecords() < minDeferredSortCount {
-		return false
+		return 0
 	}
-	_, start := c.findSortStart(filter)
-	return c.countRecords()-start >= minDeferredSortCount && c.countUnorderedRecords(filter) >= minDeferredSortCount
+	if _, start := c.findSortStart(filter); c.countRecords()-start < minDeferredSortCount {
+		return 0
+	}
+	if recordCount = c.countUnorderedRecords(filter); recordCount < minDeferredSortCount {
+		return 0
+	}
+	return recordCount
 }

@@ -122,7 +122,7 @@ func TestLongSortOfOneValueDelaysNoReaderOfAnother(t *testing.T) {
 	backlog := txn.applied.countUnorderedRecords(largeFilter.widen())
 	for index := uint64(0); backlog > 0; index++ {
 		require.Less(t, index, uint64(4*scansPerSort), "the values never share one order")
-		require.False(t, captured.needsLongSort(largeFilter), "the large value needs a second long sort")
+		require.Zero(t, captured.measureLongSort(largeFilter), "the large value needs a second long sort")
 		require.Equal(t, 1, countMembers(1+index%smallValueCount))
 		previousBacklog := backlog
 		backlog = txn.applied.countUnorderedRecords(largeFilter.widen())

@@ -47,7 +47,6 @@ var knownBugs = []struct {
 	{script: "two_redirects_crash_phpredis", dependsOnTiming: true},
 
 	// Exceeded limits.
-	{script: "long_script_sorts_under_tag_lock", dependsOnTiming: true},
 	{script: "long_key_names_exceed_memory", dependsOnTiming: true},
 	{script: "short_scripts_wait_for_seconds", dependsOnTiming: true},
 	{script: "overload_delays_replies", dependsOnTiming: true},

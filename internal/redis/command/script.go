@@ -146,9 +146,9 @@ func (h *scriptHost) ReportProgress() {
 }
 
 // DeferSort implements storage.SortScheduler.
-func (h *scriptHost) DeferSort(sortRecords func()) bool {
+func (h *scriptHost) DeferSort(recordCount int64, sortRecords func()) bool {
 	scheduler, canDefer := h.Scheduler.(storage.SortScheduler)
-	return canDefer && scheduler.DeferSort(sortRecords)
+	return canDefer && scheduler.DeferSort(recordCount, sortRecords)
 }
 
 // CallCommand implements script.Host.
