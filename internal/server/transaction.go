@@ -48,6 +48,8 @@ type transaction struct {
 	isLastOfPipeline bool
 	// mayForward replaces a redirect by the forwarding of the transaction.
 	mayForward bool
+	// isInForwardedPipeline is the result of client.mustForwardTransaction.
+	isInForwardedPipeline bool
 	// commandHash covers the commands that arrived while the connection had a relocationGuard.
 	commandHash uint64
 	queue       *commandQueue
@@ -97,7 +99,8 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 		return
 	}
 	if len(t.queue.commands) == 0 {
-		t.mayForward = c.mishandlesRedirect()
+		t.isInForwardedPipeline = c.mustForwardTransaction()
+		t.mayForward = c.mishandlesRedirect() || t.isInForwardedPipeline
 	}
 	t.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
 	t.mayForward = t.mayForward && c.server.isForwardableInTransaction(cmd) && t.queue.parsedBytes+measureArguments(args) <= maxForwardedBytes
@@ -178,6 +181,7 @@ func handleExec(c *client, _ [][]byte) error {
 		op.route.queuedCount = count
 	}
 	op.route.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
+	op.route.isWriteOnReplica = t.isInForwardedPipeline
 	switch {
 	case t.isFailed:
 		c.relocationGuard.recordRedirect(t.commandHash)
