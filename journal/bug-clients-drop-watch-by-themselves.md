@@ -4,7 +4,7 @@
 
 **Cause.** Both reconnect silently, and choose the node of `EXEC` by their current map. The node that gets the transaction sees an ordinary `MULTI`, so no server can prevent it.
 
-**Fix.** None is possible in the server: both clients do the same with Valkey 9.1. So does phpredis when a follower redirects its read.
+**Fix.** None is possible in the server: both clients do the same with Valkey 9.1. So does phpredis when a follower redirects its read, which [is now rarer](bug-follower-redirect-drops-watch.md).
 The scripts `watch_lost_after_leader_stop` and `watch_lost_after_follower_redirect` in `test/knownbugs` also fail against a Valkey Cluster of nine nodes, the first after an added wait for the failover.
 [A stopping node waits for watches](bug-planned-stop-closes-watching-connections.md), and the manual gives each client a form that holds one connection.
 

@@ -125,7 +125,9 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 		}
 		// A reply that is too large to forward can still be computed here after a newer barrier.
 		if attempt == 1 {
-			if retryDeadline = time.Now().Add(shard.MaxHold); c.forwardRead(op) {
+			// One hop leaves a slot that has moved to a redirect, from which the client learns the map.
+			leader, _ := op.shard.GetReplica().GetLeader()
+			if retryDeadline = time.Now().Add(shard.MaxHold); c.forwardRead(op, leader, 1) {
 				return shard.Result{}
 			}
 		}
@@ -136,6 +138,9 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 	// The barrier may precede what this operation sees or writes elsewhere.
 	c.followerReads.clearBarrier()
 	result := op.shard.Execute(&b.context, &b.request)
+	if result.Status == shard.NotOwner && c.mayWatchOnFormerLeader(op) && c.forwardRead(op, c.server.config.View.LocatePeer(op.route.slot), maxForwardingHops) {
+		return shard.Result{}
+	}
 	// This follower may be the only replica that has lost the leader. valkey-go would follow a loop of MOVED without end,
 	// so it gets ASK, and the next node without a leader refuses the read.
 	if result.Status == shard.Unavailable && c.mayRunOnFollower(op) && c.askingCount == 0 && c.server.config.View.HasRemotePrimary(op.shard.ID()) {
@@ -144,9 +149,16 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 	return result
 }
 
+// mayWatchOnFormerLeader reports whether a redirect of the read op could drop a WATCH that the client has sent to this
+// shard's leader before the slot moved. A connection with further input is excluded, because forwarding would delay that.
+func (c *client) mayWatchOnFormerLeader(op *operation) bool {
+	return c.mayRunOnFollower(op) && (c.mayBePHPRedis() || c.isLibrary("ioredis")) && c.input.isEmpty() &&
+		op.shard.HasLostSlot(op.route.slot, time.Now().Add(-maxActiveWatchAge))
+}
+
 // forwardRead reports whether it has written the leader's reply. A redirect would make a client that reads only
 // from replicas try another one.
-func (c *client) forwardRead(op *operation) bool {
+func (c *client) forwardRead(op *operation, leader string, maxHops int) bool {
 	c.followerReads.clearBarrier()
 	request, byteCount := forwardedTransaction{Protocol: c.replies.protocol, IsPlainCommand: op.command != nil}, measureArguments(op.args)
 	if request.IsPlainCommand {
@@ -157,10 +169,8 @@ func (c *client) forwardRead(op *operation) bool {
 	if c.batch.turn.Suspend(); c.server.config.Endpoint == nil || byteCount > maxForwardedBytes || !op.shard.HasClusterVersion(clusterversion.Release030) {
 		return false
 	}
-	// One hop leaves a slot that has moved to a redirect, from which the client learns the map.
-	leader, _ := op.shard.GetReplica().GetLeader()
 	// A read overwrites nothing, and may be repeated if its outcome is unknown.
-	reply, _ := c.server.callLeader(leader, 1, request, func() bool { return false })
+	reply, _ := c.server.callLeader(leader, maxHops, request, func() bool { return false })
 	if len(reply) > 0 {
 		c.server.counters.forwardedReadCount.Add(1)
 		c.batch.context.Reset()

@@ -152,7 +152,9 @@ func (w *replyWriter) forwardOrRefuse(output *resp.Writer, refused pendingReply,
 		request.MayBypassWatch = target.isWriteOnReplica && !kept.isPlainCommand
 		if reply, err := w.server.callLeader(w.server.config.View.LocatePeer(target.slot), maxForwardingHops, request, w.hasClientDisconnected); err != nil {
 			w.server.counters.unknownOutcomeCount.Add(1)
-			target.watches.markConflict()
+			if target.watches.markConflict(); target.watches != nil {
+				target.watches.recordRefusal()
+			}
 			output.WriteError(forwardingFailedText)
 			return true
 		} else if len(reply) > 0 {

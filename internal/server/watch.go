@@ -115,8 +115,11 @@ func (w *watchSet) measureBacklogDelay() time.Duration {
 	return measureSinceFirstCall(&state.backlogSampledAt)
 }
 
+// mayBeAbandoned excludes phpredis and redis-py, which get redirects that keep their watch.
+func (w *watchSet) mayBeAbandoned() bool { return !w.client.acceptsAsk() && !w.client.isRedisPy() }
+
 func (w *watchSet) expireIfOld() {
-	if time.Since(w.watchedAt) >= maxActiveWatchAge {
+	if time.Since(w.watchedAt) >= maxActiveWatchAge && w.mayBeAbandoned() {
 		w.forwarding.hasExpired = true
 	}
 }
@@ -163,20 +166,25 @@ func (w *watchSet) suppressRedirect(id slot.ID, local *shard.Shard) bool {
 	case w.forwarding.cost > maxWatchForwardingCost && w.client.acceptsAsk(), w.isServedHere(local) && !local.OwnsSlot(id):
 		return false
 	}
-	measureSinceFirstCall(&w.forwarding.unservedAt)
-	hasTimedOut := measureSinceFirstCall(&w.forwarding.refusedAt) >= abandonedWatchTimeout
-	if w.client.acceptsAsk() {
+	if hasTimedOut := w.recordRefusal(); w.client.acceptsAsk() {
 		return !hasTimedOut
-	} else if hasTimedOut {
-		w.expireIfOld()
 	}
 	return !w.forwarding.hasExpired
+}
+
+// recordRefusal follows an error that replaces a redirect, and reports whether the first one is abandonedWatchTimeout old.
+func (w *watchSet) recordRefusal() (hasTimedOut bool) {
+	measureSinceFirstCall(&w.forwarding.unservedAt)
+	if hasTimedOut = measureSinceFirstCall(&w.forwarding.refusedAt) >= abandonedWatchTimeout; hasTimedOut {
+		w.expireIfOld()
+	}
+	return hasTimedOut
 }
 
 // isAbandoned reports whether a client keeps watching without an EXEC, which would end the forwarding.
 func (w *watchSet) isAbandoned() bool {
 	state := &w.forwarding
-	if state.unservedAt.IsZero() || w.client.acceptsAsk() || w.client.isRedisPy() {
+	if state.unservedAt.IsZero() || !w.mayBeAbandoned() {
 		return false
 	}
 	if !state.refusedAt.IsZero() || state.hasExceededBacklogDelay {

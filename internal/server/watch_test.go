@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -14,7 +15,9 @@ import (
 	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
+	"github.com/slotkv/slotkv/internal/rpc/transport/transporttest"
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
@@ -50,6 +53,7 @@ func TestAbandonedWatchStopsSuppressingRedirects(t *testing.T) {
 		watches.forwarding.refusedAt = time.Now().Add(-abandonedWatchTimeout)
 		require.False(t, watches.suppressRedirect(slotOfB, nil))
 	}
+	require.False(t, phpredis.forwarding.hasExpired, "its next WATCH would get MOVED")
 }
 
 func TestRefusedWatchAbortsTheNextTransaction(t *testing.T) {
@@ -243,6 +247,24 @@ func TestOldWatchOfIoredisIsNotDropped(t *testing.T) {
 	ioredis.requireExchange("WATCH {b}other", "+OK", "MULTI", "+OK", "SET {b}k stale", queued, "EXEC", "*-1")
 }
 
+func TestFailedCallsEndTheForwardingUnderAnOldWatch(t *testing.T) {
+	s, ioredis, _, _ := startForwardingShard(t)
+	former := s.findLeader()
+	ioredis.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK", "WATCH {b}k", "+OK")
+	forwardTransactionMethod.Handle(s.failOver().server.config.Endpoint, func(context.Context, forwardedTransaction) (forwardingResult, error) {
+		return forwardingResult{}, errors.New("injected failure")
+	})
+	ioredis.requireExchange("GET {b}k", "-"+forwardingFailedText)
+	hasRecordedRefusal := false
+	modifyIdleClients(t, former, func(c *client) {
+		c.watches.watchedAt = time.Now().Add(-maxActiveWatchAge)
+		hasRecordedRefusal = !c.watches.forwarding.refusedAt.IsZero()
+		c.watches.forwarding.refusedAt = time.Now().Add(-abandonedWatchTimeout)
+	})
+	require.True(t, hasRecordedRefusal)
+	ioredis.requireExchange("GET {a}k", formatMoved(15495, foreignAddress))
+}
+
 func TestBacklogDropsNoWatchOfIoredis(t *testing.T) {
 	s, ioredis, _, _ := startForwardingShard(t)
 	former := s.findLeader()
@@ -252,6 +274,31 @@ func TestBacklogDropsNoWatchOfIoredis(t *testing.T) {
 	// A failing command rolls its group back, so each needs its own call.
 	ioredis.requireExchange(slices.Repeat([]string{"INCR {b}text", "-ERR value is not an integer or out of range"}, 100)...)
 	ioredis.requireExchange("MULTI", "+OK", "SET {b}k stale", queued, "EXEC", "*-1")
+}
+
+func TestFollowerForwardsASingleReadOfASlotThatHasJustMoved(t *testing.T) {
+	s := startTestShard(t, Config{Endpoint: &transport.Endpoint{}, ForwardingTimeout: testTimeout})
+	follower, owner, ownerID := s.findFollowers()[0], transporttest.StartEndpoint(t), api.ShardID(1)
+	forwardTransactionMethod.Handle(owner, func(context.Context, forwardedTransaction) (forwardingResult, error) {
+		return forwardingResult{Reply: []byte("+forwarded\r\n")}, nil
+	})
+	follower.view.Merge(api.MapUpdate{
+		Version: follower.view.GetVersion() + 1,
+		Nodes:   []api.NodeRecord{{NodeIdentity: api.NodeIdentity{PeerAddress: owner.GetAddress(), ClientAddress: foreignAddress}, Shard: &ownerID}},
+		Shards:  []api.ShardRecord{{ID: ownerID, Replicas: []string{owner.GetAddress()}, Leader: owner.GetAddress(), Term: 1}},
+	})
+	s.handOff(slotOfB)
+	moved := formatMoved(slotOfB, foreignAddress)
+	for greeting, expected := range map[string]string{
+		"READONLY": "+forwarded", "CLIENT SETINFO LIB-NAME ioredis": "+forwarded", "CLIENT SETINFO LIB-NAME go-redis": moved,
+	} {
+		reader := dialTestClient(t, follower.address)
+		require.Equal(t, "+OK", reader.call(greeting))
+		reader.requireExchange("READONLY", "+OK")
+		reader.requireExchange("GET {b}k", expected)
+		reader.requireExchange("GET {a}k", formatMoved(15495, foreignAddress))
+		reader.requireExchange("GET {b}k", moved, "GET {b}k", moved)
+	}
 }
 
 func TestWatchIsForwardedByANodeThatHasLeftItsShard(t *testing.T) {

@@ -53,6 +53,13 @@ func (h *slotHistory) findLostSlots(since time.Time) (lost slot.Set) {
 	return lost
 }
 
+// HasLostSlot reports whether this replica has applied the loss of slot id after since.
+func (s *Shard) HasLostSlot(id slot.ID, since time.Time) bool {
+	s.history.mutex.Lock()
+	defer s.history.mutex.Unlock()
+	return s.history.lostAt[id].After(since)
+}
+
 // FindMovedScanSlot returns the slot of a SCAN of one hash tag that began before the slot left this shard, or nil.
 func (s *Shard) FindMovedScanSlot(definition *command.Command, arguments [][]byte) *slot.ID {
 	if id, isStarted := command.FindTagScanSlot(definition, arguments); isStarted && !s.OwnsSlot(id) {

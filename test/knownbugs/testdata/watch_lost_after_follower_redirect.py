@@ -1,6 +1,7 @@
 """With reads from followers, a cutover makes phpredis commit a transaction without its WATCH.
 
-Trigger: the client runs WATCH and GET. The slot moves, a deposit is acknowledged, and the client reads again.
+Trigger: the client runs WATCH and GET. The slot moves, a deposit is acknowledged, and the client reads a value
+that is too large to be forwarded.
 
 Cause: the read goes to a follower, which cannot know of the watch, and its MOVED changes the client's map.
 
@@ -19,7 +20,11 @@ if ($source === "followers") {
 $client->watch($key);
 echo $balance = $client->get($key), "\n";
 fgets(STDIN);
-$client->get($key);
+try {
+    $client->get("{player}:prices");
+} catch (RedisClusterException) {
+    exit("the read failed\\n");
+}
 echo json_encode($client->multi()->set($key, $balance - 30)->exec()), "\n";
 """
 
@@ -27,6 +32,7 @@ echo json_encode($client->multi()->set($key, $balance - 30)->exec()), "\n";
 def reproduce(cluster):
     cluster.start_cluster()
     cluster.write_key(KEY, 100)
+    cluster.write_key("{player}:prices", "x" * 300_000)
     client = start_client("php", "-r", PROGRAM, cluster.nodes[0].address, KEY, "leader" if IS_CONTROL else "followers")
     require_setup(client.stdout.readline() == "100\n", "phpredis did not read the balance")
     cluster.require_tool("migrate", "--slots", compute_slot(KEY), "--to", 1, "--observe", "0s")
