@@ -37,7 +37,6 @@ var knownBugs = []struct {
 	{script: "once_waits_for_another_shard", dependsOnTiming: true},
 	{script: "redis_py_watch_stalls_after_cutover", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},
-	{script: "damaged_import_is_not_salvaged", dependsOnTiming: true},
 	{script: "damaged_manifest_is_not_salvaged", dependsOnTiming: true},
 	{script: "node_redis_stays_on_failed_node", dependsOnTiming: true},
 	{script: "node_redis_fails_commands_at_handover", dependsOnTiming: true},

@@ -84,10 +84,19 @@ func (d *Driver) publishMissingTables() {
 func (d *Driver) fetchTable(table tableHeader) error {
 	d.fetchTokens <- struct{}{}
 	defer func() { <-d.fetchTokens }()
+	var salvagedAt time.Time
 	for timeout := fetchTimeout; ; timeout = min(2*timeout, maxFetchTimeout) {
 		err := d.fetchTableFromAnyPeer(table, timeout)
 		if err == nil || errors.Is(err, ErrTableLost) {
 			return err
+		}
+		if time.Since(salvagedAt) >= salvageRetryDelay && d.hasDamagedCopy(table) {
+			salvageErr := d.salvageTable(table)
+			if salvageErr == nil {
+				d.config.Logger.Warn("salvaged a staged table from three copies", "migration", table.Epoch, "table", table.Name)
+				return nil
+			}
+			err, salvagedAt = fmt.Errorf("%w; salvage: %w", err, salvageErr), time.Now()
 		}
 		d.config.Logger.Warn("waiting for a staged table", "migration", table.Epoch, "error", err)
 		if clock.Sleep(d.fetching, fetchRetryDelay) != nil {

@@ -24,14 +24,14 @@ func (d *Driver) findUnverifiedTables() {
 	}
 }
 
-// removeDamagedTable deletes an unverified table that differs from its digest, so that it is fetched again.
+// removeDamagedTable renames an unverified table that differs from its digest, so that it is fetched again.
 func (d *Driver) removeDamagedTable(id importID, table stagedTable) {
 	path := d.getTablePath(id, table.Name)
 	if _, isUnverified := d.unverifiedTables.LoadAndDelete(path); !isUnverified {
 		return
 	}
 	if err := verifyFileDigest(path, table.Digest); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		d.config.Logger.Warn("deleting a damaged staged table", "path", path, "error", errors.Join(err, os.Remove(path)))
+		d.config.Logger.Warn("setting a damaged staged table aside", "path", path, "error", errors.Join(err, os.Rename(path, path+damagedTableSuffix)))
 	}
 }
 
