@@ -6,7 +6,10 @@
 
 **Cause.** The restore ignored a failure to write its marker, and `prune` reads no cluster.
 
-**Fix.** Such a restore fails before it fences, unless its slots are empty or already fenced by a restore. A lock would end with the killed process, and buckets have none.
-Cost: replacing keys from a read-only or full location needs `--without-marker`, and pruning must then be suspended.
+**Fix.** In part. Such a restore deletes no key unless it has `--without-marker`, or repeats its own interrupted attempt. It still loads into empty slots, because a
+read-only or full location must stay usable in a disaster.
 
-**Test.** `TestRestoreWithoutItsMarkerDeletesNoKey`. The known bug `prune_deletes_backup_without_marker` shows a prune that was not suspended.
+The rest has no fix. A prune reads only the location, which is the same after such a restore as without one, and the restoring cluster may be any. A shared
+file lock was considered and not built: it ends with the process, so it misses the interrupted restore, and a bucket has none.
+
+**Test.** `TestRestoreWithoutItsMarkerDeletesNoKey`, and the expected failure `prune_deletes_backup_without_marker`.

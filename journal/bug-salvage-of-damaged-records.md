@@ -15,4 +15,7 @@ of excised ones, so a store rebuilt from its files could revive deleted values. 
 source, at the highest index that it may have, but that is not built. Either fault blocks a salvage only if no other store has the needed
 ranges; the shard is then recovered from a backup.
 
-**Test.** `TestSalvageTakesDamagedMetadataFromALaterStore` and `TestOwnershipEndsBeforeTheNextOwnershipEntry`.
+A chunk's checksum has 32 bits, so it cannot correct 8 overwritten bytes, and the peers have other files. Only a second copy of the MANIFEST could. That was not built:
+it adds a write to every ingestion and compaction, also on a full disk, for a case that needs such damage on all three replicas.
+
+**Test.** `TestSalvageTakesDamagedMetadataFromALaterStore` and `TestOwnershipEndsBeforeTheNextOwnershipEntry`. The expected failure `damaged_manifest_is_not_salvaged` shows what remains.
