@@ -36,6 +36,7 @@ type leadershipState struct {
 	// recentCommits holds the commit index at each of the last ticks, newest first. A member is
 	// caught up if it has stored a recent one and applied the oldest.
 	recentCommits [10]uint64
+	learnerRounds map[uint64]learnerRound
 
 	pendingChangeIndex uint64
 	// lastChangeIndex is the last entry of the log that may be a membership change.
@@ -50,7 +51,7 @@ func (n *Node) beginLeadership() {
 	n.electionCounts[cause]++
 	n.host.Log(slog.LevelInfo, "this replica became the leader", "term", n.state.Term, "cause", cause)
 	n.leadership.recentCommits[0], n.leadership.lastChangeIndex = n.last.Index, n.last.Index
-	n.leadership.requests.joins = map[string]uint64{}
+	n.leadership.requests.joins, n.leadership.learnerRounds = map[string]uint64{}, map[uint64]learnerRound{}
 	for _, l := range n.network.links {
 		l.silentTicks = 0
 	}
@@ -75,6 +76,7 @@ func (n *Node) tickLeader() {
 	l := &n.leadership
 	l.isQuorumDiskFull = !n.hasQuorumWithSpace()
 	n.publishView()
+	n.tickLearnerRounds()
 	n.reconcileMembership()
 	copy(l.recentCommits[1:], l.recentCommits[:])
 	l.recentCommits[0] = n.state.Commit

@@ -166,10 +166,12 @@ type membershipChange struct {
 	next     Membership
 }
 
-// memberHealth is the leader's view of the members. Both functions hold for the leader itself.
+// memberHealth is the leader's view of the members. isActive and isCaughtUp hold for the leader itself.
 type memberHealth struct {
 	// isActive means that the member has answered since the last join request, and isCaughtUp that it also replicates without lag.
 	isActive, isCaughtUp func(id uint64) bool
+	// hasStoppedConverging means that a learner replicates with a lag that no longer shrinks.
+	hasStoppedConverging func(id uint64) bool
 }
 
 // planMembershipChange returns the next step from current toward the requests.
@@ -213,6 +215,20 @@ func planMembershipChange(current Membership, requests membershipRequests, healt
 	}
 	if current.hasAllVoters() && !slices.Contains(current.Addresses, current.findMember(leaderID).Address) {
 		return removeMember(leaderID)
+	}
+	// A learner that will not catch up gets its vote if it replaces no active voter, and no commit has to wait for it.
+	isRetiring := func(m Member) bool { return m.IsVoter && !slices.Contains(current.Addresses, m.Address) }
+	learnerIndex := slices.IndexFunc(current.Members, func(m Member) bool {
+		return !m.IsVoter && slices.Contains(current.Addresses, m.Address) && health.hasStoppedConverging(m.ID)
+	})
+	if learnerIndex >= 0 && current.findMemberBy(func(m Member) bool { return isRetiring(m) && health.isActive(m.ID) }) == nil {
+		// An inactive voter would enlarge the quorum.
+		if m := current.findMemberBy(isRetiring); m != nil && current.canSpareVoter() && keepsQuorumWithout(current, m.ID, health.isCaughtUp) {
+			return removeMember(m.ID)
+		}
+		if next.Members[learnerIndex].IsVoter = true; next.hasQuorum(health.isCaughtUp) {
+			return membershipChange{raftpb.ConfChangeAddNode, next.Members[learnerIndex].ID, next}, true
+		}
 	}
 	return membershipChange{}, false
 }

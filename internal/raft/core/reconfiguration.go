@@ -36,7 +36,8 @@ func (n *Node) reconcileMembership() {
 		isActive: func(id uint64) bool {
 			return id == n.metadata.MemberID || n.isMemberActive(id) && !n.findLink(id).isUnverified
 		},
-		isCaughtUp: func(id uint64) bool { return id == n.metadata.MemberID || matchIndexes[id] != 0 },
+		isCaughtUp:           func(id uint64) bool { return id == n.metadata.MemberID || matchIndexes[id] != 0 },
+		hasStoppedConverging: func(id uint64) bool { return l.learnerRounds[id].hasStoppedConverging },
 	}
 	l.requests.dropContradicted(current, health)
 	change, isNeeded := planMembershipChange(*current, l.requests, health, n.metadata.MemberID, n.config.Random.Uint64()|1)

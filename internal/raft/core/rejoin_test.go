@@ -98,3 +98,37 @@ func TestLearnerWithAConstantLagIsPromotedUnderSteadyWrites(t *testing.T) {
 		s.requestInterval, s.second.minDiskDelay = TickInterval, 0
 	})
 }
+
+const slowLearnerDiskDelay = 700 * time.Millisecond
+
+func TestLearnerWithALargeConstantLagIsPromoted(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.requestInterval = 10 * time.Millisecond
+		s.second.kill(0)
+		s.second.disk, s.second.minDiskDelay = diskContent{}, slowLearnerDiskDelay
+		s.second.start()
+		s.waitUntil(20*time.Second, "the member is removed", func() bool { return s.countVoters() == 2 })
+		s.waitUntil(time.Minute, "the learner is promoted", func() bool { return s.countVoters() == 3 })
+		require.True(t, s.leader.isServing())
+		s.requestInterval, s.second.minDiskDelay = TickInterval, 0
+	})
+}
+
+func TestLaggingLearnerReplacesOnlyASilentVoter(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		spare, node := s.findServer("d"), s.leader.process.node
+		isSpareVoter := func() bool {
+			member := node.metadata.Membership.findAddress(spare.address)
+			return member != nil && member.IsVoter
+		}
+		s.requestInterval, spare.minDiskDelay = 10*time.Millisecond, slowLearnerDiskDelay
+		s.addresses = sortAddresses([]string{s.leader.address, s.first.address, spare.address})
+		s.leader.process.requestMembers()
+		require.False(t, s.runUntil(30*time.Second, isSpareVoter))
+		require.Equal(t, 3, s.countVoters())
+		s.second.kill(0)
+		s.waitUntil(time.Minute, "the learner is promoted", isSpareVoter)
+		require.Equal(t, 3, s.countVoters(), "with four voters, commits would wait for the learner")
+		s.requestInterval, spare.minDiskDelay = TickInterval, 0
+	})
+}
