@@ -15,7 +15,7 @@ would copy the staged tables, and the store does not know how much of the spare 
 that are over 10 s old. With all of the spare space as the threshold, one run of three still got `OOM`.
 An import postpones compaction only until other writes have taken a third of its spare space, and more than twice its staged tables, which a compaction copies.
 
-**Cost.** A slow reader on an almost full disk loses its connection. Backups and migrations still keep the data that they read, and staged tables above a quarter
+**Cost.** A slow reader on an almost full disk loses its connection. Migrations still keep the data that they read ([backups do not](bug-backup-garbage-refuses-writes.md)), and staged tables above a quarter
 of the spare space still postpone compaction. The documented disk size allows for both.
 
 **Test.** `TestOverwritesBesideAnImportAreCompacted`, `TestViewsAreLimitedOnlyWhileTheyKeepNeededSpace` and `TestCloseStreamsOlderThanKeepsYoungerStreams`.

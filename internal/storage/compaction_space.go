@@ -18,6 +18,8 @@ const (
 	maxTransientFullDuration = 2 * reclaimInterval
 	// retainedInputDivisor sets the share of the spare space that replaced tables may take.
 	retainedInputDivisor = 4
+	// maxSnapshotGarbageFactor bounds the garbage that Snapshots keep, over the remaining spare space.
+	maxSnapshotGarbageFactor = 2
 	// inputReleaseTimeout exceeds the time for which runSampler pins a version.
 	inputReleaseTimeout      = 3 * idleSampleInterval
 	inputReleasePollInterval = 20 * time.Millisecond
@@ -29,6 +31,7 @@ func (s *Store) SetImporting(isImporting bool) {
 	if isImporting && !s.isImporting.Load() {
 		s.hasWritesBesideImport.Store(false)
 		s.upperBytesBeforeImport.Store(unmeasuredBytes)
+		s.dirtyBytesBeforeImport.Store(s.getDirtyBytes())
 	}
 	s.isImporting.Store(isImporting)
 }
@@ -42,7 +45,8 @@ func (s *Store) isSpaceKeptForImport() bool {
 // its start have reached compactionGarbagePressure of its spare space.
 func (s *Store) measureWritesBesideImport(upperBytes int64) {
 	s.upperBytesBeforeImport.CompareAndSwap(unmeasuredBytes, upperBytes)
-	growthBytes := upperBytes - s.upperBytesBeforeImport.Load()
+	// The admission has already subtracted the earlier dirty records from the spare space.
+	growthBytes := upperBytes - s.upperBytesBeforeImport.Load() - s.dirtyBytesBeforeImport.Load()
 	if s.hasWritesBesideImport.Load() || s.computeImportPressure(growthBytes) < compactionGarbagePressure {
 		return
 	}
@@ -65,7 +69,12 @@ func (s *Store) GetMaxViewAge() (maxAge time.Duration, isLimited bool) {
 	return maxReclaimReaderAge, s.isViewAgeLimited.Load()
 }
 
-// measureRetainedGarbage updates the result of GetMaxViewAge. pinnedBytes are the replaced tables that readers keep.
+// GetMaxSnapshotAge is GetMaxViewAge for the Snapshots of backups and verifications. It applies later, because ending one loses more work.
+func (s *Store) GetMaxSnapshotAge() (maxAge time.Duration, isLimited bool) {
+	return maxReclaimReaderAge, s.isSnapshotAgeLimited.Load()
+}
+
+// measureRetainedGarbage updates the results of GetMaxViewAge and GetMaxSnapshotAge. pinnedBytes are the replaced tables that readers keep.
 func (s *Store) measureRetainedGarbage(pinnedBytes, upperBytes, lastLevelBytes int64) {
 	// Readers are not the cause of tables that predate them, or whose compaction an import postpones.
 	if upperBytes < s.upperBytesBeforeReaders.Load() || s.isSpaceKeptForImport() || !s.disk.hasReaderOpenedBefore(time.Now()) {
@@ -75,7 +84,9 @@ func (s *Store) measureRetainedGarbage(pinnedBytes, upperBytes, lastLevelBytes i
 		pinnedBytes += upperBytes - s.upperBytesBeforeReaders.Load()
 	}
 	spareBytes := s.disk.measureSpareBytes(BulkRestore)
-	s.isViewAgeLimited.Store(pinnedBytes > max(spareBytes/2, -spareBytes, lastLevelBytes/maxRewriteFactor))
+	isViewAgeLimited := pinnedBytes > max(spareBytes/2, -spareBytes, lastLevelBytes/maxRewriteFactor)
+	s.isViewAgeLimited.Store(isViewAgeLimited)
+	s.isSnapshotAgeLimited.Store(isViewAgeLimited && pinnedBytes/maxSnapshotGarbageFactor > spareBytes)
 }
 
 // isCompactionPostponed reports whether a rewrite of storedBytes could take the space of clients or of an

@@ -182,3 +182,18 @@ func TestHardLinkedTablesPostponeCompaction(t *testing.T) {
 	require.NoError(t, os.Remove(linkPath))
 	require.Eventually(t, func() bool { return !store.isCompactionPostponed(unlimitedBytes/2, maxReclaimReaderAge) }, 3*testTimeout, pollInterval)
 }
+
+func TestCheckpointOfEarlierWritesStartsNoCompactionBesideAnImport(t *testing.T) {
+	t.Parallel()
+	fs := newLimitedFS(1 << 30)
+	store := openCompactedStore(t, fs)
+	store.sampleDisk()
+	putNumberedKeys(store, garbageSlotCount, int(store.limits.generationBytes*3/4/garbageValueBytes), garbageValueBytes)
+	store.SetImporting(true)
+	store.sampleDisk()
+	require.NoError(t, store.Flush(t.Context()))
+	// The import has used its spare space.
+	fs.capacityBytes.Store(store.GetStats().DiskBytes + 1<<20)
+	store.sampleDisk()
+	require.True(t, store.isSpaceKeptForImport())
+}

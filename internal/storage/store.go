@@ -50,7 +50,9 @@ type Store struct {
 	isImporting atomic.Bool
 	// These belong to measureWritesBesideImport and measureRetainedGarbage.
 	upperBytesBeforeImport, upperBytesBeforeReaders atomic.Int64
+	dirtyBytesBeforeImport                          atomic.Int64
 	hasWritesBesideImport, isViewAgeLimited         atomic.Bool
+	isSnapshotAgeLimited                            atomic.Bool
 	// fullSince is the first of the latest samples without spare space, or nil.
 	fullSince atomic.Pointer[time.Time]
 	// mergePauseEnd follows a merge of the levels that lacked space, or is nil. A full disk ignores it.

@@ -3,6 +3,7 @@ package snapshotservice
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -23,19 +24,23 @@ const (
 	maxUnreadSnapshots = 1024
 	idleTimeout        = time.Minute
 	markerPollInterval = 5 * time.Millisecond
+	spaceCheckInterval = time.Second
 	// unmarkedIndexFlag separates the IDs of snapshots without a marker from all log indexes.
 	unmarkedIndexFlag = 1 << 63
 )
+
+var errSnapshotSpaceNeeded = errors.New("the snapshot was released, because the overwritten data that it kept had almost filled the disk")
 
 // pinnedSnapshot is the state of the replica at a marker entry.
 type pinnedSnapshot struct {
 	roles        api.SlotRoles
 	index        uint64
+	pinnedAt     time.Time
 	idleTimer    *time.Timer
 	hasHadReader atomic.Bool
 	// pinning ends before close waits for the readers.
 	pinning     context.Context
-	stopReaders context.CancelFunc
+	stopReaders context.CancelCauseFunc
 
 	// mutex is held for reading while snapshot is in use.
 	mutex sync.RWMutex
@@ -44,7 +49,7 @@ type pinnedSnapshot struct {
 }
 
 func (p *pinnedSnapshot) close() {
-	p.stopReaders()
+	p.stopReaders(nil)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.snapshot != nil {
@@ -72,7 +77,8 @@ func (s *Service) ApplyMarker(index uint64, payload []byte) {
 
 // addPinned requires s.mutex.
 func (s *Service) addPinned(p *pinnedSnapshot) {
-	p.pinning, p.stopReaders = context.WithCancel(context.Background())
+	p.pinnedAt = time.Now()
+	p.pinning, p.stopReaders = context.WithCancelCause(context.Background())
 	p.mutex.Lock()
 	p.idleTimer = time.AfterFunc(idleTimeout, func() { s.unpin(p) })
 	p.mutex.Unlock()
@@ -89,6 +95,27 @@ func (s *Service) unpin(p *pinnedSnapshot) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.pinned = slices.DeleteFunc(s.pinned, func(other *pinnedSnapshot) bool { return other == p })
+}
+
+// releaseSnapshotsForSpace closes old snapshots before their garbage makes the disk full, until the service closes. A backup
+// continues with a new snapshot. A closed one stays listed for idleTimeout, so that its readers get the cause.
+func (s *Service) releaseSnapshotsForSpace() {
+	for clock.Sleep(s.lifetime, clock.AlignPeriod(spaceCheckInterval)) == nil {
+		maxAge, isLimited := s.shard.Store().GetMaxSnapshotAge()
+		if !isLimited {
+			continue
+		}
+		s.mutex.Lock()
+		pinned := slices.Clone(s.pinned)
+		s.mutex.Unlock()
+		for _, p := range pinned {
+			if p.pinning.Err() == nil && time.Since(p.pinnedAt) > maxAge {
+				p.stopReaders(errSnapshotSpaceNeeded)
+				p.close()
+				time.AfterFunc(idleTimeout, func() { s.unpin(p) })
+			}
+		}
+	}
 }
 
 // findPinned returns the snapshot at index, or nil and whether its marker may still be applied.
@@ -125,6 +152,10 @@ func (s *Service) readPinned(ctx context.Context, id api.SnapshotID, read func(*
 				return err
 			}
 			read(p)
+		}
+		if cause := context.Cause(p.pinning); errors.Is(cause, errSnapshotSpaceNeeded) {
+			return fmt.Errorf("%s at log index %d: %w", s.endpoint.GetAddress(), id.Index, cause)
+		} else if p.snapshot != nil {
 			return nil
 		}
 	}

@@ -60,6 +60,7 @@ func (s *Service) Bind(endpoint *transport.Endpoint, hosted *shard.Shard, getSlo
 // Serve registers the methods, after the shard has opened.
 func (s *Service) Serve() {
 	s.initialLogEnd.Store(new(s.shard.GetReplica().GetLogEnd()))
+	s.runningJobs.Go(s.releaseSnapshotsForSpace)
 	s.handlers = transport.Registrations{
 		api.GetSlotRoles.Handle(s.endpoint, s.serveSlotRoles),
 		api.OpenSnapshot.Handle(s.endpoint, s.serveOpen),
