@@ -106,6 +106,7 @@ func (h *shardHost) OpenShard(group string, assignment api.Assignment) (controll
 
 		DiskReserveBytes:   h.diskReserveBytes,
 		IsStateMachineFull: store.IsDiskFull,
+		PollSlowRead:       store.PollSlowRead,
 		MeasureLoad:        new(loadMeter).measureLoad,
 		HasRunRelease020:   hasRunRelease020,
 		NeedsSnapshot:      h.needsSnapshot(),

@@ -40,11 +40,12 @@ func (fs compactionFS) Open(name string, options ...vfs.OpenOption) (vfs.File, e
 	if !isTable(name) {
 		return fs.FS.Open(name, options...)
 	}
+	defer fs.disk.device.BeginRead().Add(-1)
 	file, err := fs.FS.Open(name, append(options, vfs.RandomReadsOption)...)
 	if err != nil {
 		return nil, err
 	}
-	return fs.disk.device.WrapFile(exciseGuardedFile{file, fs.disk, name})
+	return fs.disk.device.WrapFile(exciseGuardedFile{fs.disk.device.TrackFile(file), fs.disk, name})
 }
 
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }

@@ -92,3 +92,6 @@ func (c *cache) measureLayers(id slot.ID) (dirtyBytes int64, isCleared bool) {
 	}
 	return dirtyBytes, isCleared
 }
+
+// PollSlowRead is deviceread.ReadTracker.PollSlowRead for the tables.
+func (s *Store) PollSlowRead() (hasSlowRead bool) { return s.disk.device.PollSlowRead() }

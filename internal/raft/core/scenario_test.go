@@ -245,6 +245,29 @@ func TestImpairedLeaderHandsOver(t *testing.T) {
 	}
 }
 
+func TestIdleLeaderWithAStalledReadHandsOver(t *testing.T) {
+	runScenario(t, func(_ *testing.T, s scenario) {
+		s.requestInterval = 0
+		s.runFor(3 * time.Second)
+		s.leader.storeReadStalledUntil = s.now + 5*time.Second
+		s.requireNoElection(2500 * time.Millisecond)
+		s.waitForSuccessor(time.Second, CauseSlowDisk)
+	})
+}
+
+func TestLeadershipDoesNotCirculateAmongMembersWithStalledReads(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.requestInterval = 0
+		s.runFor(3 * time.Second)
+		for _, v := range s.listOthers() {
+			v.storeReadStalledUntil = s.now + time.Minute
+		}
+		s.runFor(time.Minute)
+		// An idle follower notices its stall only once it has work.
+		require.LessOrEqual(t, len(s.leaders), 3)
+	})
+}
+
 func TestLeadershipDoesNotCirculateAmongStarvedMembers(t *testing.T) {
 	runScenario(t, func(t *testing.T, s scenario) {
 		s.requestInterval = 5 * time.Millisecond
@@ -261,6 +284,7 @@ func TestLeaderThatItsOwnLoadDelaysStays(t *testing.T) {
 	for name, inject := range map[string]func(s scenario){
 		"log write": func(s scenario) { s.leader.diskStalledUntil = s.now + 5*time.Second },
 		"apply":     func(s scenario) { s.leader.applyStalledUntil = s.now + 5*time.Second },
+		"read":      func(s scenario) { s.leader.storeReadStalledUntil = s.now + 5*time.Second },
 		"ticks":     func(s scenario) { s.starve(s.leader, 5*time.Second) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -43,8 +43,9 @@ type server struct {
 	// snapshotStalledUntil delays the data of an accepted snapshot.
 	snapshotStalledUntil time.Duration
 	// writesUntilFailure, if positive, counts down to a write that fails.
-	writesUntilFailure int
-	blockedUntil       [8]time.Duration
+	writesUntilFailure    int
+	blockedUntil          [8]time.Duration
+	storeReadStalledUntil time.Duration
 	// minDiskDelay is added to the random delay of each write.
 	minDiskDelay time.Duration
 }
@@ -192,6 +193,7 @@ func (p *process) StartTimer(timer Timer, delay time.Duration) {
 	p.schedule(delay+p.simulation.drawDuration(200*time.Microsecond), func() {
 		if p.timerVersions[timer] == version {
 			p.node.SetOwnLoad(p.ownLoad)
+			p.node.SetSlowRead(p.simulation.now < p.storeReadStalledUntil)
 			p.node.HandleTimer(timer, p.simulation.now-deadline)
 		}
 	})

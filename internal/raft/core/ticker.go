@@ -33,7 +33,10 @@ type tickerState struct {
 	ownLoad      OwnLoad
 	// unsaturatedTicks counts the ticks since the last one with OwnLoad.IsSaturated.
 	unsaturatedTicks int
-	// delayedTicks counts down from the last slow write, apply or tick.
+	// While hasSlowRead, readTicks counts the ticks since SetSlowRead reported it.
+	hasSlowRead bool
+	readTicks   int
+	// delayedTicks counts down from the last slow write, apply, read or tick.
 	delayedTicks int
 }
 
@@ -44,13 +47,17 @@ func (n *Node) handleTick(lateness time.Duration) {
 		t.unsaturatedTicks = 0
 	}
 	t.ownLoad = OwnLoad{}
+	if t.readTicks++; !t.hasSlowRead {
+		t.readTicks = 0
+	}
 	if n.recovery.lacksAnswer {
 		n.recovery.lackingTicks++
 	}
 	if n.raft != nil {
 		n.tickRaft(t.getIntervalTicks())
 	}
-	if t.delayedTicks = max(t.delayedTicks-1, 0); lateness >= TickInterval || n.appender.writeTicks >= delayedWriteTicks || n.applier.applyTicks >= delayedApplyTicks {
+	if t.delayedTicks = max(t.delayedTicks-1, 0); lateness >= TickInterval || n.appender.writeTicks >= delayedWriteTicks ||
+		max(n.applier.applyTicks, t.readTicks) >= delayedApplyTicks {
 		t.delayedTicks = delayMemoryTicks
 	}
 	t.isPostponed, t.isLeaderIdle = false, n.isLeader() && n.isGroupIdle()
@@ -88,7 +95,7 @@ func (n *Node) DiscardLog(index uint64) { n.ticker.discardIndex = max(n.ticker.d
 func (n *Node) GetDiscardIndex() uint64 { return n.ticker.discardIndex }
 
 func (n *Node) isIdle() bool {
-	return n.applier.appliedIndex == n.last.Index && !n.appender.isWriting && !n.hasMaintenanceWork() && n.reads.isEmpty()
+	return n.applier.appliedIndex == n.last.Index && !n.appender.isWriting && !n.hasMaintenanceWork() && n.reads.isEmpty() && !n.ticker.hasSlowRead
 }
 
 // isGroupIdle reports whether every active member has long had the leader's whole log.

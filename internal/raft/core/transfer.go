@@ -12,7 +12,7 @@ import (
 const (
 	// transferTimeoutTicks keeps the write pause of a failed transfer under the 450 ms hold.
 	transferTimeoutTicks = 4
-	// A leader whose log write or apply takes this long hands over to a follower.
+	// A leader whose log write or apply takes this long hands over to a follower. A read has the limits of an apply.
 	stalledWriteTicks = 5
 	stalledApplyTicks = 30
 	// While it is saturated, only one that takes maxSaturatedTicks counts as a fault.
@@ -94,6 +94,9 @@ func (n *Node) transferIfImpaired() {
 		if n.transferToBest(CauseSlowCPU, func(l *Link, _ uint64) bool { return l.condition.isPunctual && !l.condition.isDiskFull }) {
 			n.ticker.cpu = cpuHistory{backoffTicks: cpuBackoffTicks}
 		}
+	case n.isStalled(n.ticker.readTicks, stalledApplyTicks):
+		// A leader with a stalled read may still serve other keys, so leadership must not circulate among such members.
+		n.transferToBest(CauseSlowDisk, func(l *Link, _ uint64) bool { return !l.condition.isDelayed })
 	}
 }
 
@@ -198,3 +201,7 @@ func (n *Node) PollTransfer(request *TransferRequest) (isDone bool, err error) {
 	}
 	return false, nil
 }
+
+// SetSlowRead precedes each tick. hasSlowRead means that a read of the state machine has been waiting for the disk
+// since before the last call with false. Such reads can occupy all workers, so that no write reaches the log.
+func (n *Node) SetSlowRead(hasSlowRead bool) { n.ticker.hasSlowRead = hasSlowRead }

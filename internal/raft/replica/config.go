@@ -108,6 +108,9 @@ type Config struct {
 	DiskReserveBytes int64
 	// IsStateMachineFull, if set, also makes the disk count as full. It must not block.
 	IsStateMachineFull func() bool
+	// PollSlowRead, if set, is called at each tick. It reports whether a read of the state machine has been waiting
+	// for the disk since before the last false result. It must not block.
+	PollSlowRead func() bool
 	// MeasureLoad, if set, keeps a leader from handing over because of its own load. It must not block.
 	MeasureLoad func() OwnLoad
 }

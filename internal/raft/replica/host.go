@@ -53,6 +53,9 @@ func (r *Replica) runTimer(name core.Timer) {
 		if name == core.TimerTick && r.config.MeasureLoad != nil && r.node.HasLeaderWork() {
 			r.node.SetOwnLoad(r.config.MeasureLoad())
 		}
+		if name == core.TimerTick && r.config.PollSlowRead != nil {
+			r.node.SetSlowRead(r.config.PollSlowRead())
+		}
 		r.node.HandleTimer(name, lateness/time.Duration(r.config.TickFactor))
 	}
 }

@@ -29,7 +29,10 @@ type pageCache interface {
 type Stats struct{ ReadCount, ReadBytes uint64 }
 
 // Device counts the reads of its files.
-type Device struct{ readCount, readBytes atomic.Uint64 }
+type Device struct {
+	ReadTracker
+	readCount, readBytes atomic.Uint64
+}
 
 // GetStats returns the current counters.
 func (d *Device) GetStats() Stats { return Stats{d.readCount.Load(), d.readBytes.Load()} }
