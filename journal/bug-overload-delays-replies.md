@@ -13,4 +13,8 @@ took 586 and 672 ms. The machine's other load varied so much that two further ru
 No order of the queue shortens that round. Turns for the overloaded slots lengthen it, and not reading a refused connection moves the wait into its socket.
 Clients that [wait before they retry](../docs/clients.md#overload) lower the rate of refusals.
 
+**Tried and not kept.** Refusals began 30 µs earlier for each queued request, at the earliest after 200 ms. In three alternating pairs of runs with 14,000 connections, the median round fell from
+0.52–0.61 s to 0.47–0.50 s, and the slowest from 0.61–0.83 s to 0.53–0.72 s. But 13 to 23% fewer requests were served, and the time of a round still grows with the connections.
+A CPU profile showed no cost that grows faster than they do: a third is system calls, and a third the served scripts.
+
 **Test.** `overload_delays_replies` among the known bugs. In three runs before the fixes and three after, its slowest reply took 0.6 s, which is below the 0.8 s at which it fails.

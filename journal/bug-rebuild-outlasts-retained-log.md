@@ -11,7 +11,9 @@ snapshots of 22 s in 100 s, and never voted.
 
 **Cost.** Such a rebuild ignores `--latency-objective`.
 
-**Still open, without a script.** A rebuild repeats if even an unpaced transfer is too slow. Throttling the writes was rejected by reasoning: one
-slow replica, or a nearly full leader, would then stall a shard that serves.
+**Still open.** A rebuild repeats if even an unpaced transfer is too slow. Throttling the writes was rejected by reasoning: one
+slow replica, or a nearly full leader, would then stall a shard that serves. No other fix was built: the entries would have to be stored on the recipient during
+the transfer, or a second snapshot would have to reuse the tables of the first. The known bug `rebuild_outlasts_retained_log` installed four snapshots of 6.6 s without a vote,
+on a link that carries the writes.
 
 **Test.** `TestRebuildExceedsItsAssignedRateBeforeTheLogIsDiscarded` and `TestRebuildKeepsItsAssignedRateWhileTheLogSuffices`.
