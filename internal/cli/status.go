@@ -34,7 +34,7 @@ func newStatusCommand() *cobra.Command {
 		if err := printReport(cmd, status, func(w io.Writer) { writeStatus(w, status) }); err != nil {
 			return err
 		}
-		if !status.IsReady || slices.ContainsFunc(status.Shards, func(shard api.ShardStatus) bool { return !shard.FencedSlots.IsEmpty() }) {
+		if !status.ServesAllSlots() {
 			return errors.New("not every slot is served")
 		}
 		if status.IsDirect {

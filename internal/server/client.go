@@ -129,7 +129,7 @@ func (c *client) dispatchCommand(cmd *command.Command, args [][]byte) {
 
 // failCommand answers the running command with err.
 func (c *client) failCommand(err error) {
-	c.batch.output.WriteError(err.Error())
+	c.server.writeCountedError(&c.batch.output, err.Error())
 	if cmd := c.batch.timing.command; cmd != nil {
 		c.server.getCommandCounters(cmd).failedCount.Add(1)
 	}
@@ -162,6 +162,6 @@ func (c *client) newPermissionError(commandName string) error {
 
 // rejectCommand answers a command that is neither executed nor queued.
 func (c *client) rejectCommand(err error) {
-	c.batch.output.WriteError(err.Error())
+	c.server.writeCountedError(&c.batch.output, err.Error())
 	c.transaction.isFailed = c.transaction.isOpen
 }

@@ -80,7 +80,7 @@ func (c *client) forwardToLeader(op *operation, movedSlot *slot.ID) {
 	if op.flags&command.ReadOnly == 0 && c.replies.hasClientDisconnected() {
 		c.failCommand(errClientDisconnected)
 	} else if reply, err := op.shard.Forward(op.args, c.replies.protocol, movedSlot); err != nil {
-		c.batch.output.WriteError(err.Error())
+		c.server.writeCountedError(&c.batch.output, err.Error())
 	} else {
 		c.batch.output.WriteRaw(reply)
 	}

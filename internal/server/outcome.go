@@ -1,6 +1,7 @@
 package server
 
 import (
+	"strings"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
@@ -13,6 +14,7 @@ import (
 // TRYAGAIN and CLUSTERDOWN are never sent to a pipeline: some clients answer them by replaying
 // a whole pipeline, including the writes that succeeded.
 const (
+	clusterDownPrefix  = "CLUSTERDOWN "
 	unknownOutcomeText = "UNKNOWNOUTCOME the leader lost its quorum; the command may or may not have been executed"
 	noQuorumText       = "UNAVAILABLE the shard has no quorum or cannot accept writes; the command was not executed"
 	noOwnerText        = "UNAVAILABLE no node is known to serve the request; the command was not executed"
@@ -28,7 +30,7 @@ const (
 // formatRefusal returns the error for a command that the state of the node keeps from running.
 func (r route) formatRefusal(text string) string {
 	if r.needsClusterDown {
-		return "CLUSTERDOWN " + text
+		return clusterDownPrefix + text
 	}
 	return text
 }
@@ -90,8 +92,7 @@ func (w *replyWriter) replaceFailedReplies() {
 		copiedEnd = reply.end
 		switch {
 		case outcome == shard.Unknown:
-			w.server.counters.unknownOutcomeCount.Add(1)
-			replaced.WriteError(unknownOutcomeText)
+			w.server.writeCountedError(&replaced, unknownOutcomeText)
 		case reply.route.hasSlot && index < lastExecutedIndexes[reply.route.slot]:
 			w.markRedirected(reply.route)
 			reply.route.watches.markConflict()
@@ -130,7 +131,7 @@ func (w *replyWriter) writeRefusal(output *resp.Writer, target route, status sha
 		w.writeUnavailable(output, target.formatRefusal(noQuorumText))
 	case target.kind == routeFirstWatch && target.watches.client.mayBeLastAttemptOfGoRedis():
 		target.watches.markRedirected()
-		output.WriteError(restartedText)
+		w.writeUnavailable(output, restartedText)
 	case target.kind == routeLaterWatch:
 		output.WriteOK()
 	case target.kind == routeCrossSlotExec:
@@ -215,7 +216,17 @@ func (w *replyWriter) waitForView(isMet func() bool) bool {
 }
 
 func (w *replyWriter) writeUnavailable(output *resp.Writer, text string) {
-	w.server.counters.unavailableCount.Add(1)
+	w.server.writeCountedError(output, text)
+}
+
+// writeCountedError appends any error, and counts those with the code UNAVAILABLE or UNKNOWNOUTCOME, also after formatRefusal.
+func (s *Server) writeCountedError(output *resp.Writer, text string) {
+	switch code, _, _ := strings.Cut(strings.TrimPrefix(text, clusterDownPrefix), " "); code {
+	case "UNAVAILABLE":
+		s.counters.unavailableCount.Add(1)
+	case "UNKNOWNOUTCOME":
+		s.counters.unknownOutcomeCount.Add(1)
+	}
 	output.WriteError(text)
 }
 

@@ -231,14 +231,14 @@ func (s *Server) serveForwardedTransaction(_ context.Context, request forwardedT
 	switch {
 	case outcome == shard.Unknown:
 		b.output.Reset()
-		b.output.WriteError(unknownOutcomeText)
+		s.writeCountedError(&b.output, unknownOutcomeText)
 	case executed.Status != shard.Executed, outcome == shard.NotExecuted:
 		return forwardingResult{Leader: s.config.View.LocatePeer(op.route.slot)}, nil
 	case errors.Is(executed.Err, errReplyNotForwardable), errors.Is(executed.Err, errNotGroupable), findBlockedError(executed.Err) != nil:
 		return result, nil
 	case executed.Err != nil:
 		b.output.Reset()
-		b.output.WriteError(executed.Err.Error())
+		s.writeCountedError(&b.output, executed.Err.Error())
 	}
 	return forwardingResult{Reply: slices.Clone(b.output.Bytes())}, nil
 }

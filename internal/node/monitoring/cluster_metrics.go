@@ -15,7 +15,7 @@ func (s *MetricSet) AddControllerRole(isLeader bool) {
 
 // AddCluster adds the metrics of the cluster, its shards and its nodes.
 func (s *MetricSet) AddCluster(status api.ClusterStatus) {
-	s.addFlag("cluster_is_ready", "1 if every shard is serving.", status.IsReady)
+	s.addFlag("cluster_is_ready", "1 if every shard is serving and no slot is fenced.", status.ServesAllSlots())
 	s.addGauge("cluster_epoch", "The highest migration epoch.", float64(status.Epoch))
 	s.addGauge("cluster_spares", "Nodes without a shard.", float64(len(status.Spares)))
 	s.addGauge("cluster_warnings", "Warnings in slotkv status.", float64(len(status.Warnings)))

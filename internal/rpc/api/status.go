@@ -35,6 +35,11 @@ type ClusterStatus struct {
 	WarningOnsets map[string]Onset `json:"warning_onsets,omitempty"`
 }
 
+// ServesAllSlots is IsReady, unless a restore or a live import has fenced a slot.
+func (s ClusterStatus) ServesAllSlots() bool {
+	return s.IsReady && !slices.ContainsFunc(s.Shards, func(shard ShardStatus) bool { return !shard.FencedSlots.IsEmpty() })
+}
+
 // Onset is the time at which a condition was first observed.
 type Onset struct {
 	Time time.Time `json:"time"`
