@@ -7,7 +7,7 @@
 **Cause.** The restore ignored a failure to write its marker, and `prune` reads no cluster.
 
 **Fix.** In part. Such a restore deletes no key unless it has `--without-marker`, or repeats its own interrupted attempt. It still loads into empty slots, because a
-read-only or full location must stay usable in a disaster.
+read-only or full location must stay usable in a disaster. Cost: replacing keys from such a location needs `--without-marker`, and pruning must then be suspended.
 
 The rest has no fix. A prune reads only the location, which is the same after such a restore as without one, and the restoring cluster may be any. A shared
 file lock was considered and not built: it ends with the process, so it misses the interrupted restore, and a bucket has none.

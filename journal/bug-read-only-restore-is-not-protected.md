@@ -6,6 +6,4 @@
 
 **Cause.** The marker in the backup is all that a prune can learn of a restore.
 
-**Fix.** None. Refusing such a restore would make a read-only or full location useless in a disaster, and a prune has no connection to the restoring cluster.
-
-**Test.** The expected failure `prune_deletes_backup_of_read_only_restore`.
+**Fix** and **test.** See [the later entry](bug-prune-deletes-backup-of-read-only-restore.md).
