@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -27,6 +28,8 @@ type leadershipState struct {
 	// isCheckingGeneration defers the first leader term; see checkGenerationBeforeLeaderTerm.
 	isCheckingGeneration bool
 	isQuorumDiskFull     bool
+	// inheritedIndex is the last index at the election. It is 0 after a transfer, which chooses a member that is caught up.
+	inheritedIndex uint64
 
 	transferee    uint64
 	transferCause Cause
@@ -51,6 +54,9 @@ func (n *Node) beginLeadership() {
 	n.electionCounts[cause]++
 	n.host.Log(slog.LevelInfo, "this replica became the leader", "term", n.state.Term, "cause", cause)
 	n.leadership.recentCommits[0], n.leadership.lastChangeIndex = n.last.Index, n.last.Index
+	if !slices.Contains(transferCauses, cause) {
+		n.leadership.inheritedIndex = n.last.Index
+	}
 	n.leadership.requests.joins, n.leadership.learnerRounds = map[string]uint64{}, map[uint64]learnerRound{}
 	for _, l := range n.network.links {
 		l.silentTicks = 0

@@ -245,6 +245,17 @@ func TestImpairedLeaderHandsOver(t *testing.T) {
 	}
 }
 
+func TestElectedLeaderWithAnApplyBacklogHandsOver(t *testing.T) {
+	runScenario(t, func(_ *testing.T, s scenario) {
+		s.first.applyStalledUntil, s.second.applyStalledUntil = s.now+time.Minute, s.now+time.Second
+		s.leader.propose()
+		s.runFor(100 * time.Millisecond)
+		s.leader.kill(0)
+		s.waitUntil(2*time.Second, "the follower without a backlog serves", s.second.isServing)
+		s.requireNoElection(10 * time.Second)
+	})
+}
+
 func TestIdleLeaderWithAStalledReadHandsOver(t *testing.T) {
 	runScenario(t, func(_ *testing.T, s scenario) {
 		s.requestInterval = 0

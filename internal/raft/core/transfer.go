@@ -57,7 +57,7 @@ func (h *cpuHistory) isPunctual() bool {
 func (n *Node) tickTransfer() {
 	l := &n.leadership
 	if l.transferee == 0 {
-		if !n.transferIfLackingData() {
+		if !n.transferIfLackingData() && !n.transferIfBacklogged() {
 			n.transferIfImpaired()
 		}
 		return
@@ -73,6 +73,14 @@ func (n *Node) tickTransfer() {
 	l.transferee, l.isDraining = 0, false
 	n.host.RequestTask(TaskApply)
 	n.host.AnnounceChange()
+}
+
+// transferIfBacklogged reports whether it has begun a transfer to a voter that has applied the inherited log, which this
+// leader is still applying len(recentCommits) ticks after its election.
+func (n *Node) transferIfBacklogged() bool {
+	l := &n.leadership
+	return n.applier.appliedIndex < min(l.inheritedIndex, l.recentCommits[len(l.recentCommits)-1]) &&
+		n.transferToBest(CauseSlowApply, func(link *Link, _ uint64) bool { return link.condition.appliedIndex >= l.inheritedIndex })
 }
 
 // transferIfImpaired hands over to a follower that does not share this leader's impairment.
