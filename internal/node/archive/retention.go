@@ -93,8 +93,9 @@ func Expire(ctx context.Context, root objectstore.Root) error {
 	return root.Delete(ctx, manifestName)
 }
 
+// markExpired writes an empty file, which needs no block of a full disk.
 func markExpired(ctx context.Context, store objectstore.Store) error {
-	return store.Put(ctx, expiredName, []byte("Later backups may need these files. 'slotkv backup prune' deletes them once none does.\n"))
+	return store.Put(ctx, expiredName, nil)
 }
 
 // ExpireIncomplete is Expire unless the backup has a manifest by now. It writes the marker and then reads the
