@@ -100,7 +100,7 @@ func (m controllerMonitor) CheckReady(ctx context.Context) error {
 	if err != nil && ctx.Err() != nil {
 		return errors.New("no controller leader answers")
 	}
-	return nil
+	return err
 }
 
 func (m controllerMonitor) CollectMetrics(ctx context.Context, set *monitoring.MetricSet) {

@@ -25,3 +25,13 @@ func TestReadinessUsesTheCommitIndexOfTheLeader(t *testing.T) {
 	replicatest.WaitUntil(t, "the stalled follower lags", func() bool { return isLaggingAt(4999) })
 	require.False(t, isLaggingAt(5000))
 }
+
+func TestControllerThatTheOthersRefuseIsNotReady(t *testing.T) {
+	leader, own := transporttest.StartEndpoint(t), transporttest.StartEndpoint(t)
+	api.ListMigrations.Handle(leader, func(context.Context, api.ListMigrationsRequest) ([]api.Migration, error) { return nil, nil })
+	monitor := controllerMonitor{endpoint: own, controllers: own.NewGroup([]string{leader.GetAddress()})}
+	leader.SetClusterID("first")
+	replicatest.WaitUntil(t, "the controller is ready", func() bool { return monitor.CheckReady(t.Context()) == nil })
+	own.SetClusterID("second")
+	require.Error(t, monitor.CheckReady(t.Context()))
+}
