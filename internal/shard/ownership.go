@@ -29,7 +29,7 @@ type OwnershipMachine interface {
 	// AwaitImport holds a request that reached the leader for a slot that it imports. It returns
 	// once the import has ended, the source has said that it still owns the slot, or at deadline.
 	AwaitImport(id slot.ID, deadline time.Time)
-	// ResolveOwnership implements the method of command.Host on the leader. It returns within MaxHold.
+	// ResolveOwnership implements the method of command.Host. It returns within MaxHold. Only a leader resolves an import.
 	ResolveOwnership(slots slot.Set) (unresolved slot.Set)
 	// FindExportedSlots returns at least the slots of the stored handoffs that were decided after since.
 	FindExportedSlots(since time.Time) slot.Set
@@ -58,8 +58,7 @@ func (s *Shard) ConfirmForeignSlot(r *Request) bool {
 	r.announceWait()
 	if s.GetLeader() == nil && s.waitForReadRound(r).Outcome == replica.ReadAllowed {
 		// Only the leader can ask whether the source of an import has handed off.
-		roles := s.slots.Load()
-		return !roles.owned.Contains(r.Slot) && !roles.importing.Contains(r.Slot)
+		return !s.slots.Load().importing.Contains(r.Slot) && s.ownership.ResolveOwnership(slot.NewSet(r.Slot)).IsEmpty() && !s.OwnsSlot(r.Slot)
 	}
 	leader := s.GetLeader()
 	return leader != nil && s.ownership.ResolveOwnership(slot.NewSet(r.Slot)).IsEmpty() && !s.OwnsSlot(r.Slot) &&

@@ -164,6 +164,25 @@ func TestRestartedSurvivorRemembersAnExportWithoutAnyPeer(t *testing.T) {
 	require.Error(t, client.Set(t.Context(), exportedKey, "discarded", 0).Err())
 }
 
+// The stopped destination may have lost its copy, so the suspended one may be served again.
+func TestFollowerDoesNotReportASuspendedSlotAsEmpty(t *testing.T) {
+	f := startShard(t, clustertest.Options{ShardCount: 2})
+	f.setKeys("original", exportedKey, keptKey)
+	survivors := f.stopFollowers(0)
+	f.Migrate("0-999", 1)
+	lostNodes := localcluster.ExcludeProcesses(f.ListShardNodes(0), survivors...)
+	f.Kill(f.ListShardNodes(1)...)
+	f.forceSurvivors(lostNodes, survivors...)
+	f.Start(lostNodes...)
+	for _, node := range append(lostNodes, survivors...) {
+		client := f.ConnectNode(node.ClientAddress)
+		clustertest.WaitUntil(t, "the node confirms a slot of the other shard", func() error {
+			return client.ClusterCountKeysInSlot(t.Context(), 16000).Err()
+		})
+		require.ErrorContains(t, client.ClusterCountKeysInSlot(t.Context(), 0).Err(), "UNAVAILABLE", node.Name)
+	}
+}
+
 func TestReplacedSurvivorRegainsThreeReplicas(t *testing.T) {
 	f := startShard(t, clustertest.Options{SpareCount: 1})
 	f.writeKeys(5, 100)
