@@ -29,7 +29,7 @@ const (
 	transferTimeout = 2 * time.Second
 	// drainDuration keeps a node that no longer leads redirecting clients to its successor.
 	drainDuration = 300 * time.Millisecond
-	// watchDrainTimeout bounds a stopping node's wait for the transactions of watching clients.
+	// watchDrainTimeout bounds a stopping node's wait for redirected clients, and for the transactions of watching ones.
 	watchDrainTimeout = 2 * time.Second
 )
 
@@ -171,6 +171,7 @@ func Run(ctx context.Context, config Config) error {
 	case <-ctx.Done():
 		host.yieldLeadership()
 		draining, cancel := context.WithTimeout(running, watchDrainTimeout)
+		clients.DrainRedirectedClients(draining)
 		clients.DrainWatches(draining)
 		cancel()
 		stop()

@@ -41,6 +41,8 @@ type clientProfile struct {
 	protocol       atomic.Int32
 	lastCommand    atomic.Pointer[command.Command]
 	lastActiveUnix atomic.Int64
+	// lastRedirectUnix is 0 before the first redirect.
+	lastRedirectUnix atomic.Int64
 
 	user, name, libraryName, libraryVersion atomicString
 }

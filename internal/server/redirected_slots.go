@@ -110,6 +110,7 @@ func (c *connection) expireRedirects() {
 	if w.redirectedSlots == nil {
 		return
 	}
+	c.client.profile.lastRedirectUnix.Store(time.Now().Unix())
 	arrivedEnd, refusesReads := c.measureArrivedInput(), false
 	for id, redirect := range w.redirectedSlots {
 		isExtended := redirect.refusesReads && (c.isInputIncomplete || time.Now().Before(redirect.extendedUntil))
