@@ -312,10 +312,12 @@ func (c *connection) handleWakeup() {
 // close keeps the socket owned, so no event reaches the connection afterwards.
 func (c *connection) close() {
 	c.client.close()
-	c.input.release()
+	if c.input.release(); c.socket.isKilled.Load() {
+		c.socket.waitForDelivery()
+	}
 	if c.tls != nil {
 		if c.tls.backlog.release(); c.socket.readError == nil {
-			c.socket.isKilled.Store(true)
+			c.socket.isWriteAborted.Store(true)
 			_ = c.tls.CloseWrite() // The alert is a courtesy.
 		}
 	}

@@ -45,6 +45,8 @@ const (
 	minStartedCount     = 128
 	defaultClientCount  = 10_000
 	acceptRetryDelay    = 20 * time.Millisecond
+
+	defaultReplyDrainTimeout = 3 * time.Second
 )
 
 // Admin runs the methods of package api, with requests and responses in JSON.
@@ -64,6 +66,8 @@ type Config struct {
 	// Endpoint, if set, forwards some transactions to other nodes, and serves theirs.
 	Endpoint          *transport.Endpoint
 	ForwardingTimeout time.Duration
+	// ReplyDrainTimeout bounds the wait of Close for clients that have not read their replies.
+	ReplyDrainTimeout time.Duration
 	Logger            *slog.Logger
 	// OnOperatorAction, if set, is told of each request that can change the cluster. It must not block.
 	OnOperatorAction func(api.OperatorAction)
@@ -147,6 +151,7 @@ func New(config Config) (*Server, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.AuthTimeout = cmp.Or(config.AuthTimeout, defaultAuthTimeout)
 	config.ForwardingTimeout = cmp.Or(config.ForwardingTimeout, defaultForwardingTimeout)
+	config.ReplyDrainTimeout = cmp.Or(config.ReplyDrainTimeout, defaultReplyDrainTimeout)
 	config.MaxClients = cmp.Or(config.MaxClients, getDefaultMaxClients(config.MemoryBudgetBytes))
 	config.ClientMemoryBytes = cmp.Or(config.ClientMemoryBytes, defaultClientMemoryBytes)
 	config.MemoryLease = cmp.Or(config.MemoryLease, defaultMemoryLease)
@@ -307,8 +312,13 @@ func (s *Server) listClients() []*client {
 func (s *Server) Close() {
 	s.cancel()
 	for _, c := range s.listClients() {
-		c.socket.kill()
+		c.socket.killAfterReplies()
 	}
+	defer time.AfterFunc(s.config.ReplyDrainTimeout, func() {
+		for _, c := range s.listClients() {
+			c.socket.kill()
+		}
+	}).Stop()
 	s.running.Wait()
 	s.stopWorkers()
 }

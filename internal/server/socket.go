@@ -45,7 +45,7 @@ const (
 )
 
 // socket is a TCP connection whose reads never wait, so that the connection needs a buffer only while
-// there is input. Any goroutine may call signal, wake and kill. Only the owner calls the other methods.
+// there is input. Any goroutine may call signal, wake and the two kinds of kill. Only the owner calls the other methods.
 type socket struct {
 	descriptor                  int
 	localAddress, remoteAddress net.Addr
@@ -78,8 +78,8 @@ type socket struct {
 	isNonBlocking bool
 	unsent        []byte
 
-	// isKilled makes a wait fail.
-	isKilled atomic.Bool
+	// isKilled makes a wait fail, except that of a write, which isWriteAborted ends.
+	isKilled, isWriteAborted atomic.Bool
 }
 
 // open makes its caller the owner of a duplicate of conn, which the caller then closes.
@@ -137,10 +137,14 @@ func (s *socket) takeEvent(event uint32) bool {
 
 // waitUntil evaluates isMet after each signal, and reports whether it held by deadline and before kill.
 func (s *socket) waitUntil(deadline time.Time, isMet func() bool) bool {
+	return s.waitUnlessAborted(&s.isKilled, deadline, isMet)
+}
+
+func (s *socket) waitUnlessAborted(isAborted *atomic.Bool, deadline time.Time, isMet func() bool) bool {
 	timer := time.NewTimer(time.Until(deadline))
 	defer timer.Stop()
 	for s.collectReadiness(); !isMet(); s.collectReadiness() {
-		if s.isKilled.Load() {
+		if isAborted.Load() {
 			return false
 		}
 		select {
@@ -159,8 +163,14 @@ func (s *socket) wake() {
 	}
 }
 
-// kill closes the connection after the replies to the commands already executed.
+// kill is killAfterReplies, except that it drops the replies that the kernel does not accept at once.
 func (s *socket) kill() {
+	s.isWriteAborted.Store(true)
+	s.killAfterReplies()
+}
+
+// killAfterReplies closes the connection after the replies to the commands already executed. Only kill bounds that.
+func (s *socket) killAfterReplies() {
 	s.isKilled.Store(true)
 	s.wake()
 }
@@ -290,14 +300,31 @@ func (s *socket) writeBlocking(data []byte, shouldStop func() bool) (total int, 
 		}
 		return isDone
 	}
-	for !s.waitUntil(time.Now().Add(min(stallCheckInterval, timeoutUnderPressure)), sendRest) {
+	for !s.waitUnlessAborted(&s.isWriteAborted, time.Now().Add(min(stallCheckInterval, timeoutUnderPressure)), sendRest) {
 		stall := time.Since(lastProgress)
-		if s.isKilled.Load() || stall > stallTimeout || stall >= timeoutUnderPressure && s.memory.Budget.IsUnderPressure() {
+		if s.isWriteAborted.Load() || stall > stallTimeout || stall >= timeoutUnderPressure && s.memory.Budget.IsUnderPressure() {
 			return total, os.ErrDeadlineExceeded
 		}
 		timeoutUnderPressure = max(timeoutUnderPressure, stallTimeoutNearLimit)
 	}
 	return total, err
+}
+
+// waitForDelivery discards input until the client has acknowledged all output, or until kill. Input that arrives after
+// Close resets the connection, which drops the output that the kernel still holds.
+func (s *socket) waitForDelivery() {
+	const pollInterval = 5 * time.Millisecond
+	chunk := inputPool.Get().(*[inputBufferBytes]byte)
+	defer inputPool.Put(chunk)
+	for s.readError == nil && !s.isWriteAborted.Load() {
+		if byteCount, err := unix.IoctlGetInt(s.descriptor, unix.SIOCOUTQ); err != nil || byteCount == 0 {
+			return
+		}
+		s.isDrained = false
+		if _, err := s.readKernel(chunk[:]); err != nil {
+			time.Sleep(pollInterval)
+		}
+	}
 }
 
 // lingerTimeout bounds how long discardInput waits for the client to close.

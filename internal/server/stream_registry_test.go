@@ -28,12 +28,15 @@ func requireOnlyStreamsClosed(t *testing.T, closeStreams func(*Server)) {
 	require.Equal(t, "*32000 ", other.call("LRANGE {b}list 0 -1")[:7])
 	other.requireExchange("PING", "+PONG")
 	stalled.send("LRANGE {b}list 0 -1")
-	waitUntil(t, "the reply is streamed", func() bool {
+	countStreams := func() int {
 		server.streams.mutex.Lock()
 		defer server.streams.mutex.Unlock()
-		return len(server.streams.sent) == 1
-	})
+		return len(server.streams.sent)
+	}
+	waitUntil(t, "the reply is streamed", func() bool { return countStreams() == 1 })
 	closeStreams(server)
+	// Only a write that blocks fails, so the client must not read yet.
+	waitUntil(t, "the stream has ended", func() bool { return countStreams() == 0 })
 	stalled.requireClosed()
 	other.requireExchange("PING", "+PONG")
 }
