@@ -1,4 +1,4 @@
-# Lua's `next` rejected a key that was only assigned nil
+# Lua's `next` rejected a key that was only assigned nil (partly fixed)
 
 **Found by** a comparison with Valkey.
 
@@ -8,4 +8,4 @@
 
 **Fix.** `next` also searches the [table's layout](bug-lua-length-with-gaps.md), and returns the pair of the next node as Lua does. A table beyond the [budget of layouts](bug-lua-layouts-exceed-limits.md) still raises the error.
 
-**Test.** `TestLuaEdgeCasesMatchValkey`.
+**Test.** `TestLuaEdgeCasesMatchValkey`. The known bug `replies_differ_from_valkey` shows the remainder.

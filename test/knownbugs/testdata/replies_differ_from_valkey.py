@@ -18,7 +18,14 @@ LENGTH_SOURCE = f"""
 local sparse
 for _ = 1, {1 if IS_CONTROL else 5000} do sparse = {{[1] = 1, [3] = 3, [4] = 4}} end
 return #sparse"""
+NEXT_SOURCE = f"""
+local row
+for index = 1, {1 if IS_CONTROL else 20000} do row = {{}} row.id = index row[3] = 1 end
+local empty = {{}}
+empty.key = nil
+return {{next(empty, 'key')}}"""
 CASES = {
+    "next of a key that was only set to nil, after thousands of tables": create_lua_case(NEXT_SOURCE),
     "the length of a table with gaps, after thousands of tables": create_lua_case(LENGTH_SOURCE),
     "the last bits of Lua's math functions": create_lua_case(MATH_SOURCE),
     "the digits of a number that a script passes to a command": create_lua_case(
