@@ -1,4 +1,4 @@
-# The manual promised that WATCH protects the transactions of ioredis and redis-py
+# The cluster objects of ioredis, redis-py and phpredis drop a WATCH by themselves (open)
 
 **Found by** an independent test of the stock clients. After a planned stop of a leader, both committed on a new connection and overwrote a deposit.
 

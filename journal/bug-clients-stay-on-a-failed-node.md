@@ -1,4 +1,4 @@
-# node-redis and redis-py stay on a failed node, and redis-py's WATCH stalls
+# node-redis and redis-py stay on a failed node, and redis-py's WATCH stalls (open)
 
 **Found by** a comparison of the manual with the brief. Each script also ran against Valkey Cluster 9.1 with nine nodes and a node timeout of 2 s.
 

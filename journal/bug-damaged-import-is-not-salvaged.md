@@ -1,4 +1,4 @@
-# An imported table that was damaged on every replica stopped its shard
+# An imported table that was damaged on every replica stopped its shard (partly fixed)
 
 **Found by** an independent test of disk faults; release 0.3.0 has it too.
 

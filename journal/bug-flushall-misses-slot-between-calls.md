@@ -1,4 +1,4 @@
-# `FLUSHALL` succeeded on every shard although a slot had moved between two of the calls
+# `FLUSHALL` succeeded on every shard although a slot had moved between two of the calls (partly fixed)
 
 **Found by** the fix of a [move during one call](bug-flushall-skips-moving-slot.md).
 

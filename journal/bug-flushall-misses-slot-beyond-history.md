@@ -1,4 +1,4 @@
-# `FLUSHALL` misses a moved slot if its source restarts after 128 further migrations
+# `FLUSHALL` missed a moved slot if its source restarted after 128 further migrations
 
 **Found by** an independent check of [the stored record of flushes](bug-flushall-forgotten-after-failover.md).
 

@@ -1,4 +1,4 @@
-# A destination's follower counts no keys in a slot at its cutover
+# A destination's follower counted no keys in a slot at its cutover
 
 **Found by** an independent check of [the confirmation of foreign slots](bug-starting-node-reports-imported-slot-empty.md).
 

@@ -1,4 +1,4 @@
-# After a leader's restart, go-redis's Watch returned nil without running its callback
+# After a leader's restart, go-redis's Watch returned nil without running its callback (partly fixed)
 
 **Found by** an independent check of the clients. With default options, each restart made 6 to 8 purchases succeed that never ran.
 

@@ -1,4 +1,4 @@
-# A source counted the importer toward `min-replicas-to-write`
+# A source counted the importer toward `min-replicas-to-write` (partly fixed)
 
 **Found by** a directed test of the importer against Valkey.
 

@@ -1,4 +1,4 @@
-# ioredis reordered a pipeline after a leader was killed (partly open)
+# ioredis reordered a pipeline after a leader was killed (partly fixed)
 
 **Found by** an independent test of the stock clients.
 

@@ -1,4 +1,4 @@
-# ioredis sent ONCE to a random shard
+# ioredis sends ONCE to a random shard unless its key is named (open)
 
 **Found by** an independent test of the stock clients. 100 purchases read the slot map 66 times.
 

@@ -1,4 +1,4 @@
-# Lua's `#` of a table with gaps differed from Valkey's
+# Lua's `#` of a table with gaps differed from Valkey's (partly fixed)
 
 **Found by** a differential test against Valkey.
 

@@ -1,4 +1,4 @@
-# A negative `LIMIT` offset gave an empty range of a large sorted set
+# A negative `LIMIT` offset gave an empty range of a large sorted set (partly fixed)
 
 **Found by** a differential test against Valkey.
 

@@ -1,4 +1,4 @@
-# A large sorted set stored a score of -0 as 0
+# A large sorted set stored a score of -0 as 0 (partly fixed)
 
 **Found by** the differential test with seed 7.
 

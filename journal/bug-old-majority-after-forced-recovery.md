@@ -1,4 +1,4 @@
-# An old majority that is cut off serves after `force-recovery`, which no protocol can avoid
+# An old majority that is cut off serves after `force-recovery`, which no protocol can avoid (open)
 
 **Found by** the design of fencing (`fencing.md`), and then an independent test of recoveries on real processes.
 
@@ -12,4 +12,4 @@ and their messages are exactly those of two replicas that restart while the thir
 that ordinary outage, and would still not help the controllers' own group, or a majority that never restarted. The window is now smaller,
 because the command refuses if any controller reaches those replicas.
 
-**Test.** `TestOldLeaderIsFencedWhenTheSurvivorReturns` and `TestRunningOldReplicasAreFenced` show both the service and its end.
+**Test.** `TestOldLeaderIsFencedWhenTheSurvivorReturns` and `TestRunningOldReplicasAreFenced` show both the service and its end. The known bug is `old_majority_serves_after_force_recovery`.

@@ -1,4 +1,4 @@
-# A `ONCE` token expires while its log entry commits
+# A `ONCE` token expired while its log entry committed
 
 **Found by** an independent check of [the fix for spilled commits](bug-once-token-expires-during-spilled-commit.md).
 

@@ -1,4 +1,4 @@
-# With thousands of connections and too little CPU time, refusals come later than 500 ms
+# With thousands of connections and too little CPU time, refusals come later than 500 ms (open)
 
 **Open.** It was **found** by the [scheduler's measurements](scheduler.md#the-final-build). Three unbounded waits were behind it and are fixed:
 [refusals before all turns](bug-refusals-starve-other-requests.md), [workers that only refuse](bug-surplus-workers-only-refuse.md) and [requests without a key](bug-overload-stalls-keyless-requests.md).

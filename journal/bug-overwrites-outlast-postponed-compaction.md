@@ -1,4 +1,4 @@
-# Overwrites fill a small disk while a slow reader or an import postpones compaction
+# Overwrites filled a small disk while a slow reader or an import postponed compaction
 
 **Found by** a review of the limits of the compaction of overwritten values.
 

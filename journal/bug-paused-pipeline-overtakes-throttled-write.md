@@ -1,4 +1,4 @@
-# A pipeline that pauses can continue after a write that the throttle has refused
+# A pipeline that pauses can continue after a write that the throttle has refused (open)
 
 **Found by** the developer who [made the throttle refuse](bug-throttle-stalls-writes.md). With a pause of 2 s, the second `RPUSH` ran without the first.
 

@@ -1,4 +1,4 @@
-# phpredis read a refused pop as an empty list, and a refused SETNX as an existing key
+# phpredis read a refused pop as an empty list, and a refused SETNX as an existing key (partly fixed)
 
 **Found by** the developer who fixed [the same for reads](bug-phpredis-reads-refusal-as-missing-key.md).
 

@@ -1,4 +1,4 @@
-# `backup prune` deleted the backup of a restore without write access
+# `backup prune` deleted the backup of a restore without write access (partly fixed)
 
 **Found by** a review of [the restore's marker](bug-prune-deletes-backup-under-restore.md).
 

@@ -1,4 +1,4 @@
-# `backup prune` deletes the backup of a restore that has no write access to it
+# `backup prune` deleted the backup of a restore that had no write access to it (partly fixed)
 
 **Found by** a developer, by reading the code.
 

@@ -1,4 +1,4 @@
-# With ioredis's scaleReads, a read overtook a write in a long pipeline
+# With ioredis's scaleReads, a read overtook a write in a long pipeline (partly fixed)
 
 **Found by** an independent check of [the fix for short pipelines](bug-pipeline-read-overtakes-write.md).
 

@@ -1,4 +1,4 @@
-# A steady reader is disconnected although nothing was overwritten
+# A steady reader was disconnected although nothing was overwritten
 
 **Found by** an independent check of [the fix for overwrites beside a slow reader](bug-overwrites-outlast-postponed-compaction.md).
 

@@ -1,4 +1,4 @@
-# A reboot beside a dead machine stops the group until `trust-disks`, which no protocol can avoid
+# A reboot beside a dead machine stops the group until `trust-disks`, which no protocol can avoid (open)
 
 **Found by** the design of the recovery (`clean-shutdown.md`).
 
@@ -14,4 +14,4 @@ and C commit without A. The controllers could hold it, but then no shard could l
 controllers' own group has the same problem. `trust-disks` supplies the one fact that tells the histories apart.
 
 **Test.** `TestStatusNamesAMissingProofAndOneCommandResumesTheCluster` shows the wait, and `TestDamagedReplicaDoesNotElectALaggingOne` the
-second history.
+second history. The known bug is `reboot_beside_dead_machine_stops_shard`.

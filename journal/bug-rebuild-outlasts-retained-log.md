@@ -1,4 +1,4 @@
-# A paced rebuild outlasted the leader's retained log, and never ended
+# A paced rebuild outlasted the leader's retained log, and never ended (partly fixed)
 
 **Found by** a reading of the code, and then shown on real processes.
 

@@ -1,4 +1,4 @@
-# redis-py's `flushall()` keeps failing after a migration
+# redis-py's `flushall()` kept failing after a migration
 
 **Found by** an independent check of [the fix for resent calls](bug-resent-flushall-hides-moved-slot.md).
 

@@ -1,4 +1,4 @@
-# Another transaction used up the guard against a relocated one of node-redis
+# Another transaction used up the guard against a relocated one of node-redis (partly fixed)
 
 **Found by** the developer of [the guard](bug-announcer-executes-relocated-transaction.md). A watched slot moved, its former leader was paused, the client sent another transaction on that slot, and the purchase overwrote a deposit.
 

@@ -1,4 +1,4 @@
-# A starting node reports a slot as empty that moved to its shard while it was stopped
+# A starting node reported a slot as empty that had moved to its shard while it was stopped
 
 **Found by** an independent check of [the fix for a shard's older slots](bug-starting-node-reports-empty-slot.md).
 

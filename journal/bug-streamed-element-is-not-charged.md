@@ -1,4 +1,4 @@
-# A large element late in a streamed reply is not charged to client memory
+# A large element late in a streamed reply was not charged to client memory
 
 **Found by** a review of the [memory budget](memory-budget.md).
 

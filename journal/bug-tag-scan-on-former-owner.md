@@ -1,4 +1,4 @@
-# `SCAN` of one hash tag was empty on the former owner of its slot
+# `SCAN` of one hash tag was empty on the former owner of its slot (partly fixed)
 
 **Found by** an independent test of the clients.
 
