@@ -137,6 +137,7 @@ func Run(ctx context.Context, config Config) error {
 	go maintainTimerSlack(running, config.Logger)
 	go releaseIdleMemory(running)
 	go shrinkCacheForConnections(running, clients, host.getShard)
+	go reportStalledStore(running, clients, host.getShard)
 	go closeSlowStreams(running, clients, host.getShard, config.Logger)
 	go actions.reportActions(running)
 	group.Go(func() error { return clients.Serve(clientListener) })

@@ -62,6 +62,9 @@ func (s *Shard) ExecuteOnFollower(c *command.Context, r *Request, barrier *ReadB
 	if roles := s.slots.Load(); !roles.owned.Contains(r.Slot) && !roles.importing.Contains(r.Slot) {
 		return Result{Status: NotOwner}, false
 	}
+	if s.store.IsReadStalled() {
+		return Result{Status: NotLeader}, true
+	}
 	if barrier.shard != s || barrier.round.Outcome != replica.ReadAllowed {
 		round := s.waitForReadRound(r)
 		if round.Outcome != replica.ReadAllowed {

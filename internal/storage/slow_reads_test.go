@@ -40,10 +40,13 @@ func TestBlockedReadOfATableIsReportedUntilItEnds(t *testing.T) {
 	})
 	require.Eventually(t, func() bool { return len(blockedRead) > 0 }, testTimeout, pollInterval)
 	store.PollSlowRead()
-	for range 3 {
+	require.False(t, store.IsReadStalled())
+	for range 10 {
 		require.True(t, store.PollSlowRead())
 	}
+	require.True(t, store.IsReadStalled())
 	endStall()
 	reader.Wait()
 	require.Eventually(t, func() bool { return !store.PollSlowRead() }, testTimeout, pollInterval)
+	require.False(t, store.IsReadStalled())
 }

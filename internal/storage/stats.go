@@ -95,3 +95,6 @@ func (c *cache) measureLayers(id slot.ID) (dirtyBytes int64, isCleared bool) {
 
 // PollSlowRead is deviceread.ReadTracker.PollSlowRead for the tables.
 func (s *Store) PollSlowRead() (hasSlowRead bool) { return s.disk.device.PollSlowRead() }
+
+// IsReadStalled is deviceread.ReadTracker.IsReadStalled for the tables.
+func (s *Store) IsReadStalled() bool { return s.disk.device.IsReadStalled() }

@@ -55,6 +55,8 @@ type Scheduler struct {
 	queue *queue
 	// workerCount omits the workers that are idle or whose turn is suspended.
 	workerCount int
+	// stalledWorkerCount raises maxWorkerCount; see SetStalled.
+	stalledWorkerCount int
 	// lastTurn belongs to the worker that last took a ticket or was woken.
 	lastTurn *Turn
 	// isWaking is set until a woken worker has run. It wakes the next, if that can have work too.
@@ -106,11 +108,21 @@ func (s *Scheduler) Resume() {
 	}
 }
 
+// SetStalled doubles the limit of the workers while isStalled, because all present ones may wait for a stalled disk.
+func (s *Scheduler) SetStalled(isStalled bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.stalledWorkerCount = 0; isStalled {
+		s.stalledWorkerCount = s.maxWorkerCount
+		s.wakeIfNeeded()
+	}
+}
+
 // GetQueuedCount returns the number of tickets that wait.
 func (s *Scheduler) GetQueuedCount() int { return int(s.queuedCount.Load()) }
 
 func (s *Scheduler) wakeIfNeeded() {
-	if !s.isWaking && s.workerCount < s.maxWorkerCount && s.queue.mayHaveStartable() {
+	if !s.isWaking && s.workerCount < s.maxWorkerCount+s.stalledWorkerCount && s.queue.mayHaveStartable() {
 		s.wakeWorker()
 	}
 }
@@ -172,7 +184,7 @@ func (s *Scheduler) runTurns(turn *Turn) {
 	now := time.Since(s.epoch)
 	for yieldedAt := now; ; {
 		// No request starts while there are too many workers, so only one of them may stay to refuse.
-		isSurplus := s.workerCount > s.maxWorkerCount
+		isSurplus := s.workerCount > s.maxWorkerCount+s.stalledWorkerCount
 		if isSurplus && s.lastTurn != turn {
 			return
 		}

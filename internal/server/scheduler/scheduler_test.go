@@ -61,3 +61,29 @@ func TestRequestsRunAgainAfterAStallWhileRefusalsContinue(t *testing.T) {
 	endStall()
 	waitForCount(&executedCount, 1, "a request runs between the refusals")
 }
+
+func TestRequestsRunBesideStalledWorkers(t *testing.T) {
+	s := New(Config{MaxStartedCount: 1 << 20, Poll: func() {}, IsPaused: func() bool { return false }})
+	var startedCount atomic.Int64
+	stall := make(chan struct{})
+	defer s.Close()
+	defer close(stall)
+	addTask := func(class Class) {
+		s.Add(&Ticket{Task: taskFunc(func(*Turn) {
+			startedCount.Add(1)
+			<-stall
+		})}, class)
+	}
+	waitForStarts := func(expectedCount int) {
+		require.Eventually(t, func() bool { return startedCount.Load() == int64(expectedCount) }, 30*time.Second, time.Millisecond)
+	}
+	for index := range s.maxWorkerCount {
+		addTask(Class{Slot: slot.ID(index)})
+	}
+	waitForStarts(s.maxWorkerCount)
+	addTask(Wakeup)
+	addTask(Class{Slot: slot.Count - 1})
+	require.Equal(t, 2, s.GetQueuedCount())
+	s.SetStalled(true)
+	waitForStarts(s.maxWorkerCount + 2)
+}
