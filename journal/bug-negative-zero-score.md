@@ -10,4 +10,4 @@
 Valkey's encoding also depends on how a set was made and how large it once was, which slotkv does not store. So the random test now ignores the sign of a zero
 in the replies of sorted-set commands, and a directed test compares it exactly. The first version changed the order of ties in `GEOSEARCH`, which compared the bits of scores.
 
-**Test.** `TestSortedSetsOfBothEncodingsMatchValkey`.
+**Test.** `TestSortedSetsOfBothEncodingsMatchValkey`. The known bug `replies_differ_from_valkey` shows a set that has shrunk.

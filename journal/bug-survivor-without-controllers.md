@@ -1,4 +1,4 @@
-# A shard that was forced before the controllers served slots that had left it
+# A shard that was forced before the controllers served slots that had left it (partly fixed)
 
 **Found by** an independent check of the recovery fixes; release 0.3.0 has it too.
 
@@ -13,4 +13,4 @@ node delays the command by up to 2 s.
 
 A survivor that reaches nobody who knows of the migration still serves the slot until it does, so the manual puts the controllers first.
 
-**Test.** `TestSurvivorWithoutControllersServesNoExportedSlot`.
+**Test.** `TestSurvivorWithoutControllersServesNoExportedSlot`. The known bug `isolated_survivor_serves_moved_slot` shows the remainder.

@@ -18,6 +18,7 @@ var knownBugs = []struct {
 	{script: "abandoned_pop_takes_element"},
 	{script: "former_directory_counts_after_trust_disks"},
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
+	{script: "isolated_survivor_serves_moved_slot", dependsOnTiming: true},
 
 	// Wrong answers.
 	{script: "starved_leader_ignores_push_order", dependsOnTiming: true},

@@ -33,6 +33,8 @@ CASES = {
     ),
     "a negative LIMIT offset in a set that has shrunk": [("ZADD", "set", index, index) for index in range(129)]
     + [("ZREM", "set", 0), ("ZRANGEBYSCORE", "set", "-inf", "+inf", "LIMIT", 1 if IS_CONTROL else -1, 2)],
+    "a score of -0 in a set that has shrunk": [("ZADD", "zeros", index, index) for index in range(129)]
+    + [("ZREM", "zeros", 0, 1, 2), ("ZADD", "zeros", "0" if IS_CONTROL else "-0", "zero"), ("ZSCORE", "zeros", "zero")],
 }
 
 
