@@ -4,10 +4,8 @@
 
 **Cause.** The follower forwarded the write and redirected the transaction. ioredis resends a transaction only if no write of its pipeline has succeeded.
 
-**Fix.** The follower redirects a write that `MULTI` follows. If the commands before or after the transaction read and write one key, a redirect could reorder those, so it forwards them and the transaction. That needs cluster version 4.
-A forwarded transaction would bypass a `WATCH` on its client's connection to the leader, so the leader declines it while any connection of ioredis watches a key.
+**Fix.** The follower redirects a write that `MULTI` follows. Forwarding the transaction also passed the check, but was dropped: it would bypass a `WATCH` on the leader.
+The transaction still fails, unexecuted, if the commands outside it read and write one key, because a redirect could reorder those.
+A later attempt forwarded it unless ioredis watched a key on the leader, and all tried pipelines passed. It was undone, because an independent check lost a deposit under a watch on a former leader.
 
-**Test.** `TestWriteBeforeATransactionOfIoredisIsRedirected` and `TestTransactionBehindAForwardedWriteIsForwardedUnlessIoredisWatches` in `internal/server`.
-
-**Still open.** A declined transaction fails unexecuted, as `transaction_in_mixed_pipeline_fails` in `test/knownbugs` shows. The leader cannot tell whose watch it is, and a watch may be in another slot than its transaction.
-Redirecting the whole pipeline, as 0.3.0 did, lets a read overtake a write: the same bytes can be two pipelines, of which only the second has `MULTI`.
+**Test.** `TestWriteBeforeATransactionOfIoredisIsRedirected` in `internal/server`. `transaction_in_mixed_pipeline_fails` in `test/knownbugs` shows the remainder.

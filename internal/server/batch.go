@@ -95,7 +95,7 @@ type route struct {
 	slot    slot.ID
 	hasSlot bool
 	kind    routeKind
-	// isWriteOnReplica is the result of client.isWriteOnReplica, or of client.mustForwardTransaction for EXEC.
+	// isWriteOnReplica is the result of client.isWriteOnReplica.
 	isWriteOnReplica bool
 	// prefersAsk makes a redirect ASK.
 	prefersAsk bool

@@ -225,9 +225,6 @@ func (c *client) answerUnexecuted(reply pendingReply, status shard.Status) {
 	}
 	if isForwarded := c.replies.forwardOrRefuse(&b.output, reply, status, c); isForwarded && reply.route.isWriteOnReplica {
 		c.forwardedPipeline.arrivedInputEnd = c.replies.measureArrivedInput()
-		if !reply.forwardable.isPlainCommand {
-			c.forwardedPipeline.transactionInputEnd = c.forwardedPipeline.arrivedInputEnd
-		}
 	} else if !isForwarded && b.timing.command != nil {
 		c.server.getCommandCounters(b.timing.command).rejectedCount.Add(1)
 	}

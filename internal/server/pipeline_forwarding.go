@@ -30,8 +30,6 @@ type forwardedPipeline struct {
 	groupedInputEnd int64
 	// arrivedInputEnd is the offset up to which input had arrived when a route.isWriteOnReplica was last forwarded.
 	arrivedInputEnd int64
-	// transactionInputEnd is arrivedInputEnd as of the last such transaction.
-	transactionInputEnd int64
 }
 
 // slotGroup holds consecutive commands of one slot, and the input offsets of their ends.

@@ -85,19 +85,6 @@ func TestWriteBeforeATransactionOfIoredisIsRedirected(t *testing.T) {
 	follower.requireExchange("INCR {b}k", moved, "MULTI", "+OK", "INCR {b}other", moved, "EXEC", "-"+errExecAbort.Error())
 }
 
-func TestTransactionBehindAForwardedWriteIsForwardedUnlessIoredisWatches(t *testing.T) {
-	leader, follower, moved := startIoredisFollower(t)
-	leader.requireExchange("WATCH {c}k", "+OK")
-	follower.requireExchange("INCR {b}k", ":1", "GET {b}k", "$1 1", "MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*1 :2", "GET {b}k", "$1 2")
-	leader.requireExchange("UNWATCH", "+OK", "CLIENT SETINFO LIB-NAME ioredis", "+OK", "WATCH {c}k", "+OK")
-	follower.requireExchange("INCR {b}k", ":3", "GET {b}k", "$1 3", "MULTI", "+OK", "INCR {b}k", moved, "EXEC", execAbort)
-	leader.requireExchange("UNWATCH", "+OK")
-	waitUntil(t, "the redirect has ended", func() bool { return follower.call("EXISTS {b}k") == ":1" })
-	follower.requireExchange("INCR {c}k", ":1", "GET {c}k", "$1 1", "MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*1 :4")
-	follower.requireExchange("MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*1 :5", "INCR {b}k", ":6", "GET {b}k", "$1 6",
-		"PING", "+PONG", "INCR {b}k", ":7", "MULTI", "+OK", "INCR {b}k", queued, "EXEC", "*1 :8")
-}
-
 func TestErrorPrecedesTheRedirectOfARepeatedWatch(t *testing.T) {
 	server := startTestShard(t, Config{}).findLeader().server
 	c := &client{server: server, replies: &replyWriter{server: server}, hasSentInfo: true}

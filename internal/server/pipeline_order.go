@@ -5,7 +5,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/slotkv/slotkv/internal/base/clusterversion"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
@@ -71,12 +70,8 @@ func (c *client) iterateBufferedCommands() iter.Seq2[parsedCommand, int] {
 
 // shouldForwardWrite reports whether the rest of the input is short, or cmd and the buffered commands both read and write a key.
 // A write before MULTI is redirected, because ioredis resends a transaction only if no write of its pipeline has succeeded.
-// Forwarding the transaction instead fails while a client of ioredis watches a key on the leader.
+// Forwarding the transaction instead would bypass a WATCH on the leader.
 func (c *client) shouldForwardWrite(cmd *command.Command, args [][]byte) bool {
-	// After a forwarded transaction, ioredis would resend no write of its pipeline.
-	if c.followsForwardedWrite() && c.input.consumedBytes <= c.forwardedPipeline.transactionInputEnd {
-		return true
-	}
 	keys := newAccessedKeys()
 	keys.addKeys(cmd, args)
 	for next := range c.iterateBufferedCommands() {
@@ -92,36 +87,6 @@ func (c *client) shouldForwardWrite(cmd *command.Command, args [][]byte) bool {
 		remainingBytes += c.socket.countUnreadBytes()
 	}
 	return remainingBytes <= maxInputBehindForwardedWrite
-}
-
-// mustForwardTransaction reports whether a write in the pipeline of the open transaction is forwarded, after which
-// ioredis would not resend the transaction.
-func (c *client) mustForwardTransaction() bool {
-	if !c.followerReads.isEnabled || !c.isLibrary("ioredis") || c.watches != nil || c.tracking != nil || c.server.config.Endpoint == nil {
-		return false
-	}
-	local := c.server.config.Shard()
-	return local != nil && !local.IsLeader() && local.HasClusterVersion(clusterversion.Release040) &&
-		(c.followsForwardedWrite() || c.hasConflictAfterExec())
-}
-
-// hasConflictAfterExec reports whether the buffered commands between EXEC and any next MULTI both read and write a key.
-func (c *client) hasConflictAfterExec() bool {
-	var keys *accessedKeys
-	for next := range c.iterateBufferedCommands() {
-		switch {
-		case next.command.FullName == "multi":
-			return false
-		case next.command.FullName == "exec":
-			keys = newAccessedKeys()
-		case keys == nil:
-		case keys.conflictsWith(next.command, next.args):
-			return true
-		default:
-			keys.addKeys(next.command, next.args)
-		}
-	}
-	return false
 }
 
 // executeInOrder is executeCommand, except that it refuses a command that could overtake a redirected one on its key.

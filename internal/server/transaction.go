@@ -48,8 +48,6 @@ type transaction struct {
 	isLastOfPipeline bool
 	// mayForward replaces a redirect by the forwarding of the transaction.
 	mayForward bool
-	// isInForwardedPipeline is the result of client.mustForwardTransaction.
-	isInForwardedPipeline bool
 	// commandHash covers the commands that arrived while the connection had a relocationGuard.
 	commandHash uint64
 	queue       *commandQueue
@@ -99,8 +97,7 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 		return
 	}
 	if len(t.queue.commands) == 0 {
-		t.isInForwardedPipeline = c.mustForwardTransaction()
-		t.mayForward = c.mishandlesRedirect() || t.isInForwardedPipeline
+		t.mayForward = c.mishandlesRedirect()
 	}
 	t.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
 	t.mayForward = t.mayForward && c.server.isForwardableInTransaction(cmd) && t.queue.parsedBytes+measureArguments(args) <= maxForwardedBytes
@@ -181,7 +178,6 @@ func handleExec(c *client, _ [][]byte) error {
 		op.route.queuedCount = count
 	}
 	op.route.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
-	op.route.isWriteOnReplica = t.isInForwardedPipeline
 	switch {
 	case t.isFailed:
 		c.relocationGuard.recordRedirect(t.commandHash)

@@ -6,7 +6,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -48,9 +47,6 @@ type forwardedTransaction struct {
 	IsPlainCommand bool `json:"is_plain_command,omitempty"`
 	// IsPipeline means that blocked clients must be served between the commands. Releases before 0.4.0 ignore it.
 	IsPipeline bool `json:"is_pipeline,omitempty"`
-	// MayBypassWatch marks a transaction of ioredis, whose WATCH would be on its connection to the leader.
-	// It needs clusterversion.Release040.
-	MayBypassWatch bool `json:"may_bypass_watch,omitempty"`
 }
 
 type forwardingResult struct {
@@ -73,8 +69,6 @@ type forwardingState struct {
 	failedAt sync.Map
 	// pings is keyed by the peer address.
 	pings singleflight.Group
-	// ioredisWatchingCount is the part of Server.watchingCount that belongs to ioredis.
-	ioredisWatchingCount atomic.Int64
 }
 
 // mishandlesRedirect reports whether the current command of a transaction can be one of redis-py or phpredis.
@@ -149,7 +143,6 @@ func (w *replyWriter) forwardOrRefuse(output *resp.Writer, refused pendingReply,
 			return true
 		}
 		request := forwardedTransaction{Commands: kept.queue.listArguments(), Protocol: w.protocol, IsPlainCommand: kept.isPlainCommand}
-		request.MayBypassWatch = target.isWriteOnReplica && !kept.isPlainCommand
 		if reply, err := w.server.callLeader(w.server.config.View.LocatePeer(target.slot), maxForwardingHops, request, w.hasClientDisconnected); err != nil {
 			w.server.counters.unknownOutcomeCount.Add(1)
 			if target.watches.markConflict(); target.watches != nil {
@@ -204,7 +197,7 @@ func (s *Server) callLeader(firstAddress string, maxHops int, request forwardedT
 
 // serveForwardedTransaction runs EXEC for a client without a socket. The caller has checked the permissions.
 func (s *Server) serveForwardedTransaction(_ context.Context, request forwardedTransaction) (result forwardingResult, _ error) {
-	if request.MayBypassWatch && s.forwarding.ioredisWatchingCount.Load() > 0 || !s.admitPeerRequest() {
+	if !s.admitPeerRequest() {
 		return result, nil
 	}
 	defer s.running.Done()

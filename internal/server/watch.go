@@ -47,7 +47,6 @@ type watchSet struct {
 	isModified atomic.Bool
 	// isRedirected is set if the first WATCH got MOVED, so that the client watches on another connection.
 	isRedirected bool
-	isOfIoredis  bool
 	// watchedAt is the time of the last WATCH.
 	watchedAt time.Time
 	// allowsPlainForwarding records clusterversion.Release030 for the time after this node has left its shard.
@@ -86,12 +85,6 @@ func (w *watchSet) abort() {
 	if w != nil {
 		w.markConflict()
 		w.keys.removeAll()
-	}
-}
-
-func (w *watchSet) addToCounts(delta int64) {
-	if w.client.server.watchingCount.Add(delta); w.isOfIoredis {
-		w.client.server.forwarding.ioredisWatchingCount.Add(delta)
 	}
 }
 
@@ -292,8 +285,7 @@ func handleWatch(c *client, args [][]byte) error {
 	c.awaitPendingWatch()
 	if c.watches == nil {
 		c.watches = &watchSet{client: c, keys: c.server.newKeyRegistrations(shard.WatchModifications)}
-		c.watches.isOfIoredis = c.isLibrary("ioredis")
-		c.watches.addToCounts(1)
+		c.server.watchingCount.Add(1)
 	}
 	if c.watches.refuseWatch(id, c.server.config.Shard()) {
 		c.replies.writeUnavailable(&c.batch.output, staleWatchText)
@@ -357,8 +349,8 @@ func handleUnwatch(c *client, _ [][]byte) error {
 func (c *client) clearWatches() {
 	if c.watches != nil {
 		c.watches.keys.removeAll()
-		c.watches.addToCounts(-1)
 		c.watches = nil
+		c.server.watchingCount.Add(-1)
 	}
 }
 
