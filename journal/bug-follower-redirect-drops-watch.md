@@ -4,8 +4,9 @@
 
 **Cause.** The follower cannot know of the watch on its leader, and its `MOVED` changes the client's map. ioredis with `scaleReads` behaves alike.
 
-**Fix.** For a minute after a slot has left its shard, a follower forwards the reads of these two clients to the new leader. They learn the map from the former leader instead, which knows whether they watch.
-Cost: a client that only reads from followers pays a second hop for that minute, and its reads of the slot load the new leader.
+**Fix.** For a minute after a slot has left its shard, a follower forwards the reads of these two clients to the new leader, if its own leader has a watch on that slot.
+The first version did not ask its leader. An independent check showed that the pipeline `INCR`, `GET` of ioredis then often read the old value, because the resent read needed no second redirect.
+Cost: that remains possible for a slot that is watched at its cutover. In that minute, the redirect of such a read takes a round trip to the leader.
 
 **Test.** `TestFollowerForwardsASingleReadOfASlotThatHasJustMoved` in `internal/server`.
 

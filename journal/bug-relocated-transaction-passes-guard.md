@@ -5,9 +5,10 @@
 **Cause.** The announcer redirected only the connection's first unwatched transaction on each imported slot.
 
 **Fix.** It redirects each one that it has not redirected before, which it knows by a hash of the commands. The cluster object sends its transaction again after it has read the map, and a relocated one fails.
-From 7 s after the notice, when the client has relocated its commands, a repeated transaction also ends the guard of its slot.
+From 7 s after the notice, when the client has relocated its commands, or after 4,096 transactions, a redirect also ends the guard of its slot.
+An independent check found that the first version failed a burst of 6,000 transactions, and those of a node client for 30 s.
 Leaving one slot with the former leader would prevent the relocation. It was not tried: by the client's source, that slot and `SCAN` would then wait for the paused node.
-Cost: for 7 s after a notice, each such transaction makes the client read the map. With 20, 500 and 3,000 transactions per second on one slot, none failed, and the slowest took 36, 117 and 394 ms.
+Cost: for 7 s after a notice, each such transaction makes the client read the map. One on a node client fails with `MOVED` instead, and so does a pipeline on the slot that is buffered behind a redirect. With 20, 500 and 3,000 transactions per second on one slot, none failed, and the slowest took 36, 117 and 394 ms.
 The guard does not cover a watch that has lasted for 10 minutes since the import, or across a restart of the announcer, nor a watched transaction that equals a redirected one byte for byte.
 
-**Test.** `TestFirstTransactionOnAGainedSlotIsRedirectedAfterANotice` and `TestResentTransactionEndsTheGuardOfItsSlotAfterTheRelocation` in `internal/server`.
+**Test.** `TestFirstTransactionOnAGainedSlotIsRedirectedAfterANotice` and `TestLateOrUnrecordedRedirectEndsTheGuardOfItsSlot` in `internal/server`.

@@ -125,9 +125,7 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 		}
 		// A reply that is too large to forward can still be computed here after a newer barrier.
 		if attempt == 1 {
-			// One hop leaves a slot that has moved to a redirect, from which the client learns the map.
-			leader, _ := op.shard.GetReplica().GetLeader()
-			if retryDeadline = time.Now().Add(shard.MaxHold); c.forwardRead(op, leader, 1) {
+			if retryDeadline = time.Now().Add(shard.MaxHold); c.forwardRead(op, false) {
 				return shard.Result{}
 			}
 		}
@@ -138,7 +136,7 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 	// The barrier may precede what this operation sees or writes elsewhere.
 	c.followerReads.clearBarrier()
 	result := op.shard.Execute(&b.context, &b.request)
-	if result.Status == shard.NotOwner && c.mayWatchOnFormerLeader(op) && c.forwardRead(op, c.server.config.View.LocatePeer(op.route.slot), maxForwardingHops) {
+	if result.Status == shard.NotOwner && c.mayWatchOnFormerLeader(op) && c.forwardRead(op, true) {
 		return shard.Result{}
 	}
 	// This follower may be the only replica that has lost the leader. valkey-go would follow a loop of MOVED without end,
@@ -158,7 +156,8 @@ func (c *client) mayWatchOnFormerLeader(op *operation) bool {
 
 // forwardRead reports whether it has written the leader's reply. A redirect would make a client that reads only
 // from replicas try another one.
-func (c *client) forwardRead(op *operation, leader string, maxHops int) bool {
+// followsWatchedSlot allows a second hop if the slot has moved and is watched on this shard's leader.
+func (c *client) forwardRead(op *operation, followsWatchedSlot bool) bool {
 	c.followerReads.clearBarrier()
 	request, byteCount := forwardedTransaction{Protocol: c.replies.protocol, IsPlainCommand: op.command != nil}, measureArguments(op.args)
 	if request.IsPlainCommand {
@@ -169,6 +168,12 @@ func (c *client) forwardRead(op *operation, leader string, maxHops int) bool {
 	if c.batch.turn.Suspend(); c.server.config.Endpoint == nil || byteCount > maxForwardedBytes || !op.shard.HasClusterVersion(clusterversion.Release030) {
 		return false
 	}
+	// One hop leaves a slot that has moved to a redirect, from which the client learns the map.
+	maxHops := 1
+	if request.NeedsWatch = followsWatchedSlot; followsWatchedSlot {
+		maxHops++
+	}
+	leader, _ := op.shard.GetReplica().GetLeader()
 	// A read overwrites nothing, and may be repeated if its outcome is unknown.
 	reply, _ := c.server.callLeader(leader, maxHops, request, func() bool { return false })
 	if len(reply) > 0 {

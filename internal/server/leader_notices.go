@@ -182,28 +182,25 @@ func (t *transaction) addCommandToHash(args [][]byte) {
 
 // recordRedirect lets the transaction with commandHash pass when it is sent again. It accepts a nil guard.
 func (g *relocationGuard) recordRedirect(commandHash uint64) {
-	if g == nil {
-		return
+	if g != nil && len(g.redirectedHashes) < maxRedirectedHashCount {
+		g.redirectedHashes[commandHash] = true
 	}
-	if len(g.redirectedHashes) == maxRedirectedHashCount {
-		clear(g.redirectedHashes)
-	}
-	g.redirectedHashes[commandHash] = true
 }
 
 // takeGuardedSlot reports whether the transaction on slot id needs a redirect to this node. A relocated one then fails.
 // The cluster object reads the map, which discards those that wait for relocation, and sends its transaction again.
-// An application can repeat one without that, so the slot stays guarded for readRelocationTimeout.
+// An application can repeat one without that, so only a redirect after readRelocationTimeout ends the guard of the
+// slot, or one that cannot be recorded.
 func (c *client) takeGuardedSlot(id slot.ID) bool {
 	switch guard := c.relocationGuard; {
 	case guard == nil || time.Since(guard.noticedAt) > relocationTimeout:
 		c.relocationGuard = nil
-	case !guard.slots.Contains(id):
-	case !guard.redirectedHashes[c.transaction.commandHash]:
+	case guard.slots.Contains(id) && !guard.redirectedHashes[c.transaction.commandHash]:
+		if time.Since(guard.noticedAt) > readRelocationTimeout || len(guard.redirectedHashes) == maxRedirectedHashCount {
+			guard.slots = guard.slots.Subtract(slot.NewSet(id))
+		}
 		guard.recordRedirect(c.transaction.commandHash)
 		return true
-	case time.Since(guard.noticedAt) > readRelocationTimeout:
-		guard.slots = guard.slots.Subtract(slot.NewSet(id))
 	}
 	return false
 }

@@ -95,15 +95,19 @@ func TestFirstTransactionOnAGainedSlotIsRedirectedAfterANotice(t *testing.T) {
 	}
 }
 
-func TestResentTransactionEndsTheGuardOfItsSlotAfterTheRelocation(t *testing.T) {
-	c := &client{relocationGuard: &relocationGuard{
-		slots: slot.NewSet(slotOfB), noticedAt: time.Now().Add(-readRelocationTimeout), redirectedHashes: map[uint64]bool{},
-	}}
-	var results []bool
-	for _, c.transaction.commandHash = range []uint64{1, 2, 1, 3} {
-		results = append(results, c.takeGuardedSlot(slotOfB))
+func TestLateOrUnrecordedRedirectEndsTheGuardOfItsSlot(t *testing.T) {
+	for age, expectedCount := range map[time.Duration]int{readRelocationTimeout: 1, -time.Hour: maxRedirectedHashCount + 1} {
+		c := &client{relocationGuard: &relocationGuard{
+			slots: slot.NewSet(slotOfB), noticedAt: time.Now().Add(-age), redirectedHashes: map[uint64]bool{},
+		}}
+		redirectCount := 0
+		for c.transaction.commandHash = range uint64(2 * maxRedirectedHashCount) {
+			if c.takeGuardedSlot(slotOfB) {
+				redirectCount++
+			}
+		}
+		require.Equal(t, expectedCount, redirectCount)
 	}
-	require.Equal(t, []bool{true, true, false, false}, results)
 }
 
 func TestShardWideCommandsOfNodeRedisAreRefusedAfterANotice(t *testing.T) {

@@ -85,6 +85,25 @@ func TestWriteBeforeATransactionOfIoredisIsRedirected(t *testing.T) {
 	follower.requireExchange("INCR {b}k", moved, "MULTI", "+OK", "INCR {b}other", moved, "EXEC", "-"+errExecAbort.Error())
 }
 
+func TestWriteBehindARedirectedTransactionOvertakesNoRead(t *testing.T) {
+	for _, first := range []string{"INCR {b}other", "GET {b}other"} {
+		_, follower, moved := startIoredisFollower(t)
+		follower.requireExchange("MULTI", "+OK", first, moved, "INCR {b}other", moved, "EXEC", execAbort,
+			"GET {b}k", moved, "DEL {b}k", "-"+overtakingText)
+	}
+}
+
+func TestShortBacklogsAddUpUnderAnOldWatch(t *testing.T) {
+	w, set := newUnservedWatch(time.Hour), command.FindByFullName([]byte("set"))
+	for range 10 {
+		w.client.input.consumedBytes = w.forwarding.backlogEnd + 1
+		w.admitForwarding(set, slotOfB, nil)
+		w.forwarding.backlogSampledAt = time.Now().Add(-maxBacklogDelay / 10)
+		w.admitForwarding(set, slotOfB, nil)
+	}
+	require.False(t, w.admitForwarding(set, slotOfB, nil))
+}
+
 func TestErrorPrecedesTheRedirectOfARepeatedWatch(t *testing.T) {
 	server := startTestShard(t, Config{}).findLeader().server
 	c := &client{server: server, replies: &replyWriter{server: server}, hasSentInfo: true}

@@ -48,6 +48,8 @@ type transaction struct {
 	isLastOfPipeline bool
 	// mayForward replaces a redirect by the forwarding of the transaction.
 	mayForward bool
+	// hasWriteOnReplica makes a redirect keep the order of the later reads and writes of a key.
+	hasWriteOnReplica bool
 	// commandHash covers the commands that arrived while the connection had a relocationGuard.
 	commandHash uint64
 	queue       *commandQueue
@@ -102,11 +104,12 @@ func (c *client) queueCommand(cmd *command.Command, args [][]byte) {
 	t.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
 	t.mayForward = t.mayForward && c.server.isForwardableInTransaction(cmd) && t.queue.parsedBytes+measureArguments(args) <= maxForwardedBytes
 	if target := (route{slot: id, hasSlot: true}); hasKeys {
+		t.hasWriteOnReplica = t.hasWriteOnReplica || !t.mayForward && c.isWriteOnReplica(cmd, id)
 		// Under WATCH, EXEC reports a slot that has moved as a conflict.
 		// EXEC also decides after a QUEUED, because go-redis before 9.22 resends only the redirected commands.
 		if c.watches == nil && !t.route.hasSlot && !t.isFailed && !t.mayForward && !c.mayQueueOnFollower(cmd, target) {
 			if status := c.checkServed(target); status != shard.Executed {
-				target.isLastOfPipeline = t.isLastOfPipeline
+				target.isLastOfPipeline, target.isWriteOnReplica = t.isLastOfPipeline, t.hasWriteOnReplica
 				t.redirect, t.isFailed = c.replies.writeRefusal(&c.batch.output, target, status), true
 				return
 			}
@@ -178,6 +181,7 @@ func handleExec(c *client, _ [][]byte) error {
 		op.route.queuedCount = count
 	}
 	op.route.isLastOfPipeline = t.isLastOfPipeline && c.mishandlesRedirect()
+	op.route.isWriteOnReplica = t.hasWriteOnReplica
 	switch {
 	case t.isFailed:
 		c.relocationGuard.recordRedirect(t.commandHash)

@@ -6,11 +6,13 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"github.com/slotkv/slotkv/internal/base/clusterversion"
+	"github.com/slotkv/slotkv/internal/base/slot"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
@@ -47,6 +49,8 @@ type forwardedTransaction struct {
 	IsPlainCommand bool `json:"is_plain_command,omitempty"`
 	// IsPipeline means that blocked clients must be served between the commands. Releases before 0.4.0 ignore it.
 	IsPipeline bool `json:"is_pipeline,omitempty"`
+	// NeedsWatch lets only a node on which the slot is watched name another leader. Releases before 0.4.0 ignore it.
+	NeedsWatch bool `json:"needs_watch,omitempty"`
 }
 
 type forwardingResult struct {
@@ -69,6 +73,8 @@ type forwardingState struct {
 	failedAt sync.Map
 	// pings is keyed by the peer address.
 	pings singleflight.Group
+	// watchCounts holds the number of connections that watch each slot, also after it has moved.
+	watchCounts [slot.Count]atomic.Int32
 }
 
 // mishandlesRedirect reports whether the current command of a transaction can be one of redis-py or phpredis.
@@ -226,6 +232,9 @@ func (s *Server) serveForwardedTransaction(_ context.Context, request forwardedT
 		b.output.Reset()
 		s.writeCountedError(&b.output, unknownOutcomeText)
 	case executed.Status != shard.Executed, outcome == shard.NotExecuted:
+		if request.NeedsWatch && s.forwarding.watchCounts[op.route.slot].Load() == 0 {
+			return result, nil
+		}
 		return forwardingResult{Leader: s.config.View.LocatePeer(op.route.slot)}, nil
 	case errors.Is(executed.Err, errReplyNotForwardable), errors.Is(executed.Err, errNotGroupable), findBlockedError(executed.Err) != nil:
 		return result, nil

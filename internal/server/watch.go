@@ -20,7 +20,7 @@ const (
 	maxActiveWatchAge = time.Minute
 	// abandonedWatchTimeout is the least time for which errors replace redirects.
 	abandonedWatchTimeout = 10 * time.Second
-	// maxBacklogDelay bounds the time that a command waits behind forwarded ones.
+	// maxBacklogDelay bounds the total time in which commands wait behind forwarded ones.
 	maxBacklogDelay = 5 * time.Second
 	// maxWatchForwardingCost bounds the sequential calls that forward commands while a redirect keeps the watch. A read
 	// of a watched slot costs 1, and any other command, which a check-and-set rarely has, unusualForwardingCost.
@@ -62,7 +62,9 @@ type watchForwardingState struct {
 	// backlogEnd is the offset up to which input had arrived at backlogSampledAt.
 	backlogEnd       int64
 	backlogSampledAt time.Time
-	// hasExceededBacklogDelay is set once a command has waited for maxBacklogDelay.
+	// backlogDelay belongs to that sample, and earlierBacklogDelay sums the previous ones.
+	backlogDelay, earlierBacklogDelay time.Duration
+	// hasExceededBacklogDelay is set once their sum has reached maxBacklogDelay.
 	hasExceededBacklogDelay bool
 	// hasRefusedWatch is set if the last WATCH got staleWatchText.
 	hasRefusedWatch bool
@@ -88,6 +90,13 @@ func (w *watchSet) abort() {
 	}
 }
 
+func (w *watchSet) releaseSlots() {
+	for _, id := range w.slots {
+		w.client.server.forwarding.watchCounts[id].Add(-1)
+	}
+	w.slots = nil
+}
+
 // isActive accepts a nil set.
 func (w *watchSet) isActive() bool { return w != nil && !w.isRedirected }
 
@@ -99,13 +108,16 @@ func measureSinceFirstCall(startedAt *time.Time) time.Duration {
 	return time.Since(*startedAt)
 }
 
-// measureBacklogDelay returns a lower bound of the time since the current command arrived.
+// measureBacklogDelay returns a lower bound of the total time with a backlog, or 0 if the current command starts a new sample.
 func (w *watchSet) measureBacklogDelay() time.Duration {
 	state := &w.forwarding
 	if w.client.input.consumedBytes > state.backlogEnd {
-		state.backlogEnd, state.backlogSampledAt = w.client.replies.measureArrivedInput(), time.Time{}
+		state.backlogEnd, state.backlogSampledAt = w.client.replies.measureArrivedInput(), time.Now()
+		state.backlogDelay, state.earlierBacklogDelay = 0, state.earlierBacklogDelay+state.backlogDelay
+		return 0
 	}
-	return measureSinceFirstCall(&state.backlogSampledAt)
+	state.backlogDelay = measureSinceFirstCall(&state.backlogSampledAt)
+	return state.earlierBacklogDelay + state.backlogDelay
 }
 
 // mayBeAbandoned excludes phpredis and redis-py, which get redirects that keep their watch.
@@ -201,7 +213,8 @@ func (w *watchSet) refuseWatch(id slot.ID, local *shard.Shard) bool {
 func (w *watchSet) recordWatch(local *shard.Shard) routeKind {
 	if w.forwarding.hasRefusedWatch || w.forwarding.hasExpired {
 		w.abort()
-		w.slots, w.forwarding = nil, watchForwardingState{}
+		w.releaseSlots()
+		w.forwarding = watchForwardingState{}
 	}
 	if local != nil {
 		w.allowsPlainForwarding = local.HasClusterVersion(clusterversion.Release030)
@@ -294,6 +307,7 @@ func handleWatch(c *client, args [][]byte) error {
 	target := route{slot: id, hasSlot: true, kind: c.watches.recordWatch(c.server.config.Shard())}
 	if index, isListed := slices.BinarySearch(c.watches.slots, id); !isListed {
 		c.watches.slots = slices.Insert(c.watches.slots, index, id)
+		c.server.forwarding.watchCounts[id].Add(1)
 	}
 	reply, result := registerWatches(c, target, args[1:])
 	if result.Err != nil {
@@ -349,6 +363,7 @@ func handleUnwatch(c *client, _ [][]byte) error {
 func (c *client) clearWatches() {
 	if c.watches != nil {
 		c.watches.keys.removeAll()
+		c.watches.releaseSlots()
 		c.watches = nil
 		c.server.watchingCount.Add(-1)
 	}

@@ -199,7 +199,7 @@ func TestIoredisGetsNoAsk(t *testing.T) {
 
 // newUnservedWatch returns a watch whose slot is not served by a nil shard, on a connection that gets no ASK.
 func newUnservedWatch(age time.Duration) *watchSet {
-	c := &client{hasSentInfo: true, input: &inputBuffer{consumedBytes: 1}, replies: &replyWriter{}}
+	c := &client{server: &Server{}, hasSentInfo: true, input: &inputBuffer{consumedBytes: 1}, replies: &replyWriter{}}
 	c.replies.measureArrivedInput = func() int64 { return c.input.consumedBytes + 100 }
 	return &watchSet{client: c, slots: []slot.ID{slotOfB}, watchedAt: time.Now().Add(-age)}
 }
@@ -282,8 +282,10 @@ func TestFollowerForwardsASingleReadOfASlotThatHasJustMoved(t *testing.T) {
 	forwardTransactionMethod.Handle(owner, func(context.Context, forwardedTransaction) (forwardingResult, error) {
 		return forwardingResult{Reply: []byte("+forwarded\r\n")}, nil
 	})
-	follower.view.Merge(api.MapUpdate{
-		Version: follower.view.GetVersion() + 1,
+	watcher, leader := s.connect(), s.findLeader()
+	watcher.requireExchange("WATCH {b}k", "+OK")
+	leader.view.Merge(api.MapUpdate{
+		Version: leader.view.GetVersion() + 1,
 		Nodes:   []api.NodeRecord{{NodeIdentity: api.NodeIdentity{PeerAddress: owner.GetAddress(), ClientAddress: foreignAddress}, Shard: &ownerID}},
 		Shards:  []api.ShardRecord{{ID: ownerID, Replicas: []string{owner.GetAddress()}, Leader: owner.GetAddress(), Term: 1}},
 	})
@@ -299,6 +301,10 @@ func TestFollowerForwardsASingleReadOfASlotThatHasJustMoved(t *testing.T) {
 		reader.requireExchange("GET {a}k", formatMoved(15495, foreignAddress))
 		reader.requireExchange("GET {b}k", moved, "GET {b}k", moved)
 	}
+	watcher.requireExchange("UNWATCH", "+OK")
+	reader := dialTestClient(t, follower.address)
+	reader.requireExchange("READONLY", "+OK")
+	reader.requireExchange("GET {b}k", moved)
 }
 
 func TestWatchIsForwardedByANodeThatHasLeftItsShard(t *testing.T) {
