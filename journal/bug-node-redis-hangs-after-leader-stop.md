@@ -1,4 +1,4 @@
-# With useReplicas, commands of node-redis stayed pending forever after a leader's planned stop
+# With useReplicas, commands of node-redis stayed pending forever after a leader's planned stop (partly open)
 
 **Found by** an independent test of the stock clients. It needs a client that is short of CPU time: with nine clients and the cluster on two cores, five connections hung in 75 restarts.
 
@@ -10,4 +10,4 @@
 
 **Cost and limit.** A stop can take 2 s longer. A client that needs longer than that to read the map can still hang; the fault is in node-redis.
 
-**Test.** `TestStoppingNodeWaitsForARedirectedConnectionOfNodeRedis` in `internal/server`.
+**Test.** `TestStoppingNodeWaitsForARedirectedConnectionOfNodeRedis` in `internal/server`. The known-bug script `node_redis_hangs_after_long_stall` shows the rest, and checks that `rejectInFlight` avoids it. With its stall shortened to 0.8 s, it failed before the fix and passes now. With Valkey Cluster 9.1 the same client hangs at `CLUSTER FAILOVER` and SIGTERM.

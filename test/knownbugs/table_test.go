@@ -43,6 +43,7 @@ var knownBugs = []struct {
 	{script: "upgrade_fails_without_inodes", dependsOnTiming: true},
 	{script: "node_redis_stays_on_failed_node", dependsOnTiming: true},
 	{script: "node_redis_fails_commands_at_handover", dependsOnTiming: true},
+	{script: "node_redis_hangs_after_long_stall", dependsOnTiming: true},
 	{script: "redis_py_asks_dead_node_for_keys"},
 	{script: "redis_py_transactions_stay_on_paused_leader"},
 	{script: "transaction_in_mixed_pipeline_fails", dependsOnTiming: true},
