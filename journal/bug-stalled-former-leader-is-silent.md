@@ -11,4 +11,4 @@ leader meanwhile, so the new workers do not reach the disk. All three messages t
 
 **Cost.** The messages can be 2 s late. A connection whose own request waits for the disk, or for a lock that such a request holds, still gets nothing until the stall ends.
 
-**Test.** `TestRequestsRunBesideStalledWorkers` and `TestBlockedReadOfATableIsReportedUntilItEnds` cover the two halves. The whole case needs a file system that stalls, and has no test.
+**Test.** `TestRequestsRunBesideStalledWorkers` and `TestStalledStoreLeavesFollowerReadsToTheLeader` failed without their parts of the fix. The whole case needs a file system that stalls, and has no test.

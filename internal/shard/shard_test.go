@@ -48,7 +48,9 @@ func startSingleReplicaWith(t *testing.T, wrapOwnership func(OwnershipMachine) O
 
 func startConfiguredReplica(t *testing.T, config Config, wrapOwnership func(OwnershipMachine) OwnershipMachine) *Shard {
 	endpoint, directory := transporttest.StartEndpoint(t), t.TempDir()
-	config.Store, config.Endpoint = storagetest.NewStore(t), endpoint
+	if config.Endpoint = endpoint; config.Store == nil {
+		config.Store = storagetest.NewStore(t)
+	}
 	s := New(config)
 	require.NoError(t, s.Open(wrapOwnership(fixedOwnership{s}), replica.Config{
 		Directory: directory, Group: "test", Endpoint: endpoint, Peers: []string{endpoint.GetAddress()}, MayBootstrap: true,
