@@ -179,7 +179,7 @@ func (c *client) forwardRead(op *operation, followsWatchedSlot bool) bool {
 	if len(reply) > 0 {
 		c.server.counters.forwardedReadCount.Add(1)
 		c.batch.context.Reset()
-		c.batch.output.WriteRaw(reply)
+		c.batch.output.WriteRaw(op.route.formatForwardedReply(reply))
 	}
 	return len(reply) > 0
 }

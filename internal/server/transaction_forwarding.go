@@ -157,12 +157,20 @@ func (w *replyWriter) forwardOrRefuse(output *resp.Writer, refused pendingReply,
 			output.WriteError(forwardingFailedText)
 			return true
 		} else if len(reply) > 0 {
-			w.writeForwardedReply(output, target.watches, reply)
+			w.writeForwardedReply(output, target.watches, target.formatForwardedReply(reply))
 			return true
 		}
 	}
 	w.writeRefusal(output, target, status)
 	return false
+}
+
+// formatForwardedReply applies formatRefusal to the encoded reply of a leader, which does not know the client.
+func (r route) formatForwardedReply(reply []byte) []byte {
+	if resp.Kind(reply[0]) != resp.KindError || !isRefusal(command.Error(reply[1:])) {
+		return reply
+	}
+	return append([]byte{reply[0]}, r.formatRefusal(string(reply[1:]))...)
 }
 
 func (w *replyWriter) writeForwardedReply(output *resp.Writer, watches *watchSet, reply []byte) {

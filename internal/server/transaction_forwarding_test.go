@@ -235,6 +235,22 @@ func TestDisconnectEndsTheForwardingBeforeTheNextCall(t *testing.T) {
 	}
 }
 
+func TestForwardedRefusalOfPHPRedisIsNoMissingKey(t *testing.T) {
+	s, watcher, _, _ := startForwardingShard(t)
+	watcher.requireExchange("WATCH {b}k", "+OK")
+	forwardTransactionMethod.Handle(s.failOver().server.config.Endpoint, func(context.Context, forwardedTransaction) (forwardingResult, error) {
+		return forwardingResult{Reply: []byte("-UNAVAILABLE the slot is fenced\r\n")}, nil
+	})
+	const expected = "-CLUSTERDOWN UNAVAILABLE the slot is fenced"
+	watcher.requireExchange("GET {b}k", expected)
+
+	// A follower passes a read of a slot that has just moved to its leader.
+	s.handOff(slotOfC)
+	reader := dialTestClient(t, s.findFollowers()[0].address)
+	reader.requireExchange("READONLY", "+OK")
+	waitUntil(t, "the follower forwards the read", func() bool { return reader.call("GET {c}k") == expected })
+}
+
 func TestTimeoutOfAResponsiveLeaderSuspendsNoForwarding(t *testing.T) {
 	s := startTestShard(t, Config{Endpoint: &transport.Endpoint{}, ForwardingTimeout: 50 * time.Millisecond})
 	leader, follower := s.findLeader(), s.findFollowers()[0].server
