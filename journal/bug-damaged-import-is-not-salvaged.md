@@ -10,4 +10,4 @@ imported table. They waited for that table forever.
 **Fix.** A replica keeps its damaged copy under another name. If no peer sends an intact one, it reads the copies of two peers, takes each bit from the
 majority, and stages the result if it has the digest of the log entry. A table of which two copies are damaged at one position, or one is missing, still needs a backup.
 
-**Test.** `TestTableThatIsDamagedOnEveryReplicaIsSalvaged` and `TestWrongMajorityIsNotStaged`.
+**Test.** `TestTableThatIsDamagedOnEveryReplicaIsSalvaged` and `TestWrongMajorityIsNotStaged`. The expected failure `import_damaged_twice_is_not_salvaged` shows what remains.
