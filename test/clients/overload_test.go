@@ -16,6 +16,7 @@ import (
 	"github.com/valkey-io/valkey-go"
 
 	"github.com/slotkv/slotkv/internal/operator/respclient"
+	"github.com/slotkv/slotkv/internal/redis/resp"
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
 )
 
@@ -43,19 +44,22 @@ type incrementFunc func(kind string, keys []string) []string
 // startOverload keeps the tag of key locked by more scripts than the leader can run.
 func startOverload(t *testing.T, cluster *clustertest.Cluster, key string) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
-	pool, address := &respclient.Pool{}, cluster.FindLeader(0).ClientAddress
+	pool, firstAddress := &respclient.Pool{}, cluster.FindLeader(0).ClientAddress
 	var connections sync.WaitGroup
 	for range overloadConnectionCount {
 		connections.Go(func() {
-			// Only stop should end the loop. Otherwise the scenario times out for lack of refusals.
-			_ = pool.WithConnection(ctx, address, func(connection *respclient.Connection) (err error) {
-				for err == nil && ctx.Err() == nil {
-					_, err = connection.DoPipeline(ctx, []string{"EVAL", busyScript, "1", key, strconv.Itoa(1000 + rand.IntN(2000))})
-					// Without a random delay, the same positions in the queue would be served in every round.
-					time.Sleep(rand.N(100 * time.Millisecond))
+			for address := firstAddress; ctx.Err() == nil; {
+				err := pool.WithConnection(ctx, address, func(connection *respclient.Connection) error {
+					_, err := connection.Do(ctx, "EVAL", busyScript, 1, key, 1000+rand.IntN(2000))
+					return err
+				})
+				// A stall of the machine can change the leader.
+				if movedTo, isMoved := resp.ParseMoved(fmt.Sprint(err)); isMoved {
+					address = movedTo
 				}
-				return err
-			})
+				// Without a random delay, the same positions in the queue would be served in every round.
+				time.Sleep(rand.N(100 * time.Millisecond))
+			}
 		})
 	}
 	return func() {

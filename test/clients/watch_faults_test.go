@@ -5,8 +5,11 @@ package clients
 import (
 	"errors"
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -21,6 +24,23 @@ const (
 	commitsPerFault = 2
 )
 
+// startConflictProgram runs args until the test's context ends. It restarts only phpredis after SIGSEGV, which is its
+// known bug two_redirects_crash_phpredis. The counters are in the cluster, so a restart hides no violation.
+func startConflictProgram(t *testing.T, name string, args []string) {
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() {
+		for {
+			output, err := exec.CommandContext(t.Context(), args[0], args[1:]...).CombinedOutput()
+			t.Log(name, err, string(output))
+			exit, hasExited := errors.AsType[*exec.ExitError](err)
+			if name != "phpredis" || !hasExited || exit.Sys().(syscall.WaitStatus).Signal() != syscall.SIGSEGV {
+				return
+			}
+		}
+	})
+}
+
 // runWatchScenario applies one fault after another while programs like node/conflicts.js run. Those spend most
 // of their time between WATCH and an EXEC that must not commit.
 func runWatchScenario(t *testing.T, programs map[string][]string, stopsLeaders bool) {
@@ -28,9 +48,7 @@ func runWatchScenario(t *testing.T, programs map[string][]string, stopsLeaders b
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	observer := cluster.NewClient()
 	for name, program := range programs {
-		d := startProcessDriver(t, program[0], slices.Concat(program[1:], []string{cluster.GetSeed(), slot.MakeKey(0, name)})...)
-		// The end of the test's context has killed the process.
-		t.Cleanup(func() { t.Log(name, d.stop()) })
+		startConflictProgram(t, name, slices.Concat(program, []string{cluster.GetSeed(), slot.MakeKey(0, name)}))
 	}
 	waitForCounter := func(name string, minValue int64) (value int64) {
 		clustertest.WaitUntil(t, name+" advances", func() (err error) {
