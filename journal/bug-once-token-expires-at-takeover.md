@@ -1,4 +1,4 @@
-# `ONCE` applied twice if a failover or cutover followed a commit that was slower than its TTL
+# `ONCE` applied twice if a failover or cutover followed a commit that was slower than its TTL (partly fixed)
 
 **Found by** an independent check of [the fix for slow commits](bug-once-token-expires-in-large-entry.md).
 
@@ -14,3 +14,4 @@ This also covers a commit whose outcome was unknown. Storing the later expiry be
 A commit that takes over 60 s still uses up the TTL by the excess.
 
 **Test.** `TestOnceTokenOfAnEarlierLeaderLastsForItsTTLAfterTheTakeover` and `TestTakeoversExtendATokenByAtMostTheLongestCommit`.
+The known bug `once_token_expires_during_long_commit` shows the remainder: with a TTL of 10 s and followers that paused for 75 s, a retry right after the commit applied again.

@@ -12,3 +12,4 @@ Cost: for 7 s after a notice, each such transaction makes the client read the ma
 The guard does not cover a watch that has lasted for 10 minutes since the import, or across a restart of the announcer, nor a watched transaction that equals a redirected one byte for byte.
 
 **Test.** `TestFirstTransactionOnAGainedSlotIsRedirectedAfterANotice` and `TestLateOrUnrecordedRedirectEndsTheGuardOfItsSlot` in `internal/server`.
+The known bug `watch_lost_after_announcer_restart` shows the remainder. After a rolling restart of the new owner, a purchase overwrote a deposit in two of three runs.

@@ -14,6 +14,7 @@ var knownBugs = []struct {
 	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
 	{script: "watch_lost_after_follower_redirect", dependsOnTiming: true},
 	{script: "refusals_end_old_watch", dependsOnTiming: true},
+	{script: "watch_lost_after_announcer_restart", dependsOnTiming: true},
 	{script: "go_redis_watch_skips_callback"},
 	{script: "abandoned_pop_takes_element"},
 	{script: "former_directory_counts_after_trust_disks"},
@@ -22,6 +23,7 @@ var knownBugs = []struct {
 
 	// Wrong answers.
 	{script: "starved_leader_ignores_push_order", dependsOnTiming: true},
+	{script: "once_token_expires_during_long_commit", dependsOnTiming: true},
 	{script: "resent_flush_hides_moved_slot"},
 	{script: "ioredis_reorders_pipeline_after_kill", dependsOnTiming: true},
 	{script: "replies_differ_from_valkey"},
@@ -38,6 +40,7 @@ var knownBugs = []struct {
 	{script: "once_waits_for_another_shard", dependsOnTiming: true},
 	{script: "redis_py_watch_stalls_after_cutover", dependsOnTiming: true},
 	{script: "rebuild_outlasts_retained_log", dependsOnTiming: true},
+	{script: "status_fails_without_large_packets", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},
 	{script: "damaged_manifest_is_not_salvaged", dependsOnTiming: true},
 	{script: "import_damaged_twice_is_not_salvaged", dependsOnTiming: true},
