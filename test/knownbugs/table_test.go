@@ -40,7 +40,6 @@ var knownBugs = []struct {
 	{script: "once_waits_for_another_shard", dependsOnTiming: true},
 	{script: "redis_py_watch_stalls_after_cutover", dependsOnTiming: true},
 	{script: "rebuild_outlasts_retained_log", dependsOnTiming: true},
-	{script: "status_fails_without_large_packets", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},
 	{script: "damaged_manifest_is_not_salvaged", dependsOnTiming: true},
 	{script: "import_damaged_twice_is_not_salvaged", dependsOnTiming: true},
