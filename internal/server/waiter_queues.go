@@ -177,6 +177,10 @@ func (q *waiterQueues) findPredecessor(c *client, op *operation) (predecessor *k
 	if q.readyCount.Load() == 0 || !op.route.hasSlot || q.slotReadyCounts[op.route.slot].Load() == 0 {
 		return nil, nil
 	}
+	// After the loss of the slot or of leadership, the waiters are only redirected, which needs no order.
+	if op.shard != nil && !op.shard.IsServing(op.route.slot) {
+		return nil, nil
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	ready, own := q.readyBySlot[op.route.slot], c.getWaiter()

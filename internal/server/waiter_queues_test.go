@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 )
 
 func TestBlockedClientWithUnreadMessagesIsNotOvertaken(t *testing.T) {
@@ -67,4 +68,25 @@ func TestPushRunsOnlyTheFirstWaitersUnderOnce(t *testing.T) {
 	pusher.requireExchange("RPUSH {b}list job", ":1", "LLEN {b}list", ":0")
 	clients[0].requireReplies("*2 $7 {b}list $3 job")
 	require.Less(t, leader.GetSlotCounters(slotOfB).Operations-initialCount, uint64(waiterCount/2))
+}
+
+func TestCommandDoesNotYieldToWaitersOfASlotThatTheNodeNoLongerServes(t *testing.T) {
+	for cause, stopServing := range map[string]func(*testShard){
+		"handoff":  func(s *testShard) { s.handOff(slotOfB) },
+		"failover": func(s *testShard) { s.failOver() },
+	} {
+		t.Run(cause, func(t *testing.T) {
+			s := startTestShard(t, Config{})
+			node := s.findLeader()
+			op := operation{route: route{slot: slotOfB, hasSlot: true}, key: []byte("{b}token"), shard: node.shard}
+			// No connection runs this waiter.
+			waiter := &keyWaiter{operation: op, keys: []queueKey{{key: "{b}list"}}, tags: []keyspace.Tag{keyspace.ComputeTag(op.key)}}
+			node.server.waiters.join(waiter)
+			predecessor, _ := node.server.waiters.findPredecessor(&client{}, &op)
+			require.Same(t, waiter, predecessor)
+			stopServing(s)
+			predecessor, _ = node.server.waiters.findPredecessor(&client{}, &op)
+			require.True(t, predecessor == nil, "the command yields to a waiter that can only be redirected")
+		})
+	}
 }
