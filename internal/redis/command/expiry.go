@@ -93,7 +93,7 @@ func (c *Context) setExpiry(record *keyspace.Record, expireAtMillis int64) {
 	if c.hasPassed(expireAtMillis) {
 		c.Delete(record)
 	} else if record.ExpireAtMillis != expireAtMillis {
-		record.ExpireAtMillis = expireAtMillis
+		c.SetExplicitExpiry(record, expireAtMillis)
 		c.SaveWithoutWakeup(record)
 	}
 }

@@ -22,6 +22,17 @@ type TokenExtender interface {
 // TTL in seconds. It is 0 if they are not stored.
 type tokenLifetime uint64
 
+// explicitLifetime marks a token whose expiry a client has set. It is never extended.
+const explicitLifetime tokenLifetime = 1
+
+// SetExplicitExpiry sets the expiry that a client has requested for record, which may have any type.
+func (t *Transaction) SetExplicitExpiry(record *Record, expireAtMillis int64) {
+	record.ExpireAtMillis = expireAtMillis
+	if record.Type == TypeOnceToken && t.ClusterVersion >= clusterversion.Release040 {
+		record.lifetime = explicitLifetime
+	}
+}
+
 // SetTokenExpiry makes token expire at expireAtMillis, which is a whole number of seconds after startMillis.
 func (t *Transaction) SetTokenExpiry(token *Record, startMillis, expireAtMillis int64) {
 	token.ExpireAtMillis, token.lifetime = expireAtMillis, 0
@@ -33,16 +44,12 @@ func (t *Transaction) SetTokenExpiry(token *Record, startMillis, expireAtMillis 
 // extendExpiry counts the TTL from the latest time at which an earlier leader may have committed the token.
 func (l tokenLifetime) extendExpiry(storedMillis, takeoverMillis int64) int64 {
 	startMillis, ttlMillis := int64(l>>tokenTTLBits), int64(l%(1<<tokenTTLBits))*1000
-	// A client has set an earlier expiry.
-	if storedMillis < startMillis+ttlMillis {
-		return storedMillis
-	}
 	return max(storedMillis, min(takeoverMillis, startMillis+maxTokenCommitMillis)+ttlMillis)
 }
 
 // resolveExpiry reports whether record has expired. It first extends the expiry of a token whose commit may have been slow.
 func (t *Transaction) resolveExpiry(record *Record) (isExpired bool) {
-	if record.Type == TypeOnceToken && t.TokenExtender != nil && t.isExpired(record.ExpireAtMillis) {
+	if record.Type == TypeOnceToken && record.lifetime != explicitLifetime && t.TokenExtender != nil && t.isExpired(record.ExpireAtMillis) {
 		record.ExpireAtMillis = t.TokenExtender.ExtendExpiry(record.Key, record.ExpireAtMillis, t.NowMillis)
 		record.ExpireAtMillis = record.lifetime.extendExpiry(record.ExpireAtMillis, t.TokenExtender.GetTakeoverMillis(record.Key))
 	}
