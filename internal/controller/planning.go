@@ -113,9 +113,15 @@ func (l *leader) describeForPlanner(state *clusterstate.State, load api.LoadRepo
 			// The nodes of a machine are assumed to share its fullest disk.
 			disk := cmp.Or(state.Nodes[address].Machine, address)
 			described.Disks = append(described.Disks, disk)
-			if freeBytes := l.heartbeats.get(address).DiskFreeBytes; freeBytes != nil {
+			freeBytes := l.heartbeats.get(address).DiskFreeBytes
+			spare, isSpareKnown := spareBytes[address]
+			if freeBytes == nil && isSpareKnown {
+				// A new controller leader has no heartbeat of the node yet. spare is a lower bound on the free space.
+				freeBytes = &spare
+			}
+			if freeBytes != nil {
 				usableBytes := int64(usableDiskFraction * float64(*freeBytes))
-				if spare, isKnown := spareBytes[address]; isKnown {
+				if isSpareKnown {
 					usableBytes = min(usableBytes, spare)
 				}
 				if known, isKnown := cluster.AvailableBytes[disk]; !isKnown || usableBytes < known {
