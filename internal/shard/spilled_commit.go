@@ -131,7 +131,9 @@ func (x *execution) finishSpilledCommit(c *command.Context) error {
 		return errHeld
 	}
 	defer s.txn.End()
-	s.applyParts()
+	if s.txn.Run(func() error { s.ResetSweepHorizon(); return nil }) == nil {
+		s.applyParts()
+	}
 	x.txn.Abort()
 	return errHeld
 }

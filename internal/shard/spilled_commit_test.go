@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -125,6 +126,55 @@ func TestLargeTransactionIsAtomicAfterEachOfItsSmallEntries(t *testing.T) {
 		requireLargeTransaction(t, successor, count > commitIndex)
 		replicatest.WaitUntil(t, "no part is left", func() bool { return countMemberBytes(successor, id) < 1000 })
 	}
+}
+
+func TestSuccessorSweepsTheKeysOfPartsThatAnEarlierSweepHasPassed(t *testing.T) {
+	recorder := &recordingOwnership{}
+	s := startSingleReplicaWith(t, func(fixed OwnershipMachine) OwnershipMachine {
+		recorder.OwnershipMachine = fixed
+		return recorder
+	})
+	var lines []string
+	for index := range spilledKeyCount {
+		lines = append(lines, fmt.Sprintf("SET {held}%d %s PX 1", index, spilledValue))
+	}
+	result := executeOnHeldSlot(s, Request{Run: func(c *command.Context) error {
+		c.NowMillis -= time.Minute.Milliseconds()
+		return runNestedCommands(c, lines)
+	}})
+	require.NoError(t, result.Err)
+	require.Equal(t, Confirmed, result.CommitFuture.Wait())
+	entries := recorder.takeEntries(t, s)
+	commitIndex := slices.IndexFunc(entries, func(entry storage.Effects) bool {
+		for operation := range entry.IterateOperations() {
+			if string(operation.Key) == "t" {
+				return true
+			}
+		}
+		return false
+	})
+	require.Positive(t, commitIndex)
+
+	// The last entry of the earlier leader is that of a sweep, which raises the horizon.
+	id := slot.HashKey([]byte("held"))
+	var sweep storage.Txn
+	s.GetLeader().overlay.Begin(&sweep, id)
+	sweep.Put([]byte("h"), binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixMilli())))
+	entries = append(entries[:commitIndex+1], bytes.Clone(sweep.GetEffects()))
+	sweep.End()
+
+	successor := startSingleReplica(t)
+	leader := successor.GetLeader()
+	successor.SetSlots(slot.Set{}, slot.Set{})
+	leader.slots[id].slotLock.Lock()
+	successor.SetSlots(slot.NewFullSet(), slot.Set{})
+	for _, entry := range entries {
+		isApplied, err := leader.committer.addEffects(entry, 0).waitUntilApplied(t.Context())
+		require.True(t, isApplied, err)
+	}
+	leader.slots[id].slotLock.Unlock()
+	requireReply(t, successor, "SET held 1", "+OK\r\n")
+	replicatest.WaitUntil(t, "the sweeper has deleted the expired keys", func() bool { return leader.EstimateKeyCount() == 1 })
 }
 
 func countMemberBytes(s *Shard, id slot.ID) (byteCount int) {

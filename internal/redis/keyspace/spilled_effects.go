@@ -85,6 +85,14 @@ func (t *Transaction) requireAppliedSpill() {
 	}
 }
 
+// ResetSweepHorizon precedes the parts that an earlier leader has left, while the slot's counters are not loaded.
+// A Sweep of that leader may have raised the horizon above the expiry index entries in those parts.
+func (t *Transaction) ResetSweepHorizon() {
+	if t.HasSpilledEffects() && getCounter(t.Txn, horizonKey) > 1 {
+		t.putCounter(horizonKey, 1)
+	}
+}
+
 // ApplySpilledPart replaces the next part by its operations, and reports whether there was one.
 func (t *Transaction) ApplySpilledPart() (isApplied bool) {
 	encoded, exists := t.Txn.Get(spillKey)
