@@ -2,6 +2,7 @@ package cli
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -69,7 +70,9 @@ func followPlan(cmd *cobra.Command, client *admin.Client, plan api.Plan) error {
 	}
 	final, err := client.WaitForPlan(cmd.Context(), plan.ID, observe)
 	display.close()
-	if err != nil {
+	if errors.Is(err, admin.ErrUnknownPlan) {
+		return fmt.Errorf("plan %d starts no more migrations; repeat this command: %w", plan.ID, err)
+	} else if err != nil {
 		return fmt.Errorf("stopped waiting, and plan %d continues (see 'slotkv rebalance status'): %w", plan.ID, err)
 	}
 	if err := printReport(cmd, final, func(w io.Writer) { writePlanState(w, final) }); err != nil {

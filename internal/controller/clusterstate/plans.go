@@ -32,7 +32,7 @@ func (s *State) FindPlan(id uint64) (*api.Plan, error) {
 	if id == 0 {
 		return nil, Refusef("no plan has been started")
 	}
-	return nil, Refusef("plan %d is not among the last %d plans", id, maxPlanCount)
+	return nil, Refusef("plan %d %s %d plans", id, api.UnknownPlanText, maxPlanCount)
 }
 
 // GetActivePlan returns the plan that is running or paused, or nil.

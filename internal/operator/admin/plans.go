@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/base/clock"
@@ -11,13 +13,26 @@ import (
 // controllerPollInterval suits operations that take seconds to hours.
 const controllerPollInterval = 250 * time.Millisecond
 
+// ErrUnknownPlan ends WaitForPlan, for example after the controllers have lost their state.
+var ErrUnknownPlan = errors.New("the controllers have no record of the plan")
+
 // WaitForPlan polls until the plan is paused or has ended, and returns it. observe, if not nil,
 // receives each status that was read.
 func (c *Client) WaitForPlan(ctx context.Context, id uint64, observe func(api.Plan)) (api.Plan, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	read := func(ctx context.Context) (api.Plan, error) {
-		return CallController(ctx, c, api.GetPlan, api.PlanSelector{ID: id})
+		plan, err := CallController(ctx, c, api.GetPlan, api.PlanSelector{ID: id})
+		if IsRefusal(err) && strings.Contains(err.Error(), api.UnknownPlanText) {
+			cancel(ErrUnknownPlan)
+		}
+		return plan, err
 	}
-	return pollController(ctx, controllerPollInterval, api.Plan{}, read, observe, func(plan api.Plan) bool { return plan.State != api.PlanRunning })
+	plan, err := pollController(ctx, controllerPollInterval, api.Plan{}, read, observe, func(plan api.Plan) bool { return plan.State != api.PlanRunning })
+	if errors.Is(context.Cause(ctx), ErrUnknownPlan) {
+		return plan, ErrUnknownPlan
+	}
+	return plan, err
 }
 
 // WaitForShard polls until the shard is serving and has finished any replacement, and returns it.

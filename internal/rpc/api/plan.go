@@ -157,3 +157,6 @@ const (
 	GetSettings    = transport.Method[Empty, Settings]("settings.get")
 	UpdateSettings = transport.Method[UpdateSettingsRequest, Settings]("settings.update")
 )
+
+// UnknownPlanText is part of the refusal of a PlanSelector whose ID the controllers do not have.
+const UnknownPlanText = "is not among the last"
