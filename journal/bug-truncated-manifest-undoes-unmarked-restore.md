@@ -9,7 +9,7 @@
 **Fix.** The lost ingestion leaves its tables behind. A store that 0.2.0 was the last to open, which its OPTIONS file shows, is first opened read-only. It counts as damaged if its
 MANIFEST lists only ingested tables of the last level, no deltas are pending, and the directory has a later table. A salvage does not use it either.
 
-Cost: a replica is rebuilt needlessly if 0.2.0 was killed within the ingestion that followed its first checkpoint or a restore, and a later release opens it next. If 0.2.0 or
+The first version of this check [condemned intact stores](bug-intact-old-store-is-declared-damaged.md). It now misses a truncation that coincides with a kill during a checkpoint or an import. If 0.2.0 or
 0.3.0 has opened the truncated store, Pebble has deleted those tables, and only `slotkv verify` shows the damage.
 
 **Test.** `TestLostManifestSuffixNeverUndoesARestoreOfRelease020`. The case above was repeated with the binary of 0.2.0, for each length of the MANIFEST.

@@ -185,3 +185,27 @@ func TestIntactStoreOfRelease020WithOneIngestionOpens(t *testing.T) {
 	require.EqualValues(t, 1, store.GetDurableIndex())
 	require.NoError(t, store.Close())
 }
+
+func TestStoreOfRelease020OpensAfterAnInterruptedIngestion(t *testing.T) {
+	snapshot, _ := takeLayeredSnapshot(t)
+	for _, isRestored := range []bool{false, true} {
+		fs := vfs.NewMem()
+		store, err := Open(Options{Directory: testDirectory, FS: fs})
+		require.NoError(t, err)
+		if isRestored {
+			require.NoError(t, store.RestoreTables(snapshot.GetIndex(), receiveParts(t, snapshot, fs)))
+		} else {
+			applyEntry(store, AppendPut(nil, 255, []byte("key"), []byte("value")))
+		}
+		require.NoError(t, store.Close())
+		convertToRelease020(t, fs)
+		writeTestFile(t, fs, fs.PathJoin(testDirectory, "000999.sst"), []byte("table"))
+		// A first checkpoint is no restore, so it needs no evidence that a power loss may have removed.
+		if isRestored {
+			writeTestFile(t, fs, fs.PathJoin(testDirectory, scratchDirectory, "1.sst"), []byte("table"))
+		}
+		store, err = Open(Options{Directory: testDirectory, FS: fs})
+		require.NoError(t, err, "isRestored is %v", isRestored)
+		require.NoError(t, store.Close())
+	}
+}

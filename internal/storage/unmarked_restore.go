@@ -13,6 +13,9 @@ import (
 // release020BlockSize is in Pebble's OPTIONS file if release 0.2.0 or 0.1.0 was the last to write to the store.
 const release020BlockSize = "\n  block_size=8192\n"
 
+// firstSequenceNumber is that of the first table of a store's first checkpoint. The excise of a restore takes a number before its tables.
+const firstSequenceNumber = 10
+
 // mayHaveUnmarkedRestore reports whether the current MANIFEST may hold a restore that has written no marker. Each open
 // writes a new MANIFEST, whose first record includes both ingestions.
 func mayHaveUnmarkedRestore(options Options) bool {
@@ -36,12 +39,15 @@ func checkUnmarkedRestoreReadOnly(options Options) error {
 }
 
 // checkUnmarkedRestore returns ErrCorruption if the MANIFEST ends with what may be the first ingestion of a restore,
-// and the directory has a later table. No compaction runs in that state, so otherwise only a crash within the
-// next ingestion leaves such a table.
+// and the directory has a later table. No compaction runs in that state, and a crash within the next ingestion also
+// leaves its source in the scratch directory.
 func (d *disk) checkUnmarkedRestore() error {
 	record, err := d.readCheckpointRecord()
 	if err != nil || record.index == 0 || d.hasPendingDeltas(record.index) {
 		return err
+	}
+	if sources, _ := d.options.FS.List(d.options.FS.PathJoin(d.options.Directory, scratchDirectory)); len(sources) > 0 {
+		return nil
 	}
 	levels, err := d.database.SSTables()
 	if err != nil {
@@ -51,7 +57,7 @@ func (d *disk) checkUnmarkedRestore() error {
 	for level, tables := range levels {
 		for _, table := range tables {
 			// An ingested table has one sequence number, and a compaction into the last level resets it.
-			if level != len(levels)-1 || table.SmallestSeqNum == 0 || table.SmallestSeqNum != table.LargestSeqNum {
+			if level != len(levels)-1 || table.SmallestSeqNum <= firstSequenceNumber || table.SmallestSeqNum != table.LargestSeqNum {
 				return nil
 			}
 			lastFileNumber = max(lastFileNumber, uint64(table.FileNum))
