@@ -4,6 +4,6 @@
 
 **Cause.** A prune first writes the backup's file `expired`, which held a sentence and so needed a block.
 
-**Fix.** The file is empty. Every release tests only its presence. A file system that cannot create even an empty file still needs a deletion by hand.
+**Fix.** The file is empty. Every release tests only its presence. That caused [a regression](bug-prune-deletes-restore-source-on-full-disk.md). A file system that cannot create even an empty file still needs a deletion by hand.
 
 **Test.** `TestBackupIsDeletedFromAFullDisk`.

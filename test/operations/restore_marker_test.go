@@ -184,3 +184,17 @@ func TestRestoreWithoutItsMarkerKeepsKeysFencedForAnotherBackup(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 3, c.cluster.NewClient().DBSize(t.Context()).Val())
 }
+
+// The marker of a prune is empty too, so a full disk that accepts one accepts both.
+func TestRestoreMarkerNeedsNoDiskBlock(t *testing.T) {
+	t.Parallel()
+	c := startBackupChain(t, t.TempDir())
+	c.takeBackup("good", "")
+	c.interruptRestore("good")
+	markers, err := filepath.Glob(c.parent + "/good/" + archive.RestoreMarkerPrefix + "*")
+	require.NoError(t, err)
+	require.Len(t, markers, 1)
+	content, err := os.ReadFile(markers[0])
+	require.NoError(t, err)
+	require.Empty(t, content)
+}

@@ -178,7 +178,7 @@ func (r *restorer) findInterruptedSlots(inspection api.RestoreInspection) (inter
 func (r *restorer) reserveBackup(ctx context.Context, inspection api.RestoreInspection) error {
 	putContext, cancel := context.WithTimeout(ctx, markerTimeout)
 	defer cancel()
-	err := r.store.Put(putContext, r.getMarkerName(), []byte("A restore needs this backup. If it was abandoned, delete this file.\n"))
+	err := r.store.Put(putContext, r.getMarkerName(), nil) // Like the marker of Prune, it needs no block of a full disk.
 	// A location that is read-only or full remains restorable into empty slots, and such a restore can be repeated.
 	hasKeysToLose := !r.findInterruptedSlots(inspection).ContainsAll(inspection.WithKeys)
 	if err != nil && hasKeysToLose && !r.IsMarkerOptional {
