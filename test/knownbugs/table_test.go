@@ -43,6 +43,7 @@ var knownBugs = []struct {
 	{script: "reboot_beside_dead_machine_stops_shard"},
 	{script: "damaged_manifest_is_not_salvaged", dependsOnTiming: true},
 	{script: "import_damaged_twice_is_not_salvaged", dependsOnTiming: true},
+	{script: "import_is_not_salvaged_after_stores_are_set_aside", dependsOnTiming: true},
 	{script: "controller_from_before_recovery_exits", dependsOnTiming: true},
 	{script: "status_fails_if_leader_drops_large_packets", dependsOnTiming: true},
 	{script: "upgrade_fails_without_inodes", dependsOnTiming: true},
