@@ -85,6 +85,8 @@ type keyWaiter struct {
 	keys          []queueKey
 	registrations keyRegistrations
 	isRefused     bool
+	// skipsYield lets a waiter that has timed out run at once, unless its command would not block.
+	skipsYield bool
 	// peakReadyCount is the most ready waiters that this one has seen in its slot since its last run.
 	peakReadyCount int32
 	// tags are those of the keys, sorted.
@@ -165,6 +167,7 @@ func (w *keyWaiter) retry(hasTimedOut bool) (isDone bool) {
 	if !hasTimedOut && !c.server.waiters.mayRetry(w) {
 		return false
 	}
+	w.skipsYield = hasTimedOut
 	reply, result := c.submit(&w.operation)
 	if findBlockedError(result.Err) != nil {
 		if !hasTimedOut {
@@ -188,10 +191,17 @@ func (w *keyWaiter) runCommand(c *client) error {
 	context.Resumed = &w.condition
 	defer func() { context.Resumed = nil }()
 	isServable := w.condition.IsServable(context)
+	replyStart := c.batch.output.GetMark()
 	err := c.runCommand()
 	if !isServable && errors.Is(err, command.ErrWrongType) {
 		// A value of another type does not end the wait.
 		err = &w.condition
+	}
+	if w.skipsYield && findBlockedError(err) == nil {
+		// The error discards the effects, and the next run follows the earlier waiters.
+		w.skipsYield = false
+		c.batch.output.Truncate(replyStart)
+		return errWaiterReady
 	}
 	if err == nil {
 		// The head of the queue of a BLMOVE's destination may not have registered yet.

@@ -174,6 +174,9 @@ func (q *waiterQueues) clearReadyLocked(waiter *keyWaiter) {
 
 // findPredecessor returns a ready waiter that must run before op of c, or nil.
 func (q *waiterQueues) findPredecessor(c *client, op *operation) (predecessor *keyWaiter, hasRun <-chan struct{}) {
+	if own := c.getWaiter(); own != nil && own.skipsYield {
+		return nil, nil
+	}
 	if q.readyCount.Load() == 0 || !op.route.hasSlot || q.slotReadyCounts[op.route.slot].Load() == 0 {
 		return nil, nil
 	}

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -89,4 +91,46 @@ func TestCommandDoesNotYieldToWaitersOfASlotThatTheNodeNoLongerServes(t *testing
 			require.True(t, predecessor == nil, "the command yields to a waiter that can only be redirected")
 		})
 	}
+}
+
+// joinStalledHead adds a ready waiter that no connection runs. It has no tags, so only waiters outwait it.
+func joinStalledHead(s *testShard, key queueKey) (removeHead func()) {
+	queues := &s.findLeader().server.waiters
+	head := &keyWaiter{operation: operation{route: route{slot: slotOfB, hasSlot: true}}, keys: []queueKey{key}}
+	queues.join(head)
+	queues.markOverdue(head)
+	removeHead = sync.OnceFunc(func() { queues.leave(head) })
+	s.t.Cleanup(removeHead)
+	return removeHead
+}
+
+func TestTimeoutOnEmptyKeysDoesNotWaitForTheHeadOfTheQueue(t *testing.T) {
+	s := startTestShard(t, Config{})
+	joinStalledHead(s, queueKey{key: "{b}list", valueType: keyspace.TypeList})
+	joinStalledHead(s, queueKey{key: "{b}stream", valueType: keyspace.TypeStream, group: "g"})
+	s.connect().requireExchange("BLPOP {b}list 0.01", "*-1",
+		"XGROUP CREATE {b}stream g $ MKSTREAM", "+OK", "XREADGROUP GROUP g c BLOCK 10 STREAMS {b}stream >", "*-1")
+}
+
+func TestWaiterThatHasTimedOutTakesNoElementBeforeTheHeadOfTheQueue(t *testing.T) {
+	s := startTestShard(t, Config{})
+	key, queues := queueKey{key: "{b}list", valueType: keyspace.TypeList}, &s.findLeader().server.waiters
+	removeHead := joinStalledHead(s, key)
+	waiter, other := s.blockClients("BLPOP {b}list 3600")[0], s.connect()
+	other.requireExchange("RPUSH {b}list job", ":1")
+	modifyIdleClients(t, s.findLeader(), func(c *client) {
+		if c.blocked != nil {
+			c.blocked.deadline = time.Now()
+			c.blocked.wakeTimer.Reset(0)
+		}
+	})
+	waitUntil(t, "the waiter yields", func() bool {
+		queues.mutex.Lock()
+		defer queues.mutex.Unlock()
+		return len(queues.byKey[key]) == 2 && queues.byKey[key][1].predecessor != nil
+	})
+	other.requireExchange("LLEN {b}list", ":1")
+	removeHead()
+	waiter.requireReplies("*2 $7 {b}list $3 job")
+	waiter.requireExchange("LLEN {b}list", ":0")
 }
