@@ -202,6 +202,9 @@ func (s *Shard) tryExecute(c *command.Context, r *Request) Result {
 	result := x.runOnSlot(c, r)
 	if result.Status == Executed {
 		s.load.recordOperation(r, sampleStart)
+		if future := result.CommitFuture; x.isLongTransaction && future.hasEffects && !future.IsResolved() {
+			leader.registerLongCommit(r, future)
+		}
 		if c.SweepAtMillis != 0 {
 			leader.findExpiryBacklog(r.Slot).addKeys(r, len(c.ModifiedKeys))
 		}

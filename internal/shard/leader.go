@@ -32,7 +32,7 @@ type Leader struct {
 	writeQueue       writeQueue
 	scripts          scriptCache
 	tokenCommits     tokenCommits
-	// longTransactions maps an *execution to its longTransaction.
+	// longTransactions maps an *execution, or during the commit a *longTransaction, to its longTransaction.
 	longTransactions sync.Map
 	// heldSlotCount counts the slots whose gate holds writes.
 	heldSlotCount atomic.Int32

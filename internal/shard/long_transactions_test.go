@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/base/slot"
+	"github.com/slotkv/slotkv/internal/raft/replica/replicatest"
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/resp"
 )
@@ -26,4 +27,20 @@ func TestLongTransactionIsReportedWhileItRuns(t *testing.T) {
 	}}
 	require.Equal(t, Executed, s.Execute(&command.Context{Reply: &resp.Writer{}}, request).Status)
 	require.False(t, leader.HasLongTransaction(heldSlots, laterTime), "after the request")
+}
+
+func TestLongTransactionIsReportedUntilItHasCommitted(t *testing.T) {
+	s := startSingleReplica(t)
+	leader, laterTime := s.GetLeader(), time.Now().Add(time.Hour)
+	result := executeOnHeldSlot(s, Request{Run: func(c *command.Context) error {
+		for range reportsPerSlice {
+			c.Host.Yield()
+		}
+		return runNestedCommands(c, []string{"INCR held"})
+	}})
+	require.NoError(t, result.Err)
+	// The batch is proposed when a request waits for it, which a sweep may do too.
+	require.True(t, leader.HasLongTransaction(heldSlots, laterTime) || result.CommitFuture.IsResolved())
+	require.Equal(t, Confirmed, result.CommitFuture.Wait())
+	replicatest.WaitUntil(t, "the transaction is no longer reported", func() bool { return !leader.HasLongTransaction(heldSlots, laterTime) })
 }
