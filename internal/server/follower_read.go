@@ -156,7 +156,7 @@ func (c *client) mayWatchOnFormerLeader(op *operation) bool {
 
 // forwardRead reports whether it has written the leader's reply. A redirect would make a client that reads only
 // from replicas try another one.
-// followsWatchedSlot allows a second hop if the slot has moved and is watched on this shard's leader.
+// followsWatchedSlot allows a second hop if the slot has moved, and this shard's leader has a watch on any moved slot.
 func (c *client) forwardRead(op *operation, followsWatchedSlot bool) bool {
 	c.followerReads.clearBarrier()
 	request, byteCount := forwardedTransaction{Protocol: c.replies.protocol, IsPlainCommand: op.command != nil}, measureArguments(op.args)

@@ -49,7 +49,7 @@ type forwardedTransaction struct {
 	IsPlainCommand bool `json:"is_plain_command,omitempty"`
 	// IsPipeline means that blocked clients must be served between the commands. Releases before 0.4.0 ignore it.
 	IsPipeline bool `json:"is_pipeline,omitempty"`
-	// NeedsWatch lets only a node on which the slot is watched name another leader. Releases before 0.4.0 ignore it.
+	// NeedsWatch lets only a node on which this or another unowned slot is watched name another leader. Releases before 0.4.0 ignore it.
 	NeedsWatch bool `json:"needs_watch,omitempty"`
 }
 
@@ -240,7 +240,7 @@ func (s *Server) serveForwardedTransaction(_ context.Context, request forwardedT
 		b.output.Reset()
 		s.writeCountedError(&b.output, unknownOutcomeText)
 	case executed.Status != shard.Executed, outcome == shard.NotExecuted:
-		if request.NeedsWatch && s.forwarding.watchCounts[op.route.slot].Load() == 0 {
+		if request.NeedsWatch && s.forwarding.watchCounts[op.route.slot].Load() == 0 && !s.hasWatchOnUnownedSlot() {
 			return result, nil
 		}
 		return forwardingResult{Leader: s.config.View.LocatePeer(op.route.slot)}, nil
@@ -251,6 +251,17 @@ func (s *Server) serveForwardedTransaction(_ context.Context, request forwardedT
 		s.writeCountedError(&b.output, executed.Err.Error())
 	}
 	return forwardingResult{Reply: slices.Clone(b.output.Bytes())}, nil
+}
+
+// hasWatchOnUnownedSlot reports whether a client would lose a watch on this node by reading the map, as ioredis does after any MOVED.
+func (s *Server) hasWatchOnUnownedSlot() bool {
+	local := s.config.Shard()
+	for id := range slot.ID(slot.Count) {
+		if s.forwarding.watchCounts[id].Load() > 0 && (local == nil || !local.OwnsSlot(id)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *client) queueForwardedCommands(request forwardedTransaction) (op operation, _ error) {

@@ -301,9 +301,12 @@ func TestFollowerForwardsASingleReadOfASlotThatHasJustMoved(t *testing.T) {
 		reader.requireExchange("GET {a}k", formatMoved(15495, foreignAddress))
 		reader.requireExchange("GET {b}k", moved, "GET {b}k", moved)
 	}
-	watcher.requireExchange("UNWATCH", "+OK")
 	reader := dialTestClient(t, follower.address)
 	reader.requireExchange("READONLY", "+OK")
+	s.handOff(slotOfC)
+	reader.requireExchange("GET {c}k", "+forwarded")
+	watcher.requireExchange("UNWATCH", "+OK")
+	watcher.requireExchange("WATCH {f}k", "+OK")
 	reader.requireExchange("GET {b}k", moved)
 }
 
