@@ -170,6 +170,9 @@ func Run(ctx context.Context, config Config) error {
 	})
 	select {
 	case <-ctx.Done():
+		if hosted := host.getShard(); hosted != nil {
+			hosted.GetReplica().SetStopping()
+		}
 		host.yieldLeadership()
 		draining, cancel := context.WithTimeout(running, watchDrainTimeout)
 		clients.DrainRedirectedClients(draining)

@@ -68,7 +68,8 @@ func describeMembers(status replica.Status) *api.LeaderReport {
 			continue
 		}
 		report.Voters = append(report.Voters, member.Address)
-		if member.Address != status.Leader && member.IsActive && !member.IsLogOnly && member.MatchIndex+maxCandidateLag >= status.CommitIndex {
+		if member.Address != status.Leader && member.IsActive && !member.IsLogOnly && !member.IsStopping &&
+			member.MatchIndex+maxCandidateLag >= status.CommitIndex {
 			report.Candidates = append(report.Candidates, member.Address)
 		}
 	}

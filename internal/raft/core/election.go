@@ -142,7 +142,7 @@ func (n *Node) canLead() bool {
 
 // acceptTransfer handles MsgTimeoutNow. The library never sees its context, which holds the cause.
 func (n *Node) acceptTransfer(message *raftpb.Message) {
-	if !n.canLead() {
+	if !n.canLead() || n.isStopping {
 		return
 	}
 	cause := decodeTransferCause(message.GetContext())

@@ -82,7 +82,8 @@ type followerCondition struct {
 	isPunctual bool
 	isLogOnly  bool
 	// isDelayed means that the follower has recently had a slow write, apply or tick itself.
-	isDelayed bool
+	isDelayed  bool
+	isStopping bool
 }
 
 // Bits of the reject hint of a heartbeat response.
@@ -91,6 +92,7 @@ const (
 	_            // Release 0.2.0 reports low steal time.
 	hintLogOnly
 	hintDelayed
+	hintStopping
 )
 
 func attachCondition(response *raftpb.Message, condition followerCondition) {
@@ -104,12 +106,17 @@ func attachCondition(response *raftpb.Message, condition followerCondition) {
 	if condition.isDelayed {
 		hint |= hintDelayed
 	}
+	if condition.isStopping {
+		hint |= hintStopping
+	}
 	response.Commit, response.Reject, response.RejectHint = &condition.appliedIndex, &condition.isDiskFull, &hint
 }
 
 func detachCondition(response *raftpb.Message) followerCondition {
 	hint := response.GetRejectHint()
-	condition := followerCondition{response.GetCommit(), response.GetReject(), hint&hintPunctual != 0, hint&hintLogOnly != 0, hint&hintDelayed != 0}
+	condition := followerCondition{
+		response.GetCommit(), response.GetReject(), hint&hintPunctual != 0, hint&hintLogOnly != 0, hint&hintDelayed != 0, hint&hintStopping != 0,
+	}
 	response.Commit, response.Reject, response.RejectHint = nil, nil, nil
 	return condition
 }
@@ -283,7 +290,7 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgHeartbeatResp:
 		attachCondition(message, followerCondition{
-			n.applier.getReportedIndex(), n.isDiskFull, n.ticker.cpu.isPunctual(), n.applier.isLogOnly, n.ticker.delayedTicks > 0,
+			n.applier.getReportedIndex(), n.isDiskFull, n.ticker.cpu.isPunctual(), n.applier.isLogOnly, n.ticker.delayedTicks > 0, n.isStopping,
 		})
 	case raftpb.MsgTimeoutNow:
 		message.Context = []byte(n.leadership.transferCause)

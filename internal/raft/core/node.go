@@ -124,7 +124,7 @@ type Node struct {
 	softState raft.SoftState
 	view      View
 
-	isDiskFull bool
+	isDiskFull, isStopping bool
 	// electionCounts counts the elections that this node has won.
 	electionCounts map[Cause]uint64
 

@@ -99,6 +99,8 @@ type MemberStatus struct {
 	IsActive bool `json:"is_active"`
 	// IsLogOnly is the member's Status.IsLogOnly.
 	IsLogOnly bool `json:"is_log_only,omitzero"`
+	// IsStopping is true if the member has reported Node.SetStopping.
+	IsStopping bool `json:"is_stopping,omitzero"`
 }
 
 func (n *Node) findMemberAddress(id uint64) string {
@@ -142,6 +144,7 @@ func (n *Node) GetStatus() Status {
 		l := n.findLink(m.ID)
 		status.Members = append(status.Members, MemberStatus{
 			m.Address, m.IsVoter, n.getMatchIndex(m.ID), n.isLeader() && n.isSelfOrActive(m.ID), n.isLeader() && l != nil && l.condition.isLogOnly,
+			n.isLeader() && l != nil && l.condition.isStopping,
 		})
 	}
 	return status

@@ -142,7 +142,7 @@ func (n *Node) beginTransfer(cause Cause, isEligible func(l *Link, matchIndex ui
 	matchIndexes := n.listCaughtUpMembers(1)
 	for _, l := range n.network.links {
 		matchIndex := matchIndexes[l.Peer.ID]
-		if matchIndex == 0 || !n.metadata.Membership.isVoter(l.Peer.ID) || l.condition.isLogOnly || !isEligible(l, matchIndex) {
+		if matchIndex == 0 || !n.metadata.Membership.isVoter(l.Peer.ID) || l.condition.isLogOnly || l.condition.isStopping || !isEligible(l, matchIndex) {
 			continue
 		}
 		if best == nil || best.condition.isDiskFull && !l.condition.isDiskFull ||
@@ -170,6 +170,9 @@ func (n *Node) continueTransfer() {
 		n.raft.TransferLeader(l.transferee)
 	}
 }
+
+// SetStopping excludes this replica from transfers of leadership until its process ends. It can still win an election.
+func (n *Node) SetStopping() { n.isStopping = true }
 
 // TransferRequest asks to hand leadership to the voter at Address, or to the best one if that is empty.
 type TransferRequest struct {

@@ -24,7 +24,7 @@ import (
 //
 // The sender and the recipient are fixed by the handshake, and entries follow the message's index.
 // A heartbeat response holds the follower's applied index in commit, "disk full" in reject, and "ticks
-// are punctual", "log-only" and "delayed" in bits 0, 2 and 3 of reject hint. The context of MsgTimeoutNow is the cause of the transfer.
+// are punctual", "log-only", "delayed" and "stopping" in bits 0, 2, 3 and 4 of reject hint. The context of MsgTimeoutNow is the cause of the transfer.
 // MsgReadIndex and its answer hold an ID in index. The answer holds the leader's Unix milliseconds in log term.
 const (
 	wireVersion = 1

@@ -18,6 +18,9 @@ func (r *Replica) SetIncomplete(isIncomplete bool) {
 	r.runStep(func() { r.node.SetIncomplete(isIncomplete) })
 }
 
+// SetStopping excludes this replica from later transfers of leadership.
+func (r *Replica) SetStopping() { r.runStep(r.node.SetStopping) }
+
 func (r *Replica) transferLeadership(ctx context.Context, request core.TransferRequest) error {
 	return r.waitUntil(ctx, func() (bool, error) { return r.node.PollTransfer(&request) })
 }
