@@ -66,3 +66,19 @@ func TestStoppingNodeWaitsForARedirectedConnectionOfNodeRedis(t *testing.T) {
 	require.NoError(t, redirected.conn.Close())
 	require.True(t, isDrained(redirectDrainAge/2))
 }
+
+func TestCloseAcceptsInputUntilIoredisCloses(t *testing.T) {
+	s := startTestShard(t, Config{ReplyDrainTimeout: testTimeout})
+	busy, server := s.connect(), s.findLeader().server
+	busy.requireExchange("CLIENT SETINFO LIB-NAME ioredis", "+OK")
+	go server.Close()
+	_, err := busy.reader.ReadRaw()
+	require.Error(t, err)
+	// The second write to a closed socket fails.
+	for range 3 {
+		time.Sleep(lingerTimeout)
+		busy.sendRaw("*1\r\n$4\r\nPING\r\n")
+	}
+	require.NoError(t, busy.conn.Close())
+	waitUntil(t, "all connections are closed", func() bool { return len(server.listClients()) == 0 })
+}

@@ -321,7 +321,12 @@ func (c *connection) close() {
 			_ = c.tls.CloseWrite() // The alert is a courtesy.
 		}
 	}
-	c.socket.discardInput()
+	timeout := lingerTimeout
+	if c.server.lifetime.Err() != nil && c.client.isLibrary("ioredis") {
+		// A write that fails makes ioredis drop its unread replies and resend their commands. It closes after an end of file.
+		timeout = c.server.config.ReplyDrainTimeout
+	}
+	c.socket.discardInput(timeout)
 	c.server.poller.remove(c)
 	_ = c.socket.Close() // The descriptor is released in any case.
 	c.server.removeConnection(c)

@@ -327,18 +327,18 @@ func (s *socket) waitForDelivery() {
 	}
 }
 
-// lingerTimeout bounds how long discardInput waits for the client to close.
+// lingerTimeout is the usual bound of the wait of discardInput for the client to close.
 const lingerTimeout = 250 * time.Millisecond
 
 // discardInput precedes Close: closing a socket with unread input resets the connection, which can
 // destroy replies still in transit.
-func (s *socket) discardInput() {
+func (s *socket) discardInput(timeout time.Duration) {
 	s.backlog.release()
 	s.memory.Release()
 	if s.readError != nil || unix.Shutdown(s.descriptor, unix.SHUT_WR) != nil {
 		return
 	}
-	chunk, deadline := inputPool.Get().(*[inputBufferBytes]byte), time.Now().Add(lingerTimeout)
+	chunk, deadline := inputPool.Get().(*[inputBufferBytes]byte), time.Now().Add(timeout)
 	defer inputPool.Put(chunk)
 	s.isKilled.Store(false)
 	s.waitUntil(deadline, func() bool {
