@@ -68,7 +68,7 @@ func followPlan(cmd *cobra.Command, client *admin.Client, plan api.Plan) error {
 			display.showTask(fmt.Sprintf("plan %d", current.ID), string(current.State), fraction, detail)
 		}
 	}
-	final, err := client.WaitForPlan(cmd.Context(), plan.ID, observe)
+	final, err := client.WaitForPlan(cmd.Context(), plan, observe)
 	display.close()
 	if errors.Is(err, admin.ErrUnknownPlan) {
 		return fmt.Errorf("plan %d starts no more migrations; repeat this command: %w", plan.ID, err)

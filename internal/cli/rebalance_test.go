@@ -4,6 +4,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,11 +15,20 @@ import (
 
 func TestRebalanceReportsAPlanThatTheControllersHaveLost(t *testing.T) {
 	_, refusal := new(clusterstate.State).FindPlan(7)
+	requireLostPlanError(t, "-ERR "+refusal.Error()+"\r\n")
+}
+
+func TestRebalanceDoesNotFollowAnotherPlanWithTheSameID(t *testing.T) {
+	requireLostPlanError(t, mockseed.EncodeReply(t, api.Plan{ID: 7, State: api.PlanCompleted, CreatedAt: time.Unix(2, 0)}))
+}
+
+// requireLostPlanError starts plan 7, and answers each poll with pollReply.
+func requireLostPlanError(t *testing.T, pollReply string) {
 	seed := mockseed.StartServer(t, func(_, request string) string {
 		if strings.Contains(request, api.GetPlan.Name()) {
-			return "-ERR " + refusal.Error() + "\r\n"
+			return pollReply
 		}
-		return mockseed.EncodeReply(t, api.Plan{ID: 7, State: api.PlanRunning})
+		return mockseed.EncodeReply(t, api.Plan{ID: 7, State: api.PlanRunning, CreatedAt: time.Unix(1, 0)})
 	})
 	cmd := newRebalanceCommand()
 	cmd.SetOut(io.Discard)

@@ -18,13 +18,16 @@ var ErrUnknownPlan = errors.New("the controllers have no record of the plan")
 
 // WaitForPlan polls until the plan is paused or has ended, and returns it. observe, if not nil,
 // receives each status that was read.
-func (c *Client) WaitForPlan(ctx context.Context, id uint64, observe func(api.Plan)) (api.Plan, error) {
+func (c *Client) WaitForPlan(ctx context.Context, started api.Plan, observe func(api.Plan)) (api.Plan, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	read := func(ctx context.Context) (api.Plan, error) {
-		plan, err := CallController(ctx, c, api.GetPlan, api.PlanSelector{ID: id})
-		if IsRefusal(err) && strings.Contains(err.Error(), api.UnknownPlanText) {
+		plan, err := CallController(ctx, c, api.GetPlan, api.PlanSelector{ID: started.ID})
+		// Controllers that have lost their state assign the ID again.
+		isOtherPlan := err == nil && !plan.CreatedAt.Equal(started.CreatedAt)
+		if isOtherPlan || IsRefusal(err) && strings.Contains(err.Error(), api.UnknownPlanText) {
 			cancel(ErrUnknownPlan)
+			return api.Plan{}, ErrUnknownPlan
 		}
 		return plan, err
 	}

@@ -27,7 +27,7 @@ func TestWaitWithADeadlineLeavesASeedThatPausesAfterItsProbe(t *testing.T) {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), defaultCallTimeout+time.Minute)
 	defer cancel()
-	plan, err := client.WaitForPlan(ctx, 1, nil)
+	plan, err := client.WaitForPlan(ctx, api.Plan{ID: 1}, nil)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, plan.ID)
 }

@@ -107,7 +107,7 @@ func (s *Surge) runPlan(ctx context.Context, session *Session) error {
 		return nil
 	}
 	s.result.PlanState = plan.State
-	if plan, err = session.Client.WaitForPlan(ctx, plan.ID, nil); err == nil {
+	if plan, err = session.Client.WaitForPlan(ctx, plan, nil); err == nil {
 		s.result.PlanState = plan.State
 	} else if ctx.Err() == nil {
 		return fmt.Errorf("follow the rebalance: %w", err)
