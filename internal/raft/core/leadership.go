@@ -141,9 +141,13 @@ func (n *Node) listCaughtUpMembers(lagTicks int) map[uint64]uint64 {
 	matchIndexes, commits := map[uint64]uint64{}, &n.leadership.recentCommits
 	// The older elements of commits are 0 during the first ticks of a leadership.
 	minMatchIndex := min(commits[0], max(commits[lagTicks-1], n.leadership.lastChangeIndex))
+	var minAppliedIndex uint64
+	for _, index := range commits {
+		minAppliedIndex = cmp.Or(index, minAppliedIndex)
+	}
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if n.isMemberActive(id) && progress.State == tracker.StateReplicate && progress.Match >= minMatchIndex &&
-			n.findLink(id).condition.appliedIndex >= commits[len(commits)-1] {
+			n.findLink(id).condition.appliedIndex >= minAppliedIndex {
 			matchIndexes[id] = progress.Match
 		}
 	})

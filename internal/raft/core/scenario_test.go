@@ -256,6 +256,19 @@ func TestElectedLeaderWithAnApplyBacklogHandsOver(t *testing.T) {
 	})
 }
 
+func TestNewLeaderDoesNotTransferToAFollowerWithAnApplyBacklog(t *testing.T) {
+	runScenario(t, func(t *testing.T, s scenario) {
+		s.first.applyStalledUntil = s.now + time.Minute
+		s.leader.propose()
+		s.runFor(100 * time.Millisecond)
+		s.leader.process.requestTransfer(TransferRequest{Address: s.second.address, Cause: CauseTransfer}, func(err error) { require.NoError(t, err) })
+		s.waitUntil(time.Second, "the follower without a backlog serves", s.second.isServing)
+		s.second.process.requestTransfer(TransferRequest{Address: s.first.address, Cause: CauseTransfer}, func(error) {})
+		s.requireNoElection(2 * time.Second)
+		require.True(t, s.second.isServing())
+	})
+}
+
 func TestIdleLeaderWithAStalledReadHandsOver(t *testing.T) {
 	runScenario(t, func(_ *testing.T, s scenario) {
 		s.requestInterval = 0
