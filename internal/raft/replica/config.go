@@ -108,7 +108,8 @@ type Config struct {
 	DiskReserveBytes int64
 	// IsStateMachineFull, if set, also makes the disk count as full. It must not block.
 	IsStateMachineFull func() bool
-	// PollSlowRead, if set, is called at each tick. It reports whether a read of the state machine has been waiting
+	// PollSlowRead, if set, is called at each tick, or at each heartbeat that finds the tick postponed.
+	// It reports whether a read of the state machine has been waiting
 	// for the disk since before the last false result. It must not block.
 	PollSlowRead func() bool
 	// MeasureLoad, if set, keeps a leader from handing over because of its own load. It must not block.

@@ -53,10 +53,17 @@ func (r *Replica) runTimer(name core.Timer) {
 		if name == core.TimerTick && r.config.MeasureLoad != nil && r.node.HasLeaderWork() {
 			r.node.SetOwnLoad(r.config.MeasureLoad())
 		}
-		if name == core.TimerTick && r.config.PollSlowRead != nil {
-			r.node.SetSlowRead(r.config.PollSlowRead())
+		if name == core.TimerTick {
+			r.pollSlowRead()
 		}
 		r.node.HandleTimer(name, lateness/time.Duration(r.config.TickFactor))
+	}
+}
+
+// pollSlowRead requires r.mutex.
+func (r *Replica) pollSlowRead() {
+	if r.config.PollSlowRead != nil {
+		r.node.SetSlowRead(r.config.PollSlowRead())
 	}
 }
 

@@ -156,6 +156,9 @@ func (r *Replica) readMessages(c *connection, adopted *core.Connection, peer cor
 			continue
 		}
 		r.mutex.Lock()
+		if !r.node.HasPeriodicTick() {
+			r.pollSlowRead() // Each heartbeat would postpone the tick again, unless a read is slow.
+		}
 		if !r.node.Receive(adopted, messages) {
 			r.mutex.Unlock()
 			return
