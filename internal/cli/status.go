@@ -18,6 +18,9 @@ import (
 // controllerStatusTimeout covers an election of the controllers, and their wait for the first heartbeats.
 const controllerStatusTimeout = 3 * time.Second
 
+// slowLeaderStatusTimeout bounds the second attempt, once the nodes have reported that a controller leads.
+const slowLeaderStatusTimeout = 10 * time.Second
+
 func newStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status --seed HOST:PORT",
@@ -27,7 +30,7 @@ func newStatusCommand() *cobra.Command {
 			"Use 'slotkv ok-to-stop' to decide whether a process may stop.",
 	}
 	return bindClusterAction(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		status, err := fetchStatus(cmd.Context(), client)
+		status, err := fetchStatus(cmd.Context(), client, slowLeaderStatusTimeout)
 		if err != nil {
 			return err
 		}
@@ -37,15 +40,18 @@ func newStatusCommand() *cobra.Command {
 		if !status.ServesAllSlots() {
 			return errors.New("not every slot is served")
 		}
-		if status.IsDirect {
+		if status.IsDirect && status.HasControllerLeader() {
+			return errors.New("the controllers' leader has not returned the status")
+		} else if status.IsDirect {
 			return errors.New("the controllers have no leader")
 		}
 		return nil
 	})
 }
 
-// fetchStatus asks the nodes themselves if the controllers have no leader, or belong to another cluster.
-func fetchStatus(ctx context.Context, client *admin.Client) (api.ClusterStatus, error) {
+// fetchStatus asks the nodes themselves if the controllers have no leader, belong to another cluster, or return no status
+// within leaderTimeout.
+func fetchStatus(ctx context.Context, client *admin.Client, leaderTimeout time.Duration) (api.ClusterStatus, error) {
 	firstContext, cancel := context.WithTimeout(ctx, controllerStatusTimeout)
 	defer cancel()
 	status, firstErr := client.GetStatus(firstContext)
@@ -53,13 +59,24 @@ func fetchStatus(ctx context.Context, client *admin.Client) (api.ClusterStatus, 
 	if firstErr == nil || admin.IsRefusal(firstErr) && !isOtherCluster {
 		return status, firstErr
 	}
-	if status, err := admin.CallController(ctx, client, api.GetDirectStatus, api.Empty{}); err == nil && !status.HasControllerLeader() {
+	status, err := admin.CallController(ctx, client, api.GetDirectStatus, api.Empty{})
+	if err != nil {
+		return client.GetStatus(ctx)
+	}
+	if !status.HasControllerLeader() {
 		if isOtherCluster {
 			status.Warnings = slices.Insert(status.Warnings, 0, firstErr.Error()+"; if the controllers have lost their directories, run 'slotkv recover-controllers'")
 		}
 		return status, nil
 	}
-	return client.GetStatus(ctx)
+	secondContext, cancelSecond := context.WithTimeout(ctx, leaderTimeout)
+	defer cancelSecond()
+	leaderStatus, err := client.GetStatus(secondContext)
+	if err == nil || ctx.Err() != nil || admin.IsRefusal(err) && !admin.IsControllerUnreachable(err) {
+		return leaderStatus, err
+	}
+	status.Warnings = slices.Insert(status.Warnings, 0, "the controllers' leader has not returned the status, so this is the nodes' own: "+err.Error())
+	return status, nil
 }
 
 func writeStatus(w io.Writer, status api.ClusterStatus) {
