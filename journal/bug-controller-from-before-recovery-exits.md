@@ -1,4 +1,4 @@
-# A controller whose directory predates `recover-controllers` exits at every start (open)
+# A controller whose directory predates `recover-controllers` exited without naming the remedy
 
 **Found by** an independent test of the operator's tools.
 
@@ -6,6 +6,7 @@
 
 **Cause.** The recovery forms another Raft group, and a replica never discards the log of another group.
 
-**Fix.** None was tried. The replica cannot tell this case from a directory that was mounted on the wrong host, whose log must stay.
+**Fix.** The exit is intended, and stays. The replica sees only another group ID, so it cannot tell this case from a directory that was mounted on the wrong host,
+or from a group that was formed by mistake. In both, its log may be the only copy. The error now says to check the path, or to empty a directory that predates a recovery.
 
-**Test.** The expected failure `controller_from_before_recovery_exits`.
+**Test.** `TestDirectoryOfAnEarlierGroupIsRefused` checks the exit and the remedy.

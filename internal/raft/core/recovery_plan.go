@@ -109,7 +109,8 @@ func planRecovery(in recoveryInput) recoveryPlan {
 	leader, hasLeader := in.findLeader()
 	if hasLeader && isOtherGroup(own.Membership, leader.Membership) {
 		return recoveryPlan{action: actionRefuse, detail: fmt.Sprintf(
-			"the directory belongs to another cluster: its group ID is %d, but the leader %s has %d",
+			"the directory belongs to another cluster: its group ID is %d, but the leader %s has %d; "+
+				"check the directory's path, or empty it if it predates a recovery of this cluster, such as 'slotkv recover-controllers'",
 			own.Membership.GroupID, leader.Address, leader.Membership.GroupID)}
 	}
 	isSuperseded := hasLeader && leader.Membership.Generation > own.Membership.Generation

@@ -326,7 +326,9 @@ func TestDirectoryOfAnEarlierGroupIsRefused(t *testing.T) {
 	losePower(t, node)
 	foreign.restoreTo(t, node)
 	node.Open()
-	require.ErrorContains(t, <-fatalErrors, "belongs to another cluster")
+	refusal := <-fatalErrors
+	require.ErrorContains(t, refusal, "belongs to another cluster")
+	require.ErrorContains(t, refusal, "empty it if it predates a recovery")
 	node.Kill()
 	requireReplicated(t, g, values)
 }
