@@ -1,12 +1,10 @@
-# A damaged imported table still stops its shard if all stores are set aside first (open)
+# An imported table with a damaged footer on every replica still stops its shard (open)
 
-**Found by** an independent check of [the earlier fix](bug-damaged-import-is-not-salvaged.md), in 5 of 5 runs. It is no regression.
+**Found by** an independent check of [the earlier fix](bug-damaged-import-is-not-salvaged.md). It is no regression.
 
-**Cause.** The salvage of the store fails before the replay reaches the table, in two cases.
+**Cause.** The salvage of the store fails before the replay reaches the table. It must copy the table's range, although the replay clears those slots.
 
-- The shard has had no checkpoint. Its store has index 0, the log begins after entry 1, and the salvage reads from index 1.
-- The table's footer is damaged on every replica. The salvage must copy its range, although the replay clears those slots.
+**Fix.** None was tried, for lack of time. The salvage would have to prove from the log that the replay replaces the unreadable range.
+The [case without a checkpoint](bug-store-without-checkpoint-is-not-salvaged.md) is fixed.
 
-**Fix.** None was tried, for lack of time. The first case needs a salvage that restores an empty state at index 1.
-
-**Test.** The expected failure `import_is_not_salvaged_after_stores_are_set_aside`. Its `--metadata`, which shows the second case, is run only by hand.
+**Test.** The expected failure `import_is_not_salvaged_after_stores_are_set_aside`.

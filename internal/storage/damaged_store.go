@@ -109,6 +109,9 @@ type ChunkSource func(start, end Cursor, minIndex, maxIndex uint64) (Chunk, erro
 // The replay reads MetadataSlot, so maxMetadataIndex must precede the next change of ownership.
 func (s *DamagedStore) WriteSalvaged(writer io.Writer, source ChunkSource, maxIndex, maxMetadataIndex uint64) error {
 	stream := NewChunkWriter(writer)
+	if s.index == 0 {
+		return stream.Finish() // Without a checkpoint, the replay writes every key and ingests every table.
+	}
 	ranges := []struct {
 		end      Cursor
 		maxIndex uint64

@@ -129,7 +129,9 @@ func (s *Salvager) salvageStore(ctx context.Context) error {
 	}
 	return s.useStore(func(store *storage.DamagedStore) error {
 		s.StoreOptions.Logger.Warn("no replica has an intact store; salvaging the one that was set aside", "index", store.GetIndex())
-		maxMetadataIndex, err := findOwnershipEnd(s.Replica.ReadEntries, store.GetIndex(), maxIndex)
+		// A store without a checkpoint has index 0, and the genesis entry changes no state.
+		index := max(store.GetIndex(), replica.GenesisIndex)
+		maxMetadataIndex, err := findOwnershipEnd(s.Replica.ReadEntries, index, maxIndex)
 		if err != nil {
 			return err
 		}
@@ -149,7 +151,7 @@ func (s *Salvager) salvageStore(ctx context.Context) error {
 			}
 			reader.CloseWithError(errors.New("the leader has changed"))
 		})
-		return s.Replica.RestoreSalvaged(ctx, store.GetIndex(), reader)
+		return s.Replica.RestoreSalvaged(ctx, index, reader)
 	})
 }
 

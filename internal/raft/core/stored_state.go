@@ -19,7 +19,10 @@ var ErrLogDiscontinuous = errors.New("the Raft log does not continue the state m
 
 // genesis is the base of a new group's log. No replica stores that entry, so one with an empty
 // log always starts from a snapshot, which also replaces whatever its state machine holds.
-var genesis = raftlog.Position{Term: 1, Index: 1}
+var genesis = raftlog.Position{Term: 1, Index: GenesisIndex}
+
+// GenesisIndex is the index of genesis, at which the state machine is empty.
+const GenesisIndex = 1
 
 // unknownTornTailBound is metadata.TornTailBound until the other voters have reported their positions.
 var unknownTornTailBound = raftlog.Position{Term: math.MaxUint64, Index: math.MaxUint64}

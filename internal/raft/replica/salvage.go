@@ -3,7 +3,12 @@ package replica
 import (
 	"context"
 	"io"
+
+	"github.com/slotkv/slotkv/internal/raft/core"
 )
+
+// GenesisIndex is the index at which RestoreSalvaged accepts an empty state, if the log is complete.
+const GenesisIndex = core.GenesisIndex
 
 // SetDamaged sets Status.IsDamaged.
 func (r *Replica) SetDamaged() { r.isDamaged.Store(true) }

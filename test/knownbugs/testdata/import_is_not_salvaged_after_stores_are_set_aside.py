@@ -1,25 +1,23 @@
-"""An imported table with a different flipped bit on each replica is not salvaged if the nodes read the damage first.
+"""An imported table with a different flipped bit in its footer on each replica is not salvaged.
 
-By default, the destination has had no checkpoint, and `verify` reads the damage.
---metadata flips the bits in the table's footer, on a destination with a checkpoint.
---control flips them in data blocks, on a destination with a checkpoint.
+Cause: the salvage of the store must copy the table's range, although the replay clears those slots.
+
+--control flips the bits in data blocks.
 """
 
 import os
 import signal
-import sys
 
 from harness import IS_CONTROL, Connection, compute_slot, require_setup, run_reproduction, wait_until
 
 KEY, OTHER_KEY = "b", "a"  # On shards 0 and 1.
-DAMAGES_METADATA = "--metadata" in sys.argv
 
 
 def reproduce(cluster):
     cluster.start_cluster()
     cluster.write_key(OTHER_KEY, "value")
     nodes = cluster.shards[1]
-    for node in nodes if IS_CONTROL or DAMAGES_METADATA else []:
+    for node in nodes:
         node.stop_process(signal.SIGTERM)  # This writes a checkpoint.
         node.start_process()
         require_setup(wait_until(cluster.is_healthy, 30), "no restart")
@@ -29,13 +27,13 @@ def reproduce(cluster):
     require_setup(
         wait_until(lambda: all(list((node.directory / "staging").rglob("*.sst")) for node in nodes), 5), "no table"
     )
-    for node in nodes if DAMAGES_METADATA else []:
+    for node in [] if IS_CONTROL else nodes:
         node.stop_process()
     for index, node in enumerate(nodes):
         table = max((node.directory / "staging").rglob("*.sst"), key=lambda path: path.stat().st_size)
         with table.open("r+b") as file:
             size = table.stat().st_size
-            offset = size - 10 - index if DAMAGES_METADATA else size * (index + 1) // 4
+            offset = size * (index + 1) // 4 if IS_CONTROL else size - 10 - index
             os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 4]), offset)
 
     def is_repaired():
