@@ -1,4 +1,4 @@
-# The first start after an upgrade fails without free inodes (open)
+# The first start after an upgrade failed without free inodes
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,7 +8,9 @@ inodes were free. No data was lost.
 **Cause.** The [spare files](bug-foreign-writer-takes-ballast.md) exist only once this release has run. A start creates a MANIFEST, its marker, an options file, a write-ahead log
 and a segment of the Raft log, and 0.3.0 leaves at most two ballast files.
 
-**Fix.** None was tried. It was reproduced with the binary of 0.3.0. Deleting the options file and the scratch directory first would gain two inodes, which the other
-program can take as well. A node of 0.3.0 does not report its inodes to `ok-to-stop`.
+**Fix.** If a file cannot be created and no spare one is left, the store first deletes the earlier process's write-ahead log, which has no entries, and its options file.
+On the directory of a node of 0.3.0, the new binary then started, reported a full disk, and its Raft log waited for an inode. `verify` passed once inodes were free.
 
-**Test.** The expected failure `upgrade_fails_without_inodes`, which deletes the spare files in place of running 0.3.0.
+A program that takes each inode the moment it is freed can still make this one start fail. No start can prevent that, because 0.3.0 has left too few files to rename.
+
+**Test.** `TestStoreOfAnEarlierReleaseOpensWithoutFreeInodes`.

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -43,6 +44,8 @@ var (
 type spareFiles struct {
 	options            Options
 	wasExhaustedAtOpen bool
+	// obsoletePaths are deleted if no spare file is left, as after an upgrade.
+	obsoletePaths []string
 
 	mutex sync.Mutex
 	// manifestBytes is the size of the spare manifests, or 0 if a spare file may be missing.
@@ -51,7 +54,20 @@ type spareFiles struct {
 
 // openSpareFiles precedes the release of the ballast.
 func openSpareFiles(options Options) *spareFiles {
-	return &spareFiles{options: options, wasExhaustedAtOpen: isDiskExhausted(options)}
+	return &spareFiles{options: options, wasExhaustedAtOpen: isDiskExhausted(options), obsoletePaths: listObsoletePaths(options)}
+}
+
+// listObsoletePaths returns the earlier process's write-ahead log, which has no entries, and its options file.
+// Pebble can open a store without them, and deletes them only after it has created their successors.
+func listObsoletePaths(options Options) (paths []string) {
+	names, _ := options.FS.List(options.Directory) // pebble.Open reports the error.
+	slices.Sort(names)
+	for _, name := range names {
+		if strings.HasSuffix(name, ".log") || strings.HasPrefix(name, "OPTIONS-") {
+			paths = append(paths, options.FS.PathJoin(options.Directory, name))
+		}
+	}
+	return paths
 }
 
 func isDiskExhausted(options Options) bool {
@@ -110,7 +126,13 @@ func (s *spareFiles) createFile(kind spareKind, path string, category vfs.DiskWr
 		}
 		return fs.OpenReadWrite(path, category)
 	}
-	return fs.Create(path, category)
+	file, err := fs.Create(path, category)
+	for _, obsoletePath := range s.obsoletePaths {
+		if isOutOfSpace(err) && fs.Remove(obsoletePath) == nil {
+			file, err = fs.Create(path, category)
+		}
+	}
+	return file, err
 }
 
 // createMetadataFile creates a file of Pebble that is not a table.

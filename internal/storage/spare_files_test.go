@@ -2,6 +2,7 @@ package storage
 
 import (
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -97,6 +98,49 @@ func TestStoreAndLogStartWhileAnotherProgramTakesAllFreedSpace(t *testing.T) {
 			}
 		})
 	}
+}
+
+// inodeLimitFS refuses to create a file once testDirectory has maxFileCount entries.
+type inodeLimitFS struct {
+	vfs.FS
+	maxFileCount int
+}
+
+func (fs inodeLimitFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.OpenReadWrite(path, category)
+}
+
+func (fs inodeLimitFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	names, _ := fs.List(testDirectory) // The directory exists.
+	if _, err := fs.Stat(path); err != nil && len(names) >= fs.maxFileCount {
+		return nil, syscall.ENOSPC
+	}
+	return fs.FS.OpenReadWrite(path, category, options...)
+}
+
+func TestStoreOfAnEarlierReleaseOpensWithoutFreeInodes(t *testing.T) {
+	fs := vfs.NewMem()
+	store, err := Open(Options{Directory: testDirectory, FS: fs, MemoryBudgetBytes: 2 << 20})
+	require.NoError(t, err)
+	putNumberedKeys(store, 1, 10, 100)
+	require.NoError(t, store.Close())
+	names, err := fs.List(testDirectory)
+	require.NoError(t, err)
+	// Release 0.3.0 leaves only the inode of its startup ballast.
+	maxFileCount := 1
+	for _, name := range names {
+		if strings.HasPrefix(name, "BALLAST") {
+			require.NoError(t, fs.Remove(fs.PathJoin(testDirectory, name)))
+		} else {
+			maxFileCount++
+		}
+	}
+
+	store, err = Open(Options{Directory: testDirectory, FS: inodeLimitFS{fs, maxFileCount}, MemoryBudgetBytes: 2 << 20})
+	require.NoError(t, err)
+	value, _ := store.Get(0, makeNumberedKey(1))
+	require.Equal(t, makeNumberedValue(1, 100), value)
+	require.NoError(t, store.Close())
 }
 
 func TestDiskIsFullBeforeItsInodesAreExhausted(t *testing.T) {
