@@ -12,4 +12,4 @@ Cost: the reordering remains possible while a moved slot is watched. In that min
 **Test.** `TestFollowerForwardsASingleReadOfASlotThatHasJustMoved` in `internal/server`.
 
 **Still open.** A read still gets `MOVED` after that minute, if it is too large to be forwarded, or if another command waits behind it, because forwarding every read of a busy client would stall it.
-So does a read after the leadership has changed between `WATCH` and the cutover, because the follower asks only the current leader, and a request to any other node that no longer serves its slot. `watch_lost_after_follower_redirect` in `test/knownbugs` shows the large read.
+So does a request to any other node that no longer serves its slot. `watch_lost_after_follower_redirect` in `test/knownbugs` shows the large read.

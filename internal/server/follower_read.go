@@ -96,8 +96,13 @@ func (c *client) mayQueueOnFollower(cmd *command.Command, target route) bool {
 }
 
 func (c *client) mayRunOnFollower(op *operation) bool {
+	return c.followerReads.isEnabled && !op.shard.IsLeader() && c.isFollowerOperation(op)
+}
+
+// isFollowerOperation reports whether the connection lets a follower run op now.
+func (c *client) isFollowerOperation(op *operation) bool {
 	// Pending replies are those of an ended leader term, which a read must not overtake.
-	if op.flags&command.ReadOnly == 0 || !c.followerReads.isEnabled || len(c.batch.pending) > 0 || op.shard.IsLeader() {
+	if op.flags&command.ReadOnly == 0 || !c.followerReads.isEnabled || len(c.batch.pending) > 0 {
 		return false
 	}
 	if op.command != nil {
@@ -150,13 +155,13 @@ func (c *client) executeOnSlot(op *operation) shard.Result {
 // mayWatchOnFormerLeader reports whether a redirect of the read op could drop a WATCH that the client has sent to this
 // shard's leader before the slot moved. A connection with further input is excluded, because forwarding would delay that.
 func (c *client) mayWatchOnFormerLeader(op *operation) bool {
-	return c.mayRunOnFollower(op) && (c.mayBePHPRedis() || c.isLibrary("ioredis")) && c.input.isEmpty() &&
+	return c.isFollowerOperation(op) && (c.mayBePHPRedis() || c.isLibrary("ioredis")) && c.input.isEmpty() &&
 		op.shard.HasLostSlot(op.route.slot, time.Now().Add(-maxActiveWatchAge))
 }
 
 // forwardRead reports whether it has written the leader's reply. A redirect would make a client that reads only
 // from replicas try another one.
-// followsWatchedSlot allows a second hop if the slot has moved, and this shard's leader has a watch on any moved slot.
+// followsWatchedSlot allows a second hop if the slot has moved, and a replica of this shard has a watch on any moved slot.
 func (c *client) forwardRead(op *operation, followsWatchedSlot bool) bool {
 	c.followerReads.clearBarrier()
 	request, byteCount := forwardedTransaction{Protocol: c.replies.protocol, IsPlainCommand: op.command != nil}, measureArguments(op.args)
@@ -175,7 +180,17 @@ func (c *client) forwardRead(op *operation, followsWatchedSlot bool) bool {
 	}
 	leader, _ := op.shard.GetReplica().GetLeader()
 	// A read overwrites nothing, and may be repeated if its outcome is unknown.
-	reply, _ := c.server.callLeader(leader, maxHops, request, func() bool { return false })
+	isCancelled := func() bool { return false }
+	reply, err := c.server.callLeader(leader, maxHops, request, isCancelled)
+	if followsWatchedSlot {
+		// A watch stays on a former leader.
+		local, _ := c.server.config.View.GetShard(op.shard.ID())
+		for _, node := range append(local.Followers, local.Primary) {
+			if len(reply) == 0 && err == nil && node.PeerAddress != leader && !node.IsDown && c.server.pingLeader(node.PeerAddress) == pingAnswered {
+				reply, err = c.server.callLeader(node.PeerAddress, maxHops, request, isCancelled)
+			}
+		}
+	}
 	if len(reply) > 0 {
 		c.server.counters.forwardedReadCount.Add(1)
 		c.batch.context.Reset()

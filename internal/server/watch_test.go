@@ -276,19 +276,41 @@ func TestBacklogDropsNoWatchOfIoredis(t *testing.T) {
 	ioredis.requireExchange("MULTI", "+OK", "SET {b}k stale", queued, "EXEC", "*-1")
 }
 
-func TestFollowerForwardsASingleReadOfASlotThatHasJustMoved(t *testing.T) {
-	s := startTestShard(t, Config{Endpoint: &transport.Endpoint{}, ForwardingTimeout: testTimeout})
-	follower, owner, ownerID := s.findFollowers()[0], transporttest.StartEndpoint(t), api.ShardID(1)
+// startForwardingOwner gives shard 1, in the view of node, a leader that answers each forwarded request with "+forwarded".
+func startForwardingOwner(t *testing.T, node *testNode) {
+	owner, ownerID := transporttest.StartEndpoint(t), api.ShardID(1)
 	forwardTransactionMethod.Handle(owner, func(context.Context, forwardedTransaction) (forwardingResult, error) {
 		return forwardingResult{Reply: []byte("+forwarded\r\n")}, nil
 	})
-	watcher, leader := s.connect(), s.findLeader()
-	watcher.requireExchange("WATCH {b}k", "+OK")
-	leader.view.Merge(api.MapUpdate{
-		Version: leader.view.GetVersion() + 1,
+	node.view.Merge(api.MapUpdate{
+		Version: node.view.GetVersion() + 1,
 		Nodes:   []api.NodeRecord{{NodeIdentity: api.NodeIdentity{PeerAddress: owner.GetAddress(), ClientAddress: foreignAddress}, Shard: &ownerID}},
 		Shards:  []api.ShardRecord{{ID: ownerID, Replicas: []string{owner.GetAddress()}, Leader: owner.GetAddress(), Term: 1}},
 	})
+}
+
+func TestReadOfAMovedSlotIsForwardedUnderAWatchOnAFormerLeader(t *testing.T) {
+	s := startTestShard(t, Config{Endpoint: &transport.Endpoint{}, ForwardingTimeout: testTimeout})
+	watcher := s.connect()
+	watcher.requireExchange("WATCH {b}k", "+OK")
+	startForwardingOwner(t, s.findLeader())
+	s.failOver()
+	s.handOff(slotOfB)
+	for _, node := range s.nodes {
+		// A ping can time out on a loaded machine.
+		waitUntil(t, "the read is forwarded", func() bool {
+			reader := dialTestClient(t, node.address)
+			defer reader.conn.Close()
+			return reader.call("READONLY") == "+OK" && reader.call("GET {b}k") == "+forwarded"
+		})
+	}
+}
+
+func TestFollowerForwardsASingleReadOfASlotThatHasJustMoved(t *testing.T) {
+	s := startTestShard(t, Config{Endpoint: &transport.Endpoint{}, ForwardingTimeout: testTimeout})
+	follower, watcher := s.findFollowers()[0], s.connect()
+	watcher.requireExchange("WATCH {b}k", "+OK")
+	startForwardingOwner(t, s.findLeader())
 	s.handOff(slotOfB)
 	moved := formatMoved(slotOfB, foreignAddress)
 	for greeting, expected := range map[string]string{
