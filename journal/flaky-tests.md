@@ -125,3 +125,8 @@ The testing page now states the space that a run needs.
 
 `TestFinishChecksTheSourceAfterAPartialRelease` once got a malformed reply from its proxy on port 45505. The proxy replaced the nodes' addresses as plain text, twice.
 For a node on port 4550, the second pass matches the proxy's own address and lengthens a bulk string. The proxy now matches whole ports.
+
+## Two tests that measured the available CPU
+
+Both failed at a load average above 400. `TestFullStoreFreesTheSpaceOfDeletedKeys` counted its own compactions toward its timeout of 20 s. Under the race detector with a quarter of a core,
+the same one to four calls took 12 to 18 s. It now counts only its waits. A case of `TestLuaEdgeCasesMatchValkey` fills an array of a million elements and reached the script time limit, which that test does not examine.

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -72,11 +73,15 @@ func TestFullStoreFreesTheSpaceOfDeletedKeys(t *testing.T) {
 			}
 			require.NoError(t, store.Flush(t.Context()))
 			fillDisk()
-			require.Eventually(t, func() bool {
+			// Only the waits count toward testTimeout: reclaimSpace compacts at the speed of the available CPU.
+			for waited := time.Duration(0); ; waited += 10 * pollInterval {
 				store.reclaimSpace()
-				store.sampleDisk()
-				return !store.IsDiskFull()
-			}, testTimeout, 10*pollInterval)
+				if store.sampleDisk(); !store.IsDiskFull() {
+					break
+				}
+				require.Less(t, waited, testTimeout, "the disk is still full")
+				time.Sleep(10 * pollInterval)
+			}
 			value, _ := store.Get(0, makeNumberedKey(1))
 			require.Equal(t, makeNumberedValue(1, valueBytes), value)
 		})

@@ -4,6 +4,7 @@ package differential
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -39,6 +40,7 @@ var luaEdgeCases = []string{
 func TestLuaEdgeCasesMatchValkey(t *testing.T) {
 	const format = "local function format(...) local t = {} for i = 1, select('#', ...) do t[i] = tostring((select(i, ...))) end return table.concat(t, ' ') end "
 	valkey, executor := startValkey(t, resp.Protocol2), commandtest.NewExecutor(t)
+	executor.Context.ScriptTimeLimit = time.Minute // A case that fills a large array must not depend on the available CPU.
 	for _, body := range luaEdgeCases {
 		source := format + "return format((function() " + body + "\nend)())"
 		assert.Equal(t, string(valkey.execute("eval", source, "0")), string(executor.DoRaw("eval", source, "0")), body)
