@@ -31,6 +31,7 @@ var knownBugs = []struct {
 	{script: "read_overtakes_write_after_cutover", dependsOnTiming: true},
 	{script: "read_overtakes_write_at_leader_stop", dependsOnTiming: true},
 	{script: "replica_reads_reorder_pipeline", dependsOnTiming: true},
+	{script: "abandoned_watch_reorders_pipeline", dependsOnTiming: true},
 	{script: "redis_py_threads_reorder_pipeline", dependsOnTiming: true},
 	{script: "phpredis_returns_false_for_refused_write"},
 	{script: "paused_pipeline_overtakes_throttled_write", dependsOnTiming: true},
