@@ -9,7 +9,7 @@ From 7 s after the notice, when the client has relocated its commands, or after 
 An independent check found that the first version failed a burst of 6,000 transactions, and those of a node client for 30 s.
 Leaving one slot with the former leader would prevent the relocation. It was not tried: by the client's source, that slot and `SCAN` would then wait for the paused node.
 Cost: for 7 s after a notice, each such transaction makes the client read the map. One on a node client fails with `MOVED` instead, and so does a pipeline on the slot that is buffered behind a redirect. With 20, 500 and 3,000 transactions per second on one slot, none failed, and the slowest took 36, 117 and 394 ms.
-The guard does not cover a watch that has lasted for 10 minutes since the import, or across a restart of the announcer, nor a watched transaction that equals a redirected one byte for byte.
+The guard does not cover a watch that has lasted for 10 minutes since the import, nor a watched transaction that equals a redirected one byte for byte.
 
 **Test.** `TestFirstTransactionOnAGainedSlotIsRedirectedAfterANotice` and `TestLateOrUnrecordedRedirectEndsTheGuardOfItsSlot` in `internal/server`.
-The known bug `watch_lost_after_announcer_restart` shows the remainder. After a rolling restart of the new owner, a purchase overwrote a deposit in two of three runs.
+The remainder has no test. [A restart of the announcer](bug-restarted-announcer-forgets-imports.md) was a separate cause.

@@ -33,6 +33,8 @@ type OwnershipMachine interface {
 	ResolveOwnership(slots slot.Set) (unresolved slot.Set)
 	// FindExportedSlots returns at least the slots of the stored handoffs that were decided after since.
 	FindExportedSlots(since time.Time) slot.Set
+	// FindImportedSlots returns at least the owned slots of the stored imports that were decided after since.
+	FindImportedSlots(since time.Time) slot.Set
 }
 
 // gainedSlotRetention bounds the age of a WATCH that a client may still hold on the former owner of a slot.
@@ -45,10 +47,15 @@ type slotRoles struct {
 	gainedAt time.Time
 }
 
-// GetGainedSlots returns at least the slots whose import this replica has completed within gainedSlotRetention.
+// GetGainedSlots returns at least the slots whose import this replica has completed within gainedSlotRetention, also before
+// its restart or rebuild.
 func (s *Shard) GetGainedSlots() slot.Set {
-	if roles := s.slots.Load(); time.Since(roles.gainedAt) < gainedSlotRetention {
-		return roles.gained
+	return s.slots.Load().getRecentGains().Union(s.ownership.FindImportedSlots(time.Now().Add(-gainedSlotRetention)))
+}
+
+func (r *slotRoles) getRecentGains() slot.Set {
+	if time.Since(r.gainedAt) < gainedSlotRetention {
+		return r.gained
 	}
 	return slot.Set{}
 }
@@ -74,7 +81,7 @@ func (s *Shard) SetSlots(owned, importing slot.Set) {
 		leader.tokenCommits.recordTakeover(owned.Subtract(s.GetOwnedSlots()))
 	}
 	s.history.recordLoss(s.GetOwnedSlots().Subtract(owned))
-	roles := &slotRoles{owned, importing, s.GetGainedSlots(), s.slots.Load().gainedAt}
+	roles := &slotRoles{owned, importing, s.slots.Load().getRecentGains(), s.slots.Load().gainedAt}
 	if gained := owned.Intersect(s.GetImportingSlots()); !gained.IsEmpty() {
 		roles.gained, roles.gainedAt = roles.gained.Union(gained), time.Now()
 	}

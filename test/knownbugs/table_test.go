@@ -14,7 +14,6 @@ var knownBugs = []struct {
 	{script: "watch_lost_after_leader_stop", dependsOnTiming: true},
 	{script: "watch_lost_after_follower_redirect", dependsOnTiming: true},
 	{script: "refusals_end_old_watch", dependsOnTiming: true},
-	{script: "watch_lost_after_announcer_restart", dependsOnTiming: true},
 	{script: "go_redis_watch_skips_callback"},
 	{script: "abandoned_pop_takes_element"},
 	{script: "former_directory_counts_after_trust_disks"},

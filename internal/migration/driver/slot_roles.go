@@ -21,17 +21,34 @@ func (d *Driver) GetSlotRoles() api.SlotRoles {
 }
 
 // FindExportedSlots implements shard.OwnershipMachine.
-func (d *Driver) FindExportedSlots(since time.Time) (exported slot.Set) {
+func (d *Driver) FindExportedSlots(since time.Time) slot.Set {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	exported, _ := d.findMovedSlotsLocked(since)
+	return exported
+}
+
+// FindImportedSlots implements shard.OwnershipMachine.
+func (d *Driver) FindImportedSlots(since time.Time) slot.Set {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	_, imported := d.findMovedSlotsLocked(since)
+	return imported
+}
+
+func (d *Driver) findMovedSlotsLocked(since time.Time) (exported, imported slot.Set) {
 	if forgotten := d.state.GetForgottenMoves(); forgotten.LastDecidedAt.After(since) {
-		exported = forgotten.Slots.Subtract(d.state.GetOwnedSlots())
+		owned := d.state.GetOwnedSlots()
+		exported, imported = forgotten.Slots.Subtract(owned), forgotten.Slots.Intersect(owned)
 	}
 	for _, status := range d.state.ListMigrations() {
-		isHandedOff := status.State == api.MigrationHandedOff || status.State == api.MigrationSucceeded
-		if isHandedOff && status.Source == d.shard.ID() && status.UpdatedAt.After(since) {
+		switch isHandedOff := status.State == api.MigrationHandedOff || status.State == api.MigrationSucceeded; {
+		case !isHandedOff || !status.UpdatedAt.After(since):
+		case status.Source == d.shard.ID():
 			exported = exported.Union(status.Slots)
+		default:
+			imported = imported.Union(status.Slots)
 		}
 	}
-	return exported
+	return exported, imported
 }
