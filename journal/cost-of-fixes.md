@@ -29,3 +29,16 @@ retrying them, so the hot slot's figure describes answered writes, not a higher 
 | Longest write during three moves | 60; 72; 71 ms | 75; 68; 89 ms |
 
 The ranges overlap. The longest write was worse in two of the three pairs.
+
+## At the end of the fixes
+
+6f8b9cf and 6f963fb7 ran in the same way, first with 500 MB in the moving slots, and then with the hot slot, whose destination alone had the import limit.
+
+| Figure | 6f8b9cf | 6f963fb7 |
+| --- | --- | --- |
+| Operations a second in the steady phase | 56,287; 46,287; 63,241 | 54,194; 60,774; 63,693 |
+| Migration rate, median of three moves | 222; 199; 301 MB/s | 210; 208; 211 MB/s |
+| Longest write during three moves | 69; 72; 64 ms | 86; 80; 86 ms |
+| Hot slot: longest write | 10.1 s in each run; 802,000 to 809,000 operations failed | 17.0; 18.8; 16.6 ms; 1.62 million refused unexecuted, each within 10 ms |
+
+The longest write of a move was 8 to 22 ms worse in all three pairs, each time in the third move. The cause was not examined. The other ranges overlap.

@@ -129,4 +129,5 @@ For a node on port 4550, the second pass matches the proxy's own address and len
 ## Two tests that measured the available CPU
 
 Both failed at a load average above 400. `TestFullStoreFreesTheSpaceOfDeletedKeys` counted its own compactions toward its timeout of 20 s. Under the race detector with a quarter of a core,
-the same one to four calls took 12 to 18 s. It now counts only its waits. A case of `TestLuaEdgeCasesMatchValkey` fills an array of a million elements and reached the script time limit, which that test does not examine.
+the same one to four calls took 12 to 18 s. Under the race detector it now counts only its waits. An independent check showed that this misses a slow compaction, so the ordinary build, which CI also runs, keeps the whole limit.
+That check also found that the test passes without `reclaimSpace`, before and after the change. A case of `TestLuaEdgeCasesMatchValkey` fills an array of a million elements and reached the script time limit, which that test does not examine.

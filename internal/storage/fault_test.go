@@ -73,14 +73,15 @@ func TestFullStoreFreesTheSpaceOfDeletedKeys(t *testing.T) {
 			}
 			require.NoError(t, store.Flush(t.Context()))
 			fillDisk()
-			// Only the waits count toward testTimeout: reclaimSpace compacts at the speed of the available CPU.
-			for waited := time.Duration(0); ; waited += 10 * pollInterval {
-				store.reclaimSpace()
-				if store.sampleDisk(); !store.IsDiskFull() {
-					break
+			for deadline, isFull := time.Now().Add(testTimeout), true; isFull; time.Sleep(10 * pollInterval) {
+				start := time.Now()
+				if store.reclaimSpace(); isRaceDetectorEnabled {
+					// The instrumented compaction needs seconds of CPU time.
+					deadline = deadline.Add(time.Since(start))
 				}
-				require.Less(t, waited, testTimeout, "the disk is still full")
-				time.Sleep(10 * pollInterval)
+				store.sampleDisk()
+				isFull = store.IsDiskFull()
+				require.Positive(t, time.Until(deadline), "the space was not freed within testTimeout")
 			}
 			value, _ := store.Get(0, makeNumberedKey(1))
 			require.Equal(t, makeNumberedValue(1, valueBytes), value)
