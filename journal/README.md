@@ -216,7 +216,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A repeated `--finish` succeeded without the source's later writes](bug-finish-trusts-saved-comparison.md)
 - [`--finish` succeeded against a standalone primary that had been replaced](bug-finish-with-superseded-primary.md)
 - [The test of a new group's first leader failed on a stalled machine](bug-first-peer-test-asserts-speed.md)
-- [`FLUSHALL` missed a moved slot without an error if a leader changed between the calls](bug-flushall-forgotten-after-failover.md)
+- [`FLUSHALL` missed a moved slot without an error if a leader changed between the calls (partly fixed)](bug-flushall-forgotten-after-failover.md)
 - [`FLUSHALL` succeeded on both shards between `Handoff` and `Activate`, and the slot kept its keys](bug-flushall-misses-slot-before-activate.md)
 - [`FLUSHALL` succeeded on every shard although a slot had moved between two of the calls (partly fixed)](bug-flushall-misses-slot-between-calls.md)
 - [`FLUSHALL` missed a moved slot if its source restarted after 128 further migrations](bug-flushall-misses-slot-beyond-history.md)
@@ -243,7 +243,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [A node's former directory still counted as current after the node had run from a copy](bug-former-directory-keeps-proof.md)
 - [A former directory voted after the node had run on another host or under another user](bug-former-directory-on-another-host.md)
 - [`ONCE` with `BLPOP` did not block in a forwarded pipeline](bug-forwarded-once-does-not-block.md)
-- [A forwarded pipeline took the element of a blocked client](bug-forwarded-pipeline-overtakes-blocked-client.md)
+- [A forwarded pipeline took the element of a blocked client (partly fixed)](bug-forwarded-pipeline-overtakes-blocked-client.md)
 - [A forwarded pipeline overtook a blocked stream reader](bug-forwarded-pipeline-overtakes-stream-reader.md)
 - [phpredis read a forwarded refusal as a missing key](bug-forwarded-refusal-reads-as-missing.md)
 - [A forwarded pipeline of scripts got `UNKNOWNOUTCOME`](bug-forwarded-scripts-exceed-timeout.md)
@@ -308,7 +308,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [Repeating a handed-off migration deleted its keys on both shards](bug-later-migration-discards-handoff.md)
 - [The notice of a new leader broke node-redis with useReplicas](bug-leader-notice-breaks-replica-reads.md)
 - [The notice of a new leader made node-redis commit without its WATCH](bug-leader-notice-drops-watch.md)
-- [After a leader notice, node-redis ran KEYS and FLUSHALL on another shard](bug-leader-notice-relocates-shard-commands.md)
+- [After a leader notice, node-redis ran KEYS and FLUSHALL on another shard (partly fixed)](bug-leader-notice-relocates-shard-commands.md)
 - [After a failover, subscribers on the new leader received each message twice](bug-leader-relays-messages-to-itself.md)
 - [After a leader's restart, reads of node-redis with useReplicas kept failing](bug-leader-stop-breaks-replica-client.md)
 - [A leader without a quorum answered MOVED to itself](bug-leader-without-quorum-redirects-to-itself.md)
@@ -442,7 +442,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [Relayed calls used up the open files of a node or the peer port of its leader](bug-relayed-calls-have-no-bound.md)
 - [A relayed subscription received messages out of order, or after a gap](bug-relayed-subscription-mixes-sources.md)
 - [`import release` omitted the last writes that the importer had received](bug-release-drops-received-writes.md)
-- [`import release` opened a moved slot empty without naming it](bug-release-omits-moved-slot.md)
+- [`import release` opened a moved slot empty without naming it (partly fixed)](bug-release-omits-moved-slot.md)
 - [A reload accepted a certificate with which the node could not rejoin](bug-reload-accepts-server-only-certificate.md)
 - [Another transaction used up the guard against a relocated one of node-redis (partly fixed)](bug-relocated-transaction-passes-guard.md)
 - [A removed destination discarded an import that had been handed off](bug-removed-destination-discards-handoff.md)
@@ -520,7 +520,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [The simulation of the Raft core reached a required case only by chance](bug-simulation-covers-rejoin-by-chance.md)
 - [The simulation passed histories that it had not checked](bug-simulation-passes-unchecked-histories.md)
 - [A slow follower held each read of a pipeline in turn](bug-slow-follower-holds-each-read.md)
-- [A forwarded pipeline of slow commands timed out and locked its hash tag](bug-slow-forwarded-group.md)
+- [A forwarded pipeline of slow commands timed out and locked its hash tag (partly fixed)](bug-slow-forwarded-group.md)
 - [A slowly read reply made the compaction of garbage fill the disk](bug-slow-reader-makes-compaction-fill-disk.md)
 - [One slow request suspended the forwarding of all clients](bug-slow-request-suspends-forwarding.md)
 - [A backup through a slow, buffering S3 gateway always failed](bug-slow-s3-gateway.md)
@@ -539,7 +539,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [Expired keys of a very large transaction could stay unswept after a failover](bug-spilled-keys-unswept-after-failover.md)
 - [A large `SPOP` used up the disk reserve](bug-spop-exhausts-disk-reserve.md)
 - [A follower whose disk hung stayed ready and raised no warning](bug-stalled-follower-looks-healthy.md)
-- [After a handover for a stalled disk, the former leader invalidated and redirected nothing](bug-stalled-former-leader-is-silent.md)
+- [After a handover for a stalled disk, the former leader invalidated and redirected nothing (partly fixed)](bug-stalled-former-leader-is-silent.md)
 - [Stalled large TLS handshakes excluded other large ones until the authentication timeout](bug-stalled-large-tls-handshakes.md)
 - [A full log pipe hung migrations without a rollback](bug-stalled-log-pipe.md)
 - [A migration neither progressed nor rolled back while the source leader's store stalled](bug-stalled-read-keeps-migration-connecting.md)
@@ -619,7 +619,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3
 - [Replies of server commands were not charged to client memory](bug-unmetered-server-commands.md)
 - [Two calls of `ok-to-stop` passed for two replicas of one shard](bug-unreserved-stop-checks-both-pass.md)
 - [A script missed members that it had stored as numbers before an upgrade](bug-upgrade-changes-numeric-members.md)
-- [An upgrade deleted writes of a shard that release 0.3.0 had forced](bug-upgrade-deletes-writes-of-forced-shard.md)
+- [An upgrade deleted writes of a shard that release 0.3.0 had forced (partly fixed)](bug-upgrade-deletes-writes-of-forced-shard.md)
 - [The first start after an upgrade failed without free inodes](bug-upgrade-fails-without-inodes.md)
 - [`verify` kept failing on a healthy shard after a forced recovery](bug-verify-after-forced-recovery.md)
 - [`verify` failed after a machine had returned to an earlier release](bug-verify-after-return-to-old-release.md)

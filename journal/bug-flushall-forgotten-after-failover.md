@@ -1,4 +1,4 @@
-# `FLUSHALL` missed a moved slot without an error if a leader changed between the calls
+# `FLUSHALL` missed a moved slot without an error if a leader changed between the calls (partly fixed)
 
 **Found by** the fix of a [move between two calls](bug-flushall-misses-slot-between-calls.md).
 
@@ -11,3 +11,6 @@ The source also consults its stored history of migrations. After a change of lea
 Calls that are over 5 minutes apart still count as separate flushes.
 
 **Test.** `TestFlushAllReportsAMovedSlotAfterBothShardsRestart`.
+
+**Still open.** Below cluster version 4, a shard records and reports nothing. The known bug `flush_misses_moved_slot_during_upgrade` shows that.
+Calls that are over 5 minutes apart have no script, because a script may take only that long. In one run with 305 s between them, both answered `OK` and the key remained; with 5 s the second failed.

@@ -9,3 +9,5 @@
 **Fix:** `--finish` copies the counter from the source where it differs. `import release` has no source to read it from.
 
 **Test:** `TestFinishCopiesTheReadCounterOfAGroup`.
+
+The lag after `import release` has no script, because CI installs no Redis 7.

@@ -1,4 +1,4 @@
-# `import release` opened a moved slot empty without naming it
+# `import release` opened a moved slot empty without naming it (partly fixed)
 
 **Found by:** an independent test of import and export.
 
@@ -12,3 +12,5 @@ also reads `CLUSTER NODES` from each primary twice a second, and saves the slots
 that is not followed, cannot be seen.
 
 **Test:** `TestReleaseNamesASlotThatTheSourceWasMoving`.
+
+**Still open.** The known bug `release_omits_slot_moved_after_last_poll` kills the source 10 ms after such a move. The key is missing, and the release prints no warning.

@@ -12,4 +12,8 @@ Cost: for 7 s after a notice, each such transaction makes the client read the ma
 The guard does not cover a watch that has lasted for 10 minutes since the import, nor a watched transaction that equals a redirected one byte for byte.
 
 **Test.** `TestFirstTransactionOnAGainedSlotIsRedirectedAfterANotice` and `TestLateOrUnrecordedRedirectEndsTheGuardOfItsSlot` in `internal/server`.
-The remainder has no test. [A restart of the announcer](bug-restarted-announcer-forgets-imports.md) was a separate cause.
+[A restart of the announcer](bug-restarted-announcer-forgets-imports.md) was a separate cause.
+
+**Still open.** The known bugs `equal_transaction_passes_relocation_guard` and `leader_notice_fails_node_client_transaction` show the equal transaction and the cost.
+The older watch has no script, because it needs 10 minutes and a script may take 5. The control of the first script, with a wait of 610 s before the pause, shows it.
+The client of `test/clients/node/watch.js` overwrote the deposit in three of three runs with that wait, and not with one of 5 s.

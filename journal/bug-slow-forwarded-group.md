@@ -1,4 +1,4 @@
-# A forwarded pipeline of slow commands timed out and locked its hash tag
+# A forwarded pipeline of slow commands timed out and locked its hash tag (partly fixed)
 
 **Found by** an independent test of the stock clients.
 
@@ -9,3 +9,5 @@
 **Fix.** The leader rolls back a group that has run for 225 ms and has commands left, and they run one at a time. That work is done twice. A list of cheap commands was rejected: without `HGETALL` and scripts, a backlog under `WATCH` would reach its limit of rounds much sooner. One command of over 1.8 s still gets `UNKNOWNOUTCOME`.
 
 **Test.** `TestSlowForwardedGroupIsRolledBack`.
+
+**Still open.** The known bug `slow_forwarded_command_times_out` shows the single slow command. The write before it in its group gets `UNKNOWNOUTCOME` too.

@@ -1,4 +1,4 @@
-# After a handover for a stalled disk, the former leader invalidated and redirected nothing
+# After a handover for a stalled disk, the former leader invalidated and redirected nothing (partly fixed)
 
 **Found by** an independent test of the core with disk faults.
 
@@ -12,3 +12,5 @@ leader meanwhile, so the new workers do not reach the disk. All three messages t
 **Cost.** The messages can be 2 s late. A connection whose own request waits for the disk, or for a lock that such a request holds, still gets nothing until the stall ends.
 
 **Test.** `TestRequestsRunBesideStalledWorkers` and `TestStalledStoreLeavesFollowerReadsToTheLeader` failed without their parts of the fix. The whole case needs a file system that stalls, and has no test.
+
+**Still open.** The known bug `request_waits_for_stalled_disk` shows the connection that gets nothing. It blocks the reads of tables with fanotify, and passes with a message on a kernel without permission events.

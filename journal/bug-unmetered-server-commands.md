@@ -10,3 +10,6 @@
 `CLIENT LIST` and `SLOWLOG GET` stay exempt, because an operator needs them when memory is exhausted.
 
 **Test.** `TestRepliesOfServerCommandsAreChargedToClientMemory`.
+
+Two later runs did not clearly exceed the budget with `CLIENT LIST`. Each connection sent it three times and read nothing, at `--memory 256MiB`.
+The peak was 269 MiB with 900 connections and names of 1,000 bytes, and 252 MiB with 3,000 connections.

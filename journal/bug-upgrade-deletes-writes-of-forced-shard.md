@@ -1,4 +1,4 @@
-# An upgrade deleted writes of a shard that release 0.3.0 had forced
+# An upgrade deleted writes of a shard that release 0.3.0 had forced (partly fixed)
 
 **Found by** an independent test of recoveries. The repair of ownership had caused it.
 
@@ -12,3 +12,5 @@ release has forced four times is therefore still repaired. Otherwise both copies
 rule can merge two histories.
 
 **Test.** `TestUpgradeDeletesNoWriteOfAShardThatRelease030HasForced`.
+
+**Still open.** The known bug `upgrade_deletes_writes_after_four_recoveries` shows the deletion after four forced recoveries under 0.3.0. No fix was tried.

@@ -58,3 +58,6 @@ the small runs first. It also keeps the pages of the tail between appends, which
 The move competes with that merge, and carries its effects.
 
 On one shared machine, 6 million members loaded in 41 s and were one tree 16 s later, with one client querying. Its `ZCOUNT` took 2 to 3 ms and its `ZRANGE` 4 to 11 ms until then, and both about 0.6 ms afterwards (one run).
+
+The known bug `scattered_load_slows_sorted_set` shows the cost with up to 2 million members: `ZRANGE` took 11 to 13 times as long as after an ordered load.
+The minutes of a set of gigabytes need a load that exceeds a script's 5 minutes.

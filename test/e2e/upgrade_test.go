@@ -31,18 +31,6 @@ const (
 	largeReadScript  = `local r = {} for i = 1, 100 do r[i] = redis.call('GETRANGE', KEYS[1] .. i, 0, 3) end return r`
 )
 
-// buildRelease builds the executable of a commit of this repository.
-func buildRelease(t *testing.T, commit string) string {
-	require.NoError(t, exec.Command("git", "-C", clustertest.GetModuleDirectory(), "cat-file", "-e", commit).Run(),
-		"commit %s is not in this checkout; run git fetch --unshallow", commit)
-	directory := t.TempDir()
-	build := exec.Command("sh", "-ec", `git archive "$0" | tar -x -C "$1"; cd "$1"; go build -trimpath -o slotkv ./cmd/slotkv`, commit, directory)
-	build.Dir = clustertest.GetModuleDirectory()
-	output, err := build.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return filepath.Join(directory, "slotkv")
-}
-
 // upgradeTest is a cluster of two shards that an earlier release has created. Its keys start in shard 0.
 type upgradeTest struct {
 	*clustertest.Cluster
@@ -55,7 +43,7 @@ type upgradeTest struct {
 var upgradeKey = slot.MakeKey(5, "")
 
 func startOldCluster(t *testing.T, commit string) *upgradeTest {
-	u := &upgradeTest{Cluster: clustertest.Create(t, clustertest.Options{ShardCount: 2}), t: t, oldBinary: buildRelease(t, commit)}
+	u := &upgradeTest{Cluster: clustertest.Create(t, clustertest.Options{ShardCount: 2}), t: t, oldBinary: clustertest.BuildRelease(t, commit)}
 	u.Binary = u.oldBinary
 	u.StartAll()
 	u.Binary, u.client = clustertest.GetBinary(t), u.NewClient()

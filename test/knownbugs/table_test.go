@@ -19,6 +19,10 @@ var knownBugs = []struct {
 	{script: "former_directory_counts_after_trust_disks"},
 	{script: "old_majority_serves_after_force_recovery", dependsOnTiming: true},
 	{script: "isolated_survivor_serves_moved_slot", dependsOnTiming: true},
+	{script: "stalled_node_redis_flushes_another_shard", dependsOnTiming: true},
+	{script: "equal_transaction_passes_relocation_guard", dependsOnTiming: true},
+	{script: "release_omits_slot_moved_after_last_poll", dependsOnTiming: true},
+	{script: "upgrade_deletes_writes_after_four_recoveries", dependsOnTiming: true},
 
 	// Wrong answers.
 	{script: "starved_leader_ignores_push_order", dependsOnTiming: true},
@@ -35,6 +39,9 @@ var knownBugs = []struct {
 	{script: "phpredis_returns_false_for_refused_write"},
 	{script: "paused_pipeline_overtakes_throttled_write", dependsOnTiming: true},
 	{script: "phpredis_reads_unknown_outcome_as_result", dependsOnTiming: true},
+	{script: "flush_misses_moved_slot_during_upgrade"},
+	{script: "pipeline_overtakes_blocked_client_during_upgrade", dependsOnTiming: true},
+	{script: "transaction_overtakes_redirected_write"},
 
 	// Outages.
 	{script: "phpredis_once_fails_after_cutover", dependsOnTiming: true},
@@ -52,11 +59,16 @@ var knownBugs = []struct {
 	{script: "redis_py_transactions_stay_on_paused_leader"},
 	{script: "transaction_in_mixed_pipeline_fails", dependsOnTiming: true},
 	{script: "two_redirects_crash_phpredis", dependsOnTiming: true},
+	{script: "request_waits_for_stalled_disk", dependsOnTiming: true},
+	{script: "leader_notice_fails_node_client_transaction", dependsOnTiming: true},
+	{script: "abandoned_watch_refuses_commands", dependsOnTiming: true},
+	{script: "slow_forwarded_command_times_out", dependsOnTiming: true},
 
 	// Exceeded limits.
 	{script: "long_key_names_exceed_memory", dependsOnTiming: true},
 	{script: "expired_fields_block_tag_in_transaction", dependsOnTiming: true},
 	{script: "short_scripts_wait_for_seconds", dependsOnTiming: true},
 	{script: "overload_delays_replies", dependsOnTiming: true},
+	{script: "scattered_load_slows_sorted_set", dependsOnTiming: true},
 	{script: "move_without_spare_cpu_delays_writes", dependsOnTiming: true},
 }

@@ -62,6 +62,18 @@ func GetBinary(t testing.TB) string {
 	return path
 }
 
+// BuildRelease builds the executable of a commit of this repository.
+func BuildRelease(t testing.TB, commit string) string {
+	require.NoError(t, exec.Command("git", "-C", GetModuleDirectory(), "cat-file", "-e", commit).Run(),
+		"commit %s is not in this checkout; run git fetch --unshallow", commit)
+	directory := t.TempDir()
+	build := exec.Command("sh", "-ec", `git archive "$0" | tar -x -C "$1"; cd "$1"; go build -trimpath -o slotkv ./cmd/slotkv`, commit, directory)
+	build.Dir = GetModuleDirectory()
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return filepath.Join(directory, "slotkv")
+}
+
 // CommandResult is the outcome of one run of the executable.
 type CommandResult struct {
 	Stdout, Stderr string
