@@ -129,7 +129,7 @@ the [design pages](../docs/design/README.md) describe today's.
 
 ## Bugs
 
-One entry for each bug that was found in 0.3.0 or in its fixes. [promises-of-0.3.0](promises-of-0.3.0.md) lists what was promised, and [contradictions-of-0.3.0](contradictions-of-0.3.0.md) how its contradictions were settled.
+One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs](status-of-bugs.md) says which are fixed. [promises-of-0.3.0](promises-of-0.3.0.md) lists what was promised, and [contradictions-of-0.3.0](contradictions-of-0.3.0.md) how its contradictions were settled.
 
 - [An abandoned watch lets ioredis reorder pipelines at the cutovers of other slots (open)](bug-abandoned-watch-reorders-pipeline.md)
 - [A watch with many forwarded commands got MOVED, and its transaction ran unwatched](bug-active-watch-counts-as-abandoned.md)
