@@ -1,4 +1,4 @@
-# An imported table that was damaged on every replica stopped its shard (partly fixed)
+# An imported table that was damaged on every replica stopped its shard
 
 **Found by** an independent test of disk faults; release 0.3.0 has it too.
 
@@ -8,6 +8,11 @@ imported table. They waited for that table forever.
 **Cause.** The replay needs the whole file, each replica deleted its damaged copy, and a salvage covers only the data of a checkpoint.
 
 **Fix.** A replica keeps its damaged copy under another name. If no peer sends an intact one, it reads the copies of two peers, takes each bit from the
-majority, and stages the result if it has the digest of the log entry. A table of which two copies are damaged at one position, or one is missing, still needs a backup.
+majority, and stages the result if it has the digest of the log entry.
 
-**Test.** `TestTableThatIsDamagedOnEveryReplicaIsSalvaged` and `TestWrongMajorityIsNotStaged`. The expected failure `import_damaged_twice_is_not_salvaged` shows what remains.
+The majority is wrong if two copies are damaged at one position, and does not exist if one is missing. So the replica then tries each copy's version of
+each run of sectors in which they differ. The digest of 64 bits decides among at most 64 combinations. A run that is damaged in all copies and has no
+right majority still needs a backup, as does damage that needs more combinations: four runs with three copies, or seven with two, can exceed them.
+
+**Test.** `TestTableThatIsDamagedOnEveryReplicaIsSalvaged` and `TestTableIsAssembledOnlyWithItsDigest`. The latter replaces `TestWrongMajorityIsNotStaged`,
+whose input is now salvaged, and keeps its check that a failure leaves no file.

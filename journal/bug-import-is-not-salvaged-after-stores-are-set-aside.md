@@ -1,10 +1,15 @@
-# An imported table with a damaged footer on every replica still stops its shard (open)
+# An imported table with a damaged footer on every replica stopped its shard
 
 **Found by** an independent check of [the earlier fix](bug-damaged-import-is-not-salvaged.md). It is no regression.
 
-**Cause.** The salvage of the store fails before the replay reaches the table. It must copy the table's range, although the replay clears those slots.
+**Symptom.** A different bit flipped in each replica's copy of the footer. All three set their stores aside, and every salvage failed.
 
-**Fix.** None was tried, for lack of time. The salvage would have to prove from the log that the replay replaces the unreadable range.
-The [case without a checkpoint](bug-store-without-checkpoint-is-not-salvaged.md) is fixed.
+**Cause.** Only the replay assembled a table from its copies. The salvage of the store precedes it, and must read the table's range, which no store could.
 
-**Test.** The expected failure `import_is_not_salvaged_after_stores_are_set_aside`.
+**Fix.** After a failed salvage, the replica checks the staged tables of its log against their digests. It assembles each damaged one, and writes the verified
+result into the damaged inode. The store has ingested that inode as a hard link, so the next attempt reads it. On a file system without hard links the store
+has its own copy, which this does not repair.
+
+Skipping the slots that the replay clears was rejected: it does not help if the checkpoint lies within the import, and an error in that proof would drop keys.
+
+**Test.** `TestImportedTableWithADamagedFooterOnEveryReplicaIsSalvaged` and `TestRepairOfAStagedTableReachesItsHardLink`.

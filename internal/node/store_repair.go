@@ -175,7 +175,7 @@ func (h *shardHost) restartForRebuild(reason error) {
 func (h *shardHost) startRepair(hosted *hostedShard, group string, logger *slog.Logger) {
 	hosted.salvager = &salvage.Salvager{Group: group, Endpoint: h.endpoint, Replica: hosted.GetReplica(), StoreOptions: storage.Options{
 		Directory: h.getPath(damagedStoreDirectory), MemoryBudgetBytes: computeStoreBytes(h.memoryBytes), Logger: logger,
-	}}
+	}, RepairStagedTables: hosted.driver.RepairStagedTables}
 	ctx, cancel := context.WithCancel(context.Background())
 	var repair sync.WaitGroup
 	repair.Go(func() { h.repairStore(ctx, hosted) })

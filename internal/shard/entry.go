@@ -53,3 +53,6 @@ func IsOwnershipEntry(entry []byte) bool {
 	kind, _, _ := decodeEntry(entry)
 	return kind == kindOwnership
 }
+
+// GetOwnershipPayload returns the payload of an entry for which IsOwnershipEntry is true.
+func GetOwnershipPayload(entry []byte) []byte { return entry[entryHeaderBytes:] }

@@ -54,7 +54,7 @@ func (d *Driver) startFetchIfMissing(id importID, table stagedTable) <-chan stru
 	d.missingTableCount.Add(1)
 	go func() {
 		d.publishMissingTables()
-		err := d.fetchTable(tableHeader{importID: id, Name: table.Name, Destination: d.shard.ID(), Committed: table.Digest})
+		err := d.fetchTable(d.makeCommittedHeader(id, table))
 		if err != nil && d.fetching.Err() != nil {
 			// The replica stops first, so that nothing that reads the incomplete slots is confirmed.
 			d.shard.GetReplica().Stop()
@@ -68,6 +68,10 @@ func (d *Driver) startFetchIfMissing(id importID, table stagedTable) <-chan stru
 		d.publishMissingTables()
 	}()
 	return staged
+}
+
+func (d *Driver) makeCommittedHeader(id importID, table stagedTable) tableHeader {
+	return tableHeader{importID: id, Name: table.Name, Destination: d.shard.ID(), Committed: table.Digest}
 }
 
 // StopFetching begins a shutdown. If a table is or becomes missing, the replica stops at once, so that neither
@@ -91,9 +95,8 @@ func (d *Driver) fetchTable(table tableHeader) error {
 			return err
 		}
 		if time.Since(salvagedAt) >= salvageRetryDelay && d.hasDamagedCopy(table) {
-			salvageErr := d.salvageTable(table)
+			salvageErr := d.salvageTable(d.fetching, table)
 			if salvageErr == nil {
-				d.config.Logger.Warn("salvaged a staged table from three copies", "migration", table.Epoch, "table", table.Name)
 				return nil
 			}
 			err, salvagedAt = fmt.Errorf("%w; salvage: %w", err, salvageErr), time.Now()

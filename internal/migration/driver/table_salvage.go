@@ -7,13 +7,12 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
+	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
-
-	"github.com/slotkv/slotkv/internal/base/fsutil"
+	"github.com/slotkv/slotkv/internal/migration/protocol"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
+	"github.com/slotkv/slotkv/internal/shard"
 )
 
 const (
@@ -56,56 +55,84 @@ func readTableChunk(path string, offset int64) ([]byte, error) {
 	return chunk, nil
 }
 
-// salvageTable stages a table of which no peer has an intact copy. It needs the damaged copies of this replica and two peers.
-func (d *Driver) salvageTable(table tableHeader) error {
+// salvageTable stages a table of which no peer sends an intact copy, from the copies of this replica and its peers.
+func (d *Driver) salvageTable(ctx context.Context, table tableHeader) error {
 	path, peers := d.getTablePath(table.importID, table.Name), d.listPeers()
-	return writeMajorityTable(path, table, func(offset int64) ([][]byte, error) {
+	err := assembleTable(path, table.Committed, func(offset int64) (chunks [][]byte, _ error) {
 		own, err := readTableChunk(path, offset)
-		if err != nil {
-			return nil, err
+		if err == nil {
+			chunks = append(chunks, own)
 		}
-		chunks := [][]byte{own}
-		for _, peer := range peers {
-			ctx, cancel := context.WithTimeout(d.fetching, fetchTimeout)
-			chunk, callErr := readTableCopy.Call(ctx, d.config.Endpoint, peer, tableCopyRequest{table, offset})
-			if cancel(); callErr != nil || len(chunk) != salvageChunkBytes {
-				err = errors.Join(err, callErr)
-			} else if chunks = append(chunks, chunk); len(chunks) == 3 {
-				return chunks, nil
+		peers = slices.DeleteFunc(peers, func(peer string) (hasTimedOut bool) {
+			callContext, cancel := context.WithTimeout(ctx, fetchTimeout)
+			defer cancel()
+			chunk, callErr := readTableCopy.Call(callContext, d.config.Endpoint, peer, tableCopyRequest{table, offset})
+			if err = errors.Join(err, callErr); callErr == nil && len(chunk) == salvageChunkBytes {
+				chunks = append(chunks, chunk)
 			}
+			return callContext.Err() != nil
+		})
+		if len(chunks) < 2 {
+			return nil, errors.Join(fmt.Errorf("%d copies are readable at offset %d, expected at least 2", len(chunks), offset), err)
 		}
-		return nil, errors.Join(fmt.Errorf("%d copies are readable, expected 3", len(chunks)), err)
+		return chunks, nil
 	})
+	if err == nil {
+		d.config.Logger.Warn("salvaged a staged table from its copies", "migration", table.Epoch, "table", table.Name)
+	}
+	return err
 }
 
-// writeMajorityTable takes each bit from the majority of the three chunks that readCopies returns for an offset. The
-// file appears at path only if it has the committed digest.
-func writeMajorityTable(path string, table tableHeader, readCopies func(offset int64) ([][]byte, error)) error {
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
+// RepairStagedTables rewrites the damaged tables of a committed log entry in place. That also repairs a
+// store that was set aside, because it has ingested them as hard links.
+func (d *Driver) RepairStagedTables(ctx context.Context, logEntry []byte) error {
+	if !shard.IsOwnershipEntry(logEntry) {
+		return nil
+	}
+	entry, err := protocol.DecodeEntry(shard.GetOwnershipPayload(logEntry))
+	if err != nil || !entry.IsStaged {
+		return err
+	}
+	part, err := decodeStagedPart(entry)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = file.Cleanup() }() // The sweep removes what remains.
-	for offset := int64(0); offset < table.Committed.FileBytes; offset += salvageChunkBytes {
-		copies, err := readCopies(offset)
-		if err != nil {
-			return err
-		}
-		majority := make([]byte, min(salvageChunkBytes, table.Committed.FileBytes-offset))
-		for index := range majority {
-			a, b, c := copies[0][index], copies[1][index], copies[2][index]
-			majority[index] = a&b | a&c | b&c
-		}
-		if _, err := file.Write(majority); err != nil {
-			return err
+	for _, table := range part.Tables {
+		err = errors.Join(err, d.repairStagedTable(ctx, d.makeCommittedHeader(part.importID, table)))
+	}
+	return err
+}
+
+// repairStagedTable can be repeated after a crash at any point.
+func (d *Driver) repairStagedTable(ctx context.Context, table tableHeader) error {
+	path := d.getTablePath(table.importID, table.Name)
+	if d.setTableAsideIfDamaged(path, table.Committed); !d.hasDamagedCopy(table) {
+		return nil
+	}
+	if verifyFileDigest(path, table.Committed) != nil {
+		if err := d.salvageTable(ctx, table); err != nil {
+			return fmt.Errorf("salvage table %s of migration %d: %w", table.Name, table.Epoch, err)
 		}
 	}
-	if err := verifyFileDigest(file.Name(), table.Committed); err != nil {
-		return fmt.Errorf("two copies are damaged at one position: %w", err)
-	} else if err := file.CloseAtomicallyReplace(); err != nil {
+	if err := overwriteFile(path+damagedTableSuffix, path, table.Committed.FileBytes); err != nil {
 		return err
 	}
-	return fsutil.SyncDirectory(filepath.Dir(path))
+	return os.Remove(path + damagedTableSuffix)
+}
+
+// overwriteFile copies the file at sourcePath, which has byteCount bytes, into the inode at targetPath.
+func overwriteFile(targetPath, sourcePath string, byteCount int64) error {
+	source, err := os.Open(sourcePath)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	target, err := os.OpenFile(targetPath, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = io.CopyN(target, source, byteCount)
+	return errors.Join(err, target.Truncate(byteCount), target.Sync(), target.Close())
 }
 
 func (d *Driver) hasDamagedCopy(table tableHeader) bool {

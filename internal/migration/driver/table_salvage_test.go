@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -88,13 +89,73 @@ func TestTableThatIsDamagedOnEveryReplicaIsSalvaged(t *testing.T) {
 	}
 }
 
-func TestWrongMajorityIsNotStaged(t *testing.T) {
-	directory, header := t.TempDir(), tableHeader{Committed: transfer.Digest{FileBytes: 6, Checksum: xxh3.HashString("intact")}}
-	err := writeMajorityTable(filepath.Join(directory, "A.sst"), header, func(int64) ([][]byte, error) {
-		return [][]byte{[]byte("intact"), []byte("broken"), []byte("broken")}, nil
-	})
-	require.ErrorContains(t, err, "two copies are damaged")
-	names, err := os.ReadDir(directory)
+func TestTableIsAssembledOnlyWithItsDigest(t *testing.T) {
+	content := make([]byte, salvageChunkBytes+1000)
+	_, _ = rand.Read(content)
+	digest, lastOffset := transfer.Digest{FileBytes: int64(len(content)), Checksum: xxh3.Hash(content)}, len(content)-1
+	flipBits := func(mask byte, offsets ...int) []byte {
+		damaged := bytes.Clone(content)
+		for _, offset := range offsets {
+			damaged[offset] ^= mask
+		}
+		return damaged
+	}
+	scatteredOffsets := []int{0, 2000, 4000, 6000, 8000, 10_000, 12_000, 14_000}
+	for name, test := range map[string]struct {
+		copies        [][]byte
+		expectedError string
+	}{
+		"one bit on two copies":            {copies: [][]byte{flipBits(4, 10), flipBits(4, lastOffset), flipBits(4, lastOffset)}},
+		"one byte on two copies":           {copies: [][]byte{flipBits(3, 5000), flipBits(6, 5000), flipBits(1, 10)}},
+		"different bits of one byte":       {copies: [][]byte{flipBits(1, 10), flipBits(2, 10), flipBits(4, 10)}},
+		"two copies":                       {copies: [][]byte{flipBits(1, 10, 600, lastOffset), flipBits(1, 5000)}},
+		"more conflicts than combinations": {copies: [][]byte{flipBits(1, scatteredOffsets...), flipBits(2, scatteredOffsets...), flipBits(4, 10)}},
+		"one bit on all copies": {
+			copies:        [][]byte{flipBits(1, scatteredOffsets...), flipBits(1, 0), flipBits(1, 0)},
+			expectedError: "none of 64 combinations",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "A.sst")
+			err := assembleTable(path, digest, func(offset int64) (chunks [][]byte, _ error) {
+				for _, damaged := range test.copies {
+					chunks = append(chunks, damaged[offset:])
+				}
+				return chunks, nil
+			})
+			if test.expectedError == "" {
+				require.NoError(t, err)
+				require.NoError(t, verifyFileDigest(path, digest))
+				return
+			}
+			require.ErrorContains(t, err, test.expectedError)
+			names, err := os.ReadDir(filepath.Dir(path))
+			require.NoError(t, err)
+			require.Empty(t, names)
+		})
+	}
+}
+
+func TestRepairOfAStagedTableReachesItsHardLink(t *testing.T) {
+	content := bytes.Repeat([]byte("intact"), 1000)
+	drivers := startReplicatedDrivers(t)
+	table := drivers[0].makeCommittedHeader(importID{7, 5}, stagedTable{"A", transfer.Digest{FileBytes: int64(len(content)), Checksum: xxh3.Hash(content)}})
+	writeCopy := func(d *Driver, damaged []byte) string {
+		path := d.getTablePath(table.importID, table.Name)
+		require.NoError(t, os.Mkdir(filepath.Dir(path), 0o700))
+		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		return path
+	}
+	ingestedPath, damaged := filepath.Join(t.TempDir(), "000001.sst"), slices.Concat([]byte("broken"), content[6:], []byte("suffix"))
+	require.NoError(t, os.Link(writeCopy(drivers[0], damaged), ingestedPath))
+
+	require.ErrorContains(t, drivers[0].repairStagedTable(t.Context(), table), "expected at least 2")
+	actual, err := os.ReadFile(ingestedPath)
 	require.NoError(t, err)
-	require.Empty(t, names)
+	require.Equal(t, damaged, actual)
+
+	writeCopy(drivers[1], content[:len(content)-100]) // The third replica has no copy.
+	require.NoError(t, drivers[0].repairStagedTable(t.Context(), table))
+	require.NoError(t, verifyFileDigest(ingestedPath, table.Committed))
+	require.NoError(t, verifyFileDigest(drivers[0].getTablePath(table.importID, table.Name), table.Committed))
 }

@@ -27,10 +27,13 @@ func (d *Driver) findUnverifiedTables() {
 // removeDamagedTable renames an unverified table that differs from its digest, so that it is fetched again.
 func (d *Driver) removeDamagedTable(id importID, table stagedTable) {
 	path := d.getTablePath(id, table.Name)
-	if _, isUnverified := d.unverifiedTables.LoadAndDelete(path); !isUnverified {
-		return
+	if _, isUnverified := d.unverifiedTables.LoadAndDelete(path); isUnverified {
+		d.setTableAsideIfDamaged(path, table.Digest)
 	}
-	if err := verifyFileDigest(path, table.Digest); err != nil && !errors.Is(err, fs.ErrNotExist) {
+}
+
+func (d *Driver) setTableAsideIfDamaged(path string, expected transfer.Digest) {
+	if err := verifyFileDigest(path, expected); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		d.config.Logger.Warn("setting a damaged staged table aside", "path", path, "error", errors.Join(err, os.Rename(path, path+damagedTableSuffix)))
 	}
 }

@@ -3,6 +3,7 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,6 +49,8 @@ type Salvager struct {
 	Replica  *replica.Replica
 	// StoreOptions describe the store that was set aside. Logger is set.
 	StoreOptions storage.Options
+	// RepairStagedTables is that of driver.Driver.
+	RepairStagedTables func(ctx context.Context, logEntry []byte) error
 
 	isSalvaging atomic.Bool
 	// mutex is held for reading while the store is in use.
@@ -71,6 +74,9 @@ func (s *Salvager) RunWhileLogOnly(ctx context.Context) error {
 		} else if time.Since(neededSince) >= delay {
 			if err := s.salvageStore(ctx); err != nil {
 				s.StoreOptions.Logger.Error("cannot salvage the store that was set aside", "error", err)
+				if err := s.repairImportedTables(ctx); err != nil {
+					s.StoreOptions.Logger.Warn("cannot repair the imported tables of the store that was set aside", "error", err)
+				}
 			}
 			delay, neededSince = min(2*delay, maxAttemptDelay), time.Now()
 		}
@@ -155,24 +161,50 @@ func (s *Salvager) salvageStore(ctx context.Context) error {
 	})
 }
 
+// repairImportedTables prepares the next attempt. The replicas have imported the same files, so damage at different
+// offsets of a footer or block makes one key range unreadable in all stores.
+func (s *Salvager) repairImportedTables(ctx context.Context) (repairErr error) {
+	minIndex, maxIndex, err := s.Replica.GetSalvageBounds()
+	if err != nil {
+		return err
+	}
+	err = visitEntries(s.Replica.ReadEntries, minIndex, maxIndex, func(entry replica.Entry) bool {
+		repairErr = cmp.Or(repairErr, s.RepairStagedTables(ctx, entry.Data))
+		return ctx.Err() == nil
+	})
+	return errors.Join(err, repairErr)
+}
+
 // entryReader is replica.Replica.ReadEntries.
 type entryReader func(buffer *raftlog.ReadBuffer, first, last uint64, maxBytes int) ([]replica.Entry, error)
 
-// findOwnershipEnd returns the last index, up to maxIndex, at which the ownership is the same as at index.
-func findOwnershipEnd(readEntries entryReader, index, maxIndex uint64) (uint64, error) {
+// visitEntries passes the entries after index, up to maxIndex, to visit until that returns false.
+func visitEntries(readEntries entryReader, index, maxIndex uint64, visit func(replica.Entry) bool) error {
 	var buffer raftlog.ReadBuffer
 	for {
 		entries, err := readEntries(&buffer, index+1, maxIndex, logReadBytes)
 		if len(entries) == 0 {
-			return index, err
+			return err
 		}
 		for _, entry := range entries {
-			if shard.IsOwnershipEntry(entry.Data) {
-				return index, nil
+			if !visit(entry) {
+				return nil
 			}
 			index = entry.Index
 		}
 	}
+}
+
+// findOwnershipEnd returns the last index, up to maxIndex, at which the ownership is the same as at index.
+func findOwnershipEnd(readEntries entryReader, index, maxIndex uint64) (uint64, error) {
+	err := visitEntries(readEntries, index, maxIndex, func(entry replica.Entry) bool {
+		if shard.IsOwnershipEntry(entry.Data) {
+			return false
+		}
+		index = entry.Index
+		return true
+	})
+	return index, err
 }
 
 func (s *Salvager) fetchChunk(ctx context.Context, request chunkRequest) (storage.Chunk, error) {
