@@ -170,7 +170,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [A migration rolled back while a long transaction that it had waited for was committing](bug-cutover-attempts-spent-on-long-commit.md)
 - [A membership that release 0.1.0 had forgotten was never repaired](bug-damage-from-older-releases.md)
 - [`trust-disks` resumed a log that a flipped bit had shortened](bug-damage-passes-for-torn-tail.md)
-- [An imported table that was damaged on every replica stopped its shard (partly fixed)](bug-damaged-import-is-not-salvaged.md)
+- [An imported table that was damaged on every replica stopped its shard](bug-damaged-import-is-not-salvaged.md)
 - [One flipped bit in a large field hung its hash tag for minutes](bug-damaged-large-block-hangs.md)
 - [A flipped bit in the MANIFEST went unnoticed or prevented a salvage](bug-damaged-manifest-passes-for-its-end.md)
 - [A replay ingested a damaged staged table again](bug-damaged-staged-table-replayed.md)
@@ -271,7 +271,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [`--finish` failed if a stream with a consumer group expired during it](bug-import-finish-with-expiring-stream.md)
 - [An import that resumed after a failed `--finish` lost keys that the source had extended](bug-import-follows-with-restored-expiry.md)
 - [`--restart` failed if the importer's clock had gone back](bug-import-generation-depends-on-clock.md)
-- [An imported table with a damaged footer on every replica still stops its shard (open)](bug-import-is-not-salvaged-after-stores-are-set-aside.md)
+- [An imported table with a damaged footer on every replica stopped its shard](bug-import-is-not-salvaged-after-stores-are-set-aside.md)
 - [A large write during a migration rolled it back under an import limit](bug-import-limit-rolls-back-large-change.md)
 - [An idle slot with one large field always rolled back under an import limit](bug-import-limit-rolls-back-large-field.md)
 - [An import failed if one status request failed](bug-import-step-needs-first-status.md)
