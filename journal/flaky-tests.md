@@ -130,4 +130,7 @@ For a node on port 4550, the second pass matches the proxy's own address and len
 
 Both failed at a load average above 400. `TestFullStoreFreesTheSpaceOfDeletedKeys` counted its own compactions toward its timeout of 20 s. Under the race detector with a quarter of a core,
 the same one to four calls took 12 to 18 s. Under the race detector it now counts only its waits. An independent check showed that this misses a slow compaction, so the ordinary build, which CI also runs, keeps the whole limit.
-That check also found that the test passes without `reclaimSpace`, before and after the change. A case of `TestLuaEdgeCasesMatchValkey` fills an array of a million elements and reached the script time limit, which that test does not examine.
+That check also found that the test passes without `reclaimSpace`: it flushes its deletes itself, and `runGarbageCompactions` compacts a full disk too.
+Two other tests fail without `reclaimSpace`, but none in the package did without its checkpoint on a full disk. `TestFullStoreWritesACheckpointForAFewDeletes` now does.
+
+A case of `TestLuaEdgeCasesMatchValkey` fills an array of a million elements and reached the script time limit, which that test does not examine.

@@ -171,6 +171,21 @@ func TestSpaceOfDeletedKeysIsReclaimedWithoutFurtherWrites(t *testing.T) {
 	}, testTimeout, 10*pollInterval)
 }
 
+func TestFullStoreWritesACheckpointForAFewDeletes(t *testing.T) {
+	const keyCount = minMassDeleteCount / 2
+	store := openTestStore(t, newLimitedFS(19<<20), 2<<20) // The deletes fill no generation.
+	putNumberedKeys(store, 1, keyCount, 34_000)
+	require.NoError(t, store.Flush(t.Context()))
+	require.Eventually(t, store.IsDiskFull, testTimeout, pollInterval)
+	for number := range keyCount {
+		applyEntry(store, AppendDelete(nil, 0, makeNumberedKey(number)))
+	}
+	require.Eventually(t, func() bool {
+		store.reclaimSpace()
+		return !store.IsDiskFull()
+	}, testTimeout, 10*pollInterval)
+}
+
 func TestPartsDivideOneSlot(t *testing.T) {
 	const keyCount, valueBytes, bytesPerPart = 8000, 1000, 1 << 20
 	// At this budget the checkpoint is small, and so is one table.
