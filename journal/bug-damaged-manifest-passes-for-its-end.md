@@ -10,7 +10,7 @@ marker, so there the same damage could bring back old values.
 **Fix.** The store checks the MANIFEST before Pebble opens it. An invalid record is damage unless a power loss explains it: it is cut off, or
 one of its sectors is zero. A salvage corrects one flipped bit in each record, in memory, by its checksum.
 
-Worse damage to the MANIFEST, and a damaged checkpoint record, still make a store useless to a salvage, for the reasons in
+Worse damage to the MANIFEST or to the checkpoint record still makes a store useless to a salvage, for the reasons in
 `bug-salvage-of-damaged-records.md`. A truncated MANIFEST is [another bug](bug-truncated-manifest-undoes-unmarked-restore.md). This was not run on a
 directory of 0.2.0.
 

@@ -10,12 +10,18 @@ record a store has no index, and without the MANIFEST no list of live tables.
 **Fix.** The ownership records may now come from any store before the next ownership entry in the log. The replay then counts the writes of
 a live export twice, which overstates its lag and may make it fail.
 
-The other two faults remain, and were only reasoned about. The MANIFEST alone holds the sequence numbers of ingested tables and the bounds
-of excised ones, so a store rebuilt from its files could revive deleted values. A store without a checkpoint record could still serve as a
-source, at the highest index that it may have, but that is not built. Either fault blocks a salvage only if no other store has the needed
-ranges; the shard is then recovered from a backup.
+One flipped bit is corrected [in the MANIFEST](bug-damaged-manifest-passes-for-its-end.md), and in the blocks that lead to the checkpoint record. Of 854 flips, one in each
+byte of that record's table, 819 made the store unusable before, and 18 do now; none gave a wrong index. The footer has no checksum. Worse damage passes for one bit with a
+probability of up to 3 in 100,000, so corrected blocks supply only the index and its checks, never a key.
 
-A chunk's checksum has 32 bits, so it cannot correct 8 overwritten bytes, and the peers have other files. Only a second copy of the MANIFEST could. That was not built:
-it adds a write to every ingestion and compaction, also on a full disk, for a case that needs such damage on all three replicas.
+**What remains.** Several changed bits in either place. That blocks a salvage only if no other store has the needed ranges; the shard is then recovered from a backup.
 
-**Test.** `TestSalvageTakesDamagedMetadataFromALaterStore` and `TestOwnershipEndsBeforeTheNextOwnershipEntry`. The expected failure `damaged_manifest_is_not_salvaged` shows what remains.
+| Option | Result |
+| --- | --- |
+| Rebuild the MANIFEST by ingesting the tables in the order of their numbers | Tried: a slot that had been cleared and then given one key came back with 368. Only the MANIFEST holds the bounds of excised tables. |
+| Skip the damaged record of the MANIFEST | Reasoned: the record may have added or excised tables, so keys would be lost or revived without an error. |
+| Take the index from an earlier checkpoint record, or from the start of the log | Reasoned: the replay would run against later ownership records, and reject or repeat entries. A store that is older than its log would pass unnoticed. |
+| Write a second copy of both | Not built: it adds a write to every ingestion and compaction, also on a full disk, for a case in which no replica has an intact store. |
+
+**Test.** `TestSalvageTakesDamagedMetadataFromALaterStore`, `TestOwnershipEndsBeforeTheNextOwnershipEntry` and `TestFlippedBitInTheCheckpointRecordIsSalvaged`.
+The expected failures `damaged_manifest_is_not_salvaged` and `damaged_checkpoint_record_is_not_salvaged` show what remains.

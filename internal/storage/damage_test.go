@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math/rand/v2"
@@ -219,4 +220,37 @@ func TestSalvageTakesDamagedMetadataFromALaterStore(t *testing.T) {
 	}
 	require.ErrorIs(t, own.WriteSalvaged(io.Discard, readPeer, ownIndex+1, ownIndex), ErrCorruption)
 	require.NoError(t, own.WriteSalvaged(io.Discard, readPeer, ownIndex+1, ownIndex+1))
+}
+
+func TestFlippedBitInTheCheckpointRecordIsSalvaged(t *testing.T) {
+	options := Options{Directory: testDirectory, FS: createClosedStore(t)}
+	store, err := Open(options)
+	require.NoError(t, err)
+	putNumberedKeys(store, 1, 10, 50) // The first checkpoint's record stays in its own table.
+	require.NoError(t, store.Close())
+	intact, err := OpenDamaged(options)
+	require.NoError(t, err)
+	expected, readErr := intact.ReadChunk(Cursor{}, Cursor{Slot: SlotLimit})
+	levels, err := intact.database.SSTables()
+	require.NoError(t, errors.Join(readErr, err, intact.Close()))
+	require.EqualValues(t, 1010, expected.Index)
+	table := levels[0][len(levels[0])-1]
+	require.Equal(t, checkpointKey, table.Smallest.UserKey)
+	path := options.FS.PathJoin(testDirectory, fmt.Sprintf("%s.sst", table.FileNum))
+
+	for offset := int64(0); offset < int64(table.Size)-footerBytes; offset += 29 {
+		flipBitAt(t, options.FS, path, offset, int(offset%8))
+		damaged, err := OpenDamaged(options)
+		require.NoError(t, err, "offset %d", offset)
+		actual, err := damaged.ReadChunk(Cursor{}, Cursor{Slot: SlotLimit})
+		require.NoError(t, errors.Join(err, damaged.Close()))
+		require.Equal(t, expected, actual, "offset %d", offset)
+		flipBitAt(t, options.FS, path, offset, int(offset%8))
+	}
+
+	// The earlier record must not replace one that cannot be corrected.
+	flipBit(t, options.FS, path, 20)
+	flipBit(t, options.FS, path, 21)
+	_, err = OpenDamaged(options)
+	require.ErrorIs(t, err, ErrCorruption)
 }

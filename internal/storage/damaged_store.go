@@ -34,9 +34,29 @@ func openReadOnly(options Options) (*disk, error) {
 
 // OpenDamaged opens the store in options.Directory at its last checkpoint.
 func OpenDamaged(options Options) (*DamagedStore, error) {
-	d, err := openReadOnly(options.applyDefaults())
+	options = options.applyDefaults()
+	index, err := readSalvageIndex(options)
+	if err != nil {
+		// No peer can supply the index. This open has its own block cache, so no corrected block supplies a key.
+		corrected := options
+		corrected.FS = blockCorrectingFS{options.FS}
+		index, err = readSalvageIndex(corrected)
+	}
 	if err != nil {
 		return nil, err
+	}
+	d, err := openReadOnly(options)
+	if err != nil {
+		return nil, err
+	}
+	return &DamagedStore{d.database, index}, nil
+}
+
+// readSalvageIndex returns the index of the last checkpoint. It fails unless the store holds the exact state of that index.
+func readSalvageIndex(options Options) (uint64, error) {
+	d, err := openReadOnly(options)
+	if err != nil {
+		return 0, err
 	}
 	record, err := d.readCheckpointRecord()
 	if d.hasPendingDeltas(record.index) {
@@ -49,9 +69,9 @@ func OpenDamaged(options Options) (*DamagedStore, error) {
 		readErr = fmt.Errorf("the state of an earlier salvage is not exact before index %d", exactIndex)
 	}
 	if err = errors.Join(err, readErr, d.checkRestoreID()); err != nil {
-		return nil, errors.Join(d.describeError("open", err), d.database.Close())
+		return 0, errors.Join(d.describeError("open", err), d.database.Close())
 	}
-	return &DamagedStore{d.database, record.index}, nil
+	return record.index, d.database.Close()
 }
 
 // tolerantLogger lets the read of a missing table return its error.

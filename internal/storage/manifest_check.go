@@ -54,13 +54,7 @@ func findInvalidChunk(manifest []byte) int {
 
 // correctFlippedBit inverts the one bit that makes the chunk at offset valid, and reports whether there is one.
 func correctFlippedBit(manifest []byte, offset int) bool {
-	for bit := range 8 * (min(getChunkEnd(manifest, offset), len(manifest)) - offset) {
-		if manifest[offset+bit/8] ^= 1 << (bit % 8); isChunkValid(manifest, offset) {
-			return true
-		}
-		manifest[offset+bit/8] ^= 1 << (bit % 8)
-	}
-	return false
+	return invertBitUntilValid(manifest[offset:min(getChunkEnd(manifest, offset), len(manifest))], func() bool { return isChunkValid(manifest, offset) })
 }
 
 // mayBeTorn reports whether a power loss explains the invalid chunk at offset: it is cut off, or a sector of it is unwritten.

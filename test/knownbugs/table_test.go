@@ -50,6 +50,7 @@ var knownBugs = []struct {
 	{script: "rebuild_outlasts_retained_log", dependsOnTiming: true},
 	{script: "reboot_beside_dead_machine_stops_shard"},
 	{script: "damaged_manifest_is_not_salvaged", dependsOnTiming: true},
+	{script: "damaged_checkpoint_record_is_not_salvaged", dependsOnTiming: true},
 	{script: "node_redis_stays_on_failed_node", dependsOnTiming: true},
 	{script: "node_redis_fails_commands_at_handover", dependsOnTiming: true},
 	{script: "node_redis_hangs_after_long_stall", dependsOnTiming: true},
