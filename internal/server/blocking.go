@@ -106,6 +106,8 @@ type keyWaiter struct {
 	predecessor *keyWaiter
 	// isOverdue is set once a command has yielded to the ready waiter for maxYield.
 	isOverdue bool
+	// isReadyOnlyToTimeOut is set from resumeTimeoutsLocked until the waiter has run or has another cause to be ready.
+	isReadyOnlyToTimeOut bool
 }
 
 // Notify implements shard.Watcher.
@@ -169,6 +171,9 @@ func (w *keyWaiter) retry(hasTimedOut bool) (isDone bool) {
 	}
 	w.skipsYield = hasTimedOut
 	reply, result := c.submit(&w.operation)
+	if errors.Is(result.Err, errTimeoutDeferred) {
+		return false
+	}
 	if findBlockedError(result.Err) != nil {
 		if !hasTimedOut {
 			return false
@@ -188,6 +193,10 @@ func (w *keyWaiter) runCommand(c *client) error {
 	if c.server.waiters.dropStaleWakeup(w, &context.Transaction) {
 		return errWaiterReady
 	}
+	// A discarded run can be long, so only the first waiter that times out behind a ready head makes one.
+	if w.skipsYield && c.server.waiters.hasDeferredTimeout(w.keys) && c.server.waiters.deferTimeout(w) {
+		return errTimeoutDeferred
+	}
 	context.Resumed = &w.condition
 	defer func() { context.Resumed = nil }()
 	isServable := w.condition.IsServable(context)
@@ -201,6 +210,10 @@ func (w *keyWaiter) runCommand(c *client) error {
 		// The error discards the effects, and the next run follows the earlier waiters.
 		w.skipsYield = false
 		c.batch.output.Truncate(replyStart)
+		if c.server.waiters.deferTimeout(w) {
+			c.batch.meter.Release() // A refusal of memory must not start a wait for the lease.
+			return errTimeoutDeferred
+		}
 		return errWaiterReady
 	}
 	if err == nil {

@@ -46,6 +46,8 @@ type waiterQueues struct {
 	queueCounts map[string]int
 	// readyBySlot holds, for each ready waiter, a channel that is closed when it has run or the order has changed.
 	readyBySlot map[slot.ID]map[*keyWaiter]chan struct{}
+	// deferredTimeouts holds the waiters that have timed out behind the ready head of each queue.
+	deferredTimeouts map[queueKey]map[*keyWaiter]struct{}
 	// rankIndex is nil until a ready waiter has had a wakeup.
 	rankIndex *btree.BTreeG[rankedWaiter]
 	// lastRank is that of the newest wakeup.
@@ -89,6 +91,9 @@ func (q *waiterQueues) leave(waiter *keyWaiter) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, key := range waiter.keys {
+		if delete(q.deferredTimeouts[key], waiter); len(q.deferredTimeouts[key]) == 0 {
+			delete(q.deferredTimeouts, key)
+		}
 		queue := q.byKey[key]
 		index := slices.Index(queue, waiter)
 		queue = slices.Delete(queue, index, index+1)
@@ -125,6 +130,7 @@ func (q *waiterQueues) markReady(waiter *keyWaiter) {
 }
 
 func (q *waiterQueues) markReadyLocked(waiter *keyWaiter) {
+	waiter.isReadyOnlyToTimeOut = false
 	id := waiter.operation.route.slot
 	if q.readyBySlot[id] == nil {
 		q.readyBySlot[id] = map[*keyWaiter]chan struct{}{}
@@ -142,10 +148,15 @@ func (q *waiterQueues) markReadyLocked(waiter *keyWaiter) {
 func (q *waiterQueues) finishRun(waiter *keyWaiter) (headedKeys [][]byte) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	return q.finishRunLocked(waiter)
+}
+
+func (q *waiterQueues) finishRunLocked(waiter *keyWaiter) (headedKeys [][]byte) {
 	q.clearReadyLocked(waiter)
 	for index, key := range waiter.keys {
 		if q.byKey[key][0] == waiter {
 			headedKeys = append(headedKeys, waiter.condition.Keys[index])
+			q.resumeTimeoutsLocked(key)
 		}
 	}
 	return headedKeys

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -114,21 +113,12 @@ func TestTimeoutOnEmptyKeysDoesNotWaitForTheHeadOfTheQueue(t *testing.T) {
 
 func TestWaiterThatHasTimedOutTakesNoElementBeforeTheHeadOfTheQueue(t *testing.T) {
 	s := startTestShard(t, Config{})
-	key, queues := queueKey{key: "{b}list", valueType: keyspace.TypeList}, &s.findLeader().server.waiters
+	key := queueKey{key: "{b}list", valueType: keyspace.TypeList}
 	removeHead := joinStalledHead(s, key)
 	waiter, other := s.blockClients("BLPOP {b}list 3600")[0], s.connect()
 	other.requireExchange("RPUSH {b}list job", ":1")
-	modifyIdleClients(t, s.findLeader(), func(c *client) {
-		if c.blocked != nil {
-			c.blocked.deadline = time.Now()
-			c.blocked.wakeTimer.Reset(0)
-		}
-	})
-	waitUntil(t, "the waiter yields", func() bool {
-		queues.mutex.Lock()
-		defer queues.mutex.Unlock()
-		return len(queues.byKey[key]) == 2 && queues.byKey[key][1].predecessor != nil
-	})
+	expireBlockedClients(t, s)
+	waitForDeferredTimeouts(s, key, 1)
 	other.requireExchange("LLEN {b}list", ":1")
 	removeHead()
 	waiter.requireReplies("*2 $7 {b}list $3 job")
