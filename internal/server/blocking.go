@@ -235,6 +235,10 @@ func (w *keyWaiter) runCommand(c *client) error {
 }
 
 func (w *keyWaiter) release() {
+	if len(w.registrations.byKey) > 0 {
+		// A head must be registered or ready, or the command after a push would overtake its successor.
+		w.client.server.waiters.markReady(w)
+	}
 	w.registrations.removeAll()
 	w.client.server.waiters.leave(w)
 	w.copiedCommand.release()

@@ -6,11 +6,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/redis/command"
 	"github.com/slotkv/slotkv/internal/redis/keyspace"
+	"github.com/slotkv/slotkv/internal/redis/resp"
+	"github.com/slotkv/slotkv/internal/shard"
 )
 
 func TestBlockedClientWithUnreadMessagesIsNotOvertaken(t *testing.T) {
@@ -123,4 +126,28 @@ func TestWaiterThatHasTimedOutTakesNoElementBeforeTheHeadOfTheQueue(t *testing.T
 	removeHead()
 	waiter.requireReplies("*2 $7 {b}list $3 job")
 	waiter.requireExchange("LLEN {b}list", ":0")
+}
+
+// blockingWatcher holds the mutex of its slot's watches between two receives.
+type blockingWatcher chan struct{}
+
+func (w blockingWatcher) Notify([]byte) {
+	w <- struct{}{}
+	w <- struct{}{}
+}
+
+func TestHeadOfAQueueIsReadyWhileItCancelsItsRegistrations(t *testing.T) {
+	s := startTestShard(t, Config{})
+	node, watcher, other := s.findLeader(), make(blockingWatcher), s.connect()
+	head := s.blockClients("BLPOP {b}list 0", "BLPOP {b}list 0")[0]
+	other.requireExchange("LLEN {b}list", ":0")
+	node.shard.Execute(&command.Context{Reply: &resp.Writer{}}, &shard.Request{Slot: slotOfB, Arrival: time.Now(), Run: func(c *command.Context) error {
+		node.shard.Watch(c, []byte("{b}k"), shard.WatchModifications, watcher)
+		return nil
+	}})
+	other.send("SET {b}k 1")
+	<-watcher
+	defer func() { <-watcher }()
+	require.NoError(t, head.conn.Close())
+	waitUntil(t, "commands yield to the head", func() bool { return node.server.waiters.readyCount.Load() == 1 })
 }
