@@ -35,6 +35,7 @@ the [design pages](../docs/design/README.md) describe today's.
 
 - [key-layout](key-layout.md): Members are stored under a version of their key, so `DEL` and `RENAME` are O(1).
 - [sorted-set-index](sorted-set-index.md): A large sorted set is a paged, counted B+-tree.
+- [moving-a-large-sorted-set](moving-a-large-sorted-set.md): A set of 2 GB moves intact under writes, also with a killed leader.
 - [sorted-set-runs](sorted-set-runs.md): A scattered load writes sorted runs, which are merged afterwards.
 - [streams](streams.md): A stream reuses the tree of the sorted sets.
 - [hyperloglog-and-geo](hyperloglog-and-geo.md): Both are views of existing types; how closely they follow Valkey.
@@ -399,6 +400,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [A plan ignored disk space directly after a controller failover](bug-plan-ignores-disk-space-after-failover.md)
 - [A plan completed although the destination of a move had been removed](bug-plan-with-removed-destination.md)
 - [A planned stop closed watching connections, whose clients then committed unwatched](bug-planned-stop-closes-watching-connections.md)
+- [`LPOP` overtook a blocked client while the head of its queue timed out](bug-pop-overtakes-waiter-at-timeout.md)
 - [Redis 6 exited while it loaded a portable export with a `#!lua` script](bug-portable-export-with-shebang-script.md)
 - [Redis 6 exited while it loaded a portable export with a script that uses `...`](bug-portable-export-with-vararg-script.md)
 - [After a power failure, one failed link kept a shard down](bug-power-failure-with-cut-link.md)
@@ -594,6 +596,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [A new leader took the snapshot's rate during an outage for the destination's capacity](bug-throttle-from-outage-rate.md)
 - [A throttle outlived its cause](bug-throttle-never-ends.md)
 - [The default throttle stalled the writes to a hot slot for 10 s](bug-throttle-stalls-writes.md)
+- [A batch that was pushed just before the timeouts of thousands of workers stalled its key](bug-timeouts-during-a-batch-stall-key.md)
 - [Thousands of idle workers on one key got their timeouts seconds late](bug-timeouts-of-many-workers-are-late.md)
 - [With TLS, a follower redirected 64 KiB of reads after one had timed out](bug-tls-follower-keeps-redirecting.md)
 - [Unauthenticated TLS handshakes took four times --memory](bug-tls-handshake-memory.md)

@@ -12,3 +12,6 @@ On an overloaded machine the longest pop then took 2.2 to 2.6 s and a push 0.7 t
 **Limits.** New commands on the key still yield to the ready head, and each departure wakes them all.
 
 **Test.** `TestTimeoutOnEmptyKeysDoesNotWaitForTheHeadOfTheQueue`. `TestWaiterThatHasTimedOutTakesNoElementBeforeTheHeadOfTheQueue` covers the order.
+
+**Later check.** At a load average of 11 on 32 cores, the null replies of 5,000 such clients were at most 0.23 s late, and 0.14 s with a key for each client. Valkey's were 0.14 s late at a load average of 43.
+Those of 12,000 clients that also shared a batch were up to 1.3 s late at a load average of 28.
