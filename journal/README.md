@@ -393,7 +393,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [Every `ONCE` of phpredis fails after a cutover (open)](bug-phpredis-once-fails-after-cutover.md)
 - [phpredis read UNAVAILABLE as a missing key](bug-phpredis-reads-refusal-as-missing-key.md)
 - [phpredis read a refused pop as an empty list, and a refused SETNX as an existing key (partly fixed)](bug-phpredis-reads-refused-write-as-result.md)
-- [phpredis returns false for a refused plain write (open)](bug-phpredis-returns-false-for-refused-write.md)
+- [phpredis returned false for a refused plain write](bug-phpredis-returns-false-for-refused-write.md)
 - [With ioredis's scaleReads, a pipeline's read overtook its write](bug-pipeline-read-overtakes-write.md)
 - [The commands of one pipeline could be redirected to two nodes](bug-pipeline-redirected-to-two-nodes.md)
 - [Plans by bytes missed their tolerance, and moved data to the largest shard](bug-plan-by-bytes-diverges.md)

@@ -6,4 +6,4 @@
 
 **Fix.** Input behind `AUTH` does not count as a pipeline.
 
-**Test.** `TestOnlySingleReadsOfUnnamedClientsGetClusterDown` in `internal/server`.
+**Test.** `TestOnlySingleCommandsOfUnnamedClientsGetClusterDown` in `internal/server`.

@@ -7,4 +7,4 @@
 **Fix.** A refused read gets the prefix `CLUSTERDOWN` on a connection that has sent no `HELLO`, no library name and no pipeline, which is all that identifies phpredis 5.3. The clients that replay a pipeline after that code name themselves.
 Cost: other plain clients, such as `valkey-cli`, see the prefix too, and the promise that `CLUSTERDOWN` is never sent has changed. [Refused writes](bug-phpredis-reads-refused-write-as-result.md) followed later.
 
-**Test.** `TestOnlySingleReadsOfUnnamedClientsGetClusterDown` in `internal/server`.
+**Test.** `TestOnlySingleCommandsOfUnnamedClientsGetClusterDown` in `internal/server`.

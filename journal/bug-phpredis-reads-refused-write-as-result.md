@@ -8,4 +8,4 @@
 Other writes keep their codes: false means only failure there, and a node cannot tell phpredis from a plain client that compares codes.
 `UNKNOWNOUTCOME` gets no prefix, because other clients would resend a write that may have run.
 
-**Test.** `TestOnlySingleReadsOfUnnamedClientsGetClusterDown` in `internal/server`. `phpredis_reads_unknown_outcome_as_result` in `test/knownbugs` shows the remainder.
+**Test.** `TestOnlySingleCommandsOfUnnamedClientsGetClusterDown` in `internal/server`. `phpredis_reads_unknown_outcome_as_result` in `test/knownbugs` shows the remainder.

@@ -1,10 +1,14 @@
-# phpredis returns false for a refused plain write (open)
+# phpredis returned false for a refused plain write
 
 **Found by** an independent test of the stock clients. Without a quorum, `set()` returned false, which a program that only catches exceptions misses.
 
-**Cause.** phpredis throws only for `CLUSTERDOWN`. With Valkey Cluster 9.1 it also returns false for `NOREPLICAS` and `OOM`, but throws once the cluster is down.
+**Cause.** phpredis throws only for `CLUSTERDOWN`, and only [some writes](bug-phpredis-reads-refused-write-as-result.md) got that prefix.
 
-**No fix.** The answer is true, because false means only failure for these commands, unlike [for a pop](bug-phpredis-reads-refused-write-as-result.md). A node cannot tell phpredis from other plain clients,
-so the prefix `CLUSTERDOWN` would break those that compare a write's error with the documented `UNAVAILABLE` or `OOM`.
+**Fix.** Every refused command with a key gets a prefix on a connection that may be phpredis, so the list of commands is gone.
+The prefix is now `CLUSTERDOWN:`. phpredis compares 11 bytes (`cluster_set_err`), but ioredis, redis-py and go-redis compare the first word.
+So if those send no name, they return the error, as they do for `UNAVAILABLE`. Without the colon, ioredis would read the map and resend the command to a random node, which can reorder writes and drop a `WATCH`.
+libvalkey compares 11 bytes too, and resends the command. That is safe for a refusal, so a script's own `UNAVAILABLE` gets no prefix.
 
-**Test.** The known-bug script `phpredis_returns_false_for_refused_write`. It also checks that `getLastError()` reveals the refusal.
+Cost: plain clients, such as `valkey-cli`, see the prefix for all writes. `rawCommand` throws for no error reply (`cluster_send_slot`), so a refused `ONCE` still returns false.
+
+**Tests.** `TestPHPRedisThrowsForRefusedCommands` in `test/clients`. `TestOnlySingleCommandsOfUnnamedClientsGetClusterDown` and `TestErrorOfAScriptGetsNoRefusalPrefix` in `internal/server`.

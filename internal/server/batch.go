@@ -103,8 +103,10 @@ type route struct {
 	watches *watchSet
 	// queuedCount is the number of QUEUED replies directly before that of an EXEC, which its redirect replaces.
 	queuedCount int
-	// needsClusterDown marks a command of phpredis, which reports any other error like a missing key.
+	// needsClusterDown marks a command that its client must repeat after a refusal.
 	needsClusterDown bool
+	// mayBePHPRedis is the result of client.mayBePHPRedis for a command outside a transaction.
+	mayBePHPRedis bool
 	// isLastOfPipeline marks a transaction of a client that sends nothing behind it, so none can overtake it.
 	isLastOfPipeline bool
 }

@@ -37,18 +37,6 @@ func (c *client) mayBePHPRedis() bool {
 // it does not handle the rejection of its ASKING, so the failure of the named node would end its process.
 func (c *client) acceptsAsk() bool { return c.mayBePHPRedis() && !c.hasSentInfo }
 
-// hasFalseResultInPHPRedis reports whether false, which phpredis returns for an error, can also be the command's result.
-func hasFalseResultInPHPRedis(cmd *command.Command, args [][]byte) bool {
-	switch cmd.FullName {
-	case "getset", "getdel", "getex", "lpop", "rpop", "spop", "lmpop", "zmpop", "rpoplpush", "lmove", "brpoplpush", "blmove", "blmpop", "bzmpop",
-		"setnx", "hsetnx", "msetnx", "renamenx", "smove", "copy", "expire", "pexpire", "expireat", "pexpireat", "persist", "pfadd":
-		return true
-	case "set":
-		return slices.ContainsFunc(args[3:], func(option []byte) bool { return isAnyKeyword(option, "nx", "xx", "get") })
-	}
-	return cmd.Has(command.ReadOnly)
-}
-
 // isWriteOnReplica reports whether cmd is a write in a pipeline that ioredis has sent to a follower, because it starts
 // with a read. After MOVED it would resend the write to the leader and a later read to a follower at the same time.
 func (c *client) isWriteOnReplica(cmd *command.Command, id slot.ID) bool {

@@ -16,7 +16,7 @@ import (
 	"github.com/slotkv/slotkv/internal/shard"
 )
 
-func TestOnlySingleReadsOfUnnamedClientsGetClusterDown(t *testing.T) {
+func TestOnlySingleCommandsOfUnnamedClientsGetClusterDown(t *testing.T) {
 	s := startShardWithDefaultTimeouts(t)
 	unnamed, named, greeting, pipelining := s.connect(), s.connect(), s.connect().switchToRESP3(), s.connect()
 	named.requireExchange("CLIENT SETINFO LIB-NAME redis-py", "+OK")
@@ -27,14 +27,10 @@ func TestOnlySingleReadsOfUnnamedClientsGetClusterDown(t *testing.T) {
 		follower.stop()
 	}
 	const refusal = "-" + noQuorumText
-	unnamed.requireExchange("GET {b}k", "-CLUSTERDOWN "+noQuorumText)
-	unnamed.requireExchange("INCR {b}k", refusal)
-	unnamed.requireExchange("SET {b}k nx", refusal)
-	for _, text := range []string{"LPOP {b}k", "SET {b}k 1 EX 10 NX", "HSETNX {b}k field 1", "EXPIRE {b}k 10"} {
-		unnamed.requireExchange(text, "-CLUSTERDOWN "+noQuorumText)
+	for _, text := range []string{"GET {b}k", "SET {b}k 1", "DECRBY {b}k 30", "LPOP {b}k", "HSETNX {b}k field 1", "EVAL return(1) 1 {b}k"} {
+		unnamed.requireExchange(text, "-CLUSTERDOWN: "+noQuorumText)
 		named.requireExchange(text, refusal)
 	}
-	named.requireExchange("GET {b}k", refusal)
 	greeting.requireExchange("GET {b}k", refusal)
 	pipelining.requireExchange("GET {b}k", refusal, "GET {c}k", refusal)
 }

@@ -291,7 +291,7 @@ func (c *connection) executeParsed(args [][]byte) {
 }
 
 func (c *connection) closeWithError(err error) {
-	c.replies.batch.output.WriteError(err.Error())
+	c.replies.batch.output.WriteError(route{mayBePHPRedis: c.client.mayBePHPRedis()}.formatRefusal(err.Error()))
 	c.replies.isClosing = true
 }
 

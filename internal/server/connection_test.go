@@ -165,7 +165,7 @@ func TestSlowReaderLeavesLittleInTheKernel(t *testing.T) {
 func TestCommandBeyondTheMemoryBudgetIsRefused(t *testing.T) {
 	s := startTestShard(t, Config{ClientMemoryBytes: 1 << 20})
 	client := s.connect()
-	client.requireExchange("SET {b}k "+strings.Repeat("v", 2<<20), "-"+membudget.ErrExhausted.Error())
+	client.requireExchange("SET {b}k "+strings.Repeat("v", 2<<20), "-CLUSTERDOWN: "+membudget.ErrExhausted.Error())
 	client.requireClosed()
 	s.connect().requireExchange("EXISTS {b}k", ":0")
 }

@@ -43,7 +43,7 @@ func (c *client) executeCommand(cmd *command.Command, args [][]byte) {
 	if hasKeys {
 		op.key = c.batch.findFirstKey(cmd, args)
 		op.route.isWriteOnReplica = c.isWriteOnReplica(cmd, id)
-		op.route.needsClusterDown = c.mayBePHPRedis() && hasFalseResultInPHPRedis(cmd, args)
+		op.route.mayBePHPRedis = c.mayBePHPRedis()
 	}
 	reply, result := c.submit(&op)
 	if blockedError := findBlockedError(result.Err); blockedError != nil {

@@ -28,9 +28,13 @@ const (
 )
 
 // formatRefusal returns the error for a command that the state of the node keeps from running.
+// It leaves a script's own error with the code UNAVAILABLE unchanged, because that script may have written.
 func (r route) formatRefusal(text string) string {
 	if r.needsClusterDown {
 		return clusterDownPrefix + text
+	}
+	if r.mayBePHPRedis && (resp.ParseErrorCode(text) == "OOM" || strings.Contains(text, "the command was not executed")) {
+		return resp.PHPRedisRefusalPrefix + text
 	}
 	return text
 }
@@ -221,7 +225,7 @@ func (w *replyWriter) writeUnavailable(output *resp.Writer, text string) {
 
 // writeCountedError appends any error, and counts those with the code UNAVAILABLE or UNKNOWNOUTCOME, also after formatRefusal.
 func (s *Server) writeCountedError(output *resp.Writer, text string) {
-	switch code, _, _ := strings.Cut(strings.TrimPrefix(text, clusterDownPrefix), " "); code {
+	switch resp.ParseErrorCode(strings.TrimPrefix(text, clusterDownPrefix)) {
 	case "UNAVAILABLE":
 		s.counters.unavailableCount.Add(1)
 	case "UNKNOWNOUTCOME":

@@ -36,7 +36,8 @@ func startThrottledShard(t *testing.T, refusalCount int64) (*testShard, *scripte
 
 func TestThrottleRefusesOnlyWritesToItsSlots(t *testing.T) {
 	s, throttle := startThrottledShard(t, 1000)
-	client := s.connect()
+	s.connect().requireExchange("INCR {b}", "-CLUSTERDOWN: "+throttledText)
+	client := s.connect().switchToRESP3()
 	for range 10 {
 		client.requireExchange("INCR {b}", "-"+throttledText)
 		client.requireExchange("EXISTS {b}", ":0", "SET {c} 1", "+OK")

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/redis/keyspace"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
 )
@@ -239,16 +240,28 @@ func TestForwardedRefusalOfPHPRedisIsNoMissingKey(t *testing.T) {
 	s, watcher, _, _ := startForwardingShard(t)
 	watcher.requireExchange("WATCH {b}k", "+OK")
 	forwardTransactionMethod.Handle(s.failOver().server.config.Endpoint, func(context.Context, forwardedTransaction) (forwardingResult, error) {
-		return forwardingResult{Reply: []byte("-UNAVAILABLE the slot is fenced\r\n")}, nil
+		return forwardingResult{Reply: []byte("-" + keyspace.ErrRestoring.Error() + "\r\n")}, nil
 	})
-	const expected = "-CLUSTERDOWN UNAVAILABLE the slot is fenced"
+	expected := "-CLUSTERDOWN: " + keyspace.ErrRestoring.Error()
 	watcher.requireExchange("GET {b}k", expected)
+	watcher.requireExchange("INCR {b}k", expected)
 
 	// A follower passes a read of a slot that has just moved to its leader.
 	s.handOff(slotOfC)
 	reader := dialTestClient(t, s.findFollowers()[0].address)
 	reader.requireExchange("READONLY", "+OK")
 	waitUntil(t, "the follower forwards the read", func() bool { return reader.call("GET {c}k") == expected })
+}
+
+// libvalkey resends a command after any error that starts with CLUSTERDOWN.
+func TestErrorOfAScriptGetsNoRefusalPrefix(t *testing.T) {
+	s, client, _, _ := startForwardingShard(t)
+	const script, expected = "EVAL redis.call('incr',KEYS[1]);return{err='UNAVAILABLE\\32item'} 1 {b}k", "-UNAVAILABLE item"
+	client.requireExchange(script, expected)
+	client.requireExchange("WATCH {b}k", "+OK")
+	s.failOver()
+	client.requireExchange(script, expected)
+	client.requireExchange("GET {b}k", "$1 2")
 }
 
 func TestTimeoutOfAResponsiveLeaderSuspendsNoForwarding(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
 	"github.com/slotkv/slotkv/internal/testutil/clustertest"
@@ -45,4 +46,21 @@ func TestTransactionsOfRedisPyAndPHPRedisGetNoRedirect(t *testing.T) {
 	for _, d := range drivers {
 		require.NoError(t, d.stop())
 	}
+}
+
+func TestPHPRedisThrowsForRefusedCommands(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 1})
+	leader, followers := cluster.FindLeader(0), cluster.FindFollowers(0)
+	client := startProcessDriver(t, "php", "php/refusals.php", leader.ClientAddress, counterKeys[0])
+	require.Equal(t, `true 70 71 "71"`, client.exchangeLine())
+	cluster.Kill(followers...)
+	probe := cluster.NewNodeClient(leader)
+	clustertest.WaitUntil(t, "the leader refuses writes", func() error {
+		if err := probe.Incr(t.Context(), counterKeys[0]).Err(); !redis.HasErrorPrefix(err, "UNAVAILABLE") {
+			return fmt.Errorf("INCR returned %w", err)
+		}
+		return nil
+	})
+	require.Equal(t, "failed failed failed failed", client.exchangeLine())
+	require.NoError(t, client.stop())
 }

@@ -52,7 +52,7 @@ func (r reply) listTexts() (texts []string) {
 }
 
 func classifyReply(r reply) string {
-	switch code, _, _ := strings.Cut(strings.TrimPrefix(r.errorText, "CLUSTERDOWN "), " "); code {
+	switch code, _, _ := strings.Cut(strings.TrimPrefix(r.errorText, "CLUSTERDOWN: "), " "); code {
 	case "":
 		return okOutcome
 	case "MOVED", "UNAVAILABLE", notSentError:

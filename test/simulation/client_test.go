@@ -202,7 +202,7 @@ func (c *client) recordReply(conn *connection, o *operation, replies []timedRepl
 
 func (c *client) recordError(o *operation, text string) outcome {
 	o.reply = "-" + text
-	code, _, _ := strings.Cut(strings.TrimPrefix(text, "CLUSTERDOWN "), " ")
+	code, _, _ := strings.Cut(strings.TrimPrefix(text, "CLUSTERDOWN: "), " ")
 	c.recordEvent("reply " + code)
 	switch address, isMoved := resp.ParseMoved(text); {
 	case isMoved:

@@ -197,7 +197,7 @@ func (r *bulkRouter) handleErrorReply(id slot.ID, reply string) bool {
 		r.addressBySlot[id] = address
 		return true
 	}
-	code, _, _ := strings.Cut(strings.TrimPrefix(reply, "CLUSTERDOWN "), " ")
+	code := resp.ParseErrorCode(reply)
 	if code == "UNAVAILABLE" && !respclient.IsOverloadRefusal(reply) || code == "UNKNOWNOUTCOME" {
 		// The node may be cut off from a new leader, and then never sends MOVED.
 		r.addressBySlot[id] = r.addresses[rand.IntN(len(r.addresses))]

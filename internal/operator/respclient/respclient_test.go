@@ -43,6 +43,7 @@ func TestRouterResendsOnlyUnexecutedCommands(t *testing.T) {
 		expectedCount   int64
 	}{
 		{"-TRYAGAIN busy", false, 2}, {"-ERR syntax error", true, 1},
+		{"-CLUSTERDOWN: UNAVAILABLE no quorum", false, 2}, {"-CLUSTERDOWN: OOM the disk is full", true, 1},
 		{"-UNKNOWNOUTCOME deposed", false, 1}, {"", false, 1}, {"", true, 2},
 	} {
 		var count atomic.Int64

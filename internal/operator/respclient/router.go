@@ -27,7 +27,7 @@ func IsRetryableCode(code string) bool {
 
 // IsOverloadRefusal reports whether the text of an error reply is the refusal of an overloaded leader, which is still the right node to ask.
 func IsOverloadRefusal(text string) bool {
-	return strings.HasPrefix(strings.TrimPrefix(text, "CLUSTERDOWN "), "UNAVAILABLE the shard is overloaded")
+	return strings.HasPrefix(strings.TrimPrefix(text, resp.PHPRedisRefusalPrefix), "UNAVAILABLE the shard is overloaded")
 }
 
 // Router sends commands to the owners of their slots, which it learns from redirects. It is safe for concurrent use.
@@ -71,7 +71,7 @@ func (r *Router) WithOwner(ctx context.Context, id slot.ID, use func(*Connection
 			r.addressBySlot.Store(id, target)
 			continue
 		}
-		code, _, _ := strings.Cut(string(reply), " ")
+		code := resp.ParseErrorCode(string(reply))
 		isNotExecuted, isUnknown := IsRetryableCode(code) || IsDialError(err), !isReply || code == "UNKNOWNOUTCOME"
 		if isNotExecuted && !IsOverloadRefusal(string(reply)) || isUnknown {
 			// The node may be cut off from a new leader, and then never sends MOVED.

@@ -120,7 +120,7 @@ func (c *client) exchange(operation *history.Operation) {
 			operation.Error = string(reply.Bytes)
 		}
 	}
-	switch code, _, _ := strings.Cut(operation.Error, " "); {
+	switch code := resp.ParseErrorCode(operation.Error); {
 	case code == "" && parseReply(operation, reply):
 		operation.Outcome = history.OK
 	case reply.Kind == resp.KindError && respclient.IsRetryableCode(code):

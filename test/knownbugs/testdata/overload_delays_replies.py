@@ -28,7 +28,7 @@ def measure_round(sockets):
             polled_at = time.monotonic()
             for key, _ in selector.select(0.01):
                 require_setup(
-                    key.fileobj.recv(4096).startswith((b":1", b"-UNAVAILABLE", b"-MOVED", b"-UNKNOWNOUTCOME")),
+                    key.fileobj.recv(4096).startswith((b":1", b"-CLUSTERDOWN", b"-MOVED", b"-UNKNOWNOUTCOME")),
                     "EVAL failed",
                 )
                 selector.unregister(key.fileobj)

@@ -285,7 +285,7 @@ func (w *worker) resolveExchange(x *exchange) {
 
 func (w *worker) resolveError(x *exchange) {
 	r := x.request
-	code, _, _ := strings.Cut(x.firstError, " ")
+	code := resp.ParseErrorCode(x.firstError)
 	address, isMoved := resp.ParseMoved(x.firstError)
 	isRepeatable := !r.MayApply() || r.Kind.IsIdempotent
 	switch {
