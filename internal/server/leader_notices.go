@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"hash/maphash"
+	"slices"
 	"strings"
 	"time"
 
@@ -152,16 +153,42 @@ func (s *Server) broadcastNotice(item mail) {
 // relocationGuard refuses the commands that node-redis may have queued for a former leader and relocated to this node.
 type relocationGuard struct {
 	// slots have moved here, so this node would execute a transaction that was watched on the former leader.
-	slots     slot.Set
-	noticedAt time.Time
+	slots slot.Set
+	// unwatchedSlots were watched on this connection until a command that may have been relocated.
+	unwatchedSlots slot.Set
+	noticedAt      time.Time
 	// redirectedHashes are those of the transactions that have been redirected since the notice.
 	redirectedHashes map[uint64]bool
 }
 
 func (c *client) guardRelocation(gainedSlots *slot.Set) {
 	if gainedSlots != nil && c.isLibrary("node-redis") {
+		previous := c.relocationGuard
 		c.relocationGuard = &relocationGuard{slots: *gainedSlots, noticedAt: time.Now(), redirectedHashes: map[uint64]bool{}}
+		if previous.isActive() {
+			c.relocationGuard.unwatchedSlots = previous.unwatchedSlots
+		}
 	}
+}
+
+// isActive accepts a nil guard.
+func (g *relocationGuard) isActive() bool {
+	return g != nil && time.Since(g.noticedAt) <= relocationTimeout
+}
+
+// guardWatchedSlots precedes the end of a watch. It exempts one that a transaction on its only slot ends.
+func (c *client) guardWatchedSlots() {
+	guard, target := c.relocationGuard, c.transaction.route
+	if c.watches != nil && guard.isActive() && (!target.hasSlot || !slices.Equal(c.watches.slots, []slot.ID{target.slot})) {
+		guard.unwatchedSlots = guard.unwatchedSlots.Union(slot.NewSet(c.watches.slots...))
+	}
+}
+
+// mayBeRelocated reports whether a transaction on target may have been watched on a former leader, and so is not
+// the one that watches watchedSlots here.
+func (g *relocationGuard) mayBeRelocated(watchedSlots []slot.ID, target route) bool {
+	return g.isActive() && target.hasSlot && g.slots.Contains(target.slot) &&
+		(time.Since(g.noticedAt) < readRelocationTimeout || !slices.Contains(watchedSlots, target.slot))
 }
 
 // refusesCommand reports whether cmd may be meant for the keys of another shard. It accepts a nil guard.
@@ -193,11 +220,12 @@ func (g *relocationGuard) recordRedirect(commandHash uint64) {
 // slot, or one that cannot be recorded.
 func (c *client) takeGuardedSlot(id slot.ID) bool {
 	switch guard := c.relocationGuard; {
-	case guard == nil || time.Since(guard.noticedAt) > relocationTimeout:
+	case !guard.isActive():
 		c.relocationGuard = nil
-	case guard.slots.Contains(id) && !guard.redirectedHashes[c.transaction.commandHash]:
+	case (guard.slots.Contains(id) || guard.unwatchedSlots.Contains(id)) && !guard.redirectedHashes[c.transaction.commandHash]:
 		if time.Since(guard.noticedAt) > readRelocationTimeout || len(guard.redirectedHashes) == maxRedirectedHashCount {
 			guard.slots = guard.slots.Subtract(slot.NewSet(id))
+			guard.unwatchedSlots = guard.unwatchedSlots.Subtract(slot.NewSet(id))
 		}
 		guard.recordRedirect(c.transaction.commandHash)
 		return true

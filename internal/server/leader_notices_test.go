@@ -74,7 +74,8 @@ func TestReplicaClientGetsAnEmptyNoticeForItsOwnShard(t *testing.T) {
 	}
 }
 
-func TestFirstTransactionOnAGainedSlotIsRedirectedAfterANotice(t *testing.T) {
+// startAnnouncer returns a connection of node-redis that has received a notice from a leader that has imported {b}.
+func startAnnouncer(t *testing.T) (*testClient, *testNode) {
 	s := startTestShard(t, Config{Endpoint: &transport.Endpoint{}})
 	nodeRedis, leader := s.connect().switchToRESP3(), s.findLeader()
 	nodeRedis.requireExchange("CLIENT SETINFO LIB-NAME node-redis", "+OK", "CLIENT MAINT_NOTIFICATIONS ON", "+OK")
@@ -84,6 +85,37 @@ func TestFirstTransactionOnAGainedSlotIsRedirectedAfterANotice(t *testing.T) {
 	waitUntil(t, "the map names the leader", func() bool { return leader.view.LocateSlot(slotOfB) == leader.address })
 	leader.server.sendLeaderNotice(topology.LeaderChange{PreviousPeerAddress: foreignAddress, Slots: slot.NewSet(slot.Count - 1)})
 	require.Contains(t, nodeRedis.receive(), "SMIGRATED")
+	// The guard stays within readRelocationTimeout, however long the test stalls.
+	modifyIdleClients(t, leader, func(c *client) { c.relocationGuard.noticedAt = time.Now().Add(time.Hour) })
+	return nodeRedis, leader
+}
+
+func TestTransactionIsRedirectedIfARelocatedCommandHasEndedItsWatch(t *testing.T) {
+	for _, relocated := range [][]string{
+		{"UNWATCH", "+OK"},
+		{"MULTI", "+OK", "INCR {a}k", queued, "EXEC", "-" + watchingText},
+		{"WATCH {a}k", "+OK", "MULTI", "+OK", "INCR {a}k", queued, "EXEC", "_"},
+	} {
+		nodeRedis, leader := startAnnouncer(t)
+		nodeRedis.requireExchange("WATCH {c}k", "+OK")
+		nodeRedis.requireExchange(relocated...)
+		nodeRedis.requireExchange("MULTI", "+OK", "INCR {c}k", formatMoved(slotOfC, leader.address), "EXEC", execAbort)
+		waitUntil(t, "the redirect has ended", func() bool { return nodeRedis.call("EXISTS {c}k") == ":0" })
+		nodeRedis.requireExchange("WATCH {c}k", "+OK", "MULTI", "+OK", "INCRBY {c}k 2", queued, "EXEC", "*1 :2")
+	}
+}
+
+func TestAnotherWatchLetsNoRelocatedTransactionRun(t *testing.T) {
+	nodeRedis, _ := startAnnouncer(t)
+	nodeRedis.requireExchange("WATCH {c}k", "+OK", "MULTI", "+OK", "INCR {c}k", queued, "EXEC", "*1 :1")
+	nodeRedis.requireExchange("MULTI", "+OK", "INCR {c}k", queued, "EXEC", "*1 :2")
+	for _, text := range []string{"WATCH {c}k", "WATCH {b}other"} {
+		nodeRedis.requireExchange(text, "+OK", "MULTI", "+OK", "INCR {b}k", queued, "EXEC", "_")
+	}
+}
+
+func TestFirstTransactionOnAGainedSlotIsRedirectedAfterANotice(t *testing.T) {
+	nodeRedis, leader := startAnnouncer(t)
 	nodeRedis.requireExchange("MULTI", "+OK", "INCR {c}k", queued, "EXEC", "*1 :1")
 	moved := formatMoved(slotOfB, leader.address)
 	for _, texts := range [][2]string{{"INCR {b}k", "INCR {b}other"}, {"INCR {b}wallet", "INCR {b}visits"}} {

@@ -71,6 +71,7 @@ func handleDiscard(c *client, _ [][]byte) error {
 }
 
 func (c *client) discardTransaction() {
+	c.guardWatchedSlots()
 	t := &c.transaction
 	if t.queue != nil {
 		t.queue.release()

@@ -75,6 +75,9 @@ type forwardingState struct {
 	pings singleflight.Group
 	// watchCounts holds the number of connections that watch each slot, also after it has moved.
 	watchCounts [slot.Count]atomic.Int32
+	// readOnlyWatchCounts counts only the READONLY connections of phpredis. It can send WATCH to a leader that it takes
+	// for a follower, and the transaction to the former leader, which must not forward it here.
+	readOnlyWatchCounts [slot.Count]atomic.Int32
 }
 
 // mishandlesRedirect reports whether the current command of a transaction can be one of redis-py or phpredis.
@@ -228,6 +231,9 @@ func (s *Server) serveForwardedTransaction(_ context.Context, request forwardedT
 	defer c.discardTransaction()
 	if err != nil {
 		return result, err
+	}
+	if !request.IsPlainCommand && !request.IsPipeline && op.flags&command.Write != 0 && s.forwarding.readOnlyWatchCounts[op.route.slot].Load() > 0 {
+		return result, nil
 	}
 	_, executed := c.submit(&op)
 	outcome := executed.CommitFuture.Wait()

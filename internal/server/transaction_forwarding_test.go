@@ -264,6 +264,18 @@ func TestErrorOfAScriptGetsNoRefusalPrefix(t *testing.T) {
 	client.requireExchange("GET {b}k", "$1 2")
 }
 
+func TestForwardedTransactionBypassesNoWatchOfPHPRedisOnTheLeader(t *testing.T) {
+	_, leader, follower, moved := startForwardingShard(t)
+	leader.requireExchange("WATCH {b}k", "+OK")
+	require.Equal(t, "*1 :1", follower.runInLockstep("INCR {b}k"))
+	for _, text := range []string{"UNWATCH", "READONLY", "WATCH {c}k", "UNWATCH", "WATCH {b}k"} {
+		leader.requireExchange(text, "+OK")
+	}
+	require.Equal(t, "*1 :1", follower.runInLockstep("INCR {c}k"))
+	require.Equal(t, moved, follower.runInLockstep("INCR {b}k"))
+	leader.requireExchange("GET {b}k", "$1 1")
+}
+
 func TestTimeoutOfAResponsiveLeaderSuspendsNoForwarding(t *testing.T) {
 	s := startTestShard(t, Config{Endpoint: &transport.Endpoint{}, ForwardingTimeout: 50 * time.Millisecond})
 	leader, follower := s.findLeader(), s.findFollowers()[0].server

@@ -47,6 +47,8 @@ type watchSet struct {
 	isModified atomic.Bool
 	// isRedirected is set if the first WATCH got MOVED, so that the client watches on another connection.
 	isRedirected bool
+	// blocksForwarding is set if the slots count in forwardingState.readOnlyWatchCounts.
+	blocksForwarding bool
 	// watchedAt is the time of the last WATCH.
 	watchedAt time.Time
 	// allowsPlainForwarding records clusterversion.Release030 for the time after this node has left its shard.
@@ -90,9 +92,16 @@ func (w *watchSet) abort() {
 	}
 }
 
+func (w *watchSet) addToWatchCounts(id slot.ID, delta int32) {
+	state := &w.client.server.forwarding
+	if state.watchCounts[id].Add(delta); w.blocksForwarding {
+		state.readOnlyWatchCounts[id].Add(delta)
+	}
+}
+
 func (w *watchSet) releaseSlots() {
 	for _, id := range w.slots {
-		w.client.server.forwarding.watchCounts[id].Add(-1)
+		w.addToWatchCounts(id, -1)
 	}
 	w.slots = nil
 }
@@ -243,6 +252,9 @@ func expireKeys(context *command.Context, keys []string) (hasExpired bool) {
 // submitWatched is submit for the operation of EXEC under WATCH.
 func (c *client) submitWatched(op *operation) (pendingReply, shard.Result) {
 	w := c.watches
+	if c.relocationGuard.mayBeRelocated(w.slots, op.route) {
+		w.markConflict()
+	}
 	if !op.route.hasSlot {
 		op.route.slot, op.route.hasSlot = w.slots[0], true
 	}
@@ -298,6 +310,7 @@ func handleWatch(c *client, args [][]byte) error {
 	c.awaitPendingWatch()
 	if c.watches == nil {
 		c.watches = &watchSet{client: c, keys: c.server.newKeyRegistrations(shard.WatchModifications)}
+		c.watches.blocksForwarding = c.followerReads.isEnabled && c.mayBePHPRedis()
 		c.server.watchingCount.Add(1)
 	}
 	if c.watches.refuseWatch(id, c.server.config.Shard()) {
@@ -307,7 +320,7 @@ func handleWatch(c *client, args [][]byte) error {
 	target := route{slot: id, hasSlot: true, kind: c.watches.recordWatch(c.server.config.Shard())}
 	if index, isListed := slices.BinarySearch(c.watches.slots, id); !isListed {
 		c.watches.slots = slices.Insert(c.watches.slots, index, id)
-		c.server.forwarding.watchCounts[id].Add(1)
+		c.watches.addToWatchCounts(id, 1)
 	}
 	reply, result := registerWatches(c, target, args[1:])
 	if result.Err != nil {
@@ -355,6 +368,7 @@ func registerWatches(c *client, target route, keys [][]byte) (pendingReply, shar
 func handleUnwatch(c *client, _ [][]byte) error {
 	// Inside a transaction the watches have been checked, and EXEC clears them.
 	if !c.transaction.isOpen {
+		c.guardWatchedSlots()
 		c.clearWatches()
 	}
 	return replyOK(c, nil)
