@@ -1,6 +1,6 @@
 """phpredis 5.3.7 ends with SIGSEGV on a GET after a migration between two handovers of the destination.
 
-Cause (inferred): a bug of phpredis at the second consecutive MOVED to a node that its map does not list as a primary.
+Cause: a bug of phpredis at the second consecutive MOVED to a node that its map does not list as a primary.
 
 --control omits the first handover.
 """
