@@ -4,10 +4,13 @@
 
 **Cause.** [As at a cutover](bug-read-overtakes-write-in-long-pipeline.md), the former leader redirects the pipeline, and ioredis resends each write to the new leader and each read to a follower.
 
-**No fix.** Its connection to a leader has no `READONLY`, so any other reply would apply to all users of ioredis. These were ruled out from its source, and not built:
+**No fix.** Its connection to a leader has no `READONLY`, so any other reply would apply to all users of ioredis. These were ruled out from its source:
 
 - Forwarding leaves its map unchanged, so it stays on the stopping node until the connection breaks, and then resends writes with an unknown outcome.
 - After `CLUSTERDOWN` it repeats a pipeline whole, but fails one whose first writes have run, and sends concurrent single commands to random nodes.
 - Refusing the reads would fail pipelines that now work without `scaleReads`.
+
+**Tried, and not kept.** With every plain command of ioredis forwarded, the script and a variant passed five of five runs; without that, 3 of 3 showed the bug. But the client then never learns of a cutover or handover,
+and a kill of the forwarding node would make it resend writes that have run. Forwarding only on a stopping node might avoid that, and is untested.
 
 **Test.** The known-bug script `read_overtakes_write_at_leader_stop`. It also checks that a transaction keeps the order.
