@@ -525,7 +525,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [The simulation passed histories that it had not checked](bug-simulation-passes-unchecked-histories.md)
 - [A slow follower held each read of a pipeline in turn](bug-slow-follower-holds-each-read.md)
 - [A forwarded request of over 1.8 s got `UNKNOWNOUTCOME` without a fault](bug-slow-forwarded-command-times-out.md)
-- [A forwarded pipeline of slow commands timed out and locked its hash tag (partly fixed)](bug-slow-forwarded-group.md)
+- [A forwarded pipeline of slow commands timed out and locked its hash tag](bug-slow-forwarded-group.md)
 - [A slowly read reply made the compaction of garbage fill the disk](bug-slow-reader-makes-compaction-fill-disk.md)
 - [One slow request suspended the forwarding of all clients](bug-slow-request-suspends-forwarding.md)
 - [A backup through a slow, buffering S3 gateway always failed](bug-slow-s3-gateway.md)

@@ -1,4 +1,4 @@
-# A forwarded pipeline of slow commands timed out and locked its hash tag (partly fixed)
+# A forwarded pipeline of slow commands timed out and locked its hash tag
 
 **Found by** an independent test of the stock clients.
 
@@ -10,4 +10,4 @@
 
 **Test.** `TestSlowForwardedGroupIsRolledBack`.
 
-**Still open.** The known bug `slow_forwarded_command_times_out` shows the single slow command. The write before it in its group gets `UNKNOWNOUTCOME` too.
+[A later fix](bug-slow-forwarded-command-times-out.md) covers the single slow command.

@@ -57,13 +57,13 @@ Further links of a row are its other causes. Some fixes have [limits](#limits-of
 | F7 | [`import release` omits writes](bug-release-drops-received-writes.md) | partly fixed | [A slot that moved after the last poll](bug-release-omits-moved-slot.md). |
 | F12 | [A consumer group's lag is wrong after an import](bug-group-lag-after-import.md) | partly fixed | After `import release`. No script. |
 | G2 | [Client timeouts lose popped elements](bug-recommended-timeouts-lose-elements.md) | shown to be impossible | Only the manual's advice has changed. |
-| G4 | [An ioredis pipeline is reordered](bug-pipeline-read-overtakes-write.md) | partly fixed | [At a cutover](bug-read-overtakes-write-in-long-pipeline.md): tried without success. Also [at a leader's stop](bug-read-overtakes-write-at-leader-stop.md). |
+| G4 | [An ioredis pipeline is reordered](bug-pipeline-read-overtakes-write.md) | partly fixed | [At a cutover](bug-read-overtakes-write-in-long-pipeline.md) and [at a leader's stop](bug-read-overtakes-write-at-leader-stop.md): tried without success. |
 | G6 | [`FLUSHALL` misses a moving slot](bug-flushall-skips-moving-slot.md) | partly fixed | [Three lost replies](bug-resent-flushall-hides-moved-slot.md): tried without success. [Calls 5 minutes apart, and upgrades](bug-flushall-forgotten-after-failover.md): not attempted. |
 | G10, J12 | [Lua](bug-lua-base-functions-differ.md) and [commands](bug-own-xack-aborts-watch.md) differ from Valkey | partly fixed | [`#`](bug-lua-layouts-exceed-limits.md) and [`next`](bug-lua-next-rejects-nil-key.md) after many tables, [`math`](lua-math-and-length.md), [`LIMIT` in a shrunk set](bug-negative-limit-offset.md), and another client's `XACK`. |
 | G15 | [A leader notice breaks `useReplicas`](bug-leader-notice-breaks-replica-reads.md) | partly fixed | A client with an unwritten command, by its source. No script. |
 | G20 | [Cached reads loop](bug-cached-follower-reads-loop.md), and ioredis misroutes `ONCE` | partly fixed | [The latter](bug-ioredis-sends-once-to-random-shard.md): tried without success. |
 | J5 | [A reboot beside a dead machine stops a shard](bug-reboot-beside-dead-machine.md) | shown to be impossible | It [now applies to a clean reboot too](bug-reused-shutdown-proof.md). |
-| J7 | [A salvage retries forever](bug-salvage-of-damaged-records.md) | partly fixed | A damaged checkpoint record, and over one bit of a MANIFEST's record: not attempted. |
+| J7 | [A salvage retries forever](bug-salvage-of-damaged-records.md) | partly fixed | Several changed bits in the MANIFEST: tried without success. In the checkpoint record: only reasoned about. |
 | J8 | [Damage from older releases goes unnoticed](bug-damage-from-older-releases.md) | partly fixed | [Two cases of a truncated MANIFEST](bug-truncated-manifest-undoes-unmarked-restore.md). No script. |
 | J9 | [The source counts the importer as a replica](bug-importer-counts-as-replica.md) | partly fixed | A setting enabled during the import: tried without success. [`WAIT` of a client without writes](import-safety.md#harm-to-the-source). The [needless snapshot](import-and-export.md) was not reproduced. |
 | J14 | [A script stays on the source at a cutover](script-hold.md) | not reproduced | It did not show in 188 migrations of 0.3.0. |
@@ -85,12 +85,10 @@ Further links of a row are its other causes. Some fixes have [limits](#limits-of
 | --- | --- |
 | Partly fixed: lost writes | [node-redis relocates a watched transaction](bug-relocated-transaction-passes-guard.md) or [a `FLUSHALL`](bug-leader-notice-relocates-shard-commands.md); [go-redis skips the callback of `Watch`](bug-go-redis-watch-skips-callback.md); [a prune deletes the backup of a read-only restore](bug-prune-deletes-backup-of-read-only-restore.md); [an upgrade after four forced recoveries](bug-upgrade-deletes-writes-of-forced-shard.md) |
 | Partly fixed: wrong answers | [a tag's `SCAN` on its former owner](bug-tag-scan-on-former-owner.md); [ioredis reorders after a kill](bug-ioredis-reorders-pipeline-after-kill.md); [a blocked client is overtaken during an upgrade](bug-forwarded-pipeline-overtakes-blocked-client.md); [phpredis and an unknown outcome](bug-phpredis-reads-refused-write-as-result.md); [scores of -0](bug-negative-zero-score.md); [digits of a script's numbers](bug-upgrade-changes-numeric-members.md) |
-| Partly fixed: outages | [an imported table that is damaged twice](bug-damaged-import-is-not-salvaged.md); [a rebuild that repeats](bug-rebuild-outlasts-retained-log.md); [a request on a stalled disk](bug-stalled-former-leader-is-silent.md); [node-redis hangs after a stop](bug-node-redis-hangs-after-leader-stop.md); [a transaction in a mixed pipeline](bug-transaction-after-forwarded-write-fails.md); [a slow forwarded command](bug-slow-forwarded-group.md) |
-| Tried without success | [`ONCE` of phpredis after a cutover](bug-phpredis-once-fails-after-cutover.md); [long key names](bug-long-key-names-exceed-memory.md); [short scripts that overload a slot](bug-short-scripts-wait-for-seconds.md); [the order of woken clients on a starved leader](bug-starved-leader-ignores-push-order.md) |
+| Partly fixed: outages | [a rebuild that repeats](bug-rebuild-outlasts-retained-log.md); [a request on a stalled disk](bug-stalled-former-leader-is-silent.md); [node-redis hangs after a stop](bug-node-redis-hangs-after-leader-stop.md); [a transaction in a mixed pipeline](bug-transaction-after-forwarded-write-fails.md) |
+| Tried without success | [`ONCE` of phpredis after a cutover](bug-phpredis-once-fails-after-cutover.md); [long key names](bug-long-key-names-exceed-memory.md); [short scripts that overload a slot](bug-short-scripts-wait-for-seconds.md); [the order of woken clients on a starved leader](bug-starved-leader-ignores-push-order.md); [node-redis fails commands at a handover](bug-node-redis-fails-commands-at-handover.md); [phpredis crashes after two redirects](bug-two-redirects-crash-phpredis.md) |
 | Shown to be impossible | [clients drop `WATCH` by themselves](bug-clients-drop-watch-by-themselves.md); [threads of redis-py](bug-redis-py-threads-reorder-pipeline.md) and [reads from followers](bug-replica-reads-reorder-pipeline.md) reorder pipelines; [redis-py stays on a paused leader](bug-redis-py-transactions-stay-on-paused-leader.md) |
-| Not attempted; alternatives were rejected by reasoning | [node-redis fails commands at a handover](bug-node-redis-fails-commands-at-handover.md); [phpredis returns `false` for a refused write](bug-phpredis-returns-false-for-refused-write.md) |
 | Not attempted; the cost of another fix | a pipeline that pauses passes [a throttled](bug-paused-pipeline-overtakes-throttled-write.md) or [a redirected write](bug-old-redirect-stops-forwarding.md); an abandoned watch [reorders pipelines](bug-abandoned-watch-reorders-pipeline.md) and [delays or refuses commands](bug-backlog-drops-watch.md) |
-| Not attempted | [an imported table with a damaged footer everywhere](bug-import-is-not-salvaged-after-stores-are-set-aside.md); [phpredis crashes after two redirects](bug-two-redirects-crash-phpredis.md) |
 
 ## Limits of fixes without a script
 
@@ -98,9 +96,10 @@ These entries state a case that their fix does not cover. None has a script, and
 
 | Kind | Cases |
 | --- | --- |
+| A lost `WATCH` | [phpredis with reads from followers, after a further change of leader](bug-phpredis-watches-on-new-leader.md); [node-redis after a relocated command](bug-relocated-exec-ends-another-watch.md) |
 | Earlier releases | a restore on a leader of 0.3.0 accepts [a delayed request](bug-delayed-restore-request.md) and [misses another restore](bug-restore-blames-another-after-upgrade.md); [a return to 0.1.0 through 0.3.0](bug-return-after-inferred-version.md); [`shard remove` of an old command](bug-shard-remove-during-upgrade.md); [a shard that an old release retired](bug-removed-shard-replica-is-not-released.md); [a first start without inodes](bug-upgrade-fails-without-inodes.md) |
-| Unknown outcomes, which the manual permits | [a timeout without a close](bug-closed-connection-is-forwarded.md); a client that is [busy](bug-stop-resets-busy-ioredis.md) or [reads slowly](bug-stop-truncates-reply.md) for over 3 s at a stop |
-| Disks | [a log that loses its last segment and the record of it](bug-deleted-last-segment-is-trusted.md); [a script exceeds its time on a slow disk](bug-pause-counts-against-script-time-limit.md); [a stalled export without a successor](bug-stalled-read-keeps-migration-connecting.md); [a program that takes all freed space](bug-foreign-writer-takes-ballast.md); [a prune that can create no file](bug-prune-fails-on-full-disk.md); garbage on [small disks](bug-overwrites-outlast-postponed-compaction.md) and of [transactions near 64 MB](bug-queue-garbage-grows.md) |
+| Unknown outcomes, which the manual permits | [a slow forwarded command under `WATCH` or at a stop](bug-slow-forwarded-command-times-out.md); [a timeout without a close](bug-closed-connection-is-forwarded.md); a client that is [busy](bug-stop-resets-busy-ioredis.md) or [reads slowly](bug-stop-truncates-reply.md) for over 3 s at a stop |
+| Disks | [an imported table whose copies cannot be combined](bug-damaged-import-is-not-salvaged.md); [a log that loses its last segment and the record of it](bug-deleted-last-segment-is-trusted.md); [a script exceeds its time on a slow disk](bug-pause-counts-against-script-time-limit.md); [a stalled export without a successor](bug-stalled-read-keeps-migration-connecting.md); [a program that takes all freed space](bug-foreign-writer-takes-ballast.md); [a prune that can create no file](bug-prune-fails-on-full-disk.md); garbage on [small disks](bug-overwrites-outlast-postponed-compaction.md) and of [transactions near 64 MB](bug-queue-garbage-grows.md) |
 | Memory and crashes | [`OOM` for millions of computed elements](bug-largest-transaction-exceeds-default-memory.md); [`CLIENT LIST` and `SLOWLOG GET` are not charged](bug-unmetered-server-commands.md); [a panic below the store is fatal](bug-command-panic-ends-node.md) |
-| Delays and refusals | [a silent change stream](bug-import-delay-hides-failover.md); [a silent leader during a repair](bug-silent-leader-during-repair.md); [a shard that reaches no controller](bug-silent-leader-blocks-migration.md); [a transaction of over 60 s at a cutover](bug-migrations-starve-long-transaction.md); [the tags beside a throttled large write](bug-large-write-throttles-all-slots.md); [scripts behind woken commands](bug-woken-commands-stall-other-keys.md); [slow TLS handshakes](bug-stalled-large-tls-handshakes.md); [go-redis subscribers beyond 16 streams](bug-go-redis-subscriber-silent-after-cutover.md); [one needless rebuild of the controllers](bug-forced-recovery-rebuilds-controllers.md) |
-| Reports | [a bad link of an idle shard](bug-stalled-replica-looks-healthy.md); [errors inside `EXEC` are not counted](bug-unavailable-replies-are-not-counted.md); [`SPUBLISH` counts a subscription that is ending](bug-relayed-subscription-mixes-sources.md) |
+| Delays and refusals | [a silent change stream](bug-import-delay-hides-failover.md); [a silent leader during a repair](bug-silent-leader-during-repair.md); [a shard that reaches no controller](bug-silent-leader-blocks-migration.md); [a transaction of over 60 s at a cutover](bug-migrations-starve-long-transaction.md); [the tags beside a throttled large write](bug-large-write-throttles-all-slots.md); [scripts behind woken commands](bug-woken-commands-stall-other-keys.md); [commands behind thousands of served waiters](bug-timeouts-during-a-batch-stall-key.md); [slow TLS handshakes](bug-stalled-large-tls-handshakes.md); [go-redis subscribers beyond 16 streams](bug-go-redis-subscriber-silent-after-cutover.md); [one needless rebuild of the controllers](bug-forced-recovery-rebuilds-controllers.md) |
+| Reports | [phpredis returns `false` for a refused `ONCE`](bug-phpredis-returns-false-for-refused-write.md); [a bad link of an idle shard](bug-stalled-replica-looks-healthy.md); [errors inside `EXEC` are not counted](bug-unavailable-replies-are-not-counted.md); [`SPUBLISH` counts a subscription that is ending](bug-relayed-subscription-mixes-sources.md) |

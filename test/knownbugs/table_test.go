@@ -60,7 +60,6 @@ var knownBugs = []struct {
 	{script: "request_waits_for_stalled_disk", dependsOnTiming: true},
 	{script: "leader_notice_fails_node_client_transaction", dependsOnTiming: true},
 	{script: "abandoned_watch_refuses_commands", dependsOnTiming: true},
-	{script: "slow_forwarded_command_times_out", dependsOnTiming: true},
 
 	// Exceeded limits.
 	{script: "long_key_names_exceed_memory", dependsOnTiming: true},
