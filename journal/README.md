@@ -438,6 +438,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [The transactions of redis-py stay on a paused leader (open)](bug-redis-py-transactions-stay-on-paused-leader.md)
 - [After one refused transaction, ioredis got NOSCRIPT for good](bug-refusal-breaks-ioredis-scripts.md)
 - [Refusals of overloaded slots kept all other requests from running](bug-refusals-starve-other-requests.md)
+- [`backup`, `restore` and `verify` retried a missing permission](bug-refused-backup-retries.md)
 - [A controller's `/readyz` passed after an immediate error](bug-refused-controller-is-ready.md)
 - [A refused WATCH left the next EXEC valid](bug-refused-watch-leaves-exec-valid.md)
 - [A rejected large command kept its memory claim](bug-rejected-command-keeps-claim.md)

@@ -49,7 +49,7 @@ Other checks then count the processes as stopped until they have restarted, so t
 				return admin.CallController(cmd.Context(), client, api.CheckStop, request)
 			}
 			verdict, err := admin.CallController(cmd.Context(), client, api.ReserveStop, reserveRequest)
-			if admin.IsRefusal(err) && strings.HasPrefix(err.Error(), "NOPERM") {
+			if admin.IsPermissionDenied(err) {
 				err = fmt.Errorf("%w; a reservation requires the operator role, and --reserve 0 only checks", err)
 			} else if admin.IsRefusal(err) && strings.Contains(err.Error(), "does not serve method") {
 				// A controller that is starting serves no method at all.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/slotkv/slotkv/internal/operator/backup"
 	"github.com/slotkv/slotkv/internal/rpc/api"
 	"github.com/slotkv/slotkv/internal/rpc/transport"
 	"github.com/slotkv/slotkv/internal/server/auth"
@@ -40,6 +41,18 @@ func TestSecuredClusterServesEachRoleAndNoOtherPeer(t *testing.T) {
 		"--warmup", "0s", "--duration", "100ms", "--storm-clients", "20", "--storm-rounds", "2")...)
 	clustertest.RequireSuccess(t, addUserFlags("application", "status")...)
 	clustertest.RequireFailure(t, "NOPERM", addUserFlags("application", "migrate", "--slots", "0", "--to", "1")...)
+	backupDirectory := filepath.Join(directory, "backup")
+	clustertest.RequireSuccess(t, addUserFlags("operator", "backup", "--dir", backupDirectory)...)
+	for _, args := range [][]string{
+		{"backup", "--dir", filepath.Join(directory, "refused")},
+		{"restore", "--dir", backupDirectory, "--replace"},
+		{"verify", "--settle-timeout", "24h"},
+	} {
+		result := clustertest.RunCommand(t, addUserFlags("application", args...)...)
+		require.NotZero(t, result.ExitCode, args)
+		require.Contains(t, result.Stdout+result.Stderr, "NOPERM", args)
+		require.NotContains(t, result.Stderr, " for "+backup.DefaultStallTimeout.String(), "%s has retried the refusal", args[0])
+	}
 	clustertest.RequireFailure(t, "NOAUTH", "status", "--seed", cluster.GetSeed(), "--tls-ca", authorityFile)
 	clustertest.RequireFailure(t, "--tls-ca", "status", "--seed", cluster.GetSeed())
 	plaintext, err := net.Dial("tcp", cluster.GetSeed())

@@ -149,6 +149,12 @@ func IsRefusal(err error) bool {
 	return ok
 }
 
+// IsPermissionDenied reports whether err is a node's refusal of the user's role, which no retry changes.
+func IsPermissionDenied(err error) bool {
+	refusal, ok := errors.AsType[*refusalError](err)
+	return ok && strings.HasPrefix(refusal.message, "NOPERM")
+}
+
 // IsControllerUnreachable reports whether err is the refusal of a seed that has reached no leader of the controllers.
 func IsControllerUnreachable(err error) bool {
 	return IsRefusal(err) && strings.Contains(err.Error(), transport.NoLeaderText)

@@ -24,7 +24,7 @@ func (e nodeError) Unwrap() error { return e.error }
 
 func isNodeError(err error) bool {
 	_, isNodeError := errors.AsType[nodeError](err)
-	return isNodeError
+	return isNodeError && !admin.IsPermissionDenied(err)
 }
 
 var errStalled = errors.New("has made no progress")

@@ -192,6 +192,8 @@ func (r *restorer) sendToOwners(ctx context.Context, pending slot.Set, send func
 			}
 			if response.Refusal != "" {
 				return fmt.Errorf("shard %d refused the request: %s", shard.ID, response.Refusal)
+			} else if admin.IsPermissionDenied(err) {
+				return err
 			} else if response.IsDiskFull {
 				err = fmt.Errorf("the disk of shard %d is full: %w", shard.ID, errAtReserve)
 			} else if errors.Is(failure, errAtReserve) {

@@ -34,7 +34,7 @@ func (v *verifier) checkOwnership(ctx context.Context) (problems []string) {
 		sample, err := v.sampleOwnership(ctx)
 		if err != nil {
 			problems = append(problems, fmt.Sprintf("ownership is unknown: %v", err))
-			return false
+			return admin.IsPermissionDenied(err)
 		}
 		var remaining slot.Set
 		for _, found := range sample.findAnomalies() {

@@ -32,6 +32,9 @@ func (v *verifier) checkShard(ctx context.Context, shard api.ShardStatus) (repor
 		info, _, err := admin.CallShardLeader(ctx, v.client, shard, api.OpenSnapshot, request)
 		if err != nil {
 			report.Problems = append(report.Problems, err.Error())
+			if admin.IsPermissionDenied(err) {
+				return true
+			}
 		} else if report.addReplicas(info, v.readReplicas(ctx, shard, info.SnapshotID)) {
 			return true
 		}
