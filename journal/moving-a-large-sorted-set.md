@@ -11,6 +11,8 @@ The sets were loaded in scattered order. Eight connections then sent 500 to 1,00
 | | source's leader killed | rolled back when the tmpfs filled | 191 ms |
 | | destination's leader killed | the same | 118 ms |
 | The same set, 3 minutes after its load | no fault | moved in 10 s | 56 ms |
+| A second such set, 3 minutes after its load | source's leader killed | moved in 17 s | 324 ms |
+| | destination's leader killed | moved in 11 s | 36 ms |
 | 1 million members of 2,000 bytes | source's leader killed | moved in 9 s | 244 ms |
 | | destination's leader killed | moved in 10 s | 36 ms |
 
