@@ -560,7 +560,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [A starting node reported the slots of its own shard as empty](bug-starting-node-reports-empty-slot.md)
 - [A starting node reported a slot as empty that had moved to its shard while it was stopped](bug-starting-node-reports-imported-slot-empty.md)
 - [A starting node served an empty slot map](bug-starting-node-serves-empty-map.md)
-- [Woken clients lose the order of the pushes on a starved leader (open)](bug-starved-leader-ignores-push-order.md)
+- [Woken clients lost the order of the pushes on a starved leader](bug-starved-leader-ignores-push-order.md)
 - [`slotkv status` showed nothing while the controllers' leader lost its large packets](bug-status-fails-if-leader-drops-large-packets.md)
 - [`status` did not warn of a whole shard on the old release](bug-status-omits-old-shard.md)
 - [`status` omitted voters that `--controllers` no longer listed](bug-status-omits-unlisted-controllers.md)

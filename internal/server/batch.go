@@ -124,6 +124,7 @@ var batchPool = sync.Pool{New: func() any {
 	b.request.BeforeWait = b.suspendTurn
 	b.request.BeforeKeyWait = func() {
 		b.turn.SuspendOutsideClass()
+		b.client.markWaiterStalled()
 		b.client.markClaimIdle()
 	}
 	b.request.OnExecuted = b.enqueuePublications

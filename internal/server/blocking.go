@@ -89,6 +89,8 @@ type keyWaiter struct {
 	skipsYield bool
 	// peakReadyCount is the most ready waiters that this one has seen in its slot since its last run.
 	peakReadyCount int32
+	// isStalled is set from markWaiterStalled to the end of the waiter's retry.
+	isStalled bool
 	// tags are those of the keys, sorted.
 	tags []keyspace.Tag
 	// keyChecksums are those of all keys of the command, such as the destination of BLMOVE, sorted.
@@ -171,6 +173,7 @@ func (w *keyWaiter) retry(hasTimedOut bool) (isDone bool) {
 	}
 	w.skipsYield = hasTimedOut
 	reply, result := c.submit(&w.operation)
+	w.clearStall()
 	if errors.Is(result.Err, errTimeoutDeferred) {
 		return false
 	}

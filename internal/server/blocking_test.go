@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -137,11 +136,9 @@ func TestBlockedClientsAreServedInTheOrderOfThePushedKeys(t *testing.T) {
 			[]string{"*2 $4 {b}a $1 1", "$1 2", "*2 $4 {b}c $1 2"},
 		},
 	} {
-		// The order holds only if no client has yielded for maxYield.
-		for checkedCount, deadline := 0, time.Now().Add(testTimeout); checkedCount < 10; {
-			require.True(t, time.Now().Before(deadline), "only %d runs took less than maxYield", checkedCount)
+		for range 10 {
 			pusher.call("DEL {b}a {b}b {b}c")
-			clients, start := s.blockClients(testCase.blocked...), time.Now()
+			clients := s.blockClients(testCase.blocked...)
 			for _, text := range slices.Concat([]string{"MULTI"}, testCase.pushes, []string{"EXEC"}) {
 				pusher.call(text)
 			}
@@ -149,10 +146,7 @@ func TestBlockedClientsAreServedInTheOrderOfThePushedKeys(t *testing.T) {
 			for _, client := range clients {
 				replies = append(replies, client.receive())
 			}
-			if time.Since(start) < maxYield {
-				require.Equal(t, testCase.expected, replies)
-				checkedCount++
-			}
+			require.Equal(t, testCase.expected, replies)
 			s.waitForBlockedClients(0)
 		}
 	}

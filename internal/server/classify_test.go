@@ -56,13 +56,11 @@ func TestWaitersOfALockedTagDelayNoPush(t *testing.T) {
 	subscriber.requireReplies("*3 $8 smessage $7 {b}news $1 1")
 }
 
-func TestWritersBehindAMultiEntryWriteDoNotBlockItsTag(t *testing.T) {
-	const writerCount = 40
-	s := startTestShard(t, Config{})
+func suspendMultiEntryWrite(t *testing.T, s *testShard, key string) {
 	local := s.findLeader().shard
 	// No part of the write is applied, so it stays between two parts.
 	s.applyMutex.Lock()
-	defer s.applyMutex.Unlock()
+	t.Cleanup(s.applyMutex.Unlock)
 	waitForProposal := func(propose func()) {
 		lastIndex := local.GetReplica().GetStatus().LastIndex
 		propose()
@@ -71,7 +69,13 @@ func TestWritersBehindAMultiEntryWriteDoNotBlockItsTag(t *testing.T) {
 	waitForProposal(func() {
 		go func() { _, _ = local.GetLeader().ProposeMarker(t.Context(), nil) }() // Only its effect on the apply matters.
 	})
-	waitForProposal(func() { s.connect().send("SET {b}large " + strings.Repeat("v", 8<<20)) })
+	waitForProposal(func() { s.connect().send("SET " + key + " " + strings.Repeat("v", 8<<20)) })
+}
+
+func TestWritersBehindAMultiEntryWriteDoNotBlockItsTag(t *testing.T) {
+	const writerCount = 40
+	s := startTestShard(t, Config{})
+	suspendMultiEntryWrite(t, s, "{b}large")
 	for index := range writerCount {
 		s.connect().send("GET {b}small", "SET {b}large 1")
 		s.waitForOperations(slotOfB, uint64(index+1))

@@ -106,6 +106,7 @@ func (c *client) awaitLease(earlier shard.CommitFuture) (isGranted bool) {
 	timeout := scheduler.MaxLeaseFactor * lease
 	if c.getWaiter() != nil {
 		timeout = lease // The other commands of its hash tag wait for a woken blocking command.
+		c.markWaiterStalled()
 	}
 	isGranted = c.socket.waitUntil(start.Add(timeout), func() bool { return c.server.memory.Request(&c.claim, math.MaxInt) })
 	if isGranted {

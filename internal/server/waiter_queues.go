@@ -55,6 +55,8 @@ type waiterQueues struct {
 	// The counts of ready waiters let other commands skip the mutex.
 	readyCount      atomic.Int32
 	slotReadyCounts [slot.Count]atomic.Int32
+	// slotStalledCounts count the waiters that have isStalled set.
+	slotStalledCounts [slot.Count]atomic.Int32
 }
 
 func (q *waiterQueues) join(waiter *keyWaiter) {
@@ -273,10 +275,17 @@ func (c *client) yieldToWaiters(op *operation) {
 		case <-hasRun:
 			op.yieldDuration += time.Since(start)
 		case <-time.After(q.updateYieldLimit(c.getWaiter()) - op.yieldDuration):
+			// Earlier waiters that lack only CPU time keep their rank.
+			if c.getWaiter() != nil && q.slotStalledCounts[op.route.slot].Load() == 0 {
+				op.yieldDuration = 0
+				continue
+			}
 			// The request that has woken the client may have woken more meanwhile.
 			if op.yieldDuration += time.Since(start); op.yieldDuration >= q.updateYieldLimit(c.getWaiter()) {
 				q.markOverdue(predecessor)
 				op.hasYieldTimedOut = true
+				// Its yields by arrival can form a cycle with yields by rank, which must therefore time out too.
+				c.markWaiterStalled()
 			}
 		}
 	}

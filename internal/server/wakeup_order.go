@@ -159,3 +159,19 @@ func (q *waiterQueues) findEarlierWakeupLocked(op *operation, rank uint64) (earl
 	})
 	return earlier
 }
+
+// markWaiterStalled limits the yields among the waiters of the slot of the connection's blocked command, if it has one.
+// It precedes a wait that need not delay the other keys of the tag, such as that for memory or for a multi-entry write.
+func (c *client) markWaiterStalled() {
+	if w := c.getWaiter(); w != nil && !w.isStalled {
+		w.isStalled = true
+		c.server.waiters.slotStalledCounts[w.operation.route.slot].Add(1)
+	}
+}
+
+func (w *keyWaiter) clearStall() {
+	if w.isStalled {
+		w.isStalled = false
+		w.client.server.waiters.slotStalledCounts[w.operation.route.slot].Add(-1)
+	}
+}

@@ -25,7 +25,6 @@ var knownBugs = []struct {
 	{script: "upgrade_deletes_writes_after_four_recoveries", dependsOnTiming: true},
 
 	// Wrong answers.
-	{script: "starved_leader_ignores_push_order", dependsOnTiming: true},
 	{script: "once_token_expires_during_long_commit", dependsOnTiming: true},
 	{script: "resent_flush_hides_moved_slot"},
 	{script: "ioredis_reorders_pipeline_after_kill", dependsOnTiming: true},
