@@ -227,6 +227,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [A read of a hash with expired fields crashed a follower](bug-follower-read-runs-write-path.md)
 - [A follower's redirect of a read made phpredis drop its WATCH (partly fixed)](bug-follower-redirect-drops-watch.md)
 - [A follower redirected a large transaction that read the TTL of a key being written](bug-follower-redirects-large-read-with-ttl.md)
+- [A follower stopped applying before a large entry](bug-follower-stops-applying-before-large-entry.md)
 - [A `SCAN` of one hash tag on a follower ended early at a cutover](bug-follower-tag-scan-ends-at-cutover.md)
 - [`PTTL` on a follower exceeded the TTL that any write had set](bug-follower-ttl-too-high.md)
 - [`PTTL` on a follower was too low after a stall of the leader](bug-follower-ttl-too-low.md)

@@ -71,7 +71,17 @@ func (n *Node) mayDeferApply() bool {
 	a := &n.applier
 	return !n.isLeader() && n.hasLeader() && !n.config.AnnouncesCommits && len(n.reads.answered) == 0 && a.applyingIndex < n.last.Index &&
 		a.applyingIndex-a.appliedIndex < maxDeferredApplyEntries && a.deferredBytes < maxDeferredApplyBytes &&
-		!slices.ContainsFunc(a.queue, hasMembershipEntry)
+		!slices.ContainsFunc(a.queue, hasMembershipEntry) && !n.hasWithheldCommits()
+}
+
+// hasWithheldCommits reports whether an entry is committed and durable, but not queued. Raft withholds
+// the entries beyond maxApplyingBytes until the queued ones have been applied.
+func (n *Node) hasWithheldCommits() bool {
+	_, last := n.log.GetBounds()
+	if writing := n.appender.batch.Entries; len(writing) > 0 {
+		last.Index = writing[0].GetIndex() - 1
+	}
+	return n.applier.applyingIndex < min(n.state.Commit, last.Index)
 }
 
 func hasMembershipEntry(request *raftpb.Message) bool {

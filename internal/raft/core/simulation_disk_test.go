@@ -102,7 +102,11 @@ func (l *simulatedLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, err
 		return nil, raft.ErrUnavailable
 	}
 	count := min(high-low, max(maxBytes/(MaxAppendBytes/8), 1))
-	return slices.Clip(l.disk.entries[low-base.Index-1:][:count]), nil
+	entries := l.disk.entries[low-base.Index-1:][:count]
+	for len(entries) > 1 && uint64(CountDataBytes(entries)) > maxBytes {
+		entries = entries[:len(entries)-1]
+	}
+	return slices.Clip(entries), nil
 }
 
 func (l *simulatedLog) ListConfigurationEntries(index uint64) (entries []*raftpb.Entry) {
