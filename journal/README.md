@@ -583,6 +583,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [A streamed reply outlived its replica](bug-stream-outlives-replica.md)
 - [A large element late in a streamed reply was not charged to client memory](bug-streamed-element-is-not-charged.md)
 - [After an upgrade from 0.2.0 beside a dead replica, the shard refused new streams](bug-streams-refused-after-upgrade.md)
+- [`shard transfer-leadership` failed although it had moved the leadership](bug-successful-transfer-reports-failure.md)
 - [A replica that was killed in its rebuild after `force-recovery` kept its old store and voted](bug-superseded-store-passes-for-snapshot.md)
 - [While refusals were due, the scheduler added workers without a limit, and none ran a request](bug-surplus-workers-only-refuse.md)
 - [A restarted survivor forgot that slots had left its shard](bug-survivor-forgets-learned-owners.md)

@@ -2,6 +2,7 @@ package controllerclient
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/raft/replica"
@@ -76,13 +77,15 @@ func describeMembers(status replica.Status) *api.LeaderReport {
 	return &report
 }
 
-// useLeader runs use if this node leads its shard, and otherwise names the leader in an error.
+// useLeader runs use if this node leads its shard, and names the leader in a retryable error
+// if it does not, or if use returns replica.ErrNotLeader.
 func (a *agent) useLeader(use func(*openShard) error) error {
 	err := transport.NewNotLeaderError("")
 	a.useShard(func(shard *openShard) {
-		if shard.IsLeader() {
+		if err = replica.ErrNotLeader; shard.IsLeader() {
 			err = use(shard)
-		} else {
+		}
+		if errors.Is(err, replica.ErrNotLeader) {
 			err = transport.NewNotLeaderError(shard.GetReplica().GetStatus().Leader)
 		}
 	})
