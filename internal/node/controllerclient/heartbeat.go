@@ -73,6 +73,7 @@ func (a *agent) sendHeartbeat(ctx context.Context) (interval time.Duration, err 
 			return 0, err
 		}
 		a.newestVersion.Store(max(a.newestVersion.Load(), reply.MapVersion))
+		a.switchControllerUnlessPushed(reply.MapVersion)
 		return selectInterval(heartbeat), nil
 	})
 	if a.isLeaderReachable.Store(err == nil); err != nil {

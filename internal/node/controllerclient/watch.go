@@ -24,6 +24,8 @@ const (
 	watchTimeout      = api.KeepaliveInterval * 3 / 2
 	minReconnectDelay = 10 * time.Millisecond
 	maxReconnectDelay = 500 * time.Millisecond
+	// pushTimeout exceeds the 100 ms for which a controller may delay an update.
+	pushTimeout = 250 * time.Millisecond
 
 	// The stored map is only a starting point, so it is written lazily. The delay grows with the
 	// size of the map, which keeps the write rate of a node independent of the size of the cluster.
@@ -77,6 +79,7 @@ func (a *agent) receiveUpdates(ctx context.Context, address string) error {
 			return err
 		}
 		a.config.View.Merge(update)
+		watch.isEstablished.Store(true)
 	}
 }
 
@@ -84,6 +87,8 @@ func (a *agent) receiveUpdates(ctx context.Context, address string) error {
 type mapWatch struct {
 	stream      *transport.MessageStream
 	hasReceived atomic.Bool
+	// isEstablished is set after the first update, which may hold the whole map.
+	isEstablished atomic.Bool
 }
 
 func (w *mapWatch) closeWhenSilent(done <-chan struct{}) {
@@ -103,6 +108,17 @@ func (w *mapWatch) closeWhenSilent(done <-chan struct{}) {
 func (a *agent) switchController() {
 	if watch := a.watch.Load(); watch != nil {
 		watch.stream.Close()
+	}
+}
+
+// switchControllerUnlessPushed closes an established map stream unless the view reaches version within pushTimeout.
+func (a *agent) switchControllerUnlessPushed(version uint64) {
+	if watch := a.watch.Load(); watch != nil && watch.isEstablished.Load() && a.config.View.GetVersion() < version {
+		time.AfterFunc(pushTimeout, func() {
+			if a.config.View.GetVersion() < version {
+				watch.stream.Close()
+			}
+		})
 	}
 }
 
