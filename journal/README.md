@@ -195,6 +195,7 @@ One entry for each bug that was found in 0.3.0 or in its fixes. [status-of-bugs]
 - [A second process with a node's peer address made its shard unreachable](bug-duplicate-peer-address.md)
 - [A transfer in a leader's first second went to a follower with an apply backlog](bug-early-transfer-to-apply-backlog.md)
 - [A shard that was emptied while it exported slots never served them again](bug-emptied-source-never-regains-slots.md)
+- [`EXPIRE` with `GT` shortened a `ONCE` token](bug-expire-gt-shortens-token.md)
 - [`EXPIRE` on a `ONCE` token had no effect after a migration or failover](bug-expire-ignored-on-token.md)
 - [A read after a mass expiry of hash fields blocked its hash tag (partly fixed)](bug-expired-fields-block-tag.md)
 - [`export` hung on a full disk](bug-export-hangs-on-full-disk.md)

@@ -81,7 +81,11 @@ func newExpireHandler(unit timeUnit, name string) func(*Context) error {
 		}
 		record := c.Lookup(c.Args[1])
 		isAllowed := record.Exists() && condition.allows(record.ExpireAtMillis, expireAtMillis)
-		if c.WriteFlag(isAllowed); isAllowed {
+		if c.WriteFlag(isAllowed); isAllowed && condition.ifGreater && record.Type == keyspace.TypeOnceToken {
+			// GT must not shorten a token, so a slow commit still extends it.
+			record.ExpireAtMillis = expireAtMillis
+			c.SaveWithoutWakeup(&record)
+		} else if isAllowed {
 			c.setExpiry(&record, expireAtMillis)
 		}
 		return nil
